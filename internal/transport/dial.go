@@ -1,0 +1,57 @@
+package transport
+
+import (
+	"bufio"
+	"context"
+	"fmt"
+	"net"
+	"net/http"
+
+	"holdout/internal/cluster"
+)
+
+// connect makes one attempt to reach a peer and be admitted.
+func (n *Network) connect(ctx context.Context, to cluster.Process, lane Lane) (net.Conn, error) {
+	target := n.cluster.Endpoint(to).Peer
+	firstHop := target
+	proxy := n.cluster.Proxy(n.self.Place())
+	proxied := proxy != "" && to.Place() != n.self.Place()
+	if proxied {
+		firstHop = proxy
+	}
+	conn, err := new(net.Dialer).DialContext(ctx, "tcp", firstHop)
+	if err != nil {
+		return nil, fmt.Errorf("reaching %s: %w", to, err)
+	}
+	keep := context.AfterFunc(ctx, func() { conn.Close() })
+	if proxied {
+		err = tunnel(conn, target)
+	}
+	if err == nil {
+		err = introduce(conn, hello{formatVersion, n.cluster.ID, n.self, to, lane})
+	}
+	if !keep() {
+		err = ctx.Err()
+	}
+	if err != nil {
+		conn.Close()
+		return nil, fmt.Errorf("reaching %s at %s: %w", to, target, err)
+	}
+	return conn, nil
+}
+
+// tunnel asks an HTTP proxy to join conn to target. Buffering the answer loses
+// nothing, because a peer does not speak until it is spoken to.
+func tunnel(conn net.Conn, target string) error {
+	if _, err := fmt.Fprintf(conn, "CONNECT %s HTTP/1.1\r\nHost: %[1]s\r\n\r\n", target); err != nil {
+		return err
+	}
+	answer, err := http.ReadResponse(bufio.NewReaderSize(conn, 256), &http.Request{Method: http.MethodConnect})
+	if err != nil {
+		return fmt.Errorf("the proxy gave no answer: %w", err)
+	}
+	if answer.StatusCode/100 != 2 {
+		return fmt.Errorf("the proxy answered %s", answer.Status)
+	}
+	return nil
+}

@@ -1,0 +1,110 @@
+package transport
+
+import (
+	"encoding/binary"
+	"errors"
+	"hash/crc32"
+	"io"
+	"math"
+	"net"
+	"time"
+)
+
+// MaxFrameBytes is the size of the largest frame.
+const MaxFrameBytes = 256 << 20
+
+// A frame's header is its length, its checksum, and a checksum of those two.
+// Without the last, a damaged length would swallow the frames after it.
+const headerBytes = 12
+
+const (
+	// pulseLength, in a header, marks a sign of life with nothing behind it.
+	pulseLength = math.MaxUint32
+	// A frame's buffer starts at no more than firstChunkBytes and grows by
+	// chunkGrowth when it is full, so a length alone cannot claim much memory.
+	firstChunkBytes = 256 << 10
+	chunkGrowth     = 4
+	// bufferBytes is the most that small frames share one system call.
+	bufferBytes = 64 << 10
+)
+
+var (
+	castagnoli  = crc32.MakeTable(crc32.Castagnoli)
+	errBadFrame = errors.New("damaged or oversized frame")
+	pulse       = appendHeader(nil, pulseLength, 0)
+)
+
+func checksum(b []byte) uint32 { return crc32.Checksum(b, castagnoli) }
+
+func appendHeader(b []byte, length, sum uint32) []byte {
+	b = binary.LittleEndian.AppendUint32(b, length)
+	b = binary.LittleEndian.AppendUint32(b, sum)
+	return binary.LittleEndian.AppendUint32(b, checksum(b[len(b)-8:]))
+}
+
+func appendHeaderOf(b, frame []byte) []byte {
+	return appendHeader(b, uint32(len(frame)), checksum(frame))
+}
+
+// frameReader reads frames of up to maxBytes, and nothing beyond them.
+type frameReader struct {
+	from     io.Reader
+	maxBytes uint32
+	header   [headerBytes]byte
+}
+
+// next returns the next frame, passing over pulses.
+func (r *frameReader) next() ([]byte, error) {
+	for {
+		if _, err := io.ReadFull(r.from, r.header[:]); err != nil {
+			return nil, err
+		}
+		length := binary.LittleEndian.Uint32(r.header[:])
+		switch {
+		case binary.LittleEndian.Uint32(r.header[8:]) != checksum(r.header[:8]):
+			return nil, errBadFrame
+		case length == pulseLength:
+			continue
+		case length > r.maxBytes:
+			return nil, errBadFrame
+		}
+		frame, err := readGrowing(r.from, int(length))
+		if err != nil {
+			return nil, err
+		}
+		if binary.LittleEndian.Uint32(r.header[4:]) != checksum(frame) {
+			return nil, errBadFrame
+		}
+		return frame, nil
+	}
+}
+
+func readGrowing(r io.Reader, length int) ([]byte, error) {
+	buf := make([]byte, min(length, firstChunkBytes))
+	for have := 0; ; {
+		if _, err := io.ReadFull(r, buf[have:]); err != nil {
+			return nil, err
+		}
+		if have = len(buf); have == length {
+			return buf, nil
+		}
+		grown := make([]byte, min(length, have*chunkGrowth))
+		copy(grown, buf)
+		buf = grown
+	}
+}
+
+// impatientReader fails a read that gets no byte at all within its patience.
+type impatientReader struct {
+	conn          net.Conn
+	patience      time.Duration // for the next read
+	laterPatience time.Duration
+}
+
+func (r *impatientReader) Read(b []byte) (int, error) {
+	if err := r.conn.SetReadDeadline(time.Now().Add(r.patience)); err != nil {
+		return 0, err
+	}
+	r.patience = r.laterPatience
+	return r.conn.Read(b)
+}

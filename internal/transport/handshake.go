@@ -1,0 +1,103 @@
+package transport
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+
+	"holdout/internal/cluster"
+	"holdout/internal/codec"
+)
+
+// formatVersion covers the frames and all the messages in them.
+const formatVersion = 1
+
+// magic opens a connection in both directions. A frame follows it: the
+// dialler's hello, and in answer the reason for a refusal, empty for none.
+// Every version must keep that, and keep the version first in the hello.
+const magic = "HOLDOUT\n"
+
+const (
+	maxGreetingBytes = 4 << 10
+	// streamLane, in a hello, asks for a raw stream.
+	streamLane Lane = 0xff
+)
+
+// ErrRefused reports a peer that was reached, and would not have the connection.
+var ErrRefused = errors.New("refused")
+
+var errForeign = errors.New("the other end does not speak Holdout's peer protocol")
+
+// hello says who is calling, and whom it expects to have reached.
+type hello struct {
+	version   uint64
+	clusterID string
+	from, to  cluster.Process
+	lane      Lane
+}
+
+func (h hello) encode() []byte {
+	b := binary.AppendUvarint(nil, h.version)
+	b = codec.AppendBytes(b, h.clusterID)
+	b = codec.AppendBytes(b, h.from)
+	b = codec.AppendBytes(b, h.to)
+	return append(b, byte(h.lane))
+}
+
+func decodeHello(b []byte) (hello, error) {
+	r := codec.NewReader(b)
+	h := hello{version: r.Uint()}
+	if r.Err() == nil && h.version != formatVersion {
+		return h, fmt.Errorf("the caller speaks format %d and the receiver format %d: run one version of holdout everywhere", h.version, formatVersion)
+	}
+	h.clusterID, h.from, h.to, h.lane = r.Text(), cluster.Process(r.Text()), cluster.Process(r.Text()), Lane(r.Byte())
+	return h, r.Finish()
+}
+
+func writeGreeting(w io.Writer, body []byte) error {
+	_, err := w.Write(append(appendHeaderOf([]byte(magic), body), body...))
+	return err
+}
+
+func readGreeting(r io.Reader) ([]byte, error) {
+	var got [len(magic)]byte
+	if _, err := io.ReadFull(r, got[:]); err != nil {
+		return nil, err
+	}
+	if string(got[:]) != magic {
+		return nil, errForeign
+	}
+	return (&frameReader{from: r, maxBytes: maxGreetingBytes}).next()
+}
+
+// introduce is the dialler's half of the handshake.
+func introduce(conn io.ReadWriter, h hello) error {
+	if err := writeGreeting(conn, h.encode()); err != nil {
+		return err
+	}
+	refusal, err := readGreeting(conn)
+	if err == nil && len(refusal) > 0 {
+		return fmt.Errorf("%w: %s", ErrRefused, refusal)
+	}
+	return err
+}
+
+// admit decodes a hello, or gives the reason to refuse it.
+func (n *Network) admit(greeting []byte) (hello, error) {
+	h, err := decodeHello(greeting)
+	switch {
+	case err != nil:
+	case h.clusterID != n.cluster.ID:
+		err = fmt.Errorf("%s belongs to another cluster than %.64q: check the addresses in the cluster file", n.self, h.clusterID)
+	case h.to != n.self:
+		err = fmt.Errorf("this is %s, not %.64q: use the same cluster file on every machine", n.self, h.to)
+	case n.peers[h.from] == nil:
+		err = fmt.Errorf("%s knows no process %.64q: use the same cluster file on every machine", n.self, h.from)
+	case h.lane == streamLane && n.streamHandler.Load() == nil:
+		err = fmt.Errorf("%s takes no streams", n.self)
+	case h.lane != streamLane && h.lane >= laneCount:
+		err = fmt.Errorf("there is no lane %d", h.lane)
+	}
+	return h, err
+}

@@ -1,0 +1,203 @@
+// Package transport carries frames and raw streams between the processes of a
+// cluster, over TCP.
+//
+// Frames to one peer on one lane arrive whole and in order, or not at all. Those
+// that are under way when a connection breaks are lost, and so are those that
+// wait too long for an unreachable peer: every protocol above resends by timeout.
+//
+// A connection carries frames one way, from the process that dialled it. A cut
+// gives no reset, so both ends send pulses, and each hangs up when it has waited
+// for the other's bytes in vain. Only waiting counts: a slow link that still
+// moves bytes is not silent, and a receiver whose handler blocks goes on pulsing.
+//
+// Sockets are made in two places, Listen and connect. All the rest sees only a
+// net.Conn, so those are where mutual TLS belongs, with admit checking the
+// sender's name against its certificate.
+package transport
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"net"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"holdout/internal/clock"
+	"holdout/internal/cluster"
+)
+
+// Lane is one of the separate connections to a peer, so that a heartbeat never
+// waits behind log entries.
+type Lane uint8
+
+const (
+	Control Lane = iota // small and urgent
+	Reads               // reads and their answers
+	Bulk                // batches, entries and effects
+	laneCount
+)
+
+// Handler takes a frame, which it then owns. Calls for one peer and lane never
+// overlap. It may block, which slows the sender, but must return once its
+// process is stopping, because Close waits for it.
+type Handler func(from cluster.Process, frame []byte)
+
+// timing holds the transport's durations, which tests shorten.
+type timing struct {
+	pulse   time.Duration // between signs of life on a connection
+	silence time.Duration // waiting this long for one ends the connection
+	stale   time.Duration // how long a frame waits for a connection
+	redial  time.Duration // between attempts to reach a peer
+	hasty   time.Duration // how long most attempts may take
+	patient time.Duration // how long one attempt at a time may take
+}
+
+var defaultTiming = timing{
+	pulse:   400 * time.Millisecond,
+	silence: 2 * time.Second,
+	stale:   time.Second,
+	redial:  125 * time.Millisecond,
+	hasty:   400 * time.Millisecond,
+	patient: 10 * time.Second,
+}
+
+// Network is one process's connections to all the others.
+type Network struct {
+	cluster *cluster.Cluster
+	self    cluster.Process
+	clock   clock.Clock
+	log     *slog.Logger
+	timing  timing
+	peers   map[cluster.Process]*peer // never changes
+
+	handler       Handler
+	serving       chan struct{} // closed once handler is set
+	streamHandler atomic.Pointer[func(cluster.Process, net.Conn)]
+	complaints    complaints
+
+	listener net.Listener
+	ctx      context.Context // ends with Close
+	stop     context.CancelFunc
+	spawning sync.Mutex // orders spawn against Close
+	running  sync.WaitGroup
+}
+
+// peer is the state of the lanes to and from one process.
+type peer struct {
+	name        cluster.Process
+	out         [laneCount]sender
+	in          [laneCount]receiver
+	unreachable atomic.Bool // as last logged
+}
+
+// Listen binds self's peer address. Frames that arrive wait for Serve.
+func Listen(c *cluster.Cluster, self cluster.Process, clk clock.Clock, log *slog.Logger) (*Network, error) {
+	return listen(c, self, clk, log, defaultTiming)
+}
+
+func listen(c *cluster.Cluster, self cluster.Process, clk clock.Clock, log *slog.Logger, t timing) (*Network, error) {
+	n := &Network{
+		cluster: c, self: self, clock: clk, log: log, timing: t,
+		peers:   make(map[cluster.Process]*peer),
+		serving: make(chan struct{}),
+	}
+	for _, name := range c.Processes() {
+		p := &peer{name: name}
+		for lane := range laneCount {
+			p.out[lane] = sender{network: n, peer: p, lane: lane, queue: newQueue(queueBytes[lane])}
+		}
+		n.peers[name] = p
+	}
+	if n.peers[self] == nil {
+		return nil, fmt.Errorf("the cluster file has no process %q", self)
+	}
+	var err error
+	if n.listener, err = net.Listen("tcp", c.Endpoint(self).Peer); err != nil {
+		return nil, fmt.Errorf("%s cannot listen for its peers: %w", self, err)
+	}
+	n.ctx, n.stop = context.WithCancel(context.Background())
+	n.spawn(n.accept)
+	return n, nil
+}
+
+// Serve starts delivering frames to h, and returns. Call it once.
+func (n *Network) Serve(h Handler) {
+	n.handler = h
+	close(n.serving)
+}
+
+// Send queues a frame, and never blocks. The frame must not change afterwards,
+// but may be sent to others too. It reports false if the frame was not taken:
+// the queue is full, the frame passes MaxFrameBytes, the cluster has no such
+// process, or the network is closed. True is no promise of delivery.
+func (n *Network) Send(to cluster.Process, lane Lane, frame []byte) bool {
+	p := n.peers[to]
+	if p == nil || len(frame) > MaxFrameBytes || n.ctx.Err() != nil {
+		return false
+	}
+	s := &p.out[lane]
+	s.started.Do(func() { n.spawn(s.run) })
+	return s.queue.push(frame, n.clock.Monotonic())
+}
+
+// Dial opens a raw stream to the peer's HandleStreams. The context bounds only
+// the opening. The caller sets its own deadlines, checks what it reads, and
+// closes the stream.
+func (n *Network) Dial(ctx context.Context, to cluster.Process) (net.Conn, error) {
+	if n.peers[to] == nil {
+		return nil, fmt.Errorf("the cluster file has no process %q", to)
+	}
+	ctx, cancel := context.WithTimeout(ctx, n.timing.patient)
+	defer cancel()
+	defer context.AfterFunc(n.ctx, cancel)()
+	return n.connect(ctx, to, streamLane)
+}
+
+// HandleStreams has h called, in a goroutine of its own, for each stream that a
+// peer opens. The stream is closed when h returns, or by Close.
+func (n *Network) HandleStreams(h func(from cluster.Process, conn net.Conn)) {
+	n.streamHandler.Store(&h)
+}
+
+// Close drops what is queued, ends every connection, and waits for handlers to
+// return. It may be called more than once.
+func (n *Network) Close() error {
+	n.spawning.Lock()
+	var err error
+	if n.ctx.Err() == nil {
+		n.stop()
+		err = n.listener.Close()
+	}
+	n.spawning.Unlock()
+	n.running.Wait()
+	return err
+}
+
+// spawn runs f in a goroutine that Close waits for, unless Close came first.
+func (n *Network) spawn(f func()) {
+	n.spawning.Lock()
+	defer n.spawning.Unlock()
+	if n.ctx.Err() == nil {
+		n.running.Go(f)
+	}
+}
+
+// complaints limits warnings that a misconfigured peer could cause many times a second.
+type complaints struct {
+	mu   sync.Mutex
+	next time.Duration
+}
+
+const complainEvery = 10 * time.Second
+
+func (n *Network) complain(message string, args ...any) {
+	c := &n.complaints
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if now := n.clock.Monotonic(); now >= c.next {
+		c.next = now + complainEvery
+		n.log.Warn(message, args...)
+	}
+}

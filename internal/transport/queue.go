@@ -1,0 +1,82 @@
+package transport
+
+import (
+	"sync"
+	"time"
+)
+
+// queueBytes is where each lane's queue to one peer stops taking frames.
+var queueBytes = [laneCount]int{Control: 4 << 20, Reads: 32 << 20, Bulk: 64 << 20}
+
+// frameOverheadBytes is charged for each queued frame, to bound tiny ones too.
+const frameOverheadBytes = 64
+
+// queue holds the frames that wait for one connection. It takes a frame of any
+// size while it is under its limit, so it may pass the limit by one frame: a
+// stricter rule would let a stream of small frames starve a large one.
+type queue struct {
+	limitBytes int
+	filled     chan struct{} // signalled when the queue stops being empty
+
+	mu     sync.Mutex
+	frames []queued
+	bytes  int
+}
+
+type queued struct {
+	frame []byte
+	since time.Duration
+}
+
+func newQueue(limitBytes int) *queue {
+	return &queue{limitBytes: limitBytes, filled: make(chan struct{}, 1)}
+}
+
+func (q *queue) push(frame []byte, now time.Duration) bool {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	if q.bytes >= q.limitBytes {
+		return false
+	}
+	if len(q.frames) == 0 {
+		select {
+		case q.filled <- struct{}{}:
+		default:
+		}
+	}
+	q.frames = append(q.frames, queued{frame, now})
+	q.bytes += len(frame) + frameOverheadBytes
+	return true
+}
+
+// take moves about a buffer's worth of the oldest frames to batch.
+func (q *queue) take(batch [][]byte) [][]byte {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	for until := q.bytes - bufferBytes; len(q.frames) > 0 && q.bytes > until; {
+		batch = append(batch, q.pop())
+	}
+	return batch
+}
+
+// expire drops the frames queued before a time, and reports whether any are left.
+func (q *queue) expire(before time.Duration) bool {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	for len(q.frames) > 0 && q.frames[0].since < before {
+		q.pop()
+	}
+	return len(q.frames) > 0
+}
+
+func (q *queue) pop() []byte {
+	frame := q.frames[0].frame
+	q.frames[0] = queued{}
+	if len(q.frames) == 1 {
+		q.frames = q.frames[:0] // a queue that keeps up reuses one slot
+	} else {
+		q.frames = q.frames[1:]
+	}
+	q.bytes -= len(frame) + frameOverheadBytes
+	return frame
+}

@@ -1,0 +1,134 @@
+package transport
+
+import (
+	"bufio"
+	"context"
+	"errors"
+	"net"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"holdout/internal/cluster"
+)
+
+// maxHandshakes bounds the connections that have not yet said who they are.
+const maxHandshakes = 1024
+
+// receiver keeps one lane's frames from one peer in order across connections.
+//
+// A sender uses a connection only after it was admitted, and dials the next only
+// after giving that one up. So of the connections that carry frames, the one
+// admitted later carries the later ones, and once it has delivered, what is
+// still in the buffers of an earlier one must be dropped.
+type receiver struct {
+	admitted atomic.Uint64 // numbers the connections
+
+	mu      sync.Mutex // held during delivery
+	current uint64
+}
+
+// deliver reports false if the connection has been superseded.
+func (r *receiver) deliver(connection uint64, h Handler, from cluster.Process, frame []byte) bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if connection < r.current {
+		return false
+	}
+	r.current = connection
+	h(from, frame)
+	return true
+}
+
+func (n *Network) accept() {
+	handshakes := make(chan struct{}, maxHandshakes)
+	for {
+		handshakes <- struct{}{}
+		conn, err := n.listener.Accept()
+		if errors.Is(err, net.ErrClosed) {
+			return
+		}
+		if err != nil { // out of file descriptors, most likely
+			n.complain("cannot accept a connection", "error", err)
+			time.Sleep(n.timing.redial)
+			<-handshakes
+			continue
+		}
+		ctx, hangUp := context.WithCancel(n.ctx)
+		context.AfterFunc(ctx, func() { conn.Close() })
+		n.running.Go(func() {
+			defer hangUp()
+			h, err := n.greet(conn)
+			<-handshakes
+			if err == nil {
+				n.serve(ctx, conn, h)
+			}
+		})
+	}
+}
+
+// greet reads the caller's hello, and tells it if it is refused.
+func (n *Network) greet(conn net.Conn) (hello, error) {
+	if err := conn.SetDeadline(time.Now().Add(n.timing.patient)); err != nil {
+		return hello{}, err
+	}
+	greeting, err := readGreeting(conn)
+	var h hello
+	if err == nil {
+		if h, err = n.admit(greeting); err == nil {
+			return h, conn.SetDeadline(time.Time{})
+		}
+	} else if !errors.Is(err, errForeign) {
+		return h, err // the caller gave up, as overlapping attempts do
+	}
+	n.complain("refused a connection", "from", conn.RemoteAddr().String(), "reason", err)
+	return h, errors.Join(err, writeGreeting(conn, []byte(err.Error())))
+}
+
+// serve welcomes an admitted caller, and returns when it is done with it.
+func (n *Network) serve(ctx context.Context, conn net.Conn, h hello) {
+	if h.lane == streamLane {
+		if writeGreeting(conn, nil) == nil {
+			(*n.streamHandler.Load())(h.from, conn)
+		}
+		return
+	}
+	lane := &n.peers[h.from].in[h.lane]
+	connection := lane.admitted.Add(1) // before the welcome: see receiver
+	if writeGreeting(conn, nil) != nil {
+		return
+	}
+	n.spawn(func() { n.sendPulses(ctx, conn) })
+	select {
+	case <-n.serving:
+	case <-ctx.Done():
+		return
+	}
+	// The first byte takes a round trip. Later ones keep the pulses' pace, however long the link is.
+	socket := &impatientReader{conn, n.timing.patient, n.timing.silence}
+	frames := frameReader{from: bufio.NewReaderSize(socket, bufferBytes), maxBytes: MaxFrameBytes}
+	for {
+		frame, err := frames.next()
+		if errors.Is(err, errBadFrame) {
+			n.complain("dropped a connection", "peer", h.from, "reason", err)
+		}
+		if err != nil || ctx.Err() != nil || !lane.deliver(connection, n.handler, h.from, frame) {
+			return
+		}
+	}
+}
+
+func (n *Network) sendPulses(ctx context.Context, conn net.Conn) {
+	pulses := time.NewTicker(n.timing.pulse)
+	defer pulses.Stop()
+	for {
+		select {
+		case <-pulses.C:
+			if _, err := conn.Write(pulse); err != nil {
+				return
+			}
+		case <-ctx.Done():
+			return
+		}
+	}
+}

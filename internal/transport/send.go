@@ -1,0 +1,178 @@
+package transport
+
+import (
+	"bufio"
+	"context"
+	"errors"
+	"net"
+	"sync"
+	"time"
+)
+
+// sender moves one lane's frames to one peer. It starts with the first frame,
+// and dials only while frames are waiting.
+type sender struct {
+	network *Network
+	peer    *peer
+	lane    Lane
+	queue   *queue
+	started sync.Once
+	pace    time.Time // no attempt starts before this
+}
+
+func (s *sender) run() {
+	for s.awaitFrames() {
+		if conn := s.establish(); conn != nil {
+			s.pump(conn)
+		}
+	}
+}
+
+// freshFrames drops what has waited too long for a connection, and reports
+// whether anything is left. By now its sender has resent it or given up.
+func (s *sender) freshFrames() bool {
+	return s.queue.expire(s.network.clock.Monotonic() - s.network.timing.stale)
+}
+
+// awaitFrames reports false once the network is closed.
+func (s *sender) awaitFrames() bool {
+	for s.network.ctx.Err() == nil {
+		if s.freshFrames() {
+			return true
+		}
+		select {
+		case <-s.queue.filled:
+		case <-s.network.ctx.Done():
+		}
+	}
+	return false
+}
+
+// attempt is the outcome of one try at connecting.
+type attempt struct {
+	conn    net.Conn
+	err     error
+	patient bool
+}
+
+// establish connects, or returns nil when there is no more reason to.
+//
+// An attempt made during a cut may hang long after the heal, as TCP backs off.
+// So attempts overlap: a steady run of hasty ones notices a heal at once, and
+// one patient one at a time gets through a link that is merely slow.
+func (s *sender) establish() net.Conn {
+	n := s.network
+	ctx, cancel := context.WithCancel(n.ctx)
+	defer cancel()
+	attempts := make(chan attempt)
+	next := time.NewTimer(time.Until(s.pace))
+	defer next.Stop()
+	began, patientRunning := time.Now(), false
+	for {
+		select {
+		case <-ctx.Done():
+			return nil
+		case <-next.C:
+			next.Reset(n.timing.redial)
+			if s.freshFrames() {
+				s.pace = time.Now().Add(n.timing.redial)
+				patient := !patientRunning
+				patientRunning = true
+				n.spawn(func() { s.try(ctx, patient, attempts) })
+			} else if !patientRunning {
+				return nil
+			}
+		case a := <-attempts:
+			if a.err == nil {
+				s.reportReached()
+				return a.conn
+			}
+			patientRunning = patientRunning && !a.patient
+			s.reportFailure(a.err, time.Since(began))
+		}
+	}
+}
+
+func (s *sender) try(ctx context.Context, patient bool, outcome chan<- attempt) {
+	limit := s.network.timing.hasty
+	if patient {
+		limit = s.network.timing.patient
+	}
+	limited, cancel := context.WithTimeout(ctx, limit)
+	defer cancel()
+	conn, err := s.network.connect(limited, s.peer.name, s.lane)
+	select {
+	case outcome <- attempt{conn, err, patient}:
+	case <-ctx.Done():
+		if err == nil {
+			conn.Close()
+		}
+	}
+}
+
+// reportFailure logs an outage once, and not at all if it is as short as a restart.
+func (s *sender) reportFailure(err error, lasted time.Duration) {
+	n := s.network
+	if errors.Is(err, ErrRefused) || errors.Is(err, errForeign) {
+		n.complain("a peer will not have this process", "peer", s.peer.name, "error", err)
+	} else if lasted > n.timing.silence && !s.peer.unreachable.Swap(true) {
+		n.log.Info("cannot reach a peer; still trying", "peer", s.peer.name, "error", err)
+	}
+}
+
+func (s *sender) reportReached() {
+	if s.peer.unreachable.Swap(false) {
+		s.network.log.Info("reached a peer again", "peer", s.peer.name)
+	}
+}
+
+// pump writes frames until the connection fails or falls silent. Writes have no
+// deadline: while the receiver pulses, a blocked write is back-pressure.
+func (s *sender) pump(conn net.Conn) {
+	n := s.network
+	ctx, hangUp := context.WithCancel(n.ctx)
+	defer hangUp()
+	context.AfterFunc(ctx, func() { conn.Close() })
+	n.spawn(func() {
+		defer hangUp()
+		awaitSilence(&impatientReader{conn, n.timing.silence, n.timing.silence})
+	})
+
+	pulses := time.NewTicker(n.timing.pulse)
+	defer pulses.Stop()
+	// A bufio.Writer keeps its first error, so not every write needs checking.
+	w := bufio.NewWriterSize(conn, bufferBytes)
+	header := make([]byte, 0, headerBytes)
+	var batch [][]byte
+	for ctx.Err() == nil {
+		if batch = s.queue.take(batch[:0]); len(batch) > 0 {
+			for _, frame := range batch {
+				w.Write(appendHeaderOf(header, frame))
+				if _, err := w.Write(frame); err != nil {
+					return
+				}
+			}
+			clear(batch)
+			continue
+		}
+		if w.Flush() != nil {
+			return
+		}
+		select {
+		case <-s.queue.filled:
+		case <-pulses.C:
+			w.Write(pulse)
+		case <-ctx.Done():
+		}
+	}
+}
+
+// awaitSilence consumes the receiver's pulses until they stop.
+func awaitSilence(r *impatientReader) {
+	buf := make([]byte, 16*headerBytes)
+	for {
+		if _, err := r.Read(buf); err != nil {
+			return
+		}
+	}
+}
