@@ -1,0 +1,83 @@
+package engine
+
+import (
+	"encoding/binary"
+
+	"holdout/internal/codec"
+)
+
+// account is the record of an account.
+//
+// Invariant: held is not negative, and available + held fits an int64. A credit
+// is judged against that sum, not against available alone. So there is always
+// room to return a hold, and a release or an expiry cannot fail.
+type account struct {
+	exists    bool
+	unlimited bool
+	available int64
+	held      int64
+}
+
+var (
+	replyNoFunds       = Error("NOFUNDS the payer lacks the amount")
+	replyNoAccount     = Error("NOACCOUNT an account is unknown")
+	replyMoneyOverflow = Error("ERR a balance would overflow")
+)
+
+func (m *machine) account(key []byte) account {
+	record := m.read(key)
+	if record == nil {
+		return account{}
+	}
+	r := codec.NewReader(record)
+	a := account{exists: true, unlimited: r.Bool(), available: r.Int(), held: r.Int()}
+	mustBeWhole(r, key, record)
+	return a
+}
+
+func (m *machine) putAccount(key []byte, a account) {
+	var space [1 + 2*binary.MaxVarintLen64]byte
+	b := codec.AppendBool(space[:0], a.unlimited)
+	m.write(key, codec.AppendInt(codec.AppendInt(b, a.available), a.held), nil, 0)
+}
+
+func (a account) affords(amount int64) bool { return a.unlimited || a.available >= amount }
+
+// The methods that move money report false on an overflow, and the account must then be discarded.
+
+func (a *account) debit(amount int64) (ok bool) {
+	a.available, ok = add(a.available, -amount)
+	return ok
+}
+
+func (a *account) credit(amount int64) bool {
+	_, ok := add(a.available+a.held, amount)
+	a.available += amount
+	return ok
+}
+
+func (a *account) reserve(amount int64) (ok bool) {
+	a.held, ok = add(a.held, amount)
+	return ok && a.debit(amount)
+}
+
+func (m *machine) open(key []byte, balance int64, unlimited bool) Reply {
+	if m.read(key) != nil {
+		return Integer(0)
+	}
+	m.putAccount(key, account{unlimited: unlimited, available: balance})
+	return Integer(1)
+}
+
+func (m *machine) balance(keys list) Reply {
+	n := keys.left
+	all := make([]Reply, 3*n) // the pairs follow the list, to allocate once
+	for i := range n {
+		if a := m.account(keys.bytes()); a.exists {
+			pair := all[n+2*i:][:2:2]
+			pair[0], pair[1] = Integer(a.available), Integer(a.held)
+			all[i] = Array(pair...)
+		}
+	}
+	return Array(all[:n:n]...)
+}

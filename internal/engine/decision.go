@@ -1,0 +1,148 @@
+package engine
+
+import (
+	"encoding/binary"
+	"strconv"
+	"time"
+
+	"holdout/internal/codec"
+)
+
+// state is what became of an id. The numbers are stored: add only at the end.
+type state uint8
+
+const (
+	stateUnknown state = iota // no record
+	statePosted
+	stateNoFunds   // a refused transfer or hold
+	stateNoAccount // likewise
+	stateVoided    // released before any HOLD arrived
+	stateHeld      // this state and those below are of granted holds
+	stateCaptured
+	stateReleased
+	stateExpired
+)
+
+// stateNames are as LOOKUP gives them.
+var stateNames = [...]string{
+	statePosted: "posted", stateNoFunds: "refused", stateNoAccount: "refused", stateVoided: "released",
+	stateHeld: "held", stateCaptured: "captured", stateReleased: "released", stateExpired: "expired",
+}
+
+func (s state) granted() bool { return s >= stateHeld }
+
+// decision is the record of an id. These are most of the data, so it keeps
+// only what a repeat needs: about 21 bytes for a transfer.
+type decision struct {
+	state     state
+	arguments fingerprint
+	balance   int64 // the first reply, unless that was a refusal
+	forgetAt  int64 // in Unix seconds; zero while held
+
+	// Of a granted hold.
+	amount   int64
+	captured int64
+
+	// While held.
+	deadline deadline
+	from, to []byte // the accounts' keys
+}
+
+func decodeDecision(key, record []byte) (d decision) {
+	if record == nil {
+		return d
+	}
+	r := codec.NewReader(record)
+	if d.state = state(r.Byte()); d.state == stateUnknown || d.state > stateExpired {
+		r.Fail()
+	}
+	for i := range d.arguments {
+		d.arguments[i] = r.Byte()
+	}
+	d.balance, d.forgetAt = r.Int(), r.Int()
+	if d.state.granted() {
+		d.amount, d.captured = r.Int(), r.Int()
+	}
+	if d.state == stateHeld {
+		d.deadline, d.from, d.to = deadline(r.Int()), r.Bytes(), r.Bytes()
+	}
+	mustBeWhole(r, key, record)
+	return d
+}
+
+func (d decision) append(b []byte) []byte {
+	b = append(append(b, byte(d.state)), d.arguments[:]...)
+	b = codec.AppendInt(codec.AppendInt(b, d.balance), d.forgetAt)
+	if d.state.granted() {
+		b = codec.AppendInt(codec.AppendInt(b, d.amount), d.captured)
+	}
+	if d.state == stateHeld {
+		b = codec.AppendBytes(codec.AppendBytes(codec.AppendInt(b, d.deadline), d.from), d.to)
+	}
+	return b
+}
+
+func (d decision) due() Time {
+	if d.state == stateHeld {
+		return d.deadline.due()
+	}
+	return Time(d.forgetAt) * Time(time.Second)
+}
+
+// decision reads an id. It stays decided until a sweep removes it, even past its retention.
+func (m *machine) decision(key []byte) decision { return decodeDecision(key, m.read(key)) }
+
+// decide records an id. Unless it is now held, its retention starts.
+func (m *machine) decide(key []byte, d decision) {
+	if d.state != stateHeld {
+		d.forgetAt = int64(m.now.add(m.idRetention).add(time.Second)) / int64(time.Second)
+	}
+	var space [16 * binary.MaxVarintLen64]byte
+	m.write(key, d.append(space[:0]), nil, d.due())
+}
+
+var replyIDConflict = Error("IDCONFLICT the id was used with other arguments")
+
+// outcome is the reply to the TRANSFER or HOLD that decided the id.
+func (d decision) outcome() Reply {
+	switch d.state {
+	case stateNoFunds:
+		return replyNoFunds
+	case stateNoAccount:
+		return replyNoAccount
+	}
+	return Integer(d.balance)
+}
+
+// repeat answers a TRANSFER or HOLD whose id is already decided.
+func (d decision) repeat(arguments fingerprint) Reply {
+	if d.state == stateVoided || d.arguments != arguments {
+		return replyIDConflict
+	}
+	return d.outcome()
+}
+
+// describe answers LOOKUP. All values are strings, as in a Redis hash.
+func (d decision) describe() Reply {
+	if d.state == stateUnknown {
+		return Nil()
+	}
+	var pairs []Reply
+	field := func(name, value string) { pairs = append(pairs, Bulk([]byte(name)), Bulk([]byte(value))) }
+	field("state", stateNames[d.state])
+	if d.state.granted() {
+		field("amount", strconv.FormatInt(d.amount, 10))
+	}
+	switch d.state {
+	case stateNoFunds:
+		field("reason", "NOFUNDS")
+	case stateNoAccount:
+		field("reason", "NOACCOUNT")
+	case stateCaptured:
+		field("captured", strconv.FormatInt(d.captured, 10))
+	case stateHeld:
+		field("from", string(d.from[1:]))
+		field("to", string(d.to[1:]))
+	}
+	return Map(pairs...)
+}

@@ -1,0 +1,122 @@
+package engine
+
+import (
+	"fmt"
+	"slices"
+
+	"holdout/internal/codec"
+)
+
+// Effect is the new state of one key.
+type Effect struct {
+	Key   []byte
+	Value []byte // nil deletes the key
+	Due   Time   // when to nominate the key for a Sweep, instead of any earlier Due; zero for never
+}
+
+// Entry is the payload of a log entry. It is valid only right after the entry
+// that it was computed on.
+type Entry struct {
+	Time    Time     // not before any stamp in it, and before every later stamp
+	Writes  uint64   // client writes executed since the cluster was made
+	Effects []Effect // at most one for a key
+}
+
+// entryFormat opens every entry, so that a later format can be told apart.
+const entryFormat = 1
+
+// effectOverhead bounds the encoding of an effect without its key and value.
+const effectOverhead = 18
+
+// Size bounds the length of the effect's encoding.
+func (e Effect) Size() int { return effectOverhead + len(e.Key) + len(e.Value) }
+
+// Append appends the encoding of e.
+func (e Entry) Append(b []byte) []byte {
+	b = append(b, entryFormat)
+	b = codec.AppendInt(b, e.Time)
+	b = codec.AppendUint(b, e.Writes)
+	return AppendEffects(b, e.Effects)
+}
+
+// DecodeEntry decodes what Append wrote. Keys and values alias data, so
+// splitting an entry among stores copies none of them.
+func DecodeEntry(data []byte) (Entry, error) {
+	r := codec.NewReader(data)
+	e := readHeader(r)
+	e.Effects = ReadEffects(r)
+	if err := r.Finish(); err != nil {
+		return Entry{}, fmt.Errorf("log entry: %w", err)
+	}
+	return e, nil
+}
+
+// DecodeEntryHeader decodes Time and Writes only, in constant time.
+func DecodeEntryHeader(data []byte) (Entry, error) {
+	r := codec.NewReader(data)
+	e := readHeader(r)
+	if err := r.Err(); err != nil {
+		return Entry{}, fmt.Errorf("log entry: %w", err)
+	}
+	return e, nil
+}
+
+func readHeader(r *codec.Reader) Entry {
+	if r.Byte() != entryFormat {
+		r.Fail()
+	}
+	return Entry{Time: Time(r.Int()), Writes: r.Uint()}
+}
+
+// What follows the key of an encoded effect.
+const (
+	hasValue = 1 << iota
+	hasDue
+)
+
+// AppendEffects appends the encoding of a list of effects.
+func AppendEffects(b []byte, effects []Effect) []byte {
+	size := 0
+	for i := range effects {
+		size += effects[i].Size()
+	}
+	b = codec.AppendUint(slices.Grow(b, size), len(effects))
+	for i := range effects {
+		e := &effects[i]
+		b = append(codec.AppendBytes(b, e.Key), 0)
+		parts := len(b) - 1
+		if e.Value != nil {
+			b[parts] |= hasValue
+			b = codec.AppendBytes(b, e.Value)
+		}
+		if e.Due != 0 {
+			b[parts] |= hasDue
+			b = codec.AppendUint(b, uint64(e.Due))
+		}
+	}
+	return b
+}
+
+// ReadEffects decodes what AppendEffects wrote. The result aliases the input.
+func ReadEffects(r *codec.Reader) []Effect {
+	n := r.Count()
+	if n == 0 {
+		return nil
+	}
+	effects := make([]Effect, n)
+	for i := range effects {
+		e := &effects[i]
+		e.Key = r.Bytes()
+		parts := r.Byte()
+		if parts&hasValue != 0 {
+			e.Value = r.Bytes()
+		}
+		if parts&hasDue != 0 {
+			e.Due = Time(r.Uint())
+		}
+		if parts > hasValue|hasDue {
+			r.Fail()
+		}
+	}
+	return effects
+}

@@ -1,0 +1,97 @@
+package engine
+
+import (
+	"fmt"
+	"time"
+)
+
+// Executor runs commands in order and gathers their effects into log entries.
+// It serves one leader for one term, from one goroutine.
+//
+// It sees its base View with the unfinished entry on top. After Finish it has
+// forgotten that entry's effects: the base must show them from then on.
+type Executor struct {
+	machine
+	wall    Time
+	writes  uint64
+	scratch []byte // for encoding a batch's replies
+}
+
+// NewExecutor continues the log after the entry whose Time and Writes are in
+// last. Ids will be remembered for idRetention from when they settle.
+func NewExecutor(base View, last Entry, idRetention time.Duration) *Executor {
+	return &Executor{machine: machine{base: base, now: last.Time, idRetention: idRetention}, writes: last.Writes}
+}
+
+// Advance tells the time by the leader's wall clock. The log's time follows it
+// forward, and creeps on by a nanosecond a command while the clock is behind.
+func (x *Executor) Advance(wall Time) { x.wall = wall }
+
+// Time is the latest stamp.
+func (x *Executor) Time() Time { return x.now }
+
+func (x *Executor) stamp() { x.now = max(x.now+1, x.wall) }
+
+// Lookup implements View, with the unfinished entry included.
+func (x *Executor) Lookup(key []byte) ([]byte, bool) { return x.view(key) }
+
+// Size bounds the encoding of the unfinished entry's effects. It is zero if there are none.
+func (x *Executor) Size() int { return x.changes.size }
+
+// Run runs one command outside any stream, such as a Sweep.
+// Missing, with x as its View, must have listed nothing for it just before.
+func (x *Executor) Run(c Command) Reply { return x.run(c, maxBatchBytes) }
+
+// Finish closes the entry, which may be empty, and begins the next. The effects are the caller's to keep.
+func (x *Executor) Finish() Entry {
+	x.stamp()
+	return Entry{Time: x.now, Writes: x.writes, Effects: x.changes.take()}
+}
+
+// A short command can write much: EXPIRE rewrites a whole value. These limits
+// keep the entry of one batch well inside a frame.
+const (
+	maxWriteBytes = MaxBytes + 4<<20 // of one command: its values, and their records' headers
+	maxBatchBytes = MaxBytes + maxWriteBytes
+)
+
+var (
+	// ReplyTooLarge answers a command whose reply would pass MaxBytes.
+	ReplyTooLarge  = Error(fmt.Sprintf("ERR a command or MULTI may read and write up to %d bytes: split it", MaxBytes))
+	replyBatchFull = Error("UNAVAILABLE overload: too many large values at once; send it again")
+)
+
+// run runs c whole or not at all. Its effects and reply must fit in room bytes.
+func (x *Executor) run(c Command, room int) Reply {
+	x.stamp()
+	defer x.changes.commit()
+	before := x.changes.save()
+	reply := x.execute(c)
+	replied, written := reply.Size(), x.changes.size-before.size
+	switch {
+	case replied > MaxBytes || written > maxWriteBytes:
+		reply = ReplyTooLarge
+	case replied+written > room:
+		reply = replyBatchFull
+	default:
+		if !c.ReadOnly() && opcode(c.body[0]) != opSweep {
+			x.writes++
+		}
+		return reply
+	}
+	x.changes.rollBack(before)
+	return reply
+}
+
+// Evaluate answers a read-only command from a view of one position, whose time
+// is now. Missing must list nothing for it.
+func Evaluate(c Command, view View, now Time) Reply {
+	if !c.ReadOnly() {
+		panic(fmt.Sprintf("engine: evaluating a write, opcode %d", c.body[0]))
+	}
+	m := machine{base: view, now: now}
+	if reply := m.execute(c); reply.Size() <= MaxBytes {
+		return reply
+	}
+	return ReplyTooLarge
+}

@@ -1,0 +1,110 @@
+package engine
+
+import "fmt"
+
+var (
+	replyNoHold       = Error("NOHOLD the id is not a hold that was granted")
+	replyAboveTheHold = Error("ERR the amount is above that of the hold")
+)
+
+func replySettled(s state) Reply { return Error("SETTLED the hold is already " + stateNames[s]) }
+
+func (m *machine) hold(o operation) Reply {
+	id, from, to := o.keys.bytes(), o.keys.bytes(), o.keys.bytes()
+	amount, ms := o.numbers.number(), o.numbers.number()
+	d := decision{arguments: fingerprint(o.values.bytes())}
+	if first := m.decision(id); first.state == stateVoided {
+		return replySettled(first.state)
+	} else if first.state != stateUnknown {
+		return first.repeat(d.arguments)
+	}
+	if ms != 0 {
+		var ok bool
+		if d.deadline, ok = deadlineAfter(m.now, ms); !ok {
+			return invalidExpiry("hold")
+		}
+	}
+	switch payer := m.account(from); {
+	case !payer.exists || m.read(to) == nil:
+		d.state = stateNoAccount
+	case !payer.affords(amount):
+		d.state = stateNoFunds
+	case !payer.reserve(amount):
+		return replyMoneyOverflow
+	default:
+		m.putAccount(from, payer)
+		d.state, d.balance, d.amount, d.from, d.to = stateHeld, payer.available, amount, from, to
+	}
+	m.decide(id, d)
+	return d.outcome()
+}
+
+// currentHold reads an id, first expiring it if it is a hold past its deadline
+// that no sweep has reached. So a late capture never succeeds.
+func (m *machine) currentHold(id []byte) decision {
+	d := m.decision(id)
+	if d.state == stateHeld && d.deadline.passed(m.now) {
+		return m.settle(id, d, stateExpired)
+	}
+	return d
+}
+
+// settle ends an open hold, and returns to the payer what was not captured.
+func (m *machine) settle(id []byte, d decision, as state) decision {
+	payer := m.account(d.from)
+	if payer.held < d.amount {
+		panic(fmt.Sprintf("engine: hold %q is for %d, but account %q holds %d", id, d.amount, d.from, payer.held))
+	}
+	payer.held -= d.amount
+	payer.available += d.amount - d.captured
+	m.putAccount(d.from, payer)
+	d.state = as
+	m.decide(id, d)
+	return d
+}
+
+// capture takes amount, or the whole hold if that is zero.
+func (m *machine) capture(id []byte, amount int64) Reply {
+	d := m.currentHold(id)
+	if amount == 0 {
+		amount = d.amount
+	}
+	switch {
+	case d.state == stateCaptured && d.captured == amount:
+		return Integer(amount)
+	case d.state != stateHeld:
+		return notOpen(d.state)
+	case amount > d.amount:
+		return replyAboveTheHold
+	}
+	payee := m.account(d.to)
+	if !payee.credit(amount) {
+		return replyMoneyOverflow
+	}
+	m.putAccount(d.to, payee)
+	d.captured = amount
+	m.settle(id, d, stateCaptured)
+	return Integer(amount)
+}
+
+func (m *machine) release(id []byte) Reply {
+	d := m.currentHold(id)
+	switch d.state {
+	case stateUnknown:
+		m.decide(id, decision{state: stateVoided})
+	case stateHeld:
+		m.settle(id, d, stateReleased)
+	case stateReleased, stateVoided: // a repeat
+	default:
+		return notOpen(d.state)
+	}
+	return Integer(d.amount)
+}
+
+// notOpen refuses to settle an id that is not an open hold.
+func notOpen(s state) Reply {
+	if s.granted() || s == stateVoided {
+		return replySettled(s)
+	}
+	return replyNoHold
+}

@@ -1,0 +1,177 @@
+package engine
+
+import "strconv"
+
+var (
+	replyTypeString = Status("string")
+	replyTypeNone   = Status("none")
+	replyOverflow   = Error("ERR increment or decrement would overflow")
+)
+
+// describe answers the commands that read one key.
+func (m *machine) describe(code opcode, it item) Reply {
+	switch code {
+	case opStrlen:
+		return Integer(int64(len(it.value)))
+	case opType:
+		if it.live {
+			return replyTypeString
+		}
+		return replyTypeNone
+	case opTTL:
+		return m.timeToLive(it, 1000)
+	case opPTTL:
+		return m.timeToLive(it, 1)
+	}
+	return it.reply()
+}
+
+// timeToLive rounds to the nearest multiple of unit, which is in milliseconds.
+func (m *machine) timeToLive(it item, unit int64) Reply {
+	switch {
+	case !it.live:
+		return Integer(-2)
+	case it.deadline == 0:
+		return Integer(-1)
+	}
+	return Integer((int64(it.deadline) - m.now.millis() + unit/2) / unit)
+}
+
+func (m *machine) mget(keys list) Reply {
+	values := make([]Reply, keys.left)
+	for i := range values {
+		values[i] = m.item(keys.bytes()).reply()
+	}
+	return Array(values...)
+}
+
+func (m *machine) countLive(keys list) (live int64) {
+	for keys.left > 0 {
+		if m.item(keys.bytes()).live {
+			live++
+		}
+	}
+	return live
+}
+
+// setReads are the options that make SET look at what it replaces. Without them it needs no fetch.
+const setReads = flagNX | flagXX | flagGet | flagKeepTTL
+
+func (m *machine) set(key, value []byte, f flags, ms int64) Reply {
+	until := deadline(ms)
+	if ms != 0 && !f.has(flagAbsolute) {
+		var ok bool
+		if until, ok = deadlineAfter(m.now, ms); !ok {
+			return invalidExpiry("set")
+		}
+	}
+	var old item
+	if f.has(setReads) {
+		old = m.item(key)
+	}
+	if f.has(flagKeepTTL) {
+		until = old.deadline
+	}
+	refused := f.has(flagNX) && old.live || f.has(flagXX) && !old.live
+	if !refused {
+		m.putValue(key, value, until)
+	}
+	switch {
+	case f.has(flagGet):
+		return old.reply()
+	case refused:
+		return Nil()
+	}
+	return OK
+}
+
+func (m *machine) mset(keys, values list) {
+	for keys.left > 0 {
+		m.putValue(keys.bytes(), values.bytes(), 0)
+	}
+}
+
+func (m *machine) msetnx(keys, values list) Reply {
+	free := m.countLive(keys) == 0
+	if free {
+		m.mset(keys, values)
+	}
+	return boolean(free)
+}
+
+// remove deletes a key if it is live, and returns what it was.
+func (m *machine) remove(key []byte) item {
+	old := m.item(key)
+	if old.live {
+		m.putItem(key, item{changed: m.now})
+	}
+	return old
+}
+
+func (m *machine) del(keys list) Reply {
+	var removed int64
+	for keys.left > 0 {
+		if m.remove(keys.bytes()).live {
+			removed++
+		}
+	}
+	return Integer(removed)
+}
+
+func (m *machine) incrBy(key []byte, by int64) Reply {
+	old := m.item(key)
+	n, ok := int64(0), true
+	if old.live {
+		if n, ok = parseInteger(old.value); !ok {
+			return replyNotInteger
+		}
+	}
+	if n, ok = add(n, by); !ok {
+		return replyOverflow
+	}
+	var digits [20]byte
+	m.putValue(key, strconv.AppendInt(digits[:0], n, 10), old.deadline)
+	return Integer(n)
+}
+
+// add is a + b, unless that overflows.
+func add(a, b int64) (int64, bool) {
+	sum := a + b
+	return sum, (sum > a) == (b > 0)
+}
+
+func (m *machine) expire(key []byte, f flags, ms int64) Reply {
+	until, ok := deadlineAfter(m.now, ms)
+	switch {
+	case !ok && f.has(flagSeconds):
+		return invalidExpiry("expire")
+	case !ok:
+		return invalidExpiry("pexpire")
+	}
+	old := m.item(key)
+	if !old.live || !mayExpire(f, old.deadline, until) {
+		return Integer(0)
+	}
+	if ms <= 0 {
+		m.remove(key)
+	} else {
+		m.putValue(key, old.value, until)
+	}
+	return Integer(1)
+}
+
+// mayExpire applies NX, XX, GT and LT. No deadline counts as an infinite one.
+func mayExpire(f flags, old, until deadline) bool {
+	if old == 0 {
+		return !f.has(flagXX | flagGT)
+	}
+	return !f.has(flagNX) && (!f.has(flagGT) || until > old) && (!f.has(flagLT) || until < old)
+}
+
+func (m *machine) persist(key []byte) Reply {
+	old := m.item(key)
+	if old.deadline != 0 {
+		m.putValue(key, old.value, 0)
+	}
+	return boolean(old.deadline != 0)
+}

@@ -1,0 +1,102 @@
+package engine
+
+import (
+	"fmt"
+	"time"
+
+	"holdout/internal/codec"
+)
+
+// machine is what a command sees while it runs.
+type machine struct {
+	base        View
+	now         Time // the command's stamp
+	idRetention time.Duration
+	changes     changes
+	arena       arena
+}
+
+func (m *machine) view(key []byte) ([]byte, bool) {
+	if value, changed := m.changes.get(key); changed {
+		return value, true
+	}
+	return m.base.Lookup(key)
+}
+
+// read gives the record under key, or nil. To take "not fetched" for "absent"
+// could pay a transfer twice, so it stops the process instead.
+func (m *machine) read(key []byte) []byte {
+	value, fetched := m.view(key)
+	if !fetched {
+		panic(fmt.Sprintf("engine: key %q was not fetched", key))
+	}
+	return value
+}
+
+// write stores a copy of head and tail, joined, under key.
+func (m *machine) write(key, head, tail []byte, due Time) {
+	m.changes.put(Effect{Key: m.arena.join(key, nil), Value: m.arena.join(head, tail), Due: due})
+}
+
+func (m *machine) erase(key []byte) { m.changes.put(Effect{Key: m.arena.join(key, nil)}) }
+
+// mustBeWhole ends the decoding of a record. Disks and links are checksummed,
+// so a bad record is a bug, and no answer made from it could be trusted.
+func mustBeWhole(r *codec.Reader, key, value []byte) {
+	if r.Finish() != nil {
+		panic(fmt.Sprintf("engine: malformed record under %q: %.64x", key, value))
+	}
+}
+
+func (m *machine) execute(c Command) Reply {
+	switch o := c.unpack(); o.code {
+	case opConstant:
+		reply, _ := decodeConstant(o.values.bytes())
+		return reply
+	case opGet, opStrlen, opType, opTTL, opPTTL:
+		return m.describe(o.code, m.item(o.keys.bytes()))
+	case opMGet:
+		return m.mget(o.keys)
+	case opExists:
+		return Integer(m.countLive(o.keys))
+	case opSet:
+		return m.set(o.keys.bytes(), o.values.bytes(), o.flags, o.numbers.number())
+	case opMSet:
+		m.mset(o.keys, o.values)
+		return OK
+	case opSetNX, opMSetNX:
+		return m.msetnx(o.keys, o.values)
+	case opGetDel:
+		return m.remove(o.keys.bytes()).reply()
+	case opDel:
+		return m.del(o.keys)
+	case opIncrBy:
+		return m.incrBy(o.keys.bytes(), o.numbers.number())
+	case opExpire:
+		return m.expire(o.keys.bytes(), o.flags, o.numbers.number())
+	case opPersist:
+		return m.persist(o.keys.bytes())
+	case opOpen:
+		return m.open(o.keys.bytes(), o.numbers.number(), o.flags.has(flagUnlimited))
+	case opBalance:
+		return m.balance(o.keys)
+	case opTransfer:
+		return m.transfer(o)
+	case opHold:
+		return m.hold(o)
+	case opCapture:
+		return m.capture(o.keys.bytes(), o.numbers.number())
+	case opRelease:
+		return m.release(o.keys.bytes())
+	case opLookup:
+		return m.decision(o.keys.bytes()).describe()
+	case opWatch:
+		return Integer(int64(m.now))
+	case opExec:
+		return m.exec(o)
+	case opSweep:
+		return m.sweep(o.keys)
+	default:
+		panic(fmt.Sprintf("engine: unknown opcode %d", o.code))
+	}
+}

@@ -1,0 +1,95 @@
+package engine
+
+// Missing lists, once each, the stored keys that the commands need and that
+// view has not fetched. Fetch them and ask again until it lists none: the
+// accounts of a hold are known only from its record.
+//
+// The answer holds for running the commands in order on that very view. A hold
+// that one of them creates names accounts that it has declared itself; one that
+// another batch creates meanwhile does not, so ask again right before running.
+func Missing(cmds []Command, view View) [][]byte {
+	s := shortfall{view: view}
+	s.commands(cmds)
+	return s.keys()
+}
+
+// MissingForBatch is Missing for RunBatch. A batch that is Early gets the keys
+// of its commands too, so that they can be fetched while it waits.
+func MissingForBatch(b Batch, view View) [][]byte {
+	s := shortfall{view: view}
+	key := streamKey(b.Stream)
+	record, fetched := s.need(key)
+	switch outcome := decodeStream(key, record).judge(b.Number); {
+	case !fetched || outcome == Ran || outcome == Early:
+		s.commands(b.Commands)
+	case outcome == Replayed:
+		s.need(repliesKey(b.Stream, b.Number))
+	}
+	return s.keys()
+}
+
+// shortfall collects the keys that a view lacks.
+type shortfall struct {
+	view    View
+	missing changes // used as an ordered set of keys
+}
+
+func (s *shortfall) keys() [][]byte {
+	if len(s.missing.effects) == 0 {
+		return nil
+	}
+	keys := make([][]byte, len(s.missing.effects))
+	for i, e := range s.missing.effects {
+		keys[i] = e.Key
+	}
+	return keys
+}
+
+func (s *shortfall) need(key []byte) (record []byte, fetched bool) {
+	if record, fetched = s.view.Lookup(key); fetched {
+		return record, true
+	}
+	s.missing.put(Effect{Key: key})
+	s.missing.commit()
+	return nil, false
+}
+
+func (s *shortfall) commands(cmds []Command) {
+	for _, c := range cmds {
+		s.command(c)
+	}
+}
+
+func (s *shortfall) command(c Command) {
+	o := c.unpack()
+	switch {
+	case o.code == opMSet, o.code == opSet && !o.flags.has(setReads):
+		return
+	case o.code == opWatch:
+		// It needs no record. It asks for one because a position's time comes with it.
+		s.need(o.keys.bytes())
+		return
+	}
+	for o.keys.left > 0 {
+		key := o.keys.bytes()
+		record, _ := s.need(key)
+		if record != nil && (o.code == opCapture || o.code == opRelease || o.code == opSweep) {
+			s.accountsOfHold(o.code, key, record)
+		}
+	}
+	for o.code == opExec && o.values.left > 0 {
+		s.command(Command{o.values.bytes()})
+	}
+}
+
+func (s *shortfall) accountsOfHold(code opcode, key, record []byte) {
+	if key[0] != NamespaceID {
+		return
+	}
+	if d := decodeDecision(key, record); d.state == stateHeld {
+		s.need(d.from)
+		if code == opCapture {
+			s.need(d.to)
+		}
+	}
+}

@@ -1,0 +1,181 @@
+package engine
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+)
+
+// Spec describes a command as Redis's COMMAND does.
+type Spec struct {
+	Name     string // in lower case
+	Arity    int    // the number of arguments with the name; -n for at least n
+	ReadOnly bool
+	// Where the client keys are among the arguments. LastKey -1 is the last
+	// argument. All are zero for money commands, which touch no key.
+	FirstKey, LastKey, KeyStep int
+
+	parse parser
+}
+
+// parser gets the arguments after the name, in a number that fits the arity.
+type parser func(args [][]byte) (Command, error)
+
+var specs = []Spec{
+	{"get", 2, true, 1, 1, 1, namesOnly(opGet)},
+	{"mget", -2, true, 1, -1, 1, namesOnly(opMGet)},
+	{"exists", -2, true, 1, -1, 1, namesOnly(opExists)},
+	{"strlen", 2, true, 1, 1, 1, namesOnly(opStrlen)},
+	{"type", 2, true, 1, 1, 1, namesOnly(opType)},
+	{"ttl", 2, true, 1, 1, 1, namesOnly(opTTL)},
+	{"pttl", 2, true, 1, 1, 1, namesOnly(opPTTL)},
+	{"watch", -2, true, 1, -1, 1, namesOnly(opWatch)},
+	{"set", -3, false, 1, 1, 1, parseSet},
+	{"setnx", 3, false, 1, 1, 1, pairs(opSetNX, "setnx")},
+	{"mset", -3, false, 1, -1, 2, pairs(opMSet, "mset")},
+	{"msetnx", -3, false, 1, -1, 2, pairs(opMSetNX, "msetnx")},
+	{"getdel", 2, false, 1, 1, 1, namesOnly(opGetDel)},
+	{"del", -2, false, 1, -1, 1, namesOnly(opDel)},
+	{"incr", 2, false, 1, 1, 1, increment(+1)},
+	{"decr", 2, false, 1, 1, 1, increment(-1)},
+	{"incrby", 3, false, 1, 1, 1, increment(+1)},
+	{"decrby", 3, false, 1, 1, 1, increment(-1)},
+	{"expire", -3, false, 1, 1, 1, expiry(flagSeconds)},
+	{"pexpire", -3, false, 1, 1, 1, expiry(0)},
+	{"persist", 2, false, 1, 1, 1, namesOnly(opPersist)},
+	{"open", -3, false, 0, 0, 0, parseOpen},
+	{"balance", -2, true, 0, 0, 0, namesOnly(opBalance)},
+	{"transfer", -5, false, 0, 0, 0, parseTransfer},
+	{"hold", -5, false, 0, 0, 0, parseHold},
+	{"capture", -2, false, 0, 0, 0, parseCapture},
+	{"release", 2, false, 0, 0, 0, namesOnly(opRelease)},
+	{"lookup", 2, true, 0, 0, 0, namesOnly(opLookup)},
+}
+
+// Specs lists the commands that Parse knows.
+func Specs() []Spec { return slices.Clone(specs) }
+
+// Parse checks a command, given as its name and arguments, and copies them.
+//
+// An error is one that Redis reports when it queues a command, and which so
+// dooms a MULTI: an unknown name, a wrong arity, or (ours) a size limit. Its
+// text is the reply. Redis finds all other mistakes only when the command runs,
+// so those give a Constant command whose reply is the error.
+//
+// WATCH gives a read whose reply is an integer: the Since of its keys.
+func Parse(args [][]byte) (Command, error) {
+	if len(args) == 0 {
+		return Command{}, errors.New("ERR empty command")
+	}
+	for i := range specs {
+		spec := &specs[i]
+		if !is(args[0], spec.Name) {
+			continue
+		}
+		if len(args) != spec.Arity && (spec.Arity > 0 || len(args) < -spec.Arity) {
+			return Command{}, WrongArity(spec.Name)
+		}
+		return spec.parse(args[1:])
+	}
+	return Command{}, unknownCommand(args)
+}
+
+// WrongArity is Redis's error for a command with too few or too many arguments.
+func WrongArity(name string) error {
+	return fmt.Errorf("ERR wrong number of arguments for '%s' command", name)
+}
+
+func unknownCommand(args [][]byte) error {
+	const quoteBytes = 128
+	var quoted []byte
+	for _, arg := range args[1:] {
+		if len(quoted) >= quoteBytes {
+			break
+		}
+		quoted = fmt.Appendf(quoted, "'%s' ", excerpt(arg, quoteBytes-len(quoted)))
+	}
+	text := fmt.Sprintf("ERR unknown command '%s', with args beginning with: %s", excerpt(args[0], quoteBytes), quoted)
+	return errors.New(lineBreaks.Replace(text))
+}
+
+// excerpt is what Redis quotes of an argument: up to limit bytes, and up to a NUL.
+func excerpt(arg []byte, limit int) []byte {
+	arg, _, _ = bytes.Cut(arg[:min(len(arg), limit)], []byte{0})
+	return arg
+}
+
+var (
+	errLongName  = fmt.Errorf("ERR keys, accounts and ids may be up to %d bytes", MaxNameBytes)
+	errLongValue = fmt.Errorf("ERR values may be up to %d bytes", MaxValueBytes)
+	// ErrTooHeavy refuses a command or a transaction above MaxWeight.
+	ErrTooHeavy = fmt.Errorf("ERR a command or MULTI may have up to %d keys or legs: split it", MaxWeight)
+	// ErrTooLarge refuses a command or a transaction above MaxBytes.
+	ErrTooLarge = fmt.Errorf("ERR a command or MULTI may have up to %d bytes in all: split it", MaxBytes)
+)
+
+// checked packs a client's command, if it is within the limits.
+func (d draft) checked() (Command, error) {
+	weight, size := len(d.names), 0
+	if d.code == opTransfer {
+		weight = len(d.numbers)
+	}
+	if weight > MaxWeight {
+		return Command{}, ErrTooHeavy
+	}
+	for _, name := range d.names {
+		if size += len(name); len(name) > MaxNameBytes {
+			return Command{}, errLongName
+		}
+	}
+	for _, value := range d.values {
+		if size += len(value); len(value) > MaxValueBytes {
+			return Command{}, errLongValue
+		}
+	}
+	if size > MaxBytes {
+		return Command{}, ErrTooLarge
+	}
+	return d.pack(), nil
+}
+
+// failing is the result of parsing a command that will fail when it runs.
+func failing(reply Reply) (Command, error) { return Constant(reply), nil }
+
+func namesOnly(code opcode) parser {
+	return func(args [][]byte) (Command, error) { return draft{code: code, names: args}.checked() }
+}
+
+// is reports whether arg is the lower-case word, in any ASCII case.
+func is(arg []byte, word string) bool {
+	if len(arg) != len(word) {
+		return false
+	}
+	for i, c := range arg {
+		if c|0x20 != word[i] {
+			return false
+		}
+	}
+	return true
+}
+
+// parseInteger accepts what Redis does: only the shortest decimal form of an int64.
+func parseInteger(text []byte) (int64, bool) {
+	digits, negative := bytes.CutPrefix(text, []byte("-"))
+	const maxDigits = 19 // no more can be an int64, and so many fit a uint64
+	if len(digits) == 0 || len(digits) > maxDigits || digits[0] == '0' && len(text) > 1 {
+		return 0, false
+	}
+	var n uint64
+	for _, c := range digits {
+		if c < '0' || c > '9' {
+			return 0, false
+		}
+		n = n*10 + uint64(c-'0')
+	}
+	if negative {
+		return -int64(n), n <= -math.MinInt64
+	}
+	return int64(n), n <= math.MaxInt64
+}

@@ -1,0 +1,146 @@
+package engine
+
+import (
+	"strings"
+
+	"holdout/internal/codec"
+)
+
+// Kind tells which fields of a Reply matter.
+type Kind uint8
+
+// The kinds of reply. RESP2 has two nils, and shows a map as an array.
+const (
+	KindNil      Kind = iota // no such value
+	KindNilArray             // EXEC after a watched key changed
+	KindInteger              // Int
+	KindStatus               // Text, one line
+	KindError                // Text, one line that starts with a code such as ERR
+	KindBulk                 // Text, any bytes
+	KindArray                // Items
+	KindMap                  // Items: field, value, field, value
+)
+
+// Reply is the answer to a command, in no particular protocol.
+// Replies share their Text with records and with each other: do not change it.
+type Reply struct {
+	Kind  Kind
+	Int   int64
+	Text  []byte
+	Items []Reply
+}
+
+// OK is the usual answer to a command that has nothing to tell.
+var OK = Status("OK")
+
+// Nil is the reply for a value that does not exist.
+func Nil() Reply { return Reply{} }
+
+// Integer makes a reply of a number.
+func Integer(n int64) Reply { return Reply{Kind: KindInteger, Int: n} }
+
+// Status makes a reply of one line.
+func Status(text string) Reply { return Reply{Kind: KindStatus, Text: []byte(text)} }
+
+// Error makes an error reply. The text may quote a client, so line breaks become spaces.
+func Error(text string) Reply {
+	return Reply{Kind: KindError, Text: []byte(lineBreaks.Replace(text))}
+}
+
+var lineBreaks = strings.NewReplacer("\r", " ", "\n", " ")
+
+// Bulk makes a reply of any bytes.
+func Bulk(value []byte) Reply { return Reply{Kind: KindBulk, Text: value} }
+
+// Array makes a reply of a list.
+func Array(items ...Reply) Reply { return Reply{Kind: KindArray, Items: items} }
+
+// Map makes a reply of fields, each followed by its value.
+func Map(pairs ...Reply) Reply { return Reply{Kind: KindMap, Items: pairs} }
+
+func boolean(yes bool) Reply {
+	if yes {
+		return Integer(1)
+	}
+	return Integer(0)
+}
+
+// replyOverhead bounds the encoding of a reply without its text and items.
+const replyOverhead = 11
+
+// Size bounds the length of the reply's encoding.
+func (r Reply) Size() int {
+	size := replyOverhead + len(r.Text)
+	for i := range r.Items {
+		size += r.Items[i].Size()
+	}
+	return size
+}
+
+// AppendReplies appends the encoding of a list of replies.
+func AppendReplies(b []byte, replies []Reply) []byte {
+	b = codec.AppendUint(b, len(replies))
+	for i := range replies {
+		b = appendReply(b, &replies[i])
+	}
+	return b
+}
+
+func appendReply(b []byte, r *Reply) []byte {
+	b = append(b, byte(r.Kind))
+	switch r.Kind {
+	case KindInteger:
+		return codec.AppendInt(b, r.Int)
+	case KindStatus, KindError, KindBulk:
+		return codec.AppendBytes(b, r.Text)
+	case KindArray, KindMap:
+		return AppendReplies(b, r.Items)
+	}
+	return b
+}
+
+// maxReplyDepth bounds nesting, so that garbage cannot exhaust the stack.
+const maxReplyDepth = 8
+
+// ReadReplies decodes what AppendReplies wrote. The result aliases the input.
+func ReadReplies(r *codec.Reader) []Reply {
+	budget := r.Len()
+	return readReplies(r, maxReplyDepth, &budget)
+}
+
+// readReplies takes its count out of a budget of one reply for each byte of
+// input. Otherwise each nested list could claim all the remaining bytes again.
+func readReplies(r *codec.Reader, depth int, budget *int) []Reply {
+	n := r.Count()
+	if *budget -= n; *budget < 0 || depth == 0 {
+		r.Fail()
+		return nil
+	}
+	if n == 0 {
+		return nil
+	}
+	replies := make([]Reply, n)
+	for i := range replies {
+		replies[i] = readReply(r, depth, budget)
+	}
+	return replies
+}
+
+func readReply(r *codec.Reader, depth int, budget *int) Reply {
+	reply := Reply{Kind: Kind(r.Byte())}
+	switch reply.Kind {
+	case KindNil, KindNilArray:
+	case KindInteger:
+		reply.Int = r.Int()
+	case KindStatus, KindError, KindBulk:
+		reply.Text = r.Bytes()
+	case KindArray, KindMap:
+		reply.Items = readReplies(r, depth-1, budget)
+		if reply.Kind == KindMap && len(reply.Items)%2 != 0 {
+			r.Fail()
+		}
+	default:
+		r.Fail()
+	}
+	return reply
+}

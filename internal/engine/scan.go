@@ -1,0 +1,78 @@
+package engine
+
+import (
+	"errors"
+	"strconv"
+)
+
+// Scan holds the arguments of SCAN. Walking the stores is the gateway's part.
+type Scan struct {
+	Cursor uint64
+	Count  int // a hint, from 1 to MaxWeight
+
+	pattern  []byte
+	filtered bool // by pattern
+	nothing  bool // it asks for a type other than string
+}
+
+// ParseScan checks a SCAN, given as its name and arguments. The text of an error is the reply.
+func ParseScan(args [][]byte) (Scan, error) {
+	if len(args) < 2 {
+		return Scan{}, WrongArity("scan")
+	}
+	cursor, err := strconv.ParseUint(string(args[1]), 10, 64)
+	if err != nil {
+		return Scan{}, errors.New("ERR invalid cursor")
+	}
+	s := Scan{Cursor: cursor, Count: 10}
+	for options := args[2:]; len(options) > 0; options = options[2:] {
+		if mistake := s.setOption(options); mistake != nil {
+			return Scan{}, errors.New(string(mistake.Text))
+		}
+	}
+	return s, nil
+}
+
+func (s *Scan) setOption(option [][]byte) (mistake *Reply) {
+	switch {
+	case len(option) < 2:
+		return &replySyntax
+	case is(option[0], "count"):
+		count, ok := parseInteger(option[1])
+		if !ok {
+			return &replyNotInteger
+		}
+		if count < 1 {
+			return &replySyntax
+		}
+		s.Count = int(min(count, MaxWeight))
+	case is(option[0], "match"):
+		s.pattern, s.filtered = append([]byte(nil), option[1]...), true
+	case is(option[0], "type"):
+		s.nothing = !is(option[1], "string")
+	default:
+		return &replySyntax
+	}
+	return nil
+}
+
+// Reply answers the SCAN from a page of stored keys and their records, read at
+// a position whose time is now. next is the cursor of the page after it.
+func (s Scan) Reply(next uint64, keys, records [][]byte, now Time) Reply {
+	var names []Reply
+	for i, key := range keys {
+		name, live := LiveKey(key, records[i], now)
+		if live && !s.nothing && (!s.filtered || Match(s.pattern, name)) {
+			names = append(names, Bulk(name))
+		}
+	}
+	return Array(Bulk(strconv.AppendUint(nil, next, 10)), Array(names...))
+}
+
+// LiveKey gives the client's name for a stored key, if it is a client key that exists at now.
+func LiveKey(key, record []byte, now Time) (name []byte, live bool) {
+	if len(key) == 0 || key[0] != NamespaceKey || !decodeItem(key, record).at(now).live {
+		return nil, false
+	}
+	return key[1:], true
+}

@@ -1,0 +1,154 @@
+package engine
+
+import (
+	"encoding/binary"
+	"time"
+
+	"holdout/internal/codec"
+)
+
+// StreamID names a gateway's sequence of batches. It is the stamp of its
+// registration, so it is never zero, and a forgotten one never comes back.
+type StreamID uint64
+
+// StreamLife is the least time for which an idle stream is remembered.
+const StreamLife = time.Hour
+
+// Batch is one numbered step of a stream.
+type Batch struct {
+	Stream    StreamID
+	Number    uint64 // from 1
+	Confirmed uint64 // the gateway has the replies up to this number
+	Commands  []Command
+}
+
+// Outcome tells what RunBatch did. Only Ran changes anything. An outcome may
+// rest on entries that are not yet released, so nobody may hear of it until the
+// unfinished entry is.
+type Outcome uint8
+
+// The outcomes of a batch.
+const (
+	Ran       Outcome = iota + 1 // it was the stream's next
+	Replayed                     // it ran before, and the replies are those of then
+	Early                        // the batch before it has not run: offer it again later
+	Confirmed                    // it ran before and the gateway has its replies: a stray copy
+	Forgotten                    // the stream is unknown, and none of its batches will run from now on
+)
+
+// stream is the record of a stream. Each batch in (confirmed, last] also has a
+// record of its replies, written in the same entry as its effects. So whoever
+// has the effects can answer a repeat, after any failover, trim or copy.
+type stream struct {
+	last      uint64
+	confirmed uint64
+	forgetAt  Time // zero if there is no record
+}
+
+func streamKey(id StreamID) []byte {
+	return binary.BigEndian.AppendUint64(append(make([]byte, 0, 1+8), NamespaceStream), uint64(id))
+}
+
+func streamOf(key []byte) StreamID { return StreamID(binary.BigEndian.Uint64(key[1:])) }
+
+func repliesKey(id StreamID, number uint64) []byte {
+	key := binary.BigEndian.AppendUint64(append(make([]byte, 0, 1+8+8), NamespaceReplies), uint64(id))
+	return binary.BigEndian.AppendUint64(key, number)
+}
+
+func decodeStream(key, record []byte) stream {
+	if record == nil {
+		return stream{}
+	}
+	r := codec.NewReader(record)
+	s := stream{last: r.Uint(), confirmed: r.Uint(), forgetAt: Time(r.Int())}
+	mustBeWhole(r, key, record)
+	return s
+}
+
+// putStream renews the stream's life in long steps, so that the stores do not
+// have to move it in their index of due keys for each batch.
+func (m *machine) putStream(key []byte, s stream) {
+	if s.forgetAt < m.now.add(StreamLife) {
+		s.forgetAt = m.now.add(StreamLife + StreamLife/4)
+	}
+	var space [3 * binary.MaxVarintLen64]byte
+	b := codec.AppendUint(codec.AppendUint(space[:0], s.last), s.confirmed)
+	m.write(key, codec.AppendInt(b, s.forgetAt), nil, s.forgetAt)
+}
+
+// judge is the outcome that a batch with this number would have.
+func (s stream) judge(number uint64) Outcome {
+	switch {
+	case s.forgetAt == 0:
+		return Forgotten
+	case number <= s.confirmed:
+		return Confirmed
+	case number <= s.last:
+		return Replayed
+	case number == s.last+1:
+		return Ran
+	}
+	return Early
+}
+
+// Register starts a stream. It needs nothing fetched.
+func (x *Executor) Register() StreamID {
+	x.stamp()
+	id := StreamID(x.now)
+	x.putStream(streamKey(id), stream{})
+	return id
+}
+
+// RunBatch runs b if it is the next of its stream. There are replies, one for
+// each command, if the outcome is Ran or Replayed.
+// MissingForBatch, with x as its View, must have listed nothing just before.
+func (x *Executor) RunBatch(b Batch) ([]Reply, Outcome) {
+	key := streamKey(b.Stream)
+	s := decodeStream(key, x.read(key))
+	if outcome := s.judge(b.Number); outcome == Replayed {
+		return x.recordedReplies(repliesKey(b.Stream, b.Number)), Replayed
+	} else if outcome != Ran {
+		return nil, outcome
+	}
+	replies := x.runAll(b.Commands)
+	x.recordReplies(repliesKey(b.Stream, b.Number), replies)
+	confirmed := max(s.confirmed, min(b.Confirmed, s.last))
+	x.dropReplies(b.Stream, s.confirmed, confirmed)
+	s.last, s.confirmed = b.Number, confirmed
+	x.putStream(key, s)
+	return replies, Ran
+}
+
+func (x *Executor) runAll(cmds []Command) []Reply {
+	replies := make([]Reply, len(cmds))
+	limit := x.Size() + maxBatchBytes
+	for i, c := range cmds {
+		replies[i] = x.run(c, limit-x.Size())
+		limit -= replies[i].Size()
+	}
+	return replies
+}
+
+func (x *Executor) recordReplies(key []byte, replies []Reply) {
+	encoded := AppendReplies(x.scratch[:0], replies)
+	x.write(key, encoded, nil, 0)
+	if cap(encoded) <= MaxValueBytes {
+		x.scratch = encoded
+	}
+}
+
+func (m *machine) recordedReplies(key []byte) []Reply {
+	record := m.read(key)
+	r := codec.NewReader(record)
+	replies := ReadReplies(r)
+	mustBeWhole(r, key, record)
+	return replies
+}
+
+// dropReplies deletes the replies of the batches in (after, upTo].
+func (m *machine) dropReplies(id StreamID, after, upTo uint64) {
+	for number := after + 1; number <= upTo; number++ {
+		m.erase(repliesKey(id, number))
+	}
+}

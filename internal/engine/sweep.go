@@ -1,0 +1,55 @@
+package engine
+
+// Sweep makes the leader's own command that rechecks stored keys which a store
+// has nominated, and acts on those that are really due: it expires keys and
+// holds, and forgets tombstones, old ids and idle streams. A nomination may be
+// stale or plain wrong without harm. The reply is the number acted on.
+func Sweep(keys [][]byte) Command { return draft{code: opSweep, names: keys}.pack() }
+
+// DueOf is the Due of the Effect that stored value under key.
+func DueOf(key, value []byte) Time {
+	if len(key) == 0 || value == nil {
+		return 0
+	}
+	switch key[0] {
+	case NamespaceKey:
+		return decodeItem(key, value).due()
+	case NamespaceID:
+		return decodeDecision(key, value).due()
+	case NamespaceStream:
+		return decodeStream(key, value).forgetAt
+	}
+	return 0
+}
+
+func (m *machine) sweep(keys list) Reply {
+	var swept int64
+	for keys.left > 0 {
+		key := keys.bytes()
+		if due := DueOf(key, m.read(key)); due != 0 && due <= m.now {
+			m.retire(key)
+			swept++
+		}
+	}
+	return Integer(swept)
+}
+
+// retire moves a record that is due on to its next stage, which may be its end.
+func (m *machine) retire(key []byte) {
+	switch key[0] {
+	case NamespaceKey:
+		if tombstone := m.item(key); tombstone.due() > m.now {
+			m.putItem(key, tombstone)
+			return
+		}
+	case NamespaceID:
+		if d := m.decision(key); d.state == stateHeld {
+			m.settle(key, d, stateExpired)
+			return
+		}
+	case NamespaceStream:
+		s := decodeStream(key, m.read(key))
+		m.dropReplies(streamOf(key), s.confirmed, s.last)
+	}
+	m.erase(key)
+}

@@ -1,0 +1,100 @@
+package engine
+
+import "holdout/internal/codec"
+
+// valid reports whether a command that came over the network can run without
+// breaking an invariant. Parse makes only such commands; the leader checks
+// again, because one bad frame must not stop it or create money.
+func (c Command) valid() bool {
+	if !c.wellFramed() {
+		return false
+	}
+	o := c.unpack()
+	return o.wellShaped() && o.soundArguments()
+}
+
+// wellFramed checks that the lists can be walked, and that keys are in their namespaces.
+func (c Command) wellFramed() bool {
+	r := codec.NewReader(c.body)
+	code := opcode(r.Byte())
+	r.Byte()
+	for i := range r.Count() {
+		if key := r.Bytes(); len(key) == 0 || len(key) > 1+MaxNameBytes || key[0] != code.namespace(i) {
+			return false
+		}
+	}
+	for range r.Count() {
+		r.Int()
+	}
+	for range r.Count() {
+		r.Bytes()
+	}
+	return r.Finish() == nil
+}
+
+// wellShaped checks the lengths of the lists. A sweep never travels, so it fails.
+func (o operation) wellShaped() bool {
+	keys, numbers := o.keys.left, o.numbers.left
+	shape := [3]int{keys, numbers, o.values.left}
+	switch o.code {
+	case opConstant:
+		return shape == [3]int{0, 0, 1}
+	case opGet, opStrlen, opType, opTTL, opPTTL, opGetDel, opPersist, opRelease, opLookup:
+		return shape == [3]int{1, 0, 0}
+	case opMGet, opExists, opDel, opBalance, opWatch:
+		return keys > 0 && shape == [3]int{keys, 0, 0}
+	case opIncrBy, opExpire, opOpen, opCapture:
+		return shape == [3]int{1, 1, 0}
+	case opSet:
+		return shape == [3]int{1, 1, 1}
+	case opSetNX, opMSet, opMSetNX:
+		return keys > 0 && shape == [3]int{keys, 0, keys}
+	case opTransfer:
+		return numbers > 0 && shape == [3]int{1 + 2*numbers, numbers, 1}
+	case opHold:
+		return shape == [3]int{3, 2, 1}
+	case opExec:
+		return keys == numbers
+	}
+	return false
+}
+
+func (o operation) soundArguments() bool {
+	switch o.code {
+	case opConstant:
+		_, ok := decodeConstant(o.values.bytes())
+		return ok
+	case opSet, opOpen, opCapture:
+		return o.numbers.number() >= 0
+	case opTransfer, opHold:
+		return o.soundLegs()
+	case opExec:
+		return o.soundTransaction()
+	}
+	return true
+}
+
+func (o operation) soundLegs() bool {
+	for o.keys.bytes(); o.keys.left > 0; {
+		if from, to := o.keys.bytes(), o.keys.bytes(); string(from) == string(to) || o.numbers.number() <= 0 {
+			return false
+		}
+	}
+	if o.code == opHold && o.numbers.number() < 0 {
+		return false
+	}
+	return len(o.values.bytes()) == len(fingerprint{})
+}
+
+func (o operation) soundTransaction() bool {
+	for o.values.left > 0 {
+		c := Command{o.values.bytes()}
+		if len(c.body) == 0 || opcode(c.body[0]) == opExec || !c.valid() {
+			return false
+		}
+		if o.flags.has(flagReadOnly) && !c.ReadOnly() {
+			return false
+		}
+	}
+	return true
+}
