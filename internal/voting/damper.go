@@ -1,0 +1,34 @@
+package voting
+
+import "time"
+
+// Multiples of a damper's base wait.
+const (
+	longestWait = 6
+	// With one or two voters another copy is worth more than a quiet log.
+	longestWaitWhenExposed = 3
+	forgivenAfter          = 24
+)
+
+// damper asks more patience of a host each time it lets the cluster down, so
+// that a fault with any short period soon stops causing changes. Every site
+// keeps its own from what it sees, so a new leader has the history too.
+type damper struct {
+	strikes int
+	last    time.Duration
+}
+
+func (d *damper) strike(now, base time.Duration) {
+	if now-d.last > forgivenAfter*base {
+		d.strikes = 0
+	}
+	d.strikes, d.last = min(d.strikes+1, longestWait), now
+}
+
+// wait is base after one strike or none, and doubles with each further one.
+func (d *damper) wait(now, base time.Duration, longest int) time.Duration {
+	if d.strikes == 0 || now-d.last > forgivenAfter*base {
+		return base
+	}
+	return base * time.Duration(min(1<<(d.strikes-1), longest))
+}

@@ -1,0 +1,29 @@
+// Package voting decides who is in charge: which sites vote, which of them
+// leads, and how far the log may be believed.
+//
+// It does no I/O. Time, messages and disk completions go in; messages, writes
+// and events come out. The servers and the simulator drive this same code, and
+// it is deterministic given Config.Seed.
+//
+// etcd's raft keeps the log, counts commits and runs joint consensus. It is
+// never ticked: its timers cannot be seeded, and its notion of a lease reads no
+// clock. Everything that involves time or witnesses is here instead:
+//
+//	membership.go  who votes, and what a quorum is
+//	voter.go       what sites and witnesses share: promises, suspicion, votes
+//	witness.go     the outside witness
+//	node.go        a site's inputs and outputs
+//	replica.go     driving Raft and the disk
+//	links.go       who hears whom, and how quickly
+//	election.go    becoming leader
+//	follower.go    following one
+//	leader.go      heartbeats, the lease, markers and the released position
+//	health.go      the leader's verdict on each host
+//	seats.go       dropping, taking back, and seating the panel
+//	placement.go   handing leadership to a better site
+//
+// Invariant: any group of hosts that can elect a leader includes one that holds
+// each committed entry, or a marker at or beyond it, and one whose promise has
+// outlasted the old leader's lease. That holds even if one of them has silently
+// gone back to an old disk. docs/protocol.md gives the argument.
+package voting

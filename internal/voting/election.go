@@ -1,0 +1,249 @@
+package voting
+
+import (
+	"cmp"
+	"time"
+
+	"go.etcd.io/raft/v3"
+	pb "go.etcd.io/raft/v3/raftpb"
+)
+
+// election is a site's side of becoming leader.
+type election struct {
+	leaderless Time // from when the promises allow an election
+	notBefore  Time
+	// yielded limits giving way to other candidates to once a vacancy, or one
+	// that can ask but never win would keep everybody waiting.
+	yielded  bool
+	mustHold Position // released, by another site's word: a leader needs it
+	round    *round
+	failure  string // why the last round was lost
+}
+
+// round is one pre-vote or vote. We count the answers ourselves, and tell Raft
+// only of a win: it knows neither of panels nor of suspects.
+type round struct {
+	request  *VoteRequest
+	lapses   Time
+	askAgain Time
+	granted  HostSet
+	suspects HostSet
+	ahead    HostSet // those that know of later entries
+}
+
+// turn is the pause between one site's candidacy and the next best's. It covers
+// the difference in when their promises end, and the trip of a request.
+const turn = 150 * time.Millisecond
+
+func (n *Node) tickElection() {
+	e := &n.election
+	if r := e.round; r != nil {
+		switch {
+		case n.now >= r.lapses:
+			n.lose(r)
+		case n.now >= r.askAgain:
+			n.ask(r)
+		}
+		return
+	}
+	if n.now >= max(e.leaderless, e.notBefore) && n.mayStand() && n.now >= e.leaderless+turn*time.Duration(n.betterCandidates()) {
+		n.startRound(true)
+	}
+}
+
+// mayStand reports whether a candidacy is allowed, and has any hope.
+func (n *Node) mayStand() bool {
+	return !n.promised() && n.isVoter() && !n.last.Before(n.election.mustHold) &&
+		n.diskWait() <= n.cfg.Timing.Lately && n.members.quorum(n.hears())
+}
+
+func (n *Node) isVoter() bool {
+	return n.members.counts(n.self) && n.members.votingSites().Has(n.cfg.Host)
+}
+
+// betterCandidates counts the voters that could win and are better placed, so
+// that the first leader elected is usually the one to keep.
+func (n *Node) betterCandidates() int {
+	mine := n.reach()
+	return n.members.Voters.Sites.where(func(h Host) bool {
+		rival := n.gossip(h)
+		if rival == nil || !n.members.quorum(n.wouldVoteFor(rival)) {
+			return false
+		}
+		return cmp.Or(n.compareReach(rival.Reach, mine), cmp.Compare(n.cfg.Host, h)) > 0
+	}).Len()
+}
+
+// wouldVoteFor is the hosts that the rival hears, less the sites with a later log.
+func (n *Node) wouldVoteFor(rival *Probe) HostSet {
+	return rival.Reach.Hears.where(func(h Host) bool {
+		if h == n.cfg.Host {
+			return !rival.Last.Before(n.last)
+		}
+		other := n.gossip(h)
+		return other == nil || !rival.Last.Before(other.Last)
+	})
+}
+
+// startRound opens a pre-vote, or a vote in the next term.
+func (n *Node) startRound(pre bool) {
+	term := n.term + 1
+	n.election.round = nil
+	if !pre {
+		_ = n.raft.Campaign() // Raft declines, silently, while a membership waits to be applied
+		n.drainRaft()
+		if n.term != term {
+			return
+		}
+	}
+	r := &round{
+		request: &VoteRequest{Term: term, Pre: pre, Round: n.rand.Uint64(), Last: n.last, Resigned: n.resigned},
+		// A vote must not be used after its voter has restarted on an old disk
+		// and become free to vote again, which takes a whole promise.
+		lapses: n.now + n.cfg.Timing.Lease(),
+	}
+	if n.suspect {
+		r.suspects = Hosts(n.cfg.Host)
+	}
+	n.election.round = r
+	n.ask(r)
+	n.tally()
+}
+
+func (n *Node) ask(r *round) {
+	r.askAgain = n.now + n.cfg.Timing.Heartbeat
+	for h := range (n.members.electors() &^ r.granted).without(n.cfg.Host).All() {
+		n.send(h, r.request)
+	}
+}
+
+func (n *Node) onVoteReply(from ID, reply *VoteReply) {
+	r := n.election.round
+	if r == nil || reply.Round != r.request.Round || !n.members.counts(from) {
+		return
+	}
+	switch reply.Objection {
+	case NoObjection:
+		r.granted = r.granted.with(from.Host())
+		if reply.Suspect {
+			r.suspects = r.suspects.with(from.Host())
+		}
+		n.tally()
+	case LogBehind:
+		r.ahead = r.ahead.with(from.Host())
+	case StaleTerm:
+		n.election.round = nil
+		n.adoptTerm(reply.Term)
+	}
+}
+
+// tally ends the round if it is won.
+func (n *Node) tally() {
+	r := n.election.round
+	if r == nil || n.now >= r.lapses {
+		return
+	}
+	req := r.request
+	yes := r.granted.with(n.cfg.Host)
+	if !n.members.trusts(yes, r.suspects) {
+		return
+	}
+	switch {
+	case req.Pre && req.Term == n.term+1:
+		n.startRound(false)
+	case !req.Pre && req.Term == n.term && n.synced.Term == n.term && n.synced.Vote == n.self:
+		n.election.round = nil
+		for half := range n.members.halves {
+			panelID := half.PanelID
+			if !mostOf(half.Panel, yes) {
+				panelID = 0
+			}
+			for _, id := range n.members.raftIDs(half.Sites&yes, panelID) {
+				n.step(pb.MsgVoteResp, id, n.term, &pb.Message{})
+			}
+		}
+	}
+}
+
+func (n *Node) lose(r *round) {
+	n.election.round = nil
+	n.standBack(0)
+	if why := n.whyLost(r); why != n.election.failure {
+		n.election.failure = why
+		n.note(Refused, "cannot be elected: %s", why)
+	}
+}
+
+// standBack puts off a candidacy, by a random extra that breaks ties.
+func (n *Node) standBack(d time.Duration) {
+	n.election.notBefore = max(n.election.notBefore, n.now+d+time.Duration(n.rand.Int64N(int64(2*turn))))
+}
+
+func (n *Node) onVoteRequest(candidate ID, req *VoteRequest) {
+	n.learnResigned(req.Resigned)
+	objection := n.judge(candidate, req, n.term, n.vote, n.last)
+	if n.lead != nil {
+		objection = StillPromised // a leader counts itself in its own lease
+	}
+	reply := &VoteReply{Term: n.term, Round: req.Round, Objection: objection, Suspect: n.suspect}
+	if objection != NoObjection {
+		n.send(candidate.Host(), reply)
+		return
+	}
+	if req.Pre {
+		n.yieldTo(candidate.Host(), req)
+		n.send(candidate.Host(), reply)
+		return
+	}
+	n.election.round = nil
+	n.standBack(2 * turn)
+	n.step(pb.MsgVote, uint64(candidate), req.Term, &pb.Message{LogTerm: new(uint64(req.Last.Term)), Index: new(uint64(req.Last.Index))})
+	n.drainRaft()
+	reply.Term = req.Term
+	n.heldVote = heldVote{candidate, reply}
+	n.sendIfSynced(&n.heldVote, n.synced.Term, n.synced.Vote)
+}
+
+// yieldTo lets a rival go first, since two that pass the pre-vote together split the vote.
+func (n *Node) yieldTo(rival Host, req *VoteRequest) {
+	e := &n.election
+	if e.yielded || e.round != nil && (!e.round.request.Pre || req.Last == n.last && n.cfg.Host < rival) {
+		return
+	}
+	e.yielded, e.round = true, nil
+	n.standBack(2 * turn)
+}
+
+// learnResigned frees this site from its promise to a leader that has resigned.
+// That leader, or the site that it chose, gets the first try.
+func (n *Node) learnResigned(term Term) {
+	if term <= n.resigned {
+		return
+	}
+	n.resigned = term
+	if term >= n.promiseTerm {
+		n.election.leaderless = min(n.election.leaderless, n.now+2*turn)
+	}
+}
+
+// onTakeOver stands without a pre-vote: the old leader has just shown that a
+// quorum is there, and that this site's log is complete.
+func (n *Node) onTakeOver(m *TakeOver) {
+	n.learnResigned(m.Term)
+	if m.Term == n.term && !n.suspect && n.mayStand() {
+		n.startRound(false)
+	}
+}
+
+// learnCommitted advances the commit index by another site's word. A leader can
+// die between committing a change and saying so, and the only site with a log
+// good enough to follow it may believe that it has no vote.
+func (n *Node) learnCommitted(at Position) {
+	if n.lead != nil || at.Index <= n.commit || n.currentLeader() != 0 {
+		return
+	}
+	if mine, ok := n.positionAt(at.Index); ok && mine == at {
+		n.election.round = nil // Raft drops a candidacy on any heartbeat
+		n.step(pb.MsgHeartbeat, raft.None, n.term, &pb.Message{Commit: new(uint64(at.Index))})
+	}
+}

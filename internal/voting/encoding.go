@@ -1,0 +1,221 @@
+package voting
+
+import (
+	"time"
+
+	pb "go.etcd.io/raft/v3/raftpb"
+
+	"holdout/internal/codec"
+)
+
+// The first byte of an encoded Body.
+const (
+	tagHeartbeat byte = iota + 1
+	tagHeartbeatReply
+	tagVoteRequest
+	tagVoteReply
+	tagTakeOver
+	tagProbe
+	tagProbeReply
+	tagAppend
+	tagAppendReply
+	tagSnapshot
+)
+
+// Append appends m's encoding to b.
+func (m Message) Append(b []byte) []byte {
+	return m.Body.append(appendUints(b, uint64(m.From), uint64(m.To)))
+}
+
+// DecodeMessage reads what Message.Append wrote. Entries alias b.
+func DecodeMessage(b []byte) (Message, error) {
+	r := reader{codec.NewReader(b)}
+	m := Message{From: r.id(), To: r.id().Host(), Body: r.body()}
+	return m, r.Finish()
+}
+
+// Append appends s's encoding to b.
+func (s State) Append(b []byte) []byte {
+	return s.Members.append(appendUints(b, uint64(s.Self), uint64(s.Term), uint64(s.Vote), uint64(s.Commit), uint64(s.Applied)))
+}
+
+// DecodeState reads what State.Append wrote.
+func DecodeState(b []byte) (State, error) {
+	r := reader{codec.NewReader(b)}
+	s := State{Self: r.id(), Term: r.term(), Vote: r.id(), Commit: r.index(), Applied: r.index(), Members: r.membership()}
+	return s, r.Finish()
+}
+
+// Append appends s's encoding to b.
+func (s WitnessState) Append(b []byte) []byte {
+	return appendPositions(appendUints(b, uint64(s.Self), uint64(s.Term), uint64(s.Vote)), s.Marker)
+}
+
+// DecodeWitnessState reads what WitnessState.Append wrote.
+func DecodeWitnessState(b []byte) (WitnessState, error) {
+	r := reader{codec.NewReader(b)}
+	s := WitnessState{Self: r.id(), Term: r.term(), Vote: r.id(), Marker: r.position()}
+	return s, r.Finish()
+}
+
+func decodeMembership(b []byte) (Membership, error) {
+	r := reader{codec.NewReader(b)}
+	m := r.membership()
+	return m, r.Finish()
+}
+
+func appendUints(b []byte, values ...uint64) []byte {
+	for _, v := range values {
+		b = codec.AppendUint(b, v)
+	}
+	return b
+}
+
+func appendBools(b []byte, values ...bool) []byte {
+	for _, v := range values {
+		b = codec.AppendBool(b, v)
+	}
+	return b
+}
+
+func appendPositions(b []byte, positions ...Position) []byte {
+	for _, p := range positions {
+		b = appendUints(b, uint64(p.Term), uint64(p.Index))
+	}
+	return b
+}
+
+func (m *Membership) append(b []byte) []byte {
+	b = appendUints(b, uint64(m.Index), uint64(m.Sites), m.Changes)
+	for _, h := range []Half{m.Voters, m.Outgoing} {
+		b = appendUints(b, uint64(h.Sites), uint64(h.Panel), h.PanelID)
+	}
+	b = codec.AppendUint(codec.AppendBytes(b, m.Reason), len(m.IDs))
+	for _, id := range m.IDs {
+		b = codec.AppendUint(b, id)
+	}
+	return b
+}
+
+func (m *Heartbeat) append(b []byte) []byte {
+	b = appendUints(append(b, tagHeartbeat), uint64(m.Term), uint64(m.Sent), m.Echo, uint64(m.Seat), uint64(m.Commit), uint64(m.Released))
+	return appendPositions(b, m.Last, m.Marker, m.Held)
+}
+
+func (m *HeartbeatReply) append(b []byte) []byte {
+	b = appendUints(append(b, tagHeartbeatReply), uint64(m.Term), uint64(m.For), uint64(m.Sent), m.Nonce, uint64(m.Knows), uint64(m.Copy.Applied))
+	return appendPositions(appendBools(b, m.Copy.Whole, m.Suspect, m.Vouched, m.Lost), m.Marker)
+}
+
+func (m *VoteRequest) append(b []byte) []byte {
+	b = appendUints(append(b, tagVoteRequest), uint64(m.Term), m.Round, uint64(m.Resigned))
+	return appendPositions(appendBools(b, m.Pre), m.Last)
+}
+
+func (m *VoteReply) append(b []byte) []byte {
+	return appendBools(appendUints(append(b, tagVoteReply, byte(m.Objection)), uint64(m.Term), m.Round), m.Suspect)
+}
+
+func (m *TakeOver) append(b []byte) []byte {
+	return appendUints(append(b, tagTakeOver), uint64(m.Term))
+}
+
+func (m *Probe) append(b []byte) []byte {
+	b = appendPositions(appendUints(append(b, tagProbe), uint64(m.Sent), uint64(m.Resigned)), m.Last, m.Applied, m.Released)
+	return appendBools(appendUints(b, uint64(m.Reach.Hears), uint64(m.Reach.Steady), uint64(m.Reach.Wait)), m.Reach.Whole)
+}
+
+func (m *ProbeReply) append(b []byte) []byte {
+	return appendUints(append(b, tagProbeReply), uint64(m.Sent))
+}
+
+func (m *Append) append(b []byte) []byte {
+	b = appendUints(append(b, tagAppend), uint64(m.Term), uint64(m.Seat), uint64(m.Commit), uint64(m.Released))
+	b = codec.AppendUint(appendPositions(b, m.Prev), len(m.Entries))
+	for _, e := range m.Entries {
+		b = codec.AppendBytes(appendBools(appendUints(b, e.GetTerm()), e.GetType() == pb.EntryConfChangeV2), e.GetData())
+	}
+	return b
+}
+
+func (m *AppendReply) append(b []byte) []byte {
+	b = appendUints(append(b, tagAppendReply), uint64(m.Term), uint64(m.Index))
+	return appendPositions(appendBools(b, m.Reject), m.Hint)
+}
+
+func (m *Snapshot) append(b []byte) []byte {
+	return m.Members.append(appendPositions(appendUints(append(b, tagSnapshot), uint64(m.Term), uint64(m.Seat)), m.At))
+}
+
+// reader decodes this package's types. Go evaluates the calls in a composite
+// literal from left to right, so each literal lists its fields in wire order.
+type reader struct{ *codec.Reader }
+
+func (r reader) term() Term              { return Term(r.Uint()) }
+func (r reader) index() Index            { return Index(r.Uint()) }
+func (r reader) hosts() HostSet          { return HostSet(r.Uint()) }
+func (r reader) duration() time.Duration { return time.Duration(r.Uint()) }
+func (r reader) position() Position      { return Position{Term: r.term(), Index: r.index()} }
+func (r reader) half() Half              { return Half{Sites: r.hosts(), Panel: r.hosts(), PanelID: r.Uint()} }
+
+func (r reader) id() ID {
+	id := ID(r.Uint())
+	if id.Host() > MaxHost || id >= panelBit {
+		r.Fail()
+	}
+	return id
+}
+
+func (r reader) membership() Membership {
+	m := Membership{Index: r.index(), Sites: r.hosts(), Changes: r.Uint(), Voters: r.half(), Outgoing: r.half(), Reason: r.Text()}
+	for range r.Count() {
+		m.IDs = append(m.IDs, r.id())
+	}
+	return m
+}
+
+func (r reader) body() Body {
+	switch r.Byte() {
+	case tagHeartbeat:
+		return &Heartbeat{Term: r.term(), Sent: r.duration(), Echo: r.Uint(), Seat: r.id(), Commit: r.index(), Released: r.index(),
+			Last: r.position(), Marker: r.position(), Held: r.position()}
+	case tagHeartbeatReply:
+		return &HeartbeatReply{Term: r.term(), For: r.term(), Sent: r.duration(), Nonce: r.Uint(), Knows: r.index(),
+			Copy: Copy{Applied: r.index(), Whole: r.Bool()}, Suspect: r.Bool(), Vouched: r.Bool(), Lost: r.Bool(), Marker: r.position()}
+	case tagVoteRequest:
+		return &VoteRequest{Term: r.term(), Round: r.Uint(), Resigned: r.term(), Pre: r.Bool(), Last: r.position()}
+	case tagVoteReply:
+		return &VoteReply{Objection: Objection(r.Byte()), Term: r.term(), Round: r.Uint(), Suspect: r.Bool()}
+	case tagTakeOver:
+		return &TakeOver{Term: r.term()}
+	case tagProbe:
+		return &Probe{Sent: r.duration(), Resigned: r.term(), Last: r.position(), Applied: r.position(), Released: r.position(),
+			Reach: Reach{Hears: r.hosts(), Steady: r.hosts(), Wait: r.duration(), Whole: r.Bool()}}
+	case tagProbeReply:
+		return &ProbeReply{Sent: r.duration()}
+	case tagAppend:
+		m := &Append{Term: r.term(), Seat: r.id(), Commit: r.index(), Released: r.index(), Prev: r.position()}
+		m.Entries = r.entries(m.Prev.Index)
+		return m
+	case tagAppendReply:
+		return &AppendReply{Term: r.term(), Index: r.index(), Reject: r.Bool(), Hint: r.position()}
+	case tagSnapshot:
+		return &Snapshot{Term: r.term(), Seat: r.id(), At: r.position(), Members: r.membership()}
+	}
+	r.Fail()
+	return nil
+}
+
+func (r reader) entries(prev Index) []*pb.Entry {
+	var entries []*pb.Entry
+	for left := r.Count(); left > 0 && r.Err() == nil; left-- {
+		prev++
+		e := &pb.Entry{Index: new(uint64(prev)), Term: new(r.Uint()), Type: pb.EntryNormal.Enum()}
+		if r.Bool() {
+			e.Type = pb.EntryConfChangeV2.Enum()
+		}
+		e.Data = r.Bytes()
+		entries = append(entries, e)
+	}
+	return entries
+}

@@ -1,0 +1,93 @@
+package voting
+
+import (
+	pb "go.etcd.io/raft/v3/raftpb"
+)
+
+// onHeartbeat answers at once, so that a slow disk costs no lease. The promise
+// needs no sync: the next start makes it again.
+func (n *Node) onHeartbeat(leader ID, hb *Heartbeat) {
+	lost := false
+	if hb.Term > n.term || hb.Term == n.term && n.lead == nil {
+		var commit Index
+		if hb.Seat == n.self {
+			commit, lost = n.checkHeld(hb)
+		}
+		n.step(pb.MsgHeartbeat, uint64(leader), hb.Term, &pb.Message{Commit: new(uint64(commit))})
+		n.drainRaft()
+		n.heed(hb)
+		n.caughtUpTo(n.applied)
+		n.toldReleased = max(n.toldReleased, hb.Released)
+		if hb.Term > n.resigned {
+			n.setLeader(leader.Host())
+			n.election = election{leaderless: n.promise, mustHold: n.election.mustHold}
+		}
+	}
+	reply := n.heartbeatReply(hb, n.term)
+	reply.Lost, reply.Knows, reply.Copy = lost, n.synced.Members.Index, n.copy
+	n.send(leader.Host(), reply)
+}
+
+// checkHeld returns the commit index that is safe to take from a heartbeat.
+// Raft takes it unchecked, as it knows what we acknowledged; but on an old disk
+// that entry is missing, or a stale one is in its place.
+func (n *Node) checkHeld(hb *Heartbeat) (commit Index, lost bool) {
+	if hb.Held.Index <= n.commit || n.inDoubt(hb.Held.Index) {
+		return 0, false
+	}
+	if mine, ok := n.positionAt(hb.Held.Index); !ok || mine != hb.Held {
+		return 0, true
+	}
+	return min(hb.Commit, hb.Held.Index), false
+}
+
+// takesEntries keeps a suspect from acknowledging anything to a leader that may
+// be one it has forgotten deposing.
+func (n *Node) takesEntries(seat ID) bool { return seat == n.self && n.vouched }
+
+func (n *Node) onAppend(leader ID, m *Append) {
+	if !n.takesEntries(m.Seat) || m.Term == 0 {
+		return
+	}
+	n.toldReleased = max(n.toldReleased, m.Released)
+	n.step(pb.MsgApp, uint64(leader), m.Term, &pb.Message{
+		LogTerm: new(uint64(m.Prev.Term)), Index: new(uint64(m.Prev.Index)), Entries: m.Entries, Commit: new(uint64(m.Commit)),
+	})
+	n.followTerm(m.Term)
+}
+
+func (n *Node) onSnapshot(leader ID, m *Snapshot) {
+	if !n.takesEntries(m.Seat) || m.Term == 0 {
+		return
+	}
+	n.step(pb.MsgSnap, uint64(leader), m.Term, &pb.Message{Snapshot: raftSnapshot(m.At, m.Members)})
+	n.followTerm(m.Term)
+}
+
+// followTerm drops a candidacy on word from a leader that is not stale, as Raft has.
+func (n *Node) followTerm(term Term) {
+	if term >= n.term && term > n.resigned {
+		n.election.round = nil
+	}
+}
+
+func (n *Node) setLeader(h Host) {
+	if old := n.leader; old != h {
+		n.stirred = n.awake
+		if l := n.links[old]; l != nil {
+			l.lead.strike(n.awake, n.cfg.Timing.Calm)
+		}
+	}
+	n.leader, n.leaderHeard = h, n.awake
+}
+
+// currentLeader is the site that leads as far as this one can tell, or zero.
+func (n *Node) currentLeader() Host {
+	switch {
+	case n.lead != nil:
+		return n.cfg.Host
+	case n.promiseTerm == n.term && n.term > n.resigned && n.awake-n.leaderHeard <= n.cfg.Timing.Lately:
+		return n.leader
+	}
+	return 0
+}

@@ -1,0 +1,124 @@
+package voting
+
+import "time"
+
+// health is the leader's running record of one host. Its times are on Node.awake.
+type health struct {
+	ailed     time.Duration // when it was last seen less than healthy
+	whole     time.Duration // when its copy was last seen whole
+	marked    time.Duration // when its marker last moved, or was current
+	rebuildTo Index         // of a snapshot that its stores have yet to reach
+	pace      pace
+	problem   string // why it is not fit; empty if it is
+}
+
+func newHealth(now time.Duration) health {
+	h := health{ailed: now, whole: now, marked: now}
+	h.pace.restart(0, now)
+	return h
+}
+
+// verdict sorts the hosts for the leader's decisions.
+type verdict struct {
+	fit     HostSet // may keep a seat: in touch, and within the lag bound
+	holed   HostSet // sites whose copy has a hole now
+	overdue HostSet // voters past the lag bound; while there are any, writes wait
+}
+
+func (n *Node) judgeAll() verdict {
+	l, t := n.lead, n.cfg.Timing
+	l.timeline.forget(n.awake - 2*t.LagBound)
+	v := verdict{fit: Hosts(n.cfg.Host)}
+	if n.judgeCopy(l.peers[n.cfg.Host], n.copy) {
+		v.holed = Hosts(n.cfg.Host)
+	}
+	stalling := n.stalling()
+	for h := range n.others().All() {
+		p, holed := l.peers[h], false
+		if n.cfg.Sites.Has(h) {
+			holed = n.judgeCopy(p, p.copy)
+			p.problem = n.judgeSite(h, stalling.Has(h))
+		} else {
+			p.problem = n.judgeWitness(h)
+		}
+		if p.problem == "" {
+			v.fit = v.fit.with(h)
+		}
+		if holed {
+			v.holed = v.holed.with(h)
+		}
+		if p.problem != "" || holed || p.id == 0 || p.suspect || !n.inTouch(h) || n.cfg.Sites.Has(h) && n.lag(h) > t.Stall {
+			p.ailed = n.awake
+		}
+	}
+	v.overdue = n.members.votingSites().where(func(h Host) bool { return n.lag(h) > t.LagBound })
+	return v
+}
+
+// lag is the age of the oldest entry that a site has not synced.
+func (n *Node) lag(h Host) time.Duration { return n.lead.timeline.age(n.lead.reached(h), n.awake) }
+
+// stalling is the slow voters, if writes cannot be released without them.
+func (n *Node) stalling() HostSet {
+	slow := n.members.votingSites().where(func(h Host) bool { return max(n.silence(h), n.lag(h)) > n.cfg.Timing.Stall })
+	for half := range n.members.halves {
+		if !mostOf(half.Sites, ^slow) {
+			return slow
+		}
+	}
+	return 0
+}
+
+func (n *Node) judgeSite(h Host, stalling bool) string {
+	l, t := n.lead, n.cfg.Timing
+	p, lag, silence := l.peers[h], n.lag(h), n.silence(h)
+	bytes := l.timeline.bytesUpTo(p.reached)
+	if lag <= t.Lately {
+		p.pace.restart(bytes, n.awake)
+	}
+	p.pace.observe(bytes, n.awake)
+	if p.copy.Whole && p.copy.Applied >= p.rebuildTo {
+		p.rebuildTo = 0
+	}
+	switch {
+	case silence > t.Silence || stalling && silence > t.Lately:
+		return "silent for " + seconds(silence)
+	case p.id != 0 && !n.members.counts(p.id):
+		return "back with another disk"
+	case p.rebuildTo != 0:
+		return "rebuilding its copy"
+	case stalling:
+		return seconds(lag) + " behind, and holding up writes"
+	case lag > t.LagBound:
+		return seconds(lag) + " behind"
+	case lag > t.LagBound/3 && !p.pace.drains(bytes, l.timeline.total(), n.awake, t.LagBound):
+		// If another site died now, writes would wait for all of this backlog.
+		return seconds(lag) + " behind, and too slow to catch up within " + seconds(t.LagBound)
+	}
+	return ""
+}
+
+// judgeCopy reports whether a site's stores are missing, or past the lag bound.
+func (n *Node) judgeCopy(p *peer, c Copy) (holed bool) {
+	behind := c.Applied < n.released.Index && n.lead.timeline.age(c.Applied, n.awake) > n.cfg.Timing.LagBound
+	if holed = !c.Whole || behind; !holed {
+		p.whole = n.awake
+	}
+	return holed
+}
+
+func (n *Node) judgeWitness(h Host) string {
+	p, t := n.lead.peers[h], n.cfg.Timing
+	if p.marker >= n.lead.marker {
+		p.marked = n.awake
+	}
+	switch silence := n.silence(h); {
+	case silence > t.Silence:
+		return "silent for " + seconds(silence)
+	case p.id != 0 && n.members.Voters.Panel.Has(h) && !n.members.counts(p.id):
+		return "back with another disk"
+	case n.awake-p.marked > t.LagBound:
+		return "has recorded nothing for " + seconds(n.awake-p.marked)
+	}
+	return ""
+}

@@ -1,0 +1,131 @@
+package voting
+
+import (
+	"time"
+
+	pb "go.etcd.io/raft/v3/raftpb"
+)
+
+// Message goes from one host to another. It may be lost, late or repeated.
+type Message struct {
+	From ID
+	To   Host
+	Body Body
+}
+
+// Body is a pointer to one of the types below. It is never modified once sent.
+type Body interface {
+	append(b []byte) []byte
+}
+
+// Bulk reports whether m belongs in the queue of log entries. The other
+// messages are small and urgent, and must not wait behind that queue.
+func (m Message) Bulk() bool {
+	switch m.Body.(type) {
+	case *Append, *Snapshot:
+		return true
+	}
+	return false
+}
+
+// Heartbeat asks a host for its promise. The leader sends it to every host,
+// seated or not.
+type Heartbeat struct {
+	Term Term
+	Sent Time     // on the leader's clock; the reply returns it
+	Last Position // the end of the leader's log
+	Echo uint64   // the receiver's start nonce, once the leader vouches for it
+
+	Marker Position // for a witness; zero for none
+
+	// For a site, if its disk is Seat:
+	Seat     ID
+	Held     Position // what the leader believes it has synced; zero if unknown
+	Commit   Index    // at most Held
+	Released Index
+}
+
+// HeartbeatReply is a promise if Term and For are the same.
+type HeartbeatReply struct {
+	Term    Term // the sender's
+	For     Term // the heartbeat's
+	Sent    Time // the heartbeat's
+	Nonce   uint64
+	Suspect bool
+	Vouched bool // it takes entries and markers
+
+	Marker Position // of a witness, synced
+
+	// Of a site:
+	Lost  bool  // it does not have Held
+	Knows Index // of the newest membership that it has synced
+	Copy  Copy
+}
+
+// VoteRequest asks for a vote, or with Pre whether one would be given.
+type VoteRequest struct {
+	Term     Term
+	Pre      bool
+	Round    uint64 // names this candidacy; the reply returns it
+	Last     Position
+	Resigned Term
+}
+
+// VoteReply grants what was asked unless it has an Objection.
+type VoteReply struct {
+	Term      Term // the sender's
+	Round     uint64
+	Objection Objection
+	Suspect   bool
+}
+
+// TakeOver tells a site that the leader of Term has resigned in its favour.
+type TakeOver struct{ Term Term }
+
+// Probe measures a link, and tells other sites how the sender is doing.
+type Probe struct {
+	Sent     Time
+	Resigned Term // the highest term whose leader is known to have resigned
+	Last     Position
+	Applied  Position
+	Released Position
+	Reach    Reach
+}
+
+// Reach is how well a site is placed to lead.
+type Reach struct {
+	Hears  HostSet       // those that have answered it lately, and itself
+	Steady HostSet       // those of them that have done so for a good while
+	Whole  bool          // its copy has no hole
+	Wait   time.Duration // of a write, as a mean over the entry points, if it led
+}
+
+// ProbeReply returns a probe's time.
+type ProbeReply struct{ Sent Time }
+
+// Append is Raft's MsgApp, for the disk Seat.
+type Append struct {
+	Term     Term
+	Seat     ID
+	Prev     Position
+	Entries  []*pb.Entry
+	Commit   Index
+	Released Index
+}
+
+// AppendReply is Raft's MsgAppResp.
+type AppendReply struct {
+	Term   Term
+	Index  Index
+	Reject bool
+	Hint   Position
+}
+
+// Snapshot restarts the log of the disk Seat at a position. It carries no data:
+// the site's stores find that their log cannot feed them, and copy from peers.
+type Snapshot struct {
+	Term    Term
+	Seat    ID
+	At      Position
+	Members Membership
+}

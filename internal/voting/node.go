@@ -1,0 +1,228 @@
+package voting
+
+import (
+	"errors"
+	"time"
+
+	"go.etcd.io/raft/v3"
+)
+
+// Node is the voting core of one site. It is not safe for concurrent use.
+// Each input takes the time, which must never go back; call Output after one
+// input or several.
+type Node struct {
+	voter
+	// awake is the time that this start has been running, without its pauses.
+	// Leases need the real clock, but others are judged by this one: after a
+	// pause of our own, their silence says nothing about them.
+	awake time.Duration
+
+	raft *raft.RawNode
+	log  Log
+
+	term     Term
+	vote     ID
+	commit   Index
+	last     Position // of the log, with the writes still on their way
+	applied  Position
+	released Position
+	members  Membership
+	copy     Copy
+
+	seq     uint64
+	pending []pendingWrite
+	synced  State
+	writes  []Write
+
+	links     [MaxHost + 1]*link
+	nextProbe Time
+	stirred   time.Duration // when a link, the membership or the leader last changed
+
+	leader       Host // the last one known, which may be gone
+	leaderHeard  time.Duration
+	toldReleased Index
+	heldVote     heldVote
+	election     election
+	lead         *leadership // nil unless leading
+}
+
+// Copy is the state of a site's stores.
+type Copy struct {
+	Whole   bool  // every store is up and serving
+	Applied Index // of the slowest store
+}
+
+// Output is the work that a node's inputs have caused. Messages may leave at
+// once: any that depends on a write is held back until that write is synced.
+type Output struct {
+	Messages []Message
+	Writes   []Write
+	Events   []Event
+}
+
+// NewNode starts a site on the log and state found on its disk.
+func NewNode(cfg Config, log Log, state State, now Time) *Node {
+	n := &Node{
+		voter: newVoter(cfg, state.Self, now),
+		log:   log, last: log.Last(), synced: state,
+		term: state.Term, vote: state.Vote, commit: state.Commit, members: state.Members,
+		nextProbe: now,
+	}
+	n.applied = n.mustPositionAt(state.Applied)
+	for h := range n.others().All() {
+		n.links[h] = newLink(cfg.Timing)
+	}
+	n.election.leaderless = n.startPromise
+	n.raft = n.newRaft()
+	n.settle()
+	return n
+}
+
+// Tick lets time pass.
+func (n *Node) Tick(now Time) {
+	n.advance(now)
+	n.tickLinks()
+	if n.lead != nil {
+		n.tickLeader()
+	} else {
+		n.tickElection()
+	}
+	n.settle()
+}
+
+// Receive takes in a message.
+func (n *Node) Receive(now Time, m Message) {
+	n.advance(now)
+	if m.To != n.cfg.Host || !n.others().Has(m.From.Host()) {
+		return
+	}
+	switch body := m.Body.(type) {
+	case *Probe:
+		n.onProbe(m.From.Host(), body)
+	case *ProbeReply:
+		n.heard(m.From.Host(), body.Sent)
+	case *Heartbeat:
+		n.onHeartbeat(m.From, body)
+	case *HeartbeatReply:
+		n.onHeartbeatReply(m.From, body)
+	case *VoteRequest:
+		n.onVoteRequest(m.From, body)
+	case *VoteReply:
+		n.onVoteReply(m.From, body)
+	case *TakeOver:
+		n.onTakeOver(body)
+	case *Append:
+		n.onAppend(m.From, body)
+	case *AppendReply:
+		n.onAppendReply(m.From, body)
+	case *Snapshot:
+		n.onSnapshot(m.From, body)
+	}
+	n.settle()
+}
+
+// Synced reports that every write up to seq is on disk, and shows in the Log.
+func (n *Node) Synced(now Time, seq uint64) {
+	n.advance(now)
+	for len(n.pending) > 0 && n.pending[0].seq <= seq {
+		n.finishWrite()
+	}
+	n.sendIfSynced(&n.heldVote, n.synced.Term, n.synced.Vote)
+	n.tally()
+	n.settle()
+}
+
+// SetCopy reports the state of this site's stores. Until the first call, the
+// copy is taken to have a hole.
+func (n *Node) SetCopy(c Copy) { n.copy = c }
+
+// Vouch returns a position at which a read that has already arrived may be
+// answered: no leader, this one or another, has acknowledged anything beyond it.
+func (n *Node) Vouch(now Time) (Position, error) {
+	n.advance(now)
+	if err := n.checkLease(); err != nil {
+		return Position{}, err
+	}
+	return n.released, nil
+}
+
+// Admit says why a write would be refused now, or nil if it would be taken.
+func (n *Node) Admit(now Time) error {
+	if _, err := n.Vouch(now); err != nil {
+		return err
+	}
+	return n.checkAdmission()
+}
+
+// Propose appends data, which must not be empty, if this site still leads the
+// given term and admits writes. On an error nothing was appended. The write
+// may be acknowledged once Released reaches it, if the entry there is still of
+// this term.
+func (n *Node) Propose(now Time, term Term, data []byte) (Position, error) {
+	if err := n.Admit(now); err != nil {
+		return Position{}, err
+	}
+	if term != n.term {
+		return Position{}, errors.New("the term has changed")
+	}
+	if err := n.raft.Propose(data); err != nil {
+		return Position{}, err
+	}
+	at := Position{Term: term, Index: n.last.Index + 1}
+	n.settle()
+	return at, nil
+}
+
+// Leading returns the term, and whether this site was elected in it and has not
+// resigned. That is no lease: see Vouch and Admit.
+func (n *Node) Leading() (Term, bool) { return n.term, n.lead != nil }
+
+// Last is the end of the log, with the writes that are not yet synced.
+func (n *Node) Last() Position { return n.last }
+
+// Released is how far the log may be shown to clients and stores: committed,
+// and synced on most of the voting sites. The panel may help to commit, but it
+// never stands in for data. It is zero after a start, until a leader tells.
+func (n *Node) Released() Position { return n.released }
+
+// Trimmable is the highest index that the core can spare from the log.
+func (n *Node) Trimmable() Index { return min(n.synced.Applied, n.released.Index) }
+
+// Output returns the work caused since the last call.
+func (n *Node) Output() Output {
+	for _, m := range n.messages {
+		if app, ok := m.Body.(*Append); ok {
+			app.Released = n.released.Index // as late as possible: the follower's stores wait for it
+		}
+	}
+	return Output{Messages: take(&n.messages), Writes: take(&n.writes), Events: take(&n.events)}
+}
+
+func (n *Node) advance(now Time) {
+	if now > n.now {
+		n.awake += min(now-n.now, 2*n.cfg.Timing.Heartbeat)
+		n.now = now
+	}
+}
+
+// settle draws every consequence of an input.
+func (n *Node) settle() {
+	n.drainRaft()
+	for n.lead != nil && n.progress() {
+		n.drainRaft()
+	}
+	if n.lead == nil {
+		n.release(min(n.toldReleased, n.applied.Index))
+	}
+}
+
+func (n *Node) release(i Index) {
+	if i <= n.released.Index {
+		return
+	}
+	if at, ok := n.positionAt(i); ok {
+		n.released = at
+	}
+}
+
+func (n *Node) others() HostSet { return (n.cfg.Sites | n.cfg.Witnesses).without(n.cfg.Host) }

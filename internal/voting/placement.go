@@ -1,0 +1,145 @@
+package voting
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"time"
+)
+
+// handover is a leader's wait for its successor to have the whole log. Writes
+// pause, but the lease is kept, so until the leader resigns it can still abort.
+type handover struct {
+	to      Host
+	reason  string
+	started time.Duration
+}
+
+// worthMoving is the least gain in a write's wait that pays for a handover.
+const worthMoving = 3 * time.Millisecond
+
+// HandOver starts to pass leadership to another voter, at an operator's request.
+func (n *Node) HandOver(now Time, to Host) error {
+	if err := n.Admit(now); err != nil {
+		return err
+	}
+	if to == n.cfg.Host {
+		return errors.New("it leads already")
+	}
+	if !n.couldLead(to) {
+		return fmt.Errorf("%s is not a healthy, current voter in touch with a quorum", n.cfg.name(to))
+	}
+	n.lead.handover = &handover{to: to, reason: "it was asked to", started: n.awake}
+	n.settle()
+	return nil
+}
+
+// place starts a handover to the best site that should lead instead, or resigns
+// if this one is in the way. It reports whether it did either.
+func (n *Node) place() bool {
+	l := n.lead
+	var best *handover
+	if n.awake >= l.noHandoverTil {
+		mine := n.reach()
+		for h := range n.members.Voters.Sites.where(n.couldLead).All() {
+			theirs := n.gossip(h).Reach
+			if best != nil && n.compareReach(theirs, n.gossip(best.to).Reach) <= 0 {
+				continue
+			}
+			if reason := n.whyBetter(h, theirs, mine); reason != "" {
+				best = &handover{to: h, reason: reason, started: n.awake}
+			}
+		}
+	}
+	if l.handover = best; best != nil {
+		return true
+	}
+	// With thin links or a dead disk a leader can keep its lease and yet be
+	// unable to bring any successor up to date. The others do better without it.
+	stuck := max(l.timeline.age(n.released.Index, n.awake), n.diskWait())
+	if stuck > n.cfg.Timing.LagBound && n.members.quorum(n.hears().without(n.cfg.Host)) {
+		n.resign("it could release nothing for " + seconds(stuck))
+		n.standBack(n.cfg.Timing.Promise)
+		return true
+	}
+	return false
+}
+
+func (n *Node) couldLead(h Host) bool {
+	if h == n.cfg.Host || !n.members.Voters.Sites.Has(h) {
+		return false
+	}
+	p, gossip := n.lead.peers[h], n.gossip(h)
+	return n.lead.verdict.fit.Has(h) && n.inTouch(h) && p.id != 0 && !p.suspect && n.lag(h) <= n.cfg.Timing.Lately &&
+		gossip != nil && n.members.quorum(gossip.Reach.Hears)
+}
+
+// whyBetter gives the reason why h should lead instead, if there is one.
+//
+// The reasons are ranked, and a lower one never undoes a higher, so leadership
+// cannot go round in circles. A rival is credited only with its steady links and
+// the leader blamed only for long silences, so a flapping link moves it once.
+func (n *Node) whyBetter(h Host, theirs, mine Reach) string {
+	l, t, name := n.lead, n.cfg.Timing, n.cfg.name(h)
+	if wait := n.diskWait(); wait > t.Stall && l.reached(h) > l.reached(n.cfg.Host) {
+		return "its disk has stalled for " + seconds(wait)
+	}
+	lost := n.others().where(func(o Host) bool { return n.silence(o) > t.Stall })
+	for _, group := range []HostSet{n.cfg.Witnesses, n.members.Voters.Sites} {
+		switch steady := (theirs.Steady & group).Len(); {
+		case steady > (group &^ lost).Len():
+			return fmt.Sprintf("it cannot reach %s, and %s can", n.cfg.names(theirs.Steady&group&lost), name)
+		case steady < (mine.Steady & group).Len():
+			return ""
+		}
+	}
+	if l.verdict.holed.Has(h) {
+		return ""
+	}
+	if holeFor := n.awake - l.peers[n.cfg.Host].whole; holeFor > t.Stall {
+		return "its copy has had a hole for " + seconds(holeFor)
+	}
+	calm := n.awake-n.stirred >= n.links[h].lead.wait(n.awake, t.Calm, longestWait)
+	if gain := mine.Wait - theirs.Wait; calm && gain >= max(worthMoving, mine.Wait/20) {
+		return fmt.Sprintf("writes wait %d ms less at %s", gain.Milliseconds(), name)
+	}
+	return ""
+}
+
+// compareReach is positive if a is better placed to lead than b.
+func (n *Node) compareReach(a, b Reach) int {
+	reached := func(group HostSet) int { return cmp.Compare((a.Hears & group).Len(), (b.Hears & group).Len()) }
+	whole := func(r Reach) int {
+		if r.Whole {
+			return 1
+		}
+		return 0
+	}
+	return cmp.Or(reached(n.cfg.Witnesses), reached(n.members.Voters.Sites), whole(a)-whole(b), cmp.Compare(b.Wait, a.Wait))
+}
+
+// finishHandover resigns in favour of the successor once it has the whole log,
+// and reports whether it did. It waits a little for the last writes to be
+// released, which spares their clients a retry.
+func (n *Node) finishHandover() bool {
+	l, t := n.lead, n.cfg.Timing
+	h := l.handover
+	if h == nil {
+		return false
+	}
+	waited := n.awake - h.started
+	if l.reached(h.to) == n.last.Index && (n.released == n.last || waited > t.Heartbeat) {
+		// The heartbeat carries the commit index: Raft will not let the
+		// successor stand under a membership that it knows to be outdated.
+		n.sendHeartbeats(Hosts(h.to))
+		n.send(h.to, &TakeOver{Term: n.term})
+		n.resign(fmt.Sprintf("handed over to %s, because %s", n.cfg.name(h.to), h.reason))
+		n.standBack(t.Lease())
+		return true
+	}
+	if waited > t.Lately {
+		l.handover, l.noHandoverTil = nil, n.awake+t.Probation
+		n.note(Refused, "gave up handing over to %s: it did not catch up in %s", n.cfg.name(h.to), seconds(waited))
+	}
+	return false
+}

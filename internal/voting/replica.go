@@ -1,0 +1,297 @@
+package voting
+
+import (
+	"fmt"
+	"io"
+	"log"
+	"time"
+
+	"go.etcd.io/raft/v3"
+	pb "go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
+)
+
+// Limits on what is on its way to one follower.
+const (
+	maxAppendBytes   = 256 << 10
+	maxInflightBytes = 16 << 20
+	maxInflight      = 4096
+)
+
+func (n *Node) newRaft() *raft.RawNode {
+	node, err := raft.NewRawNode(&raft.Config{
+		ID:            uint64(n.self),
+		ElectionTick:  2, // Raft is never ticked, but wants these to be plausible
+		HeartbeatTick: 1,
+		Storage:       storage{n},
+		Applied:       uint64(n.applied.Index),
+
+		AsyncStorageWrites:       true,
+		MaxSizePerMsg:            maxAppendBytes,
+		MaxCommittedSizePerReady: maxInflightBytes,
+		MaxInflightMsgs:          maxInflight,
+		MaxInflightBytes:         maxInflightBytes,
+		// An entry is valid only right after the one it was computed on.
+		DisableProposalForwarding: true,
+		StepDownOnRemoval:         true,
+		Logger:                    quietLogger{&raft.DefaultLogger{Logger: log.New(io.Discard, "", 0)}},
+	})
+	if err != nil {
+		panic(fmt.Sprintf("voting: %v", err))
+	}
+	return node
+}
+
+// quietLogger keeps Raft's panics and spares the cost of formatting its chatter.
+type quietLogger struct{ raft.Logger }
+
+func (quietLogger) Debugf(string, ...any) {}
+func (quietLogger) Infof(string, ...any)  {}
+
+// storage shows a node's log and membership to Raft.
+type storage struct{ n *Node }
+
+func (s storage) InitialState() (*pb.HardState, *pb.ConfState, error) {
+	hard := &pb.HardState{Term: new(uint64(s.n.term)), Vote: new(uint64(s.n.vote)), Commit: new(uint64(s.n.commit))}
+	return hard, s.n.members.confState(), nil
+}
+
+func (s storage) Entries(lo, hi, maxBytes uint64) ([]*pb.Entry, error) {
+	return s.n.log.Entries(Index(lo), Index(hi), maxBytes)
+}
+
+func (s storage) Term(i uint64) (uint64, error) {
+	term, err := s.n.log.Term(Index(i))
+	return uint64(term), err
+}
+
+func (s storage) FirstIndex() (uint64, error) { return uint64(s.n.log.Base().Index) + 1, nil }
+func (s storage) LastIndex() (uint64, error)  { return uint64(s.n.log.Last().Index), nil }
+func (s storage) Snapshot() (*pb.Snapshot, error) {
+	return raftSnapshot(s.n.applied, s.n.members), nil
+}
+
+func raftSnapshot(at Position, members Membership) *pb.Snapshot {
+	return &pb.Snapshot{Data: members.append(nil), Metadata: &pb.SnapshotMetadata{
+		Term: new(uint64(at.Term)), Index: new(uint64(at.Index)), ConfState: members.confState(),
+	}}
+}
+
+func fromRaftSnapshot(s *pb.Snapshot) (Position, Membership) {
+	return Position{Term(s.GetMetadata().GetTerm()), Index(s.GetMetadata().GetIndex())}, mustMembership(s.GetData())
+}
+
+func mustMembership(b []byte) Membership {
+	m, err := decodeMembership(b)
+	if err != nil {
+		panic(fmt.Sprintf("voting: membership %x: %v", b, err))
+	}
+	return m
+}
+
+func positionOf(e *pb.Entry) Position { return Position{Term(e.GetTerm()), Index(e.GetIndex())} }
+
+// step gives Raft a message as if from the given voter. Raft's only error here
+// is an answer from one that has left the membership, which is rightly ignored.
+func (n *Node) step(kind pb.MessageType, from uint64, term Term, m *pb.Message) {
+	m.Type, m.From, m.To, m.Term = kind.Enum(), &from, new(uint64(n.self)), new(uint64(term))
+	_ = n.raft.Step(m)
+}
+
+// adoptTerm moves to a later term, with no leader and no vote.
+func (n *Node) adoptTerm(term Term) {
+	if term > n.term {
+		n.step(pb.MsgHeartbeat, raft.None, term, &pb.Message{})
+		n.drainRaft()
+	}
+}
+
+// drainRaft does all that Raft asks for, and follows its changes of role.
+func (n *Node) drainRaft() {
+	for n.raft.HasReady() {
+		ready := n.raft.Ready()
+		for _, m := range ready.Messages {
+			switch m.GetTo() {
+			case raft.LocalAppendThread:
+				n.startWrite(m)
+			case raft.LocalApplyThread:
+				n.apply(m)
+			default:
+				n.relay(m)
+			}
+		}
+		leading := n.raft.BasicStatus().RaftState == raft.StateLeader
+		if n.lead != nil && (!leading || n.lead.term != n.term) {
+			n.stopLeading(n.whyDeposed())
+		}
+		if n.lead == nil && leading {
+			n.startLeading()
+		}
+	}
+}
+
+// relay sends what Raft has to say about the log. Its heartbeats and votes are
+// replaced by ours, and the panel is told markers instead of entries.
+func (n *Node) relay(m *pb.Message) {
+	if m.GetTo()&panelBit != 0 {
+		return
+	}
+	to, term := ID(m.GetTo()), Term(m.GetTerm())
+	switch m.GetType() {
+	case pb.MsgApp:
+		prev := Position{Term(m.GetLogTerm()), Index(m.GetIndex())}
+		n.send(to.Host(), &Append{Term: term, Seat: to, Prev: prev, Entries: m.GetEntries(), Commit: Index(m.GetCommit())})
+	case pb.MsgAppResp:
+		hint := Position{Term(m.GetLogTerm()), Index(m.GetRejectHint())}
+		n.send(to.Host(), &AppendReply{Term: term, Index: Index(m.GetIndex()), Reject: m.GetReject(), Hint: hint})
+	case pb.MsgSnap:
+		at, members := fromRaftSnapshot(m.GetSnapshot())
+		n.send(to.Host(), &Snapshot{Term: term, Seat: to, At: at, Members: members})
+		if n.lead != nil {
+			n.lead.peers[to.Host()].sentSnapshot(at.Index, n.awake+n.cfg.Timing.Promise)
+		}
+	}
+}
+
+// pendingWrite is a Write on its way to the disk.
+type pendingWrite struct {
+	seq       uint64
+	started   time.Duration
+	state     State
+	alters    Index // the log on disk is in doubt from here on
+	last      Index
+	bytes     uint64
+	responses []*pb.Message // what Raft wants said once it is synced
+}
+
+// startWrite handles Raft's request to persist. A change of the commit index
+// alone is not worth a sync: it goes along with the next write.
+func (n *Node) startWrite(m *pb.Message) {
+	term, vote := n.term, n.vote
+	if m.Term != nil {
+		n.term, n.vote, n.commit = Term(m.GetTerm()), ID(m.GetVote()), Index(m.GetCommit())
+	}
+	w := Write{Entries: m.GetEntries()}
+	if snapshot := m.GetSnapshot(); snapshot != nil {
+		at, members := fromRaftSnapshot(snapshot)
+		w.Reset, n.last, n.applied = at, at, at
+		n.setMembers(members)
+		n.note(Rebuilding, "too far behind for the leader's log: starting over at %v", at)
+	}
+	if len(w.Entries) > 0 || w.Reset != (Position{}) || n.term != term || n.vote != vote {
+		n.write(w)
+	}
+	if len(n.pending) == 0 {
+		n.respond(m.GetResponses())
+		return
+	}
+	newest := &n.pending[len(n.pending)-1]
+	newest.responses = append(newest.responses, m.GetResponses()...)
+}
+
+func (n *Node) write(w Write) {
+	n.seq++
+	w.Seq = n.seq
+	w.State = State{Self: n.self, Term: n.term, Vote: n.vote, Commit: n.commit, Applied: n.applied.Index, Members: n.members}
+	p := pendingWrite{seq: w.Seq, started: n.awake, state: w.State, alters: n.last.Index + 1}
+	if len(w.Entries) > 0 {
+		p.alters, n.last = Index(w.Entries[0].GetIndex()), positionOf(w.Entries[len(w.Entries)-1])
+	}
+	if w.Reset != (Position{}) {
+		p.alters = 0
+	}
+	for _, e := range w.Entries {
+		p.bytes += uint64(len(e.GetData())) + 1
+	}
+	p.last = n.last.Index
+	n.pending, n.writes = append(n.pending, p), append(n.writes, w)
+}
+
+func (n *Node) finishWrite() {
+	p := n.pending[0]
+	n.pending[0], n.pending = pendingWrite{}, n.pending[1:]
+	n.synced = p.state
+	if n.lead != nil && p.state.Term == n.lead.term {
+		n.lead.timeline.add(p.last, p.bytes, n.awake)
+	}
+	n.respond(p.responses)
+}
+
+func (n *Node) respond(responses []*pb.Message) {
+	for _, m := range responses {
+		if ID(m.GetTo()) == n.self {
+			_ = n.raft.Step(m) // fails only for a site that Raft does not list yet
+		} else {
+			n.relay(m)
+		}
+	}
+}
+
+// diskWait is how long the oldest unsynced write has been waiting.
+func (n *Node) diskWait() time.Duration {
+	if len(n.pending) == 0 {
+		return 0
+	}
+	return n.awake - n.pending[0].started
+}
+
+// apply takes note of committed entries. Only memberships concern the core; the
+// rest is for its owner to read from the log, up to the released position.
+func (n *Node) apply(m *pb.Message) {
+	for _, e := range m.GetEntries() {
+		n.applied = positionOf(e)
+		if e.GetType() == pb.EntryConfChangeV2 {
+			n.applyMembership(e)
+		}
+	}
+	n.caughtUpTo(n.applied)
+	n.respond(m.GetResponses())
+}
+
+func (n *Node) applyMembership(e *pb.Entry) {
+	change := &pb.ConfChangeV2{}
+	if err := proto.Unmarshal(e.GetData(), change); err != nil {
+		panic(fmt.Sprintf("voting: entry %v: %v", positionOf(e), err))
+	}
+	members := mustMembership(change.GetContext())
+	members.Index = Index(e.GetIndex())
+	if err := n.raft.ApplyConfChange(change).Equivalent(members.confState()); err != nil {
+		panic(fmt.Sprintf("voting: Raft disagrees with membership %+v: %v", members, err))
+	}
+	n.noteChange(members)
+	n.setMembers(members)
+	// Without this a restart would return to the older membership, and wait for
+	// sites that are no longer needed.
+	n.write(Write{})
+}
+
+func (n *Node) setMembers(members Membership) {
+	n.members, n.stirred = members, n.awake
+	n.election.round = nil // its votes were counted against the old membership
+}
+
+// positionAt looks up a synced entry that no pending write can alter.
+func (n *Node) positionAt(i Index) (Position, bool) {
+	if n.inDoubt(i) {
+		return Position{}, false
+	}
+	term, err := n.log.Term(i)
+	return Position{term, i}, err == nil
+}
+
+func (n *Node) inDoubt(i Index) bool {
+	for j := range n.pending {
+		if n.pending[j].alters <= i {
+			return true
+		}
+	}
+	return false
+}
+
+func (n *Node) mustPositionAt(i Index) Position {
+	at, ok := n.positionAt(i)
+	if !ok {
+		panic(fmt.Sprintf("voting: entry %d is not in the log, which runs from %v to %v", i, n.log.Base(), n.log.Last()))
+	}
+	return at
+}

@@ -1,0 +1,160 @@
+package voting
+
+import (
+	"fmt"
+	"strings"
+)
+
+// plan is a change of membership in the making.
+type plan struct {
+	voters  Half
+	sites   HostSet
+	disks   []ID
+	reasons []string
+}
+
+func (p *plan) because(format string, args ...any) {
+	p.reasons = append(p.reasons, fmt.Sprintf(format, args...))
+}
+
+// reseat proposes the next change of membership, if one is due and can finish.
+func (n *Node) reseat() {
+	m := &n.members
+	p := &plan{voters: m.Voters, sites: m.Sites}
+	if !n.planShrink(p) {
+		n.planGrowth(p)
+	}
+	n.planPanel(p)
+	n.planEnrolment(p)
+	if len(p.reasons) == 0 {
+		return
+	}
+	// A proposal cannot be withdrawn, and binds the cluster to both halves. So
+	// every site that stays, and a quorum of each half, must be answering now.
+	next := m.enter(p.voters, p.sites, p.disks, strings.Join(p.reasons, "; "))
+	able := n.lead.verdict.fit & n.hears()
+	if next.Voters.Sites&^able == 0 && next.quorum(able) {
+		n.proposeChange(next)
+	}
+}
+
+// proposeChange must not be called while a change is unapplied: Raft would
+// silently log an empty entry instead.
+func (n *Node) proposeChange(next Membership) {
+	if err := n.raft.ProposeConfChange(n.members.confChange(next)); err != nil {
+		panic(fmt.Sprintf("voting: the leader of term %d could not propose %+v: %v", n.term, next, err))
+	}
+	n.lead.changeAt = n.last.Index + 1
+	if next.Joint() {
+		n.note(Proposed, "proposing: %s", next.Reason)
+	}
+}
+
+// planShrink drops the voters that are unfit, and those that have had a hole for
+// too long, provided that two whole copies stay.
+func (n *Node) planShrink(p *plan) bool {
+	l, before := n.lead, p.voters.Sites
+	for h := range (before &^ l.verdict.fit).All() {
+		p.voters.Sites = p.voters.Sites.without(h)
+		p.because("dropped %s: %s", n.cfg.name(h), l.peers[h].problem)
+	}
+	if (p.voters.Sites &^ l.verdict.holed).Len() >= 2 {
+		for h := range (p.voters.Sites & l.verdict.holed).without(n.cfg.Host).All() {
+			if holeFor := n.awake - l.peers[h].whole; holeFor > n.cfg.Timing.HoleGrace {
+				p.voters.Sites = p.voters.Sites.without(h)
+				p.because("dropped %s: a hole in its copy for %s", n.cfg.name(h), seconds(holeFor))
+			}
+		}
+	}
+	return p.voters.Sites != before
+}
+
+// planGrowth takes back one site, once the one before knows that it votes.
+func (n *Node) planGrowth(p *plan) {
+	if n.unannounced() != 0 {
+		return
+	}
+	for h := range (p.sites &^ p.voters.Sites).All() {
+		if n.earnedSeat(h) && n.lag(h) <= n.cfg.Timing.Lately {
+			p.voters.Sites = p.voters.Sites.with(h)
+			p.because("took back %s: caught up, and healthy for %s", n.cfg.name(h), seconds(n.awake-n.lead.peers[h].ailed))
+			return
+		}
+	}
+}
+
+func (n *Node) earnedSeat(h Host) bool {
+	longest := longestWait
+	if n.members.Voters.Sites.Len() <= 2 {
+		longest = longestWaitWhenExposed
+	}
+	return n.links[h] != nil && n.awake-n.lead.peers[h].ailed >= n.links[h].seat.wait(n.awake, n.cfg.Timing.Probation, longest)
+}
+
+// planPanel has the panel follow the witnesses, and the top-ranked site.
+func (n *Node) planPanel(p *plan) {
+	l, before := n.lead, p.voters.Panel
+	staying := before & n.cfg.Witnesses & l.verdict.fit
+	p.voters.Panel = panelFor(p.voters.Sites, staying|(n.cfg.Witnesses&^before).where(n.earnedSeat))
+	if p.voters.Panel == before {
+		return
+	}
+	for h := range (before & n.cfg.Witnesses &^ staying).All() {
+		p.because("unseated %s: %s", n.cfg.name(h), l.peers[h].problem)
+	}
+	for h := range (p.voters.Panel & n.cfg.Witnesses &^ before).All() {
+		p.disks = append(p.disks, l.peers[h].id)
+		p.because("seated %s: healthy for %s", n.cfg.name(h), seconds(n.awake-l.peers[h].ailed))
+	}
+	p.because("the panel is %s", n.cfg.names(p.voters.Panel))
+}
+
+// planEnrolment starts sending the log to a site's new disk. The old one must
+// have been dropped first: the new one has none of its votes or entries.
+func (n *Node) planEnrolment(p *plan) {
+	for h := range (n.cfg.Sites &^ n.members.Voters.Sites).All() {
+		if id := n.lead.peers[h].id; id != 0 && !n.members.counts(id) && n.inTouch(h) {
+			p.sites, p.disks = p.sites.with(h), append(p.disks, id)
+			p.because("enrolled the new disk of %s as a learner", n.cfg.name(h))
+		}
+	}
+}
+
+// noteChange reports a membership that is about to take effect, and holds it
+// against those that lose a seat.
+func (n *Node) noteChange(next Membership) {
+	if next.Joint() {
+		return
+	}
+	before, after := n.members.Outgoing, next.Voters
+	kind := Reseated
+	switch {
+	case before.Sites&^after.Sites != 0:
+		kind = Shrank
+	case after.Sites != before.Sites:
+		kind = Grew
+		if n.lead != nil {
+			n.lead.newcomer = (after.Sites &^ before.Sites).first()
+		}
+	}
+	if n.suspect || !after.Sites.Has(n.cfg.Host) && !before.Sites.Has(n.cfg.Host) {
+		return // it may be reading old history
+	}
+	n.note(kind, "%s", next.Reason)
+	for h := range ((before.Sites&^after.Sites | before.Panel&^after.Panel&n.cfg.Witnesses) & n.others()).All() {
+		n.links[h].seat.strike(n.awake, n.cfg.Timing.Probation)
+	}
+}
+
+// unannounced is the site that was just taken back, until it knows so itself.
+// Before that, nobody should be told that it can stand in for the others.
+func (n *Node) unannounced() Host {
+	l := n.lead
+	if l == nil || l.newcomer == 0 {
+		return 0
+	}
+	if h := l.newcomer; h == n.cfg.Host || l.peers[h].knows >= n.members.Index || !n.members.Voters.Sites.Has(h) {
+		l.newcomer = 0
+	}
+	return l.newcomer
+}

@@ -1,0 +1,129 @@
+package voting
+
+import "fmt"
+
+// Event is a decision or a refusal, in plain words.
+type Event struct {
+	Kind EventKind
+	Text string
+}
+
+// EventKind sorts events.
+type EventKind string
+
+// The kinds of event.
+const (
+	Elected    EventKind = "elected"
+	Resigned   EventKind = "resigned"
+	Voted      EventKind = "voted"
+	Proposed   EventKind = "proposed"
+	Shrank     EventKind = "shrank"
+	Grew       EventKind = "grew"
+	Reseated   EventKind = "reseated" // the panel or a learner changed, but not the voting set
+	Rebuilding EventKind = "rebuilding"
+	Cleared    EventKind = "cleared" // no longer suspect
+	Refused    EventKind = "refused"
+)
+
+// Status is one site's view of the cluster.
+type Status struct {
+	Self    ID
+	Term    Term
+	Leader  Host // zero if none is known
+	Leading bool
+	Suspect bool
+	// Refusal says why this site would not take a write now, and what would
+	// restore service. It is empty if it would.
+	Refusal string
+
+	// The last completed membership: during a change, the old one.
+	Voters  HostSet
+	Panel   HostSet
+	Changes uint64
+	Members Membership // as applied, joint or not
+
+	Last     Position
+	Released Position
+	Sites    map[Host]SiteStatus // on the leader only
+}
+
+// SiteStatus is the leader's view of one site.
+type SiteStatus struct {
+	InTouch bool
+	Match   Index  // how far it has synced the log; zero if it has not said in this term
+	Problem string // why it should not vote, if there is a reason
+}
+
+// Status describes the cluster as this site sees it.
+func (n *Node) Status(now Time) Status {
+	settled := n.members.Voters
+	if n.members.Joint() {
+		settled = n.members.Outgoing
+	}
+	err := n.Admit(now)
+	s := Status{
+		Self: n.self, Term: n.term, Leader: n.currentLeader(), Leading: n.lead != nil, Suspect: n.suspect,
+		Voters: settled.Sites, Panel: settled.Panel, Changes: n.members.Changes, Members: n.members,
+		Last: n.last, Released: n.released,
+	}
+	if err != nil {
+		s.Refusal = err.Error()
+	}
+	if h := n.unannounced(); h != 0 && !n.members.Joint() {
+		s.Voters, s.Changes = s.Voters.without(h), s.Changes-1
+	}
+	if l := n.lead; l != nil {
+		s.Sites = map[Host]SiteStatus{}
+		for h := range n.cfg.Sites.All() {
+			site := SiteStatus{InTouch: n.inTouch(h), Match: l.reached(h), Problem: l.peers[h].problem}
+			if site.Problem == "" && l.verdict.holed.Has(h) {
+				site.Problem = "a hole in its copy"
+			}
+			s.Sites[h] = site
+		}
+	}
+	return s
+}
+
+func (n *Node) whyNotLeading() string {
+	self, voters := n.cfg.name(n.cfg.Host), n.cfg.names(n.members.votingSites())
+	switch leader := n.currentLeader(); {
+	case leader != 0:
+		return n.cfg.name(leader) + " leads"
+	case !n.members.counts(n.self):
+		return fmt.Sprintf("no leader: %s has an empty disk, and needs a leader to fill it", self)
+	case !n.isVoter():
+		return fmt.Sprintf("no leader: %s was voted out, and cannot lead; service resumes when enough of %s return", self, voters)
+	case !n.members.quorum(n.hears()):
+		return "no leader: " + n.whyNoQuorum(n.hears(), 0)
+	case n.last.Before(n.election.mustHold):
+		return fmt.Sprintf("no leader: %s lacks acknowledged writes up to %v; service resumes when a voter that has them returns", self, n.election.mustHold)
+	case n.election.failure != "":
+		return "no leader: " + n.election.failure
+	}
+	return "no leader: an election is under way"
+}
+
+func (n *Node) whyLost(r *round) string {
+	yes := r.granted.with(n.cfg.Host)
+	switch {
+	case r.ahead != 0:
+		return fmt.Sprintf("%s is behind what %s has seen; service resumes when a voter with the later entries can be elected",
+			n.cfg.name(n.cfg.Host), n.cfg.names(r.ahead))
+	case n.members.trusts(yes, r.suspects):
+		return "its own vote was not synced in time"
+	}
+	return n.whyNoQuorum(yes, r.suspects)
+}
+
+// whyNoQuorum explains why the answers of yes are not enough.
+func (n *Node) whyNoQuorum(yes, suspects HostSet) string {
+	electors := n.members.electors()
+	missing := n.cfg.names(electors &^ yes)
+	if n.members.quorum(yes) {
+		return fmt.Sprintf("%s restarted and may be on an old disk, which those in touch cannot rule out; service resumes when more of %s return",
+			n.cfg.names(suspects&yes), missing)
+	}
+	return fmt.Sprintf("%s has the support of %s, which is no quorum of the voting set %s; service resumes when enough of %s return",
+		n.cfg.name(n.cfg.Host), n.cfg.names(electors&yes), n.cfg.names(n.members.votingSites()), missing)
+}

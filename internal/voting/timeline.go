@@ -1,0 +1,89 @@
+package voting
+
+import (
+	"sort"
+	"time"
+)
+
+// timeline remembers when the leader synced its recent entries, so that lag is
+// measured in time and bytes rather than in entries. Counting from the leader's
+// own sync means that a stall shared by all disks is held against nobody.
+type timeline struct {
+	points []point
+	before uint64 // bytes up to the first point
+}
+
+type point struct {
+	index Index
+	bytes uint64 // in this term, up to index
+	at    time.Duration
+}
+
+func (t *timeline) add(index Index, bytes uint64, now time.Duration) {
+	if bytes > 0 {
+		t.points = append(t.points, point{index, t.total() + bytes, now})
+	}
+}
+
+// forget drops the points before the horizon but the last of them, which then
+// stands for all that are older.
+func (t *timeline) forget(horizon time.Duration) {
+	for len(t.points) > 1 && t.points[1].at < horizon {
+		t.before, t.points = t.points[0].bytes, t.points[1:]
+	}
+}
+
+// after is the number of the first point beyond i.
+func (t *timeline) after(i Index) int {
+	return sort.Search(len(t.points), func(k int) bool { return t.points[k].index > i })
+}
+
+// age is how long the leader has had the oldest entry that is missing at i.
+func (t *timeline) age(i Index, now time.Duration) time.Duration {
+	if k := t.after(i); k < len(t.points) {
+		return now - t.points[k].at
+	}
+	return 0
+}
+
+func (t *timeline) bytesUpTo(i Index) uint64 {
+	if k := t.after(i); k > 0 {
+		return t.points[k-1].bytes
+	}
+	return t.before
+}
+
+func (t *timeline) total() uint64 {
+	if len(t.points) == 0 {
+		return 0
+	}
+	return t.points[len(t.points)-1].bytes
+}
+
+// pace measures how fast a follower works through its backlog, over the last
+// one to two windows.
+type pace struct{ older, newer paceMark }
+
+type paceMark struct {
+	bytes uint64
+	at    time.Duration
+}
+
+const paceWindow = time.Second
+
+func (p *pace) restart(bytes uint64, now time.Duration) {
+	p.older = paceMark{bytes, now}
+	p.newer = p.older
+}
+
+func (p *pace) observe(bytes uint64, now time.Duration) {
+	if now-p.newer.at >= paceWindow {
+		p.older, p.newer = p.newer, paceMark{bytes, now}
+	}
+}
+
+// drains reports whether, at this pace, it gets from bytes to total within limit.
+func (p *pace) drains(bytes, total uint64, now, limit time.Duration) bool {
+	done := float64(bytes - min(bytes, p.older.bytes))
+	return float64(total-bytes)*(now-p.older.at).Seconds() <= done*limit.Seconds()
+}

@@ -1,0 +1,144 @@
+package voting
+
+// Witness is a voter without data, at an entry point. It votes as a site would,
+// with its marker in place of a log, so it can prove a site stale though it
+// cannot repair one. It knows nothing of memberships: one term, vote and marker
+// serve every panel that it sits on.
+//
+// It needs no ticks, and is not safe for concurrent use.
+type Witness struct {
+	voter
+	state   WitnessState // what it acts on
+	synced  WitnessState // what it may claim
+	seq     uint64
+	pending []WitnessWrite
+	writes  []WitnessWrite
+
+	vote      heldVote
+	leader    Host
+	heartbeat *Heartbeat // the newest, to answer again when a marker is synced
+}
+
+// WitnessOutput is the work that a witness's inputs have caused.
+type WitnessOutput struct {
+	Messages []Message
+	Writes   []WitnessWrite
+	Events   []Event
+}
+
+// WitnessStatus describes a witness.
+type WitnessStatus struct {
+	Self    ID
+	Term    Term
+	Marker  Position
+	Leader  Host // that it last heard from
+	Suspect bool
+}
+
+// NewWitness starts a witness on the state found on its disk.
+func NewWitness(cfg Config, state WitnessState, now Time) *Witness {
+	return &Witness{voter: newVoter(cfg, state.Self, now), state: state, synced: state}
+}
+
+// Receive takes in a message.
+func (w *Witness) Receive(now Time, m Message) {
+	w.now = now
+	if m.To != w.cfg.Host || !w.cfg.Sites.Has(m.From.Host()) {
+		return
+	}
+	switch body := m.Body.(type) {
+	case *Probe:
+		w.send(m.From.Host(), &ProbeReply{Sent: body.Sent})
+	case *Heartbeat:
+		w.onHeartbeat(m.From.Host(), body)
+	case *VoteRequest:
+		w.onVoteRequest(m.From, body)
+	}
+}
+
+// Synced reports that the write numbered seq is on disk.
+func (w *Witness) Synced(now Time, seq uint64) {
+	w.now = now
+	before := w.synced.Marker
+	for len(w.pending) > 0 && w.pending[0].Seq <= seq {
+		w.synced, w.pending = w.pending[0].State, w.pending[1:]
+	}
+	w.caughtUpTo(w.synced.Marker)
+	w.sendIfSynced(&w.vote, w.synced.Term, w.synced.Vote)
+	if w.synced.Marker != before {
+		w.answer(w.leader, w.heartbeat)
+	}
+}
+
+// Output returns the work caused since the last call.
+func (w *Witness) Output() WitnessOutput {
+	return WitnessOutput{Messages: take(&w.messages), Writes: take(&w.writes), Events: take(&w.events)}
+}
+
+// Status describes the witness.
+func (w *Witness) Status() WitnessStatus {
+	return WitnessStatus{Self: w.self, Term: w.state.Term, Marker: w.synced.Marker, Leader: w.leader, Suspect: w.suspect}
+}
+
+// onHeartbeat answers at once, so that a slow disk costs no lease. The promise
+// needs no sync: the next start makes it again.
+func (w *Witness) onHeartbeat(from Host, hb *Heartbeat) {
+	if hb.Term >= w.state.Term {
+		next := w.state
+		if hb.Term > next.Term {
+			next.Term, next.Vote = hb.Term, 0
+		}
+		w.heed(hb)
+		if w.vouched && next.Marker.Before(hb.Marker) {
+			next.Marker = hb.Marker
+		}
+		w.save(next)
+		w.caughtUpTo(w.synced.Marker)
+		if w.heartbeat == nil || w.heartbeat.Term < hb.Term || w.heartbeat.Sent <= hb.Sent {
+			w.leader, w.heartbeat = from, hb
+		}
+	}
+	w.answer(from, hb)
+}
+
+func (w *Witness) answer(leader Host, hb *Heartbeat) {
+	reply := w.heartbeatReply(hb, w.state.Term)
+	reply.Marker = w.synced.Marker
+	w.send(leader, reply)
+}
+
+func (w *Witness) onVoteRequest(candidate ID, req *VoteRequest) {
+	objection := w.judge(candidate, req, w.state.Term, w.state.Vote, w.state.Marker)
+	reply := &VoteReply{Term: w.state.Term, Round: req.Round, Objection: objection, Suspect: w.suspect}
+	if objection != NoObjection || req.Pre {
+		w.send(candidate.Host(), reply)
+		return
+	}
+	next := w.state
+	next.Term, next.Vote = req.Term, candidate
+	if w.save(next) {
+		w.note(Voted, "voted for %s in term %d", w.cfg.name(candidate.Host()), req.Term)
+	}
+	reply.Term = req.Term
+	w.vote = heldVote{candidate, reply}
+	w.sendIfSynced(&w.vote, w.synced.Term, w.synced.Vote)
+}
+
+// maxPendingWitnessWrites bounds the memory that a stalled disk can cost. When
+// an older write is forgotten, its sync goes unnoticed until a later one.
+const maxPendingWitnessWrites = 4096
+
+// save writes next, and reports whether it differs from the present state.
+func (w *Witness) save(next WitnessState) bool {
+	if next == w.state {
+		return false
+	}
+	w.state = next
+	w.seq++
+	write := WitnessWrite{Seq: w.seq, State: next}
+	if len(w.pending) == maxPendingWitnessWrites {
+		w.pending = w.pending[:len(w.pending)-1]
+	}
+	w.pending, w.writes = append(w.pending, write), append(w.writes, write)
+	return true
+}
