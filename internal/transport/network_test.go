@@ -1,0 +1,201 @@
+package transport
+
+import (
+	"bytes"
+	"errors"
+	"io"
+	"math/rand/v2"
+	"net"
+	"slices"
+	"strings"
+	"testing"
+
+	"holdout/internal/cluster"
+)
+
+func TestFramesArriveWholeAndInOrder(t *testing.T) {
+	c, proxy := newCluster(t)
+	from, to := startSteady(t, c, ash), startSteady(t, c, chi)
+	noise := make([]byte, 3<<20)
+	rand.NewChaCha8([32]byte{}).Read(noise)
+	var sent [][]byte
+	for n := range 3000 {
+		frame := noise[n : n+n%700]
+		if n%500 == 1 {
+			frame = noise[n:]
+		}
+		if sent = append(sent, frame); !from.Send(chi, Bulk, frame) {
+			t.Fatalf("frame %d was refused", n)
+		}
+	}
+	await(t, "the frames", func() bool { return len(to.received()) == len(sent) })
+	if !slices.EqualFunc(to.received(), sent, bytes.Equal) || proxy.tunnels.Load() != 1 {
+		t.Fatalf("other frames arrived, or not by one tunnel but %d", proxy.tunnels.Load())
+	}
+}
+
+func TestOnePlaceNeedsNoProxy(t *testing.T) {
+	c, proxy := newCluster(t)
+	proxy.cuts.Add(1)
+	awaitDelivery(t, start(t, c, ash), start(t, c, "ash/store-0"), "direct")
+}
+
+func TestTrafficResumesAfterASilentCutAndARestart(t *testing.T) {
+	c, proxy := newCluster(t)
+	from, to := start(t, c, ash), start(t, c, chi)
+	awaitDelivery(t, from, to, "before")
+	proxy.cuts.Add(1)
+	await(t, "the cut to be noticed", func() bool {
+		from.Send(chi, Control, []byte("during"))
+		return from.timesLogged("cannot reach") > 0
+	})
+	proxy.cuts.Add(1)
+	awaitDelivery(t, from, to, "healed")
+	if lines := from.timesLogged("\n"); lines != 2 {
+		t.Errorf("%d lines were logged for one outage", lines)
+	}
+	to.Close()
+	awaitDelivery(t, from, start(t, c, chi), "restarted")
+}
+
+func TestAPatientAttemptGetsThroughALongLink(t *testing.T) {
+	c, proxy := newCluster(t)
+	proxy.sleepy.Store(true)
+	awaitDelivery(t, start(t, c, ash), start(t, c, chi), "far")
+}
+
+func TestFramesForADeadPeerGoStale(t *testing.T) {
+	c, _ := newCluster(t)
+	from := start(t, c, ash)
+	from.Send(chi, Control, []byte("stale"))
+	await(t, "the queue to empty", func() bool { return !from.peers[chi].out[Control].queue.expire(0) })
+	to := start(t, c, chi)
+	if awaitDelivery(t, from, to, "fresh"); string(to.received()[0]) != "fresh" {
+		t.Fatal("the stale frame arrived")
+	}
+}
+
+func TestASlowLinkIsNotSilent(t *testing.T) {
+	c, proxy := newCluster(t)
+	proxy.slow.Store(true)
+	timing := testTiming
+	timing.stale = timing.patient
+	from, to := open(t, c, ash, timing), start(t, c, chi)
+	from.Send(chi, Bulk, make([]byte, 150<<10)) // three times the silence
+	await(t, "the frame", func() bool { return len(to.received()) == 1 })
+}
+
+func TestBackPressureFillsTheQueueAndLosesNothing(t *testing.T) {
+	c, proxy := newCluster(t)
+	timing := testTiming
+	timing.stale = timing.patient
+	from, to := open(t, c, ash, timing), open(t, c, chi, timing)
+	release := make(chan struct{})
+	to.Serve(func(peer cluster.Process, frame []byte) {
+		if len(frame) > 100 {
+			select {
+			case <-release:
+			case <-t.Context().Done():
+			}
+		}
+		to.keep(peer, frame)
+	})
+	taken, frame := 0, make([]byte, 1<<20)
+	refusedSince := from.clock.Monotonic()
+	await(t, "lasting refusals", func() bool {
+		if from.Send(chi, Reads, frame) {
+			taken, refusedSince = taken+1, from.clock.Monotonic()
+		}
+		return from.clock.Monotonic()-refusedSince > 2*timing.silence
+	})
+	if taken > 2*queueBytes[Reads]>>20 {
+		t.Errorf("%d MiB were taken", taken)
+	}
+	from.Send(chi, Control, []byte("another lane"))
+	await(t, "the other lane", func() bool { return len(to.received()) == 1 })
+	close(release)
+	await(t, "every frame", func() bool { return len(to.received()) == taken+1 })
+	if n := proxy.tunnels.Load(); n != 2 {
+		t.Errorf("%d connections for two lanes", n)
+	}
+}
+
+func TestTheLargestFramePassesAnyLane(t *testing.T) {
+	c, _ := newCluster(t)
+	from, to := startSteady(t, c, chi), startSteady(t, c, ash)
+	frame := make([]byte, MaxFrameBytes+1)
+	if from.Send(ash, Control, frame) || from.Send("sea/log", Control, nil) || !from.Send(ash, Control, frame[1:]) {
+		t.Fatal("the wrong frames were taken")
+	}
+	await(t, "the frame", func() bool { return len(to.received()) == 1 })
+}
+
+func TestASupersededConnectionDeliversNoMore(t *testing.T) {
+	c, _ := newCluster(t)
+	from, to := startSteady(t, c, chi), startSteady(t, c, ash)
+	var conns [2]net.Conn
+	for n := range conns {
+		var err error
+		if conns[n], err = from.connect(t.Context(), ash, Control); err != nil {
+			t.Fatal(err)
+		}
+		defer conns[n].Close()
+	}
+	conns[1].Write(framed("later"))
+	await(t, "the later frame", func() bool { return len(to.received()) == 1 })
+	conns[0].Write(framed("earlier"))
+	if io.Copy(io.Discard, conns[0]); len(to.received()) != 1 {
+		t.Fatal("a frame overtook another")
+	}
+}
+
+func TestStrangersAreToldWhy(t *testing.T) {
+	c, _ := newCluster(t)
+	to := start(t, c, chi)
+	for want, h := range map[string]hello{
+		"format 99":        {99, c.ID, ash, chi, Control},
+		"another cluster":  {formatVersion, "other", ash, chi, Control},
+		"this is chi/log":  {formatVersion, c.ID, ash, ash, Control},
+		"knows no process": {formatVersion, c.ID, "sea/log", chi, Control},
+		"no lane":          {formatVersion, c.ID, ash, chi, laneCount},
+		"takes no streams": {formatVersion, c.ID, ash, chi, streamLane},
+	} {
+		conn, err := net.Dial("tcp", c.Endpoint(chi).Peer)
+		if err != nil {
+			t.Fatal(err)
+		}
+		if err := introduce(conn, h); !errors.Is(err, ErrRefused) || !strings.Contains(err.Error(), want) {
+			t.Errorf("got %v, want a refusal that says %q", err, want)
+		}
+		conn.Close()
+	}
+	if lines := to.timesLogged("refused a connection"); lines != 1 {
+		t.Errorf("%d lines were logged", lines)
+	}
+	if _, err := Listen(c, chi, to.clock, to.log); err == nil {
+		t.Error("a port in use was bound")
+	}
+}
+
+func TestAStreamCarriesBytesBothWaysUntilClose(t *testing.T) {
+	c, _ := newCluster(t)
+	from, to := start(t, c, ash), start(t, c, chi)
+	to.HandleStreams(func(peer cluster.Process, conn net.Conn) {
+		io.WriteString(conn, string(peer))
+		io.Copy(conn, conn)
+	})
+	conn, err := from.Dial(t.Context(), chi)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer conn.Close()
+	io.WriteString(conn, " echo")
+	got := make([]byte, len("ash/log echo"))
+	if _, err := io.ReadFull(conn, got); err != nil || string(got) != "ash/log echo" {
+		t.Fatalf("got %q, error %v", got, err)
+	}
+	to.Close()
+	if _, err := conn.Read(got); err == nil {
+		t.Fatal("the stream outlived its network")
+	}
+}

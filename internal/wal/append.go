@@ -1,0 +1,192 @@
+package wal
+
+import (
+	"crypto/rand"
+	"encoding/binary"
+	"fmt"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"holdout/internal/codec"
+	"holdout/internal/voting"
+)
+
+// tail is the segment being written.
+type tail struct {
+	file   vfs.File
+	number segmentNumber
+	salt   uint64
+	end    int64  // where the next record goes
+	empty  bool   // nothing follows the header yet
+	buffer []byte // reused between records
+}
+
+// Append makes the writes durable, in order and each whole or not at all. They
+// share one sync, unless they outgrow a segment. The entries must not change
+// afterwards. Any error is final: see Err.
+func (l *Log) Append(writes []voting.Write) error {
+	if err := l.Err(); err != nil {
+		return err
+	}
+	for len(writes) > 0 {
+		n, bytes := nextGroup(writes, l.files.segmentBytes)
+		if err := l.appendGroup(writes[:n], bytes); err != nil {
+			return l.fail(fmt.Errorf("writing the log in %s: %w", l.files.dir, err))
+		}
+		writes = writes[n:]
+	}
+	return nil
+}
+
+// nextGroup counts the leading writes that fit in limitBytes, but at least one,
+// and estimates the size of their record.
+func nextGroup(writes []voting.Write, limitBytes int64) (n int, bytes int64) {
+	bytes = sectorBytes
+	for n, w := range writes {
+		with := bytes + entryOverheadBytes
+		for _, e := range w.Entries {
+			with += int64(len(e.GetData())) + entryOverheadBytes
+		}
+		if n > 0 && with > limitBytes {
+			return n, bytes
+		}
+		bytes = with
+	}
+	return len(writes), bytes
+}
+
+func (l *Log) appendGroup(writes []voting.Write, bytes int64) error {
+	if bytes > maxRecordBytes {
+		return fmt.Errorf("one write of %d bytes passes the limit of %d", bytes, maxRecordBytes)
+	}
+	changes := l.plan(writes)
+	if !l.tail.empty && l.tail.end+bytes > l.files.segmentBytes {
+		if err := l.rotate(); err != nil {
+			return err
+		}
+	}
+	t, state := l.tail, writes[len(writes)-1].State
+	record := slices.Grow(t.buffer[:0], int(bytes)+pageBytes)[:prefixBytes]
+	record = codec.AppendUint(appendState(record, state), len(writes))
+	for n, w := range writes {
+		record = appendChange(record, place{segment: t.number, offset: uint32(t.end)}, &changes[n], w.Entries)
+	}
+	if err := t.write(record); err != nil {
+		return err
+	}
+	if t.end > l.files.segmentBytes/4 {
+		l.keeper.wantSpare()
+	}
+
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	for n, c := range changes {
+		l.index.apply(c)
+		l.cache.apply(c, writes[n].Entries)
+	}
+	l.state = &state
+	l.segments[len(l.segments)-1].bytes = t.end
+	return nil
+}
+
+// plan finds the position that each write follows. Recording it lets recovery
+// replay a replacement of entries whose segment has since been trimmed.
+func (l *Log) plan(writes []voting.Write) []change {
+	l.mu.RLock()
+	defer l.mu.RUnlock()
+	changes := make([]change, len(writes))
+	last := l.index.last()
+	for n, w := range writes {
+		c := &changes[n]
+		if c.reset = w.Reset != (voting.Position{}); c.reset {
+			last = w.Reset
+		}
+		c.after = last
+		for k, e := range w.Entries {
+			i := voting.Index(e.GetIndex())
+			if k == 0 && i <= last.Index && !c.reset {
+				c.after = l.positionAfter(writes[:n], i-1)
+			} else if i != last.Index+1 {
+				panic(fmt.Sprintf("wal: entry %d cannot follow %v", i, last))
+			}
+			last = voting.Position{Term: voting.Term(e.GetTerm()), Index: i}
+		}
+	}
+	return changes
+}
+
+// positionAfter is the position at i as it will be after some pending writes,
+// which leave the log longer than that.
+func (l *Log) positionAfter(pending []voting.Write, i voting.Index) voting.Position {
+	for _, w := range slices.Backward(pending) {
+		if len(w.Entries) > 0 && w.Entries[0].GetIndex() <= uint64(i) {
+			return voting.Position{Term: voting.Term(w.Entries[uint64(i)-w.Entries[0].GetIndex()].GetTerm()), Index: i}
+		}
+		if w.Reset != (voting.Position{}) {
+			if i != w.Reset.Index {
+				panic(fmt.Sprintf("wal: entry %d is not after the new base %v", i+1, w.Reset))
+			}
+			return w.Reset
+		}
+	}
+	if !l.index.holds(i) {
+		panic(fmt.Sprintf("wal: entry %d is not after the base %v", i+1, l.index.base))
+	}
+	return l.index.position(i)
+}
+
+// write syncs one record at the end of the tail.
+func (t *tail) write(record []byte) error {
+	finishRecord(record, t.salt, t.end)
+	end := t.end + int64(len(record))
+	// Filling the last page spares the kernel from reading it first.
+	record = append(record, make([]byte, roundUp(end, pageBytes)-end)...)
+	if cap(record) <= maxSegmentBytes {
+		t.buffer = record
+	}
+	if _, err := t.file.WriteAt(record, t.end); err != nil {
+		return err
+	}
+	if err := t.file.SyncData(); err != nil {
+		return err
+	}
+	t.end, t.empty = roundUp(end, sectorBytes), false
+	return nil
+}
+
+// rotate begins the next segment.
+func (l *Log) rotate() error {
+	old := l.tail
+	l.mu.RLock()
+	h := header{number: old.number + 1, prevEnd: old.end, last: l.index.last(), state: l.state}
+	l.mu.RUnlock()
+	if err := l.begin(h, l.keeper.takeSpare()); err != nil {
+		return err
+	}
+	return old.file.Close()
+}
+
+// begin turns a spare file, which need not exist, into the tail. It gets its
+// name only after its header is synced, so a segment's header is never torn.
+func (l *Log) begin(h header, spare string) error {
+	var salt [8]byte
+	rand.Read(salt[:]) // never fails
+	h.salt = binary.LittleEndian.Uint64(salt[:])
+	record := h.record()
+	if err := l.files.overwrite(spare, record, 0); err != nil {
+		return err
+	}
+	if err := l.files.rename(spare, h.number.fileName()); err != nil {
+		return err
+	}
+	file, err := l.files.openToWrite(h.number.fileName())
+	if err != nil {
+		return err
+	}
+	l.tail = &tail{file: file, number: h.number, salt: h.salt, end: roundUp(int64(len(record)), sectorBytes), empty: true}
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.segments = append(l.segments, extent{h.number, l.tail.end})
+	return nil
+}

@@ -1,0 +1,83 @@
+package wal
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"holdout/internal/voting"
+)
+
+func reportWaits(b *testing.B, waits []time.Duration) {
+	slices.Sort(waits)
+	b.ReportMetric(float64(waits[len(waits)/2].Microseconds()), "p50-µs")
+	b.ReportMetric(float64(waits[len(waits)*99/100].Microseconds()), "p99-µs")
+}
+
+// BenchmarkSync compares the ways to give a file its blocks. Use -benchtime=Nx.
+func BenchmarkSync(b *testing.B) {
+	for _, size := range []int{4 << 10, 64 << 10} {
+		for _, way := range []string{"growing", "fallocated", "prewritten"} {
+			b.Run(fmt.Sprintf("%s/%dKiB", way, size>>10), func(b *testing.B) {
+				f := &files{fs: vfs.Default, dir: b.TempDir()}
+				file, err := f.openToWrite("file")
+				if err != nil {
+					b.Fatal(err)
+				}
+				defer file.Close()
+				switch way {
+				case "fallocated":
+					err = file.Preallocate(0, int64(b.N*size))
+					os.Truncate(filepath.Join(f.dir, "file"), int64(b.N*size))
+				case "prewritten":
+					err = f.overwrite("file", make([]byte, b.N*size), 0)
+				}
+				if err != nil {
+					b.Fatal(err)
+				}
+				t, record := &tail{file: file}, make([]byte, size)
+				waits := make([]time.Duration, b.N)
+				b.ResetTimer()
+				for n := range waits {
+					began := time.Now()
+					if err := t.write(record); err != nil {
+						b.Fatal(err)
+					}
+					waits[n] = time.Since(began)
+				}
+				reportWaits(b, waits)
+			})
+		}
+	}
+}
+
+// BenchmarkAppendThenOpen writes 64 KiB a sync, and opens the result.
+func BenchmarkAppendThenOpen(b *testing.B) {
+	const size = 64 << 10
+	dir := b.TempDir()
+	l, err := Open(dir, Options{})
+	if err != nil {
+		b.Fatal(err)
+	}
+	b.SetBytes(size)
+	var waits []time.Duration
+	for i := voting.Index(1); b.Loop(); i++ {
+		write := single(i, size)
+		began := time.Now()
+		mustAppend(b, l, write)
+		waits = append(waits, time.Since(began))
+	}
+	reportWaits(b, waits)
+	l.Close()
+	began := time.Now()
+	if l, err = Open(dir, Options{}); err != nil {
+		b.Fatal(err)
+	}
+	b.ReportMetric(time.Since(began).Seconds(), "open-s")
+	l.Close()
+}

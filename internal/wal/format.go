@@ -1,0 +1,174 @@
+package wal
+
+import (
+	"encoding/binary"
+	"hash/crc32"
+
+	pb "go.etcd.io/raft/v3/raftpb"
+
+	"holdout/internal/codec"
+	"holdout/internal/voting"
+)
+
+// A segment is a row of records, each starting on a sector of its own:
+//
+//	record  = length u32, checksum of the payload u32, seal u64, payload
+//	header  = magic, number, salt, end of the segment before, last position, state
+//	group   = state, count, change...
+//	change  = is it a reset, the position it follows, count, entry...
+//	entry   = term, type, data
+//
+// The first record's payload is the header, and every other's is a group.
+//
+// The seal binds a record to its offset and to the segment's random salt. That
+// makes it safe to look for records behind a bad one: neither what a reused
+// file held before, nor a value chosen by a client, can pass for one.
+const (
+	magic       = "holdout log 1"
+	prefixBytes = 16
+	sectorBytes = 512
+	pageBytes   = 4096
+	// maxRecordBytes keeps every offset within 32 bits.
+	maxRecordBytes = 1 << 31
+)
+
+var castagnoli = crc32.MakeTable(crc32.Castagnoli)
+
+func checksum(b []byte) uint32 { return crc32.Checksum(b, castagnoli) }
+
+func roundUp(n, unit int64) int64 { return (n + unit - 1) / unit * unit }
+
+func seal(record []byte, salt uint64, offset int64) uint64 {
+	return salt ^ uint64(offset)<<32 ^ uint64(checksum(record[:8]))
+}
+
+// finishRecord fills in the prefix that record begins with.
+func finishRecord(record []byte, salt uint64, offset int64) {
+	binary.LittleEndian.PutUint32(record, uint32(len(record)-prefixBytes))
+	binary.LittleEndian.PutUint32(record[4:], checksum(record[prefixBytes:]))
+	binary.LittleEndian.PutUint64(record[8:], seal(record, salt, offset))
+}
+
+// sealedAt reports whether a record was ever begun at offset.
+func sealedAt(segment []byte, salt uint64, offset int64) bool {
+	return offset+prefixBytes <= int64(len(segment)) &&
+		binary.LittleEndian.Uint64(segment[offset+8:]) == seal(segment[offset:], salt, offset)
+}
+
+// payloadAt returns the payload of the record at offset, if it is whole.
+func payloadAt(segment []byte, salt uint64, offset int64) ([]byte, bool) {
+	if !sealedAt(segment, salt, offset) {
+		return nil, false
+	}
+	length, rest := binary.LittleEndian.Uint32(segment[offset:]), segment[offset+prefixBytes:]
+	if int64(length) > int64(len(rest)) || checksum(rest[:length]) != binary.LittleEndian.Uint32(segment[offset+4:]) {
+		return nil, false
+	}
+	return rest[:length], true
+}
+
+// header tells how the log stood when a segment was begun, so that the segments
+// before it can be checked for a lost end, and then trimmed.
+type header struct {
+	number  segmentNumber
+	salt    uint64
+	prevEnd int64
+	last    voting.Position
+	state   *voting.State // nil before the first write
+}
+
+// headerSalt seals the header, which cannot use the salt that it holds.
+const headerSalt = 0
+
+func (h header) record() []byte {
+	b := codec.AppendBytes(make([]byte, prefixBytes), magic)
+	b = codec.AppendUint(b, h.number)
+	b = codec.AppendUint(b, h.salt)
+	b = codec.AppendInt(b, h.prevEnd)
+	b = appendPosition(b, h.last)
+	if b = codec.AppendBool(b, h.state != nil); h.state != nil {
+		b = appendState(b, *h.state)
+	}
+	finishRecord(b, headerSalt, 0)
+	return b
+}
+
+func decodeHeader(payload []byte) (header, error) {
+	r := codec.NewReader(payload)
+	if r.Text() != magic {
+		r.Fail()
+	}
+	h := header{number: segmentNumber(r.Uint()), salt: r.Uint(), prevEnd: r.Int(), last: readPosition(r)}
+	if r.Bool() {
+		h.state = readState(r)
+	}
+	return h, r.Finish()
+}
+
+// change is what one write does to the entries: it drops those after a
+// position, or all of them, and adds its own.
+type change struct {
+	reset   bool
+	after   voting.Position
+	entries []placed
+}
+
+// placed is an entry without its content.
+type placed struct {
+	term voting.Term
+	place
+}
+
+// appendChange encodes a change into a record that is to be written at
+// start.offset, and notes in c where each entry will lie.
+func appendChange(record []byte, start place, c *change, entries []*pb.Entry) []byte {
+	record = codec.AppendBool(record, c.reset)
+	record = appendPosition(record, c.after)
+	record = codec.AppendUint(record, len(entries))
+	for _, e := range entries {
+		from := len(record)
+		record = codec.AppendUint(record, e.GetTerm())
+		record = append(record, byte(e.GetType()))
+		record = codec.AppendBytes(record, e.GetData())
+		c.entries = append(c.entries, placed{voting.Term(e.GetTerm()), start.within(record, from, len(record))})
+	}
+	return record
+}
+
+// decodeGroup reads a payload that lies at start, and adds its changes to a list.
+func decodeGroup(payload []byte, start place, changes []change) ([]change, *voting.State, error) {
+	r := codec.NewReader(payload)
+	state := readState(r)
+	for n := r.Count(); n > 0 && r.Err() == nil; n-- {
+		c := change{reset: r.Bool(), after: readPosition(r)}
+		for m := r.Count(); m > 0 && r.Err() == nil; m-- {
+			from := len(payload) - r.Len()
+			term, _, _ := readEntry(r)
+			c.entries = append(c.entries, placed{voting.Term(term), start.within(payload, from, len(payload)-r.Len())})
+		}
+		changes = append(changes, c)
+	}
+	return changes, state, r.Finish()
+}
+
+func readEntry(r *codec.Reader) (term uint64, kind pb.EntryType, data []byte) {
+	return r.Uint(), pb.EntryType(r.Byte()), r.Bytes()
+}
+
+func appendPosition(b []byte, p voting.Position) []byte {
+	return codec.AppendUint(codec.AppendUint(b, p.Term), p.Index)
+}
+
+func readPosition(r *codec.Reader) voting.Position {
+	return voting.Position{Term: voting.Term(r.Uint()), Index: voting.Index(r.Uint())}
+}
+
+func appendState(b []byte, s voting.State) []byte { return codec.AppendBytes(b, s.Append(nil)) }
+
+func readState(r *codec.Reader) *voting.State {
+	state, err := voting.DecodeState(r.Bytes())
+	if err != nil {
+		r.Fail()
+	}
+	return &state
+}

@@ -1,0 +1,159 @@
+package wal
+
+import (
+	"fmt"
+	"sync"
+)
+
+const (
+	// maxSpares is two so that, in a log of steady size, a trimmed segment is
+	// always there to reuse, whichever of trim and rotation comes first.
+	maxSpares = 2
+	// fillStepBytes is how much of a spare is synced at a time. The writer's
+	// syncs queue behind it at the disk.
+	fillStepBytes = 1 << 20
+)
+
+// keeper does the slow file work off the writer's path: it disposes of trimmed
+// segments, and keeps a spare ready whose blocks have all been written before.
+// Syncing a write to such a file needs no commit of the file system's journal.
+type keeper struct {
+	files *files
+	wake  chan struct{}
+	done  chan struct{}
+	made  int // numbers the spares
+
+	mu       sync.Mutex
+	retired  []segmentNumber
+	spares   []string
+	wanted   bool // the tail will soon be full
+	stopping bool
+}
+
+func startKeeper(f *files, fail func(error) error) *keeper {
+	k := &keeper{files: f, wake: make(chan struct{}, 1), done: make(chan struct{})}
+	go func() {
+		defer close(k.done)
+		if err := k.run(); err != nil {
+			_ = fail(fmt.Errorf("tidying the log in %s: %w", f.dir, err))
+		}
+	}()
+	return k
+}
+
+// tell changes the keeper's orders.
+func (k *keeper) tell(change func()) {
+	k.mu.Lock()
+	change()
+	k.mu.Unlock()
+	select {
+	case k.wake <- struct{}{}:
+	default:
+	}
+}
+
+func (k *keeper) retire(s segmentNumber) { k.tell(func() { k.retired = append(k.retired, s) }) }
+
+func (k *keeper) wantSpare() {
+	k.mu.Lock()
+	needed := !k.wanted && len(k.spares) == 0
+	k.mu.Unlock()
+	if needed {
+		k.tell(func() { k.wanted = true })
+	}
+}
+
+// takeSpare never waits: a file made on the spot is only slower to sync.
+func (k *keeper) takeSpare() string {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	if len(k.spares) == 0 {
+		return freshSpare
+	}
+	name := k.spares[0]
+	k.spares = k.spares[1:]
+	return name
+}
+
+// stop returns once every retired segment is gone.
+func (k *keeper) stop() {
+	k.tell(func() { k.stopping = true })
+	<-k.done
+}
+
+func (k *keeper) run() error {
+	for range k.wake {
+		k.mu.Lock()
+		retired, stopping := k.retired, k.stopping
+		k.retired = nil
+		k.mu.Unlock()
+		// One at a time and oldest first, so that no crash leaves a gap.
+		for _, s := range retired {
+			if err := k.dispose(s); err != nil {
+				return err
+			}
+		}
+		if stopping {
+			break
+		}
+		if err := k.fill(); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// dispose keeps a segment of the usual size as a spare, if there is room.
+func (k *keeper) dispose(s segmentNumber) error {
+	size, err := k.files.size(s)
+	if err != nil {
+		return err
+	}
+	k.mu.Lock()
+	room := len(k.spares) < maxSpares
+	k.mu.Unlock()
+	if !room || size > k.files.segmentBytes || size < k.files.segmentBytes*7/8 {
+		return k.files.remove(s.fileName())
+	}
+	name := k.newName()
+	if err := k.files.rename(s.fileName(), name); err != nil {
+		return err
+	}
+	k.add(name)
+	return nil
+}
+
+// fill writes a spare full of zeros, if one is wanted.
+func (k *keeper) fill() error {
+	if !k.shouldFill() {
+		return nil
+	}
+	name, zeros := k.newName(), make([]byte, min(fillStepBytes, k.files.segmentBytes))
+	for at := int64(0); at < k.files.segmentBytes; at += fillStepBytes {
+		if !k.shouldFill() {
+			return nil // stopping: the next start removes the file
+		}
+		if err := k.files.overwrite(name, zeros[:min(fillStepBytes, k.files.segmentBytes-at)], at); err != nil {
+			return err
+		}
+	}
+	k.add(name)
+	return nil
+}
+
+func (k *keeper) shouldFill() bool {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	return k.wanted && !k.stopping
+}
+
+func (k *keeper) newName() string {
+	k.made++
+	return fmt.Sprintf("%d%s", k.made, spareSuffix)
+}
+
+func (k *keeper) add(spare string) {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	k.spares, k.wanted = append(k.spares, spare), false
+}

@@ -1,0 +1,136 @@
+// Package wal keeps a site's log and voting state on disk.
+//
+// The log is a row of numbered segment files, each a header and then records.
+// A record holds a group of writes under one checksum, and is synced before the
+// next is begun. Nothing is changed in place: replacing a suffix, or the whole
+// log, is one more record.
+//
+// Invariant: only the very last record can be torn by a crash. So a bad record
+// with anything valid after it, a record or a segment, was once synced, and is
+// reported as ErrDamaged. Dropping it silently would take back a vote or an
+// acknowledgement. Damage to the last record before a crash cannot be told from
+// a tear; the voting core covers that by suspecting every disk at every start.
+package wal
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"sync"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"holdout/internal/voting"
+)
+
+// ErrDamaged reports that something once synced no longer reads back.
+var ErrDamaged = errors.New("the log on disk is damaged; empty this process's folder, and it will be rebuilt from the other sites")
+
+// ErrClosed reports a write to a closed log.
+var ErrClosed = errors.New("the log is closed")
+
+// Options tune a Log. The zero value will do.
+type Options struct {
+	FS vfs.FS // the real disk by default
+	// LogBytes is the size that the owner will trim to. It sets only the size
+	// of segments, which are the unit of trimming.
+	LogBytes int64
+	// CacheBytes bounds the recent entries kept in memory.
+	CacheBytes int64
+}
+
+const (
+	defaultCacheBytes = 128 << 20
+	segmentsPerLog    = 16
+	minSegmentBytes   = 16 << 10
+	maxSegmentBytes   = 32 << 20
+)
+
+func (o Options) segmentBytes() int64 {
+	if o.LogBytes == 0 {
+		return maxSegmentBytes
+	}
+	return roundUp(min(max(o.LogBytes/segmentsPerLog, minSegmentBytes), maxSegmentBytes), pageBytes)
+}
+
+// Log implements voting.Log. Append and Close belong to one goroutine; any
+// number of others may read and trim beside it, and never wait for a sync.
+// They see a write only once it is synced.
+type Log struct {
+	files  *files
+	tail   *tail // the writer's own
+	keeper *keeper
+
+	mu       sync.RWMutex // never held across I/O
+	index    index
+	cache    cache
+	segments []extent // oldest first; the last is the tail
+	state    *voting.State
+	poison   error
+}
+
+var _ voting.Log = (*Log)(nil)
+
+// extent says how much of a segment is in use.
+type extent struct {
+	number segmentNumber
+	bytes  int64
+}
+
+// Open reads and checks the whole log in dir, which it creates if need be.
+// The caller must keep other processes out of dir.
+func Open(dir string, o Options) (*Log, error) {
+	l := &Log{
+		files: &files{fs: cmp.Or(o.FS, vfs.Default), dir: dir, segmentBytes: o.segmentBytes()},
+		cache: cache{limitBytes: cmp.Or(o.CacheBytes, defaultCacheBytes)},
+	}
+	if err := l.recover(); err != nil {
+		return nil, fmt.Errorf("opening the log in %s: %w", dir, err)
+	}
+	l.keeper = startKeeper(l.files, l.fail)
+	return l, nil
+}
+
+// State is the state of the last write, or false if there has never been one.
+func (l *Log) State() (voting.State, bool) {
+	l.mu.RLock()
+	defer l.mu.RUnlock()
+	if l.state == nil {
+		return voting.State{}, false
+	}
+	return *l.state, true
+}
+
+// Err is why the log takes no more writes, or nil. After a failed write or sync
+// nobody knows what the disk holds, and a retry that succeeded would prove
+// nothing: the only way on is to open the log again.
+func (l *Log) Err() error {
+	l.mu.RLock()
+	defer l.mu.RUnlock()
+	return l.poison
+}
+
+// fail poisons the log, and returns err.
+func (l *Log) fail(err error) error {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.poison = cmp.Or(l.poison, err)
+	return err
+}
+
+// Close finishes trimming and releases the files. It first repeats the state in
+// a record of its own, so that damage to the last real one cannot pass for a tear.
+func (l *Log) Close() error {
+	if errors.Is(l.Err(), ErrClosed) {
+		return nil
+	}
+	if state, ok := l.State(); ok {
+		_ = l.Append([]voting.Write{{State: state}}) // a failure is in Err
+	}
+	l.keeper.stop()
+	err := errors.Join(l.Err(), l.tail.file.Close())
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.poison = ErrClosed
+	return err
+}

@@ -1,0 +1,141 @@
+package wal
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"slices"
+
+	"go.etcd.io/raft/v3"
+	pb "go.etcd.io/raft/v3/raftpb"
+
+	"holdout/internal/codec"
+	"holdout/internal/voting"
+)
+
+// entryOverheadBytes is added to each entry's size on disk when counting toward
+// maxBytes, for what it takes in a message.
+const entryOverheadBytes = 16
+
+// Base is the position just before the first entry.
+func (l *Log) Base() voting.Position {
+	l.mu.RLock()
+	defer l.mu.RUnlock()
+	return l.index.base
+}
+
+// Last is the position of the last entry, or Base if there is none.
+func (l *Log) Last() voting.Position {
+	l.mu.RLock()
+	defer l.mu.RUnlock()
+	return l.index.last()
+}
+
+// Term is the term of the entry at i, from Base to Last.
+func (l *Log) Term(i voting.Index) (voting.Term, error) {
+	l.mu.RLock()
+	defer l.mu.RUnlock()
+	switch {
+	case i < l.index.base.Index:
+		return 0, raft.ErrCompacted
+	case i > l.index.lastIndex():
+		return 0, raft.ErrUnavailable
+	}
+	return l.index.position(i).Term, nil
+}
+
+// Entries returns [lo, hi) as they were at one instant, cut short at about
+// maxBytes but never to nothing. The slice is the caller's; the entries are
+// shared, and must not be changed. Finding damage poisons the log.
+func (l *Log) Entries(lo, hi voting.Index, maxBytes uint64) ([]*pb.Entry, error) {
+	for {
+		cold, cached, err := l.locate(lo, hi, maxBytes)
+		if err != nil || len(cold) == 0 {
+			return cached, err
+		}
+		entries, err := l.readCold(lo, cold)
+		if err == nil {
+			return append(entries, cached...), nil
+		}
+		// No lock keeps a segment from being trimmed and reused under a reader.
+		// Segments go oldest first, so if the first is still there, all were.
+		if l.hasSegment(cold[0].segment) {
+			return nil, l.fail(err)
+		}
+	}
+}
+
+// locate splits a range into the entries to read from disk and the cached ones after them.
+func (l *Log) locate(lo, hi voting.Index, maxBytes uint64) (cold []place, cached []*pb.Entry, err error) {
+	l.mu.RLock()
+	defer l.mu.RUnlock()
+	x := &l.index
+	switch {
+	case lo <= x.base.Index:
+		return nil, nil, raft.ErrCompacted
+	case hi > x.lastIndex()+1:
+		return nil, nil, raft.ErrUnavailable
+	case lo >= hi:
+		return nil, nil, nil
+	}
+	from := int(lo - x.base.Index - 1)
+	to := from + fitting(x.places[from:from+int(hi-lo)], maxBytes)
+	firstCached := len(x.places) - len(l.cache.entries)
+	if from < firstCached {
+		cold = slices.Clone(x.places[from:min(to, firstCached)])
+	}
+	if to > firstCached {
+		cached = slices.Clone(l.cache.entries[max(from-firstCached, 0) : to-firstCached])
+	}
+	return cold, cached, nil
+}
+
+// fitting counts the leading entries that fit in maxBytes, but at least one.
+func fitting(places []place, maxBytes uint64) int {
+	var bytes uint64
+	for n, p := range places {
+		if bytes += uint64(p.bytes) + entryOverheadBytes; bytes > maxBytes {
+			return max(n, 1)
+		}
+	}
+	return len(places)
+}
+
+func (l *Log) hasSegment(s segmentNumber) bool {
+	l.mu.RLock()
+	defer l.mu.RUnlock()
+	return s >= l.segments[0].number
+}
+
+// readCold reads entries from index lo on, with one read for each segment.
+func (l *Log) readCold(lo voting.Index, places []place) ([]*pb.Entry, error) {
+	entries := make([]*pb.Entry, 0, len(places))
+	for len(places) > 0 {
+		first, n := places[0], 1
+		for n < len(places) && places[n].segment == first.segment {
+			n++
+		}
+		span := make([]byte, places[n-1].offset+places[n-1].bytes-first.offset)
+		err := l.files.readAt(first.segment, span, int64(first.offset))
+		if errors.Is(err, io.EOF) || errors.Is(err, fs.ErrNotExist) {
+			return nil, damaged(first.segment, "it is missing or cut short")
+		} else if err != nil {
+			return nil, fmt.Errorf("reading the log: %w", err)
+		}
+		for _, p := range places[:n] {
+			i := uint64(lo) + uint64(len(entries))
+			encoded := span[p.offset-first.offset:][:p.bytes]
+			if checksum(encoded) != p.checksum {
+				return nil, damaged(p.segment, "entry %d, at byte %d, fails its checksum", i, p.offset)
+			}
+			term, kind, data := readEntry(codec.NewReader(encoded))
+			if len(data) == 0 {
+				data = nil
+			}
+			entries = append(entries, &pb.Entry{Term: &term, Index: &i, Type: &kind, Data: data})
+		}
+		places = places[n:]
+	}
+	return entries, nil
+}

@@ -1,0 +1,137 @@
+package wal
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"reflect"
+	"slices"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"go.etcd.io/raft/v3"
+	pb "go.etcd.io/raft/v3/raftpb"
+
+	"holdout/internal/voting"
+)
+
+const testDir = "/log"
+
+// small gives the smallest segments, and a cache of a few entries.
+func small(fs vfs.FS) Options { return Options{FS: fs, LogBytes: 1, CacheBytes: 6 << 10} }
+
+func mustOpen(t testing.TB, o Options) *Log {
+	t.Helper()
+	l, err := Open(testDir, o)
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { l.Close() })
+	return l
+}
+
+func mustAppend(t testing.TB, l *Log, writes ...voting.Write) {
+	t.Helper()
+	if err := l.Append(writes); err != nil {
+		t.Fatal(err)
+	}
+}
+
+// entry has data that depends on its position, so that no other passes for it.
+func entry(term voting.Term, i voting.Index, size int) *pb.Entry {
+	data := bytes.Repeat(fmt.Appendf(nil, "%d@%d ", i, term), size/4+1)[:size]
+	return &pb.Entry{Term: new(uint64(term)), Index: new(uint64(i)), Type: new(pb.EntryType(i % 3)), Data: data}
+}
+
+// single is a write of one entry in term 1.
+func single(i voting.Index, size int) voting.Write {
+	return voting.Write{Entries: []*pb.Entry{entry(1, i, size)}, State: voting.State{Commit: i}}
+}
+
+// twin is the log done naively. It is a value, and never trims.
+type twin struct {
+	base    voting.Position
+	entries []*pb.Entry
+	state   voting.State
+	written bool
+}
+
+func (w twin) position(i voting.Index) voting.Position {
+	if i == w.base.Index {
+		return w.base
+	}
+	return voting.Position{Term: voting.Term(w.entries[i-w.base.Index-1].GetTerm()), Index: i}
+}
+
+func (w twin) last() voting.Position { return w.position(w.base.Index + voting.Index(len(w.entries))) }
+
+func (w twin) after(write voting.Write) twin {
+	if write.Reset != (voting.Position{}) {
+		w.base, w.entries = write.Reset, nil
+	}
+	if len(write.Entries) > 0 {
+		w.entries = slices.Concat(w.entries[:write.Entries[0].GetIndex()-uint64(w.base.Index)-1], write.Entries)
+	}
+	w.state, w.written = write.State, true
+	return w
+}
+
+// randomWrite appends, replaces an uncommitted suffix, resets, or only changes the state.
+func (w twin) randomWrite(random *rand.Rand) voting.Write {
+	write := voting.Write{State: w.state}
+	write.State.Vote = voting.ID(random.Uint32())
+	next, count := w.last().Index+1, random.IntN(4)
+	switch dice := random.IntN(30); {
+	case dice == 0 || !w.written:
+		write.State.Term++
+		write.Reset = voting.Position{Term: write.State.Term, Index: w.state.Commit + 1 + voting.Index(random.IntN(20))}
+		write.State.Commit, next = write.Reset.Index, write.Reset.Index+1
+	case dice < 5:
+		write.State.Term++
+		next = w.state.Commit + 1 + voting.Index(random.IntN(int(next-w.state.Commit)))
+	case dice < 10:
+		write.State.Commit += voting.Index(random.IntN(int(next - w.state.Commit)))
+	}
+	for n := range voting.Index(count) {
+		sizes := []int{0, 10, 300, 2000, 2000, 9000}
+		if random.IntN(40) == 0 {
+			sizes = []int{2 * minSegmentBytes}
+		}
+		write.Entries = append(write.Entries, entry(write.State.Term, next+n, sizes[random.IntN(len(sizes))]))
+	}
+	return write
+}
+
+// differs says how l is not the twin, trimmed no further than trimmed.
+func (w twin) differs(l *Log, trimmed voting.Index) error {
+	if state, ok := l.State(); ok != w.written || !reflect.DeepEqual(state.Append(nil), w.state.Append(nil)) {
+		return fmt.Errorf("state %+v, want %+v", state, w.state)
+	}
+	base, last := l.Base(), l.Last()
+	if last != w.last() || base.Index < w.base.Index || base.Index > max(trimmed, w.base.Index) || base != w.position(base.Index) {
+		return fmt.Errorf("log from %v to %v, want %v (or trimmed to %d) to %v", base, last, w.base, trimmed, w.last())
+	}
+	got, err := l.Entries(base.Index+1, last.Index+1, math.MaxUint64)
+	want := w.entries[base.Index-w.base.Index:]
+	if err != nil || !slices.EqualFunc(got, want, sameEntry) {
+		return fmt.Errorf("%d entries unlike the %d wanted; error %w", len(got), len(want), err)
+	}
+	for i := base.Index; i <= last.Index; i++ {
+		if term, err := l.Term(i); err != nil || term != w.position(i).Term {
+			return fmt.Errorf("term %d at %v; error %w", term, w.position(i), err)
+		}
+	}
+	if _, err := l.Entries(base.Index, last.Index+1, 1); !errors.Is(err, raft.ErrCompacted) {
+		return fmt.Errorf("reading the base gave %w", err)
+	}
+	if _, err := l.Term(last.Index + 1); !errors.Is(err, raft.ErrUnavailable) {
+		return fmt.Errorf("the term after the last gave %w", err)
+	}
+	return nil
+}
+
+func sameEntry(a, b *pb.Entry) bool {
+	return a.GetTerm() == b.GetTerm() && a.GetIndex() == b.GetIndex() && a.GetType() == b.GetType() && bytes.Equal(a.GetData(), b.GetData())
+}

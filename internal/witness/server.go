@@ -1,0 +1,195 @@
+// Package witness is the process that gives an entry point its say in who leads.
+//
+// All the rules are in voting.Witness. This package adds the network and the
+// disk: messages step the core as they arrive, and one goroutine syncs the
+// latest state that it asked for, so a slow disk never holds up a message that
+// does not depend on it.
+package witness
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"sync"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"holdout/internal/clock"
+	"holdout/internal/cluster"
+	"holdout/internal/folder"
+	"holdout/internal/transport"
+	"holdout/internal/voting"
+	"holdout/internal/wire"
+)
+
+// Config is what a witness is started with.
+type Config struct {
+	Cluster *cluster.Cluster
+	Self    cluster.Process
+	Dir     string
+	Clock   clock.Clock
+	Logger  *slog.Logger
+}
+
+func (c Config) host() voting.Host { return c.Cluster.HostOf(c.Self.Place()) }
+
+// Status is a witness's view, for operators.
+type Status struct {
+	Entry  string               `json:"entry"`
+	Voting voting.WitnessStatus `json:"voting"`
+	Syncs  uint64               `json:"syncs"` // since the start
+}
+
+// Server is a witness.
+type Server struct {
+	config  Config
+	disk    *disk
+	network *transport.Network
+	dirty   chan struct{} // signalled when unsaved changes
+
+	mu      sync.Mutex // never held across a sync
+	core    *voting.Witness
+	unsaved voting.WitnessWrite // the latest, which makes the earlier ones needless
+	syncs   uint64
+}
+
+// disk is a locked folder, and what it held when it was opened.
+type disk struct {
+	folder *folder.Folder
+	slots  *slots
+	state  voting.WitnessState
+	found  bool
+}
+
+func openDisk(c Config, fs vfs.FS) (d *disk, err error) {
+	if !c.Cluster.Has(c.Self) || c.Self.Role() != cluster.RoleWitness {
+		return nil, fmt.Errorf("the cluster file has no witness %q", c.Self)
+	}
+	d = new(disk)
+	if d.folder, err = folder.Open(c.Dir, c.Cluster.ID, c.Self); err != nil {
+		return nil, err
+	}
+	if d.slots, d.state, d.found, err = openSlots(fs, d.folder.Path()); err != nil {
+		return nil, errors.Join(err, d.folder.Close())
+	}
+	return d, nil
+}
+
+func (d *disk) close() error { return errors.Join(d.slots.close(), d.folder.Close()) }
+
+// Format gives a witness of a new cluster its first state. It must never be run
+// for a replacement disk, which would then speak for the votes of the old one.
+func Format(c Config) error {
+	d, err := openDisk(c, vfs.Default)
+	if err != nil {
+		return err
+	}
+	if d.found {
+		err = fmt.Errorf("%s already holds the state of %s: a cluster is created only once", c.Dir, c.Self)
+	} else {
+		err = d.slots.save(voting.WitnessGenesis(c.host()))
+	}
+	return errors.Join(err, d.close())
+}
+
+// Open locks the folder and binds the port. A folder without a readable state
+// is a replacement disk: the witness starts under a new id, with no seat.
+func Open(c Config) (*Server, error) { return open(c, vfs.Default) }
+
+func open(c Config, fs vfs.FS) (*Server, error) {
+	d, err := openDisk(c, fs)
+	if err != nil {
+		return nil, err
+	}
+	if !d.found {
+		c.Logger.Warn("no readable state; starting as a replacement disk", "dir", c.Dir)
+		d.state = voting.WitnessBlank(c.host(), rand.Uint64())
+		if err := d.slots.save(d.state); err != nil {
+			return nil, errors.Join(err, d.close())
+		}
+	}
+	network, err := transport.Listen(c.Cluster, c.Self, c.Clock, c.Logger)
+	if err != nil {
+		return nil, errors.Join(err, d.close())
+	}
+	rules := c.Cluster.Voting()
+	rules.Host, rules.Seed = c.host(), rand.Uint64()
+	return &Server{
+		config: c, disk: d, network: network, dirty: make(chan struct{}, 1),
+		core: voting.NewWitness(rules, d.state, c.Clock.Monotonic()),
+	}, nil
+}
+
+// Run serves until ctx ends or the disk fails, then releases everything.
+func (s *Server) Run(ctx context.Context) error {
+	s.network.Serve(s.receive)
+	var err error
+	for err == nil && ctx.Err() == nil {
+		select {
+		case <-s.dirty:
+			err = s.save()
+		case <-ctx.Done():
+		}
+	}
+	return errors.Join(err, s.network.Close(), s.disk.close())
+}
+
+// Status never waits for the disk.
+func (s *Server) Status() Status {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return Status{Entry: s.config.Self.Place(), Voting: s.core.Status(), Syncs: s.syncs}
+}
+
+func (s *Server) receive(from cluster.Process, frame []byte) {
+	decoded, err := wire.Decode(frame)
+	m, ok := decoded.(*wire.Voting)
+	if err != nil || !ok || s.config.Cluster.VoterAt(m.Message.From.Host()) != from || m.Message.To != s.config.host() {
+		s.config.Logger.Debug("ignored a message that is not a voter's own, to this witness", "from", from, "error", err)
+		return
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.core.Receive(s.config.Clock.Monotonic(), m.Message)
+	s.carryOut()
+}
+
+// save syncs the latest state, and lets the core send what was waiting for it.
+func (s *Server) save() error {
+	s.mu.Lock()
+	write := s.unsaved
+	select {
+	case <-s.dirty: // about a state that this save covers
+	default:
+	}
+	s.mu.Unlock()
+	if err := s.disk.slots.save(write.State); err != nil {
+		return err
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.syncs++
+	s.core.Synced(s.config.Clock.Monotonic(), write.Seq)
+	s.carryOut()
+	return nil
+}
+
+// carryOut does what the core asks for. The caller holds mu.
+func (s *Server) carryOut() {
+	out := s.core.Output()
+	for _, m := range out.Messages {
+		s.network.Send(s.config.Cluster.VoterAt(m.To), transport.Control, wire.Encode(&wire.Voting{Message: m}))
+	}
+	if len(out.Writes) > 0 {
+		s.unsaved = out.Writes[len(out.Writes)-1]
+		select {
+		case s.dirty <- struct{}{}:
+		default:
+		}
+	}
+	for _, e := range out.Events {
+		s.config.Logger.Info(e.Text, "kind", e.Kind)
+	}
+}

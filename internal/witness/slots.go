@@ -1,0 +1,110 @@
+package witness
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"io"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"holdout/internal/codec"
+	"holdout/internal/voting"
+)
+
+const (
+	stateFile = "state"
+	// slotBytes is a page, so that writing one slot cannot tear the other.
+	slotBytes = 4096
+	slotCount = 2
+)
+
+var castagnoli = crc32.MakeTable(crc32.Castagnoli)
+
+// slots keeps the state in one file of two checksummed slots, written in turn.
+// A save is one write and one fdatasync of a block that already exists, and a
+// crash in the middle leaves the save before it. At the last site every write
+// of every client waits for this, which is why it is not a rename.
+//
+// Damage to the newer slot looks like a tear, and gives the state before. That
+// is a host on an old disk, which the voting rules withstand.
+type slots struct {
+	file       vfs.File
+	generation uint64 // of the newer slot, or 0 if neither is readable
+}
+
+// openSlots returns the newest readable state, if there is one.
+func openSlots(fs vfs.FS, dir string) (s *slots, state voting.WitnessState, found bool, err error) {
+	file, err := fs.OpenReadWrite(fs.PathJoin(dir, stateFile), vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return nil, state, false, err
+	}
+	s = &slots{file: file}
+	if state, err = s.load(); err == nil {
+		err = syncDir(fs, dir)
+	}
+	if err != nil {
+		return nil, state, false, errors.Join(err, file.Close())
+	}
+	return s, state, s.generation > 0, nil
+}
+
+// load also writes back what it read. That gives a new file its blocks, and
+// makes sure of a save that a killed process left with the kernel alone.
+func (s *slots) load() (newest voting.WitnessState, err error) {
+	content := make([]byte, slotCount*slotBytes)
+	if _, err := s.file.ReadAt(content, 0); err != nil && !errors.Is(err, io.EOF) {
+		return newest, err
+	}
+	for n := range slotCount {
+		if generation, state, ok := decodeSlot(content[n*slotBytes:][:slotBytes]); ok && generation > s.generation {
+			s.generation, newest = generation, state
+		}
+	}
+	return newest, s.write(content, 0)
+}
+
+func (s *slots) save(state voting.WitnessState) error {
+	s.generation++
+	return s.write(encodeSlot(s.generation, state), int64(s.generation%slotCount*slotBytes))
+}
+
+func (s *slots) write(b []byte, offset int64) error {
+	_, err := s.file.WriteAt(b, offset)
+	if err == nil {
+		err = s.file.SyncData()
+	}
+	if err != nil {
+		return fmt.Errorf("saving the witness's state: %w", err)
+	}
+	return nil
+}
+
+func (s *slots) close() error { return s.file.Close() }
+
+// A slot is a checksum of all the rest, the generation, the state and zeros.
+func encodeSlot(generation uint64, state voting.WitnessState) []byte {
+	slot := make([]byte, slotBytes)
+	copy(slot[crc32.Size:], codec.AppendBytes(codec.AppendUint(nil, generation), state.Append(nil)))
+	binary.LittleEndian.PutUint32(slot, crc32.Checksum(slot[crc32.Size:], castagnoli))
+	return slot
+}
+
+func decodeSlot(slot []byte) (generation uint64, state voting.WitnessState, ok bool) {
+	if binary.LittleEndian.Uint32(slot) != crc32.Checksum(slot[crc32.Size:], castagnoli) {
+		return 0, state, false
+	}
+	r := codec.NewReader(slot[crc32.Size:])
+	generation = r.Uint()
+	state, err := voting.DecodeWitnessState(r.Bytes())
+	return generation, state, err == nil && r.Err() == nil
+}
+
+func syncDir(fs vfs.FS, path string) error {
+	dir, err := fs.OpenDir(path)
+	if err != nil {
+		return err
+	}
+	return errors.Join(dir.Sync(), dir.Close())
+}
