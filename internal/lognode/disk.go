@@ -1,0 +1,110 @@
+package lognode
+
+import (
+	"context"
+	"fmt"
+	"sync"
+
+	"holdout/internal/voting"
+)
+
+const (
+	// maxUnsyncedBytes bounds what a follower accepts ahead of its disk.
+	maxUnsyncedBytes = 64 << 20
+	// entryOverhead is charged for each entry, so that empty ones count too.
+	entryOverhead = 256
+)
+
+// diskQueue holds the core's writes until the disk takes them. All that
+// arrive during one sync share the next.
+type diskQueue struct {
+	wake chan struct{}
+
+	mu       sync.Mutex
+	waiting  []voting.Write
+	unsynced int // bytes waiting or being written
+}
+
+func newDiskQueue() *diskQueue { return &diskQueue{wake: make(chan struct{}, 1)} }
+
+// add never blocks. A write of state alone joins the one before it, so
+// heartbeats and elections cannot grow the queue of a stalled disk.
+func (q *diskQueue) add(writes []voting.Write) {
+	if len(writes) == 0 {
+		return
+	}
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	for _, w := range writes {
+		if n := len(q.waiting); n > 0 && len(w.Entries) == 0 && w.Reset == (voting.Position{}) {
+			q.waiting[n-1].Seq, q.waiting[n-1].State = w.Seq, w.State
+			continue
+		}
+		q.waiting = append(q.waiting, w)
+		q.unsynced += weigh(w)
+	}
+	nudge(q.wake)
+}
+
+func (q *diskQueue) full() bool {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	return q.unsynced > maxUnsyncedBytes
+}
+
+// run writes until ctx ends or the disk fails. There is no retry: after a
+// failed sync, nobody knows what the file holds.
+func (q *diskQueue) run(ctx context.Context, write func([]voting.Write) error, synced func(seq uint64)) error {
+	for {
+		select {
+		case <-q.wake:
+		case <-ctx.Done():
+			return nil
+		}
+		writes := q.take()
+		if len(writes) == 0 {
+			continue
+		}
+		if err := write(writes); err != nil {
+			return diskError("write", err)
+		}
+		q.forget(writes)
+		synced(writes[len(writes)-1].Seq)
+	}
+}
+
+func (q *diskQueue) take() []voting.Write {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	writes := q.waiting
+	q.waiting = nil
+	return writes
+}
+
+func (q *diskQueue) forget(writes []voting.Write) {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	for _, w := range writes {
+		q.unsynced -= weigh(w)
+	}
+}
+
+func weigh(w voting.Write) int {
+	bytes := entryOverhead
+	for _, e := range w.Entries {
+		bytes += entryOverhead + len(e.Data)
+	}
+	return bytes
+}
+
+func diskError(verb string, err error) error {
+	return fmt.Errorf("cannot %s the log, so this process stops; repair or replace the disk, then start it again: %w", verb, err)
+}
+
+// nudge wakes the goroutine that waits on a channel of capacity one.
+func nudge(wake chan struct{}) {
+	select {
+	case wake <- struct{}{}:
+	default:
+	}
+}

@@ -1,0 +1,151 @@
+package lognode
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"go.etcd.io/raft/v3"
+	pb "go.etcd.io/raft/v3/raftpb"
+
+	"holdout/internal/cluster"
+	"holdout/internal/engine"
+	"holdout/internal/lognode/copies"
+	"holdout/internal/voting"
+	"holdout/internal/wire"
+)
+
+const (
+	// feedWindow is the number of unanswered Applies. It is small so that, under
+	// load, entries pile up behind it and travel together.
+	feedWindow = 4
+	// maxApplyBytes bounds the log that is read for one Apply.
+	maxApplyBytes = 2 << 20
+	// feedResend is how long a store may make no progress before it is sent the same again.
+	feedResend = 300 * time.Millisecond
+	// feedKeepAlive is the longest that a store goes without hearing the log's base.
+	feedKeepAlive = 100 * time.Millisecond
+)
+
+// feed decides what to send one store of the own site. It reads the log, and
+// does no other I/O.
+//
+// Invariant: a store is sent only released entries, and only right after a
+// position that it shares with the log, in term as well as index.
+type feed struct {
+	log        voting.Log
+	partitions cluster.PartitionSet
+
+	report     wire.Report
+	heard      bool
+	sent       voting.Position
+	unanswered []voting.Index // the end of each Apply under way
+	probing    bool           // the last try timed out: send one Apply at a time
+	waitingAt  voting.Time    // since when progress has been due
+	spokeAt    voting.Time
+}
+
+// observe takes the store's latest report, which may be one seen before.
+func (f *feed) observe(now voting.Time, r wire.Report) {
+	old, first := f.report, !f.heard
+	f.report, f.heard = r, true
+	if !first && r.Start == old.Start && r.Applied == old.Applied {
+		return
+	}
+	f.probing, f.waitingAt = false, now
+	f.unanswered = slices.DeleteFunc(f.unanswered, func(end voting.Index) bool { return end <= r.Applied.Index })
+	if r.Start != old.Start || r.Applied.Index <= old.Applied.Index || len(f.unanswered) == 0 {
+		f.rewind()
+	}
+}
+
+func (f *feed) rewind() { f.sent, f.unanswered = f.report.Applied, nil }
+
+// next returns the Apply to send now, or nil.
+func (f *feed) next(now voting.Time, released voting.Index) (*wire.Apply, error) {
+	if len(f.unanswered) > 0 && now-f.waitingAt > feedResend {
+		f.rewind()
+		f.probing = true
+	}
+	apply := &wire.Apply{Base: f.log.Base().Index}
+	if prev, known := f.logAt(f.sent.Index, released); f.heard && known {
+		apply.Prev = prev // if its term is not the store's, this is how the store finds out
+		if err := f.fill(now, apply, released); err != nil {
+			return nil, err
+		}
+	}
+	if len(apply.Entries) == 0 && now-f.spokeAt < feedKeepAlive {
+		return nil, nil
+	}
+	f.spokeAt = now
+	return apply, nil
+}
+
+// logAt is the log's position at a store's index, if that is released and not trimmed.
+func (f *feed) logAt(i, released voting.Index) (voting.Position, bool) {
+	if !copies.Reaches(i, f.log.Base().Index) {
+		return voting.Position{}, false
+	}
+	i = max(i, 1)
+	term, err := f.log.Term(i)
+	return voting.Position{Term: term, Index: i}, err == nil && i <= released
+}
+
+// fill adds to an Apply the entries that are due, if the window has room.
+func (f *feed) fill(now voting.Time, apply *wire.Apply, released voting.Index) error {
+	full := len(f.unanswered) >= feedWindow || f.probing && len(f.unanswered) > 0
+	shared := f.sent.Index == 0 || f.sent == apply.Prev
+	if full || !shared || apply.Prev.Index == released {
+		return nil
+	}
+	entries, err := f.log.Entries(apply.Prev.Index+1, released+1, maxApplyBytes)
+	if trimmed(err) {
+		return nil
+	} else if err != nil {
+		return diskError("read", err)
+	}
+	for _, e := range entries {
+		applied, err := decodeEntry(e)
+		if err != nil {
+			return err
+		}
+		applied.Effects = slices.DeleteFunc(applied.Effects, func(e engine.Effect) bool {
+			return !f.partitions.Has(cluster.PartitionOf(e.Key))
+		})
+		apply.Entries = append(apply.Entries, applied)
+		f.sent = applied.Position
+	}
+	if len(f.unanswered) == 0 {
+		f.waitingAt = now
+	}
+	f.unanswered = append(f.unanswered, f.sent.Index)
+	return nil
+}
+
+// trimmed reports whether a read failed only because the log was trimmed or reset meanwhile.
+func trimmed(err error) bool {
+	return errors.Is(err, raft.ErrCompacted) || errors.Is(err, raft.ErrUnavailable)
+}
+
+// decodeEntry opens a log entry. One of the voting core's has only a position.
+func decodeEntry(e *pb.Entry) (wire.Applied, error) {
+	at := voting.Position{Term: voting.Term(e.GetTerm()), Index: voting.Index(e.GetIndex())}
+	if e.GetType() != pb.EntryNormal || len(e.Data) == 0 {
+		return wire.Applied{Position: at}, nil
+	}
+	entry, err := engine.DecodeEntry(e.Data)
+	if err != nil {
+		return wire.Applied{}, fmt.Errorf("log entry %v passes its checksum but cannot be decoded; was it written by a newer version? %w", at, err)
+	}
+	return wire.Applied{Position: at, Time: entry.Time, Writes: entry.Writes, Effects: entry.Effects}, nil
+}
+
+// diverged reports whether a store has applied an entry that the log's released part contradicts.
+func diverged(log voting.Log, released voting.Index, applied voting.Position) bool {
+	if applied.Index == 0 || applied.Index > released {
+		return false
+	}
+	term, err := log.Term(applied.Index)
+	return err == nil && term != applied.Term
+}

@@ -1,0 +1,53 @@
+package lognode
+
+import (
+	"context"
+	"time"
+
+	"holdout/internal/cluster"
+	"holdout/internal/transport"
+	"holdout/internal/wire"
+)
+
+// runFeed feeds one store of the own site, whenever an entry is released or
+// the store reports. Each store has a goroutine, so one that catches up from
+// the disk delays neither the others nor the voting core.
+func (s *Server) runFeed(ctx context.Context, store cluster.Process, reported <-chan struct{}) error {
+	f := &feed{log: s.log, partitions: s.cluster.PartitionsOf(store)}
+	ticker := time.NewTicker(feedKeepAlive / 2)
+	defer ticker.Stop()
+	for ctx.Err() == nil {
+		now := s.clock.Monotonic()
+		if report, inTouch := s.stores.last(store); inTouch {
+			f.observe(now, report)
+		}
+		progress, changed := s.voter.watch()
+		apply, err := f.next(now, progress.released.Index)
+		if err != nil {
+			return err
+		}
+		if apply != nil {
+			send(s.net, store, transport.Bulk, apply)
+			continue
+		}
+		select {
+		case <-changed:
+		case <-reported:
+		case <-ticker.C:
+		case <-ctx.Done():
+		}
+	}
+	return nil
+}
+
+// onReport records how far a store is. One whose history is not the log's does
+// not count as a copy, whatever it says of itself.
+func (s *Server) onReport(from cluster.Process, r wire.Report) {
+	if progress, _ := s.voter.watch(); diverged(s.log, progress.released.Index, r.Applied) {
+		r.Serving, r.Flushed = false, 0
+	}
+	s.stores.observe(from, r)
+	if reported, own := s.reported[from]; own {
+		nudge(reported)
+	}
+}

@@ -1,0 +1,49 @@
+package lognode
+
+import (
+	"holdout/internal/cluster"
+	"holdout/internal/lognode/copies"
+	"holdout/internal/transport"
+	"holdout/internal/voting"
+	"holdout/internal/wire"
+)
+
+// onRead vouches for one position, and has every store answer as of it. A
+// leader that cannot vouch yet keeps the read, and with it the connection,
+// waiting: the gateway would learn only a round trip later when to ask again.
+func (s *Server) onRead(from cluster.Process, read *wire.Read) {
+	for r := s.reign.Load(); r != nil; r = s.reign.Load() {
+		_, changed := s.voter.watch()
+		if at, err := s.voter.vouch(); err == nil {
+			for store, fetch := range routeRead(s.stores.routes.Load(), from, read, at.Index) {
+				send(s.net, store, transport.Reads, fetch)
+			}
+			return
+		}
+		select {
+		case <-changed:
+		case <-r.ended:
+		}
+	}
+	s.tellStanding(from)
+}
+
+func routeRead(routes *copies.Routes, gateway cluster.Process, read *wire.Read, at voting.Index) map[cluster.Process]*wire.Fetch {
+	fetches := map[cluster.Process]*wire.Fetch{}
+	ask := func(store cluster.Process) *wire.Fetch {
+		fetches[store] = &wire.Fetch{ID: read.ID, ReplyTo: gateway, At: at, Exact: true}
+		return fetches[store]
+	}
+	switch {
+	case read.Scan != nil:
+		ask(routes.StoreOf(cluster.Partition(read.Scan.From >> 56))).Scan = read.Scan
+	case len(read.Keys) == 0: // it wants only the position and its time
+		ask(routes.Stores[0])
+	default:
+		for _, share := range routes.Split(read.Keys) {
+			fetch := ask(share.Store)
+			fetch.Keys, fetch.Slots = share.Keys, share.Slots
+		}
+	}
+	return fetches
+}

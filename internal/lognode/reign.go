@@ -1,0 +1,195 @@
+package lognode
+
+import (
+	"context"
+	"math/rand/v2"
+	"sync/atomic"
+	"time"
+
+	"holdout/internal/cluster"
+	"holdout/internal/engine"
+	"holdout/internal/lognode/sequencer"
+	"holdout/internal/transport"
+	"holdout/internal/voting"
+	"holdout/internal/wire"
+)
+
+// inboxSize bounds each of a reign's inboxes. A full one blocks the sender's
+// connection, which is back-pressure without loss: a dropped batch would cost
+// all those behind it too.
+const inboxSize = 64
+
+// reign is one term of leadership: a Sequencer and the goroutine that drives it.
+type reign struct {
+	server *Server
+	term   voting.Term
+	ended  chan struct{}
+	// requests come from gateways, and answers from stores. They are apart
+	// because a sequencer that is full needs answers to make room.
+	requests, answers chan input
+
+	releasedWrites atomic.Uint64
+}
+
+type input struct {
+	from    cluster.Process
+	message wire.Message
+	size    int
+}
+
+// put waits for room in an inbox, and reports false if the reign ended first.
+func (r *reign) put(inbox chan input, in input) bool {
+	select {
+	case inbox <- in:
+		return true
+	case <-r.ended:
+		return false
+	}
+}
+
+// runReigns leads whenever the voting core does.
+func (s *Server) runReigns(ctx context.Context) error {
+	for ctx.Err() == nil {
+		progress, changed := s.voter.watch()
+		if progress.leading {
+			if err := s.lead(ctx, progress.term); err != nil {
+				return err
+			}
+			continue
+		}
+		select {
+		case <-changed:
+		case <-ctx.Done():
+		}
+	}
+	return nil
+}
+
+// lead invites the gateways at the election, not at the lease: their batches
+// then travel and are prefetched while the lease is coming.
+func (s *Server) lead(ctx context.Context, term voting.Term) error {
+	r := &reign{
+		server: s, term: term, ended: make(chan struct{}),
+		requests: make(chan input, inboxSize), answers: make(chan input, inboxSize),
+	}
+	s.reign.Store(r)
+	s.announce()
+	defer func() {
+		s.reign.Store(nil)
+		close(r.ended)
+		s.announce()
+	}()
+	ticker := time.NewTicker(sequencer.TickEvery)
+	defer ticker.Stop()
+	seq, err := r.begin(ctx)
+	if seq != nil {
+		r.serve(ctx, seq, ticker.C)
+	}
+	return err
+}
+
+func (r *reign) lasts(ctx context.Context, p progress) bool {
+	return ctx.Err() == nil && p.leading && p.term == r.term
+}
+
+// begin makes the sequencer, or returns nil if the reign ends first. It usually
+// waits for one sync, that of the election's own entry. No progress of the core
+// tells of that, so it polls; the lease is a round trip away in any case.
+func (r *reign) begin(ctx context.Context) (*sequencer.Sequencer, error) {
+	s := r.server
+	for last := s.voter.last(); ; time.Sleep(time.Millisecond) {
+		tail, ok, err := readTail(s.log, last, s.stores.routes.Load().Applied, s.stores.furthest())
+		if progress, _ := s.voter.watch(); err != nil || !r.lasts(ctx, progress) {
+			return nil, err
+		}
+		if ok {
+			return sequencer.New(sequencer.Config{
+				Limits: sequencer.DefaultLimits(), IDRetention: s.cluster.Settings.IDRetention,
+				FirstFetch: rand.Uint64() >> 1, Tail: tail,
+			}, r, s.clock.Monotonic()), nil
+		}
+	}
+}
+
+// serve takes whatever has arrived, and then steps. So an idle leader makes an
+// entry of each batch at once, and a busy one of all that came meanwhile.
+func (r *reign) serve(ctx context.Context, seq *sequencer.Sequencer, ticks <-chan time.Time) {
+	for writable := false; ; {
+		r.drain(seq)
+		progress, changed := r.server.voter.check()
+		if !r.lasts(ctx, progress) {
+			return
+		}
+		now := r.conditions(progress)
+		select {
+		case <-ticks:
+			seq.Tick(now)
+		default:
+		}
+		again := seq.Step(now)
+		r.releasedWrites.Store(seq.ReleasedWrites())
+		if was := writable; was != (r.server.refusal(progress) == "") {
+			writable = !was
+			r.server.announce()
+		}
+		if again {
+			continue
+		}
+		select {
+		case in := <-r.inbox(seq):
+			seq.Receive(in.from, in.message, in.size)
+		case in := <-r.answers:
+			seq.Receive(in.from, in.message, in.size)
+		case <-ticks:
+			seq.Tick(r.conditions(progress))
+		case <-changed:
+		}
+	}
+}
+
+// inbox is nil, and so never ready, while the sequencer is full.
+func (r *reign) inbox(seq *sequencer.Sequencer) chan input {
+	if seq.Full() {
+		return nil
+	}
+	return r.requests
+}
+
+func (r *reign) drain(seq *sequencer.Sequencer) {
+	for range 2 * inboxSize {
+		select {
+		case in := <-r.inbox(seq):
+			seq.Receive(in.from, in.message, in.size)
+		case in := <-r.answers:
+			seq.Receive(in.from, in.message, in.size)
+		default:
+			return
+		}
+	}
+}
+
+func (r *reign) conditions(p progress) sequencer.Conditions {
+	s := r.server
+	return sequencer.Conditions{
+		Now: s.clock.Monotonic(), Wall: engine.TimeOf(s.clock.Wall()), Routes: s.stores.routes.Load(),
+		Released: p.released.Index, Admitted: p.refusal == "", Frozen: *s.logFull.Load() != "",
+	}
+}
+
+// Propose implements sequencer.World.
+func (r *reign) Propose(data []byte) (voting.Index, error) {
+	at, err := r.server.voter.propose(r.term, data)
+	return at.Index, err
+}
+
+// Send implements sequencer.World.
+func (r *reign) Send(to cluster.Process, m wire.Message) {
+	lane := transport.Bulk
+	if to.Role() == cluster.RoleStore {
+		lane = transport.Reads
+	}
+	if fetch, ok := m.(*wire.Fetch); ok {
+		fetch.ReplyTo = r.server.self
+	}
+	send(r.server.net, to, lane, m)
+}

@@ -1,0 +1,123 @@
+package sequencer
+
+import (
+	"holdout/internal/cluster"
+	"holdout/internal/engine"
+	"holdout/internal/voting"
+	"holdout/internal/wire"
+)
+
+// entry is a log entry, with the answers that wait for its release.
+type entry struct {
+	answers       []answer
+	sweeps        []*sweep
+	replayedBytes int // of replies that are not among the effects
+
+	data    []byte // nil until it is sealed
+	effects []engine.Effect
+	writes  uint64
+	index   voting.Index // once proposed
+	bytes   int          // likewise
+}
+
+type answer struct {
+	to      cluster.Process
+	message wire.Message
+}
+
+func (s *Sequencer) entryFull() bool {
+	return s.executor.Size()+s.open.replayedBytes >= s.limits.EntryBytes
+}
+
+// execute runs jobs into the open entry. Queues take turns, so that a flooded
+// gateway does not make the others wait.
+func (s *Sequencer) execute() {
+	s.register()
+	for waiting := 0; waiting < len(s.queues) && !s.entryFull(); {
+		q := s.queues[0]
+		s.queues = s.queues[1:]
+		if j := q.jobs[0]; j.awaited == 0 && s.ready(j) {
+			s.run(j)
+			s.dequeue(q)
+			waiting = 0
+		} else {
+			waiting++
+		}
+		if len(q.jobs) > 0 {
+			s.queues = append(s.queues, q)
+		}
+	}
+}
+
+func (s *Sequencer) register() {
+	for _, a := range s.registrations {
+		a.message.(*wire.Registered).Stream = s.executor.Register()
+		s.open.answers = append(s.open.answers, a)
+		s.queuedBytes -= requestOverhead
+	}
+	s.registrations = nil
+}
+
+// run drops a batch that is early. Its predecessor was lost, so the gateway
+// will send both again; to keep it could fill the queue against the very batch
+// that it waits for.
+func (s *Sequencer) run(j *job) {
+	if sweep := j.queue.sweep; sweep != nil {
+		s.executor.Run(engine.Sweep(j.nominees))
+		s.open.sweeps = append(s.open.sweeps, sweep)
+		return
+	}
+	replies, outcome := s.executor.RunBatch(j.batch)
+	switch outcome {
+	case engine.Early, engine.Confirmed:
+		return
+	case engine.Replayed, engine.Forgotten:
+		s.open.replayedBytes += requestOverhead + engine.Array(replies...).Size()
+	}
+	s.open.answers = append(s.open.answers, answer{j.from, &wire.Replies{
+		Stream: j.batch.Stream, Number: j.batch.Number, Forgotten: outcome == engine.Forgotten, Replies: replies,
+	}})
+}
+
+// propose offers the open entry to the log, and reports whether it was taken.
+// A refused entry stays sealed, and nothing executes until it is taken.
+func (s *Sequencer) propose() bool {
+	e := &s.open
+	if e.data == nil {
+		if len(e.answers) == 0 && len(e.sweeps) == 0 && !s.timeIsDue {
+			return false
+		}
+		size := s.executor.Size()
+		finished := s.executor.Finish()
+		e.data = finished.Append(make([]byte, 0, size+entryHeaderBytes))
+		e.effects, e.writes = finished.Effects, finished.Writes
+	}
+	index, err := s.world.Propose(e.data)
+	if err != nil {
+		return false
+	}
+	s.overlay.add(index, s.now.Now, e.effects)
+	for _, sweep := range e.sweeps {
+		sweep.proposed(index)
+	}
+	proposed := entry{answers: e.answers, writes: e.writes, index: index, bytes: len(e.data) + e.replayedBytes}
+	s.unreleased = append(s.unreleased, proposed)
+	s.unreleasedBytes += proposed.bytes
+	s.open, s.proposedAt, s.timeIsDue = entry{}, s.now.Now, false
+	return true
+}
+
+// entryHeaderBytes is room for what precedes an entry's effects.
+const entryHeaderBytes = 32
+
+func (s *Sequencer) answerReleased() {
+	for len(s.unreleased) > 0 && s.unreleased[0].index <= s.now.Released {
+		e := s.unreleased[0]
+		s.unreleased[0], s.unreleased = entry{}, s.unreleased[1:]
+		s.unreleasedBytes -= e.bytes
+		s.releasedWrites = e.writes
+		for _, a := range e.answers {
+			s.world.Send(a.to, a.message)
+		}
+	}
+}

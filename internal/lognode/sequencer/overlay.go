@@ -1,0 +1,112 @@
+package sequencer
+
+import (
+	"sort"
+
+	"holdout/internal/engine"
+	"holdout/internal/voting"
+)
+
+// effectOverhead is what an effect costs in the overlay beside its key and value.
+const effectOverhead = 128
+
+// overlay holds the latest value of every key written after floor.
+type overlay struct {
+	floor  voting.Index
+	values map[string]written
+	layers []layer // the entries that have effects, oldest first
+	bytes  int
+}
+
+type written struct {
+	value []byte // nil if the key was deleted
+	index voting.Index
+}
+
+type layer struct {
+	index      voting.Index
+	proposedAt voting.Time
+	effects    []engine.Effect
+	bytes      int
+}
+
+func newOverlay(floor voting.Index) overlay {
+	return overlay{floor: floor, values: map[string]written{}}
+}
+
+func (o *overlay) add(index voting.Index, now voting.Time, effects []engine.Effect) {
+	if len(effects) == 0 {
+		return
+	}
+	l := layer{index: index, proposedAt: now, effects: effects}
+	for _, e := range effects {
+		o.values[string(e.Key)] = written{e.Value, index}
+		l.bytes += effectOverhead + len(e.Key) + len(e.Value)
+	}
+	o.layers = append(o.layers, l)
+	o.bytes += l.bytes
+}
+
+// shrink raises the floor, at most to upTo, until no more than keepBytes are left.
+func (o *overlay) shrink(upTo voting.Index, keepBytes int) {
+	for o.bytes > keepBytes && o.layers[0].index <= upTo {
+		l := o.layers[0]
+		for _, e := range l.effects {
+			if o.values[string(e.Key)].index == l.index {
+				delete(o.values, string(e.Key))
+			}
+		}
+		o.layers[0] = layer{}
+		o.layers, o.floor, o.bytes = o.layers[1:], l.index, o.bytes-l.bytes
+	}
+}
+
+// firstAfter is the oldest layer above an index, or nil.
+func (o *overlay) firstAfter(index voting.Index) *layer {
+	if i := sort.Search(len(o.layers), func(i int) bool { return o.layers[i].index > index }); i < len(o.layers) {
+		return &o.layers[i]
+	}
+	return nil
+}
+
+// view is the state at the end of the log, as far as one job has fetched it.
+type view struct {
+	overlay *overlay
+	fetched engine.Records
+}
+
+func (v *view) Lookup(key []byte) ([]byte, bool) {
+	if w, ok := v.overlay.values[string(key)]; ok {
+		return w.value, true
+	}
+	return v.fetched.Lookup(key)
+}
+
+// shed drops from the overlay what the stores have. It spares what waiting jobs
+// rely on, unless the overlay is full: those then fetch again.
+func (s *Sequencer) shed() {
+	s.overlay.shrink(min(s.pin, s.now.Routes.Applied), s.limits.CachedBytes)
+	if s.overlay.bytes >= s.limits.OverlayBytes {
+		s.overlay.shrink(s.now.Routes.Applied, s.limits.OverlayBytes/2)
+		s.pin = max(s.pin, s.overlay.floor)
+	}
+}
+
+func (s *Sequencer) movePin() {
+	pin := s.now.Routes.Applied
+	for _, q := range s.queues {
+		for _, j := range q.jobs {
+			if j.fetched != nil {
+				pin = min(pin, j.asOf)
+			}
+		}
+	}
+	s.pin = max(pin, s.overlay.floor)
+}
+
+// storesLag holds writes to the pace of the stores. Without it the overlay
+// would grow, and reads, which wait for the stores, would starve.
+func (s *Sequencer) storesLag() bool {
+	oldest := s.overlay.firstAfter(s.now.Routes.Applied)
+	return s.overlay.bytes >= s.limits.OverlayBytes || oldest != nil && s.now.Now-oldest.proposedAt > s.limits.StoreLag
+}

@@ -1,0 +1,153 @@
+package sequencer
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"holdout/internal/cluster"
+	"holdout/internal/engine"
+	"holdout/internal/voting"
+	"holdout/internal/wire"
+)
+
+const (
+	// rerouteAfter is how long a store that has lost its route may still take to answer.
+	rerouteAfter = 100 * time.Millisecond
+	// A Fetch is repeated after firstPatience, and then ever more rarely: the
+	// store may be slow rather than deaf, and repeats would slow it further.
+	firstPatience = 300 * time.Millisecond
+	lastPatience  = 2 * time.Second
+)
+
+// fetch is a question that a store has not answered.
+type fetch struct {
+	job      *job
+	store    cluster.Process
+	request  *wire.Fetch
+	sentAt   voting.Time
+	patience time.Duration
+	failed   bool
+}
+
+// prefetch starts the next round for the jobs that are new or have had their answers.
+func (s *Sequencer) prefetch() {
+	for _, j := range s.unfetched {
+		if !j.done && j.awaited == 0 && (j.keysPerRound == 0 || j.first()) {
+			s.ready(j)
+		}
+	}
+	clear(s.unfetched)
+	s.unfetched = s.unfetched[:0]
+}
+
+// ready reports whether the executor now sees all that j needs. If not, it asks for the rest.
+func (s *Sequencer) ready(j *job) bool {
+	if j.fetched != nil && j.asOf < s.overlay.floor {
+		s.forgetFetched(j) // the overlay no longer tells what changed since
+	}
+	s.view.fetched = j.fetched
+	keys := s.missing(j)
+	if len(keys) > 0 && j.fetchedBytes > s.limits.FetchedBytes {
+		s.cutDown(j)
+		keys = s.missing(j)
+	}
+	if len(keys) > 0 {
+		s.ask(j, keys)
+	}
+	return len(keys) == 0
+}
+
+func (s *Sequencer) missing(j *job) [][]byte {
+	if j.queue.sweep != nil {
+		return engine.Missing([]engine.Command{engine.Sweep(j.nominees)}, s.executor)
+	}
+	return engine.MissingForBatch(j.batch, s.executor)
+}
+
+var replyTooMuchToFetch = engine.Error("UNAVAILABLE overload: too many large values at once; send it again")
+
+// cutDown gives up the part of a job whose records do not fit in memory. The
+// refusals take the commands' places, and so are recorded like any reply.
+func (s *Sequencer) cutDown(j *job) {
+	lacking := func(c engine.Command) bool { return len(engine.Missing([]engine.Command{c}, s.executor)) > 0 }
+	j.nominees = slices.DeleteFunc(j.nominees, func(key []byte) bool { return lacking(engine.Sweep([][]byte{key})) })
+	refusal := replyTooMuchToFetch
+	if len(j.batch.Commands) == 1 {
+		refusal = engine.ReplyTooLarge
+	}
+	for i, c := range j.batch.Commands {
+		if lacking(c) {
+			j.batch.Commands[i] = engine.Constant(refusal)
+		}
+	}
+}
+
+// ask names a position that the stores have reached, so that they answer at once.
+func (s *Sequencer) ask(j *job, keys [][]byte) {
+	if j.fetched == nil {
+		j.fetched, j.asOf = make(engine.Records, len(keys)), max(s.pin, s.now.Routes.Applied)
+	}
+	if j.keysPerRound > 0 {
+		keys = keys[:min(len(keys), j.keysPerRound)]
+	}
+	for _, share := range s.now.Routes.Split(keys) {
+		request := &wire.Fetch{ID: s.nextFetch, At: j.asOf, Keys: share.Keys}
+		s.fetches[request.ID] = &fetch{job: j, store: share.Store, request: request, sentAt: s.now.Now, patience: firstPatience}
+		s.nextFetch++
+		j.awaited++
+		s.world.Send(share.Store, request)
+	}
+}
+
+func (s *Sequencer) onFetched(m *wire.Fetched) {
+	f := s.fetches[m.ID]
+	if f == nil {
+		return
+	}
+	j, keys := f.job, f.request.Keys
+	switch {
+	case m.TooLarge && len(keys) > 1:
+		j.keysPerRound = len(keys) / 2
+	case m.Failure != "" || m.At < j.asOf || len(m.Values) != len(keys):
+		f.failed = true // it is asked again at the next tick, not in a tight loop
+		return
+	case s.fetchedBytes > s.limits.FetchedBytes && !j.first():
+		j.keysPerRound = len(keys)
+	default:
+		for i, value := range m.Values {
+			j.fetched[string(keys[i])] = value
+			j.fetchedBytes += len(value)
+			s.fetchedBytes += len(value)
+		}
+	}
+	s.closeFetch(f)
+}
+
+func (s *Sequencer) closeFetch(f *fetch) {
+	delete(s.fetches, f.request.ID)
+	if f.job.awaited--; f.job.awaited == 0 {
+		s.unfetched = append(s.unfetched, f.job)
+	}
+}
+
+func (s *Sequencer) forgetFetched(j *job) {
+	s.fetchedBytes -= j.fetchedBytes
+	j.fetched, j.fetchedBytes = nil, 0
+}
+
+// chaseFetches repeats overdue fetches, or closes them so that their jobs ask another store.
+func (s *Sequencer) chaseFetches() {
+	for _, id := range slices.Sorted(maps.Keys(s.fetches)) {
+		f := s.fetches[id]
+		waited := s.now.Now - f.sentAt
+		rerouted := s.now.Routes.StoreOf(cluster.PartitionOf(f.request.Keys[0])) != f.store
+		switch {
+		case f.failed || rerouted && waited >= rerouteAfter:
+			s.closeFetch(f)
+		case waited >= f.patience:
+			f.sentAt, f.patience = s.now.Now, min(2*f.patience, lastPatience)
+			s.world.Send(f.store, f.request)
+		}
+	}
+}

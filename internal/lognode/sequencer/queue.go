@@ -1,0 +1,78 @@
+package sequencer
+
+import (
+	"cmp"
+	"slices"
+
+	"holdout/internal/cluster"
+	"holdout/internal/engine"
+	"holdout/internal/voting"
+)
+
+// requestOverhead is charged for each request, so that empty ones count too.
+const requestOverhead = 1 << 10
+
+// queue holds the jobs of one stream by number, or else one sweep. Only the
+// first may run, while all of them fetch.
+type queue struct {
+	stream engine.StreamID
+	sweep  *sweep // instead of a stream
+	jobs   []*job
+}
+
+// job is a batch or a sweep on its way to the executor.
+type job struct {
+	queue    *queue
+	from     cluster.Process
+	batch    engine.Batch
+	nominees [][]byte // of a sweep
+	bytes    int
+
+	fetched      engine.Records // nil before the first round
+	asOf         voting.Index   // each fetched record is as of this position or later
+	fetchedBytes int
+	awaited      int  // fetches under way
+	keysPerRound int  // unless 0, the values have proved large: fetch only when first in line, and this many keys
+	done         bool // it has left its queue
+}
+
+func (j *job) first() bool { return j.queue.jobs[0] == j }
+
+// enqueueBatch ignores a batch that is waiting already. One that has executed
+// is queued like any other: the engine knows it, and replays its replies.
+func (s *Sequencer) enqueueBatch(from cluster.Process, b engine.Batch, size int) {
+	q := s.queueOf(b.Stream)
+	at, waiting := slices.BinarySearchFunc(q.jobs, b.Number, func(j *job, number uint64) int {
+		return cmp.Compare(j.batch.Number, number)
+	})
+	if !waiting {
+		s.enqueue(at, &job{queue: q, from: from, batch: b, bytes: size})
+	}
+}
+
+func (s *Sequencer) queueOf(stream engine.StreamID) *queue {
+	for _, q := range s.queues {
+		if q.sweep == nil && q.stream == stream {
+			return q
+		}
+	}
+	return &queue{stream: stream}
+}
+
+func (s *Sequencer) enqueue(at int, j *job) {
+	if len(j.queue.jobs) == 0 {
+		s.queues = append(s.queues, j.queue)
+	}
+	j.queue.jobs = slices.Insert(j.queue.jobs, at, j)
+	s.queuedBytes += requestOverhead + j.bytes
+	s.unfetched = append(s.unfetched, j)
+}
+
+// dequeue removes a queue's first job.
+func (s *Sequencer) dequeue(q *queue) {
+	j := q.jobs[0]
+	q.jobs[0], q.jobs = nil, q.jobs[1:]
+	s.queuedBytes -= requestOverhead + j.bytes
+	s.forgetFetched(j)
+	j.done = true
+}

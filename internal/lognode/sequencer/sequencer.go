@@ -1,0 +1,196 @@
+// Package sequencer is the leader's work on data: it orders batches, fetches
+// what they need, executes them, proposes the effects, and answers once those
+// are released. It does no I/O, and reads no clock.
+//
+// A Sequencer serves one term and is then thrown away, because effects are
+// valid only right after the entry that they were computed on.
+//
+// Invariant: a command sees the state at the end of the leader's log. For a key
+// written after the overlay's floor, the overlay has it. Any other key has not
+// changed since the floor, so a store's answer from the floor on is as good.
+//
+// Invariant: nothing learned from that state is told to anyone until an entry
+// proposed afterwards is released. That covers a repeated batch, whose original
+// may not be released yet, and a leader that is deposed and does not know it.
+package sequencer
+
+import (
+	"fmt"
+	"time"
+
+	"holdout/internal/cluster"
+	"holdout/internal/engine"
+	"holdout/internal/lognode/copies"
+	"holdout/internal/voting"
+	"holdout/internal/wire"
+)
+
+// TickEvery is how often Tick should be called, and so how often an idle log's time moves.
+const TickEvery = 25 * time.Millisecond
+
+// World is all that a Sequencer acts on.
+type World interface {
+	// Propose appends an entry in the sequencer's term, or fails and appends nothing.
+	Propose(data []byte) (voting.Index, error)
+	// Send may lose the message.
+	Send(to cluster.Process, m wire.Message)
+}
+
+// Limits bounds everything that a Sequencer holds.
+type Limits struct {
+	QueuedBytes       int           // of requests not yet executed
+	FetchedBytes      int           // of records for one batch, and again for all that are not first in line
+	EntryBytes        int           // closes an entry; passed by at most one batch, which the engine bounds
+	UnreleasedBytes   int           // of entries and their replies
+	UnreleasedEntries int           // likewise, by count
+	CachedBytes       int           // of overlay kept though the stores have it, so that hot keys need no fetch
+	OverlayBytes      int           // of overlay in all
+	StoreLag          time.Duration // from proposing an entry until the stores have it; reads wait this long
+	Nominees          int           // in one sweep
+}
+
+// DefaultLimits has room for twice the target load across a continent.
+func DefaultLimits() Limits {
+	return Limits{
+		QueuedBytes:       16 << 20,
+		FetchedBytes:      2 * engine.MaxBytes,
+		EntryBytes:        256 << 10,
+		UnreleasedBytes:   32 << 20,
+		UnreleasedEntries: 1024,
+		CachedBytes:       8 << 20,
+		OverlayBytes:      128 << 20,
+		StoreLag:          750 * time.Millisecond,
+		Nominees:          8192,
+	}
+}
+
+// Config starts a Sequencer at the end of a log.
+type Config struct {
+	Limits      Limits
+	IDRetention time.Duration
+	// FirstFetch numbers the first Fetch. It must be random, or an answer to an
+	// earlier term's question could be taken for one to this term's.
+	FirstFetch uint64
+	Tail       Tail
+}
+
+// Tail is the end of the log that a new leader inherits.
+type Tail struct {
+	Floor   voting.Index
+	Entries []wire.Applied // all that follow Floor
+	Last    engine.Entry   // the Time and Writes at the log's end
+}
+
+// Conditions is what a Step needs to know of the moment.
+type Conditions struct {
+	Now      voting.Time
+	Wall     engine.Time
+	Routes   *copies.Routes
+	Released voting.Index // while leading in the sequencer's term
+	// Admitted means that the lease held at some time after the last Fetched
+	// came. No later leader can have written what that Fetched shows.
+	Admitted bool
+	// Frozen stops commands but not time, for a log that must not grow.
+	Frozen bool
+}
+
+// Sequencer belongs to one goroutine, which calls Step after any input.
+type Sequencer struct {
+	world    World
+	limits   Limits
+	now      Conditions
+	overlay  overlay
+	view     view
+	executor *engine.Executor
+
+	queues        []*queue // those that have jobs, in the order of their turns
+	registrations []answer
+	queuedBytes   int
+
+	unfetched    []*job // jobs that may need another round of fetches
+	fetches      map[uint64]*fetch
+	nextFetch    uint64
+	fetchedBytes int
+	pin          voting.Index // no job relies on a position below it, nor will
+
+	sweeps map[cluster.Process]*sweep
+
+	open            entry   // being filled, or sealed and refused
+	unreleased      []entry // oldest first
+	unreleasedBytes int
+	proposedAt      voting.Time
+	timeIsDue       bool // propose an entry even if it is empty
+	releasedWrites  uint64
+}
+
+// New makes a Sequencer. Its first entry is due at once, since reads wait for it.
+func New(cfg Config, world World, now voting.Time) *Sequencer {
+	s := &Sequencer{
+		world: world, limits: cfg.Limits, timeIsDue: true,
+		overlay: newOverlay(cfg.Tail.Floor), pin: cfg.Tail.Floor,
+		fetches: map[uint64]*fetch{}, nextFetch: cfg.FirstFetch,
+		sweeps: map[cluster.Process]*sweep{},
+	}
+	for i, e := range cfg.Tail.Entries {
+		if e.Position.Index != cfg.Tail.Floor+1+voting.Index(i) {
+			panic(fmt.Sprintf("sequencer: entry %d of the tail after %d is %v", i, cfg.Tail.Floor, e.Position))
+		}
+		s.overlay.add(e.Position.Index, now, e.Effects)
+	}
+	s.view.overlay = &s.overlay
+	s.executor = engine.NewExecutor(&s.view, cfg.Tail.Last, cfg.IDRetention)
+	return s
+}
+
+// Full reports whether the caller must hold back further batches and
+// registrations. What is queued never waits for those, so it will drain.
+func (s *Sequencer) Full() bool { return s.queuedBytes >= s.limits.QueuedBytes }
+
+// ReleasedWrites counts the client writes up to the last entry released in this term, or is 0.
+func (s *Sequencer) ReleasedWrites() uint64 { return s.releasedWrites }
+
+// Receive takes a Batch, Register, Fetched or Nominees that took size bytes on the wire.
+func (s *Sequencer) Receive(from cluster.Process, m wire.Message, size int) {
+	switch m := m.(type) {
+	case *wire.Batch:
+		s.enqueueBatch(from, engine.Batch(*m), size)
+	case *wire.Register:
+		s.registrations = append(s.registrations, answer{from, &wire.Registered{Nonce: m.Nonce}})
+		s.queuedBytes += requestOverhead
+	case *wire.Fetched:
+		s.onFetched(m)
+	case *wire.Nominees:
+		s.onNominees(from, m.Keys)
+	}
+}
+
+// Step does what the inputs so far allow, up to one entry's worth. It reports
+// whether another Step might do more.
+func (s *Sequencer) Step(now Conditions) (again bool) {
+	s.now = now
+	s.answerReleased()
+	s.shed()
+	s.prefetch()
+	if !now.Admitted || s.unreleasedBytes >= s.limits.UnreleasedBytes || len(s.unreleased) >= s.limits.UnreleasedEntries {
+		return false
+	}
+	s.executor.Advance(now.Wall)
+	if s.open.data == nil && !now.Frozen && !s.storesLag() {
+		s.execute()
+	}
+	again = s.open.data != nil || s.entryFull()
+	return s.propose() && again
+}
+
+// Tick does what depends on the passing of time. A Step must follow.
+func (s *Sequencer) Tick(now Conditions) {
+	s.now = now
+	idle := TickEvery / 2
+	if now.Frozen {
+		idle = time.Second
+	}
+	s.timeIsDue = s.timeIsDue || now.Now-s.proposedAt >= idle
+	s.movePin()
+	s.chaseFetches()
+	s.nominate()
+}

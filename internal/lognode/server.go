@@ -1,0 +1,161 @@
+// Package lognode is a site's log process: the voting core on a real disk and
+// network, the feed of the site's stores and, while it leads, the one executor
+// of the cluster's commands.
+//
+// The parts share as little as they can. The voter owns the core, behind a lock
+// that no slow work ever holds. The disk queue, each store's feed and the
+// leader's reign have a goroutine each, and follow the voter's progress. What
+// needs no I/O is in the packages sequencer and copies.
+package lognode
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"holdout/internal/clock"
+	"holdout/internal/cluster"
+	"holdout/internal/folder"
+	"holdout/internal/transport"
+	"holdout/internal/voting"
+	"holdout/internal/wal"
+	"holdout/internal/wire"
+)
+
+// Server is a log process.
+type Server struct {
+	cluster *cluster.Cluster
+	self    cluster.Process
+	site    string
+	clock   clock.Clock
+	logger  *slog.Logger
+	folder  *folder.Folder
+	log     *wal.Log
+	net     *transport.Network
+	events  *eventLog
+
+	voter    *voter
+	stores   *stores
+	reported map[cluster.Process]chan struct{} // wakes the feed of each own store
+	reign    atomic.Pointer[reign]             // nil unless it leads
+	logFull  atomic.Pointer[string]            // why the log can take no more writes; empty if it can
+}
+
+func newServer(cfg Config, dir *folder.Folder, log *wal.Log, net *transport.Network, events *eventLog) *Server {
+	site := cfg.Self.Place()
+	state, _ := log.State()
+	s := &Server{
+		cluster: cfg.Cluster, self: cfg.Self, site: site, clock: cfg.Clock, logger: cfg.Logger,
+		folder: dir, log: log, net: net, events: events,
+		voter: &voter{
+			cluster: cfg.Cluster, clock: cfg.Clock, net: net, logErr: log.Err, events: events,
+			disk:    newDiskQueue(),
+			bulk:    make(chan voting.Message, maxUnsentBulk),
+			node:    voting.NewNode(cfg.voting(), log, state, cfg.Clock.Monotonic()),
+			changed: make(chan struct{}),
+		},
+		stores:   newStores(cfg.Cluster, site, cfg.Clock),
+		reported: map[cluster.Process]chan struct{}{},
+	}
+	for _, store := range cfg.Cluster.Stores(site) {
+		s.reported[store] = make(chan struct{}, 1)
+	}
+	s.logFull.Store(new(string))
+	return s
+}
+
+// Run serves until ctx ends or the disk fails, and then closes everything.
+func (s *Server) Run(ctx context.Context) error {
+	ctx, stop := context.WithCancel(ctx)
+	defer stop()
+	tasks := s.tasks()
+	failures := make([]error, len(tasks))
+	var running sync.WaitGroup
+	for i, task := range tasks {
+		running.Go(func() {
+			defer stop()
+			failures[i] = task(ctx)
+		})
+	}
+	s.net.Serve(s.handle)
+	<-ctx.Done()
+	netErr := s.net.Close() // first, so that peers do not wait on a process whose disk hangs
+	running.Wait()
+	return errors.Join(errors.Join(failures...), netErr, s.log.Close(), s.folder.Close())
+}
+
+// tasks lists the process's goroutines. Each runs until ctx ends, or returns
+// the error that stops the process.
+func (s *Server) tasks() []func(context.Context) error {
+	tasks := []func(context.Context) error{
+		func(ctx context.Context) error { return every(ctx, voting.TickEvery, s.tick) },
+		func(ctx context.Context) error { return s.voter.disk.run(ctx, s.log.Append, s.voter.synced) },
+		func(ctx context.Context) error { return s.events.run(ctx, s.logger) },
+		s.voter.sendBulk,
+		s.runReigns,
+		s.runTrim,
+	}
+	for store, reported := range s.reported {
+		tasks = append(tasks, func(ctx context.Context) error { return s.runFeed(ctx, store, reported) })
+	}
+	return tasks
+}
+
+func (s *Server) tick() error {
+	s.voter.tick(s.stores.refresh(s.log.Base().Index))
+	return nil
+}
+
+// handle runs on the goroutine of the connection that brought the frame, so a
+// request that must wait holds up only others of its kind from its sender.
+func (s *Server) handle(from cluster.Process, frame []byte) {
+	message, err := wire.Decode(frame)
+	if err != nil {
+		s.events.addf("bad message", "ignored a message from %s: %v", from, err)
+		return
+	}
+	switch m := message.(type) {
+	case *wire.Voting:
+		if m.Message.From.Host() == s.cluster.HostOf(from.Place()) {
+			s.voter.receive(m.Message)
+		}
+	case *wire.Report:
+		s.onReport(from, *m)
+	case *wire.Hello:
+		s.onHello(from, m)
+	case *wire.Read:
+		s.onRead(from, m)
+	case *wire.Batch, *wire.Register:
+		if r := s.reign.Load(); r == nil || !r.put(r.requests, input{from, m, len(frame)}) {
+			s.tellStanding(from)
+		}
+	case *wire.Fetched, *wire.Nominees:
+		if r := s.reign.Load(); r != nil {
+			r.put(r.answers, input{from, m, len(frame)})
+		}
+	}
+}
+
+// send drops the message if the peer's queue is full: every protocol resends.
+func send(net *transport.Network, to cluster.Process, lane transport.Lane, m wire.Message) {
+	net.Send(to, lane, wire.Encode(m))
+}
+
+// every calls f at intervals, until ctx ends or f fails.
+func every(ctx context.Context, interval time.Duration, f func() error) error {
+	ticker := time.NewTicker(interval)
+	defer ticker.Stop()
+	for {
+		select {
+		case <-ticker.C:
+			if err := f(); err != nil {
+				return err
+			}
+		case <-ctx.Done():
+			return nil
+		}
+	}
+}

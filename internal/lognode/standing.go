@@ -1,0 +1,52 @@
+package lognode
+
+import (
+	"cmp"
+	"fmt"
+
+	"holdout/internal/cluster"
+	"holdout/internal/transport"
+	"holdout/internal/wire"
+)
+
+// standing says that this log leads only once there is a reign to take requests.
+func (s *Server) standing() *wire.Standing {
+	progress, _ := s.voter.watch()
+	if r := s.reign.Load(); r != nil && progress.leading && progress.term == r.term {
+		return &wire.Standing{Term: r.term, Leading: true, Refusal: s.refusal(progress)}
+	}
+	core := s.voter.status()
+	return &wire.Standing{Term: core.Term, Refusal: cmp.Or(core.Refusal, s.site+" does not lead")}
+}
+
+// refusal is why a leader could not get a write acknowledged now, or empty.
+func (s *Server) refusal(p progress) string {
+	if refusal := cmp.Or(p.refusal, *s.logFull.Load()); refusal != "" {
+		return refusal
+	}
+	routes := s.stores.routes.Load()
+	for partition := range routes.Uncovered.All() {
+		return fmt.Sprintf("%d partitions have no current copy in touch; start %s, or a store that holds them at another site",
+			routes.Uncovered.Len(), routes.StoreOf(partition))
+	}
+	return ""
+}
+
+// onHello answers a probe on the lane of batches and replies, so that its
+// return tells the gateway that the link holds nothing older.
+func (s *Server) onHello(from cluster.Process, hello *wire.Hello) {
+	standing, lane := s.standing(), transport.Control
+	if standing.Echo = hello.Echo; hello.Echo != 0 {
+		lane = transport.Bulk
+	}
+	send(s.net, from, lane, standing)
+}
+
+func (s *Server) tellStanding(to cluster.Process) { send(s.net, to, transport.Control, s.standing()) }
+
+// announce spares the gateways the wait for their next Hello.
+func (s *Server) announce() {
+	for _, entry := range s.cluster.Entries {
+		s.tellStanding(cluster.GatewayAt(entry.Name))
+	}
+}

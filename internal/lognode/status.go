@@ -1,0 +1,100 @@
+package lognode
+
+import (
+	"math"
+
+	"holdout/internal/cluster"
+	"holdout/internal/voting"
+)
+
+// Status is one log's view of the cluster. The leader's is the best informed.
+type Status struct {
+	Site     string        `json:"site"`
+	Voting   voting.Status `json:"voting"`
+	Leader   string        `json:"leader"`   // empty if it knows of none
+	Voters   []string      `json:"voters"`   // in rank order
+	Panel    []string      `json:"panel"`    // likewise
+	Writable bool          `json:"writable"` // this log leads, and would take a write now
+	Refusal  string        `json:"refusal"`  // why not
+	Base     voting.Index  `json:"base"`     // the log holds what follows
+	LogBytes int64         `json:"log_bytes"`
+	// Writes counts the client writes known to be released since the cluster was made.
+	Writes uint64                `json:"writes"`
+	Sites  map[string]SiteStatus `json:"sites"`
+	Events []Event               `json:"events"` // oldest first
+}
+
+// SiteStatus describes one site's copy. For a site that is down, the figures
+// are the last ones heard.
+type SiteStatus struct {
+	// InTouch, Match and Problem are the voting core's. Only the leader has them.
+	InTouch bool         `json:"in_touch"`
+	Match   voting.Index `json:"match"`
+	Problem string       `json:"problem,omitempty"`
+
+	Whole bool `json:"whole"` // every store is in touch and serving
+	// Writes counts the client writes that the slowest store has applied. It is
+	// 0 if a store has been silent ever since this log started.
+	Writes    uint64                          `json:"writes"`
+	LagWrites uint64                          `json:"lag_writes"`
+	Stores    map[cluster.Process]StoreStatus `json:"stores"`
+}
+
+// StoreStatus is a store's last report.
+type StoreStatus struct {
+	InTouch bool         `json:"in_touch"`
+	Serving bool         `json:"serving"`
+	Applied voting.Index `json:"applied"`
+	Flushed voting.Index `json:"flushed"`
+	Writes  uint64       `json:"writes"`
+}
+
+// Status may be called from any goroutine.
+func (s *Server) Status() Status {
+	core := s.voter.status()
+	standing := s.standing()
+	status := Status{
+		Site:     s.site,
+		Voting:   core,
+		Leader:   s.cluster.VoterAt(core.Leader).Place(),
+		Voters:   s.places(core.Voters),
+		Panel:    s.places(core.Panel),
+		Writable: standing.Leading && standing.Refusal == "",
+		Refusal:  standing.Refusal,
+		Base:     s.log.Base().Index,
+		LogBytes: s.log.Bytes(),
+		Writes:   s.stores.furthest().Writes,
+		Sites:    map[string]SiteStatus{},
+		Events:   s.events.list(),
+	}
+	if r := s.reign.Load(); r != nil {
+		status.Writes = max(status.Writes, r.releasedWrites.Load())
+	}
+	for _, site := range s.cluster.Sites {
+		status.Sites[site.Name] = s.siteStatus(site.Name, core.Sites[site.Host], status.Writes)
+	}
+	return status
+}
+
+func (s *Server) siteStatus(name string, core voting.SiteStatus, writes uint64) SiteStatus {
+	site := SiteStatus{
+		InTouch: core.InTouch, Match: core.Match, Problem: core.Problem,
+		Whole: true, Writes: math.MaxUint64, Stores: map[cluster.Process]StoreStatus{},
+	}
+	for _, store := range s.cluster.Stores(name) {
+		r, inTouch := s.stores.last(store)
+		site.Stores[store] = StoreStatus{inTouch, r.Serving, r.Applied.Index, r.Flushed, r.Writes}
+		site.Whole = site.Whole && inTouch && r.Serving
+		site.Writes = min(site.Writes, r.Writes)
+	}
+	site.LagWrites = writes - min(writes, site.Writes)
+	return site
+}
+
+func (s *Server) places(hosts voting.HostSet) []string {
+	names := []string{}
+	for h := range hosts.All() {
+		names = append(names, s.cluster.VoterAt(h).Place())
+	}
+	return names
+}

@@ -1,0 +1,48 @@
+package lognode
+
+import (
+	"slices"
+
+	"holdout/internal/engine"
+	"holdout/internal/lognode/copies"
+	"holdout/internal/lognode/sequencer"
+	"holdout/internal/voting"
+	"holdout/internal/wire"
+)
+
+// maxTailBytes bounds the log that a new leader reads back. If the stores are
+// further behind, its first fetches wait for them.
+const maxTailBytes = 16 << 20
+
+// readTail reads back the log from last down to what the stores have applied,
+// so that a new leader can use their answers at once. It reports false if it
+// must be tried again later.
+func readTail(log voting.Log, last voting.Position, applied voting.Index, furthest wire.Report) (sequencer.Tail, bool, error) {
+	if term, err := log.Term(last.Index); err != nil || term != last.Term {
+		return sequencer.Tail{}, false, nil // not synced yet
+	}
+	tail, timed := sequencer.Tail{Floor: last.Index}, false
+	for bytes := 0; tail.Floor > log.Base().Index && (!timed || tail.Floor > applied && bytes < maxTailBytes); tail.Floor-- {
+		entries, err := log.Entries(tail.Floor, tail.Floor+1, 0)
+		if trimmed(err) {
+			return sequencer.Tail{}, false, nil
+		} else if err != nil {
+			return sequencer.Tail{}, false, diskError("read", err)
+		}
+		e, err := decodeEntry(entries[0])
+		if err != nil {
+			return sequencer.Tail{}, false, err
+		}
+		if !timed && e.Time != 0 {
+			tail.Last, timed = engine.Entry{Time: e.Time, Writes: e.Writes}, true
+		}
+		tail.Entries = append(tail.Entries, e)
+		bytes += entryOverhead + len(entries[0].Data)
+	}
+	slices.Reverse(tail.Entries)
+	if !timed { // the last entry with a time is trimmed, or there never was one
+		tail.Last = engine.Entry{Time: furthest.Time, Writes: furthest.Writes}
+		timed = copies.Reaches(furthest.Applied.Index, tail.Floor)
+	}
+	return tail, timed, nil
+}

@@ -1,0 +1,190 @@
+package lognode
+
+import (
+	"context"
+	"errors"
+	"sync"
+
+	"holdout/internal/clock"
+	"holdout/internal/cluster"
+	"holdout/internal/transport"
+	"holdout/internal/voting"
+	"holdout/internal/wire"
+)
+
+// maxUnsentBulk bounds the messages with entries that wait to be encoded.
+const maxUnsentBulk = 1024
+
+var (
+	errNoOwnEntry = errors.New("the new leader's first entry is not released yet")
+	errBroken     = errors.New("the log on disk cannot be read")
+)
+
+// voter drives the voting core. Whoever has an input takes the lock and steps
+// the core on its own goroutine, so a heartbeat has no queue to wait in.
+//
+// Invariant: the lock is never held across a sync, a blocking send, or the
+// decoding, executing or encoding of data. That is why load cannot cost a lease.
+type voter struct {
+	cluster *cluster.Cluster
+	clock   clock.Clock
+	net     *transport.Network
+	logErr  func() error // why the log cannot be used any more, or nil
+	disk    *diskQueue
+	events  *eventLog
+	bulk    chan voting.Message
+
+	mu       sync.Mutex
+	node     *voting.Node
+	broken   bool // the core met a damaged log in the middle of a step
+	progress progress
+	changed  chan struct{}   // closed when progress changes
+	first    voting.Position // of the first proposal in the last term that had one
+}
+
+// progress is what the rest of the process needs to know of the core.
+type progress struct {
+	term     voting.Term
+	leading  bool
+	refusal  string // why a proposal would be refused; empty if it would not
+	released voting.Position
+}
+
+// step runs f on the core, and sends on their way the messages and writes that result.
+func (v *voter) step(f func(now voting.Time)) {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	if v.broken {
+		return
+	}
+	defer v.survive()
+	now := v.clock.Monotonic() // under the lock, so that the core never sees time go back
+	f(now)
+	out := v.node.Output()
+	v.disk.add(out.Writes)
+	for _, m := range out.Messages {
+		v.dispatch(m)
+	}
+	for _, e := range out.Events {
+		v.events.add(string(e.Kind), e.Text)
+	}
+	v.publish(now)
+}
+
+// survive turns Raft's panic on an unreadable log into silence, until the
+// process stops with the disk's own message. Any other panic goes on.
+func (v *voter) survive() {
+	if v.logErr() != nil {
+		v.broken = recover() != nil
+	}
+}
+
+func (v *voter) publish(now voting.Time) {
+	next := progress{released: v.node.Released()}
+	if next.term, next.leading = v.node.Leading(); next.leading {
+		if err := v.node.Admit(now); err != nil {
+			next.refusal = err.Error()
+		}
+	}
+	if next != v.progress {
+		v.progress = next
+		close(v.changed)
+		v.changed = make(chan struct{})
+	}
+}
+
+// watch returns the core's progress, and a channel that is closed when there is more.
+func (v *voter) watch() (progress, <-chan struct{}) {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	return v.progress, v.changed
+}
+
+// check is watch with the lease judged now, and not as of the last input,
+// which for a process that was paused may be long ago.
+func (v *voter) check() (progress, <-chan struct{}) {
+	v.step(func(voting.Time) {})
+	return v.watch()
+}
+
+// dispatch sends a message, or drops it if there is no room: the core resends.
+func (v *voter) dispatch(m voting.Message) {
+	if !m.Bulk() {
+		send(v.net, v.cluster.VoterAt(m.To), transport.Control, &wire.Voting{Message: m})
+		return
+	}
+	select {
+	case v.bulk <- m:
+	default:
+	}
+}
+
+// sendBulk encodes messages with entries outside the lock.
+func (v *voter) sendBulk(ctx context.Context) error {
+	for {
+		select {
+		case m := <-v.bulk:
+			send(v.net, v.cluster.VoterAt(m.To), transport.Bulk, &wire.Voting{Message: m})
+		case <-ctx.Done():
+			return nil
+		}
+	}
+}
+
+// receive drops entries while the disk is behind, because the core would keep
+// them all in memory. Heartbeats still pass, and the leader sends the entries again.
+func (v *voter) receive(m voting.Message) {
+	if m.Bulk() && v.disk.full() {
+		return
+	}
+	v.step(func(now voting.Time) { v.node.Receive(now, m) })
+}
+
+func (v *voter) tick(own voting.Copy) {
+	v.step(func(now voting.Time) {
+		v.node.SetCopy(own)
+		v.node.Tick(now)
+	})
+}
+
+func (v *voter) synced(seq uint64) {
+	v.step(func(now voting.Time) { v.node.Synced(now, seq) })
+}
+
+func (v *voter) propose(term voting.Term, data []byte) (at voting.Position, err error) {
+	err = errBroken
+	v.step(func(now voting.Time) {
+		if at, err = v.node.Propose(now, term, data); err == nil && v.first.Term != term {
+			v.first = at
+		}
+	})
+	return at, err
+}
+
+// vouch names a position at which a read that arrived before this call may be
+// served. The core's own first entry does not suffice: it carries no time, and
+// a read there would show keys that expired during the election.
+func (v *voter) vouch() (at voting.Position, err error) {
+	err = errBroken
+	v.step(func(now voting.Time) {
+		if at, err = v.node.Vouch(now); err == nil && (v.first.Term != at.Term || at.Before(v.first)) {
+			err = errNoOwnEntry
+		}
+	})
+	return at, err
+}
+
+func (v *voter) last() (at voting.Position) {
+	v.step(func(voting.Time) { at = v.node.Last() })
+	return at
+}
+
+func (v *voter) trimmable() (upTo voting.Index) {
+	v.step(func(voting.Time) { upTo = v.node.Trimmable() })
+	return upTo
+}
+
+func (v *voter) status() (s voting.Status) {
+	v.step(func(now voting.Time) { s = v.node.Status(now) })
+	return s
+}
