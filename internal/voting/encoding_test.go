@@ -1,0 +1,98 @@
+package voting
+
+import (
+	"bytes"
+	"reflect"
+	"testing"
+
+	pb "go.etcd.io/raft/v3/raftpb"
+)
+
+// filled returns a T in which every field has its own value other than zero, so
+// that a field left out of its codec, or swapped with another, shows.
+func filled[T any]() *T {
+	var next uint64
+	var fill func(v reflect.Value)
+	fill = func(v reflect.Value) {
+		next++
+		switch v.Kind() {
+		case reflect.Struct:
+			for i := range v.NumField() {
+				fill(v.Field(i))
+			}
+		case reflect.Bool:
+			v.SetBool(true)
+		case reflect.String:
+			v.SetString("a reason")
+		case reflect.Int64:
+			v.SetInt(int64(next))
+		case reflect.Uint8, reflect.Uint64:
+			v.SetUint(next)
+		case reflect.Slice:
+			if v.Type().Elem().Kind() == reflect.Uint64 {
+				v.Set(reflect.MakeSlice(v.Type(), 1, 1))
+				fill(v.Index(0))
+			}
+		}
+	}
+	value := new(T)
+	fill(reflect.ValueOf(value).Elem())
+	return value
+}
+
+func sampleMessages() []Message {
+	app := filled[Append]()
+	app.Entries = []*pb.Entry{
+		{Index: new(uint64(app.Prev.Index + 1)), Term: new(uint64(3)), Type: pb.EntryNormal.Enum(), Data: []byte("effects")},
+		{Index: new(uint64(app.Prev.Index + 2)), Term: new(uint64(4)), Type: pb.EntryConfChangeV2.Enum(), Data: []byte("change")},
+	}
+	var messages []Message
+	for _, body := range []Body{
+		filled[Heartbeat](), filled[HeartbeatReply](), filled[VoteRequest](), filled[VoteReply](), filled[TakeOver](),
+		filled[Probe](), filled[ProbeReply](), app, filled[AppendReply](), filled[Snapshot](),
+		&HeartbeatReply{Suspect: true}, &HeartbeatReply{Vouched: true}, &HeartbeatReply{Lost: true},
+	} {
+		messages = append(messages, Message{From: freshID(2, 77), To: 7, Body: body})
+	}
+	return messages
+}
+
+func TestMessagesSurviveEncoding(t *testing.T) {
+	for _, want := range sampleMessages() {
+		encoded := want.Append(nil)
+		if got, err := DecodeMessage(encoded); err != nil || !reflect.DeepEqual(got, want) {
+			t.Errorf("got %+v, %v; want %+v", got.Body, err, want.Body)
+		}
+		for cut := range encoded {
+			if _, err := DecodeMessage(encoded[:cut]); err == nil {
+				t.Errorf("%T cut to %d of %d bytes was accepted", want.Body, cut, len(encoded))
+			}
+		}
+	}
+}
+
+func TestStatesSurviveEncoding(t *testing.T) {
+	site, witness := *filled[State](), *filled[WitnessState]()
+	if got, err := DecodeState(site.Append(nil)); err != nil || !reflect.DeepEqual(got, site) {
+		t.Errorf("got %+v, %v; want %+v", got, err, site)
+	}
+	if got, err := DecodeWitnessState(witness.Append(nil)); err != nil || got != witness {
+		t.Errorf("got %+v, %v; want %+v", got, err, witness)
+	}
+}
+
+func FuzzDecodeMessage(f *testing.F) {
+	for _, m := range sampleMessages() {
+		f.Add(m.Append(nil))
+	}
+	f.Fuzz(func(t *testing.T, b []byte) {
+		m, err := DecodeMessage(b)
+		if err != nil {
+			return
+		}
+		encoded := m.Append(nil)
+		if again, err := DecodeMessage(encoded); err != nil || !bytes.Equal(again.Append(nil), encoded) {
+			t.Fatalf("%+v did not survive a second trip: %v", m.Body, err)
+		}
+	})
+}

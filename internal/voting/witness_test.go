@@ -1,0 +1,92 @@
+package voting
+
+import (
+	"testing"
+	"time"
+)
+
+// witnessBench talks to one witness, as sites would.
+type witnessBench struct {
+	t       *testing.T
+	witness *Witness
+	now     Time
+	written uint64
+}
+
+func newWitnessBench(t *testing.T) *witnessBench {
+	cfg := Config{Host: 6, Sites: testSites, Witnesses: testWitnesses, Timing: DefaultTiming()}
+	return &witnessBench{t: t, witness: NewWitness(cfg, WitnessGenesis(6), 0)}
+}
+
+// say returns the witness's answer, or nil if it gives none yet.
+func (b *witnessBench) say(from Host, body Body) Body {
+	b.witness.Receive(b.now, Message{From: firstID(from), To: 6, Body: body})
+	return b.answer()
+}
+
+func (b *witnessBench) sync() Body {
+	b.witness.Synced(b.now, b.written)
+	return b.answer()
+}
+
+func (b *witnessBench) answer() Body {
+	out := b.witness.Output()
+	for _, w := range out.Writes {
+		b.written = w.Seq
+	}
+	if len(out.Messages) == 0 {
+		return nil
+	}
+	return out.Messages[0].Body
+}
+
+func (b *witnessBench) wantObjection(from Host, req *VoteRequest, want Objection) {
+	b.t.Helper()
+	if got := b.say(from, req).(*VoteReply).Objection; got != want {
+		b.t.Fatalf("at %v, to %+v: %v; want: %v", b.now, req, got, want)
+	}
+}
+
+func TestAWitnessKeepsItsPromises(t *testing.T) {
+	b, promise := newWitnessBench(t), DefaultTiming().Promise
+	ask := &VoteRequest{Term: 9, Pre: true, Last: genesis}
+
+	b.now = promise - time.Millisecond
+	b.wantObjection(2, &VoteRequest{Term: 9, Pre: true, Last: genesis, Resigned: 2}, StillPromised)
+	b.now = promise
+	b.wantObjection(2, ask, NoObjection)
+
+	b.say(1, &Heartbeat{Term: 3})
+	b.now += promise - time.Millisecond
+	b.wantObjection(2, ask, StillPromised)
+	b.wantObjection(2, &VoteRequest{Term: 9, Pre: true, Last: genesis, Resigned: 3}, NoObjection)
+}
+
+func TestAWitnessVotesOnceATermAndOnlyWhenSynced(t *testing.T) {
+	b := newWitnessBench(t)
+	b.now = time.Minute
+	if early := b.say(2, &VoteRequest{Term: 2, Last: genesis}); early != nil {
+		t.Fatalf("answered %+v before its sync", early)
+	}
+	if got := b.sync().(*VoteReply); got.Objection != NoObjection || !got.Suspect {
+		t.Fatalf("got %+v, want a suspect's vote", got)
+	}
+	b.wantObjection(3, &VoteRequest{Term: 2, Last: genesis}, VotedAlready)
+	b.wantObjection(2, &VoteRequest{Term: 2, Pre: true, Last: genesis}, StaleTerm)
+}
+
+func TestAWitnessTakesMarkersOnlyOnceVouchedFor(t *testing.T) {
+	b, marker := newWitnessBench(t), Position{Term: 2, Index: 10}
+	nonce := b.say(1, &Heartbeat{Term: 2, Marker: marker}).(*HeartbeatReply).Nonce
+	if b.sync(); b.witness.Status().Marker != genesis {
+		t.Fatal("a suspect took a marker")
+	}
+	if got := b.say(1, &Heartbeat{Term: 2, Marker: marker, Last: marker, Echo: nonce}).(*HeartbeatReply); got.Marker != genesis {
+		t.Fatalf("claimed %v before its sync", got.Marker)
+	}
+	if got := b.sync().(*HeartbeatReply); got.Marker != marker || got.Suspect {
+		t.Fatalf("got %+v, want a clean witness at %v", got, marker)
+	}
+	b.now = time.Minute
+	b.wantObjection(2, &VoteRequest{Term: 3, Last: Position{Term: 2, Index: 9}}, LogBehind)
+}
