@@ -53,3 +53,9 @@ func (m *machine) retire(key []byte) {
 	}
 	m.erase(key)
 }
+
+// Urgent reports whether a client waits for the effect's Due: it is the expiry
+// of an open hold, which must not queue behind a backlog of old ids.
+func Urgent(e Effect) bool {
+	return e.Due != 0 && len(e.Key) > 0 && e.Key[0] == NamespaceID && len(e.Value) > 0 && state(e.Value[0]) == stateHeld
+}

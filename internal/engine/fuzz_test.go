@@ -1,0 +1,120 @@
+package engine
+
+import (
+	"reflect"
+	"testing"
+
+	"holdout/internal/codec"
+)
+
+var fuzzLines = []string{
+	"GET k", "MGET k l", "SET k 1 NX GET PX 50", "MSETNX k 1 l 2", "DEL k", "INCRBY k 5", "EXPIRE k 5 GT", "WATCH k",
+	"SET k v FROB", "OPEN c 5 UNLIMITED", "BALANCE a", "TRANSFER t a b 1 b a 2", "HOLD g a b 5 EX 1", "CAPTURE h 3",
+	"RELEASE h", "LOOKUP h",
+}
+
+// runAmongMoney checks that a command, whatever it is, leaves 100 in the two
+// accounts it finds, unless it opens a third, and has a reply that can travel.
+func runAmongMoney(t *testing.T, c Command) {
+	w := newWorld(t)
+	for _, line := range []string{"OPEN a 100", "OPEN b 0", "HOLD h a b 10", "SET k 1 EX 5"} {
+		w.do(mustParse(t, line))
+	}
+	r := codec.NewReader(AppendReplies(nil, []Reply{w.do(c)}))
+	if ReadReplies(r); r.Finish() != nil {
+		t.Fatal("the reply does not decode")
+	}
+	accounts, total := 0, int64(0)
+	for key, e := range w.stored {
+		if key[0] == NamespaceAccount {
+			a := (&machine{base: Records{key: e.Value}}).account(e.Key)
+			accounts, total = accounts+1, total+a.available+a.held
+		}
+	}
+	if accounts == 2 && total != 100 {
+		t.Fatalf("100 became %d", total)
+	}
+}
+
+func FuzzParse(f *testing.F) {
+	for _, line := range fuzzLines {
+		f.Add(line)
+	}
+	f.Fuzz(func(t *testing.T, line string) {
+		if c, err := Parse(words(line)); err == nil {
+			runAmongMoney(t, c)
+		}
+	})
+}
+
+func FuzzReadCommand(f *testing.F) {
+	for _, line := range fuzzLines {
+		c := mustParse(f, line)
+		f.Add(c.body)
+		f.Add(Transaction([]Command{c, c}, []Watch{{[]byte("k"), 2 * testEpoch}}).body)
+	}
+	f.Fuzz(func(t *testing.T, body []byte) {
+		r := codec.NewReader(codec.AppendBytes(nil, body))
+		if c := ReadCommand(r); r.Err() == nil {
+			runAmongMoney(t, c)
+		}
+	})
+}
+
+func TestTheLeaderRefusesForgedCommands(t *testing.T) {
+	pay := func(names string, amount int64) Command {
+		return draft{code: opTransfer, names: words(names), numbers: []int64{amount}, values: [][]byte{make([]byte, len(fingerprint{}))}}.pack()
+	}
+	wrongNamespace := mustParse(t, "SET x 1")
+	wrongNamespace.body[4] = NamespaceAccount
+	for name, c := range map[string]Command{
+		"a negative amount":      pay("t a b", -1),
+		"a payment to oneself":   pay("t a a", 1),
+		"a leg without a payee":  pay("t a", 1),
+		"a SET of an account":    wrongNamespace,
+		"a sweep":                Sweep(words("kk")),
+		"a nested transaction":   Transaction([]Command{Transaction(nil, nil)}, nil),
+		"a write passed as read": draft{code: opExec, flags: flagReadOnly, values: [][]byte{pay("t a b", 1).body}}.pack(),
+	} {
+		if c.valid() {
+			t.Errorf("%s is accepted", name)
+		}
+	}
+	if !pay("t a b", 1).valid() {
+		t.Error("a good transfer is refused")
+	}
+}
+
+func FuzzDecodeEntry(f *testing.F) {
+	entry := Entry{testEpoch, 7, []Effect{{[]byte("ka"), []byte("v"), 5}, {[]byte("kb"), nil, 0}, {[]byte("kc"), []byte{}, 0}}}
+	if decoded, _ := DecodeEntry(entry.Append(nil)); !reflect.DeepEqual(decoded, entry) {
+		f.Fatalf("got %v, want %v", decoded, entry)
+	}
+	f.Add(entry.Append(nil))
+	f.Fuzz(func(t *testing.T, data []byte) {
+		header, _ := DecodeEntryHeader(data)
+		entry, err := DecodeEntry(data)
+		if err != nil {
+			return
+		}
+		again, err := DecodeEntry(entry.Append(nil))
+		if err != nil || !reflect.DeepEqual(again, entry) || header.Time != entry.Time || header.Writes != entry.Writes {
+			t.Fatalf("%v came back as %v with header %v: %v", entry, again, header, err)
+		}
+	})
+}
+
+func FuzzReadReplies(f *testing.F) {
+	f.Add(AppendReplies(nil, []Reply{OK, Nil(), Array(Integer(-1), Bulk(nil), Map(OK, replyNoFunds)), {Kind: KindNilArray}}))
+	f.Fuzz(func(t *testing.T, data []byte) {
+		r := codec.NewReader(data)
+		replies := ReadReplies(r)
+		if r.Err() != nil {
+			return
+		}
+		encoded := AppendReplies(nil, replies)
+		if again := ReadReplies(codec.NewReader(encoded)); !reflect.DeepEqual(again, replies) || len(encoded) > Array(replies...).Size() {
+			t.Fatalf("%v came back as %v, in %d bytes", replies, again, len(encoded))
+		}
+	})
+}

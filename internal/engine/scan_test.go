@@ -1,0 +1,60 @@
+package engine
+
+import (
+	"maps"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+)
+
+func TestScanShowsOnlyLiveClientKeys(t *testing.T) {
+	w := newWorld(t)
+	w.x.Register()
+	for _, line := range []string{"MSET apple 1 avocado 1 berry 1 deleted 1", "DEL deleted", "SET expired 1 EX 1", "OPEN account 1", "RELEASE id"} {
+		w.execute(mustParse(t, line))
+	}
+	w.wait(2 * time.Second)
+	var keys, records [][]byte
+	for _, key := range slices.Sorted(maps.Keys(w.stored)) {
+		keys, records = append(keys, []byte(key)), append(records, w.stored[key].Value)
+	}
+	for line, want := range map[string]string{
+		"SCAN 0":                     `["7", ["apple", "avocado", "berry"]]`,
+		"SCAN 0 COUNT 5 match a*":    `["7", ["apple", "avocado"]]`,
+		`SCAN 0 MATCH ""`:            `["7", []]`,
+		"SCAN 0 TYPE list":           `["7", []]`,
+		"SCAN":                       "ERR wrong number of arguments for 'scan' command",
+		"SCAN x":                     "ERR invalid cursor",
+		"SCAN 0 COUNT 0":             "ERR syntax error",
+		"SCAN 0 COUNT x":             "ERR value is not an integer or out of range",
+		"SCAN 0 MATCH":               "ERR syntax error",
+		"SCAN 18446744073709551615 ": `["7", ["apple", "avocado", "berry"]]`,
+	} {
+		scan, err := ParseScan(words(line))
+		got := show(scan.Reply(7, keys, records, w.last.Time))
+		if err != nil {
+			got = err.Error()
+		}
+		if got != want {
+			t.Errorf("%s: got %s, want %s", line, got, want)
+		}
+	}
+}
+
+func TestMatch(t *testing.T) {
+	for _, tc := range []struct {
+		pattern, name string
+		want          bool
+	}{
+		{"*", "", true}, {"?", "", false}, {"", "a", false}, {"a**", "a", true},
+		{"h?llo", "hello", true}, {"h?llo", "hllo", false}, {"h*llo", "hllllo", true}, {"*ab", "aab", true}, {"*a", "ab", false},
+		{"[ae]", "e", true}, {"[^ae]", "e", false}, {"[c-a]", "b", true}, {"[a-c]", "d", false}, {"[]", "]", false},
+		{`[\]]`, "]", true}, {"[ab", "b", true}, {`\*`, "*", true}, {`\*`, "a", false}, {`a\`, `a\`, true},
+		{strings.Repeat("a*", 100) + "b", strings.Repeat("a", MaxNameBytes), false},
+	} {
+		if got := Match([]byte(tc.pattern), []byte(tc.name)); got != tc.want {
+			t.Errorf("%.20q on %.20q: got %v", tc.pattern, tc.name, got)
+		}
+	}
+}

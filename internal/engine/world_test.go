@@ -1,0 +1,165 @@
+package engine
+
+import (
+	"fmt"
+	"strconv"
+	"strings"
+	"testing"
+	"time"
+
+	"holdout/internal/codec"
+)
+
+const (
+	testRetention = 24 * time.Hour
+	testEpoch     = Time(1_800_000_000 * time.Second)
+)
+
+// world is a leader and one store. Whatever passes between the parts of a real
+// cluster is encoded here too, and nothing is fetched unless Missing asks.
+type world struct {
+	t       testing.TB
+	stored  map[string]Effect
+	fetched Records
+	last    Entry
+	wall    Time
+	x       *Executor
+}
+
+func newWorld(t testing.TB) *world {
+	w := &world{t: t, stored: map[string]Effect{}, fetched: Records{}, wall: testEpoch}
+	w.failOver()
+	w.commit()
+	return w
+}
+
+// failOver starts a new leader, which loses the unfinished entry.
+func (w *world) failOver() {
+	clear(w.fetched)
+	w.x = NewExecutor(w.fetched, Entry{Time: w.last.Time, Writes: w.last.Writes}, testRetention)
+	w.x.Advance(w.wall)
+}
+
+func (w *world) fetch(missing func() [][]byte) {
+	for round := 0; ; round++ {
+		keys := missing()
+		if len(keys) == 0 {
+			return
+		}
+		if round == 2 {
+			w.t.Fatalf("a third round of fetches, for %q", keys)
+		}
+		for _, key := range keys {
+			w.fetched[string(key)] = w.stored[string(key)].Value
+		}
+	}
+}
+
+func (w *world) commit() Entry {
+	entry, err := DecodeEntry(w.x.Finish().Append(nil))
+	if err != nil || entry.Time <= w.last.Time {
+		w.t.Fatalf("entry at %d after one at %d: %v", entry.Time, w.last.Time, err)
+	}
+	seen := map[string]bool{}
+	for _, e := range entry.Effects {
+		if seen[string(e.Key)] || e.Due != DueOf(e.Key, e.Value) {
+			w.t.Fatalf("effect on %q: repeated %v, due %d, DueOf %d", e.Key, seen[string(e.Key)], e.Due, DueOf(e.Key, e.Value))
+		}
+		seen[string(e.Key)] = true
+		if w.stored[string(e.Key)] = e; e.Value == nil {
+			delete(w.stored, string(e.Key))
+		}
+	}
+	clear(w.fetched)
+	w.last = entry
+	return entry
+}
+
+// execute runs a command at the leader, and leaves the entry open.
+func (w *world) execute(c Command) Reply {
+	w.fetch(func() [][]byte { return Missing([]Command{c}, w.x) })
+	return w.x.Run(c)
+}
+
+// do takes a client's command all the way: a read is evaluated as at a gateway.
+func (w *world) do(c Command) Reply {
+	r := codec.NewReader(c.Append(nil))
+	if c = ReadCommand(r); r.Finish() != nil {
+		w.t.Fatal("the leader refuses a command that was parsed")
+	}
+	defer w.commit()
+	if !c.ReadOnly() {
+		return w.execute(c)
+	}
+	w.fetch(func() [][]byte { return Missing([]Command{c}, w.fetched) })
+	return Evaluate(c, w.fetched, w.last.Time)
+}
+
+func (w *world) expect(line, want string) {
+	w.t.Helper()
+	if got := show(w.do(mustParse(w.t, line))); got != want {
+		w.t.Fatalf("%.80s: got %.200s, want %.200s", line, got, want)
+	}
+}
+
+func (w *world) wait(d time.Duration) {
+	w.wall += Time(d)
+	w.x.Advance(w.wall)
+	w.commit()
+}
+
+// sweep nominates every key, due or not: the engine has to tell them apart.
+func (w *world) sweep() Reply {
+	keys := [][]byte{[]byte("knever written"), {}}
+	for key := range w.stored {
+		keys = append(keys, []byte(key))
+	}
+	defer w.commit()
+	return w.execute(Sweep(keys))
+}
+
+// words splits at spaces. A word in quotes is read as a Go string.
+func words(line string) [][]byte {
+	var args [][]byte
+	for word := range strings.FieldsSeq(line) {
+		if text, err := strconv.Unquote(word); err == nil {
+			word = text
+		}
+		args = append(args, []byte(word))
+	}
+	return args
+}
+
+func mustParse(t testing.TB, line string) Command {
+	t.Helper()
+	c, err := Parse(words(line))
+	if err != nil {
+		t.Fatalf("%.80s: %v", line, err)
+	}
+	return c
+}
+
+// show writes a reply on one line, with strings in quotes.
+func show(r Reply) string {
+	var items []string
+	for _, item := range r.Items {
+		items = append(items, show(item))
+	}
+	switch r.Kind {
+	case KindNil:
+		return "nil"
+	case KindNilArray:
+		return "aborted"
+	case KindInteger:
+		return fmt.Sprint(r.Int)
+	case KindStatus:
+		return string(r.Text)
+	case KindError:
+		return "-" + strings.TrimSpace(string(r.Text))
+	case KindBulk:
+		return strconv.Quote(string(r.Text))
+	case KindMap:
+		return "{" + strings.Join(items, " ") + "}"
+	}
+	return "[" + strings.Join(items, ", ") + "]"
+}

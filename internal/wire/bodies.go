@@ -1,0 +1,206 @@
+package wire
+
+import (
+	"slices"
+
+	"holdout/internal/cluster"
+	"holdout/internal/codec"
+	"holdout/internal/engine"
+	"holdout/internal/voting"
+)
+
+// Each message writes its fields in the order of their declaration.
+
+func (m *Voting) append(b []byte) []byte { return m.Message.Append(b) }
+
+func (m *Voting) read(r *codec.Reader) {
+	var err error
+	if m.Message, err = voting.DecodeMessage(r.Rest()); err != nil {
+		r.Fail()
+	}
+}
+
+func (*Hello) append(b []byte) []byte { return b }
+
+func (*Hello) read(*codec.Reader) {}
+
+func (m *Standing) append(b []byte) []byte {
+	b = codec.AppendUint(b, m.Term)
+	b = codec.AppendBool(b, m.Leading)
+	return codec.AppendBytes(b, m.Refusal)
+}
+
+func (m *Standing) read(r *codec.Reader) {
+	m.Term = voting.Term(r.Uint())
+	m.Leading = r.Bool()
+	m.Refusal = r.Text()
+}
+
+func (m *Register) append(b []byte) []byte { return codec.AppendUint(b, m.Nonce) }
+
+func (m *Register) read(r *codec.Reader) { m.Nonce = r.Uint() }
+
+func (m *Registered) append(b []byte) []byte {
+	b = codec.AppendUint(b, m.Nonce)
+	return codec.AppendUint(b, m.Stream)
+}
+
+func (m *Registered) read(r *codec.Reader) {
+	m.Nonce = r.Uint()
+	m.Stream = engine.StreamID(r.Uint())
+}
+
+func (m *Batch) append(b []byte) []byte {
+	b = codec.AppendUint(b, m.Stream)
+	b = codec.AppendUint(b, m.Number)
+	b = codec.AppendUint(b, m.Confirmed)
+	size := 0
+	for _, c := range m.Commands {
+		size += prefixBytes + c.Size()
+	}
+	return appendList(slices.Grow(b, size), m.Commands, func(b []byte, c engine.Command) []byte { return c.Append(b) })
+}
+
+func (m *Batch) read(r *codec.Reader) {
+	m.Stream = engine.StreamID(r.Uint())
+	m.Number = r.Uint()
+	m.Confirmed = r.Uint()
+	m.Commands = readList(r, engine.ReadCommand)
+}
+
+func (m *Replies) append(b []byte) []byte {
+	b = codec.AppendUint(b, m.Stream)
+	b = codec.AppendUint(b, m.Number)
+	b = codec.AppendBool(b, m.Forgotten)
+	return engine.AppendReplies(slices.Grow(b, engine.Array(m.Replies...).Size()), m.Replies)
+}
+
+func (m *Replies) read(r *codec.Reader) {
+	m.Stream = engine.StreamID(r.Uint())
+	m.Number = r.Uint()
+	m.Forgotten = r.Bool()
+	m.Replies = engine.ReadReplies(r)
+}
+
+func (m *Read) append(b []byte) []byte {
+	b = codec.AppendUint(b, m.ID)
+	b = appendKeys(b, m.Keys)
+	return appendScan(b, m.Scan)
+}
+
+func (m *Read) read(r *codec.Reader) {
+	m.ID = r.Uint()
+	m.Keys = readKeys(r)
+	m.Scan = readScan(r)
+}
+
+func (m *Fetch) append(b []byte) []byte {
+	b = codec.AppendUint(b, m.ID)
+	b = codec.AppendBytes(b, m.ReplyTo)
+	b = codec.AppendUint(b, m.At)
+	b = codec.AppendBool(b, m.Exact)
+	b = appendKeys(b, m.Keys)
+	b = appendList(b, m.Slots, codec.AppendUint[uint32])
+	return appendScan(b, m.Scan)
+}
+
+func (m *Fetch) read(r *codec.Reader) {
+	m.ID = r.Uint()
+	m.ReplyTo = cluster.Process(r.Text())
+	m.At = voting.Index(r.Uint())
+	m.Exact = r.Bool()
+	m.Keys = readKeys(r)
+	m.Slots = readList(r, readSlot)
+	m.Scan = readScan(r)
+}
+
+func (m *Fetched) append(b []byte) []byte {
+	b = codec.AppendUint(b, m.ID)
+	b = codec.AppendBytes(b, m.Failure)
+	b = codec.AppendBool(b, m.TooLarge)
+	b = codec.AppendUint(b, m.At)
+	b = codec.AppendInt(b, m.Time)
+	b = appendList(b, m.Slots, codec.AppendUint[uint32])
+	b = appendList(makeRoom(b, m.Values), m.Values, appendValue)
+	b = appendKeys(b, m.Keys)
+	return codec.AppendUint(b, m.Next)
+}
+
+func (m *Fetched) read(r *codec.Reader) {
+	m.ID = r.Uint()
+	m.Failure = r.Text()
+	m.TooLarge = r.Bool()
+	m.At = voting.Index(r.Uint())
+	m.Time = engine.Time(r.Int())
+	m.Slots = readList(r, readSlot)
+	m.Values = readList(r, readValue)
+	m.Keys = readKeys(r)
+	m.Next = r.Uint()
+}
+
+func (m *Apply) append(b []byte) []byte {
+	b = codec.AppendUint(b, m.Base)
+	b = appendPosition(b, m.Prev)
+	return appendList(b, m.Entries, appendApplied)
+}
+
+func (m *Apply) read(r *codec.Reader) {
+	m.Base = voting.Index(r.Uint())
+	m.Prev = readPosition(r)
+	m.Entries = readList(r, readApplied)
+}
+
+func appendApplied(b []byte, e Applied) []byte {
+	b = appendPosition(b, e.Position)
+	b = codec.AppendInt(b, e.Time)
+	b = codec.AppendUint(b, e.Writes)
+	return engine.AppendEffects(b, e.Effects)
+}
+
+func readApplied(r *codec.Reader) (e Applied) {
+	e.Position = readPosition(r)
+	e.Time = engine.Time(r.Int())
+	e.Writes = r.Uint()
+	e.Effects = engine.ReadEffects(r)
+	return e
+}
+
+func (m *Report) append(b []byte) []byte {
+	b = codec.AppendUint(b, m.Start)
+	b = appendPosition(b, m.Applied)
+	b = codec.AppendInt(b, m.Time)
+	b = codec.AppendUint(b, m.Writes)
+	b = codec.AppendUint(b, m.Flushed)
+	b = codec.AppendUint(b, m.Needs)
+	return codec.AppendBool(b, m.Serving)
+}
+
+func (m *Report) read(r *codec.Reader) {
+	m.Start = r.Uint()
+	m.Applied = readPosition(r)
+	m.Time = engine.Time(r.Int())
+	m.Writes = r.Uint()
+	m.Flushed = voting.Index(r.Uint())
+	m.Needs = voting.Index(r.Uint())
+	m.Serving = r.Bool()
+}
+
+func (m *Nominate) append(b []byte) []byte {
+	for _, word := range m.Partitions {
+		b = codec.AppendUint(b, word)
+	}
+	b = codec.AppendInt(b, m.Until)
+	return codec.AppendUint(b, m.Limit)
+}
+
+func (m *Nominate) read(r *codec.Reader) {
+	for i := range m.Partitions {
+		m.Partitions[i] = r.Uint()
+	}
+	m.Until = engine.Time(r.Int())
+	m.Limit = readLimit(r)
+}
+
+func (m *Nominees) append(b []byte) []byte { return appendKeys(b, m.Keys) }
+
+func (m *Nominees) read(r *codec.Reader) { m.Keys = readKeys(r) }

@@ -1,0 +1,86 @@
+package wire
+
+import (
+	"fmt"
+
+	"holdout/internal/codec"
+)
+
+// Message is a pointer to one of the structs in messages.go.
+type Message interface {
+	tag() tag
+	append(b []byte) []byte
+	read(r *codec.Reader)
+}
+
+// tag is the first byte of a frame. The numbers travel: add only at the end.
+type tag uint8
+
+const (
+	tagVoting tag = iota + 1
+	tagHello
+	tagStanding
+	tagRegister
+	tagRegistered
+	tagBatch
+	tagReplies
+	tagRead
+	tagFetch
+	tagFetched
+	tagApply
+	tagReport
+	tagNominate
+	tagNominees
+)
+
+var blanks = [...]func() Message{
+	tagVoting:     func() Message { return new(Voting) },
+	tagHello:      func() Message { return new(Hello) },
+	tagStanding:   func() Message { return new(Standing) },
+	tagRegister:   func() Message { return new(Register) },
+	tagRegistered: func() Message { return new(Registered) },
+	tagBatch:      func() Message { return new(Batch) },
+	tagReplies:    func() Message { return new(Replies) },
+	tagRead:       func() Message { return new(Read) },
+	tagFetch:      func() Message { return new(Fetch) },
+	tagFetched:    func() Message { return new(Fetched) },
+	tagApply:      func() Message { return new(Apply) },
+	tagReport:     func() Message { return new(Report) },
+	tagNominate:   func() Message { return new(Nominate) },
+	tagNominees:   func() Message { return new(Nominees) },
+}
+
+func (*Voting) tag() tag     { return tagVoting }
+func (*Hello) tag() tag      { return tagHello }
+func (*Standing) tag() tag   { return tagStanding }
+func (*Register) tag() tag   { return tagRegister }
+func (*Registered) tag() tag { return tagRegistered }
+func (*Batch) tag() tag      { return tagBatch }
+func (*Replies) tag() tag    { return tagReplies }
+func (*Read) tag() tag       { return tagRead }
+func (*Fetch) tag() tag      { return tagFetch }
+func (*Fetched) tag() tag    { return tagFetched }
+func (*Apply) tag() tag      { return tagApply }
+func (*Report) tag() tag     { return tagReport }
+func (*Nominate) tag() tag   { return tagNominate }
+func (*Nominees) tag() tag   { return tagNominees }
+
+// Encode makes the frame of a message.
+func Encode(m Message) []byte { return m.append(append(make([]byte, 0, 128), byte(m.tag()))) }
+
+// Decode reads a frame. Byte slices in the message alias it, and an empty list
+// comes back as nil. A value that was nil, for an absent key, stays nil, and an
+// empty one stays empty.
+func Decode(frame []byte) (Message, error) {
+	r := codec.NewReader(frame)
+	t := int(r.Byte())
+	if t >= len(blanks) || blanks[t] == nil {
+		return nil, fmt.Errorf("message of unknown type %d: do all processes run the same version?", t)
+	}
+	m := blanks[t]()
+	m.read(r)
+	if err := r.Finish(); err != nil {
+		return nil, fmt.Errorf("message %T: %w", m, err)
+	}
+	return m, nil
+}

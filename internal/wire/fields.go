@@ -1,0 +1,97 @@
+package wire
+
+import (
+	"math"
+	"slices"
+
+	"holdout/internal/codec"
+	"holdout/internal/voting"
+)
+
+func appendList[T any](b []byte, list []T, appendOne func([]byte, T) []byte) []byte {
+	b = codec.AppendUint(b, len(list))
+	for _, element := range list {
+		b = appendOne(b, element)
+	}
+	return b
+}
+
+func readList[T any](r *codec.Reader, readOne func(*codec.Reader) T) []T {
+	n := r.Count()
+	if n == 0 {
+		return nil
+	}
+	list := make([]T, n)
+	for i := 0; i < n && r.Err() == nil; i++ {
+		list[i] = readOne(r)
+	}
+	return list
+}
+
+// prefixBytes bounds what precedes a key, a value or a command in a frame.
+const prefixBytes = 5
+
+// makeRoom grows b once for a whole list, instead of many times on the way.
+func makeRoom(b []byte, list [][]byte) []byte {
+	size := 0
+	for _, element := range list {
+		size += prefixBytes + len(element)
+	}
+	return slices.Grow(b, size)
+}
+
+func appendKeys(b []byte, keys [][]byte) []byte {
+	return appendList(makeRoom(b, keys), keys, codec.AppendBytes[[]byte])
+}
+
+func readKeys(r *codec.Reader) [][]byte { return readList(r, (*codec.Reader).Bytes) }
+
+// appendValue keeps an absent value apart from an empty one.
+func appendValue(b, value []byte) []byte {
+	if b = codec.AppendBool(b, value != nil); value == nil {
+		return b
+	}
+	return codec.AppendBytes(b, value)
+}
+
+func readValue(r *codec.Reader) []byte {
+	if !r.Bool() {
+		return nil
+	}
+	return r.Bytes()
+}
+
+func readUpTo(r *codec.Reader, limit uint64) uint64 {
+	n := r.Uint()
+	if n > limit {
+		r.Fail()
+		return 0
+	}
+	return n
+}
+
+func readSlot(r *codec.Reader) uint32 { return uint32(readUpTo(r, math.MaxUint32)) }
+
+func readLimit(r *codec.Reader) int { return int(readUpTo(r, math.MaxInt)) }
+
+func appendPosition(b []byte, p voting.Position) []byte {
+	return codec.AppendUint(codec.AppendUint(b, p.Term), p.Index)
+}
+
+func readPosition(r *codec.Reader) voting.Position {
+	return voting.Position{Term: voting.Term(r.Uint()), Index: voting.Index(r.Uint())}
+}
+
+func appendScan(b []byte, s *Scan) []byte {
+	if b = codec.AppendBool(b, s != nil); s == nil {
+		return b
+	}
+	return codec.AppendUint(codec.AppendUint(b, s.From), s.Limit)
+}
+
+func readScan(r *codec.Reader) *Scan {
+	if !r.Bool() {
+		return nil
+	}
+	return &Scan{From: r.Uint(), Limit: readLimit(r)}
+}

@@ -1,0 +1,133 @@
+// Package wire defines what Holdout's processes say to each other.
+//
+// Any message may be lost, and may arrive long after it was sent. So every
+// request is safe to repeat, and every answer names the position it is true at.
+package wire
+
+import (
+	"holdout/internal/cluster"
+	"holdout/internal/engine"
+	"holdout/internal/voting"
+)
+
+// Voting carries a message of the voting core between logs and witnesses.
+type Voting struct{ Message voting.Message }
+
+// Hello asks a log for its Standing. Gateways send it to every log, often:
+// the answers find the leader, and their absence reveals a silent one.
+type Hello struct {
+	// Echo, if set, is a probe. It and its answer travel on the Bulk lane, behind
+	// batches and replies, so its return shows that those are lost and not just slow.
+	Echo uint64
+}
+
+// Standing is a log's answer to Hello, and to a request that it cannot serve.
+// A log also sends it unasked to every gateway when it starts or stops leading.
+type Standing struct {
+	Term    voting.Term
+	Leading bool   // it is the leader of Term, and takes batches and reads
+	Refusal string // why a write could not be acknowledged now; empty if it could
+	Echo    uint64 // of the Hello that it answers
+}
+
+// Register asks the leader for a new stream.
+type Register struct{ Nonce uint64 }
+
+// Registered names the stream, once its record is released.
+type Registered struct {
+	Nonce  uint64
+	Stream engine.StreamID
+}
+
+// Batch is one numbered step of a stream. It executes at most once, and only
+// right after the batch before it.
+type Batch struct {
+	Stream    engine.StreamID
+	Number    uint64 // from 1
+	Confirmed uint64 // the gateway has the replies up to this number
+	Commands  []engine.Command
+}
+
+// Replies answers a Batch, once its effects are released.
+type Replies struct {
+	Stream    engine.StreamID
+	Number    uint64
+	Forgotten bool // the stream is unknown: none of its batches will execute from now on
+	Replies   []engine.Reply
+}
+
+// Read asks the leader to vouch for a position and have Keys read there.
+// The stores answer the gateway directly, with one Fetched each.
+type Read struct {
+	ID   uint64 // new for each attempt, and never reused by a later start
+	Keys [][]byte
+	Scan *Scan // instead of Keys
+}
+
+// Scan asks for client keys of one partition, in order of cluster.KeyHash.
+type Scan struct {
+	From  uint64 // the lowest hash wanted; its top bits are the partition
+	Limit int
+}
+
+// Fetch asks a store for records.
+type Fetch struct {
+	ID      uint64
+	ReplyTo cluster.Process
+	At      voting.Index
+	Exact   bool // as of At itself; otherwise as of any position from At on
+	Keys    [][]byte
+	Slots   []uint32 // the asker's number for each key, returned as it is
+	Scan    *Scan
+}
+
+// Fetched answers a Fetch. A leader that cannot route a Read sends a Failure too.
+type Fetched struct {
+	ID       uint64
+	Failure  string // if set, nothing else is: ask again
+	TooLarge bool   // the values pass the size limit: ask for fewer
+	At       voting.Index
+	Time     engine.Time // the log's time at At
+	Slots    []uint32
+	Values   [][]byte // nil for an absent key
+	Keys     [][]byte // of a Scan, one for each value
+	Next     uint64   // of a Scan: where to go on, or 0 after the last partition
+}
+
+// Apply feeds a store the released entries after Prev, cut down to its
+// partitions. One without entries is a keep-alive.
+type Apply struct {
+	Base    voting.Index // the log holds only what follows; a store below it must copy from a peer
+	Prev    voting.Position
+	Entries []Applied
+}
+
+// Applied is one log entry as a store sees it.
+type Applied struct {
+	Position voting.Position
+	Time     engine.Time // zero for an entry of the voting core: time stands still
+	Writes   uint64      // likewise zero
+	Effects  []engine.Effect
+}
+
+// Report tells how far a store is. It goes to every log now and then, and to
+// the store's own log after each Apply.
+type Report struct {
+	Start   uint64          // names this start of the store
+	Applied voting.Position // the next Apply should follow this
+	Time    engine.Time     // of Applied
+	Writes  uint64          // of Applied
+	Flushed voting.Index    // what a restart would keep; zero for a damaged or half-made copy
+	Needs   voting.Index    // the log should hold what follows: Flushed, or where a half-made copy will resume
+	Serving bool            // false while it copies from a peer, until it is consistent again
+}
+
+// Nominate asks a store which keys are due.
+type Nominate struct {
+	Partitions cluster.PartitionSet
+	Until      engine.Time
+	Limit      int
+}
+
+// Nominees answers Nominate. The leader checks each again before it acts.
+type Nominees struct{ Keys [][]byte }
