@@ -6,6 +6,7 @@ import (
 
 	"holdout/internal/cluster"
 	"holdout/internal/transport"
+	"holdout/internal/voting"
 	"holdout/internal/wire"
 )
 
@@ -27,6 +28,7 @@ func (s *Server) runFeed(ctx context.Context, store cluster.Process, reported <-
 			return err
 		}
 		if apply != nil {
+			apply.Unwanted = voting.Index(s.unwanted.Load())
 			send(s.net, store, transport.Bulk, apply)
 			continue
 		}

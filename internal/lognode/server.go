@@ -41,6 +41,7 @@ type Server struct {
 	stores   *stores
 	reported map[cluster.Process]chan struct{} // wakes the feed of each own store
 	reign    atomic.Pointer[reign]             // nil unless it leads
+	unwanted atomic.Uint64                     // the index up to which the log is over its size
 	logFull  atomic.Pointer[string]            // why the log can take no more writes; empty if it can
 }
 

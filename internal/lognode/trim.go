@@ -24,9 +24,8 @@ func (s *Server) trim() {
 	size, trimmable := s.cluster.Settings.LogBytes, s.voter.trimmable()
 	wanted, forced := min(s.log.TrimPoint(size), trimmable), min(s.log.TrimPoint(2*size), trimmable)
 	decision := s.stores.trim(wanted, forced)
-	if decision.UpTo > s.log.Base().Index {
-		s.log.Trim(decision.UpTo)
-	}
+	s.unwanted.Store(uint64(wanted))
+	s.voter.between(func() { s.log.Trim(decision.UpTo) })
 	refusal := ""
 	if decision.HeldFor != "" && forced > max(decision.UpTo, s.log.Base().Index) {
 		refusal = fmt.Sprintf("the log is full: %s needs its oldest entries, and no other copy in touch has them; "+

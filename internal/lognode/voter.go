@@ -174,6 +174,9 @@ func (v *voter) vouch() (at voting.Position, err error) {
 	return at, err
 }
 
+// between runs f, which must be quick, between two steps of the core.
+func (v *voter) between(f func()) { v.step(func(voting.Time) { f() }) }
+
 func (v *voter) last() (at voting.Position) {
 	v.step(func(voting.Time) { at = v.node.Last() })
 	return at

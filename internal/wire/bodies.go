@@ -140,12 +140,14 @@ func (m *Fetched) read(r *codec.Reader) {
 
 func (m *Apply) append(b []byte) []byte {
 	b = codec.AppendUint(b, m.Base)
+	b = codec.AppendUint(b, m.Unwanted)
 	b = appendPosition(b, m.Prev)
 	return appendList(b, m.Entries, appendApplied)
 }
 
 func (m *Apply) read(r *codec.Reader) {
 	m.Base = voting.Index(r.Uint())
+	m.Unwanted = voting.Index(r.Uint())
 	m.Prev = readPosition(r)
 	m.Entries = readList(r, readApplied)
 }

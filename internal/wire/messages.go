@@ -97,9 +97,10 @@ type Fetched struct {
 // Apply feeds a store the released entries after Prev, cut down to its
 // partitions. One without entries is a keep-alive.
 type Apply struct {
-	Base    voting.Index // the log holds only what follows; a store below it must copy from a peer
-	Prev    voting.Position
-	Entries []Applied
+	Base     voting.Index // the log holds only what follows; a store below it must copy from a peer
+	Unwanted voting.Index // the log would trim up to here, if the store had flushed as far
+	Prev     voting.Position
+	Entries  []Applied
 }
 
 // Applied is one log entry as a store sees it.
