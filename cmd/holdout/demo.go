@@ -1,0 +1,34 @@
+package main
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/spf13/cobra"
+
+	"holdout/internal/lab/demo"
+)
+
+func demoCommand() *cobra.Command {
+	var options demo.Options
+	cmd := &cobra.Command{
+		Use:   "demo",
+		Short: "Run five sites and three entry points on this machine",
+		Long: `Run five sites and three entry points on this machine: the same processes as in
+production, with the delays of a continent between them. The demo takes up the
+data that it finds in its folder, and runs until it is interrupted.`,
+		Args: cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			if cmd.Flags().Changed("stores") && options.Stores == 0 {
+				return errors.New("a site needs at least one store")
+			}
+			return demo.Run(cmd.Context(), options, cmd.OutOrStdout())
+		},
+	}
+	flags := cmd.Flags()
+	flags.StringVar(&options.Dir, "dir", demo.DefaultDir, "folder for the data and logs")
+	flags.IntVar(&options.BasePort, "base-port", demo.DefaultBasePort, "first of the 500 loopback ports to use")
+	flags.IntVar(&options.Stores, "stores", 0, fmt.Sprintf("storage processes a site (default %d, or as the folder's data has)", demo.DefaultStores))
+	flags.BoolVar(&options.NoDelay, "no-delay", false, "leave out the delays between places")
+	return cmd
+}

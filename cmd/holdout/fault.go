@@ -1,0 +1,61 @@
+package main
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/spf13/cobra"
+
+	"holdout/internal/lab/demo"
+)
+
+func faultCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "fault",
+		Short: "Break or mend a running demo",
+		Long: `Break or mend a running demo. The command returns once the fault is in force.
+
+A place is a site (ash chi dal sjc sea) or an entry point (nyc den lax). A process
+is SITE/log, SITE/store-0, SITE/store-1, ..., ENTRY/gateway or ENTRY/witness.`,
+		Example: `  holdout fault kill chi
+  holdout fault cut ash dal --one-way
+  holdout fault throttle chi sea 0.5
+  holdout fault clock chi --step=-500ms
+  holdout fault heal`,
+		RunE: func(cmd *cobra.Command, args []string) error {
+			if len(args) > 0 {
+				return fmt.Errorf("there is no fault %q; see `holdout fault --help`", args[0])
+			}
+			return errors.Join(cmd.Help(), errors.New("name a fault"))
+		},
+	}
+	dir := cmd.PersistentFlags().String("dir", demo.DefaultDir, "the demo's folder")
+	for _, verb := range demo.Verbs() {
+		cmd.AddCommand(verbCommand(verb, dir))
+	}
+	return cmd
+}
+
+func verbCommand(verb demo.Verb, dir *string) *cobra.Command {
+	fault := demo.Fault{Verb: verb.Name}
+	var rate float64
+	cmd := &cobra.Command{
+		Use:   verb.Name + " " + verb.Operands,
+		Short: verb.Effect,
+		RunE: func(cmd *cobra.Command, args []string) error {
+			fault.Args = args
+			if cmd.Flags().Changed("rate") {
+				fault.Rate = &rate
+			}
+			return demo.InjectInto(cmd.Context(), *dir, fault)
+		},
+	}
+	switch verb.Name {
+	case "cut":
+		cmd.Flags().BoolVar(&fault.OneWay, "one-way", false, "stop only what A sends to B")
+	case "clock":
+		cmd.Flags().DurationVar(&fault.Step, "step", 0, "move the clocks by this much, such as -500ms; steps add up")
+		cmd.Flags().Float64Var(&rate, "rate", 0, "run the clocks at this multiple of true speed, such as 1.01")
+	}
+	return cmd
+}

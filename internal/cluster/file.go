@@ -1,0 +1,70 @@
+package cluster
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"os"
+	"strings"
+
+	"github.com/pelletier/go-toml/v2"
+)
+
+// file is the layout of a cluster file.
+type file struct {
+	Cluster
+	Settings settingsText `toml:"settings"`
+}
+
+// Load reads and checks a cluster file.
+func Load(path string) (*Cluster, error) {
+	text, err := os.ReadFile(path)
+	if err != nil {
+		return nil, fmt.Errorf("cluster file: %w", err)
+	}
+	c, err := Parse(text)
+	if err != nil {
+		return nil, fmt.Errorf("cluster file %s: %w", path, err)
+	}
+	return c, nil
+}
+
+// Parse reads and checks the text of a cluster file. An unknown field is an
+// error: a misspelt setting would otherwise silently keep its default.
+func Parse(text []byte) (*Cluster, error) {
+	f := file{Settings: DefaultSettings().text()}
+	if err := toml.NewDecoder(bytes.NewReader(text)).DisallowUnknownFields().Decode(&f); err != nil {
+		return nil, withLines(err)
+	}
+	c := &f.Cluster
+	var err error
+	if c.Settings, err = f.Settings.parse(); err != nil {
+		return nil, fmt.Errorf("settings: %w", err)
+	}
+	if err := c.Validate(); err != nil {
+		return nil, err
+	}
+	return c, nil
+}
+
+// Marshal gives the text of a cluster file that Parse turns back into c.
+func (c *Cluster) Marshal() ([]byte, error) {
+	return toml.Marshal(file{Cluster: *c, Settings: c.Settings.text()})
+}
+
+// withLines rewords a TOML error to say where in the file it is.
+func withLines(err error) error {
+	if unknown, ok := errors.AsType[*toml.StrictMissingError](err); ok {
+		var problems []error
+		for _, field := range unknown.Errors {
+			line, _ := field.Position()
+			problems = append(problems, fmt.Errorf("line %d: unknown field %q", line, strings.Join(field.Key(), ".")))
+		}
+		return errors.Join(problems...)
+	}
+	if bad, ok := errors.AsType[*toml.DecodeError](err); ok {
+		line, _ := bad.Position()
+		return fmt.Errorf("line %d: %w", line, err)
+	}
+	return err
+}

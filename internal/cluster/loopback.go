@@ -1,0 +1,36 @@
+package cluster
+
+import (
+	"crypto/rand"
+	"fmt"
+
+	"holdout/internal/voting"
+)
+
+// Loopback describes a new cluster on one machine, with default settings and no
+// proxies. It takes ports in a row from firstPort: the client addresses, then
+// two for each process.
+func Loopback(sites, entries []string, storesPerSite, firstPort int) *Cluster {
+	port := firstPort - 1
+	address := func() string {
+		port++
+		return fmt.Sprintf("127.0.0.1:%d", port)
+	}
+	endpoint := func() Endpoint { return Endpoint{Peer: address(), Admin: address()} }
+
+	c := &Cluster{Name: "loopback", ID: rand.Text(), Settings: DefaultSettings()}
+	for i, name := range entries {
+		c.Entries = append(c.Entries, Entry{Name: name, Host: voting.Host(len(sites) + i + 1), Client: address()})
+	}
+	for i := range c.Entries {
+		c.Entries[i].Gateway, c.Entries[i].Witness = endpoint(), endpoint()
+	}
+	for i, name := range sites {
+		site := Site{Name: name, Host: voting.Host(i + 1), Log: endpoint()}
+		for range storesPerSite {
+			site.Stores = append(site.Stores, endpoint())
+		}
+		c.Sites = append(c.Sites, site)
+	}
+	return c
+}

@@ -1,0 +1,128 @@
+package cluster
+
+import (
+	"errors"
+	"fmt"
+	"math"
+	"strconv"
+	"strings"
+	"time"
+
+	"holdout/internal/voting"
+)
+
+// Settings are the choices that hold for the whole cluster.
+type Settings struct {
+	LogBytes         int64         // how much log a site keeps for peers that are away
+	IDRetention      time.Duration // how long a settled id is remembered
+	CommandDeadline  time.Duration // a gateway answers every command within this time
+	StoreMemoryBytes int64         // each store's budget for caches and write buffers
+	ClockDrift       time.Duration // the most that two clocks gain or lose on each other within one lease
+	LagBound         time.Duration // a voter has each write within this time, or is dropped
+}
+
+// DefaultSettings fills in whatever a cluster file leaves out.
+func DefaultSettings() Settings {
+	timing := voting.DefaultTiming()
+	return Settings{
+		LogBytes:         4 << 30,
+		IDRetention:      24 * time.Hour,
+		CommandDeadline:  10 * time.Second,
+		StoreMemoryBytes: 1 << 30,
+		ClockDrift:       timing.Drift,
+		LagBound:         timing.LagBound,
+	}
+}
+
+// timing lengthens the promise by any drift beyond the default. The lease then
+// keeps its length, and worse clocks are paid for in slower failover.
+func (s Settings) timing() voting.Timing {
+	t := voting.DefaultTiming()
+	t.Promise += max(0, s.ClockDrift-t.Drift)
+	t.Drift = s.ClockDrift
+	t.LagBound = s.LagBound
+	return t
+}
+
+func (s Settings) validate() error {
+	switch {
+	case min(s.LogBytes, s.StoreMemoryBytes) <= 0:
+		return errors.New("log_size and store_memory must be above zero")
+	case min(s.IDRetention, s.CommandDeadline, s.LagBound) <= 0:
+		return errors.New("id_retention, command_deadline and lag_bound must be above zero")
+	case s.ClockDrift < 0:
+		return errors.New("clock_drift must not be negative")
+	}
+	return s.timing().Validate()
+}
+
+// settingsText is Settings as the file spells them. Every value is a string
+// with a unit, so that nobody has to guess whether 10 means seconds.
+type settingsText struct {
+	LogSize         string `toml:"log_size"`
+	IDRetention     string `toml:"id_retention"`
+	CommandDeadline string `toml:"command_deadline"`
+	StoreMemory     string `toml:"store_memory"`
+	ClockDrift      string `toml:"clock_drift"`
+	LagBound        string `toml:"lag_bound"`
+}
+
+func (s Settings) text() settingsText {
+	return settingsText{
+		LogSize:         formatSize(s.LogBytes),
+		IDRetention:     s.IDRetention.String(),
+		CommandDeadline: s.CommandDeadline.String(),
+		StoreMemory:     formatSize(s.StoreMemoryBytes),
+		ClockDrift:      s.ClockDrift.String(),
+		LagBound:        s.LagBound.String(),
+	}
+}
+
+func (t settingsText) parse() (Settings, error) {
+	var problems []error
+	size := func(name, text string) int64 {
+		n, ok := parseSize(text)
+		if !ok {
+			problems = append(problems, fmt.Errorf("%s = %q is not a size such as \"512MiB\"", name, text))
+		}
+		return n
+	}
+	duration := func(name, text string) time.Duration {
+		d, err := time.ParseDuration(text)
+		if err != nil {
+			problems = append(problems, fmt.Errorf("%s = %q is not a duration such as \"500ms\" or \"24h\"", name, text))
+		}
+		return d
+	}
+	s := Settings{
+		LogBytes:         size("log_size", t.LogSize),
+		IDRetention:      duration("id_retention", t.IDRetention),
+		CommandDeadline:  duration("command_deadline", t.CommandDeadline),
+		StoreMemoryBytes: size("store_memory", t.StoreMemory),
+		ClockDrift:       duration("clock_drift", t.ClockDrift),
+		LagBound:         duration("lag_bound", t.LagBound),
+	}
+	return s, errors.Join(problems...)
+}
+
+// sizeUnits are each 1024 times the one before.
+var sizeUnits = []string{"B", "KiB", "MiB", "GiB", "TiB"}
+
+func formatSize(n int64) string {
+	unit := 0
+	for ; n != 0 && n%1024 == 0 && unit < len(sizeUnits)-1; unit++ {
+		n /= 1024
+	}
+	return strconv.FormatInt(n, 10) + sizeUnits[unit]
+}
+
+func parseSize(text string) (int64, bool) {
+	for i, unit := range sizeUnits {
+		digits, hasUnit := strings.CutSuffix(text, unit)
+		n, err := strconv.ParseInt(strings.TrimSpace(digits), 10, 64)
+		if shift := 10 * i; hasUnit && err == nil && n >= 0 && n <= math.MaxInt64>>shift {
+			return n << shift, true
+		}
+	}
+	return 0, false
+}

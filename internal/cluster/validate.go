@@ -1,0 +1,112 @@
+package cluster
+
+import (
+	"errors"
+	"fmt"
+	"net"
+	"regexp"
+	"strconv"
+
+	"holdout/internal/voting"
+)
+
+// placeName keeps names usable in paths, process names and shell commands.
+var placeName = regexp.MustCompile(`^[a-z0-9][a-z0-9-]{0,31}$`)
+
+// Validate reports everything that is wrong with the description, not only the first.
+func (c *Cluster) Validate() error {
+	v := validation{names: map[string]bool{}, hosts: map[voting.Host]string{}, addresses: map[string]string{}}
+	if c.Name == "" {
+		v.fail("name is missing")
+	}
+	if c.ID == "" {
+		v.fail("id is missing: give any string that no other cluster has")
+	}
+	if len(c.Sites) == 0 {
+		v.fail("there is no [[site]]")
+	}
+	for i, s := range c.Sites {
+		v.site(s)
+		if i > 0 && s.Host < c.Sites[i-1].Host {
+			v.fail("site %s has a lower host number than %s before it: list sites in rank order, lowest number first", s.Name, c.Sites[i-1].Name)
+		}
+	}
+	for _, e := range c.Entries {
+		v.place(e.Name, e.Host, e.Proxy)
+		v.listener(e.Name+"'s client address", e.Client)
+		v.endpoint(GatewayAt(e.Name), e.Gateway)
+		v.endpoint(WitnessAt(e.Name), e.Witness)
+	}
+	if err := c.Settings.validate(); err != nil {
+		v.fail("settings: %w", err)
+	}
+	return errors.Join(v.problems...)
+}
+
+// validation remembers who has claimed what, to name both parties to a clash.
+type validation struct {
+	names     map[string]bool
+	hosts     map[voting.Host]string
+	addresses map[string]string
+	problems  []error
+}
+
+func (v *validation) fail(format string, args ...any) {
+	v.problems = append(v.problems, fmt.Errorf(format, args...))
+}
+
+func (v *validation) site(s Site) {
+	v.place(s.Name, s.Host, s.Proxy)
+	v.endpoint(LogAt(s.Name), s.Log)
+	if len(s.Stores) < 1 || len(s.Stores) > Partitions {
+		v.fail("site %s has %d stores: it needs from 1 to %d", s.Name, len(s.Stores), Partitions)
+	}
+	for i, store := range s.Stores {
+		v.endpoint(StoreAt(s.Name, i), store)
+	}
+}
+
+func (v *validation) place(name string, host voting.Host, proxy string) {
+	if !placeName.MatchString(name) {
+		v.fail("%q cannot name a place: use up to 32 lower-case letters, digits and dashes", name)
+	}
+	if v.names[name] {
+		v.fail("two places are named %q", name)
+	}
+	v.names[name] = true
+
+	if host < 1 || host > voting.MaxHost {
+		v.fail("%s needs a host number from 1 to %d", name, voting.MaxHost)
+	} else if other, taken := v.hosts[host]; taken {
+		v.fail("%s and %s both have host number %d", other, name, host)
+	}
+	v.hosts[host] = name
+
+	if proxy != "" { // places may share a proxy
+		v.address(name+"'s proxy", proxy)
+	}
+}
+
+func (v *validation) endpoint(p Process, e Endpoint) {
+	v.listener(string(p)+"'s peer address", e.Peer)
+	v.listener(string(p)+"'s admin address", e.Admin)
+}
+
+func (v *validation) listener(what, address string) {
+	if !v.address(what, address) {
+		return
+	}
+	if other, taken := v.addresses[address]; taken {
+		v.fail("%s and %s are both %s", other, what, address)
+	}
+	v.addresses[address] = what
+}
+
+func (v *validation) address(what, address string) bool {
+	_, port, err := net.SplitHostPort(address)
+	if n, _ := strconv.Atoi(port); err != nil || n < 1 || n > 65535 {
+		v.fail("%s is %q: it must be host:port", what, address)
+		return false
+	}
+	return true
+}

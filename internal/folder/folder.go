@@ -1,0 +1,87 @@
+// Package folder guards the directory in which a process keeps its state.
+//
+// Invariant: a folder is used by one running process at a time, and only ever by
+// the process and cluster that first used it. A voter that took up another's
+// disk would cast that one's votes a second time.
+package folder
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+
+	"holdout/internal/cluster"
+)
+
+// formatVersion rises with each change to what is on disk that an older binary
+// would misread.
+const formatVersion = 1
+
+const identityFile = "identity.json"
+
+// ErrForeign means that a folder holds something other than this process's state.
+var ErrForeign = errors.New("not this process's folder")
+
+// identity says whose folder it is.
+type identity struct {
+	Format  int             `json:"format"`
+	Cluster string          `json:"cluster"`
+	Process cluster.Process `json:"process"`
+}
+
+// Open locks the folder of process p, after creating it if need be. An empty
+// folder becomes p's; any other must be p's already.
+func Open(dir, clusterID string, p cluster.Process) (*Folder, error) {
+	f, err := Lock(dir)
+	if err != nil {
+		return nil, err
+	}
+	if err := f.claim(identity{Format: formatVersion, Cluster: clusterID, Process: p}); err != nil {
+		f.Close()
+		return nil, fmt.Errorf("folder %s: %w", dir, err)
+	}
+	return f, nil
+}
+
+func (f *Folder) claim(want identity) error {
+	text, err := os.ReadFile(filepath.Join(f.path, identityFile))
+	if errors.Is(err, fs.ErrNotExist) {
+		return f.claimEmpty(want)
+	}
+	if err != nil {
+		return err
+	}
+	var got identity
+	switch err := json.Unmarshal(text, &got); {
+	case err != nil:
+		return fmt.Errorf("%s is damaged (%w); empty the folder to have it rebuilt from the other sites", identityFile, err)
+	case got.Format != want.Format:
+		return fmt.Errorf("it has format %d, and this binary reads format %d; run the version that wrote it", got.Format, want.Format)
+	case got.Cluster != want.Cluster:
+		return fmt.Errorf("%w: it belongs to cluster %s, not %s; check the cluster file and the path", ErrForeign, got.Cluster, want.Cluster)
+	case got.Process != want.Process:
+		return fmt.Errorf("%w: it belongs to %s, not %s; check the path", ErrForeign, got.Process, want.Process)
+	}
+	return nil
+}
+
+func (f *Folder) claimEmpty(id identity) error {
+	entries, err := os.ReadDir(f.path)
+	if err != nil {
+		return err
+	}
+	for _, entry := range entries {
+		// A fresh file system has lost+found, and a crash in here leaves the draft.
+		if name := entry.Name(); name != "lost+found" && name != identityFile+draftSuffix {
+			return fmt.Errorf("%w: it holds %s but no %s; give an empty folder", ErrForeign, name, identityFile)
+		}
+	}
+	text, err := json.Marshal(id)
+	if err != nil {
+		return err
+	}
+	return WriteFile(filepath.Join(f.path, identityFile), append(text, '\n'))
+}

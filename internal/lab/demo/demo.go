@@ -1,0 +1,168 @@
+// Package demo runs a whole cluster on one machine, and breaks it on request.
+//
+// The servers are the production ones, each a child process with its own sockets
+// and folder. Link faults happen outside them, in package links. Only the clock
+// fault reaches inside, through a flag that nothing but the demo passes.
+//
+// A demo's folder holds:
+//
+//	cluster.toml     the cluster file; its [settings] may be edited between runs
+//	demo.json        addresses and pids, for scripts (see Manifest)
+//	PLACE/PROCESS/   all the state of one process
+//	logs/            what each process printed
+//	clocks/          the files behind the clock fault
+package demo
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"log"
+	"os"
+	"path/filepath"
+	"sync"
+	"time"
+
+	"holdout/internal/admin"
+	"holdout/internal/cluster"
+	"holdout/internal/folder"
+	"holdout/internal/lab/links"
+	"holdout/internal/lab/skew"
+	"holdout/internal/lab/topology"
+)
+
+// What a demo uses unless told otherwise.
+const (
+	DefaultDir      = "holdout-demo"
+	DefaultBasePort = 7000
+	DefaultStores   = 2
+)
+
+// Options says how to run a demo. The zero value of each field is its default.
+type Options struct {
+	Dir      string
+	BasePort int  // the demo uses ports from here to 499 higher
+	Stores   int  // a site; by default as many as the data in Dir has
+	NoDelay  bool // links have no delay, though they still take faults
+	// Binary is the holdout executable that runs the servers; by default this one.
+	Binary string
+	// Settings replaces those in Dir's cluster file.
+	Settings *cluster.Settings
+	// Notices gets a line for each fault and each process that ends unasked.
+	Notices io.Writer
+}
+
+// Demo is a running demo. Its methods are safe for concurrent use.
+type Demo struct {
+	options Options
+	cluster *cluster.Cluster
+	notices *log.Logger
+	links   *links.Network
+	clocks  map[string]*skew.Knob // by place
+
+	closeOnce sync.Once
+	undo      []func() // what Close has to do, last first
+
+	mu        sync.Mutex
+	children  map[cluster.Process]*child // the latest start of each
+	published bool                       // demo.json exists
+	closing   bool
+}
+
+// Start creates a cluster in the folder, or takes up the one that is there, and
+// starts its processes. It does not wait for a leader: see AwaitWritable.
+func Start(options Options) (*Demo, error) {
+	if err := options.complete(); err != nil {
+		return nil, err
+	}
+	d := &Demo{
+		options:  options,
+		notices:  log.New(options.Notices, "", log.Ltime),
+		clocks:   map[string]*skew.Knob{},
+		children: map[cluster.Process]*child{},
+	}
+	for _, step := range []func() error{d.claimDir, d.prepareCluster, d.createClocks, d.startLinks, d.startChildren, d.startControl} {
+		if err := step(); err != nil {
+			d.Close()
+			return nil, err
+		}
+	}
+	return d, nil
+}
+
+func (o *Options) complete() (err error) {
+	o.BasePort = cmp.Or(o.BasePort, DefaultBasePort)
+	o.Notices = cmp.Or(o.Notices, io.Discard)
+	if o.BasePort < 1 || o.BasePort+portCount > 1<<16 {
+		return fmt.Errorf("the base port must be from 1 to %d, not %d", 1<<16-portCount, o.BasePort)
+	}
+	if o.Stores < 0 || o.Stores > maxStores {
+		return fmt.Errorf("a site of the demo can have from 1 to %d stores, not %d", maxStores, o.Stores)
+	}
+	if o.Binary == "" {
+		if o.Binary, err = os.Executable(); err != nil {
+			return err
+		}
+	}
+	o.Dir, err = filepath.Abs(cmp.Or(o.Dir, DefaultDir))
+	return err
+}
+
+// Cluster describes the demo's cluster. Do not change it.
+func (d *Demo) Cluster() *cluster.Cluster { return d.cluster }
+
+// Close ends every process and frees the ports and the folder. The data stays.
+func (d *Demo) Close() {
+	d.closeOnce.Do(func() {
+		for i := len(d.undo) - 1; i >= 0; i-- {
+			d.undo[i]()
+		}
+	})
+}
+
+func (d *Demo) claimDir() error {
+	lock, err := folder.Lock(d.options.Dir)
+	if errors.Is(err, folder.ErrInUse) {
+		return fmt.Errorf("folder %s is in use by another demo; stop that one, or give another --dir", d.options.Dir)
+	}
+	if err != nil {
+		return err
+	}
+	d.undo = append(d.undo, func() { lock.Close() })
+	if err := os.Remove(d.path(manifestFile)); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	return errors.Join(os.MkdirAll(d.path(logsDir), 0o755), os.MkdirAll(d.path(clocksDir), 0o755))
+}
+
+func (d *Demo) createClocks() (err error) {
+	for _, place := range d.cluster.Places() {
+		if d.clocks[place], err = skew.Create(d.path(clocksDir, place)); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (d *Demo) startLinks() (err error) {
+	roundTrip := topology.RoundTrip
+	if d.options.NoDelay {
+		roundTrip = func(string, string) time.Duration { return 0 }
+	}
+	if d.links, err = links.Start(d.cluster, roundTrip); err != nil {
+		return err
+	}
+	d.undo = append(d.undo, d.links.Close)
+	return nil
+}
+
+func (d *Demo) startControl() error {
+	stop, err := admin.ServeHTTP(dashboardAddress(d.cluster), d.controlHandler())
+	if err != nil {
+		return err
+	}
+	d.undo = append(d.undo, stop)
+	return nil
+}

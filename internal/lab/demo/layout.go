@@ -1,0 +1,125 @@
+package demo
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"net"
+	"net/netip"
+	"path/filepath"
+	"strings"
+	"syscall"
+	"time"
+
+	"holdout/internal/cluster"
+	"holdout/internal/lab/topology"
+)
+
+// Names within a demo's folder.
+const (
+	clusterFile  = "cluster.toml"
+	draftFile    = "cluster.toml.new"
+	manifestFile = "demo.json"
+	logsDir      = "logs"
+	clocksDir    = "clocks"
+)
+
+// The base port is the dashboard's. The gateways' client ports follow it, then
+// two ports for each process; the link simulator has the last few.
+const (
+	portCount   = 500
+	proxyOffset = 490
+	maxStores   = 32
+)
+
+func (d *Demo) path(names ...string) string {
+	return filepath.Join(d.options.Dir, filepath.Join(names...))
+}
+
+// LogFile holds what a process has printed, over all its starts. It lies outside
+// the process's folder, so that it outlives a disk that is emptied or rolled back.
+func (d *Demo) LogFile(p cluster.Process) string {
+	return d.path(logsDir, strings.ReplaceAll(string(p), "/", "-")+".log")
+}
+
+// DataDir is the folder with all the state of a process.
+func (d *Demo) DataDir(p cluster.Process) string { return d.path(string(p)) }
+
+// LoadCluster reads the cluster file of the demo in dir, running or not.
+func LoadCluster(dir string) (*cluster.Cluster, error) {
+	c, err := cluster.Load(filepath.Join(dir, clusterFile))
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, fmt.Errorf("there is no demo in %s; start one with `holdout demo`, or give its --dir", dir)
+	}
+	if err == nil && len(c.Entries) == 0 {
+		return nil, fmt.Errorf("%s in %s is not a demo's: it has no entry points", clusterFile, dir)
+	}
+	return c, err
+}
+
+// layOut describes a new demo cluster.
+func layOut(basePort, stores int) *cluster.Cluster {
+	c := cluster.Loopback(topology.Sites(), topology.Entries(), stores, basePort+1)
+	c.Name = "demo"
+	c.Settings.StoreMemoryBytes = storeMemory(stores * len(c.Sites))
+	for i := range c.Sites {
+		c.Sites[i].Proxy = loopback(basePort + proxyOffset + int(c.Sites[i].Host))
+	}
+	for i := range c.Entries {
+		c.Entries[i].Proxy = loopback(basePort + proxyOffset + int(c.Entries[i].Host))
+	}
+	return c
+}
+
+// storeMemory shares a quarter of the machine's memory among the stores, since
+// the default is meant for a store that has a machine to itself.
+func storeMemory(stores int) int64 {
+	const step = 64 << 20
+	var info syscall.Sysinfo_t
+	if syscall.Sysinfo(&info) != nil {
+		return step
+	}
+	share := int64(info.Totalram) * int64(info.Unit) / 4 / int64(stores)
+	return min(max(step, share/step*step), cluster.DefaultSettings().StoreMemoryBytes)
+}
+
+func loopback(port int) string { return fmt.Sprintf("127.0.0.1:%d", port) }
+
+// dashboardAddress is the port before the first gateway's.
+func dashboardAddress(c *cluster.Cluster) string {
+	first, _ := netip.ParseAddrPort(c.Entries[0].Client) // if edited beyond that, dialling says so
+	return loopback(int(first.Port()) - 1)
+}
+
+// checkPorts reports a port in use before anything has been started or written.
+func checkPorts(c *cluster.Cluster) error {
+	addresses := []string{dashboardAddress(c)}
+	for _, entry := range c.Entries {
+		addresses = append(addresses, entry.Client)
+	}
+	for _, p := range c.Processes() {
+		addresses = append(addresses, c.Endpoint(p).Peer, c.Endpoint(p).Admin)
+	}
+	for _, place := range c.Places() {
+		addresses = append(addresses, c.Proxy(place))
+	}
+	// The processes of a demo that was just killed take a moment to follow it.
+	deadline := time.Now().Add(2 * time.Second)
+	for _, address := range addresses {
+		for inUse(address) {
+			if time.Now().After(deadline) {
+				return fmt.Errorf("port %s is in use; stop what listens there, or give another --base-port", address)
+			}
+			time.Sleep(50 * time.Millisecond)
+		}
+	}
+	return nil
+}
+
+func inUse(address string) bool {
+	listener, err := net.Listen("tcp", address)
+	if err == nil {
+		listener.Close()
+	}
+	return errors.Is(err, syscall.EADDRINUSE)
+}

@@ -1,0 +1,173 @@
+package demo
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os/exec"
+	"strings"
+	"syscall"
+	"time"
+
+	"holdout/internal/admin"
+	"holdout/internal/cluster"
+)
+
+// ClockFlag is the flag of `holdout serve` that names the clock file to follow.
+const ClockFlag = "demo-clock"
+
+const (
+	pollEvery = 50 * time.Millisecond
+	// stopGrace is how long a process has to close its files before it is killed.
+	stopGrace = 2 * time.Second
+	// startPatience is how long a start waits for a process to answer. One that
+	// takes longer is running all the same, only slow to read its disk.
+	startPatience = 10 * time.Second
+)
+
+func (d *Demo) startChildren() error {
+	d.undo = append(d.undo, d.stopChildren)
+	_, err := d.spawn(d.cluster.Processes())
+	return err
+}
+
+// spawn starts those of the processes that are not running, and returns them.
+// The demo never restarts a process by itself: that would hide crashes.
+func (d *Demo) spawn(processes []cluster.Process) (map[cluster.Process]*child, error) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if d.closing {
+		return nil, errors.New("the demo is stopping")
+	}
+	started := map[cluster.Process]*child{}
+	for _, p := range processes {
+		if old := d.children[p]; old != nil && old.running() {
+			continue
+		}
+		c, err := startChild(exec.Command(d.options.Binary, "serve", string(p), "--cluster", d.path(clusterFile),
+			"--dir", d.DataDir(p), "--"+ClockFlag, d.path(clocksDir, p.Place())), d.LogFile(p))
+		if err != nil {
+			return nil, errors.Join(fmt.Errorf("starting %s: %w", p, err), d.updateManifest())
+		}
+		d.children[p], started[p] = c, c
+		go d.watch(p, c)
+	}
+	return started, d.updateManifest()
+}
+
+func (d *Demo) watch(p cluster.Process, c *child) {
+	<-c.ended
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if c.dismissed.Load() || d.closing {
+		return
+	}
+	d.notices.Printf("%s ended: %s", p, c.obituary())
+	if err := d.updateManifest(); err != nil {
+		d.notices.Print(err)
+	}
+}
+
+// Crashes describes each process that is down although no fault killed it.
+func (d *Demo) Crashes() error {
+	var crashes []error
+	for _, p := range d.cluster.Processes() {
+		if c := d.child(p); !c.running() && !c.dismissed.Load() {
+			crashes = append(crashes, fmt.Errorf("%s ended: %s", p, c.obituary()))
+		}
+	}
+	return errors.Join(crashes...)
+}
+
+func (d *Demo) child(p cluster.Process) *child {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	return d.children[p]
+}
+
+func (d *Demo) stopChildren() {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.closing = true
+	for _, c := range d.children {
+		c.dismiss(syscall.SIGTERM)
+		c.signal(syscall.SIGCONT)
+	}
+	grace, cancel := context.WithTimeout(context.Background(), stopGrace)
+	defer cancel()
+	for _, c := range d.children {
+		context.AfterFunc(grace, func() { c.signal(syscall.SIGKILL) })
+	}
+	for _, c := range d.children {
+		<-c.ended
+	}
+	if err := d.updateManifest(); err != nil {
+		d.notices.Print(err)
+	}
+}
+
+// processesOf resolves a fault's target: a place, or one process.
+func (d *Demo) processesOf(target string) ([]cluster.Process, error) {
+	if p := cluster.Process(target); d.cluster.Has(p) {
+		return []cluster.Process{p}, nil
+	}
+	if processes := d.cluster.ProcessesAt(target); processes != nil {
+		return processes, nil
+	}
+	return nil, fmt.Errorf("there is no place or process %q; give one of %s, or a process such as chi/log, chi/store-0, nyc/gateway or nyc/witness",
+		target, strings.Join(d.cluster.Places(), " "))
+}
+
+// signalAll signals every process of the target before it waits for any, so that
+// a place fails as one.
+func (d *Demo) signalAll(target string, signal, await func(*child)) error {
+	processes, err := d.processesOf(target)
+	if err != nil {
+		return err
+	}
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	for _, p := range processes {
+		signal(d.children[p])
+	}
+	for _, p := range processes {
+		await(d.children[p])
+	}
+	return d.updateManifest()
+}
+
+func (d *Demo) kill(target string) error {
+	return d.signalAll(target, func(c *child) { c.dismiss(syscall.SIGKILL) }, func(c *child) { <-c.ended })
+}
+
+func (d *Demo) pause(target string) error {
+	return d.signalAll(target, func(c *child) { c.signal(syscall.SIGSTOP) }, (*child).awaitPaused)
+}
+
+func (d *Demo) resume(target string) error {
+	return d.signalAll(target, func(c *child) { c.signal(syscall.SIGCONT) }, func(*child) {})
+}
+
+// start returns once each process that it started answers, or has ended.
+func (d *Demo) start(target string) error {
+	processes, err := d.processesOf(target)
+	if err != nil {
+		return err
+	}
+	started, err := d.spawn(processes)
+	if err != nil {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(context.Background(), startPatience)
+	defer cancel()
+	var failures []error
+	for p, c := range started {
+		for c.running() && ctx.Err() == nil && admin.Ask(ctx, d.cluster, p, new(struct{})) != nil {
+			time.Sleep(pollEvery)
+		}
+		if !c.running() && !c.dismissed.Load() {
+			failures = append(failures, fmt.Errorf("%s did not start: %s", p, c.obituary()))
+		}
+	}
+	return errors.Join(failures...)
+}

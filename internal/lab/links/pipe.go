@@ -1,0 +1,167 @@
+package links
+
+import (
+	"context"
+	"io"
+	"net"
+	"sync"
+	"time"
+)
+
+const (
+	blockBytes = 128 << 10
+	// windowBlocks bounds the bytes in flight in one pipe, as TCP's window does:
+	// 32 MiB, enough for about 1 GB/s over the demo's longest link.
+	windowBlocks = 256
+	// windowPieces bounds the number of reads in flight. Beyond it, bytes wait in
+	// the socket and are read together.
+	windowPieces = 2048
+	// maxWriteBytes bounds what can still be on its way out when a cut begins.
+	maxWriteBytes = 1 << 20
+)
+
+// block is the memory behind consecutive pieces.
+type block [blockBytes]byte
+
+var blocks = sync.Pool{New: func() any { return new(block) }}
+
+// piece is something in flight: bytes, the end of a block or the end of the stream.
+type piece struct {
+	sent  time.Time
+	bytes []byte
+	spent *block // no later piece uses it
+	last  bool
+}
+
+// pipe carries one direction of one connection along a wire.
+type pipe struct {
+	wire     *wire
+	alarm    *alarm
+	inFlight chan piece
+	window   chan struct{} // holds a token for each block in use
+	finished chan struct{} // closed once deliver has returned
+}
+
+func newPipe(w *wire) (*pipe, error) {
+	a, err := newAlarm()
+	if err != nil {
+		return nil, err
+	}
+	return &pipe{
+		wire:     w,
+		alarm:    a,
+		inFlight: make(chan piece, windowPieces),
+		window:   make(chan struct{}, windowBlocks),
+		finished: make(chan struct{}),
+	}, nil
+}
+
+// collect puts what src sends on the wire, and then the end of the stream.
+func (p *pipe) collect(ctx context.Context, src io.Reader) {
+	for {
+		select {
+		case p.window <- struct{}{}:
+		case <-ctx.Done():
+			return
+		}
+		b := blocks.Get().(*block)
+		err := p.fill(ctx, b[:], src)
+		if p.put(ctx, piece{spent: b, last: err != nil}) != nil || err != nil {
+			return
+		}
+	}
+}
+
+// fill reads until free is used up, sending each read on at once.
+func (p *pipe) fill(ctx context.Context, free []byte, src io.Reader) error {
+	for len(free) > 0 {
+		unsent, readErr := src.Read(free)
+		for unsent > 0 {
+			n, err := p.wire.admit(ctx, unsent)
+			if err != nil {
+				return err
+			}
+			if err := p.put(ctx, piece{bytes: free[:n]}); err != nil {
+				return err
+			}
+			free, unsent = free[n:], unsent-n
+		}
+		if readErr != nil {
+			return readErr
+		}
+	}
+	return nil
+}
+
+func (p *pipe) put(ctx context.Context, next piece) error {
+	next.sent = time.Now()
+	select {
+	case p.inFlight <- next:
+		return nil
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
+// deliver writes pieces to dst as they arrive. It returns nil once it has passed
+// on the end of the stream.
+func (p *pipe) deliver(ctx context.Context, dst *net.TCPConn) error {
+	defer close(p.finished)
+	var pending []piece
+	for {
+		if len(pending) == 0 {
+			select {
+			case next := <-p.inFlight:
+				pending = append(pending, next)
+			case <-ctx.Done():
+				return ctx.Err()
+			}
+		}
+		arrived, err := p.wire.awaitArrival(ctx, p.alarm, pending[0].sent)
+		if err != nil {
+			return err
+		}
+		var due int
+		pending, due = p.gather(pending, arrived)
+		if err := p.write(dst, pending[:due]); err != nil {
+			return err
+		}
+		if pending[due-1].last {
+			return dst.CloseWrite()
+		}
+		pending = append(pending[:0], pending[due:]...)
+	}
+}
+
+// gather extends pending, one piece that has arrived, with all that can share its
+// write, and counts those. The first piece that cannot is left at the end.
+func (p *pipe) gather(pending []piece, arrived time.Time) ([]piece, int) {
+	for size := 0; size < maxWriteBytes && len(p.inFlight) > 0; {
+		next := <-p.inFlight
+		pending = append(pending, next)
+		if next.sent.After(arrived) {
+			return pending, len(pending) - 1
+		}
+		size += len(next.bytes)
+	}
+	return pending, len(pending)
+}
+
+func (p *pipe) write(dst *net.TCPConn, pieces []piece) error {
+	buffers := make(net.Buffers, 0, len(pieces))
+	for _, each := range pieces {
+		if len(each.bytes) > 0 {
+			buffers = append(buffers, each.bytes)
+		}
+	}
+	if _, err := buffers.WriteTo(dst); err != nil {
+		return err
+	}
+	for _, each := range pieces {
+		if each.spent != nil {
+			blocks.Put(each.spent)
+			<-p.window
+		}
+	}
+	return nil
+}
