@@ -20,20 +20,22 @@ func (m *Voting) read(r *codec.Reader) {
 	}
 }
 
-func (*Hello) append(b []byte) []byte { return b }
+func (m *Hello) append(b []byte) []byte { return codec.AppendUint(b, m.Echo) }
 
-func (*Hello) read(*codec.Reader) {}
+func (m *Hello) read(r *codec.Reader) { m.Echo = r.Uint() }
 
 func (m *Standing) append(b []byte) []byte {
 	b = codec.AppendUint(b, m.Term)
 	b = codec.AppendBool(b, m.Leading)
-	return codec.AppendBytes(b, m.Refusal)
+	b = codec.AppendBytes(b, m.Refusal)
+	return codec.AppendUint(b, m.Echo)
 }
 
 func (m *Standing) read(r *codec.Reader) {
 	m.Term = voting.Term(r.Uint())
 	m.Leading = r.Bool()
 	m.Refusal = r.Text()
+	m.Echo = r.Uint()
 }
 
 func (m *Register) append(b []byte) []byte { return codec.AppendUint(b, m.Nonce) }
