@@ -1,0 +1,106 @@
+package gateway
+
+import (
+	"bufio"
+	"fmt"
+	"io"
+	"net"
+	"strconv"
+	"strings"
+	"testing"
+	"time"
+)
+
+// client speaks to the gateway at the level of bytes, so that tests decide
+// exactly what is pipelined and when replies are read.
+type client struct {
+	t      *testing.T
+	socket *net.TCPConn
+	in     *bufio.Reader
+}
+
+func (w *world) connect() *client {
+	socket, err := net.Dial("tcp", w.address)
+	must(w.t, err)
+	w.t.Cleanup(func() { socket.Close() })
+	must(w.t, socket.SetDeadline(time.Now().Add(testTimeout)))
+	return &client{w.t, socket.(*net.TCPConn), bufio.NewReader(socket)}
+}
+
+// frames encodes commands, whose arguments are separated by spaces.
+func frames(commands ...string) string {
+	var b strings.Builder
+	for _, command := range commands {
+		args := strings.Split(command, " ")
+		fmt.Fprintf(&b, "*%d\r\n", len(args))
+		for _, arg := range args {
+			fmt.Fprintf(&b, "$%d\r\n%s\r\n", len(arg), arg)
+		}
+	}
+	return b.String()
+}
+
+func (c *client) write(raw string) {
+	c.t.Helper()
+	_, err := io.WriteString(c.socket, raw)
+	must(c.t, err)
+}
+
+func (c *client) send(commands ...string) *client {
+	c.t.Helper()
+	c.write(frames(commands...))
+	return c
+}
+
+// read words the next reply: nil, 7, OK, -ERR text, [a b], or {a b} for a map of RESP3.
+func (c *client) read() string {
+	c.t.Helper()
+	line, err := c.in.ReadString('\n')
+	must(c.t, err)
+	kind, rest := line[0], strings.TrimSuffix(line[1:], "\r\n")
+	n, _ := strconv.Atoi(rest)
+	switch {
+	case kind == '-':
+		return "-" + rest
+	case kind == '+' || kind == ':':
+		return rest
+	case kind == '_':
+		return "null"
+	case n < 0:
+		return "nil"
+	case kind == '$':
+		bulk := make([]byte, n+2)
+		_, err := io.ReadFull(c.in, bulk)
+		must(c.t, err)
+		return string(bulk[:n])
+	case kind == '%':
+		return "{" + c.readItems(2*n) + "}"
+	}
+	return "[" + c.readItems(n) + "]"
+}
+
+func (c *client) readItems(n int) string {
+	items := make([]string, n)
+	for i := range items {
+		items[i] = c.read()
+	}
+	return strings.Join(items, " ")
+}
+
+// expect checks the next replies. One that ends in "..." need only start so.
+func (c *client) expect(replies ...string) {
+	c.t.Helper()
+	for i, want := range replies {
+		got := c.read()
+		if start, open := strings.CutSuffix(want, "..."); got != want && !(open && strings.HasPrefix(got, start)) {
+			c.t.Fatalf("reply %d is %.200q, want %.200q", i, got, want)
+		}
+	}
+}
+
+func (c *client) expectClosed() {
+	c.t.Helper()
+	if extra, err := c.in.ReadString('\n'); err != io.EOF || extra != "" {
+		c.t.Fatalf("got %q and %v, want the end of the connection", extra, err)
+	}
+}

@@ -1,0 +1,120 @@
+package gateway
+
+import (
+	"errors"
+	"io"
+	"net"
+	"sync"
+	"time"
+
+	"holdout/internal/resp"
+)
+
+const (
+	// maxStaged bounds the commands that are parsed before the relay gets them.
+	maxStaged = 256
+	// linger is how long a closing connection swallows input. Closing on unread
+	// input sends a reset, which can destroy replies that the client has yet to read.
+	linger = 200 * time.Millisecond
+)
+
+// connection moves one client's bytes, with a goroutine each way. It hands the
+// relay all the commands of one read from the socket at once.
+type connection struct {
+	socket   net.Conn
+	relay    *relay
+	pipeline *pipeline
+	staged   []request
+	count    uint64        // of requests so far, and so the number of the next
+	arrived  time.Duration // when the commands now being parsed came
+}
+
+// serve returns when the client has the replies to all that was read from it, or is gone.
+func (c *connection) serve(s *session) {
+	var writer sync.WaitGroup
+	writer.Go(c.writeReplies)
+	c.readCommands(s)
+	s.close()
+	c.submit()
+	c.pipeline.end()
+	writer.Wait()
+	c.hangUp()
+}
+
+func (c *connection) readCommands(s *session) {
+	reader := resp.NewReader(c, s.limits())
+	for !s.quit {
+		args, err := reader.Read()
+		if err == nil {
+			s.handle(args)
+		} else if limit, ok := errors.AsType[resp.LimitError](err); ok {
+			s.reject(limit.Error())
+		} else if errors.Is(err, resp.ErrNoRoom) {
+			s.reject(errAssembly)
+		} else if protocol, ok := errors.AsType[resp.ProtocolError](err); ok {
+			s.answer(resp.AppendError(nil, protocol.Error()))
+			return
+		} else {
+			return
+		}
+		s.settleMemory()
+	}
+}
+
+// Read is what the parser calls when it runs out of input: the moment to pass
+// on what it has, since the client may send no more until that is answered.
+func (c *connection) Read(p []byte) (int, error) {
+	c.submit()
+	n, err := c.socket.Read(p)
+	c.arrived = c.relay.clock.Monotonic()
+	return n, err
+}
+
+func (c *connection) stage(r request) {
+	r.deadline = c.arrived + c.relay.deadline
+	c.staged = append(c.staged, r)
+	c.count++
+	if len(c.staged) == maxStaged {
+		c.submit()
+	}
+}
+
+func (c *connection) submit() {
+	if len(c.staged) == 0 {
+		return
+	}
+	if waited := c.pipeline.submit(c.staged); waited {
+		c.arrived = c.relay.clock.Monotonic()
+	}
+	clear(c.staged)
+	c.staged = c.staged[:0]
+}
+
+// await returns once the request with this number has been answered.
+func (c *connection) await(number uint64) {
+	c.submit()
+	c.pipeline.awaitAnswer(number)
+}
+
+func (c *connection) writeReplies() {
+	var chunk []byte
+	for {
+		if chunk = c.pipeline.nextChunk(chunk); chunk == nil {
+			return
+		}
+		if _, err := c.socket.Write(chunk); err != nil {
+			c.pipeline.abandon()
+		}
+	}
+}
+
+// hangUp ignores errors: the client may be gone already.
+func (c *connection) hangUp() {
+	if socket, ok := c.socket.(*net.TCPConn); ok && socket.CloseWrite() == nil {
+		timer := time.AfterFunc(linger, func() { socket.Close() })
+		defer timer.Stop()
+		socket.SetReadDeadline(time.Time{})
+		io.Copy(io.Discard, socket)
+	}
+	c.socket.Close()
+}

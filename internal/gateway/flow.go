@@ -1,0 +1,196 @@
+package gateway
+
+import (
+	"time"
+
+	"holdout/internal/resp"
+)
+
+// Flow control. A connection's own limits stop the gateway reading from it,
+// which stalls that client alone. The overall limits refuse commands or, for
+// replies that cannot be refused, end the connection that has most.
+const (
+	// maxQueued commands of a connection are unanswered while answers flow.
+	maxQueued = 8192
+	// After this long without an answer, a connection is read on past maxQueued,
+	// so that in an outage its commands meet their deadline here and do not sit in a socket.
+	stuckAfter = 500 * time.Millisecond
+	// requestBytes is what a request costs beyond its arguments.
+	requestBytes = 400
+	// maxRefused bounds a connection's queue under overload, when it fills with refusals.
+	maxRefused = 64
+)
+
+// limits bound the gateway's memory. All but the first are in bytes.
+type limits struct {
+	connections             int
+	heldEach, heldInAll     int // unanswered commands
+	unsentEach, unsentInAll int // replies that clients have not taken
+	assembling              int // half-read commands, open MULTIs and WATCHes, beyond freeAssemblyBytes each
+}
+
+var defaultLimits = limits{
+	connections: 10_000,
+	heldEach:    64 << 20, heldInAll: 512 << 20,
+	unsentEach: 64 << 20, unsentInAll: 1 << 30,
+	assembling: 256 << 20,
+}
+
+var (
+	refusalMemory = resp.AppendError(nil, "UNAVAILABLE overload: the gateway's memory for waiting commands is full; slow down and try again")
+	refusalQueue  = resp.AppendError(nil, "UNAVAILABLE overload: commands come faster than the cluster answers them; slow down and try again")
+)
+
+func (r *request) memory() int { return requestBytes + r.bytes }
+
+func (p *pipeline) hold(bytes int) {
+	p.held += bytes
+	p.relay.held += bytes
+}
+
+// submit queues requests, then waits until there is room for more.
+func (p *pipeline) submit(requests []request) (waited bool) {
+	p.relay.lock()
+	defer p.relay.unlock()
+	if p.requests.len() == 0 {
+		p.progressed = p.relay.now
+	}
+	for i := range requests {
+		p.admit(&requests[i])
+	}
+	p.advance()
+	for ; !p.hasRoom(); waited = true {
+		p.readerWake.Wait()
+	}
+	return waited
+}
+
+func (p *pipeline) admit(r *request) {
+	if r.text == nil {
+		if refusal := p.relay.overload(r); refusal != nil {
+			p.relay.counts.Overloaded++
+			*r = request{text: refusal, deadline: r.deadline}
+		}
+	}
+	r.done = r.text != nil
+	p.requests.push(*r)
+	p.hold(r.memory())
+	p.relay.waiting++
+	p.relay.counts.Commands++
+}
+
+// overload is the reply to a request that must be refused, or nil.
+func (r *relay) overload(asked *request) []byte {
+	switch {
+	case r.held+asked.memory() > r.limits.heldInAll:
+		return refusalMemory
+	case asked.write && r.stream.gauge.overloaded(r.stream.queued()),
+		!asked.write && r.reads.gauge.overloaded(r.reads.queued()):
+		return refusalQueue
+	}
+	return nil
+}
+
+// hasRoom says whether to read more from the client.
+func (p *pipeline) hasRoom() bool {
+	r, queued := p.relay, p.requests.len()
+	if p.out.bytes >= r.backlogLimit() || p.held >= r.limits.heldEach {
+		return false
+	}
+	if r.held >= r.limits.heldInAll {
+		return queued < maxRefused
+	}
+	return queued < maxQueued || r.now-p.progressed >= stuckAfter
+}
+
+// mayFetch says whether there should be room for one more reply, going by the size of the last.
+func (p *pipeline) mayFetch() bool {
+	return p.out.bytes+(p.streamed+p.reading)*p.expected < p.relay.backlogLimit()
+}
+
+func (p *pipeline) backlog() int { return p.out.bytes + p.fetched }
+
+// backlogLimit is how far a client may be behind with reading its replies.
+func (r *relay) backlogLimit() int {
+	if r.unsent > r.limits.unsentInAll/2 {
+		return r.limits.unsentEach / 16
+	}
+	return r.limits.unsentEach
+}
+
+// emit takes the outbox's open chunk with a reply appended.
+func (p *pipeline) emit(chunk []byte) {
+	if p.abandoned {
+		return
+	}
+	r := p.relay
+	if r.unsent += p.out.grow(chunk); r.unsent > r.limits.unsentInAll {
+		r.evict()
+	}
+}
+
+func (r *relay) evict() {
+	var worst *pipeline
+	for p := range r.pipelines {
+		if !p.abandoned && (worst == nil || p.out.bytes > worst.out.bytes) {
+			worst = p
+		}
+	}
+	r.counts.Evictions++
+	r.logger.Warn("closing a connection that does not read its replies", "client", worst.socket.RemoteAddr(), "unsent_bytes", worst.out.bytes)
+	worst.disconnect()
+}
+
+// disconnect ends the connection's reading and writing. The commands that were
+// read still take effect, as they would in Redis.
+func (p *pipeline) disconnect() {
+	p.abandoned = true
+	p.relay.unsent -= p.out.discard()
+	p.socket.SetDeadline(longAgo) // fails only if it is closed already
+	p.relay.touch(p)
+}
+
+// longAgo is a deadline that interrupts a socket at once.
+var longAgo = time.Unix(1, 0)
+
+// abandon is for a writer whose client is gone. Reading goes on to the end of what it sent.
+func (p *pipeline) abandon() {
+	p.relay.lock()
+	defer p.relay.unlock()
+	p.abandoned = true
+	p.relay.unsent -= p.out.discard()
+	p.relay.touch(p)
+}
+
+// nextChunk takes back the chunk that was written, and waits for the next. It
+// returns nil when the connection has ended and all is answered.
+func (p *pipeline) nextChunk(written []byte) []byte {
+	p.relay.lock()
+	defer p.relay.unlock()
+	if written != nil {
+		p.relay.unsent -= len(written)
+		p.out.recycle(written)
+		p.advance()
+	}
+	for {
+		if chunk := p.out.take(); chunk != nil || p.ended && p.requests.len() == 0 {
+			return chunk
+		}
+		p.writerWake.Wait()
+	}
+}
+
+func (p *pipeline) awaitAnswer(number uint64) {
+	p.relay.lock()
+	defer p.relay.unlock()
+	for p.requests.head <= number {
+		p.readerWake.Wait()
+	}
+}
+
+func (p *pipeline) end() {
+	p.relay.lock()
+	defer p.relay.unlock()
+	p.ended = true
+	p.writerWake.Signal()
+}

@@ -1,0 +1,136 @@
+package gateway
+
+import (
+	"fmt"
+	"io"
+	"strconv"
+	"strings"
+	"testing"
+	"time"
+
+	"holdout/internal/wire"
+)
+
+func TestLongPipelineWrittenBeforeAnyReplyIsRead(t *testing.T) {
+	const count = 100_000
+	c := newWorld(t).connect()
+	c.write(strings.Repeat(frames("INCR n", "GET n"), count/2))
+	for n := 1; n <= count/2; n++ {
+		c.expect(strconv.Itoa(n), strconv.Itoa(n))
+	}
+}
+
+func TestClientThatDoesNotReadStallsOnlyItself(t *testing.T) {
+	const limit, count = 1 << 20, 1000
+	w := newWorld(t, func(l *limits) { l.unsentEach = limit })
+	other, value := w.connect(), strings.Repeat("v", 64<<10)
+	other.send("SET big " + value).expect("OK")
+	slow := w.connect()
+	slow.write(strings.Repeat(frames("GET big"), count))
+	w.await("the stall", func() bool { return w.server.Status().UnsentBytes >= limit })
+	for n := 1; n <= 50; n++ {
+		other.send("INCR n", "STRLEN big").expect(strconv.Itoa(n), "65536")
+		if unsent := w.server.Status().UnsentBytes; unsent > 3*limit {
+			t.Fatalf("%d bytes are kept for the slow client", unsent)
+		}
+	}
+	for range count {
+		slow.expect(value)
+	}
+}
+
+func TestWorstReaderIsClosedWhenRepliesFillTheGateway(t *testing.T) {
+	w := newWorld(t, func(l *limits) { l.unsentEach, l.unsentInAll = 1<<30, 1<<20 })
+	other, slow := w.connect(), w.connect()
+	flood := frames("ECHO " + strings.Repeat("v", 64<<10))
+	for w.server.Status().Counts.Evictions == 0 {
+		io.WriteString(slow.socket, flood) // fails once it is closed
+	}
+	other.send("INCR n").expect("1")
+	w.await("the connection to go", func() bool { return w.server.Status().Connections == 1 })
+}
+
+func TestOverloadIsRefusedAtOnceAndForGood(t *testing.T) {
+	const room = 100
+	w := newWorld(t, func(l *limits) { l.heldInAll = room * (requestBytes + 16) })
+	w.direct(every[*wire.Batch](hold))
+	flooder := w.connect()
+	flooder.write(strings.Repeat(frames("INCR n"), 2*room))
+	w.awaitWaiting(2 * room)
+	w.connect().send("INCR n", "PING").expect("-UNAVAILABLE overload...", "PONG")
+	w.release()
+	taken := 0
+	for range 2 * room {
+		if !strings.HasPrefix(flooder.read(), "-UNAVAILABLE overload") {
+			taken++
+		}
+	}
+	if flooder.send("GET n").expect(strconv.Itoa(taken)); taken < room || taken == 2*room {
+		t.Fatalf("%d of %d were taken, with room for %d", taken, 2*room, room)
+	}
+}
+
+func TestOutageMeetsDeadlinesBeyondTheUsualQueue(t *testing.T) {
+	const count = 2 * maxQueued
+	w := newWorld(t)
+	w.direct(func(parcel) fate { return drop })
+	c := w.connect()
+	c.write(strings.Repeat("GET k\n", count))
+	w.awaitWaiting(count)
+	w.passDeadline()
+	for range count {
+		c.expect("-UNAVAILABLE no safe leader...")
+	}
+}
+
+func TestStalledLargeCommandsLeaveRoomForSmallOnes(t *testing.T) {
+	w := newWorld(t, func(l *limits) { l.assembling = 1 << 20 })
+	hog, other, large := w.connect(), w.connect(), "SET k "+strings.Repeat("v", 1<<19)
+	hog.write(fmt.Sprintf("*3\r\n$3\r\nSET\r\n$1\r\nk\r\n$%d\r\n", 1<<20))
+	w.await("the hog's share", func() bool { return w.server.assembling.Load() > 0 })
+	other.send(large, "SET k v").expect("-UNAVAILABLE overload...", "OK")
+	hog.socket.Close()
+	w.await("the share's return", func() bool { return w.server.assembling.Load() == 0 })
+	other.send(large).expect("OK")
+	other.send("MULTI", large, large, large, "EXEC").expect("OK", "QUEUED", "QUEUED", "-UNAVAILABLE overload...", "-EXECABORT...")
+}
+
+func TestConnectionsAreLimited(t *testing.T) {
+	w := newWorld(t, func(l *limits) { l.connections = 1 })
+	first := w.connect()
+	first.send("PING").expect("PONG")
+	w.connect().expect("-ERR max number of clients reached")
+	first.socket.Close()
+	w.await("the connection to go", func() bool { return w.server.Status().Connections == 0 })
+	w.connect().send("PING").expect("PONG")
+}
+
+func TestGaugeTellsOverloadFromAnOutage(t *testing.T) {
+	const capacity, drain = 10_000, 2500 * time.Millisecond // a sample's answers; the queue that drains in time is 100,000
+	// run offers a load, and returns how much was refused and the longest queue.
+	run := func(offered func(sample int) int, down func(sample int) bool) (refused, longest int) {
+		var g gauge
+		for sample, queued := 0, 0; sample < 200; sample++ {
+			for range offered(sample) {
+				if g.overloaded(queued) {
+					refused++
+				} else {
+					queued++
+				}
+			}
+			if !down(sample) {
+				g.answered = min(queued, capacity)
+			}
+			queued -= g.answered
+			longest = max(longest, queued)
+			g.sample(queued, drain)
+		}
+		return refused, longest
+	}
+	if refused, _ := run(func(int) int { return capacity / 2 }, func(sample int) bool { return sample >= 20 && sample < 32 }); refused > 0 {
+		t.Errorf("%d commands were refused for an outage of 3 s at half load", refused)
+	}
+	if _, longest := run(func(int) int { return 3 * capacity }, func(int) bool { return false }); longest > 16*capacity {
+		t.Errorf("at three times the capacity, the queue grew to %d samples' work", longest/capacity)
+	}
+}

@@ -1,0 +1,88 @@
+package gateway
+
+import (
+	"fmt"
+	"strings"
+	"time"
+
+	"holdout/internal/cluster"
+	"holdout/internal/voting"
+	"holdout/internal/wire"
+)
+
+const (
+	helloEvery = 50 * time.Millisecond
+	// silence is how long a log's last word is believed. A cut sends no reset,
+	// so this is the only way to learn of one.
+	silence = 500 * time.Millisecond
+)
+
+// leader is the log that a gateway talks to; the zero value is nobody. The
+// choice affects only speed: a deposed leader can acknowledge nothing.
+type leader struct {
+	log     cluster.Process
+	term    voting.Term
+	refusal string
+}
+
+func (l leader) known() bool { return l.log != "" }
+
+func (l leader) takesWrites() bool { return l.known() && l.refusal == "" }
+
+// standings keeps what each log said last.
+type standings []standing
+
+type standing struct {
+	wire.Standing
+	log   cluster.Process
+	until time.Duration // when it is no longer believed
+}
+
+func newStandings(logs []cluster.Process) standings {
+	all := make(standings, len(logs))
+	for i, log := range logs {
+		all[i].log = log
+	}
+	return all
+}
+
+func (all standings) hear(from cluster.Process, said wire.Standing, now time.Duration) {
+	for i := range all {
+		if all[i].log == from {
+			all[i].Standing, all[i].until = said, now+silence
+		}
+	}
+}
+
+// leader is the log that leads the highest term, among those heard lately.
+func (all standings) leader(now time.Duration) leader {
+	var best leader
+	for _, s := range all {
+		if now < s.until && s.Leading && (!best.known() || s.Term > best.term) {
+			best = leader{s.log, s.Term, s.Refusal}
+		}
+	}
+	return best
+}
+
+// whyLeaderless words the lack of a leader with what the logs say themselves.
+func (all standings) whyLeaderless(now time.Duration) string {
+	var silent []string
+	var informed standing
+	for _, s := range all {
+		switch {
+		case now >= s.until:
+			silent = append(silent, s.log.Place())
+		case s.Refusal != "" && (informed.log == "" || s.Term > informed.Term):
+			informed = s
+		}
+	}
+	reason := "no safe leader"
+	if informed.log != "" {
+		reason += fmt.Sprintf("; %s says: %s", informed.log.Place(), informed.Refusal)
+	}
+	if len(silent) > 0 {
+		reason += "; this gateway cannot hear " + strings.Join(silent, ", ")
+	}
+	return reason
+}

@@ -1,0 +1,149 @@
+package gateway
+
+import (
+	"bytes"
+	"fmt"
+	"strconv"
+
+	"holdout/internal/engine"
+	"holdout/internal/resp"
+)
+
+// redisVersion is the version whose replies are followed. Clients choose features by it.
+const redisVersion = "7.0.0"
+
+// localCommand is a command that a session handles itself.
+type localCommand struct {
+	name  string
+	arity int // with the name; -n for at least n
+	// It has one of these. In a MULTI, reply is called at once and what it returns is queued.
+	reply func(s *session, args [][]byte) engine.Reply
+	act   func(s *session, args [][]byte)
+}
+
+var localCommands []localCommand
+
+// COMMAND lists the table that it is in, which an initializer may not express.
+func init() {
+	localCommands = []localCommand{
+		{name: "multi", arity: 1, act: (*session).multi},
+		{name: "exec", arity: 1, act: (*session).exec},
+		{name: "discard", arity: 1, act: (*session).discard},
+		{name: "watch", arity: -2, act: (*session).watch},
+		{name: "unwatch", arity: 1, reply: (*session).unwatch},
+		{name: "scan", arity: -2, act: (*session).scan},
+		{name: "ping", arity: -1, reply: (*session).ping},
+		{name: "echo", arity: 2, reply: (*session).echo},
+		{name: "hello", arity: -1, act: (*session).hello},
+		{name: "auth", arity: -2, reply: (*session).auth},
+		{name: "select", arity: 2, reply: (*session).selectDatabase},
+		{name: "client", arity: -2, reply: (*session).client},
+		{name: "command", arity: -1, reply: (*session).command},
+		{name: "info", arity: -1, reply: (*session).info},
+		{name: "quit", arity: -1, act: (*session).leave},
+	}
+}
+
+func findLocal(name []byte) (*localCommand, bool) {
+	for i := range localCommands {
+		if c := &localCommands[i]; len(name) == len(c.name) && bytes.EqualFold(name, []byte(c.name)) {
+			return c, true
+		}
+	}
+	return nil, false
+}
+
+var (
+	replyPong      = engine.Status("PONG")
+	replySyntax    = engine.Error("ERR syntax error")
+	replyWrongUser = engine.Error("WRONGPASS invalid username-password pair or user is disabled.")
+)
+
+func wrongArity(name string) engine.Reply { return engine.Error(engine.WrongArity(name).Error()) }
+
+func (s *session) ping(args [][]byte) engine.Reply {
+	switch len(args) {
+	case 1:
+		return replyPong
+	case 2:
+		return engine.Bulk(args[1])
+	}
+	return wrongArity("ping")
+}
+
+func (s *session) echo(args [][]byte) engine.Reply { return engine.Bulk(args[1]) }
+
+func (s *session) leave([][]byte) {
+	s.quit = true
+	s.answer(textOK)
+}
+
+func (s *session) selectDatabase(args [][]byte) engine.Reply {
+	switch number, err := strconv.ParseInt(string(args[1]), 10, 32); {
+	case err != nil:
+		return engine.Error("ERR value is not an integer or out of range")
+	case number != 0:
+		return engine.Error("ERR DB index is out of range")
+	}
+	return engine.OK
+}
+
+// auth answers as a Redis without a password does.
+func (s *session) auth(args [][]byte) engine.Reply {
+	switch {
+	case len(args) > 3:
+		return replySyntax
+	case len(args) == 2:
+		return engine.Error("ERR AUTH <password> called without any password configured for the default user. Are you sure your configuration is correct?")
+	case string(args[1]) != "default":
+		return replyWrongUser
+	}
+	return engine.OK
+}
+
+func (s *session) hello(args [][]byte) {
+	if s.refuseInMulti() {
+		return
+	}
+	if len(args) > 1 {
+		if outcome := s.negotiate(args[1], args[2:]); outcome.Kind == engine.KindError {
+			s.reply(outcome)
+			return
+		}
+	}
+	s.reply(engine.Map(
+		text("server"), text("holdout"),
+		text("version"), text(redisVersion),
+		text("proto"), engine.Integer(int64(s.version)),
+		text("id"), engine.Integer(s.id),
+		text("mode"), text("standalone"),
+		text("role"), text("master"),
+		text("modules"), engine.Array(),
+	))
+}
+
+func (s *session) negotiate(version []byte, options [][]byte) engine.Reply {
+	number, err := strconv.ParseInt(string(version), 10, 64)
+	if err != nil {
+		return engine.Error("ERR Protocol version is not an integer or out of range")
+	}
+	if number != int64(resp.Version2) && number != int64(resp.Version3) {
+		return engine.Error("NOPROTO unsupported protocol version")
+	}
+	for len(options) > 0 {
+		var outcome engine.Reply
+		switch option := lower(options[0]); {
+		case option == "auth" && len(options) >= 3:
+			outcome, options = s.auth(options[:3]), options[3:]
+		case option == "setname" && len(options) >= 2:
+			outcome, options = setLabel(&s.name, "Client names", options[1]), options[2:]
+		default:
+			outcome = engine.Error(fmt.Sprintf("ERR Syntax error in HELLO option '%.128s'", options[0]))
+		}
+		if outcome.Kind == engine.KindError {
+			return outcome
+		}
+	}
+	s.version = resp.Version(number)
+	return engine.OK
+}

@@ -1,0 +1,53 @@
+package gateway
+
+import "time"
+
+const (
+	minPatience = 250 * time.Millisecond
+	maxPatience = 4 * time.Second
+)
+
+// roundTrip follows how long answers take, to tell a lost request from a slow one.
+type roundTrip struct{ smoothed time.Duration }
+
+func (t *roundTrip) observe(sample time.Duration) { t.smoothed += (sample - t.smoothed) / 4 }
+
+// patience is how long to wait for an answer. It doubles with each wait in
+// vain, so that a link that is only slow does not fill with repeats.
+func (t *roundTrip) patience(timeouts int) time.Duration {
+	return min(max(3*t.smoothed, minPatience)<<min(timeouts, 4), maxPatience)
+}
+
+const (
+	gaugeEvery = 250 * time.Millisecond
+	// gaugeStreak samples must agree, so that neither a burst nor what piled up
+	// during a failover is taken for overload.
+	gaugeStreak = 4
+	// A queue this short is never overload.
+	gaugeFloor = 2 * maxQueued
+)
+
+// gauge detects a queue that moves, but too slowly. Left to grow, it would
+// spend all the cluster's work on commands that are about to pass their deadline.
+// A queue that stands still is an outage instead: its commands wait for a leader.
+type gauge struct {
+	answered int     // since the last sample
+	rate     float64 // answers a sample, smoothed
+	streak   int
+	limit    int
+}
+
+// sample is called every gaugeEvery, with the time in which the queue should drain.
+func (g *gauge) sample(queued int, drain time.Duration) {
+	g.rate += (float64(g.answered) - g.rate) / 2
+	g.limit = max(gaugeFloor, int(g.rate*float64(drain)/float64(gaugeEvery)))
+	// Half the limit, because refusing holds the queue just under the whole.
+	if g.answered > 0 && queued > g.limit/2 {
+		g.streak++
+	} else {
+		g.streak = 0
+	}
+	g.answered = 0
+}
+
+func (g *gauge) overloaded(queued int) bool { return g.streak >= gaugeStreak && queued >= g.limit }

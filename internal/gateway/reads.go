@@ -1,0 +1,240 @@
+package gateway
+
+import (
+	"math/rand/v2"
+	"time"
+
+	"holdout/internal/engine"
+	"holdout/internal/transport"
+	"holdout/internal/voting"
+	"holdout/internal/wire"
+)
+
+const (
+	windowAttempts = 4096
+	windowReads    = 64 << 10
+	// failurePause keeps a read that is refused from going round in a tight loop.
+	failurePause = 20 * time.Millisecond
+)
+
+// reads is the read path. The leader vouches for a position, the stores send
+// the records there, and the commands are evaluated here: nothing is logged.
+//
+// An attempt is never repeated. When one fails, its connections take back all
+// their reads and dispatch them afresh, which keeps them in order.
+type reads struct {
+	relay    *relay
+	waiting  queue[ticket]
+	attempts queue[attempt]
+	firstID  uint64 // random, so that an answer meant for an earlier start fits no attempt
+	commands int    // in attempts
+	gauge    gauge
+	trip     roundTrip
+	moved    time.Duration // the last answer that was not past the oldest attempt
+	failure  string        // why the last attempt failed, unless one has worked since
+}
+
+// attempt is one Read. The zero value is one that is over.
+type attempt struct {
+	tickets  []ticket
+	keys     [][]byte
+	records  engine.Records
+	at       voting.Index // of the records so far
+	sentAt   time.Duration
+	patience time.Duration
+	retryAt  time.Duration // set once it is known to have failed
+}
+
+// scan is a SCAN's request for a page of keys.
+type scan struct {
+	wire.Scan
+	page *wire.Fetched
+}
+
+func newReads(r *relay) *reads { return &reads{relay: r, firstID: rand.Uint64()} }
+
+func (s *reads) queued() int { return s.waiting.len() + s.commands }
+
+// flush sends what can be sent, and reports whether there was anything.
+func (s *reads) flush() (busy bool) {
+	for s.relay.leader.known() && s.attempts.len() < windowAttempts && s.commands < windowReads && s.dropLapsed() {
+		s.send()
+		busy = true
+	}
+	return busy
+}
+
+// dropLapsed reports whether a live read is left waiting.
+func (s *reads) dropLapsed() bool {
+	for s.waiting.len() > 0 && s.waiting.first().request() == nil {
+		s.waiting.pop()
+	}
+	return s.waiting.len() > 0
+}
+
+func (s *reads) send() {
+	read, count := wire.Read{ID: s.firstID + s.attempts.tail}, 1
+	if scan := s.waiting.first().request().scan; scan != nil {
+		read.Scan = &scan.Scan
+	} else {
+		commands := nextBatch(&s.waiting)
+		read.Keys, count = engine.Missing(commands, engine.Records(nil)), len(commands)
+	}
+	a := attempt{tickets: s.waiting.take(count), keys: read.Keys, sentAt: s.relay.now}
+	timeouts := 0
+	for _, t := range a.tickets {
+		timeouts = max(timeouts, t.pipeline.timeouts)
+	}
+	a.patience = s.trip.patience(timeouts)
+	if !s.relay.network.Send(s.relay.leader.log, transport.Reads, wire.Encode(&read)) {
+		s.fail(&a, "overload: the link to the leader is full")
+	}
+	s.attempts.push(a)
+	s.commands += count
+}
+
+func (s *reads) fail(a *attempt, why string) {
+	s.failure = why
+	if a.retryAt == 0 {
+		a.retryAt = s.relay.now + failurePause
+	}
+}
+
+func (s *reads) fetched(m *wire.Fetched) {
+	number := m.ID - s.firstID
+	if number <= s.attempts.head {
+		s.moved = s.relay.now
+	}
+	if number < s.attempts.head || number >= s.attempts.tail || s.attempts.at(number).tickets == nil {
+		return
+	}
+	switch a := s.attempts.at(number); {
+	case m.Failure != "":
+		s.fail(a, m.Failure)
+	case m.TooLarge:
+		s.tooLarge(a)
+	case !a.add(m):
+		s.fail(a, "the stores' answers do not fit together")
+	case len(a.records) == len(a.keys):
+		s.evaluate(a, m)
+	}
+	s.trim()
+}
+
+// add takes one store's records, unless they are of another position than the rest.
+func (a *attempt) add(m *wire.Fetched) bool {
+	if a.records == nil {
+		a.records, a.at = make(engine.Records, len(a.keys)), m.At
+	}
+	if a.keys == nil {
+		return len(m.Keys) == len(m.Values) // a scan
+	}
+	if m.At != a.at || len(m.Slots) != len(m.Values) {
+		return false
+	}
+	for i, slot := range m.Slots {
+		if int(slot) >= len(a.keys) {
+			return false
+		}
+		a.records[string(a.keys[slot])] = m.Values[i]
+	}
+	return true
+}
+
+func (s *reads) evaluate(a *attempt, last *wire.Fetched) {
+	s.trip.observe(s.relay.now - a.sentAt)
+	s.gauge.answered += len(a.tickets)
+	s.failure = ""
+	for _, t := range a.tickets {
+		r := t.request()
+		if r == nil {
+			continue
+		}
+		var reply engine.Reply
+		if r.scan != nil {
+			r.scan.page = last
+		} else {
+			reply = engine.Evaluate(r.command, a.records, last.Time)
+		}
+		r.at = a.at
+		t.pipeline.complete(r, reply)
+	}
+	s.end(a)
+}
+
+// tooLarge asks again a command at a time, to find whether any is too large by itself.
+func (s *reads) tooLarge(a *attempt) {
+	if r := a.tickets[0].request(); r != nil && len(a.tickets) == 1 && r.scan == nil {
+		r.at = a.tickets[0].pipeline.position
+		a.tickets[0].pipeline.complete(r, engine.ReplyTooLarge)
+		s.end(a)
+		return
+	} else if r != nil && r.scan != nil {
+		r.scan.Limit = max(1, r.scan.Limit/2)
+	}
+	for _, t := range a.tickets {
+		t.pipeline.expected = max(t.pipeline.expected, engine.MaxValueBytes)
+	}
+	s.retry(a, 0)
+}
+
+// retry ends an attempt, and counts that many timeouts against its connections.
+func (s *reads) retry(a *attempt, timeouts int) {
+	for _, t := range a.tickets {
+		if t.request() != nil {
+			t.pipeline.timeouts += timeouts
+			t.pipeline.rewind()
+			s.relay.counts.ReadRetries++
+		}
+	}
+	s.end(a)
+}
+
+func (s *reads) end(a *attempt) {
+	s.commands -= len(a.tickets)
+	*a = attempt{}
+}
+
+func (s *reads) trim() {
+	for s.attempts.len() > 0 && s.attempts.first().tickets == nil {
+		s.attempts.pop()
+	}
+}
+
+// tick retries what has failed. While answers to earlier attempts still come,
+// the link is slow and not lossy, and asking again would only make it slower.
+func (s *reads) tick() {
+	for n, now := s.attempts.head, s.relay.now; n < s.attempts.tail; n++ {
+		switch a := s.attempts.at(n); {
+		case a.tickets == nil:
+		case a.retryAt != 0 && now >= a.retryAt:
+			s.retry(a, 0)
+		case now >= max(a.sentAt, s.moved)+a.patience:
+			s.failure = "no store answered in time"
+			s.retry(a, 1)
+		}
+	}
+	s.trim()
+	s.dropLapsed()
+	s.waiting.shrink()
+}
+
+// follow turns to a new leader.
+func (s *reads) follow() {
+	for n := s.attempts.head; n < s.attempts.tail; n++ {
+		s.retry(s.attempts.at(n), 0)
+	}
+	s.trim()
+	s.hurry()
+}
+
+// hurry ends the long waits that grew while the leader was silent or refusing.
+func (s *reads) hurry() {
+	for n := s.attempts.head; n < s.attempts.tail; n++ {
+		a := s.attempts.at(n)
+		a.patience = min(a.patience, s.trip.patience(0))
+	}
+	for p := range s.relay.pipelines {
+		p.timeouts = 0
+	}
+}

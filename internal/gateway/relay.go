@@ -1,0 +1,285 @@
+package gateway
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"math"
+	"net"
+	"sync"
+	"time"
+
+	"holdout/internal/clock"
+	"holdout/internal/cluster"
+	"holdout/internal/transport"
+	"holdout/internal/wire"
+)
+
+const (
+	tickEvery = 10 * time.Millisecond
+	// flushGap is the least time between two batches. The first command after a
+	// pause leaves at once; under load, those of one gap share a batch.
+	flushGap = 500 * time.Microsecond
+	// deadlineMargin is how early a command is given up, so that the client has the answer in time.
+	deadlineMargin = 5 * tickEvery
+)
+
+// relay carries the commands of all connections to the cluster, and the replies
+// back. It is one state machine under one mutex, which is taken for a socket's
+// worth of commands or a frame's worth of replies, never for a single one of them.
+type relay struct {
+	network  *transport.Network
+	clock    clock.Clock
+	logger   *slog.Logger
+	limits   limits
+	deadline time.Duration
+	work     chan struct{} // there may be something to flush
+
+	mutex     sync.Mutex
+	now       time.Duration
+	stopBy    time.Duration // caps every deadline once the gateway is stopping
+	standings standings
+	leader    leader
+	last      leader // the last that was known
+	stream    *stream
+	reads     *reads
+	pipelines map[*pipeline]struct{}
+	touched   []*pipeline // to advance before the mutex is let go
+	woken     bool
+	helloAt   time.Duration
+	gaugeAt   time.Duration
+
+	waiting int // commands unanswered
+	held    int // their memory
+	unsent  int // the memory of replies that clients have not taken
+	counts  Counts
+}
+
+func newRelay(cfg Config, network *transport.Network) *relay {
+	deadline := cfg.Cluster.Settings.CommandDeadline
+	r := &relay{
+		network: network, clock: cfg.Clock, logger: cfg.Logger, limits: defaultLimits,
+		deadline:  max(deadline-deadlineMargin, deadline/2),
+		work:      make(chan struct{}, 1),
+		stopBy:    math.MaxInt64,
+		standings: newStandings(cfg.Cluster.Logs()),
+		pipelines: map[*pipeline]struct{}{},
+	}
+	r.stream, r.reads = newStream(r), newReads(r)
+	return r
+}
+
+func (r *relay) lock() {
+	r.mutex.Lock()
+	r.now = r.clock.Monotonic()
+}
+
+func (r *relay) unlock() {
+	for i := 0; i < len(r.touched); i++ { // advancing one may touch more
+		p := r.touched[i]
+		p.touched = false
+		p.advance()
+	}
+	clear(r.touched)
+	r.touched = r.touched[:0]
+	r.mutex.Unlock()
+}
+
+// locker lets a sync.Cond go through lock and unlock.
+type locker struct{ *relay }
+
+func (l locker) Lock() { l.lock() }
+
+func (l locker) Unlock() { l.unlock() }
+
+func (r *relay) touch(p *pipeline) {
+	if !p.touched {
+		p.touched = true
+		r.touched = append(r.touched, p)
+	}
+}
+
+func (r *relay) wake() {
+	if !r.woken {
+		r.woken = true
+		select {
+		case r.work <- struct{}{}:
+		default:
+		}
+	}
+}
+
+// attach returns nil if there are too many connections.
+func (r *relay) attach(socket net.Conn) *pipeline {
+	r.lock()
+	defer r.unlock()
+	if len(r.pipelines) >= r.limits.connections {
+		return nil
+	}
+	p := &pipeline{relay: r, socket: socket}
+	p.readerWake.L, p.writerWake.L = locker{r}, locker{r}
+	r.pipelines[p] = struct{}{}
+	return p
+}
+
+func (r *relay) detach(p *pipeline) {
+	r.lock()
+	defer r.unlock()
+	delete(r.pipelines, p)
+}
+
+// run sends batches and keeps time until ctx ends.
+func (r *relay) run(ctx context.Context) {
+	ticker := time.NewTicker(tickEvery)
+	defer ticker.Stop()
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-ticker.C:
+			r.tick()
+		case <-r.work:
+		}
+		if r.flush() {
+			time.Sleep(flushGap)
+		}
+	}
+}
+
+func (r *relay) flush() (busy bool) {
+	r.lock()
+	defer r.unlock()
+	r.woken = false
+	r.chooseLeader()
+	wrote, read := r.stream.flush(), r.reads.flush()
+	return wrote || read
+}
+
+func (r *relay) tick() {
+	r.lock()
+	defer r.unlock()
+	r.chooseLeader()
+	if r.now >= r.helloAt {
+		r.helloAt = r.now + helloEvery
+		hello := wire.Encode(&wire.Hello{})
+		for _, s := range r.standings {
+			r.network.Send(s.log, transport.Control, hello)
+		}
+	}
+	if r.now >= r.gaugeAt {
+		r.gaugeAt = r.now + gaugeEvery
+		r.sampleLoad()
+	}
+	for p := range r.pipelines {
+		if p.requests.len() > 0 {
+			p.expire()
+			r.touch(p) // room may have come with time, or from other connections
+		} else if p.out.bytes > 0 {
+			r.touch(p)
+		}
+	}
+	r.stream.tick()
+	r.reads.tick()
+}
+
+func (r *relay) sampleLoad() {
+	r.stream.gauge.sample(r.stream.queued(), r.deadline/4)
+	r.reads.gauge.sample(r.reads.queued(), r.deadline/4)
+	for p := range r.pipelines {
+		p.requests.shrink()
+	}
+}
+
+func (r *relay) receive(from cluster.Process, frame []byte) {
+	message, err := wire.Decode(frame)
+	if err != nil {
+		r.logger.Warn("dropping a frame", "from", from, "error", err)
+		return
+	}
+	r.lock()
+	defer r.unlock()
+	switch m := message.(type) {
+	case *wire.Standing:
+		r.standings.hear(from, *m, r.now)
+		r.chooseLeader()
+		if from == r.leader.log {
+			r.stream.echoed(m.Echo)
+		}
+	case *wire.Registered:
+		r.stream.registered(m)
+	case *wire.Replies:
+		r.stream.replied(m)
+	case *wire.Fetched:
+		r.reads.fetched(m)
+	}
+	if r.stream.waiting.len()+r.reads.waiting.len() > 0 || r.stream.again < r.stream.sent.tail {
+		r.wake()
+	}
+}
+
+func (r *relay) chooseLeader() {
+	before := r.leader
+	r.leader = r.standings.leader(r.now)
+	switch {
+	case r.leader == before:
+	case !r.leader.known():
+		r.logger.Warn("lost the leader", "site", before.log.Place(), "reason", r.standings.whyLeaderless(r.now))
+	case r.leader.log != r.last.log || r.leader.term != r.last.term:
+		r.logger.Info("following a new leader", "site", r.leader.log.Place(), "term", r.leader.term)
+		r.last = r.leader
+		r.stream.follow()
+		r.reads.follow()
+	case r.leader.takesWrites():
+		r.stream.hurry()
+		r.reads.hurry()
+	}
+}
+
+// obstacle says why a write could not be acknowledged now, or is empty.
+func (r *relay) obstacle() string {
+	site := r.leader.log.Place()
+	switch {
+	case r.stopping():
+		return "the gateway is stopping"
+	case !r.leader.known():
+		return r.standings.whyLeaderless(r.now)
+	case r.leader.refusal != "":
+		return fmt.Sprintf("no safe leader; %s says: %s", site, r.leader.refusal)
+	case !r.stream.open:
+		return fmt.Sprintf("the leader, %s, has not yet given this gateway a stream", site)
+	case r.stream.stalled():
+		return fmt.Sprintf("the leader, %s, is heard but does not answer writes", site)
+	}
+	return ""
+}
+
+func (r *relay) stopping() bool { return r.stopBy != math.MaxInt64 }
+
+func (r *relay) whyLate(late *request) string {
+	if late.reading && r.reads.failure != "" && r.leader.known() && !r.stopping() {
+		return "the read failed: " + r.reads.failure
+	}
+	if obstacle := r.obstacle(); obstacle != "" {
+		return obstacle
+	}
+	return fmt.Sprintf("overload or a slow link: the leader, %s, did not answer in time", r.leader.log.Place())
+}
+
+// stopReading has every connection end once it has answered what it has read.
+func (r *relay) stopReading(grace time.Duration) {
+	r.lock()
+	defer r.unlock()
+	r.stopBy = r.now + grace
+	for p := range r.pipelines {
+		p.socket.SetReadDeadline(longAgo) // fails only if it is closed already
+	}
+}
+
+func (r *relay) disconnectAll() {
+	r.lock()
+	defer r.unlock()
+	r.stopBy = r.now
+	for p := range r.pipelines {
+		p.disconnect()
+	}
+}

@@ -1,0 +1,78 @@
+package gateway
+
+import (
+	"time"
+
+	"holdout/internal/engine"
+	"holdout/internal/resp"
+	"holdout/internal/voting"
+)
+
+// request is one command of a client, from its arrival to its reply.
+type request struct {
+	// One of these three says what is asked.
+	command engine.Command
+	scan    *scan
+	text    []byte // the finished reply to a command that needs no cluster
+
+	// render, if set, replaces the plain rendering of the command's reply.
+	render   func(out []byte, reply engine.Reply) []byte
+	version  resp.Version
+	write    bool
+	bytes    int // of its arguments
+	deadline time.Duration
+
+	sent    bool // a batch that holds it has left the gateway
+	reading bool // it is on the read path
+	done    bool
+	reply   engine.Reply
+	at      voting.Index // where the read path found the reply
+}
+
+// ticket is how a batch or a read refers to a request. It lapses when the
+// request is answered or taken back, so nothing need ever be called off.
+type ticket struct {
+	pipeline *pipeline
+	number   uint64
+	epoch    uint32
+	write    bool
+}
+
+// request is nil once the ticket has lapsed.
+func (t ticket) request() *request {
+	if p := t.pipeline; t.epoch == p.epoch && t.number >= p.requests.head {
+		return p.requests.at(t.number)
+	}
+	return nil
+}
+
+// resolve notes that the stream will not execute the ticket's command from now on.
+func (t ticket) resolve() {
+	p := t.pipeline
+	if t.epoch == p.epoch {
+		p.streamed--
+		if t.write {
+			p.writes--
+		}
+		p.relay.touch(p)
+	}
+}
+
+const (
+	maxBatchCommands = 1024
+	maxBatchBytes    = 256 << 10 // of commands and their likely replies; passed by at most one command
+)
+
+// nextBatch lists the first waiting commands, as many as should travel together.
+func nextBatch(waiting *queue[ticket]) []engine.Command {
+	commands := make([]engine.Command, 0, min(waiting.len(), maxBatchCommands))
+	for n, size := waiting.head, 0; len(commands) < cap(commands) && size < maxBatchBytes; n++ {
+		t := waiting.at(n)
+		r := t.request()
+		if r == nil || r.scan != nil {
+			break
+		}
+		commands, size = append(commands, r.command), size+max(r.bytes, t.pipeline.expected)
+	}
+	return commands
+}

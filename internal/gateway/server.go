@@ -1,0 +1,120 @@
+// Package gateway is Holdout's Redis front end. It keeps nothing on disk.
+//
+// A session (session.go) answers what concerns only its connection, and turns
+// the rest into requests. The connection's pipeline (pipeline.go) keeps those
+// in order, and sends each by one of two paths that all connections share: the
+// stream (stream.go), which has the leader execute a command exactly once, or
+// the read path (reads.go), which fetches records and evaluates them here.
+// Both ride out lost messages and changes of leader, until the deadline.
+package gateway
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"holdout/internal/clock"
+	"holdout/internal/cluster"
+	"holdout/internal/folder"
+	"holdout/internal/resp"
+	"holdout/internal/transport"
+)
+
+const (
+	// A stopping gateway waits stopGrace for the cluster's replies, and then
+	// deliveryGrace for clients to take theirs.
+	stopGrace     = 2 * time.Second
+	deliveryGrace = time.Second
+	acceptPause   = 100 * time.Millisecond
+)
+
+// Config says which gateway of which cluster to run.
+type Config struct {
+	Cluster *cluster.Cluster
+	Self    cluster.Process
+	Dir     string
+	Clock   clock.Clock
+	Logger  *slog.Logger
+}
+
+// Server is one entry point's gateway.
+type Server struct {
+	cfg        Config
+	folder     *folder.Folder
+	listener   net.Listener
+	relay      *relay
+	started    time.Duration
+	assembling atomic.Int64 // see limits.assembling
+}
+
+// Open locks the folder and binds the ports.
+func Open(cfg Config) (*Server, error) {
+	entry, ok := cfg.Cluster.Entry(cfg.Self.Place())
+	if !ok || cfg.Self.Role() != cluster.RoleGateway {
+		return nil, fmt.Errorf("%s is not a gateway of cluster %s", cfg.Self, cfg.Cluster.Name)
+	}
+	dir, err := folder.Open(cfg.Dir, cfg.Cluster.ID, cfg.Self)
+	if err != nil {
+		return nil, err
+	}
+	listener, err := net.Listen("tcp", entry.Client)
+	if err != nil {
+		return nil, errors.Join(fmt.Errorf("listening for clients: %w", err), dir.Close())
+	}
+	network, err := transport.Listen(cfg.Cluster, cfg.Self, cfg.Clock, cfg.Logger)
+	if err != nil {
+		return nil, errors.Join(err, listener.Close(), dir.Close())
+	}
+	return &Server{cfg: cfg, folder: dir, listener: listener, relay: newRelay(cfg, network), started: cfg.Clock.Monotonic()}, nil
+}
+
+// Run serves clients until ctx ends. Then it answers the commands that it has read, and closes all.
+func (s *Server) Run(ctx context.Context) error {
+	relayCtx, stopRelay := context.WithCancel(context.WithoutCancel(ctx))
+	var relay, connections sync.WaitGroup
+	s.relay.network.Serve(s.relay.receive)
+	relay.Go(func() { s.relay.run(relayCtx) })
+
+	defer context.AfterFunc(ctx, func() { s.listener.Close() })()
+	s.accept(&connections)
+
+	s.relay.stopReading(stopGrace)
+	impatience := time.AfterFunc(stopGrace+deliveryGrace, s.relay.disconnectAll)
+	connections.Wait()
+	impatience.Stop()
+	stopRelay()
+	relay.Wait()
+	return errors.Join(s.relay.network.Close(), s.folder.Close())
+}
+
+// accept returns when the listener is closed.
+func (s *Server) accept(connections *sync.WaitGroup) {
+	for id := int64(1); ; id++ {
+		socket, err := s.listener.Accept()
+		if errors.Is(err, net.ErrClosed) {
+			return
+		}
+		if err != nil { // out of file descriptors, most likely, which passes
+			s.cfg.Logger.Warn("cannot accept a client", "error", err)
+			time.Sleep(acceptPause)
+			continue
+		}
+		p := s.relay.attach(socket)
+		if p == nil {
+			// Cannot block: a new socket's buffer is empty.
+			socket.Write(resp.AppendError(nil, "ERR max number of clients reached"))
+			socket.Close()
+			continue
+		}
+		connections.Go(func() {
+			defer s.relay.detach(p)
+			c := &connection{socket: socket, relay: s.relay, pipeline: p}
+			c.serve(newSession(s, c, id))
+		})
+	}
+}

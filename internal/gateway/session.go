@@ -1,0 +1,141 @@
+package gateway
+
+import (
+	"strings"
+
+	"holdout/internal/engine"
+	"holdout/internal/resp"
+	"holdout/internal/wire"
+)
+
+// freeAssemblyBytes of each session's memory are outside the shared limit, so
+// that clients which stall in large commands cannot keep small ones out.
+const freeAssemblyBytes = 64 << 10
+
+const errAssembly = "UNAVAILABLE overload: the gateway has no memory for so large a command now; try again"
+
+// session is the state of the Redis protocol on one connection. Only the
+// connection's reading goroutine touches it.
+type session struct {
+	server     *Server
+	connection *connection
+	id         int64
+	version    resp.Version
+	quit       bool
+
+	name, library, libraryVersion string
+
+	transaction transaction
+	charged     int // of server.assembling
+}
+
+func newSession(server *Server, c *connection, id int64) *session {
+	return &session{server: server, connection: c, id: id, version: resp.Version2}
+}
+
+func (s *session) limits() resp.Limits {
+	return resp.Limits{
+		Arguments:     3*engine.MaxWeight + 16, // a leg has three; the engine words the exact limit
+		ArgumentBytes: engine.MaxValueBytes,
+		CommandBytes:  engine.MaxBytes + 1<<20,
+		Afford:        func(bytes int) bool { return s.charge(s.transaction.memory() + bytes) },
+	}
+}
+
+// charge sets the session's share of the memory for assembling commands, unless there is not that much.
+func (s *session) charge(bytes int) bool {
+	more := max(0, bytes-freeAssemblyBytes) - s.charged
+	if more == 0 {
+		return true
+	}
+	if total := s.server.assembling.Add(int64(more)); more > 0 && total > int64(s.server.relay.limits.assembling) {
+		s.server.assembling.Add(int64(-more))
+		return false
+	}
+	s.charged += more
+	return true
+}
+
+// settleMemory gives back what reading the last command took.
+func (s *session) settleMemory() { s.charge(s.transaction.memory()) }
+
+func (s *session) close() { s.charge(0) }
+
+func (s *session) handle(args [][]byte) {
+	if local, ok := findLocal(args[0]); ok {
+		s.handleLocal(local, args)
+		return
+	}
+	switch command, err := engine.Parse(args); {
+	case err != nil:
+		s.reject(err.Error())
+	case s.transaction.open:
+		s.enqueue(command)
+	default:
+		s.forward(command, nil)
+	}
+}
+
+func (s *session) handleLocal(local *localCommand, args [][]byte) {
+	switch {
+	case len(args) != local.arity && (local.arity > 0 || len(args) < -local.arity):
+		s.reject(engine.WrongArity(local.name).Error())
+	case local.act != nil:
+		local.act(s, args)
+	case s.transaction.open:
+		s.enqueue(engine.Constant(local.reply(s, args)))
+	default:
+		s.reply(local.reply(s, args))
+	}
+}
+
+// forward sends a command to the cluster, unless its reply is known already.
+func (s *session) forward(command engine.Command, render func([]byte, engine.Reply) []byte) {
+	if reply, ok := command.Constant(); ok {
+		s.reply(reply)
+		return
+	}
+	s.connection.stage(request{command: command, render: render, version: s.version, write: !command.ReadOnly(), bytes: command.Size()})
+}
+
+func (s *session) reply(reply engine.Reply) { s.answer(s.version.AppendReply(nil, reply)) }
+
+func (s *session) answer(text []byte) { s.connection.stage(request{text: text, bytes: len(text)}) }
+
+// reject answers a command that could not even be queued, which dooms an open MULTI.
+func (s *session) reject(text string) {
+	s.transaction.doom()
+	s.answer(resp.AppendError(nil, text))
+}
+
+// scan fetches one page. Its cursor is a key hash: the stores keep keys in that
+// order, so a cursor means the same on every gateway, copy and number of stores.
+//
+// It waits for the page, to match the pattern outside the relay's mutex.
+func (s *session) scan(args [][]byte) {
+	if s.refuseInMulti() {
+		return
+	}
+	options, err := engine.ParseScan(args)
+	if err != nil {
+		s.reject(err.Error())
+		return
+	}
+	asked := &scan{Scan: wire.Scan{From: options.Cursor, Limit: options.Count}}
+	s.connection.stage(request{scan: asked})
+	s.connection.await(s.connection.count - 1)
+	if page := asked.page; page != nil {
+		s.reply(options.Reply(page.Next, page.Keys, page.Values, page.Time))
+	}
+}
+
+func (s *session) refuseInMulti() bool {
+	if s.transaction.open {
+		s.reject("ERR Command not allowed inside a transaction")
+	}
+	return s.transaction.open
+}
+
+func lower(arg []byte) string { return strings.ToLower(string(arg)) }
+
+func text(s string) engine.Reply { return engine.Bulk([]byte(s)) }

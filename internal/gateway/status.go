@@ -1,0 +1,45 @@
+package gateway
+
+import "holdout/internal/voting"
+
+// Status is what a gateway knows of itself and of the leader.
+type Status struct {
+	Entry    string      `json:"entry"`
+	Writable bool        `json:"writable"`         // a write could be acknowledged through this gateway now
+	Reason   string      `json:"reason,omitempty"` // why not
+	Leader   string      `json:"leader"`           // the site that it hears leading, or ""
+	Term     voting.Term `json:"term"`
+
+	Connections int    `json:"connections"`
+	Waiting     int    `json:"waiting"`      // commands read and not yet answered
+	HeldBytes   int64  `json:"held_bytes"`   // their memory
+	UnsentBytes int64  `json:"unsent_bytes"` // replies that clients have not taken
+	Counts      Counts `json:"counts"`
+}
+
+// Counts are totals since the gateway started.
+type Counts struct {
+	Commands    uint64 `json:"commands"`
+	Unavailable uint64 `json:"unavailable"` // at their deadline
+	Overloaded  uint64 `json:"overloaded"`  // UNAVAILABLE at once
+	Unknown     uint64 `json:"unknown"`
+	Batches     uint64 `json:"batches"`
+	Resends     uint64 `json:"resends"` // of batches
+	ReadRetries uint64 `json:"read_retries"`
+	Evictions   uint64 `json:"evictions"` // connections closed for not reading their replies
+}
+
+// Status is safe to call at any time.
+func (s *Server) Status() Status {
+	r := s.relay
+	r.lock()
+	defer r.unlock()
+	r.chooseLeader()
+	reason := r.obstacle()
+	return Status{
+		Entry: s.cfg.Self.Place(), Writable: reason == "", Reason: reason,
+		Leader: r.leader.log.Place(), Term: r.leader.term,
+		Connections: len(r.pipelines), Waiting: r.waiting,
+		HeldBytes: int64(r.held), UnsentBytes: int64(r.unsent), Counts: r.counts,
+	}
+}

@@ -1,0 +1,266 @@
+package gateway
+
+import (
+	"math/rand/v2"
+	"time"
+
+	"holdout/internal/engine"
+	"holdout/internal/transport"
+	"holdout/internal/wire"
+)
+
+const (
+	// The window bounds what is sent and unanswered. Commands beyond it stay
+	// here, where they can still be refused with certainty.
+	windowBatches  = 2048
+	windowCommands = 32 << 10
+	windowBytes    = 8 << 20
+
+	// An idle stream sends an empty batch this often, to confirm its last
+	// replies and to keep from being forgotten.
+	keepAliveEvery = 5 * time.Second
+	// A stream unheard for this long may have been forgotten. It finds out with
+	// an empty batch, because one with writes could only be answered UNKNOWN.
+	staleAfter = 3 * keepAliveEvery
+
+	stallAfter = 2 * time.Second
+)
+
+// stream gets commands executed exactly once, in order. It numbers batches; the
+// leader runs each only right after the one before, and answers a repeat from
+// its record. So a batch can be sent again at will, to any leader.
+type stream struct {
+	relay    *relay
+	waiting  queue[ticket] // never sent
+	gauge    gauge
+	trip     roundTrip
+	nonce    uint64
+	id       engine.StreamID
+	open     bool          // id is registered
+	heard    time.Duration // the last answer
+	probeAt  time.Duration // when to suspect a loss, unless something is answered
+	probes   uint64        // sent so far
+	outdated uint64        // probes up to this one say nothing of the present wait
+	losses   int           // in a row
+
+	sent     queue[batch] // item n is batch n+1, so head is the number confirmed
+	commands int          // in sent
+	bytes    int          // in sent
+	again    uint64       // the items from here on are to be sent again
+}
+
+type batch struct {
+	frame    []byte
+	tickets  []ticket
+	deadline time.Duration // the last of its commands'
+	sentAt   time.Duration
+	repeated bool
+	emptied  bool
+	answer   *wire.Replies // if it came before that of an earlier batch
+}
+
+func newStream(r *relay) *stream { return &stream{relay: r, nonce: rand.Uint64()} }
+
+func (s *stream) queued() int { return s.waiting.len() + s.commands }
+
+// flush sends what can be sent, and reports whether there was anything.
+func (s *stream) flush() (busy bool) {
+	if !s.open || !s.relay.leader.known() {
+		return false
+	}
+	for s.again < s.sent.tail && s.repeat(s.sent.at(s.again)) {
+		s.again++
+	}
+	for s.mayStartBatch() && s.relay.now-s.heard < staleAfter && s.dropLapsed() && s.send(nextBatch(&s.waiting)) {
+		busy = true
+	}
+	return busy
+}
+
+// mayStartBatch holds writes back unless they could be acknowledged: one that
+// never left can be answered UNAVAILABLE, and one that did only UNKNOWN.
+func (s *stream) mayStartBatch() bool {
+	return s.open && s.relay.leader.takesWrites() && s.again == s.sent.tail &&
+		s.sent.len() < windowBatches && s.commands < windowCommands && s.bytes < windowBytes
+}
+
+// dropLapsed reports whether a live command is left waiting.
+func (s *stream) dropLapsed() bool {
+	for s.waiting.len() > 0 && s.waiting.first().request() == nil {
+		s.waiting.first().resolve()
+		s.waiting.pop()
+	}
+	return s.waiting.len() > 0
+}
+
+// send makes the next batch of the first waiting commands, unless the network will not take it.
+func (s *stream) send(commands []engine.Command) bool {
+	b := batch{frame: s.encode(s.sent.tail+1, commands), sentAt: s.relay.now}
+	if !s.relay.network.Send(s.relay.leader.log, transport.Bulk, b.frame) {
+		return false
+	}
+	b.tickets = s.waiting.take(len(commands))
+	for _, t := range b.tickets {
+		r := t.request()
+		r.sent, b.deadline = true, max(b.deadline, r.deadline)
+	}
+	s.sent.push(b)
+	s.again, s.commands, s.bytes = s.sent.tail, s.commands+len(commands), s.bytes+len(b.frame)
+	s.relay.counts.Batches++
+	if s.sent.len() == 1 {
+		s.startWaiting()
+	}
+	return true
+}
+
+func (s *stream) encode(number uint64, commands []engine.Command) []byte {
+	return wire.Encode(&wire.Batch{Stream: s.id, Number: number, Confirmed: s.sent.head, Commands: commands})
+}
+
+func (s *stream) repeat(b *batch) bool {
+	if b.answer != nil {
+		return true
+	}
+	if !s.relay.network.Send(s.relay.leader.log, transport.Bulk, b.frame) {
+		return false
+	}
+	b.repeated = true
+	s.relay.counts.Resends++
+	return true
+}
+
+// startWaiting begins the wait for the oldest unanswered request.
+func (s *stream) startWaiting() {
+	s.probeAt, s.outdated = s.relay.now+s.trip.patience(s.losses), s.probes
+}
+
+func (s *stream) expectsAnswer() bool { return !s.open || s.sent.len() > 0 }
+
+// stalled reports a leader that has left the oldest batch unanswered for long.
+func (s *stream) stalled() bool {
+	return s.sent.len() > 0 && s.relay.now-max(s.heard, s.sent.first().sentAt) > stallAfter
+}
+
+// probe sends a few bytes after the unanswered batches. Sending those again on
+// a mere timeout would fill a slow link with repeats, which cause more timeouts.
+func (s *stream) probe() {
+	s.probes++
+	s.probeAt = s.relay.now + minPatience
+	s.relay.network.Send(s.relay.leader.log, transport.Bulk, wire.Encode(&wire.Hello{Echo: s.probes}))
+}
+
+// echoed takes a probe that went there and back while nothing was answered.
+func (s *stream) echoed(probe uint64) {
+	if probe > s.outdated && probe <= s.probes && s.expectsAnswer() {
+		s.losses++
+		s.startOver()
+	}
+}
+
+// follow turns to a new leader, which has none of the unanswered batches.
+func (s *stream) follow() {
+	s.losses = 0
+	s.startOver()
+}
+
+// startOver sends the registration again, or has flush send the batches again:
+// all of them, since the leader drops any that comes before its turn.
+func (s *stream) startOver() {
+	if !s.open {
+		s.relay.network.Send(s.relay.leader.log, transport.Bulk, wire.Encode(&wire.Register{Nonce: s.nonce}))
+	}
+	s.again = s.sent.head
+	s.startWaiting()
+}
+
+// hurry ends the long waits that grew while the leader was silent or refusing.
+func (s *stream) hurry() {
+	s.losses = 0
+	s.probeAt = min(s.probeAt, s.relay.now+s.trip.patience(0))
+}
+
+func (s *stream) tick() {
+	s.dropLapsed()
+	s.emptyExpired()
+	s.waiting.shrink()
+	switch now := s.relay.now; {
+	case !s.relay.leader.known():
+	case s.expectsAnswer() && now >= s.probeAt:
+		s.probe()
+	case !s.expectsAnswer() && now-s.heard >= keepAliveEvery && s.mayStartBatch():
+		s.send(nil)
+	}
+}
+
+// emptyExpired drops the commands of batches that nobody waits for any more.
+// Their numbers must still be used, and whichever form comes first is the one
+// that executes: that is how an UNKNOWN write is kept before all later commands.
+func (s *stream) emptyExpired() {
+	for n := s.sent.head; n < s.sent.tail && s.sent.at(n).deadline <= s.relay.now; n++ {
+		if b := s.sent.at(n); !b.emptied {
+			s.bytes -= len(b.frame)
+			b.frame, b.emptied = s.encode(n+1, nil), true
+			s.bytes += len(b.frame)
+		}
+	}
+}
+
+func (s *stream) registered(m *wire.Registered) {
+	if !s.open && m.Nonce == s.nonce {
+		s.id, s.open, s.heard, s.losses = m.Stream, true, s.relay.now, 0
+	}
+}
+
+// replied delivers answers in the order of their batches, whatever order they come in.
+func (s *stream) replied(m *wire.Replies) {
+	if !s.open || m.Stream != s.id {
+		return
+	}
+	if m.Forgotten {
+		s.forgotten()
+		return
+	}
+	if m.Number <= s.sent.head || m.Number > s.sent.tail {
+		return
+	}
+	s.sent.at(m.Number - 1).answer = m
+	for s.sent.len() > 0 && s.sent.first().answer != nil {
+		b := s.sent.first()
+		if !b.repeated { // or else it is unclear which sending was answered
+			s.trip.observe(s.relay.now - b.sentAt)
+		}
+		s.heard, s.losses = s.relay.now, 0
+		s.gauge.answered += len(b.tickets)
+		s.retire(b.answer.Replies)
+		s.startWaiting()
+	}
+}
+
+// forgotten starts a new stream. What was sent on the old one will not execute
+// from now on, but may have before, and the record of that is gone.
+func (s *stream) forgotten() {
+	s.relay.logger.Warn("the cluster has forgotten this gateway's stream; starting another", "unanswered", s.commands)
+	for s.sent.len() > 0 {
+		s.retire(nil)
+	}
+	s.again, s.sent, s.open, s.nonce = 0, queue[batch]{}, false, rand.Uint64()
+	if s.relay.leader.known() {
+		s.follow()
+	}
+}
+
+// retire resolves the oldest batch, with replies if it has one for each command.
+func (s *stream) retire(replies []engine.Reply) {
+	b := s.sent.first()
+	for i, t := range b.tickets {
+		t.resolve()
+		if r := t.request(); r != nil && len(replies) == len(b.tickets) {
+			t.pipeline.complete(r, replies[i])
+		} else if r != nil {
+			t.pipeline.giveUp(r, "the cluster no longer has the reply")
+		}
+	}
+	s.commands, s.bytes = s.commands-len(b.tickets), s.bytes-len(b.frame)
+	s.sent.pop()
+	s.again = max(s.again, s.sent.head)
+}

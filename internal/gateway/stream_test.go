@@ -1,0 +1,243 @@
+package gateway
+
+import (
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"strconv"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"holdout/internal/cluster"
+	"holdout/internal/engine"
+	"holdout/internal/wire"
+)
+
+func commandsIn(batches []*wire.Batch) (count int) {
+	for _, b := range batches {
+		count += len(b.Commands)
+	}
+	return count
+}
+
+func TestFailoverAppliesEachWriteOnce(t *testing.T) {
+	w := newWorld(t)
+	c := w.connect()
+	w.direct(every[*wire.Replies](hold))
+	c.send("INCR n", "INCR n") // executed, but the leader dies before it answers
+	w.await("execution", func() bool { return commandsIn(seen[*wire.Batch](w)) >= 2 })
+	w.direct(func(p parcel) fate {
+		if p.peer == "ash/log" {
+			return drop
+		}
+		return pass
+	})
+	c.send("INCR n") // lost on the way, or never sent
+	w.await("the silence to be noticed", func() bool { return w.server.Status().Leader == "" })
+	c.send("INCR n")
+	w.do(func() { w.leader, w.term = "chi/log", 2 })
+	c.expect("1", "2", "3", "4")
+	w.release() // the old leader's replies turn up after all
+	c.send("INCR n", "GET n").expect("5", "5")
+}
+
+func TestLossAndChangesOfLeaderKeepOrder(t *testing.T) {
+	w := newWorld(t)
+	random := rand.New(rand.NewPCG(1, 2))
+	w.direct(func(p parcel) fate {
+		switch p.message.(type) {
+		case *wire.Batch, *wire.Replies, *wire.Read, *wire.Fetched:
+			if random.IntN(40) == 0 {
+				w.leader, w.term = []cluster.Process{"ash/log", "chi/log"}[w.term%2], w.term+1
+			}
+			if random.IntN(12) == 0 {
+				return drop
+			}
+		}
+		return pass
+	})
+	var clients sync.WaitGroup
+	for id := range 8 {
+		c, key, random := w.connect(), strconv.Itoa(id), rand.New(rand.NewPCG(3, uint64(id)))
+		clients.Go(func() {
+			c.send("SET " + key + " 0").expect("OK")
+			var due []string
+			for n, step := 0, 0; step < 120; step++ {
+				if random.IntN(4) == 0 {
+					n++
+					c.send("INCR " + key)
+				} else {
+					c.send("GET " + key)
+				}
+				if due = append(due, strconv.Itoa(n)); random.IntN(8) == 0 {
+					taken := random.IntN(len(due) + 1)
+					c.expect(due[:taken]...)
+					due = due[taken:]
+				}
+			}
+			c.expect(due...)
+		})
+	}
+	clients.Wait()
+}
+
+func TestLostBatchIsSentAgain(t *testing.T) {
+	for name, script := range map[string]func(parcel) fate{"batch": every[*wire.Batch](hold), "replies": every[*wire.Replies](hold)} {
+		t.Run(name, func(t *testing.T) {
+			w := newWorld(t)
+			w.direct(script)
+			c := w.connect().send("INCR n")
+			w.awaitHeld(1)
+			w.direct(nil)
+			c.send("INCR n").expect("1", "2")
+		})
+	}
+}
+
+func TestSlowLinkGetsNoRepeats(t *testing.T) {
+	w := newWorld(t)
+	w.direct(func(p parcel) fate { // all on the Bulk lane is held up
+		if hello, ok := p.message.(*wire.Hello); ok && hello.Echo != 0 {
+			return hold
+		}
+		return every[*wire.Batch](hold)(p)
+	})
+	c := w.connect().send("INCR n")
+	w.awaitHeld(4) // the batch, and three probes
+	w.release()
+	c.expect("1")
+	c.send("INCR n").expect("2")
+	if sent := commandsIn(seen[*wire.Batch](w)); sent != 2 {
+		t.Fatalf("2 commands were sent %d times", sent)
+	}
+}
+
+func TestWriteWithoutLeaderIsRefusedWithCertainty(t *testing.T) {
+	for name, leader := range map[string]cluster.Process{"nobody leads": "", "the leader refuses": "ash/log"} {
+		t.Run(name, func(t *testing.T) {
+			w := newWorld(t)
+			w.do(func() { w.leader, w.refusal = leader, "start dal or sjc" })
+			explained := func() bool {
+				s := w.server.Status()
+				return !s.Writable && strings.Contains(s.Reason, "start dal or sjc")
+			}
+			w.await("the reason", explained)
+			c := w.connect().send("INCR n", "GET n", "PING")
+			w.awaitWaiting(3)
+			w.server.relay.age(w.server.relay.deadline)
+			if got := c.read(); !strings.HasPrefix(got, "-UNAVAILABLE no safe leader") || !strings.Contains(got, "start dal or sjc") {
+				t.Fatalf("got %q", got)
+			}
+			c.expect("-UNAVAILABLE...", "PONG")
+			w.do(func() { w.leader, w.refusal = "ash/log", "" })
+			c.send("INCR n").expect("1")
+		})
+	}
+}
+
+// age brings deadlines forward. A jump of the clock would also silence the logs.
+func (r *relay) age(d time.Duration) {
+	r.lock()
+	defer r.unlock()
+	for p := range r.pipelines {
+		for n := p.requests.head; n < p.requests.tail; n++ {
+			p.requests.at(n).deadline -= d
+		}
+	}
+}
+
+// unknownWrite has a SET answered UNKNOWN, while its batch is held on the way.
+func unknownWrite(t *testing.T) (*world, *client) {
+	w := newWorld(t)
+	w.direct(every[*wire.Batch](hold))
+	c := w.connect().send("SET k late")
+	w.awaitHeld(1)
+	w.passDeadline()
+	c.expect("-UNKNOWN...")
+	return w, c
+}
+
+func TestUnknownWriteNeverFollowsALaterCommand(t *testing.T) {
+	for _, later := range []struct{ command, reply, final string }{
+		{"SET k later", "OK", "later"},
+		{"GET k", "nil", "nil"},
+		{"SCAN 0", "[0 []]", "nil"},
+	} {
+		t.Run(later.command, func(t *testing.T) {
+			w, c := unknownWrite(t)
+			w.direct(func(p parcel) fate {
+				if b, ok := p.message.(*wire.Batch); ok && b.Number == 1 && len(b.Commands) > 0 {
+					return hold
+				}
+				return pass
+			})
+			c.send(later.command).expect(later.reply)
+			w.release() // the write arrives at last
+			c.send("GET k").expect(later.final)
+		})
+	}
+}
+
+func TestReadWaitsBehindAnUnknownWriteThatDoesTakeEffect(t *testing.T) {
+	w, c := unknownWrite(t)
+	c.send("GET k")
+	w.awaitWaiting(1)
+	w.awaitHeld(2)
+	w.release()
+	c.expect("late")
+}
+
+func TestForgottenStreamIsReplaced(t *testing.T) {
+	w := newWorld(t)
+	c := w.connect()
+	c.send("INCR n").expect("1")
+	w.do(w.forgetStreams)
+	c.send("INCR n").expect("-UNKNOWN...")
+	c.send("INCR n").expect("2")
+}
+
+func TestLongSilenceCostsNoWrite(t *testing.T) {
+	w := newWorld(t)
+	w.do(w.forgetStreams)
+	w.clock.jump(engine.StreamLife)
+	w.connect().send("INCR n").expect("1")
+}
+
+func (w *world) forgetStreams() {
+	maps.DeleteFunc(w.history.versions, func(key string, _ []version) bool { return key[0] == engine.NamespaceStream })
+}
+
+func TestIdleStreamConfirmsItsReplies(t *testing.T) {
+	w := newWorld(t)
+	w.connect().send("INCR n").expect("1")
+	w.clock.jump(keepAliveEvery)
+	w.await("a confirmation", func() bool {
+		return slices.ContainsFunc(seen[*wire.Batch](w), func(b *wire.Batch) bool { return b.Confirmed >= 1 })
+	})
+}
+
+func TestStoppingGatewayAnswersWhatItHasRead(t *testing.T) {
+	w := newWorld(t)
+	w.direct(every[*wire.Replies](hold))
+	c := w.connect().send("INCR n", "GET n")
+	w.awaitWaiting(2)
+	w.stop()
+	w.await("the stop", func() bool { return strings.Contains(w.server.Status().Reason, "stopping") })
+	w.release()
+	c.expect("1", "1")
+	c.expectClosed()
+}
+
+func TestStoppingGatewayDoesNotWaitForADeadCluster(t *testing.T) {
+	w := newWorld(t)
+	w.direct(every[*wire.Batch](hold))
+	c := w.connect().send("INCR n")
+	w.awaitHeld(1)
+	w.stop()
+	w.await("the stop", func() bool { return strings.Contains(w.server.Status().Reason, "stopping") })
+	w.clock.jump(stopGrace)
+	c.expect("-UNKNOWN...")
+	c.expectClosed()
+}

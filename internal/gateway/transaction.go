@@ -1,0 +1,185 @@
+package gateway
+
+import (
+	"bytes"
+	"errors"
+
+	"holdout/internal/engine"
+	"holdout/internal/resp"
+)
+
+// itemBytes is what a queued command or a watched key costs beyond its text.
+const itemBytes = 64
+
+// transaction is what a session gathers for EXEC. Nothing of it reaches the
+// cluster before then, so a WATCH costs the leader nothing and survives a failover.
+type transaction struct {
+	open     bool // after MULTI
+	doomed   bool
+	commands []engine.Command
+	weight   int
+	size     int
+
+	watches   []*watch
+	watched   map[string]struct{}
+	watchSize int
+	lastWatch uint64 // its number in the pipeline
+	unsure    bool   // a WATCH was refused, so no EXEC could vouch for its keys
+}
+
+// watch is one WATCH command.
+type watch struct {
+	keys  [][]byte
+	since engine.Time // set with the reply; zero if that was an error
+}
+
+func (t *transaction) memory() int {
+	return t.size + t.watchSize + itemBytes*(len(t.commands)+len(t.watched))
+}
+
+func (t *transaction) doom() {
+	if t.open {
+		t.doomed, t.commands, t.size = true, nil, 0
+	}
+}
+
+var (
+	textOK     = []byte("+OK\r\n")
+	textQueued = []byte("+QUEUED\r\n")
+)
+
+func (s *session) multi([][]byte) {
+	if s.transaction.open {
+		s.reply(engine.Error("ERR MULTI calls can not be nested"))
+		return
+	}
+	s.transaction.open = true
+	s.answer(textOK)
+}
+
+func (s *session) enqueue(command engine.Command) {
+	t := &s.transaction
+	if !t.doomed {
+		t.commands = append(t.commands, command)
+		t.weight += max(1, command.Weight())
+		t.size += command.Size()
+	}
+	switch {
+	case t.doomed:
+		s.answer(textQueued)
+	case t.weight > engine.MaxWeight:
+		s.reject(engine.ErrTooHeavy.Error())
+	case t.size > engine.MaxBytes:
+		s.reject(engine.ErrTooLarge.Error())
+	case !s.charge(t.memory()):
+		s.reject(errAssembly)
+	default:
+		s.answer(textQueued)
+	}
+}
+
+func (s *session) discard([][]byte) {
+	if !s.transaction.open {
+		s.reply(engine.Error("ERR DISCARD without MULTI"))
+		return
+	}
+	s.transaction = transaction{}
+	s.answer(textOK)
+}
+
+func (s *session) exec([][]byte) {
+	t := s.transaction
+	if !t.open {
+		s.reply(engine.Error("ERR EXEC without MULTI"))
+		return
+	}
+	s.transaction = transaction{}
+	if t.doomed {
+		s.reply(engine.Error("EXECABORT Transaction discarded because of previous errors."))
+		return
+	}
+	watches, ok := s.awaitWatches(&t)
+	if !ok {
+		s.reply(engine.Reply{Kind: engine.KindNilArray})
+		return
+	}
+	command := engine.Transaction(t.commands, watches)
+	if len(watches) == 0 && command.Weight() == 0 && command.ReadOnly() {
+		s.reply(engine.Evaluate(command, engine.Records(nil), 0)) // PINGs and the like
+		return
+	}
+	s.forward(command, nil)
+}
+
+// awaitWatches reports false if a WATCH failed.
+func (s *session) awaitWatches(t *transaction) (watches []engine.Watch, ok bool) {
+	if len(t.watches) > 0 {
+		s.connection.await(t.lastWatch)
+	}
+	for _, w := range t.watches {
+		if w.since == 0 {
+			return nil, false
+		}
+		for _, key := range w.keys {
+			watches = append(watches, engine.Watch{Key: key, Since: w.since})
+		}
+	}
+	return watches, !t.unsure
+}
+
+// watch reads the log's time at the WATCH's own place in the pipeline. EXEC
+// then fails if a key was changed at any later time, whatever its value.
+func (s *session) watch(args [][]byte) {
+	t := &s.transaction
+	if t.open {
+		s.reply(engine.Error("ERR WATCH inside MULTI is not allowed"))
+		return
+	}
+	command, err := engine.Parse(args)
+	if err == nil && len(t.watched)+len(args)-1 > engine.MaxWeight {
+		err = engine.ErrTooHeavy
+	}
+	if err == nil && !s.charge(t.memory()+2*command.Size()+itemBytes*len(args)) {
+		err = errors.New(errAssembly)
+	}
+	if err != nil {
+		t.unsure = true
+		s.reject(err.Error())
+		return
+	}
+	w := t.addWatch(args[1:])
+	t.lastWatch = s.connection.count
+	s.forward(command, func(out []byte, reply engine.Reply) []byte {
+		if reply.Kind == engine.KindError {
+			return resp.AppendError(out, string(reply.Text))
+		}
+		w.since = engine.Time(reply.Int)
+		return append(out, textOK...)
+	})
+}
+
+// addWatch leaves out keys that are watched already, since an earlier time.
+func (t *transaction) addWatch(keys [][]byte) *watch {
+	if t.watched == nil {
+		t.watched = map[string]struct{}{}
+	}
+	w := &watch{}
+	for _, key := range keys {
+		if _, ok := t.watched[string(key)]; !ok {
+			t.watched[string(key)] = struct{}{}
+			t.watchSize += 2 * len(key)
+			w.keys = append(w.keys, bytes.Clone(key))
+		}
+	}
+	if len(w.keys) > 0 {
+		t.watches = append(t.watches, w)
+	}
+	return w
+}
+
+func (s *session) unwatch([][]byte) engine.Reply {
+	if !s.transaction.open {
+		s.transaction = transaction{}
+	}
+	return engine.OK
+}

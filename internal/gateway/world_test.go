@@ -1,0 +1,314 @@
+package gateway
+
+import (
+	"cmp"
+	"context"
+	"log/slog"
+	"slices"
+	"sync"
+	"testing"
+	"time"
+
+	"holdout/internal/clock"
+	"holdout/internal/cluster"
+	"holdout/internal/engine"
+	"holdout/internal/lab/ports"
+	"holdout/internal/transport"
+	"holdout/internal/voting"
+	"holdout/internal/wire"
+)
+
+const (
+	testGateway cluster.Process = "nyc/gateway"
+	testStores                  = 2
+	testTimeout                 = 60 * time.Second // only a failing test waits so long
+)
+
+// world is a real gateway, on the real transport, before two pretended sites.
+// They share one state, run by the real engine, in which all is released at
+// once. A test scripts what becomes of each message.
+type world struct {
+	t       *testing.T
+	server  *Server
+	address string
+	clock   *jumpingClock
+	stop    func()
+
+	mutex    sync.Mutex
+	networks map[cluster.Process]*transport.Network
+	leader   cluster.Process
+	term     voting.Term
+	refusal  string
+	executor *engine.Executor
+	history  history
+	script   func(parcel) fate
+	held     []parcel
+	log      []parcel // all that the script has seen
+}
+
+// parcel is a message between the gateway and a peer, either way.
+type parcel struct {
+	peer    cluster.Process
+	message wire.Message
+	deliver func()
+}
+
+type fate int
+
+const (
+	pass fate = iota
+	drop
+	hold
+)
+
+// history keeps every version of every record.
+type history struct {
+	times    []engine.Time // by index
+	versions map[string][]version
+}
+
+type version struct {
+	index voting.Index
+	value []byte
+}
+
+func (h *history) last() voting.Index { return voting.Index(len(h.times) - 1) }
+
+func (h *history) at(index voting.Index, key []byte) []byte {
+	versions := h.versions[string(key)]
+	for i := len(versions) - 1; i >= 0; i-- {
+		if versions[i].index <= index {
+			return versions[i].value
+		}
+	}
+	return nil
+}
+
+func (h *history) Lookup(key []byte) ([]byte, bool) { return h.at(h.last(), key), true }
+
+func (h *history) add(entry engine.Entry) {
+	h.times = append(h.times, entry.Time)
+	for _, e := range entry.Effects {
+		h.versions[string(e.Key)] = append(h.versions[string(e.Key)], version{h.last(), e.Value})
+	}
+}
+
+// jumpingClock lets a test reach a deadline without waiting for it.
+type jumpingClock struct {
+	clock.Clock
+	mutex sync.Mutex
+	ahead time.Duration
+}
+
+func (c *jumpingClock) Monotonic() time.Duration {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.Clock.Monotonic() + c.ahead
+}
+
+func (c *jumpingClock) jump(d time.Duration) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.ahead += d
+}
+
+func newWorld(t *testing.T, adjust ...func(*limits)) *world {
+	c := cluster.Loopback([]string{"ash", "chi"}, []string{"nyc"}, testStores, ports.Reserve(t))
+	c.Settings.CommandDeadline = 2 * testTimeout
+	w := &world{
+		t: t, address: c.Entries[0].Client, clock: &jumpingClock{Clock: clock.System()},
+		networks: map[cluster.Process]*transport.Network{}, leader: "ash/log", term: 1,
+		history: history{versions: map[string][]version{}},
+	}
+	w.executor = engine.NewExecutor(&w.history, engine.Entry{Time: engine.TimeOf(time.Now())}, time.Hour)
+	w.history.add(w.executor.Finish())
+	quiet := slog.New(slog.DiscardHandler)
+	for _, p := range append(c.Logs(), c.Stores("ash")...) {
+		network, err := transport.Listen(c, p, clock.System(), quiet)
+		must(t, err)
+		t.Cleanup(func() { network.Close() })
+		w.networks[p] = network
+		network.Serve(func(_ cluster.Process, frame []byte) { w.receive(p, frame) })
+	}
+	server, err := Open(Config{Cluster: c, Self: testGateway, Dir: t.TempDir(), Clock: w.clock, Logger: quiet})
+	must(t, err)
+	for _, change := range adjust {
+		change(&server.relay.limits)
+	}
+	w.start(server)
+	w.await("a writable gateway", func() bool { return server.Status().Writable })
+	return w
+}
+
+func (w *world) start(server *Server) {
+	ctx, cancel := context.WithCancel(context.Background())
+	ended := make(chan error, 1)
+	go func() { ended <- server.Run(ctx) }()
+	w.server, w.stop = server, cancel
+	w.t.Cleanup(func() {
+		cancel()
+		must(w.t, <-ended)
+		if s := server.Status(); s.Waiting != 0 || s.HeldBytes != 0 || s.UnsentBytes != 0 || server.assembling.Load() != 0 {
+			w.t.Errorf("the accounts of memory do not balance: %+v, assembling %d", s, server.assembling.Load())
+		}
+	})
+}
+
+func (w *world) receive(self cluster.Process, frame []byte) {
+	message, err := wire.Decode(frame)
+	if err != nil {
+		w.t.Errorf("%s got a bad frame: %v", self, err)
+		return
+	}
+	w.do(func() { w.post(parcel{self, message, func() { w.serve(self, message) }}) })
+}
+
+func (w *world) post(p parcel) {
+	w.log = append(w.log, p)
+	decided := pass
+	if w.script != nil {
+		decided = w.script(p)
+	}
+	if decided == pass {
+		p.deliver()
+	} else if decided == hold {
+		w.held = append(w.held, p)
+	}
+}
+
+func (w *world) send(from cluster.Process, lane transport.Lane, m wire.Message) {
+	w.post(parcel{from, m, func() { w.networks[from].Send(testGateway, lane, wire.Encode(m)) }})
+}
+
+func (w *world) serve(self cluster.Process, message wire.Message) {
+	if hello, ok := message.(*wire.Hello); ok {
+		lane := transport.Control
+		if hello.Echo != 0 {
+			lane = transport.Bulk
+		}
+		w.send(self, lane, &wire.Standing{Term: w.term, Leading: self == w.leader, Refusal: w.refusal, Echo: hello.Echo})
+	}
+	if self != w.leader {
+		return
+	}
+	switch m := message.(type) {
+	case *wire.Register:
+		stream := w.executor.Register()
+		w.history.add(w.executor.Finish())
+		w.send(self, transport.Bulk, &wire.Registered{Nonce: m.Nonce, Stream: stream})
+	case *wire.Batch:
+		replies, outcome := w.executor.RunBatch(engine.Batch(*m))
+		w.history.add(w.executor.Finish())
+		if outcome != engine.Early && outcome != engine.Confirmed {
+			w.send(self, transport.Bulk, &wire.Replies{Stream: m.Stream, Number: m.Number, Replies: replies, Forgotten: outcome == engine.Forgotten})
+		}
+	case *wire.Read:
+		w.fetch(m)
+	}
+}
+
+func (w *world) fetch(m *wire.Read) {
+	at := w.history.last()
+	var answers [testStores]wire.Fetched
+	for slot, key := range m.Keys {
+		a := &answers[cluster.PartitionOf(key).StoreNumber(testStores)]
+		a.Slots, a.Values = append(a.Slots, uint32(slot)), append(a.Values, w.history.at(at, key))
+	}
+	if m.Scan != nil {
+		answers[0] = w.history.page(m.Scan)
+	}
+	for n, a := range answers {
+		if a.ID, a.At, a.Time = m.ID, at, w.history.times[at]; len(a.Slots) > 0 || m.Scan != nil && n == 0 {
+			w.send(cluster.StoreAt("ash", n), transport.Reads, &a)
+		}
+	}
+}
+
+func (h *history) page(scan *wire.Scan) (page wire.Fetched) {
+	var keys [][]byte
+	for key := range h.versions {
+		if key[0] == engine.NamespaceKey && cluster.KeyHash([]byte(key)) >= scan.From {
+			keys = append(keys, []byte(key))
+		}
+	}
+	slices.SortFunc(keys, func(a, b []byte) int { return cmp.Compare(cluster.KeyHash(a), cluster.KeyHash(b)) })
+	if len(keys) > scan.Limit {
+		keys, page.Next = keys[:scan.Limit], cluster.KeyHash(keys[scan.Limit])
+	}
+	for _, key := range keys {
+		page.Keys, page.Values = append(page.Keys, key), append(page.Values, h.at(h.last(), key))
+	}
+	return page
+}
+
+func (w *world) do(change func()) {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	change()
+}
+
+func (w *world) direct(script func(parcel) fate) { w.do(func() { w.script = script }) }
+
+// every is a script that gives all messages of one type a fate.
+func every[M wire.Message](decided fate) func(parcel) fate {
+	return func(p parcel) fate {
+		if _, ok := p.message.(M); ok {
+			return decided
+		}
+		return pass
+	}
+}
+
+// release ends the script, and delivers what it held.
+func (w *world) release() {
+	w.do(func() {
+		held := w.held
+		w.script, w.held = nil, nil
+		for _, p := range held {
+			p.deliver()
+		}
+	})
+}
+
+// seen lists the messages of one type so far, whatever their fate.
+func seen[M wire.Message](w *world) (messages []M) {
+	w.do(func() {
+		for _, p := range w.log {
+			if m, ok := p.message.(M); ok {
+				messages = append(messages, m)
+			}
+		}
+	})
+	return messages
+}
+
+func (w *world) awaitHeld(count int) {
+	w.t.Helper()
+	w.await("a held message", func() (enough bool) {
+		w.do(func() { enough = len(w.held) >= count })
+		return enough
+	})
+}
+
+func (w *world) awaitWaiting(count int) {
+	w.t.Helper()
+	w.await("waiting commands", func() bool { return w.server.Status().Waiting == count })
+}
+
+func (w *world) await(what string, condition func() bool) {
+	w.t.Helper()
+	for start := time.Now(); !condition(); time.Sleep(time.Millisecond) {
+		if time.Since(start) > testTimeout {
+			w.t.Fatalf("waited in vain for %s; status %+v", what, w.server.Status())
+		}
+	}
+}
+
+func (w *world) passDeadline() { w.clock.jump(w.server.cfg.Cluster.Settings.CommandDeadline) }
+
+func must(t testing.TB, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}

@@ -1,0 +1,77 @@
+package resp
+
+import (
+	"fmt"
+	"strconv"
+
+	"holdout/internal/engine"
+)
+
+// Version is the protocol that a connection has chosen with HELLO.
+type Version uint8
+
+// Every connection starts with Version2.
+const (
+	Version2 Version = 2
+	Version3 Version = 3
+)
+
+// AppendReply appends a reply as this version spells it.
+func (v Version) AppendReply(b []byte, r engine.Reply) []byte {
+	switch r.Kind {
+	case engine.KindNil:
+		return v.appendNil(b, '$')
+	case engine.KindNilArray:
+		return v.appendNil(b, '*')
+	case engine.KindInteger:
+		return appendNumber(b, ':', r.Int)
+	case engine.KindStatus:
+		return appendLine(b, '+', r.Text)
+	case engine.KindError:
+		return appendLine(b, '-', r.Text)
+	case engine.KindBulk:
+		return append(append(appendNumber(b, '$', int64(len(r.Text))), r.Text...), '\r', '\n')
+	case engine.KindArray, engine.KindMap:
+		return v.appendItems(b, r)
+	}
+	panic(fmt.Sprintf("resp: a reply of unknown kind %d", r.Kind))
+}
+
+// AppendError appends an error, whose text starts with its code. Both versions spell it alike.
+func AppendError(b []byte, text string) []byte { return appendLine(b, '-', []byte(text)) }
+
+func (v Version) appendItems(b []byte, r engine.Reply) []byte {
+	if r.Kind == engine.KindMap && v == Version3 {
+		b = appendNumber(b, '%', int64(len(r.Items)/2))
+	} else {
+		b = appendNumber(b, '*', int64(len(r.Items)))
+	}
+	for _, item := range r.Items {
+		b = v.AppendReply(b, item)
+	}
+	return b
+}
+
+func (v Version) appendNil(b []byte, kind byte) []byte {
+	if v == Version3 {
+		return append(b, "_\r\n"...)
+	}
+	return appendNumber(b, kind, -1)
+}
+
+func appendNumber(b []byte, kind byte, n int64) []byte {
+	return append(strconv.AppendInt(append(b, kind), n, 10), '\r', '\n')
+}
+
+// appendLine blanks out line breaks: an error may quote a client's bytes, which
+// must not be able to pass for a further reply.
+func appendLine(b []byte, kind byte, text []byte) []byte {
+	b = append(b, kind)
+	for _, c := range text {
+		if c == '\r' || c == '\n' {
+			c = ' '
+		}
+		b = append(b, c)
+	}
+	return append(b, '\r', '\n')
+}
