@@ -1,0 +1,114 @@
+package store
+
+import (
+	"context"
+	"encoding/binary"
+	"log/slog"
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"holdout/internal/clock"
+	"holdout/internal/cluster"
+	"holdout/internal/engine"
+	"holdout/internal/voting"
+	"holdout/internal/wire"
+)
+
+const (
+	benchAccounts     = 2_000_000
+	transfersPerEntry = 100
+)
+
+func benchReplica(b *testing.B) *replica {
+	r, err := openReplica(environment{
+		shelf: shelf{vfs.Default, b.TempDir()}, budget: divide(cluster.DefaultSettings().StoreMemoryBytes),
+		tuning: defaultTuning, owned: cluster.AllPartitions(), clock: clock.System(),
+		log: slog.New(slog.DiscardHandler), stop: func(err error) { b.Error(err) },
+	}, mark{}, cluster.AllPartitions())
+	if err != nil {
+		b.Fatal(err)
+	}
+	b.Cleanup(func() { r.close(false) })
+	return r
+}
+
+func randomID() []byte {
+	id := append(make([]byte, 0, 17), engine.NamespaceID)
+	return binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(id, rand.Uint64()), rand.Uint64())
+}
+
+func account(i int) []byte {
+	return binary.BigEndian.AppendUint64(append(make([]byte, 0, 9), engine.NamespaceAccount), uint64(i))
+}
+
+// applyTransfers applies one entry. A transfer writes a new id and two
+// accounts, and a fifth of the credits go to ten merchants.
+func applyTransfers(b *testing.B, r *replica) {
+	index := r.applied().Index + 1
+	e := wire.Applied{Position: voting.Position{Term: 1, Index: index}, Time: timeAt(index)}
+	for i := range transfersPerEntry {
+		payee := rand.IntN(benchAccounts)
+		if i%5 == 0 {
+			payee %= 10
+		}
+		outcome := randomID()
+		e.Effects = append(e.Effects,
+			engine.Effect{Key: randomID(), Value: append(outcome, outcome...), Due: e.Time + engine.Time(24*time.Hour) + engine.Time(i)},
+			engine.Effect{Key: account(rand.IntN(benchAccounts)), Value: outcome[:10]},
+			engine.Effect{Key: account(payee), Value: outcome[6:16]})
+	}
+	if err := r.apply(context.Background(), &e); err != nil {
+		b.Fatal(err)
+	}
+}
+
+func drain(r *replica) {
+	for floor, applied := r.window.reach(); floor != applied; floor, applied = r.window.reach() {
+		time.Sleep(time.Millisecond)
+	}
+}
+
+// BenchmarkApply needs a long run, such as -benchtime=50000x, to fill the
+// window and to let compaction have its say.
+func BenchmarkApply(b *testing.B) {
+	r := benchReplica(b)
+	b.ResetTimer()
+	for range b.N {
+		applyTransfers(b, r)
+	}
+	drain(r)
+	b.ReportMetric(float64(b.N*3*transfersPerEntry)/b.Elapsed().Seconds(), "keys/s")
+	total := r.db.Metrics().Total()
+	b.ReportMetric(float64(total.TableBytesFlushed+total.TableBytesCompacted)/float64(b.N*transfersPerEntry), "disk-B/transfer")
+}
+
+func BenchmarkFetch(b *testing.B) {
+	const keysPerFetch = 200
+	r := benchReplica(b)
+	for range 20_000 {
+		applyTransfers(b, r)
+	}
+	drain(r)
+	for name, draw := range map[string]func() []byte{
+		"accounts":   func() []byte { return account(rand.IntN(benchAccounts)) },
+		"absent ids": randomID,
+	} {
+		b.Run(name, func(b *testing.B) {
+			b.RunParallel(func(pb *testing.PB) {
+				f := wire.Fetch{Keys: make([][]byte, keysPerFetch)}
+				for pb.Next() {
+					for i := range f.Keys {
+						f.Keys[i] = draw()
+					}
+					if _, err := r.read(&f); err != nil {
+						b.Error(err)
+					}
+				}
+			})
+			b.ReportMetric(float64(b.N*keysPerFetch)/b.Elapsed().Seconds(), "keys/s")
+		})
+	}
+}

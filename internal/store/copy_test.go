@@ -1,0 +1,313 @@
+package store
+
+import (
+	"bytes"
+	"io"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"holdout/internal/voting"
+	"holdout/internal/wire"
+)
+
+// trim makes a site's log forget all that it has so far.
+func (r *rig) trim(site string) voting.Index {
+	r.log(site).base.Store(uint64(r.last()))
+	return r.last()
+}
+
+func (s *running) awaitProblem(text string) {
+	s.log.Helper()
+	s.log.eventually("the problem is "+text, func() bool { return strings.Contains(s.Status().Problem, text) })
+}
+
+func (s *running) has(dir string) bool {
+	_, err := s.shelf.files.Stat(dir)
+	return err == nil
+}
+
+func TestAnEmptyStoreCopiesFromSitesWithOtherNumbersOfStores(t *testing.T) {
+	r := newRig(t)
+	hold := idEffect(1, timeAt(5000), true)
+	r.add(hold)
+	r.churn(200)
+	r.startSite("two")
+	r.trim("three")
+	for _, s := range r.startSite("three") {
+		s.expectAll()
+	}
+	r.trim("one")
+	s := r.start("one/store-0")
+	s.expectAll()
+	s.expectNominees(hold.Due, hold)
+	if status := s.Status(); status.Copies != 1 || status.Writes != 10*uint64(r.last()) {
+		t.Fatalf("%+v", status)
+	}
+}
+
+// The log keeps only what the store says it needs, and writes never stop.
+func TestACopyInManyRoundsLetsTheLogBeTrimmed(t *testing.T) {
+	r := newRig(t)
+	r.tuning.copyRound = 2 * time.Millisecond
+	r.churn(100)
+	r.startSite("two")
+	first := r.trim("one")
+	s := r.start("one/store-0")
+	trimmedMeanwhile := false
+	r.eventually("the copy is done", func() bool {
+		r.churn(1)
+		report := s.report()
+		if report.Needs > voting.Index(s.log.base.Load()) {
+			s.log.base.Store(uint64(report.Needs))
+		}
+		trimmedMeanwhile = trimmedMeanwhile || !report.Serving && report.Needs > first+20
+		return report.Serving && report.Applied.Index >= first
+	})
+	s.expectAll()
+	if copies := s.Status().Copies; copies != 1 || !trimmedMeanwhile {
+		t.Fatalf("%d copies; trimmed meanwhile: %v", copies, trimmedMeanwhile)
+	}
+}
+
+func TestPartitionsCopiedAtDifferentPositionsAreNotServedUntilTheyAgree(t *testing.T) {
+	r := newRig(t)
+	r.tuning.keepVersions = time.Hour
+	r.churn(50)
+	low := r.trim("one")
+	r.log("two").end.Store(uint64(low))
+	r.start("two/store-0").await(low)
+	high := r.churn(50)
+	r.start("three/store-1").await(high)
+	r.start("three/store-2").await(high)
+
+	r.log("one").end.Store(uint64(high - 1))
+	s := r.start("one/store-0")
+	r.eventually("it has all but one entry", func() bool {
+		status := s.Status()
+		return status.Missing == 0 && status.Applied.Index == high-1
+	})
+	s.expectRefusal()
+	s = s.restartOn(s.crash())
+	s.expectRefusal()
+	if report := s.report(); report.Serving || report.Flushed != 0 || report.Needs != low {
+		t.Fatalf("reports %+v", report)
+	}
+
+	s.log.end.Store(uint64(high))
+	s.expectAll()
+	if answer := s.fetch(wire.Fetch{At: high - 1, Exact: true, Keys: universe}); answer.Failure == "" {
+		t.Fatal("it read at an index where the partitions disagree")
+	}
+}
+
+func TestACopyDoesNotPassASourceThatStandsStill(t *testing.T) {
+	r := newRig(t)
+	r.tuning.copyRound = 5 * time.Millisecond
+	r.churn(50)
+	r.log("two").end.Store(uint64(r.trim("one")))
+	r.startSite("two")
+	r.churn(50)
+	s := r.start("one/store-0")
+	s.expectAll()
+	if copies := s.Status().Copies; copies != 1 {
+		t.Fatalf("it began %d times", copies)
+	}
+}
+
+func TestACopyBeginsAgainIfOnlyOlderSourcesAreLeft(t *testing.T) {
+	r := newRig(t)
+	r.tuning.fetchWait = time.Millisecond
+	m := r.meddle(func([]byte) verdict { return swallow })
+	r.tuning.copyStall = 500 * time.Millisecond
+	r.churn(300)
+	r.log("three").end.Store(uint64(r.trim("one")))
+	r.churn(50)
+	newer := r.startSite("two")
+	s := r.start("one/store-0")
+	r.eventually("the copy is under way", func() bool { return m.hits.Load() > 0 })
+	for _, source := range newer {
+		source.crash()
+	}
+	for _, p := range r.cluster.Stores("three") {
+		r.start(p)
+	}
+	s.expectAll()
+	if copies := s.Status().Copies; copies != 2 {
+		t.Fatalf("it began %d times", copies)
+	}
+}
+
+func TestOldDataStaysUntilEveryPartitionIsToBeHad(t *testing.T) {
+	r := newRig(t)
+	r.tuning.fetchWait = 10 * time.Millisecond
+	old := r.churn(20)
+	s := r.start("one/store-0")
+	left := s.crashAfterFlush()
+	r.log("three").end.Store(uint64(r.churn(10))) // better than ours, but below the base
+	r.churn(10)
+	r.trim("one")
+	for _, p := range r.cluster.Stores("three") {
+		r.start(p)
+	}
+	r.start("two/store-0").await(r.last())
+
+	s = s.restartOn(left)
+	s.awaitProblem("no other site can supply 128 of its partitions")
+	s.expectRefusal()
+	if status := s.Status(); status.Copies != 0 || status.Applied.Index != old || s.has(s.shelf.previous()) {
+		t.Fatalf("%+v", status)
+	}
+
+	r.start("two/store-1")
+	s.expectAll()
+	r.eventually("the old data is gone", func() bool { return !s.has(s.shelf.previous()) })
+}
+
+func TestASourceThatFailsMidWayIsReplaced(t *testing.T) {
+	faults := map[string]func([]byte) verdict{
+		"dies":        func([]byte) verdict { return hangUp },
+		"is cut":      func([]byte) verdict { return swallow },
+		"flips a bit": func(data []byte) verdict { flipDigit(data); return forward },
+	}
+	for name, fault := range faults {
+		t.Run(name, func(t *testing.T) {
+			r := newRig(t)
+			r.tuning.copyStall = 500 * time.Millisecond
+			m := r.meddle(fault)
+			r.churn(300)
+			r.startSite("two")
+			r.trim("one")
+			s := r.start("one/store-0")
+			r.eventually("the fault strikes", func() bool { return m.hits.Load() > 0 })
+			r.churn(100) // deletes some of what was half copied
+			r.startSite("three")
+			s.expectAll()
+		})
+	}
+}
+
+// flipDigit changes a value, and nothing that a decoder would stumble on.
+func flipDigit(data []byte) {
+	if i := bytes.Index(data, []byte("00000000")); i >= 0 {
+		data[i+4] ^= 1
+	}
+}
+
+func TestACopyGoesOnAfterACrash(t *testing.T) {
+	r := newRig(t)
+	r.tuning.copyStall, r.tuning.copyRetry = 500*time.Millisecond, time.Hour
+	m := r.meddle(func([]byte) verdict { return hangUp })
+	r.churn(10)
+	s := r.start("one/store-0")
+	left := s.crashAfterFlush()
+	r.churn(300)
+	r.startSite("two")
+	base := r.trim("one")
+	s = s.restartOn(left)
+	s.awaitProblem("copying from two")
+	missing := s.Status().Missing
+
+	r.tuning.copyRetry = 20 * time.Millisecond
+	r.log("one").silent.Store(true)
+	left = s.crash()
+	m.healed.Store(true)
+	r.churn(100)
+	server := r.openOn(s.self, s.dir, left)
+	if report := server.report(); report.Serving || report.Flushed != 0 || report.Needs != base {
+		t.Fatalf("reports %+v", report)
+	}
+	if got := server.Status().Missing; got != missing || got == 0 || got == s.owned.Len() {
+		t.Fatalf("%d partitions were missing, and now %d", missing, got)
+	}
+	if _, err := left.Stat(s.shelf.previous()); err != nil {
+		t.Fatalf("the old data is gone: %v", err)
+	}
+	r.log("one").silent.Store(false)
+	s = r.run(server)
+	s.expectAll()
+	if s.Status().Copies != 0 {
+		t.Fatal("it began again")
+	}
+}
+
+func TestAStoreWithAnotherHistoryIsReplaced(t *testing.T) {
+	for name, entries := range map[string]int{"the log is longer": 30, "the log is shorter": 5} {
+		t.Run(name, func(t *testing.T) {
+			r := newRig(t)
+			fork := r.churn(10)
+			r.churn(20)
+			s := r.start("one/store-0")
+			left := s.crashAfterFlush()
+
+			s.log.silent.Store(true)
+			r.mu.Lock()
+			r.entries, r.term = r.entries[:fork+1:fork+1], r.term+1
+			r.mu.Unlock()
+			last := r.churn(entries)
+			s = s.restartOn(left)
+			r.eventually("it notices", func() bool {
+				s.send(r.apply(min(last, fork+20), last))
+				return !s.Status().Serving
+			})
+			s.expectRefusal()
+			s.log.silent.Store(false)
+			r.startSite("two")
+			s.expectAll()
+		})
+	}
+}
+
+func TestDamageIsNeverServedAndIsRepaired(t *testing.T) {
+	damages := map[string]struct {
+		file   string
+		change func([]byte) []byte
+	}{
+		"a flipped bit in a table": {".sst", func(b []byte) []byte { b[len(b)/3] ^= 1; return b }},
+		"a table cut short":        {".sst", func(b []byte) []byte { return b[:len(b)/2] }},
+		"a missing table":          {".sst", func([]byte) []byte { return nil }},
+		"a missing manifest":       {"MANIFEST", func([]byte) []byte { return nil }},
+	}
+	for name, damage := range damages {
+		t.Run(name, func(t *testing.T) {
+			r := newRig(t)
+			r.churn(200)
+			s := r.start("one/store-0")
+			left := s.crashAfterFlush()
+			r.trim("one")
+			names, _ := left.List(s.shelf.current())
+			for _, name := range names {
+				if strings.HasPrefix(name, damage.file) || strings.HasSuffix(name, damage.file) {
+					rewrite(t, left, left.PathJoin(s.shelf.current(), name), damage.change)
+				}
+			}
+
+			s = s.restartOn(left)
+			s.expectRefusal()
+			s.awaitProblem("no other site can supply")
+			if report := s.report(); report.Serving || report.Flushed != 0 || !strings.Contains(s.Status().Problem, "damaged") {
+				t.Fatalf("reports %+v, and %q", report, s.Status().Problem)
+			}
+			r.startSite("two")
+			s.expectAll()
+		})
+	}
+}
+
+// rewrite changes a file, or removes it if change returns nil.
+func rewrite(t *testing.T, files vfs.FS, path string, change func([]byte) []byte) {
+	file, err := files.Open(path)
+	if err != nil {
+		t.Fatal(err)
+	}
+	data, _ := io.ReadAll(file)
+	file.Close()
+	files.Remove(path)
+	if data = change(data); data != nil {
+		file, _ = files.Create(path, vfs.WriteCategoryUnspecified)
+		file.Write(data)
+		file.Close()
+	}
+}

@@ -1,0 +1,129 @@
+package store
+
+import (
+	"bytes"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"holdout/internal/cluster"
+	"holdout/internal/engine"
+	"holdout/internal/wire"
+)
+
+// idEffect makes a record that the engine takes for an open hold, or for a settled id.
+func idEffect(i int, due engine.Time, open bool) engine.Effect {
+	e := engine.Effect{Key: key(engine.NamespaceID, i), Value: []byte{0}, Due: due}
+	for engine.Urgent(e) != open {
+		e.Value[0]++
+	}
+	return e
+}
+
+func (s *running) nominate(partitions cluster.PartitionSet, until engine.Time, limit int) [][]byte {
+	s.await(s.log.last())
+	s.send(&wire.Nominate{Partitions: partitions, Until: until, Limit: limit})
+	select {
+	case answer := <-s.log.nominees:
+		return answer.Keys
+	case <-time.After(patience):
+		s.log.Fatal("no nominees came")
+		return nil
+	}
+}
+
+func (s *running) expectNominees(until engine.Time, want ...engine.Effect) {
+	s.log.Helper()
+	got := s.nominate(s.owned, until, 100)
+	if len(got) != len(want) || slices.ContainsFunc(want, func(e engine.Effect) bool { return !has(got, e.Key) }) {
+		s.log.Fatalf("until %d: nominated %q, want %v", until, got, want)
+	}
+}
+
+func has(keys [][]byte, key []byte) bool {
+	return slices.ContainsFunc(keys, func(k []byte) bool { return bytes.Equal(k, key) })
+}
+
+func (s *running) indexEntries() (n int) {
+	it, _ := s.replica.Load().db.NewIter(&pebble.IterOptions{LowerBound: []byte{dueTag}, UpperBound: []byte{dueTag + 1}})
+	defer it.Close()
+	for it.First(); it.Valid(); it.Next() {
+		n++
+	}
+	return n
+}
+
+func TestNomineesAreWhatIsDueNow(t *testing.T) {
+	for name, keep := range map[string]time.Duration{"in the window": time.Hour, "in the index": 0} {
+		t.Run(name, func(t *testing.T) {
+			r := newRig(t)
+			r.tuning.keepVersions = keep
+			s := r.start("one/store-0")
+			write := func(effects ...engine.Effect) {
+				if last := r.add(effects...); keep == 0 {
+					s.awaitFlushed(last)
+				}
+			}
+			hold, id := idEffect(1, 100, true), idEffect(2, 200, false)
+			item := engine.Effect{Key: universe[0], Value: []byte("v"), Due: 300}
+			write(hold, id, item, engine.Effect{Key: universe[1], Value: []byte("never due")})
+			s.expectNominees(99)
+			s.expectNominees(100, hold)
+			s.expectNominees(300, hold, id, item)
+			var only cluster.PartitionSet
+			only.Add(cluster.PartitionOf(id.Key))
+			if got := s.nominate(only, 300, 100); len(got) != 1 || !has(got, id.Key) {
+				t.Fatalf("of one partition, nominated %q", got)
+			}
+
+			settled := idEffect(1, 900, false)
+			write(settled, engine.Effect{Key: id.Key}, engine.Effect{Key: item.Key, Value: item.Value})
+			s.expectNominees(800)
+			s.expectNominees(900, settled)
+
+			write(item) // due before the time that the search has got to
+			s.expectNominees(800, item)
+		})
+	}
+}
+
+func TestAFloodStarvesNeitherHoldsNorEachOther(t *testing.T) {
+	r := newRig(t)
+	s := r.start("one/store-0")
+	var flood []engine.Effect
+	for i := range 3000 {
+		flood = append(flood, idEffect(i, 1, false), engine.Effect{Key: key(engine.NamespaceKey, i), Value: []byte("v"), Due: 1})
+	}
+	hold := idEffect(-1, 500, true)
+	r.add(flood...)
+	s.awaitFlushed(r.add(hold))
+
+	got, count := s.nominate(s.owned, 1000, 21), map[byte]int{}
+	for _, key := range got {
+		count[key[0]]++
+	}
+	if !has(got, hold.Key) || count[engine.NamespaceKey] != 10 || count[engine.NamespaceID] != 11 {
+		t.Fatalf("nominated %q", got)
+	}
+}
+
+func TestStaleEntriesGoThoughNobodyAsks(t *testing.T) {
+	r := newRig(t)
+	s := r.start("one/store-0")
+	const n = 2*maxStalePerPass + 10
+	var holds, deletions []engine.Effect
+	for i := range n {
+		holds = append(holds, idEffect(i, timeAt(10), true))
+		deletions = append(deletions, engine.Effect{Key: holds[i].Key})
+	}
+	s.awaitFlushed(r.add(holds...))
+	s.awaitFlushed(r.add(deletions[1:]...))
+	if got := s.indexEntries(); got != n {
+		t.Fatalf("the index has %d entries, want %d", got, n)
+	}
+	r.churn(10)
+	r.eventually("one entry is left", func() bool { return s.indexEntries() == 1 })
+	s.restartOn(s.crashAfterFlush()).expectNominees(timeAt(10), holds[0])
+}

@@ -1,0 +1,155 @@
+package store
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"holdout/internal/cluster"
+	"holdout/internal/transport"
+	"holdout/internal/wire"
+)
+
+const (
+	maxFetchWorkers      = 8
+	maxQueuedFetches     = 4096
+	maxWaitingFetches    = 4096
+	maxQueuedNominations = 4
+	sweepEvery           = 100 * time.Millisecond
+)
+
+var errOverloaded = errors.New("the store has too many reads waiting")
+
+// waitingRoom holds the fetches whose index has not been applied yet, so that
+// they take up no worker.
+type waitingRoom struct {
+	mu      sync.Mutex
+	fetches []waitingFetch
+}
+
+type waitingFetch struct {
+	fetch    *wire.Fetch
+	deadline time.Duration
+}
+
+func (s *Server) admit(f *wire.Fetch) {
+	r, err := s.serving()
+	if err != nil {
+		s.refuse(f, err)
+		return
+	}
+	// Look at the position under the lock, or the wake-up could be missed.
+	s.waiting.mu.Lock()
+	defer s.waiting.mu.Unlock()
+	switch {
+	case f.At <= r.applied().Index:
+		s.queueFetch(f)
+	case len(s.waiting.fetches) >= maxWaitingFetches:
+		s.refuse(f, errOverloaded)
+	default:
+		s.waiting.fetches = append(s.waiting.fetches, waitingFetch{f, s.clock.Monotonic() + s.tuning.fetchWait})
+	}
+}
+
+// wake lets go of the fetches that can be answered now, or have waited enough.
+func (s *Server) wake() {
+	s.waiting.mu.Lock()
+	defer s.waiting.mu.Unlock()
+	r, err := s.serving()
+	var applied mark
+	if err == nil {
+		applied = r.applied()
+	}
+	now := s.clock.Monotonic()
+	s.waiting.fetches = slices.DeleteFunc(s.waiting.fetches, func(w waitingFetch) bool {
+		switch {
+		case err != nil:
+			s.refuse(w.fetch, err)
+		case w.fetch.At <= applied.Index:
+			s.queueFetch(w.fetch)
+		case now >= w.deadline:
+			s.refuse(w.fetch, fmt.Errorf("the store is at index %d, behind %d", applied.Index, w.fetch.At))
+		default:
+			return false
+		}
+		return true
+	})
+}
+
+func (s *Server) queueFetch(f *wire.Fetch) {
+	select {
+	case s.fetches <- f:
+	default:
+		s.refuse(f, errOverloaded)
+	}
+}
+
+func (s *Server) answerFetches(ctx context.Context) {
+	for {
+		select {
+		case f := <-s.fetches:
+			s.answer(f)
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
+func (s *Server) answer(f *wire.Fetch) {
+	var answer *wire.Fetched
+	r, err := s.serving()
+	if err == nil {
+		answer, err = r.read(f)
+	}
+	if err != nil {
+		s.refuse(f, err)
+		return
+	}
+	s.counts.fetches.Add(1)
+	s.counts.keysRead.Add(uint64(len(answer.Values)))
+	s.network.Send(f.ReplyTo, transport.Reads, wire.Encode(answer))
+}
+
+func (s *Server) refuse(f *wire.Fetch, why error) {
+	s.counts.refusals.Add(1)
+	failure := &wire.Fetched{ID: f.ID, Failure: fmt.Sprintf("%s: %v", s.self, why)}
+	s.network.Send(f.ReplyTo, transport.Reads, wire.Encode(failure))
+}
+
+type nomination struct {
+	from cluster.Process
+	*wire.Nominate
+}
+
+// tendDueIndex answers Nominate, and sweeps in between.
+func (s *Server) tendDueIndex(ctx context.Context) {
+	ticker := time.NewTicker(sweepEvery)
+	defer ticker.Stop()
+	backlog := make(chan struct{}, 1)
+	for {
+		select {
+		case n := <-s.nominations:
+			s.network.Send(n.from, transport.Reads, wire.Encode(&wire.Nominees{Keys: s.nominees(n.Nominate)}))
+		case <-ticker.C:
+			signal(backlog)
+		case <-backlog:
+			if r, err := s.serving(); err == nil && r.sweep() {
+				signal(backlog)
+			}
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
+func (s *Server) nominees(n *wire.Nominate) [][]byte {
+	r, err := s.serving()
+	if err != nil {
+		return nil
+	}
+	keys, _, _ := r.nominate(n.Partitions, n.Until, n.Limit) // it has acted on any error
+	return keys
+}

@@ -1,0 +1,138 @@
+package store
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"holdout/internal/cluster"
+	"holdout/internal/transport"
+	"holdout/internal/voting"
+	"holdout/internal/wire"
+)
+
+const (
+	maxQueuedApplies = 32
+	followerTick     = 50 * time.Millisecond
+	// genesis is the first entry of every log. The state after it is empty.
+	genesis voting.Index = 1
+)
+
+// follower is the one goroutine that changes a store's data: it applies what
+// the log sends and, when that is not enough, copies from peers.
+type follower struct {
+	*Server
+	base       voting.Index            // as the log last told
+	nextCopy   time.Duration           // no attempt before this time
+	fedAt      time.Duration           // when an entry was last applied, or a round of copying ended
+	failures   map[cluster.Process]int // of sources, so that the others are tried first
+	unsupplied int                     // surveys in a row that found no source for some partition
+	settled    bool                    // what a finished copy leaves behind has been cleared away
+}
+
+func newFollower(s *Server) *follower {
+	return &follower{Server: s, failures: map[cluster.Process]int{}}
+}
+
+// queueApply makes the log wait for a store that is merely busy. One that is
+// copying may not look at its queue for long, and the log sends again.
+func (s *Server) queueApply(ctx context.Context, m *wire.Apply) {
+	ticker := time.NewTicker(followerTick)
+	defer ticker.Stop()
+	for {
+		select {
+		case s.applies <- m:
+			return
+		case <-ticker.C:
+			if s.progress.active.Load() {
+				return
+			}
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
+func (f *follower) run(ctx context.Context) {
+	ticker := time.NewTicker(followerTick)
+	defer ticker.Stop()
+	for {
+		select {
+		case m := <-f.applies:
+			f.follow(ctx, m)
+			f.network.Send(f.ownLog(), transport.Control, wire.Encode(f.report()))
+		case <-ticker.C:
+			if err := f.repair(ctx); err != nil {
+				f.fail(err)
+				return
+			}
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
+// follow applies those of the entries that come next. Earlier ones are
+// repeats, or come from a log that was rolled back and is behind us. After a
+// gap the log starts again from our report.
+func (f *follower) follow(ctx context.Context, m *wire.Apply) {
+	f.base = m.Base
+	r := f.replica.Load()
+	if r == nil || r.condemned() != nil {
+		return
+	}
+	r.hurry.Store(max(m.Base, m.Unwanted) > max(genesis, r.flushedIndex()))
+	if at := r.applied().Index; m.Base > max(at, genesis) {
+		f.strand(fmt.Errorf("the store is at index %d, and its log holds only what follows %d", at, m.Base))
+		return
+	}
+	f.obstacle.Store(nil)
+
+	if !f.agrees(r, m.Prev) {
+		return
+	}
+	if m.Prev.Index == genesis && !f.take(ctx, r, &wire.Applied{Position: m.Prev}) {
+		return
+	}
+	for i := range m.Entries {
+		if e := &m.Entries[i]; !f.agrees(r, e.Position) || !f.take(ctx, r, e) {
+			break
+		}
+	}
+	f.wake()
+}
+
+func (f *follower) strand(why error) {
+	if f.obstacle.Swap(&why) == nil {
+		f.log.Warn("out of service until a peer supplies a copy", "why", why)
+	}
+}
+
+// agrees checks that a released position can be of the same history as ours.
+// It cannot if everyone who saw some write was rolled back, or an operator
+// forced a recovery. The log is the truth then.
+func (f *follower) agrees(r *replica, theirs voting.Position) bool {
+	ours := r.applied().Position
+	if theirs.Index <= ours.Index && theirs.Term > ours.Term || theirs.Index >= ours.Index && theirs.Term < ours.Term {
+		r.condemn(fmt.Errorf("%w: the store is at %v, and the log has %v", errDiverged, ours, theirs))
+		return false
+	}
+	return true
+}
+
+// take applies an entry unless it is a repeat, and reports whether to go on.
+func (f *follower) take(ctx context.Context, r *replica, e *wire.Applied) bool {
+	next := r.applied().Index + 1
+	if e.Position.Index != next {
+		return e.Position.Index < next
+	}
+	if h := r.holdings(); !h.complete() && next > h.consistentAt {
+		return false // a copy must not pass its sources, which may be standing still
+	}
+	if r.apply(ctx, e) != nil {
+		return false
+	}
+	f.counts.effects.Add(uint64(len(e.Effects)))
+	f.fedAt = f.clock.Monotonic()
+	return true
+}

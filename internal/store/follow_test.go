@@ -1,0 +1,185 @@
+package store
+
+import (
+	"errors"
+	"math/rand/v2"
+	"strings"
+	"sync/atomic"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+
+	"holdout/internal/clock"
+	"holdout/internal/voting"
+	"holdout/internal/wire"
+)
+
+func TestRepeatsAndGapsChangeNothing(t *testing.T) {
+	r := newRig(t)
+	r.log("one").silent.Store(true)
+	s := r.start("one/store-0")
+	last := r.churn(30)
+	for _, stretch := range [][2]voting.Index{{1, 10}, {20, last}, {1, 5}, {7, 15}, {7, 9}, {16, last}, {15, 16}} {
+		s.send(r.apply(stretch[0], stretch[1]))
+	}
+	s.await(16)
+	answer := s.fetch(wire.Fetch{Keys: universe})
+	if err := r.mismatch(universe, answer); err != nil || answer.At != 16 {
+		t.Fatalf("at %d, want 16: %v", answer.At, err)
+	}
+}
+
+func TestTimeStandsStillAtAnEntryOfTheVotingCore(t *testing.T) {
+	r := newRig(t)
+	last := r.churn(3)
+	r.entries = append(r.entries, wire.Applied{Position: voting.Position{Term: 3, Index: last + 1}})
+	s := r.start("one/store-0")
+	s.await(last + 1)
+	if report := s.report(); report.Time != timeAt(last) || report.Writes != 10*uint64(last) {
+		t.Fatalf("reports %+v", report)
+	}
+}
+
+func TestAStoreAheadOfItsRolledBackLogGoesOnServing(t *testing.T) {
+	r := newRig(t)
+	r.churn(10)
+	r.term++
+	last := r.churn(10)
+	s := r.start("one/store-0")
+	s.await(last)
+	r.log("one").silent.Store(true)
+	s.send(&wire.Apply{})
+	s.send(r.apply(3, 15))
+	s.send(r.apply(15, r.churn(1)))
+	s.expectAll()
+	if s.Status().Copies != 0 {
+		t.Fatal("it made a copy")
+	}
+}
+
+func TestACrashLeavesOnePositionAndAllThatWasReportedFlushed(t *testing.T) {
+	r := newRig(t)
+	s, random := r.start("one/store-0"), rand.New(rand.NewPCG(3, 4))
+	for round := range 8 {
+		s.awaitFlushed(r.churn(20))
+		for range round * 10 {
+			s.await(r.churn(1))
+			s.send(r.apply(r.last(), r.churn(1)))
+		}
+		s.log.silent.Store(true)
+		flushed := s.report().Flushed
+		left := s.shelf.files.(*vfs.MemFS).CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: round % 2 * 50, RNG: random})
+		s.crash()
+
+		s = s.restartOn(left)
+		report := s.report()
+		if report.Applied.Index < flushed || report.Writes != 10*uint64(report.Applied.Index) {
+			t.Fatalf("had reported %d flushed, and came back with %+v", flushed, report)
+		}
+		if err := r.mismatch(universe, s.fetch(wire.Fetch{Keys: universe})); err != nil {
+			t.Fatal(err)
+		}
+		s.log.silent.Store(false)
+	}
+	s.expectAll()
+}
+
+func TestNothingIsReportedFlushedBeforeItIsSynced(t *testing.T) {
+	r := newRig(t)
+	var stalled atomic.Bool
+	blocked, release := make(chan struct{}, 1), make(chan struct{})
+	defer close(release)
+	s := r.startOn("one/store-0", t.TempDir(), errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if stalled.Load() && isSync(op) && strings.Contains(op.Path, "MANIFEST") {
+			signal(blocked)
+			<-release
+		}
+		return nil
+	})))
+	before := r.churn(5)
+	s.awaitFlushed(before)
+	stalled.Store(true)
+	r.churn(5)
+	<-blocked
+	last := r.churn(5)
+	r.eventually("the writer has gone on", func() bool {
+		floor, _ := s.replica.Load().window.reach()
+		return floor.Index == last
+	})
+	s.expectAll()
+	if flushed := s.report().Flushed; flushed != before {
+		t.Fatalf("reports %d flushed, and only %d is", flushed, before)
+	}
+}
+
+func isSync(op errorfs.Op) bool {
+	return op.Kind == errorfs.OpFileSync || op.Kind == errorfs.OpFileSyncData
+}
+
+func TestAStopSavesEverything(t *testing.T) {
+	r := newRig(t)
+	r.tuning.keepVersions = time.Hour
+	s := r.start("one/store-0")
+	s.await(r.churn(20))
+	s.log.silent.Store(true)
+	if err := s.stop(); err != nil {
+		t.Fatal(err)
+	}
+	s.restartOn(s.shelf.files.(*vfs.MemFS).CrashClone(vfs.CrashCloneCfg{})).expectAll()
+}
+
+func TestAFailingDiskStopsTheProcess(t *testing.T) {
+	faults := map[string]func(errorfs.Op) bool{
+		"writing a table":      func(op errorfs.Op) bool { return op.Kind == errorfs.OpFileWrite && strings.HasSuffix(op.Path, ".sst") },
+		"syncing the manifest": func(op errorfs.Op) bool { return isSync(op) && strings.Contains(op.Path, "MANIFEST") },
+	}
+	for name, hits := range faults {
+		t.Run(name, func(t *testing.T) {
+			r := newRig(t)
+			var failing atomic.Bool
+			defer failing.Store(false) // or Pebble would go on trying
+			s := r.startOn("one/store-0", t.TempDir(), errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(op errorfs.Op) error {
+				if failing.Load() && hits(op) {
+					return syscall.ENOSPC
+				}
+				return nil
+			})))
+			s.awaitFlushed(r.churn(5))
+			failing.Store(true)
+			r.churn(5)
+			select {
+			case err := <-s.ended:
+				if err == nil || !strings.Contains(err.Error(), "the disk failed") || !strings.Contains(err.Error(), "no space") {
+					t.Fatalf("ended with %v", err)
+				}
+			case <-time.After(patience):
+				t.Fatal("it runs on")
+			}
+		})
+	}
+}
+
+func TestOpenRefuses(t *testing.T) {
+	r := newRig(t)
+	s := r.start("two/store-0")
+	if err := s.stop(); err != nil {
+		t.Fatal(err)
+	}
+	config := Config{r.cluster, s.self, s.dir, clock.System(), r.logger(s.self)}
+
+	unreadable := errorfs.Wrap(s.shelf.files, errorfs.InjectorFunc(func(errorfs.Op) error { return syscall.EIO }))
+	if _, err := open(config, unreadable, r.tuning); !errors.Is(err, syscall.EIO) {
+		t.Errorf("a disk that fails: %v", err)
+	}
+
+	fewer := *r.cluster
+	fewer.Sites = append(fewer.Sites[:0:0], fewer.Sites...)
+	fewer.Sites[1].Stores = fewer.Sites[1].Stores[:1]
+	config.Cluster = &fewer
+	if _, err := open(config, s.shelf.files, r.tuning); err == nil || !strings.Contains(err.Error(), "other partitions") {
+		t.Errorf("a changed number of stores: %v", err)
+	}
+}

@@ -1,0 +1,159 @@
+package store
+
+import (
+	"encoding/binary"
+
+	"holdout/internal/cluster"
+	"holdout/internal/codec"
+	"holdout/internal/engine"
+	"holdout/internal/voting"
+)
+
+// The keys in Pebble:
+//
+//	'd' queue due path           the index of what is due; no value
+//	'm' name                     the mark and the holdings
+//	'r' partition 0 hash key     a client key's record, in hash order for SCAN
+//	'r' partition 1 key          any other record
+//
+// A record's Pebble key is called its path, to tell it from the engine's key.
+// A partition is one range of paths, so it can be streamed or dropped whole.
+const (
+	dueTag    = 'd'
+	recordTag = 'r'
+
+	scannedKind = 0
+	plainKind   = 1
+
+	plainHeadBytes   = 3
+	scannedHeadBytes = plainHeadBytes + 8
+	dueHeadBytes     = 2 + 8
+)
+
+var (
+	markKey     = []byte("mmark")
+	holdingsKey = []byte("mholdings")
+)
+
+// partitionOfHash is cluster.PartitionOf, for a hash already computed.
+func partitionOfHash(hash uint64) cluster.Partition { return cluster.Partition(hash >> 56) }
+
+// firstHash is the lowest hash of a partition.
+func firstHash(p cluster.Partition) uint64 { return uint64(p) << 56 }
+
+func isClientKey(key []byte) bool { return len(key) > 0 && key[0] == engine.NamespaceKey }
+
+func appendPath(b, key []byte, hash uint64) []byte {
+	if isClientKey(key) {
+		return append(appendScanPath(b, hash), key...)
+	}
+	return append(append(b, recordTag, byte(partitionOfHash(hash)), plainKind), key...)
+}
+
+// appendScanPath appends the lowest path that a client key with this hash can have.
+func appendScanPath(b []byte, hash uint64) []byte {
+	b = append(b, recordTag, byte(partitionOfHash(hash)), scannedKind)
+	return binary.BigEndian.AppendUint64(b, hash)
+}
+
+func keyOfPath(path []byte) []byte {
+	if path[2] == scannedKind {
+		return path[scannedHeadBytes:]
+	}
+	return path[plainHeadBytes:]
+}
+
+func partitionOfPath(path []byte) cluster.Partition { return cluster.Partition(path[1]) }
+
+// span is the paths from low up to, but without, high.
+type span struct{ low, high []byte }
+
+func partitionSpan(p cluster.Partition) span {
+	return span{[]byte{recordTag, byte(p)}, []byte{recordTag, byte(p), plainKind + 1}}
+}
+
+// scanSpan covers the client keys from a hash to the end of its partition.
+func scanSpan(from uint64) span {
+	return span{appendScanPath(nil, from), []byte{recordTag, byte(partitionOfHash(from)), plainKind}}
+}
+
+// record is what a store holds for one key.
+type record struct {
+	value []byte      // nil if there is no record; empty is a value
+	due   engine.Time // zero for never
+}
+
+func (r record) append(b []byte) []byte { return append(codec.AppendInt(b, r.due), r.value...) }
+
+func decodeRecord(b []byte) (record, error) {
+	due, n := binary.Varint(b)
+	if n <= 0 {
+		return record{}, damaged("a record has no due time")
+	}
+	return record{value: b[n:], due: engine.Time(due)}, nil
+}
+
+// appendDueKey appends an index key. Without a path it is the lowest of its time.
+func appendDueKey(b []byte, q queue, due engine.Time, path []byte) []byte {
+	b = binary.BigEndian.AppendUint64(append(b, dueTag, byte(q)), uint64(max(due, 0)))
+	return append(b, path...)
+}
+
+func splitDueKey(key []byte) (due engine.Time, path []byte) {
+	return engine.Time(binary.BigEndian.Uint64(key[2:])), key[dueHeadBytes:]
+}
+
+// mark says how far into the log some state is.
+type mark struct {
+	voting.Position
+	time   engine.Time
+	writes uint64
+}
+
+func (m mark) append(b []byte) []byte {
+	b = codec.AppendUint(codec.AppendUint(b, m.Term), m.Index)
+	return codec.AppendUint(codec.AppendInt(b, m.time), m.writes)
+}
+
+func readMark(r *codec.Reader) mark {
+	position := voting.Position{Term: voting.Term(r.Uint()), Index: voting.Index(r.Uint())}
+	return mark{Position: position, time: engine.Time(r.Int()), writes: r.Uint()}
+}
+
+// holdings says which partitions a database has, and from when on they agree.
+type holdings struct {
+	owned cluster.PartitionSet // by the cluster file, when the database was made
+	held  cluster.PartitionSet // fewer than owned in a half-made copy
+
+	// Partitions are copied at different positions, none below the mark. Effects
+	// are blind, so replaying the log over a partition that is ahead first takes
+	// some keys back in time, and then brings all forward again. From the highest
+	// position that any was copied at, all are exactly at the mark.
+	consistentAt voting.Index
+}
+
+func (h holdings) missing() cluster.PartitionSet { return h.owned.Without(h.held) }
+
+func (h holdings) complete() bool { return h.held == h.owned }
+
+func (h holdings) append(b []byte) []byte {
+	return codec.AppendUint(appendPartitions(appendPartitions(b, h.owned), h.held), h.consistentAt)
+}
+
+func readHoldings(r *codec.Reader) holdings {
+	return holdings{owned: readPartitions(r), held: readPartitions(r), consistentAt: voting.Index(r.Uint())}
+}
+
+func appendPartitions(b []byte, set cluster.PartitionSet) []byte {
+	for _, word := range set {
+		b = codec.AppendUint(b, word)
+	}
+	return b
+}
+
+func readPartitions(r *codec.Reader) (set cluster.PartitionSet) {
+	for i := range set {
+		set[i] = r.Uint()
+	}
+	return set
+}

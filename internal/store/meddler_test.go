@@ -1,0 +1,91 @@
+package store
+
+import (
+	"bufio"
+	"io"
+	"net"
+	"net/http"
+	"slices"
+	"sync/atomic"
+
+	"holdout/internal/cluster"
+)
+
+// meddleAfter is more than any stream but a copy carries, and a fraction of a copy.
+const meddleAfter = 60_000
+
+// meddler is the proxy through which site one reaches the others. Once a stream
+// from site two has carried meddleAfter bytes, the fault gets each further read.
+type meddler struct {
+	hits    atomic.Int64
+	healed  atomic.Bool
+	victims []string
+	fault   func(data []byte) verdict
+}
+
+type verdict int
+
+const (
+	forward verdict = iota
+	swallow
+	hangUp
+)
+
+func (r *rig) meddle(fault func(data []byte) verdict) *meddler {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		r.Fatal(err)
+	}
+	r.Cleanup(func() { listener.Close() })
+	r.cluster.Sites[0].Proxy = listener.Addr().String()
+	m := &meddler{fault: fault}
+	for _, p := range []cluster.Process{"two/store-0", "two/store-1"} {
+		m.victims = append(m.victims, r.cluster.Endpoint(p).Peer)
+	}
+	go func() {
+		for {
+			client, err := listener.Accept()
+			if err != nil {
+				return
+			}
+			go m.relay(client)
+		}
+	}()
+	return m
+}
+
+func (m *meddler) relay(client net.Conn) {
+	defer client.Close()
+	fromClient := bufio.NewReader(client)
+	request, err := http.ReadRequest(fromClient)
+	if err != nil {
+		return
+	}
+	server, err := net.Dial("tcp", request.Host)
+	if err != nil {
+		return
+	}
+	defer server.Close()
+	io.WriteString(client, "HTTP/1.1 200 OK\r\n\r\n")
+	clientGone := make(chan struct{})
+	go func() { io.Copy(server, fromClient); server.Close(); close(clientGone) }()
+
+	buffer, carried := make([]byte, 4096), 0
+	for {
+		n, err := server.Read(buffer)
+		if err != nil {
+			return
+		}
+		if carried += n; carried > meddleAfter && slices.Contains(m.victims, request.Host) && !m.healed.Load() {
+			m.hits.Add(1)
+			switch m.fault(buffer[:n]) {
+			case swallow:
+				<-clientGone
+				return
+			case hangUp:
+				return
+			}
+		}
+		client.Write(buffer[:n])
+	}
+}

@@ -1,0 +1,126 @@
+package store
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"slices"
+
+	"holdout/internal/cluster"
+	"holdout/internal/engine"
+	"holdout/internal/wire"
+)
+
+const (
+	// maxFetchedBytes has room for the values of the largest reply, in their
+	// records. A single record is sent whatever its size: nobody can ask for less.
+	maxFetchedBytes = engine.MaxBytes + engine.MaxBytes/16
+	maxScanKeys     = 10_000
+	maxScanBytes    = 4 << 20
+)
+
+// read answers a Fetch whose index has been applied.
+func (r *replica) read(f *wire.Fetch) (*wire.Fetched, error) {
+	at := latest
+	if f.Exact {
+		at = f.At
+	}
+	v, err := r.view(at)
+	if err != nil {
+		return nil, err
+	}
+	defer v.close()
+	if v.at.Index < f.At {
+		return nil, fmt.Errorf("the store is at index %d, behind %d", v.at.Index, f.At)
+	}
+
+	answer := &wire.Fetched{ID: f.ID, At: v.at.Index, Time: v.at.time}
+	if f.Scan != nil {
+		return answer, v.scan(*f.Scan, answer)
+	}
+	answer.Slots = f.Slots
+	if answer.Values, err = v.lookUp(f.Keys); err == errTooLarge {
+		return &wire.Fetched{ID: f.ID, TooLarge: true}, nil
+	}
+	return answer, err
+}
+
+var errTooLarge = errors.New("the values pass the size limit")
+
+func errNotOwned(p cluster.Partition) error {
+	return fmt.Errorf("the store does not own partition %d: compare the cluster files", p)
+}
+
+// lookUp reads keys, and gives up once their values pass maxFetchedBytes.
+func (v *view) lookUp(keys [][]byte) ([][]byte, error) {
+	type miss struct {
+		path []byte
+		slot int
+	}
+	values, size := make([][]byte, len(keys)), 0
+	misses := make([]miss, 0, len(keys))
+	paths := make([]byte, 0, 40*len(keys))
+	for i, key := range keys {
+		hash := cluster.KeyHash(key)
+		if p := partitionOfHash(hash); !v.replica.owned.Has(p) {
+			return nil, errNotOwned(p)
+		}
+		start := len(paths)
+		paths = appendPath(paths, key, hash)
+		if r, ok := v.recent(paths[start:], hash); ok {
+			values[i], size = r.value, size+len(r.value)
+		} else {
+			misses = append(misses, miss{paths[start:], i})
+		}
+	}
+
+	tooLarge := func() bool { return size > maxFetchedBytes && len(keys) > 1 }
+	slices.SortFunc(misses, func(a, b miss) int { return bytes.Compare(a.path, b.path) })
+	for _, m := range misses {
+		r, err := v.stored(m.path)
+		if err != nil {
+			return nil, err
+		}
+		if size += len(r.value); tooLarge() {
+			break
+		}
+		values[m.slot] = bytes.Clone(r.value)
+	}
+	if tooLarge() {
+		return nil, errTooLarge
+	}
+	return values, nil
+}
+
+// scan lists client keys in hash order. It runs on through the store's later
+// partitions, so that a SCAN of a small database takes a round trip for each
+// store and not for each partition. Next is a hash, so keys that share one go
+// into the same answer.
+func (v *view) scan(s wire.Scan, answer *wire.Fetched) error {
+	if p := partitionOfHash(s.From); !v.replica.owned.Has(p) {
+		return errNotOwned(p)
+	}
+	limit, size, full := min(max(s.Limit, 1), maxScanKeys), 0, false
+	var lastHash uint64
+	visit := func(path []byte, r record) bool {
+		key := keyOfPath(path)
+		hash := cluster.KeyHash(key)
+		if full = (len(answer.Keys) >= limit || size >= maxScanBytes) && hash != lastHash; full {
+			answer.Next = hash
+			return false
+		}
+		answer.Keys = append(answer.Keys, bytes.Clone(key))
+		answer.Values = append(answer.Values, bytes.Clone(r.value))
+		lastHash, size = hash, size+len(key)+len(r.value)
+		return true
+	}
+	for from := s.From; ; from = answer.Next {
+		answer.Next = firstHash(partitionOfHash(from) + 1) // wraps to 0 after the last
+		if err := v.walk(scanSpan(from), visit); err != nil {
+			return err
+		}
+		if full || answer.Next == 0 || !v.replica.owned.Has(partitionOfHash(answer.Next)) {
+			return nil
+		}
+	}
+}

@@ -1,0 +1,169 @@
+package store
+
+import (
+	"bytes"
+	"cmp"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"holdout/internal/cluster"
+	"holdout/internal/engine"
+	"holdout/internal/voting"
+	"holdout/internal/wire"
+)
+
+func TestAnExactReadGetsOldVersions(t *testing.T) {
+	r := newRig(t)
+	r.tuning.keepVersions = time.Hour
+	s := r.start("one/store-0")
+	last := r.churn(100)
+	s.await(last)
+	for at := genesis; at <= last; at += 7 {
+		answer := s.fetch(wire.Fetch{At: at, Exact: true, Keys: universe})
+		if err := r.mismatch(universe, answer); err != nil || answer.At != at {
+			t.Fatalf("asked at %d, answered at %d: %v", at, answer.At, err)
+		}
+	}
+}
+
+func TestAReadWaitsForAStoreThatIsBehind(t *testing.T) {
+	r := newRig(t)
+	r.tuning.fetchWait, r.tuning.keepVersions = time.Hour, time.Hour
+	s := r.start("one/store-0")
+	at := r.churn(5) + 3
+	pending := s.ask(wire.Fetch{At: at, Exact: true, Keys: universe[:2], Slots: []uint32{9, 4}})
+	r.eventually("the read waits", func() bool {
+		s.waiting.mu.Lock()
+		defer s.waiting.mu.Unlock()
+		return len(s.waiting.fetches) == 1
+	})
+	r.churn(10)
+	answer := <-pending
+	if err := r.mismatch(universe[:2], answer); err != nil || answer.At != at || !slices.Equal(answer.Slots, []uint32{9, 4}) {
+		t.Fatalf("%+v: %v", answer, err)
+	}
+}
+
+func TestReadsThatCannotBeAnsweredFail(t *testing.T) {
+	r := newRig(t)
+	r.tuning.fetchWait = 20 * time.Millisecond
+	s := r.start("two/store-0")
+	last := r.churn(10)
+	s.awaitFlushed(last)
+	mine := keysIn(s.owned)
+	for want, f := range map[string]wire.Fetch{
+		"behind":       {At: last + 1, Keys: mine},
+		"not at":       {At: last - 1, Exact: true, Keys: mine},
+		"does not own": {At: last, Keys: universe},
+		"partition 25": {At: last, Scan: &wire.Scan{From: firstHash(255)}},
+	} {
+		if answer := s.fetch(f); !strings.Contains(answer.Failure, want) {
+			t.Errorf("want %q, got %q", want, answer.Failure)
+		}
+	}
+	if err := r.mismatch(mine, s.fetch(wire.Fetch{At: last, Exact: true, Keys: mine})); err != nil {
+		t.Errorf("with an empty window: %v", err)
+	}
+}
+
+// The window is far too small for this load, so layers move to Pebble under the
+// readers' feet. An answer may fail then, but never shows another position.
+func TestReadsAreExactOrFailWhileTheWindowMoves(t *testing.T) {
+	r := newRig(t)
+	r.cluster.Settings.StoreMemoryBytes = minMemoryBytes
+	r.tuning.keepVersions = time.Hour
+	s := r.start("one/store-0")
+	var answered, failed atomic.Int64
+	var readers sync.WaitGroup
+	done := func() bool { return answered.Load() >= 100 && failed.Load() >= 5 || t.Failed() }
+	for range 4 {
+		readers.Go(func() {
+			for !done() {
+				at := r.last() - rand.N(min(r.last(), 150))
+				answer := s.fetch(wire.Fetch{At: at, Exact: true, Keys: universe})
+				if answer.Failure != "" {
+					failed.Add(1)
+				} else if err := r.mismatch(universe, answer); err != nil || answer.At != at {
+					t.Errorf("asked at %d, answered at %d: %v", at, answer.At, err)
+				} else if at > 200 {
+					answered.Add(1)
+				}
+			}
+		})
+	}
+	r.eventually("enough reads were tried", func() bool {
+		s.send(r.apply(r.last(), r.churn(2)))
+		s.await(r.last())
+		if w := &s.replica.Load().window; w.bytes() > w.maxBytes*3/2 {
+			t.Errorf("the window has %d bytes of %d", w.bytes(), w.maxBytes)
+		}
+		return done()
+	})
+	readers.Wait()
+}
+
+func TestValuesOverTheLimit(t *testing.T) {
+	r := newRig(t)
+	s := r.start("one/store-0")
+	s.await(r.add(engine.Effect{Key: universe[0], Value: make([]byte, engine.MaxValueBytes)}))
+	if answer := s.fetch(wire.Fetch{Keys: slices.Repeat(universe[:1], 100)}); !answer.TooLarge || answer.Values != nil {
+		t.Fatalf("got %d values", len(answer.Values))
+	}
+}
+
+func TestScanListsClientKeysInHashOrder(t *testing.T) {
+	r := newRig(t)
+	r.churn(100)
+	stores := r.startSite("two")
+	r.tuning.keepVersions = time.Hour
+	for i, s := range stores { // some records in Pebble, and some in the window
+		stores[i] = s.restartOn(s.crashAfterFlush())
+	}
+	at := r.churn(30)
+	r.churn(30)
+
+	var want, got [][]byte
+	state := r.stateAt(at)
+	for _, key := range universe {
+		if key[0] == engine.NamespaceKey && state[string(key)] != nil {
+			want = append(want, key)
+		}
+	}
+	slices.SortFunc(want, func(a, b []byte) int { return cmp.Compare(cluster.KeyHash(a), cluster.KeyHash(b)) })
+	for from := uint64(0); ; {
+		s := stores[partitionOfHash(from).StoreNumber(len(stores))]
+		s.await(r.last())
+		answer := s.fetch(wire.Fetch{At: at, Exact: true, Scan: &wire.Scan{From: from, Limit: 97}})
+		if err := r.mismatch(answer.Keys, answer); err != nil || len(answer.Keys) > 97 {
+			t.Fatalf("%d keys: %v", len(answer.Keys), err)
+		}
+		if got, from = append(got, answer.Keys...), answer.Next; from == 0 {
+			break
+		}
+	}
+	if !slices.EqualFunc(got, want, bytes.Equal) {
+		t.Fatalf("scanned %d keys, want %d in hash order", len(got), len(want))
+	}
+}
+
+func TestKeysThatShareAHashAreKeptApart(t *testing.T) {
+	const hash = 7
+	l := newLayer(0, &layer{})
+	l.marks = []mark{{Position: voting.Position{Index: 2}}}
+	for _, key := range universe[:3] {
+		l.add(engine.Effect{Key: key, Value: key}, hash)
+	}
+	for i, key := range universe[:4] {
+		if r, found := l.find(appendPath(nil, key, hash), hash, 2); found != (i < 3) || found && !bytes.Equal(r.value, key) {
+			t.Errorf("%q has %q", key, r.value)
+		}
+	}
+	if n := len(l.outcome()); n != 3 {
+		t.Errorf("%d records would be written", n)
+	}
+}

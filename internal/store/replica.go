@@ -1,0 +1,214 @@
+package store
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"sync"
+	"sync/atomic"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"holdout/internal/clock"
+	"holdout/internal/cluster"
+	"holdout/internal/codec"
+	"holdout/internal/voting"
+	"holdout/internal/wire"
+)
+
+// environment is what a replica needs from its server.
+type environment struct {
+	shelf  shelf
+	budget budget
+	tuning tuning
+	owned  cluster.PartitionSet
+	clock  clock.Clock
+	log    *slog.Logger
+	stop   func(error) // ends the process
+}
+
+// replica is one database: Pebble, the window in front of it, and the
+// goroutine that moves layers from one to the other. A server replaces its
+// replica when it starts a copy.
+type replica struct {
+	environment
+	db     *pebble.DB
+	window window
+	due    dueIndex
+
+	held    atomic.Pointer[holdings] // as they are on disk
+	flushed atomic.Uint64            // the index that a crash would leave
+	hurry   atomic.Bool              // the log is waiting for a flush, to trim
+	fault   atomic.Pointer[error]    // why it must not be read any more
+
+	users   sync.RWMutex    // read-locked by each view, and locked for good by close
+	closing context.Context // ends when close begins
+	cancel  context.CancelFunc
+	crowded chan struct{} // wakes the writer
+	room    chan struct{} // wakes the applier
+	written chan struct{} // closed when the writer has ended
+}
+
+// openReplica opens the current database. If there is none it makes one, with
+// the given mark and partitions. An error is errDamaged if a copy would help.
+func openReplica(env environment, start mark, held cluster.PartitionSet) (*replica, error) {
+	r := &replica{
+		environment: env,
+		window:      window{maxBytes: env.budget.window, keep: env.tuning.keepVersions},
+		crowded:     make(chan struct{}, 1),
+		room:        make(chan struct{}, 1),
+		written:     make(chan struct{}),
+	}
+	var err error
+	options := pebbleOptions(env.shelf.files, env.budget, pebbleLogger{env.log, env.stop}, r.check)
+	if r.db, err = pebble.Open(env.shelf.current(), options); err != nil {
+		return nil, classify(err)
+	}
+	if err := r.load(start, holdings{owned: env.owned, held: held, consistentAt: start.Index}); err != nil {
+		_ = r.db.Close() // the first error is the one that explains
+		return nil, err
+	}
+	r.closing, r.cancel = context.WithCancel(context.Background())
+	go r.writeLayers()
+	return r, nil
+}
+
+func (r *replica) load(m mark, h holdings) error {
+	found, err := r.readDurable(markKey, func(in *codec.Reader) { m = readMark(in) })
+	if err == nil && found {
+		_, err = r.readDurable(holdingsKey, func(in *codec.Reader) { h = readHoldings(in) })
+	} else if err == nil {
+		err = r.initialize(m, h)
+	}
+	if err != nil {
+		return classify(err)
+	}
+	if h.owned != r.owned {
+		return errors.New("the cluster file gives this store other partitions than its folder holds; " +
+			"restore the site's number of stores, or empty the folder to have it filled from other sites")
+	}
+	r.window.floor, r.window.applied = m, m
+	r.held.Store(&h)
+	r.flushed.Store(uint64(m.Index))
+	return nil
+}
+
+func (r *replica) initialize(m mark, h holdings) error {
+	b := r.newBatch(0)
+	b.set(markKey, m.append(nil))
+	b.set(holdingsKey, h.append(nil))
+	if err := r.commit(b); err != nil {
+		return err
+	}
+	return r.db.Flush()
+}
+
+// readDurable reads a key as a crash would leave it.
+func (r *replica) readDurable(key []byte, decode func(*codec.Reader)) (found bool, err error) {
+	it, err := r.db.NewIter(&pebble.IterOptions{OnlyReadGuaranteedDurable: true})
+	if err != nil {
+		return false, err
+	}
+	if found = it.SeekPrefixGE(key); found {
+		in := codec.NewReader(it.Value())
+		decode(in)
+		err = in.Finish()
+	}
+	return found, errors.Join(it.Close(), err)
+}
+
+// classify says of an error from Pebble whether the data or the disk is at fault.
+func classify(err error) error {
+	switch {
+	case errors.Is(err, errDamaged):
+		return err
+	case isDiskFailure(err):
+		return diskFailed(err)
+	}
+	return damaged(err)
+}
+
+// check acts on an error from Pebble, if there is one, and returns it explained.
+func (r *replica) check(err error) error {
+	if err == nil {
+		return nil
+	}
+	if err = classify(err); errors.Is(err, errDamaged) {
+		r.condemn(err)
+	} else {
+		r.stop(err)
+	}
+	return err
+}
+
+// condemn takes the replica out of service for good.
+func (r *replica) condemn(why error) {
+	if r.fault.CompareAndSwap(nil, &why) {
+		r.log.Error("out of service until a peer supplies a copy", "why", why)
+	}
+}
+
+func (r *replica) condemned() error {
+	if why := r.fault.Load(); why != nil {
+		return *why
+	}
+	return nil
+}
+
+func (r *replica) holdings() holdings { return *r.held.Load() }
+
+func (r *replica) applied() mark {
+	_, applied := r.window.reach()
+	return applied
+}
+
+// whole reports whether the replica has all its partitions, at one position.
+func (r *replica) whole() bool {
+	h := r.holdings()
+	return h.complete() && r.applied().Index >= h.consistentAt
+}
+
+func (r *replica) flushedIndex() voting.Index { return voting.Index(r.flushed.Load()) }
+
+// apply adds the next entry. It waits while the window is full, and so passes
+// the disk's pace back to the log.
+func (r *replica) apply(ctx context.Context, e *wire.Applied) error {
+	for r.window.bytes() >= r.window.maxBytes {
+		signal(r.crowded)
+		select {
+		case <-r.room:
+		case <-r.written:
+			return errClosing
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+	r.window.add(r.clock.Monotonic(), e, r.holdings().held)
+	return nil
+}
+
+// close waits for the views, and closes Pebble. With save set it first makes
+// all that was applied durable. Nothing may be applied meanwhile.
+func (r *replica) close(save bool) error {
+	r.cancel()
+	<-r.written
+	r.users.Lock()
+	if save && r.condemned() == nil {
+		if err := r.save(); err != nil {
+			return fmt.Errorf("saving the last entries: %w", err)
+		}
+	}
+	if err := r.db.Close(); err != nil && isDiskFailure(err) {
+		return diskFailed(err)
+	}
+	return nil
+}
+
+// signal wakes whoever waits on c, which has room for one.
+func signal(c chan struct{}) {
+	select {
+	case c <- struct{}{}:
+	default:
+	}
+}

@@ -1,0 +1,260 @@
+package store
+
+import (
+	"context"
+	"log/slog"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"holdout/internal/clock"
+	"holdout/internal/cluster"
+	"holdout/internal/lab/ports"
+	"holdout/internal/transport"
+	"holdout/internal/voting"
+	"holdout/internal/wire"
+)
+
+const patience = 30 * time.Second
+
+// rig is real stores on the real transport, with fake logs and disks in memory.
+// Site one has one store, site two has two, and site three has three.
+type rig struct {
+	*testing.T
+	*history
+	cluster *cluster.Cluster
+	tuning  tuning
+	logs    map[string]*fakeLog
+}
+
+func newRig(t *testing.T) *rig {
+	c := cluster.Loopback([]string{"one", "two", "three"}, nil, 3, ports.Reserve(t))
+	for i := range c.Sites {
+		c.Sites[i].Stores = c.Sites[i].Stores[:i+1]
+	}
+	c.Settings.StoreMemoryBytes = 32 << 20
+	r := &rig{T: t, history: newHistory(), cluster: c, tuning: defaultTuning, logs: map[string]*fakeLog{}}
+	r.tuning.keepVersions, r.tuning.flushEvery = 80*time.Millisecond, 100*time.Millisecond
+	r.tuning.copyRetry = 20 * time.Millisecond
+	return r
+}
+
+func (r *rig) logger(p cluster.Process) *slog.Logger {
+	return slog.New(slog.NewTextHandler(r.Output(), nil)).With("process", p)
+}
+
+func (r *rig) eventually(what string, holds func() bool) {
+	r.Helper()
+	for deadline := time.Now().Add(patience); !holds(); time.Sleep(2 * time.Millisecond) {
+		if time.Now().After(deadline) {
+			r.Fatalf("waited in vain until %s", what)
+		}
+	}
+}
+
+// fakeLog feeds its site's stores from the history, and asks them questions.
+type fakeLog struct {
+	*rig
+	network *transport.Network
+	base    atomic.Uint64
+	end     atomic.Uint64 // it feeds nothing past this
+	silent  atomic.Bool   // the test sends each Apply itself
+	ids     atomic.Uint64
+
+	answers  sync.Map // by the id of a Fetch, its channel
+	reports  sync.Map // by store, the last
+	lastFed  sync.Map // by store
+	resting  sync.Map // by store
+	nominees chan *wire.Nominees
+}
+
+func (r *rig) log(site string) *fakeLog {
+	if r.logs[site] != nil {
+		return r.logs[site]
+	}
+	network, err := transport.Listen(r.cluster, cluster.LogAt(site), clock.System(), slog.New(slog.DiscardHandler))
+	if err != nil {
+		r.Fatal(err)
+	}
+	r.Cleanup(func() { network.Close() })
+	l := &fakeLog{rig: r, network: network, nominees: make(chan *wire.Nominees, 1)}
+	l.base.Store(uint64(genesis))
+	l.end.Store(uint64(latest))
+	network.Serve(func(from cluster.Process, frame []byte) {
+		if from.Place() == site {
+			l.receive(from, frame)
+		}
+	})
+	r.logs[site] = l
+	return l
+}
+
+func (l *fakeLog) receive(from cluster.Process, frame []byte) {
+	message, err := wire.Decode(frame)
+	switch m := message.(type) {
+	case *wire.Report:
+		l.reports.Store(from, *m)
+		l.feed(from, m.Applied.Index)
+	case *wire.Fetched:
+		answer, _ := l.answers.Load(m.ID)
+		answer.(chan *wire.Fetched) <- m
+	case *wire.Nominees:
+		l.nominees <- m
+	default:
+		l.Errorf("%s sent %T: %v", from, m, err)
+	}
+}
+
+type fed struct{ at, base, end voting.Index }
+
+// mayRepeat reports whether the same Apply may be sent again yet. A store reports
+// after each, so without it the two would spin.
+func (l *fakeLog) mayRepeat(store cluster.Process) bool {
+	_, resting := l.resting.LoadOrStore(store, nil)
+	if !resting {
+		time.AfterFunc(20*time.Millisecond, func() { l.resting.Delete(store) })
+	}
+	return !resting
+}
+
+func (l *fakeLog) feed(store cluster.Process, at voting.Index) {
+	if l.silent.Load() {
+		return
+	}
+	base, end := voting.Index(l.base.Load()), min(l.last(), voting.Index(l.end.Load()))
+	apply := &wire.Apply{}
+	if at = max(at, genesis); at >= base && at < end {
+		apply = l.apply(at, min(end, at+50))
+	}
+	apply.Base = base
+	this := fed{at, base, end}
+	if before, _ := l.lastFed.Swap(store, this); before == this && !l.mayRepeat(store) {
+		return
+	}
+	l.network.Send(store, transport.Bulk, wire.Encode(apply))
+}
+
+// running is one start of a store.
+type running struct {
+	*Server
+	log   *fakeLog
+	dir   string
+	ended chan error
+	stop  func() error
+}
+
+func (r *rig) start(p cluster.Process) *running {
+	return r.startOn(p, r.TempDir(), vfs.NewCrashableMem())
+}
+
+func (r *rig) startOn(p cluster.Process, dir string, files vfs.FS) *running {
+	return r.run(r.openOn(p, dir, files))
+}
+
+func (r *rig) openOn(p cluster.Process, dir string, files vfs.FS) *Server {
+	r.Helper()
+	r.log(p.Place())
+	server, err := open(Config{r.cluster, p, dir, clock.System(), r.logger(p)}, files, r.tuning)
+	if err != nil {
+		r.Fatal(err)
+	}
+	return server
+}
+
+func (r *rig) run(server *Server) *running {
+	ctx, cancel := context.WithCancel(context.Background())
+	s := &running{Server: server, log: r.log(server.self.Place()), dir: server.shelf.root, ended: make(chan error, 1)}
+	go func() { s.ended <- server.Run(ctx); close(s.ended) }()
+	s.stop = func() error { cancel(); return <-s.ended }
+	r.Cleanup(func() {
+		if err := s.stop(); err != nil {
+			r.Errorf("%s: %v", s.self, err)
+		}
+	})
+	return s
+}
+
+// startSite starts a site's stores, and waits until they have the whole history.
+func (r *rig) startSite(site string) (stores []*running) {
+	for _, p := range r.cluster.Stores(site) {
+		stores = append(stores, r.start(p))
+	}
+	for _, s := range stores {
+		s.await(r.last())
+	}
+	return stores
+}
+
+// crash ends the store, and returns what a loss of power would have left.
+func (s *running) crash() *vfs.MemFS {
+	left := vfs.Root(s.shelf.files).(*vfs.MemFS).CrashClone(vfs.CrashCloneCfg{})
+	if err := s.stop(); err != nil {
+		s.log.Fatal(err)
+	}
+	return left
+}
+
+func (s *running) restartOn(files vfs.FS) *running { return s.log.startOn(s.self, s.dir, files) }
+
+func (s *running) await(index voting.Index) {
+	s.log.Helper()
+	s.log.eventually(string(s.self)+" serves the index", func() bool {
+		status := s.Status()
+		return status.Serving && status.Applied.Index >= index
+	})
+}
+
+func (s *running) awaitFlushed(index voting.Index) {
+	s.log.Helper()
+	s.log.eventually("the log hears of the flush", func() bool {
+		report, _ := s.log.reports.Load(s.self)
+		return report != nil && report.(wire.Report).Flushed >= index
+	})
+}
+
+func (s *running) send(m wire.Message) { s.log.network.Send(s.self, transport.Bulk, wire.Encode(m)) }
+
+func (s *running) ask(f wire.Fetch) <-chan *wire.Fetched {
+	answer := make(chan *wire.Fetched, 1)
+	f.ID, f.ReplyTo = s.log.ids.Add(1), s.ownLog()
+	s.log.answers.Store(f.ID, answer)
+	s.send(&f)
+	return answer
+}
+
+// fetch asks again if no answer comes, as frames are lost around a restart.
+func (s *running) fetch(f wire.Fetch) *wire.Fetched {
+	for range 10 {
+		select {
+		case answer := <-s.ask(f):
+			return answer
+		case <-time.After(patience / 10):
+		}
+	}
+	return &wire.Fetched{Failure: "no answer came"}
+}
+
+// expectAll waits for the end of the history, and checks every key.
+func (s *running) expectAll() {
+	s.log.Helper()
+	s.await(s.log.last())
+	keys := keysIn(s.owned)
+	if err := s.log.mismatch(keys, s.fetch(wire.Fetch{At: s.log.last(), Keys: keys})); err != nil {
+		s.log.Fatalf("%s: %v", s.self, err)
+	}
+}
+
+func (s *running) expectRefusal() {
+	s.log.Helper()
+	if answer := s.fetch(wire.Fetch{Keys: keysIn(s.owned)}); answer.Failure == "" {
+		s.log.Fatalf("%s answered at index %d", s.self, answer.At)
+	}
+}
+
+func (s *running) crashAfterFlush() *vfs.MemFS {
+	s.awaitFlushed(s.log.last())
+	return s.crash()
+}

@@ -1,0 +1,259 @@
+// Package store keeps some partitions of the data on Pebble, follows its site's
+// log, and answers for those partitions to anyone who asks.
+//
+// A store decides nothing. It is fed only released entries and applies their
+// effects blindly, so its state is a function of one position in the log. That
+// is why any copy of a partition can stand in for any other, and why the log
+// can be the store's write-ahead log: after a crash the store is at an earlier
+// position, and is fed the rest again.
+//
+//	Apply -> window (the last seconds, every version) -> Pebble (no log of its own)
+//	Fetch <- a view of both, as of one index
+//
+// A store that its log cannot feed any more, or that finds its data damaged,
+// answers nothing until it has copied its partitions from other sites.
+package store
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"runtime"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"holdout/internal/clock"
+	"holdout/internal/cluster"
+	"holdout/internal/folder"
+	"holdout/internal/transport"
+	"holdout/internal/wire"
+)
+
+// Config says which store to be.
+type Config struct {
+	Cluster *cluster.Cluster
+	Self    cluster.Process
+	Dir     string
+	Clock   clock.Clock
+	Logger  *slog.Logger
+}
+
+// tuning holds the times that tests shorten or lengthen.
+type tuning struct {
+	keepVersions time.Duration // how far back an exact Fetch reaches, memory allowing
+	flushEvery   time.Duration // bounds what a restart replays, and what the log must keep
+	fetchWait    time.Duration // how long a Fetch waits for its index
+	copyRound    time.Duration // how long a copy goes on before the store turns to its log again
+	copyStall    time.Duration // how long a silent source is waited for
+	copyRetry    time.Duration // the pause after an attempt at a copy has failed
+}
+
+var defaultTuning = tuning{
+	keepVersions: 2 * time.Second,
+	flushEvery:   5 * time.Second,
+	fetchWait:    time.Second,
+	copyRound:    15 * time.Second,
+	copyStall:    5 * time.Second,
+	copyRetry:    500 * time.Millisecond,
+}
+
+const (
+	minMemoryBytes = 8 << 20
+	// abandonAfter is how long a store whose disk has failed waits for Pebble,
+	// which may be stuck on that disk for good.
+	abandonAfter = time.Second
+)
+
+// Server is one store process.
+type Server struct {
+	environment
+	cluster *cluster.Cluster
+	self    cluster.Process
+	start   uint64
+	folder  *folder.Folder
+	network *transport.Network
+
+	// replica is nil while the database is being replaced, or would not open.
+	// Only the follower changes it.
+	replica atomic.Pointer[replica]
+	// obstacle is set while the follower knows that the log cannot feed the replica.
+	obstacle atomic.Pointer[error]
+	progress copyProgress
+	counts   counts
+
+	applies     chan *wire.Apply
+	fetches     chan *wire.Fetch
+	waiting     waitingRoom
+	nominations chan nomination
+	sending     chan struct{} // a token for each copy being sent
+	fatal       chan error
+}
+
+// Open locks the folder, opens the database and binds the peer address.
+// Damaged data is no error: the store then starts out of service.
+func Open(config Config) (*Server, error) { return open(config, vfs.Default, defaultTuning) }
+
+func open(config Config, files vfs.FS, t tuning) (*Server, error) {
+	c := config.Cluster
+	if !c.Has(config.Self) || config.Self.Role() != cluster.RoleStore {
+		return nil, fmt.Errorf("the cluster file has no store %q", config.Self)
+	}
+	if c.Settings.StoreMemoryBytes < minMemoryBytes {
+		return nil, fmt.Errorf("store_memory must be at least %d MiB", minMemoryBytes>>20)
+	}
+	s := &Server{
+		cluster:     c,
+		self:        config.Self,
+		start:       rand.Uint64() | 1,
+		applies:     make(chan *wire.Apply, maxQueuedApplies),
+		fetches:     make(chan *wire.Fetch, maxQueuedFetches),
+		nominations: make(chan nomination, maxQueuedNominations),
+		sending:     make(chan struct{}, maxCopiesSent),
+		fatal:       make(chan error, 1),
+	}
+	s.environment = environment{
+		shelf:  shelf{files, config.Dir},
+		budget: divide(c.Settings.StoreMemoryBytes),
+		tuning: t,
+		owned:  c.PartitionsOf(config.Self),
+		clock:  config.Clock,
+		log:    config.Logger,
+		stop:   s.fail,
+	}
+
+	var err error
+	if s.folder, err = folder.Open(config.Dir, c.ID, config.Self); err != nil {
+		return nil, err
+	}
+	if s.network, err = transport.Listen(c, config.Self, config.Clock, config.Logger); err != nil {
+		return nil, errors.Join(err, s.folder.Close())
+	}
+	if err = s.openDatabase(); err != nil {
+		return nil, errors.Join(err, s.network.Close(), s.folder.Close())
+	}
+	return s, nil
+}
+
+func (s *Server) openDatabase() error {
+	opened := make(chan error, 1)
+	go func() { // Pebble never returns from some failures of the disk
+		r, err := openReplica(s.environment, mark{}, s.owned)
+		s.replica.Store(r)
+		opened <- err
+	}()
+	select {
+	case err := <-s.fatal:
+		return err
+	case err := <-opened:
+		if !errors.Is(err, errDamaged) {
+			return err
+		}
+		s.log.Error("out of service until a peer supplies a copy", "why", err)
+		s.obstacle.Store(&err)
+		return nil
+	}
+}
+
+// fail ends Run with the first error that it is given.
+func (s *Server) fail(err error) {
+	if r := s.replica.Load(); r != nil {
+		r.fault.CompareAndSwap(nil, &err)
+	}
+	select {
+	case s.fatal <- err:
+	default:
+	}
+}
+
+// Run serves until ctx ends or the disk fails, and then closes everything.
+func (s *Server) Run(ctx context.Context) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	s.network.Serve(func(from cluster.Process, frame []byte) { s.receive(ctx, from, frame) })
+	s.network.HandleStreams(s.sendCopy)
+
+	var tasks sync.WaitGroup
+	tasks.Go(func() { newFollower(s).run(ctx) })
+	tasks.Go(func() { s.reportToLogs(ctx) })
+	tasks.Go(func() { s.tendDueIndex(ctx) })
+	for range min(runtime.GOMAXPROCS(0), maxFetchWorkers) {
+		tasks.Go(func() { s.answerFetches(ctx) })
+	}
+	closed := make(chan error, 1)
+	go func() {
+		<-ctx.Done()
+		err := s.network.Close()
+		tasks.Wait()
+		if r := s.replica.Load(); r != nil {
+			err = errors.Join(err, r.close(true))
+		}
+		closed <- err
+	}()
+
+	select {
+	case err := <-closed:
+		return errors.Join(err, s.folder.Close())
+	case err := <-s.fatal:
+		cancel()
+		select {
+		case <-closed:
+		case <-time.After(abandonAfter):
+		}
+		return errors.Join(err, s.folder.Close())
+	}
+}
+
+func (s *Server) receive(ctx context.Context, from cluster.Process, frame []byte) {
+	message, err := wire.Decode(frame)
+	if err != nil {
+		s.log.Warn("dropped a frame", "from", from, "error", err)
+		return
+	}
+	switch m := message.(type) {
+	case *wire.Apply:
+		if from == s.ownLog() {
+			s.queueApply(ctx, m)
+		}
+	case *wire.Fetch:
+		if m.ReplyTo == "" {
+			m.ReplyTo = from
+		}
+		s.admit(m)
+	case *wire.Nominate:
+		select {
+		case s.nominations <- nomination{from, m}:
+		default: // the leader asks again
+		}
+	}
+}
+
+func (s *Server) ownLog() cluster.Process { return cluster.LogAt(s.self.Place()) }
+
+var errHalfMade = errors.New("the store is copying its partitions from other sites")
+
+// serving gives the replica if it may be read, or else the reason why not.
+func (s *Server) serving() (*replica, error) {
+	r := s.replica.Load()
+	return r, s.problemOf(r)
+}
+
+func (s *Server) problemOf(r *replica) error {
+	if why := s.obstacle.Load(); why != nil {
+		return *why
+	}
+	if r == nil {
+		return errHalfMade
+	}
+	if why := r.condemned(); why != nil {
+		return why
+	}
+	if !r.whole() {
+		return errHalfMade
+	}
+	return nil
+}

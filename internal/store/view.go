@@ -1,0 +1,174 @@
+package store
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"holdout/internal/voting"
+)
+
+// latest asks for a view of whatever has been applied.
+const latest = ^voting.Index(0)
+
+var errClosing = errors.New("the store is closing its database")
+
+// view reads a replica as of one index. It is for one goroutine, and pins
+// memory and files until it is closed.
+type view struct {
+	at      mark
+	replica *replica
+	layers  []*layer // those that start at or before at, oldest first
+	growing *layer   // the one of them that needs the window's lock, if any
+	disk    *pebble.Iterator
+}
+
+// view opens a view of an index that has been applied, or of latest.
+func (r *replica) view(at voting.Index) (*view, error) {
+	if !r.users.TryRLock() {
+		return nil, errClosing
+	}
+	v, err := r.pin(at)
+	if err != nil {
+		r.users.RUnlock()
+	}
+	return v, err
+}
+
+func (r *replica) pin(at voting.Index) (*view, error) {
+	oldest := r.holdings().consistentAt
+	w := &r.window
+	w.mu.RLock()
+	defer w.mu.RUnlock()
+	if at == latest {
+		at = w.applied.Index
+	}
+	if oldest = max(oldest, w.floor.Index); at < oldest || at > w.applied.Index {
+		return nil, fmt.Errorf("the store can read from index %d to %d, not at %d", oldest, w.applied.Index, at)
+	}
+	v := &view{at: w.floor, replica: r, growing: w.open}
+	for i, l := range w.layers {
+		if l.first() <= at {
+			v.layers = w.layers[:i+1]
+			v.at = l.marks[min(at, l.last().Index)-l.first()]
+		}
+	}
+	// The floor cannot rise while we hold the lock, so the iterator sees nothing past at.
+	var err error
+	v.disk, err = r.db.NewIter(&pebble.IterOptions{UseL6Filters: true})
+	return v, r.check(err)
+}
+
+func (v *view) close() {
+	_ = v.disk.Close() // only repeats an error that a read has reported
+	v.replica.users.RUnlock()
+}
+
+// get reads one record, which is valid until the next read.
+func (v *view) get(path []byte, hash uint64) (record, error) {
+	if r, ok := v.recent(path, hash); ok {
+		return r, nil
+	}
+	return v.stored(path)
+}
+
+// recent looks in the layers alone. What it finds stays valid.
+func (v *view) recent(path []byte, hash uint64) (r record, ok bool) {
+	for _, l := range slices.Backward(v.layers) {
+		if l == v.growing {
+			v.replica.window.mu.RLock()
+			r, ok = l.find(path, hash, v.at.Index)
+			v.replica.window.mu.RUnlock()
+		} else {
+			r, ok = l.find(path, hash, v.at.Index)
+		}
+		if ok {
+			break
+		}
+	}
+	return r, ok
+}
+
+// stored looks in Pebble alone. It is fastest with paths in rising order.
+func (v *view) stored(path []byte) (record, error) {
+	if !v.disk.SeekPrefixGE(path) {
+		return record{}, v.replica.check(v.disk.Error())
+	}
+	return v.current()
+}
+
+func (v *view) current() (record, error) {
+	value, err := v.disk.ValueAndErr()
+	if err != nil {
+		return record{}, v.replica.check(err)
+	}
+	r, err := decodeRecord(value)
+	return r, v.replica.check(err)
+}
+
+// snapshots gives the layers in a form whose versions can be gone through
+// without a lock. The last may have versions past at.
+func (v *view) snapshots() []layer {
+	v.replica.window.mu.RLock()
+	defer v.replica.window.mu.RUnlock()
+	copies := make([]layer, len(v.layers))
+	for i, l := range v.layers {
+		copies[i] = *l
+	}
+	return copies
+}
+
+// change is the last version of a path in the layers.
+type change struct {
+	path []byte
+	record
+}
+
+// changes lists what the layers did within a span, in path order.
+func (v *view) changes(s span) []change {
+	var found []change
+	for _, l := range slices.Backward(v.snapshots()) {
+		for i := len(l.versions) - 1; i >= 0; i-- {
+			version := &l.versions[i]
+			path := l.path(version)
+			if path[1] == s.low[1] && l.indexOf(version) <= v.at.Index &&
+				bytes.Compare(path, s.low) >= 0 && bytes.Compare(path, s.high) < 0 {
+				found = append(found, change{path, l.record(version)})
+			}
+		}
+	}
+	slices.SortStableFunc(found, func(a, b change) int { return bytes.Compare(a.path, b.path) })
+	return slices.CompactFunc(found, func(a, b change) bool { return bytes.Equal(a.path, b.path) })
+}
+
+// walk visits the records of a span within one partition in path order, until
+// visit returns false. What visit gets is valid only during the call.
+func (v *view) walk(s span, visit func(path []byte, r record) bool) error {
+	changes := v.changes(s)
+	v.disk.SetBounds(s.low, s.high)
+	defer v.disk.SetBounds(nil, nil)
+	for onDisk := v.disk.First(); ; {
+		if !onDisk && (len(changes) == 0 || v.disk.Error() != nil) {
+			return v.replica.check(v.disk.Error())
+		}
+		if len(changes) > 0 && (!onDisk || bytes.Compare(changes[0].path, v.disk.Key()) <= 0) {
+			c := changes[0]
+			changes = changes[1:]
+			if c.value != nil && !visit(c.path, c.record) {
+				return nil
+			}
+			if onDisk && bytes.Equal(c.path, v.disk.Key()) {
+				onDisk = v.disk.Next()
+			}
+			continue
+		}
+		r, err := v.current()
+		if err != nil || !visit(v.disk.Key(), r) {
+			return err
+		}
+		onDisk = v.disk.Next()
+	}
+}

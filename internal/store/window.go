@@ -1,0 +1,111 @@
+package store
+
+import (
+	"fmt"
+	"sync"
+	"time"
+
+	"holdout/internal/cluster"
+	"holdout/internal/wire"
+)
+
+// layersPerWindow trades the maps that a lookup must try against the size of
+// the steps in which the window moves.
+const layersPerWindow = 8
+
+// window holds the last seconds of the log in memory, in front of Pebble.
+//
+// Old versions cost nothing extra this way: Pebble simply runs a little late.
+// The applier never reads, a key written many times in a layer reaches Pebble
+// once, and Pebble gets large sorted batches.
+//
+// Invariant: Pebble is at floor, or one layer before it while that layer is
+// being written; and layers has every entry that Pebble may lack. So any index
+// from floor to applied can be read, from the layers and then from Pebble.
+type window struct {
+	maxBytes int64
+	keep     time.Duration
+
+	mu      sync.RWMutex
+	layers  []*layer // oldest first; replaced, never changed in place
+	open    *layer   // the last of layers while it still grows, or nil
+	floor   mark
+	applied mark
+}
+
+// add applies the entry that follows applied, as far as it touches held.
+func (w *window) add(now time.Duration, e *wire.Applied, held cluster.PartitionSet) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if e.Position.Index != w.applied.Index+1 {
+		panic(fmt.Sprintf("store: entry %v does not follow %v", e.Position, w.applied.Position))
+	}
+	w.applied = mark{e.Position, max(w.applied.time, e.Time), max(w.applied.writes, e.Writes)}
+
+	l := w.open
+	if l == nil || now-l.born >= w.keep/layersPerWindow || l.usedBytes() >= w.maxBytes/layersPerWindow {
+		l = w.openLayer(now)
+	}
+	l.marks = append(l.marks, w.applied)
+	for _, effect := range e.Effects {
+		if hash := cluster.KeyHash(effect.Key); held.Has(partitionOfHash(hash)) {
+			l.add(effect, hash)
+		}
+	}
+}
+
+func (w *window) openLayer(now time.Duration) *layer {
+	before := w.open
+	if before == nil || before.usedBytes() > 2*w.maxBytes/layersPerWindow { // one huge entry is no guide
+		before = &layer{}
+	}
+	w.open = newLayer(now, before)
+	w.layers = append(w.layers[:len(w.layers):len(w.layers)], w.open)
+	return w.open
+}
+
+// retire picks the oldest layer for writing, if it is old or in the way, or if
+// everything must go. Indexes within it cannot be read from now on.
+func (w *window) retire(now time.Duration, everything bool) *layer {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if len(w.layers) == 0 {
+		return nil
+	}
+	l := w.layers[0]
+	if !everything && now-l.born < w.keep && w.bytesLocked() < w.maxBytes*3/4 {
+		return nil
+	}
+	if l == w.open {
+		w.open = nil
+	}
+	w.floor = l.last()
+	return l
+}
+
+// drop forgets the retired layer, once Pebble has it.
+func (w *window) drop() {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.layers = append([]*layer(nil), w.layers[1:]...)
+}
+
+func (w *window) bytes() int64 {
+	w.mu.RLock()
+	defer w.mu.RUnlock()
+	return w.bytesLocked()
+}
+
+func (w *window) bytesLocked() (sum int64) {
+	for _, l := range w.layers {
+		sum += l.bytes()
+	}
+	return sum
+}
+
+// reach gives the lowest and the highest mark that can be read.
+func (w *window) reach() (floor, applied mark) {
+	w.mu.RLock()
+	defer w.mu.RUnlock()
+	return w.floor, w.applied
+}

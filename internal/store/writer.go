@@ -1,0 +1,151 @@
+package store
+
+import (
+	"bytes"
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"holdout/internal/codec"
+	"holdout/internal/engine"
+)
+
+const writerTick = 25 * time.Millisecond
+
+// writeLayers moves retired layers into Pebble, and has Pebble flush by time;
+// by size it flushes unasked. Each layer is one batch with its mark, and
+// Pebble flushes batches in order, so a crash leaves the state of one position.
+func (r *replica) writeLayers() {
+	defer close(r.written)
+	ticker := time.NewTicker(writerTick)
+	defer ticker.Stop()
+	lastFlush := r.clock.Monotonic()
+	for r.closing.Err() == nil && r.condemned() == nil {
+		now := r.clock.Monotonic()
+		wrote, err := r.writeOldest(now, false)
+		if err == nil {
+			lastFlush, err = r.flushIfDue(now, lastFlush)
+		}
+		if r.check(err) != nil {
+			return
+		}
+		if !wrote {
+			select {
+			case <-ticker.C:
+			case <-r.crowded:
+			case <-r.closing.Done():
+			}
+		}
+	}
+}
+
+// flushIfDue learns how far Pebble has flushed, and asks for a flush if the
+// last is too long ago. It returns the time of the last.
+func (r *replica) flushIfDue(now, last time.Duration) (time.Duration, error) {
+	var durable mark
+	if _, err := r.readDurable(markKey, func(in *codec.Reader) { durable = readMark(in) }); err != nil {
+		return last, err
+	}
+	if r.flushed.Swap(uint64(durable.Index)) != uint64(durable.Index) {
+		return now, nil
+	}
+	every := r.tuning.flushEvery
+	if r.hurry.Load() {
+		every /= 10
+	}
+	if floor, _ := r.window.reach(); now-last < every || floor.Index == durable.Index {
+		return last, nil
+	}
+	_, err := r.db.AsyncFlush()
+	return now, err
+}
+
+// save writes and flushes the whole window, once the writer has ended.
+func (r *replica) save() error {
+	for {
+		wrote, err := r.writeOldest(0, true)
+		if err != nil {
+			return err
+		}
+		if !wrote {
+			return r.db.Flush()
+		}
+	}
+}
+
+func (r *replica) writeOldest(now time.Duration, everything bool) (wrote bool, err error) {
+	l := r.window.retire(now, everything)
+	if l == nil {
+		return false, nil
+	}
+	b := r.newBatch(len(l.data) + 48*len(l.newest))
+	for _, v := range l.outcome() {
+		b.put(l.path(v), l.record(v))
+	}
+	b.set(markKey, l.last().append(nil))
+	if err := r.commit(b); err != nil {
+		return false, err
+	}
+	r.window.drop()
+	signal(r.room)
+	return true, nil
+}
+
+// batch writes records together with their entries in the index of what is due.
+// Pebble's batches fail only when indexed, and ours are not.
+type batch struct {
+	pebble  *pebble.Batch
+	dues    []dueEntry
+	scratch []byte
+}
+
+type dueEntry struct {
+	queue queue
+	due   engine.Time
+	path  []byte
+}
+
+func (r *replica) newBatch(bytes int) *batch { return &batch{pebble: r.db.NewBatchWithSize(bytes)} }
+
+func (b *batch) set(key, value []byte) { _ = b.pebble.Set(key, value, nil) }
+
+func (b *batch) clear(s span) { _ = b.pebble.DeleteRange(s.low, s.high, nil) }
+
+// put writes or deletes a record. The path must stay as it is until the commit.
+// The index entry of the record it replaces is left for the sweep to find,
+// since to delete it here we would have to read.
+func (b *batch) put(path []byte, r record) {
+	if r.value == nil {
+		_ = b.pebble.Delete(path, nil)
+		return
+	}
+	b.scratch = r.append(b.scratch[:0])
+	b.set(path, b.scratch)
+	if r.due != 0 {
+		b.dues = append(b.dues, dueEntry{queueOf(path, r), r.due, path})
+	}
+}
+
+func (r *replica) commit(b *batch) error {
+	defer b.pebble.Close()
+	// A memtable takes keys in order several times faster than at random.
+	slices.SortFunc(b.dues, func(x, y dueEntry) int {
+		if order := cmp.Or(cmp.Compare(x.queue, y.queue), cmp.Compare(x.due, y.due)); order != 0 {
+			return order
+		}
+		return bytes.Compare(x.path, y.path)
+	})
+	for _, d := range b.dues {
+		b.scratch = appendDueKey(b.scratch[:0], d.queue, d.due, d.path)
+		b.set(b.scratch, nil)
+	}
+
+	r.due.mu.Lock()
+	defer r.due.mu.Unlock()
+	for _, d := range b.dues {
+		r.due.cleanBefore[d.queue] = min(r.due.cleanBefore[d.queue], d.due)
+	}
+	return b.pebble.Commit(pebble.NoSync)
+}
