@@ -73,10 +73,17 @@ func (o *overlay) firstAfter(index voting.Index) *layer {
 type view struct {
 	overlay *overlay
 	fetched engine.Records
+	// Values written up to keepUpTo may leave the overlay while the job waits, so
+	// they count as fetched. Otherwise it would need another round, and with a
+	// distant store and a busy overlay, yet another.
+	keepUpTo voting.Index
 }
 
 func (v *view) Lookup(key []byte) ([]byte, bool) {
 	if w, ok := v.overlay.values[string(key)]; ok {
+		if w.index <= v.keepUpTo {
+			v.fetched[string(key)] = w.value
+		}
 		return w.value, true
 	}
 	return v.fetched.Lookup(key)

@@ -43,11 +43,13 @@ func (s *Sequencer) prefetch() {
 
 // ready reports whether the executor now sees all that j needs. If not, it asks for the rest.
 func (s *Sequencer) ready(j *job) bool {
-	if j.fetched != nil && j.asOf < s.overlay.floor {
-		s.forgetFetched(j) // the overlay no longer tells what changed since
+	if j.fetched == nil || j.asOf < s.overlay.floor { // the overlay no longer tells what changed since
+		s.startOver(j)
+		s.view.keepUpTo = j.asOf
 	}
 	s.view.fetched = j.fetched
 	keys := s.missing(j)
+	s.view.keepUpTo = 0
 	if len(keys) > 0 && j.fetchedBytes > s.limits.FetchedBytes {
 		s.cutDown(j)
 		keys = s.missing(j)
@@ -56,6 +58,13 @@ func (s *Sequencer) ready(j *job) bool {
 		s.ask(j, keys)
 	}
 	return len(keys) == 0
+}
+
+// startOver picks a position that the stores have reached, so that they answer at once.
+func (s *Sequencer) startOver(j *job) {
+	s.forgetFetched(j)
+	j.fetched = make(engine.Records, 3*len(j.batch.Commands)+len(j.nominees)) // a transfer has three keys
+	j.asOf = max(s.pin, s.now.Routes.Applied)
 }
 
 func (s *Sequencer) missing(j *job) [][]byte {
@@ -83,11 +92,7 @@ func (s *Sequencer) cutDown(j *job) {
 	}
 }
 
-// ask names a position that the stores have reached, so that they answer at once.
 func (s *Sequencer) ask(j *job, keys [][]byte) {
-	if j.fetched == nil {
-		j.fetched, j.asOf = make(engine.Records, len(keys)), max(s.pin, s.now.Routes.Applied)
-	}
 	if j.keysPerRound > 0 {
 		keys = keys[:min(len(keys), j.keysPerRound)]
 	}

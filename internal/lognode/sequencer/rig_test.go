@@ -1,0 +1,290 @@
+package sequencer
+
+import (
+	"errors"
+	"maps"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"holdout/internal/cluster"
+	"holdout/internal/engine"
+	"holdout/internal/lognode/copies"
+	"holdout/internal/voting"
+	"holdout/internal/wire"
+)
+
+const (
+	gateway = cluster.Process("nyc/gateway")
+	epoch   = engine.Time(1_800_000_000 * time.Second)
+)
+
+// rig is a sequencer's whole world, moved by hand: a log, two sites' stores
+// that are at one position, and a network that delivers only when told to.
+type rig struct {
+	t       *testing.T
+	cluster *cluster.Cluster
+	limits  Limits
+	seq     *Sequencer
+
+	now        voting.Time
+	wallOffset engine.Time
+	log        []wire.Applied // entry i is log[i-2]: 1 is the genesis
+	released   voting.Index
+	applied    voting.Index
+	table      *copies.Table
+	deadSite   string
+	storeLimit int // the bytes of values above which a store says TooLarge
+
+	unleased, refusing, frozen bool
+
+	questions  []answer // to stores, not yet answered
+	replies    []*wire.Replies
+	registered []engine.StreamID
+}
+
+func newRig(t *testing.T, tune ...func(*Limits)) *rig {
+	c := cluster.Loopback([]string{"chi", "ash"}, []string{"nyc"}, 2, 1000)
+	r := &rig{t: t, cluster: c, limits: DefaultLimits(), released: 1, applied: 1, table: copies.NewTable(c, "chi"), storeLimit: engine.MaxBytes}
+	for _, f := range tune {
+		f(&r.limits)
+	}
+	r.elect(1)
+	return r
+}
+
+// noCache makes every key that the stores have need a fetch.
+func noCache(l *Limits) { l.CachedBytes = 0 }
+
+func (r *rig) last() voting.Index { return voting.Index(len(r.log)) + 1 }
+
+// elect starts a new leader, whose log ends at last.
+func (r *rig) elect(last voting.Index) {
+	r.log = r.log[:last-1]
+	tail := Tail{Floor: r.applied, Entries: slices.Clone(r.log[r.applied-1:])}
+	if last > 1 {
+		tail.Last = engine.Entry{Time: r.log[last-2].Time, Writes: r.log[last-2].Writes}
+	}
+	r.seq = New(Config{Limits: r.limits, IDRetention: time.Hour, FirstFetch: uint64(r.now), Tail: tail}, r, r.now)
+	r.now += time.Millisecond
+}
+
+func (r *rig) Propose(data []byte) (voting.Index, error) {
+	if r.refusing {
+		return 0, errors.New("refused")
+	}
+	e, err := engine.DecodeEntry(data)
+	if err != nil {
+		r.t.Fatal(err)
+	}
+	if n := len(r.log); n > 0 && (e.Time <= r.log[n-1].Time || e.Writes < r.log[n-1].Writes) {
+		r.t.Fatalf("time %d and %d writes follow time %d and %d writes", e.Time, e.Writes, r.log[n-1].Time, r.log[n-1].Writes)
+	}
+	r.log = append(r.log, wire.Applied{Position: voting.Position{Index: r.last() + 1}, Time: e.Time, Writes: e.Writes, Effects: e.Effects})
+	return r.last(), nil
+}
+
+func (r *rig) Send(to cluster.Process, m wire.Message) {
+	switch m := m.(type) {
+	case *wire.Replies:
+		r.replies = append(r.replies, m)
+	case *wire.Registered:
+		r.registered = append(r.registered, m.Stream)
+	default:
+		r.questions = append(r.questions, answer{to, m})
+	}
+}
+
+func (r *rig) conditions() Conditions {
+	for _, p := range r.cluster.Processes() {
+		if p.Place() != r.deadSite {
+			r.table.Observe(r.now, p, wire.Report{Applied: voting.Position{Index: r.applied}, Serving: true})
+		}
+	}
+	return Conditions{
+		Now: r.now, Wall: epoch + engine.Time(r.now) + r.wallOffset, Routes: r.table.Routes(r.now, nil),
+		Released: r.released, Admitted: !r.unleased, Frozen: r.frozen,
+	}
+}
+
+func (r *rig) step() {
+	for r.seq.Step(r.conditions()) {
+	}
+}
+
+func (r *rig) tick() {
+	r.now += TickEvery
+	r.seq.Tick(r.conditions())
+	r.step()
+}
+
+func (r *rig) release() {
+	r.released = r.last()
+	r.step()
+}
+
+func (r *rig) apply() {
+	r.applied = r.released
+	r.step()
+}
+
+func (r *rig) stateAt(index voting.Index) map[string]engine.Effect {
+	state := map[string]engine.Effect{}
+	for _, entry := range r.log[:index-1] {
+		for _, e := range entry.Effects {
+			state[string(e.Key)] = e
+		}
+	}
+	return state
+}
+
+// answerTo is what a store at the given position would say.
+func (r *rig) answerTo(q answer, at voting.Index) answer {
+	state := r.stateAt(at)
+	if n, ok := q.message.(*wire.Nominate); ok {
+		nominees := &wire.Nominees{}
+		for _, key := range slices.Sorted(maps.Keys(state)) {
+			if e := state[key]; e.Due != 0 && e.Due <= n.Until && n.Partitions.Has(cluster.PartitionOf(e.Key)) {
+				nominees.Keys = append(nominees.Keys, e.Key)
+			}
+		}
+		return answer{q.to, nominees}
+	}
+	f := q.message.(*wire.Fetch)
+	fetched, bytes := &wire.Fetched{ID: f.ID, At: at}, 0
+	for _, key := range f.Keys {
+		value := state[string(key)].Value
+		fetched.Values, bytes = append(fetched.Values, value), bytes+len(value)
+	}
+	if bytes > r.storeLimit && len(f.Keys) > 1 {
+		fetched = &wire.Fetched{ID: f.ID, TooLarge: true}
+	}
+	return answer{q.to, fetched}
+}
+
+// takeAnswers has the live stores answer now, and leaves the delivery to the caller.
+func (r *rig) takeAnswers() (answers []answer) {
+	for _, q := range r.questions {
+		if q.to.Place() != r.deadSite {
+			answers = append(answers, r.answerTo(q, r.applied))
+		}
+	}
+	r.questions = nil
+	return answers
+}
+
+func (r *rig) deliver(answers ...answer) {
+	for _, a := range answers {
+		r.seq.Receive(a.to, a.message, 0)
+	}
+	r.step()
+}
+
+// fetch answers questions until there are no more.
+func (r *rig) fetch() {
+	for len(r.questions) > 0 {
+		r.deliver(r.takeAnswers()...)
+	}
+}
+
+// settle lets everything run its course, within one tick.
+func (r *rig) settle() {
+	for again := true; again; again = len(r.questions) > 0 || r.applied < r.last() {
+		r.fetch()
+		r.release()
+		r.apply()
+	}
+}
+
+func (r *rig) pass(d time.Duration) {
+	for end := r.now + d; r.now < end; {
+		r.tick()
+		r.settle()
+	}
+}
+
+// stream plays a gateway.
+type stream struct {
+	*rig
+	id   engine.StreamID
+	sent uint64
+}
+
+func (r *rig) register() *stream {
+	r.seq.Receive(gateway, &wire.Register{}, 0)
+	r.step()
+	r.settle()
+	return &stream{rig: r, id: r.registered[len(r.registered)-1]}
+}
+
+func (r *rig) parse(line string) engine.Command {
+	var args [][]byte
+	for word := range strings.FieldsSeq(line) {
+		args = append(args, []byte(word))
+	}
+	c, err := engine.Parse(args)
+	if err != nil {
+		r.t.Fatal(err)
+	}
+	return c
+}
+
+// batch numbers a batch, and does not send it.
+func (s *stream) batch(lines ...string) *wire.Batch {
+	s.sent++
+	b := &wire.Batch{Stream: s.id, Number: s.sent}
+	for _, line := range lines {
+		b.Commands = append(b.Commands, s.parse(line))
+	}
+	return b
+}
+
+func (r *rig) send(b *wire.Batch) *wire.Batch {
+	sent := *b
+	sent.Commands = slices.Clone(b.Commands)
+	r.seq.Receive(gateway, &sent, 0)
+	r.step()
+	return b
+}
+
+// do runs a batch to its end, and returns its last reply.
+func (s *stream) do(lines ...string) engine.Reply {
+	s.t.Helper()
+	b := s.send(s.batch(lines...))
+	s.settle()
+	return s.replyTo(b)
+}
+
+func (r *rig) answersTo(b *wire.Batch) (found []*wire.Replies) {
+	for _, m := range r.replies {
+		if m.Stream == b.Stream && m.Number == b.Number {
+			found = append(found, m)
+		}
+	}
+	return found
+}
+
+func (r *rig) replyTo(b *wire.Batch) engine.Reply {
+	r.t.Helper()
+	found := r.answersTo(b)
+	if len(found) == 0 {
+		r.t.Fatalf("batch %d has no answer", b.Number)
+	}
+	replies := found[len(found)-1].Replies
+	return replies[len(replies)-1]
+}
+
+func (r *rig) want(got engine.Reply, want int64) {
+	r.t.Helper()
+	if got.Kind != engine.KindInteger || got.Int != want {
+		r.t.Fatalf("the reply is %d %q, want %d", got.Int, got.Text, want)
+	}
+}
+
+func (r *rig) wantUnanswered(b *wire.Batch, why string) {
+	r.t.Helper()
+	if len(r.answersTo(b)) > 0 {
+		r.t.Fatalf("batch %d was answered %s", b.Number, why)
+	}
+}
