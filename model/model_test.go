@@ -1,0 +1,186 @@
+// Package model checks the Promela models of the voting rules with Spin.
+// README.md says what they cover.
+package model
+
+import (
+	"flag"
+	"testing"
+)
+
+var large = flag.Bool("large", false, "also exhaust the large sizes, which takes minutes and up to 12 GB a job")
+
+// A size is one instance of a model, with what must be true of it.
+type size struct {
+	model, name string
+	defines     string
+	large       bool
+	// needs maps the flag that removes a rule to the property that then fails.
+	needs map[string]string
+	// reaches lists goals that some run must attain, or the proof would be empty.
+	reaches []string
+}
+
+const (
+	oneLeader    = "oneLeaderPerTerm"
+	nothingLost  = "leaderHoldsCommitted"
+	fenced       = "oldLeaderIsFenced"
+	oneLog       = "commitsFormOneLog"
+	noStaleLease = "staleLeaderGetsNoLease"
+
+	ticks = " PROMISE=3 DRIFT=1"
+)
+
+var sizes = []size{
+	{
+		model: "membership", name: "three_witnesses", defines: "SITES=2 WITNESSES=3 TERMS=2 CHANGES=1 WRITES=0",
+		needs: map[string]string{
+			"NO_PANEL_MAJORITY":  nothingLost,
+			"NO_MARKER_IN_VOTE":  nothingLost,
+			"NO_JOINT_CONSENSUS": nothingLost,
+		},
+		reaches: []string{"REPLACE_THE_PANEL"},
+	},
+	{
+		model: "membership", name: "down_and_up", defines: "SITES=2 WITNESSES=2 TERMS=2 CHANGES=2 WRITES=0",
+		needs:   map[string]string{"NO_ONE_CHANGE_AT_A_TIME": nothingLost, "NO_COMMIT_WITH_ENTRIES": oneLeader},
+		reaches: []string{"SHRINK_TO_ONE_AND_REGROW", "INHERIT_A_CHANGE"},
+	},
+	{
+		model: "membership", name: "three_terms", defines: "SITES=2 WITNESSES=1 TERMS=3 CHANGES=2 WRITES=0",
+		needs: map[string]string{"NO_OWN_TERM_COMMIT": nothingLost},
+	},
+	{model: "membership", name: "with_a_write", defines: "SITES=2 WITNESSES=1 TERMS=2 CHANGES=2 WRITES=1"},
+	{model: "membership", name: "three_sites", defines: "SITES=3 WITNESSES=1 TERMS=2 CHANGES=1 WRITES=0"},
+	{model: "membership", name: "three_sites_two_changes", defines: "SITES=3 WITNESSES=1 TERMS=1 CHANGES=2 WRITES=0"},
+	{
+		model: "membership", name: "four_sites", defines: "SITES=4 WITNESSES=1 TERMS=1 CHANGES=1 WRITES=0",
+		reaches: []string{"BREAK_A_TIE"},
+	},
+	{model: "membership", name: "three_sites_down_and_up", defines: "SITES=3 WITNESSES=1 TERMS=2 CHANGES=2 WRITES=0", large: true},
+	{model: "membership", name: "three_and_three", defines: "SITES=3 WITNESSES=3 TERMS=2 CHANGES=1 WRITES=0", large: true},
+	{model: "membership", name: "four_sites_two_terms", defines: "SITES=4 WITNESSES=1 TERMS=2 CHANGES=1 WRITES=0", large: true},
+	{model: "membership", name: "five_sites", defines: "SITES=5 WITNESSES=1 TERMS=1 CHANGES=1 WRITES=0", large: true},
+
+	{
+		model: "lease", name: "two_to_one", defines: "SITES=2 WITNESSES=1 TERMS=3 FROM=A+B+W1 TO=A+W1" + ticks,
+		needs: map[string]string{
+			"NO_SITE_PROMISE":       fenced,
+			"NO_WITNESS_PROMISE":    fenced,
+			"NO_START_PROMISE":      fenced,
+			"NO_START_PROMISE_KEPT": fenced,
+			"NO_DRIFT_ALLOWANCE":    fenced,
+			"NO_COUNT_FROM_SENDING": fenced,
+			"NO_LEASE_GIVEN_UP":     fenced,
+			"NO_LIMIT_ON_NEWS":      fenced,
+		},
+		reaches: []string{"HAND_OVER", "LEASE_IN_THE_LAST_TERM_AND_STAGE"},
+	},
+	{
+		model: "lease", name: "two_to_three", defines: "SITES=3 WITNESSES=0 TERMS=3 FROM=A+B TO=A+B+C" + ticks,
+		needs: map[string]string{"NO_LEASE_UNDER_OLD_HALF": fenced, "NO_LEASE_UNDER_NEW_HALF": fenced},
+	},
+	{model: "lease", name: "three_to_two", defines: "SITES=3 WITNESSES=0 TERMS=3 FROM=A+B+C TO=A+B" + ticks},
+	{model: "lease", name: "new_panel", defines: "SITES=2 WITNESSES=2 TERMS=2 FROM=A+B+W1 TO=A+B+W2 PROMISE=2 DRIFT=1"},
+	{model: "lease", name: "three_to_two_with_a_witness", defines: "SITES=3 WITNESSES=1 TERMS=3 FROM=A+B+C+W1 TO=A+B+W1" + ticks, large: true},
+	{model: "lease", name: "finer_ticks", defines: "SITES=2 WITNESSES=1 TERMS=3 FROM=A+B+W1 TO=A+W1 PROMISE=6 DRIFT=2", large: true},
+
+	{
+		model: "olddisk", name: "three_sites", defines: "SITES=3 WITNESSES=0 TERMS=3 WRITES=0 FROM=A+B+C TO=A+B+C",
+		needs: map[string]string{
+			"NO_DOUBT_IN_ELECTIONS":    oneLeader,
+			"NO_DOUBT_IN_LEASES":       noStaleLease,
+			"NO_DOUBT_IN_HANDOVER":     oneLeader,
+			"NO_DOUBT_UNTIL_CAUGHT_UP": oneLeader,
+			"NO_FRESH_TERM_IN_PREVOTE": oneLeader,
+			"NO_WAIT_FOR_ECHO":         oneLog,
+			"NO_ROUND_BEFORE_ECHO":     noStaleLease,
+		},
+		reaches: []string{"CLEANED_HOST_LEADS_AGAIN"},
+	},
+	{
+		model: "olddisk", name: "two_to_one", defines: "SITES=2 WITNESSES=1 TERMS=2 WRITES=0 FROM=A+B+W1 TO=A+W1",
+		needs:   map[string]string{"NO_DOUBT_IN_OLD_HALF": oneLeader},
+		reaches: []string{"CHANGE_ENDS_AFTER_ECHO"},
+	},
+	{
+		model: "olddisk", name: "one_to_two", defines: "SITES=2 WITNESSES=1 TERMS=3 WRITES=0 FROM=A+W1 TO=A+B+W1",
+		needs: map[string]string{"NO_DOUBT_IN_NEW_HALF": noStaleLease},
+	},
+	{model: "olddisk", name: "last_site", defines: "SITES=1 WITNESSES=3 TERMS=2 WRITES=1 FROM=A+W1+W2+W3 TO=A+W1+W2+W3"},
+	{
+		model: "olddisk", name: "three_witnesses", defines: "SITES=2 WITNESSES=3 TERMS=2 WRITES=0 FROM=A+B+W1+W2+W3 TO=A+B+W1+W2+W3",
+		needs: map[string]string{"NO_CANDIDACY_LAPSE": oneLog, "NO_PROMISE_PAST_RESIGNATION": oneLog},
+	},
+	{
+		model: "olddisk", name: "two_to_three", defines: "SITES=3 WITNESSES=1 TERMS=2 WRITES=0 FROM=A+B+W1 TO=A+B+C+W1", large: true,
+		needs: map[string]string{"NO_PROMISE_BY_LEADER": oneLeader},
+	},
+	{model: "olddisk", name: "three_to_two", defines: "SITES=3 WITNESSES=1 TERMS=2 WRITES=0 FROM=A+B+C+W1 TO=A+B+W1", large: true},
+	{model: "olddisk", name: "new_panel", defines: "SITES=2 WITNESSES=2 TERMS=2 WRITES=0 FROM=A+B+W1 TO=A+B+W2", large: true},
+	{model: "olddisk", name: "four_sites", defines: "SITES=4 WITNESSES=1 TERMS=2 WRITES=0 FROM=A+B+C+D+W1 TO=A+B+C+D+W1", large: true},
+}
+
+func TestRulesAreSafe(t *testing.T) {
+	t.Parallel()
+	for _, s := range sizes {
+		if s.large && !*large {
+			continue
+		}
+		t.Run(s.model+"/"+s.name, func(t *testing.T) {
+			t.Parallel()
+			effort := fullEffort
+			if s.large {
+				effort = largeEffort
+			}
+			r := search(t, s.model, s.defines, effort)
+			if err := r.proof(); err != nil {
+				t.Fatalf("%s: %v\n%s", s.defines, err, r.output)
+			}
+			t.Logf("%s %s: exhausted %s", s.model, s.defines, r.summary())
+		})
+	}
+}
+
+func TestEachRuleIsNeeded(t *testing.T) {
+	t.Parallel()
+	for _, s := range sizes {
+		for removal, property := range s.needs {
+			t.Run(s.model+"/"+removal, func(t *testing.T) { wantViolation(t, s.model, s.defines+" "+removal, property) })
+		}
+	}
+}
+
+func TestGoalsAreReached(t *testing.T) {
+	t.Parallel()
+	for _, s := range sizes {
+		for _, goal := range s.reaches {
+			t.Run(s.model+"/"+goal, func(t *testing.T) { wantViolation(t, s.model, s.defines+" GOAL="+goal, "goalNotReached") })
+		}
+	}
+}
+
+// This is a stated limit: nobody else need have seen what such a host did.
+func TestHostThatIsAQuorumAloneIsUnprotected(t *testing.T) {
+	wantViolation(t, "olddisk", "SITES=2 WITNESSES=0 TERMS=1 WRITES=0 FROM=A+B TO=A+B", oneLeader)
+}
+
+func TestSearchCutShortIsNoProof(t *testing.T) {
+	t.Parallel()
+	shallow, cramped := quickEffort, quickEffort
+	shallow.maxDepth = 40
+	cramped.maxDepth, cramped.hashBits, cramped.memoryMiB = 1000, 16, 4
+	for _, e := range []effort{shallow, cramped} {
+		if r := search(t, sizes[0].model, sizes[0].defines, e); r.violated() != "" || r.proof() == nil {
+			t.Errorf("with %+v, want neither a violation nor a proof:\n%s", e, r.output)
+		}
+	}
+}
+
+func wantViolation(t *testing.T, model, defines, property string) {
+	t.Parallel()
+	r := search(t, model, defines, quickEffort)
+	if got := r.violated(); got != property {
+		t.Fatalf("%s: the search found %q violated, want %q\n%s%s", defines, got, property, r.story, r.output)
+	}
+	t.Logf("%s fails after:\n%s", property, r.story)
+}
