@@ -11,11 +11,12 @@ import (
 
 // standing says that this log leads only once there is a reign to take requests.
 func (s *Server) standing() *wire.Standing {
+	core := s.voter.status()
 	progress, _ := s.voter.watch()
 	if r := s.reign.Load(); r != nil && progress.leading && progress.term == r.term {
-		return &wire.Standing{Term: r.term, Leading: true, Refusal: s.refusal(progress)}
+		roster := wire.Roster{Voters: core.Voters, Panel: core.Panel, Changes: core.Changes}
+		return &wire.Standing{Term: r.term, Leading: true, Refusal: s.refusal(progress), Roster: roster}
 	}
-	core := s.voter.status()
 	return &wire.Standing{Term: core.Term, Refusal: cmp.Or(core.Refusal, s.site+" does not lead")}
 }
 

@@ -1,0 +1,86 @@
+package lognode
+
+import (
+	"errors"
+	"os"
+	"path/filepath"
+	"strings"
+	"sync/atomic"
+	"syscall"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+	pb "go.etcd.io/raft/v3/raftpb"
+
+	"holdout/internal/transport"
+	"holdout/internal/voting"
+	"holdout/internal/wal"
+)
+
+func TestStalledDiskQueuesABoundedAmount(t *testing.T) {
+	q := newDiskQueue()
+	entries := []*pb.Entry{{Data: make([]byte, 1<<20)}}
+	seq := uint64(0)
+	for ; !q.full() && seq < 1000; seq++ {
+		q.add([]voting.Write{{Seq: seq, Entries: entries}})
+	}
+	if seq != maxUnsyncedBytes>>20 {
+		t.Fatalf("it is full after %d MiB", seq)
+	}
+	// This voter has no core, so it would crash on a message that it did not drop.
+	(&voter{disk: q}).receive(voting.Message{Body: &voting.Append{Entries: entries}})
+
+	for term := range voting.Term(1000) {
+		q.add([]voting.Write{{Seq: seq + uint64(term), State: voting.State{Term: term}}})
+	}
+	writes := q.take()
+	if last := writes[len(writes)-1]; len(writes) != int(seq) || last.Seq != seq+999 || last.State.Term != 999 {
+		t.Fatalf("%d writes wait, and the last is number %d, of term %d", len(writes), last.Seq, last.State.Term)
+	}
+	if q.forget(writes); q.unsynced != 0 {
+		t.Fatalf("%d bytes are still charged", q.unsynced)
+	}
+}
+
+func TestFailingDiskStopsTheProcess(t *testing.T) {
+	t.Parallel()
+	cfg := newRig(t, 1<<20, "chi").config("chi/log")
+	var failing atomic.Bool
+	disk := errorfs.Wrap(vfs.Default, errorfs.InjectorFunc(func(errorfs.Op) error {
+		if failing.Load() {
+			return syscall.EIO
+		}
+		return nil
+	}))
+	log := must(wal.Open(filepath.Join(cfg.Dir, logFolder), wal.Options{FS: disk, LogBytes: 1 << 20}))
+	net := must(transport.Listen(cfg.Cluster, cfg.Self, cfg.Clock, cfg.Logger))
+	s := newServer(cfg, must(cfg.lockFolder()), log, net, newEventLog(cfg.Clock))
+	failing.Store(true)
+	s.voter.disk.add([]voting.Write{{}})
+
+	if err := s.Run(t.Context()); !errors.Is(err, syscall.EIO) || !strings.Contains(err.Error(), "replace the disk") {
+		t.Fatalf("it stopped with: %v", err)
+	}
+}
+
+func TestDamagedLogIsSetAsideAndTheSiteGetsANewID(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 1<<20, "chi")
+	cfg := r.config("chi/log")
+	if Format(cfg) == nil {
+		t.Fatal("a log in use was formatted again")
+	}
+	segment := must(filepath.Glob(filepath.Join(cfg.Dir, logFolder, "*.log")))[0]
+	content := must(os.ReadFile(segment))
+	content[3] ^= 1
+	check(os.WriteFile(segment, content, 0o600))
+
+	r.start("chi/log")
+	if id := r.logs["chi/log"].Status().Voting.Self; id == voting.Genesis(cfg.voting()).State.Self {
+		t.Error("it came back with the vote of the damaged disk")
+	}
+	if aside := must(filepath.Glob(filepath.Join(cfg.Dir, logFolder+"-damaged-*", "*.log"))); len(aside) == 0 {
+		t.Error("the damaged log is gone")
+	}
+}

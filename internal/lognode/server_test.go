@@ -1,0 +1,119 @@
+package lognode
+
+import (
+	"os"
+	"strings"
+	"testing"
+	"time"
+
+	"holdout/internal/cluster"
+	"holdout/internal/engine"
+	"holdout/internal/lognode/copies"
+	"holdout/internal/wire"
+)
+
+var filler = "SET filler " + strings.Repeat("x", 100<<10)
+
+func TestRepeatIsAnsweredAfterTrimCopyAndFailover(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 64<<10, "ash", "chi", "dal")
+	r.start(r.cluster.Processes()...)
+	stream, other := r.register(1), r.register(2)
+	r.write(stream, 1, "INCRBY n 7")
+
+	r.stop(r.cluster.Stores("dal")...)
+	written := r.logs["ash/log"].Status().Voting.Last.Index + 100
+	number := uint64(0)
+	r.await("every log has trimmed the batch", func() bool {
+		if number < 8 {
+			number++
+			r.write(other, number, filler)
+			written = min(written, r.logs["ash/log"].Status().Voting.Last.Index)
+		}
+		return min(r.logs["ash/log"].Status().Base, r.logs["chi/log"].Status().Base, r.logs["dal/log"].Status().Base) > written
+	})
+	for _, store := range r.cluster.Stores("dal") {
+		check(os.RemoveAll(r.config(store).Dir))
+		r.start(store)
+	}
+	r.await("dal has copied", func() bool {
+		dal := r.logs["dal/log"].Status().Sites["dal"]
+		return dal.Whole && dal.Writes == 1+number
+	})
+
+	r.stop(append(r.cluster.Stores("ash"), r.cluster.Stores("chi")...)...)
+	r.stop(r.cluster.Logs()...) // and with them, the overlay
+	r.start(r.cluster.Logs()...)
+	if reply := r.write(stream, 1, "INCRBY n 7"); reply.Int != 7 {
+		t.Fatalf("the repeat got %+v", reply)
+	}
+	if reply, _ := r.read("GET n"); string(reply.Text) != "7" {
+		t.Fatalf("n is %q", reply.Text)
+	}
+}
+
+func TestLogRefusesWritesRatherThanTrimTheLastCopy(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 32<<10, "chi")
+	r.start(r.cluster.Processes()...)
+	log, stream := r.logs["chi/log"], r.register(1)
+	r.stop("chi/store-0")
+	r.write(stream, 1, "MSET a 1 b 2 c 3 d 4 e 5 f 6 "+strings.TrimPrefix(filler, "SET "))
+	r.await("the log is full", func() bool { return strings.Contains(log.Status().Refusal, "log is full: chi/store-0") })
+	if status := log.Status(); status.Writable || status.Sites["chi"].LagWrites != 1 {
+		t.Fatalf("%+v", status)
+	}
+
+	r.start("chi/store-0")
+	if reply, _ := r.read("EXISTS a b c d e f"); reply.Int != 6 {
+		t.Fatalf("%d of 6 keys are left", reply.Int)
+	}
+	r.write(stream, 2, "INCR a")
+}
+
+func TestNewLeaderVouchesOnlyAtItsOwnTime(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 1<<20, "chi")
+	r.start(r.cluster.Processes()...)
+	r.register(1)
+	r.stop("chi/log")
+	stopped := engine.TimeOf(time.Now())
+
+	r.start("chi/log")
+	log := r.logs["chi/log"]
+	for deadline := time.Now().Add(patience); ; { // no sleep: the moment to catch is one sync long
+		if at, err := log.voter.vouch(); err == nil {
+			if e := must(decodeEntry(must(log.log.Entries(at.Index, at.Index+1, 0))[0])); e.Time == 0 && at == log.voter.last() {
+				t.Fatalf("it vouched for %v, whose time is from before the restart", at)
+			}
+			break
+		} else if time.Now().After(deadline) {
+			t.Fatal(err)
+		}
+	}
+	if _, at := r.read("MGET a b c d e f"); at < stopped {
+		t.Fatalf("a read is judged %v before the restart", time.Duration(stopped-at))
+	}
+}
+
+func TestReadAsksEveryStoreForOnePosition(t *testing.T) {
+	c := cluster.Loopback([]string{"chi"}, []string{"nyc"}, 3, 1000)
+	read := &wire.Read{ID: 9}
+	for _, key := range strings.Fields("a b c d e f g h i j k l m n o p") {
+		read.Keys = append(read.Keys, []byte(key))
+	}
+	asked := 0
+	for store, fetch := range routeRead(copies.NewTable(c, "chi").Routes(0, nil), "nyc/gateway", read, 42) {
+		if fetch.ID != 9 || fetch.At != 42 || !fetch.Exact || fetch.ReplyTo != "nyc/gateway" {
+			t.Errorf("%s is asked %+v", store, fetch)
+		}
+		for i, key := range fetch.Keys {
+			if asked++; store != c.StoreFor("chi", cluster.PartitionOf(key)) || string(read.Keys[fetch.Slots[i]]) != string(key) {
+				t.Errorf("%s is asked for %q, as number %d", store, key, fetch.Slots[i])
+			}
+		}
+	}
+	if asked != len(read.Keys) {
+		t.Errorf("%d of %d keys are asked for", asked, len(read.Keys))
+	}
+}
