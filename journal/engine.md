@@ -56,3 +56,8 @@ Weak spot: DEL, EXISTS and STRLEN fetch whole values though they need only the h
 - Between NOFUNDS and an overflow, the earlier leg decides.
 - In a MULTI, a size limit dooms the transaction as a wrong arity does. A bad amount fails only its own command, as a bad integer does in Redis.
 - An opening balance cannot be negative, even for an UNLIMITED account.
+
+## Checked against Redis 7.0.15
+`go test ./internal/lab/differential -seeds 40` passes: 80 random sequences of 300 pipelined bursts, half in RESP3.
+Its first run found two differences, both at the gateway. In Redis an EXEC with arguments discards the transaction and
+its watches, with an EXECABORT error. And redis-benchmark warns unless CONFIG GET answers, so that was added.

@@ -27,7 +27,7 @@ var localCommands []localCommand
 func init() {
 	localCommands = []localCommand{
 		{name: "multi", arity: 1, act: (*session).multi},
-		{name: "exec", arity: 1, act: (*session).exec},
+		{name: "exec", arity: -1, act: (*session).exec},
 		{name: "discard", arity: 1, act: (*session).discard},
 		{name: "watch", arity: -2, act: (*session).watch},
 		{name: "unwatch", arity: 1, reply: (*session).unwatch},
@@ -40,6 +40,7 @@ func init() {
 		{name: "client", arity: -2, reply: (*session).client},
 		{name: "command", arity: -1, reply: (*session).command},
 		{name: "info", arity: -1, reply: (*session).info},
+		{name: "config", arity: -2, reply: (*session).config},
 		{name: "quit", arity: -1, act: (*session).leave},
 	}
 }

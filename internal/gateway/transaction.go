@@ -87,7 +87,12 @@ func (s *session) discard([][]byte) {
 	s.answer(textOK)
 }
 
-func (s *session) exec([][]byte) {
+func (s *session) exec(args [][]byte) {
+	if len(args) > 1 { // as in Redis, even a malformed EXEC ends the transaction and its watches
+		s.transaction = transaction{}
+		s.reply(engine.Error("EXECABORT Transaction discarded because of: wrong number of arguments for 'exec' command"))
+		return
+	}
 	t := s.transaction
 	if !t.open {
 		s.reply(engine.Error("ERR EXEC without MULTI"))

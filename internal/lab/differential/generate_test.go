@@ -1,0 +1,123 @@
+package differential
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"strings"
+)
+
+// templates are the commands to draw from. A word in lower case stands for a random one of its kind.
+var templates = []string{
+	"GET key", "GET key", "MGET key key key", "EXISTS key key", "STRLEN key", "TYPE key", "TTL key", "PTTL key",
+	"SET key value", "SET key value", "SET key value option", "SET key value option option", "SET key value option option option",
+	"SETNX key value", "MSET key value key value", "MSETNX key value key value",
+	"GETDEL key", "DEL key", "DEL key key key",
+	"INCR key", "DECR key", "INCRBY key number", "DECRBY key number",
+	"EXPIRE key seconds", "PEXPIRE key millis", "EXPIRE key seconds condition", "PEXPIRE key millis condition condition", "PERSIST key",
+	"WATCH key", "WATCH key key", "UNWATCH", "MULTI", "EXEC", "DISCARD",
+	"PING", "PING value", "ECHO value", "SELECT 0",
+}
+
+var (
+	keyNames   = []string{"a", "b", "c", "d", "", "\x00\xff\r\n"}
+	notNumbers = []string{"", "x", "1.5", " 1", "+1", "01", "-0", "9223372036854775808"}
+	numbers    = []string{"0", "1", "-1", "7", "-30", "9223372036854775807", "-9223372036854775808", "9223372036854775800"}
+	texts      = []string{"hello", "line\r\nbreak", "\x00\xfe", strings.Repeat("long", 5000)}
+	// pastLifetimes are those that delete a key at once, or that overflow.
+	pastLifetimes = []string{"0", "-1", "-9223372036854775808", "9223372036854775807"}
+)
+
+// lifetimeStep, in seconds, separates any two lifetimes. So no key expires
+// during a run, and GT and LT never depend on which server was quicker.
+const lifetimeStep = 1_000_000
+
+type generator struct {
+	*rand.Rand
+	prefix    string // of its keys
+	lifetimes int
+}
+
+func (g *generator) pick(from ...string) string { return from[g.IntN(len(from))] }
+
+func (g *generator) rarely() bool { return g.IntN(12) == 0 }
+
+func (g *generator) lifetime(perSecond int) string {
+	if g.rarely() {
+		return g.pick(pastLifetimes...)
+	}
+	if g.rarely() {
+		return g.pick(notNumbers...)
+	}
+	const prime = 100_003 // visits each step once, in a mixed order
+	g.lifetimes++
+	return fmt.Sprint((1 + g.lifetimes*61_803%prime) * lifetimeStep * perSecond)
+}
+
+func (g *generator) expand(word string) []string {
+	switch word {
+	case "key":
+		word = g.prefix + g.pick(keyNames...)
+	case "value":
+		word = g.pick(g.pick(numbers...), g.pick(numbers...), g.pick(notNumbers...), g.pick(texts...))
+	case "number":
+		if word = g.pick(numbers...); g.rarely() {
+			word = g.pick(notNumbers...)
+		}
+	case "seconds":
+		word = g.lifetime(1)
+	case "millis":
+		word = g.lifetime(1000)
+	case "condition":
+		return g.fill(g.pick("NX", "XX", "GT", "LT"))
+	case "option":
+		return g.fill(g.pick("NX", "XX", "GET", "KEEPTTL", "EX seconds", "PX millis"))
+	default:
+		word = g.pick(word, word, strings.ToLower(word))
+	}
+	return []string{word}
+}
+
+func (g *generator) fill(template string) (args []string) {
+	for word := range strings.FieldsSeq(template) {
+		args = append(args, g.expand(word)...)
+	}
+	return args
+}
+
+// command draws a command, and now and then spoils it.
+func (g *generator) command() []string {
+	args := g.fill(g.pick(templates...))
+	switch g.IntN(40) {
+	case 0, 1:
+		return args[:1+g.IntN(len(args))]
+	case 2, 3:
+		return append(args, g.prefix+"extra")
+	case 4:
+		args[0] = "NO" + args[0]
+	}
+	return args
+}
+
+// burst draws commands to pipeline. A transaction may open in one burst and close in a later one.
+func (g *generator) burst() (commands [][]string) {
+	for range 1 + g.IntN(4) {
+		switch g.IntN(8) {
+		case 0:
+			commands = append(commands, g.fill("WATCH key"))
+		case 1, 2:
+			commands = append(commands, g.fill("MULTI"), g.command(), g.command(), g.command(), g.fill("EXEC"))
+		default:
+			commands = append(commands, g.command(), g.command())
+		}
+	}
+	return commands
+}
+
+// glob draws a pattern or a name from the few bytes that mean something in a pattern.
+func (g *generator) glob(maxLength int) string {
+	var text string
+	for range g.IntN(maxLength + 1) {
+		text += g.pick("a", "a", "b", "c", "*", "*", "?", "[", "]", "^", "-", `\`)
+	}
+	return text
+}
