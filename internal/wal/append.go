@@ -60,13 +60,17 @@ func (l *Log) appendGroup(writes []voting.Write, bytes int64) error {
 	if bytes > maxRecordBytes {
 		return fmt.Errorf("one write of %d bytes passes the limit of %d", bytes, maxRecordBytes)
 	}
+	state := writes[len(writes)-1].State
+	if _, err := voting.DecodeState(state.Append(nil)); err != nil {
+		panic(fmt.Sprintf("wal: state %+v would not read back: %v", state, err))
+	}
 	changes := l.plan(writes)
 	if !l.tail.empty && l.tail.end+bytes > l.files.segmentBytes {
 		if err := l.rotate(); err != nil {
 			return err
 		}
 	}
-	t, state := l.tail, writes[len(writes)-1].State
+	t := l.tail
 	record := slices.Grow(t.buffer[:0], int(bytes)+pageBytes)[:prefixBytes]
 	record = codec.AppendUint(appendState(record, state), len(writes))
 	for n, w := range writes {

@@ -81,7 +81,7 @@ func (w twin) after(write voting.Write) twin {
 // randomWrite appends, replaces an uncommitted suffix, resets, or only changes the state.
 func (w twin) randomWrite(random *rand.Rand) voting.Write {
 	write := voting.Write{State: w.state}
-	write.State.Vote = voting.ID(random.Uint32())
+	write.State.Vote = voting.ID(random.Uint32())<<8 | 1 // a disk of host 1
 	next, count := w.last().Index+1, random.IntN(4)
 	switch dice := random.IntN(30); {
 	case dice == 0 || !w.written:

@@ -1,0 +1,226 @@
+package witness
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+
+	"holdout/internal/clock"
+	"holdout/internal/cluster"
+	"holdout/internal/lab/ports"
+	"holdout/internal/transport"
+	"holdout/internal/voting"
+	"holdout/internal/wire"
+)
+
+func newConfig(t *testing.T) Config {
+	return Config{
+		Cluster: cluster.Loopback([]string{"ash"}, []string{"nyc"}, 1, ports.Reserve(t)),
+		Self:    "nyc/witness", Dir: t.TempDir(), Clock: clock.System(), Logger: slog.New(slog.DiscardHandler),
+	}
+}
+
+func must[T any](v T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return v
+}
+
+// run returns a function that stops the witness, and gives Run's result.
+func run(t *testing.T, s *Server) (stop func() error) {
+	ctx, cancel := context.WithCancel(t.Context())
+	result := make(chan error, 1)
+	go func() { result <- s.Run(ctx) }()
+	stop = sync.OnceValue(func() error {
+		cancel()
+		return <-result
+	})
+	t.Cleanup(func() { stop() })
+	return stop
+}
+
+// leader plays ash's log.
+type leader struct {
+	*testing.T
+	config  Config
+	network *transport.Network
+	latest  atomic.Pointer[voting.HeartbeatReply]
+	sent    voting.Time
+}
+
+func newLeader(t *testing.T, c Config) *leader {
+	l := &leader{T: t, config: c, network: must(transport.Listen(c.Cluster, "ash/log", c.Clock, c.Logger))}
+	t.Cleanup(func() { l.network.Close() })
+	l.latest.Store(new(voting.HeartbeatReply))
+	l.network.Serve(func(_ cluster.Process, frame []byte) {
+		l.latest.Store(must(wire.Decode(frame)).(*wire.Voting).Message.Body.(*voting.HeartbeatReply))
+	})
+	return l
+}
+
+// mark sends heartbeats with a marker until a reply to one of them satisfies done.
+func (l *leader) mark(i voting.Index, done func(*voting.HeartbeatReply) bool) *voting.HeartbeatReply {
+	l.Helper()
+	l.sent++
+	for deadline := time.Now().Add(30 * time.Second); time.Now().Before(deadline); time.Sleep(time.Millisecond) {
+		reply := l.latest.Load()
+		if reply.Sent == l.sent && done(reply) {
+			return reply
+		}
+		l.network.Send(l.config.Self, transport.Control, wire.Encode(&wire.Voting{Message: voting.Message{
+			From: voting.ID(l.config.Cluster.HostOf("ash")), To: l.config.host(),
+			Body: &voting.Heartbeat{Term: 2, Sent: l.sent, Echo: reply.Nonce, Marker: voting.Position{Term: 2, Index: i}},
+		}}))
+	}
+	l.Fatalf("marking %d, the last reply was %+v", i, l.latest.Load())
+	return nil
+}
+
+func vouched(r *voting.HeartbeatReply) bool { return r.Vouched }
+
+func holds(i voting.Index) func(*voting.HeartbeatReply) bool {
+	return func(r *voting.HeartbeatReply) bool { return r.Marker.Index == i }
+}
+
+// onSync is the real disk, with a hook before each sync once armed.
+func onSync(armed *atomic.Bool, hook func() error) vfs.FS {
+	return errorfs.Wrap(vfs.Default, errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if op.Kind == errorfs.OpFileSyncData && armed.Load() {
+			return hook()
+		}
+		return nil
+	}))
+}
+
+func TestAMarkerOutlivesARestart(t *testing.T) {
+	c := newConfig(t)
+	if err := Format(c); err != nil {
+		t.Fatal(err)
+	}
+	stop := run(t, must(Open(c)))
+	l := newLeader(t, c)
+	l.network.Send(c.Self, transport.Control, []byte("garbage"))
+	l.mark(7, holds(7))
+	if err := stop(); err != nil {
+		t.Fatal(err)
+	}
+	if Format(c) == nil {
+		t.Error("a witness with a past was formatted")
+	}
+	s := must(Open(c))
+	run(t, s)
+	if got := s.Status().Voting; got.Self != voting.WitnessGenesis(c.host()).Self || got.Term != 2 || got.Marker.Index != 7 || !got.Suspect {
+		t.Fatalf("restarted as %+v", got)
+	}
+}
+
+func TestAStalledDiskDelaysMarkersButNotPromises(t *testing.T) {
+	c := newConfig(t)
+	var stalled atomic.Bool
+	freed := make(chan struct{})
+	s := must(open(c, onSync(&stalled, func() error {
+		select {
+		case <-freed:
+		case <-t.Context().Done():
+		}
+		return nil
+	})))
+	run(t, s)
+	l := newLeader(t, c)
+	l.mark(2, holds(2))
+	stalled.Store(true)
+	before := s.Status().Syncs
+	for i := voting.Index(3); i <= 50; i++ {
+		if reply := l.mark(i, vouched); reply.Marker.Index != 2 {
+			t.Fatalf("claimed %v, which is not synced", reply.Marker)
+		}
+	}
+	close(freed)
+	l.mark(50, holds(50))
+	if syncs := s.Status().Syncs - before; syncs > 2 {
+		t.Fatalf("%d syncs for what piled up behind one", syncs)
+	}
+}
+
+func TestAFailedSyncStopsTheWitness(t *testing.T) {
+	c := newConfig(t)
+	var broken atomic.Bool
+	s := must(open(c, onSync(&broken, func() error { return errorfs.ErrInjected })))
+	broken.Store(true)
+	s.receive("ash/log", wire.Encode(&wire.Voting{Message: voting.Message{
+		From: voting.ID(c.Cluster.HostOf("ash")), To: c.host(), Body: &voting.Heartbeat{Term: 2},
+	}}))
+	if err := s.Run(t.Context()); !errors.Is(err, errorfs.ErrInjected) {
+		t.Fatalf("Run gave %v", err)
+	}
+}
+
+func TestAnEmptyOrDamagedStateIsAReplacementDisk(t *testing.T) {
+	c := newConfig(t)
+	if err := Format(c); err != nil {
+		t.Fatal(err)
+	}
+	identity := func() voting.ID {
+		s := must(Open(c))
+		run(t, s)()
+		return s.Status().Voting.Self
+	}
+	seen := map[voting.ID]bool{identity(): true}
+	for _, content := range []string{"", "damaged"} {
+		if err := os.WriteFile(filepath.Join(c.Dir, stateFile), []byte(content), 0o600); err != nil {
+			t.Fatal(err)
+		}
+		id := identity()
+		if seen[id] || id.Host() != c.host() || identity() != id {
+			t.Fatalf("with state %q it has id %d, which is not new and lasting", content, id)
+		}
+		seen[id] = true
+	}
+}
+
+// tearing is a file whose writes stop at a random byte, as in a power cut.
+type tearing struct {
+	vfs.File
+	random *rand.Rand
+}
+
+func (f tearing) WriteAt(b []byte, offset int64) (int, error) {
+	n, _ := f.File.WriteAt(b[:f.random.IntN(24)], offset)
+	f.File.SyncData()
+	return n, errorfs.ErrInjected
+}
+
+func TestACrashDuringASaveLeavesTheOldStateOrTheNew(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 1))
+	disk := vfs.NewCrashableMem()
+	var saved, tried voting.WitnessState
+	for life := range 300 {
+		s, state, _, err := openSlots(disk, "/")
+		if err != nil || state != saved && state != tried {
+			t.Fatalf("life %d found %+v after saving %+v; error %v", life, state, saved, err)
+		}
+		saved = state
+		for range random.IntN(3) {
+			saved = voting.WitnessState{Self: 1, Term: voting.Term(random.Uint32())}
+			if err := s.save(saved); err != nil {
+				t.Fatal(err)
+			}
+		}
+		if life%2 == 0 {
+			s.file, tried = tearing{s.file, random}, voting.WitnessState{Self: 1, Term: voting.Term(random.Uint32())}
+			s.save(tried)
+		}
+		disk = disk.CrashClone(vfs.CrashCloneCfg{})
+	}
+}
