@@ -6,9 +6,9 @@ import (
 	"holdout/internal/engine"
 )
 
-// redisConfig says in Redis's terms that every write is synced to a log.
-// redis-benchmark asks for the first two, and warns if it gets no answer.
-var redisConfig = [][2]string{{"save", ""}, {"appendonly", "yes"}, {"appendfsync", "always"}}
+// redisConfig says in Redis's terms that every write goes to a log.
+// redis-benchmark asks for both, and warns if it gets no answer.
+var redisConfig = [][2]string{{"save", ""}, {"appendonly", "yes"}}
 
 func (s *session) config(args [][]byte) engine.Reply {
 	if lower(args[1]) != "get" {
