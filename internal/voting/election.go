@@ -53,7 +53,7 @@ func (n *Node) tickElection() {
 
 // mayStand reports whether a candidacy is allowed, and has any hope.
 func (n *Node) mayStand() bool {
-	return !n.promised() && n.isVoter() && !n.last.Before(n.election.mustHold) &&
+	return !n.promised(n.resigned) && n.isVoter() && !n.last.Before(n.election.mustHold) &&
 		n.diskWait() <= n.cfg.Timing.Lately && n.members.quorum(n.hears())
 }
 

@@ -77,6 +77,8 @@ func (n *Node) resign(reason string) {
 // their promises. This site may stand again at once.
 func (n *Node) stopLeading(reason string) {
 	n.note(Resigned, "%s stopped leading term %d: %s", n.cfg.name(n.cfg.Host), n.lead.term, reason)
+	// It counted itself in every round of heartbeats, so it is bound as the others are.
+	n.promise, n.promiseTerm = n.now+n.cfg.Timing.Promise, n.lead.term
 	n.resigned, n.lead = max(n.resigned, n.lead.term), nil
 	n.election = election{leaderless: n.now}
 	n.probe()

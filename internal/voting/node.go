@@ -41,6 +41,7 @@ type Node struct {
 	leader       Host // the last one known, which may be gone
 	leaderHeard  time.Duration
 	toldReleased Index
+	resigned     Term // no leader of this term or below will use a lease again
 	heldVote     heldVote
 	election     election
 	lead         *leadership // nil unless leading

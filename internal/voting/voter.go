@@ -45,7 +45,6 @@ type voter struct {
 	startPromise Time
 	promise      Time // to the leader of promiseTerm
 	promiseTerm  Term
-	resigned     Term // no leader of this term or below will use a lease again
 
 	// A host is suspect from every start, because nothing on a disk can show
 	// that the disk is the newest. It takes no entry or marker until a leader
@@ -72,9 +71,12 @@ func newVoter(cfg Config, self ID, now Time) voter {
 	}
 }
 
-// promised reports whether some leader's lease may rest on this host not voting.
-func (v *voter) promised() bool {
-	return v.now < v.startPromise || v.now < v.promise && v.promiseTerm > v.resigned
+// promised reports whether this host must refuse a candidate who, when it stood,
+// knew that the terms up to resigned were over. Later news does not count: an
+// older candidacy may hold a vote that a suspect has forgotten, and the leader
+// vouched for that suspect on the strength of this promise.
+func (v *voter) promised(resigned Term) bool {
+	return v.now < v.startPromise || v.now < v.promise && v.promiseTerm > resigned
 }
 
 // heed takes in a heartbeat of the current term.
@@ -96,9 +98,8 @@ func (v *voter) caughtUpTo(held Position) {
 // judge decides on a vote as Raft does, for a voter whose log ends at last, but
 // keeps its promises too.
 func (v *voter) judge(candidate ID, req *VoteRequest, term Term, vote ID, last Position) Objection {
-	v.resigned = max(v.resigned, req.Resigned)
 	switch {
-	case v.promised():
+	case v.promised(req.Resigned):
 		return StillPromised
 	case req.Term < term:
 		return StaleTerm
