@@ -82,6 +82,9 @@ func (s *Server) Run(ctx context.Context) error {
 		})
 	}
 	s.net.Serve(s.handle)
+	s.net.KeepOpen(cluster.RoleLog, transport.Bulk)
+	s.net.KeepOpen(cluster.RoleGateway, transport.Bulk)
+	s.net.KeepOpen(cluster.RoleStore, transport.Reads)
 	<-ctx.Done()
 	netErr := s.net.Close() // first, so that peers do not wait on a process whose disk hangs
 	running.Wait()

@@ -142,6 +142,22 @@ func (n *Network) Send(to cluster.Process, lane Lane, frame []byte) bool {
 	return s.queue.push(frame, n.clock.Monotonic())
 }
 
+// KeepOpen keeps the given lanes to every other process of a role connected,
+// even while idle. It is for lanes that a failover needs: opening one takes two
+// round trips, and a client's first request would cross several in turn.
+func (n *Network) KeepOpen(role cluster.Role, lanes ...Lane) {
+	for name, p := range n.peers {
+		if name.Role() != role || name == n.self {
+			continue
+		}
+		for _, lane := range lanes {
+			s := &p.out[lane]
+			s.kept.Store(true)
+			s.started.Do(func() { n.spawn(s.run) })
+		}
+	}
+}
+
 // Dial opens a raw stream to the peer's HandleStreams. The context bounds only
 // the opening. The caller sets its own deadlines, checks what it reads, and
 // closes the stream.

@@ -199,3 +199,13 @@ func TestAStreamCarriesBytesBothWaysUntilClose(t *testing.T) {
 		t.Fatal("the stream outlived its network")
 	}
 }
+
+func TestKeptLaneConnectsWithoutFramesAndAfterARestart(t *testing.T) {
+	c, _ := newCluster(t)
+	open(t, c, ash, testTiming).KeepOpen(cluster.RoleLog, Bulk)
+	for range 2 {
+		receiver := open(t, c, chi, testTiming)
+		await(t, "the lane is connected", func() bool { return receiver.peers[ash].in[Bulk].admitted.Load() > 0 })
+		receiver.Close()
+	}
+}

@@ -6,38 +6,40 @@ import (
 	"errors"
 	"net"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
 // sender moves one lane's frames to one peer. It starts with the first frame,
-// and dials only while frames are waiting.
+// and dials only while frames are waiting, unless the lane is kept open.
 type sender struct {
 	network *Network
 	peer    *peer
 	lane    Lane
 	queue   *queue
 	started sync.Once
+	kept    atomic.Bool
 	pace    time.Time // no attempt starts before this
 }
 
 func (s *sender) run() {
-	for s.awaitFrames() {
+	for s.awaitNeed() {
 		if conn := s.establish(); conn != nil {
 			s.pump(conn)
 		}
 	}
 }
 
-// freshFrames drops what has waited too long for a connection, and reports
-// whether anything is left. By now its sender has resent it or given up.
-func (s *sender) freshFrames() bool {
-	return s.queue.expire(s.network.clock.Monotonic() - s.network.timing.stale)
+// needed drops what has waited too long for a connection, which its sender has
+// resent or given up by now, and reports whether there is still reason to connect.
+func (s *sender) needed() bool {
+	return s.queue.expire(s.network.clock.Monotonic()-s.network.timing.stale) || s.kept.Load()
 }
 
-// awaitFrames reports false once the network is closed.
-func (s *sender) awaitFrames() bool {
+// awaitNeed reports false once the network is closed.
+func (s *sender) awaitNeed() bool {
 	for s.network.ctx.Err() == nil {
-		if s.freshFrames() {
+		if s.needed() {
 			return true
 		}
 		select {
@@ -74,7 +76,7 @@ func (s *sender) establish() net.Conn {
 			return nil
 		case <-next.C:
 			next.Reset(n.timing.redial)
-			if s.freshFrames() {
+			if s.needed() {
 				s.pace = time.Now().Add(n.timing.redial)
 				patient := !patientRunning
 				patientRunning = true
