@@ -9,6 +9,7 @@ import (
 	"holdout/internal/cluster"
 	"holdout/internal/engine"
 	"holdout/internal/lognode/copies"
+	"holdout/internal/voting"
 	"holdout/internal/wire"
 )
 
@@ -22,23 +23,24 @@ func TestRepeatIsAnsweredAfterTrimCopyAndFailover(t *testing.T) {
 	r.write(stream, 1, "INCRBY n 7")
 
 	r.stop(r.cluster.Stores("dal")...)
-	written := r.logs["ash/log"].Status().Voting.Last.Index + 100
-	number := uint64(0)
-	r.await("every log has trimmed the batch", func() bool {
-		if number < 8 {
-			number++
-			r.write(other, number, filler)
-			written = min(written, r.logs["ash/log"].Status().Voting.Last.Index)
-		}
-		return min(r.logs["ash/log"].Status().Base, r.logs["chi/log"].Status().Base, r.logs["dal/log"].Status().Base) > written
-	})
+	var written voting.Index
+	for _, log := range r.logs {
+		written = max(written, log.Status().Voting.Last.Index)
+	}
+	const fillers = 8
+	for number := range uint64(fillers) {
+		r.write(other, 1+number, filler)
+	}
+	for _, log := range r.logs {
+		r.await("the batch is trimmed", func() bool { return log.Status().Base > written })
+	}
 	for _, store := range r.cluster.Stores("dal") {
 		check(os.RemoveAll(r.config(store).Dir))
 		r.start(store)
 	}
 	r.await("dal has copied", func() bool {
 		dal := r.logs["dal/log"].Status().Sites["dal"]
-		return dal.Whole && dal.Writes == 1+number
+		return dal.Whole && dal.Writes == 1+fillers
 	})
 
 	r.stop(append(r.cluster.Stores("ash"), r.cluster.Stores("chi")...)...)

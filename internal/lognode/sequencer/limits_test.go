@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"holdout/internal/cluster"
 	"holdout/internal/engine"
 	"holdout/internal/wire"
 )
@@ -93,4 +94,34 @@ func TestLargeValuesAreFetchedInPartsOrRefused(t *testing.T) {
 		t.Fatalf("it fetched twice its limit, and answered %+v", reply)
 	}
 	s.want(s.do("EXISTS k0 k39"), 2)
+}
+
+func TestSlowStoreIsNotFlooded(t *testing.T) {
+	s := newRig(t, func(l *Limits) { l.FetchingKeys = 10 }).register()
+	var last *wire.Batch
+	for i := 0; s.sent < 30; i++ {
+		if key := fmt.Appendf(nil, "%c%d", engine.NamespaceKey, i); s.cluster.StoreFor("chi", cluster.PartitionOf(key)) == "chi/store-0" {
+			last = s.send(s.batch(fmt.Sprint("INCR ", i)))
+		}
+	}
+	asked := map[uint64]bool{}
+	for len(s.questions) > 0 { // the queue is longer than the patience
+		if len(s.seq.fetches) > 10 {
+			t.Fatalf("%d fetches are under way", len(s.seq.fetches))
+		}
+		q := s.questions[0]
+		s.questions = s.questions[1:]
+		if f, ok := q.message.(*wire.Fetch); ok {
+			if asked[f.ID] {
+				t.Fatalf("fetch %d was repeated, though answers kept coming", f.ID)
+			}
+			asked[f.ID] = true
+			s.tick()
+			s.tick()
+			s.deliver(s.answerTo(q, s.applied))
+			s.release()
+			s.apply()
+		}
+	}
+	s.want(s.replyTo(last), 1)
 }

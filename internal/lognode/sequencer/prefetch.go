@@ -30,15 +30,25 @@ type fetch struct {
 	failed   bool
 }
 
-// prefetch starts the next round for the jobs that are new or have had their answers.
+// lastAnswer is how far a store has got through the fetches.
+type lastAnswer struct {
+	id uint64
+	at voting.Time
+}
+
+// prefetch starts rounds of fetches while there is room, first for the jobs
+// that have had their answers. A job that is first in line does not depend on
+// this: it asks when its turn comes.
 func (s *Sequencer) prefetch() {
-	for _, j := range s.unfetched {
-		if !j.done && j.awaited == 0 && (j.keysPerRound == 0 || j.first()) {
-			s.ready(j)
+	for _, jobs := range []*[]*job{&s.answered, &s.unfetched} {
+		for len(*jobs) > 0 && ((*jobs)[0].done || s.fetchingKeys < s.limits.FetchingKeys) {
+			j := (*jobs)[0]
+			(*jobs)[0], *jobs = nil, (*jobs)[1:]
+			if !j.done && j.awaited == 0 && (j.keysPerRound == 0 || j.first()) {
+				s.ready(j)
+			}
 		}
 	}
-	clear(s.unfetched)
-	s.unfetched = s.unfetched[:0]
 }
 
 // ready reports whether the executor now sees all that j needs. If not, it asks for the rest.
@@ -100,6 +110,7 @@ func (s *Sequencer) ask(j *job, keys [][]byte) {
 		request := &wire.Fetch{ID: s.nextFetch, At: j.asOf, Keys: share.Keys}
 		s.fetches[request.ID] = &fetch{job: j, store: share.Store, request: request, sentAt: s.now.Now, patience: firstPatience}
 		s.nextFetch++
+		s.fetchingKeys += len(share.Keys)
 		j.awaited++
 		s.world.Send(share.Store, request)
 	}
@@ -110,6 +121,7 @@ func (s *Sequencer) onFetched(m *wire.Fetched) {
 	if f == nil {
 		return
 	}
+	s.lastAnswers[f.store] = lastAnswer{m.ID, s.now.Now}
 	j, keys := f.job, f.request.Keys
 	switch {
 	case m.TooLarge && len(keys) > 1:
@@ -131,8 +143,9 @@ func (s *Sequencer) onFetched(m *wire.Fetched) {
 
 func (s *Sequencer) closeFetch(f *fetch) {
 	delete(s.fetches, f.request.ID)
+	s.fetchingKeys -= len(f.request.Keys)
 	if f.job.awaited--; f.job.awaited == 0 {
-		s.unfetched = append(s.unfetched, f.job)
+		s.answered = append(s.answered, f.job)
 	}
 }
 
@@ -150,9 +163,15 @@ func (s *Sequencer) chaseFetches() {
 		switch {
 		case f.failed || rerouted && waited >= rerouteAfter:
 			s.closeFetch(f)
-		case waited >= f.patience:
+		case waited >= f.patience && !s.stillComing(f):
 			f.sentAt, f.patience = s.now.Now, min(2*f.patience, lastPatience)
 			s.world.Send(f.store, f.request)
 		}
 	}
+}
+
+// stillComing reports whether the store is working through earlier fetches.
+func (s *Sequencer) stillComing(f *fetch) bool {
+	last, ok := s.lastAnswers[f.store]
+	return ok && last.id < f.request.ID && s.now.Now-last.at < f.patience
 }

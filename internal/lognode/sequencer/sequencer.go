@@ -39,6 +39,7 @@ type World interface {
 // Limits bounds everything that a Sequencer holds.
 type Limits struct {
 	QueuedBytes       int           // of requests not yet executed
+	FetchingKeys      int           // asked of the stores and not answered; more would only queue there, ahead of clients' reads
 	FetchedBytes      int           // of records for one batch, and again for all that are not first in line
 	EntryBytes        int           // closes an entry; passed by at most one batch, which the engine bounds
 	UnreleasedBytes   int           // of entries and their replies
@@ -53,6 +54,7 @@ type Limits struct {
 func DefaultLimits() Limits {
 	return Limits{
 		QueuedBytes:       16 << 20,
+		FetchingKeys:      16 << 10,
 		FetchedBytes:      2 * engine.MaxBytes,
 		EntryBytes:        256 << 10,
 		UnreleasedBytes:   32 << 20,
@@ -107,10 +109,13 @@ type Sequencer struct {
 	registrations []answer
 	queuedBytes   int
 
-	unfetched    []*job // jobs that may need another round of fetches
+	unfetched    []*job // that have not had a round of fetches, oldest first
+	answered     []*job // that have had one, and may need another
 	fetches      map[uint64]*fetch
 	nextFetch    uint64
+	fetchingKeys int
 	fetchedBytes int
+	lastAnswers  map[cluster.Process]lastAnswer
 	pin          voting.Index // no job relies on a position below it, nor will
 
 	sweeps map[cluster.Process]*sweep
@@ -128,7 +133,7 @@ func New(cfg Config, world World, now voting.Time) *Sequencer {
 	s := &Sequencer{
 		world: world, limits: cfg.Limits, timeIsDue: true,
 		overlay: newOverlay(cfg.Tail.Floor), pin: cfg.Tail.Floor,
-		fetches: map[uint64]*fetch{}, nextFetch: cfg.FirstFetch,
+		fetches: map[uint64]*fetch{}, nextFetch: cfg.FirstFetch, lastAnswers: map[cluster.Process]lastAnswer{},
 		sweeps: map[cluster.Process]*sweep{},
 	}
 	for i, e := range cfg.Tail.Entries {
