@@ -19,7 +19,7 @@ type Status struct {
 	Reason   string      `json:"reason,omitempty"` // why not
 	Leader   string      `json:"leader"`           // empty if there is none
 	Term     voting.Term `json:"term"`
-	// Voters is the last committed voting set, as far as any log that answered knows.
+	// Voters is the last committed voting set, as far as any process that answered knows.
 	Voters           []string               `json:"voters"`
 	Panel            []string               `json:"panel"`
 	VotingSetChanges uint64                 `json:"voting_set_changes"`
@@ -60,6 +60,7 @@ type EntryStatus struct {
 
 func (a answers) sumUp(c *cluster.Cluster) Status {
 	view := a.bestInformed(c)
+	a.correctOutdated(c, view)
 	s := Status{
 		Cluster:          c.Name,
 		Term:             view.Voting.Term,
@@ -98,7 +99,7 @@ func (a answers) bestInformed(c *cluster.Cluster) *lognode.Status {
 		}
 	}
 	if len(logs) == 0 {
-		return &lognode.Status{}
+		return &lognode.Status{Refusal: "no site answers"}
 	}
 	return slices.MaxFunc(logs, func(x, y *lognode.Status) int {
 		return cmp.Or(
@@ -109,6 +110,29 @@ func (a answers) bestInformed(c *cluster.Cluster) *lognode.Status {
 			cmp.Compare(x.Voting.Last.Index, y.Voting.Last.Index),
 		)
 	})
+}
+
+// correctOutdated covers the worst case, in which all who voted last are down and
+// only sites dropped earlier answer. The gateways recall what the last leader said.
+func (a answers) correctOutdated(c *cluster.Cluster, view *lognode.Status) {
+	for _, gateway := range a.gateways {
+		last := gateway.Roster
+		if view.Writable || last.Voters == 0 || len(view.Voters) > 0 && last.Changes <= view.Voting.Changes {
+			continue
+		}
+		view.Voters, view.Panel = placesOf(c, last.Voters), placesOf(c, last.Panel)
+		view.Voting.Changes, view.Voting.Leading = last.Changes, false
+		view.Refusal = fmt.Sprintf("no site that answers is known to be current; service resumes when enough of the last voting set return (%s)",
+			strings.Join(view.Voters, ", "))
+	}
+}
+
+func placesOf(c *cluster.Cluster, hosts voting.HostSet) []string {
+	var places []string
+	for h := range hosts.All() {
+		places = append(places, c.VoterAt(h).Place())
+	}
+	return places
 }
 
 func (a answers) site(c *cluster.Cluster, name string, rank int, view *lognode.Status) SiteStatus {
@@ -142,6 +166,8 @@ func (a answers) entry(e cluster.Entry, view *lognode.Status) EntryStatus {
 	switch {
 	case !answered:
 		entry.Problem = "its gateway does not answer"
+	case !gateway.Writable && !view.Writable:
+		entry.Problem = "waits for a leader that takes writes"
 	case !gateway.Writable:
 		entry.Problem = gateway.Reason
 	case !view.Writable || gateway.Leader != view.Site:
@@ -154,18 +180,14 @@ func (a answers) entry(e cluster.Entry, view *lognode.Status) EntryStatus {
 
 func (a answers) whyNotWritable(view *lognode.Status) string {
 	switch {
-	case len(a.logs) == 0:
-		return "no site answers"
 	case view.Writable && len(a.gateways) == 0:
 		return "no gateway answers"
 	case view.Writable:
 		return "no gateway is in touch with the leader, " + view.Site
+	case view.Voting.Leading:
+		return view.Site + " leads, but refuses writes: " + view.Refusal
 	}
-	reason := view.Site + " says: " + view.Refusal
-	if silent := slices.DeleteFunc(slices.Clone(view.Voters), func(site string) bool { return a.logs[site] != nil }); len(silent) > 0 {
-		reason += "; voters that do not answer: " + strings.Join(silent, ", ")
-	}
-	return reason
+	return view.Refusal
 }
 
 // sorted never gives nil, which JSON would show as null.

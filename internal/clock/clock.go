@@ -1,0 +1,35 @@
+// Package clock is the only way for a server to read time, so that a test or
+// the demo can move every clock that a process sees.
+package clock
+
+import (
+	"fmt"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+// Clock reads the time. It is safe for concurrent use.
+type Clock interface {
+	// Monotonic never goes back, and counts time that the machine spent
+	// suspended. Go's own monotonic clock does not, so a lease measured with it
+	// could outlive its promises. The origin is arbitrary.
+	Monotonic() time.Duration
+	// Wall is the time of day. It may jump either way.
+	Wall() time.Time
+}
+
+// System is the machine's clock.
+func System() Clock { return system{} }
+
+type system struct{}
+
+func (system) Monotonic() time.Duration {
+	var now unix.Timespec
+	if err := unix.ClockGettime(unix.CLOCK_BOOTTIME, &now); err != nil {
+		panic(fmt.Sprintf("clock: reading CLOCK_BOOTTIME: %v", err))
+	}
+	return time.Duration(now.Nano())
+}
+
+func (system) Wall() time.Time { return time.Now() }

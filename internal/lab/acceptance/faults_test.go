@@ -1,0 +1,219 @@
+package acceptance
+
+import (
+	"bufio"
+	"errors"
+	"fmt"
+	"net"
+	"os"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/redis/go-redis/v9"
+
+	"holdout/internal/admin"
+	"holdout/internal/cluster"
+	"holdout/internal/lab/demotest"
+	"holdout/internal/lab/topology"
+)
+
+func TestProcessFaults(t *testing.T) {
+	t.Parallel()
+	d := demotest.Start(t, "--no-delay")
+	expectStates := func(place string, want ...processState) {
+		t.Helper()
+		for i, p := range d.Cluster().ProcessesAt(place) {
+			info := d.Process(p)
+			if got := stateOf(info.PID); got != want[i] || info.Running != (got != gone) {
+				t.Fatalf("%s is %s, not %s; demo.json has %+v", p, got, want[i], info)
+			}
+		}
+	}
+
+	d.Fault("kill sea/store-0")
+	expectStates("sea", running, gone, running)
+	d.Fault("pause sea")
+	expectStates("sea", paused, gone, paused)
+	d.Fault("pause sea") // again
+	if status := d.Status(); status.Sites["sea"].State != admin.Down {
+		t.Errorf("a paused site is not down:\n%v", status)
+	}
+	d.Fault("resume sea/log")
+	expectStates("sea", running, gone, paused)
+
+	logPID := d.Process("sea/log").PID
+	d.Fault("start sea")
+	d.Fault("start sea") // nothing to do
+	expectStates("sea", running, running, paused)
+	if now := d.Process("sea/log").PID; now != logPID {
+		t.Errorf("start replaced the running log: pid %d became %d", logPID, now)
+	}
+	d.Fault("kill sea")
+	d.Fault("kill sea")
+	d.Fault("resume sea")
+	expectStates("sea", gone, gone, gone)
+
+	// A script may also kill by pid.
+	must(t, syscall.Kill(d.Process("lax/gateway").PID, syscall.SIGKILL))
+	demotest.Await(t, "demo.json to show the death", func() error {
+		if info := d.Process("lax/gateway"); info.Running {
+			return fmt.Errorf("it has %+v", info)
+		}
+		return nil
+	})
+	d.Fault("start lax")
+	expect(t, d.Client("lax"), "SET k v", "OK")
+
+	for fault, words := range map[string]string{
+		"kill paris":          "no place or process",
+		"kill chi/store-2":    "no place or process",
+		"isolate chi/log":     "no place",
+		"cut chi":             "usage: holdout fault cut A B",
+		"cut chi chi":         "two different places",
+		"heal ash chi dal":    "usage",
+		"flap ash chi 3":      "not a period",
+		"throttle ash chi 0":  "above zero",
+		"delay ash chi soon":  "not a round trip",
+		"clock chi --rate=-1": "rate must be",
+		"kill chi --step=1s":  "unknown flag",
+		"set-on-fire sea":     "no fault",
+	} {
+		expectRefusal(t, words, append([]string{"fault", "--dir", d.Dir}, strings.Fields(fault)...)...)
+	}
+}
+
+func TestASiteReturnsOnAnEmptiedDisk(t *testing.T) {
+	t.Parallel()
+	d := demotest.Start(t, "--no-delay")
+	b := openBank(t, d)
+	b.move()
+	d.Fault("kill sea")
+	d.AwaitVoters("ash", "chi", "dal", "sjc")
+	d.Stop(syscall.SIGTERM)
+	for _, p := range d.Cluster().ProcessesAt("sea") {
+		must(t, os.RemoveAll(d.Process(p).Dir))
+	}
+
+	d.Start("--no-delay")
+	b.move()
+	d.AwaitVoters(topology.Sites()...)
+	d.AwaitStatus("sea to have every write", func(s admin.Status) bool { return s.Writable && s.Writes > 0 && s.Sites["sea"].LagWrites == 0 })
+}
+
+// dial times a connection from one entry point to another's witness. No server
+// uses that link, so the cluster is not disturbed.
+func dial(t *testing.T, d *demotest.Demo, from, to string, patience time.Duration) (took time.Duration, answered bool) {
+	t.Helper()
+	c, began := d.Cluster(), time.Now()
+	conn, err := net.Dial("tcp", c.Proxy(from))
+	must(t, err)
+	defer conn.Close()
+	conn.SetDeadline(began.Add(patience))
+	fmt.Fprintf(conn, "CONNECT %s HTTP/1.1\r\n\r\n", c.Endpoint(cluster.WitnessAt(to)).Peer)
+	if _, err = bufio.NewReader(conn).ReadString('\n'); !errors.Is(err, os.ErrDeadlineExceeded) {
+		must(t, err)
+	}
+	return time.Since(began), err == nil
+}
+
+func TestLinkFaults(t *testing.T) {
+	t.Parallel()
+	d := demotest.Start(t, "--stores", "1")
+	const silent = -1
+	healthy := topology.RoundTrip("nyc", "lax")
+	for _, step := range []struct {
+		fault string
+		least time.Duration // for a dial from nyc to lax
+	}{
+		{"heal", healthy},
+		{"delay lax nyc 400ms", 400 * time.Millisecond},
+		{"delay lax nyc 1h", silent},
+		{"heal lax", healthy},
+		{"cut nyc lax", silent},
+		{"heal nyc den", silent},
+		{"heal den", silent},
+		{"heal lax nyc", healthy},
+		{"cut lax nyc --one-way", silent},
+		{"flap nyc lax 100ms", healthy},
+		{"flap nyc lax 1h", silent},
+		{"heal", healthy},
+		{"isolate lax", silent},
+		{"heal nyc", healthy},
+	} {
+		d.Fault(step.fault)
+		patience := demotest.Patience
+		if step.least == silent {
+			patience = 4 * healthy
+		}
+		if took, answered := dial(t, d, "nyc", "lax", patience); answered == (step.least == silent) || took < step.least {
+			t.Fatalf("after %q a dial took %v; answered: %v", step.fault, took, answered)
+		}
+	}
+}
+
+func TestALeaderThatCannotBeHeardIsReplaced(t *testing.T) {
+	t.Parallel()
+	d := demotest.Start(t, "--no-delay", "--stores", "1")
+	b := openBank(t, d)
+	leader := d.AwaitVoters(topology.Sites()...).Leader
+	var others []string
+	for _, place := range d.Cluster().Places() {
+		if place != leader {
+			others = append(others, place)
+			d.Fault("cut", leader, place, "--one-way")
+		}
+	}
+	b.move()
+	if status := d.AwaitVoters(others[:4]...); status.Sites[leader].State != admin.Down {
+		t.Errorf("%s cannot be heard, yet:\n%v", leader, status)
+	}
+	d.Fault("heal")
+	d.AwaitVoters(topology.Sites()...)
+	b.move()
+}
+
+func TestAThrottledSiteLagsButIsHeard(t *testing.T) {
+	t.Parallel()
+	d := demotest.Start(t, "--no-delay", "--stores", "1")
+	for _, site := range []string{"ash", "chi", "dal", "sjc"} {
+		d.Fault("throttle sea", site, "0.5")
+	}
+	const writes = 100 // of 100 KB each: over two minutes' worth
+	client := d.Client("nyc")
+	for i := range writes {
+		must(t, client.Set(t.Context(), fmt.Sprint("key-", i), strings.Repeat("x", 100_000), 0).Err())
+	}
+	d.AwaitStatus("sea to be voted out while in touch", func(s admin.Status) bool {
+		sea := s.Sites["sea"]
+		return s.Writable && len(s.Voters) == 4 && sea.State == admin.CatchingUp && sea.LagWrites > 0 && sea.LagWrites <= writes
+	})
+	d.Fault("heal sea")
+	d.AwaitStatus("sea to catch up and vote", func(s admin.Status) bool {
+		return s.Sites["sea"].State == admin.Voting && s.Sites["sea"].LagWrites == 0
+	})
+}
+
+// Keys expire by the leader's clock, so they show from outside what it reads.
+func TestClockStepsAddUpAndLast(t *testing.T) {
+	t.Parallel()
+	d := demotest.Start(t, "--no-delay", "--stores", "1")
+	client := d.Client("den")
+	expect(t, client, "SET soon v EX 9000", "OK")   // 2.5 hours
+	expect(t, client, "SET later v EX 12600", "OK") // 3.5 hours
+	for _, fault := range []string{
+		"clock %s --step=2h", "kill %s", "heal %s", "start %s", "clock %s --step=-1h --rate=1.01", "pause %s", "clock %s --step=2h", "resume %s",
+	} {
+		for _, site := range topology.Sites() {
+			d.Fault(fmt.Sprintf(fault, site))
+		}
+	}
+	demotest.Await(t, "three hours to have passed", func() error {
+		if value, err := client.Get(t.Context(), "soon").Result(); !errors.Is(err, redis.Nil) {
+			return fmt.Errorf("GET gave %q, %v", value, err)
+		}
+		return nil
+	})
+	expect(t, client, "GET later", "v")
+}

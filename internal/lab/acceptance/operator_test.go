@@ -1,0 +1,175 @@
+package acceptance
+
+import (
+	"encoding/json"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"os"
+	"path/filepath"
+	"strings"
+	"syscall"
+	"testing"
+
+	"holdout/internal/admin"
+	"holdout/internal/lab/demotest"
+	"holdout/internal/lab/topology"
+)
+
+// expectFields reads JSON without our structs, as a script does. Paths are dotted.
+func expectFields(t *testing.T, text string, want map[string]string) {
+	t.Helper()
+	var root any
+	must(t, json.Unmarshal([]byte(text), &root))
+	for path, wantJSON := range want {
+		value := root
+		for name := range strings.SplitSeq(path, ".") {
+			object, _ := value.(map[string]any)
+			value = object[name]
+		}
+		if got, _ := json.Marshal(value); string(got) != wantJSON {
+			t.Errorf("%s is %s, not %s, in %s", path, got, wantJSON, text)
+		}
+	}
+}
+
+func get(t *testing.T, url string) string {
+	t.Helper()
+	response, err := http.Get(url)
+	must(t, err)
+	defer response.Body.Close()
+	body, err := io.ReadAll(response.Body)
+	must(t, err)
+	return string(body)
+}
+
+func TestStatus(t *testing.T) {
+	t.Parallel()
+	d := demotest.Start(t, "--no-delay", "--stores", "1")
+	status := func(flags ...string) string {
+		t.Helper()
+		output, err := demotest.Run(t, append([]string{"status"}, flags...)...)
+		must(t, err)
+		return output
+	}
+	d.Fault("kill sea")
+	for i := range 7 {
+		expect(t, d.Client("nyc"), "INCR n", i+1)
+	}
+	settled := d.AwaitStatus("sea to be dropped", func(s admin.Status) bool {
+		return s.Writable && len(s.Voters) == 4 && s.Sites["dal"].LagWrites == 0
+	})
+	expectFields(t, status("--dir", d.Dir, "--json"), map[string]string{
+		"writable": `true`, "leader": `"` + settled.Leader + `"`, "term": fmt.Sprint(settled.Term),
+		"voters": `["ash","chi","dal","sjc"]`, "panel": `["den","lax","nyc"]`, "voting_set_changes": `1`,
+		"sites.sea.state": `"down"`, "sites.sea.lag_writes": `7`, "sites.dal.state": `"voting"`, "sites.dal.lag_writes": `0`,
+	})
+	headline := fmt.Sprintf("writable; %s leads; 4 of 5 sites voting", settled.Leader)
+	if text := status("--cluster", filepath.Join(d.Dir, "cluster.toml")); !strings.HasPrefix(text, headline) {
+		t.Errorf("the text does not lead with %q:\n%s", headline, text)
+	}
+	if page := get(t, d.Manifest().Dashboard); !strings.Contains(page, headline) {
+		t.Errorf("the dashboard lacks %q:\n%s", headline, page)
+	}
+	if profile := get(t, d.Process("chi/log").Admin+"/debug/pprof/goroutine?debug=1"); !strings.Contains(profile, "lognode") {
+		t.Errorf("no profile of the log: %s", profile)
+	}
+
+	d.Fault("kill lax")
+	d.AwaitStatus("a built-in witness to take lax's seat", func(s admin.Status) bool {
+		return fmt.Sprint(s.Panel) == "[ash den nyc]" && s.VotingSetChanges == 1
+	})
+	d.Fault("isolate nyc")
+	d.Fault("kill den/gateway")
+	d.AwaitStatus("a leader that no gateway reaches", func(s admin.Status) bool {
+		return !s.Writable && strings.Contains(s.Reason, "no gateway is in touch")
+	})
+
+	for _, place := range append(topology.Sites(), topology.Entries()...) {
+		d.Fault("pause", place)
+	}
+	expectFields(t, status("--dir", d.Dir, "--json"), map[string]string{
+		"writable": `false`, "leader": `""`, "voters": `[]`, "sites.chi.state": `"down"`, "reason": `"no site answers"`,
+	})
+}
+
+func TestNoProcessOutlivesTheDemo(t *testing.T) {
+	t.Parallel()
+	d := demotest.New(t)
+	for i, signal := range []syscall.Signal{syscall.SIGKILL, syscall.SIGTERM} {
+		d.Start("--no-delay", "--stores", "1")
+		expect(t, d.Client("nyc"), "INCR starts", i+1)
+		d.Fault("pause sea")
+		processes := d.Manifest().Processes
+		d.Stop(signal)
+		for _, p := range processes {
+			demotest.Await(t, fmt.Sprint(p.Name, " to end on ", signal), func() error {
+				if state := stateOf(p.PID); state != gone {
+					return fmt.Errorf("it is %s", state)
+				}
+				return nil
+			})
+		}
+	}
+	expectRefusal(t, "is not running", "fault", "--dir", d.Dir, "heal")
+}
+
+func TestMistakesAreRefusedAndHarmNothing(t *testing.T) {
+	t.Parallel()
+	d := demotest.Start(t, "--no-delay", "--stores", "1")
+	expect(t, d.Client("nyc"), "SET k v", "OK")
+	clusterFile, chiLog := filepath.Join(d.Dir, "cluster.toml"), d.Process("chi/log").Dir
+	original, err := os.ReadFile(clusterFile)
+	must(t, err)
+	edited := func(old, new string) string {
+		path := filepath.Join(t.TempDir(), "cluster.toml")
+		must(t, os.WriteFile(path, []byte(strings.Replace(string(original), old, new, 1)), 0o644))
+		return path
+	}
+	serve := func(process, file, dir string) []string {
+		return []string{"serve", process, "--cluster", file, "--dir", dir}
+	}
+
+	expectRefusal(t, "in use by another demo", d.Args()...)
+	expectRefusal(t, "give another --base-port", d.Args("--dir", t.TempDir())...)
+	expectRefusal(t, "there is no demo in", "status", "--dir", t.TempDir())
+	expectRefusal(t, "has no process", serve("paris/log", clusterFile, t.TempDir())...)
+	expectRefusal(t, "unknown field", serve("chi/log", edited("log_size", "log_sise"), t.TempDir())...)
+	for _, p := range d.Manifest().Processes {
+		if place := p.Name.Place(); place == "chi" || place == "nyc" {
+			expectRefusal(t, "in use by another process", serve(string(p.Name), clusterFile, p.Dir)...)
+			expectRefusal(t, "address already in use", serve(string(p.Name), clusterFile, t.TempDir())...)
+		}
+	}
+
+	d.Fault("kill chi/log")
+	squatter, err := net.Listen("tcp", d.Cluster().Endpoint("chi/log").Peer)
+	must(t, err)
+	expectRefusal(t, "address already in use", "fault", "--dir", d.Dir, "start", "chi")
+	squatter.Close()
+
+	d.Stop(syscall.SIGTERM)
+	expectRefusal(t, "belongs to chi/log", serve("ash/log", clusterFile, chiLog)...)
+	expectRefusal(t, "belongs to cluster", serve("chi/log", edited(d.Cluster().ID, "another"), chiLog)...)
+	expectRefusal(t, "already", "format", "chi/log", "--cluster", clusterFile, "--dir", chiLog)
+	expectRefusal(t, "has 1 stores a site", d.Args("--stores", "3")...)
+	must(t, os.Remove(clusterFile))
+	expectRefusal(t, "but no cluster.toml", d.Args()...)
+	must(t, os.WriteFile(clusterFile, original, 0o644))
+
+	d.Start("--no-delay")
+	expect(t, d.Client("lax"), "GET k", "v")
+}
+
+func TestAnInterruptedCreationStartsOver(t *testing.T) {
+	t.Parallel()
+	d := demotest.New(t)
+	must(t, os.MkdirAll(filepath.Join(d.Dir, "ash", "log"), 0o755))
+	must(t, os.WriteFile(filepath.Join(d.Dir, "ash", "log", "identity.json"), []byte("half-written"), 0o644))
+	must(t, os.WriteFile(filepath.Join(d.Dir, "cluster.toml.new"), nil, 0o644))
+	d.Start("--no-delay", "--stores", "1")
+	if status := d.Status(); status.Sites["ash"].State != admin.Voting {
+		t.Errorf("ash is no founder:\n%v", status)
+	}
+}

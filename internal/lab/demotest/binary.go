@@ -1,0 +1,99 @@
+// Package demotest lets a test use the holdout binary as a user would: start a
+// demo, break it, ask for its status and talk to it with a Redis client.
+//
+// A package that uses it must call Main from its TestMain. To run the servers
+// under the race detector too, set GOFLAGS=-race.
+package demotest
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"sync"
+	"testing"
+	"time"
+)
+
+// Patience bounds every wait. It is far above what anything takes, so that a slow
+// machine fails no test: these tests are about what happens, not how soon.
+const Patience = 90 * time.Second
+
+var buildDir string
+
+// Main runs the tests, and removes the binary that they built.
+func Main(m *testing.M) {
+	var err error
+	if buildDir, err = os.MkdirTemp("", "holdout-test-"); err != nil {
+		panic(err)
+	}
+	defer os.RemoveAll(buildDir)
+	m.Run()
+}
+
+var build = sync.OnceValues(func() (string, error) {
+	if buildDir == "" {
+		return "", errors.New("TestMain must call demotest.Main")
+	}
+	goMod, err := exec.Command("go", "env", "GOMOD").Output()
+	if err != nil {
+		return "", fmt.Errorf("finding the module: %w", err)
+	}
+	root := filepath.Dir(string(bytes.TrimSpace(goMod)))
+	dependOnSources(root)
+	binary := filepath.Join(buildDir, "holdout")
+	if output, err := exec.Command("go", "build", "-C", root, "-o", binary, "./cmd/holdout").CombinedOutput(); err != nil {
+		return "", fmt.Errorf("building holdout: %w\n%s", err, output)
+	}
+	return binary, nil
+})
+
+// dependOnSources keeps `go test` from reusing a cached pass after a change to a
+// server that the test does not import. It watches the files that a test looks at.
+func dependOnSources(root string) {
+	for _, dir := range []string{"cmd", "internal"} {
+		filepath.WalkDir(filepath.Join(root, dir), func(path string, _ fs.DirEntry, _ error) error {
+			os.Stat(path)
+			return nil
+		})
+	}
+}
+
+// Binary is the path of the holdout binary, built once from the current sources.
+func Binary(t testing.TB) string {
+	t.Helper()
+	binary, err := build()
+	if err != nil {
+		t.Fatal(err)
+	}
+	return binary
+}
+
+// Run runs the binary to its end, and returns all that it printed.
+func Run(t testing.TB, args ...string) (output string, err error) {
+	t.Helper()
+	binary := Binary(t)
+	ctx, cancel := context.WithTimeout(t.Context(), Patience)
+	defer cancel()
+	printed, err := exec.CommandContext(ctx, binary, args...).CombinedOutput()
+	return string(printed), err
+}
+
+// Await polls until check returns nil, and fails the test with its last error if
+// it never does.
+func Await(t testing.TB, what string, check func() error) {
+	t.Helper()
+	for deadline := time.Now().Add(Patience); ; time.Sleep(100 * time.Millisecond) {
+		err := check()
+		if err == nil {
+			return
+		}
+		if time.Now().After(deadline) {
+			t.Fatalf("gave up waiting for %s: %v", what, err)
+		}
+	}
+}

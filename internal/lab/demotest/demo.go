@@ -1,0 +1,211 @@
+package demotest
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"strings"
+	"syscall"
+	"testing"
+
+	"github.com/redis/go-redis/v9"
+
+	"holdout/internal/admin"
+	"holdout/internal/cluster"
+	"holdout/internal/lab/demo"
+	"holdout/internal/lab/ports"
+)
+
+// Demo is a `holdout demo` that belongs to one test.
+type Demo struct {
+	Dir      string
+	BasePort int
+
+	t          testing.TB
+	outputFile string
+	cmd        *exec.Cmd
+	ended      chan struct{}
+}
+
+// Start runs a new demo with the given extra flags, and waits until it takes
+// writes. When the test ends the demo is stopped, and the test fails if any server
+// panicked or raced.
+func Start(t testing.TB, flags ...string) *Demo {
+	t.Helper()
+	d := New(t)
+	d.Start(flags...)
+	return d
+}
+
+// New reserves a folder and ports for a demo, without starting it.
+func New(t testing.TB) *Demo {
+	t.Helper()
+	Binary(t) // before the ports are held
+	scratch := t.TempDir()
+	d := &Demo{Dir: filepath.Join(scratch, "demo"), BasePort: ports.Reserve(t), t: t, outputFile: filepath.Join(scratch, "output")}
+	t.Cleanup(d.finish)
+	return d
+}
+
+// Args is the command line that starts this demo.
+func (d *Demo) Args(flags ...string) []string {
+	return append([]string{"demo", "--dir", d.Dir, "--base-port", strconv.Itoa(d.BasePort)}, flags...)
+}
+
+// Start runs the demo on whatever its folder holds, and waits until it takes writes.
+func (d *Demo) Start(flags ...string) {
+	d.t.Helper()
+	output, err := os.Create(d.outputFile)
+	d.must(err)
+	defer output.Close()
+	cmd, ended := exec.Command(Binary(d.t), d.Args(flags...)...), make(chan struct{})
+	cmd.Stdout, cmd.Stderr = output, output
+	cmd.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL} // in case the test times out
+	d.must(cmd.Start())
+	d.cmd, d.ended = cmd, ended
+	go func() {
+		cmd.Wait()
+		close(ended)
+	}()
+	Await(d.t, "the demo to take writes", func() error {
+		select {
+		case <-ended:
+			d.t.Fatalf("the demo ended: %v", cmd.ProcessState)
+		default:
+		}
+		if printed := d.Output(); !strings.Contains(printed, "Holdout is writable") {
+			return fmt.Errorf("it printed:\n%s", printed)
+		}
+		return nil
+	})
+}
+
+// Stop signals the demo, waits for it to end, and returns its exit code.
+func (d *Demo) Stop(signal syscall.Signal) int {
+	d.cmd.Process.Signal(signal)
+	<-d.ended
+	return d.cmd.ProcessState.ExitCode()
+}
+
+// Output is what the demo has printed since its last start.
+func (d *Demo) Output() string {
+	printed, _ := os.ReadFile(d.outputFile)
+	return string(printed)
+}
+
+// Fault runs `holdout fault` with the given words, such as "cut ash chi --one-way".
+func (d *Demo) Fault(words ...string) {
+	d.t.Helper()
+	d.run(append([]string{"fault", "--dir", d.Dir}, strings.Fields(strings.Join(words, " "))...)...)
+}
+
+// Status runs `holdout status`.
+func (d *Demo) Status() admin.Status {
+	d.t.Helper()
+	var status admin.Status
+	d.must(json.Unmarshal([]byte(d.run("status", "--dir", d.Dir, "--json")), &status))
+	return status
+}
+
+// AwaitStatus returns the first status for which holds is true.
+func (d *Demo) AwaitStatus(what string, holds func(admin.Status) bool) (status admin.Status) {
+	d.t.Helper()
+	c := d.Cluster()
+	Await(d.t, what, func() error {
+		if status = admin.Collect(d.t.Context(), c); !holds(status) {
+			return errors.New(status.String())
+		}
+		return nil
+	})
+	return status
+}
+
+// AwaitVoters waits until the cluster is writable with exactly these sites voting.
+func (d *Demo) AwaitVoters(sites ...string) admin.Status {
+	d.t.Helper()
+	want := slices.Sorted(slices.Values(sites))
+	return d.AwaitStatus(fmt.Sprint("writes with voters ", want), func(s admin.Status) bool {
+		return s.Writable && slices.Equal(s.Voters, want)
+	})
+}
+
+// Cluster reads the demo's cluster file.
+func (d *Demo) Cluster() *cluster.Cluster {
+	d.t.Helper()
+	c, err := demo.LoadCluster(d.Dir)
+	d.must(err)
+	return c
+}
+
+// Manifest reads demo.json.
+func (d *Demo) Manifest() demo.Manifest {
+	d.t.Helper()
+	manifest, err := demo.ReadManifest(d.Dir)
+	d.must(err)
+	return manifest
+}
+
+// Process is what demo.json says of one process now.
+func (d *Demo) Process(name cluster.Process) demo.ProcessInfo {
+	d.t.Helper()
+	for _, p := range d.Manifest().Processes {
+		if p.Name == name {
+			return p
+		}
+	}
+	d.t.Fatalf("demo.json has no process %s", name)
+	return demo.ProcessInfo{}
+}
+
+// Client connects to an entry point's gateway. It never retries, so that the test
+// sees every error that the cluster gives.
+func (d *Demo) Client(entry string) *redis.Client {
+	d.t.Helper()
+	client := redis.NewClient(&redis.Options{Addr: d.Manifest().Gateways[entry], MaxRetries: -1, ReadTimeout: Patience})
+	d.t.Cleanup(func() { client.Close() })
+	return client
+}
+
+func (d *Demo) run(args ...string) string {
+	d.t.Helper()
+	output, err := Run(d.t, args...)
+	if err != nil {
+		d.t.Fatalf("holdout %s: %v\n%s", strings.Join(args, " "), err, output)
+	}
+	return output
+}
+
+func (d *Demo) must(err error) {
+	d.t.Helper()
+	if err != nil {
+		d.t.Fatal(err)
+	}
+}
+
+// finish stops the demo. After a failure it shows the logs, which go with the folder.
+func (d *Demo) finish() {
+	if d.cmd == nil {
+		return
+	}
+	d.Stop(syscall.SIGTERM)
+	files, _ := filepath.Glob(filepath.Join(d.Dir, "logs", "*"))
+	var tails strings.Builder
+	for _, file := range files {
+		text, _ := os.ReadFile(file)
+		for _, alarm := range []string{"panic: ", "fatal error: ", "WARNING: DATA RACE"} {
+			if _, rest, found := strings.Cut("\n"+string(text), "\n"+alarm); found {
+				d.t.Errorf("%s has %s%.4000s", filepath.Base(file), alarm, rest)
+			}
+		}
+		lines := slices.Collect(strings.Lines(string(text)))
+		fmt.Fprintf(&tails, "--- %s\n%s", filepath.Base(file), strings.Join(lines[max(0, len(lines)-15):], ""))
+	}
+	if d.t.Failed() {
+		d.t.Logf("the demo printed:\n%s%s", d.Output(), &tails)
+	}
+}

@@ -1,0 +1,55 @@
+// Package ports hands tests ranges of loopback ports that nobody else will take,
+// not even a test of another package that runs at the same time.
+package ports
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"net"
+	"testing"
+)
+
+// Count is the number of ports in a range: as many as a demo needs.
+const Count = 500
+
+// The ranges lie below Linux's ephemeral ports, so no outgoing connection can
+// take the port of a process that is down for a while.
+const (
+	firstPort = 10000
+	ranges    = 19
+	stride    = Count + 1 // the port after a range is its lock
+)
+
+// Reserve returns the first of Count free ports, which are the test's until it ends.
+func Reserve(t testing.TB) int {
+	t.Helper()
+	for _, i := range rand.Perm(ranges) {
+		base := firstPort + i*stride
+		lock, err := listen(base + Count)
+		if err != nil {
+			continue
+		}
+		if allFree(base) {
+			t.Cleanup(func() { lock.Close() })
+			return base
+		}
+		lock.Close()
+	}
+	t.Fatalf("no %d ports in a row are free between %d and %d", Count, firstPort, firstPort+ranges*stride)
+	return 0
+}
+
+func allFree(base int) bool {
+	for port := base; port < base+Count; port++ {
+		// Dial, don't listen: a child forked meanwhile would hold the port for a moment.
+		if conn, err := net.Dial("tcp", address(port)); err == nil {
+			conn.Close()
+			return false
+		}
+	}
+	return true
+}
+
+func listen(port int) (net.Listener, error) { return net.Listen("tcp", address(port)) }
+
+func address(port int) string { return fmt.Sprintf("127.0.0.1:%d", port) }
