@@ -177,21 +177,27 @@ func TestALeaderThatCannotBeHeardIsReplaced(t *testing.T) {
 func TestAThrottledSiteLagsButIsHeard(t *testing.T) {
 	t.Parallel()
 	d := demotest.Start(t, "--no-delay", "--stores", "1")
-	for _, site := range []string{"ash", "chi", "dal", "sjc"} {
-		d.Fault("throttle sea", site, "0.5")
+	laggard := "sea"
+	if d.AwaitVoters(topology.Sites()...).Leader == laggard { // without delays, any site may lead
+		laggard = "sjc"
+	}
+	for _, site := range topology.Sites() {
+		if site != laggard {
+			d.Fault("throttle", laggard, site, "0.5")
+		}
 	}
 	const writes = 100 // of 100 KB each: over two minutes' worth
 	client := d.Client("nyc")
 	for i := range writes {
 		must(t, client.Set(t.Context(), fmt.Sprint("key-", i), strings.Repeat("x", 100_000), 0).Err())
 	}
-	d.AwaitStatus("sea to be voted out while in touch", func(s admin.Status) bool {
-		sea := s.Sites["sea"]
-		return s.Writable && len(s.Voters) == 4 && sea.State == admin.CatchingUp && sea.LagWrites > 0 && sea.LagWrites <= writes
+	d.AwaitStatus(laggard+" to be voted out while in touch", func(s admin.Status) bool {
+		site := s.Sites[laggard]
+		return s.Writable && len(s.Voters) == 4 && site.State == admin.CatchingUp && site.LagWrites > 0 && site.LagWrites <= writes
 	})
-	d.Fault("heal sea")
-	d.AwaitStatus("sea to catch up and vote", func(s admin.Status) bool {
-		return s.Sites["sea"].State == admin.Voting && s.Sites["sea"].LagWrites == 0
+	d.Fault("heal", laggard)
+	d.AwaitStatus(laggard+" to catch up and vote", func(s admin.Status) bool {
+		return s.Sites[laggard].State == admin.Voting && s.Sites[laggard].LagWrites == 0
 	})
 }
 
