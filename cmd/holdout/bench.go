@@ -1,0 +1,144 @@
+package main
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"holdout/internal/admin"
+	"holdout/internal/cluster"
+	"holdout/internal/lab/demo"
+	"holdout/internal/lab/load"
+	"holdout/internal/lab/topology"
+)
+
+func benchCommand() *cobra.Command {
+	options := load.DefaultOptions()
+	var dir string
+	var addresses []string
+	var asJSON, quiet bool
+	cmd := &cobra.Command{
+		Use:   "bench",
+		Short: "Move money at a set rate, time it, and check every answer",
+		Long: `Offer transfers, holds and reads at a set rate from every entry point, and report
+the waits, counted from when each request was due. Every answer is checked, and
+every balance is audited afterwards: a wrong one fails the run.
+
+Nothing else may use the run's accounts meanwhile, so give runs that overlap a
+--prefix each. An interrupt ends the load early, and still audits.`,
+		Example: `  holdout bench
+  holdout bench --accounts 40000000 --writes 150000 --reads 600000 --duration 5m
+  holdout bench --gateway nyc=10.0.0.1:6379 --gateway den=10.0.1.1:6379 --json`,
+		Args: cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			if !quiet {
+				options.Hooks.Progress = func(p load.Progress) { fmt.Fprintln(cmd.ErrOrStderr(), p) }
+			}
+			var report *load.Report
+			var err error
+			if len(addresses) > 0 {
+				options.Gateways = namedGateways(addresses)
+				report, err = load.Run(cmd.Context(), options)
+			} else {
+				report, err = benchDemo(cmd.Context(), dir, options)
+			}
+			if report == nil {
+				return err
+			}
+			return errors.Join(err, printReport(cmd, report, asJSON))
+		},
+	}
+	flags := cmd.Flags()
+	flags.SortFlags = false
+	flags.StringVar(&dir, "dir", demo.DefaultDir, "the demo's folder")
+	flags.StringSliceVar(&addresses, "gateway", nil, "`[NAME=]HOST:PORT` of a gateway, instead of the demo's; give one for each entry point")
+	flags.BoolVar(&asJSON, "json", false, "print the report as JSON")
+	flags.BoolVar(&quiet, "quiet", false, "show no progress")
+	addLoadFlags(cmd, &options)
+	cmd.MarkFlagsMutuallyExclusive("dir", "gateway")
+	return cmd
+}
+
+func addLoadFlags(cmd *cobra.Command, o *load.Options) {
+	flags := cmd.Flags()
+	flags.Float64Var(&o.WriteRate, "writes", o.WriteRate, "writes a second, in all")
+	flags.Float64Var(&o.ReadRate, "reads", o.ReadRate, "reads a second, in all")
+	flags.DurationVar(&o.Duration, "duration", o.Duration, "how long to measure")
+	flags.DurationVar(&o.Warmup, "warmup", o.Warmup, "how long to run before measuring")
+	flags.IntVar(&o.Accounts, "accounts", o.Accounts, "number of accounts; those that do not exist are opened")
+	flags.StringVar(&o.Prefix, "prefix", o.Prefix, "start of the accounts' names")
+	flags.Float64Var(&o.Holds, "holds", o.Holds, "share of payments made by a hold and its capture, release or expiry")
+	flags.Float64Var(&o.WideReads, "wide-reads", o.WideReads, "share of reads that span several accounts")
+	flags.IntVar(&o.Merchants, "merchants", o.Merchants, "number of hot merchants")
+	flags.Float64Var(&o.MerchantShare, "merchant-share", o.MerchantShare, "share of payments to hot merchants; 0 makes traffic even")
+	flags.DurationVar(&o.MerchantLife, "merchant-life", o.MerchantLife, "how long a merchant stays hot")
+	flags.Float64Var(&o.HotPayer, "hot-payer", o.HotPayer, "share of payments on one payer, which stays near zero")
+	flags.Float64Var(&o.HotPayee, "hot-payee", o.HotPayee, "share of payments to one payee")
+	flags.DurationVar(&o.Burst.For, "burst-for", 0, "length of a burst")
+	flags.DurationVar(&o.Burst.At, "burst-at", 0, "when the burst starts, after the warm-up")
+	flags.Float64Var(&o.Burst.Factor, "burst-factor", 2, "what the burst multiplies the rates by")
+	flags.IntVar(&o.Connections, "connections", o.Connections, "connections for writes, and again for reads, at each entry point (default: as the rate needs)")
+	flags.BoolVar(&o.Mixed, "mixed", o.Mixed, "send reads and writes on the same connections")
+	flags.BoolVar(&o.NoPipeline, "no-pipeline", o.NoPipeline, "one request at a time on each connection")
+	flags.DurationVar(&o.Patience, "patience", o.Patience, "how long to wait for a cluster that does not serve")
+}
+
+func namedGateways(addresses []string) (gateways []load.Gateway) {
+	for _, given := range addresses {
+		name, address, named := strings.Cut(given, "=")
+		if !named {
+			address = given
+		}
+		gateways = append(gateways, load.Gateway{Entry: name, Address: address})
+	}
+	return gateways
+}
+
+// benchDemo adds what only a demo can tell: the round trips, and so the floor.
+func benchDemo(ctx context.Context, dir string, options load.Options) (*load.Report, error) {
+	manifest, err := demo.ReadManifest(dir)
+	if err != nil {
+		return nil, err
+	}
+	c, err := demo.LoadCluster(dir)
+	if err != nil {
+		return nil, err
+	}
+	options.Gateways = gatewaysOf(c)
+	before := admin.Collect(ctx, c)
+	report, err := load.Run(ctx, options)
+	if report == nil {
+		return nil, err
+	}
+	after := admin.Collect(context.WithoutCancel(ctx), c)
+	roundTrip := topology.RoundTrip
+	if manifest.NoDelay {
+		roundTrip = func(_, _ string) time.Duration { return 0 }
+	}
+	report.Floor = load.FloorOf(after.Voters, after.Panel, topology.Entries(), roundTrip)
+	report.Leader = after.Leader
+	report.VotingSetChanges = after.VotingSetChanges - min(before.VotingSetChanges, after.VotingSetChanges)
+	return report, err
+}
+
+func gatewaysOf(c *cluster.Cluster) (gateways []load.Gateway) {
+	for _, entry := range c.Entries {
+		gateways = append(gateways, load.Gateway{Entry: entry.Name, Address: entry.Client})
+	}
+	return gateways
+}
+
+func printReport(cmd *cobra.Command, report *load.Report, asJSON bool) error {
+	if asJSON {
+		encoder := json.NewEncoder(cmd.OutOrStdout())
+		encoder.SetIndent("", "  ")
+		return encoder.Encode(report)
+	}
+	_, err := fmt.Fprint(cmd.OutOrStdout(), report)
+	return err
+}

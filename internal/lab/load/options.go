@@ -1,0 +1,134 @@
+// Package load moves money through a cluster at a set rate, times every request,
+// and checks every answer. It is `holdout bench`, and the load under the drills.
+//
+// The load is open-loop. Each request has a time at which it is due, whatever
+// became of those before it, and its wait runs from then until its final answer.
+// So a stall counts against every request that it held up, sent or not.
+//
+// The run must be the only user of its accounts. It then knows, at each instant,
+// the least and the most that each can hold (see ledger). An answer outside those
+// bounds is wrong, and at the end the bounds meet, and every balance is audited.
+package load
+
+import (
+	"errors"
+	"fmt"
+	"math"
+	"time"
+)
+
+// Gateway is where the clients of one entry point connect.
+type Gateway struct {
+	Entry   string
+	Address string
+}
+
+// Options describe a run. Start from DefaultOptions.
+type Options struct {
+	Gateways []Gateway `json:"-"`
+
+	// Accounts are named Prefix and a number. Those that exist are used as they are.
+	Prefix   string `json:"prefix"`
+	Accounts int    `json:"accounts"`
+
+	// Rates are per second, in all, and shared evenly between the entry points.
+	WriteRate float64       `json:"write_rate"`
+	ReadRate  float64       `json:"read_rate"`
+	Warmup    time.Duration `json:"warmup_ns"` // checked, but left out of the figures
+	Duration  time.Duration `json:"duration_ns"`
+	Burst     Burst         `json:"burst,omitzero"`
+
+	Holds         float64       `json:"holds"`          // share of payments that begin as a hold
+	WideReads     float64       `json:"wide_reads"`     // share of reads that span several accounts
+	Merchants     int           `json:"merchants"`      // size of the hot set
+	MerchantShare float64       `json:"merchant_share"` // of payments that go to the hot set
+	MerchantLife  time.Duration `json:"merchant_life_ns"`
+	HotPayer      float64       `json:"hot_payer"` // share of payments on one account, which stays near zero
+	HotPayee      float64       `json:"hot_payee"` // share of payments to one account
+
+	// Connections is the number for writes, and again for reads, at each entry
+	// point. Zero means as many as the rate needs.
+	Connections int  `json:"connections"`
+	Mixed       bool `json:"mixed"`       // reads and writes share connections
+	NoPipeline  bool `json:"no_pipeline"` // a connection has one request under way
+
+	// Grace is how long after the end overdue requests are still sent. From then
+	// on, clients turn to other entry points for the outcomes that they lack.
+	Grace time.Duration `json:"-"`
+	// Patience bounds each wait for a cluster that does not serve: before the run,
+	// for the last outcomes, and in the audit.
+	Patience time.Duration `json:"-"`
+	// KeepGoing lets the load run on after a wrong answer.
+	KeepGoing bool `json:"-"`
+
+	Hooks Hooks `json:"-"`
+}
+
+// Burst multiplies the rates for a while.
+type Burst struct {
+	At     time.Duration `json:"at_ns"` // after the warm-up
+	For    time.Duration `json:"for_ns"`
+	Factor float64       `json:"factor"`
+}
+
+// Hooks let a caller watch a run. Each may be nil, and must be quick.
+type Hooks struct {
+	// Baseline gets each account's balance before the load.
+	Baseline func(Account, Balance)
+	// Began gets the instant from which all the times of a Request count.
+	Began func(time.Time)
+	// Attempt gets each sending of a request with what came of it, from many
+	// goroutines, before it is checked. The request is valid only during the call.
+	Attempt func(*Request)
+	// Progress is called about once a second.
+	Progress func(Progress)
+}
+
+// DefaultOptions is the usual mix, at a rate that a laptop's demo can carry.
+func DefaultOptions() Options {
+	return Options{
+		Prefix: "bench:", Accounts: 100_000,
+		WriteRate: 1000, ReadRate: 4000, Warmup: 2 * time.Second, Duration: 20 * time.Second,
+		Holds: 0.2, WideReads: 0.05,
+		Merchants: 10, MerchantShare: 0.2, MerchantLife: 20 * time.Second,
+		Grace: 5 * time.Second, Patience: time.Minute,
+	}
+}
+
+const (
+	minAccounts = 10
+	maxRate     = 1e8
+	maxBurst    = 100
+)
+
+func (o *Options) validate() error {
+	switch {
+	case len(o.Gateways) == 0:
+		return errors.New("there is no gateway to send to")
+	case o.Accounts < minAccounts || o.Accounts > math.MaxInt32:
+		return fmt.Errorf("the number of accounts must be from %d to %d", minAccounts, math.MaxInt32)
+	case !within(0, maxRate, o.WriteRate, o.ReadRate) || o.WriteRate+o.ReadRate == 0:
+		return fmt.Errorf("the rates must be from 0 to %.0f, and not both 0", maxRate)
+	case min(o.Duration, o.Patience) <= 0 || min(o.Warmup, o.Grace, o.Burst.At, o.Burst.For) < 0:
+		return errors.New("the duration and the patience must be positive, and no time may be negative")
+	case o.Burst.For > 0 && !within(1, maxBurst, o.Burst.Factor):
+		return fmt.Errorf("a burst's factor must be from 1 to %d", maxBurst)
+	case !within(0, 1, o.Holds, o.WideReads, o.MerchantShare, o.HotPayer, o.HotPayee, o.MerchantShare+o.HotPayee):
+		return errors.New("each share must be from 0 to 1, and so must the merchants' and the hot payee's together")
+	case o.MerchantShare > 0 && (o.Merchants <= 0 || o.MerchantLife <= 0):
+		return errors.New("hot merchants need a positive number and lifetime")
+	case o.Connections < 0:
+		return errors.New("the number of connections cannot be negative")
+	}
+	return nil
+}
+
+// within is false for NaN too.
+func within(least, most float64, values ...float64) bool {
+	for _, v := range values {
+		if !(least <= v && v <= most) {
+			return false
+		}
+	}
+	return true
+}

@@ -1,0 +1,143 @@
+package load
+
+import (
+	"fmt"
+	"strings"
+	"text/tabwriter"
+)
+
+// Report is the result of a run.
+type Report struct {
+	// Passed means that every answer was right, every outcome was learned, and
+	// every balance was audited. It says nothing of speed.
+	Passed         bool          `json:"passed"`
+	Options        Options       `json:"options"`
+	OpeningSeconds float64       `json:"opening_seconds"`
+	Seconds        float64       `json:"seconds"` // that were measured
+	Entries        []EntryReport `json:"entries"`
+	Writes         Waits         `json:"writes"`
+	Reads          Waits         `json:"reads"`
+	// Lateness is the part of the waits spent before a request was first sent:
+	// the generator's own delay, or a connection that was full or down.
+	Lateness Waits  `json:"lateness"`
+	Counts   Counts `json:"counts"`
+	// Unsent requests fell due but were never made. They are missing from the
+	// waits, which are then too kind.
+	Unsent     int64    `json:"unsent"`
+	Unresolved int64    `json:"unresolved"`
+	Audited    bool     `json:"audited"`
+	WrongCount int64    `json:"wrong_count"`
+	Wrong      []string `json:"wrong,omitempty"` // the first few
+
+	// Set by a caller that knows the cluster, as of the end of the run.
+	Floor            *Floor `json:"floor,omitempty"`
+	Leader           string `json:"leader,omitempty"`
+	VotingSetChanges uint64 `json:"voting_set_changes,omitempty"` // during the run
+}
+
+// EntryReport is what the clients of one entry point saw.
+type EntryReport struct {
+	Entry  string `json:"entry"`
+	Writes Waits  `json:"writes"`
+	Reads  Waits  `json:"reads"`
+}
+
+// Waits sums up requests, from when each was due until its final answer.
+type Waits struct {
+	Count int64   `json:"count"`
+	Rate  float64 `json:"rate,omitempty"` // answers a second
+	P50   float64 `json:"p50_ms"`
+	P99   float64 `json:"p99_ms"`
+	P999  float64 `json:"p999_ms"`
+	Max   float64 `json:"max_ms"`
+}
+
+// report requires that the clients have stopped.
+func (r *run) report() *Report {
+	span := max(r.end()-r.Warmup, 0)
+	report := &Report{Options: r.Options, Seconds: span.Seconds()}
+	all, lateness := newMeters(), newMeter()
+	for n, gateway := range r.Gateways {
+		entry := newMeters()
+		for _, s := range r.sources {
+			if s.gateway == n {
+				entry.add(s.figures.measured)
+				lateness.add(s.figures.lateness)
+				report.Counts.add(s.figures.counts)
+				report.Unsent += s.skipRest()
+				report.Unresolved += s.open.Load()
+			}
+		}
+		all.add(entry)
+		report.Entries = append(report.Entries, EntryReport{gateway.Entry, entry.writes.over(span), entry.reads.over(span)})
+	}
+	report.Writes, report.Reads, report.Lateness = all.writes.over(span), all.reads.over(span), lateness.over(0)
+	return report
+}
+
+// String gives the verdict first, then the table, then the small print.
+func (r *Report) String() string {
+	var b strings.Builder
+	fmt.Fprintf(&b, "%s\n%.0f writes/s and %.0f reads/s, of %.0f and %.0f offered, for %.0f s.\n\n",
+		r.verdict(), r.Writes.Rate, r.Reads.Rate, r.Options.WriteRate, r.Options.ReadRate, r.Seconds)
+	r.writeTable(&b)
+	b.WriteString("\nWaits are in ms, from when a request was due.")
+	fmt.Fprintf(&b, " Before being sent, 99%% had waited %.1f ms or less.\n", r.Lateness.P99)
+	if f := r.Floor; f != nil {
+		fmt.Fprintf(&b, "The floor is for %s voting and %s leading", strings.Join(f.Voters, ", "), f.Leader)
+		if r.Leader != f.Leader && r.Leader != "" {
+			fmt.Fprintf(&b, "; in fact %s leads", r.Leader)
+		}
+		b.WriteString(".\n")
+	}
+	if r.VotingSetChanges > 0 {
+		fmt.Fprintf(&b, "Changes of the voting set during the run: %d.\n", r.VotingSetChanges)
+	}
+	c := r.Counts
+	fmt.Fprintf(&b, "In all: %d transfers, %d holds (%d captured, %d released, %d expired), %d NOFUNDS, %d reads.\n",
+		c.Transfers, c.Holds, c.Captures, c.Releases, c.Expiries, c.NoFunds, c.Reads)
+	if c.Retries() > 0 {
+		fmt.Fprintf(&b, "Sent again: %d after UNAVAILABLE, %d after UNKNOWN, %d after a broken connection.\n", c.Unavailable, c.Unknown, c.Lost)
+	}
+	if r.Unsent > 0 {
+		fmt.Fprintf(&b, "%d requests fell due but were never sent, so the true waits are longer.\n", r.Unsent)
+	}
+	return b.String()
+}
+
+func (r *Report) verdict() string {
+	switch {
+	case r.WrongCount > 0:
+		return fmt.Sprintf("FAILED. Wrong answers: %d, first these:\n  %s", r.WrongCount, strings.Join(r.Wrong, "\n  "))
+	case r.Unresolved > 0:
+		return fmt.Sprintf("FAILED. No answer was wrong, but %d requests never got one.", r.Unresolved)
+	case !r.Audited:
+		return "FAILED. No answer was wrong, but the balances could not be audited."
+	}
+	return fmt.Sprintf("Passed. No answer was wrong, and all %d balances are right.", r.Options.Accounts)
+}
+
+func (r *Report) writeTable(b *strings.Builder) {
+	table := tabwriter.NewWriter(b, 0, 0, 2, ' ', tabwriter.AlignRight)
+	fmt.Fprintln(table, "\tentry\tper second\tfloor\tp50\tp99\tp99.9\tmax\t")
+	row := func(what, entry string, w Waits, floors map[string]float64) {
+		floor := "-"
+		if ms, ok := floors[entry]; ok {
+			floor = fmt.Sprintf("%.0f", ms)
+		}
+		if w.Count > 0 {
+			fmt.Fprintf(table, "%s\t%s\t%.0f\t%s\t%.1f\t%.1f\t%.1f\t%.1f\t\n", what, entry, w.Rate, floor, w.P50, w.P99, w.P999, w.Max)
+		}
+	}
+	var floor Floor
+	if r.Floor != nil {
+		floor = *r.Floor
+	}
+	for _, e := range r.Entries {
+		row("writes", e.Entry, e.Writes, floor.Writes)
+	}
+	for _, e := range r.Entries {
+		row("reads", e.Entry, e.Reads, floor.Reads)
+	}
+	table.Flush()
+}

@@ -1,0 +1,159 @@
+package load
+
+import (
+	"encoding/hex"
+	"fmt"
+	"strconv"
+	"time"
+)
+
+// Account numbers one of the run's accounts.
+type Account uint32
+
+// Name is the account's name in the cluster.
+func (a Account) Name(prefix string) string { return prefix + strconv.Itoa(int(a)) }
+
+// ID names a transfer or a hold. It is sent in hexadecimal.
+type ID [16]byte
+
+func (id ID) String() string { return hex.EncodeToString(id[:]) }
+
+// Balance is what BALANCE says of one account.
+type Balance struct{ Available, Held int64 }
+
+// Kind is a request's command.
+type Kind uint8
+
+// The kinds. Those before Read are writes.
+const (
+	Transfer Kind = iota
+	Hold
+	Capture
+	Release
+	Read
+	Lookup // of a hold that should have expired
+)
+
+func (k Kind) String() string {
+	return [...]string{"TRANSFER", "HOLD", "CAPTURE", "RELEASE", "BALANCE", "LOOKUP"}[k]
+}
+
+// Outcome is what came of one attempt.
+type Outcome uint8
+
+// The outcomes. After those from Unavailable on, the request is sent again.
+const (
+	Answered    Outcome = iota // see Value, Balances or Text
+	NoFunds                    // the id is spent, and nothing moved
+	Unexpected                 // an error or a reply that this load can never earn; see Text
+	Unavailable                // this attempt had no effect
+	Unknown                    // it may have
+	Lost                       // the connection broke or fell silent; it may have
+)
+
+// maxWide is the most accounts in one read.
+const maxWide = 4
+
+// holdLife is the EX of the holds that are left to expire. The others have none.
+const holdLife = time.Second
+
+// Request is one command, and its latest attempt.
+type Request struct {
+	Kind  Kind
+	Entry string // whose client made it
+
+	// Of all but a Read. Every step of a hold carries that hold's.
+	ID       ID
+	From, To Account
+	Amount   int64
+	Expires  bool
+	Captured int64 // of a Capture: at most Amount
+
+	// Since Hooks.Began. A write took effect, if at all, between FirstSent and
+	// the Done of its last attempt.
+	Due, FirstSent, Sent, Done time.Duration
+
+	Attempt int // from 1
+	Outcome Outcome
+	Value   int64  // the answer to a write
+	Text    string // an error, or the state that a Lookup found
+
+	wide     int // how many of each array are in use
+	accounts [maxWide]Account
+	balances [maxWide]Balance
+	before   [maxWide]certainty // of the accounts, or of the payer, before FirstSent
+}
+
+// Accounts is what a Read asks for.
+func (r *Request) Accounts() []Account { return r.accounts[:r.wide] }
+
+// Balances is the answer to a Read.
+func (r *Request) Balances() []Balance { return r.balances[:r.wide] }
+
+// step is the next request of a hold.
+func (r *Request) step(kind Kind) Request {
+	return Request{Kind: kind, Entry: r.Entry, ID: r.ID, From: r.From, To: r.To, Amount: r.Amount, Expires: r.Expires}
+}
+
+func (r *Request) describe(prefix string) string {
+	what := fmt.Sprintf("%s %s (%d from %s to %s)", r.Kind, r.ID, r.Amount, r.From.Name(prefix), r.To.Name(prefix))
+	if r.Kind == Read {
+		what = r.Kind.String()
+		for _, a := range r.Accounts() {
+			what += " " + a.Name(prefix)
+		}
+	}
+	return fmt.Sprintf("%s at %s, attempt %d, from %.3f s to %.3f s", what, r.Entry, r.Attempt, r.FirstSent.Seconds(), r.Done.Seconds())
+}
+
+// encode appends the command in the Redis protocol.
+func (r *Request) encode(b []byte, prefix string) []byte {
+	switch r.Kind {
+	case Read:
+		b = appendCommand(b, "BALANCE", r.wide)
+		for _, a := range r.Accounts() {
+			b = appendNumber(b, prefix, int64(a))
+		}
+		return b
+	case Transfer, Hold:
+		arguments := 4
+		if r.Expires {
+			arguments += 2
+		}
+		b = appendID(appendCommand(b, r.Kind.String(), arguments), r.ID)
+		b = appendNumber(appendNumber(b, prefix, int64(r.From)), prefix, int64(r.To))
+		if b = appendNumber(b, "", r.Amount); r.Expires {
+			b = appendNumber(appendText(b, "EX"), "", int64(holdLife/time.Second))
+		}
+		return b
+	case Capture:
+		if r.Captured < r.Amount {
+			return appendNumber(appendID(appendCommand(b, "CAPTURE", 2), r.ID), "", r.Captured)
+		}
+	}
+	return appendID(appendCommand(b, r.Kind.String(), 1), r.ID)
+}
+
+// decode reads the reply. After an error the connection is of no more use.
+func (r *Request) decode(c *conn) (err error) {
+	r.Outcome, r.Text = Answered, ""
+	switch r.Kind {
+	case Read:
+		err = c.readBalances(r.wide, func(n int, b Balance, exists bool) {
+			if r.balances[n] = b; !exists {
+				r.Outcome, r.Text = Unexpected, "nil, for an account that was opened"
+			}
+		})
+	case Lookup:
+		r.Text, err = c.readField("state")
+	default:
+		r.Value, err = c.readNumber(':')
+	}
+	if err != nil {
+		r.Outcome, r.Text = outcomeOf(err), err.Error()
+	}
+	if _, inStep := err.(errorReply); inStep {
+		return nil
+	}
+	return err
+}

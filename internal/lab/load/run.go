@@ -1,0 +1,182 @@
+package load
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"sync"
+	"sync/atomic"
+	"time"
+)
+
+var (
+	// ErrWrong reports an answer, or a final balance, that no correct cluster could give.
+	ErrWrong = errors.New("wrong answer")
+	// ErrUnresolved reports requests whose outcome could not be learned in the end.
+	ErrUnresolved = errors.New("outcomes are missing")
+)
+
+const (
+	maxWrongsKept = 10
+	// pipelinedRate is how many requests a second one connection is given.
+	pipelinedRate = 25_000
+	// plainRate is the same without pipelining, for waits of up to 100 ms.
+	plainRate = 10
+	// maxConnections, of one kind at one entry point, keeps within its ports.
+	maxConnections = 8000
+)
+
+// run is the state that all the clients share.
+type run struct {
+	Options
+	ledger  *ledger
+	hotSeed uint64
+	sources []*source
+	began   time.Time
+	endsAt  atomic.Int64 // since began; nothing falls due from then on
+
+	mu         sync.Mutex
+	wrongs     []string
+	wrongCount int64
+}
+
+// Run opens the accounts, offers the load, waits for every outcome and audits.
+//
+// If ctx ends during the load, the load ends early and the rest still happens.
+// After a wrong answer, or once the load has begun, an error comes with a report.
+func Run(ctx context.Context, o Options) (*Report, error) {
+	if err := o.validate(); err != nil {
+		return nil, err
+	}
+	r := &run{Options: o, hotSeed: rand.Uint64(), ledger: &ledger{prefix: o.Prefix, accounts: make([]books, o.Accounts)}}
+	r.endsAt.Store(int64(o.Warmup + o.Duration))
+	began := time.Now()
+	if err := r.prepare(ctx); err != nil {
+		if r.wrongCount == 0 {
+			return nil, err
+		}
+		return r.judge(&Report{Options: o}, err)
+	}
+	opening := time.Since(began)
+	r.tellBaseline()
+
+	r.offer(ctx)
+	report := r.report()
+	err := r.audit(context.WithoutCancel(ctx))
+	report.OpeningSeconds, report.Audited = opening.Seconds(), err == nil
+	return r.judge(report, err)
+}
+
+// judge completes a report, and adds to err each other reason why the run failed.
+func (r *run) judge(report *Report, err error) (*Report, error) {
+	if report.Unresolved > 0 {
+		err = errors.Join(fmt.Errorf("%w: %d requests were still open after %v", ErrUnresolved, report.Unresolved, r.Patience), err)
+	}
+	if r.wrongCount > 0 {
+		err = errors.Join(fmt.Errorf("%w, the first of %d: %s", ErrWrong, r.wrongCount, r.wrongs[0]), err)
+	}
+	report.Passed, report.WrongCount, report.Wrong = err == nil, r.wrongCount, r.wrongs
+	return report, err
+}
+
+func (r *run) tellBaseline() {
+	if r.Hooks.Baseline == nil {
+		return
+	}
+	for a := range Account(r.Accounts) {
+		available, held := r.ledger.since(a, r.ledger.certainty(a))
+		r.Hooks.Baseline(a, Balance{available.least, held.least})
+	}
+}
+
+func (r *run) now() time.Duration { return time.Since(r.began) }
+
+func (r *run) end() time.Duration { return time.Duration(r.endsAt.Load()) }
+
+// overtime is when no new request is made any more, however overdue.
+func (r *run) overtime(now time.Duration) bool { return now > r.end()+r.Grace }
+
+// endEarly stops the schedule here.
+func (r *run) endEarly() {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.endsAt.Store(int64(min(r.end(), r.now())))
+}
+
+func (r *run) wrong(why string) {
+	if !r.KeepGoing {
+		r.endEarly()
+	}
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.wrongCount++; len(r.wrongs) < maxWrongsKept {
+		r.wrongs = append(r.wrongs, why)
+	}
+}
+
+// offer runs the clients until they have every outcome, or patience runs out.
+func (r *run) offer(ctx context.Context) {
+	clients := r.plan()
+	r.began = time.Now()
+	if r.Hooks.Began != nil {
+		r.Hooks.Began(r.began)
+	}
+	defer context.AfterFunc(ctx, r.endEarly)()
+	defer r.everySecond(r.loadProgress())()
+
+	clientCtx, giveUp := context.WithCancel(context.WithoutCancel(ctx))
+	defer giveUp()
+	go func() {
+		for clientCtx.Err() == nil && r.now() < r.end()+r.Grace+r.Patience {
+			time.Sleep(clerkPause)
+		}
+		giveUp()
+	}()
+	var running sync.WaitGroup
+	for _, c := range clients {
+		running.Go(func() { c.run(clientCtx) })
+	}
+	running.Wait()
+}
+
+// plan shares out the load. Reads and writes go on separate connections unless
+// asked otherwise, because a read must wait for its connection's earlier writes.
+func (r *run) plan() (clients []*client) {
+	writes, reads := r.WriteRate/float64(len(r.Gateways)), r.ReadRate/float64(len(r.Gateways))
+	for gateway := range r.Gateways {
+		if r.Mixed {
+			clients = append(clients, r.clientsFor(gateway, writes, reads)...)
+		} else {
+			clients = append(clients, r.clientsFor(gateway, writes, 0)...)
+			clients = append(clients, r.clientsFor(gateway, 0, reads)...)
+		}
+	}
+	return clients
+}
+
+// clientsFor gives each pipelining client a source of its own. Clients that do
+// not pipeline share one, as a pool of connections would.
+func (r *run) clientsFor(gateway int, writes, reads float64) (clients []*client) {
+	if writes+reads == 0 {
+		return nil
+	}
+	depth, each := pipelineDepth, float64(pipelinedRate)
+	if r.NoPipeline {
+		depth, each = 1, plainRate
+	}
+	count := r.Connections
+	if count == 0 {
+		count = min(int(math.Ceil((writes+reads)/each)), maxConnections)
+	}
+	sources := make([]*source, min(count, depth))
+	for n := range sources {
+		sources[n] = newSource(r, gateway, writes/float64(len(sources)), reads/float64(len(sources)))
+	}
+	r.sources = append(r.sources, sources...)
+	for n := range count {
+		clients = append(clients, &client{source: sources[n%len(sources)], depth: depth})
+	}
+	return clients
+}

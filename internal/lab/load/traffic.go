@@ -1,0 +1,124 @@
+package load
+
+import (
+	cryptorand "crypto/rand"
+	"encoding/binary"
+	"math/rand/v2"
+	"time"
+)
+
+// The first accounts are set aside, and take part only when they are hot.
+const (
+	// HotPayer is opened empty, and topped up a little more slowly than it pays.
+	HotPayer Account = iota
+	// HotPayee only receives.
+	HotPayee
+	firstOrdinary
+)
+
+const (
+	openingBalance = 1_000_000
+	maxAmount      = 100
+	// One in topUpEvery of the hot payer's payments is to it instead, and
+	// topUpFactor times as large. So about one in nine of the others is refused.
+	topUpEvery  = 10
+	topUpFactor = 8
+	// Of ten holds, one expires, two are released, two are captured in part and five whole.
+	expiringHolds, releasedHolds, partialHolds, allHolds = 1, 2, 2, 10
+)
+
+func openingBalanceOf(a Account) int64 {
+	if a == HotPayer {
+		return 0
+	}
+	return openingBalance
+}
+
+// traffic makes up requests. It is not safe for concurrent use.
+type traffic struct {
+	*Options
+	random  *rand.Rand
+	hotSeed uint64 // the same throughout a run
+}
+
+// newTraffic takes no seed on purpose: a run that repeated an earlier one's ids
+// would get that run's outcomes.
+func newTraffic(o *Options, hotSeed uint64) *traffic {
+	var seed [32]byte
+	cryptorand.Read(seed[:]) // never fails
+	return &traffic{o, rand.New(rand.NewChaCha8(seed)), hotSeed}
+}
+
+func (t *traffic) chance(share float64) bool { return share > 0 && t.random.Float64() < share }
+
+func (t *traffic) ordinary(dice uint64) Account {
+	return firstOrdinary + Account(dice%uint64(t.Accounts-int(firstOrdinary)))
+}
+
+func (t *traffic) anyone() Account { return t.ordinary(t.random.Uint64()) }
+
+// merchant picks from the hot set, whose members are replaced one at a time.
+func (t *traffic) merchant(at time.Duration) Account {
+	retired := uint64(at.Seconds() / t.MerchantLife.Seconds() * float64(t.Merchants))
+	var scramble rand.PCG
+	scramble.Seed(t.hotSeed, retired+t.random.Uint64N(uint64(t.Merchants)))
+	return t.ordinary(scramble.Uint64())
+}
+
+// payment fills in a transfer or a hold.
+func (t *traffic) payment(r *Request) {
+	binary.LittleEndian.PutUint64(r.ID[:], t.random.Uint64())
+	binary.LittleEndian.PutUint64(r.ID[8:], t.random.Uint64())
+	r.Kind, r.Amount = Transfer, 1+t.random.Int64N(maxAmount)
+	switch dice := t.random.Float64(); {
+	case dice < t.MerchantShare:
+		r.To = t.merchant(r.Due)
+	case dice < t.MerchantShare+t.HotPayee:
+		r.To = HotPayee
+	default:
+		r.To = t.anyone()
+	}
+	for r.From = t.anyone(); r.From == r.To; {
+		r.From = t.anyone()
+	}
+	if t.chance(t.HotPayer) {
+		if t.random.IntN(topUpEvery) == 0 {
+			r.To, r.Amount = HotPayer, r.Amount*topUpFactor
+			return
+		}
+		r.From = HotPayer
+	}
+	if t.chance(t.Holds) {
+		r.Kind, r.Expires = Hold, t.random.IntN(allHolds) < expiringHolds
+	}
+}
+
+// settlement turns a Capture of nothing yet into a hold's last step.
+func (t *traffic) settlement(r *Request) {
+	switch dice := t.random.IntN(allHolds - expiringHolds); {
+	case dice < releasedHolds:
+		r.Kind = Release
+	case dice < releasedHolds+partialHolds:
+		r.Captured = 1 + t.random.Int64N(r.Amount)
+	default:
+		r.Captured = r.Amount
+	}
+}
+
+// hotReads is the share of reads that go to the hot set. They are what
+// catches a stale read: among millions of accounts, few others have just changed.
+const hotReads = 0.02
+
+// read fills in a BALANCE.
+func (t *traffic) read(r *Request) {
+	r.Kind, r.wide = Read, 1
+	if t.chance(t.WideReads) {
+		r.wide = 2 + t.random.IntN(maxWide-1)
+	}
+	for n := range r.wide {
+		r.accounts[n] = t.anyone()
+	}
+	if t.MerchantShare > 0 && t.chance(hotReads) {
+		r.accounts[0] = t.merchant(r.Due)
+	}
+}
