@@ -65,7 +65,7 @@ inline append(oldHalf, newHalf) {
 	logs[LEADER].was[at] = oldHalf;
 	logs[LEADER].next[at] = newHalf;
 	logs[LEADER].last = at;
-	printf("the leader appends entry %d, with the halves %d and %d\n", at, oldHalf, newHalf)
+	printf("the leader appends entry %d, with the halves %d and %d\n", at, Was, Next)
 }
 
 inline findLastChange(l, n) {
