@@ -1,0 +1,103 @@
+package sim
+
+import (
+	"slices"
+	"time"
+
+	pb "go.etcd.io/raft/v3/raftpb"
+
+	"holdout/internal/voting"
+)
+
+// A chronicle is what the judge notes without judging, so that stories and
+// schedules can aim their faults and count what came of them.
+type chronicle struct {
+	seating  seating // the last that any site applied
+	seatedAt voting.Index
+	// proposed is the last entry that a leader wrote to change the seating.
+	proposed voting.Position
+	// steps counts what a change does to any disk: an entry of it is written
+	// by the leader, synced, applied, or covered by a witness's marker.
+	steps int
+
+	changes       int // of the voting set
+	leaderChanges int
+	lastLeader    voting.Host
+
+	// When each site last wrote down a seating in which it was the only site,
+	// and one in which it was also the only witness.
+	lastAlone, lastUnwatched [hostSlots]time.Duration
+}
+
+func (c *chronicle) noteLeader(h voting.Host) {
+	if h != c.lastLeader {
+		c.lastLeader = h
+		c.leaderChanges++
+	}
+}
+
+func (j *judge) noteWrite(s *site, write voting.Write) {
+	if i := slices.IndexFunc(write.Entries, changesSeating); i >= 0 && j.proposed.Before(positionOf(write.Entries[i])) {
+		j.proposed = positionOf(write.Entries[i])
+		j.steps++
+	}
+	if s.seating.leavesAlone(s.id) {
+		j.lastAlone[s.id] = j.w.now
+	}
+	if s.seating.leavesUnwatched(s.id) {
+		j.lastUnwatched[s.id] = j.w.now
+	}
+	if write.State.Applied <= j.seatedAt {
+		return
+	}
+	j.seatedAt = write.State.Applied
+	if s.seating == j.seating {
+		return
+	}
+	if s.seating.old.sites != j.seating.old.sites {
+		j.changes++
+	}
+	j.seating = s.seating
+	j.w.tracef("  committed: %v", j.seating)
+}
+
+func (c *chronicle) noteSync(before voting.State, write voting.Write) {
+	if slices.ContainsFunc(write.Entries, changesSeating) || before.Members.Index != write.State.Members.Index {
+		c.steps++
+	}
+}
+
+func (c *chronicle) noteWitnessSync(before, after voting.WitnessState) {
+	if before.Marker.Before(c.proposed) && !after.Marker.Before(c.proposed) {
+		c.steps++
+	}
+}
+
+func changesSeating(e *pb.Entry) bool { return e.GetType() != pb.EntryNormal }
+
+// changing reports whether a change has been proposed that is not yet complete
+// and has not been lost with its leader.
+func (j *judge) changing() bool {
+	return j.seating.joint || j.proposed.Index > j.seatedAt && j.proposed.Term >= j.leased
+}
+
+// settled reports whether a leader serves, no change is under way, and all who
+// vote are up, clean and know the seating.
+func (w *world) settled() bool {
+	st := w.judge.seating
+	if w.judge.changing() || w.serving() == 0 {
+		return false
+	}
+	for id := range st.hosts().All() {
+		h := w.hosts[id]
+		if h.process == nil || h.site != nil && seatingOf(h.disk.state.Members) != st || h.suspect() {
+			return false
+		}
+	}
+	return true
+}
+
+// serving is the site that holds the lease, or nobody.
+func (w *world) serving() voting.HostSet {
+	return where(w.leader(), func(h voting.Host) bool { return w.hosts[h].site.serves() })
+}

@@ -1,0 +1,82 @@
+package sim
+
+import (
+	"encoding/binary"
+	"time"
+
+	"holdout/internal/voting"
+)
+
+const (
+	// usualPace is the mean time between one entry point's requests.
+	usualPace    = 200 * time.Millisecond
+	requestBytes = 64
+)
+
+// clients write and read in turn at each entry point, without waiting for
+// answers. They outlive the entry point's witness. A request goes to any site
+// that believes it leads, so a deposed leader gets every chance to do harm; and
+// the pauses they see leave out the time a gateway needs to find a new leader.
+type clients struct {
+	w          *world
+	history    history
+	pace       time.Duration
+	idle       bool
+	writeBytes int
+
+	// newestCall is when the most recently sent of the acknowledged writes was sent.
+	newestCall time.Duration
+	lastAck    time.Duration
+	longestGap time.Duration
+}
+
+func (c *clients) run(entry voting.Host, write bool) {
+	c.w.after(c.pace/2+upTo(c.w.dice, c.pace), func() {
+		if !c.idle {
+			c.w.each(c.w.pick(c.w.elected()), func(h *host) { c.call(entry, h, write) })
+		}
+		c.run(entry, !write)
+	})
+}
+
+func (c *clients) call(entry voting.Host, to *host, write bool) {
+	op := c.history.call(c.w.now, entry, write)
+	served := false // the real gateway's streams see to it that a duplicate does nothing
+	c.w.net.send(entry, to.id, controlLane, requestBytes, func() {
+		to.input(func() {
+			if !served {
+				served = true
+				to.site.serve(op)
+			}
+		})
+	})
+}
+
+func (c *clients) answer(from voting.Host, op *operation, value uint64, version voting.Index) {
+	c.w.net.send(from, op.client, controlLane, requestBytes, func() {
+		if op.answered != 0 {
+			return
+		}
+		if err := c.history.answer(c.w.now, op, value, version); err != nil {
+			c.w.fail(linearizable, "%v", err)
+		}
+		if op.write {
+			c.longestGap = c.gap()
+			c.lastAck, c.newestCall = c.w.now, max(c.newestCall, op.called)
+		}
+	})
+}
+
+// gap is the longest time in which no client had a write acknowledged, since resetGap.
+func (c *clients) gap() time.Duration { return max(c.longestGap, c.w.now-c.lastAck) }
+
+func (c *clients) resetGap() { c.lastAck, c.longestGap = c.w.now, 0 }
+
+// payload is the log entry for a write of a value, padded to at least size bytes.
+func payload(value uint64, size int) []byte {
+	data := make([]byte, max(8, size))
+	binary.BigEndian.PutUint64(data, value)
+	return data
+}
+
+func valueOf(payload []byte) uint64 { return binary.BigEndian.Uint64(payload) }

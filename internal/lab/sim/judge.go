@@ -1,0 +1,224 @@
+package sim
+
+import (
+	"bytes"
+	"slices"
+	"time"
+
+	pb "go.etcd.io/raft/v3/raftpb"
+
+	"holdout/internal/voting"
+)
+
+// The checks, as a Violation names them.
+const (
+	durable      = "promise 1"
+	linearizable = "promise 2"
+	fenced       = "promise 3"
+	neverGuessed = "promise 4"
+	resumes      = "promise 5"
+	lagBounded   = "the lag bound"
+	oneLeader    = "one leader a term"
+	oneEntry     = "one entry an index"
+	progress     = "progress"
+	expected     = "the story"
+)
+
+const (
+	// maxGap is promise 5.
+	maxGap = 10 * time.Second
+	// lagSlack is the "about" in "within about 5 s": the time to vote a site out.
+	lagSlack = time.Second
+	// longestService is the most that one admission adds to the time in service.
+	longestService = 250 * time.Millisecond
+)
+
+// The judge holds a run to the promises, from what really reached each disk and
+// each host and when.
+type judge struct {
+	w *world
+
+	committed []fact // by index
+	leaders   map[voting.Term]voting.Host
+	// leased is the highest term in which a site was ever willing to serve.
+	leased       voting.Term
+	released     voting.Position
+	acknowledged voting.Position
+
+	// service adds up the time in which writes were being admitted. A voter's
+	// lag is measured in it, since holding writes back is a way to bound lag.
+	service      time.Duration
+	lastAdmitted time.Duration
+	recent       []release // not yet due on every voter
+	due          voting.Position
+
+	chronicle
+}
+
+// A fact is a committed entry, with the register's state after it.
+type fact struct {
+	term    voting.Term
+	value   uint64
+	version voting.Index // of the write that set the value
+}
+
+type release struct {
+	position voting.Position
+	service  time.Duration
+}
+
+func newJudge(w *world) judge {
+	first := &w.hosts[1].disk
+	j := judge{w: w, leaders: map[voting.Term]voting.Host{}, due: first.base}
+	j.committed = make([]fact, first.base.Index+1)
+	j.committed[first.base.Index].term = first.base.Term
+	j.seating, j.seatedAt = seatingOf(first.state.Members), first.base.Index
+	return j
+}
+
+func (j *judge) checkElection(h *host, term voting.Term) {
+	if other, taken := j.leaders[term]; taken {
+		j.w.fail(oneLeader, "%v is elected in term %d, as %s was", h, term, placeNames[other])
+	}
+	j.leaders[term] = h.id
+	j.noteLeader(h.id)
+}
+
+// checkSync runs when a write has reached a site's disk.
+func (j *judge) checkSync(s *site, before voting.State, write voting.Write) {
+	j.noteSync(before, write)
+	if last := s.disk.Last(); write.State.Commit > last.Index {
+		j.w.fail(oneEntry, "%v's disk says %d is committed, but its log ends at %v", s.host, write.State.Commit, last)
+	}
+	if len(write.Entries) > 0 {
+		s.checked = min(s.checked, positionOf(write.Entries[0]).Index-1)
+	}
+	j.checkCommitted(s, write.State.Commit)
+}
+
+// checkCommitted compares the entries that a site takes to be committed with
+// those that any site ever did.
+func (j *judge) checkCommitted(s *site, upTo voting.Index) {
+	if base := s.disk.base; s.checked < base.Index {
+		j.learnUpTo(base)
+		if int(base.Index) >= len(j.committed) || j.committed[base.Index].term != base.Term {
+			j.w.fail(oneEntry, "%v's log starts after %v, which was never committed", s.host, base)
+		}
+		s.checked = base.Index
+	}
+	for ; s.checked < upTo; s.checked++ {
+		j.checkEntry(s.host, s.disk.entry(s.checked+1))
+	}
+}
+
+// learnUpTo covers a leader that sends a snapshot before its own disk says that
+// those entries are committed.
+func (j *judge) learnUpTo(p voting.Position) {
+	for id := range allSites.All() {
+		h := j.w.hosts[id]
+		for next := voting.Index(len(j.committed)); next <= p.Index && h.disk.holds(p) && h.disk.entry(next) != nil; next++ {
+			j.checkEntry(h, h.disk.entry(next))
+		}
+	}
+}
+
+func (j *judge) checkEntry(h *host, e *pb.Entry) {
+	p := positionOf(e)
+	f := j.committed[p.Index-1]
+	f.term = p.Term
+	if e.GetType() == pb.EntryNormal && len(e.Data) > 0 && !bytes.Equal(e.Data, filler) {
+		f.value, f.version = valueOf(e.Data), p.Index
+	}
+	if int(p.Index) == len(j.committed) {
+		j.committed = append(j.committed, f)
+	} else if first := j.committed[p.Index]; first != f {
+		j.w.fail(oneEntry, "%v commits %v, but another entry was committed there in term %d", h, p, first.term)
+	}
+}
+
+// checkRelease runs when a site's released position moves. The first site to
+// release an entry must keep rule 5, under a seating that it held meanwhile.
+func (j *judge) checkRelease(s *site, p voting.Position, seatings []seating) {
+	if p.Index < s.released.Index || !s.disk.holds(p) {
+		j.w.fail(durable, "%v releases %v after %v, with a log that ends at %v", s.host, p, s.released, s.disk.Last())
+	}
+	j.checkCommitted(s, p.Index)
+	if p.Index <= j.released.Index {
+		return
+	}
+	holders := where(allSites, func(h voting.Host) bool { return j.w.hosts[h].hasSynced(p) })
+	if !slices.ContainsFunc(seatings, func(st seating) bool { return st.mostSitesIn(holders) }) {
+		j.w.fail(durable, "%v releases %v, which only %s synced, under %v", s.host, p, names(holders), s.seating)
+	}
+	j.released = p
+	j.recent = append(j.recent, release{p, j.service})
+}
+
+func (j *judge) checkAcknowledgement(s *site, p proposal) {
+	if f := j.committed[p.position.Index]; f.value != p.op.value {
+		j.w.fail(durable, "%v acknowledges a write at %v, where another was committed", s.host, p.position)
+	}
+	if j.acknowledged.Before(p.position) {
+		j.acknowledged = p.position
+	}
+}
+
+// serves asks a site whether it would take a write or a read at this instant.
+func (s *site) serves() bool {
+	_, err := s.node.Vouch(s.now())
+	return err == nil || s.node.Admit(s.now()) == nil
+}
+
+// checkLease runs after each input to a leader. A lease can begin only at an
+// input, so an overlap of any length is seen at its first instant.
+func (j *judge) checkLease(s *site) {
+	if !s.serves() {
+		return
+	}
+	if s.leads < j.leased {
+		j.w.fail(fenced, "%v serves in term %d, after %s served in term %d",
+			s.host, s.leads, placeNames[j.leaders[j.leased]], j.leased)
+	}
+	if s.released.Index < j.acknowledged.Index || !s.disk.holds(j.acknowledged) && j.acknowledged.Index > 0 {
+		j.w.fail(durable, "%v serves from %v, without the write acknowledged at %v", s.host, s.released, j.acknowledged)
+	}
+	if s.leads == j.leased {
+		return
+	}
+	j.leased = s.leads
+	j.w.each(j.w.elected()&^voting.Hosts(s.id), func(old *host) {
+		if old.site.serves() {
+			j.w.fail(fenced, "%v serves in term %d while %v still does in term %d", s.host, s.leads, old, old.term())
+		}
+	})
+}
+
+// checkAdmission runs when a leader has taken a client's write.
+func (j *judge) checkAdmission(s *site) {
+	lately := j.w.now - j.w.timing.Promise
+	heard := where(allHosts, func(h voting.Host) bool { return h == s.id || s.heard[h] > max(0, lately) })
+	if !s.seating.quorumIn(heard) {
+		j.w.fail(neverGuessed, "%v takes a write under %v, having lately heard only %s", s.host, s.seating, names(heard))
+	}
+	j.service += min(j.w.now-j.lastAdmitted, longestService)
+	j.lastAdmitted = j.w.now
+	for len(j.recent) > 0 && j.service-j.recent[0].service > j.w.timing.LagBound+lagSlack {
+		j.due, j.recent = j.recent[0].position, j.recent[1:]
+	}
+	for id := range s.seating.new.sites.All() {
+		if h := j.w.hosts[id]; !h.hasSynced(j.due) {
+			j.w.fail(lagBounded, "%v takes a write while the voter %v lacks %v, released over %v of service ago",
+				s.host, h, j.due, j.w.timing.LagBound+lagSlack)
+		}
+	}
+}
+
+// checkSurvival is promise 1 right after a failure: a voter that it spared has
+// every acknowledged write on its disk.
+func (j *judge) checkSurvival(spared voting.HostSet) {
+	survivors := j.w.voters() & spared
+	holders := where(survivors, func(h voting.Host) bool { return j.w.hosts[h].disk.holds(j.acknowledged) })
+	if holders == 0 && j.acknowledged.Index > 0 {
+		j.w.fail(durable, "none of %s has the write acknowledged at %v", names(survivors), j.acknowledged)
+	}
+}

@@ -1,0 +1,98 @@
+package sim
+
+import (
+	"slices"
+	"time"
+
+	"holdout/internal/voting"
+)
+
+// This file keeps random schedules within the stated limits on old and empty
+// disks, and knows when those limits make refusing the right answer.
+
+type backup struct {
+	image
+	taken time.Duration
+}
+
+func (s *schedule) keepBackups() {
+	for id := range allHosts.All() {
+		s.backups[id] = append(s.backups[id], backup{s.hosts[id].disk.backup(), s.now})
+	}
+	s.after(100*time.Millisecond+upTo(s.dice, time.Second), s.keepBackups)
+}
+
+// mayLoseDisk is the limit of one host at a time: the last to lose its disk
+// must be clean, and the lost disk's seat given up if it was emptied.
+func (s *schedule) mayLoseDisk(h *host) bool {
+	if s.damaged == 0 {
+		return true
+	}
+	last := s.hosts[s.damaged]
+	if s.judge.seating.seats(s.damaged, s.lostID) && s.lostID != last.self() {
+		return false
+	}
+	return last == h || !last.suspect() && len(last.disk.pending) == 0
+}
+
+// rollBack gives a host an old disk, unless that is beyond the limits. A last
+// site with only its built-in witness has nobody to notice, and is exempt.
+func (s *schedule) rollBack(h *host) {
+	all := s.backups[h.id]
+	old := all[len(all)-1-s.dice.IntN(min(len(all), oneOf(s.world, 1, 3, 10, 1000)))]
+	if !s.mayLoseDisk(h) || s.judge.lastUnwatched[h.id] >= old.taken ||
+		seatingOf(old.state.Members).leavesUnwatched(h.id) {
+		return
+	}
+	s.bereft = s.bereft || s.judge.lastAlone[h.id] >= old.taken
+	s.noteLoss(h)
+	s.tracef("%v is rolled back to %.3f", h, old.taken.Seconds())
+	h.replaceDisk(old.image)
+}
+
+// empty gives a host a blank disk, unless the cluster cannot do without the one it has.
+func (s *schedule) empty(h *host) {
+	if s.mayLoseDisk(h) && !s.indispensable(h.id) {
+		s.noteLoss(h)
+		h.emptyDisk()
+	}
+}
+
+func (s *schedule) noteLoss(h *host) {
+	s.damaged, s.lostID = h.id, h.self()
+	s.outcome.LostDisks++
+}
+
+// seatingsInPlay lists the last committed seating, and any older one that a
+// site seated in it would restart with.
+func (w *world) seatingsInPlay() []seating {
+	all := []seating{w.judge.seating}
+	w.each(w.judge.seating.hosts()&allSites, func(h *host) {
+		if st := seatingOf(h.disk.state.Members); st.hosts() != 0 {
+			all = append(all, st)
+		}
+	})
+	return all
+}
+
+// indispensable reports whether all the others together are no quorum.
+func (w *world) indispensable(h voting.Host) bool {
+	others := allHosts &^ voting.Hosts(h)
+	return slices.ContainsFunc(w.seatingsInPlay(), func(st seating) bool { return !st.quorumIn(others) })
+}
+
+// mayBeStranded reports whether a lost disk excuses a healed cluster from
+// resuming. Either it had the only copy of some writes; or it is still seated
+// and gone for good, and it and one suspect could have decided something alone.
+func (s *schedule) mayBeStranded() bool {
+	return s.bereft || slices.ContainsFunc(s.seatingsInPlay(), func(st seating) bool {
+		gone := where(st.hosts(), func(h voting.Host) bool { return !st.seats(h, s.hosts[h].self()) })
+		if gone == 0 {
+			return false
+		}
+		return !st.quorumIn(allHosts&^gone) || 0 != where(st.hosts(), func(h voting.Host) bool {
+			both := gone | voting.Hosts(h)
+			return s.hosts[h].suspect() && (st.old.quorumIn(both) || st.new.quorumIn(both))
+		})
+	})
+}

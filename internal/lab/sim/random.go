@@ -1,0 +1,161 @@
+package sim
+
+import (
+	"time"
+
+	"holdout/internal/voting"
+)
+
+// An Outcome says what a random run that kept every promise came across.
+type Outcome struct {
+	Simulated time.Duration
+	Changes   int // of the voting set
+	Elections int
+	LostDisks int
+	// Stranded means that it ended by refusing, as it must, after a lost disk
+	// left nobody who could prove that they were current.
+	Stranded bool
+	Gaps     []Gap
+}
+
+// A Gap is the longest pause in writes after one failure, with no other near it.
+type Gap struct {
+	Failure string
+	Voters  int
+	Leader  bool // the leader was the one to fail
+	Length  time.Duration
+}
+
+// A schedule does random faults to a world.
+type schedule struct {
+	*world
+	outcome Outcome
+	backups [hostSlots][]backup
+	// damaged is the host that last lost its disk, and lostID what that disk was called.
+	damaged voting.Host
+	lostID  voting.ID
+	// bereft is set once a last site has lost writes that no other site may have.
+	bereft    bool
+	steppedAt time.Duration
+	maxStep   time.Duration
+}
+
+// RunSeed makes one random run. It brings the cluster down to some size, and
+// then either fails one host every 15 s and demands all five promises, or lets
+// chaos loose and demands the first four. Last it heals everything, and demands
+// that writes resume and all five sites vote again.
+func RunSeed(seed uint64, options Options) (Outcome, error) {
+	s := &schedule{world: newWorld(seed, options)}
+	err := s.play(func() {
+		s.drawConditions()
+		s.startCluster()
+		s.shrinkTo(1+s.dice.IntN(5), oneOf(s.world, 3, 3, 3, 2, 1, 0))
+		s.keepBackups()
+		if s.oneIn(3) {
+			s.failOneByOne()
+		} else {
+			s.looseChaos()
+		}
+		s.demandRecovery()
+	})
+	s.outcome.Simulated, s.outcome.Changes, s.outcome.Elections = s.now, s.judge.changes, len(s.judge.leaders)
+	return s.outcome, err
+}
+
+func (w *world) oneIn(n int) bool { return w.dice.IntN(n) == 0 }
+
+func oneOf[T any](w *world, options ...T) T { return options[w.dice.IntN(len(options))] }
+
+// drawConditions sets what stays the same throughout a run.
+func (s *schedule) drawConditions() {
+	s.keepEntries = oneOf[voting.Index](s.world, 0, 0, 16, 64)
+	s.encodes = s.oneIn(8)
+	s.clients.writeBytes = oneOf(s.world, 8, 8, 1000)
+	s.maxStep = s.timing.Drift
+	if s.oneIn(2) {
+		// Two clocks then differ by up to 2%, which takes its share of the drift.
+		s.each(allHosts, func(h *host) { h.setClockRate(s.dice.Int64N(20_001) - 10_000) })
+		s.maxStep -= s.timing.Promise / 40
+	}
+	s.tracef("logs keep %d entries (0 is all); writes have %d bytes", s.keepEntries, s.clients.writeBytes)
+}
+
+func (w *world) startCluster() {
+	w.each(allHosts, (*host).start)
+	w.demand(maxGap, "the new cluster does not settle", w.settled)
+}
+
+// shrinkTo kills random sites and then witnesses, each once the last loss has been dealt with.
+func (w *world) shrinkTo(sites, witnesses int) {
+	for w.voters().Len() > sites {
+		w.killAndSettle(w.pick(w.voters()))
+	}
+	for (w.up() & allWitnesses).Len() > witnesses {
+		w.killAndSettle(w.pick(w.up() & allWitnesses))
+	}
+}
+
+func (w *world) killAndSettle(victim voting.HostSet) {
+	w.each(victim, (*host).kill)
+	w.demand(maxGap, "the cluster does not settle without "+names(victim), w.settled)
+}
+
+// pollEvery spares costly conditions from being tested after every event.
+const pollEvery = 50 * time.Millisecond
+
+func (w *world) await(limit time.Duration, done func() bool) bool {
+	for end := w.now + limit; !done(); w.run(pollEvery) {
+		if w.now >= end {
+			return false
+		}
+	}
+	return true
+}
+
+func (w *world) demand(limit time.Duration, complaint string, done func() bool) {
+	if !w.await(limit, done) {
+		w.fail(progress, "after %v, %s", limit, complaint)
+	}
+}
+
+// regrowthLimit allows for the longest probation that flapping can earn.
+const regrowthLimit = 5 * time.Minute
+
+func (s *schedule) demandRecovery() {
+	s.healEverything()
+	healed := s.now
+	if !s.await(maxGap+maxStraggle, func() bool { return s.clients.newestCall > healed }) {
+		if s.outcome.Stranded = s.mayBeStranded(); s.outcome.Stranded {
+			s.tracef("writes are refused, as they must be without %s's lost disk", placeNames[s.damaged])
+			return
+		}
+		s.fail(progress, "writes do not resume, though everything has healed")
+	}
+	s.demandRegrowth()
+}
+
+func (w *world) demandRegrowth() {
+	w.clients.resetGap()
+	w.demand(regrowthLimit, "the five sites and three witnesses are not all back", func() bool {
+		return w.judge.seating.new == half{allSites, allWitnesses} && w.settled()
+	})
+	if gap := w.clients.gap(); gap >= maxGap {
+		w.fail(resumes, "writes paused for %v during the regrowth", gap)
+	}
+}
+
+// stepSomeClock steps one clock, unless that could take two clocks beyond the
+// drift bound within one promise.
+func (s *schedule) stepSomeClock(target voting.HostSet, direction time.Duration) {
+	if s.now < s.steppedAt+s.timing.Promise+2*s.timing.Drift {
+		return
+	}
+	s.steppedAt = s.now
+	s.each(target, func(h *host) { h.stepClock(direction * s.maxStep) })
+}
+
+// awaitChange lets up to limit pass, but stops a few steps into any change.
+func (s *schedule) awaitChange(limit time.Duration) {
+	steps := s.judge.steps + 1 + s.dice.IntN(20)
+	s.runUntil(limit, func() bool { return s.judge.steps >= steps })
+}

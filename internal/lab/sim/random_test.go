@@ -1,0 +1,122 @@
+package sim
+
+import (
+	"bytes"
+	"cmp"
+	"fmt"
+	"maps"
+	"runtime"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+)
+
+const (
+	usualSeeds = 2000
+	shortSeeds = 100
+	// porcupineEvery is how many seeds share one check by Porcupine.
+	porcupineEvery = 10
+	// maxReports is how many failures of one kind are spelled out.
+	maxReports = 3
+)
+
+func TestRandomSeeds(t *testing.T) {
+	if *oneSeed >= 0 {
+		if _, err := RunSeed(uint64(*oneSeed), replaying()); err != nil {
+			t.Fatal(err)
+		}
+		return
+	}
+	count := usualSeeds
+	if testing.Short() {
+		count = shortSeeds
+	}
+	count = cmp.Or(*seedCount, count)
+
+	sum := summary{gaps: map[Gap][]time.Duration{}, failures: map[string]int{}}
+	var taken atomic.Uint64
+	var workers sync.WaitGroup
+	for range runtime.GOMAXPROCS(0) {
+		workers.Go(func() {
+			for n := taken.Add(1); n <= uint64(count); n = taken.Add(1) {
+				seed := *firstSeed + n - 1
+				outcome, err := RunSeed(seed, Options{Porcupine: seed%porcupineEvery == 0})
+				if sum.add(outcome, err) {
+					t.Errorf("%v\nreplay: %s TestRandomSeeds -seed %d", err, replayCommand, seed)
+				}
+			}
+		})
+	}
+	workers.Wait()
+	t.Logf("%d seeds from %d: %v", count, *firstSeed, &sum)
+}
+
+type summary struct {
+	sync.Mutex
+	total    Outcome
+	stranded int
+	gaps     map[Gap][]time.Duration // keyed by a Gap without its Length
+	failures map[string]int
+}
+
+// add reports whether the run failed in a way that is worth spelling out.
+func (s *summary) add(o Outcome, err error) bool {
+	s.Lock()
+	defer s.Unlock()
+	s.total.Simulated += o.Simulated
+	s.total.Changes += o.Changes
+	s.total.Elections += o.Elections
+	s.total.LostDisks += o.LostDisks
+	if o.Stranded {
+		s.stranded++
+	}
+	for _, gap := range o.Gaps {
+		kind := Gap{Failure: gap.Failure, Voters: gap.Voters, Leader: gap.Leader}
+		s.gaps[kind] = append(s.gaps[kind], gap.Length)
+	}
+	if err == nil {
+		return false
+	}
+	check := err.(*Violation).Check
+	s.failures[check]++
+	return s.failures[check] <= maxReports
+}
+
+func (s *summary) String() string {
+	var b strings.Builder
+	fmt.Fprintf(&b, "%.1f simulated hours, %d elections, %d changes of the voting set, %d old or empty disks; %d runs rightly ended refusing; failures: %v\n",
+		s.total.Simulated.Hours(), s.total.Elections, s.total.Changes, s.total.LostDisks, s.stranded, s.failures)
+	fmt.Fprintf(&b, "%-40s %6s %8s %8s\n", "pause in writes after", "count", "median", "worst")
+	rows := map[string][]time.Duration{}
+	for kind, gaps := range s.gaps {
+		whose := map[bool]string{true: "leader", false: "follower"}[kind.Leader]
+		rows[fmt.Sprintf("%s of the %s at %d sites", kind.Failure, whose, kind.Voters)] = gaps
+	}
+	for _, name := range slices.Sorted(maps.Keys(rows)) {
+		gaps := slices.Sorted(slices.Values(rows[name]))
+		fmt.Fprintf(&b, "%-40s %6d %6.2f s %6.2f s\n", name, len(gaps), gaps[len(gaps)/2].Seconds(), gaps[len(gaps)-1].Seconds())
+	}
+	return b.String()
+}
+
+func TestSameSeedSameRun(t *testing.T) {
+	var previous []byte
+	for seed := range uint64(8) {
+		var first, second bytes.Buffer
+		watched, _ := RunSeed(seed, Options{Trace: &first, Messages: true})
+		RunSeed(seed, Options{Trace: &second, Messages: true})
+		if !bytes.Equal(first.Bytes(), second.Bytes()) {
+			t.Errorf("seed %d ran in two ways", seed)
+		}
+		if unwatched, _ := RunSeed(seed, Options{}); fmt.Sprint(unwatched) != fmt.Sprint(watched) {
+			t.Errorf("watching seed %d changed it from %v to %v", seed, unwatched, watched)
+		}
+		if bytes.Equal(first.Bytes(), previous) {
+			t.Errorf("seed %d ran like the one before", seed)
+		}
+		previous = first.Bytes()
+	}
+}

@@ -1,0 +1,141 @@
+package sim
+
+import (
+	"slices"
+	"time"
+
+	"holdout/internal/voting"
+)
+
+// A site is one start of a site's process: the real node, with the little that
+// a server has to do around it.
+type site struct {
+	*host
+	node     *voting.Node
+	leads    voting.Term // 0 unless it is elected
+	released voting.Position
+	seating  seating // as last applied
+	waiting  []proposal
+	checked  voting.Index             // the judge has compared its log with the others up to here
+	heard    [hostSlots]time.Duration // when each host's latest message arrived, in true time
+}
+
+// A proposal is a client's write that is in the log and not yet answered.
+type proposal struct {
+	position voting.Position
+	op       *operation
+}
+
+func (h *host) startSite() {
+	node := voting.NewNode(h.w.config(h.id), &h.disk.image, h.disk.state, h.now())
+	s := &site{host: h, node: node, seating: seatingOf(h.disk.state.Members)}
+	h.site, h.process = s, node
+	h.stores.applied, h.stores.rebuiltAt = h.disk.stored, 0
+	var tick func()
+	tick = func() {
+		if h.site != s {
+			return
+		}
+		if !h.paused {
+			s.tick()
+		}
+		h.w.after(voting.TickEvery, tick)
+	}
+	h.w.after(upTo(h.w.dice, voting.TickEvery), tick)
+}
+
+func (s *site) tick() {
+	s.node.SetCopy(s.advanceStores())
+	s.trim()
+	s.node.Tick(s.now())
+	s.output()
+}
+
+func (s *site) trim() {
+	keep := s.w.keepEntries
+	if last := s.disk.Last().Index; keep > 0 && last > keep {
+		s.disk.trim(min(last-keep, s.disk.stored, s.node.Trimmable()))
+	}
+}
+
+func (s *site) output() {
+	out := s.node.Output()
+	s.emit(out.Messages, out.Events)
+	seatings := []seating{s.seating}
+	for _, write := range out.Writes {
+		s.persist(write)
+		seatings = append(seatings, s.seating)
+	}
+	s.noteElection()
+	if released := s.node.Released(); released != s.released {
+		s.w.judge.checkRelease(s, released, seatings)
+		s.released = released
+		s.acknowledge()
+	}
+	if s.leads != 0 {
+		s.w.judge.checkLease(s)
+	}
+}
+
+func (s *site) persist(write voting.Write) {
+	s.seating = seatingOf(write.State.Members)
+	if s.w.Messages {
+		s.w.tracef("    %v writes %s", s.host, describeWrite(write))
+	}
+	s.w.judge.noteWrite(s, write)
+	s.write(write.Seq, func() {
+		before := s.disk.state
+		s.disk.apply(write)
+		s.w.judge.checkSync(s, before, write)
+	})
+}
+
+func (s *site) noteElection() {
+	term, leading := s.node.Leading()
+	if !leading {
+		term = 0
+	}
+	if term != s.leads && term != 0 {
+		s.w.judge.checkElection(s.host, term)
+	}
+	s.leads = term
+}
+
+// serve handles a client's request. A refusal needs no answer, as the history
+// treats all that is unanswered as unknown.
+func (s *site) serve(op *operation) {
+	if op.write {
+		if position, ok := s.propose(payload(op.value, s.w.clients.writeBytes)); ok {
+			s.waiting = append(s.waiting, proposal{position, op})
+		}
+	} else if position, err := s.node.Vouch(s.now()); err == nil {
+		newest := s.w.judge.committed[position.Index]
+		s.w.clients.answer(s.id, op, newest.value, newest.version)
+	}
+}
+
+func (s *site) propose(data []byte) (voting.Position, bool) {
+	if s.node.Admit(s.now()) != nil {
+		return voting.Position{}, false
+	}
+	position, err := s.node.Propose(s.now(), s.leads, data)
+	if err == nil {
+		s.w.judge.checkAdmission(s)
+	}
+	return position, err == nil
+}
+
+// acknowledge answers the writes that have been released, and forgets those
+// whose place in the log another entry took.
+func (s *site) acknowledge() {
+	s.waiting = slices.DeleteFunc(s.waiting, func(p proposal) bool {
+		if p.position.Index > s.released.Index {
+			return false
+		}
+		if term, err := s.disk.Term(p.position.Index); err == nil && term == p.position.Term {
+			s.w.judge.checkAcknowledgement(s, p)
+			s.w.clients.answer(s.id, p.op, p.op.value, p.position.Index)
+		}
+		return true
+	})
+}
