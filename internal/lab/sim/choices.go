@@ -19,6 +19,17 @@ var choiceRules = []prose.Rule[action]{
 		size, among := t.number(), t.who()
 		t.bind(t.words(), names(choose(t, subsets(among, size))))
 	}},
+	{Form: "for every half of {hosts}, called {name}", Means: func(t *telling) {
+		among := t.who()
+		withFirst := slices.DeleteFunc(subsets(among, among.Len()/2), func(half voting.HostSet) bool {
+			return !half.Has(listed(among)[0]) // the other half makes the same division
+		})
+		t.bind(t.words(), names(choose(t, withFirst)))
+	}},
+	{Form: "for each of {hosts}, and for all together, called {name}", Means: func(t *telling) {
+		among := t.who()
+		t.bind(t.words(), names(choose(t, append(subsets(among, 1), among))))
+	}},
 	{Form: "for every {name} (of|among) {phrase}", Means: func(t *telling) {
 		name := t.words()
 		t.bind(name, choose(t, prose.Items(t.words())))

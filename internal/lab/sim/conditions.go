@@ -14,6 +14,15 @@ var conditionRules = []prose.Rule[condition]{
 	}},
 	{Form: "the cluster (settles|is settled)", Means: func(t *telling) func() bool { return t.settled }},
 
+	{Form: "{hosts} (is|are) at least {number}", Means: func(t *telling) func() bool {
+		set, n := t.who(), t.number()
+		return func() bool { return set.Len() >= n }
+	}},
+	{Form: "{hosts} (is|are) fewer than {number}", Means: func(t *telling) func() bool {
+		set, n := t.who(), t.number()
+		return func() bool { return set.Len() < n }
+	}},
+
 	// Who votes, by the last committed seating.
 	{Form: "{number} sites? votes?", Means: func(t *telling) func() bool {
 		n := t.number()
@@ -59,6 +68,7 @@ var conditionRules = []prose.Rule[condition]{
 		set := t.someone()
 		return func() bool { return t.leader()&set != 0 }
 	}},
+	{Form: "{hosts} (does|do) not lead", Means: all(func(h *host) bool { return h.w.serving() != h.set() })},
 	{Form: "{hosts} ((is|are) not elected|steps? down)", Means: all(func(h *host) bool { return h.term() == 0 })},
 	{Form: "there is a new election", Means: func(t *telling) func() bool {
 		before := len(t.judge.leaders)

@@ -1,0 +1,8 @@
+For every N of 1, 2, 4 and 5:
+The cluster is down to N sites and three witnesses.
+For every one of the witnesses, called W:
+W returns on an empty disk.
+For 3 s, writes never pause for more than 1 s.
+One of the voters has said "unseated W: back with another disk".
+Within 10 s, W has a seat for its new disk.
+The panel is the witnesses.

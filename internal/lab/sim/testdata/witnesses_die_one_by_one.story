@@ -1,0 +1,17 @@
+# The panel follows the witnesses down to the built-in one, and back.
+For every N of 1, 2, 3, 4 and 5:
+The cluster is down to N sites and three witnesses.
+Call the top-ranked voter T.
+For every order of the witnesses, called A, B and C:
+
+A dies. For 5 s, writes never pause for more than 1 s. The panel is T, B and C.
+B dies. For 5 s, writes never pause for more than 1 s.
+# A last site would stop with a lone outside witness, so it does without.
+If one site votes, then the panel is T.
+If the voters are at least two, then the panel is C.
+C dies. For 5 s, writes never pause for more than 1 s. The panel is T.
+
+The witnesses return.
+For 10 s, writes never pause for more than 1 s.
+The panel is the witnesses.
+N sites vote.
