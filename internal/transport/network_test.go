@@ -83,6 +83,11 @@ func TestASlowLinkIsNotSilent(t *testing.T) {
 	from, to := open(t, c, ash, timing), start(t, c, chi)
 	from.Send(chi, Bulk, make([]byte, 150<<10)) // three times the silence
 	await(t, "the frame", func() bool { return len(to.received()) == 1 })
+	from.Send(chi, Bulk, nil)
+	await(t, "another", func() bool { return len(to.received()) == 2 })
+	if n := proxy.tunnels.Load(); n != 1 {
+		t.Errorf("it took %d connections", n)
+	}
 }
 
 func TestBackPressureFillsTheQueueAndLosesNothing(t *testing.T) {

@@ -104,6 +104,23 @@ func TestLostDataIsRefused(t *testing.T) {
 	}
 }
 
+// No later write follows from a vote, so only the next header shows it was there.
+func TestALostVoteAtTheEndOfASegmentIsRefused(t *testing.T) {
+	disk := vfs.NewCrashableMem()
+	l := mustOpen(t, small(disk))
+	var w twin
+	for term := voting.Term(1); len(l.segments) < 2; term++ {
+		vote := voting.Write{State: voting.State{Term: term}}
+		mustAppend(t, l, vote)
+		w = w.after(vote)
+	}
+	l.Close()
+	writeSegment(t, disk, 1, readSegment(t, disk, 1)[:l.segments[0].bytes-sectorBytes])
+	if !openDamaged(t, disk, w) {
+		t.Fatal("the log opened")
+	}
+}
+
 func TestATearInAnyOrderOfSectorsIsDropped(t *testing.T) {
 	disk := vfs.NewCrashableMem()
 	l := mustOpen(t, small(disk))

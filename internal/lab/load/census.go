@@ -185,14 +185,17 @@ func (r *run) prepare(ctx context.Context) error {
 	})
 }
 
+// AuditPrefix begins the description of a balance that is wrong at the end.
+const AuditPrefix = "audit: "
+
 // audit compares every balance with what the outcomes imply.
 func (r *run) audit(ctx context.Context) error {
 	return r.census(ctx, Auditing, r.allChunks(), func(k *clerk, c chunk) error {
 		return k.balances(c, func(a Account, b Balance, exists bool) {
 			if !exists {
-				r.wrong("audit: " + a.Name(r.Prefix) + " is gone")
+				r.wrong(AuditPrefix + a.Name(r.Prefix) + " is gone")
 			} else if err := r.ledger.checkBalance(a, r.ledger.certainty(a), b); err != nil {
-				r.wrong("audit: " + err.Error())
+				r.wrong(AuditPrefix + err.Error())
 			}
 		})
 	})

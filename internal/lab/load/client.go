@@ -10,8 +10,12 @@ import (
 const (
 	// pipelineDepth is the most requests that a pipelining connection has under way.
 	pipelineDepth = 1 << 14
-	// maxBatchesUnderWay lets a batch leave each millisecond for seconds on end.
-	maxBatchesUnderWay = 1 << 12
+	// batchEvery spaces a busy connection's system calls, unless it is behind. It
+	// adds to the waits, but a call for every request or two would take the cores
+	// from the cluster.
+	batchEvery = 500 * time.Microsecond
+	// maxBatchesUnderWay lets batches leave for seconds on end without an answer.
+	maxBatchesUnderWay = 1 << 13
 	redialAfter        = 100 * time.Millisecond
 )
 
@@ -79,10 +83,11 @@ func (v *conversation) send(ctx context.Context) {
 			}
 			continue
 		}
-		batch := batches.Get().(*[]Request)
-		if *batch = v.source.take(ctx, (*batch)[:0], min(room, maxBatch)); len(*batch) == 0 {
+		batch, limit := batches.Get().(*[]Request), min(room, maxBatch)
+		if *batch = v.source.take(ctx, (*batch)[:0], limit); len(*batch) == 0 {
 			return
 		}
+		full, taken := len(*batch) == limit, (*batch)[0].Sent
 		out = out[:0]
 		for n := range *batch {
 			out = (*batch)[n].encode(out, v.source.run.Prefix)
@@ -91,6 +96,9 @@ func (v *conversation) send(ctx context.Context) {
 		v.sent <- batch
 		if _, err := v.conn.socket.Write(out); err != nil {
 			return
+		}
+		if !full {
+			time.Sleep(taken + batchEvery - v.source.run.now())
 		}
 	}
 }

@@ -80,6 +80,8 @@ type Hooks struct {
 	// Attempt gets each sending of a request with what came of it, from many
 	// goroutines, before it is checked. The request is valid only during the call.
 	Attempt func(*Request)
+	// Wrong gets the reason for each wrong answer. Those of the audit begin with AuditPrefix.
+	Wrong func(why string)
 	// Progress is called about once a second.
 	Progress func(Progress)
 }

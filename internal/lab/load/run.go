@@ -21,9 +21,9 @@ var (
 const (
 	maxWrongsKept = 10
 	// pipelinedRate is how many requests a second one connection is given.
-	pipelinedRate = 25_000
-	// plainRate is the same without pipelining, for waits of up to 100 ms.
-	plainRate = 10
+	pipelinedRate = 50_000
+	// plainRate is the same without pipelining, for waits of up to 200 ms.
+	plainRate = 5
 	// maxConnections, of one kind at one entry point, keeps within its ports.
 	maxConnections = 8000
 )
@@ -106,6 +106,9 @@ func (r *run) endEarly() {
 }
 
 func (r *run) wrong(why string) {
+	if r.Hooks.Wrong != nil {
+		r.Hooks.Wrong(why)
+	}
 	if !r.KeepGoing {
 		r.endEarly()
 	}
