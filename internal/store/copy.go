@@ -146,16 +146,16 @@ type round struct {
 	*follower
 	into     *replica
 	atLeast  voting.Index
-	deadline time.Duration
+	began    time.Duration
+	deadline time.Duration // zero until a source has begun to send
 	holdings holdings
 }
 
 func (f *follower) copyRound(ctx context.Context, r *replica) {
-	this := &round{follower: f, into: r, atLeast: r.applied().Index, holdings: r.holdings()}
+	this := &round{follower: f, into: r, atLeast: r.applied().Index, began: f.clock.Monotonic(), holdings: r.holdings()}
 	offers, trouble := f.survey(ctx, this.holdings.missing(), this.atLeast)
-	this.deadline = f.clock.Monotonic() + f.tuning.copyRound
-	for i, o := range offers {
-		if i > 0 && this.over() {
+	for _, o := range offers {
+		if this.over() {
 			break
 		}
 		err := f.request(ctx, o.peer, copyRequest{o.partitions, this.atLeast, false}, func(in *stream, _ mark) error {
@@ -178,9 +178,13 @@ func (f *follower) copyRound(ctx context.Context, r *replica) {
 	}
 }
 
-func (r *round) over() bool { return r.clock.Monotonic() >= r.deadline }
+func (r *round) over() bool { return r.deadline != 0 && r.clock.Monotonic() >= r.deadline }
 
 func (r *round) receive(in *stream, partitions cluster.PartitionSet) error {
+	if now := r.clock.Monotonic(); r.deadline == 0 {
+		// Where peers are slow to reach, a round must still be worth its setting up.
+		r.deadline = now + max(r.tuning.copyRound, 3*(now-r.began))
+	}
 	for p := range partitions.All() {
 		if err := r.receivePartition(in, p); err != nil || r.over() {
 			return err
@@ -192,7 +196,10 @@ func (r *round) receive(in *stream, partitions cluster.PartitionSet) error {
 // receivePartition writes the pieces as they come. The partition counts as held
 // only with the last, and Pebble keeps no batch without those before it.
 func (r *round) receivePartition(in *stream, p cluster.Partition) error {
-	for first := true; ; first = false {
+	if err := r.into.check(r.into.clear(p)); err != nil { // of what an attempt that broke off has left
+		return err
+	}
+	for {
 		piece, err := in.receive()
 		if err != nil {
 			return err
@@ -204,9 +211,6 @@ func (r *round) receivePartition(in *stream, p cluster.Partition) error {
 		}
 
 		b := r.into.newBatch(2 * piece.Len())
-		if first {
-			b.clear(partitionSpan(p)) // what an attempt that broke off has left
-		}
 		after, last := r.holdings, piece.Len() == 0
 		if last {
 			after.held.Add(p)

@@ -52,12 +52,19 @@ func TestAnEmptyStoreCopiesFromSitesWithOtherNumbersOfStores(t *testing.T) {
 func TestACopyInManyRoundsLetsTheLogBeTrimmed(t *testing.T) {
 	r := newRig(t)
 	r.tuning.copyRound = 2 * time.Millisecond
+	r.meddle(0, func(data []byte) verdict { // a slow link, or the copy would end before the first flush
+		time.Sleep(time.Duration(len(data)) * 3 * time.Microsecond)
+		return forward
+	})
 	r.churn(100)
-	r.startSite("two")
+	sources := r.startSite("two")
 	first := r.trim("one")
 	s := r.start("one/store-0")
 	trimmedMeanwhile := false
 	r.eventually("the copy is done", func() bool {
+		for _, source := range sources { // as in a cluster, writes wait for a voter that lags
+			source.await(r.last() - 50)
+		}
 		r.churn(1)
 		report := s.report()
 		if report.Needs > voting.Index(s.log.base.Load()) {
@@ -120,7 +127,7 @@ func TestACopyDoesNotPassASourceThatStandsStill(t *testing.T) {
 func TestACopyBeginsAgainIfOnlyOlderSourcesAreLeft(t *testing.T) {
 	r := newRig(t)
 	r.tuning.fetchWait = time.Millisecond
-	m := r.meddle(func([]byte) verdict { return swallow })
+	m := r.meddle(midWay, func([]byte) verdict { return swallow })
 	r.tuning.copyStall = 500 * time.Millisecond
 	r.churn(300)
 	r.log("three").end.Store(uint64(r.trim("one")))
@@ -176,7 +183,7 @@ func TestASourceThatFailsMidWayIsReplaced(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			r := newRig(t)
 			r.tuning.copyStall = 500 * time.Millisecond
-			m := r.meddle(fault)
+			m := r.meddle(midWay, fault)
 			r.churn(300)
 			r.startSite("two")
 			r.trim("one")
@@ -199,7 +206,7 @@ func flipDigit(data []byte) {
 func TestACopyGoesOnAfterACrash(t *testing.T) {
 	r := newRig(t)
 	r.tuning.copyStall, r.tuning.copyRetry = 500*time.Millisecond, time.Hour
-	m := r.meddle(func([]byte) verdict { return hangUp })
+	m := r.meddle(midWay, func([]byte) verdict { return hangUp })
 	r.churn(10)
 	s := r.start("one/store-0")
 	left := s.crashAfterFlush()

@@ -35,7 +35,7 @@ func divide(memoryBytes int64) budget {
 	return budget{cache: memoryBytes * 5 / 8, memtable: min(memoryBytes/8, 256<<20), window: memoryBytes * 3 / 16}
 }
 
-func pebbleOptions(files vfs.FS, b budget, logger pebbleLogger, check func(error) error) *pebble.Options {
+func pebbleOptions(files vfs.FS, b budget, logger pebbleLogger, check func(error) error, flushed func()) *pebble.Options {
 	o := &pebble.Options{
 		FS:                          files,
 		FormatMajorVersion:          pebble.FormatValueSeparation,
@@ -50,6 +50,7 @@ func pebbleOptions(files vfs.FS, b budget, logger pebbleLogger, check func(error
 		MaxOpenFiles:                4096,
 		Logger:                      logger,
 		EventListener: &pebble.EventListener{
+			FlushEnd:        func(pebble.FlushInfo) { flushed() },
 			BackgroundError: func(err error) { _ = check(err) },
 			DataCorruption:  func(info pebble.DataCorruptionInfo) { _ = check(damaged(info.Details)) },
 		},

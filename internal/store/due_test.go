@@ -24,6 +24,7 @@ func idEffect(i int, due engine.Time, open bool) engine.Effect {
 
 func (s *running) nominate(partitions cluster.PartitionSet, until engine.Time, limit int) [][]byte {
 	s.await(s.log.last())
+	s.fetch(wire.Fetch{}) // a frame sent before the connection is up again may be lost
 	s.send(&wire.Nominate{Partitions: partitions, Until: until, Limit: limit})
 	select {
 	case answer := <-s.log.nominees:

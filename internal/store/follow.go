@@ -59,47 +59,46 @@ func (f *follower) run(ctx context.Context) {
 	for {
 		select {
 		case m := <-f.applies:
-			f.follow(ctx, m)
-			f.network.Send(f.ownLog(), transport.Control, wire.Encode(f.report()))
-		case <-ticker.C:
-			if err := f.repair(ctx); err != nil {
-				f.fail(err)
-				return
+			if f.follow(ctx, m) {
+				f.wake()
+				f.network.Send(f.ownLog(), transport.Control, wire.Encode(f.report()))
 			}
+		case <-ticker.C:
 		case <-ctx.Done():
+			return
+		}
+		if err := f.repair(ctx); err != nil {
+			f.fail(err)
 			return
 		}
 	}
 }
 
-// follow applies those of the entries that come next. Earlier ones are
-// repeats, or come from a log that was rolled back and is behind us. After a
-// gap the log starts again from our report.
-func (f *follower) follow(ctx context.Context, m *wire.Apply) {
+// follow applies those of the entries that come next, and reports whether there
+// were any. Earlier ones are repeats, or come from a log that was rolled back
+// and is behind us. After a gap the log starts again from our next report.
+func (f *follower) follow(ctx context.Context, m *wire.Apply) (advanced bool) {
 	f.base = m.Base
 	r := f.replica.Load()
 	if r == nil || r.condemned() != nil {
-		return
+		return false
 	}
 	r.hurry.Store(max(m.Base, m.Unwanted) > max(genesis, r.flushedIndex()))
-	if at := r.applied().Index; m.Base > max(at, genesis) {
-		f.strand(fmt.Errorf("the store is at index %d, and its log holds only what follows %d", at, m.Base))
-		return
+	before := r.applied().Index
+	if m.Base > max(before, genesis) {
+		f.strand(fmt.Errorf("the store is at index %d, and its log holds only what follows %d", before, m.Base))
+		return false
 	}
 	f.obstacle.Store(nil)
 
-	if !f.agrees(r, m.Prev) {
-		return
+	goOn := f.agrees(r, m.Prev)
+	if goOn && m.Prev.Index == genesis {
+		goOn = f.take(ctx, r, &wire.Applied{Position: m.Prev})
 	}
-	if m.Prev.Index == genesis && !f.take(ctx, r, &wire.Applied{Position: m.Prev}) {
-		return
+	for i := 0; goOn && i < len(m.Entries); i++ {
+		goOn = f.agrees(r, m.Entries[i].Position) && f.take(ctx, r, &m.Entries[i])
 	}
-	for i := range m.Entries {
-		if e := &m.Entries[i]; !f.agrees(r, e.Position) || !f.take(ctx, r, e) {
-			break
-		}
-	}
-	f.wake()
+	return r.applied().Index > before
 }
 
 func (f *follower) strand(why error) {

@@ -11,14 +11,15 @@ import (
 	"holdout/internal/cluster"
 )
 
-// meddleAfter is more than any stream but a copy carries, and a fraction of a copy.
-const meddleAfter = 60_000
+// midWay is more bytes than any stream but a copy carries, and a fraction of a copy.
+const midWay = 60_000
 
 // meddler is the proxy through which site one reaches the others. Once a stream
-// from site two has carried meddleAfter bytes, the fault gets each further read.
+// from site two has carried some bytes, the fault gets each further read.
 type meddler struct {
 	hits    atomic.Int64
 	healed  atomic.Bool
+	after   int
 	victims []string
 	fault   func(data []byte) verdict
 }
@@ -31,14 +32,14 @@ const (
 	hangUp
 )
 
-func (r *rig) meddle(fault func(data []byte) verdict) *meddler {
+func (r *rig) meddle(after int, fault func(data []byte) verdict) *meddler {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	if err != nil {
 		r.Fatal(err)
 	}
 	r.Cleanup(func() { listener.Close() })
 	r.cluster.Sites[0].Proxy = listener.Addr().String()
-	m := &meddler{fault: fault}
+	m := &meddler{after: after, fault: fault}
 	for _, p := range []cluster.Process{"two/store-0", "two/store-1"} {
 		m.victims = append(m.victims, r.cluster.Endpoint(p).Peer)
 	}
@@ -76,7 +77,7 @@ func (m *meddler) relay(client net.Conn) {
 		if err != nil {
 			return
 		}
-		if carried += n; carried > meddleAfter && slices.Contains(m.victims, request.Host) && !m.healed.Load() {
+		if carried += n; carried > m.after && slices.Contains(m.victims, request.Host) && !m.healed.Load() {
 			m.hits.Add(1)
 			switch m.fault(buffer[:n]) {
 			case swallow:

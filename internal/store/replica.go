@@ -37,10 +37,11 @@ type replica struct {
 	window window
 	due    dueIndex
 
-	held    atomic.Pointer[holdings] // as they are on disk
-	flushed atomic.Uint64            // the index that a crash would leave
-	hurry   atomic.Bool              // the log is waiting for a flush, to trim
-	fault   atomic.Pointer[error]    // why it must not be read any more
+	held       atomic.Pointer[holdings] // as they are on disk
+	flushed    atomic.Uint64            // the index that a crash would leave
+	flushEnded atomic.Bool              // so flushed may be out of date
+	hurry      atomic.Bool              // the log is waiting for a flush, to trim
+	fault      atomic.Pointer[error]    // why it must not be read any more
 
 	users   sync.RWMutex    // read-locked by each view, and locked for good by close
 	closing context.Context // ends when close begins
@@ -61,7 +62,7 @@ func openReplica(env environment, start mark, held cluster.PartitionSet) (*repli
 		written:     make(chan struct{}),
 	}
 	var err error
-	options := pebbleOptions(env.shelf.files, env.budget, pebbleLogger{env.log, env.stop}, r.check)
+	options := pebbleOptions(env.shelf.files, env.budget, pebbleLogger{env.log, env.stop}, r.check, func() { r.flushEnded.Store(true) })
 	if r.db, err = pebble.Open(env.shelf.current(), options); err != nil {
 		return nil, classify(err)
 	}

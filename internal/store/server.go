@@ -176,6 +176,8 @@ func (s *Server) Run(ctx context.Context) error {
 	defer cancel()
 	s.network.Serve(func(from cluster.Process, frame []byte) { s.receive(ctx, from, frame) })
 	s.network.HandleStreams(s.sendCopy)
+	s.network.KeepOpen(cluster.RoleLog, transport.Reads)
+	s.network.KeepOpen(cluster.RoleGateway, transport.Reads)
 
 	var tasks sync.WaitGroup
 	tasks.Go(func() { newFollower(s).run(ctx) })

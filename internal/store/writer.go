@@ -8,6 +8,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
+	"holdout/internal/cluster"
 	"holdout/internal/codec"
 	"holdout/internal/engine"
 )
@@ -44,18 +45,19 @@ func (r *replica) writeLayers() {
 // flushIfDue learns how far Pebble has flushed, and asks for a flush if the
 // last is too long ago. It returns the time of the last.
 func (r *replica) flushIfDue(now, last time.Duration) (time.Duration, error) {
-	var durable mark
-	if _, err := r.readDurable(markKey, func(in *codec.Reader) { durable = readMark(in) }); err != nil {
-		return last, err
-	}
-	if r.flushed.Swap(uint64(durable.Index)) != uint64(durable.Index) {
-		return now, nil
+	if r.flushEnded.Swap(false) {
+		var durable mark
+		_, err := r.readDurable(markKey, func(in *codec.Reader) { durable = readMark(in) })
+		if err == nil {
+			r.flushed.Store(uint64(durable.Index))
+		}
+		return now, err
 	}
 	every := r.tuning.flushEvery
 	if r.hurry.Load() {
 		every /= 10
 	}
-	if floor, _ := r.window.reach(); now-last < every || floor.Index == durable.Index {
+	if floor, _ := r.window.reach(); now-last < every || floor.Index == r.flushedIndex() {
 		return last, nil
 	}
 	_, err := r.db.AsyncFlush()
@@ -93,6 +95,21 @@ func (r *replica) writeOldest(now time.Duration, everything bool) (wrote bool, e
 	return true, nil
 }
 
+// clear empties a partition. It looks first, since each range deletion slows
+// every read until it has been compacted away.
+func (r *replica) clear(p cluster.Partition) error {
+	s := partitionSpan(p)
+	it, err := r.db.NewIter(&pebble.IterOptions{LowerBound: s.low, UpperBound: s.high})
+	if err != nil {
+		return err
+	}
+	found := it.First()
+	if err := it.Close(); err != nil || !found {
+		return err
+	}
+	return r.db.DeleteRange(s.low, s.high, pebble.NoSync)
+}
+
 // batch writes records together with their entries in the index of what is due.
 // Pebble's batches fail only when indexed, and ours are not.
 type batch struct {
@@ -110,8 +127,6 @@ type dueEntry struct {
 func (r *replica) newBatch(bytes int) *batch { return &batch{pebble: r.db.NewBatchWithSize(bytes)} }
 
 func (b *batch) set(key, value []byte) { _ = b.pebble.Set(key, value, nil) }
-
-func (b *batch) clear(s span) { _ = b.pebble.DeleteRange(s.low, s.high, nil) }
 
 // put writes or deletes a record. The path must stay as it is until the commit.
 // The index entry of the record it replaces is left for the sweep to find,

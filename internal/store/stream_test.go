@@ -1,0 +1,80 @@
+package store
+
+import (
+	"bytes"
+	"io"
+	"net"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"holdout/internal/cluster"
+	"holdout/internal/codec"
+	"holdout/internal/engine"
+)
+
+// tape is a connection that reads back what was written to it.
+type tape struct {
+	net.Conn
+	bytes *bytes.Buffer
+}
+
+func (t tape) Read(b []byte) (int, error)       { return t.bytes.Read(b) }
+func (t tape) Write(b []byte) (int, error)      { return t.bytes.Write(b) }
+func (t tape) SetReadDeadline(time.Time) error  { return nil }
+func (t tape) SetWriteDeadline(time.Time) error { return nil }
+
+func streamOver(data []byte) (*stream, *bytes.Buffer) {
+	buffer := bytes.NewBuffer(data)
+	return &stream{conn: tape{bytes: buffer}}, buffer
+}
+
+func TestAStreamNoticesAnyChange(t *testing.T) {
+	bodies := []string{"first", "", "second", "third"}
+	out, written := streamOver(nil)
+	for _, body := range bodies {
+		out.send([]byte(body))
+	}
+	intact := written.Bytes()
+	play := func(data []byte) error {
+		in, _ := streamOver(data)
+		for _, want := range bodies {
+			frame, err := in.receive()
+			if err != nil {
+				return err
+			}
+			if got := frame.Rest(); string(got) != want {
+				t.Fatalf("delivered %q for %q", got, want)
+			}
+		}
+		return nil
+	}
+
+	if err := play(intact); err != nil {
+		t.Fatal(err)
+	}
+	if err := play(intact[frameHeadBytes+len(bodies[0]):]); err != errChecksum {
+		t.Errorf("without the first frame: %v", err)
+	}
+	for i := range intact {
+		changed := bytes.Clone(intact)
+		changed[i] ^= 4
+		if play(changed) == nil || play(intact[:i]) == nil {
+			t.Errorf("a change or an end at byte %d went unnoticed", i)
+		}
+	}
+}
+
+func FuzzCopyFrames(f *testing.F) {
+	f.Add(copyRequest{cluster.AllPartitions(), 7, true}.encode())
+	f.Add(encodeOffer(mark{}, io.EOF))
+	f.Add(codec.AppendBytes(codec.AppendInt(codec.AppendBytes(nil, "kname"), engine.Time(5)), "value"))
+	f.Fuzz(func(t *testing.T, data []byte) {
+		in, _ := streamOver(data)
+		in.receive()
+		decodeRequest(codec.NewReader(data))
+		decodeOffer(codec.NewReader(data))
+		putRecords(&batch{pebble: new(pebble.Batch)}, codec.NewReader(data), cluster.PartitionOf([]byte("kname")))
+	})
+}
