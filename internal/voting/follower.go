@@ -75,7 +75,11 @@ func (n *Node) setLeader(h Host) {
 	if old := n.leader; old != h {
 		n.stirred = n.awake
 		if l := n.links[old]; l != nil {
-			l.lead.strike(n.awake, n.cfg.Timing.Calm)
+			// A relapse counts double: the few milliseconds to be gained there
+			// are not worth a handover for each cut of a slowly flapping link.
+			if l.lead.strike(n.awake, n.cfg.Timing.Calm); l.lead.strikes > 1 {
+				l.lead.strike(n.awake, n.cfg.Timing.Calm)
+			}
 		}
 	}
 	n.leader, n.leaderHeard = h, n.awake

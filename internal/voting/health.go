@@ -5,7 +5,7 @@ import "time"
 // health is the leader's running record of one host. Its times are on Node.awake.
 type health struct {
 	ailed     time.Duration // when it was last seen less than healthy
-	whole     time.Duration // when its copy was last seen whole
+	whole     time.Duration // as of when its copy was last seen whole
 	marked    time.Duration // when its marker last moved, or was current
 	rebuildTo Index         // of a snapshot that its stores have yet to reach
 	pace      pace
@@ -31,6 +31,9 @@ func (n *Node) judgeAll() verdict {
 	v := verdict{fit: Hosts(n.cfg.Host)}
 	if n.judgeCopy(l.peers[n.cfg.Host], n.copy) {
 		v.holed = Hosts(n.cfg.Host)
+	}
+	if n.diskWait() > t.Lately {
+		l.diskStalled = n.awake
 	}
 	stalling := n.stalling()
 	for h := range n.others().All() {
@@ -58,9 +61,13 @@ func (n *Node) judgeAll() verdict {
 // lag is the age of the oldest entry that a site has not synced.
 func (n *Node) lag(h Host) time.Duration { return n.lead.timeline.age(n.lead.reached(h), n.awake) }
 
+// ownLag is the part of a site's lag since the leader's disk last stalled. Disks
+// that share a machine stall together, so only the lag bound itself counts the rest.
+func (n *Node) ownLag(h Host) time.Duration { return min(n.lag(h), n.awake-n.lead.diskStalled) }
+
 // stalling is the slow voters, if writes cannot be released without them.
 func (n *Node) stalling() HostSet {
-	slow := n.members.votingSites().where(func(h Host) bool { return max(n.silence(h), n.lag(h)) > n.cfg.Timing.Stall })
+	slow := n.members.votingSites().where(func(h Host) bool { return max(n.silence(h), n.ownLag(h)) > n.cfg.Timing.Stall })
 	for half := range n.members.halves {
 		if !mostOf(half.Sites, ^slow) {
 			return slow
@@ -91,7 +98,7 @@ func (n *Node) judgeSite(h Host, stalling bool) string {
 		return seconds(lag) + " behind, and holding up writes"
 	case lag > t.LagBound:
 		return seconds(lag) + " behind"
-	case lag > t.LagBound/3 && !p.pace.drains(bytes, l.timeline.total(), n.awake, t.LagBound):
+	case n.ownLag(h) > t.LagBound/3 && !p.pace.drains(bytes, l.timeline.total(), n.awake, t.LagBound):
 		// If another site died now, writes would wait for all of this backlog.
 		return seconds(lag) + " behind, and too slow to catch up within " + seconds(t.LagBound)
 	}
@@ -100,9 +107,12 @@ func (n *Node) judgeSite(h Host, stalling bool) string {
 
 // judgeCopy reports whether a site's stores are missing, or past the lag bound.
 func (n *Node) judgeCopy(p *peer, c Copy) (holed bool) {
-	behind := c.Applied < n.released.Index && n.lead.timeline.age(c.Applied, n.awake) > n.cfg.Timing.LagBound
-	if holed = !c.Whole || behind; !holed {
-		p.whole = n.awake
+	var behind time.Duration
+	if c.Applied < n.released.Index {
+		behind = n.lead.timeline.age(c.Applied, n.awake)
+	}
+	if holed = !c.Whole || behind > n.cfg.Timing.LagBound; !holed {
+		p.whole = max(p.whole, n.awake-behind) // so the grace of stalled stores runs from the stall
 	}
 	return holed
 }

@@ -21,6 +21,7 @@ type leadership struct {
 	marker        Index            // the highest that the panel was asked to record
 	panelAcked    map[uint64]Index // what Raft was told that each panel acknowledged
 	timeline      timeline
+	diskStalled   time.Duration // when its own disk was last seen stalled
 
 	verdict  verdict
 	judged   Index // the membership that the verdict is about
