@@ -50,3 +50,8 @@ In a profile under overload, the executor's goroutine took 60% of the log proces
 which keys a batch lacks, 17% to adding effects to the overlay, and 14% to running commands. A batch's keys are
 looked up three times before it runs: on arrival, after the stores' answer, and when its turn comes. That, and the
 overlay's string keys, are the first things to tune.
+
+At a light load the cost is per message instead. At 10,000 writes and 10,000 reads a second the leader made about
+2,000 entries a second, and the whole demo took 12 cores: 1.8 for the leader, most of it system calls and scheduling.
+Batches grow by themselves only once a core is short. Not tried: a cap on small unreleased entries, which needs no
+timer but may send them in clumps a round trip apart.

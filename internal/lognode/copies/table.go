@@ -13,9 +13,10 @@ import (
 )
 
 // A store is taken for dead after this much silence. The own site's stores
-// answer every Apply, so their silence means something much sooner.
+// answer every Apply, so their silence means something much sooner: soon enough
+// for a gateway's first retry of a read to find another copy.
 const (
-	localSilence  = 300 * time.Millisecond
+	localSilence  = 200 * time.Millisecond
 	remoteSilence = time.Second
 )
 

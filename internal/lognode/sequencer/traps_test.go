@@ -190,11 +190,12 @@ func TestExpiredHoldIsReleasedWithinASecond(t *testing.T) {
 	s.pass(2*time.Second - 2*TickEvery)
 	s.want(s.do("BALANCE alice").Items[0].Items[0], 70)
 
-	for len(s.questions) == 0 {
+	expiry := s.now + 2*TickEvery
+	for len(s.questions) == 0 && s.now < expiry+time.Second {
 		s.tick()
 	}
-	s.questions = nil // the first question after it expires is lost
-	s.pass(time.Second - nominateEvery - 2*TickEvery)
+	s.questions = nil // the next question is lost
+	s.pass(expiry + time.Second - nominateEvery - 2*TickEvery - s.now)
 	s.want(s.do("BALANCE alice").Items[0].Items[0], 100)
 }
 
