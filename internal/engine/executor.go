@@ -38,48 +38,33 @@ func (x *Executor) Lookup(key []byte) ([]byte, bool) { return x.view(key) }
 // Size bounds the encoding of the unfinished entry's effects. It is zero if there are none.
 func (x *Executor) Size() int { return x.changes.size }
 
-// Run runs one command outside any stream, such as a Sweep.
-// Missing, with x as its View, must have listed nothing for it just before.
-func (x *Executor) Run(c Command) Reply { return x.run(c, maxBatchBytes) }
-
 // Finish closes the entry, which may be empty, and begins the next. The effects are the caller's to keep.
 func (x *Executor) Finish() Entry {
 	x.stamp()
 	return Entry{Time: x.now, Writes: x.writes, Effects: x.changes.take()}
 }
 
-// A short command can write much: EXPIRE rewrites a whole value. These limits
-// keep the entry of one batch well inside a frame.
-const (
-	maxWriteBytes = MaxBytes + 4<<20 // of one command: its values, and their records' headers
-	maxBatchBytes = MaxBytes + maxWriteBytes
-)
+// maxWriteBytes bounds one command's values and their records' headers. A short
+// command can write much: EXPIRE rewrites a whole value.
+const maxWriteBytes = MaxBytes + 4<<20
 
-var (
-	// ReplyTooLarge answers a command whose reply would pass MaxBytes.
-	ReplyTooLarge  = Error(fmt.Sprintf("ERR a command or MULTI may read and write up to %d bytes: split it", MaxBytes))
-	replyBatchFull = Error("UNAVAILABLE overload: too many large values at once; send it again")
-)
+// ReplyTooLarge answers a command whose reply would pass MaxBytes.
+var ReplyTooLarge = Error(fmt.Sprintf("ERR a command or MULTI may read and write up to %d bytes: split it", MaxBytes))
 
-// run runs c whole or not at all. Its effects and reply must fit in room bytes.
-func (x *Executor) run(c Command, room int) Reply {
+// Run runs one command, such as a Sweep, whole or not at all.
+// Missing, with x as its View, must have listed nothing for it just before.
+func (x *Executor) Run(c Command) Reply {
 	x.stamp()
 	defer x.changes.commit()
 	before := x.changes.save()
 	reply := x.execute(c)
-	replied, written := reply.Size(), x.changes.size-before.size
-	switch {
-	case replied > MaxBytes || written > maxWriteBytes:
-		reply = ReplyTooLarge
-	case replied+written > room:
-		reply = replyBatchFull
-	default:
-		if !c.ReadOnly() && opcode(c.body[0]) != opSweep {
-			x.writes++
-		}
-		return reply
+	if reply.Size() > MaxBytes || x.changes.size-before.size > maxWriteBytes {
+		x.changes.rollBack(before)
+		return ReplyTooLarge
 	}
-	x.changes.rollBack(before)
+	if !c.ReadOnly() && opcode(c.body[0]) != opSweep {
+		x.writes++
+	}
 	return reply
 }
 

@@ -124,19 +124,27 @@ func TestWhatReadsOrWritesTooMuchHasNoEffect(t *testing.T) {
 	}
 }
 
-func TestABatchOfLargeRepliesStaysInsideAFrame(t *testing.T) {
+func TestABatchOfLargeRepliesStopsEarlyAndNothingOvertakesIt(t *testing.T) {
 	w := newWorld(t)
 	w.expect("SET big "+strings.Repeat("v", MaxValueBytes), "OK")
-	cmds := append(slices.Repeat([]Command{mustParse(t, "GET big")}, 300), mustParse(t, "GETDEL big"))
-	replies, _ := w.runBatch(Batch{Stream: w.x.Register(), Number: 1, Commands: cmds})
-	if size := Array(replies...).Size(); size > maxBatchBytes+MaxValueBytes || w.x.Size() > maxBatchBytes+MaxValueBytes {
+	stream, remove := w.x.Register(), []Command{mustParse(t, "GETDEL big")}
+	cmds := append(slices.Repeat([]Command{mustParse(t, "GET big")}, 300), remove...)
+	replies, _ := w.runBatch(Batch{Stream: stream, Number: 1, Commands: cmds})
+	if size := Array(replies...).Size(); size > maxBatchBytes+MaxValueBytes || w.x.Size() > maxBatchBytes+2*MaxValueBytes {
 		t.Errorf("%d bytes of replies, %d of effects", size, w.x.Size())
 	}
-	if first, last := replies[0], show(replies[300]); first.Kind != KindBulk || last != show(replyBatchFull) {
-		t.Errorf("the first reply is of kind %d, and the last is %.80s", first.Kind, last)
+	if len(replies) == 0 || replies[len(replies)-1].Kind != KindBulk {
+		t.Errorf("%d replies, of which the last is no value", len(replies))
+	}
+	w.runBatch(Batch{Stream: stream, Number: 2, Confirmed: 1}) // emptied after the gateway knew
+	if replies, outcome := w.runBatch(Batch{Stream: stream, Number: 3, Commands: remove}); len(replies) > 0 || outcome != Ran {
+		t.Errorf("a batch sent before the gateway knew got %d replies and outcome %d", len(replies), outcome)
 	}
 	if got := show(w.execute(mustParse(t, "EXISTS big"))); got != "1" {
-		t.Error("a command that was answered UNAVAILABLE took effect")
+		t.Error("a command without a reply took effect")
+	}
+	if replies, _ := w.runBatch(Batch{Stream: stream, Number: 4, Confirmed: 3, Commands: remove}); len(replies) != 1 {
+		t.Errorf("the stream does not go on: %d replies", len(replies))
 	}
 }
 

@@ -19,9 +19,10 @@ func MissingForBatch(b Batch, view View) [][]byte {
 	s := shortfall{view: view}
 	key := streamKey(b.Stream)
 	record, fetched := s.need(key)
-	switch outcome := decodeStream(key, record).judge(b.Number); {
+	stream := decodeStream(key, record)
+	switch outcome := stream.judge(b.Number); {
 	case !fetched || outcome == Ran || outcome == Early:
-		s.commands(b.Commands)
+		s.commands(stream.due(b))
 	case outcome == Replayed:
 		s.need(repliesKey(b.Stream, b.Number))
 	}

@@ -42,7 +42,8 @@ const (
 type stream struct {
 	last      uint64
 	confirmed uint64
-	forgetAt  Time // zero if there is no record
+	forgetAt  Time   // zero if there is no record
+	stopped   uint64 // the last batch that passed maxBatchBytes, or zero
 }
 
 func streamKey(id StreamID) []byte {
@@ -62,6 +63,9 @@ func decodeStream(key, record []byte) stream {
 	}
 	r := codec.NewReader(record)
 	s := stream{last: r.Uint(), confirmed: r.Uint(), forgetAt: Time(r.Int())}
+	if r.Len() > 0 {
+		s.stopped = r.Uint()
+	}
 	mustBeWhole(r, key, record)
 	return s
 }
@@ -72,9 +76,12 @@ func (m *machine) putStream(key []byte, s stream) {
 	if s.forgetAt < m.now.add(StreamLife) {
 		s.forgetAt = m.now.add(StreamLife + StreamLife/4)
 	}
-	var space [3 * binary.MaxVarintLen64]byte
+	var space [4 * binary.MaxVarintLen64]byte
 	b := codec.AppendUint(codec.AppendUint(space[:0], s.last), s.confirmed)
-	m.write(key, codec.AppendInt(b, s.forgetAt), nil, s.forgetAt)
+	if b = codec.AppendInt(b, s.forgetAt); s.stopped != 0 {
+		b = codec.AppendUint(b, s.stopped)
+	}
+	m.write(key, b, nil, s.forgetAt)
 }
 
 // judge is the outcome that a batch with this number would have.
@@ -100,8 +107,22 @@ func (x *Executor) Register() StreamID {
 	return id
 }
 
-// RunBatch runs b if it is the next of its stream. There are replies, one for
-// each command, if the outcome is Ran or Replayed.
+// maxBatchBytes of replies and effects stop a batch. Both are logged, and only
+// here is their size known: a few kilobytes of GETs can ask for gigabytes.
+const maxBatchBytes = 4 << 20
+
+// due is the commands of b that may run. Once a batch has stopped early, those
+// sent before the gateway knew of it run none, or they would overtake the rest of it.
+func (s stream) due(b Batch) []Command {
+	if b.Confirmed < s.stopped {
+		return nil
+	}
+	return b.Commands
+}
+
+// RunBatch runs b if it is the next of its stream. There are replies if the
+// outcome is Ran or Replayed. Commands past the last reply have not run, and
+// the gateway may put them in a later batch.
 // MissingForBatch, with x as its View, must have listed nothing just before.
 func (x *Executor) RunBatch(b Batch) ([]Reply, Outcome) {
 	key := streamKey(b.Stream)
@@ -111,7 +132,11 @@ func (x *Executor) RunBatch(b Batch) ([]Reply, Outcome) {
 	} else if outcome != Ran {
 		return nil, outcome
 	}
-	replies := x.runAll(b.Commands)
+	commands := s.due(b)
+	replies := x.runSome(commands)
+	if len(replies) < len(commands) {
+		s.stopped = b.Number
+	}
 	x.recordReplies(repliesKey(b.Stream, b.Number), replies)
 	confirmed := max(s.confirmed, min(b.Confirmed, s.last))
 	x.dropReplies(b.Stream, s.confirmed, confirmed)
@@ -120,12 +145,11 @@ func (x *Executor) RunBatch(b Batch) ([]Reply, Outcome) {
 	return replies, Ran
 }
 
-func (x *Executor) runAll(cmds []Command) []Reply {
-	replies := make([]Reply, len(cmds))
-	limit := x.Size() + maxBatchBytes
-	for i, c := range cmds {
-		replies[i] = x.run(c, limit-x.Size())
-		limit -= replies[i].Size()
+func (x *Executor) runSome(cmds []Command) []Reply {
+	replies := make([]Reply, 0, len(cmds))
+	for limit := x.Size() + maxBatchBytes; len(replies) < len(cmds) && x.Size() < limit; {
+		reply := x.Run(cmds[len(replies)])
+		replies, limit = append(replies, reply), limit-reply.Size()
 	}
 	return replies
 }

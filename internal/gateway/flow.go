@@ -15,6 +15,8 @@ const (
 	// After this long without an answer, a connection is read on past maxQueued,
 	// so that in an outage its commands meet their deadline here and do not sit in a socket.
 	stuckAfter = 500 * time.Millisecond
+	// maxStreamShare bounds the bytes that one connection has in the stream, where all others wait behind them.
+	maxStreamShare = windowBytes / 2
 	// requestBytes is what a request costs beyond its arguments.
 	requestBytes = 400
 	// maxRefused bounds a connection's queue under overload, when it fills with refusals.
@@ -105,7 +107,7 @@ func (p *pipeline) hasRoom() bool {
 
 // mayFetch says whether there should be room for one more reply, going by the size of the last.
 func (p *pipeline) mayFetch() bool {
-	return p.out.bytes+(p.streamed+p.reading)*p.expected < p.relay.backlogLimit()
+	return p.streamed*p.expected < maxStreamShare && p.out.bytes+(p.streamed+p.reading)*p.expected < p.relay.backlogLimit()
 }
 
 func (p *pipeline) backlog() int { return p.out.bytes + p.fetched }

@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"holdout/internal/engine"
 	"holdout/internal/wire"
 )
 
@@ -36,6 +37,27 @@ func TestClientThatDoesNotReadStallsOnlyItself(t *testing.T) {
 	}
 	for range count {
 		slow.expect(value)
+	}
+}
+
+func TestLargeReadsBehindAWriteDoNotFillTheLog(t *testing.T) {
+	const limit = 1 << 20
+	w := newWorld(t, func(l *limits) { l.unsentEach = limit })
+	other := w.connect()
+	other.send("SET big " + strings.Repeat("v", 256<<10)).expect("OK")
+	w.direct(every[*wire.Batch](hold))
+	w.connect().write(frames("SET k v") + strings.Repeat(frames("GET big"), 3000))
+	w.awaitWaiting(3001)
+	other.send("INCR n")
+	w.awaitWaiting(3002)
+	w.release()
+	other.expect("1")
+	logged := 0
+	for _, m := range seen[*wire.Replies](w) {
+		logged += engine.Array(m.Replies...).Size()
+	}
+	if logged > 16<<20 {
+		t.Fatalf("another client's write waited behind %d bytes of replies", logged)
 	}
 }
 

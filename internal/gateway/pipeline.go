@@ -113,13 +113,15 @@ func (p *pipeline) sendRead(r *request) {
 	r.reading = true
 }
 
-// rewind takes back every read that is on its way, to be dispatched afresh.
+// rewind takes back every request that is on its way, to be dispatched afresh.
+// None of them may be a write that could still execute.
 func (p *pipeline) rewind() {
-	if p.writes > 0 {
-		panic(fmt.Sprintf("gateway: rewinding to request %d with %d writes unresolved", p.requests.head, p.writes))
-	}
 	for n := p.requests.head; n < p.next; n++ {
-		if r := p.requests.at(n); r.text == nil {
+		r := p.requests.at(n)
+		if p.writes > 0 || r.write && r.sent {
+			panic(fmt.Sprintf("gateway: taking back request %d (sent %v) with %d writes unresolved", n, r.sent, p.writes))
+		}
+		if r.text == nil {
 			p.dropReply(r)
 			r.done, r.reading = false, false
 		}
@@ -207,14 +209,14 @@ func (p *pipeline) giveUp(r *request, reason string) {
 
 // expire gives up on the requests whose deadline has come. Those are at the front.
 func (p *pipeline) expire() {
-	for p.requests.len() > 0 && min(p.requests.first().deadline, p.relay.stopBy) <= p.relay.now {
+	for p.requests.len() > 0 && p.relay.late(p.requests.first()) {
 		r := p.requests.first()
 		p.giveUp(r, p.whyLate(r))
 	}
 }
 
 func (p *pipeline) whyLate(r *request) string {
-	if p.next == p.requests.head && !p.mayFetch() {
+	if p.next == p.requests.head && p.out.bytes >= p.relay.backlogLimit() {
 		return "overload: this connection has not read its earlier replies"
 	}
 	return p.relay.whyLate(r)

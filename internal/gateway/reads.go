@@ -45,12 +45,6 @@ type attempt struct {
 	retryAt  time.Duration // set once it is known to have failed
 }
 
-// scan is a SCAN's request for a page of keys.
-type scan struct {
-	wire.Scan
-	page *wire.Fetched
-}
-
 func newReads(r *relay) *reads { return &reads{relay: r, firstID: rand.Uint64()} }
 
 func (s *reads) queued() int { return s.waiting.len() + s.commands }

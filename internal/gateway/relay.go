@@ -21,7 +21,10 @@ const (
 	// pause leaves at once; under load, those of one gap share a batch.
 	flushGap = 500 * time.Microsecond
 	// deadlineMargin is how early a command is given up, so that the client has the answer in time.
-	deadlineMargin = 5 * tickEvery
+	deadlineMargin = 10 * tickEvery
+	// lastCall is how much earlier still, if it is not on its way. Sent later, as
+	// when an outage ends, a write would only turn from UNAVAILABLE into UNKNOWN.
+	lastCall = 400 * time.Millisecond
 )
 
 // relay carries the commands of all connections to the cluster, and the replies
@@ -39,6 +42,7 @@ type relay struct {
 	now       time.Duration
 	stopBy    time.Duration // caps every deadline once the gateway is stopping
 	standings standings
+	roster    wire.Roster // the newest that a leader has told of
 	leader    leader
 	last      leader // the last that was known
 	stream    *stream
@@ -201,6 +205,9 @@ func (r *relay) receive(from cluster.Process, frame []byte) {
 	switch m := message.(type) {
 	case *wire.Standing:
 		r.standings.hear(from, *m, r.now)
+		if m.Leading && m.Roster.Changes >= r.roster.Changes {
+			r.roster = m.Roster
+		}
 		r.chooseLeader()
 		if from == r.leader.log {
 			r.stream.echoed(m.Echo)
@@ -254,6 +261,14 @@ func (r *relay) obstacle() string {
 }
 
 func (r *relay) stopping() bool { return r.stopBy != math.MaxInt64 }
+
+func (r *relay) late(asked *request) bool {
+	deadline := asked.deadline
+	if !asked.sent && !asked.reading {
+		deadline -= min(lastCall, r.deadline/10)
+	}
+	return min(deadline, r.stopBy) <= r.now
+}
 
 func (r *relay) whyLate(late *request) string {
 	if late.reading && r.reads.failure != "" && r.leader.known() && !r.stopping() {

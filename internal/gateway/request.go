@@ -46,6 +46,9 @@ func (t ticket) request() *request {
 	return nil
 }
 
+// bytes is the size of a live ticket's command, or of its likely reply if that is larger.
+func (t ticket) bytes() int { return max(t.request().bytes, t.pipeline.expected) }
+
 // resolve notes that the stream will not execute the ticket's command from now on.
 func (t ticket) resolve() {
 	p := t.pipeline
@@ -72,7 +75,7 @@ func nextBatch(waiting *queue[ticket]) []engine.Command {
 		if r == nil || r.scan != nil {
 			break
 		}
-		commands, size = append(commands, r.command), size+max(r.bytes, t.pipeline.expected)
+		commands, size = append(commands, r.command), size+t.bytes()
 	}
 	return commands
 }

@@ -78,6 +78,7 @@ func (s *Server) Run(ctx context.Context) error {
 	relayCtx, stopRelay := context.WithCancel(context.WithoutCancel(ctx))
 	var relay, connections sync.WaitGroup
 	s.relay.network.Serve(s.relay.receive)
+	s.relay.network.KeepOpen(cluster.RoleLog, transport.Reads, transport.Bulk)
 	relay.Go(func() { s.relay.run(relayCtx) })
 
 	defer context.AfterFunc(ctx, func() { s.listener.Close() })()

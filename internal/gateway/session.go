@@ -5,7 +5,6 @@ import (
 
 	"holdout/internal/engine"
 	"holdout/internal/resp"
-	"holdout/internal/wire"
 )
 
 // freeAssemblyBytes of each session's memory are outside the shared limit, so
@@ -106,27 +105,6 @@ func (s *session) answer(text []byte) { s.connection.stage(request{text: text, b
 func (s *session) reject(text string) {
 	s.transaction.doom()
 	s.answer(resp.AppendError(nil, text))
-}
-
-// scan fetches one page. Its cursor is a key hash: the stores keep keys in that
-// order, so a cursor means the same on every gateway, copy and number of stores.
-//
-// It waits for the page, to match the pattern outside the relay's mutex.
-func (s *session) scan(args [][]byte) {
-	if s.refuseInMulti() {
-		return
-	}
-	options, err := engine.ParseScan(args)
-	if err != nil {
-		s.reject(err.Error())
-		return
-	}
-	asked := &scan{Scan: wire.Scan{From: options.Cursor, Limit: options.Count}}
-	s.connection.stage(request{scan: asked})
-	s.connection.await(s.connection.count - 1)
-	if page := asked.page; page != nil {
-		s.reply(options.Reply(page.Next, page.Keys, page.Values, page.Time))
-	}
 }
 
 func (s *session) refuseInMulti() bool {

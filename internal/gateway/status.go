@@ -1,6 +1,9 @@
 package gateway
 
-import "holdout/internal/voting"
+import (
+	"holdout/internal/voting"
+	"holdout/internal/wire"
+)
 
 // Status is what a gateway knows of itself and of the leader.
 type Status struct {
@@ -9,6 +12,7 @@ type Status struct {
 	Reason   string      `json:"reason,omitempty"` // why not
 	Leader   string      `json:"leader"`           // the site that it hears leading, or ""
 	Term     voting.Term `json:"term"`
+	Roster   wire.Roster `json:"roster"` // as the last leader told it, even if that one is gone
 
 	Connections int    `json:"connections"`
 	Waiting     int    `json:"waiting"`      // commands read and not yet answered
@@ -38,7 +42,7 @@ func (s *Server) Status() Status {
 	reason := r.obstacle()
 	return Status{
 		Entry: s.cfg.Self.Place(), Writable: reason == "", Reason: reason,
-		Leader: r.leader.log.Place(), Term: r.leader.term,
+		Leader: r.leader.log.Place(), Term: r.leader.term, Roster: r.roster,
 		Connections: len(r.pipelines), Waiting: r.waiting,
 		HeldBytes: int64(r.held), UnsentBytes: int64(r.unsent), Counts: r.counts,
 	}

@@ -47,11 +47,18 @@ type stream struct {
 	commands int          // in sent
 	bytes    int          // in sent
 	again    uint64       // the items from here on are to be sent again
+
+	// The leader stops a batch whose replies grow too large, and then runs
+	// nothing that was sent before the news got here. No new batch leaves until
+	// all those are back, so that their commands keep their order.
+	stopped  bool
+	returned []ticket // of commands that did not run
 }
 
 type batch struct {
 	frame    []byte
 	tickets  []ticket
+	bytes    int           // of its commands, or their likely replies
 	deadline time.Duration // the last of its commands'
 	sentAt   time.Duration
 	repeated bool
@@ -61,7 +68,7 @@ type batch struct {
 
 func newStream(r *relay) *stream { return &stream{relay: r, nonce: rand.Uint64()} }
 
-func (s *stream) queued() int { return s.waiting.len() + s.commands }
+func (s *stream) queued() int { return s.waiting.len() + len(s.returned) + s.commands }
 
 // flush sends what can be sent, and reports whether there was anything.
 func (s *stream) flush() (busy bool) {
@@ -80,7 +87,7 @@ func (s *stream) flush() (busy bool) {
 // mayStartBatch holds writes back unless they could be acknowledged: one that
 // never left can be answered UNAVAILABLE, and one that did only UNKNOWN.
 func (s *stream) mayStartBatch() bool {
-	return s.open && s.relay.leader.takesWrites() && s.again == s.sent.tail &&
+	return s.open && s.relay.leader.takesWrites() && s.again == s.sent.tail && !s.stopped &&
 		s.sent.len() < windowBatches && s.commands < windowCommands && s.bytes < windowBytes
 }
 
@@ -103,9 +110,10 @@ func (s *stream) send(commands []engine.Command) bool {
 	for _, t := range b.tickets {
 		r := t.request()
 		r.sent, b.deadline = true, max(b.deadline, r.deadline)
+		b.bytes += t.bytes()
 	}
 	s.sent.push(b)
-	s.again, s.commands, s.bytes = s.sent.tail, s.commands+len(commands), s.bytes+len(b.frame)
+	s.again, s.commands, s.bytes = s.sent.tail, s.commands+len(commands), s.bytes+b.bytes
 	s.relay.counts.Batches++
 	if s.sent.len() == 1 {
 		s.startWaiting()
@@ -198,9 +206,8 @@ func (s *stream) tick() {
 func (s *stream) emptyExpired() {
 	for n := s.sent.head; n < s.sent.tail && s.sent.at(n).deadline <= s.relay.now; n++ {
 		if b := s.sent.at(n); !b.emptied {
-			s.bytes -= len(b.frame)
-			b.frame, b.emptied = s.encode(n+1, nil), true
-			s.bytes += len(b.frame)
+			s.bytes -= b.bytes
+			b.frame, b.bytes, b.emptied = s.encode(n+1, nil), 0, true
 		}
 	}
 }
@@ -230,9 +237,26 @@ func (s *stream) replied(m *wire.Replies) {
 			s.trip.observe(s.relay.now - b.sentAt)
 		}
 		s.heard, s.losses = s.relay.now, 0
-		s.gauge.answered += len(b.tickets)
-		s.retire(b.answer.Replies)
+		s.gauge.answered += len(b.answer.Replies)
+		s.deliver(b)
+		s.retire()
 		s.startWaiting()
+	}
+}
+
+func (s *stream) deliver(b *batch) {
+	for i, t := range b.tickets {
+		r := t.request()
+		if i >= len(b.answer.Replies) {
+			s.stopped, s.returned = true, append(s.returned, t)
+			if r != nil {
+				r.sent = false
+			}
+			continue
+		}
+		if t.resolve(); r != nil {
+			t.pipeline.complete(r, b.answer.Replies[i])
+		}
 	}
 }
 
@@ -240,8 +264,11 @@ func (s *stream) replied(m *wire.Replies) {
 // from now on, but may have before, and the record of that is gone.
 func (s *stream) forgotten() {
 	s.relay.logger.Warn("the cluster has forgotten this gateway's stream; starting another", "unanswered", s.commands)
+	abandon(s.returned)
+	s.returned = nil
 	for s.sent.len() > 0 {
-		s.retire(nil)
+		abandon(s.sent.first().tickets)
+		s.retire()
 	}
 	s.again, s.sent, s.open, s.nonce = 0, queue[batch]{}, false, rand.Uint64()
 	if s.relay.leader.known() {
@@ -249,18 +276,35 @@ func (s *stream) forgotten() {
 	}
 }
 
-// retire resolves the oldest batch, with replies if it has one for each command.
-func (s *stream) retire(replies []engine.Reply) {
-	b := s.sent.first()
-	for i, t := range b.tickets {
+func abandon(tickets []ticket) {
+	for _, t := range tickets {
 		t.resolve()
-		if r := t.request(); r != nil && len(replies) == len(b.tickets) {
-			t.pipeline.complete(r, replies[i])
-		} else if r != nil {
-			t.pipeline.giveUp(r, "the cluster no longer has the reply")
+		if r := t.request(); r != nil {
+			t.pipeline.giveUp(r, "the cluster has forgotten this gateway's stream")
 		}
 	}
-	s.commands, s.bytes = s.commands-len(b.tickets), s.bytes-len(b.frame)
+}
+
+// retire drops the oldest batch, whose tickets have been dealt with.
+func (s *stream) retire() {
+	b := s.sent.first()
+	s.commands, s.bytes = s.commands-len(b.tickets), s.bytes-b.bytes
 	s.sent.pop()
 	s.again = max(s.again, s.sent.head)
+	if s.stopped && s.sent.len() == 0 {
+		s.giveBack()
+	}
+}
+
+// giveBack has the connections dispatch all unexecuted commands afresh, now that
+// they know how large their replies are. Left in the queue, one client's
+// gigabytes of GETs would stand before everybody else's writes.
+func (s *stream) giveBack() {
+	for _, t := range append(s.returned, s.waiting.take(s.waiting.len())...) {
+		if p := t.pipeline; t.epoch == p.epoch {
+			p.writes = 0 // nothing is under way, so none of them can execute
+			p.rewind()
+		}
+	}
+	s.stopped, s.returned = false, nil
 }

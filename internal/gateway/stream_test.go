@@ -83,6 +83,29 @@ func TestLossAndChangesOfLeaderKeepOrder(t *testing.T) {
 	clients.Wait()
 }
 
+func TestLargeRepliesComeInSmallStepsAndInOrder(t *testing.T) {
+	w, value := newWorld(t), strings.Repeat("v", 256<<10)
+	w.connect().send("SET big " + value).expect("OK")
+	w.direct(every[*wire.Batch](hold))
+	c, other := w.connect(), w.connect()
+	c.write(strings.Repeat(frames("INCR n", "GET big"), 40) + strings.Repeat(frames("INCR n"), 2*maxBatchCommands))
+	w.await("all to be sent", func() bool { return commandsIn(seen[*wire.Batch](w)) > 80+2*maxBatchCommands })
+	w.release()
+	c.send("GET n")
+	other.send("INCR m", "INCR m").expect("1", "2")
+	for n := 1; n <= 40+2*maxBatchCommands; n++ {
+		if c.expect(strconv.Itoa(n)); n <= 40 {
+			c.expect(value)
+		}
+	}
+	c.expect(strconv.Itoa(40 + 2*maxBatchCommands))
+	for _, m := range seen[*wire.Replies](w) {
+		if size := engine.Array(m.Replies...).Size(); size > 5<<20 {
+			t.Fatalf("one batch logged %d bytes of replies", size)
+		}
+	}
+}
+
 func TestLostBatchIsSentAgain(t *testing.T) {
 	for name, script := range map[string]func(parcel) fate{"batch": every[*wire.Batch](hold), "replies": every[*wire.Replies](hold)} {
 		t.Run(name, func(t *testing.T) {
@@ -135,6 +158,18 @@ func TestWriteWithoutLeaderIsRefusedWithCertainty(t *testing.T) {
 			c.send("INCR n").expect("1")
 		})
 	}
+}
+
+func TestWriteIsNotSentWithNoTimeLeftForAnAnswer(t *testing.T) {
+	w := newWorld(t)
+	w.do(func() { w.refusal = "not yet" })
+	w.await("the refusal", func() bool { return strings.Contains(w.server.Status().Reason, "not yet") })
+	c := w.connect().send("INCR n")
+	w.awaitWaiting(1)
+	w.server.relay.age(w.server.relay.deadline - lastCall)
+	w.server.relay.tick()
+	w.do(func() { w.refusal = "" })
+	c.send("INCR n").expect("-UNAVAILABLE...", "1")
 }
 
 // age brings deadlines forward. A jump of the clock would also silence the logs.

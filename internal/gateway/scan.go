@@ -1,0 +1,43 @@
+package gateway
+
+import (
+	"holdout/internal/engine"
+	"holdout/internal/wire"
+)
+
+// scan is a SCAN's request for a page of keys.
+type scan struct {
+	wire.Scan
+	page *wire.Fetched // nil if the request was answered with an error
+}
+
+// scan answers SCAN. Its cursor is a key hash: the stores keep keys in that
+// order, so a cursor means the same on every gateway, copy and number of stores.
+//
+// It waits for its pages here, to match the pattern outside the relay's mutex.
+// A page ends with its store. While it has found nothing it goes on to the next,
+// so that a person who types SCAN 0 is not led to think that there are no keys.
+func (s *session) scan(args [][]byte) {
+	if s.refuseInMulti() {
+		return
+	}
+	options, err := engine.ParseScan(args)
+	if err != nil {
+		s.reject(err.Error())
+		return
+	}
+	page := s.fetchPage(options.Cursor, options.Count)
+	for page != nil && len(page.Keys) == 0 && page.Next != 0 {
+		page = s.fetchPage(page.Next, options.Count)
+	}
+	if page != nil {
+		s.reply(options.Reply(page.Next, page.Keys, page.Values, page.Time))
+	}
+}
+
+func (s *session) fetchPage(from uint64, limit int) *wire.Fetched {
+	asked, number := &scan{Scan: wire.Scan{From: from, Limit: limit}}, s.connection.count
+	s.connection.stage(request{scan: asked})
+	s.connection.await(number)
+	return asked.page
+}
