@@ -1,0 +1,113 @@
+package admin
+
+import (
+	"net"
+	"slices"
+	"strings"
+	"testing"
+
+	"holdout/internal/cluster"
+	"holdout/internal/gateway"
+	"holdout/internal/lab/ports"
+	"holdout/internal/lognode"
+	"holdout/internal/voting"
+	"holdout/internal/wire"
+)
+
+// scene is a cluster of sites a, b and c and entry point x, whose processes say
+// what the test tells them to. The rest are down.
+type scene struct {
+	t *testing.T
+	*cluster.Cluster
+}
+
+func newScene(t *testing.T) scene {
+	return scene{t, cluster.Loopback([]string{"a", "b", "c"}, []string{"x"}, 1, ports.Reserve(t))}
+}
+
+func (s scene) says(p cluster.Process, status any) {
+	stop, err := Serve(s.Cluster, p, func() any { return status })
+	if err != nil {
+		s.t.Fatal(err)
+	}
+	s.t.Cleanup(stop)
+}
+
+func (s scene) logSays(log lognode.Status) { s.says(cluster.LogAt(log.Site), log) }
+
+func (s scene) expect(headline, leader string, voters []string, states ...SiteState) Status {
+	s.t.Helper()
+	status := Collect(s.t.Context(), s.Cluster)
+	got := []SiteState{status.Sites["a"].State, status.Sites["b"].State, status.Sites["c"].State}
+	if !strings.HasPrefix(status.String(), headline) || status.Leader != leader || !slices.Equal(status.Voters, voters) || !slices.Equal(got, states) {
+		s.t.Errorf("want %q, leader %q, voters %v, states %v; got:\n%v", headline, leader, voters, states, status)
+	}
+	return status
+}
+
+var (
+	everybody = []string{"a", "b", "c"}
+	// deposed is a leader that has been cut off, and knows of nothing since.
+	deposed = lognode.Status{Site: "a", Voters: everybody, Refusal: "its lease ran out", Voting: voting.Status{Term: 2, Leading: true}}
+	// lastSite has dropped the others, and hears c again.
+	lastSite = lognode.Status{
+		Site: "b", Voters: []string{"b"}, Writable: true, Writes: 100,
+		Voting: voting.Status{Term: 3, Leading: true, Changes: 2},
+		Sites:  map[string]lognode.SiteStatus{"a": {LagWrites: 70}, "c": {InTouch: true, LagWrites: 60}},
+	}
+)
+
+func TestTheLeaderUnderItsLeaseIsBelieved(t *testing.T) {
+	s := newScene(t)
+	s.logSays(deposed)
+	s.logSays(lastSite)
+	s.logSays(lognode.Status{
+		Site: "c", Voters: everybody, Voting: voting.Status{Term: 9},
+		Sites: map[string]lognode.SiteStatus{"c": {Whole: true, Writes: 95}},
+	})
+	s.says("x/gateway", gateway.Status{Writable: true, Leader: "b"})
+	status := s.expect("writable; b leads; 1 of 3 sites voting; losing b stops writes", "b", []string{"b"}, Down, Voting, CatchingUp)
+	if a, c := status.Sites["a"].LagWrites, status.Sites["c"].LagWrites; a != 70 || c != 5 {
+		t.Errorf("a lags %d and c %d; want the leader's 70, and 5 by c's own word", a, c)
+	}
+}
+
+func TestALeaderWithoutAGatewayIsNotWritable(t *testing.T) {
+	s := newScene(t)
+	s.logSays(lastSite)
+	s.expect("NOT WRITABLE: no gateway answers", "b", []string{"b"}, Down, Voting, Down)
+	s.says("x/gateway", gateway.Status{Writable: true, Leader: "a"})
+	s.expect("NOT WRITABLE: no gateway is in touch with the leader, b", "b", []string{"b"}, Down, Voting, Down)
+}
+
+func TestARefusalIsPassedOn(t *testing.T) {
+	s := newScene(t)
+	s.logSays(deposed)
+	s.says("x/gateway", gateway.Status{Writable: true, Leader: "a"})
+	s.expect("NOT WRITABLE: a leads, but refuses writes: its lease ran out", "a", everybody, Voting, Down, Down)
+	s.logSays(lognode.Status{Site: "b", Voters: everybody, Refusal: "an election is under way", Voting: voting.Status{Term: 3}})
+	s.expect("NOT WRITABLE: an election is under way", "", everybody, Voting, Voting, Down)
+}
+
+func TestGatewaysRecallASetThatNoLogKnows(t *testing.T) {
+	s := newScene(t)
+	s.logSays(deposed)
+	s.says("x/gateway", gateway.Status{Roster: wire.Roster{Voters: voting.Hosts(s.HostOf("b")), Changes: 2}})
+	status := s.expect("NOT WRITABLE: no site that answers is known to be current", "", []string{"b"}, CatchingUp, Down, Down)
+	if status.VotingSetChanges != 2 {
+		t.Errorf("%d changes, want 2", status.VotingSetChanges)
+	}
+}
+
+func TestPausedProcessesAndStrangersAreDown(t *testing.T) {
+	s := newScene(t)
+	neverAccepts, err := net.Listen("tcp", s.Endpoint("a/log").Admin)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer neverAccepts.Close()
+	other := *s.Cluster
+	other.ID = "another cluster on the same ports"
+	scene{t, &other}.logSays(lastSite)
+	s.expect("NOT WRITABLE: no site answers", "", nil, Down, Down, Down)
+}
