@@ -15,6 +15,7 @@ type leadership struct {
 	term    Term
 	first   Index // the empty entry that opened the term
 	elected Time
+	leased  time.Duration      // when it last had a quorum's word within a lease
 	peers   [MaxHost + 1]*peer // every host, this one too
 
 	nextHeartbeat Time
@@ -55,7 +56,7 @@ type peer struct {
 }
 
 func (n *Node) startLeading() {
-	l := &leadership{term: n.term, first: n.last.Index, changeAt: n.last.Index, elected: n.now, panelAcked: map[uint64]Index{}}
+	l := &leadership{term: n.term, first: n.last.Index, changeAt: n.last.Index, elected: n.now, leased: n.awake, panelAcked: map[uint64]Index{}}
 	for h := range Host(MaxHost + 1) {
 		l.peers[h] = &peer{health: newHealth(n.awake)}
 	}
@@ -97,6 +98,13 @@ func (n *Node) tickLeader() {
 	if n.now-l.elected > t.Promise && !n.confirmedAfter(n.now-t.Promise) {
 		// If its heartbeats still arrive, they only keep others from voting.
 		n.resign(n.whyNoQuorum(n.answeredAfter(n.now - t.Promise)))
+		return
+	}
+	if n.confirmedAfter(n.now - t.Lease()) {
+		l.leased = n.awake
+	} else if without := n.awake - l.leased; without > t.Promise {
+		// Round trips longer than a lease, but shorter than a promise.
+		n.resign("answers have come too late to give it a lease for " + seconds(without))
 		return
 	}
 	if n.now >= l.nextHeartbeat {
