@@ -24,9 +24,9 @@ type chronicle struct {
 	leaderChanges int
 	lastLeader    voting.Host
 
-	// When each site last wrote down a seating in which it was the only site,
-	// and one in which it was also the only witness.
-	lastAlone, lastUnwatched [hostSlots]time.Duration
+	// When each site last wrote down a seating in which it was the only site
+	// and the only witness.
+	lastUnwatched [hostSlots]time.Duration
 }
 
 func (c *chronicle) noteLeader(h voting.Host) {
@@ -40,9 +40,6 @@ func (j *judge) noteWrite(s *site, write voting.Write) {
 	if i := slices.IndexFunc(write.Entries, changesSeating); i >= 0 && j.proposed.Before(positionOf(write.Entries[i])) {
 		j.proposed = positionOf(write.Entries[i])
 		j.steps++
-	}
-	if s.seating.leavesAlone(s.id) {
-		j.lastAlone[s.id] = j.w.now
 	}
 	if s.seating.leavesUnwatched(s.id) {
 		j.lastUnwatched[s.id] = j.w.now

@@ -44,7 +44,6 @@ func (s *schedule) rollBack(h *host) {
 		seatingOf(old.state.Members).leavesUnwatched(h.id) {
 		return
 	}
-	s.bereft = s.bereft || s.judge.lastAlone[h.id] >= old.taken
 	s.noteLoss(h)
 	s.tracef("%v is rolled back to %.3f", h, old.taken.Seconds())
 	h.replaceDisk(old.image)
@@ -81,18 +80,33 @@ func (w *world) indispensable(h voting.Host) bool {
 	return slices.ContainsFunc(w.seatingsInPlay(), func(st seating) bool { return !st.quorumIn(others) })
 }
 
-// mayBeStranded reports whether a lost disk excuses a healed cluster from
-// resuming. Either it had the only copy of some writes; or it is still seated
-// and gone for good, and it and one suspect could have decided something alone.
-func (s *schedule) mayBeStranded() bool {
-	return s.bereft || slices.ContainsFunc(s.seatingsInPlay(), func(st seating) bool {
-		gone := where(st.hosts(), func(h voting.Host) bool { return !st.seats(h, s.hosts[h].self()) })
-		if gone == 0 {
-			return false
-		}
-		return !st.quorumIn(allHosts&^gone) || 0 != where(st.hosts(), func(h voting.Host) bool {
-			both := gone | voting.Hosts(h)
-			return s.hosts[h].suspect() && (st.old.quorumIn(both) || st.new.quorumIn(both))
-		})
+// mayBeStranded reports whether a lost disk, or a host that is still away,
+// excuses a healed cluster from resuming.
+func (w *world) mayBeStranded(away voting.HostSet) bool {
+	return slices.ContainsFunc(w.seatingsInPlay(), func(st seating) bool {
+		gone := away | where(st.hosts(), func(h voting.Host) bool { return !st.seats(h, w.hosts[h].self()) })
+		return w.lostOnlyCopy(st, gone) || w.lostOnlyLink(st, gone&st.hosts())
 	})
+}
+
+// lostOnlyCopy reports whether a witness has recorded an entry that was on a
+// lost disk and is on no voter's. Only a site that was on its own, or one of
+// two and about to be, can have got so far ahead.
+func (w *world) lostOnlyCopy(st seating, gone voting.HostSet) bool {
+	voters := (st.old.sites | st.new.sites) &^ gone
+	return min(st.old.sites.Len(), st.new.sites.Len()) <= 2 && 0 != where(allWitnesses, func(witness voting.Host) bool {
+		marker := w.hosts[witness].disk.witness.Marker
+		had := where(allSites, func(h voting.Host) bool { return w.hosts[h].hasSynced(marker) })
+		behind := where(voters, func(h voting.Host) bool { return w.hosts[h].disk.Last().Before(marker) })
+		return had != 0 && behind == voters
+	})
+}
+
+// lostOnlyLink reports whether a seated disk is gone, and with one
+// suspect, or alone, could have decided something that the others never heard of.
+func (w *world) lostOnlyLink(st seating, gone voting.HostSet) bool {
+	return gone != 0 && (!st.quorumIn(allHosts&^gone) || 0 != where(st.hosts(), func(h voting.Host) bool {
+		both := gone | voting.Hosts(h)
+		return w.hosts[h].suspect() && (st.old.quorumIn(both) || st.new.quorumIn(both))
+	}))
 }

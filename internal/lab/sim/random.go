@@ -32,10 +32,9 @@ type schedule struct {
 	outcome Outcome
 	backups [hostSlots][]backup
 	// damaged is the host that last lost its disk, and lostID what that disk was called.
-	damaged voting.Host
-	lostID  voting.ID
-	// bereft is set once a last site has lost writes that no other site may have.
-	bereft    bool
+	damaged   voting.Host
+	lostID    voting.ID
+	failed    voting.HostSet // one by one, and not yet repaired
 	steppedAt time.Duration
 	maxStep   time.Duration
 }
@@ -55,6 +54,7 @@ func RunSeed(seed uint64, options Options) (Outcome, error) {
 			s.failOneByOne()
 		} else {
 			s.looseChaos()
+			s.demandProgressWithout(s.hosts[s.victim()])
 		}
 		s.demandRecovery()
 	})
@@ -121,11 +121,27 @@ func (w *world) demand(limit time.Duration, complaint string, done func() bool) 
 // regrowthLimit allows for the longest probation that flapping can earn.
 const regrowthLimit = 5 * time.Minute
 
+// demandProgressWithout heals all but one host, which keeps whatever is wrong
+// with it and its links. It must not be able to hold the others up.
+func (s *schedule) demandProgressWithout(outcast *host) {
+	s.tracef("everything heals but %v", outcast)
+	s.heals++
+	s.net.weather, s.clients.idle = weather{}, false
+	s.dropFilters()
+	rest := allHosts &^ outcast.set()
+	s.net.heal(rest, rest)
+	s.each(rest, (*host).mend)
+	healed := s.now
+	if !s.await(maxGap+maxStraggle, func() bool { return s.clients.newestCall > healed }) && !s.mayBeStranded(outcast.set()) {
+		s.fail(progress, "writes do not resume, though everything but %v has healed", outcast)
+	}
+}
+
 func (s *schedule) demandRecovery() {
 	s.healEverything()
 	healed := s.now
 	if !s.await(maxGap+maxStraggle, func() bool { return s.clients.newestCall > healed }) {
-		if s.outcome.Stranded = s.mayBeStranded(); s.outcome.Stranded {
+		if s.outcome.Stranded = s.mayBeStranded(0); s.outcome.Stranded {
 			s.tracef("writes are refused, as they must be without %s's lost disk", placeNames[s.damaged])
 			return
 		}

@@ -59,11 +59,6 @@ func (h half) quorumIn(set voting.HostSet) bool {
 
 func most(of, set voting.HostSet) bool { return (of & set).Len() > (of &^ set).Len() }
 
-// leavesAlone reports whether h is the last site in either half.
-func (st seating) leavesAlone(h voting.Host) bool {
-	return st.old.sites == voting.Hosts(h) || st.new.sites == voting.Hosts(h)
-}
-
 // leavesUnwatched reports whether h is the last site, with only its built-in witness.
 func (st seating) leavesUnwatched(h voting.Host) bool {
 	alone := half{voting.Hosts(h), voting.Hosts(h)}

@@ -21,7 +21,10 @@ type failure struct {
 	do   func(s *schedule, victim *host)
 }
 
+var reboot = failure{"restart", func(_ *schedule, h *host) { h.restart() }}
+
 var failures = []failure{
+	reboot,
 	{"death", func(_ *schedule, h *host) { h.kill() }},
 	{"death", (*schedule).dieUnevenly},
 	{"isolation", func(s *schedule, h *host) { s.isolate(h.set()) }},
@@ -31,6 +34,17 @@ var failures = []failure{
 	{"stalled disk", func(_ *schedule, h *host) { h.stallDisk() }},
 	{"old disk", func(s *schedule, h *host) { s.rollBack(h); h.restart() }},
 	{"empty disk", func(s *schedule, h *host) { s.empty(h); h.restart() }},
+
+	// The core judges an entry point's links by its witness, so these spare those that have none.
+	{"brown-out", func(s *schedule, h *host) { s.cut(h.set(), s.someOf(s.up())) }},
+	{"brown-out", func(s *schedule, h *host) { s.cutOneWay(h.set(), s.someOf(s.up())) }},
+	{"brown-out", func(s *schedule, h *host) { s.delay(h.set(), s.up(), s.upToSeconds(3)) }},
+	{"brown-out", func(s *schedule, h *host) { s.throttle(h.set(), s.up(), oneOf(s.world, 10e3, 30e3, 100e3)) }},
+	{"brown-out", func(s *schedule, h *host) {
+		s.lose(appends|snapshots, h.set(), allHosts)
+		s.lose(appends|snapshots, allHosts, h.set())
+	}},
+	{"brown-out", func(s *schedule, h *host) { h.slowDisk(s.upToSeconds(5)) }},
 }
 
 // failOneByOne fails a host every 15 s or more, often in the middle of the
@@ -40,29 +54,29 @@ func (s *schedule) failOneByOne() {
 	s.tracef("one failure at a time, in weather %+v", s.net.weather)
 	for range spacedFailures {
 		if s.oneIn(2) {
-			s.repairUnseated(s.pick(allHosts &^ s.judge.seating.hosts()))
+			s.each(s.pick(allHosts&^s.judge.seating.hosts()), s.repair)
 			s.awaitChange(7 * time.Second)
 		}
-		if victim := s.hosts[s.victim()]; s.canSpare(victim) {
+		switch victim := s.hosts[s.victim()]; {
+		case !s.judge.seating.hosts().Has(victim.id):
+		case allWitnesses&^s.failed == victim.set(): // its clients are the last that are sure to be in reach
+		case s.indispensable(victim.id):
+			s.failOne(victim, reboot)
+		default:
 			s.failOne(victim, oneOf(s.world, failures...))
 		}
 	}
 }
 
-// canSpare reports whether the promises cover losing the host now. Entry points
-// are not worth failing unless seated, and one must stay in reach, for its clients.
-func (s *schedule) canSpare(h *host) bool {
-	inReach := where(allWitnesses&^h.set(), func(entry voting.Host) bool {
-		return where(s.voters(), func(site voting.Host) bool { return s.net.joins(entry, site) }) == s.voters()
-	})
-	return inReach != 0 && s.judge.seating.hosts().Has(h.id) && !s.indispensable(h.id)
-}
-
 func (s *schedule) failOne(victim *host, f failure) {
 	gap := Gap{Failure: f.name, Voters: s.voters().Len(), Leader: s.leader() == victim.set()}
+	voted, spared := s.voters().Has(victim.id), !s.indispensable(victim.id)
 	s.clients.resetGap()
+	s.failed |= victim.set()
 	f.do(s, victim)
-	s.judge.checkSurvival(allHosts &^ victim.set())
+	if spared {
+		s.judge.checkSurvival(allHosts &^ victim.set())
+	}
 	if s.oneIn(3) {
 		s.stepSomeClock(voting.Hosts(s.victim()), oneOf[time.Duration](s.world, 1, -1))
 	}
@@ -73,30 +87,27 @@ func (s *schedule) failOne(victim *host, f failure) {
 	if gap.Length = s.clients.gap(); gap.Length >= maxGap {
 		s.fail(resumes, "writes paused for %v after %v's %s", gap.Length, victim, f.name)
 	}
-	if allSites.Has(victim.id) {
+	if voted {
 		s.outcome.Gaps = append(s.outcome.Gaps, gap)
+	}
+	if f.name == "brown-out" {
+		// It may have kept its seat, and then the next failure would be a second one.
+		s.repair(victim)
+		s.run(s.timing.LagBound)
 	}
 }
 
 // dieUnevenly has a host's last messages reach only some of its peers.
 func (s *schedule) dieUnevenly(h *host) {
-	deprived := s.someOf(allHosts)
-	s.cutOneWay(h.set(), deprived)
+	s.cutOneWay(h.set(), s.someOf(allHosts))
 	s.run(upTo(s.dice, 200*time.Millisecond))
 	h.kill()
 }
 
+// repair leaves alone the links to other hosts that have failed.
 func (s *schedule) repair(h *host) {
-	s.heal(h.set(), allHosts&^s.cutOff()|h.set())
+	s.failed &^= h.set()
+	s.heal(h.set(), allHosts&^s.failed)
+	s.dropFilters()
 	h.mend()
-}
-
-func (s *schedule) repairUnseated(set voting.HostSet) { s.each(set, s.repair) }
-
-// cutOff is the set of hosts that are unseated and cut off from the leader.
-// Repairing one host must not repair half of another.
-func (s *schedule) cutOff() voting.HostSet {
-	return where(allHosts&^s.judge.seating.hosts(), func(h voting.Host) bool {
-		return 0 != where(s.leader(), func(leader voting.Host) bool { return !s.net.joins(h, leader) })
-	})
 }

@@ -5,7 +5,7 @@ Sites may hold up writes for 10 min.
 The cluster is down to ash, chi, dal and the witnesses.
 Chi takes the lead.
 The links from dal to ash and chi carry 0.5 Mbit/s.
-The leader takes 2,150,000 writes, 150,000 a second.
+The leader takes 2,150,000 writes, 1,000,000 a second.
 Dal is at least 2,000,000 entries behind. Dal still votes.
 
 Chi dies. Within 3 s, ash is elected.

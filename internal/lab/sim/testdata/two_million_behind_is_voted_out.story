@@ -3,10 +3,9 @@
 The cluster is down to ash, chi, dal and the witnesses.
 Chi takes the lead.
 The links from dal to ash and chi carry 0.5 Mbit/s.
-The leader takes 750,000 writes, 150,000 a second.
-Dal is voted out. Chi has said "dropped dal: ... behind".
-The leader takes 1,400,000 writes, 150,000 a second.
+The leader takes 2,150,000 writes, 1,000,000 a second.
 Dal is at least 2,000,000 entries behind.
+Within 2 s, dal is voted out. Chi has said "dropped dal: ... behind".
 
 # The shrink does not wait for it.
 Chi dies.
