@@ -28,6 +28,9 @@ func (m *Standing) append(b []byte) []byte {
 	b = codec.AppendUint(b, m.Term)
 	b = codec.AppendBool(b, m.Leading)
 	b = codec.AppendBytes(b, m.Refusal)
+	b = codec.AppendUint(b, m.Roster.Voters)
+	b = codec.AppendUint(b, m.Roster.Panel)
+	b = codec.AppendUint(b, m.Roster.Changes)
 	return codec.AppendUint(b, m.Echo)
 }
 
@@ -35,6 +38,7 @@ func (m *Standing) read(r *codec.Reader) {
 	m.Term = voting.Term(r.Uint())
 	m.Leading = r.Bool()
 	m.Refusal = r.Text()
+	m.Roster = Roster{Voters: voting.HostSet(r.Uint()), Panel: voting.HostSet(r.Uint()), Changes: r.Uint()}
 	m.Echo = r.Uint()
 }
 

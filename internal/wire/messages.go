@@ -28,6 +28,14 @@ type Standing struct {
 	Leading bool   // it is the leader of Term, and takes batches and reads
 	Refusal string // why a write could not be acknowledged now; empty if it could
 	Echo    uint64 // of the Hello that it answers
+	Roster  Roster // from a leader only
+}
+
+// Roster is the last completed voting set. It decides nothing: gateways recall it
+// so that status can name the sites to bring back once they are all down.
+type Roster struct {
+	Voters, Panel voting.HostSet
+	Changes       uint64
 }
 
 // Register asks the leader for a new stream.
@@ -52,8 +60,8 @@ type Batch struct {
 type Replies struct {
 	Stream    engine.StreamID
 	Number    uint64
-	Forgotten bool // the stream is unknown: none of its batches will execute from now on
-	Replies   []engine.Reply
+	Forgotten bool           // the stream is unknown: none of its batches will execute from now on
+	Replies   []engine.Reply // commands past the last of these have not run: see engine.RunBatch
 }
 
 // Read asks the leader to vouch for a position and have Keys read there.
@@ -112,7 +120,7 @@ type Applied struct {
 }
 
 // Report tells how far a store is. It goes to every log now and then, and to
-// the store's own log after each Apply.
+// the store's own log after each Apply that moved it on.
 type Report struct {
 	Start   uint64          // names this start of the store
 	Applied voting.Position // the next Apply should follow this
