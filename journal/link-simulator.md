@@ -43,3 +43,10 @@ leader for a while after it wakes, and that is the case that tests the lease.
 ## What it does not model
 Loss, congestion control and acknowledgements. In a one-way cut an open connection carries the other direction for ever,
 where real TCP would stall; a new connection cannot be made either way.
+
+## A storm of dials
+With two demos on two busy cores, some never elected a leader. Starved processes time out all their connections at once; each
+lane then dialled eight times a second, and the simulator set aside 256 KiB of queues for every dial. With every place isolated,
+a demo used 1.95 cores doing nothing else. Dials now back off (in `transport`), and the simulator allocates only for a connection
+that is made: 0.51 cores, measured side by side over 5 s at a load average of 74. An idle, healthy demo used 1.5 cores in that
+run and 0.9 in a calmer one (0.28 of it in the simulator). That is still too much.

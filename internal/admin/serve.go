@@ -31,11 +31,16 @@ func Serve(c *cluster.Cluster, self cluster.Process, status func() any) (stop fu
 		w.Header().Set(identityHeader, identity(c, self))
 		writeJSON(w, status())
 	})
+	HandleProfiles(mux)
+	return ServeHTTP(c.Endpoint(self).Admin, mux)
+}
+
+// HandleProfiles serves Go's profiles of this process under /debug/pprof/.
+func HandleProfiles(mux *http.ServeMux) {
 	mux.HandleFunc("/debug/pprof/", pprof.Index)
 	mux.HandleFunc("/debug/pprof/profile", pprof.Profile)
 	mux.HandleFunc("/debug/pprof/symbol", pprof.Symbol)
 	mux.HandleFunc("/debug/pprof/trace", pprof.Trace)
-	return ServeHTTP(c.Endpoint(self).Admin, mux)
 }
 
 // ServeHTTP binds an address and serves it in the background. The port is free

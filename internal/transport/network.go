@@ -49,7 +49,7 @@ type timing struct {
 	pulse   time.Duration // between signs of life on a connection
 	silence time.Duration // waiting this long for one ends the connection
 	stale   time.Duration // how long a frame waits for a connection
-	redial  time.Duration // between attempts to reach a peer
+	redial  time.Duration // between the first attempts to reach a peer
 	hasty   time.Duration // how long most attempts may take
 	patient time.Duration // how long one attempt at a time may take
 }

@@ -60,7 +60,7 @@ type attempt struct {
 // establish connects, or returns nil when there is no more reason to.
 //
 // An attempt made during a cut may hang long after the heal, as TCP backs off.
-// So attempts overlap: a steady run of hasty ones notices a heal at once, and
+// So attempts overlap: a run of hasty ones notices a heal soon, and
 // one patient one at a time gets through a link that is merely slow.
 func (s *sender) establish() net.Conn {
 	n := s.network
@@ -75,7 +75,7 @@ func (s *sender) establish() net.Conn {
 		case <-ctx.Done():
 			return nil
 		case <-next.C:
-			next.Reset(n.timing.redial)
+			next.Reset(n.timing.redialAfter(time.Since(began), patientRunning))
 			if s.needed() {
 				s.pace = time.Now().Add(n.timing.redial)
 				patient := !patientRunning
@@ -93,6 +93,19 @@ func (s *sender) establish() net.Conn {
 			s.reportFailure(a.err, time.Since(began))
 		}
 	}
+}
+
+// redialAfter is the time until the next attempt, once an outage has lasted so long.
+//
+// A dial costs far more than a frame, and a machine that is short of CPU loses all
+// its connections at once. At a fixed pace the dials alone would keep it short. The
+// wait grows further when attempts hang, since one of them may yet get through.
+func (t timing) redialAfter(outage time.Duration, hanging bool) time.Duration {
+	longest := 4 * t.redial
+	if hanging {
+		longest = 16 * t.redial
+	}
+	return min(max(t.redial, outage/2), longest)
 }
 
 func (s *sender) try(ctx context.Context, patient bool, outcome chan<- attempt) {

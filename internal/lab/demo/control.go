@@ -26,6 +26,7 @@ const (
 func (d *Demo) controlHandler() http.Handler {
 	mux := http.NewServeMux()
 	mux.Handle("/", admin.Dashboard(d.cluster))
+	admin.HandleProfiles(mux) // of the link simulator, which carries all the traffic
 	mux.HandleFunc("POST "+faultPath, func(w http.ResponseWriter, r *http.Request) {
 		if r.Header.Get(clusterHeader) != d.cluster.ID {
 			http.Error(w, "that demo is not running; another one has its ports", http.StatusForbidden)

@@ -11,21 +11,21 @@ import (
 // alarm sleeps more precisely than Go's timers, which wait in whole milliseconds
 // when the process is idle. Every hop would gain that error, and a write makes
 // four hops. A timerfd wakes the network poller on time, and holds no thread.
+// The zero value is ready, and takes its descriptor when it first sleeps.
 type alarm struct {
 	fd   int
 	file *os.File
 }
 
-func newAlarm() (*alarm, error) {
-	fd, err := unix.TimerfdCreate(unix.CLOCK_MONOTONIC, unix.TFD_NONBLOCK|unix.TFD_CLOEXEC)
-	if err != nil {
-		return nil, os.NewSyscallError("timerfd_create", err)
-	}
-	return &alarm{fd: fd, file: os.NewFile(uintptr(fd), "timerfd")}, nil
-}
-
 // sleep blocks for d, which must be above zero. One goroutine may use it at a time.
 func (a *alarm) sleep(d time.Duration) error {
+	if a.file == nil {
+		fd, err := unix.TimerfdCreate(unix.CLOCK_MONOTONIC, unix.TFD_NONBLOCK|unix.TFD_CLOEXEC)
+		if err != nil {
+			return os.NewSyscallError("timerfd_create", err)
+		}
+		a.fd, a.file = fd, os.NewFile(uintptr(fd), "timerfd")
+	}
 	if err := unix.TimerfdSettime(a.fd, 0, &unix.ItimerSpec{Value: unix.NsecToTimespec(int64(d))}, nil); err != nil {
 		return os.NewSyscallError("timerfd_settime", err)
 	}
@@ -34,7 +34,11 @@ func (a *alarm) sleep(d time.Duration) error {
 	return err
 }
 
-func (a *alarm) close() { a.file.Close() }
+func (a *alarm) close() {
+	if a.file != nil {
+		a.file.Close()
+	}
+}
 
 // sleep is for waits in which a millisecond does not matter.
 func sleep(ctx context.Context, d time.Duration) error {

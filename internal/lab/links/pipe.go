@@ -36,24 +36,18 @@ type piece struct {
 // pipe carries one direction of one connection along a wire.
 type pipe struct {
 	wire     *wire
-	alarm    *alarm
 	inFlight chan piece
 	window   chan struct{} // holds a token for each block in use
 	finished chan struct{} // closed once deliver has returned
 }
 
-func newPipe(w *wire) (*pipe, error) {
-	a, err := newAlarm()
-	if err != nil {
-		return nil, err
-	}
+func newPipe(w *wire) *pipe {
 	return &pipe{
 		wire:     w,
-		alarm:    a,
 		inFlight: make(chan piece, windowPieces),
 		window:   make(chan struct{}, windowBlocks),
 		finished: make(chan struct{}),
-	}, nil
+	}
 }
 
 // collect puts what src sends on the wire, and then the end of the stream.
@@ -107,6 +101,8 @@ func (p *pipe) put(ctx context.Context, next piece) error {
 // on the end of the stream.
 func (p *pipe) deliver(ctx context.Context, dst *net.TCPConn) error {
 	defer close(p.finished)
+	var a alarm
+	defer a.close()
 	var pending []piece
 	for {
 		if len(pending) == 0 {
@@ -117,7 +113,7 @@ func (p *pipe) deliver(ctx context.Context, dst *net.TCPConn) error {
 				return ctx.Err()
 			}
 		}
-		arrived, err := p.wire.awaitArrival(ctx, p.alarm, pending[0].sent)
+		arrived, err := p.wire.awaitArrival(ctx, &a, pending[0].sent)
 		if err != nil {
 			return err
 		}

@@ -23,7 +23,7 @@ const (
 type tunnel struct {
 	caller     *net.TCPConn
 	fromCaller *bufio.Reader // may hold bytes that came right behind the request
-	out, back  *pipe
+	out, back  *wire
 }
 
 // proxy serves one connection that a process at the given place made to its proxy.
@@ -43,14 +43,7 @@ func (n *Network) proxy(ctx context.Context, place string, caller *net.TCPConn) 
 		t.answer(http.StatusForbidden)
 		return
 	}
-	if t.out, err = newPipe(n.wires[route{place, target}]); err != nil {
-		return
-	}
-	defer t.out.alarm.close()
-	if t.back, err = newPipe(n.wires[route{target, place}]); err != nil {
-		return
-	}
-	defer t.back.alarm.close()
+	t.out, t.back = n.wires[route{place, target}], n.wires[route{target, place}]
 
 	stopWatching := t.watchCaller(hangUp)
 	callee, err := t.dial(ctx, address)
@@ -102,7 +95,7 @@ func (t *tunnel) watchCaller(hangUp func()) (stop func()) {
 // dial takes a round trip, as TCP's handshake does, whether it succeeds or not.
 // The connection is closed when ctx ends.
 func (t *tunnel) dial(ctx context.Context, address string) (*net.TCPConn, error) {
-	if err := t.out.wire.cross(ctx, t.out.alarm); err != nil {
+	if err := t.out.cross(ctx); err != nil {
 		return nil, err
 	}
 	var dialer net.Dialer
@@ -110,7 +103,7 @@ func (t *tunnel) dial(ctx context.Context, address string) (*net.TCPConn, error)
 	if dialErr == nil {
 		context.AfterFunc(ctx, func() { conn.Close() })
 	}
-	if err := errors.Join(dialErr, t.back.wire.cross(ctx, t.back.alarm)); err != nil {
+	if err := errors.Join(dialErr, t.back.cross(ctx)); err != nil {
 		return nil, err
 	}
 	return conn.(*net.TCPConn), nil
@@ -128,12 +121,13 @@ func (t *tunnel) relay(ctx context.Context, callee *net.TCPConn, hangUp func()) 
 			// The receiver is gone. The sender may learn so only from a reset that
 			// travels back, behind whatever the receiver had sent.
 			<-opposite.finished
-			opposite.wire.cross(ctx, opposite.alarm)
+			opposite.wire.cross(ctx)
 			hangUp()
 		})
 	}
-	carry(t.out, t.back, t.fromCaller, callee)
-	carry(t.back, t.out, callee, t.caller)
+	out, back := newPipe(t.out), newPipe(t.back)
+	carry(out, back, t.fromCaller, callee)
+	carry(back, out, callee, t.caller)
 	delivering.Wait()
 	hangUp()
 	collecting.Wait()

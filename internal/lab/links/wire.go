@@ -130,10 +130,12 @@ func (w *wire) awaitArrival(ctx context.Context, a *alarm, sent time.Time) (time
 }
 
 // cross blocks while a signal with no bytes, sent now, travels along the wire.
-func (w *wire) cross(ctx context.Context, a *alarm) error {
+func (w *wire) cross(ctx context.Context) error {
+	var a alarm
+	defer a.close()
 	if _, err := w.awaitOpen(ctx); err != nil {
 		return err
 	}
-	_, err := w.awaitArrival(ctx, a, time.Now())
+	_, err := w.awaitArrival(ctx, &a, time.Now())
 	return err
 }
