@@ -46,6 +46,10 @@ type Options struct {
 	HotPayer      float64       `json:"hot_payer"` // share of payments on one account, which stays near zero
 	HotPayee      float64       `json:"hot_payee"` // share of payments to one account
 
+	// Circle, unless 0, makes the first so many accounts pay only each other, so
+	// that one BALANCE can show their money to be conserved.
+	Circle int `json:"circle,omitempty"`
+
 	// Connections is the number for writes, and again for reads, at each entry
 	// point. Zero means as many as the rate needs.
 	Connections int  `json:"connections"`
@@ -119,6 +123,8 @@ func (o *Options) validate() error {
 		return errors.New("each share must be from 0 to 1, and so must the merchants' and the hot payee's together")
 	case o.MerchantShare > 0 && (o.Merchants <= 0 || o.MerchantLife <= 0):
 		return errors.New("hot merchants need a positive number and lifetime")
+	case o.Circle != 0 && (o.Circle < minAccounts || o.Circle == o.Accounts-1):
+		return fmt.Errorf("a circle needs %d accounts, and must not leave out just one", minAccounts)
 	case o.Connections < 0:
 		return errors.New("the number of connections cannot be negative")
 	}

@@ -106,6 +106,9 @@ func (r *Request) describe(prefix string) string {
 	return fmt.Sprintf("%s at %s, attempt %d, from %.3f s to %.3f s", what, r.Entry, r.Attempt, r.FirstSent.Seconds(), r.Done.Seconds())
 }
 
+// Command is the request in the Redis protocol.
+func (r *Request) Command(prefix string) []byte { return r.encode(nil, prefix) }
+
 // encode appends the command in the Redis protocol.
 func (r *Request) encode(b []byte, prefix string) []byte {
 	switch r.Kind {

@@ -57,6 +57,21 @@ func (t *traffic) ordinary(dice uint64) Account {
 
 func (t *traffic) anyone() Account { return t.ordinary(t.random.Uint64()) }
 
+// partner picks another ordinary account, on the same side of the circle.
+func (t *traffic) partner(a Account) Account {
+	first, end := int(firstOrdinary), t.Accounts
+	if int(a) < t.Circle {
+		end = min(end, t.Circle)
+	} else {
+		first = max(first, t.Circle)
+	}
+	for {
+		if other := Account(first + t.random.IntN(end-first)); other != a {
+			return other
+		}
+	}
+}
+
 // merchant picks from the hot set, whose members are replaced one at a time.
 func (t *traffic) merchant(at time.Duration) Account {
 	retired := uint64(at.Seconds() / t.MerchantLife.Seconds() * float64(t.Merchants))
@@ -78,15 +93,15 @@ func (t *traffic) payment(r *Request) {
 	default:
 		r.To = t.anyone()
 	}
-	for r.From = t.anyone(); r.From == r.To; {
-		r.From = t.anyone()
-	}
+	r.From = t.partner(r.To)
 	if t.chance(t.HotPayer) {
 		if t.random.IntN(topUpEvery) == 0 {
-			r.To, r.Amount = HotPayer, r.Amount*topUpFactor
+			r.From, r.To, r.Amount = t.partner(HotPayer), HotPayer, r.Amount*topUpFactor
 			return
 		}
-		r.From = HotPayer
+		if r.From = HotPayer; t.Circle > 0 && int(r.To) >= t.Circle {
+			r.To = t.partner(HotPayer)
+		}
 	}
 	if t.chance(t.Holds) {
 		r.Kind, r.Expires = Hold, t.random.IntN(allHolds) < expiringHolds

@@ -1,0 +1,197 @@
+package check
+
+import (
+	"math"
+	"slices"
+	"sync"
+	"time"
+
+	"holdout/internal/lab/load"
+)
+
+// Tick is the timeline's grain.
+const Tick = 250 * time.Millisecond
+
+const (
+	// Prompt is the wait within which a card authorisation is of use.
+	Prompt = 2 * time.Second
+	// backlogged is a wait that no settled cluster causes, so a sign of a backlog.
+	backlogged = time.Second
+
+	// Waits are counted in classes that each end a fifth higher, from 1 ms to 100 s.
+	waitClasses, classesPerDoubling = 68, 4
+)
+
+// Timeline is what the load's clients saw, tick by tick. Read it only after Finish.
+type Timeline struct {
+	entries []string
+	lanes   [][2]lane // by entry point: writes, reads
+}
+
+type lane struct {
+	mu    sync.Mutex
+	ticks []*tick
+}
+
+type tick struct {
+	// Of the attempts that ended in this tick:
+	answered, failed    int64
+	firstDone, lastDone time.Duration // of those answered
+	newest              time.Duration // the latest first sending of those answered
+
+	// Of the requests that fell due in it:
+	served, prompt int64
+	worst          time.Duration
+	backlogUntil   time.Duration
+	waits          [waitClasses]uint32
+}
+
+func newTimeline(gateways []load.Gateway) *Timeline {
+	t := &Timeline{lanes: make([][2]lane, len(gateways))}
+	for _, gateway := range gateways {
+		t.entries = append(t.entries, gateway.Entry)
+	}
+	return t
+}
+
+func (l *lane) at(when time.Duration) *tick {
+	for int(when/Tick) >= len(l.ticks) {
+		l.ticks = append(l.ticks, new(tick))
+	}
+	return l.ticks[when/Tick]
+}
+
+// within gives the ticks that a span touches.
+func (l *lane) within(s Span) []*tick {
+	end := min(int((s.To+Tick-1)/Tick), len(l.ticks))
+	return l.ticks[min(int(s.From/Tick), end):end]
+}
+
+func (t *Timeline) record(r *load.Request) {
+	if r.Kind == load.Lookup {
+		return
+	}
+	lanes := &t.lanes[slices.Index(t.entries, r.Entry)]
+	l, wait := &lanes[0], r.Done-r.Due
+	if r.Kind == load.Read {
+		l = &lanes[1]
+	}
+	class := classOf(wait)
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	done := l.at(r.Done)
+	if r.Outcome > load.NoFunds {
+		done.failed++
+		return
+	}
+	if done.answered++; done.answered == 1 || r.Done < done.firstDone {
+		done.firstDone = r.Done
+	}
+	done.lastDone, done.newest = max(done.lastDone, r.Done), max(done.newest, r.FirstSent)
+
+	due := l.at(r.Due)
+	due.served++
+	due.waits[class]++
+	due.worst = max(due.worst, wait)
+	if wait <= Prompt {
+		due.prompt++
+	}
+	if wait > backlogged {
+		due.backlogUntil = max(due.backlogUntil, r.Done)
+	}
+}
+
+func classOf(wait time.Duration) int {
+	doublings := math.Log2(max(float64(wait)/float64(time.Millisecond), 1))
+	return min(int(math.Ceil(doublings*classesPerDoubling)), waitClasses-1)
+}
+
+func (t *Timeline) orAll(entries []string) []string {
+	if len(entries) == 0 {
+		return t.entries
+	}
+	return entries
+}
+
+// Entries names the entry points.
+func (t *Timeline) Entries() []string { return t.entries }
+
+func (t *Timeline) writeTicks(entry string, s Span) []*tick {
+	if n := slices.Index(t.entries, entry); n >= 0 {
+		return t.lanes[n][0].within(s)
+	}
+	return nil
+}
+
+// longestGap is the longest part of a span without an acknowledged write. It
+// overlooks gaps inside one tick.
+func (t *Timeline) longestGap(entry string, s Span) (longest Span) {
+	last := s.From
+	until := func(next time.Duration) {
+		if next-last > longest.To-longest.From {
+			longest = Span{last, next}
+		}
+	}
+	for _, k := range t.writeTicks(entry, s) {
+		if k.answered > 0 {
+			until(min(k.firstDone, s.To))
+			last = max(last, k.lastDone)
+		}
+	}
+	until(s.To)
+	return longest
+}
+
+// firstWrite finds a write that was both first sent and acknowledged within a span.
+func (t *Timeline) firstWrite(entry string, s Span) (by time.Duration, found bool) {
+	for _, k := range t.writeTicks(entry, s) {
+		if k.newest > s.From && k.lastDone < s.To {
+			return k.lastDone, true
+		}
+	}
+	return 0, false
+}
+
+// Figures sum up the writes, or the reads, of a span, rounded out to whole ticks.
+type Figures struct {
+	// Of the attempts that ended in the span:
+	Answered, Failed int64
+
+	// Of the requests that fell due in it, and were answered in the end:
+	Served, Prompt int64
+	P50, P99       time.Duration // up to a fifth too high
+	Worst          time.Duration
+	// BacklogUntil is when the last that waited over a second was answered, or 0.
+	BacklogUntil time.Duration
+}
+
+// Writes sums up the writes at some entry points (by default, all).
+func (t *Timeline) Writes(s Span, entries ...string) Figures { return t.sum(0, s, entries) }
+
+// Reads is like Writes.
+func (t *Timeline) Reads(s Span, entries ...string) Figures { return t.sum(1, s, entries) }
+
+func (t *Timeline) sum(kind int, s Span, entries []string) (f Figures) {
+	var waits [waitClasses]int64
+	for _, entry := range t.orAll(entries) {
+		for _, k := range t.lanes[slices.Index(t.entries, entry)][kind].within(s) {
+			f.Answered, f.Failed = f.Answered+k.answered, f.Failed+k.failed
+			f.Served, f.Prompt = f.Served+k.served, f.Prompt+k.prompt
+			f.Worst, f.BacklogUntil = max(f.Worst, k.worst), max(f.BacklogUntil, k.backlogUntil)
+			for class, count := range k.waits {
+				waits[class] += int64(count)
+			}
+		}
+	}
+	f.P50, f.P99 = min(quantile(&waits, f.Served, 0.5), f.Worst), min(quantile(&waits, f.Served, 0.99), f.Worst)
+	return f
+}
+
+// quantile gives the upper end of the class in which a share of the total is reached.
+func quantile(waits *[waitClasses]int64, total int64, share float64) time.Duration {
+	class := 0
+	for seen := waits[0]; float64(seen) < share*float64(total); seen += waits[class] {
+		class++
+	}
+	return time.Duration(math.Exp2(float64(class)/classesPerDoubling) * float64(time.Millisecond))
+}

@@ -1,0 +1,146 @@
+package drill
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"os"
+	"time"
+
+	"holdout/internal/cluster"
+	"holdout/internal/lab/check"
+	"holdout/internal/lab/demo"
+	"holdout/internal/lab/load"
+)
+
+// patience bounds every wait for the cluster. It is far above what anything should
+// take: how soon things happen is for the promises and the aims to judge.
+const patience = 3 * time.Minute
+
+// Options say how to run a variant.
+type Options struct {
+	// Demo.Dir must not exist yet. It is removed afterwards, unless the drill failed.
+	Demo  demo.Options
+	Load  load.Options // but for its gateways
+	Short bool
+	// Seed decides the schedule's choices. Zero draws one.
+	Seed uint64
+	// Log, if given, gets a line for each step.
+	Log io.Writer
+}
+
+// DefaultLoad is the benchmark's mix, at a rate that leaves a workstation half idle.
+func DefaultLoad() load.Options {
+	o := load.DefaultOptions()
+	o.WriteRate, o.ReadRate, o.Patience = 5000, 20_000, patience
+	return o
+}
+
+// Run starts a cluster, takes it through a variant, mends it and judges it.
+// An error means that the drill could not begin.
+func Run(ctx context.Context, v Variant, o Options) (*Result, error) {
+	if _, err := os.Stat(o.Demo.Dir); err == nil {
+		return nil, fmt.Errorf("%s exists; a drill needs a new folder, because it destroys what is in it", o.Demo.Dir)
+	}
+	settings := cluster.DefaultSettings()
+	if v.Settings != nil {
+		v.Settings(&settings)
+	}
+	if v.Load != nil {
+		v.Load(&o.Load)
+	}
+	o.Demo.Settings, o.Log, o.Seed = &settings, cmp.Or(o.Log, io.Discard), cmp.Or(o.Seed, 1+rand.Uint64N(1e6))
+	d, err := demo.Start(o.Demo)
+	if err != nil {
+		return nil, err
+	}
+	result, err := runOn(ctx, d, v, o)
+	d.Close()
+	if err != nil || !result.Passed {
+		return result, err
+	}
+	result.Folder = ""
+	return result, os.RemoveAll(o.Demo.Dir)
+}
+
+func runOn(ctx context.Context, d *demo.Demo, v Variant, o Options) (*Result, error) {
+	starting, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	if _, err := d.AwaitWritable(starting); err != nil {
+		return nil, err
+	}
+	o.Load.Gateways = nil
+	for _, entry := range d.Cluster().Entries {
+		o.Load.Gateways = append(o.Load.Gateways, load.Gateway{Entry: entry.Name, Address: entry.Client})
+	}
+	trial, err := check.Begin(ctx, o.Load)
+	if err != nil {
+		return nil, err
+	}
+	result := &Result{Name: v.Name, About: v.About, Short: o.Short, Seed: o.Seed, Began: time.Now(), Folder: o.Demo.Dir}
+	s := &Stage{
+		Trial: trial, Demo: d, Short: o.Short, Random: rand.New(rand.NewPCG(o.Seed, 0)),
+		ctx: ctx, options: o, result: result, watch: startWatch(d.Cluster(), o.Demo.Dir, trial),
+	}
+	s.perform(func(s *Stage) { s.settleIn(); v.Schedule(s) })
+	s.perform((*Stage).mend)
+	result.Length = s.Now()
+	s.logf("auditing")
+	s.watch.stop()
+	result.Findings = trial.Finish()
+	s.noteCrashes()
+	s.conclude()
+	return result, nil
+}
+
+// abandoned is the panic that ends a schedule that cannot go on.
+type abandoned struct{ error }
+
+func (s *Stage) perform(schedule func(*Stage)) {
+	defer func() {
+		switch p := recover().(type) {
+		case nil:
+		case abandoned:
+			s.trouble(p.Error())
+		default:
+			s.Demo.Close()
+			panic(p)
+		}
+	}()
+	schedule(s)
+}
+
+// settleIn gives leadership time to find its place, and the page a calm start.
+func (s *Stage) settleIn() {
+	s.AwaitVoters(len(s.Demo.Cluster().Sites))
+	s.Wait(s.Pick(10*time.Second, time.Second))
+}
+
+// mend undoes all faults, so that every outcome can be learned and audited.
+func (s *Stage) mend() {
+	s.noteCrashes()
+	errs := []error{s.Demo.Inject(demo.Fault{Verb: "heal"})}
+	for _, place := range s.Demo.Cluster().Places() {
+		for _, verb := range []string{"resume", "start"} {
+			errs = append(errs, s.Demo.Inject(demo.Fault{Verb: verb, Args: []string{place}}))
+		}
+	}
+	s.must(errors.Join(errs...))
+	s.AwaitWritable()
+	s.Wait(s.Pick(3*time.Second, time.Second))
+}
+
+func (s *Stage) conclude() {
+	r := s.result
+	r.States, r.Events, r.Memory = s.watch.states, s.watch.events, s.watch.memory
+	for _, measure := range s.aims {
+		r.Aims = append(r.Aims, measure(r))
+	}
+	r.Passed = len(r.Troubles) == 0
+	for _, v := range r.Verdicts {
+		r.Passed = r.Passed && !v.Failed()
+	}
+}

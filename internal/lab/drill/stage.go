@@ -1,0 +1,190 @@
+package drill
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"time"
+
+	"holdout/internal/admin"
+	"holdout/internal/cluster"
+	"holdout/internal/lab/check"
+	"holdout/internal/lab/demo"
+)
+
+// Stage is what a schedule works with: a demo under load, with all sites voting.
+// Use it from the schedule's goroutine only. A step that fails ends the schedule,
+// and fails the drill. Whatever the schedule leaves broken is mended afterwards.
+type Stage struct {
+	*check.Trial // for Now, MustServe, MustRefuse and OneSideWrites
+	Demo         *demo.Demo
+	Short        bool
+	Random       *rand.Rand
+
+	ctx     context.Context
+	options Options
+	result  *Result
+	watch   *watch
+	aims    []func(*Result) Aim
+	mayStop []cluster.Process
+}
+
+// Pick gives the duration for this form of the drill.
+func (s *Stage) Pick(long, short time.Duration) time.Duration {
+	if s.Short {
+		return short
+	}
+	return long
+}
+
+// Since is the span from then until now.
+func (s *Stage) Since(from time.Duration) check.Span { return check.Span{From: from, To: s.Now()} }
+
+// Wait lets time pass, and returns the span that it took.
+func (s *Stage) Wait(d time.Duration) check.Span {
+	from := s.Now()
+	select {
+	case <-time.After(d):
+	case <-s.ctx.Done():
+		s.Abandon("the drill was interrupted")
+	}
+	return s.Since(from)
+}
+
+// Do puts faults in force, in the words of `holdout fault`, as one mark on the
+// page. Semicolons part them: "kill chi; cut ash dal --one-way".
+func (s *Stage) Do(format string, args ...any) {
+	line := fmt.Sprintf(format, args...)
+	s.DoAs(line, strings.Split(line, ";")...)
+}
+
+// DoAs is Do under a label, for faults that are too many to read.
+func (s *Stage) DoAs(label string, faults ...string) {
+	s.noteCrashes() // a start would hide them
+	s.Mark(label)
+	for _, words := range faults {
+		fault, err := parseFault(words)
+		s.must(err)
+		s.must(s.Demo.Inject(fault))
+	}
+}
+
+// Mark puts on the page something that the schedule did by itself.
+func (s *Stage) Mark(label string) {
+	s.logf("%s", label)
+	s.result.Faults = append(s.result.Faults, Note{At: s.Now(), Text: label})
+}
+
+// Status is what `holdout status` says now.
+func (s *Stage) Status() admin.Status { return admin.Collect(s.ctx, s.Demo.Cluster()) }
+
+// Await returns the first status of which holds is true.
+func (s *Stage) Await(what string, holds func(admin.Status) bool) admin.Status {
+	for began := s.Now(); ; s.Wait(pollEvery) {
+		status := s.Status()
+		if holds(status) {
+			return status
+		}
+		if s.Now()-began > patience {
+			s.Abandon("waited %v for %s; the status is: %s", patience, what, status.Headline())
+		}
+	}
+}
+
+// AwaitWritable waits until some gateway takes writes.
+func (s *Stage) AwaitWritable() admin.Status {
+	return s.Await("writes to be taken", func(status admin.Status) bool { return status.Writable })
+}
+
+// AwaitVoters waits until writes are taken with so many sites voting.
+func (s *Stage) AwaitVoters(count int) admin.Status {
+	return s.Await(fmt.Sprint(count, " sites to vote"), func(status admin.Status) bool {
+		return status.Writable && len(status.Voters) == count
+	})
+}
+
+// Roles waits for a leader, and gives it and the other voters, these shuffled.
+func (s *Stage) Roles() (leader string, followers []string) {
+	status := s.AwaitWritable()
+	followers = without(status.Voters, status.Leader)
+	s.Random.Shuffle(len(followers), func(i, j int) { followers[i], followers[j] = followers[j], followers[i] })
+	return status.Leader, followers
+}
+
+// ShrinkTo kills followers one by one until so many sites vote, and returns them.
+func (s *Stage) ShrinkTo(count int) (dead []string) {
+	for _, followers := s.Roles(); len(followers) >= count; _, followers = s.Roles() {
+		from := s.Now()
+		s.Do("kill %s", followers[0])
+		s.AwaitVoters(len(followers))
+		s.Wait(time.Second) // for all to learn of the change
+		s.MustServe("kill "+followers[0], s.Since(from))
+		dead = append(dead, followers[0])
+	}
+	if dead != nil {
+		s.Wait(s.Pick(failureGap, time.Second))
+	}
+	return dead
+}
+
+// AwaitService waits until each of the entry points (by default, all) takes writes.
+func (s *Stage) AwaitService(entries ...string) {
+	s.Await("the entry points to take writes", func(status admin.Status) bool {
+		for name, entry := range status.Entries {
+			if !entry.Writable && (entries == nil || slices.Contains(entries, name)) {
+				return false
+			}
+		}
+		return true
+	})
+}
+
+// Expect fails the drill, but lets it go on, unless something is true that must be
+// so on any machine and that is not one of the five promises.
+func (s *Stage) Expect(holds bool, otherwise string, args ...any) {
+	if !holds {
+		s.trouble(fmt.Sprintf(otherwise, args...))
+	}
+}
+
+// MayStop says that a process may end by itself, as on a damaged disk. If any
+// other does, the drill fails.
+func (s *Stage) MayStop(p cluster.Process) { s.mayStop = append(s.mayStop, p) }
+
+// Abandon ends the schedule, and fails the drill.
+func (s *Stage) Abandon(format string, args ...any) { panic(abandoned{fmt.Errorf(format, args...)}) }
+
+func (s *Stage) must(err error) {
+	if err != nil {
+		panic(abandoned{err})
+	}
+}
+
+func (s *Stage) noteCrashes() {
+	crashes, _ := s.Demo.Crashes().(interface{ Unwrap() []error })
+	if crashes == nil {
+		return
+	}
+	for _, crash := range crashes.Unwrap() {
+		if name, _, _ := strings.Cut(crash.Error(), " "); !slices.Contains(s.mayStop, cluster.Process(name)) {
+			s.trouble(crash.Error())
+		}
+	}
+}
+
+func (s *Stage) trouble(text string) {
+	if !slices.Contains(s.result.Troubles, text) {
+		s.logf("TROUBLE: %s", text)
+		s.result.Troubles = append(s.result.Troubles, text)
+	}
+}
+
+func (s *Stage) logf(format string, args ...any) {
+	fmt.Fprintf(s.options.Log, "%s %6.1f s  %s\n", s.result.Name, s.Now().Seconds(), fmt.Sprintf(format, args...))
+}
+
+func without(names []string, unwanted ...string) []string {
+	return slices.DeleteFunc(slices.Clone(names), func(name string) bool { return slices.Contains(unwanted, name) })
+}

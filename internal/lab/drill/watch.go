@@ -1,0 +1,120 @@
+package drill
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"slices"
+	"sync"
+	"time"
+
+	"holdout/internal/admin"
+	"holdout/internal/cluster"
+	"holdout/internal/lab/check"
+	"holdout/internal/lab/demo"
+	"holdout/internal/lognode"
+)
+
+const (
+	pollEvery = 100 * time.Millisecond
+	// leaderSilence is how long a leader stays on the page without saying that it leads.
+	leaderSilence = 5 * pollEvery
+	maxEvents     = 5000
+)
+
+// watch asks each site by itself who leads, so that one that is frozen does not
+// blur the others' times, and weighs the processes. Read its records after stop.
+type watch struct {
+	trial *check.Trial
+	stop  func()
+
+	mu        sync.Mutex
+	states    []State
+	confirmed time.Duration // when the last state's leader last said so
+	events    []Note
+	memory    []Memory
+}
+
+func startWatch(c *cluster.Cluster, dir string, trial *check.Trial) *watch {
+	ctx, cancel := context.WithCancel(context.Background())
+	var running sync.WaitGroup
+	w := &watch{trial: trial, states: []State{{}}, stop: func() { cancel(); running.Wait() }}
+	every := func(period time.Duration, do func()) {
+		running.Go(func() {
+			for ; ctx.Err() == nil; time.Sleep(period) {
+				do()
+			}
+		})
+	}
+	for _, log := range c.Logs() {
+		var known []lognode.Event
+		every(pollEvery, func() {
+			var status lognode.Status
+			if asked := trial.Now(); admin.Ask(ctx, c, log, &status) == nil {
+				w.hear(&status, check.Span{From: asked, To: trial.Now()}, known)
+				known = status.Events
+			}
+		})
+	}
+	every(pollEvery, w.missLeader)
+	every(time.Second, func() { w.weigh(dir) })
+	return w
+}
+
+func (w *watch) hear(status *lognode.Status, during check.Span, known []lognode.Event) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	now, term, last := w.trial.Now(), uint64(status.Voting.Term), w.states[len(w.states)-1]
+	for _, e := range status.Events {
+		same := func(k lognode.Event) bool { return k.Time.Equal(e.Time) && k.Text == e.Text }
+		if len(w.events) < maxEvents && !slices.ContainsFunc(known, same) {
+			w.events = append(w.events, Note{At: now, Text: status.Site + ": " + e.Text})
+		}
+	}
+	if !status.Writable {
+		return
+	}
+	w.trial.Claim(status.Site, term, during)
+	if term < last.Term {
+		return
+	}
+	w.confirmed = now
+	if status.Site != last.Leader || term != last.Term || status.Voting.Changes != last.Changes {
+		w.states = append(w.states, State{At: now, Leader: status.Site, Term: term, Voters: status.Voters, Changes: status.Voting.Changes})
+	}
+}
+
+func (w *watch) missLeader() {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if last := w.states[len(w.states)-1]; last.Leader != "" && w.trial.Now()-w.confirmed > leaderSilence {
+		last.At, last.Leader = w.confirmed, ""
+		w.states = append(w.states, last)
+	}
+}
+
+func (w *watch) weigh(dir string) {
+	manifest, err := demo.ReadManifest(dir)
+	if err != nil {
+		return
+	}
+	m := Memory{At: w.trial.Now(), DrillBytes: residentBytes(os.Getpid())}
+	for _, p := range manifest.Processes {
+		if !p.Running {
+			continue
+		}
+		bytes := residentBytes(p.PID)
+		if m.TotalBytes += bytes; bytes > m.LargestBytes {
+			m.Largest, m.LargestBytes = p.Name, bytes
+		}
+	}
+	w.memory = append(w.memory, m)
+}
+
+// residentBytes is 0 for a process that has just ended.
+func residentBytes(pid int) int64 {
+	statm, _ := os.ReadFile(fmt.Sprintf("/proc/%d/statm", pid))
+	var size, resident int64
+	_, _ = fmt.Sscan(string(statm), &size, &resident)
+	return resident * int64(os.Getpagesize())
+}
