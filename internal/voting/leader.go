@@ -25,9 +25,10 @@ type leadership struct {
 	diskStalled   time.Duration // when its own disk was last seen stalled
 
 	verdict  verdict
-	judged   Index // the membership that the verdict is about
-	changeAt Index // no change may be proposed until this is applied
-	newcomer Host  // of a growth that it may not know of yet
+	judged   Index   // the membership that the verdict is about
+	changeAt Index   // no change may be proposed until this is applied
+	growing  HostSet // the three or five sites of a growth that it proposed, until that is complete
+	newcomer Host    // of a growth that it may not know of yet
 
 	handover      *handover
 	noHandoverTil time.Duration
@@ -117,6 +118,13 @@ func (n *Node) tickLeader() {
 func (n *Node) govern() {
 	l := n.lead
 	l.verdict, l.judged = n.judgeAll(), n.members.Index
+	if l.growing != 0 && n.needsPanel() && !mostOf(l.growing, l.verdict.fit) {
+		// The panel would commit a growth that this leader cannot finish, and
+		// its marker would then keep out the sites that can go on without it.
+		n.resign("it cannot finish a growth without " + n.cfg.names(l.growing&^l.verdict.fit))
+		n.standBack(n.cfg.Timing.Promise)
+		return
+	}
 	if l.handover != nil || !n.confirmedAfter(n.now-n.cfg.Timing.Lease()) {
 		return
 	}
@@ -189,7 +197,7 @@ func (n *Node) mark() {
 	urgent := n.needsPanel()
 	if urgent {
 		survivors := n.last.Index
-		for h := range (l.verdict.fit & n.members.votingSites()).All() {
+		for h := range (l.verdict.fit & (n.members.votingSites() | l.growing)).All() {
 			survivors = min(survivors, l.reached(h))
 		}
 		marker = max(marker, survivors)

@@ -46,6 +46,9 @@ func (n *Node) proposeChange(next Membership) {
 	}
 	n.lead.changeAt = n.last.Index + 1
 	if next.Joint() {
+		if next.Voters.Sites&^next.Outgoing.Sites != 0 && next.Voters.PanelID == 0 {
+			n.lead.growing = next.Voters.Sites
+		}
 		n.note(Proposed, "proposing: %s", next.Reason)
 	}
 }
@@ -134,7 +137,7 @@ func (n *Node) noteChange(next Membership) {
 	case after.Sites != before.Sites:
 		kind = Grew
 		if n.lead != nil {
-			n.lead.newcomer = (after.Sites &^ before.Sites).first()
+			n.lead.growing, n.lead.newcomer = 0, (after.Sites &^ before.Sites).first()
 		}
 	}
 	if n.suspect || !after.Sites.Has(n.cfg.Host) && !before.Sites.Has(n.cfg.Host) {
