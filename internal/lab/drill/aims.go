@@ -19,8 +19,9 @@ type Aim struct {
 // The methods below are the usual ones. Their entry points are by default all.
 func (s *Stage) Aim(measure func(*Result) Aim) { s.aims = append(s.aims, measure) }
 
-// AimWait wants no read or write that falls due in a span to wait longer than limit.
+// AimWait wants no read or write that is under way in a span to wait longer than limit.
 func (s *Stage) AimWait(what string, span check.Span, limit time.Duration, entries ...string) {
+	span = struckIn(span)
 	s.Aim(func(r *Result) Aim {
 		worst := max(r.Timeline.Writes(span, entries...).Worst, r.Timeline.Reads(span, entries...).Worst)
 		return Aim{what + ": worst wait", "≤ " + seconds(limit), seconds(worst), worst <= limit}
@@ -31,7 +32,8 @@ func (s *Stage) AimWait(what string, span check.Span, limit time.Duration, entri
 // so that all are served at the offered rate, within the time that writes have to resume.
 func (s *Stage) AimFullRate(what string, span check.Span, entries ...string) {
 	s.Aim(func(r *Result) Aim {
-		until := max(r.Timeline.Writes(span, entries...).BacklogUntil, r.Timeline.Reads(span, entries...).BacklogUntil)
+		due := struckIn(span)
+		until := max(r.Timeline.Writes(due, entries...).BacklogUntil, r.Timeline.Reads(due, entries...).BacklogUntil)
 		took := max(until-span.From, 0)
 		return Aim{what + ": full rate after", "≤ " + seconds(check.ResumeWithin), seconds(took), took <= check.ResumeWithin}
 	})
@@ -69,6 +71,13 @@ func (s *Stage) AimMemory(what string, span check.Span, limitBytes int64) {
 		return Aim{what + ": largest process", fmt.Sprintf("≤ %d MiB", limitBytes>>20),
 			fmt.Sprintf("%d MiB (%s)", peak.LargestBytes>>20, peak.Largest), peak.LargestBytes <= limitBytes}
 	})
+}
+
+// struckIn is when the requests fell due that a span's faults strike. It starts and
+// ends earlier, because those under way at a fault wait for that one, not the last.
+func struckIn(span check.Span) check.Span {
+	const underWay = 2 * check.Tick
+	return check.Span{From: max(span.From-underWay, 0), To: max(span.To-underWay, 0)}
 }
 
 func seconds(d time.Duration) string { return fmt.Sprintf("%.2f s", d.Seconds()) }

@@ -69,4 +69,5 @@ func restores(s *Stage, sites ...string) {
 	s.AwaitService()
 	s.Wait(s.Pick(failureGap, time.Second))
 	s.MustServe(what, s.Since(from))
+	s.AimFullRate(what, s.Since(from))
 }

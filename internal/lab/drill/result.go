@@ -81,6 +81,9 @@ func (r *Result) Headline() string {
 	if r.Passed {
 		outcome = "passed"
 	}
+	if len(r.Aims) == 0 {
+		return r.Name + " " + outcome
+	}
 	for _, aim := range r.Aims {
 		if aim.Met {
 			met++
