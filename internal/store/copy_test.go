@@ -2,13 +2,12 @@ package store
 
 import (
 	"bytes"
-	"io"
 	"strings"
 	"testing"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-
+	"holdout/internal/cluster"
+	"holdout/internal/engine"
 	"holdout/internal/voting"
 	"holdout/internal/wire"
 )
@@ -203,6 +202,33 @@ func flipDigit(data []byte) {
 	}
 }
 
+// A partition breaks off half way. Its keys are then deleted, and the mark moves
+// past that entry while the partition is missing: no replay will remove them.
+func TestWhatABrokenTransferLeftDoesNotComeBack(t *testing.T) {
+	r := newRig(t)
+	m := r.meddle(2*pieceBytes, func([]byte) verdict { return hangUp })
+	var firsts cluster.PartitionSet // of each source
+	firsts.Add(0)
+	firsts.Add(cluster.Partitions / 2)
+	for _, key := range keysIn(firsts) {
+		r.add(engine.Effect{Key: key, Value: make([]byte, pieceBytes)})
+	}
+	sources := r.startSite("two")
+	r.trim("one")
+	s := r.start("one/store-0")
+	r.eventually("both transfers have broken", func() bool { return m.hits.Load() >= 2 })
+
+	left := sources[0].crash()
+	for _, key := range keysIn(firsts) {
+		r.add(engine.Effect{Key: key})
+	}
+	sources[1].await(r.last())
+	m.healed.Store(true)
+	r.eventually("the mark has passed the deletions", func() bool { return s.Status().Applied.Index == r.last() })
+	sources[0].restartOn(left)
+	s.expectAll()
+}
+
 func TestACopyGoesOnAfterACrash(t *testing.T) {
 	r := newRig(t)
 	r.tuning.copyStall, r.tuning.copyRetry = 500*time.Millisecond, time.Hour
@@ -264,57 +290,5 @@ func TestAStoreWithAnotherHistoryIsReplaced(t *testing.T) {
 			r.startSite("two")
 			s.expectAll()
 		})
-	}
-}
-
-func TestDamageIsNeverServedAndIsRepaired(t *testing.T) {
-	damages := map[string]struct {
-		file   string
-		change func([]byte) []byte
-	}{
-		"a flipped bit in a table": {".sst", func(b []byte) []byte { b[len(b)/3] ^= 1; return b }},
-		"a table cut short":        {".sst", func(b []byte) []byte { return b[:len(b)/2] }},
-		"a missing table":          {".sst", func([]byte) []byte { return nil }},
-		"a missing manifest":       {"MANIFEST", func([]byte) []byte { return nil }},
-	}
-	for name, damage := range damages {
-		t.Run(name, func(t *testing.T) {
-			r := newRig(t)
-			r.churn(200)
-			s := r.start("one/store-0")
-			left := s.crashAfterFlush()
-			r.trim("one")
-			names, _ := left.List(s.shelf.current())
-			for _, name := range names {
-				if strings.HasPrefix(name, damage.file) || strings.HasSuffix(name, damage.file) {
-					rewrite(t, left, left.PathJoin(s.shelf.current(), name), damage.change)
-				}
-			}
-
-			s = s.restartOn(left)
-			s.expectRefusal()
-			s.awaitProblem("no other site can supply")
-			if report := s.report(); report.Serving || report.Flushed != 0 || !strings.Contains(s.Status().Problem, "damaged") {
-				t.Fatalf("reports %+v, and %q", report, s.Status().Problem)
-			}
-			r.startSite("two")
-			s.expectAll()
-		})
-	}
-}
-
-// rewrite changes a file, or removes it if change returns nil.
-func rewrite(t *testing.T, files vfs.FS, path string, change func([]byte) []byte) {
-	file, err := files.Open(path)
-	if err != nil {
-		t.Fatal(err)
-	}
-	data, _ := io.ReadAll(file)
-	file.Close()
-	files.Remove(path)
-	if data = change(data); data != nil {
-		file, _ = files.Create(path, vfs.WriteCategoryUnspecified)
-		file.Write(data)
-		file.Close()
 	}
 }

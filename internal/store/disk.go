@@ -10,6 +10,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/bloom"
+	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
@@ -62,6 +63,14 @@ func pebbleOptions(files vfs.FS, b budget, logger pebbleLogger, check func(error
 	}
 	o.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionFastest })
 	return o
+}
+
+// tableOptions says how to read the tables that Pebble writes with o.
+func tableOptions(o *pebble.Options) sstable.ReaderOptions {
+	o = o.Clone()
+	o.EventListener = nil // a clone shares it, and the defaults would be written into it
+	o.EnsureDefaults()
+	return o.MakeReaderOptions()
 }
 
 // pebbleLogger passes on what Pebble has to say.

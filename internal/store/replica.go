@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/sstable"
 
 	"holdout/internal/clock"
 	"holdout/internal/cluster"
@@ -33,9 +34,10 @@ type environment struct {
 // replica when it starts a copy.
 type replica struct {
 	environment
-	db     *pebble.DB
-	window window
-	due    dueIndex
+	db           *pebble.DB
+	tableOptions sstable.ReaderOptions
+	window       window
+	due          dueIndex
 
 	held       atomic.Pointer[holdings] // as they are on disk
 	flushed    atomic.Uint64            // the index that a crash would leave
@@ -63,6 +65,7 @@ func openReplica(env environment, start mark, held cluster.PartitionSet) (*repli
 	}
 	var err error
 	options := pebbleOptions(env.shelf.files, env.budget, pebbleLogger{env.log, env.stop}, r.check, func() { r.flushEnded.Store(true) })
+	r.tableOptions = tableOptions(options)
 	if r.db, err = pebble.Open(env.shelf.current(), options); err != nil {
 		return nil, classify(err)
 	}

@@ -51,6 +51,7 @@ type tuning struct {
 	copyRound    time.Duration // how long a copy goes on before the store turns to its log again
 	copyStall    time.Duration // how long a silent source is waited for
 	copyRetry    time.Duration // the pause after an attempt at a copy has failed
+	scrubRest    time.Duration // the pause before each check of all tables
 }
 
 var defaultTuning = tuning{
@@ -60,6 +61,7 @@ var defaultTuning = tuning{
 	copyRound:    15 * time.Second,
 	copyStall:    5 * time.Second,
 	copyRetry:    500 * time.Millisecond,
+	scrubRest:    time.Minute,
 }
 
 const (
@@ -182,6 +184,7 @@ func (s *Server) Run(ctx context.Context) error {
 	var tasks sync.WaitGroup
 	tasks.Go(func() { newFollower(s).run(ctx) })
 	tasks.Go(func() { s.reportToLogs(ctx) })
+	tasks.Go(func() { s.scrub(ctx) })
 	tasks.Go(func() { s.tendDueIndex(ctx) })
 	for range min(runtime.GOMAXPROCS(0), maxFetchWorkers) {
 		tasks.Go(func() { s.answerFetches(ctx) })

@@ -84,9 +84,7 @@ func (s *Server) sourceFor(request copyRequest) (*replica, error) {
 		if s.clock.Monotonic() >= deadline {
 			return nil, fmt.Errorf("it is at index %d, behind %d", at, request.atLeast)
 		}
-		select {
-		case <-time.After(10 * time.Millisecond):
-		case <-r.closing.Done():
+		if !rest(r.closing, 10*time.Millisecond) {
 			return nil, errClosing
 		}
 	}

@@ -120,13 +120,10 @@ func (tr *traffic) audit() {
 		expect(t, tr.client, fmt.Sprint("BALANCE account-", i), [][]int{{balance, 0}})
 	}
 
-	var scanned []string
 	cursor := tr.client.Scan(ctx, 0, "key-*", 100).Iterator()
-	for cursor.Next(ctx) {
-		scanned = append(scanned, cursor.Val())
-	}
+	scanned := slices.Sorted(cursor.Vals(ctx))
 	must(t, cursor.Err())
-	if slices.Sort(scanned); !slices.Equal(scanned, slices.Sorted(maps.Keys(tr.values))) {
+	if !slices.Equal(scanned, slices.Sorted(maps.Keys(tr.values))) {
 		t.Fatalf("SCAN found %d keys, want %d", len(scanned), len(tr.values))
 	}
 	must(t, tr.checkKeys(scanned))

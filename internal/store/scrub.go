@@ -1,0 +1,85 @@
+package store
+
+import (
+	"context"
+	"errors"
+	"io/fs"
+	"slices"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/sstable"
+)
+
+// scrubBytesPerSecond gets through 200 GB in seven hours.
+const scrubBytesPerSecond = 8 << 20
+
+// scrub checks every table against its checksums, slowly and for ever. Away from
+// the leader's site nobody reads a store, so its damage would otherwise come to
+// light just when the copies that could repair it are gone.
+func (s *Server) scrub(ctx context.Context) {
+	for rest(ctx, s.tuning.scrubRest) {
+		r, err := s.serving()
+		if err != nil {
+			continue
+		}
+		for _, t := range r.tables() {
+			if r.check(r.verify(t.name)) != nil || !rest(ctx, time.Duration(t.bytes)*(time.Second/scrubBytesPerSecond)) {
+				break
+			}
+		}
+	}
+}
+
+// rest reports whether ctx has outlasted d.
+func rest(ctx context.Context, d time.Duration) bool {
+	select {
+	case <-time.After(d):
+		return true
+	case <-ctx.Done():
+		return false
+	}
+}
+
+type table struct {
+	name  string
+	bytes uint64
+}
+
+func (r *replica) tables() (tables []table) {
+	if !r.users.TryRLock() {
+		return nil
+	}
+	defer r.users.RUnlock()
+	levels, err := r.db.SSTables()
+	if r.check(err) != nil {
+		return nil
+	}
+	for _, info := range slices.Concat(levels...) {
+		tables = append(tables, table{info.BackingSSTNum.String() + ".sst", info.Size})
+	}
+	return tables
+}
+
+// verify reads a table's file, past Pebble's cache. One that a compaction has
+// replaced since it was listed may be gone.
+func (r *replica) verify(name string) error {
+	if !r.users.TryRLock() {
+		return nil // the name may be another database's by now
+	}
+	defer r.users.RUnlock()
+	file, err := r.shelf.files.Open(r.shelf.files.PathJoin(r.shelf.current(), name))
+	if errors.Is(err, fs.ErrNotExist) && !slices.ContainsFunc(r.tables(), func(t table) bool { return t.name == name }) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	readable, err := sstable.NewSimpleReadable(file)
+	if err != nil {
+		return errors.Join(err, file.Close())
+	}
+	reader, err := sstable.NewReader(context.Background(), readable, r.tableOptions)
+	if err != nil {
+		return errors.Join(err, readable.Close())
+	}
+	return errors.Join(reader.ValidateBlockChecksums(), reader.Close())
+}
