@@ -1,0 +1,134 @@
+package drill
+
+import (
+	"path/filepath"
+	"runtime"
+	"slices"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"holdout/internal/admin"
+	"holdout/internal/lab/check"
+	"holdout/internal/lab/demo"
+	"holdout/internal/lab/demotest"
+	"holdout/internal/lab/ports"
+)
+
+func TestMain(m *testing.M) { demotest.Main(m) }
+
+// clusters limits how many run at once: each is 21 processes.
+var clusters = make(chan struct{}, max(runtime.NumCPU()/8, 1))
+
+func takeTurn(t *testing.T) {
+	t.Parallel()
+	clusters <- struct{}{}
+	t.Cleanup(func() { <-clusters })
+}
+
+// runShort scales the load to the cores that one cluster gets.
+func runShort(t *testing.T, v Variant) *Result {
+	takeTurn(t)
+	o := Options{
+		Demo: demo.Options{Dir: filepath.Join(t.TempDir(), "demo"), BasePort: ports.Reserve(t), Binary: demotest.Binary(t)},
+		Load: DefaultLoad(), Short: true, Log: t.Output(),
+	}
+	cores := float64(runtime.NumCPU() / cap(clusters))
+	o.Load.WriteRate, o.Load.ReadRate, o.Load.Accounts = 50*cores, 200*cores, 1000
+	result, err := Run(t.Context(), v, o)
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() {
+		if t.Failed() {
+			for _, e := range result.Events {
+				t.Logf("%6.1f s  %s", e.At.Seconds(), e.Text)
+			}
+		}
+	})
+	return result
+}
+
+func TestShortFormsKeepThePromises(t *testing.T) {
+	variants, err := Select("all")
+	if err != nil {
+		t.Fatal(err)
+	}
+	variants = slices.DeleteFunc(variants, func(v Variant) bool { return !v.Tested })
+	if testing.Short() {
+		variants = variants[:1]
+	}
+	for _, v := range variants {
+		t.Run(v.Name, func(t *testing.T) {
+			if result := runShort(t, v); !result.Passed {
+				t.Error(result)
+			}
+		})
+	}
+}
+
+// A lease rests on clocks that err by 500 ms at most. Stopping the leader's plants
+// two real leaders in unchanged servers: the old one never sees its lease end.
+func TestTwoLeadersAreCaught(t *testing.T) {
+	result := runShort(t, Variant{Name: "stopped-clock", Schedule: func(s *Stage) {
+		leader, _ := s.Roles()
+		s.Do("clock %s --rate=0", leader)
+		s.Divide(leader, "lax")
+		s.Await("a second leader", func(status admin.Status) bool { return status.Leader != leader && status.Writable })
+		s.AwaitService("nyc", "den")
+		s.Wait(3 * time.Second)
+		s.Do("clock %s --rate=1", leader)
+	}})
+	t.Log(result)
+	for _, p := range []check.Promise{check.Linearizable, check.OneLeader} {
+		if v := result.Verdicts[p-1]; v.Ruling != check.Broken {
+			t.Errorf("promise %d is %s", p, v.Ruling)
+		}
+	}
+	if v := result.Verdicts[check.Durable-1]; v.Ruling != check.Kept {
+		t.Errorf("a bad clock must not lose or double a write: %+v", v)
+	}
+	if result.Passed {
+		t.Error("the drill passed")
+	}
+}
+
+func TestACrashOrAFailedStepFailsADrill(t *testing.T) {
+	result := runShort(t, Variant{Name: "crash", Schedule: func(s *Stage) {
+		manifest, err := demo.ReadManifest(s.options.Demo.Dir)
+		s.must(err)
+		n := slices.IndexFunc(manifest.Processes, func(p demo.ProcessInfo) bool { return p.Name == "lax/witness" })
+		s.must(syscall.Kill(manifest.Processes[n].PID, syscall.SIGKILL))
+		s.Await("the crash", func(admin.Status) bool { return s.Demo.Crashes() != nil })
+		s.Do("start lax")
+		s.Do("kill atlantis")
+	}})
+	troubles := strings.Join(result.Troubles, "\n")
+	if result.Passed || !strings.Contains(troubles, "lax/witness ended") || !strings.Contains(troubles, "atlantis") {
+		t.Error(result)
+	}
+}
+
+func TestSelect(t *testing.T) {
+	all, _ := Select("all")
+	for _, v := range all {
+		if one, err := Select(v.Name); len(one) != 1 {
+			t.Errorf("%s names %d variants: %v", v.Name, len(one), err)
+		}
+	}
+	if _, err := Select("picnic"); err == nil {
+		t.Error("found a drill that does not exist")
+	}
+}
+
+func TestChangesLeaveOutReelectionsAndGaps(t *testing.T) {
+	r := Result{States: []State{
+		{}, {At: 1, Leader: "ash"}, {At: 2, Leader: "chi", Changes: 1},
+		{At: 11, Changes: 1}, {At: 12, Leader: "chi", Term: 5, Changes: 1}, {At: 13, Leader: "dal", Changes: 3},
+		{At: 21, Leader: "sea", Changes: 4},
+	}}
+	if voters, leader := r.changes(check.Span{From: 10, To: 20}); voters != 2 || leader != 1 {
+		t.Errorf("counted %d changes of voting set and %d of leader, want 2 and 1", voters, leader)
+	}
+}
