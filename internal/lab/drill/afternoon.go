@@ -38,30 +38,40 @@ func afternoon() Drill {
 
 func fiveToOne(choose victim, ways ...loss) func(*Stage) {
 	return func(s *Stage) {
-		var returns []string
+		var lost []string
+		how := map[string]loss{}
 		for n := range 4 {
 			leader, followers := s.Roles()
-			site, way := choose(s, leader, followers), ways[n%len(ways)]
-			lose(s, site, way, site == leader, len(followers))
-			returns = append(returns, way.undo+" "+site)
+			site := choose(s, leader, followers)
+			lost, how[site] = append(lost, site), ways[n%len(ways)]
+			lose(s, site, how[site], site == leader, len(followers))
 		}
-		if s.Short {
-			from := s.Now()
-			s.DoAs("all return", returns...)
-			s.AwaitVoters(5)
-			s.MustServe("all return", s.Since(from))
-			return
+		from := s.Now()
+		for _, site := range slices.Backward(lost) {
+			began, what := s.Now(), bringBack(s, site, how)
+			if !s.Short {
+				s.AwaitVoters(5 - len(how))
+				s.Wait(began + failureGap - s.Now())
+				s.AimWait(what, s.Since(began), 2*time.Second)
+			}
 		}
-		slices.Reverse(returns)
-		for n, fault := range returns {
-			from := s.Now()
-			s.Do("%s", fault)
-			s.AwaitVoters(2 + n)
-			s.Wait(from + failureGap - s.Now())
-			s.MustServe(fault, s.Since(from))
-			s.AimWait(fault, s.Since(from), 2*time.Second)
-		}
+		s.AwaitVoters(5)
+		s.MustServe("the return", s.Since(from))
 	}
+}
+
+// bringBack undoes one of the losses. It heals link by link, because to heal the
+// whole site would also join it to those that are still cut off.
+func bringBack(s *Stage, site string, how map[string]loss) (what string) {
+	way := how[site]
+	delete(how, site)
+	if what = way.undo + " " + site; way != cutOff {
+		s.Do("%s", what)
+		return what
+	}
+	reachable := slices.DeleteFunc(without(s.Demo.Cluster().Places(), site), func(place string) bool { return how[place] == cutOff })
+	s.DoAs(what, between("heal %s %s", []string{site}, reachable)...)
+	return what
 }
 
 // lose takes a site away, and lets the rest settle. The long form keeps to the
