@@ -25,6 +25,14 @@ func (d *damper) strike(now, base time.Duration) {
 	d.strikes, d.last = min(d.strikes+1, longestWait), now
 }
 
+// strikeHard counts a relapse double. The few milliseconds that a better leader
+// saves are not worth a handover for each cut of a slowly flapping link.
+func (d *damper) strikeHard(now, base time.Duration) {
+	if d.strike(now, base); d.strikes > 1 {
+		d.strike(now, base)
+	}
+}
+
 // wait is base after one strike or none, and doubles with each further one.
 func (d *damper) wait(now, base time.Duration, longest int) time.Duration {
 	if d.strikes == 0 || now-d.last > forgivenAfter*base {

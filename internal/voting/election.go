@@ -28,6 +28,7 @@ type round struct {
 	askAgain Time
 	granted  HostSet
 	suspects HostSet
+	taken    HostSet // those that have voted for another
 	ahead    HostSet // those that know of later entries
 }
 
@@ -131,6 +132,11 @@ func (n *Node) onVoteReply(from ID, reply *VoteReply) {
 		n.tally()
 	case LogBehind:
 		r.ahead = r.ahead.with(from.Host())
+	case VotedAlready:
+		if r.taken = r.taken.with(from.Host()); !n.members.quorum(n.hears() &^ r.taken) {
+			n.election.round, n.election.yielded = nil, false // a split vote is not worth waiting out
+			n.standBack(0)
+		}
 	case StaleTerm:
 		n.election.round = nil
 		n.adoptTerm(reply.Term)

@@ -74,12 +74,13 @@ func (n *Node) followTerm(term Term) {
 func (n *Node) setLeader(h Host) {
 	if old := n.leader; old != h {
 		n.stirred = n.awake
-		if l := n.links[old]; l != nil {
-			// A relapse counts double: the few milliseconds to be gained there
-			// are not worth a handover for each cut of a slowly flapping link.
-			if l.lead.strike(n.awake, n.cfg.Timing.Calm); l.lead.strikes > 1 {
-				l.lead.strike(n.awake, n.cfg.Timing.Calm)
-			}
+		// If the old leader went because of a bad link, either end may be at fault.
+		blamed := Hosts(old)
+		if last := n.gossip(old); last != nil {
+			blamed |= n.hears() &^ last.Reach.Hears
+		}
+		for site := range (blamed & n.others()).All() {
+			n.links[site].lead.strikeHard(n.awake, n.cfg.Timing.Calm)
 		}
 	}
 	n.leader, n.leaderHeard = h, n.awake

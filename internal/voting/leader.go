@@ -1,6 +1,7 @@
 package voting
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"time"
@@ -25,10 +26,10 @@ type leadership struct {
 	diskStalled   time.Duration // when its own disk was last seen stalled
 
 	verdict  verdict
-	judged   Index   // the membership that the verdict is about
-	changeAt Index   // no change may be proposed until this is applied
-	growing  HostSet // the three or five sites of a growth that it proposed, until that is complete
-	newcomer Host    // of a growth that it may not know of yet
+	judged   Index       // the membership that the verdict is about
+	changeAt Index       // no change may be proposed until this is applied
+	proposal *Membership // the joint membership that it has proposed, until that is applied
+	newcomer Host        // of a growth that it may not know of yet
 
 	handover      *handover
 	noHandoverTil time.Duration
@@ -52,7 +53,7 @@ type peer struct {
 	probing bool // Raft is looking for where its log ends, or has sent a snapshot
 
 	nextNudge time.Duration
-	nudgeWait time.Duration
+	repeating bool // Raft is being nudged to repeat a probe
 	health
 }
 
@@ -118,11 +119,11 @@ func (n *Node) tickLeader() {
 func (n *Node) govern() {
 	l := n.lead
 	l.verdict, l.judged = n.judgeAll(), n.members.Index
-	if l.growing != 0 && n.needsPanel() && !mostOf(l.growing, l.verdict.fit) {
-		// The panel would commit a growth that this leader cannot finish, and
+	if l.proposal != nil && n.needsPanel() && !l.proposal.quorum(l.verdict.fit) {
+		// The panel could commit a change that this leader cannot finish, and
 		// its marker would then keep out the sites that can go on without it.
-		n.resign("it cannot finish a growth without " + n.cfg.names(l.growing&^l.verdict.fit))
-		n.standBack(n.cfg.Timing.Promise)
+		n.resign("it cannot finish a change without " + n.cfg.names(l.proposal.electors()&^l.verdict.fit))
+		n.standBack(n.cfg.Timing.LagBound) // long enough for the others, whom it may not hear, to win
 		return
 	}
 	if l.handover != nil || !n.confirmedAfter(n.now-n.cfg.Timing.Lease()) {
@@ -194,10 +195,12 @@ func (n *Node) durable() Index {
 func (n *Node) mark() {
 	l := n.lead
 	marker := n.released.Index
-	urgent := n.needsPanel()
+	ahead := cmp.Or(l.proposal, &n.members)
+	// Without a quorum it would lead nowhere, and only keep other sites from winning.
+	urgent := n.needsPanel() && ahead.quorum(l.verdict.fit&n.hears())
 	if urgent {
 		survivors := n.last.Index
-		for h := range (l.verdict.fit & (n.members.votingSites() | l.growing)).All() {
+		for h := range (l.verdict.fit & ahead.votingSites()).All() {
 			survivors = min(survivors, l.reached(h))
 		}
 		marker = max(marker, survivors)
@@ -301,19 +304,19 @@ func (n *Node) onHeartbeatReply(from ID, reply *HeartbeatReply) {
 }
 
 // nudge has Raft send again what a follower may have missed. While Raft is
-// probing, each nudge repeats a whole message, so they slow down: on a thin
-// link the repeats would otherwise crowd out the first.
+// probing it would repeat a whole message each time, and on a thin link the
+// repeats would crowd out all that follows. So they go without their entries.
 func (n *Node) nudge(p *peer) {
 	if p.probing {
 		if n.awake < p.nextNudge {
 			return
 		}
-		p.nextNudge, p.nudgeWait = n.awake+p.nudgeWait, min(p.nudgeWait+n.cfg.Timing.Heartbeat/2, n.cfg.Timing.Lately)
 		n.raft.ReportSnapshot(uint64(p.id), raft.SnapshotFailure) // ignored unless one is outstanding
-	} else {
-		p.nextNudge, p.nudgeWait = 0, 0
 	}
+	p.repeating = p.probing
 	n.step(pb.MsgHeartbeatResp, uint64(p.id), n.term, &pb.Message{})
+	n.drainRaft()
+	p.repeating = false
 }
 
 func (p *peer) sentSnapshot(at Index, retryAt time.Duration) {

@@ -140,7 +140,11 @@ func (n *Node) relay(m *pb.Message) {
 	switch m.GetType() {
 	case pb.MsgApp:
 		prev := Position{Term(m.GetLogTerm()), Index(m.GetIndex())}
-		n.send(to.Host(), &Append{Term: term, Seat: to, Prev: prev, Entries: m.GetEntries(), Commit: Index(m.GetCommit())})
+		entries := m.GetEntries()
+		if n.lead != nil && n.lead.peers[to.Host()].repeating {
+			entries = nil
+		}
+		n.send(to.Host(), &Append{Term: term, Seat: to, Prev: prev, Entries: entries, Commit: Index(m.GetCommit())})
 	case pb.MsgAppResp:
 		hint := Position{Term(m.GetLogTerm()), Index(m.GetRejectHint())}
 		n.send(to.Host(), &AppendReply{Term: term, Index: Index(m.GetIndex()), Reject: m.GetReject(), Hint: hint})

@@ -46,9 +46,7 @@ func (n *Node) proposeChange(next Membership) {
 	}
 	n.lead.changeAt = n.last.Index + 1
 	if next.Joint() {
-		if next.Voters.Sites&^next.Outgoing.Sites != 0 && next.Voters.PanelID == 0 {
-			n.lead.growing = next.Voters.Sites
-		}
+		n.lead.proposal = &next
 		n.note(Proposed, "proposing: %s", next.Reason)
 	}
 }
@@ -126,6 +124,9 @@ func (n *Node) planEnrolment(p *plan) {
 // noteChange reports a membership that is about to take effect, and holds it
 // against those that lose a seat.
 func (n *Node) noteChange(next Membership) {
+	if n.lead != nil {
+		n.lead.proposal = nil
+	}
 	if next.Joint() {
 		return
 	}
@@ -137,7 +138,7 @@ func (n *Node) noteChange(next Membership) {
 	case after.Sites != before.Sites:
 		kind = Grew
 		if n.lead != nil {
-			n.lead.growing, n.lead.newcomer = 0, (after.Sites &^ before.Sites).first()
+			n.lead.newcomer = (after.Sites &^ before.Sites).first()
 		}
 	}
 	if n.suspect || !after.Sites.Has(n.cfg.Host) && !before.Sites.Has(n.cfg.Host) {
