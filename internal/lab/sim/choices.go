@@ -105,7 +105,11 @@ const (
 // chooseStep stops right after a step of the coming change of sites or panel.
 // Its first option lets the whole change pass, which is how the steps are counted.
 func (t *telling) chooseStep() {
-	first, step := t.judge.steps, t.path.Peek()
+	before := t.judge.seating
+	if !t.awaitProposal(changeLimit) {
+		t.disappoint("no change is proposed within %v", changeLimit)
+	}
+	first, step := t.judge.steps-1, t.path.Peek()
 	taken := func() int { return t.judge.steps - first }
 	if step > 0 {
 		t.runUntil(changeLimit+newsTime, func() bool { return taken() >= step })
@@ -113,9 +117,8 @@ func (t *telling) chooseStep() {
 		t.path.Choose(step + 1)
 		return
 	}
-	before := t.judge.seating
 	if !t.runUntil(changeLimit, func() bool { return t.judge.seating != before && !t.judge.seating.joint }) {
-		t.disappoint("no change is made within %v", changeLimit)
+		t.disappoint("the change is not complete within %v", changeLimit)
 	}
 	t.run(newsTime)
 	t.path.Choose(taken() + 1)

@@ -24,15 +24,18 @@ type chronicle struct {
 	leaderChanges int
 	lastLeader    voting.Host
 
-	// When each site last wrote down a seating in which it was the only site
-	// and the only witness.
+	// When each site last decided something as a quorum by itself: it was the
+	// only site and the only witness, or elected itself as the top-ranked of two.
 	lastUnwatched [hostSlots]time.Duration
 }
 
-func (c *chronicle) noteLeader(h voting.Host) {
-	if h != c.lastLeader {
-		c.lastLeader = h
-		c.leaderChanges++
+func (j *judge) noteElection(s *site) {
+	if s.id != j.lastLeader {
+		j.lastLeader = s.id
+		j.leaderChanges++
+	}
+	if s.seating.quorumIn(s.set()) {
+		j.lastUnwatched[s.id] = j.w.now
 	}
 }
 

@@ -67,6 +67,9 @@ func (m *image) holds(p voting.Position) bool {
 	return p.Index < m.base.Index || err == nil && term == p.Term
 }
 
+// whole reports whether the stores and the log meet, so that no write is missing between them.
+func (m *image) whole() bool { return m.stored >= m.base.Index }
+
 func (m *image) Base() voting.Position { return m.base }
 
 func (m *image) Last() voting.Position {

@@ -80,8 +80,11 @@ func (j *judge) checkElection(h *host, term voting.Term) {
 	if other, taken := j.leaders[term]; taken {
 		j.w.fail(oneLeader, "%v is elected in term %d, as %s was", h, term, placeNames[other])
 	}
+	if term > j.released.Term && j.released.Index > 0 && !h.disk.holds(j.released) {
+		j.w.fail(durable, "%v is elected in term %d without %v, which was released", h, term, j.released)
+	}
 	j.leaders[term] = h.id
-	j.noteLeader(h.id)
+	j.noteElection(h.site)
 }
 
 // checkSync runs when a write has reached a site's disk.
@@ -217,7 +220,10 @@ func (j *judge) checkAdmission(s *site) {
 // every acknowledged write on its disk.
 func (j *judge) checkSurvival(spared voting.HostSet) {
 	survivors := j.w.voters() & spared
-	holders := where(survivors, func(h voting.Host) bool { return j.w.hosts[h].disk.holds(j.acknowledged) })
+	holders := where(survivors, func(h voting.Host) bool {
+		d := &j.w.hosts[h].disk
+		return d.whole() && d.holds(j.acknowledged)
+	})
 	if holders == 0 && j.acknowledged.Index > 0 {
 		j.w.fail(durable, "none of %s has the write acknowledged at %v", names(survivors), j.acknowledged)
 	}

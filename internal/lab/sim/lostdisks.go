@@ -23,7 +23,7 @@ func (s *schedule) keepBackups() {
 }
 
 // mayLoseDisk is the limit of one host at a time: the last to lose its disk
-// must be clean, and the lost disk's seat given up if it was emptied.
+// must be clean, its copy rebuilt, and the lost disk's seat given up if it was emptied.
 func (s *schedule) mayLoseDisk(h *host) bool {
 	if s.damaged == 0 {
 		return true
@@ -32,11 +32,11 @@ func (s *schedule) mayLoseDisk(h *host) bool {
 	if s.judge.seating.seats(s.damaged, s.lostID) && s.lostID != last.self() {
 		return false
 	}
-	return last == h || !last.suspect() && len(last.disk.pending) == 0
+	return last == h || !last.suspect() && len(last.disk.pending) == 0 && last.disk.whole()
 }
 
-// rollBack gives a host an old disk, unless that is beyond the limits. A last
-// site with only its built-in witness has nobody to notice, and is exempt.
+// rollBack gives a host an old disk, unless that is beyond the limits. Nobody
+// can notice if a site forgets what it did as a quorum by itself.
 func (s *schedule) rollBack(h *host) {
 	all := s.backups[h.id]
 	old := all[len(all)-1-s.dice.IntN(min(len(all), oneOf(s.world, 1, 3, 10, 1000)))]

@@ -172,6 +172,13 @@ func (s *schedule) stepSomeClock(target voting.HostSet, direction time.Duration)
 
 // awaitChange lets up to limit pass, but stops a few steps into any change.
 func (s *schedule) awaitChange(limit time.Duration) {
-	steps := s.judge.steps + 1 + s.dice.IntN(20)
-	s.runUntil(limit, func() bool { return s.judge.steps >= steps })
+	if s.awaitProposal(limit) {
+		steps := s.judge.steps + s.dice.IntN(20)
+		s.runUntil(newsTime, func() bool { return s.judge.steps >= steps })
+	}
+}
+
+func (w *world) awaitProposal(limit time.Duration) bool {
+	before := w.judge.proposed
+	return w.runUntil(limit, func() bool { return w.judge.proposed != before })
 }

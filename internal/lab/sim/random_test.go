@@ -36,7 +36,7 @@ func TestRandomSeeds(t *testing.T) {
 	}
 	count = cmp.Or(*seedCount, count)
 
-	sum := summary{gaps: map[Gap][]time.Duration{}, failures: map[string]int{}}
+	sum := summary{gaps: map[string][]seededGap{}, failures: map[string]int{}}
 	var taken atomic.Uint64
 	var workers sync.WaitGroup
 	for range runtime.GOMAXPROCS(0) {
@@ -44,7 +44,7 @@ func TestRandomSeeds(t *testing.T) {
 			for n := taken.Add(1); n <= uint64(count); n = taken.Add(1) {
 				seed := *firstSeed + n - 1
 				outcome, err := RunSeed(seed, Options{Porcupine: seed%porcupineEvery == 0})
-				if sum.add(outcome, err) {
+				if sum.add(seed, outcome, err) {
 					t.Errorf("%v\nreplay: %s TestRandomSeeds -seed %d", err, replayCommand, seed)
 				}
 			}
@@ -58,12 +58,17 @@ type summary struct {
 	sync.Mutex
 	total    Outcome
 	stranded int
-	gaps     map[Gap][]time.Duration // keyed by a Gap without its Length
+	gaps     map[string][]seededGap // by what happened
 	failures map[string]int
 }
 
+type seededGap struct {
+	length time.Duration
+	seed   uint64
+}
+
 // add reports whether the run failed in a way that is worth spelling out.
-func (s *summary) add(o Outcome, err error) bool {
+func (s *summary) add(seed uint64, o Outcome, err error) bool {
 	s.Lock()
 	defer s.Unlock()
 	s.total.Simulated += o.Simulated
@@ -74,8 +79,12 @@ func (s *summary) add(o Outcome, err error) bool {
 		s.stranded++
 	}
 	for _, gap := range o.Gaps {
-		kind := Gap{Failure: gap.Failure, Voters: gap.Voters, Leader: gap.Leader}
-		s.gaps[kind] = append(s.gaps[kind], gap.Length)
+		whose := "a follower"
+		if gap.Leader {
+			whose = "the leader"
+		}
+		kind := fmt.Sprintf("%s of %s, of %d", gap.Failure, whose, gap.Voters)
+		s.gaps[kind] = append(s.gaps[kind], seededGap{gap.Length, seed})
 	}
 	if err == nil {
 		return false
@@ -89,15 +98,12 @@ func (s *summary) String() string {
 	var b strings.Builder
 	fmt.Fprintf(&b, "%.1f simulated hours, %d elections, %d changes of the voting set, %d old or empty disks; %d runs rightly ended refusing; failures: %v\n",
 		s.total.Simulated.Hours(), s.total.Elections, s.total.Changes, s.total.LostDisks, s.stranded, s.failures)
-	fmt.Fprintf(&b, "%-40s %6s %8s %8s\n", "pause in writes after", "count", "median", "worst")
-	rows := map[string][]time.Duration{}
-	for kind, gaps := range s.gaps {
-		whose := map[bool]string{true: "leader", false: "follower"}[kind.Leader]
-		rows[fmt.Sprintf("%s of the %s at %d sites", kind.Failure, whose, kind.Voters)] = gaps
-	}
-	for _, name := range slices.Sorted(maps.Keys(rows)) {
-		gaps := slices.Sorted(slices.Values(rows[name]))
-		fmt.Fprintf(&b, "%-40s %6d %6.2f s %6.2f s\n", name, len(gaps), gaps[len(gaps)/2].Seconds(), gaps[len(gaps)-1].Seconds())
+	fmt.Fprintf(&b, "%-36s %6s %8s %8s %8s\n", "pause in writes after", "count", "median", "worst", "in seed")
+	for _, kind := range slices.Sorted(maps.Keys(s.gaps)) {
+		gaps := s.gaps[kind]
+		slices.SortFunc(gaps, func(a, b seededGap) int { return cmp.Compare(a.length, b.length) })
+		median, worst := gaps[len(gaps)/2], gaps[len(gaps)-1]
+		fmt.Fprintf(&b, "%-36s %6d %6.2f s %6.2f s %8d\n", kind, len(gaps), median.length.Seconds(), worst.length.Seconds(), worst.seed)
 	}
 	return b.String()
 }

@@ -21,7 +21,7 @@ type failure struct {
 	do   func(s *schedule, victim *host)
 }
 
-var reboot = failure{"restart", func(_ *schedule, h *host) { h.restart() }}
+var reboot = failure{"restart", (*schedule).reboot}
 
 var failures = []failure{
 	reboot,
@@ -32,8 +32,8 @@ var failures = []failure{
 	{"one-way cut", func(s *schedule, h *host) { s.cutOneWay(allHosts, h.set()) }},
 	{"pause", func(_ *schedule, h *host) { h.pause() }},
 	{"stalled disk", func(_ *schedule, h *host) { h.stallDisk() }},
-	{"old disk", func(s *schedule, h *host) { s.rollBack(h); h.restart() }},
-	{"empty disk", func(s *schedule, h *host) { s.empty(h); h.restart() }},
+	{"old disk", func(s *schedule, h *host) { s.rollBack(h); s.reboot(h) }},
+	{"empty disk", func(s *schedule, h *host) { s.empty(h); s.reboot(h) }},
 
 	// The core judges an entry point's links by its witness, so these spare those that have none.
 	{"brown-out", func(s *schedule, h *host) { s.cut(h.set(), s.someOf(s.up())) }},
@@ -95,6 +95,11 @@ func (s *schedule) failOne(victim *host, f failure) {
 		s.repair(victim)
 		s.run(s.timing.LagBound)
 	}
+}
+
+func (s *schedule) reboot(h *host) {
+	h.restart()
+	s.failed &^= h.set()
 }
 
 // dieUnevenly has a host's last messages reach only some of its peers.
