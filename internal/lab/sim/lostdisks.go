@@ -94,19 +94,21 @@ func (w *world) mayBeStranded(away voting.HostSet) bool {
 // two and about to be, can have got so far ahead.
 func (w *world) lostOnlyCopy(st seating, gone voting.HostSet) bool {
 	voters := (st.old.sites | st.new.sites) &^ gone
-	return min(st.old.sites.Len(), st.new.sites.Len()) <= 2 && 0 != where(allWitnesses, func(witness voting.Host) bool {
+	beyondAll := where(allWitnesses, func(witness voting.Host) bool {
 		marker := w.hosts[witness].disk.witness.Marker
 		had := where(allSites, func(h voting.Host) bool { return w.hosts[h].hasSynced(marker) })
 		behind := where(voters, func(h voting.Host) bool { return w.hosts[h].disk.Last().Before(marker) })
 		return had != 0 && behind == voters
 	})
+	return beyondAll != 0 && min(st.old.sites.Len(), st.new.sites.Len()) <= 2
 }
 
 // lostOnlyLink reports whether a seated disk is gone, and with one
 // suspect, or alone, could have decided something that the others never heard of.
 func (w *world) lostOnlyLink(st seating, gone voting.HostSet) bool {
-	return gone != 0 && (!st.quorumIn(allHosts&^gone) || 0 != where(st.hosts(), func(h voting.Host) bool {
+	accomplices := where(st.hosts(), func(h voting.Host) bool {
 		both := gone | voting.Hosts(h)
 		return w.hosts[h].suspect() && (st.old.quorumIn(both) || st.new.quorumIn(both))
-	}))
+	})
+	return gone != 0 && (accomplices != 0 || !st.quorumIn(allHosts&^gone))
 }

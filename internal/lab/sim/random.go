@@ -143,6 +143,7 @@ func (s *schedule) demandRecovery() {
 	if !s.await(maxGap+maxStraggle, func() bool { return s.clients.newestCall > healed }) {
 		if s.outcome.Stranded = s.mayBeStranded(0); s.outcome.Stranded {
 			s.tracef("writes are refused, as they must be without %s's lost disk", placeNames[s.damaged])
+			s.traceHosts()
 			return
 		}
 		s.fail(progress, "writes do not resume, though everything has healed")
