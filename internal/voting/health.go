@@ -59,7 +59,9 @@ func (n *Node) judgeAll() verdict {
 }
 
 // lag is the age of the oldest entry that a site has not synced.
-func (n *Node) lag(h Host) time.Duration { return n.lead.timeline.age(n.lead.reached(h), n.awake) }
+func (n *Node) lag(h Host) time.Duration {
+	return max(n.lead.timeline.age(n.lead.reached(h), n.awake), n.inheritedLag(h))
+}
 
 // ownLag is the part of a site's lag since the leader's disk last stalled. Disks
 // that share a machine stall together, so only the lag bound itself counts the rest.

@@ -17,6 +17,7 @@ type link struct {
 
 	gossip   *Probe // a site's newest
 	gossipAt time.Duration
+	arrears  arrears
 
 	seat damper // counts the times that it was dropped or unseated
 	lead damper // counts the times that it lost the lead
@@ -141,6 +142,7 @@ func (n *Node) onProbe(from Host, p *Probe) {
 	if l.gossip == nil || l.gossip.Reach.Hears != p.Reach.Hears {
 		n.stirred = n.awake
 	}
+	l.arrears.note(p.Released.Index, n.released.Index, min(n.awake-l.gossipAt, n.cfg.Timing.Lately))
 	l.gossip, l.gossipAt = p, n.awake
 	n.learnResigned(p.Resigned)
 	if n.election.mustHold.Before(p.Released) {
