@@ -77,6 +77,7 @@ type filter struct {
 	change   voting.Index
 	holds    bool
 	held     []voting.Message
+	gaps     []filter // what it has since been told to let through
 }
 
 func (w *world) addFilter(kinds kind, from, to voting.HostSet, holds bool) {
@@ -106,7 +107,7 @@ func (w *world) dropFilters() {
 }
 
 func (f *filter) stops(m voting.Message) bool {
-	if !f.from.Has(m.From.Host()) || !f.to.Has(m.To) || kindOf(m, f.change)&f.kinds == 0 {
+	if !f.from.Has(m.From.Host()) || !f.to.Has(m.To) || kindOf(m, f.change)&f.kinds == 0 || f.spares(m) {
 		return false
 	}
 	if f.holds && len(f.held) < maxUnread {

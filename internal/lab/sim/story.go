@@ -118,8 +118,8 @@ var (
 )
 
 func init() {
-	sentences = prose.NewGrammar(slots, slices.Concat(choiceRules, expectationRules, setupRules, hostRules, networkRules)...)
-	conditions = prose.NewGrammar(slots, conditionRules...)
+	sentences = prose.NewGrammar(slots, slices.Concat(choiceRules, expectationRules, setupRules, hostRules, networkRules, aimedRules)...)
+	conditions = prose.NewGrammar(slots, slices.Concat(conditionRules, aimedConditions)...)
 }
 
 func (t *telling) do(text string) {

@@ -1,0 +1,114 @@
+package mutants
+
+import (
+	"context"
+	"errors"
+	"flag"
+	"fmt"
+	"io"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"holdout/internal/lab/sim"
+	"holdout/internal/lab/sim/prose"
+)
+
+var trace = flag.Bool("tell", false, "trace the tellings")
+
+// patience ends a mutant that spins. Most are caught in a fraction of a second.
+const patience = 2 * time.Minute
+
+// A mutant is the core without one rule, or without rules that cover each other.
+type mutant struct {
+	rule  string
+	story string // in the simulator's testdata, where the whole core must pass it
+	want  string // the judge's check that must fail, or nothing
+	edits []edit
+}
+
+func without(rule, story, want string, edits ...edit) mutant { return mutant{rule, story, want, edits} }
+
+// TestMain, in the mutated binary, tells one mutant's story instead of running tests.
+func TestMain(m *testing.M) {
+	flag.Parse()
+	rule := os.Getenv(mutantVariable)
+	if rule == "" {
+		os.Exit(m.Run())
+	}
+	i := slices.IndexFunc(mutants, func(m mutant) bool { return m.rule == rule })
+	if err := mutants[i].catch(os.Stdout); err != nil && !(mutants[i].want == nothing && errors.Is(err, errUnnoticed)) {
+		fmt.Println(err)
+		os.Exit(1)
+	}
+}
+
+func TestEachRuleIsMissed(t *testing.T) {
+	binary := buildMutants(t)
+	for _, m := range mutants {
+		t.Run(m.rule, func(t *testing.T) {
+			t.Parallel()
+			ctx, cancel := context.WithTimeout(t.Context(), patience)
+			defer cancel()
+			run := exec.CommandContext(ctx, binary, fmt.Sprint("-tell=", *trace))
+			run.Env = append(os.Environ(), mutantVariable+"="+m.rule)
+			out, err := run.CombinedOutput()
+			t.Log(strings.TrimSpace(string(out)))
+			if err != nil {
+				t.Fatalf("%s does not end as it should, with violation %q: %v", m.story, m.want, err)
+			}
+		})
+	}
+}
+
+// The whole core must not be "caught", or a catch would prove nothing. This also
+// makes the test's cached result depend on the stories.
+func TestWholeCoreIsNotCaught(t *testing.T) {
+	told := map[string]bool{}
+	for _, m := range mutants {
+		if told[m.story] {
+			continue
+		}
+		told[m.story] = true
+		t.Run(m.story, func(t *testing.T) {
+			t.Parallel()
+			if err := m.catch(io.Discard); !errors.Is(err, errUnnoticed) {
+				t.Errorf("got %v, want %v", err, errUnnoticed)
+			}
+		})
+	}
+}
+
+var errUnnoticed = errors.New("every telling passes")
+
+// catch tells the story in one way after another, until the wanted check fails.
+func (m mutant) catch(out io.Writer) error {
+	text, err := os.ReadFile(filepath.Join("../sim/testdata", m.story+".story"))
+	if err != nil {
+		return err
+	}
+	story, err := sim.ParseStory(string(text))
+	if err != nil {
+		return err
+	}
+	var options sim.Options
+	if *trace {
+		options.Trace = out
+	}
+	missed := errUnnoticed
+	for paths := []*prose.Path{{}}; len(paths) > 0; paths = append(paths[1:], paths[0].Branches()...) {
+		var violation *sim.Violation
+		switch err := story.Tell(paths[0], options); {
+		case errors.As(err, &violation) && violation.Check == m.want:
+			fmt.Fprintf(out, "caught in telling %v, %v\n", paths[0], violation)
+			return nil
+		case err != nil:
+			missed = fmt.Errorf("telling %v fails otherwise, %w", paths[0], err)
+		}
+	}
+	return missed
+}

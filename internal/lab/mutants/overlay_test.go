@@ -1,0 +1,146 @@
+package mutants
+
+import (
+	"encoding/json"
+	"fmt"
+	"go/ast"
+	"go/parser"
+	"go/token"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+)
+
+const (
+	coreDir = "../../voting"
+	// mutantVariable names the rule that a run of the mutated binary goes without.
+	mutantVariable = "HOLDOUT_MUTANT"
+)
+
+// An edit replaces text that occurs once in a file of the core, inside a function.
+type edit struct{ file, old, new string }
+
+// buildMutants compiles this test again, on a core that holds every mutant:
+// each edited function begins with a copy of its body for each of them.
+//
+//	func f() { if mutant == "a rule" { edited body }; body }
+//
+// So edits may overlap, and there is one compilation instead of dozens.
+func buildMutants(t *testing.T) (binary string) {
+	sources := map[string]*source{}
+	for _, m := range mutants {
+		for _, e := range m.edits {
+			if sources[e.file] == nil {
+				sources[e.file] = readSource(t, e.file)
+			}
+			if err := sources[e.file].edit(m.rule, e); err != nil {
+				t.Errorf("%q no longer applies to %s: %v", m.rule, e.file, err)
+			}
+		}
+	}
+	if t.Failed() {
+		t.FailNow()
+	}
+
+	dir := t.TempDir()
+	replace := map[string]string{}
+	overlay := func(file, text string) {
+		replace[filepath.Join(coreDir, file)] = writeFile(t, dir, file, []byte(text))
+	}
+	overlay("mutant.go", fmt.Sprintf("package voting\nimport \"os\"\nvar mutant = os.Getenv(%q)\n", mutantVariable))
+	for file, s := range sources {
+		overlay(file, s.String())
+	}
+	listing, err := json.Marshal(map[string]any{"Replace": replace})
+	if err != nil {
+		t.Fatal(err)
+	}
+	binary = filepath.Join(dir, "mutants.test")
+	build := exec.Command("go", "test", "-c", "-vet=off", "-overlay", writeFile(t, dir, "overlay.json", listing), "-o", binary)
+	if out, err := build.CombinedOutput(); err != nil {
+		t.Fatalf("a mutant does not compile: %v\n%s", err, out)
+	}
+	return binary
+}
+
+func writeFile(t *testing.T, dir, name string, data []byte) (path string) {
+	path = filepath.Join(dir, name)
+	if err := os.WriteFile(path, data, 0o600); err != nil {
+		t.Fatal(err)
+	}
+	return path
+}
+
+// A source is one file of the core.
+type source struct {
+	text      string
+	functions []*function
+}
+
+type function struct {
+	from, to int // the offsets of its body, inside the braces
+	returns  bool
+	variants []variant
+}
+
+// A variant is a function's body without one rule.
+type variant struct{ rule, body string }
+
+func readSource(t *testing.T, name string) *source {
+	text, err := os.ReadFile(filepath.Join(coreDir, name))
+	if err != nil {
+		t.Fatal(err)
+	}
+	file, err := parser.ParseFile(token.NewFileSet(), name, text, 0)
+	if err != nil {
+		t.Fatal(err)
+	}
+	s := &source{text: string(text)}
+	for _, declaration := range file.Decls {
+		if f, ok := declaration.(*ast.FuncDecl); ok {
+			from, to := int(f.Body.Lbrace-file.FileStart)+1, int(f.Body.Rbrace-file.FileStart)
+			s.functions = append(s.functions, &function{from: from, to: to, returns: f.Type.Results != nil})
+		}
+	}
+	return s
+}
+
+func (s *source) edit(rule string, e edit) error {
+	if n := strings.Count(s.text, e.old); n != 1 {
+		return fmt.Errorf("%q occurs %d times", e.old, n)
+	}
+	at := strings.Index(s.text, e.old)
+	i := slices.IndexFunc(s.functions, func(f *function) bool { return f.from <= at && at+len(e.old) <= f.to })
+	if i < 0 {
+		return fmt.Errorf("%q is not inside a function", e.old)
+	}
+	f := s.functions[i]
+	if len(f.variants) == 0 || f.variants[len(f.variants)-1].rule != rule {
+		f.variants = append(f.variants, variant{rule, s.text[f.from:f.to]})
+	}
+	v := &f.variants[len(f.variants)-1]
+	if !strings.Contains(v.body, e.old) {
+		return fmt.Errorf("%q overlaps another of its edits", e.old)
+	}
+	v.body = strings.Replace(v.body, e.old, e.new, 1)
+	return nil
+}
+
+func (s *source) String() string {
+	var b strings.Builder
+	done := 0
+	for _, f := range s.functions {
+		b.WriteString(s.text[done:f.from])
+		done = f.from
+		for _, v := range f.variants {
+			if !f.returns {
+				v.body += "\nreturn"
+			}
+			fmt.Fprintf(&b, "\nif mutant == %q {%s\n}\n", v.rule, v.body)
+		}
+	}
+	return b.String() + s.text[done:]
+}

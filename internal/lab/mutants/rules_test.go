@@ -1,0 +1,200 @@
+package mutants
+
+import "slices"
+
+// The judge's checks. A story's own expectations are not among them.
+const (
+	lostWrite  = "promise 1"
+	twoLeases  = "promise 3"
+	guessed    = "promise 4"
+	noResuming = "promise 5"
+	laggard    = "the lag bound"
+	twoLeaders = "one leader a term"
+	twoEntries = "one entry an index"
+	noRecovery = "progress"
+	nothing    = ""
+)
+
+// Each row gives a rule, the story that misses it, the check that then fails,
+// and the edits that take the rule out.
+var mutants = slices.Concat(panelRules, releaseRules, changeRules, leaseRules, diskRules, coveredRules)
+
+var panelRules = []mutant{
+	without("a witness consults its marker", "marker_refuses_a_stale_site", lostWrite,
+		edit{"witness.go", "w.state.Vote, w.state.Marker)", "w.state.Vote, Position{})"}),
+	without("markers only move forward", "marker_refuses_a_stale_site", lostWrite,
+		edit{"witness.go", "next.Marker.Before(hb.Marker)", "hb.Marker.Index != 0"}),
+	without("a marker is only for an entry of the leader's term", "marker_waits_for_an_entry_of_its_term", noResuming,
+		edit{"leader.go", " && marker >= l.first", ""}),
+	without("a marker never passes a survivor's disk", "marker_never_passes_the_last_disk", noResuming,
+		edit{"leader.go", "survivors = min(survivors, l.reached(h))", "_ = h"}),
+	without("a witness heeds only a current leader", "witness_ignores_an_earlier_leader", twoLeases,
+		edit{"witness.go", "if hb.Term >= w.state.Term {", "if true {"}),
+	without("a marker of an earlier term acknowledges nothing", "marker_of_an_earlier_term_acknowledges_nothing", lostWrite,
+		edit{"leader.go", "reply.Marker.Term == l.term && ", ""}),
+	without("a witness claims only a synced marker", "marker_counts_once_synced", lostWrite,
+		edit{"witness.go", "reply.Marker = w.synced.Marker", "reply.Marker = w.state.Marker"}),
+	without("a witness votes once a term", "witnesses_vote_once_a_term", twoLeaders,
+		edit{"witness.go", "w.state.Term, w.state.Vote, w.state.Marker", "w.state.Term, 0, w.state.Marker"}),
+	without("a witness syncs its vote before sending it", "witnesses_sync_their_votes", twoLeaders,
+		edit{"witness.go", "heldVote{candidate, reply}\n\tw.sendIfSynced(&w.vote, w.synced.Term, w.synced.Vote)", "heldVote{}\n\tw.send(candidate.Host(), reply)"}),
+	without("the panel's promise needs most of it", "minority_of_the_panel_decides_nothing", guessed,
+		edit{"membership.go", "if mostOf(h.Panel, yes) {", "if h.Panel&yes != 0 {"}),
+	without("the panel's acknowledgement needs most of it", "rule10_zombie_witness", lostWrite,
+		edit{"leader.go", "reachedByMost(half.Panel, l.reached)", "max(l.reached(half.Panel.first()), reachedByMost(half.Panel, l.reached))"}),
+	without("a new panel has a new id", "new_panel_inherits_nothing", lostWrite,
+		edit{"membership.go", "voters.Panel == m.Voters.Panel && ", ""}),
+	without("a tie is judged on both halves", "trap_tie_in_the_outgoing_half", noResuming,
+		edit{"leader.go", "for half := range n.members.halves {\n\t\tif sites", "for _, half := range []Half{n.members.Voters} {\n\t\tif sites"}),
+	without("the panel votes beside the last site", "trap_last_site_answers_only_with_its_panel", lostWrite,
+		edit{"membership.go", " || sites == 1", ""}),
+	without("the panel is asked about each batch of the last site", "marker_never_passes_the_last_disk", noResuming,
+		edit{"leader.go", "sites == 1 || ", ""}),
+	without("the panel must know that the last site grew", "rule10_growth_from_one_is_rolled_back", lostWrite,
+		edit{"membership.go", " || sites == 1", ""}),
+}
+
+var (
+	anyAge     = edit{"health.go", "case lag > t.LagBound:", "case false:"}
+	anyBacklog = edit{"health.go", "n.ownLag(h) > t.LagBound/3", "false"}
+	neverHeld  = edit{"leader.go", "case l.verdict.overdue != 0:", "case false:"}
+)
+
+var releaseRules = []mutant{
+	without("release needs most of the sites", "panel_never_stands_in_for_data", lostWrite,
+		edit{"leader.go", "durable = min(durable, reachedByMost(half.Sites, n.lead.reached))", "_ = half"}),
+	without("release needs both halves", "panel_never_stands_in_for_data", lostWrite,
+		edit{"leader.go", "reachedByMost(half.Sites, n.lead.reached))", "max(reachedByMost(half.Sites, n.lead.reached), reachedByMost(n.members.Voters.Sites, n.lead.reached)))"}),
+	without("writes wait for a laggard that cannot be voted out", "laggard_holds_writes_back", laggard, neverHeld),
+	without("lag is bounded at all", "laggard_is_voted_out", laggard, anyAge, anyBacklog, neverHeld),
+	without("lag outlasts a change of leader", "laggard_outlasts_its_leaders", laggard,
+		edit{"health.go", "n.inheritedLag(h)", "0"}),
+	without("the time to drain a backlog is bounded", "backlog_is_judged_by_its_size", noResuming, anyBacklog),
+}
+
+var changeRules = []mutant{
+	without("hand over before dropping anyone", "trap_leader_loses_its_links_one_by_one", noResuming,
+		edit{"placement.go", "case steady > (group &^ lost).Len():", "case false:"}),
+	without("those who stay have answered lately", "shrink_waits_for_those_who_stay", noResuming,
+		edit{"seats.go", "n.lead.verdict.fit & n.hears()", "n.lead.verdict.fit"}),
+	without("only a site that has caught up is taken back", "growth_waits_for_the_newcomer", laggard,
+		edit{"seats.go", "n.earnedSeat(h) && n.lag(h) <= n.cfg.Timing.Lately", "n.inTouch(h)"}),
+	without("sites gossip what is committed", "trap_newcomer_does_not_know_that_it_votes", noResuming,
+		edit{"links.go", "n.learnCommitted(p.Applied)", ""}),
+	without("a joint membership is always left", "trap_change_always_goes_forward", noRecovery,
+		edit{"leader.go", "n.members.Joint() && n.applied.Index >= l.changeAt {", "n.members.Joint() && n.applied.Index >= l.changeAt && n.members.Index > l.first {"}),
+	without("one change at a time", "trap_second_change_waits_for_the_first", noRecovery,
+		edit{"leader.go", " && n.applied.Index >= l.changeAt && !n.members.Joint()", ""}),
+	without("a membership is synced when applied", "rule10_membership_is_synced_when_applied", noResuming,
+		edit{"replica.go", "n.write(Write{})", ""}),
+}
+
+// leaseOf lets the heartbeat replies of one half suffice.
+func leaseOf(half string) []edit {
+	return []edit{
+		{"leader.go", "n.members.trusts(n.answeredAfter(t))", "n.members.trusts(n.answeredAfter(t)) || " + half + ".trusts(n.answeredAfter(t))"},
+		{"leader.go", "!n.members.trusts(yes, suspects)", "!n.members.trusts(yes, suspects) && !" + half + ".trusts(yes, suspects)"},
+	}
+}
+
+var leaseRules = []mutant{
+	without("sites keep their promise", "trap_sites_keep_their_promise", twoLeases,
+		edit{"election.go", "objection := n.judge(", "n.promise = 0\nobjection := n.judge("}),
+	without("witnesses keep their promise", "witnesses_keep_their_promise", twoLeases,
+		edit{"witness.go", "objection := w.judge(", "w.promise = 0\nobjection := w.judge("}),
+	without("a start renews the promise", "trap_restart_renews_the_promise", twoLeases,
+		edit{"voter.go", "v.now < v.startPromise || ", ""}),
+	without("a resignation voids only promises up to its term", "trap_sites_keep_their_promise", twoLeases,
+		edit{"voter.go", "v.promiseTerm > resigned", "resigned == 0"}),
+	without("the lease allows for drift", "deposed_leader_gets_no_lease", twoLeases,
+		edit{"config.go", "t.Promise - t.Drift - leaseMargin", "t.Promise - leaseMargin"}),
+	without("the lease counts from sending", "deposed_leader_gets_no_lease", twoLeases,
+		edit{"leader.go", "= from, reply.Sent,", "= from, n.now,"}),
+	without("a reply from a later term is no promise", "deposed_leader_gets_no_lease", twoLeases,
+		edit{"leader.go", "if reply.Term > l.term {", "if false {"}),
+	without("the lease needs the outgoing half", "lease_needs_the_outgoing_half", twoLeases, leaseOf("n.members.Voters")...),
+	without("the lease needs the incoming half", "lease_needs_the_incoming_half", guessed, leaseOf("n.members.Outgoing")...),
+	without("the lease waits for an entry of its own term", "new_leader_waits_for_its_own_entry", lostWrite,
+		edit{"leader.go", "case n.released.Index < n.lead.first:", "case false:"}),
+	without("the lease is given up at a handover", "trap_handover_gives_up_the_lease", twoLeases,
+		edit{"placement.go", `n.resign(fmt.Sprintf("handed over to %s, because %s", n.cfg.name(h.to), h.reason))`, "l.handover = nil"}),
+}
+
+var (
+	noSuspects    = edit{"membership.go", "if silent == 0 {", "if true {"}
+	trustedVoters = edit{"election.go", "if reply.Suspect {", "if false {"}
+)
+
+var diskRules = []mutant{
+	without("a suspect is never the only link", "rule10_suspect_is_not_the_only_link", lostWrite, noSuspects),
+	without("a candidate counts its own suspicion", "rule10_suspect_is_not_the_only_link", lostWrite,
+		edit{"election.go", "r.suspects = Hosts(n.cfg.Host)", ""}),
+	without("a candidate counts its voters' suspicion", "rule10_suspect_votes_twice", twoLeaders, trustedVoters),
+	without("a witness says that it is suspect", "rule10_witness_forgets_its_marker", lostWrite,
+		edit{"witness.go", "Objection: objection, Suspect: w.suspect", "Objection: objection"}),
+	without("a leader counts its followers' suspicion", "rule10_zombie_leader", twoLeases,
+		edit{"leader.go", "suspects = suspects.with(h)", ""}),
+	without("suspicion counts in the outgoing half", "rule10_suspect_in_the_outgoing_half", twoLeaders,
+		edit{"membership.go", "if !half.trusts(yes, suspects) {", "if !half.quorum(yes) || !m.Voters.trusts(yes, suspects) {"}),
+	without("a second start does not launder a disk", "rule10_second_start_launders_nothing", twoLeaders,
+		edit{"node.go", "n.raft = n.newRaft()", "n.raft, n.suspect = n.newRaft(), !state.Members.Joint()"}),
+	without("a site and its built-in witness are one host", "rule10_site_and_its_witness_forget_together", lostWrite,
+		edit{"membership.go", "if h.quorum(silent.with(suspect)) {", "if h.quorum(silent.with(suspect)) && (!h.Sites.Has(suspect) || mostOf(h.Sites, silent.with(suspect))) {"}),
+	without("a suspect takes no entries before the echo", "rule10_zombie_leader", twoEntries,
+		edit{"follower.go", " && n.vouched", ""}),
+	without("a suspect takes no marker before the echo", "rule10_zombie_witness", twoEntries,
+		edit{"witness.go", "w.vouched && ", ""}),
+	without("a suspect takes no handover", "rule10_suspect_takes_no_handover", twoLeaders,
+		edit{"election.go", " && !n.suspect", ""}),
+	without("the echo waits for a confirmed round", "rule10_zombie_leader", twoEntries,
+		edit{"leader.go", " && n.confirmedAfter(p.nonceAt)", ""}),
+	without("that round begins after the nonce was seen", "rule10_zombie_leader", twoEntries,
+		edit{"leader.go", "n.confirmedAfter(p.nonceAt)", "n.confirmedAfter(n.now - n.cfg.Timing.Promise)"}),
+	without("a suspect is clean only once it has caught up", "rule10_echo_alone_cleans_nobody", lostWrite,
+		edit{"voter.go", " && !held.Before(v.cleanAt)", ""}),
+	without("a pre-vote must be for a later term", "rule10_same_term_is_won_twice", twoLeaders,
+		edit{"voter.go", "case req.Pre && req.Term == term:", "case false:"}),
+	without("a candidacy lapses", "rule10_forgotten_vote_elects_a_second_leader", twoLeaders,
+		edit{"election.go", "lapses: n.now + n.cfg.Timing.Lease(),", "lapses: n.now + 5*n.cfg.Timing.Lease(),"}),
+	without("a leader refuses votes", "rule10_forgotten_vote_elects_a_second_leader", twoLeaders,
+		edit{"election.go", "objection = StillPromised", ""}),
+	without("a leader that stops is bound by a promise", "rule10_forgotten_vote_elects_a_second_leader", twoLeaders,
+		edit{"leader.go", "n.promise, n.promiseTerm = n.now+n.cfg.Timing.Promise, n.lead.term", ""}),
+	without("a resignation does not help an older candidacy", "rule10_forgotten_vote_loses_a_write", lostWrite,
+		edit{"election.go", "objection := n.judge(", "late := *req\nlate.Resigned, req = n.resigned, &late\nobjection := n.judge("}),
+	without("a site syncs its vote before sending it", "sites_sync_their_votes", twoLeaders,
+		edit{"election.go", "heldVote{candidate, reply}\n\tn.sendIfSynced(&n.heldVote, n.synced.Term, n.synced.Vote)", "heldVote{}\n\tn.send(candidate.Host(), reply)"}),
+	without("a heartbeat's commit is checked", "trap_heartbeat_commits_a_stale_tail", twoEntries,
+		edit{"follower.go", "!ok || mine != hb.Held", "!ok && mine != hb.Held"}),
+	without("lost entries force a new term", "trap_heartbeat_commits_a_stale_tail", noRecovery,
+		edit{"leader.go", "case reply.Lost:", "case false:"}),
+	without("only the seated disk's vote counts", "rule10_empty_witnesses_have_no_vote", lostWrite,
+		edit{"election.go", " || !n.members.counts(from)", ""}),
+	without("only the seated disk's promise counts", "rule10_empty_witnesses_give_no_lease", twoLeases,
+		edit{"leader.go", "p.asked > t && n.members.counts(p.id)", "p.asked > t"}),
+	without("a site's empty disk gets a new id", "rule10_empty_sites_have_no_vote", lostWrite,
+		edit{"disk.go", "Write{State: State{Self: freshID(h, random)}}", "Write{State: State{Self: firstID(h)}}"}),
+	without("a witness's empty disk gets a new id", "rule10_empty_witnesses_have_no_vote", lostWrite,
+		edit{"disk.go", "WitnessState{Self: freshID(h, random)}", "WitnessState{Self: firstID(h)}"}),
+}
+
+// These rules are not missed while another stands in for them. The arguments are
+// in journal/mutations.md.
+var coveredRules = slices.Concat(
+	covered("a candidate syncs its own vote", "its voters' suspicion", "candidate_syncs_its_own_vote", twoLeaders, trustedVoters,
+		edit{"election.go", " && n.synced.Term == n.term && n.synced.Vote == n.self", ""}),
+	covered("entries and commit are one write", "suspicion", "trap_entries_and_commit_are_one_write", lostWrite, noSuspects,
+		edit{"replica.go", "Commit: n.commit, Applied", "Commit: n.applied.Index, Applied"}),
+	covered("a laggard is voted out", "the grace of its stores", "laggard_is_voted_out", noResuming,
+		edit{"seats.go", "holeFor > n.cfg.Timing.HoleGrace", "false"}, anyAge, anyBacklog),
+)
+
+// covered claims that the story passes without the rule, and without its cover,
+// but not without both.
+func covered(rule, by, story, want string, cover edit, edits ...edit) []mutant {
+	return []mutant{
+		without(rule+", covered by "+by, story, nothing, edits...),
+		without(by+" alone, keeping that "+rule, story, nothing, cover),
+		without(rule+", together with "+by, story, want, append(edits, cover)...),
+	}
+}

@@ -1,0 +1,9 @@
+# With no outside witness, ash breaks the tie at four. It and chi drop the others.
+# Chi dies, and ash returns from before: one disk, but two votes forgotten.
+The cluster is down to ash, chi, dal and sjc. Ash takes the lead.
+Messages from ash and chi to dal and sjc are lost. 100 ms pass.
+The disk of ash is backed up.
+Within 4 s, only ash and chi vote. Within 1 s, writes resume.
+Chi dies. Ash returns on the backup. Messages flow again.
+For 5 s, writes are refused.
+The cluster recovers.
