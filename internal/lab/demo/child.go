@@ -12,6 +12,8 @@ import (
 	"syscall"
 
 	"golang.org/x/sys/unix"
+
+	"holdout/internal/lab/disks"
 )
 
 // child is one start of one server process.
@@ -32,7 +34,8 @@ func tiedToParent() *syscall.SysProcAttr {
 	return &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL, Setpgid: true}
 }
 
-func startChild(cmd *exec.Cmd, logFile string) (*child, error) {
+// startChild puts the child on a disk that can fail, unless that is nil.
+func startChild(cmd *exec.Cmd, logFile string, disk *disks.Disk) (*child, error) {
 	output, err := os.OpenFile(logFile, os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o644)
 	if err != nil {
 		return nil, err
@@ -46,8 +49,15 @@ func startChild(cmd *exec.Cmd, logFile string) (*child, error) {
 
 	started := make(chan error)
 	go func() {
-		runtime.LockOSThread()
-		defer runtime.UnlockOSThread()
+		runtime.LockOSThread() // for good: a thread that was put on a disk must not be used again
+		if disk != nil {
+			detach, err := disk.Attach()
+			if err != nil {
+				started <- err
+				return
+			}
+			defer detach()
+		}
 		err := cmd.Start()
 		c.process = cmd.Process
 		started <- err

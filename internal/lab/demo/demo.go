@@ -28,6 +28,7 @@ import (
 	"holdout/internal/admin"
 	"holdout/internal/cluster"
 	"holdout/internal/folder"
+	"holdout/internal/lab/disks"
 	"holdout/internal/lab/links"
 	"holdout/internal/lab/skew"
 	"holdout/internal/lab/topology"
@@ -46,6 +47,8 @@ type Options struct {
 	BasePort int  // the demo uses ports from here to 499 higher
 	Stores   int  // a site; by default as many as the data in Dir has
 	NoDelay  bool // links have no delay, though they still take faults
+	// FaultyDisks gives each process a Disk. Every read, write and sync of a file then takes longer.
+	FaultyDisks bool
 	// Binary is the holdout executable that runs the servers; by default this one.
 	Binary string
 	// Settings replaces those in Dir's cluster file.
@@ -61,6 +64,7 @@ type Demo struct {
 	notices *log.Logger
 	links   *links.Network
 	clocks  map[string]*skew.Knob // by place
+	disks   map[cluster.Process]*disks.Disk
 
 	closeOnce sync.Once
 	undo      []func() // what Close has to do, last first
@@ -83,7 +87,7 @@ func Start(options Options) (*Demo, error) {
 		clocks:   map[string]*skew.Knob{},
 		children: map[cluster.Process]*child{},
 	}
-	for _, step := range []func() error{d.claimDir, d.prepareCluster, d.createClocks, d.startLinks, d.startChildren, d.startControl} {
+	for _, step := range []func() error{d.claimDir, d.prepareCluster, d.createClocks, d.createDisks, d.startLinks, d.startChildren, d.startControl} {
 		if err := step(); err != nil {
 			d.Close()
 			return nil, err
@@ -145,6 +149,19 @@ func (d *Demo) createClocks() (err error) {
 	}
 	return nil
 }
+
+func (d *Demo) createDisks() error {
+	if d.options.FaultyDisks {
+		d.disks = map[cluster.Process]*disks.Disk{}
+		for _, p := range d.cluster.Processes() {
+			d.disks[p] = new(disks.Disk)
+		}
+	}
+	return nil
+}
+
+// Disk is what a process keeps its folder on. It is nil without Options.FaultyDisks.
+func (d *Demo) Disk(p cluster.Process) *disks.Disk { return d.disks[p] }
 
 func (d *Demo) startLinks() (err error) {
 	roundTrip := topology.RoundTrip

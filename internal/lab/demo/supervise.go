@@ -45,7 +45,7 @@ func (d *Demo) spawn(processes []cluster.Process) (map[cluster.Process]*child, e
 			continue
 		}
 		c, err := startChild(exec.Command(d.options.Binary, "serve", string(p), "--cluster", d.path(clusterFile),
-			"--dir", d.DataDir(p), "--"+ClockFlag, d.path(clocksDir, p.Place())), d.LogFile(p))
+			"--dir", d.DataDir(p), "--"+ClockFlag, d.path(clocksDir, p.Place())), d.LogFile(p), d.Disk(p))
 		if err != nil {
 			return nil, errors.Join(fmt.Errorf("starting %s: %w", p, err), d.updateManifest())
 		}

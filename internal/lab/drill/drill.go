@@ -31,6 +31,8 @@ type Variant struct {
 	Schedule func(*Stage)
 	// Tested has `go test` run the short form. Each costs about a minute of two cores.
 	Tested bool
+	// FaultyDisks lets the schedule make the disks of running processes fail.
+	FaultyDisks bool
 	// Settings and Load, if given, adjust the cluster and the load.
 	Settings func(*cluster.Settings)
 	Load     func(*load.Options)
@@ -38,7 +40,7 @@ type Variant struct {
 
 // All lists the drills.
 func All() []Drill {
-	return []Drill{afternoon(), flap(), split(), massacre(), clocks()}
+	return []Drill{afternoon(), laggard(), flap(), clocks(), split(), massacre(), diskFaults(), machine(), storm(), chaos()}
 }
 
 // Select finds the variants that a name stands for: "all", a drill such as "flap",

@@ -53,6 +53,7 @@ func Run(ctx context.Context, v Variant, o Options) (*Result, error) {
 		v.Load(&o.Load)
 	}
 	o.Demo.Settings, o.Log, o.Seed = &settings, cmp.Or(o.Log, io.Discard), cmp.Or(o.Seed, 1+rand.Uint64N(1e6))
+	o.Demo.FaultyDisks, o.Load.Pace = v.FaultyDisks, new(load.Pace)
 	d, err := demo.Start(o.Demo)
 	if err != nil {
 		return nil, err
@@ -122,6 +123,8 @@ func (s *Stage) settleIn() {
 // mend undoes all faults, so that every outcome can be learned and audited.
 func (s *Stage) mend() {
 	s.noteCrashes()
+	s.options.Load.Pace.Set(1)
+	s.mendDisks()
 	errs := []error{s.Demo.Inject(demo.Fault{Verb: "heal"})}
 	for _, place := range s.Demo.Cluster().Places() {
 		for _, verb := range []string{"resume", "start"} {

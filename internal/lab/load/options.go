@@ -37,6 +37,7 @@ type Options struct {
 	Warmup    time.Duration `json:"warmup_ns"` // checked, but left out of the figures
 	Duration  time.Duration `json:"duration_ns"`
 	Burst     Burst         `json:"burst,omitzero"`
+	Pace      *Pace         `json:"-"` // may be nil
 
 	Holds         float64       `json:"holds"`          // share of payments that begin as a hold
 	WideReads     float64       `json:"wide_reads"`     // share of reads that span several accounts

@@ -161,12 +161,11 @@ func (s *source) settle(r *Request, due time.Duration) {
 
 // advance returns when the next request is due, and moves on to the one after.
 func (s *source) advance() time.Duration {
-	due, burst := time.Duration(s.next), &s.run.Burst
+	due, gap, burst := time.Duration(s.next), s.gap/s.run.Pace.get(), &s.run.Burst
 	if into := due - s.run.Warmup - burst.At; 0 <= into && into < burst.For {
-		s.next += s.gap / burst.Factor
-	} else {
-		s.next += s.gap
+		gap /= burst.Factor
 	}
+	s.next += gap
 	return due
 }
 

@@ -1,0 +1,107 @@
+// Package disks makes the disks of other processes misbehave, with no help from
+// those processes and no privileges.
+//
+// A running process is reached through a seccomp filter, which has the kernel ask
+// this one before each call that touches a file's blocks. The call then goes
+// ahead, fails with the error that a real disk would give, or waits. The folder of
+// a process that is down is simply edited: see files.go.
+package disks
+
+import (
+	"fmt"
+	"os"
+	"slices"
+	"sync"
+
+	"golang.org/x/sys/unix"
+)
+
+// State is how a disk behaves.
+type State string
+
+// The states.
+const (
+	Sound       State = "sound"
+	FailingSync State = "failing its syncs" // with EIO
+	Full        State = "full"              // new files, writes at an offset and syncs get ENOSPC
+	Stalled     State = "stalled"           // reads, writes at an offset and syncs do not return
+	// Tearing lets one write at an offset reach the file, and stalls all else. That
+	// write is never synced, so a power cut may do anything to it: see Disk.Tear.
+	Tearing State = "stuck in a write"
+)
+
+// Disk outlives the processes that use it. The zero value is sound.
+type Disk struct {
+	mu       sync.Mutex
+	state    State
+	waiting  []call // at most one for each thread of the process
+	unsynced *extent
+}
+
+type extent struct {
+	path          string
+	offset, bytes int64
+}
+
+// Set is in force at once. Calls that were waiting are treated as new ones.
+func (d *Disk) Set(state State) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	waiting := d.waiting
+	d.state, d.waiting, d.unsynced = state, nil, nil
+	for _, c := range waiting {
+		d.decide(c)
+	}
+}
+
+func (d *Disk) ask(c call) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.decide(c)
+}
+
+func (d *Disk) decide(c call) {
+	switch {
+	case d.state == FailingSync && c.syncs():
+		c.fail(unix.EIO)
+	case d.state == Full && !c.reads():
+		c.fail(unix.ENOSPC)
+	case d.state == Tearing && d.unsynced == nil && c.number == unix.SYS_PWRITE64:
+		if path, err := os.Readlink(fmt.Sprintf("/proc/%d/fd/%d", c.thread, c.args[0])); err == nil {
+			d.unsynced = &extent{path, int64(c.args[3]), int64(c.args[2])}
+		}
+		c.proceed()
+	case d.state == Stalled, d.state == Tearing && d.unsynced != nil:
+		// A thread that a signal interrupts asks again, and its earlier call is void.
+		d.waiting = append(slices.DeleteFunc(d.waiting, func(w call) bool { return w.thread == c.thread }), c)
+	default:
+		c.proceed()
+	}
+}
+
+// forget drops the calls of a process that has ended.
+func (d *Disk) forget(listener int) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.waiting = slices.DeleteFunc(d.waiting, func(c call) bool { return c.listener == listener })
+}
+
+// CanTear reports whether a Tearing disk has caught a write, and holds up its sync.
+func (d *Disk) CanTear() bool {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	return d.unsynced != nil && slices.ContainsFunc(d.waiting, call.syncs)
+}
+
+// tornAfter is how much of a torn write is kept: enough to pass for a beginning.
+const tornAfter = 20
+
+// Tear turns the rest of the caught write into noise. Kill the process first.
+func (d *Disk) Tear() error {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if d.unsynced == nil {
+		return fmt.Errorf("a disk that is %s has caught no write to tear", d.state)
+	}
+	return scribble(d.unsynced.path, d.unsynced.offset+tornAfter, max(d.unsynced.bytes-tornAfter, 0))
+}

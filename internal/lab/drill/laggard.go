@@ -1,0 +1,131 @@
+package drill
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"holdout/internal/admin"
+	"holdout/internal/lab/topology"
+)
+
+const (
+	farBehindWrites = 2_000_000
+	// trickleMbit carries heartbeats, and next to nothing of the log.
+	trickleMbit = 0.5
+	// justInside is a lag short of 1.7 s, from which on a voter must be catching up.
+	justInside = 1300 * time.Millisecond
+)
+
+func laggard() Drill {
+	return Drill{"laggard", "a site is throttled and falls behind, and then the others die", []Variant{
+		{Name: "two-million", About: "it is 2 million writes behind when the others are killed one by one", Schedule: farBehind, Tested: true},
+		{Name: "inside-of-5", About: "it is just inside the lag bound when the leader is killed", Schedule: insideTheBound(5, true)},
+		{Name: "inside-of-3", About: "the same at three sites, where the next leader needs it", Schedule: insideTheBound(3, true)},
+		{Name: "needed-of-3", About: "the other follower is killed instead, so that writes wait for it", Schedule: insideTheBound(3, false)},
+		{Name: "leader", About: "the leader's links to the other sites are throttled", Schedule: throttledLeader},
+	}}
+}
+
+func throttle(site string, mbit float64) []string {
+	return between(fmt.Sprintf("throttle %%s %%s %g", mbit), []string{site}, without(topology.Sites(), site))
+}
+
+// trickle is less than half of what the load needs, however light that is.
+func (s *Stage) trickle() float64 { return min(trickleMbit, s.options.Load.WriteRate/1000) }
+
+func farBehind(s *Stage) {
+	_, followers := s.Roles()
+	slow, from, wanted := followers[0], s.Now(), uint64(farBehindWrites)
+	if s.Short {
+		wanted = uint64(3 * s.options.Load.WriteRate)
+	}
+	s.DoAs("throttle "+slow, throttle(slow, s.trickle())...)
+	status := s.AwaitVoters(len(followers))
+	s.Mark(fmt.Sprintf("%s is voted out, %d writes behind: %s", slow, status.Sites[slow].LagWrites, whyDropped(status, slow)))
+	s.aimTook(slow+" voted out after", s.Since(from), s.Demo.Cluster().Settings.LagBound+2*time.Second)
+	for last := s.Now(); status.Sites[slow].LagWrites < wanted; s.Wait(time.Second) {
+		before := status.Sites[slow].LagWrites
+		if status = s.AwaitWritable(); status.Sites[slow].LagWrites > before {
+			last = s.Now()
+		} else if s.Now()-last > patience {
+			s.Abandon("%s does not fall behind; it lacks %d writes", slow, before)
+		}
+	}
+	s.Mark(fmt.Sprintf("%s is %d writes behind", slow, status.Sites[slow].LagWrites))
+	s.MustServe("throttle "+slow, s.Since(from))
+	s.AimWait("throttle "+slow, s.Since(from), 250*time.Millisecond)
+
+	for range len(followers) - 1 {
+		leader, others := s.Roles()
+		s.Expect(leader != slow && !slices.Contains(others, slow), "%s votes again, though it is far behind", slow)
+		site := anySite(s, leader, others)
+		lose(s, site, killed, site == leader, len(others))
+	}
+	last := s.AwaitWritable().Leader
+	s.Do("kill %s; heal", last)
+	refuses(s, slow+" is alone with the witnesses", s.Now(), []string{last})
+	restores(s, last)
+	if from = s.Now(); !s.Short {
+		s.AwaitVoters(2)
+		s.Mark(fmt.Sprintf("%s has caught up, and votes", slow))
+		s.MustServe(slow+" catches up", s.Since(from))
+	}
+}
+
+func whyDropped(status admin.Status, site string) string {
+	for _, event := range slices.Backward(status.Events) {
+		if _, why, found := strings.Cut(event.Text, "dropped "+site+": "); found {
+			return why
+		}
+	}
+	return "for no reason given"
+}
+
+func insideTheBound(sites int, killLeader bool) func(*Stage) {
+	return func(s *Stage) {
+		s.ShrinkTo(sites)
+		victim, followers := s.Roles()
+		if !killLeader {
+			victim = followers[1]
+		}
+		lag, votes := squeeze(s, followers[0])
+		s.Aim(func(*Result) Aim {
+			return Aim{followers[0] + " still votes, and lags", "≥ " + seconds(justInside), seconds(lag), votes && lag >= justInside}
+		})
+		from, what := s.Now(), "kill "+victim
+		s.Do("%s", what)
+		s.Wait(s.Pick(2*failureGap, 4*time.Second))
+		s.AwaitService()
+		s.MustServe(what, s.Since(from))
+		s.AimFullRate(what, s.Since(from))
+	}
+}
+
+// squeeze narrows a voter's links until they carry a little less than the log, and
+// returns when its lag has grown to just inside the bound, or it has lost its vote.
+func squeeze(s *Stage, site string) (lag time.Duration, votes bool) {
+	const ampleBitsPerWrite, narrower, every, noticeable = 4000, 0.9, 700 * time.Millisecond, 350 * time.Millisecond
+	rate := s.options.Load.WriteRate
+	mbit, next := trickleMbit+rate*ampleBitsPerWrite/1e6, s.Now()
+	s.Await(site+" to lag", func(status admin.Status) bool {
+		lag = time.Duration(float64(status.Sites[site].LagWrites) / rate * float64(time.Second))
+		if votes = slices.Contains(status.Voters, site); lag < noticeable && s.Now() >= next {
+			mbit, next = mbit*narrower, s.Now()+every
+			s.DoAs(fmt.Sprintf("throttle %s to %.2f Mbit/s", site, mbit), throttle(site, mbit)...)
+		}
+		return !votes || lag >= justInside
+	})
+	return lag, votes
+}
+
+func throttledLeader(s *Stage) {
+	leader, _ := s.Roles()
+	from, what := s.Now(), "throttle "+leader+", the leader"
+	s.DoAs(what, throttle(leader, s.trickle())...)
+	s.Wait(s.Pick(time.Minute, 12*time.Second))
+	s.MustServe(what, s.Since(from))
+	s.AimFullRate(what, s.Since(from))
+	s.AimChanges(what, s.Since(from), 1, 1)
+}

@@ -1,0 +1,75 @@
+package drill
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"holdout/internal/admin"
+	"holdout/internal/cluster"
+	"holdout/internal/lab/check"
+	"holdout/internal/voting"
+)
+
+func machine() Drill {
+	return Drill{"machine", "stores die, and their sites live on", []Variant{
+		{Name: "follower", About: "a follower's store is killed, then one is frozen", Schedule: eachWay(1, false)},
+		{Name: "leader", About: "a store of the leader's site is killed, then one is frozen", Schedule: eachWay(1, true), Tested: true},
+		{Name: "three-sites", About: "one in each of three sites at once, the leader's too", Schedule: eachWay(3, true)},
+		{Name: "every-site", About: "one in every site at once, so that none is whole", Schedule: eachWay(5, true)},
+	}}
+}
+
+func eachWay(sites int, leaderToo bool) func(*Stage) {
+	return func(s *Stage) {
+		loseStores(s, killed, sites, leaderToo)
+		if !s.Short {
+			s.awaitAllSound()
+			loseStores(s, frozen, sites, leaderToo)
+			s.awaitAllSound()
+		}
+	}
+}
+
+// loseStores takes turns among each site's stores, so that every partition keeps a copy.
+func loseStores(s *Stage, way loss, count int, leaderToo bool) {
+	leader, holed := s.Roles()
+	if leaderToo {
+		holed = slices.Insert(holed, 0, leader)
+	}
+	whole := len(s.Demo.Cluster().Sites) - count
+	holed = holed[:count]
+	var stores []string
+	for n, site := range holed {
+		stores = append(stores, string(cluster.StoreAt(site, n%len(s.Demo.Cluster().Stores(site)))))
+	}
+	what, from := fmt.Sprint(way.verb, " ", stores), s.Now()
+	s.DoEach(way.verb, stores...)
+	if whole >= 2 {
+		s.Await("the sites with a hole to lose their votes", func(status admin.Status) bool {
+			return status.Writable && len(without(status.Voters, holed...)) == len(status.Voters)
+		})
+		s.aimTook(what+": voted out after", s.Since(from), voting.DefaultTiming().HoleGrace+5*time.Second)
+	}
+	s.Wait(from + s.Pick(2*failureGap, 0) - s.Now())
+	s.Expect(len(s.AwaitWritable().Voters) >= 2, "%s: fewer than two sites vote", what)
+	s.DoEach(way.undo, stores...)
+	s.Wait(s.Pick(failureGap, time.Second))
+	s.MustServe(what, s.Since(from))
+	s.AimWait(what, s.Since(from), 2*time.Second)
+	s.expectNoErrors(what, s.Since(from))
+}
+
+func (s *Stage) aimTook(what string, span check.Span, limit time.Duration) {
+	took := span.To - span.From
+	s.Aim(func(*Result) Aim { return Aim{what, "≤ " + seconds(limit), seconds(took), took <= limit} })
+}
+
+// expectNoErrors fails the drill if any client got an error, or lost its connection, in a span.
+func (s *Stage) expectNoErrors(what string, span check.Span) {
+	s.Aim(func(r *Result) Aim {
+		failed := r.Timeline.Writes(span).Failed + r.Timeline.Reads(span).Failed
+		s.Expect(failed == 0, "%s: clients got %d errors", what, failed)
+		return Aim{what + ": errors", "0", fmt.Sprint(failed), failed == 0}
+	})
+}

@@ -1,0 +1,83 @@
+package drill
+
+import (
+	"fmt"
+	"time"
+
+	"holdout/internal/lab/check"
+	"holdout/internal/lab/load"
+)
+
+const (
+	stormFactor = 3
+	// stormConnections, for writes and again for reads at each entry point, can have
+	// more under way than a gateway will queue, so that it has to refuse.
+	stormConnections = 16
+	// stormMemoryBytes is what a process may hold beside a store's budget.
+	stormMemoryBytes = 1 << 30
+)
+
+func storm() Drill {
+	return Drill{"storm", "three times the load that the cluster can carry, with clients retrying", []Variant{
+		{Name: "threefold", About: "the capacity is measured, and then exceeded for a minute", Schedule: threefold, Tested: true,
+			Load: func(o *load.Options) { o.Connections = stormConnections }},
+	}}
+}
+
+func threefold(s *Stage) {
+	capacity := measureCapacity(s)
+	s.Mark(fmt.Sprintf("the cluster carries %.0f writes/s", capacity))
+	s.setPace(1)
+	s.Wait(s.Pick(failureGap, time.Second))
+	s.AwaitService()
+
+	s.setPace(stormFactor * capacity / s.options.Load.WriteRate)
+	raging := s.Wait(s.Pick(time.Minute, 4*time.Second))
+	s.setPace(1)
+	after := s.Wait(s.Pick(2*failureGap, 2*time.Second))
+	whole := s.Since(raging.From)
+
+	s.MustServe("the storm", whole)
+	s.AimMemory("the storm", whole, s.Demo.Cluster().Settings.StoreMemoryBytes+stormMemoryBytes)
+	s.AimFullRate("after the storm", after)
+	s.aimNoElection("the storm", whole)
+	s.Aim(func(r *Result) Aim {
+		const least = 0.8
+		writes := r.Timeline.Writes(raging)
+		rate := float64(writes.Answered) / (raging.To - raging.From).Seconds()
+		return Aim{"the storm: useful writes/s", fmt.Sprintf("≥ %.0f, %.0f%% of the capacity", least*capacity, 100*least),
+			fmt.Sprintf("%.0f (%d attempts failed)", rate, writes.Failed), rate >= least*capacity}
+	})
+}
+
+// measureCapacity raises the load until the cluster falls behind, and gives the
+// most writes a second that it served, each with its share of reads.
+func measureCapacity(s *Stage) (capacity float64) {
+	const keepingUp = 0.85
+	growth := 1.4
+	if s.Short {
+		growth = 3
+	}
+	for factor := growth; ; factor *= growth {
+		s.setPace(factor)
+		from, before := s.Now(), s.AwaitWritable().Writes
+		s.Wait(s.Pick(4*time.Second, time.Second))
+		served := float64(s.AwaitWritable().Writes-before) / (s.Now() - from).Seconds()
+		if capacity = max(capacity, served); served < keepingUp*factor*s.options.Load.WriteRate {
+			return max(capacity, s.options.Load.WriteRate)
+		}
+	}
+}
+
+// aimNoElection is stricter than AimChanges: the same leader in a new term counts too.
+func (s *Stage) aimNoElection(what string, span check.Span) {
+	s.Aim(func(r *Result) Aim {
+		var elections int
+		for n, state := range r.States[1:] {
+			if span.From <= state.At && state.At <= span.To && state.Term != r.States[n].Term {
+				elections++
+			}
+		}
+		return Aim{what + ": elections", "0", fmt.Sprint(elections), elections == 0}
+	})
+}
