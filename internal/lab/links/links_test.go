@@ -259,3 +259,20 @@ func TestBadRequests(t *testing.T) {
 		}
 	}
 }
+
+func TestACallerIsNotKeptForACalleeThatNeverSpeaks(t *testing.T) {
+	w := newWorld(t, 0)
+	talking, callee := w.connect("a", "b")
+	callee.send("hello")
+	talking.expect("hello")
+	w.must(talking.CloseWrite())
+	callee.expectClosed()
+
+	ignored := w.ask("a", "c") // c's kernel accepts, as that of a frozen process does
+	ignored.expect(connected)
+	w.must(ignored.CloseWrite())
+	ignored.expectClosed()
+
+	callee.send("a late answer")
+	talking.expect("a late answer")
+}

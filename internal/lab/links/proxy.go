@@ -17,6 +17,10 @@ import (
 const (
 	maxRequestBytes = 4 << 10
 	requestTimeout  = 10 * time.Second
+	// orphanTimeout is how long a callee that has never spoken may still do so once
+	// the caller has closed. A frozen process's kernel accepts every dial, and each
+	// that its peers give up on would otherwise keep its buffers until it wakes.
+	orphanTimeout = 2 * time.Second
 )
 
 // tunnel is one connection between two places.
@@ -127,8 +131,27 @@ func (t *tunnel) relay(ctx context.Context, callee *net.TCPConn, hangUp func()) 
 	}
 	out, back := newPipe(t.out), newPipe(t.back)
 	carry(out, back, t.fromCaller, callee)
-	carry(back, out, callee, t.caller)
+	answers := &calleeReader{conn: callee}
+	carry(back, out, answers, t.caller)
+	<-out.finished
+	answers.orphan()
 	delivering.Wait()
 	hangUp()
 	collecting.Wait()
+}
+
+// calleeReader ends the stream of a callee that stays silent after its caller has gone.
+type calleeReader struct {
+	conn  *net.TCPConn
+	spoke bool
+}
+
+func (r *calleeReader) orphan() { r.conn.SetReadDeadline(time.Now().Add(orphanTimeout)) }
+
+func (r *calleeReader) Read(b []byte) (int, error) {
+	n, err := r.conn.Read(b)
+	if r.spoke = r.spoke || n > 0; r.spoke && errors.Is(err, os.ErrDeadlineExceeded) {
+		return n, r.conn.SetReadDeadline(time.Time{})
+	}
+	return n, err
 }
