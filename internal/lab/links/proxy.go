@@ -52,6 +52,9 @@ func (n *Network) proxy(ctx context.Context, place string, caller *net.TCPConn) 
 	stopWatching := t.watchCaller(hangUp)
 	callee, err := t.dial(ctx, address)
 	stopWatching()
+	if ctx.Err() != nil {
+		return // the caller gave up, and nothing has come back across the link
+	}
 	if err != nil {
 		t.answer(http.StatusBadGateway)
 		return
