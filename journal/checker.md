@@ -1,0 +1,49 @@
+# Judging a cluster from outside
+
+## The problem
+A drill at peak makes 750,000 requests a second. Keeping that history and searching it afterwards is out of the question:
+an hour at a tenth of that is 270 million operations, and a search for a linearization is exponential in what overlaps.
+Yet one lost write among them must fail the drill.
+
+## What was chosen
+Nothing is kept. Each check is one that can be made as the answer arrives, and each covers what another cannot see.
+
+| check | sees | does not see |
+|---|---|---|
+| the load's ledger and final audit | any answer outside what was possible, any unit missing at the end; all traffic | order among requests that overlap |
+| rounds, with Porcupine | every anomaly, on two keys, three accounts and 48 ids at a time | the load's accounts |
+| snapshots | a torn read, across every store | staleness |
+| replays | a forgotten id, a second outcome | ids outside the sample (the audit sees their money) |
+| tickets | a fork of history; a write without an id that is applied twice | a second leader that gets no write through |
+| claims | a leader that would still take writes after its successor does | a site that lies about itself |
+
+**Rounds on fresh keys, instead of Porcupine on a sample of the load's accounts.** With 100,000 accounts nearly all of
+a sampled account's operations overlap with nothing, and there the ledger is already exact. A hot merchant's overlap by the
+hundred, which no search finishes. And a long history must be cut somewhere to bound memory, which needs a quiet instant. Twelve
+clients on a few fresh keys give contention that can be searched, and a history that ends by itself. This was reasoned; the
+other way was not built.
+
+**A closed circle for snapshots.** One command reads 10,000 accounts at most, so "conserved in every snapshot" cannot be asked
+of 40 million. The first 10,000 of the load's accounts pay only each other, with the same mix as the rest.
+
+**Ids are looked up before they are sent again.** A repeat of a lost transfer would carry it out, and make good the very
+balance that the audit is to find wrong.
+
+**Promise 5 is the longest gap in a span, not the time to the first write after a fault.** When a follower dies, the
+first write succeeds at once, and the stall, if any, comes later with the change of the voting set.
+
+## Planting two leaders
+The other bugs are planted by a proxy that lies. Two leaders that both get writes acknowledged would take breaking Raft as
+well as our rules, so the proxy plays that one too. But a real second leader needs no changed code at all: stop the old
+leader's clock, far outside the 500 ms that we allow, and cut it off with one gateway. It never sees its lease end. The ledger,
+Porcupine and the claims each catch it, and the audit shows what the design says, that no write is lost even then.
+
+## Cost
+The work that a trial adds to each request (`BenchmarkAttempt`) takes 135 ns with eight goroutines, so 7 million a second,
+measured on a busy 32-core machine. An hour's timeline with a full queue of replays holds 34 MiB (`TestAnHourTakesLittleMemory`).
+
+## Wrong at first
+- A wait was charged to the span in which its request fell due. A request under way when the next site died then spoiled
+  the previous, harmless loss: 1.39 s against an aim of 250 ms. Aims now count from half a second earlier, at both ends.
+- `heal SITE` mends all of that site's links, those to sites that are meant to stay cut off too. The sites' own reasons on
+  the page gave it away: one learned that it had been dropped three seconds before it was let back. The afternoon now heals link by link.
