@@ -6,23 +6,21 @@ import "time"
 // its own term, so each new one would give a laggard a fresh start. Every site
 // therefore keeps this count for the others, from their probes.
 //
-// It runs only while more is being released: a site that missed an entry just
-// before an outage is no further behind for the length of the outage.
+// It runs only while somebody leads: a site that missed an entry just before an
+// outage is no further behind for the length of the outage.
 type arrears struct {
-	owed     Index
-	lasted   time.Duration
-	released Index // our own, at the previous probe
+	owed   Index
+	lasted time.Duration
 }
 
-// note takes in a probe that came some time after the previous one.
-func (a *arrears) note(theirs, ours Index, after time.Duration) {
+// noteArrears takes in a probe, before it replaces the link's previous one.
+func (n *Node) noteArrears(l *link, p *Probe) {
 	switch {
-	case theirs >= a.owed:
-		a.owed, a.lasted = ours, 0
-	case ours > a.released:
-		a.lasted += after
+	case p.Released.Index >= l.arrears.owed:
+		l.arrears = arrears{owed: n.released.Index}
+	case n.currentLeader() != 0:
+		l.arrears.lasted += min(n.awake-l.gossipAt, n.cfg.Timing.Lately)
 	}
-	a.released = ours
 }
 
 // inheritedLag is a site's arrears once they pass the lag bound, and otherwise

@@ -30,16 +30,22 @@ type round struct {
 	suspects HostSet
 	taken    HostSet // those that have voted for another
 	ahead    HostSet // those that know of later entries
+	repeats  int     // the rounds before it that asked for the same term
 }
 
 // turn is the pause between one site's candidacy and the next best's. It covers
 // the difference in when their promises end, and the trip of a request.
 const turn = 150 * time.Millisecond
 
+// maxRepeats is how often a vote is asked for again before the term is given up.
+const maxRepeats = 3
+
 func (n *Node) tickElection() {
 	e := &n.election
 	if r := e.round; r != nil {
 		switch {
+		case n.now >= r.lapses && n.worthRepeating(r):
+			n.openRound(n.term, false, r.repeats+1)
 		case n.now >= r.lapses:
 			n.lose(r)
 		case n.now >= r.askAgain:
@@ -97,7 +103,20 @@ func (n *Node) startRound(pre bool) {
 			return
 		}
 	}
+	n.openRound(term, pre, 0)
+}
+
+// worthRepeating reports whether a vote may only be waiting for a slow disk. A
+// new term would need another sync, and lapse again. A new round in the same
+// term needs none, and is as safe: it counts none of the old round's answers.
+func (n *Node) worthRepeating(r *round) bool {
+	return !r.request.Pre && r.request.Term == n.term && r.repeats < maxRepeats &&
+		n.members.trusts(n.hears()&^(r.taken|r.ahead), r.suspects)
+}
+
+func (n *Node) openRound(term Term, pre bool, repeats int) {
 	r := &round{
+		repeats: repeats,
 		request: &VoteRequest{Term: term, Pre: pre, Round: n.rand.Uint64(), Last: n.last, Resigned: n.resigned},
 		// A vote must not be used after its voter has restarted on an old disk
 		// and become free to vote again, which takes a whole promise.
@@ -111,9 +130,10 @@ func (n *Node) startRound(pre bool) {
 	n.tally()
 }
 
+// ask asks even those who have voted, which keeps them from standing themselves.
 func (n *Node) ask(r *round) {
 	r.askAgain = n.now + n.cfg.Timing.Heartbeat
-	for h := range (n.members.electors() &^ r.granted).without(n.cfg.Host).All() {
+	for h := range n.members.electors().without(n.cfg.Host).All() {
 		n.send(h, r.request)
 	}
 }

@@ -142,7 +142,7 @@ func (n *Node) onProbe(from Host, p *Probe) {
 	if l.gossip == nil || l.gossip.Reach.Hears != p.Reach.Hears {
 		n.stirred = n.awake
 	}
-	l.arrears.note(p.Released.Index, n.released.Index, min(n.awake-l.gossipAt, n.cfg.Timing.Lately))
+	n.noteArrears(l, p)
 	l.gossip, l.gossipAt = p, n.awake
 	n.learnResigned(p.Resigned)
 	if n.election.mustHold.Before(p.Released) {

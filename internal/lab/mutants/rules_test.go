@@ -156,6 +156,8 @@ var diskRules = []mutant{
 		edit{"voter.go", "case req.Pre && req.Term == term:", "case false:"}),
 	without("a candidacy lapses", "rule10_forgotten_vote_elects_a_second_leader", twoLeaders,
 		edit{"election.go", "lapses: n.now + n.cfg.Timing.Lease(),", "lapses: n.now + 5*n.cfg.Timing.Lease(),"}),
+	without("a lapsed vote is asked for again in the same term", "voter_syncs_slower_than_a_candidacy", noResuming,
+		edit{"election.go", "r.repeats < maxRepeats", "false"}),
 	without("a leader refuses votes", "rule10_forgotten_vote_elects_a_second_leader", twoLeaders,
 		edit{"election.go", "objection = StillPromised", ""}),
 	without("a leader that stops is bound by a promise", "rule10_forgotten_vote_elects_a_second_leader", twoLeaders,
