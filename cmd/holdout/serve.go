@@ -114,6 +114,7 @@ func (p *process) serve(ctx context.Context) error {
 	case cluster.RoleLog:
 		return run(ctx, p, lognode.Open, lognode.Config{Cluster: p.cluster, Self: p.self, Dir: p.dir, Clock: p.clock, Logger: p.logger})
 	case cluster.RoleStore:
+		store.LimitHeap(p.cluster.Settings.StoreMemoryBytes)
 		return run(ctx, p, store.Open, store.Config{Cluster: p.cluster, Self: p.self, Dir: p.dir, Clock: p.clock, Logger: p.logger})
 	case cluster.RoleGateway:
 		return run(ctx, p, gateway.Open, gateway.Config{Cluster: p.cluster, Self: p.self, Dir: p.dir, Clock: p.clock, Logger: p.logger})

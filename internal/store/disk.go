@@ -28,14 +28,6 @@ func isDiskFailure(err error) bool {
 	return errors.As(err, &errno) && !errors.Is(err, fs.ErrNotExist)
 }
 
-// budget divides a store's memory. Pebble takes its memtables out of its cache.
-// The window is on Go's heap, so it needs as much again between collections.
-type budget struct{ cache, memtable, window int64 }
-
-func divide(memoryBytes int64) budget {
-	return budget{cache: memoryBytes * 5 / 8, memtable: min(memoryBytes/8, 256<<20), window: memoryBytes * 3 / 16}
-}
-
 func pebbleOptions(files vfs.FS, b budget, logger pebbleLogger, check func(error) error, flushed func()) *pebble.Options {
 	o := &pebble.Options{
 		FS:                          files,

@@ -77,6 +77,12 @@ func scanSpan(from uint64) span {
 	return span{appendScanPath(nil, from), []byte{recordTag, byte(partitionOfHash(from)), plainKind}}
 }
 
+func clientSpan(p cluster.Partition) span { return scanSpan(firstHash(p)) }
+
+func accountSpan(p cluster.Partition) span {
+	return span{[]byte{recordTag, byte(p), plainKind, engine.NamespaceAccount}, []byte{recordTag, byte(p), plainKind, engine.NamespaceAccount + 1}}
+}
+
 // record is what a store holds for one key.
 type record struct {
 	value []byte      // nil if there is no record; empty is a value

@@ -58,12 +58,17 @@ func (v *view) lookUp(keys [][]byte) ([][]byte, error) {
 		slot int
 	}
 	values, size := make([][]byte, len(keys)), 0
-	misses := make([]miss, 0, len(keys))
-	paths := make([]byte, 0, 40*len(keys))
+	var misses []miss
+	var paths []byte
+	space := make([]byte, 0, 8*len(keys))
 	for i, key := range keys {
 		hash := cluster.KeyHash(key)
 		if p := partitionOfHash(hash); !v.replica.owned.Has(p) {
 			return nil, errNotOwned(p)
+		}
+		if value, ok := v.cached(&space, key, hash); ok {
+			values[i], size = value, size+len(value)
+			continue
 		}
 		start := len(paths)
 		paths = appendPath(paths, key, hash)
@@ -85,6 +90,7 @@ func (v *view) lookUp(keys [][]byte) ([][]byte, error) {
 			break
 		}
 		values[m.slot] = bytes.Clone(r.value)
+		v.offer(keys[m.slot], r.value)
 	}
 	if tooLarge() {
 		return nil, errTooLarge

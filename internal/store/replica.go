@@ -14,6 +14,7 @@ import (
 	"holdout/internal/clock"
 	"holdout/internal/cluster"
 	"holdout/internal/codec"
+	"holdout/internal/store/cache"
 	"holdout/internal/voting"
 	"holdout/internal/wire"
 )
@@ -38,6 +39,7 @@ type replica struct {
 	tableOptions sstable.ReaderOptions
 	window       window
 	due          dueIndex
+	cache        *cache.Cache
 
 	held       atomic.Pointer[holdings] // as they are on disk
 	flushed    atomic.Uint64            // the index that a crash would leave
@@ -73,7 +75,11 @@ func openReplica(env environment, start mark, held cluster.PartitionSet) (*repli
 		_ = r.db.Close() // the first error is the one that explains
 		return nil, err
 	}
+	if r.cache, err = cache.New(env.budget.records); err != nil {
+		return nil, errors.Join(err, r.db.Close())
+	}
 	r.closing, r.cancel = context.WithCancel(context.Background())
+	go r.warm()
 	go r.writeLayers()
 	return r, nil
 }
@@ -188,7 +194,9 @@ func (r *replica) apply(ctx context.Context, e *wire.Applied) error {
 			return ctx.Err()
 		}
 	}
-	r.window.add(r.clock.Monotonic(), e, r.holdings().held)
+	held := r.holdings().held
+	r.updateCache(e, held)
+	r.window.add(r.clock.Monotonic(), e, held)
 	return nil
 }
 
@@ -198,6 +206,7 @@ func (r *replica) close(save bool) error {
 	r.cancel()
 	<-r.written
 	r.users.Lock()
+	r.cache.Close()
 	if save && r.condemned() == nil {
 		if err := r.save(); err != nil {
 			return fmt.Errorf("saving the last entries: %w", err)

@@ -71,16 +71,17 @@ func layOut(basePort, stores int) *cluster.Cluster {
 	return c
 }
 
-// storeMemory shares a quarter of the machine's memory among the stores, since
-// the default is meant for a store that has a machine to itself.
+// storeMemory shares a quarter of the machine's memory among the stores, up to
+// what they need to cache 40 million accounts at each site. They take it only as
+// their data grows.
 func storeMemory(stores int) int64 {
-	const step = 64 << 20
+	const step, ample = 64 << 20, 30 << 30
 	var info syscall.Sysinfo_t
 	if syscall.Sysinfo(&info) != nil {
 		return step
 	}
-	share := int64(info.Totalram) * int64(info.Unit) / 4 / int64(stores)
-	return min(max(step, share/step*step), cluster.DefaultSettings().StoreMemoryBytes)
+	share := min(int64(info.Totalram)*int64(info.Unit)/4, ample) / int64(stores)
+	return max(step, share/step*step)
 }
 
 func loopback(port int) string { return fmt.Sprintf("127.0.0.1:%d", port) }

@@ -1,0 +1,194 @@
+// Package cache keeps the latest values of small records in a table outside
+// Go's heap, so that a read costs two cache misses and the collector nothing.
+//
+// It holds one version of a record, yet serves reads at any index of the log.
+// The applier tells it of every write before that write can be read, and each
+// bucket remembers the index of its last. A bucket that has not changed since
+// the reader's index is as it was then; of any other the cache knows nothing.
+package cache
+
+import (
+	"fmt"
+	"math/bits"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"unsafe"
+
+	"holdout/internal/voting"
+)
+
+const (
+	// maxRows keeps a shard small enough to be doubled under its lock.
+	maxRows = 512
+	// growAtBytes is the mean use of a bucket at which a shard doubles. It is low,
+	// so that hardly a bucket overflows while there is memory left.
+	growAtBytes = dataBytes / 3
+
+	// MinBytes is the size of the smallest cache.
+	MinBytes = maxRows * bucketBytes
+)
+
+// Cache is a hash table that grows with its contents up to a fixed size, and
+// then evicts. It is safe for concurrent use. A hash is cluster.KeyHash of the key.
+type Cache struct {
+	memory []byte
+	// buckets has the first row of every shard, then the second, and so on.
+	// Shards grow at about the same pace, so only its front is ever resident.
+	buckets []bucket
+	shards  []shard
+	rows    atomic.Int64 // of all shards together
+	filled  atomic.Bool
+}
+
+type shard struct {
+	mu    sync.Mutex
+	rows  uint32 // a power of two
+	bytes int32  // the load of its buckets
+}
+
+// New makes a cache that will never take more than maxBytes.
+func New(maxBytes int64) (*Cache, error) {
+	shards := int(maxBytes / MinBytes)
+	if shards < 1 {
+		panic(fmt.Sprintf("cache: %d bytes are fewer than %d", maxBytes, MinBytes))
+	}
+	memory, err := syscall.Mmap(-1, 0, shards*MinBytes, syscall.PROT_READ|syscall.PROT_WRITE,
+		syscall.MAP_PRIVATE|syscall.MAP_ANON|syscall.MAP_NORESERVE)
+	if err != nil {
+		return nil, fmt.Errorf("reserving %d MiB for the cache: %w", maxBytes>>20, err)
+	}
+	_ = syscall.Madvise(memory, syscall.MADV_HUGEPAGE) // without them it is only slower
+	c := &Cache{
+		memory:  memory,
+		buckets: unsafe.Slice((*bucket)(unsafe.Pointer(&memory[0])), shards*maxRows),
+		shards:  make([]shard, shards),
+	}
+	for i := range c.shards {
+		c.shards[i].rows = 1
+	}
+	c.rows.Store(int64(shards))
+	return c, nil
+}
+
+// Close gives the memory back. Nobody may be using the cache, or use it again.
+func (c *Cache) Close() {
+	c.buckets = nil
+	_ = syscall.Munmap(c.memory) // fails only for what is not a mapping
+}
+
+// Bytes is the size to which the table has grown.
+func (c *Cache) Bytes() int64 { return c.rows.Load() * bucketBytes }
+
+// MaxBytes is the size at which it stops growing.
+func (c *Cache) MaxBytes() int64 { return int64(len(c.memory)) }
+
+// A store's keys agree in the top of their hashes, so the rest places them:
+// the lowest byte is the tag, the next bits the row, and the middle the shard.
+func tagOf(hash uint64) uint8 { return uint8(hash) }
+
+func rowOf(hash uint64, rows uint32) uint32 { return uint32(hash>>8) & (rows - 1) }
+
+func (c *Cache) shardOf(hash uint64) int {
+	shard, _ := bits.Mul64(hash>>20<<32, uint64(len(c.shards)))
+	return int(shard)
+}
+
+func (c *Cache) bucket(shard int, row uint32) *bucket {
+	return &c.buckets[int(row)*len(c.shards)+shard]
+}
+
+func (c *Cache) lock(hash uint64) (*shard, *bucket) {
+	i := c.shardOf(hash)
+	s := &c.shards[i]
+	s.mu.Lock()
+	return s, c.bucket(i, rowOf(hash, s.rows))
+}
+
+// Answer is what the cache knows of a key at some index.
+type Answer uint8
+
+const (
+	Unknown Answer = iota
+	Absent
+	Found
+)
+
+// Get appends the value that a key had at an index to dst, if it is Found.
+// Put must have been told of every write up to that index.
+func (c *Cache) Get(dst, key []byte, hash uint64, at voting.Index) ([]byte, Answer) {
+	filled := c.filled.Load() // before the bucket is looked at, which may be filled next
+	s, b := c.lock(hash)
+	defer s.mu.Unlock()
+	if b.changed > at {
+		return dst, Unknown
+	}
+	if slot, record := b.find(key, tagOf(hash)); record != nil {
+		b.markUsed(slot)
+		return append(dst, record.value()...), Found
+	}
+	if filled && b.omitted&omissionBit(tagOf(hash)) == 0 {
+		return dst, Absent
+	}
+	return dst, Unknown
+}
+
+// Put takes a write of the log's entry at an index; a nil value deletes.
+// Writes must come in the log's order.
+func (c *Cache) Put(key []byte, hash uint64, value []byte, index voting.Index) {
+	s, b := c.lock(hash)
+	defer s.mu.Unlock()
+	before := b.load()
+	b.changed = index
+	b.put(key, tagOf(hash), value)
+	c.account(s, hash, b.load()-before)
+}
+
+// Offer takes the value that a reader found elsewhere for a key at an index,
+// unless a later write may have replaced it. It evicts to make room.
+func (c *Cache) Offer(key []byte, hash uint64, value []byte, at voting.Index) {
+	c.offer(key, hash, value, at, true)
+}
+
+// Fill is Offer for a record that nobody has asked for, so it evicts nothing.
+func (c *Cache) Fill(key []byte, hash uint64, value []byte, at voting.Index) {
+	c.offer(key, hash, value, at, false)
+}
+
+// Filled declares that every record has been through Fill or Put. From now on
+// a key that is missing from a bucket which never left one out is Absent.
+func (c *Cache) Filled() { c.filled.Store(true) }
+
+func (c *Cache) offer(key []byte, hash uint64, value []byte, at voting.Index, evict bool) {
+	s, b := c.lock(hash)
+	defer s.mu.Unlock()
+	// A later write would be in the bucket, or among those that it has forgotten.
+	if _, record := b.find(key, tagOf(hash)); record != nil {
+		return
+	}
+	size := recordBytes(key, value)
+	if b.forgotten > at || size > maxRecordBytes || !evict && !b.fits(size) {
+		b.omitted |= omissionBit(tagOf(hash))
+		return
+	}
+	before := b.load()
+	b.insert(key, tagOf(hash), value)
+	c.account(s, hash, b.load()-before)
+}
+
+// account notes a change in a shard's load, and doubles the shard if it is time.
+func (c *Cache) account(s *shard, hash uint64, change int) {
+	s.bytes += int32(change)
+	if s.rows == maxRows || s.bytes <= int32(s.rows)*growAtBytes {
+		return
+	}
+	shard := c.shardOf(hash)
+	s.bytes = 0
+	for row := range s.rows {
+		low, high := c.bucket(shard, row), c.bucket(shard, row+s.rows)
+		low.split(high, func(hash uint64) bool { return rowOf(hash, 2*s.rows) != row })
+		s.bytes += int32(low.load() + high.load())
+	}
+	c.rows.Add(int64(s.rows))
+	s.rows *= 2
+}

@@ -1,0 +1,83 @@
+package store
+
+import (
+	"holdout/internal/cluster"
+	"holdout/internal/engine"
+	"holdout/internal/store/cache"
+	"holdout/internal/wire"
+)
+
+// cacheable picks the records that are read again and again. An id is asked for
+// once, before it exists, and streams live in the leader's overlay.
+func cacheable(key []byte) bool {
+	return isClientKey(key) || len(key) > 0 && key[0] == engine.NamespaceAccount
+}
+
+// updateCache must come before the entry can be read. Every site does it, read
+// or not, so that any copy can take over the reads at once.
+func (r *replica) updateCache(e *wire.Applied, held cluster.PartitionSet) {
+	for i := range e.Effects {
+		if effect := &e.Effects[i]; cacheable(effect.Key) {
+			if hash := cluster.KeyHash(effect.Key); held.Has(partitionOfHash(hash)) {
+				r.cache.Put(effect.Key, hash, effect.Value, e.Position.Index)
+			}
+		}
+	}
+}
+
+// cached looks in the cache alone. It carves the value from the end of space.
+func (v *view) cached(space *[]byte, key []byte, hash uint64) (value []byte, ok bool) {
+	if !cacheable(key) {
+		return nil, false
+	}
+	start := len(*space)
+	grown, answer := v.replica.cache.Get(*space, key, hash, v.at.Index)
+	if *space = grown; answer == cache.Found {
+		value = grown[start:len(grown):len(grown)]
+	}
+	return value, answer != cache.Unknown
+}
+
+// offer tells the cache what Pebble had for a key that is in none of the layers.
+func (v *view) offer(key, value []byte) {
+	if value != nil && cacheable(key) {
+		v.replica.cache.Offer(key, cluster.KeyHash(key), value, v.at.Index)
+	}
+}
+
+// warm fills the cache once the replica is whole, accounts first. It gives up
+// after reading as many bytes as the cache can hold; reads then choose the rest.
+func (r *replica) warm() {
+	for !r.whole() {
+		if !rest(r.closing, followerTick) {
+			return
+		}
+	}
+	left := r.cache.MaxBytes()
+	for _, spanOf := range []func(cluster.Partition) span{accountSpan, clientSpan} {
+		for p := range r.owned.All() {
+			if !r.warmSpan(spanOf(p), &left) {
+				return
+			}
+		}
+	}
+	r.cache.Filled()
+}
+
+// warmSpan reports whether it got to the end. The view has acted on any error.
+func (r *replica) warmSpan(s span, bytesLeft *int64) bool {
+	v, err := r.view(latest)
+	if err != nil {
+		return false
+	}
+	defer v.close()
+	goOn := true
+	err = v.walk(s, func(path []byte, record record) bool {
+		key := keyOfPath(path)
+		r.cache.Fill(key, cluster.KeyHash(key), record.value, v.at.Index)
+		*bytesLeft -= int64(len(key) + len(record.value))
+		goOn = *bytesLeft > 0 && r.closing.Err() == nil
+		return goOn
+	})
+	return goOn && err == nil
+}

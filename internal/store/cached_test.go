@@ -1,0 +1,103 @@
+package store
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"sync"
+	"sync/atomic"
+	"testing"
+
+	"holdout/internal/cluster"
+	"holdout/internal/engine"
+	"holdout/internal/voting"
+	"holdout/internal/wire"
+)
+
+// churnSmall is churn with values that the cache takes, but for a few.
+func (h *history) churnSmall(entries int) (last voting.Index) {
+	for range entries {
+		effects := make([]engine.Effect, 40)
+		for i := range effects {
+			effects[i].Key = universe[h.random.IntN(len(universe))]
+			if dice := h.random.IntN(50); dice == 0 {
+				effects[i].Value = fmt.Appendf(nil, "%0200x", h.random.Uint64())
+			} else if dice > 5 {
+				effects[i].Value = fmt.Appendf(nil, "%x", h.random.Uint64()>>h.random.IntN(64))
+			}
+		}
+		last = h.add(effects...)
+	}
+	return last
+}
+
+// awaitCached waits until the cache alone answers for most keys, and checks those.
+func (s *running) awaitCached() {
+	s.log.Helper()
+	s.await(s.log.last())
+	state, keys := s.log.stateAt(s.log.last()), keysIn(s.owned)
+	s.log.eventually("the cache is warm", func() bool {
+		v, err := s.replica.Load().view(latest)
+		if err != nil {
+			s.log.Fatal(err)
+		}
+		defer v.close()
+		known, space := 0, []byte{}
+		for _, key := range keys {
+			if value, ok := v.cached(&space, key, cluster.KeyHash(key)); ok {
+				if known++; string(value) != string(state[string(key)]) {
+					s.log.Fatalf("%q is cached as %q, want %q", key, value, state[string(key)])
+				}
+			}
+		}
+		return known > len(keys)*9/10
+	})
+}
+
+func TestTheCacheIsWarmBeforeAnyRead(t *testing.T) {
+	r := newRig(t)
+	r.churnSmall(200)
+	s := r.startSite("one")[0]
+	s.awaitCached()
+
+	s = s.restartOn(s.crashAfterFlush())
+	r.churnSmall(20)
+	s.awaitCached()
+
+	r.log("two").base.Store(uint64(r.last()))
+	copied := r.start("two/store-1")
+	r.churnSmall(20)
+	copied.awaitCached()
+	if copied.Status().Copies == 0 {
+		t.Error("the store was not copied")
+	}
+}
+
+// The store starts cold, so the warming and the readers' offers race the applier.
+func TestCachedReadsAreExactWhileEntriesAreApplied(t *testing.T) {
+	r := newRig(t)
+	r.churnSmall(100)
+	s := r.startSite("one")[0]
+	s = s.restartOn(s.crashAfterFlush())
+	var answered atomic.Int64
+	var readers sync.WaitGroup
+	done := func() bool { return answered.Load() >= 200 || t.Failed() }
+	for range 4 {
+		readers.Go(func() {
+			for !done() {
+				at := r.last() - rand.N[voting.Index](8)
+				if answer := s.fetch(wire.Fetch{At: at, Exact: true, Keys: universe}); answer.Failure != "" {
+					continue
+				} else if err := r.mismatch(universe, answer); err != nil || answer.At != at {
+					t.Errorf("asked at %d, answered at %d: %v", at, answer.At, err)
+				}
+				answered.Add(1)
+			}
+		})
+	}
+	r.eventually("enough reads were answered", func() bool {
+		s.send(r.apply(r.last(), r.churnSmall(2)))
+		s.await(r.last())
+		return done()
+	})
+	readers.Wait()
+}
