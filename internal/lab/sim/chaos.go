@@ -47,6 +47,7 @@ var mischiefs = []mischief{
 	{1, func(_ *schedule, h *host) { h.killStore() }},
 	{1, func(_ *schedule, h *host) { h.stallStores() }},
 	{2, (*schedule).strandLeader},
+	{2, (*schedule).forgetElection},
 	{1, func(s *schedule, _ *host) { s.stepSomeClock(s.someOf(allHosts), oneOf[time.Duration](s.world, 1, -1)) }},
 	{1, (*schedule).handOver},
 	{1, func(s *schedule, _ *host) { s.clients.idle = !s.clients.idle }},
@@ -131,6 +132,22 @@ func (s *schedule) strandLeader(*host) {
 	} else {
 		s.stepSomeClock(allHosts&^leader, 1)
 	}
+}
+
+// forgetElection deposes the leader, rolls a host back to before it helped to
+// elect the next, and lets it hear what the old leader had been saying.
+func (s *schedule) forgetElection(h *host) {
+	before, deposed := backup{h.disk.backup(), s.now}, s.leader()
+	s.holdBack(^kind(0), deposed, allHosts)
+	if s.oneIn(2) {
+		s.each(deposed, (*host).pause)
+	}
+	s.awaitElection(3 * time.Second)
+	s.isolate(s.someOf(s.leader() &^ deposed))
+	s.restore(h, before)
+	h.start()
+	s.each(deposed, (*host).resume)
+	s.dropFilters()
 }
 
 func (s *schedule) handOver(to *host) {

@@ -24,8 +24,8 @@ type chronicle struct {
 	leaderChanges int
 	lastLeader    voting.Host
 
-	// When each site last decided something as a quorum by itself: it was the
-	// only site and the only witness, or elected itself as the top-ranked of two.
+	// When each site last led as a quorum by itself: as the last site, or the
+	// top-ranked of two, with no witness but its built-in one.
 	lastUnwatched [hostSlots]time.Duration
 }
 
@@ -34,7 +34,11 @@ func (j *judge) noteElection(s *site) {
 		j.lastLeader = s.id
 		j.leaderChanges++
 	}
-	if s.seating.quorumIn(s.set()) {
+}
+
+// noteLeading runs after each input to a leader, with the seating that it had before.
+func (j *judge) noteLeading(s *site, st seating) {
+	if st.quorumIn(s.set()) {
 		j.lastUnwatched[s.id] = j.w.now
 	}
 }
@@ -43,9 +47,6 @@ func (j *judge) noteWrite(s *site, write voting.Write) {
 	if i := slices.IndexFunc(write.Entries, changesSeating); i >= 0 && j.proposed.Before(positionOf(write.Entries[i])) {
 		j.proposed = positionOf(write.Entries[i])
 		j.steps++
-	}
-	if s.seating.leavesUnwatched(s.id) {
-		j.lastUnwatched[s.id] = j.w.now
 	}
 	if write.State.Applied <= j.seatedAt {
 		return

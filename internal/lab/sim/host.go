@@ -131,8 +131,8 @@ func (h *host) describe() string {
 	d := &h.disk
 	text := fmt.Sprintf("term %d, marker %v", d.witness.Term, d.witness.Marker)
 	if allSites.Has(h.id) {
-		text = fmt.Sprintf("term %d, log from %v to %v, commit %d, stores at %d, %v",
-			d.state.Term, d.base, d.Last(), d.state.Commit, h.stores.applied, seatingOf(d.state.Members))
+		text = fmt.Sprintf("term %d, log from %v to %v, commit %d, stores flushed to %d, %v",
+			d.state.Term, d.base, d.Last(), d.state.Commit, d.stored, seatingOf(d.state.Members))
 	}
 	if h.process == nil {
 		return text + "; down"

@@ -35,13 +35,16 @@ func (s *schedule) mayLoseDisk(h *host) bool {
 	return last == h || !last.suspect() && len(last.disk.pending) == 0 && last.disk.whole()
 }
 
-// rollBack gives a host an old disk, unless that is beyond the limits. Nobody
-// can notice if a site forgets what it did as a quorum by itself.
+// rollBack picks a backup, most often a recent one.
 func (s *schedule) rollBack(h *host) {
 	all := s.backups[h.id]
-	old := all[len(all)-1-s.dice.IntN(min(len(all), oneOf(s.world, 1, 3, 10, 1000)))]
-	if !s.mayLoseDisk(h) || s.judge.lastUnwatched[h.id] >= old.taken ||
-		seatingOf(old.state.Members).leavesUnwatched(h.id) {
+	s.restore(h, all[len(all)-1-s.dice.IntN(min(len(all), oneOf(s.world, 1, 3, 10, 1000)))])
+}
+
+// restore gives a host an old disk, unless that is beyond the limits. Nobody
+// can notice if a site forgets what it did as a quorum by itself.
+func (s *schedule) restore(h *host, old backup) {
+	if !s.mayLoseDisk(h) || s.judge.lastUnwatched[h.id] >= old.taken {
 		return
 	}
 	s.noteLoss(h)

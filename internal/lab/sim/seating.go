@@ -59,12 +59,6 @@ func (h half) quorumIn(set voting.HostSet) bool {
 
 func most(of, set voting.HostSet) bool { return (of & set).Len() > (of &^ set).Len() }
 
-// leavesUnwatched reports whether h is the last site, with only its built-in witness.
-func (st seating) leavesUnwatched(h voting.Host) bool {
-	alone := half{voting.Hosts(h), voting.Hosts(h)}
-	return st.old == alone || st.new == alone
-}
-
 func (st seating) String() string {
 	if st.joint {
 		return fmt.Sprintf("%v, changing to %v", st.old, st.new)
