@@ -16,7 +16,7 @@ pass the same story.
 
 ## What it took to see a rule missed
 
-Most first drafts of a story were caught at once. Those that were not showed how much the rules overlap:
+The rules overlap, so a story must get past the others to reach the one it is about:
 
 - A restarted site is a suspect, and suspicion refuses it before its marker or its promise matters. So the marker's story cuts a site off instead of killing it,
   and the stories of the start promise and of synced votes restart *several* hosts, which suspicion does not allow for.
@@ -27,7 +27,7 @@ Most first drafts of a story were caught at once. Those that were not showed how
 
 ## Rules that another covers
 
-For the first three the test shows all of it: the story passes without the rule, and without its cover, and fails without both.
+For these three the test shows all of it: the story passes without the rule, and without its cover, and fails without both.
 
 | rule | cover | why |
 |---|---|---|

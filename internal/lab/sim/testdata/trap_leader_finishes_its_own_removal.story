@@ -9,6 +9,6 @@ Within 1 s, a change is half done. 100 ms pass.
 Chi dies. Messages flow again.
 Pre-votes from ash, dal and sjc to everyone are lost.
 Within 4 s, sea is elected.
-1 s passes. Messages flow again. The clients carry on.
+Within 1 s, sea has said "it has left the voting set".
+Messages flow again. The clients carry on.
 Writes resume as promised.
-Sea has said "it has left the voting set".
