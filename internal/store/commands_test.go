@@ -1,0 +1,31 @@
+package store
+
+import (
+	"bytes"
+	"time"
+
+	"holdout/internal/engine"
+)
+
+// nothing is a view of the empty state.
+type nothing struct{}
+
+func (nothing) Lookup([]byte) ([]byte, bool) { return nil, true }
+
+// lastIDEffect runs commands on an empty state, and gives what they leave under their id.
+func lastIDEffect(now engine.Time, retention time.Duration, commands ...string) (id engine.Effect) {
+	x := engine.NewExecutor(nothing{}, engine.Entry{Time: now}, retention)
+	for _, line := range commands {
+		c, err := engine.Parse(bytes.Fields([]byte(line)))
+		if err != nil {
+			panic(err)
+		}
+		x.Run(c)
+	}
+	for _, e := range x.Finish().Effects {
+		if e.Key[0] == engine.NamespaceID {
+			id = e
+		}
+	}
+	return id
+}
