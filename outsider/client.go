@@ -1,0 +1,77 @@
+package main
+
+import (
+	"math/rand/v2"
+	"time"
+)
+
+// A client talks to one gateway, and records everything. It never retries by itself.
+type client struct {
+	*history
+	*rand.Rand
+	name, work       string
+	gateway, address string
+	conn             *conn
+	connections      int // how many it has opened
+}
+
+// twin is another client of the same workload, at another gateway.
+func (c *client) twin(gateway, address string) *client {
+	return &client{history: c.history, Rand: c.Rand, name: c.name, work: c.work, gateway: gateway, address: address}
+}
+
+func (c *client) connect() bool {
+	if c.conn != nil {
+		return true
+	}
+	var err error
+	if c.conn, err = dial(c.address); err != nil {
+		time.Sleep(100 * time.Millisecond)
+		return false
+	}
+	c.connections++
+	return true
+}
+
+func (c *client) hangUp() {
+	if c.conn != nil {
+		c.conn.Close()
+		c.conn = nil
+	}
+}
+
+// pipeline sends the ops at once, and returns them with their replies.
+// If it cannot connect it records nothing, and they have none.
+func (c *client) pipeline(ops ...op) []op {
+	if !c.connect() {
+		return ops
+	}
+	var data []byte
+	for _, o := range ops {
+		data = append(data, encode(o.wire()...)...)
+	}
+	call, broken := c.now(), false
+	c.conn.send(data)
+	for i := range ops {
+		o := &ops[i]
+		for range o.wire() {
+			if !broken {
+				o.Reply = c.conn.read()
+				broken = o.Reply.Kind == 0
+			}
+		}
+		o.Work, o.Gateway, o.Call, o.Return = c.work, c.gateway, call, c.now()
+	}
+	if broken {
+		c.hangUp()
+	}
+	c.add(ops...)
+	return ops
+}
+
+func (c *client) do(o op) reply { return c.pipeline(o)[0].Reply }
+
+// rest sleeps for a random time of up to so many milliseconds.
+func (c *client) rest(ms int) { time.Sleep(time.Duration(c.IntN(ms*1000)) * time.Microsecond) }
+
+func pick[T any](r *rand.Rand, from ...T) T { return from[r.IntN(len(from))] }

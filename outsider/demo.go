@@ -1,0 +1,168 @@
+package main
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strconv"
+	"strings"
+	"syscall"
+	"time"
+)
+
+var (
+	sites   = []string{"ash", "chi", "dal", "sjc", "sea"}
+	entries = []string{"nyc", "den", "lax"}
+)
+
+// A demo is one `holdout demo`, known only through its command line and demo.json.
+type demo struct {
+	binary, dir string
+	port        int
+	flags       []string
+	process     *exec.Cmd
+	ended       chan struct{}
+}
+
+type manifest struct {
+	Gateways  map[string]string
+	Dashboard string
+	Processes []struct {
+		Name, Dir string
+		Pid       int
+	}
+}
+
+type status struct {
+	Writable bool
+	Leader   string
+	Term     int
+	Voters   []string
+	Panel    []string
+	Changes  int `json:"voting_set_changes"`
+	Sites    map[string]struct {
+		State string
+		Lag   int `json:"lag_writes"`
+	}
+}
+
+// start returns once the demo has written a new demo.json.
+func (d *demo) start() error {
+	out, err := os.OpenFile(d.dir+".out", os.O_CREATE|os.O_APPEND|os.O_WRONLY, 0o644)
+	if err != nil {
+		return err
+	}
+	defer out.Close()
+	path := filepath.Join(d.dir, "demo.json")
+	old, _ := os.Stat(path)
+	d.process = exec.Command(d.binary, append([]string{"demo", "--dir", d.dir, "--base-port", strconv.Itoa(d.port)}, d.flags...)...)
+	d.process.Stdout, d.process.Stderr = out, out
+	if err := d.process.Start(); err != nil {
+		return err
+	}
+	process, ended := d.process, make(chan struct{})
+	d.ended = ended
+	go func() { process.Wait(); close(ended) }()
+	written := func() bool {
+		now, err := os.Stat(path)
+		return err == nil && (old == nil || now.ModTime().After(old.ModTime()))
+	}
+	if !eventually(time.Minute, written) {
+		return fmt.Errorf("no demo.json within a minute; see %s.out", d.dir)
+	}
+	return nil
+}
+
+func (d *demo) stop(signal syscall.Signal) error {
+	if d.ended == nil {
+		return nil
+	}
+	d.process.Process.Signal(signal)
+	select {
+	case <-d.ended:
+		return nil
+	case <-time.After(30 * time.Second):
+		d.process.Process.Kill()
+		return fmt.Errorf("the demo outlived %v by 30 s", signal)
+	}
+}
+
+// configure restarts the demo with these lines as the cluster file's settings.
+func (d *demo) configure(settings string) error {
+	if err := d.stop(syscall.SIGTERM); err != nil {
+		return err
+	}
+	path := filepath.Join(d.dir, "cluster.toml")
+	text, err := os.ReadFile(path)
+	if err != nil {
+		return err
+	}
+	before, after, _ := strings.Cut(string(text), "[settings]")
+	if next := strings.Index(after, "\n["); next >= 0 {
+		before += after[next:]
+	}
+	if err := os.WriteFile(path, []byte(before+"\n[settings]\n"+settings+"\n"), 0o644); err != nil {
+		return err
+	}
+	return d.start()
+}
+
+func (d *demo) manifest() (m manifest) {
+	text, _ := os.ReadFile(filepath.Join(d.dir, "demo.json"))
+	json.Unmarshal(text, &m)
+	return m
+}
+
+var errHung = errors.New("still running after 20 s")
+
+// holdout runs the binary, and returns all that it printed.
+func (d *demo) holdout(args ...string) (string, error) {
+	ctx, cancel := context.WithTimeout(context.Background(), 20*time.Second)
+	defer cancel()
+	c := exec.CommandContext(ctx, d.binary, args...)
+	c.WaitDelay = time.Second
+	out, err := c.CombinedOutput()
+	if ctx.Err() != nil {
+		err = errHung
+	}
+	return string(out), err
+}
+
+func (d *demo) fault(words string) error {
+	if out, err := d.holdout(append([]string{"fault", "--dir", d.dir}, strings.Fields(words)...)...); err != nil {
+		return fmt.Errorf("fault %s: %w: %s", words, err, out)
+	}
+	return nil
+}
+
+func (d *demo) status() (s status, err error) {
+	out, err := d.holdout("status", "--dir", d.dir, "--json")
+	if err != nil {
+		return s, fmt.Errorf("%w: %s", err, out)
+	}
+	err = json.Unmarshal([]byte(out), &s)
+	return s, err
+}
+
+// dirs lists the folders of a place or a process.
+func (d *demo) dirs(target string) (dirs []string) {
+	for _, p := range d.manifest().Processes {
+		if p.Name == target || strings.HasPrefix(p.Name, target+"/") {
+			dirs = append(dirs, p.Dir)
+		}
+	}
+	return dirs
+}
+
+func eventually(limit time.Duration, holds func() bool) bool {
+	for end := time.Now().Add(limit); !holds(); time.Sleep(200 * time.Millisecond) {
+		if time.Now().After(end) {
+			return false
+		}
+	}
+	return true
+}

@@ -1,0 +1,160 @@
+// Outsider checks a holdout binary against its documents, from outside: it shares no code with the servers.
+// It breaks demos under load, records what clients send and get back, and gives each promise a verdict.
+//
+//	go build ./cmd/holdout && go run ./outsider -binary ./holdout
+//
+// The seed fixes the choices of faults and commands, though not their timing.
+package main
+
+import (
+	"context"
+	"flag"
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
+	"syscall"
+	"time"
+)
+
+type story struct {
+	name string
+	play func(*stage)
+}
+
+const smallLog = `log_size = "16MiB"`
+
+// stories has the longest first.
+var stories = []story{
+	{"amnesia", underLoad(amnesia, "")},
+	{"witnesses", underLoad(witnesses, "")},
+	{"disks", underLoad(disks, smallLog)},
+	{"majorities", underLoad(majorities, "")},
+	{"storm", underLoad(storm, smallLog)},
+	{"links", underLoad(links, "")},
+	{"clocks", underLoad(clocks, "")},
+	{"countdown", underLoad(countdown, smallLog)},
+	{"operator", operator},
+	{"commands", commands},
+	{"jumps", jumps},
+}
+
+var (
+	binary   = flag.String("binary", "./holdout", "the binary to check")
+	seed     = flag.Uint64("seed", 1, "seed of the faults and the commands")
+	basePort = flag.Int("base-port", 10000, "first port; each demo that runs at a time takes 500")
+	load     = flag.Int("load", 2, "bulk clients at each gateway; each step adds about 800 commands a second to each demo")
+	parallel = flag.Int("parallel", 5, "demos at a time")
+	only     = flag.String("only", "", "stories to run, with commas between (default all)")
+	keep     = flag.String("dir", os.TempDir(), "where to make a folder for the data; that of a failed story is kept, with its history")
+)
+
+func main() {
+	flag.Parse()
+	chosen := slices.DeleteFunc(slices.Clone(stories), func(s story) bool {
+		return *only != "" && !slices.Contains(strings.Split(*only, ","), s.name)
+	})
+	root, err := os.MkdirTemp(*keep, "outsider-")
+	if err == nil && (len(chosen) == 0 || *parallel < 1 || *load < 1) {
+		err = fmt.Errorf("nothing to run: check -only, -parallel and -load")
+	}
+	if err != nil {
+		fmt.Fprintln(os.Stderr, err)
+		os.Exit(2)
+	}
+	ports := make(chan int, *parallel)
+	for i := range *parallel {
+		ports <- *basePort + 500*i
+	}
+	var verdicts []*verdict
+	var playing sync.WaitGroup
+	for _, story := range chosen {
+		port, v := <-ports, newVerdict(story.name, os.Stdout)
+		verdicts = append(verdicts, v)
+		playing.Go(func() {
+			perform(story, v, &demo{binary: *binary, dir: filepath.Join(root, story.name), port: port})
+			ports <- port
+		})
+	}
+	playing.Wait()
+	if !summarize(os.Stdout, verdicts, *only == "") {
+		fmt.Printf("\nFAILED with seed %d. Histories and logs are in %s\n", *seed, root)
+		os.Exit(1)
+	}
+	os.RemoveAll(root)
+	fmt.Printf("\nPassed with seed %d.\n", *seed)
+}
+
+func perform(story story, v *verdict, d *demo) {
+	stream := uint64(0)
+	for _, letter := range story.name {
+		stream = 31*stream + uint64(letter)
+	}
+	s := &stage{d, v, &history{began: time.Now()}, rand.New(rand.NewPCG(*seed, stream)), *seed, *load}
+	s.try(story.play)
+	s.try(func(s *stage) { must(s.stop(syscall.SIGTERM)) })
+	if len(v.failed) == 0 {
+		os.RemoveAll(d.dir)
+	} else if err := s.save(d.dir + ".history"); err != nil {
+		s.say("%v", err)
+	}
+	s.note("done; %d promises broken", len(v.failed))
+}
+
+func (s *stage) try(play func(*stage)) {
+	defer func() {
+		switch r := recover().(type) {
+		case nil:
+		case abort:
+			s.check(demoWorks, false, "%v", r.error)
+		default:
+			panic(r)
+		}
+	}()
+	play(s)
+}
+
+// underLoad plays the faults under load, waits for five voters, restarts the demo, reads everything back, and judges.
+func underLoad(faults func(*stage), settings string) func(*stage) {
+	return func(s *stage) {
+		must(s.start())
+		if settings != "" {
+			must(s.configure(settings))
+		}
+		gateways := s.manifest().Gateways
+		c := s.open("nyc")
+		if r := c.do(multi("", "", slices.Concat(bankSetup(), scanSetup())...).wire()...); r.Kind != '*' {
+			must(fmt.Errorf("setting up: %v", r))
+		}
+		c.Close()
+		s.await(5)
+		ctx, cancel := context.WithCancel(context.Background())
+		var watching sync.WaitGroup
+		watching.Go(func() { s.watchStatus(ctx) })
+		stopLoad := startLoad(s.history, gateways, s.seed, s.load)
+		s.try(func(s *stage) {
+			s.wait(4, 6)
+			faults(s)
+			s.await(5)
+		})
+		cancel()
+		stopLoad()
+		watching.Wait()
+		must(s.stop(syscall.SIGTERM))
+		must(s.start())
+		must(readBack(s.history, "den", gateways["den"]))
+		must(s.stop(syscall.SIGTERM))
+		s.note("judging %d ops", len(s.Ops))
+		judge(s.verdict, s.history)
+	}
+}
+
+// open connects to a gateway without recording.
+func (s *stage) open(gateway string) *conn {
+	c, err := dial(s.manifest().Gateways[gateway])
+	must(err)
+	return c
+}

@@ -1,0 +1,45 @@
+package main
+
+import (
+	"fmt"
+	"os"
+	"strings"
+)
+
+// procField is the first word of a line of /proc/PID/status, and "" if there is no such process.
+func procField(pid int, name string) string {
+	text, _ := os.ReadFile(fmt.Sprintf("/proc/%d/status", pid))
+	if _, rest, found := strings.Cut(string(text), "\n"+name+":"); found {
+		return strings.Fields(rest)[0]
+	}
+	return ""
+}
+
+func running(pid int) bool {
+	state := procField(pid, "State")
+	return state != "" && state != "Z"
+}
+
+func (d *demo) pid(name string) int {
+	for _, p := range d.manifest().Processes {
+		if p.Name == name {
+			return p.Pid
+		}
+	}
+	return 0
+}
+
+// memory is each process's resident size, in bytes.
+func (d *demo) memory() map[string]int64 {
+	sizes := map[string]int64{}
+	for _, p := range d.manifest().Processes {
+		sizes[p.Name] = atoi(procField(p.Pid, "VmRSS")) << 10
+	}
+	return sizes
+}
+
+func (s *stage) allRunning(p promise, when string) {
+	for _, process := range s.manifest().Processes {
+		s.check(p, running(process.Pid), "%s is not running %s", process.Name, when)
+	}
+}

@@ -1,0 +1,192 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"os"
+	"slices"
+	"strings"
+	"time"
+)
+
+// apart is the time between failures for which the promises are made.
+const apart = 15 * time.Second
+
+// A stage is what a story acts on: a demo, and the record of what was done to it.
+type stage struct {
+	*demo
+	*verdict
+	*history
+	*rand.Rand
+	seed uint64
+	load int
+}
+
+// An abort ends a story that cannot go on. It travels as a panic, so that stories read as plain lists of steps.
+type abort struct{ error }
+
+func must(err error) {
+	if err != nil {
+		panic(abort{err})
+	}
+}
+
+func (s *stage) note(format string, args ...any) {
+	s.say("%6.1f s  %s", s.now().Seconds(), fmt.Sprintf(format, args...))
+}
+
+// inflict runs one `holdout fault`, and notes when a gateway is out.
+func (s *stage) inflict(format string, args ...any) {
+	words := fmt.Sprintf(format, args...)
+	s.note("%s", words)
+	verb, target, _ := strings.Cut(words, " ")
+	gateway := strings.TrimSuffix(target, "/gateway")
+	if (verb == "kill" || verb == "pause") && slices.Contains(entries, gateway) {
+		s.Windows = append(s.Windows, window{gatewayDown, gateway, s.now(), math.MaxInt64})
+	}
+	s.ClocksMoved = s.ClocksMoved || verb == "clock"
+	must(s.fault(words))
+	for i, w := range s.Windows {
+		if (verb == "start" || verb == "resume") && w.What == gateway && w.To == math.MaxInt64 {
+			s.Windows[i].To = s.now()
+		}
+	}
+}
+
+var undo = map[string]string{"kill": "start", "pause": "resume", "isolate": "heal"}
+
+// expect lets time pass, in which the cluster owes what the kind of window says.
+func (s *stage) expect(kind, what string, length time.Duration) {
+	from := s.now()
+	time.Sleep(length)
+	if kind == noQuorum {
+		now, err := s.status()
+		s.check(statusTrue, err == nil && !now.Writable, "%s: %+v %v", what, now, err)
+	}
+	s.Windows = append(s.Windows, window{kind, what, from, s.now()})
+}
+
+// lose takes out one site, and waits until the next failure is allowed.
+func (s *stage) lose(verb, site string) {
+	s.inflict("%s %s", verb, site)
+	s.expect(siteLost, verb+" "+site, apart)
+	now, err := s.status()
+	s.check(regrowth, err == nil && now.Writable && !slices.Contains(now.Voters, site) && now.Sites[site].State == "down",
+		"15 s after %s %s: %+v %v", verb, site, now, err)
+}
+
+// killAtOnce sends all the signals together, well within the time that it takes to drop a site.
+func (s *stage) killAtOnce(targets ...string) {
+	s.note("kill %v at once", targets)
+	results := make(chan error, len(targets))
+	for _, target := range targets {
+		go func() { results <- s.fault("kill " + target) }()
+	}
+	for range targets {
+		must(<-results)
+	}
+}
+
+func (s *stage) startAll(targets ...string) {
+	for _, target := range targets {
+		s.inflict("start %s", target)
+	}
+}
+
+// await waits until the cluster is writable with so many voters. The longest documented damping is 30 s.
+func (s *stage) await(voters int) (now status) {
+	ok := eventually(90*time.Second, func() bool {
+		now, _ = s.status()
+		voting := 0
+		for _, site := range now.Sites {
+			if site.State == "voting" {
+				voting++
+			}
+		}
+		return now.Writable && now.Leader != "" && len(now.Voters) == voters && voting == voters
+	})
+	if !ok {
+		text, _ := s.holdout("status", "--dir", s.dir)
+		s.check(regrowth, false, "not writable with %d voters after 90 s:\n%s", voters, text)
+		must(fmt.Errorf("the story cannot go on"))
+	}
+	s.check(regrowth, true, "")
+	s.note("%s leads %v, panel %v", now.Leader, now.Voters, now.Panel)
+	return now
+}
+
+// leader is the site that leads, or any if none does.
+func (s *stage) leader() string {
+	if now, _ := s.status(); now.Leader != "" {
+		return now.Leader
+	}
+	return pick(s.Rand, sites...)
+}
+
+// shuffled is the places in a seeded order, less some.
+func (s *stage) shuffled(places []string, less ...string) []string {
+	order := slices.Clone(places)
+	s.Shuffle(len(order), func(i, j int) { order[i], order[j] = order[j], order[i] })
+	return slices.DeleteFunc(order, func(place string) bool { return slices.Contains(less, place) })
+}
+
+// split cuts every link between two sides.
+func (s *stage) split(left, right []string) {
+	s.note("split %v from %v", left, right)
+	results := make(chan error, len(left)*len(right))
+	for _, a := range left {
+		for _, b := range right {
+			go func() { results <- s.fault("cut " + a + " " + b) }()
+		}
+	}
+	for range cap(results) {
+		must(<-results)
+	}
+}
+
+func (s *stage) wait(least, most float64) {
+	time.Sleep(time.Duration((least + s.Float64()*(most-least)) * float64(time.Second)))
+}
+
+// The disk faults act on a target that is down.
+
+func (s *stage) empty(target string) {
+	s.note("empty the disk of %s", target)
+	for _, dir := range s.dirs(target) {
+		must(os.RemoveAll(dir))
+		must(os.Mkdir(dir, 0o755))
+	}
+}
+
+func (s *stage) snapshot(target, name string) {
+	for _, dir := range s.dirs(target) {
+		must(os.RemoveAll(dir + "." + name))
+		must(os.CopyFS(dir+"."+name, os.DirFS(dir)))
+	}
+}
+
+func (s *stage) restore(target, name string) {
+	s.note("put the %s disk into %s", name, target)
+	for _, dir := range s.dirs(target) {
+		must(os.RemoveAll(dir))
+		must(os.Rename(dir+"."+name, dir))
+	}
+}
+
+// watchStatus asks for the status every second, whatever else is going on.
+func (s *stage) watchStatus(ctx context.Context) {
+	leaders := map[int]string{}
+	for ; ctx.Err() == nil; time.Sleep(time.Second) {
+		asked := s.now()
+		now, err := s.status()
+		took := s.now() - asked
+		s.check(statusTrue, err == nil && took <= 2*time.Second, "at %v it took %v: %v", asked, took, err)
+		if now.Leader != "" {
+			earlier, known := leaders[now.Term]
+			s.check(statusTrue, !known || earlier == now.Leader, "both %s and %s led term %d", earlier, now.Leader, now.Term)
+			leaders[now.Term] = now.Leader
+		}
+	}
+}

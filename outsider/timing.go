@@ -1,0 +1,99 @@
+package main
+
+import (
+	"slices"
+	"time"
+)
+
+const (
+	commandDeadline = 10 * time.Second
+	resumeWithin    = 10 * time.Second
+	// schedulingSlack allows for the time between a gateway's timer and this program's clock reading.
+	schedulingSlack = 500 * time.Millisecond
+)
+
+// prober writes steadily, to show when its gateway was writable.
+func prober(c *client) func() {
+	return func() {
+		c.do(single(c.gateway, "", cmd("SET probe:%s 1", c.name)))
+		c.rest(40)
+	}
+}
+
+// writableThroughout reports whether acknowledged writes, each of them quick, cover the whole time.
+func (h *history) writableThroughout(from, to time.Duration) bool {
+	const gap = 300 * time.Millisecond
+	for _, probes := range h.groups("probe") {
+		reached := from
+		for _, o := range probes {
+			if o.Reply.definite() && o.Return > reached && o.Return-min(o.Call, reached) < gap {
+				reached = o.Return
+			}
+		}
+		if reached >= to {
+			return true
+		}
+	}
+	return false
+}
+
+func (h *history) excused(gateway string, from, to time.Duration) bool {
+	return slices.ContainsFunc(h.Windows, func(w window) bool {
+		return w.Kind == gatewayDown && w.What == gateway && w.From <= to && from <= w.To
+	})
+}
+
+func judgeDeadlines(v *verdict, h *history) {
+	limit := commandDeadline + schedulingSlack
+	if h.ClocksMoved {
+		limit += time.Second // the gateway's own clock may have been held back
+	}
+	for i := range h.Ops {
+		if o := &h.Ops[i]; !h.excused(o.Gateway, o.Call, o.Return) {
+			v.check(deadline, o.Reply.Kind != 0 && o.Return-o.Call <= limit, "%v", o)
+		}
+	}
+}
+
+func judgeWindows(v *verdict, h *history) {
+	probes := h.groups("probe")
+	for _, w := range h.Windows {
+		switch w.Kind {
+		case siteLost:
+			judgeLoss(v, h, w, probes)
+		case noQuorum:
+			for _, ops := range probes {
+				for _, o := range ops {
+					if o.Call > w.From && o.Call < w.To {
+						v.check(refusal, !o.Reply.definite() || o.Return >= w.To, "%s: %v", w.What, o)
+					}
+				}
+			}
+		}
+	}
+}
+
+func judgeLoss(v *verdict, h *history, w window, probes map[string][]op) {
+	var longest time.Duration
+	for gateway, ops := range probes {
+		if h.excused(gateway, w.From, w.To) {
+			continue
+		}
+		// The longest silence counts, not the first reply: a write may slip through before the stall.
+		silence, last := time.Duration(0), w.From
+		for _, o := range ops {
+			if o.Reply.definite() && o.Return > w.From && o.Return < w.To {
+				silence, last = max(silence, o.Return-last), o.Return
+			}
+		}
+		silence = max(silence, w.To-last)
+		v.check(resumption, silence <= resumeWithin, "%s at %v: no write at %s for %v", w.What, w.From, gateway, silence)
+		longest = max(longest, silence)
+	}
+	v.say("%s at %.0f s: writes paused for %.2f s", w.What, w.From.Seconds(), longest.Seconds())
+	for i := range h.Ops {
+		if o := &h.Ops[i]; o.Return > w.From && o.Return < w.To && !h.excused(o.Gateway, o.Call, o.Return) {
+			v.check(pauseOnly, o.Reply.definite(), "%s at %v: %v", w.What, w.From, o)
+		}
+	}
+}

@@ -1,0 +1,94 @@
+package main
+
+import (
+	"fmt"
+	"io"
+	"sync"
+)
+
+// A promise is a claim of the documents that gets a verdict of its own.
+type promise string
+
+const (
+	durable      promise = "an acknowledged write survives"
+	linearizable promise = "linearizable across keys, accounts and gateways"
+	refusal      promise = "without a quorum, writes are refused"
+	resumption   promise = "writes resume within 10 s of a site's loss"
+	pauseOnly    promise = "a failover is a pause, not an error"
+	regrowth     promise = "sites leave and rejoin the vote by themselves"
+	once         promise = "each command applies once, INCR too"
+	inOrder      promise = "pipelined commands apply in order"
+	unavailable  promise = "UNAVAILABLE never takes effect"
+	unknown      promise = "UNKNOWN never applies after a later command"
+	deadline     promise = "every command is answered within 10 s"
+	decidedOnce  promise = "an id is decided once"
+	conserved    promise = "money is conserved, and nobody overdraws"
+	expiry       promise = "a hold settles once, and expires on time"
+	wrongClock   promise = "one wrong clock harms no id and no hold"
+	watched      promise = "EXEC fails if a watched key changed"
+	scanned      promise = "SCAN gives Redis's guarantee"
+	statusTrue   promise = "status answers in 2 s, with one leader a term"
+	keyCommands  promise = "key commands reply as Redis does"
+	moneyRules   promise = "money commands reply as documented"
+	sizeLimits   promise = "the size limits are as documented"
+	badInput     promise = "bad input gets an error, and harms nothing"
+	demoWorks    promise = "the demo, its faults and settings work as documented"
+)
+
+var promises = []promise{durable, linearizable, refusal, resumption, pauseOnly, regrowth, once, inOrder, unavailable,
+	unknown, deadline, decidedOnce, conserved, expiry, wrongClock, watched, scanned, statusTrue, keyCommands, moneyRules,
+	sizeLimits, badInput, demoWorks}
+
+// shownFailures is how many failures of one promise each story prints.
+const shownFailures = 12
+
+// A verdict counts one story's checks.
+type verdict struct {
+	story           string
+	out             io.Writer
+	mu              sync.Mutex
+	checked, failed map[promise]int
+}
+
+func newVerdict(story string, out io.Writer) *verdict {
+	return &verdict{story: story, out: out, checked: map[promise]int{}, failed: map[promise]int{}}
+}
+
+func (v *verdict) check(p promise, ok bool, format string, args ...any) bool {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	v.checked[p]++
+	if !ok {
+		if v.failed[p]++; v.failed[p] <= shownFailures {
+			v.say("BROKEN (%s): %s", p, fmt.Sprintf(format, args...))
+		}
+	}
+	return ok
+}
+
+func (v *verdict) say(format string, args ...any) {
+	fmt.Fprintf(v.out, "%-10s %s\n", v.story, fmt.Sprintf(format, args...))
+}
+
+// summarize prints a line for each promise. In a whole run, one that nothing checked is a failure.
+func summarize(out io.Writer, verdicts []*verdict, whole bool) (passed bool) {
+	passed = true
+	fmt.Fprintln(out)
+	for _, p := range promises {
+		checked, broken := 0, ""
+		for _, v := range verdicts {
+			checked += v.checked[p]
+			if n := v.failed[p]; n > 0 {
+				broken += fmt.Sprintf("  %d in %s", n, v.story)
+			}
+		}
+		word := "held"
+		if broken != "" {
+			word, passed = "BROKEN", false
+		} else if checked == 0 {
+			word, passed = "unchecked", passed && !whole
+		}
+		fmt.Fprintf(out, "%-9s  %-53s %8d checks%s\n", word, p, checked, broken)
+	}
+	return passed
+}
