@@ -24,6 +24,7 @@ func flap() Drill {
 		add("follower", "all of a follower's links", flapFollower, false)
 		add("leader", "all of the leader's links", flapLeader, false)
 		if sites > 2 {
+			add("link-and-loss", "the link from the leader to a follower, and another site is killed", flapLink, true)
 			add("follower-and-loss", "all of a follower's links, and another site is killed", flapFollower, true)
 			add("leader-and-loss", "all of the leader's links, and another site is killed", flapLeader, true)
 		}

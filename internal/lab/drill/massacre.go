@@ -14,6 +14,8 @@ func massacre() Drill {
 		{Name: "five-to-two", About: "three sites and the witnesses die; the leader lives", Schedule: majorityDies(5, false)},
 		{Name: "with-leader", About: "three sites and the witnesses die, the leader too", Schedule: majorityDies(5, true), Tested: true},
 		{Name: "three-to-one", About: "two of three sites and the witnesses die", Schedule: majorityDies(3, false)},
+		{Name: "four-to-two", About: "half the sites and the witnesses die, and only the witnesses return", Schedule: halfDies(4)},
+		{Name: "two-to-one", About: "the leader of two and the witnesses die, and only the witnesses return", Schedule: halfDies(2)},
 		{Name: "false-majority", About: "the last two voters die, and the three dropped earlier return", Schedule: falseMajority, Tested: true},
 	}}
 }
@@ -33,6 +35,18 @@ func majorityDies(sites int, leaderToo bool) func(*Stage) {
 		restores(s, dead...)
 		s.DoEach("start", witnesses...)
 		s.AwaitVoters(sites)
+	}
+}
+
+// halfDies leaves a tie with nobody to break it.
+func halfDies(sites int) func(*Stage) {
+	return func(s *Stage) {
+		s.ShrinkTo(sites)
+		leader, followers := s.Roles()
+		witnesses := each("%s/witness", topology.Entries()...)
+		s.DoEach("kill", slices.Concat([]string{leader}, followers[:sites/2-1], witnesses)...)
+		refuses(s, "half the sites and the witnesses are dead", s.Now(), topology.Entries())
+		restores(s, witnesses...)
 	}
 }
 
@@ -58,13 +72,13 @@ func refuses(s *Stage, what string, from time.Duration, missing []string) {
 	status := s.Await("the status to show the refusal", func(status admin.Status) bool { return !status.Writable })
 	s.MustRefuse(what, s.Since(from))
 	s.Mark("status: " + status.Reason)
-	s.Expect(slices.ContainsFunc(missing, func(site string) bool { return strings.Contains(status.Reason, site) }),
+	s.Expect(slices.ContainsFunc(missing, func(place string) bool { return strings.Contains(status.Reason, place) }),
 		"%s, but the status names none of %v: %s", what, missing, status.Reason)
 }
 
-func restores(s *Stage, sites ...string) {
-	what := "start " + strings.Join(sites, " ")
-	s.DoEach("start", sites...)
+func restores(s *Stage, targets ...string) {
+	what := "start " + strings.Join(targets, " ")
+	s.DoEach("start", targets...)
 	from := s.Now()
 	s.AwaitService()
 	s.Wait(s.Pick(failureGap, time.Second))
