@@ -1,6 +1,10 @@
 package main
 
-import "fmt"
+import (
+	"fmt"
+	"math/rand/v2"
+	"sync"
+)
 
 // The burst workload pipelines INCRBY 1, 4, 16, ... on a fresh key, with reads in between. The key's last value,
 // in base 4, then tells how often each command applied, and each reply tells which had applied before it.
@@ -30,6 +34,24 @@ func burster(c *client) func() {
 		previous, previousOn = key, c.connections
 		c.pipeline(ops...)
 		c.rest(100)
+	}
+}
+
+// newcomers keep arriving while all other clients are stuck, so that every moment of an outage meets a fresh write.
+// Each sends two bursts, of which the second begins by reading what became of the first.
+func newcomers(c *client, playing *sync.WaitGroup) func() {
+	count := 0
+	return func() {
+		count++
+		visitor := c.twin(c.gateway, c.address)
+		visitor.name, visitor.Rand = fmt.Sprint(c.name, ".", count), rand.New(rand.NewPCG(c.Uint64(), 0))
+		playing.Go(func() {
+			defer visitor.hangUp()
+			burst := burster(visitor)
+			burst()
+			burst()
+		})
+		c.rest(600)
 	}
 }
 

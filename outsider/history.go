@@ -14,8 +14,8 @@ type op struct {
 	Group        string // ops of one group share keys, accounts or ids
 	Role         string `json:",omitempty"`
 	Gateway      string
-	Commands     []command // more than one stand in a MULTI
-	Multi        bool      `json:",omitempty"`
+	Commands     []command
+	Multi        bool `json:",omitempty"`
 	Call, Return time.Duration
 	Reply        reply
 }

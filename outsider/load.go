@@ -53,6 +53,7 @@ func startLoad(h *history, gateways map[string]string, seed uint64, load int) (s
 		spawn("ballast", ballast)
 		spawn("watch", swapper)
 		spawn("watch", func(c *client) func() { return spoiler(c, c.twin(next, gateways[next])) })
+		spawn("burst", func(c *client) func() { return newcomers(c, &playing) })
 		for range load {
 			spawn("burst", burster)
 			spawn("bank", func(c *client) func() { return teller(c, c.twin(next, gateways[next])) })

@@ -29,12 +29,14 @@ const smallLog = `log_size = "16MiB"`
 
 // stories has the longest first.
 var stories = []story{
+	{"thin", underLoad(thin, "")},
 	{"amnesia", underLoad(amnesia, "")},
 	{"witnesses", underLoad(witnesses, "")},
 	{"disks", underLoad(disks, smallLog)},
 	{"majorities", underLoad(majorities, "")},
 	{"storm", underLoad(storm, smallLog)},
 	{"links", underLoad(links, "")},
+	{"damage", underLoad(damage, smallLog)},
 	{"clocks", underLoad(clocks, "")},
 	{"countdown", underLoad(countdown, smallLog)},
 	{"operator", operator},

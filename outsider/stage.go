@@ -6,6 +6,7 @@ import (
 	"math"
 	"math/rand/v2"
 	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"time"
@@ -173,6 +174,25 @@ func (s *stage) restore(target, name string) {
 		must(os.RemoveAll(dir))
 		must(os.Rename(dir+"."+name, dir))
 	}
+}
+
+// garble flips a few bits in the largest file of a process.
+func (s *stage) garble(target string) {
+	var largest string
+	var size int64
+	must(filepath.Walk(s.dirs(target)[0], func(path string, info os.FileInfo, err error) error {
+		if err == nil && !info.IsDir() && info.Size() > size {
+			largest, size = path, info.Size()
+		}
+		return err
+	}))
+	s.note("garble %s", largest)
+	data, err := os.ReadFile(largest)
+	must(err)
+	for range 20 {
+		data[s.IntN(len(data))] ^= 1
+	}
+	must(os.WriteFile(largest, data, 0o644))
 }
 
 // watchStatus asks for the status every second, whatever else is going on.

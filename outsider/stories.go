@@ -214,16 +214,62 @@ func (s *stage) spoilLink() {
 
 // storm kills and pauses processes and places in quick succession, with cuts and emptied stores on top.
 func storm(s *stage) {
-	emptied := pick(s.Rand, sites...) // always the same site's, so that four copies stay
-	for end := s.now() + 160*time.Second; s.now() < end; s.wait(0, 4) {
+	s.rage(160*time.Second, pick(s.Rand, sites...)) // always the same site's, so that four copies stay
+}
+
+// thin is a storm at the last two sites. Then the last site loses a store, which only its own log can rebuild.
+func thin(s *stage) {
+	order := s.shuffled(sites)
+	for _, site := range order[:3] {
+		s.lose("kill", site)
+	}
+	s.rage(80*time.Second, "", order[:3]...)
+	s.await(2)
+	s.wait(15, 15)
+	s.lose("kill", order[3])
+	s.inflict("kill %s/store-0", order[4])
+	s.empty(order[4] + "/store-0")
+	s.startAll(order[4])
+	s.wait(5, 5)
+	s.startAll(order[:4]...)
+}
+
+// damage garbles one disk at a time, and then takes every copy of half the data away until the small log is full.
+// All the while one entry point is cut off, so that what it sent arrives very late.
+func damage(s *stage) {
+	s.inflict("isolate %s", pick(s.Rand, entries...))
+	for _, part := range s.shuffled([]string{"/log", "/store-0", "/log", "/store-1"}) {
+		s.wait(10, 10)
+		target := s.leader() + part
+		s.inflict("kill %s", target)
+		s.garble(target)
+		s.startAll(target)
+		s.wait(5, 5)
+		s.await(5)
+	}
+	for _, site := range s.shuffled(sites) {
+		s.inflict("kill %s/store-0", site)
+		s.wait(3, 3)
+	}
+	s.wait(25, 25)
+	s.inflict("heal")
+	s.startAll(sites...)
+}
+
+// rage strikes the leader and a few other places at a time, and mends them, but leaves the spared alone.
+func (s *stage) rage(length time.Duration, emptied string, spared ...string) {
+	for end := s.now() + length; s.now() < end; s.wait(0, 4) {
 		var mend []string
-		for _, place := range s.shuffled(slices.Concat(sites, entries), s.leader())[:s.IntN(3)] {
+		for _, place := range s.shuffled(slices.Concat(sites, entries), append(slices.Clone(spared), s.leader())...)[:s.IntN(3)] {
 			mend = append(mend, s.strike(place, emptied))
 		}
 		if s.IntN(3) == 0 {
 			s.spoilLink()
 		}
-		mend = append(mend, s.strike(s.leader(), emptied), "heal")
+		if leader := s.leader(); !slices.Contains(spared, leader) {
+			mend = append(mend, s.strike(leader, emptied))
+		}
+		mend = append(mend, "heal")
 		s.wait(0, pick(s.Rand, 2.0, 4, 13))
 		for _, words := range s.shuffled(mend) {
 			s.inflict("%s", words)

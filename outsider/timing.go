@@ -49,7 +49,11 @@ func judgeDeadlines(v *verdict, h *history) {
 		limit += time.Second // the gateway's own clock may have been held back
 	}
 	for i := range h.Ops {
-		if o := &h.Ops[i]; !h.excused(o.Gateway, o.Call, o.Return) {
+		o := &h.Ops[i]
+		if o.Reply.code() == "ERR" { // no workload sends anything wrong, and the other judges take an ERR for an answer
+			v.check(pauseOnly, false, "%v", o)
+		}
+		if !h.excused(o.Gateway, o.Call, o.Return) {
 			v.check(deadline, o.Reply.Kind != 0 && o.Return-o.Call <= limit, "%v", o)
 		}
 	}
@@ -62,11 +66,10 @@ func judgeWindows(v *verdict, h *history) {
 		case siteLost:
 			judgeLoss(v, h, w, probes)
 		case noQuorum:
-			for _, ops := range probes {
-				for _, o := range ops {
-					if o.Call > w.From && o.Call < w.To {
-						v.check(refusal, !o.Reply.definite() || o.Return >= w.To, "%s: %v", w.What, o)
-					}
+			for i := range h.Ops {
+				o := &h.Ops[i]
+				if name := o.Commands[0][0]; (name == "SET" || name == "INCRBY" || name == "TRANSFER") && o.Call > w.From && o.Return < w.To {
+					v.check(refusal, !o.Reply.definite(), "%s: %v", w.What, o)
 				}
 			}
 		}
