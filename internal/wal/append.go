@@ -17,9 +17,10 @@ type tail struct {
 	file   vfs.File
 	number segmentNumber
 	salt   uint64
-	end    int64  // where the next record goes
-	empty  bool   // nothing follows the header yet
-	buffer []byte // reused between records
+	end    int64           // where the next record goes
+	empty  bool            // nothing follows the header yet
+	buffer []byte          // reused between records
+	page   [pageBytes]byte // likewise, between receipts
 }
 
 // Append makes the writes durable, in order and each whole or not at all. They
@@ -42,7 +43,7 @@ func (l *Log) Append(writes []voting.Write) error {
 // nextGroup counts the leading writes that fit in limitBytes, but at least one,
 // and estimates the size of their record.
 func nextGroup(writes []voting.Write, limitBytes int64) (n int, bytes int64) {
-	bytes = sectorBytes
+	bytes = 2 * sectorBytes // the state, and the receipt
 	for n, w := range writes {
 		with := bytes + entryOverheadBytes
 		for _, e := range w.Entries {
@@ -156,7 +157,17 @@ func (t *tail) write(record []byte) error {
 		return err
 	}
 	t.end, t.empty = roundUp(end, sectorBytes), false
-	return nil
+	return t.leaveReceipt()
+}
+
+// leaveReceipt shows that the last record was synced, by beginning the next. It is
+// not synced itself, so it costs no trip to the disk: it outlives the process, and
+// the machine once the kernel has written it back. The next record replaces it.
+func (t *tail) leaveReceipt() error {
+	receipt := t.page[:roundUp(t.end+prefixBytes, pageBytes)-t.end]
+	sealReceipt(receipt, t.salt, t.end)
+	_, err := t.file.WriteAt(receipt, t.end)
+	return err
 }
 
 // rotate begins the next segment.

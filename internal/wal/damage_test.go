@@ -148,6 +148,26 @@ func TestATearInAnyOrderOfSectorsIsDropped(t *testing.T) {
 	}
 }
 
+// The last site may have no witness to tell it that its log has grown shorter.
+func TestDamageToTheLastRecordOfAKilledProcessIsRefused(t *testing.T) {
+	for _, starts := range []int{1, 2} {
+		disk := vfs.NewMem()
+		l := mustOpen(t, small(disk))
+		mustAppend(t, l, single(1, 100))
+		start := l.tail.end
+		mustAppend(t, l, single(2, 100))
+		if starts == 2 {
+			mustOpen(t, small(disk))
+		}
+		b := readSegment(t, disk, 1)
+		b[start+prefixBytes+50] ^= 1
+		writeSegment(t, disk, 1, b)
+		if _, err := Open(testDir, small(disk)); !errors.Is(err, ErrDamaged) {
+			t.Errorf("after %d starts, opening gave %v", starts, err)
+		}
+	}
+}
+
 func TestDamageFoundByAReadPoisonsTheLog(t *testing.T) {
 	disk, _, _ := written(t)
 	l := mustOpen(t, small(disk))

@@ -49,6 +49,14 @@ func finishRecord(record []byte, salt uint64, offset int64) {
 	binary.LittleEndian.PutUint64(record[8:], seal(record, salt, offset))
 }
 
+// sealReceipt makes b the start of a record that can never be whole: it is empty,
+// and has a checksum that nothing empty has.
+func sealReceipt(b []byte, salt uint64, offset int64) {
+	binary.LittleEndian.PutUint32(b, 0)
+	binary.LittleEndian.PutUint32(b[4:], ^checksum(nil))
+	binary.LittleEndian.PutUint64(b[8:], seal(b, salt, offset))
+}
+
 // sealedAt reports whether a record was ever begun at offset.
 func sealedAt(segment []byte, salt uint64, offset int64) bool {
 	return offset+prefixBytes <= int64(len(segment)) &&

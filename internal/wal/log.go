@@ -8,8 +8,9 @@
 // Invariant: only the very last record can be torn by a crash. So a bad record
 // with anything valid after it, a record or a segment, was once synced, and is
 // reported as ErrDamaged. Dropping it silently would take back a vote or an
-// acknowledgement. Damage to the last record before a crash cannot be told from
-// a tear; the voting core covers that by suspecting every disk at every start.
+// acknowledgement. The last record is followed by a receipt once it is synced, so
+// its damage shows too, unless a power cut took the receipt. Only then does damage
+// pass for a tear; the voting core covers that by suspecting every disk at every start.
 package wal
 
 import (

@@ -129,6 +129,9 @@ func (l *Log) resume(s scanned) error {
 		return err
 	}
 	file, err := l.files.openToWrite(name)
+	if err != nil {
+		return err
+	}
 	l.tail = &tail{file: file, number: s.number, salt: s.salt, end: s.end, empty: len(s.changes) == 0}
-	return err
+	return l.tail.leaveReceipt()
 }
