@@ -80,22 +80,40 @@ func (s *Server) wake() {
 }
 
 func (s *Server) queueFetch(f *wire.Fetch) {
+	queue := s.prefetches
+	if f.Exact {
+		queue = s.fetches
+	}
 	select {
-	case s.fetches <- f:
+	case queue <- f:
 	default:
 		s.refuse(f, errOverloaded)
 	}
 }
 
-func (s *Server) answerFetches(ctx context.Context) {
-	for {
-		select {
-		case f := <-s.fetches:
-			s.answer(f)
-		case <-ctx.Done():
-			return
-		}
+func (s *Server) answerFetches(ctx context.Context, worker int) {
+	for f := s.nextFetch(ctx); f != nil; f = s.nextFetch(ctx) {
+		s.working.begin(worker, s.clock.Monotonic())
+		s.answer(f)
+		s.working.end(worker)
 	}
+}
+
+// nextFetch puts prefetches first. The leader has only so many keys under way, so
+// behind a flood of reads its writes would slow to a trickle. For the same reason
+// prefetches cannot shut out the reads. It returns nil once ctx has ended.
+func (s *Server) nextFetch(ctx context.Context) (f *wire.Fetch) {
+	select {
+	case f = <-s.prefetches:
+		return f
+	default:
+	}
+	select {
+	case f = <-s.prefetches:
+	case f = <-s.fetches:
+	case <-ctx.Done():
+	}
+	return f
 }
 
 func (s *Server) answer(f *wire.Fetch) {

@@ -48,6 +48,7 @@ type tuning struct {
 	keepVersions time.Duration // how far back an exact Fetch reaches, memory allowing
 	flushEvery   time.Duration // bounds what a restart replays, and what the log must keep
 	fetchWait    time.Duration // how long a Fetch waits for its index
+	stallAfter   time.Duration // how long one Fetch may take before others should be asked
 	copyRound    time.Duration // how long a copy goes on before the store turns to its log again
 	copyStall    time.Duration // how long a silent source is waited for
 	copyRetry    time.Duration // the pause after an attempt at a copy has failed
@@ -58,6 +59,7 @@ var defaultTuning = tuning{
 	keepVersions: 2 * time.Second,
 	flushEvery:   5 * time.Second,
 	fetchWait:    time.Second,
+	stallAfter:   600 * time.Millisecond,
 	copyRound:    15 * time.Second,
 	copyStall:    5 * time.Second,
 	copyRetry:    500 * time.Millisecond,
@@ -87,9 +89,11 @@ type Server struct {
 	obstacle atomic.Pointer[error]
 	progress copyProgress
 	counts   counts
+	working  stallWatch
 
 	applies     chan *wire.Apply
-	fetches     chan *wire.Fetch
+	fetches     chan *wire.Fetch // of reads
+	prefetches  chan *wire.Fetch // of the leader, for writes
 	waiting     waitingRoom
 	nominations chan nomination
 	sending     chan struct{} // a token for each copy being sent
@@ -114,6 +118,7 @@ func open(config Config, files vfs.FS, t tuning) (*Server, error) {
 		start:       rand.Uint64() | 1,
 		applies:     make(chan *wire.Apply, maxQueuedApplies),
 		fetches:     make(chan *wire.Fetch, maxQueuedFetches),
+		prefetches:  make(chan *wire.Fetch, maxQueuedFetches),
 		nominations: make(chan nomination, maxQueuedNominations),
 		sending:     make(chan struct{}, maxCopiesSent),
 		fatal:       make(chan error, 1),
@@ -186,8 +191,8 @@ func (s *Server) Run(ctx context.Context) error {
 	tasks.Go(func() { s.reportToLogs(ctx) })
 	tasks.Go(func() { s.scrub(ctx) })
 	tasks.Go(func() { s.tendDueIndex(ctx) })
-	for range min(runtime.GOMAXPROCS(0), maxFetchWorkers) {
-		tasks.Go(func() { s.answerFetches(ctx) })
+	for worker := range min(runtime.GOMAXPROCS(0), maxFetchWorkers) {
+		tasks.Go(func() { s.answerFetches(ctx, worker) })
 	}
 	closed := make(chan error, 1)
 	go func() {

@@ -58,6 +58,9 @@ func (s *Server) Status() Status {
 	if r != nil && r.condemned() == nil && s.obstacle.Load() == nil {
 		status.Missing = r.holdings().missing().Len()
 	}
+	if problem == nil && s.stalled() {
+		problem = errStalled
+	}
 	if problem != nil {
 		status.Problem = problem.Error()
 		if trouble := s.progress.trouble.Load(); trouble != nil {
@@ -81,7 +84,7 @@ func (s *Server) report() *wire.Report {
 	if r.whole() {
 		report.Flushed = report.Needs
 	}
-	report.Serving = problem == nil
+	report.Serving = problem == nil && !s.stalled()
 	return report
 }
 

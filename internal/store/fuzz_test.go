@@ -1,0 +1,132 @@
+package store
+
+import (
+	"errors"
+	"log/slog"
+	"math"
+	"slices"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"holdout/internal/clock"
+	"holdout/internal/cluster"
+	"holdout/internal/engine"
+	"holdout/internal/voting"
+	"holdout/internal/wire"
+)
+
+// FuzzPeer has a running store's own log send it two messages. Whatever they
+// say, the store must go on answering, if only to refuse, and stop cleanly.
+func FuzzPeer(f *testing.F) {
+	const entries = 3
+	all := cluster.PartitionSet{math.MaxUint64, math.MaxUint64, math.MaxUint64, math.MaxUint64}
+	next := func(effects ...engine.Effect) *wire.Apply {
+		return &wire.Apply{Base: genesis, Prev: voting.Position{Term: 2, Index: genesis + entries}, Entries: []wire.Applied{
+			{Position: voting.Position{Term: 2, Index: genesis + entries + 1}, Time: -1, Effects: effects},
+		}}
+	}
+	seeds := []wire.Message{
+		next(engine.Effect{Key: universe[0], Value: []byte("x"), Due: 1}, engine.Effect{Key: universe[1], Due: math.MaxInt64}),
+		next(engine.Effect{Value: []byte{}, Due: -1}, engine.Effect{}),
+		&wire.Apply{Base: math.MaxUint64, Unwanted: math.MaxUint64},
+		&wire.Fetch{At: 2, Exact: true, Keys: [][]byte{universe[0], nil}, Slots: []uint32{7}},
+		&wire.Fetch{ReplyTo: "atlantis/gateway", At: math.MaxUint64},
+		&wire.Fetch{Scan: &wire.Scan{From: math.MaxUint64, Limit: -1}},
+		&wire.Nominate{Partitions: all, Until: math.MaxInt64, Limit: math.MaxInt},
+		&wire.Nominate{Partitions: all, Until: -1, Limit: -1},
+	}
+	for n, m := range seeds {
+		f.Add(wire.Encode(seeds[n%2]), wire.Encode(m))
+	}
+	f.Fuzz(func(t *testing.T, first, second []byte) {
+		if !decodes(first) || !decodes(second) {
+			return
+		}
+		r := newRig(t)
+		r.log("one").silent.Store(true)
+		s := r.start("one/store-0")
+		s.receive(t.Context(), s.ownLog(), wire.Encode(r.apply(genesis, r.churn(entries))))
+		s.await(r.last())
+		for _, frame := range [][]byte{first, second} {
+			// All but the log's own messages come from a peer that does not listen for the answer.
+			s.receive(t.Context(), s.ownLog(), onlyIf[*wire.Apply](frame))
+			s.receive(t.Context(), "two/log", onlyIf[*wire.Nominate](frame))
+			if m, _ := wire.Decode(frame); onlyIf[*wire.Fetch](frame) != nil && m.(*wire.Fetch).ReplyTo != s.ownLog() {
+				s.receive(t.Context(), "two/log", frame)
+			}
+			r.eventually("the store has taken the message", func() bool { return len(s.applies)+len(s.fetches)+len(s.prefetches)+len(s.nominations) == 0 })
+		}
+		if answer := s.fetch(wire.Fetch{Keys: universe[:10]}); answer.Failure == "no answer came" {
+			t.Fatal(answer.Failure)
+		}
+	})
+}
+
+func decodes(frame []byte) bool {
+	_, err := wire.Decode(frame)
+	return err == nil
+}
+
+func onlyIf[M wire.Message](frame []byte) []byte {
+	m, _ := wire.Decode(frame)
+	if _, ok := m.(M); !ok {
+		return nil
+	}
+	return frame
+}
+
+// FuzzFiles overwrites, or cuts short, any one file of a database. It must then be
+// refused as damaged, or be right as of the position that it names.
+func FuzzFiles(f *testing.F) {
+	h, image := newHistory(), vfs.NewCrashableMem()
+	for range 3 {
+		r, err := openOnly(f, image)
+		if err != nil {
+			f.Fatal(err)
+		}
+		for h.churn(5); r.applied().Index < h.last() && err == nil; {
+			err = r.apply(f.Context(), &h.all()[r.applied().Index+1])
+		}
+		if err = errors.Join(err, r.close(true)); err != nil {
+			f.Fatal(err)
+		}
+	}
+	names, _ := image.List("/data")
+	slices.Sort(names)
+	for n := range names {
+		f.Add(uint(n), uint(40), []byte{0xff}, false)
+		f.Add(uint(n), uint(300), []byte{}, true)
+	}
+	f.Fuzz(func(t *testing.T, file, at uint, noise []byte, cut bool) {
+		files := image.CrashClone(vfs.CrashCloneCfg{})
+		rewrite(t, files, "/data/"+names[file%uint(len(names))], func(b []byte) []byte {
+			at %= uint(len(b) + 1)
+			if cut {
+				return append(b[:at], noise...)
+			}
+			copy(b[at:], noise)
+			return b
+		})
+		r, err := openOnly(t, files)
+		if err == nil {
+			defer r.close(false)
+			var answer *wire.Fetched
+			if answer, err = r.read(&wire.Fetch{Keys: universe}); err == nil {
+				err = h.mismatch(universe, answer)
+			}
+		}
+		if err != nil && !errors.Is(err, errDamaged) {
+			t.Fatal(err)
+		}
+	})
+}
+
+// openOnly opens a database that owns every partition, without a server around it.
+func openOnly(t testing.TB, files vfs.FS) (*replica, error) {
+	owned := cluster.Loopback([]string{"one"}, nil, 1, 1).PartitionsOf("one/store-0")
+	return openReplica(environment{
+		shelf: shelf{files, "/"}, budget: divide(minMemoryBytes), tuning: defaultTuning, owned: owned,
+		clock: clock.System(), log: slog.New(slog.DiscardHandler), stop: func(err error) { t.Error(err) },
+	}, mark{}, owned)
+}
