@@ -24,8 +24,9 @@ var (
 	replyMoneyOverflow = Error("ERR a balance would overflow")
 )
 
-func (m *machine) account(key []byte) account {
-	record := m.read(key)
+func (m *machine) account(key []byte) account { return decodeAccount(key, m.read(key)) }
+
+func decodeAccount(key, record []byte) account {
 	if record == nil {
 		return account{}
 	}

@@ -44,7 +44,7 @@ func (m *machine) erase(key []byte) { m.changes.put(Effect{Key: m.arena.join(key
 // so a bad record is a bug, and no answer made from it could be trusted.
 func mustBeWhole(r *codec.Reader, key, value []byte) {
 	if r.Finish() != nil {
-		panic(fmt.Sprintf("engine: malformed record under %q: %.64x", key, value))
+		panic(malformedRecord(fmt.Sprintf("engine: malformed record under %q: %.64x", key, value)))
 	}
 }
 

@@ -162,8 +162,9 @@ func (x *Executor) recordReplies(key []byte, replies []Reply) {
 	}
 }
 
-func (m *machine) recordedReplies(key []byte) []Reply {
-	record := m.read(key)
+func (m *machine) recordedReplies(key []byte) []Reply { return decodeReplies(key, m.read(key)) }
+
+func decodeReplies(key, record []byte) []Reply {
 	r := codec.NewReader(record)
 	replies := ReadReplies(r)
 	mustBeWhole(r, key, record)

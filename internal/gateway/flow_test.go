@@ -156,3 +156,26 @@ func TestGaugeTellsOverloadFromAnOutage(t *testing.T) {
 		t.Errorf("at three times the capacity, the queue grew to %d samples' work", longest/capacity)
 	}
 }
+
+func TestTheWindowFollowsTheRateOfAnswers(t *testing.T) {
+	for perSecond, want := range map[int]int{0: maxQueued, 20_000: 20_000, 1_000_000: windowCommands} {
+		var g gauge
+		for range 100 {
+			g.answered = perSecond / int(time.Second/gaugeEvery)
+			g.sample(0, time.Second)
+		}
+		if got := g.window(windowCommands); got < want-4 || got > want {
+			t.Errorf("at %d answers a second the window is %d, want %d", perSecond, got, want)
+		}
+	}
+}
+
+func TestAWriteThatCannotBeAnsweredInTimeIsNotSent(t *testing.T) {
+	r := &relay{deadline: 10 * time.Second, now: 7 * time.Second, stopBy: time.Hour}
+	r.stream = newStream(r)
+	for trip, want := range map[time.Duration]bool{50 * time.Millisecond: false, 2 * time.Second: true} {
+		if r.stream.trip.smoothed = trip; r.late(&request{write: true, deadline: r.deadline}) != want {
+			t.Errorf("with 3 s left and round trips of %v, giving up is %v", trip, !want)
+		}
+	}
+}

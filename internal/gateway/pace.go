@@ -50,4 +50,10 @@ func (g *gauge) sample(queued int, drain time.Duration) {
 	g.answered = 0
 }
 
+// window is how many commands to have under way: what is answered in a second. More
+// would only wait at the leader, and there a deadline makes them UNKNOWN.
+func (g *gauge) window(most int) int {
+	return min(max(int(g.rate*float64(time.Second/gaugeEvery)), maxQueued), most)
+}
+
 func (g *gauge) overloaded(queued int) bool { return g.streak >= gaugeStreak && queued >= g.limit }

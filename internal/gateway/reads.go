@@ -108,7 +108,7 @@ func (s *reads) fetched(m *wire.Fetched) {
 	case m.TooLarge:
 		s.tooLarge(a)
 	case !a.add(m):
-		s.fail(a, "the stores' answers do not fit together")
+		s.fail(a, "the stores' answers are malformed, or do not fit together")
 	case len(a.records) == len(a.keys):
 		s.evaluate(a, m)
 	}
@@ -121,13 +121,13 @@ func (a *attempt) add(m *wire.Fetched) bool {
 		a.records, a.at = make(engine.Records, len(a.keys)), m.At
 	}
 	if a.keys == nil {
-		return len(m.Keys) == len(m.Values) // a scan
+		return engine.AllSound(m.Keys, m.Values) // a scan
 	}
 	if m.At != a.at || len(m.Slots) != len(m.Values) {
 		return false
 	}
 	for i, slot := range m.Slots {
-		if int(slot) >= len(a.keys) {
+		if int(slot) >= len(a.keys) || !engine.Sound(a.keys[slot], m.Values[i]) {
 			return false
 		}
 		a.records[string(a.keys[slot])] = m.Values[i]

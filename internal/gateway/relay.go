@@ -24,6 +24,7 @@ const (
 	deadlineMargin = 10 * tickEvery
 	// lastCall is how much earlier still, if it is not on its way. Sent later, as
 	// when an outage ends, a write would only turn from UNAVAILABLE into UNKNOWN.
+	// While answers are slow, the call comes two of their round trips early.
 	lastCall = 400 * time.Millisecond
 )
 
@@ -265,7 +266,7 @@ func (r *relay) stopping() bool { return r.stopBy != math.MaxInt64 }
 func (r *relay) late(asked *request) bool {
 	deadline := asked.deadline
 	if !asked.sent && !asked.reading {
-		deadline -= min(lastCall, r.deadline/10)
+		deadline -= max(min(lastCall, r.deadline/10), min(2*r.stream.trip.smoothed, r.deadline/2))
 	}
 	return min(deadline, r.stopBy) <= r.now
 }

@@ -88,7 +88,7 @@ func (s *stream) flush() (busy bool) {
 // never left can be answered UNAVAILABLE, and one that did only UNKNOWN.
 func (s *stream) mayStartBatch() bool {
 	return s.open && s.relay.leader.takesWrites() && s.again == s.sent.tail && !s.stopped &&
-		s.sent.len() < windowBatches && s.commands < windowCommands && s.bytes < windowBytes
+		s.sent.len() < windowBatches && s.commands < s.gauge.window(windowCommands) && s.bytes < windowBytes
 }
 
 // dropLapsed reports whether a live command is left waiting.
