@@ -12,6 +12,7 @@ import (
 	"holdout/internal/cluster"
 	"holdout/internal/gateway"
 	"holdout/internal/lognode"
+	"holdout/internal/store"
 )
 
 const (
@@ -49,6 +50,7 @@ type answers struct {
 	up       map[cluster.Process]bool
 	logs     map[string]*lognode.Status // by site
 	gateways map[string]*gateway.Status // by entry point
+	ailments map[cluster.Process]string // why a log or a store that is up has no data to serve
 }
 
 // Collect asks every process and sums up. It cannot fail, and takes a second at
@@ -56,6 +58,7 @@ type answers struct {
 func Collect(ctx context.Context, c *cluster.Cluster) Status {
 	heard := answers{
 		up:       map[cluster.Process]bool{},
+		ailments: map[cluster.Process]string{},
 		logs:     map[string]*lognode.Status{},
 		gateways: map[string]*gateway.Status{},
 	}
@@ -81,6 +84,8 @@ func blankAnswer(role cluster.Role) any {
 		return new(lognode.Status)
 	case cluster.RoleGateway:
 		return new(gateway.Status)
+	case cluster.RoleStore:
+		return new(store.Status)
 	}
 	return new(struct{})
 }
@@ -89,7 +94,9 @@ func (a answers) add(p cluster.Process, answer any) {
 	a.up[p] = true
 	switch answer := answer.(type) {
 	case *lognode.Status:
-		a.logs[p.Place()] = answer
+		a.logs[p.Place()], a.ailments[p] = answer, answer.Damage
+	case *store.Status:
+		a.ailments[p] = answer.Problem
 	case *gateway.Status:
 		a.gateways[p.Place()] = answer
 	}

@@ -83,7 +83,7 @@ func (a answers) sumUp(c *cluster.Cluster) Status {
 		s.Writable = s.Writable || s.Entries[entry.Name].Writable
 	}
 	if !s.Writable {
-		s.Reason = a.whyNotWritable(view)
+		s.Reason = strings.Join(append([]string{a.whyNotWritable(view)}, a.ailmentsAt(c, s.Voters...)...), "; ")
 	}
 	return s
 }
@@ -157,7 +157,20 @@ func (a answers) site(c *cluster.Cluster, name string, rank int, view *lognode.S
 	case slices.Contains(view.Voters, name):
 		site.State = Voting
 	}
+	if ailments := a.ailmentsAt(c, name); ailments != nil {
+		site.Problem = strings.Join(ailments, "; ")
+	}
 	return site
+}
+
+// ailmentsAt quotes processes on their own data. Others see only that they do not serve.
+func (a answers) ailmentsAt(c *cluster.Cluster, sites ...string) (ailments []string) {
+	for _, p := range c.Processes() {
+		if a.ailments[p] != "" && slices.Contains(sites, p.Place()) {
+			ailments = append(ailments, fmt.Sprintf("%s: %s", p, a.ailments[p]))
+		}
+	}
+	return ailments
 }
 
 func (a answers) entry(e cluster.Entry, view *lognode.Status) EntryStatus {

@@ -10,6 +10,7 @@ import (
 	"holdout/internal/gateway"
 	"holdout/internal/lab/ports"
 	"holdout/internal/lognode"
+	"holdout/internal/store"
 	"holdout/internal/voting"
 	"holdout/internal/wire"
 )
@@ -70,6 +71,14 @@ func TestTheLeaderUnderItsLeaseIsBelieved(t *testing.T) {
 	if a, c := status.Sites["a"].LagWrites, status.Sites["c"].LagWrites; a != 70 || c != 5 {
 		t.Errorf("a lags %d and c %d; want the leader's 70, and 5 by c's own word", a, c)
 	}
+}
+
+func TestARefusalNamesTheVotersDamage(t *testing.T) {
+	s := newScene(t)
+	s.logSays(lognode.Status{Site: "a", Voters: everybody, Refusal: "no leader"})
+	s.logSays(lognode.Status{Site: "b", Damage: "its log was damaged"})
+	s.says("c/store-0", store.Status{Problem: "its data is damaged"})
+	s.expect("NOT WRITABLE: no leader; b/log: its log was damaged; c/store-0: its data is damaged", "", everybody, Voting, Voting, Down)
 }
 
 func TestALeaderWithoutAGatewayIsNotWritable(t *testing.T) {

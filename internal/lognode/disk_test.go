@@ -83,4 +83,7 @@ func TestDamagedLogIsSetAsideAndTheSiteGetsANewID(t *testing.T) {
 	if aside := must(filepath.Glob(filepath.Join(cfg.Dir, logFolder+"-damaged-*", "*.log"))); len(aside) == 0 {
 		t.Error("the damaged log is gone")
 	}
+	if damage := r.logs["chi/log"].Status().Damage; !strings.Contains(damage, asidePrefix) {
+		t.Errorf("of the damage, its status says %q", damage)
+	}
 }

@@ -19,6 +19,9 @@ import (
 // logFolder is where the log lives, within the process's folder.
 const logFolder = "wal"
 
+// asidePrefix begins the name of a damaged log's folder.
+const asidePrefix = logFolder + "-damaged-"
+
 // Config is what a log process needs to start.
 type Config struct {
 	Cluster *cluster.Cluster
@@ -107,9 +110,21 @@ func recoverLog(cfg Config, events *eventLog) (*wal.Log, error) {
 	return log, nil
 }
 
+// damage explains a log that is empty because it was set aside, until a leader has filled it.
+func (s *Server) damage(core voting.Status) string {
+	if core.Members.Sites != 0 {
+		return ""
+	}
+	aside, _ := filepath.Glob(filepath.Join(s.folder.Path(), asidePrefix+"*")) // fails only on a bad pattern
+	if len(aside) == 0 {
+		return ""
+	}
+	return fmt.Sprintf("its log was damaged, and moved to %s; another voter must refill it, or the folder be restored", aside[len(aside)-1])
+}
+
 // setAside keeps a damaged log: if no other site survives, it is all there is.
 func setAside(cfg Config) (string, error) {
-	aside := filepath.Join(cfg.Dir, logFolder+"-damaged-"+cfg.Clock.Wall().UTC().Format("20060102T150405.000"))
+	aside := filepath.Join(cfg.Dir, asidePrefix+cfg.Clock.Wall().UTC().Format("20060102T150405.000"))
 	if err := os.Rename(filepath.Join(cfg.Dir, logFolder), aside); err != nil {
 		return "", err
 	}

@@ -33,7 +33,7 @@ func must[T any](value T, err error) T {
 
 // rig runs real logs, stores and a witness in one process. The test plays the gateway.
 type rig struct {
-	t       *testing.T
+	t       testing.TB
 	cluster *cluster.Cluster
 	dir     string
 	logs    map[cluster.Process]*Server
@@ -43,7 +43,7 @@ type rig struct {
 	reads   uint64
 }
 
-func newRig(t *testing.T, logBytes int64, sites ...string) *rig {
+func newRig(t testing.TB, logBytes int64, sites ...string) *rig {
 	r := &rig{
 		t: t, cluster: cluster.Loopback(sites, []string{"nyc"}, 2, ports.Reserve(t)), dir: t.TempDir(),
 		logs: map[cluster.Process]*Server{}, stops: map[cluster.Process]func(){}, inbox: make(chan wire.Message, 4096),

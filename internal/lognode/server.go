@@ -123,7 +123,7 @@ func (s *Server) handle(from cluster.Process, frame []byte) {
 	}
 	switch m := message.(type) {
 	case *wire.Voting:
-		if m.Message.From.Host() == s.cluster.HostOf(from.Place()) {
+		if s.cluster.VoterAt(m.Message.From.Host()) == from {
 			s.voter.receive(m.Message)
 		}
 	case *wire.Report:

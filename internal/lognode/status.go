@@ -11,12 +11,13 @@ import (
 type Status struct {
 	Site     string        `json:"site"`
 	Voting   voting.Status `json:"voting"`
-	Leader   string        `json:"leader"`   // empty if it knows of none
-	Voters   []string      `json:"voters"`   // in rank order
-	Panel    []string      `json:"panel"`    // likewise
-	Writable bool          `json:"writable"` // this log leads, and would take a write now
-	Refusal  string        `json:"refusal"`  // why not
-	Base     voting.Index  `json:"base"`     // the log holds what follows
+	Leader   string        `json:"leader"`           // empty if it knows of none
+	Voters   []string      `json:"voters"`           // in rank order
+	Panel    []string      `json:"panel"`            // likewise
+	Writable bool          `json:"writable"`         // this log leads, and would take a write now
+	Refusal  string        `json:"refusal"`          // why not
+	Damage   string        `json:"damage,omitempty"` // why its log is empty, if that was damaged
+	Base     voting.Index  `json:"base"`             // the log holds what follows
 	LogBytes int64         `json:"log_bytes"`
 	// Writes counts the client writes known to be released since the cluster was made.
 	Writes uint64                `json:"writes"`
@@ -61,6 +62,7 @@ func (s *Server) Status() Status {
 		Panel:    s.places(core.Panel),
 		Writable: standing.Leading && standing.Refusal == "",
 		Refusal:  standing.Refusal,
+		Damage:   s.damage(core),
 		Base:     s.log.Base().Index,
 		LogBytes: s.log.Bytes(),
 		Writes:   s.stores.furthest().Writes,
