@@ -14,6 +14,7 @@ type link struct {
 	steadyAt  time.Duration // when the present unbroken run of answers starts to count as steady
 	up        bool          // as of the last tick
 	roundTrip windowMin
+	queueing  time.Duration // how far round trips lie above that least one, smoothed
 
 	gossip   *Probe // a site's newest
 	gossipAt time.Duration
@@ -36,7 +37,10 @@ type windowMin struct {
 	ends              time.Duration
 }
 
-const roundTripWindow = 2 * time.Second
+const (
+	roundTripWindow = 2 * time.Second
+	queueingSamples = 64 // a few seconds' worth
+)
 
 func (w *windowMin) add(sample, now time.Duration) {
 	switch {
@@ -63,6 +67,7 @@ func (n *Node) heard(from Host, sent Time) {
 	l.heard, l.everHeard = n.awake, true
 	if sent <= n.now {
 		l.roundTrip.add(n.now-sent, n.awake)
+		l.queueing += (n.now - sent - l.roundTrip.value() - l.queueing) / queueingSamples
 	}
 }
 
@@ -115,6 +120,16 @@ func (n *Node) expectedWait(hears HostSet) time.Duration {
 		wait += trips[needed-1]
 	}
 	return wait
+}
+
+// noise is how much the round trips to the entry points vary. Under overload no
+// sample escapes the queues, and a difference below this says nothing of the links.
+func (n *Node) noise() (noise time.Duration) {
+	entries := n.hears() & n.cfg.Witnesses
+	for h := range entries.All() {
+		noise += n.links[h].queueing / time.Duration(entries.Len())
+	}
+	return noise
 }
 
 func (n *Node) tickLinks() {

@@ -94,7 +94,7 @@ func (n *Node) Tick(now Time) {
 // Receive takes in a message.
 func (n *Node) Receive(now Time, m Message) {
 	n.advance(now)
-	if m.To != n.cfg.Host || !n.others().Has(m.From.Host()) {
+	if m.To != n.cfg.Host || !n.others().Has(m.From.Host()) || !m.plausible() {
 		return
 	}
 	switch body := m.Body.(type) {

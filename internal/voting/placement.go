@@ -100,7 +100,7 @@ func (n *Node) whyBetter(h Host, theirs, mine Reach) string {
 		return "its copy has had a hole for " + seconds(holeFor)
 	}
 	calm := n.awake-n.stirred >= n.links[h].lead.wait(n.awake, t.Calm, longestWait)
-	if gain := mine.Wait - theirs.Wait; calm && gain >= max(worthMoving, mine.Wait/20) {
+	if gain := mine.Wait - theirs.Wait; calm && gain >= max(worthMoving, mine.Wait/20, n.noise()) {
 		return fmt.Sprintf("writes wait %d ms less at %s", gain.Milliseconds(), name)
 	}
 	return ""

@@ -43,7 +43,7 @@ func NewWitness(cfg Config, state WitnessState, now Time) *Witness {
 // Receive takes in a message.
 func (w *Witness) Receive(now Time, m Message) {
 	w.now = now
-	if m.To != w.cfg.Host || !w.cfg.Sites.Has(m.From.Host()) {
+	if m.To != w.cfg.Host || !w.cfg.Sites.Has(m.From.Host()) || !m.plausible() {
 		return
 	}
 	switch body := m.Body.(type) {

@@ -92,6 +92,10 @@ var networkRules = []prose.Rule[action]{
 		t.throttle(t.who(), t.who(), t.fraction()*1e6)
 	}},
 	{Form: "round trips from {hosts} to {hosts} take {time}", Means: func(t *telling) { t.delay(t.who(), t.who(), t.time()) }},
+	{Form: "messages between {hosts} and {hosts} queue for up to {time}", Means: func(t *telling) {
+		a, b, most := t.who(), t.who(), t.time()
+		t.shape(a, b, func(l *link) { l.queueing = most })
+	}},
 
 	// These last until the network heals.
 	{Form: "{fraction}% of messages are lost", Means: func(t *telling) { t.net.weather.loss = t.fraction() / 100 }},

@@ -36,7 +36,8 @@ type weather struct {
 // A link carries messages one way between two places.
 type link struct {
 	delay         time.Duration
-	bitsPerSecond float64 // 0 is unlimited
+	queueing      time.Duration // the most that a message waits besides
+	bitsPerSecond float64       // 0 is unlimited
 	cut           bool
 	// holds makes a cut behave as TCP does: what was sent arrives on healing.
 	holds bool
@@ -79,7 +80,7 @@ func (n *network) send(from, to voting.Host, via lane, bytes int, deliver func()
 }
 
 func (n *network) transit(l *link, via lane, queued time.Duration) time.Duration {
-	took := queued + l.delay + upTo(n.dice, l.delay/10+200*time.Microsecond)
+	took := queued + l.delay + upTo(n.dice, l.queueing+l.delay/10+200*time.Microsecond)
 	switch {
 	case n.happens(n.weather.straggle):
 		return took + upTo(n.dice, maxStraggle)

@@ -1,0 +1,64 @@
+package voting
+
+import (
+	pb "go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
+)
+
+// countLimit is beyond every real term and index, and far from where they would wrap.
+const countLimit = 1 << 60
+
+// plausible reports whether a host that follows the rules could have sent m. The
+// protocol trusts its hosts, so this is no defence against a clever lie. It keeps a
+// garbled message out of Raft and off the disk, where it would stop this site at every start.
+func (m Message) plausible() bool {
+	switch b := m.Body.(type) {
+	case *Heartbeat:
+		return b.Term < countLimit && b.Marker.within(b.Term)
+	case *HeartbeatReply:
+		return b.Term < countLimit
+	case *VoteRequest:
+		return b.Term < countLimit && b.Resigned < countLimit
+	case *VoteReply:
+		return b.Term < countLimit
+	case *Probe:
+		return b.Resigned < countLimit
+	case *Append:
+		return b.plausible()
+	case *Snapshot:
+		return b.Term < countLimit && b.At.Term != 0 && b.At.within(b.Term) && b.Members.wellFormed()
+	}
+	return true
+}
+
+func (p Position) within(term Term) bool { return p.Term <= term && p.Index < countLimit }
+
+func (m *Append) plausible() bool {
+	last := m.Prev
+	for _, e := range m.Entries {
+		if at := positionOf(e); at.Term < max(last.Term, 1) || e.GetType() == pb.EntryConfChangeV2 && !wellFormedChange(e.GetData()) {
+			return false
+		}
+		last = positionOf(e)
+	}
+	return m.Term < countLimit && m.Prev.within(m.Term) && last.within(m.Term) && (m.Prev.Term != 0 || m.Prev.Index == 0)
+}
+
+func wellFormedChange(data []byte) bool {
+	change := &pb.ConfChangeV2{}
+	if proto.Unmarshal(data, change) != nil {
+		return false
+	}
+	members, err := decodeMembership(change.GetContext())
+	return err == nil && members.wellFormed()
+}
+
+// wellFormed reports whether every voter of m is a site with a disk, or a panel.
+func (m *Membership) wellFormed() bool {
+	for half := range m.halves {
+		if half.Sites == 0 || half.Sites&^m.Sites != 0 || half.Panel == 0 || half.PanelID != 0 && half.PanelID&panelBit == 0 {
+			return false
+		}
+	}
+	return (m.Joint() || m.Outgoing == Half{}) && m.Sites.where(func(h Host) bool { return m.ID(h) == 0 }) == 0
+}
