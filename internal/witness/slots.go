@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"hash/crc32"
 	"io"
+	"math"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -98,7 +99,7 @@ func decodeSlot(slot []byte) (generation uint64, state voting.WitnessState, ok b
 	r := codec.NewReader(slot[crc32.Size:])
 	generation = r.Uint()
 	state, err := voting.DecodeWitnessState(r.Bytes())
-	return generation, state, err == nil && r.Err() == nil
+	return generation, state, err == nil && r.Err() == nil && generation <= math.MaxInt64 // or the next might wrap
 }
 
 func syncDir(fs vfs.FS, path string) error {
