@@ -12,9 +12,9 @@ import (
 type election struct {
 	leaderless Time // from when the promises allow an election
 	notBefore  Time
-	// yielded limits giving way to other candidates to once a vacancy, or one
-	// that can ask but never win would keep everybody waiting.
-	yielded  bool
+	// yielded limits giving way to each rival to once a vote, or one that can
+	// ask but never win would keep everybody waiting.
+	yielded  HostSet
 	mustHold Position // released, by another site's word: a leader needs it
 	round    *round
 	failure  string // why the last round was lost
@@ -102,6 +102,7 @@ func (n *Node) startRound(pre bool) {
 		if n.term != term {
 			return
 		}
+		n.election.yielded = 0
 	}
 	n.openRound(term, pre, 0)
 }
@@ -154,7 +155,7 @@ func (n *Node) onVoteReply(from ID, reply *VoteReply) {
 		r.ahead = r.ahead.with(from.Host())
 	case VotedAlready:
 		if r.taken = r.taken.with(from.Host()); !n.members.quorum(n.hears() &^ r.taken) {
-			n.election.round, n.election.yielded = nil, false // a split vote is not worth waiting out
+			n.election.round = nil // a split vote is not worth waiting out
 			n.standBack(0)
 		}
 	case StaleTerm:
@@ -233,10 +234,10 @@ func (n *Node) onVoteRequest(candidate ID, req *VoteRequest) {
 // yieldTo lets a rival go first, since two that pass the pre-vote together split the vote.
 func (n *Node) yieldTo(rival Host, req *VoteRequest) {
 	e := &n.election
-	if e.yielded || e.round != nil && (!e.round.request.Pre || req.Last == n.last && n.cfg.Host < rival) {
+	if e.yielded.Has(rival) || e.round != nil && (!e.round.request.Pre || req.Last == n.last && n.cfg.Host < rival) {
 		return
 	}
-	e.yielded, e.round = true, nil
+	e.yielded, e.round = e.yielded.with(rival), nil
 	n.standBack(2 * turn)
 }
 

@@ -28,7 +28,7 @@ type leadership struct {
 	verdict  verdict
 	judged   Index       // the membership that the verdict is about
 	changeAt Index       // no change may be proposed until this is applied
-	proposal *Membership // the joint membership that it has proposed, until that is applied
+	proposal *Membership // the joint membership that is in its log, until that is applied
 	newcomer Host        // of a growth that it may not know of yet
 
 	handover      *handover
@@ -62,6 +62,7 @@ func (n *Node) startLeading() {
 	for h := range Host(MaxHost + 1) {
 		l.peers[h] = &peer{health: newHealth(n.awake)}
 	}
+	l.proposal = n.inheritedProposal()
 	n.lead, n.election = l, election{}
 	// The voters that elected it would have refused a log with anything missing.
 	n.suspect, n.vouched = false, true
@@ -122,7 +123,9 @@ func (n *Node) govern() {
 	if l.proposal != nil && n.needsPanel() && !l.proposal.quorum(l.verdict.fit) {
 		// The panel could commit a change that this leader cannot finish, and
 		// its marker would then keep out the sites that can go on without it.
-		n.resign("it cannot finish a change without " + n.cfg.names(l.proposal.electors()&^l.verdict.fit))
+		missing := n.cfg.names(l.proposal.electors() &^ l.verdict.fit)
+		n.resign("it cannot finish a change without " + missing)
+		n.election.failure = "a change of the voting set cannot finish; service resumes when enough of " + missing + " return"
 		n.standBack(n.cfg.Timing.LagBound) // long enough for the others, whom it may not hear, to win
 		return
 	}

@@ -252,13 +252,45 @@ func (n *Node) apply(m *pb.Message) {
 	n.respond(m.GetResponses())
 }
 
-func (n *Node) applyMembership(e *pb.Entry) {
+// MembershipIn returns the membership that a log entry brings, if it brings one.
+func MembershipIn(e *pb.Entry) (Membership, bool) {
+	if e.GetType() != pb.EntryConfChangeV2 {
+		return Membership{}, false
+	}
+	_, members := decodeChange(e)
+	return members, true
+}
+
+func decodeChange(e *pb.Entry) (*pb.ConfChangeV2, Membership) {
 	change := &pb.ConfChangeV2{}
 	if err := proto.Unmarshal(e.GetData(), change); err != nil {
 		panic(fmt.Sprintf("voting: entry %v: %v", positionOf(e), err))
 	}
 	members := mustMembership(change.GetContext())
 	members.Index = Index(e.GetIndex())
+	return change, members
+}
+
+// inheritedProposal is the joint membership that an earlier leader left in the
+// log unapplied, or nil. A site that has just been elected has synced its log.
+func (n *Node) inheritedProposal() *Membership {
+	for next, end := n.applied.Index+1, n.log.Last().Index+1; next < end && !n.members.Joint(); {
+		entries, err := n.log.Entries(next, end, maxInflightBytes)
+		if err != nil {
+			panic(fmt.Sprintf("voting: entries from %d to %d: %v", next, end, err))
+		}
+		for _, e := range entries {
+			if members, ok := MembershipIn(e); ok {
+				return &members
+			}
+		}
+		next += Index(len(entries))
+	}
+	return nil
+}
+
+func (n *Node) applyMembership(e *pb.Entry) {
+	change, members := decodeChange(e)
 	if err := n.raft.ApplyConfChange(change).Equivalent(members.confState()); err != nil {
 		panic(fmt.Sprintf("voting: Raft disagrees with membership %+v: %v", members, err))
 	}

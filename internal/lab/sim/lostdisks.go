@@ -77,6 +77,20 @@ func (w *world) seatingsInPlay() []seating {
 	return all
 }
 
+// seatingsProposed lists the changes that wait in the logs of the voters that
+// are not away. Whoever leads with one in its log has to go through with it.
+func (w *world) seatingsProposed(away voting.HostSet) []seating {
+	var all []seating
+	w.each(w.voters()&^away, func(h *host) {
+		for i := h.disk.state.Applied + 1; i <= h.disk.Last().Index; i++ {
+			if members, ok := voting.MembershipIn(h.disk.entry(i)); ok {
+				all = append(all, seatingOf(members))
+			}
+		}
+	})
+	return all
+}
+
 // indispensable reports whether all the others together are no quorum.
 func (w *world) indispensable(h voting.Host) bool {
 	others := allHosts &^ voting.Hosts(h)
@@ -86,25 +100,26 @@ func (w *world) indispensable(h voting.Host) bool {
 // mayBeStranded reports whether a lost disk, or a host that is still away,
 // excuses a healed cluster from resuming.
 func (w *world) mayBeStranded(away voting.HostSet) bool {
-	return slices.ContainsFunc(w.seatingsInPlay(), func(st seating) bool {
+	return slices.ContainsFunc(append(w.seatingsInPlay(), w.seatingsProposed(away)...), func(st seating) bool {
 		gone := away | where(st.hosts(), func(h voting.Host) bool { return !st.seats(h, w.hosts[h].self()) })
 		return w.lostOnlyCopy(st, gone) || w.lostOnlyLink(st, gone&st.hosts())
 	})
 }
 
-// lostOnlyCopy reports whether a witness has recorded an entry that was on a
-// lost disk and is on no voter's. Only a site that was on its own, or one of
-// two and about to be, can have got so far ahead.
+// lostOnlyCopy reports whether a witness has recorded an entry that no voter
+// has, although half of them had synced it, as rule 4 asks.
 func (w *world) lostOnlyCopy(st seating, gone voting.HostSet) bool {
 	voters := (st.old.sites | st.new.sites) &^ gone
 	beyondAll := where(allWitnesses, func(witness voting.Host) bool {
 		marker := w.hosts[witness].disk.witness.Marker
 		had := where(allSites, func(h voting.Host) bool { return w.hosts[h].hasSynced(marker) })
 		behind := where(voters, func(h voting.Host) bool { return w.hosts[h].disk.Last().Before(marker) })
-		return had != 0 && behind == voters
+		return behind == voters && halfOf(st.old.sites, had) && halfOf(st.new.sites, had)
 	})
-	return beyondAll != 0 && min(st.old.sites.Len(), st.new.sites.Len()) <= 2
+	return beyondAll != 0
 }
+
+func halfOf(all, set voting.HostSet) bool { return 2*(all&set).Len() >= all.Len() }
 
 // lostOnlyLink reports whether a seated disk is gone, and with one
 // suspect, or alone, could have decided something that the others never heard of.

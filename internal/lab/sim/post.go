@@ -83,7 +83,7 @@ type filter struct {
 func (w *world) addFilter(kinds kind, from, to voting.HostSet, holds bool) {
 	var sorts []string
 	for name, k := range kindsByName {
-		if k&kinds == k {
+		if k == kinds || k&kinds == k && kinds != ^kind(0) {
 			sorts = append(sorts, name)
 		}
 	}
