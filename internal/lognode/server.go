@@ -34,6 +34,7 @@ type Server struct {
 	logger  *slog.Logger
 	folder  *folder.Folder
 	log     *wal.Log
+	ahead   *readAhead
 	net     *transport.Network
 	events  *eventLog
 
@@ -48,14 +49,15 @@ type Server struct {
 func newServer(cfg Config, dir *folder.Folder, log *wal.Log, net *transport.Network, events *eventLog) *Server {
 	site := cfg.Self.Place()
 	state, _ := log.State()
+	ahead := newReadAhead(log)
 	s := &Server{
 		cluster: cfg.Cluster, self: cfg.Self, site: site, clock: cfg.Clock, logger: cfg.Logger,
-		folder: dir, log: log, net: net, events: events,
+		folder: dir, log: log, ahead: ahead, net: net, events: events,
 		voter: &voter{
 			cluster: cfg.Cluster, clock: cfg.Clock, net: net, logErr: log.Err, events: events,
 			disk:    newDiskQueue(),
 			bulk:    make(chan voting.Message, maxUnsentBulk),
-			node:    voting.NewNode(cfg.voting(), log, state, cfg.Clock.Monotonic()),
+			node:    voting.NewNode(cfg.voting(), ahead, state, cfg.Clock.Monotonic()),
 			changed: make(chan struct{}),
 		},
 		stores:   newStores(cfg.Cluster, site, cfg.Clock),
@@ -99,6 +101,7 @@ func (s *Server) tasks() []func(context.Context) error {
 		func(ctx context.Context) error { return s.voter.disk.run(ctx, s.log.Append, s.voter.synced) },
 		func(ctx context.Context) error { return s.events.run(ctx, s.logger) },
 		s.voter.sendBulk,
+		s.ahead.run,
 		s.runReigns,
 		s.runTrim,
 	}

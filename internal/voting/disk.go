@@ -42,6 +42,8 @@ type Log interface {
 	// Term is the term of the entry at i, from Base to Last.
 	Term(i Index) (Term, error)
 	// Entries returns [lo, hi), cut short at maxBytes but never to nothing.
+	// Except that entries up to the synced State.Applied, which the core only sends
+	// on, may be withheld for a while rather than waited for.
 	Entries(lo, hi Index, maxBytes uint64) ([]*pb.Entry, error)
 }
 

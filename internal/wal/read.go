@@ -66,6 +66,13 @@ func (l *Log) Entries(lo, hi voting.Index, maxBytes uint64) ([]*pb.Entry, error)
 	}
 }
 
+// Cached reports whether the entries from i on can be read without the disk.
+func (l *Log) Cached(i voting.Index) bool {
+	l.mu.RLock()
+	defer l.mu.RUnlock()
+	return i+voting.Index(len(l.cache.entries)) > l.index.lastIndex()
+}
+
 // locate splits a range into the entries to read from disk and the cached ones after them.
 func (l *Log) locate(lo, hi voting.Index, maxBytes uint64) (cold []place, cached []*pb.Entry, err error) {
 	l.mu.RLock()

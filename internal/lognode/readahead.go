@@ -1,0 +1,110 @@
+package lognode
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	pb "go.etcd.io/raft/v3/raftpb"
+
+	"holdout/internal/voting"
+	"holdout/internal/wal"
+)
+
+const (
+	stretchBytes = 8 << 20
+	// maxStretches is the one being sent, and the next, for each of four sites.
+	maxStretches = 8
+	// stretchRest is how long the stretches are kept once none is wanted any more.
+	stretchRest = 30 * time.Second
+)
+
+// readAhead is the log as the voting core sees it. The core reads under its lock,
+// so a slow disk would hold up heartbeats and cost the lease. Old entries, which
+// it reads only to send to a site that is behind, therefore come from memory or
+// not at all: Raft then sends none, and asks again after the next heartbeat.
+//
+// Invariant: a stretch holds only applied entries, which never change.
+type readAhead struct {
+	*wal.Log
+	wanted chan voting.Index
+
+	mu        sync.Mutex
+	stretches [][]*pb.Entry // oldest first
+}
+
+func newReadAhead(log *wal.Log) *readAhead {
+	return &readAhead{Log: log, wanted: make(chan voting.Index, maxStretches/2)}
+}
+
+// Entries waits for the disk only if the entries are yet to be applied.
+func (r *readAhead) Entries(lo, hi voting.Index, maxBytes uint64) ([]*pb.Entry, error) {
+	if !r.onlyOnDisk(lo) {
+		return r.Log.Entries(lo, hi, maxBytes)
+	}
+	entries := r.from(lo)
+	if next := lo + voting.Index(len(entries)); r.from(next) == nil {
+		select {
+		case r.wanted <- next:
+		default:
+		}
+	}
+	entries = entries[:min(len(entries), int(hi-lo))]
+	for n, bytes := 0, uint64(0); n < len(entries); n++ {
+		if bytes += uint64(len(entries[n].Data)) + entryOverhead; bytes > maxBytes {
+			entries = entries[:max(n, 1)]
+		}
+	}
+	return slices.Clip(entries), nil
+}
+
+func (r *readAhead) onlyOnDisk(i voting.Index) bool {
+	state, _ := r.State()
+	return r.Base().Index < i && i <= state.Applied && !r.Cached(i)
+}
+
+// from gives the rest of a stretch that has an index, or nil.
+func (r *readAhead) from(i voting.Index) []*pb.Entry {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	for _, stretch := range r.stretches {
+		if first := voting.Index(stretch[0].GetIndex()); first <= i && i < first+voting.Index(len(stretch)) {
+			return stretch[i-first:]
+		}
+	}
+	return nil
+}
+
+// run reads what is wanted, until ctx ends or the disk fails.
+func (r *readAhead) run(ctx context.Context) error {
+	for {
+		select {
+		case lo := <-r.wanted:
+			if err := r.read(lo); err != nil && !trimmed(err) {
+				return diskError("read", err)
+			}
+		case <-time.After(stretchRest):
+			r.mu.Lock()
+			r.stretches = nil
+			r.mu.Unlock()
+		case <-ctx.Done():
+			return nil
+		}
+	}
+}
+
+func (r *readAhead) read(lo voting.Index) error {
+	if !r.onlyOnDisk(lo) || r.from(lo) != nil {
+		return nil
+	}
+	state, _ := r.State()
+	stretch, err := r.Log.Entries(lo, state.Applied+1, stretchBytes)
+	if err != nil {
+		return err
+	}
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.stretches = append(slices.Delete(r.stretches, 0, max(len(r.stretches)+1-maxStretches, 0)), stretch)
+	return nil
+}
