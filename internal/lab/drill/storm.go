@@ -48,6 +48,11 @@ func threefold(s *Stage) {
 		return Aim{"the storm: useful writes/s", fmt.Sprintf("≥ %.0f, %.0f%% of the capacity", least*capacity, 100*least),
 			fmt.Sprintf("%.0f (%d attempts failed)", rate, writes.Failed), rate >= least*capacity}
 	})
+	s.Aim(func(r *Result) Aim {
+		wanted := capacity * (1 + s.options.Load.ReadRate/s.options.Load.WriteRate)
+		rate := float64(r.Timeline.Writes(raging).Answered+r.Timeline.Reads(raging).Answered) / (raging.To - raging.From).Seconds()
+		return Aim{"the storm: useful writes and reads/s", fmt.Sprintf("≥ %.0f, the capacity", wanted), fmt.Sprintf("%.0f", rate), rate >= wanted}
+	})
 }
 
 // measureCapacity raises the load until the cluster falls behind, and gives the
