@@ -3,6 +3,7 @@ package main
 import (
 	"errors"
 	"fmt"
+	"math"
 
 	"github.com/spf13/cobra"
 
@@ -45,6 +46,9 @@ func verbCommand(verb demo.Verb, dir *string) *cobra.Command {
 		RunE: func(cmd *cobra.Command, args []string) error {
 			fault.Args = args
 			if cmd.Flags().Changed("rate") {
+				if math.IsNaN(rate) || math.IsInf(rate, 0) {
+					return errors.New("--rate must be a number, such as 1.01")
+				}
 				fault.Rate = &rate
 			}
 			return demo.InjectInto(cmd.Context(), *dir, fault)

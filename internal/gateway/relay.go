@@ -11,6 +11,7 @@ import (
 
 	"holdout/internal/clock"
 	"holdout/internal/cluster"
+	"holdout/internal/engine"
 	"holdout/internal/transport"
 	"holdout/internal/wire"
 )
@@ -166,7 +167,7 @@ func (r *relay) tick() {
 	r.chooseLeader()
 	if r.now >= r.helloAt {
 		r.helloAt = r.now + helloEvery
-		hello := wire.Encode(&wire.Hello{})
+		hello := wire.Encode(&wire.Hello{Wall: engine.TimeOf(r.clock.Wall())})
 		for _, s := range r.standings {
 			r.network.Send(s.log, transport.Control, hello)
 		}

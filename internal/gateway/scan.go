@@ -11,8 +11,8 @@ type scan struct {
 	page *wire.Fetched // nil if the request was answered with an error
 }
 
-// scan answers SCAN. Its cursor is a key hash: the stores keep keys in that
-// order, so a cursor means the same on every gateway, copy and number of stores.
+// scan answers SCAN. Its cursor is the top of a key hash: the stores keep keys in
+// that order, so a cursor means the same on every gateway, copy and number of stores.
 //
 // It waits for its pages here, to match the pattern outside the relay's mutex.
 // A page ends with its store. While it has found nothing it goes on to the next,
@@ -26,12 +26,12 @@ func (s *session) scan(args [][]byte) {
 		s.reject(err.Error())
 		return
 	}
-	page := s.fetchPage(options.Cursor, options.Count)
+	page := s.fetchPage(options.Cursor<<wire.ScanSlackBits, options.Count)
 	for page != nil && len(page.Keys) == 0 && page.Next != 0 {
 		page = s.fetchPage(page.Next, options.Count)
 	}
 	if page != nil {
-		s.reply(options.Reply(page.Next, page.Keys, page.Values, page.Time))
+		s.reply(options.Reply(page.Next>>wire.ScanSlackBits, page.Keys, page.Values, page.Time))
 	}
 }
 

@@ -8,6 +8,7 @@ import (
 
 	"holdout/internal/cluster"
 	"holdout/internal/engine"
+	"holdout/internal/lognode/logtime"
 	"holdout/internal/lognode/sequencer"
 	"holdout/internal/transport"
 	"holdout/internal/voting"
@@ -24,6 +25,7 @@ type reign struct {
 	server *Server
 	term   voting.Term
 	ended  chan struct{}
+	pace   logtime.Pace
 	// requests come from gateways, and answers from stores. They are apart
 	// because a sequencer that is full needs answers to make room.
 	requests, answers chan input
@@ -103,6 +105,8 @@ func (r *reign) begin(ctx context.Context) (*sequencer.Sequencer, error) {
 			return nil, err
 		}
 		if ok {
+			now, own := s.clock.Monotonic(), engine.TimeOf(s.clock.Wall())
+			r.pace = logtime.Resume(now, tail.Last.Time, own, s.clocks.Agreed(now, own))
 			return sequencer.New(sequencer.Config{
 				Limits: sequencer.DefaultLimits(), IDRetention: s.cluster.Settings.IDRetention,
 				FirstFetch: rand.Uint64() >> 1, Tail: tail,
@@ -170,8 +174,10 @@ func (r *reign) drain(seq *sequencer.Sequencer) {
 
 func (r *reign) conditions(p progress) sequencer.Conditions {
 	s := r.server
+	now := s.clock.Monotonic()
+	agreed := s.clocks.Agreed(now, engine.TimeOf(s.clock.Wall()))
 	return sequencer.Conditions{
-		Now: s.clock.Monotonic(), Wall: engine.TimeOf(s.clock.Wall()), Routes: s.stores.routes.Load(),
+		Now: now, Wall: r.pace.Advance(now, agreed), Routes: s.stores.routes.Load(),
 		Released: p.released.Index, Admitted: p.refusal == "", Frozen: *s.logFull.Load() != "",
 	}
 }

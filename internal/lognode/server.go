@@ -18,7 +18,9 @@ import (
 
 	"holdout/internal/clock"
 	"holdout/internal/cluster"
+	"holdout/internal/engine"
 	"holdout/internal/folder"
+	"holdout/internal/lognode/logtime"
 	"holdout/internal/transport"
 	"holdout/internal/voting"
 	"holdout/internal/wal"
@@ -40,6 +42,7 @@ type Server struct {
 
 	voter    *voter
 	stores   *stores
+	clocks   logtime.Clocks
 	reported map[cluster.Process]chan struct{} // wakes the feed of each own store
 	reign    atomic.Pointer[reign]             // nil unless it leads
 	unwanted atomic.Uint64                     // the index up to which the log is over its size
@@ -130,8 +133,10 @@ func (s *Server) handle(from cluster.Process, frame []byte) {
 			s.voter.receive(m.Message)
 		}
 	case *wire.Report:
+		s.observeClock(from, m.Wall)
 		s.onReport(from, *m)
 	case *wire.Hello:
+		s.observeClock(from, m.Wall)
 		s.onHello(from, m)
 	case *wire.Read:
 		s.onRead(from, m)
@@ -143,6 +148,13 @@ func (s *Server) handle(from cluster.Process, frame []byte) {
 		if r := s.reign.Load(); r != nil {
 			r.put(r.answers, input{from, m, len(frame)})
 		}
+	}
+}
+
+// observeClock leaves out the own site, whose machines share a source of time.
+func (s *Server) observeClock(from cluster.Process, wall engine.Time) {
+	if wall != 0 && from.Place() != s.site {
+		s.clocks.Observe(s.clock.Monotonic(), from.Place(), wall)
 	}
 }
 

@@ -100,8 +100,8 @@ func (v *view) lookUp(keys [][]byte) ([][]byte, error) {
 
 // scan lists client keys in hash order. It runs on through the store's later
 // partitions, so that a SCAN of a small database takes a round trip for each
-// store and not for each partition. Next is a hash, so keys that share one go
-// into the same answer.
+// store and not for each partition. Next becomes a cursor, so keys that share
+// one go into the same answer.
 func (v *view) scan(s wire.Scan, answer *wire.Fetched) error {
 	if p := partitionOfHash(s.From); !v.replica.owned.Has(p) {
 		return errNotOwned(p)
@@ -111,7 +111,7 @@ func (v *view) scan(s wire.Scan, answer *wire.Fetched) error {
 	visit := func(path []byte, r record) bool {
 		key := keyOfPath(path)
 		hash := cluster.KeyHash(key)
-		if full = (len(answer.Keys) >= limit || size >= maxScanBytes) && hash != lastHash; full {
+		if full = (len(answer.Keys) >= limit || size >= maxScanBytes) && (hash^lastHash)>>wire.ScanSlackBits != 0; full {
 			answer.Next = hash
 			return false
 		}

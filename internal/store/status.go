@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"holdout/internal/cluster"
+	"holdout/internal/engine"
 	"holdout/internal/transport"
 	"holdout/internal/voting"
 	"holdout/internal/wire"
@@ -73,7 +74,7 @@ func (s *Server) Status() Status {
 // report tells the logs how far the store is. A store with nothing to go on
 // needs everything, so that its log stands still until a copy has begun.
 func (s *Server) report() *wire.Report {
-	report := &wire.Report{Start: s.start}
+	report := &wire.Report{Start: s.start, Wall: engine.TimeOf(s.clock.Wall())}
 	r, problem := s.serving()
 	if r == nil || r.condemned() != nil {
 		return report

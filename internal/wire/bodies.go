@@ -20,9 +20,9 @@ func (m *Voting) read(r *codec.Reader) {
 	}
 }
 
-func (m *Hello) append(b []byte) []byte { return codec.AppendUint(b, m.Echo) }
+func (m *Hello) append(b []byte) []byte { return codec.AppendInt(codec.AppendUint(b, m.Echo), m.Wall) }
 
-func (m *Hello) read(r *codec.Reader) { m.Echo = r.Uint() }
+func (m *Hello) read(r *codec.Reader) { m.Echo, m.Wall = r.Uint(), engine.Time(r.Int()) }
 
 func (m *Standing) append(b []byte) []byte {
 	b = codec.AppendUint(b, m.Term)
@@ -180,6 +180,7 @@ func (m *Report) append(b []byte) []byte {
 	b = codec.AppendUint(b, m.Writes)
 	b = codec.AppendUint(b, m.Flushed)
 	b = codec.AppendUint(b, m.Needs)
+	b = codec.AppendInt(b, m.Wall)
 	return codec.AppendBool(b, m.Serving)
 }
 
@@ -190,6 +191,7 @@ func (m *Report) read(r *codec.Reader) {
 	m.Writes = r.Uint()
 	m.Flushed = voting.Index(r.Uint())
 	m.Needs = voting.Index(r.Uint())
+	m.Wall = engine.Time(r.Int())
 	m.Serving = r.Bool()
 }
 

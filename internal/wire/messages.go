@@ -19,6 +19,7 @@ type Hello struct {
 	// Echo, if set, is a probe. It and its answer travel on the Bulk lane, behind
 	// batches and replies, so its return shows that those are lost and not just slow.
 	Echo uint64
+	Wall engine.Time // the sender's clock, or zero
 }
 
 // Standing is a log's answer to Hello, and to a request that it cannot serve.
@@ -78,6 +79,10 @@ type Scan struct {
 	Limit int
 }
 
+// ScanSlackBits is how many low bits of a hash a SCAN cursor leaves out, so that
+// it fits a JavaScript number. Keys that differ only in those share a page.
+const ScanSlackBits = 11
+
 // Fetch asks a store for records.
 type Fetch struct {
 	ID      uint64
@@ -129,6 +134,7 @@ type Report struct {
 	Flushed voting.Index    // what a restart would keep; zero for a damaged or half-made copy
 	Needs   voting.Index    // the log should hold what follows: Flushed, or where a half-made copy will resume
 	Serving bool            // false while it copies from a peer, until it is consistent again
+	Wall    engine.Time     // the sender's clock
 }
 
 // Nominate asks a store which keys are due.

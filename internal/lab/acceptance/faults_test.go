@@ -202,6 +202,28 @@ func TestAThrottledSiteLagsButIsHeard(t *testing.T) {
 }
 
 // Keys expire by the leader's clock, so they show from outside what it reads.
+// A leader whose clock was a day ahead used to forget every id, so that a retry paid again.
+func TestOneWrongClockExpiresNothing(t *testing.T) {
+	t.Parallel()
+	d := demotest.Start(t, "--no-delay", "--stores", "1")
+	client := d.Client("den")
+	expect(t, client, "OPEN alice 100", "1")
+	expect(t, client, "OPEN bob 0", "1")
+	expect(t, client, "TRANSFER t alice bob 10", "90")
+	expect(t, client, "HOLD long alice bob 5 EX 600", "85")
+	d.Fault("clock", d.AwaitVoters(topology.Sites()...).Leader, "--step=25h")
+
+	expect(t, client, "HOLD short alice bob 1 EX 3", "84")
+	demotest.Await(t, "the short hold to expire", func() error {
+		if state := fmt.Sprint(client.Do(t.Context(), "LOOKUP", "short").Val()); !strings.Contains(state, "expired") {
+			return errors.New(state)
+		}
+		return nil
+	})
+	expect(t, client, "TRANSFER t alice bob 10", "90")
+	expect(t, client, "CAPTURE long", "5")
+}
+
 func TestClockStepsAddUpAndLast(t *testing.T) {
 	t.Parallel()
 	d := demotest.Start(t, "--no-delay", "--stores", "1")

@@ -1,0 +1,23 @@
+# Whose clock is the log's?
+
+**Problem.** At first the log's time was the leader's wall clock, never allowed to go back. We had thought about clocks only for leases, where
+an offset is harmless. The independent check stepped one site's clock 25 hours ahead. Within seconds every id was forgotten, and a retried
+transfer **paid twice**. And once a right clock led again, time stood still, so no hold would have expired for a day.
+
+**Options.**
+
+- *Elapsed time only*, never the wall clock. Immune to wrong clocks, but an outage is then not counted: a hold for ten minutes would outlive a night's shutdown.
+- *Cap each jump.* A cap small enough to protect ids has the same fault, and a leader that is a day ahead gets there in capped steps anyway.
+- *Refuse to lead with a clock far from the others'.* It turns a clock fault into an availability fault, and at the last site there is nobody to lead instead.
+- *The median of the places' clocks*, with elapsed time as the fallback. Chosen.
+
+Gateways and stores already speak to every log several times a second, so each message just gained a reading. The entry points' readings mean that even
+the last site is outvoted. The leader uses its own clock while that is within 250 ms of the median, which is nearly always. If nobody else is
+heard, or the log is found to be far ahead, time runs by the leader's elapsed time, in strides of at most 250 ms.
+Our first version then left a restarted last site's time behind by the restart, which an existing test caught. So a new leader that hears nobody
+believes its own clock for a vacancy of up to 15 s.
+
+We first meant to run a log that is ahead 1% slow, until it was right again. But clients see only durations, and those would then all be 1% long. The lead
+is simply kept. Its only cost is that later outages are undercounted by that much, which errs on the late side.
+
+**Left over.** If most clocks are wrong together, they are believed.
