@@ -12,6 +12,7 @@ type client struct {
 	name, work       string
 	gateway, address string
 	conn             *conn
+	dialed           time.Duration
 	connections      int // how many it has opened
 }
 
@@ -30,6 +31,7 @@ func (c *client) connect() bool {
 		return false
 	}
 	c.connections++
+	c.dialed = c.now()
 	return true
 }
 
@@ -60,7 +62,7 @@ func (c *client) pipeline(ops ...op) []op {
 				broken = o.Reply.Kind == 0
 			}
 		}
-		o.Work, o.Gateway, o.Call, o.Return = c.work, c.gateway, call, c.now()
+		o.Work, o.Gateway, o.Dialed, o.Call, o.Return = c.work, c.gateway, c.dialed, call, c.now()
 	}
 	if broken {
 		c.hangUp()

@@ -12,10 +12,11 @@ import (
 type op struct {
 	Work         string // the workload, which picks the judge
 	Group        string // ops of one group share keys, accounts or ids
-	Role         string `json:",omitempty"`
+	Role         string
 	Gateway      string
 	Commands     []command
-	Multi        bool `json:",omitempty"`
+	Multi        bool
+	Dialed       time.Duration // when its connection was opened
 	Call, Return time.Duration
 	Reply        reply
 }
@@ -41,9 +42,10 @@ func multi(group, role string, commands ...command) op {
 
 // The kinds of window.
 const (
-	siteLost    = "site lost"    // one site was lost at From, and nothing else happened until To
-	noQuorum    = "no quorum"    // no write may be acknowledged
-	gatewayDown = "gateway down" // the gateway named by What owes no answer
+	siteLost      = "site lost"      // one site was lost at From, and nothing else happened until To
+	noQuorum      = "no quorum"      // no write may be acknowledged
+	gatewayDown   = "gateway down"   // the gateway named by What owes no answer
+	gatewayKilled = "gateway killed" // its connections from before From are dead, though an idle client learns it later
 )
 
 // A window is a time in which the story knows what the cluster owes.

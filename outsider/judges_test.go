@@ -159,6 +159,17 @@ func TestALateAnswerIsExcusedOnlyIfItsGatewayWasDown(t *testing.T) {
 	}
 }
 
+func TestAKilledGatewayExcusesOnlyItsOwnConnections(t *testing.T) {
+	for dialed, want := range map[float64]int{36: 0, 39: 1} {
+		h, named := honest()
+		named["stalled"].Reply, named["stalled"].Dialed = reply{}, seconds(dialed)
+		h.Windows = append(h.Windows, window{gatewayKilled, "nyc", seconds(37), seconds(37)})
+		if got := broken(h)[deadline]; got != want {
+			t.Errorf("dialed at %v s: %d missing answers, want %d", dialed, got, want)
+		}
+	}
+}
+
 func TestAnUncheckedPromiseFailsAWholeRun(t *testing.T) {
 	if summarize(io.Discard, nil, true) {
 		t.Fatal("it passed with nothing checked")

@@ -15,9 +15,9 @@ const patience = 25 * time.Second
 
 // A reply is one RESP value. Kind is its type byte, '_' for any nil, and 0 if none arrived.
 type reply struct {
-	Kind  byte    `json:",omitempty"`
-	Text  string  `json:",omitempty"`
-	Items []reply `json:",omitempty"`
+	Kind  byte
+	Text  string
+	Items []reply
 }
 
 func (r reply) String() string {

@@ -49,6 +49,9 @@ func (s *stage) inflict(format string, args ...any) {
 	}
 	s.ClocksMoved = s.ClocksMoved || verb == "clock"
 	must(s.fault(words))
+	if verb == "kill" && slices.Contains(entries, gateway) {
+		s.Windows = append(s.Windows, window{gatewayKilled, gateway, s.now(), s.now()})
+	}
 	for i, w := range s.Windows {
 		if (verb == "start" || verb == "resume") && w.What == gateway && w.To == math.MaxInt64 {
 			s.Windows[i].To = s.now()

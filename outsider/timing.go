@@ -43,6 +43,13 @@ func (h *history) excused(gateway string, from, to time.Duration) bool {
 	})
 }
 
+// orphaned reports whether the op failed because it went into a connection whose gateway had since been killed.
+func (h *history) orphaned(o *op) bool {
+	return o.Reply.Kind == 0 && slices.ContainsFunc(h.Windows, func(w window) bool {
+		return w.Kind == gatewayKilled && w.What == o.Gateway && o.Dialed < w.From && w.From < o.Call
+	})
+}
+
 func judgeDeadlines(v *verdict, h *history) {
 	limit := commandDeadline + schedulingSlack
 	if h.ClocksMoved {
@@ -53,7 +60,7 @@ func judgeDeadlines(v *verdict, h *history) {
 		if o.Reply.code() == "ERR" { // no workload sends anything wrong, and the other judges take an ERR for an answer
 			v.check(pauseOnly, false, "%v", o)
 		}
-		if !h.excused(o.Gateway, o.Call, o.Return) {
+		if !h.excused(o.Gateway, o.Call, o.Return) && !h.orphaned(o) {
 			v.check(deadline, o.Reply.Kind != 0 && o.Return-o.Call <= limit, "%v", o)
 		}
 	}
