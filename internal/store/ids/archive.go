@@ -1,0 +1,217 @@
+// Package ids keeps records that are written once, looked up by a random key,
+// nearly always in vain, and forgotten at a time that their value tells.
+//
+// Records are appended to numbered blocks and never moved. Consecutive blocks
+// make a generation: one file, deleted whole when its last record has lapsed.
+// Only the index, eight bytes a record, is ever sorted and merged:
+//
+//	table     in memory, for the newest blocks
+//	runs      on disk, for the blocks before; eight of one tier merge into one of the next
+//	filters   in memory, one for each run, as large as the budget allows
+//
+// A key has at most one live value at any time: the caller writes it again only
+// with the same value, or after it has lapsed. So any live match is the answer,
+// and nothing is ever overwritten or marked as deleted.
+//
+// The archive has no commit point of its own. Seal gives a manifest, which the
+// caller stores atomically with the rest of its state, and Open goes back to
+// exactly that manifest. The index is derived: what it lacks is made again.
+package ids
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+// Options says where an archive is and what it may use.
+type Options struct {
+	Files vfs.FS
+	Dir   string // may hold other files, if their names do not start with "ids-"
+	// MemoryBytes bounds the table and the filters, which are outside Go's heap.
+	MemoryBytes int64
+	// Until reads from a value the first time at which its record is absent.
+	Until func(value []byte) int64
+	// Failed is told the error that ends the work in the background.
+	Failed func(error)
+}
+
+// Archive is safe for concurrent use, except that calls of Append and Seal must not overlap.
+type Archive struct {
+	Options
+	appender appender
+
+	mu      sync.RWMutex // guards the pointer; a snapshot never changes
+	current *Snapshot    // nil once closed
+
+	durable atomic.Pointer[extent] // the blocks of the manifest that a crash would leave
+	written atomic.Int64
+	wake    chan struct{}
+	closing context.Context
+	cancel  context.CancelFunc
+	tended  chan struct{} // closed when the work in the background has ended
+}
+
+// extent is the blocks from first up to, but without, end.
+type extent struct{ first, end uint64 }
+
+func (e extent) blocks() uint64 { return e.end - e.first }
+
+const filePrefix = "ids-"
+
+// Open opens the archive as of a manifest, and removes all that came after it.
+// An empty manifest is that of an empty archive.
+func Open(o Options, manifest []byte) (*Archive, error) {
+	generations, live, err := decodeManifest(manifest)
+	if err != nil {
+		return nil, err
+	}
+	a := &Archive{Options: o, wake: make(chan struct{}, 1), tended: make(chan struct{})}
+	a.current = &Snapshot{archive: a, end: live.end}
+	a.current.publish()
+	a.durable.Store(&live)
+	a.closing, a.cancel = context.WithCancel(context.Background())
+	if err := a.load(generations, live); err != nil {
+		a.cancel()
+		a.current.Close()
+		return nil, err
+	}
+	go a.tend()
+	return a, nil
+}
+
+func (a *Archive) load(generations []generation, live extent) error {
+	for _, g := range generations {
+		if err := a.openGeneration(g); err != nil {
+			return err
+		}
+	}
+	names, err := a.Files.List(a.Dir)
+	if err != nil {
+		return err
+	}
+	indexed := live.first
+	for _, e := range chainOfRuns(names, live) {
+		r, err := a.openRun(e)
+		if err != nil {
+			return err
+		}
+		a.change(func(s *Snapshot) { s.runs = append(s.runs, r) })
+		indexed = e.end
+	}
+	// Block numbers past the manifest will be used again, so no file that speaks of them may come back.
+	strays := slices.DeleteFunc(names, func(name string) bool { return !strings.HasPrefix(name, filePrefix) || a.uses(name) })
+	if err := errors.Join(a.remove(strays), a.syncDir()); err != nil {
+		return err
+	}
+	return a.indexAgain(extent{indexed, live.end})
+}
+
+func (a *Archive) indexAgain(blocks extent) error {
+	a.change(func(s *Snapshot) { s.table = newTable(blocks.first, a.tableSlots()) })
+	s := a.Snapshot()
+	defer s.Close()
+	var hashes []uint64
+	buffer := make([]byte, blockBytes)
+	for number := blocks.first; number < blocks.end; number++ {
+		hashes = hashes[:0]
+		err := s.readBlock(number, buffer, func(key, _ []byte) bool {
+			hashes = append(hashes, hashOf(key))
+			return true
+		})
+		if err == nil {
+			err = a.index(number, hashes)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// Durable says that no crash can bring back a manifest older than this one.
+// Only then are the files of lapsed generations deleted.
+func (a *Archive) Durable(manifest []byte) error {
+	_, live, err := decodeManifest(manifest)
+	if err == nil && live != *a.durable.Swap(&live) {
+		a.nudge()
+	}
+	return err
+}
+
+// Close ends the work in the background. It syncs nothing: that is what Seal does.
+func (a *Archive) Close() {
+	a.cancel()
+	<-a.tended
+	a.mu.Lock()
+	last := a.current
+	a.current = nil
+	a.mu.Unlock()
+	last.Close()
+}
+
+// Stats describes an archive to an operator.
+type Stats struct {
+	Records      uint64 `json:"records"` // in the index, which drops lapsed ones late
+	Generations  int    `json:"generations"`
+	Runs         int    `json:"runs"`
+	DiskBytes    int64  `json:"disk_bytes"`
+	MemoryBytes  int64  `json:"memory_bytes"`
+	WrittenBytes int64  `json:"written_bytes"` // since it was opened
+}
+
+// Stats describes the archive as it is now, or is zero once it is closed.
+func (a *Archive) Stats() Stats {
+	a.mu.RLock()
+	defer a.mu.RUnlock()
+	s := a.current
+	if s == nil {
+		return Stats{}
+	}
+	stats := Stats{
+		Records: s.table.used.Load(), Generations: len(s.generations), Runs: len(s.runs),
+		MemoryBytes: s.table.bytes() + filterBytes(s.runs), WrittenBytes: a.written.Load(),
+	}
+	for _, r := range s.runs {
+		stats.Records += r.entries()
+	}
+	for _, f := range s.files() {
+		stats.DiskBytes += f.units * f.unitBytes
+	}
+	return stats
+}
+
+func (a *Archive) path(name string) string { return a.Files.PathJoin(a.Dir, name) }
+
+func (a *Archive) remove(names []string) error {
+	for _, name := range names {
+		if err := a.Files.Remove(a.path(name)); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (a *Archive) syncDir() error {
+	dir, err := a.Files.OpenDir(a.Dir)
+	if err != nil {
+		return err
+	}
+	return errors.Join(dir.Sync(), dir.Close())
+}
+
+func (a *Archive) write(file vfs.File, data []byte) error {
+	a.written.Add(int64(len(data)))
+	_, err := file.Write(data)
+	return err
+}
+
+func errChecksum(name string, offset int64) error {
+	return fmt.Errorf("%s fails its checksum at byte %d", name, offset)
+}

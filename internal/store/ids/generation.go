@@ -1,0 +1,107 @@
+package ids
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"holdout/internal/codec"
+)
+
+// A block is records, zeros, and a checksum. A record is the lengths of its key
+// and its value, and then both. No key is empty, so a zero ends the records.
+const (
+	blockBytes = 4096
+	blockRoom  = blockBytes - checksumBytes
+	// MaxRecordBytes bounds a key and its value together.
+	MaxRecordBytes = blockRoom - maxLengthsBytes
+
+	maxLengthsBytes = 4
+)
+
+func appendRecord(b, key, value []byte) []byte {
+	b = codec.AppendUint(codec.AppendUint(b, len(key)), len(value))
+	return append(append(b, key...), value...)
+}
+
+// visitRecords reports whether the block is well formed as far as visit went.
+func visitRecords(block []byte, visit func(key, value []byte) bool) bool {
+	for rest := block[:blockRoom]; len(rest) > 0 && rest[0] != 0; {
+		keyBytes, n := binary.Uvarint(rest)
+		if n <= 0 {
+			return false
+		}
+		valueBytes, m := binary.Uvarint(rest[n:])
+		if m <= 0 {
+			return false
+		}
+		rest = rest[n+m:]
+		if keyBytes > uint64(len(rest)) || valueBytes > uint64(len(rest))-keyBytes {
+			return false
+		}
+		if !visit(rest[:keyBytes], rest[keyBytes:][:valueBytes]) {
+			break
+		}
+		rest = rest[keyBytes+valueBytes:]
+	}
+	return true
+}
+
+// generation is one file of blocks. The file may go on past end, with blocks
+// that a crash took back; their numbers belong to the next generation.
+type generation struct {
+	extent
+	until int64 // when the last of its records lapses
+	file  *file
+}
+
+func generationName(first uint64) string { return fmt.Sprintf("%s%012d.records", filePrefix, first) }
+
+func (a *Archive) openGeneration(g generation) error {
+	name := generationName(g.first)
+	handle, err := a.Files.Open(a.path(name), vfs.RandomReadsOption)
+	if err != nil {
+		return err
+	}
+	g.file = newFile(handle, name, blockBytes)
+	a.change(func(s *Snapshot) { s.generations = append(s.generations, g) })
+	return g.file.read(int64(g.blocks()-1), make([]byte, blockBytes)) // it may have been cut short
+}
+
+// encodeManifest lists consecutive generations, the last of which stops at end.
+func encodeManifest(generations []generation, end uint64) []byte {
+	first := end
+	if len(generations) > 0 {
+		first = generations[0].first
+	}
+	b := codec.AppendUint(nil, first)
+	for _, g := range generations {
+		b = codec.AppendInt(codec.AppendUint(b, g.blocks()), g.until)
+	}
+	return b
+}
+
+// maxBlock is beyond any disk, and keeps sums of block numbers from overflowing.
+const maxBlock = 1 << 48
+
+func decodeManifest(manifest []byte) (generations []generation, live extent, err error) {
+	if len(manifest) == 0 {
+		return nil, extent{}, nil
+	}
+	r := codec.NewReader(manifest)
+	live.first = r.Uint()
+	for live.end = live.first; r.Len() > 0; {
+		blocks, until := r.Uint(), r.Int()
+		if blocks == 0 || blocks > maxBlock || live.end > maxBlock {
+			r.Fail()
+		}
+		generations = append(generations, generation{extent: extent{live.end, live.end + blocks}, until: until})
+		live.end += blocks
+	}
+	if r.Finish() != nil || live.end > maxBlock {
+		return nil, extent{}, errors.New("the manifest of the ids is malformed")
+	}
+	return generations, live, nil
+}

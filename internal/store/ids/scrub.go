@@ -1,0 +1,44 @@
+package ids
+
+import "slices"
+
+const scrubStepBytes = 1 << 20
+
+// Scrub checks every file against its checksums. After each step it calls rest
+// with the bytes read, and stops if that returns false. It pins nothing, so it
+// may take hours, and the archive may be closed meanwhile.
+func (a *Archive) Scrub(rest func(bytes int) bool) error {
+	s := a.head()
+	if s == nil {
+		return nil
+	}
+	buffer := make([]byte, scrubStepBytes)
+	for _, f := range s.files() {
+		for unit := int64(0); unit < f.units; unit += scrubStepBytes / f.unitBytes {
+			step := buffer[:min(scrubStepBytes, (f.units-unit)*f.unitBytes)]
+			err := a.verify(f.file, unit, step)
+			if !a.uses(f.name) { // asked after the read: a file leaves the archive before it leaves the disk
+				break
+			}
+			if err != nil || !rest(len(step)) {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// verify goes by the name, as the next start would.
+func (a *Archive) verify(f *file, unit int64, buffer []byte) error {
+	handle, err := a.Files.Open(a.path(f.name))
+	if err != nil {
+		return err
+	}
+	defer handle.Close()
+	return newFile(handle, f.name, f.unitBytes).read(unit, buffer)
+}
+
+func (a *Archive) uses(name string) bool {
+	s := a.head()
+	return s != nil && slices.ContainsFunc(s.files(), func(f usedFile) bool { return f.name == name })
+}

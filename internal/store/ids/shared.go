@@ -1,0 +1,94 @@
+package ids
+
+import (
+	"encoding/binary"
+	"fmt"
+	"hash/crc32"
+	"sync/atomic"
+	"syscall"
+	"unsafe"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+// shared is something that is freed when the last snapshot that has it is closed.
+type shared struct {
+	users atomic.Int64
+	free  func()
+}
+
+func (s *shared) release() {
+	if left := s.users.Add(-1); left == 0 {
+		s.free()
+	} else if left < 0 {
+		panic(fmt.Sprintf("ids: released %d times too often", -left))
+	}
+}
+
+// memory is zeroed words outside Go's heap, where the collector would let as
+// much garbage pile up again beside them.
+type memory struct {
+	shared
+	words []uint64
+}
+
+func allocate(words int) *memory {
+	mapped, err := syscall.Mmap(-1, 0, 8*words, syscall.PROT_READ|syscall.PROT_WRITE, syscall.MAP_PRIVATE|syscall.MAP_ANON)
+	if err != nil {
+		panic(fmt.Sprintf("ids: no memory for %d bytes: %v", 8*words, err))
+	}
+	_ = syscall.Madvise(mapped, syscall.MADV_HUGEPAGE) // a hint: every access is to a random word
+	m := &memory{words: unsafe.Slice((*uint64)(unsafe.Pointer(&mapped[0])), words)}
+	m.free = func() { _ = syscall.Munmap(mapped) }
+	return m
+}
+
+func (m *memory) bytes() int64 {
+	if m == nil {
+		return 0
+	}
+	return 8 * int64(len(m.words))
+}
+
+// file is an open file of equal units, blocks or pages, each ending in a checksum.
+type file struct {
+	shared
+	handle    vfs.File
+	name      string
+	unitBytes int64
+}
+
+func newFile(handle vfs.File, name string, unitBytes int64) *file {
+	f := &file{handle: handle, name: name, unitBytes: unitBytes}
+	f.free = func() { _ = handle.Close() } // what matters has been synced
+	return f
+}
+
+const checksumBytes = 4
+
+var castagnoli = crc32.MakeTable(crc32.Castagnoli)
+
+// checksum covers the file's name and the unit's place, so that a write that
+// went astray is noticed like a changed bit.
+func checksum(name string, number int64, unit []byte) uint32 {
+	seed := crc32.Checksum(unsafe.Slice(unsafe.StringData(name), len(name)), castagnoli) + uint32(number)
+	return crc32.Update(seed, castagnoli, unit[:len(unit)-checksumBytes])
+}
+
+func sign(name string, number int64, unit []byte) {
+	binary.LittleEndian.PutUint32(unit[len(unit)-checksumBytes:], checksum(name, number, unit))
+}
+
+// read fills a buffer with whole units from a number on, and checks them.
+func (f *file) read(number int64, buffer []byte) error {
+	if n, err := f.handle.ReadAt(buffer, number*f.unitBytes); n < len(buffer) {
+		return fmt.Errorf("reading %s at byte %d: %w", f.name, number*f.unitBytes, err)
+	}
+	for ; len(buffer) > 0; number, buffer = number+1, buffer[f.unitBytes:] {
+		unit := buffer[:f.unitBytes]
+		if binary.LittleEndian.Uint32(unit[len(unit)-checksumBytes:]) != checksum(f.name, number, unit) {
+			return errChecksum(f.name, number*f.unitBytes)
+		}
+	}
+	return nil
+}

@@ -1,0 +1,176 @@
+package ids
+
+import (
+	"math"
+	"slices"
+)
+
+// fanIn runs of one tier merge into one of the next. Each tier writes the index
+// once more, and has up to fanIn-1 runs for a search to try.
+const fanIn = 8
+
+func (a *Archive) nudge() {
+	select {
+	case a.wake <- struct{}{}:
+	default:
+	}
+}
+
+// tend is the only goroutine that removes generations and runs, or replaces filters.
+func (a *Archive) tend() {
+	defer close(a.tended)
+	for {
+		worked, err := a.step()
+		if a.closing.Err() != nil {
+			return
+		}
+		if err != nil {
+			a.Failed(err)
+			return
+		}
+		if !worked {
+			select {
+			case <-a.wake:
+			case <-a.closing.Done():
+			}
+		}
+	}
+}
+
+// step does one piece of work. It takes no snapshot, which would keep tables
+// in memory for as long as a merge lasts: the runs that it reads only it can free.
+func (a *Archive) step() (worked bool, err error) {
+	durable := *a.durable.Load()
+	if err := a.dropBefore(durable.first); err != nil {
+		return false, err
+	}
+	runs := a.head().runs
+	if r, bytes, found := a.misfit(runs); found {
+		return true, a.refilter(r, bytes)
+	}
+	if from, found := mergeable(runs, durable); found {
+		return true, a.merge(runs, from)
+	}
+	return false, nil
+}
+
+func (a *Archive) dropBefore(first uint64) error {
+	var names []string
+	lapsed := func(e extent, f *file) bool {
+		if e.end <= first {
+			names = append(names, f.name)
+		}
+		return e.end <= first
+	}
+	a.change(func(s *Snapshot) {
+		s.generations = slices.DeleteFunc(s.generations, func(g generation) bool { return lapsed(g.extent, g.file) })
+		s.runs = slices.DeleteFunc(s.runs, func(r run) bool { return lapsed(r.extent, r.file) })
+	})
+	return a.remove(names)
+}
+
+func (a *Archive) refilter(r run, bytes int64) error {
+	f := newFilter(bytes, r.entries())
+	if f.memory != nil {
+		seen := 0
+		err := (&cursor{run: r.runIndex}).each(func(e entry) bool {
+			f.add(r.rank(uint64(e)), uint64(e))
+			seen++
+			return seen%(chunkPages*pageWords) != 0 || a.closing.Err() == nil
+		})
+		if err != nil || a.closing.Err() != nil {
+			f.discard()
+			return err
+		}
+	}
+	a.change(func(s *Snapshot) { s.runs[s.placeOf(r)].filter = f })
+	return nil
+}
+
+func (s *Snapshot) placeOf(r run) int {
+	return slices.IndexFunc(s.runs, func(other run) bool { return other.runIndex == r.runIndex })
+}
+
+// mergeable finds the oldest fanIn neighbours in the lowest tier that has them.
+// A run that has begun to lapse is left to finish. One past the durable blocks
+// waits, since a crash would take back the merged run, and all would be indexed again.
+func mergeable(runs []run, durable extent) (from int, found bool) {
+	for i := 0; i+fanIn <= len(runs); i++ {
+		group := runs[i : i+fanIn]
+		blocks, tier := extent{group[0].first, group[fanIn-1].end}, group[0].tier
+		if blocks.first >= durable.first && blocks.end <= durable.end && blocks.blocks() <= maxIndexedBlocks &&
+			!slices.ContainsFunc(group, func(r run) bool { return r.tier != tier }) && (!found || tier < runs[from].tier) {
+			from, found = i, true
+		}
+	}
+	return from, found
+}
+
+func (a *Archive) merge(runs []run, from int) error {
+	parts := runs[from : from+fanIn]
+	shape := runShape{extent: extent{parts[0].first, parts[fanIn-1].end}, tier: parts[0].tier + 1}
+	var names []string
+	var entries uint64
+	for _, r := range parts {
+		names, entries = append(names, r.file.name), entries+r.entries()
+		for p, count := range r.counts {
+			shape.counts[p] += count
+		}
+	}
+	share := a.fairShare(slices.Replace(entriesOf(runs), from, from+fanIn, entries))
+	w, err := a.createRun(shape, min(int64(entries)*fullFilterBytes, share))
+	if err != nil {
+		return err
+	}
+	if err := a.interleave(parts, w); err != nil {
+		w.err = err
+	}
+	merged, err := w.finish()
+	if err != nil {
+		return err
+	}
+	a.change(func(s *Snapshot) { s.runs = slices.Replace(s.runs, from, from+fanIn, merged) })
+	return a.remove(names)
+}
+
+// interleave writes the entries of all parts in order, counting their blocks from the first part's.
+func (a *Archive) interleave(parts []run, w *runWriter) error {
+	const exhausted = entry(math.MaxUint64) // above any entry: no offset is all ones
+	var cursors [fanIn]cursor
+	var waiting [fanIn][]entry
+	var heads [fanIn]entry
+	advance := func(i int) (err error) {
+		if len(waiting[i]) == 0 {
+			if waiting[i], err = cursors[i].next(); len(waiting[i]) == 0 {
+				heads[i] = exhausted
+				return err
+			}
+			err = a.closing.Err()
+		}
+		heads[i], waiting[i] = waiting[i][0]+entry(parts[i].first-parts[0].first), waiting[i][1:]
+		return err
+	}
+	for i, r := range parts {
+		cursors[i].run = r.runIndex
+		if err := advance(i); err != nil {
+			return err
+		}
+	}
+	for w.err == nil {
+		least, lowest := 0, heads[0]
+		for i, head := range &heads {
+			if head < lowest {
+				least = i
+			}
+			lowest = min(lowest, head)
+		}
+		if lowest == exhausted {
+			break
+		}
+		w.add(lowest)
+		if err := advance(least); err != nil {
+			return err
+		}
+	}
+	return w.err
+}
