@@ -82,15 +82,36 @@ func (d decision) append(b []byte) []byte {
 	return b
 }
 
+// due is the expiry of an open hold. A settled id is never swept.
 func (d decision) due() Time {
 	if d.state == stateHeld {
 		return d.deadline.due()
 	}
-	return Time(d.forgetAt) * Time(time.Second)
+	return 0
 }
 
-// decision reads an id. It stays decided until a sweep removes it, even past its retention.
-func (m *machine) decision(key []byte) decision { return decodeDecision(key, m.read(key)) }
+// ForgetAt is, for the record of a settled id, the first time at which it counts
+// as absent, and zero for any other record of an id. Until then no effect touches
+// the id. From then on a store may drop the record whenever it likes: no effect
+// deletes it, and no answer depends on whether it is still there.
+func ForgetAt(record []byte) Time {
+	const head = 1 + len(fingerprint{})
+	if len(record) < head || state(record[0]) == stateHeld {
+		return 0
+	}
+	r := codec.NewReader(record[head:])
+	r.Int() // the balance
+	return Time(r.Int()) * Time(time.Second)
+}
+
+// decision reads an id, which is unknown again once its retention has passed.
+func (m *machine) decision(key []byte) decision {
+	d := decodeDecision(key, m.read(key))
+	if d.state != stateHeld && Time(d.forgetAt)*Time(time.Second) <= m.now {
+		return decision{}
+	}
+	return d
+}
 
 // decide records an id. Unless it is now held, its retention starts.
 func (m *machine) decide(key []byte, d decision) {

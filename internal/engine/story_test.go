@@ -17,6 +17,7 @@ import (
 //	wait 10s       the leader's clock moves
 //	sweep => 2     every key is nominated; so many were due
 //	records => 3   so many records are stored
+//	drop           the store drops the ids that count as absent, and says how many
 //	failover       a new leader takes over
 func TestStories(t *testing.T) {
 	paths, _ := filepath.Glob("testdata/*/*.txt")
@@ -72,6 +73,8 @@ func (s *session) step(line string) string {
 		return ""
 	case "sweep":
 		return show(s.sweep())
+	case "drop":
+		return fmt.Sprint(s.dropForgotten())
 	case "records":
 		return fmt.Sprint(len(s.stored))
 	case "other:":

@@ -2,7 +2,7 @@ package engine
 
 // Sweep makes the leader's own command that rechecks stored keys which a store
 // has nominated, and acts on those that are really due: it expires keys and
-// holds, and forgets tombstones, old ids and idle streams. A nomination may be
+// holds, and forgets tombstones and idle streams. A nomination may be
 // stale or plain wrong without harm. The reply is the number acted on.
 func Sweep(keys [][]byte) Command { return draft{code: opSweep, names: keys}.pack() }
 
@@ -43,10 +43,8 @@ func (m *machine) retire(key []byte) {
 			return
 		}
 	case NamespaceID:
-		if d := m.decision(key); d.state == stateHeld {
-			m.settle(key, d, stateExpired)
-			return
-		}
+		m.settle(key, m.decision(key), stateExpired) // only an open hold is ever due
+		return
 	case NamespaceStream:
 		s := decodeStream(key, m.read(key))
 		m.dropReplies(streamOf(key), s.confirmed, s.last)
@@ -55,7 +53,7 @@ func (m *machine) retire(key []byte) {
 }
 
 // Urgent reports whether a client waits for the effect's Due: it is the expiry
-// of an open hold, which must not queue behind a backlog of old ids.
+// of an open hold, which must not queue behind a backlog of old keys.
 func Urgent(e Effect) bool {
 	return e.Due != 0 && len(e.Key) > 0 && e.Key[0] == NamespaceID && len(e.Value) > 0 && state(e.Value[0]) == stateHeld
 }

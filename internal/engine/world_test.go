@@ -118,6 +118,16 @@ func (w *world) sweep() Reply {
 	return w.execute(Sweep(keys))
 }
 
+func (w *world) dropForgotten() (dropped int) {
+	for key, e := range w.stored {
+		if at := ForgetAt(e.Value); key[0] == NamespaceID && at != 0 && at <= w.last.Time {
+			delete(w.stored, key)
+			dropped++
+		}
+	}
+	return dropped
+}
+
 // words splits at spaces. A word in quotes is read as a Go string.
 func words(line string) [][]byte {
 	var args [][]byte

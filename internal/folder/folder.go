@@ -18,7 +18,7 @@ import (
 
 // formatVersion rises with each change to what is on disk that an older binary
 // would misread.
-const formatVersion = 1
+const formatVersion = 2
 
 const identityFile = "identity.json"
 

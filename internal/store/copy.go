@@ -9,6 +9,7 @@ import (
 	"holdout/internal/cluster"
 	"holdout/internal/codec"
 	"holdout/internal/engine"
+	"holdout/internal/store/ids"
 	"holdout/internal/voting"
 )
 
@@ -214,12 +215,16 @@ func (r *round) receivePartition(in *stream, p cluster.Partition) error {
 		after, last := r.holdings, piece.Len() == 0
 		if last {
 			after.held.Add(p)
-			after.consistentAt = max(after.consistentAt, head.at)
-			b.set(holdingsKey, after.append(nil))
 		} else if err := putRecords(b, piece, p); err != nil {
 			return err
 		}
-		if err := r.into.check(r.into.commit(b)); err != nil {
+		// Settled ids cannot be cleared if the transfer breaks off. They are true
+		// from the source's position on, so nothing may be read before it.
+		if last || len(b.settled) > 0 {
+			after.consistentAt = max(after.consistentAt, head.at)
+			b.set(holdingsKey, after.append(nil))
+		}
+		if err := r.into.check(r.into.commitWithIDs(b, last)); err != nil {
 			return err
 		}
 		if r.holdings = after; last {
@@ -236,6 +241,10 @@ func putRecords(b *batch, piece *codec.Reader, p cluster.Partition) error {
 		hash := cluster.KeyHash(key)
 		if piece.Err() != nil || partitionOfHash(hash) != p {
 			return fmt.Errorf("a piece of partition %d is malformed", p)
+		}
+		if isSettled(key, r.value) {
+			b.settled = append(b.settled, ids.Record{Key: key, Value: r.value})
+			continue
 		}
 		start := len(paths)
 		paths = appendPath(paths, key, hash)

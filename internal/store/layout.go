@@ -12,9 +12,9 @@ import (
 // The keys in Pebble:
 //
 //	'd' queue due path           the index of what is due; no value
-//	'm' name                     the mark and the holdings
+//	'm' name                     the mark, the holdings, and the manifest of the settled ids
 //	'r' partition 0 hash key     a client key's record, in hash order for SCAN
-//	'r' partition 1 key          any other record
+//	'r' partition 1 key          any other record, but for those of settled ids
 //
 // A record's Pebble key is called its path, to tell it from the engine's key.
 // A partition is one range of paths, so it can be streamed or dropped whole.

@@ -12,6 +12,7 @@ type budget struct {
 	records  int64 // the cache of small records
 	cache    int64 // Pebble's
 	memtable int64
+	ids      int64 // the index of settled ids, and the filters of open holds
 	heap     int64
 	window   int64
 }
@@ -22,6 +23,7 @@ func divide(memoryBytes int64) budget {
 		records:  6 * sixteenth,
 		cache:    3 * sixteenth,
 		memtable: min(sixteenth, 128<<20),
+		ids:      3 * sixteenth,
 		heap:     4 * sixteenth,
 		window:   2 * sixteenth,
 	}

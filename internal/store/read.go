@@ -60,6 +60,7 @@ func (v *view) lookUp(keys [][]byte) ([][]byte, error) {
 	values, size := make([][]byte, len(keys)), 0
 	var misses []miss
 	var paths []byte
+	var settled idSearch
 	space := make([]byte, 0, 8*len(keys))
 	for i, key := range keys {
 		hash := cluster.KeyHash(key)
@@ -74,7 +75,12 @@ func (v *view) lookUp(keys [][]byte) ([][]byte, error) {
 		paths = appendPath(paths, key, hash)
 		if r, ok := v.recent(paths[start:], hash); ok {
 			values[i], size = r.value, size+len(r.value)
-		} else {
+			continue
+		}
+		if isID(key) {
+			settled.add(key, hash, i, len(keys))
+		}
+		if !isID(key) || v.holds.mayHave(hash) {
 			misses = append(misses, miss{paths[start:], i})
 		}
 	}
@@ -95,7 +101,7 @@ func (v *view) lookUp(keys [][]byte) ([][]byte, error) {
 	if tooLarge() {
 		return nil, errTooLarge
 	}
-	return values, nil
+	return values, v.findSettled(settled, values)
 }
 
 // scan lists client keys in hash order. It runs on through the store's later

@@ -40,6 +40,8 @@ type replica struct {
 	window       window
 	due          dueIndex
 	cache        *cache.Cache
+	settled      settledIDs
+	holds        atomic.Pointer[holdFilters]
 
 	held       atomic.Pointer[holdings] // as they are on disk
 	flushed    atomic.Uint64            // the index that a crash would leave
@@ -77,6 +79,11 @@ func openReplica(env environment, start mark, held cluster.PartitionSet) (*repli
 	}
 	if r.cache, err = cache.New(env.budget.records); err != nil {
 		return nil, errors.Join(err, r.db.Close())
+	}
+	if err := r.openSettled(); err != nil {
+		r.cache.Close()
+		_ = r.db.Close()
+		return nil, classify(err)
 	}
 	r.closing, r.cancel = context.WithCancel(context.Background())
 	go r.warm()
@@ -207,6 +214,7 @@ func (r *replica) close(save bool) error {
 	<-r.written
 	r.users.Lock()
 	r.cache.Close()
+	defer r.settled.Close()
 	if save && r.condemned() == nil {
 		if err := r.save(); err != nil {
 			return fmt.Errorf("saving the last entries: %w", err)

@@ -13,7 +13,7 @@ import (
 // scrubBytesPerSecond gets through 200 GB in seven hours.
 const scrubBytesPerSecond = 8 << 20
 
-// scrub checks every table against its checksums, slowly and for ever. Away from
+// scrub checks every table, and every file of ids, against its checksums, slowly and for ever. Away from
 // the leader's site nobody reads a store, so its damage would otherwise come to
 // light just when the copies that could repair it are gone.
 func (s *Server) scrub(ctx context.Context) {
@@ -22,11 +22,13 @@ func (s *Server) scrub(ctx context.Context) {
 		if err != nil {
 			continue
 		}
+		pace := func(bytes int) bool { return rest(ctx, time.Duration(bytes)*(time.Second/scrubBytesPerSecond)) }
 		for _, t := range r.tables() {
-			if r.check(r.verify(t.name)) != nil || !rest(ctx, time.Duration(t.bytes)*(time.Second/scrubBytesPerSecond)) {
+			if r.check(r.verify(t.name)) != nil || !pace(int(t.bytes)) {
 				break
 			}
 		}
+		_ = r.check(r.settled.Scrub(pace))
 	}
 }
 

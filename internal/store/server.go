@@ -8,7 +8,8 @@
 // position, and is fed the rest again.
 //
 //	Apply -> window (the last seconds, every version) -> Pebble (no log of its own)
-//	Fetch <- a view of both, as of one index
+//	                                                  -> settled ids (package ids)
+//	Fetch <- a view of all three, as of one index
 //
 // A store that its log cannot feed any more, or that finds its data damaged,
 // answers nothing until it has copied its partitions from other sites.

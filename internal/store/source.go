@@ -105,8 +105,8 @@ func (r *replica) sendPartition(out *stream, p cluster.Partition) error {
 	piece := pieceHead{p, v.at.Index}.append(nil)
 	headBytes := len(piece)
 	var sendErr error
-	err = v.walk(partitionSpan(p), func(path []byte, r record) bool {
-		piece = codec.AppendBytes(codec.AppendInt(codec.AppendBytes(piece, keyOfPath(path)), r.due), r.value)
+	err = v.walkPartition(p, func(key []byte, r record) bool {
+		piece = codec.AppendBytes(codec.AppendInt(codec.AppendBytes(piece, key), r.due), r.value)
 		if len(piece) >= pieceBytes {
 			sendErr, piece = out.send(piece), piece[:headBytes]
 		}

@@ -7,6 +7,7 @@ import (
 
 	"holdout/internal/cluster"
 	"holdout/internal/engine"
+	"holdout/internal/store/ids"
 	"holdout/internal/transport"
 	"holdout/internal/voting"
 	"holdout/internal/wire"
@@ -24,6 +25,7 @@ type Status struct {
 	Writes     uint64          `json:"writes"` // client writes up to Applied
 	Partitions int             `json:"partitions"`
 	Missing    int             `json:"missing"` // partitions still to copy
+	IDs        ids.Stats       `json:"ids"`     // the settled ones
 
 	// Since the process started.
 	Effects     uint64 `json:"effects"`
@@ -58,6 +60,7 @@ func (s *Server) Status() Status {
 	r, problem := s.serving()
 	if r != nil && r.condemned() == nil && s.obstacle.Load() == nil {
 		status.Missing = r.holdings().missing().Len()
+		status.IDs = r.settled.Stats()
 	}
 	if problem == nil && s.stalled() {
 		problem = errStalled

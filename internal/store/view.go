@@ -8,6 +8,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
+	"holdout/internal/store/ids"
 	"holdout/internal/voting"
 )
 
@@ -24,6 +25,8 @@ type view struct {
 	layers  []*layer // those that start at or before at, oldest first
 	growing *layer   // the one of them that needs the window's lock, if any
 	disk    *pebble.Iterator
+	settled *ids.Snapshot
+	holds   *holdFilters
 }
 
 // view opens a view of an index that has been applied, or of latest.
@@ -58,12 +61,16 @@ func (r *replica) pin(at voting.Index) (*view, error) {
 	}
 	// The floor cannot rise while we hold the lock, so the iterator sees nothing past at.
 	var err error
-	v.disk, err = r.db.NewIter(&pebble.IterOptions{UseL6Filters: true})
-	return v, r.check(err)
+	if v.disk, err = r.db.NewIter(&pebble.IterOptions{UseL6Filters: true}); err != nil {
+		return nil, r.check(err)
+	}
+	v.settled, v.holds = r.settled.Snapshot(), r.holds.Load()
+	return v, nil
 }
 
 func (v *view) close() {
 	_ = v.disk.Close() // only repeats an error that a read has reported
+	v.settled.Close()
 	v.replica.users.RUnlock()
 }
 

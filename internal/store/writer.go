@@ -11,6 +11,7 @@ import (
 	"holdout/internal/cluster"
 	"holdout/internal/codec"
 	"holdout/internal/engine"
+	"holdout/internal/store/ids"
 )
 
 const writerTick = 25 * time.Millisecond
@@ -28,6 +29,9 @@ func (r *replica) writeLayers() {
 		wrote, err := r.writeOldest(now, false)
 		if err == nil {
 			lastFlush, err = r.flushIfDue(now, lastFlush)
+		}
+		if err == nil {
+			err = r.renewHoldFilters()
 		}
 		if r.check(err) != nil {
 			return
@@ -50,6 +54,7 @@ func (r *replica) flushIfDue(now, last time.Duration) (time.Duration, error) {
 		_, err := r.readDurable(markKey, func(in *codec.Reader) { durable = readMark(in) })
 		if err == nil {
 			r.flushed.Store(uint64(durable.Index))
+			err = r.noteFlush()
 		}
 		return now, err
 	}
@@ -84,10 +89,14 @@ func (r *replica) writeOldest(now time.Duration, everything bool) (wrote bool, e
 	}
 	b := r.newBatch(len(l.data) + 48*len(l.newest))
 	for _, v := range l.outcome() {
-		b.put(l.path(v), l.record(v))
+		if path := l.path(v); isID(keyOfPath(path)) {
+			r.putID(b, path, l.record(v))
+		} else {
+			b.put(path, l.record(v))
+		}
 	}
 	b.set(markKey, l.last().append(nil))
-	if err := r.commit(b); err != nil {
+	if err := r.commitWithIDs(b, true); err != nil {
 		return false, err
 	}
 	r.window.drop()
@@ -115,6 +124,7 @@ func (r *replica) clear(p cluster.Partition) error {
 type batch struct {
 	pebble  *pebble.Batch
 	dues    []dueEntry
+	settled []ids.Record // for commitWithIDs
 	scratch []byte
 }
 

@@ -1,0 +1,110 @@
+package store
+
+import (
+	"sync/atomic"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"holdout/internal/cluster"
+	"holdout/internal/engine"
+)
+
+const (
+	holdFilterShare = 16 // of the budget for ids
+	minHoldCapacity = 2048
+	holdsPerWord    = 4
+	// renewFor is how long the writer may go on renewing filters before it turns to the layers again.
+	renewFor = 10 * time.Millisecond
+)
+
+// holdFilters says, by partition, which ids may be in Pebble. Those are the open
+// holds, and without it each new id would still have to be looked for there.
+//
+// Only the writer changes them. It adds a hold before Pebble gets it, and makes
+// a filter anew from Pebble once settled holds have filled it. A partition
+// without a filter, as after a start or during its copy, may have any id.
+// The array is replaced, never changed, so a view keeps the filters that fit its Pebble.
+type holdFilters [cluster.Partitions]*holdFilter
+
+// holdFilter is a Bloom filter with all the bits of a hash in one word.
+type holdFilter struct {
+	words    []atomic.Uint64
+	found    int // in Pebble when it was made
+	added    int // those included
+	capacity int
+}
+
+func (f *holdFilter) place(hash uint64) (word *atomic.Uint64, mask uint64) {
+	for shift := 26; shift < 56; shift += 6 {
+		mask |= 1 << (hash >> shift % 64)
+	}
+	return &f.words[uint64(uint32(hash<<6))*uint64(len(f.words))>>32], mask
+}
+
+func (f *holdFilter) add(hash uint64) {
+	word, mask := f.place(hash)
+	word.Or(mask)
+	f.added++
+}
+
+func (h *holdFilters) add(hash uint64) {
+	if f := h[partitionOfHash(hash)]; f != nil {
+		f.add(hash)
+	}
+}
+
+func (h *holdFilters) mayHave(hash uint64) bool {
+	f := h[partitionOfHash(hash)]
+	if f == nil {
+		return true
+	}
+	word, mask := f.place(hash)
+	return word.Load()&mask == mask
+}
+
+func idSpan(p cluster.Partition) span {
+	return span{
+		[]byte{recordTag, byte(p), plainKind, engine.NamespaceID},
+		[]byte{recordTag, byte(p), plainKind, engine.NamespaceID + 1},
+	}
+}
+
+// renewHoldFilters makes the filters that are missing or full. Each takes
+// several times as many holds as it last found, which spreads the cost of the search.
+func (r *replica) renewHoldFilters() error {
+	began := r.clock.Monotonic()
+	for p := range r.holdings().held.All() {
+		capacity := minHoldCapacity
+		if old := r.holds.Load()[p]; old != nil && old.added <= old.capacity {
+			continue
+		} else if old != nil {
+			capacity += 3 * old.found
+		}
+		f, err := r.findHolds(p, capacity)
+		if err != nil {
+			return err
+		}
+		next := *r.holds.Load()
+		next[p] = f
+		if r.holds.Store(&next); r.clock.Monotonic()-began >= renewFor {
+			break
+		}
+	}
+	return nil
+}
+
+func (r *replica) findHolds(p cluster.Partition, capacity int) (*holdFilter, error) {
+	maxWords := r.budget.ids / holdFilterShare / 8 / int64(r.owned.Len())
+	f := &holdFilter{words: make([]atomic.Uint64, max(1, min(int64(capacity/holdsPerWord), maxWords))), capacity: capacity}
+	s := idSpan(p)
+	it, err := r.db.NewIter(&pebble.IterOptions{LowerBound: s.low, UpperBound: s.high})
+	if err != nil {
+		return nil, err
+	}
+	for ok := it.First(); ok; ok = it.Next() {
+		f.add(cluster.KeyHash(keyOfPath(it.Key())))
+	}
+	f.found = f.added
+	return f, it.Close()
+}

@@ -1,0 +1,137 @@
+package store
+
+import (
+	"bytes"
+	"sync"
+
+	"holdout/internal/cluster"
+	"holdout/internal/codec"
+	"holdout/internal/engine"
+	"holdout/internal/store/ids"
+)
+
+// settledIDs keeps the records of settled ids, which never change and are most
+// of the data, out of Pebble. They pass through the window like any other.
+//
+// The archive is synced before Pebble is given its manifest, and the manifest
+// shares a batch with the mark. So whichever batch a crash leaves as Pebble's
+// last, the archive can be opened as of exactly that position.
+type settledIDs struct {
+	*ids.Archive
+	// mu keeps manifests in order, when the writer and a copy both commit.
+	mu sync.Mutex
+}
+
+var manifestKey = []byte("mids")
+
+func isID(key []byte) bool { return len(key) > 0 && key[0] == engine.NamespaceID }
+
+func isSettled(key, value []byte) bool { return isID(key) && engine.ForgetAt(value) != 0 }
+
+func (r *replica) durableManifest() (manifest []byte, err error) {
+	_, err = r.readDurable(manifestKey, func(in *codec.Reader) { manifest = bytes.Clone(in.Rest()) })
+	return manifest, err
+}
+
+func (r *replica) openSettled() error {
+	manifest, err := r.durableManifest()
+	if err != nil {
+		return err
+	}
+	r.holds.Store(&holdFilters{})
+	r.settled.Archive, err = ids.Open(ids.Options{
+		Files: r.shelf.files, Dir: r.shelf.current(), MemoryBytes: r.budget.ids - r.budget.ids/holdFilterShare,
+		Until:  func(value []byte) int64 { return int64(engine.ForgetAt(value)) },
+		Failed: func(err error) { _ = r.check(err) },
+	}, manifest)
+	return err
+}
+
+// noteFlush lets the archive delete what the flushed manifest has left out.
+func (r *replica) noteFlush() error {
+	manifest, err := r.durableManifest()
+	if err != nil {
+		return err
+	}
+	return r.settled.Durable(manifest)
+}
+
+// putID is put for an effect of the log on an id. Only the writer calls it.
+func (r *replica) putID(b *batch, path []byte, id record) {
+	key := keyOfPath(path)
+	hash := cluster.KeyHash(key)
+	if !isSettled(key, id.value) {
+		r.holds.Load().add(hash)
+		b.put(path, id)
+		return
+	}
+	b.settled = append(b.settled, ids.Record{Key: key, Value: id.value})
+	if r.holds.Load().mayHave(hash) {
+		b.put(path, record{})
+	}
+}
+
+// commitWithIDs commits a batch after its settled ids. Unless it is sealed, a
+// crash may keep the batch and lose the ids.
+func (r *replica) commitWithIDs(b *batch, seal bool) error {
+	r.settled.mu.Lock()
+	defer r.settled.mu.Unlock()
+	floor, _ := r.window.reach() // no view will be of an earlier time
+	if err := r.settled.Append(b.settled, int64(floor.time)); err != nil {
+		return err
+	}
+	if seal {
+		manifest, err := r.settled.Seal()
+		if err != nil {
+			return err
+		}
+		b.set(manifestKey, manifest)
+	}
+	return r.commit(b)
+}
+
+// idSearch gathers the ids of a Fetch, since the archive is faster with many at once.
+type idSearch struct {
+	queries []ids.Query
+	slots   []int
+}
+
+func (s *idSearch) add(key []byte, hash uint64, slot, keys int) {
+	if s.queries == nil {
+		s.queries, s.slots = make([]ids.Query, 0, keys-slot), make([]int, 0, keys-slot)
+	}
+	s.queries, s.slots = append(s.queries, ids.Query{Key: key, Hash: hash}), append(s.slots, slot)
+}
+
+// findSettled fills in the values of the ids that are settled. They are too
+// small to count towards the size of an answer.
+func (v *view) findSettled(s idSearch, values [][]byte) error {
+	if len(s.queries) == 0 {
+		return nil
+	}
+	if err := v.settled.Find(s.queries, int64(v.at.time)); err != nil {
+		return v.replica.check(err)
+	}
+	for i, q := range s.queries {
+		if q.Value != nil {
+			values[s.slots[i]] = q.Value
+		}
+	}
+	return nil
+}
+
+// walkPartition visits every record of a partition, until visit returns false.
+// A settled id may come twice.
+func (v *view) walkPartition(p cluster.Partition, visit func(key []byte, r record) bool) error {
+	goOn := true
+	err := v.walk(partitionSpan(p), func(path []byte, r record) bool {
+		goOn = visit(keyOfPath(path), r)
+		return goOn
+	})
+	if err != nil || !goOn {
+		return err
+	}
+	return v.replica.check(v.settled.Walk(p, int64(v.at.time), func(key, value []byte) bool {
+		return visit(key, record{value: value})
+	}))
+}

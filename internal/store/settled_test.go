@@ -1,0 +1,273 @@
+package store
+
+import (
+	"bytes"
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"holdout/internal/cluster"
+	"holdout/internal/engine"
+	"holdout/internal/voting"
+	"holdout/internal/wire"
+)
+
+// ledger adds to a history what transfers and holds do to their ids.
+type ledger struct {
+	*rig
+	retention time.Duration
+	keys      [][]byte
+	now       map[string][]byte
+}
+
+func newLedger(t *testing.T, ids int, retention time.Duration) *ledger {
+	l := &ledger{rig: newRig(t), retention: retention, now: map[string][]byte{}}
+	for i := range ids {
+		l.keys = append(l.keys, key(engine.NamespaceID, i))
+	}
+	return l
+}
+
+// effect is what the commands leave under an id, in the next entry.
+func (l *ledger) effect(key []byte, commands ...string) engine.Effect {
+	open := []string{fmt.Sprint("OPEN a ", 100+l.random.IntN(1e6)), "OPEN b 0"}
+	e := lastIDEffect(timeAt(l.last()+1), l.retention, append(open, commands...)...)
+	e.Key, l.now[string(key)] = key, e.Value
+	return e
+}
+
+// counted is a record as the engine sees it at a time.
+func counted(value []byte, now engine.Time) []byte {
+	if at := engine.ForgetAt(value); at != 0 && at <= now {
+		return nil
+	}
+	return value
+}
+
+// trade adds entries in which free ids are posted or held, and open holds settle.
+func (l *ledger) trade(entries, each int) voting.Index {
+	for range entries {
+		var effects []engine.Effect
+		for i, from := 0, l.random.IntN(len(l.keys)); i < each; i++ {
+			key := l.keys[(from+i)%len(l.keys)]
+			switch value := counted(l.now[string(key)], timeAt(l.last())); {
+			case value == nil && l.random.IntN(3) > 0:
+				effects = append(effects, l.effect(key, "TRANSFER t a b 1"))
+			case value == nil:
+				effects = append(effects, l.effect(key, "HOLD h a b 1"))
+			case engine.ForgetAt(value) == 0:
+				effects = append(effects, l.effect(key, "HOLD h a b 1", "CAPTURE h"))
+			}
+		}
+		l.add(effects...)
+	}
+	return l.last()
+}
+
+// differs says how a store's ids differ from the history at the index of its answer.
+func (l *ledger) differs(s *running, f wire.Fetch) error {
+	f.Keys = slices.DeleteFunc(slices.Clone(l.keys), func(key []byte) bool { return !s.owned.Has(cluster.PartitionOf(key)) })
+	answer := s.fetch(f)
+	if answer.Failure != "" {
+		return fmt.Errorf("refused: %s", answer.Failure)
+	}
+	state := l.stateAt(answer.At)
+	for i, key := range f.Keys {
+		if got, want := counted(answer.Values[i], answer.Time), counted(state[string(key)], answer.Time); !bytes.Equal(got, want) {
+			return fmt.Errorf("%q at index %d is %x, want %x", key, answer.At, got, want)
+		}
+	}
+	return nil
+}
+
+func (l *ledger) expect(s *running) {
+	l.Helper()
+	s.await(l.last())
+	if err := l.differs(s, wire.Fetch{}); err != nil {
+		l.Fatalf("%s: %v", s.self, err)
+	}
+}
+
+func (s *running) idsInPebble() (n int) {
+	for p := range s.owned.All() {
+		it, _ := s.replica.Load().db.NewIter(&pebble.IterOptions{LowerBound: idSpan(p).low, UpperBound: idSpan(p).high})
+		for it.First(); it.Valid(); it.Next() {
+			n++
+		}
+		it.Close()
+	}
+	return n
+}
+
+// Ids are held, settled, forgotten and used again, in the window and on disk.
+func TestIDsAreExactAtEveryPositionAndAfterEveryCrash(t *testing.T) {
+	l := newLedger(t, 4000, time.Millisecond) // forgotten at the log's next full second
+	s, exact := l.start("one/store-0"), 0
+	for round := range 12 {
+		s.await(l.trade(200, 10))
+		for _, back := range []voting.Index{0, 1, 30, 190} {
+			err := l.differs(s, wire.Fetch{At: l.last() - back, Exact: true})
+			if err == nil {
+				exact++
+			} else if !strings.Contains(err.Error(), "can read from index") {
+				t.Fatal(err)
+			}
+		}
+		if round%2 == 0 {
+			s.awaitFlushed(l.last() - 100)
+		}
+		l.eventually("the window is empty", func() bool { floor, _ := s.replica.Load().window.reach(); return floor.Index == l.last() })
+		l.expect(s)
+
+		flushed := s.Status().Flushed
+		s.log.silent.Store(true) // so that it stays where the crash leaves it
+		s = s.restartOn(s.crash())
+		if err := l.differs(s, wire.Fetch{}); err != nil || s.Status().Applied.Index < flushed {
+			t.Fatalf("flushed to %d, and now at %v: %v", flushed, s.Status().Applied, err)
+		}
+		s.log.silent.Store(false)
+	}
+	if exact < 12 {
+		t.Fatalf("only %d exact reads were answered", exact)
+	}
+}
+
+func TestOnlyOpenHoldsAreInPebbleAndForgottenIDsLeaveTheDisk(t *testing.T) {
+	l := newLedger(t, 2000, time.Second)
+	s := l.start("one/store-0")
+	for range 3 {
+		s.awaitFlushed(l.trade(20, 100))
+	}
+	open := 0
+	for _, value := range l.now {
+		if engine.ForgetAt(value) == 0 {
+			open++
+		}
+	}
+	if got, status := s.idsInPebble(), s.Status().IDs; got != open || open == 0 || status.DiskBytes == 0 {
+		t.Fatalf("Pebble has %d ids and %d holds are open; %+v", got, open, status)
+	}
+	for range 2000 {
+		l.add()
+	}
+	l.eventually("the files are gone", func() bool { return s.Status().IDs.DiskBytes == 0 })
+	l.expect(s)
+	l.expect(s.restartOn(s.crash()))
+}
+
+func TestTheFilterOfHoldsIsRenewedAndMissesNone(t *testing.T) {
+	l := newLedger(t, 0, time.Hour)
+	for i := 0; len(l.keys) < 4*minHoldCapacity; i++ {
+		if key := key(engine.NamespaceID, i); cluster.PartitionOf(key) == 0 {
+			l.keys = append(l.keys, key)
+		}
+	}
+	s := l.start("one/store-0")
+	for some := range slices.Chunk(l.keys, minHoldCapacity/2) {
+		var holds, captures []engine.Effect
+		for _, key := range some {
+			holds = append(holds, l.effect(key, "HOLD h a b 1"))
+		}
+		s.awaitFlushed(l.add(holds...))
+		l.expect(s)
+		for _, key := range some[10:] {
+			captures = append(captures, l.effect(key, "HOLD h a b 1", "CAPTURE h"))
+		}
+		l.add(captures...)
+	}
+	s.awaitFlushed(l.last())
+	l.expect(s)
+	if s.stop(); s.replica.Load().holds.Load()[0].added >= len(l.keys) {
+		t.Fatal("the filter still has the holds that were settled")
+	}
+}
+
+func TestIDsAreCopiedBetweenSitesWithOtherNumbersOfStores(t *testing.T) {
+	l := newLedger(t, 60_000, time.Hour) // enough for runs on disk
+	l.cluster.Settings.StoreMemoryBytes = minMemoryBytes
+	l.tuning.copyRound = 20 * time.Millisecond
+	l.trade(60, 500)
+	sources := l.startSite("two")
+	for _, site := range []string{"three", "one"} {
+		l.trim(site)
+		var copies []*running
+		for _, p := range l.cluster.Stores(site) {
+			copies = append(copies, l.start(p))
+			l.trade(5, 200)
+		}
+		for i, s := range copies {
+			copies[i] = s.restartOn(s.crashAfterFlush())
+			l.expect(copies[i])
+		}
+		for _, source := range sources {
+			if source.Status().IDs.Runs == 0 {
+				t.Fatalf("%s has its whole index in memory", source.self)
+			}
+			source.crash()
+		}
+		sources = copies
+	}
+}
+
+// A source that is ahead breaks off, and one that is behind supplies the rest.
+func TestIDsFromABrokenTransferAreNotReadBeforeTheirTime(t *testing.T) {
+	l := newLedger(t, 0, time.Hour)
+	l.tuning.fetchWait = time.Millisecond
+	m := l.meddle(pieceBytes*3/2, func([]byte) verdict { return hangUp })
+	low := l.churn(10)
+	l.trim("one")
+	l.log("one").end.Store(uint64(low))
+	l.log("three").end.Store(uint64(low))
+	for i := 0; len(l.keys) < 3*pieceBytes/1000; i++ {
+		if key := fmt.Appendf(nil, "%c%01000d", engine.NamespaceID, i); cluster.PartitionOf(key) == 0 {
+			l.keys = append(l.keys, key)
+			l.add(l.effect(key, "TRANSFER t a b 1"))
+		}
+	}
+	l.start("two/store-0").await(l.last())
+	for _, p := range l.cluster.Stores("three")[1:] {
+		l.start(p).await(low)
+	}
+	s := l.start("one/store-0")
+	l.eventually("the transfer has broken", func() bool { return m.hits.Load() > 0 })
+	l.start("three/store-0")
+	l.eventually("it has every partition", func() bool { return s.Status().Missing == 0 })
+	if err := l.differs(s, wire.Fetch{}); err != nil && !strings.HasPrefix(err.Error(), "refused") {
+		t.Fatal(err)
+	}
+	s.log.end.Store(uint64(latest))
+	l.expect(s)
+}
+
+func TestDamagedIDsAreFoundAndRepaired(t *testing.T) {
+	flip := func(b []byte) []byte { b[len(b)/3] ^= 1; return b }
+	damage := func(s *running, files vfs.FS, change func([]byte) []byte) {
+		names, _ := files.List(s.shelf.current())
+		name := names[slices.IndexFunc(names, func(name string) bool { return strings.HasSuffix(name, ".records") })]
+		rewrite(t, files, files.PathJoin(s.shelf.current(), name), change)
+	}
+	for name, strike := range map[string]func(s *running) *running{
+		"by the scrub": func(s *running) *running { damage(s, s.shelf.files, flip); return s },
+		"at a start": func(s *running) *running {
+			left := s.crash()
+			damage(s, left, func([]byte) []byte { return nil })
+			return s.restartOn(left)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			l := newLedger(t, 2000, time.Hour)
+			l.tuning.scrubRest = time.Millisecond
+			s := l.start("one/store-0")
+			s.awaitFlushed(l.trade(20, 100))
+			s = strike(s)
+			s.awaitProblem("damaged")
+			l.startSite("two")
+			l.expect(s)
+		})
+	}
+}
