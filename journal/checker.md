@@ -42,7 +42,13 @@ Porcupine and the claims each catch it, and the audit shows what the design says
 The work that a trial adds to each request (`BenchmarkAttempt`) takes 135 ns with eight goroutines, so 7 million a second,
 measured on a busy 32-core machine. An hour's timeline with a full queue of replays holds 34 MiB (`TestAnHourTakesLittleMemory`).
 
+The whole of it was also run at peak, 150k transfers and 600k reads a second on a million accounts for three minutes, against a
+throw-away server that answers from an array. Load and checker together kept the rate on 1.6 cores, sent no request more than 27 ms
+late, and held 191 MiB after one minute and 210 MiB after three. That server refused the rounds, tickets and replays, whose
+rates do not depend on the load's.
+
 ## Wrong at first
+- Against that server, a Porcupine that had searched no history counted as evidence. A check without answers now leaves its promise undecided.
 - A wait was charged to the span in which its request fell due. A request under way when the next site died then spoiled
   the previous, harmless loss: 1.39 s against an aim of 250 ms. Aims now count from half a second earlier, at both ends.
 - `heal SITE` mends all of that site's links, those to sites that are meant to stay cut off too. The sites' own reasons on

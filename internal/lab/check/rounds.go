@@ -226,6 +226,6 @@ func describe(op porcupine.Operation) string {
 }
 
 func (rs *rounds) judge() {
-	rs.trial.docket.checked(Linearizable, "Porcupine searched %d histories of contended keys, accounts and ids: %d operations, %d of them without an outcome",
+	rs.trial.docket.checkedIf(rs.judged.Load() > rs.unsure.Load(), Linearizable, "Porcupine searched %d histories of contended keys, accounts and ids: %d operations, %d of them without an outcome",
 		rs.searches.Load(), rs.judged.Load(), rs.unsure.Load())
 }

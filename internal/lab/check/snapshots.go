@@ -82,5 +82,5 @@ func pairOf(reply any) (first, second int64, ok bool) {
 }
 
 func (s *snapshots) judge() {
-	s.trial.docket.checked(Linearizable, "%d snapshots of %d accounts were added up", s.taken.Load(), len(s.accounts))
+	s.trial.docket.checkedIf(s.taken.Load() > 0, Linearizable, "%d snapshots of %d accounts were added up", s.taken.Load(), len(s.accounts))
 }

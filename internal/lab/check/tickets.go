@@ -78,7 +78,7 @@ func (ts *tickets) take(gateway int, reply any) {
 
 func (ts *tickets) judge() {
 	docket := &ts.trial.docket
-	docket.checked(OneLeader, "%d numbers were drawn from one counter, through all gateways", ts.answered)
+	docket.checkedIf(ts.answered > 0, OneLeader, "%d numbers were drawn from one counter, through all gateways", ts.answered)
 	replies, err := ts.trial.persist(0, command{"GET", ts.key()})
 	if err != nil {
 		docket.doubt(Durable, "the counter could not be read at the end: %v", err)

@@ -85,6 +85,15 @@ func (d *docket) checked(p Promise, format string, args ...any) {
 	d.verdicts[p].Evidence = append(d.verdicts[p].Evidence, fmt.Sprintf(format, args...))
 }
 
+// checkedIf is for a check that proves nothing unless it got some answers.
+func (d *docket) checkedIf(answered bool, p Promise, format string, args ...any) {
+	if !answered {
+		d.doubt(p, format, args...)
+	} else {
+		d.checked(p, format, args...)
+	}
+}
+
 func (d *docket) doubt(p Promise, format string, args ...any) {
 	d.mu.Lock()
 	defer d.mu.Unlock()

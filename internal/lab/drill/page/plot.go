@@ -2,6 +2,7 @@ package page
 
 import (
 	"html/template"
+	"math"
 	"slices"
 	"time"
 
@@ -94,8 +95,9 @@ func (c *canvas) votingSet(states []drill.State) {
 				colour = leads
 			}
 			if slices.Contains(state.Voters, site) {
-				c.printf(`<rect x="%.1f" y="%.0f" width="%.1f" height="%d" fill="%s" shape-rendering="crispEdges"><title>term %d</title></rect>`,
-					c.x(state.At), top+1, c.x(until)-c.x(state.At), row-3, colour, state.Term)
+				from, to := math.Round(c.x(state.At)), math.Round(c.x(until))
+				c.printf(`<rect x="%.0f" y="%.0f" width="%.0f" height="%d" fill="%s" shape-rendering="crispEdges"><title>term %d</title></rect>`,
+					from, top+1, to-from, row-3, colour, state.Term)
 			}
 		}
 		top += row
