@@ -120,10 +120,10 @@ func (n *Node) tickLeader() {
 func (n *Node) govern() {
 	l := n.lead
 	l.verdict, l.judged = n.judgeAll(), n.members.Index
-	if l.proposal != nil && n.needsPanel() && !l.proposal.quorum(l.verdict.fit) {
+	if l.proposal != nil && n.needsPanel() && !l.proposal.quorum(n.able()) {
 		// The panel could commit a change that this leader cannot finish, and
 		// its marker would then keep out the sites that can go on without it.
-		missing := n.cfg.names(l.proposal.electors() &^ l.verdict.fit)
+		missing := n.cfg.names(l.proposal.electors() &^ n.able())
 		n.resign("it cannot finish a change without " + missing)
 		n.election.failure = "a change of the voting set cannot finish; service resumes when enough of " + missing + " return"
 		n.standBack(n.cfg.Timing.LagBound) // long enough for the others, whom it may not hear, to win
@@ -200,7 +200,7 @@ func (n *Node) mark() {
 	marker := n.released.Index
 	ahead := cmp.Or(l.proposal, &n.members)
 	// Without a quorum it would lead nowhere, and only keep other sites from winning.
-	urgent := n.needsPanel() && ahead.quorum(l.verdict.fit&n.hears())
+	urgent := n.needsPanel() && ahead.quorum(n.able()&n.hears())
 	if urgent {
 		survivors := n.last.Index
 		for h := range (l.verdict.fit & ahead.votingSites()).All() {
@@ -223,6 +223,15 @@ func (n *Node) mark() {
 			n.step(pb.MsgAppResp, half.PanelID, n.term, &pb.Message{Index: new(uint64(recorded))})
 		}
 	}
+}
+
+// able is the hosts that can help to commit: the fit, and sites that take the
+// log as it comes although they are unfit, as while they rebuild their copy.
+func (n *Node) able() HostSet {
+	l := n.lead
+	return l.verdict.fit | (n.cfg.Sites &^ l.verdict.fit).where(func(h Host) bool {
+		return n.inTouch(h) && l.reached(h) >= l.first && n.lag(h) <= n.cfg.Timing.Lately
+	})
 }
 
 // needsPanel reports whether either half is down to its last site, or tied.

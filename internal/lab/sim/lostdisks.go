@@ -44,7 +44,8 @@ func (s *schedule) rollBack(h *host) {
 // restore gives a host an old disk, unless that is beyond the limits. Nobody
 // can notice if a site forgets what it did as a quorum by itself.
 func (s *schedule) restore(h *host, old backup) {
-	if !s.mayLoseDisk(h) || s.judge.lastUnwatched[h.id] >= old.taken {
+	unwatched := seatingOf(old.state.Members).quorumIn(h.set()) || s.judge.lastUnwatched[h.id] >= old.taken
+	if unwatched || !s.mayLoseDisk(h) {
 		return
 	}
 	s.noteLoss(h)
