@@ -4,6 +4,7 @@ import (
 	"io"
 	"math"
 	"testing"
+	"time"
 
 	"holdout/internal/engine"
 	"holdout/internal/wire"
@@ -41,7 +42,7 @@ func isTimeout(err error) bool {
 }
 
 // FuzzPeer puts a false answer ahead of each true one. Clients may be told
-// nonsense then, but every command gets exactly one reply.
+// nonsense then, but every command gets exactly one reply by its deadline.
 func FuzzPeer(f *testing.F) {
 	for _, m := range []wire.Message{
 		&wire.Replies{Replies: []engine.Reply{engine.Nil(), engine.Array(engine.Integer(1)), engine.Nil(), engine.Nil(), engine.Nil(), engine.Nil()}},
@@ -74,12 +75,22 @@ func FuzzPeer(f *testing.F) {
 		for _, commands := range [][]string{{"SET k v", "INCRBY n 1"}, {"GET k"}, {"BALANCE a"}, {"SCAN 0"}, {"WATCH k"}, {"MULTI", "GET k", "SET k w", "EXEC"}} {
 			w.do(func() { lies = 2 })
 			c.send(commands...)
+			// After a lie about the position, the truth looks like going back, and is refused.
+			deadline := time.AfterFunc(time.Second, w.passDeadline)
 			for range commands {
 				c.read()
 			}
+			deadline.Stop()
 		}
 		c.send("PING").expect("PONG")
 	})
+}
+
+func TestAScanDoesNotKeepThePositionOfAnAnswerThatItRefused(t *testing.T) {
+	var a attempt
+	if a.add(&wire.Fetched{At: 1000, Values: [][]byte{nil}}) || a.add(&wire.Fetched{At: 5}) && a.at != 5 {
+		t.Errorf("the page of position 5 is taken to be of %d", a.at)
+	}
 }
 
 // disguise gives a message the numbers of a true answer, if they are of one kind.

@@ -121,7 +121,7 @@ func (a *attempt) add(m *wire.Fetched) bool {
 		a.records, a.at = make(engine.Records, len(a.keys)), m.At
 	}
 	if a.keys == nil {
-		return engine.AllSound(m.Keys, m.Values) // a scan
+		return m.At == a.at && engine.AllSound(m.Keys, m.Values) // a scan
 	}
 	if m.At != a.at || len(m.Slots) != len(m.Values) {
 		return false

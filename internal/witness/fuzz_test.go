@@ -17,7 +17,8 @@ func FuzzStateFile(f *testing.F) {
 	slot := encodeSlot(1, voting.WitnessGenesis(6))
 	f.Add(bytes.TrimRight(slot[crc32.Size:], "\x00"), slot)
 	f.Add(bytes.TrimRight(encodeSlot(1<<64-1, voting.WitnessGenesis(6))[crc32.Size:], "\x00"), []byte{1})
-	f.Add(bytes.TrimRight(encodeSlot(7, voting.WitnessGenesis(6))[crc32.Size:], "\x00"), []byte{})
+	f.Add(bytes.TrimRight(encodeSlot(8, voting.WitnessGenesis(6))[crc32.Size:], "\x00"), encodeSlot(1<<64-1, voting.WitnessGenesis(6)))
+	f.Add([]byte{}, encodeSlot(1<<64-1, voting.WitnessGenesis(6)))
 	f.Fuzz(func(t *testing.T, first, second []byte) {
 		content := make([]byte, slotBytes)
 		copy(content[crc32.Size:], first)

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"hash/crc32"
 	"io"
-	"math"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -32,7 +31,7 @@ var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 // is a host on an old disk, which the voting rules withstand.
 type slots struct {
 	file       vfs.File
-	generation uint64 // of the newer slot, or 0 if neither is readable
+	generation uint64 // of the newer slot. It may wrap, so compare by difference.
 }
 
 // openSlots returns the newest readable state, if there is one.
@@ -42,28 +41,29 @@ func openSlots(fs vfs.FS, dir string) (s *slots, state voting.WitnessState, foun
 		return nil, state, false, err
 	}
 	s = &slots{file: file}
-	if state, err = s.load(); err == nil {
+	if state, found, err = s.load(); err == nil {
 		err = syncDir(fs, dir)
 	}
 	if err != nil {
 		return nil, state, false, errors.Join(err, file.Close())
 	}
-	return s, state, s.generation > 0, nil
+	return s, state, found, nil
 }
 
 // load also writes back what it read. That gives a new file its blocks, and
 // makes sure of a save that a killed process left with the kernel alone.
-func (s *slots) load() (newest voting.WitnessState, err error) {
+func (s *slots) load() (newest voting.WitnessState, found bool, err error) {
 	content := make([]byte, slotCount*slotBytes)
 	if _, err := s.file.ReadAt(content, 0); err != nil && !errors.Is(err, io.EOF) {
-		return newest, err
+		return newest, false, err
 	}
 	for n := range slotCount {
-		if generation, state, ok := decodeSlot(content[n*slotBytes:][:slotBytes]); ok && generation > s.generation {
-			s.generation, newest = generation, state
+		generation, state, ok := decodeSlot(content[n*slotBytes:][:slotBytes])
+		if ok && int(generation%slotCount) == n && (!found || int64(generation-s.generation) > 0) {
+			s.generation, newest, found = generation, state, true
 		}
 	}
-	return newest, s.write(content, 0)
+	return newest, found, s.write(content, 0)
 }
 
 func (s *slots) save(state voting.WitnessState) error {
@@ -99,7 +99,7 @@ func decodeSlot(slot []byte) (generation uint64, state voting.WitnessState, ok b
 	r := codec.NewReader(slot[crc32.Size:])
 	generation = r.Uint()
 	state, err := voting.DecodeWitnessState(r.Bytes())
-	return generation, state, err == nil && r.Err() == nil && generation <= math.MaxInt64 // or the next might wrap
+	return generation, state, err == nil && r.Err() == nil
 }
 
 func syncDir(fs vfs.FS, path string) error {
