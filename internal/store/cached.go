@@ -1,6 +1,8 @@
 package store
 
 import (
+	"iter"
+
 	"holdout/internal/cluster"
 	"holdout/internal/engine"
 	"holdout/internal/store/cache"
@@ -13,14 +15,35 @@ func cacheable(key []byte) bool {
 	return isClientKey(key) || len(key) > 0 && key[0] == engine.NamespaceAccount
 }
 
+// hashAhead gives the numbers from 0 to n, each with the hash of that key. It
+// works a little ahead, to have the cache's memory at hand when it is needed.
+func (r *replica) hashAhead(n int, key func(int) []byte) iter.Seq2[int, uint64] {
+	return func(yield func(int, uint64) bool) {
+		var hashes, wanted [cache.PrefetchBatch]uint64
+		for first := 0; first < n; first += len(hashes) {
+			batch, prefetch := hashes[:min(len(hashes), n-first)], wanted[:0]
+			for i := range batch {
+				key := key(first + i)
+				if batch[i] = cluster.KeyHash(key); cacheable(key) {
+					prefetch = append(prefetch, batch[i])
+				}
+			}
+			r.cache.Prefetch(prefetch)
+			for i, hash := range batch {
+				if !yield(first+i, hash) {
+					return
+				}
+			}
+		}
+	}
+}
+
 // updateCache must come before the entry can be read. Every site does it, read
 // or not, so that any copy can take over the reads at once.
 func (r *replica) updateCache(e *wire.Applied, held cluster.PartitionSet) {
-	for i := range e.Effects {
-		if effect := &e.Effects[i]; cacheable(effect.Key) {
-			if hash := cluster.KeyHash(effect.Key); held.Has(partitionOfHash(hash)) {
-				r.cache.Put(effect.Key, hash, effect.Value, e.Position.Index)
-			}
+	for i, hash := range r.hashAhead(len(e.Effects), func(i int) []byte { return e.Effects[i].Key }) {
+		if effect := &e.Effects[i]; cacheable(effect.Key) && held.Has(partitionOfHash(hash)) {
+			r.cache.Put(effect.Key, hash, effect.Value, e.Position.Index)
 		}
 	}
 }

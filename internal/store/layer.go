@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"encoding/binary"
 	"math"
+	"math/bits"
 	"slices"
 	"time"
 
@@ -13,14 +14,14 @@ import (
 )
 
 // layer holds every version that a run of consecutive entries wrote. It only
-// grows, so a copy of the struct is a snapshot of everything but the map. Its
+// grows, so a copy of the struct is a snapshot of everything but the chains. Its
 // bulk has no pointers, which keeps it out of the garbage collector's way.
 type layer struct {
 	born        time.Duration
 	marks       []mark // one for each entry
 	data        []byte // paths and values
 	versions    []version
-	newest      map[uint64]int32 // by key hash
+	chains      []link // a hash table of the versions: the newest in each slot
 	earliestDue engine.Time
 }
 
@@ -29,16 +30,20 @@ type version struct {
 	offset     int // in data: the path, then the value
 	due        engine.Time
 	entry      int32 // in marks
-	older      int32 // the version before it with the same hash, or none
+	older      link  // the version before it in its chain
+	hash       uint32
 	pathBytes  uint32
 	valueBytes int32 // none for a deletion
 }
+
+// link is one more than the number of a version, or zero at the end of a chain.
+type link int32
 
 const (
 	none  = -1
 	never = engine.Time(math.MaxInt64)
 
-	versionOverheadBytes = 32 + 24 // the struct, and its share of the map
+	versionOverheadBytes = 40 + 16 // the struct, and its share of the chains
 	markBytes            = 32
 )
 
@@ -48,9 +53,19 @@ func newLayer(now time.Duration, before *layer) *layer {
 		born:        now,
 		data:        make([]byte, 0, len(before.data)*9/8),
 		versions:    make([]version, 0, len(before.versions)*9/8),
-		newest:      make(map[uint64]int32, len(before.newest)),
+		chains:      makeChains(len(before.versions)),
 		earliestDue: never,
 	}
+}
+
+// makeChains makes a table that so many versions leave at least half empty.
+func makeChains(versions int) []link { return make([]link, 2<<bits.Len(uint(versions))) }
+
+func (l *layer) chain(hash uint32) *link { return &l.chains[int(hash)&(len(l.chains)-1)] }
+
+func (l *layer) link(i int) {
+	chain := l.chain(l.versions[i].hash)
+	l.versions[i].older, *chain = *chain, link(i+1)
 }
 
 func (l *layer) bytes() int64 {
@@ -67,7 +82,7 @@ func (l *layer) last() mark { return l.marks[len(l.marks)-1] }
 
 // add records an effect of the entry whose mark was appended last.
 func (l *layer) add(e engine.Effect, hash uint64) {
-	v := version{offset: len(l.data), entry: int32(len(l.marks) - 1), older: none, valueBytes: none}
+	v := version{offset: len(l.data), entry: int32(len(l.marks) - 1), hash: uint32(hash), valueBytes: none}
 	l.data = appendPath(l.data, e.Key, hash)
 	v.pathBytes = uint32(len(l.data) - v.offset)
 	if e.Value != nil {
@@ -77,11 +92,14 @@ func (l *layer) add(e engine.Effect, hash uint64) {
 	if v.due != 0 {
 		l.earliestDue = min(l.earliestDue, v.due)
 	}
-	if older, ok := l.newest[hash]; ok {
-		v.older = older
+	if 2*len(l.versions) >= len(l.chains) {
+		l.chains = makeChains(len(l.versions))
+		for i := range l.versions {
+			l.link(i)
+		}
 	}
-	l.newest[hash] = int32(len(l.versions))
 	l.versions = append(l.versions, v)
+	l.link(len(l.versions) - 1)
 }
 
 func (l *layer) path(v *version) []byte { return l.data[v.offset:][:v.pathBytes:v.pathBytes] }
@@ -97,9 +115,8 @@ func (l *layer) indexOf(v *version) voting.Index { return l.first() + voting.Ind
 
 // find gives the last version of a path that was written up to an index.
 func (l *layer) find(path []byte, hash uint64, at voting.Index) (record, bool) {
-	i, ok := l.newest[hash]
-	for ; ok && i != none; i = l.versions[i].older {
-		if v := &l.versions[i]; l.indexOf(v) <= at && bytes.Equal(l.path(v), path) {
+	for i := *l.chain(uint32(hash)); i != 0; i = l.versions[i-1].older {
+		if v := &l.versions[i-1]; v.hash == uint32(hash) && l.indexOf(v) <= at && bytes.Equal(l.path(v), path) {
 			return l.record(v), true
 		}
 	}
@@ -108,32 +125,47 @@ func (l *layer) find(path []byte, hash uint64, at voting.Index) (record, bool) {
 
 // outcome lists the last version of each path, in path order.
 func (l *layer) outcome() []*version {
-	// Sorting on the heads of the paths keeps nearly all comparisons in cache.
-	type sortable struct {
-		head    uint64
-		version int32
-	}
 	order := make([]sortable, len(l.versions))
-	for i := range l.versions {
-		var head [8]byte
-		copy(head[:], l.path(&l.versions[i])[1:])
-		order[i] = sortable{binary.BigEndian.Uint64(head[:]), int32(i)}
+	for i := range order {
+		order[i].version = int32(i)
 	}
-	compare := func(a, b sortable) int {
-		if a.head != b.head {
-			return cmp.Compare(a.head, b.head)
-		}
-		return bytes.Compare(l.path(&l.versions[a.version]), l.path(&l.versions[b.version]))
-	}
-	slices.SortFunc(order, compare)
+	return l.appendOutcome(make([]*version, 0, len(order)), order, 1) // all paths begin with recordTag
+}
 
-	last := make([]*version, 0, len(l.newest))
-	for i := 0; i < len(order); {
-		newest, run := order[i].version, order[i]
-		for i++; i < len(order) && compare(run, order[i]) == 0; i++ {
-			newest = max(newest, order[i].version)
+// sortable is a version with eight bytes of its path. Sorting on those keeps the
+// comparisons in cache, even where names share a long beginning.
+type sortable struct {
+	digits  uint64
+	length  int32 // how many of them the path has
+	version int32
+}
+
+// appendOutcome orders versions whose paths agree in their first depth bytes.
+func (l *layer) appendOutcome(last []*version, order []sortable, depth int) []*version {
+	for i := range order {
+		var digits [8]byte
+		order[i].length = int32(copy(digits[:], l.path(&l.versions[order[i].version])[depth:]))
+		order[i].digits = binary.BigEndian.Uint64(digits[:])
+	}
+	slices.SortFunc(order, compareDigits)
+	for len(order) > 0 {
+		newest, n := order[0].version, 1
+		for ; n < len(order) && compareDigits(order[0], order[n]) == 0; n++ {
+			newest = max(newest, order[n].version)
 		}
-		last = append(last, &l.versions[newest])
+		if n == 1 || order[0].length < 8 {
+			last = append(last, &l.versions[newest])
+		} else {
+			last = l.appendOutcome(last, order[:n], depth+8)
+		}
+		order = order[n:]
 	}
 	return last
+}
+
+func compareDigits(a, b sortable) int {
+	if a.digits != b.digits {
+		return cmp.Compare(a.digits, b.digits)
+	}
+	return int(a.length - b.length)
 }

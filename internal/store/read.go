@@ -62,8 +62,8 @@ func (v *view) lookUp(keys [][]byte) ([][]byte, error) {
 	var paths []byte
 	var settled idSearch
 	space := make([]byte, 0, 8*len(keys))
-	for i, key := range keys {
-		hash := cluster.KeyHash(key)
+	for i, hash := range v.replica.hashAhead(len(keys), func(i int) []byte { return keys[i] }) {
+		key := keys[i]
 		if p := partitionOfHash(hash); !v.replica.owned.Has(p) {
 			return nil, errNotOwned(p)
 		}

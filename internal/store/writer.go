@@ -87,7 +87,7 @@ func (r *replica) writeOldest(now time.Duration, everything bool) (wrote bool, e
 	if l == nil {
 		return false, nil
 	}
-	b := r.newBatch(len(l.data) + 48*len(l.newest))
+	b := r.newBatch(len(l.data) + 16*len(l.versions))
 	for _, v := range l.outcome() {
 		if path := l.path(v); isID(keyOfPath(path)) {
 			r.putID(b, path, l.record(v))

@@ -10,6 +10,7 @@ package cache
 import (
 	"fmt"
 	"math/bits"
+	"runtime"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -43,8 +44,8 @@ type Cache struct {
 
 type shard struct {
 	mu    sync.Mutex
-	rows  uint32 // a power of two
-	bytes int32  // the load of its buckets
+	rows  atomic.Uint32 // a power of two; it changes under mu
+	bytes int32         // the load of its buckets
 }
 
 // New makes a cache that will never take more than maxBytes.
@@ -65,7 +66,7 @@ func New(maxBytes int64) (*Cache, error) {
 		shards:  make([]shard, shards),
 	}
 	for i := range c.shards {
-		c.shards[i].rows = 1
+		c.shards[i].rows.Store(1)
 	}
 	c.rows.Store(int64(shards))
 	return c, nil
@@ -102,7 +103,23 @@ func (c *Cache) lock(hash uint64) (*shard, *bucket) {
 	i := c.shardOf(hash)
 	s := &c.shards[i]
 	s.mu.Lock()
-	return s, c.bucket(i, rowOf(hash, s.rows))
+	return s, c.bucket(i, rowOf(hash, s.rows.Load()))
+}
+
+// PrefetchBatch is how many buckets the processor's nearest cache holds with ease.
+const PrefetchBatch = 32
+
+// Prefetch brings some buckets into the processor's cache, all at once. Taking
+// a lock waits for memory, so Get and Put would fetch them one after another.
+// It reads without the locks, and makes no use of what it reads.
+func (c *Cache) Prefetch(hashes []uint64) {
+	var sum uint8
+	for _, hash := range hashes {
+		i := c.shardOf(hash)
+		b := c.bucket(i, rowOf(hash, c.shards[i].rows.Load()))
+		sum += b.count + b.data[0] + b.data[64] + b.data[128]
+	}
+	runtime.KeepAlive(sum)
 }
 
 // Answer is what the cache knows of a key at some index.
@@ -179,16 +196,17 @@ func (c *Cache) offer(key []byte, hash uint64, value []byte, at voting.Index, ev
 // account notes a change in a shard's load, and doubles the shard if it is time.
 func (c *Cache) account(s *shard, hash uint64, change int) {
 	s.bytes += int32(change)
-	if s.rows == maxRows || s.bytes <= int32(s.rows)*growAtBytes {
+	rows := s.rows.Load()
+	if rows == maxRows || s.bytes <= int32(rows)*growAtBytes {
 		return
 	}
 	shard := c.shardOf(hash)
 	s.bytes = 0
-	for row := range s.rows {
-		low, high := c.bucket(shard, row), c.bucket(shard, row+s.rows)
-		low.split(high, func(hash uint64) bool { return rowOf(hash, 2*s.rows) != row })
+	for row := range rows {
+		low, high := c.bucket(shard, row), c.bucket(shard, row+rows)
+		low.split(high, func(hash uint64) bool { return rowOf(hash, 2*rows) != row })
 		s.bytes += int32(low.load() + high.load())
 	}
-	c.rows.Add(int64(s.rows))
-	s.rows *= 2
+	s.rows.Store(2 * rows)
+	c.rows.Add(int64(rows))
 }
