@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io/fs"
 	"log/slog"
+	"math/rand/v2"
 	"runtime"
 	"syscall"
 
@@ -34,10 +35,10 @@ func pebbleOptions(files vfs.FS, b budget, logger pebbleLogger, check func(error
 		FormatMajorVersion:          pebble.FormatValueSeparation,
 		DisableWAL:                  true, // the site's log is the write-ahead log
 		CacheSize:                   b.cache,
-		MemTableSize:                uint64(b.memtable),
+		MemTableSize:                uint64(b.memtable - rand.Int64N(b.memtable/4)), // so that stores do not flush in step
 		MemTableStopWritesThreshold: 3,
-		L0CompactionThreshold:       4,
-		L0StopWritesThreshold:       32,
+		L0CompactionThreshold:       2 * compactAtRuns, // Pebble starts at half of it
+		L0StopWritesThreshold:       stallAtRuns,
 		LBaseMaxBytes:               4 * b.memtable,
 		CompactionConcurrencyRange:  func() (int, int) { return 1, min(4, max(1, runtime.GOMAXPROCS(0)/2)) },
 		MaxOpenFiles:                4096,
@@ -49,6 +50,7 @@ func pebbleOptions(files vfs.FS, b budget, logger pebbleLogger, check func(error
 		},
 	}
 	o.TargetFileSizes[0] = 8 << 20
+	o.Experimental.L0CompactionConcurrency = hurryAtRuns
 	o.Experimental.ReadSamplingMultiplier = -1 // keys are random: no range is worth compacting for its reads
 	for i := range o.Levels {
 		o.Levels[i].FilterPolicy = bloom.FilterPolicy(10) // every transfer asks for an id that is absent

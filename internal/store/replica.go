@@ -42,9 +42,11 @@ type replica struct {
 	cache        *cache.Cache
 	settled      settledIDs
 	holds        atomic.Pointer[holdFilters]
+	pacer        pacer
 
 	held       atomic.Pointer[holdings] // as they are on disk
 	flushed    atomic.Uint64            // the index that a crash would leave
+	tableBytes atomic.Uint64            // as of the last flush
 	flushEnded atomic.Bool              // so flushed may be out of date
 	hurry      atomic.Bool              // the log is waiting for a flush, to trim
 	fault      atomic.Pointer[error]    // why it must not be read any more
@@ -63,12 +65,13 @@ func openReplica(env environment, start mark, held cluster.PartitionSet) (*repli
 	r := &replica{
 		environment: env,
 		window:      window{maxBytes: env.budget.window, keep: env.tuning.keepVersions},
+		pacer:       pacer{FS: env.shelf.files, clock: env.clock},
 		crowded:     make(chan struct{}, 1),
 		room:        make(chan struct{}, 1),
 		written:     make(chan struct{}),
 	}
 	var err error
-	options := pebbleOptions(env.shelf.files, env.budget, pebbleLogger{env.log, env.stop}, r.check, func() { r.flushEnded.Store(true) })
+	options := pebbleOptions(&r.pacer, env.budget, pebbleLogger{env.log, env.stop}, r.check, func() { r.flushEnded.Store(true) })
 	r.tableOptions = tableOptions(options)
 	if r.db, err = pebble.Open(env.shelf.current(), options); err != nil {
 		return nil, classify(err)
@@ -148,8 +151,8 @@ func classify(err error) error {
 
 // check acts on an error from Pebble, if there is one, and returns it explained.
 func (r *replica) check(err error) error {
-	if err == nil {
-		return nil
+	if err == nil || errors.Is(err, errClosing) {
+		return err
 	}
 	if err = classify(err); errors.Is(err, errDamaged) {
 		r.condemn(err)
@@ -220,6 +223,7 @@ func (r *replica) close(save bool) error {
 			return fmt.Errorf("saving the last entries: %w", err)
 		}
 	}
+	r.pacer.closing.Store(true)
 	if err := r.db.Close(); err != nil && isDiskFailure(err) {
 		return diskFailed(err)
 	}

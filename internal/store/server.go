@@ -47,7 +47,7 @@ type Config struct {
 // tuning holds the times that tests shorten or lengthen.
 type tuning struct {
 	keepVersions time.Duration // how far back an exact Fetch reaches, memory allowing
-	flushEvery   time.Duration // bounds what a restart replays, and what the log must keep
+	flushEvery   time.Duration // of a small database; bounds what a restart replays, and what the log must keep
 	fetchWait    time.Duration // how long a Fetch waits for its index
 	stallAfter   time.Duration // how long one Fetch may take before others should be asked
 	copyRound    time.Duration // how long a copy goes on before the store turns to its log again

@@ -56,17 +56,26 @@ func (r *replica) flushIfDue(now, last time.Duration) (time.Duration, error) {
 			r.flushed.Store(uint64(durable.Index))
 			err = r.noteFlush()
 		}
+		m := r.db.Metrics()
+		r.pacer.behind.Store(m.Levels[0].Sublevels >= hurryAtRuns)
+		r.tableBytes.Store(uint64(m.Total().TablesSize))
 		return now, err
 	}
-	every := r.tuning.flushEvery
-	if r.hurry.Load() {
-		every /= 10
-	}
-	if floor, _ := r.window.reach(); now-last < every || floor.Index == r.flushedIndex() {
+	if floor, _ := r.window.reach(); now-last < r.flushInterval() || floor.Index == r.flushedIndex() {
 		return last, nil
 	}
 	_, err := r.db.AsyncFlush()
 	return now, err
+}
+
+// flushInterval is longer for a large database. Every flush brings the next
+// compaction nearer, and that costs by the size of the database, not of the flush.
+func (r *replica) flushInterval() time.Duration {
+	const bytesPerStep, maxSteps = 32 << 20, 6
+	if r.hurry.Load() {
+		return r.tuning.flushEvery / 10
+	}
+	return r.tuning.flushEvery * time.Duration(min(1+r.tableBytes.Load()/bytesPerStep, maxSteps))
 }
 
 // save writes and flushes the whole window, once the writer has ended.

@@ -1,0 +1,64 @@
+package store
+
+import (
+	"sync/atomic"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"holdout/internal/clock"
+)
+
+const (
+	// compactAtRuns is how many flushes pile up before they are merged downwards.
+	// Keys are random, so each merge rewrites the whole level below, however little
+	// it brings. A run costs a filter's probe, but only to reads that miss the cache.
+	compactAtRuns = 12
+	// hurryAtRuns is where compactions stop resting, and may run side by side.
+	hurryAtRuns = compactAtRuns * 3 / 2
+	stallAtRuns = compactAtRuns * 4
+
+	// A compaction rests for restPerWork times as long as it has worked.
+	restPerWork = 2
+	workSlice   = 5 * time.Millisecond
+	maxRest     = 50 * time.Millisecond
+
+	compactionWrites vfs.DiskWriteCategory = "pebble-compaction"
+)
+
+// pacer is the file system that Pebble sees. It spreads out a compaction, which
+// is rare and large, and comes due in all stores at once, since they take the
+// same writes. At full speed it would take cores and disk from the log.
+type pacer struct {
+	vfs.FS
+	clock   clock.Clock
+	behind  atomic.Bool // runs are piling up
+	closing atomic.Bool // Pebble would wait for a compaction to finish, so it must fail
+}
+
+func (p *pacer) Unwrap() vfs.FS { return p.FS }
+
+func (p *pacer) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	file, err := p.FS.Create(name, category)
+	if err != nil || category != compactionWrites {
+		return file, err
+	}
+	return &pacedFile{File: file, pacer: p, rested: p.clock.Monotonic()}, nil
+}
+
+type pacedFile struct {
+	vfs.File
+	pacer  *pacer
+	rested time.Duration
+}
+
+func (f *pacedFile) Write(b []byte) (int, error) {
+	if f.pacer.closing.Load() {
+		return 0, errClosing
+	}
+	if worked := f.pacer.clock.Monotonic() - f.rested; worked >= workSlice && !f.pacer.behind.Load() {
+		time.Sleep(min(restPerWork*worked, maxRest))
+		f.rested = f.pacer.clock.Monotonic()
+	}
+	return f.File.Write(b)
+}
