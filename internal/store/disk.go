@@ -53,8 +53,11 @@ func pebbleOptions(files vfs.FS, b budget, logger pebbleLogger, check func(error
 	o.Experimental.L0CompactionConcurrency = hurryAtRuns
 	o.Experimental.ReadSamplingMultiplier = -1 // keys are random: no range is worth compacting for its reads
 	for i := range o.Levels {
-		o.Levels[i].FilterPolicy = bloom.FilterPolicy(10) // every transfer asks for an id that is absent
+		o.Levels[i].FilterPolicy = bloom.FilterPolicy(10)
 	}
+	// A filter is read whole. The last level's would be most of them, and once they
+	// do not fit the cache, each costs far more than the block that it might save.
+	o.Levels[len(o.Levels)-1].FilterPolicy = pebble.NoFilterPolicy
 	o.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionFastest })
 	return o
 }

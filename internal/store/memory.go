@@ -20,8 +20,8 @@ type budget struct {
 func divide(memoryBytes int64) budget {
 	sixteenth := memoryBytes / 16
 	return budget{
-		records:  6 * sixteenth,
-		cache:    3 * sixteenth,
+		records:  5 * sixteenth,
+		cache:    4 * sixteenth,
 		memtable: min(sixteenth, 128<<20),
 		ids:      3 * sixteenth,
 		heap:     4 * sixteenth,

@@ -61,7 +61,7 @@ func (r *replica) pin(at voting.Index) (*view, error) {
 	}
 	// The floor cannot rise while we hold the lock, so the iterator sees nothing past at.
 	var err error
-	if v.disk, err = r.db.NewIter(&pebble.IterOptions{UseL6Filters: true}); err != nil {
+	if v.disk, err = r.db.NewIter(nil); err != nil {
 		return nil, r.check(err)
 	}
 	v.settled, v.holds = r.settled.Snapshot(), r.holds.Load()
