@@ -3,6 +3,7 @@ package main
 import (
 	"errors"
 	"fmt"
+	"runtime"
 
 	"github.com/spf13/cobra"
 
@@ -22,6 +23,8 @@ data that it finds in its folder, and runs until it is interrupted.`,
 			if cmd.Flags().Changed("stores") && options.Stores == 0 {
 				return errors.New("a site needs at least one store")
 			}
+			// The link simulator runs here. More threads would only wake each other.
+			runtime.GOMAXPROCS(max(1, runtime.GOMAXPROCS(0)/16))
 			return demo.Run(cmd.Context(), options, cmd.OutOrStdout())
 		},
 	}

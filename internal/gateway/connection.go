@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"holdout/internal/resp"
+	"holdout/internal/socket"
 )
 
 const (
@@ -22,6 +23,7 @@ const (
 // relay all the commands of one read from the socket at once.
 type connection struct {
 	socket   net.Conn
+	input    io.Reader // of the socket
 	relay    *relay
 	pipeline *pipeline
 	staged   []request
@@ -42,6 +44,7 @@ func (c *connection) serve(s *session) {
 }
 
 func (c *connection) readCommands(s *session) {
+	c.input = socket.Reader(c.socket)
 	reader := resp.NewReader(c, s.limits())
 	for !s.quit {
 		args, err := reader.Read()
@@ -65,7 +68,7 @@ func (c *connection) readCommands(s *session) {
 // on what it has, since the client may send no more until that is answered.
 func (c *connection) Read(p []byte) (int, error) {
 	c.submit()
-	n, err := c.socket.Read(p)
+	n, err := c.input.Read(p)
 	c.arrived = c.relay.clock.Monotonic()
 	return n, err
 }
@@ -98,11 +101,12 @@ func (c *connection) await(number uint64) {
 
 func (c *connection) writeReplies() {
 	var chunk []byte
+	output := socket.Writer(c.socket)
 	for {
 		if chunk = c.pipeline.nextChunk(chunk); chunk == nil {
 			return
 		}
-		if _, err := c.socket.Write(chunk); err != nil {
+		if _, err := output.Write(chunk); err != nil {
 			c.pipeline.abandon()
 		}
 	}

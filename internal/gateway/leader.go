@@ -11,7 +11,7 @@ import (
 )
 
 const (
-	helloEvery = 50 * time.Millisecond
+	helloEvery = 100 * time.Millisecond
 	// silence is how long a log's last word is believed. A cut sends no reset,
 	// so this is the only way to learn of one.
 	silence = 500 * time.Millisecond

@@ -2,6 +2,14 @@ package gateway
 
 import "time"
 
+// flushGap is how long to gather commands after sending so many. The first after
+// a pause leaves at once. A message costs every process on its way about as much
+// as a hundred commands, so the gap grows with the load, up to a small part of a wait.
+func flushGap(commands int) time.Duration {
+	const least, each, most = 500 * time.Microsecond, 3 * time.Microsecond, 3 * time.Millisecond
+	return min(least+time.Duration(commands)*each, most)
+}
+
 const (
 	minPatience = 250 * time.Millisecond
 	maxPatience = 4 * time.Second

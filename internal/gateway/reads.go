@@ -49,13 +49,11 @@ func newReads(r *relay) *reads { return &reads{relay: r, firstID: rand.Uint64()}
 
 func (s *reads) queued() int { return s.waiting.len() + s.commands }
 
-// flush sends what can be sent, and reports whether there was anything.
-func (s *reads) flush() (busy bool) {
+// flush sends what can be sent.
+func (s *reads) flush() {
 	for s.relay.leader.known() && s.attempts.len() < windowAttempts && s.commands < windowReads && s.dropLapsed() {
 		s.send()
-		busy = true
 	}
-	return busy
 }
 
 // dropLapsed reports whether a live read is left waiting.

@@ -18,9 +18,6 @@ import (
 
 const (
 	tickEvery = 10 * time.Millisecond
-	// flushGap is the least time between two batches. The first command after a
-	// pause leaves at once; under load, those of one gap share a batch.
-	flushGap = 500 * time.Microsecond
 	// deadlineMargin is how early a command is given up, so that the client has the answer in time.
 	deadlineMargin = 10 * tickEvery
 	// lastCall is how much earlier still, if it is not on its way. Sent later, as
@@ -146,19 +143,22 @@ func (r *relay) run(ctx context.Context) {
 			r.tick()
 		case <-r.work:
 		}
-		if r.flush() {
-			time.Sleep(flushGap)
+		if commands := r.flush(); commands > 0 {
+			time.Sleep(flushGap(commands))
 		}
 	}
 }
 
-func (r *relay) flush() (busy bool) {
+// flush sends what can be sent, and counts the commands.
+func (r *relay) flush() int {
 	r.lock()
 	defer r.unlock()
 	r.woken = false
 	r.chooseLeader()
-	wrote, read := r.stream.flush(), r.reads.flush()
-	return wrote || read
+	before := r.stream.commands + r.reads.commands
+	r.stream.flush()
+	r.reads.flush()
+	return r.stream.commands + r.reads.commands - before
 }
 
 func (r *relay) tick() {

@@ -70,18 +70,16 @@ func newStream(r *relay) *stream { return &stream{relay: r, nonce: rand.Uint64()
 
 func (s *stream) queued() int { return s.waiting.len() + len(s.returned) + s.commands }
 
-// flush sends what can be sent, and reports whether there was anything.
-func (s *stream) flush() (busy bool) {
+// flush sends what can be sent.
+func (s *stream) flush() {
 	if !s.open || !s.relay.leader.known() {
-		return false
+		return
 	}
 	for s.again < s.sent.tail && s.repeat(s.sent.at(s.again)) {
 		s.again++
 	}
 	for s.mayStartBatch() && s.relay.now-s.heard < staleAfter && s.dropLapsed() && s.send(nextBatch(&s.waiting)) {
-		busy = true
 	}
-	return busy
 }
 
 // mayStartBatch holds writes back unless they could be acknowledged: one that

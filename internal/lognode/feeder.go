@@ -2,6 +2,7 @@ package lognode
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"holdout/internal/cluster"
@@ -30,6 +31,9 @@ func (s *Server) runFeed(ctx context.Context, store cluster.Process, reported <-
 		if apply != nil {
 			apply.Unwanted = voting.Index(s.unwanted.Load())
 			send(s.net, store, transport.Bulk, apply)
+			if !progress.leading && f.sent == progress.released {
+				time.Sleep(followerGap(apply))
+			}
 			continue
 		}
 		select {
@@ -40,6 +44,15 @@ func (s *Server) runFeed(ctx context.Context, store cluster.Process, reported <-
 		}
 	}
 	return nil
+}
+
+// followerGap is how long a follower lets entries pile up for a store that has
+// them all. Reads wait for its stores only while one of the leader's is down.
+func followerGap(last *wire.Apply) time.Duration {
+	if slices.ContainsFunc(last.Entries, func(e wire.Applied) bool { return len(e.Effects) > 0 }) {
+		return 10 * time.Millisecond
+	}
+	return 40 * time.Millisecond
 }
 
 // onReport records how far a store is. One whose history is not the log's does

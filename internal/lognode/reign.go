@@ -30,6 +30,10 @@ type reign struct {
 	// because a sequencer that is full needs answers to make room.
 	requests, answers chan input
 
+	// gathered is nil unless the next entry is gathering batches. The timer is a
+	// real one, so a clock that stands still cannot hold an entry back.
+	gathered <-chan time.Time
+
 	releasedWrites atomic.Uint64
 }
 
@@ -115,8 +119,8 @@ func (r *reign) begin(ctx context.Context) (*sequencer.Sequencer, error) {
 	}
 }
 
-// serve takes whatever has arrived, and then steps. So an idle leader makes an
-// entry of each batch at once, and a busy one of all that came meanwhile.
+// serve takes whatever has arrived, and then steps. An idle leader makes an
+// entry of each batch at once, and a busy one of all that came in an entryGap.
 func (r *reign) serve(ctx context.Context, seq *sequencer.Sequencer, ticks <-chan time.Time) {
 	for writable := false; ; {
 		r.drain(seq)
@@ -124,13 +128,14 @@ func (r *reign) serve(ctx context.Context, seq *sequencer.Sequencer, ticks <-cha
 		if !r.lasts(ctx, progress) {
 			return
 		}
-		now := r.conditions(progress)
 		select {
 		case <-ticks:
-			seq.Tick(now)
+			seq.Tick(r.conditions(progress))
+		case <-r.gathered:
+			r.gathered = nil
 		default:
 		}
-		again := seq.Step(now)
+		again := seq.Step(r.conditions(progress))
 		r.releasedWrites.Store(seq.ReleasedWrites())
 		if was := writable; was != (r.server.refusal(progress) == "") {
 			writable = !was
@@ -146,6 +151,8 @@ func (r *reign) serve(ctx context.Context, seq *sequencer.Sequencer, ticks <-cha
 			seq.Receive(in.from, in.message, in.size)
 		case <-ticks:
 			seq.Tick(r.conditions(progress))
+		case <-r.gathered:
+			r.gathered = nil
 		case <-changed:
 		}
 	}
@@ -179,13 +186,27 @@ func (r *reign) conditions(p progress) sequencer.Conditions {
 	return sequencer.Conditions{
 		Now: now, Wall: r.pace.Advance(now, agreed), Routes: s.stores.routes.Load(),
 		Released: p.released.Index, Admitted: p.refusal == "", Frozen: *s.logFull.Load() != "",
+		Gathering: r.gathered != nil,
 	}
 }
 
 // Propose implements sequencer.World.
 func (r *reign) Propose(data []byte) (voting.Index, error) {
 	at, err := r.server.voter.propose(r.term, data)
+	if err == nil && len(data) > tickEntryBytes {
+		r.gathered = time.After(entryGap(len(data)))
+	}
 	return at.Index, err
+}
+
+// tickEntryBytes bounds an entry that only tells the time. Nothing waits behind those.
+const tickEntryBytes = 24
+
+// entryGap is how long to gather batches after an entry of this size. However
+// small, an entry costs a sync at every site and some twenty messages.
+func entryGap(bytes int) time.Duration {
+	const least, each, most = time.Millisecond, 25 * time.Nanosecond, 3 * time.Millisecond
+	return min(least+time.Duration(bytes)*each, most)
 }
 
 // Send implements sequencer.World.

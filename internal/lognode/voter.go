@@ -12,8 +12,12 @@ import (
 	"holdout/internal/wire"
 )
 
-// maxUnsentBulk bounds the messages with entries that wait to be encoded.
-const maxUnsentBulk = 1024
+const (
+	// maxUnsentBulk bounds the messages with entries that wait to be encoded.
+	maxUnsentBulk = 1024
+	// flowingTicks is longer than an idle leader's time between entries, and shorter than a heartbeat's.
+	flowingTicks = 3
+)
 
 var (
 	errNoOwnEntry = errors.New("the new leader's first entry is not released yet")
@@ -38,8 +42,9 @@ type voter struct {
 	node     *voting.Node
 	broken   bool // the core met a damaged log in the middle of a step
 	progress progress
-	changed  chan struct{}   // closed when progress changes
-	first    voting.Position // of the first proposal in the last term that had one
+	changed  chan struct{}           // closed when progress changes
+	first    voting.Position         // of the first proposal in the last term that had one
+	flowing  [voting.MaxHost + 1]int // for how many more ticks each host can expect another entry
 }
 
 // progress is what the rest of the process needs to know of the core.
@@ -113,10 +118,26 @@ func (v *voter) dispatch(m voting.Message) {
 		send(v.net, v.cluster.VoterAt(m.To), transport.Control, &wire.Voting{Message: m})
 		return
 	}
+	if v.needless(m) {
+		return
+	}
 	select {
 	case v.bulk <- m:
 	default:
 	}
+}
+
+// needless picks out an Append without entries that closely follows one with
+// some. Raft sends one for every commit, and each is answered, which would double
+// the traffic of replication. The next entry tells the same, and finds out a loss
+// just as well; if none follows, the next heartbeat's Append is let through.
+func (v *voter) needless(m voting.Message) bool {
+	app, ok := m.Body.(*voting.Append)
+	if ok && len(app.Entries) > 0 {
+		v.flowing[m.To] = flowingTicks
+		return false
+	}
+	return ok && v.flowing[m.To] > 0
 }
 
 // sendBulk encodes messages with entries outside the lock.
@@ -142,6 +163,9 @@ func (v *voter) receive(m voting.Message) {
 
 func (v *voter) tick(own voting.Copy) {
 	v.step(func(now voting.Time) {
+		for h := range v.flowing {
+			v.flowing[h] = max(0, v.flowing[h]-1)
+		}
 		v.node.SetCopy(own)
 		v.node.Tick(now)
 	})

@@ -13,7 +13,11 @@ import (
 	"holdout/internal/wire"
 )
 
-const reportEvery = 50 * time.Millisecond
+const (
+	reportEvery = 50 * time.Millisecond
+	// The logs of other sites get one report in so many.
+	remoteReportRounds = 3
+)
 
 // Status describes a store to an operator.
 type Status struct {
@@ -97,10 +101,12 @@ func (s *Server) reportToLogs(ctx context.Context) {
 	ticker := time.NewTicker(reportEvery)
 	defer ticker.Stop()
 	logs := s.cluster.Logs()
-	for {
+	for round := 0; ; round++ {
 		frame := wire.Encode(s.report())
 		for _, log := range logs {
-			s.network.Send(log, transport.Control, frame)
+			if round%remoteReportRounds == 0 || log == s.ownLog() {
+				s.network.Send(log, transport.Control, frame)
+			}
 		}
 		s.wake()
 		select {

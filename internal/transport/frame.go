@@ -8,6 +8,8 @@ import (
 	"math"
 	"net"
 	"time"
+
+	"holdout/internal/socket"
 )
 
 // MaxFrameBytes is the size of the largest frame.
@@ -97,8 +99,13 @@ func readGrowing(r io.Reader, length int) ([]byte, error) {
 // impatientReader fails a read that gets no byte at all within its patience.
 type impatientReader struct {
 	conn          net.Conn
+	from          io.Reader
 	patience      time.Duration // for the next read
 	laterPatience time.Duration
+}
+
+func newImpatientReader(conn net.Conn, patience, laterPatience time.Duration) *impatientReader {
+	return &impatientReader{conn, socket.Reader(conn), patience, laterPatience}
 }
 
 func (r *impatientReader) Read(b []byte) (int, error) {
@@ -106,5 +113,5 @@ func (r *impatientReader) Read(b []byte) (int, error) {
 		return 0, err
 	}
 	r.patience = r.laterPatience
-	return r.conn.Read(b)
+	return r.from.Read(b)
 }

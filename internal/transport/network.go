@@ -76,6 +76,7 @@ type Network struct {
 	serving       chan struct{} // closed once handler is set
 	streamHandler atomic.Pointer[func(cluster.Process, net.Conn)]
 	complaints    complaints
+	pulseDue      atomic.Value // a chan struct{}, closed at the next pulse
 
 	listener net.Listener
 	ctx      context.Context // ends with Close
@@ -118,9 +119,27 @@ func listen(c *cluster.Cluster, self cluster.Process, clk clock.Clock, log *slog
 		return nil, fmt.Errorf("%s cannot listen for its peers: %w", self, err)
 	}
 	n.ctx, n.stop = context.WithCancel(context.Background())
+	n.pulseDue.Store(make(chan struct{}))
+	n.spawn(n.timePulses)
 	n.spawn(n.accept)
 	return n, nil
 }
+
+// timePulses has all connections pulse together, so that an idle process wakes once for them all.
+func (n *Network) timePulses() {
+	ticker := time.NewTicker(n.timing.pulse)
+	defer ticker.Stop()
+	for {
+		select {
+		case <-ticker.C:
+			close(n.pulseDue.Swap(make(chan struct{})).(chan struct{}))
+		case <-n.ctx.Done():
+			return
+		}
+	}
+}
+
+func (n *Network) nextPulse() <-chan struct{} { return n.pulseDue.Load().(chan struct{}) }
 
 // Serve starts delivering frames to h, and returns. Call it once.
 func (n *Network) Serve(h Handler) {

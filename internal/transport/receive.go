@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"holdout/internal/cluster"
+	"holdout/internal/socket"
 )
 
 // maxHandshakes bounds the connections that have not yet said who they are.
@@ -105,8 +106,8 @@ func (n *Network) serve(ctx context.Context, conn net.Conn, h hello) {
 		return
 	}
 	// The first byte takes a round trip. Later ones keep the pulses' pace, however long the link is.
-	socket := &impatientReader{conn, n.timing.patient, n.timing.silence}
-	frames := frameReader{from: bufio.NewReaderSize(socket, bufferBytes), maxBytes: MaxFrameBytes}
+	incoming := newImpatientReader(conn, n.timing.patient, n.timing.silence)
+	frames := frameReader{from: bufio.NewReaderSize(incoming, bufferBytes), maxBytes: MaxFrameBytes}
 	for {
 		frame, err := frames.next()
 		if errors.Is(err, errBadFrame) {
@@ -119,12 +120,11 @@ func (n *Network) serve(ctx context.Context, conn net.Conn, h hello) {
 }
 
 func (n *Network) sendPulses(ctx context.Context, conn net.Conn) {
-	pulses := time.NewTicker(n.timing.pulse)
-	defer pulses.Stop()
+	w := socket.Writer(conn)
 	for {
 		select {
-		case <-pulses.C:
-			if _, err := conn.Write(pulse); err != nil {
+		case <-n.nextPulse():
+			if _, err := w.Write(pulse); err != nil {
 				return
 			}
 		case <-ctx.Done():

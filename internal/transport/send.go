@@ -8,6 +8,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"holdout/internal/socket"
 )
 
 // sender moves one lane's frames to one peer. It starts with the first frame,
@@ -150,13 +152,12 @@ func (s *sender) pump(conn net.Conn) {
 	context.AfterFunc(ctx, func() { conn.Close() })
 	n.spawn(func() {
 		defer hangUp()
-		awaitSilence(&impatientReader{conn, n.timing.silence, n.timing.silence})
+		awaitSilence(newImpatientReader(conn, n.timing.silence, n.timing.silence))
 	})
 
-	pulses := time.NewTicker(n.timing.pulse)
-	defer pulses.Stop()
+	pulseDue, spoke := n.nextPulse(), false
 	// A bufio.Writer keeps its first error, so not every write needs checking.
-	w := bufio.NewWriterSize(conn, bufferBytes)
+	w := bufio.NewWriterSize(socket.Writer(conn), bufferBytes)
 	header := make([]byte, 0, headerBytes)
 	var batch [][]byte
 	for ctx.Err() == nil {
@@ -168,6 +169,7 @@ func (s *sender) pump(conn net.Conn) {
 				}
 			}
 			clear(batch)
+			spoke = true
 			continue
 		}
 		if w.Flush() != nil {
@@ -175,8 +177,11 @@ func (s *sender) pump(conn net.Conn) {
 		}
 		select {
 		case <-s.queue.filled:
-		case <-pulses.C:
-			w.Write(pulse)
+		case <-pulseDue:
+			if !spoke { // frames are signs of life too
+				w.Write(pulse)
+			}
+			pulseDue, spoke = n.nextPulse(), false
 		case <-ctx.Done():
 		}
 	}

@@ -8,6 +8,7 @@ import (
 	"strings"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/sys/unix"
 )
 
 // segmentNumber counts segments from 1, without gaps.
@@ -81,7 +82,17 @@ func (f *files) overwrite(name string, b []byte, offset int64) error {
 	if _, err = file.WriteAt(b, offset); err == nil {
 		err = file.SyncData()
 	}
+	uncache(file)
 	return errors.Join(err, file.Close())
+}
+
+// uncache drops a synced file from the page cache. Linux keeps what was written
+// or read in bulk in folios of up to 2 MiB, and then counts and scans a whole one
+// for each small record. This is only advice, so a failure does not matter.
+func uncache(file vfs.File) {
+	if fd := file.Fd(); fd != vfs.InvalidFd {
+		_ = unix.Fadvise(int(fd), 0, 0, unix.FADV_DONTNEED)
+	}
 }
 
 func (f *files) rename(from, to string) error {

@@ -4,7 +4,10 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"os"
 	"os/exec"
+	"runtime"
+	"strconv"
 	"strings"
 	"syscall"
 	"time"
@@ -44,8 +47,10 @@ func (d *Demo) spawn(processes []cluster.Process) (map[cluster.Process]*child, e
 		if old := d.children[p]; old != nil && old.running() {
 			continue
 		}
-		c, err := startChild(exec.Command(d.options.Binary, "serve", string(p), "--cluster", d.path(clusterFile),
-			"--dir", d.DataDir(p), "--"+ClockFlag, d.path(clocksDir, p.Place())), d.LogFile(p), d.Disk(p))
+		cmd := exec.Command(d.options.Binary, "serve", string(p), "--cluster", d.path(clusterFile),
+			"--dir", d.DataDir(p), "--"+ClockFlag, d.path(clocksDir, p.Place()))
+		cmd.Env = append([]string{"GOMAXPROCS=" + strconv.Itoa(processors(p.Role()))}, os.Environ()...) // the user's own wins
+		c, err := startChild(cmd, d.LogFile(p), d.Disk(p))
 		if err != nil {
 			return nil, errors.Join(fmt.Errorf("starting %s: %w", p, err), d.updateManifest())
 		}
@@ -53,6 +58,19 @@ func (d *Demo) spawn(processes []cluster.Process) (map[cluster.Process]*child, e
 		go d.watch(p, c)
 	}
 	return started, d.updateManifest()
+}
+
+// processors is a process's share of the machine. Left to think that it has all
+// the cores, each of the twenty would wake and spin a thread for every message.
+func processors(role cluster.Role) int {
+	cores := runtime.NumCPU()
+	switch role {
+	case cluster.RoleWitness:
+		return 1
+	case cluster.RoleStore:
+		return max(2, cores/4)
+	}
+	return max(2, cores/8)
 }
 
 func (d *Demo) watch(p cluster.Process, c *child) {

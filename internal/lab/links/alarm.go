@@ -2,10 +2,14 @@ package links
 
 import (
 	"context"
+	"io"
 	"os"
 	"time"
+	"unsafe"
 
 	"golang.org/x/sys/unix"
+
+	"holdout/internal/socket"
 )
 
 // alarm sleeps more precisely than Go's timers, which wait in whole milliseconds
@@ -15,6 +19,8 @@ import (
 type alarm struct {
 	fd   int
 	file *os.File
+	from io.Reader
+	rang [8]byte
 }
 
 // sleep blocks for d, which must be above zero. One goroutine may use it at a time.
@@ -25,12 +31,13 @@ func (a *alarm) sleep(d time.Duration) error {
 			return os.NewSyscallError("timerfd_create", err)
 		}
 		a.fd, a.file = fd, os.NewFile(uintptr(fd), "timerfd")
+		a.from = socket.Reader(a.file)
 	}
-	if err := unix.TimerfdSettime(a.fd, 0, &unix.ItimerSpec{Value: unix.NsecToTimespec(int64(d))}, nil); err != nil {
+	spec := unix.ItimerSpec{Value: unix.NsecToTimespec(int64(d))}
+	if _, _, err := unix.RawSyscall6(unix.SYS_TIMERFD_SETTIME, uintptr(a.fd), 0, uintptr(unsafe.Pointer(&spec)), 0, 0, 0); err != 0 {
 		return os.NewSyscallError("timerfd_settime", err)
 	}
-	var expiries [8]byte
-	_, err := a.file.Read(expiries[:])
+	_, err := a.from.Read(a.rang[:])
 	return err
 }
 

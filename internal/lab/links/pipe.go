@@ -6,6 +6,8 @@ import (
 	"net"
 	"sync"
 	"time"
+
+	"holdout/internal/socket"
 )
 
 const (
@@ -104,6 +106,7 @@ func (p *pipe) deliver(ctx context.Context, dst *net.TCPConn) error {
 	var a alarm
 	defer a.close()
 	var pending []piece
+	out := socket.Writer(dst)
 	for {
 		if len(pending) == 0 {
 			select {
@@ -119,7 +122,7 @@ func (p *pipe) deliver(ctx context.Context, dst *net.TCPConn) error {
 		}
 		var due int
 		pending, due = p.gather(pending, arrived)
-		if err := p.write(dst, pending[:due]); err != nil {
+		if err := p.write(out, pending[:due]); err != nil {
 			return err
 		}
 		if pending[due-1].last {
@@ -143,21 +146,24 @@ func (p *pipe) gather(pending []piece, arrived time.Time) ([]piece, int) {
 	return pending, len(pending)
 }
 
-func (p *pipe) write(dst *net.TCPConn, pieces []piece) error {
-	buffers := make(net.Buffers, 0, len(pieces))
+// write joins the pieces of each block, which lie end to end.
+func (p *pipe) write(dst io.Writer, pieces []piece) error {
+	var joined []byte
 	for _, each := range pieces {
-		if len(each.bytes) > 0 {
-			buffers = append(buffers, each.bytes)
+		if len(joined) == 0 {
+			joined = each.bytes
+		} else {
+			joined = joined[:len(joined)+len(each.bytes)]
 		}
-	}
-	if _, err := buffers.WriteTo(dst); err != nil {
-		return err
-	}
-	for _, each := range pieces {
 		if each.spent != nil {
+			if _, err := dst.Write(joined); err != nil {
+				return err
+			}
+			joined = nil
 			blocks.Put(each.spent)
 			<-p.window
 		}
 	}
-	return nil
+	_, err := dst.Write(joined)
+	return err
 }

@@ -12,6 +12,8 @@ import (
 	"os"
 	"sync"
 	"time"
+
+	"holdout/internal/socket"
 )
 
 const (
@@ -64,7 +66,7 @@ func (n *Network) proxy(ctx context.Context, place string, caller *net.TCPConn) 
 }
 
 func (t *tunnel) readRequest() (address string, err error) {
-	limited := &io.LimitedReader{R: t.caller, N: maxRequestBytes}
+	limited := &io.LimitedReader{R: socket.Reader(t.caller), N: maxRequestBytes}
 	t.fromCaller = bufio.NewReader(limited)
 	t.caller.SetReadDeadline(time.Now().Add(requestTimeout))
 	request, err := http.ReadRequest(t.fromCaller)
@@ -134,7 +136,7 @@ func (t *tunnel) relay(ctx context.Context, callee *net.TCPConn, hangUp func()) 
 	}
 	out, back := newPipe(t.out), newPipe(t.back)
 	carry(out, back, t.fromCaller, callee)
-	answers := &calleeReader{conn: callee}
+	answers := &calleeReader{conn: callee, from: socket.Reader(callee)}
 	carry(back, out, answers, t.caller)
 	<-out.finished
 	answers.orphan()
@@ -146,13 +148,14 @@ func (t *tunnel) relay(ctx context.Context, callee *net.TCPConn, hangUp func()) 
 // calleeReader ends the stream of a callee that stays silent after its caller has gone.
 type calleeReader struct {
 	conn  *net.TCPConn
+	from  io.Reader
 	spoke bool
 }
 
 func (r *calleeReader) orphan() { r.conn.SetReadDeadline(time.Now().Add(orphanTimeout)) }
 
 func (r *calleeReader) Read(b []byte) (int, error) {
-	n, err := r.conn.Read(b)
+	n, err := r.from.Read(b)
 	if r.spoke = r.spoke || n > 0; r.spoke && errors.Is(err, os.ErrDeadlineExceeded) {
 		return n, r.conn.SetReadDeadline(time.Time{})
 	}

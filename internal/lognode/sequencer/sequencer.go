@@ -94,6 +94,8 @@ type Conditions struct {
 	Admitted bool
 	// Frozen stops commands but not time, for a log that must not grow.
 	Frozen bool
+	// Gathering keeps the entry open, unless it is full, for more batches to share it.
+	Gathering bool
 }
 
 // Sequencer belongs to one goroutine, which calls Step after any input.
@@ -183,8 +185,11 @@ func (s *Sequencer) Step(now Conditions) (again bool) {
 	if s.open.data == nil && !now.Frozen && !s.storesLag() {
 		s.execute()
 	}
-	again = s.open.data != nil || s.entryFull()
-	return s.propose() && again
+	full := s.open.data != nil || s.entryFull()
+	if full || !now.Gathering {
+		return s.propose() && full
+	}
+	return false
 }
 
 // Tick does what depends on the passing of time. A Step must follow.
