@@ -10,7 +10,7 @@ package engine
 func Missing(cmds []Command, view View) [][]byte {
 	s := shortfall{view: view}
 	s.commands(cmds)
-	return s.keys()
+	return s.missing.keys
 }
 
 // MissingForBatch is Missing for RunBatch. A batch that is Early gets the keys
@@ -26,37 +26,30 @@ func MissingForBatch(b Batch, view View) [][]byte {
 	case outcome == Replayed:
 		s.need(repliesKey(b.Stream, b.Number))
 	}
-	return s.keys()
+	return s.missing.keys
 }
 
 // shortfall collects the keys that a view lacks.
 type shortfall struct {
 	view    View
-	missing changes // used as an ordered set of keys
-}
-
-func (s *shortfall) keys() [][]byte {
-	if len(s.missing.effects) == 0 {
-		return nil
-	}
-	keys := make([][]byte, len(s.missing.effects))
-	for i, e := range s.missing.effects {
-		keys[i] = e.Key
-	}
-	return keys
+	missing Table // used as an ordered set of keys
+	ahead   int   // commands, this one included, that may add to it
 }
 
 func (s *shortfall) need(key []byte) (record []byte, fetched bool) {
 	if record, fetched = s.view.Lookup(key); fetched {
 		return record, true
 	}
-	s.missing.put(Effect{Key: key})
-	s.missing.commit()
+	if s.missing.Len() == 8 && cap(s.missing.keys) < s.ahead {
+		s.missing.reserve(2 * s.ahead) // it is no straggler or two that are missing
+	}
+	s.missing.Put(key, nil)
 	return nil, false
 }
 
 func (s *shortfall) commands(cmds []Command) {
-	for _, c := range cmds {
+	for i, c := range cmds {
+		s.ahead = len(cmds) - i
 		s.command(c)
 	}
 }

@@ -38,7 +38,7 @@ type reads struct {
 type attempt struct {
 	tickets  []ticket
 	keys     [][]byte
-	records  engine.Records
+	records  *engine.Table
 	at       voting.Index // of the records so far
 	sentAt   time.Duration
 	patience time.Duration
@@ -107,7 +107,7 @@ func (s *reads) fetched(m *wire.Fetched) {
 		s.tooLarge(a)
 	case !a.add(m):
 		s.fail(a, "the stores' answers are malformed, or do not fit together")
-	case len(a.records) == len(a.keys):
+	case a.records.Len() == len(a.keys):
 		s.evaluate(a, m)
 	}
 	s.trim()
@@ -116,7 +116,7 @@ func (s *reads) fetched(m *wire.Fetched) {
 // add takes one store's records, unless they are of another position than the rest.
 func (a *attempt) add(m *wire.Fetched) bool {
 	if a.records == nil {
-		a.records, a.at = make(engine.Records, len(a.keys)), m.At
+		a.records, a.at = engine.NewTable(len(a.keys)), m.At
 	}
 	if a.keys == nil {
 		return m.At == a.at && engine.AllSound(m.Keys, m.Values) // a scan
@@ -128,7 +128,7 @@ func (a *attempt) add(m *wire.Fetched) bool {
 		if int(slot) >= len(a.keys) || !engine.Sound(a.keys[slot], m.Values[i]) {
 			return false
 		}
-		a.records[string(a.keys[slot])] = m.Values[i]
+		a.records.Put(a.keys[slot], m.Values[i])
 	}
 	return true
 }

@@ -13,34 +13,25 @@ const effectOverhead = 128
 // overlay holds the latest value of every key written after floor.
 type overlay struct {
 	floor  voting.Index
-	values map[string]written
+	values versions
 	layers []layer // the entries that have effects, oldest first
 	bytes  int
-}
-
-type written struct {
-	value []byte // nil if the key was deleted
-	index voting.Index
 }
 
 type layer struct {
 	index      voting.Index
 	proposedAt voting.Time
-	effects    []engine.Effect
+	effects    int
 	bytes      int
-}
-
-func newOverlay(floor voting.Index) overlay {
-	return overlay{floor: floor, values: map[string]written{}}
 }
 
 func (o *overlay) add(index voting.Index, now voting.Time, effects []engine.Effect) {
 	if len(effects) == 0 {
 		return
 	}
-	l := layer{index: index, proposedAt: now, effects: effects}
+	l := layer{index: index, proposedAt: now, effects: len(effects)}
 	for _, e := range effects {
-		o.values[string(e.Key)] = written{e.Value, index}
+		o.values.push(e.Key, e.Value, index)
 		l.bytes += effectOverhead + len(e.Key) + len(e.Value)
 	}
 	o.layers = append(o.layers, l)
@@ -51,12 +42,7 @@ func (o *overlay) add(index voting.Index, now voting.Time, effects []engine.Effe
 func (o *overlay) shrink(upTo voting.Index, keepBytes int) {
 	for o.bytes > keepBytes && o.layers[0].index <= upTo {
 		l := o.layers[0]
-		for _, e := range l.effects {
-			if o.values[string(e.Key)].index == l.index {
-				delete(o.values, string(e.Key))
-			}
-		}
-		o.layers[0] = layer{}
+		o.values.drop(l.effects)
 		o.layers, o.floor, o.bytes = o.layers[1:], l.index, o.bytes-l.bytes
 	}
 }
@@ -72,7 +58,7 @@ func (o *overlay) firstAfter(index voting.Index) *layer {
 // view is the state at the end of the log, as far as one job has fetched it.
 type view struct {
 	overlay *overlay
-	fetched engine.Records
+	fetched *engine.Table
 	// Values written up to keepUpTo may leave the overlay while the job waits, so
 	// they count as fetched. Otherwise it would need another round, and with a
 	// distant store and a busy overlay, yet another.
@@ -80,9 +66,9 @@ type view struct {
 }
 
 func (v *view) Lookup(key []byte) ([]byte, bool) {
-	if w, ok := v.overlay.values[string(key)]; ok {
+	if w := v.overlay.values.latest(key); w != nil {
 		if w.index <= v.keepUpTo {
-			v.fetched[string(key)] = w.value
+			v.fetched.Put(w.key, w.value)
 		}
 		return w.value, true
 	}

@@ -73,7 +73,7 @@ func (s *Sequencer) ready(j *job) bool {
 // startOver picks a position that the stores have reached, so that they answer at once.
 func (s *Sequencer) startOver(j *job) {
 	s.forgetFetched(j)
-	j.fetched = make(engine.Records, 3*len(j.batch.Commands)+len(j.nominees)) // a transfer has three keys
+	j.fetched = engine.NewTable(3*len(j.batch.Commands) + len(j.nominees) + 1) // a transfer has three keys
 	j.asOf = max(s.pin, s.now.Routes.Applied)
 }
 
@@ -133,7 +133,7 @@ func (s *Sequencer) onFetched(m *wire.Fetched) {
 		j.keysPerRound = len(keys)
 	default:
 		for i, value := range m.Values {
-			j.fetched[string(keys[i])] = value
+			j.fetched.Put(keys[i], value)
 			j.fetchedBytes += len(value)
 			s.fetchedBytes += len(value)
 		}

@@ -28,8 +28,8 @@ type job struct {
 	nominees [][]byte // of a sweep
 	bytes    int
 
-	fetched      engine.Records // nil before the first round
-	asOf         voting.Index   // each fetched record is as of this position or later
+	fetched      *engine.Table // nil before the first round
+	asOf         voting.Index  // each fetched record is as of this position or later
 	fetchedBytes int
 	awaited      int  // fetches under way
 	keysPerRound int  // unless 0, the values have proved large: fetch only when first in line, and this many keys

@@ -134,7 +134,7 @@ type Sequencer struct {
 func New(cfg Config, world World, now voting.Time) *Sequencer {
 	s := &Sequencer{
 		world: world, limits: cfg.Limits, timeIsDue: true,
-		overlay: newOverlay(cfg.Tail.Floor), pin: cfg.Tail.Floor,
+		overlay: overlay{floor: cfg.Tail.Floor}, pin: cfg.Tail.Floor,
 		fetches: map[uint64]*fetch{}, nextFetch: cfg.FirstFetch, lastAnswers: map[cluster.Process]lastAnswer{},
 		sweeps: map[cluster.Process]*sweep{},
 	}

@@ -80,7 +80,7 @@ func TestFetchFromBelowTheOverlayIsNotUsed(t *testing.T) {
 	b := r.send(slow.batch("INCR n"))
 	late := r.takeAnswers()
 	fast.do("INCR n")
-	if len(r.seq.overlay.values) > 0 {
+	if r.seq.overlay.values.len() > 0 {
 		t.Fatal("a full overlay kept what the stores have")
 	}
 

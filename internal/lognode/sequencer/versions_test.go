@@ -1,0 +1,37 @@
+package sequencer
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"testing"
+
+	"holdout/internal/voting"
+)
+
+// Each write's index is its number, so a map can tell which should be left.
+func TestVersionsAgreeWithAMapAsTheyGrowAndShrink(t *testing.T) {
+	var v versions
+	var last, dropped voting.Index
+	twin, random := map[string]voting.Index{}, rand.New(rand.NewPCG(1, 2))
+	someKey := func() []byte { return fmt.Append(nil, random.IntN(1<<random.IntN(16))) }
+	for _, keep := range []int{0, 10, 30_000, 100, 3000, 0} {
+		for range 40_000 {
+			key := someKey()
+			last++
+			v.push(key, nil, last)
+			twin[string(key)] = last
+			excess := min(max(0, v.len()-keep), 3)
+			v.drop(excess)
+			dropped += voting.Index(excess)
+
+			key = someKey()
+			got, want := v.latest(key), twin[string(key)]
+			if (got != nil) != (want > dropped) || got != nil && got.index != want {
+				t.Fatalf("with %d to %d left, %s is %+v; it was last written at %d", dropped+1, last, key, got, want)
+			}
+		}
+	}
+	if len(v.ring) != minVersions {
+		t.Errorf("empty again, it keeps room for %d", len(v.ring))
+	}
+}
