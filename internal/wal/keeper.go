@@ -115,9 +115,13 @@ func (k *keeper) dispose(s segmentNumber) error {
 	if !room || size > k.files.segmentBytes || size < k.files.segmentBytes*7/8 {
 		return k.files.remove(s.fileName())
 	}
-	if file, err := k.files.fs.Open(k.files.path(s.fileName())); err == nil {
-		uncache(file) // here, so that the writer need not
-		file.Close()
+	file, err := k.files.fs.Open(k.files.path(s.fileName()))
+	if err != nil {
+		return err
+	}
+	uncache(file) // here, so that the writer need not
+	if err := file.Close(); err != nil {
+		return err
 	}
 	name := k.newName()
 	if err := k.files.rename(s.fileName(), name); err != nil {
