@@ -25,8 +25,8 @@ const (
 	FailingSync State = "failing its syncs" // with EIO
 	Full        State = "full"              // new files, writes at an offset and syncs get ENOSPC
 	Stalled     State = "stalled"           // reads, writes at an offset and syncs do not return
-	// Tearing lets one write at an offset reach the file, and stalls all else. That
-	// write is never synced, so a power cut may do anything to it: see Disk.Tear.
+	// Tearing lets writes at an offset reach the file, and stalls from the next sync
+	// on. A power cut may then do anything to the last of them: see Disk.Tear.
 	Tearing State = "stuck in a write"
 )
 
@@ -66,12 +66,12 @@ func (d *Disk) decide(c call) {
 		c.fail(unix.EIO)
 	case d.state == Full && !c.reads():
 		c.fail(unix.ENOSPC)
-	case d.state == Tearing && d.unsynced == nil && c.number == unix.SYS_PWRITE64:
+	case d.state == Tearing && !d.syncWaits() && c.number == unix.SYS_PWRITE64:
 		if path, err := os.Readlink(fmt.Sprintf("/proc/%d/fd/%d", c.thread, c.args[0])); err == nil {
 			d.unsynced = &extent{path, int64(c.args[3]), int64(c.args[2])}
 		}
 		c.proceed()
-	case d.state == Stalled, d.state == Tearing && d.unsynced != nil:
+	case d.state == Stalled, d.state == Tearing && d.unsynced != nil && (c.syncs() || d.syncWaits()):
 		// A thread that a signal interrupts asks again, and its earlier call is void.
 		d.waiting = append(slices.DeleteFunc(d.waiting, func(w call) bool { return w.thread == c.thread }), c)
 	default:
@@ -90,8 +90,10 @@ func (d *Disk) forget(listener int) {
 func (d *Disk) CanTear() bool {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	return d.unsynced != nil && slices.ContainsFunc(d.waiting, call.syncs)
+	return d.unsynced != nil && d.syncWaits()
 }
+
+func (d *Disk) syncWaits() bool { return slices.ContainsFunc(d.waiting, call.syncs) }
 
 // tornAfter is how much of a torn write is kept: enough to pass for a beginning.
 const tornAfter = 20

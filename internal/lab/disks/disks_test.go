@@ -28,10 +28,9 @@ func onDisk(t *testing.T, d *Disk, state State) (path string, result <-chan erro
 			return
 		}
 		defer detach()
-		if _, err = file.WriteAt(make([]byte, 100), 10); err == nil {
-			err = file.Sync()
-		}
-		done <- err
+		_, first := file.WriteAt([]byte{0}, 0) // with no sync of its own
+		_, second := file.WriteAt(make([]byte, 100), 10)
+		done <- errors.Join(first, second, file.Sync())
 	}()
 	if err := <-attached; err != nil {
 		t.Skip(err)
