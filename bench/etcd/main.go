@@ -7,6 +7,7 @@ package main
 
 import (
 	"context"
+	"errors"
 	"flag"
 	"fmt"
 	"os"
@@ -20,6 +21,7 @@ import (
 
 type options struct {
 	dir              string
+	traffics         []traffic
 	basePort         int
 	accounts         int
 	warmup, duration time.Duration
@@ -32,7 +34,7 @@ func main() {
 	if becomeMember() {
 		return
 	}
-	o := options{tunings: defaultTunings}
+	o := options{traffics: traffics, tunings: defaultTunings}
 	flag.IntVar(&o.basePort, "base-port", 7000, "the first of 500 ports to use")
 	flag.IntVar(&o.accounts, "accounts", 1_000_000, "number of accounts")
 	flag.DurationVar(&o.warmup, "warmup", 2*time.Second, "how long each trial runs before measuring")
@@ -40,6 +42,7 @@ func main() {
 	flag.Var(&o.tunings, "etcd", "the `BATCHxCLIENTS,...` to try: transfers in a request, and under way at each entry point")
 	flag.Float64Var(&o.firstRate, "from", 100_000, "the first rate to offer Holdout; each next is a quarter higher")
 	flag.Float64Var(&o.lastRate, "to", 1_000_000, "offer Holdout no more than this")
+	flag.Func("only", "run one `traffic`: even or hot", o.keepTraffic)
 	flag.Parse()
 
 	debug.SetGCPercent(gcPercent)
@@ -49,6 +52,16 @@ func main() {
 		fmt.Fprintln(os.Stderr, err)
 		os.Exit(1)
 	}
+}
+
+func (o *options) keepTraffic(name string) error {
+	for _, t := range traffics {
+		if t.name == name {
+			o.traffics = []traffic{t}
+			return nil
+		}
+	}
+	return errors.New("there is no such traffic")
 }
 
 // becomeMember runs etcd's own main function, if this process was started to.
@@ -71,7 +84,7 @@ func compare(ctx context.Context, o options) (err error) {
 		return err
 	}
 	var results []comparison
-	for _, t := range traffics {
+	for _, t := range o.traffics {
 		c := comparison{traffic: t}
 		if c.etcd, err = tryEtcd(ctx, o, t); err != nil {
 			return fmt.Errorf("etcd, %s: %w", t.name, err)

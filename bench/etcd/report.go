@@ -15,7 +15,7 @@ type trial struct {
 }
 
 func (t trial) print(on traffic, system string) {
-	fmt.Printf("%-13s  %-7s  %-14s %7.0f/s  p50 %4.0f  p99 %5.0f ms\n", on.name, system, t.setting, t.rate, t.p50, t.p99)
+	fmt.Printf("%-4s  %-7s  %-14s %7.0f/s  p50 %4.0f  p99 %5.0f ms\n", on.name, system, t.setting, t.rate, t.p50, t.p99)
 }
 
 type comparison struct {

@@ -23,7 +23,7 @@ type traffic struct {
 
 var usual = load.DefaultOptions()
 
-var traffics = []traffic{{"even", 0}, {"hot merchants", usual.MerchantShare}}
+var traffics = []traffic{{"even", 0}, {"hot", usual.MerchantShare}}
 
 type transfer struct {
 	id       string
