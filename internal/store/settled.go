@@ -20,6 +20,10 @@ type settledIDs struct {
 	*ids.Archive
 	// mu keeps manifests in order, when the writer and a copy both commit.
 	mu sync.Mutex
+
+	// The writer's space, used again for each layer.
+	versions []version
+	records  []ids.Record
 }
 
 var manifestKey = []byte("mids")
@@ -56,19 +60,28 @@ func (r *replica) noteFlush() error {
 	return r.settled.Durable(manifest)
 }
 
-// putID is put for an effect of the log on an id. Only the writer calls it.
-func (r *replica) putID(b *batch, path []byte, id record) {
-	key := keyOfPath(path)
-	hash := cluster.KeyHash(key)
-	if !isSettled(key, id.value) {
-		r.holds.Load().add(hash)
-		b.put(path, id)
-		return
+// divertSettled gives a layer's settled ids to the batch, in the order of the
+// log, and returns the versions that are for Pebble. Where a settled id may have
+// been an open hold, those include its deletion. Only the writer calls it.
+func (r *replica) divertSettled(b *batch, l *layer) *layer {
+	holds := r.holds.Load()
+	rest := &layer{data: l.data, versions: r.settled.versions[:0]}
+	b.settled = r.settled.records[:0]
+	for _, v := range l.versions {
+		key, value := keyOfPath(l.path(&v)), l.record(&v).value
+		if isSettled(key, value) {
+			b.settled = append(b.settled, ids.Record{Key: key, Value: value})
+			if !holds.mayHave(cluster.KeyHash(key)) {
+				continue
+			}
+			v.valueBytes = none
+		} else if isID(key) {
+			holds.add(cluster.KeyHash(key))
+		}
+		rest.versions = append(rest.versions, v)
 	}
-	b.settled = append(b.settled, ids.Record{Key: key, Value: id.value})
-	if r.holds.Load().mayHave(hash) {
-		b.put(path, record{})
-	}
+	r.settled.versions, r.settled.records = rest.versions, b.settled
+	return rest
 }
 
 // commitWithIDs commits a batch after its settled ids. Unless it is sealed, a
@@ -76,6 +89,7 @@ func (r *replica) putID(b *batch, path []byte, id record) {
 func (r *replica) commitWithIDs(b *batch, seal bool) error {
 	r.settled.mu.Lock()
 	defer r.settled.mu.Unlock()
+	defer clear(b.settled) // or they would keep their layer in memory
 	floor, _ := r.window.reach() // no view will be of an earlier time
 	if err := r.settled.Append(b.settled, int64(floor.time)); err != nil {
 		return err

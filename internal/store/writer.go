@@ -97,12 +97,8 @@ func (r *replica) writeOldest(now time.Duration, everything bool) (wrote bool, e
 		return false, nil
 	}
 	b := r.newBatch(len(l.data) + 16*len(l.versions))
-	for _, v := range l.outcome() {
-		if path := l.path(v); isID(keyOfPath(path)) {
-			r.putID(b, path, l.record(v))
-		} else {
-			b.put(path, l.record(v))
-		}
+	for _, v := range r.divertSettled(b, l).outcome() {
+		b.put(l.path(v), l.record(v))
 	}
 	b.set(markKey, l.last().append(nil))
 	if err := r.commitWithIDs(b, true); err != nil {
