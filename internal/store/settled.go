@@ -89,7 +89,7 @@ func (r *replica) divertSettled(b *batch, l *layer) *layer {
 func (r *replica) commitWithIDs(b *batch, seal bool) error {
 	r.settled.mu.Lock()
 	defer r.settled.mu.Unlock()
-	defer clear(b.settled) // or they would keep their layer in memory
+	defer clear(b.settled)       // or they would keep their layer in memory
 	floor, _ := r.window.reach() // no view will be of an earlier time
 	if err := r.settled.Append(b.settled, int64(floor.time)); err != nil {
 		return err
@@ -135,7 +135,7 @@ func (v *view) findSettled(s idSearch, values [][]byte) error {
 }
 
 // walkPartition visits every record of a partition, until visit returns false.
-// A settled id may come twice.
+// A settled id may come twice, or after it was forgotten.
 func (v *view) walkPartition(p cluster.Partition, visit func(key []byte, r record) bool) error {
 	goOn := true
 	err := v.walk(partitionSpan(p), func(path []byte, r record) bool {
@@ -145,7 +145,7 @@ func (v *view) walkPartition(p cluster.Partition, visit func(key []byte, r recor
 	if err != nil || !goOn {
 		return err
 	}
-	return v.replica.check(v.settled.Walk(p, int64(v.at.time), func(key, value []byte) bool {
+	return v.replica.check(v.settled.Walk(p, func(key, value []byte) bool {
 		return visit(key, record{value: value})
 	}))
 }

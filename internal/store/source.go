@@ -105,10 +105,16 @@ func (r *replica) sendPartition(out *stream, p cluster.Partition) error {
 	piece := pieceHead{p, v.at.Index}.append(nil)
 	headBytes := len(piece)
 	var sendErr error
-	err = v.walkPartition(p, func(key []byte, r record) bool {
-		piece = codec.AppendBytes(codec.AppendInt(codec.AppendBytes(piece, key), r.due), r.value)
-		if len(piece) >= pieceBytes {
+	records, sentAt := 0, r.clock.Monotonic()
+	overdue := func() bool { // cold ids can take longer to fill a piece than the receiver waits
+		records++
+		return records%64 == 0 && r.clock.Monotonic()-sentAt >= r.tuning.copyStall/4
+	}
+	err = v.walkPartition(p, func(key []byte, found record) bool {
+		piece = codec.AppendBytes(codec.AppendInt(codec.AppendBytes(piece, key), found.due), found.value)
+		if len(piece) >= pieceBytes || overdue() {
 			sendErr, piece = out.send(piece), piece[:headBytes]
+			sentAt = r.clock.Monotonic()
 		}
 		return sendErr == nil
 	})

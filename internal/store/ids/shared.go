@@ -79,6 +79,15 @@ func sign(name string, number int64, unit []byte) {
 	binary.LittleEndian.PutUint32(unit[len(unit)-checksumBytes:], checksum(name, number, unit))
 }
 
+// Reads are announced to the kernel up to readsAtOnce ahead, so that a disk works
+// on them together. Where the file is cached that is a wasted call, so it is not made for a few.
+const (
+	readsAtOnce  = 64
+	minAnnounced = 4
+)
+
+func (f *file) announce(number int64) { _ = f.handle.Prefetch(number*f.unitBytes, f.unitBytes) }
+
 // read fills a buffer with whole units from a number on, and checks them.
 func (f *file) read(number int64, buffer []byte) error {
 	if n, err := f.handle.ReadAt(buffer, number*f.unitBytes); n < len(buffer) {

@@ -3,6 +3,7 @@ package ids
 import (
 	"bytes"
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"maps"
 	"math/rand/v2"
@@ -82,7 +83,13 @@ func (w twin) differences(s *Snapshot, p cluster.Partition) error {
 		}
 	}
 	walked := map[string][]byte{}
-	if err := s.Walk(p, w.now, func(key, value []byte) bool { walked[string(key)] = bytes.Clone(value); return true }); err != nil {
+	err := s.Walk(p, func(key, value []byte) bool {
+		if untilOf(value) > w.now {
+			walked[string(key)] = bytes.Clone(value)
+		}
+		return true
+	})
+	if err != nil {
 		return err
 	}
 	if err := s.Find(queries, w.now); err != nil {
@@ -99,7 +106,7 @@ func (w twin) differences(s *Snapshot, p cluster.Partition) error {
 	return nil
 }
 
-var errWrong = fmt.Errorf("a wrong answer")
+var errWrong = errors.New("a wrong answer")
 
 // pair is an archive and its twin.
 type pair struct {
@@ -159,20 +166,21 @@ func (p *pair) differences() error {
 	return p.twin.differences(s, cluster.Partition(p.random.IntN(cluster.Partitions)))
 }
 
-// awaitRest waits until nothing is left to do in the background.
+// atRest reports whether nothing is left to do in the background.
+func (a *Archive) atRest() bool {
+	s, durable := a.head(), *a.durable.Load()
+	names, _ := a.Files.List(a.Dir)
+	_, merging := mergeable(s.runs, durable)
+	_, _, refitting := a.misfit(s.runs)
+	lapsed := len(s.generations) > 0 && s.generations[0].first < durable.first
+	return !merging && !refitting && !lapsed && len(names) == len(s.files())
+}
+
 func (p *pair) awaitRest() {
 	p.Helper()
-	for deadline := time.Now().Add(30 * time.Second); ; time.Sleep(time.Millisecond) {
-		s, durable := p.head(), *p.durable.Load()
-		names, _ := p.Files.List(p.Dir)
-		_, merging := mergeable(s.runs, durable)
-		_, _, refitting := p.misfit(s.runs)
-		lapsed := len(s.generations) > 0 && s.generations[0].first < durable.first
-		if !merging && !refitting && !lapsed && len(names) == len(s.files()) {
-			return
-		}
+	for deadline := time.Now().Add(30 * time.Second); !p.atRest(); time.Sleep(time.Millisecond) {
 		if time.Now().After(deadline) {
-			p.Fatalf("it never comes to rest: %+v, %q", p.Stats(), names)
+			p.Fatalf("it never comes to rest: %+v", p.Stats())
 		}
 	}
 }

@@ -1,0 +1,105 @@
+package ids
+
+import (
+	"bytes"
+	"slices"
+	"sync"
+)
+
+// Query asks for the value of a key, whose cluster.KeyHash is Hash.
+type Query struct {
+	Key   []byte
+	Hash  uint64
+	Value []byte // the answer, or nil; it is the caller's to keep
+}
+
+// search takes some queries through each step together: the table or a filter,
+// pages, blocks. So their waits overlap, for memory and for the disk alike.
+type search struct {
+	buffer [blockBytes]byte
+	words  [readsAtOnce]uint64
+	passed []int    // the queries that a filter let through
+	blocks []uint64 // that may have an answer
+	askers []int    // for each of blocks, the query
+}
+
+var searches = sync.Pool{New: func() any { return new(search) }}
+
+// Find answers the queries that have no Value yet, from the records live at now.
+func (s *Snapshot) Find(queries []Query, now int64) (err error) {
+	x := searches.Get().(*search)
+	defer searches.Put(x)
+	for some := range slices.Chunk(queries, readsAtOnce) {
+		x.blocks, x.askers = x.blocks[:0], x.askers[:0]
+		x.inTable(s.table, some)
+		for i := 0; i < len(s.runs) && err == nil; i++ {
+			x.filter(&s.runs[i], some)
+			err = x.inRun(s.runs[i].runIndex, some)
+		}
+		if err == nil {
+			err = x.inBlocks(s, some, now)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// claim gives the blocks that were just appended to a query.
+func (x *search) claim(query int) {
+	for len(x.askers) < len(x.blocks) {
+		x.askers = append(x.askers, query)
+	}
+}
+
+func (x *search) inTable(t *table, queries []Query) {
+	for i := range queries {
+		t.touch(queries[i].Hash)
+	}
+	for i := range queries {
+		x.blocks = t.candidates(x.blocks, queries[i].Hash)
+		x.claim(i)
+	}
+}
+
+func (x *search) filter(r *run, queries []Query) {
+	for i := range queries {
+		x.words[i] = r.filter.word(r.rank(queries[i].Hash))
+	}
+	x.passed = x.passed[:0]
+	for i := range queries {
+		hash := queries[i].Hash
+		if mask := bloomMask(hash, r.filter.bits); x.words[i]&mask == mask && r.counts[partitionOf(hash)] > 0 {
+			x.passed = append(x.passed, i)
+		}
+	}
+}
+
+func (x *search) inRun(r *runIndex, queries []Query) (err error) {
+	for i := 0; i < len(x.passed) && len(x.passed) >= minAnnounced; i++ {
+		r.file.announce(r.home(queries[x.passed[i]].Hash))
+	}
+	for _, i := range x.passed {
+		if x.blocks, err = r.candidates(x.blocks, queries[i].Hash, x.buffer[:]); err != nil {
+			return err
+		}
+		x.claim(i)
+	}
+	return nil
+}
+
+func (x *search) inBlocks(s *Snapshot, queries []Query, now int64) (err error) {
+	s.announceBlocks(x.blocks)
+	for i := 0; i < len(x.blocks) && err == nil; i++ {
+		if q := &queries[x.askers[i]]; q.Value == nil {
+			err = s.readBlock(x.blocks[i], x.buffer[:], func(key, value []byte) bool {
+				if bytes.Equal(key, q.Key) && s.archive.Until(value) > now {
+					q.Value = bytes.Clone(value)
+				}
+				return q.Value == nil
+			})
+		}
+	}
+	return err
+}
