@@ -61,6 +61,15 @@ func flippedBits(s *Stage, p cluster.Process) {
 	s.awaitNotice(p)
 }
 
+// flippedIDs damages a store's settled ids, which are kept outside Pebble and seldom read.
+func flippedIDs(s *Stage, p cluster.Process) {
+	s.awaitFiles(p)
+	s.whileDown(p, "flipped bits in its ids", func(dir string) error {
+		return disks.FlipBits(filepath.Join(dir, "data", "ids-*"), func(used int) int { return min(used/2, 100) })
+	})
+	s.awaitNotice(p)
+}
+
 func (s *Stage) awaitNotice(p cluster.Process) {
 	s.until(string(p)+" to notice its damage", func() bool {
 		switch p.Role() {

@@ -34,6 +34,7 @@ func diskFaults() Drill {
 		})
 	}
 	d.Variants = append(d.Variants,
+		Variant{Name: "flipped-ids", About: "a store has bits flipped in its settled ids", Schedule: func(s *Stage) { suffer(s, flippedIDs, leaders(firstStore)) }},
 		Variant{Name: "gateway", About: "each gateway is restarted on an empty disk", Schedule: restartGateways},
 		Variant{Name: "several", About: "a few of those in a row", Schedule: damageSeveral, FaultyDisks: true, Tested: true},
 		Variant{Name: "power-cut", About: "everything is killed at once, at five, three, two and one sites", Schedule: powerCuts},
@@ -154,9 +155,8 @@ func lastCopy(process func(site string) cluster.Process) func(*Stage) {
 		s.awaitNotice(p)
 		s.Wait(s.Pick(25*time.Second, 4*time.Second))
 		status := s.Status()
-		said := status.Reason + "; " + status.Sites[p.Place()].Problem
-		s.Mark("status: " + said)
-		s.Expect(!status.Writable && strings.Contains(said, "damaged"), "the only copy is damaged, but the status is: %s", status.Headline())
+		s.Mark("status: " + status.Reason)
+		s.Expect(!status.Writable && strings.Contains(status.Reason, "damaged"), "the only copy is damaged, but the status is: %s", status.Headline())
 		if p.Role() == cluster.RoleLog {
 			s.MustRefuse("the only log is damaged", s.Since(from))
 		}

@@ -1,6 +1,7 @@
 package drill
 
 import (
+	"errors"
 	"path/filepath"
 	"runtime"
 	"slices"
@@ -13,6 +14,7 @@ import (
 	"holdout/internal/lab/check"
 	"holdout/internal/lab/demo"
 	"holdout/internal/lab/demotest"
+	"holdout/internal/lab/disks"
 	"holdout/internal/lab/ports"
 )
 
@@ -37,6 +39,9 @@ func runShort(t *testing.T, v Variant) *Result {
 	cores := float64(runtime.NumCPU() / cap(clusters))
 	o.Load.WriteRate, o.Load.ReadRate, o.Load.Accounts = 50*cores, 200*cores, 1000
 	result, err := Run(t.Context(), v, o)
+	if errors.Is(err, disks.ErrUnsupported) {
+		t.Skip(err)
+	}
 	if err != nil {
 		t.Fatal(err)
 	}
