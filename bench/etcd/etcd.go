@@ -30,7 +30,7 @@ func (t tuning) String() string { return fmt.Sprintf("%dx%d", t.batch, t.clients
 
 type tunings []tuning
 
-var defaultTunings = tunings{{1, 100}, {1, 400}, {1, 1200}, {50, 1000}, {200, 3000}, {500, 8000}}
+var defaultTunings = tunings{{1, 400}, {1, 1200}, {50, 1000}, {200, 3000}, {500, 8000}}
 
 func (ts tunings) String() string {
 	return strings.ReplaceAll(strings.Trim(fmt.Sprint([]tuning(ts)), "[]"), " ", ",")
@@ -125,11 +125,11 @@ func (t *teller) connect(ctx context.Context, m *members, entry string) (hangUp 
 type tally struct {
 	mu       sync.Mutex
 	from, to time.Time
-	inTime   int
+	inTime   []int // by entry point
 	waits    []time.Duration
 }
 
-func (t *tally) note(began time.Time) {
+func (t *tally) note(entry int, began time.Time) {
 	now := time.Now()
 	if now.Before(t.from) {
 		return
@@ -137,12 +137,16 @@ func (t *tally) note(began time.Time) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	if t.waits = append(t.waits, now.Sub(began)); now.Before(t.to) {
-		t.inTime++
+		t.inTime[entry]++
 	}
 }
 
 func (t *tally) trial(tune tuning) trial {
-	result := trial{setting: tune.String(), batched: tune.batch > 1, rate: float64(t.inTime) / t.to.Sub(t.from).Seconds()}
+	result := trial{setting: tune.String(), batched: tune.batch > 1}
+	for _, answers := range t.inTime {
+		rate := float64(answers) / t.to.Sub(t.from).Seconds()
+		result.rate, result.byEntry = result.rate+rate, append(result.byEntry, rate)
+	}
 	if n := len(t.waits); n > 0 {
 		slices.Sort(t.waits)
 		result.p50, result.p99 = 1000*t.waits[n/2].Seconds(), 1000*t.waits[n*99/100].Seconds()
@@ -153,11 +157,11 @@ func (t *tally) trial(tune tuning) trial {
 // drive is a closed loop: a client begins a transfer when its last is answered.
 func drive(ctx context.Context, o options, t traffic, b *bank, tellers []*teller, clients int) (*tally, error) {
 	from := time.Now().Add(o.warmup)
-	answers := &tally{from: from, to: from.Add(o.duration)}
+	answers := &tally{from: from, to: from.Add(o.duration), inTime: make([]int, len(tellers))}
 	ctx, cancel := context.WithDeadline(ctx, answers.to.Add(drainTimeout))
 	defer cancel()
 	var running errgroup.Group
-	for _, tl := range tellers {
+	for entry, tl := range tellers {
 		tl.next = func() *transfer {
 			if time.Now().After(answers.to) {
 				return nil
@@ -166,7 +170,7 @@ func drive(ctx context.Context, o options, t traffic, b *bank, tellers []*teller
 		}
 		tl.decided = func(tr *transfer, posted bool) {
 			b.note(tr, posted)
-			answers.note(tr.began)
+			answers.note(entry, tr.began)
 		}
 		running.Go(func() error { return tl.run(ctx, clients) })
 	}

@@ -55,6 +55,9 @@ func tryHoldout(ctx context.Context, o options, t traffic, binary string) (trial
 		}
 		w := report.Writes
 		result := trial{setting: fmt.Sprintf("%.0f offered", run.WriteRate), rate: w.Rate, p50: w.P50, p99: w.P99}
+		for _, entry := range report.Entries {
+			result.byEntry = append(result.byEntry, entry.Writes.Rate)
+		}
 		result.print(t, "Holdout")
 		if w.P99 > maxP99Millis || report.Unsent > 0 {
 			break

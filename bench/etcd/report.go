@@ -11,11 +11,12 @@ type trial struct {
 	setting  string
 	batched  bool
 	rate     float64
+	byEntry  []float64
 	p50, p99 float64 // milliseconds
 }
 
 func (t trial) print(on traffic, system string) {
-	fmt.Printf("%-4s  %-7s  %-14s %7.0f/s  p50 %4.0f  p99 %5.0f ms\n", on.name, system, t.setting, t.rate, t.p50, t.p99)
+	fmt.Printf("%-4s  %-7s  %-14s %7.0f/s %6.0f  p50 %4.0f  p99 %5.0f ms\n", on.name, system, t.setting, t.rate, t.byEntry, t.p50, t.p99)
 }
 
 type comparison struct {
