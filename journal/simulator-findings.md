@@ -1,5 +1,46 @@
 # What the simulator found
 
+The simulator (`internal/lab/sim`) was written apart from the core, and its judge does its own arithmetic. Within the stated limits it has seen no
+breach of promises 1 to 4. Every fault below cost availability or caused churn. Each has a story in `internal/lab/sim/testdata`.
+
+The first 10,000 seeds, with clean failures and a full heal at the end, found nothing wrong with the core. Most of what follows came from two additions:
+brown-outs (a host that is slow, thinly linked or half cut off), and demanding progress while one host stays broken.
+
+## A leader too far away for a lease kept office for ever
+Story: `leader_too_far_away_for_a_lease`. With round trips between a lease (0.6 s) and a promise (1.2 s), every answer came too late to give a lease but
+soon enough to stop the leader resigning, and its heartbeats kept everybody from voting. It now resigns after a promise's time without a lease.
+
+## The marker locked out the sites that could have gone on
+Stories: `leader_loses_its_peers_in_a_growth`, `leader_is_cut_off_in_a_panel_change`, `new_leader_inherits_a_change_it_cannot_finish`.
+Rule 4 has the panel record entries ahead of the sites when half of them are unfit. That is a bet that this leader will get through, since nobody with a
+shorter log can be elected afterwards. It was also made when it could not pay off: in a joint membership with no quorum in the other half, and to commit
+a proposal, such as two sites to three, that the leader could never finish. One site's bad links then stopped writes until they healed.
+
+The marker now runs ahead only if the fit hosts are a quorum of the membership ahead, proposed or applied. Otherwise a leader with a proposal in its log
+steps aside for 5 s. Three narrower versions failed: growths only (a change of panel has the same hole); standing back for one promise (the leader, who
+cannot hear its rival, was re-elected 8 ms after it); and the leader's own proposals only (2 seeds in 30,000 inherited one).
+The fix itself then deadlocked 1 seed in 60,000, where a needed site was unfit only because it was rebuilding its copy
+(`needed_site_is_rebuilding_its_copy`). A site whose log is current now counts.
+
+## Repeated probes filled a thin link
+Story: `catching_up_over_a_thin_link`. While Raft looks for the end of a follower's log it repeats a whole message for each heartbeat reply. Slowing
+that to two a second still queued copies faster than the link drained. Repeats now carry no entries. The first does, so a failover takes no extra round trip.
+
+## Split votes
+Stories: `split_down_the_middle`, `hopeless_candidate_splits_no_vote`. A site gave way to a rival once a vacancy. A candidate that could never win used that up,
+and the other two then stood together again and again: 83 of 100 tellings took over 4 s, and the worst seed 8.5 s. A site now gives way once to each rival,
+afresh after each vote, and drops a vote that can no longer be won.
+
+## Leadership followed a slowly flapping link
+Story: `link_flaps_at_other_periods`. With 2 s down and 12 s up, leadership left at each cut and came back to save 6 ms: five changes in two minutes.
+Counting a relapse double was not enough, for it then went to the link's other end: seven changes. Both ends are now blamed, and it is three at most.
+
+## Two smaller ones
+- `every_disk_stalls_at_once`: a follower that was one entry behind when all disks stalled for 3 s was dropped. Lag from before the leader's own disk
+  recovered now counts only against the lag bound itself.
+- `hole_in_a_copy`: a leader whose stores had stalled still voted 20 s later, as its grace began only at the lag bound, and again under its successor.
+  The grace now runs from the stall.
+
 ## Lag was forgotten at each change of leader
 
 Story: `laggard_outlasts_its_leaders`. A leader timed only the entries of its own term, and needs 1.7 s to judge anybody slow. With a handover every
@@ -22,3 +63,61 @@ new try was a new term, and so a new sync. With that vote needed, writes were re
 A longer candidacy is unsafe: it must end within the promise that a restart makes. So a lapsed vote is asked for again in the *same* term, up to three times,
 and the voter answers from what it has synced meanwhile. The new round counts no old answer, so to the safety argument it is a candidacy that began then.
 That step is argued, and is not in the Spin model. Those who have voted are asked again too, which keeps them from standing and raising the term.
+
+## Limits that the runs made plain
+- **An entry point's links are judged by its witness.** If the witnesses are dead and the leader is cut off from the gateways alone, it stays leader.
+- **An old disk counts until the site's stores are rebuilt,** not only until its log is clean. One seed rolled back the second of two sites in the
+  second between those, and no copy was left.
+- **An emptied disk and a restart can stop a cluster for good.** At three sites, say, one is emptied and another restarts before the first is voted out.
+  All data is there, but rule 10 can never be met, and the core has no way for an operator to vouch. Of 22 runs in the first 401 seeds that ended
+  refusing, 7 had only emptied disks; the others had a disk rolled back, mostly a last site's.
+- A leader whose control messages pass while its entries do not holds writes up for the 5 s lag bound before it resigns. Those are the worst pauses below.
+
+## Where the checks were wrong
+Each of these failed a seed that the core had handled as designed.
+
+| the check | the seed | now |
+|---|---|---|
+| Only a rolled-back last site excused refusing for good | one of two lost the shrink that the panel had recorded; two of four held an entry, one was rolled back and one away | a marker is beyond every voter, and half of the sites had synced it |
+| Only the last site on its built-in witness was spared old disks | the top-ranked of two, with no outside witness, forgot what it had decided alone | no disk from a time when the site was a quorum by itself, or from before it last led as one |
+| One old disk at a time meant until the log was clean | the second limit above | until the stores are rebuilt too |
+| A stuck change was an excuse only once applied | the leader now declines to apply it | one waiting in a present voter's log counts too |
+| Repairing a host left some of its links cut | a leader stayed cut off from all clients, with their witnesses dead | a repair heals all links but those to other failed hosts |
+
+Porcupine did not finish in ten minutes on whole histories, as dozens of operations overlap in a stall. It now gets one client's worth at each entry
+point, on every tenth seed. The check by log position sees every operation of every run.
+
+## What random runs can see
+Failures in 2,000 seeds, on an earlier mix of faults, with one rule taken out of the core: rule 5, 970; the allowance for drift, 174; the marker in a witness's vote, 58; the test
+for suspects, 13. They did not notice a suspect taking entries, or the promise after a start being dropped. Those need directed stories.
+
+## Pauses in writes
+    go test ./internal/lab/sim -timeout 1h -v -run TestRandomSeeds -seeds 100000
+
+At dc028a7 all 100,000 passed, in 434 s on 16 cores of a busy machine: 1,708 simulated hours, 468,584 elections, 689,971 changes of the voting set and
+124,124 old or empty disks. 6,506 runs ended refusing, within the limits, after a lost disk.
+
+The table is from those runs with failures 15 s apart: the longest time in which no client had a write acknowledged, in seconds, median / worst. Some failures
+land in the middle of a change, or come with 1% loss or a clock step. Each entry point writes about every 0.4 s, so 0.39 means no pause. A gateway's time
+to find the new leader is not included.
+
+| failure | 5 sites | 4 | 3 | 2 | 1 |
+|---|---|---|---|---|---|
+| death of the leader | 1.50 / 2.79 | 1.52 / 2.71 | 1.56 / 2.78 | 1.61 / 2.76 |  |
+| isolation of the leader | 1.43 / 1.83 | 1.45 / 2.04 | 1.50 / 2.31 | 1.51 / 2.42 |  |
+| one-way cut of the leader | 1.51 / 2.44 | 1.53 / 2.55 | 1.58 / 2.52 | 1.63 / 3.73 |  |
+| pause of the leader | 1.52 / 2.83 | 1.51 / 2.97 | 1.55 / 2.96 | 1.59 / 2.83 |  |
+| restart of the leader | 1.47 / 2.05 | 1.48 / 2.24 | 1.50 / 2.45 | 1.68 / 2.71 | 1.47 / 3.09 |
+| old disk of the leader | 1.47 / 2.02 | 1.48 / 2.08 | 1.52 / 2.49 | 1.84 / 2.88 |  |
+| empty disk of the leader | 1.47 / 1.95 | 1.48 / 2.24 | 1.52 / 2.36 | 1.73 / 2.53 |  |
+| stalled disk of the leader | 1.61 / 2.19 | 1.62 / 2.39 | 1.62 / 2.30 | 2.75 / 3.67 |  |
+| brown-out of the leader | 1.18 / 6.49 | 1.36 / 6.43 | 1.19 / 7.06 | 1.26 / 7.47 |  |
+| death of a follower | 0.39 / 0.82 | 0.39 / 1.50 | 0.39 / 1.60 | 1.24 / 1.96 |  |
+| isolation of a follower | 0.39 / 0.75 | 0.39 / 1.64 | 0.39 / 1.24 | 1.22 / 1.82 |  |
+| one-way cut of a follower | 0.39 / 1.06 | 0.39 / 1.58 | 0.39 / 1.22 | 1.24 / 1.87 |  |
+| pause of a follower | 0.39 / 0.86 | 0.39 / 1.00 | 0.39 / 1.62 | 1.24 / 1.86 |  |
+| restart of a follower | 0.39 / 1.28 | 0.39 / 1.36 | 0.39 / 1.26 | 0.41 / 1.43 |  |
+| old disk of a follower | 0.39 / 0.89 | 0.39 / 1.45 | 0.40 / 1.25 | 0.52 / 1.07 |  |
+| empty disk of a follower | 0.39 / 0.68 | 0.39 / 1.63 | 0.39 / 1.61 | 0.39 / 1.20 |  |
+| stalled disk of a follower | 0.39 / 0.66 | 0.39 / 0.94 | 0.39 / 1.33 | 1.31 / 1.83 |  |
+| brown-out of a follower | 0.39 / 1.27 | 0.39 / 3.43 | 0.39 / 5.84 | 0.99 / 1.87 |  |
