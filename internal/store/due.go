@@ -142,9 +142,9 @@ func (p *pass) searchIndex(q queue, upTo int) error {
 // searchLayers finds what came due before it even reached the index.
 func (p *pass) searchLayers(q queue, upTo int) {
 	for _, l := range p.view.snapshots() {
-		for i := 0; l.earliestDue <= p.until && i < len(l.versions) && len(p.keys) < upTo; i++ {
-			v := &l.versions[i]
-			if v.due == 0 || v.due > p.until || queueOf(l.path(v), l.record(v)) != q {
+		for i := 0; l.earliestDue <= p.until && i < len(l.dues) && len(p.keys) < upTo; i++ {
+			v := &l.versions[l.dues[i]]
+			if v.due > p.until || queueOf(l.path(v), l.record(v)) != q {
 				continue
 			}
 			path := l.path(v)

@@ -21,7 +21,8 @@ type layer struct {
 	marks       []mark // one for each entry
 	data        []byte // paths and values
 	versions    []version
-	chains      []link // a hash table of the versions: the newest in each slot
+	chains      []link  // a hash table of the versions: the newest in each slot
+	dues        []int32 // the versions that come due
 	earliestDue engine.Time
 }
 
@@ -43,7 +44,7 @@ const (
 	none  = -1
 	never = engine.Time(math.MaxInt64)
 
-	versionOverheadBytes = 40 + 16 // the struct, and its share of the chains
+	versionOverheadBytes = 40 + 16 // the struct, and its share of the chains and of dues
 	markBytes            = 32
 )
 
@@ -90,7 +91,7 @@ func (l *layer) add(e engine.Effect, hash uint64) {
 		v.valueBytes, v.due = int32(len(e.Value)), e.Due
 	}
 	if v.due != 0 {
-		l.earliestDue = min(l.earliestDue, v.due)
+		l.dues, l.earliestDue = append(l.dues, int32(len(l.versions))), min(l.earliestDue, v.due)
 	}
 	if 2*len(l.versions) >= len(l.chains) {
 		l.chains = makeChains(len(l.versions))

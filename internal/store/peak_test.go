@@ -5,7 +5,6 @@ import (
 	"flag"
 	"log/slog"
 	"math/rand/v2"
-	"runtime/pprof"
 	"strconv"
 	"syscall"
 	"testing"
@@ -34,13 +33,14 @@ const (
 
 // BenchmarkPeak is one store's share of the accounts at peak, without ids. It
 // goes through its phases once, so run it with -benchtime=1x. Each gives the CPU
-// time of the whole process for one key. A profile has the phases as labels.
+// time of the whole process for one key.
 func BenchmarkPeak(b *testing.B) {
 	env := environment{
 		shelf: shelf{vfs.Default, b.TempDir()}, budget: divide(*peakMemory << 20),
 		tuning: defaultTuning, owned: cluster.AllPartitions(), clock: clock.System(),
 		log: slog.New(slog.DiscardHandler), stop: func(err error) { b.Error(err) },
 	}
+	LimitHeap(*peakMemory << 20)
 	r, err := openReplica(env, mark{}, env.owned)
 	if err != nil {
 		b.Fatal(err)
@@ -81,18 +81,15 @@ type peak struct {
 }
 
 func (p *peak) phase(name string, keys int, work func()) {
-	used := func() (cpu, disk float64) {
-		var u syscall.Rusage
-		_ = syscall.Getrusage(syscall.RUSAGE_SELF, &u)
-		return float64(u.Utime.Nano() + u.Stime.Nano()), float64(u.Oublock * 512)
-	}
+	var before, after syscall.Rusage
 	began := time.Now()
-	cpuBefore, diskBefore := used()
-	pprof.Do(context.Background(), pprof.Labels("phase", name), func(context.Context) { work() })
-	cpu, disk := used()
-	n := float64(keys)
-	p.Logf("%-8s %5.0f ns of CPU and %3.0f bytes to disk a key, %7.0f keys/s, %d sorted runs",
-		name, (cpu-cpuBefore)/n, (disk-diskBefore)/n, n/time.Since(began).Seconds(), p.replica.db.Metrics().ReadAmp())
+	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &before)
+	work()
+	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &after)
+	cpu := after.Utime.Nano() + after.Stime.Nano() - before.Utime.Nano() - before.Stime.Nano()
+	p.Logf("%-8s %5d ns of CPU and %3d bytes to disk a key, %7.0f keys/s, %2d sorted runs, at most %d MiB resident",
+		name, cpu/int64(keys), (after.Oublock-before.Oublock)*512/int64(keys), float64(keys)/time.Since(began).Seconds(),
+		p.replica.db.Metrics().ReadAmp(), after.Maxrss>>10)
 }
 
 func (p *peak) payerOrPayee() int {
