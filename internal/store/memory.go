@@ -3,7 +3,6 @@ package store
 import (
 	"os"
 	"runtime/debug"
-	"slices"
 )
 
 // budget divides a store's memory. Only the window is on Go's heap, beside
@@ -41,8 +40,8 @@ func LimitHeap(memoryBytes int64) {
 	}
 	b := divide(memoryBytes)
 	limit := max(b.heap, minHeapBytes)
-	if info, ok := debug.ReadBuildInfo(); ok && slices.Contains(info.Settings, debug.BuildSetting{Key: "CGO_ENABLED", Value: "0"}) {
-		limit += 2 * b.cache // Pebble's memory is then on the heap too, and leaves garbage
+	if pebbleIsOnHeap {
+		limit += 2 * b.cache // what it evicts is garbage
 	}
 	debug.SetMemoryLimit(limit)
 }
