@@ -137,6 +137,32 @@ func TestIDsAreExactAtEveryPositionAndAfterEveryCrash(t *testing.T) {
 	}
 }
 
+// The window holds entries past the id's retention when the id leaves it.
+func TestAnIDIsKeptForThePositionsThatCanStillBeRead(t *testing.T) {
+	l := newLedger(t, 1, time.Millisecond)
+	r := l.openOn("one/store-0", t.TempDir(), vfs.NewMem())
+	defer l.run(r)
+	db := r.replica.Load()
+	db.cancel() // the test is the writer
+	<-db.written
+	posted := l.add(l.effect(l.keys[0], "TRANSFER t a b 1"))
+	for range 2000 {
+		l.add()
+	}
+	for i, e := range l.all()[genesis:] {
+		db.window.add(time.Duration(i/2)*time.Hour, &e, db.owned) // two entries to a layer
+	}
+	if _, err := db.writeOldest(0, true); err != nil {
+		t.Fatal(err)
+	}
+	for at, found := range map[voting.Index]bool{posted: true, l.last(): false} {
+		answer, err := db.read(&wire.Fetch{At: at, Exact: true, Keys: l.keys})
+		if err != nil || (answer.Values[0] != nil) != found {
+			t.Fatalf("at index %d: %+v, %v", at, answer, err)
+		}
+	}
+}
+
 func TestOnlyOpenHoldsAreInPebbleAndForgottenIDsLeaveTheDisk(t *testing.T) {
 	l := newLedger(t, 2000, time.Second)
 	s := l.start("one/store-0")

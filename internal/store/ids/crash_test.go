@@ -62,6 +62,26 @@ func TestACrashLeavesEverySealedStateFromTheDurableOneOn(t *testing.T) {
 	}
 }
 
+// A run of blocks that the crash took back must not pass for the index of their successors.
+func TestWhatACrashTookBackStaysAway(t *testing.T) {
+	t.Parallel()
+	disk := vfs.NewCrashableMem()
+	p := newPair(t, disk, tinyMemory)
+	p.fill(1, forever)
+	early := p.twin.clone()
+	p.must(p.write(2000, forever))
+	stale := p.head().runs[0].extent
+	p.close()
+
+	early.keys += 10_000
+	p = openPair(t, p.Options, early)
+	for p.head().end < stale.end { // a block each, so that no new run takes its place
+		p.must(p.write(1, forever))
+	}
+	p.close()
+	p.must(openPair(t, options(t, disk.CrashClone(vfs.CrashCloneCfg{}), tinyMemory), p.twin).differences())
+}
+
 func TestAFailingDiskIsReportedAndLosesNothingSealed(t *testing.T) {
 	t.Parallel()
 	for failAt := int64(1); failAt < 200; failAt += 9 {

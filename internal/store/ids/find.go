@@ -18,6 +18,8 @@ type Query struct {
 type search struct {
 	buffer [blockBytes]byte
 	words  [readsAtOnce]uint64
+	masks  [readsAtOnce]uint64
+	bits   int      // in each of masks; most filters have the same
 	passed []int    // the queries that a filter let through
 	blocks []uint64 // that may have an answer
 	askers []int    // for each of blocks, the query
@@ -30,7 +32,7 @@ func (s *Snapshot) Find(queries []Query, now int64) (err error) {
 	x := searches.Get().(*search)
 	defer searches.Put(x)
 	for some := range slices.Chunk(queries, readsAtOnce) {
-		x.blocks, x.askers = x.blocks[:0], x.askers[:0]
+		x.blocks, x.askers, x.bits = x.blocks[:0], x.askers[:0], -1
 		x.inTable(s.table, some)
 		for i := 0; i < len(s.runs) && err == nil; i++ {
 			x.filter(&s.runs[i], some)
@@ -67,10 +69,12 @@ func (x *search) filter(r *run, queries []Query) {
 	for i := range queries {
 		x.words[i] = r.filter.word(r.rank(queries[i].Hash))
 	}
-	x.passed = x.passed[:0]
+	for i := 0; i < len(queries) && x.bits != r.filter.bits; i++ {
+		x.masks[i] = bloomMask(queries[i].Hash, r.filter.bits)
+	}
+	x.bits, x.passed = r.filter.bits, x.passed[:0]
 	for i := range queries {
-		hash := queries[i].Hash
-		if mask := bloomMask(hash, r.filter.bits); x.words[i]&mask == mask && r.counts[partitionOf(hash)] > 0 {
+		if x.words[i]&x.masks[i] == x.masks[i] && r.counts[partitionOf(queries[i].Hash)] > 0 {
 			x.passed = append(x.passed, i)
 		}
 	}
