@@ -67,7 +67,7 @@ All held at 782e6b9. The counts are from seed 5.
 3. SCAN could not stand in a MULTI (now documented), gave cursors of 2^63 for an empty database (now 0), and
    `--rate=NaN` got an obscure error (fixed).
 4. Old values count towards a command's 64 MiB, even for DEL, EXISTS and WATCH: 300 keys of 1 MiB cannot be deleted by one command.
-   The error is clear, but at 782e6b9 the table of sizes does not say so, and the architecture page gives 128 MiB.
+   The error was clear, but the table of sizes did not say so. It does now.
 
 Gateways stayed bounded under clients that never read, but not small: 1.1 GiB for 16 of them, and 1.3 GiB for 64.
 
