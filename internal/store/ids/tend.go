@@ -9,6 +9,8 @@ import (
 // once more, and has up to fanIn-1 runs for a search to try.
 const fanIn = 8
 
+const smallMergeBlocks = 256 << 20 / blockBytes
+
 func (a *Archive) nudge() {
 	select {
 	case a.wake <- struct{}{}:
@@ -92,13 +94,14 @@ func (s *Snapshot) placeOf(r run) int {
 }
 
 // mergeable finds the oldest fanIn neighbours in the lowest tier that has them.
-// A run that has begun to lapse is left to finish. One past the durable blocks
-// waits, since a crash would take back the merged run, and all would be indexed again.
+// A run that has begun to lapse is left to finish. A large merge waits until its
+// blocks are durable: a crash would take back the merged run, and all would be indexed again.
 func mergeable(runs []run, durable extent) (from int, found bool) {
 	for i := 0; i+fanIn <= len(runs); i++ {
 		group := runs[i : i+fanIn]
 		blocks, tier := extent{group[0].first, group[fanIn-1].end}, group[0].tier
-		if blocks.first >= durable.first && blocks.end <= durable.end && blocks.blocks() <= maxIndexedBlocks &&
+		safe := blocks.end <= durable.end || blocks.blocks() <= smallMergeBlocks
+		if safe && blocks.first >= durable.first && blocks.blocks() <= maxIndexedBlocks &&
 			!slices.ContainsFunc(group, func(r run) bool { return r.tier != tier }) && (!found || tier < runs[from].tier) {
 			from, found = i, true
 		}
