@@ -29,7 +29,7 @@ type Variant struct {
 	Name     string
 	About    string
 	Schedule func(*Stage)
-	// Tested has `go test` run the short form. Each costs about a minute of two cores.
+	// Tested has `go test` run the short form. Each costs about half a minute of two cores.
 	Tested bool
 	// FaultyDisks lets the schedule make the disks of running processes fail.
 	FaultyDisks bool
