@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"net"
 	"testing"
+	"time"
 )
 
 // Count is the number of ports in a range: as many as a demo needs.
@@ -20,22 +21,27 @@ const (
 	stride    = Count + 1 // the port after a range is its lock
 )
 
+// patience is how long a test waits for others to finish with their ranges.
+const patience = 5 * time.Minute
+
 // Reserve returns the first of Count free ports, which are the test's until it ends.
 func Reserve(t testing.TB) int {
 	t.Helper()
-	for _, i := range rand.Perm(ranges) {
-		base := firstPort + i*stride
-		lock, err := listen(base + Count)
-		if err != nil {
-			continue
+	for deadline := time.Now().Add(patience); time.Now().Before(deadline); time.Sleep(250 * time.Millisecond) {
+		for _, i := range rand.Perm(ranges) {
+			base := firstPort + i*stride
+			lock, err := listen(base + Count)
+			if err != nil {
+				continue
+			}
+			if allFree(base) {
+				t.Cleanup(func() { lock.Close() })
+				return base
+			}
+			lock.Close()
 		}
-		if allFree(base) {
-			t.Cleanup(func() { lock.Close() })
-			return base
-		}
-		lock.Close()
 	}
-	t.Fatalf("no %d ports in a row are free between %d and %d", Count, firstPort, firstPort+ranges*stride)
+	t.Fatalf("no %d ports in a row came free between %d and %d", Count, firstPort, firstPort+ranges*stride)
 	return 0
 }
 
