@@ -78,6 +78,15 @@ func (c Command) ReadOnly() bool {
 	return false
 }
 
+// RepliesBriefly reports whether the reply is sure to be a number or an error.
+func (c Command) RepliesBriefly() bool {
+	switch opcode(c.body[0]) {
+	case opOpen, opTransfer, opHold, opCapture, opRelease:
+		return true
+	}
+	return false
+}
+
 // Size is the length of the command's encoding, give or take a length prefix.
 func (c Command) Size() int { return len(c.body) }
 

@@ -17,6 +17,8 @@ const (
 	stuckAfter = 500 * time.Millisecond
 	// maxStreamShare bounds the bytes that one connection has in the stream, where all others wait behind them.
 	maxStreamShare = windowBytes / 2
+	// briefBytes bounds the arguments of a command that counts as brief.
+	briefBytes = 256
 	// requestBytes is what a request costs beyond its arguments.
 	requestBytes = 400
 	// maxRefused bounds a connection's queue under overload, when it fills with refusals.
@@ -107,7 +109,8 @@ func (p *pipeline) hasRoom() bool {
 
 // mayFetch says whether there should be room for one more reply, going by the size of the last.
 func (p *pipeline) mayFetch() bool {
-	return p.streamed*p.expected < maxStreamShare && p.out.bytes+(p.streamed+p.reading)*p.expected < p.relay.backlogLimit()
+	streamed := (p.streamed-p.brief)*p.expected + p.brief*min(p.expected, briefBytes)
+	return streamed < maxStreamShare && p.out.bytes+streamed+p.reading*p.expected < p.relay.backlogLimit()
 }
 
 func (p *pipeline) backlog() int { return p.out.bytes + p.fetched }

@@ -35,6 +35,7 @@ type pipeline struct {
 
 	streamed    int    // unresolved tickets in the stream
 	writes      int    // those of them that write
+	brief       int    // and those that are brief
 	streamUntil uint64 // requests before this one are, or are ahead of, a write
 	lastWrite   time.Duration
 	reading     int          // requests on the read path
@@ -94,7 +95,11 @@ func (p *pipeline) dispatch(r *request) bool {
 }
 
 func (p *pipeline) sendInStream(r *request) {
-	p.relay.stream.waiting.push(ticket{p, p.next, p.epoch, r.write})
+	brief := r.write && r.bytes <= briefBytes && r.command.RepliesBriefly()
+	if brief {
+		p.brief++
+	}
+	p.relay.stream.waiting.push(ticket{p, p.next, p.epoch, r.write, brief})
 	p.relay.wake()
 	p.next++
 	p.streamed++
@@ -106,7 +111,7 @@ func (p *pipeline) sendInStream(r *request) {
 }
 
 func (p *pipeline) sendRead(r *request) {
-	p.relay.reads.waiting.push(ticket{p, p.next, p.epoch, false})
+	p.relay.reads.waiting.push(ticket{p, p.next, p.epoch, false, false})
 	p.relay.wake()
 	p.next++
 	p.reading++
@@ -127,7 +132,7 @@ func (p *pipeline) rewind() {
 		}
 	}
 	p.epoch++
-	p.next, p.streamed, p.reading = p.requests.head, 0, 0
+	p.next, p.streamed, p.brief, p.reading = p.requests.head, 0, 0, 0
 	p.relay.touch(p)
 }
 

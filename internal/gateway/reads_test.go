@@ -40,6 +40,20 @@ func TestReadDoesNotOvertakeAWrite(t *testing.T) {
 	c.expect("OK", "new")
 }
 
+func TestALargeReplyDoesNotHoldUpThePaymentsAfterIt(t *testing.T) {
+	const payments = 200
+	w := newWorld(t)
+	c, value := w.connect(), strings.Repeat("v", 512<<10)
+	c.send("SET k "+value, "GET k").expect("OK", value)
+	w.direct(every[*wire.Batch](hold))
+	before := commandsIn(seen[*wire.Batch](w))
+	for range payments {
+		c.send("OPEN a 1")
+	}
+	w.await("all to be sent", func() bool { return commandsIn(seen[*wire.Batch](w)) >= before+payments })
+	w.release()
+}
+
 func TestWriteDoesNotOvertakeARead(t *testing.T) {
 	w := newWorld(t)
 	c := w.connect()

@@ -36,6 +36,7 @@ type ticket struct {
 	number   uint64
 	epoch    uint32
 	write    bool
+	brief    bool // a small write, whose reply will be small whatever the others were
 }
 
 // request is nil once the ticket has lapsed.
@@ -47,7 +48,12 @@ func (t ticket) request() *request {
 }
 
 // bytes is the size of a live ticket's command, or of its likely reply if that is larger.
-func (t ticket) bytes() int { return max(t.request().bytes, t.pipeline.expected) }
+func (t ticket) bytes() int {
+	if t.brief {
+		return t.request().bytes
+	}
+	return max(t.request().bytes, t.pipeline.expected)
+}
 
 // resolve notes that the stream will not execute the ticket's command from now on.
 func (t ticket) resolve() {
@@ -56,6 +62,9 @@ func (t ticket) resolve() {
 		p.streamed--
 		if t.write {
 			p.writes--
+		}
+		if t.brief {
+			p.brief--
 		}
 		p.relay.touch(p)
 	}
