@@ -29,6 +29,33 @@ func MissingForBatch(b Batch, view View) [][]byte {
 	return s.missing.keys
 }
 
+// MayRun reports whether the commands of b may yet run, as far as view tells.
+func MayRun(b Batch, view View) bool {
+	key := streamKey(b.Stream)
+	record, fetched := view.Lookup(key)
+	stream := decodeStream(key, record)
+	outcome := stream.judge(b.Number)
+	return !fetched || (outcome == Ran || outcome == Early) && len(stream.due(b)) > 0
+}
+
+// Indirect is b with only those commands that may need keys which they do not
+// name. On a view that has all the named keys, it misses the same as b.
+func (b Batch) Indirect() Batch {
+	all := b.Commands
+	b.Commands = nil
+	for _, c := range all {
+		if code := opcode(c.body[0]); code.followsHolds() || code == opExec {
+			b.Commands = append(b.Commands, c)
+		}
+	}
+	return b
+}
+
+// followsHolds reports whether a command needs the accounts of the holds that it names.
+func (code opcode) followsHolds() bool {
+	return code == opCapture || code == opRelease || code == opSweep
+}
+
 // shortfall collects the keys that a view lacks.
 type shortfall struct {
 	view    View
@@ -67,7 +94,7 @@ func (s *shortfall) command(c Command) {
 	for o.keys.left > 0 {
 		key := o.keys.bytes()
 		record, _ := s.need(key)
-		if record != nil && (o.code == opCapture || o.code == opRelease || o.code == opSweep) {
+		if record != nil && o.code.followsHolds() {
 			s.accountsOfHold(o.code, key, record)
 		}
 	}

@@ -24,6 +24,12 @@ func NewTable(records int) *Table {
 // Len counts the records.
 func (t *Table) Len() int { return len(t.keys) }
 
+// Keys lists the keys in the order that they were first put. The list is the table's own.
+func (t *Table) Keys() [][]byte { return t.keys }
+
+// Replace sets the record of the key at a place in Keys.
+func (t *Table) Replace(place int, value []byte) { t.values[place] = value }
+
 // Lookup implements View.
 func (t *Table) Lookup(key []byte) ([]byte, bool) {
 	if len(t.keys) > 0 {

@@ -63,14 +63,10 @@ func (d *Demo) spawn(processes []cluster.Process) (map[cluster.Process]*child, e
 // processors is a process's share of the machine. Left to think that it has all
 // the cores, each of the twenty would wake and spin a thread for every message.
 func processors(role cluster.Role) int {
-	cores := runtime.NumCPU()
-	switch role {
-	case cluster.RoleWitness:
+	if role == cluster.RoleWitness {
 		return 1
-	case cluster.RoleStore:
-		return max(2, cores/4)
 	}
-	return max(2, cores/8)
+	return max(2, runtime.NumCPU()/4)
 }
 
 func (d *Demo) watch(p cluster.Process, c *child) {

@@ -36,7 +36,7 @@ func (s *Sequencer) execute() {
 	for waiting := 0; waiting < len(s.queues) && !s.entryFull(); {
 		q := s.queues[0]
 		s.queues = s.queues[1:]
-		if j := q.jobs[0]; j.awaited == 0 && s.ready(j) {
+		if j := q.jobs[0]; j.awaited == 0 && s.readyToRun(j) {
 			s.run(j)
 			s.dequeue(q)
 			waiting = 0

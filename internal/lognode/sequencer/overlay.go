@@ -30,8 +30,8 @@ func (o *overlay) add(index voting.Index, now voting.Time, effects []engine.Effe
 		return
 	}
 	l := layer{index: index, proposedAt: now, effects: len(effects)}
+	o.values.pushAll(effects)
 	for _, e := range effects {
-		o.values.push(e.Key, e.Value, index)
 		l.bytes += effectOverhead + len(e.Key) + len(e.Value)
 	}
 	o.layers = append(o.layers, l)
@@ -55,24 +55,46 @@ func (o *overlay) firstAfter(index voting.Index) *layer {
 	return nil
 }
 
-// view is the state at the end of the log, as far as one job has fetched it.
+// supply puts into records those of the keys that the overlay has, and returns the others.
+func (o *overlay) supply(records *engine.Table, keys [][]byte) (others [][]byte) {
+	others = keys[:0]
+	for i, w := range o.values.latestOfAll(keys) {
+		if w != nil {
+			records.Put(keys[i], w.value)
+		} else {
+			others = append(others, keys[i])
+		}
+	}
+	return others
+}
+
+// refresh brings records that are as of the floor, or later, up to the end of the log.
+func (o *overlay) refresh(records *engine.Table) {
+	for place, w := range o.values.latestOfAll(records.Keys()) {
+		if w != nil {
+			records.Replace(place, w.value)
+		}
+	}
+}
+
+// view is what one job has fetched, and the overlay for any other key. Right
+// after a refresh, that is the state at the end of the log.
 type view struct {
 	overlay *overlay
 	fetched *engine.Table
-	// Values written up to keepUpTo may leave the overlay while the job waits, so
-	// they count as fetched. Otherwise it would need another round, and with a
-	// distant store and a busy overlay, yet another.
-	keepUpTo voting.Index
 }
 
+// Lookup keeps what it finds, which may leave the overlay while the job waits. It
+// would then need another round, and with a distant store and a busy overlay, yet another.
 func (v *view) Lookup(key []byte) ([]byte, bool) {
+	if value, ok := v.fetched.Lookup(key); ok {
+		return value, true
+	}
 	if w := v.overlay.values.latest(key); w != nil {
-		if w.index <= v.keepUpTo {
-			v.fetched.Put(w.key, w.value)
-		}
+		v.fetched.Put(w.key, w.value)
 		return w.value, true
 	}
-	return v.fetched.Lookup(key)
+	return nil, false
 }
 
 // shed drops from the overlay what the stores have. It spares what waiting jobs

@@ -1,6 +1,7 @@
 package sequencer
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 	"time"
@@ -51,15 +52,21 @@ func (s *Sequencer) prefetch() {
 	}
 }
 
-// ready reports whether the executor now sees all that j needs. If not, it asks for the rest.
+// readyToRun reports whether the executor now sees all that j needs, as it is at the end of the log.
+func (s *Sequencer) readyToRun(j *job) bool {
+	if j.fetched != nil {
+		s.overlay.refresh(j.fetched)
+	}
+	return s.ready(j)
+}
+
+// ready reports whether j has all that it needs, going by records that may be old. If not, it asks for the rest.
 func (s *Sequencer) ready(j *job) bool {
 	if j.fetched == nil || j.asOf < s.overlay.floor { // the overlay no longer tells what changed since
 		s.startOver(j)
-		s.view.keepUpTo = j.asOf
 	}
 	s.view.fetched = j.fetched
 	keys := s.missing(j)
-	s.view.keepUpTo = 0
 	if len(keys) > 0 && j.fetchedBytes > s.limits.FetchedBytes {
 		s.cutDown(j)
 		keys = s.missing(j)
@@ -77,11 +84,23 @@ func (s *Sequencer) startOver(j *job) {
 	j.asOf = max(s.pin, s.now.Routes.Applied)
 }
 
+// missing goes through all of a batch's commands only once, unless a round falls short.
 func (s *Sequencer) missing(j *job) [][]byte {
 	if j.queue.sweep != nil {
 		return engine.Missing([]engine.Command{engine.Sweep(j.nominees)}, s.executor)
 	}
-	return engine.MissingForBatch(j.batch, s.executor)
+	if j.fetched.Len() == 0 && engine.MayRun(j.batch, s.executor) {
+		keys := engine.MissingForBatch(j.batch, engine.Records(nil))
+		j.declared = len(keys)
+		if keys = s.overlay.supply(j.fetched, keys); len(keys) > 0 {
+			return keys
+		}
+	}
+	if j.declared > 0 && j.fetched.Len() == j.declared {
+		j.narrow = new(j.batch.Indirect())
+	}
+	j.declared = 0
+	return engine.MissingForBatch(*cmp.Or(j.narrow, &j.batch), s.executor)
 }
 
 var replyTooMuchToFetch = engine.Error("UNAVAILABLE overload: too many large values at once; send it again")
@@ -91,6 +110,7 @@ var replyTooMuchToFetch = engine.Error("UNAVAILABLE overload: too many large val
 func (s *Sequencer) cutDown(j *job) {
 	lacking := func(c engine.Command) bool { return len(engine.Missing([]engine.Command{c}, s.executor)) > 0 }
 	j.nominees = slices.DeleteFunc(j.nominees, func(key []byte) bool { return lacking(engine.Sweep([][]byte{key})) })
+	j.declared, j.narrow = 0, nil
 	refusal := replyTooMuchToFetch
 	if len(j.batch.Commands) == 1 {
 		refusal = engine.ReplyTooLarge
@@ -151,7 +171,7 @@ func (s *Sequencer) closeFetch(f *fetch) {
 
 func (s *Sequencer) forgetFetched(j *job) {
 	s.fetchedBytes -= j.fetchedBytes
-	j.fetched, j.fetchedBytes = nil, 0
+	j.fetched, j.fetchedBytes, j.declared, j.narrow = nil, 0, 0, nil
 }
 
 // chaseFetches repeats overdue fetches, or closes them so that their jobs ask another store.

@@ -30,6 +30,8 @@ type job struct {
 
 	fetched      *engine.Table // nil before the first round
 	asOf         voting.Index  // each fetched record is as of this position or later
+	declared     int           // the keys that the commands name, during the round that gets them all
+	narrow       *engine.Batch // once it has those: only the commands that may need others
 	fetchedBytes int
 	awaited      int  // fetches under way
 	keysPerRound int  // unless 0, the values have proved large: fetch only when first in line, and this many keys

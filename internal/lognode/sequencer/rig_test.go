@@ -23,7 +23,7 @@ const (
 // rig is a sequencer's whole world, moved by hand: a log, two sites' stores
 // that are at one position, and a network that delivers only when told to.
 type rig struct {
-	t       *testing.T
+	t       testing.TB
 	cluster *cluster.Cluster
 	limits  Limits
 	seq     *Sequencer
@@ -44,7 +44,7 @@ type rig struct {
 	registered []engine.StreamID
 }
 
-func newRig(t *testing.T, tune ...func(*Limits)) *rig {
+func newRig(t testing.TB, tune ...func(*Limits)) *rig {
 	c := cluster.Loopback([]string{"chi", "ash"}, []string{"nyc"}, 2, 1000)
 	r := &rig{t: t, cluster: c, limits: DefaultLimits(), released: 1, applied: 1, table: copies.NewTable(c, "chi"), storeLimit: engine.MaxBytes}
 	for _, f := range tune {

@@ -4,7 +4,7 @@ import (
 	"bytes"
 	"hash/maphash"
 
-	"holdout/internal/voting"
+	"holdout/internal/engine"
 )
 
 // versions finds the latest of a queue of writes by its key.
@@ -18,11 +18,14 @@ type versions struct {
 	buckets []uint64  // by hash: the newest number, or 0; twice as long
 	dropped uint64    // the numbers up to this one are gone
 	last    uint64
+
+	hashes []uint64   // scratch
+	found  []*version // scratch
+	warmth uint64     // keeps the compiler from dropping the loads of warm
 }
 
 type version struct {
 	key, value []byte // the value is nil if the key was deleted
-	index      voting.Index
 	hash       uint64
 	older      uint64 // the next in its chain
 }
@@ -30,6 +33,8 @@ type version struct {
 const minVersions = 1 << 10
 
 var versionSeed = maphash.MakeSeed()
+
+func hashOf(key []byte) uint64 { return maphash.Bytes(versionSeed, key) }
 
 func (v *versions) len() int { return int(v.last - v.dropped) }
 
@@ -42,10 +47,47 @@ func (v *versions) latest(key []byte) *version {
 	if v.len() == 0 {
 		return nil
 	}
-	if link := v.find(key, maphash.Bytes(versionSeed, key)); *link > v.dropped {
-		return v.at(*link)
+	return v.follow(v.find(key, hashOf(key)))
+}
+
+// latestOfAll is latest for each key, and several times as fast. The result is valid until the next call.
+func (v *versions) latestOfAll(keys [][]byte) []*version {
+	if v.len() == 0 {
+		return make([]*version, len(keys))
 	}
-	return nil
+	v.hashes, v.found = v.hashes[:0], v.found[:0]
+	for _, key := range keys {
+		v.hashes = append(v.hashes, hashOf(key))
+	}
+	v.warm()
+	for i, key := range keys {
+		v.found = append(v.found, v.follow(v.find(key, v.hashes[i])))
+	}
+	return v.found
+}
+
+// warm loads the buckets of hashes, and then the heads of their chains. These loads
+// do not depend on each other, so the processor waits for many at a time.
+func (v *versions) warm() {
+	var sum uint64
+	for _, hash := range v.hashes {
+		sum += *v.bucket(hash)
+	}
+	for _, hash := range v.hashes {
+		head := *v.bucket(hash)
+		if head <= v.dropped {
+			head = 0
+		}
+		sum += v.at(head).hash
+	}
+	v.warmth = sum
+}
+
+func (v *versions) follow(link *uint64) *version {
+	if *link <= v.dropped {
+		return nil
+	}
+	return v.at(*link)
 }
 
 // find returns the link to a key's version, or else the end of its chain.
@@ -61,12 +103,19 @@ func (v *versions) find(key []byte, hash uint64) *uint64 {
 	return link
 }
 
-func (v *versions) push(key, value []byte, index voting.Index) {
-	if v.len() == len(v.ring) {
+func (v *versions) pushAll(effects []engine.Effect) {
+	for v.len()+len(effects) > len(v.ring) {
 		v.resize(max(minVersions, 2*len(v.ring)))
 	}
-	v.last++
-	v.link(v.last, version{key: key, value: value, index: index, hash: maphash.Bytes(versionSeed, key)})
+	v.hashes = v.hashes[:0]
+	for i := range effects {
+		v.hashes = append(v.hashes, hashOf(effects[i].Key))
+	}
+	v.warm()
+	for i := range effects {
+		v.last++
+		v.link(v.last, version{key: effects[i].Key, value: effects[i].Value, hash: v.hashes[i]})
+	}
 }
 
 // link takes the key's earlier version out of the chain, or a hot key would make it long.
@@ -92,6 +141,7 @@ func (v *versions) drop(count int) {
 
 func (v *versions) resize(size int) {
 	old := *v
+	v.found = nil // it points into the old ring
 	v.ring, v.buckets = make([]version, size), make([]uint64, 2*size)
 	for number := v.dropped + 1; number <= v.last; number++ {
 		v.link(number, *old.at(number))

@@ -5,28 +5,28 @@ import (
 	"math/rand/v2"
 	"testing"
 
-	"holdout/internal/voting"
+	"holdout/internal/engine"
 )
 
-// Each write's index is its number, so a map can tell which should be left.
+// Each write's value is its number, so a map can tell which should be left.
 func TestVersionsAgreeWithAMapAsTheyGrowAndShrink(t *testing.T) {
 	var v versions
-	var last, dropped voting.Index
-	twin, random := map[string]voting.Index{}, rand.New(rand.NewPCG(1, 2))
+	var last, dropped int
+	twin, random := map[string]int{}, rand.New(rand.NewPCG(1, 2))
 	someKey := func() []byte { return fmt.Append(nil, random.IntN(1<<random.IntN(16))) }
 	for _, keep := range []int{0, 10, 30_000, 100, 3000, 0} {
 		for range 40_000 {
 			key := someKey()
 			last++
-			v.push(key, nil, last)
+			v.pushAll([]engine.Effect{{Key: key, Value: fmt.Append(nil, last)}})
 			twin[string(key)] = last
 			excess := min(max(0, v.len()-keep), 3)
 			v.drop(excess)
-			dropped += voting.Index(excess)
+			dropped += excess
 
 			key = someKey()
 			got, want := v.latest(key), twin[string(key)]
-			if (got != nil) != (want > dropped) || got != nil && got.index != want {
+			if (got != nil) != (want > dropped) || got != nil && string(got.value) != fmt.Sprint(want) || got != v.latestOfAll([][]byte{nil, key})[1] {
 				t.Fatalf("with %d to %d left, %s is %+v; it was last written at %d", dropped+1, last, key, got, want)
 			}
 		}

@@ -1,0 +1,76 @@
+package sequencer
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"holdout/internal/cluster"
+	"holdout/internal/engine"
+	"holdout/internal/voting"
+	"holdout/internal/wire"
+)
+
+// richWorld is a log that takes everything, and stores that know every account and no id.
+type richWorld struct {
+	last    voting.Index
+	account []byte
+	answers []*wire.Fetched
+}
+
+func (w *richWorld) Propose([]byte) (voting.Index, error) {
+	w.last++
+	return w.last, nil
+}
+
+func (w *richWorld) Send(_ cluster.Process, m wire.Message) {
+	if f, ok := m.(*wire.Fetch); ok {
+		values := make([][]byte, len(f.Keys))
+		for i, key := range f.Keys {
+			if key[0] == engine.NamespaceAccount {
+				values[i] = w.account
+			}
+		}
+		w.answers = append(w.answers, &wire.Fetched{ID: f.ID, At: f.At, Values: values})
+	}
+}
+
+// BenchmarkTransfers reports the sequencer's own time for a transfer, with
+// several batches under way and stores that are 40,000 transfers behind.
+func BenchmarkTransfers(b *testing.B) {
+	const batchSize, ahead, storesBehind = 200, 16, 200
+	r := newRig(b)
+	stream := r.register()
+	stream.do("OPEN a 1000000000")
+	w := &richWorld{last: r.last(), account: r.stateAt(r.last())["aa"].Value}
+	r.seq.world = w
+	var spent time.Duration
+	for n := 0; b.Loop(); n++ {
+		lines := make([]string, batchSize)
+		for i := range lines {
+			payee := rand.IntN(40_000_000)
+			if i%5 == 0 {
+				payee %= 10
+			}
+			lines[i] = fmt.Sprintf("TRANSFER %x%x bench:%d bench:%d 1", rand.Uint64(), rand.Uint64(), rand.IntN(40_000_000), payee)
+		}
+		frame := wire.Encode(stream.batch(lines...))
+		batch, _ := wire.Decode(frame)
+		r.now += 100 * time.Microsecond
+		r.released, r.applied = w.last, max(w.last, r.applied+storesBehind)-storesBehind
+		now := r.conditions()
+
+		began := time.Now()
+		r.seq.Receive(gateway, batch, len(frame))
+		for ; len(w.answers) > 2*ahead; w.answers = w.answers[1:] {
+			r.seq.Receive("chi/store-0", w.answers[0], 0)
+		}
+		if n%16 == 0 {
+			r.seq.Tick(now)
+		}
+		r.seq.Step(now)
+		spent += time.Since(began)
+	}
+	b.ReportMetric(float64(spent)/float64(max(1, r.seq.ReleasedWrites())), "ns/transfer")
+}
