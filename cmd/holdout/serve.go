@@ -113,13 +113,13 @@ func (p *process) format() error {
 func (p *process) serve(ctx context.Context) error {
 	switch p.self.Role() {
 	case cluster.RoleLog:
-		defer runtime.KeepAlive(ballast())
+		defer runtime.KeepAlive(ballast(256 << 20))
 		return run(ctx, p, lognode.Open, lognode.Config{Cluster: p.cluster, Self: p.self, Dir: p.dir, Clock: p.clock, Logger: p.logger})
 	case cluster.RoleStore:
 		store.LimitHeap(p.cluster.Settings.StoreMemoryBytes)
 		return run(ctx, p, store.Open, store.Config{Cluster: p.cluster, Self: p.self, Dir: p.dir, Clock: p.clock, Logger: p.logger})
 	case cluster.RoleGateway:
-		defer runtime.KeepAlive(ballast())
+		defer runtime.KeepAlive(ballast(128 << 20))
 		return run(ctx, p, gateway.Open, gateway.Config{Cluster: p.cluster, Self: p.self, Dir: p.dir, Clock: p.clock, Logger: p.logger})
 	default:
 		return run(ctx, p, witness.Open, witness.Config{Cluster: p.cluster, Self: p.self, Dir: p.dir, Clock: p.clock, Logger: p.logger})
@@ -129,7 +129,7 @@ func (p *process) serve(ctx context.Context) error {
 // ballast lets this much more garbage gather before a collection. A process
 // that keeps little and passes on much would otherwise collect a hundred times a
 // second. It is never touched, so it takes no memory itself.
-func ballast() []byte { return make([]byte, 64<<20) }
+func ballast(bytes int) []byte { return make([]byte, bytes) }
 
 type server[Status any] interface {
 	Run(context.Context) error

@@ -21,6 +21,7 @@ import (
 	"holdout/internal/engine"
 	"holdout/internal/folder"
 	"holdout/internal/lognode/logtime"
+	"holdout/internal/lognode/sequencer"
 	"holdout/internal/transport"
 	"holdout/internal/voting"
 	"holdout/internal/wal"
@@ -140,10 +141,10 @@ func (s *Server) handle(from cluster.Process, frame []byte) {
 		s.onHello(from, m)
 	case *wire.Read:
 		s.onRead(from, m)
-	case *wire.Batch, *wire.Register:
-		if r := s.reign.Load(); r == nil || !r.put(r.requests, input{from, m, len(frame)}) {
-			s.tellStanding(from)
-		}
+	case *wire.Batch:
+		s.onRequest(input{from, sequencer.List(m), len(frame)})
+	case *wire.Register:
+		s.onRequest(input{from, m, len(frame)})
 	case *wire.Fetched, *wire.Nominees:
 		if r := s.reign.Load(); r != nil {
 			r.put(r.answers, input{from, m, len(frame)})
@@ -155,6 +156,12 @@ func (s *Server) handle(from cluster.Process, frame []byte) {
 func (s *Server) observeClock(from cluster.Process, wall engine.Time) {
 	if wall != 0 && from.Place() != s.site {
 		s.clocks.Observe(s.clock.Monotonic(), from.Place(), wall)
+	}
+}
+
+func (s *Server) onRequest(in input) {
+	if r := s.reign.Load(); r == nil || !r.put(r.requests, in) {
+		s.tellStanding(in.from)
 	}
 }
 

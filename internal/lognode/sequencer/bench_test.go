@@ -56,7 +56,8 @@ func BenchmarkTransfers(b *testing.B) {
 			lines[i] = fmt.Sprintf("TRANSFER %x%x bench:%d bench:%d 1", rand.Uint64(), rand.Uint64(), rand.IntN(40_000_000), payee)
 		}
 		frame := wire.Encode(stream.batch(lines...))
-		batch, _ := wire.Decode(frame)
+		decoded, _ := wire.Decode(frame)
+		batch := List(decoded.(*wire.Batch))
 		r.now += 100 * time.Microsecond
 		r.released, r.applied = w.last, max(w.last, r.applied+storesBehind)-storesBehind
 		now := r.conditions()

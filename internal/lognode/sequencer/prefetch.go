@@ -80,19 +80,23 @@ func (s *Sequencer) ready(j *job) bool {
 // startOver picks a position that the stores have reached, so that they answer at once.
 func (s *Sequencer) startOver(j *job) {
 	s.forgetFetched(j)
-	j.fetched = engine.NewTable(3*len(j.batch.Commands) + len(j.nominees) + 1) // a transfer has three keys
+	if j.listed == nil {
+		j.listed = List(new(wire.Batch(j.batch)))
+	}
+	j.fetched = j.listed.room
 	j.asOf = max(s.pin, s.now.Routes.Applied)
 }
 
 // missing goes through all of a batch's commands only once, unless a round falls short.
 func (s *Sequencer) missing(j *job) [][]byte {
+	listed := j.listed
+	j.listed = nil
 	if j.queue.sweep != nil {
 		return engine.Missing([]engine.Command{engine.Sweep(j.nominees)}, s.executor)
 	}
-	if j.fetched.Len() == 0 && engine.MayRun(j.batch, s.executor) {
-		keys := engine.MissingForBatch(j.batch, engine.Records(nil))
-		j.declared = len(keys)
-		if keys = s.overlay.supply(j.fetched, keys); len(keys) > 0 {
+	if listed != nil && engine.MayRun(j.batch, s.executor) {
+		j.declared = len(listed.named)
+		if keys := s.overlay.supply(j.fetched, listed.named); len(keys) > 0 {
 			return keys
 		}
 	}

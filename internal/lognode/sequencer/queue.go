@@ -7,6 +7,7 @@ import (
 	"holdout/internal/cluster"
 	"holdout/internal/engine"
 	"holdout/internal/voting"
+	"holdout/internal/wire"
 )
 
 // requestOverhead is charged for each request, so that empty ones count too.
@@ -25,6 +26,7 @@ type job struct {
 	queue    *queue
 	from     cluster.Process
 	batch    engine.Batch
+	listed   *Listed  // until its first round
 	nominees [][]byte // of a sweep
 	bytes    int
 
@@ -38,17 +40,30 @@ type job struct {
 	done         bool // it has left its queue
 }
 
+// Listed is a Batch with the part of its first round that needs no state.
+type Listed struct {
+	*wire.Batch
+	named [][]byte      // its stream's key, and those that its commands name
+	room  *engine.Table // for their records
+}
+
+// List may run on any goroutine, and so spares the sequencer's a fifth of its work.
+func List(b *wire.Batch) *Listed {
+	named := engine.MissingForBatch(engine.Batch(*b), engine.Records(nil))
+	return &Listed{b, named, engine.NewTable(len(named) + len(named)/4)} // holds name more
+}
+
 func (j *job) first() bool { return j.queue.jobs[0] == j }
 
 // enqueueBatch ignores a batch that is waiting already. One that has executed
 // is queued like any other: the engine knows it, and replays its replies.
-func (s *Sequencer) enqueueBatch(from cluster.Process, b engine.Batch, size int) {
+func (s *Sequencer) enqueueBatch(from cluster.Process, b *Listed, size int) {
 	q := s.queueOf(b.Stream)
 	at, waiting := slices.BinarySearchFunc(q.jobs, b.Number, func(j *job, number uint64) int {
 		return cmp.Compare(j.batch.Number, number)
 	})
 	if !waiting {
-		s.enqueue(at, &job{queue: q, from: from, batch: b, bytes: size})
+		s.enqueue(at, &job{queue: q, from: from, batch: engine.Batch(*b.Batch), listed: b, bytes: size})
 	}
 }
 

@@ -156,11 +156,13 @@ func (s *Sequencer) Full() bool { return s.queuedBytes >= s.limits.QueuedBytes }
 // ReleasedWrites counts the client writes up to the last entry released in this term, or is 0.
 func (s *Sequencer) ReleasedWrites() uint64 { return s.releasedWrites }
 
-// Receive takes a Batch, Register, Fetched or Nominees that took size bytes on the wire.
+// Receive takes a Batch, Listed, Register, Fetched or Nominees that took size bytes on the wire.
 func (s *Sequencer) Receive(from cluster.Process, m wire.Message, size int) {
 	switch m := m.(type) {
 	case *wire.Batch:
-		s.enqueueBatch(from, engine.Batch(*m), size)
+		s.enqueueBatch(from, List(m), size)
+	case *Listed:
+		s.enqueueBatch(from, m, size)
 	case *wire.Register:
 		s.registrations = append(s.registrations, answer{from, &wire.Registered{Nonce: m.Nonce}})
 		s.queuedBytes += requestOverhead
