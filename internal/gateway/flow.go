@@ -10,7 +10,7 @@ import (
 // which stalls that client alone. The overall limits refuse commands or, for
 // replies that cannot be refused, end the connection that has most.
 const (
-	// maxQueued commands of a connection are unanswered while answers flow.
+	// maxQueued commands of a connection are unanswered while answers flow, but see queueLimit.
 	maxQueued = 8192
 	// After this long without an answer, a connection is read on past maxQueued,
 	// so that in an outage its commands meet their deadline here and do not sit in a socket.
@@ -104,7 +104,17 @@ func (p *pipeline) hasRoom() bool {
 	if r.held >= r.limits.heldInAll {
 		return queued < maxRefused
 	}
-	return queued < maxQueued || r.now-p.progressed >= stuckAfter
+	return queued < p.queueLimit() || r.now-p.progressed >= stuckAfter
+}
+
+// queueLimit is higher while that many commands are answered in a quarter of a
+// second. A fixed one would hold a connection on a long link to about 100,000 a second.
+func (p *pipeline) queueLimit() int {
+	path := &p.relay.reads.gauge
+	if p.streamed > 0 {
+		path = &p.relay.stream.gauge
+	}
+	return min(max(int(path.rate), maxQueued), 4*maxQueued)
 }
 
 // mayFetch says whether there should be room for one more reply, going by the size of the last.
