@@ -8,3 +8,52 @@ instead. The checker was the first suspect, but a heap profile had 97% in the li
 A frozen process's kernel accepts every dial. Its peers give up and dial again, as they should, and each abandoned tunnel waited
 with its buffers for the process to wake. A tunnel whose callee has never spoken now ends 2 s after its caller has
 (`TestACallerIsNotKeptForACalleeThatNeverSpeaks`).
+
+## A stalled disk under one store of the leader's site stopped all writes
+`disks/stalled` and the first `chaos/brief` both broke promise 5: no write for 25 s, as long as the stall lasted. The store went on
+applying entries in memory and reporting that it was current, so it kept its routes, while its workers all hung in reads. The rules
+for a silent store and for one that is behind saw nothing wrong. A store now reports that it is not serving while any fetch has been
+under way for 0.6 s. The worst wait for such a store is now 0.89 s (`TestAStoreWhoseReadsHangSaysThatItIsNotServing`).
+
+## In a storm, reads starved writes, and writes ended as UNKNOWN
+Of two first runs of `storm`, one had no write at one entry point for 10.8 s. The other served 29,946 writes/s of a capacity of 83,561,
+and gateways gave up to 35,000 UNKNOWNs in three seconds. Their counters showed the number of answers going *up*: the stores were
+busy with reads. The leader's prefetches waited in the same queue, and it has only 16,384 keys under way, so its rate fell as that
+queue grew. Meanwhile each gateway kept 32,768 writes at the leader, where they aged past their deadline. Now prefetches go first
+(`TestAPrefetchPassesAFullQueueOfReads`), a gateway keeps under way only what is answered in a second (`TestTheWindowFollowsTheRateOfAnswers`),
+and it does not send a write that has less than two round trips left (`TestAWriteThatCannotBeAnsweredInTimeIsNotSent`). The three were
+measured together: 57,890 writes/s of 83,229, and no UNKNOWN at the two gateways that were sampled.
+
+## A storm moved the lead away, and back
+"Writes wait 18 ms less at dal", and 5 s later "3 ms less at chi". Round trips are the least of 2 to 4 s of samples, which was meant to
+leave out queues; but an overloaded leader has no sample without them. A longer window would have slowed every real move. Instead a
+gain must now exceed how far the round trips to the entry points lie above their least (story `queues_do_not_move_the_leader`).
+
+## With the last copy damaged, the status asked for a process that was up
+`disks/last-log` and `disks/last-store` refused correctly, but said "service resumes when chi returns" and "start chi/store-0". Only
+the process itself knew of the damage. The status now quotes it (`TestARefusalNamesTheVotersDamage`).
+
+## Damage to the last record of a log passed for a tear
+Found by reading, while writing those drills. Other sites or the witnesses notice a log that has grown shorter, but a last site
+without outside witnesses has nobody. A second sync for every record would tell the two apart, at twice the cost. Instead, a receipt is
+written behind each record once that is synced, and is not synced itself. It outlives a killed process always, and a power cut if
+the kernel had written it back; only otherwise does damage still pass for a tear (`TestDamageToTheLastRecordOfAKilledProcessIsRefused`).
+The receipt then caught the drill out: its torn write was the receipt, for whose sync it waited in vain.
+
+## Raft read the disk under the voting lock
+Known, and not reached by a drill: `disks/stalled` stalls no leader while a site is catching up. Entries for a site that is far
+behind now come from memory or not at all, and another goroutine reads ahead (`TestTheCoreNeverReadsAppliedEntriesFromTheDisk`).
+
+## What the fuzzers of running processes found
+The decoders had fuzzers, and no finds. Messages that decode, but that no correct peer would send, were another matter:
+
+- A log took voting messages from a gateway as if from the witness beside it, and one with the highest term made Raft panic at the
+  next election. The sender must now be the voter itself (`FuzzPeer` in lognode).
+- A snapshot with a voter that has no disk panicked Raft. The core now drops messages that are implausible in themselves
+  (`FuzzReceive`). That is no defence against a leader that lies well: the protocol trusts its hosts.
+- A malformed record from a store crashed the gateway, and would have crashed each leader in turn. It now counts as a failed
+  fetch (`FuzzPeer` in gateway).
+- A scan kept the position of an answer that it had refused, after which its connection could read nothing older
+  (`TestAScanDoesNotKeepThePositionOfAnAnswerThatItRefused`).
+- A witness's file with the highest generation lost the next save. A cap only moved the edge, as the fuzzer showed within seconds;
+  generations are now compared by their difference (`FuzzStateFile`).
