@@ -44,4 +44,7 @@ func LimitHeap(memoryBytes int64) {
 		limit += 2 * b.cache // what it evicts is garbage
 	}
 	debug.SetMemoryLimit(limit)
+	if os.Getenv("GOGC") == "" {
+		debug.SetGCPercent(400) // the limit is the bound, and every collection delays some reads
+	}
 }

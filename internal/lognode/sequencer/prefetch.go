@@ -94,17 +94,28 @@ func (s *Sequencer) missing(j *job) [][]byte {
 	if j.queue.sweep != nil {
 		return engine.Missing([]engine.Command{engine.Sweep(j.nominees)}, s.executor)
 	}
+	if j.owed > 0 { // that round fell short
+		j.owed, j.narrow = 0, nil
+	}
 	if listed != nil && engine.MayRun(j.batch, s.executor) {
-		j.declared = len(listed.named)
-		if keys := s.overlay.supply(j.fetched, listed.named); len(keys) > 0 {
+		if keys := s.firstRound(j, listed.named); len(keys) > 0 {
 			return keys
 		}
 	}
-	if j.declared > 0 && j.fetched.Len() == j.declared {
-		j.narrow = new(j.batch.Indirect())
-	}
-	j.declared = 0
 	return engine.MissingForBatch(*cmp.Or(j.narrow, &j.batch), s.executor)
+}
+
+// firstRound lists the named keys that the overlay lacks, and the accounts of the holds that it has.
+func (s *Sequencer) firstRound(j *job, named [][]byte) [][]byte {
+	keys := s.overlay.supply(j.fetched, named)
+	j.narrow = new(j.batch.Indirect())
+	for _, key := range engine.Missing(j.narrow.Commands, s.executor) {
+		if key[0] == engine.NamespaceAccount {
+			keys = append(keys, key)
+		}
+	}
+	j.owed = len(keys)
+	return keys
 }
 
 var replyTooMuchToFetch = engine.Error("UNAVAILABLE overload: too many large values at once; send it again")
@@ -114,7 +125,7 @@ var replyTooMuchToFetch = engine.Error("UNAVAILABLE overload: too many large val
 func (s *Sequencer) cutDown(j *job) {
 	lacking := func(c engine.Command) bool { return len(engine.Missing([]engine.Command{c}, s.executor)) > 0 }
 	j.nominees = slices.DeleteFunc(j.nominees, func(key []byte) bool { return lacking(engine.Sweep([][]byte{key})) })
-	j.declared, j.narrow = 0, nil
+	j.narrow = nil
 	refusal := replyTooMuchToFetch
 	if len(j.batch.Commands) == 1 {
 		refusal = engine.ReplyTooLarge
@@ -156,6 +167,7 @@ func (s *Sequencer) onFetched(m *wire.Fetched) {
 	case s.fetchedBytes > s.limits.FetchedBytes && !j.first():
 		j.keysPerRound = len(keys)
 	default:
+		j.owed = max(0, j.owed-len(keys))
 		for i, value := range m.Values {
 			j.fetched.Put(keys[i], value)
 			j.fetchedBytes += len(value)
@@ -175,7 +187,7 @@ func (s *Sequencer) closeFetch(f *fetch) {
 
 func (s *Sequencer) forgetFetched(j *job) {
 	s.fetchedBytes -= j.fetchedBytes
-	j.fetched, j.fetchedBytes, j.declared, j.narrow = nil, 0, 0, nil
+	j.fetched, j.fetchedBytes, j.owed, j.narrow = nil, 0, 0, nil
 }
 
 // chaseFetches repeats overdue fetches, or closes them so that their jobs ask another store.

@@ -32,8 +32,8 @@ type job struct {
 
 	fetched      *engine.Table // nil before the first round
 	asOf         voting.Index  // each fetched record is as of this position or later
-	declared     int           // the keys that the commands name, during the round that gets them all
-	narrow       *engine.Batch // once it has those: only the commands that may need others
+	owed         int           // keys of the first round that have not come
+	narrow       *engine.Batch // unless some are owed: the only commands that may need more
 	fetchedBytes int
 	awaited      int  // fetches under way
 	keysPerRound int  // unless 0, the values have proved large: fetch only when first in line, and this many keys
