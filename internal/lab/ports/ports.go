@@ -13,11 +13,11 @@ import (
 // Count is the number of ports in a range: as many as a demo needs.
 const Count = 500
 
-// The ranges lie below Linux's ephemeral ports, so no outgoing connection can
+// The ranges lie below 16384, the lowest ephemeral port we have met, so no connection can
 // take the port of a process that is down for a while.
 const (
-	firstPort = 10000
-	ranges    = 19
+	firstPort = 8000
+	ranges    = 16
 	stride    = Count + 1 // the port after a range is its lock
 )
 
