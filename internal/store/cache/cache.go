@@ -22,9 +22,6 @@ import (
 const (
 	// maxRows keeps a shard small enough to be doubled under its lock.
 	maxRows = 512
-	// growAtBytes is the mean use of a bucket at which a shard doubles. It is low,
-	// so that hardly a bucket overflows while there is memory left.
-	growAtBytes = dataBytes / 3
 
 	// MinBytes is the size of the smallest cache.
 	MinBytes = maxRows * bucketBytes
@@ -40,6 +37,10 @@ type Cache struct {
 	shards  []shard
 	rows    atomic.Int64 // of all shards together
 	filled  atomic.Bool
+
+	preparedRows atomic.Uint32 // of each shard
+	preparing    sync.WaitGroup
+	closing      atomic.Bool
 }
 
 type shard struct {
@@ -69,11 +70,14 @@ func New(maxBytes int64) (*Cache, error) {
 		c.shards[i].rows.Store(1)
 	}
 	c.rows.Store(int64(shards))
+	c.preparedRows.Store(1)
 	return c, nil
 }
 
 // Close gives the memory back. Nobody may be using the cache, or use it again.
 func (c *Cache) Close() {
+	c.closing.Store(true)
+	c.preparing.Wait()
 	c.buckets = nil
 	_ = syscall.Munmap(c.memory) // fails only for what is not a mapping
 }
@@ -158,7 +162,7 @@ func (c *Cache) Put(key []byte, hash uint64, value []byte, index voting.Index) {
 	before := b.load()
 	b.changed = index
 	b.put(key, tagOf(hash), value)
-	c.account(s, hash, b.load()-before)
+	c.noteLoad(s, hash, b.load()-before)
 }
 
 // Offer takes the value that a reader found elsewhere for a key at an index,
@@ -190,23 +194,5 @@ func (c *Cache) offer(key []byte, hash uint64, value []byte, at voting.Index, ev
 	}
 	before := b.load()
 	b.insert(key, tagOf(hash), value)
-	c.account(s, hash, b.load()-before)
-}
-
-// account notes a change in a shard's load, and doubles the shard if it is time.
-func (c *Cache) account(s *shard, hash uint64, change int) {
-	s.bytes += int32(change)
-	rows := s.rows.Load()
-	if rows == maxRows || s.bytes <= int32(rows)*growAtBytes {
-		return
-	}
-	shard := c.shardOf(hash)
-	s.bytes = 0
-	for row := range rows {
-		low, high := c.bucket(shard, row), c.bucket(shard, row+rows)
-		low.split(high, func(hash uint64) bool { return rowOf(hash, 2*rows) != row })
-		s.bytes += int32(low.load() + high.load())
-	}
-	s.rows.Store(2 * rows)
-	c.rows.Add(int64(rows))
+	c.noteLoad(s, hash, b.load()-before)
 }
