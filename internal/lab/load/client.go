@@ -113,6 +113,10 @@ func (v *conversation) receive(stopSending func()) {
 			} else if broken = !v.receiveOne(r); broken {
 				stopSending()
 				v.conn.close()
+			} else if r.Outcome >= Unavailable && run.overtime(r.Done) {
+				// Move on to another gateway, but take the replies that are owed:
+				// or a request that keeps failing would starve those behind it.
+				stopSending()
 			}
 			v.source.attempted(r)
 		}
@@ -125,10 +129,10 @@ func (v *conversation) receive(stopSending func()) {
 	}
 }
 
-// receiveOne reports whether to go on with this connection.
+// receiveOne reports whether the connection is still of use.
 func (v *conversation) receiveOne(r *Request) bool {
 	run := v.source.run
 	err := r.decode(v.conn)
 	r.Done = max(v.conn.arrival.Sub(run.began), r.Sent)
-	return err == nil && (r.Outcome < Unavailable || !run.overtime(r.Done))
+	return err == nil
 }
