@@ -30,8 +30,6 @@ const (
 // back. It is one state machine under one mutex, which is taken for a socket's
 // worth of commands or a frame's worth of replies, never for a single one of them.
 type relay struct {
-	cluster  *cluster.Cluster
-	self     cluster.Process
 	network  *transport.Network
 	clock    clock.Clock
 	logger   *slog.Logger
@@ -63,7 +61,7 @@ type relay struct {
 func newRelay(cfg Config, network *transport.Network) *relay {
 	deadline := cfg.Cluster.Settings.CommandDeadline
 	r := &relay{
-		cluster: cfg.Cluster, self: cfg.Self, network: network, clock: cfg.Clock, logger: cfg.Logger, limits: defaultLimits,
+		network: network, clock: cfg.Clock, logger: cfg.Logger, limits: defaultLimits,
 		deadline:  max(deadline-deadlineMargin, deadline/2),
 		work:      make(chan struct{}, 1),
 		stopBy:    math.MaxInt64,
@@ -221,13 +219,9 @@ func (r *relay) receive(from cluster.Process, frame []byte) {
 	case *wire.Replies:
 		r.stream.replied(m)
 	case *wire.Fetched:
-		if r.stream.prefetcher.fetched(m) {
-			r.stream.sendFresh()
-		} else {
-			r.reads.fetched(m)
-		}
+		r.reads.fetched(m)
 	}
-	if r.stream.waiting.len()+r.reads.waiting.len() > 0 || r.stream.again < r.stream.fresh {
+	if r.stream.waiting.len()+r.reads.waiting.len() > 0 || r.stream.again < r.stream.sent.tail {
 		r.wake()
 	}
 }

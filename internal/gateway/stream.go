@@ -43,12 +43,10 @@ type stream struct {
 	outdated uint64        // probes up to this one say nothing of the present wait
 	losses   int           // in a row
 
-	sent       queue[batch] // item n is batch n+1, so head is the number confirmed
-	commands   int          // in sent
-	bytes      int          // in sent
-	again      uint64       // the items from here on are to be sent again
-	fresh      uint64       // the items from here on have never been sent: they wait for their records
-	prefetcher prefetcher
+	sent     queue[batch] // item n is batch n+1, so head is the number confirmed
+	commands int          // in sent
+	bytes    int          // in sent
+	again    uint64       // the items from here on are to be sent again
 
 	// The leader stops a batch whose replies grow too large, and then runs
 	// nothing that was sent before the news got here. No new batch leaves until
@@ -59,7 +57,6 @@ type stream struct {
 
 type batch struct {
 	frame    []byte
-	prefetch *prefetch // until it has a frame
 	tickets  []ticket
 	bytes    int           // of its commands, or their likely replies
 	deadline time.Duration // the last of its commands'
@@ -69,9 +66,7 @@ type batch struct {
 	answer   *wire.Replies // if it came before that of an earlier batch
 }
 
-func newStream(r *relay) *stream {
-	return &stream{relay: r, nonce: rand.Uint64(), prefetcher: newPrefetcher(r)}
-}
+func newStream(r *relay) *stream { return &stream{relay: r, nonce: rand.Uint64()} }
 
 func (s *stream) queued() int { return s.waiting.len() + len(s.returned) + s.commands }
 
@@ -80,18 +75,17 @@ func (s *stream) flush() {
 	if !s.open || !s.relay.leader.known() {
 		return
 	}
-	for s.again < s.fresh && s.repeat(s.sent.at(s.again)) {
+	for s.again < s.sent.tail && s.repeat(s.sent.at(s.again)) {
 		s.again++
 	}
 	for s.mayStartBatch() && s.relay.now-s.heard < staleAfter && s.dropLapsed() && s.send(nextBatch(&s.waiting)) {
 	}
-	s.sendFresh()
 }
 
 // mayStartBatch holds writes back unless they could be acknowledged: one that
 // never left can be answered UNAVAILABLE, and one that did only UNKNOWN.
 func (s *stream) mayStartBatch() bool {
-	return s.open && s.relay.leader.takesWrites() && s.again == s.fresh && !s.stopped &&
+	return s.open && s.relay.leader.takesWrites() && s.again == s.sent.tail && !s.stopped &&
 		s.sent.len() < windowBatches && s.commands < s.gauge.window(windowCommands) && s.bytes < windowBytes
 }
 
@@ -104,9 +98,12 @@ func (s *stream) dropLapsed() bool {
 	return s.waiting.len() > 0
 }
 
-// send makes the next batch of the first waiting commands, and asks for its records.
+// send makes the next batch of the first waiting commands, unless the network will not take it.
 func (s *stream) send(commands []engine.Command) bool {
-	b := batch{prefetch: s.prefetcher.start(commands), sentAt: s.relay.now}
+	b := batch{frame: s.encode(s.sent.tail+1, commands), sentAt: s.relay.now}
+	if !s.relay.network.Send(s.relay.leader.log, transport.Bulk, b.frame) {
+		return false
+	}
 	b.tickets = s.waiting.take(len(commands))
 	for _, t := range b.tickets {
 		r := t.request()
@@ -114,29 +111,12 @@ func (s *stream) send(commands []engine.Command) bool {
 		b.bytes += t.bytes()
 	}
 	s.sent.push(b)
-	s.commands, s.bytes = s.commands+len(commands), s.bytes+b.bytes
+	s.again, s.commands, s.bytes = s.sent.tail, s.commands+len(commands), s.bytes+b.bytes
 	s.relay.counts.Batches++
 	if s.sent.len() == 1 {
 		s.startWaiting()
 	}
 	return true
-}
-
-// sendFresh sends, in order, the batches that wait no longer for their records.
-func (s *stream) sendFresh() {
-	for ; s.open && s.relay.leader.known() && s.again == s.fresh && s.fresh < s.sent.tail; s.again, s.fresh = s.fresh+1, s.fresh+1 {
-		b := s.sent.at(s.fresh)
-		if b.frame == nil {
-			if !s.prefetcher.done(b.prefetch) {
-				return
-			}
-			b.frame = b.prefetch.encode(wire.Batch{Stream: s.id, Number: s.fresh + 1, Confirmed: s.sent.head})
-			b.prefetch = nil
-		}
-		if !s.relay.network.Send(s.relay.leader.log, transport.Bulk, b.frame) {
-			return
-		}
-	}
 }
 
 func (s *stream) encode(number uint64, commands []engine.Command) []byte {
@@ -209,7 +189,6 @@ func (s *stream) tick() {
 	s.dropLapsed()
 	s.emptyExpired()
 	s.waiting.shrink()
-	s.prefetcher.tick()
 	switch now := s.relay.now; {
 	case !s.relay.leader.known():
 	case s.expectsAnswer() && now >= s.probeAt:
@@ -246,7 +225,7 @@ func (s *stream) replied(m *wire.Replies) {
 		s.forgotten()
 		return
 	}
-	if m.Number <= s.sent.head || m.Number > s.fresh {
+	if m.Number <= s.sent.head || m.Number > s.sent.tail {
 		return
 	}
 	s.sent.at(m.Number - 1).answer = m
@@ -289,7 +268,7 @@ func (s *stream) forgotten() {
 		abandon(s.sent.first().tickets)
 		s.retire()
 	}
-	s.again, s.fresh, s.sent, s.open, s.nonce = 0, 0, queue[batch]{}, false, rand.Uint64()
+	s.again, s.sent, s.open, s.nonce = 0, queue[batch]{}, false, rand.Uint64()
 	if s.relay.leader.known() {
 		s.follow()
 	}

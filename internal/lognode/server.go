@@ -143,8 +143,6 @@ func (s *Server) handle(from cluster.Process, frame []byte) {
 		s.onRead(from, m)
 	case *wire.Batch:
 		s.onRequest(input{from, sequencer.List(m), len(frame)})
-	case *wire.Prefetched:
-		s.onRequest(input{from, sequencer.ListPrefetched(m), len(frame)})
 	case *wire.Register:
 		s.onRequest(input{from, m, len(frame)})
 	case *wire.Fetched, *wire.Nominees:

@@ -74,17 +74,6 @@ func (m *Batch) read(r *codec.Reader) {
 	m.Commands = readList(r, engine.ReadCommand)
 }
 
-func (m *Prefetched) append(b []byte) []byte {
-	b = codec.AppendUint(m.Batch.append(b), m.At)
-	return appendList(makeRoom(b, m.Values), m.Values, appendValue)
-}
-
-func (m *Prefetched) read(r *codec.Reader) {
-	m.Batch.read(r)
-	m.At = voting.Index(r.Uint())
-	m.Values = readList(r, readValue)
-}
-
 func (m *Replies) append(b []byte) []byte {
 	b = codec.AppendUint(b, m.Stream)
 	b = codec.AppendUint(b, m.Number)

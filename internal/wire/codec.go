@@ -31,7 +31,6 @@ const (
 	tagReport
 	tagNominate
 	tagNominees
-	tagPrefetched
 )
 
 var blanks = [...]func() Message{
@@ -49,7 +48,6 @@ var blanks = [...]func() Message{
 	tagReport:     func() Message { return new(Report) },
 	tagNominate:   func() Message { return new(Nominate) },
 	tagNominees:   func() Message { return new(Nominees) },
-	tagPrefetched: func() Message { return new(Prefetched) },
 }
 
 func (*Voting) tag() tag     { return tagVoting }
@@ -66,7 +64,6 @@ func (*Apply) tag() tag      { return tagApply }
 func (*Report) tag() tag     { return tagReport }
 func (*Nominate) tag() tag   { return tagNominate }
 func (*Nominees) tag() tag   { return tagNominees }
-func (*Prefetched) tag() tag { return tagPrefetched }
 
 // Encode makes the frame of a message.
 func Encode(m Message) []byte { return m.append(append(make([]byte, 0, 128), byte(m.tag()))) }

@@ -57,13 +57,6 @@ type Batch struct {
 	Commands  []engine.Command
 }
 
-// Prefetched is a Batch that brings its records along.
-type Prefetched struct {
-	Batch  Batch
-	At     voting.Index // each value is as of this position or later
-	Values [][]byte     // for the keys that engine.Missing lists, in its order
-}
-
 // Replies answers a Batch, once its effects are released.
 type Replies struct {
 	Stream    engine.StreamID

@@ -45,29 +45,12 @@ type Listed struct {
 	*wire.Batch
 	named [][]byte      // its stream's key, and those that its commands name
 	room  *engine.Table // for their records
-
-	// Instead of those two, what the gateway has fetched:
-	brought *engine.Table
-	at      voting.Index
 }
 
 // List may run on any goroutine, and so spares the sequencer's a fifth of its work.
 func List(b *wire.Batch) *Listed {
 	named := engine.MissingForBatch(engine.Batch(*b), engine.Records(nil))
-	return &Listed{Batch: b, named: named, room: engine.NewTable(len(named) + len(named)/4)} // holds name more
-}
-
-// ListPrefetched is List for a batch that brings its records.
-func ListPrefetched(m *wire.Prefetched) *Listed {
-	keys := engine.Missing(m.Batch.Commands, engine.Records(nil))
-	if !engine.AllSound(keys, m.Values) {
-		return List(&m.Batch)
-	}
-	l := &Listed{Batch: &m.Batch, brought: engine.NewTable(len(keys) + len(keys)/4 + 1), at: m.At}
-	for i, key := range keys {
-		l.brought.Put(key, m.Values[i])
-	}
-	return l
+	return &Listed{b, named, engine.NewTable(len(named) + len(named)/4)} // holds name more
 }
 
 func (j *job) first() bool { return j.queue.jobs[0] == j }
@@ -80,13 +63,7 @@ func (s *Sequencer) enqueueBatch(from cluster.Process, b *Listed, size int) {
 		return cmp.Compare(j.batch.Number, number)
 	})
 	if !waiting {
-		j := &job{queue: q, from: from, batch: engine.Batch(*b.Batch), listed: b, bytes: size}
-		if b.brought != nil {
-			// If the overlay no longer tells what has changed since, the job starts over, as any other.
-			j.listed, j.fetched, j.asOf, j.narrow = nil, b.brought, b.at, new(j.batch.Indirect())
-			s.pin = max(min(s.pin, b.at), s.overlay.floor)
-		}
-		s.enqueue(at, j)
+		s.enqueue(at, &job{queue: q, from: from, batch: engine.Batch(*b.Batch), listed: b, bytes: size})
 	}
 }
 

@@ -44,7 +44,7 @@ type Limits struct {
 	EntryBytes        int           // closes an entry; passed by at most one batch, which the engine bounds
 	UnreleasedBytes   int           // of entries and their replies
 	UnreleasedEntries int           // likewise, by count
-	CachedBytes       int           // of overlay kept though the stores have it, so that it covers the gateways' positions
+	CachedBytes       int           // of overlay kept though the stores have it, so that hot keys need no fetch
 	OverlayBytes      int           // of overlay in all
 	StoreLag          time.Duration // from proposing an entry until the stores have it; reads wait this long
 	Nominees          int           // in one sweep
@@ -59,7 +59,7 @@ func DefaultLimits() Limits {
 		EntryBytes:        256 << 10,
 		UnreleasedBytes:   32 << 20,
 		UnreleasedEntries: 1024,
-		CachedBytes:       24 << 20,
+		CachedBytes:       8 << 20,
 		OverlayBytes:      128 << 20,
 		StoreLag:          750 * time.Millisecond,
 		Nominees:          8192,
