@@ -40,4 +40,4 @@ From one shared 32-core machine with a load average of 45 to 70, one run each: g
 | an emptied store, at 8,000 writes/s over the demo's delays | copied 38 MB, and served 2.1 s after its start |
 | peak resident memory of five stores in that run, with a budget of 128 MiB | 68 to 107 MiB |
 
-Reads of cold accounts are the first thing to improve: a cache in front of Pebble, kept current by the applier, would avoid the seeks.
+Reads of cold accounts were the first thing to improve: see [account-storage.md](account-storage.md).

@@ -79,7 +79,12 @@ func (r *replica) warm() {
 	left := r.cache.MaxBytes()
 	for _, spanOf := range []func(cluster.Partition) span{accountSpan, clientSpan} {
 		for p := range r.owned.All() {
-			if !r.warmSpan(spanOf(p), &left) {
+			v, err := r.view(latest)
+			if err != nil {
+				return
+			}
+			finished := v.warm(spanOf(p), &left)
+			if v.close(); !finished {
 				return
 			}
 		}
@@ -87,15 +92,10 @@ func (r *replica) warm() {
 	r.cache.Filled()
 }
 
-// warmSpan reports whether it got to the end. The view has acted on any error.
-func (r *replica) warmSpan(s span, bytesLeft *int64) bool {
-	v, err := r.view(latest)
-	if err != nil {
-		return false
-	}
-	defer v.close()
-	goOn := true
-	err = v.walk(s, func(path []byte, record record) bool {
+// warm reports whether it got to the end of the span. The walk acts on any error.
+func (v *view) warm(s span, bytesLeft *int64) bool {
+	r, goOn := v.replica, true
+	err := v.walk(s, func(path []byte, record record) bool {
 		key := keyOfPath(path)
 		r.cache.Fill(key, cluster.KeyHash(key), record.value, v.at.Index)
 		*bytesLeft -= int64(len(key) + len(record.value))

@@ -101,3 +101,18 @@ func TestCachedReadsAreExactWhileEntriesAreApplied(t *testing.T) {
 	})
 	readers.Wait()
 }
+
+func TestWarmingDoesNotBringBackAKeyDeletedMeanwhile(t *testing.T) {
+	r := newRig(t)
+	s, gone := r.start("one/store-0"), universe[0]
+	s.await(r.add(engine.Effect{Key: gone, Value: []byte("old")}))
+	v, err := s.replica.Load().view(latest)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer v.close()
+	s.await(r.add(engine.Effect{Key: gone}))
+	left := int64(1 << 20)
+	v.warm(clientSpan(cluster.PartitionOf(gone)), &left)
+	s.expectAll()
+}

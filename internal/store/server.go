@@ -11,6 +11,8 @@
 //	                                                  -> settled ids (package ids)
 //	Fetch <- a view of all three, as of one index
 //
+// In front of them all is a cache of small records, which Apply keeps current.
+//
 // A store that its log cannot feed any more, or that finds its data damaged,
 // answers nothing until it has copied its partitions from other sites.
 package store

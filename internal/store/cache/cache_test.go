@@ -186,3 +186,17 @@ func TestKeysThatShareAHashAreKeptApart(t *testing.T) {
 		}
 	}
 }
+
+func TestAnOldValueDoesNotReturnOnceItsSuccessorIsEvicted(t *testing.T) {
+	c, key := newCache(t, MinBytes), []byte("key")
+	hash := cluster.KeyHash(key)
+	put(c, 0, 2*maxRows*slots)
+	c.Put(key, hash, []byte("new"), 2)
+	for i := range 2 * slots {
+		c.Put([]byte{byte(i)}, hash, []byte("neighbour"), 3)
+	}
+	c.Offer(key, hash, []byte("old"), 1)
+	if got, answer := c.Get(nil, key, hash, 3); answer != Unknown {
+		t.Errorf("got %q, answer %d", got, answer)
+	}
+}
