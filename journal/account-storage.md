@@ -68,7 +68,7 @@ Set aside by reasoning: *ingesting tables* saves the first, but needs 15 s of la
 
 ## Data far beyond memory
 
-With 256 MiB the cache holds under a tenth of the accounts. A read then took 70 to 82 µs, whether merges were eager or not. Most of it was reading Bloom
+With 256 MiB the cache holds about a sixth of the accounts. A read then took 70 to 82 µs, whether merges were eager or not. Most of it was reading Bloom
 filters again: Pebble loads a table's filter whole, and they no longer fitted. Without filters in the last level, and with a little more of the budget for
 Pebble, it took 18 µs. Smaller tables did not help then (21 µs). The price is one block for a key that is absent. A write costs 4.3 µs there.
 
