@@ -6,7 +6,7 @@ import "time"
 // a pause leaves at once. A message costs every process on its way about as much
 // as a hundred commands, so the gap grows with the load, up to a small part of a wait.
 func flushGap(commands int) time.Duration {
-	const least, each, most = 500 * time.Microsecond, 3 * time.Microsecond, 3 * time.Millisecond
+	const least, each, most = 500 * time.Microsecond, 2 * time.Microsecond, 2 * time.Millisecond
 	return min(least+time.Duration(commands)*each, most)
 }
 

@@ -205,7 +205,7 @@ const tickEntryBytes = 24
 // entryGap is how long to gather batches after an entry of this size. However
 // small, an entry costs a sync at every site and some twenty messages.
 func entryGap(bytes int) time.Duration {
-	const least, each, most = 500 * time.Microsecond, 30 * time.Nanosecond, 3 * time.Millisecond
+	const least, each, most = 500 * time.Microsecond, 15 * time.Nanosecond, 2 * time.Millisecond
 	return min(least+time.Duration(bytes)*each, most)
 }
 
