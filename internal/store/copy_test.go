@@ -223,6 +223,10 @@ func TestWhatABrokenTransferLeftDoesNotComeBack(t *testing.T) {
 		r.add(engine.Effect{Key: key})
 	}
 	sources[1].await(r.last())
+	// A transfer under way may have read its partitions before the deletions, and
+	// if it got through, the mark would rightly stay there.
+	hits := m.hits.Load()
+	r.eventually("that transfer has broken too", func() bool { return m.hits.Load() > hits })
 	m.healed.Store(true)
 	r.eventually("the mark has passed the deletions", func() bool { return s.Status().Applied.Index == r.last() })
 	sources[0].restartOn(left)
