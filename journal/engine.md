@@ -1,7 +1,7 @@
 # The engine: commands, records and streams
 
-One goroutine at the leader runs every write, so its cost per transfer caps the cluster. The contract also leaves some
-corners open. These are the choices, and why.
+One goroutine at the leader runs every write, so its cost per transfer caps the cluster. The [commands](../docs/commands.md)
+also leave some corners open. These are the choices, and why.
 
 ## A command is its own encoding
 A struct of slices would cost the leader several allocations a command, to decode it and to put a namespace before each
@@ -50,7 +50,7 @@ it stops, and the gateway sends the rest again. The first limit, 132 MiB and the
 
 Weak spot: DEL, EXISTS and STRLEN fetch whole values though they need only the head of each record.
 
-## Where the contract is silent
+## The corners that were left open
 - After RELEASE of an unknown id, CAPTURE gets SETTLED (its state is `released`), and TRANSFER gets IDCONFLICT.
 - `CAPTURE id` and `CAPTURE id <the whole amount>` are the same capture. Above the amount of a *settled* hold, SETTLED outranks ERR.
 - Between NOFUNDS and an overflow, the earlier leg decides.

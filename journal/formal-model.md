@@ -12,7 +12,7 @@ from the state. Two winners of one term are found by trying each division of the
 in its log or at the one before, and the model tries both whenever it matters.
 
 The first version let a site take entries at any step. Letting it do so only as part of a commit, or when the term ends, reaches the same states between
-terms. I expected ten times the speed. At 3 sites, 1 witness, 2 terms, 1 change and 1 write it went from 4.2M states in 18 s to 2.3M in 13 s.
+terms. We expected ten times the speed. At 3 sites, 1 witness, 2 terms, 1 change and 1 write it went from 4.2M states in 18 s to 2.3M in 13 s.
 So the usual run uses several sizes that are each wide in one direction. Five sites with three witnesses, for one term and one change, had not finished
 after 40 s and was not pursued.
 
@@ -29,7 +29,7 @@ while it is open. But V can be vouched for sooner, and from then on its word cou
 the leader's round have promised not to vote. The first model hid this, by letting old candidacies lapse at the echo. Reading the code against it showed two gaps.
 
 1. A resignation voided those promises. Without them the model loses a committed entry (`NO_PROMISE_PAST_RESIGNATION`).
-2. I took closing that gap for the whole fix, and the model refuted it. The leader counts itself in the round, but promised nothing. It vouches for V, hears of the
+2. We took closing that gap for the whole fix, and the model refuted it. The leader counts itself in the round, but promised nothing. It vouches for V, hears of the
    higher term, steps down and votes for the old candidacy, which wins. V then votes for another site in that same term (`NO_PROMISE_BY_LEADER`).
    Two sites with three witnesses do not show this; three sites and a witness during a change do, and so do four sites and a witness.
 

@@ -10,7 +10,8 @@ batch of reads pays two hand-offs to be vouched for. With a lock, the connection
 and the rule is easy to check: nothing slow under the lock. Only the lock was built. Offered 150,000 writes and
 100,000 reads a second on eight shared cores, several times what it carried there, the leader kept its term.
 
-One slow thing remains under the lock: Raft reads old entries for a lagging follower through its storage.
+One slow thing at first remained under the lock: Raft read old entries for a lagging follower from the disk. They are now
+[read ahead](drill-findings.md#raft-read-the-disk-under-the-voting-lock).
 
 ## Every answer rides on a new entry
 A repeat may be answered only when its original is released, and "this stream is forgotten" only by a leader that

@@ -25,8 +25,8 @@ One write and one fdatasync, in µs; the ranges are over the runs.
 | fallocated | 170-183 | 263-358 | 186-188 | 344-365 |
 | pre-written | 100-128 | 163-221 | 140-145 | 245-257 |
 
-Pre-written wins every run, and fallocate is no substitute. But on a quiet disk the gain is under 0.1 ms at the median. The starting
-design saw 3 ms at p99 beside busy stores, which we have not repeated. So we take the gain where it is cheap: trimmed
+Pre-written wins every run, and fallocate is no substitute. But on a quiet disk the gain is under 0.1 ms at the median. An early
+trial saw 3 ms at p99 beside busy stores, which we have not repeated. So we take the gain where it is cheap: trimmed
 segments are reused, a spare is filled with zeros in the background while the log still grows, and the writer never waits
 for a spare. Filling doubles the bytes written until the log reaches its size. The first segment is not pre-written.
 
@@ -35,7 +35,8 @@ A record is synced before the next is begun, so a bad record with any record aft
 behind a bad record, in a reused file, among values that clients chose. Each record's seal therefore mixes in its offset
 and a random salt of the segment. Each segment's header says where the one before ended.
 
-What cannot be seen: damage to the last record before a crash, and the loss of whole segments at the newest end. Both leave
+What cannot be seen: damage to the last record before a power cut, if its
+[receipt](drill-findings.md#damage-to-the-last-record-of-a-log-passed-for-a-tear) was lost too, and the loss of whole segments at the newest end. Both leave
 an older log, which is what the voting rules suspect of every start. A clean close adds a record so that the first does not apply.
 
 ## Opening

@@ -12,7 +12,7 @@ soon enough to stop the leader resigning, and its heartbeats kept everybody from
 
 ## The marker locked out the sites that could have gone on
 Stories: `leader_loses_its_peers_in_a_growth`, `leader_is_cut_off_in_a_panel_change`, `new_leader_inherits_a_change_it_cannot_finish`.
-Rule 4 has the panel record entries ahead of the sites when half of them are unfit. That is a bet that this leader will get through, since nobody with a
+The panel records entries ahead of the sites when half of them are unfit. That is a bet that this leader will get through, since nobody with a
 shorter log can be elected afterwards. It was also made when it could not pay off: in a joint membership with no quorum in the other half, and to commit
 a proposal, such as two sites to three, that the leader could never finish. One site's bad links then stopped writes until they healed.
 
@@ -69,7 +69,7 @@ That step is argued, and is not in the Spin model. Those who have voted are aske
 - **An old disk counts until the site's stores are rebuilt,** not only until its log is clean. One seed rolled back the second of two sites in the
   second between those, and no copy was left.
 - **An emptied disk and a restart can stop a cluster for good.** At three sites, say, one is emptied and another restarts before the first is voted out.
-  All data is there, but rule 10 can never be met, and the core has no way for an operator to vouch. Of 22 runs in the first 401 seeds that ended
+  All data is there, but the test for suspects can never be met, and the core has no way for an operator to vouch. Of 22 runs in the first 401 seeds that ended
   refusing, 7 had only emptied disks; the others had a disk rolled back, mostly a last site's.
 - A leader whose control messages pass while its entries do not holds writes up for the 5 s lag bound before it resigns. Those are the worst pauses below.
 
@@ -88,7 +88,7 @@ Porcupine did not finish in ten minutes on whole histories, as dozens of operati
 point, on every tenth seed. The check by log position sees every operation of every run.
 
 ## What random runs can see
-Failures in 2,000 seeds, on an earlier mix of faults, with one rule taken out of the core: rule 5, 970; the allowance for drift, 174; the marker in a witness's vote, 58; the test
+Failures in 2,000 seeds, on an earlier mix of faults, with one rule taken out of the core: release needing most of the sites, 970; the allowance for drift, 174; the marker in a witness's vote, 58; the test
 for suspects, 13. They did not notice a suspect taking entries, or the promise after a start being dropped. Those need directed stories.
 
 ## Pauses in writes

@@ -9,7 +9,7 @@ revive the wrong sites.
 
 - *Ask the witnesses.* They keep a term and a marker, which show that a log is behind but not who is ahead.
 - *Let the demo remember.* That does nothing for a real cluster.
-- *Let the gateways remember.* They hear from the leader every 50 ms anyway, and stand outside the sites. Chosen: a leader's
+- *Let the gateways remember.* They hear from the leader every 100 ms anyway, and stand outside the sites. Chosen: a leader's
   `Standing` carries the roster, and a gateway keeps the newest in memory. It decides nothing.
 
 The limit: if the gateways have restarted too, status shows the set that the surviving logs know, which may be old.

@@ -140,7 +140,8 @@ func (j *judge) checkEntry(h *host, e *pb.Entry) {
 }
 
 // checkRelease runs when a site's released position moves. The first site to
-// release an entry must keep rule 5, under a seating that it held meanwhile.
+// release an entry needs it synced on most sites of each half of a seating that it
+// held meanwhile.
 func (j *judge) checkRelease(s *site, p voting.Position, seatings []seating) {
 	if p.Index < s.released.Index || !s.disk.holds(p) {
 		j.w.fail(durable, "%v releases %v after %v, with a log that ends at %v", s.host, p, s.released, s.disk.Last())

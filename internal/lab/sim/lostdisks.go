@@ -108,7 +108,7 @@ func (w *world) mayBeStranded(away voting.HostSet) bool {
 }
 
 // lostOnlyCopy reports whether a witness has recorded an entry that no voter
-// has, although half of them had synced it, as rule 4 asks.
+// has, although half of them had synced it, as a marker requires.
 func (w *world) lostOnlyCopy(st seating, gone voting.HostSet) bool {
 	voters := (st.old.sites | st.new.sites) &^ gone
 	beyondAll := where(allWitnesses, func(witness voting.Host) bool {

@@ -10,7 +10,7 @@ Dal is at least 2,000,000 entries behind. Dal still votes.
 
 Chi dies. Within 3 s, ash is elected.
 
-# Rule 5: ash alone is no majority, so writes wait for dal.
+# Ash alone is no majority, so writes wait for dal.
 For 3 s, writes are refused.
 The network heals. Within 1 min, writes resume.
 Within 5 s, only ash and dal vote.

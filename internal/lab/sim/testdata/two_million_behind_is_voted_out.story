@@ -1,4 +1,4 @@
-# Rule 6. A site on a thin link answers every heartbeat, but falls far behind. It
+# A site on a thin link answers every heartbeat, but falls far behind. It
 # is voted out in seconds, so it is never the survivor that the others rely on.
 The cluster is down to ash, chi, dal and the witnesses.
 Chi takes the lead.

@@ -1,0 +1,31 @@
+# The journal
+
+Each entry tells of one decision: the options, the numbers and the wrong guesses. Its figures are those of its time; [docs/](../docs)
+describes the system as it is. *The peak* is the load that Holdout is built for: 150,000 writes and 600,000 reads a second, on
+40 million accounts. *The floor* is the wait that the network alone imposes.
+
+| entry | about |
+|---|---|
+| [voting-core](voting-core.md) | what is Raft's, what is ours, and why |
+| [simulator-findings](simulator-findings.md) | what stories and 100,000 random seeds found, and the pauses that they measured |
+| [mutations](mutations.md) | taking each rule out of the core, to see the checks fail |
+| [formal-model](formal-model.md) | three Spin models, and the flaw that they found |
+| [log-on-disk](log-on-disk.md) | the log's files, and telling a torn tail from damage |
+| [log-time](log-time.md) | whose clock decides expiry |
+| [transport](transport.md) | noticing a silent cut, and its healing |
+| [engine](engine.md) | commands, records and their corners |
+| [leader](leader.md) | the log process and its one executor |
+| [gateway](gateway.md) | order on a connection, retries and overload |
+| [store](store.md) | old versions, expiry and copies |
+| [status](status.md) | whose word status takes when nobody leads |
+| [baseline](baseline.md) | the first whole system, measured before any tuning |
+| [request-path](request-path.md) | making messages and the executor cheap enough for the peak |
+| [who-prefetches](who-prefetches.md) | the leader or the gateways: both built and measured |
+| [id-storage](id-storage.md) | an archive for settled ids, against Pebble alone |
+| [account-storage](account-storage.md) | a cache for reads, and compacting seldom |
+| [link-simulator](link-simulator.md) | the demo's delays, cuts and clocks |
+| [load-generator](load-generator.md) | offering the peak, and checking every answer |
+| [checker](checker.md) | judging a cluster from outside without keeping its history |
+| [disk-faults](disk-faults.md) | failing the disk of a running process without root |
+| [drill-findings](drill-findings.md) | what the drills and fuzzers found |
+| [independent-check](independent-check.md) | a checker written from the documents alone, and its findings |
