@@ -219,16 +219,15 @@ func TestWhatABrokenTransferLeftDoesNotComeBack(t *testing.T) {
 	r.eventually("both transfers have broken", func() bool { return m.hits.Load() >= 2 })
 
 	left := sources[0].crash()
+	var deletions []engine.Effect
 	for _, key := range keysIn(firsts) {
-		r.add(engine.Effect{Key: key})
+		deletions = append(deletions, engine.Effect{Key: key})
 	}
-	sources[1].await(r.last())
-	// A transfer under way may have read its partitions before the deletions, and
-	// if it got through, the mark would rightly stay there.
-	hits := m.hits.Load()
-	r.eventually("that transfer has broken too", func() bool { return m.hits.Load() > hits })
-	m.healed.Store(true)
+	// In one entry, so that a transfer is either from before it, and breaks, or
+	// from after it, and is small enough to pass.
+	r.add(deletions...)
 	r.eventually("the mark has passed the deletions", func() bool { return s.Status().Applied.Index == r.last() })
+	m.healed.Store(true)
 	sources[0].restartOn(left)
 	s.expectAll()
 }
