@@ -31,6 +31,7 @@ type leadership struct {
 	proposal *Membership // the joint membership that is in its log, until that is applied
 	newcomer Host        // of a growth that it may not know of yet
 
+	stalls        spell
 	handover      *handover
 	noHandoverTil time.Duration
 }

@@ -15,6 +15,23 @@ type handover struct {
 	started time.Duration
 }
 
+// spell is a run of stalls, each soon after the last. Over thin links writes get
+// through in bursts, so that no single stall need be long.
+type spell struct{ began, last time.Duration }
+
+// length takes in how long the oldest unreleased entry has waited. It returns
+// how long the spell has lasted, or zero if writes are not stalling now.
+func (s *spell) length(waited, now time.Duration, t Timing) time.Duration {
+	if waited <= t.Stall {
+		return 0
+	}
+	if s.last == 0 || now-s.last > t.LagBound {
+		s.began = now - waited
+	}
+	s.last = now
+	return now - s.began
+}
+
 // worthMoving is the least gain in a write's wait that pays for a handover.
 const worthMoving = 3 * time.Millisecond
 
@@ -56,9 +73,9 @@ func (n *Node) place() bool {
 	}
 	// With thin links or a dead disk a leader can keep its lease and yet be
 	// unable to bring any successor up to date. The others do better without it.
-	stuck := max(l.timeline.age(n.released.Index, n.awake), n.diskWait())
+	stuck := max(l.stalls.length(l.timeline.age(n.released.Index, n.awake), n.awake, n.cfg.Timing), n.diskWait())
 	if stuck > n.cfg.Timing.LagBound && n.members.quorum(n.hears().without(n.cfg.Host)) {
-		n.resign("it could release nothing for " + seconds(stuck))
+		n.resign("writes have been stalling for " + seconds(stuck))
 		n.standBack(n.cfg.Timing.Promise)
 		return true
 	}

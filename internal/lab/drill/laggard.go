@@ -25,6 +25,7 @@ func laggard() Drill {
 		{Name: "inside-of-3", About: "the same at three sites, where the next leader needs it", Schedule: insideTheBound(3, true)},
 		{Name: "needed-of-3", About: "the other follower is killed instead, so that writes wait for it", Schedule: insideTheBound(3, false)},
 		{Name: "leader", About: "the leader's links to the other sites are throttled", Schedule: throttledLeader},
+		{Name: "leader-of-3", About: "at three sites, so are its links to the entry points", Schedule: chokedLeader},
 	}}
 }
 
@@ -128,4 +129,15 @@ func throttledLeader(s *Stage) {
 	s.MustServe(what, s.Since(from))
 	s.AimFullRate(what, s.Since(from))
 	s.AimChanges(what, s.Since(from), 1, 1)
+}
+
+// chokedLeader throttles the way to the clients too, so that writes come and go in bursts.
+func chokedLeader(s *Stage) {
+	s.ShrinkTo(3)
+	leader, _ := s.Roles()
+	from, what := s.Now(), "throttle all links of "+leader+", the leader"
+	s.DoAs(what, between("throttle %s %s 0.5", []string{leader}, without(s.Demo.Cluster().Places(), leader))...)
+	s.Wait(s.Pick(time.Minute, 12*time.Second))
+	s.MustServe(what, s.Since(from))
+	s.AimFullRate(what, s.Since(from))
 }
