@@ -57,3 +57,11 @@ The decoders had fuzzers, and no finds. Messages that decode, but that no correc
   (`TestAScanDoesNotKeepThePositionOfAnAnswerThatItRefused`).
 - A witness's file with the highest generation lost the next save. A cap only moved the edge, as the fuzzer showed within seconds;
   generations are now compared by their difference (`FuzzStateFile`).
+
+## A leader on thin links stalled in bursts, and never resigned
+The hour of chaos, at three sites, throttled all the leader's links to 0.5 Mbit/s. It led for 29 s more, and one entry point had no write
+for 14.3 s. The rule was to resign after releasing nothing for 5 s, and we knew that a light load slipped under it; we had wrongly taken
+that for harmless slowness. Replayed by hand, the oldest unreleased entry's age swung between 0 and 4.5 s: the throttled gateways send in
+bursts, and each burst drained just in time. A shorter limit would make one slow moment in a storm an election. So stalls of over 1.2 s, each
+within 5 s of the last, now count as one spell, and the leader resigns when that has lasted 5 s (story `leader_on_thin_links_stalls_in_bursts`,
+which fails without the change; drill `laggard/leader-of-3`). The storm still has no election.

@@ -97,7 +97,9 @@ for suspects, 13. They did not notice a suspect taking entries, or the promise a
 At dc028a7 all 100,000 passed, in 434 s on 16 cores of a busy machine: 1,708 simulated hours, 468,584 elections, 689,971 changes of the voting set and
 124,124 old or empty disks. 6,506 runs ended refusing, within the limits, after a lost disk.
 
-The table is from those runs with failures 15 s apart: the longest time in which no client had a write acknowledged, in seconds, median / worst. Some failures
+After the last change to the core they passed again at 55eccbe, in five parts (`-from 0 -seeds 20000`, and so on); 6,507 ended refusing.
+
+The table is from the first of those runs, the seeds with failures 15 s apart: the longest time in which no client had a write acknowledged, in seconds, median / worst. Some failures
 land in the middle of a change, or come with 1% loss or a clock step. Each entry point writes about every 0.4 s, so 0.39 means no pause. A gateway's time
 to find the new leader is not included.
 
