@@ -83,6 +83,9 @@ Each on an 8-core AMD EPYC virtual machine with 32 GiB, as `outsider -seed N`, u
 | 2177164 | 3 | thin, damage, links | passed |
 | 94dec73 | 2, 3 | all | passed: 3.5 and 4.0 million ops |
 | 782e6b9 | 4, 5 | all | passed: 3.8 and 4.2 million ops |
+| 58e0a9c | 11 | all | passed |
+| c1e576a, after the tuning | 12 | all | passed: all 23 verdicts |
+| 55eccbe, after the last fix | 13 | all | passed: all 23 verdicts |
 
 The checker was wrong twice. It expected a SCAN with a large COUNT to end in one page; it now follows the cursor. And it demanded
 an answer on an idle connection whose gateway it had killed 3 s before; it now excuses just those connections (94dec73), and the
