@@ -19,7 +19,10 @@ type Partition uint8
 func KeyHash(key []byte) uint64 { return xxhash.Sum64(key) }
 
 // PartitionOf is the top of the key's hash, so that hash order is partition order.
-func PartitionOf(key []byte) Partition { return Partition(KeyHash(key) >> 56) }
+func PartitionOf(key []byte) Partition { return PartitionOfHash(KeyHash(key)) }
+
+// PartitionOfHash is PartitionOf, for a hash already computed.
+func PartitionOfHash(hash uint64) Partition { return Partition(hash >> 56) }
 
 // StoreNumber says which of a site's stores owns the partition, given how many
 // it has. Each store owns one unbroken range.

@@ -36,7 +36,7 @@ func routeRead(routes *copies.Routes, gateway cluster.Process, read *wire.Read, 
 	}
 	switch {
 	case read.Scan != nil:
-		ask(routes.StoreOf(cluster.Partition(read.Scan.From >> 56))).Scan = read.Scan
+		ask(routes.StoreOf(cluster.PartitionOfHash(read.Scan.From))).Scan = read.Scan
 	case len(read.Keys) == 0: // it wants only the position and its time
 		ask(routes.Stores[0])
 	default:

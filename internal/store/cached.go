@@ -42,7 +42,7 @@ func (r *replica) hashAhead(n int, key func(int) []byte) iter.Seq2[int, uint64] 
 // or not, so that any copy can take over the reads at once.
 func (r *replica) updateCache(e *wire.Applied, held cluster.PartitionSet) {
 	for i, hash := range r.hashAhead(len(e.Effects), func(i int) []byte { return e.Effects[i].Key }) {
-		if effect := &e.Effects[i]; cacheable(effect.Key) && held.Has(partitionOfHash(hash)) {
+		if effect := &e.Effects[i]; cacheable(effect.Key) && held.Has(cluster.PartitionOfHash(hash)) {
 			r.cache.Put(effect.Key, hash, effect.Value, e.Position.Index)
 		}
 	}

@@ -239,7 +239,7 @@ func putRecords(b *batch, piece *codec.Reader, p cluster.Partition) error {
 		key := piece.Bytes()
 		r := record{due: engine.Time(piece.Int()), value: piece.Bytes()}
 		hash := cluster.KeyHash(key)
-		if piece.Err() != nil || partitionOfHash(hash) != p {
+		if piece.Err() != nil || cluster.PartitionOfHash(hash) != p {
 			return fmt.Errorf("a piece of partition %d is malformed", p)
 		}
 		if isSettled(key, r.value) {

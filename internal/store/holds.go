@@ -49,13 +49,13 @@ func (f *holdFilter) add(hash uint64) {
 }
 
 func (h *holdFilters) add(hash uint64) {
-	if f := h[partitionOfHash(hash)]; f != nil {
+	if f := h[cluster.PartitionOfHash(hash)]; f != nil {
 		f.add(hash)
 	}
 }
 
 func (h *holdFilters) mayHave(hash uint64) bool {
-	f := h[partitionOfHash(hash)]
+	f := h[cluster.PartitionOfHash(hash)]
 	if f == nil {
 		return true
 	}

@@ -35,9 +35,6 @@ var (
 	holdingsKey = []byte("mholdings")
 )
 
-// partitionOfHash is cluster.PartitionOf, for a hash already computed.
-func partitionOfHash(hash uint64) cluster.Partition { return cluster.Partition(hash >> 56) }
-
 // firstHash is the lowest hash of a partition.
 func firstHash(p cluster.Partition) uint64 { return uint64(p) << 56 }
 
@@ -47,12 +44,12 @@ func appendPath(b, key []byte, hash uint64) []byte {
 	if isClientKey(key) {
 		return append(appendScanPath(b, hash), key...)
 	}
-	return append(append(b, recordTag, byte(partitionOfHash(hash)), plainKind), key...)
+	return append(append(b, recordTag, byte(cluster.PartitionOfHash(hash)), plainKind), key...)
 }
 
 // appendScanPath appends the lowest path that a client key with this hash can have.
 func appendScanPath(b []byte, hash uint64) []byte {
-	b = append(b, recordTag, byte(partitionOfHash(hash)), scannedKind)
+	b = append(b, recordTag, byte(cluster.PartitionOfHash(hash)), scannedKind)
 	return binary.BigEndian.AppendUint64(b, hash)
 }
 
@@ -74,7 +71,7 @@ func partitionSpan(p cluster.Partition) span {
 
 // scanSpan covers the client keys from a hash to the end of its partition.
 func scanSpan(from uint64) span {
-	return span{appendScanPath(nil, from), []byte{recordTag, byte(partitionOfHash(from)), plainKind}}
+	return span{appendScanPath(nil, from), []byte{recordTag, byte(cluster.PartitionOfHash(from)), plainKind}}
 }
 
 func clientSpan(p cluster.Partition) span { return scanSpan(firstHash(p)) }

@@ -64,7 +64,7 @@ func (v *view) lookUp(keys [][]byte) ([][]byte, error) {
 	space := make([]byte, 0, 8*len(keys))
 	for i, hash := range v.replica.hashAhead(len(keys), func(i int) []byte { return keys[i] }) {
 		key := keys[i]
-		if p := partitionOfHash(hash); !v.replica.owned.Has(p) {
+		if p := cluster.PartitionOfHash(hash); !v.replica.owned.Has(p) {
 			return nil, errNotOwned(p)
 		}
 		if value, ok := v.cached(&space, key, hash); ok {
@@ -109,7 +109,7 @@ func (v *view) lookUp(keys [][]byte) ([][]byte, error) {
 // store and not for each partition. Next becomes a cursor, so keys that share
 // one go into the same answer.
 func (v *view) scan(s wire.Scan, answer *wire.Fetched) error {
-	if p := partitionOfHash(s.From); !v.replica.owned.Has(p) {
+	if p := cluster.PartitionOfHash(s.From); !v.replica.owned.Has(p) {
 		return errNotOwned(p)
 	}
 	limit, size, full := min(max(s.Limit, 1), maxScanKeys), 0, false
@@ -127,11 +127,11 @@ func (v *view) scan(s wire.Scan, answer *wire.Fetched) error {
 		return true
 	}
 	for from := s.From; ; from = answer.Next {
-		answer.Next = firstHash(partitionOfHash(from) + 1) // wraps to 0 after the last
+		answer.Next = firstHash(cluster.PartitionOfHash(from) + 1) // wraps to 0 after the last
 		if err := v.walk(scanSpan(from), visit); err != nil {
 			return err
 		}
-		if full || answer.Next == 0 || !v.replica.owned.Has(partitionOfHash(answer.Next)) {
+		if full || answer.Next == 0 || !v.replica.owned.Has(cluster.PartitionOfHash(answer.Next)) {
 			return nil
 		}
 	}

@@ -136,7 +136,7 @@ func TestScanListsClientKeysInHashOrder(t *testing.T) {
 	}
 	slices.SortFunc(want, func(a, b []byte) int { return cmp.Compare(cluster.KeyHash(a), cluster.KeyHash(b)) })
 	for from := uint64(0); ; {
-		s := stores[partitionOfHash(from).StoreNumber(len(stores))]
+		s := stores[cluster.PartitionOfHash(from).StoreNumber(len(stores))]
 		s.await(r.last())
 		answer := s.fetch(wire.Fetch{At: at, Exact: true, Scan: &wire.Scan{From: from, Limit: 97}})
 		if err := r.mismatch(answer.Keys, answer); err != nil || len(answer.Keys) > 97 {

@@ -48,7 +48,7 @@ func (w *window) add(now time.Duration, e *wire.Applied, held cluster.PartitionS
 	}
 	l.marks = append(l.marks, w.applied)
 	for _, effect := range e.Effects {
-		if hash := cluster.KeyHash(effect.Key); held.Has(partitionOfHash(hash)) {
+		if hash := cluster.KeyHash(effect.Key); held.Has(cluster.PartitionOfHash(hash)) {
 			l.add(effect, hash)
 		}
 	}
