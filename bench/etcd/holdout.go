@@ -74,7 +74,7 @@ func awaitLeader(ctx context.Context, d *demo.Demo) error {
 	if _, err := d.AwaitWritable(ctx); err != nil {
 		return err
 	}
-	for admin.Collect(ctx, d.Cluster()).Leader != leaderSite {
+	for admin.Collect(ctx, d.Operator()).Leader != leaderSite {
 		if ctx.Err() != nil {
 			return fmt.Errorf("the leader has not moved to %s: %w", leaderSite, ctx.Err())
 		}

@@ -15,6 +15,7 @@ import (
 	"holdout/internal/lab/demo"
 	"holdout/internal/lab/load"
 	"holdout/internal/lab/topology"
+	"holdout/internal/operation"
 )
 
 func benchCommand() *cobra.Command {
@@ -110,12 +111,12 @@ func benchDemo(ctx context.Context, dir string, options load.Options) (*load.Rep
 		return nil, err
 	}
 	options.Gateways = gatewaysOf(c)
-	before := admin.Collect(ctx, c)
+	before := admin.Collect(ctx, operation.NewClient(c))
 	report, err := load.Run(ctx, options)
 	if report == nil {
 		return nil, err
 	}
-	after := admin.Collect(context.WithoutCancel(ctx), c)
+	after := admin.Collect(context.WithoutCancel(ctx), operation.NewClient(c))
 	roundTrip := topology.RoundTrip
 	if manifest.NoDelay {
 		roundTrip = func(_, _ string) time.Duration { return 0 }

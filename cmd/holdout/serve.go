@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
+	"net/http"
 	"os"
 	"runtime"
 
@@ -16,6 +17,7 @@ import (
 	"holdout/internal/lab/demo"
 	"holdout/internal/lab/skew"
 	"holdout/internal/lognode"
+	"holdout/internal/process"
 	"holdout/internal/store"
 	"holdout/internal/witness"
 )
@@ -34,7 +36,7 @@ folder counts as a replaced disk, and is rebuilt from the other sites.`,
 			if err != nil {
 				return err
 			}
-			return p.serve(cmd.Context())
+			return serve(cmd.Context(), p)
 		},
 	}
 	flags.register(cmd)
@@ -59,7 +61,7 @@ without its memory. Just serve on the empty folder.`,
 			if err != nil {
 				return err
 			}
-			return p.format()
+			return format(p)
 		},
 	}
 	flags.register(cmd)
@@ -75,54 +77,45 @@ func (f *processFlags) register(cmd *cobra.Command) {
 	cmd.MarkFlagRequired("dir")
 }
 
-// process is what every kind of server is configured with.
-type process struct {
-	cluster *cluster.Cluster
-	self    cluster.Process
-	dir     string
-	clock   clock.Clock
-	logger  *slog.Logger
-}
-
-func (f *processFlags) process(name string) (*process, error) {
+func (f *processFlags) process(name string) (process.Config, error) {
 	c, err := cluster.Load(f.clusterFile)
 	if err != nil {
-		return nil, err
+		return process.Config{}, err
 	}
-	p := &process{cluster: c, self: cluster.Process(name), dir: f.dir, clock: clock.System()}
-	if !c.Has(p.self) {
-		return nil, fmt.Errorf("%s has no process %q; it has %v", f.clusterFile, name, c.Processes())
+	p := process.Config{Cluster: c, Self: cluster.Process(name), Dir: f.dir, Clock: clock.System()}
+	if !c.Has(p.Self) {
+		return process.Config{}, fmt.Errorf("%s has no process %q; it has %v", f.clusterFile, name, c.Processes())
 	}
-	p.logger = slog.New(slog.NewTextHandler(os.Stderr, nil))
+	p.Logger = slog.New(slog.NewTextHandler(os.Stderr, nil))
 	if f.clockFile != "" {
-		p.clock, err = skew.Follow(f.clockFile)
+		p.Clock, err = skew.Follow(f.clockFile)
 	}
 	return p, err
 }
 
-func (p *process) format() error {
-	switch p.self.Role() {
+func format(p process.Config) error {
+	switch p.Self.Role() {
 	case cluster.RoleLog:
-		return lognode.Format(lognode.Config{Cluster: p.cluster, Self: p.self, Dir: p.dir, Clock: p.clock, Logger: p.logger})
+		return lognode.Format(p)
 	case cluster.RoleWitness:
-		return witness.Format(witness.Config{Cluster: p.cluster, Self: p.self, Dir: p.dir, Clock: p.clock, Logger: p.logger})
+		return witness.Format(p)
 	}
-	return fmt.Errorf("%s needs no formatting; only logs and witnesses do", p.self)
+	return fmt.Errorf("%s needs no formatting; only logs and witnesses do", p.Self)
 }
 
-func (p *process) serve(ctx context.Context) error {
-	switch p.self.Role() {
+func serve(ctx context.Context, p process.Config) error {
+	switch p.Self.Role() {
 	case cluster.RoleLog:
 		defer runtime.KeepAlive(ballast(256 << 20))
-		return run(ctx, p, lognode.Open, lognode.Config{Cluster: p.cluster, Self: p.self, Dir: p.dir, Clock: p.clock, Logger: p.logger})
+		return run(ctx, p, lognode.Open)
 	case cluster.RoleStore:
-		store.LimitHeap(p.cluster.Settings.StoreMemoryBytes)
-		return run(ctx, p, store.Open, store.Config{Cluster: p.cluster, Self: p.self, Dir: p.dir, Clock: p.clock, Logger: p.logger})
+		store.LimitHeap(p.Cluster.Settings.StoreMemoryBytes)
+		return run(ctx, p, store.Open)
 	case cluster.RoleGateway:
 		defer runtime.KeepAlive(ballast(128 << 20))
-		return run(ctx, p, gateway.Open, gateway.Config{Cluster: p.cluster, Self: p.self, Dir: p.dir, Clock: p.clock, Logger: p.logger})
+		return run(ctx, p, gateway.Open)
 	default:
-		return run(ctx, p, witness.Open, witness.Config{Cluster: p.cluster, Self: p.self, Dir: p.dir, Clock: p.clock, Logger: p.logger})
+		return run(ctx, p, witness.Open)
 	}
 }
 
@@ -138,16 +131,24 @@ type server[Status any] interface {
 
 // run opens the admin address last, so that an answer there means that the
 // process has its folder and its ports.
-func run[Config, Status any, Server server[Status]](ctx context.Context, p *process, open func(Config) (Server, error), config Config) error {
-	s, err := open(config)
+func run[Status any, Server server[Status]](ctx context.Context, p process.Config, open func(process.Config) (Server, error)) error {
+	s, err := open(p)
 	if err != nil {
 		return err
 	}
-	stopAdmin, err := admin.Serve(p.cluster, p.self, func() any { return s.Status() })
+	stopAdmin, err := admin.Serve(p.Cluster, p.Self, func() any { return s.Status() }, operationsOf(s))
 	if err != nil {
-		return fmt.Errorf("admin address of %s: %w", p.self, err)
+		return fmt.Errorf("admin address of %s: %w", p.Self, err)
 	}
 	defer stopAdmin()
-	p.logger.Info("started", "process", p.self, "pid", os.Getpid(), "dir", p.dir)
+	p.Logger.Info("started", "process", p.Self, "pid", os.Getpid(), "dir", p.Dir)
 	return s.Run(ctx)
+}
+
+// operationsOf gives the function that adds a server's operations, if it has any.
+func operationsOf(server any) func(*http.ServeMux) {
+	if s, ok := server.(interface{ Operations(*http.ServeMux) }); ok {
+		return s.Operations
+	}
+	return func(*http.ServeMux) {}
 }

@@ -7,12 +7,10 @@ import (
 	"github.com/spf13/cobra"
 
 	"holdout/internal/admin"
-	"holdout/internal/cluster"
-	"holdout/internal/lab/demo"
 )
 
 func statusCommand() *cobra.Command {
-	var dir, clusterFile string
+	var target targetFlags
 	var asJSON bool
 	cmd := &cobra.Command{
 		Use:   "status",
@@ -21,11 +19,11 @@ func statusCommand() *cobra.Command {
 It answers within two seconds and exits 0, even when nothing is writable.`,
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
-			c, err := loadCluster(clusterFile, dir)
+			client, err := target.client()
 			if err != nil {
 				return err
 			}
-			status := admin.Collect(cmd.Context(), c)
+			status := admin.Collect(cmd.Context(), client)
 			if asJSON {
 				encoder := json.NewEncoder(cmd.OutOrStdout())
 				encoder.SetIndent("", "  ")
@@ -35,16 +33,7 @@ It answers within two seconds and exits 0, even when nothing is writable.`,
 			return err
 		},
 	}
-	cmd.Flags().StringVar(&dir, "dir", demo.DefaultDir, "the demo's folder")
-	cmd.Flags().StringVar(&clusterFile, "cluster", "", "the cluster file, for a cluster that is not a demo")
+	target.register(cmd)
 	cmd.Flags().BoolVar(&asJSON, "json", false, "print JSON")
-	cmd.MarkFlagsMutuallyExclusive("dir", "cluster")
 	return cmd
-}
-
-func loadCluster(file, demoDir string) (*cluster.Cluster, error) {
-	if file != "" {
-		return cluster.Load(file)
-	}
-	return demo.LoadCluster(demoDir)
 }

@@ -2,47 +2,25 @@ package admin
 
 import (
 	"context"
-	"encoding/json"
-	"fmt"
-	"io"
-	"net/http"
 	"sync"
 	"time"
 
 	"holdout/internal/cluster"
 	"holdout/internal/gateway"
 	"holdout/internal/lognode"
+	"holdout/internal/operation"
 	"holdout/internal/store"
 )
 
-const (
-	// askTimeout is how long a process has to answer before it counts as down.
-	// All are asked at once, so it also bounds a whole collection.
-	askTimeout     = time.Second
-	maxAnswerBytes = 4 << 20
-)
-
-// client ignores HTTP_PROXY, and keeps no connection to a process that may die.
-var client = &http.Client{Transport: &http.Transport{DisableKeepAlives: true}}
+// askTimeout is how long a process has to answer before it counts as down.
+// All are asked at once, so it also bounds a whole collection.
+const askTimeout = time.Second
 
 // Ask decodes the status of one process into answer.
-func Ask(ctx context.Context, c *cluster.Cluster, p cluster.Process, answer any) error {
+func Ask(ctx context.Context, client *operation.Client, p cluster.Process, answer any) error {
 	ctx, cancel := context.WithTimeout(ctx, askTimeout)
 	defer cancel()
-	address := c.Endpoint(p).Admin
-	request, err := http.NewRequestWithContext(ctx, http.MethodGet, "http://"+address+"/status", nil)
-	if err != nil {
-		return err
-	}
-	response, err := client.Do(request)
-	if err != nil {
-		return err
-	}
-	defer response.Body.Close()
-	if response.Header.Get(identityHeader) != identity(c, p) {
-		return fmt.Errorf("what answers on %s is not %s of this cluster", address, p)
-	}
-	return json.NewDecoder(io.LimitReader(response.Body, maxAnswerBytes)).Decode(answer)
+	return client.Get(ctx, p, "/status", answer)
 }
 
 // answers is what the processes said in one collection.
@@ -55,7 +33,8 @@ type answers struct {
 
 // Collect asks every process and sums up. It cannot fail, and takes a second at
 // most: a process that does not answer is part of the result.
-func Collect(ctx context.Context, c *cluster.Cluster) Status {
+func Collect(ctx context.Context, client *operation.Client) Status {
+	c := client.Cluster
 	heard := answers{
 		up:       map[cluster.Process]bool{},
 		ailments: map[cluster.Process]string{},
@@ -67,7 +46,7 @@ func Collect(ctx context.Context, c *cluster.Cluster) Status {
 	for _, p := range c.Processes() {
 		asking.Go(func() {
 			answer := blankAnswer(p.Role())
-			if Ask(ctx, c, p, answer) == nil {
+			if Ask(ctx, client, p, answer) == nil {
 				mu.Lock()
 				defer mu.Unlock()
 				heard.add(p, answer)

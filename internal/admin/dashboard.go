@@ -5,7 +5,7 @@ import (
 	"html/template"
 	"net/http"
 
-	"holdout/internal/cluster"
+	"holdout/internal/operation"
 )
 
 //go:embed dashboard.html
@@ -15,10 +15,10 @@ var dashboardPage = template.Must(template.New("dashboard").Parse(dashboardHTML)
 
 // Dashboard serves the cluster's status: at / as a page that refreshes itself,
 // and at /status as JSON.
-func Dashboard(c *cluster.Cluster) http.Handler {
+func Dashboard(c *operation.Client) http.Handler {
 	mux := http.NewServeMux()
 	mux.HandleFunc("GET /status", func(w http.ResponseWriter, r *http.Request) {
-		writeJSON(w, Collect(r.Context(), c))
+		operation.WriteJSON(w, Collect(r.Context(), c))
 	})
 	mux.HandleFunc("GET /{$}", func(w http.ResponseWriter, r *http.Request) {
 		status := Collect(r.Context(), c)

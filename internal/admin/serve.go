@@ -6,8 +6,6 @@
 package admin
 
 import (
-	"encoding/json"
-	"fmt"
 	"net"
 	"net/http"
 	"net/http/pprof"
@@ -15,24 +13,18 @@ import (
 	"time"
 
 	"holdout/internal/cluster"
+	"holdout/internal/operation"
 )
 
-// identityHeader names who answered, so that a process of another cluster that
-// has taken over an address is not mistaken for ours.
-const identityHeader = "Holdout-Process"
-
-func identity(c *cluster.Cluster, p cluster.Process) string { return string(p) + " " + c.ID }
-
 // Serve answers on a process's admin address until stop is called: /status with
-// the result of status as JSON, and /debug/pprof/ with Go's profiles.
-func Serve(c *cluster.Cluster, self cluster.Process, status func() any) (stop func(), err error) {
+// the result of status as JSON, /debug/pprof/ with Go's profiles, and whatever
+// operations adds.
+func Serve(c *cluster.Cluster, self cluster.Process, status func() any, operations func(*http.ServeMux)) (stop func(), err error) {
 	mux := http.NewServeMux()
-	mux.HandleFunc("GET /status", func(w http.ResponseWriter, _ *http.Request) {
-		w.Header().Set(identityHeader, identity(c, self))
-		writeJSON(w, status())
-	})
+	mux.HandleFunc("GET /status", func(w http.ResponseWriter, _ *http.Request) { operation.WriteJSON(w, status()) })
 	HandleProfiles(mux)
-	return ServeHTTP(c.Endpoint(self).Admin, mux)
+	operations(mux)
+	return ServeHTTP(c.Endpoint(self).Admin, operation.Identify(c, self, mux))
 }
 
 // HandleProfiles serves Go's profiles of this process under /debug/pprof/.
@@ -57,14 +49,4 @@ func ServeHTTP(address string, handler http.Handler) (stop func(), err error) {
 		server.Close()
 		serving.Wait()
 	}, nil
-}
-
-func writeJSON(w http.ResponseWriter, value any) {
-	text, err := json.MarshalIndent(value, "", "  ")
-	if err != nil {
-		http.Error(w, fmt.Sprintf("encoding the status: %v", err), http.StatusInternalServerError)
-		return
-	}
-	w.Header().Set("Content-Type", "application/json")
-	w.Write(append(text, '\n'))
 }

@@ -2,6 +2,7 @@ package admin
 
 import (
 	"net"
+	"net/http"
 	"slices"
 	"strings"
 	"testing"
@@ -10,6 +11,7 @@ import (
 	"holdout/internal/gateway"
 	"holdout/internal/lab/ports"
 	"holdout/internal/lognode"
+	"holdout/internal/operation"
 	"holdout/internal/store"
 	"holdout/internal/voting"
 	"holdout/internal/wire"
@@ -27,7 +29,7 @@ func newScene(t *testing.T) scene {
 }
 
 func (s scene) says(p cluster.Process, status any) {
-	stop, err := Serve(s.Cluster, p, func() any { return status })
+	stop, err := Serve(s.Cluster, p, func() any { return status }, func(*http.ServeMux) {})
 	if err != nil {
 		s.t.Fatal(err)
 	}
@@ -38,7 +40,7 @@ func (s scene) logSays(log lognode.Status) { s.says(cluster.LogAt(log.Site), log
 
 func (s scene) expect(headline, leader string, voters []string, states ...SiteState) Status {
 	s.t.Helper()
-	status := Collect(s.t.Context(), s.Cluster)
+	status := Collect(s.t.Context(), operation.NewClient(s.Cluster))
 	got := []SiteState{status.Sites["a"].State, status.Sites["b"].State, status.Sites["c"].State}
 	if !strings.HasPrefix(status.String(), headline) || status.Leader != leader || !slices.Equal(status.Voters, voters) || !slices.Equal(got, states) {
 		s.t.Errorf("want %q, leader %q, voters %v, states %v; got:\n%v", headline, leader, voters, states, status)

@@ -12,6 +12,7 @@ import (
 	"holdout/internal/clock"
 	"holdout/internal/cluster"
 	"holdout/internal/engine"
+	"holdout/internal/process"
 	"holdout/internal/transport"
 	"holdout/internal/wire"
 )
@@ -58,7 +59,7 @@ type relay struct {
 	counts  Counts
 }
 
-func newRelay(cfg Config, network *transport.Network) *relay {
+func newRelay(cfg process.Config, network *transport.Network) *relay {
 	deadline := cfg.Cluster.Settings.CommandDeadline
 	r := &relay{
 		network: network, clock: cfg.Clock, logger: cfg.Logger, limits: defaultLimits,

@@ -12,15 +12,14 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"log/slog"
 	"net"
 	"sync"
 	"sync/atomic"
 	"time"
 
-	"holdout/internal/clock"
 	"holdout/internal/cluster"
 	"holdout/internal/folder"
+	"holdout/internal/process"
 	"holdout/internal/resp"
 	"holdout/internal/transport"
 )
@@ -33,18 +32,9 @@ const (
 	acceptPause   = 100 * time.Millisecond
 )
 
-// Config says which gateway of which cluster to run.
-type Config struct {
-	Cluster *cluster.Cluster
-	Self    cluster.Process
-	Dir     string
-	Clock   clock.Clock
-	Logger  *slog.Logger
-}
-
 // Server is one entry point's gateway.
 type Server struct {
-	cfg        Config
+	cfg        process.Config
 	folder     *folder.Folder
 	listener   net.Listener
 	relay      *relay
@@ -53,7 +43,7 @@ type Server struct {
 }
 
 // Open locks the folder and binds the ports.
-func Open(cfg Config) (*Server, error) {
+func Open(cfg process.Config) (*Server, error) {
 	entry, ok := cfg.Cluster.Entry(cfg.Self.Place())
 	if !ok || cfg.Self.Role() != cluster.RoleGateway {
 		return nil, fmt.Errorf("%s is not a gateway of cluster %s", cfg.Self, cfg.Cluster.Name)

@@ -13,6 +13,7 @@ import (
 	"holdout/internal/cluster"
 	"holdout/internal/engine"
 	"holdout/internal/lab/ports"
+	"holdout/internal/process"
 	"holdout/internal/transport"
 	"holdout/internal/voting"
 	"holdout/internal/wire"
@@ -130,7 +131,7 @@ func newWorld(t *testing.T, adjust ...func(*limits)) *world {
 		w.networks[p] = network
 		network.Serve(func(_ cluster.Process, frame []byte) { w.receive(p, frame) })
 	}
-	server, err := Open(Config{Cluster: c, Self: testGateway, Dir: t.TempDir(), Clock: w.clock, Logger: quiet})
+	server, err := Open(process.Config{Cluster: c, Self: testGateway, Dir: t.TempDir(), Clock: w.clock, Logger: quiet})
 	must(t, err)
 	for _, change := range adjust {
 		change(&server.relay.limits)

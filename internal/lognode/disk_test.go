@@ -55,7 +55,7 @@ func TestFailingDiskStopsTheProcess(t *testing.T) {
 	}))
 	log := must(wal.Open(filepath.Join(cfg.Dir, logFolder), wal.Options{FS: disk, LogBytes: 1 << 20}))
 	net := must(transport.Listen(cfg.Cluster, cfg.Self, cfg.Clock, cfg.Logger))
-	s := newServer(cfg, must(cfg.lockFolder()), log, net, newEventLog(cfg.Clock))
+	s := newServer(cfg, must(lockFolder(cfg)), log, net, newEventLog(cfg.Clock))
 	failing.Store(true)
 	s.voter.disk.add([]voting.Write{{}})
 
@@ -77,7 +77,7 @@ func TestDamagedLogIsSetAsideAndTheSiteGetsANewID(t *testing.T) {
 	check(os.WriteFile(segment, content, 0o600))
 
 	r.start("chi/log")
-	if id := r.logs["chi/log"].Status().Voting.Self; id == voting.Genesis(cfg.voting()).State.Self {
+	if id := r.logs["chi/log"].Status().Voting.Self; id == voting.Genesis(votingConfig(cfg)).State.Self {
 		t.Error("it came back with the vote of the damaged disk")
 	}
 	if aside := must(filepath.Glob(filepath.Join(cfg.Dir, logFolder+"-damaged-*", "*.log"))); len(aside) == 0 {

@@ -3,14 +3,13 @@ package lognode
 import (
 	"errors"
 	"fmt"
-	"log/slog"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
 
-	"holdout/internal/clock"
 	"holdout/internal/cluster"
 	"holdout/internal/folder"
+	"holdout/internal/process"
 	"holdout/internal/transport"
 	"holdout/internal/voting"
 	"holdout/internal/wal"
@@ -22,55 +21,46 @@ const logFolder = "wal"
 // asidePrefix begins the name of a damaged log's folder.
 const asidePrefix = logFolder + "-damaged-"
 
-// Config is what a log process needs to start.
-type Config struct {
-	Cluster *cluster.Cluster
-	Self    cluster.Process
-	Dir     string
-	Clock   clock.Clock
-	Logger  *slog.Logger
-}
-
-func (cfg Config) voting() voting.Config {
+func votingConfig(cfg process.Config) voting.Config {
 	core := cfg.Cluster.Voting()
 	core.Host, core.Seed = cfg.Cluster.HostOf(cfg.Self.Place()), rand.Uint64()
 	return core
 }
 
-func (cfg Config) lockFolder() (*folder.Folder, error) {
+func lockFolder(cfg process.Config) (*folder.Folder, error) {
 	if cfg.Self.Role() != cluster.RoleLog || !cfg.Cluster.Has(cfg.Self) {
 		return nil, fmt.Errorf("%q is not a log of cluster %s; those are %v", cfg.Self, cfg.Cluster.Name, cfg.Cluster.Logs())
 	}
 	return folder.Open(cfg.Dir, cfg.Cluster.ID, cfg.Self)
 }
 
-func (cfg Config) openLog() (*wal.Log, error) {
+func openLog(cfg process.Config) (*wal.Log, error) {
 	return wal.Open(filepath.Join(cfg.Dir, logFolder), wal.Options{LogBytes: cfg.Cluster.Settings.LogBytes})
 }
 
 // Format prepares the folder of a founding member of a new cluster. Never use
 // it on a replacement disk: that one must not speak with its predecessor's vote.
-func Format(cfg Config) error {
-	dir, err := cfg.lockFolder()
+func Format(cfg process.Config) error {
+	dir, err := lockFolder(cfg)
 	if err != nil {
 		return err
 	}
 	defer dir.Close()
-	log, err := cfg.openLog()
+	log, err := openLog(cfg)
 	if err != nil {
 		return err
 	}
 	if _, used := log.State(); used {
 		err = fmt.Errorf("%s holds a log already; a new cluster needs an empty folder", cfg.Dir)
 	} else {
-		err = log.Append([]voting.Write{voting.Genesis(cfg.voting())})
+		err = log.Append([]voting.Write{voting.Genesis(votingConfig(cfg))})
 	}
 	return errors.Join(err, log.Close())
 }
 
 // Open locks the folder, recovers the log and binds the peer address.
-func Open(cfg Config) (*Server, error) {
-	dir, err := cfg.lockFolder()
+func Open(cfg process.Config) (*Server, error) {
+	dir, err := lockFolder(cfg)
 	if err != nil {
 		return nil, err
 	}
@@ -88,22 +78,22 @@ func Open(cfg Config) (*Server, error) {
 
 // recoverLog opens the log. A damaged one may have forgotten a vote or an
 // acknowledgement, so the site returns as if on a new disk, under a new ID.
-func recoverLog(cfg Config, events *eventLog) (*wal.Log, error) {
-	log, err := cfg.openLog()
+func recoverLog(cfg process.Config, events *eventLog) (*wal.Log, error) {
+	log, err := openLog(cfg)
 	if errors.Is(err, wal.ErrDamaged) {
 		aside, asideErr := setAside(cfg)
 		if asideErr != nil {
 			return nil, errors.Join(err, asideErr)
 		}
 		events.addf("damaged log", "moved the log to %s, which can be deleted once this site votes again; it failed with: %v", aside, err)
-		log, err = cfg.openLog()
+		log, err = openLog(cfg)
 	}
 	if err != nil {
 		return nil, err
 	}
 	if _, used := log.State(); !used {
 		events.add("empty disk", "starting on an empty log; this site will vote once a leader has brought it up to date")
-		if err := log.Append([]voting.Write{voting.Blank(cfg.voting().Host, rand.Uint64())}); err != nil {
+		if err := log.Append([]voting.Write{voting.Blank(votingConfig(cfg).Host, rand.Uint64())}); err != nil {
 			return nil, errors.Join(diskError("write", err), log.Close())
 		}
 	}
@@ -123,7 +113,7 @@ func (s *Server) damage(core voting.Status) string {
 }
 
 // setAside keeps a damaged log: if no other site survives, it is all there is.
-func setAside(cfg Config) (string, error) {
+func setAside(cfg process.Config) (string, error) {
 	aside := filepath.Join(cfg.Dir, asidePrefix+cfg.Clock.Wall().UTC().Format("20060102T150405.000"))
 	if err := os.Rename(filepath.Join(cfg.Dir, logFolder), aside); err != nil {
 		return "", err

@@ -12,6 +12,7 @@ import (
 	"holdout/internal/cluster"
 	"holdout/internal/engine"
 	"holdout/internal/lab/ports"
+	"holdout/internal/process"
 	"holdout/internal/store"
 	"holdout/internal/transport"
 	"holdout/internal/wire"
@@ -52,7 +53,7 @@ func newRig(t testing.TB, logBytes int64, sites ...string) *rig {
 	for _, log := range r.cluster.Logs() {
 		check(Format(r.config(log)))
 	}
-	check(witness.Format(witness.Config(r.config("nyc/witness"))))
+	check(witness.Format(r.config("nyc/witness")))
 	r.gateway = must(transport.Listen(r.cluster, "nyc/gateway", clock.System(), slog.New(slog.DiscardHandler)))
 	r.gateway.Serve(func(_ cluster.Process, frame []byte) {
 		select {
@@ -69,8 +70,8 @@ func newRig(t testing.TB, logBytes int64, sites ...string) *rig {
 	return r
 }
 
-func (r *rig) config(p cluster.Process) Config {
-	return Config{r.cluster, p, filepath.Join(r.dir, string(p)), clock.System(), slog.New(slog.DiscardHandler)}
+func (r *rig) config(p cluster.Process) process.Config {
+	return process.Config{Cluster: r.cluster, Self: p, Dir: filepath.Join(r.dir, string(p)), Clock: clock.System(), Logger: slog.New(slog.DiscardHandler)}
 }
 
 func (r *rig) start(processes ...cluster.Process) {
@@ -81,9 +82,9 @@ func (r *rig) start(processes ...cluster.Process) {
 			r.logs[p] = must(Open(cfg))
 			run = r.logs[p].Run
 		case cluster.RoleStore:
-			run = must(store.Open(store.Config(cfg))).Run
+			run = must(store.Open(cfg)).Run
 		case cluster.RoleWitness:
-			run = must(witness.Open(witness.Config(cfg))).Run
+			run = must(witness.Open(cfg)).Run
 		default:
 			continue
 		}

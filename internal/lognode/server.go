@@ -22,6 +22,7 @@ import (
 	"holdout/internal/folder"
 	"holdout/internal/lognode/logtime"
 	"holdout/internal/lognode/sequencer"
+	"holdout/internal/process"
 	"holdout/internal/transport"
 	"holdout/internal/voting"
 	"holdout/internal/wal"
@@ -50,7 +51,7 @@ type Server struct {
 	logFull  atomic.Pointer[string]            // why the log can take no more writes; empty if it can
 }
 
-func newServer(cfg Config, dir *folder.Folder, log *wal.Log, net *transport.Network, events *eventLog) *Server {
+func newServer(cfg process.Config, dir *folder.Folder, log *wal.Log, net *transport.Network, events *eventLog) *Server {
 	site := cfg.Self.Place()
 	state, _ := log.State()
 	ahead := newReadAhead(log)
@@ -61,7 +62,7 @@ func newServer(cfg Config, dir *folder.Folder, log *wal.Log, net *transport.Netw
 			cluster: cfg.Cluster, clock: cfg.Clock, net: net, logErr: log.Err, events: events,
 			disk:    newDiskQueue(),
 			bulk:    make(chan voting.Message, maxUnsentBulk),
-			node:    voting.NewNode(cfg.voting(), ahead, state, cfg.Clock.Monotonic()),
+			node:    voting.NewNode(votingConfig(cfg), ahead, state, cfg.Clock.Monotonic()),
 			changed: make(chan struct{}),
 		},
 		stores:   newStores(cfg.Cluster, site, cfg.Clock),

@@ -13,6 +13,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"holdout/internal/clock"
+	"holdout/internal/process"
 	"holdout/internal/voting"
 	"holdout/internal/wire"
 )
@@ -168,7 +169,7 @@ func TestOpenRefuses(t *testing.T) {
 	if err := s.stop(); err != nil {
 		t.Fatal(err)
 	}
-	config := Config{r.cluster, s.self, s.dir, clock.System(), r.logger(s.self)}
+	config := process.Config{Cluster: r.cluster, Self: s.self, Dir: s.dir, Clock: clock.System(), Logger: r.logger(s.self)}
 
 	unreadable := errorfs.Wrap(s.shelf.files, errorfs.InjectorFunc(func(errorfs.Op) error { return syscall.EIO }))
 	if _, err := open(config, unreadable, r.tuning); !errors.Is(err, syscall.EIO) {

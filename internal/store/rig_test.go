@@ -13,6 +13,7 @@ import (
 	"holdout/internal/clock"
 	"holdout/internal/cluster"
 	"holdout/internal/lab/ports"
+	"holdout/internal/process"
 	"holdout/internal/transport"
 	"holdout/internal/voting"
 	"holdout/internal/wire"
@@ -157,7 +158,7 @@ func (r *rig) startOn(p cluster.Process, dir string, files vfs.FS) *running {
 func (r *rig) openOn(p cluster.Process, dir string, files vfs.FS) *Server {
 	r.Helper()
 	r.log(p.Place())
-	server, err := open(Config{r.cluster, p, dir, clock.System(), r.logger(p)}, files, r.tuning)
+	server, err := open(process.Config{Cluster: r.cluster, Self: p, Dir: dir, Clock: clock.System(), Logger: r.logger(p)}, files, r.tuning)
 	if err != nil {
 		r.Fatal(err)
 	}

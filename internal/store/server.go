@@ -21,7 +21,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"log/slog"
 	"math/rand/v2"
 	"runtime"
 	"sync"
@@ -30,21 +29,12 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"holdout/internal/clock"
 	"holdout/internal/cluster"
 	"holdout/internal/folder"
+	"holdout/internal/process"
 	"holdout/internal/transport"
 	"holdout/internal/wire"
 )
-
-// Config says which store to be.
-type Config struct {
-	Cluster *cluster.Cluster
-	Self    cluster.Process
-	Dir     string
-	Clock   clock.Clock
-	Logger  *slog.Logger
-}
 
 // tuning holds the times that tests shorten or lengthen.
 type tuning struct {
@@ -105,9 +95,9 @@ type Server struct {
 
 // Open locks the folder, opens the database and binds the peer address.
 // Damaged data is no error: the store then starts out of service.
-func Open(config Config) (*Server, error) { return open(config, vfs.Default, defaultTuning) }
+func Open(config process.Config) (*Server, error) { return open(config, vfs.Default, defaultTuning) }
 
-func open(config Config, files vfs.FS, t tuning) (*Server, error) {
+func open(config process.Config, files vfs.FS, t tuning) (*Server, error) {
 	c := config.Cluster
 	if !c.Has(config.Self) || config.Self.Role() != cluster.RoleStore {
 		return nil, fmt.Errorf("the cluster file has no store %q", config.Self)

@@ -10,30 +10,20 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"log/slog"
 	"math/rand/v2"
 	"sync"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"holdout/internal/clock"
 	"holdout/internal/cluster"
 	"holdout/internal/folder"
+	"holdout/internal/process"
 	"holdout/internal/transport"
 	"holdout/internal/voting"
 	"holdout/internal/wire"
 )
 
-// Config is what a witness is started with.
-type Config struct {
-	Cluster *cluster.Cluster
-	Self    cluster.Process
-	Dir     string
-	Clock   clock.Clock
-	Logger  *slog.Logger
-}
-
-func (c Config) host() voting.Host { return c.Cluster.HostOf(c.Self.Place()) }
+func hostOf(c process.Config) voting.Host { return c.Cluster.HostOf(c.Self.Place()) }
 
 // Status is a witness's view, for operators.
 type Status struct {
@@ -44,7 +34,7 @@ type Status struct {
 
 // Server is a witness.
 type Server struct {
-	config  Config
+	config  process.Config
 	disk    *disk
 	network *transport.Network
 	dirty   chan struct{} // signalled when unsaved changes
@@ -63,7 +53,7 @@ type disk struct {
 	found  bool
 }
 
-func openDisk(c Config, fs vfs.FS) (d *disk, err error) {
+func openDisk(c process.Config, fs vfs.FS) (d *disk, err error) {
 	if !c.Cluster.Has(c.Self) || c.Self.Role() != cluster.RoleWitness {
 		return nil, fmt.Errorf("the cluster file has no witness %q", c.Self)
 	}
@@ -81,7 +71,7 @@ func (d *disk) close() error { return errors.Join(d.slots.close(), d.folder.Clos
 
 // Format gives a witness of a new cluster its first state. It must never be run
 // for a replacement disk, which would then speak for the votes of the old one.
-func Format(c Config) error {
+func Format(c process.Config) error {
 	d, err := openDisk(c, vfs.Default)
 	if err != nil {
 		return err
@@ -89,23 +79,23 @@ func Format(c Config) error {
 	if d.found {
 		err = fmt.Errorf("%s already holds the state of %s: a cluster is created only once", c.Dir, c.Self)
 	} else {
-		err = d.slots.save(voting.WitnessGenesis(c.host()))
+		err = d.slots.save(voting.WitnessGenesis(hostOf(c)))
 	}
 	return errors.Join(err, d.close())
 }
 
 // Open locks the folder and binds the port. A folder without a readable state
 // is a replacement disk: the witness starts under a new id, with no seat.
-func Open(c Config) (*Server, error) { return open(c, vfs.Default) }
+func Open(c process.Config) (*Server, error) { return open(c, vfs.Default) }
 
-func open(c Config, fs vfs.FS) (*Server, error) {
+func open(c process.Config, fs vfs.FS) (*Server, error) {
 	d, err := openDisk(c, fs)
 	if err != nil {
 		return nil, err
 	}
 	if !d.found {
 		c.Logger.Warn("no readable state; starting as a replacement disk", "dir", c.Dir)
-		d.state = voting.WitnessBlank(c.host(), rand.Uint64())
+		d.state = voting.WitnessBlank(hostOf(c), rand.Uint64())
 		if err := d.slots.save(d.state); err != nil {
 			return nil, errors.Join(err, d.close())
 		}
@@ -115,7 +105,7 @@ func open(c Config, fs vfs.FS) (*Server, error) {
 		return nil, errors.Join(err, d.close())
 	}
 	rules := c.Cluster.Voting()
-	rules.Host, rules.Seed = c.host(), rand.Uint64()
+	rules.Host, rules.Seed = hostOf(c), rand.Uint64()
 	return &Server{
 		config: c, disk: d, network: network, dirty: make(chan struct{}, 1),
 		core: voting.NewWitness(rules, d.state, c.Clock.Monotonic()),
@@ -146,7 +136,7 @@ func (s *Server) Status() Status {
 func (s *Server) receive(from cluster.Process, frame []byte) {
 	decoded, err := wire.Decode(frame)
 	m, ok := decoded.(*wire.Voting)
-	if err != nil || !ok || s.config.Cluster.VoterAt(m.Message.From.Host()) != from || m.Message.To != s.config.host() {
+	if err != nil || !ok || s.config.Cluster.VoterAt(m.Message.From.Host()) != from || m.Message.To != hostOf(s.config) {
 		s.config.Logger.Debug("ignored a message that is not a voter's own, to this witness", "from", from, "error", err)
 		return
 	}

@@ -18,13 +18,14 @@ import (
 	"holdout/internal/clock"
 	"holdout/internal/cluster"
 	"holdout/internal/lab/ports"
+	"holdout/internal/process"
 	"holdout/internal/transport"
 	"holdout/internal/voting"
 	"holdout/internal/wire"
 )
 
-func newConfig(t *testing.T) Config {
-	return Config{
+func newConfig(t *testing.T) process.Config {
+	return process.Config{
 		Cluster: cluster.Loopback([]string{"ash"}, []string{"nyc"}, 1, ports.Reserve(t)),
 		Self:    "nyc/witness", Dir: t.TempDir(), Clock: clock.System(), Logger: slog.New(slog.DiscardHandler),
 	}
@@ -53,13 +54,13 @@ func run(t *testing.T, s *Server) (stop func() error) {
 // leader plays ash's log.
 type leader struct {
 	*testing.T
-	config  Config
+	config  process.Config
 	network *transport.Network
 	latest  atomic.Pointer[voting.HeartbeatReply]
 	sent    voting.Time
 }
 
-func newLeader(t *testing.T, c Config) *leader {
+func newLeader(t *testing.T, c process.Config) *leader {
 	l := &leader{T: t, config: c, network: must(transport.Listen(c.Cluster, "ash/log", c.Clock, c.Logger))}
 	t.Cleanup(func() { l.network.Close() })
 	l.latest.Store(new(voting.HeartbeatReply))
@@ -79,7 +80,7 @@ func (l *leader) mark(i voting.Index, done func(*voting.HeartbeatReply) bool) *v
 			return reply
 		}
 		l.network.Send(l.config.Self, transport.Control, wire.Encode(&wire.Voting{Message: voting.Message{
-			From: voting.ID(l.config.Cluster.HostOf("ash")), To: l.config.host(),
+			From: voting.ID(l.config.Cluster.HostOf("ash")), To: hostOf(l.config),
 			Body: &voting.Heartbeat{Term: 2, Sent: l.sent, Echo: reply.Nonce, Marker: voting.Position{Term: 2, Index: i}},
 		}}))
 	}
@@ -120,7 +121,7 @@ func TestAMarkerOutlivesARestart(t *testing.T) {
 	}
 	s := must(Open(c))
 	run(t, s)
-	if got := s.Status().Voting; got.Self != voting.WitnessGenesis(c.host()).Self || got.Term != 2 || got.Marker.Index != 7 || !got.Suspect {
+	if got := s.Status().Voting; got.Self != voting.WitnessGenesis(hostOf(c)).Self || got.Term != 2 || got.Marker.Index != 7 || !got.Suspect {
 		t.Fatalf("restarted as %+v", got)
 	}
 }
@@ -159,7 +160,7 @@ func TestAFailedSyncStopsTheWitness(t *testing.T) {
 	s := must(open(c, onSync(&broken, func() error { return errorfs.ErrInjected })))
 	broken.Store(true)
 	s.receive("ash/log", wire.Encode(&wire.Voting{Message: voting.Message{
-		From: voting.ID(c.Cluster.HostOf("ash")), To: c.host(), Body: &voting.Heartbeat{Term: 2},
+		From: voting.ID(c.Cluster.HostOf("ash")), To: hostOf(c), Body: &voting.Heartbeat{Term: 2},
 	}}))
 	if err := s.Run(t.Context()); !errors.Is(err, errorfs.ErrInjected) {
 		t.Fatalf("Run gave %v", err)
@@ -182,7 +183,7 @@ func TestAnEmptyOrDamagedStateIsAReplacementDisk(t *testing.T) {
 			t.Fatal(err)
 		}
 		id := identity()
-		if seen[id] || id.Host() != c.host() || identity() != id {
+		if seen[id] || id.Host() != hostOf(c) || identity() != id {
 			t.Fatalf("with state %q it has id %d, which is not new and lasting", content, id)
 		}
 		seen[id] = true

@@ -25,7 +25,7 @@ const (
 // controlHandler serves the dashboard, and takes faults from other processes.
 func (d *Demo) controlHandler() http.Handler {
 	mux := http.NewServeMux()
-	mux.Handle("/", admin.Dashboard(d.cluster))
+	mux.Handle("/", admin.Dashboard(d.Operator()))
 	admin.HandleProfiles(mux) // of the link simulator, which carries all the traffic
 	mux.HandleFunc("POST "+faultPath, func(w http.ResponseWriter, r *http.Request) {
 		if r.Header.Get(clusterHeader) != d.cluster.ID {

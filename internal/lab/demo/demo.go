@@ -32,6 +32,7 @@ import (
 	"holdout/internal/lab/links"
 	"holdout/internal/lab/skew"
 	"holdout/internal/lab/topology"
+	"holdout/internal/operation"
 )
 
 // What a demo uses unless told otherwise.
@@ -116,6 +117,9 @@ func (o *Options) complete() (err error) {
 
 // Cluster describes the demo's cluster. Do not change it.
 func (d *Demo) Cluster() *cluster.Cluster { return d.cluster }
+
+// Operator reaches the admin addresses of the demo's processes.
+func (d *Demo) Operator() *operation.Client { return operation.NewClient(d.cluster) }
 
 // Close ends every process and frees the ports and the folder. The data stays.
 func (d *Demo) Close() {

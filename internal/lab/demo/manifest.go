@@ -53,7 +53,7 @@ func (d *Demo) AwaitWritable(ctx context.Context) (Manifest, error) {
 	const noticeEvery = 10 * time.Second
 	lastNotice := time.Now()
 	for {
-		status := admin.Collect(ctx, d.cluster)
+		status := admin.Collect(ctx, d.Operator())
 		if ctx.Err() != nil {
 			return Manifest{}, errors.Join(fmt.Errorf("waiting for the cluster to take writes: %w", ctx.Err()), d.Crashes())
 		}

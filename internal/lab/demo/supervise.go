@@ -176,7 +176,7 @@ func (d *Demo) start(target string) error {
 	defer cancel()
 	var failures []error
 	for p, c := range started {
-		for c.running() && ctx.Err() == nil && admin.Ask(ctx, d.cluster, p, new(struct{})) != nil {
+		for c.running() && ctx.Err() == nil && admin.Ask(ctx, d.Operator(), p, new(struct{})) != nil {
 			time.Sleep(pollEvery)
 		}
 		if !c.running() && !c.dismissed.Load() {

@@ -184,6 +184,6 @@ func (s *Stage) until(what string, holds func() bool) {
 }
 
 func ask[Status any](s *Stage, p cluster.Process) (status Status, answered bool) {
-	err := admin.Ask(s.ctx, s.Demo.Cluster(), p, &status)
+	err := admin.Ask(s.ctx, s.Demo.Operator(), p, &status)
 	return status, err == nil
 }

@@ -78,7 +78,7 @@ func (s *Stage) Mark(label string) {
 }
 
 // Status is what `holdout status` says now.
-func (s *Stage) Status() admin.Status { return admin.Collect(s.ctx, s.Demo.Cluster()) }
+func (s *Stage) Status() admin.Status { return admin.Collect(s.ctx, s.Demo.Operator()) }
 
 // Await returns the first status of which holds is true.
 func (s *Stage) Await(what string, holds func(admin.Status) bool) admin.Status {

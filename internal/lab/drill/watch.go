@@ -13,6 +13,7 @@ import (
 	"holdout/internal/lab/check"
 	"holdout/internal/lab/demo"
 	"holdout/internal/lognode"
+	"holdout/internal/operation"
 )
 
 const (
@@ -50,7 +51,7 @@ func startWatch(c *cluster.Cluster, dir string, trial *check.Trial) *watch {
 		var known []lognode.Event
 		every(pollEvery, func() {
 			var status lognode.Status
-			if asked := trial.Now(); admin.Ask(ctx, c, log, &status) == nil {
+			if asked := trial.Now(); admin.Ask(ctx, operation.NewClient(c), log, &status) == nil {
 				w.hear(&status, check.Span{From: asked, To: trial.Now()}, known)
 				known = status.Events
 			}
