@@ -1,0 +1,57 @@
+package main
+
+import (
+	"bufio"
+	"context"
+	"errors"
+	"fmt"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"holdout/internal/admin"
+	"holdout/internal/operation"
+)
+
+// consentFlags make a risky command say what is at stake before it acts.
+type consentFlags struct{ yes bool }
+
+func (f *consentFlags) register(cmd *cobra.Command) {
+	cmd.Flags().BoolVar(&f.yes, "yes", false, "print the warning, but do not ask")
+}
+
+// confirmWithout asks before a place is taken out of service, if that costs redundancy.
+func (f *consentFlags) confirmWithout(cmd *cobra.Command, client *operation.Client, place string) error {
+	warning := admin.Collect(cmd.Context(), client).Without(place)
+	if warning == "" {
+		return nil
+	}
+	return f.confirm(cmd, warning, "yes")
+}
+
+// confirm prints the warning, and fails unless the operator then types the phrase.
+func (f *consentFlags) confirm(cmd *cobra.Command, warning, phrase string) error {
+	fmt.Fprintln(cmd.OutOrStdout(), warning)
+	if f.yes {
+		return nil
+	}
+	return askToType(cmd, phrase)
+}
+
+func askToType(cmd *cobra.Command, phrase string) error {
+	fmt.Fprintf(cmd.OutOrStdout(), "Type %q to go on: ", phrase)
+	typed := make(chan string, 1)
+	go func() {
+		line, _ := bufio.NewReader(cmd.InOrStdin()).ReadString('\n') // the end of input is a no
+		typed <- strings.TrimSpace(line)
+	}()
+	select {
+	case line := <-typed:
+		if line != phrase {
+			return errors.New("not confirmed, so nothing was changed")
+		}
+		return nil
+	case <-cmd.Context().Done():
+		return context.Cause(cmd.Context())
+	}
+}

@@ -1,0 +1,46 @@
+package admin
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+)
+
+// Without says what redundancy would be left if a place were taken out of
+// service, or "" if it adds none now.
+func (s Status) Without(place string) string {
+	if _, isEntry := s.Entries[place]; isEntry {
+		return s.withoutWitness(place)
+	}
+	if !slices.Contains(s.Voters, place) {
+		return ""
+	}
+	left := slices.DeleteFunc(slices.Clone(s.Voters), func(site string) bool { return site == place })
+	switch len(left) {
+	case 0:
+		return fmt.Sprintf("%s is the last voting site: without it nothing is writable.", place)
+	case 1:
+		return fmt.Sprintf("Without %s, only %s votes. New writes would have one copy, and losing %s would stop writes.", place, left[0], left[0])
+	}
+	return fmt.Sprintf("Without %s, %d of %d sites vote (%s), and the cluster can lose %d more, one at a time.",
+		place, len(left), len(s.Sites), strings.Join(left, ", "), len(left)-1)
+}
+
+func (s Status) withoutWitness(entry string) string {
+	if !s.Entries[entry].WitnessUp {
+		return ""
+	}
+	left := 0
+	for name, other := range s.Entries {
+		if name != entry && other.WitnessUp {
+			left++
+		}
+	}
+	switch left {
+	case 0:
+		return fmt.Sprintf("Without %s, no witness is up. Of the last two sites, only the top-ranked could go on alone.", entry)
+	case 1:
+		return fmt.Sprintf("Without %s, one witness is up. A last site that came back on an old disk would go unnoticed.", entry)
+	}
+	return fmt.Sprintf("Without %s, %d witnesses are up to break ties.", entry, left)
+}
