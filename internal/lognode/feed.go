@@ -34,8 +34,7 @@ const (
 // Invariant: a store is sent only released entries, and only right after a
 // position that it shares with the log, in term as well as index.
 type feed struct {
-	log        voting.Log
-	partitions cluster.PartitionSet
+	log voting.Log
 
 	report     wire.Report
 	heard      bool
@@ -50,6 +49,9 @@ type feed struct {
 func (f *feed) observe(now voting.Time, r wire.Report) {
 	old, first := f.report, !f.heard
 	f.report, f.heard = r, true
+	if r.Feed.Without(old.Feed).Len() > 0 {
+		f.rewind() // it may have turned down what was cut to fewer partitions
+	}
 	if !first && r.Start == old.Start && r.Applied == old.Applied {
 		return
 	}
@@ -68,7 +70,7 @@ func (f *feed) next(now voting.Time, released voting.Index) (*wire.Apply, error)
 		f.rewind()
 		f.probing = true
 	}
-	apply := &wire.Apply{Base: f.log.Base().Index}
+	apply := &wire.Apply{Base: f.log.Base().Index, Partitions: f.report.Feed}
 	if prev, known := f.logAt(f.sent.Index, released); f.heard && known {
 		apply.Prev = prev // if its term is not the store's, this is how the store finds out
 		if err := f.fill(now, apply, released); err != nil {
@@ -111,7 +113,7 @@ func (f *feed) fill(now voting.Time, apply *wire.Apply, released voting.Index) e
 			return err
 		}
 		applied.Effects = slices.DeleteFunc(applied.Effects, func(e engine.Effect) bool {
-			return !f.partitions.Has(cluster.PartitionOf(e.Key))
+			return !apply.Partitions.Has(cluster.PartitionOf(e.Key))
 		})
 		apply.Entries = append(apply.Entries, applied)
 		f.sent = applied.Position

@@ -47,8 +47,8 @@ func makeLog(t *testing.T, base voting.Position, kinds string) *wal.Log {
 var genesis = voting.Position{Term: 1, Index: 1}
 
 func newFeed(log voting.Log, applied voting.Position) *feed {
-	f := &feed{log: log, partitions: cluster.AllPartitions()}
-	f.observe(0, wire.Report{Applied: applied})
+	f := &feed{log: log}
+	f.observe(0, wire.Report{Applied: applied, Feed: cluster.AllPartitions()})
 	return f
 }
 
@@ -80,10 +80,15 @@ func TestStoresGetOnlyReleasedEntries(t *testing.T) {
 
 func TestStoresGetOnlyTheirPartitions(t *testing.T) {
 	f := newFeed(makeLog(t, genesis, "d"), genesis)
-	f.partitions = cluster.PartitionSet{}
-	f.partitions.Add(cluster.PartitionOf([]byte("k7")))
+	var one cluster.PartitionSet
+	one.Add(cluster.PartitionOf([]byte("k7")))
+	f.observe(0, wire.Report{Applied: genesis, Feed: one})
 	if effects := wantFed(t, f, 0, 2, 2).Entries[0].Effects; len(effects) != 1 || string(effects[0].Key) != "k7" {
 		t.Fatalf("the store is sent %v", effects)
+	}
+	f.observe(0, wire.Report{Applied: genesis, Feed: cluster.AllPartitions()})
+	if apply := wantFed(t, f, 0, 2, 2); len(apply.Entries[0].Effects) != 20 || apply.Partitions != cluster.AllPartitions() {
+		t.Fatalf("once it asks for more, the store is sent %v", apply)
 	}
 }
 

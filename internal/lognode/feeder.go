@@ -15,7 +15,7 @@ import (
 // the store reports. Each store has a goroutine, so one that catches up from
 // the disk delays neither the others nor the voting core.
 func (s *Server) runFeed(ctx context.Context, store cluster.Process, reported <-chan struct{}) error {
-	f := &feed{log: s.log, partitions: s.cluster.PartitionsOf(store)}
+	f := &feed{log: s.log}
 	ticker := time.NewTicker(feedKeepAlive / 2)
 	defer ticker.Stop()
 	for ctx.Err() == nil {

@@ -140,23 +140,9 @@ func (h holdings) missing() cluster.PartitionSet { return h.owned.Without(h.held
 func (h holdings) complete() bool { return h.held == h.owned }
 
 func (h holdings) append(b []byte) []byte {
-	return codec.AppendUint(appendPartitions(appendPartitions(b, h.owned), h.held), h.consistentAt)
+	return codec.AppendUint(h.held.Append(h.owned.Append(b)), h.consistentAt)
 }
 
 func readHoldings(r *codec.Reader) holdings {
-	return holdings{owned: readPartitions(r), held: readPartitions(r), consistentAt: voting.Index(r.Uint())}
-}
-
-func appendPartitions(b []byte, set cluster.PartitionSet) []byte {
-	for _, word := range set {
-		b = codec.AppendUint(b, word)
-	}
-	return b
-}
-
-func readPartitions(r *codec.Reader) (set cluster.PartitionSet) {
-	for i := range set {
-		set[i] = r.Uint()
-	}
-	return set
+	return holdings{owned: cluster.ReadPartitionSet(r), held: cluster.ReadPartitionSet(r), consistentAt: voting.Index(r.Uint())}
 }

@@ -81,7 +81,7 @@ func (s *Server) Status() Status {
 // report tells the logs how far the store is. A store with nothing to go on
 // needs everything, so that its log stands still until a copy has begun.
 func (s *Server) report() *wire.Report {
-	report := &wire.Report{Start: s.start, Wall: engine.TimeOf(s.clock.Wall())}
+	report := &wire.Report{Start: s.start, Wall: engine.TimeOf(s.clock.Wall()), Feed: s.owned}
 	r, problem := s.serving()
 	if r == nil || r.condemned() != nil {
 		return report
@@ -90,7 +90,7 @@ func (s *Server) report() *wire.Report {
 	applied := r.applied()
 	report.Applied, report.Time, report.Writes = applied.Position, applied.time, applied.writes
 	if r.whole() {
-		report.Flushed = report.Needs
+		report.Flushed, report.Serves, report.Durable = report.Needs, s.owned, s.owned
 	}
 	report.Serving = problem == nil && !s.stalled()
 	return report

@@ -96,11 +96,11 @@ type copyRequest struct {
 }
 
 func (q copyRequest) encode() []byte {
-	return codec.AppendBool(codec.AppendUint(appendPartitions(nil, q.partitions), q.atLeast), q.askOnly)
+	return codec.AppendBool(codec.AppendUint(q.partitions.Append(nil), q.atLeast), q.askOnly)
 }
 
 func decodeRequest(r *codec.Reader) (copyRequest, error) {
-	q := copyRequest{partitions: readPartitions(r), atLeast: voting.Index(r.Uint()), askOnly: r.Bool()}
+	q := copyRequest{partitions: cluster.ReadPartitionSet(r), atLeast: voting.Index(r.Uint()), askOnly: r.Bool()}
 	return q, r.Finish()
 }
 

@@ -147,6 +147,7 @@ func (m *Fetched) read(r *codec.Reader) {
 func (m *Apply) append(b []byte) []byte {
 	b = codec.AppendUint(b, m.Base)
 	b = codec.AppendUint(b, m.Unwanted)
+	b = m.Partitions.Append(b)
 	b = appendPosition(b, m.Prev)
 	return appendList(b, m.Entries, appendApplied)
 }
@@ -154,6 +155,7 @@ func (m *Apply) append(b []byte) []byte {
 func (m *Apply) read(r *codec.Reader) {
 	m.Base = voting.Index(r.Uint())
 	m.Unwanted = voting.Index(r.Uint())
+	m.Partitions = cluster.ReadPartitionSet(r)
 	m.Prev = readPosition(r)
 	m.Entries = readList(r, readApplied)
 }
@@ -181,7 +183,13 @@ func (m *Report) append(b []byte) []byte {
 	b = codec.AppendUint(b, m.Flushed)
 	b = codec.AppendUint(b, m.Needs)
 	b = codec.AppendInt(b, m.Wall)
-	return codec.AppendBool(b, m.Serving)
+	b = codec.AppendBool(b, m.Serving)
+	b = codec.AppendUint(b, m.Layout)
+	b = m.Durable.Append(m.Serves.Append(m.Feed.Append(b)))
+	b = codec.AppendUint(b, m.Arrival.Partitions)
+	b = codec.AppendUint(b, m.Arrival.DoneBytes)
+	b = codec.AppendUint(b, m.Arrival.TotalBytes)
+	return codec.AppendUint(b, m.Arrival.BytesPerSecond)
 }
 
 func (m *Report) read(r *codec.Reader) {
@@ -193,20 +201,19 @@ func (m *Report) read(r *codec.Reader) {
 	m.Needs = voting.Index(r.Uint())
 	m.Wall = engine.Time(r.Int())
 	m.Serving = r.Bool()
+	m.Layout = r.Uint()
+	m.Feed, m.Serves, m.Durable = cluster.ReadPartitionSet(r), cluster.ReadPartitionSet(r), cluster.ReadPartitionSet(r)
+	m.Arrival = Arrival{Partitions: readLimit(r), DoneBytes: r.Uint(), TotalBytes: r.Uint(), BytesPerSecond: r.Uint()}
 }
 
 func (m *Nominate) append(b []byte) []byte {
-	for _, word := range m.Partitions {
-		b = codec.AppendUint(b, word)
-	}
+	b = m.Partitions.Append(b)
 	b = codec.AppendInt(b, m.Until)
 	return codec.AppendUint(b, m.Limit)
 }
 
 func (m *Nominate) read(r *codec.Reader) {
-	for i := range m.Partitions {
-		m.Partitions[i] = r.Uint()
-	}
+	m.Partitions = cluster.ReadPartitionSet(r)
 	m.Until = engine.Time(r.Int())
 	m.Limit = readLimit(r)
 }

@@ -5,6 +5,8 @@
 package wire
 
 import (
+	"time"
+
 	"holdout/internal/cluster"
 	"holdout/internal/engine"
 	"holdout/internal/voting"
@@ -107,13 +109,16 @@ type Fetched struct {
 	Next     uint64   // of a Scan: where to go on, or 0 after the last partition
 }
 
-// Apply feeds a store the released entries after Prev, cut down to its
-// partitions. One without entries is a keep-alive.
+// Apply feeds a store the released entries after Prev, cut down to the partitions
+// that it asked for. One without entries is a keep-alive.
 type Apply struct {
 	Base     voting.Index // the log holds only what follows; a store below it must copy from a peer
 	Unwanted voting.Index // the log would trim up to here, if the store had flushed as far
-	Prev     voting.Position
-	Entries  []Applied
+	// Partitions is what Entries were cut down to. A store that follows any other
+	// partition takes none of them, so a stale feed cannot leave a hole.
+	Partitions cluster.PartitionSet
+	Prev       voting.Position
+	Entries    []Applied
 }
 
 // Applied is one log entry as a store sees it.
@@ -135,6 +140,28 @@ type Report struct {
 	Needs   voting.Index    // the log should hold what follows: Flushed, or where a half-made copy will resume
 	Serving bool            // false while it copies from a peer, until it is consistent again
 	Wall    engine.Time     // the sender's clock
+
+	Layout  uint64               // the version that the sets below obey
+	Feed    cluster.PartitionSet // Applies must carry these: all that it holds, is to hold, or has yet to drop
+	Serves  cluster.PartitionSet // while Serving, it answers for these, from Applied on
+	Durable cluster.PartitionSet // a restart would keep these, as of Flushed
+	Arrival Arrival
+}
+
+// Arrival is how far a store has got with the partitions that it is to hold and lacks.
+type Arrival struct {
+	Partitions     int    `json:"partitions"`  // still to come
+	DoneBytes      uint64 `json:"done_bytes"`  // since it last lacked none
+	TotalBytes     uint64 `json:"total_bytes"` // an estimate, from its sources
+	BytesPerSecond uint64 `json:"bytes_per_second"`
+}
+
+// Left is how long the rest will take at the present rate, or zero if nothing is coming.
+func (a Arrival) Left() time.Duration {
+	if a.BytesPerSecond == 0 || a.DoneBytes >= a.TotalBytes {
+		return 0
+	}
+	return time.Duration((a.TotalBytes-a.DoneBytes)/a.BytesPerSecond+1) * time.Second
 }
 
 // Nominate asks a store which keys are due.
