@@ -82,10 +82,7 @@ func (f *processFlags) process(name string) (process.Config, error) {
 	if err != nil {
 		return process.Config{}, err
 	}
-	p := process.Config{Cluster: c, Self: cluster.Process(name), Dir: f.dir, Clock: clock.System()}
-	if !c.Has(p.Self) {
-		return process.Config{}, fmt.Errorf("%s has no process %q; it has %v", f.clusterFile, name, c.Processes())
-	}
+	p := process.Config{Layout: cluster.NewLive(c), Self: cluster.Process(name), Dir: f.dir, Clock: clock.System()}
 	p.Logger = slog.New(slog.NewTextHandler(os.Stderr, nil))
 	if f.clockFile != "" {
 		p.Clock, err = skew.Follow(f.clockFile)
@@ -109,7 +106,7 @@ func serve(ctx context.Context, p process.Config) error {
 		defer runtime.KeepAlive(ballast(256 << 20))
 		return run(ctx, p, lognode.Open)
 	case cluster.RoleStore:
-		store.LimitHeap(p.Cluster.Settings.StoreMemoryBytes)
+		store.LimitHeap(p.Layout.Current().Settings.StoreMemoryBytes)
 		return run(ctx, p, store.Open)
 	case cluster.RoleGateway:
 		defer runtime.KeepAlive(ballast(128 << 20))
@@ -136,11 +133,13 @@ func run[Status any, Server server[Status]](ctx context.Context, p process.Confi
 	if err != nil {
 		return err
 	}
-	stopAdmin, err := admin.Serve(p.Cluster, p.Self, func() any { return s.Status() }, operationsOf(s))
+	stopAdmin, err := admin.Serve(p.Layout.Current(), p.Self, func() any { return s.Status() }, operationsOf(s))
 	if err != nil {
 		return fmt.Errorf("admin address of %s: %w", p.Self, err)
 	}
 	defer stopAdmin()
+	ctx, stop := p.UntilDismissed(ctx)
+	defer stop()
 	p.Logger.Info("started", "process", p.Self, "pid", os.Getpid(), "dir", p.Dir)
 	return s.Run(ctx)
 }

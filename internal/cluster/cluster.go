@@ -1,6 +1,6 @@
 // Package cluster describes a cluster: its places, their processes and
-// addresses, and which store owns which keys. The description is one TOML file,
-// the same on every machine, and never changes while a process runs.
+// addresses, and which store holds which keys. A TOML file seeds each process
+// with the description. From then on its Layout changes through the log.
 package cluster
 
 import (
@@ -9,40 +9,30 @@ import (
 	"holdout/internal/voting"
 )
 
-// Cluster is the content of a cluster file.
+// Cluster is the content of a cluster file. Once shared, it never changes: see Live and Clone.
 type Cluster struct {
 	Name string `toml:"name"`
 	// ID tells this cluster from every other. Folders and connections carry it,
 	// so that a disk or a peer of another cluster is refused.
-	ID       string   `toml:"id"`
-	Sites    []Site   `toml:"site"` // in rank order
-	Entries  []Entry  `toml:"entry"`
+	ID string `toml:"id"`
+	Layout
 	Settings Settings `toml:"-"` // the file spells these with units: see settingsText
-}
-
-// Site is a place with one whole copy of the data and one vote.
-type Site struct {
-	Name   string      `toml:"name"`
-	Host   voting.Host `toml:"host"`
-	Proxy  string      `toml:"proxy,omitempty"`
-	Log    Endpoint    `toml:"log,inline"`
-	Stores []Endpoint  `toml:"stores,inline,multiline"`
 }
 
 // Entry is an entry point: a place near clients, with a gateway and a witness.
 type Entry struct {
-	Name    string      `toml:"name"`
-	Host    voting.Host `toml:"host"`
-	Proxy   string      `toml:"proxy,omitempty"`
-	Client  string      `toml:"client"` // where the gateway speaks the Redis protocol
-	Gateway Endpoint    `toml:"gateway,inline"`
-	Witness Endpoint    `toml:"witness,inline"`
+	Name    string      `toml:"name" json:"name"`
+	Host    voting.Host `toml:"host" json:"host"`
+	Proxy   string      `toml:"proxy,omitempty" json:"proxy,omitempty"`
+	Client  string      `toml:"client" json:"client"` // where the gateway speaks the Redis protocol
+	Gateway Endpoint    `toml:"gateway,inline" json:"gateway"`
+	Witness Endpoint    `toml:"witness,inline" json:"witness"`
 }
 
 // Endpoint holds the addresses of one process, each as host:port.
 type Endpoint struct {
-	Peer  string `toml:"peer"`  // for other processes
-	Admin string `toml:"admin"` // HTTP, for operators
+	Peer  string `toml:"peer" json:"peer"`   // for other processes
+	Admin string `toml:"admin" json:"admin"` // HTTP, for operators
 }
 
 // Site finds a site by name.
@@ -106,19 +96,8 @@ func (c *Cluster) Logs() []Process {
 	return logs
 }
 
-// Stores lists a site's stores in the order of their partitions.
-func (c *Cluster) Stores(site string) []Process {
-	var stores []Process
-	if s, ok := c.Site(site); ok {
-		for i := range s.Stores {
-			stores = append(stores, StoreAt(site, i))
-		}
-	}
-	return stores
-}
-
 // Has reports whether p is a process of this cluster. Check a name that came
-// from outside with it: Endpoint and PartitionsOf panic on a stranger.
+// from outside with it: Endpoint panics on a stranger.
 func (c *Cluster) Has(p Process) bool {
 	_, ok := c.endpoint(p)
 	return ok
@@ -133,14 +112,28 @@ func (c *Cluster) Endpoint(p Process) Endpoint {
 	return endpoint
 }
 
+// Addresses lists all that a process listens on, or nil if there is no such process.
+func (c *Cluster) Addresses(p Process) []string {
+	endpoint, ok := c.endpoint(p)
+	if !ok {
+		return nil
+	}
+	if entry, _ := c.Entry(p.Place()); p.Role() == RoleGateway {
+		return []string{endpoint.Peer, endpoint.Admin, entry.Client}
+	}
+	return []string{endpoint.Peer, endpoint.Admin}
+}
+
 func (c *Cluster) endpoint(p Process) (Endpoint, bool) {
 	site, isSite := c.Site(p.Place())
 	entry, isEntry := c.Entry(p.Place())
 	switch role := p.Role(); {
 	case isSite && role == RoleLog:
 		return site.Log, true
-	case isSite && role == RoleStore && p.storeNumber() < len(site.Stores):
-		return site.Stores[p.storeNumber()], true
+	case isSite && role == RoleStore:
+		if store, ok := c.Store(p); ok {
+			return store.Endpoint, true
+		}
 	case isEntry && role == RoleGateway:
 		return entry.Gateway, true
 	case isEntry && role == RoleWitness:

@@ -2,6 +2,7 @@ package cluster
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"os"
@@ -10,8 +11,10 @@ import (
 	"github.com/pelletier/go-toml/v2"
 )
 
-// file is the layout of a cluster file.
+// file is the form of a cluster file.
 type file struct {
+	// Fingerprint shows that a layout with a version is one that the cluster released.
+	Fingerprint string `toml:"fingerprint,omitempty"`
 	Cluster
 	Settings settingsText `toml:"settings"`
 }
@@ -41,15 +44,34 @@ func Parse(text []byte) (*Cluster, error) {
 	if c.Settings, err = f.Settings.parse(); err != nil {
 		return nil, fmt.Errorf("settings: %w", err)
 	}
+	for i := range c.Sites {
+		site := &c.Sites[i]
+		if site.Copies = cmp.Or(site.Copies, 1); site.undealt() {
+			site.Deal()
+		}
+		for _, store := range site.Stores {
+			site.NextStore = max(site.NextStore, store.Number+1)
+		}
+	}
 	if err := c.Validate(); err != nil {
 		return nil, err
+	}
+	if c.Version > 0 && f.Fingerprint != c.fingerprint() {
+		return nil, errors.New("its version, places or partitions were edited by hand: get the file from `holdout layout`, and make changes with `holdout store`, `site` and `entry`")
 	}
 	return c, nil
 }
 
 // Marshal gives the text of a cluster file that Parse turns back into c.
 func (c *Cluster) Marshal() ([]byte, error) {
-	return toml.Marshal(file{Cluster: *c, Settings: c.Settings.text()})
+	f := file{Cluster: *c.Clone(), Settings: c.Settings.text()}
+	if c.Version > 0 {
+		f.Fingerprint = c.fingerprint()
+	}
+	for i := range f.Sites {
+		f.Sites[i].undeal()
+	}
+	return toml.Marshal(f)
 }
 
 // withLines rewords a TOML error to say where in the file it is.

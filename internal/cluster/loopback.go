@@ -28,8 +28,9 @@ func Loopback(sites, entries []string, storesPerSite, firstPort int) *Cluster {
 	for i, name := range sites {
 		site := Site{Name: name, Host: voting.Host(i + 1), Log: endpoint()}
 		for range storesPerSite {
-			site.Stores = append(site.Stores, endpoint())
+			site.Stores = append(site.Stores, Store{Endpoint: endpoint()})
 		}
+		site.Deal()
 		c.Sites = append(c.Sites, site)
 	}
 	return c

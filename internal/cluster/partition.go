@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"iter"
 	"math/bits"
+	"strconv"
+	"strings"
 
 	"github.com/cespare/xxhash/v2"
 )
@@ -11,8 +13,7 @@ import (
 // Partitions is the number of hash partitions. Data on disk depends on it.
 const Partitions = 256
 
-// Partition is one 256th of the keys. Every site holds every partition, each in
-// exactly one of its stores.
+// Partition is one 256th of the keys. Every site holds every partition.
 type Partition uint8
 
 // KeyHash is the hash that places a key. Data on disk depends on it.
@@ -24,35 +25,9 @@ func PartitionOf(key []byte) Partition { return PartitionOfHash(KeyHash(key)) }
 // PartitionOfHash is PartitionOf, for a hash already computed.
 func PartitionOfHash(hash uint64) Partition { return Partition(hash >> 56) }
 
-// StoreNumber says which of a site's stores owns the partition, given how many
-// it has. Each store owns one unbroken range.
+// StoreNumber says which of a new site's stores is dealt the partition, given how
+// many it has. Each is dealt one unbroken range.
 func (p Partition) StoreNumber(stores int) int { return int(p) * stores / Partitions }
-
-// StoreFor is the store that owns a partition at a site. It builds a name: for
-// each key of a batch, index Stores with StoreNumber instead.
-func (c *Cluster) StoreFor(site string, p Partition) Process {
-	s, ok := c.Site(site)
-	if !ok {
-		panic(fmt.Sprintf("cluster %s has no site %q", c.Name, site))
-	}
-	return StoreAt(site, p.StoreNumber(len(s.Stores)))
-}
-
-// PartitionsOf is the set of partitions that a store owns.
-func (c *Cluster) PartitionsOf(store Process) PartitionSet {
-	if store.Role() != RoleStore || !c.Has(store) {
-		panic(fmt.Sprintf("cluster %s has no store %q", c.Name, store))
-	}
-	site, _ := c.Site(store.Place())
-	number := store.storeNumber()
-	var owned PartitionSet
-	for p := range AllPartitions().All() {
-		if p.StoreNumber(len(site.Stores)) == number {
-			owned.Add(p)
-		}
-	}
-	return owned
-}
 
 // PartitionSet is a set of partitions. The zero value is empty, and == compares.
 type PartitionSet [Partitions / 64]uint64
@@ -85,6 +60,14 @@ func (s PartitionSet) Intersect(t PartitionSet) PartitionSet {
 	return s
 }
 
+// Union is the set of partitions in s or t.
+func (s PartitionSet) Union(t PartitionSet) PartitionSet {
+	for i := range s {
+		s[i] |= t[i]
+	}
+	return s
+}
+
 // Without is the set of partitions in s but not in t.
 func (s PartitionSet) Without(t PartitionSet) PartitionSet {
 	for i := range s {
@@ -102,4 +85,47 @@ func (s PartitionSet) All() iter.Seq[Partition] {
 			}
 		}
 	}
+}
+
+// String lists the set's ranges: "0-63,128".
+func (s PartitionSet) String() string {
+	var ranges []string
+	for p := 0; p < Partitions; p++ {
+		if !s.Has(Partition(p)) {
+			continue
+		}
+		first := p
+		for p+1 < Partitions && s.Has(Partition(p+1)) {
+			p++
+		}
+		text := strconv.Itoa(first)
+		if p > first {
+			text += "-" + strconv.Itoa(p)
+		}
+		ranges = append(ranges, text)
+	}
+	return strings.Join(ranges, ",")
+}
+
+// MarshalText is String.
+func (s PartitionSet) MarshalText() ([]byte, error) { return []byte(s.String()), nil }
+
+// UnmarshalText reads what String wrote.
+func (s *PartitionSet) UnmarshalText(text []byte) error {
+	*s = PartitionSet{}
+	for part := range strings.FieldsFuncSeq(string(text), func(r rune) bool { return r == ',' }) {
+		from, to, isRange := strings.Cut(part, "-")
+		if !isRange {
+			to = from
+		}
+		first, errFirst := strconv.ParseUint(from, 10, 8)
+		last, errLast := strconv.ParseUint(to, 10, 8)
+		if errFirst != nil || errLast != nil || first > last {
+			return fmt.Errorf("%.40q is not a list of partitions such as \"0-63,128\"", text)
+		}
+		for p := first; p <= last; p++ {
+			s.Add(Partition(p))
+		}
+	}
+	return nil
 }

@@ -105,6 +105,22 @@ func (t settingsText) parse() (Settings, error) {
 	return s, errors.Join(problems...)
 }
 
+// Size is a number of bytes that is spelt with a unit: "32MiB".
+type Size int64
+
+// MarshalText implements encoding.TextMarshaler.
+func (s Size) MarshalText() ([]byte, error) { return []byte(formatSize(int64(s))), nil }
+
+// UnmarshalText implements encoding.TextUnmarshaler.
+func (s *Size) UnmarshalText(text []byte) error {
+	n, ok := parseSize(string(text))
+	if !ok {
+		return fmt.Errorf("%.40q is not a size such as \"32MiB\"", text)
+	}
+	*s = Size(n)
+	return nil
+}
+
 // sizeUnits are each 1024 times the one before.
 var sizeUnits = []string{"B", "KiB", "MiB", "GiB", "TiB"}
 

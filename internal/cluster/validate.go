@@ -37,6 +37,9 @@ func (c *Cluster) Validate() error {
 		v.endpoint(GatewayAt(e.Name), e.Gateway)
 		v.endpoint(WitnessAt(e.Name), e.Witness)
 	}
+	for _, r := range c.Retired {
+		v.place(r.Name, r.Host, "")
+	}
 	if err := c.Settings.validate(); err != nil {
 		v.fail("settings: %w", err)
 	}
@@ -61,8 +64,24 @@ func (v *validation) site(s Site) {
 	if len(s.Stores) < 1 || len(s.Stores) > Partitions {
 		v.fail("site %s has %d stores: it needs from 1 to %d", s.Name, len(s.Stores), Partitions)
 	}
+	var placed PartitionSet
+	staying := 0
 	for i, store := range s.Stores {
-		v.endpoint(StoreAt(s.Name, i), store)
+		v.endpoint(StoreAt(s.Name, store.Number), store.Endpoint)
+		if store.Number < 0 || store.Number >= s.NextStore || i > 0 && store.Number <= s.Stores[i-1].Number {
+			v.fail("the stores of site %s must have rising numbers from 0, or none at all", s.Name)
+		}
+		if placed = placed.Union(store.Partitions); !store.Draining {
+			staying++
+		}
+	}
+	if s.Copies < 1 || s.Copies > MaxCopies {
+		v.fail("site %s can keep from 1 to %d copies, not %d", s.Name, MaxCopies, s.Copies)
+	} else if staying < s.Copies {
+		v.fail("site %s would have %d stores, too few to keep each partition on %d", s.Name, staying, s.Copies)
+	}
+	if placed != AllPartitions() {
+		v.fail("no store of site %s has partitions %v", s.Name, AllPartitions().Without(placed))
 	}
 }
 

@@ -147,7 +147,7 @@ func (s *Server) infoSections() [][]string {
 		{"Stats", field("total_commands_processed", status.Counts.Commands)},
 		{"Replication", "role:master"},
 		{"Cluster", "cluster_enabled:0"},
-		{"Holdout", field("cluster", s.cfg.Cluster.Name), field("entry", status.Entry), field("leader", status.Leader),
+		{"Holdout", field("cluster", s.cfg.Layout.Current().Name), field("entry", status.Entry), field("leader", status.Leader),
 			field("term", status.Term), field("writable", writable), field("reason", status.Reason)},
 	}
 }

@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 
@@ -38,12 +39,16 @@ type standing struct {
 	until time.Duration // when it is no longer believed
 }
 
-func newStandings(logs []cluster.Process) standings {
-	all := make(standings, len(logs))
+// of gives the standings of these logs, with whatever was heard of them.
+func (all standings) of(logs []cluster.Process) standings {
+	next := make(standings, len(logs))
 	for i, log := range logs {
-		all[i].log = log
+		next[i].log = log
+		if old := slices.IndexFunc(all, func(s standing) bool { return s.log == log }); old >= 0 {
+			next[i] = all[old]
+		}
 	}
-	return all
+	return next
 }
 
 func (all standings) hear(from cluster.Process, said wire.Standing, now time.Duration) {

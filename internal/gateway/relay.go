@@ -60,17 +60,23 @@ type relay struct {
 }
 
 func newRelay(cfg process.Config, network *transport.Network) *relay {
-	deadline := cfg.Cluster.Settings.CommandDeadline
+	deadline := cfg.Layout.Current().Settings.CommandDeadline
 	r := &relay{
 		network: network, clock: cfg.Clock, logger: cfg.Logger, limits: defaultLimits,
 		deadline:  max(deadline-deadlineMargin, deadline/2),
 		work:      make(chan struct{}, 1),
 		stopBy:    math.MaxInt64,
-		standings: newStandings(cfg.Cluster.Logs()),
+		standings: standings(nil).of(cfg.Layout.Current().Logs()),
 		pipelines: map[*pipeline]struct{}{},
 	}
 	r.stream, r.reads = newStream(r), newReads(r)
 	return r
+}
+
+func (r *relay) follow(c *cluster.Cluster) {
+	r.lock()
+	defer r.unlock()
+	r.standings = r.standings.of(c.Logs())
 }
 
 func (r *relay) lock() {

@@ -44,19 +44,16 @@ type Server struct {
 
 // Open locks the folder and binds the ports.
 func Open(cfg process.Config) (*Server, error) {
-	entry, ok := cfg.Cluster.Entry(cfg.Self.Place())
-	if !ok || cfg.Self.Role() != cluster.RoleGateway {
-		return nil, fmt.Errorf("%s is not a gateway of cluster %s", cfg.Self, cfg.Cluster.Name)
-	}
-	dir, err := folder.Open(cfg.Dir, cfg.Cluster.ID, cfg.Self)
+	dir, err := cfg.OpenFolder(cluster.RoleGateway)
 	if err != nil {
 		return nil, err
 	}
+	entry, _ := cfg.Layout.Current().Entry(cfg.Self.Place())
 	listener, err := net.Listen("tcp", entry.Client)
 	if err != nil {
 		return nil, errors.Join(fmt.Errorf("listening for clients: %w", err), dir.Close())
 	}
-	network, err := transport.Listen(cfg.Cluster, cfg.Self, cfg.Clock, cfg.Logger)
+	network, err := transport.Listen(cfg)
 	if err != nil {
 		return nil, errors.Join(err, listener.Close(), dir.Close())
 	}
@@ -70,6 +67,7 @@ func (s *Server) Run(ctx context.Context) error {
 	s.relay.network.Serve(s.relay.receive)
 	s.relay.network.KeepOpen(cluster.RoleLog, transport.Reads, transport.Bulk)
 	relay.Go(func() { s.relay.run(relayCtx) })
+	relay.Go(func() { s.cfg.Layout.Follow(relayCtx, s.relay.follow) })
 
 	defer context.AfterFunc(ctx, func() { s.listener.Close() })()
 	s.accept(&connections)

@@ -125,13 +125,13 @@ func newWorld(t *testing.T, adjust ...func(*limits)) *world {
 	w.history.add(w.executor.Finish())
 	quiet := slog.New(slog.DiscardHandler)
 	for _, p := range append(c.Logs(), c.Stores("ash")...) {
-		network, err := transport.Listen(c, p, clock.System(), quiet)
+		network, err := transport.Listen(process.Config{Layout: cluster.NewLive(c), Self: p, Clock: clock.System(), Logger: quiet})
 		must(t, err)
 		t.Cleanup(func() { network.Close() })
 		w.networks[p] = network
 		network.Serve(func(_ cluster.Process, frame []byte) { w.receive(p, frame) })
 	}
-	server, err := Open(process.Config{Cluster: c, Self: testGateway, Dir: t.TempDir(), Clock: w.clock, Logger: quiet})
+	server, err := Open(process.Config{Layout: cluster.NewLive(c), Self: testGateway, Dir: t.TempDir(), Clock: w.clock, Logger: quiet})
 	must(t, err)
 	for _, change := range adjust {
 		change(&server.relay.limits)
@@ -305,7 +305,7 @@ func (w *world) await(what string, condition func() bool) {
 	}
 }
 
-func (w *world) passDeadline() { w.clock.jump(w.server.cfg.Cluster.Settings.CommandDeadline) }
+func (w *world) passDeadline() { w.clock.jump(w.server.cfg.Layout.Current().Settings.CommandDeadline) }
 
 func must(t testing.TB, err error) {
 	t.Helper()

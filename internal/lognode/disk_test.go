@@ -13,6 +13,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	pb "go.etcd.io/raft/v3/raftpb"
 
+	"holdout/internal/cluster"
 	"holdout/internal/transport"
 	"holdout/internal/voting"
 	"holdout/internal/wal"
@@ -54,8 +55,8 @@ func TestFailingDiskStopsTheProcess(t *testing.T) {
 		return nil
 	}))
 	log := must(wal.Open(filepath.Join(cfg.Dir, logFolder), wal.Options{FS: disk, LogBytes: 1 << 20}))
-	net := must(transport.Listen(cfg.Cluster, cfg.Self, cfg.Clock, cfg.Logger))
-	s := newServer(cfg, must(lockFolder(cfg)), log, net, newEventLog(cfg.Clock))
+	net := must(transport.Listen(cfg))
+	s := newServer(cfg, must(cfg.OpenFolder(cluster.RoleLog)), log, net, newEventLog(cfg.Clock))
 	failing.Store(true)
 	s.voter.disk.add([]voting.Write{{}})
 

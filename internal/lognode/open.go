@@ -22,26 +22,19 @@ const logFolder = "wal"
 const asidePrefix = logFolder + "-damaged-"
 
 func votingConfig(cfg process.Config) voting.Config {
-	core := cfg.Cluster.Voting()
-	core.Host, core.Seed = cfg.Cluster.HostOf(cfg.Self.Place()), rand.Uint64()
+	core := cfg.Layout.Current().Voting()
+	core.Host, core.Seed = cfg.Layout.Current().HostOf(cfg.Self.Place()), rand.Uint64()
 	return core
 }
 
-func lockFolder(cfg process.Config) (*folder.Folder, error) {
-	if cfg.Self.Role() != cluster.RoleLog || !cfg.Cluster.Has(cfg.Self) {
-		return nil, fmt.Errorf("%q is not a log of cluster %s; those are %v", cfg.Self, cfg.Cluster.Name, cfg.Cluster.Logs())
-	}
-	return folder.Open(cfg.Dir, cfg.Cluster.ID, cfg.Self)
-}
-
 func openLog(cfg process.Config) (*wal.Log, error) {
-	return wal.Open(filepath.Join(cfg.Dir, logFolder), wal.Options{LogBytes: cfg.Cluster.Settings.LogBytes})
+	return wal.Open(filepath.Join(cfg.Dir, logFolder), wal.Options{LogBytes: cfg.Layout.Current().Settings.LogBytes})
 }
 
 // Format prepares the folder of a founding member of a new cluster. Never use
 // it on a replacement disk: that one must not speak with its predecessor's vote.
 func Format(cfg process.Config) error {
-	dir, err := lockFolder(cfg)
+	dir, err := cfg.OpenFolder(cluster.RoleLog)
 	if err != nil {
 		return err
 	}
@@ -60,7 +53,7 @@ func Format(cfg process.Config) error {
 
 // Open locks the folder, recovers the log and binds the peer address.
 func Open(cfg process.Config) (*Server, error) {
-	dir, err := lockFolder(cfg)
+	dir, err := cfg.OpenFolder(cluster.RoleLog)
 	if err != nil {
 		return nil, err
 	}
@@ -69,7 +62,7 @@ func Open(cfg process.Config) (*Server, error) {
 	if err != nil {
 		return nil, errors.Join(err, dir.Close())
 	}
-	net, err := transport.Listen(cfg.Cluster, cfg.Self, cfg.Clock, cfg.Logger)
+	net, err := transport.Listen(cfg)
 	if err != nil {
 		return nil, errors.Join(err, log.Close(), dir.Close())
 	}

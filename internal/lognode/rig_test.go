@@ -54,7 +54,7 @@ func newRig(t testing.TB, logBytes int64, sites ...string) *rig {
 		check(Format(r.config(log)))
 	}
 	check(witness.Format(r.config("nyc/witness")))
-	r.gateway = must(transport.Listen(r.cluster, "nyc/gateway", clock.System(), slog.New(slog.DiscardHandler)))
+	r.gateway = must(transport.Listen(process.Config{Layout: cluster.NewLive(r.cluster), Self: "nyc/gateway", Clock: clock.System(), Logger: slog.New(slog.DiscardHandler)}))
 	r.gateway.Serve(func(_ cluster.Process, frame []byte) {
 		select {
 		case r.inbox <- must(wire.Decode(frame)):
@@ -71,7 +71,7 @@ func newRig(t testing.TB, logBytes int64, sites ...string) *rig {
 }
 
 func (r *rig) config(p cluster.Process) process.Config {
-	return process.Config{Cluster: r.cluster, Self: p, Dir: filepath.Join(r.dir, string(p)), Clock: clock.System(), Logger: slog.New(slog.DiscardHandler)}
+	return process.Config{Layout: cluster.NewLive(r.cluster), Self: p, Dir: filepath.Join(r.dir, string(p)), Clock: clock.System(), Logger: slog.New(slog.DiscardHandler)}
 }
 
 func (r *rig) start(processes ...cluster.Process) {

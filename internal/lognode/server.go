@@ -56,19 +56,19 @@ func newServer(cfg process.Config, dir *folder.Folder, log *wal.Log, net *transp
 	state, _ := log.State()
 	ahead := newReadAhead(log)
 	s := &Server{
-		cluster: cfg.Cluster, self: cfg.Self, site: site, clock: cfg.Clock, logger: cfg.Logger,
+		cluster: cfg.Layout.Current(), self: cfg.Self, site: site, clock: cfg.Clock, logger: cfg.Logger,
 		folder: dir, log: log, ahead: ahead, net: net, events: events,
 		voter: &voter{
-			cluster: cfg.Cluster, clock: cfg.Clock, net: net, logErr: log.Err, events: events,
+			cluster: cfg.Layout.Current(), clock: cfg.Clock, net: net, logErr: log.Err, events: events,
 			disk:    newDiskQueue(),
 			bulk:    make(chan voting.Message, maxUnsentBulk),
 			node:    voting.NewNode(votingConfig(cfg), ahead, state, cfg.Clock.Monotonic()),
 			changed: make(chan struct{}),
 		},
-		stores:   newStores(cfg.Cluster, site, cfg.Clock),
+		stores:   newStores(cfg.Layout.Current(), site, cfg.Clock),
 		reported: map[cluster.Process]chan struct{}{},
 	}
-	for _, store := range cfg.Cluster.Stores(site) {
+	for _, store := range cfg.Layout.Current().Stores(site) {
 		s.reported[store] = make(chan struct{}, 1)
 	}
 	s.logFull.Store(new(string))

@@ -2,17 +2,101 @@
 package process
 
 import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
 	"log/slog"
+	"os"
+	"path/filepath"
+	"slices"
 
 	"holdout/internal/clock"
 	"holdout/internal/cluster"
+	"holdout/internal/folder"
 )
+
+// layoutFile holds the newest layout that the process has known.
+const layoutFile = "layout.json"
 
 // Config says which process of which cluster to be.
 type Config struct {
-	Cluster *cluster.Cluster
-	Self    cluster.Process
-	Dir     string // holds all of its state
-	Clock   clock.Clock
-	Logger  *slog.Logger
+	Layout *cluster.Live
+	Self   cluster.Process
+	Dir    string // holds all of its state
+	Clock  clock.Clock
+	Logger *slog.Logger
+}
+
+// OpenFolder locks the folder of a process that has the given role. It takes up
+// the layout there, if that is newer than the seed, and keeps later ones there.
+func (c Config) OpenFolder(role cluster.Role) (*folder.Folder, error) {
+	seed := c.Layout.Current()
+	kept, err := KeptLayout(c.Dir, seed)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, cluster.ErrForeignLayout) {
+		c.Logger.Warn("the kept layout is unreadable; starting from the cluster file, until a peer has a newer one", "error", err)
+	}
+	newest := seed
+	if kept != nil && kept.Version > seed.Version {
+		newest = kept
+	}
+	if err := c.belongs(newest, role); err != nil {
+		return nil, err
+	}
+	dir, err := folder.Open(c.Dir, seed.ID, c.Self)
+	if err != nil {
+		return nil, err
+	}
+	switch {
+	case kept == nil || kept.Version < seed.Version:
+		err = c.keep(seed)
+	case kept.Version == seed.Version && !kept.Agrees(&seed.Layout):
+		err = fmt.Errorf("the cluster file has other partitions or places than %s was last run with: restore the file, and make changes with `holdout store`, `site` and `entry`", c.Self)
+	default:
+		err = c.Layout.Adopt(kept)
+	}
+	if err != nil {
+		return nil, errors.Join(err, dir.Close())
+	}
+	c.Layout.KeepWith(c.keep)
+	return dir, nil
+}
+
+func (c Config) belongs(to *cluster.Cluster, role cluster.Role) error {
+	switch {
+	case to.Gone(c.Self):
+		return fmt.Errorf("%s has left cluster %s, and can never rejoin it: add its machine under a new name", c.Self, to.Name)
+	case !to.Has(c.Self):
+		return fmt.Errorf("the cluster file has no process %q; it has %v. If it was added lately, get a new file from `holdout layout`", c.Self, to.Processes())
+	case c.Self.Role() != role:
+		return fmt.Errorf("%s is not a %s", c.Self, role)
+	}
+	return nil
+}
+
+func (c Config) keep(layout *cluster.Cluster) error {
+	return folder.WriteFile(filepath.Join(c.Dir, layoutFile), layout.EncodeLayout())
+}
+
+// KeptLayout gives seed with the layout that a process has kept in its folder.
+func KeptLayout(dir string, seed *cluster.Cluster) (*cluster.Cluster, error) {
+	encoded, err := os.ReadFile(filepath.Join(dir, layoutFile))
+	if err != nil {
+		return nil, err
+	}
+	return seed.WithLayout(encoded)
+}
+
+// UntilDismissed gives a context that also ends once the layout has dropped the
+// process, or given it other addresses than it listens on now.
+func (c Config) UntilDismissed(ctx context.Context) (context.Context, context.CancelFunc) {
+	ctx, stop := context.WithCancel(ctx)
+	own := c.Layout.Current().Addresses(c.Self)
+	go c.Layout.Follow(ctx, func(layout *cluster.Cluster) {
+		if now := layout.Addresses(c.Self); now == nil || !slices.Equal(now, own) {
+			c.Logger.Warn("stopping: the layout has dropped this process, or moved it", "version", layout.Version, "addresses", now)
+			stop()
+		}
+	})
+	return ctx, stop
 }

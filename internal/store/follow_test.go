@@ -13,6 +13,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"holdout/internal/clock"
+	"holdout/internal/cluster"
 	"holdout/internal/process"
 	"holdout/internal/voting"
 	"holdout/internal/wire"
@@ -169,17 +170,17 @@ func TestOpenRefuses(t *testing.T) {
 	if err := s.stop(); err != nil {
 		t.Fatal(err)
 	}
-	config := process.Config{Cluster: r.cluster, Self: s.self, Dir: s.dir, Clock: clock.System(), Logger: r.logger(s.self)}
+	config := process.Config{Layout: cluster.NewLive(r.cluster), Self: s.self, Dir: s.dir, Clock: clock.System(), Logger: r.logger(s.self)}
 
 	unreadable := errorfs.Wrap(s.shelf.files, errorfs.InjectorFunc(func(errorfs.Op) error { return syscall.EIO }))
 	if _, err := open(config, unreadable, r.tuning); !errors.Is(err, syscall.EIO) {
 		t.Errorf("a disk that fails: %v", err)
 	}
 
-	fewer := *r.cluster
-	fewer.Sites = append(fewer.Sites[:0:0], fewer.Sites...)
+	fewer := r.cluster.Clone()
 	fewer.Sites[1].Stores = fewer.Sites[1].Stores[:1]
-	config.Cluster = &fewer
+	fewer.Sites[1].Deal()
+	config.Layout = cluster.NewLive(fewer)
 	if _, err := open(config, s.shelf.files, r.tuning); err == nil || !strings.Contains(err.Error(), "other partitions") {
 		t.Errorf("a changed number of stores: %v", err)
 	}

@@ -35,6 +35,7 @@ func newRig(t *testing.T) *rig {
 	c := cluster.Loopback([]string{"one", "two", "three"}, nil, 3, ports.Reserve(t))
 	for i := range c.Sites {
 		c.Sites[i].Stores = c.Sites[i].Stores[:i+1]
+		c.Sites[i].Deal()
 	}
 	c.Settings.StoreMemoryBytes = 32 << 20
 	r := &rig{T: t, history: newHistory(), cluster: c, tuning: defaultTuning, logs: map[string]*fakeLog{}}
@@ -76,7 +77,7 @@ func (r *rig) log(site string) *fakeLog {
 	if r.logs[site] != nil {
 		return r.logs[site]
 	}
-	network, err := transport.Listen(r.cluster, cluster.LogAt(site), clock.System(), slog.New(slog.DiscardHandler))
+	network, err := transport.Listen(process.Config{Layout: cluster.NewLive(r.cluster), Self: cluster.LogAt(site), Clock: clock.System(), Logger: slog.New(slog.DiscardHandler)})
 	if err != nil {
 		r.Fatal(err)
 	}
@@ -158,7 +159,7 @@ func (r *rig) startOn(p cluster.Process, dir string, files vfs.FS) *running {
 func (r *rig) openOn(p cluster.Process, dir string, files vfs.FS) *Server {
 	r.Helper()
 	r.log(p.Place())
-	server, err := open(process.Config{Cluster: r.cluster, Self: p, Dir: dir, Clock: clock.System(), Logger: r.logger(p)}, files, r.tuning)
+	server, err := open(process.Config{Layout: cluster.NewLive(r.cluster), Self: p, Dir: dir, Clock: clock.System(), Logger: r.logger(p)}, files, r.tuning)
 	if err != nil {
 		r.Fatal(err)
 	}

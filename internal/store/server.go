@@ -69,7 +69,7 @@ const (
 // Server is one store process.
 type Server struct {
 	environment
-	cluster *cluster.Cluster
+	layout  *cluster.Live
 	self    cluster.Process
 	start   uint64
 	folder  *folder.Folder
@@ -98,15 +98,12 @@ type Server struct {
 func Open(config process.Config) (*Server, error) { return open(config, vfs.Default, defaultTuning) }
 
 func open(config process.Config, files vfs.FS, t tuning) (*Server, error) {
-	c := config.Cluster
-	if !c.Has(config.Self) || config.Self.Role() != cluster.RoleStore {
-		return nil, fmt.Errorf("the cluster file has no store %q", config.Self)
-	}
+	c := config.Layout.Current()
 	if c.Settings.StoreMemoryBytes < minMemoryBytes {
 		return nil, fmt.Errorf("store_memory must be at least %d MiB", minMemoryBytes>>20)
 	}
 	s := &Server{
-		cluster:     c,
+		layout:      config.Layout,
 		self:        config.Self,
 		start:       rand.Uint64() | 1,
 		applies:     make(chan *wire.Apply, maxQueuedApplies),
@@ -120,17 +117,17 @@ func open(config process.Config, files vfs.FS, t tuning) (*Server, error) {
 		shelf:  shelf{files, config.Dir},
 		budget: divide(c.Settings.StoreMemoryBytes),
 		tuning: t,
-		owned:  c.PartitionsOf(config.Self),
 		clock:  config.Clock,
 		log:    config.Logger,
 		stop:   s.fail,
 	}
 
 	var err error
-	if s.folder, err = folder.Open(config.Dir, c.ID, config.Self); err != nil {
+	if s.folder, err = config.OpenFolder(cluster.RoleStore); err != nil {
 		return nil, err
 	}
-	if s.network, err = transport.Listen(c, config.Self, config.Clock, config.Logger); err != nil {
+	s.owned = s.layout.Current().PartitionsOf(s.self)
+	if s.network, err = transport.Listen(config); err != nil {
 		return nil, errors.Join(err, s.folder.Close())
 	}
 	if err = s.openDatabase(); err != nil {

@@ -100,10 +100,9 @@ func (s *Server) report() *wire.Report {
 func (s *Server) reportToLogs(ctx context.Context) {
 	ticker := time.NewTicker(reportEvery)
 	defer ticker.Stop()
-	logs := s.cluster.Logs()
 	for round := 0; ; round++ {
 		frame := wire.Encode(s.report())
-		for _, log := range logs {
+		for _, log := range s.layout.Current().Logs() {
 			if round%remoteReportRounds == 0 || log == s.ownLog() {
 				s.network.Send(log, transport.Control, frame)
 			}

@@ -61,9 +61,9 @@ func (f *follower) survey(ctx context.Context, wanted cluster.PartitionSet, atLe
 // askPeers gives a channel that will get one answer for each peer asked.
 func (s *Server) askPeers(ctx context.Context, wanted cluster.PartitionSet, atLeast voting.Index) (<-chan offer, int) {
 	var peers []offer
-	for _, site := range s.cluster.Sites {
-		for _, peer := range s.cluster.Stores(site.Name) {
-			if shared := s.cluster.PartitionsOf(peer).Intersect(wanted); peer != s.self && shared.Len() > 0 {
+	for _, site := range s.layout.Current().Sites {
+		for _, peer := range s.layout.Current().Stores(site.Name) {
+			if shared := s.layout.Current().PartitionsOf(peer).Intersect(wanted); peer != s.self && shared.Len() > 0 {
 				peers = append(peers, offer{peer: peer, partitions: shared})
 			}
 		}

@@ -6,15 +6,13 @@ import (
 	"fmt"
 	"net"
 	"net/http"
-
-	"holdout/internal/cluster"
 )
 
 // connect makes one attempt to reach a peer and be admitted.
-func (n *Network) connect(ctx context.Context, to cluster.Process, lane Lane) (net.Conn, error) {
-	target := n.cluster.Endpoint(to).Peer
+func (n *Network) connect(ctx context.Context, p *peer, lane Lane) (net.Conn, error) {
+	c, to, target := n.layout.Current(), p.name, p.address
 	firstHop := target
-	proxy := n.cluster.Proxy(n.self.Place())
+	proxy := c.Proxy(n.self.Place())
 	proxied := proxy != "" && to.Place() != n.self.Place()
 	if proxied {
 		firstHop = proxy
@@ -28,7 +26,7 @@ func (n *Network) connect(ctx context.Context, to cluster.Process, lane Lane) (n
 		err = tunnel(conn, target)
 	}
 	if err == nil {
-		err = introduce(conn, hello{formatVersion, n.cluster.ID, n.self, to, lane})
+		err = introduce(conn, hello{formatVersion, c.ID, n.self, to, lane})
 	}
 	if !keep() {
 		err = ctx.Err()

@@ -86,13 +86,17 @@ func introduce(conn io.ReadWriter, h hello) error {
 // admit decodes a hello, or gives the reason to refuse it.
 func (n *Network) admit(greeting []byte) (hello, error) {
 	h, err := decodeHello(greeting)
+	c := n.layout.Current()
 	switch {
 	case err != nil:
-	case h.clusterID != n.cluster.ID:
+	case h.clusterID != c.ID:
 		err = fmt.Errorf("%s belongs to another cluster than %.64q: check the addresses in the cluster file", n.self, h.clusterID)
 	case h.to != n.self:
 		err = fmt.Errorf("this is %s, not %.64q: use the same cluster file on every machine", n.self, h.to)
-	case n.peers[h.from] == nil:
+	case h.lane == layoutLane:
+	case c.Gone(h.from):
+		err = fmt.Errorf("%s has left the cluster, and can never rejoin it: stop it", h.from)
+	case !c.Has(h.from):
 		err = fmt.Errorf("%s knows no process %.64q: use the same cluster file on every machine", n.self, h.from)
 	case h.lane == streamLane && n.streamHandler.Load() == nil:
 		err = fmt.Errorf("%s takes no streams", n.self)

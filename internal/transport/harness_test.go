@@ -16,6 +16,7 @@ import (
 	"holdout/internal/clock"
 	"holdout/internal/cluster"
 	"holdout/internal/lab/ports"
+	"holdout/internal/process"
 )
 
 const (
@@ -120,7 +121,7 @@ func open(t *testing.T, c *cluster.Cluster, self cluster.Process, timing timing)
 	t.Helper()
 	n := new(node)
 	var err error
-	if n.Network, err = listen(c, self, clock.System(), slog.New(slog.NewTextHandler(n, nil)), timing); err != nil {
+	if n.Network, err = listen(process.Config{Layout: cluster.NewLive(c), Self: self, Clock: clock.System(), Logger: slog.New(slog.NewTextHandler(n, nil))}, timing); err != nil {
 		t.Fatal(err)
 	}
 	t.Cleanup(func() { n.Close() })

@@ -26,6 +26,7 @@ import (
 
 	"holdout/internal/clock"
 	"holdout/internal/cluster"
+	"holdout/internal/process"
 )
 
 // Lane is one of the separate connections to a peer, so that a heartbeat never
@@ -65,12 +66,15 @@ var defaultTiming = timing{
 
 // Network is one process's connections to all the others.
 type Network struct {
-	cluster *cluster.Cluster
-	self    cluster.Process
-	clock   clock.Clock
-	log     *slog.Logger
-	timing  timing
-	peers   map[cluster.Process]*peer // never changes
+	layout *cluster.Live
+	self   cluster.Process
+	clock  clock.Clock
+	log    *slog.Logger
+	timing timing
+
+	peers     atomic.Pointer[map[cluster.Process]*peer] // replaced whole
+	following sync.Mutex                                // orders changes to peers and kept
+	kept      map[cluster.Role][]Lane
 
 	handler       Handler
 	serving       chan struct{} // closed once handler is set
@@ -85,33 +89,24 @@ type Network struct {
 	running  sync.WaitGroup
 }
 
-// peer is the state of the lanes to and from one process.
-type peer struct {
-	name        cluster.Process
-	out         [laneCount]sender
-	in          [laneCount]receiver
-	unreachable atomic.Bool // as last logged
+// Listen binds the process's peer address. Frames that arrive wait for Serve.
+// The peers follow the layout, which the network itself keeps current.
+func Listen(cfg process.Config) (*Network, error) {
+	n, err := listen(cfg, defaultTiming)
+	if err == nil {
+		n.spawn(n.spreadLayouts)
+	}
+	return n, err
 }
 
-// Listen binds self's peer address. Frames that arrive wait for Serve.
-func Listen(c *cluster.Cluster, self cluster.Process, clk clock.Clock, log *slog.Logger) (*Network, error) {
-	return listen(c, self, clk, log, defaultTiming)
-}
-
-func listen(c *cluster.Cluster, self cluster.Process, clk clock.Clock, log *slog.Logger, t timing) (*Network, error) {
+func listen(cfg process.Config, t timing) (*Network, error) {
+	c, self := cfg.Layout.Current(), cfg.Self
 	n := &Network{
-		cluster: c, self: self, clock: clk, log: log, timing: t,
-		peers:   make(map[cluster.Process]*peer),
+		layout: cfg.Layout, self: self, clock: cfg.Clock, log: cfg.Logger, timing: t,
+		kept:    map[cluster.Role][]Lane{},
 		serving: make(chan struct{}),
 	}
-	for _, name := range c.Processes() {
-		p := &peer{name: name}
-		for lane := range laneCount {
-			p.out[lane] = sender{network: n, peer: p, lane: lane, queue: newQueue(queueBytes[lane])}
-		}
-		n.peers[name] = p
-	}
-	if n.peers[self] == nil {
+	if !c.Has(self) {
 		return nil, fmt.Errorf("the cluster file has no process %q", self)
 	}
 	var err error
@@ -120,6 +115,9 @@ func listen(c *cluster.Cluster, self cluster.Process, clk clock.Clock, log *slog
 	}
 	n.ctx, n.stop = context.WithCancel(context.Background())
 	n.pulseDue.Store(make(chan struct{}))
+	n.peers.Store(new(map[cluster.Process]*peer))
+	n.follow()
+	n.spawn(func() { n.layout.Follow(n.ctx, func(*cluster.Cluster) { n.follow() }) })
 	n.spawn(n.timePulses)
 	n.spawn(n.accept)
 	return n, nil
@@ -152,7 +150,7 @@ func (n *Network) Serve(h Handler) {
 // the queue is full, the frame passes MaxFrameBytes, the cluster has no such
 // process, or the network is closed. True is no promise of delivery.
 func (n *Network) Send(to cluster.Process, lane Lane, frame []byte) bool {
-	p := n.peers[to]
+	p := n.peer(to)
 	if p == nil || len(frame) > MaxFrameBytes || n.ctx.Err() != nil {
 		return false
 	}
@@ -161,33 +159,18 @@ func (n *Network) Send(to cluster.Process, lane Lane, frame []byte) bool {
 	return s.queue.push(frame, n.clock.Monotonic())
 }
 
-// KeepOpen keeps the given lanes to every other process of a role connected,
-// even while idle. It is for lanes that a failover needs: opening one takes two
-// round trips, and a client's first request would cross several in turn.
-func (n *Network) KeepOpen(role cluster.Role, lanes ...Lane) {
-	for name, p := range n.peers {
-		if name.Role() != role || name == n.self {
-			continue
-		}
-		for _, lane := range lanes {
-			s := &p.out[lane]
-			s.kept.Store(true)
-			s.started.Do(func() { n.spawn(s.run) })
-		}
-	}
-}
-
 // Dial opens a raw stream to the peer's HandleStreams. The context bounds only
 // the opening. The caller sets its own deadlines, checks what it reads, and
 // closes the stream.
 func (n *Network) Dial(ctx context.Context, to cluster.Process) (net.Conn, error) {
-	if n.peers[to] == nil {
-		return nil, fmt.Errorf("the cluster file has no process %q", to)
+	p := n.peer(to)
+	if p == nil {
+		return nil, fmt.Errorf("the layout has no process %q", to)
 	}
 	ctx, cancel := context.WithTimeout(ctx, n.timing.patient)
 	defer cancel()
-	defer context.AfterFunc(n.ctx, cancel)()
-	return n.connect(ctx, to, streamLane)
+	defer context.AfterFunc(p.ctx, cancel)()
+	return n.connect(ctx, p, streamLane)
 }
 
 // HandleStreams has h called, in a goroutine of its own, for each stream that a

@@ -11,6 +11,7 @@ import (
 	"testing"
 
 	"holdout/internal/cluster"
+	"holdout/internal/process"
 )
 
 func TestFramesArriveWholeAndInOrder(t *testing.T) {
@@ -68,7 +69,7 @@ func TestFramesForADeadPeerGoStale(t *testing.T) {
 	c, _ := newCluster(t)
 	from := start(t, c, ash)
 	from.Send(chi, Control, []byte("stale"))
-	await(t, "the queue to empty", func() bool { return !from.peers[chi].out[Control].queue.expire(0) })
+	await(t, "the queue to empty", func() bool { return !from.peer(chi).out[Control].queue.expire(0) })
 	to := start(t, c, chi)
 	if awaitDelivery(t, from, to, "fresh"); string(to.received()[0]) != "fresh" {
 		t.Fatal("the stale frame arrived")
@@ -141,7 +142,7 @@ func TestASupersededConnectionDeliversNoMore(t *testing.T) {
 	var conns [2]net.Conn
 	for n := range conns {
 		var err error
-		if conns[n], err = from.connect(t.Context(), ash, Control); err != nil {
+		if conns[n], err = from.connect(t.Context(), from.peer(ash), Control); err != nil {
 			t.Fatal(err)
 		}
 		defer conns[n].Close()
@@ -177,7 +178,7 @@ func TestStrangersAreToldWhy(t *testing.T) {
 	if lines := to.timesLogged("refused a connection"); lines != 1 {
 		t.Errorf("%d lines were logged", lines)
 	}
-	if _, err := Listen(c, chi, to.clock, to.log); err == nil {
+	if _, err := Listen(process.Config{Layout: cluster.NewLive(c), Self: chi, Clock: to.clock, Logger: to.log}); err == nil {
 		t.Error("a port in use was bound")
 	}
 }
@@ -210,7 +211,7 @@ func TestKeptLaneConnectsWithoutFramesAndAfterARestart(t *testing.T) {
 	open(t, c, ash, testTiming).KeepOpen(cluster.RoleLog, Bulk)
 	for range 2 {
 		receiver := open(t, c, chi, testTiming)
-		await(t, "the lane is connected", func() bool { return receiver.peers[ash].in[Bulk].admitted.Load() > 0 })
+		await(t, "the lane is connected", func() bool { return receiver.peer(ash).in[Bulk].admitted.Load() > 0 })
 		receiver.Close()
 	}
 }

@@ -88,13 +88,24 @@ func (n *Network) greet(conn net.Conn) (hello, error) {
 
 // serve welcomes an admitted caller, and returns when it is done with it.
 func (n *Network) serve(ctx context.Context, conn net.Conn, h hello) {
+	if h.lane == layoutLane {
+		if writeGreeting(conn, nil) == nil {
+			n.compareLayouts(conn, h.from) // the caller tries again
+		}
+		return
+	}
+	p := n.peer(h.from)
+	if p == nil { // it is joining or leaving this very moment
+		return
+	}
+	defer context.AfterFunc(p.ctx, func() { conn.Close() })()
 	if h.lane == streamLane {
 		if writeGreeting(conn, nil) == nil {
 			(*n.streamHandler.Load())(h.from, conn)
 		}
 		return
 	}
-	lane := &n.peers[h.from].in[h.lane]
+	lane := &p.in[h.lane]
 	connection := lane.admitted.Add(1) // before the welcome: see receiver
 	if writeGreeting(conn, nil) != nil {
 		return
@@ -113,7 +124,7 @@ func (n *Network) serve(ctx context.Context, conn net.Conn, h hello) {
 		if errors.Is(err, errBadFrame) {
 			n.complain("dropped a connection", "peer", h.from, "reason", err)
 		}
-		if err != nil || ctx.Err() != nil || !lane.deliver(connection, n.handler, h.from, frame) {
+		if err != nil || p.ctx.Err() != nil || !lane.deliver(connection, n.handler, h.from, frame) {
 			return
 		}
 	}

@@ -38,15 +38,15 @@ func (s *sender) needed() bool {
 	return s.queue.expire(s.network.clock.Monotonic()-s.network.timing.stale) || s.kept.Load()
 }
 
-// awaitNeed reports false once the network is closed.
+// awaitNeed reports false once the peer is dropped.
 func (s *sender) awaitNeed() bool {
-	for s.network.ctx.Err() == nil {
+	for s.peer.ctx.Err() == nil {
 		if s.needed() {
 			return true
 		}
 		select {
 		case <-s.queue.filled:
-		case <-s.network.ctx.Done():
+		case <-s.peer.ctx.Done():
 		}
 	}
 	return false
@@ -66,7 +66,7 @@ type attempt struct {
 // one patient one at a time gets through a link that is merely slow.
 func (s *sender) establish() net.Conn {
 	n := s.network
-	ctx, cancel := context.WithCancel(n.ctx)
+	ctx, cancel := context.WithCancel(s.peer.ctx)
 	defer cancel()
 	attempts := make(chan attempt)
 	next := time.NewTimer(time.Until(s.pace))
@@ -117,7 +117,7 @@ func (s *sender) try(ctx context.Context, patient bool, outcome chan<- attempt) 
 	}
 	limited, cancel := context.WithTimeout(ctx, limit)
 	defer cancel()
-	conn, err := s.network.connect(limited, s.peer.name, s.lane)
+	conn, err := s.network.connect(limited, s.peer, s.lane)
 	select {
 	case outcome <- attempt{conn, err, patient}:
 	case <-ctx.Done():
@@ -147,7 +147,7 @@ func (s *sender) reportReached() {
 // deadline: while the receiver pulses, a blocked write is back-pressure.
 func (s *sender) pump(conn net.Conn) {
 	n := s.network
-	ctx, hangUp := context.WithCancel(n.ctx)
+	ctx, hangUp := context.WithCancel(s.peer.ctx)
 	defer hangUp()
 	context.AfterFunc(ctx, func() { conn.Close() })
 	n.spawn(func() {

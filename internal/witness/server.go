@@ -23,7 +23,7 @@ import (
 	"holdout/internal/wire"
 )
 
-func hostOf(c process.Config) voting.Host { return c.Cluster.HostOf(c.Self.Place()) }
+func hostOf(c process.Config) voting.Host { return c.Layout.Current().HostOf(c.Self.Place()) }
 
 // Status is a witness's view, for operators.
 type Status struct {
@@ -54,11 +54,8 @@ type disk struct {
 }
 
 func openDisk(c process.Config, fs vfs.FS) (d *disk, err error) {
-	if !c.Cluster.Has(c.Self) || c.Self.Role() != cluster.RoleWitness {
-		return nil, fmt.Errorf("the cluster file has no witness %q", c.Self)
-	}
 	d = new(disk)
-	if d.folder, err = folder.Open(c.Dir, c.Cluster.ID, c.Self); err != nil {
+	if d.folder, err = c.OpenFolder(cluster.RoleWitness); err != nil {
 		return nil, err
 	}
 	if d.slots, d.state, d.found, err = openSlots(fs, d.folder.Path()); err != nil {
@@ -100,11 +97,11 @@ func open(c process.Config, fs vfs.FS) (*Server, error) {
 			return nil, errors.Join(err, d.close())
 		}
 	}
-	network, err := transport.Listen(c.Cluster, c.Self, c.Clock, c.Logger)
+	network, err := transport.Listen(c)
 	if err != nil {
 		return nil, errors.Join(err, d.close())
 	}
-	rules := c.Cluster.Voting()
+	rules := c.Layout.Current().Voting()
 	rules.Host, rules.Seed = hostOf(c), rand.Uint64()
 	return &Server{
 		config: c, disk: d, network: network, dirty: make(chan struct{}, 1),
@@ -136,7 +133,7 @@ func (s *Server) Status() Status {
 func (s *Server) receive(from cluster.Process, frame []byte) {
 	decoded, err := wire.Decode(frame)
 	m, ok := decoded.(*wire.Voting)
-	if err != nil || !ok || s.config.Cluster.VoterAt(m.Message.From.Host()) != from || m.Message.To != hostOf(s.config) {
+	if err != nil || !ok || s.config.Layout.Current().VoterAt(m.Message.From.Host()) != from || m.Message.To != hostOf(s.config) {
 		s.config.Logger.Debug("ignored a message that is not a voter's own, to this witness", "from", from, "error", err)
 		return
 	}
@@ -170,7 +167,7 @@ func (s *Server) save() error {
 func (s *Server) carryOut() {
 	out := s.core.Output()
 	for _, m := range out.Messages {
-		s.network.Send(s.config.Cluster.VoterAt(m.To), transport.Control, wire.Encode(&wire.Voting{Message: m}))
+		s.network.Send(s.config.Layout.Current().VoterAt(m.To), transport.Control, wire.Encode(&wire.Voting{Message: m}))
 	}
 	if len(out.Writes) > 0 {
 		s.unsaved = out.Writes[len(out.Writes)-1]

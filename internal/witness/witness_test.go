@@ -26,8 +26,8 @@ import (
 
 func newConfig(t *testing.T) process.Config {
 	return process.Config{
-		Cluster: cluster.Loopback([]string{"ash"}, []string{"nyc"}, 1, ports.Reserve(t)),
-		Self:    "nyc/witness", Dir: t.TempDir(), Clock: clock.System(), Logger: slog.New(slog.DiscardHandler),
+		Layout: cluster.NewLive(cluster.Loopback([]string{"ash"}, []string{"nyc"}, 1, ports.Reserve(t))),
+		Self:   "nyc/witness", Dir: t.TempDir(), Clock: clock.System(), Logger: slog.New(slog.DiscardHandler),
 	}
 }
 
@@ -61,7 +61,7 @@ type leader struct {
 }
 
 func newLeader(t *testing.T, c process.Config) *leader {
-	l := &leader{T: t, config: c, network: must(transport.Listen(c.Cluster, "ash/log", c.Clock, c.Logger))}
+	l := &leader{T: t, config: c, network: must(transport.Listen(process.Config{Layout: cluster.NewLive(c.Layout.Current()), Self: "ash/log", Clock: c.Clock, Logger: c.Logger}))}
 	t.Cleanup(func() { l.network.Close() })
 	l.latest.Store(new(voting.HeartbeatReply))
 	l.network.Serve(func(_ cluster.Process, frame []byte) {
@@ -80,7 +80,7 @@ func (l *leader) mark(i voting.Index, done func(*voting.HeartbeatReply) bool) *v
 			return reply
 		}
 		l.network.Send(l.config.Self, transport.Control, wire.Encode(&wire.Voting{Message: voting.Message{
-			From: voting.ID(l.config.Cluster.HostOf("ash")), To: hostOf(l.config),
+			From: voting.ID(l.config.Layout.Current().HostOf("ash")), To: hostOf(l.config),
 			Body: &voting.Heartbeat{Term: 2, Sent: l.sent, Echo: reply.Nonce, Marker: voting.Position{Term: 2, Index: i}},
 		}}))
 	}
@@ -160,7 +160,7 @@ func TestAFailedSyncStopsTheWitness(t *testing.T) {
 	s := must(open(c, onSync(&broken, func() error { return errorfs.ErrInjected })))
 	broken.Store(true)
 	s.receive("ash/log", wire.Encode(&wire.Voting{Message: voting.Message{
-		From: voting.ID(c.Cluster.HostOf("ash")), To: hostOf(c), Body: &voting.Heartbeat{Term: 2},
+		From: voting.ID(c.Layout.Current().HostOf("ash")), To: hostOf(c), Body: &voting.Heartbeat{Term: 2},
 	}}))
 	if err := s.Run(t.Context()); !errors.Is(err, errorfs.ErrInjected) {
 		t.Fatalf("Run gave %v", err)

@@ -14,6 +14,7 @@ import (
 func newTable() *Table {
 	c := cluster.Loopback([]string{"ash", "chi", "dal"}, []string{"nyc"}, 2, 1000)
 	c.Sites[2].Stores = c.Sites[2].Stores[:1]
+	c.Sites[2].Deal()
 	return NewTable(c, "chi")
 }
 

@@ -5,6 +5,7 @@ package copies
 
 import (
 	"math"
+	"slices"
 	"time"
 
 	"holdout/internal/cluster"
@@ -28,6 +29,7 @@ type Table struct {
 
 type store struct {
 	name    cluster.Process
+	placed  cluster.PartitionSet
 	silence time.Duration
 	report  wire.Report
 	heard   bool // ever, since this log started
@@ -41,19 +43,20 @@ func (s *store) serving(now voting.Time) bool { return s.inTouch(now) && s.repor
 // NewTable makes the table of the log at site home.
 func NewTable(c *cluster.Cluster, home string) *Table {
 	t := &Table{byName: map[cluster.Process]*store{}}
-	t.addSite(c.Stores(home), localSilence)
+	t.addSite(c, home, localSilence)
 	for _, site := range c.Sites {
 		if site.Name != home {
-			t.addSite(c.Stores(site.Name), remoteSilence)
+			t.addSite(c, site.Name, remoteSilence)
 		}
 	}
 	return t
 }
 
-func (t *Table) addSite(names []cluster.Process, silence time.Duration) {
+func (t *Table) addSite(c *cluster.Cluster, place string, silence time.Duration) {
+	names := c.Stores(place)
 	site := make([]*store, len(names))
 	for i, name := range names {
-		site[i] = &store{name: name, silence: silence}
+		site[i] = &store{name: name, placed: c.PartitionsOf(name), silence: silence}
 		t.byName[name] = site[i]
 	}
 	t.sites = append(t.sites, site)
@@ -103,4 +106,6 @@ func (t *Table) Own(now voting.Time, base voting.Index) voting.Copy {
 func Reaches(applied, base voting.Index) bool { return max(applied, 1) >= base }
 
 // owner is the store of a site that holds p.
-func owner(site []*store, p cluster.Partition) *store { return site[p.StoreNumber(len(site))] }
+func owner(site []*store, p cluster.Partition) *store {
+	return site[slices.IndexFunc(site, func(s *store) bool { return s.placed.Has(p) })]
+}

@@ -1,0 +1,75 @@
+package cluster
+
+import (
+	"context"
+	"sync"
+	"sync/atomic"
+)
+
+// Live is the newest description of the cluster that a process knows of.
+//
+// Invariant: its version only rises, and a version is kept before it is shown.
+// So nothing that a process has done rests on a layout that a restart forgets.
+type Live struct {
+	shown atomic.Pointer[shown]
+
+	adopting sync.Mutex // held while keeping, which readers never wait for
+	keep     func(*Cluster) error
+}
+
+type shown struct {
+	cluster  *Cluster
+	outdated chan struct{}
+}
+
+// NewLive starts from a seed, such as a cluster file.
+func NewLive(seed *Cluster) *Live {
+	l := &Live{keep: func(*Cluster) error { return nil }}
+	l.shown.Store(&shown{seed, make(chan struct{})})
+	return l
+}
+
+// Current never blocks. Call it once for one decision: the next call may give another.
+func (l *Live) Current() *Cluster { return l.shown.Load().cluster }
+
+// Watch is Current, with a channel that is closed when there is a newer one.
+func (l *Live) Watch() (*Cluster, <-chan struct{}) {
+	s := l.shown.Load()
+	return s.cluster, s.outdated
+}
+
+// Follow calls f with the current description and then with newer ones, until
+// ctx ends. It skips those that come and go during a call.
+func (l *Live) Follow(ctx context.Context, f func(*Cluster)) {
+	for ctx.Err() == nil {
+		c, outdated := l.Watch()
+		f(c)
+		select {
+		case <-outdated:
+		case <-ctx.Done():
+		}
+	}
+}
+
+// KeepWith has keep save each later description before it is shown.
+func (l *Live) KeepWith(keep func(*Cluster) error) {
+	l.adopting.Lock()
+	defer l.adopting.Unlock()
+	l.keep = keep
+}
+
+// Adopt makes next the current description if it is newer. Its layout must be a released one.
+func (l *Live) Adopt(next *Cluster) error {
+	l.adopting.Lock()
+	defer l.adopting.Unlock()
+	old := l.shown.Load()
+	if next.Version <= old.cluster.Version {
+		return nil
+	}
+	if err := l.keep(next); err != nil {
+		return err
+	}
+	l.shown.Store(&shown{next, make(chan struct{})})
+	close(old.outdated)
+	return nil
+}

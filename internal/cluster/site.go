@@ -1,0 +1,113 @@
+package cluster
+
+import (
+	"slices"
+
+	"holdout/internal/voting"
+)
+
+// MaxCopies is the most copies of a partition that one site can keep.
+const MaxCopies = 2
+
+// Site is a place with at least one whole copy of the data, and one vote.
+type Site struct {
+	Name  string      `toml:"name" json:"name"`
+	Host  voting.Host `toml:"host" json:"host"`
+	Proxy string      `toml:"proxy,omitempty" json:"proxy,omitempty"`
+	// Copies is how many of its stores should hold each partition.
+	Copies int `toml:"copies,omitempty" json:"copies"`
+	// NextStore is above the number of every store that the site has ever had.
+	NextStore int      `toml:"next_store,omitempty" json:"next_store"`
+	Log       Endpoint `toml:"log,inline" json:"log"`
+	Stores    []Store  `toml:"stores,inline,multiline" json:"stores"` // by number
+}
+
+// Store is one storage process of a site.
+type Store struct {
+	Number int `toml:"number,omitempty" json:"number"` // the N of store-N
+	Endpoint
+	// Partitions is what it should hold. What it does hold, it reports.
+	Partitions PartitionSet `toml:"partitions,omitempty" json:"partitions"`
+	// Draining means that it is to give up all its partitions, and then leave the layout.
+	Draining bool `toml:"draining,omitempty" json:"draining,omitempty"`
+}
+
+// Deal numbers a new site's stores from 0, and gives each an even range of
+// partitions. A second copy of a range goes to the next store.
+func (s *Site) Deal() {
+	s.Copies, s.NextStore = max(s.Copies, 1), len(s.Stores)
+	for i := range s.Stores {
+		s.Stores[i] = Store{Number: i, Endpoint: s.Stores[i].Endpoint}
+	}
+	for p := range AllPartitions().All() {
+		first := p.StoreNumber(len(s.Stores))
+		for i := range min(s.Copies, len(s.Stores)) {
+			s.Stores[(first+i)%len(s.Stores)].Partitions.Add(p)
+		}
+	}
+}
+
+// undealt reports whether the site says nothing of numbers and placement.
+func (s *Site) undealt() bool {
+	return s.NextStore == 0 && !slices.ContainsFunc(s.Stores, func(store Store) bool { return store != Store{Endpoint: store.Endpoint} })
+}
+
+// undeal leaves out all that Deal would put back.
+func (s *Site) undeal() {
+	dealt := *s
+	dealt.Stores = slices.Clone(s.Stores)
+	dealt.Deal()
+	if s.Copies == 1 {
+		s.Copies = 0
+	}
+	if dealt.NextStore == s.NextStore && slices.Equal(dealt.Stores, s.Stores) {
+		s.NextStore = 0
+		for i, store := range s.Stores {
+			s.Stores[i] = Store{Endpoint: store.Endpoint}
+		}
+	}
+}
+
+// Store finds a store by name.
+func (c *Cluster) Store(name Process) (*Store, bool) {
+	if site, ok := c.Site(name.Place()); ok {
+		number := name.storeNumber()
+		for i := range site.Stores {
+			if site.Stores[i].Number == number {
+				return &site.Stores[i], true
+			}
+		}
+	}
+	return nil, false
+}
+
+// Stores lists a site's stores by number.
+func (c *Cluster) Stores(site string) []Process {
+	var stores []Process
+	if s, ok := c.Site(site); ok {
+		for _, store := range s.Stores {
+			stores = append(stores, StoreAt(site, store.Number))
+		}
+	}
+	return stores
+}
+
+// PartitionsOf is what a store should hold, which is nothing once it has left the layout.
+func (c *Cluster) PartitionsOf(name Process) PartitionSet {
+	if store, ok := c.Store(name); ok {
+		return store.Partitions
+	}
+	return PartitionSet{}
+}
+
+// StoreFor is the first store that should hold a partition at a site, or "" if there is no such site.
+func (c *Cluster) StoreFor(site string, p Partition) Process {
+	if s, ok := c.Site(site); ok {
+		for _, store := range s.Stores {
+			if store.Partitions.Has(p) {
+				return StoreAt(site, store.Number)
+			}
+		}
+	}
+	return ""
+}

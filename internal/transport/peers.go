@@ -1,0 +1,81 @@
+package transport
+
+import (
+	"context"
+	"sync/atomic"
+
+	"holdout/internal/cluster"
+)
+
+// peer is the state of the lanes to and from one process at one address.
+type peer struct {
+	name        cluster.Process
+	address     string
+	out         [laneCount]sender
+	in          [laneCount]receiver
+	unreachable atomic.Bool // as last logged
+
+	ctx  context.Context // ends when it leaves the layout or moves, and with Close
+	drop context.CancelFunc
+}
+
+// peer gives nil for a process that the layout does not have.
+func (n *Network) peer(name cluster.Process) *peer { return (*n.peers.Load())[name] }
+
+// follow brings the peers in line with the current layout, and returns them. One
+// that has left or moved loses its connections, in both directions.
+func (n *Network) follow() map[cluster.Process]*peer {
+	n.following.Lock()
+	defer n.following.Unlock()
+	c, old := n.layout.Current(), *n.peers.Load()
+	peers := map[cluster.Process]*peer{}
+	for _, name := range c.Processes() {
+		p, address := old[name], c.Endpoint(name).Peer
+		if p == nil || p.address != address {
+			p = n.newPeer(name, address)
+		}
+		peers[name] = p
+	}
+	n.peers.Store(&peers)
+	for name, p := range old {
+		if peers[name] != p {
+			p.drop()
+		}
+	}
+	for _, p := range peers {
+		n.keepOpen(p)
+	}
+	return peers
+}
+
+func (n *Network) newPeer(name cluster.Process, address string) *peer {
+	p := &peer{name: name, address: address}
+	p.ctx, p.drop = context.WithCancel(n.ctx)
+	for lane := range laneCount {
+		p.out[lane] = sender{network: n, peer: p, lane: lane, queue: newQueue(queueBytes[lane])}
+	}
+	return p
+}
+
+// KeepOpen keeps the given lanes to every other process of a role connected,
+// even while idle. It is for lanes that a failover needs: opening one takes two
+// round trips, and a client's first request would cross several in turn.
+func (n *Network) KeepOpen(role cluster.Role, lanes ...Lane) {
+	n.following.Lock()
+	defer n.following.Unlock()
+	n.kept[role] = append(n.kept[role], lanes...)
+	for _, p := range *n.peers.Load() {
+		n.keepOpen(p)
+	}
+}
+
+func (n *Network) keepOpen(p *peer) {
+	if p.name == n.self {
+		return
+	}
+	for _, lane := range n.kept[p.name.Role()] {
+		s := &p.out[lane]
+		s.kept.Store(true)
+		s.started.Do(func() { n.spawn(s.run) })
+	}
+}

@@ -1,0 +1,143 @@
+package transport
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"time"
+
+	"holdout/internal/cluster"
+	"holdout/internal/codec"
+)
+
+// Layouts spread here, below the messages, because a process that was away may
+// know none of today's peers by name. It refuses their frames, but takes a layout
+// from any member of the cluster.
+
+const (
+	// layoutLane, in a hello, asks for a short connection on which to compare layouts.
+	layoutLane     Lane = 0xfe
+	maxLayoutBytes      = 4 << 20
+)
+
+func (n *Network) spreadLayouts() {
+	var old map[cluster.Process]*peer
+	n.layout.Follow(n.ctx, func(*cluster.Cluster) {
+		peers := n.follow()
+		for name, p := range old {
+			if peers[name] != p {
+				n.seeOff(p)
+			}
+		}
+		for name, p := range peers {
+			if old[name] != p {
+				n.spawn(func() { n.keepInformed(p) })
+			}
+		}
+		old = peers
+	})
+}
+
+// keepInformed compares layouts with a peer once, if either is a log, since
+// either may have been away. A log does it again for each later layout.
+func (n *Network) keepInformed(p *peer) {
+	spreads := n.self.Role() == cluster.RoleLog
+	if p.name == n.self || !spreads && p.name.Role() != cluster.RoleLog {
+		return
+	}
+	for pause := n.timing.redial; p.ctx.Err() == nil; {
+		_, outdated := n.layout.Watch()
+		var retry <-chan time.Time
+		if n.compareWith(p.ctx, p) != nil {
+			retry, outdated, pause = time.After(pause), nil, min(2*pause, n.timing.silence)
+		} else if pause = n.timing.redial; !spreads {
+			return
+		}
+		select {
+		case <-outdated:
+		case <-retry:
+		case <-p.ctx.Done():
+		}
+	}
+}
+
+// seeOff tells a peer that it has left or moved, so that it stops. If it does not
+// hear, it is refused from now on, and finds out at its next start.
+func (n *Network) seeOff(p *peer) {
+	if n.self.Role() == cluster.RoleLog && p.name != n.self {
+		n.spawn(func() { n.compareWith(n.ctx, p) })
+	}
+}
+
+func (n *Network) compareWith(ctx context.Context, p *peer) error {
+	ctx, cancel := context.WithTimeout(ctx, n.timing.patient)
+	defer cancel()
+	conn, err := n.connect(ctx, p, layoutLane)
+	if err != nil {
+		return err
+	}
+	context.AfterFunc(ctx, func() { conn.Close() })
+	return n.compareLayouts(conn, p.name)
+}
+
+// compareLayouts is the same at both ends. Each names its version, and the one
+// that is ahead sends its layout, until both have kept the same.
+func (n *Network) compareLayouts(conn net.Conn, with cluster.Process) error {
+	select {
+	case <-n.serving: // until then the process is opening, and counts on one layout
+	case <-n.ctx.Done():
+	}
+	if err := conn.SetDeadline(time.Now().Add(n.timing.patient)); err != nil {
+		return err
+	}
+	frames := &frameReader{from: conn, maxBytes: maxLayoutBytes}
+	for {
+		own := n.layout.Current()
+		theirs, err := swapVersions(conn, frames, own.Version)
+		switch {
+		case err != nil || theirs == own.Version:
+			return err
+		case theirs < own.Version:
+			err = writeFrame(conn, own.EncodeLayout())
+		case own.Gone(with):
+			err = fmt.Errorf("%s has left the cluster, and yet claims layout %d", with, theirs)
+		default:
+			err = n.takeLayout(frames, with)
+		}
+		if err != nil {
+			return err
+		}
+	}
+}
+
+func swapVersions(w io.Writer, frames *frameReader, own uint64) (theirs uint64, err error) {
+	if err := writeFrame(w, codec.AppendUint(nil, own)); err != nil {
+		return 0, err
+	}
+	frame, err := frames.next()
+	r := codec.NewReader(frame)
+	theirs = r.Uint()
+	return theirs, errors.Join(err, r.Finish())
+}
+
+func writeFrame(w io.Writer, frame []byte) error {
+	_, err := w.Write(append(appendHeaderOf(nil, frame), frame...))
+	return err
+}
+
+func (n *Network) takeLayout(frames *frameReader, from cluster.Process) error {
+	encoded, err := frames.next()
+	if err != nil {
+		return err
+	}
+	next, err := n.layout.Current().WithLayout(encoded)
+	if err == nil {
+		err = n.layout.Adopt(next)
+	}
+	if err != nil {
+		n.complain("cannot take up a newer layout", "from", from, "error", err)
+	}
+	return err
+}
