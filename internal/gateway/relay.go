@@ -31,6 +31,7 @@ const (
 // back. It is one state machine under one mutex, which is taken for a socket's
 // worth of commands or a frame's worth of replies, never for a single one of them.
 type relay struct {
+	self     cluster.Process
 	network  *transport.Network
 	clock    clock.Clock
 	logger   *slog.Logger
@@ -62,7 +63,7 @@ type relay struct {
 func newRelay(cfg process.Config, network *transport.Network) *relay {
 	deadline := cfg.Layout.Current().Settings.CommandDeadline
 	r := &relay{
-		network: network, clock: cfg.Clock, logger: cfg.Logger, limits: defaultLimits,
+		self: cfg.Self, network: network, clock: cfg.Clock, logger: cfg.Logger, limits: defaultLimits,
 		deadline:  max(deadline-deadlineMargin, deadline/2),
 		work:      make(chan struct{}, 1),
 		stopBy:    math.MaxInt64,
@@ -204,7 +205,7 @@ func (r *relay) sampleLoad() {
 }
 
 func (r *relay) receive(from cluster.Process, frame []byte) {
-	message, err := wire.Decode(frame)
+	message, err := wire.Accept(from, r.self, frame)
 	if err != nil {
 		r.logger.Warn("dropping a frame", "from", from, "error", err)
 		return

@@ -124,7 +124,7 @@ func (s *Server) tick() error {
 // handle runs on the goroutine of the connection that brought the frame, so a
 // request that must wait holds up only others of its kind from its sender.
 func (s *Server) handle(from cluster.Process, frame []byte) {
-	message, err := wire.Decode(frame)
+	message, err := wire.Accept(from, s.self, frame)
 	if err != nil {
 		s.events.addf("bad message", "ignored a message from %s: %v", from, err)
 		return

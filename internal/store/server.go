@@ -209,7 +209,7 @@ func (s *Server) Run(ctx context.Context) error {
 }
 
 func (s *Server) receive(ctx context.Context, from cluster.Process, frame []byte) {
-	message, err := wire.Decode(frame)
+	message, err := wire.Accept(from, s.self, frame)
 	if err != nil {
 		s.log.Warn("dropped a frame", "from", from, "error", err)
 		return

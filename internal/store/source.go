@@ -9,6 +9,7 @@ import (
 
 	"holdout/internal/cluster"
 	"holdout/internal/codec"
+	"holdout/internal/wire"
 )
 
 const (
@@ -23,7 +24,7 @@ var errBusy = errors.New("it is sending all the copies that it can")
 
 // sendCopy serves one stream of a store that is copying.
 func (s *Server) sendCopy(from cluster.Process, conn net.Conn) {
-	if from.Role() != cluster.RoleStore {
+	if !wire.MayStream(from, s.self) {
 		return
 	}
 	if err := s.converse(&stream{conn: conn, patience: sourcePatience * s.tuning.copyStall}); err != nil {

@@ -131,7 +131,7 @@ func (s *Server) Status() Status {
 }
 
 func (s *Server) receive(from cluster.Process, frame []byte) {
-	decoded, err := wire.Decode(frame)
+	decoded, err := wire.Accept(from, s.config.Self, frame)
 	m, ok := decoded.(*wire.Voting)
 	if err != nil || !ok || s.config.Layout.Current().VoterAt(m.Message.From.Host()) != from || m.Message.To != hostOf(s.config) {
 		s.config.Logger.Debug("ignored a message that is not a voter's own, to this witness", "from", from, "error", err)

@@ -1,0 +1,69 @@
+package wire
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+
+	"holdout/internal/cluster"
+	"holdout/internal/voting"
+)
+
+var everyone = []cluster.Process{"ash/log", "chi/log", "ash/store-0", "chi/store-1", "nyc/gateway", "nyc/witness", "nobody"}
+
+func TestEveryMessageHasARoute(t *testing.T) {
+	for tag, blank := range blanks {
+		if blank != nil && len(routes[tag]) == 0 {
+			t.Errorf("nobody may send %T: give it a row in senders.go", blank())
+		}
+	}
+}
+
+// The machines of entry points are nearest to strangers, so widening what their
+// keys can do should take a change here too.
+func TestWhatAnEntryPointMaySend(t *testing.T) {
+	for from, want := range map[cluster.Process][]string{
+		"nyc/gateway": {"Batch to log", "Hello to log", "Read to log", "Register to log"},
+		"nyc/witness": {"Voting to log"},
+		"nobody":      nil,
+	} {
+		var got []string
+		for _, to := range everyone {
+			for tag, blank := range blanks {
+				if _, err := Accept(from, to, []byte{byte(tag)}); blank != nil && (err == nil || !strings.Contains(err.Error(), "may not send")) {
+					got = append(got, fmt.Sprintf("%T to %s", blank(), to.Role())[len("*wire."):])
+				}
+			}
+			if MayStream(from, to) {
+				t.Errorf("%s may stream to %s", from, to)
+			}
+		}
+		if got = slices.Compact(slices.Sorted(slices.Values(got))); !slices.Equal(got, want) {
+			t.Errorf("%s may send %q, want %q", from, got, want)
+		}
+	}
+}
+
+func TestOnlyItsOwnLogFeedsAStore(t *testing.T) {
+	for _, from := range everyone {
+		if _, err := Accept(from, "ash/store-0", Encode(&Apply{})); (err == nil) != (from == "ash/log") {
+			t.Errorf("from %s: %v", from, err)
+		}
+	}
+}
+
+func TestAWitnessOnlyAnswers(t *testing.T) {
+	for body, allowed := range map[voting.Body]bool{
+		&voting.VoteReply{}: true, &voting.HeartbeatReply{}: true,
+		&voting.Heartbeat{}: false, &voting.VoteRequest{}: false, &voting.Append{}: false, &voting.AppendReply{}: false, &voting.TakeOver{}: false,
+	} {
+		frame := Encode(&Voting{Message: voting.Message{From: 1, To: 2, Body: body}})
+		if _, err := Accept("ash/log", "chi/log", frame); err != nil {
+			t.Errorf("%T from a log: %v", body, err)
+		}
+		if _, err := Accept("nyc/witness", "chi/log", frame); (err == nil) != allowed {
+			t.Errorf("%T from a witness: %v", body, err)
+		}
+	}
+}
