@@ -144,7 +144,7 @@ func (n *Node) noteChange(next Membership) {
 	if n.suspect || !after.Sites.Has(n.cfg.Host) && !before.Sites.Has(n.cfg.Host) {
 		return // it may be reading old history
 	}
-	n.note(kind, "%s", next.Reason)
+	n.noteMilestone(n.applied, kind, "%s", next.Reason)
 	for h := range ((before.Sites&^after.Sites | before.Panel&^after.Panel&n.cfg.Witnesses) & n.others()).All() {
 		n.links[h].seat.strike(n.awake, n.cfg.Timing.Probation)
 	}

@@ -1,11 +1,17 @@
 package voting
 
-import "fmt"
+import (
+	"fmt"
+	"time"
+)
 
 // Event is a decision or a refusal, in plain words.
 type Event struct {
 	Kind EventKind
 	Text string
+	// At is set on a milestone: an election, a resignation or a change of seats.
+	// Every site that tells of one gives it the same At, and those give their order.
+	At Position
 }
 
 // EventKind sorts events.
@@ -47,6 +53,15 @@ type Status struct {
 	Sites    map[Host]SiteStatus // on the leader only
 }
 
+// RoundTrips gives the least recent round trip to each host that is in touch.
+func (n *Node) RoundTrips() map[Host]time.Duration {
+	trips := map[Host]time.Duration{}
+	for h := range n.hears().without(n.cfg.Host).All() {
+		trips[h] = n.links[h].roundTrip.value()
+	}
+	return trips
+}
+
 // SiteStatus is the leader's view of one site.
 type SiteStatus struct {
 	InTouch bool
@@ -83,6 +98,17 @@ func (n *Node) Status(now Time) Status {
 		}
 	}
 	return s
+}
+
+// whyElected says what became of the leader before, as far as this site knows.
+func (n *Node) whyElected() string {
+	switch {
+	case n.leader == 0:
+		return "it had heard of no leader since it started"
+	case n.leader == n.cfg.Host || n.resigned >= n.promiseTerm:
+		return n.cfg.name(n.leader) + " had stepped down"
+	}
+	return fmt.Sprintf("%s had been silent for %s", n.cfg.name(n.leader), seconds(n.awake-n.leaderHeard))
 }
 
 func (n *Node) whyNotLeading() string {

@@ -141,6 +141,10 @@ func (v *voter) note(kind EventKind, format string, args ...any) {
 	v.events = append(v.events, Event{Kind: kind, Text: fmt.Sprintf(format, args...)})
 }
 
+func (v *voter) noteMilestone(at Position, kind EventKind, format string, args ...any) {
+	v.events = append(v.events, Event{Kind: kind, Text: fmt.Sprintf(format, args...), At: at})
+}
+
 // take empties a queue and returns what it held.
 func take[T any](queue *[]T) []T {
 	taken := *queue

@@ -1,0 +1,170 @@
+package voting
+
+import "cmp"
+
+// Outlook is what a leader knows that bears on one question: how many more
+// sites could be lost? It is for operators, and decides nothing.
+//
+// The answer errs only on the low side. It counts on no host that the leader
+// doubts, and on no repair: no site returns, no link heals, no hole is filled.
+type Outlook struct {
+	Voters, Outgoing Half
+	Sites            HostSet          // fit and in touch, voting or not
+	Witnesses        HostSet          // likewise, and seated
+	Holed            HostSet          // sites with a hole in their copy
+	Suspects         HostSet          // hosts whose word is not trusted alone
+	Hears            map[Host]HostSet // by site
+}
+
+// Outlook is the zero value unless this site leads. It is quick, so that the
+// search can run outside the owner's lock.
+func (n *Node) Outlook() Outlook {
+	l := n.lead
+	if l == nil {
+		return Outlook{}
+	}
+	sound := l.verdict.fit & n.hears()
+	o := Outlook{
+		Voters: n.members.Voters, Outgoing: n.members.Outgoing,
+		Sites: sound & n.cfg.Sites, Witnesses: sound & n.cfg.Witnesses & n.members.Voters.Panel,
+		Holed:    l.verdict.holed,
+		Suspects: sound.where(func(h Host) bool { return l.peers[h].suspect }),
+		Hears:    map[Host]HostSet{n.cfg.Host: n.hears()},
+	}
+	for h := range o.Sites.All() {
+		if gossip := n.gossip(h); gossip != nil {
+			o.Hears[h] = gossip.Reach.Hears
+		}
+	}
+	return o
+}
+
+// Without is the outlook once a host has been taken out of service in good order.
+func (o Outlook) Without(h Host) Outlook {
+	o.Sites, o.Witnesses = o.Sites.without(h), o.Witnesses.without(h)
+	o.Voters, o.Outgoing = seat(o.Voters.Sites&o.Sites, o.Witnesses), Half{}
+	return o
+}
+
+// Downfall is the shortest list of sites whose loss, in that order and with
+// time to shrink in between, could stop writes. So the cluster can lose one
+// fewer than that, whichever they are. It is empty if writes need no loss to stop.
+//
+// covers reports whether some sites have a current copy of every partition between them.
+func (o Outlook) Downfall(covers func(HostSet) bool) []Host {
+	s := search{Outlook: o, covers: covers, known: map[situation][]Host{}}
+	now := situation{voters: o.Voters, outgoing: o.Outgoing, sites: o.Sites, suspects: o.Suspects}
+	// The next loss may come before the leader has acted on what it sees, or after.
+	return shorter(s.afterSettling(now), s.afterALoss(now))
+}
+
+// seat is the voting set that the leader would make of these sites and witnesses.
+func seat(sites, witnesses HostSet) Half {
+	if sites == 0 {
+		return Half{}
+	}
+	half := Half{Sites: sites, Panel: panelFor(sites, witnesses)}
+	if panelVotes(sites.Len()) {
+		half.PanelID = panelBit
+	}
+	return half
+}
+
+// situation is a point in a series of losses.
+type situation struct {
+	voters, outgoing Half
+	sites            HostSet // alive
+	suspects         HostSet
+}
+
+func (at situation) trusts(yes HostSet) bool {
+	m := Membership{Voters: at.voters, Outgoing: at.outgoing}
+	return m.trusts(yes, at.suspects)
+}
+
+// search tries every order of losses, and assumes the worst wherever the protocol has a choice.
+type search struct {
+	Outlook
+	covers func(HostSet) bool
+	known  map[situation][]Host
+}
+
+func (s *search) afterALoss(at situation) []Host {
+	worst, ok := s.known[at]
+	if ok {
+		return worst
+	}
+	for victim := range s.victims(at).All() {
+		next := at
+		next.sites = at.sites.without(victim)
+		if losses := append([]Host{victim}, s.afterSettling(next)...); worst == nil || len(losses) < len(worst) {
+			worst = losses
+		}
+	}
+	s.known[at] = worst
+	return worst
+}
+
+// victims leaves out all but the first and the last of the voters that differ
+// only in rank, or the search would double with each site.
+func (s *search) victims(at situation) HostSet {
+	everybody := at.sites | s.Witnesses
+	alike := at.sites & at.voters.Sites &^ s.Holed &^ at.suspects
+	for h := range at.sites.All() {
+		if alike &= s.Hears[h]; everybody&^s.Hears[h] != 0 {
+			alike = alike.without(h)
+		}
+	}
+	return at.sites &^ alike.where(func(h Host) bool { return h != alike.first() && alike>>h != 1 })
+}
+
+// afterSettling elects a leader, and has it drop those that it would.
+func (s *search) afterSettling(at situation) (worst []Host) {
+	for i, leader := range s.leaders(at) {
+		reached := s.reach(at, leader)
+		if !s.covers(reached&at.sites) || s.Witnesses != 0 && reached&s.Witnesses == 0 {
+			return nil
+		}
+		voters := at.voters.Sites & reached
+		if whole := voters &^ s.Holed; whole.Len() >= 2 {
+			voters = whole.with(leader)
+		}
+		losses := s.afterALoss(situation{voters: seat(voters, reached&s.Witnesses), sites: at.sites})
+		if i == 0 {
+			worst = losses
+		}
+		worst = shorter(worst, losses)
+	}
+	return worst
+}
+
+// leaders lists the voters that could be elected, and would not then hand over.
+func (s *search) leaders(at situation) (leaders []Host) {
+	able := (at.sites & at.voters.Sites).where(func(h Host) bool { return at.trusts(s.reach(at, h)) })
+	for h := range able.All() {
+		if (able & s.reach(at, h)).where(func(rival Host) bool { return s.compare(at, rival, h) > 0 }) == 0 {
+			leaders = append(leaders, h)
+		}
+	}
+	return leaders
+}
+
+func (s *search) reach(at situation, h Host) HostSet {
+	return s.Hears[h].with(h) & (at.sites | s.Witnesses)
+}
+
+// compare ranks two sites as whyBetter does, short of speed.
+func (s *search) compare(at situation, a, b Host) int {
+	reached := func(group HostSet) int {
+		return cmp.Compare((s.reach(at, a) & group).Len(), (s.reach(at, b) & group).Len())
+	}
+	holes := func(h Host) int { return (s.Holed & Hosts(h)).Len() }
+	return cmp.Or(reached(s.Witnesses), reached(at.voters.Sites), holes(b)-holes(a))
+}
+
+func shorter(a, b []Host) []Host {
+	if len(b) < len(a) {
+		return b
+	}
+	return a
+}
