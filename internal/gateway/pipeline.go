@@ -184,6 +184,9 @@ func (p *pipeline) answer(r *request) {
 	case r.scan == nil:
 		p.emit(r.version.AppendReply(p.out.open, r.reply))
 	}
+	if r.text == nil {
+		p.relay.timeAnswer(r)
+	}
 	if r.reading {
 		p.reading--
 	}
@@ -197,6 +200,7 @@ func (p *pipeline) answer(r *request) {
 
 // giveUp answers a request that the cluster has not. It must be the first unanswered.
 func (p *pipeline) giveUp(r *request, reason string) {
+	p.relay.timeAnswer(r)
 	if r.write && r.sent {
 		p.relay.counts.Unknown++
 		r.text = resp.AppendError(nil, "UNKNOWN the write may or may not take effect: "+reason)

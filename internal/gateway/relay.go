@@ -58,6 +58,8 @@ type relay struct {
 	held    int // their memory
 	unsent  int // the memory of replies that clients have not taken
 	counts  Counts
+
+	writeWaits, readWaits waitMeter
 }
 
 func newRelay(cfg process.Config, network *transport.Network) *relay {
@@ -192,6 +194,8 @@ func (r *relay) tick() {
 			r.touch(p)
 		}
 	}
+	r.writeWaits.tick(r.now)
+	r.readWaits.tick(r.now)
 	r.stream.tick()
 	r.reads.tick()
 }

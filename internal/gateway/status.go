@@ -19,6 +19,12 @@ type Status struct {
 	HeldBytes   int64  `json:"held_bytes"`   // their memory
 	UnsentBytes int64  `json:"unsent_bytes"` // replies that clients have not taken
 	Counts      Counts `json:"counts"`
+
+	// Of the commands that went to the cluster, whatever their answer.
+	Writes     Flow  `json:"writes"`
+	Reads      Flow  `json:"reads"`
+	WriteWaits Waits `json:"write_waits"` // since the gateway started
+	ReadWaits  Waits `json:"read_waits"`
 }
 
 // Counts are totals since the gateway started.
@@ -45,5 +51,6 @@ func (s *Server) Status() Status {
 		Leader: r.leader.log.Place(), Term: r.leader.term, Roster: r.roster,
 		Connections: len(r.pipelines), Waiting: r.waiting,
 		HeldBytes: int64(r.held), UnsentBytes: int64(r.unsent), Counts: r.counts,
+		Writes: r.writeWaits.flow, Reads: r.readWaits.flow, WriteWaits: r.writeWaits.waits(), ReadWaits: r.readWaits.waits(),
 	}
 }
