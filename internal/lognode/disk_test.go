@@ -56,7 +56,7 @@ func TestFailingDiskStopsTheProcess(t *testing.T) {
 	}))
 	log := must(wal.Open(filepath.Join(cfg.Dir, logFolder), wal.Options{FS: disk, LogBytes: 1 << 20}))
 	net := must(transport.Listen(cfg))
-	s := newServer(cfg, must(cfg.OpenFolder(cluster.RoleLog)), log, net, newEventLog(cfg.Clock))
+	s := newServer(cfg, must(cfg.OpenFolder(cluster.RoleLog)), log, net, newEventLog(cfg))
 	failing.Store(true)
 	s.voter.disk.add([]voting.Write{{}})
 

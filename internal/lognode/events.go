@@ -4,11 +4,17 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
+	"path/filepath"
 	"slices"
 	"sync"
 	"time"
 
 	"holdout/internal/clock"
+	"holdout/internal/engine"
+	"holdout/internal/lognode/history"
+	"holdout/internal/process"
+	"holdout/internal/voting"
+	"holdout/internal/wire"
 )
 
 // keptEvents bounds both the events that Status shows and those not yet logged.
@@ -26,13 +32,33 @@ type Event struct {
 type eventLog struct {
 	clock    clock.Clock
 	unlogged chan Event
+	history  *history.History
+	untold   chan wire.Milestone // to the other logs, which otherwise get it when they next ask
 
 	mu     sync.Mutex
 	recent []Event
 }
 
-func newEventLog(clk clock.Clock) *eventLog {
-	return &eventLog{clock: clk, unlogged: make(chan Event, keptEvents)}
+func newEventLog(cfg process.Config) *eventLog {
+	past, err := history.Open(filepath.Join(cfg.Dir, historyFile))
+	if err != nil {
+		cfg.Logger.Warn("starting with an empty history; the other sites will fill it", "error", err)
+	}
+	return &eventLog{clock: cfg.Clock, unlogged: make(chan Event, keptEvents), history: past, untold: make(chan wire.Milestone, keptEvents)}
+}
+
+// addDecision takes an event of the voting core.
+func (l *eventLog) addDecision(e voting.Event) {
+	l.add(string(e.Kind), e.Text)
+	if e.At == (voting.Position{}) {
+		return
+	}
+	m := wire.Milestone{At: e.At, Wall: engine.TimeOf(l.clock.Wall()), Kind: e.Kind, Text: e.Text}
+	l.history.Add(m)
+	select {
+	case l.untold <- m:
+	default:
+	}
 }
 
 func (l *eventLog) add(kind, text string) {

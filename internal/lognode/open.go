@@ -57,7 +57,7 @@ func Open(cfg process.Config) (*Server, error) {
 	if err != nil {
 		return nil, err
 	}
-	events := newEventLog(cfg.Clock)
+	events := newEventLog(cfg)
 	log, err := recoverLog(cfg, events)
 	if err != nil {
 		return nil, errors.Join(err, dir.Close())

@@ -109,6 +109,8 @@ func (s *Server) tasks() []func(context.Context) error {
 		s.ahead.run,
 		s.runReigns,
 		s.runTrim,
+		s.runHistory,
+		s.saveHistory,
 	}
 	for store, reported := range s.reported {
 		tasks = append(tasks, func(ctx context.Context) error { return s.runFeed(ctx, store, reported) })
@@ -140,6 +142,10 @@ func (s *Server) handle(from cluster.Process, frame []byte) {
 	case *wire.Hello:
 		s.observeClock(from, m.Wall)
 		s.onHello(from, m)
+	case *wire.Recall:
+		s.onRecall(from, m)
+	case *wire.Milestones:
+		s.events.history.Add(m.List...)
 	case *wire.Read:
 		s.onRead(from, m)
 	case *wire.Batch:

@@ -22,7 +22,13 @@ type Status struct {
 	// Writes counts the client writes known to be released since the cluster was made.
 	Writes uint64                `json:"writes"`
 	Sites  map[string]SiteStatus `json:"sites"`
-	Events []Event               `json:"events"` // oldest first
+	Events []Event               `json:"events"` // its own, since it started; oldest first
+
+	History    []Milestone        `json:"history"`        // the cluster's latest, oldest first
+	RoundTrips map[string]float64 `json:"round_trips_ms"` // to each place that is in touch
+	// Downfall is the shortest series of sites whose loss could stop writes. Only a leader has these two.
+	Downfall []string `json:"downfall,omitempty"`
+	Outlook  Outlook  `json:"outlook,omitzero"`
 }
 
 // SiteStatus describes one site's copy. For a site that is down, the figures
@@ -68,6 +74,7 @@ func (s *Server) Status() Status {
 		Writes:   s.stores.furthest().Writes,
 		Sites:    map[string]SiteStatus{},
 		Events:   s.events.list(),
+		History:  s.milestones(shownMilestones),
 	}
 	if r := s.reign.Load(); r != nil {
 		status.Writes = max(status.Writes, r.releasedWrites.Load())
@@ -75,6 +82,7 @@ func (s *Server) Status() Status {
 	for _, site := range s.cluster.Sites {
 		status.Sites[site.Name] = s.siteStatus(site.Name, core.Sites[site.Host], status.Writes)
 	}
+	s.lookAround(&status)
 	return status
 }
 

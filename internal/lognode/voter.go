@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"sync"
+	"time"
 
 	"holdout/internal/clock"
 	"holdout/internal/cluster"
@@ -71,7 +72,7 @@ func (v *voter) step(f func(now voting.Time)) {
 		v.dispatch(m)
 	}
 	for _, e := range out.Events {
-		v.events.add(string(e.Kind), e.Text)
+		v.events.addDecision(e)
 	}
 	v.publish(now)
 }
@@ -214,4 +215,10 @@ func (v *voter) trimmable() (upTo voting.Index) {
 func (v *voter) status() (s voting.Status) {
 	v.step(func(now voting.Time) { s = v.node.Status(now) })
 	return s
+}
+
+// surroundings is for operators only, unlike status, which gateways ask for all the time.
+func (v *voter) surroundings() (outlook voting.Outlook, roundTrips map[voting.Host]time.Duration) {
+	v.between(func() { outlook, roundTrips = v.node.Outlook(), v.node.RoundTrips() })
+	return outlook, roundTrips
 }

@@ -31,6 +31,8 @@ const (
 	tagReport
 	tagNominate
 	tagNominees
+	tagRecall
+	tagMilestones
 )
 
 var blanks = [...]func() Message{
@@ -48,6 +50,8 @@ var blanks = [...]func() Message{
 	tagReport:     func() Message { return new(Report) },
 	tagNominate:   func() Message { return new(Nominate) },
 	tagNominees:   func() Message { return new(Nominees) },
+	tagRecall:     func() Message { return new(Recall) },
+	tagMilestones: func() Message { return new(Milestones) },
 }
 
 func (*Voting) tag() tag     { return tagVoting }
@@ -64,6 +68,8 @@ func (*Apply) tag() tag      { return tagApply }
 func (*Report) tag() tag     { return tagReport }
 func (*Nominate) tag() tag   { return tagNominate }
 func (*Nominees) tag() tag   { return tagNominees }
+func (*Recall) tag() tag     { return tagRecall }
+func (*Milestones) tag() tag { return tagMilestones }
 
 // Encode makes the frame of a message.
 func Encode(m Message) []byte { return m.append(append(make([]byte, 0, 128), byte(m.tag()))) }

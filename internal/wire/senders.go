@@ -45,6 +45,8 @@ var routes = [len(blanks)][]route{
 	tagReport:     {storeToLog},
 	tagNominate:   {logToStore},
 	tagNominees:   {storeToLog},
+	tagRecall:     {logToLog},
+	tagMilestones: {logToLog},
 }
 
 // streamRoutes is the same for raw streams, which copy a store's data.

@@ -1,0 +1,84 @@
+package lognode
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"holdout/internal/cluster"
+	"holdout/internal/lognode/history"
+	"holdout/internal/transport"
+	"holdout/internal/voting"
+	"holdout/internal/wire"
+)
+
+const (
+	historyFile = "history"
+	// shownMilestones is how many of them come with a Status.
+	shownMilestones = 12
+
+	recallEvery = time.Second
+	// recalledAtOnce keeps an answer too small to hold up heartbeats on a thin link.
+	recalledAtOnce = 16
+)
+
+// Milestone is an election, a resignation or a change of seats, with its reason.
+type Milestone struct {
+	Event
+	At voting.Position `json:"at"` // the same at every site; orders milestones, whatever the clocks say
+}
+
+// runHistory tells the other logs of each milestone at once, since the site that
+// saw it may be about to die. It asks them in turn for any that it has missed.
+func (s *Server) runHistory(ctx context.Context) error {
+	ticker := time.NewTicker(recallEvery)
+	defer ticker.Stop()
+	for turn := 0; ; {
+		select {
+		case m := <-s.events.untold:
+			for _, log := range s.otherLogs() {
+				send(s.net, log, transport.Control, &wire.Milestones{List: []wire.Milestone{m}})
+			}
+		case <-ticker.C:
+			if logs := s.otherLogs(); len(logs) > 0 {
+				turn++
+				send(s.net, logs[turn%len(logs)], transport.Control, &wire.Recall{Known: s.events.history.Known()})
+			}
+		case <-ctx.Done():
+			return nil
+		}
+	}
+}
+
+// saveHistory runs apart from runHistory, so that a leader whose disk has stalled can still say so.
+func (s *Server) saveHistory(ctx context.Context) error {
+	save := func() error {
+		if err := s.events.history.Save(); err != nil {
+			s.logger.Warn("cannot save the history; the other sites keep it too", "error", err)
+		}
+		return nil
+	}
+	defer save()
+	return every(ctx, recallEvery, save)
+}
+
+func (s *Server) otherLogs() []cluster.Process {
+	return slices.DeleteFunc(s.cluster.Logs(), func(log cluster.Process) bool { return log == s.self })
+}
+
+func (s *Server) onRecall(from cluster.Process, m *wire.Recall) {
+	if lacking := s.events.history.Beyond(m.Known, recalledAtOnce); len(lacking) > 0 {
+		send(s.net, from, transport.Control, &wire.Milestones{List: lacking})
+	}
+}
+
+// History lists all the milestones that this log knows, oldest first.
+func (s *Server) History() []Milestone { return s.milestones(history.Kept) }
+
+func (s *Server) milestones(n int) []Milestone {
+	list := []Milestone{}
+	for _, m := range s.events.history.Latest(n) {
+		list = append(list, Milestone{Event{time.Unix(0, int64(m.Wall)), string(m.Kind), m.Text}, m.At})
+	}
+	return list
+}

@@ -1,0 +1,80 @@
+package history
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+
+	"holdout/internal/voting"
+	"holdout/internal/wire"
+)
+
+func milestone(n int) wire.Milestone {
+	at := voting.Position{Term: voting.Term(n / 3), Index: voting.Index(1000 - n/3*2 + n%3)} // a later term may have lower indexes
+	return wire.Milestone{At: at, Kind: voting.Shrank, Text: fmt.Sprint("number ", n)}
+}
+
+func TestHistoriesWithGapsComeToAgreeAndFallSilent(t *testing.T) {
+	const made, limit = Kept + 100, 16
+	dice := rand.New(rand.NewPCG(1, 2))
+	sites := []*History{{}, {}, {}}
+	var all []wire.Milestone
+	for n := range made {
+		all = append(all, milestone(n))
+	}
+	for _, n := range dice.Perm(made) {
+		sites[dice.IntN(len(sites))].Add(all[n])
+	}
+	for round, sent := 0, 1; sent > 0; round++ {
+		if sent = 0; round > made {
+			t.Fatal("they never stop sending")
+		}
+		for i, asker := range sites {
+			lacking := sites[(i+1)%len(sites)].Beyond(asker.Known(), limit)
+			if sent += len(lacking); len(lacking) > limit {
+				t.Fatalf("%d in one answer", len(lacking))
+			}
+			asker.Add(lacking...)
+		}
+	}
+	for i, h := range sites {
+		if got := h.Latest(made); !slices.Equal(got, all[made-Kept:]) {
+			t.Errorf("site %d has %d milestones, from %v", i, len(got), got[0])
+		}
+	}
+}
+
+func TestAFileIsReadWholeOrNotAtAll(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "history")
+	h, err := Open(path)
+	if err != nil {
+		t.Fatal(err)
+	}
+	h.Add(milestone(2), milestone(1), milestone(2))
+	if err := h.Save(); err != nil {
+		t.Fatal(err)
+	}
+	// A crash in the next save leaves half a draft.
+	if err := os.WriteFile(path+".tmp", []byte("half"), 0o644); err != nil {
+		t.Fatal(err)
+	}
+	if h, err = Open(path); err != nil || !slices.Equal(h.Latest(Kept), []wire.Milestone{milestone(1), milestone(2)}) {
+		t.Fatalf("read back %v, %v", h.Latest(Kept), err)
+	}
+	content, _ := os.ReadFile(path)
+	for i := range content {
+		flipped := slices.Clone(content)
+		flipped[i] ^= 4
+		for _, damaged := range [][]byte{flipped, content[:i]} {
+			if err := os.WriteFile(path, damaged, 0o644); err != nil {
+				t.Fatal(err)
+			}
+			if h, err := Open(path); err == nil || len(h.Known()) > 0 {
+				t.Fatalf("damage at byte %d went unnoticed: %v", i, h.Latest(Kept))
+			}
+		}
+	}
+}

@@ -1,0 +1,58 @@
+package lognode
+
+import (
+	"holdout/internal/cluster"
+	"holdout/internal/engine"
+	"holdout/internal/voting"
+)
+
+// Outlook is a leader's evidence on how many more sites can be lost.
+type Outlook struct {
+	Voting voting.Outlook                       `json:"voting"`
+	Copies map[voting.Host]cluster.PartitionSet `json:"copies"` // what each site could serve now
+}
+
+// Downfall is the shortest series of losses that could stop writes: see voting.Outlook.
+func (o Outlook) Downfall() []voting.Host {
+	return o.Voting.Downfall(func(sites voting.HostSet) bool {
+		missing := cluster.AllPartitions()
+		for h := range sites.All() {
+			missing = missing.Without(o.Copies[h])
+		}
+		return missing.Len() == 0
+	})
+}
+
+// Without is the outlook once a host has been taken out of service in good order.
+func (o Outlook) Without(h voting.Host) Outlook { return Outlook{o.Voting.Without(h), o.Copies} }
+
+// lookAround fills in what a status says of links and of redundancy.
+func (s *Server) lookAround(status *Status) {
+	outlook, roundTrips := s.voter.surroundings()
+	status.RoundTrips = map[string]float64{}
+	for h, trip := range roundTrips {
+		status.RoundTrips[s.cluster.VoterAt(h).Place()] = float64(trip.Microseconds()) / 1000
+	}
+	if outlook.Sites == 0 {
+		return
+	}
+	status.Outlook = Outlook{Voting: outlook, Copies: map[voting.Host]cluster.PartitionSet{}}
+	for _, site := range s.cluster.Sites {
+		status.Outlook.Copies[site.Host] = s.currentCopy(site.Name)
+	}
+	for _, h := range status.Outlook.Downfall() {
+		status.Downfall = append(status.Downfall, s.cluster.VoterAt(h).Place())
+	}
+}
+
+// currentCopy is the partitions of a site's stores that serve, and keep up with the log's time.
+func (s *Server) currentCopy(site string) cluster.PartitionSet {
+	oldest := s.stores.furthest().Time - engine.Time(s.cluster.Settings.LagBound)
+	missing := cluster.AllPartitions()
+	for _, store := range s.cluster.Stores(site) {
+		if r, inTouch := s.stores.last(store); inTouch && r.Serving && r.Time >= oldest {
+			missing = missing.Without(r.Serves)
+		}
+	}
+	return cluster.AllPartitions().Without(missing)
+}
