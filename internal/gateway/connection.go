@@ -14,9 +14,6 @@ import (
 const (
 	// maxStaged bounds the commands that are parsed before the relay gets them.
 	maxStaged = 256
-	// linger is how long a closing connection swallows input. Closing on unread
-	// input sends a reset, which can destroy replies that the client has yet to read.
-	linger = 200 * time.Millisecond
 )
 
 // connection moves one client's bytes, with a goroutine each way. It hands the
@@ -40,7 +37,7 @@ func (c *connection) serve(s *session) {
 	c.submit()
 	c.pipeline.end()
 	writer.Wait()
-	c.hangUp()
+	hangUp(c.socket)
 }
 
 func (c *connection) readCommands(s *session) {
@@ -110,15 +107,4 @@ func (c *connection) writeReplies() {
 			c.pipeline.abandon()
 		}
 	}
-}
-
-// hangUp ignores errors: the client may be gone already.
-func (c *connection) hangUp() {
-	if socket, ok := c.socket.(*net.TCPConn); ok && socket.CloseWrite() == nil {
-		timer := time.AfterFunc(linger, func() { socket.Close() })
-		defer timer.Stop()
-		socket.SetReadDeadline(time.Time{})
-		io.Copy(io.Discard, socket)
-	}
-	c.socket.Close()
 }

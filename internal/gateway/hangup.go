@@ -1,0 +1,56 @@
+package gateway
+
+import (
+	"errors"
+	"net"
+	"os"
+	"syscall"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+const (
+	// quietFor is how long a client must have sent nothing before its connection closes.
+	quietFor = 200 * time.Millisecond
+	// maxLinger is for one that neither stops sending nor takes its replies.
+	maxLinger = 3 * time.Second
+)
+
+// hangUp ends a connection without losing the replies that were written to it.
+// Input that meets a closed socket draws a reset, which destroys whatever is
+// still on its way. So input is swallowed until the client closes too, or has
+// fallen quiet with all replies delivered. Errors are ignored: it may be gone.
+func hangUp(socket net.Conn) {
+	defer socket.Close()
+	if half, ok := socket.(interface{ CloseWrite() error }); !ok || half.CloseWrite() != nil {
+		return
+	}
+	socket = beneathTLS(socket)
+	swallowed := make([]byte, 4<<10)
+	for began := time.Now(); time.Since(began) < maxLinger; {
+		socket.SetReadDeadline(time.Now().Add(quietFor))
+		_, err := socket.Read(swallowed)
+		if err != nil && !(errors.Is(err, os.ErrDeadlineExceeded) && undelivered(socket)) {
+			return
+		}
+	}
+}
+
+func beneathTLS(socket net.Conn) net.Conn {
+	if layered, ok := socket.(interface{ NetConn() net.Conn }); ok {
+		return layered.NetConn()
+	}
+	return socket
+}
+
+// undelivered reports whether the client's machine has yet to acknowledge some bytes.
+func undelivered(socket net.Conn) bool {
+	bytes := 0
+	if conn, ok := socket.(syscall.Conn); ok {
+		if raw, err := conn.SyscallConn(); err == nil {
+			raw.Control(func(fd uintptr) { bytes, _ = unix.IoctlGetInt(int(fd), unix.SIOCOUTQ) })
+		}
+	}
+	return bytes > 0
+}
