@@ -34,5 +34,6 @@ func rootCommand() *cobra.Command {
 		return fmt.Errorf("%w; see `%s --help`", err, cmd.CommandPath())
 	})
 	root.AddCommand(demoCommand(), statusCommand(), faultCommand(), benchCommand(), drillCommand(), formatCommand(), serveCommand())
+	root.AddCommand(versionCommand())
 	return root
 }

@@ -61,7 +61,7 @@ without its memory. Just serve on the empty folder.`,
 			if err != nil {
 				return err
 			}
-			return format(p)
+			return formatFolder(p)
 		},
 	}
 	flags.register(cmd)
@@ -90,7 +90,7 @@ func (f *processFlags) process(name string) (process.Config, error) {
 	return p, err
 }
 
-func format(p process.Config) error {
+func formatFolder(p process.Config) error {
 	switch p.Self.Role() {
 	case cluster.RoleLog:
 		return lognode.Format(p)

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"holdout/internal/codec"
+	"holdout/internal/format"
 )
 
 // Effect is the new state of one key.
@@ -22,9 +23,6 @@ type Entry struct {
 	Effects []Effect // at most one for a key
 }
 
-// entryFormat opens every entry, so that a later format can be told apart.
-const entryFormat = 1
-
 // effectOverhead bounds the encoding of an effect without its key and value.
 const effectOverhead = 18
 
@@ -33,7 +31,7 @@ func (e Effect) Size() int { return effectOverhead + len(e.Key) + len(e.Value) }
 
 // Append appends the encoding of e.
 func (e Entry) Append(b []byte) []byte {
-	b = append(b, entryFormat)
+	b = append(b, byte(format.Entry.Version))
 	b = codec.AppendInt(b, e.Time)
 	b = codec.AppendUint(b, e.Writes)
 	return AppendEffects(b, e.Effects)
@@ -43,7 +41,10 @@ func (e Entry) Append(b []byte) []byte {
 // splitting an entry among stores copies none of them.
 func DecodeEntry(data []byte) (Entry, error) {
 	r := codec.NewReader(data)
-	e := readHeader(r)
+	e, err := readHeader(r)
+	if err != nil {
+		return Entry{}, err
+	}
 	e.Effects = ReadEffects(r)
 	if err := r.Finish(); err != nil {
 		return Entry{}, fmt.Errorf("log entry: %w", err)
@@ -52,20 +53,17 @@ func DecodeEntry(data []byte) (Entry, error) {
 }
 
 // DecodeEntryHeader decodes Time and Writes only, in constant time.
-func DecodeEntryHeader(data []byte) (Entry, error) {
-	r := codec.NewReader(data)
-	e := readHeader(r)
+func DecodeEntryHeader(data []byte) (Entry, error) { return readHeader(codec.NewReader(data)) }
+
+func readHeader(r *codec.Reader) (Entry, error) {
+	if version := uint64(r.Byte()); r.Err() == nil && version != format.Entry.Version {
+		return Entry{}, format.Entry.Check(version)
+	}
+	e := Entry{Time: Time(r.Int()), Writes: r.Uint()}
 	if err := r.Err(); err != nil {
 		return Entry{}, fmt.Errorf("log entry: %w", err)
 	}
 	return e, nil
-}
-
-func readHeader(r *codec.Reader) Entry {
-	if r.Byte() != entryFormat {
-		r.Fail()
-	}
-	return Entry{Time: Time(r.Int()), Writes: r.Uint()}
 }
 
 // What follows the key of an encoded effect.

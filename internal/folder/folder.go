@@ -14,11 +14,8 @@ import (
 	"path/filepath"
 
 	"holdout/internal/cluster"
+	"holdout/internal/format"
 )
-
-// formatVersion rises with each change to what is on disk that an older binary
-// would misread.
-const formatVersion = 2
 
 const identityFile = "identity.json"
 
@@ -27,7 +24,7 @@ var ErrForeign = errors.New("not this process's folder")
 
 // identity says whose folder it is.
 type identity struct {
-	Format  int             `json:"format"`
+	Format  uint64          `json:"format"`
 	Cluster string          `json:"cluster"`
 	Process cluster.Process `json:"process"`
 }
@@ -39,7 +36,7 @@ func Open(dir, clusterID string, p cluster.Process) (*Folder, error) {
 	if err != nil {
 		return nil, err
 	}
-	if err := f.claim(identity{Format: formatVersion, Cluster: clusterID, Process: p}); err != nil {
+	if err := f.claim(identity{Format: format.Folder.Version, Cluster: clusterID, Process: p}); err != nil {
 		f.Close()
 		return nil, fmt.Errorf("folder %s: %w", dir, err)
 	}
@@ -59,7 +56,7 @@ func (f *Folder) claim(want identity) error {
 	case err != nil:
 		return fmt.Errorf("%s is damaged (%w); empty the folder to have it rebuilt from the other sites", identityFile, err)
 	case got.Format != want.Format:
-		return fmt.Errorf("it has format %d, and this binary reads format %d; run the version that wrote it", got.Format, want.Format)
+		return format.Folder.Check(got.Format)
 	case got.Cluster != want.Cluster:
 		return fmt.Errorf("%w: it belongs to cluster %s, not %s; check the cluster file and the path", ErrForeign, got.Cluster, want.Cluster)
 	case got.Process != want.Process:

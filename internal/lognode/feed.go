@@ -138,7 +138,7 @@ func decodeEntry(e *pb.Entry) (wire.Applied, error) {
 	}
 	entry, err := engine.DecodeEntry(e.Data)
 	if err != nil {
-		return wire.Applied{}, fmt.Errorf("log entry %v passes its checksum but cannot be decoded; was it written by a newer version? %w", at, err)
+		return wire.Applied{}, fmt.Errorf("log entry %v passes its checksum but cannot be decoded: %w", at, err)
 	}
 	return wire.Applied{Position: at, Time: entry.Time, Writes: entry.Writes, Effects: entry.Effects}, nil
 }

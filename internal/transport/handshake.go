@@ -8,10 +8,11 @@ import (
 
 	"holdout/internal/cluster"
 	"holdout/internal/codec"
+	"holdout/internal/format"
 )
 
 // formatVersion covers the frames and all the messages in them.
-const formatVersion = 1
+var formatVersion = format.Peer.Version
 
 // magic opens a connection in both directions. A frame follows it: the
 // dialler's hello, and in answer the reason for a refusal, empty for none.
@@ -49,7 +50,7 @@ func decodeHello(b []byte) (hello, error) {
 	r := codec.NewReader(b)
 	h := hello{version: r.Uint()}
 	if r.Err() == nil && h.version != formatVersion {
-		return h, fmt.Errorf("the caller speaks format %d and the receiver format %d: run one version of holdout everywhere", h.version, formatVersion)
+		return h, format.Peer.Check(h.version)
 	}
 	h.clusterID, h.from, h.to, h.lane = r.Text(), cluster.Process(r.Text()), cluster.Process(r.Text()), Lane(r.Byte())
 	return h, r.Finish()

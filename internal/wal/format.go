@@ -2,11 +2,13 @@ package wal
 
 import (
 	"encoding/binary"
+	"fmt"
 	"hash/crc32"
 
 	pb "go.etcd.io/raft/v3/raftpb"
 
 	"holdout/internal/codec"
+	"holdout/internal/format"
 	"holdout/internal/voting"
 )
 
@@ -24,7 +26,7 @@ import (
 // makes it safe to look for records behind a bad one: neither what a reused
 // file held before, nor a value chosen by a client, can pass for one.
 const (
-	magic       = "holdout log 1"
+	magic       = "holdout log %d" // with the version
 	prefixBytes = 16
 	sectorBytes = 512
 	pageBytes   = 4096
@@ -89,7 +91,7 @@ type header struct {
 const headerSalt = 0
 
 func (h header) record() []byte {
-	b := codec.AppendBytes(make([]byte, prefixBytes), magic)
+	b := codec.AppendBytes(make([]byte, prefixBytes), fmt.Sprintf(magic, format.Log.Version))
 	b = codec.AppendUint(b, h.number)
 	b = codec.AppendUint(b, h.salt)
 	b = codec.AppendInt(b, h.prevEnd)
@@ -103,8 +105,11 @@ func (h header) record() []byte {
 
 func decodeHeader(payload []byte) (header, error) {
 	r := codec.NewReader(payload)
-	if r.Text() != magic {
+	var version uint64
+	if _, err := fmt.Sscanf(r.Text(), magic, &version); err != nil {
 		r.Fail()
+	} else if err := format.Log.Check(version); err != nil {
+		return header{}, err
 	}
 	h := header{number: segmentNumber(r.Uint()), salt: r.Uint(), prevEnd: r.Int(), last: readPosition(r)}
 	if r.Bool() {

@@ -1,9 +1,11 @@
 package wal
 
 import (
+	"errors"
 	"slices"
 	"sync"
 
+	"holdout/internal/format"
 	"holdout/internal/voting"
 )
 
@@ -68,6 +70,9 @@ func (f *files) scan(number segmentNumber, buffer *[]byte) (scanned, error) {
 func scanSegment(number segmentNumber, segment []byte) (scanned, error) {
 	payload, ok := payloadAt(segment, headerSalt, 0)
 	h, err := decodeHeader(payload)
+	if errors.Is(err, format.ErrMismatch) {
+		return scanned{}, err // not damage, for which the log would be set aside
+	}
 	if !ok || err != nil || h.number != number {
 		return scanned{}, damaged(number, "its header is unreadable, or another segment's")
 	}

@@ -1,0 +1,17 @@
+package wal
+
+import (
+	"bytes"
+	"errors"
+	"testing"
+
+	"holdout/internal/format"
+)
+
+func TestALogOfAnotherVersionIsNotTakenForDamage(t *testing.T) {
+	segment := bytes.Replace(header{number: 1}.record(), []byte("log 1"), []byte("log 9"), 1)
+	finishRecord(segment, headerSalt, 0)
+	if _, err := scanSegment(1, segment); !errors.Is(err, format.ErrMismatch) || errors.Is(err, ErrDamaged) {
+		t.Errorf("got %v", err)
+	}
+}
