@@ -33,7 +33,7 @@ func rootCommand() *cobra.Command {
 	root.SetFlagErrorFunc(func(cmd *cobra.Command, err error) error {
 		return fmt.Errorf("%w; see `%s --help`", err, cmd.CommandPath())
 	})
-	root.AddCommand(demoCommand(), statusCommand(), faultCommand(), benchCommand(), drillCommand(), formatCommand(), serveCommand())
+	root.AddCommand(demoCommand(), statusCommand(), faultCommand(), benchCommand(), drillCommand(), trialCommand(), formatCommand(), serveCommand())
 	root.AddCommand(versionCommand())
 	return root
 }

@@ -33,17 +33,18 @@ type lane struct {
 	ticks []*tick
 }
 
+// tick has exported fields only so that it can be written to a file.
 type tick struct {
 	// Of the attempts that ended in this tick:
-	answered, failed    int64
-	firstDone, lastDone time.Duration // of those answered
-	newest              time.Duration // the latest first sending of those answered
+	Answered, Failed    int64
+	FirstDone, LastDone time.Duration // of those answered
+	Newest              time.Duration // the latest first sending of those answered
 
 	// Of the requests that fell due in it:
-	served, prompt int64
-	worst          time.Duration
-	backlogUntil   time.Duration
-	waits          [waitClasses]uint32
+	Served, Prompt int64
+	Worst          time.Duration
+	BacklogUntil   time.Duration
+	Waits          [waitClasses]uint32
 }
 
 func newTimeline(gateways []load.Gateway) *Timeline {
@@ -81,23 +82,49 @@ func (t *Timeline) record(r *load.Request) {
 	defer l.mu.Unlock()
 	done := l.at(r.Done)
 	if r.Outcome > load.NoFunds {
-		done.failed++
+		done.Failed++
 		return
 	}
-	if done.answered++; done.answered == 1 || r.Done < done.firstDone {
-		done.firstDone = r.Done
+	if done.Answered++; done.Answered == 1 || r.Done < done.FirstDone {
+		done.FirstDone = r.Done
 	}
-	done.lastDone, done.newest = max(done.lastDone, r.Done), max(done.newest, r.FirstSent)
+	done.LastDone, done.Newest = max(done.LastDone, r.Done), max(done.Newest, r.FirstSent)
 
 	due := l.at(r.Due)
-	due.served++
-	due.waits[class]++
-	due.worst = max(due.worst, wait)
+	due.Served++
+	due.Waits[class]++
+	due.Worst = max(due.Worst, wait)
 	if wait <= Prompt {
-		due.prompt++
+		due.Prompt++
 	}
 	if wait > backlogged {
-		due.backlogUntil = max(due.backlogUntil, r.Done)
+		due.BacklogUntil = max(due.BacklogUntil, r.Done)
+	}
+}
+
+// add takes in what other clients saw at an entry point, from the same start.
+func (t *Timeline) add(entry string, lanes [2][]tick) {
+	if !slices.Contains(t.entries, entry) {
+		t.entries, t.lanes = append(t.entries, entry), append(t.lanes, [2]lane{})
+	}
+	for kind, ticks := range lanes {
+		l := &t.lanes[slices.Index(t.entries, entry)][kind]
+		for n := range ticks {
+			l.at(time.Duration(n) * Tick).add(&ticks[n])
+		}
+	}
+}
+
+func (k *tick) add(other *tick) {
+	if k.Answered == 0 || other.Answered > 0 && other.FirstDone < k.FirstDone {
+		k.FirstDone = other.FirstDone
+	}
+	k.Answered, k.Failed = k.Answered+other.Answered, k.Failed+other.Failed
+	k.LastDone, k.Newest = max(k.LastDone, other.LastDone), max(k.Newest, other.Newest)
+	k.Served, k.Prompt = k.Served+other.Served, k.Prompt+other.Prompt
+	k.Worst, k.BacklogUntil = max(k.Worst, other.Worst), max(k.BacklogUntil, other.BacklogUntil)
+	for class, count := range other.Waits {
+		k.Waits[class] += count
 	}
 }
 
@@ -133,9 +160,9 @@ func (t *Timeline) longestGap(entry string, s Span) (longest Span) {
 		}
 	}
 	for _, k := range t.writeTicks(entry, s) {
-		if k.answered > 0 {
-			until(min(k.firstDone, s.To))
-			last = max(last, k.lastDone)
+		if k.Answered > 0 {
+			until(min(k.FirstDone, s.To))
+			last = max(last, k.LastDone)
 		}
 	}
 	until(s.To)
@@ -145,8 +172,8 @@ func (t *Timeline) longestGap(entry string, s Span) (longest Span) {
 // firstWrite finds a write that was both first sent and acknowledged within a span.
 func (t *Timeline) firstWrite(entry string, s Span) (by time.Duration, found bool) {
 	for _, k := range t.writeTicks(entry, s) {
-		if k.newest > s.From && k.lastDone < s.To {
-			return k.lastDone, true
+		if k.Newest > s.From && k.LastDone < s.To {
+			return k.LastDone, true
 		}
 	}
 	return 0, false
@@ -175,10 +202,10 @@ func (t *Timeline) sum(kind int, s Span, entries []string) (f Figures) {
 	var waits [waitClasses]int64
 	for _, entry := range t.orAll(entries) {
 		for _, k := range t.lanes[slices.Index(t.entries, entry)][kind].within(s) {
-			f.Answered, f.Failed = f.Answered+k.answered, f.Failed+k.failed
-			f.Served, f.Prompt = f.Served+k.served, f.Prompt+k.prompt
-			f.Worst, f.BacklogUntil = max(f.Worst, k.worst), max(f.BacklogUntil, k.backlogUntil)
-			for class, count := range k.waits {
+			f.Answered, f.Failed = f.Answered+k.Answered, f.Failed+k.Failed
+			f.Served, f.Prompt = f.Served+k.Served, f.Prompt+k.Prompt
+			f.Worst, f.BacklogUntil = max(f.Worst, k.Worst), max(f.BacklogUntil, k.BacklogUntil)
+			for class, count := range k.Waits {
 				waits[class] += int64(count)
 			}
 		}

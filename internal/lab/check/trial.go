@@ -13,6 +13,8 @@
 // Whoever breaks the cluster says what it should do meanwhile: see MustServe,
 // MustRefuse and OneSideWrites.
 //
+// A load too large for one machine is cut into shares: see BeginShare and Merge.
+//
 // Everything is judged as it happens and then forgotten. Memory grows with the
 // trial's length, by some tens of megabytes an hour, but not with its traffic.
 package check
@@ -37,6 +39,9 @@ type Trial struct {
 	prefix  string // of the trial's own keys and accounts
 	began   time.Time
 	docket  docket
+
+	share       Share     // zero, if the trial has only this machine
+	agreedStart time.Time // with the other shares
 
 	timeline  *Timeline
 	rounds    *rounds
@@ -64,11 +69,22 @@ type Findings struct {
 // Begin opens the accounts, and returns once the load flows. It flows until
 // Finish or the end of ctx, whatever the options' duration. The hooks are the trial's.
 func Begin(ctx context.Context, options load.Options) (*Trial, error) {
-	t := &Trial{options: options, prefix: "check:" + rand.Text()[:8] + ":", timeline: newTimeline(options.Gateways)}
+	options.Warmup, options.Duration, options.Hooks = 0, untilFinished, load.Hooks{}
+	return newTrial(options).begin(ctx)
+}
+
+func newTrial(options load.Options) *Trial {
+	t := &Trial{options: options, prefix: "check:" + rand.Text()[:8] + ":", timeline: newTimeline(options.Loaded())}
 	t.rounds, t.snapshots, t.replays, t.tickets = newRounds(t), &snapshots{trial: t}, newReplays(t), &tickets{trial: t}
-	flowing, ended := make(chan struct{}), make(chan struct{})
-	options.Warmup, options.Duration, options.KeepGoing, options.Circle = 0, untilFinished, true, snapshotAccounts
+	return t
+}
+
+func (t *Trial) begin(ctx context.Context) (*Trial, error) {
+	flowing, ended, options := make(chan struct{}), make(chan struct{}), t.options
+	options.KeepGoing, options.Circle = true, snapshotAccounts
 	options.Hooks = load.Hooks{
+		Start:    options.Hooks.Start,
+		Progress: options.Hooks.Progress,
 		Baseline: t.snapshots.baseline,
 		Began:    func(at time.Time) { t.began = at; close(flowing) },
 		Attempt:  func(r *load.Request) { t.timeline.record(r); t.replays.consider(r) },
@@ -113,6 +129,12 @@ func (t *Trial) Finish() Findings {
 	t.rounds.judge()
 	t.snapshots.judge()
 	t.claims.judge(&t.docket)
+	return t.Rule()
+}
+
+// Rule judges what was demanded of a trial that has ended. Finish calls it; call
+// it yourself, once, for a trial that Merge made.
+func (t *Trial) Rule() Findings {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	for _, judge := range t.duties {

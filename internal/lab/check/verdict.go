@@ -100,6 +100,22 @@ func (d *docket) doubt(p Promise, format string, args ...any) {
 	d.verdicts[p].Doubts = append(d.verdicts[p].Doubts, fmt.Sprintf(format, args...))
 }
 
+// adopt takes over the grounds of another docket's verdict, each under a label.
+func (d *docket) adopt(v Verdict, label string) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	labelled := func(to *[]string, lines []string) {
+		for _, line := range lines {
+			*to = append(*to, label+line)
+		}
+	}
+	sum := &d.verdicts[v.Promise]
+	sum.Breaches += v.Breaches
+	labelled(&sum.Evidence, v.Evidence)
+	labelled(&sum.Examples, v.Examples)
+	labelled(&sum.Doubts, v.Doubts)
+}
+
 // rule gives the verdicts in the promises' order.
 func (d *docket) rule() (verdicts []Verdict) {
 	d.mu.Lock()

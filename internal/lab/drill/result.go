@@ -16,6 +16,7 @@ type Result struct {
 	About  string        `json:"about"`
 	Short  bool          `json:"short"`
 	Seed   uint64        `json:"seed"`
+	Shares int           `json:"shares,omitempty"` // of a trial that Judge put together
 	Began  time.Time     `json:"began"`
 	Length time.Duration `json:"length_ns"`
 	// Passed means that no promise was broken or left undecided, and that there
@@ -94,12 +95,14 @@ func (r *Result) Headline() string {
 
 // Conditions says how the drill was run.
 func (r *Result) Conditions() string {
-	form, o := "long", r.Load.Options
-	if r.Short {
-		form = "short"
+	form, o := fmt.Sprint("long form, seed ", r.Seed), r.Load.Options
+	if r.Shares > 0 {
+		form = fmt.Sprint("load in ", r.Shares, " shares")
+	} else if r.Short {
+		form = fmt.Sprint("short form, seed ", r.Seed)
 	}
-	return fmt.Sprintf("%s form, seed %d, %.0f s at %.0f writes/s and %.0f reads/s on %d accounts",
-		form, r.Seed, r.Length.Seconds(), o.WriteRate, o.ReadRate, o.Accounts)
+	return fmt.Sprintf("%s, %.0f s at %.0f writes/s and %.0f reads/s on %d accounts",
+		form, r.Length.Seconds(), o.WriteRate, o.ReadRate, o.Accounts)
 }
 
 // String is the result for a terminal. The page has the evidence too.

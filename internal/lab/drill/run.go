@@ -93,6 +93,7 @@ func runOn(ctx context.Context, d *demo.Demo, v Variant, o Options) (*Result, er
 	s.watch.stop()
 	result.Findings = trial.Finish()
 	s.noteCrashes()
+	result.States, result.Events, result.Memory = s.watch.states, s.watch.events, s.watch.memory
 	s.conclude()
 	return result, nil
 }
@@ -138,7 +139,6 @@ func (s *Stage) mend() {
 
 func (s *Stage) conclude() {
 	r := s.result
-	r.States, r.Events, r.Memory = s.watch.states, s.watch.events, s.watch.memory
 	for _, measure := range s.aims {
 		r.Aims = append(r.Aims, measure(r))
 	}

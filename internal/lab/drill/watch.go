@@ -36,6 +36,7 @@ type watch struct {
 	memory    []Memory
 }
 
+// startWatch weighs nothing unless it is given a demo's folder.
 func startWatch(c *cluster.Cluster, dir string, trial *check.Trial) *watch {
 	ctx, cancel := context.WithCancel(context.Background())
 	var running sync.WaitGroup
@@ -58,7 +59,9 @@ func startWatch(c *cluster.Cluster, dir string, trial *check.Trial) *watch {
 		})
 	}
 	every(pollEvery, w.missLeader)
-	every(time.Second, func() { w.weigh(dir) })
+	if dir != "" {
+		every(time.Second, func() { w.weigh(dir) })
+	}
 	return w
 }
 

@@ -14,6 +14,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"slices"
 	"time"
 )
 
@@ -26,6 +27,9 @@ type Gateway struct {
 // Options describe a run. Start from DefaultOptions.
 type Options struct {
 	Gateways []Gateway `json:"-"`
+	// From, unless empty, names the entry points at which the load is offered.
+	// The other gateways only help to open and audit, and to learn the last outcomes.
+	From []string `json:"from,omitempty"`
 
 	// Accounts are named Prefix and a number. Those that exist are used as they are.
 	Prefix   string `json:"prefix"`
@@ -80,6 +84,8 @@ type Burst struct {
 type Hooks struct {
 	// Baseline gets each account's balance before the load.
 	Baseline func(Account, Balance)
+	// Start is asked when the load is to begin, once the accounts are open. It may take its time.
+	Start func() (time.Time, error)
 	// Began gets the instant from which all the times of a Request count.
 	Began func(time.Time)
 	// Attempt gets each sending of a request with what came of it, from many
@@ -102,6 +108,13 @@ func DefaultOptions() Options {
 	}
 }
 
+// Loaded gives the gateways at which the load is offered.
+func (o *Options) Loaded() []Gateway {
+	return slices.DeleteFunc(slices.Clone(o.Gateways), func(g Gateway) bool { return !o.loads(g) })
+}
+
+func (o *Options) loads(g Gateway) bool { return len(o.From) == 0 || slices.Contains(o.From, g.Entry) }
+
 const (
 	minAccounts = 10
 	maxRate     = 1e8
@@ -112,6 +125,8 @@ func (o *Options) validate() error {
 	switch {
 	case len(o.Gateways) == 0:
 		return errors.New("there is no gateway to send to")
+	case len(o.From) > 0 && len(o.Loaded()) != len(o.From):
+		return fmt.Errorf("the load is to come from %v, but these do not each name one of the gateways %v", o.From, o.Gateways)
 	case o.Accounts < minAccounts || o.Accounts > math.MaxInt32:
 		return fmt.Errorf("the number of accounts must be from %d to %d", minAccounts, math.MaxInt32)
 	case !within(0, maxRate, o.WriteRate, o.ReadRate) || o.WriteRate+o.ReadRate == 0:

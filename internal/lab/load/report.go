@@ -33,6 +33,8 @@ type Report struct {
 	Floor            *Floor `json:"floor,omitempty"`
 	Leader           string `json:"leader,omitempty"`
 	VotingSetChanges uint64 `json:"voting_set_changes,omitempty"` // during the run
+
+	tallies []tally
 }
 
 // EntryReport is what the clients of one entry point saw.
@@ -54,24 +56,14 @@ type Waits struct {
 
 // report requires that the clients have stopped.
 func (r *run) report() *Report {
-	span := max(r.end()-r.Warmup, 0)
-	report := &Report{Options: r.Options, Seconds: span.Seconds()}
-	all, lateness := newMeters(), newMeter()
-	for n, gateway := range r.Gateways {
-		entry := newMeters()
-		for _, s := range r.sources {
-			if s.gateway == n {
-				entry.add(s.figures.measured)
-				lateness.add(s.figures.lateness)
-				report.Counts.add(s.figures.counts)
-				report.Unsent += s.skipRest()
-				report.Unresolved += s.open.Load()
-			}
-		}
-		all.add(entry)
-		report.Entries = append(report.Entries, EntryReport{gateway.Entry, entry.writes.over(span), entry.reads.over(span)})
+	report := &Report{Options: r.Options, Seconds: max(r.end()-r.Warmup, 0).Seconds()}
+	for _, s := range r.sources {
+		report.tallyOf(r.Gateways[s.gateway].Entry).add(tally{Writes: s.figures.measured.writes, Reads: s.figures.measured.reads, Lateness: s.figures.lateness})
+		report.Counts.add(s.figures.counts)
+		report.Unsent += s.skipRest()
+		report.Unresolved += s.open.Load()
 	}
-	report.Writes, report.Reads, report.Lateness = all.writes.over(span), all.reads.over(span), lateness.over(0)
+	report.sumUp()
 	return report
 }
 

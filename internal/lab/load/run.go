@@ -62,7 +62,11 @@ func Run(ctx context.Context, o Options) (*Report, error) {
 	opening := time.Since(began)
 	r.tellBaseline()
 
-	r.offer(ctx)
+	clients := r.plan()
+	if err := r.awaitStart(); err != nil {
+		return nil, err
+	}
+	r.offer(ctx, clients)
 	report := r.report()
 	err := r.audit(context.WithoutCancel(ctx))
 	report.OpeningSeconds, report.Audited = opening.Seconds(), err == nil
@@ -89,6 +93,22 @@ func (r *run) tellBaseline() {
 		available, held := r.ledger.since(a, r.ledger.certainty(a))
 		r.Hooks.Baseline(a, Balance{available.least, held.least})
 	}
+}
+
+// awaitStart sets the instant from which times count. Requests that are due by
+// an agreed start that has passed are late, like any other.
+func (r *run) awaitStart() error {
+	if r.began = time.Now(); r.Hooks.Start == nil {
+		return nil
+	}
+	start, err := r.Hooks.Start()
+	if err != nil {
+		return err
+	}
+	now := time.Now()
+	r.began = now.Add(start.Sub(now)) // on the monotonic clock from here on
+	time.Sleep(-r.now())
+	return nil
 }
 
 func (r *run) now() time.Duration { return time.Since(r.began) }
@@ -120,9 +140,7 @@ func (r *run) wrong(why string) {
 }
 
 // offer runs the clients until they have every outcome, or patience runs out.
-func (r *run) offer(ctx context.Context) {
-	clients := r.plan()
-	r.began = time.Now()
+func (r *run) offer(ctx context.Context, clients []*client) {
 	if r.Hooks.Began != nil {
 		r.Hooks.Began(r.began)
 	}
@@ -147,8 +165,12 @@ func (r *run) offer(ctx context.Context) {
 // plan shares out the load. Reads and writes go on separate connections unless
 // asked otherwise, because a read must wait for its connection's earlier writes.
 func (r *run) plan() (clients []*client) {
-	writes, reads := r.WriteRate/float64(len(r.Gateways)), r.ReadRate/float64(len(r.Gateways))
+	entries := float64(len(r.Loaded()))
+	writes, reads := r.WriteRate/entries, r.ReadRate/entries
 	for gateway := range r.Gateways {
+		if !r.loads(r.Gateways[gateway]) {
+			continue
+		}
 		if r.Mixed {
 			clients = append(clients, r.clientsFor(gateway, writes, reads)...)
 		} else {

@@ -8,7 +8,6 @@ import (
 
 	"holdout/internal/lab/check"
 	"holdout/internal/lab/drill"
-	"holdout/internal/lab/topology"
 )
 
 // maxPoints keeps the page of an hour's drill as small as that of a minute's.
@@ -43,7 +42,9 @@ func plot(r *drill.Result) template.HTML {
 			return rate(writes(s, entry).Failed+reads(s, entry).Failed, s)
 		}))
 	}
-	c.linear("Memory, MiB", memoryLines(r.Memory))
+	if len(r.Memory) > 0 {
+		c.linear("Memory, MiB", memoryLines(r.Memory))
+	}
 	return c.finish(r.Faults)
 }
 
@@ -84,7 +85,7 @@ func memoryLines(samples []drill.Memory) []line {
 func (c *canvas) votingSet(states []drill.State) {
 	const row, leads, votes = 16, "#14407a", "#b9d4f5"
 	top := c.heading("Leader and voting set", []string{"leads and takes writes", "votes"}, []string{leads, votes})
-	for _, site := range topology.Sites() {
+	for _, site := range sitesOf(states) {
 		c.label(top+row/2, site)
 		for n, state := range states {
 			until, colour := c.length, votes
@@ -103,4 +104,13 @@ func (c *canvas) votingSet(states []drill.State) {
 		top += row
 	}
 	c.bottom = top
+}
+
+// sitesOf lists the sites that ever voted.
+func sitesOf(states []drill.State) (sites []string) {
+	for _, state := range states {
+		sites = append(sites, state.Voters...)
+	}
+	slices.Sort(sites)
+	return slices.Compact(sites)
 }

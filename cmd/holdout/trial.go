@@ -1,0 +1,142 @@
+package main
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"os"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"holdout/internal/cluster"
+	"holdout/internal/lab/check"
+	"holdout/internal/lab/drill"
+	"holdout/internal/lab/load"
+)
+
+func trialCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "trial",
+		Short: "Load a real cluster from several machines, and check every promise",
+		Long: `A trial is the benchmark's load and the drills' checks, against a cluster of your
+own. Each machine records a share of the load. You make the faults, and note when.
+Then the recordings are judged together. See docs/trials.md.`,
+	}
+	cmd.AddCommand(recordCommand(), judgeCommand())
+	return cmd
+}
+
+type recordFlags struct {
+	options   load.Options
+	target    targetFlags
+	addresses []string
+	share     string
+	quiet     bool
+}
+
+func recordCommand() *cobra.Command {
+	f := recordFlags{options: drill.DefaultLoad()}
+	cmd := &cobra.Command{
+		Use:   "record NAME FILE",
+		Short: "Offer one share of a trial's load, and write what it saw to a file",
+		Long: `Run this on each machine, with the same NAME, which must be new to the cluster,
+and the same load: rates and accounts are those of all shares together. The load
+starts when every share has opened its accounts.`,
+		Example: `  holdout trial record monday 1.json --share 1/3 --from nyc --cluster cluster.toml --writes 150000 --reads 600000`,
+		Args:    cobra.ExactArgs(2),
+		RunE:    f.run,
+	}
+	flags := cmd.Flags()
+	flags.SortFlags = false
+	flags.StringVar(&f.share, "share", "1/1", "which share this is, of how many")
+	flags.StringSliceVar(&f.options.From, "from", nil, "the `ENTRY` at which this share offers its load (default: all)")
+	f.target.register(cmd)
+	flags.StringSliceVar(&f.addresses, "gateway", nil, "`[NAME=]HOST:PORT` of a gateway, where the sites cannot be asked; give one for each entry point")
+	flags.BoolVar(&f.quiet, "quiet", false, "show no progress")
+	addLoadFlags(cmd, &f.options)
+	cmd.MarkFlagsMutuallyExclusive("dir", "cluster", "gateway")
+	return cmd
+}
+
+func (f *recordFlags) run(cmd *cobra.Command, args []string) (err error) {
+	share := check.Share{Trial: args[0]}
+	if _, err := fmt.Sscanf(f.share, "%d/%d", &share.Number, &share.Of); err != nil {
+		return fmt.Errorf("--share is %q; give it as in 2/3", f.share)
+	}
+	var c *cluster.Cluster
+	if f.options.Gateways = namedGateways(f.addresses); len(f.addresses) == 0 {
+		if c, err = f.target.load(); err != nil {
+			return err
+		}
+		f.options.Gateways = gatewaysOf(c)
+	}
+	if !f.quiet {
+		f.options.Hooks.Progress = func(p load.Progress) { fmt.Fprintln(cmd.ErrOrStderr(), time.Now().Format(time.TimeOnly), p) }
+	}
+	file, err := os.Create(args[1]) // now, so that no run is made in vain
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, file.Close()) }()
+	recording, err := drill.Record(cmd.Context(), f.options, share, c)
+	if err != nil {
+		return err
+	}
+	return json.NewEncoder(file).Encode(recording)
+}
+
+func judgeCommand() *cobra.Command {
+	var f drillFlags
+	var marksFile string
+	cmd := &cobra.Command{
+		Use:   "judge FILE...",
+		Short: "Give one report and one verdict on all the shares of a trial",
+		Long: `Merge the recordings of all shares, and judge them against the five promises.
+
+Each line of the marks is a time, as from ` + "`date +%s.%N`" + `, what the cluster must do
+from then until the next mark (serve, refuse or excused), and what happened.`,
+		Example: `  holdout trial judge 1.json 2.json 3.json --marks marks.txt`,
+		Args:    cobra.MinimumNArgs(1),
+		RunE: func(cmd *cobra.Command, files []string) error {
+			result, err := judgeFiles(files, marksFile)
+			if err != nil {
+				return err
+			}
+			if !f.asJSON {
+				fmt.Fprintf(cmd.OutOrStdout(), "%s%s\n%s", result, result.Course(), result.Load)
+			}
+			results := []*drill.Result{result}
+			return errors.Join(f.publish(cmd, results), failures(results))
+		},
+	}
+	cmd.Flags().StringVar(&marksFile, "marks", "", "a file that says which faults were made, and when")
+	cmd.Flags().StringVar(&f.page, "page", "drill.html", "where to write the page")
+	cmd.Flags().BoolVar(&f.asJSON, "json", false, "print the result as JSON")
+	return cmd
+}
+
+func judgeFiles(files []string, marksFile string) (*drill.Result, error) {
+	var marks []drill.Mark
+	if marksFile != "" {
+		text, err := os.ReadFile(marksFile)
+		if err == nil {
+			marks, err = drill.ParseMarks(string(text))
+		}
+		if err != nil {
+			return nil, fmt.Errorf("the marks: %w", err)
+		}
+	}
+	recordings := make([]*drill.Recording, len(files))
+	for n, file := range files {
+		recordings[n] = new(drill.Recording)
+		text, err := os.ReadFile(file)
+		if err == nil {
+			err = json.Unmarshal(text, recordings[n])
+		}
+		if err != nil {
+			return nil, fmt.Errorf("the recording in %s: %w", file, err)
+		}
+	}
+	return drill.Judge(recordings, marks)
+}
