@@ -12,8 +12,11 @@ type Config struct {
 	Host      Host
 	Sites     HostSet
 	Witnesses HostSet // the entry points, each with an outside witness
-	Names     map[Host]string
-	Timing    Timing
+	// Retired hosts are voted out for good. One that can still answer should stay
+	// among the others until Membership.Gone has it: its vote may be needed for that.
+	Retired HostSet
+	Names   map[Host]string
+	Timing  Timing
 	// Seed is the only source of chance. It must differ at every start of a
 	// host, because the start's nonce is drawn from it.
 	Seed uint64

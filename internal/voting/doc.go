@@ -21,6 +21,9 @@
 //	health.go      the leader's verdict on each host
 //	seats.go       dropping, taking back, and seating the panel
 //	placement.go   handing leadership to a better site
+//	hosts.go       hosts that join the cluster, and retire from it
+//	maintenance.go planned handovers, drains and stops
+//	attest.go      an operator's word for a disk
 //
 // Invariant: any group of hosts that can elect a leader includes one that holds
 // each committed entry, or a marker at or beyond it, and one whose promise has

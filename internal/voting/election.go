@@ -17,7 +17,8 @@ type election struct {
 	yielded  HostSet
 	mustHold Position // released, by another site's word: a leader needs it
 	round    *round
-	failure  string // why the last round was lost
+	failure  string  // why the last round was lost
+	doubted  HostSet // the suspects that cost it that round
 }
 
 // round is one pre-vote or vote. We count the answers ourselves, and tell Raft
@@ -60,7 +61,7 @@ func (n *Node) tickElection() {
 
 // mayStand reports whether a candidacy is allowed, and has any hope.
 func (n *Node) mayStand() bool {
-	return !n.promised(n.resigned) && n.isVoter() && !n.last.Before(n.election.mustHold) &&
+	return !n.promised(n.resigned) && !n.stopping && n.isVoter() && !n.last.Before(n.election.mustHold) &&
 		n.diskWait() <= n.cfg.Timing.Lately && n.members.quorum(n.hears())
 }
 
@@ -72,7 +73,7 @@ func (n *Node) isVoter() bool {
 // that the first leader elected is usually the one to keep.
 func (n *Node) betterCandidates() int {
 	mine := n.reach()
-	return n.members.Voters.Sites.where(func(h Host) bool {
+	return (n.members.Voters.Sites &^ (n.members.Drained | n.members.Retired)).where(func(h Host) bool {
 		rival := n.gossip(h)
 		if rival == nil || !n.members.quorum(n.wouldVoteFor(rival)) {
 			return false
@@ -195,6 +196,7 @@ func (n *Node) tally() {
 func (n *Node) lose(r *round) {
 	n.election.round = nil
 	n.standBack(0)
+	n.election.doubted = n.members.doubted(r.granted.with(n.cfg.Host), r.suspects)
 	if why := n.whyLost(r); why != n.election.failure {
 		n.election.failure = why
 		n.note(Refused, "cannot be elected: %s", why)

@@ -86,7 +86,7 @@ func appendPositions(b []byte, positions ...Position) []byte {
 }
 
 func (m *Membership) append(b []byte) []byte {
-	b = appendUints(b, uint64(m.Index), uint64(m.Sites), m.Changes)
+	b = appendUints(b, uint64(m.Index), uint64(m.Sites), uint64(m.Drained), uint64(m.Retired), uint64(m.Excused), m.Changes)
 	for _, h := range []Half{m.Voters, m.Outgoing} {
 		b = appendUints(b, uint64(h.Sites), uint64(h.Panel), h.PanelID)
 	}
@@ -104,7 +104,7 @@ func (m *Heartbeat) append(b []byte) []byte {
 
 func (m *HeartbeatReply) append(b []byte) []byte {
 	b = appendUints(append(b, tagHeartbeatReply), uint64(m.Term), uint64(m.For), uint64(m.Sent), m.Nonce, uint64(m.Knows), uint64(m.Copy.Applied))
-	return appendPositions(appendBools(b, m.Copy.Whole, m.Suspect, m.Vouched, m.Lost), m.Marker)
+	return appendPositions(appendBools(b, m.Copy.Whole, m.Suspect, m.Vouched, m.Lost, m.Stopping), m.Marker)
 }
 
 func (m *VoteRequest) append(b []byte) []byte {
@@ -167,7 +167,8 @@ func (r reader) id() ID {
 }
 
 func (r reader) membership() Membership {
-	m := Membership{Index: r.index(), Sites: r.hosts(), Changes: r.Uint(), Voters: r.half(), Outgoing: r.half(), Reason: r.Text()}
+	m := Membership{Index: r.index(), Sites: r.hosts(), Drained: r.hosts(), Retired: r.hosts(), Excused: r.hosts(),
+		Changes: r.Uint(), Voters: r.half(), Outgoing: r.half(), Reason: r.Text()}
 	for range r.Count() {
 		m.IDs = append(m.IDs, r.id())
 	}
@@ -181,7 +182,7 @@ func (r reader) body() Body {
 			Last: r.position(), Marker: r.position(), Held: r.position()}
 	case tagHeartbeatReply:
 		return &HeartbeatReply{Term: r.term(), For: r.term(), Sent: r.duration(), Nonce: r.Uint(), Knows: r.index(),
-			Copy: Copy{Applied: r.index(), Whole: r.Bool()}, Suspect: r.Bool(), Vouched: r.Bool(), Lost: r.Bool(), Marker: r.position()}
+			Copy: Copy{Applied: r.index(), Whole: r.Bool()}, Suspect: r.Bool(), Vouched: r.Bool(), Lost: r.Bool(), Stopping: r.Bool(), Marker: r.position()}
 	case tagVoteRequest:
 		return &VoteRequest{Term: r.term(), Round: r.Uint(), Resigned: r.term(), Pre: r.Bool(), Last: r.position()}
 	case tagVoteReply:

@@ -25,6 +25,7 @@ func (n *Node) onHeartbeat(leader ID, hb *Heartbeat) {
 	}
 	reply := n.heartbeatReply(hb, n.term)
 	reply.Lost, reply.Knows, reply.Copy = lost, n.synced.Members.Index, n.copy
+	reply.Stopping = n.stopping
 	n.send(leader.Host(), reply)
 }
 

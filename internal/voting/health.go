@@ -50,7 +50,7 @@ func (n *Node) judgeAll() verdict {
 		if holed {
 			v.holed = v.holed.with(h)
 		}
-		if p.problem != "" || holed || p.id == 0 || p.suspect || !n.inTouch(h) || n.cfg.Sites.Has(h) && n.lag(h) > t.Stall {
+		if p.problem != "" || holed || p.id == 0 || p.suspect || p.stopping || !n.inTouch(h) || n.cfg.Sites.Has(h) && n.lag(h) > t.Stall {
 			p.ailed = n.awake
 		}
 	}

@@ -34,18 +34,22 @@ type leadership struct {
 	stalls        spell
 	handover      *handover
 	noHandoverTil time.Duration
+	kept          bool // at an operator's wish, so the lead does not move for speed
+
+	drain, undrain HostSet // asked for, and not yet in the membership
 }
 
 // peer is what the leader knows of one host.
 type peer struct {
 	// From the reply to the newest heartbeat:
-	id      ID // zero until it answers
-	asked   Time
-	nonce   uint64
-	nonceAt Time // when that nonce was first seen
-	suspect bool
-	knows   Index
-	copy    Copy
+	id       ID // zero until it answers
+	asked    Time
+	nonce    uint64
+	nonceAt  Time // when that nonce was first seen
+	suspect  bool
+	knows    Index
+	copy     Copy
+	stopping bool
 
 	// reached is how far its disk has got in this term: a site's log or a
 	// witness's marker. It is zero unless that disk is the one that counts.
@@ -304,6 +308,7 @@ func (n *Node) onHeartbeatReply(from ID, reply *HeartbeatReply) {
 		p.nonce, p.nonceAt = reply.Nonce, n.now
 	}
 	p.id, p.asked, p.suspect, p.knows, p.copy = from, reply.Sent, reply.Suspect, reply.Knows, reply.Copy
+	p.stopping = reply.Stopping
 	if reply.Marker.Term == l.term && reply.Marker.Index > p.marker {
 		p.marker, p.marked = reply.Marker.Index, n.awake
 	}

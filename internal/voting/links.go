@@ -24,9 +24,9 @@ type link struct {
 	lead damper // counts the times that it lost the lead
 }
 
-func newLink(t Timing) *link {
+func newLink(now time.Duration, t Timing) *link {
 	// Hosts never start at quite the same time, so silence counts from later.
-	return &link{heard: t.Promise}
+	return &link{heard: now + t.Promise}
 }
 
 // windowMin is the least of the recent samples. Round trips use it rather than

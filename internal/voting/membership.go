@@ -87,6 +87,9 @@ type Membership struct {
 	Outgoing Half    // zero unless joint
 	Sites    HostSet // all that are sent the log: voters and learners
 	IDs      []ID    // the disk that counts for each site and seated witness, by host
+	Drained  HostSet // sites that an operator keeps from voting
+	Retired  HostSet // hosts that may never be enrolled or seated again; it only grows
+	Excused  HostSet // sites that the latest change voted out through no fault of theirs
 	Changes  uint64  // completed shrinks and growths
 	Reason   string  // for the latest change
 }

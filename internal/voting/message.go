@@ -57,9 +57,10 @@ type HeartbeatReply struct {
 	Marker Position // of a witness, synced
 
 	// Of a site:
-	Lost  bool  // it does not have Held
-	Knows Index // of the newest membership that it has synced
-	Copy  Copy
+	Lost     bool  // it does not have Held
+	Knows    Index // of the newest membership that it has synced
+	Copy     Copy
+	Stopping bool // its process is about to end
 }
 
 // VoteRequest asks for a vote, or with Pre whether one would be given.

@@ -34,6 +34,7 @@ type Node struct {
 	synced  State
 	writes  []Write
 
+	listed    roll
 	links     [MaxHost + 1]*link
 	nextProbe Time
 	stirred   time.Duration // when a link, the membership or the leader last changed
@@ -45,6 +46,9 @@ type Node struct {
 	heldVote     heldVote
 	election     election
 	lead         *leadership // nil unless leading
+
+	handedOver time.Duration // when it last passed the lead on
+	stopping   bool
 }
 
 // Copy is the state of a site's stores.
@@ -67,12 +71,10 @@ func NewNode(cfg Config, log Log, state State, now Time) *Node {
 		voter: newVoter(cfg, state.Self, now),
 		log:   log, last: log.Last(), synced: state,
 		term: state.Term, vote: state.Vote, commit: state.Commit, members: state.Members,
-		nextProbe: now,
+		listed: roll{cfg.Sites, cfg.Witnesses}, nextProbe: now,
 	}
 	n.applied = n.mustPositionAt(state.Applied)
-	for h := range n.others().All() {
-		n.links[h] = newLink(cfg.Timing)
-	}
+	n.relink()
 	n.election.leaderless = n.startPromise
 	n.raft = n.newRaft()
 	n.settle()

@@ -2,7 +2,6 @@ package voting
 
 import (
 	"cmp"
-	"errors"
 	"fmt"
 	"time"
 )
@@ -34,22 +33,6 @@ func (s *spell) length(waited, now time.Duration, t Timing) time.Duration {
 
 // worthMoving is the least gain in a write's wait that pays for a handover.
 const worthMoving = 3 * time.Millisecond
-
-// HandOver starts to pass leadership to another voter, at an operator's request.
-func (n *Node) HandOver(now Time, to Host) error {
-	if err := n.Admit(now); err != nil {
-		return err
-	}
-	if to == n.cfg.Host {
-		return errors.New("it leads already")
-	}
-	if !n.couldLead(to) {
-		return fmt.Errorf("%s is not a healthy, current voter in touch with a quorum", n.cfg.name(to))
-	}
-	n.lead.handover = &handover{to: to, reason: "it was asked to", started: n.awake}
-	n.settle()
-	return nil
-}
 
 // place starts a handover to the best site that should lead instead, or resigns
 // if this one is in the way. It reports whether it did either.
@@ -83,7 +66,7 @@ func (n *Node) place() bool {
 }
 
 func (n *Node) couldLead(h Host) bool {
-	if h == n.cfg.Host || !n.members.Voters.Sites.Has(h) {
+	if h == n.cfg.Host || !n.members.Voters.Sites.Has(h) || n.whyLeaving(h) != "" {
 		return false
 	}
 	p, gossip := n.lead.peers[h], n.gossip(h)
@@ -101,6 +84,9 @@ func (n *Node) whyBetter(h Host, theirs, mine Reach) string {
 	if wait := n.diskWait(); wait > t.Stall && l.reached(h) > l.reached(n.cfg.Host) {
 		return "its disk has stalled for " + seconds(wait)
 	}
+	if why := n.whyLeaving(n.cfg.Host); why != "" && !l.verdict.holed.Has(h) {
+		return why // it never moves back, since such a site is not offered the lead
+	}
 	lost := n.others().where(func(o Host) bool { return n.silence(o) > t.Stall })
 	for _, group := range []HostSet{n.cfg.Witnesses, n.members.Voters.Sites} {
 		switch steady := (theirs.Steady & group).Len(); {
@@ -116,7 +102,7 @@ func (n *Node) whyBetter(h Host, theirs, mine Reach) string {
 	if holeFor := n.awake - l.peers[n.cfg.Host].whole; holeFor > t.Stall {
 		return "its copy has had a hole for " + seconds(holeFor)
 	}
-	calm := n.awake-n.stirred >= n.links[h].lead.wait(n.awake, t.Calm, longestWait)
+	calm := !l.kept && n.awake-n.stirred >= n.links[h].lead.wait(n.awake, t.Calm, longestWait)
 	if gain := mine.Wait - theirs.Wait; calm && gain >= max(worthMoving, mine.Wait/20, n.noise()) {
 		return fmt.Sprintf("writes wait %d ms less at %s", gain.Milliseconds(), name)
 	}
@@ -150,6 +136,7 @@ func (n *Node) finishHandover() bool {
 		// successor stand under a membership that it knows to be outdated.
 		n.sendHeartbeats(Hosts(h.to))
 		n.send(h.to, &TakeOver{Term: n.term})
+		n.handedOver = n.awake
 		n.resign(fmt.Sprintf("handed over to %s, because %s", n.cfg.name(h.to), h.reason))
 		n.standBack(t.Lease())
 		return true

@@ -304,6 +304,7 @@ func (n *Node) applyMembership(e *pb.Entry) {
 func (n *Node) setMembers(members Membership) {
 	n.members, n.stirred = members, n.awake
 	n.election.round = nil // its votes were counted against the old membership
+	n.relink()
 }
 
 // positionAt looks up a synced entry that no pending write can alter.

@@ -1,6 +1,7 @@
 package voting
 
 import (
+	"cmp"
 	"fmt"
 	"strings"
 )
@@ -10,6 +11,9 @@ type plan struct {
 	voters  Half
 	sites   HostSet
 	disks   []ID
+	drained HostSet
+	retired HostSet
+	excused HostSet
 	reasons []string
 }
 
@@ -20,8 +24,11 @@ func (p *plan) because(format string, args ...any) {
 // reseat proposes the next change of membership, if one is due and can finish.
 func (n *Node) reseat() {
 	m := &n.members
-	p := &plan{voters: m.Voters, sites: m.Sites}
-	if !n.planShrink(p) {
+	p := &plan{voters: m.Voters, sites: m.Sites, drained: m.Drained, retired: m.Retired}
+	n.planDrains(p)
+	n.planRetirement(p)
+	n.planShrink(p)
+	if n.planDepartures(p); p.voters.Sites == m.Voters.Sites {
 		n.planGrowth(p)
 	}
 	n.planPanel(p)
@@ -32,6 +39,7 @@ func (n *Node) reseat() {
 	// A proposal cannot be withdrawn, and binds the cluster to both halves. So
 	// every site that stays, and a quorum of each half, must be answering now.
 	next := m.enter(p.voters, p.sites, p.disks, strings.Join(p.reasons, "; "))
+	next.Drained, next.Retired, next.Excused = p.drained, p.retired, p.excused
 	able := n.lead.verdict.fit & n.hears()
 	if next.Voters.Sites&^able == 0 && next.quorum(able) {
 		n.proposeChange(next)
@@ -53,11 +61,14 @@ func (n *Node) proposeChange(next Membership) {
 
 // planShrink drops the voters that are unfit, and those that have had a hole for
 // too long, provided that two whole copies stay.
-func (n *Node) planShrink(p *plan) bool {
+func (n *Node) planShrink(p *plan) {
 	l, before := n.lead, p.voters.Sites
 	for h := range (before &^ l.verdict.fit).All() {
 		p.voters.Sites = p.voters.Sites.without(h)
-		p.because("dropped %s: %s", n.cfg.name(h), l.peers[h].problem)
+		p.because("dropped %s: %s", n.cfg.name(h), cmp.Or(l.peers[h].problem, "not in the leader's layout"))
+		if l.peers[h].stopping {
+			p.excused = p.excused.with(h)
+		}
 	}
 	if (p.voters.Sites &^ l.verdict.holed).Len() >= 2 {
 		for h := range (p.voters.Sites & l.verdict.holed).without(n.cfg.Host).All() {
@@ -67,7 +78,6 @@ func (n *Node) planShrink(p *plan) bool {
 			}
 		}
 	}
-	return p.voters.Sites != before
 }
 
 // planGrowth takes back one site, once the one before knows that it votes.
@@ -75,7 +85,7 @@ func (n *Node) planGrowth(p *plan) {
 	if n.unannounced() != 0 {
 		return
 	}
-	for h := range (p.sites &^ p.voters.Sites).All() {
+	for h := range (p.sites &^ p.voters.Sites &^ p.drained).All() {
 		if n.earnedSeat(h) && n.lag(h) <= n.cfg.Timing.Lately {
 			p.voters.Sites = p.voters.Sites.with(h)
 			p.because("took back %s: caught up, and healthy for %s", n.cfg.name(h), seconds(n.awake-n.lead.peers[h].ailed))
@@ -95,13 +105,13 @@ func (n *Node) earnedSeat(h Host) bool {
 // planPanel has the panel follow the witnesses, and the top-ranked site.
 func (n *Node) planPanel(p *plan) {
 	l, before := n.lead, p.voters.Panel
-	staying := before & n.cfg.Witnesses & l.verdict.fit
-	p.voters.Panel = panelFor(p.voters.Sites, staying|(n.cfg.Witnesses&^before).where(n.earnedSeat))
+	staying := before & n.cfg.Witnesses & l.verdict.fit &^ p.retired
+	p.voters.Panel = panelFor(p.voters.Sites, staying|(n.cfg.Witnesses&^before&^p.retired).where(n.earnedSeat))
 	if p.voters.Panel == before {
 		return
 	}
 	for h := range (before & n.cfg.Witnesses &^ staying).All() {
-		p.because("unseated %s: %s", n.cfg.name(h), l.peers[h].problem)
+		p.because("unseated %s: %s", n.cfg.name(h), cmp.Or(l.peers[h].problem, "it is retired"))
 	}
 	for h := range (p.voters.Panel & n.cfg.Witnesses &^ before).All() {
 		p.disks = append(p.disks, l.peers[h].id)
@@ -113,7 +123,7 @@ func (n *Node) planPanel(p *plan) {
 // planEnrolment starts sending the log to a site's new disk. The old one must
 // have been dropped first: the new one has none of its votes or entries.
 func (n *Node) planEnrolment(p *plan) {
-	for h := range (n.cfg.Sites &^ n.members.Voters.Sites).All() {
+	for h := range (n.cfg.Sites &^ n.members.Voters.Sites &^ p.retired).All() {
 		if id := n.lead.peers[h].id; id != 0 && !n.members.counts(id) && n.inTouch(h) {
 			p.sites, p.disks = p.sites.with(h), append(p.disks, id)
 			p.because("enrolled the new disk of %s as a learner", n.cfg.name(h))
@@ -145,7 +155,7 @@ func (n *Node) noteChange(next Membership) {
 		return // it may be reading old history
 	}
 	n.noteMilestone(n.applied, kind, "%s", next.Reason)
-	for h := range ((before.Sites&^after.Sites | before.Panel&^after.Panel&n.cfg.Witnesses) & n.others()).All() {
+	for h := range ((before.Sites&^after.Sites | before.Panel&^after.Panel&n.cfg.Witnesses) & n.others() &^ next.Excused).All() {
 		n.links[h].seat.strike(n.awake, n.cfg.Timing.Probation)
 	}
 }

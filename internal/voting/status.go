@@ -2,6 +2,7 @@ package voting
 
 import (
 	"fmt"
+	"strings"
 	"time"
 )
 
@@ -38,6 +39,9 @@ type Status struct {
 	Leader  Host // zero if none is known
 	Leading bool
 	Suspect bool
+	Start   uint64 // names this start, for Attest
+	// Doubted are the suspects that alone keep this site from being elected.
+	Doubted HostSet
 	// Refusal says why this site would not take a write now, and what would
 	// restore service. It is empty if it would.
 	Refusal string
@@ -50,7 +54,11 @@ type Status struct {
 
 	Last     Position
 	Released Position
-	Sites    map[Host]SiteStatus // on the leader only
+
+	// On the leader only:
+	Sites     map[Host]SiteStatus
+	Kept      bool   // at an operator's wish, so the lead does not move for speed
+	Unsettled string // why no host should be stopped on purpose just now; empty if one may be
 }
 
 // RoundTrips gives the least recent round trip to each host that is in touch.
@@ -79,7 +87,7 @@ func (n *Node) Status(now Time) Status {
 	s := Status{
 		Self: n.self, Term: n.term, Leader: n.currentLeader(), Leading: n.lead != nil, Suspect: n.suspect,
 		Voters: settled.Sites, Panel: settled.Panel, Changes: n.members.Changes, Members: n.members,
-		Last: n.last, Released: n.released,
+		Last: n.last, Released: n.released, Start: n.nonce, Doubted: n.election.doubted,
 	}
 	if err != nil {
 		s.Refusal = err.Error()
@@ -88,7 +96,7 @@ func (n *Node) Status(now Time) Status {
 		s.Voters, s.Changes = s.Voters.without(h), s.Changes-1
 	}
 	if l := n.lead; l != nil {
-		s.Sites = map[Host]SiteStatus{}
+		s.Sites, s.Kept, s.Unsettled = map[Host]SiteStatus{}, l.kept, n.unsettled()
 		for h := range n.cfg.Sites.All() {
 			site := SiteStatus{InTouch: n.inTouch(h), Match: l.reached(h), Problem: l.peers[h].problem}
 			if site.Problem == "" && l.verdict.holed.Has(h) {
@@ -146,9 +154,10 @@ func (n *Node) whyLost(r *round) string {
 func (n *Node) whyNoQuorum(yes, suspects HostSet) string {
 	electors := n.members.electors()
 	missing := n.cfg.names(electors &^ yes)
-	if n.members.quorum(yes) {
-		return fmt.Sprintf("%s restarted and may be on an old disk, which those in touch cannot rule out; service resumes when more of %s return",
-			n.cfg.names(suspects&yes), missing)
+	if doubted := n.members.doubted(yes, suspects); doubted != 0 {
+		return fmt.Sprintf("%s restarted and may be on an old disk, which those in touch cannot rule out; service resumes when more of %s return, "+
+			"or, if you know that no disk was rolled back, after `holdout vouch %s`",
+			n.cfg.names(doubted), missing, strings.ReplaceAll(n.cfg.names(doubted), ",", ""))
 	}
 	return fmt.Sprintf("%s has the support of %s, which is no quorum of the voting set %s; service resumes when enough of %s return",
 		n.cfg.name(n.cfg.Host), n.cfg.names(electors&yes), n.cfg.names(n.members.votingSites()), missing)

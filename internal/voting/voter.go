@@ -134,7 +134,9 @@ func (v *voter) heartbeatReply(hb *Heartbeat, term Term) *HeartbeatReply {
 }
 
 func (v *voter) send(to Host, body Body) {
-	v.messages = append(v.messages, Message{From: v.self, To: to, Body: body})
+	if (v.cfg.Sites | v.cfg.Witnesses).Has(to) { // a membership may name a host that the layout does not
+		v.messages = append(v.messages, Message{From: v.self, To: to, Body: body})
+	}
 }
 
 func (v *voter) note(kind EventKind, format string, args ...any) {

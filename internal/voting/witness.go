@@ -33,6 +33,7 @@ type WitnessStatus struct {
 	Marker  Position
 	Leader  Host // that it last heard from
 	Suspect bool
+	Start   uint64 // names this start, for Attest
 }
 
 // NewWitness starts a witness on the state found on its disk.
@@ -77,7 +78,7 @@ func (w *Witness) Output() WitnessOutput {
 
 // Status describes the witness.
 func (w *Witness) Status() WitnessStatus {
-	return WitnessStatus{Self: w.self, Term: w.state.Term, Marker: w.synced.Marker, Leader: w.leader, Suspect: w.suspect}
+	return WitnessStatus{Self: w.self, Term: w.state.Term, Marker: w.synced.Marker, Leader: w.leader, Suspect: w.suspect, Start: w.nonce}
 }
 
 // onHeartbeat answers at once, so that a slow disk costs no lease. The promise

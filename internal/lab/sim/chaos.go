@@ -57,9 +57,9 @@ var mischiefs = []mischief{
 
 // looseChaos does faults in quick succession. Each run leaves out some kinds,
 // which lets the others pile up further than they would in an even mix.
-func (s *schedule) looseChaos() {
+func (s *schedule) looseChaos(always []mischief) {
 	var menu []mischief
-	for _, m := range slices.Concat(repairs, slices.DeleteFunc(slices.Clone(mischiefs), func(mischief) bool { return s.oneIn(2) })) {
+	for _, m := range slices.Concat(always, slices.DeleteFunc(slices.Clone(mischiefs), func(mischief) bool { return s.oneIn(2) })) {
 		menu = append(menu, slices.Repeat([]mischief{m}, m.weight)...)
 	}
 	s.net.weather = weather{

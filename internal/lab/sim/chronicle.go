@@ -14,6 +14,7 @@ import (
 type chronicle struct {
 	seating  seating // the last that any site applied
 	seatedAt voting.Index
+	members  voting.Membership // which that seating is a reading of
 	// proposed is the last entry that a leader wrote to change the seating.
 	proposed voting.Position
 	// steps counts what a change does to any disk: an entry of it is written
@@ -52,6 +53,7 @@ func (j *judge) noteWrite(s *site, write voting.Write) {
 		return
 	}
 	j.seatedAt = write.State.Applied
+	j.checkMembership(write.State.Members)
 	if s.seating == j.seating {
 		return
 	}

@@ -6,9 +6,9 @@ import (
 	"holdout/internal/voting"
 )
 
-// start does nothing to a host that is up.
+// start does nothing to a host that is up, or that its own layout does not list.
 func (h *host) start() {
-	if h.process != nil {
+	if h.process != nil || !h.w.layouts[h.w.knows[h.id]].listed.Has(h.id) {
 		return
 	}
 	h.w.tracef("%v starts", h)
@@ -192,6 +192,7 @@ func (w *world) healNetwork() {
 
 func (w *world) healEverything() {
 	w.healNetwork()
+	w.each(allHosts, (*host).learnLayout)
 	w.each(allHosts, (*host).mend)
 	w.clients.idle = false
 }
@@ -199,7 +200,7 @@ func (w *world) healEverything() {
 // handOver does what an operator might: it asks a leader to make way.
 func (h *host) handOver(to voting.Host) {
 	h.input(func() {
-		err := h.site.node.HandOver(h.now(), to)
+		_, err := h.site.node.HandOver(h.now(), to)
 		h.w.tracef("%v is asked to hand over to %s (error: %v)", h, placeNames[to], err)
 	})
 }

@@ -20,6 +20,7 @@ const (
 	lagBounded   = "the lag bound"
 	oneLeader    = "one leader a term"
 	oneEntry     = "one entry an index"
+	keptOut      = "retired and drained hosts stay out"
 	progress     = "progress"
 	expected     = "the story"
 )
@@ -44,6 +45,7 @@ type judge struct {
 	leased       voting.Term
 	released     voting.Position
 	acknowledged voting.Position
+	retired      voting.HostSet // by any committed membership
 
 	// service adds up the time in which writes were being admitted. A voter's
 	// lag is measured in it, since holding writes back is a way to bound lag.
@@ -68,11 +70,12 @@ type release struct {
 }
 
 func newJudge(w *world) judge {
-	first := &w.hosts[1].disk
+	first := &w.hosts[listed(w.layout().listed)[0]].disk
 	j := judge{w: w, leaders: map[voting.Term]voting.Host{}, due: first.base}
 	j.committed = make([]fact, first.base.Index+1)
 	j.committed[first.base.Index].term = first.base.Term
 	j.seating, j.seatedAt = seatingOf(first.state.Members), first.base.Index
+	j.members = first.state.Members
 	return j
 }
 
@@ -214,6 +217,19 @@ func (j *judge) checkAdmission(s *site) {
 			j.w.fail(lagBounded, "%v takes a write while the voter %v lacks %v, released over %v of service ago",
 				s.host, h, j.due, j.w.timing.LagBound+lagSlack)
 		}
+	}
+}
+
+// checkMembership runs when the first site applies a membership.
+func (j *judge) checkMembership(next voting.Membership) {
+	last := j.members
+	j.members = next
+	j.retired |= last.Retired
+	if back := (next.Sites&^last.Sites | next.Voters.Panel&^last.Voters.Panel&allWitnesses) & j.retired; back != 0 {
+		j.w.fail(keptOut, "%s is retired, and yet taken back", names(back))
+	}
+	if back := next.Voters.Sites &^ last.Voters.Sites & (next.Drained | j.retired); back != 0 {
+		j.w.fail(keptOut, "%s is drained or retired, and yet given a vote", names(back))
 	}
 }
 

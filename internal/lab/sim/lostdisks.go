@@ -131,3 +131,10 @@ func (w *world) lostOnlyLink(st seating, gone voting.HostSet) bool {
 	})
 	return gone != 0 && (accomplices != 0 || !st.quorumIn(allHosts&^gone))
 }
+
+// lastVoterWentBack reports whether a planned departure left one voter, which then
+// lost what it had released. The site that left knows that it may not lead.
+func (w *world) lastVoterWentBack() bool {
+	last := w.hosts[listed(w.voters())[0]]
+	return w.judge.members.Excused != 0 && w.voters().Len() == 1 && len(last.lost) > 0 && !last.disk.holds(w.judge.released)
+}

@@ -44,18 +44,24 @@ type schedule struct {
 // chaos loose and demands the first four. Last it heals everything, and demands
 // that writes resume and all five sites vote again.
 func RunSeed(seed uint64, options Options) (Outcome, error) {
-	s := &schedule{world: newWorld(seed, options)}
-	err := s.play(func() {
-		s.drawConditions()
+	return runSchedule(seed, options, func(s *schedule) {
 		s.startCluster()
 		s.shrinkTo(1+s.dice.IntN(5), oneOf(s.world, 3, 3, 3, 2, 1, 0))
 		s.keepBackups()
 		if s.oneIn(3) {
 			s.failOneByOne()
 		} else {
-			s.looseChaos()
+			s.looseChaos(repairs)
 			s.demandProgressWithout(s.hosts[s.victim()])
 		}
+	})
+}
+
+func runSchedule(seed uint64, options Options, faults func(*schedule)) (Outcome, error) {
+	s := &schedule{world: newWorld(seed, options)}
+	err := s.play(func() {
+		s.drawConditions()
+		faults(s)
 		s.demandRecovery()
 	})
 	s.outcome.Simulated, s.outcome.Changes, s.outcome.Elections = s.now, s.judge.changes, len(s.judge.leaders)
@@ -141,7 +147,7 @@ func (s *schedule) demandRecovery() {
 	s.healEverything()
 	healed := s.now
 	if !s.await(maxGap+maxStraggle, func() bool { return s.clients.newestCall > healed }) {
-		if s.outcome.Stranded = s.mayBeStranded(0); s.outcome.Stranded {
+		if s.outcome.Stranded = s.mayBeStranded(allHosts&^s.layout().listed) || s.lastVoterWentBack(); s.outcome.Stranded {
 			s.tracef("writes are refused, as they must be without %s's lost disk", placeNames[s.damaged])
 			s.traceHosts()
 			return
@@ -153,8 +159,8 @@ func (s *schedule) demandRecovery() {
 
 func (w *world) demandRegrowth() {
 	w.clients.resetGap()
-	w.demand(regrowthLimit, "the five sites and three witnesses are not all back", func() bool {
-		return w.judge.seating.new == half{allSites, allWitnesses} && w.settled()
+	w.demand(regrowthLimit, "the sites and witnesses are not all back", func() bool {
+		return w.judge.seating.new == w.fullSeating() && w.settled()
 	})
 	if gap := w.clients.gap(); gap >= maxGap {
 		w.fail(resumes, "writes paused for %v during the regrowth", gap)

@@ -15,22 +15,26 @@ import (
 )
 
 const (
-	usualSeeds = 2000
-	shortSeeds = 100
+	usualSeeds    = 2000
+	operatorSeeds = 500
+	shortSeeds    = 100
 	// porcupineEvery is how many seeds share one check by Porcupine.
 	porcupineEvery = 10
 	// maxReports is how many failures of one kind are spelled out.
 	maxReports = 3
 )
 
-func TestRandomSeeds(t *testing.T) {
+func TestRandomSeeds(t *testing.T) { runSeeds(t, RunSeed, usualSeeds) }
+
+func TestRandomSeedsWithOperators(t *testing.T) { runSeeds(t, RunOperatorSeed, operatorSeeds) }
+
+func runSeeds(t *testing.T, run func(uint64, Options) (Outcome, error), count int) {
 	if *oneSeed >= 0 {
-		if _, err := RunSeed(uint64(*oneSeed), replaying()); err != nil {
+		if _, err := run(uint64(*oneSeed), replaying()); err != nil {
 			t.Fatal(err)
 		}
 		return
 	}
-	count := usualSeeds
 	if testing.Short() {
 		count = shortSeeds
 	}
@@ -43,9 +47,9 @@ func TestRandomSeeds(t *testing.T) {
 		workers.Go(func() {
 			for n := taken.Add(1); n <= uint64(count); n = taken.Add(1) {
 				seed := *firstSeed + n - 1
-				outcome, err := RunSeed(seed, Options{Porcupine: seed%porcupineEvery == 0})
+				outcome, err := run(seed, Options{Porcupine: seed%porcupineEvery == 0})
 				if sum.add(seed, outcome, err) {
-					t.Errorf("%v\nreplay: %s TestRandomSeeds -seed %d", err, replayCommand, seed)
+					t.Errorf("%v\nreplay: %s '%s$' -seed %d", err, replayCommand, t.Name(), seed)
 				}
 			}
 		})

@@ -16,6 +16,7 @@ type site struct {
 	released voting.Position
 	seating  seating // as last applied
 	waiting  []proposal
+	stopping bool
 	checked  voting.Index             // the judge has compared its log with the others up to here
 	heard    [hostSlots]time.Duration // when each host's latest message arrived, in true time
 }
@@ -49,6 +50,9 @@ func (s *site) tick() {
 	s.trim()
 	s.node.Tick(s.now())
 	s.output()
+	if s.stopping && s.node.MayStop() {
+		s.kill()
+	}
 }
 
 func (s *site) trim() {

@@ -47,6 +47,7 @@ type telling struct {
 	arguments []string          // the slots of the current phrase that are yet to be read
 	backups   [hostSlots]*image
 	counted   tally
+	starts    [hostSlots]uint64 // as an operator last saw them
 }
 
 // A tally is where the counters stood when the story began to count.
@@ -84,6 +85,7 @@ var groups = map[string]func(*world) voting.HostSet{
 	"the dead sites":     func(w *world) voting.HostSet { return allSites &^ w.up() },
 	"the dead witnesses": func(w *world) voting.HostSet { return allWitnesses &^ w.up() },
 	"the leader":         (*world).leader,
+	"the doubted":        (*world).doubted,
 	"the voters":         (*world).voters,
 	"the followers":      func(w *world) voting.HostSet { return w.voters() &^ w.leader() },
 	"the panel":          func(w *world) voting.HostSet { return w.judge.seating.old.panel },
@@ -118,8 +120,8 @@ var (
 )
 
 func init() {
-	sentences = prose.NewGrammar(slots, slices.Concat(choiceRules, expectationRules, setupRules, hostRules, networkRules, aimedRules)...)
-	conditions = prose.NewGrammar(slots, slices.Concat(conditionRules, aimedConditions)...)
+	sentences = prose.NewGrammar(slots, slices.Concat(choiceRules, expectationRules, setupRules, hostRules, networkRules, aimedRules, operatorRules)...)
+	conditions = prose.NewGrammar(slots, slices.Concat(conditionRules, aimedConditions, operatorConditions)...)
 }
 
 func (t *telling) do(text string) {

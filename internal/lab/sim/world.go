@@ -46,6 +46,9 @@ type world struct {
 	clients clients
 	judge   judge
 
+	layouts []layout       // by version
+	knows   [hostSlots]int // the version that each host holds
+
 	keepEntries voting.Index // sites trim their logs to this many; 0 keeps all
 	encodes     bool         // messages pass through their codec
 	filters     []*filter
@@ -63,6 +66,7 @@ type saying struct {
 // newWorld creates a cluster with every host still down.
 func newWorld(seed uint64, options Options) *world {
 	w := &world{Options: options, dice: rand.New(rand.NewPCG(seed, 0)), timing: voting.DefaultTiming()}
+	w.layouts = []layout{{listed: allHosts}}
 	w.net = network{agenda: &w.agenda, dice: w.dice}
 	w.net.heal(allHosts, allHosts)
 	for id := range allHosts.All() {
@@ -85,8 +89,9 @@ var hostNames = func() map[voting.Host]string {
 }()
 
 func (w *world) config(h voting.Host) voting.Config {
+	l := w.layouts[w.knows[h]]
 	return voting.Config{
-		Host: h, Sites: allSites, Witnesses: allWitnesses,
+		Host: h, Sites: allSites & l.listed, Witnesses: allWitnesses & l.listed, Retired: l.retired,
 		Names: hostNames, Timing: w.timing, Seed: w.dice.Uint64(),
 	}
 }

@@ -1,0 +1,14 @@
+# Draining any voter, the leader too, costs no client half a second.
+For every N of five, four, three, two:
+For every W of three, two, no:
+The cluster is down to N sites and W witnesses. 8 s pass.
+For every one of the voters, called X:
+X is drained.
+For 2 s, writes never pause for 500 ms.
+X does not vote.
+Either X dies, or nothing happens.
+For 10 s, writes never pause for 500 ms.
+X returns. Either the leader restarts, or nothing happens.
+For 15 s, X does not vote.
+X is undrained.
+Within 10 s, X votes again.
