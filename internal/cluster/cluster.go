@@ -21,12 +21,13 @@ type Cluster struct {
 
 // Entry is an entry point: a place near clients, with a gateway and a witness.
 type Entry struct {
-	Name    string      `toml:"name" json:"name"`
-	Host    voting.Host `toml:"host" json:"host"`
-	Proxy   string      `toml:"proxy,omitempty" json:"proxy,omitempty"`
-	Client  string      `toml:"client" json:"client"` // where the gateway speaks the Redis protocol
-	Gateway Endpoint    `toml:"gateway,inline" json:"gateway"`
-	Witness Endpoint    `toml:"witness,inline" json:"witness"`
+	Name     string      `toml:"name" json:"name"`
+	Host     voting.Host `toml:"host" json:"host"`
+	Proxy    string      `toml:"proxy,omitempty" json:"proxy,omitempty"`
+	Retiring bool        `toml:"retiring,omitempty" json:"retiring,omitempty"` // it is to be unseated, and then leave the layout
+	Client   string      `toml:"client" json:"client"`                         // where the gateway speaks the Redis protocol
+	Gateway  Endpoint    `toml:"gateway,inline" json:"gateway"`
+	Witness  Endpoint    `toml:"witness,inline" json:"witness"`
 }
 
 // Endpoint holds the addresses of one process, each as host:port.

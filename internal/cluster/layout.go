@@ -61,13 +61,13 @@ func (l *Layout) fingerprint() string {
 	var b strings.Builder
 	fmt.Fprintln(&b, l.Version, l.Retired)
 	for _, site := range l.Sites {
-		fmt.Fprintln(&b, site.Name, site.Host)
+		fmt.Fprintln(&b, site.Name, site.Host, site.Retiring)
 		for _, store := range site.Stores {
-			fmt.Fprintln(&b, store.Number, store.Partitions)
+			fmt.Fprintln(&b, store.Number, store.Partitions, store.Coming, store.Going, store.Draining)
 		}
 	}
 	for _, entry := range l.Entries {
-		fmt.Fprintln(&b, entry.Name, entry.Host)
+		fmt.Fprintln(&b, entry.Name, entry.Host, entry.Retiring)
 	}
 	return fmt.Sprintf("%016x", xxhash.Sum64String(b.String()))
 }

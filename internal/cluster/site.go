@@ -11,9 +11,10 @@ const MaxCopies = 2
 
 // Site is a place with at least one whole copy of the data, and one vote.
 type Site struct {
-	Name  string      `toml:"name" json:"name"`
-	Host  voting.Host `toml:"host" json:"host"`
-	Proxy string      `toml:"proxy,omitempty" json:"proxy,omitempty"`
+	Name     string      `toml:"name" json:"name"`
+	Host     voting.Host `toml:"host" json:"host"`
+	Proxy    string      `toml:"proxy,omitempty" json:"proxy,omitempty"`
+	Retiring bool        `toml:"retiring,omitempty" json:"retiring,omitempty"` // it is to be voted out, and then leave the layout
 	// Copies is how many of its stores should hold each partition.
 	Copies int `toml:"copies,omitempty" json:"copies"`
 	// NextStore is above the number of every store that the site has ever had.
@@ -28,9 +29,16 @@ type Store struct {
 	Endpoint
 	// Partitions is what it should hold. What it does hold, it reports.
 	Partitions PartitionSet `toml:"partitions,omitempty" json:"partitions"`
+	// Coming and Going are the moves that are planned or under way: partitions that
+	// it has yet to be given, and those of its own that it is to give up.
+	Coming PartitionSet `toml:"coming,omitempty" json:"coming,omitzero"`
+	Going  PartitionSet `toml:"going,omitempty" json:"going,omitzero"`
 	// Draining means that it is to give up all its partitions, and then leave the layout.
 	Draining bool `toml:"draining,omitempty" json:"draining,omitempty"`
 }
+
+// Goal is what the store will hold once all moves are done.
+func (s *Store) Goal() PartitionSet { return s.Partitions.Without(s.Going).Union(s.Coming) }
 
 // Deal numbers a new site's stores from 0, and gives each an even range of
 // partitions. A second copy of a range goes to the next store.

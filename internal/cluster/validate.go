@@ -64,7 +64,7 @@ func (v *validation) site(s Site) {
 	if len(s.Stores) < 1 || len(s.Stores) > Partitions {
 		v.fail("site %s has %d stores: it needs from 1 to %d", s.Name, len(s.Stores), Partitions)
 	}
-	var placed PartitionSet
+	var placed, planned PartitionSet
 	staying := 0
 	for i, store := range s.Stores {
 		v.endpoint(StoreAt(s.Name, store.Number), store.Endpoint)
@@ -72,7 +72,7 @@ func (v *validation) site(s Site) {
 			v.fail("the stores of site %s must have rising numbers from 0, or none at all", s.Name)
 		}
 		if placed = placed.Union(store.Partitions); !store.Draining {
-			staying++
+			planned, staying = planned.Union(store.Goal()), staying+1
 		}
 	}
 	if s.Copies < 1 || s.Copies > MaxCopies {
@@ -80,8 +80,8 @@ func (v *validation) site(s Site) {
 	} else if staying < s.Copies {
 		v.fail("site %s would have %d stores, too few to keep each partition on %d", s.Name, staying, s.Copies)
 	}
-	if placed != AllPartitions() {
-		v.fail("no store of site %s has partitions %v", s.Name, AllPartitions().Without(placed))
+	if homeless := AllPartitions().Without(placed.Intersect(planned)); homeless.Len() > 0 {
+		v.fail("no store of site %s has partitions %v", s.Name, homeless)
 	}
 }
 

@@ -5,16 +5,43 @@ import (
 	"slices"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"holdout/internal/cluster"
 	"holdout/internal/transport"
 	"holdout/internal/voting"
 	"holdout/internal/wire"
 )
 
+// runFeeds runs a feed for each store that the layout gives the own site. A
+// store's name is never used again, so neither is its feed.
+func (s *Server) runFeeds(ctx context.Context) error {
+	feeds, ctx := errgroup.WithContext(ctx)
+	stops := map[cluster.Process]context.CancelFunc{}
+	s.layout.Follow(ctx, func(c *cluster.Cluster) {
+		for store, stop := range stops {
+			if !c.Has(store) {
+				stop()
+				delete(stops, store)
+			}
+		}
+		for _, store := range c.Stores(s.site) {
+			if stops[store] == nil {
+				ctx, stop := context.WithCancel(ctx)
+				stops[store] = stop
+				feeds.Go(func() error { return s.runFeed(ctx, store) })
+			}
+		}
+	})
+	return feeds.Wait()
+}
+
 // runFeed feeds one store of the own site, whenever an entry is released or
 // the store reports. Each store has a goroutine, so one that catches up from
 // the disk delays neither the others nor the voting core.
-func (s *Server) runFeed(ctx context.Context, store cluster.Process, reported <-chan struct{}) error {
+func (s *Server) runFeed(ctx context.Context, store cluster.Process) error {
+	reported, stop := s.stores.watch(store)
+	defer stop()
 	f := &feed{log: s.log}
 	ticker := time.NewTicker(feedKeepAlive / 2)
 	defer ticker.Stop()
@@ -62,7 +89,4 @@ func (s *Server) onReport(from cluster.Process, r wire.Report) {
 		r.Serving, r.Flushed = false, 0
 	}
 	s.stores.observe(from, r)
-	if reported, own := s.reported[from]; own {
-		nudge(reported)
-	}
 }

@@ -63,7 +63,7 @@ func (s *Server) saveHistory(ctx context.Context) error {
 }
 
 func (s *Server) otherLogs() []cluster.Process {
-	return slices.DeleteFunc(s.cluster.Logs(), func(log cluster.Process) bool { return log == s.self })
+	return slices.DeleteFunc(s.layout.Current().Logs(), func(log cluster.Process) bool { return log == s.self })
 }
 
 func (s *Server) onRecall(from cluster.Process, m *wire.Recall) {

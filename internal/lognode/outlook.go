@@ -31,25 +31,25 @@ func (s *Server) lookAround(status *Status) {
 	outlook, roundTrips := s.voter.surroundings()
 	status.RoundTrips = map[string]float64{}
 	for h, trip := range roundTrips {
-		status.RoundTrips[s.cluster.VoterAt(h).Place()] = float64(trip.Microseconds()) / 1000
+		status.RoundTrips[s.layout.Current().VoterAt(h).Place()] = float64(trip.Microseconds()) / 1000
 	}
 	if outlook.Sites == 0 {
 		return
 	}
 	status.Outlook = Outlook{Voting: outlook, Copies: map[voting.Host]cluster.PartitionSet{}}
-	for _, site := range s.cluster.Sites {
+	for _, site := range s.layout.Current().Sites {
 		status.Outlook.Copies[site.Host] = s.currentCopy(site.Name)
 	}
 	for _, h := range status.Outlook.Downfall() {
-		status.Downfall = append(status.Downfall, s.cluster.VoterAt(h).Place())
+		status.Downfall = append(status.Downfall, s.layout.Current().VoterAt(h).Place())
 	}
 }
 
 // currentCopy is the partitions of a site's stores that serve, and keep up with the log's time.
 func (s *Server) currentCopy(site string) cluster.PartitionSet {
-	oldest := s.stores.furthest().Time - engine.Time(s.cluster.Settings.LagBound)
+	oldest := s.stores.furthest().Time - engine.Time(s.layout.Current().Settings.LagBound)
 	missing := cluster.AllPartitions()
-	for _, store := range s.cluster.Stores(site) {
+	for _, store := range s.layout.Current().Stores(site) {
 		if r, inTouch := s.stores.last(store); inTouch && r.Serving && r.Time >= oldest {
 			missing = missing.Without(r.Serves)
 		}

@@ -31,24 +31,23 @@ import (
 
 // Server is a log process.
 type Server struct {
-	cluster *cluster.Cluster
-	self    cluster.Process
-	site    string
-	clock   clock.Clock
-	logger  *slog.Logger
-	folder  *folder.Folder
-	log     *wal.Log
-	ahead   *readAhead
-	net     *transport.Network
-	events  *eventLog
+	layout *cluster.Live
+	self   cluster.Process
+	site   string
+	clock  clock.Clock
+	logger *slog.Logger
+	folder *folder.Folder
+	log    *wal.Log
+	ahead  *readAhead
+	net    *transport.Network
+	events *eventLog
 
 	voter    *voter
 	stores   *stores
 	clocks   logtime.Clocks
-	reported map[cluster.Process]chan struct{} // wakes the feed of each own store
-	reign    atomic.Pointer[reign]             // nil unless it leads
-	unwanted atomic.Uint64                     // the index up to which the log is over its size
-	logFull  atomic.Pointer[string]            // why the log can take no more writes; empty if it can
+	reign    atomic.Pointer[reign]  // nil unless it leads
+	unwanted atomic.Uint64          // the index up to which the log is over its size
+	logFull  atomic.Pointer[string] // why the log can take no more writes; empty if it can
 }
 
 func newServer(cfg process.Config, dir *folder.Folder, log *wal.Log, net *transport.Network, events *eventLog) *Server {
@@ -56,20 +55,16 @@ func newServer(cfg process.Config, dir *folder.Folder, log *wal.Log, net *transp
 	state, _ := log.State()
 	ahead := newReadAhead(log)
 	s := &Server{
-		cluster: cfg.Layout.Current(), self: cfg.Self, site: site, clock: cfg.Clock, logger: cfg.Logger,
+		layout: cfg.Layout, self: cfg.Self, site: site, clock: cfg.Clock, logger: cfg.Logger,
 		folder: dir, log: log, ahead: ahead, net: net, events: events,
 		voter: &voter{
-			cluster: cfg.Layout.Current(), clock: cfg.Clock, net: net, logErr: log.Err, events: events,
+			layout: cfg.Layout, clock: cfg.Clock, net: net, logErr: log.Err, events: events,
 			disk:    newDiskQueue(),
 			bulk:    make(chan voting.Message, maxUnsentBulk),
 			node:    voting.NewNode(votingConfig(cfg), ahead, state, cfg.Clock.Monotonic()),
 			changed: make(chan struct{}),
 		},
-		stores:   newStores(cfg.Layout.Current(), site, cfg.Clock),
-		reported: map[cluster.Process]chan struct{}{},
-	}
-	for _, store := range cfg.Layout.Current().Stores(site) {
-		s.reported[store] = make(chan struct{}, 1)
+		stores: newStores(cfg.Layout, site, cfg.Clock),
 	}
 	s.logFull.Store(new(string))
 	return s
@@ -101,21 +96,18 @@ func (s *Server) Run(ctx context.Context) error {
 // tasks lists the process's goroutines. Each runs until ctx ends, or returns
 // the error that stops the process.
 func (s *Server) tasks() []func(context.Context) error {
-	tasks := []func(context.Context) error{
+	return []func(context.Context) error{
 		func(ctx context.Context) error { return every(ctx, voting.TickEvery, s.tick) },
 		func(ctx context.Context) error { return s.voter.disk.run(ctx, s.log.Append, s.voter.synced) },
 		func(ctx context.Context) error { return s.events.run(ctx, s.logger) },
 		s.voter.sendBulk,
 		s.ahead.run,
 		s.runReigns,
+		s.runFeeds,
 		s.runTrim,
 		s.runHistory,
 		s.saveHistory,
 	}
-	for store, reported := range s.reported {
-		tasks = append(tasks, func(ctx context.Context) error { return s.runFeed(ctx, store, reported) })
-	}
-	return tasks
 }
 
 func (s *Server) tick() error {
@@ -133,7 +125,7 @@ func (s *Server) handle(from cluster.Process, frame []byte) {
 	}
 	switch m := message.(type) {
 	case *wire.Voting:
-		if s.cluster.VoterAt(m.Message.From.Host()) == from {
+		if s.layout.Current().VoterAt(m.Message.From.Host()) == from {
 			s.voter.receive(m.Message)
 		}
 	case *wire.Report:

@@ -1,8 +1,6 @@
 package lognode
 
 import (
-	"math"
-
 	"holdout/internal/cluster"
 	"holdout/internal/voting"
 )
@@ -39,9 +37,9 @@ type SiteStatus struct {
 	Match   voting.Index `json:"match"`
 	Problem string       `json:"problem,omitempty"`
 
-	Whole bool `json:"whole"` // every store is in touch and serving
-	// Writes counts the client writes that the slowest store has applied. It is
-	// 0 if a store has been silent ever since this log started.
+	Whole bool `json:"whole"` // serving stores in touch have every partition
+	// Writes counts the client writes that every partition has applied. It is 0
+	// if the stores of one have been silent ever since this log started.
 	Writes    uint64                          `json:"writes"`
 	LagWrites uint64                          `json:"lag_writes"`
 	Stores    map[cluster.Process]StoreStatus `json:"stores"`
@@ -63,7 +61,7 @@ func (s *Server) Status() Status {
 	status := Status{
 		Site:     s.site,
 		Voting:   core,
-		Leader:   s.cluster.VoterAt(core.Leader).Place(),
+		Leader:   s.layout.Current().VoterAt(core.Leader).Place(),
 		Voters:   s.places(core.Voters),
 		Panel:    s.places(core.Panel),
 		Writable: standing.Leading && standing.Refusal == "",
@@ -79,7 +77,7 @@ func (s *Server) Status() Status {
 	if r := s.reign.Load(); r != nil {
 		status.Writes = max(status.Writes, r.releasedWrites.Load())
 	}
-	for _, site := range s.cluster.Sites {
+	for _, site := range s.layout.Current().Sites {
 		status.Sites[site.Name] = s.siteStatus(site.Name, core.Sites[site.Host], status.Writes)
 	}
 	s.lookAround(&status)
@@ -87,15 +85,14 @@ func (s *Server) Status() Status {
 }
 
 func (s *Server) siteStatus(name string, core voting.SiteStatus, writes uint64) SiteStatus {
+	slowest, whole := s.stores.site(name)
 	site := SiteStatus{
 		InTouch: core.InTouch, Match: core.Match, Problem: core.Problem,
-		Whole: true, Writes: math.MaxUint64, Stores: map[cluster.Process]StoreStatus{},
+		Whole: whole, Writes: slowest.Writes, Stores: map[cluster.Process]StoreStatus{},
 	}
-	for _, store := range s.cluster.Stores(name) {
+	for _, store := range s.layout.Current().Stores(name) {
 		r, inTouch := s.stores.last(store)
 		site.Stores[store] = StoreStatus{inTouch, r.Serving, r.Applied.Index, r.Flushed, r.Writes}
-		site.Whole = site.Whole && inTouch && r.Serving
-		site.Writes = min(site.Writes, r.Writes)
 	}
 	site.LagWrites = writes - min(writes, site.Writes)
 	return site
@@ -104,7 +101,7 @@ func (s *Server) siteStatus(name string, core voting.SiteStatus, writes uint64) 
 func (s *Server) places(hosts voting.HostSet) []string {
 	names := []string{}
 	for h := range hosts.All() {
-		names = append(names, s.cluster.VoterAt(h).Place())
+		names = append(names, s.layout.Current().VoterAt(h).Place())
 	}
 	return names
 }

@@ -14,14 +14,18 @@ import (
 // stores shares a copies.Table among goroutines.
 type stores struct {
 	clock  clock.Clock
+	layout *cluster.Live
 	routes atomic.Pointer[copies.Routes] // as of the last tick; reads use it without the lock
 
-	mu    sync.Mutex
-	table *copies.Table
+	mu       sync.Mutex
+	table    *copies.Table
+	followed *cluster.Cluster                  // by the table
+	wakers   map[cluster.Process]chan struct{} // of the feeds
 }
 
-func newStores(c *cluster.Cluster, home string, clk clock.Clock) *stores {
-	s := &stores{clock: clk, table: copies.NewTable(c, home)}
+func newStores(layout *cluster.Live, home string, clk clock.Clock) *stores {
+	c := layout.Current()
+	s := &stores{clock: clk, layout: layout, table: copies.NewTable(c, home), followed: c, wakers: map[cluster.Process]chan struct{}{}}
 	s.refresh(0)
 	return s
 }
@@ -30,12 +34,29 @@ func (s *stores) observe(from cluster.Process, r wire.Report) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.table.Observe(s.clock.Monotonic(), from, r)
+	nudge(s.wakers[from])
+}
+
+// watch gives a channel that is signalled when a store reports, until stop is called.
+func (s *stores) watch(name cluster.Process) (reported <-chan struct{}, stop func()) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.wakers[name] = make(chan struct{}, 1)
+	return s.wakers[name], func() {
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		delete(s.wakers, name)
+	}
 }
 
 // refresh publishes new routes, and describes the own site's copy.
 func (s *stores) refresh(base voting.Index) voting.Copy {
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	if c := s.layout.Current(); c != s.followed {
+		s.table.Follow(c)
+		s.followed = c
+	}
 	now := s.clock.Monotonic()
 	s.routes.Store(s.table.Routes(now, s.routes.Load()))
 	return s.table.Own(now, base)
@@ -45,6 +66,18 @@ func (s *stores) last(name cluster.Process) (r wire.Report, inTouch bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	return s.table.Last(s.clock.Monotonic(), name)
+}
+
+func (s *stores) site(name string) (slowest wire.Report, whole bool) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.table.Site(s.clock.Monotonic(), name)
+}
+
+func (s *stores) living() map[cluster.Process]wire.Report {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.table.Living(s.clock.Monotonic())
 }
 
 func (s *stores) furthest() wire.Report {

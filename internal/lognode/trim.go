@@ -21,7 +21,7 @@ func (s *Server) runTrim(ctx context.Context) error {
 // trim keeps the log within its size. If that would take what the last copy of
 // a partition needs, the log grows to twice its size, and then refuses writes.
 func (s *Server) trim() {
-	size, trimmable := s.cluster.Settings.LogBytes, s.voter.trimmable()
+	size, trimmable := s.layout.Current().Settings.LogBytes, s.voter.trimmable()
 	wanted, forced := min(s.log.TrimPoint(size), trimmable), min(s.log.TrimPoint(2*size), trimmable)
 	decision := s.stores.trim(wanted, forced)
 	s.unwanted.Store(uint64(wanted))

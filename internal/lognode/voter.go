@@ -31,13 +31,13 @@ var (
 // Invariant: the lock is never held across a sync, a blocking send, or the
 // decoding, executing or encoding of data. That is why load cannot cost a lease.
 type voter struct {
-	cluster *cluster.Cluster
-	clock   clock.Clock
-	net     *transport.Network
-	logErr  func() error // why the log cannot be used any more, or nil
-	disk    *diskQueue
-	events  *eventLog
-	bulk    chan voting.Message
+	layout *cluster.Live
+	clock  clock.Clock
+	net    *transport.Network
+	logErr func() error // why the log cannot be used any more, or nil
+	disk   *diskQueue
+	events *eventLog
+	bulk   chan voting.Message
 
 	mu       sync.Mutex
 	node     *voting.Node
@@ -116,7 +116,7 @@ func (v *voter) check() (progress, <-chan struct{}) {
 // dispatch sends a message, or drops it if there is no room: the core resends.
 func (v *voter) dispatch(m voting.Message) {
 	if !m.Bulk() {
-		send(v.net, v.cluster.VoterAt(m.To), transport.Control, &wire.Voting{Message: m})
+		send(v.net, v.layout.Current().VoterAt(m.To), transport.Control, &wire.Voting{Message: m})
 		return
 	}
 	if v.needless(m) {
@@ -146,7 +146,7 @@ func (v *voter) sendBulk(ctx context.Context) error {
 	for {
 		select {
 		case m := <-v.bulk:
-			send(v.net, v.cluster.VoterAt(m.To), transport.Bulk, &wire.Voting{Message: m})
+			send(v.net, v.layout.Current().VoterAt(m.To), transport.Bulk, &wire.Voting{Message: m})
 		case <-ctx.Done():
 			return nil
 		}

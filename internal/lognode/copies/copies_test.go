@@ -30,13 +30,22 @@ func copying(needs voting.Index) wire.Report { return wire.Report{Needs: needs} 
 
 type reports map[cluster.Process]wire.Report
 
+// holding has a serving store report what the layout gives it, unless the test says otherwise.
+func holding(table *Table, name cluster.Process, r wire.Report) wire.Report {
+	if r.Serving && r.Serves.Len() == 0 {
+		r.Serves = table.byName[name].layout.Partitions
+		r.Durable = r.Serves
+	}
+	return r
+}
+
 // hear has the table hear the silent stores long before now, and the others at now.
 func hear(table *Table, silent, heard reports) (now voting.Time) {
 	for name, r := range silent {
-		table.Observe(0, name, r)
+		table.Observe(0, name, holding(table, name, r))
 	}
 	for name, r := range heard {
-		table.Observe(time.Minute, name, r)
+		table.Observe(time.Minute, name, holding(table, name, r))
 	}
 	return time.Minute
 }

@@ -1,6 +1,7 @@
 package copies
 
 import (
+	"cmp"
 	"math"
 	"slices"
 	"time"
@@ -29,19 +30,20 @@ type Routes struct {
 	number [cluster.Partitions]uint8 // into Stores
 }
 
-// Routes picks for each partition the own site's store, unless it is dead or
-// well behind another copy. previous may be nil.
+// Routes picks for each partition a store of the own site, unless those are dead
+// or well behind another copy. previous may be nil.
 func (t *Table) Routes(now voting.Time, previous *Routes) *Routes {
 	r := &Routes{Applied: math.MaxUint64}
+	chooser := newChooser(now, t)
 	for p := range cluster.AllPartitions().All() {
 		var incumbent cluster.Process
 		if previous != nil {
 			incumbent = previous.StoreOf(p)
 		}
-		chosen := t.choose(now, p, incumbent)
+		chosen := chooser.choose(p, t.byName[incumbent])
 		if chosen == nil {
 			r.Uncovered.Add(p)
-			chosen = owner(t.sites[0], p)
+			chosen = t.owner(p)
 		}
 		number := slices.Index(r.Stores, chosen.name)
 		if number < 0 {
@@ -54,21 +56,70 @@ func (t *Table) Routes(now voting.Time, previous *Routes) *Routes {
 	return r
 }
 
+// chooser picks a store for one partition after another.
+type chooser struct {
+	serving []*store // the furthest first
+	own     []candidate
+}
+
+// candidate is a serving store of the own site.
+type candidate struct {
+	*store
+	stays cluster.PartitionSet
+	// load counts twice the partitions that it was chosen for, and once those
+	// that it may yet be chosen for. Two copies thus share the reads evenly.
+	load int
+}
+
+func newChooser(now voting.Time, t *Table) *chooser {
+	c := &chooser{serving: serving(now, t.all)}
+	slices.SortStableFunc(c.serving, func(a, b *store) int { return cmp.Compare(b.report.Time, a.report.Time) })
+	for _, s := range serving(now, t.own()) {
+		stays := s.report.Serves.Intersect(s.layout.Goal())
+		c.own = append(c.own, candidate{s, stays, stays.Len()})
+	}
+	return c
+}
+
 // choose compares copies by the log time that they have reached. That finds the
 // slow as well as the dead, and favours near sites, whose reports are fresher.
-func (t *Table) choose(now voting.Time, p cluster.Partition, incumbent cluster.Process) *store {
-	var best *store
-	for _, site := range t.sites {
-		if s := owner(site, p); s.serving(now) && (best == nil || s.report.Time > best.report.Time) {
-			best = s
+// Reads leave a store as soon as its successor serves, well before it drops anything.
+func (c *chooser) choose(p cluster.Partition, incumbent *store) *store {
+	furthest := slices.IndexFunc(c.serving, func(s *store) bool { return s.report.Serves.Has(p) })
+	if furthest < 0 {
+		return nil
+	}
+	best := c.serving[furthest]
+	current := func(s *store) bool { return s.report.Serves.Has(p) && s.report.Time+switchMargin >= best.report.Time }
+	if s := c.leastLoaded(p, current); s != nil {
+		return s
+	}
+	for _, s := range c.own {
+		if current(s.store) {
+			return s.store
 		}
 	}
-	for _, s := range []*store{owner(t.sites[0], p), t.byName[incumbent]} {
-		if s != nil && s.serving(now) && s.report.Time+switchMargin >= best.report.Time {
-			return s
-		}
+	if slices.Contains(c.serving, incumbent) && current(incumbent) {
+		return incumbent
 	}
 	return best
+}
+
+// leastLoaded chooses among the own stores that are to keep p.
+func (c *chooser) leastLoaded(p cluster.Partition, current func(*store) bool) *store {
+	var chosen *candidate
+	for i := range c.own {
+		if s := &c.own[i]; s.stays.Has(p) {
+			if s.load--; current(s.store) && (chosen == nil || s.load < chosen.load) {
+				chosen = s
+			}
+		}
+	}
+	if chosen == nil {
+		return nil
+	}
+	chosen.load += 2
+	return chosen.store
 }
 
 // StoreOf is the store that answers for p.

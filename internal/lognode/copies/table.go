@@ -1,10 +1,13 @@
 // Package copies keeps what a log has heard from the stores of all sites, and
 // draws two conclusions from it: which store should answer for a partition, and
 // how much of the log can go. It does no I/O.
+//
+// A store counts for what it reports, not for what the layout gives it. The
+// layout only says what not to count on, because it is about to be dropped.
 package copies
 
 import (
-	"math"
+	"cmp"
 	"slices"
 	"time"
 
@@ -23,13 +26,15 @@ const (
 
 // Table holds the last report of every store. It is not safe for concurrent use.
 type Table struct {
-	sites  [][]*store // the own site first
+	home   string
+	all    []*store // in the layout's order
+	sites  map[string][]*store
 	byName map[cluster.Process]*store
 }
 
 type store struct {
 	name    cluster.Process
-	placed  cluster.PartitionSet
+	layout  cluster.Store
 	silence time.Duration
 	report  wire.Report
 	heard   bool // ever, since this log started
@@ -38,28 +43,41 @@ type store struct {
 
 func (s *store) inTouch(now voting.Time) bool { return s.heard && now-s.heardAt <= s.silence }
 
+func (s *store) alive(now voting.Time) bool { return s.heard && now-s.heardAt <= remoteSilence }
+
 func (s *store) serving(now voting.Time) bool { return s.inTouch(now) && s.report.Serving }
 
 // NewTable makes the table of the log at site home.
 func NewTable(c *cluster.Cluster, home string) *Table {
-	t := &Table{byName: map[cluster.Process]*store{}}
-	t.addSite(c, home, localSilence)
-	for _, site := range c.Sites {
-		if site.Name != home {
-			t.addSite(c, site.Name, remoteSilence)
-		}
-	}
+	t := &Table{home: home}
+	t.Follow(c)
 	return t
 }
 
-func (t *Table) addSite(c *cluster.Cluster, place string, silence time.Duration) {
-	names := c.Stores(place)
-	site := make([]*store, len(names))
-	for i, name := range names {
-		site[i] = &store{name: name, placed: c.PartitionsOf(name), silence: silence}
-		t.byName[name] = site[i]
+// Follow takes up a newer layout, and keeps the reports of the stores that stay.
+// It ignores one without the own site, whose log is about to stop.
+func (t *Table) Follow(c *cluster.Cluster) {
+	if _, ok := c.Site(t.home); !ok {
+		return
 	}
-	t.sites = append(t.sites, site)
+	old := t.byName
+	t.all, t.sites, t.byName = nil, map[string][]*store{}, map[cluster.Process]*store{}
+	for _, site := range c.Sites {
+		for _, layout := range site.Stores {
+			name := cluster.StoreAt(site.Name, layout.Number)
+			s := cmp.Or(old[name], &store{name: name, silence: remoteSilence})
+			if s.layout = layout; site.Name == t.home {
+				s.silence = localSilence
+			}
+			t.all, t.sites[site.Name], t.byName[name] = append(t.all, s), append(t.sites[site.Name], s), s
+		}
+	}
+}
+
+func (t *Table) own() []*store { return t.sites[t.home] }
+
+func serving(now voting.Time, stores []*store) []*store {
+	return slices.DeleteFunc(slices.Clone(stores), func(s *store) bool { return !s.serving(now) })
 }
 
 // Observe records a report. One from a process that is no store is ignored.
@@ -71,8 +89,10 @@ func (t *Table) Observe(now voting.Time, from cluster.Process, r wire.Report) {
 
 // Last is a store's last report, however old, and whether the store is in touch.
 func (t *Table) Last(now voting.Time, name cluster.Process) (wire.Report, bool) {
-	s := t.byName[name]
-	return s.report, s.inTouch(now)
+	if s := t.byName[name]; s != nil {
+		return s.report, s.inTouch(now)
+	}
+	return wire.Report{}, false
 }
 
 // Furthest is the report of the serving store that has applied the most, or zero.
@@ -92,20 +112,60 @@ func (t *Table) Furthest() wire.Report {
 // A store that misses a few reports loses its traffic at once, which is cheap.
 // It makes a hole, which can cost the site its lead, only after a longer silence.
 func (t *Table) Own(now voting.Time, base voting.Index) voting.Copy {
-	own := voting.Copy{Whole: true, Applied: math.MaxUint64}
-	for _, s := range t.sites[0] {
-		alive := s.heard && now-s.heardAt <= remoteSilence
-		own.Whole = own.Whole && alive && s.report.Serving && Reaches(s.report.Applied.Index, base)
-		own.Applied = min(own.Applied, s.report.Applied.Index)
+	slowest, whole := slowestOf(t.own(), func(s *store) bool {
+		return s.alive(now) && s.report.Serving && Reaches(s.report.Applied.Index, base)
+	})
+	return voting.Copy{Whole: whole, Applied: slowest.Applied.Index}
+}
+
+// Site gives the report of the store that holds back a site's copy, and whether
+// serving stores in touch have all its partitions.
+func (t *Table) Site(now voting.Time, site string) (slowest wire.Report, whole bool) {
+	return slowestOf(t.sites[site], func(s *store) bool { return s.serving(now) })
+}
+
+// slowestOf takes each partition at the best of a site's good stores that serve
+// it. For a hole, it takes what was last heard of those that should.
+func slowestOf(site []*store, good func(*store) bool) (slowest wire.Report, whole bool) {
+	site = slices.SortedFunc(slices.Values(site), func(a, b *store) int {
+		return cmp.Compare(b.report.Applied.Index, a.report.Applied.Index)
+	})
+	missing, found := cluster.AllPartitions(), false
+	cover := func(s *store, with cluster.PartitionSet) {
+		if missing.Intersect(with).Len() > 0 && (!found || s.report.Applied.Index < slowest.Applied.Index) {
+			slowest, found = s.report, true
+		}
+		missing = missing.Without(with)
 	}
-	return own
+	for _, s := range site {
+		if good(s) {
+			cover(s, s.report.Serves)
+		}
+	}
+	whole = missing.Len() == 0
+	for _, s := range site {
+		cover(s, s.layout.Partitions)
+	}
+	return slowest, whole
+}
+
+// Living gives the last reports of the stores that have not been silent for long.
+func (t *Table) Living(now voting.Time) map[cluster.Process]wire.Report {
+	reports := map[cluster.Process]wire.Report{}
+	for _, s := range t.all {
+		if s.alive(now) {
+			reports[s.name] = s.report
+		}
+	}
+	return reports
 }
 
 // Reaches reports whether a store that has applied up to an index can go on
 // from a log with this base. Index 1 stands for no data, just like index 0.
 func Reaches(applied, base voting.Index) bool { return max(applied, 1) >= base }
 
-// owner is the store of a site that holds p.
-func owner(site []*store, p cluster.Partition) *store {
-	return site[slices.IndexFunc(site, func(s *store) bool { return s.placed.Has(p) })]
+// owner is the first own store that should hold p.
+func (t *Table) owner(p cluster.Partition) *store {
+	own := t.own()
+	return own[slices.IndexFunc(own, func(s *store) bool { return s.layout.Partitions.Has(p) })]
 }

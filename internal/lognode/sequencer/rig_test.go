@@ -99,7 +99,7 @@ func (r *rig) Send(to cluster.Process, m wire.Message) {
 func (r *rig) conditions() Conditions {
 	for _, p := range r.cluster.Processes() {
 		if p.Place() != r.deadSite {
-			r.table.Observe(r.now, p, wire.Report{Applied: voting.Position{Index: r.applied}, Serving: true})
+			r.table.Observe(r.now, p, wire.Report{Applied: voting.Position{Index: r.applied}, Serving: true, Serves: r.cluster.PartitionsOf(p)})
 		}
 	}
 	return Conditions{
