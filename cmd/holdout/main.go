@@ -34,6 +34,7 @@ func rootCommand() *cobra.Command {
 		return fmt.Errorf("%w; see `%s --help`", err, cmd.CommandPath())
 	})
 	root.AddCommand(demoCommand(), statusCommand(), faultCommand(), benchCommand(), drillCommand(), trialCommand(), formatCommand(), serveCommand())
+	root.AddCommand(drainCommand(), undrainCommand(), handoverCommand(), vouchCommand())
 	root.AddCommand(versionCommand())
 	return root
 }

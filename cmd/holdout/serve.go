@@ -141,7 +141,15 @@ func run[Status any, Server server[Status]](ctx context.Context, p process.Confi
 	ctx, stop := p.UntilDismissed(ctx)
 	defer stop()
 	p.Logger.Info("started", "process", p.Self, "pid", os.Getpid(), "dir", p.Dir)
-	return s.Run(ctx)
+	running, stopRunning := context.WithCancel(context.WithoutCancel(ctx))
+	defer stopRunning()
+	defer context.AfterFunc(ctx, func() {
+		if s, ok := any(s).(interface{ MakeWay(context.Context) }); ok {
+			s.MakeWay(running)
+		}
+		stopRunning()
+	})()
+	return s.Run(running)
 }
 
 // operationsOf gives the function that adds a server's operations, if it has any.

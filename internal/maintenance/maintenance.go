@@ -1,0 +1,102 @@
+// Package maintenance carries out an operator's commands about who votes and who
+// leads, from outside the cluster. The servers decide whether each step is safe.
+// This package asks, and asks again across changes of leader, until the
+// cluster's own status shows the result.
+package maintenance
+
+import (
+	"context"
+	"fmt"
+	"sync"
+	"time"
+
+	"holdout/internal/admin"
+	"holdout/internal/cluster"
+	"holdout/internal/lognode"
+	"holdout/internal/operation"
+	"holdout/internal/voting"
+)
+
+const (
+	// patience outlasts a failover and the probation that follows it.
+	patience = 15 * time.Second
+	// hiccup is how long a refusal is put down to a passing lag or an election.
+	hiccup    = 3 * time.Second
+	pollEvery = 50 * time.Millisecond
+)
+
+// keepTrying calls try until it succeeds, and otherwise returns its last complaint.
+func keepTrying(ctx context.Context, limit time.Duration, try func(context.Context) error) error {
+	deadline := time.Now().Add(limit)
+	for {
+		attempt, cancel := context.WithTimeout(ctx, patience)
+		err := try(attempt)
+		cancel()
+		if err == nil || time.Now().After(deadline) {
+			return err
+		}
+		select {
+		case <-time.After(pollEvery):
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+}
+
+func tellLeader[Request any](ctx context.Context, client *operation.Client, op operation.Operation[Request, struct{}], request Request) error {
+	leader, err := admin.Leader(ctx, client)
+	if err == nil {
+		_, err = op.Call(ctx, client, leader, request)
+	}
+	return err
+}
+
+func leadersView(ctx context.Context, client *operation.Client) (voting.Status, error) {
+	var status lognode.Status
+	leader, err := admin.Leader(ctx, client)
+	if err == nil {
+		err = admin.Ask(ctx, client, leader, &status)
+	}
+	if err == nil && !status.Voting.Leading {
+		err = fmt.Errorf("%s has just lost the lead", leader.Place())
+	}
+	return status.Voting, err
+}
+
+func hostOfSite(c *cluster.Cluster, name string) (voting.Host, error) {
+	site, ok := c.Site(name)
+	if !ok {
+		var sites []string
+		for _, site := range c.Sites {
+			sites = append(sites, site.Name)
+		}
+		return 0, fmt.Errorf("there is no site %q; the sites are %v", name, sites)
+	}
+	return site.Host, nil
+}
+
+// askAll gives the status of each process that answers.
+func askAll[Status any](ctx context.Context, client *operation.Client, processes []cluster.Process) map[cluster.Process]Status {
+	return fromAll(processes, func(p cluster.Process) (status Status, err error) {
+		err = admin.Ask(ctx, client, p, &status)
+		return status, err
+	})
+}
+
+// fromAll asks the processes all at once, and leaves out those that fail.
+func fromAll[Answer any](processes []cluster.Process, ask func(cluster.Process) (Answer, error)) map[cluster.Process]Answer {
+	answers := map[cluster.Process]Answer{}
+	var mu sync.Mutex
+	var asking sync.WaitGroup
+	for _, p := range processes {
+		asking.Go(func() {
+			if answer, err := ask(p); err == nil {
+				mu.Lock()
+				defer mu.Unlock()
+				answers[p] = answer
+			}
+		})
+	}
+	asking.Wait()
+	return answers
+}

@@ -1,0 +1,100 @@
+package maintenance
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"strings"
+
+	"holdout/internal/admin"
+	"holdout/internal/cluster"
+	"holdout/internal/lognode"
+	"holdout/internal/operation"
+	"holdout/internal/voting"
+	"holdout/internal/witness"
+)
+
+// Doubt is the starts of some logs and witnesses, as an operator is asked to vouch for them.
+type Doubt []suspect
+
+type suspect struct {
+	process cluster.Process
+	start   uint64
+	holds   voting.Position
+}
+
+// FindDoubt looks at the logs and witnesses of some places. It refuses unless an
+// operator's word is what the cluster is waiting for.
+func FindDoubt(ctx context.Context, client *operation.Client, places []string) (Doubt, error) {
+	var doubt Doubt
+	c := client.Cluster
+	var doubted voting.HostSet
+	for _, status := range askAll[lognode.Status](ctx, client, c.Logs()) {
+		doubted |= status.Voting.Doubted
+	}
+	for _, place := range places {
+		host := c.HostOf(place)
+		if host == 0 {
+			return nil, fmt.Errorf("there is no place %q; the places are %v", place, c.Places())
+		}
+		if !doubted.Has(host) {
+			return nil, fmt.Errorf("nothing waits for your word on %s. The cluster says: %s", place, admin.Collect(ctx, client).Headline())
+		}
+		s, err := lookAt(ctx, client, c.VoterAt(host))
+		if err != nil {
+			return nil, err
+		}
+		doubt = append(doubt, s)
+	}
+	return doubt, nil
+}
+
+func lookAt(ctx context.Context, client *operation.Client, p cluster.Process) (suspect, error) {
+	if p.Role() == cluster.RoleLog {
+		var status lognode.Status
+		err := admin.Ask(ctx, client, p, &status)
+		return suspect{p, status.Voting.Start, status.Voting.Last}, err
+	}
+	var status witness.Status
+	err := admin.Ask(ctx, client, p, &status)
+	return suspect{p, status.Voting.Start, status.Voting.Marker}, err
+}
+
+// Warning says what the operator's word stands for.
+func (d Doubt) Warning() string {
+	var text strings.Builder
+	for _, s := range d {
+		fmt.Fprintf(&text, "%s has restarted, on a disk that reaches position %v.\n", s.process, s.holds)
+	}
+	text.WriteString(`Nothing on a disk shows that it is the newest, and the hosts that could tell are away.
+
+Vouch only if each of these runs on the very disk that it ran on last: not restored from a
+snapshot or a copy, and not on a drive that loses synced writes when the power fails.
+If that is so, nothing is lost. If not, ACKNOWLEDGED WRITES CAN BE LOST, and an absent
+site may lead beside this one. Bringing back the absent hosts needs no such word.`)
+	return text.String()
+}
+
+// Vouch gives the operator's word, and returns the status once writes have resumed.
+func (d Doubt) Vouch(ctx context.Context, client *operation.Client) (admin.Status, error) {
+	for _, s := range d {
+		op := witness.Vouch
+		if s.process.Role() == cluster.RoleLog {
+			op = lognode.Vouch
+		}
+		if _, err := op.Call(ctx, client, s.process, s.start); err != nil {
+			return admin.Status{}, err
+		}
+	}
+	return awaitWrites(ctx, client)
+}
+
+func awaitWrites(ctx context.Context, client *operation.Client) (status admin.Status, err error) {
+	err = keepTrying(ctx, patience, func(ctx context.Context) error {
+		if status = admin.Collect(ctx, client); !status.Writable {
+			return errors.New("that is done, but writes are still refused: " + status.Reason)
+		}
+		return nil
+	})
+	return status, err
+}
