@@ -15,12 +15,11 @@ import (
 	"holdout/internal/lab/demo"
 	"holdout/internal/lab/load"
 	"holdout/internal/lab/topology"
-	"holdout/internal/operation"
 )
 
 func benchCommand() *cobra.Command {
 	options := load.DefaultOptions()
-	var dir string
+	var target targetFlags
 	var addresses []string
 	var asJSON, quiet bool
 	cmd := &cobra.Command{
@@ -44,9 +43,12 @@ Nothing else may use the run's accounts meanwhile, so give runs that overlap a
 			var err error
 			if len(addresses) > 0 {
 				options.Gateways = namedGateways(addresses)
+				if err := target.login.unlock("", options.Gateways); err != nil {
+					return err
+				}
 				report, err = load.Run(cmd.Context(), options)
 			} else {
-				report, err = benchDemo(cmd.Context(), dir, options)
+				report, err = benchDemo(cmd.Context(), &target, options)
 			}
 			if report == nil {
 				return err
@@ -56,8 +58,9 @@ Nothing else may use the run's accounts meanwhile, so give runs that overlap a
 	}
 	flags := cmd.Flags()
 	flags.SortFlags = false
-	flags.StringVar(&dir, "dir", demo.DefaultDir, "the demo's folder")
+	flags.StringVar(&target.demoDir, "dir", demo.DefaultDir, "the demo's folder")
 	flags.StringSliceVar(&addresses, "gateway", nil, "`[NAME=]HOST:PORT` of a gateway, instead of the demo's; give one for each entry point")
+	target.login.register(cmd)
 	flags.BoolVar(&asJSON, "json", false, "print the report as JSON")
 	flags.BoolVar(&quiet, "quiet", false, "show no progress")
 	addLoadFlags(cmd, &options)
@@ -101,22 +104,25 @@ func namedGateways(addresses []string) (gateways []load.Gateway) {
 }
 
 // benchDemo adds what only a demo can tell: the round trips, and so the floor.
-func benchDemo(ctx context.Context, dir string, options load.Options) (*load.Report, error) {
-	manifest, err := demo.ReadManifest(dir)
+func benchDemo(ctx context.Context, target *targetFlags, options load.Options) (*load.Report, error) {
+	manifest, err := demo.ReadManifest(target.demoDir)
 	if err != nil {
 		return nil, err
 	}
-	c, err := demo.LoadCluster(dir)
+	client, err := target.client()
 	if err != nil {
 		return nil, err
 	}
-	options.Gateways = gatewaysOf(c)
-	before := admin.Collect(ctx, operation.NewClient(c))
+	options.Gateways = gatewaysOf(client.Cluster)
+	if err := target.login.unlock(target.file(), options.Gateways); err != nil {
+		return nil, err
+	}
+	before := admin.Collect(ctx, client)
 	report, err := load.Run(ctx, options)
 	if report == nil {
 		return nil, err
 	}
-	after := admin.Collect(context.WithoutCancel(ctx), operation.NewClient(c))
+	after := admin.Collect(context.WithoutCancel(ctx), client)
 	roundTrip := topology.RoundTrip
 	if manifest.NoDelay {
 		roundTrip = func(_, _ string) time.Duration { return 0 }

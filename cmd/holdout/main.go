@@ -33,7 +33,8 @@ func rootCommand() *cobra.Command {
 	root.SetFlagErrorFunc(func(cmd *cobra.Command, err error) error {
 		return fmt.Errorf("%w; see `%s --help`", err, cmd.CommandPath())
 	})
-	root.AddCommand(demoCommand(), statusCommand(), faultCommand(), benchCommand(), drillCommand(), trialCommand(), formatCommand(), serveCommand())
+	root.AddCommand(demoCommand(), statusCommand(), faultCommand(), benchCommand(), drillCommand(), trialCommand(), initCommand(), formatCommand(), serveCommand())
+	root.AddCommand(userCommand(), certCommand(), authorityCommand())
 	root.AddCommand(drainCommand(), undrainCommand(), handoverCommand(), vouchCommand())
 	root.AddCommand(versionCommand())
 	return root

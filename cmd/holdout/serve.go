@@ -14,6 +14,7 @@ import (
 	"holdout/internal/clock"
 	"holdout/internal/cluster"
 	"holdout/internal/gateway"
+	"holdout/internal/keys"
 	"holdout/internal/lab/demo"
 	"holdout/internal/lab/skew"
 	"holdout/internal/lognode"
@@ -24,22 +25,39 @@ import (
 
 func serveCommand() *cobra.Command {
 	var flags processFlags
+	var keysDir keysFlag
+	var insecure bool
 	cmd := &cobra.Command{
 		Use:   "serve PROCESS --cluster FILE --dir DIR",
 		Short: "Run one process of a cluster",
 		Long: `Run one process of a cluster until it is interrupted. PROCESS is SITE/log,
 SITE/store-N, ENTRY/gateway or ENTRY/witness. A process that starts on an empty
-folder counts as a replaced disk, and is rebuilt from the other sites.`,
+folder counts as a replaced disk, and is rebuilt from the other sites.
+
+With keys, every address speaks TLS and needs a certificate or a login. Without,
+the process listens only on loopback.`,
 		Args: cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
 			p, err := flags.process(args[0])
 			if err != nil {
 				return err
 			}
+			p.Insecure = insecure
+			if folder, secure := keysDir.find(flags.clusterFile); secure {
+				if insecure {
+					return fmt.Errorf("--insecure, but there are keys in %s; do without one or the other", folder)
+				}
+				if p.Keys, err = keys.Open(folder, p.Layout.Current().ID, p.Self); err != nil {
+					return err
+				}
+				go p.Keys.Watch(cmd.Context(), p.Logger)
+			}
 			return serve(cmd.Context(), p)
 		},
 	}
 	flags.register(cmd)
+	keysDir.register(cmd)
+	cmd.Flags().BoolVar(&insecure, "insecure", false, "listen beyond loopback without keys: whoever reaches the process can do anything")
 	cmd.Flags().StringVar(&flags.clockFile, demo.ClockFlag, "", "follow a demo's clock faults; never for production")
 	cmd.Flags().MarkHidden(demo.ClockFlag)
 	return cmd
@@ -133,14 +151,14 @@ func run[Status any, Server server[Status]](ctx context.Context, p process.Confi
 	if err != nil {
 		return err
 	}
-	stopAdmin, err := admin.Serve(p.Layout.Current(), p.Self, func() any { return s.Status() }, operationsOf(s))
+	stopAdmin, err := admin.Serve(p, admin.StatusView(func() any { return s.Status() }), operationsOf(s))
 	if err != nil {
 		return fmt.Errorf("admin address of %s: %w", p.Self, err)
 	}
 	defer stopAdmin()
 	ctx, stop := p.UntilDismissed(ctx)
 	defer stop()
-	p.Logger.Info("started", "process", p.Self, "pid", os.Getpid(), "dir", p.Dir)
+	p.Logger.Info("started", "process", p.Self, "pid", os.Getpid(), "dir", p.Dir, "tls", p.Keys != nil)
 	running, stopRunning := context.WithCancel(context.WithoutCancel(ctx))
 	defer stopRunning()
 	defer context.AfterFunc(ctx, func() {

@@ -1,17 +1,35 @@
 package main
 
 import (
+	"context"
+	"fmt"
+
 	"github.com/spf13/cobra"
 
 	"holdout/internal/cluster"
 	"holdout/internal/lab/demo"
 	"holdout/internal/operation"
+	"holdout/internal/setup"
 )
 
-// targetFlags say which cluster an operator's command is for.
-type targetFlags struct{ demoDir, clusterFile string }
+// targetFlags say which cluster an operator's command is for, and who the operator is.
+type targetFlags struct {
+	demoDir, clusterFile string
+	login                loginFlags
+}
 
 func (f *targetFlags) register(cmd *cobra.Command) {
+	f.registerCluster(cmd)
+	f.login.register(cmd)
+}
+
+// registerFiles is for a command that asks no process, and so needs no login.
+func (f *targetFlags) registerFiles(cmd *cobra.Command) {
+	f.registerCluster(cmd)
+	f.login.keysFlag.register(cmd)
+}
+
+func (f *targetFlags) registerCluster(cmd *cobra.Command) {
 	cmd.Flags().StringVar(&f.demoDir, "dir", demo.DefaultDir, "the demo's folder")
 	cmd.Flags().StringVar(&f.clusterFile, "cluster", "", "the cluster file, for a cluster that is not a demo")
 	cmd.MarkFlagsMutuallyExclusive("dir", "cluster")
@@ -22,7 +40,15 @@ func (f *targetFlags) client() (*operation.Client, error) {
 	if err != nil {
 		return nil, err
 	}
-	return operation.NewClient(c), nil
+	trust, login, err := f.login.credentials(f.file())
+	if err != nil {
+		return nil, err
+	}
+	client := operation.NewClient(c)
+	if trust != nil {
+		client.Access = operation.AsUser(trust, c.ID, login)
+	}
+	return client, client.CheckAccess(context.Background())
 }
 
 func (f *targetFlags) load() (*cluster.Cluster, error) {
@@ -30,4 +56,28 @@ func (f *targetFlags) load() (*cluster.Cluster, error) {
 		return cluster.Load(f.clusterFile)
 	}
 	return demo.LoadCluster(f.demoDir)
+}
+
+func (f *targetFlags) file() string {
+	if f.clusterFile != "" {
+		return f.clusterFile
+	}
+	return demo.ClusterFile(f.demoDir)
+}
+
+func (f *targetFlags) office() (setup.Office, error) {
+	folder, secure := f.login.find(f.file())
+	if !secure {
+		return setup.Office{}, fmt.Errorf("there are no keys in %s; give the --cluster file that `holdout init` wrote, or the --dir of a `holdout demo --secure`", folder)
+	}
+	return setup.Office{Keys: folder}, nil
+}
+
+func (f *targetFlags) officeAndCluster() (setup.Office, *cluster.Cluster, error) {
+	office, err := f.office()
+	if err != nil {
+		return office, nil, err
+	}
+	c, err := f.load()
+	return office, c, err
 }

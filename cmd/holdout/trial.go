@@ -9,10 +9,10 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"holdout/internal/cluster"
 	"holdout/internal/lab/check"
 	"holdout/internal/lab/drill"
 	"holdout/internal/lab/load"
+	"holdout/internal/operation"
 )
 
 func trialCommand() *cobra.Command {
@@ -64,12 +64,16 @@ func (f *recordFlags) run(cmd *cobra.Command, args []string) (err error) {
 	if _, err := fmt.Sscanf(f.share, "%d/%d", &share.Number, &share.Of); err != nil {
 		return fmt.Errorf("--share is %q; give it as in 2/3", f.share)
 	}
-	var c *cluster.Cluster
+	var client *operation.Client
+	clusterFile := ""
 	if f.options.Gateways = namedGateways(f.addresses); len(f.addresses) == 0 {
-		if c, err = f.target.load(); err != nil {
+		if client, err = f.target.client(); err != nil {
 			return err
 		}
-		f.options.Gateways = gatewaysOf(c)
+		f.options.Gateways, clusterFile = gatewaysOf(client.Cluster), f.target.file()
+	}
+	if err := f.target.login.unlock(clusterFile, f.options.Gateways); err != nil {
+		return err
 	}
 	if !f.quiet {
 		f.options.Hooks.Progress = func(p load.Progress) { fmt.Fprintln(cmd.ErrOrStderr(), time.Now().Format(time.TimeOnly), p) }
@@ -79,7 +83,7 @@ func (f *recordFlags) run(cmd *cobra.Command, args []string) (err error) {
 		return err
 	}
 	defer func() { err = errors.Join(err, file.Close()) }()
-	recording, err := drill.Record(cmd.Context(), f.options, share, c)
+	recording, err := drill.Record(cmd.Context(), f.options, share, client)
 	if err != nil {
 		return err
 	}

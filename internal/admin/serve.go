@@ -6,25 +6,30 @@
 package admin
 
 import (
-	"net"
 	"net/http"
 	"net/http/pprof"
-	"sync"
-	"time"
 
-	"holdout/internal/cluster"
 	"holdout/internal/operation"
+	"holdout/internal/process"
 )
 
-// Serve answers on a process's admin address until stop is called: /status with
-// the result of status as JSON, /debug/pprof/ with Go's profiles, and whatever
-// operations adds.
-func Serve(c *cluster.Cluster, self cluster.Process, status func() any, operations func(*http.ServeMux)) (stop func(), err error) {
-	mux := http.NewServeMux()
-	mux.HandleFunc("GET /status", func(w http.ResponseWriter, _ *http.Request) { operation.WriteJSON(w, status()) })
-	HandleProfiles(mux)
-	operations(mux)
-	return ServeHTTP(c.Endpoint(self).Admin, operation.Identify(c, self, mux))
+// Serve answers on a process's admin address until stop is called. Any login may
+// get what views adds; only an admin what operations adds, and Go's profiles.
+func Serve(cfg process.Config, views, operations func(*http.ServeMux)) (stop func(), err error) {
+	mux, restricted := http.NewServeMux(), http.NewServeMux()
+	mux.HandleFunc("GET "+operation.KeysPath, func(w http.ResponseWriter, _ *http.Request) { operation.WriteJSON(w, cfg.Keys.Status()) })
+	views(mux)
+	HandleProfiles(restricted)
+	operations(restricted)
+	c := cfg.Layout.Current()
+	return ServeHTTP(cfg, c.Endpoint(cfg.Self).Admin, operation.Identify(c, cfg.Self, Guard(cfg, mux, restricted)))
+}
+
+// StatusView serves the result of status as JSON at /status.
+func StatusView(status func() any) func(*http.ServeMux) {
+	return func(mux *http.ServeMux) {
+		mux.HandleFunc("GET /status", func(w http.ResponseWriter, _ *http.Request) { operation.WriteJSON(w, status()) })
+	}
 }
 
 // HandleProfiles serves Go's profiles of this process under /debug/pprof/.
@@ -33,20 +38,4 @@ func HandleProfiles(mux *http.ServeMux) {
 	mux.HandleFunc("/debug/pprof/profile", pprof.Profile)
 	mux.HandleFunc("/debug/pprof/symbol", pprof.Symbol)
 	mux.HandleFunc("/debug/pprof/trace", pprof.Trace)
-}
-
-// ServeHTTP binds an address and serves it in the background. The port is free
-// again when stop returns.
-func ServeHTTP(address string, handler http.Handler) (stop func(), err error) {
-	listener, err := net.Listen("tcp", address)
-	if err != nil {
-		return nil, err
-	}
-	server := &http.Server{Handler: handler, ReadHeaderTimeout: 10 * time.Second, IdleTimeout: time.Minute}
-	var serving sync.WaitGroup
-	serving.Go(func() { server.Serve(listener) })
-	return func() {
-		server.Close()
-		serving.Wait()
-	}, nil
 }

@@ -12,6 +12,7 @@ import (
 	"holdout/internal/lab/ports"
 	"holdout/internal/lognode"
 	"holdout/internal/operation"
+	"holdout/internal/process"
 	"holdout/internal/store"
 	"holdout/internal/voting"
 	"holdout/internal/wire"
@@ -29,7 +30,7 @@ func newScene(t *testing.T) scene {
 }
 
 func (s scene) says(p cluster.Process, status any) {
-	stop, err := Serve(s.Cluster, p, func() any { return status }, func(*http.ServeMux) {})
+	stop, err := Serve(process.Config{Layout: cluster.NewLive(s.Cluster), Self: p}, StatusView(func() any { return status }), func(*http.ServeMux) {})
 	if err != nil {
 		s.t.Fatal(err)
 	}

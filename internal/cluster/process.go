@@ -49,6 +49,9 @@ func (p Process) Role() Role {
 	return ""
 }
 
+// WellFormed reports whether some cluster could have a process of this name.
+func (p Process) WellFormed() bool { return p.Role() != "" && placeName.MatchString(p.Place()) }
+
 // storeNumber is the n of StoreAt, or -1. Only StoreAt's own spelling counts,
 // so that no store has two names.
 func (p Process) storeNumber() int {

@@ -11,8 +11,18 @@ const draftSuffix = ".tmp"
 
 // WriteFile replaces a file durably. After a crash it has all of the old content
 // or all of the new. Writes to one path must not overlap.
-func WriteFile(path string, data []byte) error {
-	draft, err := os.OpenFile(path+draftSuffix, os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o644)
+func WriteFile(path string, data []byte) error { return replace(path, data, 0o644) }
+
+// WriteSecret is WriteFile for a file that only its owner may read.
+func WriteSecret(path string, data []byte) error {
+	if err := os.Remove(path + draftSuffix); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err // an old draft would keep its mode
+	}
+	return replace(path, data, 0o600)
+}
+
+func replace(path string, data []byte, mode fs.FileMode) error {
+	draft, err := os.OpenFile(path+draftSuffix, os.O_WRONLY|os.O_CREATE|os.O_TRUNC, mode)
 	if err != nil {
 		return err
 	}

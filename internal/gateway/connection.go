@@ -49,6 +49,8 @@ func (c *connection) readCommands(s *session) {
 			s.handle(args)
 		} else if limit, ok := errors.AsType[resp.LimitError](err); ok {
 			s.reject(limit.Error())
+		} else if errors.Is(err, resp.ErrNoRoom) && s.stranger() {
+			s.reject(errNoLogin)
 		} else if errors.Is(err, resp.ErrNoRoom) {
 			s.reject(errAssembly)
 		} else if protocol, ok := errors.AsType[resp.ProtocolError](err); ok {
@@ -58,6 +60,7 @@ func (c *connection) readCommands(s *session) {
 			return
 		}
 		s.settleMemory()
+		s.countCommand()
 	}
 }
 

@@ -31,8 +31,8 @@ func (s *session) client(args [][]byte) engine.Reply {
 		return text(s.name)
 	}
 	socket := s.connection.socket
-	return text(fmt.Sprintf("id=%d addr=%s laddr=%s name=%s db=0 user=default resp=%d lib-name=%s lib-ver=%s\n",
-		s.id, socket.RemoteAddr(), socket.LocalAddr(), s.name, s.version, s.library, s.libraryVersion))
+	return text(fmt.Sprintf("id=%d addr=%s laddr=%s name=%s db=0 user=%s resp=%d lib-name=%s lib-ver=%s\n",
+		s.id, socket.RemoteAddr(), socket.LocalAddr(), s.name, s.user.Name, s.version, s.library, s.libraryVersion))
 }
 
 func (s *session) setInfo(attribute, value []byte) engine.Reply {

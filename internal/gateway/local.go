@@ -89,19 +89,6 @@ func (s *session) selectDatabase(args [][]byte) engine.Reply {
 	return engine.OK
 }
 
-// auth answers as a Redis without a password does.
-func (s *session) auth(args [][]byte) engine.Reply {
-	switch {
-	case len(args) > 3:
-		return replySyntax
-	case len(args) == 2:
-		return engine.Error("ERR AUTH <password> called without any password configured for the default user. Are you sure your configuration is correct?")
-	case string(args[1]) != "default":
-		return replyWrongUser
-	}
-	return engine.OK
-}
-
 func (s *session) hello(args [][]byte) {
 	if s.refuseInMulti() {
 		return
@@ -111,6 +98,10 @@ func (s *session) hello(args [][]byte) {
 			s.reply(outcome)
 			return
 		}
+	}
+	if s.stranger() {
+		s.reject(errHelloNoLogin)
+		return
 	}
 	s.reply(engine.Map(
 		text("server"), text("holdout"),
@@ -145,6 +136,8 @@ func (s *session) negotiate(version []byte, options [][]byte) engine.Reply {
 			return outcome
 		}
 	}
-	s.version = resp.Version(number)
+	if !s.stranger() {
+		s.version = resp.Version(number)
+	}
 	return engine.OK
 }

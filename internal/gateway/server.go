@@ -19,6 +19,7 @@ import (
 
 	"holdout/internal/cluster"
 	"holdout/internal/folder"
+	"holdout/internal/lobby"
 	"holdout/internal/process"
 	"holdout/internal/resp"
 	"holdout/internal/transport"
@@ -40,6 +41,9 @@ type Server struct {
 	relay      *relay
 	started    time.Duration
 	assembling atomic.Int64 // see limits.assembling
+
+	lobby        lobby.Lobby // of clients that have yet to log in
+	failedLogins atomic.Uint64
 }
 
 // Open locks the folder and binds the ports.
@@ -49,7 +53,7 @@ func Open(cfg process.Config) (*Server, error) {
 		return nil, err
 	}
 	entry, _ := cfg.Layout.Current().Entry(cfg.Self.Place())
-	listener, err := net.Listen("tcp", entry.Client)
+	listener, err := cfg.Listen(entry.Client)
 	if err != nil {
 		return nil, errors.Join(fmt.Errorf("listening for clients: %w", err), dir.Close())
 	}
@@ -84,7 +88,7 @@ func (s *Server) Run(ctx context.Context) error {
 // accept returns when the listener is closed.
 func (s *Server) accept(connections *sync.WaitGroup) {
 	for id := int64(1); ; id++ {
-		socket, err := s.listener.Accept()
+		raw, err := s.listener.Accept()
 		if errors.Is(err, net.ErrClosed) {
 			return
 		}
@@ -93,17 +97,27 @@ func (s *Server) accept(connections *sync.WaitGroup) {
 			time.Sleep(acceptPause)
 			continue
 		}
-		p := s.relay.attach(socket)
-		if p == nil {
-			// Cannot block: a new socket's buffer is empty.
-			socket.Write(resp.AppendError(nil, "ERR max number of clients reached"))
-			socket.Close()
-			continue
-		}
+		socket, who := s.receive(raw)
+		p := s.relay.attach(socket) // here, so that a stop finds every connection
 		connections.Go(func() {
+			defer who.leaveLobby()
+			if p == nil {
+				turnAway(socket)
+				return
+			}
 			defer s.relay.detach(p)
+			if !shakeHands(socket) {
+				socket.Close()
+				return
+			}
 			c := &connection{socket: socket, relay: s.relay, pipeline: p}
-			c.serve(newSession(s, c, id))
+			c.serve(newSession(s, c, id, who))
 		})
 	}
+}
+
+func turnAway(socket net.Conn) {
+	socket.SetDeadline(time.Now().Add(deliveryGrace))
+	socket.Write(resp.AppendError(nil, "ERR max number of clients reached"))
+	socket.Close()
 }

@@ -21,6 +21,7 @@ type session struct {
 	id         int64
 	version    resp.Version
 	quit       bool
+	login
 
 	name, library, libraryVersion string
 
@@ -28,8 +29,8 @@ type session struct {
 	charged     int // of server.assembling
 }
 
-func newSession(server *Server, c *connection, id int64) *session {
-	return &session{server: server, connection: c, id: id, version: resp.Version2}
+func newSession(server *Server, c *connection, id int64, who login) *session {
+	return &session{server: server, connection: c, id: id, version: resp.Version2, login: who}
 }
 
 func (s *session) limits() resp.Limits {
@@ -37,8 +38,15 @@ func (s *session) limits() resp.Limits {
 		Arguments:     3*engine.MaxWeight + 16, // a leg has three; the engine words the exact limit
 		ArgumentBytes: engine.MaxValueBytes,
 		CommandBytes:  engine.MaxBytes + 1<<20,
-		Afford:        func(bytes int) bool { return s.charge(s.transaction.memory() + bytes) },
+		Afford:        s.afford,
 	}
+}
+
+func (s *session) afford(bytes int) bool {
+	if s.stranger() {
+		return bytes <= strangerCommandBytes
+	}
+	return s.charge(s.transaction.memory() + bytes)
 }
 
 // charge sets the session's share of the memory for assembling commands, unless there is not that much.
@@ -61,6 +69,9 @@ func (s *session) settleMemory() { s.charge(s.transaction.memory()) }
 func (s *session) close() { s.charge(0) }
 
 func (s *session) handle(args [][]byte) {
+	if !s.admits(args[0]) {
+		return
+	}
 	if local, ok := findLocal(args[0]); ok {
 		s.handleLocal(local, args)
 		return
@@ -68,6 +79,8 @@ func (s *session) handle(args [][]byte) {
 	switch command, err := engine.Parse(args); {
 	case err != nil:
 		s.reject(err.Error())
+	case !s.permits(command):
+		s.reject(errReadOnly)
 	case s.transaction.open:
 		s.enqueue(command)
 	default:

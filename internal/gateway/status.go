@@ -14,11 +14,12 @@ type Status struct {
 	Term     voting.Term `json:"term"`
 	Roster   wire.Roster `json:"roster"` // as the last leader told it, even if that one is gone
 
-	Connections int    `json:"connections"`
-	Waiting     int    `json:"waiting"`      // commands read and not yet answered
-	HeldBytes   int64  `json:"held_bytes"`   // their memory
-	UnsentBytes int64  `json:"unsent_bytes"` // replies that clients have not taken
-	Counts      Counts `json:"counts"`
+	Connections  int    `json:"connections"`
+	Waiting      int    `json:"waiting"`       // commands read and not yet answered
+	HeldBytes    int64  `json:"held_bytes"`    // their memory
+	UnsentBytes  int64  `json:"unsent_bytes"`  // replies that clients have not taken
+	FailedLogins uint64 `json:"failed_logins"` // since it started
+	Counts       Counts `json:"counts"`
 
 	// Of the commands that went to the cluster, whatever their answer.
 	Writes     Flow  `json:"writes"`
@@ -50,7 +51,7 @@ func (s *Server) Status() Status {
 		Entry: s.cfg.Self.Place(), Writable: reason == "", Reason: reason,
 		Leader: r.leader.log.Place(), Term: r.leader.term, Roster: r.roster,
 		Connections: len(r.pipelines), Waiting: r.waiting,
-		HeldBytes: int64(r.held), UnsentBytes: int64(r.unsent), Counts: r.counts,
+		HeldBytes: int64(r.held), UnsentBytes: int64(r.unsent), FailedLogins: s.failedLogins.Load(), Counts: r.counts,
 		Writes: r.writeWaits.flow, Reads: r.readWaits.flow, WriteWaits: r.writeWaits.waits(), ReadWaits: r.readWaits.waits(),
 	}
 }

@@ -3,12 +3,16 @@ package operation
 import (
 	"bytes"
 	"context"
+	"crypto/tls"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"net/http"
 
 	"holdout/internal/cluster"
+	"holdout/internal/keys"
+	"holdout/internal/process"
 )
 
 // identityHeader names the process that a request is for, and the one that
@@ -34,12 +38,20 @@ func Identify(c *cluster.Cluster, self cluster.Process, next http.Handler) http.
 // Client reaches the admin addresses of a cluster.
 type Client struct {
 	Cluster *cluster.Cluster
-	http    *http.Client
+	Access  *Access // nil for a cluster without keys
 }
 
-// NewClient ignores HTTP_PROXY, and keeps no connection to a process that may die.
-func NewClient(c *cluster.Cluster) *Client {
-	return &Client{Cluster: c, http: &http.Client{Transport: &http.Transport{DisableKeepAlives: true}}}
+// NewClient is for a cluster without keys.
+func NewClient(c *cluster.Cluster) *Client { return &Client{Cluster: c} }
+
+// ClientOf is for one process to look at the others, as its layout has them now.
+func ClientOf(cfg process.Config) *Client {
+	return &Client{Cluster: cfg.Layout.Current(), Access: AsProcess(cfg.Keys)}
+}
+
+// For gives a client with the same access, for another layout of the cluster.
+func (c *Client) For(layout *cluster.Cluster) *Client {
+	return &Client{Cluster: layout, Access: c.Access}
 }
 
 // Do sends one request, and returns the body of a successful answer.
@@ -50,17 +62,28 @@ func (c *Client) Do(ctx context.Context, p cluster.Process, method, path string,
 		return nil, err
 	}
 	request.Header.Set(identityHeader, identity(c.Cluster, p))
-	response, err := c.http.Do(request)
+	// This ignores HTTP_PROXY, and keeps no connection to a process that may die.
+	direct := &http.Transport{DisableKeepAlives: true, TLSClientConfig: c.Access.Sign(request, c.Cluster, p)}
+	response, err := direct.RoundTrip(request)
+	if _, plain := errors.AsType[tls.RecordHeaderError](err); plain || errors.Is(err, keys.ErrStranger) {
+		return nil, fmt.Errorf("%w: %s at %s does not have this cluster's keys: %w", ErrDenied, p, address, err)
+	}
 	if err != nil {
-		return nil, err
+		return nil, fmt.Errorf("%s: %w", p, err)
 	}
 	if response.Header.Get(identityHeader) != identity(c.Cluster, p) {
-		response.Body.Close()
+		defer response.Body.Close()
+		if reason, _ := io.ReadAll(io.LimitReader(response.Body, 1<<10)); bytes.Contains(reason, []byte("HTTPS")) {
+			return nil, fmt.Errorf("%w: %s needs TLS and a login; give --keys", ErrDenied, p)
+		}
 		return nil, fmt.Errorf("what answers on %s is not %s of this cluster", address, p)
 	}
 	if response.StatusCode != http.StatusOK {
 		defer response.Body.Close()
 		reason, _ := io.ReadAll(io.LimitReader(response.Body, maxBodyBytes))
+		if response.StatusCode == http.StatusUnauthorized || response.StatusCode == http.StatusForbidden {
+			return nil, fmt.Errorf("%w by %s: %s", ErrDenied, p, bytes.TrimSpace(reason))
+		}
 		return nil, fmt.Errorf("%s: %s", p, bytes.TrimSpace(reason))
 	}
 	return response.Body, nil

@@ -14,6 +14,7 @@ import (
 	"holdout/internal/clock"
 	"holdout/internal/cluster"
 	"holdout/internal/folder"
+	"holdout/internal/keys"
 )
 
 // layoutFile holds the newest layout that the process has known.
@@ -26,6 +27,9 @@ type Config struct {
 	Dir    string // holds all of its state
 	Clock  clock.Clock
 	Logger *slog.Logger
+
+	Insecure bool       // it may listen beyond loopback without Keys
+	Keys     *keys.Ring // nil for no TLS and no logins
 }
 
 // OpenFolder locks the folder of a process that has the given role. It takes up

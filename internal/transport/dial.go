@@ -17,13 +17,16 @@ func (n *Network) connect(ctx context.Context, p *peer, lane Lane) (net.Conn, er
 	if proxied {
 		firstHop = proxy
 	}
-	conn, err := new(net.Dialer).DialContext(ctx, "tcp", firstHop)
+	raw, err := new(net.Dialer).DialContext(ctx, "tcp", firstHop)
 	if err != nil {
 		return nil, fmt.Errorf("reaching %s: %w", to, err)
 	}
-	keep := context.AfterFunc(ctx, func() { conn.Close() })
+	conn, keep := raw, context.AfterFunc(ctx, func() { raw.Close() })
 	if proxied {
-		err = tunnel(conn, target)
+		err = tunnel(raw, target)
+	}
+	if err == nil {
+		conn, err = n.secureCall(raw, to)
 	}
 	if err == nil {
 		err = introduce(conn, hello{formatVersion, c.ID, n.self, to, lane})

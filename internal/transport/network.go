@@ -10,9 +10,7 @@
 // for the other's bytes in vain. Only waiting counts: a slow link that still
 // moves bytes is not silent, and a receiver whose handler blocks goes on pulsing.
 //
-// Sockets are made in two places, Listen and connect. All the rest sees only a
-// net.Conn, so those are where mutual TLS belongs, with admit checking the
-// sender's name against its certificate.
+// Given keys, a sender's name is proved by mutual TLS: see secure.go.
 package transport
 
 import (
@@ -26,6 +24,7 @@ import (
 
 	"holdout/internal/clock"
 	"holdout/internal/cluster"
+	"holdout/internal/keys"
 	"holdout/internal/process"
 )
 
@@ -68,6 +67,7 @@ var defaultTiming = timing{
 type Network struct {
 	layout *cluster.Live
 	self   cluster.Process
+	keys   *keys.Ring // may be nil
 	clock  clock.Clock
 	log    *slog.Logger
 	timing timing
@@ -102,7 +102,7 @@ func Listen(cfg process.Config) (*Network, error) {
 func listen(cfg process.Config, t timing) (*Network, error) {
 	c, self := cfg.Layout.Current(), cfg.Self
 	n := &Network{
-		layout: cfg.Layout, self: self, clock: cfg.Clock, log: cfg.Logger, timing: t,
+		layout: cfg.Layout, self: self, keys: cfg.Keys, clock: cfg.Clock, log: cfg.Logger, timing: t,
 		kept:    map[cluster.Role][]Lane{},
 		serving: make(chan struct{}),
 	}
@@ -110,7 +110,7 @@ func listen(cfg process.Config, t timing) (*Network, error) {
 		return nil, fmt.Errorf("the cluster file has no process %q", self)
 	}
 	var err error
-	if n.listener, err = net.Listen("tcp", c.Endpoint(self).Peer); err != nil {
+	if n.listener, err = cfg.Listen(c.Endpoint(self).Peer); err != nil {
 		return nil, fmt.Errorf("%s cannot listen for its peers: %w", self, err)
 	}
 	n.ctx, n.stop = context.WithCancel(context.Background())

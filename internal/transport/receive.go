@@ -10,16 +10,14 @@ import (
 	"time"
 
 	"holdout/internal/cluster"
+	"holdout/internal/lobby"
 	"holdout/internal/socket"
 )
 
-// maxHandshakes bounds the connections that have not yet said who they are.
-const maxHandshakes = 1024
-
 // receiver keeps one lane's frames from one peer in order across connections.
 //
-// A sender uses a connection only after it was admitted, and dials the next only
-// after giving that one up. So of the connections that carry frames, the one
+// A sender uses a connection only after it was admitted, and the next only after
+// giving that one up. So of the connections that carry frames, the one
 // admitted later carries the later ones, and once it has delivered, what is
 // still in the buffers of an earlier one must be dropped.
 type receiver struct {
@@ -42,25 +40,24 @@ func (r *receiver) deliver(connection uint64, h Handler, from cluster.Process, f
 }
 
 func (n *Network) accept() {
-	handshakes := make(chan struct{}, maxHandshakes)
+	var strangers lobby.Lobby
 	for {
-		handshakes <- struct{}{}
-		conn, err := n.listener.Accept()
+		raw, err := n.listener.Accept()
 		if errors.Is(err, net.ErrClosed) {
 			return
 		}
 		if err != nil { // out of file descriptors, most likely
 			n.complain("cannot accept a connection", "error", err)
 			time.Sleep(n.timing.redial)
-			<-handshakes
 			continue
 		}
+		leaveLobby := strangers.Enter(raw)
 		ctx, hangUp := context.WithCancel(n.ctx)
-		context.AfterFunc(ctx, func() { conn.Close() })
+		context.AfterFunc(ctx, func() { raw.Close() })
 		n.running.Go(func() {
 			defer hangUp()
-			h, err := n.greet(conn)
-			<-handshakes
+			conn, h, err := n.greet(ctx, raw)
+			leaveLobby()
 			if err == nil {
 				n.serve(ctx, conn, h)
 			}
@@ -69,21 +66,28 @@ func (n *Network) accept() {
 }
 
 // greet reads the caller's hello, and tells it if it is refused.
-func (n *Network) greet(conn net.Conn) (hello, error) {
-	if err := conn.SetDeadline(time.Now().Add(n.timing.patient)); err != nil {
-		return hello{}, err
+func (n *Network) greet(ctx context.Context, raw net.Conn) (conn net.Conn, h hello, err error) {
+	if err := raw.SetDeadline(time.Now().Add(n.timing.patient)); err != nil {
+		return nil, h, err
 	}
-	greeting, err := readGreeting(conn)
-	var h hello
+	var greeting []byte
+	if conn, err = n.secureAnswer(raw); err == nil {
+		greeting, err = readGreeting(conn)
+	}
+	if err != nil && !errors.Is(err, errForeign) && !errors.Is(err, errCallerHasNoKeys) {
+		return nil, h, err // the caller gave up, as overlapping attempts do
+	}
 	if err == nil {
-		if h, err = n.admit(greeting); err == nil {
-			return h, conn.SetDeadline(time.Time{})
-		}
-	} else if !errors.Is(err, errForeign) {
-		return h, err // the caller gave up, as overlapping attempts do
+		h, err = n.admit(greeting)
 	}
-	n.complain("refused a connection", "from", conn.RemoteAddr().String(), "reason", err)
-	return h, errors.Join(err, writeGreeting(conn, []byte(err.Error())))
+	if err == nil {
+		err = n.checkCaller(ctx, conn, h.from)
+	}
+	if err == nil {
+		return conn, h, conn.SetDeadline(time.Time{})
+	}
+	n.complain("refused a connection", "from", raw.RemoteAddr().String(), "reason", err)
+	return nil, h, errors.Join(err, writeGreeting(conn, []byte(err.Error())))
 }
 
 // serve welcomes an admitted caller, and returns when it is done with it.

@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"holdout/internal/keys"
 	"holdout/internal/socket"
 )
 
@@ -26,8 +27,8 @@ type sender struct {
 
 func (s *sender) run() {
 	for s.awaitNeed() {
-		if conn := s.establish(); conn != nil {
-			s.pump(conn)
+		for conn := s.establish(); conn != nil; {
+			conn = s.pump(conn)
 		}
 	}
 }
@@ -130,7 +131,7 @@ func (s *sender) try(ctx context.Context, patient bool, outcome chan<- attempt) 
 // reportFailure logs an outage once, and not at all if it is as short as a restart.
 func (s *sender) reportFailure(err error, lasted time.Duration) {
 	n := s.network
-	if errors.Is(err, ErrRefused) || errors.Is(err, errForeign) {
+	if errors.Is(err, ErrRefused) || errors.Is(err, errForeign) || errors.Is(err, keys.ErrStranger) {
 		n.complain("a peer will not have this process", "peer", s.peer.name, "error", err)
 	} else if lasted > n.timing.silence && !s.peer.unreachable.Swap(true) {
 		n.log.Info("cannot reach a peer; still trying", "peer", s.peer.name, "error", err)
@@ -145,7 +146,8 @@ func (s *sender) reportReached() {
 
 // pump writes frames until the connection fails or falls silent. Writes have no
 // deadline: while the receiver pulses, a blocked write is back-pressure.
-func (s *sender) pump(conn net.Conn) {
+// If the connection is renewed, it returns the next.
+func (s *sender) pump(conn net.Conn) net.Conn {
 	n := s.network
 	ctx, hangUp := context.WithCancel(s.peer.ctx)
 	defer hangUp()
@@ -155,7 +157,7 @@ func (s *sender) pump(conn net.Conn) {
 		awaitSilence(newImpatientReader(conn, n.timing.silence, n.timing.silence))
 	})
 
-	pulseDue, spoke := n.nextPulse(), false
+	pulseDue, spoke, renewed := n.nextPulse(), false, s.renewal(ctx, conn)
 	// A bufio.Writer keeps its first error, so not every write needs checking.
 	w := bufio.NewWriterSize(socket.Writer(conn), bufferBytes)
 	header := make([]byte, 0, headerBytes)
@@ -165,7 +167,7 @@ func (s *sender) pump(conn net.Conn) {
 			for _, frame := range batch {
 				w.Write(appendHeaderOf(header, frame))
 				if _, err := w.Write(frame); err != nil {
-					return
+					return nil
 				}
 			}
 			clear(batch)
@@ -173,7 +175,7 @@ func (s *sender) pump(conn net.Conn) {
 			continue
 		}
 		if w.Flush() != nil {
-			return
+			return nil
 		}
 		select {
 		case <-s.queue.filled:
@@ -182,9 +184,16 @@ func (s *sender) pump(conn net.Conn) {
 				w.Write(pulse)
 			}
 			pulseDue, spoke = n.nextPulse(), false
+		case next := <-renewed:
+			// The receiver hangs up once it has all, so the change loses no frame.
+			if conn.(*secured).CloseWrite() == nil {
+				<-ctx.Done()
+			}
+			return next
 		case <-ctx.Done():
 		}
 	}
+	return nil
 }
 
 // awaitSilence consumes the receiver's pulses until they stop.

@@ -10,11 +10,12 @@ import (
 
 	"holdout/internal/cluster"
 	"holdout/internal/codec"
+	"holdout/internal/wire"
 )
 
 // Layouts spread here, below the messages, because a process that was away may
 // know none of today's peers by name. It refuses their frames, but takes a layout
-// from any member of the cluster.
+// from any log of the cluster.
 
 const (
 	// layoutLane, in a hello, asks for a short connection on which to compare layouts.
@@ -83,7 +84,7 @@ func (n *Network) compareWith(ctx context.Context, p *peer) error {
 }
 
 // compareLayouts is the same at both ends. Each names its version, and the one
-// that is ahead sends its layout, until both have kept the same.
+// that is ahead sends its layout if it is a log, until both have kept the same.
 func (n *Network) compareLayouts(conn net.Conn, with cluster.Process) error {
 	select {
 	case <-n.serving: // until then the process is opening, and counts on one layout
@@ -99,6 +100,8 @@ func (n *Network) compareLayouts(conn net.Conn, with cluster.Process) error {
 		switch {
 		case err != nil || theirs == own.Version:
 			return err
+		case theirs < own.Version && !wire.MaySendLayout(n.self), theirs > own.Version && !wire.MaySendLayout(with):
+			return nil // the log that is behind gets it from another log
 		case theirs < own.Version:
 			err = writeFrame(conn, own.EncodeLayout())
 		case own.Gone(with):

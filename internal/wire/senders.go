@@ -62,6 +62,9 @@ func joins(routes []route, from, to cluster.Process) bool {
 // MayStream reports whether one process may open a raw stream to another.
 func MayStream(from, to cluster.Process) bool { return joins(streamRoutes, from, to) }
 
+// MaySendLayout reports whether a process may tell others of a newer layout.
+func MaySendLayout(from cluster.Process) bool { return from.Role() == cluster.RoleLog }
+
 // Accept is Decode for a server: it refuses a message that the sender's role does
 // not allow. That comes first, so a peer cannot reach decoders that are not for it.
 func Accept(from, to cluster.Process, frame []byte) (Message, error) {

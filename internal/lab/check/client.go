@@ -2,6 +2,7 @@ package check
 
 import (
 	"bufio"
+	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -14,7 +15,6 @@ import (
 )
 
 const (
-	dialTimeout = 2 * time.Second
 	// replyTimeout is longer than a gateway's default deadline, by which it must answer.
 	replyTimeout = 15 * time.Second
 	retryPause   = 100 * time.Millisecond
@@ -44,7 +44,7 @@ type client struct {
 // or a slice of these. The call fails if one of the commands has no outcome.
 func (c *client) call(commands ...command) ([]any, error) {
 	if c.socket == nil {
-		socket, err := net.DialTimeout("tcp", c.gateway.Address, dialTimeout)
+		socket, err := c.gateway.Dial(context.Background())
 		if err != nil {
 			return nil, fmt.Errorf("%w: %w", errNoEffect, err)
 		}

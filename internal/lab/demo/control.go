@@ -25,7 +25,6 @@ const (
 // controlHandler serves the dashboard, and takes faults from other processes.
 func (d *Demo) controlHandler() http.Handler {
 	mux := http.NewServeMux()
-	mux.Handle("/", admin.Dashboard(d.Operator()))
 	admin.HandleProfiles(mux) // of the link simulator, which carries all the traffic
 	mux.HandleFunc("POST "+faultPath, func(w http.ResponseWriter, r *http.Request) {
 		if r.Header.Get(clusterHeader) != d.cluster.ID {
@@ -41,7 +40,7 @@ func (d *Demo) controlHandler() http.Handler {
 			http.Error(w, err.Error(), http.StatusBadRequest)
 		}
 	})
-	return mux
+	return admin.Guard(d.asProcess(), admin.Dashboard(d.Operator()), mux)
 }
 
 // InjectInto is Inject for the demo that another process runs in dir.
@@ -59,8 +58,8 @@ func InjectInto(ctx context.Context, dir string, fault Fault) error {
 		return err
 	}
 	request.Header.Set(clusterHeader, c.ID)
-	request.Close = true
-	response, err := http.DefaultClient.Do(request)
+	direct := &http.Transport{DisableKeepAlives: true, TLSClientConfig: OperatorOf(dir, c).Access.Sign(request, c, dashboardIdentity)}
+	response, err := direct.RoundTrip(request)
 	if errors.Is(err, syscall.ECONNREFUSED) {
 		return fmt.Errorf("the demo in %s is not running; start it with `holdout demo`", dir)
 	}

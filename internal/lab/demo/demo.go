@@ -9,6 +9,7 @@
 //	cluster.toml     the cluster file; its [settings] may be edited between runs
 //	demo.json        addresses and pids, for scripts (see Manifest)
 //	PLACE/PROCESS/   all the state of one process
+//	keys/, private/  only with --secure: see package setup
 //	logs/            what each process printed
 //	clocks/          the files behind the clock fault
 package demo
@@ -28,6 +29,7 @@ import (
 	"holdout/internal/admin"
 	"holdout/internal/cluster"
 	"holdout/internal/folder"
+	"holdout/internal/keys"
 	"holdout/internal/lab/disks"
 	"holdout/internal/lab/links"
 	"holdout/internal/lab/skew"
@@ -48,6 +50,7 @@ type Options struct {
 	BasePort int  // the demo uses ports from here to 499 higher
 	Stores   int  // a site; by default as many as the data in Dir has
 	NoDelay  bool // links have no delay, though they still take faults
+	Secure   bool // with keys: TLS and logins everywhere
 	// FaultyDisks gives each process a Disk. Every read, write and sync of a file then takes longer.
 	FaultyDisks bool
 	// Binary is the holdout executable that runs the servers; by default this one.
@@ -62,6 +65,7 @@ type Options struct {
 type Demo struct {
 	options Options
 	cluster *cluster.Cluster
+	keys    *keys.Ring // the dashboard's; nil unless Secure
 	notices *log.Logger
 	links   *links.Network
 	clocks  map[string]*skew.Knob // by place
@@ -88,7 +92,7 @@ func Start(options Options) (*Demo, error) {
 		clocks:   map[string]*skew.Knob{},
 		children: map[cluster.Process]*child{},
 	}
-	for _, step := range []func() error{d.claimDir, d.prepareCluster, d.createClocks, d.createDisks, d.startLinks, d.startChildren, d.startControl} {
+	for _, step := range []func() error{d.claimDir, d.prepareCluster, d.prepareKeys, d.createClocks, d.createDisks, d.startLinks, d.startChildren, d.startControl} {
 		if err := step(); err != nil {
 			d.Close()
 			return nil, err
@@ -119,7 +123,7 @@ func (o *Options) complete() (err error) {
 func (d *Demo) Cluster() *cluster.Cluster { return d.cluster }
 
 // Operator reaches the admin addresses of the demo's processes.
-func (d *Demo) Operator() *operation.Client { return operation.NewClient(d.cluster) }
+func (d *Demo) Operator() *operation.Client { return OperatorOf(d.options.Dir, d.cluster) }
 
 // Close ends every process and frees the ports and the folder. The data stays.
 func (d *Demo) Close() {
@@ -180,7 +184,7 @@ func (d *Demo) startLinks() (err error) {
 }
 
 func (d *Demo) startControl() error {
-	stop, err := admin.ServeHTTP(dashboardAddress(d.cluster), d.controlHandler())
+	stop, err := admin.ServeHTTP(d.asProcess(), dashboardAddress(d.cluster), d.controlHandler())
 	if err != nil {
 		return err
 	}

@@ -88,7 +88,7 @@ func (d *Demo) publish() (Manifest, error) {
 
 // manifest needs d.mu.
 func (d *Demo) manifest() Manifest {
-	m := Manifest{Gateways: map[string]string{}, Dashboard: "http://" + dashboardAddress(d.cluster), NoDelay: d.options.NoDelay}
+	m := Manifest{Gateways: map[string]string{}, Dashboard: d.url(dashboardAddress(d.cluster)), NoDelay: d.options.NoDelay}
 	for _, entry := range d.cluster.Entries {
 		m.Gateways[entry.Name] = entry.Client
 	}
@@ -96,7 +96,7 @@ func (d *Demo) manifest() Manifest {
 		c := d.children[p]
 		m.Processes = append(m.Processes, ProcessInfo{
 			Name: p, PID: c.process.Pid, Running: c.running(),
-			Dir: d.DataDir(p), Log: d.LogFile(p), Admin: "http://" + d.cluster.Endpoint(p).Admin,
+			Dir: d.DataDir(p), Log: d.LogFile(p), Admin: d.url(d.cluster.Endpoint(p).Admin),
 		})
 	}
 	return m

@@ -8,6 +8,8 @@ import (
 	"path/filepath"
 	"strings"
 	"time"
+
+	"holdout/internal/setup"
 )
 
 // Run is `holdout demo`: it starts a demo, says what to try, and runs until ctx ends.
@@ -40,10 +42,10 @@ const welcome = `
 
 In another terminal, move some money:
 
-  redis-cli -p %[3]d OPEN alice 1000
-  redis-cli -p %[3]d OPEN bob 0
-  redis-cli -p %[3]d TRANSFER payment-1 alice bob 250
-  redis-cli -p %[4]d BALANCE alice bob
+%[7]s  redis-cli %[8]s-p %[3]d OPEN alice 1000
+  redis-cli %[8]s-p %[3]d OPEN bob 0
+  redis-cli %[8]s-p %[3]d TRANSFER payment-1 alice bob 250
+  redis-cli %[8]s-p %[4]d BALANCE alice bob
 
 Then lose a site, move some more, and bring it back. Four of the five can go, 15 s apart:
 
@@ -65,7 +67,12 @@ func (d *Demo) printWelcome(out io.Writer, m Manifest) {
 		dirFlag = ""
 	}
 	firstGateway := d.options.BasePort + 1
-	fmt.Fprintf(out, welcome, strings.Join(gateways, ", "), m.Dashboard, firstGateway, firstGateway+len(gateways)-1, invocation(), dirFlag)
+	var login, tlsFlags string
+	if d.keys != nil {
+		login = fmt.Sprintf("  export REDISCLI_AUTH=$(cat %s)   # the dashboard takes it too\n", d.office().SecretFile(setup.FirstAdmin))
+		tlsFlags = fmt.Sprintf("--tls --cacert %s --user %s ", d.office().Keys.AuthorityFile(), setup.FirstAdmin)
+	}
+	fmt.Fprintf(out, welcome, strings.Join(gateways, ", "), m.Dashboard, firstGateway, firstGateway+len(gateways)-1, invocation(), dirFlag, login, tlsFlags)
 }
 
 // invocation is how the user runs this program, so that the suggestions can be pasted.

@@ -47,6 +47,9 @@ func (d *Demo) spawn(processes []cluster.Process) (map[cluster.Process]*child, e
 		if old := d.children[p]; old != nil && old.running() {
 			continue
 		}
+		if err := d.issueIfNew(p); err != nil {
+			return nil, err
+		}
 		cmd := exec.Command(d.options.Binary, "serve", string(p), "--cluster", d.path(clusterFile),
 			"--dir", d.DataDir(p), "--"+ClockFlag, d.path(clocksDir, p.Place()))
 		cmd.Env = append([]string{"GOMAXPROCS=" + strconv.Itoa(processors(p.Role()))}, os.Environ()...) // the user's own wins

@@ -19,7 +19,6 @@ import (
 	"holdout/internal/cluster"
 	"holdout/internal/lab/demo"
 	"holdout/internal/lab/ports"
-	"holdout/internal/operation"
 )
 
 // Demo is a `holdout demo` that belongs to one test.
@@ -118,7 +117,7 @@ func (d *Demo) AwaitStatus(what string, holds func(admin.Status) bool) (status a
 	d.t.Helper()
 	c := d.Cluster()
 	Await(d.t, what, func() error {
-		if status = admin.Collect(d.t.Context(), operation.NewClient(c)); !holds(status) {
+		if status = admin.Collect(d.t.Context(), demo.OperatorOf(d.Dir, c)); !holds(status) {
 			return errors.New(status.String())
 		}
 		return nil

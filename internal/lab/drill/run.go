@@ -84,7 +84,7 @@ func runOn(ctx context.Context, d *demo.Demo, v Variant, o Options) (*Result, er
 	result := &Result{Name: v.Name, About: v.About, Short: o.Short, Seed: o.Seed, Began: time.Now(), Folder: o.Demo.Dir}
 	s := &Stage{
 		Trial: trial, Demo: d, Short: o.Short, Random: rand.New(rand.NewPCG(o.Seed, 0)),
-		ctx: ctx, options: o, result: result, watch: startWatch(d.Cluster(), o.Demo.Dir, trial),
+		ctx: ctx, options: o, result: result, watch: startWatch(d.Operator(), o.Demo.Dir, trial),
 	}
 	s.perform(func(s *Stage) { s.settleIn(); v.Schedule(s) })
 	s.perform((*Stage).mend)

@@ -8,9 +8,9 @@ import (
 	"text/tabwriter"
 	"time"
 
-	"holdout/internal/cluster"
 	"holdout/internal/lab/check"
 	"holdout/internal/lab/load"
+	"holdout/internal/operation"
 )
 
 // A trial is a drill on a cluster that is not ours to break. Each of several
@@ -25,16 +25,16 @@ type Recording struct {
 	Events []Note        `json:"events,omitempty"`
 }
 
-// Record offers a share of a load and checks it. Given the cluster, it also asks
+// Record offers a share of a load and checks it. Given a client, it also asks
 // the sites who leads. If ctx ends during the load, the audit still happens.
-func Record(ctx context.Context, options load.Options, share check.Share, c *cluster.Cluster) (*Recording, error) {
+func Record(ctx context.Context, options load.Options, share check.Share, client *operation.Client) (*Recording, error) {
 	trial, err := check.BeginShare(ctx, options, share)
 	if err != nil {
 		return nil, err
 	}
 	w := &watch{stop: func() {}}
-	if c != nil {
-		w = startWatch(c, "", trial)
+	if client != nil {
+		w = startWatch(client, "", trial)
 	}
 	length := options.Warmup + options.Duration
 	select {

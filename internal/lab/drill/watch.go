@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"holdout/internal/admin"
-	"holdout/internal/cluster"
 	"holdout/internal/lab/check"
 	"holdout/internal/lab/demo"
 	"holdout/internal/lognode"
@@ -37,7 +36,7 @@ type watch struct {
 }
 
 // startWatch weighs nothing unless it is given a demo's folder.
-func startWatch(c *cluster.Cluster, dir string, trial *check.Trial) *watch {
+func startWatch(client *operation.Client, dir string, trial *check.Trial) *watch {
 	ctx, cancel := context.WithCancel(context.Background())
 	var running sync.WaitGroup
 	w := &watch{trial: trial, states: []State{{}}, stop: func() { cancel(); running.Wait() }}
@@ -48,11 +47,11 @@ func startWatch(c *cluster.Cluster, dir string, trial *check.Trial) *watch {
 			}
 		})
 	}
-	for _, log := range c.Logs() {
+	for _, log := range client.Cluster.Logs() {
 		var known []lognode.Event
 		every(pollEvery, func() {
 			var status lognode.Status
-			if asked := trial.Now(); admin.Ask(ctx, operation.NewClient(c), log, &status) == nil {
+			if asked := trial.Now(); admin.Ask(ctx, client, log, &status) == nil {
 				w.hear(&status, check.Span{From: asked, To: trial.Now()}, known)
 				known = status.Events
 			}

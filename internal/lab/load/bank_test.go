@@ -47,7 +47,7 @@ func (b *bank) gateway(t *testing.T, entry string) (Gateway, net.Listener) {
 			go b.serve(socket)
 		}
 	}()
-	return Gateway{entry, listener.Addr().String()}, listener
+	return Gateway{Entry: entry, Address: listener.Addr().String()}, listener
 }
 
 // flushing sends the replies so far whenever the next command is not there yet.

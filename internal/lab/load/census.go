@@ -71,7 +71,7 @@ func (k *clerk) persist(ctx context.Context, work func() error) error {
 		gateway := k.run.Gateways[k.gateway%len(k.run.Gateways)]
 		var err error
 		if k.conn == nil {
-			k.conn, err = dial(ctx, gateway.Address, 64<<10)
+			k.conn, err = dial(ctx, gateway, 64<<10)
 		}
 		if err == nil {
 			if err = work(); err == nil {

@@ -35,8 +35,8 @@ type client struct {
 func (c *client) run(ctx context.Context) {
 	r := c.source.run
 	for ctx.Err() == nil {
-		address := r.Gateways[(c.source.gateway+c.hops)%len(r.Gateways)].Address
-		if conn, err := dial(ctx, address, min(4<<10*c.depth, 64<<10)); err == nil {
+		gateway := r.Gateways[(c.source.gateway+c.hops)%len(r.Gateways)]
+		if conn, err := dial(ctx, gateway, min(4<<10*c.depth, 64<<10)); err == nil {
 			c.converse(ctx, conn)
 		}
 		if c.source.done() {

@@ -28,8 +28,8 @@ type conn struct {
 }
 
 // dial makes a connection that ends with ctx.
-func dial(ctx context.Context, address string, bufferBytes int) (*conn, error) {
-	socket, err := (&net.Dialer{Timeout: dialTimeout}).DialContext(ctx, "tcp", address)
+func dial(ctx context.Context, gateway Gateway, bufferBytes int) (*conn, error) {
+	socket, err := gateway.Dial(ctx)
 	if err != nil {
 		return nil, err
 	}
@@ -99,7 +99,7 @@ func outcomeOf(err error) Outcome {
 		}
 		return Unexpected
 	}
-	if errors.Is(err, errMalformed) {
+	if errors.Is(err, errMalformed) || errors.Is(err, errLogin) {
 		return Unexpected
 	}
 	return Lost

@@ -22,6 +22,7 @@ import (
 type Gateway struct {
 	Entry   string
 	Address string
+	Access  *Access `json:"-"` // nil if it has no keys
 }
 
 // Options describe a run. Start from DefaultOptions.

@@ -262,7 +262,7 @@ func TestBadOptionsAreRefused(t *testing.T) {
 		func(o *Options) { o.Burst.For = time.Second },
 	} {
 		o := DefaultOptions()
-		o.Gateways = []Gateway{{"nyc", "nowhere"}}
+		o.Gateways = []Gateway{{Entry: "nyc", Address: "nowhere"}}
 		if spoil(&o); o.validate() == nil {
 			t.Errorf("case %d was accepted", n)
 		}

@@ -1,0 +1,156 @@
+package main
+
+import (
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"holdout/internal/cluster"
+	"holdout/internal/keys"
+	"holdout/internal/setup"
+)
+
+func certCommand() *cobra.Command {
+	cmd := &cobra.Command{Use: "cert", Short: "Issue and renew certificates, and see which are in use"}
+	cmd.AddCommand(issueCommand(), certStatusCommand())
+	return cmd
+}
+
+func issueCommand() *cobra.Command {
+	var target targetFlags
+	var hosts []string
+	var all bool
+	var days int
+	cmd := &cobra.Command{
+		Use:   "issue PROCESS... | --all",
+		Short: "Make a new key and certificate for processes, old or yet to be added",
+		Long: `Write a new key and certificate for each process. Copy the file to its machine: a
+running process takes it up within a second, and no client notices.
+
+A certificate is good for the process's hosts in the cluster file, for those of the
+one that it replaces, and for each --host. Clients and browsers check these.`,
+		Example: `  holdout cert issue --all --cluster kestrel/cluster.toml
+  holdout cert issue chi/store-2 --host 10.0.2.4 --cluster kestrel/cluster.toml
+  holdout cert issue nyc/gateway --host ledger.example.com --cluster kestrel/cluster.toml`,
+		RunE: func(cmd *cobra.Command, args []string) error {
+			if all == (len(args) > 0) || days < 1 || days > 3650 {
+				return errors.New("name the processes or give --all, and from 1 to 3650 --days")
+			}
+			office, c, err := target.officeAndCluster()
+			if err != nil {
+				return err
+			}
+			var processes []cluster.Process
+			for _, name := range args {
+				processes = append(processes, cluster.Process(name))
+			}
+			if all {
+				processes = office.Keys.Processes()
+			}
+			if err := office.Issue(c, processes, hosts, time.Duration(days)*24*time.Hour); err != nil {
+				return err
+			}
+			for _, p := range processes {
+				fmt.Fprintf(cmd.OutOrStdout(), "Copy %s to the machine of %s.\n", office.Keys.KeyFile(p), p)
+			}
+			return nil
+		},
+	}
+	target.registerFiles(cmd)
+	cmd.Flags().BoolVar(&all, "all", false, "renew every certificate in the keys folder")
+	cmd.Flags().StringSliceVar(&hosts, "host", nil, "a further name or address by which the process is reached")
+	cmd.Flags().IntVar(&days, "days", int(keys.DefaultLife.Hours()/24), "how long the certificate lasts")
+	return cmd
+}
+
+func certStatusCommand() *cobra.Command {
+	var target targetFlags
+	cmd := &cobra.Command{
+		Use:   "status",
+		Short: "Show when each certificate expires, and who lacks the latest keys or users",
+		Long:  "Ask every process which keys it is using. It exits 0 only if all have the latest files of the keys folder.",
+		Args:  cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			survey, err := surveyKeys(cmd, &target)
+			if err != nil {
+				return err
+			}
+			if fmt.Fprint(cmd.OutOrStdout(), survey); survey.Err() != nil {
+				return errors.New("not every process is up to date")
+			}
+			return nil
+		},
+	}
+	target.register(cmd)
+	return cmd
+}
+
+func surveyKeys(cmd *cobra.Command, target *targetFlags) (setup.Survey, error) {
+	office, err := target.office()
+	if err != nil {
+		return nil, err
+	}
+	client, err := target.client()
+	if err != nil {
+		return nil, err
+	}
+	return office.Survey(cmd.Context(), client), nil
+}
+
+func authorityCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "authority",
+		Short: "Replace the certificate authority, without downtime",
+		Long: `Replace the authority in three steps: add, switch, drop. After each, copy the files
+that it names. The next step refuses until every process has them. Once the old
+authority is dropped, no key that it signed is of any use, so this is also the
+cure for a stolen one.`,
+	}
+	cmd.AddCommand(
+		authorityStep("add", "Step 1: make a new authority, to be trusted beside the old", false, setup.Office.AddAuthority,
+			"Copy %[1]s/authority.crt to every machine, and to every client. Then run `holdout authority switch`.\n"),
+		authorityStep("switch", "Step 2: issue every certificate anew from the new authority", true, setup.Office.SwitchAuthority,
+			"Copy each %[1]s/PLACE/PROCESS.pem to its machine. Then run `holdout authority drop`.\n"),
+		authorityStep("drop", "Step 3: stop trusting the old authority", true, func(o setup.Office, _ *cluster.Cluster) error { return o.DropAuthorities() },
+			"Copy %[1]s/authority.crt to every machine, and to every client. That is all.\n"),
+	)
+	return cmd
+}
+
+func authorityStep(name, short string, needsAll bool, step func(setup.Office, *cluster.Cluster) error, next string) *cobra.Command {
+	var target targetFlags
+	var force bool
+	cmd := &cobra.Command{
+		Use: name, Short: short, Args: cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			office, c, err := target.officeAndCluster()
+			if err == nil && needsAll && !force {
+				err = checkAllHaveKeys(cmd, &target)
+			}
+			if err == nil {
+				err = step(office, c)
+			}
+			if err == nil {
+				fmt.Fprintf(cmd.OutOrStdout(), next, office.Keys)
+			}
+			return err
+		},
+	}
+	if !needsAll {
+		target.registerFiles(cmd)
+		return cmd
+	}
+	target.register(cmd)
+	cmd.Flags().BoolVar(&force, "force", false, "go on though some processes lack the last step; they are shut out until they get their files")
+	return cmd
+}
+
+func checkAllHaveKeys(cmd *cobra.Command, target *targetFlags) error {
+	survey, err := surveyKeys(cmd, target)
+	if err == nil && survey.Err() != nil {
+		return fmt.Errorf("this step would shut these out; bring them up to date, or give --force:\n%w", survey.Err())
+	}
+	return err
+}

@@ -1,0 +1,90 @@
+package main
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+
+	"github.com/spf13/cobra"
+
+	"holdout/internal/cluster"
+	"holdout/internal/folder"
+	"holdout/internal/keys"
+	"holdout/internal/setup"
+)
+
+const initReport = `Cluster %[1]s has %[2]d processes. In %[3]s:
+
+  cluster.toml              for every machine
+  keys/authority.crt        for every machine, and for clients
+  keys/users                for every machine
+  keys/PLACE/PROCESS.pem    for the machine of that process alone
+  private/                  for no machine: the authority's key, and the secret of the user admin
+
+Format each log and witness once, then serve every process. See docs/deployment.md.
+`
+
+func initCommand() *cobra.Command {
+	var plan setup.Plan
+	cmd := &cobra.Command{
+		Use:   "init DIR",
+		Short: "Write the cluster file, the keys and the first admin of a new cluster",
+		Long: `Write a new cluster's file, a certificate authority, a certificate for each
+process, and the user admin. Nothing in DIR is ever overwritten.
+
+Without --site, it makes the keys for the cluster.toml that is in DIR already.`,
+		Example: `  holdout init kestrel --name kestrel \
+    --site ash=10.0.1.1,10.0.1.2,10.0.1.3 --site chi=10.0.2.1,10.0.2.2,10.0.2.3 --site dal=10.0.3.1 \
+    --entry nyc=10.0.6.1 --entry den=10.0.7.1 --entry lax=10.0.8.1,10.0.8.2`,
+		Args: cobra.ExactArgs(1),
+		RunE: func(cmd *cobra.Command, args []string) error {
+			clusterFile := filepath.Join(args[0], "cluster.toml")
+			c, err := clusterToFound(clusterFile, plan)
+			if err != nil {
+				return err
+			}
+			if err := (setup.Office{Keys: keys.Beside(clusterFile)}).Found(c); err != nil {
+				return err
+			}
+			_, err = fmt.Fprintf(cmd.OutOrStdout(), initReport, c.Name, len(c.Processes()), args[0])
+			return err
+		},
+	}
+	flags := cmd.Flags()
+	flags.SortFlags = false
+	flags.StringVar(&plan.Name, "name", "holdout", "the cluster's name")
+	flags.StringArrayVar(&plan.Sites, "site", nil, "a site, as `NAME=LOG_HOST[,STORE_HOST...]`; give one for each, the preferred first")
+	flags.StringArrayVar(&plan.Entries, "entry", nil, "an entry point, as `NAME=GATEWAY_HOST[,WITNESS_HOST]`; give one for each")
+	flags.IntVar(&plan.Stores, "stores", 1, "stores on the log's host, for a site that names no store hosts")
+	flags.IntVar(&plan.Copies, "copies", 1, "copies of each partition within a site")
+	flags.IntVar(&plan.FirstPort, "first-port", 7100, "each host's processes take two ports each from here on: for peers, and for admin")
+	flags.IntVar(&plan.ClientPort, "client-port", 6379, "where gateways take clients")
+	return cmd
+}
+
+// clusterToFound writes the planned cluster's file, or with no plan reads the one that is there.
+func clusterToFound(path string, plan setup.Plan) (*cluster.Cluster, error) {
+	_, err := os.Lstat(path)
+	switch exists, planned := !errors.Is(err, fs.ErrNotExist), len(plan.Sites)+len(plan.Entries) > 0; {
+	case exists && planned:
+		return nil, fmt.Errorf("%s exists, and a cluster may depend on it; give another folder", path)
+	case exists:
+		return cluster.Load(path)
+	case len(plan.Sites) == 0 || len(plan.Entries) == 0:
+		return nil, errors.New("a cluster needs a --site and an --entry at the least; see `holdout init --help`")
+	}
+	c, err := plan.Cluster()
+	if err != nil {
+		return nil, err
+	}
+	text, err := c.Marshal()
+	if err == nil {
+		err = os.MkdirAll(filepath.Dir(path), 0o755)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return c, folder.WriteFile(path, text)
+}

@@ -1,0 +1,77 @@
+package main
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+
+	"github.com/spf13/cobra"
+
+	"holdout/internal/keys"
+	"holdout/internal/lab/load"
+	"holdout/internal/setup"
+	"holdout/internal/users"
+)
+
+// keysFlag says where a cluster's keys are, if it has any.
+type keysFlag struct{ keysDir string }
+
+func (f *keysFlag) register(cmd *cobra.Command) {
+	cmd.Flags().StringVar(&f.keysDir, "keys", "", "the `folder` of the cluster's keys (default: keys beside the cluster file, if it is there)")
+}
+
+// find reports false for a cluster without keys. The cluster file may be "".
+func (f *keysFlag) find(clusterFile string) (keys.Folder, bool) {
+	if f.keysDir != "" || clusterFile == "" {
+		return keys.Folder(f.keysDir), f.keysDir != ""
+	}
+	beside := keys.Beside(clusterFile)
+	return beside, beside.Exists()
+}
+
+// loginFlags say who the operator is. No flag takes the secret itself, since
+// everyone on a machine can read its command lines.
+type loginFlags struct {
+	keysFlag
+	user, secretFile string
+}
+
+func (f *loginFlags) register(cmd *cobra.Command) {
+	f.keysFlag.register(cmd)
+	cmd.Flags().StringVar(&f.user, "user", "", "the `name` to log in with (default: $HOLDOUT_USER, or admin)")
+	cmd.Flags().StringVar(&f.secretFile, "secret-file", "", "the `file` with that user's secret (default: the secret in $HOLDOUT_SECRET, or private/USER.secret beside the keys)")
+}
+
+// credentials gives no Trust for a cluster without keys.
+func (f *loginFlags) credentials(clusterFile string) (keys.Trust, users.Login, error) {
+	folder, secure := f.find(clusterFile)
+	if !secure {
+		return nil, users.Login{}, nil
+	}
+	trust, err := folder.Authorities()
+	if err != nil {
+		return nil, users.Login{}, err
+	}
+	user := cmp.Or(f.user, os.Getenv("HOLDOUT_USER"), setup.FirstAdmin)
+	if secret := os.Getenv("HOLDOUT_SECRET"); secret != "" && f.secretFile == "" {
+		return trust, users.Login{Name: user, Secret: secret}, nil
+	}
+	login, err := setup.ReadLogin(user, cmp.Or(f.secretFile, setup.Office{Keys: folder}.SecretFile(user)))
+	if errors.Is(err, fs.ErrNotExist) {
+		err = fmt.Errorf("this cluster needs a login, and there is no secret for %s (%w); give --user and --secret-file", user, err)
+	}
+	return trust, login, err
+}
+
+// unlock has a load use TLS and log in at the gateways, if the cluster has keys.
+func (f *loginFlags) unlock(clusterFile string, gateways []load.Gateway) error {
+	trust, login, err := f.credentials(clusterFile)
+	if folder, _ := f.find(clusterFile); err == nil && trust != nil {
+		for i := range gateways {
+			gateways[i].Access = &load.Access{Keys: folder, Login: login}
+		}
+	}
+	return err
+}

@@ -1,0 +1,107 @@
+package admin
+
+import (
+	"fmt"
+	"net"
+	"net/http"
+	"net/url"
+	"strings"
+
+	"holdout/internal/operation"
+	"holdout/internal/process"
+	"holdout/internal/users"
+)
+
+// Guard answers a request only if its sender has the role that it needs. Probes of
+// health need none. A GET of views needs any login, or the certificate of a process.
+// All else needs an admin. Without keys, everyone is one.
+func Guard(cfg process.Config, views http.Handler, restricted *http.ServeMux) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		handler, needs := route(r, views, restricted)
+		has := users.Admin
+		if cfg.Keys != nil {
+			if has = roleOf(cfg, r); has > users.Nobody {
+				leaveLobby(r)
+			}
+		}
+		switch {
+		case has >= needs:
+			handler.ServeHTTP(w, r)
+		case has == users.Nobody:
+			w.Header().Set("WWW-Authenticate", `Basic realm="Holdout", charset="UTF-8"`)
+			http.Error(w, "no login, or a wrong user or secret", http.StatusUnauthorized)
+		default:
+			http.Error(w, fmt.Sprintf("that needs an admin, and this login's role is %s", has), http.StatusForbidden)
+		}
+	})
+}
+
+func route(r *http.Request, views http.Handler, restricted *http.ServeMux) (handler http.Handler, needs users.Role) {
+	if _, pattern := restricted.Handler(r); pattern != "" {
+		return restricted, users.Admin
+	}
+	switch path := r.URL.EscapedPath(); {
+	case r.Method != http.MethodGet && r.Method != http.MethodHead:
+		return views, users.Admin
+	case path == "/healthz" || path == "/readyz":
+		return views, users.Nobody
+	}
+	return views, users.Monitor
+}
+
+func roleOf(cfg process.Config, r *http.Request) users.Role {
+	c, list := cfg.Layout.Current(), cfg.Keys.Users()
+	if name, secret, ok := r.BasicAuth(); ok {
+		return list.Check(users.Login{Name: name, Secret: secret}).Role
+	}
+	if user, ok := operation.ProvenUser(r, list, c, cfg.Self); ok {
+		return user.Role
+	}
+	if who, err := cfg.Keys.Identify(*r.TLS); err == nil && c.Has(who.Process) {
+		return users.Monitor
+	}
+	return users.Nobody
+}
+
+// ownOriginOnly keeps out what a web page elsewhere makes a browser ask. The
+// browser would send its user's login along, or reach a loopback that needs none.
+func ownOriginOnly(address string, next http.Handler) http.Handler {
+	ownHost, _, _ := net.SplitHostPort(address)
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		w.Header().Set("X-Frame-Options", "DENY")
+		w.Header().Set("X-Content-Type-Options", "nosniff")
+		switch {
+		case r.TLS == nil && !cannotBeRebound(r.Host, ownHost):
+			http.Error(w, "use the address "+address, http.StatusForbidden)
+		case fromElsewhere(r) && !followsLink(r):
+			http.Error(w, "requests from other origins are refused", http.StatusForbidden)
+		default:
+			next.ServeHTTP(w, r)
+		}
+	})
+}
+
+// cannotBeRebound is false for a name that its owner may have pointed at us, so as
+// to count as our origin. Under TLS the certificate sees to that.
+func cannotBeRebound(asked, ownHost string) bool {
+	host := (&url.URL{Host: asked}).Hostname()
+	return net.ParseIP(host) != nil || strings.EqualFold(host, ownHost) || strings.EqualFold(host, "localhost")
+}
+
+func fromElsewhere(r *http.Request) bool {
+	if site := r.Header.Get("Sec-Fetch-Site"); site != "" && site != "same-origin" && site != "none" {
+		return true
+	}
+	own := "https://" + r.Host
+	if r.TLS == nil {
+		own = "http://" + r.Host
+	}
+	origin := r.Header.Get("Origin")
+	return origin != "" && origin != own
+}
+
+// followsLink is a person opening the front page, as from an alert. Whoever
+// wrote the link sees nothing of it.
+func followsLink(r *http.Request) bool {
+	return r.Method == http.MethodGet && r.URL.Path == "/" && r.Header.Get("Sec-Fetch-Dest") == "document"
+}

@@ -1,0 +1,76 @@
+package demo
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"os"
+	"path/filepath"
+
+	"holdout/internal/cluster"
+	"holdout/internal/keys"
+	"holdout/internal/operation"
+	"holdout/internal/process"
+	"holdout/internal/setup"
+)
+
+// dashboardIdentity lends the demo's dashboard its keys, which are for the same host.
+const dashboardIdentity cluster.Process = "nyc/gateway"
+
+// ClusterFile is that of the demo in dir. A secure demo has its keys beside it, as
+// `holdout init` would leave them, and so its servers and commands find them.
+func ClusterFile(dir string) string { return filepath.Join(dir, clusterFile) }
+
+func (d *Demo) office() setup.Office { return setup.Office{Keys: keys.Beside(d.path(clusterFile))} }
+
+// prepareKeys makes the keys of a secure demo, unless it has them.
+func (d *Demo) prepareKeys() (err error) {
+	office := d.office()
+	switch has := office.Keys.Exists(); {
+	case !d.options.Secure && has:
+		return fmt.Errorf("the demo in %s has keys; give --secure, or delete %s and %s", d.options.Dir, office.Keys, office.Private())
+	case !d.options.Secure:
+		return nil
+	case !has:
+		if err := office.Found(d.cluster); err != nil {
+			return err
+		}
+	}
+	if d.keys, err = keys.Open(office.Keys, d.cluster.ID, dashboardIdentity); err != nil {
+		return err
+	}
+	ctx, stop := context.WithCancel(context.Background())
+	go d.keys.Watch(ctx, slog.New(slog.DiscardHandler))
+	d.undo = append(d.undo, stop)
+	return nil
+}
+
+// issueIfNew gives a process that was added to a secure demo its certificate.
+func (d *Demo) issueIfNew(p cluster.Process) error {
+	if _, err := os.Stat(d.office().Keys.KeyFile(p)); d.keys == nil || err == nil {
+		return nil
+	}
+	return d.office().Issue(d.cluster, []cluster.Process{p}, nil, keys.DefaultLife)
+}
+
+func (d *Demo) asProcess() process.Config {
+	return process.Config{Layout: cluster.NewLive(d.cluster), Self: dashboardIdentity, Keys: d.keys}
+}
+
+func (d *Demo) url(address string) string {
+	if d.keys != nil {
+		return "https://" + address
+	}
+	return "http://" + address
+}
+
+// OperatorOf reaches the processes of the demo in dir, as its first admin if it has
+// keys. Should those be unreadable, each request says that it needs a login.
+func OperatorOf(dir string, c *cluster.Cluster) *operation.Client {
+	client, office := operation.NewClient(c), setup.Office{Keys: keys.Beside(ClusterFile(dir))}
+	if trust, err := office.Keys.Authorities(); err == nil {
+		login, _ := setup.ReadLogin(setup.FirstAdmin, office.SecretFile(setup.FirstAdmin))
+		client.Access = operation.AsUser(trust, c.ID, login)
+	}
+	return client
+}

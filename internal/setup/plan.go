@@ -1,0 +1,88 @@
+package setup
+
+import (
+	"crypto/rand"
+	"fmt"
+	"net"
+	"slices"
+	"strconv"
+	"strings"
+
+	"holdout/internal/cluster"
+	"holdout/internal/voting"
+)
+
+// Plan says where a new cluster's processes run.
+type Plan struct {
+	Name string
+	// Sites are NAME=LOG_HOST[,STORE_HOST...], in rank order. One that names no
+	// host for a store has Stores of them, on its log's.
+	Sites  []string
+	Stores int
+	Copies int // of each partition, within a site
+	// Entries are NAME=GATEWAY_HOST[,WITNESS_HOST].
+	Entries []string
+	// On each host, processes take two ports each from FirstPort on, and gateways
+	// one for clients from ClientPort on.
+	FirstPort, ClientPort int
+}
+
+// Cluster describes the planned cluster, with a new id and the default settings.
+func (p Plan) Cluster() (*cluster.Cluster, error) {
+	if p.Stores < 1 || p.Stores > cluster.Partitions {
+		return nil, fmt.Errorf("a site can have from 1 to %d stores, not %d", cluster.Partitions, p.Stores)
+	}
+	c := &cluster.Cluster{Name: p.Name, ID: rand.Text(), Settings: cluster.DefaultSettings()}
+	processes, clients := ports{p.FirstPort, map[string]int{}}, ports{p.ClientPort, map[string]int{}}
+	nextHost := func() voting.Host { return voting.Host(len(c.Places()) + 1) }
+	for _, given := range p.Sites {
+		name, hosts, ok := parsePlace(given)
+		if !ok {
+			return nil, fmt.Errorf("the site %q is not NAME=LOG_HOST[,STORE_HOST...]", given)
+		}
+		if len(hosts) == 1 {
+			hosts = slices.Repeat(hosts, 1+p.Stores)
+		}
+		site := cluster.Site{Name: name, Host: nextHost(), Copies: p.Copies, Log: processes.endpoint(hosts[0])}
+		for _, host := range hosts[1:] {
+			site.Stores = append(site.Stores, cluster.Store{Endpoint: processes.endpoint(host)})
+		}
+		site.Deal()
+		c.Sites = append(c.Sites, site)
+	}
+	for _, given := range p.Entries {
+		name, hosts, ok := parsePlace(given)
+		if !ok || len(hosts) > 2 {
+			return nil, fmt.Errorf("the entry point %q is not NAME=GATEWAY_HOST[,WITNESS_HOST]", given)
+		}
+		c.Entries = append(c.Entries, cluster.Entry{
+			Name: name, Host: nextHost(), Client: clients.take(hosts[0]),
+			Gateway: processes.endpoint(hosts[0]), Witness: processes.endpoint(hosts[len(hosts)-1]),
+		})
+	}
+	return c, c.Validate()
+}
+
+// parsePlace refuses a host with a port, since the ports are dealt out here.
+func parsePlace(text string) (name string, hosts []string, ok bool) {
+	name, list, ok := strings.Cut(text, "=")
+	hosts = strings.Split(list, ",")
+	return name, hosts, ok && !slices.ContainsFunc(hosts, func(host string) bool {
+		return host == "" || strings.Contains(host, ":") && net.ParseIP(host) == nil
+	})
+}
+
+// ports hands out each host's ports in a row.
+type ports struct {
+	first int
+	taken map[string]int
+}
+
+func (p ports) take(host string) string {
+	p.taken[host]++
+	return net.JoinHostPort(host, strconv.Itoa(p.first+p.taken[host]-1))
+}
+
+func (p ports) endpoint(host string) cluster.Endpoint {
+	return cluster.Endpoint{Peer: p.take(host), Admin: p.take(host)}
+}

@@ -1,0 +1,148 @@
+package transport
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"net"
+	"time"
+
+	"holdout/internal/cluster"
+	"holdout/internal/keys"
+	"holdout/internal/socket"
+)
+
+// With keys, every connection is TLS from end to end, inside any proxy's tunnel.
+// The dialler checks that the certificate names the process it called, and the
+// receiver that it names the sender of the hello.
+
+var (
+	errCallerHasNoKeys = errors.New("this process has keys and the caller has none: start both with --keys")
+	errCalleeHasNoKeys = fmt.Errorf("%w over TLS: start it with --keys", errForeign)
+)
+
+// secured is a connection that this process dialled with keys.
+type secured struct {
+	socket.TLS
+	outdated <-chan struct{} // closed when those keys are replaced
+	unwatch  context.CancelFunc
+}
+
+func (c *secured) Close() error {
+	c.unwatch()
+	return c.TLS.Close()
+}
+
+// secureCall does nothing for a process without keys.
+func (n *Network) secureCall(raw net.Conn, to cluster.Process) (net.Conn, error) {
+	if n.keys == nil {
+		return raw, nil
+	}
+	outdated := n.keys.Replaced()
+	conn := socket.Client(raw, n.keys.Calling(to))
+	err := conn.Handshake()
+	if _, plain := errors.AsType[tls.RecordHeaderError](err); plain {
+		err = errCalleeHasNoKeys
+	}
+	if err != nil {
+		return raw, err
+	}
+	who, err := n.keys.Identify(conn.ConnectionState())
+	if err != nil {
+		return raw, err
+	}
+	ctx, unwatch := context.WithCancel(n.ctx)
+	n.spawn(func() { n.endOnceDistrusted(ctx, conn, who) })
+	return &secured{conn, outdated, unwatch}, nil
+}
+
+// secureAnswer does nothing for a process without keys. The caller has then shown
+// that it holds the key of some certificate, and checkCaller says whether that counts.
+func (n *Network) secureAnswer(raw net.Conn) (net.Conn, error) {
+	if n.keys == nil {
+		return raw, nil
+	}
+	conn := socket.Server(raw, n.keys.Answering(tls.RequestClientCert))
+	err := conn.Handshake()
+	if _, plain := errors.AsType[tls.RecordHeaderError](err); plain {
+		return raw, errCallerHasNoKeys
+	}
+	return conn, err
+}
+
+// checkCaller holds a caller to the name that it gave, until ctx ends.
+func (n *Network) checkCaller(ctx context.Context, conn net.Conn, claimed cluster.Process) error {
+	if n.keys == nil {
+		return nil
+	}
+	who, err := n.keys.Identify(conn.(socket.TLS).ConnectionState())
+	if err != nil {
+		return err
+	}
+	if who.Process != claimed {
+		return fmt.Errorf("%w: it is for %s, and the caller claims to be %.64q", keys.ErrStranger, who.Process, claimed)
+	}
+	n.spawn(func() { n.endOnceDistrusted(ctx, conn, who) })
+	return nil
+}
+
+// endOnceDistrusted is what makes a new authority the cure for a stolen key: the
+// thief's open connections end too. Honest ones get time to be renewed first.
+//
+// Mere expiry ends no connection. That would turn a late renewal into an outage.
+func (n *Network) endOnceDistrusted(ctx context.Context, conn net.Conn, who keys.Identity) {
+	for replaced := n.keys.Replaced(); n.keys.Trusts(who); replaced = n.keys.Replaced() {
+		select {
+		case <-replaced:
+		case <-ctx.Done():
+			return
+		}
+	}
+	if sleep(ctx, 2*n.timing.silence) {
+		conn.Close()
+	}
+}
+
+// renewal yields a connection to take the place of conn, once conn's keys have been
+// replaced. Until then conn carries on, so new keys that do not work cost nothing yet.
+func (s *sender) renewal(ctx context.Context, conn net.Conn) <-chan net.Conn {
+	old, ok := conn.(*secured)
+	if !ok {
+		return nil
+	}
+	n, fresh := s.network, make(chan net.Conn)
+	n.spawn(func() {
+		select {
+		case <-old.outdated:
+		case <-ctx.Done():
+		}
+		// At random moments, so that the lanes to a quorum do not all pause at once.
+		for sleep(ctx, rand.N(n.timing.silence/2)) {
+			limited, cancel := context.WithTimeout(ctx, n.timing.patient)
+			next, err := n.connect(limited, s.peer, s.lane)
+			cancel()
+			if err != nil {
+				s.reportFailure(err, 0)
+				continue
+			}
+			select {
+			case fresh <- next:
+			case <-ctx.Done():
+				next.Close()
+			}
+			return
+		}
+	})
+	return fresh
+}
+
+// sleep reports false if ctx ended first.
+func sleep(ctx context.Context, d time.Duration) bool {
+	select {
+	case <-time.After(d):
+	case <-ctx.Done():
+	}
+	return ctx.Err() == nil
+}

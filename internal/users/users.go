@@ -1,0 +1,123 @@
+// Package users says who may log in, and what each may do.
+//
+// Secrets are made here and never chosen. With 130 random bits there is nothing to
+// guess, so they need no slow hash, and a stranger cannot tie up a gateway by
+// making it compute one.
+package users
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"maps"
+	"regexp"
+	"slices"
+	"strings"
+)
+
+// Role is what a user may do. Each includes those before it.
+type Role uint8
+
+const (
+	Nobody    Role = iota
+	Monitor        // status, metrics and the dashboard, but no data
+	ReadOnly       // commands that change nothing
+	ReadWrite      // all commands
+	Admin          // operations and profiles too
+)
+
+var roleNames = []string{"nobody", "monitor", "read-only", "read-write", "admin"}
+
+func (r Role) String() string { return roleNames[r] }
+
+// ParseRole is the reverse of String, for the roles that a user can have.
+func ParseRole(name string) (Role, error) {
+	if i := slices.Index(roleNames, name); i > int(Nobody) {
+		return Role(i), nil
+	}
+	return Nobody, fmt.Errorf("%q is no role: use one of %s", name, strings.Join(roleNames[Monitor:], ", "))
+}
+
+// User is one line of a users file. The zero value may do nothing, and == compares.
+type User struct {
+	Name string
+	Role Role
+	hash hash
+}
+
+// List is the content of a users file. It never changes.
+type List struct{ byName map[string]User }
+
+var userName = regexp.MustCompile(`^[a-zA-Z0-9][a-zA-Z0-9_.@-]{0,63}$`)
+
+// Find gives the user of that name, or the zero User.
+func (l *List) Find(name string) User { return l.byName[name] }
+
+// All lists the users by name.
+func (l *List) All() []User {
+	return slices.SortedFunc(maps.Values(l.byName), func(a, b User) int { return strings.Compare(a.Name, b.Name) })
+}
+
+// With gives a list in which the login has the role, in place of any user of its name.
+func (l *List) With(login Login, role Role) (*List, error) {
+	if !userName.MatchString(login.Name) {
+		return nil, fmt.Errorf("%q cannot name a user: use up to 64 letters, digits and _.@-", login.Name)
+	}
+	next := &List{byName: map[string]User{}}
+	maps.Copy(next.byName, l.byName)
+	next.byName[login.Name] = User{Name: login.Name, Role: role, hash: login.hash()}
+	return next, nil
+}
+
+// Without gives a list that lacks the user.
+func (l *List) Without(name string) *List {
+	next := &List{byName: maps.Clone(l.byName)}
+	delete(next.byName, name)
+	return next
+}
+
+// lastLine shows that a file is whole. Half a list would log the other half out.
+const lastLine = "# end\n"
+
+// Marshal gives the text that Parse turns back into l.
+func (l *List) Marshal() []byte {
+	text := []byte("# Name, role and hashed secret of each user. Change it with `holdout user`.\n")
+	for _, user := range l.All() {
+		text = fmt.Appendf(text, "%s %s %s\n", user.Name, user.Role, user.hash)
+	}
+	return append(text, lastLine...)
+}
+
+// Parse reads a users file.
+func Parse(text []byte) (*List, error) {
+	if !bytes.HasSuffix(text, []byte(lastLine)) {
+		return nil, fmt.Errorf("it does not end with %q: copy the whole file", lastLine)
+	}
+	l := &List{byName: map[string]User{}}
+	for i, line := range strings.Split(string(text), "\n") {
+		if line == "" || line[0] == '#' {
+			continue
+		}
+		user, err := parseUser(strings.Fields(line))
+		if _, twice := l.byName[user.Name]; err == nil && twice {
+			err = fmt.Errorf("%s is listed twice", user.Name)
+		}
+		if err != nil {
+			return nil, fmt.Errorf("line %d: %w", i+1, err)
+		}
+		l.byName[user.Name] = user
+	}
+	return l, nil
+}
+
+func parseUser(fields []string) (user User, err error) {
+	if len(fields) != 3 || !userName.MatchString(fields[0]) {
+		return user, errors.New("expected a name, a role and a hash")
+	}
+	user.Name = fields[0]
+	if user.Role, err = ParseRole(fields[1]); err != nil {
+		return user, err
+	}
+	user.hash, err = parseHash(fields[2])
+	return user, err
+}
