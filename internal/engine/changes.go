@@ -1,9 +1,6 @@
 package engine
 
-import (
-	"bytes"
-	"hash/maphash"
-)
+import "bytes"
 
 // changes holds the effects of the entry being built, one for a key, and can
 // take back the latest of them. It is the executor's hot spot, so it is a bare
@@ -26,12 +23,10 @@ type savepoint struct{ effects, undo, size int }
 
 const minSlots = 64
 
-var slotSeed = maphash.MakeSeed()
-
 // slot is where key is, or else where it would go.
 func (c *changes) slot(key []byte) *int32 {
 	mask := uint64(len(c.slots) - 1)
-	for i := maphash.Bytes(slotSeed, key); ; i++ {
+	for i := Hash(key); ; i++ {
 		slot := &c.slots[i&mask]
 		if *slot == 0 || bytes.Equal(c.effects[*slot-1].Key, key) {
 			return slot

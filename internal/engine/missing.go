@@ -13,6 +13,27 @@ func Missing(cmds []Command, view View) [][]byte {
 	return s.missing.keys
 }
 
+// Named is a table that wants what Missing lists when nothing has been fetched.
+func Named(cmds []Command) *Table { return named(nil, cmds) }
+
+// Named is the same for MissingForBatch.
+func (b Batch) Named() *Table { return named(streamKey(b.Stream), b.Commands) }
+
+func named(stream []byte, cmds []Command) *Table {
+	s, room := shortfall{view: Records(nil)}, 1
+	for _, c := range cmds {
+		if room += listAt(c.body[2:]).left; opcode(c.body[0]).followsHolds() {
+			room += 2
+		}
+	}
+	s.missing.reserve(room)
+	if stream != nil {
+		s.need(stream)
+	}
+	s.commands(cmds)
+	return tableOf(s.missing)
+}
+
 // MissingForBatch is Missing for RunBatch. A batch that is Early gets the keys
 // of its commands too, so that they can be fetched while it waits.
 func MissingForBatch(b Batch, view View) [][]byte {
@@ -59,24 +80,18 @@ func (code opcode) followsHolds() bool {
 // shortfall collects the keys that a view lacks.
 type shortfall struct {
 	view    View
-	missing Table // used as an ordered set of keys
-	ahead   int   // commands, this one included, that may add to it
+	missing keySet
 }
 
 func (s *shortfall) need(key []byte) (record []byte, fetched bool) {
-	if record, fetched = s.view.Lookup(key); fetched {
-		return record, true
+	if record, fetched = s.view.Lookup(key); !fetched {
+		s.missing.add(key)
 	}
-	if s.missing.Len() == 8 && cap(s.missing.keys) < s.ahead {
-		s.missing.reserve(2 * s.ahead) // it is no straggler or two that are missing
-	}
-	s.missing.Put(key, nil)
-	return nil, false
+	return record, fetched
 }
 
 func (s *shortfall) commands(cmds []Command) {
-	for i, c := range cmds {
-		s.ahead = len(cmds) - i
+	for _, c := range cmds {
 		s.command(c)
 	}
 }

@@ -7,67 +7,103 @@ import (
 	"slices"
 )
 
-// Table is Records for a request's path. It refers to its keys, which must not
-// change, where a map would copy each. The zero value is empty.
-type Table struct {
-	keys, values [][]byte
-	slots        []int32 // by hash: 1 + a place in keys, or 0; a power of two long, at most half full
+var hashSeed = maphash.MakeSeed()
+
+// Hash is what tables in memory file a key under. It differs from process to
+// process, so that no client can choose keys that collide.
+func Hash(key []byte) uint64 { return maphash.Bytes(hashSeed, key) }
+
+// keySet numbers keys in the order that they come. It refers to them, so they
+// must not change, where a map would copy each. The zero value is empty.
+type keySet struct {
+	keys   [][]byte
+	hashes []uint64
+	slots  []uint32 // by hash: 1 + a place in keys, or 0; a power of two long, at most half full
 }
 
-// NewTable has room for so many records before it must grow.
-func NewTable(records int) *Table {
-	t := new(Table)
-	t.reserve(records)
-	return t
-}
-
-// Len counts the records.
-func (t *Table) Len() int { return len(t.keys) }
-
-// Keys lists the keys in the order that they were first put. The list is the table's own.
-func (t *Table) Keys() [][]byte { return t.keys }
-
-// Replace sets the record of the key at a place in Keys.
-func (t *Table) Replace(place int, value []byte) { t.values[place] = value }
-
-// Lookup implements View.
-func (t *Table) Lookup(key []byte) ([]byte, bool) {
-	if len(t.keys) > 0 {
-		if place := *t.slot(key); place != 0 {
-			return t.values[place-1], true
-		}
+// add gives a key's place, which is the next one if the key is new.
+func (s *keySet) add(key []byte) uint32 {
+	if len(s.keys) >= len(s.slots)/2 {
+		s.reserve(len(s.keys) + 8)
 	}
-	return nil, false
-}
-
-// Put adds or replaces a record. A nil value is a fetched absence.
-func (t *Table) Put(key, value []byte) {
-	if len(t.keys) >= min(cap(t.keys), len(t.slots)/2) {
-		t.reserve(len(t.keys) + 4)
+	hash := Hash(key)
+	slot := s.slot(key, hash)
+	if *slot == 0 {
+		s.keys, s.hashes = append(s.keys, key), append(s.hashes, hash)
+		*slot = uint32(len(s.keys))
 	}
-	if slot := t.slot(key); *slot != 0 {
-		t.values[*slot-1] = value
-	} else {
-		t.keys, t.values = append(t.keys, key), append(t.values, value)
-		*slot = int32(len(t.keys))
-	}
+	return *slot - 1
 }
 
 // slot is where key is, or else where it would go.
-func (t *Table) slot(key []byte) *int32 {
-	mask := uint64(len(t.slots) - 1)
-	for i := maphash.Bytes(slotSeed, key); ; i++ {
-		if slot := &t.slots[i&mask]; *slot == 0 || bytes.Equal(t.keys[*slot-1], key) {
+func (s *keySet) slot(key []byte, hash uint64) *uint32 {
+	mask := uint64(len(s.slots) - 1)
+	for i := hash; ; i++ {
+		if slot := &s.slots[i&mask]; *slot == 0 || s.hashes[*slot-1] == hash && bytes.Equal(s.keys[*slot-1], key) {
 			return slot
 		}
 	}
 }
 
-// reserve makes room for so many more records.
-func (t *Table) reserve(more int) {
-	t.keys, t.values = slices.Grow(t.keys, more), slices.Grow(t.values, more)
-	t.slots = make([]int32, 2<<bits.Len(uint(cap(t.keys))))
-	for i, key := range t.keys {
-		*t.slot(key) = int32(i + 1)
+// reserve makes room for so many more keys.
+func (s *keySet) reserve(more int) {
+	s.keys, s.hashes = slices.Grow(s.keys, more), slices.Grow(s.hashes, more)
+	s.slots = make([]uint32, 2<<bits.Len(uint(len(s.keys)+more)))
+	for place, key := range s.keys {
+		*s.slot(key, s.hashes[place]) = uint32(place + 1)
 	}
+}
+
+// Table is a View for a request's path: the keys that are wanted, each at a place
+// of its own, and the records that have come for them. A key is hashed once, by
+// whichever goroutine lists it, and dealt with by its place from then on.
+// The zero value is empty.
+type Table struct {
+	keySet
+	values  [][]byte
+	fetched []bool
+	lacking int
+}
+
+// tableOf wants the keys of a set, and has as much room.
+func tableOf(s keySet) *Table {
+	n, room := len(s.keys), cap(s.keys)
+	return &Table{keySet: s, values: make([][]byte, n, room), fetched: make([]bool, n, room), lacking: n}
+}
+
+// Want gives the place of a key, which it lists if need be.
+func (t *Table) Want(key []byte) uint32 {
+	place := t.add(key)
+	if int(place) == len(t.values) {
+		t.values, t.fetched = append(t.values, nil), append(t.fetched, false)
+		t.lacking++
+	}
+	return place
+}
+
+// Keys lists the keys by place. The list is the table's own.
+func (t *Table) Keys() [][]byte { return t.keys }
+
+// Hashes lists the Hash of each of Keys.
+func (t *Table) Hashes() []uint64 { return t.hashes }
+
+// Complete reports whether every key has its record.
+func (t *Table) Complete() bool { return t.lacking == 0 }
+
+// Set gives the key at a place its record, or another. A nil value is a fetched absence.
+func (t *Table) Set(place uint32, value []byte) {
+	if t.values[place] = value; !t.fetched[place] {
+		t.fetched[place] = true
+		t.lacking--
+	}
+}
+
+// Lookup implements View.
+func (t *Table) Lookup(key []byte) ([]byte, bool) {
+	if len(t.keys) > 0 {
+		if place := *t.slot(key, Hash(key)); place != 0 {
+			return t.values[place-1], t.fetched[place-1]
+		}
+	}
+	return nil, false
 }

@@ -37,9 +37,9 @@ type reads struct {
 // attempt is one Read. The zero value is one that is over.
 type attempt struct {
 	tickets  []ticket
-	keys     [][]byte
-	records  *engine.Table
-	at       voting.Index // of the records so far
+	records  *engine.Table // of no keys, for a scan
+	begun    bool          // some store has answered
+	at       voting.Index  // of the records so far
 	sentAt   time.Duration
 	patience time.Duration
 	retryAt  time.Duration // set once it is known to have failed
@@ -66,13 +66,15 @@ func (s *reads) dropLapsed() bool {
 
 func (s *reads) send() {
 	read, count := wire.Read{ID: s.firstID + s.attempts.tail}, 1
+	records := new(engine.Table)
 	if scan := s.waiting.first().request().scan; scan != nil {
 		read.Scan = &scan.Scan
 	} else {
 		commands := nextBatch(&s.waiting)
-		read.Keys, count = engine.Missing(commands, engine.Records(nil)), len(commands)
+		records = engine.Named(commands)
+		read.Keys, count = records.Keys(), len(commands)
 	}
-	a := attempt{tickets: s.waiting.take(count), keys: read.Keys, sentAt: s.relay.now}
+	a := attempt{tickets: s.waiting.take(count), records: records, sentAt: s.relay.now}
 	timeouts := 0
 	for _, t := range a.tickets {
 		timeouts = max(timeouts, t.pipeline.timeouts)
@@ -107,7 +109,7 @@ func (s *reads) fetched(m *wire.Fetched) {
 		s.tooLarge(a)
 	case !a.add(m):
 		s.fail(a, "the stores' answers are malformed, or do not fit together")
-	case a.records.Len() == len(a.keys):
+	case a.records.Complete():
 		s.evaluate(a, m)
 	}
 	s.trim()
@@ -115,20 +117,21 @@ func (s *reads) fetched(m *wire.Fetched) {
 
 // add takes one store's records, unless they are of another position than the rest.
 func (a *attempt) add(m *wire.Fetched) bool {
-	if a.records == nil {
-		a.records, a.at = engine.NewTable(len(a.keys)), m.At
+	if !a.begun {
+		a.begun, a.at = true, m.At
 	}
-	if a.keys == nil {
+	keys := a.records.Keys()
+	if len(keys) == 0 {
 		return m.At == a.at && engine.AllSound(m.Keys, m.Values) // a scan
 	}
 	if m.At != a.at || len(m.Slots) != len(m.Values) {
 		return false
 	}
 	for i, slot := range m.Slots {
-		if int(slot) >= len(a.keys) || !engine.Sound(a.keys[slot], m.Values[i]) {
+		if int(slot) >= len(keys) || !engine.Sound(keys[slot], m.Values[i]) {
 			return false
 		}
-		a.records.Put(a.keys[slot], m.Values[i])
+		a.records.Set(slot, m.Values[i])
 	}
 	return true
 }

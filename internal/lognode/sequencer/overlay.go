@@ -16,6 +16,7 @@ type overlay struct {
 	values versions
 	layers []layer // the entries that have effects, oldest first
 	bytes  int
+	wanted []uint64 // scratch
 }
 
 type layer struct {
@@ -55,14 +56,23 @@ func (o *overlay) firstAfter(index voting.Index) *layer {
 	return nil
 }
 
-// supply puts into records those of the keys that the overlay has, and returns the others.
-func (o *overlay) supply(records *engine.Table, keys [][]byte) (others [][]byte) {
-	others = keys[:0]
-	for i, w := range o.values.latestOfAll(keys) {
-		if w != nil {
-			records.Put(keys[i], w.value)
+// supply sets the records at those of the places whose keys the overlay has, and
+// returns the other places. A job keeps what it is given, which may leave the
+// overlay while it waits. It would otherwise need another round, and with a
+// distant store and a busy overlay, yet another.
+func (o *overlay) supply(records *engine.Table, places []uint32) (others []uint32) {
+	keys, hashes := records.Keys(), records.Hashes()
+	o.wanted = o.wanted[:0]
+	for _, place := range places {
+		o.wanted = append(o.wanted, hashes[place])
+	}
+	o.values.warm(o.wanted)
+	others = places[:0]
+	for _, place := range places {
+		if w := o.values.latest(keys[place], hashes[place]); w != nil {
+			records.Set(place, w.Value)
 		} else {
-			others = append(others, keys[i])
+			others = append(others, place)
 		}
 	}
 	return others
@@ -70,32 +80,17 @@ func (o *overlay) supply(records *engine.Table, keys [][]byte) (others [][]byte)
 
 // refresh brings records that are as of the floor, or later, up to the end of the log.
 func (o *overlay) refresh(records *engine.Table) {
-	for place, w := range o.values.latestOfAll(records.Keys()) {
-		if w != nil {
-			records.Replace(place, w.value)
+	keys, hashes := records.Keys(), records.Hashes()
+	o.values.warm(hashes)
+	for place, hash := range hashes {
+		if w := o.values.latest(keys[place], hash); w != nil {
+			records.Set(uint32(place), w.Value)
 		}
 	}
 }
 
-// view is what one job has fetched, and the overlay for any other key. Right
-// after a refresh, that is the state at the end of the log.
-type view struct {
-	overlay *overlay
-	fetched *engine.Table
-}
-
-// Lookup keeps what it finds, which may leave the overlay while the job waits. It
-// would then need another round, and with a distant store and a busy overlay, yet another.
-func (v *view) Lookup(key []byte) ([]byte, bool) {
-	if value, ok := v.fetched.Lookup(key); ok {
-		return value, true
-	}
-	if w := v.overlay.values.latest(key); w != nil {
-		v.fetched.Put(w.key, w.value)
-		return w.value, true
-	}
-	return nil, false
-}
+// view is the records of the job at hand. Right after a refresh, they are as at the end of the log.
+type view struct{ *engine.Table }
 
 // shed drops from the overlay what the stores have. It spares what waiting jobs
 // rely on, unless the overlay is full: those then fetch again.

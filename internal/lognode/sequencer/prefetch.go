@@ -26,6 +26,7 @@ type fetch struct {
 	job      *job
 	store    cluster.Process
 	request  *wire.Fetch
+	places   []uint32 // of its keys, among the job's records
 	sentAt   voting.Time
 	patience time.Duration
 	failed   bool
@@ -45,12 +46,16 @@ func (s *Sequencer) prefetch() {
 		for len(*jobs) > 0 && ((*jobs)[0].done || s.fetchingKeys < s.limits.FetchingKeys) {
 			j := (*jobs)[0]
 			(*jobs)[0], *jobs = nil, (*jobs)[1:]
-			if !j.done && j.awaited == 0 && (j.keysPerRound == 0 || j.first()) {
+			if !j.done && j.awaited == 0 && (j.keysPerRound == 0 || j.first()) && !j.fetchedAhead() {
 				s.ready(j)
 			}
 		}
 	}
 }
+
+// fetchedAhead reports whether j has had the keys that it names, and then the accounts
+// of its holds. Only a hold made since can need more, and that shows at j's turn.
+func (j *job) fetchedAhead() bool { return j.narrow != nil && j.rounds >= 2 && j.owed == 0 }
 
 // readyToRun reports whether the executor now sees all that j needs, as it is at the end of the log.
 func (s *Sequencer) readyToRun(j *job) bool {
@@ -65,16 +70,16 @@ func (s *Sequencer) ready(j *job) bool {
 	if j.fetched == nil || j.asOf < s.overlay.floor { // the overlay no longer tells what changed since
 		s.startOver(j)
 	}
-	s.view.fetched = j.fetched
-	keys := s.missing(j)
-	if len(keys) > 0 && j.fetchedBytes > s.limits.FetchedBytes {
+	s.view.Table = j.fetched
+	places := s.missing(j)
+	if len(places) > 0 && j.fetchedBytes > s.limits.FetchedBytes {
 		s.cutDown(j)
-		keys = s.missing(j)
+		places = s.missing(j)
 	}
-	if len(keys) > 0 {
-		s.ask(j, keys)
+	if len(places) > 0 {
+		s.ask(j, places)
 	}
-	return len(keys) == 0
+	return len(places) == 0
 }
 
 // startOver picks a position that the stores have reached, so that they answer at once.
@@ -83,39 +88,58 @@ func (s *Sequencer) startOver(j *job) {
 	if j.listed == nil {
 		j.listed = List(new(wire.Batch(j.batch)))
 	}
-	j.fetched = j.listed.room
+	j.fetched = j.listed.named
 	j.asOf = max(s.pin, s.now.Routes.Applied)
 }
 
-// missing goes through all of a batch's commands only once, unless a round falls short.
-func (s *Sequencer) missing(j *job) [][]byte {
-	listed := j.listed
-	j.listed = nil
-	if j.queue.sweep != nil {
-		return engine.Missing([]engine.Command{engine.Sweep(j.nominees)}, s.executor)
-	}
-	if j.owed > 0 { // that round fell short
+// missing gives the places of the records that j needs, and the overlay cannot
+// supply. It goes through all of a batch's commands only if a round falls short.
+func (s *Sequencer) missing(j *job) []uint32 {
+	if j.owed > 0 {
 		j.owed, j.narrow = 0, nil
 	}
-	if listed != nil && engine.MayRun(j.batch, s.executor) {
-		if keys := s.firstRound(j, listed.named); len(keys) > 0 {
-			return keys
+	if listed := j.listed; listed != nil {
+		j.listed = nil
+		if places := s.firstRound(j, listed); len(places) > 0 {
+			return places
 		}
+	}
+	for { // a record from the overlay may name further keys
+		keys := s.needs(j)
+		places := s.lacking(j, keys)
+		if len(places) == len(keys) || len(places) > 0 && j.narrow != nil {
+			return places
+		}
+	}
+}
+
+func (s *Sequencer) needs(j *job) [][]byte {
+	if j.queue.sweep != nil {
+		return engine.Missing([]engine.Command{engine.Sweep(j.nominees)}, s.executor)
 	}
 	return engine.MissingForBatch(*cmp.Or(j.narrow, &j.batch), s.executor)
 }
 
-// firstRound lists the named keys that the overlay lacks, and the accounts of the holds that it has.
-func (s *Sequencer) firstRound(j *job, named [][]byte) [][]byte {
-	keys := s.overlay.supply(j.fetched, named)
-	j.narrow = new(j.batch.Indirect())
-	for _, key := range engine.Missing(j.narrow.Commands, s.executor) {
-		if key[0] == engine.NamespaceAccount {
-			keys = append(keys, key)
-		}
+// lacking lists keys among j's records, and gives the places of those that the overlay lacks.
+func (s *Sequencer) lacking(j *job, keys [][]byte) []uint32 {
+	places := make([]uint32, len(keys))
+	for i, key := range keys {
+		places[i] = j.fetched.Want(key)
 	}
-	j.owed = len(keys)
-	return keys
+	return s.overlay.supply(j.fetched, places)
+}
+
+// firstRound is for the named keys that the overlay lacks, and the accounts of the holds that it has.
+func (s *Sequencer) firstRound(j *job, listed *Listed) []uint32 {
+	places := s.overlay.supply(j.fetched, listed.places)
+	if j.queue.sweep != nil || !engine.MayRun(j.batch, s.executor) {
+		return nil
+	}
+	j.narrow = &listed.indirect
+	accounts := slices.DeleteFunc(engine.Missing(j.narrow.Commands, s.executor), func(key []byte) bool {
+		return key[0] != engine.NamespaceAccount
+	})
+	return append(places, s.lacking(j, accounts)...)
 }
 
 var replyTooMuchToFetch = engine.Error("UNAVAILABLE overload: too many large values at once; send it again")
@@ -137,13 +161,24 @@ func (s *Sequencer) cutDown(j *job) {
 	}
 }
 
-func (s *Sequencer) ask(j *job, keys [][]byte) {
+func (s *Sequencer) ask(j *job, places []uint32) {
+	j.owed, j.rounds = len(places), j.rounds+1
 	if j.keysPerRound > 0 {
-		keys = keys[:min(len(keys), j.keysPerRound)]
+		places = places[:min(len(places), j.keysPerRound)]
 	}
-	for _, share := range s.now.Routes.Split(keys) {
+	keys := s.asking[:0]
+	for _, place := range places {
+		keys = append(keys, j.fetched.Keys()[place])
+	}
+	shares := s.now.Routes.Split(keys)
+	clear(keys)
+	s.asking = keys
+	for _, share := range shares {
+		for i, slot := range share.Slots {
+			share.Slots[i] = places[slot]
+		}
 		request := &wire.Fetch{ID: s.nextFetch, At: j.asOf, Keys: share.Keys}
-		s.fetches[request.ID] = &fetch{job: j, store: share.Store, request: request, sentAt: s.now.Now, patience: firstPatience}
+		s.fetches[request.ID] = &fetch{job: j, store: share.Store, request: request, places: share.Slots, sentAt: s.now.Now, patience: firstPatience}
 		s.nextFetch++
 		s.fetchingKeys += len(share.Keys)
 		j.awaited++
@@ -169,7 +204,7 @@ func (s *Sequencer) onFetched(m *wire.Fetched) {
 	default:
 		j.owed = max(0, j.owed-len(keys))
 		for i, value := range m.Values {
-			j.fetched.Put(keys[i], value)
+			j.fetched.Set(f.places[i], value)
 			j.fetchedBytes += len(value)
 			s.fetchedBytes += len(value)
 		}
@@ -187,7 +222,7 @@ func (s *Sequencer) closeFetch(f *fetch) {
 
 func (s *Sequencer) forgetFetched(j *job) {
 	s.fetchedBytes -= j.fetchedBytes
-	j.fetched, j.fetchedBytes, j.owed, j.narrow = nil, 0, 0, nil
+	j.fetched, j.fetchedBytes, j.owed, j.rounds, j.narrow = nil, 0, 0, 0, nil
 }
 
 // chaseFetches repeats overdue fetches, or closes them so that their jobs ask another store.

@@ -32,8 +32,9 @@ type job struct {
 
 	fetched      *engine.Table // nil before the first round
 	asOf         voting.Index  // each fetched record is as of this position or later
-	owed         int           // keys of the first round that have not come
-	narrow       *engine.Batch // unless some are owed: the only commands that may need more
+	owed         int           // keys of the last round that have not come
+	rounds       int
+	narrow       *engine.Batch // unless a round has fallen short: the only commands that may need more
 	fetchedBytes int
 	awaited      int  // fetches under way
 	keysPerRound int  // unless 0, the values have proved large: fetch only when first in line, and this many keys
@@ -43,14 +44,19 @@ type job struct {
 // Listed is a Batch with the part of its first round that needs no state.
 type Listed struct {
 	*wire.Batch
-	named [][]byte      // its stream's key, and those that its commands name
-	room  *engine.Table // for their records
+	named    *engine.Table // wants its stream's key, and those that its commands name
+	places   []uint32      // all that named has
+	indirect engine.Batch
 }
 
-// List may run on any goroutine, and so spares the sequencer's a fifth of its work.
+// List may run on any goroutine, and so spares the sequencer's a third of its work.
 func List(b *wire.Batch) *Listed {
-	named := engine.MissingForBatch(engine.Batch(*b), engine.Records(nil))
-	return &Listed{b, named, engine.NewTable(len(named) + len(named)/4)} // holds name more
+	l := &Listed{Batch: b, named: engine.Batch(*b).Named(), indirect: engine.Batch(*b).Indirect()}
+	l.places = make([]uint32, len(l.named.Keys()))
+	for place := range l.places {
+		l.places[place] = uint32(place)
+	}
+	return l
 }
 
 func (j *job) first() bool { return j.queue.jobs[0] == j }

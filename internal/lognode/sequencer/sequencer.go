@@ -115,6 +115,7 @@ type Sequencer struct {
 	answered     []*job // that have had one, and may need another
 	fetches      map[uint64]*fetch
 	nextFetch    uint64
+	asking       [][]byte // scratch
 	fetchingKeys int
 	fetchedBytes int
 	lastAnswers  map[cluster.Process]lastAnswer
@@ -144,7 +145,6 @@ func New(cfg Config, world World, now voting.Time) *Sequencer {
 		}
 		s.overlay.add(e.Position.Index, now, e.Effects)
 	}
-	s.view.overlay = &s.overlay
 	s.executor = engine.NewExecutor(&s.view, cfg.Tail.Last, cfg.IDRetention)
 	return s
 }

@@ -2,7 +2,6 @@ package sequencer
 
 import (
 	"bytes"
-	"hash/maphash"
 
 	"holdout/internal/engine"
 )
@@ -15,87 +14,100 @@ import (
 // for every key, on the one goroutine that all writes pass through.
 type versions struct {
 	ring    []version // by number; a power of two long
-	buckets []uint64  // by hash: the newest number, or 0; twice as long
+	buckets []bucket  // by hash; as long
 	dropped uint64    // the numbers up to this one are gone
 	last    uint64
 
 	hashes []uint64   // scratch
-	found  []*version // scratch
+	heads  []*version // scratch
 	warmth uint64     // keeps the compiler from dropping the loads of warm
 }
 
 type version struct {
-	key, value []byte // the value is nil if the key was deleted
-	hash       uint64
-	older      uint64 // the next in its chain
+	write *engine.Effect
+	hash  uint64
+	older uint64 // the next in its chain
 }
 
-const minVersions = 1 << 10
+// bucket is the newest number of a chain, above the marks of all its hashes. Most
+// keys that are looked for were not written lately, and the marks tell so without
+// a second wait for memory. The numbers last for decades of one term.
+type bucket uint64
 
-var versionSeed = maphash.MakeSeed()
+const (
+	markBits    = 12
+	minVersions = 1 << 10
+)
 
-func hashOf(key []byte) uint64 { return maphash.Bytes(versionSeed, key) }
+// marksOf picks two of the marks, by bits that do not also pick the bucket.
+func marksOf(hash uint64) bucket {
+	return 1<<((hash>>48)*markBits>>16) | 1<<((hash>>32&0xffff)*markBits>>16)
+}
+
+func (b bucket) newest() uint64 { return uint64(b >> markBits) }
 
 func (v *versions) len() int { return int(v.last - v.dropped) }
 
 func (v *versions) at(number uint64) *version { return &v.ring[number&uint64(len(v.ring)-1)] }
 
-func (v *versions) bucket(hash uint64) *uint64 { return &v.buckets[hash&uint64(len(v.buckets)-1)] }
+func (v *versions) bucket(hash uint64) *bucket { return &v.buckets[hash&uint64(len(v.buckets)-1)] }
+
+// chain is the number at which to begin the search for a hash, or 0 if it is not there.
+func (v *versions) chain(hash uint64) uint64 {
+	if b, marks := *v.bucket(hash), marksOf(hash); b&marks == marks && b.newest() > v.dropped {
+		return b.newest()
+	}
+	return 0
+}
 
 // latest is nil if no write of the key is left.
-func (v *versions) latest(key []byte) *version {
+func (v *versions) latest(key []byte, hash uint64) *engine.Effect {
 	if v.len() == 0 {
 		return nil
 	}
-	return v.follow(v.find(key, hashOf(key)))
+	number := v.chain(hash)
+	if link := v.find(&number, key, hash); *link > v.dropped {
+		return v.at(*link).write
+	}
+	return nil
 }
 
-// latestOfAll is latest for each key, and several times as fast. The result is valid until the next call.
-func (v *versions) latestOfAll(keys [][]byte) []*version {
+// warm makes latest several times as fast for some hashes. It loads their buckets,
+// then the heads of their chains, and then those writes. Within each step the
+// loads do not depend on each other, so the processor waits for many at a time.
+func (v *versions) warm(hashes []uint64) {
 	if v.len() == 0 {
-		return make([]*version, len(keys))
+		return
 	}
-	v.hashes, v.found = v.hashes[:0], v.found[:0]
-	for _, key := range keys {
-		v.hashes = append(v.hashes, hashOf(key))
-	}
-	v.warm()
-	for i, key := range keys {
-		v.found = append(v.found, v.follow(v.find(key, v.hashes[i])))
-	}
-	return v.found
-}
-
-// warm loads the buckets of hashes, and then the heads of their chains. These loads
-// do not depend on each other, so the processor waits for many at a time.
-func (v *versions) warm() {
 	var sum uint64
-	for _, hash := range v.hashes {
-		sum += *v.bucket(hash)
+	for _, hash := range hashes {
+		sum += uint64(*v.bucket(hash))
 	}
-	for _, hash := range v.hashes {
-		head := *v.bucket(hash)
-		if head <= v.dropped {
-			head = 0
+	heads := v.heads[:0]
+	for _, hash := range hashes {
+		if number := v.chain(hash); number != 0 {
+			heads = append(heads, v.at(number))
 		}
-		sum += v.at(head).hash
 	}
-	v.warmth = sum
+	for _, head := range heads {
+		sum += head.hash
+	}
+	for _, head := range heads {
+		sum += uint64(len(head.write.Key) + len(head.write.Value))
+	}
+	for _, head := range heads {
+		if key := head.write.Key; len(key) > 0 {
+			sum += uint64(key[len(key)-1])
+		}
+	}
+	v.heads, v.warmth = heads, sum
 }
 
-func (v *versions) follow(link *uint64) *version {
-	if *link <= v.dropped {
-		return nil
-	}
-	return v.at(*link)
-}
-
-// find returns the link to a key's version, or else the end of its chain.
-func (v *versions) find(key []byte, hash uint64) *uint64 {
-	link := v.bucket(hash)
+// find follows a link to the one that leads to a key's version, or else to the end of the chain.
+func (v *versions) find(link *uint64, key []byte, hash uint64) *uint64 {
 	for *link > v.dropped {
 		w := v.at(*link)
-		if w.hash == hash && bytes.Equal(w.key, key) {
+		if w.hash == hash && bytes.Equal(w.write.Key, key) {
 			break
 		}
 		link = &w.older
@@ -103,36 +115,44 @@ func (v *versions) find(key []byte, hash uint64) *uint64 {
 	return link
 }
 
+// pushAll keeps the effects, which must not change.
 func (v *versions) pushAll(effects []engine.Effect) {
 	for v.len()+len(effects) > len(v.ring) {
 		v.resize(max(minVersions, 2*len(v.ring)))
 	}
 	v.hashes = v.hashes[:0]
 	for i := range effects {
-		v.hashes = append(v.hashes, hashOf(effects[i].Key))
+		v.hashes = append(v.hashes, engine.Hash(effects[i].Key))
 	}
-	v.warm()
+	v.warm(v.hashes)
 	for i := range effects {
 		v.last++
-		v.link(v.last, version{key: effects[i].Key, value: effects[i].Value, hash: v.hashes[i]})
+		v.link(v.last, &effects[i], v.hashes[i])
 	}
 }
 
 // link takes the key's earlier version out of the chain, or a hot key would make it long.
-func (v *versions) link(number uint64, w version) {
-	if link := v.find(w.key, w.hash); *link > v.dropped {
-		*link = v.at(*link).older
+func (v *versions) link(number uint64, write *engine.Effect, hash uint64) {
+	b := v.bucket(hash)
+	older := b.newest()
+	if v.chain(hash) != 0 {
+		if link := v.find(&older, write.Key, hash); *link > v.dropped {
+			*link = v.at(*link).older
+		}
 	}
-	head := v.bucket(w.hash)
-	w.older, *head = *head, number
-	*v.at(number) = w
+	marks := marksOf(hash)
+	if older > v.dropped {
+		marks |= *b & (1<<markBits - 1)
+	}
+	*b = bucket(number<<markBits) | marks
+	*v.at(number) = version{write, hash, older}
 }
 
 // drop forgets the oldest writes.
 func (v *versions) drop(count int) {
 	for range count {
 		v.dropped++
-		*v.at(v.dropped) = version{}
+		v.at(v.dropped).write = nil
 	}
 	if len(v.ring) > minVersions && v.len() < len(v.ring)/16 {
 		v.resize(len(v.ring) / 2)
@@ -141,9 +161,10 @@ func (v *versions) drop(count int) {
 
 func (v *versions) resize(size int) {
 	old := *v
-	v.found = nil // it points into the old ring
-	v.ring, v.buckets = make([]version, size), make([]uint64, 2*size)
+	v.heads = nil // it points into the old ring
+	v.ring, v.buckets = make([]version, size), make([]bucket, size)
 	for number := v.dropped + 1; number <= v.last; number++ {
-		v.link(number, *old.at(number))
+		w := old.at(number)
+		v.link(number, w.write, w.hash)
 	}
 }

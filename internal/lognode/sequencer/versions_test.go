@@ -25,8 +25,9 @@ func TestVersionsAgreeWithAMapAsTheyGrowAndShrink(t *testing.T) {
 			dropped += excess
 
 			key = someKey()
-			got, want := v.latest(key), twin[string(key)]
-			if (got != nil) != (want > dropped) || got != nil && string(got.value) != fmt.Sprint(want) || got != v.latestOfAll([][]byte{nil, key})[1] {
+			v.warm([]uint64{0, engine.Hash(key)})
+			got, want := v.latest(key, engine.Hash(key)), twin[string(key)]
+			if (got != nil) != (want > dropped) || got != nil && string(got.Value) != fmt.Sprint(want) {
 				t.Fatalf("with %d to %d left, %s is %+v; it was last written at %d", dropped+1, last, key, got, want)
 			}
 		}
