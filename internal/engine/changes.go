@@ -7,9 +7,15 @@ import "bytes"
 // open-addressed table: a Go map would allocate a string for each key.
 type changes struct {
 	effects []Effect
-	slots   []int32 // by hash: 1 + a place in effects, or 0; a power of two long, at most half full
+	slots   []slot // by hash; a power of two long, at most half full
 	undo    []overwrite
 	size    int // bounds the encoding of effects
+}
+
+// slot keeps part of its key's hash, so that a search passes other keys without loading them.
+type slot struct {
+	place int32 // 1 + a place in effects, or 0
+	check uint32
 }
 
 // overwrite remembers an effect that a later one replaced.
@@ -24,12 +30,11 @@ type savepoint struct{ effects, undo, size int }
 const minSlots = 64
 
 // slot is where key is, or else where it would go.
-func (c *changes) slot(key []byte) *int32 {
-	mask := uint64(len(c.slots) - 1)
-	for i := Hash(key); ; i++ {
-		slot := &c.slots[i&mask]
-		if *slot == 0 || bytes.Equal(c.effects[*slot-1].Key, key) {
-			return slot
+func (c *changes) slot(key []byte) (s *slot, check uint32) {
+	hash, mask := Hash(key), uint64(len(c.slots)-1)
+	for i, check := hash, uint32(hash>>32); ; i++ {
+		if s := &c.slots[i&mask]; s.place == 0 || s.check == check && bytes.Equal(c.effects[s.place-1].Key, key) {
+			return s, check
 		}
 	}
 }
@@ -38,8 +43,8 @@ func (c *changes) get(key []byte) (value []byte, changed bool) {
 	if len(c.effects) == 0 {
 		return nil, false
 	}
-	if place := *c.slot(key); place != 0 {
-		return c.effects[place-1].Value, true
+	if s, _ := c.slot(key); s.place != 0 {
+		return c.effects[s.place-1].Value, true
 	}
 	return nil, false
 }
@@ -49,22 +54,23 @@ func (c *changes) put(e Effect) {
 		c.grow()
 	}
 	c.size += e.Size()
-	slot := c.slot(e.Key)
-	if *slot == 0 {
+	s, check := c.slot(e.Key)
+	if s.place == 0 {
 		c.effects = append(c.effects, e)
-		*slot = int32(len(c.effects))
+		*s = slot{int32(len(c.effects)), check}
 		return
 	}
-	old := &c.effects[*slot-1]
-	c.undo = append(c.undo, overwrite{*slot - 1, *old})
+	old := &c.effects[s.place-1]
+	c.undo = append(c.undo, overwrite{s.place - 1, *old})
 	c.size -= old.Size()
 	*old = e
 }
 
 func (c *changes) grow() {
-	c.slots = make([]int32, max(minSlots, 4*len(c.slots)))
+	c.slots = make([]slot, max(minSlots, 4*len(c.slots)))
 	for i := range c.effects {
-		*c.slot(c.effects[i].Key) = int32(i + 1)
+		s, check := c.slot(c.effects[i].Key)
+		*s = slot{int32(i + 1), check}
 	}
 }
 
@@ -77,7 +83,8 @@ func (c *changes) rollBack(to savepoint) {
 		c.effects[c.undo[i].place] = c.undo[i].old
 	}
 	for i := len(c.effects) - 1; i >= to.effects; i-- {
-		*c.slot(c.effects[i].Key) = 0
+		s, _ := c.slot(c.effects[i].Key)
+		*s = slot{}
 	}
 	c.effects, c.undo, c.size = c.effects[:to.effects], c.undo[:to.undo], to.size
 }

@@ -63,6 +63,7 @@ type Table struct {
 	values  [][]byte
 	fetched []bool
 	lacking int
+	warmth  uint64 // keeps the compiler from dropping the loads of Warm
 }
 
 // tableOf wants the keys of a set, and has as much room.
@@ -96,6 +97,24 @@ func (t *Table) Set(place uint32, value []byte) {
 		t.fetched[place] = true
 		t.lacking--
 	}
+}
+
+// Warm loads what Lookup will need, which other cores wrote some time ago. These loads
+// do not depend on each other, so the processor waits for many at a time.
+func (t *Table) Warm() {
+	const slotsPerLine = 16
+	var sum uint64
+	for i := 0; i < len(t.slots); i += slotsPerLine {
+		sum += uint64(t.slots[i])
+	}
+	for _, list := range [...][][]byte{t.keys, t.values} {
+		for _, b := range list {
+			if len(b) > 0 {
+				sum += uint64(b[0])
+			}
+		}
+	}
+	t.warmth = sum
 }
 
 // Lookup implements View.

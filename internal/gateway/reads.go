@@ -37,7 +37,7 @@ type reads struct {
 // attempt is one Read. The zero value is one that is over.
 type attempt struct {
 	tickets  []ticket
-	records  *engine.Table // of no keys, for a scan
+	records  *engine.Table // nil for a scan
 	begun    bool          // some store has answered
 	at       voting.Index  // of the records so far
 	sentAt   time.Duration
@@ -66,7 +66,7 @@ func (s *reads) dropLapsed() bool {
 
 func (s *reads) send() {
 	read, count := wire.Read{ID: s.firstID + s.attempts.tail}, 1
-	records := new(engine.Table)
+	var records *engine.Table
 	if scan := s.waiting.first().request().scan; scan != nil {
 		read.Scan = &scan.Scan
 	} else {
@@ -109,7 +109,7 @@ func (s *reads) fetched(m *wire.Fetched) {
 		s.tooLarge(a)
 	case !a.add(m):
 		s.fail(a, "the stores' answers are malformed, or do not fit together")
-	case a.records.Complete():
+	case a.records == nil || a.records.Complete():
 		s.evaluate(a, m)
 	}
 	s.trim()
@@ -120,10 +120,10 @@ func (a *attempt) add(m *wire.Fetched) bool {
 	if !a.begun {
 		a.begun, a.at = true, m.At
 	}
-	keys := a.records.Keys()
-	if len(keys) == 0 {
-		return m.At == a.at && engine.AllSound(m.Keys, m.Values) // a scan
+	if a.records == nil {
+		return m.At == a.at && engine.AllSound(m.Keys, m.Values)
 	}
+	keys := a.records.Keys()
 	if m.At != a.at || len(m.Slots) != len(m.Values) {
 		return false
 	}

@@ -61,6 +61,7 @@ func (j *job) fetchedAhead() bool { return j.narrow != nil && j.rounds >= 2 && j
 func (s *Sequencer) readyToRun(j *job) bool {
 	if j.fetched != nil {
 		s.overlay.refresh(j.fetched)
+		j.fetched.Warm()
 	}
 	return s.ready(j)
 }

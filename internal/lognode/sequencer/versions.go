@@ -14,7 +14,7 @@ import (
 // for every key, on the one goroutine that all writes pass through.
 type versions struct {
 	ring    []version // by number; a power of two long
-	buckets []bucket  // by hash; as long
+	buckets []bucket  // by hash; twice as long
 	dropped uint64    // the numbers up to this one are gone
 	last    uint64
 
@@ -162,7 +162,7 @@ func (v *versions) drop(count int) {
 func (v *versions) resize(size int) {
 	old := *v
 	v.heads = nil // it points into the old ring
-	v.ring, v.buckets = make([]version, size), make([]bucket, size)
+	v.ring, v.buckets = make([]version, size), make([]bucket, 2*size)
 	for number := v.dropped + 1; number <= v.last; number++ {
 		w := old.at(number)
 		v.link(number, w.write, w.hash)
