@@ -42,14 +42,19 @@ type lastAnswer struct {
 // that have had their answers. A job that is first in line does not depend on
 // this: it asks when its turn comes.
 func (s *Sequencer) prefetch() {
-	for _, jobs := range []*[]*job{&s.answered, &s.unfetched} {
-		for len(*jobs) > 0 && ((*jobs)[0].done || s.fetchingKeys < s.limits.FetchingKeys) {
-			j := (*jobs)[0]
-			(*jobs)[0], *jobs = nil, (*jobs)[1:]
-			if !j.done && j.awaited == 0 && (j.keysPerRound == 0 || j.first()) && !j.fetchedAhead() {
-				s.ready(j)
-			}
-		}
+	for len(s.answered) > 0 && (s.answered[0].done || s.fetchingKeys < s.limits.FetchingKeys) {
+		s.prefetchFirst(&s.answered)
+	}
+	for len(s.unfetched) > 0 && (s.unfetched[0].done || s.fetchingKeys < s.limits.FetchingKeys && s.aheadKeys < s.limits.AheadKeys) {
+		s.prefetchFirst(&s.unfetched)
+	}
+}
+
+func (s *Sequencer) prefetchFirst(jobs *[]*job) {
+	j := (*jobs)[0]
+	(*jobs)[0], *jobs = nil, (*jobs)[1:]
+	if !j.done && j.awaited == 0 && (j.keysPerRound == 0 || j.first()) && !j.fetchedAhead() {
+		s.ready(j)
 	}
 }
 
@@ -89,7 +94,8 @@ func (s *Sequencer) startOver(j *job) {
 	if j.listed == nil {
 		j.listed = List(new(wire.Batch(j.batch)))
 	}
-	j.fetched = j.listed.named
+	j.fetched, j.namedKeys = j.listed.named, len(j.listed.places)
+	s.aheadKeys += j.namedKeys
 	j.asOf = max(s.pin, s.now.Routes.Applied)
 }
 
@@ -223,7 +229,9 @@ func (s *Sequencer) closeFetch(f *fetch) {
 
 func (s *Sequencer) forgetFetched(j *job) {
 	s.fetchedBytes -= j.fetchedBytes
-	j.fetched, j.fetchedBytes, j.owed, j.rounds, j.narrow = nil, 0, 0, 0, nil
+	s.aheadKeys -= j.namedKeys
+	j.fetched, j.fetchedBytes, j.namedKeys = nil, 0, 0
+	j.owed, j.rounds, j.narrow = 0, 0, nil
 }
 
 // chaseFetches repeats overdue fetches, or closes them so that their jobs ask another store.

@@ -35,6 +35,7 @@ type job struct {
 	owed         int           // keys of the last round that have not come
 	rounds       int
 	narrow       *engine.Batch // unless a round has fallen short: the only commands that may need more
+	namedKeys    int
 	fetchedBytes int
 	awaited      int  // fetches under way
 	keysPerRound int  // unless 0, the values have proved large: fetch only when first in line, and this many keys

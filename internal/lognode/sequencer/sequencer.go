@@ -40,6 +40,7 @@ type World interface {
 type Limits struct {
 	QueuedBytes       int           // of requests not yet executed
 	FetchingKeys      int           // asked of the stores and not answered; more would only queue there, ahead of clients' reads
+	AheadKeys         int           // named by jobs that have begun to fetch; more would only swell the overlay, which must keep all that follows their fetch
 	FetchedBytes      int           // of records for one batch, and again for all that are not first in line
 	EntryBytes        int           // closes an entry; passed by at most one batch, which the engine bounds
 	UnreleasedBytes   int           // of entries and their replies
@@ -55,6 +56,7 @@ func DefaultLimits() Limits {
 	return Limits{
 		QueuedBytes:       16 << 20,
 		FetchingKeys:      16 << 10,
+		AheadKeys:         48 << 10,
 		FetchedBytes:      2 * engine.MaxBytes,
 		EntryBytes:        256 << 10,
 		UnreleasedBytes:   32 << 20,
@@ -117,6 +119,7 @@ type Sequencer struct {
 	nextFetch    uint64
 	asking       [][]byte // scratch
 	fetchingKeys int
+	aheadKeys    int
 	fetchedBytes int
 	lastAnswers  map[cluster.Process]lastAnswer
 	pin          voting.Index // no job relies on a position below it, nor will
