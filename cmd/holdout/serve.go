@@ -11,6 +11,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"holdout/internal/admin"
+	"holdout/internal/admin/dashboard"
+	"holdout/internal/admin/metrics"
 	"holdout/internal/clock"
 	"holdout/internal/cluster"
 	"holdout/internal/gateway"
@@ -18,6 +20,7 @@ import (
 	"holdout/internal/lab/demo"
 	"holdout/internal/lab/skew"
 	"holdout/internal/lognode"
+	"holdout/internal/operation"
 	"holdout/internal/process"
 	"holdout/internal/store"
 	"holdout/internal/witness"
@@ -52,7 +55,10 @@ the process listens only on loopback.`,
 				}
 				go p.Keys.Watch(cmd.Context(), p.Logger)
 			}
-			return serve(cmd.Context(), p)
+			if err = serve(cmd.Context(), p); err != nil {
+				p.Logger.Error("stopped", "error", err)
+			}
+			return err
 		},
 	}
 	flags.register(cmd)
@@ -86,11 +92,15 @@ without its memory. Just serve on the empty folder.`,
 	return cmd
 }
 
-type processFlags struct{ clusterFile, dir, clockFile string }
+type processFlags struct {
+	clusterFile, dir, clockFile string
+	log                         logFlags
+}
 
 func (f *processFlags) register(cmd *cobra.Command) {
 	cmd.Flags().StringVar(&f.clusterFile, "cluster", "", "the cluster file, the same on every machine")
 	cmd.Flags().StringVar(&f.dir, "dir", "", "the folder for all of this process's state")
+	f.log.register(cmd)
 	cmd.MarkFlagRequired("cluster")
 	cmd.MarkFlagRequired("dir")
 }
@@ -101,7 +111,11 @@ func (f *processFlags) process(name string) (process.Config, error) {
 		return process.Config{}, err
 	}
 	p := process.Config{Layout: cluster.NewLive(c), Self: cluster.Process(name), Dir: f.dir, Clock: clock.System()}
-	p.Logger = slog.New(slog.NewTextHandler(os.Stderr, nil))
+	if p.Logger, err = f.log.logger(); err != nil {
+		return p, err
+	}
+	p.Logger = p.Logger.With("process", p.Self)
+	slog.SetDefault(p.Logger) // for libraries
 	if f.clockFile != "" {
 		p.Clock, err = skew.Follow(f.clockFile)
 	}
@@ -151,14 +165,14 @@ func run[Status any, Server server[Status]](ctx context.Context, p process.Confi
 	if err != nil {
 		return err
 	}
-	stopAdmin, err := admin.Serve(p, admin.StatusView(func() any { return s.Status() }), operationsOf(s))
+	stopAdmin, err := admin.Serve(p, viewsOf(p, s, func() any { return s.Status() }), operationsOf(s))
 	if err != nil {
 		return fmt.Errorf("admin address of %s: %w", p.Self, err)
 	}
 	defer stopAdmin()
 	ctx, stop := p.UntilDismissed(ctx)
 	defer stop()
-	p.Logger.Info("started", "process", p.Self, "pid", os.Getpid(), "dir", p.Dir, "tls", p.Keys != nil)
+	p.Logger.Info("started", "pid", os.Getpid(), "dir", p.Dir, "tls", p.Keys != nil)
 	running, stopRunning := context.WithCancel(context.WithoutCancel(ctx))
 	defer stopRunning()
 	defer context.AfterFunc(ctx, func() {
@@ -176,4 +190,19 @@ func operationsOf(server any) func(*http.ServeMux) {
 		return s.Operations
 	}
 	return func(*http.ServeMux) {}
+}
+
+// viewsOf gives the function that adds what an operator can look at. Logs and
+// gateways serve the dashboard, so that any place that is left has one.
+func viewsOf(p process.Config, server any, status func() any) func(*http.ServeMux) {
+	return func(mux *http.ServeMux) {
+		admin.StatusView(p.Keys, status)(mux)
+		metrics.Handle(mux, p, status)
+		if log, ok := server.(*lognode.Server); ok {
+			admin.HandleHistory(mux, log.History)
+		}
+		if role := p.Self.Role(); role == cluster.RoleLog || role == cluster.RoleGateway {
+			dashboard.Handle(mux, dashboard.Options{Client: func() *operation.Client { return operation.ClientOf(p) }})
+		}
+	}
 }

@@ -1,39 +1,102 @@
 package main
 
 import (
+	"context"
 	"encoding/json"
 	"fmt"
+	"io"
+	"os"
+	"strings"
+	"time"
 
 	"github.com/spf13/cobra"
+	"golang.org/x/sys/unix"
 
 	"holdout/internal/admin"
 )
 
+const watchEvery = time.Second
+
 func statusCommand() *cobra.Command {
-	var target targetFlags
-	var asJSON bool
+	var v statusView
 	cmd := &cobra.Command{
 		Use:   "status",
-		Short: "Say whether the cluster is writable, who votes, and why",
-		Long: `Ask every process, and say whether the cluster is writable, who votes, and why.
-It answers within two seconds and exits 0, even when nothing is writable.`,
+		Short: "Say how much redundancy is left, and what to do",
+		Long: `Ask every process, and say whether the cluster is writable, how many more sites it
+can lose, and what needs attention. When writes are refused, say why and what would
+restore them. It needs no leader, answers within two seconds, and exits 0 even when
+nothing is writable.`,
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
-			client, err := target.client()
-			if err != nil {
-				return err
+			for {
+				if err := v.show(cmd.Context(), cmd.OutOrStdout()); err != nil || !v.watch {
+					return err
+				}
+				select {
+				case <-time.After(watchEvery):
+				case <-cmd.Context().Done():
+					return nil
+				}
 			}
-			status := admin.Collect(cmd.Context(), client)
-			if asJSON {
-				encoder := json.NewEncoder(cmd.OutOrStdout())
-				encoder.SetIndent("", "  ")
-				return encoder.Encode(status)
-			}
-			_, err = fmt.Fprint(cmd.OutOrStdout(), status)
-			return err
 		},
 	}
-	target.register(cmd)
-	cmd.Flags().BoolVar(&asJSON, "json", false, "print JSON")
+	v.target.register(cmd)
+	cmd.Flags().BoolVar(&v.json, "json", false, "print JSON; with --watch, one object a line")
+	cmd.Flags().BoolVarP(&v.watch, "watch", "w", false, "show it again every second, until interrupted")
+	cmd.Flags().BoolVar(&v.all, "all", false, "show every store and link, and the whole history")
 	return cmd
+}
+
+type statusView struct {
+	target           targetFlags
+	json, watch, all bool
+}
+
+// show finds the cluster afresh each time, since its layout may change during a watch.
+func (v *statusView) show(ctx context.Context, out io.Writer) error {
+	client, err := v.target.client()
+	if err != nil {
+		return err
+	}
+	collect, text := admin.Collect, admin.Status.String
+	if v.all {
+		collect, text = admin.CollectWithHistory, admin.Status.Detail
+	}
+	status := collect(ctx, client)
+	switch {
+	case ctx.Err() != nil: // interrupted, so that everything seems down
+		return nil
+	case v.json:
+		encoder := json.NewEncoder(out)
+		if !v.watch {
+			encoder.SetIndent("", "  ")
+		}
+		return encoder.Encode(status)
+	case v.watch:
+		_, err = fmt.Fprint(out, frame(out, text(status)))
+	default:
+		_, err = fmt.Fprint(out, text(status))
+	}
+	return err
+}
+
+// frame replaces the last one on a terminal, cut to fit so that the answer stays in sight.
+func frame(out io.Writer, text string) string {
+	file, ok := out.(*os.File)
+	if !ok {
+		return text + "\n"
+	}
+	screen, err := unix.IoctlGetWinsize(int(file.Fd()), unix.TIOCGWINSZ)
+	if err != nil || screen.Col == 0 {
+		return text + "\n"
+	}
+	const clearScreen = "\x1b[H\x1b[2J"
+	shown, rows := clearScreen, 0
+	for line := range strings.Lines(text) {
+		if rows += 1 + max(0, len(line)-2)/int(screen.Col); rows >= int(screen.Row) {
+			break
+		}
+		shown += line
+	}
+	return shown
 }

@@ -2,11 +2,14 @@ package admin
 
 import (
 	"context"
+	"encoding/json"
+	"errors"
 	"sync"
 	"time"
 
 	"holdout/internal/cluster"
 	"holdout/internal/gateway"
+	"holdout/internal/keys"
 	"holdout/internal/lognode"
 	"holdout/internal/operation"
 	"holdout/internal/store"
@@ -27,8 +30,11 @@ func Ask(ctx context.Context, client *operation.Client, p cluster.Process, answe
 type answers struct {
 	up       map[cluster.Process]bool
 	logs     map[string]*lognode.Status // by site
-	gateways map[string]*gateway.Status // by entry point
-	ailments map[cluster.Process]string // why a log or a store that is up has no data to serve
+	stores   map[cluster.Process]*store.Status
+	gateways map[string]*gateway.Status       // by entry point
+	keys     map[cluster.Process]*keys.Status // of those that have any
+	denials  map[cluster.Process]error        // by those that run, but would not answer this asker
+	ailments map[cluster.Process]string       // why a log or a store that is up has no data to serve
 }
 
 // Collect asks every process and sums up. It cannot fail, and takes a second at
@@ -38,23 +44,40 @@ func Collect(ctx context.Context, client *operation.Client) Status {
 	heard := answers{
 		up:       map[cluster.Process]bool{},
 		ailments: map[cluster.Process]string{},
+		keys:     map[cluster.Process]*keys.Status{},
+		denials:  map[cluster.Process]error{},
 		logs:     map[string]*lognode.Status{},
+		stores:   map[cluster.Process]*store.Status{},
 		gateways: map[string]*gateway.Status{},
 	}
 	var mu sync.Mutex
 	var asking sync.WaitGroup
 	for _, p := range c.Processes() {
 		asking.Go(func() {
-			answer := blankAnswer(p.Role())
-			if Ask(ctx, client, p, answer) == nil {
-				mu.Lock()
-				defer mu.Unlock()
+			answer, ring, err := askWithKeys(ctx, client, p)
+			mu.Lock()
+			defer mu.Unlock()
+			if err == nil {
 				heard.add(p, answer)
+				heard.keys[p] = ring
+			} else if errors.Is(err, operation.ErrDenied) {
+				heard.denials[p] = err
 			}
 		})
 	}
 	asking.Wait()
 	return heard.sumUp(c)
+}
+
+func askWithKeys(ctx context.Context, client *operation.Client, p cluster.Process) (answer any, ring *keys.Status, err error) {
+	var text json.RawMessage
+	if err := Ask(ctx, client, p, &text); err != nil {
+		return nil, nil, err
+	}
+	var common struct{ Keys *keys.Status }
+	answer = blankAnswer(p.Role())
+	err = errors.Join(json.Unmarshal(text, answer), json.Unmarshal(text, &common))
+	return answer, common.Keys, err
 }
 
 func blankAnswer(role cluster.Role) any {
@@ -75,7 +98,7 @@ func (a answers) add(p cluster.Process, answer any) {
 	case *lognode.Status:
 		a.logs[p.Place()], a.ailments[p] = answer, answer.Damage
 	case *store.Status:
-		a.ailments[p] = answer.Problem
+		a.stores[p], a.ailments[p] = answer, answer.Problem
 	case *gateway.Status:
 		a.gateways[p.Place()] = answer
 	}

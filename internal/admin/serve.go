@@ -6,9 +6,11 @@
 package admin
 
 import (
+	"encoding/json"
 	"net/http"
 	"net/http/pprof"
 
+	"holdout/internal/keys"
 	"holdout/internal/operation"
 	"holdout/internal/process"
 )
@@ -25,11 +27,26 @@ func Serve(cfg process.Config, views, operations func(*http.ServeMux)) (stop fun
 	return ServeHTTP(cfg, c.Endpoint(cfg.Self).Admin, operation.Identify(c, cfg.Self, Guard(cfg, mux, restricted)))
 }
 
-// StatusView serves the result of status as JSON at /status.
-func StatusView(status func() any) func(*http.ServeMux) {
+// StatusView serves the result of status as JSON at /status, and judges it at /healthz and /readyz.
+func StatusView(ring *keys.Ring, status func() any) func(*http.ServeMux) {
 	return func(mux *http.ServeMux) {
-		mux.HandleFunc("GET /status", func(w http.ResponseWriter, _ *http.Request) { operation.WriteJSON(w, status()) })
+		mux.HandleFunc("GET /status", func(w http.ResponseWriter, _ *http.Request) { operation.WriteJSON(w, withKeys(status(), ring)) })
+		handleProbes(mux, status)
 	}
+}
+
+// withKeys adds the field "keys" to a status, which spares a collection a second handshake.
+func withKeys(status any, ring *keys.Ring) any {
+	if ring == nil {
+		return status
+	}
+	var fields map[string]json.RawMessage
+	text, err := json.Marshal(status)
+	if err != nil || json.Unmarshal(text, &fields) != nil {
+		return status // whose encoding will say what is wrong
+	}
+	fields["keys"], _ = json.Marshal(ring.Status())
+	return fields
 }
 
 // HandleProfiles serves Go's profiles of this process under /debug/pprof/.

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"time"
 
 	"holdout/internal/cluster"
 	"holdout/internal/lognode"
@@ -13,79 +14,97 @@ import (
 
 // Status is the state of the whole cluster. Scripts rely on its JSON form.
 type Status struct {
-	Cluster string `json:"cluster"`
+	Cluster string    `json:"cluster"`
+	Time    time.Time `json:"time"`
+	Health  Health    `json:"health"`
 	// Writable means that some gateway could have a write acknowledged now.
-	Writable bool        `json:"writable"`
-	Reason   string      `json:"reason,omitempty"` // why not
-	Leader   string      `json:"leader"`           // empty if there is none
-	Term     voting.Term `json:"term"`
+	Writable bool   `json:"writable"`
+	Reason   string `json:"reason,omitempty"` // why not
+	Remedy   string `json:"remedy,omitempty"` // what an operator can do about that
+	// Vouchable are restarted hosts that alone keep writes refused, because their disks might be old.
+	Vouchable []string `json:"vouchable,omitempty"`
+	// CanLose is how many more sites can be lost, whichever they are, one at a
+	// time and 15 s apart. Downfall is a series of one more that could stop writes.
+	CanLose  int       `json:"can_lose"`
+	Downfall []string  `json:"downfall"`
+	Concerns []Concern `json:"concerns"`
+
+	Leader string      `json:"leader"` // empty if there is none
+	Term   voting.Term `json:"term"`
 	// Voters is the last committed voting set, as far as any process that answered knows.
-	Voters           []string               `json:"voters"`
-	Panel            []string               `json:"panel"`
-	VotingSetChanges uint64                 `json:"voting_set_changes"`
-	Writes           uint64                 `json:"writes"` // since the cluster was made
-	Sites            map[string]SiteStatus  `json:"sites"`
-	Entries          map[string]EntryStatus `json:"entries"`
-	Events           []lognode.Event        `json:"events"` // the latest decisions, oldest first
+	Voters             []string               `json:"voters"`
+	Panel              []string               `json:"panel"`
+	PanelVotes         bool                   `json:"panel_votes"` // with an odd number of sites but 1, it only stands by
+	VotingSetChanges   uint64                 `json:"voting_set_changes"`
+	Writes             uint64                 `json:"writes"` // since the cluster was made
+	Sites              map[string]SiteStatus  `json:"sites"`
+	Entries            map[string]EntryStatus `json:"entries"`
+	Links              []Link                 `json:"links"`
+	History            []lognode.Milestone    `json:"history"`                      // the latest, oldest first: see History for all
+	Events             []lognode.Event        `json:"events"`                       // of the best informed log since it started, oldest first
+	CertificatesExpire time.Time              `json:"certificates_expire,omitzero"` // the first of them
+
+	outlook lognode.Outlook
+	cluster *cluster.Cluster
 }
 
-// SiteState is a site's part in the cluster.
-type SiteState string
+// Health is the first word of the answer.
+type Health string
 
-// A site is down if its log does not answer, or if a working leader cannot hear it.
+// A cluster is degraded while it has less redundancy than it was built with.
 const (
-	Voting     SiteState = "voting"
-	CatchingUp SiteState = "catching-up"
-	Down       SiteState = "down"
+	Healthy     Health = "healthy"
+	Degraded    Health = "degraded"
+	NotWritable Health = "not-writable"
 )
-
-// SiteStatus describes one site.
-type SiteStatus struct {
-	Rank      int       `json:"rank"` // from 1
-	State     SiteState `json:"state"`
-	LagWrites uint64    `json:"lag_writes"` // acknowledged writes that its slowest store lacks
-	Stores    int       `json:"stores"`
-	StoresUp  int       `json:"stores_up"`
-	Problem   string    `json:"problem,omitempty"`
-}
-
-// EntryStatus describes one entry point.
-type EntryStatus struct {
-	Address   string `json:"address"` // for clients
-	GatewayUp bool   `json:"gateway_up"`
-	WitnessUp bool   `json:"witness_up"`
-	Writable  bool   `json:"writable"`
-	Problem   string `json:"problem,omitempty"`
-}
 
 func (a answers) sumUp(c *cluster.Cluster) Status {
 	view := a.bestInformed(c)
 	a.correctOutdated(c, view)
 	s := Status{
-		Cluster:          c.Name,
-		Term:             view.Voting.Term,
-		Voters:           sorted(view.Voters),
-		Panel:            sorted(view.Panel),
+		Cluster: c.Name, Time: time.Now(), Downfall: []string{},
+		Term: view.Voting.Term, Voters: sorted(view.Voters), Panel: sorted(view.Panel),
+		PanelVotes:       voting.PanelVotes(len(view.Voters)),
 		VotingSetChanges: view.Voting.Changes,
 		Writes:           view.Writes,
 		Sites:            map[string]SiteStatus{},
 		Entries:          map[string]EntryStatus{},
+		Links:            a.links(c),
+		History:          a.history(),
 		Events:           append([]lognode.Event{}, view.Events...),
+		outlook:          view.Outlook, cluster: c,
 	}
 	if view.Voting.Leading {
 		s.Leader = view.Site
 	}
 	for i, site := range c.Sites {
-		s.Sites[site.Name] = a.site(c, site.Name, i+1, view)
+		s.Sites[site.Name] = a.site(c, site, i+1, view)
 	}
-	for _, entry := range c.Entries {
-		s.Entries[entry.Name] = a.entry(entry, view)
+	for i, entry := range c.Entries {
+		s.Entries[entry.Name] = a.entry(entry, i+1, view)
 		s.Writable = s.Writable || s.Entries[entry.Name].Writable
 	}
-	if !s.Writable {
+	if s.Writable {
+		s.CanLose, s.Downfall = view.CanLose(), append(s.Downfall, view.Downfall...)
+	} else {
 		s.Reason = strings.Join(append([]string{a.whyNotWritable(view)}, a.ailmentsAt(c, s.Voters...)...), "; ")
+		s.Vouchable = a.vouchable(c)
+		s.Remedy = a.remedy(s, view)
 	}
+	s.CertificatesExpire = a.firstExpiry()
+	s.Concerns = append(s.concerns(), a.keyConcerns(c, s.Time)...)
+	s.Health = s.health()
 	return s
+}
+
+func (s Status) health() Health {
+	switch {
+	case !s.Writable:
+		return NotWritable
+	case slices.ContainsFunc(s.Concerns, func(c Concern) bool { return c.Degrades }):
+		return Degraded
+	}
+	return Healthy
 }
 
 // bestInformed picks the log whose word counts. A leader under its lease is
@@ -133,62 +152,6 @@ func placesOf(c *cluster.Cluster, hosts voting.HostSet) []string {
 		places = append(places, c.VoterAt(h).Place())
 	}
 	return places
-}
-
-func (a answers) site(c *cluster.Cluster, name string, rank int, view *lognode.Status) SiteStatus {
-	seen := view.Sites[name]
-	site := SiteStatus{Rank: rank, State: CatchingUp, LagWrites: seen.LagWrites, Problem: seen.Problem}
-	for _, store := range c.Stores(name) {
-		site.Stores++
-		if a.up[store] {
-			site.StoresUp++
-		}
-	}
-	own, answered := a.logs[name]
-	if answered && own.Sites[name].Whole {
-		// The site's own word is fresher than reports that cross a slow or cut link.
-		site.LagWrites = view.Writes - min(view.Writes, own.Sites[name].Writes)
-	}
-	switch {
-	case !answered:
-		site.State, site.Problem = Down, "its log does not answer"
-	case view.Writable && name != view.Site && !seen.InTouch:
-		site.State, site.Problem = Down, "running, but out of the leader's reach"
-	case slices.Contains(view.Voters, name):
-		site.State = Voting
-	}
-	if ailments := a.ailmentsAt(c, name); ailments != nil {
-		site.Problem = strings.Join(ailments, "; ")
-	}
-	return site
-}
-
-// ailmentsAt quotes processes on their own data. Others see only that they do not serve.
-func (a answers) ailmentsAt(c *cluster.Cluster, sites ...string) (ailments []string) {
-	for _, p := range c.Processes() {
-		if a.ailments[p] != "" && slices.Contains(sites, p.Place()) {
-			ailments = append(ailments, fmt.Sprintf("%s: %s", p, a.ailments[p]))
-		}
-	}
-	return ailments
-}
-
-func (a answers) entry(e cluster.Entry, view *lognode.Status) EntryStatus {
-	gateway, answered := a.gateways[e.Name]
-	entry := EntryStatus{Address: e.Client, GatewayUp: answered, WitnessUp: a.up[cluster.WitnessAt(e.Name)]}
-	switch {
-	case !answered:
-		entry.Problem = "its gateway does not answer"
-	case !gateway.Writable && !view.Writable:
-		entry.Problem = "waits for a leader that takes writes"
-	case !gateway.Writable:
-		entry.Problem = gateway.Reason
-	case !view.Writable || gateway.Leader != view.Site:
-		entry.Problem = fmt.Sprintf("waits for %s, which takes no writes", gateway.Leader)
-	default:
-		entry.Writable = true
-	}
-	return entry
 }
 
 func (a answers) whyNotWritable(view *lognode.Status) string {

@@ -30,7 +30,7 @@ func newScene(t *testing.T) scene {
 }
 
 func (s scene) says(p cluster.Process, status any) {
-	stop, err := Serve(process.Config{Layout: cluster.NewLive(s.Cluster), Self: p}, StatusView(func() any { return status }), func(*http.ServeMux) {})
+	stop, err := Serve(process.Config{Layout: cluster.NewLive(s.Cluster), Self: p}, StatusView(nil, func() any { return status }), func(*http.ServeMux) {})
 	if err != nil {
 		s.t.Fatal(err)
 	}
@@ -55,7 +55,7 @@ var (
 	deposed = lognode.Status{Site: "a", Voters: everybody, Refusal: "its lease ran out", Voting: voting.Status{Term: 2, Leading: true}}
 	// lastSite has dropped the others, and hears c again.
 	lastSite = lognode.Status{
-		Site: "b", Voters: []string{"b"}, Writable: true, Writes: 100,
+		Site: "b", Voters: []string{"b"}, Writable: true, Writes: 100, Downfall: []string{"b"},
 		Voting: voting.Status{Term: 3, Leading: true, Changes: 2},
 		Sites:  map[string]lognode.SiteStatus{"a": {LagWrites: 70}, "c": {InTouch: true, LagWrites: 60}},
 	}
@@ -70,7 +70,7 @@ func TestTheLeaderUnderItsLeaseIsBelieved(t *testing.T) {
 		Sites: map[string]lognode.SiteStatus{"c": {Whole: true, Writes: 95}},
 	})
 	s.says("x/gateway", gateway.Status{Writable: true, Leader: "b"})
-	status := s.expect("writable; b leads; 1 of 3 sites voting; losing b stops writes", "b", []string{"b"}, Down, Voting, CatchingUp)
+	status := s.expect("DEGRADED: writable, 1 of 3 sites voting, losing b stops writes", "b", []string{"b"}, Down, Voting, CatchingUp)
 	if a, c := status.Sites["a"].LagWrites, status.Sites["c"].LagWrites; a != 70 || c != 5 {
 		t.Errorf("a lags %d and c %d; want the leader's 70, and 5 by c's own word", a, c)
 	}

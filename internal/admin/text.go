@@ -2,82 +2,141 @@ package admin
 
 import (
 	"fmt"
-	"maps"
-	"slices"
 	"strconv"
 	"strings"
 	"text/tabwriter"
 	"time"
+
+	"holdout/internal/gateway"
 )
 
-// shownEvents is how many of the latest decisions the text and the page show.
-const shownEvents = 6
+// briefHistory is how many of the latest milestones the short text shows.
+const briefHistory = 6
 
 // Headline answers the operator's first question in one line.
 func (s Status) Headline() string {
 	if !s.Writable {
 		return "NOT WRITABLE: " + s.Reason
 	}
-	headline := fmt.Sprintf("writable; %s leads; %d of %d sites voting", s.Leader, len(s.Voters), len(s.Sites))
-	if len(s.Voters) == 1 {
-		headline += fmt.Sprintf("; losing %s stops writes", s.Voters[0])
+	margin := fmt.Sprint("can lose ", s.CanLose)
+	switch {
+	case s.CanLose == 0 && len(s.Downfall) > 0:
+		margin = fmt.Sprintf("losing %s stops writes", s.Downfall[0])
+	case s.Health == Degraded:
+		margin += " more"
 	}
-	return headline
+	return fmt.Sprintf("%s: writable, %d of %d sites voting, %s", strings.ToUpper(string(s.Health)), len(s.Voters), len(s.Sites), margin)
+}
+
+// Explanation is what belongs under the headline: the remedy, or the terms of the margin.
+func (s Status) Explanation() string {
+	switch {
+	case !s.Writable:
+		return s.Remedy
+	case len(s.Voters) == 1:
+		return "New writes are sure of only one copy, until another site votes."
+	case s.CanLose == 0:
+		return "There is no site to spare, for want of witnesses, whole copies or links."
+	case s.CanLose < len(s.Voters)-1:
+		return fmt.Sprintf("Any sites, one at a time and 15 s apart. For want of witnesses, whole copies or links, losing %s would stop writes.",
+			strings.Join(s.Downfall, ", then "))
+	}
+	return "Any sites, one at a time and 15 s apart, down to the last."
 }
 
 // String is the status for a terminal: the answer first, then the evidence.
-func (s Status) String() string {
+func (s Status) String() string { return s.text(false) }
+
+// Detail is String with every store, link and milestone.
+func (s Status) Detail() string { return s.text(true) }
+
+func (s Status) text(all bool) string {
 	var text strings.Builder
-	fmt.Fprintf(&text, "%s\n%s\n", s.Headline(), s.facts())
-	for _, rows := range s.tables() {
-		var aligned strings.Builder
-		w := tabwriter.NewWriter(&aligned, 0, 0, 3, ' ', 0)
-		for _, row := range rows {
-			fmt.Fprintln(w, strings.Join(row, "\t"))
-		}
-		w.Flush()
-		text.WriteString("\n")
-		for line := range strings.Lines(aligned.String()) {
-			text.WriteString(strings.TrimRight(line, " \n") + "\n")
+	fmt.Fprintf(&text, "%s\n%s\n\n%s\n", s.Headline(), s.Explanation(), s.facts())
+	for _, t := range []table{s.concernTable(), s.siteTable(), s.storeTable(all), s.entryTable(), s.linkTable(all), s.historyTable(all)} {
+		if len(t) > 1 {
+			text.WriteString("\n" + t.String())
 		}
 	}
 	return text.String()
 }
 
 func (s Status) facts() string {
-	return fmt.Sprintf("term %d; voters: %s; panel: %s; voting set changes: %d; writes: %d",
-		s.Term, list(s.Voters), list(s.Panel), s.VotingSetChanges, s.Writes)
+	leader, panel := "no leader in", "stands by"
+	if s.Leader != "" {
+		leader = s.Leader + " leads"
+	}
+	if s.PanelVotes {
+		panel = "votes"
+	}
+	facts := fmt.Sprintf("At %s: %s term %d; voters: %s; the panel (%s) %s; voting set changes: %d; writes: %s",
+		s.Time.Local().Format(time.TimeOnly), leader, s.Term, and(s.Voters), and(s.Panel), panel, s.VotingSetChanges, thousands(s.Writes))
+	if !s.CertificatesExpire.IsZero() {
+		facts += "; certificates last until " + s.CertificatesExpire.Format(time.DateOnly)
+	}
+	return facts
 }
 
-// table is rows of cells, headings first. The text and the page share them.
+// table is rows of cells, headings first.
 type table [][]string
 
-func (s Status) tables() []table {
-	tables := []table{s.siteTable(), s.entryTable()}
-	if len(s.Events) > 0 {
-		tables = append(tables, s.eventTable())
+func (t table) String() string {
+	var aligned, text strings.Builder
+	w := tabwriter.NewWriter(&aligned, 0, 0, 3, ' ', 0)
+	for _, row := range t {
+		fmt.Fprintln(w, strings.Join(row, "\t"))
 	}
-	return tables
+	w.Flush()
+	for line := range strings.Lines(aligned.String()) {
+		text.WriteString(strings.TrimRight(line, " \n") + "\n")
+	}
+	return text.String()
+}
+
+func (s Status) concernTable() table {
+	rows := table{{"RUNBOOK", "NEEDS ATTENTION"}}
+	for _, concern := range s.Concerns {
+		rows = append(rows, []string{concern.Runbook, concern.Text})
+	}
+	return rows
 }
 
 func (s Status) siteTable() table {
 	rows := table{{"SITE", "STATE", "WRITES BEHIND", "STORES UP", "NOTE"}}
-	byRank := func(a, b string) int { return s.Sites[a].Rank - s.Sites[b].Rank }
-	for _, name := range slices.SortedFunc(maps.Keys(s.Sites), byRank) {
+	for _, name := range s.siteNames() {
 		site := s.Sites[name]
 		note := site.Problem
 		if name == s.Leader {
 			note = strings.TrimSuffix("leader; "+note, "; ")
 		}
+		if site.Drained {
+			note = strings.TrimSuffix("drained; "+note, "; ")
+		}
 		stores := fmt.Sprintf("%d of %d", site.StoresUp, site.Stores)
-		rows = append(rows, []string{name, string(site.State), strconv.FormatUint(site.LagWrites, 10), stores, note})
+		rows = append(rows, []string{name, string(site.State), thousands(site.LagWrites), stores, note})
+	}
+	return rows
+}
+
+// storeTable leaves out, unless asked for all, what the sites' rows already say.
+func (s Status) storeTable(all bool) table {
+	rows := table{{"STORE", "STATE", "WRITES BEHIND", "PARTITIONS", "NOTE"}}
+	for _, store := range s.stores() {
+		if !all && (store.State == StoreServing || s.Sites[store.Name.Place()].StoresUp == 0) {
+			continue
+		}
+		note := store.Problem
+		if store.Copying != nil && (store.Copying.BytesPerSecond > 0 || note == "") {
+			note = store.Copying.String()
+		}
+		rows = append(rows, []string{string(store.Name), string(store.State), thousands(store.LagWrites), strconv.Itoa(store.Partitions), note})
 	}
 	return rows
 }
 
 func (s Status) entryTable() table {
-	rows := table{{"ENTRY POINT", "ADDRESS", "GATEWAY", "WITNESS", "NOTE"}}
-	for _, name := range slices.Sorted(maps.Keys(s.Entries)) {
+	rows := table{{"ENTRY POINT", "ADDRESS", "GATEWAY", "WITNESS", "WRITES/S", "P99", "READS/S", "P99", "NOTE"}}
+	for _, name := range s.entryNames() {
 		entry := s.Entries[name]
 		gateway, witness := "down", "down"
 		if entry.Writable {
@@ -85,25 +144,45 @@ func (s Status) entryTable() table {
 		} else if entry.GatewayUp {
 			gateway = "waiting"
 		}
-		if entry.WitnessUp {
-			witness = "up"
+		if entry.WitnessUp && entry.Seated {
+			witness = "seated"
+		} else if entry.WitnessUp {
+			witness = "unseated"
 		}
-		rows = append(rows, []string{name, entry.Address, gateway, witness, entry.Problem})
+		writes, writeWait := flowCells(entry.Writes)
+		reads, readWait := flowCells(entry.Reads)
+		rows = append(rows, []string{name, entry.Address, gateway, witness, writes, writeWait, reads, readWait, entry.Problem})
 	}
 	return rows
 }
 
-func (s Status) eventTable() table {
-	rows := table{{"TIME", "LATEST DECISIONS"}}
-	for _, event := range s.Events[max(0, len(s.Events)-shownEvents):] {
-		rows = append(rows, []string{event.Time.Local().Format(time.TimeOnly), event.Text})
+func flowCells(f gateway.Flow) (rate, wait string) {
+	if f.PerSecond == 0 {
+		return "0", "-"
+	}
+	return thousands(uint64(f.PerSecond)), fmt.Sprintf("%.0f ms", f.P99)
+}
+
+func (s Status) linkTable(all bool) table {
+	rows := table{{"LINK", "STATE", "ROUND TRIP"}}
+	for _, link := range s.Links {
+		if trip := ""; all {
+			if link.State == LinkUp {
+				trip = fmt.Sprintf("%.0f ms", link.RoundTrip)
+			}
+			rows = append(rows, []string{link.String(), string(link.State), trip})
+		}
 	}
 	return rows
 }
 
-func list(names []string) string {
-	if len(names) == 0 {
-		return "none"
+func (s Status) historyTable(all bool) table {
+	rows, shown := table{{"HISTORY", "", ""}}, s.History
+	if !all {
+		shown = shown[max(0, len(shown)-briefHistory):]
 	}
-	return strings.Join(names, " ")
+	for _, m := range shown {
+		rows = append(rows, []string{m.Time.Local().Format(time.Stamp), m.Kind, m.Text})
+	}
+	return rows
 }

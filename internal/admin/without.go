@@ -22,8 +22,18 @@ func (s Status) Without(place string) string {
 	case 1:
 		return fmt.Sprintf("Without %s, only %s votes. New writes would have one copy, and losing %s would stop writes.", place, left[0], left[0])
 	}
-	return fmt.Sprintf("Without %s, %d of %d sites vote (%s), and the cluster can lose %d more, one at a time.",
-		place, len(left), len(s.Sites), strings.Join(left, ", "), len(left)-1)
+	voting := fmt.Sprintf("Without %s, %d of %d sites vote (%s)", place, len(left), len(s.Sites), strings.Join(left, ", "))
+	if !s.Writable {
+		return voting + "."
+	}
+	switch downfall := s.outlook.Without(s.cluster.HostOf(place)).Downfall(); len(downfall) {
+	case 0:
+		return voting + ", and writes would stop: the others lack data, or links."
+	case 1:
+		return fmt.Sprintf("%s, and losing %s would stop writes.", voting, s.cluster.VoterAt(downfall[0]).Place())
+	default:
+		return fmt.Sprintf("%s, and the cluster can lose %d more, one at a time.", voting, len(downfall)-1)
+	}
 }
 
 func (s Status) withoutWitness(entry string) string {

@@ -26,6 +26,9 @@ func (o Outlook) Downfall() []voting.Host {
 // Without is the outlook once a host has been taken out of service in good order.
 func (o Outlook) Without(h voting.Host) Outlook { return Outlook{o.Voting.Without(h), o.Copies} }
 
+// CanLose is how many more sites a leader can lose, whichever they are, one at a time.
+func (s *Status) CanLose() int { return max(0, len(s.Downfall)-1) }
+
 // lookAround fills in what a status says of links and of redundancy.
 func (s *Server) lookAround(status *Status) {
 	outlook, roundTrips := s.voter.surroundings()

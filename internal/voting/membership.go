@@ -21,9 +21,9 @@ type Half struct {
 	PanelID uint64
 }
 
-// panelVotes reports whether a set of so many sites needs the panel: to break a
+// PanelVotes reports whether a set of so many sites needs the panel: to break a
 // tie, or to remember for the last site.
-func panelVotes(sites int) bool { return sites%2 == 0 || sites == 1 }
+func PanelVotes(sites int) bool { return sites%2 == 0 || sites == 1 }
 
 // hosts are all those whose answer counts.
 func (h Half) hosts() HostSet {
@@ -98,7 +98,7 @@ type Membership struct {
 func founders(cfg Config) Membership {
 	m := Membership{Index: genesis.Index, Sites: cfg.Sites, Reason: "the cluster was created"}
 	m.Voters = Half{Sites: cfg.Sites, Panel: panelFor(cfg.Sites, cfg.Witnesses)}
-	if panelVotes(cfg.Sites.Len()) {
+	if PanelVotes(cfg.Sites.Len()) {
 		m.Voters.PanelID = panelBit | uint64(genesis.Index)
 	}
 	for h := range (cfg.Sites | m.Voters.Panel).All() {
@@ -163,7 +163,7 @@ func (m *Membership) trusts(yes, suspects HostSet) bool {
 func (m *Membership) enter(voters Half, sites HostSet, disks []ID, reason string) Membership {
 	next := Membership{Voters: voters, Outgoing: m.Voters, Sites: sites, Changes: m.Changes, Reason: reason}
 	switch {
-	case !panelVotes(voters.Sites.Len()):
+	case !PanelVotes(voters.Sites.Len()):
 		next.Voters.PanelID = 0
 	case voters.Panel == m.Voters.Panel && m.Voters.PanelID != 0:
 		next.Voters.PanelID = m.Voters.PanelID

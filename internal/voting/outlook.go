@@ -64,7 +64,7 @@ func seat(sites, witnesses HostSet) Half {
 		return Half{}
 	}
 	half := Half{Sites: sites, Panel: panelFor(sites, witnesses)}
-	if panelVotes(sites.Len()) {
+	if PanelVotes(sites.Len()) {
 		half.PanelID = panelBit
 	}
 	return half

@@ -65,7 +65,7 @@ func TestStatus(t *testing.T) {
 		"voters": `["ash","chi","dal","sjc"]`, "panel": `["den","lax","nyc"]`, "voting_set_changes": `1`,
 		"sites.sea.state": `"down"`, "sites.sea.lag_writes": `7`, "sites.dal.state": `"voting"`, "sites.dal.lag_writes": `0`,
 	})
-	headline := fmt.Sprintf("writable; %s leads; 4 of 5 sites voting", settled.Leader)
+	const headline = "DEGRADED: writable, 4 of 5 sites voting, can lose 3 more"
 	if text := status("--cluster", filepath.Join(d.Dir, "cluster.toml")); !strings.HasPrefix(text, headline) {
 		t.Errorf("the text does not lead with %q:\n%s", headline, text)
 	}

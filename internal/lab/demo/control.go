@@ -16,8 +16,8 @@ import (
 const (
 	faultPath = "/fault"
 	// clusterHeader carries the cluster's id, which only a reader of the demo's
-	// folder knows. So neither a web page, nor a command meant for an earlier demo
-	// on the same ports, can kill anything.
+	// folder or its own page knows. So neither another web page, nor a command meant
+	// for an earlier demo on the same ports, can kill anything.
 	clusterHeader   = "Holdout-Cluster"
 	maxControlBytes = 64 << 10
 )
@@ -25,12 +25,9 @@ const (
 // controlHandler serves the dashboard, and takes faults from other processes.
 func (d *Demo) controlHandler() http.Handler {
 	mux := http.NewServeMux()
+	d.handleLoad(mux)
 	admin.HandleProfiles(mux) // of the link simulator, which carries all the traffic
-	mux.HandleFunc("POST "+faultPath, func(w http.ResponseWriter, r *http.Request) {
-		if r.Header.Get(clusterHeader) != d.cluster.ID {
-			http.Error(w, "that demo is not running; another one has its ports", http.StatusForbidden)
-			return
-		}
+	mux.Handle("POST "+faultPath, d.forThisDemo(func(w http.ResponseWriter, r *http.Request) {
 		var fault Fault
 		err := json.NewDecoder(io.LimitReader(r.Body, maxControlBytes)).Decode(&fault)
 		if err == nil {
@@ -39,8 +36,18 @@ func (d *Demo) controlHandler() http.Handler {
 		if err != nil {
 			http.Error(w, err.Error(), http.StatusBadRequest)
 		}
+	}))
+	return admin.Guard(d.asProcess(), d.dashboard(), mux)
+}
+
+func (d *Demo) forThisDemo(act http.HandlerFunc) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.Header.Get(clusterHeader) != d.Cluster().ID {
+			http.Error(w, "that demo is not running; another one has its ports", http.StatusForbidden)
+			return
+		}
+		act(w, r)
 	})
-	return admin.Guard(d.asProcess(), admin.Dashboard(d.Operator()), mux)
 }
 
 // InjectInto is Inject for the demo that another process runs in dir.

@@ -71,6 +71,8 @@ type Demo struct {
 	clocks  map[string]*skew.Knob // by place
 	disks   map[cluster.Process]*disks.Disk
 
+	traffic traffic
+
 	closeOnce sync.Once
 	undo      []func() // what Close has to do, last first
 
@@ -188,6 +190,6 @@ func (d *Demo) startControl() error {
 	if err != nil {
 		return err
 	}
-	d.undo = append(d.undo, stop)
+	d.undo = append(d.undo, d.traffic.stop, stop)
 	return nil
 }

@@ -9,6 +9,7 @@ import (
 
 	"holdout/internal/cluster"
 	"holdout/internal/keys"
+	"holdout/internal/lab/load"
 	"holdout/internal/operation"
 	"holdout/internal/process"
 	"holdout/internal/setup"
@@ -67,10 +68,20 @@ func (d *Demo) url(address string) string {
 // OperatorOf reaches the processes of the demo in dir, as its first admin if it has
 // keys. Should those be unreadable, each request says that it needs a login.
 func OperatorOf(dir string, c *cluster.Cluster) *operation.Client {
-	client, office := operation.NewClient(c), setup.Office{Keys: keys.Beside(ClusterFile(dir))}
-	if trust, err := office.Keys.Authorities(); err == nil {
-		login, _ := setup.ReadLogin(setup.FirstAdmin, office.SecretFile(setup.FirstAdmin))
-		client.Access = operation.AsUser(trust, c.ID, login)
+	client := operation.NewClient(c)
+	if trust, access := firstAdmin(dir); access != nil {
+		client.Access = operation.AsUser(trust, c.ID, access.Login)
 	}
 	return client
+}
+
+// firstAdmin gives nothing for a demo without keys.
+func firstAdmin(dir string) (keys.Trust, *load.Access) {
+	office := setup.Office{Keys: keys.Beside(ClusterFile(dir))}
+	trust, err := office.Keys.Authorities()
+	if err != nil {
+		return nil, nil
+	}
+	login, _ := setup.ReadLogin(setup.FirstAdmin, office.SecretFile(setup.FirstAdmin))
+	return trust, &load.Access{Keys: office.Keys, Login: login}
 }

@@ -1,0 +1,162 @@
+package admin
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+
+	"holdout/internal/cluster"
+	"holdout/internal/lognode"
+	"holdout/internal/voting"
+)
+
+// Concern is something that an operator should know of, with what to do about it.
+type Concern struct {
+	Runbook  string `json:"runbook"`  // its heading in docs/runbooks.md, and the alert that fires if it lasts
+	Degrades bool   `json:"degrades"` // it costs redundancy
+	Text     string `json:"text"`
+}
+
+type concerns []Concern
+
+func (list *concerns) loss(runbook, format string, args ...any) {
+	*list = append(*list, Concern{Runbook: runbook, Degrades: true, Text: fmt.Sprintf(format, args...)})
+}
+
+func (list *concerns) notice(runbook, format string, args ...any) {
+	*list = append(*list, Concern{Runbook: runbook, Text: fmt.Sprintf(format, args...)})
+}
+
+func (s Status) concerns() []Concern {
+	list := concerns{}
+	for _, name := range s.siteNames() {
+		list.addSite(name, s.Sites[name], s.Writable)
+	}
+	for _, name := range s.entryNames() {
+		list.addEntry(name, s.Entries[name], s.Writable)
+	}
+	if cut := s.cutLinks(); cut != nil {
+		list.loss("HoldoutLinkCut", "No answer crosses %s, though both ends run. Check the network.", and(cut))
+	}
+	return list
+}
+
+func (list *concerns) addSite(name string, site SiteStatus, writable bool) {
+	const runbook = "HoldoutSiteNotVoting"
+	switch {
+	case site.Drained:
+		list.loss("HoldoutSiteLeftDrained", "%s is drained. When the work is done, run `holdout undrain %[1]s`.", name)
+		return
+	case !site.LogUp && site.StoresUp == 0:
+		list.loss(runbook, "%s is down. Start its processes, and it rejoins by itself.", name)
+		return
+	case !site.LogUp:
+		list.loss(runbook, "%s does not answer. Start it, and the site rejoins by itself.", cluster.LogAt(name))
+	case site.State == Down:
+		list.loss(runbook, "%s runs, but the leader cannot hear it. It rejoins by itself once the link is back.", name)
+	case site.State == CatchingUp && writable:
+		list.loss(runbook, "%s does not vote. It is taken back once it has caught up, and stayed healthy for a few seconds.", name)
+	case site.State == Voting && site.Problem != "" && !slices.ContainsFunc(site.StoreList, StoreStatus.makesAHole):
+		list.loss("HoldoutSiteLagging", "%s votes, but: %s. It will be voted out if that lasts.", name, site.Problem)
+	}
+	list.addStores(site.StoreList)
+}
+
+func (s StoreStatus) makesAHole() bool {
+	return s.State == StoreDown || s.State == StoreAiling || s.State == StoreRebuilding
+}
+
+func (list *concerns) addStores(stores []StoreStatus) {
+	in := func(state StoreState) (names []string) {
+		for _, store := range stores {
+			if store.State == state {
+				names = append(names, string(store.Name))
+			}
+		}
+		return names
+	}
+	if down := in(StoreDown); down != nil {
+		list.loss("HoldoutProcessDown", "No answer from %s. Start it again; on an empty folder it is rebuilt from other copies.", and(down))
+	}
+	if rebuilding := in(StoreRebuilding); rebuilding != nil {
+		list.loss("HoldoutStoreNotServing", "Rebuilding %s from other copies. Keep those running until it ends.", and(rebuilding))
+	}
+	for _, store := range stores {
+		if store.State == StoreAiling {
+			list.loss("HoldoutStoreNotServing", "%s does not serve: %s.", store.Name, store.Problem)
+		}
+	}
+}
+
+func (list *concerns) addEntry(name string, entry EntryStatus, writable bool) {
+	switch {
+	case !entry.GatewayUp:
+		list.loss("HoldoutProcessDown", "%s does not answer. Start it; until then its clients need another entry point.", cluster.GatewayAt(name))
+	case !entry.Writable && writable:
+		list.loss("HoldoutGatewayRefusing", "%s takes no writes, though others do: %s.", cluster.GatewayAt(name), entry.Problem)
+	}
+	if !entry.WitnessUp {
+		list.loss("HoldoutWitnessMissing", "%s does not answer. Start it: witnesses break the tie between the last two sites.", cluster.WitnessAt(name))
+	}
+}
+
+// remedy turns a refusal into things to do. The refusal itself says how many of them are needed.
+func (a answers) remedy(s Status, view *lognode.Status) string {
+	if len(a.up) == 0 {
+		return "Start the cluster. If it runs, this machine cannot reach its admin addresses."
+	}
+	var steps []string
+	if silent := slices.DeleteFunc(s.needed(view), func(p cluster.Process) bool { return a.up[p] }); len(silent) > 0 {
+		steps = append(steps, "Start "+andProcesses(s.cluster, silent)+".")
+	}
+	if cut := s.cutLinks(); cut != nil {
+		steps = append(steps, "Mend the network: "+and(cut)+".")
+	}
+	if len(s.Vouchable) > 0 {
+		steps = append(steps, fmt.Sprintf("If you know that no disk was rolled back, `holdout vouch %s` will do instead.", strings.Join(s.Vouchable, " ")))
+	} else if slices.ContainsFunc(s.Voters, func(site string) bool { return !s.Sites[site].LogUp }) {
+		steps = append(steps, "If voters are gone for good, see HoldoutNotWritable in the runbooks.")
+	}
+	if steps == nil {
+		return "All that is needed runs. If this lasts more than a few seconds, see HoldoutNotWritable in the runbooks."
+	}
+	return strings.Join(steps, " ")
+}
+
+// needed lists the processes whose return could end a refusal. A site that was voted out cannot.
+func (s Status) needed(view *lognode.Status) (needed []cluster.Process) {
+	for _, p := range s.cluster.Processes() {
+		switch role := p.Role(); {
+		case view.Writable:
+			if role == cluster.RoleGateway {
+				needed = append(needed, p)
+			}
+		case role == cluster.RoleWitness && s.PanelVotes && slices.Contains(s.Panel, p.Place()),
+			(role == cluster.RoleLog || role == cluster.RoleStore) && (len(s.Voters) == 0 || slices.Contains(s.Voters, p.Place())):
+			needed = append(needed, p)
+		}
+	}
+	return needed
+}
+
+// andProcesses names a place instead of all its processes.
+func andProcesses(c *cluster.Cluster, processes []cluster.Process) string {
+	var names []string
+	for _, p := range processes {
+		name := p.Place()
+		if slices.ContainsFunc(c.ProcessesAt(name), func(q cluster.Process) bool { return !slices.Contains(processes, q) }) {
+			name = string(p)
+		}
+		names = append(names, name)
+	}
+	return and(slices.Compact(names))
+}
+
+// vouchable asks every log, since the best informed need not be the one that could be elected.
+func (a answers) vouchable(c *cluster.Cluster) []string {
+	var doubted voting.HostSet
+	for _, log := range a.logs {
+		doubted |= log.Voting.Doubted
+	}
+	return placesOf(c, doubted)
+}

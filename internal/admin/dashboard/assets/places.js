@@ -1,0 +1,59 @@
+// Sites as the bays of a disk array, and the entry points in front of them.
+import { h, ranked, number, brief, count, wait, span } from "./dom.js";
+
+export function rack(status, extension) {
+  const sites = ranked(status.sites);
+  return h("div.rack",
+    h("h2", "Sites", h("small", `each a whole copy and one vote · ${status.voters.length} of ${sites.length} voting`)),
+    h("div.bays", sites.map(site => bay(status, site, extension))));
+}
+
+function bay(status, site, extension) {
+  const leads = site.name === status.leader;
+  const serving = site.store_list.filter(store => ["serving", "receiving", "draining"].includes(store.state)).length;
+  const role = leads ? "leader" : site.drained ? "drained" : site.state === "down" && site.log_up ? "cut off" : site.state.replace("-", " ");
+  const tiebreak = status.panel_votes && status.panel.includes(site.name);
+  return h("article.bay", { "data-site": site.name, "data-state": site.state, "data-leads": leads },
+    h("div.drive",
+      h("h3", site.name, h("i.led", { "data-busy": site.state !== "down" && Object.values(status.entries).some(e => e.writes.per_second > 0) })),
+      h("p.role", role, tiebreak && h("span", { title: "its built-in witness sits on the panel" }, " + witness")),
+      h("div.stores", { "data-many": site.stores > 4 }, site.store_list.map(cell)),
+      h("p.figure", `${serving} of ${count(site.stores, "store")}`),
+      h("p.figure", site.lag_writes > 0 ? `${brief(site.lag_writes)} ${site.lag_writes === 1 ? "write" : "writes"} behind` : "lacks no write"),
+      progress(site.store_list.filter(store => store.copying)),
+      site.problem && site.state !== "down" && h("p.problem", { title: site.problem }, site.problem)),
+    extension.site?.(site));
+}
+
+function cell(store) {
+  const words = [store.state, count(store.partitions, "partition"), `${count(store.lag_writes, "write")} behind`, store.problem];
+  const label = `${store.name}: ${words.filter(Boolean).join(", ")}`;
+  return h("i.store", { "data-state": store.state, title: label, role: "img", "aria-label": label });
+}
+
+function progress(stores) {
+  if (stores.length === 0) return null;
+  const sum = field => stores.reduce((total, store) => total + store.copying[field], 0);
+  const share = Math.min(0.99, sum("done_bytes") / Math.max(1, sum("total_bytes")));
+  const left = stores.every(store => store.copying.seconds_left > 0) && Math.max(...stores.map(store => store.copying.seconds_left));
+  const verb = stores.some(store => store.state === "rebuilding") ? "rebuilding" : "moving";
+  return h("div.copying", h("progress", { value: share }), h("p", `${verb} ${Math.floor(100 * share)}%`, left && ` · ${span(left)} left`));
+}
+
+export function entryPoints(status, extension) {
+  const panel = status.panel_votes ? "the witnesses hold one vote between them" : "the witnesses stand by: an odd number of sites cannot tie";
+  return h("div.entries",
+    h("h2", "Entry points", h("small", panel)),
+    h("div.doors", ranked(status.entries).map(entry => door(status, entry, extension))));
+}
+
+function door(status, entry, extension) {
+  const gateway = entry.writable ? ["good", "takes writes"] : entry.gateway_up ? ["warn", "waiting"] : ["bad", "down"];
+  const witness = !entry.witness_up ? ["bad", "down"] : !entry.seated ? ["warn", "not seated"] : ["good", status.panel_votes ? "votes" : "stands by"];
+  const part = (name, [tone, state], title) => h(`p.part.${tone}`, { title }, h("i.led"), name, h("span", state));
+  const flow = (name, f) => h("p.flow", h("span", `${number(f.per_second)} ${name}/s`), h("span", f.per_second > 0 ? `p99 ${wait(f.p99_ms)}` : ""));
+  return h("article.door.card", { "data-entry": entry.name },
+    h("h3", entry.name, h("small", entry.address), extension.entry?.(entry)),
+    part("gateway", gateway, entry.problem), part("witness", witness),
+    flow("writes", entry.writes), flow("reads", entry.reads));
+}

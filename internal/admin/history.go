@@ -1,0 +1,66 @@
+package admin
+
+import (
+	"cmp"
+	"context"
+	"net/http"
+	"slices"
+	"sync"
+
+	"holdout/internal/lognode"
+	"holdout/internal/operation"
+)
+
+const historyPath = "/history"
+
+// HandleHistory has a log's admin address give all its milestones.
+func HandleHistory(mux *http.ServeMux, history func() []lognode.Milestone) {
+	mux.HandleFunc("GET "+historyPath, func(w http.ResponseWriter, _ *http.Request) { operation.WriteJSON(w, history()) })
+}
+
+// History lists all the milestones that the logs in reach have kept, oldest first.
+func History(ctx context.Context, client *operation.Client) []lognode.Milestone {
+	ctx, cancel := context.WithTimeout(ctx, askTimeout)
+	defer cancel()
+	logs := client.Cluster.Logs()
+	accounts := make([][]lognode.Milestone, len(logs))
+	var asking sync.WaitGroup
+	for i, log := range logs {
+		asking.Go(func() {
+			if client.Get(ctx, log, historyPath, &accounts[i]) != nil {
+				accounts[i] = nil
+			}
+		})
+	}
+	asking.Wait()
+	return merge(accounts)
+}
+
+// history is no longer than the longest account: what lies before that may have gaps.
+func (a answers) history() []lognode.Milestone {
+	var accounts [][]lognode.Milestone
+	longest := 0
+	for _, log := range a.logs {
+		accounts, longest = append(accounts, log.History), max(longest, len(log.History))
+	}
+	merged := merge(accounts)
+	return merged[max(0, len(merged)-longest):]
+}
+
+// merge keeps the earliest account of each milestone: a site that caught up later saw it late.
+func merge(accounts [][]lognode.Milestone) []lognode.Milestone {
+	all := append([]lognode.Milestone{}, slices.Concat(accounts...)...)
+	slices.SortFunc(all, func(a, b lognode.Milestone) int {
+		return cmp.Or(cmp.Compare(a.At.Term, b.At.Term), cmp.Compare(a.At.Index, b.At.Index), a.Time.Compare(b.Time))
+	})
+	return slices.CompactFunc(all, func(a, b lognode.Milestone) bool { return a.At == b.At })
+}
+
+// CollectWithHistory is Collect, with the whole history.
+func CollectWithHistory(ctx context.Context, client *operation.Client) Status {
+	whole := make(chan []lognode.Milestone, 1)
+	go func() { whole <- History(ctx, client) }()
+	status := Collect(ctx, client)
+	status.History = merge([][]lognode.Milestone{status.History, <-whole})
+	return status
+}

@@ -1,0 +1,108 @@
+package metrics
+
+import (
+	"slices"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"holdout/internal/cluster"
+	"holdout/internal/gateway"
+	"holdout/internal/lognode"
+	"holdout/internal/store"
+	"holdout/internal/witness"
+)
+
+func (s sink) log(layout *cluster.Cluster, log *lognode.Status) {
+	s.flag("log_leading", "Whether this log leads.", log.Voting.Leading)
+	s.flag("log_writable", "Whether it leads, and would take a write now.", log.Writable)
+	s.flag("log_needs_vouching", "Whether only doubt about restarted disks keeps it from being elected.", log.Voting.Doubted != 0)
+	s.gauge("log_term", "The newest term that it knows of.", float64(log.Voting.Term))
+	s.gauge("log_voting_set_changes", "Shrinks and growths that it knows of, since the cluster was made.", float64(log.Voting.Changes))
+	s.gauge("log_released_index", "How far it knows the log to be released.", float64(log.Voting.Released.Index))
+	s.gauge("log_bytes", "Size of its log on disk.", float64(log.LogBytes))
+	s.gauge("log_limit_bytes", "The log_size setting. At twice this, writes are refused.", float64(layout.Settings.LogBytes))
+	for _, place := range layout.Places() {
+		if place == log.Site {
+			continue
+		}
+		link := s.with("peer", place)
+		ms, heard := log.RoundTrips[place]
+		link.flag("link_up", "Whether the log or witness at peer answers this log's probes.", heard)
+		if heard {
+			link.gauge("link_round_trip_seconds", "The least recent round trip to peer.", ms/1000)
+		}
+	}
+	if log.Writable {
+		s.leader(layout, log)
+	}
+}
+
+// leader describes the whole cluster. Only a leader under its lease is sure to be right about that.
+func (s sink) leader(layout *cluster.Cluster, log *lognode.Status) {
+	s.gauge("cluster_sites", "Sites in the layout.", float64(len(layout.Sites)))
+	s.gauge("cluster_voting_sites", "Sites in the voting set.", float64(len(log.Voters)))
+	s.gauge("cluster_can_lose_sites", "How many more sites can be lost, whichever they are, 15 s apart.", float64(log.CanLose()))
+	s.gauge("cluster_writes", "Client writes since the cluster was made.", float64(log.Writes))
+	for _, site := range layout.Sites {
+		at, seen := s.with("site", site.Name), log.Sites[site.Name]
+		at.flag("site_voting", "Whether the site votes.", slices.Contains(log.Voters, site.Name))
+		at.flag("site_drained", "Whether an operator keeps it from voting.", log.Voting.Members.Drained.Has(site.Host))
+		at.flag("site_whole", "Whether its stores serve every partition.", seen.Whole)
+		at.flag("site_lagging", "Whether it is in touch, but too slow or incomplete to vote.", seen.InTouch && seen.Problem != "")
+		at.gauge("site_lag_writes", "Acknowledged writes that its slowest store lacks.", float64(seen.LagWrites))
+	}
+	for _, entry := range layout.Entries {
+		s.with("entry", entry.Name).flag("witness_seated", "Whether the entry point's witness is on the panel.", slices.Contains(log.Panel, entry.Name))
+	}
+}
+
+func (s sink) store(store *store.Status) {
+	s.flag("store_serving", "Whether the store answers for its partitions.", store.Serving)
+	s.gauge("store_partitions", "Partitions that it is to hold.", float64(store.Partitions))
+	s.gauge("store_missing_partitions", "Those of them that it has yet to copy.", float64(store.Missing))
+	s.gauge("store_applied_index", "How far it has applied the log.", float64(store.Applied.Index))
+	s.gauge("store_flushed_index", "How much of that a restart would keep.", float64(store.Flushed))
+	s.gauge("store_ids", "Settled ids in its archive.", float64(store.IDs.Records))
+	s.gauge("store_ids_disk_bytes", "Their size on disk.", float64(store.IDs.DiskBytes))
+	s.gauge("store_ids_memory_bytes", "The memory of their index.", float64(store.IDs.MemoryBytes))
+	s.counter("store_effects_total", "New values applied.", store.Effects)
+	s.counter("store_keys_read_total", "Keys read, for clients and for the leader.", store.KeysRead)
+	s.counter("store_fetches_total", "Requests for keys.", store.Fetches)
+	s.counter("store_refusals_total", "Those that it could not answer.", store.Refusals)
+	s.counter("store_copied_bytes_total", "Bytes taken from other stores.", store.CopiedBytes)
+}
+
+func (s sink) gateway(g *gateway.Status) {
+	s.flag("gateway_writable", "Whether a write through this gateway could be acknowledged now.", g.Writable)
+	s.gauge("gateway_connections", "Clients connected.", float64(g.Connections))
+	s.gauge("gateway_waiting_commands", "Commands read and not yet answered.", float64(g.Waiting))
+	s.gauge("gateway_held_bytes", "Their memory.", float64(g.HeldBytes))
+	s.gauge("gateway_unsent_bytes", "Replies that clients have not taken.", float64(g.UnsentBytes))
+	s.counter("gateway_commands_total", "Commands of all kinds.", g.Counts.Commands)
+	s.counter("gateway_resends_total", "Batches sent again.", g.Counts.Resends)
+	s.counter("gateway_read_retries_total", "Reads asked again.", g.Counts.ReadRetries)
+	s.counter("gateway_evictions_total", "Connections closed for not reading their replies.", g.Counts.Evictions)
+	s.counter("gateway_failed_logins_total", "AUTH with a wrong user or secret.", g.FailedLogins)
+	for answer, n := range map[string]uint64{"unavailable": g.Counts.Unavailable, "overloaded": g.Counts.Overloaded, "unknown": g.Counts.Unknown} {
+		s.with("answer", answer).counter("gateway_failures_total", "Commands answered UNAVAILABLE at their deadline, UNAVAILABLE at once, or UNKNOWN.", n)
+	}
+	s.with("kind", "write").waits(g.WriteWaits)
+	s.with("kind", "read").waits(g.ReadWaits)
+}
+
+func (s sink) waits(w gateway.Waits) {
+	buckets, count := map[float64]uint64{}, uint64(0)
+	for i, n := range w.Buckets {
+		if count += n; i < len(gateway.WaitBounds) {
+			buckets[gateway.WaitBounds[i].Seconds()] = count
+		}
+	}
+	description := s.describe("gateway_wait_seconds", "From reading a command to its reply, for those that need the cluster.")
+	s.out <- prometheus.MustNewConstHistogram(description, count, w.Seconds, buckets)
+}
+
+func (s sink) witness(w *witness.Status) {
+	s.gauge("witness_term", "The newest term that the witness knows of.", float64(w.Voting.Term))
+	s.gauge("witness_marker_index", "The log position that it has recorded.", float64(w.Voting.Marker.Index))
+	s.counter("witness_syncs_total", "Syncs of its state.", w.Syncs)
+}

@@ -1,0 +1,183 @@
+package admin
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+
+	"holdout/internal/cluster"
+	"holdout/internal/gateway"
+	"holdout/internal/lognode"
+	"holdout/internal/wire"
+)
+
+// SiteState is a site's part in the cluster.
+type SiteState string
+
+// A site is down if its log does not answer, or if a working leader cannot hear it.
+const (
+	Voting     SiteState = "voting"
+	CatchingUp SiteState = "catching-up"
+	Down       SiteState = "down"
+)
+
+// SiteStatus describes one site.
+type SiteStatus struct {
+	Rank      int           `json:"rank"` // from 1
+	State     SiteState     `json:"state"`
+	LogUp     bool          `json:"log_up"`
+	Drained   bool          `json:"drained"`
+	LagWrites uint64        `json:"lag_writes"` // acknowledged writes that its slowest store lacks
+	Stores    int           `json:"stores"`
+	StoresUp  int           `json:"stores_up"`
+	StoreList []StoreStatus `json:"store_list"`
+	Problem   string        `json:"problem,omitempty"`
+}
+
+// StoreState is what a store is doing.
+type StoreState string
+
+// A store that is receiving or draining serves meanwhile. An ailing one runs, but does not serve.
+const (
+	StoreServing    StoreState = "serving"
+	StoreReceiving  StoreState = "receiving"
+	StoreDraining   StoreState = "draining"
+	StoreRebuilding StoreState = "rebuilding"
+	StoreAiling     StoreState = "ailing"
+	StoreDown       StoreState = "down"
+)
+
+// StoreStatus describes one store.
+type StoreStatus struct {
+	Name       cluster.Process `json:"name"`
+	State      StoreState      `json:"state"`
+	Partitions int             `json:"partitions"` // that it is to hold
+	LagWrites  uint64          `json:"lag_writes"`
+	Copying    *Copying        `json:"copying,omitempty"`
+	Problem    string          `json:"problem,omitempty"`
+}
+
+// Copying is the progress of a rebuild, or of a move of partitions.
+type Copying struct {
+	wire.Arrival
+	SecondsLeft float64           `json:"seconds_left"` // zero while there is no rate to go by
+	Sources     []cluster.Process `json:"sources"`
+}
+
+// EntryStatus describes one entry point.
+type EntryStatus struct {
+	Rank      int    `json:"rank"`    // from 1
+	Address   string `json:"address"` // for clients
+	GatewayUp bool   `json:"gateway_up"`
+	WitnessUp bool   `json:"witness_up"`
+	Seated    bool   `json:"seated"` // its witness is on the panel
+	Writable  bool   `json:"writable"`
+	Problem   string `json:"problem,omitempty"`
+
+	Connections int          `json:"connections"`
+	Waiting     int          `json:"waiting"` // commands without an answer yet
+	Writes      gateway.Flow `json:"writes"`
+	Reads       gateway.Flow `json:"reads"`
+}
+
+func (a answers) site(c *cluster.Cluster, laid cluster.Site, rank int, view *lognode.Status) SiteStatus {
+	name := laid.Name
+	seen := view.Sites[name]
+	own, answered := a.logs[name]
+	site := SiteStatus{
+		Rank: rank, State: CatchingUp, LogUp: answered, Drained: view.Voting.Members.Drained.Has(laid.Host),
+		LagWrites: seen.LagWrites, Problem: seen.Problem,
+	}
+	for _, laid := range laid.Stores {
+		store := a.store(cluster.StoreAt(name, laid.Number), laid, view)
+		site.StoreList = append(site.StoreList, store)
+		if site.Stores++; store.State != StoreDown {
+			site.StoresUp++
+		}
+	}
+	if answered && own.Sites[name].Whole {
+		// The site's own word is fresher than reports that cross a slow or cut link.
+		site.LagWrites = view.Writes - min(view.Writes, own.Sites[name].Writes)
+	}
+	switch {
+	case !answered:
+		site.State, site.Problem = Down, "its log does not answer"
+	case view.Writable && name != view.Site && !seen.InTouch:
+		site.State, site.Problem = Down, "running, but out of the leader's reach"
+	case slices.Contains(view.Voters, name):
+		site.State = Voting
+	}
+	if ailments := a.ailmentsAt(c, name); ailments != nil {
+		site.Problem = strings.Join(ailments, "; ")
+	}
+	return site
+}
+
+func (a answers) store(name cluster.Process, laid cluster.Store, view *lognode.Status) StoreStatus {
+	store := StoreStatus{Name: name, State: StoreDown, Partitions: laid.Partitions.Len()}
+	writes := view.Sites[name.Place()].Stores[name].Writes
+	if own := a.stores[name]; own != nil {
+		writes, store.State, store.Problem = own.Writes, StoreServing, own.Problem
+		switch {
+		case !own.Serving && own.Missing > 0:
+			store.State = StoreRebuilding
+		case !own.Serving:
+			store.State = StoreAiling
+		case laid.Draining:
+			store.State = StoreDraining
+		}
+	}
+	store.LagWrites = view.Writes - min(view.Writes, writes)
+	return store
+}
+
+// ailmentsAt quotes processes on their own data. Others see only that they do not serve.
+func (a answers) ailmentsAt(c *cluster.Cluster, sites ...string) (ailments []string) {
+	for _, p := range c.Processes() {
+		if a.ailments[p] != "" && slices.Contains(sites, p.Place()) {
+			ailments = append(ailments, fmt.Sprintf("%s: %s", p, a.ailments[p]))
+		}
+	}
+	return ailments
+}
+
+func (a answers) entry(e cluster.Entry, rank int, view *lognode.Status) EntryStatus {
+	gateway, answered := a.gateways[e.Name]
+	entry := EntryStatus{
+		Rank: rank, Address: e.Client, GatewayUp: answered,
+		WitnessUp: a.up[cluster.WitnessAt(e.Name)], Seated: slices.Contains(view.Panel, e.Name),
+	}
+	if !answered {
+		entry.Problem = "its gateway does not answer"
+		return entry
+	}
+	entry.Connections, entry.Waiting, entry.Writes, entry.Reads = gateway.Connections, gateway.Waiting, gateway.Writes, gateway.Reads
+	switch {
+	case !gateway.Writable && !view.Writable:
+		entry.Problem = "waits for a leader that takes writes"
+	case !gateway.Writable:
+		entry.Problem = gateway.Reason
+	case !view.Writable || gateway.Leader != view.Site:
+		entry.Problem = fmt.Sprintf("waits for %s, which takes no writes", gateway.Leader)
+	default:
+		entry.Writable = true
+	}
+	return entry
+}
+
+// siteNames is in rank order.
+func (s Status) siteNames() []string {
+	return slices.SortedFunc(maps.Keys(s.Sites), func(a, b string) int { return s.Sites[a].Rank - s.Sites[b].Rank })
+}
+
+func (s Status) entryNames() []string {
+	return slices.SortedFunc(maps.Keys(s.Entries), func(a, b string) int { return s.Entries[a].Rank - s.Entries[b].Rank })
+}
+
+func (s Status) stores() (all []StoreStatus) {
+	for _, name := range s.siteNames() {
+		all = append(all, s.Sites[name].StoreList...)
+	}
+	return all
+}
