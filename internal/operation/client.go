@@ -27,8 +27,13 @@ func Identify(c *cluster.Cluster, self cluster.Process, next http.Handler) http.
 	own := identity(c, self)
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		w.Header().Set(identityHeader, own)
+		stampVersion(w.Header())
 		if wanted := r.Header.Get(identityHeader); wanted != "" && wanted != own {
 			http.Error(w, "this is "+own, http.StatusMisdirectedRequest)
+			return
+		}
+		if err := checkVersion(r.Header); err != nil {
+			http.Error(w, err.Error(), http.StatusBadRequest)
 			return
 		}
 		next.ServeHTTP(w, r)
@@ -56,12 +61,33 @@ func (c *Client) For(layout *cluster.Cluster) *Client {
 
 // Do sends one request, and returns the body of a successful answer.
 func (c *Client) Do(ctx context.Context, p cluster.Process, method, path string, body io.Reader) (io.ReadCloser, error) {
+	response, err := c.exchange(ctx, p, method, path, body)
+	if err != nil {
+		return nil, err
+	}
+	return response.Body, nil
+}
+
+// ErrRefused marks the error of a process that was reached, and said no.
+var ErrRefused = errors.New("refused")
+
+type refusal struct {
+	by  cluster.Process
+	why string
+}
+
+func (r refusal) Error() string { return fmt.Sprintf("%s: %s", r.by, r.why) }
+
+func (r refusal) Unwrap() error { return ErrRefused }
+
+func (c *Client) exchange(ctx context.Context, p cluster.Process, method, path string, body io.Reader) (*http.Response, error) {
 	address := c.Cluster.Endpoint(p).Admin
 	request, err := http.NewRequestWithContext(ctx, method, "http://"+address+path, body)
 	if err != nil {
 		return nil, err
 	}
 	request.Header.Set(identityHeader, identity(c.Cluster, p))
+	stampVersion(request.Header)
 	// This ignores HTTP_PROXY, and keeps no connection to a process that may die.
 	direct := &http.Transport{DisableKeepAlives: true, TLSClientConfig: c.Access.Sign(request, c.Cluster, p)}
 	response, err := direct.RoundTrip(request)
@@ -78,15 +104,19 @@ func (c *Client) Do(ctx context.Context, p cluster.Process, method, path string,
 		}
 		return nil, fmt.Errorf("what answers on %s is not %s of this cluster", address, p)
 	}
+	if err := checkVersion(response.Header); err != nil {
+		response.Body.Close()
+		return nil, fmt.Errorf("%s: %w", p, err)
+	}
 	if response.StatusCode != http.StatusOK {
 		defer response.Body.Close()
 		reason, _ := io.ReadAll(io.LimitReader(response.Body, maxBodyBytes))
 		if response.StatusCode == http.StatusUnauthorized || response.StatusCode == http.StatusForbidden {
 			return nil, fmt.Errorf("%w by %s: %s", ErrDenied, p, bytes.TrimSpace(reason))
 		}
-		return nil, fmt.Errorf("%s: %s", p, bytes.TrimSpace(reason))
+		return nil, refusal{p, string(bytes.TrimSpace(reason))}
 	}
-	return response.Body, nil
+	return response, nil
 }
 
 // Get decodes the JSON at a path into answer.

@@ -18,19 +18,12 @@ const maxBodyBytes = 4 << 20
 // Operation names one thing that an operator can have a process do.
 type Operation[Request, Response any] string
 
-func (op Operation[Request, Response]) path() string { return "/operations/" + string(op) }
+func pathOf(name string) string { return "/operations/" + name }
 
 // Handle makes do answer the operation. Its error reaches the operator as it is,
 // so it should say what to do next.
 func (op Operation[Request, Response]) Handle(mux *http.ServeMux, do func(context.Context, Request) (Response, error)) {
-	mux.HandleFunc("POST "+op.path(), func(w http.ResponseWriter, r *http.Request) {
-		var request Request
-		decoder := json.NewDecoder(http.MaxBytesReader(w, r.Body, maxBodyBytes))
-		decoder.DisallowUnknownFields()
-		if err := decoder.Decode(&request); err != nil {
-			http.Error(w, err.Error(), http.StatusBadRequest)
-			return
-		}
+	handle(mux, string(op), func(w http.ResponseWriter, r *http.Request, request Request) {
 		response, err := do(r.Context(), request)
 		if err != nil {
 			http.Error(w, err.Error(), http.StatusConflict)
@@ -40,19 +33,36 @@ func (op Operation[Request, Response]) Handle(mux *http.ServeMux, do func(contex
 	})
 }
 
+func handle[Request any](mux *http.ServeMux, name string, answer func(http.ResponseWriter, *http.Request, Request)) {
+	mux.HandleFunc("POST "+pathOf(name), func(w http.ResponseWriter, r *http.Request) {
+		var request Request
+		decoder := json.NewDecoder(http.MaxBytesReader(w, r.Body, maxBodyBytes))
+		decoder.DisallowUnknownFields()
+		if err := decoder.Decode(&request); err != nil {
+			http.Error(w, err.Error(), http.StatusBadRequest)
+			return
+		}
+		answer(w, r, request)
+	})
+}
+
 // Call has one process do the operation, and waits for as long as ctx allows.
 func (op Operation[Request, Response]) Call(ctx context.Context, c *Client, p cluster.Process, request Request) (Response, error) {
 	var response Response
+	answer, err := c.post(ctx, p, string(op), request)
+	if err != nil {
+		return response, err
+	}
+	defer answer.Body.Close()
+	return response, json.NewDecoder(io.LimitReader(answer.Body, maxBodyBytes)).Decode(&response)
+}
+
+func (c *Client) post(ctx context.Context, p cluster.Process, name string, request any) (*http.Response, error) {
 	text, err := json.Marshal(request)
 	if err != nil {
-		return response, err
+		return nil, err
 	}
-	body, err := c.Do(ctx, p, http.MethodPost, op.path(), bytes.NewReader(text))
-	if err != nil {
-		return response, err
-	}
-	defer body.Close()
-	return response, json.NewDecoder(io.LimitReader(body, maxBodyBytes)).Decode(&response)
+	return c.exchange(ctx, p, http.MethodPost, pathOf(name), bytes.NewReader(text))
 }
 
 // WriteJSON answers with a value.
