@@ -1,0 +1,71 @@
+package engine
+
+import "math/big"
+
+// Lapsed reports whether a record is a settled id that counts as absent at now.
+// Copies drop those whenever they like, so it is the one way in which they differ.
+func Lapsed(key, record []byte, now Time) bool {
+	if len(key) == 0 || key[0] != NamespaceID {
+		return false
+	}
+	forgetAt := ForgetAt(record)
+	return forgetAt != 0 && forgetAt <= now
+}
+
+// Lasting reports whether a sound record is clients' data at now, and so would mean
+// something in another cluster. Tombstones serve only WATCHes, and streams only
+// gateways, none of which outlive their cluster.
+func Lasting(key, record []byte, now Time) bool {
+	switch key[0] {
+	case NamespaceAccount:
+		return true
+	case NamespaceID:
+		return !Lapsed(key, record, now)
+	case NamespaceKey:
+		return decodeItem(key, record).at(now).live
+	}
+	return false
+}
+
+// Tally adds up lasting records. The zero value is empty.
+type Tally struct {
+	Keys       int64 `json:"keys"`
+	Accounts   int64 `json:"accounts"`
+	OpenHolds  int64 `json:"open_holds"`
+	SettledIDs int64 `json:"settled_ids"`
+
+	// The sums of many accounts need not fit in 64 bits.
+	Available big.Int `json:"available"`
+	Held      big.Int `json:"held"`     // by the accounts
+	InHolds   big.Int `json:"in_holds"` // by the open holds; at any one position, equal to Held
+}
+
+// Count adds a record, which must be sound and lasting.
+func (t *Tally) Count(key, record []byte) {
+	increase := func(sum *big.Int, by int64) { sum.Add(sum, big.NewInt(by)) }
+	switch {
+	case key[0] == NamespaceKey:
+		t.Keys++
+	case key[0] == NamespaceAccount:
+		a := decodeAccount(key, record)
+		t.Accounts++
+		increase(&t.Available, a.available)
+		increase(&t.Held, a.held)
+	case ForgetAt(record) != 0:
+		t.SettledIDs++
+	default:
+		t.OpenHolds++
+		increase(&t.InHolds, decodeDecision(key, record).amount)
+	}
+}
+
+// Add adds another tally.
+func (t *Tally) Add(other *Tally) {
+	t.Keys += other.Keys
+	t.Accounts += other.Accounts
+	t.OpenHolds += other.OpenHolds
+	t.SettledIDs += other.SettledIDs
+	t.Available.Add(&t.Available, &other.Available)
+	t.Held.Add(&t.Held, &other.Held)
+	t.InHolds.Add(&t.InHolds, &other.InHolds)
+}
