@@ -33,6 +33,9 @@ const (
 	tagNominees
 	tagRecall
 	tagMilestones
+	tagDigest
+	tagDigested
+	tagOutvoted
 )
 
 var blanks = [...]func() Message{
@@ -50,6 +53,9 @@ var blanks = [...]func() Message{
 	tagReport:     func() Message { return new(Report) },
 	tagNominate:   func() Message { return new(Nominate) },
 	tagNominees:   func() Message { return new(Nominees) },
+	tagDigest:     func() Message { return new(Digest) },
+	tagDigested:   func() Message { return new(Digested) },
+	tagOutvoted:   func() Message { return new(Outvoted) },
 	tagRecall:     func() Message { return new(Recall) },
 	tagMilestones: func() Message { return new(Milestones) },
 }

@@ -45,6 +45,9 @@ var routes = [len(blanks)][]route{
 	tagReport:     {storeToLog},
 	tagNominate:   {logToStore},
 	tagNominees:   {storeToLog},
+	tagDigest:     {logToStore},
+	tagDigested:   {storeToLog},
+	tagOutvoted:   {logToStore},
 	tagRecall:     {logToLog},
 	tagMilestones: {logToLog},
 }

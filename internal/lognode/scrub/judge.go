@@ -1,0 +1,100 @@
+package scrub
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+
+	"holdout/internal/cluster"
+	"holdout/internal/voting"
+	"holdout/internal/wire"
+)
+
+// camp is the copies of a partition that agree with each other.
+type camp struct {
+	sums   wire.Sums
+	stores []cluster.Process
+}
+
+func (c camp) spansSites() bool {
+	return slices.ContainsFunc(c.stores, func(s cluster.Process) bool { return s.Place() != c.stores[0].Place() })
+}
+
+// camps come largest first.
+func (c *comparison) camps(p cluster.Partition) (camps []camp) {
+	for _, store := range slices.Sorted(maps.Keys(c.sums[p])) {
+		sums := c.sums[p][store]
+		if i := slices.IndexFunc(camps, func(c camp) bool { return c.sums == sums }); i >= 0 {
+			camps[i].stores = append(camps[i].stores, store)
+		} else {
+			camps = append(camps, camp{sums, []cluster.Process{store}})
+		}
+	}
+	slices.SortStableFunc(camps, func(a, b camp) int { return len(b.stores) - len(a.stores) })
+	return camps
+}
+
+// verdict is what a comparison shows of one partition.
+type verdict struct {
+	at       voting.Index
+	camps    []camp
+	outvoted []cluster.Process // empty unless the first camp is a majority
+	unheard  []cluster.Process // they should have a copy, and gave no digest
+}
+
+func (c *comparison) judge(p cluster.Partition) verdict {
+	v, asked := verdict{at: c.at, camps: c.camps(p)}, 0
+	for store, has := range c.copies {
+		if has.Serves.Has(p) {
+			asked++
+		}
+		if _, heard := c.sums[p][store]; !heard && (has.Placed.Has(p) || has.Serves.Has(p)) {
+			v.unheard = append(v.unheard, store)
+		}
+	}
+	if len(v.camps) > 1 && 2*len(v.camps[0].stores) > asked && v.camps[0].spansSites() {
+		v.outvoted = storesOf(v.camps[1:])
+	}
+	return v
+}
+
+// confirming spares a copy that was not outvoted the first time too. If the second
+// look missed a copy that the first had heard, their difference still stands.
+func (v verdict) confirming(first verdict) verdict {
+	v.outvoted = slices.DeleteFunc(v.outvoted, func(s cluster.Process) bool { return !slices.Contains(first.outvoted, s) })
+	if len(v.camps) <= 1 && v.missesAny(storesOf(first.camps)) {
+		first.outvoted = nil
+		return first
+	}
+	return v
+}
+
+func (v verdict) missesAny(stores []cluster.Process) bool {
+	return slices.ContainsFunc(stores, func(s cluster.Process) bool { return slices.Contains(v.unheard, s) })
+}
+
+func storesOf(camps []camp) (stores []cluster.Process) {
+	for _, c := range camps {
+		stores = append(stores, c.stores...)
+	}
+	return stores
+}
+
+// difference words how each camp departs from the largest.
+func (v verdict) difference() string {
+	var clauses []string
+	for _, c := range v.camps[1:] {
+		for kind, ours := range c.sums {
+			theirs := v.camps[0].sums[kind]
+			if ours.Count != theirs.Count {
+				clauses = append(clauses, fmt.Sprintf("%d %v on %s against %d", ours.Count, wire.RecordKind(kind), list(c.stores), theirs.Count))
+			} else if ours != theirs {
+				clauses = append(clauses, fmt.Sprintf("other %v on %s than", wire.RecordKind(kind), list(c.stores)))
+			}
+		}
+	}
+	return strings.Join(clauses, ", and ") + " on " + list(v.camps[0].stores)
+}
+
+func list(stores []cluster.Process) string { return strings.Trim(fmt.Sprint(stores), "[]") }

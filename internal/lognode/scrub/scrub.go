@@ -1,0 +1,162 @@
+// Package scrub compares the copies of each partition, and has a wrong one replaced.
+//
+// Checksums catch a disk that changes bytes. They do not catch a bug or bad memory
+// that writes the wrong bytes with the right checksum. But a store's content is a
+// function of its position, so all copies must have one digest there. The leader
+// asks each for it, a few partitions at a time.
+//
+// Invariant: a copy is discarded only if, at two positions in a row, more than half
+// of the copies in service agreed with each other against it, and those were at two
+// sites or more. Two copies at one site may have been made from each other.
+package scrub
+
+import (
+	"context"
+	"log/slog"
+	"math/rand/v2"
+	"sync"
+	"time"
+
+	"holdout/internal/cluster"
+	"holdout/internal/voting"
+	"holdout/internal/wire"
+)
+
+const (
+	// steps divide a pass. Each is spread over all stores, and has them hold a view open.
+	steps = 16
+	// firstPassAfter leaves a new leader time to recover from whatever made it one.
+	firstPassAfter = time.Minute
+
+	// A store rests so many times as long as it works.
+	backgroundRest = 19
+	orderedRest    = 3
+
+	// What is found is looked at again, less and less often, until it has gone.
+	firstRecheck = 500 * time.Millisecond
+	lastRecheck  = time.Minute
+)
+
+// World is all that a Scrubber acts on.
+type World interface {
+	// Released is a position that the stores have reached a moment ago, or soon will.
+	Released() voting.Index
+	// Copies describes every store of the layout.
+	Copies() map[cluster.Process]Copy
+	// Send may lose the message.
+	Send(to cluster.Process, m wire.Message)
+}
+
+// Copy is what one store has.
+type Copy struct {
+	Placed cluster.PartitionSet // by the layout
+	Serves cluster.PartitionSet // empty if it is out of touch
+}
+
+// Scrubber is safe for concurrent use.
+type Scrubber struct {
+	world   World
+	logger  *slog.Logger
+	every   time.Duration
+	orders  chan struct{}
+	answers chan answer
+
+	mu        sync.Mutex
+	status    Status
+	open      map[cluster.Partition]Finding
+	ordered   uint64             // the number of the last pass that was asked for
+	interrupt context.CancelFunc // of the pass under way, if that was not ordered
+}
+
+// New makes a scrubber that rests for every between passes. If that is zero, it works only when ordered.
+func New(world World, every time.Duration, logger *slog.Logger) *Scrubber {
+	return &Scrubber{
+		world: world, logger: logger, every: every,
+		orders: make(chan struct{}, 1), answers: make(chan answer, maxQueuedAnswers),
+		open: map[cluster.Partition]Finding{},
+	}
+}
+
+// Order asks for a pass that begins from now on, and returns the number that it will have.
+func (s *Scrubber) Order() uint64 {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.ordered = s.status.Begun + 1
+	if s.interrupt != nil {
+		s.interrupt()
+	}
+	select {
+	case s.orders <- struct{}{}:
+	default:
+	}
+	return s.ordered
+}
+
+// Run works until ctx ends, which it should when the leadership does.
+func (s *Scrubber) Run(ctx context.Context) {
+	due, recheck := s.after(min(s.every, firstPassAfter)), firstRecheck
+	for ctx.Err() == nil {
+		select {
+		case <-due:
+		case <-s.orders:
+		case <-time.After(recheck):
+			s.examine(ctx, s.unsettled(), backgroundRest)
+			recheck = min(2*recheck, lastRecheck)
+			continue
+		case <-ctx.Done():
+			return
+		}
+		s.pass(ctx)
+		due, recheck = s.after(s.every), firstRecheck
+	}
+}
+
+func (s *Scrubber) after(d time.Duration) <-chan time.Time {
+	if s.every == 0 {
+		return nil
+	}
+	return time.After(d)
+}
+
+// pass starts anywhere, so that leaders that never last a whole one still cover all partitions.
+func (s *Scrubber) pass(ctx context.Context) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	rest := s.begin(cancel)
+	defer s.end()
+	for i, first := 0, rand.IntN(steps); i < steps && ctx.Err() == nil; i++ {
+		var partitions cluster.PartitionSet
+		for p := (first + i) % steps; p < cluster.Partitions; p += steps {
+			partitions.Add(cluster.Partition(p))
+		}
+		if found := s.examine(ctx, partitions, rest); ctx.Err() == nil {
+			s.count(found)
+		}
+	}
+}
+
+// examine compares partitions, looks again at those that differ, and acts on that.
+func (s *Scrubber) examine(ctx context.Context, partitions cluster.PartitionSet, rest int) *comparison {
+	first := s.compare(ctx, partitions, rest)
+	second := s.compare(ctx, first.differing(), rest)
+	if ctx.Err() != nil {
+		return first
+	}
+	discard := map[cluster.Process]cluster.PartitionSet{}
+	for p := range partitions.All() {
+		verdict := first.judge(p)
+		if second.partitions.Has(p) {
+			verdict = second.judge(p).confirming(verdict)
+		}
+		for _, store := range verdict.outvoted {
+			set := discard[store]
+			set.Add(p)
+			discard[store] = set
+		}
+		s.note(p, verdict)
+	}
+	for store, set := range discard {
+		s.world.Send(store, &wire.Outvoted{ID: second.id, Partitions: set}) // if it is lost, the next look finds the same
+	}
+	return first
+}

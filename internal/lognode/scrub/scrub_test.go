@@ -1,0 +1,163 @@
+package scrub
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"holdout/internal/cluster"
+	"holdout/internal/voting"
+	"holdout/internal/wire"
+)
+
+const odd cluster.Partition = 77
+
+// fakeStores hold every partition. What they say of the odd one follows a script:
+// a letter for each time that they are asked, the last for ever. 'a' is right, any
+// other letter a wrong digest, '!' a failure, and '-' a store that is out of touch.
+type fakeStores struct {
+	scrubber *Scrubber
+	mu       sync.Mutex
+	scripts  map[cluster.Process]string
+	last     map[cluster.Process]uint64
+	told     []cluster.Process
+	deaf     int // to so many Outvoted
+}
+
+func (f *fakeStores) Released() voting.Index { return 9 }
+
+func (f *fakeStores) Copies() map[cluster.Process]Copy {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	copies := map[cluster.Process]Copy{}
+	for store, script := range f.scripts {
+		c := Copy{Placed: cluster.AllPartitions()}
+		if script != "-" {
+			c.Serves = c.Placed
+		}
+		copies[store] = c
+	}
+	return copies
+}
+
+func (f *fakeStores) Send(to cluster.Process, m wire.Message) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	switch m := m.(type) {
+	case *wire.Digest:
+		f.last[to] = m.ID
+		f.scrubber.Receive(to, f.digest(to, m))
+	case *wire.Outvoted:
+		if f.deaf--; f.deaf < 0 && m.ID == f.last[to] && m.Partitions.Len() == 1 && m.Partitions.Has(odd) {
+			f.told, f.scripts[to] = append(f.told, to), "a"
+		}
+	}
+}
+
+func (f *fakeStores) digest(store cluster.Process, m *wire.Digest) *wire.Digested {
+	answer := &wire.Digested{ID: m.ID}
+	for p := range m.Partitions.All() {
+		letter := byte('a')
+		if script := f.scripts[store]; p == odd {
+			letter, f.scripts[store] = script[0], script[min(1, len(script)-1):]
+		}
+		if letter == '!' {
+			return &wire.Digested{ID: m.ID, Failure: "it is behind"}
+		}
+		answer.Sums = append(answer.Sums, wire.Sums{wire.Accounts: {Count: 1, Hash: uint64(letter)}})
+	}
+	return answer
+}
+
+// newStores takes words such as "ash=a". A site that comes twice has two copies.
+func newStores(words string, every time.Duration) *fakeStores {
+	f := &fakeStores{scripts: map[cluster.Process]string{}, last: map[cluster.Process]uint64{}}
+	for n, word := range strings.Fields(words) {
+		site, script, _ := strings.Cut(word, "=")
+		f.scripts[cluster.StoreAt(site, n)] = script
+	}
+	f.scrubber = New(f, every, slog.New(slog.DiscardHandler))
+	return f
+}
+
+func (f *fakeStores) run(t *testing.T) {
+	ctx, stop := context.WithCancel(t.Context())
+	var running sync.WaitGroup
+	running.Go(func() { f.scrubber.Run(ctx) })
+	t.Cleanup(func() { stop(); running.Wait() })
+}
+
+func (f *fakeStores) await(t *testing.T, holds func(Status) bool) {
+	t.Helper()
+	for began := time.Now(); !holds(f.scrubber.Status()); time.Sleep(5 * time.Millisecond) {
+		if time.Since(began) > time.Minute {
+			t.Fatalf("gave up at %+v", f.scrubber.Status())
+		}
+	}
+}
+
+func TestOnlyAClearMinorityIsDiscarded(t *testing.T) {
+	for words, want := range map[string]string{
+		"ash=a chi=a dal=a":             "[] []",
+		"ash=a chi=a dal=b":             "[dal/store-2] [repairing]",
+		"ash=a chi=a dal=a sjc=b sea=c": "[sea/store-4 sjc/store-3] [repairing]",
+		"ash=a chi=a dal=b sjc=- sea=-": "[dal/store-2] [repairing]",
+		"ash=a chi=a chi=b":             "[chi/store-2] [repairing]",
+		"ash=a chi=a dal=ba":            "[] []",         // once is not enough
+		"ash=a chi=a dal=b!":            "[] [disputed]", // nor is it forgotten
+		"ash=a chi=ab dal=ba":           "[] [disputed]",
+		"ash=a chi=b":                   "[] [disputed]",
+		"ash=a chi=b dal=c":             "[] [disputed]",
+		"ash=a chi=a dal=b sjc=b":       "[] [disputed]",
+		"ash=a chi=a dal=b sjc=! sea=!": "[] [disputed]", // the silent might side with dal
+		"ash=b ash=b chi=a":             "[] [disputed]", // one may be a copy of the other
+	} {
+		f := newStores(words, 0)
+		f.scrubber.pass(t.Context())
+		states := []State{}
+		for _, finding := range f.scrubber.Status().Findings {
+			states = append(states, finding.State)
+		}
+		slices.Sort(f.told)
+		if got := fmt.Sprint(f.told, states); got != want {
+			t.Errorf("%s: told and found %s, want %s", words, got, want)
+		}
+	}
+}
+
+func TestARepairIsFollowedUpThoughItsOrderIsLost(t *testing.T) {
+	t.Parallel()
+	f := newStores("ash=a chi=a dal=b", 0)
+	f.deaf = 1
+	f.run(t)
+	number := f.scrubber.Order()
+	f.await(t, func(s Status) bool { return s.Repaired == 1 && s.Repairing == 0 })
+	if s := f.scrubber.Status(); s.Begun != number || s.Last.Differing != 1 || s.Last.Copies != 3*cluster.Partitions {
+		t.Errorf("the status is %+v", s)
+	}
+}
+
+func TestADisputeStaysOpenUntilAllItsPartiesAgree(t *testing.T) {
+	f := newStores("ash=a chi=b", 0)
+	for _, step := range []struct {
+		chi      string
+		disputed int
+	}{{"b", 1}, {"-", 1}, {"!", 1}, {"a", 0}} {
+		f.scripts["chi/store-1"] = step.chi
+		f.scrubber.pass(t.Context())
+		if s := f.scrubber.Status(); s.Disputed != step.disputed || len(s.Findings) != 1 {
+			t.Fatalf("after chi=%s the status is %+v", step.chi, s)
+		}
+	}
+}
+
+func TestPassesComeUnasked(t *testing.T) {
+	f := newStores("ash=a chi=a", time.Millisecond)
+	f.run(t)
+	f.await(t, func(s Status) bool { return s.Last.Number >= 2 })
+}

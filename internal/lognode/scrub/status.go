@@ -1,0 +1,190 @@
+package scrub
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"holdout/internal/cluster"
+	"holdout/internal/voting"
+)
+
+const maxClosedFindings = 32
+
+// Status is what the scrubber has done since its process started.
+type Status struct {
+	Begun   uint64 `json:"begun"`            // passes
+	Current Pass   `json:"current,omitzero"` // zero between passes
+	Last    Pass   `json:"last,omitzero"`    // that was finished
+
+	Repairing int    `json:"repairing"` // partitions, now
+	Disputed  int    `json:"disputed"`  // partitions, now: these need an operator
+	Repaired  uint64 `json:"repaired"`  // in all
+	// Findings are all that are open, by partition, and then the latest that are not.
+	Findings []Finding `json:"findings,omitempty"`
+}
+
+// Pass is one comparison of all partitions.
+type Pass struct {
+	Number     uint64    `json:"number"`
+	Began      time.Time `json:"began"`
+	Ended      time.Time `json:"ended,omitzero"`
+	Partitions int       `json:"partitions"` // done so far
+	Copies     int       `json:"copies"`     // of those, that gave a digest
+	Records    uint64    `json:"records"`    // in one copy of each
+	Differing  int       `json:"differing"`  // partitions
+	Alone      int       `json:"alone"`      // partitions with no second copy to compare
+	// Skipped says why some copies of a store gave no digest.
+	Skipped map[cluster.Process]string `json:"skipped,omitempty"`
+}
+
+// State is what has become of a finding.
+type State string
+
+// The first two are open.
+const (
+	Repairing State = "repairing" // a minority has been told to copy the partition anew
+	Disputed  State = "disputed"  // there is no majority, and nothing is done
+	Repaired  State = "repaired"  // the minority agrees now
+	Resolved  State = "resolved"  // the parties to a dispute agree now
+)
+
+// Finding is a partition whose copies differed.
+type Finding struct {
+	Partition  cluster.Partition `json:"partition"`
+	State      State             `json:"state"`
+	Stores     []cluster.Process `json:"stores"` // the minority, or all parties to a dispute
+	Difference string            `json:"difference"`
+	Index      voting.Index      `json:"index"` // at which it was seen
+	Since      time.Time         `json:"since"` // in this state
+}
+
+func (f Finding) String() string {
+	return fmt.Sprintf("partition %d, %s: %s", f.Partition, f.State, f.Difference)
+}
+
+// Status returns a copy.
+func (s *Scrubber) Status() Status {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	status := s.status
+	status.Current.Skipped, status.Findings = maps.Clone(status.Current.Skipped), nil
+	for _, p := range slices.Sorted(maps.Keys(s.open)) {
+		if status.Findings = append(status.Findings, s.open[p]); s.open[p].State == Disputed {
+			status.Disputed++
+		} else {
+			status.Repairing++
+		}
+	}
+	status.Findings = append(status.Findings, s.status.Findings...)
+	return status
+}
+
+// begin notes the start of a pass, and gives its pace.
+func (s *Scrubber) begin(interrupt context.CancelFunc) (rest int) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.status.Begun++
+	s.status.Current = Pass{Number: s.status.Begun, Began: time.Now(), Skipped: map[cluster.Process]string{}}
+	select {
+	case <-s.orders: // this pass meets it
+	default:
+	}
+	if s.ordered == s.status.Begun {
+		return orderedRest
+	}
+	s.interrupt = interrupt
+	return backgroundRest
+}
+
+func (s *Scrubber) count(c *comparison) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	pass := &s.status.Current
+	for p := range c.partitions.All() {
+		v := c.judge(p)
+		pass.Partitions++
+		pass.Copies += len(c.sums[p])
+		if len(c.sums[p]) < 2 {
+			pass.Alone++
+		}
+		if len(v.camps) > 1 {
+			pass.Differing++
+		}
+		if len(v.camps) > 0 {
+			for _, sum := range v.camps[0].sums {
+				pass.Records += sum.Count
+			}
+		}
+		for _, store := range v.unheard {
+			pass.Skipped[store] = "it was not serving all its partitions"
+		}
+	}
+	maps.Copy(pass.Skipped, c.failures)
+}
+
+func (s *Scrubber) end() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if pass := s.status.Current; pass.Partitions == cluster.Partitions {
+		pass.Ended = time.Now()
+		s.status.Last = pass
+		s.logger.Info("scrubbed all partitions", "copies", pass.Copies, "records", pass.Records, "differing", pass.Differing,
+			"skipped", len(pass.Skipped), "took", pass.Ended.Sub(pass.Began).Round(time.Millisecond))
+	}
+	s.status.Current, s.interrupt = Pass{}, nil
+}
+
+// unsettled is the open findings that are worth another look: not those whose copy is still to come.
+func (s *Scrubber) unsettled() (set cluster.PartitionSet) {
+	copies := s.world.Copies()
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for p, f := range s.open {
+		if !slices.ContainsFunc(f.Stores, func(store cluster.Process) bool { return copies[store].Placed.Without(copies[store].Serves).Has(p) }) {
+			set.Add(p)
+		}
+	}
+	return set
+}
+
+// note opens, changes or closes the finding of a partition.
+func (s *Scrubber) note(p cluster.Partition, v verdict) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	old, wasOpen := s.open[p]
+	if len(v.camps) <= 1 {
+		if wasOpen && len(v.camps) == 1 && !v.missesAny(old.Stores) {
+			s.close(old)
+		}
+		return
+	}
+	f := Finding{Partition: p, State: Repairing, Stores: v.outvoted, Difference: v.difference(), Index: v.at, Since: time.Now()}
+	message := "a copy is wrong, and will be replaced: suspect its machine, or a bug"
+	if len(v.outvoted) == 0 {
+		f.State, f.Stores = Disputed, storesOf(v.camps)
+		message = "COPIES DISAGREE AND NO MAJORITY SAYS WHICH IS RIGHT; nothing is repaired: see docs/maintenance.md"
+	}
+	if f.State == old.State && slices.Equal(f.Stores, old.Stores) {
+		f.Since = old.Since
+	} else {
+		s.logger.Error(message, "partition", p, "index", v.at, "difference", f.Difference)
+	}
+	s.open[p] = f
+}
+
+func (s *Scrubber) close(f Finding) {
+	if f.State == Disputed {
+		f.State = Resolved
+	} else {
+		f.State = Repaired
+		s.status.Repaired++
+	}
+	f.Since = time.Now()
+	delete(s.open, f.Partition)
+	closed := append(s.status.Findings, f)
+	s.status.Findings = closed[max(0, len(closed)-maxClosedFindings):]
+	s.logger.Info("the copies agree again", "partition", f.Partition, "stores", f.Stores)
+}

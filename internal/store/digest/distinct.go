@@ -1,0 +1,144 @@
+package digest
+
+import (
+	"bufio"
+	"container/heap"
+	"encoding/binary"
+	"errors"
+	"io"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+const (
+	hashBytes = 8
+	// defaultRunHashes sort in a few milliseconds, which cannot be paced. A day's ids
+	// at peak, 50 million a partition, then make 800 runs and need 13 MiB to merge.
+	defaultRunHashes = 64 << 10
+	runBufferBytes   = 16 << 10
+)
+
+// distinct drops the repeats among more hashes than fit in memory: it writes
+// them in sorted runs, and merges those.
+type distinct struct {
+	files     vfs.FS
+	path      string
+	goOn      func() error
+	runHashes int
+
+	pending []uint64
+	encoded []byte
+	file    vfs.File // nil until the first run
+	ends    []int64  // of the runs in it
+	size    int64
+}
+
+func (d *distinct) add(hash uint64) error {
+	if d.pending = append(d.pending, hash); len(d.pending) < d.runHashes {
+		return nil
+	}
+	return d.writeRun()
+}
+
+func (d *distinct) writeRun() (err error) {
+	if d.file == nil {
+		if d.file, err = d.files.Create(d.path, vfs.WriteCategoryUnspecified); err != nil {
+			return err
+		}
+		if err := d.files.Remove(d.path); err != nil { // so that no crash leaves it behind
+			return err
+		}
+	}
+	slices.Sort(d.pending)
+	d.encoded = d.encoded[:0]
+	for _, hash := range d.pending {
+		d.encoded = binary.LittleEndian.AppendUint64(d.encoded, hash)
+	}
+	d.pending, d.size = d.pending[:0], d.size+int64(len(d.encoded))
+	d.ends = append(d.ends, d.size)
+	_, err = d.file.Write(d.encoded)
+	return err
+}
+
+// each visits every hash that was added, once.
+func (d *distinct) each(visit func(uint64)) error {
+	if d.file == nil {
+		slices.Sort(d.pending)
+		for _, hash := range slices.Compact(d.pending) {
+			visit(hash)
+		}
+		return nil
+	}
+	if len(d.pending) > 0 {
+		if err := d.writeRun(); err != nil {
+			return err
+		}
+	}
+	return d.merge(visit)
+}
+
+func (d *distinct) merge(visit func(uint64)) error {
+	var all runs
+	var start int64
+	for _, end := range d.ends {
+		r := &run{from: bufio.NewReaderSize(io.NewSectionReader(d.file, start, end-start), runBufferBytes)}
+		if err := r.advance(); err != nil {
+			return err
+		}
+		heap.Push(&all, r)
+		start = end
+	}
+	for last, first := uint64(0), true; len(all) > 0; first = false {
+		if hash := all[0].hash; first || hash != last {
+			visit(hash)
+			last = hash
+		}
+		if err := all[0].advance(); errors.Is(err, io.EOF) {
+			heap.Pop(&all)
+		} else if err != nil {
+			return err
+		} else {
+			heap.Fix(&all, 0)
+		}
+		if err := d.goOn(); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (d *distinct) close() {
+	if d.file != nil {
+		d.file.Close() // nothing in it is wanted any more
+	}
+}
+
+// run is a sorted stretch of the file, and its lowest hash that is not yet merged.
+type run struct {
+	from *bufio.Reader
+	hash uint64
+}
+
+func (r *run) advance() error {
+	b, err := r.from.Peek(hashBytes)
+	if err == nil {
+		r.hash = binary.LittleEndian.Uint64(b)
+		_, err = r.from.Discard(hashBytes)
+	}
+	return err
+}
+
+// runs is a heap, the lowest hash first.
+type runs []*run
+
+func (h runs) Len() int           { return len(h) }
+func (h runs) Less(i, j int) bool { return h[i].hash < h[j].hash }
+func (h runs) Swap(i, j int)      { h[i], h[j] = h[j], h[i] }
+func (h *runs) Push(r any)        { *h = append(*h, r.(*run)) }
+
+func (h *runs) Pop() any {
+	last := (*h)[len(*h)-1]
+	*h = (*h)[:len(*h)-1]
+	return last
+}

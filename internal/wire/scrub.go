@@ -1,0 +1,99 @@
+package wire
+
+import (
+	"holdout/internal/cluster"
+	"holdout/internal/codec"
+	"holdout/internal/voting"
+)
+
+// Digest asks a store to sum up some partitions as of exactly one position. That
+// can take long, so the leader repeats it, and the store gives up if it does not.
+type Digest struct {
+	ID          uint64 // another one ends the work on the last
+	At          voting.Index
+	Partitions  cluster.PartitionSet
+	RestPerWork int // the store rests so many times as long as it works
+}
+
+// Digested answers a Digest, once the work has ended.
+type Digested struct {
+	ID      uint64
+	Failure string // if set, nothing else is
+	Sums    []Sums // one for each of the partitions, in their order
+}
+
+// Outvoted tells a store that most copies contradict some of the Sums of its
+// last Digested. It should discard those partitions, and copy them anew.
+type Outvoted struct {
+	ID         uint64
+	Partitions cluster.PartitionSet
+}
+
+// RecordKind divides a digest, so that an operator can be told what differs.
+type RecordKind uint8
+
+// The kinds of record.
+const (
+	Accounts RecordKind = iota
+	OpenHolds
+	SettledIDs
+	Keys
+	OtherRecords
+	recordKinds
+)
+
+func (k RecordKind) String() string {
+	return [...]string{"accounts", "open holds", "settled ids", "keys", "other records"}[k]
+}
+
+// Sums is the digest of one partition, by RecordKind.
+type Sums [recordKinds]Sum
+
+// Sum stands for a set of records.
+type Sum struct{ Count, Hash uint64 }
+
+// Add takes in the hash of one more.
+func (s *Sum) Add(hash uint64) { s.Count, s.Hash = s.Count+1, s.Hash+hash }
+
+func (*Digest) tag() tag   { return tagDigest }
+func (*Digested) tag() tag { return tagDigested }
+func (*Outvoted) tag() tag { return tagOutvoted }
+
+func (m *Digest) append(b []byte) []byte {
+	b = codec.AppendUint(codec.AppendUint(b, m.ID), m.At)
+	return codec.AppendUint(m.Partitions.Append(b), m.RestPerWork)
+}
+
+func (m *Digest) read(r *codec.Reader) {
+	m.ID, m.At = r.Uint(), voting.Index(r.Uint())
+	m.Partitions, m.RestPerWork = cluster.ReadPartitionSet(r), readLimit(r)
+}
+
+func (m *Digested) append(b []byte) []byte {
+	return appendList(codec.AppendBytes(codec.AppendUint(b, m.ID), m.Failure), m.Sums, appendSums)
+}
+
+func (m *Digested) read(r *codec.Reader) {
+	m.ID, m.Failure = r.Uint(), r.Text()
+	m.Sums = readList(r, readSums)
+}
+
+func appendSums(b []byte, sums Sums) []byte {
+	for _, s := range sums {
+		b = codec.AppendUint(codec.AppendUint(b, s.Count), s.Hash)
+	}
+	return b
+}
+
+func readSums(r *codec.Reader) (sums Sums) {
+	for i := range sums {
+		sums[i] = Sum{Count: r.Uint(), Hash: r.Uint()}
+	}
+	return sums
+}
+
+func (m *Outvoted) append(b []byte) []byte {
+	return m.Partitions.Append(codec.AppendUint(b, m.ID))
+}
+
+func (m *Outvoted) read(r *codec.Reader) { m.ID, m.Partitions = r.Uint(), cluster.ReadPartitionSet(r) }
