@@ -34,5 +34,6 @@ data that it finds in its folder, and runs until it is interrupted.`,
 	flags.IntVar(&options.Stores, "stores", 0, fmt.Sprintf("storage processes a site (default %d, or as the folder's data has)", demo.DefaultStores))
 	flags.BoolVar(&options.NoDelay, "no-delay", false, "leave out the delays between places")
 	flags.BoolVar(&options.Secure, "secure", false, "use TLS and logins everywhere, as a real cluster does")
+	flags.StringVar(&options.Restore, "restore", "", "start a new demo from the backup in this folder")
 	return cmd
 }

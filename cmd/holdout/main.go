@@ -36,6 +36,6 @@ func rootCommand() *cobra.Command {
 	root.AddCommand(demoCommand(), statusCommand(), faultCommand(), benchCommand(), drillCommand(), trialCommand(), initCommand(), formatCommand(), serveCommand())
 	root.AddCommand(userCommand(), certCommand(), authorityCommand())
 	root.AddCommand(drainCommand(), undrainCommand(), handoverCommand(), vouchCommand())
-	root.AddCommand(versionCommand())
+	root.AddCommand(safeToStopCommand(), backupCommand(), restoreCommand(), scrubCommand(), versionCommand())
 	return root
 }

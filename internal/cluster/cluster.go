@@ -15,6 +15,8 @@ type Cluster struct {
 	// ID tells this cluster from every other. Folders and connections carry it,
 	// so that a disk or a peer of another cluster is refused.
 	ID string `toml:"id"`
+	// RestoredFrom is the id of the backup that the cluster started from, if any.
+	RestoredFrom string `toml:"restored_from,omitempty"`
 	Layout
 	Settings Settings `toml:"-"` // the file spells these with units: see settingsText
 }

@@ -19,6 +19,7 @@ type Settings struct {
 	StoreMemoryBytes int64         // each store's budget for caches and write buffers
 	ClockDrift       time.Duration // the most that two clocks gain or lose on each other within one lease
 	LagBound         time.Duration // a voter has each write within this time, or is dropped
+	ScrubEvery       time.Duration // the pause between comparisons of all copies; zero for only on request
 }
 
 // DefaultSettings fills in whatever a cluster file leaves out.
@@ -31,6 +32,7 @@ func DefaultSettings() Settings {
 		StoreMemoryBytes: 1 << 30,
 		ClockDrift:       timing.Drift,
 		LagBound:         timing.LagBound,
+		ScrubEvery:       6 * time.Hour,
 	}
 }
 
@@ -50,8 +52,8 @@ func (s Settings) validate() error {
 		return errors.New("log_size and store_memory must be above zero")
 	case min(s.IDRetention, s.CommandDeadline, s.LagBound) <= 0:
 		return errors.New("id_retention, command_deadline and lag_bound must be above zero")
-	case s.ClockDrift < 0:
-		return errors.New("clock_drift must not be negative")
+	case min(s.ClockDrift, s.ScrubEvery) < 0:
+		return errors.New("scrub_every and clock_drift must not be negative")
 	}
 	return s.timing().Validate()
 }
@@ -65,6 +67,7 @@ type settingsText struct {
 	StoreMemory     string `toml:"store_memory"`
 	ClockDrift      string `toml:"clock_drift"`
 	LagBound        string `toml:"lag_bound"`
+	ScrubEvery      string `toml:"scrub_every"`
 }
 
 func (s Settings) text() settingsText {
@@ -75,6 +78,7 @@ func (s Settings) text() settingsText {
 		StoreMemory:     formatSize(s.StoreMemoryBytes),
 		ClockDrift:      s.ClockDrift.String(),
 		LagBound:        s.LagBound.String(),
+		ScrubEvery:      s.ScrubEvery.String(),
 	}
 }
 
@@ -101,6 +105,7 @@ func (t settingsText) parse() (Settings, error) {
 		StoreMemoryBytes: size("store_memory", t.StoreMemory),
 		ClockDrift:       duration("clock_drift", t.ClockDrift),
 		LagBound:         duration("lag_bound", t.LagBound),
+		ScrubEvery:       duration("scrub_every", t.ScrubEvery),
 	}
 	return s, errors.Join(problems...)
 }

@@ -26,6 +26,7 @@ const makeWayLimit = 1500 * time.Millisecond
 // Operations adds what an operator can ask of a log.
 func (s *Server) Operations(mux *http.ServeMux) {
 	s.handleMaintenance(mux)
+	s.handleScrub(mux)
 }
 
 func (s *Server) handleMaintenance(mux *http.ServeMux) {

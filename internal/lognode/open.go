@@ -46,9 +46,16 @@ func Format(cfg process.Config) error {
 	if _, used := log.State(); used {
 		err = fmt.Errorf("%s holds a log already; a new cluster needs an empty folder", cfg.Dir)
 	} else {
-		err = log.Append([]voting.Write{voting.Genesis(votingConfig(cfg))})
+		err = log.Append([]voting.Write{firstWrite(cfg)})
 	}
 	return errors.Join(err, log.Close())
+}
+
+func firstWrite(cfg process.Config) voting.Write {
+	if cfg.Layout.Current().RestoredFrom != "" {
+		return voting.RestoredGenesis(votingConfig(cfg))
+	}
+	return voting.Genesis(votingConfig(cfg))
 }
 
 // Open locks the folder, recovers the log and binds the peer address.

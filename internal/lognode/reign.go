@@ -80,6 +80,7 @@ func (s *Server) lead(ctx context.Context, term voting.Term) error {
 	}
 	s.reign.Store(r)
 	s.announce()
+	defer s.scrubWhileLeading(ctx)()
 	defer func() {
 		s.reign.Store(nil)
 		close(r.ended)

@@ -21,6 +21,7 @@ import (
 	"holdout/internal/engine"
 	"holdout/internal/folder"
 	"holdout/internal/lognode/logtime"
+	"holdout/internal/lognode/scrub"
 	"holdout/internal/lognode/sequencer"
 	"holdout/internal/process"
 	"holdout/internal/transport"
@@ -44,6 +45,7 @@ type Server struct {
 
 	voter    *voter
 	stores   *stores
+	scrubber *scrub.Scrubber
 	clocks   logtime.Clocks
 	reign    atomic.Pointer[reign]  // nil unless it leads
 	unwanted atomic.Uint64          // the index up to which the log is over its size
@@ -66,6 +68,7 @@ func newServer(cfg process.Config, dir *folder.Folder, log *wal.Log, net *transp
 		},
 		stores: newStores(cfg.Layout, site, cfg.Clock),
 	}
+	s.scrubber = scrub.New(scrubWorld{s}, cfg.Layout.Current().Settings.ScrubEvery, cfg.Logger)
 	s.logFull.Store(new(string))
 	return s
 }
@@ -138,6 +141,8 @@ func (s *Server) handle(from cluster.Process, frame []byte) {
 		s.onRecall(from, m)
 	case *wire.Milestones:
 		s.events.history.Add(m.List...)
+	case *wire.Digested:
+		s.scrubber.Receive(from, m)
 	case *wire.Read:
 		s.onRead(from, m)
 	case *wire.Batch:

@@ -2,6 +2,7 @@ package lognode
 
 import (
 	"holdout/internal/cluster"
+	"holdout/internal/lognode/scrub"
 	"holdout/internal/voting"
 )
 
@@ -27,6 +28,8 @@ type Status struct {
 	// Downfall is the shortest series of sites whose loss could stop writes. Only a leader has these two.
 	Downfall []string `json:"downfall,omitempty"`
 	Outlook  Outlook  `json:"outlook,omitzero"`
+
+	Scrub scrub.Status `json:"scrub,omitzero"` // only a leader has it
 }
 
 // SiteStatus describes one site's copy. For a site that is down, the figures
@@ -76,6 +79,7 @@ func (s *Server) Status() Status {
 	}
 	if r := s.reign.Load(); r != nil {
 		status.Writes = max(status.Writes, r.releasedWrites.Load())
+		status.Scrub = s.scrubber.Status()
 	}
 	for _, site := range s.layout.Current().Sites {
 		status.Sites[site.Name] = s.siteStatus(site.Name, core.Sites[site.Host], status.Writes)

@@ -83,6 +83,9 @@ type Server struct {
 	progress copyProgress
 	counts   counts
 	working  stallWatch
+	leaving  atomic.Bool // see MakeWay
+	pins     pins
+	digests  digests
 
 	applies     chan *wire.Apply
 	fetches     chan *wire.Fetch // of reads
@@ -224,6 +227,10 @@ func (s *Server) receive(ctx context.Context, from cluster.Process, frame []byte
 			m.ReplyTo = from
 		}
 		s.admit(m)
+	case *wire.Digest:
+		s.onDigest(ctx, from, m)
+	case *wire.Outvoted:
+		s.onOutvoted(from, m)
 	case *wire.Nominate:
 		select {
 		case s.nominations <- nomination{from, m}:

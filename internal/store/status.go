@@ -92,7 +92,7 @@ func (s *Server) report() *wire.Report {
 	if r.whole() {
 		report.Flushed, report.Serves, report.Durable = report.Needs, s.owned, s.owned
 	}
-	report.Serving = problem == nil && !s.stalled()
+	report.Serving = problem == nil && !s.stalled() && !s.leaving.Load()
 	return report
 }
 

@@ -62,6 +62,18 @@ func Genesis(cfg Config) Write {
 	}}
 }
 
+// Restored is the base of every log of a cluster that starts from a backup, and
+// stands for the backup's data. It lies past genesis, so that a store with no
+// data copies from a peer, and cannot take the log for all that there is.
+var Restored = Position{Term: genesis.Term, Index: genesis.Index + 1}
+
+// RestoredGenesis is Genesis for a cluster that starts from a backup.
+func RestoredGenesis(cfg Config) Write {
+	w := Genesis(cfg)
+	w.Reset, w.State.Commit, w.State.Applied = Restored, Restored.Index, Restored.Index
+	return w
+}
+
 // Blank is the first write to a replacement disk. The site joins as a learner.
 func Blank(h Host, random uint64) Write {
 	return Write{State: State{Self: freshID(h, random)}}

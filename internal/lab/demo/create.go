@@ -12,6 +12,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"holdout/internal/backup/dump"
 	"holdout/internal/cluster"
 	"holdout/internal/folder"
 )
@@ -24,6 +25,8 @@ func (d *Demo) prepareCluster() error {
 		return d.create()
 	case err != nil:
 		return err
+	case d.options.Restore != "":
+		return fmt.Errorf("%s holds a demo already, and a restore makes a new one; give another --dir, or leave out --restore", d.options.Dir)
 	}
 	stores := len(old.Sites[0].Stores)
 	if d.options.Stores != 0 && d.options.Stores != stores {
@@ -34,7 +37,7 @@ func (d *Demo) prepareCluster() error {
 	if old.Name != d.cluster.Name {
 		return fmt.Errorf("%s describes the cluster %q, not a demo; give another --dir", d.path(clusterFile), old.Name)
 	}
-	d.cluster.ID, d.cluster.Settings = old.ID, old.Settings
+	d.cluster.ID, d.cluster.RestoredFrom, d.cluster.Settings = old.ID, old.RestoredFrom, old.Settings
 	if err := checkPorts(d.cluster); err != nil {
 		return err
 	}
@@ -52,6 +55,13 @@ func (d *Demo) create() error {
 	if err := checkPorts(d.cluster); err != nil {
 		return err
 	}
+	if d.options.Restore != "" {
+		backup, err := dump.Open(d.options.Restore)
+		if err != nil {
+			return err
+		}
+		d.cluster.RestoredFrom = backup.ID
+	}
 	if err := d.clearPlaces(); err != nil {
 		return err
 	}
@@ -61,7 +71,9 @@ func (d *Demo) create() error {
 	var formatting errgroup.Group
 	for _, p := range d.cluster.Processes() {
 		if p.Role() == cluster.RoleLog || p.Role() == cluster.RoleWitness {
-			formatting.Go(func() error { return d.format(p) })
+			formatting.Go(func() error { return d.prepare(p, "format") })
+		} else if p.Role() == cluster.RoleStore && d.options.Restore != "" {
+			formatting.Go(func() error { return d.prepare(p, "restore", "--from", d.options.Restore) })
 		}
 	}
 	if err := formatting.Wait(); err != nil {
@@ -105,13 +117,14 @@ func (d *Demo) writeCluster(name string) error {
 	return folder.WriteFile(d.path(name), append([]byte(header), text...))
 }
 
-func (d *Demo) format(p cluster.Process) error {
+// prepare runs a command on the folder of a process of the new cluster.
+func (d *Demo) prepare(p cluster.Process, command ...string) error {
 	runtime.LockOSThread() // see tiedToParent
 	defer runtime.UnlockOSThread()
-	cmd := exec.Command(d.options.Binary, "format", string(p), "--cluster", d.path(draftFile), "--dir", d.DataDir(p))
+	cmd := exec.Command(d.options.Binary, append(command, string(p), "--cluster", d.path(draftFile), "--dir", d.DataDir(p))...)
 	cmd.SysProcAttr = tiedToParent()
 	if output, err := cmd.CombinedOutput(); err != nil {
-		return fmt.Errorf("formatting %s: %w: %s", p, err, bytes.TrimSpace(output))
+		return fmt.Errorf("%s %s: %w: %s", command[0], p, err, bytes.TrimSpace(output))
 	}
 	return nil
 }

@@ -53,6 +53,8 @@ type Options struct {
 	Secure   bool // with keys: TLS and logins everywhere
 	// FaultyDisks gives each process a Disk. Every read, write and sync of a file then takes longer.
 	FaultyDisks bool
+	// Restore is the folder of a backup, for a new demo to start from.
+	Restore string
 	// Binary is the holdout executable that runs the servers; by default this one.
 	Binary string
 	// Settings replaces those in Dir's cluster file.

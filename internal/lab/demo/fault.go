@@ -43,6 +43,7 @@ type Verb struct {
 func Verbs() []Verb {
 	return []Verb{
 		{"kill", "TARGET", "SIGKILL a place or a process; it stays down", onTarget((*Demo).kill)},
+		{"stop", "TARGET", "SIGTERM a place or a process, and wait for it to end", onTarget((*Demo).stop)},
 		{"start", "TARGET", "Start whatever of a place or a process is not running", onTarget((*Demo).start)},
 		{"pause", "TARGET", "Freeze a place or a process with SIGSTOP", onTarget((*Demo).pause)},
 		{"resume", "TARGET", "Wake a place or a process with SIGCONT", onTarget((*Demo).resume)},

@@ -23,6 +23,8 @@ const (
 	pollEvery = 50 * time.Millisecond
 	// stopGrace is how long a process has to close its files before it is killed.
 	stopGrace = 2 * time.Second
+	// stopPatience is the same for the fault stop, which is there to let a process finish.
+	stopPatience = 30 * time.Second
 	// startPatience is how long a start waits for a process to answer. One that
 	// takes longer is running all the same, only slow to read its disk.
 	startPatience = 10 * time.Second
@@ -155,6 +157,27 @@ func (d *Demo) signalAll(target string, signal, await func(*child)) error {
 
 func (d *Demo) kill(target string) error {
 	return d.signalAll(target, func(c *child) { c.dismiss(syscall.SIGKILL) }, func(c *child) { <-c.ended })
+}
+
+// stop fails if a process does not end by itself, and well.
+func (d *Demo) stop(target string) error {
+	var stopped []*child
+	err := d.signalAll(target, func(c *child) {
+		if c.running() {
+			stopped = append(stopped, c)
+			c.dismiss(syscall.SIGTERM)
+			c.signal(syscall.SIGCONT)
+		}
+	}, func(c *child) {
+		defer time.AfterFunc(stopPatience, func() { c.signal(syscall.SIGKILL) }).Stop()
+		<-c.ended
+	})
+	for _, c := range stopped {
+		if c.outcome != nil {
+			err = errors.Join(err, fmt.Errorf("a process of %s did not stop well: %s", target, c.obituary()))
+		}
+	}
+	return err
 }
 
 func (d *Demo) pause(target string) error {

@@ -1,0 +1,113 @@
+package main
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"holdout/internal/backup"
+	"holdout/internal/backup/dump"
+	"holdout/internal/store"
+)
+
+func backupCommand() *cobra.Command {
+	var target targetFlags
+	var options backup.Options
+	var rate uint32
+	cmd := &cobra.Command{
+		Use:   "backup FOLDER",
+		Short: "Copy all data, as of one instant, into a new folder",
+		Long: `Copy all keys, accounts, holds and ids, as of one position in the log, into a new
+folder on this machine. The cluster goes on serving. The backup has every write that
+was acknowledged before it began. It is not encrypted.`,
+		Args: cobra.ExactArgs(1),
+		RunE: func(cmd *cobra.Command, args []string) error {
+			client, err := target.client()
+			if err != nil {
+				return err
+			}
+			options.Dir, options.BytesPerSecond, options.Log = args[0], int64(rate)<<20, cmd.OutOrStdout()
+			b, err := backup.Take(cmd.Context(), client, options)
+			if err == nil {
+				describeBackup(cmd.OutOrStdout(), b, "is complete")
+			}
+			return err
+		},
+	}
+	target.register(cmd)
+	cmd.Flags().StringVar(&options.Site, "from", "", "the site to read (default: a current one that does not lead)")
+	cmd.Flags().Uint32Var(&rate, "rate", 50, "MiB a second to read from each store; 0 for no limit")
+	cmd.Flags().BoolVar(&options.Leaderless, "leaderless", false, "take a site's copy as it is, though it may lack acknowledged writes")
+	cmd.AddCommand(verifyCommand())
+	return cmd
+}
+
+func verifyCommand() *cobra.Command {
+	return &cobra.Command{
+		Use:   "verify FOLDER",
+		Short: "Read a whole backup, and check its checksums, records and sums",
+		Args:  cobra.ExactArgs(1),
+		RunE: func(cmd *cobra.Command, args []string) error {
+			b, err := dump.Open(args[0])
+			if err == nil {
+				err = b.Verify(cmd.Context())
+			}
+			if err == nil {
+				describeBackup(cmd.OutOrStdout(), b, "is sound")
+			}
+			return err
+		},
+	}
+}
+
+func describeBackup(out io.Writer, b *dump.Backup, verdict string) {
+	t := &b.Tally
+	fmt.Fprintf(out, `The backup in %s %s.
+  id        %s
+  of        cluster %s at position %d, %s, after %d writes
+  records   %d accounts, %d open holds, %d settled ids and %d keys, in %.1f MiB
+  money     %v available and %v held
+`, b.Dir, verdict, b.ID, b.Cluster, b.At.Index, time.Unix(0, int64(b.At.Time)).UTC().Format(time.RFC3339), b.At.Writes,
+		t.Accounts, t.OpenHolds, t.SettledIDs, t.Keys, float64(b.Bytes())/(1<<20), &t.Available, &t.Held)
+}
+
+func restoreCommand() *cobra.Command {
+	var flags processFlags
+	var from string
+	cmd := &cobra.Command{
+		Use:   "restore STORE --from FOLDER --cluster FILE --dir DIR",
+		Short: "Fill a store of a new cluster from a backup",
+		Long: `Fill a store of a new cluster from a backup. The cluster may have any sites and
+stores. Its file needs an id of its own, and at its top the line
+
+  restored_from = "THE BACKUP'S ID"
+
+before any log is formatted. Restore every store of at least one site, and then format
+and serve as for any new cluster. Stores that were left empty copy from the others.
+
+To restore into a demo, run ` + "`holdout demo --restore FOLDER`.",
+		Args: cobra.ExactArgs(1),
+		RunE: func(cmd *cobra.Command, args []string) error {
+			p, err := flags.process(args[0])
+			if err != nil {
+				return err
+			}
+			b, err := dump.Open(from)
+			if err != nil {
+				return err
+			}
+			if err := store.Restore(cmd.Context(), p, b); err != nil {
+				return errors.Join(err, fmt.Errorf("nothing was restored into %s", p.Dir))
+			}
+			_, err = fmt.Fprintf(cmd.OutOrStdout(), "%s is restored from backup %s.\n", p.Self, b.ID)
+			return err
+		},
+	}
+	flags.register(cmd)
+	cmd.Flags().StringVar(&from, "from", "", "the backup's folder")
+	cmd.MarkFlagRequired("from")
+	return cmd
+}

@@ -1,0 +1,180 @@
+package backup
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"math"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"time"
+
+	"holdout/internal/admin"
+	"holdout/internal/backup/dump"
+	"holdout/internal/cluster"
+	"holdout/internal/lognode"
+	"holdout/internal/operation"
+	"holdout/internal/store"
+	"holdout/internal/voting"
+)
+
+const (
+	pinAttempts  = 4
+	unpinTimeout = time.Second
+	pinTimeout   = 10 * time.Second
+	// pinLead is how many entries further ahead each attempt aims, in case the
+	// position had left the stores' windows by the time that they heard of it.
+	pinLead = 40
+)
+
+// source is the stores of one site, all holding one position.
+type source struct {
+	client *operation.Client
+	id     uint64
+	site   string
+	shares map[cluster.Process]cluster.PartitionSet
+	at     dump.Moment
+}
+
+// pinSource turns to another site after a failure, if there is one.
+func pinSource(ctx context.Context, client *operation.Client, o Options) (*source, error) {
+	leader, released, err := vouchedPosition(ctx, client, o.Leaderless)
+	if err != nil {
+		return nil, err
+	}
+	s := &source{client: client, id: rand.Uint64()}
+	unwanted := map[string]int{leader: pinAttempts / 2}
+	for attempt := range pinAttempts {
+		if err = s.choose(ctx, o.Site, unwanted); err != nil {
+			return nil, err
+		}
+		lead := voting.Index(attempt * pinLead)
+		if o.Leaderless {
+			lead = 0 // the log may be standing still
+		}
+		if err = s.pin(ctx, released, lead); err == nil {
+			return s, nil
+		}
+		unwanted[s.site]++
+		for name := range s.shares {
+			s.unpin(ctx, name)
+		}
+	}
+	return nil, fmt.Errorf("the stores of %s cannot hold one position: %w", s.site, err)
+}
+
+// vouchedPosition is at or after every write that has been acknowledged, since a leader reports it under its lease.
+func vouchedPosition(ctx context.Context, client *operation.Client, leaderless bool) (site string, at voting.Index, err error) {
+	if leaderless {
+		return "", 0, nil
+	}
+	var status lognode.Status
+	leader, err := admin.Leader(ctx, client)
+	if err == nil {
+		err = admin.Ask(ctx, client, leader, &status)
+	}
+	if err == nil && (!status.Voting.Leading || status.Voting.Refusal != "") {
+		err = errors.New(status.Refusal)
+	}
+	if err != nil {
+		return "", 0, fmt.Errorf("%w; without a leader nobody knows that a copy is current, but --leaderless takes it as it is", err)
+	}
+	return leader.Place(), status.Voting.Released.Index, nil
+}
+
+// choose picks, among the sites with a whole copy, the least unwanted and then the furthest along.
+func (s *source) choose(ctx context.Context, only string, unwanted map[string]int) error {
+	var best voting.Index
+	s.site = ""
+	for site, stocks := range s.inventory(ctx, only) {
+		shares, slowest, whole := divide(stocks)
+		if whole && (s.site == "" || unwanted[site] < unwanted[s.site] || unwanted[site] == unwanted[s.site] && slowest > best) {
+			s.site, s.shares, best = site, shares, slowest
+		}
+	}
+	switch {
+	case s.site != "":
+		return nil
+	case only != "":
+		return fmt.Errorf("%s is no site whose stores answer for all partitions; see `holdout status`", only)
+	}
+	return errors.New("there is no site whose stores answer for all partitions; see `holdout status`")
+}
+
+// inventory lists, by site, what the stores that answer have.
+func (s *source) inventory(ctx context.Context, only string) map[string]map[cluster.Process]store.Stock {
+	sites := map[string]map[cluster.Process]store.Stock{}
+	for name, stock := range admin.Stocks(ctx, s.client) {
+		if site := name.Place(); only == "" || site == only {
+			if sites[site] == nil {
+				sites[site] = map[cluster.Process]store.Stock{}
+			}
+			sites[site][name] = stock
+		}
+	}
+	return sites
+}
+
+// divide gives each partition to the least burdened of the stores that have it.
+func divide(stocks map[cluster.Process]store.Stock) (shares map[cluster.Process]cluster.PartitionSet, slowest voting.Index, whole bool) {
+	shares, slowest = map[cluster.Process]cluster.PartitionSet{}, math.MaxUint64
+	names := slices.Sorted(maps.Keys(stocks))
+	for p := range cluster.AllPartitions().All() {
+		var chosen cluster.Process
+		for _, name := range names {
+			if stocks[name].Partitions.Has(p) && (chosen == "" || shares[name].Len() < shares[chosen].Len()) {
+				chosen = name
+			}
+		}
+		if chosen == "" {
+			return nil, 0, false
+		}
+		share := shares[chosen]
+		share.Add(p)
+		shares[chosen], slowest = share, min(slowest, stocks[chosen].Applied)
+	}
+	return shares, slowest, true
+}
+
+// pin asks the stores afresh how far they are, since those of other sites may have
+// taken long to answer. It picks a position that none has passed.
+func (s *source) pin(ctx context.Context, at, lead voting.Index) error {
+	ctx, cancel := context.WithTimeout(ctx, pinTimeout)
+	defer cancel()
+	stocks, err := askAll(ctx, s, store.Inventory, func(cluster.Process) struct{} { return struct{}{} })
+	if err != nil {
+		return err
+	}
+	for _, stock := range stocks {
+		at = max(at, stock.Applied+lead)
+	}
+	moments, err := askAll(ctx, s, store.Pin, func(name cluster.Process) store.Hold {
+		return store.Hold{Backup: s.id, At: at, Partitions: s.shares[name]}
+	})
+	if err != nil {
+		return err
+	}
+	if s.at = moments[0]; len(slices.Compact(moments)) > 1 {
+		return fmt.Errorf("they have different histories at index %d", at)
+	}
+	return nil
+}
+
+func askAll[Request, Response any](ctx context.Context, s *source, op operation.Operation[Request, Response], request func(cluster.Process) Request) ([]Response, error) {
+	answers, failures := make([]Response, len(s.shares)), make([]error, len(s.shares))
+	var asking sync.WaitGroup
+	for i, name := range slices.Sorted(maps.Keys(s.shares)) {
+		asking.Go(func() { answers[i], failures[i] = op.Call(ctx, s.client, name, request(name)) })
+	}
+	asking.Wait()
+	return answers, errors.Join(failures...)
+}
+
+// unpin is a courtesy, even after an interruption: a pin that is not used lapses by itself.
+func (s *source) unpin(ctx context.Context, name cluster.Process) {
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), unpinTimeout)
+	defer cancel()
+	_, _ = store.Unpin.Call(ctx, s.client, name, s.id)
+}

@@ -1,0 +1,166 @@
+// Package backup takes a backup of a running cluster. Package dump is its format,
+// and store.Restore fills a new cluster from it.
+//
+// Invariant: all partitions are read at one position, which the leader had released
+// after the backup was asked for. So it holds every write acknowledged before then,
+// and each write wholly or not at all.
+package backup
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"holdout/internal/backup/dump"
+	"holdout/internal/cluster"
+	"holdout/internal/engine"
+	"holdout/internal/folder"
+	"holdout/internal/operation"
+	"holdout/internal/store"
+)
+
+const (
+	// A transfer that breaks is tried again for about as long as a store keeps its pin.
+	retryFor   = 90 * time.Second
+	retryPause = time.Second
+
+	reportEvery = 5 * time.Second
+)
+
+// Options says how to take a backup.
+type Options struct {
+	Dir  string // must not exist yet, or be empty
+	Site string // to read; by default a current one that does not lead
+	// BytesPerSecond caps what is read from each store. Zero is no cap.
+	BytesPerSecond int64
+	// Leaderless takes what the site has, though nobody vouches that it is current.
+	Leaderless bool
+	Log        io.Writer
+}
+
+// taking is a backup under way.
+type taking struct {
+	Options
+	source *source
+	bytes  atomic.Int64
+	files  atomic.Int64
+
+	mu     sync.Mutex
+	backup *dump.Backup
+}
+
+// Take returns once the backup is on the disk, synced. Every record has been
+// checked on its way there. After a failure the folder has no manifest.
+func Take(ctx context.Context, client *operation.Client, o Options) (*dump.Backup, error) {
+	dir, err := folder.Lock(o.Dir)
+	if err != nil {
+		return nil, err
+	}
+	defer dir.Close()
+	if entries, err := os.ReadDir(o.Dir); err != nil || len(entries) > 0 {
+		return nil, errors.Join(err, fmt.Errorf("%s is not empty; a backup needs a folder of its own", o.Dir))
+	}
+	from, err := pinSource(ctx, client, o)
+	if err != nil {
+		return nil, err
+	}
+	fmt.Fprintf(o.Log, "Reading position %d from %d stores of %s.\n", from.at.Index, len(from.shares), from.site)
+	t := &taking{Options: o, source: from, backup: &dump.Backup{Dir: o.Dir}}
+	t.backup.Cluster, t.backup.ClusterID, t.backup.At = client.Cluster.Name, client.Cluster.ID, from.at
+	if err := t.fetchAll(ctx); err != nil {
+		return nil, fmt.Errorf("%w; %s is no backup, and can be deleted", err, o.Dir)
+	}
+	return t.backup, t.backup.Seal()
+}
+
+func (t *taking) fetchAll(ctx context.Context) error {
+	fetching, ctx := errgroup.WithContext(ctx)
+	for name, share := range t.source.shares {
+		fetching.Go(func() error {
+			defer t.source.unpin(ctx, name)
+			pace := &throttle{bytesPerSecond: t.BytesPerSecond}
+			for p := range share.All() {
+				if err := t.persist(ctx, name, p, pace); err != nil {
+					return fmt.Errorf("partition %d: %w", p, err)
+				}
+			}
+			return nil
+		})
+	}
+	var reporting sync.WaitGroup
+	defer reporting.Wait()
+	reporting.Go(func() { t.report(ctx) })
+	return fetching.Wait()
+}
+
+func (t *taking) report(ctx context.Context) {
+	for began := time.Now(); sleep(ctx, reportEvery) == nil; {
+		files, left := t.files.Load(), "unknown"
+		if files > 0 { // partitions are much of a size
+			left = (time.Since(began) / time.Duration(files) * time.Duration(cluster.Partitions-files)).Round(time.Second).String()
+		}
+		t.logf("%d of %d partitions, %d MiB; time left: %s", files, cluster.Partitions, t.bytes.Load()>>20, left)
+	}
+}
+
+func (t *taking) logf(format string, args ...any) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	fmt.Fprintf(t.Log, format+"\n", args...)
+}
+
+// persist tries again after a failure of the network, but not after a store's refusal or a failure of our disk.
+func (t *taking) persist(ctx context.Context, name cluster.Process, p cluster.Partition, pace *throttle) error {
+	var firstFailure time.Time
+	for {
+		err := t.fetch(ctx, name, p, pace)
+		if _, ourDisk := errors.AsType[*os.PathError](err); err == nil || ourDisk || errors.Is(err, operation.ErrRefused) || ctx.Err() != nil {
+			return err
+		}
+		if firstFailure.IsZero() {
+			firstFailure = time.Now()
+			t.logf("Trying partition %d again: %v", p, err)
+		}
+		if time.Since(firstFailure) > retryFor || sleep(ctx, retryPause) != nil {
+			return err
+		}
+	}
+}
+
+func (t *taking) fetch(ctx context.Context, name cluster.Process, p cluster.Partition, pace *throttle) error {
+	body, err := store.Export.Open(ctx, t.source.client, name, store.Part{Backup: t.source.id, Partition: p})
+	if err != nil {
+		return err
+	}
+	defer body.Close()
+	file, err := os.OpenFile(t.backup.Path(p), os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	var tally engine.Tally
+	found, err := dump.Read(io.TeeReader(pace.reader(ctx, body), file), p, t.source.at, func(key, value []byte) error {
+		tally.Count(key, value)
+		return nil
+	})
+	if err != nil {
+		return fmt.Errorf("what %s sent: %w", name, err)
+	}
+	if err := errors.Join(file.Sync(), file.Close()); err != nil {
+		return err
+	}
+	t.bytes.Add(found.Bytes)
+	t.files.Add(1)
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.backup.Files[p] = found
+	t.backup.Tally.Add(&tally)
+	return nil
+}

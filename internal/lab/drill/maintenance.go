@@ -1,0 +1,97 @@
+package drill
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"holdout/internal/cluster"
+	"holdout/internal/lab/check"
+	"holdout/internal/safestop"
+)
+
+// rebootTime is long enough for a site to be voted out, and a witness unseated.
+const rebootTime = 3 * time.Second
+
+func maintenance() Drill {
+	d := Drill{Name: "maintenance", About: "every process stopped and started in turn, as `holdout safe-to-stop` allows"}
+	for _, sites := range []int{5, 3, 2} {
+		suffix := fmt.Sprint("-of-", sites)
+		if sites == 5 {
+			suffix = ""
+		}
+		d.Variants = append(d.Variants, Variant{
+			Name: "rolling-restart" + suffix, About: fmt.Sprintf("each process is started again at once, at %d sites", sites),
+			Schedule: rolling(sites, 0), Tested: sites == 3,
+		}, Variant{
+			Name: "rolling-reboot" + suffix, About: fmt.Sprintf("each process stays down for %v, at %d sites", rebootTime, sites),
+			Schedule: rolling(sites, rebootTime),
+		})
+	}
+	return d
+}
+
+func rolling(sites int, downFor time.Duration) func(*Stage) {
+	return func(s *Stage) {
+		dead := s.ShrinkTo(sites)
+		from := s.Now()
+		for _, p := range s.toRestart(dead) {
+			s.awaitSafeToStop(p, dead)
+			stopped := s.Now()
+			s.Do("stop %s", p)
+			s.Wait(downFor)
+			s.Do("start %s", p)
+			s.Wait(s.Pick(time.Second, 0))
+			s.aimRestartWait(p, sites, s.Since(stopped))
+		}
+		s.AwaitVoters(sites)
+		s.AwaitService()
+		s.MustServe("the restarts", s.Since(from))
+		s.expectNoHarm(s.Since(from), sites)
+	}
+}
+
+// toRestart is, in the short form, one process of each kind at the leader's site and an entry point, and a second log.
+func (s *Stage) toRestart(dead []string) []cluster.Process {
+	c := s.Demo.Cluster()
+	if s.Short {
+		leader, followers := s.Roles()
+		return slices.Concat([]cluster.Process{cluster.LogAt(leader), cluster.LogAt(followers[0]), c.Stores(leader)[0]}, c.ProcessesAt(c.Entries[0].Name))
+	}
+	return slices.DeleteFunc(c.Processes(), func(p cluster.Process) bool { return slices.Contains(dead, p.Place()) })
+}
+
+func (s *Stage) awaitSafeToStop(p cluster.Process, dead []string) {
+	ctx, cancel := context.WithTimeout(s.ctx, patience)
+	defer cancel()
+	s.must(safestop.Await(ctx, s.Demo.Operator(), p, dead, func(why error) { s.logf("waiting: %q", why) }))
+}
+
+// aimRestartWait leaves out a gateway's own clients: the load's wait for it, where real ones would go elsewhere.
+func (s *Stage) aimRestartWait(p cluster.Process, sites int, span check.Span) {
+	var entries []string
+	for _, entry := range s.Demo.Cluster().Entries {
+		if cluster.GatewayAt(entry.Name) != p {
+			entries = append(entries, entry.Name)
+		}
+	}
+	limit := 500 * time.Millisecond
+	if sites == 2 && p.Role() == cluster.RoleLog {
+		limit = 2 * time.Second // writes wait for it, rather than go on with one copy
+	}
+	s.AimWait(string(p), span, limit, entries...)
+}
+
+// expectNoHarm fails the drill if a client got an error, or more than one site was out at a time.
+func (s *Stage) expectNoHarm(span check.Span, sites int) {
+	s.Aim(func(r *Result) Aim {
+		for _, state := range r.States {
+			s.Expect(state.At < span.From || state.At > span.To || state.Leader == "" || len(state.Voters) >= sites-1,
+				"only %v voted at %s", state.Voters, seconds(state.At))
+		}
+		errors := r.Load.Counts.Unavailable + r.Load.Counts.Unknown
+		s.Expect(errors == 0, "clients got %d UNAVAILABLE and %d UNKNOWN", r.Load.Counts.Unavailable, r.Load.Counts.Unknown)
+		return Aim{"the restarts: errors that clients got", "0", fmt.Sprint(errors), errors == 0}
+	})
+}

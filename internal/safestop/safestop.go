@@ -1,0 +1,180 @@
+// Package safestop says when the next process of a rolling restart may be stopped.
+//
+// Each stop alone is harmless. The danger is the second, before the first has been
+// made good: a script that only waits for processes to start would vote the sites
+// out one by one. So the rule is strict: all else must be back in its place, and
+// the cluster must be able to go on without this process.
+package safestop
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"holdout/internal/admin"
+	"holdout/internal/cluster"
+	"holdout/internal/gateway"
+	"holdout/internal/lognode"
+	"holdout/internal/operation"
+	"holdout/internal/store"
+	"holdout/internal/voting"
+	"holdout/internal/witness"
+)
+
+const (
+	// catchUpWithin is how far behind the leader a store may be, and still count as current.
+	catchUpWithin = time.Second
+	askEvery      = 50 * time.Millisecond
+)
+
+// Check returns nil if a process may be stopped now, and otherwise all the reasons
+// why not. Ignored are places or processes that are known to be gone, and are not
+// waited for. Nor are drained sites.
+func Check(ctx context.Context, client *operation.Client, p cluster.Process, ignored []string) error {
+	leader, err := admin.Leader(ctx, client)
+	if err != nil {
+		return err
+	}
+	var first lognode.Status
+	if err := admin.Ask(ctx, client, leader, &first); err != nil {
+		return err
+	}
+	for began := time.Now(); ; time.Sleep(askEvery) {
+		s := look(ctx, client, leader)
+		s.current = first.Voting.Released.Index
+		if err := s.mayStop(p, ignored); err == nil || time.Since(began) >= catchUpWithin || ctx.Err() != nil {
+			return err
+		}
+	}
+}
+
+// Await returns once Check passes, or with its last reasons when ctx ends. It tells waiting of each new reason.
+func Await(ctx context.Context, client *operation.Client, p cluster.Process, ignored []string, waiting func(why error)) error {
+	for last := error(nil); ; time.Sleep(askEvery) {
+		err := Check(ctx, client, p, ignored)
+		switch {
+		case err == nil:
+			return nil
+		case ctx.Err() != nil:
+			return errors.Join(last, context.Cause(ctx)) // err may be of the interruption alone
+		case last == nil || last.Error() != err.Error():
+			waiting(err)
+		}
+		last = err
+	}
+}
+
+// scene is what the processes said at one time.
+type scene struct {
+	cluster *cluster.Cluster
+	leader  cluster.Process
+	current voting.Index // a store that has applied this is current
+	said    map[cluster.Process]any
+	stocks  map[cluster.Process]store.Stock
+}
+
+func look(ctx context.Context, client *operation.Client, leader cluster.Process) scene {
+	s := scene{cluster: client.Cluster, leader: leader, said: map[cluster.Process]any{}}
+	var mu sync.Mutex
+	var asking sync.WaitGroup
+	asking.Go(func() { s.stocks = admin.Stocks(ctx, client) })
+	for _, p := range s.cluster.Processes() {
+		status := map[cluster.Role]any{
+			cluster.RoleLog: new(lognode.Status), cluster.RoleStore: new(store.Status),
+			cluster.RoleGateway: new(gateway.Status), cluster.RoleWitness: new(witness.Status),
+		}[p.Role()]
+		asking.Go(func() {
+			if admin.Ask(ctx, client, p, status) == nil {
+				mu.Lock()
+				defer mu.Unlock()
+				s.said[p] = status
+			}
+		})
+	}
+	asking.Wait()
+	return s
+}
+
+func (s scene) mayStop(p cluster.Process, ignored []string) error {
+	lead, _ := s.said[s.leader].(*lognode.Status)
+	if lead == nil || !lead.Writable {
+		return errors.New("no leader takes writes just now")
+	}
+	var reasons []error
+	if why := lead.Voting.Unsettled; why != "" {
+		reasons = append(reasons, errors.New(why))
+	}
+	for _, other := range s.cluster.Processes() {
+		drained := lead.Voting.Members.Drained.Has(s.cluster.HostOf(other.Place()))
+		if other == p || drained || slices.Contains(ignored, other.Place()) || slices.Contains(ignored, string(other)) {
+			continue
+		}
+		if why := s.whyNotBack(other, lead); why != "" {
+			reasons = append(reasons, fmt.Errorf("%s %s", other, why))
+		}
+	}
+	return errors.Join(append(reasons, s.needs(p, lead))...)
+}
+
+// whyNotBack asks a process itself whether it is a suspect, since the leader may not yet know of its restart.
+func (s scene) whyNotBack(p cluster.Process, lead *lognode.Status) string {
+	const suspect = "has restarted, and not yet caught up"
+	switch own := s.said[p].(type) {
+	case nil:
+		return "does not answer"
+	case *lognode.Status:
+		if own.Voting.Suspect {
+			return suspect
+		} else if !slices.Contains(lead.Voters, p.Place()) {
+			return "does not vote yet"
+		}
+	case *witness.Status:
+		if own.Voting.Suspect {
+			return suspect
+		} else if !slices.Contains(lead.Panel, p.Place()) && len(lead.Voters) > 1 {
+			return "is not in the panel yet" // the last site may go without, rather than lean on one witness
+		}
+	case *store.Status:
+		if stock, serves := s.stocks[p]; !own.Serving || !serves {
+			return "is not serving yet"
+		} else if stock.Applied < s.current {
+			return "is catching up"
+		}
+	case *gateway.Status:
+		if !own.Writable {
+			return "takes no writes yet"
+		}
+	}
+	return ""
+}
+
+// needs says what would stop with p. A settled panel can always spare one witness.
+func (s scene) needs(p cluster.Process, lead *lognode.Status) error {
+	switch p.Role() {
+	case cluster.RoleLog:
+		if len(lead.Outlook.Without(s.cluster.HostOf(p.Place())).Downfall()) == 0 {
+			return fmt.Errorf("writes would stop: no other voters could go on without %s", p.Place())
+		}
+	case cluster.RoleStore:
+		missing := cluster.AllPartitions()
+		for other, stock := range s.stocks {
+			if other != p && stock.Applied >= s.current && slices.Contains(lead.Voters, other.Place()) {
+				missing = missing.Without(stock.Partitions)
+			}
+		}
+		if missing.Len() > 0 {
+			return fmt.Errorf("writes would stop: no other store of a voting site has a current copy of %d partitions", missing.Len())
+		}
+	case cluster.RoleGateway:
+		for other, said := range s.said {
+			if own, ok := said.(*gateway.Status); ok && other != p && own.Writable {
+				return nil
+			}
+		}
+		return errors.New("clients would be cut off: no other gateway takes writes")
+	}
+	return nil
+}

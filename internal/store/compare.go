@@ -1,0 +1,104 @@
+package store
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"time"
+
+	"holdout/internal/cluster"
+	"holdout/internal/store/digest"
+	"holdout/internal/transport"
+	"holdout/internal/wire"
+)
+
+// digestLease is how long work on a digest goes on after it was last asked for.
+const digestLease = 5 * time.Second
+
+var errOutvoted = errors.New("most other copies contradict it")
+
+// digests is the store's part in the leader's scrub. It works on one request at a time.
+type digests struct {
+	mu   sync.Mutex
+	last *digestJob
+}
+
+type digestJob struct {
+	*wire.Digest
+	asker  cluster.Process
+	cancel context.CancelFunc
+	lease  *time.Timer
+	answer []byte // nil until the work has ended
+}
+
+// onDigest begins a job, or answers a repeated request.
+func (s *Server) onDigest(ctx context.Context, from cluster.Process, m *wire.Digest) {
+	s.digests.mu.Lock()
+	defer s.digests.mu.Unlock()
+	if job := s.digests.last; job != nil && job.ID == m.ID {
+		if job.lease.Reset(digestLease); job.answer != nil {
+			s.network.Send(from, transport.Reads, job.answer)
+		}
+		return
+	} else if job != nil {
+		job.cancel()
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	job := &digestJob{Digest: m, asker: from, cancel: cancel, lease: time.AfterFunc(digestLease, cancel)}
+	s.digests.last = job
+	go s.work(ctx, job) // closing the replica waits for its view
+}
+
+func (s *Server) work(ctx context.Context, job *digestJob) {
+	answer := &wire.Digested{ID: job.ID}
+	sums, err := s.digest(ctx, job.Digest)
+	if answer.Sums = sums; err != nil {
+		answer.Failure = err.Error()
+	}
+	s.digests.mu.Lock()
+	defer s.digests.mu.Unlock()
+	job.answer = wire.Encode(answer)
+	s.network.Send(job.asker, transport.Reads, job.answer)
+}
+
+func (s *Server) digest(ctx context.Context, m *wire.Digest) (all []wire.Sums, err error) {
+	v, err := s.viewWhenReached(ctx, m.At, m.Partitions)
+	if err != nil {
+		return nil, err
+	}
+	defer v.close()
+	walk, scratch := v.stroll(ctx, m.RestPerWork), s.shelf.files.PathJoin(s.shelf.root, fmt.Sprintf("digest-%x", m.ID))
+	for p := range m.Partitions.All() {
+		summer := digest.New(v.at.time, s.shelf.files, scratch, walk.step)
+		var sums wire.Sums
+		if err = walk.through(p, func(key []byte, r record) error { return summer.Add(key, r.value, r.due) }); err == nil {
+			sums, err = summer.Sum()
+		}
+		if summer.Close(); err != nil {
+			return nil, err
+		}
+		all = append(all, sums)
+	}
+	return all, nil
+}
+
+// onOutvoted heeds only a verdict on the last digest, and only once: a late one
+// might hit a partition that has been replaced since.
+func (s *Server) onOutvoted(from cluster.Process, m *wire.Outvoted) {
+	s.digests.mu.Lock()
+	job := s.digests.last
+	current := job != nil && job.ID == m.ID && job.asker == from && job.answer != nil
+	if current {
+		s.digests.last = nil
+	}
+	s.digests.mu.Unlock()
+	if !current {
+		return
+	}
+	for p := range m.Partitions.Intersect(job.Partitions).All() {
+		if err := s.condemnPartition(p, errOutvoted); err != nil {
+			s.log.Warn("cannot discard a partition that was outvoted", "partition", p, "error", err)
+		}
+	}
+}

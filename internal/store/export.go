@@ -1,0 +1,179 @@
+package store
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"sync"
+	"time"
+
+	"holdout/internal/backup/dump"
+	"holdout/internal/cluster"
+	"holdout/internal/engine"
+	"holdout/internal/operation"
+	"holdout/internal/voting"
+)
+
+// A backup asks each store what it has, pins one position on all of them, exports
+// the partitions one by one, and unpins. The pin outlives a connection, so a broken
+// transfer costs one partition and not the hours before it.
+const (
+	Inventory operation.Operation[struct{}, Stock]   = "inventory"
+	Pin       operation.Operation[Hold, dump.Moment] = "pin"
+	Export    operation.Download[Part]               = "export"
+	Unpin     operation.Operation[uint64, struct{}]  = "unpin" // takes Hold.Backup
+)
+
+// Stock is what a store could export now.
+type Stock struct {
+	Applied    voting.Index
+	Partitions cluster.PartitionSet
+}
+
+// Hold asks a store to keep a position readable.
+type Hold struct {
+	Backup     uint64 // any number that tells this one from others
+	At         voting.Index
+	Partitions cluster.PartitionSet
+}
+
+// Part asks for the file of one partition.
+type Part struct {
+	Backup    uint64
+	Partition cluster.Partition
+}
+
+const (
+	// pinLease is how long a pin outlasts its last use. It keeps memory and files from being freed.
+	pinLease = 2 * time.Minute
+	// exportRest leaves half the time to others, even when nothing else limits a backup.
+	exportRest = 1
+)
+
+var errNotPinned = errors.New("the store does not hold this backup's position any more: it has restarted, or waited too long")
+
+// pins has room for one, since each can cost as much memory as the store's window.
+type pins struct {
+	mu      sync.Mutex
+	current *pinned
+}
+
+// pinned is a view that outlives requests. One goroutine owns it, and lends it out.
+type pinned struct {
+	Hold
+	ctx     context.Context // ends when the view should be closed
+	release context.CancelFunc
+	loans   chan *view // out, and then back
+}
+
+// Operations adds what an operator can ask of a store.
+func (s *Server) Operations(mux *http.ServeMux) {
+	Inventory.Handle(mux, s.inventory)
+	Pin.Handle(mux, s.pinPosition)
+	Export.Handle(mux, s.export)
+	Unpin.Handle(mux, func(_ context.Context, backup uint64) (struct{}, error) {
+		if p := s.pins.find(backup); p != nil {
+			p.release()
+		}
+		return struct{}{}, nil
+	})
+}
+
+func (s *Server) inventory(context.Context, struct{}) (Stock, error) {
+	if _, err := s.serving(); err != nil {
+		return Stock{}, err
+	}
+	report := s.report()
+	return Stock{report.Applied.Index, report.Serves}, nil
+}
+
+func (s *Server) pinPosition(ctx context.Context, h Hold) (dump.Moment, error) {
+	v, err := s.viewWhenReached(ctx, h.At, h.Partitions)
+	if err != nil {
+		return dump.Moment{}, err
+	}
+	p := &pinned{Hold: h, loans: make(chan *view)}
+	p.ctx, p.release = context.WithCancel(v.replica.closing)
+	go p.keep(v)
+	if !s.pins.admit(p) {
+		p.release()
+		return dump.Moment{}, fmt.Errorf("another backup is reading this store; one that was killed is forgotten after %v", pinLease)
+	}
+	return v.moment(), nil
+}
+
+func (v *view) moment() dump.Moment {
+	return dump.Moment{Term: v.at.Term, Index: v.at.Index, Time: v.at.time, Writes: v.at.writes}
+}
+
+// admit lets a backup replace its own pin, as when another store has missed the position.
+func (all *pins) admit(p *pinned) bool {
+	all.mu.Lock()
+	defer all.mu.Unlock()
+	if old := all.current; old != nil {
+		if old.Backup != p.Backup && old.ctx.Err() == nil {
+			return false
+		}
+		old.release()
+	}
+	all.current = p
+	return true
+}
+
+func (all *pins) find(backup uint64) *pinned {
+	all.mu.Lock()
+	defer all.mu.Unlock()
+	if all.current == nil || all.current.Backup != backup {
+		return nil
+	}
+	return all.current
+}
+
+func (p *pinned) keep(v *view) {
+	defer v.close()
+	for p.ctx.Err() == nil {
+		select {
+		case p.loans <- v:
+			<-p.loans
+		case <-time.After(pinLease):
+			p.release()
+		case <-p.ctx.Done():
+		}
+	}
+}
+
+func (s *Server) export(ctx context.Context, part Part, to io.WriteCloser) error {
+	p := s.pins.find(part.Backup)
+	if p == nil || !p.Partitions.Has(part.Partition) {
+		return errNotPinned
+	}
+	select {
+	case v := <-p.loans:
+		defer func() { p.loans <- v }()
+		defer context.AfterFunc(p.ctx, func() { to.Close() })() // a slow reader must not keep the store from stopping
+		return v.export(ctx, part.Partition, to)
+	case <-p.ctx.Done():
+		return errNotPinned
+	case <-ctx.Done():
+		return context.Cause(ctx)
+	}
+}
+
+func (v *view) export(ctx context.Context, p cluster.Partition, to io.Writer) error {
+	file := dump.NewWriter(to, p, v.moment())
+	err := v.stroll(ctx, exportRest).through(p, func(key []byte, r record) error {
+		if !engine.Sound(key, r.value) {
+			return fmt.Errorf("the record of %q is malformed; run `holdout scrub`, or back up from another site", key)
+		}
+		if !engine.Lasting(key, r.value, v.at.time) {
+			return nil
+		}
+		return file.Add(key, r.value)
+	})
+	if err != nil {
+		return err
+	}
+	return file.Finish()
+}

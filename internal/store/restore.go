@@ -1,0 +1,111 @@
+package store
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"holdout/internal/backup/dump"
+	"holdout/internal/cluster"
+	"holdout/internal/codec"
+	"holdout/internal/engine"
+	"holdout/internal/process"
+	"holdout/internal/voting"
+)
+
+// restoreBatchBytes is large enough that a partition's ids fill their blocks.
+const restoreBatchBytes = 1 << 20
+
+// Restore gives a store of a new cluster its partitions of a backup, as the state
+// at voting.Restored. The time there is the backup's, and the first leader goes
+// on from it. The database is built aside and then renamed, so that no damaged
+// backup and no crash can leave part of one in its place.
+func Restore(ctx context.Context, config process.Config, b *dump.Backup) error {
+	if err := mayRestore(config.Layout.Current(), b); err != nil {
+		return err
+	}
+	dir, err := config.OpenFolder(cluster.RoleStore)
+	if err != nil {
+		return err
+	}
+	defer dir.Close()
+	files := vfs.Default
+	home, aside := shelf{files, config.Dir}, shelf{files, files.PathJoin(config.Dir, "restoring")}
+	if _, err := files.Stat(home.current()); !errors.Is(err, fs.ErrNotExist) {
+		return fmt.Errorf("%s holds a database already; a restore needs an empty folder", config.Dir)
+	}
+	if err := files.RemoveAll(aside.root); err != nil {
+		return err
+	}
+	if err = build(ctx, config, aside, b); err == nil {
+		err = home.rename(aside.current(), home.current())
+	}
+	return errors.Join(err, files.RemoveAll(aside.root))
+}
+
+func mayRestore(c *cluster.Cluster, b *dump.Backup) error {
+	switch {
+	case c.ID == b.ClusterID:
+		return errors.New("the backup is of this very cluster; a restore makes a new one, which needs another id, so that no disk or process of the old one can join it")
+	case c.RestoredFrom == "":
+		return fmt.Errorf("put restored_from = %q at the top of the cluster file, on every machine, before any log is formatted", b.ID)
+	case c.RestoredFrom != b.ID:
+		return fmt.Errorf("the cluster file is for backup %s, and this is backup %s", c.RestoredFrom, b.ID)
+	}
+	return nil
+}
+
+func build(ctx context.Context, config process.Config, on shelf, b *dump.Backup) error {
+	c, ended := config.Layout.Current(), make(chan error, 1)
+	end := func(err error) {
+		select {
+		case ended <- err:
+		default:
+		}
+	}
+	env := environment{
+		shelf: on, budget: divide(c.Settings.StoreMemoryBytes), tuning: defaultTuning,
+		owned: c.PartitionsOf(config.Self), clock: config.Clock, log: config.Logger, stop: end,
+	}
+	go func() { end(fill(ctx, env, c.PartitionsOf(config.Self), b)) }() // Pebble never returns from some failures of the disk
+	return <-ended
+}
+
+func fill(ctx context.Context, env environment, partitions cluster.PartitionSet, b *dump.Backup) error {
+	r, err := openReplica(env, mark{voting.Restored, b.At.Time, b.At.Writes}, partitions)
+	if err != nil {
+		return err
+	}
+	for p := range partitions.All() {
+		if err := r.restorePartition(ctx, p, b); err != nil {
+			return errors.Join(err, r.close(false))
+		}
+	}
+	return errors.Join(r.close(true), r.condemned())
+}
+
+func (r *replica) restorePartition(ctx context.Context, p cluster.Partition, from *dump.Backup) error {
+	var piece []byte
+	commit := func(seal bool) error {
+		b := r.newBatch(2 * len(piece))
+		if err := putRecords(b, codec.NewReader(piece), p); err != nil {
+			return err
+		}
+		piece = piece[:0]
+		return r.commitWithIDs(b, seal)
+	}
+	err := from.Walk(ctx, p, func(key, value []byte) error {
+		piece = codec.AppendBytes(codec.AppendInt(codec.AppendBytes(piece, key), engine.DueOf(key, value)), value)
+		if len(piece) < restoreBatchBytes {
+			return nil
+		}
+		return commit(false)
+	})
+	if err != nil {
+		return err
+	}
+	return commit(true)
+}
