@@ -189,10 +189,20 @@ func (c *Cluster) Voting() voting.Config {
 	for _, s := range c.Sites {
 		cfg.Sites |= voting.Hosts(s.Host)
 		cfg.Names[s.Host] = s.Name
+		if s.Retiring {
+			cfg.Retired |= voting.Hosts(s.Host)
+		}
 	}
 	for _, e := range c.Entries {
 		cfg.Witnesses |= voting.Hosts(e.Host)
 		cfg.Names[e.Host] = e.Name
+		if e.Retiring {
+			cfg.Retired |= voting.Hosts(e.Host)
+		}
+	}
+	for _, r := range c.Retired {
+		cfg.Retired |= voting.Hosts(r.Host)
+		cfg.Names[r.Host] = r.Name
 	}
 	return cfg
 }

@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 
@@ -53,6 +54,11 @@ func (c *Cluster) Gone(p Process) bool {
 		return p.Role() == RoleStore && !c.Has(p) && p.storeNumber() < site.NextStore
 	}
 	return slices.ContainsFunc(c.Retired, func(r Retired) bool { return r.Name == p.Place() })
+}
+
+// NextHost is the number for a new place: above all that there are, and all that there were.
+func (c *Cluster) NextHost() voting.Host {
+	return slices.Max(slices.Collect(maps.Keys(c.Voting().Names))) + 1
 }
 
 // fingerprint covers all that decides who holds data and who votes. It leaves out

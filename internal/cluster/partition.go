@@ -40,6 +40,9 @@ func AllPartitions() PartitionSet {
 // Add puts p in the set.
 func (s *PartitionSet) Add(p Partition) { s[p/64] |= 1 << (p % 64) }
 
+// Remove takes p out of the set.
+func (s *PartitionSet) Remove(p Partition) { s[p/64] &^= 1 << (p % 64) }
+
 // Has reports whether p is in the set.
 func (s PartitionSet) Has(p Partition) bool { return s[p/64]>>(p%64)&1 == 1 }
 

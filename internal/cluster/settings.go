@@ -113,8 +113,10 @@ func (t settingsText) parse() (Settings, error) {
 // Size is a number of bytes that is spelt with a unit: "32MiB".
 type Size int64
 
+func (s Size) String() string { return formatSize(int64(s)) }
+
 // MarshalText implements encoding.TextMarshaler.
-func (s Size) MarshalText() ([]byte, error) { return []byte(formatSize(int64(s))), nil }
+func (s Size) MarshalText() ([]byte, error) { return []byte(s.String()), nil }
 
 // UnmarshalText implements encoding.TextUnmarshaler.
 func (s *Size) UnmarshalText(text []byte) error {

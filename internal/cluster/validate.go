@@ -71,6 +71,9 @@ func (v *validation) site(s Site) {
 		if store.Number < 0 || store.Number >= s.NextStore || i > 0 && store.Number <= s.Stores[i-1].Number {
 			v.fail("the stores of site %s must have rising numbers from 0, or none at all", s.Name)
 		}
+		if store.Going.Without(store.Partitions).Len()+store.Coming.Intersect(store.Partitions).Len() > 0 {
+			v.fail("%s must have the partitions that are going, and lack those that are coming", StoreAt(s.Name, store.Number))
+		}
 		if placed = placed.Union(store.Partitions); !store.Draining {
 			planned, staying = planned.Union(store.Goal()), staying+1
 		}

@@ -69,6 +69,7 @@ const (
 	NamespaceID      = 'i' // transfers and holds
 	NamespaceStream  = 's'
 	NamespaceReplies = 'r' // a stream's unconfirmed replies, a record for each batch
+	NamespaceLayout  = 'l' // one record: see LayoutKey
 )
 
 // View is the state at one position, as far as it has been fetched.

@@ -29,6 +29,8 @@ func Sound(key, record []byte) (sound bool) {
 		decodeStream(key, record)
 	case NamespaceReplies:
 		decodeReplies(key, record)
+	case NamespaceLayout:
+		return len(record) >= layoutVersionBytes
 	}
 	return true
 }

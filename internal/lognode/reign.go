@@ -3,6 +3,7 @@ package lognode
 import (
 	"context"
 	"math/rand/v2"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -35,6 +36,9 @@ type reign struct {
 	gathered <-chan time.Time
 
 	releasedWrites atomic.Uint64
+
+	changes chan request                   // for the steward
+	swap    atomic.Pointer[sequencer.Swap] // from the steward; a tick finds it
 }
 
 type input struct {
@@ -76,11 +80,15 @@ func (s *Server) runReigns(ctx context.Context) error {
 func (s *Server) lead(ctx context.Context, term voting.Term) error {
 	r := &reign{
 		server: s, term: term, ended: make(chan struct{}),
+		changes:  make(chan request),
 		requests: make(chan input, inboxSize), answers: make(chan input, inboxSize),
 	}
 	s.reign.Store(r)
 	s.announce()
 	defer s.scrubWhileLeading(ctx)()
+	var steward sync.WaitGroup
+	steward.Go(r.steward)
+	defer steward.Wait()
 	defer func() {
 		s.reign.Store(nil)
 		close(r.ended)
@@ -168,6 +176,9 @@ func (r *reign) inbox(seq *sequencer.Sequencer) chan input {
 }
 
 func (r *reign) drain(seq *sequencer.Sequencer) {
+	if swap := r.swap.Swap(nil); swap != nil {
+		seq.SwapLayout(swap)
+	}
 	for range 2 * inboxSize {
 		select {
 		case in := <-r.inbox(seq):

@@ -107,6 +107,7 @@ func (s *Server) tasks() []func(context.Context) error {
 		s.ahead.run,
 		s.runReigns,
 		s.runFeeds,
+		s.followLayout,
 		s.runTrim,
 		s.runHistory,
 		s.saveHistory,

@@ -2,6 +2,7 @@ package lognode
 
 import (
 	"holdout/internal/cluster"
+	"holdout/internal/lognode/planner"
 	"holdout/internal/lognode/scrub"
 	"holdout/internal/voting"
 )
@@ -21,6 +22,8 @@ type Status struct {
 	// Writes counts the client writes known to be released since the cluster was made.
 	Writes uint64                `json:"writes"`
 	Sites  map[string]SiteStatus `json:"sites"`
+	Layout uint64                `json:"layout"` // its version
+	Moves  []planner.Move        `json:"moves,omitempty"`
 	Events []Event               `json:"events"` // its own, since it started; oldest first
 
 	History    []Milestone        `json:"history"`        // the cluster's latest, oldest first
@@ -84,6 +87,8 @@ func (s *Server) Status() Status {
 	for _, site := range s.layout.Current().Sites {
 		status.Sites[site.Name] = s.siteStatus(site.Name, core.Sites[site.Host], status.Writes)
 	}
+	layout := s.layout.Current()
+	status.Layout, status.Moves = layout.Version, planner.Moves(layout, s.stores.living())
 	s.lookAround(&status)
 	return status
 }

@@ -112,6 +112,9 @@ func open(c process.Config, fs vfs.FS) (*Server, error) {
 // Run serves until ctx ends or the disk fails, then releases everything.
 func (s *Server) Run(ctx context.Context) error {
 	s.network.Serve(s.receive)
+	ctx, stop := context.WithCancel(ctx)
+	defer stop()
+	go s.config.Layout.Follow(ctx, s.reconfigure)
 	var err error
 	for err == nil && ctx.Err() == nil {
 		select {
@@ -121,6 +124,12 @@ func (s *Server) Run(ctx context.Context) error {
 		}
 	}
 	return errors.Join(err, s.network.Close(), s.disk.close())
+}
+
+func (s *Server) reconfigure(c *cluster.Cluster) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.core.Reconfigure(c.Voting())
 }
 
 // Status never waits for the disk.

@@ -11,6 +11,7 @@ import (
 type entry struct {
 	answers       []answer
 	sweeps        []*sweep
+	swaps         []*Swap
 	replayedBytes int // of replies that are not among the effects
 
 	data    []byte // nil until it is sealed
@@ -62,6 +63,10 @@ func (s *Sequencer) register() {
 // will send both again; to keep it could fill the queue against the very batch
 // that it waits for.
 func (s *Sequencer) run(j *job) {
+	if swap := j.queue.swap; swap != nil {
+		s.runSwap(swap)
+		return
+	}
 	if sweep := j.queue.sweep; sweep != nil {
 		s.executor.Run(engine.Sweep(j.nominees))
 		s.open.sweeps = append(s.open.sweeps, sweep)
@@ -100,7 +105,7 @@ func (s *Sequencer) propose() bool {
 	for _, sweep := range e.sweeps {
 		sweep.proposed(index)
 	}
-	proposed := entry{answers: e.answers, writes: e.writes, index: index, bytes: len(e.data) + e.replayedBytes}
+	proposed := entry{answers: e.answers, swaps: e.swaps, writes: e.writes, index: index, bytes: len(e.data) + e.replayedBytes}
 	s.unreleased = append(s.unreleased, proposed)
 	s.unreleasedBytes += proposed.bytes
 	s.open, s.proposedAt, s.timeIsDue = entry{}, s.now.Now, false
@@ -118,6 +123,9 @@ func (s *Sequencer) answerReleased() {
 		s.releasedWrites = e.writes
 		for _, a := range e.answers {
 			s.world.Send(a.to, a.message)
+		}
+		for _, swap := range e.swaps {
+			swap.Done(swap.recorded)
 		}
 	}
 }

@@ -121,6 +121,9 @@ func (s *Sequencer) missing(j *job) []uint32 {
 }
 
 func (s *Sequencer) needs(j *job) [][]byte {
+	if j.queue.swap != nil {
+		return s.missingForSwap()
+	}
 	if j.queue.sweep != nil {
 		return engine.Missing([]engine.Command{engine.Sweep(j.nominees)}, s.executor)
 	}

@@ -13,15 +13,16 @@ import (
 // requestOverhead is charged for each request, so that empty ones count too.
 const requestOverhead = 1 << 10
 
-// queue holds the jobs of one stream by number, or else one sweep. Only the
+// queue holds the jobs of one stream by number, or else one sweep or swap. Only the
 // first may run, while all of them fetch.
 type queue struct {
 	stream engine.StreamID
 	sweep  *sweep // instead of a stream
+	swap   *Swap  // likewise
 	jobs   []*job
 }
 
-// job is a batch or a sweep on its way to the executor.
+// job is a batch, a sweep or a swap on its way to the executor.
 type job struct {
 	queue    *queue
 	from     cluster.Process
@@ -76,7 +77,7 @@ func (s *Sequencer) enqueueBatch(from cluster.Process, b *Listed, size int) {
 
 func (s *Sequencer) queueOf(stream engine.StreamID) *queue {
 	for _, q := range s.queues {
-		if q.sweep == nil && q.stream == stream {
+		if q.sweep == nil && q.swap == nil && q.stream == stream {
 			return q
 		}
 	}

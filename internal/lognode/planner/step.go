@@ -1,0 +1,143 @@
+// Package planner decides the next layout: what an operator's change makes of it,
+// and the steps by which partitions then move and places leave. It does no I/O.
+//
+// A change only sets goals. The steps follow from the layout and the stores'
+// reports alone, so any leader takes them up where the last one stopped.
+//
+// Invariant: a step takes a partition from a store only when every store of that
+// site which is to keep it has said, under the present layout, that it has it on
+// disk and current. A report under an older one would not do: the store may be
+// about to obey a layout in between, which took the partition from it.
+package planner
+
+import (
+	"slices"
+	"time"
+
+	"holdout/internal/cluster"
+	"holdout/internal/engine"
+	"holdout/internal/voting"
+	"holdout/internal/wire"
+)
+
+const (
+	// maxArriving bounds the partitions on their way to one store. More are given
+	// when half have come, so it is never idle, and its sources shed as it goes.
+	maxArriving = 16
+	// currentWithin is how far behind the furthest store one may be, to be relied on.
+	currentWithin = engine.Time(time.Second)
+)
+
+// Facts is what the leader knows.
+type Facts struct {
+	Reports map[cluster.Process]wire.Report // of the stores that are not silent
+	Gone    voting.HostSet                  // retired hosts that have no part in any vote
+}
+
+// Step gives the next layout and says what it does, or gives nil if nothing is due.
+func Step(c *cluster.Cluster, facts Facts) (next *cluster.Cluster, what string) {
+	s := &step{Facts: facts, draft: draft{next: c.Clone()}, version: c.Version}
+	for _, report := range facts.Reports {
+		s.now = max(s.now, report.Time)
+	}
+	s.removePlaces()
+	for i := range s.next.Sites {
+		site := &s.next.Sites[i]
+		s.removeStores(site) // first: a store leaves one step after its last partition
+		s.take(site)
+		s.give(site)
+	}
+	return s.finish()
+}
+
+type step struct {
+	Facts
+	draft
+	version uint64
+	now     engine.Time
+}
+
+// report is a store's word, if that obeys the present layout.
+func (s *step) report(site *cluster.Site, store *cluster.Store) (wire.Report, bool) {
+	r, ok := s.Reports[cluster.StoreAt(site.Name, store.Number)]
+	return r, ok && r.Layout == s.version
+}
+
+// secured is the partitions that can be left to a store.
+func (s *step) secured(site *cluster.Site, store *cluster.Store) cluster.PartitionSet {
+	r, ok := s.report(site, store)
+	if !ok || !r.Serving || r.Time+currentWithin < s.now {
+		return cluster.PartitionSet{}
+	}
+	return store.Partitions.Intersect(r.Serves).Intersect(r.Durable)
+}
+
+func (s *step) take(site *cluster.Site) {
+	var unsettled cluster.PartitionSet
+	for i := range site.Stores {
+		store := &site.Stores[i]
+		unsettled = unsettled.Union(store.Goal().Without(s.secured(site, store)))
+	}
+	for i := range site.Stores {
+		store := &site.Stores[i]
+		if taken := store.Going.Without(unsettled); taken.Len() > 0 {
+			store.Partitions, store.Going = store.Partitions.Without(taken), store.Going.Without(taken)
+			s.did("%s drops %d partitions", cluster.StoreAt(site.Name, store.Number), taken.Len())
+		}
+	}
+}
+
+func (s *step) give(site *cluster.Site) {
+	for i := range site.Stores {
+		store := &site.Stores[i]
+		r, ok := s.report(site, store)
+		arriving := store.Partitions.Without(store.Going).Without(r.Durable).Len()
+		if !ok || arriving > maxArriving/2 || store.Coming.Len() == 0 {
+			continue
+		}
+		var given cluster.PartitionSet
+		for p := range store.Coming.All() {
+			if arriving+given.Len() < maxArriving {
+				given.Add(p)
+			}
+		}
+		store.Partitions, store.Coming = store.Partitions.Union(given), store.Coming.Without(given)
+		s.did("%s takes on %d partitions", cluster.StoreAt(site.Name, store.Number), given.Len())
+	}
+}
+
+func (s *step) removeStores(site *cluster.Site) {
+	site.Stores = slices.DeleteFunc(site.Stores, func(store cluster.Store) bool {
+		done := store.Draining && store.Partitions.Len() == 0
+		if done {
+			s.did("%s is empty, and leaves", cluster.StoreAt(site.Name, store.Number))
+		}
+		return done
+	})
+}
+
+// removePlaces waits for the sites that stay to have every partition, since a
+// site that no longer votes may yet hold the only copy of one.
+func (s *step) removePlaces() {
+	c, missing := s.next, cluster.AllPartitions()
+	for i := range c.Sites {
+		if site := &c.Sites[i]; !site.Retiring {
+			for j := range site.Stores {
+				missing = missing.Without(s.secured(site, &site.Stores[j]))
+			}
+		}
+	}
+	c.Sites = slices.DeleteFunc(c.Sites, func(site cluster.Site) bool {
+		return site.Retiring && missing.Len() == 0 && s.leaves(site.Name, site.Host)
+	})
+	c.Entries = slices.DeleteFunc(c.Entries, func(entry cluster.Entry) bool { return entry.Retiring && s.leaves(entry.Name, entry.Host) })
+}
+
+func (s *step) leaves(place string, host voting.Host) bool {
+	if !s.Gone.Has(host) {
+		return false
+	}
+	s.next.Retired = append(s.next.Retired, cluster.Retired{Name: place, Host: host})
+	s.did("%s has left for good", place)
+	return true
+}

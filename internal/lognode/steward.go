@@ -1,0 +1,150 @@
+package lognode
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"holdout/internal/cluster"
+	"holdout/internal/lognode/planner"
+	"holdout/internal/lognode/sequencer"
+	"holdout/internal/operation"
+	"holdout/internal/voting"
+)
+
+// planEvery bounds how often the planner makes a layout. Each costs a sync at every process.
+const planEvery = 500 * time.Millisecond
+
+// ChangeLayout has the leader make a change. It answers with the encoded layout, once that is released.
+const ChangeLayout operation.Operation[planner.Change, []byte] = "change-layout"
+
+var (
+	errNotLeading = errors.New("it does not lead any more; nothing was changed, so try again")
+	errDeposed    = errors.New("it lost the lead meanwhile, and the change may yet take effect; see `holdout layout` before you try again")
+)
+
+// request is an operator's change, on its way to the steward.
+type request struct {
+	change  planner.Change
+	outcome chan outcome // has room for the one
+}
+
+type outcome struct {
+	layout *cluster.Cluster
+	err    error
+}
+
+func (s *Server) changeLayout(ctx context.Context, change planner.Change) ([]byte, error) {
+	r := s.reign.Load()
+	if r == nil {
+		return nil, errNotLeading
+	}
+	asked := request{change, make(chan outcome, 1)}
+	select {
+	case r.changes <- asked:
+	case <-r.ended:
+		return nil, errNotLeading
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	}
+	select {
+	case o := <-asked.outcome:
+		if o.err != nil {
+			return nil, o.err
+		}
+		return o.layout.EncodeLayout(), nil
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	}
+}
+
+// steward makes all the layouts of a reign, one at a time. It begins by reading
+// the record, since the last leader may have died between a release and telling anyone.
+func (r *reign) steward() {
+	s := r.server
+	ticker := time.NewTicker(planEvery)
+	defer ticker.Stop()
+	for learned := false; ; {
+		var changes chan request
+		if learned = learned || r.learn(); learned {
+			changes = r.changes
+		}
+		select {
+		case asked := <-changes:
+			next, what, err := asked.change.Apply(s.layout.Current())
+			if err == nil {
+				err = r.enact(next, what)
+			}
+			asked.outcome <- outcome{next, err}
+		case <-ticker.C:
+			if next, what := planner.Step(s.layout.Current(), s.facts()); next != nil && learned {
+				r.enact(next, what) // after a failure, the next step is planned afresh
+			}
+		case <-r.ended:
+			return
+		}
+	}
+}
+
+func (s *Server) facts() planner.Facts {
+	facts := planner.Facts{Reports: s.stores.living()}
+	if core := s.voter.status(); core.Unsettled == "" {
+		facts.Gone = core.Members.Gone()
+	}
+	return facts
+}
+
+func (r *reign) learn() bool {
+	_, err := r.swapLayout(0, nil)
+	return err == nil
+}
+
+func (r *reign) enact(next *cluster.Cluster, what string) error {
+	if err := next.Validate(); err != nil {
+		panic(fmt.Sprintf("lognode: layout %d, in which %s, is not valid: %v", next.Version, what, err))
+	}
+	encoded := next.EncodeLayout()
+	recorded, err := r.swapLayout(next.Version, encoded)
+	if err != nil {
+		return err
+	}
+	if !bytes.Equal(recorded, encoded) {
+		return errors.New("the layout changed meanwhile; nothing was changed, so try again")
+	}
+	r.server.events.addf("layout", "layout %d: %s", next.Version, what)
+	return nil
+}
+
+// swapLayout waits for the record's release, and takes up whatever it holds.
+// That is the only way in which a layout begins to spread.
+func (r *reign) swapLayout(version uint64, encoded []byte) (recorded []byte, err error) {
+	done := make(chan []byte, 1)
+	r.swap.Store(&sequencer.Swap{Version: version, Layout: encoded, Done: func(recorded []byte) { done <- recorded }})
+	select {
+	case recorded = <-done:
+	case <-r.ended:
+		return nil, errDeposed
+	}
+	if recorded == nil {
+		return nil, nil
+	}
+	live := r.server.layout
+	next, err := live.Current().WithLayout(recorded)
+	if err == nil {
+		err = live.Adopt(next)
+	}
+	if err != nil {
+		r.server.events.addf("bad layout", "cannot take up the released layout: %v", err)
+	}
+	return recorded, err
+}
+
+// followLayout tells the voting core which hosts there are.
+func (s *Server) followLayout(ctx context.Context) error {
+	s.layout.Follow(ctx, func(c *cluster.Cluster) {
+		s.voter.step(func(now voting.Time) { s.voter.node.Reconfigure(now, c.Voting()) })
+	})
+	return nil
+}
