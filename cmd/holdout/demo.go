@@ -32,6 +32,7 @@ data that it finds in its folder, and runs until it is interrupted.`,
 	flags.StringVar(&options.Dir, "dir", demo.DefaultDir, "folder for the data and logs")
 	flags.IntVar(&options.BasePort, "base-port", demo.DefaultBasePort, "first of the 500 loopback ports to use")
 	flags.IntVar(&options.Stores, "stores", 0, fmt.Sprintf("storage processes a site (default %d, or as the folder's data has)", demo.DefaultStores))
+	flags.IntVar(&options.Copies, "copies", 0, "how many of a site's stores hold each partition: 1 or 2 (default 1, or as the folder's data has)")
 	flags.BoolVar(&options.NoDelay, "no-delay", false, "leave out the delays between places")
 	flags.BoolVar(&options.Secure, "secure", false, "use TLS and logins everywhere, as a real cluster does")
 	flags.StringVar(&options.Restore, "restore", "", "start a new demo from the backup in this folder")

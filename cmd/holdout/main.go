@@ -37,5 +37,6 @@ func rootCommand() *cobra.Command {
 	root.AddCommand(userCommand(), certCommand(), authorityCommand())
 	root.AddCommand(drainCommand(), undrainCommand(), handoverCommand(), vouchCommand())
 	root.AddCommand(safeToStopCommand(), backupCommand(), restoreCommand(), scrubCommand(), versionCommand())
+	root.AddCommand(storeCommand(), siteCommand(), entryCommand(), layoutCommand())
 	return root
 }

@@ -22,6 +22,7 @@ import (
 	"holdout/internal/lognode"
 	"holdout/internal/operation"
 	"holdout/internal/process"
+	"holdout/internal/reshape"
 	"holdout/internal/store"
 	"holdout/internal/witness"
 )
@@ -197,6 +198,7 @@ func operationsOf(server any) func(*http.ServeMux) {
 func viewsOf(p process.Config, server any, status func() any) func(*http.ServeMux) {
 	return func(mux *http.ServeMux) {
 		admin.StatusView(p.Keys, status)(mux)
+		reshape.HandleLayout(mux, p.Layout)
 		metrics.Handle(mux, p, status)
 		if log, ok := server.(*lognode.Server); ok {
 			admin.HandleHistory(mux, log.History)

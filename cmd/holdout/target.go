@@ -9,6 +9,7 @@ import (
 	"holdout/internal/cluster"
 	"holdout/internal/lab/demo"
 	"holdout/internal/operation"
+	"holdout/internal/reshape"
 	"holdout/internal/setup"
 )
 
@@ -35,6 +36,7 @@ func (f *targetFlags) registerCluster(cmd *cobra.Command) {
 	cmd.MarkFlagsMutuallyExclusive("dir", "cluster")
 }
 
+// client has the current layout, even if the cluster file is old.
 func (f *targetFlags) client() (*operation.Client, error) {
 	c, err := f.load()
 	if err != nil {
@@ -48,7 +50,7 @@ func (f *targetFlags) client() (*operation.Client, error) {
 	if trust != nil {
 		client.Access = operation.AsUser(trust, c.ID, login)
 	}
-	return client, client.CheckAccess(context.Background())
+	return reshape.Refresh(context.Background(), client)
 }
 
 func (f *targetFlags) load() (*cluster.Cluster, error) {

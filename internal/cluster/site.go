@@ -28,11 +28,11 @@ type Store struct {
 	Number int `toml:"number,omitempty" json:"number"` // the N of store-N
 	Endpoint
 	// Partitions is what it should hold. What it does hold, it reports.
-	Partitions PartitionSet `toml:"partitions,omitempty" json:"partitions"`
+	Partitions PartitionSet `toml:"partitions,omitzero" json:"partitions"`
 	// Coming and Going are the moves that are planned or under way: partitions that
 	// it has yet to be given, and those of its own that it is to give up.
-	Coming PartitionSet `toml:"coming,omitempty" json:"coming,omitzero"`
-	Going  PartitionSet `toml:"going,omitempty" json:"going,omitzero"`
+	Coming PartitionSet `toml:"coming,omitzero" json:"coming,omitzero"`
+	Going  PartitionSet `toml:"going,omitzero" json:"going,omitzero"`
 	// Draining means that it is to give up all its partitions, and then leave the layout.
 	Draining bool `toml:"draining,omitempty" json:"draining,omitempty"`
 }

@@ -27,6 +27,7 @@ const makeWayLimit = 1500 * time.Millisecond
 func (s *Server) Operations(mux *http.ServeMux) {
 	s.handleMaintenance(mux)
 	s.handleScrub(mux)
+	ChangeLayout.Handle(mux, s.changeLayout)
 }
 
 func (s *Server) handleMaintenance(mux *http.ServeMux) {

@@ -1,12 +1,10 @@
 package operation
 
 import (
-	"context"
 	"crypto/tls"
 	"errors"
 	"net/http"
 	"strings"
-	"time"
 
 	"holdout/internal/cluster"
 	"holdout/internal/keys"
@@ -62,24 +60,4 @@ func ProvenUser(r *http.Request, list *users.List, c *cluster.Cluster, self clus
 	}
 	name, proof, _ := strings.Cut(words, " ")
 	return list.CheckProof(name, identity(c, self), proof), true
-}
-
-// CheckAccess fails if a process denies the client, and none lets it in. Commands
-// call it first, or a wrong secret would look like a cluster that is down.
-func (c *Client) CheckAccess(ctx context.Context) (denial error) {
-	ctx, cancel := context.WithTimeout(ctx, 600*time.Millisecond)
-	defer cancel()
-	processes := c.Cluster.Processes()
-	outcomes := make(chan error, len(processes))
-	for _, p := range processes {
-		go func() { outcomes <- c.Get(ctx, p, KeysPath, new(keys.Status)) }()
-	}
-	for range processes {
-		if err := <-outcomes; err == nil {
-			return nil
-		} else if errors.Is(err, ErrDenied) {
-			denial = err
-		}
-	}
-	return denial
 }

@@ -28,20 +28,34 @@ func (d *Demo) prepareCluster() error {
 	case d.options.Restore != "":
 		return fmt.Errorf("%s holds a demo already, and a restore makes a new one; give another --dir, or leave out --restore", d.options.Dir)
 	}
-	stores := len(old.Sites[0].Stores)
-	if d.options.Stores != 0 && d.options.Stores != stores {
-		return fmt.Errorf("the data in %s has %d stores a site, not %d; leave out --stores, or give another --dir",
-			d.options.Dir, stores, d.options.Stores)
-	}
-	d.cluster = layOut(d.options.BasePort, stores)
-	if old.Name != d.cluster.Name {
+	if old.Name != clusterName {
 		return fmt.Errorf("%s describes the cluster %q, not a demo; give another --dir", d.path(clusterFile), old.Name)
 	}
-	d.cluster.ID, d.cluster.RestoredFrom, d.cluster.Settings = old.ID, old.RestoredFrom, old.Settings
-	if err := checkPorts(d.cluster); err != nil {
+	c := d.newest(rebased(old, d.options.BasePort))
+	if stores := len(c.Sites[0].Stores); d.options.Stores != 0 && d.options.Stores != stores {
+		return fmt.Errorf("the data in %s has %d stores a site, not %d; leave out --stores and use `holdout store`, or give another --dir",
+			d.options.Dir, stores, d.options.Stores)
+	}
+	if copies := c.Sites[0].Copies; d.options.Copies != 0 && d.options.Copies != copies {
+		return fmt.Errorf("the data in %s has --copies %d, not %d; leave that out and use `holdout store copies`, or give another --dir",
+			d.options.Dir, copies, d.options.Copies)
+	}
+	if err := d.beginWith(c); err != nil {
 		return err
 	}
-	return d.writeCluster(clusterFile)
+	return d.writeCluster(clusterFile, c)
+}
+
+// beginWith makes c the cluster of this run, if it is valid and its ports are free.
+func (d *Demo) beginWith(c *cluster.Cluster) error {
+	if d.options.Settings != nil {
+		c.Settings = *d.options.Settings
+	}
+	if err := c.Validate(); err != nil {
+		return err
+	}
+	d.cluster.Store(c)
+	return checkPorts(c)
 }
 
 // create makes a new cluster.
@@ -51,8 +65,8 @@ func (d *Demo) prepareCluster() error {
 // therefore keeps a draft's name until every format is durable, and no server
 // starts before the rename. A draft found later proves that none ever did.
 func (d *Demo) create() error {
-	d.cluster = layOut(d.options.BasePort, cmp.Or(d.options.Stores, DefaultStores))
-	if err := checkPorts(d.cluster); err != nil {
+	c := layOut(d.options.BasePort, cmp.Or(d.options.Stores, DefaultStores), d.options.Copies)
+	if err := d.beginWith(c); err != nil {
 		return err
 	}
 	if d.options.Restore != "" {
@@ -60,16 +74,16 @@ func (d *Demo) create() error {
 		if err != nil {
 			return err
 		}
-		d.cluster.RestoredFrom = backup.ID
+		c.RestoredFrom = backup.ID
 	}
 	if err := d.clearPlaces(); err != nil {
 		return err
 	}
-	if err := d.writeCluster(draftFile); err != nil {
+	if err := d.writeCluster(draftFile, c); err != nil {
 		return err
 	}
 	var formatting errgroup.Group
-	for _, p := range d.cluster.Processes() {
+	for _, p := range d.Cluster().Processes() {
 		if p.Role() == cluster.RoleLog || p.Role() == cluster.RoleWitness {
 			formatting.Go(func() error { return d.prepare(p, "format") })
 		} else if p.Role() == cluster.RoleStore && d.options.Restore != "" {
@@ -89,7 +103,7 @@ func (d *Demo) create() error {
 func (d *Demo) clearPlaces() error {
 	_, err := os.Stat(d.path(draftFile))
 	interrupted := err == nil
-	for _, place := range d.cluster.Places() {
+	for _, place := range d.Cluster().Places() {
 		if entries, _ := os.ReadDir(d.path(place)); len(entries) > 0 && !interrupted {
 			return fmt.Errorf("%s holds data in %s but no %s; put that file back, or give another --dir", d.options.Dir, place, clusterFile)
 		}
@@ -102,18 +116,12 @@ func (d *Demo) clearPlaces() error {
 	return nil
 }
 
-func (d *Demo) writeCluster(name string) error {
-	if d.options.Settings != nil {
-		d.cluster.Settings = *d.options.Settings
-	}
-	if err := d.cluster.Validate(); err != nil {
-		return err
-	}
-	text, err := d.cluster.Marshal()
+func (d *Demo) writeCluster(name string, c *cluster.Cluster) error {
+	text, err := c.Marshal()
 	if err != nil {
 		return err
 	}
-	const header = "# Written by `holdout demo` at each start. It keeps the id and the settings.\n"
+	const header = "# Written by `holdout demo` at each start and each change of layout. Edit only the settings.\n"
 	return folder.WriteFile(d.path(name), append([]byte(header), text...))
 }
 

@@ -24,6 +24,7 @@ import (
 	"os"
 	"path/filepath"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"holdout/internal/admin"
@@ -49,6 +50,7 @@ type Options struct {
 	Dir      string
 	BasePort int  // the demo uses ports from here to 499 higher
 	Stores   int  // a site; by default as many as the data in Dir has
+	Copies   int  // of each partition in a site; likewise
 	NoDelay  bool // links have no delay, though they still take faults
 	Secure   bool // with keys: TLS and logins everywhere
 	// FaultyDisks gives each process a Disk. Every read, write and sync of a file then takes longer.
@@ -66,12 +68,13 @@ type Options struct {
 // Demo is a running demo. Its methods are safe for concurrent use.
 type Demo struct {
 	options Options
-	cluster *cluster.Cluster
-	keys    *keys.Ring // the dashboard's; nil unless Secure
+	cluster atomic.Pointer[cluster.Cluster] // changes under mu, once each of its processes has a child
+	keys    *keys.Ring                      // the dashboard's; nil unless Secure
 	notices *log.Logger
 	links   *links.Network
-	clocks  map[string]*skew.Knob // by place
-	disks   map[cluster.Process]*disks.Disk
+
+	following sync.Mutex // held while taking up a layout
+	follows   bool
 
 	traffic traffic
 
@@ -80,7 +83,9 @@ type Demo struct {
 
 	mu        sync.Mutex
 	children  map[cluster.Process]*child // the latest start of each
-	published bool                       // demo.json exists
+	clocks    map[string]*skew.Knob      // by place
+	disks     map[cluster.Process]*disks.Disk
+	published bool // demo.json exists
 	closing   bool
 }
 
@@ -94,9 +99,10 @@ func Start(options Options) (*Demo, error) {
 		options:  options,
 		notices:  log.New(options.Notices, "", log.Ltime),
 		clocks:   map[string]*skew.Knob{},
+		disks:    map[cluster.Process]*disks.Disk{},
 		children: map[cluster.Process]*child{},
 	}
-	for _, step := range []func() error{d.claimDir, d.prepareCluster, d.prepareKeys, d.createClocks, d.createDisks, d.startLinks, d.startChildren, d.startControl} {
+	for _, step := range []func() error{d.claimDir, d.prepareCluster, d.prepareKeys, d.startLinks, d.startChildren, d.startFollowing, d.startControl} {
 		if err := step(); err != nil {
 			d.Close()
 			return nil, err
@@ -123,11 +129,11 @@ func (o *Options) complete() (err error) {
 	return err
 }
 
-// Cluster describes the demo's cluster. Do not change it.
-func (d *Demo) Cluster() *cluster.Cluster { return d.cluster }
+// Cluster describes the demo's cluster as it is now. Do not change it.
+func (d *Demo) Cluster() *cluster.Cluster { return d.cluster.Load() }
 
 // Operator reaches the admin addresses of the demo's processes.
-func (d *Demo) Operator() *operation.Client { return OperatorOf(d.options.Dir, d.cluster) }
+func (d *Demo) Operator() *operation.Client { return OperatorOf(d.options.Dir, d.Cluster()) }
 
 // Close ends every process and frees the ports and the folder. The data stays.
 func (d *Demo) Close() {
@@ -153,34 +159,36 @@ func (d *Demo) claimDir() error {
 	return errors.Join(os.MkdirAll(d.path(logsDir), 0o755), os.MkdirAll(d.path(clocksDir), 0o755))
 }
 
-func (d *Demo) createClocks() (err error) {
-	for _, place := range d.cluster.Places() {
-		if d.clocks[place], err = skew.Create(d.path(clocksDir, place)); err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
-func (d *Demo) createDisks() error {
-	if d.options.FaultyDisks {
-		d.disks = map[cluster.Process]*disks.Disk{}
-		for _, p := range d.cluster.Processes() {
+// equip gives a clock to each place and a disk to each process that lacks one.
+func (d *Demo) equip(c *cluster.Cluster) (err error) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	for _, p := range c.Processes() {
+		if d.options.FaultyDisks && d.disks[p] == nil {
 			d.disks[p] = new(disks.Disk)
+		}
+		if place := p.Place(); d.clocks[place] == nil {
+			if d.clocks[place], err = skew.Create(d.path(clocksDir, place)); err != nil {
+				return err
+			}
 		}
 	}
 	return nil
 }
 
 // Disk is what a process keeps its folder on. It is nil without Options.FaultyDisks.
-func (d *Demo) Disk(p cluster.Process) *disks.Disk { return d.disks[p] }
+func (d *Demo) Disk(p cluster.Process) *disks.Disk {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	return d.disks[p]
+}
 
 func (d *Demo) startLinks() (err error) {
 	roundTrip := topology.RoundTrip
 	if d.options.NoDelay {
 		roundTrip = func(string, string) time.Duration { return 0 }
 	}
-	if d.links, err = links.Start(d.cluster, roundTrip); err != nil {
+	if d.links, err = links.Start(d.Cluster(), roundTrip); err != nil {
 		return err
 	}
 	d.undo = append(d.undo, d.links.Close)
@@ -188,7 +196,7 @@ func (d *Demo) startLinks() (err error) {
 }
 
 func (d *Demo) startControl() error {
-	stop, err := admin.ServeHTTP(d.asProcess(), dashboardAddress(d.cluster), d.controlHandler())
+	stop, err := admin.ServeHTTP(d.asProcess(), dashboardAddress(d.Cluster()), d.controlHandler())
 	if err != nil {
 		return err
 	}

@@ -131,9 +131,11 @@ func (d *Demo) heal(f Fault) error {
 const maxRate = 1000
 
 func (d *Demo) clock(f Fault) error {
+	d.mu.Lock()
 	knob, ok := d.clocks[f.Args[0]]
+	d.mu.Unlock()
 	if !ok {
-		return fmt.Errorf("there is no place %q; the places are %s", f.Args[0], strings.Join(d.cluster.Places(), " "))
+		return fmt.Errorf("there is no place %q; the places are %s", f.Args[0], strings.Join(d.Cluster().Places(), " "))
 	}
 	if f.Rate != nil {
 		if !(*f.Rate >= 0 && *f.Rate <= maxRate) {

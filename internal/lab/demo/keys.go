@@ -33,11 +33,11 @@ func (d *Demo) prepareKeys() (err error) {
 	case !d.options.Secure:
 		return nil
 	case !has:
-		if err := office.Found(d.cluster); err != nil {
+		if err := office.Found(d.Cluster()); err != nil {
 			return err
 		}
 	}
-	if d.keys, err = keys.Open(office.Keys, d.cluster.ID, dashboardIdentity); err != nil {
+	if d.keys, err = keys.Open(office.Keys, d.Cluster().ID, dashboardIdentity); err != nil {
 		return err
 	}
 	ctx, stop := context.WithCancel(context.Background())
@@ -47,15 +47,15 @@ func (d *Demo) prepareKeys() (err error) {
 }
 
 // issueIfNew gives a process that was added to a secure demo its certificate.
-func (d *Demo) issueIfNew(p cluster.Process) error {
+func (d *Demo) issueIfNew(c *cluster.Cluster, p cluster.Process) error {
 	if _, err := os.Stat(d.office().Keys.KeyFile(p)); d.keys == nil || err == nil {
 		return nil
 	}
-	return d.office().Issue(d.cluster, []cluster.Process{p}, nil, keys.DefaultLife)
+	return d.office().Issue(c, []cluster.Process{p}, nil, keys.DefaultLife)
 }
 
 func (d *Demo) asProcess() process.Config {
-	return process.Config{Layout: cluster.NewLive(d.cluster), Self: dashboardIdentity, Keys: d.keys}
+	return process.Config{Layout: cluster.NewLive(d.Cluster()), Self: dashboardIdentity, Keys: d.keys}
 }
 
 func (d *Demo) url(address string) string {

@@ -4,12 +4,9 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"net"
-	"net/netip"
 	"path/filepath"
 	"strings"
 	"syscall"
-	"time"
 
 	"holdout/internal/cluster"
 	"holdout/internal/lab/topology"
@@ -24,11 +21,8 @@ const (
 	clocksDir    = "clocks"
 )
 
-// The base port is the dashboard's. The gateways' client ports follow it, then
-// two ports for each process; the link simulator has the last few.
 const (
-	portCount   = 500
-	proxyOffset = 490
+	clusterName = "demo"
 	maxStores   = 32
 )
 
@@ -58,15 +52,17 @@ func LoadCluster(dir string) (*cluster.Cluster, error) {
 }
 
 // layOut describes a new demo cluster.
-func layOut(basePort, stores int) *cluster.Cluster {
+func layOut(basePort, stores, copies int) *cluster.Cluster {
 	c := cluster.Loopback(topology.Sites(), topology.Entries(), stores, basePort+1)
-	c.Name = "demo"
+	c.Name = clusterName
 	c.Settings.StoreMemoryBytes = storeMemory(stores * len(c.Sites))
 	for i := range c.Sites {
-		c.Sites[i].Proxy = loopback(basePort + proxyOffset + int(c.Sites[i].Host))
+		c.Sites[i].Proxy = loopback(basePort + proxyOffsetOf(c.Sites[i].Host))
+		c.Sites[i].Copies = copies
+		c.Sites[i].Deal()
 	}
 	for i := range c.Entries {
-		c.Entries[i].Proxy = loopback(basePort + proxyOffset + int(c.Entries[i].Host))
+		c.Entries[i].Proxy = loopback(basePort + proxyOffsetOf(c.Entries[i].Host))
 	}
 	return c
 }
@@ -82,45 +78,4 @@ func storeMemory(stores int) int64 {
 	}
 	share := min(int64(info.Totalram)*int64(info.Unit)/4, ample) / int64(stores)
 	return max(step, share/step*step)
-}
-
-func loopback(port int) string { return fmt.Sprintf("127.0.0.1:%d", port) }
-
-// dashboardAddress is the port before the first gateway's.
-func dashboardAddress(c *cluster.Cluster) string {
-	first, _ := netip.ParseAddrPort(c.Entries[0].Client) // if edited beyond that, dialling says so
-	return loopback(int(first.Port()) - 1)
-}
-
-// checkPorts reports a port in use before anything has been started or written.
-func checkPorts(c *cluster.Cluster) error {
-	addresses := []string{dashboardAddress(c)}
-	for _, entry := range c.Entries {
-		addresses = append(addresses, entry.Client)
-	}
-	for _, p := range c.Processes() {
-		addresses = append(addresses, c.Endpoint(p).Peer, c.Endpoint(p).Admin)
-	}
-	for _, place := range c.Places() {
-		addresses = append(addresses, c.Proxy(place))
-	}
-	// The processes of a demo that was just killed take a moment to follow it.
-	deadline := time.Now().Add(2 * time.Second)
-	for _, address := range addresses {
-		for inUse(address) {
-			if time.Now().After(deadline) {
-				return fmt.Errorf("port %s is in use; stop what listens there, or give another --base-port", address)
-			}
-			time.Sleep(50 * time.Millisecond)
-		}
-	}
-	return nil
-}
-
-func inUse(address string) bool {
-	listener, err := net.Listen("tcp", address)
-	if err == nil {
-		listener.Close()
-	}
-	return errors.Is(err, syscall.EADDRINUSE)
 }

@@ -88,15 +88,15 @@ func (d *Demo) publish() (Manifest, error) {
 
 // manifest needs d.mu.
 func (d *Demo) manifest() Manifest {
-	m := Manifest{Gateways: map[string]string{}, Dashboard: d.url(dashboardAddress(d.cluster)), NoDelay: d.options.NoDelay}
-	for _, entry := range d.cluster.Entries {
+	m := Manifest{Gateways: map[string]string{}, Dashboard: d.url(dashboardAddress(d.Cluster())), NoDelay: d.options.NoDelay}
+	for _, entry := range d.Cluster().Entries {
 		m.Gateways[entry.Name] = entry.Client
 	}
-	for _, p := range d.cluster.Processes() {
+	for _, p := range d.Cluster().Processes() {
 		c := d.children[p]
 		m.Processes = append(m.Processes, ProcessInfo{
 			Name: p, PID: c.process.Pid, Running: c.running(),
-			Dir: d.DataDir(p), Log: d.LogFile(p), Admin: d.url(d.cluster.Endpoint(p).Admin),
+			Dir: d.DataDir(p), Log: d.LogFile(p), Admin: d.url(d.Cluster().Endpoint(p).Admin),
 		})
 	}
 	return m

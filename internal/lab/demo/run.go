@@ -21,7 +21,7 @@ func Run(ctx context.Context, options Options, out io.Writer) error {
 		return err
 	}
 	defer d.Close()
-	fmt.Fprintf(out, "Started %d processes in %s; waiting for a leader.\n", len(d.cluster.Processes()), d.options.Dir)
+	fmt.Fprintf(out, "Started %d processes in %s; waiting for a leader.\n", len(d.Cluster().Processes()), d.options.Dir)
 
 	manifest, err := d.AwaitWritable(ctx)
 	if err != nil && ctx.Err() == nil {
@@ -59,20 +59,20 @@ Ctrl-C stops the demo and keeps its data.
 
 func (d *Demo) printWelcome(out io.Writer, m Manifest) {
 	var gateways []string
-	for _, entry := range d.cluster.Entries {
+	for _, entry := range d.Cluster().Entries {
 		gateways = append(gateways, entry.Name+" "+entry.Client)
 	}
 	dirFlag := " --dir " + d.options.Dir
 	if defaultDir, _ := filepath.Abs(DefaultDir); d.options.Dir == defaultDir {
 		dirFlag = ""
 	}
-	firstGateway := d.options.BasePort + 1
+	entries := d.Cluster().Entries
 	var login, tlsFlags string
 	if d.keys != nil {
 		login = fmt.Sprintf("  export REDISCLI_AUTH=$(cat %s)   # the dashboard takes it too\n", d.office().SecretFile(setup.FirstAdmin))
 		tlsFlags = fmt.Sprintf("--tls --cacert %s --user %s ", d.office().Keys.AuthorityFile(), setup.FirstAdmin)
 	}
-	fmt.Fprintf(out, welcome, strings.Join(gateways, ", "), m.Dashboard, firstGateway, firstGateway+len(gateways)-1, invocation(), dirFlag, login, tlsFlags)
+	fmt.Fprintf(out, welcome, strings.Join(gateways, ", "), m.Dashboard, portOf(entries[0].Client), portOf(entries[len(entries)-1].Client), invocation(), dirFlag, login, tlsFlags)
 }
 
 // invocation is how the user runs this program, so that the suggestions can be pasted.

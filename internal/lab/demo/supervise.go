@@ -31,14 +31,17 @@ const (
 )
 
 func (d *Demo) startChildren() error {
+	if err := d.equip(d.Cluster()); err != nil {
+		return err
+	}
 	d.undo = append(d.undo, d.stopChildren)
-	_, err := d.spawn(d.cluster.Processes())
+	_, err := d.spawn(d.Cluster(), d.Cluster().Processes())
 	return err
 }
 
 // spawn starts those of the processes that are not running, and returns them.
 // The demo never restarts a process by itself: that would hide crashes.
-func (d *Demo) spawn(processes []cluster.Process) (map[cluster.Process]*child, error) {
+func (d *Demo) spawn(layout *cluster.Cluster, processes []cluster.Process) (map[cluster.Process]*child, error) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	if d.closing {
@@ -49,13 +52,13 @@ func (d *Demo) spawn(processes []cluster.Process) (map[cluster.Process]*child, e
 		if old := d.children[p]; old != nil && old.running() {
 			continue
 		}
-		if err := d.issueIfNew(p); err != nil {
+		if err := d.issueIfNew(layout, p); err != nil {
 			return nil, err
 		}
 		cmd := exec.Command(d.options.Binary, "serve", string(p), "--cluster", d.path(clusterFile),
 			"--dir", d.DataDir(p), "--"+ClockFlag, d.path(clocksDir, p.Place()))
 		cmd.Env = append([]string{"GOMAXPROCS=" + strconv.Itoa(processors(p.Role()))}, os.Environ()...) // the user's own wins
-		c, err := startChild(cmd, d.LogFile(p), d.Disk(p))
+		c, err := startChild(cmd, d.LogFile(p), d.disks[p])
 		if err != nil {
 			return nil, errors.Join(fmt.Errorf("starting %s: %w", p, err), d.updateManifest())
 		}
@@ -76,6 +79,7 @@ func processors(role cluster.Role) int {
 
 func (d *Demo) watch(p cluster.Process, c *child) {
 	<-c.ended
+	d.follow() // a process that leaves the layout ends by itself
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	if c.dismissed.Load() || d.closing {
@@ -89,8 +93,9 @@ func (d *Demo) watch(p cluster.Process, c *child) {
 
 // Crashes describes each process that is down although no fault killed it.
 func (d *Demo) Crashes() error {
+	d.follow()
 	var crashes []error
-	for _, p := range d.cluster.Processes() {
+	for _, p := range d.Cluster().Processes() {
 		if c := d.child(p); !c.running() && !c.dismissed.Load() {
 			crashes = append(crashes, fmt.Errorf("%s ended: %s", p, c.obituary()))
 		}
@@ -127,14 +132,14 @@ func (d *Demo) stopChildren() {
 
 // processesOf resolves a fault's target: a place, or one process.
 func (d *Demo) processesOf(target string) ([]cluster.Process, error) {
-	if p := cluster.Process(target); d.cluster.Has(p) {
+	if p := cluster.Process(target); d.Cluster().Has(p) {
 		return []cluster.Process{p}, nil
 	}
-	if processes := d.cluster.ProcessesAt(target); processes != nil {
+	if processes := d.Cluster().ProcessesAt(target); processes != nil {
 		return processes, nil
 	}
 	return nil, fmt.Errorf("there is no place or process %q; give one of %s, or a process such as chi/log, chi/store-0, nyc/gateway or nyc/witness",
-		target, strings.Join(d.cluster.Places(), " "))
+		target, strings.Join(d.Cluster().Places(), " "))
 }
 
 // signalAll signals every process of the target before it waits for any, so that
@@ -194,7 +199,7 @@ func (d *Demo) start(target string) error {
 	if err != nil {
 		return err
 	}
-	started, err := d.spawn(processes)
+	started, err := d.spawn(d.Cluster(), processes)
 	if err != nil {
 		return err
 	}

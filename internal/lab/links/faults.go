@@ -16,6 +16,8 @@ func (n *Network) Cut(a, b string) error {
 // CutOneWay silences what from sends to to. Open connections go on carrying the
 // other direction, but no new one can be made, since a dial needs both.
 func (n *Network) CutOneWay(from, to string) error {
+	n.mu.Lock()
+	defer n.mu.Unlock()
 	if err := n.checkLink(from, to); err != nil {
 		return err
 	}
@@ -25,7 +27,7 @@ func (n *Network) CutOneWay(from, to string) error {
 
 // Isolate cuts all of a place's links.
 func (n *Network) Isolate(place string) error {
-	return n.changePlace(place, func(c *conditions) { c.cut = true })
+	return n.changePlace(place, true, func(c *conditions) { c.cut = true })
 }
 
 // Flap cuts a link for a period, starting now, restores it for a period, and so on.
@@ -57,16 +59,23 @@ func (n *Network) Delay(a, b string, roundTrip time.Duration) error {
 func (n *Network) HealLink(a, b string) error { return n.changeLink(a, b, (*conditions).heal) }
 
 // HealPlace undoes the faults of all of a place's links.
-func (n *Network) HealPlace(place string) error { return n.changePlace(place, (*conditions).heal) }
+func (n *Network) HealPlace(place string) error {
+	return n.changePlace(place, false, (*conditions).heal)
+}
 
 // HealAll undoes every fault.
 func (n *Network) HealAll() {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	clear(n.isolated)
 	for _, w := range n.wires {
 		w.change((*conditions).heal)
 	}
 }
 
 func (n *Network) changeLink(a, b string, edit func(*conditions)) error {
+	n.mu.Lock()
+	defer n.mu.Unlock()
 	if err := n.checkLink(a, b); err != nil {
 		return err
 	}
@@ -75,10 +84,13 @@ func (n *Network) changeLink(a, b string, edit func(*conditions)) error {
 	return nil
 }
 
-func (n *Network) changePlace(place string, edit func(*conditions)) error {
+func (n *Network) changePlace(place string, isolated bool, edit func(*conditions)) error {
+	n.mu.Lock()
+	defer n.mu.Unlock()
 	if err := n.checkPlace(place); err != nil {
 		return err
 	}
+	n.isolated[place] = isolated
 	for r, w := range n.wires {
 		if r.from == place || r.to == place {
 			w.change(edit)

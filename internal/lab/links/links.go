@@ -14,6 +14,7 @@ import (
 	"context"
 	"fmt"
 	"net"
+	"slices"
 	"sync"
 	"time"
 
@@ -22,10 +23,15 @@ import (
 
 // Network is a running link simulator. Its methods are safe for concurrent use.
 type Network struct {
-	places  []string
-	placeOf map[string]string // by peer address
-	wires   map[route]*wire
+	roundTrip func(a, b string) time.Duration
 
+	mu       sync.Mutex
+	places   []string
+	placeOf  map[string]string // by peer address
+	wires    map[route]*wire
+	isolated map[string]bool // cut off from places yet to come, too
+
+	ctx     context.Context // ends with Close
 	stop    context.CancelFunc
 	running sync.WaitGroup
 }
@@ -35,25 +41,47 @@ type route struct{ from, to string }
 
 // Start listens on the proxy address of each of the cluster's places.
 func Start(c *cluster.Cluster, roundTrip func(a, b string) time.Duration) (*Network, error) {
-	ctx, stop := context.WithCancel(context.Background())
-	n := &Network{places: c.Places(), placeOf: map[string]string{}, wires: map[route]*wire{}, stop: stop}
+	n := &Network{roundTrip: roundTrip, placeOf: map[string]string{}, wires: map[route]*wire{}, isolated: map[string]bool{}}
+	n.ctx, n.stop = context.WithCancel(context.Background())
+	if err := n.Extend(c); err != nil {
+		n.Close()
+		return nil, err
+	}
+	return n, nil
+}
+
+// Extend links the places and addresses of a later layout. Those that have left
+// stay linked, since it is for the cluster to refuse them.
+func (n *Network) Extend(c *cluster.Cluster) error {
+	n.mu.Lock()
+	defer n.mu.Unlock()
 	for _, p := range c.Processes() {
 		n.placeOf[c.Endpoint(p).Peer] = p.Place()
 	}
-	for _, from := range n.places {
-		for _, to := range n.places {
-			if from != to {
-				n.wires[route{from, to}] = newWire(roundTrip(from, to) / 2)
+	for _, place := range c.Places() {
+		if slices.Contains(n.places, place) {
+			continue
+		}
+		if err := n.listen(n.ctx, place, c.Proxy(place)); err != nil {
+			return fmt.Errorf("link simulator of %s: %w", place, err)
+		}
+		for _, other := range n.places {
+			for _, r := range []route{{place, other}, {other, place}} {
+				n.wires[r] = newWire(n.roundTrip(r.from, r.to) / 2)
+				n.wires[r].change(func(c *conditions) { c.cut = n.isolated[other] })
 			}
 		}
+		n.places = append(n.places, place)
 	}
-	for _, place := range n.places {
-		if err := n.listen(ctx, place, c.Proxy(place)); err != nil {
-			n.Close()
-			return nil, fmt.Errorf("link simulator of %s: %w", place, err)
-		}
-	}
-	return n, nil
+	return nil
+}
+
+// link gives the wires to the place of an address and back, or nils if there is no such link.
+func (n *Network) link(from, address string) (out, back *wire) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	to := n.placeOf[address]
+	return n.wires[route{from, to}], n.wires[route{to, from}]
 }
 
 func (n *Network) listen(ctx context.Context, place, address string) error {

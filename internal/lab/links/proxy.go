@@ -44,12 +44,10 @@ func (n *Network) proxy(ctx context.Context, place string, caller *net.TCPConn) 
 		t.answer(http.StatusBadRequest)
 		return
 	}
-	target := n.placeOf[address]
-	if target == "" || target == place {
+	if t.out, t.back = n.link(place, address); t.out == nil {
 		t.answer(http.StatusForbidden)
 		return
 	}
-	t.out, t.back = n.wires[route{place, target}], n.wires[route{target, place}]
 
 	stopWatching := t.watchCaller(hangUp)
 	callee, err := t.dial(ctx, address)

@@ -3,7 +3,8 @@
 package topology
 
 import (
-	"fmt"
+	"hash/crc32"
+	"math"
 	"slices"
 	"time"
 )
@@ -28,11 +29,36 @@ var roundTripMillis = [8][8]time.Duration{
 
 var places = slices.Concat(Sites(), Entries())
 
-// RoundTrip is the time from place a to place b and back.
+// RoundTrip is the time from place a to place b and back. For a place that was
+// added to the demo, it follows from the distance.
 func RoundTrip(a, b string) time.Duration {
-	row, column := slices.Index(places, a), slices.Index(places, b)
-	if row < 0 || column < 0 {
-		panic(fmt.Sprintf("topology: no link between %q and %q", a, b))
+	if row, column := slices.Index(places, a), slices.Index(places, b); row >= 0 && column >= 0 {
+		return roundTripMillis[row][column] * time.Millisecond
 	}
-	return roundTripMillis[row][column] * time.Millisecond
+	if a == b {
+		return 0
+	}
+	const kmPerDegreeNorth, kmPerDegreeWest, kmPerMilli = 111, 87, 64
+	p, q := locate(a), locate(b)
+	km := math.Hypot((p.north-q.north)*kmPerDegreeNorth, (p.west-q.west)*kmPerDegreeWest)
+	return time.Duration(2+math.Round(km/kmPerMilli)) * time.Millisecond
+}
+
+type point struct{ north, west float64 }
+
+// cities has the demo's own places, and some that it might gain.
+var cities = map[string]point{
+	"ash": {39.0, 77.5}, "chi": {41.9, 87.6}, "dal": {32.8, 96.8}, "sjc": {37.3, 121.9}, "sea": {47.6, 122.3},
+	"nyc": {40.7, 74.0}, "den": {39.7, 105.0}, "lax": {34.1, 118.2},
+	"atl": {33.7, 84.4}, "bos": {42.4, 71.1}, "hou": {29.8, 95.4}, "mia": {25.8, 80.2},
+	"msp": {45.0, 93.3}, "pdx": {45.5, 122.7}, "phx": {33.4, 112.1}, "slc": {40.8, 111.9},
+}
+
+// locate puts a name that is no city somewhere in the country, the same each time.
+func locate(place string) point {
+	if p, ok := cities[place]; ok {
+		return p
+	}
+	hash := crc32.ChecksumIEEE([]byte(place))
+	return point{north: 32 + float64(hash%14), west: 78 + float64(hash>>8%42)}
 }

@@ -32,7 +32,7 @@ func Moves(c *cluster.Cluster, reports map[cluster.Process]wire.Report) []Move {
 			r, heard := reports[name]
 			lacking := store.Goal().Without(r.Durable)
 			awaited := store.Coming.Len()+lacking.Intersect(going).Len() > 0
-			if awaited || store.Draining || store.Going.Len() > 0 || r.Arrival.Partitions > 0 {
+			if awaited || store.Draining || store.Going.Len() > 0 || heard && lacking.Len() > 0 {
 				if !heard && !awaited {
 					lacking = cluster.PartitionSet{}
 				}

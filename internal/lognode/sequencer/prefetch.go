@@ -142,7 +142,7 @@ func (s *Sequencer) lacking(j *job, keys [][]byte) []uint32 {
 // firstRound is for the named keys that the overlay lacks, and the accounts of the holds that it has.
 func (s *Sequencer) firstRound(j *job, listed *Listed) []uint32 {
 	places := s.overlay.supply(j.fetched, listed.places)
-	if j.queue.sweep != nil || !engine.MayRun(j.batch, s.executor) {
+	if j.queue.sweep != nil || j.queue.swap != nil || !engine.MayRun(j.batch, s.executor) {
 		return nil
 	}
 	j.narrow = &listed.indirect

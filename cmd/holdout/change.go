@@ -1,0 +1,150 @@
+package main
+
+import (
+	"fmt"
+	"io"
+	"slices"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"holdout/internal/admin"
+	"holdout/internal/cluster"
+	"holdout/internal/lab/demo"
+	"holdout/internal/lognode/planner"
+	"holdout/internal/operation"
+	"holdout/internal/reshape"
+)
+
+// changer is what a command that changes the layout works with.
+type changer struct {
+	consentFlags
+	cmd    *cobra.Command
+	client *operation.Client
+	spare  *demo.Spare // nil unless it is a demo
+}
+
+// changeCommand completes a command. It has the leader make the change that word
+// gives, and follows it to its end.
+func changeCommand(cmd *cobra.Command, word func(c *changer, args []string) (planner.Change, error)) *cobra.Command {
+	var target targetFlags
+	var noWait bool
+	c := &changer{cmd: cmd}
+	target.register(cmd)
+	c.register(cmd)
+	cmd.Flags().BoolVar(&noWait, "no-wait", false, "return once the change is in the layout, and leave the rest to the cluster")
+	cmd.RunE = func(_ *cobra.Command, args []string) (err error) {
+		if c.client, err = target.client(); err != nil {
+			return err
+		}
+		if target.clusterFile == "" {
+			c.spare = demo.SpareIn(c.client.Cluster)
+		}
+		change, err := word(c, args)
+		if err != nil {
+			return err
+		}
+		if err := c.make(change); err != nil || noWait {
+			return err
+		}
+		if err := reshape.Follow(cmd.Context(), c.client, change, cmd.OutOrStdout()); err != nil {
+			return err
+		}
+		_, err = fmt.Fprintln(cmd.OutOrStdout(), "Done.")
+		return err
+	}
+	return cmd
+}
+
+func (c *changer) make(change planner.Change) error {
+	before := c.client.Cluster
+	_, what, err := change.Apply(before)
+	if err != nil {
+		return err
+	}
+	if err := c.confirmLoss(change); err != nil {
+		return err
+	}
+	if c.client, err = reshape.Make(c.cmd.Context(), c.client, change); err != nil {
+		return err
+	}
+	fmt.Fprintf(c.cmd.OutOrStdout(), "Layout %d: %s.\n", c.client.Cluster.Version, what)
+	if c.spare == nil {
+		explainStarts(c.cmd.OutOrStdout(), before, c.client.Cluster)
+	}
+	return nil
+}
+
+// confirmLoss asks before a change that leaves less redundancy, or cannot be undone.
+func (c *changer) confirmLoss(change planner.Change) error {
+	if place := change.Retire; place != "" {
+		warning := admin.Collect(c.cmd.Context(), c.client).Without(place)
+		return c.confirm(c.cmd, strings.TrimSpace(warning+"\n"+place+" can never rejoin, and its data and its name can never be used again."), place)
+	}
+	if site, ok := c.client.Cluster.Site(change.Site); ok && change.Copies != 0 && change.Copies < site.Copies {
+		return c.confirm(c.cmd, fmt.Sprintf("With one copy, %s has a hole whenever one of its stores is down; as the last site it would then refuse writes.", site.Name), "yes")
+	}
+	return nil
+}
+
+// explainStarts tells the operator of a real cluster what the demo does by itself.
+func explainStarts(out io.Writer, before, after *cluster.Cluster) {
+	starts := slices.DeleteFunc(after.Processes(), func(p cluster.Process) bool { return slices.Equal(before.Addresses(p), after.Addresses(p)) })
+	if len(starts) == 0 {
+		return
+	}
+	fmt.Fprintln(out, "Get a cluster file from `holdout layout` and, if there are keys, one for each process from `holdout cert issue`.")
+	fmt.Fprintln(out, "Take them to the machines, format nothing, and run:")
+	for _, p := range starts {
+		fmt.Fprintf(out, "  holdout serve %s --cluster FILE --dir DIR    # on %s\n", p, after.Endpoint(p).Peer)
+	}
+}
+
+// The forms of a process's addresses on the command line.
+const (
+	endpointForm = "PEER,ADMIN"
+	gatewayForm  = "PEER,ADMIN,CLIENT"
+)
+
+// addresses splits what the operator gave. If that is nothing, a demo has ports to spare.
+func (c *changer) addresses(given, form string) ([]string, error) {
+	count := strings.Count(form, ",") + 1
+	if given == "" && c.spare != nil {
+		return c.spare.Take(count)
+	}
+	if addresses := strings.Split(given, ","); len(addresses) == count {
+		return addresses, nil
+	}
+	return nil, fmt.Errorf("give the addresses as %s, each of them host:port, and not %q; see `%s --help`", form, given, c.cmd.CommandPath())
+}
+
+func (c *changer) endpoint(given string) (cluster.Endpoint, error) {
+	addresses, err := c.addresses(given, endpointForm)
+	if err != nil {
+		return cluster.Endpoint{}, err
+	}
+	return cluster.Endpoint{Peer: addresses[0], Admin: addresses[1]}, nil
+}
+
+// endpoints takes those that were given, or else count spare ones.
+func (c *changer) endpoints(given []string, count int) ([]cluster.Endpoint, error) {
+	if len(given) == 0 {
+		given = make([]string, min(max(count, 0), cluster.Partitions))
+	}
+	endpoints := make([]cluster.Endpoint, len(given))
+	for i, text := range given {
+		var err error
+		if endpoints[i], err = c.endpoint(text); err != nil {
+			return nil, err
+		}
+	}
+	return endpoints, nil
+}
+
+// proxy is the one that was given, or a demo's link simulator.
+func (c *changer) proxy(given string) string {
+	if c.spare != nil {
+		return c.spare.Proxy()
+	}
+	return given
+}

@@ -1,0 +1,85 @@
+package main
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/spf13/cobra"
+
+	"holdout/internal/cluster"
+	"holdout/internal/lognode/planner"
+)
+
+func siteCommand() *cobra.Command {
+	cmd := &cobra.Command{Use: "site", Short: "Add a site to a live cluster, or retire one for good"}
+	cmd.AddCommand(siteAddCommand(), retireCommand("site", func(c *cluster.Cluster, name string) bool { return c.Has(cluster.LogAt(name)) }))
+	return cmd
+}
+
+func entryCommand() *cobra.Command {
+	cmd := &cobra.Command{Use: "entry", Short: "Add an entry point to a live cluster, or retire one for good"}
+	cmd.AddCommand(entryAddCommand(), retireCommand("entry point", func(c *cluster.Cluster, name string) bool { return c.Has(cluster.GatewayAt(name)) }))
+	return cmd
+}
+
+const proxyUsage = "the HTTP proxy through which it reaches other places, if any"
+
+func siteAddCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "add NAME [--log " + endpointForm + " --store " + endpointForm + " ...]",
+		Short: "Add a site, which copies the data from the others and then votes",
+		Args:  cobra.ExactArgs(1),
+	}
+	flags := cmd.Flags()
+	log := flags.String("log", "", "the addresses of its log; a demo needs none")
+	stores := flags.StringArray("store", nil, "the addresses of a store, once for each")
+	count := flags.Int("count", 2, "how many stores, in a demo")
+	copies := flags.Int("copies", 1, "how many of its stores hold each partition")
+	proxy := flags.String("proxy", "", proxyUsage)
+	return changeCommand(cmd, func(c *changer, args []string) (planner.Change, error) {
+		site := &cluster.Site{Name: args[0], Copies: *copies, Proxy: c.proxy(*proxy)}
+		endpoints, err := c.endpoints(*stores, *count)
+		for _, endpoint := range endpoints {
+			site.Stores = append(site.Stores, cluster.Store{Endpoint: endpoint})
+		}
+		if err == nil {
+			site.Log, err = c.endpoint(*log)
+		}
+		return planner.Change{AddSite: site}, err
+	})
+}
+
+func entryAddCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "add NAME [--gateway " + gatewayForm + " --witness " + endpointForm + "]",
+		Short: "Add an entry point, with its gateway and its witness",
+		Args:  cobra.ExactArgs(1),
+	}
+	flags := cmd.Flags()
+	gateway := flags.String("gateway", "", "the addresses of its gateway; a demo needs none")
+	witness := flags.String("witness", "", "the addresses of its witness")
+	proxy := flags.String("proxy", "", proxyUsage)
+	return changeCommand(cmd, func(c *changer, args []string) (planner.Change, error) {
+		at, gatewayErr := c.addresses(*gateway, gatewayForm)
+		witnessAt, witnessErr := c.endpoint(*witness)
+		if err := errors.Join(gatewayErr, witnessErr); err != nil {
+			return planner.Change{}, err
+		}
+		return planner.Change{AddEntry: &cluster.Entry{
+			Name: args[0], Proxy: c.proxy(*proxy), Client: at[2], Gateway: cluster.Endpoint{Peer: at[0], Admin: at[1]}, Witness: witnessAt,
+		}}, nil
+	})
+}
+
+func retireCommand(kind string, isKind func(*cluster.Cluster, string) bool) *cobra.Command {
+	return changeCommand(&cobra.Command{
+		Use:   "retire NAME",
+		Short: "Vote out the " + kind + ", dead or alive, and remove it; it can never rejoin",
+		Args:  cobra.ExactArgs(1),
+	}, func(c *changer, args []string) (planner.Change, error) {
+		if !isKind(c.client.Cluster, args[0]) {
+			return planner.Change{}, fmt.Errorf("there is no %s %q; `holdout status` lists them", kind, args[0])
+		}
+		return planner.Change{Retire: args[0]}, nil
+	})
+}

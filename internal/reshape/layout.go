@@ -1,0 +1,96 @@
+// Package reshape is the operator's side of a change of layout: it learns the
+// current one, has the leader make the change, and follows it to its end.
+//
+// The cluster finishes a change by itself, so following it can stop at any time.
+package reshape
+
+import (
+	"context"
+	"errors"
+	"net/http"
+	"strconv"
+	"time"
+
+	"holdout/internal/admin"
+	"holdout/internal/cluster"
+	"holdout/internal/lognode"
+	"holdout/internal/lognode/planner"
+	"holdout/internal/operation"
+)
+
+const (
+	layoutPath = "/layout"
+	// Refresh waits so long for a first answer, and then so long for one that is newer.
+	firstPatience = 600 * time.Millisecond
+	laterPatience = 100 * time.Millisecond
+)
+
+// HandleLayout has a process give its encoded layout to a caller whose own is older.
+func HandleLayout(mux *http.ServeMux, live *cluster.Live) {
+	mux.HandleFunc("GET "+layoutPath, func(w http.ResponseWriter, r *http.Request) {
+		var encoded []byte
+		known, _ := strconv.ParseUint(r.FormValue("known"), 10, 64)
+		if c := live.Current(); c.Version > known {
+			encoded = c.EncodeLayout()
+		}
+		operation.WriteJSON(w, encoded)
+	})
+}
+
+// Refresh gives a client with the newest layout that any process has. So an old
+// cluster file will do, while one of its processes is still there. It fails only
+// if none answers and one denies the login, which would look like a dead cluster.
+func Refresh(ctx context.Context, client *operation.Client) (refreshed *operation.Client, denial error) {
+	ctx, cancel := context.WithTimeout(ctx, firstPatience)
+	defer cancel()
+	newest, processes, heard := client.Cluster, client.Cluster.Processes(), false
+	answers := make(chan answer, len(processes))
+	for _, p := range processes {
+		go func() { answers <- layoutAt(ctx, client, p) }()
+	}
+	for range processes {
+		a := <-answers
+		if a.err == nil && !heard {
+			heard, denial = true, nil
+			defer time.AfterFunc(laterPatience, cancel).Stop()
+		}
+		if a.newer != nil && a.newer.Version > newest.Version {
+			newest = a.newer
+		}
+		if errors.Is(a.err, operation.ErrDenied) && !heard {
+			denial = a.err
+		}
+	}
+	return client.For(newest), denial
+}
+
+type answer struct {
+	newer *cluster.Cluster
+	err   error
+}
+
+func layoutAt(ctx context.Context, client *operation.Client, p cluster.Process) (a answer) {
+	var encoded []byte
+	a.err = client.Get(ctx, p, layoutPath+"?known="+strconv.FormatUint(client.Cluster.Version, 10), &encoded)
+	if a.err == nil && encoded != nil {
+		a.newer, a.err = client.Cluster.WithLayout(encoded)
+	}
+	return a
+}
+
+// Make has the leader make a change, and gives a client with the layout after it.
+func Make(ctx context.Context, client *operation.Client, change planner.Change) (*operation.Client, error) {
+	leader, err := admin.Leader(ctx, client)
+	if err != nil {
+		return nil, err
+	}
+	encoded, err := lognode.ChangeLayout.Call(ctx, client, leader, change)
+	if err != nil {
+		return nil, err
+	}
+	next, err := client.Cluster.WithLayout(encoded)
+	if err != nil {
+		return nil, err
+	}
+	return client.For(next), nil
+}
