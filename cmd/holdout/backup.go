@@ -81,14 +81,12 @@ func restoreCommand() *cobra.Command {
 		Use:   "restore STORE --from FOLDER --cluster FILE --dir DIR",
 		Short: "Fill a store of a new cluster from a backup",
 		Long: `Fill a store of a new cluster from a backup. The cluster may have any sites and
-stores. Its file needs an id of its own, and at its top the line
-
-  restored_from = "THE BACKUP'S ID"
-
-before any log is formatted. Restore every store of at least one site, and then format
-and serve as for any new cluster. Stores that were left empty copy from the others.
-
-To restore into a demo, run ` + "`holdout demo --restore FOLDER`.",
+stores, but its file must name the backup before any log is formatted. Restore every
+store of at least one site, then format and serve as for any new cluster. Stores that
+were left empty copy from the others.`,
+		Example: `  holdout init second --restore monday --site ash=10.0.1.1 --site chi=10.0.2.1 --entry nyc=10.0.6.1
+  holdout restore ash/store-0 --from monday --cluster second/cluster.toml --dir /var/lib/holdout/store-0
+  holdout demo --dir rehearsal --restore monday`,
 		Args: cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
 			p, err := flags.process(args[0])

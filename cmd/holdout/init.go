@@ -9,6 +9,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"holdout/internal/backup/dump"
 	"holdout/internal/cluster"
 	"holdout/internal/folder"
 	"holdout/internal/keys"
@@ -28,6 +29,7 @@ Format each log and witness once, then serve every process. See docs/deployment.
 
 func initCommand() *cobra.Command {
 	var plan setup.Plan
+	var backup string
 	cmd := &cobra.Command{
 		Use:   "init DIR",
 		Short: "Write the cluster file, the keys and the first admin of a new cluster",
@@ -40,6 +42,13 @@ Without --site, it makes the keys for the cluster.toml that is in DIR already.`,
     --entry nyc=10.0.6.1 --entry den=10.0.7.1 --entry lax=10.0.8.1,10.0.8.2`,
 		Args: cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
+			if backup != "" {
+				b, err := dump.Open(backup)
+				if err != nil {
+					return err
+				}
+				plan.RestoredFrom = b.ID
+			}
 			clusterFile := filepath.Join(args[0], "cluster.toml")
 			c, err := clusterToFound(clusterFile, plan)
 			if err != nil {
@@ -61,13 +70,14 @@ Without --site, it makes the keys for the cluster.toml that is in DIR already.`,
 	flags.IntVar(&plan.Copies, "copies", 1, "copies of each partition within a site")
 	flags.IntVar(&plan.FirstPort, "first-port", 7100, "each host's processes take two ports each from here on: for peers, and for admin")
 	flags.IntVar(&plan.ClientPort, "client-port", 6379, "where gateways take clients")
+	flags.StringVar(&backup, "restore", "", "the `folder` of a backup that the cluster will start from: see holdout restore")
 	return cmd
 }
 
 // clusterToFound writes the planned cluster's file, or with no plan reads the one that is there.
 func clusterToFound(path string, plan setup.Plan) (*cluster.Cluster, error) {
 	_, err := os.Lstat(path)
-	switch exists, planned := !errors.Is(err, fs.ErrNotExist), len(plan.Sites)+len(plan.Entries) > 0; {
+	switch exists, planned := !errors.Is(err, fs.ErrNotExist), len(plan.Sites)+len(plan.Entries) > 0 || plan.RestoredFrom != ""; {
 	case exists && planned:
 		return nil, fmt.Errorf("%s exists, and a cluster may depend on it; give another folder", path)
 	case exists:

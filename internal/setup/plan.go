@@ -25,6 +25,8 @@ type Plan struct {
 	// On each host, processes take two ports each from FirstPort on, and gateways
 	// one for clients from ClientPort on.
 	FirstPort, ClientPort int
+	// RestoredFrom is the id of the backup to start from, if any.
+	RestoredFrom string
 }
 
 // Cluster describes the planned cluster, with a new id and the default settings.
@@ -32,7 +34,7 @@ func (p Plan) Cluster() (*cluster.Cluster, error) {
 	if p.Stores < 1 || p.Stores > cluster.Partitions {
 		return nil, fmt.Errorf("a site can have from 1 to %d stores, not %d", cluster.Partitions, p.Stores)
 	}
-	c := &cluster.Cluster{Name: p.Name, ID: rand.Text(), Settings: cluster.DefaultSettings()}
+	c := &cluster.Cluster{Name: p.Name, ID: rand.Text(), RestoredFrom: p.RestoredFrom, Settings: cluster.DefaultSettings()}
 	processes, clients := ports{p.FirstPort, map[string]int{}}, ports{p.ClientPort, map[string]int{}}
 	nextHost := func() voting.Host { return voting.Host(len(c.Places()) + 1) }
 	for _, given := range p.Sites {

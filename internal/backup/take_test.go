@@ -1,0 +1,144 @@
+package backup
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"io"
+	"net/http"
+	"net/http/httptest"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"holdout/internal/backup/dump"
+	"holdout/internal/cluster"
+	"holdout/internal/lognode"
+	"holdout/internal/operation"
+	"holdout/internal/store"
+	"holdout/internal/voting"
+)
+
+const released voting.Index = 100
+
+// pretence is three sites of two empty stores. ash leads, and dal is the further along of the others.
+type pretence struct {
+	client *operation.Client
+	// trouble is asked before each pin and export.
+	trouble func(p cluster.Process, doing string) error
+
+	mu     sync.Mutex
+	pinned map[cluster.Process]voting.Index
+	read   map[string]bool // sites
+}
+
+var errCut = errors.New("the connection breaks")
+
+func pretend(t *testing.T, trouble func(cluster.Process, string) error) *pretence {
+	c := cluster.Loopback([]string{"ash", "chi", "dal"}, []string{"nyc"}, 2, 1)
+	f := &pretence{client: operation.NewClient(c), trouble: trouble, pinned: map[cluster.Process]voting.Index{}, read: map[string]bool{}}
+	listen := func(p cluster.Process, mux *http.ServeMux) string {
+		server := httptest.NewServer(operation.Identify(c, p, mux))
+		t.Cleanup(server.Close)
+		return server.Listener.Addr().String()
+	}
+	leader := http.NewServeMux()
+	leader.HandleFunc("/status", func(w http.ResponseWriter, _ *http.Request) {
+		operation.WriteJSON(w, lognode.Status{Voting: voting.Status{Leading: true, Released: voting.Position{Index: released}}})
+	})
+	c.Sites[0].Log.Admin = listen("ash/log", leader)
+	for i, applied := range []voting.Index{released, released - 20, released - 10} {
+		for n, p := range c.Stores(c.Sites[i].Name) {
+			c.Sites[i].Stores[n].Admin = listen(p, f.store(p, store.Stock{Applied: applied, Partitions: c.PartitionsOf(p)}))
+		}
+	}
+	return f
+}
+
+func (f *pretence) store(p cluster.Process, stock store.Stock) *http.ServeMux {
+	mux := http.NewServeMux()
+	store.Inventory.Handle(mux, func(context.Context, struct{}) (store.Stock, error) { return stock, nil })
+	store.Pin.Handle(mux, func(_ context.Context, h store.Hold) (dump.Moment, error) {
+		f.mu.Lock()
+		defer f.mu.Unlock()
+		f.pinned[p] = h.At
+		return dump.Moment{Index: h.At}, f.trouble(p, "pin")
+	})
+	store.Unpin.Handle(mux, func(context.Context, uint64) (struct{}, error) {
+		f.mu.Lock()
+		defer f.mu.Unlock()
+		delete(f.pinned, p)
+		return struct{}{}, nil
+	})
+	store.Export.Handle(mux, func(_ context.Context, part store.Part, to io.WriteCloser) error {
+		f.mu.Lock()
+		defer f.mu.Unlock()
+		f.read[p.Place()] = true
+		if err := f.trouble(p, "export"); err == errCut {
+			to.Write(bytes.Repeat([]byte{1}, 1<<14))
+			panic(http.ErrAbortHandler)
+		} else if err != nil {
+			return err
+		}
+		return dump.NewWriter(to, part.Partition, dump.Moment{Index: f.pinned[p]}).Finish()
+	})
+	return mux
+}
+
+func TestTakeChoosesASiteAndRidesOutTrouble(t *testing.T) {
+	type failing struct {
+		store cluster.Process
+		doing string
+		with  error
+	}
+	for name, c := range map[string]struct {
+		once failing
+		site string // empty if it must fail
+	}{
+		"no trouble":         {failing{}, "dal"},
+		"a missed position":  {failing{"dal/store-1", "pin", errors.New("too late")}, "chi"},
+		"a broken transfer":  {failing{"dal/store-1", "export", errCut}, "dal"},
+		"a pin that is gone": {failing{"dal/store-1", "export", errors.New("it has restarted")}, ""},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			f := pretend(t, func(p cluster.Process, doing string) (err error) {
+				if p == c.once.store && doing == c.once.doing {
+					err, c.once.with = c.once.with, nil
+				}
+				return err
+			})
+			dir := t.TempDir()
+			_, err := Take(t.Context(), f.client, Options{Dir: dir, Log: io.Discard})
+			b, unopened := dump.Open(dir)
+			f.mu.Lock()
+			defer f.mu.Unlock()
+			if len(f.pinned) > 0 {
+				t.Errorf("pins were left: %v", f.pinned)
+			}
+			if c.site == "" {
+				if err == nil || !strings.Contains(err.Error(), "restarted") || unopened == nil {
+					t.Fatalf("got %v, and opening it %v", err, unopened)
+				}
+				return
+			}
+			if err := errors.Join(err, unopened); err != nil {
+				t.Fatal(err)
+			}
+			if err := b.Verify(t.Context()); err != nil || b.At.Index < released || len(f.read) != 1 || !f.read[c.site] {
+				t.Errorf("read %v at %d, want %s from %d on; verifying gave %v", f.read, b.At.Index, c.site, released, err)
+			}
+		})
+	}
+}
+
+func TestThrottleHoldsToItsRate(t *testing.T) {
+	began, pace := time.Now(), &throttle{bytesPerSecond: 10 << 20}
+	for range 4 { // the rate spans files
+		io.Copy(io.Discard, pace.reader(t.Context(), bytes.NewReader(make([]byte, 1<<20))))
+	}
+	if took := time.Since(began); took < 400*time.Millisecond-2*maxCredit {
+		t.Errorf("4 MiB at 10 MiB/s took only %v", took)
+	}
+}

@@ -1,0 +1,83 @@
+package safestop
+
+import (
+	"strings"
+	"testing"
+
+	"holdout/internal/cluster"
+	"holdout/internal/gateway"
+	"holdout/internal/lognode"
+	"holdout/internal/store"
+	"holdout/internal/voting"
+	"holdout/internal/witness"
+)
+
+// settled is a cluster of three sites in which all is well, but that only the first so many vote.
+func settled(voters int) (scene, *lognode.Status) {
+	c := cluster.Loopback([]string{"ash", "chi", "dal"}, []string{"nyc", "den", "lax"}, 2, 1)
+	s := scene{cluster: c, leader: "ash/log", current: 50, said: map[cluster.Process]any{}, stocks: map[cluster.Process]store.Stock{}}
+	for _, p := range c.Processes() {
+		switch p.Role() {
+		case cluster.RoleLog:
+			s.said[p] = &lognode.Status{}
+		case cluster.RoleStore:
+			s.said[p], s.stocks[p] = &store.Status{Serving: true}, store.Stock{Applied: 50, Partitions: c.PartitionsOf(p)}
+		case cluster.RoleGateway:
+			s.said[p] = &gateway.Status{Writable: true}
+		default:
+			s.said[p] = &witness.Status{}
+		}
+	}
+	lead := s.said[s.leader].(*lognode.Status)
+	lead.Writable, lead.Voters, lead.Panel = true, c.Places()[:voters], c.Places()[3:]
+	o := voting.Outlook{Witnesses: c.Voting().Witnesses, Hears: map[voting.Host]voting.HostSet{}}
+	lead.Outlook.Copies = map[voting.Host]cluster.PartitionSet{}
+	for _, site := range c.Sites[:voters] {
+		o.Sites |= voting.Hosts(site.Host)
+		o.Hears[site.Host], lead.Outlook.Copies[site.Host] = c.Voting().Sites|o.Witnesses, cluster.AllPartitions()
+	}
+	o.Voters.Sites = o.Sites
+	lead.Outlook.Voting = o
+	return s, lead
+}
+
+func TestEachReasonToWait(t *testing.T) {
+	type change func(scene, *lognode.Status)
+	behind := func(s scene, _ *lognode.Status) {
+		s.stocks["chi/store-0"] = store.Stock{Applied: 49, Partitions: s.stocks["chi/store-0"].Partitions}
+	}
+	for _, c := range []struct {
+		voters        int
+		stop, ignored string
+		change        change
+		want          string // empty if it is safe
+	}{
+		{3, "ash/log", "", nil, ""},
+		{3, "nyc/witness", "", nil, ""},
+		{3, "chi/log", "", func(s scene, _ *lognode.Status) { delete(s.said, "chi/log") }, ""},
+		{3, "ash/log", "", func(s scene, _ *lognode.Status) { delete(s.said, "chi/log") }, "chi/log does not answer"},
+		{3, "ash/log", "", func(s scene, _ *lognode.Status) { s.said["chi/log"].(*lognode.Status).Voting.Suspect = true }, "chi/log has restarted"},
+		{3, "ash/log", "", func(s scene, _ *lognode.Status) { s.said["den/witness"].(*witness.Status).Voting.Suspect = true }, "den/witness has restarted"},
+		{3, "ash/log", "", func(_ scene, l *lognode.Status) { l.Panel = l.Panel[:1] }, "not in the panel"},
+		{3, "ash/log", "", func(_ scene, l *lognode.Status) { l.Voting.Unsettled = "the membership is changing" }, "changing"},
+		{3, "chi/log", "", func(_ scene, l *lognode.Status) { l.Writable = false }, "no leader"},
+		{3, "ash/store-0", "", behind, "chi/store-0 is catching up"},
+		{2, "ash/log", "", nil, "dal/log does not vote yet"},
+		{2, "ash/log", "dal", nil, ""},
+		{2, "ash/log", "", func(s scene, l *lognode.Status) { l.Voting.Members.Drained = voting.Hosts(s.cluster.HostOf("dal")) }, ""},
+		{2, "ash/store-0", "dal chi/store-0", behind, "128 partitions"},
+		{2, "ash/store-1", "dal chi/store-0", behind, ""},
+		{1, "ash/log", "chi dal", nil, "writes would stop"},
+		{1, "ash/store-0", "chi dal", nil, "writes would stop"},
+		{1, "nyc/gateway", "chi dal", nil, ""},
+	} {
+		s, lead := settled(c.voters)
+		if c.change != nil {
+			c.change(s, lead)
+		}
+		err := s.mayStop(cluster.Process(c.stop), strings.Fields(c.ignored))
+		if (err == nil) != (c.want == "") || err != nil && !strings.Contains(err.Error(), c.want) {
+			t.Errorf("stopping %s at %d voters, ignoring %q: got %v, want %q", c.stop, c.voters, c.ignored, err, c.want)
+		}
+	}
+}
