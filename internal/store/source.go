@@ -25,6 +25,7 @@ var errBusy = errors.New("it is sending all the copies that it can")
 // sendCopy serves one stream of a store that is copying.
 func (s *Server) sendCopy(from cluster.Process, conn net.Conn) {
 	if !wire.MayStream(from, s.self) {
+		s.log.Warn("refused a stream: its role may not copy a store", "from", from)
 		return
 	}
 	if err := s.converse(&stream{conn: conn, patience: sourcePatience * s.tuning.copyStall}); err != nil {

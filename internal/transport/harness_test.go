@@ -15,6 +15,7 @@ import (
 
 	"holdout/internal/clock"
 	"holdout/internal/cluster"
+	"holdout/internal/keys"
 	"holdout/internal/lab/ports"
 	"holdout/internal/process"
 )
@@ -57,6 +58,7 @@ type proxy struct {
 	cuts    atomic.Int64 // odd during a cut
 	slow    atomic.Bool  // a kilobyte each 10 ms
 	sleepy  atomic.Bool  // answers later than a hasty attempt waits
+	leaked  atomic.Bool  // it has seen secretText
 	tunnels atomic.Int64 // that have carried more than a handshake
 }
 
@@ -104,6 +106,9 @@ func (p *proxy) relay(to, from net.Conn, born int64, moved func()) {
 			return
 		}
 		moved()
+		if bytes.Contains(buf[:n], []byte(secretText)) {
+			p.leaked.Store(true)
+		}
 		to.Write(buf[:n])
 	}
 }
@@ -119,9 +124,14 @@ type node struct {
 // open does not yet serve.
 func open(t *testing.T, c *cluster.Cluster, self cluster.Process, timing timing) *node {
 	t.Helper()
+	return openWithKeys(t, c, self, timing, nil)
+}
+
+func openWithKeys(t *testing.T, c *cluster.Cluster, self cluster.Process, timing timing, ring *keys.Ring) *node {
+	t.Helper()
 	n := new(node)
 	var err error
-	if n.Network, err = listen(process.Config{Layout: cluster.NewLive(c), Self: self, Clock: clock.System(), Logger: slog.New(slog.NewTextHandler(n, nil))}, timing); err != nil {
+	if n.Network, err = listen(process.Config{Layout: cluster.NewLive(c), Self: self, Keys: ring, Clock: clock.System(), Logger: slog.New(slog.NewTextHandler(n, nil))}, timing); err != nil {
 		t.Fatal(err)
 	}
 	t.Cleanup(func() { n.Close() })

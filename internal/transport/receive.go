@@ -78,10 +78,7 @@ func (n *Network) greet(ctx context.Context, raw net.Conn) (conn net.Conn, h hel
 		return nil, h, err // the caller gave up, as overlapping attempts do
 	}
 	if err == nil {
-		h, err = n.admit(greeting)
-	}
-	if err == nil {
-		err = n.checkCaller(ctx, conn, h.from)
+		h, err = n.admitProven(ctx, conn, greeting)
 	}
 	if err == nil {
 		return conn, h, conn.SetDeadline(time.Time{})

@@ -58,8 +58,8 @@ func (n *Network) secureCall(raw net.Conn, to cluster.Process) (net.Conn, error)
 	return &secured{conn, outdated, unwatch}, nil
 }
 
-// secureAnswer does nothing for a process without keys. The caller has then shown
-// that it holds the key of some certificate, and checkCaller says whether that counts.
+// secureAnswer does nothing for a process without keys. It takes any certificate or
+// none, so that admitProven can tell the caller what is wrong with it.
 func (n *Network) secureAnswer(raw net.Conn) (net.Conn, error) {
 	if n.keys == nil {
 		return raw, nil
@@ -72,20 +72,21 @@ func (n *Network) secureAnswer(raw net.Conn) (net.Conn, error) {
 	return conn, err
 }
 
-// checkCaller holds a caller to the name that it gave, until ctx ends.
-func (n *Network) checkCaller(ctx context.Context, conn net.Conn, claimed cluster.Process) error {
+// admitProven is admit, for a caller whose certificate has the name that it gives.
+// The hello of one without a good certificate is not even decoded.
+func (n *Network) admitProven(ctx context.Context, conn net.Conn, greeting []byte) (hello, error) {
 	if n.keys == nil {
-		return nil
+		return n.admit(greeting)
 	}
 	who, err := n.keys.Identify(conn.(socket.TLS).ConnectionState())
 	if err != nil {
-		return err
+		return hello{}, err
 	}
-	if who.Process != claimed {
-		return fmt.Errorf("%w: it is for %s, and the caller claims to be %.64q", keys.ErrStranger, who.Process, claimed)
+	if h, err := decodeHello(greeting); err == nil && h.from != who.Process {
+		return hello{}, fmt.Errorf("%w: it is for %s, and the caller claims to be %.64q", keys.ErrStranger, who.Process, h.from)
 	}
 	n.spawn(func() { n.endOnceDistrusted(ctx, conn, who) })
-	return nil
+	return n.admit(greeting)
 }
 
 // endOnceDistrusted is what makes a new authority the cure for a stolen key: the

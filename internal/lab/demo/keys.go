@@ -15,8 +15,9 @@ import (
 	"holdout/internal/setup"
 )
 
-// dashboardIdentity lends the demo's dashboard its keys, which are for the same host.
-const dashboardIdentity cluster.Process = "nyc/gateway"
+// dashboardIdentity is the name in the dashboard's certificate. No layout has it,
+// so that key opens nothing.
+const dashboardIdentity cluster.Process = "dashboard/gateway"
 
 // ClusterFile is that of the demo in dir. A secure demo has its keys beside it, as
 // `holdout init` would leave them, and so its servers and commands find them.
@@ -36,6 +37,9 @@ func (d *Demo) prepareKeys() (err error) {
 		if err := office.Found(d.Cluster()); err != nil {
 			return err
 		}
+	}
+	if err := office.Issue(d.Cluster(), []cluster.Process{dashboardIdentity}, []string{"127.0.0.1", "localhost"}, keys.DefaultLife); err != nil {
+		return err
 	}
 	if d.keys, err = keys.Open(office.Keys, d.Cluster().ID, dashboardIdentity); err != nil {
 		return err

@@ -14,7 +14,9 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"strings"
 	"sync"
+	"syscall"
 	"testing"
 	"time"
 )
@@ -96,4 +98,22 @@ func Await(t testing.TB, what string, check func() error) {
 			t.Fatalf("gave up waiting for %s: %v", what, err)
 		}
 	}
+}
+
+// Background runs the binary until the test ends, and shows its output after a failure.
+func Background(t testing.TB, args ...string) {
+	t.Helper()
+	var output bytes.Buffer
+	cmd := exec.Command(Binary(t), args...)
+	cmd.Stdout, cmd.Stderr = &output, &output
+	cmd.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL} // in case the test times out
+	if err := cmd.Start(); err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() {
+		cmd.Process.Kill()
+		if cmd.Wait(); t.Failed() {
+			t.Logf("holdout %s printed:\n%s", strings.Join(args, " "), &output)
+		}
+	})
 }

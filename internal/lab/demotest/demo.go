@@ -1,9 +1,12 @@
 package demotest
 
 import (
+	"context"
+	"crypto/tls"
 	"encoding/json"
 	"errors"
 	"fmt"
+	"net"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -17,8 +20,11 @@ import (
 
 	"holdout/internal/admin"
 	"holdout/internal/cluster"
+	"holdout/internal/keys"
 	"holdout/internal/lab/demo"
 	"holdout/internal/lab/ports"
+	"holdout/internal/setup"
+	"holdout/internal/users"
 )
 
 // Demo is a `holdout demo` that belongs to one test.
@@ -163,12 +169,35 @@ func (d *Demo) Process(name cluster.Process) demo.ProcessInfo {
 }
 
 // Client connects to an entry point's gateway. It never retries, so that the test
-// sees every error that the cluster gives.
+// sees every error that the cluster gives. At a secure demo it is the first admin.
 func (d *Demo) Client(entry string) *redis.Client {
 	d.t.Helper()
-	client := redis.NewClient(&redis.Options{Addr: d.Manifest().Gateways[entry], MaxRetries: -1, ReadTimeout: Patience})
+	options := &redis.Options{Addr: d.Manifest().Gateways[entry], MaxRetries: -1, ReadTimeout: Patience}
+	if office := d.Office(); office.Keys.Exists() {
+		login := d.Login(setup.FirstAdmin)
+		options.Username, options.Password = login.Name, login.Secret
+		options.Dialer = func(ctx context.Context, network, address string) (net.Conn, error) {
+			trust, err := office.Keys.Authorities() // as they are by now
+			if err != nil {
+				return nil, err
+			}
+			return (&tls.Dialer{Config: trust.ForClients()}).DialContext(ctx, network, address)
+		}
+	}
+	client := redis.NewClient(options)
 	d.t.Cleanup(func() { client.Close() })
 	return client
+}
+
+// Office holds the keys of a demo that was started with --secure.
+func (d *Demo) Office() setup.Office { return setup.Office{Keys: keys.Beside(demo.ClusterFile(d.Dir))} }
+
+// Login reads the secret of one of a secure demo's users.
+func (d *Demo) Login(user string) users.Login {
+	d.t.Helper()
+	login, err := setup.ReadLogin(user, d.Office().SecretFile(user))
+	d.must(err)
+	return login
 }
 
 func (d *Demo) run(args ...string) string {
