@@ -16,6 +16,7 @@ import (
 	"holdout/internal/lognode"
 	"holdout/internal/lognode/planner"
 	"holdout/internal/operation"
+	"holdout/internal/wire"
 )
 
 const (
@@ -37,8 +38,8 @@ func HandleLayout(mux *http.ServeMux, live *cluster.Live) {
 	})
 }
 
-// Refresh gives a client with the newest layout that any process has. So an old
-// cluster file will do, while one of its processes is still there. It fails only
+// Refresh gives a client with the newest layout that any log has. So an old
+// cluster file will do, while one of its logs is still there. It fails only
 // if none answers and one denies the login, which would look like a dead cluster.
 func Refresh(ctx context.Context, client *operation.Client) (refreshed *operation.Client, denial error) {
 	ctx, cancel := context.WithTimeout(ctx, firstPatience)
@@ -72,7 +73,7 @@ type answer struct {
 func layoutAt(ctx context.Context, client *operation.Client, p cluster.Process) (a answer) {
 	var encoded []byte
 	a.err = client.Get(ctx, p, layoutPath+"?known="+strconv.FormatUint(client.Cluster.Version, 10), &encoded)
-	if a.err == nil && encoded != nil {
+	if a.err == nil && encoded != nil && wire.MaySendLayout(p) {
 		a.newer, a.err = client.Cluster.WithLayout(encoded)
 	}
 	return a

@@ -117,3 +117,22 @@ func Background(t testing.TB, args ...string) {
 		}
 	})
 }
+
+// Require skips the test if a program is not installed. In CI it fails instead.
+func Require(t testing.TB, programs ...string) {
+	t.Helper()
+	for _, name := range programs {
+		if _, err := exec.LookPath(name); err != nil {
+			CannotRun(t, name+" is not installed: .ci/run names its Debian package")
+		}
+	}
+}
+
+// CannotRun skips the test for want of something from outside. In CI it fails instead.
+func CannotRun(t testing.TB, why string) {
+	t.Helper()
+	if os.Getenv("CI") == "true" {
+		t.Fatal(why)
+	}
+	t.Skip(why)
+}

@@ -4,7 +4,6 @@ import (
 	"flag"
 	"fmt"
 	"net"
-	"os"
 	"os/exec"
 	"path/filepath"
 	"testing"
@@ -26,7 +25,7 @@ func TestMain(m *testing.M) { demotest.Main(m) }
 
 // TestAgainstRedis starts one cluster for all its parts, which keep to keys of their own.
 func TestAgainstRedis(t *testing.T) {
-	requirePrograms(t, "redis-server", "redis-cli", "redis-benchmark")
+	demotest.Require(t, "redis-server", "redis-cli", "redis-benchmark")
 	s := servers{redis: startRedis(t), gateways: startHoldout(t)}
 	t.Run("scan", func(t *testing.T) { compareScans(t, s) })
 	t.Run("redis-cli", func(t *testing.T) { useRedisCLI(t, s) })
@@ -37,18 +36,6 @@ func TestAgainstRedis(t *testing.T) {
 				t.Parallel()
 				compareRandomCommands(t, s, protocol, seed)
 			})
-		}
-	}
-}
-
-func requirePrograms(t *testing.T, names ...string) {
-	for _, name := range names {
-		if _, err := exec.LookPath(name); err != nil {
-			giveUp := t.Skipf
-			if os.Getenv("CI") == "true" {
-				giveUp = t.Fatalf
-			}
-			giveUp("%s is not installed: on Debian, apt-get install redis-server redis-tools", name)
 		}
 	}
 }

@@ -1,0 +1,53 @@
+// This client makes each payment on its input exactly once, whatever fails meanwhile.
+// See ../README.md.
+import { readFileSync } from "node:fs";
+import { createInterface } from "node:readline";
+import { setTimeout as sleep } from "node:timers/promises";
+import Redis from "ioredis";
+
+function connect(address) {
+  const { HOLDOUT_USER, HOLDOUT_SECRET, HOLDOUT_AUTHORITY } = process.env;
+  return new Redis(address, {
+    username: HOLDOUT_USER,
+    password: HOLDOUT_SECRET,
+    tls: HOLDOUT_AUTHORITY && { ca: readFileSync(HOLDOUT_AUTHORITY) },
+    stringNumbers: true, // amounts have 64 bits, and a JavaScript number 53
+    commandTimeout: 12_000, // a gateway answers within 10 s
+    maxRetriesPerRequest: 0, // the library's own would repeat an INCR too
+    lazyConnect: true,
+  }).on("error", (error) => console.error(`${address}: ${error.message}`));
+}
+
+// The first is in use. When it fails, it goes to the back.
+const gateways = process.argv.slice(2).map(connect);
+
+// An outcome that is final: no money moved, and none will. UNKNOWN, UNAVAILABLE,
+// a broken connection and a failed login say nothing of earlier attempts.
+const refused = (error) => /^(NOFUNDS|NOACCOUNT|IDCONFLICT)\b/.test(error.message);
+
+// Gives the payer's new balance. An id is decided once, so sending the very same
+// command again is always safe, and the only way to learn a lost outcome.
+async function transfer(id, from, to, amount) {
+  for (const deadline = Date.now() + 60_000; ; await sleep(100)) {
+    try {
+      return BigInt(await gateways[0].call("TRANSFER", id, from, to, amount));
+    } catch (error) {
+      if (refused(error)) throw error;
+      if (Date.now() > deadline) throw new Error(`the outcome of ${id} is unknown; send it again later`, { cause: error });
+      gateways.push(gateways.shift());
+    }
+  }
+}
+
+if (gateways.length === 0) throw new Error("give each gateway's HOST:PORT, the nearest first");
+for await (const line of createInterface({ input: process.stdin })) {
+  const [id, from, to, amount] = line.trim().split(/\s+/);
+  if (!/^[1-9]\d*$/.test(amount)) throw new Error(`"${line}" is not ID FROM TO AMOUNT`);
+  try {
+    console.log(`${id} posted ${await transfer(id, from, to, amount)}`);
+  } catch (error) {
+    if (!refused(error)) throw error;
+    console.log(`${id} refused ${error.message}`);
+  }
+}
+for (const gateway of gateways) gateway.disconnect();

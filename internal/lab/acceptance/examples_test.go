@@ -1,0 +1,116 @@
+package acceptance
+
+import (
+	"bufio"
+	"context"
+	"fmt"
+	"io"
+	"net"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"sync/atomic"
+	"testing"
+
+	"holdout/internal/lab/demotest"
+)
+
+func TestExamplesInGo(t *testing.T) {
+	t.Parallel()
+	program := filepath.Join(t.TempDir(), "pay")
+	if output, err := exec.Command("go", "build", "-o", program, inRepository(t, "examples/go/main.go")).CombinedOutput(); err != nil {
+		t.Fatalf("%v: %s", err, output)
+	}
+	payThroughFailures(t, program)
+}
+
+func TestExamplesInNode(t *testing.T) {
+	t.Parallel()
+	demotest.Require(t, "node", "npm")
+	dir := t.TempDir()
+	must(t, os.CopyFS(dir, os.DirFS(inRepository(t, "examples/node"))))
+	ctx, cancel := context.WithTimeout(t.Context(), demotest.Patience)
+	defer cancel()
+	if output, err := exec.CommandContext(ctx, "npm", "ci", "--prefix", dir, "--prefer-offline", "--no-audit", "--ignore-scripts").CombinedOutput(); err != nil {
+		demotest.CannotRun(t, fmt.Sprintf("cannot install ioredis: %v: %s", err, output))
+	}
+	payThroughFailures(t, "node", filepath.Join(dir, "pay.js"))
+}
+
+// payThroughFailures has an example pay while a reply is lost, the leader's site dies,
+// and its gateway dies. Each payment must be reported, and made, exactly once.
+func payThroughFailures(t *testing.T, command ...string) {
+	d := demotest.Start(t, "--secure", "--no-delay", "--stores", "1")
+	succeed(t, "user", "add", "app", "--role", "read-write", "--dir", d.Dir)
+	awaitKeys(t, d)
+	auditor, gateways := d.Client("lax"), d.Manifest().Gateways
+	expect(t, auditor, "OPEN alice 9007199254741093", 1) // more than a JavaScript number holds exactly
+	expect(t, auditor, "OPEN bob 0", 1)
+
+	var loseReply atomic.Bool
+	ctx, cancel := context.WithTimeout(t.Context(), demotest.Patience)
+	defer cancel()
+	example := exec.CommandContext(ctx, command[0], append(command[1:], lossyProxy(t, gateways["nyc"], &loseReply), gateways["den"], gateways["lax"])...)
+	example.Env = append(os.Environ(), "HOLDOUT_USER=app", "HOLDOUT_SECRET="+d.Login("app").Secret, "HOLDOUT_AUTHORITY="+d.Office().Keys.AuthorityFile())
+	example.Stderr = t.Output()
+	input, err := example.StdinPipe()
+	must(t, err)
+	output, err := example.StdoutPipe()
+	must(t, err)
+	must(t, example.Start())
+	reports := bufio.NewReader(output)
+	pay := func(payment, want string) {
+		t.Helper()
+		fmt.Fprintln(input, payment)
+		if got, err := reports.ReadString('\n'); !strings.HasPrefix(got, want) {
+			t.Fatalf("%s gave %q, %v; want %q", payment, got, err, want)
+		}
+	}
+
+	pay("p1 alice bob 10", "p1 posted 9007199254741083\n")
+	loseReply.Store(true)
+	pay("p2 alice bob 10", "p2 posted 9007199254741073\n")
+	if loseReply.Load() {
+		t.Error("no reply was lost")
+	}
+	d.Fault("kill", d.Status().Leader)
+	pay("p3 alice bob 10", "p3 posted 9007199254741063\n")
+	d.Fault("kill den/gateway")
+	pay("p4 alice bob 10", "p4 posted 9007199254741053\n")
+	pay("p1 alice bob 10", "p1 posted 9007199254741083\n")
+	pay("p5 bob alice 41", "p5 refused NOFUNDS")
+	input.Close()
+	must(t, example.Wait())
+	expect(t, auditor, "BALANCE bob", [][]int{{40, 0}})
+}
+
+// lossyProxy gives an address that leads to target. Once told to, it hangs up
+// instead of passing on the next reply, and so after the command took effect.
+func lossyProxy(t *testing.T, target string, loseReply *atomic.Bool) string {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	must(t, err)
+	t.Cleanup(func() { listener.Close() })
+	relay := func(near net.Conn) {
+		defer near.Close()
+		far, err := net.Dial("tcp", target)
+		if err != nil {
+			return
+		}
+		defer far.Close()
+		go io.Copy(far, near)
+		for reply := make([]byte, 64<<10); ; {
+			n, err := far.Read(reply)
+			if err != nil || loseReply.Swap(false) {
+				return
+			}
+			near.Write(reply[:n])
+		}
+	}
+	go func() {
+		for near, err := listener.Accept(); err == nil; near, err = listener.Accept() {
+			go relay(near)
+		}
+	}()
+	return listener.Addr().String()
+}
