@@ -25,9 +25,9 @@ const (
 func benchReplica(b *testing.B) *replica {
 	r, err := openReplica(environment{
 		shelf: shelf{vfs.Default, b.TempDir()}, budget: divide(cluster.DefaultSettings().StoreMemoryBytes),
-		tuning: defaultTuning, owned: cluster.AllPartitions(), clock: clock.System(),
+		tuning: defaultTuning, clock: clock.System(),
 		log: slog.New(slog.DiscardHandler), stop: func(err error) { b.Error(err) },
-	}, mark{}, cluster.AllPartitions())
+	}, mark{}, holdingAll(0, cluster.AllPartitions()))
 	if err != nil {
 		b.Fatal(err)
 	}

@@ -68,28 +68,23 @@ func (v *view) offer(key, value []byte) {
 	}
 }
 
-// warm fills the cache once the replica is whole, accounts first. It gives up
-// after reading as many bytes as the cache can hold; reads then choose the rest.
-func (r *replica) warm() {
-	for !r.whole() {
-		if !rest(r.closing, followerTick) {
-			return
-		}
-	}
-	left := r.cache.MaxBytes()
+// warm fills the cache with some of the held partitions, accounts first. It gives up after
+// reading as many bytes as their share of the cache can hold; reads then choose the rest.
+func (r *replica) warm(partitions cluster.PartitionSet, held int) {
+	left := r.cache.MaxBytes() / int64(held) * int64(partitions.Len())
 	for _, spanOf := range []func(cluster.Partition) span{accountSpan, clientSpan} {
-		for p := range r.owned.All() {
+		for p := range partitions.All() {
 			v, err := r.view(latest)
 			if err != nil {
 				return
 			}
-			finished := v.warm(spanOf(p), &left)
+			finished := !v.has(p) || v.warm(spanOf(p), &left) // one that was dropped is about to be forgotten
 			if v.close(); !finished {
 				return
 			}
 		}
 	}
-	r.cache.Filled()
+	r.cache.Filled(partitions)
 }
 
 // warm reports whether it got to the end of the span. The walk acts on any error.

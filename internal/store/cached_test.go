@@ -34,7 +34,7 @@ func (h *history) churnSmall(entries int) (last voting.Index) {
 func (s *running) awaitCached() {
 	s.log.Helper()
 	s.await(s.log.last())
-	state, keys := s.log.stateAt(s.log.last()), keysIn(s.owned)
+	state, keys := s.log.stateAt(s.log.last()), keysIn(s.owned())
 	s.log.eventually("the cache is warm", func() bool {
 		v, err := s.replica.Load().view(latest)
 		if err != nil {

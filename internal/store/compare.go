@@ -85,7 +85,7 @@ func (s *Server) digest(ctx context.Context, m *wire.Digest) (all []wire.Sums, e
 
 // onOutvoted heeds only a verdict on the last digest, and only once: a late one
 // might hit a partition that has been replaced since.
-func (s *Server) onOutvoted(from cluster.Process, m *wire.Outvoted) {
+func (s *Server) onOutvoted(ctx context.Context, from cluster.Process, m *wire.Outvoted) {
 	s.digests.mu.Lock()
 	job := s.digests.last
 	current := job != nil && job.ID == m.ID && job.asker == from && job.answer != nil
@@ -96,9 +96,11 @@ func (s *Server) onOutvoted(from cluster.Process, m *wire.Outvoted) {
 	if !current {
 		return
 	}
-	for p := range m.Partitions.Intersect(job.Partitions).All() {
-		if err := s.condemnPartition(p, errOutvoted); err != nil {
-			s.log.Warn("cannot discard a partition that was outvoted", "partition", p, "error", err)
+	go func() { // it waits for peers
+		for p := range m.Partitions.Intersect(job.Partitions).All() {
+			if err := s.condemnPartition(ctx, p, errOutvoted); err != nil {
+				s.log.Warn("cannot discard a partition that was outvoted", "partition", p, "error", err)
+			}
 		}
-	}
+	}()
 }

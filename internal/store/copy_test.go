@@ -255,7 +255,7 @@ func TestACopyGoesOnAfterACrash(t *testing.T) {
 	if report := server.report(); report.Serving || report.Flushed != 0 || report.Needs != base {
 		t.Fatalf("reports %+v", report)
 	}
-	if got := server.Status().Missing; got != missing || got == 0 || got == s.owned.Len() {
+	if got := server.Status().Missing; got != missing || got == 0 || got == s.owned().Len() {
 		t.Fatalf("%d partitions were missing, and now %d", missing, got)
 	}
 	if _, err := left.Stat(s.shelf.previous()); err != nil {

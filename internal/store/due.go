@@ -93,7 +93,7 @@ func (r *replica) nominate(partitions cluster.PartitionSet, until engine.Time, l
 // sweep deletes stale entries that have come due. Only the leader's site is
 // asked to nominate, so every store sweeps by itself.
 func (r *replica) sweep() (more bool) {
-	_, more, _ = r.nominate(r.owned, r.applied().time, sweepLookahead) // nominate has acted on any error
+	_, more, _ = r.nominate(cluster.AllPartitions(), r.applied().time, sweepLookahead) // nominate has acted on any error
 	return more
 }
 

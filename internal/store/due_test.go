@@ -37,7 +37,7 @@ func (s *running) nominate(partitions cluster.PartitionSet, until engine.Time, l
 
 func (s *running) expectNominees(until engine.Time, want ...engine.Effect) {
 	s.log.Helper()
-	got := s.nominate(s.owned, until, 100)
+	got := s.nominate(s.owned(), until, 100)
 	if len(got) != len(want) || slices.ContainsFunc(want, func(e engine.Effect) bool { return !has(got, e.Key) }) {
 		s.log.Fatalf("until %d: nominated %q, want %v", until, got, want)
 	}
@@ -101,7 +101,7 @@ func TestAFloodStarvesNeitherHoldsNorEachOther(t *testing.T) {
 	r.add(flood...)
 	s.awaitFlushed(r.add(hold))
 
-	got, count := s.nominate(s.owned, 1000, 21), map[byte]int{}
+	got, count := s.nominate(s.owned(), 1000, 21), map[byte]int{}
 	for _, key := range got {
 		count[key[0]]++
 	}

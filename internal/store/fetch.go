@@ -93,7 +93,9 @@ func (s *Server) queueFetch(f *wire.Fetch) {
 
 func (s *Server) answerFetches(ctx context.Context, worker int) {
 	for f := s.nextFetch(ctx); f != nil; f = s.nextFetch(ctx) {
-		s.working.begin(worker, s.clock.Monotonic())
+		now := s.clock.Monotonic()
+		s.fetchedAt.Store(int64(now))
+		s.working.begin(worker, now)
 		s.answer(f)
 		s.working.end(worker)
 	}
@@ -168,6 +170,6 @@ func (s *Server) nominees(n *wire.Nominate) [][]byte {
 	if err != nil {
 		return nil
 	}
-	keys, _, _ := r.nominate(n.Partitions, n.Until, n.Limit) // it has acted on any error
+	keys, _, _ := r.nominate(n.Partitions.Intersect(r.served()), n.Until, n.Limit) // it has acted on any error
 	return keys
 }

@@ -18,24 +18,23 @@ const (
 	genesis voting.Index = 1
 )
 
-// follower is the one goroutine that changes a store's data: it applies what
-// the log sends and, when that is not enough, copies from peers.
+// follower is the one goroutine that applies what the log sends, and decides for which
+// partitions. When the log cannot feed the database any more, it begins another.
 type follower struct {
 	*Server
-	base       voting.Index            // as the log last told
-	nextCopy   time.Duration           // no attempt before this time
-	fedAt      time.Duration           // when an entry was last applied, or a round of copying ended
-	failures   map[cluster.Process]int // of sources, so that the others are tried first
-	unsupplied int                     // surveys in a row that found no source for some partition
-	settled    bool                    // what a finished copy leaves behind has been cleared away
+	base       voting.Index                      // as the log last told
+	nextCopy   time.Duration                     // no attempt at a rebuild before this time
+	unsupplied int                               // attempts in a row that found no source for some partition
+	settled    bool                              // what a finished rebuild leaves behind has been cleared away
+	dropAt     [cluster.Partitions]time.Duration // of those that the layout has taken away
 }
 
 func newFollower(s *Server) *follower {
-	return &follower{Server: s, failures: map[cluster.Process]int{}}
+	return &follower{Server: s}
 }
 
 // queueApply makes the log wait for a store that is merely busy. One that is
-// copying may not look at its queue for long, and the log sends again.
+// looking for sources may not look at its queue for long, and the log sends again.
 func (s *Server) queueApply(ctx context.Context, m *wire.Apply) {
 	ticker := time.NewTicker(followerTick)
 	defer ticker.Stop()
@@ -63,6 +62,11 @@ func (f *follower) run(ctx context.Context) {
 				f.wake()
 				f.network.Send(f.ownLog(), transport.Control, wire.Encode(f.report()))
 			}
+		case c := <-f.condemnations:
+			if r := f.replica.Load(); r != nil {
+				f.drop(r, only(c.partition), c.why)
+			}
+			close(c.done)
 		case <-ticker.C:
 		case <-ctx.Done():
 			return
@@ -91,7 +95,8 @@ func (f *follower) follow(ctx context.Context, m *wire.Apply) (advanced bool) {
 	}
 	f.obstacle.Store(nil)
 
-	goOn := f.agrees(r, m.Prev)
+	f.subscribe(r, m.Partitions)
+	goOn := f.agrees(r, m.Prev) && r.holdings().fed().Without(m.Partitions).Len() == 0
 	if goOn && m.Prev.Index == genesis {
 		goOn = f.take(ctx, r, &wire.Applied{Position: m.Prev})
 	}
@@ -125,13 +130,9 @@ func (f *follower) take(ctx context.Context, r *replica, e *wire.Applied) bool {
 	if e.Position.Index != next {
 		return e.Position.Index < next
 	}
-	if h := r.holdings(); !h.complete() && next > h.consistentAt {
-		return false // a copy must not pass its sources, which may be standing still
-	}
 	if r.apply(ctx, e) != nil {
 		return false
 	}
 	f.counts.effects.Add(uint64(len(e.Effects)))
-	f.fedAt = f.clock.Monotonic()
 	return true
 }

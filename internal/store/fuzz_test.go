@@ -22,7 +22,7 @@ func FuzzPeer(f *testing.F) {
 	const entries = 3
 	all := cluster.PartitionSet{math.MaxUint64, math.MaxUint64, math.MaxUint64, math.MaxUint64}
 	next := func(effects ...engine.Effect) *wire.Apply {
-		return &wire.Apply{Base: genesis, Prev: voting.Position{Term: 2, Index: genesis + entries}, Entries: []wire.Applied{
+		return &wire.Apply{Base: genesis, Partitions: all, Prev: voting.Position{Term: 2, Index: genesis + entries}, Entries: []wire.Applied{
 			{Position: voting.Position{Term: 2, Index: genesis + entries + 1}, Time: -1, Effects: effects},
 		}}
 	}
@@ -126,7 +126,7 @@ func FuzzFiles(f *testing.F) {
 func openOnly(t testing.TB, files vfs.FS) (*replica, error) {
 	owned := cluster.Loopback([]string{"one"}, nil, 1, 1).PartitionsOf("one/store-0")
 	return openReplica(environment{
-		shelf: shelf{files, "/"}, budget: divide(minMemoryBytes), tuning: defaultTuning, owned: owned,
+		shelf: shelf{files, "/"}, budget: divide(minMemoryBytes), tuning: defaultTuning,
 		clock: clock.System(), log: slog.New(slog.DiscardHandler), stop: func(err error) { t.Error(err) },
-	}, mark{}, owned)
+	}, mark{}, holdingAll(0, owned))
 }

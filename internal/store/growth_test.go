@@ -31,9 +31,9 @@ const (
 func BenchmarkIDs(b *testing.B) {
 	r, err := openReplica(environment{
 		shelf: shelf{vfs.Default, b.TempDir()}, budget: divide(*peakMemory << 20),
-		tuning: defaultTuning, owned: cluster.AllPartitions(), clock: clock.System(),
+		tuning: defaultTuning, clock: clock.System(),
 		log: slog.New(slog.DiscardHandler), stop: func(err error) { b.Error(err) },
-	}, mark{}, cluster.AllPartitions())
+	}, mark{}, holdingAll(0, cluster.AllPartitions()))
 	if err != nil {
 		b.Fatal(err)
 	}
@@ -112,7 +112,7 @@ func (g *growth) expire(effects []engine.Effect, now engine.Time) []engine.Effec
 	for more := true; more; {
 		var keys [][]byte
 		var err error
-		if keys, more, err = g.replica.nominate(g.replica.owned, now, 200*idsPerEntry); err != nil {
+		if keys, more, err = g.replica.nominate(cluster.AllPartitions(), now, 200*idsPerEntry); err != nil {
 			g.Fatal(err)
 		}
 		for i := 0; i < len(keys) && !more; i++ {

@@ -78,7 +78,7 @@ func (h *history) stateAt(at voting.Index) map[string][]byte {
 // apply is the message that carries the entries after prev up to last.
 func (h *history) apply(prev, last voting.Index) *wire.Apply {
 	entries := h.all()
-	return &wire.Apply{Base: genesis, Prev: entries[prev].Position, Entries: entries[prev+1 : last+1]}
+	return &wire.Apply{Base: genesis, Partitions: cluster.AllPartitions(), Prev: entries[prev].Position, Entries: entries[prev+1 : last+1]}
 }
 
 // mismatch says how an answer differs from the history at the index it names.

@@ -21,7 +21,7 @@ const (
 // holdFilters says, by partition, which ids may be in Pebble. Those are the open
 // holds, and without it each new id would still have to be looked for there.
 //
-// Only the writer changes them. It adds a hold before Pebble gets it, and makes
+// The writer adds a hold before Pebble gets it, and makes
 // a filter anew from Pebble once settled holds have filled it. A partition
 // without a filter, as after a start or during its copy, may have any id.
 // The array is replaced, never changed, so a view keeps the filters that fit its Pebble.
@@ -81,21 +81,31 @@ func (r *replica) renewHoldFilters() error {
 		} else if old != nil {
 			capacity += 3 * old.found
 		}
-		f, err := r.findHolds(p, capacity)
-		if err != nil {
+		if err := r.renewHoldFilter(p, capacity); err != nil || r.clock.Monotonic()-began >= renewFor {
 			return err
-		}
-		next := *r.holds.Load()
-		next[p] = f
-		if r.holds.Store(&next); r.clock.Monotonic()-began >= renewFor {
-			break
 		}
 	}
 	return nil
 }
 
-func (r *replica) findHolds(p cluster.Partition, capacity int) (*holdFilter, error) {
-	maxWords := r.budget.ids / holdFilterShare / 8 / int64(r.owned.Len())
+func (r *replica) renewHoldFilter(p cluster.Partition, capacity int) error {
+	r.committing.Lock() // so that the partition is not cleared meanwhile
+	defer r.committing.Unlock()
+	held := r.holdings().held
+	if !held.Has(p) {
+		return nil
+	}
+	f, err := r.findHolds(p, capacity, r.budget.ids/holdFilterShare/8/int64(held.Len()))
+	if err != nil {
+		return err
+	}
+	next := *r.holds.Load()
+	next[p] = f
+	r.holds.Store(&next)
+	return nil
+}
+
+func (r *replica) findHolds(p cluster.Partition, capacity int, maxWords int64) (*holdFilter, error) {
 	f := &holdFilter{words: make([]atomic.Uint64, max(1, min(int64(capacity/holdsPerWord), maxWords))), capacity: capacity}
 	s := idSpan(p)
 	it, err := r.db.NewIter(&pebble.IterOptions{LowerBound: s.low, UpperBound: s.high})

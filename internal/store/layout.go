@@ -15,6 +15,8 @@ import (
 //	'm' name                     the mark, the holdings, and the manifest of the settled ids
 //	'r' partition 0 hash key     a client key's record, in hash order for SCAN
 //	'r' partition 1 key          any other record, but for those of settled ids
+//	'r' partition 2 kind ...     while the partition arrives, the gravestone of a path
+//	'r' partition 3              how far its transfer has come
 //
 // A record's Pebble key is called its path, to tell it from the engine's key.
 // A partition is one range of paths, so it can be streamed or dropped whole.
@@ -22,8 +24,10 @@ const (
 	dueTag    = 'd'
 	recordTag = 'r'
 
-	scannedKind = 0
-	plainKind   = 1
+	scannedKind  = 0
+	plainKind    = 1
+	graveKind    = 2
+	transferKind = 3
 
 	plainHeadBytes   = 3
 	scannedHeadBytes = plainHeadBytes + 8
@@ -68,6 +72,21 @@ type span struct{ low, high []byte }
 func partitionSpan(p cluster.Partition) span {
 	return span{[]byte{recordTag, byte(p)}, []byte{recordTag, byte(p), plainKind + 1}}
 }
+
+// wholeSpan is partitionSpan with what a transfer adds.
+func wholeSpan(p cluster.Partition) span {
+	return span{[]byte{recordTag, byte(p)}, []byte{recordTag, byte(p), transferKind + 1}}
+}
+
+func graveSpan(p cluster.Partition) span {
+	return span{[]byte{recordTag, byte(p), graveKind}, transferKey(p)}
+}
+
+func appendGrave(b, path []byte) []byte {
+	return append(append(b, recordTag, path[1], graveKind), path[2:]...)
+}
+
+func transferKey(p cluster.Partition) []byte { return []byte{recordTag, byte(p), transferKind} }
 
 // scanSpan covers the client keys from a hash to the end of its partition.
 func scanSpan(from uint64) span {
@@ -121,28 +140,4 @@ func (m mark) append(b []byte) []byte {
 func readMark(r *codec.Reader) mark {
 	position := voting.Position{Term: voting.Term(r.Uint()), Index: voting.Index(r.Uint())}
 	return mark{Position: position, time: engine.Time(r.Int()), writes: r.Uint()}
-}
-
-// holdings says which partitions a database has, and from when on they agree.
-type holdings struct {
-	owned cluster.PartitionSet // by the cluster file, when the database was made
-	held  cluster.PartitionSet // fewer than owned in a half-made copy
-
-	// Partitions are copied at different positions, none below the mark. Effects
-	// are blind, so replaying the log over a partition that is ahead first takes
-	// some keys back in time, and then brings all forward again. From the highest
-	// position that any was copied at, all are exactly at the mark.
-	consistentAt voting.Index
-}
-
-func (h holdings) missing() cluster.PartitionSet { return h.owned.Without(h.held) }
-
-func (h holdings) complete() bool { return h.held == h.owned }
-
-func (h holdings) append(b []byte) []byte {
-	return codec.AppendUint(h.held.Append(h.owned.Append(b)), h.consistentAt)
-}
-
-func readHoldings(r *codec.Reader) holdings {
-	return holdings{owned: cluster.ReadPartitionSet(r), held: cluster.ReadPartitionSet(r), consistentAt: voting.Index(r.Uint())}
 }

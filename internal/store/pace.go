@@ -16,6 +16,8 @@ const (
 	compactAtRuns = 12
 	// hurryAtRuns is where compactions stop resting, and may run side by side.
 	hurryAtRuns = compactAtRuns * 3 / 2
+	// yieldAtRuns is where copies from peers wait, to leave the rest to the log.
+	yieldAtRuns = compactAtRuns * 2
 	stallAtRuns = compactAtRuns * 4
 
 	// A compaction rests for restPerWork times as long as it has worked.

@@ -37,11 +37,11 @@ const (
 func BenchmarkPeak(b *testing.B) {
 	env := environment{
 		shelf: shelf{vfs.Default, b.TempDir()}, budget: divide(*peakMemory << 20),
-		tuning: defaultTuning, owned: cluster.AllPartitions(), clock: clock.System(),
+		tuning: defaultTuning, clock: clock.System(),
 		log: slog.New(slog.DiscardHandler), stop: func(err error) { b.Error(err) },
 	}
 	LimitHeap(*peakMemory << 20)
-	r, err := openReplica(env, mark{}, env.owned)
+	r, err := openReplica(env, mark{}, holdingAll(0, cluster.AllPartitions()))
 	if err != nil {
 		b.Fatal(err)
 	}

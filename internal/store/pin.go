@@ -96,15 +96,3 @@ func (s *stroll) through(p cluster.Partition, visit func(key []byte, r record) e
 	}
 	return failure
 }
-
-// has reports whether a partition is whole in the view.
-func (v *view) has(p cluster.Partition) bool { return v.replica.holdings().held.Has(p) }
-
-// condemnPartition has a partition copied anew, along with all the others.
-func (s *Server) condemnPartition(p cluster.Partition, why error) error {
-	r, err := s.serving()
-	if err == nil {
-		r.condemn(damaged(fmt.Errorf("partition %d: %w", p, why)))
-	}
-	return err
-}

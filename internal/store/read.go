@@ -25,6 +25,7 @@ func (r *replica) read(f *wire.Fetch) (*wire.Fetched, error) {
 	if f.Exact {
 		at = f.At
 	}
+	defer r.cacheUsers.enter().Add(-1)
 	v, err := r.view(at)
 	if err != nil {
 		return nil, err
@@ -48,7 +49,7 @@ func (r *replica) read(f *wire.Fetch) (*wire.Fetched, error) {
 var errTooLarge = errors.New("the values pass the size limit")
 
 func errNotOwned(p cluster.Partition) error {
-	return fmt.Errorf("the store does not own partition %d: compare the cluster files", p)
+	return fmt.Errorf("the store does not own partition %d at this position", p)
 }
 
 // lookUp reads keys, and gives up once their values pass maxFetchedBytes.
@@ -64,7 +65,7 @@ func (v *view) lookUp(keys [][]byte) ([][]byte, error) {
 	space := make([]byte, 0, 8*len(keys))
 	for i, hash := range v.replica.hashAhead(len(keys), func(i int) []byte { return keys[i] }) {
 		key := keys[i]
-		if p := cluster.PartitionOfHash(hash); !v.replica.owned.Has(p) {
+		if p := cluster.PartitionOfHash(hash); !v.has(p) {
 			return nil, errNotOwned(p)
 		}
 		if value, ok := v.cached(&space, key, hash); ok {
@@ -109,7 +110,7 @@ func (v *view) lookUp(keys [][]byte) ([][]byte, error) {
 // store and not for each partition. Next becomes a cursor, so keys that share
 // one go into the same answer.
 func (v *view) scan(s wire.Scan, answer *wire.Fetched) error {
-	if p := cluster.PartitionOfHash(s.From); !v.replica.owned.Has(p) {
+	if p := cluster.PartitionOfHash(s.From); !v.has(p) {
 		return errNotOwned(p)
 	}
 	limit, size, full := min(max(s.Limit, 1), maxScanKeys), 0, false
@@ -131,7 +132,7 @@ func (v *view) scan(s wire.Scan, answer *wire.Fetched) error {
 		if err := v.walk(scanSpan(from), visit); err != nil {
 			return err
 		}
-		if full || answer.Next == 0 || !v.replica.owned.Has(cluster.PartitionOfHash(answer.Next)) {
+		if full || answer.Next == 0 || !v.has(cluster.PartitionOfHash(answer.Next)) {
 			return nil
 		}
 	}

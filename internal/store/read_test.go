@@ -55,7 +55,7 @@ func TestReadsThatCannotBeAnsweredFail(t *testing.T) {
 	s := r.start("two/store-0")
 	last := r.churn(10)
 	s.awaitFlushed(last)
-	mine := keysIn(s.owned)
+	mine := keysIn(s.owned())
 	for want, f := range map[string]wire.Fetch{
 		"behind":       {At: last + 1, Keys: mine},
 		"not at":       {At: last - 1, Exact: true, Keys: mine},

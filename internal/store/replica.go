@@ -12,7 +12,6 @@ import (
 	"github.com/cockroachdb/pebble/v2/sstable"
 
 	"holdout/internal/clock"
-	"holdout/internal/cluster"
 	"holdout/internal/codec"
 	"holdout/internal/store/cache"
 	"holdout/internal/voting"
@@ -24,7 +23,6 @@ type environment struct {
 	shelf  shelf
 	budget budget
 	tuning tuning
-	owned  cluster.PartitionSet
 	clock  clock.Clock
 	log    *slog.Logger
 	stop   func(error) // ends the process
@@ -44,7 +42,17 @@ type replica struct {
 	holds        atomic.Pointer[holdFilters]
 	pacer        pacer
 
-	held       atomic.Pointer[holdings] // as they are on disk
+	cacheUsers readers
+
+	// committing keeps batches, and the manifests and holdings in them, in order.
+	committing sync.Mutex
+
+	held       atomic.Pointer[holdings] // as they are now
+	saved      atomic.Pointer[holdings] // as Pebble has them
+	durable    atomic.Pointer[holdings] // as a crash would leave them
+	committed  atomic.Uint64            // the index that Pebble has
+	unsealed   atomic.Bool              // the archive has changed, and no layer may come to seal it
+	unflushed  atomic.Bool              // Pebble has had a batch since it was last asked to flush
 	flushed    atomic.Uint64            // the index that a crash would leave
 	tableBytes atomic.Uint64            // as of the last flush
 	flushEnded atomic.Bool              // so flushed may be out of date
@@ -57,11 +65,12 @@ type replica struct {
 	crowded chan struct{} // wakes the writer
 	room    chan struct{} // wakes the applier
 	written chan struct{} // closed when the writer has ended
+	tidied  chan struct{} // likewise
 }
 
 // openReplica opens the current database. If there is none it makes one, with
-// the given mark and partitions. An error is errDamaged if a copy would help.
-func openReplica(env environment, start mark, held cluster.PartitionSet) (*replica, error) {
+// the given mark and holdings. An error is errDamaged if a copy would help.
+func openReplica(env environment, start mark, h *holdings) (*replica, error) {
 	r := &replica{
 		environment: env,
 		window:      window{maxBytes: env.budget.window, keep: env.tuning.keepVersions},
@@ -69,14 +78,16 @@ func openReplica(env environment, start mark, held cluster.PartitionSet) (*repli
 		crowded:     make(chan struct{}, 1),
 		room:        make(chan struct{}, 1),
 		written:     make(chan struct{}),
+		tidied:      make(chan struct{}),
 	}
+	r.cacheUsers.current.Store(new(atomic.Int64))
 	var err error
 	options := pebbleOptions(&r.pacer, env.budget, pebbleLogger{env.log, env.stop}, r.check, func() { r.flushEnded.Store(true) })
 	r.tableOptions = tableOptions(options)
 	if r.db, err = pebble.Open(env.shelf.current(), options); err != nil {
 		return nil, classify(err)
 	}
-	if err := r.load(start, holdings{owned: env.owned, held: held, consistentAt: start.Index}); err != nil {
+	if err := r.load(start, h); err != nil {
 		_ = r.db.Close() // the first error is the one that explains
 		return nil, err
 	}
@@ -89,12 +100,12 @@ func openReplica(env environment, start mark, held cluster.PartitionSet) (*repli
 		return nil, classify(err)
 	}
 	r.closing, r.cancel = context.WithCancel(context.Background())
-	go r.warm()
+	go r.tidy()
 	go r.writeLayers()
 	return r, nil
 }
 
-func (r *replica) load(m mark, h holdings) error {
+func (r *replica) load(m mark, h *holdings) error {
 	found, err := r.readDurable(markKey, func(in *codec.Reader) { m = readMark(in) })
 	if err == nil && found {
 		_, err = r.readDurable(holdingsKey, func(in *codec.Reader) { h = readHoldings(in) })
@@ -104,17 +115,17 @@ func (r *replica) load(m mark, h holdings) error {
 	if err != nil {
 		return classify(err)
 	}
-	if h.owned != r.owned {
-		return errors.New("the cluster file gives this store other partitions than its folder holds; " +
-			"restore the site's number of stores, or empty the folder to have it filled from other sites")
-	}
 	r.window.floor, r.window.applied = m, m
-	r.held.Store(&h)
+	r.held.Store(h)
+	r.saved.Store(h)
+	r.durable.Store(h)
+	r.committed.Store(uint64(m.Index))
+	r.tableBytes.Store(uint64(r.db.Metrics().Total().TablesSize))
 	r.flushed.Store(uint64(m.Index))
 	return nil
 }
 
-func (r *replica) initialize(m mark, h holdings) error {
+func (r *replica) initialize(m mark, h *holdings) error {
 	b := r.newBatch(0)
 	b.set(markKey, m.append(nil))
 	b.set(holdingsKey, h.append(nil))
@@ -176,17 +187,9 @@ func (r *replica) condemned() error {
 	return nil
 }
 
-func (r *replica) holdings() holdings { return *r.held.Load() }
-
 func (r *replica) applied() mark {
 	_, applied := r.window.reach()
 	return applied
-}
-
-// whole reports whether the replica has all its partitions, at one position.
-func (r *replica) whole() bool {
-	h := r.holdings()
-	return h.complete() && r.applied().Index >= h.consistentAt
 }
 
 func (r *replica) flushedIndex() voting.Index { return voting.Index(r.flushed.Load()) }
@@ -204,9 +207,9 @@ func (r *replica) apply(ctx context.Context, e *wire.Applied) error {
 			return ctx.Err()
 		}
 	}
-	held := r.holdings().held
-	r.updateCache(e, held)
-	r.window.add(r.clock.Monotonic(), e, held)
+	fed := r.holdings().fed()
+	r.updateCache(e, fed)
+	r.window.add(r.clock.Monotonic(), e, fed)
 	return nil
 }
 
@@ -215,6 +218,7 @@ func (r *replica) apply(ctx context.Context, e *wire.Applied) error {
 func (r *replica) close(save bool) error {
 	r.cancel()
 	<-r.written
+	<-r.tidied
 	r.users.Lock()
 	r.cache.Close()
 	defer r.settled.Close()

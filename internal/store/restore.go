@@ -1,6 +1,7 @@
 package store
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -10,7 +11,6 @@ import (
 
 	"holdout/internal/backup/dump"
 	"holdout/internal/cluster"
-	"holdout/internal/codec"
 	"holdout/internal/engine"
 	"holdout/internal/process"
 	"holdout/internal/voting"
@@ -68,18 +68,18 @@ func build(ctx context.Context, config process.Config, on shelf, b *dump.Backup)
 	}
 	env := environment{
 		shelf: on, budget: divide(c.Settings.StoreMemoryBytes), tuning: defaultTuning,
-		owned: c.PartitionsOf(config.Self), clock: config.Clock, log: config.Logger, stop: end,
+		clock: config.Clock, log: config.Logger, stop: end,
 	}
-	go func() { end(fill(ctx, env, c.PartitionsOf(config.Self), b)) }() // Pebble never returns from some failures of the disk
+	go func() { end(fill(ctx, env, holdingAll(c.Version, c.PartitionsOf(config.Self)), b)) }() // Pebble never returns from some failures of the disk
 	return <-ended
 }
 
-func fill(ctx context.Context, env environment, partitions cluster.PartitionSet, b *dump.Backup) error {
-	r, err := openReplica(env, mark{voting.Restored, b.At.Time, b.At.Writes}, partitions)
+func fill(ctx context.Context, env environment, h *holdings, b *dump.Backup) error {
+	r, err := openReplica(env, mark{voting.Restored, b.At.Time, b.At.Writes}, h)
 	if err != nil {
 		return err
 	}
-	for p := range partitions.All() {
+	for p := range h.held.All() {
 		if err := r.restorePartition(ctx, p, b); err != nil {
 			return errors.Join(err, r.close(false))
 		}
@@ -88,19 +88,20 @@ func fill(ctx context.Context, env environment, partitions cluster.PartitionSet,
 }
 
 func (r *replica) restorePartition(ctx context.Context, p cluster.Partition, from *dump.Backup) error {
-	var piece []byte
+	var c cargo
 	commit := func(seal bool) error {
-		b := r.newBatch(2 * len(piece))
-		if err := putRecords(b, codec.NewReader(piece), p); err != nil {
-			return err
+		b := r.newBatch(2 * int(c.bytes))
+		for _, change := range c.changes {
+			b.put(change.path, change.record)
 		}
-		piece = piece[:0]
+		b.settled, c = c.settled, cargo{}
 		return r.commitWithIDs(b, seal)
 	}
 	err := from.Walk(ctx, p, func(key, value []byte) error {
-		piece = codec.AppendBytes(codec.AppendInt(codec.AppendBytes(piece, key), engine.DueOf(key, value)), value)
-		if len(piece) < restoreBatchBytes {
-			return nil
+		c.bytes += uint64(len(key) + len(value))
+		err := c.add(p, bytes.Clone(key), record{append([]byte{}, value...), engine.DueOf(key, value)})
+		if err != nil || c.bytes < restoreBatchBytes {
+			return err
 		}
 		return commit(false)
 	})

@@ -3,6 +3,7 @@ package store
 import (
 	"context"
 	"log/slog"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -12,6 +13,7 @@ import (
 
 	"holdout/internal/clock"
 	"holdout/internal/cluster"
+	"holdout/internal/engine"
 	"holdout/internal/lab/ports"
 	"holdout/internal/process"
 	"holdout/internal/transport"
@@ -99,7 +101,7 @@ func (l *fakeLog) receive(from cluster.Process, frame []byte) {
 	switch m := message.(type) {
 	case *wire.Report:
 		l.reports.Store(from, *m)
-		l.feed(from, m.Applied.Index)
+		l.feed(from, m.Applied.Index, m.Feed)
 	case *wire.Fetched:
 		answer, _ := l.answers.Load(m.ID)
 		answer.(chan *wire.Fetched) <- m
@@ -122,7 +124,7 @@ func (l *fakeLog) mayRepeat(store cluster.Process) bool {
 	return !resting
 }
 
-func (l *fakeLog) feed(store cluster.Process, at voting.Index) {
+func (l *fakeLog) feed(store cluster.Process, at voting.Index, partitions cluster.PartitionSet) {
 	if l.silent.Load() {
 		return
 	}
@@ -131,12 +133,22 @@ func (l *fakeLog) feed(store cluster.Process, at voting.Index) {
 	if at = max(at, genesis); at >= base && at < end {
 		apply = l.apply(at, min(end, at+50))
 	}
+	apply = cutDown(apply, partitions)
 	apply.Base = base
 	this := fed{at, base, end}
 	if before, _ := l.lastFed.Swap(store, this); before == this && !l.mayRepeat(store) {
 		return
 	}
 	l.network.Send(store, transport.Bulk, wire.Encode(apply))
+}
+
+func cutDown(whole *wire.Apply, partitions cluster.PartitionSet) *wire.Apply {
+	apply := &wire.Apply{Base: whole.Base, Partitions: partitions, Prev: whole.Prev, Entries: slices.Clone(whole.Entries)}
+	for i := range apply.Entries {
+		effects := &apply.Entries[i].Effects
+		*effects = slices.DeleteFunc(slices.Clone(*effects), func(e engine.Effect) bool { return !partitions.Has(cluster.PartitionOf(e.Key)) })
+	}
+	return apply
 }
 
 // running is one start of a store.
@@ -147,6 +159,8 @@ type running struct {
 	ended chan error
 	stop  func() error
 }
+
+func (s *running) owned() cluster.PartitionSet { return s.layout.Current().PartitionsOf(s.self) }
 
 func (r *rig) start(p cluster.Process) *running {
 	return r.startOn(p, r.TempDir(), vfs.NewCrashableMem())
@@ -243,7 +257,7 @@ func (s *running) fetch(f wire.Fetch) *wire.Fetched {
 func (s *running) expectAll() {
 	s.log.Helper()
 	s.await(s.log.last())
-	keys := keysIn(s.owned)
+	keys := keysIn(s.owned())
 	if err := s.log.mismatch(keys, s.fetch(wire.Fetch{At: s.log.last(), Keys: keys})); err != nil {
 		s.log.Fatalf("%s: %v", s.self, err)
 	}
@@ -251,7 +265,7 @@ func (s *running) expectAll() {
 
 func (s *running) expectRefusal() {
 	s.log.Helper()
-	if answer := s.fetch(wire.Fetch{Keys: keysIn(s.owned)}); answer.Failure == "" {
+	if answer := s.fetch(wire.Fetch{Keys: keysIn(s.owned())}); answer.Failure == "" {
 		s.log.Fatalf("%s answered at index %d", s.self, answer.At)
 	}
 }

@@ -13,7 +13,8 @@
 //
 // In front of them all is a cache of small records, which Apply keeps current.
 //
-// A store that its log cannot feed any more, or that finds its data damaged,
+// A store gains and drops partitions as the layout says, while it serves the others.
+// One that its log cannot feed any more, or that finds its data damaged,
 // answers nothing until it has copied its partitions from other sites.
 package store
 
@@ -42,9 +43,10 @@ type tuning struct {
 	flushEvery   time.Duration // of a small database; bounds what a restart replays, and what the log must keep
 	fetchWait    time.Duration // how long a Fetch waits for its index
 	stallAfter   time.Duration // how long one Fetch may take before others should be asked
-	copyRound    time.Duration // how long a copy goes on before the store turns to its log again
+	copyRound    time.Duration // how long a source sends from one view
 	copyStall    time.Duration // how long a silent source is waited for
 	copyRetry    time.Duration // the pause after an attempt at a copy has failed
+	linger       time.Duration // how long a partition is still answered for, once the layout has taken it away
 	scrubRest    time.Duration // the pause before each check of all tables
 }
 
@@ -56,6 +58,7 @@ var defaultTuning = tuning{
 	copyRound:    15 * time.Second,
 	copyStall:    5 * time.Second,
 	copyRetry:    500 * time.Millisecond,
+	linger:       2 * time.Second,
 	scrubRest:    time.Minute,
 }
 
@@ -79,21 +82,26 @@ type Server struct {
 	// Only the follower changes it.
 	replica atomic.Pointer[replica]
 	// obstacle is set while the follower knows that the log cannot feed the replica.
-	obstacle atomic.Pointer[error]
-	progress copyProgress
-	counts   counts
-	working  stallWatch
-	leaving  atomic.Bool // see MakeWay
-	pins     pins
-	digests  digests
+	obstacle        atomic.Pointer[error]
+	progress        copyProgress
+	counts          counts
+	working         stallWatch
+	fetchedAt       atomic.Int64 // when the last Fetch began
+	inflow, outflow throttle     // of moves
+	// trusted has, for a condemned partition, the peers that may supply it. None means all.
+	trusted [cluster.Partitions]atomic.Pointer[[]cluster.Process]
+	leaving atomic.Bool // see MakeWay
+	pins    pins
+	digests digests
 
-	applies     chan *wire.Apply
-	fetches     chan *wire.Fetch // of reads
-	prefetches  chan *wire.Fetch // of the leader, for writes
-	waiting     waitingRoom
-	nominations chan nomination
-	sending     chan struct{} // a token for each copy being sent
-	fatal       chan error
+	applies       chan *wire.Apply
+	fetches       chan *wire.Fetch // of reads
+	prefetches    chan *wire.Fetch // of the leader, for writes
+	waiting       waitingRoom
+	nominations   chan nomination
+	condemnations chan condemnation
+	sending       chan struct{} // a token for each partition being sent
+	fatal         chan error
 }
 
 // Open locks the folder, opens the database and binds the peer address.
@@ -106,15 +114,16 @@ func open(config process.Config, files vfs.FS, t tuning) (*Server, error) {
 		return nil, fmt.Errorf("store_memory must be at least %d MiB", minMemoryBytes>>20)
 	}
 	s := &Server{
-		layout:      config.Layout,
-		self:        config.Self,
-		start:       rand.Uint64() | 1,
-		applies:     make(chan *wire.Apply, maxQueuedApplies),
-		fetches:     make(chan *wire.Fetch, maxQueuedFetches),
-		prefetches:  make(chan *wire.Fetch, maxQueuedFetches),
-		nominations: make(chan nomination, maxQueuedNominations),
-		sending:     make(chan struct{}, maxCopiesSent),
-		fatal:       make(chan error, 1),
+		layout:        config.Layout,
+		self:          config.Self,
+		start:         rand.Uint64() | 1,
+		applies:       make(chan *wire.Apply, maxQueuedApplies),
+		fetches:       make(chan *wire.Fetch, maxQueuedFetches),
+		prefetches:    make(chan *wire.Fetch, maxQueuedFetches),
+		nominations:   make(chan nomination, maxQueuedNominations),
+		condemnations: make(chan condemnation),
+		sending:       make(chan struct{}, maxPartitionsSent),
+		fatal:         make(chan error, 1),
 	}
 	s.environment = environment{
 		shelf:  shelf{files, config.Dir},
@@ -129,7 +138,6 @@ func open(config process.Config, files vfs.FS, t tuning) (*Server, error) {
 	if s.folder, err = config.OpenFolder(cluster.RoleStore); err != nil {
 		return nil, err
 	}
-	s.owned = s.layout.Current().PartitionsOf(s.self)
 	if s.network, err = transport.Listen(config); err != nil {
 		return nil, errors.Join(err, s.folder.Close())
 	}
@@ -139,10 +147,18 @@ func open(config process.Config, files vfs.FS, t tuning) (*Server, error) {
 	return s, nil
 }
 
+// errEdited keeps an edit of the cluster file from passing for a change of layout, which drops data.
+var errEdited = errors.New("the cluster file gives this store other partitions than its folder holds; " +
+	"restore the site's stores in the file, and add or drain stores with the commands for that")
+
 func (s *Server) openDatabase() error {
 	opened := make(chan error, 1)
 	go func() { // Pebble never returns from some failures of the disk
-		r, err := openReplica(s.environment, mark{}, s.owned)
+		fresh := holdingAll(s.assignment(nil))
+		r, err := openReplica(s.environment, mark{}, fresh)
+		if err == nil && r.holdings().layout == fresh.layout && r.holdings().assigned != fresh.assigned {
+			r, err = nil, errors.Join(errEdited, r.close(false))
+		}
 		s.replica.Store(r)
 		opened <- err
 	}()
@@ -174,13 +190,14 @@ func (s *Server) fail(err error) {
 func (s *Server) Run(ctx context.Context) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
+	s.network.HandleStreams(s.supply)
 	s.network.Serve(func(from cluster.Process, frame []byte) { s.receive(ctx, from, frame) })
-	s.network.HandleStreams(s.sendCopy)
 	s.network.KeepOpen(cluster.RoleLog, transport.Reads)
 	s.network.KeepOpen(cluster.RoleGateway, transport.Reads)
 
 	var tasks sync.WaitGroup
 	tasks.Go(func() { newFollower(s).run(ctx) })
+	tasks.Go(func() { s.acquire(ctx) })
 	tasks.Go(func() { s.reportToLogs(ctx) })
 	tasks.Go(func() { s.scrub(ctx) })
 	tasks.Go(func() { s.tendDueIndex(ctx) })
@@ -230,7 +247,7 @@ func (s *Server) receive(ctx context.Context, from cluster.Process, frame []byte
 	case *wire.Digest:
 		s.onDigest(ctx, from, m)
 	case *wire.Outvoted:
-		s.onOutvoted(from, m)
+		s.onOutvoted(ctx, from, m)
 	case *wire.Nominate:
 		select {
 		case s.nominations <- nomination{from, m}:
@@ -259,7 +276,7 @@ func (s *Server) problemOf(r *replica) error {
 	if why := r.condemned(); why != nil {
 		return why
 	}
-	if !r.whole() {
+	if r.holdings().rebuilding {
 		return errHalfMade
 	}
 	return nil

@@ -2,7 +2,7 @@ package store
 
 import (
 	"bytes"
-	"sync"
+	"math/rand/v2"
 
 	"holdout/internal/cluster"
 	"holdout/internal/codec"
@@ -18,8 +18,8 @@ import (
 // last, the archive can be opened as of exactly that position.
 type settledIDs struct {
 	*ids.Archive
-	// mu keeps manifests in order, when the writer and a copy both commit.
-	mu sync.Mutex
+	opening    uint64 // names this opening of the archive: a crash gives block numbers new contents
+	milestones milestones
 
 	// The writer's space, used again for each layer.
 	versions []version
@@ -43,21 +43,13 @@ func (r *replica) openSettled() error {
 		return err
 	}
 	r.holds.Store(&holdFilters{})
+	r.settled.opening = rand.Uint64() | 1
 	r.settled.Archive, err = ids.Open(ids.Options{
 		Files: r.shelf.files, Dir: r.shelf.current(), MemoryBytes: r.budget.ids - r.budget.ids/holdFilterShare,
 		Until:  func(value []byte) int64 { return int64(engine.ForgetAt(value)) },
 		Failed: func(err error) { _ = r.check(err) },
 	}, manifest)
 	return err
-}
-
-// noteFlush lets the archive delete what the flushed manifest has left out.
-func (r *replica) noteFlush() error {
-	manifest, err := r.durableManifest()
-	if err != nil {
-		return err
-	}
-	return r.settled.Durable(manifest)
 }
 
 // divertSettled gives a layer's settled ids to the batch, in the order of the
@@ -87,14 +79,25 @@ func (r *replica) divertSettled(b *batch, l *layer) *layer {
 // commitWithIDs commits a batch after its settled ids. Unless it is sealed, a
 // crash may keep the batch and lose the ids.
 func (r *replica) commitWithIDs(b *batch, seal bool) error {
-	r.settled.mu.Lock()
-	defer r.settled.mu.Unlock()
+	r.committing.Lock()
+	defer r.committing.Unlock()
+	return r.commitLocked(b, seal)
+}
+
+// commitLocked also saves the holdings, if they have changed.
+func (r *replica) commitLocked(b *batch, seal bool) error {
+	if h := r.holdings(); r.saved.Swap(h) != h {
+		r.settled.Admit(h.fed())
+		b.set(holdingsKey, h.append(nil))
+		seal = true
+	}
 	defer clear(b.settled)       // or they would keep their layer in memory
 	floor, _ := r.window.reach() // no view will be of an earlier time
 	if err := r.settled.Append(b.settled, int64(floor.time)); err != nil {
 		return err
 	}
 	if seal {
+		r.unsealed.Store(false)
 		manifest, err := r.settled.Seal()
 		if err != nil {
 			return err
@@ -134,7 +137,7 @@ func (v *view) findSettled(s idSearch, values [][]byte) error {
 	return nil
 }
 
-// walkPartition visits every record of a partition, until visit returns false.
+// walkPartition visits every record of a partition, until visit returns false. The view must have it.
 // A settled id may come twice, or after it was forgotten.
 func (v *view) walkPartition(p cluster.Partition, visit func(key []byte, r record) bool) error {
 	goOn := true

@@ -71,7 +71,7 @@ func (l *ledger) trade(entries, each int) voting.Index {
 
 // differs says how a store's ids differ from the history at the index of its answer.
 func (l *ledger) differs(s *running, f wire.Fetch) error {
-	f.Keys = slices.DeleteFunc(slices.Clone(l.keys), func(key []byte) bool { return !s.owned.Has(cluster.PartitionOf(key)) })
+	f.Keys = slices.DeleteFunc(slices.Clone(l.keys), func(key []byte) bool { return !s.owned().Has(cluster.PartitionOf(key)) })
 	answer := s.fetch(f)
 	if answer.Failure != "" {
 		return fmt.Errorf("refused: %s", answer.Failure)
@@ -94,7 +94,7 @@ func (l *ledger) expect(s *running) {
 }
 
 func (s *running) idsInPebble() (n int) {
-	for p := range s.owned.All() {
+	for p := range s.owned().All() {
 		it, _ := s.replica.Load().db.NewIter(&pebble.IterOptions{LowerBound: idSpan(p).low, UpperBound: idSpan(p).high})
 		for it.First(); it.Valid(); it.Next() {
 			n++
@@ -150,7 +150,7 @@ func TestAnIDIsKeptForThePositionsThatCanStillBeRead(t *testing.T) {
 		l.add()
 	}
 	for i, e := range l.all()[genesis:] {
-		db.window.add(time.Duration(i/2)*time.Hour, &e, db.owned) // two entries to a layer
+		db.window.add(time.Duration(i/2)*time.Hour, &e, db.served()) // two entries to a layer
 	}
 	if _, err := db.writeOldest(0, true); err != nil {
 		t.Fatal(err)
@@ -255,7 +255,8 @@ func TestIDsFromABrokenTransferAreNotReadBeforeTheirTime(t *testing.T) {
 			l.add(l.effect(key, "TRANSFER t a b 1"))
 		}
 	}
-	l.start("two/store-0").await(l.last())
+	ahead := l.start("two/store-0")
+	ahead.restartOn(ahead.crashAfterFlush()) // it forgets when each id came, and so sends them all
 	for _, p := range l.cluster.Stores("three")[1:] {
 		l.start(p).await(low)
 	}

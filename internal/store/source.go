@@ -1,90 +1,80 @@
 package store
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"net"
 	"time"
 
 	"holdout/internal/cluster"
-	"holdout/internal/codec"
+	"holdout/internal/voting"
 	"holdout/internal/wire"
 )
 
 const (
-	maxCopiesSent = 4
-	pieceBytes    = 256 << 10
+	maxPartitionsSent = 64
+	pieceBytes        = 256 << 10
 	// sourcePatience multiplies the time after which a source counts as stalled.
 	// A receiver may rightly stop reading for longer, while its Pebble compacts.
 	sourcePatience = 6
+	// busyFor is how long after its last Fetch a store counts as one that clients wait for.
+	busyFor = time.Second
 )
 
-var errBusy = errors.New("it is sending all the copies that it can")
+var errFull = errors.New("it is sending all the partitions that it can")
 
-// sendCopy serves one stream of a store that is copying.
-func (s *Server) sendCopy(from cluster.Process, conn net.Conn) {
+// supply serves one stream of a store that lacks partitions.
+func (s *Server) supply(from cluster.Process, conn net.Conn) {
 	if !wire.MayStream(from, s.self) {
 		s.log.Warn("refused a stream: its role may not copy a store", "from", from)
 		return
 	}
-	if err := s.converse(&stream{conn: conn, patience: sourcePatience * s.tuning.copyStall}); err != nil {
+	out := &stream{conn: conn, patience: sourcePatience * s.tuning.copyStall}
+	var err error
+	for err == nil {
+		err = s.meetRequest(out)
+	}
+	if err != io.EOF {
 		s.log.Debug("a copy ended early", "to", from, "error", err)
 	}
 }
 
-func (s *Server) converse(out *stream) error {
+func (s *Server) meetRequest(out *stream) error {
 	in, err := out.receive()
 	if err != nil {
 		return err
 	}
-	request, err := decodeRequest(in)
+	q, err := decodeRequest(in)
 	if err != nil {
 		return err
+	}
+	r, err := s.servingAt(q.since)
+	if err != nil {
+		return out.refuse(err)
+	}
+	if !q.pull {
+		return out.send(s.offerOf(r).encode())
 	}
 	select {
 	case s.sending <- struct{}{}:
 		defer func() { <-s.sending }()
 	default:
-		if !request.askOnly {
-			return out.send(encodeOffer(mark{}, errBusy))
-		}
+		return out.refuse(errFull)
 	}
-	r, refusal := s.sourceFor(request)
-	if refusal != nil {
-		return out.send(encodeOffer(mark{}, refusal))
-	}
-	if err := out.send(encodeOffer(r.applied(), nil)); err != nil || request.askOnly {
-		return err
-	}
-
 	defer context.AfterFunc(r.closing, func() { out.conn.Close() })()
-	for p := range request.partitions.All() {
-		if err := r.sendPartition(out, p); err != nil {
-			return err
-		}
-	}
-	return nil
+	return (&shipment{Server: s, from: r, out: out, request: q}).send()
 }
 
-// sourceFor gives the replica if it can meet a request. Sites are a little apart
-// in the log, so it waits a moment for an index that it has not reached.
-func (s *Server) sourceFor(request copyRequest) (*replica, error) {
-	for p := range request.partitions.Without(s.owned).All() {
-		return nil, errNotOwned(p)
-	}
-	deadline := s.clock.Monotonic() + s.tuning.fetchWait
-	for {
+// servingAt is serving. Sites are a little apart in the log, so it first waits a
+// moment for an index that it has not reached.
+func (s *Server) servingAt(index voting.Index) (*replica, error) {
+	for deadline := s.clock.Monotonic() + s.tuning.fetchWait; ; {
 		r, err := s.serving()
-		if err != nil {
-			return nil, err
-		}
-		at := r.applied().Index
-		if at >= request.atLeast {
-			return r, nil
-		}
-		if s.clock.Monotonic() >= deadline {
-			return nil, fmt.Errorf("it is at index %d, behind %d", at, request.atLeast)
+		if err != nil || r.applied().Index >= index || s.clock.Monotonic() >= deadline {
+			return r, err
 		}
 		if !rest(r.closing, 10*time.Millisecond) {
 			return nil, errClosing
@@ -92,39 +82,164 @@ func (s *Server) sourceFor(request copyRequest) (*replica, error) {
 	}
 }
 
-// sendPartition takes a view for each partition, not one for the whole copy,
-// which would pin every file that compaction replaces meanwhile.
-func (r *replica) sendPartition(out *stream, p cluster.Partition) error {
-	if err := r.condemned(); err != nil {
+func (s *Server) offerOf(r *replica) offer {
+	o := offer{at: r.applied(), archive: r.settled.opening, busy: s.busy()}
+	o.partitions = r.holdings().readable(o.at.Index)
+	o.bytesEach = (r.tableBytes.Load() + uint64(r.settled.Stats().DiskBytes)) / uint64(max(o.partitions.Len(), 1))
+	return o
+}
+
+// busy reports whether the leader has lately been reading from this store.
+func (s *Server) busy() bool {
+	last := time.Duration(s.fetchedAt.Load())
+	return last != 0 && s.clock.Monotonic()-last < busyFor
+}
+
+// shipment is the sending of the rest of one partition. Its cursor moves with each record.
+type shipment struct {
+	*Server
+	request
+	from *replica
+	out  *stream
+
+	view    *view
+	cargo   []byte
+	frame   []byte
+	records int
+	sentAt  time.Duration
+	until   time.Duration // when to give up the view
+	limit   int           // of the bytes in a piece
+	err     error         // of the stream
+}
+
+// send takes a new view every so often. One for a whole partition would pin, for
+// minutes or hours, every file that compaction replaces meanwhile.
+func (s *shipment) send() error {
+	s.sentAt, s.limit = s.clock.Monotonic(), s.pieceLimit()
+	if s.cursor.stage == finished { // the receiver crashed before it had noted so
+		return s.out.send(pieceHead{partition: s.partition, at: s.since, next: s.cursor}.append(nil))
+	}
+	for s.cursor.stage != finished && s.err == nil {
+		if refusal := s.sendFromOneView(); refusal != nil {
+			return s.out.refuse(refusal)
+		}
+	}
+	return s.err
+}
+
+func (s *shipment) sendFromOneView() (refusal error) {
+	if err := s.from.condemned(); err != nil {
 		return err
 	}
-	v, err := r.view(latest)
+	v, err := s.from.view(latest)
 	if err != nil {
 		return err
 	}
 	defer v.close()
-
-	piece := pieceHead{p, v.at.Index}.append(nil)
-	headBytes := len(piece)
-	var sendErr error
-	records, sentAt := 0, r.clock.Monotonic()
-	overdue := func() bool { // cold ids can take longer to fill a piece than the receiver waits
-		records++
-		return records%64 == 0 && r.clock.Monotonic()-sentAt >= r.tuning.copyStall/4
+	if !v.has(s.partition) {
+		return errNotOwned(s.partition)
 	}
-	err = v.walkPartition(p, func(key []byte, found record) bool {
-		piece = codec.AppendBytes(codec.AppendInt(codec.AppendBytes(piece, key), found.due), found.value)
-		if len(piece) >= pieceBytes || overdue() {
-			sendErr, piece = out.send(piece), piece[:headBytes]
-			sentAt = r.clock.Monotonic()
-		}
-		return sendErr == nil
-	})
-	if err = errors.Join(err, sendErr); err == nil && len(piece) > headBytes {
-		err = out.send(piece)
+	if v.at.Index < s.since {
+		return fmt.Errorf("it is at index %d, behind %d", v.at.Index, s.since)
 	}
-	if err != nil {
-		return err
+	s.view, s.until = v, s.clock.Monotonic()+s.tuning.copyRound
+	if s.cursor.stage == recordStage {
+		err = s.sendRecords()
 	}
-	return out.send(piece[:headBytes])
+	if s.cursor.stage == idStage && err == nil && s.err == nil {
+		err = s.sendIDs()
+	}
+	if err == nil {
+		s.flush()
+	}
+	return err
 }
+
+func (s *shipment) sendRecords() error {
+	rest, goOn := partitionSpan(s.partition), true
+	rest.low = append(rest.low, s.cursor.path...)
+	if bytes.Compare(rest.low, rest.high) >= 0 {
+		return errors.New("the cursor is outside the partition")
+	}
+	err := s.view.walk(rest, func(path []byte, found record) bool {
+		s.cursor.path = append(append(s.cursor.path[:0], path[2:]...), 0)
+		if key := keyOfPath(path); !isSettled(key, found.value) {
+			goOn = s.add(key, found)
+		}
+		return goOn
+	})
+	if goOn && err == nil {
+		s.cursor = cursor{stage: idStage}
+	}
+	return err
+}
+
+// sendIDs sends those that had settled when the receiver began to follow the log.
+// If it cannot tell which those are, it sends all, and the receiver gets some twice.
+func (s *shipment) sendIDs() error {
+	v, goOn := s.view, true
+	if s.cursor.archive != s.from.settled.opening {
+		s.cursor.archive, s.cursor.block = s.from.settled.opening, 0
+	}
+	enough, known := s.from.settled.milestones.after(s.since)
+	if known = known && enough.end <= v.settled.End(); !known {
+		enough.end = v.settled.End()
+	}
+	first := s.cursor.block
+	err := v.settled.WalkBlocks(s.partition, first, enough.end, func(block uint64, key, value []byte) bool {
+		s.cursor.block = block
+		goOn = s.add(key, record{value: value}) || block == first && s.err == nil // or the next view would get no further
+		return goOn
+	})
+	if err != nil || !goOn {
+		return s.from.check(err)
+	}
+	if !known {
+		for _, c := range v.changes(idSpan(s.partition)) {
+			if key := keyOfPath(c.path); isSettled(key, c.value) {
+				s.add(key, c.record)
+			}
+		}
+	}
+	s.cursor = cursor{stage: finished}
+	return nil
+}
+
+// add reports whether to go on with this view.
+func (s *shipment) add(key []byte, r record) bool {
+	s.cargo = appendCargo(s.cargo, key, r)
+	s.records++
+	// Cold ids can take longer to fill a piece than the receiver waits.
+	overdue := s.records%64 == 0 && s.clock.Monotonic()-s.sentAt >= s.tuning.copyStall/4
+	if len(s.cargo) < s.limit && !overdue {
+		return true
+	}
+	s.flush()
+	return s.err == nil && s.sentAt < s.until
+}
+
+func (s *shipment) flush() {
+	if s.err == nil && s.paced() && !s.outflow.pass(s.from.closing, len(s.cargo), s.moveRate()) {
+		s.err = errClosing
+	}
+	if s.err == nil {
+		head := pieceHead{partition: s.partition, at: s.view.at.Index, now: s.from.applied().time, busy: s.busy(), next: s.cursor}
+		s.frame = append(head.append(s.frame[:0]), s.cargo...)
+		s.err = s.out.send(s.frame)
+	}
+	s.cargo, s.sentAt, s.limit = s.cargo[:0], s.clock.Monotonic(), s.pieceLimit()
+}
+
+// paced reports whether this shipment shares the store's rate for moves. A rebuild
+// does only at a store that clients are waiting for.
+func (s *shipment) paced() bool { return s.move || s.busy() }
+
+// pieceLimit keeps pieces coming, however low the rate and however many share it.
+func (s *shipment) pieceLimit() int {
+	if !s.paced() {
+		return pieceBytes
+	}
+	return int(min(pieceBytes, max(s.moveRate()/(2*maxPartitionsSent), 1)))
+}
+
+func (s *Server) moveRate() int64 { return s.layout.Current().MoveBytesPerSecond() }

@@ -26,53 +26,59 @@ type Status struct {
 	Problem    string          `json:"problem,omitempty"` // why it is not serving
 	Applied    voting.Position `json:"applied"`
 	Flushed    voting.Index    `json:"flushed"`
-	Writes     uint64          `json:"writes"` // client writes up to Applied
-	Partitions int             `json:"partitions"`
-	Missing    int             `json:"missing"` // partitions still to copy
-	IDs        ids.Stats       `json:"ids"`     // the settled ones
+	Writes     uint64          `json:"writes"`     // client writes up to Applied
+	Partitions int             `json:"partitions"` // that the layout gives it
+	Missing    int             `json:"missing"`    // of those, the ones not yet on its disk
+	Leaving    int             `json:"leaving"`    // taken away, and not yet cleared
+	IDs        ids.Stats       `json:"ids"`        // the settled ones
+
+	Rebuilding bool              `json:"rebuilding"` // it copies everything, and serves nothing meanwhile
+	Arrival    wire.Arrival      `json:"arrival"`
+	Sources    []cluster.Process `json:"sources,omitempty"` // that are sending now
+	HeldUp     string            `json:"held_up,omitempty"` // why nothing is arriving
 
 	// Since the process started.
 	Effects     uint64 `json:"effects"`
 	Fetches     uint64 `json:"fetches"`
 	KeysRead    uint64 `json:"keys_read"`
 	Refusals    uint64 `json:"refusals"`
-	Copies      uint64 `json:"copies"` // begun
+	Copies      uint64 `json:"copies"` // rebuilds begun
 	CopiedBytes uint64 `json:"copied_bytes"`
 }
 
 type counts struct{ effects, fetches, keysRead, refusals atomic.Uint64 }
-
-// copyProgress is what the follower shows of its copying.
-type copyProgress struct {
-	active  atomic.Bool           // it is talking to peers, not to the log
-	trouble atomic.Pointer[error] // why the last attempt failed
-	begun   atomic.Uint64
-	bytes   atomic.Uint64
-}
 
 // Status describes the store as it is now.
 func (s *Server) Status() Status {
 	report := s.report()
 	status := Status{
 		Store: s.self, Serving: report.Serving,
-		Applied: report.Applied, Flushed: report.Flushed, Writes: report.Writes,
-		Partitions: s.owned.Len(), Missing: s.owned.Len(),
+		Applied: report.Applied, Flushed: report.Flushed, Writes: report.Writes, Arrival: report.Arrival,
 		Effects: s.counts.effects.Load(), Fetches: s.counts.fetches.Load(),
 		KeysRead: s.counts.keysRead.Load(), Refusals: s.counts.refusals.Load(),
 		Copies: s.progress.begun.Load(), CopiedBytes: s.progress.bytes.Load(),
 	}
 	r, problem := s.serving()
+	_, assigned := s.assignment(r)
+	status.Partitions, status.Missing = assigned.Len(), assigned.Len()
 	if r != nil && r.condemned() == nil && s.obstacle.Load() == nil {
-		status.Missing = r.holdings().missing().Len()
+		h := r.holdings()
+		status.Missing = assigned.Without(h.heldIn(r.durable.Load())).Len()
+		status.Leaving, status.Rebuilding = h.fed().Union(h.stale).Without(assigned).Len(), h.rebuilding
 		status.IDs = r.settled.Stats()
+	}
+	if a := s.progress.arrival.Load(); a != nil {
+		status.Sources = a.sources
+	}
+	if trouble := s.progress.trouble.Load(); trouble != nil && status.Missing > 0 {
+		status.HeldUp = (*trouble).Error()
 	}
 	if problem == nil && s.stalled() {
 		problem = errStalled
 	}
 	if problem != nil {
-		status.Problem = problem.Error()
-		if trouble := s.progress.trouble.Load(); trouble != nil {
-			status.Problem += "; " + (*trouble).Error()
+		if status.Problem = problem.Error(); status.HeldUp != "" {
+			status.Problem += "; " + status.HeldUp
 		}
 	}
 	return status
@@ -81,18 +87,28 @@ func (s *Server) Status() Status {
 // report tells the logs how far the store is. A store with nothing to go on
 // needs everything, so that its log stands still until a copy has begun.
 func (s *Server) report() *wire.Report {
-	report := &wire.Report{Start: s.start, Wall: engine.TimeOf(s.clock.Wall()), Feed: s.owned}
+	report := &wire.Report{Start: s.start, Wall: engine.TimeOf(s.clock.Wall())}
 	r, problem := s.serving()
 	if r == nil || r.condemned() != nil {
+		report.Layout, report.Feed = s.assignment(r)
+		report.Arrival.Partitions = report.Feed.Len()
 		return report
 	}
 	report.Needs = r.flushedIndex()
-	applied := r.applied()
+	h, applied := r.holdings(), r.applied()
 	report.Applied, report.Time, report.Writes = applied.Position, applied.time, applied.writes
-	if r.whole() {
-		report.Flushed, report.Serves, report.Durable = report.Needs, s.owned, s.owned
+	report.Layout, report.Feed = h.layout, h.fed().Union(h.assigned)
+	if durable := r.durable.Load(); !durable.rebuilding {
+		report.Flushed = report.Needs
+		report.Durable = durable.readable(report.Flushed).Intersect(h.heldIn(durable)).Intersect(h.assigned)
 	}
-	report.Serving = problem == nil && !s.stalled() && !s.leaving.Load()
+	if a := s.progress.arrival.Load(); a != nil {
+		report.Arrival = a.Arrival
+	}
+	report.Arrival.Partitions = h.assigned.Without(h.held).Len()
+	if problem == nil {
+		report.Serving, report.Serves = !s.stalled() && !s.leaving.Load(), h.readable(applied.Index).Intersect(h.assigned)
+	}
 	return report
 }
 

@@ -12,16 +12,18 @@ import (
 
 	"holdout/internal/cluster"
 	"holdout/internal/codec"
+	"holdout/internal/engine"
 	"holdout/internal/transport"
 	"holdout/internal/voting"
 )
 
-// A copy is a conversation over one stream:
+// A stream between stores carries any number of requests, one after another:
 //
-//	->  request   which partitions, and from what index at least
-//	<-  offer     a refusal, or the source's mark
-//	<-  piece...  unless the request was only a question: each partition in turn
+//	->  request   for an offer, or for the rest of one partition
+//	<-  offer     or else
+//	<-  piece...  until one says that the partition is finished
 //
+// Instead of any offer or piece the source may send a refusal, and hang up.
 // Each frame is a length, a checksum and a body. The checksum runs on from
 // frame to frame, so that a missing frame is noticed like a changed one.
 const (
@@ -89,47 +91,81 @@ func (s *stream) receive() (*codec.Reader, error) {
 	return codec.NewReader(s.body.Bytes()), nil
 }
 
-type copyRequest struct {
-	partitions cluster.PartitionSet
-	atLeast    voting.Index
-	askOnly    bool
+// request asks for an offer or, if pull is set, for a partition.
+type request struct {
+	since     voting.Index // nothing from before this index is of use
+	pull      bool
+	partition cluster.Partition
+	move      bool // it is to share the source's rate for moves
+	cursor    cursor
 }
 
-func (q copyRequest) encode() []byte {
-	return codec.AppendBool(codec.AppendUint(q.partitions.Append(nil), q.atLeast), q.askOnly)
+func (q request) encode() []byte {
+	b := codec.AppendBool(codec.AppendUint(nil, q.since), q.pull)
+	return q.cursor.append(codec.AppendBool(append(b, byte(q.partition)), q.move))
 }
 
-func decodeRequest(r *codec.Reader) (copyRequest, error) {
-	q := copyRequest{partitions: cluster.ReadPartitionSet(r), atLeast: voting.Index(r.Uint()), askOnly: r.Bool()}
+func decodeRequest(r *codec.Reader) (request, error) {
+	q := request{since: voting.Index(r.Uint()), pull: r.Bool(), partition: cluster.Partition(r.Byte()), move: r.Bool(), cursor: readCursor(r)}
 	return q, r.Finish()
 }
 
-func encodeOffer(at mark, refusal error) []byte {
-	if refusal != nil {
-		return codec.AppendBytes(at.append(nil), refusal.Error())
-	}
-	return codec.AppendBytes(at.append(nil), "")
+// refuse tells the peer why, and returns that as the stream's last error.
+func (s *stream) refuse(why error) error {
+	return errors.Join(why, s.send(codec.AppendBytes(codec.AppendBool(nil, true), why.Error())))
 }
 
-func decodeOffer(r *codec.Reader) (mark, error) {
-	at, refusal := readMark(r), r.Text()
-	if refusal != "" {
-		return mark{}, errors.New(refusal)
+// receiveAnswer reads a frame that may be a refusal.
+func (s *stream) receiveAnswer() (*codec.Reader, error) {
+	r, err := s.receive()
+	if err == nil && r.Bool() {
+		err = errors.New(r.Text())
 	}
-	return at, r.Finish()
+	return r, err
 }
 
-// pieceHead starts a piece of a partition. Records follow to the end of the
-// frame; the last piece of a partition has none.
+// offer is what a store can supply.
+type offer struct {
+	at         mark
+	partitions cluster.PartitionSet
+	bytesEach  uint64 // roughly
+	archive    uint64 // as in a cursor
+	busy       bool   // clients are waiting for its reads
+}
+
+func (o offer) encode() []byte {
+	b := o.partitions.Append(o.at.append(codec.AppendBool(nil, false)))
+	return codec.AppendBool(codec.AppendUint(codec.AppendUint(b, o.bytesEach), o.archive), o.busy)
+}
+
+func (s *stream) receiveOffer() (offer, error) {
+	r, err := s.receiveAnswer()
+	if err != nil {
+		return offer{}, err
+	}
+	o := offer{at: readMark(r), partitions: cluster.ReadPartitionSet(r), bytesEach: r.Uint(), archive: r.Uint(), busy: r.Bool()}
+	return o, r.Finish()
+}
+
+// pieceHead starts a piece of a partition. Records follow to the end of the frame.
 type pieceHead struct {
 	partition cluster.Partition
-	at        voting.Index // the same for all pieces of the partition
+	at        voting.Index // that the records were read at
+	now       engine.Time  // of the source's last entry
+	busy      bool         // as in an offer
+	next      cursor
 }
 
 func (h pieceHead) append(b []byte) []byte {
-	return codec.AppendUint(append(b, byte(h.partition)), h.at)
+	b = codec.AppendUint(append(codec.AppendBool(b, false), byte(h.partition)), h.at)
+	return h.next.append(codec.AppendBool(codec.AppendInt(b, h.now), h.busy))
 }
 
-func readPieceHead(r *codec.Reader) pieceHead {
-	return pieceHead{partition: cluster.Partition(r.Byte()), at: voting.Index(r.Uint())}
+func (s *stream) receivePiece() (pieceHead, *codec.Reader, error) {
+	r, err := s.receiveAnswer()
+	if err != nil {
+		return pieceHead{}, nil, err
+	}
+	h := pieceHead{partition: cluster.Partition(r.Byte()), at: voting.Index(r.Uint()), now: engine.Time(r.Int()), busy: r.Bool(), next: readCursor(r)}
+	return h, r, r.Err()
 }

@@ -2,16 +2,12 @@ package store
 
 import (
 	"bytes"
-	"io"
 	"net"
 	"testing"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2"
-
 	"holdout/internal/cluster"
 	"holdout/internal/codec"
-	"holdout/internal/engine"
 )
 
 // tape is a connection that reads back what was written to it.
@@ -67,14 +63,22 @@ func TestAStreamNoticesAnyChange(t *testing.T) {
 }
 
 func FuzzCopyFrames(f *testing.F) {
-	f.Add(copyRequest{cluster.AllPartitions(), 7, true}.encode())
-	f.Add(encodeOffer(mark{}, io.EOF))
-	f.Add(codec.AppendBytes(codec.AppendInt(codec.AppendBytes(nil, "kname"), engine.Time(5)), "value"))
+	at := cursor{stage: idStage, path: []byte("\x01a"), archive: 5, block: 6}
+	f.Add(request{since: 7, pull: true, partition: 3, cursor: at}.encode())
+	f.Add(offer{at: mark{writes: 1}, partitions: cluster.AllPartitions()}.encode())
+	f.Add(appendCargo(pieceHead{partition: cluster.PartitionOf([]byte("k1")), at: 9, next: at}.append(nil), []byte("k1"), record{[]byte("v"), 5}))
 	f.Fuzz(func(t *testing.T, data []byte) {
-		in, _ := streamOver(data)
+		in, _ := streamOver(bytes.Clone(data))
 		in.receive()
 		decodeRequest(codec.NewReader(data))
-		decodeOffer(codec.NewReader(data))
-		putRecords(&batch{pebble: new(pebble.Batch)}, codec.NewReader(data), cluster.PartitionOf([]byte("kname")))
+		framed := func() *stream {
+			s, _ := streamOver(nil)
+			s.send(data)
+			return s
+		}
+		framed().receiveOffer()
+		if head, piece, err := framed().receivePiece(); err == nil {
+			readCargo(piece, head.partition)
+		}
 	})
 }

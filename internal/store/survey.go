@@ -10,102 +10,88 @@ import (
 	"holdout/internal/voting"
 )
 
-// offer is a peer's word that it can supply some partitions.
-type offer struct {
-	peer       cluster.Process
-	partitions cluster.PartitionSet
-	at         mark
-	refusal    error
+// answer is what a peer said when it was asked for an offer.
+type answer struct {
+	peer cluster.Process
+	offer
+	refusal error
 }
 
-// survey asks the stores of all other sites at once for the wanted partitions,
-// and picks one source for each. Those that answer first are the nearest, and
-// win unless they have let us down before. If some partition is not to be had,
-// the error says why, and the offers cover the rest.
-func (f *follower) survey(ctx context.Context, wanted cluster.PartitionSet, atLeast voting.Index) ([]offer, error) {
-	ctx, cancel := context.WithTimeout(ctx, f.tuning.copyStall)
-	defer cancel()
-	answers, asked := f.askPeers(ctx, wanted, atLeast)
-
-	var chosen, reserve []offer
-	var refusals []string
-	choose := func(o offer) {
-		if o.partitions = o.partitions.Intersect(wanted); o.partitions.Len() > 0 {
-			chosen, wanted = append(chosen, o), wanted.Without(o.partitions)
-		}
-	}
-	for ; asked > 0 && wanted.Len() > 0; asked-- {
-		switch o := <-answers; {
-		case o.refusal != nil:
-			refusals = append(refusals, fmt.Sprintf("%s: %v", o.peer, o.refusal))
-		case f.failures[o.peer] > 0:
-			reserve = append(reserve, o)
-		default:
-			choose(o)
-		}
-	}
-	slices.SortStableFunc(reserve, func(a, b offer) int { return f.failures[a.peer] - f.failures[b.peer] })
-	for _, o := range reserve {
-		choose(o)
-	}
-	if wanted.Len() == 0 {
-		f.unsupplied = 0
-		return chosen, nil
-	}
-	f.unsupplied++
-	slices.Sort(refusals)
-	return chosen, fmt.Errorf("no other site can supply %d of its partitions from index %d on; bring back one that holds them (%s)",
-		wanted.Len(), atLeast, strings.Join(refusals, "; "))
-}
-
-// askPeers gives a channel that will get one answer for each peer asked.
-func (s *Server) askPeers(ctx context.Context, wanted cluster.PartitionSet, atLeast voting.Index) (<-chan offer, int) {
-	var peers []offer
-	for _, site := range s.layout.Current().Sites {
-		for _, peer := range s.layout.Current().Stores(site.Name) {
-			if shared := s.layout.Current().PartitionsOf(peer).Intersect(wanted); peer != s.self && shared.Len() > 0 {
-				peers = append(peers, offer{peer: peer, partitions: shared})
+// holders lists the other stores, of any site, that the layout gives some of the
+// partitions. For no partitions it lists them all.
+func (s *Server) holders(partitions cluster.PartitionSet) (peers []cluster.Process) {
+	c := s.layout.Current()
+	for _, site := range c.Sites {
+		for _, peer := range c.Stores(site.Name) {
+			if peer != s.self && (partitions.Len() == 0 || c.PartitionsOf(peer).Intersect(partitions).Len() > 0) {
+				peers = append(peers, peer)
 			}
 		}
 	}
-	answers := make(chan offer, len(peers))
-	for _, o := range peers {
-		go func() {
-			o.refusal = s.request(ctx, o.peer, copyRequest{o.partitions, atLeast, true}, func(_ *stream, at mark) error {
-				o.at = at
-				return nil
-			})
-			answers <- o
-		}()
-	}
-	return answers, len(peers)
+	return peers
 }
 
-// request opens a stream to a peer and, if the peer agrees, hands it to use.
-func (s *Server) request(ctx context.Context, peer cluster.Process, q copyRequest, use func(*stream, mark) error) error {
-	dialling, cancel := context.WithTimeout(ctx, s.tuning.copyStall)
-	conn, err := s.network.Dial(dialling, peer)
-	cancel()
-	if err != nil {
-		return err
+// survey asks peers at once, until they have offered all the wanted partitions from
+// an index on. It gives a mark that none of those offers is before.
+func (s *Server) survey(ctx context.Context, peers []cluster.Process, wanted cluster.PartitionSet, atLeast voting.Index) (mark, error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	answers := make(chan answer, len(peers))
+	for _, peer := range peers {
+		go func() { answers <- s.ask(ctx, peer, atLeast) }()
 	}
-	defer conn.Close()
-	defer context.AfterFunc(ctx, func() { conn.Close() })()
+	lowest := mark{Position: voting.Position{Index: latest}}
+	var refusals []string
+	for range peers {
+		a := <-answers
+		if a.refusal == nil && a.at.Index < atLeast {
+			a.refusal = fmt.Errorf("it is at index %d, behind %d", a.at.Index, atLeast)
+		}
+		if a.refusal != nil {
+			refusals = append(refusals, fmt.Sprintf("%s: %v", a.peer, a.refusal))
+			continue
+		}
+		left := wanted.Without(a.partitions)
+		if (left != wanted || left.Len() == 0) && a.at.Index < lowest.Index {
+			lowest = a.at
+		}
+		if wanted = left; left.Len() == 0 {
+			return lowest, nil
+		}
+	}
+	return mark{}, errUnsupplied(wanted, atLeast, refusals)
+}
 
-	in := &stream{conn: conn, patience: s.tuning.copyStall}
-	if err := in.send(q.encode()); err != nil {
-		return err
-	}
-	frame, err := in.receive()
+func errUnsupplied(partitions cluster.PartitionSet, atLeast voting.Index, refusals []string) error {
+	slices.Sort(refusals)
+	return fmt.Errorf("no other site can supply %d of its partitions from index %d on; bring back one that holds them (%s)",
+		partitions.Len(), atLeast, strings.Join(refusals, "; "))
+}
+
+// ask gets a peer's offer. The peer waits a moment if it is not yet at the index.
+func (s *Server) ask(ctx context.Context, peer cluster.Process, index voting.Index) answer {
+	ctx, cancel := context.WithTimeout(ctx, s.tuning.copyStall)
+	defer cancel()
+	a := answer{peer: peer}
+	in, err := s.dial(ctx, peer)
 	if err != nil {
-		return err
+		a.refusal = err
+		return a
 	}
-	at, err := decodeOffer(frame)
+	defer in.conn.Close()
+	defer context.AfterFunc(ctx, func() { in.conn.Close() })()
+	if a.refusal = in.send(request{since: index}.encode()); a.refusal == nil {
+		a.offer, a.refusal = in.receiveOffer()
+	}
+	return a
+}
+
+func (s *Server) dial(ctx context.Context, peer cluster.Process) (*stream, error) {
+	ctx, cancel := context.WithTimeout(ctx, s.tuning.copyStall)
+	defer cancel()
+	conn, err := s.network.Dial(ctx, peer)
 	if err != nil {
-		return err
+		return nil, err
 	}
-	if at.Index < q.atLeast {
-		return fmt.Errorf("it offers index %d, behind %d", at.Index, q.atLeast)
-	}
-	return use(in, at)
+	return &stream{conn: conn, patience: s.tuning.copyStall}, nil
 }

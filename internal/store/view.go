@@ -8,6 +8,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
+	"holdout/internal/cluster"
 	"holdout/internal/store/ids"
 	"holdout/internal/voting"
 )
@@ -20,13 +21,14 @@ var errClosing = errors.New("the store is closing its database")
 // view reads a replica as of one index. It is for one goroutine, and pins
 // memory and files until it is closed.
 type view struct {
-	at      mark
-	replica *replica
-	layers  []*layer // those that start at or before at, oldest first
-	growing *layer   // the one of them that needs the window's lock, if any
-	disk    *pebble.Iterator
-	settled *ids.Snapshot
-	holds   *holdFilters
+	at       mark
+	replica  *replica
+	holdings *holdings
+	layers   []*layer // those that start at or before at, oldest first
+	growing  *layer   // the one of them that needs the window's lock, if any
+	disk     *pebble.Iterator
+	settled  *ids.Snapshot
+	holds    *holdFilters
 }
 
 // view opens a view of an index that has been applied, or of latest.
@@ -42,17 +44,16 @@ func (r *replica) view(at voting.Index) (*view, error) {
 }
 
 func (r *replica) pin(at voting.Index) (*view, error) {
-	oldest := r.holdings().consistentAt
 	w := &r.window
 	w.mu.RLock()
 	defer w.mu.RUnlock()
 	if at == latest {
 		at = w.applied.Index
 	}
-	if oldest = max(oldest, w.floor.Index); at < oldest || at > w.applied.Index {
-		return nil, fmt.Errorf("the store can read from index %d to %d, not at %d", oldest, w.applied.Index, at)
+	if at < w.floor.Index || at > w.applied.Index {
+		return nil, fmt.Errorf("the store can read from index %d to %d, not at %d", w.floor.Index, w.applied.Index, at)
 	}
-	v := &view{at: w.floor, replica: r, growing: w.open}
+	v := &view{at: w.floor, replica: r, holdings: r.holdings(), growing: w.open}
 	for i, l := range w.layers {
 		if l.first() <= at {
 			v.layers = w.layers[:i+1]
@@ -67,6 +68,9 @@ func (r *replica) pin(at voting.Index) (*view, error) {
 	v.settled, v.holds = r.settled.Snapshot(), r.holds.Load()
 	return v, nil
 }
+
+// has reports whether a partition is whole and exact in the view, which no later drop changes.
+func (v *view) has(p cluster.Partition) bool { return v.holdings.has(p, v.at.Index) }
 
 func (v *view) close() {
 	_ = v.disk.Close() // only repeats an error that a read has reported

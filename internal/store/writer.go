@@ -3,15 +3,16 @@ package store
 import (
 	"bytes"
 	"cmp"
+	"errors"
 	"slices"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 
-	"holdout/internal/cluster"
 	"holdout/internal/codec"
 	"holdout/internal/engine"
 	"holdout/internal/store/ids"
+	"holdout/internal/voting"
 )
 
 const writerTick = 25 * time.Millisecond
@@ -27,6 +28,9 @@ func (r *replica) writeLayers() {
 	for r.closing.Err() == nil && r.condemned() == nil {
 		now := r.clock.Monotonic()
 		wrote, err := r.writeOldest(now, false)
+		if err == nil && (r.unsealed.Load() || r.saved.Load() != r.holdings()) {
+			err = r.commitWithIDs(r.newBatch(0), true)
+		}
 		if err == nil {
 			lastFlush, err = r.flushIfDue(now, lastFlush)
 		}
@@ -50,30 +54,48 @@ func (r *replica) writeLayers() {
 // last is too long ago. It returns the time of the last.
 func (r *replica) flushIfDue(now, last time.Duration) (time.Duration, error) {
 	if r.flushEnded.Swap(false) {
-		var durable mark
-		_, err := r.readDurable(markKey, func(in *codec.Reader) { durable = readMark(in) })
-		if err == nil {
-			r.flushed.Store(uint64(durable.Index))
-			err = r.noteFlush()
-		}
+		err := r.noteFlush()
 		m := r.db.Metrics()
 		r.pacer.behind.Store(m.Levels[0].Sublevels >= hurryAtRuns)
 		r.tableBytes.Store(uint64(m.Total().TablesSize))
 		return now, err
 	}
-	if floor, _ := r.window.reach(); now-last < r.flushInterval() || floor.Index == r.flushedIndex() {
+	if now-last < r.flushInterval() || !r.unflushed.Swap(false) {
 		return last, nil
 	}
 	_, err := r.db.AsyncFlush()
 	return now, err
 }
 
+// noteFlush reads what a crash would leave, and lets the archive delete what that leaves out.
+func (r *replica) noteFlush() error {
+	var m mark
+	var h *holdings
+	_, markErr := r.readDurable(markKey, func(in *codec.Reader) { m = readMark(in) })
+	_, holdingsErr := r.readDurable(holdingsKey, func(in *codec.Reader) { h = readHoldings(in) })
+	manifest, err := r.durableManifest()
+	if err = errors.Join(markErr, holdingsErr, err); err != nil {
+		return err
+	}
+	if h == nil {
+		return damaged("the holdings are gone")
+	}
+	r.flushed.Store(uint64(m.Index))
+	r.durable.Store(h)
+	return r.settled.Durable(manifest)
+}
+
 // flushInterval is longer for a large database. Every flush brings the next
 // compaction nearer, and that costs by the size of the database, not of the flush.
 func (r *replica) flushInterval() time.Duration {
 	const bytesPerStep, maxSteps = 32 << 20, 6
-	if r.hurry.Load() {
+	h, durable := r.holdings(), r.durable.Load()
+	// A partition's old store may drop it only once it is durable here.
+	awaited := h.heldIn(durable).Intersect(durable.readable(r.flushedIndex())) != h.held || durable.rebuilding != h.rebuilding
+	if r.hurry.Load() || awaited && h.arriving.Len() == 0 {
 		return r.tuning.flushEvery / 10
+	} else if awaited {
+		return r.tuning.flushEvery
 	}
 	return r.tuning.flushEvery * time.Duration(min(1+r.tableBytes.Load()/bytesPerStep, maxSteps))
 }
@@ -86,7 +108,7 @@ func (r *replica) save() error {
 			return err
 		}
 		if !wrote {
-			return r.db.Flush()
+			return errors.Join(r.commitWithIDs(r.newBatch(0), true), r.db.Flush())
 		}
 	}
 }
@@ -97,11 +119,16 @@ func (r *replica) writeOldest(now time.Duration, everything bool) (wrote bool, e
 		return false, nil
 	}
 	b := r.newBatch(len(l.data) + 16*len(l.versions))
+	arriving := r.holdings().arriving
 	for _, v := range r.divertSettled(b, l).outcome() {
-		b.put(l.path(v), l.record(v))
+		path, record := l.path(v), l.record(v)
+		if b.put(path, record); record.value == nil && arriving.Has(partitionOfPath(path)) {
+			b.scratch = appendGrave(b.scratch[:0], path)
+			b.set(b.scratch, nil)
+		}
 	}
 	b.set(markKey, l.last().append(nil))
-	if err := r.commitWithIDs(b, true); err != nil {
+	if err := r.commitLayer(b, l.last().Index); err != nil {
 		return false, err
 	}
 	r.window.drop()
@@ -109,19 +136,15 @@ func (r *replica) writeOldest(now time.Duration, everything bool) (wrote bool, e
 	return true, nil
 }
 
-// clear empties a partition. It looks first, since each range deletion slows
-// every read until it has been compacted away.
-func (r *replica) clear(p cluster.Partition) error {
-	s := partitionSpan(p)
-	it, err := r.db.NewIter(&pebble.IterOptions{LowerBound: s.low, UpperBound: s.high})
-	if err != nil {
+func (r *replica) commitLayer(b *batch, last voting.Index) error {
+	r.committing.Lock()
+	defer r.committing.Unlock()
+	if err := r.commitLocked(b, true); err != nil {
 		return err
 	}
-	found := it.First()
-	if err := it.Close(); err != nil || !found {
-		return err
-	}
-	return r.db.DeleteRange(s.low, s.high, pebble.NoSync)
+	r.committed.Store(uint64(last))
+	r.settled.milestones.add(milestone{last, r.settled.End()})
+	return nil
 }
 
 // batch writes records together with their entries in the index of what is due.
@@ -177,5 +200,6 @@ func (r *replica) commit(b *batch) error {
 	for _, d := range b.dues {
 		r.due.cleanBefore[d.queue] = min(r.due.cleanBefore[d.queue], d.due)
 	}
+	defer r.unflushed.Store(true)
 	return b.pebble.Commit(pebble.NoSync)
 }

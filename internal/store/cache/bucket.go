@@ -130,6 +130,16 @@ func (b *bucket) remove(slot int) {
 	b.bytes -= uint16(size)
 }
 
+func (b *bucket) removeAll(unwanted func(key []byte) bool) {
+	for slot, end := int(b.count)-1, int(b.bytes); slot >= 0; slot-- {
+		start := end - int(b.sizes[slot])
+		if unwanted(record(b.data[start:end]).key()) {
+			b.remove(slot)
+		}
+		end = start
+	}
+}
+
 // split moves some records to a new bucket. Both keep all that this one knew
 // of writes and of missing records.
 func (b *bucket) split(to *bucket, moves func(hash uint64) bool) {

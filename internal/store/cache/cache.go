@@ -16,6 +16,7 @@ import (
 	"syscall"
 	"unsafe"
 
+	"holdout/internal/cluster"
 	"holdout/internal/voting"
 )
 
@@ -36,7 +37,7 @@ type Cache struct {
 	buckets []bucket
 	shards  []shard
 	rows    atomic.Int64 // of all shards together
-	filled  atomic.Bool
+	filled  [cluster.Partitions]atomic.Bool
 
 	preparedRows atomic.Uint32 // of each shard
 	preparing    sync.WaitGroup
@@ -138,7 +139,7 @@ const (
 // Get appends the value that a key had at an index to dst, if it is Found.
 // Put must have been told of every write up to that index.
 func (c *Cache) Get(dst, key []byte, hash uint64, at voting.Index) ([]byte, Answer) {
-	filled := c.filled.Load() // before the bucket is looked at, which may be filled next
+	filled := c.filled[cluster.PartitionOfHash(hash)].Load() // before the bucket is looked at, which may be filled next
 	s, b := c.lock(hash)
 	defer s.mu.Unlock()
 	if b.changed > at {
@@ -176,9 +177,31 @@ func (c *Cache) Fill(key []byte, hash uint64, value []byte, at voting.Index) {
 	c.offer(key, hash, value, at, false)
 }
 
-// Filled declares that every record has been through Fill or Put. From now on
-// a key that is missing from a bucket which never left one out is Absent.
-func (c *Cache) Filled() { c.filled.Store(true) }
+// Filled declares that every record of some partitions has been through Fill or Put. From
+// now on a key of theirs that is missing from a bucket which never left one out is Absent.
+func (c *Cache) Filled(partitions cluster.PartitionSet) {
+	for p := range partitions.All() {
+		c.filled[p].Store(true)
+	}
+}
+
+// Forget removes all records of some partitions. No call for a key of theirs may be under way.
+func (c *Cache) Forget(partitions cluster.PartitionSet) {
+	for p := range partitions.All() {
+		c.filled[p].Store(false)
+	}
+	for i := range c.shards {
+		s := &c.shards[i]
+		s.mu.Lock()
+		for row := range s.rows.Load() {
+			b := c.bucket(i, row)
+			before := b.load()
+			b.removeAll(func(key []byte) bool { return partitions.Has(cluster.PartitionOf(key)) })
+			s.bytes += int32(b.load() - before)
+		}
+		s.mu.Unlock()
+	}
+}
 
 func (c *Cache) offer(key []byte, hash uint64, value []byte, at voting.Index, evict bool) {
 	s, b := c.lock(hash)

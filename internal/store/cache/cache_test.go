@@ -85,7 +85,7 @@ func TestAnswersAreThoseOfTheirIndex(t *testing.T) {
 			if i := int(index) - 1; i < keys {
 				offer(i, c.Fill)
 			} else if i == keys {
-				c.Filled()
+				c.Filled(cluster.AllPartitions())
 			}
 			offer(random.IntN(keys), c.Offer)
 
@@ -132,7 +132,7 @@ func TestItGrowsWithItsContentsAndKnowsWhatIsAbsent(t *testing.T) {
 	if n := count(c, keys, 2*keys, Unknown); n != keys {
 		t.Errorf("before it was filled, it spoke for %d keys that it never saw", keys-n)
 	}
-	c.Filled()
+	c.Filled(cluster.AllPartitions())
 	if found, absent := count(c, 0, keys, Found), count(c, keys, 2*keys, Absent); min(found, absent) < keys*99/100 {
 		t.Errorf("of %d keys each, %d were found and %d absent", keys, found, absent)
 	}

@@ -32,6 +32,8 @@ type appender struct {
 	open     generation // without a file if the next block starts a new one
 	born     int64      // of open
 	unsynced bool
+	voidEnd  uint64   // no block from here on has a void record
+	salvage  extent   // the blocks still to be salvaged; those before them have been
 	blocks   []byte   // not yet written
 	hashes   []uint64 // of the block being filled
 }
@@ -122,12 +124,12 @@ func (w *appender) fillBlock(records []Record, order []placed) []placed {
 }
 
 // roll starts a new generation, if there is none open or that one has had its share.
-// One that has lapsed always has, so a manifest never takes one back in.
+// One that has lapsed or is being salvaged always has, so a manifest never takes one back in.
 func (a *Archive) roll() error {
 	w := &a.appender
 	end := a.head().end
 	size := max(minGenerationBlocks, (end-a.durable.Load().first)/generationsBySize)
-	if w.open.file != nil && w.open.blocks() < size && w.now-w.born < (w.open.until-w.born)/generationsPerLife {
+	if w.open.file != nil && w.open.first >= w.salvage.end && w.open.blocks() < size && w.now-w.born < (w.open.until-w.born)/generationsPerLife {
 		return nil
 	}
 	if err := w.sync(); err != nil {
@@ -152,17 +154,21 @@ func (w *appender) sync() error {
 
 // Seal makes all that was appended durable, and gives the manifest that opens
 // the archive in this state. It leaves out the oldest generations, as far as
-// they have lapsed by the time last given to Append.
+// they have been salvaged, or have lapsed by the time last given to Append.
 func (a *Archive) Seal() ([]byte, error) {
 	if err := a.appender.sync(); err != nil {
 		return nil, err
 	}
 	s := a.head()
+	return encodeManifest(s.firsts, a.appender.live(s), s.end), nil
+}
+
+func (w *appender) live(s *Snapshot) []generation {
 	live := s.generations
-	for len(live) > 0 && live[0].until <= a.appender.now {
+	for len(live) > 0 && (live[0].until <= w.now || live[0].end <= w.salvage.first) {
 		live = live[1:]
 	}
-	return encodeManifest(live, s.end), nil
+	return live
 }
 
 // index enters a block into the table, which is first turned into a run if it is full.
@@ -182,10 +188,7 @@ func (a *Archive) index(block uint64, hashes []uint64) error {
 func (a *Archive) spill(t *table, blocks extent) error {
 	sorted := t.sorted()
 	defer sorted.free()
-	shape := runShape{extent: blocks}
-	for _, e := range sorted.words {
-		shape.counts[partitionOf(e)]++
-	}
+	shape := runShape{extent: blocks, counts: t.counts}
 	w, err := a.createRun(shape, a.filterForSpill(uint64(len(sorted.words))))
 	if err != nil {
 		return err

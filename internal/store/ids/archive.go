@@ -11,7 +11,7 @@
 //
 // A key has at most one live value at any time: the caller writes it again only
 // with the same value, or after it has lapsed. So any live match is the answer,
-// and nothing is ever overwritten or marked as deleted.
+// and no record is ever overwritten or marked as deleted; only whole partitions are dropped.
 //
 // The archive has no commit point of its own. Seal gives a manifest, which the
 // caller stores atomically with the rest of its state, and Open goes back to
@@ -68,13 +68,14 @@ const filePrefix = "ids-"
 // Open opens the archive as of a manifest, and removes all that came after it.
 // An empty manifest is that of an empty archive.
 func Open(o Options, manifest []byte) (*Archive, error) {
-	generations, live, err := decodeManifest(manifest)
+	firsts, generations, live, err := decodeManifest(manifest)
 	if err != nil {
 		return nil, err
 	}
 	a := &Archive{Options: o, wake: make(chan struct{}, 1), tended: make(chan struct{})}
-	a.current = &Snapshot{archive: a, end: live.end}
+	a.current = &Snapshot{archive: a, firsts: &firsts, end: live.end}
 	a.current.publish()
+	a.appender.voidEnd = live.end
 	a.durable.Store(&live)
 	a.closing, a.cancel = context.WithCancel(context.Background())
 	if err := a.load(generations, live); err != nil {
@@ -138,7 +139,7 @@ func (a *Archive) indexAgain(blocks extent) error {
 // Durable says that no crash can bring back a manifest older than this one.
 // Only then are the files of lapsed generations deleted.
 func (a *Archive) Durable(manifest []byte) error {
-	_, live, err := decodeManifest(manifest)
+	_, _, live, err := decodeManifest(manifest)
 	if err == nil && live != *a.durable.Swap(&live) {
 		a.nudge()
 	}

@@ -174,7 +174,7 @@ func TestDamageIsFoundAndNeverGivesAWrongAnswer(t *testing.T) {
 
 // FuzzFiles gives Open, Find and Walk files whose checksums are right and whose content is not.
 func FuzzFiles(f *testing.F) {
-	manifest := encodeManifest([]generation{{extent: extent{0, 1}, until: forever}}, 1)
+	manifest := encodeManifest(&firstBlocks{}, []generation{{extent: extent{0, 1}, until: forever}}, 1)
 	f.Add(manifest, appendRecord(nil, keyOf(1), []byte("a long value")), []byte{}, []byte{})
 	f.Add(manifest, []byte{200, 200, 1}, []byte{1, 2, 3, 4, 5, 6, 7, 8}, []byte{0, 0, 0, 0, 0, 0, 0, 0, 1})
 	f.Add([]byte{0, 255, 255, 255, 255, 255, 255, 255, 255, 255, 1, 2}, []byte{}, []byte{}, []byte{255, 255, 255, 255, 255, 255, 255, 255, 255, 255, 255, 255, 255, 255, 255, 255})

@@ -70,13 +70,17 @@ func (a *Archive) openGeneration(g generation) error {
 	return g.file.read(int64(g.blocks()-1), make([]byte, blockBytes)) // it may have been cut short
 }
 
-// encodeManifest lists consecutive generations, the last of which stops at end.
-func encodeManifest(generations []generation, end uint64) []byte {
+// encodeManifest lists each partition's first block, and then consecutive
+// generations, the last of which stops at end.
+func encodeManifest(firsts *firstBlocks, generations []generation, end uint64) (b []byte) {
+	for _, first := range firsts {
+		b = codec.AppendUint(b, first+1) // dropped takes one byte this way
+	}
 	first := end
 	if len(generations) > 0 {
 		first = generations[0].first
 	}
-	b := codec.AppendUint(nil, first)
+	b = codec.AppendUint(b, first)
 	for _, g := range generations {
 		b = codec.AppendInt(codec.AppendUint(b, g.blocks()), g.until)
 	}
@@ -86,11 +90,14 @@ func encodeManifest(generations []generation, end uint64) []byte {
 // maxBlock is beyond any disk, and keeps sums of block numbers from overflowing.
 const maxBlock = 1 << 48
 
-func decodeManifest(manifest []byte) (generations []generation, live extent, err error) {
+func decodeManifest(manifest []byte) (firsts firstBlocks, generations []generation, live extent, err error) {
 	if len(manifest) == 0 {
-		return nil, extent{}, nil
+		return firsts, nil, extent{}, nil
 	}
 	r := codec.NewReader(manifest)
+	for p := range firsts {
+		firsts[p] = r.Uint() - 1
+	}
 	live.first = r.Uint()
 	for live.end = live.first; r.Len() > 0; {
 		blocks, until := r.Uint(), r.Int()
@@ -101,7 +108,7 @@ func decodeManifest(manifest []byte) (generations []generation, live extent, err
 		live.end += blocks
 	}
 	if r.Finish() != nil || live.end > maxBlock {
-		return nil, extent{}, errors.New("the manifest of the ids is malformed")
+		return firsts, nil, extent{}, errors.New("the manifest of the ids is malformed")
 	}
-	return generations, live, nil
+	return firsts, generations, live, nil
 }

@@ -13,6 +13,7 @@ type Snapshot struct {
 	generations []generation
 	runs        []run // of consecutive blocks, oldest first, up to the table's first
 	table       *table
+	firsts      *firstBlocks // replaced, never changed
 	end         uint64
 }
 
@@ -27,6 +28,9 @@ func (a *Archive) Snapshot() *Snapshot {
 // Close lets go of the snapshot.
 func (s *Snapshot) Close() { s.release() }
 
+// End is the number of the first block that the snapshot lacks.
+func (s *Snapshot) End() uint64 { return s.end }
+
 // head is the current snapshot, unpinned: good for its numbers, and for what only the caller can free.
 func (a *Archive) head() *Snapshot {
 	a.mu.RLock()
@@ -38,7 +42,7 @@ func (a *Archive) head() *Snapshot {
 func (a *Archive) change(edit func(*Snapshot)) {
 	a.mu.Lock()
 	old := a.current
-	next := &Snapshot{archive: a, generations: slices.Clone(old.generations), runs: slices.Clone(old.runs), table: old.table, end: old.end}
+	next := &Snapshot{archive: a, generations: slices.Clone(old.generations), runs: slices.Clone(old.runs), table: old.table, firsts: old.firsts, end: old.end}
 	edit(next)
 	next.publish()
 	a.current = next

@@ -4,6 +4,8 @@ import (
 	"math/bits"
 	"slices"
 	"sync/atomic"
+
+	"holdout/internal/cluster"
 )
 
 // entry is the top 40 bits of a key's hash, its fingerprint, above the number of
@@ -35,6 +37,7 @@ type table struct {
 	*memory // an entry plus one in each slot that is taken
 	first   uint64
 	used    atomic.Uint64
+	counts  [cluster.Partitions]uint64 // for the goroutine that adds
 }
 
 // tableSlots leaves room for a spill, when there are two tables and the sorted entries.
@@ -64,6 +67,7 @@ func (t *table) add(block uint64, hashes []uint64) {
 			n++
 		}
 		atomic.StoreUint64(t.slot(n), fingerprintOf(hash)+(block-t.first)+1)
+		t.counts[partitionOf(hash)]++
 	}
 	t.used.Add(uint64(len(hashes)))
 }

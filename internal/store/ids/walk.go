@@ -10,9 +10,18 @@ import (
 // false. What visit gets is valid only during the call. Lapsed records that are
 // still on disk come too, so that the caller hears of every block that is read.
 func (s *Snapshot) Walk(p cluster.Partition, visit func(key, value []byte) bool) error {
-	w := walk{snapshot: s, partition: int(p), visit: visit, buffer: make([]byte, blockBytes)}
+	return s.WalkBlocks(p, 0, s.end, func(_ uint64, key, value []byte) bool { return visit(key, value) })
+}
+
+// WalkBlocks is Walk for the blocks from first up to, but without, end. While the
+// archive stays open, a record that leaves a block goes to a later one, so a walk
+// may go on in a later snapshot from the block where it stopped.
+func (s *Snapshot) WalkBlocks(p cluster.Partition, first, end uint64, visit func(block uint64, key, value []byte) bool) error {
+	w := walk{snapshot: s, partition: int(p), within: extent{max(first, s.firsts[p]), end}, visit: visit, buffer: make([]byte, blockBytes)}
 	for _, r := range s.runs {
-		w.begin(r.extent)
+		if !w.begin(r.extent) {
+			continue
+		}
 		c := cursor{run: r.runIndex, page: r.home(uint64(p) << 56)}
 		if err := c.each(w.note); err != nil {
 			return err
@@ -21,7 +30,9 @@ func (s *Snapshot) Walk(p cluster.Partition, visit func(key, value []byte) bool)
 			return err
 		}
 	}
-	w.begin(extent{s.table.first, max(s.table.first, s.end)})
+	if !w.begin(extent{s.table.first, max(s.table.first, s.end)}) {
+		return nil
+	}
 	s.table.each(func(e entry) { w.note(e) })
 	return w.read()
 }
@@ -31,7 +42,9 @@ func (s *Snapshot) Walk(p cluster.Partition, visit func(key, value []byte) bool)
 type walk struct {
 	snapshot  *Snapshot
 	partition int
-	visit     func(key, value []byte) bool
+	within    extent
+	visit     func(block uint64, key, value []byte) bool
+	block     uint64 // being read
 	stopped   bool
 	buffer    []byte
 
@@ -39,13 +52,19 @@ type walk struct {
 	wanted []uint64 // a bit for each of blocks
 }
 
-func (w *walk) begin(blocks extent) {
+// begin reports whether any of the blocks are within the walk.
+func (w *walk) begin(blocks extent) bool {
+	if max(blocks.first, w.within.first) >= min(blocks.end, w.within.end) {
+		return false
+	}
 	w.blocks, w.wanted = blocks, make([]uint64, blocks.blocks()/64+1)
+	return true
 }
 
 // note reports whether higher entries can be of the partition.
 func (w *walk) note(e entry) bool {
-	if partitionOf(uint64(e)) == w.partition && e.offset() < w.blocks.blocks() {
+	block := w.blocks.first + e.offset()
+	if partitionOf(uint64(e)) == w.partition && block >= w.within.first && block < min(w.blocks.end, w.within.end) {
 		w.wanted[e.offset()/64] |= 1 << (e.offset() % 64)
 	}
 	return partitionOf(uint64(e)) <= w.partition
@@ -61,8 +80,8 @@ func (w *walk) read() error {
 			continue
 		}
 		w.snapshot.announceBlocks(numbers)
-		for _, number := range numbers {
-			if err := w.snapshot.readBlock(number, w.buffer, w.filter); err != nil || w.stopped {
+		for _, w.block = range numbers {
+			if err := w.snapshot.readBlock(w.block, w.buffer, w.filter); err != nil || w.stopped {
 				return err
 			}
 		}
@@ -72,6 +91,6 @@ func (w *walk) read() error {
 }
 
 func (w *walk) filter(key, value []byte) bool {
-	w.stopped = partitionOf(hashOf(key)) == w.partition && !w.visit(key, value)
+	w.stopped = partitionOf(hashOf(key)) == w.partition && !w.visit(w.block, key, value)
 	return !w.stopped
 }

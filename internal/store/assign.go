@@ -1,0 +1,98 @@
+package store
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"holdout/internal/cluster"
+)
+
+// Only the follower changes which partitions are fed, and only between entries.
+// So it knows the very index at which each begins or ends.
+
+// assignment is what the newest layout gives the store. One older than the database
+// has obeyed, as after the loss of its file, must not take anything away.
+func (s *Server) assignment(r *replica) (version uint64, assigned cluster.PartitionSet) {
+	c := s.layout.Current()
+	if r != nil {
+		if h := r.holdings(); h.layout >= c.Version {
+			return h.layout, h.assigned
+		}
+	}
+	return c.Version, c.PartitionsOf(s.self)
+}
+
+// obey takes up a new layout, and drops what it has taken away. A held partition
+// leaves the reports at once, but lingers for the reads that are on their way.
+func (f *follower) obey(r *replica) {
+	now, applied := f.clock.Monotonic(), r.applied().Index
+	if before := r.holdings(); f.layout.Current().Version > before.layout {
+		version, assigned := f.assignment(r)
+		r.amend(func(h *holdings) { h.layout, h.assigned = version, assigned })
+		for p := range before.assigned.Without(assigned).All() {
+			f.dropAt[p] = now + f.tuning.linger
+		}
+	}
+	h := r.holdings()
+	if unwanted := h.fed().Without(h.assigned); unwanted.Len() > 0 {
+		f.drop(r, where(unwanted, func(p cluster.Partition) bool { return h.arriving.Has(p) || now >= f.dropAt[p] }), "the layout has taken them away")
+	}
+	if h.rebuilding && h.assigned.Without(h.readable(applied)).Len() == 0 {
+		r.amend(func(h *holdings) { h.rebuilding = false })
+	}
+}
+
+func (f *follower) drop(r *replica, partitions cluster.PartitionSet, why any) {
+	if applied := r.applied().Index; partitions.Len() > 0 {
+		r.amend(func(h *holdings) { h.drop(partitions, applied) })
+		f.log.Info("dropping partitions", "partitions", partitions, "why", why)
+	}
+}
+
+// subscribe begins the arrival of the assigned partitions that the log has begun to feed.
+func (f *follower) subscribe(r *replica, feed cluster.PartitionSet) {
+	h := r.holdings()
+	if wanted := h.assigned.Intersect(feed).Without(h.fed()).Without(h.stale); wanted.Len() > 0 {
+		applied := r.applied().Index
+		r.amend(func(h *holdings) { h.beginArrival(wanted, applied) })
+		f.log.Info("acquiring partitions", "partitions", wanted, "since", applied)
+	}
+}
+
+// condemnation asks the follower to drop a partition that is wrong.
+type condemnation struct {
+	partition cluster.Partition
+	why       error
+	done      chan struct{}
+}
+
+// condemnPartition stops serving a partition, forgets all of it, and has it fetched
+// afresh while the others serve. It refuses unless a peer offers the partition.
+// Sources, if there are any, are the only peers to use, until the store restarts.
+func (s *Server) condemnPartition(ctx context.Context, p cluster.Partition, why error, sources ...cluster.Process) error {
+	r, err := s.serving()
+	if err != nil {
+		return err
+	}
+	if !r.served().Has(p) {
+		return errNotOwned(p)
+	}
+	peers := s.holders(only(p))
+	if len(sources) > 0 {
+		peers = slices.DeleteFunc(peers, func(peer cluster.Process) bool { return !slices.Contains(sources, peer) })
+	}
+	if _, err := s.survey(ctx, peers, only(p), r.applied().Index); err != nil {
+		return fmt.Errorf("partition %d is kept as it is: %w", p, err)
+	}
+	s.trusted[p].Store(&sources)
+	c := condemnation{p, why, make(chan struct{})}
+	select {
+	case s.condemnations <- c:
+		<-c.done
+		return nil
+	case <-ctx.Done():
+		return errors.Join(errClosing, ctx.Err())
+	}
+}

@@ -1,0 +1,245 @@
+package store
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"holdout/internal/cluster"
+	"holdout/internal/engine"
+	"holdout/internal/store/ids"
+	"holdout/internal/wire"
+)
+
+func partitionRange(from, to int) cluster.PartitionSet {
+	return where(cluster.AllPartitions(), func(p cluster.Partition) bool { return from <= int(p) && int(p) < to })
+}
+
+// place makes a new layout that gives a store some partitions, and tells the stores listed.
+func (r *rig) place(store cluster.Process, partitions cluster.PartitionSet, told ...*running) {
+	r.Helper()
+	r.cluster = r.cluster.Clone()
+	r.cluster.Version++
+	for _, site := range r.cluster.Sites {
+		for i := range site.Stores {
+			if cluster.StoreAt(site.Name, site.Stores[i].Number) == store {
+				site.Stores[i].Partitions = partitions
+			}
+		}
+	}
+	for _, s := range told {
+		if err := s.layout.Adopt(r.cluster); err != nil {
+			r.Fatal(err)
+		}
+	}
+}
+
+// awaitPlaced waits until the store has, on its disk, what the layout gives it and nothing else.
+func (s *running) awaitPlaced() {
+	s.log.Helper()
+	s.log.eventually(string(s.self)+" has its partitions", func() bool {
+		report := s.report()
+		return report.Layout == s.layout.Current().Version && report.Serves == s.owned() && report.Durable == s.owned() && s.Status().Leaving == 0
+	})
+}
+
+func TestAMoveIsThrottledShowsProgressAndGoesOnAfterACrash(t *testing.T) {
+	t.Parallel()
+	l := newLedger(t, 0, time.Hour)
+	const rate, moved = 400_000, cluster.Partition(0)
+	l.cluster.MoveRate = rate
+	for i := 0; len(l.keys) < 400; i++ {
+		if key := fmt.Appendf(nil, "%c%01000d", engine.NamespaceID, i); cluster.PartitionOf(key) == moved {
+			l.keys = append(l.keys, key)
+			l.add(l.effect(key, "TRANSFER t a b 1"))
+		}
+	}
+	for _, key := range keysIn(only(moved))[:4] {
+		l.add(engine.Effect{Key: key, Value: make([]byte, 25_000)})
+	}
+	const size = 400*1020 + 4*25_000
+	far, stores := l.startSite("one")[0], l.startSite("two")
+	to, before := stores[1], stores[1].owned()
+	stores[0].awaitFlushed(l.last())
+	began := time.Now()
+	l.place(to.self, before.Union(only(moved)), stores...)
+
+	l.eventually("most has come", func() bool {
+		status := to.Status()
+		if status.Missing == 0 && status.CopiedBytes > 0 || !status.Serving {
+			t.Fatalf("%+v", status)
+		}
+		if a := status.Arrival; a.DoneBytes > size/2 {
+			if a.Partitions != 1 || a.TotalBytes < a.DoneBytes || a.BytesPerSecond == 0 || !slices.Equal(status.Sources, []cluster.Process{stores[0].self}) {
+				t.Fatalf("%+v, with %s to be had too", status, far.self)
+			}
+			return true
+		}
+		return false
+	})
+	if took := time.Since(began); took < time.Second*size/2/rate-2*throttleSlack {
+		t.Fatalf("half came in %v", took)
+	}
+	if answer := to.fetch(wire.Fetch{Keys: l.keys}); answer.Failure == "" && to.report().Arrival.Partitions > 0 {
+		t.Fatal("it answered for half a partition")
+	}
+	to.awaitFlushed(l.add())
+	to = to.restartOn(to.crash())
+	to.awaitPlaced()
+	to.expectAll()
+	l.expect(to)
+	if again := to.Status().CopiedBytes; again > size*3/4 {
+		t.Fatalf("after the crash it fetched %d of %d bytes", again, size)
+	}
+}
+
+func TestAFeedThatLacksAPartitionIsNotTaken(t *testing.T) {
+	t.Parallel()
+	r := newRig(t)
+	r.churn(5)
+	stores := r.startSite("two")
+	s, before := stores[1], stores[1].owned()
+	r.place(s.self, cluster.AllPartitions(), s)
+	s.awaitPlaced()
+	s.log.silent.Store(true)
+	last := r.last()
+	s.send(cutDown(r.apply(last, r.churn(5)), before))
+	s.send(r.apply(last, r.last()))
+	s.expectAll()
+}
+
+func TestADroppedPartitionLingersIsThenRefusedAndFreesTheDisk(t *testing.T) {
+	t.Parallel()
+	l := newLedger(t, 12_000, time.Hour)
+	l.tuning.linger = time.Hour
+	l.churn(200)
+	l.trade(24, 500)
+	l.add(engine.Effect{Key: keysIn(only(255))[0], Value: []byte("x"), Due: timeAt(1e9)})
+	s := l.start("one/store-0")
+	s.awaitFlushed(l.last())
+	disk := func() uint64 { return s.shelf.size(s.shelf.current()) }
+	full := disk()
+
+	l.place(s.self, partitionRange(0, 16), s)
+	l.eventually("it reports the rest alone", func() bool { r := s.report(); return r.Serves == s.owned() && r.Durable == s.owned() })
+	if err := l.mismatch(universe, s.fetch(wire.Fetch{Keys: universe})); err != nil {
+		t.Fatalf("a read that was on its way: %v", err)
+	}
+	s.stop()
+	s = s.restartOn(s.shelf.files)
+	s.awaitPlaced()
+	if answer := s.fetch(wire.Fetch{Keys: keysIn(only(16))}); !strings.Contains(answer.Failure, "does not own") {
+		t.Fatalf("%+v", answer)
+	}
+	l.eventually("the disk is free", func() bool { l.add(); return disk() < full/2 && s.Status().IDs.Generations == 1 })
+	if it, _ := s.replica.Load().db.NewIter(nil); it.First() && it.Key()[0] == dueTag || it.Close() != nil {
+		t.Fatal("the index of what is due has an entry left")
+	}
+	s = s.restartOn(s.crash())
+	s.expectAll()
+	l.expect(s)
+}
+
+func TestAnOlderLayoutTakesNothingAway(t *testing.T) {
+	t.Parallel()
+	r := newRig(t)
+	r.tuning.linger = 0
+	r.churn(20)
+	seed, s := r.cluster, r.startSite("two")[1]
+	r.place(s.self, cluster.AllPartitions(), s)
+	s.awaitPlaced()
+	left := s.crash()
+	r.cluster = seed
+	kept, _ := filepath.Glob(filepath.Join(s.dir, "layout*"))
+	if len(kept) != 1 || os.Remove(kept[0]) != nil {
+		t.Fatalf("the layout is kept in %v", kept)
+	}
+	s = s.restartOn(left)
+	s.await(r.churn(5))
+	if err := r.mismatch(universe, s.fetch(wire.Fetch{Keys: universe})); err != nil || s.report().Serves != cluster.AllPartitions() {
+		t.Fatalf("%+v: %v", s.report(), err)
+	}
+}
+
+func TestAStoreWithNoPartitionsJoinsBehindATrimmedLog(t *testing.T) {
+	t.Parallel()
+	r := newRig(t)
+	r.churn(50)
+	r.place("two/store-0", cluster.AllPartitions())
+	r.place("two/store-1", cluster.PartitionSet{})
+	r.start("two/store-0").await(r.last())
+	r.trim("two")
+	s := r.start("two/store-1")
+	s.await(r.churn(5))
+	r.place(s.self, partitionRange(100, 140), s)
+	s.awaitPlaced()
+	s.expectAll()
+}
+
+func TestACondemnedPartitionIsFetchedAfreshFromTheNamedPeer(t *testing.T) {
+	t.Parallel()
+	l := newLedger(t, 3000, time.Hour)
+	l.tuning.fetchWait = 10 * time.Millisecond
+	l.churnSmall(100)
+	l.trade(10, 200)
+	const bad = cluster.Partition(200)
+	spoil := func(s *running) {
+		s.awaitFlushed(l.last())
+		r := s.replica.Load()
+		b := r.newBatch(0)
+		for _, key := range keysIn(only(bad)) {
+			b.put(appendPath(nil, key, cluster.KeyHash(key)), record{value: []byte("wrong")})
+			r.cache.Put(key, cluster.KeyHash(key), []byte("wrong"), l.last())
+		}
+		for _, key := range l.keys {
+			if cluster.PartitionOf(key) == bad && l.now[string(key)] == nil {
+				b.settled = append(b.settled, ids.Record{Key: key, Value: l.effect(nil, "TRANSFER t a b 1").Value})
+			}
+		}
+		if len(b.settled) == 0 || r.commitWithIDs(b, true) != nil {
+			t.Fatal("no id was planted")
+		}
+	}
+	s, why := l.start("one/store-0"), errors.New("it is outvoted")
+	spoil(s)
+	spoil(l.start("two/store-1"))
+	if err := s.condemnPartition(t.Context(), bad, why, "three/store-2"); err == nil || s.report().Serves != s.owned() {
+		t.Fatalf("with nobody to supply it: %v", err)
+	}
+	l.start("three/store-2").await(l.last())
+	if err := s.condemnPartition(t.Context(), bad, why, "three/store-2"); err != nil {
+		t.Fatal(err)
+	}
+	if report := s.report(); !report.Serving || report.Serves.Len() < cluster.Partitions-1 {
+		t.Fatalf("%+v", report)
+	}
+	for range 2 {
+		s.awaitPlaced()
+		s.awaitCached()
+		s.expectAll()
+		l.expect(s)
+		s = s.restartOn(s.crash())
+	}
+}
+
+func TestARebuildUsesEveryPeerAndLeavesASlowOneBehind(t *testing.T) {
+	t.Parallel()
+	r := newRig(t)
+	r.tuning.copyRound, r.tuning.copyStall = 500*time.Millisecond, time.Hour
+	m := r.meddle(10_000, func([]byte) verdict { return swallow })
+	r.churn(300)
+	r.startSite("two")
+	r.trim("one")
+	s := r.start("one/store-0")
+	r.eventually("both stores of two are sending", func() bool { return m.hits.Load() >= 2*streamsPerSource })
+	if sources := s.Status().Sources; len(sources) != 2 {
+		t.Fatalf("its sources are %v", sources)
+	}
+	r.startSite("three")
+	s.expectAll()
+}

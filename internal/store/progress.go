@@ -1,0 +1,112 @@
+package store
+
+import (
+	"fmt"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"holdout/internal/cluster"
+	"holdout/internal/wire"
+)
+
+// copyProgress is what the follower and the mover show of their copying.
+type copyProgress struct {
+	active  atomic.Bool             // the follower is talking to peers, not to the log
+	trouble atomic.Pointer[error]   // why nothing is coming
+	arrival atomic.Pointer[arrival] // nil unless a mover runs
+	outrun  atomic.Int64            // see mover.countOutrun
+	begun   atomic.Uint64           // rebuilds
+	bytes   atomic.Uint64
+}
+
+type arrival struct {
+	wire.Arrival
+	sources []cluster.Process
+}
+
+// meter measures a rate over the last few seconds.
+type meter struct{ samples []sample }
+
+type sample struct {
+	at    time.Duration
+	bytes uint64
+}
+
+const (
+	meterSamples = 20
+	meterStep    = 500 * time.Millisecond
+)
+
+func (m *meter) bytesPerSecond(now time.Duration, bytes uint64) uint64 {
+	if n := len(m.samples); n == 0 || now-m.samples[n-1].at >= meterStep {
+		m.samples = append(m.samples[max(0, n-meterSamples):], sample{now, bytes})
+	}
+	oldest := m.samples[0]
+	return uint64(float64(bytes-oldest.bytes) / max(now-oldest.at, followerTick).Seconds())
+}
+
+// bytesEach estimates the size of a partition. Keys are spread by their hash, so
+// those that have arrived are a good guide. Until then it goes by the sources' disks.
+func (m *mover) bytesEach() uint64 {
+	var sum, n, offered uint64
+	for _, t := range m.transfers {
+		if t.stage == finished {
+			sum, n = sum+t.bytes, n+1
+		}
+	}
+	if n > 0 {
+		return sum / n
+	}
+	for _, s := range m.sources {
+		offered = max(offered, s.bytesEach)
+	}
+	return offered
+}
+
+func (m *mover) publish(h *holdings) {
+	a, each := &arrival{}, m.bytesEach()
+	a.BytesPerSecond = m.meter.bytesPerSecond(m.clock.Monotonic(), m.progress.bytes.Load())
+	for partition, t := range m.transfers {
+		if t.tenure != h.tenure[partition] {
+			continue
+		}
+		if p := m.pulls[partition]; p != nil {
+			t.bytes += p.received.Load()
+			a.sources = append(a.sources, p.peer)
+		}
+		a.DoneBytes += t.bytes
+		if h.arriving.Has(partition) {
+			t.bytes = max(t.bytes, each)
+		}
+		a.TotalBytes += t.bytes
+	}
+	slices.Sort(a.sources)
+	a.sources = slices.Compact(a.sources)
+	m.progress.arrival.Store(a)
+}
+
+// explain says why nothing is coming, once all that did come is safely on disk.
+func (m *mover) explain(h *holdings, unsupplied cluster.PartitionSet) {
+	if len(m.pulls) > 0 {
+		m.progress.trouble.Store(nil)
+		return
+	}
+	var refusals []string
+	for _, s := range m.sources {
+		if s.asking && s.refusal == nil && s.at.Index == 0 {
+			return // its first answer is on its way
+		} else if s.refusal != nil {
+			refusals = append(refusals, fmt.Sprintf("%s: %v", s.peer, s.refusal))
+		}
+	}
+	if unsupplied.Len() > 0 && m.surveyed.Len() > 0 && h.heldIn(m.into.durable.Load()) == h.held {
+		m.holdUp(errUnsupplied(unsupplied, h.highestSince(unsupplied), refusals))
+	}
+}
+
+func (s *Server) holdUp(why error) {
+	if s.progress.trouble.Swap(&why) == nil {
+		s.log.Warn("the copy is held up, and will be tried again", "why", why)
+	}
+}

@@ -1,0 +1,126 @@
+package store
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync/atomic"
+	"time"
+
+	"holdout/internal/cluster"
+	"holdout/internal/engine"
+	"holdout/internal/voting"
+)
+
+// maxLagForBusy is how far the store may fall behind a source at the leader's site
+// before it stops reading from it. The log comes over the same link, and goes first.
+const maxLagForBusy = engine.Time(time.Second)
+
+var errLogFirst = errors.New("this site is behind in the log, which needs the link more")
+
+// pull is the fetching of the rest of one partition from one source.
+type pull struct {
+	*Server
+	into      *replica
+	source    *source // the mover's
+	peer      cluster.Process
+	partition cluster.Partition
+	tenure    uint32
+	since     voting.Index
+	move      bool
+	began     time.Duration
+	cancel    context.CancelFunc
+	received  atomic.Uint64 // by this pull
+
+	// The mover's, before and after the pull runs.
+	in       *stream // nil if it must be dialled
+	transfer transfer
+	err      error
+}
+
+func (p *pull) run(ctx context.Context) (err error) {
+	if p.in == nil {
+		if p.in, err = p.dial(ctx, p.peer); err != nil {
+			return err
+		}
+	}
+	conn := p.in.conn
+	defer context.AfterFunc(ctx, func() { conn.Close() })()
+	q := request{pull: true, partition: p.partition, since: p.since, move: p.move, cursor: p.transfer.cursor}
+	if err := p.in.send(q.encode()); err != nil {
+		return err
+	}
+	sealed, sealedAt := p.transfer, p.clock.Monotonic()
+	for {
+		head, c, err := p.receive(ctx)
+		if err != nil {
+			return err
+		}
+		next := transfer{cursor: head.next, exactFrom: max(p.transfer.exactFrom, head.at), bytes: p.transfer.bytes + c.bytes}
+		// A seal costs a sync, which pieces without ids can do without.
+		seal := next.stage == finished || p.clock.Monotonic()-sealedAt >= p.tuning.flushEvery/2
+		if seal || next.stage == recordStage {
+			sealed, sealedAt = next, p.clock.Monotonic()
+		}
+		sealed.exactFrom = next.exactFrom
+		if err := p.into.merge(p.partition, p.tenure, c, sealed, seal && next.stage != recordStage); err != nil {
+			return err
+		}
+		p.transfer = next
+		p.received.Add(c.bytes)
+		p.progress.bytes.Add(c.bytes)
+		if next.stage == finished {
+			return nil
+		}
+	}
+}
+
+func (p *pull) hangUp() {
+	if p.in != nil {
+		p.in.conn.Close()
+	}
+}
+
+func (p *pull) bytesPerSecond(now time.Duration) float64 {
+	return float64(p.received.Load()) / max(now-p.began, time.Millisecond).Seconds()
+}
+
+// receive reads a piece, and waits until it may be written.
+func (p *pull) receive(ctx context.Context) (head pieceHead, c cargo, err error) {
+	head, piece, err := p.in.receivePiece()
+	if err != nil {
+		return head, c, err
+	}
+	if head.partition != p.partition || head.at < p.since {
+		return head, c, fmt.Errorf("asked for partition %d from index %d on, and got %d at %d", p.partition, p.since, head.partition, head.at)
+	}
+	if p.move && !p.inflow.pass(ctx, piece.Len(), p.moveRate()) {
+		return head, c, ctx.Err()
+	}
+	if head.busy && !p.move {
+		for deadline := p.clock.Monotonic() + p.tuning.copyStall; head.now-p.into.applied().time > maxLagForBusy; {
+			if p.clock.Monotonic() >= deadline || !rest(ctx, followerTick) {
+				return head, c, errLogFirst
+			}
+		}
+	}
+	if c, err = readCargo(piece, p.partition); err != nil {
+		return head, c, err
+	}
+	for len(c.changes) > 0 && p.into.crowdedOnDisk() {
+		if !rest(ctx, followerTick) {
+			return head, c, ctx.Err()
+		}
+	}
+	return head, c, nil
+}
+
+// crowdedOnDisk reports whether compactions are so far behind that a copy should
+// wait for them. If Pebble had to stall its writes, it would stall the log's too.
+func (r *replica) crowdedOnDisk() bool {
+	if !r.pacer.behind.Load() || !r.users.TryRLock() {
+		return false
+	}
+	defer r.users.RUnlock()
+	return r.db.Metrics().Levels[0].Sublevels >= yieldAtRuns
+}

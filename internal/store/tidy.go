@@ -1,0 +1,173 @@
+package store
+
+import (
+	"errors"
+	"sync/atomic"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"holdout/internal/cluster"
+	"holdout/internal/voting"
+)
+
+const (
+	// salvageBytesPerSecond gets through 200 GB in two hours.
+	salvageBytesPerSecond = 32 << 20
+	// duesPerBatch bounds the deletions from the due index that are held in memory.
+	duesPerBatch = 8192
+)
+
+// tidy does what follows from a change of holdings, behind the readers' backs: it
+// clears stale partitions, warms the cache for new ones, and salvages the archive.
+// One goroutine does all three, so none can bring back what another has removed.
+func (r *replica) tidy() {
+	defer close(r.tidied)
+	var warm cluster.PartitionSet
+	for pause := time.Duration(0); rest(r.closing, pause) && r.condemned() == nil; {
+		h := r.holdings()
+		// The window may have effects on a stale partition until Pebble has passed the drop.
+		passed := voting.Index(r.committed.Load())
+		if ripe := where(h.stale, func(p cluster.Partition) bool { return h.since[p] <= passed }); ripe.Len() > 0 {
+			if warm = warm.Without(ripe); r.check(r.clear(ripe)) != nil {
+				return
+			}
+		}
+		if cold := h.readable(r.applied().Index).Without(warm); cold.Len() > 0 && !h.rebuilding {
+			r.warm(cold, h.held.Len())
+			warm = warm.Union(cold)
+		}
+		read, err := r.salvage()
+		if r.check(err) != nil {
+			return
+		}
+		if pause = followerTick; read > 0 {
+			pause = time.Duration(read) * time.Second / salvageBytesPerSecond
+		}
+	}
+}
+
+// clear removes every trace of stale partitions, after which they may arrive again.
+func (r *replica) clear(partitions cluster.PartitionSet) error {
+	if !r.cacheUsers.outwait(r.closing.Done()) {
+		return errClosing
+	}
+	r.cache.Forget(partitions)
+	if err := r.commitWithIDs(r.newBatch(0), true); err != nil { // so that no crash leaves them held, with a part gone
+		return err
+	}
+	for p := range partitions.All() {
+		if err := r.clearDues(p); err != nil {
+			return err
+		}
+	}
+
+	r.committing.Lock()
+	defer r.committing.Unlock()
+	b, filters := r.newBatch(0), *r.holds.Load()
+	for p := range partitions.All() {
+		filters[p] = nil
+		if err := r.deleteSpan(b, wholeSpan(p)); err != nil {
+			return err
+		}
+	}
+	r.holds.Store(&filters)
+	r.settled.Drop(partitions)
+	if err := r.commitLocked(b, true); err != nil {
+		return err
+	}
+	r.amend(func(h *holdings) { h.stale = h.stale.Without(partitions) })
+	return nil
+}
+
+// clearDues deletes a partition's entries in the index of what is due. The sweep
+// would too, but only once they are due, which may be years away.
+func (r *replica) clearDues(p cluster.Partition) error {
+	v, err := r.view(latest)
+	if err != nil {
+		return err
+	}
+	defer v.close()
+	b := r.db.NewBatch()
+	defer b.Close()
+	var key []byte
+	var failed error
+	err = v.walk(partitionSpan(p), func(path []byte, found record) bool {
+		if found.due != 0 {
+			key = appendDueKey(key[:0], queueOf(path, found), found.due, path)
+			_ = b.Delete(key, nil)
+		}
+		if b.Count() >= duesPerBatch {
+			failed = b.Commit(pebble.NoSync)
+			b.Reset()
+		}
+		return failed == nil && r.closing.Err() == nil
+	})
+	if err != nil || failed != nil {
+		return errors.Join(err, failed)
+	}
+	return b.Commit(pebble.NoSync)
+}
+
+// deleteSpan looks first, since each range deletion slows every read until it has been compacted away.
+func (r *replica) deleteSpan(b *batch, s span) error {
+	it, err := r.db.NewIter(&pebble.IterOptions{LowerBound: s.low, UpperBound: s.high})
+	if err != nil {
+		return err
+	}
+	if it.First() {
+		_ = b.pebble.DeleteRange(s.low, s.high, nil)
+	}
+	return it.Close()
+}
+
+// salvage does a step towards freeing the disk of dropped ids, and says how many bytes it read.
+func (r *replica) salvage() (int, error) {
+	r.committing.Lock()
+	wasteful := r.settled.Wasteful()
+	r.committing.Unlock()
+	if !wasteful {
+		return 0, nil
+	}
+	records, read, done, err := r.settled.Salvage()
+	if err != nil {
+		return 0, err
+	}
+	r.committing.Lock()
+	defer r.committing.Unlock()
+	r.settled.milestones.forget()
+	b := r.newBatch(0)
+	b.settled = records
+	if err := r.commitLocked(b, false); err != nil {
+		return 0, err
+	}
+	done()
+	r.unsealed.Store(true)
+	return read, nil
+}
+
+// readers lets one goroutine wait for those who were reading when it asked,
+// without ever making a reader wait.
+type readers struct{ current atomic.Pointer[atomic.Int64] }
+
+// enter gives the count from which to take one on leaving.
+func (r *readers) enter() *atomic.Int64 {
+	for {
+		count := r.current.Load()
+		if count.Add(1); r.current.Load() == count {
+			return count
+		}
+		count.Add(-1)
+	}
+}
+
+func (r *readers) outwait(giveUp <-chan struct{}) bool {
+	for earlier := r.current.Swap(new(atomic.Int64)); earlier.Load() > 0; {
+		select {
+		case <-giveUp:
+			return false
+		case <-time.After(time.Millisecond):
+		}
+	}
+	return true
+}

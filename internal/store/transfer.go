@@ -1,0 +1,201 @@
+package store
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"holdout/internal/cluster"
+	"holdout/internal/codec"
+	"holdout/internal/engine"
+	"holdout/internal/store/ids"
+	"holdout/internal/voting"
+)
+
+// A partition arrives while the store follows the log. From some index on, its effects
+// are applied like any others, and each deletion leaves a gravestone. Peers then supply
+// its records in pieces, each as of any later index, and the log wins: a record is
+// written only if Pebble has neither its key nor a gravestone for it.
+//
+// Such a key has had no effect from that index up to Pebble's mark. So the peer's value
+// is the right one, or comes from an entry that the store has yet to apply, and will
+// then be written again. Once the store has applied the highest index that any piece
+// was read at, the partition is exact. Nothing here has a time limit: the log keeps no
+// more than for any store, and a transfer goes on where it stopped, from any peer.
+
+// stage is the part of a partition that is being sent.
+type stage uint8
+
+const (
+	recordStage stage = iota // what is in Pebble, in path order
+	idStage                  // settled ids, in the order of the source's archive
+	finished
+)
+
+// cursor is how much of a partition has been sent.
+type cursor struct {
+	stage   stage
+	path    []byte // the lowest still to come, without its tag and partition
+	archive uint64 // names one opening of the source's archive, as block means nothing to any other
+	block   uint64 // the lowest still to come
+}
+
+func (c cursor) append(b []byte) []byte {
+	return codec.AppendUint(codec.AppendUint(codec.AppendBytes(append(b, byte(c.stage)), c.path), c.archive), c.block)
+}
+
+func readCursor(r *codec.Reader) cursor {
+	c := cursor{stage: stage(r.Byte()), path: bytes.Clone(r.Bytes()), archive: r.Uint(), block: r.Uint()}
+	if c.stage > finished {
+		r.Fail()
+	}
+	return c
+}
+
+// transfer is the state of an arriving partition. It is saved with each piece.
+type transfer struct {
+	cursor
+	exactFrom voting.Index // the highest that any piece was read at
+	bytes     uint64       // received, up to the cursor
+}
+
+func (t transfer) append(b []byte) []byte {
+	return codec.AppendUint(codec.AppendUint(t.cursor.append(b), t.exactFrom), t.bytes)
+}
+
+// transferOf reads how far a partition has come. It is zero if nothing has.
+func (r *replica) transferOf(p cluster.Partition) (t transfer, err error) {
+	if !r.users.TryRLock() {
+		return t, errClosing
+	}
+	defer r.users.RUnlock()
+	value, closer, err := r.db.Get(transferKey(p))
+	if errors.Is(err, pebble.ErrNotFound) {
+		return t, nil
+	} else if err != nil {
+		return t, r.check(err)
+	}
+	defer closer.Close()
+	in := codec.NewReader(value)
+	t = transfer{cursor: readCursor(in), exactFrom: voting.Index(in.Uint()), bytes: in.Uint()}
+	return t, r.check(in.Finish())
+}
+
+// cargo is the records of a piece. They point into the piece.
+type cargo struct {
+	changes []change
+	paths   []byte // the memory of their paths
+	settled []ids.Record
+	bytes   uint64 // of the piece
+}
+
+func appendCargo(b, key []byte, r record) []byte {
+	return codec.AppendBytes(codec.AppendInt(codec.AppendBytes(b, key), r.due), r.value)
+}
+
+func (c *cargo) add(p cluster.Partition, key []byte, r record) error {
+	hash := cluster.KeyHash(key)
+	if cluster.PartitionOfHash(hash) != p {
+		return fmt.Errorf("partition %d has a key of partition %d", p, cluster.PartitionOfHash(hash))
+	}
+	if isSettled(key, r.value) {
+		c.settled = append(c.settled, ids.Record{Key: key, Value: r.value})
+		return nil
+	}
+	start := len(c.paths)
+	c.paths = appendPath(c.paths, key, hash)
+	c.changes = append(c.changes, change{c.paths[start:], r})
+	return nil
+}
+
+func readCargo(piece *codec.Reader, p cluster.Partition) (cargo, error) {
+	c := cargo{bytes: uint64(piece.Len())}
+	for piece.Len() > 0 {
+		key := piece.Bytes()
+		r := record{due: engine.Time(piece.Int()), value: piece.Bytes()}
+		if piece.Err() != nil {
+			return c, fmt.Errorf("a piece of partition %d is malformed", p)
+		}
+		if err := c.add(p, key, r); err != nil {
+			return c, err
+		}
+	}
+	if !slices.IsSortedFunc(c.changes, func(a, b change) int { return bytes.Compare(a.path, b.path) }) {
+		return c, fmt.Errorf("a piece of partition %d is out of order", p)
+	}
+	return c, nil
+}
+
+var errDropped = errors.New("the partition is no longer wanted")
+
+// merge writes a piece, and the transfer as it then stands. Unless the batch is
+// sealed, a crash may keep it and lose ids, so its cursor must be that of the last seal.
+func (r *replica) merge(p cluster.Partition, tenure uint32, c cargo, t transfer, seal bool) error {
+	if !r.users.TryRLock() {
+		return errClosing
+	}
+	defer r.users.RUnlock()
+	r.committing.Lock() // no layer may come between the looking and the writing
+	defer r.committing.Unlock()
+	current := func(h *holdings) bool { return h.arriving.Has(p) && h.tenure[p] == tenure }
+	if !current(r.holdings()) {
+		return errDropped
+	}
+
+	b := r.newBatch(0)
+	if b.settled = c.settled; len(c.settled) > 0 {
+		r.settled.milestones.forget()
+	}
+	err := r.putUntouched(b, c.changes)
+	if err == nil && t.stage == finished {
+		err = r.deleteSpan(b, graveSpan(p))
+	}
+	if b.set(transferKey(p), t.append(nil)); err == nil {
+		err = r.commitLocked(b, seal)
+	}
+	if err == nil && t.stage == finished {
+		r.amend(func(h *holdings) {
+			if current(h) {
+				h.arriving, h.held, h.since[p] = h.arriving.Without(only(p)), h.held.Union(only(p)), max(h.since[p], t.exactFrom)
+			}
+		})
+	}
+	return r.check(err)
+}
+
+// putUntouched adds to a batch those of some records, in path order, that the log has not overtaken.
+func (r *replica) putUntouched(b *batch, changes []change) error {
+	if len(changes) == 0 {
+		return nil
+	}
+	first, beyond := changes[0].path, append(bytes.Clone(changes[len(changes)-1].path), 0)
+	records, err := r.db.NewIter(&pebble.IterOptions{LowerBound: first, UpperBound: beyond})
+	if err != nil {
+		return err
+	}
+	graves, err := r.db.NewIter(&pebble.IterOptions{LowerBound: appendGrave(nil, first), UpperBound: appendGrave(nil, beyond)})
+	if err != nil {
+		return errors.Join(err, records.Close())
+	}
+	records.First()
+	graves.First()
+	var grave []byte
+	for _, c := range changes {
+		if grave = appendGrave(grave[:0], c.path); !reaches(records, c.path) && !reaches(graves, grave) {
+			b.put(c.path, c.record)
+		}
+	}
+	return errors.Join(records.Close(), graves.Close())
+}
+
+// reaches moves an iterator on to a key, and reports whether that is there. An
+// iterator that fails stays invalid, and tells when it is closed.
+func reaches(it *pebble.Iterator, key []byte) bool {
+	if it.Valid() && bytes.Compare(it.Key(), key) < 0 {
+		it.SeekGE(key)
+	}
+	return it.Valid() && bytes.Equal(it.Key(), key)
+}
