@@ -35,7 +35,7 @@ func rootCommand() *cobra.Command {
 	})
 	root.AddCommand(demoCommand(), statusCommand(), faultCommand(), benchCommand(), drillCommand(), trialCommand(), initCommand(), formatCommand(), serveCommand())
 	root.AddCommand(userCommand(), certCommand(), authorityCommand())
-	root.AddCommand(drainCommand(), undrainCommand(), handoverCommand(), vouchCommand())
+	root.AddCommand(drainCommand(), undrainCommand(), handoverCommand(), vouchCommand(), recoverCommand())
 	root.AddCommand(safeToStopCommand(), backupCommand(), restoreCommand(), scrubCommand(), versionCommand())
 	root.AddCommand(storeCommand(), siteCommand(), entryCommand(), layoutCommand())
 	return root

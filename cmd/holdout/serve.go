@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"net/http"
@@ -20,6 +21,7 @@ import (
 	"holdout/internal/lab/demo"
 	"holdout/internal/lab/skew"
 	"holdout/internal/lognode"
+	"holdout/internal/maintenance"
 	"holdout/internal/operation"
 	"holdout/internal/process"
 	"holdout/internal/reshape"
@@ -159,14 +161,28 @@ type server[Status any] interface {
 	Status() Status
 }
 
-// run opens the admin address last, so that an answer there means that the
-// process has its folder and its ports.
+// run opens the server anew after each forced recovery.
 func run[Status any, Server server[Status]](ctx context.Context, p process.Config, open func(process.Config) (Server, error)) error {
+	for {
+		if err := runOneEra(ctx, p, open); !errors.Is(err, process.ErrNewEra) {
+			return err
+		}
+		if ctx.Err() != nil {
+			return nil
+		}
+		p.Logger.Warn("starting again", "why", process.ErrNewEra)
+	}
+}
+
+// runOneEra opens the admin address last, so that an answer there means that the
+// process has its folder and its ports.
+func runOneEra[Status any, Server server[Status]](ctx context.Context, p process.Config, open func(process.Config) (Server, error)) error {
 	s, err := open(p)
 	if err != nil {
 		return err
 	}
-	stopAdmin, err := admin.Serve(p, viewsOf(p, s, func() any { return s.Status() }), operationsOf(s))
+	era := p.Layout.Current().Era.Number
+	stopAdmin, err := admin.Serve(p, viewsOf(p, s, func() any { return s.Status() }), operationsOf(p, s))
 	if err != nil {
 		return fmt.Errorf("admin address of %s: %w", p.Self, err)
 	}
@@ -174,7 +190,7 @@ func run[Status any, Server server[Status]](ctx context.Context, p process.Confi
 	ctx, stop := p.UntilDismissed(ctx)
 	defer stop()
 	p.Logger.Info("started", "pid", os.Getpid(), "dir", p.Dir, "tls", p.Keys != nil)
-	running, stopRunning := context.WithCancel(context.WithoutCancel(ctx))
+	running, stopRunning := p.UntilNewEra(context.WithoutCancel(ctx), era)
 	defer stopRunning()
 	defer context.AfterFunc(ctx, func() {
 		if s, ok := any(s).(interface{ MakeWay(context.Context) }); ok {
@@ -182,15 +198,20 @@ func run[Status any, Server server[Status]](ctx context.Context, p process.Confi
 		}
 		stopRunning()
 	})()
-	return s.Run(running)
+	if err := s.Run(running); err != nil || !errors.Is(context.Cause(running), process.ErrNewEra) {
+		return err
+	}
+	return process.ErrNewEra
 }
 
-// operationsOf gives the function that adds a server's operations, if it has any.
-func operationsOf(server any) func(*http.ServeMux) {
-	if s, ok := server.(interface{ Operations(*http.ServeMux) }); ok {
-		return s.Operations
+// operationsOf gives the function that adds the operations of every process, and the server's own.
+func operationsOf(p process.Config, server any) func(*http.ServeMux) {
+	return func(mux *http.ServeMux) {
+		maintenance.HandleEnterEra(mux, p.Layout)
+		if s, ok := server.(interface{ Operations(*http.ServeMux) }); ok {
+			s.Operations(mux)
+		}
 	}
-	return func(*http.ServeMux) {}
 }
 
 // viewsOf gives the function that adds what an operator can look at. Logs and

@@ -25,6 +25,8 @@ type Layout struct {
 	Sites    []Site    `toml:"site" json:"sites"` // in rank order
 	Entries  []Entry   `toml:"entry" json:"entries"`
 	Retired  []Retired `toml:"retired,omitempty" json:"retired,omitempty"`
+	// Era is zero until a recovery is forced.
+	Era voting.Era `toml:"era,omitempty" json:"era,omitzero"`
 }
 
 // Retired is a place that has left for good. Its name and number are never used again.
@@ -48,6 +50,14 @@ func (c *Cluster) Clone() *Cluster {
 	return &clone
 }
 
+// InEra gives the first layout of an era. Its version is above any that the lost
+// voters can have made, so theirs give way to it like any older ones.
+func (c *Cluster) InEra(era voting.Era) *Cluster {
+	next := c.Clone()
+	next.Era, next.Version = era, uint64(era.FirstTerm())
+	return next
+}
+
 // Gone reports whether p was once a process of the cluster, and can never be one again.
 func (c *Cluster) Gone(p Process) bool {
 	if site, ok := c.Site(p.Place()); ok {
@@ -66,6 +76,9 @@ func (c *Cluster) NextHost() voting.Host {
 func (l *Layout) fingerprint() string {
 	var b strings.Builder
 	fmt.Fprintln(&b, l.Version, l.Retired)
+	if l.Era.Number != 0 {
+		fmt.Fprintln(&b, l.Era)
+	}
 	for _, site := range l.Sites {
 		fmt.Fprintln(&b, site.Name, site.Host, site.Retiring)
 		for _, store := range site.Stores {

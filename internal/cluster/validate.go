@@ -40,6 +40,9 @@ func (c *Cluster) Validate() error {
 	for _, r := range c.Retired {
 		v.place(r.Name, r.Host, "")
 	}
+	if err := c.Era.Validate(); err != nil {
+		v.fail("%w", err)
+	}
 	if err := c.Settings.validate(); err != nil {
 		v.fail("settings: %w", err)
 	}

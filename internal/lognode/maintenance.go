@@ -28,6 +28,7 @@ func (s *Server) Operations(mux *http.ServeMux) {
 	s.handleMaintenance(mux)
 	s.handleScrub(mux)
 	ChangeLayout.Handle(mux, s.changeLayout)
+	s.handleRecovery(mux)
 }
 
 func (s *Server) handleMaintenance(mux *http.ServeMux) {

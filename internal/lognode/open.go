@@ -34,6 +34,9 @@ func openLog(cfg process.Config) (*wal.Log, error) {
 // Format prepares the folder of a founding member of a new cluster. Never use
 // it on a replacement disk: that one must not speak with its predecessor's vote.
 func Format(cfg process.Config) error {
+	if era := cfg.Layout.Current().Era.Number; era != 0 {
+		return fmt.Errorf("the cluster file describes a running cluster, in era %d; a new cluster needs a file from `holdout init`", era)
+	}
 	dir, err := cfg.OpenFolder(cluster.RoleLog)
 	if err != nil {
 		return err
@@ -66,6 +69,9 @@ func Open(cfg process.Config) (*Server, error) {
 	}
 	events := newEventLog(cfg)
 	log, err := recoverLog(cfg, events)
+	if err == nil {
+		log, err = enterEra(cfg, log, events)
+	}
 	if err != nil {
 		return nil, errors.Join(err, dir.Close())
 	}
@@ -81,7 +87,7 @@ func Open(cfg process.Config) (*Server, error) {
 func recoverLog(cfg process.Config, events *eventLog) (*wal.Log, error) {
 	log, err := openLog(cfg)
 	if errors.Is(err, wal.ErrDamaged) {
-		aside, asideErr := setAside(cfg)
+		aside, asideErr := setAside(cfg, asidePrefix)
 		if asideErr != nil {
 			return nil, errors.Join(err, asideErr)
 		}
@@ -112,9 +118,9 @@ func (s *Server) damage(core voting.Status) string {
 	return fmt.Sprintf("its log was damaged, and moved to %s; another voter must refill it, or the folder be restored", aside[len(aside)-1])
 }
 
-// setAside keeps a damaged log: if no other site survives, it is all there is.
-func setAside(cfg process.Config) (string, error) {
-	aside := filepath.Join(cfg.Dir, asidePrefix+cfg.Clock.Wall().UTC().Format("20060102T150405.000"))
+// setAside keeps a log that cannot be used: what it holds may be nowhere else.
+func setAside(cfg process.Config, prefix string) (string, error) {
+	aside := filepath.Join(cfg.Dir, prefix+cfg.Clock.Wall().UTC().Format("20060102T150405.000"))
 	if err := os.Rename(filepath.Join(cfg.Dir, logFolder), aside); err != nil {
 		return "", err
 	}

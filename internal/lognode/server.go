@@ -43,6 +43,7 @@ type Server struct {
 	net    *transport.Network
 	events *eventLog
 
+	ordered  chan struct{} // signalled when an operator has it found an era
 	voter    *voter
 	stores   *stores
 	scrubber *scrub.Scrubber
@@ -59,6 +60,7 @@ func newServer(cfg process.Config, dir *folder.Folder, log *wal.Log, net *transp
 	s := &Server{
 		layout: cfg.Layout, self: cfg.Self, site: site, clock: cfg.Clock, logger: cfg.Logger,
 		folder: dir, log: log, ahead: ahead, net: net, events: events,
+		ordered: make(chan struct{}, 1),
 		voter: &voter{
 			layout: cfg.Layout, clock: cfg.Clock, net: net, logErr: log.Err, events: events,
 			disk:    newDiskQueue(),
@@ -109,13 +111,14 @@ func (s *Server) tasks() []func(context.Context) error {
 		s.runFeeds,
 		s.followLayout,
 		s.runTrim,
+		s.awaitFounding,
 		s.runHistory,
 		s.saveHistory,
 	}
 }
 
 func (s *Server) tick() error {
-	s.voter.tick(s.stores.refresh(s.log.Base().Index))
+	s.voter.tick(s.stores.refresh(s.log.Base().Index), tallyOf(s.stores.furthest()))
 	return nil
 }
 

@@ -162,12 +162,13 @@ func (v *voter) receive(m voting.Message) {
 	v.step(func(now voting.Time) { v.node.Receive(now, m) })
 }
 
-func (v *voter) tick(own voting.Copy) {
+func (v *voter) tick(own voting.Copy, tally voting.Tally) {
 	v.step(func(now voting.Time) {
 		for h := range v.flowing {
 			v.flowing[h] = max(0, v.flowing[h]-1)
 		}
 		v.node.SetCopy(own)
+		v.node.SetTally(tally)
 		v.node.Tick(now)
 	})
 }

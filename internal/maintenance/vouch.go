@@ -27,11 +27,7 @@ type suspect struct {
 // operator's word is what the cluster is waiting for.
 func FindDoubt(ctx context.Context, client *operation.Client, places []string) (Doubt, error) {
 	var doubt Doubt
-	c := client.Cluster
-	var doubted voting.HostSet
-	for _, status := range askAll[lognode.Status](ctx, client, c.Logs()) {
-		doubted |= status.Voting.Doubted
-	}
+	c, doubted := client.Cluster, doubtedBy(ctx, client)
 	for _, place := range places {
 		host := c.HostOf(place)
 		if host == 0 {
@@ -47,6 +43,14 @@ func FindDoubt(ctx context.Context, client *operation.Client, places []string) (
 		doubt = append(doubt, s)
 	}
 	return doubt, nil
+}
+
+// doubtedBy is the suspects that keep some site from being elected.
+func doubtedBy(ctx context.Context, client *operation.Client) (doubted voting.HostSet) {
+	for _, status := range askAll[lognode.Status](ctx, client, client.Cluster.Logs()) {
+		doubted |= status.Voting.Doubted
+	}
+	return doubted
 }
 
 func lookAt(ctx context.Context, client *operation.Client, p cluster.Process) (suspect, error) {

@@ -5,6 +5,7 @@
 package reshape
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"net/http"
@@ -63,6 +64,12 @@ func Refresh(ctx context.Context, client *operation.Client) (refreshed *operatio
 		}
 	}
 	return client.For(newest), denial
+}
+
+// LayoutAt gives the newer of the client's layout and one process's.
+func LayoutAt(ctx context.Context, client *operation.Client, p cluster.Process) (*cluster.Cluster, error) {
+	a := layoutAt(ctx, client, p)
+	return cmp.Or(a.newer, client.Cluster), a.err
 }
 
 type answer struct {

@@ -141,7 +141,10 @@ func open(config process.Config, files vfs.FS, t tuning) (*Server, error) {
 	if s.network, err = transport.Listen(config); err != nil {
 		return nil, errors.Join(err, s.folder.Close())
 	}
-	if err = s.openDatabase(); err != nil {
+	if err = s.openDatabase(); err == nil {
+		err = s.enterEra(config)
+	}
+	if err != nil {
 		return nil, errors.Join(err, s.network.Close(), s.folder.Close())
 	}
 	return s, nil

@@ -39,7 +39,7 @@ func TestALengthAloneClaimsLittleMemory(t *testing.T) {
 }
 
 func FuzzGreeting(f *testing.F) {
-	body := hello{formatVersion, "id", ash, chi, Bulk}.encode()
+	body := hello{formatVersion, "id", ash, chi, Bulk, 0}.encode()
 	f.Add(body)
 	f.Add(slices.Concat([]byte(magic), framed(string(body))))
 	f.Fuzz(func(t *testing.T, b []byte) {

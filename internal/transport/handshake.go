@@ -36,6 +36,7 @@ type hello struct {
 	clusterID string
 	from, to  cluster.Process
 	lane      Lane
+	era       uint64
 }
 
 func (h hello) encode() []byte {
@@ -43,7 +44,7 @@ func (h hello) encode() []byte {
 	b = codec.AppendBytes(b, h.clusterID)
 	b = codec.AppendBytes(b, h.from)
 	b = codec.AppendBytes(b, h.to)
-	return append(b, byte(h.lane))
+	return codec.AppendUint(append(b, byte(h.lane)), h.era)
 }
 
 func decodeHello(b []byte) (hello, error) {
@@ -53,6 +54,7 @@ func decodeHello(b []byte) (hello, error) {
 		return h, format.Peer.Check(h.version)
 	}
 	h.clusterID, h.from, h.to, h.lane = r.Text(), cluster.Process(r.Text()), cluster.Process(r.Text()), Lane(r.Byte())
+	h.era = r.Uint()
 	return h, r.Finish()
 }
 
@@ -95,6 +97,8 @@ func (n *Network) admit(greeting []byte) (hello, error) {
 	case h.to != n.self:
 		err = fmt.Errorf("this is %s, not %.64q: use the same cluster file on every machine", n.self, h.to)
 	case h.lane == layoutLane:
+	case h.era != n.era || c.Era.Number != n.era:
+		err = fmt.Errorf("%s is in era %d, and %.64q in era %d: a recovery was forced, and a log will tell whichever is behind", n.self, n.era, h.from, h.era)
 	case c.Gone(h.from):
 		err = fmt.Errorf("%s has left the cluster, and can never rejoin it: stop it", h.from)
 	case !c.Has(h.from):

@@ -67,6 +67,7 @@ var defaultTiming = timing{
 type Network struct {
 	layout *cluster.Live
 	self   cluster.Process
+	era    uint64     // it carries nothing but layouts to or from any other
 	keys   *keys.Ring // may be nil
 	clock  clock.Clock
 	log    *slog.Logger
@@ -102,7 +103,7 @@ func Listen(cfg process.Config) (*Network, error) {
 func listen(cfg process.Config, t timing) (*Network, error) {
 	c, self := cfg.Layout.Current(), cfg.Self
 	n := &Network{
-		layout: cfg.Layout, self: self, keys: cfg.Keys, clock: cfg.Clock, log: cfg.Logger, timing: t,
+		layout: cfg.Layout, self: self, era: c.Era.Number, keys: cfg.Keys, clock: cfg.Clock, log: cfg.Logger, timing: t,
 		kept:    map[cluster.Role][]Lane{},
 		serving: make(chan struct{}),
 	}

@@ -23,13 +23,16 @@ type peer struct {
 func (n *Network) peer(name cluster.Process) *peer { return (*n.peers.Load())[name] }
 
 // follow brings the peers in line with the current layout, and returns them. One
-// that has left or moved loses its connections, in both directions.
+// that has left or moved loses its connections, in both directions. With a new era, all do.
 func (n *Network) follow() map[cluster.Process]*peer {
 	n.following.Lock()
 	defer n.following.Unlock()
 	c, old := n.layout.Current(), *n.peers.Load()
 	peers := map[cluster.Process]*peer{}
 	for _, name := range c.Processes() {
+		if c.Era.Number != n.era {
+			break
+		}
 		p, address := old[name], c.Endpoint(name).Peer
 		if p == nil || p.address != address {
 			p = n.newPeer(name, address)

@@ -11,7 +11,7 @@ type State struct {
 	Vote    ID
 	Commit  Index
 	Applied Index      // at most Commit
-	Members Membership // as of Applied
+	Members Membership // as of Applied, or as a later recovery forced it
 }
 
 // Write is one change to a site's disk. Writes must reach it in order, and
@@ -81,10 +81,11 @@ func Blank(h Host, random uint64) Write {
 
 // WitnessState is all that a witness keeps on disk.
 type WitnessState struct {
-	Self   ID
-	Term   Term
-	Vote   ID
-	Marker Position // the highest position that a leader has told it of
+	Self     ID
+	Term     Term
+	Vote     ID
+	Marker   Position // the highest position that a leader has told it of
+	Bulletin Bulletin // that came with the marker
 }
 
 // WitnessWrite replaces a witness's state, whole or not at all. Syncing a later

@@ -24,6 +24,8 @@
 //	hosts.go       hosts that join the cluster, and retire from it
 //	maintenance.go planned handovers, drains and stops
 //	attest.go      an operator's word for a disk
+//	era.go         going on from one site's log, when the voters are gone for good
+//	bulletin.go    what the witnesses can tell of them then
 //
 // Invariant: any group of hosts that can elect a leader includes one that holds
 // each committed entry, or a marker at or beyond it, and one whose promise has

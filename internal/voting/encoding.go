@@ -48,13 +48,13 @@ func DecodeState(b []byte) (State, error) {
 
 // Append appends s's encoding to b.
 func (s WitnessState) Append(b []byte) []byte {
-	return appendPositions(appendUints(b, uint64(s.Self), uint64(s.Term), uint64(s.Vote)), s.Marker)
+	return s.Bulletin.append(appendPositions(appendUints(b, uint64(s.Self), uint64(s.Term), uint64(s.Vote)), s.Marker))
 }
 
 // DecodeWitnessState reads what WitnessState.Append wrote.
 func DecodeWitnessState(b []byte) (WitnessState, error) {
 	r := reader{codec.NewReader(b)}
-	s := WitnessState{Self: r.id(), Term: r.term(), Vote: r.id(), Marker: r.position()}
+	s := WitnessState{Self: r.id(), Term: r.term(), Vote: r.id(), Marker: r.position(), Bulletin: r.bulletin()}
 	return s, r.Finish()
 }
 
@@ -85,11 +85,20 @@ func appendPositions(b []byte, positions ...Position) []byte {
 	return b
 }
 
-func (m *Membership) append(b []byte) []byte {
-	b = appendUints(b, uint64(m.Index), uint64(m.Sites), uint64(m.Drained), uint64(m.Retired), uint64(m.Excused), m.Changes)
-	for _, h := range []Half{m.Voters, m.Outgoing} {
+func appendHalves(b []byte, halves ...Half) []byte {
+	for _, h := range halves {
 		b = appendUints(b, uint64(h.Sites), uint64(h.Panel), h.PanelID)
 	}
+	return b
+}
+
+func (n Bulletin) append(b []byte) []byte {
+	return appendUints(appendHalves(b, n.Voters, n.Outgoing), n.Writes, n.Time)
+}
+
+func (m *Membership) append(b []byte) []byte {
+	b = appendUints(b, uint64(m.Index), uint64(m.Sites), uint64(m.Drained), uint64(m.Retired), uint64(m.Excused), m.Changes)
+	b = appendHalves(b, m.Voters, m.Outgoing)
 	b = codec.AppendUint(codec.AppendBytes(b, m.Reason), len(m.IDs))
 	for _, id := range m.IDs {
 		b = codec.AppendUint(b, id)
@@ -99,7 +108,7 @@ func (m *Membership) append(b []byte) []byte {
 
 func (m *Heartbeat) append(b []byte) []byte {
 	b = appendUints(append(b, tagHeartbeat), uint64(m.Term), uint64(m.Sent), m.Echo, uint64(m.Seat), uint64(m.Commit), uint64(m.Released))
-	return appendPositions(b, m.Last, m.Marker, m.Held)
+	return m.Bulletin.append(appendPositions(b, m.Last, m.Marker, m.Held))
 }
 
 func (m *HeartbeatReply) append(b []byte) []byte {
@@ -166,6 +175,10 @@ func (r reader) id() ID {
 	return id
 }
 
+func (r reader) bulletin() Bulletin {
+	return Bulletin{Voters: r.half(), Outgoing: r.half(), Tally: Tally{Writes: r.Uint(), Time: r.Uint()}}
+}
+
 func (r reader) membership() Membership {
 	m := Membership{Index: r.index(), Sites: r.hosts(), Drained: r.hosts(), Retired: r.hosts(), Excused: r.hosts(),
 		Changes: r.Uint(), Voters: r.half(), Outgoing: r.half(), Reason: r.Text()}
@@ -179,7 +192,7 @@ func (r reader) body() Body {
 	switch r.Byte() {
 	case tagHeartbeat:
 		return &Heartbeat{Term: r.term(), Sent: r.duration(), Echo: r.Uint(), Seat: r.id(), Commit: r.index(), Released: r.index(),
-			Last: r.position(), Marker: r.position(), Held: r.position()}
+			Last: r.position(), Marker: r.position(), Held: r.position(), Bulletin: r.bulletin()}
 	case tagHeartbeatReply:
 		return &HeartbeatReply{Term: r.term(), For: r.term(), Sent: r.duration(), Nonce: r.Uint(), Knows: r.index(),
 			Copy: Copy{Applied: r.index(), Whole: r.Bool()}, Suspect: r.Bool(), Vouched: r.Bool(), Lost: r.Bool(), Stopping: r.Bool(), Marker: r.position()}

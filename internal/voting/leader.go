@@ -271,7 +271,7 @@ func (n *Node) sendHeartbeats(to HostSet) {
 				hb.Held, hb.Commit = held, min(n.commit, held.Index)
 			}
 		} else if l.marker != 0 {
-			hb.Marker = Position{n.term, l.marker}
+			hb.Marker, hb.Bulletin = Position{n.term, l.marker}, n.bulletin()
 		}
 		n.send(h, hb)
 	}

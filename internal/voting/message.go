@@ -36,7 +36,8 @@ type Heartbeat struct {
 	Last Position // the end of the leader's log
 	Echo uint64   // the receiver's start nonce, once the leader vouches for it
 
-	Marker Position // for a witness; zero for none
+	Marker   Position // for a witness; zero for none
+	Bulletin Bulletin // goes with it
 
 	// For a site, if its disk is Seat:
 	Seat     ID

@@ -28,6 +28,7 @@ type Node struct {
 	released Position
 	members  Membership
 	copy     Copy
+	tallied  Tally
 
 	seq     uint64
 	pending []pendingWrite

@@ -244,7 +244,7 @@ func (n *Node) diskWait() time.Duration {
 func (n *Node) apply(m *pb.Message) {
 	for _, e := range m.GetEntries() {
 		n.applied = positionOf(e)
-		if e.GetType() == pb.EntryConfChangeV2 {
+		if e.GetType() == pb.EntryConfChangeV2 && n.applied.Index > n.members.Index { // else a recovery has overruled it
 			n.applyMembership(e)
 		}
 	}

@@ -28,7 +28,8 @@ const (
 	Grew       EventKind = "grew"
 	Reseated   EventKind = "reseated" // the panel or a learner changed, but not the voting set
 	Rebuilding EventKind = "rebuilding"
-	Cleared    EventKind = "cleared" // no longer suspect
+	Cleared    EventKind = "cleared"   // no longer suspect
+	Recovered  EventKind = "recovered" // by force
 	Refused    EventKind = "refused"
 )
 

@@ -28,12 +28,13 @@ type WitnessOutput struct {
 
 // WitnessStatus describes a witness.
 type WitnessStatus struct {
-	Self    ID
-	Term    Term
-	Marker  Position
-	Leader  Host // that it last heard from
-	Suspect bool
-	Start   uint64 // names this start, for Attest
+	Self     ID
+	Term     Term
+	Marker   Position
+	Leader   Host // that it last heard from
+	Suspect  bool
+	Start    uint64 // names this start, for Attest
+	Bulletin Bulletin
 }
 
 // NewWitness starts a witness on the state found on its disk.
@@ -78,7 +79,7 @@ func (w *Witness) Output() WitnessOutput {
 
 // Status describes the witness.
 func (w *Witness) Status() WitnessStatus {
-	return WitnessStatus{Self: w.self, Term: w.state.Term, Marker: w.synced.Marker, Leader: w.leader, Suspect: w.suspect, Start: w.nonce}
+	return WitnessStatus{Self: w.self, Term: w.state.Term, Marker: w.synced.Marker, Leader: w.leader, Suspect: w.suspect, Start: w.nonce, Bulletin: w.synced.Bulletin}
 }
 
 // onHeartbeat answers at once, so that a slow disk costs no lease. The promise
@@ -91,7 +92,7 @@ func (w *Witness) onHeartbeat(from Host, hb *Heartbeat) {
 		}
 		w.heed(hb)
 		if w.vouched && next.Marker.Before(hb.Marker) {
-			next.Marker = hb.Marker
+			next.Marker, next.Bulletin = hb.Marker, hb.Bulletin
 		}
 		w.save(next)
 		w.caughtUpTo(w.synced.Marker)

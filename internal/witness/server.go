@@ -90,6 +90,9 @@ func open(c process.Config, fs vfs.FS) (*Server, error) {
 	if err != nil {
 		return nil, err
 	}
+	if err := c.CheckEra(d.state.Term); err != nil {
+		return nil, errors.Join(err, d.close())
+	}
 	if !d.found {
 		c.Logger.Warn("no readable state; starting as a replacement disk", "dir", c.Dir)
 		d.state = voting.WitnessBlank(hostOf(c), rand.Uint64())

@@ -8,7 +8,10 @@ import (
 
 // start does nothing to a host that is up, or that its own layout does not list.
 func (h *host) start() {
-	if h.process != nil || !h.w.layouts[h.w.knows[h.id]].listed.Has(h.id) {
+	if h.process != nil {
+		return
+	}
+	if h.enterEra(); !h.w.layouts[h.w.knows[h.id]].listed.Has(h.id) {
 		return
 	}
 	h.w.tracef("%v starts", h)

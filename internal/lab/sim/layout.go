@@ -4,7 +4,10 @@ import "holdout/internal/voting"
 
 // A layout is one version of the cluster's description. Hosts learn of versions
 // when a story or a schedule says so, which may be long after the others have.
-type layout struct{ listed, retired voting.HostSet }
+type layout struct {
+	listed, retired voting.HostSet
+	era             voting.Era
+}
 
 func (w *world) layout() layout { return w.layouts[len(w.layouts)-1] }
 
@@ -25,20 +28,20 @@ func (w *world) publish(next layout) {
 func (w *world) join(set voting.HostSet) {
 	l := w.layout()
 	if set &^= l.listed | l.retired; set != 0 {
-		w.publish(layout{l.listed | set, l.retired})
+		w.publish(layout{l.listed | set, l.retired, l.era})
 		w.each(set, func(h *host) { h.learnLayout(); h.start() })
 	}
 }
 
 func (w *world) retire(set voting.HostSet) {
 	l := w.layout()
-	w.publish(layout{l.listed, l.retired | set&l.listed})
+	w.publish(layout{l.listed, l.retired | set&l.listed, l.era})
 }
 
 // forgetTheGone stops listing the retired hosts that the membership has done with.
 func (w *world) forgetTheGone() {
 	if l, gone := w.layout(), w.judge.members.Gone(); l.listed&gone != 0 {
-		w.publish(layout{l.listed &^ gone, l.retired})
+		w.publish(layout{l.listed &^ gone, l.retired, l.era})
 	}
 }
 

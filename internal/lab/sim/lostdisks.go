@@ -15,10 +15,14 @@ type backup struct {
 	taken time.Duration
 }
 
-func (s *schedule) keepBackups() {
+func (s *schedule) takeBackups() {
 	for id := range allHosts.All() {
 		s.backups[id] = append(s.backups[id], backup{s.hosts[id].disk.backup(), s.now})
 	}
+}
+
+func (s *schedule) keepBackups() {
+	s.takeBackups()
 	s.after(100*time.Millisecond+upTo(s.dice, time.Second), s.keepBackups)
 }
 

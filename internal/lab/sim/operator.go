@@ -24,6 +24,7 @@ var operatorRules = []prose.Rule[action]{
 	{Form: "{hosts} is told to keep the lead", Means: toEach(func(h *host) { h.keepLead(true) })},
 	{Form: "{hosts} is told that the lead may move", Means: toEach(func(h *host) { h.keepLead(false) })},
 	{Form: "{hosts} (is|are) asked to stop", Means: toEach((*host).stop)},
+	{Form: "an operator forces a recovery from {hosts}", Means: toEach(func(h *host) { h.w.recoverFrom(h) })},
 	{Form: "an operator looks at {hosts}", Means: func(t *telling) {
 		t.each(t.someone(), func(h *host) { t.starts[h.id] = h.startName() })
 	}},
@@ -94,13 +95,19 @@ var chores = []mischief{
 }
 
 // RunOperatorSeed is a run of chaos in which hosts also join and retire, hold
-// different layouts, and are drained, stopped and vouched for.
+// different layouts, and are drained, stopped and vouched for. Some have forced recoveries.
 func RunOperatorSeed(seed uint64, options Options) (Outcome, error) {
 	return runSchedule(seed, options, func(s *schedule) {
 		s.foundWithout(s.someOf(allHosts &^ s.pick(allSites)))
 		s.startCluster()
 		s.keepBackups()
 		s.looseChaos(slices.Concat(repairs, chores))
+		for s.oneIn(4) {
+			s.forceRecovery()
+			if s.oneIn(2) {
+				s.looseChaos(slices.Concat(repairs, chores))
+			}
+		}
 		s.each(allSites, func(h *host) {
 			if h.site != nil && h.site.stopping {
 				h.kill() // a server waits only so long

@@ -134,7 +134,12 @@ func (w *world) post(m voting.Message) {
 		w.scratch = m.Append(w.scratch[:0])
 		bytes = len(w.scratch)
 	}
-	w.net.send(from, m.To, via, bytes, func() { w.hosts[m.To].receive(m) })
+	era := w.layout().era.Number
+	w.net.send(from, m.To, via, bytes, func() {
+		if w.layout().era.Number == era {
+			w.hosts[m.To].receive(m)
+		}
+	})
 }
 
 func (h *host) receive(m voting.Message) {

@@ -1,0 +1,51 @@
+package main
+
+import (
+	"fmt"
+
+	"github.com/spf13/cobra"
+
+	"holdout/internal/maintenance"
+)
+
+func recoverCommand() *cobra.Command {
+	var target targetFlags
+	var site string
+	var dryRun bool
+	cmd := &cobra.Command{
+		Use:   "recover",
+		Short: "Go on from one surviving site, when the voters are gone for good",
+		Long: `Force the cluster to go on from one surviving site, when the voters are gone for good.
+THIS CAN LOSE ACKNOWLEDGED WRITES. It first shows each survivor's position, what would be
+lost and whether the old voters can be fenced, and then asks. There is no --yes.
+
+Start every process that is left before you run it. The old voters can come back
+afterwards, but only to be refilled: what they hold is moved aside.`,
+		Args: cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			client, err := target.client()
+			if err != nil {
+				return err
+			}
+			recovery, err := maintenance.PlanRecovery(cmd.Context(), client, site)
+			if err != nil {
+				return err
+			}
+			if _, err := fmt.Fprintln(cmd.OutOrStdout(), recovery.Warning()); err != nil || dryRun {
+				return err
+			}
+			if err := askToType(cmd, recovery.Phrase()); err != nil {
+				return err
+			}
+			report, err := recovery.Force(cmd.Context())
+			if report != "" {
+				fmt.Fprintf(cmd.OutOrStdout(), "\n%s\n", report)
+			}
+			return err
+		},
+	}
+	target.register(cmd)
+	cmd.Flags().StringVar(&site, "from", "", "the site to go on from (default: the one that is furthest along)")
+	cmd.Flags().BoolVar(&dryRun, "dry-run", false, "only show what would happen")
+	return cmd
+}

@@ -1,0 +1,185 @@
+package acceptance
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+
+	"holdout/internal/admin"
+	"holdout/internal/cluster"
+	"holdout/internal/lab/demotest"
+	"holdout/internal/lab/topology"
+	"holdout/internal/lognode"
+	"holdout/internal/operation"
+)
+
+// forceRecovery types an answer to `holdout recover`, which must print all the given words.
+func forceRecovery(t *testing.T, d *demotest.Demo, typed string, words ...string) error {
+	t.Helper()
+	cmd := exec.CommandContext(t.Context(), demotest.Binary(t), "recover", "--dir", d.Dir)
+	cmd.Stdin = strings.NewReader(typed + "\n")
+	output, err := cmd.CombinedOutput()
+	t.Logf("%s", output)
+	for _, want := range words {
+		if !strings.Contains(string(output), want) {
+			t.Fatalf("holdout recover does not say %q", want)
+		}
+	}
+	return err
+}
+
+func faultEach(d *demotest.Demo, verb string, targets ...string) {
+	for _, target := range targets {
+		d.Fault(verb, target)
+	}
+}
+
+func logStatus(t *testing.T, d *demotest.Demo, site string) (status lognode.Status) {
+	admin.Ask(t.Context(), operation.NewClient(d.Cluster()), cluster.LogAt(site), &status)
+	return status
+}
+
+// awaitStores waits until a site's log is in touch with all of its stores.
+func awaitStores(t *testing.T, d *demotest.Demo, site string) {
+	demotest.Await(t, "the stores of "+site, func() error {
+		if own := logStatus(t, d, site).Sites[site]; !own.Whole {
+			return fmt.Errorf("%+v", own)
+		}
+		return nil
+	})
+}
+
+// keepClusterFile gives a function that puts the file back after a recovery. The demo
+// keeps it current, but nobody does that for the machines that were lost.
+func keepClusterFile(t *testing.T, d *demotest.Demo) (restore func()) {
+	path := filepath.Join(d.Dir, "cluster.toml")
+	old, err := os.ReadFile(path)
+	must(t, err)
+	return func() {
+		demotest.Await(t, "the demo to rewrite its file", func() error {
+			if d.Cluster().Era.Number == 0 {
+				return errors.New("it has no era")
+			}
+			return nil
+		})
+		must(t, os.WriteFile(path, old, 0o644))
+	}
+}
+
+// The lost voters are a majority by themselves, so no witness can stop them. They
+// come back, elect a leader on their own history, and find a gateway and a witness
+// that were down during the recovery.
+func TestForcedRecoveryAndTheReturnOfTheOldVoters(t *testing.T) {
+	t.Parallel()
+	d := demotest.Start(t, "--no-delay", "--stores", "1")
+	old, entries := []string{"ash", "chi", "dal"}, topology.Entries()
+	nyc := d.Client("nyc")
+	expect(t, nyc, "OPEN alice 100", 1)
+	expect(t, nyc, "OPEN bob 0", 1)
+	d.AwaitStatus("every site to have the accounts", func(s admin.Status) bool {
+		return s.Writes == 2 && s.Sites["sea"].LagWrites == 0 && s.Sites["sjc"].LagWrites == 0
+	})
+	forceRecovery(t, d, "", "nothing to recover from")
+	faultEach(d, "kill", "sea", "sjc")
+	d.AwaitVoters(old...)
+	for i := range 7 {
+		expect(t, nyc, fmt.Sprint("TRANSFER lost-", i, " alice bob 1"), 99-i)
+	}
+	demotest.Await(t, "a witness to know of the writes", func() error {
+		var witness struct {
+			Voting struct{ Bulletin struct{ Writes int } }
+		}
+		if err := admin.Ask(t.Context(), operation.NewClient(d.Cluster()), "den/witness", &witness); witness.Voting.Bulletin.Writes != 9 {
+			return fmt.Errorf("%+v, %v", witness, err)
+		}
+		return nil
+	})
+	faultEach(d, "kill", "ash", "chi", "dal", "lax", "den/witness")
+	faultEach(d, "start", "sea", "den/witness")
+	awaitStores(t, d, "sea")
+
+	restoreFile := keepClusterFile(t, d)
+	must(t, forceRecovery(t, d, "recover from sea", "AT LEAST 7 WRITES WILL BE LOST", "(ash, chi, dal) CANNOT BE FENCED", "gateway at lax", "has begun at sea"))
+	expect(t, d.Client("den"), "TRANSFER kept alice bob 50", 50)
+
+	restoreFile()
+	for _, site := range old {
+		d.Fault("cut sea", site)
+	}
+	d.Fault("cut sea lax")
+	faultEach(d, "start", "ash", "chi", "dal", "lax")
+	demotest.Await(t, "the old voters to elect a leader", func() error {
+		if !slices.ContainsFunc(old, func(site string) bool { return logStatus(t, d, site).Writable }) {
+			return fmt.Errorf("none of %v is writable", old)
+		}
+		return nil
+	})
+	expect(t, d.Client("lax"), "BALANCE alice", [][]int{{93, 0}}) // just as the command warned
+	for _, entry := range []string{"nyc", "den"} {
+		client := d.Client(entry)
+		expect(t, client, "BALANCE alice bob", [][]int{{50, 0}, {50, 0}})
+		expect(t, client, "SET from-"+entry+" 1", "OK")
+	}
+
+	d.Fault("heal")
+	d.Fault("start sjc")
+	d.AwaitVoters(topology.Sites()...)
+	for process, pattern := range map[cluster.Process]string{"chi/log": "wal-lost-*", "chi/store-0": "lost-*"} {
+		if aside, _ := filepath.Glob(filepath.Join(d.Process(process).Dir, pattern)); len(aside) != 1 {
+			t.Errorf("%s has set aside %v", process, aside)
+		}
+	}
+	// Now only an old voter is left to answer, from its own store.
+	operate(t, d, "handover chi", "chi leads")
+	faultEach(d, "kill", "sea/store-0", "sjc/store-0", "ash/store-0", "dal/store-0")
+	for _, entry := range entries {
+		client := d.Client(entry)
+		expect(t, client, "BALANCE alice bob", [][]int{{50, 0}, {50, 0}})
+		expect(t, client, "EXISTS from-nyc from-den", 2)
+	}
+	expect(t, d.Client("lax"), "TRANSFER lost-0 alice bob 10", 40)
+}
+
+// The last site needs its panel, so the witnesses fence it: it is never elected again.
+func TestForcedRecoveryFencesTheLastSite(t *testing.T) {
+	t.Parallel()
+	d := demotest.Start(t, "--no-delay", "--stores", "1")
+	expect(t, d.Client("nyc"), "SET k kept", "OK")
+	for _, site := range []string{"sea", "sjc", "dal", "ash"} {
+		operate(t, d, "drain --yes "+site, "is drained")
+	}
+	faultEach(d, "kill", "sjc", "dal", "ash")
+	d.AwaitStatus("sea to have the write", func(s admin.Status) bool { return s.Writes == 1 && s.Sites["sea"].LagWrites == 0 })
+	d.Fault("cut chi sea")
+	expect(t, d.Client("nyc"), "SET k lost", "OK")
+	d.Fault("kill chi")
+	restoreFile := keepClusterFile(t, d)
+
+	if forceRecovery(t, d, "yes", "(chi) can be fenced", "not confirmed") == nil {
+		t.Fatal("the wrong phrase was enough")
+	}
+	if _, err := os.Stat(filepath.Join(d.Process("sea/log").Dir, "founding.json")); err == nil || d.Status().Writable {
+		t.Fatal("the recovery went ahead without the phrase")
+	}
+	must(t, forceRecovery(t, d, "recover from sea", "(chi) are fenced"))
+	restoreFile()
+	d.Fault("start chi")
+	demotest.Await(t, "chi to be shunned", func() error {
+		logged, _ := os.ReadFile(filepath.Join(d.Dir, "logs", "chi-log.log"))
+		if !strings.Contains(string(logged), "is in era 105") {
+			return errors.New("nobody has refused it")
+		}
+		if status := logStatus(t, d, "chi"); status.Voting.Term.Era() != 0 || !strings.Contains(status.Refusal, "no quorum") {
+			return fmt.Errorf("it says %q", status.Refusal)
+		}
+		return nil
+	})
+	for _, entry := range topology.Entries() {
+		expect(t, d.Client(entry), "GET k", "kept")
+	}
+}

@@ -1,0 +1,83 @@
+package lognode
+
+import (
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"holdout/internal/cluster"
+	"holdout/internal/folder"
+	"holdout/internal/voting"
+)
+
+// planEra gives the layout of a recovery from a stopped log, and that log's first write in it.
+func planEra(r *rig, p cluster.Process) (*cluster.Cluster, voting.Write) {
+	log := must(openLog(r.config(p)))
+	defer log.Close()
+	state, _ := log.State()
+	era := must(voting.Era{}.Successor(log, state))
+	era.Number = voting.NumberAfter(0, state.Self.Host())
+	return r.cluster.InEra(era), must(era.Found(log, state))
+}
+
+func appendTo(r *rig, p cluster.Process, w voting.Write) {
+	log := must(openLog(r.config(p)))
+	check(log.Append([]voting.Write{w}))
+	check(log.Close())
+}
+
+func TestAFoundingIsFinishedAfterACrashAtAnyStep(t *testing.T) {
+	for steps, name := range []string{"ordered", "written to the log", "and to the layout"} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			r := newRig(t, 64<<20, "ash", "chi", "dal")
+			dir := r.config("dal/log").Dir
+			next, first := planEra(r, "dal/log")
+			check(folder.WriteFile(filepath.Join(dir, foundingFile), next.EncodeLayout()))
+			if steps >= 1 {
+				appendTo(r, "dal/log", first)
+			}
+			if steps >= 2 {
+				check(folder.WriteFile(filepath.Join(dir, "layout.json"), next.EncodeLayout()))
+			}
+			r.start("dal/log")
+			r.await("dal leads alone", func() bool { return r.logs["dal/log"].Status().Voting.Released.Term.Era() == next.Era.Number })
+			if _, err := os.Stat(filepath.Join(dir, foundingFile)); err == nil {
+				t.Error("the order is still there, for a copy of this disk to obey again")
+			}
+		})
+	}
+}
+
+func TestAnOrderForAnotherLogChangesNothing(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 64<<20, "ash", "chi", "dal")
+	next, _ := planEra(r, "dal/log")
+	next.Era.End.Index, next.Era.Kept[0].Index = 2, 2
+	check(folder.WriteFile(filepath.Join(r.config("dal/log").Dir, foundingFile), next.EncodeLayout()))
+	r.start("dal/log")
+	if log := r.logs["dal/log"]; log.layout.Current().Era.Number != 0 || len(log.Status().Voters) != 3 {
+		t.Errorf("it has gone ahead: %+v", log.Status())
+	}
+}
+
+func TestHearingOfAnEraDoesNotFoundIt(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 64<<20, "ash", "chi", "dal")
+	r.cluster, _ = planEra(r, "dal/log")
+	r.start("dal/log")
+	if status := r.logs["dal/log"].Status(); len(status.Voters) != 0 || status.Voting.Self == r.cluster.Era.Founder {
+		t.Errorf("a copy of the founder's disk has a vote: %+v", status)
+	}
+}
+
+func TestALogOfALaterEraThanItsLayoutDoesNotStart(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 64<<20, "ash", "chi", "dal")
+	_, first := planEra(r, "dal/log")
+	appendTo(r, "dal/log", first)
+	if _, err := Open(r.config("dal/log")); err == nil || !strings.Contains(err.Error(), "from before that recovery") {
+		t.Errorf("got %v", err)
+	}
+}

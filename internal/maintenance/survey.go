@@ -1,0 +1,148 @@
+package maintenance
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"holdout/internal/cluster"
+	"holdout/internal/gateway"
+	"holdout/internal/lognode"
+	"holdout/internal/lognode/copies"
+	"holdout/internal/operation"
+	"holdout/internal/reshape"
+	"holdout/internal/voting"
+	"holdout/internal/witness"
+)
+
+// surveyTimeout is how long a process has before it is taken to be gone.
+const surveyTimeout = 3 * time.Second
+
+// survivors is what is left of a cluster.
+type survivors struct {
+	layout    *cluster.Cluster // the newest that any of them has, and so has acted on
+	up        map[cluster.Process]*cluster.Cluster
+	logs      map[cluster.Process]lognode.Remains
+	witnesses map[cluster.Process]witness.Status
+}
+
+// survey gives also a client for the survivors' layout.
+func survey(ctx context.Context, client *operation.Client) (*survivors, *operation.Client) {
+	s := new(survivors)
+	for s.layout != client.Cluster {
+		s.layout = client.Cluster
+		s.up = fromAll(s.layout.Processes(), func(p cluster.Process) (*cluster.Cluster, error) { return layoutAt(ctx, client, p) })
+		for _, theirs := range s.up {
+			if theirs.Version > client.Cluster.Version {
+				client = client.For(theirs)
+			}
+		}
+	}
+	ctx, cancel := context.WithTimeout(ctx, surveyTimeout)
+	defer cancel()
+	s.logs = fromAll(s.running(cluster.RoleLog), func(p cluster.Process) (lognode.Remains, error) {
+		return lognode.Survey.Call(ctx, client, p, struct{}{})
+	})
+	s.witnesses = askAll[witness.Status](ctx, client, s.running(cluster.RoleWitness))
+	return s, client
+}
+
+func layoutAt(ctx context.Context, client *operation.Client, p cluster.Process) (*cluster.Cluster, error) {
+	ctx, cancel := context.WithTimeout(ctx, surveyTimeout)
+	defer cancel()
+	return reshape.LayoutAt(ctx, client, p)
+}
+
+func (s *survivors) running(role cluster.Role) []cluster.Process {
+	return slices.DeleteFunc(s.layout.Processes(), func(p cluster.Process) bool { return p.Role() != role || s.up[p] == nil })
+}
+
+// missing counts the partitions that a recovery from this log would have no copy of.
+// A store counts only if its data is kept, and its own log can bring it up to date.
+func (s *survivors) missing(founder cluster.Process) int {
+	from, lacking := s.logs[founder], cluster.AllPartitions()
+	for name, store := range from.Stores {
+		own, up := s.logs[cluster.LogAt(name.Place())]
+		if up && from.Era.Keeps(store.Applied) && from.Era.Keeps(own.Era.End) &&
+			copies.Reaches(store.Applied.Index, own.Base) && copies.Reaches(own.Era.End.Index, from.Base) {
+			lacking = lacking.Without(store.Serves.Intersect(s.layout.PartitionsOf(name)))
+		}
+	}
+	return lacking.Len()
+}
+
+// choose picks the log that is furthest along, as an election would, of those that have data to go with them.
+func (s *survivors) choose(site string) (founder cluster.Process, err error) {
+	if site != "" {
+		if _, err := hostOfSite(s.layout, site); err != nil {
+			return "", err
+		}
+	}
+	err = errors.New("no site that could be recovered from answers with a log: start what is left, or restore a backup")
+	for _, log := range s.layout.Logs() {
+		remains, up := s.logs[log]
+		if !up || site != "" && log.Place() != site {
+			continue
+		}
+		if n := s.missing(log); n > 0 {
+			err = fmt.Errorf("no store in touch with %s has %d of the partitions as of its log: start the stores that are left, or restore a backup", log.Place(), n)
+		} else if founder == "" || s.logs[founder].Era.End.Before(remains.Era.End) {
+			founder = log
+		}
+	}
+	if founder == "" {
+		return "", err
+	}
+	return founder, nil
+}
+
+// A trace is some survivor's evidence of how far the cluster got.
+type trace struct {
+	who cluster.Process
+	at  voting.Position
+	voting.Bulletin
+}
+
+// traces lists the logs and the witnesses, and the stores that are ahead of every log.
+func (s *survivors) traces(founder cluster.Process) (all []trace) {
+	var furthest voting.Position
+	for _, log := range s.logs {
+		if furthest.Before(log.Era.End) {
+			furthest = log.Era.End
+		}
+	}
+	for _, p := range s.layout.Processes() {
+		if log, ok := s.logs[p]; ok {
+			all = append(all, trace{p, log.Era.End, log.Bulletin})
+		} else if w, ok := s.witnesses[p]; ok {
+			all = append(all, trace{p, w.Voting.Marker, w.Voting.Bulletin})
+		} else if store, ok := s.logs[founder].Stores[p]; ok && furthest.Before(store.Applied) {
+			all = append(all, trace{p, store.Applied, voting.Bulletin{Tally: store.Tally}})
+		}
+	}
+	return all
+}
+
+// refuseIfLed asks the gateways too: a leader may be out of the operator's reach, and not of theirs.
+func refuseIfLed(ctx context.Context, client *operation.Client) error {
+	var gateways []cluster.Process
+	for _, entry := range client.Cluster.Entries {
+		gateways = append(gateways, cluster.GatewayAt(entry.Name))
+	}
+	var leader string
+	for _, status := range askAll[gateway.Status](ctx, client, gateways) {
+		leader = cmp.Or(leader, status.Leader)
+	}
+	for _, status := range askAll[lognode.Status](ctx, client, client.Cluster.Logs()) {
+		if status.Voting.Leading {
+			leader = status.Site
+		}
+	}
+	if leader != "" {
+		return fmt.Errorf("%s leads, so there is nothing to recover from, and nothing was changed; see `holdout status`", leader)
+	}
+	return ctx.Err()
+}

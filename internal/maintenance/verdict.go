@@ -1,0 +1,101 @@
+package maintenance
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"strings"
+	"text/tabwriter"
+	"time"
+
+	"holdout/internal/cluster"
+	"holdout/internal/voting"
+)
+
+// Warning shows each survivor's position, what may be lost, and whether the old voters can be fenced.
+func (r *Recovery) Warning() string {
+	var text strings.Builder
+	traces := r.traces(r.founder)
+	table := tabwriter.NewWriter(&text, 0, 0, 3, ' ', 0)
+	fmt.Fprintln(table, "SURVIVOR\tPOSITION\tWRITES\tAS OF\t")
+	for _, t := range traces {
+		fmt.Fprintf(table, "%s\t%v\t%d\t%s\t%s\n", t.who, t.at, t.Writes, moment(t.Time), r.remark(t))
+	}
+	table.Flush()
+	fmt.Fprintf(&text, "\n%s\n\n%s\n\n", r.loss(traces), r.fence(r.up, "can be"))
+	if r.doubted != 0 {
+		fmt.Fprintf(&text, "If no disk was rolled back, `holdout vouch %s` restores service, and loses nothing.\n", strings.Join(r.places(r.doubted), " "))
+	}
+	fmt.Fprintf(&text, "This cannot be undone. %s becomes the only voter. If any of the last voters can still be started, do that instead.", r.founder.Place())
+	return text.String()
+}
+
+func (r *Recovery) remark(t trace) string {
+	switch {
+	case t.who == r.founder:
+		return "<- the cluster would go on from here"
+	case t.who.Role() == cluster.RoleWitness:
+		return "knows how far the log got, but holds no data"
+	case r.era.Keeps(t.at):
+		return "would catch up, and vote again"
+	case t.who.Role() == cluster.RoleLog && r.missing(t.who) > 0:
+		return "would be set aside; its stores are missing"
+	}
+	return "would be set aside"
+}
+
+// loss is a lower bound: the voters may have gone on where no survivor heard them.
+func (r *Recovery) loss(traces []trace) string {
+	kept, furthest := r.logs[r.founder].Bulletin.Tally, slices.MaxFunc(traces, byPosition)
+	if r.era.Keeps(furthest.at) || furthest.Writes <= kept.Writes {
+		return fmt.Sprintf("No survivor knows of a write that %s lacks, but none need have heard of the last ones.\n"+
+			"Any that the voters acknowledged after %s WILL BE LOST.",
+			r.founder.Place(), moment(kept.Time))
+	}
+	span := time.Duration(furthest.Time - min(furthest.Time, kept.Time)).Round(100 * time.Millisecond)
+	return fmt.Sprintf("AT LEAST %d WRITES WILL BE LOST: all that were acknowledged after %s.\n"+
+		"The voters went on for at least %v after that, as %s shows, and may have gone on unheard.",
+		furthest.Writes-kept.Writes, moment(kept.Time), span, furthest.who)
+}
+
+// fence says what the old voters could still do, if only the told processes shun them.
+func (r *Recovery) fence(told map[cluster.Process]*cluster.Cluster, verb string) string {
+	last := lastKnown(r.traces(r.founder))
+	voters := last.Voters.Sites | last.Outgoing.Sites
+	var loose voting.HostSet
+	for h := range last.Electors().All() {
+		if told[r.layout.VoterAt(h)] == nil {
+			loose |= voting.Hosts(h)
+		}
+	}
+	var gateways []string
+	for _, entry := range r.layout.Entries {
+		if told[cluster.GatewayAt(entry.Name)] == nil {
+			gateways = append(gateways, entry.Name)
+		}
+	}
+	who := fmt.Sprintf("The last voters that any survivor knows of (%s)", strings.Join(r.places(voters), ", "))
+	if !last.CouldGoOn(loose) {
+		return fmt.Sprintf("%s %s fenced: they are no quorum without the witnesses and sites that answer.", who, verb)
+	}
+	text := fmt.Sprintf("%s CANNOT BE FENCED: %s are out of reach, and a quorum by themselves.\n", who, strings.Join(r.places(loose), ", "))
+	if gateways == nil {
+		return text + "But every gateway answers, and will shun them, so no client can reach them."
+	}
+	return text + fmt.Sprintf("If they run, they can take writes through the gateway at %s until they hear from a recovered site,\n"+
+		"and those writes will be lost too. Make sure that they are off.", strings.Join(gateways, ", "))
+}
+
+func (r *Recovery) places(hosts voting.HostSet) (names []string) {
+	for h := range hosts.All() {
+		names = append(names, cmp.Or(r.layout.VoterAt(h).Place(), fmt.Sprint("host ", h)))
+	}
+	return names
+}
+
+func moment(unixNanos uint64) string {
+	if unixNanos == 0 {
+		return "the cluster's creation"
+	}
+	return time.Unix(0, int64(unixNanos)).UTC().Format("2006-01-02 15:04:05.0 MST")
+}

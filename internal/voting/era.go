@@ -1,0 +1,124 @@
+package voting
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+)
+
+// An Era is the cluster's life since a forced recovery. The zero Era is its life
+// since it was made. Raft's argument holds within an era, and not across two:
+// the owner must see to it that hosts of different eras exchange no message.
+//
+// Each era has terms of its own, above those of every earlier one. So a position
+// names one entry whatever has been lost, and tells which era wrote it.
+type Era struct {
+	// Number counts recoveries in its hundreds, and the rest is the founder's host.
+	// So two that were forced on both sides of a cut differ, and one prevails.
+	Number  uint64    `toml:"number" json:"number"`
+	Founder ID        `toml:"founder" json:"founder"` // the disk whose log the era goes on from
+	End     Position  `toml:"end,inline" json:"end"`  // of that log
+	Kept    []Stretch `toml:"kept,inline" json:"kept"`
+	Changes uint64    `toml:"changes" json:"changes"` // of the voting set, with the forced one
+}
+
+// A Stretch is a part of the history before an era that the era goes on from:
+// the positions of one term up to an index.
+type Stretch struct {
+	Term  Term  `toml:"term" json:"term"`
+	Index Index `toml:"index" json:"index"`
+	// Committed says that it was committed in its era, which has only one history
+	// up to there. So it stands for that era's other terms too.
+	Committed bool `toml:"committed,omitempty" json:"committed,omitempty"`
+}
+
+// eraTerms is enough for an election a second, for thirty years.
+const eraTerms = 1_000_000_000
+
+// Era is the number of the era that has this term.
+func (t Term) Era() uint64 { return uint64(t) / eraTerms }
+
+// FirstTerm is the term that the era's hosts start in. Nobody leads it.
+func (e Era) FirstTerm() Term { return Term(e.Number * eraTerms) }
+
+// NumberAfter numbers an era that h founds, after the era numbered latest.
+func NumberAfter(latest uint64, h Host) uint64 { return (latest/100+1)*100 + uint64(h) }
+
+// Validate reports an era that no recovery could have made.
+func (e Era) Validate() error {
+	switch h := e.Founder.Host(); {
+	case e.Number == 0:
+	case e.Number < 100 || e.Number >= countLimit/eraTerms || h < 1 || h > MaxHost || e.Founder >= panelBit || e.Number%100 != uint64(h):
+		return fmt.Errorf("era %d cannot have been founded by disk %d", e.Number, e.Founder)
+	case e.End.Index == 0 || !e.End.within(e.FirstTerm()-1) || !e.Keeps(e.End):
+		return fmt.Errorf("era %d cannot go on from %v", e.Number, e.End)
+	}
+	return nil
+}
+
+// Keeps reports whether a store that has applied up to p, or a log that ends at p,
+// has had nothing released that this era lacks.
+func (e Era) Keeps(p Position) bool {
+	return p.Index == 0 || p.Term.Era() == e.Number || slices.ContainsFunc(e.Kept, func(s Stretch) bool {
+		return p.Index <= s.Index && (p.Term == s.Term || s.Committed && p.Term.Era() == s.Term.Era())
+	})
+}
+
+// Successor is the era, not yet numbered, that a site of e would found on its log.
+// It takes the whole log, since any entry there may have been acknowledged.
+func (e Era) Successor(log Log, state State) (Era, error) {
+	next := Era{Founder: state.Self, End: log.Last(), Changes: state.Members.Changes + 1}
+	if next.End.Index == 0 {
+		return Era{}, errors.New("its log is empty")
+	}
+	for _, s := range e.Kept {
+		s.Index = min(s.Index, state.Commit)
+		next.Kept = append(next.Kept, s)
+	}
+	for i := state.Commit; i <= next.End.Index; i++ {
+		term, err := log.Term(i)
+		if err != nil {
+			return Era{}, err
+		}
+		if newest := len(next.Kept) - 1; i > state.Commit+1 && next.Kept[newest].Term == term {
+			next.Kept[newest].Index = i
+		} else {
+			// What a recovery has declared committed was not so in its own era.
+			next.Kept = append(next.Kept, Stretch{term, i, i == state.Commit && term.Era() == e.Number})
+		}
+	}
+	return next, nil
+}
+
+// members is the era's first membership: the founder alone, with its built-in
+// witness. It enrols and seats all the others in the usual way.
+func (e Era) members() Membership {
+	founder := Hosts(e.Founder.Host())
+	return Membership{
+		Index: e.End.Index, Sites: founder, IDs: []ID{e.Founder}, Changes: e.Changes,
+		Voters: Half{Sites: founder, Panel: founder, PanelID: panelBit | uint64(e.End.Index)},
+		Reason: "an operator forced a recovery",
+	}
+}
+
+// Found is the write that makes the founder the era's only voter. It must follow
+// from an operator's act, and never from hearing of the era: a copy of the
+// founder's disk from just before would found the same era a second time.
+func (e Era) Found(log Log, state State) (Write, error) {
+	if state.Self != e.Founder || log.Last() != e.End || state.Term >= e.FirstTerm() {
+		return Write{}, fmt.Errorf("the log has changed since it was looked at: it ended at %v, and now at %v", e.End, log.Last())
+	}
+	return Write{State: State{Self: state.Self, Term: e.FirstTerm(), Commit: e.End.Index, Applied: e.End.Index, Members: e.members()}}, nil
+}
+
+// Join is the write that brings any other log of an earlier era into this one,
+// without a vote. If there is none, the log must make way for a Blank one.
+func (e Era) Join(log Log, state State) (w Write, ok bool) {
+	// The founder of an era that never got going has declared its whole log committed.
+	founded := state.Term.Era() != log.Last().Term.Era() && state.Members.Voters.Sites.Has(state.Self.Host())
+	if state.Self == e.Founder || founded || !e.Keeps(log.Last()) {
+		return Write{}, false
+	}
+	state.Term, state.Vote, state.Members = e.FirstTerm(), 0, e.members()
+	return Write{State: state}, true
+}
