@@ -97,9 +97,9 @@ func (s *Server) onOutvoted(ctx context.Context, from cluster.Process, m *wire.O
 		return
 	}
 	go func() { // it waits for peers
-		for p := range m.Partitions.Intersect(job.Partitions).All() {
-			if err := s.condemnPartition(ctx, p, errOutvoted); err != nil {
-				s.log.Warn("cannot discard a partition that was outvoted", "partition", p, "error", err)
+		for _, l := range m.Losses {
+			if err := s.condemnPartition(ctx, l.Partition, errOutvoted, l.Majority...); err != nil {
+				s.log.Warn("cannot discard a partition that was outvoted", "partition", l.Partition, "error", err)
 			}
 		}
 	}()

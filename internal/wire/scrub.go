@@ -25,8 +25,15 @@ type Digested struct {
 // Outvoted tells a store that most copies contradict some of the Sums of its
 // last Digested. It should discard those partitions, and copy them anew.
 type Outvoted struct {
-	ID         uint64
-	Partitions cluster.PartitionSet
+	ID     uint64
+	Losses []Loss
+}
+
+// Loss is a partition in which a store was outvoted, and by whom. It must copy
+// from those alone: another store may share its error.
+type Loss struct {
+	Partition cluster.Partition
+	Majority  []cluster.Process
 }
 
 // RecordKind divides a digest, so that an operator can be told what differs.
@@ -93,7 +100,13 @@ func readSums(r *codec.Reader) (sums Sums) {
 }
 
 func (m *Outvoted) append(b []byte) []byte {
-	return m.Partitions.Append(codec.AppendUint(b, m.ID))
+	return appendList(codec.AppendUint(b, m.ID), m.Losses, func(b []byte, l Loss) []byte {
+		return appendList(append(b, byte(l.Partition)), l.Majority, codec.AppendBytes[cluster.Process])
+	})
 }
 
-func (m *Outvoted) read(r *codec.Reader) { m.ID, m.Partitions = r.Uint(), cluster.ReadPartitionSet(r) }
+func (m *Outvoted) read(r *codec.Reader) {
+	readStore := func(r *codec.Reader) cluster.Process { return cluster.Process(r.Text()) }
+	m.ID = r.Uint()
+	m.Losses = readList(r, func(r *codec.Reader) Loss { return Loss{cluster.Partition(r.Byte()), readList(r, readStore)} })
+}

@@ -58,6 +58,7 @@ func TestBackupRestoreAndScrub(t *testing.T) {
 	refuseDamage(t, restored, dir)
 	restored.Start("--no-delay", "--stores", "3", "--restore", dir)
 	checkRestored(t, restored, acknowledged)
+	checkScrub(t, restored, dir)
 }
 
 func stepClocks(d *demotest.Demo, by string) {

@@ -142,21 +142,19 @@ func (s *Scrubber) examine(ctx context.Context, partitions cluster.PartitionSet,
 	if ctx.Err() != nil {
 		return first
 	}
-	discard := map[cluster.Process]cluster.PartitionSet{}
+	lost := map[cluster.Process][]wire.Loss{}
 	for p := range partitions.All() {
 		verdict := first.judge(p)
 		if second.partitions.Has(p) {
 			verdict = second.judge(p).confirming(verdict)
 		}
 		for _, store := range verdict.outvoted {
-			set := discard[store]
-			set.Add(p)
-			discard[store] = set
+			lost[store] = append(lost[store], wire.Loss{Partition: p, Majority: verdict.camps[0].stores})
 		}
 		s.note(p, verdict)
 	}
-	for store, set := range discard {
-		s.world.Send(store, &wire.Outvoted{ID: second.id, Partitions: set}) // if it is lost, the next look finds the same
+	for store, losses := range lost {
+		s.world.Send(store, &wire.Outvoted{ID: second.id, Losses: losses}) // if it is lost, the next look finds the same
 	}
 	return first
 }

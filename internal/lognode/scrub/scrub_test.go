@@ -53,7 +53,7 @@ func (f *fakeStores) Send(to cluster.Process, m wire.Message) {
 		f.last[to] = m.ID
 		f.scrubber.Receive(to, f.digest(to, m))
 	case *wire.Outvoted:
-		if f.deaf--; f.deaf < 0 && m.ID == f.last[to] && m.Partitions.Len() == 1 && m.Partitions.Has(odd) {
+		if f.deaf--; f.deaf < 0 && m.ID == f.last[to] && len(m.Losses) == 1 && m.Losses[0].Partition == odd && !slices.Contains(m.Losses[0].Majority, to) {
 			f.told, f.scripts[to] = append(f.told, to), "a"
 		}
 	}

@@ -1,0 +1,119 @@
+package store
+
+import (
+	"bytes"
+	"fmt"
+	"io"
+	"maps"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"holdout/internal/backup/dump"
+	"holdout/internal/cluster"
+	"holdout/internal/engine"
+	"holdout/internal/wire"
+)
+
+// settleIDs adds entries of new ids. The history's clock is near zero, so those of a time before it lapse at once.
+func (r *rig) settleIDs(prefix string, entries int, at engine.Time) (keys []string) {
+	for i := range entries {
+		var effects []engine.Effect
+		for j := range 20 {
+			effects = append(effects, lastIDEffect(at, time.Hour, fmt.Sprintf("RELEASE %s-%d-%d", prefix, i, j)))
+			keys = append(keys, string(effects[j].Key))
+		}
+		r.add(effects...)
+	}
+	return keys
+}
+
+type closingBuffer struct{ bytes.Buffer }
+
+func (*closingBuffer) Close() error { return nil }
+
+func TestAPinOutlastsTheWindowAndLetsTheStoreStop(t *testing.T) {
+	t.Parallel()
+	r := newRig(t)
+	want := r.settleIDs("before", 30, 1)
+	s := r.startSite("one")[0]
+	at, err := s.pinPosition(t.Context(), Hold{Backup: 1, At: r.last(), Partitions: cluster.AllPartitions()})
+	if err != nil {
+		t.Fatal(err)
+	}
+	r.settleIDs("after", 30, 1)
+	s.awaitFlushed(r.last())
+	if _, err := s.pinPosition(t.Context(), Hold{Backup: 2, At: r.last()}); err == nil || !strings.Contains(err.Error(), "another backup") {
+		t.Errorf("a second backup got %v", err)
+	}
+	if _, err := s.pinPosition(t.Context(), Hold{Backup: 1, At: at.Index}); err == nil {
+		t.Error("a position that has left the window was pinned")
+	}
+
+	got := map[string]bool{}
+	for p := range cluster.AllPartitions().All() {
+		var file closingBuffer
+		if err = s.export(t.Context(), Part{1, p}, &file); err == nil {
+			_, err = dump.Read(&file, p, at, func(key, _ []byte) error { got[string(key)] = true; return nil })
+		}
+		if err != nil {
+			t.Fatal(err)
+		}
+	}
+	if slices.Sort(want); !slices.Equal(slices.Sorted(maps.Keys(got)), want) {
+		t.Errorf("exported %d ids, and the position has %d", len(got), len(want))
+	}
+
+	stalled, to := io.Pipe()
+	ended := make(chan error)
+	go func() { ended <- s.export(t.Context(), Part{1, 0}, to) }()
+	stalled.Read(make([]byte, 1))
+	if err := s.stop(); err != nil || <-ended == nil {
+		t.Errorf("stopping gave %v, or the stalled export succeeded", err)
+	}
+}
+
+func TestCopiesOfDifferentPastsHaveOneDigest(t *testing.T) {
+	t.Parallel()
+	r := newRig(t)
+	r.settleIDs("kept", 30, 1)
+	r.settleIDs("lapsing", 10, engine.Time(-time.Hour)) // in the history's first second
+	r.churn(200)
+	original := r.startSite("one")[0]
+	original.awaitFlushed(r.last())
+	r.churn(1000)
+	original.await(r.last())
+	r.log("three").base.Store(uint64(r.last()))
+	replayed, rebuilt := r.startSite("two")[0], r.startSite("three")[0]
+
+	ask := &wire.Digest{At: r.last(), Partitions: rebuilt.owned()}
+	want, err := original.digest(t.Context(), ask)
+	if err != nil {
+		t.Fatal(err)
+	}
+	for _, s := range []*running{replayed, rebuilt} {
+		if got, err := s.digest(t.Context(), ask); err != nil || !slices.Equal(got, want) {
+			t.Errorf("%s has another digest, or none: %v", s.self, err)
+		}
+	}
+	if _, err := rebuilt.digest(t.Context(), &wire.Digest{At: r.last(), Partitions: cluster.AllPartitions()}); err == nil {
+		t.Error("a store summed up partitions that it does not hold")
+	}
+}
+
+func TestALeavingStoreTellsItsLogAndStillAnswers(t *testing.T) {
+	t.Parallel()
+	r := newRig(t)
+	r.churn(10)
+	s := r.startSite("one")[0]
+	s.MakeWay(t.Context())
+	r.eventually("the log hears", func() bool {
+		report, _ := s.log.reports.Load(s.self)
+		return !report.(wire.Report).Serving
+	})
+	keys := keysIn(s.owned())
+	if err := r.mismatch(keys, s.fetch(wire.Fetch{At: r.last(), Keys: keys})); err != nil {
+		t.Error(err)
+	}
+}
