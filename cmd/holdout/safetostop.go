@@ -9,6 +9,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"holdout/internal/admin"
 	"holdout/internal/cluster"
 	"holdout/internal/safestop"
 )
@@ -47,8 +48,13 @@ restart one process at a time.`,
 			if err != nil {
 				return fmt.Errorf("do not stop %s now:\n  %s\nSee `holdout status`. Name with --ignore whatever is known to stay away", p, strings.ReplaceAll(err.Error(), "\n", "\n  "))
 			}
-			_, err = fmt.Fprintf(cmd.OutOrStdout(), "%s may be stopped now.\n", p)
-			return err
+			fmt.Fprintf(cmd.OutOrStdout(), "%s may be stopped now.\n", p)
+			if p.Role() == cluster.RoleLog {
+				if left := admin.Collect(cmd.Context(), client).Without(p.Place()); left != "" {
+					fmt.Fprintln(cmd.OutOrStdout(), left)
+				}
+			}
+			return nil
 		},
 	}
 	target.register(cmd)
