@@ -105,9 +105,14 @@ type sealedLayout struct {
 var ErrForeignLayout = errors.New("the layout belongs to another cluster")
 
 // EncodeLayout gives what WithLayout reads.
-func (c *Cluster) EncodeLayout() []byte {
-	layout := mustMarshal(c.Layout)
-	return mustMarshal(sealedLayout{c.ID, layout, xxhash.Sum64(append([]byte(c.ID), layout...))})
+func (c *Cluster) EncodeLayout() []byte { return seal(c.ID, mustMarshal(c.Layout)) }
+
+func seal(clusterID string, layout []byte) []byte {
+	return mustMarshal(sealedLayout{clusterID, layout, checksumOf(clusterID, layout)})
+}
+
+func checksumOf(clusterID string, layout []byte) uint64 {
+	return xxhash.Sum64(append([]byte(clusterID), layout...))
 }
 
 func mustMarshal(value any) []byte {
@@ -124,7 +129,7 @@ func (c *Cluster) WithLayout(encoded []byte) (*Cluster, error) {
 	if err := json.Unmarshal(encoded, &sealed); err != nil {
 		return nil, fmt.Errorf("layout: %w", err)
 	}
-	if xxhash.Sum64(append([]byte(sealed.Cluster), sealed.Layout...)) != sealed.Checksum {
+	if checksumOf(sealed.Cluster, sealed.Layout) != sealed.Checksum {
 		return nil, errors.New("the layout fails its checksum")
 	}
 	if sealed.Cluster != c.ID {

@@ -60,16 +60,27 @@ func fill(shares []*share, p cluster.Partition, copies int) {
 	}
 }
 
-// level moves one partition from the fullest share to the emptiest, unless they
-// are level. The best is one that is to be copied anyway, or that need not be.
+// level moves one partition from a fuller share to an emptier one, unless all are
+// level. It tries first those that are to be copied anyway, or that need not be.
 func level(shares []*share) bool {
-	from, to := slices.MaxFunc(shares, bySize), slices.MinFunc(shares, bySize)
-	if from.goal.Len()-to.goal.Len() <= 1 {
+	slices.SortStableFunc(shares, bySize)
+	for _, from := range slices.Backward(shares) {
+		for _, to := range shares {
+			if pass(from, to, from.goal.Without(from.store.Partitions).Union(to.store.Partitions)) {
+				return true
+			}
+		}
+	}
+	return pass(shares[len(shares)-1], shares[0], cluster.AllPartitions())
+}
+
+// pass moves one of some partitions, if that brings two shares closer.
+func pass(from, to *share, among cluster.PartitionSet) bool {
+	choices := from.goal.Without(to.goal).Intersect(among)
+	if from.goal.Len()-to.goal.Len() <= 1 || choices.Len() == 0 {
 		return false
 	}
-	choices := from.goal.Without(to.goal)
-	free := choices.Without(from.store.Partitions).Union(choices.Intersect(to.store.Partitions))
-	p := slices.Max(slices.Collect(cmp.Or(free, choices).All()))
+	p := slices.Max(slices.Collect(choices.All()))
 	from.goal.Remove(p)
 	to.goal.Add(p)
 	return true

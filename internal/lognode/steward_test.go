@@ -1,0 +1,44 @@
+package lognode
+
+import (
+	"testing"
+
+	"holdout/internal/cluster"
+	"holdout/internal/lognode/planner"
+	"holdout/internal/lognode/sequencer"
+)
+
+func TestNewLeaderFindsAReleasedLayoutThatNeverSpread(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 1<<30, "ash", "chi", "dal")
+	r.start(r.cluster.Processes()...)
+	r.register(1)
+	var next *cluster.Cluster
+	r.await("a leader has released a layout, and told nobody", func() bool {
+		for _, log := range r.logs {
+			if reign := log.reign.Load(); reign != nil {
+				if _, err := log.changeLayout(t.Context(), planner.Change{MoveRate: 1 << 20}); err != nil {
+					return false // with it, the steward has done its own reading
+				}
+				next, _, _ = planner.Change{MoveRate: 7 << 20}.Apply(log.layout.Current())
+				released := make(chan []byte, 1)
+				reign.swap.Store(&sequencer.Swap{Version: next.Version, Layout: next.EncodeLayout(), Done: func(b []byte) { released <- b }})
+				select {
+				case <-released:
+					r.stop(log.self)
+					return true
+				case <-reign.ended:
+				}
+			}
+		}
+		return false
+	})
+	r.await("the other logs have it", func() bool {
+		for _, log := range r.logs {
+			if c := log.layout.Current(); c.Version != next.Version || c.MoveRate != next.MoveRate {
+				return false
+			}
+		}
+		return true
+	})
+}

@@ -1,0 +1,62 @@
+package transport
+
+import (
+	"errors"
+	"testing"
+
+	"holdout/internal/cluster"
+	"holdout/internal/lab/ports"
+)
+
+func startSpreading(t *testing.T, c *cluster.Cluster, self cluster.Process) *node {
+	n := start(t, c, self)
+	n.spawn(n.spreadLayouts)
+	return n
+}
+
+// succession gives a cluster whose only site is ash, and a later layout in which chi has taken its place.
+func succession(t *testing.T) (before, after *cluster.Cluster) {
+	both := cluster.Loopback([]string{"ash", "chi"}, []string{"nyc"}, 1, ports.Reserve(t))
+	before, after = both.Clone(), both.Clone()
+	before.Sites, after.Sites = before.Sites[:1], after.Sites[1:]
+	after.Version, after.Retired = 7, []cluster.Retired{{Name: "ash", Host: 1}}
+	return before, after
+}
+
+func TestAProcessThatKnowsNoLivingLogCatchesUp(t *testing.T) {
+	before, after := succession(t)
+	away, log := startSpreading(t, before, "nyc/witness"), startSpreading(t, after, chi)
+	await(t, "a frame from the new log", func() bool {
+		log.Send("nyc/witness", Control, []byte("hello"))
+		return len(away.received()) > 0
+	})
+	later := after.Clone()
+	later.Version++
+	if err := log.layout.Adopt(later); err != nil {
+		t.Fatal(err)
+	}
+	await(t, "the next layout", func() bool { return away.layout.Current().Version == later.Version })
+}
+
+func TestAPeerThatHasLeftIsCutOffAndNotBelieved(t *testing.T) {
+	before, after := succession(t)
+	retired, witness := start(t, before, ash), start(t, before, "nyc/witness")
+	await(t, "a frame", func() bool {
+		retired.Send("nyc/witness", Control, []byte("hello"))
+		return len(witness.received()) > 0
+	})
+	if err := witness.layout.Adopt(after); err != nil {
+		t.Fatal(err)
+	}
+	await(t, "its open connection to be closed, and the next refused", func() bool {
+		retired.Send("nyc/witness", Control, []byte("hello"))
+		return retired.timesLogged("can never rejoin") > 0
+	})
+
+	forged := before.Clone()
+	forged.Version = 99
+	err := errors.Join(retired.layout.Adopt(forged), retired.compareWith(t.Context(), retired.peer("nyc/witness")))
+	if err == nil || witness.layout.Current() != after {
+		t.Errorf("the witness is at layout %d: %v", witness.layout.Current().Version, err)
+	}
+}
