@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"holdout/internal/admin"
+	"holdout/internal/cluster"
 	"holdout/internal/lab/check"
 	"holdout/internal/lab/demo"
 	"holdout/internal/lognode"
@@ -25,8 +26,11 @@ const (
 // watch asks each site by itself who leads, so that one that is frozen does not
 // blur the others' times, and weighs the processes. Read its records after stop.
 type watch struct {
-	trial *check.Trial
-	stop  func()
+	trial   *check.Trial
+	ctx     context.Context                       // ends with stop
+	every   func(period time.Duration, do func()) // until stop
+	stop    func()
+	watched []cluster.Process
 
 	mu        sync.Mutex
 	states    []State
@@ -39,29 +43,38 @@ type watch struct {
 func startWatch(client *operation.Client, dir string, trial *check.Trial) *watch {
 	ctx, cancel := context.WithCancel(context.Background())
 	var running sync.WaitGroup
-	w := &watch{trial: trial, states: []State{{}}, stop: func() { cancel(); running.Wait() }}
-	every := func(period time.Duration, do func()) {
+	w := &watch{trial: trial, ctx: ctx, states: []State{{}}, stop: func() { cancel(); running.Wait() }}
+	w.every = func(period time.Duration, do func()) {
 		running.Go(func() {
 			for ; ctx.Err() == nil; time.Sleep(period) {
 				do()
 			}
 		})
 	}
+	w.addLogs(client)
+	w.every(pollEvery, w.missLeader)
+	if dir != "" {
+		w.every(time.Second, func() { w.weigh(dir) })
+	}
+	return w
+}
+
+// addLogs watches those of a layout that are not watched yet.
+func (w *watch) addLogs(client *operation.Client) {
 	for _, log := range client.Cluster.Logs() {
+		if slices.Contains(w.watched, log) {
+			continue
+		}
+		w.watched = append(w.watched, log)
 		var known []lognode.Event
-		every(pollEvery, func() {
+		w.every(pollEvery, func() {
 			var status lognode.Status
-			if asked := trial.Now(); admin.Ask(ctx, client, log, &status) == nil {
-				w.hear(&status, check.Span{From: asked, To: trial.Now()}, known)
+			if asked := w.trial.Now(); admin.Ask(w.ctx, client, log, &status) == nil {
+				w.hear(&status, check.Span{From: asked, To: w.trial.Now()}, known)
 				known = status.Events
 			}
 		})
 	}
-	every(pollEvery, w.missLeader)
-	if dir != "" {
-		every(time.Second, func() { w.weigh(dir) })
-	}
-	return w
 }
 
 func (w *watch) hear(status *lognode.Status, during check.Span, known []lognode.Event) {
