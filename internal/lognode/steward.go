@@ -41,6 +41,9 @@ func (s *Server) changeLayout(ctx context.Context, change planner.Change) ([]byt
 	if r == nil {
 		return nil, errNotLeading
 	}
+	if refusal := s.standing().Refusal; refusal != "" {
+		return nil, fmt.Errorf("a change of layout is a write, and %s", refusal)
+	}
 	asked := request{change, make(chan outcome, 1)}
 	select {
 	case r.changes <- asked:

@@ -8,6 +8,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"net/http"
 	"strconv"
 	"time"
@@ -23,8 +24,9 @@ import (
 const (
 	layoutPath = "/layout"
 	// Refresh waits so long for a first answer, and then so long for one that is newer.
-	firstPatience = 600 * time.Millisecond
-	laterPatience = 100 * time.Millisecond
+	firstPatience  = 600 * time.Millisecond
+	laterPatience  = 100 * time.Millisecond
+	changePatience = 15 * time.Second
 )
 
 // HandleLayout has a process give its encoded layout to a caller whose own is older.
@@ -92,7 +94,12 @@ func Make(ctx context.Context, client *operation.Client, change planner.Change) 
 	if err != nil {
 		return nil, err
 	}
+	ctx, cancel := context.WithTimeout(ctx, changePatience)
+	defer cancel()
 	encoded, err := lognode.ChangeLayout.Call(ctx, client, leader, change)
+	if err != nil && ctx.Err() != nil {
+		return nil, fmt.Errorf("%s has not answered, and the change may yet take effect; see `holdout layout` before you try again", leader)
+	}
 	if err != nil {
 		return nil, err
 	}
