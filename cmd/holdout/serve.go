@@ -126,6 +126,9 @@ func (f *processFlags) process(name string) (process.Config, error) {
 }
 
 func formatFolder(p process.Config) error {
+	if p.Layout.Current().Version > 0 {
+		return fmt.Errorf("this cluster has run already, and only founders are formatted; just serve %s on an empty folder", p.Self)
+	}
 	switch p.Self.Role() {
 	case cluster.RoleLog:
 		return lognode.Format(p)
