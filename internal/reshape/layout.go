@@ -23,7 +23,7 @@ import (
 
 const (
 	layoutPath = "/layout"
-	// Refresh waits so long for a first answer, and then so long for one that is newer.
+	// Refresh waits so long for a first log to answer, and then so long for one that is newer.
 	firstPatience  = 600 * time.Millisecond
 	laterPatience  = 100 * time.Millisecond
 	changePatience = 15 * time.Second
@@ -54,8 +54,10 @@ func Refresh(ctx context.Context, client *operation.Client) (refreshed *operatio
 	}
 	for range processes {
 		a := <-answers
-		if a.err == nil && !heard {
+		if a.err == nil {
 			heard, denial = true, nil
+		}
+		if a.err == nil && a.believed {
 			defer time.AfterFunc(laterPatience, cancel).Stop()
 		}
 		if a.newer != nil && a.newer.Version > newest.Version {
@@ -75,14 +77,15 @@ func LayoutAt(ctx context.Context, client *operation.Client, p cluster.Process) 
 }
 
 type answer struct {
-	newer *cluster.Cluster
-	err   error
+	believed bool // it is from a log
+	newer    *cluster.Cluster
+	err      error
 }
 
 func layoutAt(ctx context.Context, client *operation.Client, p cluster.Process) (a answer) {
 	var encoded []byte
 	a.err = client.Get(ctx, p, layoutPath+"?known="+strconv.FormatUint(client.Cluster.Version, 10), &encoded)
-	if a.err == nil && encoded != nil && wire.MaySendLayout(p) {
+	if a.believed = wire.MaySendLayout(p); a.believed && a.err == nil && encoded != nil {
 		a.newer, a.err = client.Cluster.WithLayout(encoded)
 	}
 	return a

@@ -43,7 +43,6 @@ func TestStoresComeAndGoUnderTraffic(t *testing.T) {
 	o := newOutage(t, smallLog)
 	site := o.leader
 	name := func(n int) string { return string(cluster.StoreAt(site, n)) }
-	o.awaitTrim(site)
 
 	reshapeDemo(t, o.Demo, "store rate 16KiB")
 	reshapeDemo(t, o.Demo, "store add", site, "--count 2 --no-wait")

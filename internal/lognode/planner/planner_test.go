@@ -176,7 +176,6 @@ func TestFewPartitionsAreOnTheirWayAtOnce(t *testing.T) {
 	w.change(Change{AddStores: w.endpoints(1)})
 	for again := true; again; again = w.plan() {
 		w.obey("chi/store-1", w.current().Version)
-		w.acquire("chi/store-1") // and never flushes
 		w.report("chi/store-1")
 	}
 	if c := w.current(); c.PartitionsOf("chi/store-1").Len() != maxArriving || c.PartitionsOf("chi/store-0") != cluster.AllPartitions() {

@@ -91,7 +91,7 @@ func (s *step) give(site *cluster.Site) {
 	for i := range site.Stores {
 		store := &site.Stores[i]
 		r, ok := s.report(site, store)
-		arriving := store.Partitions.Without(store.Going).Without(r.Durable).Len()
+		arriving := store.Partitions.Without(store.Going).Without(r.Serves).Len()
 		if !ok || arriving > maxArriving/2 || store.Coming.Len() == 0 {
 			continue
 		}
