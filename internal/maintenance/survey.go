@@ -23,7 +23,7 @@ const surveyTimeout = 3 * time.Second
 
 // survivors is what is left of a cluster.
 type survivors struct {
-	layout    *cluster.Cluster // the newest that any of them has, and so has acted on
+	layout    *cluster.Cluster // the newest that any of the logs has
 	up        map[cluster.Process]*cluster.Cluster
 	logs      map[cluster.Process]lognode.Remains
 	witnesses map[cluster.Process]witness.Status

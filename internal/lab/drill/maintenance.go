@@ -14,8 +14,8 @@ import (
 // rebootTime is long enough for a site to be voted out, and a witness unseated.
 const rebootTime = 3 * time.Second
 
-func maintenance() Drill {
-	d := Drill{Name: "maintenance", About: "every process stopped and started in turn, as `holdout safe-to-stop` allows"}
+func plannedWork() Drill {
+	d := Drill{Name: "maintenance", About: "planned work: drains, handovers, and every process stopped in turn as `holdout safe-to-stop` allows"}
 	for _, sites := range []int{5, 3, 2} {
 		suffix := fmt.Sprint("-of-", sites)
 		if sites == 5 {
@@ -29,6 +29,9 @@ func maintenance() Drill {
 			Schedule: rolling(sites, rebootTime),
 		})
 	}
+	d.Variants = append(d.Variants,
+		Variant{Name: "drain", About: "the leader and a follower are drained in turn, down to one site", Schedule: drainAll},
+		Variant{Name: "handover", About: "the lead is handed to each voter, at every size down to two", Schedule: handOverAll})
 	return d
 }
 
@@ -76,7 +79,7 @@ func (s *Stage) aimRestartWait(p cluster.Process, sites int, span check.Span) {
 			entries = append(entries, entry.Name)
 		}
 	}
-	limit := 500 * time.Millisecond
+	limit := plannedWait
 	if sites == 2 && p.Role() == cluster.RoleLog {
 		limit = 2 * time.Second // writes wait for it, rather than go on with one copy
 	}
@@ -92,6 +95,6 @@ func (s *Stage) expectNoHarm(span check.Span, sites int) {
 		}
 		errors := r.Load.Counts.Unavailable + r.Load.Counts.Unknown
 		s.Expect(errors == 0, "clients got %d UNAVAILABLE and %d UNKNOWN", r.Load.Counts.Unavailable, r.Load.Counts.Unknown)
-		return Aim{"the restarts: errors that clients got", "0", fmt.Sprint(errors), errors == 0}
+		return Aim{"errors that clients got", "0", fmt.Sprint(errors), errors == 0}
 	})
 }

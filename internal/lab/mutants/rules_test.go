@@ -12,12 +12,14 @@ const (
 	twoLeaders = "one leader a term"
 	twoEntries = "one entry an index"
 	noRecovery = "progress"
+	takenBack  = "retired and drained hosts stay out"
+	crash      = "panic"
 	nothing    = ""
 )
 
 // Each row gives a rule, the story that misses it, the check that then fails,
 // and the edits that take the rule out.
-var mutants = slices.Concat(panelRules, releaseRules, changeRules, leaseRules, diskRules, coveredRules)
+var mutants = slices.Concat(panelRules, releaseRules, changeRules, leaseRules, diskRules, operatorRules, coveredRules)
 
 var panelRules = []mutant{
 	without("a witness consults its marker", "marker_refuses_a_stale_site", lostWrite,
@@ -178,6 +180,26 @@ var diskRules = []mutant{
 		edit{"disk.go", "Write{State: State{Self: freshID(h, random)}}", "Write{State: State{Self: firstID(h)}}"}),
 	without("a witness's empty disk gets a new id", "rule10_empty_witnesses_have_no_vote", lostWrite,
 		edit{"disk.go", "WitnessState{Self: freshID(h, random)}", "WitnessState{Self: firstID(h)}"}),
+}
+
+var operatorRules = []mutant{
+	without("the membership remembers a retirement", "retired_host_never_returns", takenBack,
+		edit{"hosts.go", "gone := n.members.Gone()", "gone := n.members.Gone() & n.cfg.Retired"},
+		edit{"seats.go", "retired: m.Retired}", "retired: m.Retired & n.cfg.Retired}"}),
+	without("a drained site is not taken back", "drain_at_every_size", takenBack,
+		edit{"seats.go", " &^ p.drained).All()", ").All()"}),
+	without("one of three is voted out before it stops", "planned_stop_and_then_a_failure", noResuming,
+		edit{"maintenance.go", "h.Sites.Len() == 3 || ", ""}),
+	without("an operator's word is for one start", "vouching_holds_for_one_start", lostWrite,
+		edit{"attest.go", "if start != v.nonce {", "if false {"}),
+	without("a log with lost entries is set aside", "recovery_from_a_dropped_site", twoEntries,
+		edit{"era.go", " || !e.Keeps(log.Last())", ""}),
+	without("a log that is kept loses its vote", "recovery_overrules_the_old_membership", twoLeaders,
+		edit{"era.go", "= e.FirstTerm(), 0, e.members()", "= e.FirstTerm(), 0, state.Members"}),
+	without("a copy of the founder's disk founds nothing", "recovery_is_not_founded_twice", twoLeaders,
+		edit{"era.go", "state.Self == e.Founder || ", ""}),
+	without("a recovery overrules the changes in the log", "recovery_in_the_middle_of_a_change", crash,
+		edit{"replica.go", " && n.applied.Index > n.members.Index", ""}),
 }
 
 // These rules are not missed while another stands in for them. The arguments are

@@ -8,6 +8,6 @@ For 5 s, writes are refused.
 For every one of D, called X:
 An operator forces a recovery from X.
 Within 3 s, writes resume. Only X votes.
-V return. V says "its log is set aside".
-For 4 s, V do not vote.
+V return. For 4 s, V do not vote.
+V says "its log is set aside".
 The cluster recovers.

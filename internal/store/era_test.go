@@ -1,0 +1,59 @@
+package store
+
+import (
+	"strings"
+	"testing"
+
+	"holdout/internal/voting"
+)
+
+// recoverAt has the rig's layout begin an era that keeps the log up to a position.
+func (r *rig) recoverAt(end voting.Position) {
+	kept := []voting.Stretch{{Term: end.Term, Index: end.Index, Committed: true}}
+	r.cluster = r.cluster.InEra(voting.Era{Number: 101, Founder: 1, End: end, Kept: kept})
+}
+
+func TestAStoreAheadOfARecoveryIsSetAsideBeforeItAnswers(t *testing.T) {
+	t.Parallel()
+	r := newRig(t)
+	r.churn(20)
+	s := r.start("one/store-0")
+	left := s.crashAfterFlush()
+	at := s.replica.Load().applied().Position
+
+	r.recoverAt(at)
+	kept := r.openOn(s.self, s.dir, left)
+	if got := kept.Status().Applied; got != at {
+		t.Errorf("a store at the very end of what is kept starts at %v, not %v", got, at)
+	}
+	left = r.run(kept).crash()
+
+	r.recoverAt(voting.Position{Term: at.Term, Index: at.Index - 1})
+	r.cluster.Version++
+	ahead := r.openOn(s.self, s.dir, left)
+	if got := ahead.Status().Applied; got.Index != 0 {
+		t.Errorf("a store that is one entry ahead starts at %v", got)
+	}
+	r.run(ahead)
+	if names, _ := left.List(s.dir); !strings.Contains(strings.Join(names, " "), "lost-") {
+		t.Errorf("its data was not kept: %v", names)
+	}
+}
+
+func TestPiecesFromBeyondARecoveryAreDropped(t *testing.T) {
+	t.Parallel()
+	r := newRig(t)
+	last := r.churn(20)
+	s := r.start("one/store-0")
+	s.await(last)
+	s.replica.Load().amend(func(h *holdings) { h.since[0] = last + 5 }) // as if a peer that was ahead had supplied it
+	r.churn(1)
+	left := s.crashAfterFlush()
+
+	r.recoverAt(s.replica.Load().applied().Position)
+	again := r.openOn(s.self, s.dir, left)
+	if h := again.replica.Load().holdings(); h.fed() != s.owned().Without(only(0)) {
+		t.Errorf("it goes on with %v", h.fed())
+	}
+	r.run(again)
+}
