@@ -1,0 +1,138 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"strconv"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/HdrHistogram/hdrhistogram-go"
+
+	"holdout/internal/admin"
+	"holdout/internal/lab/load"
+	"holdout/internal/operation"
+	"holdout/internal/store"
+)
+
+// kind is a kind of request, and a column.
+type kind int
+
+const (
+	write kind = iota // of the benchmark's load
+	read
+	newKey
+	newHold
+	oldID
+	lapsedID
+	oldKey
+	oldHold
+	kinds
+)
+
+var kindNames = [kinds]string{"write", "read", "new key", "new hold", "old id", "lapsed", "old key", "old hold"}
+
+// waits has those of each kind since the last row, and since the start, in microseconds.
+type waits struct {
+	mu          sync.Mutex
+	recent, all [kinds]*hdrhistogram.Histogram
+}
+
+func newWaits() *waits {
+	w := new(waits)
+	for k := range kinds {
+		w.recent[k], w.all[k] = hdrhistogram.New(1, time.Hour.Microseconds(), 3), hdrhistogram.New(1, time.Hour.Microseconds(), 3)
+	}
+	return w
+}
+
+func (w *waits) record(k kind, wait time.Duration, count int) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	for _, h := range []*hdrhistogram.Histogram{w.recent[k], w.all[k]} {
+		_ = h.RecordValues(min(wait, time.Hour).Microseconds(), int64(count)) // cannot be out of range
+	}
+}
+
+func (w *waits) recordAttempt(r *load.Request) {
+	switch {
+	case r.Outcome > load.NoFunds:
+	case r.Kind < load.Read:
+		w.record(write, r.Done-r.Due, 1)
+	case r.Kind == load.Read:
+		w.record(read, r.Done-r.Due, 1)
+	}
+}
+
+func p99(h *hdrhistogram.Histogram) float64 { return float64(h.ValueAtPercentile(99)) / 1000 }
+
+// drain gives the number of writes since the last call, and a p99 for each column.
+func (w *waits) drain() (writes int64, columns string) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	writes = w.recent[write].TotalCount() + w.recent[newKey].TotalCount() + w.recent[newHold].TotalCount()
+	for _, h := range w.recent {
+		columns += fmt.Sprintf(" %8.1f", p99(h))
+		h.Reset()
+	}
+	return writes, columns
+}
+
+func (w *waits) summary() (text string) {
+	for k := newKey; k < kinds; k++ {
+		h := w.all[k]
+		text += fmt.Sprintf("%-8s  %9d right answers, p99 %.1f ms, worst %.1f ms\n", kindNames[k], h.TotalCount(), p99(h), float64(h.Max())/1000)
+	}
+	return text
+}
+
+// printRows shows the store as it grows. RSS is the most that it has ever had resident.
+func printRows(ctx context.Context, o options, s *site, w *waits, began time.Time) {
+	fmt.Print("    s  disk MiB  x budget  RSS MiB  M ids  B RAM/id  B disk/id  read MB/s  writes/s  p99 ms:")
+	for _, name := range kindNames {
+		fmt.Printf(" %8s", name)
+	}
+	fmt.Println()
+	client, lastRead := operation.NewClient(s.cluster), int64(0)
+	for at := o.every; at <= o.load.Duration; at += o.every {
+		select {
+		case <-time.After(at - time.Since(began)):
+		case <-ctx.Done():
+			return
+		}
+		writes, columns := w.drain()
+		var status store.Status
+		_ = admin.Ask(ctx, client, theStore, &status) // zeros show that it did not answer
+		stored, read, ids := size(s.folder(theStore)), procField(s.storePID, "io", "read_bytes"), float64(max(status.IDs.Records, 1))
+		fmt.Printf("%5.0f  %8d  %8.1f  %7d  %5.1f  %8.2f  %9.1f  %9.1f  %8.0f         %s\n", at.Seconds(),
+			stored>>20, float64(stored)/float64(o.memoryMiB<<20), procField(s.storePID, "status", "VmHWM")>>10,
+			ids/1e6, float64(status.IDs.MemoryBytes)/ids, float64(status.IDs.DiskBytes)/ids,
+			float64(read-lastRead)/1e6/o.every.Seconds(), float64(writes)/o.every.Seconds(), columns)
+		lastRead = read
+	}
+}
+
+func size(dir string) (bytes int64) {
+	filepath.WalkDir(dir, func(_ string, entry fs.DirEntry, err error) error {
+		if err != nil {
+			return nil // a compaction took it
+		}
+		if info, err := entry.Info(); err == nil {
+			bytes += info.Size()
+		}
+		return nil
+	})
+	return bytes
+}
+
+// procField reads the number after a name in one of a process's files in /proc.
+func procField(pid int, file, name string) int64 {
+	text, _ := os.ReadFile(fmt.Sprintf("/proc/%d/%s", pid, file))
+	_, rest, _ := strings.Cut(string(text), name+":")
+	n, _ := strconv.ParseInt(append(strings.Fields(rest), "")[0], 10, 64)
+	return n
+}
