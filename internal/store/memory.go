@@ -16,21 +16,31 @@ type budget struct {
 	window   int64
 }
 
+const (
+	// minHeapBytes has room for the runtime and the connections. Below it the
+	// collector would never rest, and save next to nothing.
+	minHeapBytes = 96 << 20
+	// programBytes is for the code and the threads, which are resident too.
+	programBytes = 32 << 20
+	// leastCachesBytes is what the caches keep where the above would leave them
+	// nothing. So a budget below 256 MiB is not kept.
+	leastCachesBytes = 96 << 20
+)
+
+// divide leaves a thirty-second unspent, for what malloc cannot give back.
 func divide(memoryBytes int64) budget {
-	sixteenth := memoryBytes / 16
+	heap := max(memoryBytes/4, minHeapBytes)
+	caches := max(memoryBytes-heap-programBytes-memoryBytes/32, min(memoryBytes*3/4, leastCachesBytes))
+	twelfth := caches / 12
 	return budget{
-		records:  5 * sixteenth,
-		cache:    4 * sixteenth,
-		memtable: min(sixteenth, 128<<20),
-		ids:      3 * sixteenth,
-		heap:     4 * sixteenth,
-		window:   2 * sixteenth,
+		records:  5 * twelfth,
+		cache:    4 * twelfth,
+		memtable: min(twelfth, 128<<20),
+		ids:      3 * twelfth,
+		heap:     heap,
+		window:   memoryBytes / 8,
 	}
 }
-
-// minHeapBytes has room for the runtime and the connections. Below it the
-// collector would never rest, and save next to nothing.
-const minHeapBytes = 96 << 20
 
 // LimitHeap keeps Go's heap within its share of a store's memory, unless
 // GOMEMLIMIT says otherwise. It is for a process that runs one store and no more.
@@ -39,7 +49,7 @@ func LimitHeap(memoryBytes int64) {
 		return
 	}
 	b := divide(memoryBytes)
-	limit := max(b.heap, minHeapBytes)
+	limit := b.heap
 	if pebbleIsOnHeap {
 		limit += 2 * b.cache // what it evicts is garbage
 	}
