@@ -103,7 +103,7 @@ func BenchmarkFetch(b *testing.B) {
 					for i := range f.Keys {
 						f.Keys[i] = draw()
 					}
-					if _, err := r.read(&f); err != nil {
+					if _, err := r.read(&f, func() {}); err != nil {
 						b.Error(err)
 					}
 				}

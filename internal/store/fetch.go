@@ -92,11 +92,12 @@ func (s *Server) queueFetch(f *wire.Fetch) {
 }
 
 func (s *Server) answerFetches(ctx context.Context, worker int) {
+	onward := func() { s.working.begin(worker, s.clock.Monotonic()) }
 	for f := s.nextFetch(ctx); f != nil; f = s.nextFetch(ctx) {
 		now := s.clock.Monotonic()
 		s.fetchedAt.Store(int64(now))
 		s.working.begin(worker, now)
-		s.answer(f)
+		s.answer(f, onward)
 		s.working.end(worker)
 	}
 }
@@ -118,11 +119,11 @@ func (s *Server) nextFetch(ctx context.Context) (f *wire.Fetch) {
 	return f
 }
 
-func (s *Server) answer(f *wire.Fetch) {
+func (s *Server) answer(f *wire.Fetch, onward func()) {
 	var answer *wire.Fetched
 	r, err := s.serving()
 	if err == nil {
-		answer, err = r.read(f)
+		answer, err = r.read(f, onward)
 	}
 	if err != nil {
 		s.refuse(f, err)

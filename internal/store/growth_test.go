@@ -132,7 +132,7 @@ func (g *growth) ask(ids int, stored bool) {
 			}
 			f.Keys[i] = appendNthID(f.Keys[i][:0], n)
 		}
-		answer, err := g.replica.read(&f)
+		answer, err := g.replica.read(&f, func() {})
 		if err != nil {
 			g.Fatal(err)
 		}

@@ -19,8 +19,9 @@ const (
 	maxScanBytes    = 4 << 20
 )
 
-// read answers a Fetch whose index has been applied.
-func (r *replica) read(f *wire.Fetch) (*wire.Fetched, error) {
+// read answers a Fetch whose index has been applied. It calls onward after each
+// readsPerStep keys that it had to look for on disk.
+func (r *replica) read(f *wire.Fetch, onward func()) (*wire.Fetched, error) {
 	at := latest
 	if f.Exact {
 		at = f.At
@@ -40,7 +41,7 @@ func (r *replica) read(f *wire.Fetch) (*wire.Fetched, error) {
 		return answer, v.scan(*f.Scan, answer)
 	}
 	answer.Slots = f.Slots
-	if answer.Values, err = v.lookUp(f.Keys); err == errTooLarge {
+	if answer.Values, err = v.lookUp(f.Keys, onward); err == errTooLarge {
 		return &wire.Fetched{ID: f.ID, TooLarge: true}, nil
 	}
 	return answer, err
@@ -53,7 +54,7 @@ func errNotOwned(p cluster.Partition) error {
 }
 
 // lookUp reads keys, and gives up once their values pass maxFetchedBytes.
-func (v *view) lookUp(keys [][]byte) ([][]byte, error) {
+func (v *view) lookUp(keys [][]byte, onward func()) ([][]byte, error) {
 	type miss struct {
 		path []byte
 		slot int
@@ -88,7 +89,10 @@ func (v *view) lookUp(keys [][]byte) ([][]byte, error) {
 
 	tooLarge := func() bool { return size > maxFetchedBytes && len(keys) > 1 }
 	slices.SortFunc(misses, func(a, b miss) int { return bytes.Compare(a.path, b.path) })
-	for _, m := range misses {
+	for i, m := range misses {
+		if i > 0 && i%readsPerStep == 0 {
+			onward()
+		}
 		r, err := v.stored(m.path)
 		if err != nil {
 			return nil, err
@@ -102,7 +106,7 @@ func (v *view) lookUp(keys [][]byte) ([][]byte, error) {
 	if tooLarge() {
 		return nil, errTooLarge
 	}
-	return values, v.findSettled(settled, values)
+	return values, v.findSettled(settled, values, onward)
 }
 
 // scan lists client keys in hash order. It runs on through the store's later

@@ -3,6 +3,7 @@ package store
 import (
 	"bytes"
 	"math/rand/v2"
+	"slices"
 
 	"holdout/internal/cluster"
 	"holdout/internal/codec"
@@ -122,12 +123,14 @@ func (s *idSearch) add(key []byte, hash uint64, slot, keys int) {
 
 // findSettled fills in the values of the ids that are settled. They are too
 // small to count towards the size of an answer.
-func (v *view) findSettled(s idSearch, values [][]byte) error {
-	if len(s.queries) == 0 {
-		return nil
-	}
-	if err := v.settled.Find(s.queries, int64(v.at.time)); err != nil {
-		return v.replica.check(err)
+func (v *view) findSettled(s idSearch, values [][]byte, onward func()) error {
+	for some := range slices.Chunk(s.queries, readsPerStep) {
+		if err := v.settled.Find(some, int64(v.at.time)); err != nil {
+			return v.replica.check(err)
+		}
+		if len(some) == readsPerStep {
+			onward()
+		}
 	}
 	for i, q := range s.queries {
 		if q.Value != nil {

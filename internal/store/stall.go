@@ -8,7 +8,11 @@ import (
 
 var errStalled = errors.New("a read of its disk has not returned")
 
-// stallWatch holds, for each worker, when its present fetch began, or zero.
+// readsPerStep is how many cold keys must be read within stallAfter. Ten thousand
+// may well take longer on a sound disk, and that is no reason to turn from the store.
+const readsPerStep = 256
+
+// stallWatch holds, for each worker, when its present fetch or step began, or zero.
 //
 // A store whose disk hangs goes on applying from memory and reporting, so to the
 // leader it looks the best of copies, while every write waits for it. Only the

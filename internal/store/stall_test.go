@@ -1,12 +1,15 @@
 package store
 
 import (
+	"fmt"
 	"sync"
 	"sync/atomic"
 	"testing"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
+	"holdout/internal/engine"
 	"holdout/internal/wire"
 )
 
@@ -34,4 +37,22 @@ func TestAStoreWhoseReadsHangSaysThatItIsNotServing(t *testing.T) {
 	})
 	mend()
 	s.expectAll()
+}
+
+func TestAWideColdReadShowsThatItGoesOn(t *testing.T) {
+	r, err := openOnly(t, vfs.NewMem())
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer r.close(false)
+	for _, namespace := range []byte{engine.NamespaceStream, engine.NamespaceID} { // neither is cached
+		var keys [][]byte
+		for n := range 10*readsPerStep + 1 {
+			keys = append(keys, fmt.Append([]byte{namespace}, n))
+		}
+		steps := 0
+		if _, err := r.read(&wire.Fetch{Keys: keys}, func() { steps++ }); err != nil || steps < 10 {
+			t.Errorf("%d keys of namespace %c were read in %d steps: %v", len(keys), namespace, steps, err)
+		}
+	}
 }
