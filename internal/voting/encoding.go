@@ -112,7 +112,7 @@ func (m *Heartbeat) append(b []byte) []byte {
 }
 
 func (m *HeartbeatReply) append(b []byte) []byte {
-	b = appendUints(append(b, tagHeartbeatReply), uint64(m.Term), uint64(m.For), uint64(m.Sent), m.Nonce, uint64(m.Knows), uint64(m.Copy.Applied))
+	b = appendUints(append(b, tagHeartbeatReply), uint64(m.Term), uint64(m.For), uint64(m.Sent), m.Nonce, uint64(m.Knows), uint64(m.DiskWait), uint64(m.Copy.Applied))
 	return appendPositions(appendBools(b, m.Copy.Whole, m.Suspect, m.Vouched, m.Lost, m.Stopping), m.Marker)
 }
 
@@ -194,7 +194,7 @@ func (r reader) body() Body {
 		return &Heartbeat{Term: r.term(), Sent: r.duration(), Echo: r.Uint(), Seat: r.id(), Commit: r.index(), Released: r.index(),
 			Last: r.position(), Marker: r.position(), Held: r.position(), Bulletin: r.bulletin()}
 	case tagHeartbeatReply:
-		return &HeartbeatReply{Term: r.term(), For: r.term(), Sent: r.duration(), Nonce: r.Uint(), Knows: r.index(),
+		return &HeartbeatReply{Term: r.term(), For: r.term(), Sent: r.duration(), Nonce: r.Uint(), Knows: r.index(), DiskWait: r.duration(),
 			Copy: Copy{Applied: r.index(), Whole: r.Bool()}, Suspect: r.Bool(), Vouched: r.Bool(), Lost: r.Bool(), Stopping: r.Bool(), Marker: r.position()}
 	case tagVoteRequest:
 		return &VoteRequest{Term: r.term(), Round: r.Uint(), Resigned: r.term(), Pre: r.Bool(), Last: r.position()}

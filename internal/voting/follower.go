@@ -25,7 +25,7 @@ func (n *Node) onHeartbeat(leader ID, hb *Heartbeat) {
 	}
 	reply := n.heartbeatReply(hb, n.term)
 	reply.Lost, reply.Knows, reply.Copy = lost, n.synced.Members.Index, n.copy
-	reply.Stopping = n.stopping
+	reply.Stopping, reply.DiskWait = n.stopping, n.diskWait()
 	n.send(leader.Host(), reply)
 }
 

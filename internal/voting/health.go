@@ -32,9 +32,7 @@ func (n *Node) judgeAll() verdict {
 	if n.judgeCopy(l.peers[n.cfg.Host], n.copy) {
 		v.holed = Hosts(n.cfg.Host)
 	}
-	if n.diskWait() > t.Lately {
-		l.diskStalled = n.awake
-	}
+	n.noteDisk()
 	stalling := n.stalling()
 	for h := range n.others().All() {
 		p, holed := l.peers[h], false
@@ -65,7 +63,22 @@ func (n *Node) lag(h Host) time.Duration {
 
 // ownLag is the part of a site's lag since the leader's disk last stalled. Disks
 // that share a machine stall together, so only the lag bound itself counts the rest.
-func (n *Node) ownLag(h Host) time.Duration { return min(n.lag(h), n.awake-n.lead.diskStalled) }
+func (n *Node) ownLag(h Host) time.Duration { return min(n.knownLag(h), n.awake-n.diskStalled) }
+
+// knownLag takes a site's word for a stall of its disk that began before this term.
+// Otherwise a leader that hands over because of one would be waited for a second time.
+func (n *Node) knownLag(h Host) time.Duration {
+	if p := n.lead.peers[h]; p.reached < n.lead.first {
+		return max(n.lag(h), p.diskWait)
+	}
+	return n.lag(h)
+}
+
+func (n *Node) noteDisk() {
+	if n.diskWait() > n.cfg.Timing.Lately {
+		n.diskStalled = n.awake
+	}
+}
 
 // stalling is the slow voters, if writes cannot be released without them.
 func (n *Node) stalling() HostSet {
@@ -97,10 +110,10 @@ func (n *Node) judgeSite(h Host, stalling bool) string {
 	case p.rebuildTo != 0:
 		return "rebuilding its copy"
 	case stalling:
-		return seconds(lag) + " behind, and holding up writes"
+		return seconds(n.knownLag(h)) + " behind, and holding up writes"
 	case lag > t.LagBound:
 		return seconds(lag) + " behind"
-	case n.ownLag(h) > t.LagBound/3 && !p.pace.drains(bytes, l.timeline.total(), n.awake, t.LagBound):
+	case n.ownLag(h) > t.LagBound/3 && lag > t.LagBound/3 && !p.pace.drains(bytes, l.timeline.total(), n.awake, t.LagBound):
 		// If another site died now, writes would wait for all of this backlog.
 		return seconds(lag) + " behind, and too slow to catch up within " + seconds(t.LagBound)
 	}

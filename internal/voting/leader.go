@@ -23,7 +23,6 @@ type leadership struct {
 	marker        Index            // the highest that the panel was asked to record
 	panelAcked    map[uint64]Index // what Raft was told that each panel acknowledged
 	timeline      timeline
-	diskStalled   time.Duration // when its own disk was last seen stalled
 
 	verdict  verdict
 	judged   Index       // the membership that the verdict is about
@@ -50,6 +49,7 @@ type peer struct {
 	knows    Index
 	copy     Copy
 	stopping bool
+	diskWait time.Duration
 
 	// reached is how far its disk has got in this term: a site's log or a
 	// witness's marker. It is zero unless that disk is the one that counts.
@@ -308,7 +308,7 @@ func (n *Node) onHeartbeatReply(from ID, reply *HeartbeatReply) {
 		p.nonce, p.nonceAt = reply.Nonce, n.now
 	}
 	p.id, p.asked, p.suspect, p.knows, p.copy = from, reply.Sent, reply.Suspect, reply.Knows, reply.Copy
-	p.stopping = reply.Stopping
+	p.stopping, p.diskWait = reply.Stopping, reply.DiskWait
 	if reply.Marker.Term == l.term && reply.Marker.Index > p.marker {
 		p.marker, p.marked = reply.Marker.Index, n.awake
 	}

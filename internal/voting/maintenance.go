@@ -154,6 +154,8 @@ func (n *Node) MayStop() bool {
 	switch {
 	case n.lead != nil:
 		return n.lead.handover == nil && n.bestSuccessor() == 0
+	case !n.isVoter():
+		return true
 	case n.currentLeader() == 0:
 		return n.awake-n.handedOver > n.cfg.Timing.Promise || n.handedOver == 0 // the successor may need this vote
 	}

@@ -61,7 +61,8 @@ type HeartbeatReply struct {
 	Lost     bool  // it does not have Held
 	Knows    Index // of the newest membership that it has synced
 	Copy     Copy
-	Stopping bool // its process is about to end
+	Stopping bool          // its process is about to end
+	DiskWait time.Duration // of its oldest unsynced write
 }
 
 // VoteRequest asks for a vote, or with Pre whether one would be given.

@@ -30,10 +30,11 @@ type Node struct {
 	copy     Copy
 	tallied  Tally
 
-	seq     uint64
-	pending []pendingWrite
-	synced  State
-	writes  []Write
+	seq         uint64
+	pending     []pendingWrite
+	synced      State
+	writes      []Write
+	diskStalled time.Duration // when it was last seen so
 
 	listed    roll
 	links     [MaxHost + 1]*link
@@ -85,6 +86,7 @@ func NewNode(cfg Config, log Log, state State, now Time) *Node {
 // Tick lets time pass.
 func (n *Node) Tick(now Time) {
 	n.advance(now)
+	n.noteDisk()
 	n.tickLinks()
 	if n.lead != nil {
 		n.tickLeader()
