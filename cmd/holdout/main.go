@@ -9,10 +9,13 @@ import (
 	"os/signal"
 	"syscall"
 
+	"holdout/internal/punctual"
+
 	"github.com/spf13/cobra"
 )
 
 func main() {
+	punctual.TakeShortTurns()
 	ctx, stop := signal.NotifyContext(context.Background(), syscall.SIGINT, syscall.SIGTERM)
 	context.AfterFunc(ctx, stop) // a second signal ends the program at once
 	if err := rootCommand().ExecuteContext(ctx); err != nil {

@@ -7,6 +7,7 @@ import (
 	"sync"
 	"time"
 
+	"holdout/internal/punctual"
 	"holdout/internal/socket"
 )
 
@@ -103,8 +104,8 @@ func (p *pipe) put(ctx context.Context, next piece) error {
 // on the end of the stream.
 func (p *pipe) deliver(ctx context.Context, dst *net.TCPConn) error {
 	defer close(p.finished)
-	var a alarm
-	defer a.close()
+	var a punctual.Alarm
+	defer a.Close()
 	var pending []piece
 	out := socket.Writer(dst)
 	for {

@@ -5,6 +5,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"holdout/internal/punctual"
 )
 
 // turnLength is how long one connection may fill a throttled wire before the
@@ -111,7 +113,7 @@ func (w *wire) book(length time.Duration) time.Time {
 // awaitArrival blocks until something sent at the given time reaches the far end.
 // What a cut catches in flight waits there until the cut ends. The result is a
 // time such that everything sent up to it has arrived as well.
-func (w *wire) awaitArrival(ctx context.Context, a *alarm, sent time.Time) (time.Time, error) {
+func (w *wire) awaitArrival(ctx context.Context, a *punctual.Alarm, sent time.Time) (time.Time, error) {
 	const recheck = 50 * time.Millisecond // so that a shortened delay takes effect soon
 	for {
 		c, err := w.awaitOpen(ctx)
@@ -123,19 +125,28 @@ func (w *wire) awaitArrival(ctx context.Context, a *alarm, sent time.Time) (time
 		if remaining <= 0 {
 			return arrived, nil
 		}
-		if err := a.sleep(min(remaining, recheck)); err != nil {
-			return time.Time{}, err
-		}
+		a.Sleep(min(remaining, recheck))
 	}
 }
 
 // cross blocks while a signal with no bytes, sent now, travels along the wire.
 func (w *wire) cross(ctx context.Context) error {
-	var a alarm
-	defer a.close()
+	var a punctual.Alarm
+	defer a.Close()
 	if _, err := w.awaitOpen(ctx); err != nil {
 		return err
 	}
 	_, err := w.awaitArrival(ctx, &a, time.Now())
 	return err
+}
+
+// sleep is for waits in which a millisecond does not matter.
+func sleep(ctx context.Context, d time.Duration) error {
+	if d > 0 {
+		select {
+		case <-time.After(d):
+		case <-ctx.Done():
+		}
+	}
+	return ctx.Err()
 }
