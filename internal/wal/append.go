@@ -80,9 +80,7 @@ func (l *Log) appendGroup(writes []voting.Write, bytes int64) error {
 	if err := t.write(record); err != nil {
 		return err
 	}
-	if t.end > l.files.segmentBytes/4 {
-		l.keeper.wantSpare()
-	}
+	l.keeper.wantSpare(2*t.end - l.files.segmentBytes/2) // from a quarter of the tail on, and whole at three
 
 	l.mu.Lock()
 	defer l.mu.Unlock()

@@ -11,22 +11,29 @@ const (
 	maxSpares = 2
 	// fillStepBytes is how much of a spare is synced at a time. The writer's
 	// syncs queue behind it at the disk.
-	fillStepBytes = 1 << 20
+	fillStepBytes = 256 << 10
 )
+
+var zeros [fillStepBytes]byte
 
 // keeper does the slow file work off the writer's path: it disposes of trimmed
 // segments, and keeps a spare ready whose blocks have all been written before.
 // Syncing a write to such a file needs no commit of the file system's journal.
+//
+// A new spare grows in step with the tail. Written at once it would hold up the
+// writer's syncs, at every site at the same moment, since all logs are alike.
 type keeper struct {
-	files *files
-	wake  chan struct{}
-	done  chan struct{}
-	made  int // numbers the spares
+	files   *files
+	wake    chan struct{}
+	done    chan struct{}
+	made    int    // numbers the spares
+	filling string // the spare that is being written, if any
 
 	mu       sync.Mutex
 	retired  []segmentNumber
 	spares   []string
-	wanted   bool // the tail will soon be full
+	wanted   int64 // how much of a new spare should be written by now
+	filled   int64 // how much is
 	stopping bool
 }
 
@@ -54,12 +61,13 @@ func (k *keeper) tell(change func()) {
 
 func (k *keeper) retire(s segmentNumber) { k.tell(func() { k.retired = append(k.retired, s) }) }
 
-func (k *keeper) wantSpare() {
+// wantSpare asks for so many bytes of a spare, unless a whole one is ready.
+func (k *keeper) wantSpare(bytes int64) {
 	k.mu.Lock()
-	needed := !k.wanted && len(k.spares) == 0
+	k.wanted = min(bytes, k.files.segmentBytes)
 	k.mu.Unlock()
-	if needed {
-		k.tell(func() { k.wanted = true })
+	if _, step := k.nextStep(); step > 0 {
+		k.tell(func() {})
 	}
 }
 
@@ -67,7 +75,7 @@ func (k *keeper) wantSpare() {
 func (k *keeper) takeSpare() string {
 	k.mu.Lock()
 	defer k.mu.Unlock()
-	if len(k.spares) == 0 {
+	if k.wanted = 0; len(k.spares) == 0 {
 		return freshSpare
 	}
 	name := k.spares[0]
@@ -110,7 +118,7 @@ func (k *keeper) dispose(s segmentNumber) error {
 		return err
 	}
 	k.mu.Lock()
-	room := len(k.spares) < maxSpares
+	room := len(k.spares) < maxSpares-1 || len(k.spares) < maxSpares && k.filled == 0
 	k.mu.Unlock()
 	if !room || size > k.files.segmentBytes || size < k.files.segmentBytes*7/8 {
 		return k.files.remove(s.fileName())
@@ -131,28 +139,33 @@ func (k *keeper) dispose(s segmentNumber) error {
 	return nil
 }
 
-// fill writes a spare full of zeros, if one is wanted.
+// fill writes as many zeros as are wanted. The next start removes an unfinished spare.
 func (k *keeper) fill() error {
-	if !k.shouldFill() {
-		return nil
-	}
-	name, zeros := k.newName(), make([]byte, min(fillStepBytes, k.files.segmentBytes))
-	for at := int64(0); at < k.files.segmentBytes; at += fillStepBytes {
-		if !k.shouldFill() {
-			return nil // stopping: the next start removes the file
+	for at, step := k.nextStep(); step > 0; at, step = k.nextStep() {
+		if at == 0 {
+			k.filling = k.newName()
 		}
-		if err := k.files.overwrite(name, zeros[:min(fillStepBytes, k.files.segmentBytes-at)], at); err != nil {
+		if err := k.files.overwrite(k.filling, zeros[:step], at); err != nil {
 			return err
 		}
+		k.mu.Lock()
+		if k.filled += step; k.filled == k.files.segmentBytes {
+			k.spares, k.filled, k.wanted = append(k.spares, k.filling), 0, 0
+		}
+		k.mu.Unlock()
 	}
-	k.add(name)
 	return nil
 }
 
-func (k *keeper) shouldFill() bool {
+// nextStep is the part of the new spare that is due to be written, if any.
+func (k *keeper) nextStep() (at, bytes int64) {
 	k.mu.Lock()
 	defer k.mu.Unlock()
-	return k.wanted && !k.stopping
+	at, bytes = k.filled, min(fillStepBytes, k.files.segmentBytes-k.filled)
+	if k.stopping || len(k.spares) > 0 || at+bytes > k.wanted {
+		return 0, 0
+	}
+	return at, bytes
 }
 
 func (k *keeper) newName() string {
@@ -163,5 +176,5 @@ func (k *keeper) newName() string {
 func (k *keeper) add(spare string) {
 	k.mu.Lock()
 	defer k.mu.Unlock()
-	k.spares, k.wanted = append(k.spares, spare), false
+	k.spares = append(k.spares, spare)
 }

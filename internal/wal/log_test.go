@@ -3,6 +3,7 @@ package wal
 import (
 	"errors"
 	"math"
+	"runtime"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -125,5 +126,23 @@ func TestTrimmingBoundsTheDiskBesideReaders(t *testing.T) {
 	}
 	if names, _ := vfs.Default.List(dir); len(names) > len(l.segments)+maxSpares {
 		t.Fatalf("%d segments, and on disk %v", len(l.segments), names)
+	}
+}
+
+func TestASpareGrowsInStepWithTheTail(t *testing.T) {
+	const segmentBytes, entryBytes = 8 * fillStepBytes, fillStepBytes / 4
+	l := mustOpen(t, Options{FS: vfs.NewMem(), LogBytes: segmentsPerLog * segmentBytes})
+	for i := voting.Index(1); l.Bytes() < segmentBytes*7/8; i++ {
+		mustAppend(t, l, single(i, entryBytes))
+		for _, step := l.keeper.nextStep(); step > 0 && l.Err() == nil; _, step = l.keeper.nextStep() {
+			runtime.Gosched()
+		}
+		if info, err := l.files.fs.Stat(l.files.path("1" + spareSuffix)); err == nil && info.Size() > 2*l.Bytes() {
+			t.Fatalf("the spare has %d bytes when the tail has %d", info.Size(), l.Bytes())
+		}
+	}
+	spare := l.keeper.takeSpare()
+	if info, err := l.files.fs.Stat(l.files.path(spare)); err != nil || info.Size() != segmentBytes {
+		t.Fatalf("with the tail nearly full, %s is not whole: %v", spare, err)
 	}
 }
