@@ -3,8 +3,12 @@ package lognode
 import (
 	"context"
 	"fmt"
+	"slices"
 	"sync"
+	"time"
 
+	"holdout/internal/clock"
+	"holdout/internal/engine"
 	"holdout/internal/voting"
 )
 
@@ -18,14 +22,17 @@ const (
 // diskQueue holds the core's writes until the disk takes them. All that
 // arrive during one sync share the next.
 type diskQueue struct {
-	wake chan struct{}
+	clock clock.Clock
+	wake  chan struct{}
 
 	mu       sync.Mutex
 	waiting  []voting.Write
 	unsynced int // bytes waiting or being written
 }
 
-func newDiskQueue() *diskQueue { return &diskQueue{wake: make(chan struct{}, 1)} }
+func newDiskQueue(c clock.Clock) *diskQueue {
+	return &diskQueue{clock: c, wake: make(chan struct{}, 1)}
+}
 
 // add never blocks. A write of state alone joins the one before it, so
 // heartbeats and elections cannot grow the queue of a stalled disk.
@@ -61,7 +68,8 @@ func (q *diskQueue) run(ctx context.Context, write func([]voting.Write) error, s
 		case <-ctx.Done():
 			return nil
 		}
-		writes := q.take()
+		began := time.Now() // not by q.clock: one that stands still must not hold the log back
+		writes, pace := q.take()
 		if len(writes) == 0 {
 			continue
 		}
@@ -70,15 +78,20 @@ func (q *diskQueue) run(ctx context.Context, write func([]voting.Write) error, s
 		}
 		q.forget(writes)
 		synced(writes[len(writes)-1].Seq)
+		time.Sleep(pace - time.Since(began))
 	}
 }
 
-func (q *diskQueue) take() []voting.Write {
+// take gives the writes for one sync, and the least time to spend on them.
+func (q *diskQueue) take() ([]voting.Write, time.Duration) {
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	writes := q.waiting
-	q.waiting = nil
-	return writes
+	n, pace := catchUpStep(q.waiting, engine.TimeOf(q.clock.Wall()))
+	writes := slices.Clone(q.waiting[:n])
+	if q.waiting = slices.Delete(q.waiting, 0, n); len(q.waiting) > 0 {
+		nudge(q.wake)
+	}
+	return writes, pace
 }
 
 func (q *diskQueue) forget(writes []voting.Write) {

@@ -13,6 +13,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	pb "go.etcd.io/raft/v3/raftpb"
 
+	"holdout/internal/clock"
 	"holdout/internal/cluster"
 	"holdout/internal/transport"
 	"holdout/internal/voting"
@@ -20,7 +21,7 @@ import (
 )
 
 func TestStalledDiskQueuesABoundedAmount(t *testing.T) {
-	q := newDiskQueue()
+	q := newDiskQueue(clock.System())
 	entries := []*pb.Entry{{Data: make([]byte, 1<<20)}}
 	seq := uint64(0)
 	for ; !q.full() && seq < 1000; seq++ {
@@ -35,7 +36,7 @@ func TestStalledDiskQueuesABoundedAmount(t *testing.T) {
 	for term := range voting.Term(1000) {
 		q.add([]voting.Write{{Seq: seq + uint64(term), State: voting.State{Term: term}}})
 	}
-	writes := q.take()
+	writes, _ := q.take()
 	if last := writes[len(writes)-1]; len(writes) != int(seq) || last.Seq != seq+999 || last.State.Term != 999 {
 		t.Fatalf("%d writes wait, and the last is number %d, of term %d", len(writes), last.Seq, last.State.Term)
 	}

@@ -63,7 +63,7 @@ func newServer(cfg process.Config, dir *folder.Folder, log *wal.Log, net *transp
 		ordered: make(chan struct{}, 1),
 		voter: &voter{
 			layout: cfg.Layout, clock: cfg.Clock, net: net, logErr: log.Err, events: events,
-			disk:    newDiskQueue(),
+			disk:    newDiskQueue(cfg.Clock),
 			bulk:    make(chan voting.Message, maxUnsentBulk),
 			node:    voting.NewNode(votingConfig(cfg), ahead, state, cfg.Clock.Monotonic()),
 			changed: make(chan struct{}),
