@@ -200,3 +200,25 @@ func TestAnOldValueDoesNotReturnOnceItsSuccessorIsEvicted(t *testing.T) {
 		t.Errorf("got %q, answer %d", got, answer)
 	}
 }
+
+func TestForgottenPartitionsAreUnknownAndTheOthersStay(t *testing.T) {
+	const keys = 10_000
+	c := newCache(t, 16<<20)
+	put(c, 0, keys)
+	c.Filled(cluster.AllPartitions())
+	gone := cluster.PartitionSet{1: ^uint64(0)}
+	c.Forget(gone)
+	kept := 0
+	for i := range keys {
+		key, hash := keyOf(i)
+		_, answer := c.Get(nil, key, hash, 1)
+		if answer == Absent || answer == Found && gone.Has(cluster.PartitionOfHash(hash)) {
+			t.Fatalf("%s: %v", key, answer)
+		} else if answer == Found {
+			kept++
+		}
+	}
+	if kept < keys*7/10 {
+		t.Fatalf("only %d of %d keys are left", kept, keys)
+	}
+}
