@@ -243,3 +243,43 @@ func TestARebuildUsesEveryPeerAndLeavesASlowOneBehind(t *testing.T) {
 	r.startSite("three")
 	s.expectAll()
 }
+
+// The source's records are from before some entries that the receiver has long applied.
+func TestALatePieceUndoesNothingThatTheLogHasDone(t *testing.T) {
+	t.Parallel()
+	l := newLedger(t, 3000, time.Hour)
+	l.churn(50)
+	l.trade(10, 200)
+	l.log("one").end.Store(uint64(l.last()))
+	s := l.start("two/store-1")
+	s.await(l.last())
+	l.place(s.self, cluster.AllPartitions(), s)
+	l.eventually("they are arriving", func() bool { return s.replica.Load().holdings().arriving.Len() > 0 })
+	l.churn(50)
+	s.awaitFlushed(l.trade(10, 200))
+	l.start("one/store-0")
+	s.awaitPlaced()
+	s.expectAll()
+	l.expect(s)
+}
+
+// A source leaves out the ids that came after the receiver began to follow the log.
+// Those that it has itself copied since then are not among them.
+func TestASourceThatHasJustGotAPartitionSendsAllItsIDs(t *testing.T) {
+	t.Parallel()
+	l := newLedger(t, 3000, time.Hour)
+	l.trade(10, 200)
+	moved := partitionRange(0, 16)
+	last, middle := l.start("two/store-1"), l.start("three/store-2")
+	for p := range moved.All() {
+		last.trusted[p].Store(&[]cluster.Process{middle.self})
+	}
+	last.await(l.last())
+	l.place(last.self, last.owned().Union(moved), last)
+	l.eventually("they are arriving", func() bool { return last.replica.Load().holdings().arriving == moved })
+	middle.awaitFlushed(l.trade(10, 20))
+	l.start("one/store-0").await(l.last())
+	l.place(middle.self, middle.owned().Union(moved), last, middle)
+	last.awaitPlaced()
+	l.expect(last)
+}

@@ -244,7 +244,8 @@ func TestIDsAreCopiedBetweenSitesWithOtherNumbersOfStores(t *testing.T) {
 func TestIDsFromABrokenTransferAreNotReadBeforeTheirTime(t *testing.T) {
 	l := newLedger(t, 0, time.Hour)
 	l.tuning.fetchWait = time.Millisecond
-	m := l.meddle(pieceBytes*3/2, func([]byte) verdict { return hangUp })
+	l.tuning.copyStall = time.Second
+	m := l.meddle(pieceBytes*3/2, func([]byte) verdict { return swallow })
 	low := l.churn(10)
 	l.trim("one")
 	l.log("one").end.Store(uint64(low))
@@ -256,16 +257,20 @@ func TestIDsFromABrokenTransferAreNotReadBeforeTheirTime(t *testing.T) {
 		}
 	}
 	ahead := l.start("two/store-0")
-	ahead.restartOn(ahead.crashAfterFlush()) // it forgets when each id came, and so sends them all
+	ahead = ahead.restartOn(ahead.crashAfterFlush()) // it forgets when each id came, and so sends them all
 	for _, p := range l.cluster.Stores("three")[1:] {
 		l.start(p).await(low)
 	}
 	s := l.start("one/store-0")
 	l.eventually("the transfer has broken", func() bool { return m.hits.Load() > 0 })
+	ahead.crash() // or it would finish the transfer itself
 	l.start("three/store-0")
 	l.eventually("it has every partition", func() bool { return s.Status().Missing == 0 })
 	if err := l.differs(s, wire.Fetch{}); err != nil && !strings.HasPrefix(err.Error(), "refused") {
 		t.Fatal(err)
+	}
+	if s.replica.Load().served().Has(0) { // the store's refusal may be for its other partitions' sake
+		t.Fatal("the partition counts as exact before the position of its first piece")
 	}
 	s.log.end.Store(uint64(latest))
 	l.expect(s)
