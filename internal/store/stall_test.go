@@ -36,6 +36,7 @@ func TestAStoreWhoseReadsHangSaysThatItIsNotServing(t *testing.T) {
 	s.await(r.last())
 
 	hanging.Store(true)
+	r.churn(5) // makes a table that no cache has, however far they have been warmed
 	r.eventually("the log hears of the stall", func() bool {
 		s.admit(&wire.Fetch{Keys: keys, ReplyTo: "two/log"})
 		report, _ := s.log.reports.Load(s.self)
