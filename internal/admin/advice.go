@@ -29,11 +29,12 @@ func (list *concerns) notice(runbook, format string, args ...any) {
 
 func (s Status) concerns() []Concern {
 	list := concerns{}
+	list.addScrub(s.Scrub, s.Time)
 	for _, name := range s.siteNames() {
-		list.addSite(name, s.Sites[name], s.Writable)
+		list.addSite(name, s.Sites[name], len(s.Voters) == 0 || slices.Contains(s.Voters, name), s.Writable)
 	}
 	for _, name := range s.entryNames() {
-		list.addEntry(name, s.Entries[name], s.Writable)
+		list.addEntry(name, s.Entries[name], s.Writable, len(s.Voters))
 	}
 	if cut := s.cutLinks(); cut != nil {
 		list.loss("HoldoutLinkCut", "No answer crosses %s, though both ends run. Check the network.", and(cut))
@@ -41,11 +42,16 @@ func (s Status) concerns() []Concern {
 	return list
 }
 
-func (list *concerns) addSite(name string, site SiteStatus, writable bool) {
+func (list *concerns) addSite(name string, site SiteStatus, voter, writable bool) {
 	const runbook = "HoldoutSiteNotVoting"
 	switch {
+	case site.Retiring: // it is no longer part of the plan
+		return
 	case site.Drained:
 		list.loss("HoldoutSiteLeftDrained", "%s is drained. When the work is done, run `holdout undrain %[1]s`.", name)
+		return
+	case !site.LogUp && !writable && !voter:
+		list.loss(runbook, "%s is down, but had been voted out: its return cannot elect a leader.", name)
 		return
 	case !site.LogUp && site.StoresUp == 0:
 		list.loss(runbook, "%s is down. Start its processes, and it rejoins by itself.", name)
@@ -54,16 +60,14 @@ func (list *concerns) addSite(name string, site SiteStatus, writable bool) {
 		list.loss(runbook, "%s does not answer. Start it, and the site rejoins by itself.", cluster.LogAt(name))
 	case site.State == Down:
 		list.loss(runbook, "%s runs, but the leader cannot hear it. It rejoins by itself once the link is back.", name)
+	case site.State == CatchingUp && writable && !site.Whole:
+		list.loss(runbook, "%s does not vote, and cannot until its stores serve every partition.", name)
 	case site.State == CatchingUp && writable:
 		list.loss(runbook, "%s does not vote. It is taken back once it has caught up, and stayed healthy for a few seconds.", name)
-	case site.State == Voting && site.Problem != "" && !slices.ContainsFunc(site.StoreList, StoreStatus.makesAHole):
-		list.loss("HoldoutSiteLagging", "%s votes, but: %s. It will be voted out if that lasts.", name, site.Problem)
+	case site.State == Voting && site.Problem != "" && site.Whole:
+		list.loss(runbook, "%s votes, but: %s. It will be voted out if that lasts.", name, site.Problem)
 	}
 	list.addStores(site.StoreList)
-}
-
-func (s StoreStatus) makesAHole() bool {
-	return s.State == StoreDown || s.State == StoreAiling || s.State == StoreRebuilding
 }
 
 func (list *concerns) addStores(stores []StoreStatus) {
@@ -76,7 +80,7 @@ func (list *concerns) addStores(stores []StoreStatus) {
 		return names
 	}
 	if down := in(StoreDown); down != nil {
-		list.loss("HoldoutProcessDown", "No answer from %s. Start it again; on an empty folder it is rebuilt from other copies.", and(down))
+		list.loss("HoldoutProcessDown", "No answer from %s. Start each: on an empty folder, it is rebuilt from other copies.", and(down))
 	}
 	if rebuilding := in(StoreRebuilding); rebuilding != nil {
 		list.loss("HoldoutStoreNotServing", "Rebuilding %s from other copies. Keep those running until it ends.", and(rebuilding))
@@ -85,11 +89,16 @@ func (list *concerns) addStores(stores []StoreStatus) {
 		if store.State == StoreAiling {
 			list.loss("HoldoutStoreNotServing", "%s does not serve: %s.", store.Name, store.Problem)
 		}
+		if store.Copying != nil && store.Copying.HeldUp != "" {
+			list.notice("HoldoutCopyStalled", "%s has %v.", store.Name, store.Copying)
+		}
 	}
 }
 
-func (list *concerns) addEntry(name string, entry EntryStatus, writable bool) {
+func (list *concerns) addEntry(name string, entry EntryStatus, writable bool, voters int) {
 	switch {
+	case entry.Retiring:
+		return
 	case !entry.GatewayUp:
 		list.loss("HoldoutProcessDown", "%s does not answer. Start it; until then its clients need another entry point.", cluster.GatewayAt(name))
 	case !entry.Writable && writable:
@@ -97,6 +106,8 @@ func (list *concerns) addEntry(name string, entry EntryStatus, writable bool) {
 	}
 	if !entry.WitnessUp {
 		list.loss("HoldoutWitnessMissing", "%s does not answer. Start it: witnesses break the tie between the last two sites.", cluster.WitnessAt(name))
+	} else if !entry.Seated && writable && voters > 1 { // the last site may have no use for it
+		list.loss("HoldoutWitnessMissing", "%s runs, but is not on the panel. It is seated once the leader has heard it for a few seconds.", cluster.WitnessAt(name))
 	}
 }
 

@@ -37,11 +37,8 @@ type answers struct {
 	ailments map[cluster.Process]string       // why a log or a store that is up has no data to serve
 }
 
-// Collect asks every process and sums up. It cannot fail, and takes a second at
-// most: a process that does not answer is part of the result.
-func Collect(ctx context.Context, client *operation.Client) Status {
-	c := client.Cluster
-	heard := answers{
+func newAnswers() answers {
+	return answers{
 		up:       map[cluster.Process]bool{},
 		ailments: map[cluster.Process]string{},
 		keys:     map[cluster.Process]*keys.Status{},
@@ -50,6 +47,13 @@ func Collect(ctx context.Context, client *operation.Client) Status {
 		stores:   map[cluster.Process]*store.Status{},
 		gateways: map[string]*gateway.Status{},
 	}
+}
+
+// Collect asks every process and sums up. It cannot fail, and takes a second at
+// most: a process that does not answer is part of the result.
+func Collect(ctx context.Context, client *operation.Client) Status {
+	c := client.Cluster
+	heard := newAnswers()
 	var mu sync.Mutex
 	var asking sync.WaitGroup
 	for _, p := range c.Processes() {

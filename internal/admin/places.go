@@ -9,7 +9,6 @@ import (
 	"holdout/internal/cluster"
 	"holdout/internal/gateway"
 	"holdout/internal/lognode"
-	"holdout/internal/wire"
 )
 
 // SiteState is a site's part in the cluster.
@@ -28,6 +27,8 @@ type SiteStatus struct {
 	State     SiteState     `json:"state"`
 	LogUp     bool          `json:"log_up"`
 	Drained   bool          `json:"drained"`
+	Retiring  bool          `json:"retiring"`
+	Whole     bool          `json:"whole"`      // its stores serve every partition between them
 	LagWrites uint64        `json:"lag_writes"` // acknowledged writes that its slowest store lacks
 	Stores    int           `json:"stores"`
 	StoresUp  int           `json:"stores_up"`
@@ -52,17 +53,11 @@ const (
 type StoreStatus struct {
 	Name       cluster.Process `json:"name"`
 	State      StoreState      `json:"state"`
-	Partitions int             `json:"partitions"` // that it is to hold
+	Partitions int             `json:"partitions"`      // that it is to hold
+	Going      int             `json:"going,omitempty"` // that it has yet to hand on
 	LagWrites  uint64          `json:"lag_writes"`
 	Copying    *Copying        `json:"copying,omitempty"`
 	Problem    string          `json:"problem,omitempty"`
-}
-
-// Copying is the progress of a rebuild, or of a move of partitions.
-type Copying struct {
-	wire.Arrival
-	SecondsLeft float64           `json:"seconds_left"` // zero while there is no rate to go by
-	Sources     []cluster.Process `json:"sources"`
 }
 
 // EntryStatus describes one entry point.
@@ -72,6 +67,7 @@ type EntryStatus struct {
 	GatewayUp bool   `json:"gateway_up"`
 	WitnessUp bool   `json:"witness_up"`
 	Seated    bool   `json:"seated"` // its witness is on the panel
+	Retiring  bool   `json:"retiring"`
 	Writable  bool   `json:"writable"`
 	Problem   string `json:"problem,omitempty"`
 
@@ -87,7 +83,7 @@ func (a answers) site(c *cluster.Cluster, laid cluster.Site, rank int, view *log
 	own, answered := a.logs[name]
 	site := SiteStatus{
 		Rank: rank, State: CatchingUp, LogUp: answered, Drained: view.Voting.Members.Drained.Has(laid.Host),
-		LagWrites: seen.LagWrites, Problem: seen.Problem,
+		LagWrites: seen.LagWrites, Problem: seen.Problem, Retiring: laid.Retiring, Whole: seen.Whole || answered && own.Sites[name].Whole,
 	}
 	for _, laid := range laid.Stores {
 		store := a.store(cluster.StoreAt(name, laid.Number), laid, view)
@@ -115,17 +111,19 @@ func (a answers) site(c *cluster.Cluster, laid cluster.Site, rank int, view *log
 }
 
 func (a answers) store(name cluster.Process, laid cluster.Store, view *lognode.Status) StoreStatus {
-	store := StoreStatus{Name: name, State: StoreDown, Partitions: laid.Partitions.Len()}
+	store := StoreStatus{Name: name, State: StoreDown, Partitions: laid.Goal().Len(), Going: laid.Going.Len(), Copying: a.copying(name, view)}
 	writes := view.Sites[name.Place()].Stores[name].Writes
 	if own := a.stores[name]; own != nil {
 		writes, store.State, store.Problem = own.Writes, StoreServing, own.Problem
 		switch {
-		case !own.Serving && own.Missing > 0:
+		case own.Rebuilding:
 			store.State = StoreRebuilding
 		case !own.Serving:
 			store.State = StoreAiling
 		case laid.Draining:
 			store.State = StoreDraining
+		case store.Copying != nil:
+			store.State = StoreReceiving
 		}
 	}
 	store.LagWrites = view.Writes - min(view.Writes, writes)
@@ -145,7 +143,7 @@ func (a answers) ailmentsAt(c *cluster.Cluster, sites ...string) (ailments []str
 func (a answers) entry(e cluster.Entry, rank int, view *lognode.Status) EntryStatus {
 	gateway, answered := a.gateways[e.Name]
 	entry := EntryStatus{
-		Rank: rank, Address: e.Client, GatewayUp: answered,
+		Rank: rank, Address: e.Client, GatewayUp: answered, Retiring: e.Retiring,
 		WitnessUp: a.up[cluster.WitnessAt(e.Name)], Seated: slices.Contains(view.Panel, e.Name),
 	}
 	if !answered {

@@ -9,6 +9,7 @@ import (
 
 	"holdout/internal/cluster"
 	"holdout/internal/lognode"
+	"holdout/internal/lognode/scrub"
 	"holdout/internal/voting"
 )
 
@@ -40,8 +41,11 @@ type Status struct {
 	Sites              map[string]SiteStatus  `json:"sites"`
 	Entries            map[string]EntryStatus `json:"entries"`
 	Links              []Link                 `json:"links"`
-	History            []lognode.Milestone    `json:"history"`                      // the latest, oldest first: see History for all
-	Events             []lognode.Event        `json:"events"`                       // of the best informed log since it started, oldest first
+	History            []lognode.Milestone    `json:"history"`   // the latest, oldest first: see History for all
+	Events             []lognode.Event        `json:"events"`    // of the best informed log since it started, oldest first
+	Layout             uint64                 `json:"layout"`    // its version
+	LeadKept           bool                   `json:"lead_kept"` // by `holdout handover`, so that it does not move for speed
+	Scrub              scrub.Status           `json:"scrub"`
 	CertificatesExpire time.Time              `json:"certificates_expire,omitzero"` // the first of them
 
 	outlook lognode.Outlook
@@ -72,7 +76,8 @@ func (a answers) sumUp(c *cluster.Cluster) Status {
 		Links:            a.links(c),
 		History:          a.history(),
 		Events:           append([]lognode.Event{}, view.Events...),
-		outlook:          view.Outlook, cluster: c,
+		Layout:           c.Version, LeadKept: view.Voting.Kept, Scrub: view.Scrub,
+		outlook: view.Outlook, cluster: c,
 	}
 	if view.Voting.Leading {
 		s.Leader = view.Site

@@ -2,6 +2,7 @@ package admin
 
 import (
 	"fmt"
+	"slices"
 	"strconv"
 	"strings"
 	"text/tabwriter"
@@ -62,19 +63,22 @@ func (s Status) text(all bool) string {
 }
 
 func (s Status) facts() string {
-	leader, panel := "no leader in", "stands by"
+	leader, panel := fmt.Sprint("no leader in term ", s.Term), "stands by"
 	if s.Leader != "" {
-		leader = s.Leader + " leads"
+		leader = fmt.Sprint(s.Leader, " leads term ", s.Term)
 	}
 	if s.PanelVotes {
 		panel = "votes"
 	}
-	facts := fmt.Sprintf("At %s: %s term %d; voters: %s; the panel (%s) %s; voting set changes: %d; writes: %s",
-		s.Time.Local().Format(time.TimeOnly), leader, s.Term, and(s.Voters), and(s.Panel), panel, s.VotingSetChanges, thousands(s.Writes))
-	if !s.CertificatesExpire.IsZero() {
-		facts += "; certificates last until " + s.CertificatesExpire.Format(time.DateOnly)
-	}
-	return facts
+	seats := fmt.Sprintf("voters: %s; the panel (%s) %s; voting set changes: %d", strings.Join(s.Voters, " "), strings.Join(s.Panel, " "), panel, s.VotingSetChanges)
+	facts := notes(s.Time.Local().Format(time.Stamp), when(s.Term > 0, leader), when(len(s.Voters) > 0, seats), when(s.Term > 0, "writes: "+thousands(s.Writes)))
+	return strings.TrimSpace(facts + "\n" + s.Upkeep())
+}
+
+// Upkeep tells in one line of the slower things: the layout, the scrub and the certificates.
+func (s Status) Upkeep() string {
+	return notes(when(s.Layout > 0, fmt.Sprint("layout version ", s.Layout)), s.scrubbing(),
+		when(!s.CertificatesExpire.IsZero(), "certificates last until "+s.CertificatesExpire.Format(time.DateOnly)))
 }
 
 // table is rows of cells, headings first.
@@ -105,15 +109,15 @@ func (s Status) siteTable() table {
 	rows := table{{"SITE", "STATE", "WRITES BEHIND", "STORES UP", "NOTE"}}
 	for _, name := range s.siteNames() {
 		site := s.Sites[name]
-		note := site.Problem
-		if name == s.Leader {
-			note = strings.TrimSuffix("leader; "+note, "; ")
-		}
-		if site.Drained {
-			note = strings.TrimSuffix("drained; "+note, "; ")
+		leads := name == s.Leader
+		note := notes(when(leads, "leader"), when(leads && s.LeadKept, "kept there until `holdout handover --auto`"),
+			when(site.Drained, "drained"), when(site.Retiring, "retiring"), site.Problem)
+		lag := thousands(site.LagWrites)
+		if site.State == Down && !s.Writable { // only a leader would know
+			lag, note = "?", notes(when(slices.Contains(s.Voters, name), "has a vote"), note)
 		}
 		stores := fmt.Sprintf("%d of %d", site.StoresUp, site.Stores)
-		rows = append(rows, []string{name, string(site.State), thousands(site.LagWrites), stores, note})
+		rows = append(rows, []string{name, string(site.State), lag, stores, note})
 	}
 	return rows
 }
@@ -122,13 +126,14 @@ func (s Status) siteTable() table {
 func (s Status) storeTable(all bool) table {
 	rows := table{{"STORE", "STATE", "WRITES BEHIND", "PARTITIONS", "NOTE"}}
 	for _, store := range s.stores() {
-		if !all && (store.State == StoreServing || s.Sites[store.Name.Place()].StoresUp == 0) {
+		if !all && (store.State == StoreServing && store.Going == 0 || s.Sites[store.Name.Place()].StoresUp == 0) {
 			continue
 		}
 		note := store.Problem
-		if store.Copying != nil && (store.Copying.BytesPerSecond > 0 || note == "") {
+		if store.Copying != nil {
 			note = store.Copying.String()
 		}
+		note = notes(note, when(store.Going > 0, fmt.Sprint(store.Going, " partitions to hand on")))
 		rows = append(rows, []string{string(store.Name), string(store.State), thousands(store.LagWrites), strconv.Itoa(store.Partitions), note})
 	}
 	return rows
@@ -151,7 +156,7 @@ func (s Status) entryTable() table {
 		}
 		writes, writeWait := flowCells(entry.Writes)
 		reads, readWait := flowCells(entry.Reads)
-		rows = append(rows, []string{name, entry.Address, gateway, witness, writes, writeWait, reads, readWait, entry.Problem})
+		rows = append(rows, []string{name, entry.Address, gateway, witness, writes, writeWait, reads, readWait, notes(when(entry.Retiring, "retiring"), entry.Problem)})
 	}
 	return rows
 }

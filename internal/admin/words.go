@@ -2,19 +2,16 @@ package admin
 
 import (
 	"fmt"
+	"slices"
 	"strconv"
 	"strings"
-	"time"
 )
 
 // and gives "a, b and c".
 func and(names []string) string {
-	if len(names) == 0 {
-		return "none"
-	}
 	last := len(names) - 1
-	if last == 0 {
-		return names[0]
+	if last <= 0 {
+		return strings.Join(names, "")
 	}
 	return strings.Join(names[:last], ", ") + " and " + names[last]
 }
@@ -35,14 +32,14 @@ func size(bytes uint64) string {
 	return fmt.Sprintf("%.1f %s", amount, units[0])
 }
 
-// String gives "42% of 1.5 GiB, at 30.0 MiB/s, 30s left".
-func (c Copying) String() string {
-	if c.TotalBytes == 0 {
-		return fmt.Sprintf("%d partitions to come, and no data yet", c.Partitions)
+// notes joins those that are not empty.
+func notes(all ...string) string {
+	return strings.Join(slices.DeleteFunc(all, func(note string) bool { return note == "" }), "; ")
+}
+
+func when(applies bool, note string) string {
+	if applies {
+		return note
 	}
-	progress := fmt.Sprintf("%d%% of %s", min(99, 100*c.DoneBytes/c.TotalBytes), size(c.TotalBytes))
-	if c.SecondsLeft == 0 {
-		return fmt.Sprintf("%s, %d partitions to come", progress, c.Partitions)
-	}
-	return fmt.Sprintf("%s, at %s/s, %v left", progress, size(c.BytesPerSecond), time.Duration(c.SecondsLeft)*time.Second)
+	return ""
 }

@@ -58,8 +58,9 @@ func Handle(mux *http.ServeMux, options Options) {
 		operation.WriteJSON(w, struct {
 			Headline    string `json:"headline"`
 			Explanation string `json:"explanation"`
+			Upkeep      string `json:"upkeep"`
 			admin.Status
-		}{s.Headline(), s.Explanation(), s})
+		}{s.Headline(), s.Explanation(), s.Upkeep(), s})
 	})
 	mux.HandleFunc("GET /cluster/history", func(w http.ResponseWriter, _ *http.Request) { operation.WriteJSON(w, history()) })
 	mux.HandleFunc("GET /cluster/targets", func(w http.ResponseWriter, _ *http.Request) {

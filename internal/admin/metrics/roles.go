@@ -43,12 +43,17 @@ func (s sink) leader(layout *cluster.Cluster, log *lognode.Status) {
 	s.gauge("cluster_voting_sites", "Sites in the voting set.", float64(len(log.Voters)))
 	s.gauge("cluster_can_lose_sites", "How many more sites can be lost, whichever they are, 15 s apart.", float64(log.CanLose()))
 	s.gauge("cluster_writes", "Client writes since the cluster was made.", float64(log.Writes))
+	s.scrub(log)
+	coming := 0
+	for _, move := range log.Moves {
+		coming += move.Coming
+	}
+	s.gauge("cluster_moving_partitions", "Partitions that have yet to reach a store, by a move or a rebuild.", float64(coming))
 	for _, site := range layout.Sites {
 		at, seen := s.with("site", site.Name), log.Sites[site.Name]
 		at.flag("site_voting", "Whether the site votes.", slices.Contains(log.Voters, site.Name))
-		at.flag("site_drained", "Whether an operator keeps it from voting.", log.Voting.Members.Drained.Has(site.Host))
+		at.flag("site_drained", "Whether an operator keeps it from voting, or is retiring it.", log.Voting.Members.Drained.Has(site.Host) || site.Retiring)
 		at.flag("site_whole", "Whether its stores serve every partition.", seen.Whole)
-		at.flag("site_lagging", "Whether it is in touch, but too slow or incomplete to vote.", seen.InTouch && seen.Problem != "")
 		at.gauge("site_lag_writes", "Acknowledged writes that its slowest store lacks.", float64(seen.LagWrites))
 	}
 	for _, entry := range layout.Entries {
@@ -56,10 +61,18 @@ func (s sink) leader(layout *cluster.Cluster, log *lognode.Status) {
 	}
 }
 
+func (s sink) scrub(log *lognode.Status) {
+	s.gauge("scrub_disputed_partitions", "Partitions whose copies differ, with no majority.", float64(log.Scrub.Disputed))
+	s.gauge("scrub_repairing_partitions", "Partitions of which a wrong copy is being replaced.", float64(log.Scrub.Repairing))
+	s.counter("scrub_repairs_total", "Wrong copies that were replaced.", log.Scrub.Repaired)
+	s.gauge("scrub_finished_timestamp_seconds", "When this log last finished a pass, or 0.", float64(max(0, log.Scrub.Last.Ended.Unix())))
+}
+
 func (s sink) store(store *store.Status) {
 	s.flag("store_serving", "Whether the store answers for its partitions.", store.Serving)
 	s.gauge("store_partitions", "Partitions that it is to hold.", float64(store.Partitions))
 	s.gauge("store_missing_partitions", "Those of them that it has yet to copy.", float64(store.Missing))
+	s.gauge("store_copy_left_seconds", "How long its missing partitions will take at the present rate, or 0 if nothing is arriving.", store.Arrival.Left().Seconds())
 	s.gauge("store_applied_index", "How far it has applied the log.", float64(store.Applied.Index))
 	s.gauge("store_flushed_index", "How much of that a restart would keep.", float64(store.Flushed))
 	s.gauge("store_ids", "Settled ids in its archive.", float64(store.IDs.Records))

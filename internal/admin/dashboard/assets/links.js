@@ -17,7 +17,7 @@ function positions(status) {
 export function linkMap(status) {
   const at = positions(status);
   const led = link => link.state === "up" && [link.site, link.peer].includes(status.leader);
-  const prominence = link => link.state === "cut" ? 2 : +led(link);
+  const prominence = link => led(link) ? 2 : +(link.state === "cut");
   const cuts = status.links.filter(link => link.state === "cut").length;
   return [
     h("svg.map", { viewBox: `0 0 ${width} ${height}`, role: "img", "aria-label": `The links between places; ${cuts} are cut` },

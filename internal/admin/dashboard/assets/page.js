@@ -20,10 +20,10 @@ export function draw() {
     masthead(),
     h("main",
       verdict(),
-      extension.banner?.(status),
+      extension.banner ? extension.banner(status) : concerns(),
       h("section.places", rack(status, extension), entryPoints(status, extension)),
       card("links", "Links", linkMap(status), extension.links?.(status)),
-      h("div.evidence", concerns(), charts(status)),
+      h("div.evidence", charts(status), extension.banner && concerns()), // above, it would move the buttons about
       card("history", "History", history())),
   ]);
 }
@@ -34,7 +34,7 @@ function masthead() {
   const leader = status.leader ? `${status.leader} leads` : "no leader";
   return h("header",
     h("img", { src: "/assets/icon.svg", alt: "" }), h("b", "Holdout"), h("span", status.cluster),
-    h("span.facts", `${leader} · term ${status.term} · ${count(status.writes, "write")}`),
+    h("span.facts", status.term > 0 ? `${leader} · term ${status.term} · ${count(status.writes, "write")}` : leader),
     silentSince && h("p.silence", { role: "alert" },
       `No answer from this page's server since ${silentSince.toLocaleTimeString()}, so all below is out of date. Every log and gateway serves the same page.`));
 }

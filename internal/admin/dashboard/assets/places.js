@@ -5,25 +5,37 @@ export function rack(status, extension) {
   const sites = ranked(status.sites);
   return h("div.rack",
     h("h2", "Sites", h("small", `each a whole copy and one vote · ${status.voters.length} of ${sites.length} voting`)),
-    h("div.bays", sites.map(site => bay(status, site, extension))));
+    h("div.bays", sites.map(site => bay(status, site, extension))),
+    status.upkeep && h("p.upkeep", status.upkeep.replaceAll("; ", " · ")));
 }
 
 function bay(status, site, extension) {
   const leads = site.name === status.leader;
   const serving = site.store_list.filter(store => ["serving", "receiving", "draining"].includes(store.state)).length;
-  const role = leads ? "leader" : site.drained ? "drained" : site.state === "down" && site.log_up ? "cut off" : site.state.replace("-", " ");
   const tiebreak = status.panel_votes && status.panel.includes(site.name);
   return h("article.bay", { "data-site": site.name, "data-state": site.state, "data-leads": leads },
     h("div.drive",
       h("h3", site.name, h("i.led", { "data-busy": site.state !== "down" && Object.values(status.entries).some(e => e.writes.per_second > 0) })),
-      h("p.role", role, tiebreak && h("span", { title: "its built-in witness sits on the panel" }, " + witness")),
-      h("div.stores", { "data-many": site.stores > 4 }, site.store_list.map(cell)),
+      h("p.role", role(site, leads), tiebreak && h("span", { title: "its built-in witness sits on the panel" }, " + witness")),
+      h("div.stores", { "data-many": Object.values(status.sites).some(other => other.stores > 5) }, site.store_list.map(cell)),
       h("p.figure", `${serving} of ${count(site.stores, "store")}`),
-      h("p.figure", site.lag_writes > 0 ? `${brief(site.lag_writes)} ${site.lag_writes === 1 ? "write" : "writes"} behind` : "lacks no write"),
+      h("p.figure", !status.writable && site.state === "down" ? standing(status, site) : `${brief(site.lag_writes)} ${site.lag_writes === 1 ? "write" : "writes"} behind`),
       progress(site.store_list.filter(store => store.copying)),
-      site.problem && site.state !== "down" && h("p.problem", { title: site.problem }, site.problem)),
+      site.problem && site.state !== "down" && !site.store_list.some(store => store.copying && !store.copying.held_up) && h("p.problem", { title: site.problem }, site.problem)),
     extension.site?.(site));
 }
+
+function role(site, leads) {
+  if (leads) return "leader";
+  if (site.retiring) return "retiring";
+  if (site.drained) return "drained";
+  if (site.state === "down") return site.log_up ? "cut off" : "down";
+  if (site.state === "voting") return "voting";
+  return site.stores_up < site.stores && !site.whole ? "voted out" : "catching up";
+}
+
+// Without a leader nobody knows how far behind a dead site is. What matters then is whether its return would help.
+const standing = (status, site) => status.voters.includes(site.name) ? h("b", "has a vote") : status.voters.length > 0 && "was voted out";
 
 function cell(store) {
   const words = [store.state, count(store.partitions, "partition"), `${count(store.lag_writes, "write")} behind`, store.problem];
@@ -37,7 +49,7 @@ function progress(stores) {
   const share = Math.min(0.99, sum("done_bytes") / Math.max(1, sum("total_bytes")));
   const left = stores.every(store => store.copying.seconds_left > 0) && Math.max(...stores.map(store => store.copying.seconds_left));
   const verb = stores.some(store => store.state === "rebuilding") ? "rebuilding" : "moving";
-  return h("div.copying", h("progress", { value: share }), h("p", `${verb} ${Math.floor(100 * share)}%`, left && ` · ${span(left)} left`));
+  return h("div.copying", h("progress", { value: share }), h("p", verb, " ", h("span", left ? `${span(left)} left` : `${Math.floor(100 * share)}%`)));
 }
 
 export function entryPoints(status, extension) {
@@ -53,7 +65,7 @@ function door(status, entry, extension) {
   const part = (name, [tone, state], title) => h(`p.part.${tone}`, { title }, h("i.led"), name, h("span", state));
   const flow = (name, f) => h("p.flow", h("span", `${number(f.per_second)} ${name}/s`), h("span", f.per_second > 0 ? `p99 ${wait(f.p99_ms)}` : ""));
   return h("article.door.card", { "data-entry": entry.name },
-    h("h3", entry.name, h("small", entry.address), extension.entry?.(entry)),
+    h("h3", entry.name, h("small", entry.retiring ? "retiring" : entry.address), extension.entry?.(entry)),
     part("gateway", gateway, entry.problem), part("witness", witness),
     flow("writes", entry.writes), flow("reads", entry.reads));
 }

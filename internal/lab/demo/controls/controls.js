@@ -56,11 +56,11 @@ function advice() {
   const sites = ranked(status.sites), dead = sites.filter(site => !site.log_up);
   const unsettled = status.voters.some(name => status.sites[name]?.state === "down");
   if (!status.writable) {
-    return [null, "Writes wait. After one loss a new leader takes over within seconds. After too many at once, Holdout refuses rather than guesses, until you revive them."];
+    return [null, "Writes wait for an election. If too many are lost, Holdout refuses rather than guesses."];
   }
   if (unsettled) return [null, "The survivors are voting the dead out."];
-  if (sites.some(site => site.state === "catching-up" && !site.drained)) return [null, "A site that returns catches up first. Then it is given back its vote, with no operator."];
-  if (!demo.load.running && dead.length === 0) return ["load", "Five sites across a continent, all on this machine. Start some payments, and then try to stop them."];
+  if (sites.some(site => site.state === "catching-up" && site.stores_up === site.stores && !site.drained && !site.retiring)) return [null, "A site that returns catches up first. Then it is given back its vote, with no operator."];
+  if (!demo.load.running && dead.length === 0) return ["load", `${sites.length} sites across a continent, all on this machine. Start some payments, and then try to stop them.`];
   if (status.can_lose === 0) return ["revive-all", "Down to the last, and still writable. A majority system would have stopped at the third loss. Now bring them back."];
   if (dead.length === 0) return ["kill", "Kill a site, even the leader's. Clients see a pause, and no error."];
   if (status.voters.length === 2) return ["kill", "Two are left, and each could think the other dead. The witnesses break that tie. Kill one more."];

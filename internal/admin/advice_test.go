@@ -1,0 +1,129 @@
+package admin
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"holdout/internal/cluster"
+	"holdout/internal/gateway"
+	"holdout/internal/keys"
+	"holdout/internal/lognode"
+	"holdout/internal/lognode/planner"
+	"holdout/internal/lognode/scrub"
+	"holdout/internal/store"
+	"holdout/internal/voting"
+	"holdout/internal/wire"
+)
+
+// healthy is what a cluster of sites a, b and c and entry point x says when all is well.
+func healthy(c *cluster.Cluster) answers {
+	a := newAnswers()
+	hosts := voting.Hosts(c.HostOf("a"), c.HostOf("b"), c.HostOf("c"))
+	outlook := lognode.Outlook{
+		Voting: voting.Outlook{Voters: voting.Half{Sites: hosts}, Sites: hosts, Witnesses: voting.Hosts(c.HostOf("x")), Hears: map[voting.Host]voting.HostSet{}},
+		Copies: map[voting.Host]cluster.PartitionSet{},
+	}
+	whole := lognode.SiteStatus{InTouch: true, Whole: true}
+	for _, site := range everybody {
+		outlook.Voting.Hears[c.HostOf(site)], outlook.Copies[c.HostOf(site)] = hosts|outlook.Voting.Witnesses, cluster.AllPartitions()
+		a.add(cluster.LogAt(site), &lognode.Status{
+			Site: site, Voters: everybody, Panel: []string{"x"}, Writable: site == "a", Downfall: everybody, Outlook: outlook,
+			Voting:     voting.Status{Term: 2, Leading: site == "a"},
+			Sites:      map[string]lognode.SiteStatus{"a": whole, "b": whole, "c": whole},
+			RoundTrips: map[string]float64{"a": 1, "b": 1, "c": 1, "x": 1},
+		})
+		a.add(cluster.StoreAt(site, 0), &store.Status{Serving: true})
+	}
+	a.add("x/gateway", &gateway.Status{Writable: true, Leader: "a"})
+	a.add("x/witness", nil)
+	return a
+}
+
+func TestWhatTheOperatorIsTold(t *testing.T) {
+	c := cluster.Loopback(everybody, []string{"x"}, 1, 1000)
+	arrival := wire.Arrival{Partitions: 100, DoneBytes: 1 << 30, TotalBytes: 4 << 30, BytesPerSecond: 32 << 20}
+	for name, story := range map[string]struct {
+		happen func(answers)
+		health Health
+		words  []string
+	}{
+		"nothing": {func(answers) {}, Healthy, []string{"HEALTHY: writable, 3 of 3 sites voting, can lose 2\n"}},
+		"a rebuild": {
+			func(a answers) { a.add("b/store-0", &store.Status{Rebuilding: true, Arrival: arrival}) },
+			Degraded, []string{"HoldoutStoreNotServing", "25% of 4.0 GiB, at 32.0 MiB/s, 1m37s left"},
+		},
+		"a rebuild without a source": {
+			func(a answers) {
+				a.add("b/store-0", &store.Status{Rebuilding: true, Arrival: arrival, HeldUp: "no peer has them"})
+			},
+			Degraded, []string{"HoldoutCopyStalled", "100 partitions to come, but no peer has them"},
+		},
+		"a move": {
+			func(a answers) {
+				a.logs["a"].Moves = []planner.Move{{Store: "c/store-0", Coming: 100, Arrival: arrival}}
+			},
+			Healthy, []string{"receiving", "1m37s left"},
+		},
+		"a cut": {
+			func(a answers) {
+				delete(a.logs["b"].RoundTrips, "c")
+				delete(a.logs["c"].RoundTrips, "b")
+				a.logs["a"].Downfall = []string{"a"}
+			},
+			Degraded, []string{"3 of 3 sites voting, losing a stops writes", "No answer crosses b-c,"},
+		},
+		"a drain": {
+			func(a answers) { a.logs["a"].Voting.Members.Drained = voting.Hosts(c.HostOf("c")) },
+			Degraded, []string{"`holdout undrain c`"},
+		},
+		"doubt that only one log can name": {
+			func(a answers) {
+				a.logs["a"].Writable = false
+				a.logs["b"].Voting.Doubted = voting.Hosts(c.HostOf("a"), c.HostOf("b"))
+				delete(a.logs, "c")
+				delete(a.up, "c/log")
+			},
+			NotWritable, []string{"Start c/log.", "`holdout vouch a b`", "has a vote"},
+		},
+		"a dispute": {
+			func(a answers) {
+				a.logs["a"].Scrub.Findings = []scrub.Finding{{Partition: 7, State: scrub.Disputed}, {Partition: 9, State: scrub.Disputed}}
+			},
+			Degraded, []string{"HoldoutCopiesDisagree", "The first of 2: partition 7"},
+		},
+		"a repair": {
+			func(a answers) {
+				a.logs["a"].Scrub.Findings = []scrub.Finding{{State: scrub.Repaired}, {Partition: 9, State: scrub.Repaired, Since: time.Now()}}
+			},
+			Healthy, []string{"HoldoutCopyWasWrong", "The first of 1: partition 9"},
+		},
+		"old keys": {
+			func(a answers) {
+				a.keys["x/witness"] = &keys.Status{Expires: time.Now().Add(time.Hour), Problem: "half a file"}
+			},
+			Healthy, []string{"HoldoutCertificateExpiring", "at x/witness", "HoldoutKeysRejected", "half a file"},
+		},
+	} {
+		a := healthy(c)
+		story.happen(a)
+		status := a.sumUp(c)
+		for _, words := range story.words {
+			if status.Health != story.health || !strings.Contains(status.String(), words) {
+				t.Errorf("after %s, want %s and %q:\n%v", name, story.health, words, status)
+			}
+		}
+	}
+}
+
+func TestAWarningCountsTheCopiesThatWouldBeLeft(t *testing.T) {
+	c := cluster.Loopback(everybody, []string{"x"}, 1, 1000)
+	a := healthy(c)
+	if warning := a.sumUp(c).Without("c"); !strings.Contains(warning, "can lose 1 more") {
+		t.Errorf("with whole copies: %s", warning)
+	}
+	delete(a.logs["a"].Outlook.Copies, c.HostOf("b"))
+	if warning := a.sumUp(c).Without("c"); !strings.Contains(warning, "losing a would stop writes") {
+		t.Errorf("with a hole at b: %s", warning)
+	}
+}

@@ -1,0 +1,91 @@
+package admin
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"holdout/internal/cluster"
+	"holdout/internal/lognode"
+	"holdout/internal/lognode/scrub"
+	"holdout/internal/wire"
+)
+
+// Copying is the progress of a rebuild, or of a move of partitions.
+type Copying struct {
+	wire.Arrival
+	SecondsLeft float64           `json:"seconds_left"` // zero while there is no rate to go by
+	Sources     []cluster.Process `json:"sources,omitempty"`
+	HeldUp      string            `json:"held_up,omitempty"` // why nothing is arriving
+}
+
+// copying is nil for a store that lacks nothing. The leader also knows of
+// partitions that the store has not been given yet; the store needs no leader.
+func (a answers) copying(name cluster.Process, view *lognode.Status) *Copying {
+	var c Copying
+	own := a.stores[name]
+	if own != nil {
+		c = Copying{Arrival: own.Arrival, Sources: own.Sources, HeldUp: own.HeldUp}
+	}
+	for _, move := range view.Moves {
+		if move.Store == name && move.Coming > c.Partitions {
+			c.Arrival, c.Partitions = move.Arrival, move.Coming
+			if own == nil {
+				c.Arrival, c.HeldUp = wire.Arrival{Partitions: move.Coming}, "it is down; start it, or drain it"
+			}
+		}
+	}
+	if c.Partitions == 0 {
+		return nil
+	}
+	c.SecondsLeft = c.Left().Seconds()
+	return &c
+}
+
+// String gives "42% of 1.5 GiB, at 30.0 MiB/s, 30s left".
+func (c Copying) String() string {
+	waiting := fmt.Sprintf("%d partitions to come", c.Partitions)
+	switch {
+	case c.HeldUp != "":
+		return waiting + ", but " + c.HeldUp
+	case c.TotalBytes == 0:
+		return waiting
+	}
+	progress := fmt.Sprintf("%d%% of %s", min(99, 100*c.DoneBytes/c.TotalBytes), size(c.TotalBytes))
+	if c.SecondsLeft == 0 {
+		return progress + ", " + waiting
+	}
+	return fmt.Sprintf("%s, at %s/s, %v left", progress, size(c.BytesPerSecond), time.Duration(c.SecondsLeft)*time.Second)
+}
+
+// repairNotice is how long a repair stays a concern: a machine that once kept wrong data may again.
+const repairNotice = time.Hour
+
+func (list *concerns) addScrub(status scrub.Status, now time.Time) {
+	first, count := map[bool]scrub.Finding{}, map[bool]int{}
+	for _, f := range slices.Backward(status.Findings) {
+		if f.State == scrub.Resolved || f.State == scrub.Repaired && now.Sub(f.Since) > repairNotice {
+			continue
+		}
+		disputed := f.State == scrub.Disputed
+		first[disputed] = f
+		count[disputed]++
+	}
+	if n := count[true]; n > 0 {
+		list.loss("HoldoutCopiesDisagree", "COPIES DISAGREE, and no majority says which is right. The first of %d: %v.", n, first[true])
+	}
+	if n := count[false]; n > 0 {
+		list.notice("HoldoutCopyWasWrong", "The scrub has outvoted a wrong copy; suspect its machine. The first of %d: %v.", n, first[false])
+	}
+}
+
+// scrubbing says in a few words how the comparison of copies stands, or nothing before the first.
+func (s Status) scrubbing() string {
+	switch current, last := s.Scrub.Current, s.Scrub.Last; {
+	case current.Number != 0:
+		return fmt.Sprintf("scrubbing: %d of %d partitions compared", current.Partitions, cluster.Partitions)
+	case last.Number != 0:
+		return fmt.Sprintf("last scrub %s: %s records, %d partitions differed", last.Ended.Local().Format(time.Stamp), thousands(last.Records), last.Differing)
+	}
+	return ""
+}
