@@ -18,6 +18,7 @@ describes the system as it is. *The peak* is the load that Holdout is built for:
 | [gateway](gateway.md) | order on a connection, retries and overload |
 | [store](store.md) | old versions, expiry and copies |
 | [status](status.md) | whose word status takes when nobody leads |
+| [seeing](seeing.md) | a true "can lose N more", a history that outlasts its sites, and cheap metrics |
 | [baseline](baseline.md) | the first whole system, measured before any tuning |
 | [request-path](request-path.md) | making messages and the executor cheap enough for the peak |
 | [who-prefetches](who-prefetches.md) | the leader or the gateways: both built and measured |

@@ -1,0 +1,139 @@
+# Each alert has a runbook of the same name in docs/runbooks.md.
+# They expect the job "holdout", set up as in prometheus.yml.
+groups:
+  - name: holdout-service
+    rules:
+      - alert: HoldoutNotWritable
+        expr: count by (cluster) (up{job="holdout"}) unless on (cluster) holdout_gateway_writable == 1
+        for: 15s # a failover is promised within 10 s
+        labels: {severity: critical}
+        annotations: {summary: "{{ $labels.cluster }} takes no writes. `holdout status` says why, and what would restore them."}
+
+      - alert: HoldoutNeedsVouching
+        expr: max by (cluster) (holdout_log_needs_vouching) == 1
+        for: 15s
+        labels: {severity: critical}
+        annotations: {summary: "{{ $labels.cluster }} would take writes if an operator vouched for the disks of restarted voters."}
+
+      - alert: HoldoutGatewayRefusing
+        expr: holdout_gateway_writable == 0 and on (cluster) holdout_gateway_writable == 1
+        for: 30s
+        labels: {severity: critical}
+        annotations: {summary: "{{ $labels.process }} takes no writes, though other gateways do."}
+
+      - alert: HoldoutCommandsFailing
+        expr: sum by (cluster, process, answer) (rate(holdout_gateway_failures_total[1m])) > 0
+        for: 3m
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.process }} keeps failing commands as {{ $labels.answer }}."}
+
+      - alert: HoldoutWritesSlow
+        expr: histogram_quantile(0.99, sum by (cluster, process, le) (rate(holdout_gateway_wait_seconds_bucket{kind="write"}[1m]))) > 0.5
+        for: 5m
+        labels: {severity: warning}
+        annotations: {summary: "At {{ $labels.process }}, 1 write in 100 waits over {{ $value | humanizeDuration }}."}
+
+  # A cluster that shrinks keeps serving, so nobody notices but these.
+  # Only the leader exports their metrics: max drops its name, which changes.
+  - name: holdout-redundancy
+    rules:
+      - alert: HoldoutNoSiteToSpare
+        expr: max by (cluster) (holdout_cluster_can_lose_sites) == 0 and max by (cluster) (holdout_cluster_sites) > 1
+        for: 30s
+        labels: {severity: critical}
+        annotations: {summary: "{{ $labels.cluster }} is writable, but the loss of one more site can stop it."}
+
+      - alert: HoldoutSiteNotVoting
+        expr: max by (cluster, site) (holdout_site_voting) == 0 unless max by (cluster, site) (holdout_site_drained) == 1
+        for: 1m
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.site }} has been voted out."}
+
+      - alert: HoldoutSiteLeftDrained
+        expr: max by (cluster, site) (max_over_time(holdout_site_drained[1m])) == 1
+        for: 4h
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.site }} has been drained for hours."}
+
+      - alert: HoldoutWitnessMissing
+        expr: max by (cluster, entry) (holdout_witness_seated) == 0
+        for: 2m
+        labels: {severity: warning}
+        annotations: {summary: "The witness at {{ $labels.entry }} is not on the panel."}
+
+      - alert: HoldoutUnstable
+        expr: max by (cluster) (delta(holdout_log_term[10m])) > 2 or max by (cluster) (delta(holdout_log_voting_set_changes[10m])) > 3
+        for: 20m # longer than its window and a rolling restart together
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.cluster }} keeps changing its leader or its voters."}
+
+  - name: holdout-data
+    rules:
+      - alert: HoldoutCopiesDisagree
+        expr: max by (cluster) (holdout_scrub_disputed_partitions) > 0
+        labels: {severity: critical}
+        annotations: {summary: "Copies of {{ $value }} partitions of {{ $labels.cluster }} differ, and no majority says which is right."}
+
+      - alert: HoldoutCopyWasWrong
+        expr: max by (cluster) (holdout_scrub_repairing_partitions) > 0 or sum by (cluster) (increase(holdout_scrub_repairs_total[1h])) > 0
+        labels: {severity: warning}
+        annotations: {summary: "The scrub of {{ $labels.cluster }} has outvoted a wrong copy. Suspect its machine."}
+
+  - name: holdout-processes
+    rules:
+      - alert: HoldoutProcessDown
+        expr: up{job="holdout"} == 0
+        for: 1m
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.process }} does not answer."}
+
+      - alert: HoldoutLinkCut
+        expr: >
+          holdout_link_up == 0 and on (cluster, peer)
+          label_replace(up{job="holdout", process=~".+/(log|witness)"} == 1, "peer", "$1", "process", "(.+)/.+")
+        for: 1m
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.process }} gets no answer from {{ $labels.peer }}, which is running."}
+
+      - alert: HoldoutStoreNotServing
+        expr: holdout_store_serving == 0
+        for: 1m
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.process }} runs, but does not serve: it is rebuilding, or its disk ails."}
+
+      - alert: HoldoutCopyStalled
+        expr: holdout_store_missing_partitions > 0 and rate(holdout_store_copied_bytes_total[5m]) == 0
+        for: 5m
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.process }} lacks {{ $value }} partitions, and none is arriving."}
+
+      - alert: HoldoutLogFilling
+        expr: holdout_log_bytes > 1.5 * holdout_log_limit_bytes
+        for: 2m
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.process }} cannot trim its log. At twice its size, writes can be refused."}
+
+      - alert: HoldoutDiskFilling
+        expr: holdout_disk_free_bytes < 0.1 * holdout_disk_size_bytes
+        for: 5m
+        labels: {severity: warning}
+        annotations: {summary: "The disk of {{ $labels.process }} has {{ $value | humanize1024 }}B left. A failed write stops the process."}
+
+  - name: holdout-keys
+    rules:
+      - alert: HoldoutCertificateExpiring
+        expr: min by (cluster) (holdout_certificate_expiry_timestamp_seconds) - time() < 30 * 24 * 3600
+        labels: {severity: warning}
+        annotations: {summary: "A certificate of {{ $labels.cluster }} expires in {{ $value | humanizeDuration }}."}
+
+      - alert: HoldoutKeysRejected
+        expr: holdout_keys_rejected == 1
+        for: 5m
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.process }} cannot use the key files on its disk, and would not start again."}
+
+      - alert: HoldoutLoginsFailing
+        expr: rate(holdout_gateway_failed_logins_total[5m]) > 0.1
+        for: 10m
+        labels: {severity: warning}
+        annotations: {summary: "Clients of {{ $labels.process }} keep giving a wrong user or secret."}
