@@ -10,6 +10,8 @@ describes the system as it is. *The peak* is the load that Holdout is built for:
 | [simulator-findings](simulator-findings.md) | what stories and 100,000 random seeds found, and the pauses that they measured |
 | [mutations](mutations.md) | taking each rule out of the core, to see the checks fail |
 | [formal-model](formal-model.md) | three Spin models, and the flaw that they found |
+| [planned-work](planned-work.md) | hosts that come and go, drains, planned stops and vouching |
+| [forced-recovery](forced-recovery.md) | going on without the voters, and keeping them out when they return |
 | [log-on-disk](log-on-disk.md) | the log's files, and telling a torn tail from damage |
 | [log-time](log-time.md) | whose clock decides expiry |
 | [transport](transport.md) | noticing a silent cut, and its healing |

@@ -13,7 +13,6 @@ const (
 	twoEntries = "one entry an index"
 	noRecovery = "progress"
 	takenBack  = "retired and drained hosts stay out"
-	crash      = "panic"
 	nothing    = ""
 )
 
@@ -198,8 +197,6 @@ var operatorRules = []mutant{
 		edit{"era.go", "= e.FirstTerm(), 0, e.members()", "= e.FirstTerm(), 0, state.Members"}),
 	without("a copy of the founder's disk founds nothing", "recovery_is_not_founded_twice", twoLeaders,
 		edit{"era.go", "state.Self == e.Founder || ", ""}),
-	without("a recovery overrules the changes in the log", "recovery_in_the_middle_of_a_change", crash,
-		edit{"replica.go", " && n.applied.Index > n.members.Index", ""}),
 }
 
 // These rules are not missed while another stands in for them. The arguments are

@@ -1,0 +1,42 @@
+# Forced recovery
+
+Making a survivor the only voter is one write. The work is in what comes back later: voters that are a quorum of the old membership, stores that are
+ahead on the lost history, and gateways with streams and watches that name lost positions. The designs below were attacked on paper; only the last was built.
+
+## Where the fence goes
+
+- **In the votes:** the witnesses refuse the old voters. But three of five sites need no witness, and nothing stops a gateway from talking to them, or a
+  store from copying theirs.
+- **In each message:** an epoch in every fetch, feed, copy and batch. That is a check on the data path in a dozen places, and one forgotten is a wrong answer.
+- **A new cluster id,** as for a restore. It shuts everything out, but the survivors too: each would need a new file, new keys and a rebuild.
+- **Chosen: in the handshake.** A connection names its era, and only layouts pass between eras. The era rides in the layout, which was already
+  checksummed, kept, spread from logs alone, and ordered by version. A process that hears of one opens its server anew, so no memory of the old history is left to audit.
+
+Terms and layout versions jump to the era's number times a billion. That makes for long numbers, but a position then names one entry for ever, and a witness
+needs no new rule: its old marker is simply lower.
+
+## Attacks, and what each changed
+
+| attack | answer |
+|---|---|
+| The founder's disk was copied just before the recovery, as a careful operator would, and is restored later. It hears of the era, finds itself named, and founds it again | Founding follows only from an order on that disk, which is deleted once obeyed. Hearing of the era sets that log aside |
+| Two operators recover on the two sides of a cut, and both eras are number 1 | The number includes the founder's host. The higher wins, and the other's data is set aside |
+| The witnesses are fenced first, and the command dies: nobody can lead | The founder's order comes first, and decides. It spreads the era itself |
+| The founder's log grows between the survey and the order | The order is carried out at the next opening, when the log stands still, and dropped if its end has moved |
+| Only the founder's committed entries are kept | A follower's commit index trails what was acknowledged. The whole log is kept |
+| A store is at a lower index than the founder's log, but on another branch of its uncommitted tail | The era lists the tail by term, and "lower" counts only up to the commit |
+| A store's position is kept, but it has pieces of a partition from a peer that was ahead | Those partitions are dropped |
+| Kept logs are a majority of the old membership, and elect each other in the new era | Each takes the forced membership before it starts |
+| A kept log then applies a change from before the recovery | It skips those. Without that, Raft's membership and ours disagree, and the site panics |
+| A folder loses its layout, and offers the new era's data to the old voters | It refuses to start, and asks for a current cluster file |
+| The voters are well, and only out of the operator's reach | The gateways are asked too |
+
+The simulator has a story for most of these, and ends a quarter of its operator seeds with recoveries from any site at all. It does not model two eras running
+side by side. A test on real processes does: the old majority returns, elects a leader, and serves the one gateway that the command had warned of.
+At first no old leader appeared in it, because the demo had rewritten the cluster file that the old voters started from.
+
+## Saying what is lost
+
+A marker is an index, and an entry holds anything from no write to thousands. So each marker now brings the count of writes, the log's time and the voting set,
+and the witness saves them in the same sync. The count is that of the furthest store at the last tick. It missed a write made just before the leader was
+stopped, so the command calls it a lower bound, and never says that nothing is lost.
