@@ -136,6 +136,13 @@ func TestTheDashboardInABrowser(t *testing.T) {
 	b.await("h1", "HEALTHY")
 	b.await(".tour", "every balance audited: all correct")
 
+	for _, command := range []string{"store rate 16KiB", "store add sea --no-wait"} {
+		if output, err := demotest.Run(t, append(strings.Fields(command), "--dir", d.Dir)...); err != nil {
+			t.Fatalf("%s: %v: %s", command, err, output)
+		}
+	}
+	b.await("[data-site=sea]:has(.store[data-state=receiving]) .copying", " left")
+
 	// A log serves the same page without the buttons, and it fits a telephone.
 	b.do(chromedp.EmulateViewport(360, 740), chromedp.Navigate(d.Process("dal/log").Admin))
 	b.await(".history [data-kind=grew]", "took back "+leader)
