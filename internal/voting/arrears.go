@@ -13,13 +13,21 @@ type arrears struct {
 	lasted time.Duration
 }
 
-// noteArrears takes in a probe, before it replaces the link's previous one.
+// noteArrears takes in a probe.
 func (n *Node) noteArrears(l *link, p *Probe) {
-	switch {
-	case p.Released.Index >= l.arrears.owed:
+	if p.Released.Index >= l.arrears.owed {
 		l.arrears = arrears{owed: n.released.Index}
-	case n.currentLeader() != 0:
-		l.arrears.lasted += min(n.awake-l.gossipAt, n.cfg.Timing.Lately)
+	}
+}
+
+// ageArrears counts the time between probes too: over a flapping link they can all
+// arrive in the gaps between terms.
+func (n *Node) ageArrears() {
+	passed := n.awake - n.aged
+	if n.aged = n.awake; n.currentLeader() != 0 {
+		for h := range (n.cfg.Sites & n.others()).All() {
+			n.links[h].arrears.lasted += passed
+		}
 	}
 }
 

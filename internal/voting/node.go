@@ -39,6 +39,7 @@ type Node struct {
 	listed    roll
 	links     [MaxHost + 1]*link
 	nextProbe Time
+	aged      time.Duration // up to when the links' arrears are counted
 	stirred   time.Duration // when a link, the membership or the leader last changed
 
 	leader       Host // the last one known, which may be gone
@@ -87,6 +88,7 @@ func NewNode(cfg Config, log Log, state State, now Time) *Node {
 func (n *Node) Tick(now Time) {
 	n.advance(now)
 	n.noteDisk()
+	n.ageArrears()
 	n.tickLinks()
 	if n.lead != nil {
 		n.tickLeader()

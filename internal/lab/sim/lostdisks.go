@@ -137,8 +137,10 @@ func (w *world) lostOnlyLink(st seating, gone voting.HostSet) bool {
 }
 
 // lastVoterWentBack reports whether a planned departure left one voter, which then
-// lost what it had released. The site that left knows that it may not lead.
+// lost what it had committed. The site that left knows that it may not lead.
 func (w *world) lastVoterWentBack() bool {
 	last := w.hosts[listed(w.voters())[0]]
-	return w.judge.members.Excused != 0 && w.voters().Len() == 1 && len(last.lost) > 0 && !last.disk.holds(w.judge.released)
+	newest := len(w.judge.committed) - 1
+	lacks := !last.disk.holds(voting.Position{Term: w.judge.committed[newest].term, Index: voting.Index(newest)})
+	return w.judge.members.Excused != 0 && w.voters().Len() == 1 && len(last.lost) > 0 && lacks
 }

@@ -59,11 +59,10 @@ func (h *host) stop() {
 	h.w.tracef("%v is asked to stop", h)
 	if h.site == nil {
 		h.kill()
+		return
 	}
-	h.input(func() {
-		h.site.stopping = true
-		h.site.node.PrepareStop(h.now())
-	})
+	h.site.stopping = true
+	h.input(func() { h.site.node.PrepareStop(h.now()) })
 }
 
 func (h *host) startName() uint64 {
@@ -117,7 +116,8 @@ func RunOperatorSeed(seed uint64, options Options) (Outcome, error) {
 }
 
 func (s *schedule) spreadLayout() {
-	s.each(s.someOf(allHosts)|s.someOf(allHosts), (*host).learnLayout)
+	half := s.someOf(allHosts)
+	s.each(half|s.someOf(allHosts), (*host).learnLayout)
 }
 
 func (s *schedule) retireOne(h *host) {
