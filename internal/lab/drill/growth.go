@@ -7,6 +7,7 @@ import (
 
 	"holdout/internal/admin"
 	"holdout/internal/cluster"
+	"holdout/internal/lab/check"
 	"holdout/internal/lab/demo"
 	"holdout/internal/lab/topology"
 	"holdout/internal/lognode"
@@ -157,8 +158,10 @@ func burnt(s *Stage) {
 	endpoints := s.spareEndpoints(4)
 	site.Log, site.Stores = endpoints[0], []cluster.Store{{Endpoint: endpoints[1]}, {Endpoint: endpoints[2]}, {Endpoint: endpoints[3]}}
 	s.AwaitChange(s.Change(planner.Change{AddSite: site}))
+	s.Wait(s.Pick(5*time.Second, time.Second))
 	s.MustServe("the new site", s.Since(from))
 	s.expectNoErrors("the new site", s.Since(from))
+	s.Wait(check.Tick) // errors are counted by the tick, and the next fault drops connections
 
 	// The new entry point takes the old one's addresses, where its clients are.
 	entry, _ := s.Demo.Cluster().Entry("den")
