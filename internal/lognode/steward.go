@@ -2,6 +2,7 @@ package lognode
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -17,12 +18,18 @@ import (
 // planEvery bounds how often the planner makes a layout. Each costs a sync at every process.
 const planEvery = 500 * time.Millisecond
 
-// ChangeLayout has the leader make a change. It answers with the encoded layout, once that is released.
-const ChangeLayout operation.Operation[planner.Change, []byte] = "change-layout"
+// ChangeLayout has the leader make a change, and answers once that is released.
+const ChangeLayout operation.Operation[planner.Change, Changed] = "change-layout"
+
+// Changed has one of its fields set.
+type Changed struct {
+	Layout []byte `json:"layout,omitempty"`  // encoded
+	NotNow string `json:"not_now,omitempty"` // why nothing was changed; it is safe to ask again
+}
 
 var (
-	errNotLeading = errors.New("it does not lead any more; nothing was changed, so try again")
-	errDeposed    = errors.New("it lost the lead meanwhile, and the change may yet take effect; see `holdout layout` before you try again")
+	errOvertaken = errors.New("the layout changed meanwhile")
+	errDeposed   = errors.New("it lost the lead meanwhile, and the change may yet take effect; see `holdout layout` before you try again")
 )
 
 // request is an operator's change, on its way to the steward.
@@ -36,30 +43,26 @@ type outcome struct {
 	err    error
 }
 
-func (s *Server) changeLayout(ctx context.Context, change planner.Change) ([]byte, error) {
-	r := s.reign.Load()
-	if r == nil {
-		return nil, errNotLeading
-	}
-	if refusal := s.standing().Refusal; refusal != "" {
-		return nil, fmt.Errorf("a change of layout is a write, and %s", refusal)
+func (s *Server) changeLayout(ctx context.Context, change planner.Change) (Changed, error) {
+	r, refusal := s.reign.Load(), s.standing().Refusal
+	if r == nil || refusal != "" {
+		return Changed{NotNow: cmp.Or(refusal, "the lead is moving")}, nil
 	}
 	asked := request{change, make(chan outcome, 1)}
 	select {
 	case r.changes <- asked:
 	case <-r.ended:
-		return nil, errNotLeading
+		return Changed{NotNow: "the lead is moving"}, nil
 	case <-ctx.Done():
-		return nil, ctx.Err()
+		return Changed{}, ctx.Err()
 	}
-	select {
-	case o := <-asked.outcome:
-		if o.err != nil {
-			return nil, o.err
-		}
-		return o.layout.EncodeLayout(), nil
-	case <-ctx.Done():
-		return nil, ctx.Err()
+	switch o := <-asked.outcome; {
+	case errors.Is(o.err, errOvertaken):
+		return Changed{NotNow: o.err.Error()}, nil
+	case o.err != nil:
+		return Changed{}, o.err
+	default:
+		return Changed{Layout: o.layout.EncodeLayout()}, nil
 	}
 }
 
@@ -114,7 +117,7 @@ func (r *reign) enact(next *cluster.Cluster, what string) error {
 		return err
 	}
 	if !bytes.Equal(recorded, encoded) {
-		return errors.New("the layout changed meanwhile; nothing was changed, so try again")
+		return errOvertaken
 	}
 	r.server.events.addf("layout", "layout %d: %s", next.Version, what)
 	return nil

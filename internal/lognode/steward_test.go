@@ -17,7 +17,7 @@ func TestNewLeaderFindsAReleasedLayoutThatNeverSpread(t *testing.T) {
 	r.await("a leader has released a layout, and told nobody", func() bool {
 		for _, log := range r.logs {
 			if reign := log.reign.Load(); reign != nil {
-				if _, err := log.changeLayout(t.Context(), planner.Change{MoveRate: 1 << 20}); err != nil {
+				if changed, _ := log.changeLayout(t.Context(), planner.Change{MoveRate: 1 << 20}); changed.Layout == nil {
 					return false // with it, the steward has done its own reading
 				}
 				next, _, _ = planner.Change{MoveRate: 7 << 20}.Apply(log.layout.Current())

@@ -92,23 +92,33 @@ func layoutAt(ctx context.Context, client *operation.Client, p cluster.Process) 
 }
 
 // Make has the leader make a change, and gives a client with the layout after it.
+// Like a gateway, it rides out a short while in which nothing is writable.
 func Make(ctx context.Context, client *operation.Client, change planner.Change) (*operation.Client, error) {
+	for began := time.Now(); ; time.Sleep(askEvery) {
+		changed, err := askLeader(ctx, client, change)
+		if err != nil {
+			return nil, err
+		}
+		if changed.NotNow == "" {
+			next, err := client.Cluster.WithLayout(changed.Layout)
+			return client.For(next), err
+		}
+		if time.Since(began) > changePatience {
+			return nil, fmt.Errorf("nothing was changed, since a change of layout is a write: %s", changed.NotNow)
+		}
+	}
+}
+
+func askLeader(ctx context.Context, client *operation.Client, change planner.Change) (lognode.Changed, error) {
 	leader, err := admin.Leader(ctx, client)
 	if err != nil {
-		return nil, err
+		return lognode.Changed{}, err
 	}
 	ctx, cancel := context.WithTimeout(ctx, changePatience)
 	defer cancel()
-	encoded, err := lognode.ChangeLayout.Call(ctx, client, leader, change)
+	changed, err := lognode.ChangeLayout.Call(ctx, client, leader, change)
 	if err != nil && ctx.Err() != nil {
-		return nil, fmt.Errorf("%s has not answered, and the change may yet take effect; see `holdout layout` before you try again", leader)
+		err = fmt.Errorf("%s has not answered, and the change may yet take effect; see `holdout layout` before you try again", leader)
 	}
-	if err != nil {
-		return nil, err
-	}
-	next, err := client.Cluster.WithLayout(encoded)
-	if err != nil {
-		return nil, err
-	}
-	return client.For(next), nil
+	return changed, err
 }

@@ -48,7 +48,7 @@ func (n *Network) keepInformed(p *peer) {
 	if p.name == n.self || !spreads && p.name.Role() != cluster.RoleLog {
 		return
 	}
-	for pause := n.timing.redial; p.ctx.Err() == nil; {
+	for pause := n.timing.redial; n.awaitTurn(p); {
 		_, outdated := n.layout.Watch()
 		var retry <-chan time.Time
 		if n.compareWith(p.ctx, p) != nil {
@@ -62,6 +62,19 @@ func (n *Network) keepInformed(p *peer) {
 		case <-p.ctx.Done():
 		}
 	}
+}
+
+// awaitTurn leaves the first word with a store to its own log. Were all logs to
+// call all stores at once, each layout would cost hundreds of connections across
+// the continent. It reports false once the peer is dropped.
+func (n *Network) awaitTurn(p *peer) bool {
+	if p.name.Role() == cluster.RoleStore && p.name.Place() != n.self.Place() {
+		select {
+		case <-time.After(n.timing.patient):
+		case <-p.ctx.Done():
+		}
+	}
+	return p.ctx.Err() == nil
 }
 
 // seeOff tells a peer that it has left or moved, so that it stops. If it does not

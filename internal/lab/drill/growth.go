@@ -18,7 +18,8 @@ func growth() Drill {
 	modest := func(s *cluster.Settings) { s.StoreMemoryBytes = 256 << 20 }
 	shortLog := func(s *cluster.Settings) { s.LogBytes = 2 << 20 }
 	return Drill{"growth", "stores, sites and entry points come and go", []Variant{
-		{Name: "two-to-eight", About: "every site grows from 2 stores to 8, and is drained to 2 again", Schedule: through(8, 2), Settings: modest},
+		{Name: "one-site", About: "the leader's site grows from 2 stores to 8, and is drained to 2 again", Schedule: leaderThrough(8, 2), Settings: modest},
+		{Name: "two-to-eight", About: "the same, at every site at once", Schedule: through(topology.Sites(), 8, 2), Settings: modest},
 		{Name: "sixteen", About: "every site grows to 16 stores; then the leader's site dies", Schedule: sixteen, Settings: modest},
 		{Name: "kills", About: "mid-move, kill the source, the destination, their log and the leader", Schedule: killsInAMove, Settings: shortLog},
 		{Name: "dead-store", About: "a store of the leader's site dies for good, and is replaced", Schedule: deadStore, Settings: shortLog},
@@ -27,18 +28,22 @@ func growth() Drill {
 	}}
 }
 
-// through takes all sites at once through some numbers of stores.
-func through(sizes ...int) func(*Stage) {
+func leaderThrough(sizes ...int) func(*Stage) {
+	return func(s *Stage) { through([]string{s.AwaitWritable().Leader}, sizes...)(s) }
+}
+
+// through takes sites, all at once, through some numbers of stores.
+func through(sites []string, sizes ...int) func(*Stage) {
 	return func(s *Stage) {
 		calm := s.Wait(s.Pick(30*time.Second, 2*time.Second))
 		for _, stores := range sizes {
 			what, from := fmt.Sprint("to ", stores, " stores"), s.Now()
-			for _, site := range topology.Sites() {
+			for _, site := range sites {
 				s.resize(site, stores)
 			}
 			s.AwaitChange(planner.Change{})
 			moving := s.Since(from)
-			s.Mark(fmt.Sprintf("%d stores a site, after %s", stores, seconds(moving.To-from)))
+			s.Mark(fmt.Sprintf("%d stores, after %s", stores, seconds(moving.To-from)))
 			s.aimUsualWaits(what, moving, calm)
 			s.AimWait(what, moving, time.Second)
 			s.AimChanges(what, moving, 0, 0)
@@ -51,7 +56,7 @@ func through(sizes ...int) func(*Stage) {
 }
 
 func sixteen(s *Stage) {
-	through(16)(s)
+	through(topology.Sites(), 16)(s)
 	leader, _ := s.Roles()
 	from := s.Now()
 	s.Do("kill %s", leader)
