@@ -24,6 +24,7 @@ func growth() Drill {
 		{Name: "kills", About: "mid-move, kill the source, the destination, their log and the leader", Schedule: killsInAMove, Settings: shortLog},
 		{Name: "dead-store", About: "a store of the leader's site dies for good, and is replaced", Schedule: deadStore, Settings: shortLog},
 		{Name: "two-copies", About: "the last site has two copies, and loses one machine after another", Schedule: lastSiteLosesMachines, Settings: shortLog},
+		{Name: "chaos", About: "five minutes of random changes, each struck by a random fault", Schedule: reshapeUnderFire, Settings: modest},
 		{Name: "burnt", About: "a site and an entry point burn; new ones replace them, and end up alone", Schedule: burnt, Settings: shortLog},
 	}}
 }
