@@ -2,7 +2,6 @@ package store
 
 import (
 	"fmt"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -17,11 +16,6 @@ import (
 func TestAStoreWhoseReadsHangSaysThatItIsNotServing(t *testing.T) {
 	r := newRig(t)
 	r.churn(50)
-	keys := slices.Clone(universe)
-	for n := range 1000 { // Warming the cache passes these by, so some read must go to the disk.
-		keys = append(keys, key(engine.NamespaceStream, n))
-		r.add(engine.Effect{Key: keys[len(keys)-1], Value: make([]byte, 4<<10)})
-	}
 	s := r.start("one/store-0")
 	var hanging atomic.Bool
 	mended := make(chan struct{})
@@ -38,7 +32,7 @@ func TestAStoreWhoseReadsHangSaysThatItIsNotServing(t *testing.T) {
 	hanging.Store(true)
 	r.churn(5) // makes a table that no cache has, however far they have been warmed
 	r.eventually("the log hears of the stall", func() bool {
-		s.admit(&wire.Fetch{Keys: keys, ReplyTo: "two/log"})
+		s.admit(&wire.Fetch{Keys: universe, ReplyTo: "two/log"})
 		report, _ := s.log.reports.Load(s.self)
 		return !report.(wire.Report).Serving && s.Status().Problem == errStalled.Error()
 	})
