@@ -3,6 +3,8 @@ package store
 import (
 	"iter"
 
+	"golang.org/x/sync/errgroup"
+
 	"holdout/internal/cluster"
 	"holdout/internal/engine"
 	"holdout/internal/store/cache"
@@ -68,23 +70,43 @@ func (v *view) offer(key, value []byte) {
 	}
 }
 
-// warm fills the cache with some of the held partitions, accounts first. It gives up after
-// reading as many bytes as their share of the cache can hold; reads then choose the rest.
-func (r *replica) warm(partitions cluster.PartitionSet, held int) {
-	left := r.cache.MaxBytes() / int64(held) * int64(partitions.Len())
-	for _, spanOf := range []func(cluster.Partition) span{accountSpan, clientSpan} {
-		for p := range partitions.All() {
-			v, err := r.view(latest)
-			if err != nil {
-				return
-			}
-			finished := !v.has(p) || v.warm(spanOf(p), &left) // one that was dropped is about to be forgotten
-			if v.close(); !finished {
-				return
-			}
-		}
+// maxWarmers is how many goroutines fill the cache after a start. Until it is full each
+// read costs thirty times as much, and one would get little time beside the fetch workers.
+const maxWarmers = maxFetchWorkers
+
+// warm fills the cache with some of the held partitions, accounts first. It gives up on one after
+// reading as many bytes as its share of the cache can hold; reads then choose the rest.
+func (r *replica) warm(partitions cluster.PartitionSet, held, warmers int) {
+	var left [cluster.Partitions]int64 // above zero as long as all goes well
+	for p := range partitions.All() {
+		left[p] = r.cache.MaxBytes() / int64(held)
 	}
-	r.cache.Filled(partitions)
+	going := func(p cluster.Partition) bool { return left[p] > 0 }
+	for _, spanOf := range []func(cluster.Partition) span{accountSpan, clientSpan} {
+		var group errgroup.Group
+		group.SetLimit(warmers)
+		for p := range where(partitions, going).All() {
+			group.Go(func() error {
+				left[p] = r.warmSpan(p, spanOf(p), left[p])
+				return nil
+			})
+		}
+		_ = group.Wait()
+	}
+	r.cache.Filled(where(partitions, going))
+}
+
+// warmSpan returns how many of the bytes are left, or zero if it did not finish.
+func (r *replica) warmSpan(p cluster.Partition, s span, bytes int64) int64 {
+	v, err := r.view(latest)
+	if err != nil {
+		return 0
+	}
+	defer v.close()
+	if v.has(p) && !v.warm(s, &bytes) { // one that was dropped is about to be forgotten
+		return 0
+	}
+	return bytes
 }
 
 // warm reports whether it got to the end of the span. The walk acts on any error.

@@ -2,6 +2,7 @@ package store
 
 import (
 	"errors"
+	"runtime"
 	"sync/atomic"
 	"time"
 
@@ -24,6 +25,7 @@ const (
 func (r *replica) tidy() {
 	defer close(r.tidied)
 	var warm cluster.PartitionSet
+	warmers := min(maxWarmers, runtime.GOMAXPROCS(0))
 	for pause := time.Duration(0); rest(r.closing, pause) && r.condemned() == nil; {
 		h := r.holdings()
 		// The window may have effects on a stale partition until Pebble has passed the drop.
@@ -34,8 +36,8 @@ func (r *replica) tidy() {
 			}
 		}
 		if cold := h.readable(r.applied().Index).Without(warm); cold.Len() > 0 && !h.rebuilding {
-			r.warm(cold, h.held.Len())
-			warm = warm.Union(cold)
+			r.warm(cold, h.held.Len(), warmers)
+			warm, warmers = warm.Union(cold), 1 // what arrives later must not take the cores from the readers
 		}
 		read, err := r.salvage()
 		if r.check(err) != nil {
