@@ -71,7 +71,11 @@ func (f *feed) next(now voting.Time, released voting.Index) (*wire.Apply, error)
 		f.probing = true
 	}
 	apply := &wire.Apply{Base: f.log.Base().Index, Partitions: f.report.Feed}
-	if prev, known := f.logAt(f.sent.Index, released); f.heard && known {
+	if f.heard && f.report.Feed.Len() == 0 && f.report.Applied.Index == 0 {
+		// A store that was just added has no use for the past. Told that it is
+		// gone, it begins where its peers are, and spares the log reading it all.
+		apply.Base = max(apply.Base, released)
+	} else if prev, known := f.logAt(f.sent.Index, released); f.heard && known {
 		apply.Prev = prev // if its term is not the store's, this is how the store finds out
 		if err := f.fill(now, apply, released); err != nil {
 			return nil, err

@@ -160,3 +160,15 @@ func TestNewLeaderReadsBackWhatTheStoresLack(t *testing.T) {
 		t.Error("it read an entry that an unsynced write replaces")
 	}
 }
+
+func TestAStoreThatWasJustAddedIsSparedThePast(t *testing.T) {
+	f := &feed{log: makeLog(t, genesis, "dddddd")}
+	f.observe(0, wire.Report{})
+	if apply := wantFed(t, f, feedKeepAlive, 6); apply.Base != 6 {
+		t.Fatalf("it is told that the log begins after %d", apply.Base)
+	}
+	f.observe(feedKeepAlive, wire.Report{Applied: position(5)})
+	if apply := wantFed(t, f, feedKeepAlive, 7, 6, 7); apply.Base != genesis.Index {
+		t.Fatalf("once it has a position, it is told that the log begins after %d", apply.Base)
+	}
+}

@@ -57,16 +57,16 @@ type step struct {
 	now     engine.Time
 }
 
-// report is a store's word, if that obeys the present layout.
+// report is a store's word, if it serves, is current and obeys the present layout.
 func (s *step) report(site *cluster.Site, store *cluster.Store) (wire.Report, bool) {
-	r, ok := s.Reports[cluster.StoreAt(site.Name, store.Number)]
-	return r, ok && r.Layout == s.version
+	r := s.Reports[cluster.StoreAt(site.Name, store.Number)]
+	return r, r.Serving && r.Layout == s.version && r.Time+currentWithin >= s.now
 }
 
 // secured is the partitions that can be left to a store.
 func (s *step) secured(site *cluster.Site, store *cluster.Store) cluster.PartitionSet {
 	r, ok := s.report(site, store)
-	if !ok || !r.Serving || r.Time+currentWithin < s.now {
+	if !ok {
 		return cluster.PartitionSet{}
 	}
 	return store.Partitions.Intersect(r.Serves).Intersect(r.Durable)
