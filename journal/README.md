@@ -19,6 +19,7 @@ describes the system as it is. *The peak* is the load that Holdout is built for:
 | [leader](leader.md) | the log process and its one executor |
 | [gateway](gateway.md) | order on a connection, retries and overload |
 | [store](store.md) | old versions, expiry and copies |
+| [layout](layout.md) | changing the cluster while it runs: one record, goals and steps, and what a move costs |
 | [status](status.md) | whose word status takes when nobody leads |
 | [seeing](seeing.md) | a true "can lose N more", a history that outlasts its sites, and cheap metrics |
 | [baseline](baseline.md) | the first whole system, measured before any tuning |
