@@ -15,6 +15,7 @@ describes the system as it is. *The peak* is the load that Holdout is built for:
 | [log-on-disk](log-on-disk.md) | the log's files, and telling a torn tail from damage |
 | [log-time](log-time.md) | whose clock decides expiry |
 | [transport](transport.md) | noticing a silent cut, and its healing |
+| [security](security.md) | secrets without a slow hash, keys that change under load, and what TLS costs |
 | [engine](engine.md) | commands, records and their corners |
 | [leader](leader.md) | the log process and its one executor |
 | [gateway](gateway.md) | order on a connection, retries and overload |
