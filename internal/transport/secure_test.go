@@ -127,7 +127,7 @@ func TestACalleeMustProveItsName(t *testing.T) {
 
 func TestANewAuthorityLosesNoFrameAndShutsOutTheOldKeys(t *testing.T) {
 	t.Parallel()
-	c, _ := newCluster(t)
+	c, proxy := newCluster(t)
 	office := newOffice(t, c)
 	from, to := startSecure(t, c, ash, office, ash), startSecure(t, c, chi, office, chi)
 	thief := startSecure(t, c, "nyc/witness", office, "nyc/witness")
@@ -148,6 +148,9 @@ func TestANewAuthorityLosesNoFrameAndShutsOutTheOldKeys(t *testing.T) {
 		})
 	}
 	sendUntil("a frame", func() bool { return len(to.received()) > 0 })
+	proxy.slow.Store(true) // so that the first change of connection finds frames under way
+	from.Send(chi, Bulk, make([]byte, 100<<10))
+	sent++
 	connections := &to.peer(ash).in[Bulk].admitted
 	for _, step := range []func(*cluster.Cluster) error{office.AddAuthority, office.SwitchAuthority, func(*cluster.Cluster) error { return office.DropAuthorities() }} {
 		if _, err := stolen.Write(pulse); err != nil {
@@ -157,6 +160,9 @@ func TestANewAuthorityLosesNoFrameAndShutsOutTheOldKeys(t *testing.T) {
 		before := connections.Load()
 		reload(t, to, from)
 		sendUntil("a new connection", func() bool { return connections.Load() > before })
+		upTo := int(sent) + 100
+		sendUntil("later frames", func() bool { return len(to.received()) > upTo })
+		proxy.slow.Store(false)
 	}
 	sendUntil("the end of the thief's connection", func() bool {
 		_, err := stolen.Write(pulse)

@@ -48,6 +48,11 @@ func TestEveryDoor(t *testing.T) {
 	t.Run("admin", d.tryAdmin)
 	t.Run("commands", d.tryCommands)
 	t.Run("peers", d.tryPeers)
+	t.Run("a store added later", func(t *testing.T) {
+		d.holdout(t, "store", "add", "sea", "--no-wait")
+		awaitKeys(t, d.Demo)
+		must(t, d.hasLogged("sea/store-1", "tls=true"))
+	})
 }
 
 func (d *doors) holdout(t *testing.T, args ...string) {
@@ -158,6 +163,7 @@ func (d *doors) tryCommands(t *testing.T) {
 	expectRefusal(t, "wrong user or secret", "status", "--dir", d.Dir, "--secret-file", d.foreign.SecretFile("admin"))
 	expectRefusal(t, "does not have this cluster's keys", "status", "--dir", d.Dir, "--keys", string(d.foreign.Keys))
 	expectRefusal(t, "needs an admin", "drain", "sea", "--yes", "--dir", d.Dir, "--user", "read-write")
+	d.holdout(t, "backup", filepath.Join(t.TempDir(), "backup"))
 	expectRefusal(t, "NOPERM", "bench", "--accounts", "10", "--dir", d.Dir, "--user", "read-only")
 
 	bare := filepath.Join(t.TempDir(), "cluster.toml")
