@@ -55,14 +55,16 @@ func rolling(sites int, downFor time.Duration) func(*Stage) {
 	}
 }
 
-// toRestart is, in the short form, one process of each kind at the leader's site and an entry point, and a second log.
+// toRestart begins with a store of the leader, which would otherwise have moved away by its turn.
+// The short form goes on with two logs and one entry point.
 func (s *Stage) toRestart(dead []string) []cluster.Process {
 	c := s.Demo.Cluster()
+	leader, followers := s.Roles()
+	rest := slices.DeleteFunc(c.Processes(), func(p cluster.Process) bool { return slices.Contains(dead, p.Place()) })
 	if s.Short {
-		leader, followers := s.Roles()
-		return slices.Concat([]cluster.Process{cluster.LogAt(leader), cluster.LogAt(followers[0]), c.Stores(leader)[0]}, c.ProcessesAt(c.Entries[0].Name))
+		rest = append([]cluster.Process{cluster.LogAt(leader), cluster.LogAt(followers[0])}, c.ProcessesAt(c.Entries[0].Name)...)
 	}
-	return slices.DeleteFunc(c.Processes(), func(p cluster.Process) bool { return slices.Contains(dead, p.Place()) })
+	return append(c.Stores(leader)[:1], rest...)
 }
 
 func (s *Stage) awaitSafeToStop(p cluster.Process, dead []string) {
