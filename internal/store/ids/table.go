@@ -3,6 +3,7 @@ package ids
 import (
 	"math/bits"
 	"slices"
+	"sync"
 	"sync/atomic"
 
 	"holdout/internal/cluster"
@@ -38,6 +39,10 @@ type table struct {
 	first   uint64
 	used    atomic.Uint64
 	counts  [cluster.Partitions]uint64 // for the goroutine that adds
+
+	// The slots are in no order of partitions, so a walk would have to go through them all.
+	mu      sync.Mutex
+	offsets [cluster.Partitions][]uint32 // of the blocks that have some of each; they only grow
 }
 
 // tableSlots leaves room for a spill, when there are two tables and the sorted entries.
@@ -70,6 +75,22 @@ func (t *table) add(block uint64, hashes []uint64) {
 		t.counts[partitionOf(hash)]++
 	}
 	t.used.Add(uint64(len(hashes)))
+
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	for _, hash := range hashes {
+		offsets, offset := &t.offsets[partitionOf(hash)], uint32(block-t.first)
+		if n := len(*offsets); n == 0 || (*offsets)[n-1] != offset {
+			*offsets = append(*offsets, offset)
+		}
+	}
+}
+
+// offsetsOf lists the blocks that have some of a partition, counted from the first.
+func (t *table) offsetsOf(p cluster.Partition) []uint32 {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return t.offsets[p]
 }
 
 // candidates appends the blocks that may have a key with this hash.

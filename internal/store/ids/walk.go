@@ -33,7 +33,9 @@ func (s *Snapshot) WalkBlocks(p cluster.Partition, first, end uint64, visit func
 	if !w.begin(extent{s.table.first, max(s.table.first, s.end)}) {
 		return nil
 	}
-	s.table.each(func(e entry) { w.note(e) })
+	for _, offset := range s.table.offsetsOf(p) {
+		w.want(uint64(offset))
+	}
 	return w.read()
 }
 
@@ -63,11 +65,16 @@ func (w *walk) begin(blocks extent) bool {
 
 // note reports whether higher entries can be of the partition.
 func (w *walk) note(e entry) bool {
-	block := w.blocks.first + e.offset()
-	if partitionOf(uint64(e)) == w.partition && block >= w.within.first && block < min(w.blocks.end, w.within.end) {
-		w.wanted[e.offset()/64] |= 1 << (e.offset() % 64)
+	if partitionOf(uint64(e)) == w.partition {
+		w.want(e.offset())
 	}
 	return partitionOf(uint64(e)) <= w.partition
+}
+
+func (w *walk) want(offset uint64) {
+	if block := w.blocks.first + offset; block >= w.within.first && block < min(w.blocks.end, w.within.end) {
+		w.wanted[offset/64] |= 1 << (offset % 64)
+	}
 }
 
 func (w *walk) read() error {
