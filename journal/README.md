@@ -28,6 +28,9 @@ describes the system as it is. *The peak* is the load that Holdout is built for:
 | [who-prefetches](who-prefetches.md) | the leader or the gateways: both built and measured |
 | [id-storage](id-storage.md) | an archive for settled ids, against Pebble alone |
 | [account-storage](account-storage.md) | a cache for reads, and compacting seldom |
+| [scrub](scrub.md) | comparing copies that differ physically, and what that costs clients |
+| [backup](backup.md) | one position on many stores, and a restore that bypasses the log |
+| [graceful-stop](graceful-stop.md) | restarting every process without an error or an outage |
 | [link-simulator](link-simulator.md) | the demo's delays, cuts and clocks |
 | [load-generator](load-generator.md) | offering the peak, and checking every answer |
 | [checker](checker.md) | judging a cluster from outside without keeping its history |
