@@ -65,3 +65,24 @@ that for harmless slowness. Replayed by hand, the oldest unreleased entry's age 
 bursts, and each burst drained just in time. A shorter limit would make one slow moment in a storm an election. So stalls of over 1.2 s, each
 within 5 s of the last, now count as one spell, and the leader resigns when that has lasted 5 s (story `leader_on_thin_links_stalls_in_bursts`,
 which fails without the change; drill `laggard/leader-of-3`). The storm still has no election.
+
+## A leader could not see that its clients were waiting
+The hour of chaos was run again, twice. At a tenth of the peak it kept every promise. At 3,000 writes a second, with the first run's seed, it broke the
+fifth once more: all the leader's links were throttled, and no write was acknowledged for 19 s. The leader did resign after 5 s. But the
+other four split their vote, it won the next term with the longest log, and led for 17 s more.
+
+**A wrong guess:** that a new leader does not count the wait for its own first entry. It does. The leader simply had no stall to see. The gateways
+were resending over the same thin links, so little arrived that its followers kept up, and each answer came back after its client's deadline.
+Throttling only the links to the entry points shows this alone (`laggard/leader-to-clients`): before the fix, no write for 49 s, until the links were healed.
+
+| option | why not, or why |
+|---|---|
+| Judge by the probes' round trips | They grow under any overload, and the storm must depose nobody. Not built. |
+| Gateways report their wait, and the leader resigns on that | The same objection. |
+| The same, but only while the executor keeps running out of work, and only for most gateways | Chosen. An overloaded leader is never idle, and one entry point's own thin links are no reason to move. |
+
+With that the promise held, but the full rate took 36 s: idle, the thin links looked sound again, and the lead moved back for speed. So a site that
+resigned for this reason adds the wait to what it offers, for two minutes.
+
+Two smaller changes came of the same record. A candidate now counts those who know of later entries when it judges a vote to be split, where it used to
+wait the round out. And a leader that resigned for stalling stands back for 2.4 s, not 1.2.

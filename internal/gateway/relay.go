@@ -177,10 +177,7 @@ func (r *relay) tick() {
 	r.chooseLeader()
 	if r.now >= r.helloAt {
 		r.helloAt = r.now + helloEvery
-		hello := wire.Encode(&wire.Hello{Wall: engine.TimeOf(r.clock.Wall())})
-		for _, s := range r.standings {
-			r.network.Send(s.log, transport.Control, hello)
-		}
+		r.greet()
 	}
 	if r.now >= r.gaugeAt {
 		r.gaugeAt = r.now + gaugeEvery
@@ -198,6 +195,17 @@ func (r *relay) tick() {
 	r.readWaits.tick(r.now)
 	r.stream.tick()
 	r.reads.tick()
+}
+
+// greet asks every log for its standing, and tells the leader how long it keeps this gateway waiting.
+func (r *relay) greet() {
+	for _, s := range r.standings {
+		hello := wire.Hello{Wall: engine.TimeOf(r.clock.Wall())}
+		if s.log == r.leader.log {
+			hello.Waited = r.stream.waited()
+		}
+		r.network.Send(s.log, transport.Control, wire.Encode(&hello))
+	}
 }
 
 func (r *relay) sampleLoad() {
@@ -241,6 +249,9 @@ func (r *relay) receive(from cluster.Process, frame []byte) {
 func (r *relay) chooseLeader() {
 	before := r.leader
 	r.leader = r.standings.leader(r.now)
+	if r.leader.log != before.log || r.leader.term != before.term {
+		r.stream.since = r.now
+	}
 	switch {
 	case r.leader == before:
 	case !r.leader.known():

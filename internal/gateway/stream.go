@@ -38,6 +38,7 @@ type stream struct {
 	id       engine.StreamID
 	open     bool          // id is registered
 	heard    time.Duration // the last answer
+	since    time.Duration // from when it has heard the present leader without a break
 	probeAt  time.Duration // when to suspect a loss, unless something is answered
 	probes   uint64        // sent so far
 	outdated uint64        // probes up to this one say nothing of the present wait
@@ -145,6 +146,14 @@ func (s *stream) expectsAnswer() bool { return !s.open || s.sent.len() > 0 }
 // stalled reports a leader that has left the oldest batch unanswered for long.
 func (s *stream) stalled() bool {
 	return s.sent.len() > 0 && s.relay.now-max(s.heard, s.sent.first().sentAt) > stallAfter
+}
+
+// waited is how long the present leader has owed the oldest answer.
+func (s *stream) waited() time.Duration {
+	if s.sent.len() == 0 {
+		return 0
+	}
+	return s.relay.now - max(s.since, s.sent.first().sentAt)
 }
 
 // probe sends a few bytes after the unanswered batches. Sending those again on

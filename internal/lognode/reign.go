@@ -36,6 +36,7 @@ type reign struct {
 	gathered <-chan time.Time
 
 	releasedWrites atomic.Uint64
+	transit        transit
 
 	changes chan request                   // for the steward
 	swap    atomic.Pointer[sequencer.Swap] // from the steward; a tick finds it
@@ -144,7 +145,11 @@ func (r *reign) serve(ctx context.Context, seq *sequencer.Sequencer, ticks <-cha
 			r.gathered = nil
 		default:
 		}
-		again := seq.Step(r.conditions(progress))
+		now := r.conditions(progress)
+		again := seq.Step(now)
+		if seq.Idle() {
+			r.transit.noteIdle(now.Now)
+		}
 		r.releasedWrites.Store(seq.ReleasedWrites())
 		if was := writable; was != (r.server.refusal(progress) == "") {
 			writable = !was

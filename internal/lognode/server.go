@@ -118,7 +118,11 @@ func (s *Server) tasks() []func(context.Context) error {
 }
 
 func (s *Server) tick() error {
-	s.voter.tick(s.stores.refresh(s.log.Base().Index), tallyOf(s.stores.furthest()))
+	var inTransit time.Duration
+	if r := s.reign.Load(); r != nil {
+		inTransit = r.transit.wait(s.clock.Monotonic())
+	}
+	s.voter.tick(s.stores.refresh(s.log.Base().Index), tallyOf(s.stores.furthest()), inTransit)
 	return nil
 }
 

@@ -36,6 +36,9 @@ func (s *Server) refusal(p progress) string {
 // onHello answers a probe on the lane of batches and replies, so that its
 // return tells the gateway that the link holds nothing older.
 func (s *Server) onHello(from cluster.Process, hello *wire.Hello) {
+	if r := s.reign.Load(); r != nil && hello.Echo == 0 {
+		r.transit.observe(s.clock.Monotonic(), from, hello.Waited)
+	}
 	standing, lane := s.standing(), transport.Control
 	if standing.Echo = hello.Echo; hello.Echo != 0 {
 		lane = transport.Bulk

@@ -162,13 +162,14 @@ func (v *voter) receive(m voting.Message) {
 	v.step(func(now voting.Time) { v.node.Receive(now, m) })
 }
 
-func (v *voter) tick(own voting.Copy, tally voting.Tally) {
+func (v *voter) tick(own voting.Copy, tally voting.Tally, inTransit time.Duration) {
 	v.step(func(now voting.Time) {
 		for h := range v.flowing {
 			v.flowing[h] = max(0, v.flowing[h]-1)
 		}
 		v.node.SetCopy(own)
 		v.node.SetTally(tally)
+		v.node.SetTransit(inTransit)
 		v.node.Tick(now)
 	})
 }

@@ -154,14 +154,21 @@ func (n *Node) onVoteReply(from ID, reply *VoteReply) {
 		n.tally()
 	case LogBehind:
 		r.ahead = r.ahead.with(from.Host())
+		n.dropIfSplit(r)
 	case VotedAlready:
-		if r.taken = r.taken.with(from.Host()); !n.members.quorum(n.hears() &^ r.taken) {
-			n.election.round = nil // a split vote is not worth waiting out
-			n.standBack(0)
-		}
+		r.taken = r.taken.with(from.Host())
+		n.dropIfSplit(r)
 	case StaleTerm:
 		n.election.round = nil
 		n.adoptTerm(reply.Term)
+	}
+}
+
+// dropIfSplit ends a vote that a rival has made hopeless. It is not worth waiting out.
+func (n *Node) dropIfSplit(r *round) {
+	if r.taken != 0 && !n.members.quorum(n.hears()&^(r.taken|r.ahead)) {
+		n.election.round = nil
+		n.standBack(0)
 	}
 }
 

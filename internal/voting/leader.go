@@ -31,6 +31,7 @@ type leadership struct {
 	newcomer Host        // of a growth that it may not know of yet
 
 	stalls        spell
+	transit       time.Duration // see SetTransit
 	handover      *handover
 	noHandoverTil time.Duration
 	kept          bool // at an operator's wish, so the lead does not move for speed

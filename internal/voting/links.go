@@ -106,6 +106,9 @@ func (n *Node) reach() Reach {
 // round trip to the entry points, and one to the nearest majority of sites.
 func (n *Node) expectedWait(hears HostSet) time.Duration {
 	var wait time.Duration
+	if n.awake < n.chokedTil {
+		wait = n.choked
+	}
 	entries := hears & n.cfg.Witnesses
 	for h := range entries.All() {
 		wait += n.links[h].roundTrip.value() / time.Duration(entries.Len())

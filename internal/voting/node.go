@@ -36,11 +36,12 @@ type Node struct {
 	writes      []Write
 	diskStalled time.Duration // when it was last seen so
 
-	listed    roll
-	links     [MaxHost + 1]*link
-	nextProbe Time
-	aged      time.Duration // up to when the links' arrears are counted
-	stirred   time.Duration // when a link, the membership or the leader last changed
+	listed            roll
+	links             [MaxHost + 1]*link
+	nextProbe         Time
+	aged              time.Duration // up to when the links' arrears are counted
+	choked, chokedTil time.Duration // see chokeMemory
+	stirred           time.Duration // when a link, the membership or the leader last changed
 
 	leader       Host // the last one known, which may be gone
 	leaderHeard  time.Duration

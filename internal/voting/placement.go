@@ -31,6 +31,18 @@ func (s *spell) length(waited, now time.Duration, t Timing) time.Duration {
 	return now - s.began
 }
 
+// SetTransit tells a leader how long writes have been on their way between it and
+// most entry points. It cannot see that itself: what does arrive is served at once.
+func (n *Node) SetTransit(wait time.Duration) {
+	if n.lead != nil {
+		n.lead.transit = wait
+	}
+}
+
+// chokeMemory is how long a site that gave up the lead over its links to the entry points
+// adds that wait to what it offers. Thin links look sound as soon as they are idle.
+const chokeMemory = 2 * time.Minute
+
 // worthMoving is the least gain in a write's wait that pays for a handover.
 const worthMoving = 3 * time.Millisecond
 
@@ -56,10 +68,14 @@ func (n *Node) place() bool {
 	}
 	// With thin links or a dead disk a leader can keep its lease and yet be
 	// unable to bring any successor up to date. The others do better without it.
-	stuck := max(l.stalls.length(l.timeline.age(n.released.Index, n.awake), n.awake, n.cfg.Timing), n.diskWait())
+	waited := max(l.timeline.age(n.released.Index, n.awake), l.transit)
+	stuck := max(l.stalls.length(waited, n.awake, n.cfg.Timing), n.diskWait())
 	if stuck > n.cfg.Timing.LagBound && n.members.quorum(n.hears().without(n.cfg.Host)) {
+		if l.transit > n.cfg.Timing.Stall {
+			n.choked, n.chokedTil = stuck, n.awake+chokeMemory
+		}
 		n.resign("writes have been stalling for " + seconds(stuck))
-		n.standBack(n.cfg.Timing.Promise)
+		n.standBack(2 * n.cfg.Timing.Promise) // its log is the longest, so it would win: let the others survive a split vote
 		return true
 	}
 	return false

@@ -2,6 +2,7 @@ package wire
 
 import (
 	"slices"
+	"time"
 
 	"holdout/internal/cluster"
 	"holdout/internal/codec"
@@ -20,9 +21,13 @@ func (m *Voting) read(r *codec.Reader) {
 	}
 }
 
-func (m *Hello) append(b []byte) []byte { return codec.AppendInt(codec.AppendUint(b, m.Echo), m.Wall) }
+func (m *Hello) append(b []byte) []byte {
+	return codec.AppendInt(codec.AppendInt(codec.AppendUint(b, m.Echo), m.Wall), m.Waited)
+}
 
-func (m *Hello) read(r *codec.Reader) { m.Echo, m.Wall = r.Uint(), engine.Time(r.Int()) }
+func (m *Hello) read(r *codec.Reader) {
+	m.Echo, m.Wall, m.Waited = r.Uint(), engine.Time(r.Int()), time.Duration(r.Int())
+}
 
 func (m *Standing) append(b []byte) []byte {
 	b = codec.AppendUint(b, m.Term)

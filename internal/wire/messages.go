@@ -22,6 +22,8 @@ type Hello struct {
 	// batches and replies, so its return shows that those are lost and not just slow.
 	Echo uint64
 	Wall engine.Time // the sender's clock, or zero
+	// Waited is how long this log, as the sender's leader, has owed it the answer to a batch.
+	Waited time.Duration
 }
 
 // Standing is a log's answer to Hello, and to a request that it cannot serve.

@@ -26,6 +26,7 @@ func laggard() Drill {
 		{Name: "needed-of-3", About: "the other follower is killed instead, so that writes wait for it", Schedule: insideTheBound(3, false)},
 		{Name: "leader", About: "the leader's links to the other sites are throttled", Schedule: throttledLeader},
 		{Name: "leader-of-3", About: "at three sites, so are its links to the entry points", Schedule: chokedLeader},
+		{Name: "leader-to-clients", About: "only its links to the entry points are, so that all looks well from inside", Schedule: leaderFarFromClients},
 	}}
 }
 
@@ -138,6 +139,17 @@ func chokedLeader(s *Stage) {
 	from, what := s.Now(), "throttle all links of "+leader+", the leader"
 	s.DoAs(what, between("throttle %s %s 0.5", []string{leader}, without(s.Demo.Cluster().Places(), leader))...)
 	s.Wait(s.Pick(time.Minute, 12*time.Second))
+	s.MustServe(what, s.Since(from))
+	s.AimFullRate(what, s.Since(from))
+}
+
+// leaderFarFromClients leaves links so thin that a write is past its deadline
+// by the time that its answer is back.
+func leaderFarFromClients(s *Stage) {
+	leader, _ := s.Roles()
+	from, what := s.Now(), "throttle the links from "+leader+", the leader, to the entry points"
+	s.DoAs(what, between("throttle %s %s 0.2", []string{leader}, topology.Entries())...)
+	s.Wait(s.Pick(time.Minute, 25*time.Second))
 	s.MustServe(what, s.Since(from))
 	s.AimFullRate(what, s.Since(from))
 }

@@ -156,6 +156,9 @@ func New(cfg Config, world World, now voting.Time) *Sequencer {
 // registrations. What is queued never waits for those, so it will drain.
 func (s *Sequencer) Full() bool { return s.queuedBytes >= s.limits.QueuedBytes }
 
+// Idle reports that nothing waits to be executed.
+func (s *Sequencer) Idle() bool { return s.queuedBytes == 0 }
+
 // ReleasedWrites counts the client writes up to the last entry released in this term, or is 0.
 func (s *Sequencer) ReleasedWrites() uint64 { return s.releasedWrites }
 

@@ -1,0 +1,33 @@
+package lognode
+
+import (
+	"testing"
+	"time"
+
+	"holdout/internal/cluster"
+)
+
+func TestOnlyMostGatewaysAndAnIdleExecutorBlameTheLinks(t *testing.T) {
+	const now, long = time.Hour, 3 * time.Second
+	for name, c := range map[string]struct {
+		waits             []time.Duration
+		heardAgo, idleAgo time.Duration
+		want              time.Duration
+	}{
+		"most wait":        {waits: []time.Duration{long, 0, 2 * long}, want: long},
+		"one of three":     {waits: []time.Duration{long, 0, 0}},
+		"one of two":       {waits: []time.Duration{long, 0}},
+		"overload":         {waits: []time.Duration{long, long, long}, idleAgo: time.Second},
+		"no word of late":  {waits: []time.Duration{long, long, long}, heardAgo: time.Second},
+		"the only gateway": {waits: []time.Duration{long}, want: long},
+	} {
+		var links transit
+		links.noteIdle(now - c.idleAgo)
+		for i, wait := range c.waits {
+			links.observe(now-c.heardAgo, cluster.GatewayAt(string(rune('a'+i))), wait)
+		}
+		if got := links.wait(now); got != c.want {
+			t.Errorf("%s: %v in transit, want %v", name, got, c.want)
+		}
+	}
+}
