@@ -305,7 +305,7 @@ func TestTimeLeftCountsWhatIsNotGivenYet(t *testing.T) {
 	w.report("chi/store-1")
 	w.plan()
 	w.reports["chi/store-1"] = wire.Report{Arrival: wire.Arrival{Partitions: 16, TotalBytes: 16 << 20, BytesPerSecond: 2 << 20}}
-	const want = "chi/store-1 has 128 partitions to come: 0 of 128 MiB, at 2.0 MiB/s; about 1m5s left"
+	const want = "chi/store-1 has 128 partitions to come: 128.0 MiB, at 2.0 MiB/s; about 1m5s left"
 	if got := Moves(w.current(), w.reports)[1].String(); got != want {
 		t.Error(got)
 	}

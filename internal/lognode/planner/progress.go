@@ -58,8 +58,8 @@ func (m Move) String() string {
 	case m.Coming > 0 && m.Silent:
 		return fmt.Sprintf("%s is silent, and %d partitions wait for it; start it, or drain it", m.Store, m.Coming)
 	case m.Coming > 0 && a.Left() > 0:
-		return fmt.Sprintf("%s has %d partitions to come: %.0f of %.0f MiB, at %.1f MiB/s; about %v left", m.Store, m.Coming,
-			float64(a.DoneBytes)/mib, float64(a.TotalBytes)/mib, float64(a.BytesPerSecond)/mib, a.Left().Round(time.Second))
+		return fmt.Sprintf("%s has %d partitions to come: %.1f MiB, at %.1f MiB/s; about %v left", m.Store, m.Coming,
+			float64(a.TotalBytes-a.DoneBytes)/mib, float64(a.BytesPerSecond)/mib, a.Left().Round(time.Second))
 	case m.Coming > 0:
 		return fmt.Sprintf("%s has %d partitions to come", m.Store, m.Coming)
 	case m.Draining:
