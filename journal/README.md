@@ -21,6 +21,8 @@ describes the system as it is. *The peak* is the load that Holdout is built for:
 | [gateway](gateway.md) | order on a connection, retries and overload |
 | [store](store.md) | old versions, expiry and copies |
 | [layout](layout.md) | changing the cluster while it runs: one record, goals and steps, and what a move costs |
+| [moving-partitions](moving-partitions.md) | gaining and dropping a partition while serving: the log wins |
+| [rebuild](rebuild.md) | filling an empty site from all its peers, before and after |
 | [status](status.md) | whose word status takes when nobody leads |
 | [seeing](seeing.md) | a true "can lose N more", a history that outlasts its sites, and cheap metrics |
 | [baseline](baseline.md) | the first whole system, measured before any tuning |

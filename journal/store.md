@@ -17,6 +17,8 @@ Deleting a key's old index entry would need a read too, so entries go stale, and
 due. Holds have their own queue. A hold of one second is due before it leaves the window, so the layers are searched as well.
 
 ## Copies
+This is the first design, since [replaced](rebuild.md).
+
 Effects are blind, so partitions copied at different positions agree once the log has been replayed over them up to the highest.
 Copying everything and then replaying would make the log keep all that is written during the copy. Instead the store
 alternates: 15 s of partitions, then the log. That also lets a copy go on after a crash. The tests found two mistakes:
