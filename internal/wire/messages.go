@@ -138,9 +138,9 @@ type Report struct {
 	Applied voting.Position // the next Apply should follow this
 	Time    engine.Time     // of Applied
 	Writes  uint64          // of Applied
-	Flushed voting.Index    // what a restart would keep; zero for a damaged or half-made copy
-	Needs   voting.Index    // the log should hold what follows: Flushed, or where a half-made copy will resume
-	Serving bool            // false while it copies from a peer, until it is consistent again
+	Flushed voting.Index    // what a restart would keep; zero for a store that is damaged or rebuilding
+	Needs   voting.Index    // the log should hold what follows: Flushed, even of a store that is rebuilding
+	Serving bool            // false while it rebuilds, or its disk hangs
 	Wall    engine.Time     // the sender's clock
 
 	Layout  uint64               // the version that the sets below obey

@@ -17,7 +17,7 @@ type Trim struct {
 // index wanted, and within twice that after index forced.
 //
 // Up to twice the size, the log waits for an own store that is in touch: it is
-// about to flush, or to finish a copy that would otherwise start again. Any
+// about to flush, and would otherwise have to be copied from the start. Any
 // other store is left behind, to be rebuilt from a peer, but only as far as a
 // peer that is in touch has each of its partitions on disk.
 func (t *Table) Trim(now voting.Time, wanted, forced voting.Index) Trim {
