@@ -76,7 +76,7 @@ const maxWarmers = maxFetchWorkers
 
 // warm fills the cache with some of the held partitions, accounts first. It gives up on one after
 // reading as many bytes as its share of the cache can hold; reads then choose the rest.
-func (r *replica) warm(partitions cluster.PartitionSet, held, warmers int) {
+func (r *replica) warm(partitions cluster.PartitionSet, held, warmers, restPerWork int) {
 	var left [cluster.Partitions]int64 // above zero as long as all goes well
 	for p := range partitions.All() {
 		left[p] = r.cache.MaxBytes() / int64(held)
@@ -87,7 +87,7 @@ func (r *replica) warm(partitions cluster.PartitionSet, held, warmers int) {
 		group.SetLimit(warmers)
 		for p := range where(partitions, going).All() {
 			group.Go(func() error {
-				left[p] = r.warmSpan(p, spanOf(p), left[p])
+				left[p] = r.warmSpan(p, spanOf(p), left[p], r.stride(restPerWork))
 				return nil
 			})
 		}
@@ -97,22 +97,23 @@ func (r *replica) warm(partitions cluster.PartitionSet, held, warmers int) {
 }
 
 // warmSpan returns how many of the bytes are left, or zero if it did not finish.
-func (r *replica) warmSpan(p cluster.Partition, s span, bytes int64) int64 {
+func (r *replica) warmSpan(p cluster.Partition, s span, bytes int64, stride *stride) int64 {
 	v, err := r.view(latest)
 	if err != nil {
 		return 0
 	}
 	defer v.close()
-	if v.has(p) && !v.warm(s, &bytes) { // one that was dropped is about to be forgotten
+	if v.has(p) && !v.warm(s, &bytes, stride) { // one that was dropped is about to be forgotten
 		return 0
 	}
 	return bytes
 }
 
 // warm reports whether it got to the end of the span. The walk acts on any error.
-func (v *view) warm(s span, bytesLeft *int64) bool {
+func (v *view) warm(s span, bytesLeft *int64, stride *stride) bool {
 	r, goOn := v.replica, true
 	err := v.walk(s, func(path []byte, record record) bool {
+		stride.step()
 		key := keyOfPath(path)
 		r.cache.Fill(key, cluster.KeyHash(key), record.value, v.at.Index)
 		*bytesLeft -= int64(len(key) + len(record.value))

@@ -113,6 +113,6 @@ func TestWarmingDoesNotBringBackAKeyDeletedMeanwhile(t *testing.T) {
 	defer v.close()
 	s.await(r.add(engine.Effect{Key: gone}))
 	left := int64(1 << 20)
-	v.warm(clientSpan(cluster.PartitionOf(gone)), &left)
+	v.warm(clientSpan(cluster.PartitionOf(gone)), &left, v.replica.stride(0))
 	s.expectAll()
 }

@@ -17,10 +17,6 @@ const (
 	// pinPatience is the default lag bound: a store further behind is no current copy.
 	pinPatience = 5 * time.Second
 	pinPoll     = 5 * time.Millisecond
-	// strideLength is how long a long read works before it rests.
-	strideLength = time.Millisecond
-	// stepsPerLook spares most steps a look at the clock.
-	stepsPerLook = 32
 )
 
 // viewWhenReached opens a view of exactly one index, which has all the partitions.
@@ -53,30 +49,23 @@ func (r *replica) viewOf(at voting.Index, partitions cluster.PartitionSet) (*vie
 	return v, nil
 }
 
-// stroll paces a long read by the time that it takes, which covers the disk as well as the processor.
+// stroll is a long read of a view.
 type stroll struct {
-	ctx         context.Context
-	view        *view
-	restPerWork int
-	steps       int
-	rested      time.Duration
+	ctx    context.Context
+	view   *view
+	stride *stride
 }
 
 func (v *view) stroll(ctx context.Context, restPerWork int) *stroll {
-	return &stroll{ctx: ctx, view: v, restPerWork: restPerWork, rested: v.replica.clock.Monotonic()}
+	return &stroll{ctx: ctx, view: v, stride: v.replica.stride(restPerWork)}
 }
 
 // step may rest. It fails once the reader has gone, or the replica wants to close.
 func (s *stroll) step() error {
-	if s.steps++; s.steps%stepsPerLook != 0 {
+	if !s.stride.step() {
 		return nil
 	}
-	r := s.view.replica
-	if worked := r.clock.Monotonic() - s.rested; worked >= strideLength {
-		time.Sleep(min(time.Duration(s.restPerWork)*worked, 2*maxRest))
-		s.rested = r.clock.Monotonic()
-	}
-	if r.closing.Err() != nil {
+	if s.view.replica.closing.Err() != nil {
 		return errClosing
 	}
 	return s.ctx.Err()

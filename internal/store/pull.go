@@ -50,9 +50,10 @@ func (p *pull) run(ctx context.Context) (err error) {
 	if err := p.in.send(q.encode()); err != nil {
 		return err
 	}
+	var c cargo
 	sealed, sealedAt := p.transfer, p.clock.Monotonic()
 	for {
-		head, c, err := p.receive(ctx)
+		head, err := p.receive(ctx, &c)
 		if err != nil {
 			return err
 		}
@@ -86,33 +87,33 @@ func (p *pull) bytesPerSecond(now time.Duration) float64 {
 }
 
 // receive reads a piece, and waits until it may be written.
-func (p *pull) receive(ctx context.Context) (head pieceHead, c cargo, err error) {
+func (p *pull) receive(ctx context.Context, c *cargo) (pieceHead, error) {
 	head, piece, err := p.in.receivePiece()
 	if err != nil {
-		return head, c, err
+		return head, err
 	}
 	if head.partition != p.partition || head.at < p.since {
-		return head, c, fmt.Errorf("asked for partition %d from index %d on, and got %d at %d", p.partition, p.since, head.partition, head.at)
+		return head, fmt.Errorf("asked for partition %d from index %d on, and got %d at %d", p.partition, p.since, head.partition, head.at)
 	}
 	if p.move && !p.inflow.pass(ctx, piece.Len(), p.moveRate()) {
-		return head, c, ctx.Err()
+		return head, ctx.Err()
 	}
 	if head.busy && !p.move {
 		for deadline := p.clock.Monotonic() + p.tuning.copyStall; head.now-p.into.applied().time > maxLagForBusy; {
 			if p.clock.Monotonic() >= deadline || !rest(ctx, followerTick) {
-				return head, c, errLogFirst
+				return head, errLogFirst
 			}
 		}
 	}
-	if c, err = readCargo(piece, p.partition); err != nil {
-		return head, c, err
+	if err := c.read(piece, p.partition); err != nil {
+		return head, err
 	}
 	for len(c.changes) > 0 && p.into.crowdedOnDisk() {
 		if !rest(ctx, followerTick) {
-			return head, c, ctx.Err()
+			return head, ctx.Err()
 		}
 	}
-	return head, c, nil
+	return head, nil
 }
 
 // crowdedOnDisk reports whether compactions are so far behind that a copy should

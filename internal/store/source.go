@@ -17,6 +17,7 @@ import (
 const (
 	maxPartitionsSent = 64
 	pieceBytes        = 256 << 10
+	pacedPieceBytes   = 64 << 10
 	// sourcePatience multiplies the time after which a source counts as stalled.
 	// A receiver may rightly stop reading for longer, while its Pebble compacts.
 	sourcePatience = 6
@@ -102,20 +103,20 @@ type shipment struct {
 	from *replica
 	out  *stream
 
-	view    *view
-	cargo   []byte
-	frame   []byte
-	records int
-	sentAt  time.Duration
-	until   time.Duration // when to give up the view
-	limit   int           // of the bytes in a piece
-	err     error         // of the stream
+	view   *view
+	walk   *stride
+	cargo  []byte
+	frame  []byte
+	sentAt time.Duration
+	until  time.Duration // when to give up the view
+	limit  int           // of the bytes in a piece
+	err    error         // of the stream
 }
 
 // send takes a new view every so often. One for a whole partition would pin, for
 // minutes or hours, every file that compaction replaces meanwhile.
 func (s *shipment) send() error {
-	s.sentAt, s.limit = s.clock.Monotonic(), s.pieceLimit()
+	s.beginPiece()
 	if s.cursor.stage == finished { // the receiver crashed before it had noted so
 		return s.out.send(pieceHead{partition: s.partition, at: s.since, next: s.cursor}.append(nil))
 	}
@@ -208,9 +209,8 @@ func (s *shipment) sendIDs() error {
 // add reports whether to go on with this view.
 func (s *shipment) add(key []byte, r record) bool {
 	s.cargo = appendCargo(s.cargo, key, r)
-	s.records++
 	// Cold ids can take longer to fill a piece than the receiver waits.
-	overdue := s.records%64 == 0 && s.clock.Monotonic()-s.sentAt >= s.tuning.copyStall/4
+	overdue := s.walk.step() && s.clock.Monotonic()-s.sentAt >= s.tuning.copyStall/4
 	if len(s.cargo) < s.limit && !overdue {
 		return true
 	}
@@ -227,19 +227,20 @@ func (s *shipment) flush() {
 		s.frame = append(head.append(s.frame[:0]), s.cargo...)
 		s.err = s.out.send(s.frame)
 	}
-	s.cargo, s.sentAt, s.limit = s.cargo[:0], s.clock.Monotonic(), s.pieceLimit()
+	s.beginPiece()
 }
 
 // paced reports whether this shipment shares the store's rate for moves. A rebuild
 // does only at a store that clients are waiting for.
 func (s *shipment) paced() bool { return s.move || s.busy() }
 
-// pieceLimit keeps pieces coming, however low the rate and however many share it.
-func (s *shipment) pieceLimit() int {
-	if !s.paced() {
-		return pieceBytes
+// beginPiece makes a paced piece small, so that neither end works on it for long, and
+// so that pieces keep coming, however low the rate and however many share it.
+func (s *shipment) beginPiece() {
+	s.cargo, s.sentAt, s.limit, s.walk = s.cargo[:0], s.clock.Monotonic(), pieceBytes, s.stride(0)
+	if s.paced() {
+		s.limit, s.walk = int(min(pacedPieceBytes, s.moveRate()/(2*maxPartitionsSent))), s.stride(1)
 	}
-	return int(min(pieceBytes, max(s.moveRate()/(2*maxPartitionsSent), 1)))
 }
 
 func (s *Server) moveRate() int64 { return s.layout.Current().MoveBytesPerSecond() }

@@ -78,7 +78,7 @@ func FuzzCopyFrames(f *testing.F) {
 		}
 		framed().receiveOffer()
 		if head, piece, err := framed().receivePiece(); err == nil {
-			readCargo(piece, head.partition)
+			new(cargo).read(piece, head.partition)
 		}
 	})
 }

@@ -13,8 +13,9 @@ import (
 )
 
 const (
-	// salvageBytesPerSecond gets through 200 GB in two hours.
-	salvageBytesPerSecond = 32 << 20
+	// salvageBytesPerSecond gets through 200 GB in under four hours.
+	salvageBytesPerSecond = 16 << 20
+	tidyRestPerWork       = 2
 	// duesPerBatch bounds the deletions from the due index that are held in memory.
 	duesPerBatch = 8192
 )
@@ -25,7 +26,7 @@ const (
 func (r *replica) tidy() {
 	defer close(r.tidied)
 	var warm cluster.PartitionSet
-	warmers := min(maxWarmers, runtime.GOMAXPROCS(0))
+	warmers, warmersRest := min(maxWarmers, runtime.GOMAXPROCS(0)), 0
 	for pause := time.Duration(0); rest(r.closing, pause) && r.condemned() == nil; {
 		h := r.holdings()
 		// The window may have effects on a stale partition until Pebble has passed the drop.
@@ -36,8 +37,8 @@ func (r *replica) tidy() {
 			}
 		}
 		if cold := h.readable(r.applied().Index).Without(warm); cold.Len() > 0 && !h.rebuilding {
-			r.warm(cold, h.held.Len(), warmers)
-			warm, warmers = warm.Union(cold), 1 // what arrives later must not take the cores from the readers
+			r.warm(cold, h.held.Len(), warmers, warmersRest)
+			warm, warmers, warmersRest = warm.Union(cold), 1, 1 // what arrives later must not take the cores from the readers
 		}
 		read, err := r.salvage()
 		if r.check(err) != nil {
@@ -54,7 +55,7 @@ func (r *replica) clear(partitions cluster.PartitionSet) error {
 	if !r.cacheUsers.outwait(r.closing.Done()) {
 		return errClosing
 	}
-	r.cache.Forget(partitions)
+	r.cache.Forget(partitions, r.stride(tidyRestPerWork).pause)
 	if err := r.commitWithIDs(r.newBatch(0), true); err != nil { // so that no crash leaves them held, with a part gone
 		return err
 	}
@@ -94,8 +95,9 @@ func (r *replica) clearDues(p cluster.Partition) error {
 	defer b.Close()
 	var key []byte
 	var failed error
+	stride := r.stride(tidyRestPerWork)
 	err = v.walk(partitionSpan(p), func(path []byte, found record) bool {
-		if found.due != 0 {
+		if stride.step(); found.due != 0 {
 			key = appendDueKey(key[:0], queueOf(path, found), found.due, path)
 			_ = b.Delete(key, nil)
 		}

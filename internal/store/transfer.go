@@ -111,22 +111,23 @@ func (c *cargo) add(p cluster.Partition, key []byte, r record) error {
 	return nil
 }
 
-func readCargo(piece *codec.Reader, p cluster.Partition) (cargo, error) {
-	c := cargo{bytes: uint64(piece.Len())}
+// read replaces the cargo by that of a piece, in the same memory.
+func (c *cargo) read(piece *codec.Reader, p cluster.Partition) error {
+	*c = cargo{changes: c.changes[:0], paths: c.paths[:0], settled: c.settled[:0], bytes: uint64(piece.Len())}
 	for piece.Len() > 0 {
 		key := piece.Bytes()
 		r := record{due: engine.Time(piece.Int()), value: piece.Bytes()}
 		if piece.Err() != nil {
-			return c, fmt.Errorf("a piece of partition %d is malformed", p)
+			return fmt.Errorf("a piece of partition %d is malformed", p)
 		}
 		if err := c.add(p, key, r); err != nil {
-			return c, err
+			return err
 		}
 	}
 	if !slices.IsSortedFunc(c.changes, func(a, b change) int { return bytes.Compare(a.path, b.path) }) {
-		return c, fmt.Errorf("a piece of partition %d is out of order", p)
+		return fmt.Errorf("a piece of partition %d is out of order", p)
 	}
-	return c, nil
+	return nil
 }
 
 var errDropped = errors.New("the partition is no longer wanted")
@@ -145,7 +146,7 @@ func (r *replica) merge(p cluster.Partition, tenure uint32, c cargo, t transfer,
 		return errDropped
 	}
 
-	b := r.newBatch(0)
+	b := r.newBatch(2 * len(c.paths))
 	if b.settled = c.settled; len(c.settled) > 0 {
 		r.settled.milestones.forget()
 	}

@@ -186,7 +186,8 @@ func (c *Cache) Filled(partitions cluster.PartitionSet) {
 }
 
 // Forget removes all records of some partitions. No call for a key of theirs may be under way.
-func (c *Cache) Forget(partitions cluster.PartitionSet) {
+// It goes through the whole table, and calls pause between shards.
+func (c *Cache) Forget(partitions cluster.PartitionSet, pause func()) {
 	for p := range partitions.All() {
 		c.filled[p].Store(false)
 	}
@@ -200,6 +201,7 @@ func (c *Cache) Forget(partitions cluster.PartitionSet) {
 			s.bytes += int32(b.load() - before)
 		}
 		s.mu.Unlock()
+		pause()
 	}
 }
 

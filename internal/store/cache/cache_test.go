@@ -207,7 +207,7 @@ func TestForgottenPartitionsAreUnknownAndTheOthersStay(t *testing.T) {
 	put(c, 0, keys)
 	c.Filled(cluster.AllPartitions())
 	gone := cluster.PartitionSet{1: ^uint64(0)}
-	c.Forget(gone)
+	c.Forget(gone, func() {})
 	kept := 0
 	for i := range keys {
 		key, hash := keyOf(i)

@@ -1,7 +1,6 @@
 package ids
 
 import (
-	"bytes"
 	"math"
 
 	"holdout/internal/cluster"
@@ -96,14 +95,14 @@ func (a *Archive) Salvage() (records []Record, bytesRead int, done func(), err e
 	defer s.Close()
 	left := a.appender.salvage
 	step := extent{left.first, min(left.first+salvageBlocks, left.end)}
-	buffer := make([]byte, blockBytes)
+	buffer := make([]byte, step.blocks()*blockBytes)
 	for number := step.first; number < step.end && err == nil; number++ {
-		err = s.readBlock(number, buffer, func(key, value []byte) bool {
+		err = s.readBlock(number, buffer[(number-step.first)*blockBytes:][:blockBytes], func(key, value []byte) bool {
 			if s.counts(hashOf(key), number) {
-				records = append(records, Record{bytes.Clone(key), bytes.Clone(value)})
+				records = append(records, Record{key, value})
 			}
 			return true
 		})
 	}
-	return records, int(step.blocks()) * blockBytes, func() { a.appender.salvage.first = step.end }, err
+	return records, len(buffer), func() { a.appender.salvage.first = step.end }, err
 }

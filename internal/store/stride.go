@@ -1,0 +1,45 @@
+package store
+
+import (
+	"time"
+
+	"holdout/internal/clock"
+)
+
+const (
+	// strideLength is how long work in the background goes on before it rests.
+	strideLength = time.Millisecond
+	// stepsPerLook spares most steps a look at the clock.
+	stepsPerLook = 32
+)
+
+// stride paces long work by the time that it takes, which covers the disk as well as the
+// processor. That its rests come often matters more than their length: while every
+// processor has a goroutine that never waits, Go looks at the network only each 10 ms.
+type stride struct {
+	clock       clock.Clock
+	restPerWork int // zero: it never rests
+	steps       int
+	rested      time.Duration
+}
+
+func (e *environment) stride(restPerWork int) *stride {
+	return &stride{clock: e.clock, restPerWork: restPerWork, rested: e.clock.Monotonic()}
+}
+
+// step is pause, for a loop whose steps are tiny. It reports whether it has looked at the clock.
+func (s *stride) step() bool {
+	if s.steps++; s.steps%stepsPerLook != 0 {
+		return false
+	}
+	s.pause()
+	return true
+}
+
+// pause rests, if it is time to.
+func (s *stride) pause() {
+	if worked := s.clock.Monotonic() - s.rested; worked >= strideLength {
+		time.Sleep(min(time.Duration(s.restPerWork)*worked, 2*maxRest))
+		s.rested = s.clock.Monotonic()
+	}
+}
