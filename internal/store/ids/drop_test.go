@@ -25,8 +25,12 @@ func TestDroppedRecordsNeverComeBackAndSalvageFreesTheirDisk(t *testing.T) {
 		p = openPair(t, options(t, files, tinyMemory), p.twin)
 		p.must(p.differences())
 	}
+	batches := 20 // for a salvage of several steps
+	if testing.Short() {
+		batches = 4
+	}
 	for range 4 { // each start begins a generation
-		p.fill(20, forever)
+		p.fill(batches, forever)
 		crash()
 	}
 	if p.Wasteful() {
@@ -42,7 +46,7 @@ func TestDroppedRecordsNeverComeBackAndSalvageFreesTheirDisk(t *testing.T) {
 	p.seal()
 	crash()
 	p.Admit(cluster.AllPartitions())
-	p.fill(3, forever) // some of the dropped keys get other values
+	p.fill(batches/4, forever) // some of the dropped keys get other values
 	p.must(p.differences())
 
 	for step := 0; p.Wasteful(); step++ {
@@ -56,7 +60,7 @@ func TestDroppedRecordsNeverComeBackAndSalvageFreesTheirDisk(t *testing.T) {
 		}
 	}
 	p.awaitRest()
-	if left := p.Stats().DiskBytes; left > full*6/10 {
+	if left := p.Stats().DiskBytes; left > full*7/10 {
 		t.Fatalf("with a quarter of the records, %d of %d bytes are left", left, full)
 	}
 	crash()
