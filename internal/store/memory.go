@@ -25,6 +25,9 @@ const (
 	// leastCachesBytes is what the caches keep where the above would leave them
 	// nothing. So a budget below 256 MiB is not kept.
 	leastCachesBytes = 96 << 20
+	// leastPebbleBytes leaves room for blocks beside the memtables that reads have pinned.
+	// Tiny ones come and go within a read; with no room left, reads slow down and pin still more.
+	leastPebbleBytes = 8 << 20
 )
 
 // divide leaves a thirty-second unspent, for what malloc cannot give back.
@@ -34,7 +37,7 @@ func divide(memoryBytes int64) budget {
 	twelfth := caches / 12
 	return budget{
 		records:  5 * twelfth,
-		cache:    4 * twelfth,
+		cache:    max(4*twelfth, leastPebbleBytes),
 		memtable: min(twelfth, 128<<20),
 		ids:      3 * twelfth,
 		heap:     heap,
