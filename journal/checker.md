@@ -11,9 +11,10 @@ Nothing is kept. Each check is one that can be made as the answer arrives, and e
 | check | sees | does not see |
 |---|---|---|
 | the load's ledger and final audit | any answer outside what was possible, any unit missing at the end; all traffic | order among requests that overlap |
+| the roll call | any id of the load that is unknown at the end, or in another state than its client was told | the integer that a repeat would get |
 | rounds, with Porcupine | every anomaly, on two keys, three accounts and 48 ids at a time | the load's accounts |
 | snapshots | a torn read, across every store | staleness |
-| replays | a forgotten id, a second outcome | ids outside the sample (the audit sees their money) |
+| replays | a forgotten id, a second outcome | ids outside the sample (the audit sees their money, and the roll call their state) |
 | tickets | a fork of history; a write without an id that is applied twice | a second leader that gets no write through |
 | claims | a leader that would still take writes after its successor does | a site that lies about itself |
 
@@ -25,6 +26,9 @@ other way was not built.
 
 **A closed circle for snapshots.** One command reads 10,000 accounts at most, so "conserved in every snapshot" cannot be asked
 of 40 million. The first 10,000 of the load's accounts pay only each other, with the same mix as the rest.
+
+**Every id is looked up at the end, though none is kept.** At first only a sample was, since an hour's ids would take a gigabyte. Now an id is
+a serial number encrypted under a random key. To the cluster it is 128 random bits, and the load keeps one byte for it: what became of it.
 
 **Ids are looked up before they are sent again.** A repeat of a lost transfer would carry it out, and make good the very
 balance that the audit is to find wrong.

@@ -81,7 +81,7 @@ func newTrial(options load.Options) *Trial {
 
 func (t *Trial) begin(ctx context.Context) (*Trial, error) {
 	flowing, ended, options := make(chan struct{}), make(chan struct{}), t.options
-	options.KeepGoing, options.Circle = true, snapshotAccounts
+	options.KeepGoing, options.RollCall, options.Circle = true, true, snapshotAccounts
 	options.Hooks = load.Hooks{
 		Start:    options.Hooks.Start,
 		Progress: options.Hooks.Progress,
@@ -152,6 +152,7 @@ func (t *Trial) judgeLoad() {
 		return
 	}
 	t.docket.checked(Durable, "each of %d balances is, to the unit, what %d acknowledged writes leave", t.options.Accounts, writes)
+	t.docket.checked(Durable, "the id of each of those writes is known, in the state that its client was told")
 }
 
 // persist calls one gateway after another until one gives an outcome.

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"net"
 	"strconv"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -116,7 +117,10 @@ func (b *bank) execute(args []string) string {
 		}
 		return reply
 	case "LOOKUP":
-		h := b.holds[args[1]]
+		h := b.record(args[1])
+		if h == nil {
+			return "*-1\r\n"
+		}
 		if h.state == "held" && time.Now().After(h.deadline) {
 			b.settle(h, "expired", 0)
 		}
@@ -127,6 +131,14 @@ func (b *bank) execute(args []string) string {
 		b.outcomes[key] = b.decide(args)
 	}
 	return b.outcomes[key]
+}
+
+// record is what LOOKUP finds of an id, or nil.
+func (b *bank) record(id string) *hold {
+	if strings.HasPrefix(b.outcomes["TRANSFER"+id]+b.outcomes["HOLD"+id], "-NOFUNDS") {
+		return &hold{state: "refused"}
+	}
+	return b.holds[id]
 }
 
 func (b *bank) decide(args []string) string {

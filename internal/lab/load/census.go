@@ -32,7 +32,7 @@ type clerk struct {
 }
 
 // census has work done on each chunk, until that succeeds. Work must be safe to repeat.
-func (r *run) census(ctx context.Context, phase Phase, chunks []chunk, work func(*clerk, chunk) error) error {
+func census[Chunk any](ctx context.Context, r *run, phase Phase, chunks []Chunk, work func(*clerk, Chunk) error) error {
 	ctx, fail := context.WithCancelCause(ctx)
 	defer fail(nil)
 	var taken, done atomic.Int64
@@ -166,7 +166,7 @@ func (k *clerk) baseline(c chunk) (anyHeld bool, err error) {
 func (r *run) prepare(ctx context.Context) error {
 	var mu sync.Mutex
 	var withHolds []chunk
-	err := r.census(ctx, Opening, r.allChunks(), func(k *clerk, c chunk) error {
+	err := census(ctx, r, Opening, r.allChunks(), func(k *clerk, c chunk) error {
 		anyHeld, err := k.baseline(c)
 		if err == nil && anyHeld {
 			mu.Lock()
@@ -179,18 +179,18 @@ func (r *run) prepare(ctx context.Context) error {
 		return err
 	}
 	time.Sleep(lookupAfter + time.Second)
-	return r.census(ctx, Opening, withHolds, func(k *clerk, c chunk) error {
+	return census(ctx, r, Opening, withHolds, func(k *clerk, c chunk) error {
 		_, err := k.baseline(c)
 		return err
 	})
 }
 
-// AuditPrefix begins the description of a balance that is wrong at the end.
+// AuditPrefix begins the description of a balance or an id that is wrong at the end.
 const AuditPrefix = "audit: "
 
 // audit compares every balance with what the outcomes imply.
 func (r *run) audit(ctx context.Context) error {
-	return r.census(ctx, Auditing, r.allChunks(), func(k *clerk, c chunk) error {
+	return census(ctx, r, Auditing, r.allChunks(), func(k *clerk, c chunk) error {
 		return k.balances(c, func(a Account, b Balance, exists bool) {
 			if !exists {
 				r.wrong(AuditPrefix + a.Name(r.Prefix) + " is gone")

@@ -56,6 +56,9 @@ type Options struct {
 	// that one BALANCE can show their money to be conserved.
 	Circle int `json:"circle,omitempty"`
 
+	// RollCall has the audit look up every id as well. That takes a byte of memory for each.
+	RollCall bool `json:"roll_call,omitempty"`
+
 	// Connections is the number for writes, and again for reads, at each entry
 	// point. Zero means as many as the rate needs.
 	Connections int  `json:"connections"`

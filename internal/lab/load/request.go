@@ -78,7 +78,8 @@ type Request struct {
 	Value   int64  // the answer to a write
 	Text    string // an error, or the state that a Lookup found
 
-	wide     int // how many of each array are in use
+	serial   uint64 // of ID, in its source's roll
+	wide     int    // how many of each array are in use
 	accounts [maxWide]Account
 	balances [maxWide]Balance
 	before   [maxWide]certainty // of the accounts, or of the payer, before FirstSent
@@ -92,7 +93,7 @@ func (r *Request) Balances() []Balance { return r.balances[:r.wide] }
 
 // step is the next request of a hold.
 func (r *Request) step(kind Kind) Request {
-	return Request{Kind: kind, Entry: r.Entry, ID: r.ID, From: r.From, To: r.To, Amount: r.Amount, Expires: r.Expires}
+	return Request{Kind: kind, Entry: r.Entry, ID: r.ID, From: r.From, To: r.To, Amount: r.Amount, Expires: r.Expires, serial: r.serial}
 }
 
 func (r *Request) describe(prefix string) string {

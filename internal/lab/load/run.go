@@ -69,6 +69,9 @@ func Run(ctx context.Context, o Options) (*Report, error) {
 	r.offer(ctx, clients)
 	report := r.report()
 	err := r.audit(context.WithoutCancel(ctx))
+	if err == nil {
+		err = r.callRoll(context.WithoutCancel(ctx))
+	}
 	report.OpeningSeconds, report.Audited = opening.Seconds(), err == nil
 	return r.judge(report, err)
 }

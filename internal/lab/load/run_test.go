@@ -35,7 +35,7 @@ func mustPass(t *testing.T, o Options) *Report {
 func TestAnHonestBankPassesEveryKindOfLoadAgainAndAgain(t *testing.T) {
 	t.Parallel()
 	o := optionsFor(t, newBank())
-	o.Holds, o.HotPayer, o.HotPayee, o.Duration = 0.5, 0.33, 0.1, time.Second
+	o.Holds, o.HotPayer, o.HotPayee, o.Duration, o.RollCall = 0.5, 0.33, 0.1, time.Second, true
 	report := mustPass(t, o)
 	c := report.Counts
 	if min(c.Transfers, c.Holds, c.Captures, c.Releases, c.Expiries, c.NoFunds) == 0 || c.Holds != c.Captures+c.Releases+c.Expiries {
@@ -169,6 +169,10 @@ func TestALyingBankFailsTheRun(t *testing.T) {
 			b.add(HotPayee.Name("bench:"), 0, 1)
 			return "-UNAVAILABLE\r\n"
 		}), "audit: bench:1 "},
+		"money moved, but its id is gone": {once("TRANSFER", func(b *bank, args []string) string {
+			args[1] = "another"
+			return b.execute(args)
+		}), "was posted"},
 		"an account that is gone": {once("TRANSFER", func(b *bank, _ []string) string {
 			delete(b.balances, HotPayee.Name("bench:"))
 			return "-UNAVAILABLE\r\n"
@@ -180,7 +184,7 @@ func TestALyingBankFailsTheRun(t *testing.T) {
 			b.twist = lie.twist
 			o := optionsFor(t, b)
 			// Few requests under way at once keep the bounds tight on any machine.
-			o.Accounts, o.NoPipeline, o.Connections = 50, true, 1
+			o.Accounts, o.NoPipeline, o.Connections, o.RollCall = 50, true, 1, true
 			if strings.Contains(name, "hold") {
 				o.Holds, o.Duration = 1, time.Second
 			}

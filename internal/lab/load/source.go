@@ -204,6 +204,8 @@ func (s *source) attempted(r *Request) {
 	} else if r.Kind == Hold && r.Outcome == Answered {
 		s.follow(r)
 		return
+	} else if s.run.RollCall {
+		s.traffic.roll.note(r)
 	}
 	s.open.Add(-1)
 }

@@ -2,7 +2,6 @@ package load
 
 import (
 	cryptorand "crypto/rand"
-	"encoding/binary"
 	"math/rand/v2"
 	"time"
 )
@@ -38,15 +37,14 @@ func openingBalanceOf(a Account) int64 {
 type traffic struct {
 	*Options
 	random  *rand.Rand
+	roll    *roll
 	hotSeed uint64 // the same throughout a run
 }
 
-// newTraffic takes no seed on purpose: a run that repeated an earlier one's ids
-// would get that run's outcomes.
 func newTraffic(o *Options, hotSeed uint64) *traffic {
 	var seed [32]byte
 	cryptorand.Read(seed[:]) // never fails
-	return &traffic{o, rand.New(rand.NewChaCha8(seed)), hotSeed}
+	return &traffic{o, rand.New(rand.NewChaCha8(seed)), newRoll(), hotSeed}
 }
 
 func (t *traffic) chance(share float64) bool { return share > 0 && t.random.Float64() < share }
@@ -82,8 +80,7 @@ func (t *traffic) merchant(at time.Duration) Account {
 
 // payment fills in a transfer or a hold.
 func (t *traffic) payment(r *Request) {
-	binary.LittleEndian.PutUint64(r.ID[:], t.random.Uint64())
-	binary.LittleEndian.PutUint64(r.ID[8:], t.random.Uint64())
+	t.roll.draw(r)
 	r.Kind, r.Amount = Transfer, 1+t.random.Int64N(maxAmount)
 	switch dice := t.random.Float64(); {
 	case dice < t.MerchantShare:
