@@ -64,13 +64,9 @@ func TestVouchForARestartedVoter(t *testing.T) {
 	expect(t, d.Client("nyc"), "SET k v", "OK")
 
 	// One disk is lost, and the others restart before it can be voted out.
-	for _, site := range []string{"ash", "chi", "dal"} {
-		d.Fault("kill", site)
-	}
+	killAtOnce(t, d, "ash", "chi", "dal")
 	must(t, os.RemoveAll(d.Process("dal/log").Dir))
-	for _, site := range []string{"ash", "chi", "dal"} {
-		d.Fault("start", site)
-	}
+	faultEach(d, "start", "ash", "chi", "dal")
 	d.AwaitStatus("the remedy", func(s admin.Status) bool { return strings.Contains(s.Reason, "`holdout vouch ash chi`") })
 	expectRefusal(t, "CAN BE LOST", "vouch", "ash", "chi", "--dir", d.Dir)
 	operate(t, d, "vouch ash chi --yes", "writable")

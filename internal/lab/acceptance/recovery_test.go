@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"syscall"
 	"testing"
 
 	"holdout/internal/admin"
@@ -37,6 +38,16 @@ func faultEach(d *demotest.Demo, verb string, targets ...string) {
 	for _, target := range targets {
 		d.Fault(verb, target)
 	}
+}
+
+// killAtOnce leaves no time for a shrink between one site's death and the next.
+func killAtOnce(t *testing.T, d *demotest.Demo, sites ...string) {
+	for _, p := range d.Manifest().Processes {
+		if slices.Contains(sites, p.Name.Place()) {
+			must(t, syscall.Kill(p.PID, syscall.SIGSTOP))
+		}
+	}
+	faultEach(d, "kill", sites...)
 }
 
 func logStatus(t *testing.T, d *demotest.Demo, site string) (status lognode.Status) {
@@ -99,7 +110,8 @@ func TestForcedRecoveryAndTheReturnOfTheOldVoters(t *testing.T) {
 		}
 		return nil
 	})
-	faultEach(d, "kill", "ash", "chi", "dal", "lax", "den/witness")
+	killAtOnce(t, d, old...)
+	faultEach(d, "kill", "lax", "den/witness")
 	faultEach(d, "start", "sea", "den/witness")
 	awaitStores(t, d, "sea")
 
