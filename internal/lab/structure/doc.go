@@ -1,0 +1,3 @@
+// Package structure holds the code to the table of packages in docs/architecture.md,
+// so that neither can change without the other.
+package structure
