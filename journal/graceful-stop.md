@@ -54,6 +54,9 @@ and 6,000 reads a second on a busy 32-core machine. No client got an error, and 
 
 At two sites a log's stop misses half a second, by choice: writes wait for it rather than go on with one copy. A drain avoids that.
 
+In those runs the lead had often moved before its site's stores had their turn, so the drills now begin with one of them. With that, all six ran
+again on an 8-core virtual machine at 3,000 writes and 12,000 reads a second, three at a time, and met every aim: 0.5 s, or 2 s for a log of two.
+
 ## Formats
 
 Folders and connections had versions. A log's file or entry of another version failed to decode, and such a file was then set aside as
