@@ -66,9 +66,9 @@ func pinSource(ctx context.Context, client *operation.Client, o Options) (*sourc
 }
 
 // vouchedPosition is at or after every write that has been acknowledged, since a leader reports it under its lease.
-func vouchedPosition(ctx context.Context, client *operation.Client, leaderless bool) (site string, at voting.Index, err error) {
+func vouchedPosition(ctx context.Context, client *operation.Client, leaderless bool) (site string, at voting.Position, err error) {
 	if leaderless {
-		return "", 0, nil
+		return "", at, nil
 	}
 	var status lognode.Status
 	leader, err := admin.Leader(ctx, client)
@@ -79,9 +79,9 @@ func vouchedPosition(ctx context.Context, client *operation.Client, leaderless b
 		err = errors.New(status.Refusal)
 	}
 	if err != nil {
-		return "", 0, fmt.Errorf("%w; without a leader nobody knows that a copy is current, but --leaderless takes it as it is", err)
+		return "", at, fmt.Errorf("%w; without a leader nobody knows that a copy is current, but --leaderless takes it as it is", err)
 	}
-	return leader.Place(), status.Voting.Released.Index, nil
+	return leader.Place(), status.Voting.Released, nil
 }
 
 // choose picks, among the sites with a whole copy, the least unwanted and then the furthest along.
@@ -140,13 +140,14 @@ func divide(stocks map[cluster.Process]store.Stock) (shares map[cluster.Process]
 
 // pin asks the stores afresh how far they are, since those of other sites may have
 // taken long to answer. It picks a position that none has passed.
-func (s *source) pin(ctx context.Context, at, lead voting.Index) error {
+func (s *source) pin(ctx context.Context, released voting.Position, lead voting.Index) error {
 	ctx, cancel := context.WithTimeout(ctx, pinTimeout)
 	defer cancel()
 	stocks, err := askAll(ctx, s, store.Inventory, func(cluster.Process) struct{} { return struct{}{} })
 	if err != nil {
 		return err
 	}
+	at := released.Index
 	for _, stock := range stocks {
 		at = max(at, stock.Applied+lead)
 	}
@@ -158,6 +159,9 @@ func (s *source) pin(ctx context.Context, at, lead voting.Index) error {
 	}
 	if s.at = moments[0]; len(slices.Compact(moments)) > 1 {
 		return fmt.Errorf("they have different histories at index %d", at)
+	}
+	if s.at.Term < released.Term { // as at a site that has not heard of a forced recovery
+		return fmt.Errorf("their history is not the leader's: they have term %d at index %d, and it has released %v", s.at.Term, at, released)
 	}
 	return nil
 }

@@ -20,7 +20,10 @@ import (
 	"holdout/internal/voting"
 )
 
-const released voting.Index = 100
+const (
+	term     voting.Term  = 5
+	released voting.Index = 100
+)
 
 // pretence is three sites of two empty stores. ash leads, and dal is the further along of the others.
 type pretence struct {
@@ -29,6 +32,7 @@ type pretence struct {
 	trouble func(p cluster.Process, doing string) error
 
 	mu     sync.Mutex
+	astray string // a site whose stores went on with a history that the leader does not have
 	pinned map[cluster.Process]voting.Index
 	read   map[string]bool // sites
 }
@@ -45,7 +49,7 @@ func pretend(t *testing.T, trouble func(cluster.Process, string) error) *pretenc
 	}
 	leader := http.NewServeMux()
 	leader.HandleFunc("/status", func(w http.ResponseWriter, _ *http.Request) {
-		operation.WriteJSON(w, lognode.Status{Voting: voting.Status{Leading: true, Released: voting.Position{Index: released}}})
+		operation.WriteJSON(w, lognode.Status{Voting: voting.Status{Leading: true, Released: voting.Position{Term: term, Index: released}}})
 	})
 	c.Sites[0].Log.Admin = listen("ash/log", leader)
 	for i, applied := range []voting.Index{released, released - 20, released - 10} {
@@ -56,6 +60,13 @@ func pretend(t *testing.T, trouble func(cluster.Process, string) error) *pretenc
 	return f
 }
 
+func (f *pretence) moment(p cluster.Process) dump.Moment {
+	if p.Place() == f.astray {
+		return dump.Moment{Term: term - 1, Index: f.pinned[p]}
+	}
+	return dump.Moment{Term: term, Index: f.pinned[p]}
+}
+
 func (f *pretence) store(p cluster.Process, stock store.Stock) *http.ServeMux {
 	mux := http.NewServeMux()
 	store.Inventory.Handle(mux, func(context.Context, struct{}) (store.Stock, error) { return stock, nil })
@@ -63,7 +74,7 @@ func (f *pretence) store(p cluster.Process, stock store.Stock) *http.ServeMux {
 		f.mu.Lock()
 		defer f.mu.Unlock()
 		f.pinned[p] = h.At
-		return dump.Moment{Index: h.At}, f.trouble(p, "pin")
+		return f.moment(p), f.trouble(p, "pin")
 	})
 	store.Unpin.Handle(mux, func(context.Context, uint64) (struct{}, error) {
 		f.mu.Lock()
@@ -81,7 +92,7 @@ func (f *pretence) store(p cluster.Process, stock store.Stock) *http.ServeMux {
 		} else if err != nil {
 			return err
 		}
-		return dump.NewWriter(to, part.Partition, dump.Moment{Index: f.pinned[p]}).Finish()
+		return dump.NewWriter(to, part.Partition, f.moment(p)).Finish()
 	})
 	return mux
 }
@@ -130,6 +141,21 @@ func TestTakeChoosesASiteAndRidesOutTrouble(t *testing.T) {
 				t.Errorf("read %v at %d, want %s from %d on; verifying gave %v", f.read, b.At.Index, c.site, released, err)
 			}
 		})
+	}
+}
+
+// The old voters of a forced recovery may run on, cut off from it but not from the operator.
+func TestTakeShunsAHistoryThatWasGivenUp(t *testing.T) {
+	f := pretend(t, func(cluster.Process, string) error { return nil })
+	f.mu.Lock()
+	f.astray = "dal"
+	f.mu.Unlock()
+	b, err := Take(t.Context(), f.client, Options{Dir: t.TempDir(), Log: io.Discard})
+	if err != nil {
+		t.Fatal(err)
+	}
+	if b.At.Term != term {
+		t.Fatalf("the backup is of term %d, and the leader's position of term %d", b.At.Term, term)
 	}
 }
 
