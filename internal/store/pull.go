@@ -52,14 +52,15 @@ func (p *pull) run(ctx context.Context) (err error) {
 	}
 	var c cargo
 	sealed, sealedAt := p.transfer, p.clock.Monotonic()
-	for {
+	// The pull before this one may have broken off with ids that no seal has covered yet.
+	for inherited := p.transfer.stage == idStage; ; inherited = false {
 		head, err := p.receive(ctx, &c)
 		if err != nil {
 			return err
 		}
 		next := transfer{cursor: head.next, exactFrom: max(p.transfer.exactFrom, head.at), bytes: p.transfer.bytes + c.bytes}
 		// A seal costs a sync, which pieces without ids can do without.
-		seal := next.stage == finished || p.clock.Monotonic()-sealedAt >= p.tuning.flushEvery/2
+		seal := inherited || next.stage == finished || p.clock.Monotonic()-sealedAt >= p.tuning.flushEvery/2
 		if seal || next.stage == recordStage {
 			sealed, sealedAt = next, p.clock.Monotonic()
 		}
