@@ -38,4 +38,5 @@ describes the system as it is. *The peak* is the load that Holdout is built for:
 | [checker](checker.md) | judging a cluster from outside without keeping its history |
 | [disk-faults](disk-faults.md) | failing the disk of a running process without root |
 | [drill-findings](drill-findings.md) | what the drills and fuzzers found |
+| [review-findings](review-findings.md) | what a second reading of the code found |
 | [independent-check](independent-check.md) | a checker written from the documents alone, and its findings |

@@ -24,8 +24,8 @@ func (s *Server) assignment(r *replica) (version uint64, assigned cluster.Partit
 	return c.Version, c.PartitionsOf(s.self)
 }
 
-// obey takes up a new layout, and drops what it has taken away. A held partition
-// leaves the reports at once, but lingers for the reads that are on their way.
+// obey takes up a new layout, and drops the arriving partitions that it has taken away.
+// A held one leaves the reports at once, but stays as successor.go says.
 func (f *follower) obey(r *replica) {
 	now, applied := f.clock.Monotonic(), r.applied().Index
 	if before := r.holdings(); f.layout.Current().Version > before.layout {
@@ -36,9 +36,7 @@ func (f *follower) obey(r *replica) {
 		}
 	}
 	h := r.holdings()
-	if unwanted := h.fed().Without(h.assigned); unwanted.Len() > 0 {
-		f.drop(r, where(unwanted, func(p cluster.Partition) bool { return h.arriving.Has(p) || now >= f.dropAt[p] }), "the layout has taken them away")
-	}
+	f.drop(r, h.arriving.Without(h.assigned), "the layout has taken them away")
 	if h.rebuilding && h.assigned.Without(h.readable(applied)).Len() == 0 {
 		r.amend(func(h *holdings) { h.rebuilding = false })
 	}

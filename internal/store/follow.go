@@ -26,11 +26,12 @@ type follower struct {
 	nextCopy   time.Duration                     // no attempt at a rebuild before this time
 	unsupplied int                               // attempts in a row that found no source for some partition
 	settled    bool                              // what a finished rebuild leaves behind has been cleared away
-	dropAt     [cluster.Partitions]time.Duration // of those that the layout has taken away
+	dropAt     [cluster.Partitions]time.Duration // at the earliest, of those that the layout has taken away
+	search     successorSearch
 }
 
 func newFollower(s *Server) *follower {
-	return &follower{Server: s}
+	return &follower{Server: s, search: successorSearch{found: make(chan succession, 1)}}
 }
 
 // queueApply makes the log wait for a store that is merely busy. One that is
@@ -67,6 +68,8 @@ func (f *follower) run(ctx context.Context) {
 				f.drop(r, only(c.partition), c.why)
 			}
 			close(c.done)
+		case found := <-f.search.found:
+			f.handOn(found)
 		case <-ticker.C:
 		case <-ctx.Done():
 			return

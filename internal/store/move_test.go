@@ -131,6 +131,7 @@ func TestADroppedPartitionLingersIsThenRefusedAndFreesTheDisk(t *testing.T) {
 		t.Fatalf("a read that was on its way: %v", err)
 	}
 	s.stop()
+	l.startSite("two") // a last copy is never dropped
 	s = s.restartOn(s.shelf.files)
 	s.awaitPlaced()
 	if answer := s.fetch(wire.Fetch{Keys: keysIn(only(16))}); !strings.Contains(answer.Failure, "does not own") {

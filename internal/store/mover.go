@@ -287,10 +287,11 @@ func (m *mover) surveyIfDue(ctx context.Context, h *holdings, unsupplied cluster
 	if h.arriving.Without(m.surveyed).Len() == 0 && now-m.surveyAt < pause {
 		return
 	}
+	failed := unsupplied.Intersect(m.surveyed).Len() > 0
 	m.surveyAt, m.surveyed = now, h.arriving
 	m.countOutrun(h, unsupplied)
 	since := h.highestSince(h.arriving)
-	for _, peer := range m.holders(h.arriving) {
+	for _, peer := range m.suppliers(h.arriving, failed) {
 		if m.sources[peer] == nil {
 			m.sources[peer] = &source{answer: answer{peer: peer}}
 		}

@@ -23,6 +23,7 @@ var errDiverged = errors.New("the store's history is not its log's")
 func (f *follower) repair(ctx context.Context) error {
 	if r := f.replica.Load(); r != nil && r.condemned() == nil {
 		f.obey(r)
+		f.seekSuccessors(ctx, r)
 	}
 	r, problem := f.serving()
 	if problem == nil {
@@ -61,7 +62,7 @@ func (f *follower) rebuild(ctx context.Context, old *replica, mayGoBack bool) er
 	}
 	h := &holdings{rebuilding: true}
 	h.layout, h.assigned = f.assignment(old)
-	start, err := f.survey(ctx, f.holders(h.assigned), h.assigned, atLeast)
+	start, err := f.survey(ctx, f.suppliers(h.assigned, f.unsupplied > 0), h.assigned, atLeast)
 	if err != nil {
 		f.unsupplied++
 		f.nextCopy = f.clock.Monotonic() + f.tuning.copyRetry

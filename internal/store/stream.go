@@ -128,13 +128,14 @@ func (s *stream) receiveAnswer() (*codec.Reader, error) {
 type offer struct {
 	at         mark
 	partitions cluster.PartitionSet
-	bytesEach  uint64 // roughly
-	archive    uint64 // as in a cursor
-	busy       bool   // clients are waiting for its reads
+	durable    cluster.PartitionSet // those of them that it is to keep, and has on its disk
+	bytesEach  uint64               // roughly
+	archive    uint64               // as in a cursor
+	busy       bool                 // clients are waiting for its reads
 }
 
 func (o offer) encode() []byte {
-	b := o.partitions.Append(o.at.append(codec.AppendBool(nil, false)))
+	b := o.durable.Append(o.partitions.Append(o.at.append(codec.AppendBool(nil, false))))
 	return codec.AppendBool(codec.AppendUint(codec.AppendUint(b, o.bytesEach), o.archive), o.busy)
 }
 
@@ -143,7 +144,8 @@ func (s *stream) receiveOffer() (offer, error) {
 	if err != nil {
 		return offer{}, err
 	}
-	o := offer{at: readMark(r), partitions: cluster.ReadPartitionSet(r), bytesEach: r.Uint(), archive: r.Uint(), busy: r.Bool()}
+	o := offer{at: readMark(r), partitions: cluster.ReadPartitionSet(r), durable: cluster.ReadPartitionSet(r)}
+	o.bytesEach, o.archive, o.busy = r.Uint(), r.Uint(), r.Bool()
 	return o, r.Finish()
 }
 

@@ -3,6 +3,7 @@ package store
 import (
 	"context"
 	"fmt"
+	"iter"
 	"slices"
 	"strings"
 
@@ -31,22 +32,42 @@ func (s *Server) holders(partitions cluster.PartitionSet) (peers []cluster.Proce
 	return peers
 }
 
+// suppliers lists whom to ask for partitions: their holders or, once those have failed,
+// every store. One that has lost them by the layout keeps them until a holder has them.
+func (s *Server) suppliers(partitions cluster.PartitionSet, failed bool) []cluster.Process {
+	if failed {
+		return s.holders(cluster.PartitionSet{})
+	}
+	return s.holders(partitions)
+}
+
+// askAll asks peers at once, and gives their answers as they come. An offer from before the index counts as a refusal.
+func (s *Server) askAll(ctx context.Context, peers []cluster.Process, atLeast voting.Index) iter.Seq[answer] {
+	return func(yield func(answer) bool) {
+		ctx, cancel := context.WithCancel(ctx)
+		defer cancel()
+		answers := make(chan answer, len(peers))
+		for _, peer := range peers {
+			go func() { answers <- s.ask(ctx, peer, atLeast) }()
+		}
+		for range peers {
+			a := <-answers
+			if a.refusal == nil && a.at.Index < atLeast {
+				a.refusal = fmt.Errorf("it is at index %d, behind %d", a.at.Index, atLeast)
+			}
+			if !yield(a) {
+				return
+			}
+		}
+	}
+}
+
 // survey asks peers at once, until they have offered all the wanted partitions from
 // an index on. It gives a mark that none of those offers is before.
 func (s *Server) survey(ctx context.Context, peers []cluster.Process, wanted cluster.PartitionSet, atLeast voting.Index) (mark, error) {
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	answers := make(chan answer, len(peers))
-	for _, peer := range peers {
-		go func() { answers <- s.ask(ctx, peer, atLeast) }()
-	}
 	lowest := mark{Position: voting.Position{Index: latest}}
 	var refusals []string
-	for range peers {
-		a := <-answers
-		if a.refusal == nil && a.at.Index < atLeast {
-			a.refusal = fmt.Errorf("it is at index %d, behind %d", a.at.Index, atLeast)
-		}
+	for a := range s.askAll(ctx, peers, atLeast) {
 		if a.refusal != nil {
 			refusals = append(refusals, fmt.Sprintf("%s: %v", a.peer, a.refusal))
 			continue

@@ -1,0 +1,20 @@
+# What a second reading found
+
+People who had written none of it read the code for moves, the layout, the scrub and backups, looking for a way to lose data or give a wrong answer.
+Each suspicion had to become a failing test before anything was changed.
+
+## Storage and layout
+
+| what went wrong | when | the fix | test |
+|---|---|---|---|
+| A store lost settled ids, so a transfer could have run twice | A pull broke off while the site's log stood still, so that no layer sealed its ids. The next pull saved that cursor as if they were sealed. Then came a flush and a crash. | A pull that inherits a cursor among the ids seals its first piece | `TestAResumedPullVouchesOnlyForIDsThatAreOnTheDisk` |
+| A store deleted the last copy of a partition | It dropped on the layout's word alone. The planner's word may be a second old, and the new holder's disk may have died or gone back since. | It drops only after another store has told it that it has the partition on disk, and is current. Until then it follows and offers it, and a store that finds no holder asks everybody | `TestTheLastCopyOutlivesALayoutThatTakesItAway` |
+| All copies went at once | A layout that skips the moves. A cluster file of version 0 has no fingerprint, so a log on an empty folder could plan from one that was written by hand. | The same. Such a layout now costs a pause, while the stores fetch from each other | `TestALayoutThatSkipsTheMovesLosesNothing` |
+| A backup held a history that was given up | It compared indexes and not terms, and prefers a site that does not lead. Old voters that have not heard of a forced recovery can be ahead by index. | The pinned position's term must be at least that of the leader's released one | `TestTakeShunsAHistoryThatWasGivenUp` |
+
+The test of the first passed at first, on the broken code: the piece that it looked at had been sealed by chance, together with the new holdings. It needed a longer first pull.
+
+Read without a finding, which is weaker than a test: gravestones and late pieces, the cache and the hold filters across a drop, salvage during a walk, trimming with two copies,
+the planner's use of stale reports, the swap of a layout across a failover, the scrub's majority, restore, and the executor's tables and overlay.
+
+Left as it is: a drained store leaves the layout one step after its last partition, and stops, with those partitions still in its folder. Keep that folder until the site is whole.
