@@ -284,3 +284,23 @@ func TestASourceThatHasJustGotAPartitionSendsAllItsIDs(t *testing.T) {
 	last.awaitPlaced()
 	l.expect(last)
 }
+
+func TestACopyFromTheLeadersSiteMakesWayForTheLog(t *testing.T) {
+	t.Parallel()
+	r := newRig(t)
+	r.tuning.copyRound, r.cluster.MoveRate = 100*time.Millisecond, 1000 // a busy source keeps to that rate
+	r.log("two").end.Store(uint64(r.churn(20)))
+	leaders, s := r.startSite("one")[0], r.start("two/store-1")
+	s.await(r.last())
+	read := func() Status { leaders.fetch(wire.Fetch{}); return s.Status() }
+	read()
+	r.place(s.self, cluster.AllPartitions(), s)
+	r.eventually("it copies", func() bool { return read().CopiedBytes > 0 })
+	for range 2 * maxLagForBusy / timeAt(1) {
+		r.add()
+	}
+	r.eventually("it has hung up", func() bool { return strings.Contains(read().HeldUp, errLogFirst.Error()) })
+	s.log.end.Store(uint64(latest))
+	s.awaitPlaced()
+	s.expectAll()
+}

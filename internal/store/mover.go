@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"holdout/internal/cluster"
+	"holdout/internal/engine"
 )
 
 const (
@@ -17,7 +18,11 @@ const (
 	streamsPerSite   = 4
 	// maxBackOff bounds how often a source's rest doubles.
 	maxBackOff = 4
+	// maxLagForBusy is how far the store may be behind the leader's site, and still copy from it.
+	maxLagForBusy = engine.Time(time.Second)
 )
+
+var errLogFirst = errors.New("this site is behind in the log, which needs the link more")
 
 // source is what the mover knows of a peer.
 type source struct {
@@ -84,13 +89,29 @@ func (m *mover) run(ctx context.Context) {
 	for m.lacks(m.into) && m.step(ctx) == nil {
 		select {
 		case a := <-m.answers:
-			s := m.sources[a.peer]
-			s.answer, s.asking = a, false
+			m.hear(a)
 		case p := <-m.ended:
 			m.finish(p)
 		case <-ticker.C:
 		case <-ctx.Done():
 			return
+		}
+	}
+}
+
+// hear takes a peer's answer. The log comes over the same link as a copy from the
+// leader's site, and goes first: a site that falls off the leader's log must begin again.
+// It is not enough to stop reading, as the buffers on the way would go on filling.
+func (m *mover) hear(a answer) {
+	s := m.sources[a.peer]
+	s.answer, s.asking = a, false
+	if a.refusal != nil || !a.busy || m.near(s) || a.at.time-m.into.applied().time <= maxLagForBusy {
+		return
+	}
+	s.refusal = errLogFirst
+	for _, p := range m.pulls {
+		if p.source == s {
+			p.cancel()
 		}
 	}
 }

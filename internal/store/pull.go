@@ -2,21 +2,13 @@ package store
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"sync/atomic"
 	"time"
 
 	"holdout/internal/cluster"
-	"holdout/internal/engine"
 	"holdout/internal/voting"
 )
-
-// maxLagForBusy is how far the store may fall behind a source at the leader's site
-// before it stops reading from it. The log comes over the same link, and goes first.
-const maxLagForBusy = engine.Time(time.Second)
-
-var errLogFirst = errors.New("this site is behind in the log, which needs the link more")
 
 // pull is the fetching of the rest of one partition from one source.
 type pull struct {
@@ -98,13 +90,6 @@ func (p *pull) receive(ctx context.Context, c *cargo) (pieceHead, error) {
 	}
 	if p.move && !p.inflow.pass(ctx, piece.Len(), p.moveRate()) {
 		return head, ctx.Err()
-	}
-	if head.busy && !p.move {
-		for deadline := p.clock.Monotonic() + p.tuning.copyStall; head.now-p.into.applied().time > maxLagForBusy; {
-			if p.clock.Monotonic() >= deadline || !rest(ctx, followerTick) {
-				return head, errLogFirst
-			}
-		}
 	}
 	if err := c.read(piece, p.partition); err != nil {
 		return head, err

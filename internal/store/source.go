@@ -224,7 +224,7 @@ func (s *shipment) flush() {
 		s.err = errClosing
 	}
 	if s.err == nil {
-		head := pieceHead{partition: s.partition, at: s.view.at.Index, now: s.from.applied().time, busy: s.busy(), next: s.cursor}
+		head := pieceHead{partition: s.partition, at: s.view.at.Index, next: s.cursor}
 		s.frame = append(head.append(s.frame[:0]), s.cargo...)
 		s.err = s.out.send(s.frame)
 	}

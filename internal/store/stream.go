@@ -12,7 +12,6 @@ import (
 
 	"holdout/internal/cluster"
 	"holdout/internal/codec"
-	"holdout/internal/engine"
 	"holdout/internal/transport"
 	"holdout/internal/voting"
 )
@@ -153,14 +152,12 @@ func (s *stream) receiveOffer() (offer, error) {
 type pieceHead struct {
 	partition cluster.Partition
 	at        voting.Index // that the records were read at
-	now       engine.Time  // of the source's last entry
-	busy      bool         // as in an offer
 	next      cursor
 }
 
 func (h pieceHead) append(b []byte) []byte {
 	b = codec.AppendUint(append(codec.AppendBool(b, false), byte(h.partition)), h.at)
-	return h.next.append(codec.AppendBool(codec.AppendInt(b, h.now), h.busy))
+	return h.next.append(b)
 }
 
 func (s *stream) receivePiece() (pieceHead, *codec.Reader, error) {
@@ -168,6 +165,6 @@ func (s *stream) receivePiece() (pieceHead, *codec.Reader, error) {
 	if err != nil {
 		return pieceHead{}, nil, err
 	}
-	h := pieceHead{partition: cluster.Partition(r.Byte()), at: voting.Index(r.Uint()), now: engine.Time(r.Int()), busy: r.Bool(), next: readCursor(r)}
+	h := pieceHead{partition: cluster.Partition(r.Byte()), at: voting.Index(r.Uint()), next: readCursor(r)}
 	return h, r, r.Err()
 }
