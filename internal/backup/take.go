@@ -19,6 +19,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"holdout/internal/backup/dump"
+	"holdout/internal/clock"
 	"holdout/internal/cluster"
 	"holdout/internal/engine"
 	"holdout/internal/folder"
@@ -101,7 +102,7 @@ func (t *taking) fetchAll(ctx context.Context) error {
 }
 
 func (t *taking) report(ctx context.Context) {
-	for began := time.Now(); sleep(ctx, reportEvery) == nil; {
+	for began := time.Now(); clock.Sleep(ctx, reportEvery); {
 		files, left := t.files.Load(), "unknown"
 		if files > 0 { // partitions are much of a size
 			left = (time.Since(began) / time.Duration(files) * time.Duration(cluster.Partitions-files)).Round(time.Second).String()
@@ -128,7 +129,7 @@ func (t *taking) persist(ctx context.Context, name cluster.Process, p cluster.Pa
 			firstFailure = time.Now()
 			t.logf("Trying partition %d again: %v", p, err)
 		}
-		if time.Since(firstFailure) > retryFor || sleep(ctx, retryPause) != nil {
+		if time.Since(firstFailure) > retryFor || !clock.Sleep(ctx, retryPause) {
 			return err
 		}
 	}

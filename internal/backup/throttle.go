@@ -4,6 +4,8 @@ import (
 	"context"
 	"io"
 	"time"
+
+	"holdout/internal/clock"
 )
 
 // throttle slows the reading of one store, and so through TCP the store itself.
@@ -29,8 +31,8 @@ func (t *throttle) reader(ctx context.Context, from io.Reader) io.Reader {
 }
 
 func (t throttled) Read(b []byte) (int, error) {
-	if err := sleep(t.ctx, time.Until(t.free)); err != nil {
-		return 0, err
+	if !clock.Sleep(t.ctx, time.Until(t.free)) {
+		return 0, context.Cause(t.ctx)
 	}
 	n, err := t.from.Read(b)
 	if earliest := time.Now().Add(-maxCredit); t.free.Before(earliest) {
@@ -38,13 +40,4 @@ func (t throttled) Read(b []byte) (int, error) {
 	}
 	t.free = t.free.Add(time.Duration(n) * time.Second / time.Duration(t.bytesPerSecond))
 	return n, err
-}
-
-func sleep(ctx context.Context, d time.Duration) error {
-	select {
-	case <-time.After(d):
-		return nil
-	case <-ctx.Done():
-		return context.Cause(ctx)
-	}
 }

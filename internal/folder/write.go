@@ -5,6 +5,8 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
 const draftSuffix = ".tmp"
@@ -37,8 +39,11 @@ func replace(path string, data []byte, mode fs.FileMode) error {
 }
 
 // SyncDir makes the creation, renaming and removal of a directory's files durable.
-func SyncDir(dir string) error {
-	d, err := os.Open(dir)
+func SyncDir(dir string) error { return SyncDirOn(vfs.Default, dir) }
+
+// SyncDirOn is SyncDir on a file system that a test may have replaced.
+func SyncDirOn(files vfs.FS, dir string) error {
+	d, err := files.OpenDir(dir)
 	if err != nil {
 		return err
 	}

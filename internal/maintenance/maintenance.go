@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"holdout/internal/admin"
+	"holdout/internal/clock"
 	"holdout/internal/cluster"
 	"holdout/internal/lognode"
 	"holdout/internal/operation"
@@ -35,9 +36,7 @@ func keepTrying(ctx context.Context, limit time.Duration, try func(context.Conte
 		if err == nil || time.Now().After(deadline) {
 			return err
 		}
-		select {
-		case <-time.After(pollEvery):
-		case <-ctx.Done():
+		if !clock.Sleep(ctx, pollEvery) {
 			return ctx.Err()
 		}
 	}

@@ -9,6 +9,8 @@ import (
 	"runtime"
 	"syscall"
 
+	"holdout/internal/folder"
+
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/bloom"
 	"github.com/cockroachdb/pebble/v2/sstable"
@@ -141,11 +143,7 @@ func (s shelf) rename(from, to string) error {
 	if err := s.files.Rename(from, to); err != nil {
 		return err
 	}
-	dir, err := s.files.OpenDir(s.root)
-	if err != nil {
-		return err
-	}
-	return errors.Join(dir.Sync(), dir.Close())
+	return folder.SyncDirOn(s.files, s.root)
 }
 
 // size adds up the files of a directory, as far as they can be seen.

@@ -7,8 +7,8 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"net"
-	"time"
 
+	"holdout/internal/clock"
 	"holdout/internal/cluster"
 	"holdout/internal/keys"
 	"holdout/internal/socket"
@@ -101,7 +101,7 @@ func (n *Network) endOnceDistrusted(ctx context.Context, conn net.Conn, who keys
 			return
 		}
 	}
-	if sleep(ctx, 2*n.timing.silence) {
+	if clock.Sleep(ctx, 2*n.timing.silence) {
 		conn.Close()
 	}
 }
@@ -120,7 +120,7 @@ func (s *sender) renewal(ctx context.Context, conn net.Conn) <-chan net.Conn {
 		case <-ctx.Done():
 		}
 		// At random moments, so that the lanes to a quorum do not all pause at once.
-		for sleep(ctx, rand.N(n.timing.silence/2)) {
+		for clock.Sleep(ctx, rand.N(n.timing.silence/2)) {
 			limited, cancel := context.WithTimeout(ctx, n.timing.patient)
 			next, err := n.connect(limited, s.peer, s.lane)
 			cancel()
@@ -137,13 +137,4 @@ func (s *sender) renewal(ctx context.Context, conn net.Conn) <-chan net.Conn {
 		}
 	})
 	return fresh
-}
-
-// sleep reports false if ctx ended first.
-func sleep(ctx context.Context, d time.Duration) bool {
-	select {
-	case <-time.After(d):
-	case <-ctx.Done():
-	}
-	return ctx.Err() == nil
 }

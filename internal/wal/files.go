@@ -7,6 +7,8 @@ import (
 	"strconv"
 	"strings"
 
+	"holdout/internal/folder"
+
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sys/unix"
 )
@@ -58,15 +60,7 @@ func (f *files) prepare() ([]segmentNumber, error) {
 	}
 	slices.Sort(numbers)
 	// A killed process may have left names that only the kernel knows yet.
-	return numbers, errors.Join(f.syncDir(f.fs.PathDir(f.dir)), f.syncDir(f.dir))
-}
-
-func (f *files) syncDir(path string) error {
-	dir, err := f.fs.OpenDir(path)
-	if err != nil {
-		return err
-	}
-	return errors.Join(dir.Sync(), dir.Close())
+	return numbers, errors.Join(folder.SyncDirOn(f.fs, f.fs.PathDir(f.dir)), folder.SyncDirOn(f.fs, f.dir))
 }
 
 // openToWrite creates the file if need be.
@@ -99,14 +93,14 @@ func (f *files) rename(from, to string) error {
 	if err := f.fs.Rename(f.path(from), f.path(to)); err != nil {
 		return err
 	}
-	return f.syncDir(f.dir)
+	return folder.SyncDirOn(f.fs, f.dir)
 }
 
 func (f *files) remove(name string) error {
 	if err := f.fs.Remove(f.path(name)); err != nil {
 		return err
 	}
-	return f.syncDir(f.dir)
+	return folder.SyncDirOn(f.fs, f.dir)
 }
 
 func (f *files) size(s segmentNumber) (int64, error) {

@@ -10,6 +10,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"holdout/internal/codec"
+	"holdout/internal/folder"
 	"holdout/internal/voting"
 )
 
@@ -42,7 +43,7 @@ func openSlots(fs vfs.FS, dir string) (s *slots, state voting.WitnessState, foun
 	}
 	s = &slots{file: file}
 	if state, found, err = s.load(); err == nil {
-		err = syncDir(fs, dir)
+		err = folder.SyncDirOn(fs, dir)
 	}
 	if err != nil {
 		return nil, state, false, errors.Join(err, file.Close())
@@ -100,12 +101,4 @@ func decodeSlot(slot []byte) (generation uint64, state voting.WitnessState, ok b
 	generation = r.Uint()
 	state, err := voting.DecodeWitnessState(r.Bytes())
 	return generation, state, err == nil && r.Err() == nil
-}
-
-func syncDir(fs vfs.FS, path string) error {
-	dir, err := fs.OpenDir(path)
-	if err != nil {
-		return err
-	}
-	return errors.Join(dir.Sync(), dir.Close())
 }

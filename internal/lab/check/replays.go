@@ -12,6 +12,7 @@ import (
 	"sync"
 	"time"
 
+	"holdout/internal/clock"
 	"holdout/internal/lab/load"
 )
 
@@ -101,7 +102,7 @@ func (rp *replays) run(ctx context.Context) {
 	for _, gateway := range rp.trial.options.Gateways {
 		clients = append(clients, client{gateway: gateway})
 	}
-	for n := 0; pause(ctx, retryPause); n++ {
+	for n := 0; clock.Sleep(ctx, retryPause); n++ {
 		outcomes := rp.due(rp.trial.Now() - replayAfter)
 		if len(outcomes) == 0 {
 			continue

@@ -15,6 +15,7 @@ import (
 
 	"github.com/anishathalye/porcupine"
 
+	"holdout/internal/clock"
 	"holdout/internal/lab/load"
 )
 
@@ -131,7 +132,7 @@ func (rs *rounds) play(ctx context.Context, gateway load.Gateway, p part) {
 	c := client{gateway: gateway}
 	defer c.hangUp()
 	var last *round
-	for rest := roundPace; pause(ctx, rest); {
+	for rest := roundPace; clock.Sleep(ctx, rest); {
 		r, op := rs.begin(p, last)
 		record := &porcupine.Operation{Input: step{op, gateway.Entry}, Call: int64(rs.trial.Now())}
 		replies, err := c.call(op.commands...)

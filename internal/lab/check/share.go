@@ -8,6 +8,7 @@ import (
 	"strconv"
 	"time"
 
+	"holdout/internal/clock"
 	"holdout/internal/lab/load"
 )
 
@@ -94,7 +95,7 @@ func (t *Trial) awaitAll(ctx context.Context, everyone command) error {
 		if missing < 0 {
 			return nil
 		}
-		if time.Since(began) > t.options.Patience || !pause(ctx, retryPause) {
+		if time.Since(began) > t.options.Patience || !clock.Sleep(ctx, retryPause) {
 			return fmt.Errorf("share %d of trial %q had not opened its accounts after %.0f s", missing+1, t.share.Trial, time.Since(began).Seconds())
 		}
 	}

@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"holdout/internal/clock"
 	"holdout/internal/lab/load"
 )
 
@@ -40,7 +41,7 @@ func (s *snapshots) run(ctx context.Context) {
 		clients.Go(func() {
 			c := client{gateway: gateway}
 			defer c.hangUp()
-			for rest := snapshotEvery * time.Duration(n) / time.Duration(len(gateways)); pause(ctx, rest); rest = snapshotEvery {
+			for rest := snapshotEvery * time.Duration(n) / time.Duration(len(gateways)); clock.Sleep(ctx, rest); rest = snapshotEvery {
 				sent := s.trial.Now()
 				if replies, err := c.call(balance); err == nil {
 					s.add(gateway.Entry, Span{sent, s.trial.Now()}, replies[0])

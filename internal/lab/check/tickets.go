@@ -7,6 +7,7 @@ import (
 	"sync"
 	"time"
 
+	"holdout/internal/clock"
 	"holdout/internal/lab/load"
 )
 
@@ -37,7 +38,7 @@ func (ts *tickets) run(ctx context.Context) {
 func (ts *tickets) draw(ctx context.Context, n int, gateway load.Gateway) {
 	c := client{gateway: gateway}
 	defer c.hangUp()
-	for rest := ticketPace; pause(ctx, rest); {
+	for rest := ticketPace; clock.Sleep(ctx, rest); {
 		ts.count(+1)
 		replies, err := c.call(command{"INCR", ts.key()})
 		if rest = retryPause; err == nil {

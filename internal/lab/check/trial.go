@@ -167,13 +167,3 @@ func (t *Trial) persist(first int, commands ...command) ([]any, error) {
 		time.Sleep(retryPause)
 	}
 }
-
-// pause sleeps, and reports whether to go on.
-func pause(ctx context.Context, d time.Duration) bool {
-	select {
-	case <-ctx.Done():
-		return false
-	case <-time.After(d):
-		return true
-	}
-}

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"holdout/internal/admin"
+	"holdout/internal/clock"
 	"holdout/internal/cluster"
 	"holdout/internal/lab/check"
 	"holdout/internal/lab/demo"
@@ -45,9 +46,7 @@ func (s *Stage) Since(from time.Duration) check.Span { return check.Span{From: f
 // Wait lets time pass, and returns the span that it took.
 func (s *Stage) Wait(d time.Duration) check.Span {
 	from := s.Now()
-	select {
-	case <-time.After(d):
-	case <-s.ctx.Done():
+	if !clock.Sleep(s.ctx, d) {
 		s.Abandon("the drill was interrupted")
 	}
 	return s.Since(from)

@@ -18,6 +18,7 @@ import (
 	"sync"
 	"time"
 
+	"holdout/internal/clock"
 	"holdout/internal/cluster"
 )
 
@@ -97,7 +98,7 @@ func (n *Network) listen(ctx context.Context, place, address string) error {
 		for ctx.Err() == nil {
 			conn, err := listener.Accept()
 			if err != nil {
-				sleep(ctx, 10*time.Millisecond) // out of descriptors, or closing
+				clock.Sleep(ctx, 10*time.Millisecond) // out of descriptors, or closing
 				continue
 			}
 			n.running.Go(func() { n.proxy(ctx, place, conn.(*net.TCPConn)) })

@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"holdout/internal/clock"
 	"holdout/internal/punctual"
 )
 
@@ -95,7 +96,8 @@ func (w *wire) admit(ctx context.Context, n int) (int, error) {
 		return n, err
 	}
 	n = int(min(float64(n), max(1, c.bytesPerSecond*turnLength.Seconds())))
-	return n, sleep(ctx, time.Until(w.book(time.Duration(float64(n)/c.bytesPerSecond*1e9))))
+	clock.Sleep(ctx, time.Until(w.book(time.Duration(float64(n)/c.bytesPerSecond*1e9))))
+	return n, ctx.Err()
 }
 
 // book reserves the wire for a while, and returns the end of the reservation.
@@ -138,15 +140,4 @@ func (w *wire) cross(ctx context.Context) error {
 	}
 	_, err := w.awaitArrival(ctx, &a, time.Now())
 	return err
-}
-
-// sleep is for waits in which a millisecond does not matter.
-func sleep(ctx context.Context, d time.Duration) error {
-	if d > 0 {
-		select {
-		case <-time.After(d):
-		case <-ctx.Done():
-		}
-	}
-	return ctx.Err()
 }

@@ -27,6 +27,8 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"holdout/internal/folder"
+
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
@@ -199,14 +201,6 @@ func (a *Archive) remove(names []string) error {
 	return nil
 }
 
-func (a *Archive) syncDir() error {
-	dir, err := a.Files.OpenDir(a.Dir)
-	if err != nil {
-		return err
-	}
-	return errors.Join(dir.Sync(), dir.Close())
-}
-
 func (a *Archive) write(file vfs.File, data []byte) error {
 	a.written.Add(int64(len(data)))
 	_, err := file.Write(data)
@@ -216,3 +210,5 @@ func (a *Archive) write(file vfs.File, data []byte) error {
 func errChecksum(name string, offset int64) error {
 	return fmt.Errorf("%s fails its checksum at byte %d", name, offset)
 }
+
+func (a *Archive) syncDir() error { return folder.SyncDirOn(a.Files, a.Dir) }
