@@ -45,9 +45,7 @@ func tryHoldout(ctx context.Context, o options, t traffic, binary string) (trial
 	run := usual
 	run.Accounts, run.Warmup, run.Duration = o.accounts, o.warmup, o.duration
 	run.ReadRate, run.Holds, run.MerchantShare = 0, 0, t.merchantShare
-	for _, entry := range d.Cluster().Entries {
-		run.Gateways = append(run.Gateways, load.Gateway{Entry: entry.Name, Address: entry.Client})
-	}
+	run.Gateways = load.GatewaysOf(d.Cluster())
 	for run.WriteRate = o.firstRate; run.WriteRate <= o.lastRate; run.WriteRate *= rateStep {
 		report, err := load.Run(ctx, run)
 		if err != nil {

@@ -2,16 +2,13 @@ package main
 
 import (
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
-	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
 
 	"holdout/internal/admin"
-	"holdout/internal/cluster"
 	"holdout/internal/lab/demo"
 	"holdout/internal/lab/load"
 	"holdout/internal/lab/topology"
@@ -42,7 +39,7 @@ Nothing else may use the run's accounts meanwhile, so give runs that overlap a
 			var report *load.Report
 			var err error
 			if len(addresses) > 0 {
-				options.Gateways = namedGateways(addresses)
+				options.Gateways = load.NamedGateways(addresses)
 				if err := target.login.unlock("", options.Gateways); err != nil {
 					return err
 				}
@@ -92,17 +89,6 @@ func addLoadFlags(cmd *cobra.Command, o *load.Options) {
 	flags.DurationVar(&o.Patience, "patience", o.Patience, "how long to wait for a cluster that does not serve")
 }
 
-func namedGateways(addresses []string) (gateways []load.Gateway) {
-	for _, given := range addresses {
-		name, address, named := strings.Cut(given, "=")
-		if !named {
-			address = given
-		}
-		gateways = append(gateways, load.Gateway{Entry: name, Address: address})
-	}
-	return gateways
-}
-
 // benchDemo adds what only a demo can tell: the round trips, and so the floor.
 func benchDemo(ctx context.Context, target *targetFlags, options load.Options) (*load.Report, error) {
 	manifest, err := demo.ReadManifest(target.demoDir)
@@ -113,7 +99,7 @@ func benchDemo(ctx context.Context, target *targetFlags, options load.Options) (
 	if err != nil {
 		return nil, err
 	}
-	options.Gateways = gatewaysOf(client.Cluster)
+	options.Gateways = load.GatewaysOf(client.Cluster)
 	if err := target.login.unlock(target.file(), options.Gateways); err != nil {
 		return nil, err
 	}
@@ -133,18 +119,9 @@ func benchDemo(ctx context.Context, target *targetFlags, options load.Options) (
 	return report, err
 }
 
-func gatewaysOf(c *cluster.Cluster) (gateways []load.Gateway) {
-	for _, entry := range c.Entries {
-		gateways = append(gateways, load.Gateway{Entry: entry.Name, Address: entry.Client})
-	}
-	return gateways
-}
-
 func printReport(cmd *cobra.Command, report *load.Report, asJSON bool) error {
 	if asJSON {
-		encoder := json.NewEncoder(cmd.OutOrStdout())
-		encoder.SetIndent("", "  ")
-		return encoder.Encode(report)
+		return printJSON(cmd.OutOrStdout(), report)
 	}
 	_, err := fmt.Fprint(cmd.OutOrStdout(), report)
 	return err

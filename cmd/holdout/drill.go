@@ -2,25 +2,16 @@ package main
 
 import (
 	"bytes"
-	"cmp"
-	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"os"
-	"path/filepath"
-	"slices"
 	"strings"
-	"sync"
 
 	"github.com/spf13/cobra"
 
 	"holdout/internal/lab/drill"
 	"holdout/internal/lab/drill/page"
 )
-
-// demoPorts is how many ports one demo takes.
-const demoPorts = 500
 
 type drillFlags struct {
 	options  drill.Options
@@ -92,7 +83,7 @@ func (f *drillFlags) run(cmd *cobra.Command, names []string) error {
 	if !f.quiet {
 		f.options.Log = cmd.ErrOrStderr()
 	}
-	results, err := f.runAll(cmd.Context(), variants, func(r *drill.Result) {
+	results, err := drill.RunAll(cmd.Context(), variants, f.options, f.dir, f.parallel, func(r *drill.Result) {
 		if !f.asJSON {
 			fmt.Fprintf(cmd.OutOrStdout(), "\n%s\n", r)
 		}
@@ -103,45 +94,9 @@ func (f *drillFlags) run(cmd *cobra.Command, names []string) error {
 	return errors.Join(err, f.publish(cmd, results), failures(results))
 }
 
-// runAll returns the results in the variants' order, without those that did not begin.
-func (f *drillFlags) runAll(ctx context.Context, variants []drill.Variant, tell func(*drill.Result)) ([]*drill.Result, error) {
-	if err := os.MkdirAll(cmp.Or(f.dir, os.TempDir()), 0o755); err != nil {
-		return nil, err
-	}
-	dir, err := os.MkdirTemp(f.dir, "holdout-drill-")
-	if err != nil {
-		return nil, err
-	}
-	defer os.Remove(dir) // unless a drill failed, and left its folder
-	freePorts := make(chan int, f.parallel)
-	for n := range f.parallel {
-		freePorts <- f.options.Demo.BasePort + n*demoPorts
-	}
-	results, errs := make([]*drill.Result, len(variants)), make([]error, len(variants))
-	var running sync.WaitGroup
-	for n, v := range variants {
-		options := f.options
-		options.Demo.Dir = filepath.Join(dir, fmt.Sprintf("%d-%s", n+1, strings.ReplaceAll(v.Name, "/", "-")))
-		if options.Demo.BasePort = <-freePorts; ctx.Err() != nil {
-			errs[n] = errors.New("interrupted")
-			break
-		}
-		running.Go(func() {
-			if results[n], errs[n] = drill.Run(ctx, v, options); results[n] != nil {
-				tell(results[n])
-			}
-			freePorts <- options.Demo.BasePort
-		})
-	}
-	running.Wait()
-	return slices.DeleteFunc(results, func(r *drill.Result) bool { return r == nil }), errors.Join(errs...)
-}
-
 func (f *drillFlags) publish(cmd *cobra.Command, results []*drill.Result) error {
 	if f.asJSON {
-		encoder := json.NewEncoder(cmd.OutOrStdout())
-		encoder.SetIndent("", "  ")
-		if err := encoder.Encode(results); err != nil {
+		if err := printJSON(cmd.OutOrStdout(), results); err != nil {
 			return err
 		}
 	} else if len(results) > 1 {

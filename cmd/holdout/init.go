@@ -1,17 +1,12 @@
 package main
 
 import (
-	"errors"
 	"fmt"
-	"io/fs"
-	"os"
 	"path/filepath"
 
 	"github.com/spf13/cobra"
 
 	"holdout/internal/backup/dump"
-	"holdout/internal/cluster"
-	"holdout/internal/folder"
 	"holdout/internal/keys"
 	"holdout/internal/setup"
 )
@@ -50,7 +45,7 @@ Without --site, it makes the keys for the cluster.toml that is in DIR already.`,
 				plan.RestoredFrom = b.ID
 			}
 			clusterFile := filepath.Join(args[0], "cluster.toml")
-			c, err := clusterToFound(clusterFile, plan)
+			c, err := setup.ClusterToFound(clusterFile, plan)
 			if err != nil {
 				return err
 			}
@@ -72,29 +67,4 @@ Without --site, it makes the keys for the cluster.toml that is in DIR already.`,
 	flags.IntVar(&plan.ClientPort, "client-port", 6379, "where gateways take clients")
 	flags.StringVar(&backup, "restore", "", "the `folder` of a backup that the cluster will start from: see holdout restore")
 	return cmd
-}
-
-// clusterToFound writes the planned cluster's file, or with no plan reads the one that is there.
-func clusterToFound(path string, plan setup.Plan) (*cluster.Cluster, error) {
-	_, err := os.Lstat(path)
-	switch exists, planned := !errors.Is(err, fs.ErrNotExist), len(plan.Sites)+len(plan.Entries) > 0 || plan.RestoredFrom != ""; {
-	case exists && planned:
-		return nil, fmt.Errorf("%s exists, and a cluster may depend on it; give another folder", path)
-	case exists:
-		return cluster.Load(path)
-	case len(plan.Sites) == 0 || len(plan.Entries) == 0:
-		return nil, errors.New("a cluster needs a --site and an --entry at the least; see `holdout init --help`")
-	}
-	c, err := plan.Cluster()
-	if err != nil {
-		return nil, err
-	}
-	text, err := c.Marshal()
-	if err == nil {
-		err = os.MkdirAll(filepath.Dir(path), 0o755)
-	}
-	if err != nil {
-		return nil, err
-	}
-	return c, folder.WriteFile(path, text)
 }

@@ -4,14 +4,16 @@ package main
 
 import (
 	"context"
+	"encoding/json"
 	"fmt"
+	"io"
 	"os"
 	"os/signal"
 	"syscall"
 
-	"holdout/internal/punctual"
-
 	"github.com/spf13/cobra"
+
+	"holdout/internal/punctual"
 )
 
 func main() {
@@ -42,4 +44,10 @@ func rootCommand() *cobra.Command {
 	root.AddCommand(safeToStopCommand(), backupCommand(), restoreCommand(), scrubCommand(), versionCommand())
 	root.AddCommand(storeCommand(), siteCommand(), entryCommand(), layoutCommand())
 	return root
+}
+
+func printJSON(out io.Writer, value any) error {
+	encoder := json.NewEncoder(out)
+	encoder.SetIndent("", "  ")
+	return encoder.Encode(value)
 }

@@ -2,7 +2,6 @@ package main
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"strings"
 	"time"
@@ -25,7 +24,7 @@ func safeToStopCommand() *cobra.Command {
 That is so once every other process is back in its place, and the cluster can go on
 without this one. Ask before each step of a rolling restart. It reserves nothing:
 restart one process at a time.`,
-		Example: "  holdout safe-to-stop chi/log --wait 5m && ssh chi systemctl restart holdout-log",
+		Example: "  holdout safe-to-stop chi/log --wait 5m && ssh chi systemctl restart holdout@log",
 		Args:    cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
 			client, err := target.client()
@@ -33,7 +32,7 @@ restart one process at a time.`,
 				return err
 			}
 			p := cluster.Process(args[0])
-			if err := checkNames(client.Cluster, p, ignored); err != nil {
+			if err := safestop.CheckNames(client.Cluster, p, ignored); err != nil {
 				return err
 			}
 			if wait == 0 {
@@ -61,16 +60,4 @@ restart one process at a time.`,
 	cmd.Flags().DurationVar(&wait, "wait", 0, "wait up to this long for it to become safe")
 	cmd.Flags().StringSliceVar(&ignored, "ignore", nil, "places or processes that are known to be down, and need not be waited for")
 	return cmd
-}
-
-func checkNames(c *cluster.Cluster, p cluster.Process, ignored []string) (err error) {
-	if !c.Has(p) {
-		return fmt.Errorf("there is no process %q; there are %v", p, c.Processes())
-	}
-	for _, name := range ignored {
-		if !c.Has(cluster.Process(name)) && c.ProcessesAt(name) == nil {
-			err = errors.Join(err, fmt.Errorf("there is no place or process %q to ignore", name))
-		}
-	}
-	return err
 }

@@ -66,12 +66,10 @@ func (v *statusView) show(ctx context.Context, out io.Writer) error {
 	switch {
 	case ctx.Err() != nil: // interrupted, so that everything seems down
 		return nil
+	case v.json && v.watch:
+		return json.NewEncoder(out).Encode(status)
 	case v.json:
-		encoder := json.NewEncoder(out)
-		if !v.watch {
-			encoder.SetIndent("", "  ")
-		}
-		return encoder.Encode(status)
+		return printJSON(out, status)
 	case v.watch:
 		_, err = fmt.Fprint(out, frame(out, text(status)))
 	default:

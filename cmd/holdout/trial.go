@@ -66,11 +66,11 @@ func (f *recordFlags) run(cmd *cobra.Command, args []string) (err error) {
 	}
 	var client *operation.Client
 	clusterFile := ""
-	if f.options.Gateways = namedGateways(f.addresses); len(f.addresses) == 0 {
+	if f.options.Gateways = load.NamedGateways(f.addresses); len(f.addresses) == 0 {
 		if client, err = f.target.client(); err != nil {
 			return err
 		}
-		f.options.Gateways, clusterFile = gatewaysOf(client.Cluster), f.target.file()
+		f.options.Gateways, clusterFile = load.GatewaysOf(client.Cluster), f.target.file()
 	}
 	if err := f.target.login.unlock(clusterFile, f.options.Gateways); err != nil {
 		return err
@@ -103,7 +103,7 @@ from then until the next mark (serve, refuse or excused), and what happened.`,
 		Example: `  holdout trial judge 1.json 2.json 3.json --marks marks.txt`,
 		Args:    cobra.MinimumNArgs(1),
 		RunE: func(cmd *cobra.Command, files []string) error {
-			result, err := judgeFiles(files, marksFile)
+			result, err := drill.JudgeFiles(files, marksFile)
 			if err != nil {
 				return err
 			}
@@ -118,29 +118,4 @@ from then until the next mark (serve, refuse or excused), and what happened.`,
 	cmd.Flags().StringVar(&f.page, "page", "drill.html", "where to write the page")
 	cmd.Flags().BoolVar(&f.asJSON, "json", false, "print the result as JSON")
 	return cmd
-}
-
-func judgeFiles(files []string, marksFile string) (*drill.Result, error) {
-	var marks []drill.Mark
-	if marksFile != "" {
-		text, err := os.ReadFile(marksFile)
-		if err == nil {
-			marks, err = drill.ParseMarks(string(text))
-		}
-		if err != nil {
-			return nil, fmt.Errorf("the marks: %w", err)
-		}
-	}
-	recordings := make([]*drill.Recording, len(files))
-	for n, file := range files {
-		recordings[n] = new(drill.Recording)
-		text, err := os.ReadFile(file)
-		if err == nil {
-			err = json.Unmarshal(text, recordings[n])
-		}
-		if err != nil {
-			return nil, fmt.Errorf("the recording in %s: %w", file, err)
-		}
-	}
-	return drill.Judge(recordings, marks)
 }

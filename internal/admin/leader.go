@@ -36,6 +36,14 @@ func Leader(ctx context.Context, client *operation.Client) (cluster.Process, err
 	}
 }
 
+// AskLeader finds the leader, and gives the status that it has a moment later.
+func AskLeader(ctx context.Context, client *operation.Client) (leader cluster.Process, status lognode.Status, err error) {
+	if leader, err = Leader(ctx, client); err == nil {
+		err = Ask(ctx, client, leader, &status)
+	}
+	return leader, status, err
+}
+
 // firstToClaimLead does not wait for logs that hang, once the leader has answered.
 func firstToClaimLead(ctx context.Context, client *operation.Client) cluster.Process {
 	ctx, cancel := context.WithCancel(ctx)

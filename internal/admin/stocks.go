@@ -2,7 +2,6 @@ package admin
 
 import (
 	"context"
-	"sync"
 
 	"holdout/internal/cluster"
 	"holdout/internal/operation"
@@ -13,20 +12,11 @@ import (
 func Stocks(ctx context.Context, client *operation.Client) map[cluster.Process]store.Stock {
 	ctx, cancel := context.WithTimeout(ctx, askTimeout)
 	defer cancel()
-	stocks := map[cluster.Process]store.Stock{}
-	var mu sync.Mutex
-	var asking sync.WaitGroup
+	var stores []cluster.Process
 	for _, site := range client.Cluster.Sites {
-		for _, name := range client.Cluster.Stores(site.Name) {
-			asking.Go(func() {
-				if stock, err := store.Inventory.Call(ctx, client, name, struct{}{}); err == nil {
-					mu.Lock()
-					defer mu.Unlock()
-					stocks[name] = stock
-				}
-			})
-		}
+		stores = append(stores, client.Cluster.Stores(site.Name)...)
 	}
-	asking.Wait()
-	return stocks
+	return operation.FromAll(stores, func(p cluster.Process) (store.Stock, error) {
+		return store.Inventory.Call(ctx, client, p, struct{}{})
+	})
 }

@@ -14,7 +14,6 @@ import (
 	"holdout/internal/admin"
 	"holdout/internal/backup/dump"
 	"holdout/internal/cluster"
-	"holdout/internal/lognode"
 	"holdout/internal/operation"
 	"holdout/internal/store"
 	"holdout/internal/voting"
@@ -70,11 +69,7 @@ func vouchedPosition(ctx context.Context, client *operation.Client, leaderless b
 	if leaderless {
 		return "", at, nil
 	}
-	var status lognode.Status
-	leader, err := admin.Leader(ctx, client)
-	if err == nil {
-		err = admin.Ask(ctx, client, leader, &status)
-	}
+	leader, status, err := admin.AskLeader(ctx, client)
 	if err == nil && (!status.Voting.Leading || status.Voting.Refusal != "") {
 		err = errors.New(status.Refusal)
 	}
@@ -143,7 +138,7 @@ func divide(stocks map[cluster.Process]store.Stock) (shares map[cluster.Process]
 func (s *source) pin(ctx context.Context, released voting.Position, lead voting.Index) error {
 	ctx, cancel := context.WithTimeout(ctx, pinTimeout)
 	defer cancel()
-	stocks, err := askAll(ctx, s, store.Inventory, func(cluster.Process) struct{} { return struct{}{} })
+	stocks, err := callShares(ctx, s, store.Inventory, func(cluster.Process) struct{} { return struct{}{} })
 	if err != nil {
 		return err
 	}
@@ -151,7 +146,7 @@ func (s *source) pin(ctx context.Context, released voting.Position, lead voting.
 	for _, stock := range stocks {
 		at = max(at, stock.Applied+lead)
 	}
-	moments, err := askAll(ctx, s, store.Pin, func(name cluster.Process) store.Hold {
+	moments, err := callShares(ctx, s, store.Pin, func(name cluster.Process) store.Hold {
 		return store.Hold{Backup: s.id, At: at, Partitions: s.shares[name]}
 	})
 	if err != nil {
@@ -166,7 +161,8 @@ func (s *source) pin(ctx context.Context, released voting.Position, lead voting.
 	return nil
 }
 
-func askAll[Request, Response any](ctx context.Context, s *source, op operation.Operation[Request, Response], request func(cluster.Process) Request) ([]Response, error) {
+// callShares has every store of the source do an operation, and fails if any does.
+func callShares[Request, Response any](ctx context.Context, s *source, op operation.Operation[Request, Response], request func(cluster.Process) Request) ([]Response, error) {
 	answers, failures := make([]Response, len(s.shares)), make([]error, len(s.shares))
 	var asking sync.WaitGroup
 	for i, name := range slices.Sorted(maps.Keys(s.shares)) {

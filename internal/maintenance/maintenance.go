@@ -1,19 +1,17 @@
-// Package maintenance carries out an operator's commands about who votes and who
-// leads, from outside the cluster. The servers decide whether each step is safe.
-// This package asks, and asks again across changes of leader, until the
-// cluster's own status shows the result.
+// Package maintenance carries out an operator's commands about who votes, who leads
+// and when copies are compared, from outside the cluster. The servers decide whether
+// each step is safe. This package asks, and asks again across changes of leader,
+// until the cluster's own status shows the result.
 package maintenance
 
 import (
 	"context"
 	"fmt"
-	"sync"
 	"time"
 
 	"holdout/internal/admin"
 	"holdout/internal/clock"
 	"holdout/internal/cluster"
-	"holdout/internal/lognode"
 	"holdout/internal/operation"
 	"holdout/internal/voting"
 )
@@ -51,11 +49,7 @@ func tellLeader[Request any](ctx context.Context, client *operation.Client, op o
 }
 
 func leadersView(ctx context.Context, client *operation.Client) (voting.Status, error) {
-	var status lognode.Status
-	leader, err := admin.Leader(ctx, client)
-	if err == nil {
-		err = admin.Ask(ctx, client, leader, &status)
-	}
+	leader, status, err := admin.AskLeader(ctx, client)
 	if err == nil && !status.Voting.Leading {
 		err = fmt.Errorf("%s has just lost the lead", leader.Place())
 	}
@@ -76,26 +70,8 @@ func hostOfSite(c *cluster.Cluster, name string) (voting.Host, error) {
 
 // askAll gives the status of each process that answers.
 func askAll[Status any](ctx context.Context, client *operation.Client, processes []cluster.Process) map[cluster.Process]Status {
-	return fromAll(processes, func(p cluster.Process) (status Status, err error) {
+	return operation.FromAll(processes, func(p cluster.Process) (status Status, err error) {
 		err = admin.Ask(ctx, client, p, &status)
 		return status, err
 	})
-}
-
-// fromAll asks the processes all at once, and leaves out those that fail.
-func fromAll[Answer any](processes []cluster.Process, ask func(cluster.Process) (Answer, error)) map[cluster.Process]Answer {
-	answers := map[cluster.Process]Answer{}
-	var mu sync.Mutex
-	var asking sync.WaitGroup
-	for _, p := range processes {
-		asking.Go(func() {
-			if answer, err := ask(p); err == nil {
-				mu.Lock()
-				defer mu.Unlock()
-				answers[p] = answer
-			}
-		})
-	}
-	asking.Wait()
-	return answers
 }

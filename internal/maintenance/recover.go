@@ -74,7 +74,7 @@ func (r *Recovery) Force(ctx context.Context) (report string, err error) {
 	if err := r.found(ctx, encoded); err != nil {
 		return "", err
 	}
-	told := fromAll(r.layout.Processes(), func(p cluster.Process) (*cluster.Cluster, error) {
+	told := operation.FromAll(r.layout.Processes(), func(p cluster.Process) (*cluster.Cluster, error) {
 		limit := hiccup // its answer may be cut short, as it opens its server anew
 		if r.up[p] == nil {
 			limit = 0

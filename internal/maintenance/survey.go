@@ -34,7 +34,7 @@ func survey(ctx context.Context, client *operation.Client) (*survivors, *operati
 	s := new(survivors)
 	for s.layout != client.Cluster {
 		s.layout = client.Cluster
-		s.up = fromAll(s.layout.Processes(), func(p cluster.Process) (*cluster.Cluster, error) { return layoutAt(ctx, client, p) })
+		s.up = operation.FromAll(s.layout.Processes(), func(p cluster.Process) (*cluster.Cluster, error) { return layoutAt(ctx, client, p) })
 		for _, theirs := range s.up {
 			if theirs.Version > client.Cluster.Version {
 				client = client.For(theirs)
@@ -43,7 +43,7 @@ func survey(ctx context.Context, client *operation.Client) (*survivors, *operati
 	}
 	ctx, cancel := context.WithTimeout(ctx, surveyTimeout)
 	defer cancel()
-	s.logs = fromAll(s.running(cluster.RoleLog), func(p cluster.Process) (lognode.Remains, error) {
+	s.logs = operation.FromAll(s.running(cluster.RoleLog), func(p cluster.Process) (lognode.Remains, error) {
 		return lognode.Survey.Call(ctx, client, p, struct{}{})
 	})
 	s.witnesses = askAll[witness.Status](ctx, client, s.running(cluster.RoleWitness))

@@ -50,12 +50,8 @@ func Follow(ctx context.Context, client *operation.Client, change planner.Change
 
 // survey lists what is left to happen, in words, and gives the leader's version of the layout.
 func survey(ctx context.Context, client *operation.Client, change planner.Change) (left []string, version uint64, err error) {
-	leader, err := admin.Leader(ctx, client)
+	leader, status, err := admin.AskLeader(ctx, client)
 	if err != nil {
-		return nil, 0, err
-	}
-	var status lognode.Status
-	if err := admin.Ask(ctx, client, leader, &status); err != nil {
 		return nil, 0, err
 	}
 	if status.Layout < client.Cluster.Version {

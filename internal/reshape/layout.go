@@ -95,7 +95,7 @@ func layoutAt(ctx context.Context, client *operation.Client, p cluster.Process) 
 // Like a gateway, it rides out a short while in which nothing is writable.
 func Make(ctx context.Context, client *operation.Client, change planner.Change) (*operation.Client, error) {
 	for began := time.Now(); ; time.Sleep(askEvery) {
-		changed, err := askLeader(ctx, client, change)
+		changed, err := proposeToLeader(ctx, client, change)
 		if err != nil {
 			return nil, err
 		}
@@ -109,7 +109,7 @@ func Make(ctx context.Context, client *operation.Client, change planner.Change) 
 	}
 }
 
-func askLeader(ctx context.Context, client *operation.Client, change planner.Change) (lognode.Changed, error) {
+func proposeToLeader(ctx context.Context, client *operation.Client, change planner.Change) (lognode.Changed, error) {
 	leader, err := admin.Leader(ctx, client)
 	if err != nil {
 		return lognode.Changed{}, err

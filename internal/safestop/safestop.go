@@ -30,16 +30,25 @@ const (
 	askEvery      = 50 * time.Millisecond
 )
 
+// CheckNames refuses a process, or a name to ignore, that the cluster does not have.
+func CheckNames(c *cluster.Cluster, p cluster.Process, ignored []string) (err error) {
+	if !c.Has(p) {
+		return fmt.Errorf("there is no process %q; there are %v", p, c.Processes())
+	}
+	for _, name := range ignored {
+		if !c.Has(cluster.Process(name)) && c.ProcessesAt(name) == nil {
+			err = errors.Join(err, fmt.Errorf("there is no place or process %q to ignore", name))
+		}
+	}
+	return err
+}
+
 // Check returns nil if a process may be stopped now, and otherwise all the reasons
 // why not. Ignored are places or processes that are known to be gone, and are not
 // waited for. Nor are drained sites.
 func Check(ctx context.Context, client *operation.Client, p cluster.Process, ignored []string) error {
-	leader, err := admin.Leader(ctx, client)
+	leader, first, err := admin.AskLeader(ctx, client)
 	if err != nil {
-		return err
-	}
-	var first lognode.Status
-	if err := admin.Ask(ctx, client, leader, &first); err != nil {
 		return err
 	}
 	for began := time.Now(); ; time.Sleep(askEvery) {
@@ -77,23 +86,16 @@ type scene struct {
 }
 
 func look(ctx context.Context, client *operation.Client, leader cluster.Process) scene {
-	s := scene{cluster: client.Cluster, leader: leader, said: map[cluster.Process]any{}}
-	var mu sync.Mutex
+	s := scene{cluster: client.Cluster, leader: leader}
 	var asking sync.WaitGroup
 	asking.Go(func() { s.stocks = admin.Stocks(ctx, client) })
-	for _, p := range s.cluster.Processes() {
+	s.said = operation.FromAll(s.cluster.Processes(), func(p cluster.Process) (any, error) {
 		status := map[cluster.Role]any{
 			cluster.RoleLog: new(lognode.Status), cluster.RoleStore: new(store.Status),
 			cluster.RoleGateway: new(gateway.Status), cluster.RoleWitness: new(witness.Status),
 		}[p.Role()]
-		asking.Go(func() {
-			if admin.Ask(ctx, client, p, status) == nil {
-				mu.Lock()
-				defer mu.Unlock()
-				s.said[p] = status
-			}
-		})
-	}
+		return status, admin.Ask(ctx, client, p, status)
+	})
 	asking.Wait()
 	return s
 }

@@ -2,13 +2,18 @@ package setup
 
 import (
 	"crypto/rand"
+	"errors"
 	"fmt"
+	"io/fs"
 	"net"
+	"os"
+	"path/filepath"
 	"slices"
 	"strconv"
 	"strings"
 
 	"holdout/internal/cluster"
+	"holdout/internal/folder"
 	"holdout/internal/voting"
 )
 
@@ -63,6 +68,31 @@ func (p Plan) Cluster() (*cluster.Cluster, error) {
 		})
 	}
 	return c, c.Validate()
+}
+
+// ClusterToFound writes the planned cluster's file, or with no plan reads the one that is there.
+func ClusterToFound(path string, plan Plan) (*cluster.Cluster, error) {
+	_, err := os.Lstat(path)
+	switch exists, planned := !errors.Is(err, fs.ErrNotExist), len(plan.Sites)+len(plan.Entries) > 0 || plan.RestoredFrom != ""; {
+	case exists && planned:
+		return nil, fmt.Errorf("%s exists, and a cluster may depend on it; give another folder", path)
+	case exists:
+		return cluster.Load(path)
+	case len(plan.Sites) == 0 || len(plan.Entries) == 0:
+		return nil, errors.New("a cluster needs a --site and an --entry at the least; see `holdout init --help`")
+	}
+	c, err := plan.Cluster()
+	if err != nil {
+		return nil, err
+	}
+	text, err := c.Marshal()
+	if err == nil {
+		err = os.MkdirAll(filepath.Dir(path), 0o755)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return c, folder.WriteFile(path, text)
 }
 
 // parsePlace refuses a host with a port, since the ports are dealt out here.

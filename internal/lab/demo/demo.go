@@ -114,8 +114,8 @@ func Start(options Options) (*Demo, error) {
 func (o *Options) complete() (err error) {
 	o.BasePort = cmp.Or(o.BasePort, DefaultBasePort)
 	o.Notices = cmp.Or(o.Notices, io.Discard)
-	if o.BasePort < 1 || o.BasePort+portCount > 1<<16 {
-		return fmt.Errorf("the base port must be from 1 to %d, not %d", 1<<16-portCount, o.BasePort)
+	if o.BasePort < 1 || o.BasePort+PortCount > 1<<16 {
+		return fmt.Errorf("the base port must be from 1 to %d, not %d", 1<<16-PortCount, o.BasePort)
 	}
 	if o.Stores < 0 || o.Stores > maxStores {
 		return fmt.Errorf("a site of the demo can have from 1 to %d stores, not %d", maxStores, o.Stores)

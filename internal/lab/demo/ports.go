@@ -13,21 +13,23 @@ import (
 	"holdout/internal/voting"
 )
 
+// PortCount is how many ports one demo takes, from its base port on.
+const PortCount = 500
+
 // The base port is the dashboard's. The gateways' client ports follow it, then
 // two ports for each process. The link simulator has the last ones, one for each
 // host number.
 const (
-	portCount        = 500
 	proxyOffset      = 490
-	firstProxyOffset = portCount - voting.MaxHost - 1
+	firstProxyOffset = PortCount - voting.MaxHost - 1
 )
 
 // proxyOffsetOf counts up from proxyOffset to the last port, and then down from it.
 func proxyOffsetOf(host voting.Host) int {
-	if offset := proxyOffset + int(host); offset < portCount {
+	if offset := proxyOffset + int(host); offset < PortCount {
 		return offset
 	}
-	return portCount - 1 - int(host)
+	return PortCount - 1 - int(host)
 }
 
 func loopback(port int) string { return fmt.Sprintf("127.0.0.1:%d", port) }
@@ -84,7 +86,7 @@ func (s *Spare) Take(n int) (addresses []string, err error) {
 	base, used := basePortOf(s.cluster), addressesOf(s.cluster)
 	for len(addresses) < n {
 		if s.offset++; s.offset >= firstProxyOffset {
-			return nil, fmt.Errorf("the demo has used up its %d ports; drain a store first", portCount)
+			return nil, fmt.Errorf("the demo has used up its %d ports; drain a store first", PortCount)
 		}
 		address := loopback(base + s.offset)
 		if !slices.ContainsFunc(used, func(u *string) bool { return *u == address }) {

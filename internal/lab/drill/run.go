@@ -73,10 +73,7 @@ func runOn(ctx context.Context, d *demo.Demo, v Variant, o Options) (*Result, er
 	if _, err := d.AwaitWritable(starting); err != nil {
 		return nil, err
 	}
-	o.Load.Gateways = nil
-	for _, entry := range d.Cluster().Entries {
-		o.Load.Gateways = append(o.Load.Gateways, load.Gateway{Entry: entry.Name, Address: entry.Client})
-	}
+	o.Load.Gateways = load.GatewaysOf(d.Cluster())
 	trial, err := check.Begin(ctx, o.Load)
 	if err != nil {
 		return nil, err

@@ -2,7 +2,9 @@ package drill
 
 import (
 	"context"
+	"encoding/json"
 	"fmt"
+	"os"
 	"slices"
 	"strings"
 	"text/tabwriter"
@@ -140,4 +142,30 @@ func p99At(entries []string, span check.Span, figures func(check.Span, ...string
 		each = append(each, fmt.Sprint(figures(span, entry).P99.Milliseconds()))
 	}
 	return strings.Join(each, ", ")
+}
+
+// JudgeFiles is Judge for recordings and marks that are in files. There may be no file of marks.
+func JudgeFiles(files []string, marksFile string) (*Result, error) {
+	var marks []Mark
+	if marksFile != "" {
+		text, err := os.ReadFile(marksFile)
+		if err == nil {
+			marks, err = ParseMarks(string(text))
+		}
+		if err != nil {
+			return nil, fmt.Errorf("the marks: %w", err)
+		}
+	}
+	recordings := make([]*Recording, len(files))
+	for n, file := range files {
+		recordings[n] = new(Recording)
+		text, err := os.ReadFile(file)
+		if err == nil {
+			err = json.Unmarshal(text, recordings[n])
+		}
+		if err != nil {
+			return nil, fmt.Errorf("the recording in %s: %w", file, err)
+		}
+	}
+	return Judge(recordings, marks)
 }

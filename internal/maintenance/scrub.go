@@ -1,0 +1,45 @@
+package maintenance
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"time"
+
+	"holdout/internal/admin"
+	"holdout/internal/cluster"
+	"holdout/internal/lognode"
+	"holdout/internal/lognode/scrub"
+	"holdout/internal/operation"
+)
+
+// Scrub orders a pass if asked to, and again from each new leader, and waits for its end.
+func Scrub(ctx context.Context, client *operation.Client, order bool, progress io.Writer) (scrub.Status, error) {
+	const pollEvery, reportEvery = 200 * time.Millisecond, 10 * time.Second
+	var leader cluster.Process
+	var ordered lognode.ScrubOrder
+	for reported := time.Now(); ; time.Sleep(pollEvery) {
+		var err error
+		if leader == "" {
+			if leader, err = admin.Leader(ctx, client); err == nil && order {
+				ordered, err = lognode.Scrub.Call(ctx, client, leader, struct{}{})
+			}
+			if err != nil {
+				return scrub.Status{}, err
+			}
+		}
+		var status lognode.Status
+		switch err := admin.Ask(ctx, client, leader, &status); {
+		case ctx.Err() != nil:
+			return scrub.Status{}, fmt.Errorf("%w; the scrub goes on: see `holdout scrub --last`", context.Cause(ctx))
+		case err == nil && status.Scrub.Last.Number >= ordered.Pass:
+			return status.Scrub, nil
+		case err != nil || !status.Voting.Leading || status.Voting.Term != ordered.Term:
+			fmt.Fprintf(progress, "%s has stopped answering or leading; starting again.\n", leader)
+			leader = ""
+		case time.Since(reported) >= reportEvery:
+			fmt.Fprintf(progress, "%d of %d partitions\n", status.Scrub.Current.Partitions, cluster.Partitions)
+			reported = time.Now()
+		}
+	}
+}
