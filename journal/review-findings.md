@@ -17,4 +17,17 @@ The test of the first passed at first, on the broken code: the piece that it loo
 Read without a finding, which is weaker than a test: gravestones and late pieces, the cache and the hold filters across a drop, salvage during a walk, trimming with two copies,
 the planner's use of stale reports, the swap of a layout across a failover, the scrub's majority, restore, and the executor's tables and overlay.
 
-Left as it is: a drained store leaves the layout one step after its last partition, and stops, with those partitions still in its folder. Keep that folder until the site is whole.
+Left as it is: a drained store leaves the layout one step after its last partition, and stops, with those partitions still in its folder, and nothing can read them from there.
+If the last other copy dies in that second, it is as if it had died after the move.
+
+## Tests that were changed
+
+Each change to a fault test was checked by someone who had not made it.
+
+| test | the change | checked by |
+|---|---|---|
+| The simulator's `lastVoterWentBack` | Refusing is right when the sole voter after a drain loses what it had committed | It fired once in 6,000 seeds with operators, where the lost disk did hold the entry, and never in the 2,000 without. A planted sole voter that never stands fails 32 of 500 |
+| `TestIDsFromABrokenTransferAreNotReadBeforeTheirTime` | Transfers resume now, so the source must die | Two planted faults in the index from which a partition is exact each fail it 3 times in 3 |
+| `TestAStoreWhoseReadsHangSaysThatItIsNotServing` | It raced with the warming of the cache | A store that never reports a stall fails it; sound code passes 40 times in 40 on two processors |
+| `growth/burnt` | Its span without errors ended in the tick of the next kill | Reading: the new span contains the old one, and the limit is still none |
+| `TestDroppedRecordsNeverComeBackAndSalvageFreesTheirDisk` | A short form had raised the limit on the disk left from 60% to 70%, for the long form too | The limit is 60% again, for both |

@@ -27,7 +27,7 @@ func TestDroppedRecordsNeverComeBackAndSalvageFreesTheirDisk(t *testing.T) {
 	}
 	batches := 20 // for a salvage of several steps
 	if testing.Short() {
-		batches = 4
+		batches = 7
 	}
 	for range 4 { // each start begins a generation
 		p.fill(batches, forever)
@@ -46,7 +46,7 @@ func TestDroppedRecordsNeverComeBackAndSalvageFreesTheirDisk(t *testing.T) {
 	p.seal()
 	crash()
 	p.Admit(cluster.AllPartitions())
-	p.fill(batches/4, forever) // some of the dropped keys get other values
+	p.fill(batches*3/20, forever) // some of the dropped keys get other values
 	p.must(p.differences())
 
 	for step := 0; p.Wasteful(); step++ {
@@ -60,7 +60,7 @@ func TestDroppedRecordsNeverComeBackAndSalvageFreesTheirDisk(t *testing.T) {
 		}
 	}
 	p.awaitRest()
-	if left := p.Stats().DiskBytes; left > full*7/10 {
+	if left := p.Stats().DiskBytes; left > full*6/10 {
 		t.Fatalf("with a quarter of the records, %d of %d bytes are left", left, full)
 	}
 	crash()
