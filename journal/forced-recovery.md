@@ -12,7 +12,7 @@ ahead on the lost history, and gateways with streams and watches that name lost 
 - **Chosen: in the handshake.** A connection names its era, and only layouts pass between eras. The era rides in the layout, which was already
   checksummed, kept, spread from logs alone, and ordered by version. A process that hears of one opens its server anew, so no memory of the old history is left to audit.
 
-Terms and layout versions jump to the era's number times a billion. That makes for long numbers, but a position then names one entry for ever, and a witness
+Terms and layout versions jump to the era's number times 2²⁵. That makes for long numbers, but a position then names one entry for ever, and a witness
 needs no new rule: its old marker is simply lower.
 
 ## Attacks, and what each changed
@@ -20,7 +20,7 @@ needs no new rule: its old marker is simply lower.
 | attack | answer |
 |---|---|
 | The founder's disk was copied just before the recovery, as a careful operator would, and is restored later. It hears of the era, finds itself named, and founds it again | Founding follows only from an order on that disk, which is deleted once obeyed. Hearing of the era sets that log aside |
-| Two operators recover on the two sides of a cut, and both eras are number 1 | The number includes the founder's host. The higher wins, and the other's data is set aside |
+| Two operators recover on the two sides of a cut, and both eras are number 1 | The number includes the founder's host. One wins, and the other's data is set aside |
 | The witnesses are fenced first, and the command dies: nobody can lead | The founder's order comes first, and decides. It spreads the era itself |
 | The founder's log grows between the survey and the order | The order is carried out at the next opening, when the log stands still, and dropped if its end has moved |
 | Only the founder's committed entries are kept | A follower's commit index trails what was acknowledged. The whole log is kept |
@@ -34,6 +34,19 @@ needs no new rule: its old marker is simply lower.
 The simulator has a story for most of these, and ends a quarter of its operator seeds with recoveries from any site at all. It does not model two eras running
 side by side. A test on real processes does: the old majority returns, elects a leader, and serves the one gateway that the command had warned of.
 At first no old leader appeared in it, because the demo had rewritten the cluster file that the old voters started from.
+
+## What the attacks missed
+
+Eras were first numbered by a count and the founder's host, on the thought that it matters only that *one* prevails. The outside check showed otherwise. It recovered
+from sea, which died at once, and then from chi, which had never heard of that. Clients wrote for a while. Then sea was merely switched on: its era 105 outranked
+the live 102, and every write since was set aside.
+
+- **Never yield to an era that does not descend from one's own.** It needs no clock, but every process that heard of the dead era is stuck there until somebody empties it.
+- **Chosen: order eras by the time of the order**, and above any that a survivor knows of. The later decision of an operator is the one that was meant. The price is a
+  dependence on that machine's clock, which the command shows, and terms too large for a float, so metrics count them from the start of the era.
+
+It also found that a survivor that is ahead of the founder sets its data aside at once, and is then no use for a second recovery. The way back is by hand, in
+[docs/maintenance.md](../docs/maintenance.md#forced-recovery).
 
 ## Saying what is lost
 

@@ -5,6 +5,7 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
 	"holdout/internal/cluster"
 	"holdout/internal/folder"
@@ -17,7 +18,7 @@ func planEra(r *rig, p cluster.Process) (*cluster.Cluster, voting.Write) {
 	defer log.Close()
 	state, _ := log.State()
 	era := must(voting.Era{}.Successor(log, state))
-	era.Number = voting.NumberAfter(0, state.Self.Host())
+	era.Number = voting.NumberAfter(0, time.Now(), state.Self.Host())
 	return r.cluster.InEra(era), must(era.Found(log, state))
 }
 

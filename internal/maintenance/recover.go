@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"net/http"
 	"slices"
+	"time"
 
 	"holdout/internal/admin"
 	"holdout/internal/cluster"
@@ -23,7 +24,11 @@ func HandleEnterEra(mux *http.ServeMux, live *cluster.Live) {
 	enterEra.Handle(mux, func(_ context.Context, encoded []byte) (struct{}, error) {
 		own := live.Current()
 		next, err := own.WithLayout(encoded)
-		if err == nil && next.Era.Number > own.Era.Number {
+		switch {
+		case err != nil:
+		case next.Era.Number < own.Era.Number:
+			err = fmt.Errorf("it is in era %d, which was ordered later", own.Era.Number)
+		case next.Era.Number > own.Era.Number:
 			err = live.Adopt(next)
 		}
 		return struct{}{}, err
@@ -53,7 +58,6 @@ func PlanRecovery(ctx context.Context, client *operation.Client, site string) (*
 		return nil, err
 	}
 	r.era, r.doubted = r.logs[r.founder].Era, doubtedBy(ctx, r.client)
-	r.era.Number = voting.NumberAfter(r.layout.Era.Number, r.era.Founder.Host())
 	for _, log := range r.logs {
 		r.era.Changes = max(r.era.Changes, log.Era.Changes)
 	}
@@ -70,7 +74,16 @@ func (r *Recovery) Force(ctx context.Context) (report string, err error) {
 	if err := refuseIfLed(ctx, r.client); err != nil {
 		return "", err
 	}
-	encoded := r.layout.InEra(r.era).EncodeLayout()
+	latest := r.layout.Era.Number
+	for _, w := range r.witnesses {
+		latest = max(latest, w.Voting.Term.Era())
+	}
+	r.era.Number = voting.NumberAfter(latest, time.Now(), r.era.Founder.Host())
+	next := r.layout.InEra(r.era)
+	if err := next.Validate(); err != nil {
+		return "", fmt.Errorf("%w; check this machine's clock", err)
+	}
+	encoded := next.EncodeLayout()
 	if err := r.found(ctx, encoded); err != nil {
 		return "", err
 	}
@@ -88,7 +101,7 @@ func (r *Recovery) Force(ctx context.Context) (report string, err error) {
 	})
 	report = fmt.Sprintf("Era %d has begun at %s. ", r.era.Number, r.founder.Place()) + r.fence(told, "are")
 	var status admin.Status
-	if status, err = awaitWrites(ctx, r.client.For(r.layout.InEra(r.era))); err == nil {
+	if status, err = awaitWrites(ctx, r.client.For(next)); err == nil {
 		report += "\n" + status.Headline()
 	}
 	return report, err

@@ -26,6 +26,7 @@ func (r *Recovery) Warning() string {
 	if r.doubted != 0 {
 		fmt.Fprintf(&text, "If no disk was rolled back, `holdout vouch %s` restores service, and loses nothing.\n", strings.Join(r.places(r.doubted), " "))
 	}
+	fmt.Fprintf(&text, "By this machine's clock it is %s. Of two recoveries, the later by that clock prevails.\n", moment(uint64(time.Now().UnixNano())))
 	fmt.Fprintf(&text, "This cannot be undone. %s becomes the only voter. If any of the last voters can still be started, do that instead.", r.founder.Place())
 	return text.String()
 }

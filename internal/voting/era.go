@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 )
 
 // An Era is the cluster's life since a forced recovery. The zero Era is its life
@@ -13,8 +14,8 @@ import (
 // Each era has terms of its own, above those of every earlier one. So a position
 // names one entry whatever has been lost, and tells which era wrote it.
 type Era struct {
-	// Number counts recoveries in its hundreds, and the rest is the founder's host.
-	// So two that were forced on both sides of a cut differ, and one prevails.
+	// Number is the second at which it was ordered, in its hundreds, and the rest is the
+	// founder's host. So of two that know nothing of each other, the later order prevails.
 	Number  uint64    `toml:"number" json:"number"`
 	Founder ID        `toml:"founder" json:"founder"` // the disk whose log the era goes on from
 	End     Position  `toml:"end,inline" json:"end"`  // of that log
@@ -32,23 +33,40 @@ type Stretch struct {
 	Committed bool `toml:"committed,omitempty" json:"committed,omitempty"`
 }
 
-// eraTerms is enough for an election a second, for thirty years.
-const eraTerms = 1_000_000_000
+const (
+	// eraTerms is enough for an election a second, for a year. It leaves numbers for 87 years.
+	eraTerms = 1 << 25
+	// firstNumber is the lowest of any recovery. The terms below it are all the zero Era's.
+	firstNumber = 100
+)
+
+var eraEpoch = time.Date(2026, time.January, 1, 0, 0, 0, 0, time.UTC)
 
 // Era is the number of the era that has this term.
-func (t Term) Era() uint64 { return uint64(t) / eraTerms }
+func (t Term) Era() uint64 {
+	if t < firstNumber*eraTerms {
+		return 0
+	}
+	return uint64(t) / eraTerms
+}
+
+// InEra counts from the start of the term's era, which keeps it exact as a float.
+func (t Term) InEra() uint64 { return uint64(t) - t.Era()*eraTerms }
 
 // FirstTerm is the term that the era's hosts start in. Nobody leads it.
 func (e Era) FirstTerm() Term { return Term(e.Number * eraTerms) }
 
-// NumberAfter numbers an era that h founds, after the era numbered latest.
-func NumberAfter(latest uint64, h Host) uint64 { return (latest/100+1)*100 + uint64(h) }
+// NumberAfter numbers an era that h is ordered to found. Whatever the clock says,
+// it comes after the latest that is known of.
+func NumberAfter(latest uint64, ordered time.Time, h Host) uint64 {
+	return max(latest/100+1, uint64(max(0, ordered.Sub(eraEpoch)/time.Second)))*100 + uint64(h)
+}
 
 // Validate reports an era that no recovery could have made.
 func (e Era) Validate() error {
 	switch h := e.Founder.Host(); {
 	case e.Number == 0:
-	case e.Number < 100 || e.Number >= countLimit/eraTerms || h < 1 || h > MaxHost || e.Founder >= panelBit || e.Number%100 != uint64(h):
+	case e.Number < firstNumber || e.Number >= countLimit/eraTerms || h < 1 || h > MaxHost || e.Founder >= panelBit || e.Number%100 != uint64(h):
 		return fmt.Errorf("era %d cannot have been founded by disk %d", e.Number, e.Founder)
 	case e.End.Index == 0 || !e.End.within(e.FirstTerm()-1) || !e.Keeps(e.End):
 		return fmt.Errorf("era %d cannot go on from %v", e.Number, e.End)
@@ -64,10 +82,10 @@ func (e Era) Keeps(p Position) bool {
 	})
 }
 
-// Successor is the era, not yet numbered, that a site of e would found on its log.
-// It takes the whole log, since any entry there may have been acknowledged.
+// Successor is the era that a site of e would found on its log, with the lowest number
+// that it could have. It takes the whole log, since any entry there may have been acknowledged.
 func (e Era) Successor(log Log, state State) (Era, error) {
-	next := Era{Founder: state.Self, End: log.Last(), Changes: state.Members.Changes + 1}
+	next := Era{Number: NumberAfter(e.Number, eraEpoch, state.Self.Host()), Founder: state.Self, End: log.Last(), Changes: state.Members.Changes + 1}
 	if next.End.Index == 0 {
 		return Era{}, errors.New("its log is empty")
 	}

@@ -6,7 +6,7 @@ import (
 )
 
 // countLimit is beyond every real term and index, and far from where they would wrap.
-const countLimit = 1 << 60
+const countLimit = 1 << 63
 
 // plausible reports whether a host that follows the rules could have sent m. The
 // protocol trusts its hosts, so this is no defence against a clever lie. It keeps a

@@ -41,7 +41,7 @@ func (c collector) Collect(out chan<- prometheus.Metric) {
 	layout, status := c.cfg.Layout.Current(), c.status()
 	s := sink{out: out, labels: prometheus.Labels{"cluster": layout.Name, "process": string(c.cfg.Self)}}
 	s.flag("ready", "Whether the process is doing its job, as /readyz says.", admin.Ready(status))
-	s.gauge("layout_version", "The version of the layout that the process has.", float64(layout.Version))
+	s.gauge("layout_version", "The version of the layout that the process has, counted from the last forced recovery.", float64(layout.Version-uint64(layout.Era.FirstTerm())))
 	s.disk(c.cfg.Dir)
 	if keys := c.cfg.Keys.Status(); keys != nil {
 		s.gauge("certificate_expiry_timestamp_seconds", "When its certificate, or that of the issuer, expires.", float64(keys.Expires.Unix()))

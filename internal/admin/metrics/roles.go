@@ -16,7 +16,7 @@ func (s sink) log(layout *cluster.Cluster, log *lognode.Status) {
 	s.flag("log_leading", "Whether this log leads.", log.Voting.Leading)
 	s.flag("log_writable", "Whether it leads, and would take a write now.", log.Writable)
 	s.flag("log_needs_vouching", "Whether only doubt about restarted disks keeps it from being elected.", log.Voting.Doubted != 0)
-	s.gauge("log_term", "The newest term that it knows of.", float64(log.Voting.Term))
+	s.gauge("log_term", "The newest term that it knows of, counted from the last forced recovery.", float64(log.Voting.Term.InEra()))
 	s.gauge("log_voting_set_changes", "Shrinks and growths that it knows of, since the cluster was made.", float64(log.Voting.Changes))
 	s.gauge("log_released_index", "How far it knows the log to be released.", float64(log.Voting.Released.Index))
 	s.gauge("log_bytes", "Size of its log on disk.", float64(log.LogBytes))
@@ -115,7 +115,7 @@ func (s sink) waits(w gateway.Waits) {
 }
 
 func (s sink) witness(w *witness.Status) {
-	s.gauge("witness_term", "The newest term that the witness knows of.", float64(w.Voting.Term))
+	s.gauge("witness_term", "The newest term that the witness knows of, counted from the last forced recovery.", float64(w.Voting.Term.InEra()))
 	s.gauge("witness_marker_index", "The log position that it has recorded.", float64(w.Voting.Marker.Index))
 	s.counter("witness_syncs_total", "Syncs of its state.", w.Syncs)
 }

@@ -183,7 +183,7 @@ func TestForcedRecoveryFencesTheLastSite(t *testing.T) {
 	d.Fault("start chi")
 	demotest.Await(t, "chi to be shunned", func() error {
 		logged, _ := os.ReadFile(filepath.Join(d.Dir, "logs", "chi-log.log"))
-		if !strings.Contains(string(logged), "is in era 105") {
+		if !strings.Contains(string(logged), "a recovery was forced") {
 			return errors.New("nobody has refused it")
 		}
 		if status := logStatus(t, d, "chi"); status.Voting.Term.Era() != 0 || !strings.Contains(status.Refusal, "no quorum") {
@@ -194,4 +194,28 @@ func TestForcedRecoveryFencesTheLastSite(t *testing.T) {
 	for _, entry := range topology.Entries() {
 		expect(t, d.Client(entry), "GET k", "kept")
 	}
+}
+
+// The first founder dies before it has told anyone. It has the higher host number,
+// and must not overrule the second recovery when it is switched on again.
+func TestTheLaterOfTwoRecoveriesPrevails(t *testing.T) {
+	t.Parallel()
+	d := demotest.Start(t, "--no-delay", "--stores", "1")
+	restoreFile := keepClusterFile(t, d)
+	awaitStores(t, d, "sea")
+	awaitStores(t, d, "chi")
+	others := append([]string{"ash", "chi", "dal", "sjc"}, topology.Entries()...)
+	killAtOnce(t, d, others...)
+	d.Fault("start nyc")
+	must(t, forceRecovery(t, d, "recover from sea", "has begun at sea"))
+	restoreFile()
+	killAtOnce(t, d, "sea", "nyc")
+
+	faultEach(d, "start", "chi", "den")
+	awaitStores(t, d, "chi")
+	must(t, forceRecovery(t, d, "recover from chi", "has begun at chi"))
+	expect(t, d.Client("den"), "SET k second", "OK")
+	faultEach(d, "start", "sea", "nyc")
+	d.AwaitVoters("chi", "sea")
+	expect(t, d.Client("nyc"), "GET k", "second")
 }

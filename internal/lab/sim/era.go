@@ -1,6 +1,8 @@
 package sim
 
 import (
+	"time"
+
 	"holdout/internal/voting"
 )
 
@@ -8,13 +10,15 @@ import (
 // every host hears of a recovery before it does anything more, and what is on
 // trial is the state that each then starts from.
 
+var simulatedEpoch = time.Date(2100, time.January, 1, 0, 0, 0, 0, time.UTC) // late, for terms near their limit
+
 // recoverFrom forces a recovery from a site's log, and restarts all who are up.
 func (w *world) recoverFrom(founder *host) {
 	up := w.up()
 	w.each(up, (*host).kill)
 	l, d := w.layout(), &founder.disk
 	era := must(l.era.Successor(d, d.state))
-	era.Number = voting.NumberAfter(l.era.Number, founder.id)
+	era.Number = voting.NumberAfter(l.era.Number, simulatedEpoch.Add(w.now), founder.id)
 	w.tracef("an operator forces a recovery from %v: %+v", founder, era)
 	l.era = era
 	w.publish(l)

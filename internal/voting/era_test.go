@@ -1,0 +1,44 @@
+package voting
+
+import (
+	"testing"
+	"time"
+)
+
+func TestErasAreOrderedByTheirOrders(t *testing.T) {
+	noon := eraEpoch.Add(400 * 24 * time.Hour)
+	first := NumberAfter(0, noon, 5)
+	if second := NumberAfter(0, noon.Add(time.Second), 2); second <= first {
+		t.Errorf("era %d, ordered later and unaware of %d, does not prevail", second, first)
+	}
+	if rival := NumberAfter(0, noon, 2); rival == first {
+		t.Errorf("two founders share era %d", first)
+	}
+	if next := NumberAfter(first, time.Time{}, 2); next <= first {
+		t.Errorf("with a clock that is behind, era %d follows %d", next, first)
+	}
+}
+
+// termsLog is a log of which only the terms matter, from index 1 on.
+type termsLog struct {
+	Log
+	terms []Term
+}
+
+func (l termsLog) Last() Position             { return Position{l.terms[len(l.terms)-1], Index(len(l.terms))} }
+func (l termsLog) Term(i Index) (Term, error) { return l.terms[i-1], nil }
+
+func TestWhatASuccessorKeeps(t *testing.T) {
+	era, err := Era{}.Successor(termsLog{terms: []Term{1, 2, 3, 3, 5, 5}}, State{Self: firstID(4), Commit: 3})
+	if err != nil || era.Validate() != nil {
+		t.Fatal(err, era.Validate())
+	}
+	for at, kept := range map[Position]bool{
+		{}: true, {2, 2}: true, {3, 4}: true, {5, 6}: true, {era.FirstTerm() + 1, 9}: true,
+		{5, 7}: false, {3, 5}: false, {4, 5}: false, {6, 6}: false,
+	} {
+		if era.Keeps(at) != kept {
+			t.Errorf("keeps %v: %v", at, !kept)
+		}
+	}
+}
