@@ -53,7 +53,7 @@ NAME is all, a drill, or one of its variants, as in afternoon/mixed:
 	flags.IntVar(&f.parallel, "parallel", 1, "variants to run side by side, each with 500 ports of its own")
 	flags.StringVar(&f.dir, "dir", "", "where to make the clusters' folders (default: the temporary folder)")
 	flags.IntVar(&f.options.Demo.BasePort, "base-port", 7500, "the first port to use")
-	flags.IntVar(&f.options.Demo.Stores, "stores", 2, "storage processes a site")
+	flags.IntVar(&f.options.Demo.Stores, "stores", 2, "stores a site")
 	return cmd
 }
 

@@ -23,7 +23,7 @@ type Site struct {
 	Stores    []Store  `toml:"stores,inline,multiline" json:"stores"` // by number
 }
 
-// Store is one storage process of a site.
+// Store is one of the processes that keep a site's data.
 type Store struct {
 	Number int `toml:"number,omitempty" json:"number"` // the N of store-N
 	Endpoint

@@ -78,9 +78,7 @@ func runGuide(t *testing.T, script, home, machines string) string {
 
 func TestSystemdTakesTheUnits(t *testing.T) {
 	t.Parallel()
-	if _, err := exec.LookPath("systemd-analyze"); err != nil {
-		t.Skip("this machine has no systemd")
-	}
+	demotest.Require(t, "systemd-analyze")
 	dir := t.TempDir()
 	for _, name := range []string{"holdout", "holdout-format"} {
 		unit, err := os.ReadFile(inRepository(t, "deploy/"+name+"@.service"))

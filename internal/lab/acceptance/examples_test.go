@@ -32,7 +32,7 @@ func TestExamplesInNode(t *testing.T) {
 	must(t, os.CopyFS(dir, os.DirFS(inRepository(t, "examples/node"))))
 	ctx, cancel := context.WithTimeout(t.Context(), demotest.Patience)
 	defer cancel()
-	if output, err := exec.CommandContext(ctx, "npm", "ci", "--prefix", dir, "--prefer-offline", "--no-audit", "--ignore-scripts").CombinedOutput(); err != nil {
+	if output, err := exec.CommandContext(ctx, "npm", "ci", "--prefix", dir, "--prefer-offline", "--fetch-retry-mintimeout=1000", "--fetch-retry-maxtimeout=3000", "--no-audit", "--ignore-scripts").CombinedOutput(); err != nil {
 		demotest.CannotRun(t, fmt.Sprintf("cannot install ioredis: %v: %s", err, output))
 	}
 	payThroughFailures(t, "node", filepath.Join(dir, "pay.js"))

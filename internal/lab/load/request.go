@@ -43,7 +43,7 @@ type Outcome uint8
 
 // The outcomes. After those from Unavailable on, the request is sent again.
 const (
-	Answered    Outcome = iota // see Value, Balances or Text
+	Answered    Outcome = iota // see Value or Text
 	NoFunds                    // the id is spent, and nothing moved
 	Unexpected                 // an error or a reply that this load can never earn; see Text
 	Unavailable                // this attempt had no effect
@@ -87,9 +87,6 @@ type Request struct {
 
 // Accounts is what a Read asks for.
 func (r *Request) Accounts() []Account { return r.accounts[:r.wide] }
-
-// Balances is the answer to a Read.
-func (r *Request) Balances() []Balance { return r.balances[:r.wide] }
 
 // step is the next request of a hold.
 func (r *Request) step(kind Kind) Request {
