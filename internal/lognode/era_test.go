@@ -4,12 +4,15 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"holdout/internal/cluster"
 	"holdout/internal/folder"
+	"holdout/internal/transport"
 	"holdout/internal/voting"
+	"holdout/internal/wire"
 )
 
 // planEra gives the layout of a recovery from a stopped log, and that log's first write in it.
@@ -81,4 +84,28 @@ func TestALogOfALaterEraThanItsLayoutDoesNotStart(t *testing.T) {
 	if _, err := Open(r.config("dal/log")); err == nil || !strings.Contains(err.Error(), "from before that recovery") {
 		t.Errorf("got %v", err)
 	}
+}
+
+// The witness's key is in the wrong hands. A term of a later era on a log's disk would keep it from ever starting.
+func TestAWitnessCannotTalkTheLogsIntoAnotherEra(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 64<<20, "ash", "chi", "dal")
+	era := voting.Era{Number: voting.NumberAfter(0, time.Now(), 1)}
+	thief := must(transport.Listen(r.config("nyc/witness")))
+	defer thief.Close()
+	var lied atomic.Uint64 // to the leader of this term
+	thief.Serve(func(from cluster.Process, frame []byte) {
+		m := must(wire.Decode(frame)).(*wire.Voting).Message
+		if hb, ok := m.Body.(*voting.Heartbeat); ok && lied.CompareAndSwap(0, uint64(hb.Term)) {
+			lie := &voting.HeartbeatReply{Term: era.FirstTerm(), For: hb.Term, Sent: hb.Sent}
+			send(thief, from, transport.Control, &wire.Voting{Message: voting.Message{From: voting.ID(m.To), To: m.From.Host(), Body: lie}})
+		}
+	})
+	r.start(r.cluster.Logs()...)
+	r.await("a later leader has released an entry", func() bool {
+		deposed := voting.Term(lied.Load())
+		return deposed != 0 && r.logs["ash/log"].Status().Voting.Released.Term > deposed
+	})
+	r.stop("ash/log")
+	r.start("ash/log")
 }

@@ -160,7 +160,7 @@ func (n *Node) onVoteReply(from ID, reply *VoteReply) {
 		n.dropIfSplit(r)
 	case StaleTerm:
 		n.election.round = nil
-		n.adoptTerm(reply.Term)
+		n.adoptTerm(n.term.toward(reply.Term))
 	}
 }
 

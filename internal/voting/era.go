@@ -53,6 +53,13 @@ func (t Term) Era() uint64 {
 // InEra counts from the start of the term's era, which keeps it exact as a float.
 func (t Term) InEra() uint64 { return uint64(t) - t.Era()*eraTerms }
 
+// toward is how far one answer can move a host from t to a later term. Leaps end at the
+// middle of the era, so a witness that lies cannot use up its terms, or leave it: a disk
+// with a term of another era never starts again.
+func (t Term) toward(later Term) Term {
+	return min(later, max(t+1, Term(t.Era()*eraTerms+eraTerms/2)))
+}
+
 // FirstTerm is the term that the era's hosts start in. Nobody leads it.
 func (e Era) FirstTerm() Term { return Term(e.Number * eraTerms) }
 
@@ -80,6 +87,11 @@ func (e Era) Keeps(p Position) bool {
 	return p.Index == 0 || p.Term.Era() == e.Number || slices.ContainsFunc(e.Kept, func(s Stretch) bool {
 		return p.Index <= s.Index && (p.Term == s.Term || s.Committed && p.Term.Era() == s.Term.Era())
 	})
+}
+
+// continues reports whether the era's history is known to have the very entry at p.
+func (e Era) continues(p Position) bool {
+	return slices.ContainsFunc(e.Kept, func(s Stretch) bool { return p.Term == s.Term && p.Index <= s.Index })
 }
 
 // Successor is the era that a site of e would found on its log, with the lowest number
@@ -132,9 +144,10 @@ func (e Era) Found(log Log, state State) (Write, error) {
 // Join is the write that brings any other log of an earlier era into this one,
 // without a vote. If there is none, the log must make way for a Blank one.
 func (e Era) Join(log Log, state State) (w Write, ok bool) {
-	// The founder of an era that never got going has declared its whole log committed.
-	founded := state.Term.Era() != log.Last().Term.Era() && state.Members.Voters.Sites.Has(state.Self.Host())
-	if state.Self == e.Founder || founded || !e.Keeps(log.Last()) {
+	// The founder of an era that never got going has declared its whole log committed, and may have
+	// told those who joined it. A tail that this era lacks could then never be overwritten.
+	declared := state.Term.Era() != log.Last().Term.Era() && (state.Members.Voters.Sites.Has(state.Self.Host()) || !e.continues(log.Last()))
+	if state.Self == e.Founder || declared || !e.Keeps(log.Last()) {
 		return Write{}, false
 	}
 	state.Term, state.Vote, state.Members = e.FirstTerm(), 0, e.members()

@@ -42,3 +42,22 @@ func TestWhatASuccessorKeeps(t *testing.T) {
 		}
 	}
 }
+
+// Two sites share entries 3 and 4, which were never committed. One founds an era, and the other
+// joins it and learns that they now are. Both die, and a site of the true history founds a later one.
+func TestWhatARivalEraDeclaredCommittedIsNotKept(t *testing.T) {
+	tail := termsLog{terms: []Term{1, 2, 2, 2}}
+	rival, _ := Era{}.Successor(tail, State{Self: firstID(1), Commit: 2})
+	later, _ := Era{}.Successor(termsLog{terms: []Term{1, 2, 3, 3, 3}}, State{Self: firstID(3), Commit: 5})
+	joined, ok := rival.Join(tail, State{Self: firstID(2), Term: 2, Commit: 2})
+	if !ok {
+		t.Fatal("a log that equals the founder's cannot join")
+	}
+	joined.State.Commit = 4
+	if _, ok := later.Join(tail, joined.State); ok {
+		t.Error("a log joins with committed entries that the era does not have")
+	}
+	if _, ok := later.Join(termsLog{terms: []Term{1, 2, 3}}, State{Self: firstID(2), Term: rival.FirstTerm(), Commit: 3}); !ok {
+		t.Error("a log that the founder's goes on from cannot join")
+	}
+}

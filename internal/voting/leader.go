@@ -295,7 +295,7 @@ func (n *Node) onHeartbeatReply(from ID, reply *HeartbeatReply) {
 	n.heard(h, reply.Sent)
 	if reply.Term > l.term {
 		n.stopLeading(fmt.Sprintf("%s has seen term %d", n.cfg.name(h), reply.Term))
-		n.adoptTerm(reply.Term)
+		n.adoptTerm(n.term.toward(reply.Term))
 		return
 	}
 	p := l.peers[h]
