@@ -207,6 +207,7 @@ func TestTheLaterOfTwoRecoveriesPrevails(t *testing.T) {
 	others := append([]string{"ash", "chi", "dal", "sjc"}, topology.Entries()...)
 	killAtOnce(t, d, others...)
 	d.Fault("start nyc")
+	d.AwaitStatus("sea to lose the lead, if it had it", func(s admin.Status) bool { return s.Leader == "" })
 	must(t, forceRecovery(t, d, "recover from sea", "has begun at sea"))
 	restoreFile()
 	killAtOnce(t, d, "sea", "nyc")
