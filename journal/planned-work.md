@@ -41,5 +41,6 @@ kept in memory, since anything on the disk would come back with a snapshot. Stat
 
 At two sites a leader whose disk stalled handed over after 1.2 s, and its successor then gave it 1.2 s of its own: a pause of 2.83 s in the story `disk_stalls`. A heartbeat's
 reply now says how long the sender's disk has been waiting, which a new leader counts until that site has synced an entry of its term. The pause is 1.66 s.
+On real processes the worst wait fell from 2.78 s to 1.61 s (`holdout drill disks/stalled --seed 1 --writes 2000 --reads 4000 --accounts 10000`; the first figure is from an earlier run, under more load).
 
 A throttled leader has been seen to cost two changes of leader. Three runs of `holdout drill laggard/leader --writes 2000 --reads 4000` each had one, so nothing was changed.
