@@ -116,6 +116,10 @@ func (a answers) remedy(s Status, view *lognode.Status) string {
 	if len(a.up) == 0 {
 		return "Start the cluster. If it runs, this machine cannot reach its admin addresses."
 	}
+	if a.allLogsBlank(s) {
+		return "Every log is empty. If the cluster is new, it was not formatted: stop it, empty its folders, and `holdout format` each log and witness. " +
+			"If it has run before, format nothing, and see whether its disks are mounted."
+	}
 	var steps []string
 	if silent := slices.DeleteFunc(s.needed(view), func(p cluster.Process) bool { return a.up[p] }); len(silent) > 0 {
 		steps = append(steps, "Start "+andProcesses(s.cluster, silent)+".")
@@ -132,6 +136,11 @@ func (a answers) remedy(s Status, view *lognode.Status) string {
 		return "All that is needed runs. If this lasts more than a few seconds, see HoldoutNotWritable in the runbooks."
 	}
 	return strings.Join(steps, " ")
+}
+
+// allLogsBlank reports whether every log runs undamaged, and yet no process knows of any voter.
+func (a answers) allLogsBlank(s Status) bool {
+	return len(s.Voters) == 0 && !slices.ContainsFunc(s.siteNames(), func(site string) bool { return a.logs[site] == nil || a.logs[site].Damage != "" })
 }
 
 // needed lists the processes whose return could end a refusal. A site that was voted out cannot.

@@ -49,6 +49,22 @@ func TestWhatTheOperatorIsTold(t *testing.T) {
 		words  []string
 	}{
 		"nothing": {func(answers) {}, Healthy, []string{"HEALTHY: writable, 3 of 3 sites voting, can lose 2\n"}},
+		"a loss, before the shrink": {
+			func(a answers) {
+				delete(a.logs, "c")
+				delete(a.up, "c/log")
+				a.logs["a"].Downfall = []string{"a", "b"}
+			},
+			Degraded, []string{"3 of 3 sites voting (but c down), can lose 1 more", "down to the last"},
+		},
+		"a start without formatting": {
+			func(a answers) {
+				for _, site := range everybody {
+					a.add(cluster.LogAt(site), &lognode.Status{Site: site})
+				}
+			},
+			NotWritable, []string{"it was not formatted", "If it has run before, format nothing"},
+		},
 		"a rebuild": {
 			func(a answers) { a.add("b/store-0", &store.Status{Rebuilding: true, Arrival: arrival}) },
 			Degraded, []string{"HoldoutStoreNotServing", "25% of 4.0 GiB, at 32.0 MiB/s, 1m37s left"},

@@ -26,7 +26,16 @@ func (s Status) Headline() string {
 	case s.Health == Degraded:
 		margin += " more"
 	}
-	return fmt.Sprintf("%s: writable, %d of %d sites voting, %s", strings.ToUpper(string(s.Health)), len(s.Voters), len(s.Sites), margin)
+	voting := fmt.Sprintf("%d of %d sites voting", len(s.Voters), len(s.Sites))
+	if down := s.downVoters(); len(down) > 0 {
+		voting += fmt.Sprintf(" (but %s down)", and(down))
+	}
+	return fmt.Sprintf("%s: writable, %s, %s", strings.ToUpper(string(s.Health)), voting, margin)
+}
+
+// downVoters are in the voting set still, as in the seconds after a loss.
+func (s Status) downVoters() []string {
+	return slices.DeleteFunc(slices.Clone(s.Voters), func(site string) bool { return s.Sites[site].State != Down })
 }
 
 // Explanation is what belongs under the headline: the remedy, or the terms of the margin.
@@ -38,7 +47,7 @@ func (s Status) Explanation() string {
 		return "New writes are sure of only one copy, until another site votes."
 	case s.CanLose == 0:
 		return "There is no site to spare, for want of witnesses, whole copies or links."
-	case s.CanLose < len(s.Voters)-1:
+	case s.CanLose < len(s.Voters)-len(s.downVoters())-1:
 		return fmt.Sprintf("Any sites, one at a time and 15 s apart. For want of witnesses, whole copies or links, losing %s would stop writes.",
 			strings.Join(s.Downfall, ", then "))
 	}
