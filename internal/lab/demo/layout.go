@@ -43,7 +43,7 @@ func (d *Demo) DataDir(p cluster.Process) string { return d.path(string(p)) }
 func LoadCluster(dir string) (*cluster.Cluster, error) {
 	c, err := cluster.Load(filepath.Join(dir, clusterFile))
 	if errors.Is(err, fs.ErrNotExist) {
-		return nil, fmt.Errorf("there is no demo in %s; start one with `holdout demo`, or give its --dir", dir)
+		return nil, fmt.Errorf("there is no demo in %s; start one with `holdout demo`, or give its --dir, or a real cluster's --cluster file", dir)
 	}
 	if err == nil && len(c.Entries) == 0 {
 		return nil, fmt.Errorf("%s in %s is not a demo's: it has no entry points", clusterFile, dir)

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"holdout/internal/cluster"
+	"holdout/internal/lab/topology"
 	"holdout/internal/voting"
 )
 
@@ -78,8 +79,9 @@ type Spare struct {
 	offset  int // of the last one given
 }
 
-// SpareIn is the ports of a demo that its layout does not use.
-func SpareIn(c *cluster.Cluster) *Spare { return &Spare{cluster: c} }
+// SpareIn is the ports of a demo that its layout does not use. Those of the first gateways
+// are never spare, since clients may go on dialling one that was retired.
+func SpareIn(c *cluster.Cluster) *Spare { return &Spare{cluster: c, offset: len(topology.Entries())} }
 
 // Take gives n addresses.
 func (s *Spare) Take(n int) (addresses []string, err error) {
