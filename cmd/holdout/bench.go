@@ -26,10 +26,11 @@ func benchCommand() *cobra.Command {
 the waits, counted from when each request was due. Every answer is checked, and
 every balance is audited afterwards: a wrong one fails the run.
 
-Nothing else may use the run's accounts meanwhile, so give runs that overlap a
---prefix each. An interrupt ends the load early, and still audits.`,
+The run's accounts stay in the cluster for good. Nothing else may use them meanwhile, so
+give runs that overlap a --prefix each. An interrupt ends the load early, and still audits.`,
 		Example: `  holdout bench
   holdout bench --accounts 40000000 --writes 150000 --reads 600000 --duration 5m
+  holdout bench --cluster kestrel/cluster.toml --user payments
   holdout bench --gateway nyc=10.0.0.1:6379 --gateway den=10.0.1.1:6379 --json`,
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
@@ -40,12 +41,12 @@ Nothing else may use the run's accounts meanwhile, so give runs that overlap a
 			var err error
 			if len(addresses) > 0 {
 				options.Gateways = load.NamedGateways(addresses)
-				if err := target.login.unlock("", options.Gateways); err != nil {
+				if err := target.login.unlock(target.clusterFile, options.Gateways); err != nil {
 					return err
 				}
 				report, err = load.Run(cmd.Context(), options)
 			} else {
-				report, err = benchDemo(cmd.Context(), &target, options)
+				report, err = benchCluster(cmd.Context(), &target, options)
 			}
 			if report == nil {
 				return err
@@ -55,8 +56,8 @@ Nothing else may use the run's accounts meanwhile, so give runs that overlap a
 	}
 	flags := cmd.Flags()
 	flags.SortFlags = false
-	flags.StringVar(&target.demoDir, "dir", demo.DefaultDir, "the demo's folder")
-	flags.StringSliceVar(&addresses, "gateway", nil, "`[NAME=]HOST:PORT` of a gateway, instead of the demo's; give one for each entry point")
+	target.registerCluster(cmd)
+	flags.StringSliceVar(&addresses, "gateway", nil, "`[NAME=]HOST:PORT` of a gateway, instead of the cluster's own; give one for each entry point")
 	target.login.register(cmd)
 	flags.BoolVar(&asJSON, "json", false, "print the report as JSON")
 	flags.BoolVar(&quiet, "quiet", false, "show no progress")
@@ -89,11 +90,17 @@ func addLoadFlags(cmd *cobra.Command, o *load.Options) {
 	flags.DurationVar(&o.Patience, "patience", o.Patience, "how long to wait for a cluster that does not serve")
 }
 
-// benchDemo adds what only a demo can tell: the round trips, and so the floor.
-func benchDemo(ctx context.Context, target *targetFlags, options load.Options) (*load.Report, error) {
-	manifest, err := demo.ReadManifest(target.demoDir)
-	if err != nil {
-		return nil, err
+// benchCluster loads every gateway of the layout. Only a demo knows the round trips, and so the floor.
+func benchCluster(ctx context.Context, target *targetFlags, options load.Options) (*load.Report, error) {
+	var roundTrip func(from, to string) time.Duration
+	if target.clusterFile == "" {
+		manifest, err := demo.ReadManifest(target.demoDir)
+		if err != nil {
+			return nil, err
+		}
+		if roundTrip = topology.RoundTrip; manifest.NoDelay {
+			roundTrip = func(_, _ string) time.Duration { return 0 }
+		}
 	}
 	client, err := target.client()
 	if err != nil {
@@ -109,11 +116,9 @@ func benchDemo(ctx context.Context, target *targetFlags, options load.Options) (
 		return nil, err
 	}
 	after := admin.Collect(context.WithoutCancel(ctx), client)
-	roundTrip := topology.RoundTrip
-	if manifest.NoDelay {
-		roundTrip = func(_, _ string) time.Duration { return 0 }
+	if roundTrip != nil {
+		report.Floor = load.FloorOf(after.Voters, after.Panel, topology.Entries(), roundTrip)
 	}
-	report.Floor = load.FloorOf(after.Voters, after.Panel, topology.Entries(), roundTrip)
 	report.Leader = after.Leader
 	report.VotingSetChanges = after.VotingSetChanges - min(before.VotingSetChanges, after.VotingSetChanges)
 	return report, err

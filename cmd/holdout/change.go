@@ -93,7 +93,7 @@ func explainStarts(out io.Writer, before, after *cluster.Cluster) {
 	if len(starts) == 0 {
 		return
 	}
-	fmt.Fprintln(out, "Get a cluster file from `holdout layout` and, if there are keys, one for each process from `holdout cert issue`.")
+	fmt.Fprintln(out, "Get a cluster file from `holdout layout` and, if there are keys, a certificate for each new process from `holdout cert issue`.")
 	fmt.Fprintln(out, "Take them to the machines, format nothing, and run:")
 	for _, p := range starts {
 		fmt.Fprintf(out, "  holdout serve %s --cluster FILE --dir DIR    # on %s\n", p, after.Endpoint(p).Peer)

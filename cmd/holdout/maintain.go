@@ -25,6 +25,9 @@ any restart, until ` + "`holdout undrain`" + `.`,
 			if err != nil {
 				return err
 			}
+			if _, isEntry := client.Cluster.Entry(args[0]); isEntry {
+				return fmt.Errorf("%s is an entry point, which needs no drain: ask `holdout safe-to-stop`, and stop its processes", args[0])
+			}
 			if err := consent.confirmWithout(cmd, client, args[0]); err != nil {
 				return err
 			}
@@ -54,7 +57,7 @@ func undrainCommand() *cobra.Command {
 			if err := maintenance.Undrain(cmd.Context(), client, args[0]); err != nil {
 				return err
 			}
-			_, err = fmt.Fprintf(cmd.OutOrStdout(), "%s is not drained. It votes as soon as it has caught up, and been healthy for 5 s.\n", args[0])
+			_, err = fmt.Fprintf(cmd.OutOrStdout(), "%s may vote again, and will once it has caught up and been healthy for 5 s.\n", args[0])
 			return err
 		},
 	}

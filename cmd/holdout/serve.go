@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io/fs"
 	"log/slog"
 	"net/http"
 	"os"
@@ -53,7 +54,9 @@ the process listens only on loopback.`,
 				if insecure {
 					return fmt.Errorf("--insecure, but there are keys in %s; do without one or the other", folder)
 				}
-				if p.Keys, err = keys.Open(folder, p.Layout.Current().ID, p.Self); err != nil {
+				if p.Keys, err = keys.Open(folder, p.Layout.Current().ID, p.Self); errors.Is(err, fs.ErrNotExist) {
+					return fmt.Errorf("%w; copy it here, and for a new process make it first with `holdout cert issue %s`", err, p.Self)
+				} else if err != nil {
 					return err
 				}
 				go p.Keys.Watch(cmd.Context(), p.Logger)
@@ -112,6 +115,9 @@ func (f *processFlags) process(name string) (process.Config, error) {
 	c, err := cluster.Load(f.clusterFile)
 	if err != nil {
 		return process.Config{}, err
+	}
+	if !cluster.Process(name).WellFormed() {
+		return process.Config{}, fmt.Errorf("%q is not the name of a process; there are %v", name, c.Processes())
 	}
 	p := process.Config{Layout: cluster.NewLive(c), Self: cluster.Process(name), Dir: f.dir, Clock: clock.System()}
 	if p.Logger, err = f.log.logger(); err != nil {

@@ -50,7 +50,7 @@ func listUsers(cmd *cobra.Command, o setup.Office, _ []string) error {
 		return err
 	}
 	for _, user := range list.All() {
-		fmt.Fprintf(cmd.OutOrStdout(), "%-12s%s\n", user.Role, user.Name)
+		fmt.Fprintf(cmd.OutOrStdout(), "%-19s %s\n", user.Name, user.Role)
 	}
 	return nil
 }

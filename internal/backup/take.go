@@ -72,7 +72,7 @@ func Take(ctx context.Context, client *operation.Client, o Options) (*dump.Backu
 	if err != nil {
 		return nil, err
 	}
-	fmt.Fprintf(o.Log, "Reading position %d from %d stores of %s.\n", from.at.Index, len(from.shares), from.site)
+	fmt.Fprintf(o.Log, "Reading position %d from the stores of %s.\n", from.at.Index, from.site)
 	t := &taking{Options: o, source: from, backup: &dump.Backup{Dir: o.Dir}}
 	t.backup.Cluster, t.backup.ClusterID, t.backup.At = client.Cluster.Name, client.Cluster.ID, from.at
 	if err := t.fetchAll(ctx); err != nil {

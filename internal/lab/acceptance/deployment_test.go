@@ -39,7 +39,7 @@ func TestTheDeploymentGuide(t *testing.T) {
 	must(t, os.Symlink(inRepository(t, "deploy"), filepath.Join(home, "deploy")))
 	output := runGuide(t, strings.ReplaceAll(script.String(), "10.0.", network), home, machines)
 
-	for _, want := range []string{"\nHEALTHY", "\n1\n1\n70\n", "up to date"} {
+	for _, want := range []string{"\nHEALTHY", "\n1\n1\n70\n", "all 100 balances are right", "up to date"} {
 		if !strings.Contains(output, want) {
 			t.Errorf("%q is not in:\n%s", want, output)
 		}

@@ -135,6 +135,8 @@ func TestMistakesAreRefusedAndHarmNothing(t *testing.T) {
 	expectRefusal(t, "give another --base-port", d.Args("--dir", t.TempDir())...)
 	expectRefusal(t, "there is no demo in", "status", "--dir", t.TempDir())
 	expectRefusal(t, "has no process", serve("paris/log", clusterFile, t.TempDir())...)
+	expectRefusal(t, "not the name of a process", serve("chi", clusterFile, t.TempDir())...)
+	expectRefusal(t, "is an entry point", "drain", "nyc", "--dir", d.Dir, "--yes")
 	expectRefusal(t, "unknown field", serve("chi/log", edited("log_size", "log_sise"), t.TempDir())...)
 	for _, p := range d.Manifest().Processes {
 		if place := p.Name.Place(); place == "chi" || place == "nyc" {
