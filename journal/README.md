@@ -39,4 +39,5 @@ describes the system as it is. *The peak* is the load that Holdout is built for:
 | [disk-faults](disk-faults.md) | failing the disk of a running process without root |
 | [drill-findings](drill-findings.md) | what the drills and fuzzers found |
 | [review-findings](review-findings.md) | what a second reading of the code found |
+| [operator-walk](operator-walk.md) | running it from the documents alone, and what was in the way |
 | [independent-check](independent-check.md) | a checker written from the documents alone, and its findings |

@@ -62,4 +62,5 @@ four could not have helped. It now marks the ones that have a vote.
 ## Alerts
 
 A rule with a misspelt metric is silent for ever. So the test scrapes a real cluster, changes one thing in those series, and has `promtool` show that
-exactly one alert fires; and that none does without the change. There is no alert for a scrub that is overdue: how long a pass takes depends too much on the data.
+exactly one alert fires; and that none does without the change. An alert for an overdue scrub was left out at first, since a pass's length depends on the data;
+[the operator's walk](operator-walk.md) says why it was added.

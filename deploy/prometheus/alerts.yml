@@ -79,6 +79,14 @@ groups:
         labels: {severity: warning}
         annotations: {summary: "The scrub of {{ $labels.cluster }} has outvoted a wrong copy. Suspect its machine."}
 
+      # A new leader begins the pass anew, so on much data none may ever end. The second half spares a new cluster.
+      - alert: HoldoutScrubOverdue
+        expr: >
+          max by (cluster) (max_over_time(holdout_scrub_finished_timestamp_seconds[1w])) < time() - 7 * 24 * 3600
+          and on (cluster) present_over_time(holdout_scrub_finished_timestamp_seconds[1d] offset 1w)
+        labels: {severity: warning}
+        annotations: {summary: "No scrub of {{ $labels.cluster }} has finished for a week, so a wrong copy would go unnoticed."}
+
   - name: holdout-processes
     rules:
       - alert: HoldoutProcessDown

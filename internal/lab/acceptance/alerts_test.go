@@ -139,8 +139,12 @@ func expectAlerts(t *testing.T, s scrape, minutes int, want ...string) {
 	}
 	firing := object{"expr": `group by (alertname) (ALERTS{alertstate="firing"})`, "eval_time": fmt.Sprint(minutes, "m"), "exp_samples": samples}
 	rulesPath, _ := filepath.Abs(filepath.Join(repository, alertsFile))
+	step := "1m"
+	if minutes > 24*60 { // a week of minutes would take 20 s
+		step = "1h"
+	}
 	text, err := json.Marshal(object{ // JSON is YAML too
-		"rule_files": []string{rulesPath}, "evaluation_interval": "1m",
+		"rule_files": []string{rulesPath}, "evaluation_interval": step,
 		"tests": []object{{"interval": "1m", "input_series": input, "promql_expr_test": []object{firing}}},
 	})
 	must(t, err)
@@ -168,6 +172,7 @@ var provocations = map[string]struct {
 	"HoldoutUnstable":            {`^holdout_log_term`, "0+1x40", 30},
 	"HoldoutCopiesDisagree":      {`^holdout_scrub_disputed_partitions`, steady("1"), 1},
 	"HoldoutCopyWasWrong":        {`^holdout_scrub_repairs_total`, "0+0x5 1+0x20", 9},
+	"HoldoutScrubOverdue":        {`^holdout_scrub_finished_timestamp_seconds`, steady("1"), 7*24*60 + 60},
 	"HoldoutProcessDown":         {`^up.*sea/store-0`, steady("0"), 2},
 	"HoldoutLinkCut":             {`^holdout_link_up.*peer="nyc".*sea/log`, steady("0"), 2},
 	"HoldoutStoreNotServing":     {`^holdout_store_serving.*sea`, steady("0"), 2},
