@@ -43,7 +43,7 @@ func newcomers(c *client, playing *sync.WaitGroup) func() {
 	count := 0
 	return func() {
 		count++
-		visitor := c.twin(c.gateway, c.address)
+		visitor := c.twin(c.gateway)
 		visitor.name, visitor.Rand = fmt.Sprint(c.name, ".", count), rand.New(rand.NewPCG(c.Uint64(), 0))
 		playing.Go(func() {
 			defer visitor.hangUp()
@@ -57,7 +57,7 @@ func newcomers(c *client, playing *sync.WaitGroup) func() {
 
 func auditBurst(key string, _ []op) []op { return []op{single(key, audit, cmd("GET %s", key))} }
 
-func judgeBurst(v *verdict, _ *history, key string, ops []op) {
+func judgeBurst(v *verdict, h *history, key string, ops []op) {
 	last := ops[len(ops)-1].Reply.number()
 	v.check(once, last < 1<<(2*burstLength), "%s ended at %d", key, last)
 	sum, order := int64(0), inOrder
@@ -69,6 +69,8 @@ func judgeBurst(v *verdict, _ *history, key string, ops []op) {
 			switch {
 			case o.Reply.refused():
 				v.check(unavailable, times == 0, "applied: %v", o)
+			case h.turnedAway(o):
+				v.check(orderlyClose, times == 0, "applied: %v", o)
 			case o.Reply.inDoubt():
 				order = unknown
 			default:

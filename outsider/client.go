@@ -9,16 +9,16 @@ import (
 type client struct {
 	*history
 	*rand.Rand
-	name, work       string
-	gateway, address string
-	conn             *conn
-	dialed           time.Duration
-	connections      int // how many it has opened
+	name, work, gateway string
+	dial                func(gateway string) (*conn, error)
+	conn                *conn
+	dialed              time.Duration
+	connections         int // how many it has opened
 }
 
 // twin is another client of the same workload, at another gateway.
-func (c *client) twin(gateway, address string) *client {
-	return &client{history: c.history, Rand: c.Rand, name: c.name, work: c.work, gateway: gateway, address: address}
+func (c *client) twin(gateway string) *client {
+	return &client{history: c.history, Rand: c.Rand, name: c.name, work: c.work, gateway: gateway, dial: c.dial}
 }
 
 func (c *client) connect() bool {
@@ -26,7 +26,7 @@ func (c *client) connect() bool {
 		return true
 	}
 	var err error
-	if c.conn, err = dial(c.address); err != nil {
+	if c.conn, err = c.dial(c.gateway); err != nil {
 		time.Sleep(100 * time.Millisecond)
 		return false
 	}
@@ -63,6 +63,7 @@ func (c *client) pipeline(ops ...op) []op {
 			}
 		}
 		o.Work, o.Gateway, o.Dialed, o.Call, o.Return = c.work, c.gateway, c.dialed, call, c.now()
+		o.Closed = broken && c.conn.closed
 	}
 	if broken {
 		c.hangUp()

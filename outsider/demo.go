@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"os"
 	"os/exec"
+	"path"
 	"path/filepath"
 	"strconv"
 	"strings"
@@ -26,14 +27,15 @@ type demo struct {
 	flags       []string
 	process     *exec.Cmd
 	ended       chan struct{}
+	secure      bool
 }
 
 type manifest struct {
 	Gateways  map[string]string
 	Dashboard string
 	Processes []struct {
-		Name, Dir string
-		Pid       int
+		Name, Dir, Admin string
+		Pid              int
 	}
 }
 
@@ -44,10 +46,23 @@ type status struct {
 	Voters   []string
 	Panel    []string
 	Changes  int `json:"voting_set_changes"`
-	Sites    map[string]struct {
-		State string
-		Lag   int `json:"lag_writes"`
-	}
+	Sites    map[string]siteStatus
+
+	Health, Reason, Remedy string
+	CanLose                int `json:"can_lose"`
+	Downfall               []string
+}
+
+type siteStatus struct {
+	State           string
+	Whole, Retiring bool
+	Lag             int           `json:"lag_writes"`
+	Stores          []storeStatus `json:"store_list"`
+}
+
+type storeStatus struct {
+	Name, State string
+	Partitions  int
 }
 
 // start returns once the demo has written a new demo.json.
@@ -117,14 +132,17 @@ func (d *demo) manifest() (m manifest) {
 	return m
 }
 
-var errHung = errors.New("still running after 20 s")
+var errHung = errors.New("it did not end in time")
 
 // holdout runs the binary, and returns all that it printed.
-func (d *demo) holdout(args ...string) (string, error) {
-	ctx, cancel := context.WithTimeout(context.Background(), 20*time.Second)
+func (d *demo) holdout(args ...string) (string, error) { return d.run(20*time.Second, "", args...) }
+
+// run is holdout with a limit of its own, and with what the operator types.
+func (d *demo) run(limit time.Duration, typed string, args ...string) (string, error) {
+	ctx, cancel := context.WithTimeout(context.Background(), limit)
 	defer cancel()
 	c := exec.CommandContext(ctx, d.binary, args...)
-	c.WaitDelay = time.Second
+	c.Stdin, c.WaitDelay = strings.NewReader(typed), time.Second
 	out, err := c.CombinedOutput()
 	if ctx.Err() != nil {
 		err = errHung
@@ -156,6 +174,24 @@ func (d *demo) dirs(target string) (dirs []string) {
 		}
 	}
 	return dirs
+}
+
+// processes lists those of a place, or all of them for "". A prefix such as "store" narrows it.
+func (d *demo) processes(place, prefix string) (names []string) {
+	for _, p := range d.manifest().Processes {
+		if at, name, _ := strings.Cut(p.Name, "/"); (place == "" || at == place) && strings.HasPrefix(name, prefix) {
+			names = append(names, p.Name)
+		}
+	}
+	return names
+}
+
+// places lists those that have such a process now: "log" for the sites, "gateway" for the entry points.
+func (d *demo) places(process string) (places []string) {
+	for _, name := range d.processes("", process) {
+		places = append(places, path.Dir(name))
+	}
+	return places
 }
 
 func eventually(limit time.Duration, holds func() bool) bool {

@@ -19,6 +19,7 @@ type op struct {
 	Dialed       time.Duration // when its connection was opened
 	Call, Return time.Duration
 	Reply        reply
+	Closed       bool // no reply came, and the gateway closed the connection in an orderly way
 }
 
 func (o op) String() string {
@@ -44,6 +45,8 @@ func multi(group, role string, commands ...command) op {
 const (
 	siteLost      = "site lost"      // one site was lost at From, and nothing else happened until To
 	noQuorum      = "no quorum"      // no write may be acknowledged
+	plannedWork   = "planned work"   // nothing failed, so no client may get an error
+	gatewayStops  = "gateway stops"  // the gateway named by What got SIGTERM at From, and had ended by To
 	gatewayDown   = "gateway down"   // the gateway named by What owes no answer
 	gatewayKilled = "gateway killed" // its connections from before From are dead, though an idle client learns it later
 )
@@ -70,6 +73,12 @@ func (h *history) add(ops ...op) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	h.Ops = append(h.Ops, ops...)
+}
+
+func (h *history) mark(w window) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	h.Windows = append(h.Windows, w)
 }
 
 // groups sorts one workload's ops by group. Those of one client keep their order.

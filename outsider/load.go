@@ -1,11 +1,11 @@
 package main
 
 import (
-	"context"
 	"fmt"
 	"math/rand/v2"
 	"slices"
 	"sync"
+	"sync/atomic"
 )
 
 // audit is the role of the reads that follow a story. They are the last ops of their group.
@@ -27,59 +27,74 @@ var workloads = []workload{
 	{"scan", nil, judgeScan},
 }
 
-// startLoad runs every workload at every gateway, until stop is called.
-func startLoad(h *history, gateways map[string]string, seed uint64, load int) (stop func()) {
-	ctx, cancel := context.WithCancel(context.Background())
-	var playing sync.WaitGroup
-	count := uint64(0)
-	for i, gateway := range entries {
-		spawn := func(work string, build func(*client) func()) {
-			count++
-			c := &client{history: h, Rand: rand.New(rand.NewPCG(seed, count)), name: fmt.Sprint(count),
-				work: work, gateway: gateway, address: gateways[gateway]}
-			playing.Go(func() {
-				defer c.hangUp()
-				for step := build(c); ctx.Err() == nil; {
-					step()
-				}
-			})
+// A crowd is clients that play until they are sent home.
+type crowd struct {
+	history *history
+	dial    func(gateway string) (*conn, error)
+	count   uint64
+	home    atomic.Bool
+	playing sync.WaitGroup
+}
+
+func (w *crowd) spawn(work, gateway string, build func(*client) func()) {
+	w.count++
+	c := &client{history: w.history, Rand: rand.New(rand.NewPCG(*seed, w.count)), name: fmt.Sprint(w.count),
+		work: work, gateway: gateway, dial: w.dial}
+	w.playing.Go(func() {
+		defer c.hangUp()
+		for step := build(c); !w.home.Load(); {
+			step()
 		}
-		next := entries[(i+1)%len(entries)]
-		spawn("probe", prober)
-		spawn("mixed", mixedWriter)
-		spawn("mixed", mixedReader)
-		spawn("hold", holder)
-		spawn("scan", scanner)
-		spawn("ballast", ballast)
-		spawn("watch", swapper)
-		spawn("watch", func(c *client) func() { return spoiler(c, c.twin(next, gateways[next])) })
-		spawn("burst", func(c *client) func() { return newcomers(c, &playing) })
-		for range load {
-			spawn("burst", burster)
-			spawn("bank", func(c *client) func() { return teller(c, c.twin(next, gateways[next])) })
-		}
+	})
+}
+
+// join runs every workload at a gateway. Those that need a second one use next.
+func (w *crowd) join(gateway, next string) {
+	w.spawn("probe", gateway, prober)
+	w.spawn("mixed", gateway, mixedWriter)
+	w.spawn("mixed", gateway, mixedReader)
+	w.spawn("hold", gateway, holder)
+	w.spawn("scan", gateway, scanner)
+	w.spawn("ballast", gateway, ballast)
+	w.spawn("watch", gateway, swapper)
+	w.spawn("watch", gateway, func(c *client) func() { return spoiler(c, c.twin(next)) })
+	w.spawn("burst", gateway, func(c *client) func() { return newcomers(c, &w.playing) })
+	for range *load {
+		w.spawn("burst", gateway, burster)
+		w.spawn("bank", gateway, func(c *client) func() { return teller(c, c.twin(next)) })
 	}
-	return func() { cancel(); playing.Wait() }
+}
+
+func (w *crowd) sendHome() {
+	w.home.Store(true)
+	w.playing.Wait()
 }
 
 // readBack adds the audit to the history. The cluster is whole by then, so every read must be answered.
-func readBack(h *history, gateway, address string) error {
-	c := &client{history: h, gateway: gateway, address: address}
+func readBack(c *client) error {
 	defer c.hangUp()
 	for _, w := range workloads {
 		if w.audit == nil {
 			continue
 		}
 		var reads []op
-		for group, ops := range h.groups(w.name) {
+		for group, ops := range c.groups(w.name) {
 			reads = append(reads, w.audit(group, ops)...)
 		}
 		c.work = w.name
-		for chunk := range slices.Chunk(reads, 2000) {
-			for _, o := range c.pipeline(chunk...) {
-				if !o.Reply.definite() {
-					return fmt.Errorf("the audit got no answer: %v", o)
-				}
+		if err := c.answer(reads); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// answer fills in the replies to any number of reads, or fails if one gets none.
+func (c *client) answer(reads []op) error {
+	for chunk := range slices.Chunk(reads, 2000) {
+		for _, o := range c.pipeline(chunk...) {
+			if !o.Reply.definite() {
+				return fmt.Errorf("the audit got no answer: %v", o)
 			}
 		}
 	}

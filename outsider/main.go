@@ -7,7 +7,6 @@
 package main
 
 import (
-	"context"
 	"flag"
 	"fmt"
 	"math/rand/v2"
@@ -29,6 +28,20 @@ const smallLog = `log_size = "16MiB"`
 
 // stories has the longest first.
 var stories = []story{
+	{"margin", underLoad(margin, "")},
+	{"turnover", underLoad(turnover, smallLog)},
+	{"planned", underLoad(planned, "")},
+	{"recovery", recovery},
+	{"rivals", rivals},
+	{"relay", underLoad(relay, smallLog)},
+	{"lastmoves", underLoad(lastMoves, smallLog)},
+	{"moves", underLoad(moves, smallLog)},
+	{"bedlam", underLoad(bedlam, smallLog)},
+	{"rush", underLoad(rush, `log_size = "512MiB"`)},
+	{"ebb", underLoad(ebb, `log_size = "512MiB"`)},
+	{"backups", backups},
+	{"keys", keys},
+	{"vouching", underLoad(vouching, "")},
 	{"thin", underLoad(thin, "")},
 	{"amnesia", underLoad(amnesia, "")},
 	{"witnesses", underLoad(witnesses, "")},
@@ -42,6 +55,8 @@ var stories = []story{
 	{"operator", operator},
 	{"commands", commands},
 	{"jumps", jumps},
+	{"reprieve", reprieve},
+	{"forgery", forgery},
 }
 
 var (
@@ -49,6 +64,7 @@ var (
 	seed     = flag.Uint64("seed", 1, "seed of the faults and the commands")
 	basePort = flag.Int("base-port", 10000, "first port; each demo that runs at a time takes 500")
 	load     = flag.Int("load", 2, "bulk clients at each gateway; each step adds about 800 commands a second to each demo")
+	bulk     = flag.String("bench", "", "flags for a `holdout bench` to run beside the recorded clients, such as \"--writes 150000 --reads 600000\"")
 	parallel = flag.Int("parallel", 5, "demos at a time")
 	only     = flag.String("only", "", "stories to run, with commas between (default all)")
 	keep     = flag.String("dir", os.TempDir(), "where to make a folder for the data; that of a failed story is kept, with its history")
@@ -95,9 +111,10 @@ func perform(story story, v *verdict, d *demo) {
 	for _, letter := range story.name {
 		stream = 31*stream + uint64(letter)
 	}
-	s := &stage{d, v, &history{began: time.Now()}, rand.New(rand.NewPCG(*seed, stream)), *seed, *load}
+	s := &stage{demo: d, verdict: v, history: &history{began: time.Now()}, Rand: rand.New(rand.NewPCG(*seed, stream))}
 	s.try(story.play)
 	s.try(func(s *stage) { must(s.stop(syscall.SIGTERM)) })
+	s.judgeLogs()
 	if len(v.failed) == 0 {
 		os.RemoveAll(d.dir)
 	} else if err := s.save(d.dir + ".history"); err != nil {
@@ -117,46 +134,4 @@ func (s *stage) try(play func(*stage)) {
 		}
 	}()
 	play(s)
-}
-
-// underLoad plays the faults under load, waits for five voters, restarts the demo, reads everything back, and judges.
-func underLoad(faults func(*stage), settings string) func(*stage) {
-	return func(s *stage) {
-		must(s.start())
-		if settings != "" {
-			must(s.configure(settings))
-		}
-		gateways := s.manifest().Gateways
-		c := s.open("nyc")
-		if r := c.do(multi("", "", slices.Concat(bankSetup(), scanSetup())...).wire()...); r.Kind != '*' {
-			must(fmt.Errorf("setting up: %v", r))
-		}
-		c.Close()
-		s.await(5)
-		ctx, cancel := context.WithCancel(context.Background())
-		var watching sync.WaitGroup
-		watching.Go(func() { s.watchStatus(ctx) })
-		stopLoad := startLoad(s.history, gateways, s.seed, s.load)
-		s.try(func(s *stage) {
-			s.wait(4, 6)
-			faults(s)
-			s.await(5)
-		})
-		cancel()
-		stopLoad()
-		watching.Wait()
-		must(s.stop(syscall.SIGTERM))
-		must(s.start())
-		must(readBack(s.history, "den", gateways["den"]))
-		must(s.stop(syscall.SIGTERM))
-		s.note("judging %d ops", len(s.Ops))
-		judge(s.verdict, s.history)
-	}
-}
-
-// open connects to a gateway without recording.
-func (s *stage) open(gateway string) *conn {
-	c, err := dial(s.manifest().Gateways[gateway])
-	must(err)
-	return c
 }

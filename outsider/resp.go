@@ -88,7 +88,8 @@ func encode(commands ...command) []byte {
 
 type conn struct {
 	net.Conn
-	in *bufio.Reader
+	in     *bufio.Reader
+	closed bool // by the other end, between two replies
 }
 
 func dial(address string) (*conn, error) {
@@ -96,7 +97,7 @@ func dial(address string) (*conn, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &conn{c, bufio.NewReader(c)}, nil
+	return &conn{Conn: c, in: bufio.NewReader(c)}, nil
 }
 
 // send writes in the background, so that a long pipeline cannot deadlock against its own replies.
@@ -119,6 +120,7 @@ func (c *conn) do(commands ...command) (last reply) {
 func (c *conn) read() reply {
 	line, err := c.in.ReadString('\n')
 	if err != nil || len(line) < 3 {
+		c.closed = err == io.EOF && line == ""
 		return reply{}
 	}
 	kind, text := line[0], line[1:len(line)-2]

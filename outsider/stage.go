@@ -21,8 +21,14 @@ type stage struct {
 	*verdict
 	*history
 	*rand.Rand
-	seed uint64
-	load int
+	crowd *crowd
+}
+
+// colleague is the same stage, for another goroutine to give orders on.
+func (s *stage) colleague() *stage {
+	other := *s
+	other.Rand = rand.New(rand.NewPCG(s.Uint64(), 0))
+	return &other
 }
 
 // An abort ends a story that cannot go on. It travels as a panic, so that stories read as plain lists of steps.
@@ -43,20 +49,31 @@ func (s *stage) inflict(format string, args ...any) {
 	words := fmt.Sprintf(format, args...)
 	s.note("%s", words)
 	verb, target, _ := strings.Cut(words, " ")
-	gateway := strings.TrimSuffix(target, "/gateway")
-	if (verb == "kill" || verb == "pause") && slices.Contains(entries, gateway) {
-		s.Windows = append(s.Windows, window{gatewayDown, gateway, s.now(), math.MaxInt64})
+	gateway, began := strings.TrimSuffix(target, "/gateway"), s.now()
+	serves := s.manifest().Gateways[gateway] != ""
+	if serves && (verb == "kill" || verb == "stop" || verb == "pause") {
+		s.mark(window{gatewayDown, gateway, began, math.MaxInt64})
 	}
 	s.ClocksMoved = s.ClocksMoved || verb == "clock"
-	must(s.fault(words))
-	if verb == "kill" && slices.Contains(entries, gateway) {
-		s.Windows = append(s.Windows, window{gatewayKilled, gateway, s.now(), s.now()})
+	if err := s.fault(words); err != nil && !s.hasLeft(target) {
+		must(err)
+	}
+	if serves && verb == "stop" {
+		s.mark(window{gatewayStops, gateway, began, s.now()})
+	}
+	if serves && (verb == "kill" || verb == "stop") {
+		s.mark(window{gatewayKilled, gateway, s.now(), s.now()})
 	}
 	for i, w := range s.Windows {
 		if (verb == "start" || verb == "resume") && w.What == gateway && w.To == math.MaxInt64 {
 			s.Windows[i].To = s.now()
 		}
 	}
+}
+
+// hasLeft reports whether the target is a store that was drained away just as a fault was meant for it.
+func (s *stage) hasLeft(target string) bool {
+	return strings.Contains(target, "/store-") && eventually(2*time.Second, func() bool { return len(s.dirs(target)) == 0 })
 }
 
 var undo = map[string]string{"kill": "start", "pause": "resume", "isolate": "heal"}
@@ -68,8 +85,9 @@ func (s *stage) expect(kind, what string, length time.Duration) {
 	if kind == noQuorum {
 		now, err := s.status()
 		s.check(statusTrue, err == nil && !now.Writable, "%s: %+v %v", what, now, err)
+		s.judgeReadiness(false)
 	}
-	s.Windows = append(s.Windows, window{kind, what, from, s.now()})
+	s.mark(window{kind, what, from, s.now()})
 }
 
 // lose takes out one site, and waits until the next failure is allowed.
@@ -126,7 +144,7 @@ func (s *stage) leader() string {
 	if now, _ := s.status(); now.Leader != "" {
 		return now.Leader
 	}
-	return pick(s.Rand, sites...)
+	return pick(s.Rand, s.places("log")...)
 }
 
 // shuffled is the places in a seeded order, less some.
@@ -175,7 +193,9 @@ func (s *stage) restore(target, name string) {
 	s.note("put the %s disk into %s", name, target)
 	for _, dir := range s.dirs(target) {
 		must(os.RemoveAll(dir))
-		must(os.Rename(dir+"."+name, dir))
+		if err := os.Rename(dir+"."+name, dir); !os.IsNotExist(err) { // a store that is newer than the snapshot starts empty
+			must(err)
+		}
 	}
 }
 
@@ -189,13 +209,39 @@ func (s *stage) garble(target string) {
 		}
 		return err
 	}))
-	s.note("garble %s", largest)
-	data, err := os.ReadFile(largest)
+	s.flipBits(largest, 20)
+}
+
+// garbleAnything flips a bit in any file of a process, and starts it. If it then stops, it gets an empty disk, as the runbook says.
+func (s *stage) garbleAnything(target string) {
+	var files []string
+	for _, dir := range s.dirs(target) {
+		must(filepath.Walk(dir, func(path string, info os.FileInfo, err error) error {
+			if err == nil && !info.IsDir() && info.Size() > 0 {
+				files = append(files, path)
+			}
+			return err
+		}))
+	}
+	if len(files) == 0 {
+		return
+	}
+	s.flipBits(pick(s.Rand, files...), 1)
+	err := s.fault("start " + target)
+	if s.wait(3, 3); !running(s.pid(target)) {
+		s.note("%s does not run: %v", target, err)
+		s.empty(target)
+	}
+}
+
+func (s *stage) flipBits(file string, bits int) {
+	s.note("garble %s", file)
+	data, err := os.ReadFile(file)
 	must(err)
-	for range 20 {
+	for range bits {
 		data[s.IntN(len(data))] ^= 1
 	}
-	must(os.WriteFile(largest, data, 0o644))
+	must(os.WriteFile(file, data, 0o644))
 }
 
 // watchStatus asks for the status every second, whatever else is going on.

@@ -3,6 +3,7 @@ package main
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 )
 
@@ -277,12 +278,16 @@ func (s *stage) rage(length time.Duration, emptied string, spared ...string) {
 	}
 }
 
+// jolt strikes a place, and soon mends it.
+func (s *stage) jolt(place string) {
+	mend := s.strike(place, "")
+	s.wait(0, 2)
+	s.inflict("%s", mend)
+}
+
 // strike stops all or part of a place, and returns the fault that undoes it.
 func (s *stage) strike(place, mayEmpty string) string {
-	part := pick(s.Rand, "", "/log", "/store-0", "/store-1")
-	if slices.Contains(entries, place) {
-		part = pick(s.Rand, "", "/gateway", "/witness")
-	}
+	part := strings.TrimPrefix(pick(s.Rand, append([]string{place}, s.processes(place, "")...)...), place)
 	verb := pick(s.Rand, "kill", "pause")
 	s.inflict("%s %s%s", verb, place, part)
 	if verb == "kill" && place == mayEmpty && part == "/store-1" {

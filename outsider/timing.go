@@ -50,6 +50,13 @@ func (h *history) orphaned(o *op) bool {
 	})
 }
 
+// turnedAway reports whether the op got no reply before the orderly close of a gateway that was asked to stop.
+func (h *history) turnedAway(o op) bool {
+	return o.Closed && slices.ContainsFunc(h.Windows, func(w window) bool {
+		return w.Kind == gatewayStops && w.What == o.Gateway && o.Dialed < w.To && w.From < o.Return && o.Return < w.To
+	})
+}
+
 func judgeDeadlines(v *verdict, h *history) {
 	limit := commandDeadline + schedulingSlack
 	if h.ClocksMoved {
@@ -72,6 +79,8 @@ func judgeWindows(v *verdict, h *history) {
 		switch w.Kind {
 		case siteLost:
 			judgeLoss(v, h, w, probes)
+		case plannedWork:
+			judgePlanned(v, h, w)
 		case noQuorum:
 			for i := range h.Ops {
 				o := &h.Ops[i]
@@ -81,6 +90,19 @@ func judgeWindows(v *verdict, h *history) {
 			}
 		}
 	}
+}
+
+// judgePlanned allows no error at all, and a missing reply only from a gateway that was stopped.
+func judgePlanned(v *verdict, h *history, w window) {
+	var longest time.Duration
+	for i := range h.Ops {
+		if o := &h.Ops[i]; o.Call > w.From && o.Call < w.To {
+			gone := o.Reply.Kind == 0 && (h.excused(o.Gateway, o.Call, o.Return) || h.orphaned(o))
+			v.check(unnoticed, gone || o.Reply.definite(), "%s at %v: %v", w.What, w.From, o)
+			longest = max(longest, o.Return-o.Call)
+		}
+	}
+	v.say("%s at %.0f s: the longest wait was %.2f s", w.What, w.From.Seconds(), longest.Seconds())
 }
 
 func judgeLoss(v *verdict, h *history, w window, probes map[string][]op) {

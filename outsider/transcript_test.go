@@ -24,7 +24,7 @@ func TestTheKeysTranscriptIsRedisOwn(t *testing.T) {
 		if !eventually(10*time.Second, func() bool { c, _ = net.Dial("unix", socket); return c != nil }) {
 			t.Fatal("redis-server does not listen")
 		}
-		e.play(v, keyCommands, &conn{c, bufio.NewReader(c)})
+		e.play(v, keyCommands, &conn{Conn: c, in: bufio.NewReader(c)})
 		c.Close()
 	}
 	if len(v.failed) > 0 {

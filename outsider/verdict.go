@@ -33,11 +33,28 @@ const (
 	sizeLimits   promise = "the size limits are as documented"
 	badInput     promise = "bad input gets an error, and harms nothing"
 	demoWorks    promise = "the demo, its faults and settings work as documented"
+	noCrash      promise = "no process crashes"
+	unnoticed    promise = "planned work gives no client an error"
+	orderlyClose promise = "a stopping gateway answers all that it ran"
+	safeToStop   promise = "what is safe to stop is safe to stop"
+	reshaped     promise = "a change of layout finishes by itself, evenly"
+	twoCopies    promise = "with two copies, a site outlives a store"
+	staysOut     promise = "drained and retired places stay out"
+	canLose      promise = "the cluster can lose as many sites as status says"
+	readiness    promise = "/healthz and /readyz tell the truth"
+	copiesAgree  promise = "all copies agree, whatever went before"
+	scrubbed     promise = "the scrub finds a wrong copy, and never guesses"
+	backedUp     promise = "a backup is one instant, with all earlier writes"
+	recovered    promise = "a recovery loses only what it says, and for good"
+	vouched      promise = "status names whom to vouch for, and that suffices"
+	doors        promise = "every door asks who is there, and roles hold"
+	rekeyed      promise = "keys are replaced live, and old ones are void"
 )
 
 var promises = []promise{durable, linearizable, refusal, resumption, pauseOnly, regrowth, once, inOrder, unavailable,
 	unknown, deadline, decidedOnce, conserved, expiry, wrongClock, watched, scanned, statusTrue, keyCommands, moneyRules,
-	sizeLimits, badInput, demoWorks}
+	sizeLimits, badInput, demoWorks, noCrash, unnoticed, orderlyClose, safeToStop, reshaped, twoCopies, staysOut, canLose,
+	readiness, copiesAgree, scrubbed, backedUp, recovered, vouched, doors, rekeyed}
 
 // shownFailures is how many failures of one promise each story prints.
 const shownFailures = 12

@@ -1,0 +1,63 @@
+package main
+
+import "slices"
+
+// These two stories are short enough to run beside the peak load: see -bench. They run without it too.
+
+// rush has one of each kind of fault and of change, with no time to spare.
+func rush(s *stage) {
+	leader := s.leader()
+	others := s.shuffled(sites, leader)
+	s.demand(reshaped, "store add %s --yes --no-wait", leader)
+	s.photograph(others[0] + "/log")
+	s.wait(2, 3)
+	s.inflict("kill %s/store-2", leader)
+	s.empty(leader + "/store-2")
+	s.startAll(leader)
+	s.wait(15, 15)
+	s.inflict("kill %s/log", others[0])
+	s.restore(others[0]+"/log", "old")
+	s.startAll(others[0])
+	s.wait(15, 15)
+	s.demand(reshaped, "store replace %s/store-0 --yes --no-wait", others[1])
+	leader = s.leader()
+	s.inflict("clock %s --step=-450ms", leader)
+	s.lose("isolate", leader)
+	s.inflict("heal")
+	s.inflict("flap %s %s 1s", s.leader(), pick(s.Rand, entries...))
+	s.wait(8, 8)
+	s.inflict("heal")
+	s.inflict("stop nyc/gateway")
+	s.startAll("nyc")
+	s.wait(7, 7)
+	s.lose("kill", others[2])
+	s.demand(reshaped, "site retire %s --yes --no-wait", others[2])
+	s.demand(reshaped, "site add atl --yes --no-wait")
+	s.wait(3, 5)
+	s.inflict("pause %s", s.leader()+"/log")
+	s.wait(4, 4)
+	for _, site := range s.places("log") {
+		s.inflict("resume %s", site)
+	}
+}
+
+// ebb goes down to one site by drains and deaths, with a move on the way, and back.
+func ebb(s *stage) {
+	leader := s.leader()
+	order := append([]string{leader}, s.shuffled(sites, leader)...)
+	last := order[4]
+	s.calmly("a drain and a handover", func() {
+		s.demand(staysOut, "drain %s --yes", order[0])
+		s.demand(unnoticed, "handover %s", order[1])
+	})
+	s.demand(reshaped, "store add %s --yes --no-wait", last)
+	s.lose("pause", order[1])
+	s.lose("isolate", order[2])
+	s.lose("kill", order[3])
+	s.inflict("kill %s/witness", pick(s.Rand, entries...))
+	s.wait(5, 5)
+	s.inflict("heal")
+	s.inflict("resume %s", order[1])
+	s.startAll(slices.Concat(entries, sites)...)
+	s.demand(staysOut, "undrain %s", order[0])
+}

@@ -1,0 +1,126 @@
+package main
+
+import (
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+)
+
+// These stories add and retire whole places while things fail.
+
+// turnover replaces most sites and an entry point, each step with a fault on top. Then the retired come back.
+func turnover(s *stage) {
+	oldFile := s.dir + ".old.toml"
+	must(os.WriteFile(oldFile, []byte(s.demand(reshaped, "layout")), 0o644))
+	s.demand(reshaped, "entry add bos --yes")
+	s.mark(window{gatewayDown, "bos", 0, s.now()})
+	s.crowd.join("bos", "den")
+	for _, process := range []string{s.leader() + "/log", "bos/witness"} {
+		s.demand(reshaped, "layout readdress %s --yes --no-wait", process)
+		s.wait(2, 4)
+		s.settle()
+	}
+	newcomers := []string{"atl", "mia", "pdx", "slc"}
+	for _, site := range newcomers { // all before any retirement, so that none gets the ports of a ghost
+		s.demand(reshaped, "site add %s --count %d --yes", site, 1+s.IntN(2))
+	}
+	retired := s.shuffled(append(s.shuffled(sites)[:4], pick(s.Rand, "nyc", "lax")))
+	var ghosts []string
+	for i, place := range retired {
+		ghosts = append(ghosts, s.processes(place, "")...)
+		s.retire(place)
+		s.wait(0, 1)
+		s.jolt(pick(s.Rand, s.shuffled(s.places("log"), retired[:i+1]...)...))
+		s.settle()
+	}
+	for _, place := range retired {
+		s.refuse(staysOut, "site add %s --yes --no-wait", place)
+	}
+	defer s.haunt(oldFile, ghosts)()
+	s.wait(10, 10)
+	now := s.await(5)
+	judgeAbsent(s.verdict, now, retired...)
+	last := pick(s.Rand, newcomers...)
+	for _, site := range s.shuffled(now.Voters, last) {
+		s.lose("kill", site)
+	}
+	s.inflict("kill %s", last)
+	s.expect(noQuorum, "four retired sites", outage)
+	s.startAll(now.Voters...)
+}
+
+// retire keeps the place's disks for a ghost. A site may be dead by then, or lead.
+func (s *stage) retire(place string) {
+	s.inflict("kill %s", place)
+	s.snapshot(place, "ghost")
+	if slices.Contains(entries, place) {
+		s.demand(reshaped, "entry retire %s --yes --no-wait", place)
+		return
+	}
+	if s.IntN(3) > 0 {
+		s.startAll(place)
+		s.settle()
+		s.operate("handover %s", place)
+	}
+	s.demand(reshaped, "site retire %s --yes --no-wait", place)
+}
+
+// relay leaves one site, which is retired in the same breath as its successor is added: again and again, with faults.
+// A site that let go too early would take the only copy with it.
+func relay(s *stage) {
+	order := s.shuffled(sites)
+	for _, site := range order[1:] {
+		s.demand(reshaped, "site retire %s --yes --no-wait", site)
+	}
+	s.settle()
+	holder := order[0]
+	s.refuse(staysOut, "site retire %s --yes --no-wait", holder)
+	for _, heir := range []string{"atl", "mia", "pdx", "slc", "phx", "msp"} {
+		s.demand(reshaped, "site add %s --count %d --yes --no-wait", heir, 1+s.IntN(3))
+		_, tooEarly := s.operate("site retire %s --yes --no-wait", holder)
+		s.wait(1, 2)
+		s.inflict("kill %s", heir) // it cannot have a vote yet
+		s.empty(pick(s.Rand, append(s.processes(heir, ""), heir)...))
+		s.startAll(heir)
+		s.reshape(heir)
+		if tooEarly != nil {
+			s.await(2)
+			s.demand(reshaped, "site retire %s --yes --no-wait", holder)
+		} else {
+			s.wait(3, 8)
+		}
+		s.jolt(heir)
+		s.settle()
+		holder = heir
+	}
+}
+
+func judgeAbsent(v *verdict, now status, places ...string) {
+	for _, place := range places {
+		v.check(staysOut, now.Leader != place && !slices.Contains(slices.Concat(now.Voters, now.Panel), place), "%s is back: %+v", place, now)
+	}
+}
+
+// haunt runs retired processes by hand, on disks and with a file from before they were retired.
+func (s *stage) haunt(file string, ghosts []string) (banish func()) {
+	var processes []*exec.Cmd
+	for _, name := range ghosts {
+		out, err := os.Create(filepath.Join(s.dir, "logs", "ghost-"+filepath.Dir(name)+"-"+filepath.Base(name)))
+		must(err)
+		defer out.Close()
+		p := exec.Command(s.binary, "serve", name, "--cluster", file, "--dir", filepath.Join(s.dir, name)+".ghost")
+		p.Stdout, p.Stderr = out, out
+		must(p.Start())
+		processes = append(processes, p)
+	}
+	return func() {
+		for i, p := range processes {
+			if running(p.Process.Pid) {
+				s.note("the retired %s still runs", ghosts[i])
+			}
+			p.Process.Kill()
+			p.Wait()
+		}
+	}
+}

@@ -1,0 +1,174 @@
+package main
+
+import (
+	"fmt"
+	"math"
+	"regexp"
+	"slices"
+	"strings"
+	"time"
+)
+
+// These stories force a recovery, and then have those that were given up come back.
+// An operator's commands do not pass through the demo's links, so what must be out of their reach is paused or killed.
+
+var (
+	lostAfter   = regexp.MustCompile(`acknowledged after (\S+ \S+) UTC`)
+	lostAtLeast = regexp.MustCompile(`AT LEAST ([\d,]+) WRITE`)
+	unfenced    = regexp.MustCompile(`through the gateways? at ([a-z, ]+) until`)
+)
+
+// leaveBehind isolates some sites in the middle of moves, lets the others write on, and then takes those away with verb.
+// The stranded entry point, if any, goes with them. It returns the transfers of the ledger.
+func (s *stage) leaveBehind(survivors, voters []string, verb string, stranded ...string) []op {
+	clerks := s.startLedger()
+	s.wait(3, 3)
+	s.refuse(recovered, "recover --dry-run")
+	s.demand(reshaped, "store rate 1MiB --yes")
+	s.reshape(survivors[len(survivors)-1], 2)
+	for i, site := range survivors {
+		s.wait(2, 3)
+		s.inflict("isolate %s", site)
+		s.await(4 - i)
+	}
+	s.reshape(voters[0], 2)
+	if slices.Contains(stranded, "bos") { // which the survivors never hear of
+		s.demand(reshaped, "entry add bos --yes --no-wait")
+	}
+	s.wait(2, 4)
+	gone := slices.Concat(voters, stranded)
+	left := s.shuffled(slices.Concat(survivors, entries), gone...)
+	s.split(gone, left)
+	for _, place := range gone {
+		s.inflict("%s %s", verb, place)
+	}
+	for _, a := range survivors {
+		for _, b := range s.shuffled(left, a) {
+			must(s.fault("heal " + a + " " + b))
+		}
+	}
+	clerks.sendHome()
+	return clerks.history.Ops
+}
+
+// recovery has the old voters come back with more writes than were kept: first among themselves, and then for all to hear.
+// One of them ends as the only copy. What was given up must never be seen again.
+func recovery(s *stage) {
+	s.boot("")
+	order, count := s.shuffled(sites), 2+s.IntN(3)
+	survivors, voters := order[:count], order[count:]
+	verb, stranded := pick(s.Rand, "kill", "pause"), pick(s.Rand, nil, []string{"lax"}, []string{"bos"})
+	transfers := s.leaveBehind(survivors, voters, verb, stranded...)
+	warning, kept := s.forceRecovery(transfers, pick(s.Rand, "", "--from "+survivors[0]))
+	for _, place := range slices.Concat(voters, stranded) {
+		s.fault(undo[verb] + " " + place) // bos is no longer in the layout
+	}
+	for _, gateway := range stranded {
+		s.wait(3, 3)
+		if c, err := s.dial(gateway); err == nil {
+			got := c.do(cmd("SET fenced 1"))
+			s.check(recovered, !got.definite() || strings.Contains(unfenced.FindString(warning), gateway), "the old voters took a write at %s, despite this:\n%s", gateway, warning)
+			c.Close()
+		}
+	}
+	if stranded != nil {
+		s.inflict("heal") // or its clients would rightly see the old history
+		s.wait(5, 5)
+	}
+	s.endure(func(s *stage) {
+		s.inflict("heal")
+		s.wait(0, 2)
+		s.jolt(s.leader())
+		s.leaveOnly(order[4], kept)
+	})
+}
+
+// leaveOnly makes one site the only copy, which must have what was kept, and no more.
+func (s *stage) leaveOnly(site string, kept cut) {
+	s.settle()
+	s.wait(15, 15)
+	for _, other := range s.shuffled(sites, site) {
+		s.lose("kill", other)
+	}
+	again := s.readCut(kept.transfers)
+	s.check(recovered, slices.Equal(again.has, kept.has) && again.balances.String() == kept.balances.String(), "%s has another history", site)
+	s.startAll(sites...)
+}
+
+// rivals recovers twice. The first founder is lost before the second survivor hears of it, and comes back much later.
+func rivals(s *stage) {
+	s.boot("")
+	order := s.shuffled(sites)
+	pair := s.shuffled(order[:2])
+	first, second := pair[0], pair[1]
+	transfers := s.leaveBehind(order[:2], order[2:], "kill")
+	gone := append([]string{first}, pick(s.Rand, nil, []string{"lax"})...)
+	s.split(gone, s.shuffled(append([]string{second}, entries...), gone...))
+	_, outcome := s.confirm("recover --from "+first, asked)
+	s.wait(5, 5)
+	for _, place := range gone {
+		s.inflict("kill %s", place)
+	}
+	outcome()
+	_, kept := s.forceRecovery(transfers, "")
+	if len(gone) > 1 {
+		s.mark(window{gatewayDown, "lax", 0, math.MaxInt64})
+	}
+	s.endure(func(s *stage) {
+		s.inflict("heal")
+		s.startAll(slices.Concat(gone, entries, order[2:])...)
+		s.leaveOnly(first, kept)
+	})
+}
+
+// reprieve has the voters come back, and write on, while the operator reads the warning.
+func reprieve(s *stage) {
+	s.boot("")
+	order := s.shuffled(sites)
+	s.leaveBehind(order[:2], order[2:], "kill")
+	_, outcome := s.confirm("recover", func(warning string) string {
+		s.split(order[:2], slices.Concat(order[2:], entries))
+		for _, site := range order[2:] {
+			for _, entry := range entries {
+				must(s.fault("heal " + site + " " + entry))
+			}
+		}
+		s.startAll(order[2:]...)
+		s.exchange(recovered, "SET reprieved 1 => +OK")
+		s.wait(2, 2)
+		return asked(warning)
+	})
+	s.check(recovered, outcome() != nil, "it went ahead, though every gateway knew of a leader")
+	s.inflict("heal")
+	s.settle()
+	s.exchange(recovered, `GET reprieved => "1"`)
+}
+
+// forceRecovery holds what is kept against the warning. The founder is struck just as it gets the order.
+func (s *stage) forceRecovery(transfers []op, flags string) (string, cut) {
+	_, outcome := s.confirm("recover "+flags, func(string) string { return "yes" })
+	s.check(recovered, outcome() != nil, "a plain yes was enough")
+	warning, outcome := s.confirm("recover "+flags, asked)
+	s.say("%s", warning)
+	after := lostAfter.FindStringSubmatch(warning)
+	if after == nil {
+		must(fmt.Errorf("the warning names no time: %w", outcome()))
+	}
+	s.wait(0, pick(s.Rand, 0.05, 0.5, 2))
+	s.jolt(strings.TrimPrefix(asked(warning), "recover from "))
+	if outcome() != nil && !s.writesResume() {
+		_, outcome = s.confirm("recover "+flags, asked)
+		s.check(recovered, outcome() == nil, "the second try failed too")
+	}
+	s.check(recovered, eventually(time.Minute, s.writesResume), "no write after the recovery: %s", s.headline())
+	kept := s.readCut(transfers)
+	instant, err := time.Parse(time.DateTime, after[1])
+	must(err)
+	lost := kept.judge(s.verdict, recovered, instant.Sub(s.began), s.now())
+	s.note("the recovery lost %d acknowledged transfers", lost)
+	if least := lostAtLeast.FindStringSubmatch(warning); least != nil {
+		doubtful := len(slices.DeleteFunc(slices.Clone(transfers), func(o op) bool { return !o.Reply.inDoubt() }))
+		s.check(recovered, int(atoi(strings.ReplaceAll(least[1], ",", ""))) <= lost+doubtful, "at least %s were to be lost, but %d were, and %d are in doubt", least[1], lost, doubtful)
+	}
+	return warning, kept
+}
