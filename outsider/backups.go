@@ -92,3 +92,30 @@ func (s *stage) spoilBackup(folder string) {
 		must(os.RemoveAll(s.dir))
 	}
 }
+
+// revival makes a restored cluster earn its keep: a storm, an emptied site, new stores, and then the emptied site alone.
+func revival(s *stage) {
+	s.boot("")
+	clerks, b := s.startLedger(), backup{folder: s.dir + ".backup"}
+	s.wait(5, 5)
+	b.from = s.now()
+	s.demand(backedUp, "backup %s", b.folder)
+	b.to = s.now()
+	clerks.sendHome()
+	must(s.stop(syscall.SIGTERM))
+	must(os.RemoveAll(s.dir))
+	s.flags = []string{"--restore", b.folder}
+	must(s.start())
+	s.flags = nil
+	kept := s.readCut(clerks.history.Ops)
+	kept.judge(s.verdict, backedUp, b.from, b.to)
+	s.endure(func(s *stage) {
+		site := s.leader()
+		s.inflict("kill %s", site)
+		s.empty(pick(s.Rand, site, site+"/store-0"))
+		s.startAll(site)
+		s.reshape(site, 2)
+		s.rage(30*time.Second, site)
+		s.leaveOnly(backedUp, site, kept)
+	})
+}

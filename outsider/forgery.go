@@ -43,10 +43,8 @@ func forgery(s *stage) {
 	s.wait(3, 3)
 	report, passed := s.scrub()
 	s.check(scrubbed, !passed && report.Disputed > 0 && report.Repairing+report.Repaired == 0, "one copy against one: %+v", report)
-	for _, site := range sites[:3] {
-		s.startAll(site)
-		s.demand(staysOut, "undrain %s", site)
-	}
+	s.startAll(sites...)
+	s.undrainAll()
 	s.settle()
 	s.check(scrubbed, eventually(time.Minute, func() bool { report, passed = s.scrub(); return passed && report.Last.Differing == 0 }), "four copies against one: %+v", report)
 	for _, site := range sites[:4] {

@@ -24,12 +24,16 @@ func keys(s *stage) {
 			adminDoor(s)
 			peerDoor(s)
 		})
+		drained := s.asProcess("chi/store-0")
 		s.calmly("new certificates", func() {
-			s.reshape(s.leader())
+			s.demand(reshaped, "store replace chi/store-0 --yes --no-wait")
 			s.demand(rekeyed, "cert issue --all")
 			s.keysTakenUp()
 			s.settle()
 		})
+		for _, p := range s.manifest().Processes {
+			s.check(staysOut, s.get(p.Admin+"/status", "", drained) != http.StatusOK, "%s takes the key of a store that has left", p.Name)
+		}
 		stolen := s.asProcess("nyc/gateway")
 		s.calmly("a new authority", func() { s.replaceAuthority(func() {}) })
 		for _, p := range s.manifest().Processes {

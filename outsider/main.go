@@ -33,6 +33,8 @@ var stories = []story{
 	{"planned", underLoad(planned, "")},
 	{"recovery", recovery},
 	{"rivals", rivals},
+	{"revival", revival},
+	{"brink", underLoad(brink, "")},
 	{"relay", underLoad(relay, smallLog)},
 	{"lastmoves", underLoad(lastMoves, smallLog)},
 	{"moves", underLoad(moves, smallLog)},
@@ -55,6 +57,7 @@ var stories = []story{
 	{"operator", operator},
 	{"commands", commands},
 	{"jumps", jumps},
+	{"secondtry", secondTry},
 	{"reprieve", reprieve},
 	{"forgery", forgery},
 }

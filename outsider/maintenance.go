@@ -23,7 +23,7 @@ func planned(s *stage) {
 			s.demand(unnoticed, "handover %s", site)
 			s.reshape(site, 2)
 			for _, process := range slices.Concat([]string{site + "/log", pick(s.Rand, entries...) + "/gateway"}, s.shuffled(s.processes("", ""))[:3]) {
-				s.restartIfSafe(process)
+				s.restartIfSafe(process, "--wait 30s")
 			}
 			s.await(5 - i)
 			s.demand(staysOut, "drain %s --yes", site)
@@ -42,14 +42,12 @@ func planned(s *stage) {
 	s.startAll(last)
 	s.wait(15, 15)
 	judgeAbsent(s.verdict, s.await(1), order[:4]...)
-	for _, site := range order[:4] {
-		s.demand(staysOut, "undrain %s", site)
-	}
+	s.undrainAll()
 }
 
 // restartIfSafe is one step of a rolling restart. The answer may stay no, as for a store whose moves outlast the wait.
-func (s *stage) restartIfSafe(process string) {
-	if _, err := s.operate("safe-to-stop %s --wait 30s", process); err != nil {
+func (s *stage) restartIfSafe(process, flags string) {
+	if _, err := s.operate("safe-to-stop %s %s", process, flags); err != nil {
 		return
 	}
 	s.inflict("stop %s", process)
@@ -82,7 +80,7 @@ func (s *stage) writesResume() bool {
 // margin weakens the cluster at random, asks how many sites it can lose, and takes that many: the worst that it can think of.
 func margin(s *stage) {
 	for range 3 {
-		for range 2 + s.IntN(4) {
+		for range 3 + s.IntN(5) {
 			s.weaken()
 			s.wait(2, 3)
 		}
@@ -108,6 +106,35 @@ func margin(s *stage) {
 	}
 }
 
+// brink asks what is safe to stop in a cluster that is thin already, and stops all that it is told is.
+func brink(s *stage) {
+	order := s.shuffled(sites)
+	for i, site := range order[:3] {
+		s.demand(staysOut, "drain %s --yes", site)
+		if s.IntN(2) == 0 {
+			s.inflict("kill %s", site)
+		}
+		voters := order[i+1:]
+		dead := s.shuffled([]string{"nyc/witness", "den/witness", "lax/witness", "lax/gateway", voters[0] + "/store-0", voters[1] + "/store-1"})[:1+s.IntN(5)]
+		for _, process := range dead {
+			s.inflict("kill %s", process)
+			s.wait(3, 3)
+		}
+		s.wait(12, 12)
+		for _, site := range voters[:2] {
+			for _, process := range s.processes(site, "") {
+				if !slices.Contains(dead, process) {
+					s.restartIfSafe(process, "--wait 8s --ignore "+strings.Join(dead, ","))
+				}
+			}
+		}
+		s.startAll(dead...)
+		s.await(len(voters))
+	}
+	s.startAll(sites...)
+	s.undrainAll()
+}
+
 func (s *stage) headline() string {
 	text, _ := s.holdout("status", "--dir", s.dir)
 	return text
@@ -117,7 +144,7 @@ func (s *stage) weaken() {
 	pair, gate := s.shuffled(sites), pick(s.Rand, entries...)
 	s.inflict("%s", pick(s.Rand, "kill "+gate+"/witness", "kill "+gate+"/witness", "kill "+gate+"/gateway", "isolate "+gate,
 		"kill "+pair[0]+"/store-0", "pause "+pair[0]+"/store-1", "cut "+pair[0]+" "+pair[1], "cut "+pair[0]+" "+pair[1]+" --one-way",
-		"cut "+pair[0]+" "+gate, "cut "+gate+" "+pair[0]+" --one-way"))
+		"cut "+pair[0]+" "+gate, "cut "+gate+" "+pair[0]+" --one-way", "delay "+pair[0]+" "+pair[1]+" 280ms"))
 }
 
 // mostMissed is the next site of the downfall that status foresees, or the leader, or any other.
@@ -158,9 +185,7 @@ func vouching(s *stage) {
 		s.startAll(sites...)
 		s.await(3 - i)
 	}
-	for _, site := range order[:3] {
-		s.demand(staysOut, "undrain %s", site)
-	}
+	s.undrainAll()
 }
 
 // vouchTooLate restarts a log while the operator reads the warning. The word was for its earlier start.

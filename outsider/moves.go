@@ -138,26 +138,42 @@ func lastMoves(s *stage) {
 	s.startAll(last)
 	s.settleSite(last)
 
-	s.demand(reshaped, "store add %s --yes --no-wait", last)
-	s.demand(reshaped, "store copies %s 2 --yes", last)
 	for range 5 {
-		s.settleSite(last)
-		s.wait(10, 10) // for the small log to forget how the copies were made
-		s.reshape(last)
-		s.wait(0, 4)
-		victim := pick(s.Rand, s.processes(last, "store")...)
-		s.inflict("kill %s", victim)
+		s.loseOneOfTwo(last)
+	}
+	s.startAll(sites...)
+	s.undrainAll()
+}
+
+// loseOneOfTwo has a store of the last site lose its disk, or get an old one: in the middle of a move, or having hung just before the order.
+func (s *stage) loseOneOfTwo(site string) {
+	if len(s.processes(site, "store")) < 3 {
+		s.demand(reshaped, "store add %s --yes --no-wait", site)
+	}
+	s.operate("store copies %s 2 --yes", site) // it is refused if it would change nothing
+	s.settleSite(site)
+	victim := pick(s.Rand, s.processes(site, "store")...)
+	s.photograph(victim)
+	s.wait(10, 10) // for the small log to forget how the copies were made
+	if s.IntN(2) == 0 {
+		s.inflict("pause %s", victim)
+		s.reshape(site, 1, 1, 1)
+	} else {
+		s.reshape(site)
+	}
+	s.wait(0, 4)
+	s.inflict("kill %s", victim)
+	if s.IntN(2) == 0 {
 		s.empty(victim)
-		s.expect(siteLost, "one of two copies, "+victim, 11*time.Second)
-		now, _ := s.status()
-		s.check(twoCopies, now.Writable && now.Leader == last && now.Sites[last].Whole, "without %s: %+v", victim, now)
-		s.startAll(last)
-		s.wait(1, 1)
+	} else {
+		s.restore(victim, "old")
 	}
-	for _, site := range order[1:] {
-		s.startAll(site)
-		s.demand(staysOut, "undrain %s", site)
-	}
+	s.expect(siteLost, "one of two copies, "+victim, 11*time.Second)
+	now, _ := s.status()
+	s.check(twoCopies, now.Writable && now.Leader == site && now.Sites[site].Whole, "without %s: %+v", victim, now)
+	s.startAll(site)
+	s.wait(1, 1)
+	s.settleSite(site)
 }
 
 // bedlam has an operator who gives orders at random all through a storm.
@@ -177,9 +193,14 @@ func bedlam(s *stage) {
 	calm.Store(true)
 	<-done
 	s.startAll(sites...)
-	s.check(regrowth, eventually(90*time.Second, func() bool { now, _ := s.status(); return now.Writable }), "not writable, though all is mended")
-	for _, site := range sites {
-		s.demand(staysOut, "undrain %s", site)
+	s.undrainAll()
+}
+
+func (s *stage) undrainAll() {
+	var now status
+	s.check(regrowth, eventually(90*time.Second, func() bool { now, _ = s.status(); return now.Writable }), "not writable, though all is mended: %s", now.Reason)
+	for _, site := range s.places("log") {
+		s.check(staysOut, eventually(apart, func() bool { _, err := s.operate("undrain %s", site); return err == nil }), "%s cannot be undrained", site)
 	}
 }
 

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"math"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -76,7 +77,12 @@ func relay(s *stage) {
 	s.settle()
 	holder := order[0]
 	s.refuse(staysOut, "site retire %s --yes --no-wait", holder)
-	for _, heir := range []string{"atl", "mia", "pdx", "slc", "phx", "msp"} {
+	for i, heir := range []string{"atl", "mia", "pdx", "slc", "phx"} {
+		if i%2 == 1 { // and with ever fewer witnesses
+			gate := entries[i-1]
+			s.mark(window{gatewayDown, gate, s.now(), math.MaxInt64})
+			s.demand(reshaped, "entry retire %s --yes --no-wait", gate)
+		}
 		s.demand(reshaped, "site add %s --count %d --yes --no-wait", heir, 1+s.IntN(3))
 		_, tooEarly := s.operate("site retire %s --yes --no-wait", holder)
 		s.wait(1, 2)
@@ -93,6 +99,27 @@ func relay(s *stage) {
 		s.jolt(heir)
 		s.settle()
 		holder = heir
+	}
+	for _, heir := range []string{"okc", "stl"} {
+		s.demand(reshaped, "site add %s --yes", heir)
+		s.wait(10, 10) // for the small log to forget how the copy was made
+		s.retireOntoAHole(holder, heir)
+		holder = heir
+	}
+}
+
+// retireOntoAHole gives the order just after a store of the heir has hung, never to come back with its disk.
+func (s *stage) retireOntoAHole(holder, heir string) {
+	victim := pick(s.Rand, s.processes(heir, "store")...)
+	s.inflict("%s %s", pick(s.Rand, "pause", "kill"), victim)
+	_, refused := s.operate("site retire %s --yes --no-wait", holder)
+	s.wait(6, 6)
+	s.inflict("kill %s", victim)
+	s.empty(victim)
+	s.startAll(heir)
+	s.settle()
+	if refused != nil {
+		s.demand(reshaped, "site retire %s --yes", holder)
 	}
 }
 

@@ -2,7 +2,8 @@ package main
 
 import (
 	"fmt"
-	"math"
+	"os"
+	"path/filepath"
 	"regexp"
 	"slices"
 	"strings"
@@ -28,6 +29,9 @@ func (s *stage) leaveBehind(survivors, voters []string, verb string, stranded ..
 	s.reshape(survivors[len(survivors)-1], 2)
 	for i, site := range survivors {
 		s.wait(2, 3)
+		if s.IntN(3) == 0 {
+			s.demand(staysOut, "drain %s --yes", site)
+		}
 		s.inflict("isolate %s", site)
 		s.await(4 - i)
 	}
@@ -59,7 +63,11 @@ func recovery(s *stage) {
 	survivors, voters := order[:count], order[count:]
 	verb, stranded := pick(s.Rand, "kill", "pause"), pick(s.Rand, nil, []string{"lax"}, []string{"bos"})
 	transfers := s.leaveBehind(survivors, voters, verb, stranded...)
+	for _, site := range survivors {
+		s.photograph(site)
+	}
 	warning, kept := s.forceRecovery(transfers, pick(s.Rand, "", "--from "+survivors[0]))
+	founder := strings.TrimPrefix(asked(warning), "recover from ")
 	for _, place := range slices.Concat(voters, stranded) {
 		s.fault(undo[verb] + " " + place) // bos is no longer in the layout
 	}
@@ -79,46 +87,71 @@ func recovery(s *stage) {
 		s.inflict("heal")
 		s.wait(0, 2)
 		s.jolt(s.leader())
-		s.leaveOnly(order[4], kept)
+		s.undrainAll()
+		s.settle()
+		s.inflict("kill %s", founder)
+		s.restore(founder, "old") // from before the recovery
+		s.startAll(founder)
+		s.wait(3, 3)
+		s.leaveOnly(recovered, order[4], kept)
 	})
 }
 
 // leaveOnly makes one site the only copy, which must have what was kept, and no more.
-func (s *stage) leaveOnly(site string, kept cut) {
+func (s *stage) leaveOnly(p promise, site string, kept cut) {
+	s.undrainAll()
 	s.settle()
 	s.wait(15, 15)
 	for _, other := range s.shuffled(sites, site) {
 		s.lose("kill", other)
 	}
 	again := s.readCut(kept.transfers)
-	s.check(recovered, slices.Equal(again.has, kept.has) && again.balances.String() == kept.balances.String(), "%s has another history", site)
+	s.check(p, slices.Equal(again.has, kept.has) && again.balances.String() == kept.balances.String(), "%s has another history", site)
 	s.startAll(sites...)
 }
 
-// rivals recovers twice. The first founder is lost before the second survivor hears of it, and comes back much later.
+// rivals recovers twice. The first founder is lost before any other survivor hears of it, and comes back much later.
+// It has the higher host number and the faster clock, in case either should decide.
 func rivals(s *stage) {
 	s.boot("")
 	order := s.shuffled(sites)
-	pair := s.shuffled(order[:2])
-	first, second := pair[0], pair[1]
+	pair := slices.DeleteFunc(slices.Clone(sites), func(site string) bool { return !slices.Contains(order[:2], site) })
+	first, unaware := pair[1], append([]string{pair[0]}, entries...)
 	transfers := s.leaveBehind(order[:2], order[2:], "kill")
-	gone := append([]string{first}, pick(s.Rand, nil, []string{"lax"})...)
-	s.split(gone, s.shuffled(append([]string{second}, entries...), gone...))
-	_, outcome := s.confirm("recover --from "+first, asked)
-	s.wait(5, 5)
-	for _, place := range gone {
-		s.inflict("kill %s", place)
-	}
+	s.killAtOnce(unaware...)
+	s.inflict("clock %s --step=1h", first)
+	file := filepath.Join(s.dir, "cluster.toml")
+	before, err := os.ReadFile(file)
+	must(err)
+	_, outcome := s.confirm("recover", asked)
+	s.wait(3, 3)
+	s.inflict("kill %s", first)
 	outcome()
+	must(os.WriteFile(file, before, 0o644)) // the demo has put the news in it, which nobody does for real machines
+	s.startAll(unaware...)
+	s.wait(2, 2)
 	_, kept := s.forceRecovery(transfers, "")
-	if len(gone) > 1 {
-		s.mark(window{gatewayDown, "lax", 0, math.MaxInt64})
-	}
 	s.endure(func(s *stage) {
 		s.inflict("heal")
-		s.startAll(slices.Concat(gone, entries, order[2:])...)
-		s.leaveOnly(first, kept)
+		s.startAll(sites...)
+		s.wait(5, 5)
+		s.leaveOnly(recovered, first, kept)
 	})
+}
+
+// secondTry loses the founder just after the order, before it has refilled the survivor that was ahead of it, and recovers again.
+func secondTry(s *stage) {
+	s.boot("")
+	order := s.shuffled(sites)
+	transfers := s.leaveBehind(order[:2], order[2:], "kill")
+	s.split(order[:1], order[1:2])
+	first := order[0]
+	_, outcome := s.confirm("recover --from "+first, asked)
+	s.check(recovered, outcome() == nil, "the first recovery failed")
+	s.wait(3, 3)
+	s.inflict("kill %s", first)
+	s.wait(3, 3)
+	s.forceRecovery(transfers, "")
 }
 
 // reprieve has the voters come back, and write on, while the operator reads the warning.
@@ -140,6 +173,7 @@ func reprieve(s *stage) {
 	})
 	s.check(recovered, outcome() != nil, "it went ahead, though every gateway knew of a leader")
 	s.inflict("heal")
+	s.undrainAll()
 	s.settle()
 	s.exchange(recovered, `GET reprieved => "1"`)
 }
