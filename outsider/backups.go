@@ -29,8 +29,9 @@ func backups(s *stage) {
 			}
 			s.settle()
 		}
+		taken = append(taken, s.backUpLeaderless(s.dir+".backup-last"))
 	})
-	s.note("%d of 8 backups were completed", len(taken))
+	s.note("%d of 9 backups were completed", len(taken))
 	s.judgeLogs()
 	must(os.Rename(s.dir, s.dir+".original"))
 	for _, b := range taken {
@@ -72,6 +73,20 @@ func (s *stage) backUpAmidFaults(folder string, calm bool) (b backup, ok bool) {
 	out, unsound := s.holdout("backup", "verify", folder)
 	s.check(backedUp, (err == nil) == (unsound == nil), "the backup ended with %v, but verify says %v: %s", err, unsound, out)
 	return b, err == nil
+}
+
+// backUpLeaderless has only a site that was dropped to read from. That needs the flag, and is still one instant.
+func (s *stage) backUpLeaderless(folder string) backup {
+	order := s.shuffled(sites)
+	b := backup{folder: folder, from: s.now() - 5*time.Second} // the lag bound
+	s.lose("isolate", order[0])
+	b.to = s.now()
+	s.killAtOnce(order[1:]...)
+	s.refuse(backedUp, "backup %s.refused", folder)
+	s.demand(backedUp, "backup %s --leaderless", folder)
+	s.inflict("heal")
+	s.startAll(sites...)
+	return b
 }
 
 // spoilBackup damages one file in a few ways. None may be verified or restored.

@@ -86,8 +86,8 @@ func (d *demo) start() error {
 		now, err := os.Stat(path)
 		return err == nil && (old == nil || now.ModTime().After(old.ModTime()))
 	}
-	if !eventually(time.Minute, written) {
-		return fmt.Errorf("no demo.json within a minute; see %s.out", d.dir)
+	if !eventually(time.Minute, func() bool { return written() || !running(process.Process.Pid) }) || !written() {
+		return fmt.Errorf("the demo ended, or wrote no demo.json within a minute; see %s.out", d.dir)
 	}
 	return nil
 }

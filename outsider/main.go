@@ -41,6 +41,7 @@ var stories = []story{
 	{"bedlam", underLoad(bedlam, smallLog)},
 	{"rush", underLoad(rush, `log_size = "512MiB"`)},
 	{"ebb", underLoad(ebb, `log_size = "512MiB"`)},
+	{"surge", underLoad(surge, `log_size = "512MiB"`)},
 	{"backups", backups},
 	{"keys", keys},
 	{"vouching", underLoad(vouching, "")},
@@ -58,6 +59,7 @@ var stories = []story{
 	{"commands", commands},
 	{"jumps", jumps},
 	{"secondtry", secondTry},
+	{"hollow", hollow},
 	{"reprieve", reprieve},
 	{"forgery", forgery},
 }

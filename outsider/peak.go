@@ -1,8 +1,12 @@
 package main
 
-import "slices"
+import (
+	"os"
+	"slices"
+	"time"
+)
 
-// These two stories are short enough to run beside the peak load: see -bench. They run without it too.
+// These stories are short enough to run beside the peak load: see -bench. They run without it too.
 
 // rush has one of each kind of fault and of change, with no time to spare.
 func rush(s *stage) {
@@ -60,4 +64,25 @@ func ebb(s *stage) {
 	s.inflict("resume %s", order[1])
 	s.startAll(slices.Concat(entries, sites)...)
 	s.demand(staysOut, "undrain %s", order[0])
+}
+
+// surge backs up and scrubs the leader's site while it makes second copies, and then has every site die at once.
+func surge(s *stage) {
+	leader, folder := s.leader(), s.dir+".backup"
+	s.demand(reshaped, "store add %s --yes --no-wait", leader)
+	s.demand(reshaped, "store copies %s 2 --yes --no-wait", leader)
+	s.demand(backedUp, "backup %s --from %s", folder, leader)
+	out, err := s.run(time.Minute, "", "backup", "verify", folder)
+	s.check(backedUp, err == nil, "%v: %s", err, out)
+	must(os.RemoveAll(folder))
+	s.settleSite(leader)
+	s.compareCopies()
+	s.inflict("kill %s/store-1", leader)
+	s.empty(leader + "/store-1")
+	s.expect(siteLost, "one of two copies", 11*time.Second)
+	s.startAll(leader)
+	s.wait(1, 2)
+	s.killAtOnce(sites...)
+	s.expect(noQuorum, "no site", 3*time.Second)
+	s.startAll(sites...)
 }

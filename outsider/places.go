@@ -85,6 +85,7 @@ func relay(s *stage) {
 		}
 		s.demand(reshaped, "site add %s --count %d --yes --no-wait", heir, 1+s.IntN(3))
 		_, tooEarly := s.operate("site retire %s --yes --no-wait", holder)
+		s.check(demoWorks, eventually(apart, func() bool { return running(s.pid(heir + "/log")) }), "%s was not started", heir)
 		s.wait(1, 2)
 		s.inflict("kill %s", heir) // it cannot have a vote yet
 		s.empty(pick(s.Rand, append(s.processes(heir, ""), heir)...))

@@ -28,6 +28,7 @@ func (s *stage) leaveBehind(survivors, voters []string, verb string, stranded ..
 	s.demand(reshaped, "store rate 1MiB --yes")
 	s.reshape(survivors[len(survivors)-1], 2)
 	for i, site := range survivors {
+		s.fillLog()
 		s.wait(2, 3)
 		if s.IntN(3) == 0 {
 			s.demand(staysOut, "drain %s --yes", site)
@@ -35,7 +36,7 @@ func (s *stage) leaveBehind(survivors, voters []string, verb string, stranded ..
 		s.inflict("isolate %s", site)
 		s.await(4 - i)
 	}
-	s.reshape(voters[0], 2)
+	s.reshape(voters[len(voters)-1], 2)
 	if slices.Contains(stranded, "bos") { // which the survivors never hear of
 		s.demand(reshaped, "entry add bos --yes --no-wait")
 	}
@@ -55,6 +56,17 @@ func (s *stage) leaveBehind(survivors, voters []string, verb string, stranded ..
 	return clerks.history.Ops
 }
 
+const fillers = 20
+
+// fillLog writes more than a small log keeps.
+func (s *stage) fillLog() {
+	c := s.open("den")
+	defer c.Close()
+	for i := range fillers {
+		c.do(command{"MSET", fmt.Sprint("filler:", i%4), strings.Repeat("f", 1<<20), "filler", strings.Repeat("g", 1<<20)})
+	}
+}
+
 // recovery has the old voters come back with more writes than were kept: first among themselves, and then for all to hear.
 // One of them ends as the only copy. What was given up must never be seen again.
 func recovery(s *stage) {
@@ -66,8 +78,9 @@ func recovery(s *stage) {
 	for _, site := range survivors {
 		s.photograph(site)
 	}
-	warning, kept := s.forceRecovery(transfers, pick(s.Rand, "", "--from "+survivors[0]))
-	founder := strings.TrimPrefix(asked(warning), "recover from ")
+	founder := pick(s.Rand, survivors...)
+	s.inflict("clock %s --step=%s", founder, pick(s.Rand, "25h", "-450ms"))
+	warning, kept := s.forceRecovery(transfers, "--from "+founder)
 	for _, place := range slices.Concat(voters, stranded) {
 		s.fault(undo[verb] + " " + place) // bos is no longer in the layout
 	}
@@ -89,6 +102,8 @@ func recovery(s *stage) {
 		s.jolt(s.leader())
 		s.undrainAll()
 		s.settle()
+		s.demand(reshaped, "store add %s --yes", order[4]) // whose name the old voters may have given out too
+		s.demand(reshaped, "entry add bos --yes")
 		s.inflict("kill %s", founder)
 		s.restore(founder, "old") // from before the recovery
 		s.startAll(founder)
@@ -154,6 +169,24 @@ func secondTry(s *stage) {
 	s.forceRecovery(transfers, "")
 }
 
+// hollow orders a recovery from a site that has lost a store, which the other survivor has only from a later time.
+// That may be refused, but must not use up the other survivor.
+func hollow(s *stage) {
+	s.boot(smallLog)
+	order := s.shuffled(sites)
+	transfers := s.leaveBehind(order[:2], order[2:], "kill")
+	pair := order[:2]
+	victim := pick(s.Rand, s.processes(pair[0], "store")...)
+	s.inflict("kill %s", victim)
+	s.empty(victim)
+	s.startAll(pair[0])
+	s.wait(3, 3)
+	if _, err := s.operate("recover --dry-run --from %s", pair[0]); err != nil {
+		pair = pair[1:]
+	}
+	s.forceRecovery(transfers, "--from "+pair[0])
+}
+
 // reprieve has the voters come back, and write on, while the operator reads the warning.
 func reprieve(s *stage) {
 	s.boot("")
@@ -202,7 +235,7 @@ func (s *stage) forceRecovery(transfers []op, flags string) (string, cut) {
 	s.note("the recovery lost %d acknowledged transfers", lost)
 	if least := lostAtLeast.FindStringSubmatch(warning); least != nil {
 		doubtful := len(slices.DeleteFunc(slices.Clone(transfers), func(o op) bool { return !o.Reply.inDoubt() }))
-		s.check(recovered, int(atoi(strings.ReplaceAll(least[1], ",", ""))) <= lost+doubtful, "at least %s were to be lost, but %d were, and %d are in doubt", least[1], lost, doubtful)
+		s.check(recovered, int(atoi(strings.ReplaceAll(least[1], ",", ""))) <= lost+doubtful+(len(sites)-1)*fillers, "at least %s were to be lost, but %d were, and %d are in doubt", least[1], lost, doubtful)
 	}
 	return warning, kept
 }

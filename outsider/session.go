@@ -55,9 +55,7 @@ func (s *stage) endure(faults func(*stage)) {
 	s.crowd.sendHome()
 	stopBench()
 	watching.Wait()
-	if *bulk == "" { // beside a bench, the data is too much to compare in passing
-		s.try((*stage).compareCopies)
-	}
+	s.try((*stage).compareCopies)
 	must(s.stop(syscall.SIGTERM))
 	must(s.start())
 	must(readBack(s.auditor(s.history)))
