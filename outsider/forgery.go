@@ -12,6 +12,7 @@ func forgery(s *stage) {
 	s.flags = []string{"--no-delay"}
 	must(s.start())
 	s.exchange(scrubbed, "OPEN a 100 | OPEN b 0 => :1 | :1")
+	s.demand(reshaped, "store copies sea 2 --yes")
 	for _, site := range sites[:3] {
 		s.demand(staysOut, "drain %s --yes", site)
 		s.inflict("kill %s", site)
@@ -42,11 +43,11 @@ func forgery(s *stage) {
 	s.startAll("sea")
 	s.wait(3, 3)
 	report, passed := s.scrub()
-	s.check(scrubbed, !passed && report.Disputed > 0 && report.Repairing+report.Repaired == 0, "one copy against one: %+v", report)
+	s.check(scrubbed, !passed && report.Disputed > 0 && report.Repairing+report.Repaired == 0, "two copies of one site against one: %+v", report)
 	s.startAll(sites...)
 	s.undrainAll()
 	s.settle()
-	s.check(scrubbed, eventually(time.Minute, func() bool { report, passed = s.scrub(); return passed && report.Last.Differing == 0 }), "four copies against one: %+v", report)
+	s.check(scrubbed, eventually(time.Minute, func() bool { report, passed = s.scrub(); return passed && report.Last.Differing == 0 }), "four copies against two: %+v", report)
 	for _, site := range sites[:4] {
 		s.demand(staysOut, "drain %s --yes", site)
 		s.inflict("kill %s", site)

@@ -6,7 +6,6 @@ import (
 	"crypto/x509"
 	"fmt"
 	"net"
-	"net/http"
 	"os"
 	"path/filepath"
 	"strings"
@@ -49,38 +48,4 @@ func (d *demo) trust() *tls.Config {
 func (d *demo) secret(user string) string {
 	text, _ := os.ReadFile(filepath.Join(d.dir, "private", user+".secret"))
 	return strings.TrimSpace(string(text))
-}
-
-// get asks an admin address, as the user or as nobody, and returns the status code, or 0.
-func (d *demo) get(url, user string, config *tls.Config) int {
-	request, err := http.NewRequest(http.MethodGet, url, nil)
-	must(err)
-	if user != "" {
-		request.SetBasicAuth(user, d.secret(user))
-	}
-	web := http.Client{Timeout: 6 * time.Second, Transport: &http.Transport{TLSClientConfig: config, DisableKeepAlives: true}}
-	response, err := web.Do(request)
-	if err != nil {
-		return 0
-	}
-	response.Body.Close()
-	return response.StatusCode
-}
-
-// judgeReadiness is for a cluster that is whole, or for one that has had no quorum for a while.
-// Then no gateway is ready, but no process that runs is unhealthy for it.
-func (s *stage) judgeReadiness(whole bool) {
-	for _, p := range s.manifest().Processes {
-		if !running(p.Pid) || procField(p.Pid, "State") == "T" {
-			continue
-		}
-		code := s.get(p.Admin+"/healthz", "", s.trust())
-		s.check(readiness, code == http.StatusOK, "%s/healthz gives %d", p.Name, code)
-		answers := func(want int) bool { code = s.get(p.Admin+"/readyz", "", s.trust()); return code == want }
-		if whole {
-			s.check(readiness, eventually(apart, func() bool { return answers(http.StatusOK) || s.pid(p.Name) == 0 }), "%s is not ready in a healthy cluster", p.Name)
-		} else if strings.HasSuffix(p.Name, "/gateway") {
-			s.check(readiness, answers(http.StatusServiceUnavailable), "%s does not say that it is unready, with no quorum", p.Name)
-		}
-	}
 }

@@ -35,6 +35,7 @@ var stories = []story{
 	{"rivals", rivals},
 	{"revival", revival},
 	{"brink", underLoad(brink, "")},
+	{"twice", twice},
 	{"relay", underLoad(relay, smallLog)},
 	{"lastmoves", underLoad(lastMoves, smallLog)},
 	{"moves", underLoad(moves, smallLog)},

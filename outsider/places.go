@@ -107,19 +107,25 @@ func relay(s *stage) {
 		s.retireOntoAHole(holder, heir)
 		holder = heir
 	}
+	s.mark(window{gatewayDown, "den", s.now(), math.MaxInt64})
+	for _, process := range []string{holder + "/log", "den/witness", "den/gateway"} { // each the last of its kind
+		s.demand(reshaped, "layout readdress %s --yes --no-wait", process)
+		s.wait(3, 3)
+		s.settle()
+	}
 }
 
 // retireOntoAHole gives the order just after a store of the heir has hung, never to come back with its disk.
 func (s *stage) retireOntoAHole(holder, heir string) {
 	victim := pick(s.Rand, s.processes(heir, "store")...)
 	s.inflict("%s %s", pick(s.Rand, "pause", "kill"), victim)
-	_, refused := s.operate("site retire %s --yes --no-wait", holder)
+	_, inDoubt := s.operate("site retire %s --yes --no-wait", holder)
 	s.wait(6, 6)
 	s.inflict("kill %s", victim)
 	s.empty(victim)
 	s.startAll(heir)
-	s.settle()
-	if refused != nil {
+	if _, stays := s.settle().Sites[holder]; stays {
+		s.check(reshaped, inDoubt != nil, "%s is still there", holder)
 		s.demand(reshaped, "site retire %s --yes", holder)
 	}
 }

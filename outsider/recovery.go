@@ -2,8 +2,6 @@ package main
 
 import (
 	"fmt"
-	"os"
-	"path/filepath"
 	"regexp"
 	"slices"
 	"strings"
@@ -104,6 +102,7 @@ func recovery(s *stage) {
 		s.settle()
 		s.demand(reshaped, "store add %s --yes", order[4]) // whose name the old voters may have given out too
 		s.demand(reshaped, "entry add bos --yes")
+		s.judgeTermMetric()
 		s.inflict("kill %s", founder)
 		s.restore(founder, "old") // from before the recovery
 		s.startAll(founder)
@@ -123,50 +122,6 @@ func (s *stage) leaveOnly(p promise, site string, kept cut) {
 	again := s.readCut(kept.transfers)
 	s.check(p, slices.Equal(again.has, kept.has) && again.balances.String() == kept.balances.String(), "%s has another history", site)
 	s.startAll(sites...)
-}
-
-// rivals recovers twice. The first founder is lost before any other survivor hears of it, and comes back much later.
-// It has the higher host number and the faster clock, in case either should decide.
-func rivals(s *stage) {
-	s.boot("")
-	order := s.shuffled(sites)
-	pair := slices.DeleteFunc(slices.Clone(sites), func(site string) bool { return !slices.Contains(order[:2], site) })
-	first, unaware := pair[1], append([]string{pair[0]}, entries...)
-	transfers := s.leaveBehind(order[:2], order[2:], "kill")
-	s.killAtOnce(unaware...)
-	s.inflict("clock %s --step=1h", first)
-	file := filepath.Join(s.dir, "cluster.toml")
-	before, err := os.ReadFile(file)
-	must(err)
-	_, outcome := s.confirm("recover", asked)
-	s.wait(3, 3)
-	s.inflict("kill %s", first)
-	outcome()
-	must(os.WriteFile(file, before, 0o644)) // the demo has put the news in it, which nobody does for real machines
-	s.startAll(unaware...)
-	s.wait(2, 2)
-	_, kept := s.forceRecovery(transfers, "")
-	s.endure(func(s *stage) {
-		s.inflict("heal")
-		s.startAll(sites...)
-		s.wait(5, 5)
-		s.leaveOnly(recovered, first, kept)
-	})
-}
-
-// secondTry loses the founder just after the order, before it has refilled the survivor that was ahead of it, and recovers again.
-func secondTry(s *stage) {
-	s.boot("")
-	order := s.shuffled(sites)
-	transfers := s.leaveBehind(order[:2], order[2:], "kill")
-	s.split(order[:1], order[1:2])
-	first := order[0]
-	_, outcome := s.confirm("recover --from "+first, asked)
-	s.check(recovered, outcome() == nil, "the first recovery failed")
-	s.wait(3, 3)
-	s.inflict("kill %s", first)
-	s.wait(3, 3)
-	s.forceRecovery(transfers, "")
 }
 
 // hollow orders a recovery from a site that has lost a store, which the other survivor has only from a later time.

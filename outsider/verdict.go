@@ -41,7 +41,7 @@ const (
 	twoCopies    promise = "with two copies, a site outlives a store"
 	staysOut     promise = "drained and retired places stay out"
 	canLose      promise = "the cluster can lose as many sites as status says"
-	readiness    promise = "/healthz and /readyz tell the truth"
+	readiness    promise = "/healthz, /readyz and /metrics tell the truth"
 	copiesAgree  promise = "all copies agree, whatever went before"
 	scrubbed     promise = "the scrub finds a wrong copy, and never guesses"
 	backedUp     promise = "a backup is one instant, with all earlier writes"
