@@ -35,8 +35,7 @@ func pebbleOptions(files vfs.FS, b budget, logger pebbleLogger, check func(error
 	o := &pebble.Options{
 		FS:                          files,
 		FormatMajorVersion:          pebble.FormatValueSeparation,
-		DisableWAL:                  true, // the site's log is the write-ahead log
-		CacheSize:                   b.cache,
+		DisableWAL:                  true,                                           // the site's log is the write-ahead log
 		MemTableSize:                uint64(b.memtable - rand.Int64N(b.memtable/4)), // so that stores do not flush in step
 		MemTableStopWritesThreshold: 3,
 		L0CompactionThreshold:       2 * compactAtRuns, // Pebble starts at half of it

@@ -34,6 +34,7 @@ type environment struct {
 type replica struct {
 	environment
 	db           *pebble.DB
+	blocks       *blockCache
 	tableOptions sstable.ReaderOptions
 	window       window
 	due          dueIndex
@@ -84,6 +85,9 @@ func openReplica(env environment, start mark, h *holdings) (*replica, error) {
 	var err error
 	options := pebbleOptions(&r.pacer, env.budget, pebbleLogger{env.log, env.stop}, r.check, func() { r.flushEnded.Store(true) })
 	r.tableOptions = tableOptions(options)
+	r.blocks = newBlockCache(env.budget.cache)
+	defer r.blocks.Unref() // Pebble has its own reference while it is open
+	options.Cache = r.blocks.Cache
 	if r.db, err = pebble.Open(env.shelf.current(), options); err != nil {
 		return nil, classify(err)
 	}

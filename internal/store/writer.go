@@ -40,7 +40,9 @@ func (r *replica) writeLayers() {
 		if r.check(err) != nil {
 			return
 		}
-		if !wrote {
+		if wrote {
+			r.fitBlockCache()
+		} else {
 			select {
 			case <-ticker.C:
 			case <-r.crowded:

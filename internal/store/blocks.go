@@ -1,0 +1,42 @@
+package store
+
+import "github.com/cockroachdb/pebble/v2"
+
+// blockCache is Pebble's cache, with a floor under the room for blocks.
+//
+// Pebble takes its memtables out of the cache, and those that a long view has pinned
+// too. While a copy fills one after another, they can take all of it. Each read then
+// loads megabytes of filters, and the store all but stops. So the cache is made larger
+// than its budget, and the excess is held back until the memtables need it.
+type blockCache struct {
+	*pebble.Cache
+	budget   int64
+	heldBack int64
+	release  func()
+}
+
+const (
+	// blockFloorShare of the budget is what three memtables leave of it.
+	blockFloorShare = 3
+	spareBudgets    = 4
+)
+
+func newBlockCache(budget int64) *blockCache {
+	c := &blockCache{Cache: pebble.NewCache((1 + spareBudgets) * budget), budget: budget, release: func() {}}
+	c.fit(0)
+	return c
+}
+
+// fit is for one goroutine.
+func (c *blockCache) fit(memtableBytes int64) {
+	lacking := max(0, memtableBytes+c.budget/blockFloorShare-c.budget)
+	if want := max(0, spareBudgets*c.budget-lacking); want != c.heldBack {
+		c.release()
+		c.heldBack, c.release = want, c.Reserve(int(want))
+	}
+}
+
+func (r *replica) fitBlockCache() {
+	m := r.db.Metrics().MemTable
+	r.blocks.fit(int64(m.Size + m.ZombieSize))
+}
