@@ -97,10 +97,10 @@ for suspects, 13. They did not notice a suspect taking entries, or the promise a
 At dc028a7 all 100,000 passed, in 434 s on 16 cores of a busy machine: 1,708 simulated hours, 468,584 elections, 689,971 changes of the voting set and
 124,124 old or empty disks. 6,506 runs ended refusing, within the limits, after a lost disk.
 
-They passed again at 55eccbe and at 1049138, in five parts (`-from 0 -seeds 20000`, and so on); 6,507 and 6,536 ended refusing.
+They passed again at 55eccbe and at 31b22e1, in five parts (`-from 0 -seeds 20000`, and so on); 6,507 and 6,536 ended refusing.
 
-At 1049138 so did 100,000 seeds of `TestRandomSeedsWithOperators`, in which hosts also join and retire, and are drained, stopped, vouched for and recovered
-from; 4,798 ended refusing. Their first runs had four failures:
+At 31b22e1 so did 100,000 seeds of `TestRandomSeedsWithOperators`, in which hosts also join and retire, and are drained, stopped, vouched for and recovered
+from; 4,792 ended refusing. Their first runs had four failures:
 
 - Seed 4323 was the core's. A laggard's arrears grew only as its probes arrived, and over a flapping link they arrived between terms. It went past the lag bound. They now grow with every tick.
 - In seeds 413 and 75577 a planned departure left one voter with no witness, which was then rolled back within milliseconds. That is past the stated limits, so refusing is now excused, in these seeds only.
