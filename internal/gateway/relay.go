@@ -46,6 +46,7 @@ type relay struct {
 	roster    wire.Roster // the newest that a leader has told of
 	leader    leader
 	last      leader // the last that was known
+	blame     blame
 	stream    *stream
 	reads     *reads
 	pipelines map[*pipeline]struct{}
@@ -202,7 +203,7 @@ func (r *relay) greet() {
 	for _, s := range r.standings {
 		hello := wire.Hello{Wall: engine.TimeOf(r.clock.Wall())}
 		if s.log == r.leader.log {
-			hello.Waited = r.stream.waited()
+			hello.Waited = r.blame.of(s.log, r.stream.waited(), r.now)
 		}
 		r.network.Send(s.log, transport.Control, wire.Encode(&hello))
 	}
