@@ -29,13 +29,13 @@ Ids that settle during a long copy would come twice too, from the log and from t
 past indexes, and stops there. Looking each id up at the receiver instead would cost [8 to 48 µs](id-storage.md#when-the-ids-outgrow-the-memory) once they outgrow the memory.
 
 ## Dropping
-A partition leaves the reports at once, is answered for 2 s more, and is then no longer followed. It is cleared only when Pebble has passed that index,
+A partition leaves the reports at once, is answered for at least 2 s more, and is no longer followed once a peer has said that it has it on disk. It is cleared only when Pebble has passed that index,
 or the window would write old effects into the next stay, where they would win. Clearing takes its records, its entries in the index of what is due,
 its cached records (after the reads that began earlier have ended) and its filter of holds.
 
 Partitions share the archive's blocks. We could have left dropped ids to lapse, as they stay true. But a store that was halved would keep its
 disk full for a day, and a partition that the scrub has condemned must lose its wrong ids. So the manifest has, for each partition, the first block that counts.
-When a fifth of the records are void, the rest are appended again and the old files deleted, at 32 MiB/s. Files by partition would make that free,
+When a fifth of the records are void, the rest are appended again and the old files deleted, at 16 MiB/s. Files by partition would make that free,
 and would make each layer's one sync into as many as the store has partitions.
 
 ## What the tests found
@@ -48,7 +48,27 @@ Of 16 faults planted in the code, the tests at first caught 13. The survivors no
 - A source that had itself just got the partition left out its ids, as too recent.
 - The highest position of a broken transfer was forgotten. An old test of just that had gone blind without failing: transfers now resume, so its broken source finished the job.
 
-MOVE
+[A review](review-findings.md) then found two faults that none of this had: a resumed pull could vouch for ids that a crash lost, and a layout alone could delete the last copy.
+
+## What a large move costs clients
+The demo of [rebuild.md](rebuild.md), with over 2 GB a site and 768 MiB a store, whose cache holds under half of its accounts. `holdout bench --writes 10000 --reads 20000 --accounts 2000000`
+runs while the leader's site grows from two stores to four, or shrinks again. One run each, p99 at lax in ms. Eight cores carry everything, two at most for a store, and were 87% busy during a move.
+
+| | took | writes | reads |
+|---|---|---|---|
+| nothing moves | | 84 | 55 |
+| growing, at first (over the move and the 48 s after it) | 26 s | 200 | 169 |
+| growing, with rests (`f497baf`) | 20 s | 156 | 143 |
+| shrinking, with rests | 32 s | 129 | 102 |
+| shrinking during a slow backup of the same stores (over 38 s) | | 4,424 | 16,163 |
+| the same, with a floor for blocks (`a305e5c`) | | 216 | 176 |
+
+- **A rate in bytes was not enough.** Two shipments and the clearing of dropped partitions could keep both of a store's processors busy, and Go then looks at the network only every 10 ms.
+  All that work now rests after each millisecond.
+- **Once, reads stopped for 22 s** at the end of a shrink, and did not when it was repeated. We guessed at a long view: Pebble counts memtables against its cache, pinned ones too,
+  a copy fills one after another, and with no room for blocks each cold read loads megabytes of filters. A backup during the move gave the same picture, and
+  [a floor](../internal/store/blocks.go) ended it. What held a view the first time was not established; the scrub is the likely one.
+- The disk came back slowly: 40 s after giving away half of 800 MB, the two stores had 615 and 532, and had been at 990 on the way.
 
 ## What is weak
 - Up to a fifth of the archive stays void until it lapses. Salvaged ids are filed with new ones, and may keep their disk for one more retention.

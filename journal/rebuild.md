@@ -13,8 +13,8 @@ Once a fast source has nothing left, it takes a slow one's partition, if it can 
 
     FILL="--accounts 60000000 --writes 50000 --reads 0 --duration 5m" MBIT=40 DATA_DIR=DIR bench/rebuild --writes 10000 --reads 20000
 
-The whole demo and its load on one virtual machine with 8 cores (AMD EPYC), files in the kernel's cache, one run each. The site has 60 million accounts and 13 to
-20 million ids, which grew from run to run; the old code's copy was restored from a backup. `log_size` is 32 MiB, which is about 30 s of these writes. Times are from
+The whole demo and its load on one virtual machine with 8 cores (AMD EPYC), files in the kernel's cache, one run each. The site has 60 million accounts and at first
+13 million ids, which grew from run to run; the old code's copy was restored from a backup. `log_size` is 32 MiB, which is about 30 s of these writes. Times are from
 the start of the empty processes until both stores serve. The floor at lax is 68 ms, and p99 with nothing going on is 84.
 
 | | links to ash, chi (the leader), dal, sjc; Mbit/s | MB | s | MB/s | of the links | its log, MiB | p99 of writes at lax, ms |
@@ -27,7 +27,7 @@ the start of the empty processes until both stores serve. The floor at lax is 68
 
 The share counts the copy alone; the log takes about 10 Mbit/s of the leader's link too. The total that a store estimated after 10 s was within 0.2% of the truth.
 
-With no limit the aim of the floor plus 50 ms is **missed by 12 ms**. There the copy takes whatever is left of the eight cores, which all five sites share.
+With no limit the aim of the floor plus 50 ms is **missed by 12 to 14 ms**. There the copy takes whatever is left of the eight cores, which all five sites share.
 We have not measured a rebuild on separate machines, nor one that waits for disks.
 
 ## The leader's site
@@ -40,7 +40,7 @@ That failed twice over. The pieces had waited in the same buffers as the log, an
 is judged by a fresh offer, asked for every 3 s, and the store hangs up until it has caught up (`d2fb4d3`).
 
 ## Stores of another history
-A store that is ahead of its log, on a history that was given up, used to be noticed only when the log reached its index. A forced recovery now begins a new era, and the store
+A store that is ahead of its log, on a history that was given up, used to be noticed only when the log reached its index. [A forced recovery](forced-recovery.md) now begins a new era, and the store
 compares its position with what that era keeps before it answers anybody ([era.go](../internal/store/era.go)). Its position is not all that it has: pieces from
 peers may be from further on. So a store that enters a new era also drops every partition that is not yet exact.
 
