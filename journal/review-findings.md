@@ -20,6 +20,25 @@ the planner's use of stale reports, the swap of a layout across a failover, the 
 Left as it is: a drained store leaves the layout one step after its last partition, and stops, with those partitions still in its folder, and nothing can read them from there.
 If the last other copy dies in that second, it is as if it had died after the move.
 
+## Voting, recovery and the doors
+
+| what went wrong | when | the fix | test |
+|---|---|---|---|
+| A witness's key could end the cluster for good | It answered one heartbeat with a term of a later era. The logs adopted it and wrote it down, and a log with such a term refuses to start. A new authority would not have cured that | An answer moves a term to the middle of its era at most, and from there by one | `TestAWitnessCannotTalkTheLogsIntoAnotherEra` |
+| A log joined an era with committed entries that the era lacks, and that Raft can never overwrite | It shared an uncommitted tail with the founder of a recovery, and heard from it that the tail was now committed. Both died, and a second recovery knew nothing of the first. Only the first founder was set aside | A log that has been in another era is kept only if the founder's goes on from its very last entry | `TestWhatARivalEraDeclaredCommittedIsNotKept` |
+| Every leader resigned after 5 s, for ever | Two of three entry points had thin links to all sites, so most gateways always waited | A gateway that two sites in a row have served no better blames nobody for a minute | `TestAGatewayBlamesOnlyTwoLeadersInARow` |
+
+The third was measured on a demo with one store a site, on a shared 32-core machine, once before and once after: `holdout bench --writes 3000 --reads 1000 --accounts 10000 --duration 50s`,
+and for 42 s `holdout fault throttle ENTRY SITE 0.1` from den and lax to every site. Elections fell from 7 to 2, and the p99 of writes at nyc from 526 to 319 ms.
+`laggard/leader-to-clients` still has the full rate back in 5.9 s. The price: if three sites in a row have thin links of their own, the third keeps the lead for up to a minute.
+Not built: a leader that stays when all its rivals have choked too. At two voters, a healed rival would then be passed over for two minutes.
+
+Tried, and left as it is: at the last site a store was drained, and the one that took over was put back on a disk from before. Keys of its own partitions were right, the
+others were refused, and all were right once another site had returned. It is now among [the limits](../docs/protocol.md#the-limits).
+
+Read without a finding: drains, making way, handover and vouching; a crash at each step of a founding; gateways, stores and witnesses that return from an old era; which layouts
+a recovery believes; the table of senders, retired processes, the admin's guard and origins, and a gateway's roles.
+
 ## Tests that were changed
 
 Each change to a fault test was checked by someone who had not made it.
@@ -31,3 +50,8 @@ Each change to a fault test was checked by someone who had not made it.
 | `TestAStoreWhoseReadsHangSaysThatItIsNotServing` | It raced with the warming of the cache | A store that never reports a stall fails it; sound code passes 40 times in 40 on two processors |
 | `growth/burnt` | Its span without errors ended in the tick of the next kill | Reading: the new span contains the old one, and the limit is still none |
 | `TestDroppedRecordsNeverComeBackAndSalvageFreesTheirDisk` | A short form had raised the limit on the disk left from 60% to 70%, for the long form too | The limit is 60% again, for both |
+| The same, with its short form enlarged | 7 batches a start, where it had 4 | Reading: the long form is again exactly what it was, and the short one has the same limit |
+| `TestADroppedPartitionLingersIsThenRefusedAndFreesTheDisk` | It starts a peer first, since a last copy is no longer dropped | Reading: no assertion changed, and the case without a peer has a test of its own |
+| The pretended stores of the backup's tests | They report a term | Reading: it is the leader's, so the old cases are as they were |
+| `lastVoterWentBack`, again | It covers what was committed, and not only what was released | Reading: wider, but it excuses only a refusal, by a sole voter that has really lost such an entry. No check of safety is touched |
+| The simulator's `stop`; `killAtOnce`; a wait for the lease before a recovery | Each makes the set-up be what the test says it is | Reading: no assertion, limit or seed changed |
