@@ -13,9 +13,9 @@ import (
 
 	"github.com/HdrHistogram/hdrhistogram-go"
 
-	"holdout/internal/admin"
 	"holdout/internal/lab/load"
 	"holdout/internal/operation"
+	"holdout/internal/operator/admin"
 	"holdout/internal/store"
 )
 

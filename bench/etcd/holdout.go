@@ -8,9 +8,9 @@ import (
 	"path/filepath"
 	"time"
 
-	"holdout/internal/admin"
 	"holdout/internal/lab/demo"
 	"holdout/internal/lab/load"
+	"holdout/internal/operator/admin"
 )
 
 const (

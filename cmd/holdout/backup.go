@@ -8,8 +8,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"holdout/internal/backup"
-	"holdout/internal/backup/dump"
+	"holdout/internal/dump"
+	"holdout/internal/operator/backup"
 	"holdout/internal/store"
 )
 

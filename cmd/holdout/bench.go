@@ -8,10 +8,10 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"holdout/internal/admin"
 	"holdout/internal/lab/demo"
 	"holdout/internal/lab/load"
 	"holdout/internal/lab/topology"
+	"holdout/internal/operator/admin"
 )
 
 func benchCommand() *cobra.Command {

@@ -9,7 +9,7 @@ import (
 
 	"holdout/internal/cluster"
 	"holdout/internal/keys"
-	"holdout/internal/setup"
+	"holdout/internal/operator/setup"
 )
 
 func certCommand() *cobra.Command {

@@ -8,12 +8,12 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"holdout/internal/admin"
 	"holdout/internal/cluster"
 	"holdout/internal/lab/demo"
 	"holdout/internal/lognode/planner"
 	"holdout/internal/operation"
-	"holdout/internal/reshape"
+	"holdout/internal/operator/admin"
+	"holdout/internal/operator/reshape"
 )
 
 // changer is what a command that changes the layout works with.

@@ -9,8 +9,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"holdout/internal/admin"
 	"holdout/internal/operation"
+	"holdout/internal/operator/admin"
 )
 
 // consentFlags make a risky command say what is at stake before it acts.

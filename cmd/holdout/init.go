@@ -6,9 +6,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"holdout/internal/backup/dump"
+	"holdout/internal/dump"
 	"holdout/internal/keys"
-	"holdout/internal/setup"
+	"holdout/internal/operator/setup"
 )
 
 const initReport = `Cluster %[1]s has %[2]d processes. In %[3]s:

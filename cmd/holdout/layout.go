@@ -8,7 +8,7 @@ import (
 
 	"holdout/internal/cluster"
 	"holdout/internal/lognode/planner"
-	"holdout/internal/reshape"
+	"holdout/internal/operator/reshape"
 )
 
 func layoutCommand() *cobra.Command {

@@ -11,7 +11,7 @@ import (
 
 	"holdout/internal/keys"
 	"holdout/internal/lab/load"
-	"holdout/internal/setup"
+	"holdout/internal/operator/setup"
 	"holdout/internal/users"
 )
 

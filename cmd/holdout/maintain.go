@@ -7,7 +7,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"holdout/internal/maintenance"
+	"holdout/internal/operator/maintenance"
 )
 
 func drainCommand() *cobra.Command {

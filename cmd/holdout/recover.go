@@ -5,7 +5,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"holdout/internal/maintenance"
+	"holdout/internal/operator/maintenance"
 )
 
 func recoverCommand() *cobra.Command {

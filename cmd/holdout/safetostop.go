@@ -8,9 +8,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"holdout/internal/admin"
 	"holdout/internal/cluster"
-	"holdout/internal/safestop"
+	"holdout/internal/operator/admin"
+	"holdout/internal/operator/safestop"
 )
 
 func safeToStopCommand() *cobra.Command {

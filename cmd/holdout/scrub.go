@@ -4,7 +4,7 @@ import (
 	"encoding/json"
 	"fmt"
 
-	"holdout/internal/maintenance"
+	"holdout/internal/operator/maintenance"
 
 	"github.com/spf13/cobra"
 )

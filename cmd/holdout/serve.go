@@ -12,9 +12,6 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"holdout/internal/admin"
-	"holdout/internal/admin/dashboard"
-	"holdout/internal/admin/metrics"
 	"holdout/internal/clock"
 	"holdout/internal/cluster"
 	"holdout/internal/gateway"
@@ -22,10 +19,13 @@ import (
 	"holdout/internal/lab/demo"
 	"holdout/internal/lab/skew"
 	"holdout/internal/lognode"
-	"holdout/internal/maintenance"
 	"holdout/internal/operation"
+	"holdout/internal/operator/admin"
+	"holdout/internal/operator/admin/dashboard"
+	"holdout/internal/operator/admin/metrics"
+	"holdout/internal/operator/maintenance"
+	"holdout/internal/operator/reshape"
 	"holdout/internal/process"
-	"holdout/internal/reshape"
 	"holdout/internal/store"
 	"holdout/internal/witness"
 )

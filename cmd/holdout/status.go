@@ -12,7 +12,7 @@ import (
 	"github.com/spf13/cobra"
 	"golang.org/x/sys/unix"
 
-	"holdout/internal/admin"
+	"holdout/internal/operator/admin"
 )
 
 const watchEvery = time.Second

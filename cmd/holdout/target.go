@@ -9,8 +9,8 @@ import (
 	"holdout/internal/cluster"
 	"holdout/internal/lab/demo"
 	"holdout/internal/operation"
-	"holdout/internal/reshape"
-	"holdout/internal/setup"
+	"holdout/internal/operator/reshape"
+	"holdout/internal/operator/setup"
 )
 
 // targetFlags say which cluster an operator's command is for, and who the operator is.

@@ -5,7 +5,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"holdout/internal/setup"
+	"holdout/internal/operator/setup"
 	"holdout/internal/users"
 )
 

@@ -9,8 +9,8 @@ import (
 	"sync"
 	"time"
 
-	"holdout/internal/backup/dump"
 	"holdout/internal/cluster"
+	"holdout/internal/dump"
 	"holdout/internal/engine"
 	"holdout/internal/operation"
 	"holdout/internal/voting"

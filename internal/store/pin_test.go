@@ -10,8 +10,8 @@ import (
 	"testing"
 	"time"
 
-	"holdout/internal/backup/dump"
 	"holdout/internal/cluster"
+	"holdout/internal/dump"
 	"holdout/internal/engine"
 	"holdout/internal/wire"
 )

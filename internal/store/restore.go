@@ -9,8 +9,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"holdout/internal/backup/dump"
 	"holdout/internal/cluster"
+	"holdout/internal/dump"
 	"holdout/internal/engine"
 	"holdout/internal/process"
 	"holdout/internal/voting"

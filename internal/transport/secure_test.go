@@ -13,7 +13,7 @@ import (
 
 	"holdout/internal/cluster"
 	"holdout/internal/keys"
-	"holdout/internal/setup"
+	"holdout/internal/operator/setup"
 )
 
 const secretText = "alice pays bob"

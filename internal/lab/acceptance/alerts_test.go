@@ -48,7 +48,7 @@ func TestEveryAlertHasARunbook(t *testing.T) {
 	if len(alerts) == 0 || !slices.Equal(alerts, runbooks) {
 		t.Errorf("the alerts are %v,\nbut the runbooks %v", alerts, runbooks)
 	}
-	sources, _ := filepath.Glob(filepath.Join(repository, "internal/admin/*.go"))
+	sources, _ := filepath.Glob(filepath.Join(repository, "internal/operator/admin/*.go"))
 	for _, source := range sources {
 		for _, cited := range findAll(`\b(Holdout[A-Z]\w+)`, readFromRepository(t, strings.TrimPrefix(source, repository))) {
 			if !slices.Contains(runbooks, cited) {

@@ -16,10 +16,10 @@ import (
 
 	"github.com/redis/go-redis/v9"
 
-	"holdout/internal/admin"
-	"holdout/internal/backup/dump"
 	"holdout/internal/cluster"
+	"holdout/internal/dump"
 	"holdout/internal/lab/demotest"
+	"holdout/internal/operator/admin"
 )
 
 // One story, since each part needs what the one before has made.

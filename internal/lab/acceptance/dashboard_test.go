@@ -13,8 +13,8 @@ import (
 
 	"github.com/chromedp/chromedp"
 
-	"holdout/internal/admin"
 	"holdout/internal/lab/demotest"
+	"holdout/internal/operator/admin"
 )
 
 // browser is a tab of a real Chromium.

@@ -15,7 +15,7 @@ import (
 	"holdout/internal/keys"
 	"holdout/internal/lab/demotest"
 	"holdout/internal/operation"
-	"holdout/internal/setup"
+	"holdout/internal/operator/setup"
 	"holdout/internal/users"
 )
 

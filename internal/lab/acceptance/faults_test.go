@@ -13,10 +13,10 @@ import (
 
 	"github.com/redis/go-redis/v9"
 
-	"holdout/internal/admin"
 	"holdout/internal/cluster"
 	"holdout/internal/lab/demotest"
 	"holdout/internal/lab/topology"
+	"holdout/internal/operator/admin"
 )
 
 func TestProcessFaults(t *testing.T) {

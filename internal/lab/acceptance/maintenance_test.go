@@ -6,8 +6,8 @@ import (
 	"strings"
 	"testing"
 
-	"holdout/internal/admin"
 	"holdout/internal/lab/demotest"
+	"holdout/internal/operator/admin"
 )
 
 // operate runs an operator's command on a demo, which must succeed and say the given words.

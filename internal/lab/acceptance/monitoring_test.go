@@ -13,12 +13,12 @@ import (
 	"syscall"
 	"testing"
 
-	"holdout/internal/admin"
 	"holdout/internal/cluster"
 	"holdout/internal/lab/demo"
 	"holdout/internal/lab/demotest"
 	"holdout/internal/lognode"
 	"holdout/internal/operation"
+	"holdout/internal/operator/admin"
 )
 
 func awaitHeadline(t *testing.T, client *operation.Client, headline string) (status admin.Status) {

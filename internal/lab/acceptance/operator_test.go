@@ -12,9 +12,9 @@ import (
 	"syscall"
 	"testing"
 
-	"holdout/internal/admin"
 	"holdout/internal/lab/demotest"
 	"holdout/internal/lab/topology"
+	"holdout/internal/operator/admin"
 )
 
 // expectFields reads JSON without our structs, as a script does. Paths are dotted.

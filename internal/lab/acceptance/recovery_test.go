@@ -11,12 +11,12 @@ import (
 	"syscall"
 	"testing"
 
-	"holdout/internal/admin"
 	"holdout/internal/cluster"
 	"holdout/internal/lab/demotest"
 	"holdout/internal/lab/topology"
 	"holdout/internal/lognode"
 	"holdout/internal/operation"
+	"holdout/internal/operator/admin"
 )
 
 // forceRecovery types an answer to `holdout recover`, which must print all the given words.

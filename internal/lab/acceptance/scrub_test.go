@@ -12,8 +12,8 @@ import (
 	"strings"
 	"testing"
 
-	"holdout/internal/backup/dump"
 	"holdout/internal/cluster"
+	"holdout/internal/dump"
 	"holdout/internal/lab/demotest"
 	"holdout/internal/lognode/scrub"
 )

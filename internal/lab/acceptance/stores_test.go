@@ -11,11 +11,11 @@ import (
 	"syscall"
 	"testing"
 
-	"holdout/internal/admin"
 	"holdout/internal/cluster"
 	"holdout/internal/lab/demotest"
 	"holdout/internal/lab/topology"
 	"holdout/internal/lognode"
+	"holdout/internal/operator/admin"
 	"holdout/internal/store"
 	"holdout/internal/voting"
 )

@@ -7,9 +7,9 @@ import (
 	"syscall"
 	"testing"
 
-	"holdout/internal/admin"
 	"holdout/internal/lab/demotest"
 	"holdout/internal/lab/topology"
+	"holdout/internal/operator/admin"
 )
 
 // bank moves money between two accounts, and knows what they must hold.

@@ -4,9 +4,9 @@ import (
 	"embed"
 	"net/http"
 
-	"holdout/internal/admin"
-	"holdout/internal/admin/dashboard"
 	"holdout/internal/operation"
+	"holdout/internal/operator/admin"
+	"holdout/internal/operator/admin/dashboard"
 )
 
 //go:embed controls

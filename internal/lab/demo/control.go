@@ -10,7 +10,7 @@ import (
 	"net/http"
 	"syscall"
 
-	"holdout/internal/admin"
+	"holdout/internal/operator/admin"
 )
 
 const (

@@ -27,7 +27,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"holdout/internal/admin"
 	"holdout/internal/cluster"
 	"holdout/internal/folder"
 	"holdout/internal/keys"
@@ -36,6 +35,7 @@ import (
 	"holdout/internal/lab/skew"
 	"holdout/internal/lab/topology"
 	"holdout/internal/operation"
+	"holdout/internal/operator/admin"
 )
 
 // What a demo uses unless told otherwise.

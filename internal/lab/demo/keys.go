@@ -11,8 +11,8 @@ import (
 	"holdout/internal/keys"
 	"holdout/internal/lab/load"
 	"holdout/internal/operation"
+	"holdout/internal/operator/setup"
 	"holdout/internal/process"
-	"holdout/internal/setup"
 )
 
 // dashboardIdentity is the name in the dashboard's certificate. No layout has it,

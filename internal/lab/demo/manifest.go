@@ -10,8 +10,8 @@ import (
 	"path/filepath"
 	"time"
 
-	"holdout/internal/admin"
 	"holdout/internal/cluster"
+	"holdout/internal/operator/admin"
 )
 
 // Manifest is the content of demo.json, which appears once the cluster takes writes.

@@ -9,7 +9,7 @@ import (
 	"strings"
 	"time"
 
-	"holdout/internal/setup"
+	"holdout/internal/operator/setup"
 )
 
 // Run is `holdout demo`: it starts a demo, says what to try, and runs until ctx ends.

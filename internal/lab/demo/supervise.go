@@ -12,8 +12,8 @@ import (
 	"syscall"
 	"time"
 
-	"holdout/internal/admin"
 	"holdout/internal/cluster"
+	"holdout/internal/operator/admin"
 )
 
 // ClockFlag is the flag of `holdout serve` that names the clock file to follow.

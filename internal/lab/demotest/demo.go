@@ -18,12 +18,12 @@ import (
 
 	"github.com/redis/go-redis/v9"
 
-	"holdout/internal/admin"
 	"holdout/internal/cluster"
 	"holdout/internal/keys"
 	"holdout/internal/lab/demo"
 	"holdout/internal/lab/ports"
-	"holdout/internal/setup"
+	"holdout/internal/operator/admin"
+	"holdout/internal/operator/setup"
 	"holdout/internal/users"
 )
 

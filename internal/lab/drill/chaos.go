@@ -5,10 +5,10 @@ import (
 	"slices"
 	"time"
 
-	"holdout/internal/admin"
 	"holdout/internal/cluster"
 	"holdout/internal/lab/check"
 	"holdout/internal/lab/topology"
+	"holdout/internal/operator/admin"
 )
 
 func chaos() Drill {

@@ -7,10 +7,10 @@ import (
 	"strings"
 	"time"
 
-	"holdout/internal/admin"
 	"holdout/internal/cluster"
 	"holdout/internal/lab/disks"
 	"holdout/internal/lognode"
+	"holdout/internal/operator/admin"
 	"holdout/internal/store"
 )
 

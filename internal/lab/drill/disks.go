@@ -7,10 +7,10 @@ import (
 	"syscall"
 	"time"
 
-	"holdout/internal/admin"
 	"holdout/internal/cluster"
 	"holdout/internal/lab/disks"
 	"holdout/internal/lab/topology"
+	"holdout/internal/operator/admin"
 )
 
 func diskFaults() Drill {

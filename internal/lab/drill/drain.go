@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"holdout/internal/lab/topology"
-	"holdout/internal/maintenance"
+	"holdout/internal/operator/maintenance"
 )
 
 // plannedWait is the longest that planned work may cost a client.

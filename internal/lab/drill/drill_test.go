@@ -10,12 +10,12 @@ import (
 	"testing"
 	"time"
 
-	"holdout/internal/admin"
 	"holdout/internal/lab/check"
 	"holdout/internal/lab/demo"
 	"holdout/internal/lab/demotest"
 	"holdout/internal/lab/disks"
 	"holdout/internal/lab/ports"
+	"holdout/internal/operator/admin"
 )
 
 func TestMain(m *testing.M) { demotest.Main(m) }

@@ -5,13 +5,13 @@ import (
 	"slices"
 	"time"
 
-	"holdout/internal/admin"
 	"holdout/internal/cluster"
 	"holdout/internal/lab/check"
 	"holdout/internal/lab/demo"
 	"holdout/internal/lab/topology"
 	"holdout/internal/lognode"
 	"holdout/internal/lognode/planner"
+	"holdout/internal/operator/admin"
 )
 
 func growth() Drill {

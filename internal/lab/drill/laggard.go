@@ -6,8 +6,8 @@ import (
 	"strings"
 	"time"
 
-	"holdout/internal/admin"
 	"holdout/internal/lab/topology"
+	"holdout/internal/operator/admin"
 )
 
 const (

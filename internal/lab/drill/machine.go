@@ -5,9 +5,9 @@ import (
 	"slices"
 	"time"
 
-	"holdout/internal/admin"
 	"holdout/internal/cluster"
 	"holdout/internal/lab/check"
+	"holdout/internal/operator/admin"
 	"holdout/internal/voting"
 )
 

@@ -8,7 +8,7 @@ import (
 
 	"holdout/internal/cluster"
 	"holdout/internal/lab/check"
-	"holdout/internal/safestop"
+	"holdout/internal/operator/safestop"
 )
 
 // rebootTime is long enough for a site to be voted out, and a witness unseated.

@@ -5,8 +5,8 @@ import (
 	"strings"
 	"time"
 
-	"holdout/internal/admin"
 	"holdout/internal/lab/topology"
+	"holdout/internal/operator/admin"
 )
 
 func massacre() Drill {

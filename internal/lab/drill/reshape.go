@@ -6,13 +6,13 @@ import (
 	"slices"
 	"time"
 
-	"holdout/internal/admin"
 	"holdout/internal/cluster"
 	"holdout/internal/lab/check"
 	"holdout/internal/lab/demo"
 	"holdout/internal/lognode"
 	"holdout/internal/lognode/planner"
-	"holdout/internal/reshape"
+	"holdout/internal/operator/admin"
+	"holdout/internal/operator/reshape"
 )
 
 // Change changes the layout as an operator would, and returns once the demo has started what was added.

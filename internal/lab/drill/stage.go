@@ -8,11 +8,11 @@ import (
 	"strings"
 	"time"
 
-	"holdout/internal/admin"
 	"holdout/internal/clock"
 	"holdout/internal/cluster"
 	"holdout/internal/lab/check"
 	"holdout/internal/lab/demo"
+	"holdout/internal/operator/admin"
 )
 
 // Stage is what a schedule works with: a demo under load, with all sites voting.

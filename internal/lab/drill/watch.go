@@ -8,12 +8,12 @@ import (
 	"sync"
 	"time"
 
-	"holdout/internal/admin"
 	"holdout/internal/cluster"
 	"holdout/internal/lab/check"
 	"holdout/internal/lab/demo"
 	"holdout/internal/lognode"
 	"holdout/internal/operation"
+	"holdout/internal/operator/admin"
 )
 
 const (

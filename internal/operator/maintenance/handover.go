@@ -4,10 +4,10 @@ import (
 	"context"
 	"fmt"
 
-	"holdout/internal/admin"
 	"holdout/internal/cluster"
 	"holdout/internal/lognode"
 	"holdout/internal/operation"
+	"holdout/internal/operator/admin"
 	"holdout/internal/voting"
 )
 

@@ -14,9 +14,9 @@ import (
 	"github.com/prometheus/client_golang/prometheus/collectors"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
-	"holdout/internal/admin"
 	"holdout/internal/gateway"
 	"holdout/internal/lognode"
+	"holdout/internal/operator/admin"
 	"holdout/internal/process"
 	"holdout/internal/store"
 	"holdout/internal/witness"

@@ -18,9 +18,9 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"holdout/internal/backup/dump"
 	"holdout/internal/clock"
 	"holdout/internal/cluster"
+	"holdout/internal/dump"
 	"holdout/internal/engine"
 	"holdout/internal/folder"
 	"holdout/internal/operation"

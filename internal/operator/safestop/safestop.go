@@ -14,11 +14,11 @@ import (
 	"sync"
 	"time"
 
-	"holdout/internal/admin"
 	"holdout/internal/cluster"
 	"holdout/internal/gateway"
 	"holdout/internal/lognode"
 	"holdout/internal/operation"
+	"holdout/internal/operator/admin"
 	"holdout/internal/store"
 	"holdout/internal/voting"
 	"holdout/internal/witness"

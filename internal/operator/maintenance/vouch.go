@@ -6,10 +6,10 @@ import (
 	"fmt"
 	"strings"
 
-	"holdout/internal/admin"
 	"holdout/internal/cluster"
 	"holdout/internal/lognode"
 	"holdout/internal/operation"
+	"holdout/internal/operator/admin"
 	"holdout/internal/voting"
 	"holdout/internal/witness"
 )

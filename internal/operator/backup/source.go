@@ -11,10 +11,10 @@ import (
 	"sync"
 	"time"
 
-	"holdout/internal/admin"
-	"holdout/internal/backup/dump"
 	"holdout/internal/cluster"
+	"holdout/internal/dump"
 	"holdout/internal/operation"
+	"holdout/internal/operator/admin"
 	"holdout/internal/store"
 	"holdout/internal/voting"
 )

@@ -9,12 +9,12 @@ import (
 	"strings"
 	"time"
 
-	"holdout/internal/admin"
 	"holdout/internal/cluster"
 	"holdout/internal/gateway"
 	"holdout/internal/lognode"
 	"holdout/internal/lognode/planner"
 	"holdout/internal/operation"
+	"holdout/internal/operator/admin"
 )
 
 const (

@@ -9,10 +9,10 @@ import (
 	"fmt"
 	"time"
 
-	"holdout/internal/admin"
 	"holdout/internal/clock"
 	"holdout/internal/cluster"
 	"holdout/internal/operation"
+	"holdout/internal/operator/admin"
 	"holdout/internal/voting"
 )
 

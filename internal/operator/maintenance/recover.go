@@ -8,10 +8,10 @@ import (
 	"slices"
 	"time"
 
-	"holdout/internal/admin"
 	"holdout/internal/cluster"
 	"holdout/internal/lognode"
 	"holdout/internal/operation"
+	"holdout/internal/operator/admin"
 	"holdout/internal/voting"
 )
 

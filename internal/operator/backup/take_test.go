@@ -12,8 +12,8 @@ import (
 	"testing"
 	"time"
 
-	"holdout/internal/backup/dump"
 	"holdout/internal/cluster"
+	"holdout/internal/dump"
 	"holdout/internal/lognode"
 	"holdout/internal/operation"
 	"holdout/internal/store"

@@ -13,7 +13,7 @@ import (
 	"holdout/internal/lognode"
 	"holdout/internal/lognode/copies"
 	"holdout/internal/operation"
-	"holdout/internal/reshape"
+	"holdout/internal/operator/reshape"
 	"holdout/internal/voting"
 	"holdout/internal/witness"
 )

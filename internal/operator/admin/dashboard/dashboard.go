@@ -12,9 +12,9 @@ import (
 	"sync"
 	"time"
 
-	"holdout/internal/admin"
 	"holdout/internal/cluster"
 	"holdout/internal/operation"
+	"holdout/internal/operator/admin"
 )
 
 // freshFor is how long one collection serves all viewers, so that their number

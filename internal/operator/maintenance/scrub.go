@@ -6,11 +6,11 @@ import (
 	"io"
 	"time"
 
-	"holdout/internal/admin"
 	"holdout/internal/cluster"
 	"holdout/internal/lognode"
 	"holdout/internal/lognode/scrub"
 	"holdout/internal/operation"
+	"holdout/internal/operator/admin"
 )
 
 // Scrub orders a pass if asked to, and again from each new leader, and waits for its end.

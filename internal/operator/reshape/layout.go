@@ -13,11 +13,11 @@ import (
 	"strconv"
 	"time"
 
-	"holdout/internal/admin"
 	"holdout/internal/cluster"
 	"holdout/internal/lognode"
 	"holdout/internal/lognode/planner"
 	"holdout/internal/operation"
+	"holdout/internal/operator/admin"
 	"holdout/internal/wire"
 )
 
