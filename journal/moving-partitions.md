@@ -13,7 +13,7 @@ than what the receiver has applied.
   and a slow link's socket buffers hold more than that, so just where it matters no piece would be in time.
 - *The log wins.* Chosen; the others were set aside by reasoning, and only the first was ever built. The receiver applies the partition's effects from the
   start, and leaves a gravestone for each deletion. A copied record is written only if Pebble has neither the key nor a gravestone. Pieces come in key order, so
-  that is one pass of two iterators, not a read for each key. [transfer.go](../internal/store/transfer.go) has the argument.
+  that is one pass of two iterators, not a read for each key. [delivery.go](../internal/store/delivery.go) has the argument.
 
 A piece may then be of any age, from any peer, and the cursor is just a key. The log keeps nothing for a move. The price is paid while a
 partition arrives: each settled id may have been an open hold, and so costs a deletion and a gravestone in Pebble.

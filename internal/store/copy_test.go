@@ -216,14 +216,14 @@ func TestWhatABrokenTransferLeftDoesNotComeBack(t *testing.T) {
 	sources := r.startSite("two")
 	r.trim("one")
 	s := r.start("one/store-0")
-	r.eventually("both transfers have broken", func() bool { return m.hits.Load() >= 2 })
+	r.eventually("both deliveries have broken", func() bool { return m.hits.Load() >= 2 })
 
 	left := sources[0].crash()
 	var deletions []engine.Effect
 	for _, key := range keysIn(firsts) {
 		deletions = append(deletions, engine.Effect{Key: key})
 	}
-	// In one entry, so that a transfer is either from before it, and breaks, or
+	// In one entry, so that a delivery is either from before it, and breaks, or
 	// from after it, and is small enough to pass.
 	r.add(deletions...)
 	r.eventually("the mark has passed the deletions", func() bool { return s.Status().Applied.Index == r.last() })

@@ -70,9 +70,9 @@ func TestDamageThatNobodyReadsIsFound(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			r := newRig(t)
-			r.tuning.scrubRest = time.Millisecond
+			r.tuning.patrolRest = time.Millisecond
 			s := r.start("one/store-0")
-			for range 6 { // healthy tables come and go under the scrub
+			for range 6 { // healthy tables come and go under the patrol
 				s.awaitFlushed(r.churn(20))
 			}
 			db := s.replica.Load()

@@ -18,12 +18,12 @@ import (
 
 // A backup asks each store what it has, pins one position on all of them, exports
 // the partitions one by one, and unpins. The pin outlives a connection, so a broken
-// transfer costs one partition and not the hours before it.
+// download costs one partition and not the hours before it.
 const (
-	Inventory operation.Operation[struct{}, Stock]   = "inventory"
-	Pin       operation.Operation[Hold, dump.Moment] = "pin"
-	Export    operation.Download[Part]               = "export"
-	Unpin     operation.Operation[uint64, struct{}]  = "unpin" // takes Hold.Backup
+	Inventory operation.Operation[struct{}, Stock]         = "inventory"
+	Pin       operation.Operation[PinRequest, dump.Moment] = "pin"
+	Export    operation.Download[Part]                     = "export"
+	Unpin     operation.Operation[uint64, struct{}]        = "unpin" // takes PinRequest.Backup
 )
 
 // Stock is what a store could export now.
@@ -32,8 +32,8 @@ type Stock struct {
 	Partitions cluster.PartitionSet
 }
 
-// Hold asks a store to keep a position readable.
-type Hold struct {
+// PinRequest asks a store to keep a position readable.
+type PinRequest struct {
 	Backup     uint64 // any number that tells this one from others
 	At         voting.Index
 	Partitions cluster.PartitionSet
@@ -62,7 +62,7 @@ type pins struct {
 
 // pinned is a view that outlives requests. One goroutine owns it, and lends it out.
 type pinned struct {
-	Hold
+	PinRequest
 	ctx     context.Context // ends when the view should be closed
 	release context.CancelFunc
 	loans   chan *view // out, and then back
@@ -89,12 +89,12 @@ func (s *Server) inventory(context.Context, struct{}) (Stock, error) {
 	return Stock{report.Applied.Index, report.Serves}, nil
 }
 
-func (s *Server) pinPosition(ctx context.Context, h Hold) (dump.Moment, error) {
+func (s *Server) pinPosition(ctx context.Context, h PinRequest) (dump.Moment, error) {
 	v, err := s.viewWhenReached(ctx, h.At, h.Partitions)
 	if err != nil {
 		return dump.Moment{}, err
 	}
-	p := &pinned{Hold: h, loans: make(chan *view)}
+	p := &pinned{PinRequest: h, loans: make(chan *view)}
 	p.ctx, p.release = context.WithCancel(v.replica.closing)
 	go p.keep(v)
 	if !s.pins.admit(p) {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"time"
 
+	"holdout/internal/clock"
 	"holdout/internal/transport"
 	"holdout/internal/wire"
 )
@@ -20,5 +21,5 @@ func (s *Server) MakeWay(ctx context.Context) {
 	for _, log := range s.layout.Current().Logs() {
 		s.network.Send(log, transport.Control, frame)
 	}
-	rest(ctx, leaveGrace)
+	clock.Sleep(ctx, leaveGrace)
 }

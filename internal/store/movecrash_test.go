@@ -29,7 +29,7 @@ type shuffle struct {
 	stores   []*running // the last is of another site, and has every partition
 	plain    [][]byte
 	answered int
-	midWay   int // crashes in the middle of a transfer
+	midWay   int // crashes in the middle of a delivery
 }
 
 func newShuffle(t *testing.T, seed uint64) *shuffle {
@@ -166,7 +166,7 @@ func TestMovesAreExactAtEveryPositionAndAfterEveryCrash(t *testing.T) {
 				}
 				s.expectDues(store)
 			}
-			t.Logf("%d reads answered; %d crashes in the middle of a transfer", s.answered, s.midWay)
+			t.Logf("%d reads answered; %d crashes in the middle of a delivery", s.answered, s.midWay)
 		})
 	}
 }

@@ -8,6 +8,7 @@ import (
 	"sync"
 	"time"
 
+	"holdout/internal/clock"
 	"holdout/internal/cluster"
 	"holdout/internal/engine"
 )
@@ -40,32 +41,32 @@ type source struct {
 // used as far as it goes, and nobody has to know how far that is.
 type mover struct {
 	*Server
-	into      *replica
-	sources   map[cluster.Process]*source
-	pulls     map[cluster.Partition]*pull
-	transfers map[cluster.Partition]stay
-	surveyAt  time.Duration        // of the last survey
-	surveyed  cluster.PartitionSet // what it was for
-	meter     meter
+	into       *replica
+	sources    map[cluster.Process]*source
+	pulls      map[cluster.Partition]*pull
+	deliveries map[cluster.Partition]stay
+	surveyAt   time.Duration        // of the last survey
+	surveyed   cluster.PartitionSet // what it was for
+	meter      meter
 
 	tasks   sync.WaitGroup
 	answers chan answer
 	ended   chan *pull
 }
 
-// stay is the transfer of a partition in one tenure.
+// stay is the delivery of a partition in one tenure.
 type stay struct {
-	transfer
+	delivery
 	tenure uint32
 }
 
 // acquire runs a mover whenever partitions are arriving.
 func (s *Server) acquire(ctx context.Context) {
-	for rest(ctx, followerTick/5) {
+	for clock.Sleep(ctx, followerTick/5) {
 		if r := s.replica.Load(); s.lacks(r) {
 			m := &mover{
 				Server: s, into: r, answers: make(chan answer), ended: make(chan *pull),
-				sources: map[cluster.Process]*source{}, pulls: map[cluster.Partition]*pull{}, transfers: map[cluster.Partition]stay{},
+				sources: map[cluster.Process]*source{}, pulls: map[cluster.Partition]*pull{}, deliveries: map[cluster.Partition]stay{},
 			}
 			m.run(ctx)
 		}
@@ -147,7 +148,7 @@ func (m *mover) step(ctx context.Context) error {
 	return nil
 }
 
-// recall reads what the disk knows of transfers that the mover has not seen yet.
+// recall reads what the disk knows of deliveries that the mover has not seen yet.
 // A rebuild that a crash interrupted also counts the partitions that it had finished.
 func (m *mover) recall(h *holdings) error {
 	counted := h.arriving
@@ -155,12 +156,12 @@ func (m *mover) recall(h *holdings) error {
 		counted = h.fed()
 	}
 	for p := range counted.All() {
-		if known, ok := m.transfers[p]; !ok || known.tenure != h.tenure[p] {
-			t, err := m.into.transferOf(p)
+		if known, ok := m.deliveries[p]; !ok || known.tenure != h.tenure[p] {
+			t, err := m.into.deliveryOf(p)
 			if err != nil {
 				return err
 			}
-			m.transfers[p] = stay{t, h.tenure[p]}
+			m.deliveries[p] = stay{t, h.tenure[p]}
 		}
 	}
 	return nil
@@ -182,7 +183,7 @@ func (m *mover) able(h *holdings, p cluster.Partition) (found []*source) {
 // partition's ids; or those of the own site, if possible ones that no client is
 // waiting for; or else all.
 func (m *mover) candidates(h *holdings, p cluster.Partition) []*source {
-	found, archive := m.able(h, p), m.transfers[p].archive
+	found, archive := m.able(h, p), m.deliveries[p].archive
 	for _, better := range []func(*source) bool{
 		func(s *source) bool { return s.archive == archive },
 		func(s *source) bool { return m.near(s) && !s.busy },
@@ -227,7 +228,7 @@ func (m *mover) freest(candidates []*source) (best *source) {
 func (m *mover) start(ctx context.Context, h *holdings, partition cluster.Partition, s *source) {
 	p := &pull{
 		Server: m.Server, into: m.into, source: s, peer: s.peer, partition: partition, tenure: h.tenure[partition], since: h.since[partition],
-		move: m.near(s), began: m.clock.Monotonic(), transfer: m.transfers[partition].transfer,
+		move: m.near(s), began: m.clock.Monotonic(), delivery: m.deliveries[partition].delivery,
 	}
 	if n := len(s.idle); n > 0 {
 		p.in, s.idle = s.idle[n-1], s.idle[:n-1]
@@ -249,8 +250,8 @@ func (m *mover) start(ctx context.Context, h *holdings, partition cluster.Partit
 
 func (m *mover) finish(p *pull) {
 	delete(m.pulls, p.partition)
-	if m.transfers[p.partition].tenure == p.tenure {
-		m.transfers[p.partition] = stay{p.transfer, p.tenure}
+	if m.deliveries[p.partition].tenure == p.tenure {
+		m.deliveries[p.partition] = stay{p.delivery, p.tenure}
 	}
 	s, now := p.source, m.clock.Monotonic()
 	if p.err == nil {
@@ -278,7 +279,7 @@ func (m *mover) relieve(h *holdings) {
 		if p.move || now-p.began < m.tuning.copyRound/10 {
 			continue
 		}
-		left := size - float64(m.transfers[p.partition].bytes+p.received.Load())
+		left := size - float64(m.deliveries[p.partition].bytes+p.received.Load())
 		faster := slices.DeleteFunc(m.able(h, p.partition), func(s *source) bool {
 			return s == p.source || left*s.bytesPerSecond < 2*size*p.bytesPerSecond(now)+1
 		})

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"time"
 
+	"holdout/internal/clock"
 	"holdout/internal/cluster"
 	"holdout/internal/voting"
 )
@@ -29,7 +30,7 @@ func (s *Server) viewWhenReached(ctx context.Context, at voting.Index, partition
 		if r.applied().Index >= at || s.clock.Monotonic() >= deadline {
 			return r.viewOf(at, partitions)
 		}
-		if !rest(ctx, pinPoll) {
+		if !clock.Sleep(ctx, pinPoll) {
 			return nil, context.Cause(ctx)
 		}
 	}

@@ -38,16 +38,16 @@ func TestAPinOutlastsTheWindowAndLetsTheStoreStop(t *testing.T) {
 	r := newRig(t)
 	want := r.settleIDs("before", 30, 1)
 	s := r.startSite("one")[0]
-	at, err := s.pinPosition(t.Context(), Hold{Backup: 1, At: r.last(), Partitions: cluster.AllPartitions()})
+	at, err := s.pinPosition(t.Context(), PinRequest{Backup: 1, At: r.last(), Partitions: cluster.AllPartitions()})
 	if err != nil {
 		t.Fatal(err)
 	}
 	r.settleIDs("after", 30, 1)
 	s.awaitFlushed(r.last())
-	if _, err := s.pinPosition(t.Context(), Hold{Backup: 2, At: r.last()}); err == nil || !strings.Contains(err.Error(), "another backup") {
+	if _, err := s.pinPosition(t.Context(), PinRequest{Backup: 2, At: r.last()}); err == nil || !strings.Contains(err.Error(), "another backup") {
 		t.Errorf("a second backup got %v", err)
 	}
-	if _, err := s.pinPosition(t.Context(), Hold{Backup: 1, At: at.Index}); err == nil {
+	if _, err := s.pinPosition(t.Context(), PinRequest{Backup: 1, At: at.Index}); err == nil {
 		t.Error("a position that has left the window was pinned")
 	}
 

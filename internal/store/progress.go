@@ -50,7 +50,7 @@ func (m *meter) bytesPerSecond(now time.Duration, bytes uint64) uint64 {
 // those that have arrived are a good guide. Until then it goes by the sources' disks.
 func (m *mover) bytesEach() uint64 {
 	var sum, n, offered uint64
-	for _, t := range m.transfers {
+	for _, t := range m.deliveries {
 		if t.stage == finished {
 			sum, n = sum+t.bytes, n+1
 		}
@@ -67,7 +67,7 @@ func (m *mover) bytesEach() uint64 {
 func (m *mover) publish(h *holdings) {
 	a, each := &arrival{}, m.bytesEach()
 	a.BytesPerSecond = m.meter.bytesPerSecond(m.clock.Monotonic(), m.progress.bytes.Load())
-	for partition, t := range m.transfers {
+	for partition, t := range m.deliveries {
 		if t.tenure != h.tenure[partition] {
 			continue
 		}

@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"holdout/internal/clock"
 	"holdout/internal/cluster"
 	"holdout/internal/voting"
 )
@@ -26,7 +27,7 @@ type pull struct {
 
 	// The mover's, before and after the pull runs.
 	in       *stream // nil if it must be dialled
-	transfer transfer
+	delivery delivery
 	err      error
 }
 
@@ -38,19 +39,19 @@ func (p *pull) run(ctx context.Context) (err error) {
 	}
 	conn := p.in.conn
 	defer context.AfterFunc(ctx, func() { conn.Close() })()
-	q := request{pull: true, partition: p.partition, since: p.since, move: p.move, cursor: p.transfer.cursor}
+	q := request{pull: true, partition: p.partition, since: p.since, move: p.move, cursor: p.delivery.cursor}
 	if err := p.in.send(q.encode()); err != nil {
 		return err
 	}
 	var c cargo
-	sealed, sealedAt := p.transfer, p.clock.Monotonic()
+	sealed, sealedAt := p.delivery, p.clock.Monotonic()
 	// The pull before this one may have broken off with ids that no seal has covered yet.
-	for inherited := p.transfer.stage == idStage; ; inherited = false {
+	for inherited := p.delivery.stage == idStage; ; inherited = false {
 		head, err := p.receive(ctx, &c)
 		if err != nil {
 			return err
 		}
-		next := transfer{cursor: head.next, exactFrom: max(p.transfer.exactFrom, head.at), bytes: p.transfer.bytes + c.bytes}
+		next := delivery{cursor: head.next, exactFrom: max(p.delivery.exactFrom, head.at), bytes: p.delivery.bytes + c.bytes}
 		// A seal costs a sync, which pieces without ids can do without.
 		seal := inherited || next.stage == finished || p.clock.Monotonic()-sealedAt >= p.tuning.flushEvery/2
 		if seal || next.stage == recordStage {
@@ -60,7 +61,7 @@ func (p *pull) run(ctx context.Context) (err error) {
 		if err := p.into.merge(p.partition, p.tenure, c, sealed, seal && next.stage != recordStage); err != nil {
 			return err
 		}
-		p.transfer = next
+		p.delivery = next
 		p.received.Add(c.bytes)
 		p.progress.bytes.Add(c.bytes)
 		if next.stage == finished {
@@ -95,7 +96,7 @@ func (p *pull) receive(ctx context.Context, c *cargo) (pieceHead, error) {
 		return head, err
 	}
 	for len(c.changes) > 0 && p.into.crowdedOnDisk() {
-		if !rest(ctx, followerTick) {
+		if !clock.Sleep(ctx, followerTick) {
 			return head, ctx.Err()
 		}
 	}

@@ -7,7 +7,7 @@ import (
 )
 
 // A rebuild starts a new database at a peer's mark, with all its partitions arriving.
-// From then on the store follows the log like any other, and transfer.go does the rest.
+// From then on the store follows the log like any other, and delivery.go does the rest.
 
 // closePatience is how long a damaged Pebble may take to close. It never does
 // if its writes are stalled behind a compaction that keeps meeting the damage.

@@ -47,7 +47,7 @@ type tuning struct {
 	copyStall    time.Duration // how long a silent source is waited for
 	copyRetry    time.Duration // the pause after an attempt at a copy has failed
 	linger       time.Duration // how long a partition is still answered for, once the layout has taken it away
-	scrubRest    time.Duration // the pause before each check of all tables
+	patrolRest   time.Duration // the pause before each check of all tables
 }
 
 var defaultTuning = tuning{
@@ -59,7 +59,7 @@ var defaultTuning = tuning{
 	copyStall:    5 * time.Second,
 	copyRetry:    500 * time.Millisecond,
 	linger:       2 * time.Second,
-	scrubRest:    time.Minute,
+	patrolRest:   time.Minute,
 }
 
 const (
@@ -202,7 +202,7 @@ func (s *Server) Run(ctx context.Context) error {
 	tasks.Go(func() { newFollower(s).run(ctx) })
 	tasks.Go(func() { s.acquire(ctx) })
 	tasks.Go(func() { s.reportToLogs(ctx) })
-	tasks.Go(func() { s.scrub(ctx) })
+	tasks.Go(func() { s.patrol(ctx) })
 	tasks.Go(func() { s.tendDueIndex(ctx) })
 	for worker := range min(runtime.GOMAXPROCS(0), maxFetchWorkers) {
 		tasks.Go(func() { s.answerFetches(ctx, worker) })

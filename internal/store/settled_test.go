@@ -262,8 +262,8 @@ func TestIDsFromABrokenTransferAreNotReadBeforeTheirTime(t *testing.T) {
 		l.start(p).await(low)
 	}
 	s := l.start("one/store-0")
-	l.eventually("the transfer has broken", func() bool { return m.hits.Load() > 0 })
-	ahead.crash() // or it would finish the transfer itself
+	l.eventually("the delivery has broken", func() bool { return m.hits.Load() > 0 })
+	ahead.crash() // or it would finish the delivery itself
 	l.start("three/store-0")
 	l.eventually("it has every partition", func() bool { return s.Status().Missing == 0 })
 	if err := l.differs(s, wire.Fetch{}); err != nil && !strings.HasPrefix(err.Error(), "refused") {
@@ -284,7 +284,7 @@ func TestDamagedIDsAreFoundAndRepaired(t *testing.T) {
 		rewrite(t, files, files.PathJoin(s.shelf.current(), name), change)
 	}
 	for name, strike := range map[string]func(s *running) *running{
-		"by the scrub": func(s *running) *running { damage(s, s.shelf.files, flip); return s },
+		"by the patrol": func(s *running) *running { damage(s, s.shelf.files, flip); return s },
 		"at a start": func(s *running) *running {
 			left := s.crash()
 			damage(s, left, func([]byte) []byte { return nil })
@@ -293,7 +293,7 @@ func TestDamagedIDsAreFoundAndRepaired(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			l := newLedger(t, 2000, time.Hour)
-			l.tuning.scrubRest = time.Millisecond
+			l.tuning.patrolRest = time.Millisecond
 			s := l.start("one/store-0")
 			s.awaitFlushed(l.trade(20, 100))
 			s = strike(s)

@@ -9,6 +9,7 @@ import (
 	"net"
 	"time"
 
+	"holdout/internal/clock"
 	"holdout/internal/cluster"
 	"holdout/internal/voting"
 	"holdout/internal/wire"
@@ -77,7 +78,7 @@ func (s *Server) servingAt(index voting.Index) (*replica, error) {
 		if err != nil || r.applied().Index >= index || s.clock.Monotonic() >= deadline {
 			return r, err
 		}
-		if !rest(r.closing, 10*time.Millisecond) {
+		if !clock.Sleep(r.closing, 10*time.Millisecond) {
 			return nil, errClosing
 		}
 	}

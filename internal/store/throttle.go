@@ -4,6 +4,8 @@ import (
 	"context"
 	"sync"
 	"time"
+
+	"holdout/internal/clock"
 )
 
 // throttle shares a rate among all who use it, in the order in which they ask.
@@ -25,5 +27,5 @@ func (t *throttle) pass(ctx context.Context, bytes int, bytesPerSecond int64) bo
 	t.busyUntil = t.busyUntil.Add(time.Duration(bytes) * time.Second / time.Duration(bytesPerSecond))
 	wait := time.Until(t.busyUntil)
 	t.mu.Unlock()
-	return rest(ctx, wait)
+	return clock.Sleep(ctx, wait)
 }

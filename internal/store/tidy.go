@@ -8,6 +8,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
+	"holdout/internal/clock"
 	"holdout/internal/cluster"
 	"holdout/internal/voting"
 )
@@ -27,7 +28,7 @@ func (r *replica) tidy() {
 	defer close(r.tidied)
 	var warm cluster.PartitionSet
 	warmers, warmersRest := min(maxWarmers, runtime.GOMAXPROCS(0)), 0
-	for pause := time.Duration(0); rest(r.closing, pause) && r.condemned() == nil; {
+	for pause := time.Duration(0); clock.Sleep(r.closing, pause) && r.condemned() == nil; {
 		h := r.holdings()
 		// The window may have effects on a stale partition until Pebble has passed the drop.
 		passed := voting.Index(r.committed.Load())

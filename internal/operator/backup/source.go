@@ -146,8 +146,8 @@ func (s *source) pin(ctx context.Context, released voting.Position, lead voting.
 	for _, stock := range stocks {
 		at = max(at, stock.Applied+lead)
 	}
-	moments, err := callShares(ctx, s, store.Pin, func(name cluster.Process) store.Hold {
-		return store.Hold{Backup: s.id, At: at, Partitions: s.shares[name]}
+	moments, err := callShares(ctx, s, store.Pin, func(name cluster.Process) store.PinRequest {
+		return store.PinRequest{Backup: s.id, At: at, Partitions: s.shares[name]}
 	})
 	if err != nil {
 		return err

@@ -70,7 +70,7 @@ func (f *pretence) moment(p cluster.Process) dump.Moment {
 func (f *pretence) store(p cluster.Process, stock store.Stock) *http.ServeMux {
 	mux := http.NewServeMux()
 	store.Inventory.Handle(mux, func(context.Context, struct{}) (store.Stock, error) { return stock, nil })
-	store.Pin.Handle(mux, func(_ context.Context, h store.Hold) (dump.Moment, error) {
+	store.Pin.Handle(mux, func(_ context.Context, h store.PinRequest) (dump.Moment, error) {
 		f.mu.Lock()
 		defer f.mu.Unlock()
 		f.pinned[p] = h.At

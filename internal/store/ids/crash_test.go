@@ -145,15 +145,15 @@ func TestDamageIsFoundAndNeverGivesAWrongAnswer(t *testing.T) {
 				p := newPair(t, vfs.NewMem(), tinyMemory)
 				p.fill(6, forever)
 				p.awaitRest()
-				p.must(p.Scrub(func(int) bool { return true }))
+				p.must(p.Patrol(func(int) bool { return true }))
 				for _, f := range p.head().files() {
 					if strings.HasSuffix(f.name, kind) {
 						replace(p.Files, f.name, damage(readAll(p.Files, f.name)))
 						break
 					}
 				}
-				if p.Scrub(func(int) bool { return true }) == nil {
-					t.Error("the scrub found nothing")
+				if p.Patrol(func(int) bool { return true }) == nil {
+					t.Error("the patrol found nothing")
 				}
 				p.close()
 

@@ -2,20 +2,20 @@ package ids
 
 import "slices"
 
-const scrubStepBytes = 1 << 20
+const patrolStepBytes = 1 << 20
 
-// Scrub checks every file against its checksums. After each step it calls rest
+// Patrol checks every file against its checksums. After each step it calls rest
 // with the bytes read, and stops if that returns false. It pins nothing, so it
 // may take hours, and the archive may be closed meanwhile.
-func (a *Archive) Scrub(rest func(bytes int) bool) error {
+func (a *Archive) Patrol(rest func(bytes int) bool) error {
 	s := a.head()
 	if s == nil {
 		return nil
 	}
-	buffer := make([]byte, scrubStepBytes)
+	buffer := make([]byte, patrolStepBytes)
 	for _, f := range s.files() {
-		for unit := int64(0); unit < f.units; unit += scrubStepBytes / f.unitBytes {
-			step := buffer[:min(scrubStepBytes, (f.units-unit)*f.unitBytes)]
+		for unit := int64(0); unit < f.units; unit += patrolStepBytes / f.unitBytes {
+			step := buffer[:min(patrolStepBytes, (f.units-unit)*f.unitBytes)]
 			err := a.verify(f.file, unit, step)
 			if !a.uses(f.name) { // asked after the read: a file leaves the archive before it leaves the disk
 				break

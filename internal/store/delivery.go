@@ -24,7 +24,7 @@ import (
 // is the right one, or comes from an entry that the store has yet to apply, and will
 // then be written again. Once the store has applied the highest index that any piece
 // was read at, the partition is exact. Nothing here has a time limit: the log keeps no
-// more than for any store, and a transfer goes on where it stopped, from any peer.
+// more than for any store, and a delivery goes on where it stopped, from any peer.
 
 // stage is the part of a partition that is being sent.
 type stage uint8
@@ -55,24 +55,24 @@ func readCursor(r *codec.Reader) cursor {
 	return c
 }
 
-// transfer is the state of an arriving partition. It is saved with each piece.
-type transfer struct {
+// delivery is the state of an arriving partition. It is saved with each piece.
+type delivery struct {
 	cursor
 	exactFrom voting.Index // the highest that any piece was read at
 	bytes     uint64       // received, up to the cursor
 }
 
-func (t transfer) append(b []byte) []byte {
+func (t delivery) append(b []byte) []byte {
 	return codec.AppendUint(codec.AppendUint(t.cursor.append(b), t.exactFrom), t.bytes)
 }
 
-// transferOf reads how far a partition has come. It is zero if nothing has.
-func (r *replica) transferOf(p cluster.Partition) (t transfer, err error) {
+// deliveryOf reads how far a partition has come. It is zero if nothing has.
+func (r *replica) deliveryOf(p cluster.Partition) (t delivery, err error) {
 	if !r.users.TryRLock() {
 		return t, errClosing
 	}
 	defer r.users.RUnlock()
-	value, closer, err := r.db.Get(transferKey(p))
+	value, closer, err := r.db.Get(deliveryKey(p))
 	if errors.Is(err, pebble.ErrNotFound) {
 		return t, nil
 	} else if err != nil {
@@ -80,7 +80,7 @@ func (r *replica) transferOf(p cluster.Partition) (t transfer, err error) {
 	}
 	defer closer.Close()
 	in := codec.NewReader(value)
-	t = transfer{cursor: readCursor(in), exactFrom: voting.Index(in.Uint()), bytes: in.Uint()}
+	t = delivery{cursor: readCursor(in), exactFrom: voting.Index(in.Uint()), bytes: in.Uint()}
 	return t, r.check(in.Finish())
 }
 
@@ -132,9 +132,9 @@ func (c *cargo) read(piece *codec.Reader, p cluster.Partition) error {
 
 var errDropped = errors.New("the partition is no longer wanted")
 
-// merge writes a piece, and the transfer as it then stands. Unless the batch is
+// merge writes a piece, and the delivery as it then stands. Unless the batch is
 // sealed, a crash may keep it and lose ids, so its cursor must be that of the last seal.
-func (r *replica) merge(p cluster.Partition, tenure uint32, c cargo, t transfer, seal bool) error {
+func (r *replica) merge(p cluster.Partition, tenure uint32, c cargo, t delivery, seal bool) error {
 	if !r.users.TryRLock() {
 		return errClosing
 	}
@@ -154,7 +154,7 @@ func (r *replica) merge(p cluster.Partition, tenure uint32, c cargo, t transfer,
 	if err == nil && t.stage == finished {
 		err = r.deleteSpan(b, graveSpan(p))
 	}
-	if b.set(transferKey(p), t.append(nil)); err == nil {
+	if b.set(deliveryKey(p), t.append(nil)); err == nil {
 		err = r.commitLocked(b, seal)
 	}
 	if err == nil && t.stage == finished {

@@ -7,38 +7,30 @@ import (
 	"slices"
 	"time"
 
+	"holdout/internal/clock"
+
 	"github.com/cockroachdb/pebble/v2/sstable"
 )
 
-// scrubBytesPerSecond gets through 200 GB in seven hours.
-const scrubBytesPerSecond = 8 << 20
+// patrolBytesPerSecond gets through 200 GB in seven hours.
+const patrolBytesPerSecond = 8 << 20
 
-// scrub checks every table, and every file of ids, against its checksums, slowly and for ever. Away from
+// patrol checks every table, and every file of ids, against its checksums, slowly and for ever. Away from
 // the leader's site nobody reads a store, so its damage would otherwise come to
 // light just when the copies that could repair it are gone.
-func (s *Server) scrub(ctx context.Context) {
-	for rest(ctx, s.tuning.scrubRest) {
+func (s *Server) patrol(ctx context.Context) {
+	for clock.Sleep(ctx, s.tuning.patrolRest) {
 		r, err := s.serving()
 		if err != nil {
 			continue
 		}
-		pace := func(bytes int) bool { return rest(ctx, time.Duration(bytes)*(time.Second/scrubBytesPerSecond)) }
+		pace := func(bytes int) bool { return clock.Sleep(ctx, time.Duration(bytes)*(time.Second/patrolBytesPerSecond)) }
 		for _, t := range r.tables() {
 			if r.check(r.verify(t.name)) != nil || !pace(int(t.bytes)) {
 				break
 			}
 		}
-		_ = r.check(r.settled.Scrub(pace))
-	}
-}
-
-// rest reports whether ctx has outlasted d.
-func rest(ctx context.Context, d time.Duration) bool {
-	select {
-	case <-time.After(d):
-		return true
-	case <-ctx.Done():
-		return false
+		_ = r.check(r.settled.Patrol(pace))
 	}
 }
 

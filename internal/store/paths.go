@@ -16,7 +16,7 @@ import (
 //	'r' partition 0 hash key     a client key's record, in hash order for SCAN
 //	'r' partition 1 key          any other record, but for those of settled ids
 //	'r' partition 2 kind ...     while the partition arrives, the gravestone of a path
-//	'r' partition 3              how far its transfer has come
+//	'r' partition 3              how far its delivery has come
 //
 // A record's Pebble key is called its path, to tell it from the engine's key.
 // A partition is one range of paths, so it can be streamed or dropped whole.
@@ -27,7 +27,7 @@ const (
 	scannedKind  = 0
 	plainKind    = 1
 	graveKind    = 2
-	transferKind = 3
+	deliveryKind = 3
 
 	plainHeadBytes   = 3
 	scannedHeadBytes = plainHeadBytes + 8
@@ -73,20 +73,20 @@ func partitionSpan(p cluster.Partition) span {
 	return span{[]byte{recordTag, byte(p)}, []byte{recordTag, byte(p), plainKind + 1}}
 }
 
-// wholeSpan is partitionSpan with what a transfer adds.
+// wholeSpan is partitionSpan with what a delivery adds.
 func wholeSpan(p cluster.Partition) span {
-	return span{[]byte{recordTag, byte(p)}, []byte{recordTag, byte(p), transferKind + 1}}
+	return span{[]byte{recordTag, byte(p)}, []byte{recordTag, byte(p), deliveryKind + 1}}
 }
 
 func graveSpan(p cluster.Partition) span {
-	return span{[]byte{recordTag, byte(p), graveKind}, transferKey(p)}
+	return span{[]byte{recordTag, byte(p), graveKind}, deliveryKey(p)}
 }
 
 func appendGrave(b, path []byte) []byte {
 	return append(append(b, recordTag, path[1], graveKind), path[2:]...)
 }
 
-func transferKey(p cluster.Partition) []byte { return []byte{recordTag, byte(p), transferKind} }
+func deliveryKey(p cluster.Partition) []byte { return []byte{recordTag, byte(p), deliveryKind} }
 
 // scanSpan covers the client keys from a hash to the end of its partition.
 func scanSpan(from uint64) span {
