@@ -63,7 +63,16 @@ func flippedBits(s *Stage, p cluster.Process) {
 
 // flippedIDs damages a store's settled ids, which are kept outside Pebble and seldom read.
 func flippedIDs(s *Stage, p cluster.Process) {
-	s.awaitFiles(p)
+	// An earlier flush may hold nothing but the opening of the accounts.
+	var loaded store.Status
+	s.until(string(p)+" to answer", func() (answered bool) {
+		loaded, answered = ask[store.Status](s, p)
+		return answered
+	})
+	s.until(string(p)+" to flush some ids", func() bool {
+		status, _ := ask[store.Status](s, p)
+		return status.Flushed > loaded.Applied.Index
+	})
 	s.whileDown(p, "flipped bits in its ids", func(dir string) error {
 		return disks.FlipBits(filepath.Join(dir, "data", "ids-*"), func(used int) int { return min(used/2, 100) })
 	})
