@@ -5,6 +5,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"holdout/internal/punctual"
 )
 
 const (
@@ -74,6 +76,8 @@ func (c *client) converse(ctx context.Context, conn *conn) {
 
 func (v *conversation) send(ctx context.Context) {
 	var out []byte
+	var alarm punctual.Alarm
+	defer alarm.Close()
 	for ctx.Err() == nil {
 		room := v.depth - int(v.underWay.Load())
 		if room == 0 {
@@ -98,7 +102,7 @@ func (v *conversation) send(ctx context.Context) {
 			return
 		}
 		if !full {
-			time.Sleep(taken + batchEvery - v.source.run.now())
+			alarm.Sleep(taken + batchEvery - v.source.run.now())
 		}
 	}
 }
