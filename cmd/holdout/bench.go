@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"runtime"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -34,6 +35,7 @@ give runs that overlap a --prefix each. An interrupt ends the load early, and st
   holdout bench --gateway nyc=10.0.0.1:6379 --gateway den=10.0.1.1:6379 --json`,
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
+			defer runtime.KeepAlive(ballast(128 << 20))
 			if !quiet {
 				options.Hooks.Progress = func(p load.Progress) { fmt.Fprintln(cmd.ErrOrStderr(), p) }
 			}

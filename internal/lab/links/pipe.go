@@ -29,19 +29,27 @@ type block [blockBytes]byte
 var blocks = sync.Pool{New: func() any { return new(block) }}
 
 // piece is something in flight: bytes, the end of a block or the end of the stream.
+// It has no pointer, or the collector would scan the queues of hundreds of pipes,
+// on the few threads that all links share.
 type piece struct {
-	sent  time.Time
-	bytes []byte
-	spent *block // no later piece uses it
+	sent  time.Duration // since epoch
+	bytes int32         // the next so many of its block
+	spent bool          // no later piece uses that block
 	last  bool
 }
+
+var epoch = time.Now()
 
 // pipe carries one direction of one connection along a wire.
 type pipe struct {
 	wire     *wire
 	inFlight chan piece
 	window   chan struct{} // holds a token for each block in use
+	begun    chan *block   // those of them that deliver has not come to
 	finished chan struct{} // closed once deliver has returned
+
+	current *block // deliver's own
+	written int    // of current
 }
 
 func newPipe(w *wire) *pipe {
@@ -49,6 +57,7 @@ func newPipe(w *wire) *pipe {
 		wire:     w,
 		inFlight: make(chan piece, windowPieces),
 		window:   make(chan struct{}, windowBlocks),
+		begun:    make(chan *block, windowBlocks),
 		finished: make(chan struct{}),
 	}
 }
@@ -62,8 +71,9 @@ func (p *pipe) collect(ctx context.Context, src io.Reader) {
 			return
 		}
 		b := blocks.Get().(*block)
+		p.begun <- b
 		err := p.fill(ctx, b[:], src)
-		if p.put(ctx, piece{spent: b, last: err != nil}) != nil || err != nil {
+		if p.put(ctx, piece{spent: true, last: err != nil}) != nil || err != nil {
 			return
 		}
 	}
@@ -78,7 +88,7 @@ func (p *pipe) fill(ctx context.Context, free []byte, src io.Reader) error {
 			if err != nil {
 				return err
 			}
-			if err := p.put(ctx, piece{bytes: free[:n]}); err != nil {
+			if err := p.put(ctx, piece{bytes: int32(n)}); err != nil {
 				return err
 			}
 			free, unsent = free[n:], unsent-n
@@ -91,7 +101,7 @@ func (p *pipe) fill(ctx context.Context, free []byte, src io.Reader) error {
 }
 
 func (p *pipe) put(ctx context.Context, next piece) error {
-	next.sent = time.Now()
+	next.sent = time.Since(epoch)
 	select {
 	case p.inFlight <- next:
 		return nil
@@ -117,12 +127,12 @@ func (p *pipe) deliver(ctx context.Context, dst *net.TCPConn) error {
 				return ctx.Err()
 			}
 		}
-		arrived, err := p.wire.awaitArrival(ctx, &a, pending[0].sent)
+		arrived, err := p.wire.awaitArrival(ctx, &a, epoch.Add(pending[0].sent))
 		if err != nil {
 			return err
 		}
 		var due int
-		pending, due = p.gather(pending, arrived)
+		pending, due = p.gather(pending, arrived.Sub(epoch))
 		if err := p.write(out, pending[:due]); err != nil {
 			return err
 		}
@@ -135,36 +145,36 @@ func (p *pipe) deliver(ctx context.Context, dst *net.TCPConn) error {
 
 // gather extends pending, one piece that has arrived, with all that can share its
 // write, and counts those. The first piece that cannot is left at the end.
-func (p *pipe) gather(pending []piece, arrived time.Time) ([]piece, int) {
+func (p *pipe) gather(pending []piece, arrived time.Duration) ([]piece, int) {
 	for size := 0; size < maxWriteBytes && len(p.inFlight) > 0; {
 		next := <-p.inFlight
 		pending = append(pending, next)
-		if next.sent.After(arrived) {
+		if next.sent > arrived {
 			return pending, len(pending) - 1
 		}
-		size += len(next.bytes)
+		size += int(next.bytes)
 	}
 	return pending, len(pending)
 }
 
 // write joins the pieces of each block, which lie end to end.
 func (p *pipe) write(dst io.Writer, pieces []piece) error {
-	var joined []byte
-	for _, each := range pieces {
-		if len(joined) == 0 {
-			joined = each.bytes
-		} else {
-			joined = joined[:len(joined)+len(each.bytes)]
+	joined := 0
+	for n, each := range pieces {
+		if joined += int(each.bytes); !each.spent && n < len(pieces)-1 {
+			continue
 		}
-		if each.spent != nil {
-			if _, err := dst.Write(joined); err != nil {
-				return err
-			}
-			joined = nil
-			blocks.Put(each.spent)
+		if p.current == nil {
+			p.current, p.written = <-p.begun, 0
+		}
+		if _, err := dst.Write(p.current[p.written:][:joined]); err != nil {
+			return err
+		}
+		if p.written, joined = p.written+joined, 0; each.spent {
+			blocks.Put(p.current)
+			p.current = nil
 			<-p.window
 		}
 	}
-	_, err := dst.Write(joined)
-	return err
+	return nil
 }
