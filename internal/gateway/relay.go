@@ -13,7 +13,6 @@ import (
 	"holdout/internal/cluster"
 	"holdout/internal/engine"
 	"holdout/internal/process"
-	"holdout/internal/punctual"
 	"holdout/internal/transport"
 	"holdout/internal/wire"
 )
@@ -147,8 +146,6 @@ func (r *relay) detach(p *pipeline) {
 func (r *relay) run(ctx context.Context) {
 	ticker := time.NewTicker(tickEvery)
 	defer ticker.Stop()
-	var alarm punctual.Alarm
-	defer alarm.Close()
 	for {
 		select {
 		case <-ctx.Done():
@@ -158,7 +155,7 @@ func (r *relay) run(ctx context.Context) {
 		case <-r.work:
 		}
 		if commands := r.flush(); commands > 0 {
-			alarm.Sleep(flushGap(commands))
+			time.Sleep(flushGap(commands))
 		}
 	}
 }

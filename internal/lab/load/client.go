@@ -5,8 +5,6 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
-
-	"holdout/internal/punctual"
 )
 
 const (
@@ -76,8 +74,6 @@ func (c *client) converse(ctx context.Context, conn *conn) {
 
 func (v *conversation) send(ctx context.Context) {
 	var out []byte
-	var alarm punctual.Alarm
-	defer alarm.Close()
 	for ctx.Err() == nil {
 		room := v.depth - int(v.underWay.Load())
 		if room == 0 {
@@ -102,7 +98,7 @@ func (v *conversation) send(ctx context.Context) {
 			return
 		}
 		if !full {
-			alarm.Sleep(taken + batchEvery - v.source.run.now())
+			time.Sleep(taken + batchEvery - v.source.run.now())
 		}
 	}
 }
