@@ -24,7 +24,7 @@ data that it finds in its folder, and runs until it is interrupted.`,
 				return errors.New("a site needs at least one store")
 			}
 			// The link simulator runs here. More threads would only wake each other.
-			runtime.GOMAXPROCS(max(1, runtime.GOMAXPROCS(0)/16))
+			runtime.GOMAXPROCS(max(1, runtime.GOMAXPROCS(0)/8))
 			return demo.Run(cmd.Context(), options, cmd.OutOrStdout())
 		},
 	}

@@ -25,8 +25,8 @@ func TestAlarmNeverRingsEarly(t *testing.T) {
 
 func TestOldAndNewThreadsTakeShortTurnsAndKeepTheirPriority(t *testing.T) {
 	before, err := unix.SchedGetAttr(0, 0)
-	if err != nil || before.Policy != unix.SCHED_NORMAL || before.Runtime == 0 {
-		t.Skip("this kernel has no slice to set")
+	if err != nil || before.Policy != unix.SCHED_NORMAL || before.Runtime == 0 || runtime.NumCPU() < minCores {
+		t.Skip("this kernel has no slice to set, or too few cores")
 	}
 	TakeShortTurns()
 	const threads = 64

@@ -2,14 +2,19 @@ package punctual
 
 import (
 	"os"
+	"runtime"
 	"strconv"
 	"time"
 
 	"golang.org/x/sys/unix"
 )
 
-// turn is the shortest slice that Linux grants.
-const turn = 100 * time.Microsecond
+const (
+	// turn is the shortest slice that Linux grants.
+	turn = 100 * time.Microsecond
+	// minCores leaves out a machine that has no idle cores to miss. There, long turns make for large batches.
+	minCores = 8
+)
 
 // TakeShortTurns asks Linux to run this process's threads in short slices. It
 // often wakes a thread on a core that is busy, though others are idle, and the
@@ -18,6 +23,9 @@ const turn = 100 * time.Microsecond
 //
 // This needs no privilege. It is only a request, which kernels before 6.12 ignore.
 func TakeShortTurns() {
+	if runtime.NumCPU() < minCores {
+		return
+	}
 	// A thread inherits the slice, so only one made during a pass can be missed by it.
 	for asked, again := map[string]bool{}, true; again; {
 		threads, _ := os.ReadDir("/proc/self/task")
