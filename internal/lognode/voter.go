@@ -37,7 +37,7 @@ type voter struct {
 	logErr func() error // why the log cannot be used any more, or nil
 	disk   *diskQueue
 	events *eventLog
-	bulk   chan bulkMessage
+	bulk   chan voting.Message
 
 	mu       sync.Mutex
 	node     *voting.Node
@@ -46,7 +46,6 @@ type voter struct {
 	changed  chan struct{}           // closed when progress changes
 	first    voting.Position         // of the first proposal in the last term that had one
 	flowing  [voting.MaxHost + 1]int // for how many more ticks each host can expect another entry
-	spares   spares
 }
 
 // progress is what the rest of the process needs to know of the core.
@@ -124,7 +123,7 @@ func (v *voter) dispatch(m voting.Message) {
 		return
 	}
 	select {
-	case v.bulk <- bulkMessage{m, v.spares.is[m.To]}:
+	case v.bulk <- m:
 	default:
 	}
 }
@@ -144,10 +143,14 @@ func (v *voter) needless(m voting.Message) bool {
 
 // sendBulk encodes messages with entries outside the lock.
 func (v *voter) sendBulk(ctx context.Context) error {
-	gatherForSpares(ctx, v.bulk, spareGap, func(m voting.Message) {
-		send(v.net, v.layout.Current().VoterAt(m.To), transport.Bulk, &wire.Voting{Message: m})
-	})
-	return nil
+	for {
+		select {
+		case m := <-v.bulk:
+			send(v.net, v.layout.Current().VoterAt(m.To), transport.Bulk, &wire.Voting{Message: m})
+		case <-ctx.Done():
+			return nil
+		}
+	}
 }
 
 // receive drops entries while the disk is behind, because the core would keep
@@ -156,12 +159,7 @@ func (v *voter) receive(m voting.Message) {
 	if m.Bulk() && v.disk.full() {
 		return
 	}
-	v.step(func(now voting.Time) {
-		if reply, ok := m.Body.(*voting.AppendReply); ok {
-			v.spares.observe(now, v.node.Released().Index, m.From.Host(), reply)
-		}
-		v.node.Receive(now, m)
-	})
+	v.step(func(now voting.Time) { v.node.Receive(now, m) })
 }
 
 func (v *voter) tick(own voting.Copy, tally voting.Tally, inTransit time.Duration) {
