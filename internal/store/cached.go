@@ -90,6 +90,9 @@ func (r *replica) warm(partitions cluster.PartitionSet, held, warmers, restPerWo
 				left[p] = r.warmSpan(p, spanOf(p), left[p], r.stride(restPerWork))
 				return nil
 			})
+			if !r.asked.Load() { // one at a time: the cores are better spent on catching up
+				_ = group.Wait()
+			}
 		}
 		_ = group.Wait()
 	}

@@ -33,9 +33,9 @@ const (
 // same writes. At full speed it would take cores and disk from the log.
 type pacer struct {
 	vfs.FS
-	clock   clock.Clock
-	behind  atomic.Bool // runs are piling up
-	closing atomic.Bool // Pebble would wait for a compaction to finish, so it must fail
+	clock  clock.Clock
+	behind atomic.Bool // runs are piling up
+	barred atomic.Bool // Pebble is opening or closing, and would wait for a compaction to finish: so it must fail
 }
 
 func (p *pacer) Unwrap() vfs.FS { return p.FS }
@@ -55,7 +55,7 @@ type pacedFile struct {
 }
 
 func (f *pacedFile) Write(b []byte) (int, error) {
-	if f.pacer.closing.Load() {
+	if f.pacer.barred.Load() {
 		return 0, errClosing
 	}
 	if worked := f.pacer.clock.Monotonic() - f.rested; worked >= workSlice && !f.pacer.behind.Load() {

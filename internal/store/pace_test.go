@@ -3,6 +3,7 @@ package store
 import (
 	"errors"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
@@ -14,7 +15,7 @@ func TestACompactionThatIsCalledOffDoesNoHarm(t *testing.T) {
 		s.awaitFlushed(r.churn(10))
 	}
 	replica := s.replica.Load()
-	replica.pacer.closing.Store(true)
+	replica.pacer.barred.Store(true)
 	if err := replica.db.Compact(t.Context(), []byte{0}, []byte{0xff}, false); !errors.Is(err, errClosing) {
 		t.Fatalf("the compaction ended with %v", err)
 	}
@@ -23,4 +24,75 @@ func TestACompactionThatIsCalledOffDoesNoHarm(t *testing.T) {
 		t.Fatal(err)
 	}
 	s.restartOn(vfs.Root(s.shelf.files)).expectAll()
+}
+
+// slowCompactions is a disk on which no compaction gets anywhere until it is let go.
+type slowCompactions struct {
+	vfs.FS
+	begun, letGo chan struct{}
+}
+
+func (s slowCompactions) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	file, err := s.FS.Create(name, category)
+	if category == compactionWrites {
+		file = slowCompaction{file, s}
+	}
+	return file, err
+}
+
+type slowCompaction struct {
+	vfs.File
+	disk slowCompactions
+}
+
+func (f slowCompaction) Write(b []byte) (int, error) {
+	signal(f.disk.begun)
+	<-f.disk.letGo
+	return f.File.Write(b)
+}
+
+// OpenDir is slow, so that Pebble's timer for compactions rings while it opens.
+func (s slowCompactions) OpenDir(name string) (vfs.File, error) {
+	dir, err := s.FS.OpenDir(name)
+	return slowDir{dir}, err
+}
+
+type slowDir struct{ vfs.File }
+
+func (d slowDir) Sync() error {
+	time.Sleep(120 * time.Millisecond)
+	return d.File.Sync()
+}
+
+func TestAStartDoesNotWaitForACompactionThatIsDue(t *testing.T) {
+	t.Parallel()
+	check := func(err error) {
+		t.Helper()
+		if err != nil {
+			t.Fatal(err)
+		}
+	}
+	files := vfs.NewMem()
+	r, err := openOnly(t, files)
+	check(err)
+	r.pacer.barred.Store(true)
+	for range hurryAtRuns {
+		check(r.initialize(mark{}, r.holdings()))
+	}
+	check(r.close(false))
+
+	disk := slowCompactions{files, make(chan struct{}, 1), make(chan struct{})}
+	letGo := time.AfterFunc(10*time.Second, func() { close(disk.letGo) })
+	r, err = openOnly(t, disk)
+	check(err)
+	defer r.close(false)
+	if !letGo.Stop() {
+		t.Fatal("the start waited for the compaction")
+	}
+	defer close(disk.letGo)
+	select {
+	case <-disk.begun:
+	case <-time.After(10 * time.Second):
+		t.Fatal("the compaction never came back")
+	}
 }

@@ -22,6 +22,9 @@ const (
 // read answers a Fetch whose index has been applied. It calls onward after each
 // readsPerStep keys that it had to look for on disk.
 func (r *replica) read(f *wire.Fetch, onward func()) (*wire.Fetched, error) {
+	if !r.asked.Load() {
+		r.asked.Store(true)
+	}
 	at := latest
 	if f.Exact {
 		at = f.At

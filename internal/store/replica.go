@@ -56,6 +56,7 @@ type replica struct {
 	unflushed  atomic.Bool              // Pebble has had a batch since it was last asked to flush
 	flushed    atomic.Uint64            // the index that a crash would leave
 	tableBytes atomic.Uint64            // as of the last flush
+	asked      atomic.Bool              // some Fetch has come
 	flushEnded atomic.Bool              // so flushed may be out of date
 	hurry      atomic.Bool              // the log is waiting for a flush, to trim
 	fault      atomic.Pointer[error]    // why it must not be read any more
@@ -88,9 +89,11 @@ func openReplica(env environment, start mark, h *holdings) (*replica, error) {
 	r.blocks = newBlockCache(env.budget.cache)
 	defer r.blocks.Unref() // Pebble has its own reference while it is open
 	options.Cache = r.blocks.Cache
+	r.pacer.barred.Store(true)
 	if r.db, err = pebble.Open(env.shelf.current(), options); err != nil {
 		return nil, classify(err)
 	}
+	r.pacer.barred.Store(false)
 	if err := r.load(start, h); err != nil {
 		_ = r.db.Close() // the first error is the one that explains
 		return nil, err
@@ -231,7 +234,7 @@ func (r *replica) close(save bool) error {
 			return fmt.Errorf("saving the last entries: %w", err)
 		}
 	}
-	r.pacer.closing.Store(true)
+	r.pacer.barred.Store(true)
 	if err := r.db.Close(); err != nil && isDiskFailure(err) {
 		return diskFailed(err)
 	}
