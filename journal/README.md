@@ -36,6 +36,7 @@ describes the system as it is. *The peak* is the load that Holdout is built for:
 | [link-simulator](link-simulator.md) | the demo's delays, cuts and clocks |
 | [load-generator](load-generator.md) | offering the peak, and checking every answer |
 | [checker](checker.md) | judging a cluster from outside without keeping its history |
+| [separate-machines](separate-machines.md) | one verdict from several machines, real power loss, and a store far beyond its memory |
 | [disk-faults](disk-faults.md) | failing the disk of a running process without root |
 | [drill-findings](drill-findings.md) | what the drills and fuzzers found |
 | [review-findings](review-findings.md) | what a second reading of the code found |
