@@ -22,11 +22,9 @@ Opening takes an unknown time, so a start cannot be given in advance. The shares
   and larger buffers, 61. But the tunnels lose packets, and the later runs with CUBIC had stalls of up to a second, which we did not see in two short runs with BBR. We suspected our own timers first.
   A probe beside the load showed no pause of the leader's or the stores' machines over 8 ms, and no sync over 11; the stalls lined up with TCP's timeouts. We set nothing in the code: it depends on the links.
 - **A cold start.** After a power loss of all sites, writes trickled within 5 s of the start, but waits were normal only after 41 s. Reads missed the cache, and one goroutine had to fill it beside eight
-  that served those reads. It is now filled on all cores. @COLD
+  that served those reads. It is now filled on all cores.
 - **Slow is not stalled.** In that cold start a leader handed over because "its copy has had a hole for 1.2 s". A store calls itself stalled when a fetch takes 0.6 s, which was meant for a disk that hangs; a wide,
   cold fetch takes that long on a sound one. The time now counts from each 256 keys.
-
-@CONTROL
 
 ## Memory
 We expected something to grow with the data, such as Pebble's tables' metadata. Nothing did, visibly, up to 14 GB. But the budget was overrun all the same: 287 MiB of 256, and 531 of 512.
