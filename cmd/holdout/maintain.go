@@ -57,7 +57,7 @@ func undrainCommand() *cobra.Command {
 			if err := maintenance.Undrain(cmd.Context(), client, args[0]); err != nil {
 				return err
 			}
-			_, err = fmt.Fprintf(cmd.OutOrStdout(), "%s may vote again, and will once it has caught up and been healthy for 5 s.\n", args[0])
+			_, err = fmt.Fprintf(cmd.OutOrStdout(), "%s is not drained any more, and will vote once it has caught up and been healthy for 5 s.\n", args[0])
 			return err
 		},
 	}
