@@ -25,7 +25,7 @@ func readPages(t *testing.T) map[string]string {
 		switch {
 		case err != nil:
 			return err
-		case entry.Name() == ".git" && entry.IsDir(), entry.Name() == "node_modules", entry.Name() == "holdout-demo":
+		case entry.Name() == ".git" && entry.IsDir(), entry.Name() == "node_modules", entry.Name() == "vendor", entry.Name() == "holdout-demo":
 			return fs.SkipDir
 		case filepath.Ext(path) != ".md":
 			return nil
