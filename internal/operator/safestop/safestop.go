@@ -30,6 +30,8 @@ const (
 	askEvery      = 50 * time.Millisecond
 )
 
+var errNoWrites = errors.New("no leader takes writes just now")
+
 // CheckNames refuses a process, or a name to ignore, that the cluster does not have.
 func CheckNames(c *cluster.Cluster, p cluster.Process, ignored []string) (err error) {
 	if !c.Has(p) {
@@ -47,6 +49,14 @@ func CheckNames(c *cluster.Cluster, p cluster.Process, ignored []string) (err er
 // why not. Ignored are places or processes that are known to be gone, and are not
 // waited for. Nor are drained sites.
 func Check(ctx context.Context, client *operation.Client, p cluster.Process, ignored []string) error {
+	err := checkUnderOneLeader(ctx, client, p, ignored)
+	if errors.Is(err, errNoWrites) && ctx.Err() == nil { // the lead may only have moved since it was found
+		return checkUnderOneLeader(ctx, client, p, ignored)
+	}
+	return err
+}
+
+func checkUnderOneLeader(ctx context.Context, client *operation.Client, p cluster.Process, ignored []string) error {
 	leader, first, err := admin.AskLeader(ctx, client)
 	if err != nil {
 		return err
@@ -103,7 +113,7 @@ func look(ctx context.Context, client *operation.Client, leader cluster.Process)
 func (s scene) mayStop(p cluster.Process, ignored []string) error {
 	lead, _ := s.said[s.leader].(*lognode.Status)
 	if lead == nil || !lead.Writable {
-		return errors.New("no leader takes writes just now")
+		return errNoWrites
 	}
 	var reasons []error
 	if why := lead.Voting.Unsettled; why != "" {

@@ -1,12 +1,16 @@
 package safestop
 
 import (
+	"net/http"
+	"net/http/httptest"
 	"strings"
+	"sync/atomic"
 	"testing"
 
 	"holdout/internal/cluster"
 	"holdout/internal/gateway"
 	"holdout/internal/lognode"
+	"holdout/internal/operation"
 	"holdout/internal/store"
 	"holdout/internal/voting"
 	"holdout/internal/witness"
@@ -79,5 +83,29 @@ func TestEachReasonToWait(t *testing.T) {
 		if (err == nil) != (c.want == "") || err != nil && !strings.Contains(err.Error(), c.want) {
 			t.Errorf("stopping %s at %d voters, ignoring %q: got %v, want %q", c.stop, c.voters, c.ignored, err, c.want)
 		}
+	}
+}
+
+// Here ash hands over to chi just after it was found to lead.
+func TestCheckFollowsTheLead(t *testing.T) {
+	s, lead := settled(3)
+	lead.Voting.Leading = true
+	var askedAsh atomic.Int32
+	for i, site := range s.cluster.Sites {
+		mux := http.NewServeMux()
+		mux.HandleFunc("/status", func(w http.ResponseWriter, _ *http.Request) {
+			if site.Name == "ash" && askedAsh.Add(1) == 1 || site.Name == "chi" && askedAsh.Load() > 1 {
+				operation.WriteJSON(w, lead)
+			} else {
+				operation.WriteJSON(w, lognode.Status{})
+			}
+		})
+		server := httptest.NewServer(operation.Identify(s.cluster, cluster.LogAt(site.Name), mux))
+		defer server.Close()
+		s.cluster.Sites[i].Log.Admin = server.Listener.Addr().String()
+	}
+	err := Check(t.Context(), operation.NewClient(s.cluster), "den/gateway", nil)
+	if err == nil || !strings.Contains(err.Error(), "lax/gateway does not answer") {
+		t.Errorf("got %v, want the reasons that hold under the new leader", err)
 	}
 }
