@@ -27,6 +27,7 @@ describes the system as it is. *The peak* is the load that Holdout is built for:
 | [seeing](seeing.md) | a true "can lose N more", a history that outlasts its sites, and cheap metrics |
 | [baseline](baseline.md) | the first whole system, measured before any tuning |
 | [request-path](request-path.md) | making messages and the executor cheap enough for the peak |
+| [tail-waits](tail-waits.md) | where a slow write's time goes: the scheduler, catching up and the executor |
 | [who-prefetches](who-prefetches.md) | the leader or the gateways: both built and measured |
 | [id-storage](id-storage.md) | an archive for settled ids, against Pebble alone |
 | [account-storage](account-storage.md) | a cache for reads, and compacting seldom |

@@ -79,6 +79,8 @@ After those runs the gaps were shortened, since cores were to spare. Shared, at 
 | 2 ms, and growing more slowly (chosen) | 9.7, 9.9 | 22.2, 25.5 | 3.0, 2.9 |
 
 ## What is missed
+[A later entry](tail-waits.md) takes these up.
+
 - Writes at a tenth of the peak are 2 to 3 ms over their aim of 8. The median is 5.5 ms over the floor, and it was 4.4 at a hundredth of the peak.
   That includes the load generator's own lateness (1.7 ms at p99) and the two gaps, which Go's timers round up to a millisecond. Precise timers were not tried.
 - Writes at the peak are at their aim of 25 ms, not under it, and one run in three was far over. We did not find out why.
