@@ -24,38 +24,41 @@ type story struct {
 	play func(*stage)
 }
 
-const smallLog = `log_size = "16MiB"`
+const (
+	smallLog = `log_size = "16MiB"`
+	peakLog  = `log_size = "512MiB"`
+)
 
 // stories has the longest first.
 var stories = []story{
+	{"lastmoves", underLoad(lastMoves, smallLog)},
 	{"margin", underLoad(margin, "")},
+	{"bedlam", underLoad(bedlam, smallLog)},
+	{"recovery", recovery},
+	{"twice", twice},
+	{"moves", underLoad(moves, smallLog)},
 	{"turnover", underLoad(turnover, smallLog)},
 	{"planned", underLoad(planned, "")},
-	{"recovery", recovery},
-	{"rivals", rivals},
-	{"revival", revival},
-	{"brink", underLoad(brink, "")},
-	{"twice", twice},
-	{"relay", underLoad(relay, smallLog)},
-	{"lastmoves", underLoad(lastMoves, smallLog)},
-	{"moves", underLoad(moves, smallLog)},
-	{"bedlam", underLoad(bedlam, smallLog)},
-	{"rush", underLoad(rush, `log_size = "512MiB"`)},
-	{"ebb", underLoad(ebb, `log_size = "512MiB"`)},
-	{"surge", underLoad(surge, `log_size = "512MiB"`)},
-	{"backups", backups},
-	{"keys", keys},
-	{"vouching", underLoad(vouching, "")},
 	{"thin", underLoad(thin, "")},
 	{"amnesia", underLoad(amnesia, "")},
 	{"witnesses", underLoad(witnesses, "")},
 	{"disks", underLoad(disks, smallLog)},
+	{"rivals", rivals},
 	{"majorities", underLoad(majorities, "")},
 	{"storm", underLoad(storm, smallLog)},
 	{"links", underLoad(links, "")},
+	{"brink", underLoad(brink, "")},
+	{"relay", underLoad(relay, smallLog)},
 	{"damage", underLoad(damage, smallLog)},
+	{"backups", backups},
+	{"keys", keys},
+	{"revival", revival},
 	{"clocks", underLoad(clocks, "")},
 	{"countdown", underLoad(countdown, smallLog)},
+	{"rush", underLoad(rush, peakLog)},
+	{"ebb", underLoad(ebb, peakLog)},
+	{"surge", underLoad(surge, peakLog)},
+	{"vouching", underLoad(vouching, "")},
 	{"operator", operator},
 	{"commands", commands},
 	{"jumps", jumps},
