@@ -74,14 +74,14 @@ func twice(s *stage) {
 	_, kept := s.forceRecovery(transfers, "--from "+order[0])
 	s.undrainAll()
 	s.await(2)
-	writers := &crowd{history: &history{began: s.began}, dial: s.dial}
+	writers := &crowd{history: s.history, dial: s.dial}
 	for _, gateway := range slices.Repeat(entries, 3) {
 		writers.spawn("probe", gateway, prober)
 	}
 	s.wait(12, 12)
 	s.fillLog()
-	writers.sendHome()
 	s.lose("isolate", order[1])
+	writers.sendHome()
 	s.inflict("kill %s", order[0])
 	s.inflict("heal")
 	s.wait(3, 3)
