@@ -36,6 +36,7 @@ func (s *stage) leaveBehind(survivors, voters []string, verb string, stranded ..
 	}
 	s.reshape(voters[len(voters)-1], 2)
 	if slices.Contains(stranded, "bos") { // which the survivors never hear of
+		defer s.keepClusterFile()()
 		s.demand(reshaped, "entry add bos --yes --no-wait")
 	}
 	s.wait(2, 4)
