@@ -2,20 +2,24 @@
 
 Tests that are written with the code share its blind spots. So [outsider/](../outsider) was written from the documents alone,
 without reading the servers or their tests. It has its own RESP client and its own model of the commands, and knows the system
-only through `holdout demo`, `fault`, `status --json`, `demo.json` and the processes' folders.
+only through the `holdout` command, `demo.json`, the admin addresses and the processes' folders.
 
 ```sh
-go build ./cmd/holdout && go run ./outsider -binary ./holdout    # 6.5 minutes; exits 1 if a promise is broken or unchecked
-go run ./outsider -h                                             # -seed -base-port -load -parallel -only -dir
+go build ./cmd/holdout && go run ./outsider -binary ./holdout    # exits 1 if a promise is broken or unchecked
+go run ./outsider -h                                             # -seed -base-port -load -parallel -only -dir -bench
+go run ./outsider -binary ./holdout -only rush,ebb,surge -parallel 1 -load 1 \
+    -bench '--writes 150000 --reads 600000 --accounts 2000000'   # at the peak, on 32 cores
 ```
 
 It runs five demos at a time, which fills eight cores, on ports 10000 to 12499. Keep those outside the kernel's ephemeral range.
+The stories add up to 84 minutes.
 
 ## The stories
 
-Ten run under about 2,000 commands a second. Each then waits for five voters, restarts the demo, and reads the ledger, ids and counters back.
+Most run under 1,000 to 2,000 recorded commands a second. Each then waits until the cluster is healthy, has the scrub compare all copies,
+restarts the demo, and reads the ledger, ids and counters back.
 
-| story | what happens |
+| failures | what happens |
 |---|---|
 | countdown | five sites to one by kill, pause and cut; the four dropped ones return as a false majority |
 | majorities | 5 to 2 and 3 to 1 at once; a 2\|2 split; all sites killed |
@@ -28,36 +32,71 @@ Ten run under about 2,000 commands a second. Each then waits for five voters, re
 | storm, thin | processes and places killed and paused seconds apart, at five sites and at two |
 | commands, operator, jumps | no load: every command, error, limit, flag, fault and status field; bad input; a clock a day ahead |
 
+| failures in the middle of an operator's work | what happens |
+|---|---|
+| moves | the leader's site moves partitions, and is paused, cut off, emptied, garbled, or put back to disks from before the move |
+| lastmoves | the same at the last site, where a partition dropped early is gone; one of two copies hangs just before the order |
+| turnover | four sites and an entry point are replaced; then the retired are run by hand on their old disks |
+| relay | the only site is retired as its successor is added, seven times, with ever fewer witnesses; the successor loses disks |
+| bedlam | a storm, while an operator drains, hands over, scrubs and reshapes at random |
+| planned | drains, handovers and restarts during moves, down to one site; a drained site returns on a disk from before its drain |
+| margin, brink | a weakened cluster loses as many sites as status allows; a thin one stops all that `safe-to-stop` allows |
+| vouching | power cuts at three sites and at two; a log restarts while the operator reads the warning |
+| backups, revival | backups amid moves and faults, each restored; damaged ones; a restored cluster in a storm |
+| recovery | from a site left behind mid-move, with a clock a day ahead; the old voters return with a gateway, and one ends as the only copy |
+| rivals, twice, secondtry | two recoveries: unaware of each other; one after the other; the first founder lost at once |
+| hollow, reprieve | a recovery from a site that has lost a store; the voters return while the operator reads the warning |
+| forgery | stores from a twin of the cluster: wrong data with right checksums |
+| keys | every door with every role; certificates and authorities replaced amid moves and kills; half-copied key files |
+| rush, ebb, surge | short enough for the peak: one fault of each kind amid moves; down to one site and back; a backup, a scrub, and all sites killed |
+
 ## The promises, and their verdicts
 
-All held at 782e6b9. The counts are from seed 5.
+At 143bf3c, the last change to any code that ships, all 35 stories passed with seed 21, and the counts are from that run. **One verdict does not always hold:**
+seed 35 breaks "can lose" (finding 9). No other failed in any run of the final servers, but for one mistake of the checker's. Finding 10 is a limit that the documents now state.
 
 | promise | how it is judged | checks |
 |---|---|---|
-| An acknowledged write survives | each acknowledged transfer, hold and INCRBY is looked for at the end | 2,076,024 |
-| Linearizable across keys, accounts and gateways | Porcupine, on small worlds of keys, accounts and ids that are not partitioned | 382 worlds |
+| An acknowledged write survives | each acknowledged transfer, hold and INCRBY is looked for at the end | 3,442,790 |
+| Linearizable across keys, accounts and gateways | Porcupine, on small worlds of keys, accounts and ids that are not partitioned | 1,089 |
 | One leader at a time | only by its effects: the row above, and one leader a term in status | |
-| Without a quorum, writes are refused | no write is acknowledged in such a time | 5,498 |
-| Writes resume within 10 s | the longest silence at each gateway; the worst of any run was 1.64 s | 66 |
-| A failover is a pause, not an error | no error in the 15 s after a site's loss | 835,125 |
-| Sites leave and rejoin by themselves | status | 90 |
-| Each command applies once | INCRBY 1, 4, 16, ... on a fresh key: in base 4, its value counts each | 1,155,589 |
-| Pipelined commands apply in order | each reply of such a burst fits the final value; a pipeline does not take a round trip a command | 1,468,142 |
-| UNAVAILABLE never takes effect | its digit is 0, or its id is unknown | 19,101 |
-| UNKNOWN never applies after a later command | the connection's next read fits the final value | 87 |
-| An answer within 10 s | with 0.5 s of slack, and 1 s more where clocks are moved | 4,182,079 |
-| An id is decided once | repeats through another gateway, at once and long after | 99,566 |
-| Money is conserved | the sum at one instant; balances rebuilt from the ids | 1,060,411 |
-| A hold settles once, and expires on time | captures that race the expiry; never early, and within 1 s while writable | 61,519 |
+| Without a quorum, writes are refused | no write is acknowledged in such a time | 6,234 |
+| Writes resume within 10 s | the longest silence at each gateway; the worst was 1.50 s | 168 |
+| A failover is a pause, not an error | no error in the 15 s after a site's loss | 1,286,141 |
+| Sites leave and rejoin by themselves | status | 190 |
+| Each command applies once | INCRBY 1, 4, 16, ... on a fresh key: in base 4, its value counts each | 2,098,534 |
+| Pipelined commands apply in order | each reply of such a burst fits the final value; a pipeline does not take a round trip a command | 2,666,922 |
+| UNAVAILABLE never takes effect | its digit is 0, or its id is unknown | 23,227 |
+| UNKNOWN never applies after a later command | the connection's next read fits the final value | 96 |
+| An answer within 10 s | with 0.5 s of slack, and 1 s more where clocks are moved | 7,211,293 |
+| An id is decided once | repeats through another gateway, at once and long after | 142,437 |
+| Money is conserved | the sum at one instant; balances rebuilt from the ids | 1,548,823 |
+| A hold settles once, and expires on time | captures that race the expiry; never early, and within 1 s while writable | 173,249 |
 | One wrong clock harms no id and no hold | **broken at first**: findings 1 and 2 | 24 |
-| EXEC fails if a watched key changed | compare-and-swap; a key set and deleted, across failovers | 13,766 |
-| SCAN gives Redis's guarantee | 300 steady keys and 300 deleted ones, among churn | 44,342 |
-| Status answers in 2 s | asked every second of every story under load | 2,609 |
+| EXEC fails if a watched key changed | compare-and-swap; a key set and deleted, across failovers | 39,068 |
+| SCAN gives Redis's guarantee | 300 steady keys and 300 deleted ones, among churn | 130,634 |
+| Status answers in 2 s | asked every second of every story under load | 6,981 |
 | Key commands reply as Redis does | a transcript of Redis 7.0.15, to the letter | 232 |
 | Money commands reply as documented | a transcript written from the documents | 166 |
 | The size limits | at each limit, and one above most | 19 |
 | Bad input gets an error, and harms nothing | frames, noise on every port, clients that never read, wrong files, folders and ports | 452 |
-| The demo, its faults and settings | flags, `demo.json`, signals, and the faults' effects | 178 |
+| The demo, its faults and settings | flags, `demo.json`, signals, and the faults' effects | 183 |
+| No process crashes | every log and every command's output is searched for a panic | 1,501 |
+| Drains, handovers, restarts and new keys give no client an error | every reply in such a time | 217,423 |
+| A stopping gateway answers all that it ran | what has no reply at its orderly close has the digit 0 | 120 |
+| What is safe to stop is safe to stop | it is stopped, and a write must be acknowledged | 32 |
+| A change of layout finishes by itself, through any crash, with even shares | status, with no help after the order | 149 |
+| With two copies, a site outlives a store | the last site stays whole, and no client gets an error | 5 |
+| Drained and retired places stay out | no vote and no seat, no write among themselves, no name used again, no key taken | 141 |
+| The cluster can lose as many sites as status says | they are lost, mostly in the order that status fears; **broken in one corner**: finding 9 | 7 |
+| `/healthz`, `/readyz` and `/metrics` tell the truth | when all is well, with no quorum, and across an election; **wrong at first**: finding 8 | 1,337 |
+| All copies agree, whatever went before | a scrub at the end of each story, since clients read only one copy | 35 |
+| The scrub finds a wrong copy, and never guesses | two against one at one site are disputed; four against two repair; the repaired site then serves alone | 8 |
+| A backup is one instant, with all earlier writes; a damaged one is refused; a restored id keeps its outcome | restored, its ids must cut the history at one moment between the command's start and end, and explain every balance | 315,788 |
+| A recovery loses only what it says, refuses when it says, fences whom it says, and is for good | the same, from the time in its warning; **broken at first**: findings 5 to 7 | 38,637 |
+| Status names whom to vouch for; that suffices, and holds for one start | the command that it prints is run | 8 |
+| Every door asks who is there, and roles hold | each write, path and operation, by each role and by none; TLS 1.2 and none | 395 |
+| Keys are replaced live, and old ones are void | `cert status`; a key of the old authority at every admin address | 54 |
 
 ## Findings
 
@@ -68,12 +107,27 @@ All held at 782e6b9. The counts are from seed 5.
    `--rate=NaN` got an obscure error (fixed).
 4. Old values count towards a command's 64 MiB, even for DEL, EXISTS and WATCH: 300 keys of 1 MiB cannot be deleted by one command.
    The error was clear, but the table of sizes did not say so. It does now.
+5. **A dead recovery undid a live one, and acknowledged writes were lost** (`rivals`, seed 23, at ce11539). The first founder died before anyone heard
+   of it, and the operator recovered from another site, as the documents advise. When the first was switched on again, its era won by its host number:
+   every site set its data aside, and 7,172 checks of acknowledged writes failed. Eras are now ordered by the time of the order.
+6. **"Recover again from another" was untrue** (`secondtry`, seed 21, at ce11539) for a survivor that was ahead of the founder: it had set its data aside, and
+   the command said to restore a backup. It still does. The documents now give a way back by hand, which the story follows.
+7. **A recovery that should have been refused left half the partitions nowhere** (`hollow`, seed 34, at d2fb4d3). An emptied store of the chosen site had refilled
+   itself from a survivor further along. The command counted it, and the new era then set both aside. It is refused since 1049138.
+8. The cure for 5 made terms of about 10^17, at which a float cannot count, so `holdout_log_term` and its alert missed elections. This was found by reading the
+   alert. The metric now counts from the last recovery. `term` in `status --json` is still that large then: parse it as an integer.
+9. **"Can lose 1" was one too many, and still can be** (`margin`, seed 35, at 80bd5fe and again at 143bf3c). It counted on a voter with a hole in its copy, which the leader
+   dropped 1.5 s later with no new fault. The next loss then left a site that the only running gateway could not reach. Writes were refused, and none was lost.
+   The documents now say that the number can fall by itself. The code is not fixed and the story is not changed, so that seed still fails.
+10. **`recover` says that no client can reach the old voters, though it cannot know of an entry point that was added after the survivors were cut off** (`recovery`, seed 34, at 143bf3c).
+    The warning was seen. A write through that gateway was not, since the demo stops it, so no verdict fails. The documents now say so; the command's words are unchanged.
 
 Gateways stayed bounded under clients that never read, but not small: 1.1 GiB for 16 of them, and 1.3 GiB for 64.
 
 ## The runs
 
-Each on an 8-core AMD EPYC virtual machine with 32 GiB, as `outsider -seed N`, unless it says otherwise.
+Each on 8-core virtual machines with 32 GiB, as `outsider -seed N`, unless it says otherwise. From 59aebcc on, that is with `-load 1 -parallel 4`,
+and with the stories dealt out among four machines. The peak is the command above, on a shared 32-core machine.
 
 | servers | seed | stories | result |
 |---|---|---|---|
@@ -81,26 +135,44 @@ Each on an 8-core AMD EPYC virtual machine with 32 GiB, as `outsider -seed N`, u
 | the same | 1 | commands, operator, jumps; on a shared 32-core machine | findings 1 to 3, and the first mistake below |
 | 2177164 | 2 | thin, damage, storm | the second mistake below |
 | 2177164 | 3 | thin, damage, links | passed |
-| 94dec73 | 2, 3 | all | passed: 3.5 and 4.0 million ops |
-| 782e6b9 | 4, 5 | all | passed: 3.8 and 4.2 million ops |
-| 58e0a9c | 11 | all | passed |
-| c1e576a, after the tuning | 12 | all | passed: all 23 verdicts |
-| 55eccbe, after the last fix | 13 | all | passed: all 23 verdicts |
+| 94dec73, 782e6b9, 58e0a9c, c1e576a, 55eccbe | 2 to 5, 11 to 13 | the first thirteen | passed |
+| 59aebcc to 19feceb | 21 to 43 | about 80 runs of the operator's stories, as they were written | findings 5 to 7, and the other mistakes below |
+| 641885f; d2fb4d3; 8726827 | 21; 23; 22 | rush; surge; ebb, **at the peak** | passed |
+| 80bd5fe | 34, 35 | all, but five of seed 34 whose port was taken | finding 9; a mistake in `twice` |
+| ca590b8, the final servers | 34 | all | passed, but for a mistake in `recovery`, which then passed at 143bf3c |
+| ca590b8, and a quarter of the stories at 143bf3c | 23 | all | passed |
+| ca590b8 | 51; 52; 53 | rush; ebb; surge, **at the peak** | passed. The load was carried for 113, 81 and 64 s, and a site's loss paused writes for at most 1.45 s |
+| 143bf3c, which changes only `safe-to-stop` | 21 | all | passed: all 39 verdicts |
+| 143bf3c | 35 | margin | finding 9 |
 
-The checker was wrong twice. It expected a SCAN with a large COUNT to end in one page; it now follows the cursor. And it demanded
-an answer on an idle connection whose gateway it had killed 3 s before; it now excuses just those connections (94dec73), and the
-same seed was run again.
+A kill leaves the page cache, so once, by hand and with a script that is not kept (at ce11539), a virtual machine's disk dropped its unsynced writes five times,
+while the last site added, drained and replaced stores without a pause. None of 341,816 acknowledged transfers, and as many INCRs, was missing.
+
+**The checker was wrong too.** It expected a SCAN with a large COUNT to end in one page. It demanded an answer on an idle connection whose gateway it had
+killed (94dec73). It emptied one of "two copies" after the order for two had been refused. It expected AUTH in a MULTI to be refused before EXEC. It asked
+`/readyz` of a store in the instant that it left. It left its own filler out of the writes that a recovery loses. It killed a new site before the demo had
+started it, and repeated a retirement that had taken effect. It judged a loss while none of its clients ran. It let survivors learn of a new entry point from the demo's file. And its first retired sites never ran, since newcomers had their ports. No limit was loosened, but for the filler's 80 writes.
+Nobody else has yet reviewed the corrections after the first two.
 
 ## It can fail
 
-`go test ./outsider` doctors one reply of an honest history in 26 ways, and each must break the promise that it should.
+`go test ./outsider` doctors one reply of an honest history in 26 ways, and each must break the promise that it should. It does the same to a backup's
+ids, planned work, an orderly close, shares, seats, a scrub's report, a log and `/readyz`.
+
+The verdicts that need a live cluster were shown to fail with [a liar](../outsider/testdata/liar), which stands in for the binary. It claims one more site to lose,
+calls everything safe to stop, kills where it should stop, ignores `store copies`, `vouch` and `authority drop`, makes a reader an admin, hands out an old backup,
+misdates a recovery, and has the scrub find nothing. Each lie broke its verdict.
+
 Once, by hand, every site and witness of a real demo was rolled back together, which is beyond the limits. The checker
 reported 11,510 lost writes and two worlds that were not linearizable.
 
 ## What it does not show
 
-- `kill` leaves the page cache, so a missing sync would go unseen.
-- Ids are seen to be remembered for minutes, not for 24 hours. NOAUTH and NOPERM never arise, as there is no login.
-- The data is small, and the load far below the limit. No survivor is millions of entries behind.
-- UNKNOWN followed by an answer on the same connection is rare: about 90 cases a run.
-- The simulator, the formal model, the drills and the start on a two-core laptop were not checked.
+- The stories' `kill` leaves the page cache, so a missing sync would go unseen there. No disk is full, or fails a sync.
+- Everything runs on one machine, as a demo: not `init`, `restore` into a cluster of another shape, systemd, or two versions side by side.
+- Ids are seen to be remembered for minutes, not for 24 hours, and no certificate expires.
+- Only three stories run at the peak, on 2 million accounts, and there the bulk is checked by `holdout bench`, which is not independent. Elsewhere the data is small, so moves take seconds.
+- It does not speak the peers' protocol, so what a stolen key can send is not tried. Only `keys` runs with TLS.
+- "All copies agree" takes the scrub's word, which `forgery` tests. The dashboard, the alerts and most metrics are not looked at.
+- UNKNOWN followed by an answer on the same connection is rare: 96 cases in the last run.
+- The simulator, the formal model, the drills, the figures of speed and the start on a two-core laptop were not checked.
