@@ -203,6 +203,7 @@ func (r *relay) greet() {
 	for _, s := range r.standings {
 		hello := wire.Hello{Wall: engine.TimeOf(r.clock.Wall())}
 		if s.log == r.leader.log {
+			hello.Sent = r.stream.lastUnanswered()
 			hello.Waited = r.blame.of(s.log, r.stream.waited(), r.now)
 		}
 		r.network.Send(s.log, transport.Control, wire.Encode(&hello))

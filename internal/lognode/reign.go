@@ -37,6 +37,7 @@ type reign struct {
 
 	releasedWrites atomic.Uint64
 	transit        transit
+	inbound        inbound
 
 	changes chan request                   // for the steward
 	swap    atomic.Pointer[sequencer.Swap] // from the steward; a tick finds it

@@ -118,9 +118,10 @@ func (s *Server) tasks() []func(context.Context) error {
 }
 
 func (s *Server) tick() error {
-	var inTransit time.Duration
+	var inTransit voting.Transit
 	if r := s.reign.Load(); r != nil {
-		inTransit = r.transit.wait(s.clock.Monotonic())
+		now := s.clock.Monotonic()
+		inTransit = voting.Transit{Wait: r.transit.wait(now), Inbound: r.inbound.delay(now)}
 	}
 	s.voter.tick(s.stores.refresh(s.log.Base().Index), tallyOf(s.stores.furthest()), inTransit)
 	return nil
@@ -154,6 +155,9 @@ func (s *Server) handle(from cluster.Process, frame []byte) {
 	case *wire.Read:
 		s.onRead(from, m)
 	case *wire.Batch:
+		if r := s.reign.Load(); r != nil {
+			r.inbound.arrived(from, m.Number)
+		}
 		s.onRequest(input{from, sequencer.List(m), len(frame)})
 	case *wire.Register:
 		s.onRequest(input{from, m, len(frame)})

@@ -38,6 +38,7 @@ func (s *Server) refusal(p progress) string {
 func (s *Server) onHello(from cluster.Process, hello *wire.Hello) {
 	if r := s.reign.Load(); r != nil && hello.Echo == 0 {
 		r.transit.observe(s.clock.Monotonic(), from, hello.Waited)
+		r.inbound.announced(s.clock.Monotonic(), from, hello.Sent)
 	}
 	standing, lane := s.standing(), transport.Control
 	if standing.Echo = hello.Echo; hello.Echo != 0 {

@@ -52,7 +52,15 @@ func (t *transit) wait(now voting.Time) time.Duration {
 			waits = append(waits, w.wait)
 		}
 	}
-	if len(waits) == 0 || now-voting.Time(t.idleAt.Load()) > transitMemory {
+	if now-voting.Time(t.idleAt.Load()) > transitMemory {
+		return 0
+	}
+	return ofMost(waits)
+}
+
+// ofMost is the longest wait that most of them reach, or zero if there are none.
+func ofMost(waits []time.Duration) time.Duration {
+	if len(waits) == 0 {
 		return 0
 	}
 	slices.Sort(waits)

@@ -31,3 +31,23 @@ func TestOnlyMostGatewaysAndAnIdleExecutorBlameTheLinks(t *testing.T) {
 		}
 	}
 }
+
+func TestABatchIsUnderWayFromItsAnnouncementToItsArrival(t *testing.T) {
+	const gateway, step = "nyc/gateway", 100 * time.Millisecond
+	var in inbound
+	now := time.Hour
+	after := func(what string, announced, arrived uint64, want time.Duration) {
+		t.Helper()
+		in.announced(now, gateway, announced)
+		in.arrived(gateway, arrived)
+		if now += step; in.delay(now) != want {
+			t.Errorf("%s: %v, want %v", what, in.delay(now), want)
+		}
+	}
+	after("it came at once", 5, 5, 0)
+	after("it is under way", 9, 6, step)
+	after("a later one does not restart the count", 12, 7, 2*step)
+	after("it came", 12, 9, 0)
+	after("the next is under way", 12, 10, step)
+	after("a new stream", 1, 1, 0)
+}

@@ -162,7 +162,7 @@ func (v *voter) receive(m voting.Message) {
 	v.step(func(now voting.Time) { v.node.Receive(now, m) })
 }
 
-func (v *voter) tick(own voting.Copy, tally voting.Tally, inTransit time.Duration) {
+func (v *voter) tick(own voting.Copy, tally voting.Tally, inTransit voting.Transit) {
 	v.step(func(now voting.Time) {
 		for h := range v.flowing {
 			v.flowing[h] = max(0, v.flowing[h]-1)

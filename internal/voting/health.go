@@ -109,6 +109,8 @@ func (n *Node) judgeSite(h Host, stalling bool) string {
 		return "back with another disk"
 	case p.rebuildTo != 0:
 		return "rebuilding its copy"
+	case n.starves(h):
+		return ""
 	case stalling:
 		return seconds(n.knownLag(h)) + " behind, and holding up writes"
 	case lag > t.LagBound:

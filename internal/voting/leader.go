@@ -31,7 +31,8 @@ type leadership struct {
 	newcomer Host        // of a growth that it may not know of yet
 
 	stalls        spell
-	transit       time.Duration // see SetTransit
+	transit       Transit
+	jammedTil     time.Duration // until when its own links count as full
 	handover      *handover
 	noHandoverTil time.Duration
 	kept          bool // at an operator's wish, so the lead does not move for speed

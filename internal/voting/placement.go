@@ -31,12 +31,29 @@ func (s *spell) length(waited, now time.Duration, t Timing) time.Duration {
 	return now - s.began
 }
 
-// SetTransit tells a leader how long writes have been on their way between it and
-// most entry points. It cannot see that itself: what does arrive is served at once.
-func (n *Node) SetTransit(wait time.Duration) {
-	if n.lead != nil {
-		n.lead.transit = wait
+// Transit is how the links between a leader and most entry points fare.
+// The core cannot see that itself: what does arrive is served at once.
+type Transit struct {
+	Wait    time.Duration // for an answer, while the leader had time to spare
+	Inbound time.Duration // for a batch to reach it
+}
+
+// SetTransit reports on a leader's links to the entry points.
+func (n *Node) SetTransit(t Transit) {
+	if l := n.lead; l != nil {
+		if l.transit = t; t.Inbound > n.cfg.Timing.Lately {
+			l.jammedTil = n.awake + n.cfg.Timing.Stall
+		}
 	}
+}
+
+// starves reports that the only other voter lags while this leader's own links are full.
+// Dropping it would leave the site with the bad links alone, and unable to give way.
+// So writes wait instead, until the leader resigns for that.
+func (n *Node) starves(h Host) bool {
+	sites := n.members.votingSites()
+	return n.awake < n.lead.jammedTil && sites.Len() == 2 && sites.Has(h) && n.inTouch(h) &&
+		n.lead.peers[h].diskWait <= n.cfg.Timing.Lately && n.members.quorum(n.hears().without(n.cfg.Host))
 }
 
 // chokeMemory is how long a site that gave up the lead over its links to the entry points
@@ -68,10 +85,10 @@ func (n *Node) place() bool {
 	}
 	// With thin links or a dead disk a leader can keep its lease and yet be
 	// unable to bring any successor up to date. The others do better without it.
-	waited := max(l.timeline.age(n.released.Index, n.awake), l.transit)
+	waited := max(l.timeline.age(n.released.Index, n.awake), l.transit.Wait)
 	stuck := max(l.stalls.length(waited, n.awake, n.cfg.Timing), n.diskWait())
 	if stuck > n.cfg.Timing.LagBound && n.members.quorum(n.hears().without(n.cfg.Host)) {
-		if l.transit > n.cfg.Timing.Stall {
+		if l.transit.Wait > n.cfg.Timing.Stall {
 			n.choked, n.chokedTil = stuck, n.awake+chokeMemory
 		}
 		n.resign("writes have been stalling for " + seconds(stuck))

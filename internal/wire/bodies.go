@@ -22,11 +22,11 @@ func (m *Voting) read(r *codec.Reader) {
 }
 
 func (m *Hello) append(b []byte) []byte {
-	return codec.AppendInt(codec.AppendInt(codec.AppendUint(b, m.Echo), m.Wall), m.Waited)
+	return codec.AppendUint(codec.AppendInt(codec.AppendInt(codec.AppendUint(b, m.Echo), m.Wall), m.Waited), m.Sent)
 }
 
 func (m *Hello) read(r *codec.Reader) {
-	m.Echo, m.Wall, m.Waited = r.Uint(), engine.Time(r.Int()), time.Duration(r.Int())
+	m.Echo, m.Wall, m.Waited, m.Sent = r.Uint(), engine.Time(r.Int()), time.Duration(r.Int()), r.Uint()
 }
 
 func (m *Standing) append(b []byte) []byte {

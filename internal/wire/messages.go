@@ -24,6 +24,8 @@ type Hello struct {
 	Wall engine.Time // the sender's clock, or zero
 	// Waited is how long this log, as the sender's leader, has owed it the answer to a batch.
 	Waited time.Duration
+	// Sent is the number of the last batch sent to that leader, or zero if all are answered.
+	Sent uint64
 }
 
 // Standing is a log's answer to Hello, and to a request that it cannot serve.

@@ -25,7 +25,8 @@ func laggard() Drill {
 		{Name: "inside-of-3", About: "the same at three sites, where the next leader needs it", Schedule: insideTheBound(3, true)},
 		{Name: "needed-of-3", About: "the other follower is killed instead, so that writes wait for it", Schedule: insideTheBound(3, false)},
 		{Name: "leader", About: "the leader's links to the other sites are throttled", Schedule: throttledLeader},
-		{Name: "leader-of-3", About: "at three sites, so are its links to the entry points", Schedule: chokedLeader},
+		{Name: "leader-of-3", About: "at three sites, so are its links to the entry points", Schedule: chokedLeader(3)},
+		{Name: "leader-of-2", About: "the same at two sites, where it must not drop the other", Schedule: chokedLeader(2)},
 		{Name: "leader-to-clients", About: "only its links to the entry points are, so that all looks well from inside", Schedule: leaderFarFromClients},
 	}}
 }
@@ -133,14 +134,16 @@ func throttledLeader(s *Stage) {
 }
 
 // chokedLeader throttles the way to the clients too, so that writes come and go in bursts.
-func chokedLeader(s *Stage) {
-	s.ShrinkTo(3)
-	leader, _ := s.Roles()
-	from, what := s.Now(), "throttle all links of "+leader+", the leader"
-	s.DoAs(what, between("throttle %s %s 0.5", []string{leader}, without(s.Demo.Cluster().Places(), leader))...)
-	s.Wait(s.Pick(time.Minute, 12*time.Second))
-	s.MustServe(what, s.Since(from))
-	s.AimFullRate(what, s.Since(from))
+func chokedLeader(sites int) func(*Stage) {
+	return func(s *Stage) {
+		s.ShrinkTo(sites)
+		leader, _ := s.Roles()
+		from, what := s.Now(), "throttle all links of "+leader+", the leader"
+		s.DoAs(what, between("throttle %s %s 0.5", []string{leader}, without(s.Demo.Cluster().Places(), leader))...)
+		s.Wait(s.Pick(time.Minute, 12*time.Second))
+		s.MustServe(what, s.Since(from))
+		s.AimFullRate(what, s.Since(from))
+	}
 }
 
 // leaderFarFromClients leaves links so thin that a write is past its deadline
