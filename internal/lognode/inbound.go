@@ -13,6 +13,7 @@ import (
 // gateway's wait, this does not grow when it is a follower that holds up writes.
 type inbound struct {
 	mu       sync.Mutex
+	fullAt   voting.Time
 	gateways map[cluster.Process]*arrivals
 }
 
@@ -54,6 +55,13 @@ func (in *inbound) arrived(gateway cluster.Process, number uint64) {
 	}
 }
 
+// noteFull says that the leader itself keeps batches out. That time is not the links'.
+func (in *inbound) noteFull(now voting.Time) {
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	in.fullAt = now
+}
+
 // delay is the longest for which most of the gateways in touch have had a batch under way.
 func (in *inbound) delay(now voting.Time) time.Duration {
 	in.mu.Lock()
@@ -65,7 +73,7 @@ func (in *inbound) delay(now voting.Time) time.Duration {
 		case a.awaited == 0:
 			delays = append(delays, 0)
 		default:
-			delays = append(delays, now-a.since)
+			delays = append(delays, now-max(a.since, in.fullAt))
 		}
 	}
 	return ofMost(delays)

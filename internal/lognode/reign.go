@@ -150,6 +150,8 @@ func (r *reign) serve(ctx context.Context, seq *sequencer.Sequencer, ticks <-cha
 		again := seq.Step(now)
 		if seq.Idle() {
 			r.transit.noteIdle(now.Now)
+		} else if seq.Full() {
+			r.inbound.noteFull(now.Now)
 		}
 		r.releasedWrites.Store(seq.ReleasedWrites())
 		if was := writable; was != (r.server.refusal(progress) == "") {

@@ -49,5 +49,7 @@ func TestABatchIsUnderWayFromItsAnnouncementToItsArrival(t *testing.T) {
 	after("a later one does not restart the count", 12, 7, 2*step)
 	after("it came", 12, 9, 0)
 	after("the next is under way", 12, 10, step)
+	in.noteFull(now)
+	after("the leader kept it out until now", 12, 10, step)
 	after("a new stream", 1, 1, 0)
 }
