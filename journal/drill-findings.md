@@ -86,3 +86,23 @@ resigned for this reason adds the wait to what it offers, for two minutes.
 
 Two smaller changes came of the same record. A candidate now counts those who know of later entries when it judges a vote to be split, where it used to
 wait the round out. And a leader that resigned for stalling stands back for 2.4 s, not 1.2.
+
+## At two sites, the leader with the bad links dropped the sound site
+With that fixed, the hour passed at 3,000 writes a second, and failed at a tenth of the peak. Two sites voted when all the leader's links were throttled.
+After 1.2 s it dropped the other for "holding up writes". It was then the only voter, with nobody to resign for, and nothing was acknowledged
+for 110 s, until the other had caught up over the thin link. This is the old trap of a leader that shrinks onto itself, which we had closed for cuts and not for thin links.
+
+From inside, a thin link to the follower looks the same whichever end is at fault, and gateways wait just as long in both cases.
+
+| option | why not, or why |
+|---|---|
+| Once alone, hold writes back until the other has caught up | At 0.5 Mbit/s, 1.2 s of that load takes half a minute. Not built. |
+| At two sites, always resign before dropping | Every slow follower would cost an election and a second stall. Not built. |
+| Time how long batches take to *reach* the leader | Chosen. That grows only if its own links are full. A gateway's Hello names its last batch, and overtakes it on another lane. |
+
+`laggard/leader-of-2` has no write for 49 s without the rule. With it, eight runs of the short form had the full rate back after 7.1 to 7.6 s.
+A review then pointed out that batches also wait when the leader's queue is full. Two voters with a thin link between them could have resigned in turn for ever,
+so that time is left out. The simulator has no gateways, and so does not try this rule or the one before it.
+
+## A drill that could not place its fault
+At the peak, `disks/flipped-ids` found no file of ids to damage: with two million accounts, a store's first flush held only their opening. It now waits for a later one.

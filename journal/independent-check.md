@@ -139,7 +139,7 @@ and with the stories dealt out among four machines. The peak is the command abov
 | 59aebcc to 19feceb | 21 to 43 | about 80 runs of the operator's stories, as they were written | findings 5 to 7, and the other mistakes below |
 | 641885f; d2fb4d3; 8726827 | 21; 23; 22 | rush; surge; ebb, **at the peak** | passed |
 | 80bd5fe | 34, 35 | all, but five of seed 34 whose port was taken | finding 9; a mistake in `twice` |
-| ca590b8, the final servers | 34 | all | passed, but for a mistake in `recovery`, which then passed at 143bf3c |
+| ca590b8 | 34 | all | passed, but for a mistake in `recovery`, which then passed at 143bf3c |
 | ca590b8, and a quarter of the stories at 143bf3c | 23 | all | passed |
 | ca590b8 | 51; 52; 53 | rush; ebb; surge, **at the peak** | passed. The load was carried for 113, 81 and 64 s, and a site's loss paused writes for at most 1.45 s |
 | 143bf3c, which changes only `safe-to-stop` | 21 | all | passed: all 39 verdicts |
@@ -152,7 +152,7 @@ while the last site added, drained and replaced stores without a pause. None of 
 killed (94dec73). It emptied one of "two copies" after the order for two had been refused. It expected AUTH in a MULTI to be refused before EXEC. It asked
 `/readyz` of a store in the instant that it left. It left its own filler out of the writes that a recovery loses. It killed a new site before the demo had
 started it, and repeated a retirement that had taken effect. It judged a loss while none of its clients ran. It let survivors learn of a new entry point from the demo's file. And its first retired sites never ran, since newcomers had their ports. No limit was loosened, but for the filler's 80 writes.
-Nobody else has yet reviewed the corrections after the first two.
+Others have since read these corrections, and found each as strict. `recovery` no longer tries survivors that have a newer cluster file.
 
 ## It can fail
 
