@@ -144,6 +144,7 @@ and with the stories dealt out among four machines. The peak is the command abov
 | ca590b8 | 51; 52; 53 | rush; ebb; surge, **at the peak** | passed. The load was carried for 113, 81 and 64 s, and a site's loss paused writes for at most 1.45 s |
 | 143bf3c, which changes only `safe-to-stop` | 21 | all | passed: all 39 verdicts |
 | 143bf3c | 35 | margin | finding 9 |
+| 304fb02, after a last fix for a leader on thin links | 61 | all, dealt out among six machines with `-parallel 3` | passed |
 
 A kill leaves the page cache, so once, by hand and with a script that is not kept (at ce11539), a virtual machine's disk dropped its unsynced writes five times,
 while the last site added, drained and replaced stores without a pause. None of 341,816 acknowledged transfers, and as many INCRs, was missing.
@@ -152,7 +153,7 @@ while the last site added, drained and replaced stores without a pause. None of 
 killed (94dec73). It emptied one of "two copies" after the order for two had been refused. It expected AUTH in a MULTI to be refused before EXEC. It asked
 `/readyz` of a store in the instant that it left. It left its own filler out of the writes that a recovery loses. It killed a new site before the demo had
 started it, and repeated a retirement that had taken effect. It judged a loss while none of its clients ran. It let survivors learn of a new entry point from the demo's file. And its first retired sites never ran, since newcomers had their ports. No limit was loosened, but for the filler's 80 writes.
-Others have since read these corrections, and found each as strict. `recovery` no longer tries survivors that have a newer cluster file.
+Others have since read these corrections, all but the last, and found each as strict. `recovery` no longer tries survivors that have a newer cluster file.
 
 ## It can fail
 
