@@ -104,5 +104,18 @@ From inside, a thin link to the follower looks the same whichever end is at faul
 A review then pointed out that batches also wait when the leader's queue is full. Two voters with a thin link between them could have resigned in turn for ever,
 so that time is left out. The simulator has no gateways, and so does not try this rule or the one before it.
 
+## Open: the same at four sites
+An hour at 7e4fdab, before the fix above, had no write for 14.6 s, until the links were healed. Four sites voted when all of dal's links were throttled, and it led.
+
+| s after dal's writes began to stall | |
+|---|---|
+| 2.8 | dal proposes to drop chi and sjc, which are 1.8 s behind. sea is just inside the bound, and with the panel two of four are a quorum. |
+| 5.0 | dal resigns. chi is elected, commits the proposal that it inherited, and so votes itself out. |
+| 6.0 | dal is elected again, by the two that are left. |
+| 7.3 | dal drops sea, and is alone. |
+
+The rule for two sites should stop the last step, but dal would then need a second spell of 5 s to resign, which is over 10 s in all. The likely cure is to apply that rule
+at every size: a leader whose own links are full drops nobody for lag. That has not been built, and wants a drill `laggard/leader-of-4` that fails first.
+
 ## A drill that could not place its fault
 At the peak, `disks/flipped-ids` found no file of ids to damage: with two million accounts, a store's first flush held only their opening. It now waits for a later one.
