@@ -37,7 +37,6 @@ type reign struct {
 
 	releasedWrites atomic.Uint64
 	transit        transit
-	inbound        inbound
 
 	changes chan request                   // for the steward
 	swap    atomic.Pointer[sequencer.Swap] // from the steward; a tick finds it
@@ -151,7 +150,7 @@ func (r *reign) serve(ctx context.Context, seq *sequencer.Sequencer, ticks <-cha
 		if seq.Idle() {
 			r.transit.noteIdle(now.Now)
 		} else if seq.Full() {
-			r.inbound.noteFull(now.Now)
+			r.transit.noteFull(now.Now)
 		}
 		r.releasedWrites.Store(seq.ReleasedWrites())
 		if was := writable; was != (r.server.refusal(progress) == "") {

@@ -120,8 +120,7 @@ func (s *Server) tasks() []func(context.Context) error {
 func (s *Server) tick() error {
 	var inTransit voting.Transit
 	if r := s.reign.Load(); r != nil {
-		now := s.clock.Monotonic()
-		inTransit = voting.Transit{Wait: r.transit.wait(now), Inbound: r.inbound.delay(now)}
+		inTransit = r.transit.measure(s.clock.Monotonic())
 	}
 	s.voter.tick(s.stores.refresh(s.log.Base().Index), tallyOf(s.stores.furthest()), inTransit)
 	return nil
@@ -156,7 +155,7 @@ func (s *Server) handle(from cluster.Process, frame []byte) {
 		s.onRead(from, m)
 	case *wire.Batch:
 		if r := s.reign.Load(); r != nil {
-			r.inbound.arrived(from, m.Number)
+			r.transit.noteBatch(from, m.Number)
 		}
 		s.onRequest(input{from, sequencer.List(m), len(frame)})
 	case *wire.Register:

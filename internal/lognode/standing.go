@@ -37,8 +37,7 @@ func (s *Server) refusal(p progress) string {
 // return tells the gateway that the link holds nothing older.
 func (s *Server) onHello(from cluster.Process, hello *wire.Hello) {
 	if r := s.reign.Load(); r != nil && hello.Echo == 0 {
-		r.transit.observe(s.clock.Monotonic(), from, hello.Waited)
-		r.inbound.announced(s.clock.Monotonic(), from, hello.Sent)
+		r.transit.noteHello(s.clock.Monotonic(), from, hello)
 	}
 	standing, lane := s.standing(), transport.Control
 	if standing.Echo = hello.Echo; hello.Echo != 0 {

@@ -8,54 +8,91 @@ import (
 
 	"holdout/internal/cluster"
 	"holdout/internal/voting"
+	"holdout/internal/wire"
 )
 
 // transitMemory is how long a gateway's word, or the executor's last idle moment, counts.
 const transitMemory = 500 * time.Millisecond
 
-// transit finds the waits that a leader's links to the entry points cause.
+// transit finds the waits that a leader's links to the entry points cause, in two ways.
 //
-// Gateways say how long they have waited. That is time in transit only if the
-// executor keeps running out of work: otherwise it is overload, which another
-// leader would suffer just the same.
+// Gateways say how long they have waited. That is time in transit only if the executor keeps
+// running out of work: otherwise it is overload, which another leader would suffer just the same.
+//
+// A gateway's Hello also names the batch that it sent last, and overtakes that on a lane of its own.
+// Unlike the gateway's wait, the batch's delay does not grow when a follower holds up writes.
 type transit struct {
-	idleAt atomic.Int64
+	idleAt, fullAt atomic.Int64
 
-	mu    sync.Mutex
-	waits map[cluster.Process]reportedWait
+	mu       sync.Mutex
+	gateways map[cluster.Process]*gatewayLink
 }
 
-type reportedWait struct {
-	wait time.Duration
-	at   voting.Time
+type gatewayLink struct {
+	heard   voting.Time
+	waited  time.Duration // by its own account
+	last    uint64        // the batch that came last
+	awaited uint64        // one that has been announced and has not come, or zero
+	since   voting.Time   // when it was announced
 }
 
 func (t *transit) noteIdle(now voting.Time) { t.idleAt.Store(int64(now)) }
 
-func (t *transit) observe(now voting.Time, gateway cluster.Process, wait time.Duration) {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	if t.waits == nil {
-		t.waits = map[cluster.Process]reportedWait{}
+// noteFull says that the leader itself keeps batches out. That time is not the links'.
+func (t *transit) noteFull(now voting.Time) { t.fullAt.Store(int64(now)) }
+
+func (t *transit) linkTo(gateway cluster.Process) *gatewayLink {
+	if t.gateways == nil {
+		t.gateways = map[cluster.Process]*gatewayLink{}
 	}
-	t.waits[gateway] = reportedWait{wait, now}
+	if t.gateways[gateway] == nil {
+		t.gateways[gateway] = new(gatewayLink)
+	}
+	return t.gateways[gateway]
 }
 
-// wait is the longest that most of the gateways in touch have spent in transit.
-// One gateway alone proves nothing against the leader: its own links may be thin.
-func (t *transit) wait(now voting.Time) time.Duration {
+func (t *transit) noteHello(now voting.Time, gateway cluster.Process, hello *wire.Hello) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	var waits []time.Duration
-	for _, w := range t.waits {
-		if now-w.at <= transitMemory {
-			waits = append(waits, w.wait)
+	l := t.linkTo(gateway)
+	l.heard, l.waited = now, hello.Waited
+	switch {
+	case hello.Sent <= l.last || hello.Sent < l.awaited: // all have come, or it has a new stream
+		l.awaited = 0
+	case l.awaited == 0:
+		l.awaited, l.since = hello.Sent, now
+	}
+}
+
+func (t *transit) noteBatch(gateway cluster.Process, number uint64) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	l := t.linkTo(gateway)
+	if l.last = number; number >= l.awaited {
+		l.awaited = 0
+	}
+}
+
+// measure gives what most of the gateways in touch suffer.
+// One gateway alone proves nothing against the leader: its own links may be thin.
+func (t *transit) measure(now voting.Time) voting.Transit {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	var waits, delays []time.Duration
+	for _, l := range t.gateways {
+		if now-l.heard > transitMemory {
+			continue
 		}
+		var delay time.Duration
+		if l.awaited != 0 {
+			delay = now - max(l.since, voting.Time(t.fullAt.Load()))
+		}
+		waits, delays = append(waits, l.waited), append(delays, delay)
 	}
 	if now-voting.Time(t.idleAt.Load()) > transitMemory {
-		return 0
+		waits = nil
 	}
-	return ofMost(waits)
+	return voting.Transit{Wait: ofMost(waits), Inbound: ofMost(delays)}
 }
 
 // ofMost is the longest wait that most of them reach, or zero if there are none.

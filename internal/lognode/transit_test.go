@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"holdout/internal/cluster"
+	"holdout/internal/wire"
 )
 
 func TestOnlyMostGatewaysAndAnIdleExecutorBlameTheLinks(t *testing.T) {
@@ -24,9 +25,9 @@ func TestOnlyMostGatewaysAndAnIdleExecutorBlameTheLinks(t *testing.T) {
 		var links transit
 		links.noteIdle(now - c.idleAgo)
 		for i, wait := range c.waits {
-			links.observe(now-c.heardAgo, cluster.GatewayAt(string(rune('a'+i))), wait)
+			links.noteHello(now-c.heardAgo, cluster.GatewayAt(string(rune('a'+i))), &wire.Hello{Waited: wait})
 		}
-		if got := links.wait(now); got != c.want {
+		if got := links.measure(now).Wait; got != c.want {
 			t.Errorf("%s: %v in transit, want %v", name, got, c.want)
 		}
 	}
@@ -34,14 +35,14 @@ func TestOnlyMostGatewaysAndAnIdleExecutorBlameTheLinks(t *testing.T) {
 
 func TestABatchIsUnderWayFromItsAnnouncementToItsArrival(t *testing.T) {
 	const gateway, step = "nyc/gateway", 100 * time.Millisecond
-	var in inbound
+	var in transit
 	now := time.Hour
 	after := func(what string, announced, arrived uint64, want time.Duration) {
 		t.Helper()
-		in.announced(now, gateway, announced)
-		in.arrived(gateway, arrived)
-		if now += step; in.delay(now) != want {
-			t.Errorf("%s: %v, want %v", what, in.delay(now), want)
+		in.noteHello(now, gateway, &wire.Hello{Sent: announced})
+		in.noteBatch(gateway, arrived)
+		if now += step; in.measure(now).Inbound != want {
+			t.Errorf("%s: %v, want %v", what, in.measure(now).Inbound, want)
 		}
 	}
 	after("it came at once", 5, 5, 0)

@@ -33,6 +33,7 @@ func (n *Node) judgeAll() verdict {
 		v.holed = Hosts(n.cfg.Host)
 	}
 	n.noteDisk()
+	n.noteJam()
 	stalling := n.stalling()
 	for h := range n.others().All() {
 		p, holed := l.peers[h], false

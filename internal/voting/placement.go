@@ -14,52 +14,6 @@ type handover struct {
 	started time.Duration
 }
 
-// spell is a run of stalls, each soon after the last. Over thin links writes get
-// through in bursts, so that no single stall need be long.
-type spell struct{ began, last time.Duration }
-
-// length takes in how long the oldest unreleased entry has waited. It returns
-// how long the spell has lasted, or zero if writes are not stalling now.
-func (s *spell) length(waited, now time.Duration, t Timing) time.Duration {
-	if waited <= t.Stall {
-		return 0
-	}
-	if s.last == 0 || now-s.last > t.LagBound {
-		s.began = now - waited
-	}
-	s.last = now
-	return now - s.began
-}
-
-// Transit is how the links between a leader and most entry points fare.
-// The core cannot see that itself: what does arrive is served at once.
-type Transit struct {
-	Wait    time.Duration // for an answer, while the leader had time to spare
-	Inbound time.Duration // for a batch to reach it
-}
-
-// SetTransit reports on a leader's links to the entry points.
-func (n *Node) SetTransit(t Transit) {
-	if l := n.lead; l != nil {
-		if l.transit = t; t.Inbound > n.cfg.Timing.Lately {
-			l.jammedTil = n.awake + n.cfg.Timing.Stall
-		}
-	}
-}
-
-// starves reports that the only other voter lags while this leader's own links are full.
-// Dropping it would leave the site with the bad links alone, and unable to give way.
-// So writes wait instead, until the leader resigns for that.
-func (n *Node) starves(h Host) bool {
-	sites := n.members.votingSites()
-	return n.awake < n.lead.jammedTil && sites.Len() == 2 && sites.Has(h) && n.inTouch(h) &&
-		n.lead.peers[h].diskWait <= n.cfg.Timing.Lately && n.members.quorum(n.hears().without(n.cfg.Host))
-}
-
-// chokeMemory is how long a site that gave up the lead over its links to the entry points
-// adds that wait to what it offers. Thin links look sound as soon as they are idle.
-const chokeMemory = 2 * time.Minute
-
 // worthMoving is the least gain in a write's wait that pays for a handover.
 const worthMoving = 3 * time.Millisecond
 
@@ -80,22 +34,8 @@ func (n *Node) place() bool {
 			}
 		}
 	}
-	if l.handover = best; best != nil {
-		return true
-	}
-	// With thin links or a dead disk a leader can keep its lease and yet be
-	// unable to bring any successor up to date. The others do better without it.
-	waited := max(l.timeline.age(n.released.Index, n.awake), l.transit.Wait)
-	stuck := max(l.stalls.length(waited, n.awake, n.cfg.Timing), n.diskWait())
-	if stuck > n.cfg.Timing.LagBound && n.members.quorum(n.hears().without(n.cfg.Host)) {
-		if l.transit.Wait > n.cfg.Timing.Stall {
-			n.choked, n.chokedTil = stuck, n.awake+chokeMemory
-		}
-		n.resign("writes have been stalling for " + seconds(stuck))
-		n.standBack(2 * n.cfg.Timing.Promise) // its log is the longest, so it would win: let the others survive a split vote
-		return true
-	}
-	return false
+	l.handover = best
+	return best != nil || n.giveWay()
 }
 
 func (n *Node) couldLead(h Host) bool {

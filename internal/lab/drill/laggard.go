@@ -25,7 +25,9 @@ func laggard() Drill {
 		{Name: "inside-of-3", About: "the same at three sites, where the next leader needs it", Schedule: insideTheBound(3, true)},
 		{Name: "needed-of-3", About: "the other follower is killed instead, so that writes wait for it", Schedule: insideTheBound(3, false)},
 		{Name: "leader", About: "the leader's links to the other sites are throttled", Schedule: throttledLeader},
-		{Name: "leader-of-3", About: "at three sites, so are its links to the entry points", Schedule: chokedLeader(3)},
+		{Name: "leader-of-5", About: "so are its links to the entry points", Schedule: chokedLeader(5)},
+		{Name: "leader-of-4", About: "the same at four sites, where the panel would let it drop two", Schedule: chokedLeader(4)},
+		{Name: "leader-of-3", About: "the same at three sites", Schedule: chokedLeader(3)},
 		{Name: "leader-of-2", About: "the same at two sites, where it must not drop the other", Schedule: chokedLeader(2)},
 		{Name: "leader-to-clients", About: "only its links to the entry points are, so that all looks well from inside", Schedule: leaderFarFromClients},
 	}}
@@ -143,6 +145,7 @@ func chokedLeader(sites int) func(*Stage) {
 		s.Wait(s.Pick(time.Minute, 12*time.Second))
 		s.MustServe(what, s.Since(from))
 		s.AimFullRate(what, s.Since(from))
+		s.AimChanges(what, s.Since(from), 1, 2) // it alone is dropped, and the lead may then move to a faster site
 	}
 }
 

@@ -76,6 +76,10 @@ var releaseRules = []mutant{
 var changeRules = []mutant{
 	without("hand over before dropping anyone", "trap_leader_loses_its_links_one_by_one", noResuming,
 		edit{"placement.go", "case steady > (group &^ lost).Len():", "case false:"}),
+	without("a leader whose voters all lag drops none of them", "leader_on_thin_links_drops_nobody", noResuming,
+		edit{"health.go", "case n.starves(h):", "case false:"}),
+	without("a leader that batches cannot reach keeps its last peer", "thin_link_between_the_last_two", noResuming,
+		edit{"jam.go", "l.transit.Inbound > t.Lately || ", ""}),
 	without("those who stay have answered lately", "shrink_waits_for_those_who_stay", noResuming,
 		edit{"seats.go", "n.lead.verdict.fit & n.hears()", "n.lead.verdict.fit"}),
 	without("only a site that has caught up is taken back", "growth_waits_for_the_newcomer", laggard,

@@ -91,6 +91,14 @@ var networkRules = []prose.Rule[action]{
 	{Form: "the links? from {hosts} to {hosts} (carries|carry) {fraction} Mbit/s", Means: func(t *telling) {
 		t.throttle(t.who(), t.who(), t.fraction()*1e6)
 	}},
+	{Form: "batches take {time} to reach {hosts}", Means: func(t *telling) {
+		delay := t.time()
+		t.each(t.who(), func(h *host) { h.transit.Inbound = delay })
+	}},
+	{Form: "gateways wait {time} for {hosts}", Means: func(t *telling) {
+		wait := t.time()
+		t.each(t.who(), func(h *host) { h.transit.Wait = wait })
+	}},
 	{Form: "round trips from {hosts} to {hosts} take {time}", Means: func(t *telling) { t.delay(t.who(), t.who(), t.time()) }},
 	{Form: "messages between {hosts} and {hosts} queue for up to {time}", Means: func(t *telling) {
 		a, b, most := t.who(), t.who(), t.time()

@@ -47,6 +47,7 @@ func (h *host) startSite() {
 
 func (s *site) tick() {
 	s.node.SetCopy(s.advanceStores())
+	s.node.SetTransit(s.transit)
 	s.trim()
 	s.node.Tick(s.now())
 	s.output()
