@@ -13,6 +13,7 @@ const (
 	twoEntries = "one entry an index"
 	noRecovery = "progress"
 	takenBack  = "retired and drained hosts stay out"
+	unexpected = "the story"
 	nothing    = ""
 )
 
@@ -76,9 +77,9 @@ var releaseRules = []mutant{
 var changeRules = []mutant{
 	without("hand over before dropping anyone", "trap_leader_loses_its_links_one_by_one", noResuming,
 		edit{"placement.go", "case steady > (group &^ lost).Len():", "case false:"}),
-	without("a leader whose voters all lag drops none of them", "leader_on_thin_links_drops_nobody", noResuming,
+	without("a leader whose voters all lag drops none of them", "leader_on_thin_links_drops_nobody", unexpected,
 		edit{"health.go", "case n.starves(h):", "case false:"}),
-	without("a leader that batches cannot reach keeps its last peer", "thin_link_between_the_last_two", noResuming,
+	without("a leader that batches cannot reach keeps its last peer", "thin_link_between_the_last_two", unexpected,
 		edit{"jam.go", "l.transit.Inbound > t.Lately || ", ""}),
 	without("those who stay have answered lately", "shrink_waits_for_those_who_stay", noResuming,
 		edit{"seats.go", "n.lead.verdict.fit & n.hears()", "n.lead.verdict.fit"}),

@@ -102,6 +102,10 @@ var conditionRules = []prose.Rule[condition]{
 		set, pattern := t.someone(), t.quote()
 		return func() bool { return t.hasSaid(set, pattern, t.counted.sayings) }
 	}},
+	{Form: "{hosts} has not said {quote}", Means: func(t *telling) func() bool {
+		set, pattern := t.someone(), t.quote()
+		return func() bool { return !t.hasSaid(set, pattern, t.counted.sayings) }
+	}},
 	{Form: "{hosts} refuses? with {quote}", Means: func(t *telling) func() bool {
 		set, pattern := t.someone(), t.quote()
 		return func() bool {
