@@ -50,7 +50,7 @@ func (s *Server) handleMaintenance(mux *http.ServeMux) {
 		return struct{}{}, v.try(func(now voting.Time) error { return v.node.Drain(now, site, false) })
 	})
 	Vouch.Handle(mux, func(_ context.Context, start uint64) (struct{}, error) {
-		return struct{}{}, v.try(func(voting.Time) error { return v.node.Attest(start) })
+		return struct{}{}, v.try(func(voting.Time) error { return v.node.VouchForDisk(start) })
 	})
 }
 

@@ -194,7 +194,7 @@ func (v *voter) propose(term voting.Term, data []byte) (at voting.Position, err 
 func (v *voter) vouch() (at voting.Position, err error) {
 	err = errBroken
 	v.step(func(now voting.Time) {
-		if at, err = v.node.Vouch(now); err == nil && (v.first.Term != at.Term || at.Before(v.first)) {
+		if at, err = v.node.VouchForRead(now); err == nil && (v.first.Term != at.Term || at.Before(v.first)) {
 			err = errNoOwnEntry
 		}
 	})

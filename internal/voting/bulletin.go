@@ -14,9 +14,9 @@ type Tally struct {
 }
 
 // SetTally gives the figures that this site passes to the witnesses while it leads.
-func (n *Node) SetTally(t Tally) { n.tallied = t }
+func (n *Node) SetTally(t Tally) { n.tally = t }
 
-func (n *Node) bulletin() Bulletin { return Bulletin{n.members.Voters, n.members.Outgoing, n.tallied} }
+func (n *Node) bulletin() Bulletin { return Bulletin{n.members.Voters, n.members.Outgoing, n.tally} }
 
 // Electors are the hosts whose vote counts.
 func (b Bulletin) Electors() HostSet { return b.Voters.hosts() | b.Outgoing.hosts() }

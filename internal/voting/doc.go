@@ -7,7 +7,9 @@
 //
 // etcd's raft keeps the log, counts commits and runs joint consensus. It is
 // never ticked: its timers cannot be seeded, and its notion of a lease reads no
-// clock. Everything that involves time or witnesses is here instead:
+// clock. Everything that involves time or witnesses is here instead.
+//
+// The parts:
 //
 //	membership.go  who votes, and what a quorum is
 //	voter.go       what sites and witnesses share: promises, suspicion, votes
@@ -15,17 +17,27 @@
 //	node.go        a site's inputs and outputs
 //	replica.go     driving Raft and the disk
 //	links.go       who hears whom, and how quickly
+//
+// A term, from its start:
+//
 //	election.go    becoming leader
 //	follower.go    following one
-//	leader.go      heartbeats, the lease, markers and the released position
-//	health.go      the leader's verdict on each host
-//	seats.go       dropping, taking back, and seating the panel
+//	leader.go      what a leader keeps, and when it resigns
+//	lease.go       heartbeats, and the lease that their replies give
+//	release.go     markers, and the released position
+//	health.go      the leader's verdict on each host, by timeline.go and arrears.go
+//	seats.go       dropping, taking back, and seating the panel, as damper.go allows
 //	placement.go   handing leadership to a better site
+//
+// What an operator does, and sees:
+//
 //	hosts.go       hosts that join the cluster, and retire from it
 //	maintenance.go planned handovers, drains and stops
-//	attest.go      an operator's word for a disk
+//	vouch.go       an operator's word for a disk
 //	era.go         going on from one site's log, when the voters are gone for good
 //	bulletin.go    what the witnesses can tell of them then
+//	status.go      events, and the reasons for refusals
+//	outlook.go     how many more sites can be lost
 //
 // Invariant: any group of hosts that can elect a leader includes one that holds
 // each committed entry, or a marker at or beyond it, and one whose promise has

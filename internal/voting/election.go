@@ -129,7 +129,7 @@ func (n *Node) openRound(term Term, pre bool, repeats int) {
 	}
 	n.election.round = r
 	n.ask(r)
-	n.tally()
+	n.countVotes()
 }
 
 // ask asks even those who have voted, which keeps them from standing themselves.
@@ -151,7 +151,7 @@ func (n *Node) onVoteReply(from ID, reply *VoteReply) {
 		if reply.Suspect {
 			r.suspects = r.suspects.with(from.Host())
 		}
-		n.tally()
+		n.countVotes()
 	case LogBehind:
 		r.ahead = r.ahead.with(from.Host())
 		n.dropIfSplit(r)
@@ -172,8 +172,8 @@ func (n *Node) dropIfSplit(r *round) {
 	}
 }
 
-// tally ends the round if it is won.
-func (n *Node) tally() {
+// countVotes ends the round if it is won.
+func (n *Node) countVotes() {
 	r := n.election.round
 	if r == nil || n.now >= r.lapses {
 		return

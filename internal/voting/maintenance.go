@@ -54,7 +54,8 @@ func (n *Node) bestSuccessor() (best Host) {
 // to let it back. The wish dies with this leader unless it gets into the
 // membership, so ask again until Status shows it.
 func (n *Node) Drain(now Time, site Host, drained bool) error {
-	if _, err := n.Vouch(now); err != nil {
+	n.advance(now)
+	if err := n.checkLease(); err != nil {
 		return err
 	}
 	l, name := n.lead, n.cfg.name(site)

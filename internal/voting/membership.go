@@ -158,6 +158,14 @@ func (m *Membership) trusts(yes, suspects HostSet) bool {
 	return true
 }
 
+// doubted are the suspects that keep the answers of yes from counting.
+func (m *Membership) doubted(yes, suspects HostSet) HostSet {
+	if !m.quorum(yes) {
+		return 0
+	}
+	return suspects.where(func(h Host) bool { return !m.trusts(yes, Hosts(h)) })
+}
+
 // enter is the joint membership that leads from m to the given voters. Each of
 // disks becomes the one that counts for its host, which must not be voting.
 func (m *Membership) enter(voters Half, sites HostSet, disks []ID, reason string) Membership {

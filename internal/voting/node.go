@@ -28,7 +28,7 @@ type Node struct {
 	released Position
 	members  Membership
 	copy     Copy
-	tallied  Tally
+	tally    Tally
 
 	seq         uint64
 	pending     []pendingWrite
@@ -137,7 +137,7 @@ func (n *Node) Synced(now Time, seq uint64) {
 		n.finishWrite()
 	}
 	n.sendIfSynced(&n.heldVote, n.synced.Term, n.synced.Vote)
-	n.tally()
+	n.countVotes()
 	n.settle()
 }
 
@@ -145,9 +145,9 @@ func (n *Node) Synced(now Time, seq uint64) {
 // copy is taken to have a hole.
 func (n *Node) SetCopy(c Copy) { n.copy = c }
 
-// Vouch returns a position at which a read that has already arrived may be
+// VouchForRead returns a position at which a read that has already arrived may be
 // answered: no leader, this one or another, has acknowledged anything beyond it.
-func (n *Node) Vouch(now Time) (Position, error) {
+func (n *Node) VouchForRead(now Time) (Position, error) {
 	n.advance(now)
 	if err := n.checkLease(); err != nil {
 		return Position{}, err
@@ -157,7 +157,7 @@ func (n *Node) Vouch(now Time) (Position, error) {
 
 // Admit says why a write would be refused now, or nil if it would be taken.
 func (n *Node) Admit(now Time) error {
-	if _, err := n.Vouch(now); err != nil {
+	if _, err := n.VouchForRead(now); err != nil {
 		return err
 	}
 	return n.checkAdmission()
@@ -183,7 +183,7 @@ func (n *Node) Propose(now Time, term Term, data []byte) (Position, error) {
 }
 
 // Leading returns the term, and whether this site was elected in it and has not
-// resigned. That is no lease: see Vouch and Admit.
+// resigned. That is no lease: see VouchForRead and Admit.
 func (n *Node) Leading() (Term, bool) { return n.term, n.lead != nil }
 
 // Last is the end of the log, with the writes that are not yet synced.

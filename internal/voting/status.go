@@ -40,7 +40,7 @@ type Status struct {
 	Leader  Host // zero if none is known
 	Leading bool
 	Suspect bool
-	Start   uint64 // names this start, for Attest
+	Start   uint64 // names this start, for VouchForDisk
 	// Doubted are the suspects that alone keep this site from being elected.
 	Doubted HostSet
 	// Refusal says why this site would not take a write now, and what would

@@ -33,7 +33,7 @@ type WitnessStatus struct {
 	Marker   Position
 	Leader   Host // that it last heard from
 	Suspect  bool
-	Start    uint64 // names this start, for Attest
+	Start    uint64 // names this start, for VouchForDisk
 	Bulletin Bulletin
 }
 

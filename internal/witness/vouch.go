@@ -16,6 +16,6 @@ func (s *Server) Operations(mux *http.ServeMux) {
 		s.mu.Lock()
 		defer s.mu.Unlock()
 		defer s.carryOut()
-		return struct{}{}, s.core.Attest(start)
+		return struct{}{}, s.core.VouchForDisk(start)
 	})
 }

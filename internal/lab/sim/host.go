@@ -14,7 +14,7 @@ const maxUnread = 1024
 type process interface {
 	Receive(now voting.Time, m voting.Message)
 	Synced(now voting.Time, seq uint64)
-	Attest(start uint64) error
+	VouchForDisk(start uint64) error
 }
 
 // A host is one machine. Its clock and disk outlast its processes.

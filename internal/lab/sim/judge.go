@@ -172,7 +172,7 @@ func (j *judge) checkAcknowledgement(s *site, p proposal) {
 
 // serves asks a site whether it would take a write or a read at this instant.
 func (s *site) serves() bool {
-	_, err := s.node.Vouch(s.now())
+	_, err := s.node.VouchForRead(s.now())
 	return err == nil || s.node.Admit(s.now()) == nil
 }
 

@@ -29,7 +29,7 @@ var operatorRules = []prose.Rule[action]{
 		t.each(t.someone(), func(h *host) { t.starts[h.id] = h.startName() })
 	}},
 	{Form: "the operator vouches for {hosts}", Means: func(t *telling) {
-		t.each(t.someone(), func(h *host) { h.attest(t.starts[h.id]) })
+		t.each(t.someone(), func(h *host) { h.vouchForDisk(t.starts[h.id]) })
 	}},
 }
 
@@ -72,9 +72,9 @@ func (h *host) startName() uint64 {
 	return h.witness.Status().Start
 }
 
-func (h *host) attest(start uint64) {
+func (h *host) vouchForDisk(start uint64) {
 	h.input(func() {
-		err := h.process.Attest(start)
+		err := h.process.VouchForDisk(start)
 		h.w.tracef("an operator vouches for %v (error: %v)", h, err)
 	})
 }
@@ -89,7 +89,7 @@ var chores = []mischief{
 	{2, func(_ *schedule, h *host) { h.drain(true) }},
 	{1, func(s *schedule, _ *host) { s.each(s.pick(s.judge.members.Drained), func(h *host) { h.drain(false) }) }},
 	{2, func(s *schedule, h *host) { h.stop(); s.after(s.upToSeconds(3), h.start) }},
-	{2, (*schedule).attestTruly},
+	{2, (*schedule).vouchTruly},
 	{2, func(s *schedule, _ *host) { s.run(s.upToSeconds(8)) }},
 }
 
@@ -127,10 +127,10 @@ func (s *schedule) retireOne(h *host) {
 	}
 }
 
-// attestTruly vouches only for a disk that has never been swapped for another.
-func (s *schedule) attestTruly(h *host) {
+// vouchTruly vouches only for a disk that has never been swapped for another.
+func (s *schedule) vouchTruly(h *host) {
 	if h.process != nil && len(h.lost) == 0 {
-		h.attest(h.startName())
+		h.vouchForDisk(h.startName())
 	}
 }
 

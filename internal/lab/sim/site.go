@@ -114,7 +114,7 @@ func (s *site) serve(op *operation) {
 		if position, ok := s.propose(payload(op.value, s.w.clients.writeBytes)); ok {
 			s.waiting = append(s.waiting, proposal{position, op})
 		}
-	} else if position, err := s.node.Vouch(s.now()); err == nil {
+	} else if position, err := s.node.VouchForRead(s.now()); err == nil {
 		newest := s.w.judge.committed[position.Index]
 		s.w.clients.answer(s.id, op, newest.value, newest.version)
 	}

@@ -1,0 +1,116 @@
+package voting
+
+import (
+	"errors"
+	"fmt"
+)
+
+func (n *Node) heartbeat() {
+	n.lead.nextHeartbeat = n.now + n.cfg.Timing.Heartbeat
+	n.sendHeartbeats(n.others())
+}
+
+func (n *Node) sendHeartbeats(to HostSet) {
+	l := n.lead
+	for h := range to.All() {
+		p := l.peers[h]
+		hb := &Heartbeat{Term: n.term, Sent: n.now, Last: n.last}
+		// A quorum that followed this leader after the suspect's start shows
+		// that the suspect has not forgotten a later one.
+		if p.suspect && n.confirmedAfter(p.nonceAt) {
+			hb.Echo = p.nonce
+		}
+		if n.cfg.Sites.Has(h) {
+			hb.Seat, hb.Released = n.members.ID(h), n.released.Index
+			if held, ok := n.ownPosition(p.reached); ok {
+				hb.Held, hb.Commit = held, min(n.commit, held.Index)
+			}
+		} else if l.marker != 0 {
+			hb.Marker, hb.Bulletin = Position{n.term, l.marker}, n.bulletin()
+		}
+		n.send(h, hb)
+	}
+}
+
+// ownPosition looks up an entry of the leader's log, synced or not.
+func (n *Node) ownPosition(i Index) (Position, bool) {
+	if i >= n.lead.first {
+		return Position{n.term, i}, true
+	}
+	return n.positionAt(i)
+}
+
+func (n *Node) onHeartbeatReply(from ID, reply *HeartbeatReply) {
+	l := n.lead
+	if l == nil || reply.For != l.term || reply.Sent > n.now {
+		return
+	}
+	h := from.Host()
+	n.heard(h, reply.Sent)
+	if reply.Term > l.term {
+		n.stopLeading(fmt.Sprintf("%s has seen term %d", n.cfg.name(h), reply.Term))
+		n.adoptTerm(n.term.toward(reply.Term))
+		return
+	}
+	p := l.peers[h]
+	if p.id != 0 && reply.Sent < p.asked {
+		return
+	}
+	if from != p.id {
+		p.marker = 0
+	}
+	if reply.Nonce != p.nonce {
+		p.nonce, p.nonceAt = reply.Nonce, n.now
+	}
+	p.id, p.asked, p.suspect, p.knows, p.copy = from, reply.Sent, reply.Suspect, reply.Knows, reply.Copy
+	p.stopping, p.diskWait = reply.Stopping, reply.DiskWait
+	if reply.Marker.Term == l.term && reply.Marker.Index > p.marker {
+		p.marker, p.marked = reply.Marker.Index, n.awake
+	}
+	switch {
+	case reply.Lost:
+		// Raft never lowers what it believes a follower holds, within a term.
+		n.resign(fmt.Sprintf("%s is back on an old disk, and only a new term can resend what it lost", n.cfg.name(h)))
+		n.startRound(true)
+	case reply.Vouched && n.members.Sites.Has(h) && n.members.counts(from):
+		n.nudge(p)
+	}
+}
+
+// answeredAfter is the hosts that have answered a heartbeat sent after t, with
+// the leader, and those of them that are suspect.
+func (n *Node) answeredAfter(t Time) (yes, suspects HostSet) {
+	yes = Hosts(n.cfg.Host)
+	for h := range n.members.electors().All() {
+		if p := n.lead.peers[h]; p.id != 0 && p.asked > t && n.members.counts(p.id) {
+			yes = yes.with(h)
+			if p.suspect {
+				suspects = suspects.with(h)
+			}
+		}
+	}
+	return yes, suspects
+}
+
+// confirmedAfter reports whether it is certain that no other leader had been
+// elected by t, nor can be within a promise of it.
+func (n *Node) confirmedAfter(t Time) bool { return n.members.trusts(n.answeredAfter(t)) }
+
+var errOpening = errors.New("a new leader is taking over")
+
+// checkLease counts from when the heartbeats were sent, before any promise was
+// made, and ends early by more than the clocks can drift. Nothing is cached, so
+// a new membership needs its own quorum from the moment it is applied.
+func (n *Node) checkLease() error {
+	switch {
+	case n.lead == nil:
+		return errors.New(n.whyNotLeading())
+	case n.released.Index < n.lead.first:
+		return errOpening // until then it does not know what earlier leaders acknowledged
+	}
+	yes, suspects := n.answeredAfter(n.now - n.cfg.Timing.Lease())
+	if !n.members.trusts(yes, suspects) {
+		return errors.New("the leader has no lease: " + n.whyNoQuorum(yes, suspects))
+	}
+	return nil
+}

@@ -1,0 +1,144 @@
+package voting
+
+import (
+	"cmp"
+	"time"
+
+	"go.etcd.io/raft/v3"
+	pb "go.etcd.io/raft/v3/raftpb"
+	"go.etcd.io/raft/v3/tracker"
+)
+
+func (n *Node) onAppendReply(from ID, m *AppendReply) {
+	if n.lead == nil || m.Term != n.term || m.Index > n.last.Index {
+		return
+	}
+	n.step(pb.MsgAppResp, uint64(from), m.Term, &pb.Message{
+		Index: new(uint64(m.Index)), Reject: &m.Reject, LogTerm: new(uint64(m.Hint.Term)), RejectHint: new(uint64(m.Hint.Index)),
+	})
+}
+
+// progress acts on acknowledgements. It reports whether Raft has more to do.
+func (n *Node) progress() bool {
+	l := n.lead
+	n.readProgress()
+	if durable := n.durable(); durable >= l.first {
+		opening := n.released.Index < l.first
+		n.release(durable)
+		if opening {
+			l.judged = 0
+		}
+	}
+	if l.judged != n.members.Index {
+		n.govern()
+	}
+	if n.lead == nil || n.finishHandover() {
+		return false
+	}
+	if n.members.Joint() && n.applied.Index >= l.changeAt {
+		n.proposeChange(n.members.leave()) // a joint membership cannot be undone, only left
+	}
+	n.mark()
+	return n.raft.HasReady()
+}
+
+func (n *Node) readProgress() {
+	l := n.lead
+	n.raft.WithProgress(func(id uint64, _ raft.ProgressType, pr tracker.Progress) {
+		if id&panelBit == 0 {
+			p := l.peers[ID(id).Host()]
+			p.reached, p.probing = Index(pr.Match), pr.State != tracker.StateReplicate
+		}
+	})
+	for h := range n.cfg.Witnesses.All() {
+		p := l.peers[h]
+		if p.reached = 0; n.members.counts(p.id) {
+			p.reached = p.marker
+		}
+	}
+}
+
+func (l *leadership) reached(h Host) Index { return l.peers[h].reached }
+
+// durable is the highest entry that is committed, and on most sites of each half.
+func (n *Node) durable() Index {
+	durable := n.applied.Index
+	for half := range n.members.halves {
+		durable = min(durable, reachedByMost(half.Sites, n.lead.reached))
+	}
+	return durable
+}
+
+// mark moves the marker, and tells Raft what each panel has recorded.
+//
+// In normal running the marker trails the released position and commits
+// nothing. It runs ahead only when the panel's vote is needed, and never ahead
+// of a surviving site: a marker beyond every disk would block elections for good.
+func (n *Node) mark() {
+	l := n.lead
+	marker := n.released.Index
+	ahead := cmp.Or(l.proposal, &n.members)
+	// Without a quorum it would lead nowhere, and only keep other sites from winning.
+	urgent := n.needsPanel() && ahead.quorum(n.able()&n.hears())
+	if urgent {
+		survivors := n.last.Index
+		for h := range (l.verdict.fit & ahead.votingSites()).All() {
+			survivors = min(survivors, l.reached(h))
+		}
+		marker = max(marker, survivors)
+	}
+	if marker > l.marker && marker >= l.first { // only for an entry of this term
+		l.marker = marker
+		if urgent {
+			n.sendHeartbeats(n.members.electors() & n.cfg.Witnesses)
+		}
+	}
+	for half := range n.members.halves {
+		if half.PanelID == 0 {
+			continue
+		}
+		if recorded := min(l.marker, reachedByMost(half.Panel, l.reached)); recorded > max(n.commit, l.panelAcked[half.PanelID]) {
+			l.panelAcked[half.PanelID] = recorded
+			n.step(pb.MsgAppResp, half.PanelID, n.term, &pb.Message{Index: new(uint64(recorded))})
+		}
+	}
+}
+
+// able is the hosts that can help to commit: the fit, and sites that take the
+// log as it comes although they are unfit, as while they rebuild their copy.
+func (n *Node) able() HostSet {
+	l := n.lead
+	return l.verdict.fit | (n.cfg.Sites &^ l.verdict.fit).where(func(h Host) bool {
+		return n.inTouch(h) && l.reached(h) >= l.first && n.lag(h) <= n.cfg.Timing.Lately
+	})
+}
+
+// needsPanel reports whether either half is down to its last site, or tied.
+func (n *Node) needsPanel() bool {
+	for half := range n.members.halves {
+		if sites := half.Sites.Len(); sites == 1 || 2*(half.Sites&n.lead.verdict.fit).Len() == sites {
+			return true
+		}
+	}
+	return false
+}
+
+// nudge has Raft send again what a follower may have missed. While Raft is
+// probing it would repeat a whole message each time, and on a thin link the
+// repeats would crowd out all that follows. So they go without their entries.
+func (n *Node) nudge(p *peer) {
+	if p.probing {
+		if n.awake < p.nextNudge {
+			return
+		}
+		n.raft.ReportSnapshot(uint64(p.id), raft.SnapshotFailure) // ignored unless one is outstanding
+	}
+	p.repeating = p.probing
+	n.step(pb.MsgHeartbeatResp, uint64(p.id), n.term, &pb.Message{})
+	n.drainRaft()
+	p.repeating = false
+}
+
+func (p *peer) sentSnapshot(at Index, retryAt time.Duration) {
+	p.rebuildTo, p.nextNudge = at, retryAt
+}
