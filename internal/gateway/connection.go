@@ -48,11 +48,11 @@ func (c *connection) readCommands(s *session) {
 		if err == nil {
 			s.handle(args)
 		} else if limit, ok := errors.AsType[resp.LimitError](err); ok {
-			s.reject(limit.Error())
+			s.rejectUnread(reader.Skipped(), limit.Error())
 		} else if errors.Is(err, resp.ErrNoRoom) && s.stranger() {
 			s.reject(errNoLogin)
 		} else if errors.Is(err, resp.ErrNoRoom) {
-			s.reject(errAssembly)
+			s.rejectUnread(reader.Skipped(), errAssembly)
 		} else if protocol, ok := errors.AsType[resp.ProtocolError](err); ok {
 			s.answer(resp.AppendError(nil, protocol.Error()))
 			return

@@ -117,6 +117,33 @@ func TestStalledLargeCommandsLeaveRoomForSmallOnes(t *testing.T) {
 	other.send("MULTI", large, large, large, "EXEC").expect("OK", "QUEUED", "QUEUED", "-UNAVAILABLE overload...", "-EXECABORT...")
 }
 
+// A pipeline goes on after a refusal, so its EXEC must not run as if nothing were watched.
+func TestExecFailsIfItsWatchWasTooLargeToRead(t *testing.T) {
+	w := newWorld(t, func(l *limits) { l.assembling = 0 })
+	for refusal, keys := range map[string]string{
+		"-UNAVAILABLE overload...": strings.Repeat(" "+strings.Repeat("k", 1000), 100),
+		"-ERR an argument of...":   " " + strings.Repeat("k", 1<<20+1),
+	} {
+		c := w.connect().send("WATCH k"+keys, "MULTI", "SET k v", "EXEC", "GET k")
+		c.expect(refusal, "OK", "QUEUED", "nil", "nil")
+	}
+}
+
+// Were a MULTI refused, the commands behind it would run one by one, and unwatched.
+func TestMultiAndExecNeedNoMemory(t *testing.T) {
+	w := newWorld(t, func(l *limits) { l.assembling = 1 << 20 })
+	watch := "WATCH k"
+	for i := range 100 {
+		watch += fmt.Sprintf(" %01000d", i)
+	}
+	c := w.connect()
+	c.send(watch, "PING").expect("OK", "PONG")
+	w.connect().send("SET k changed").expect("OK")
+	w.server.assembling.Add(1 << 20) // as if other clients had taken all the rest
+	defer w.server.assembling.Add(-1 << 20)
+	c.send("MULTI", "SET k v", "EXEC", "GET k").expect("OK", "-UNAVAILABLE overload...", "-EXECABORT...", "changed")
+}
+
 func TestConnectionsAreLimited(t *testing.T) {
 	w := newWorld(t, func(l *limits) { l.connections = 1 })
 	first := w.connect()

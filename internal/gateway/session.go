@@ -7,9 +7,14 @@ import (
 	"holdout/internal/resp"
 )
 
-// freeAssemblyBytes of each session's memory are outside the shared limit, so
-// that clients which stall in large commands cannot keep small ones out.
-const freeAssemblyBytes = 64 << 10
+const (
+	// freeAssemblyBytes of each session's memory are outside the shared limit, so
+	// that clients which stall in large commands cannot keep small ones out.
+	freeAssemblyBytes = 64 << 10
+	// A command of up to tinyCommandBytes is read even if WATCHes have used those up.
+	// Were a MULTI refused, the commands pipelined behind it would run one by one.
+	tinyCommandBytes = 1 << 10
+)
 
 const errAssembly = "UNAVAILABLE overload: the gateway has no memory for so large a command now; try again"
 
@@ -46,7 +51,7 @@ func (s *session) afford(bytes int) bool {
 	if s.stranger() {
 		return bytes <= strangerCommandBytes
 	}
-	return s.charge(s.transaction.memory() + bytes)
+	return bytes <= tinyCommandBytes || s.charge(s.transaction.memory()+bytes)
 }
 
 // charge sets the session's share of the memory for assembling commands, unless there is not that much.
@@ -118,6 +123,14 @@ func (s *session) answer(text []byte) { s.connection.stage(request{text: text, b
 func (s *session) reject(text string) {
 	s.transaction.doom()
 	s.answer(resp.AppendError(nil, text))
+}
+
+// rejectUnread is reject for a command that was too large to read.
+func (s *session) rejectUnread(name []byte, text string) {
+	if lower(name) == "watch" {
+		s.transaction.unsure = true
+	}
+	s.reject(text)
 }
 
 func (s *session) refuseInMulti() bool {

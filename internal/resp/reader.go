@@ -84,6 +84,15 @@ func (r *Reader) Read() ([][]byte, error) {
 	return r.args, nil
 }
 
+// Skipped is the name of the command for which Read has just given a LimitError or
+// ErrNoRoom, or nil if the name itself was too much. It is valid until the next Read.
+func (r *Reader) Skipped() []byte {
+	if len(r.ends) == 0 {
+		return nil
+	}
+	return r.text[:r.ends[0]]
+}
+
 // reset also lets go of what a large command made the buffers grow to.
 func (r *Reader) reset() {
 	if r.text == nil || cap(r.text)+cap(r.ends)*argumentBytes > bufferBytes {
