@@ -20,6 +20,17 @@ the planner's use of stale reports, the swap of a layout across a failover, the 
 Left as it is: a drained store leaves the layout one step after its last partition, and stops, with those partitions still in its folder, and nothing can read them from there.
 If the last other copy dies in that second, it is as if it had died after the move.
 
+## The gateway and the engine
+
+| what went wrong | when | the fix | test |
+|---|---|---|---|
+| An EXEC ran unguarded | Its WATCH was skipped unread, for its size or for want of memory, so the session never learned that it was one | The reader tells the name of what it skipped, and the EXEC gives nil | `TestExecFailsIfItsWatchWasTooLargeToRead` |
+| The commands of a MULTI ran one by one | The connection watched over 64 KiB, the shared memory for large commands was full, and the word MULTI itself was refused | A command of up to 1 KiB is always read | `TestMultiAndExecNeedNoMemory` |
+| One SCAN could occupy a core far past any deadline, and a stopping gateway waits for it | A pattern of a megabyte was walked at each byte of each name | It is read once, into a set of bytes for each step. A limit on its length would have refused what Redis takes. Old and new agreed on 6 million random cases | `TestAHugePatternIsReadOnceAScan` |
+
+Read without a finding: the stream across a stopped, emptied or forgotten batch, a pipeline's changes of path, the arithmetic of money and of expiry,
+the transport, logins and keys, and the witness's file.
+
 ## Voting, recovery and the doors
 
 | what went wrong | when | the fix | test |

@@ -1,57 +1,87 @@
 package engine
 
-// Match reports whether name fits a glob pattern as Redis reads it: * ? [a-c]
-// [^a] and \ to escape. No pattern is malformed.
-//
-// On a mismatch it goes back to the latest star only. That is enough, as every
-// other element takes exactly one byte, and it rules out exponential patterns.
-func Match(pattern, name []byte) bool {
-	if len(name) == 0 {
-		return len(pattern) == 0 || string(pattern) == "*" // Redis lets no other pattern match it
+import "math"
+
+// Match reports whether a name of up to MaxNameBytes fits a glob pattern as Redis
+// reads it: * ? [a-c] [^a] and \ to escape. No pattern is malformed.
+func Match(pattern, name []byte) bool { return parseGlob(pattern).matches(name) }
+
+// glob is a pattern that has been read once. A pattern may have a megabyte, and a
+// SCAN that walked it at each byte of each name could keep a gateway busy for hours.
+type glob struct {
+	steps     []globStep
+	endsOpen  bool // with a star
+	fitsEmpty bool
+}
+
+// globStep takes exactly one byte of a name.
+type globStep struct {
+	afterStar bool // any bytes may come before it
+	takes     byteSet
+}
+
+func parseGlob(pattern []byte) *glob {
+	g := &glob{fitsEmpty: len(pattern) == 0 || string(pattern) == "*"} // Redis lets no other pattern match it
+	// With one step more than the longest name, it matches nothing whatever follows.
+	for len(pattern) > 0 && len(g.steps) <= MaxNameBytes {
+		if pattern[0] == '*' {
+			g.endsOpen, pattern = true, pattern[1:]
+			continue
+		}
+		step := globStep{afterStar: g.endsOpen}
+		step.takes, pattern = cutElement(pattern)
+		g.steps, g.endsOpen = append(g.steps, step), false
 	}
-	var afterStar, retry []byte
-	starred := false
+	return g
+}
+
+// matches goes back, on a mismatch, to the latest star only. That is enough, as
+// every step takes exactly one byte, and it rules out exponential patterns.
+func (g *glob) matches(name []byte) bool {
+	if len(name) == 0 {
+		return g.fitsEmpty
+	}
+	step, starred, retry := 0, -1, name
 	for len(name) > 0 {
-		if len(pattern) > 0 && pattern[0] == '*' {
-			pattern = pattern[1:]
-			starred, afterStar, retry = true, pattern, name
-		} else if rest, ok := matchByte(pattern, name[0]); ok {
-			pattern, name = rest, name[1:]
-		} else if starred {
+		more := step < len(g.steps)
+		if more && g.steps[step].afterStar && step > starred {
+			starred, retry = step, name
+		}
+		switch {
+		case !more && g.endsOpen:
+			return true
+		case more && g.steps[step].takes.has(name[0]):
+			step, name = step+1, name[1:]
+		case starred >= 0:
 			retry = retry[1:]
-			pattern, name = afterStar, retry
-		} else {
+			step, name = starred, retry
+		default:
 			return false
 		}
 	}
-	for len(pattern) > 0 && pattern[0] == '*' {
+	return step == len(g.steps)
+}
+
+// cutElement reads the first element of a pattern, which is not a star.
+func cutElement(pattern []byte) (takes byteSet, rest []byte) {
+	switch {
+	case pattern[0] == '?':
+		return takes.complement(), pattern[1:]
+	case pattern[0] == '[':
+		return cutClass(pattern[1:])
+	case pattern[0] == '\\' && len(pattern) > 1:
 		pattern = pattern[1:]
 	}
-	return len(pattern) == 0
+	takes.add(pattern[0], pattern[0])
+	return takes, pattern[1:]
 }
 
-// matchByte tries the first element of the pattern on c, and returns the other elements.
-func matchByte(pattern []byte, c byte) (rest []byte, ok bool) {
-	switch {
-	case len(pattern) == 0:
-		return nil, false
-	case pattern[0] == '?':
-		return pattern[1:], true
-	case pattern[0] == '[':
-		return matchClass(pattern[1:], c)
-	case pattern[0] == '\\' && len(pattern) > 1:
-		return pattern[2:], pattern[1] == c
-	}
-	return pattern[1:], pattern[0] == c
-}
-
-// matchClass reads up to the closing bracket, or to the end if there is none.
-func matchClass(class []byte, c byte) (rest []byte, ok bool) {
+// cutClass reads up to the closing bracket, or to the end if there is none.
+func cutClass(class []byte) (takes byteSet, rest []byte) {
 	negated := len(class) > 0 && class[0] == '^'
 	if negated {
 		class = class[1:]
 	}
-	found := false
 	for len(class) > 0 && class[0] != ']' {
 		low, high, width := class[0], class[0], 1
 		if class[0] == '\\' && len(class) > 1 {
@@ -59,8 +89,26 @@ func matchClass(class []byte, c byte) (rest []byte, ok bool) {
 		} else if len(class) > 2 && class[1] == '-' {
 			low, high, width = min(class[0], class[2]), max(class[0], class[2]), 3
 		}
-		found = found || low <= c && c <= high
+		takes.add(low, high)
 		class = class[width:]
 	}
-	return class[min(1, len(class)):], found != negated
+	if negated {
+		takes = takes.complement()
+	}
+	return takes, class[min(1, len(class)):]
 }
+
+// byteSet has a bit for each value of a byte.
+type byteSet [4]uint64
+
+func (s *byteSet) has(c byte) bool { return s[c/64]>>(c%64)&1 != 0 }
+
+// add takes in the bytes from low to high.
+func (s *byteSet) add(low, high byte) {
+	for word := low / 64; word <= high/64; word++ {
+		first, last := max(low, word*64)%64, min(high, word*64+63)%64
+		s[word] |= math.MaxUint64 >> (63 - (last - first)) << first
+	}
+}
+
+func (s *byteSet) complement() byteSet { return byteSet{^s[0], ^s[1], ^s[2], ^s[3]} }

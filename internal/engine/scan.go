@@ -10,9 +10,8 @@ type Scan struct {
 	Cursor uint64
 	Count  int // a hint, from 1 to MaxWeight
 
-	pattern  []byte
-	filtered bool // by pattern
-	nothing  bool // it asks for a type other than string
+	pattern *glob // nil for all keys
+	nothing bool  // it asks for a type other than string
 }
 
 // ParseScan checks a SCAN, given as its name and arguments. The text of an error is the reply.
@@ -47,7 +46,7 @@ func (s *Scan) setOption(option [][]byte) (mistake *Reply) {
 		}
 		s.Count = int(min(count, MaxWeight))
 	case is(option[0], "match"):
-		s.pattern, s.filtered = append([]byte(nil), option[1]...), true
+		s.pattern = parseGlob(option[1])
 	case is(option[0], "type"):
 		s.nothing = !is(option[1], "string")
 	default:
@@ -61,16 +60,16 @@ func (s *Scan) setOption(option [][]byte) (mistake *Reply) {
 func (s Scan) Reply(next uint64, keys, records [][]byte, now Time) Reply {
 	var names []Reply
 	for i, key := range keys {
-		name, live := LiveKey(key, records[i], now)
-		if live && !s.nothing && (!s.filtered || Match(s.pattern, name)) {
+		name, live := liveKey(key, records[i], now)
+		if live && !s.nothing && (s.pattern == nil || s.pattern.matches(name)) {
 			names = append(names, Bulk(name))
 		}
 	}
 	return Array(Bulk(strconv.AppendUint(nil, next, 10)), Array(names...))
 }
 
-// LiveKey gives the client's name for a stored key, if it is a client key that exists at now.
-func LiveKey(key, record []byte, now Time) (name []byte, live bool) {
+// liveKey gives the client's name for a stored key, if it is a client key that exists at now.
+func liveKey(key, record []byte, now Time) (name []byte, live bool) {
 	if len(key) == 0 || key[0] != NamespaceKey || !decodeItem(key, record).at(now).live {
 		return nil, false
 	}

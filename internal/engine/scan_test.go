@@ -42,6 +42,26 @@ func TestScanShowsOnlyLiveClientKeys(t *testing.T) {
 	}
 }
 
+// Walking such a pattern anew at each byte of each name would take hours.
+func TestAHugePatternIsReadOnceAScan(t *testing.T) {
+	w, name := newWorld(t), strings.Repeat("a", MaxNameBytes-1)+"z"
+	w.execute(mustParse(t, "SET "+name+" 1"))
+	w.wait(time.Second)
+	key := []byte("k" + name)
+	keys, records := slices.Repeat([][]byte{key}, MaxWeight), slices.Repeat([][]byte{w.stored[string(key)].Value}, MaxWeight)
+	for pattern, want := range map[string]int{
+		"*[" + strings.Repeat("z", MaxValueBytes-3) + "]": MaxWeight,
+		strings.Repeat("*", MaxValueBytes-1) + "y":        0,
+		strings.Repeat("?", MaxNameBytes-1) + "z":         MaxWeight,
+		strings.Repeat("?", MaxValueBytes):                0,
+	} {
+		scan, err := ParseScan([][]byte{[]byte("SCAN"), []byte("0"), []byte("MATCH"), []byte(pattern)})
+		if got := len(scan.Reply(0, keys, records, w.last.Time).Items[1].Items); err != nil || got != want {
+			t.Errorf("%.8s...: %d names and %v, want %d", pattern, got, err, want)
+		}
+	}
+}
+
 func TestMatch(t *testing.T) {
 	for _, tc := range []struct {
 		pattern, name string
@@ -51,6 +71,8 @@ func TestMatch(t *testing.T) {
 		{"h?llo", "hello", true}, {"h?llo", "hllo", false}, {"h*llo", "hllllo", true}, {"*ab", "aab", true}, {"*a", "ab", false},
 		{"[ae]", "e", true}, {"[^ae]", "e", false}, {"[c-a]", "b", true}, {"[a-c]", "d", false}, {"[]", "]", false},
 		{`[\]]`, "]", true}, {"[ab", "b", true}, {`\*`, "*", true}, {`\*`, "a", false}, {`a\`, `a\`, true},
+		{"a*b*c", "abcbc", true}, {"*b*", "abc", true}, {"*b?", "abc!", false}, {"**", "", false},
+		{"[ -\xc1]", "\xc1", true}, {"[ -\xc1]", "\xc2", false}, {"[ -\xc1]", "\x1f", false}, {"[ -\xc1]", "a", true},
 		{strings.Repeat("a*", 100) + "b", strings.Repeat("a", MaxNameBytes), false},
 	} {
 		if got := Match([]byte(tc.pattern), []byte(tc.name)); got != tc.want {
