@@ -2,7 +2,6 @@ package main
 
 import (
 	"errors"
-	"fmt"
 	"math"
 
 	"github.com/spf13/cobra"
@@ -23,12 +22,6 @@ is SITE/log, SITE/store-0, SITE/store-1, ..., ENTRY/gateway or ENTRY/witness.`,
   holdout fault throttle chi sea 0.5
   holdout fault clock chi --step=-500ms
   holdout fault heal`,
-		RunE: func(cmd *cobra.Command, args []string) error {
-			if len(args) > 0 {
-				return fmt.Errorf("there is no fault %q; see `holdout fault --help`", args[0])
-			}
-			return errors.Join(cmd.Help(), errors.New("name a fault"))
-		},
 	}
 	dir := cmd.PersistentFlags().String("dir", demo.DefaultDir, "the demo's folder")
 	for _, verb := range demo.Verbs() {

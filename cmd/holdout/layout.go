@@ -18,14 +18,19 @@ func layoutCommand() *cobra.Command {
 		Short: "Print the current layout as a cluster file",
 		Long: `Print the current layout as a cluster file, which a new machine needs for its
 first start. The settings are those of the file that was given. Machines that
-have run need no new file: they keep the layout in their folders.`,
+have run need no new file: they keep the layout in their folders. This fails if
+no log answers, since the file that was given may be old.`,
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			client, err := target.client()
 			if err != nil {
 				return err
 			}
-			text, err := client.Cluster.Marshal()
+			current, err := reshape.Current(cmd.Context(), client)
+			if err != nil {
+				return err
+			}
+			text, err := current.Marshal()
 			if err == nil {
 				_, err = cmd.OutOrStdout().Write(text)
 			}

@@ -5,6 +5,7 @@ package main
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"os"
@@ -38,12 +39,32 @@ func rootCommand() *cobra.Command {
 	root.SetFlagErrorFunc(func(cmd *cobra.Command, err error) error {
 		return fmt.Errorf("%w; see `%s --help`", err, cmd.CommandPath())
 	})
-	root.AddCommand(demoCommand(), statusCommand(), faultCommand(), benchCommand(), drillCommand(), trialCommand(), initCommand(), formatCommand(), serveCommand())
-	root.AddCommand(userCommand(), certCommand(), authorityCommand())
-	root.AddCommand(drainCommand(), undrainCommand(), handoverCommand(), vouchCommand(), recoverCommand())
-	root.AddCommand(safeToStopCommand(), backupCommand(), restoreCommand(), scrubCommand(), versionCommand())
-	root.AddCommand(storeCommand(), siteCommand(), entryCommand(), layoutCommand())
+	section := func(title string, commands ...*cobra.Command) {
+		root.AddGroup(&cobra.Group{ID: title, Title: title + ":"})
+		for _, cmd := range commands {
+			if cmd.GroupID = title; !cmd.Runnable() {
+				demandSubcommand(cmd)
+			}
+		}
+		root.AddCommand(commands...)
+	}
+	section("Try it", demoCommand(), faultCommand(), benchCommand(), drillCommand(), trialCommand())
+	section("Set it up", initCommand(), formatCommand(), serveCommand(), userCommand(), certCommand(), authorityCommand())
+	section("Look after it", statusCommand(), safeToStopCommand(), drainCommand(), undrainCommand(), handoverCommand(), backupCommand(), scrubCommand(), versionCommand())
+	section("Change its layout", storeCommand(), siteCommand(), entryCommand(), layoutCommand())
+	section("Bring it back", vouchCommand(), recoverCommand(), restoreCommand())
 	return root
+}
+
+// demandSubcommand makes a mistyped or missing one an error. Cobra would print the help, and exit 0.
+func demandSubcommand(parent *cobra.Command) {
+	parent.FParseErrWhitelist.UnknownFlags = true // they are meant for the subcommand
+	parent.RunE = func(cmd *cobra.Command, args []string) error {
+		if len(args) > 0 {
+			return fmt.Errorf("there is no %s command %q; see `%s --help`", cmd.Name(), args[0], cmd.CommandPath())
+		}
+		return errors.Join(cmd.Help(), fmt.Errorf("`%s` needs one of these commands", cmd.CommandPath()))
+	}
 }
 
 func printJSON(out io.Writer, value any) error {

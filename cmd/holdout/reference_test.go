@@ -31,10 +31,14 @@ func TestTheReferenceIsCurrent(t *testing.T) {
 
 func reference(root *cobra.Command) string {
 	var page strings.Builder
-	fmt.Fprintf(&page, "# The holdout command\n\nThis page is made from each command's `--help`, by `%s`. What clients send is in [commands.md](commands.md).\n\n", regenerate)
-	page.WriteString("| command | what it does |\n|---|---|\n")
-	for _, cmd := range visible(root) {
-		fmt.Fprintf(&page, "| [%s](#holdout-%[1]s) | %s |\n", cmd.Name(), cmd.Short)
+	fmt.Fprintf(&page, "# The holdout command\n\nThis page is made from each command's `--help`, by `%s`. What clients send is in [commands.md](commands.md).\n", regenerate)
+	for _, group := range root.Groups() {
+		fmt.Fprintf(&page, "\n| %s | |\n|---|---|\n", strings.ToLower(group.ID))
+		for _, cmd := range visible(root) {
+			if cmd.GroupID == group.ID {
+				fmt.Fprintf(&page, "| [%s](#holdout-%[1]s) | %s |\n", cmd.Name(), cmd.Short)
+			}
+		}
 	}
 	for _, cmd := range visible(root) {
 		describe(&page, cmd, "##")

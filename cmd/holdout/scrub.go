@@ -4,9 +4,9 @@ import (
 	"encoding/json"
 	"fmt"
 
-	"holdout/internal/operator/maintenance"
-
 	"github.com/spf13/cobra"
+
+	"holdout/internal/operator/maintenance"
 )
 
 func scrubCommand() *cobra.Command {

@@ -64,8 +64,10 @@ func (v *statusView) show(ctx context.Context, out io.Writer) error {
 	}
 	status := collect(ctx, client)
 	switch {
-	case ctx.Err() != nil: // interrupted, so that everything seems down
+	case ctx.Err() != nil && v.watch: // the usual end of a watch
 		return nil
+	case ctx.Err() != nil: // everything would seem down
+		return context.Cause(ctx)
 	case v.json && v.watch:
 		return json.NewEncoder(out).Encode(status)
 	case v.json:

@@ -78,16 +78,21 @@ func (f *recordFlags) run(cmd *cobra.Command, args []string) (err error) {
 	if !f.quiet {
 		f.options.Hooks.Progress = func(p load.Progress) { fmt.Fprintln(cmd.ErrOrStderr(), time.Now().Format(time.TimeOnly), p) }
 	}
-	file, err := os.Create(args[1]) // now, so that no run is made in vain
+	// The file is tried now, so that no run is made in vain. What it holds stays until there is a new recording.
+	file, err := os.OpenFile(args[1], os.O_WRONLY|os.O_CREATE, 0o666)
 	if err != nil {
 		return err
 	}
-	defer func() { err = errors.Join(err, file.Close()) }()
+	file.Close()
 	recording, err := drill.Record(cmd.Context(), f.options, share, client)
 	if err != nil {
 		return err
 	}
-	return json.NewEncoder(file).Encode(recording)
+	text, err := json.Marshal(recording)
+	if err != nil {
+		return err
+	}
+	return os.WriteFile(args[1], text, 0o666)
 }
 
 func judgeCommand() *cobra.Command {

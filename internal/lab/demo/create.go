@@ -19,7 +19,7 @@ import (
 
 // prepareCluster leaves a cluster file in the folder that has this run's ports.
 func (d *Demo) prepareCluster() error {
-	old, err := cluster.Load(d.path(clusterFile))
+	old, err := loadOwnCluster(d.options.Dir)
 	switch {
 	case errors.Is(err, fs.ErrNotExist):
 		return d.create()
@@ -27,9 +27,6 @@ func (d *Demo) prepareCluster() error {
 		return err
 	case d.options.Restore != "":
 		return fmt.Errorf("%s holds a demo already, and a restore makes a new one; give another --dir, or leave out --restore", d.options.Dir)
-	}
-	if old.Name != clusterName {
-		return fmt.Errorf("%s describes the cluster %q, not a demo; give another --dir", d.path(clusterFile), old.Name)
 	}
 	c := d.newest(rebased(old, d.options.BasePort))
 	if stores := len(c.Sites[0].Stores); d.options.Stores != 0 && d.options.Stores != stores {

@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"log/slog"
 	"os"
-	"path/filepath"
 
 	"holdout/internal/cluster"
 	"holdout/internal/keys"
@@ -18,10 +17,6 @@ import (
 // dashboardIdentity is the name in the dashboard's certificate. No layout has it,
 // so that key opens nothing.
 const dashboardIdentity cluster.Process = "dashboard/gateway"
-
-// ClusterFile is that of the demo in dir. A secure demo has its keys beside it, as
-// `holdout init` would leave them, and so its servers and commands find them.
-func ClusterFile(dir string) string { return filepath.Join(dir, clusterFile) }
 
 func (d *Demo) office() setup.Office { return setup.Office{Keys: keys.Beside(d.path(clusterFile))} }
 

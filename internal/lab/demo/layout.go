@@ -41,15 +41,26 @@ func (d *Demo) DataDir(p cluster.Process) string { return d.path(string(p)) }
 
 // LoadCluster reads the cluster file of the demo in dir, running or not.
 func LoadCluster(dir string) (*cluster.Cluster, error) {
-	c, err := cluster.Load(filepath.Join(dir, clusterFile))
+	c, err := loadOwnCluster(dir)
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, fmt.Errorf("there is no demo in %s; start one with `holdout demo`, or give its --dir, or a real cluster's --cluster file", dir)
 	}
-	if err == nil && len(c.Entries) == 0 {
-		return nil, fmt.Errorf("%s in %s is not a demo's: it has no entry points", clusterFile, dir)
+	return c, err
+}
+
+// loadOwnCluster refuses a real cluster's file, which has the same name. Whatever
+// takes it for a demo's would give it loopback addresses.
+func loadOwnCluster(dir string) (*cluster.Cluster, error) {
+	c, err := cluster.Load(ClusterFile(dir))
+	if err == nil && (c.Name != clusterName || len(c.Entries) == 0 || basePortOf(c) < 1) {
+		return nil, fmt.Errorf("%s is not a demo's; give another --dir, or to manage that cluster, give the file as --cluster", ClusterFile(dir))
 	}
 	return c, err
 }
+
+// ClusterFile is that of the demo in dir. A secure demo has its keys beside it, as
+// `holdout init` would leave them, and so its servers and commands find them.
+func ClusterFile(dir string) string { return filepath.Join(dir, clusterFile) }
 
 // layOut describes a new demo cluster.
 func layOut(basePort, stores, copies int) *cluster.Cluster {

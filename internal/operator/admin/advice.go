@@ -64,7 +64,7 @@ func (list *concerns) addSite(name string, site SiteStatus, voter, writable bool
 		list.loss(runbook, "%s does not vote, and cannot until its stores serve every partition.", name)
 	case site.State == CatchingUp && writable:
 		list.loss(runbook, "%s does not vote. It is taken back once it has caught up, and stayed healthy for a few seconds.", name)
-	case site.State == Voting && site.Problem != "" && site.Whole:
+	case site.State == Voting && site.Problem != "" && (site.Whole || !slices.ContainsFunc(site.StoreList, StoreStatus.outOfService)):
 		list.loss(runbook, "%s votes, but: %s. It will be voted out if that lasts.", name, site.Problem)
 	}
 	list.addStores(site.StoreList)

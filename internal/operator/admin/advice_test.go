@@ -75,6 +75,14 @@ func TestWhatTheOperatorIsTold(t *testing.T) {
 			},
 			Degraded, []string{"HoldoutCopyStalled", "100 partitions to come, but no peer has them"},
 		},
+		"a store that answers, but that no log hears": {
+			func(a answers) {
+				for _, log := range a.logs {
+					log.Sites["b"] = lognode.SiteStatus{InTouch: true, Problem: "a hole in its copy"}
+				}
+			},
+			Degraded, []string{"b votes, but: a hole in its copy"},
+		},
 		"a move": {
 			func(a answers) {
 				a.logs["a"].Moves = []planner.Move{{Store: "c/store-0", Coming: 100, Arrival: arrival}}

@@ -60,6 +60,11 @@ type StoreStatus struct {
 	Problem    string          `json:"problem,omitempty"`
 }
 
+// outOfService is true of a store that is a concern by itself.
+func (s StoreStatus) outOfService() bool {
+	return s.State == StoreDown || s.State == StoreRebuilding || s.State == StoreAiling
+}
+
 // EntryStatus describes one entry point.
 type EntryStatus struct {
 	Rank      int    `json:"rank"`    // from 1

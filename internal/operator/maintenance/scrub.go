@@ -22,7 +22,7 @@ func Scrub(ctx context.Context, client *operation.Client, order bool, progress i
 		var err error
 		if leader == "" {
 			if leader, err = admin.Leader(ctx, client); err == nil && order {
-				ordered, err = lognode.Scrub.Call(ctx, client, leader, struct{}{})
+				ordered, err = orderScrub(ctx, client, leader)
 			}
 			if err != nil {
 				return scrub.Status{}, err
@@ -32,14 +32,20 @@ func Scrub(ctx context.Context, client *operation.Client, order bool, progress i
 		switch err := admin.Ask(ctx, client, leader, &status); {
 		case ctx.Err() != nil:
 			return scrub.Status{}, fmt.Errorf("%w; the scrub goes on: see `holdout scrub --last`", context.Cause(ctx))
-		case err == nil && status.Scrub.Last.Number >= ordered.Pass:
-			return status.Scrub, nil
-		case err != nil || !status.Voting.Leading || status.Voting.Term != ordered.Term:
+		case err != nil || !status.Voting.Leading || order && status.Voting.Term != ordered.Term:
 			fmt.Fprintf(progress, "%s has stopped answering or leading; starting again.\n", leader)
 			leader = ""
+		case status.Scrub.Last.Number >= ordered.Pass:
+			return status.Scrub, nil
 		case time.Since(reported) >= reportEvery:
 			fmt.Fprintf(progress, "%d of %d partitions\n", status.Scrub.Current.Partitions, cluster.Partitions)
 			reported = time.Now()
 		}
 	}
+}
+
+func orderScrub(ctx context.Context, client *operation.Client, leader cluster.Process) (lognode.ScrubOrder, error) {
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	return lognode.Scrub.Call(ctx, client, leader, struct{}{})
 }

@@ -9,7 +9,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"net/http"
+	"slices"
 	"strconv"
 	"time"
 
@@ -24,9 +26,11 @@ import (
 const (
 	layoutPath = "/layout"
 	// Refresh waits so long for a first log to answer, and then so long for one that is newer.
-	firstPatience  = 600 * time.Millisecond
-	laterPatience  = 100 * time.Millisecond
-	changePatience = 15 * time.Second
+	firstPatience = 600 * time.Millisecond
+	laterPatience = 100 * time.Millisecond
+
+	currentPatience = 2 * time.Second
+	changePatience  = 15 * time.Second
 )
 
 // HandleLayout has a process give its encoded layout to a caller whose own is older.
@@ -68,6 +72,18 @@ func Refresh(ctx context.Context, client *operation.Client) (refreshed *operatio
 		}
 	}
 	return client.For(newest), denial
+}
+
+// Current is the newest layout of the logs that answer. Unlike Refresh it waits
+// for slow ones, and never falls back on the client's own, which may be of an old file.
+func Current(ctx context.Context, client *operation.Client) (*cluster.Cluster, error) {
+	ctx, cancel := context.WithTimeout(ctx, currentPatience)
+	defer cancel()
+	layouts := operation.FromAll(client.Cluster.Logs(), func(log cluster.Process) (*cluster.Cluster, error) { return LayoutAt(ctx, client, log) })
+	if len(layouts) == 0 {
+		return nil, errors.New("no log answers, so the current layout is not known; see `holdout status`")
+	}
+	return slices.MaxFunc(slices.Collect(maps.Values(layouts)), func(a, b *cluster.Cluster) int { return cmp.Compare(a.Version, b.Version) }), nil
 }
 
 // LayoutAt gives the newer of the client's layout and one process's.
@@ -117,8 +133,8 @@ func proposeToLeader(ctx context.Context, client *operation.Client, change plann
 	ctx, cancel := context.WithTimeout(ctx, changePatience)
 	defer cancel()
 	changed, err := lognode.ChangeLayout.Call(ctx, client, leader, change)
-	if err != nil && ctx.Err() != nil {
-		err = fmt.Errorf("%s has not answered, and the change may yet take effect; see `holdout layout` before you try again", leader)
+	if err != nil && !errors.Is(err, operation.ErrRefused) && !errors.Is(err, operation.ErrDenied) {
+		err = fmt.Errorf("%s has not answered (%w), and the change may yet take effect; see `holdout layout` before you try again", leader, err)
 	}
 	return changed, err
 }
