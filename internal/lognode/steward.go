@@ -25,11 +25,12 @@ const ChangeLayout operation.Operation[planner.Change, Changed] = "change-layout
 type Changed struct {
 	Layout []byte `json:"layout,omitempty"`  // encoded
 	NotNow string `json:"not_now,omitempty"` // why nothing was changed; it is safe to ask again
+	Unsure string `json:"unsure,omitempty"`  // why the change may or may not take effect
 }
 
 var (
 	errOvertaken = errors.New("the layout changed meanwhile")
-	errDeposed   = errors.New("it lost the lead meanwhile, and the change may yet take effect; see `holdout layout` before you try again")
+	errDeposed   = errors.New("the leader lost the lead meanwhile")
 )
 
 // request is an operator's change, on its way to the steward.
@@ -59,6 +60,8 @@ func (s *Server) changeLayout(ctx context.Context, change planner.Change) (Chang
 	switch o := <-asked.outcome; {
 	case errors.Is(o.err, errOvertaken):
 		return Changed{NotNow: o.err.Error()}, nil
+	case errors.Is(o.err, errDeposed):
+		return Changed{Unsure: o.err.Error()}, nil
 	case o.err != nil:
 		return Changed{}, o.err
 	default:

@@ -8,7 +8,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"fmt"
 	"maps"
 	"net/http"
 	"slices"
@@ -16,10 +15,7 @@ import (
 	"time"
 
 	"holdout/internal/cluster"
-	"holdout/internal/lognode"
-	"holdout/internal/lognode/planner"
 	"holdout/internal/operation"
-	"holdout/internal/operator/admin"
 	"holdout/internal/wire"
 )
 
@@ -30,7 +26,6 @@ const (
 	laterPatience = 100 * time.Millisecond
 
 	currentPatience = 2 * time.Second
-	changePatience  = 15 * time.Second
 )
 
 // HandleLayout has a process give its encoded layout to a caller whose own is older.
@@ -105,36 +100,4 @@ func layoutAt(ctx context.Context, client *operation.Client, p cluster.Process) 
 		a.newer, a.err = client.Cluster.WithLayout(encoded)
 	}
 	return a
-}
-
-// Make has the leader make a change, and gives a client with the layout after it.
-// Like a gateway, it rides out a short while in which nothing is writable.
-func Make(ctx context.Context, client *operation.Client, change planner.Change) (*operation.Client, error) {
-	for began := time.Now(); ; time.Sleep(askEvery) {
-		changed, err := proposeToLeader(ctx, client, change)
-		if err != nil {
-			return nil, err
-		}
-		if changed.NotNow == "" {
-			next, err := client.Cluster.WithLayout(changed.Layout)
-			return client.For(next), err
-		}
-		if time.Since(began) > changePatience {
-			return nil, fmt.Errorf("nothing was changed, since a change of layout is a write: %s", changed.NotNow)
-		}
-	}
-}
-
-func proposeToLeader(ctx context.Context, client *operation.Client, change planner.Change) (lognode.Changed, error) {
-	leader, err := admin.Leader(ctx, client)
-	if err != nil {
-		return lognode.Changed{}, err
-	}
-	ctx, cancel := context.WithTimeout(ctx, changePatience)
-	defer cancel()
-	changed, err := lognode.ChangeLayout.Call(ctx, client, leader, change)
-	if err != nil && !errors.Is(err, operation.ErrRefused) && !errors.Is(err, operation.ErrDenied) {
-		err = fmt.Errorf("%s has not answered (%w), and the change may yet take effect; see `holdout layout` before you try again", leader, err)
-	}
-	return changed, err
 }

@@ -1,0 +1,111 @@
+package reshape
+
+import (
+	"context"
+	"errors"
+	"net/http"
+	"net/http/httptest"
+	"strings"
+	"sync/atomic"
+	"testing"
+
+	"holdout/internal/cluster"
+	"holdout/internal/lognode"
+	"holdout/internal/lognode/planner"
+	"holdout/internal/operation"
+	"holdout/internal/voting"
+)
+
+// A mishap befalls the first order. It may enact the change, and then answers in the leader's place.
+type mishap func(enact func() (lognode.Changed, error)) (lognode.Changed, error)
+
+// pretendLeader gives a client of a cluster whose leader, ash, is all that runs.
+func pretendLeader(t *testing.T, first mishap) (*operation.Client, *cluster.Live) {
+	c, mux := cluster.Loopback([]string{"ash", "chi"}, []string{"nyc", "den"}, 2, 1), http.NewServeMux()
+	server := httptest.NewServer(operation.Identify(c, "ash/log", mux))
+	t.Cleanup(server.Close)
+	c.Sites[0].Log.Admin = server.Listener.Addr().String()
+	live := cluster.NewLive(c)
+	HandleLayout(mux, live)
+	mux.HandleFunc("/status", func(w http.ResponseWriter, _ *http.Request) {
+		operation.WriteJSON(w, lognode.Status{Voting: voting.Status{Leading: true}})
+	})
+	var orders atomic.Int32
+	lognode.ChangeLayout.Handle(mux, func(_ context.Context, change planner.Change) (lognode.Changed, error) {
+		enact := func() (lognode.Changed, error) {
+			next, _, err := change.Apply(live.Current())
+			if err != nil {
+				return lognode.Changed{}, err
+			}
+			return lognode.Changed{Layout: next.EncodeLayout()}, live.Adopt(next)
+		}
+		if orders.Add(1) == 1 {
+			return first(enact)
+		}
+		return enact()
+	})
+	return operation.NewClient(c), live
+}
+
+func TestAChangeIsMadeOnceAcrossAChangeOfLeader(t *testing.T) {
+	deposed := lognode.Changed{Unsure: "it lost the lead"}
+	mishaps := map[string]mishap{
+		"deposed before": func(func() (lognode.Changed, error)) (lognode.Changed, error) { return deposed, nil },
+		"deposed after":  func(enact func() (lognode.Changed, error)) (lognode.Changed, error) { enact(); return deposed, nil },
+		"dies after": func(enact func() (lognode.Changed, error)) (lognode.Changed, error) {
+			enact()
+			panic(http.ErrAbortHandler)
+		},
+	}
+	at := func(host string) cluster.Endpoint { return cluster.Endpoint{Peer: host + ":1", Admin: host + ":2"} }
+	for name, change := range map[string]planner.Change{
+		"store add":     {Site: "chi", AddStores: []cluster.Endpoint{at("a")}},
+		"store drain":   {Site: "chi", Drain: []cluster.Process{"chi/store-1"}},
+		"store replace": {Site: "chi", Drain: []cluster.Process{"chi/store-1"}, AddStores: []cluster.Endpoint{at("a")}},
+		"store copies":  {Site: "chi", Copies: 2},
+		"store rate":    {MoveRate: 2 << 20},
+		"site add":      {AddSite: &cluster.Site{Name: "dal", Copies: 1, Log: at("a"), Stores: []cluster.Store{{Endpoint: at("b")}}}},
+		"entry add":     {AddEntry: &cluster.Entry{Name: "lax", Client: "a:3", Gateway: at("a"), Witness: at("b")}},
+		"site retire":   {Retire: "chi"},
+		"entry retire":  {Retire: "den"},
+		"readdress":     {Readdress: "den/witness", Addresses: []string{"a:1", "a:2"}},
+	} {
+		for when, first := range mishaps {
+			t.Run(name+", "+when, func(t *testing.T) {
+				t.Parallel()
+				client, live := pretendLeader(t, first)
+				want, _, err := change.Apply(client.Cluster)
+				if err != nil || isIn(client.Cluster, change) {
+					t.Fatalf("the change is none (%v)", err)
+				}
+				after, err := Make(t.Context(), client, change)
+				if err != nil || after.Cluster.Version != live.Current().Version {
+					t.Fatalf("got %+v, %v", after, err)
+				}
+				want.Version = live.Current().Version // a repeat may cost a version
+				if got := live.Current().EncodeLayout(); string(got) != string(want.EncodeLayout()) {
+					t.Errorf("the layout is %s, and not %s", got, want.EncodeLayout())
+				}
+			})
+		}
+	}
+}
+
+func TestOnlyARefusalMeansThatNothingWasChanged(t *testing.T) {
+	const unknown = "may yet take effect"
+	client, _ := pretendLeader(t, func(func() (lognode.Changed, error)) (lognode.Changed, error) {
+		return lognode.Changed{}, errors.New("no")
+	})
+	if _, err := Make(t.Context(), client, planner.Change{Retire: "nyc"}); err == nil || strings.Contains(err.Error(), unknown) {
+		t.Errorf("after a refusal: %v", err)
+	}
+
+	ctx, interrupt := context.WithCancel(t.Context())
+	client, _ = pretendLeader(t, func(func() (lognode.Changed, error)) (lognode.Changed, error) {
+		interrupt()
+		panic(http.ErrAbortHandler)
+	})
+	if _, err := Make(ctx, client, planner.Change{Retire: "nyc"}); err == nil || !strings.Contains(err.Error(), unknown) {
+		t.Errorf("after an order without an answer: %v", err)
+	}
+}
