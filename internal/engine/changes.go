@@ -14,14 +14,14 @@ type changes struct {
 
 // slot keeps part of its key's hash, so that a search passes other keys without loading them.
 type slot struct {
-	place int32 // 1 + a place in effects, or 0
-	check uint32
+	number int32 // 1 + the number of an effect, or 0
+	check  uint32
 }
 
 // overwrite remembers an effect that a later one replaced.
 type overwrite struct {
-	place int32
-	old   Effect
+	number int32
+	old    Effect
 }
 
 // savepoint is a state of changes that rollBack can return to, until the next commit.
@@ -33,7 +33,7 @@ const minSlots = 64
 func (c *changes) slot(key []byte) (s *slot, check uint32) {
 	hash, mask := Hash(key), uint64(len(c.slots)-1)
 	for i, check := hash, uint32(hash>>32); ; i++ {
-		if s := &c.slots[i&mask]; s.place == 0 || s.check == check && bytes.Equal(c.effects[s.place-1].Key, key) {
+		if s := &c.slots[i&mask]; s.number == 0 || s.check == check && bytes.Equal(c.effects[s.number-1].Key, key) {
 			return s, check
 		}
 	}
@@ -43,8 +43,8 @@ func (c *changes) get(key []byte) (value []byte, changed bool) {
 	if len(c.effects) == 0 {
 		return nil, false
 	}
-	if s, _ := c.slot(key); s.place != 0 {
-		return c.effects[s.place-1].Value, true
+	if s, _ := c.slot(key); s.number != 0 {
+		return c.effects[s.number-1].Value, true
 	}
 	return nil, false
 }
@@ -55,13 +55,13 @@ func (c *changes) put(e Effect) {
 	}
 	c.size += e.Size()
 	s, check := c.slot(e.Key)
-	if s.place == 0 {
+	if s.number == 0 {
 		c.effects = append(c.effects, e)
 		*s = slot{int32(len(c.effects)), check}
 		return
 	}
-	old := &c.effects[s.place-1]
-	c.undo = append(c.undo, overwrite{s.place - 1, *old})
+	old := &c.effects[s.number-1]
+	c.undo = append(c.undo, overwrite{s.number - 1, *old})
 	c.size -= old.Size()
 	*old = e
 }
@@ -80,7 +80,7 @@ func (c *changes) save() savepoint { return savepoint{len(c.effects), len(c.undo
 // key that stays has probed past one that goes.
 func (c *changes) rollBack(to savepoint) {
 	for i := len(c.undo) - 1; i >= to.undo; i-- {
-		c.effects[c.undo[i].place] = c.undo[i].old
+		c.effects[c.undo[i].number] = c.undo[i].old
 	}
 	for i := len(c.effects) - 1; i >= to.effects; i-- {
 		s, _ := c.slot(c.effects[i].Key)
@@ -108,30 +108,4 @@ func (c *changes) take() []Effect {
 	c.commit()
 	c.effects, c.size = make([]Effect, 0, len(effects)+len(effects)/8), 0
 	return effects
-}
-
-// arena carves small records out of shared chunks, to save an allocation each.
-// It never reuses a byte, so what it returns stays valid.
-type arena struct {
-	free []byte
-	used int // bytes handed out, ever
-}
-
-const chunkBytes = 32 << 10
-
-// join copies head and tail into one slice.
-func (a *arena) join(head, tail []byte) []byte {
-	size := len(head) + len(tail)
-	a.used += size
-	var b []byte
-	if size > chunkBytes/8 {
-		b = make([]byte, size)
-	} else {
-		if size > len(a.free) {
-			a.free = make([]byte, chunkBytes)
-		}
-		b, a.free = a.free[:size:size], a.free[size:]
-	}
-	copy(b[copy(b, head):], tail)
-	return b
 }

@@ -1,8 +1,6 @@
 package engine
 
 import (
-	"encoding/binary"
-
 	"holdout/internal/codec"
 )
 
@@ -65,11 +63,14 @@ const (
 	flagReadOnly  flags = 1 // of a transaction
 )
 
-func (f flags) has(any flags) bool { return f&any != 0 }
+// has reports whether any of some is set.
+func (f flags) has(some flags) bool { return f&some != 0 }
+
+func (c Command) code() opcode { return opcode(c.body[0]) }
 
 // ReadOnly reports whether the command never changes anything, so that Evaluate may answer it.
 func (c Command) ReadOnly() bool {
-	switch opcode(c.body[0]) {
+	switch c.code() {
 	case opConstant, opGet, opMGet, opExists, opStrlen, opType, opTTL, opPTTL, opBalance, opLookup, opWatch:
 		return true
 	case opExec:
@@ -80,7 +81,7 @@ func (c Command) ReadOnly() bool {
 
 // RepliesBriefly reports whether the reply is sure to be a number or an error.
 func (c Command) RepliesBriefly() bool {
-	switch opcode(c.body[0]) {
+	switch c.code() {
 	case opOpen, opTransfer, opHold, opCapture, opRelease:
 		return true
 	}
@@ -116,7 +117,7 @@ func Constant(reply Reply) Command {
 
 // Constant gives the reply of a command that needs no state, such as one with a syntax error.
 func (c Command) Constant() (Reply, bool) {
-	if opcode(c.body[0]) != opConstant {
+	if c.code() != opConstant {
 		return Reply{}, false
 	}
 	o := c.unpack()
@@ -142,102 +143,4 @@ func ReadCommand(r *codec.Reader) Command {
 		return Command{}
 	}
 	return c
-}
-
-// draft is a command being put together.
-type draft struct {
-	code    opcode
-	flags   flags
-	names   [][]byte // the keys, without their namespaces
-	numbers []int64
-	values  [][]byte
-}
-
-func (d draft) pack() Command {
-	size := 2 + 3*3 + binary.MaxVarintLen64*len(d.numbers)
-	for _, name := range d.names {
-		size += 3 + len(name)
-	}
-	for _, value := range d.values {
-		size += 4 + len(value)
-	}
-	b := append(make([]byte, 0, size), byte(d.code), byte(d.flags))
-	b = codec.AppendUint(b, len(d.names))
-	for i, name := range d.names {
-		if d.code != opSweep {
-			b = append(codec.AppendUint(b, 1+len(name)), d.code.namespace(i))
-			b = append(b, name...)
-		} else {
-			b = codec.AppendBytes(b, name) // nominees have theirs
-		}
-	}
-	b = codec.AppendUint(b, len(d.numbers))
-	for _, n := range d.numbers {
-		b = codec.AppendInt(b, n)
-	}
-	b = codec.AppendUint(b, len(d.values))
-	for _, value := range d.values {
-		b = codec.AppendBytes(b, value)
-	}
-	return Command{b}
-}
-
-// namespace is that of the command's key number i.
-func (code opcode) namespace(i int) byte {
-	switch code {
-	case opOpen, opBalance:
-		return NamespaceAccount
-	case opTransfer, opHold, opCapture, opRelease, opLookup:
-		if i > 0 {
-			return NamespaceAccount
-		}
-		return NamespaceID
-	}
-	return NamespaceKey
-}
-
-// operation is a command opened for reading.
-type operation struct {
-	code                  opcode
-	flags                 flags
-	keys, numbers, values list
-}
-
-// list is a cursor in one list of a valid command. A copy keeps its place.
-type list struct {
-	left int
-	rest []byte
-}
-
-func (l *list) bytes() []byte {
-	size, n := binary.Uvarint(l.rest)
-	end := n + int(size)
-	value := l.rest[n:end:end]
-	l.left, l.rest = l.left-1, l.rest[end:]
-	return value
-}
-
-func (l *list) number() int64 {
-	value, n := binary.Varint(l.rest)
-	l.left, l.rest = l.left-1, l.rest[n:]
-	return value
-}
-
-func listAt(b []byte) list {
-	count, n := binary.Uvarint(b)
-	return list{left: int(count), rest: b[n:]}
-}
-
-func (c Command) unpack() operation {
-	o := operation{code: opcode(c.body[0]), flags: flags(c.body[1]), keys: listAt(c.body[2:])}
-	skip := o.keys
-	for skip.left > 0 {
-		skip.bytes()
-	}
-	o.numbers = listAt(skip.rest)
-	for skip = o.numbers; skip.left > 0; {
-		skip.number()
-	}
-	o.values = listAt(skip.rest)
-	return o
 }

@@ -13,11 +13,6 @@
 // once in the whole cluster, and no two sites can disagree about its outcome.
 package engine
 
-import (
-	"math"
-	"time"
-)
-
 // Limits on what clients may send and ask for.
 const (
 	MaxNameBytes  = 1 << 10  // a key, an account or an id
@@ -25,42 +20,6 @@ const (
 	MaxWeight     = 10_000   // keys or legs in a command or a transaction
 	MaxBytes      = 64 << 20 // a command or a transaction in all, and likewise a reply
 )
-
-// Time is the log's time, in Unix nanoseconds. Each executed command has a
-// stamp of its own, greater than all before it, so a Time also names a place in
-// the history: that is what WATCH remembers.
-type Time int64
-
-// TimeOf converts a reading of a wall clock.
-func TimeOf(t time.Time) Time { return Time(t.UnixNano()) }
-
-func (t Time) add(d time.Duration) Time {
-	if t > math.MaxInt64-Time(d) {
-		return math.MaxInt64
-	}
-	return t + Time(d)
-}
-
-func (t Time) millis() int64 { return int64(t) / int64(time.Millisecond) }
-
-// deadline is the last Unix millisecond in which a key or a hold is alive; zero
-// means none. Redis accepts lifetimes that do not fit in a Time, hence the unit.
-type deadline int64
-
-// deadlineAfter is ms milliseconds after now, unless that overflows.
-func deadlineAfter(now Time, ms int64) (deadline, bool) {
-	return deadline(now.millis() + ms), ms <= math.MaxInt64-now.millis()
-}
-
-// due is the first Time past d, or zero if there is none.
-func (d deadline) due() Time {
-	if d == 0 || int64(d) >= Time(math.MaxInt64).millis() {
-		return 0
-	}
-	return Time(d+1) * Time(time.Millisecond)
-}
-
-func (d deadline) passed(now Time) bool { return d != 0 && now.millis() > int64(d) }
 
 // The first byte of a stored key is its namespace; the rest is a name.
 const (

@@ -62,7 +62,7 @@ func (x *Executor) Run(c Command) Reply {
 		x.changes.rollBack(before)
 		return ReplyTooLarge
 	}
-	if !c.ReadOnly() && opcode(c.body[0]) != opSweep {
+	if !c.ReadOnly() && c.code() != opSweep {
 		x.writes++
 	}
 	return reply

@@ -9,6 +9,7 @@ var (
 
 func replySettled(s state) Reply { return Error("SETTLED the hold is already " + stateNames[s]) }
 
+// hold sets the amount aside. The payee must exist, but is not touched before a capture.
 func (m *machine) hold(o operation) Reply {
 	id, from, to := o.keys.bytes(), o.keys.bytes(), o.keys.bytes()
 	amount, ms := o.numbers.number(), o.numbers.number()
@@ -87,6 +88,7 @@ func (m *machine) capture(id []byte, amount int64) Reply {
 	return Integer(amount)
 }
 
+// release of an unknown id records it, so that its HOLD, if only late, sets nothing aside.
 func (m *machine) release(id []byte) Reply {
 	d := m.currentHold(id)
 	switch d.state {

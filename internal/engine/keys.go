@@ -8,8 +8,8 @@ var (
 	replyOverflow   = Error("ERR increment or decrement would overflow")
 )
 
-// describe answers the commands that read one key.
-func (m *machine) describe(code opcode, it item) Reply {
+// readKey answers the commands that read one key.
+func (m *machine) readKey(code opcode, it item) Reply {
 	switch code {
 	case opStrlen:
 		return Integer(int64(len(it.value)))

@@ -54,7 +54,7 @@ func (m *machine) execute(c Command) Reply {
 		reply, _ := decodeConstant(o.values.bytes())
 		return reply
 	case opGet, opStrlen, opType, opTTL, opPTTL:
-		return m.describe(o.code, m.item(o.keys.bytes()))
+		return m.readKey(o.code, m.item(o.keys.bytes()))
 	case opMGet:
 		return m.mget(o.keys)
 	case opExists:

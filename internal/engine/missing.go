@@ -16,14 +16,14 @@ func Missing(cmds []Command, view View) [][]byte {
 // Named is a table that wants what Missing lists when nothing has been fetched.
 func Named(cmds []Command) *Table { return named(nil, cmds) }
 
-// Named is the same for MissingForBatch.
+// Named is a table that wants what MissingForBatch lists when nothing has been fetched.
 func (b Batch) Named() *Table { return named(streamKey(b.Stream), b.Commands) }
 
 func named(stream []byte, cmds []Command) *Table {
 	s, room := shortfall{view: Records(nil)}, 1
 	for _, c := range cmds {
-		if room += listAt(c.body[2:]).left; opcode(c.body[0]).followsHolds() {
-			room += 2
+		if room += listAt(c.body[2:]).left; c.code().followsHolds() {
+			room += 2 // the accounts of its hold, for a second round
 		}
 	}
 	s.missing.reserve(room)
@@ -43,7 +43,7 @@ func MissingForBatch(b Batch, view View) [][]byte {
 	stream := decodeStream(key, record)
 	switch outcome := stream.judge(b.Number); {
 	case !fetched || outcome == Ran || outcome == Early:
-		s.commands(stream.due(b))
+		s.commands(stream.runnable(b))
 	case outcome == Replayed:
 		s.need(repliesKey(b.Stream, b.Number))
 	}
@@ -56,7 +56,7 @@ func MayRun(b Batch, view View) bool {
 	record, fetched := view.Lookup(key)
 	stream := decodeStream(key, record)
 	outcome := stream.judge(b.Number)
-	return !fetched || (outcome == Ran || outcome == Early) && len(stream.due(b)) > 0
+	return !fetched || (outcome == Ran || outcome == Early) && len(stream.runnable(b)) > 0
 }
 
 // Indirect is b with only those commands that may need keys which they do not
@@ -65,7 +65,7 @@ func (b Batch) Indirect() Batch {
 	all := b.Commands
 	b.Commands = nil
 	for _, c := range all {
-		if code := opcode(c.body[0]); code.followsHolds() || code == opExec {
+		if code := c.code(); code.followsHolds() || code == opExec {
 			b.Commands = append(b.Commands, c)
 		}
 	}

@@ -74,13 +74,16 @@ func Parse(args [][]byte) (Command, error) {
 		if !is(args[0], spec.Name) {
 			continue
 		}
-		if len(args) != spec.Arity && (spec.Arity > 0 || len(args) < -spec.Arity) {
+		if !FitsArity(len(args), spec.Arity) {
 			return Command{}, WrongArity(spec.Name)
 		}
 		return spec.parse(args[1:])
 	}
 	return Command{}, unknownCommand(args)
 }
+
+// FitsArity reports whether a command may have so many arguments, with its name. See Spec.Arity.
+func FitsArity(count, arity int) bool { return count == arity || arity < 0 && count >= -arity }
 
 // WrongArity is Redis's error for a command with too few or too many arguments.
 func WrongArity(name string) error {

@@ -111,9 +111,9 @@ func (x *Executor) Register() StreamID {
 // here is their size known: a few kilobytes of GETs can ask for gigabytes.
 const maxBatchBytes = 4 << 20
 
-// due is the commands of b that may run. Once a batch has stopped early, those
+// runnable is the commands of b that may run. Once a batch has stopped early, those
 // sent before the gateway knew of it run none, or they would overtake the rest of it.
-func (s stream) due(b Batch) []Command {
+func (s stream) runnable(b Batch) []Command {
 	if b.Confirmed < s.stopped {
 		return nil
 	}
@@ -132,7 +132,7 @@ func (x *Executor) RunBatch(b Batch) ([]Reply, Outcome) {
 	} else if outcome != Ran {
 		return nil, outcome
 	}
-	commands := s.due(b)
+	commands := s.runnable(b)
 	replies := x.runSome(commands)
 	if len(replies) < len(commands) {
 		s.stopped = b.Number

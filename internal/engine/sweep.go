@@ -27,15 +27,15 @@ func (m *machine) sweep(keys list) Reply {
 	for keys.left > 0 {
 		key := keys.bytes()
 		if due := DueOf(key, m.read(key)); due != 0 && due <= m.now {
-			m.retire(key)
+			m.actOnDue(key)
 			swept++
 		}
 	}
 	return Integer(swept)
 }
 
-// retire moves a record that is due on to its next stage, which may be its end.
-func (m *machine) retire(key []byte) {
+// actOnDue moves a record that is due on to its next stage, which may be its end.
+func (m *machine) actOnDue(key []byte) {
 	switch key[0] {
 	case NamespaceKey:
 		if tombstone := m.item(key); tombstone.due() > m.now {

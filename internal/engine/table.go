@@ -18,10 +18,10 @@ func Hash(key []byte) uint64 { return maphash.Bytes(hashSeed, key) }
 type keySet struct {
 	keys   [][]byte
 	hashes []uint64
-	slots  []uint32 // by hash: 1 + a place in keys, or 0; a power of two long, at most half full
+	slots  []uint32 // by hash: 1 + the number of a key, or 0; a power of two long, at most half full
 }
 
-// add gives a key's place, which is the next one if the key is new.
+// add gives a key's number, which is the next one if the key is new.
 func (s *keySet) add(key []byte) uint32 {
 	if len(s.keys) >= len(s.slots)/2 {
 		s.reserve(len(s.keys) + 8)
@@ -49,14 +49,14 @@ func (s *keySet) slot(key []byte, hash uint64) *uint32 {
 func (s *keySet) reserve(more int) {
 	s.keys, s.hashes = slices.Grow(s.keys, more), slices.Grow(s.hashes, more)
 	s.slots = make([]uint32, 2<<bits.Len(uint(len(s.keys)+more)))
-	for place, key := range s.keys {
-		*s.slot(key, s.hashes[place]) = uint32(place + 1)
+	for number, key := range s.keys {
+		*s.slot(key, s.hashes[number]) = uint32(number + 1)
 	}
 }
 
-// Table is a View for a request's path: the keys that are wanted, each at a place
+// Table is a View for a request's path: the keys that are wanted, each with a number
 // of its own, and the records that have come for them. A key is hashed once, by
-// whichever goroutine lists it, and dealt with by its place from then on.
+// whichever goroutine lists it, and dealt with by its number from then on.
 // The zero value is empty.
 type Table struct {
 	keySet
@@ -72,17 +72,17 @@ func tableOf(s keySet) *Table {
 	return &Table{keySet: s, values: make([][]byte, n, room), fetched: make([]bool, n, room), lacking: n}
 }
 
-// Want gives the place of a key, which it lists if need be.
+// Want gives the number of a key, which it lists if need be.
 func (t *Table) Want(key []byte) uint32 {
-	place := t.add(key)
-	if int(place) == len(t.values) {
+	number := t.add(key)
+	if int(number) == len(t.values) {
 		t.values, t.fetched = append(t.values, nil), append(t.fetched, false)
 		t.lacking++
 	}
-	return place
+	return number
 }
 
-// Keys lists the keys by place. The list is the table's own.
+// Keys lists the keys by number. The list is the table's own.
 func (t *Table) Keys() [][]byte { return t.keys }
 
 // Hashes lists the Hash of each of Keys.
@@ -91,10 +91,10 @@ func (t *Table) Hashes() []uint64 { return t.hashes }
 // Complete reports whether every key has its record.
 func (t *Table) Complete() bool { return t.lacking == 0 }
 
-// Set gives the key at a place its record, or another. A nil value is a fetched absence.
-func (t *Table) Set(place uint32, value []byte) {
-	if t.values[place] = value; !t.fetched[place] {
-		t.fetched[place] = true
+// Set gives the key with this number its record, or another. A nil value is a fetched absence.
+func (t *Table) Set(number uint32, value []byte) {
+	if t.values[number] = value; !t.fetched[number] {
+		t.fetched[number] = true
 		t.lacking--
 	}
 }
@@ -120,8 +120,8 @@ func (t *Table) Warm() {
 // Lookup implements View.
 func (t *Table) Lookup(key []byte) ([]byte, bool) {
 	if len(t.keys) > 0 {
-		if place := *t.slot(key, Hash(key)); place != 0 {
-			return t.values[place-1], t.fetched[place-1]
+		if number := *t.slot(key, Hash(key)); number != 0 {
+			return t.values[number-1], t.fetched[number-1]
 		}
 	}
 	return nil, false

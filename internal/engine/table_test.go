@@ -20,11 +20,11 @@ func TestTableAgreesWithAMap(t *testing.T) {
 			if step%3 > 0 {
 				value = fmt.Append(nil, step)
 			}
-			place := table.Want(key)
+			number := table.Want(key)
 			if _, still := table.Lookup(key); still != found || table.Complete() != found {
 				t.Fatalf("step %d: once wanted, %s is fetched: %v, and the table complete: %v; want %v", step, key, still, table.Complete(), found)
 			}
-			table.Set(place, value)
+			table.Set(number, value)
 			twin[string(key)] = value
 		}
 	}

@@ -10,7 +10,7 @@ func (c Command) valid() bool {
 		return false
 	}
 	o := c.unpack()
-	return o.wellShaped() && o.soundArguments()
+	return o.wellShaped() && o.validArguments()
 }
 
 // wellFramed checks that the lists can be walked, and that keys are in their namespaces.
@@ -59,7 +59,7 @@ func (o operation) wellShaped() bool {
 	return false
 }
 
-func (o operation) soundArguments() bool {
+func (o operation) validArguments() bool {
 	switch o.code {
 	case opConstant:
 		_, ok := decodeConstant(o.values.bytes())
@@ -67,14 +67,14 @@ func (o operation) soundArguments() bool {
 	case opSet, opOpen, opCapture:
 		return o.numbers.number() >= 0
 	case opTransfer, opHold:
-		return o.soundLegs()
+		return o.validLegs()
 	case opExec:
-		return o.soundTransaction()
+		return o.validTransaction()
 	}
 	return true
 }
 
-func (o operation) soundLegs() bool {
+func (o operation) validLegs() bool {
 	for o.keys.bytes(); o.keys.left > 0; {
 		if from, to := o.keys.bytes(), o.keys.bytes(); string(from) == string(to) || o.numbers.number() <= 0 {
 			return false
@@ -86,10 +86,10 @@ func (o operation) soundLegs() bool {
 	return len(o.values.bytes()) == len(fingerprint{})
 }
 
-func (o operation) soundTransaction() bool {
+func (o operation) validTransaction() bool {
 	for o.values.left > 0 {
 		c := Command{o.values.bytes()}
-		if len(c.body) == 0 || opcode(c.body[0]) == opExec || !c.valid() {
+		if len(c.body) == 0 || c.code() == opExec || !c.valid() {
 			return false
 		}
 		if o.flags.has(flagReadOnly) && !c.ReadOnly() {

@@ -11,10 +11,8 @@ import (
 	"holdout/internal/socket"
 )
 
-const (
-	// maxStaged bounds the commands that are parsed before the relay gets them.
-	maxStaged = 256
-)
+// maxStaged bounds the commands that are parsed before the relay gets them.
+const maxStaged = 256
 
 // connection moves one client's bytes, with a goroutine each way. It hands the
 // relay all the commands of one read from the socket at once.

@@ -28,10 +28,10 @@ func (s *session) client(args [][]byte) engine.Reply {
 	case verb == "getname" && s.name == "":
 		return engine.Nil()
 	case verb == "getname":
-		return text(s.name)
+		return bulk(s.name)
 	}
 	socket := s.connection.socket
-	return text(fmt.Sprintf("id=%d addr=%s laddr=%s name=%s db=0 user=%s resp=%d lib-name=%s lib-ver=%s\n",
+	return bulk(fmt.Sprintf("id=%d addr=%s laddr=%s name=%s db=0 user=%s resp=%d lib-name=%s lib-ver=%s\n",
 		s.id, socket.RemoteAddr(), socket.LocalAddr(), s.name, s.user.Name, s.version, s.library, s.libraryVersion))
 }
 
@@ -70,7 +70,7 @@ func (s *session) command(args [][]byte) engine.Reply {
 		return engine.Map()
 	case verb == "list":
 		for _, spec := range specs {
-			items = append(items, text(spec.Name))
+			items = append(items, bulk(spec.Name))
 		}
 	case verb == "info" && len(args) <= 2:
 		for _, spec := range specs {
@@ -111,7 +111,7 @@ func describeSpec(spec engine.Spec) engine.Reply {
 		flag = "readonly"
 	}
 	number := func(n int) engine.Reply { return engine.Integer(int64(n)) }
-	return engine.Array(text(spec.Name), number(spec.Arity), engine.Array(engine.Status(flag)),
+	return engine.Array(bulk(spec.Name), number(spec.Arity), engine.Array(engine.Status(flag)),
 		number(spec.FirstKey), number(spec.LastKey), number(spec.KeyStep),
 		none, none, none, none) // access categories, tips, key specifications, subcommands
 }
@@ -129,7 +129,7 @@ func (s *session) info(args [][]byte) engine.Reply {
 			lines = append(lines, "# "+strings.Join(section, "\r\n")+"\r\n")
 		}
 	}
-	return text(strings.Join(lines, "\r\n"))
+	return bulk(strings.Join(lines, "\r\n"))
 }
 
 // infoSections gives each section as its title, then its lines.

@@ -47,28 +47,13 @@ var (
 
 func (r *request) memory() int { return requestBytes + r.bytes }
 
+// hold accounts for the memory of requests, and gives it back if bytes is negative.
 func (p *pipeline) hold(bytes int) {
 	p.held += bytes
 	p.relay.held += bytes
 }
 
-// submit queues requests, then waits until there is room for more.
-func (p *pipeline) submit(requests []request) (waited bool) {
-	p.relay.lock()
-	defer p.relay.unlock()
-	if p.requests.len() == 0 {
-		p.progressed = p.relay.now
-	}
-	for i := range requests {
-		p.admit(&requests[i])
-	}
-	p.advance()
-	for ; !p.hasRoom(); waited = true {
-		p.readerWake.Wait()
-	}
-	return waited
-}
-
+// admit queues a request or, under overload, its refusal.
 func (p *pipeline) admit(r *request) {
 	if r.text == nil {
 		if refusal := p.relay.overload(r); refusal != nil {
@@ -144,6 +129,7 @@ func (p *pipeline) emit(chunk []byte) {
 	}
 }
 
+// evict disconnects the client that is furthest behind with reading its replies.
 func (r *relay) evict() {
 	var worst *pipeline
 	for p := range r.pipelines {
@@ -159,53 +145,16 @@ func (r *relay) evict() {
 // disconnect ends the connection's reading and writing. The commands that were
 // read still take effect, as they would in Redis.
 func (p *pipeline) disconnect() {
+	p.discardReplies()
+	p.socket.SetDeadline(longAgo) // fails only if it is closed already
+}
+
+// discardReplies throws away those that wait, and all that are to come.
+func (p *pipeline) discardReplies() {
 	p.abandoned = true
 	p.relay.unsent -= p.out.discard()
-	p.socket.SetDeadline(longAgo) // fails only if it is closed already
 	p.relay.touch(p)
 }
 
 // longAgo is a deadline that interrupts a socket at once.
 var longAgo = time.Unix(1, 0)
-
-// abandon is for a writer whose client is gone. Reading goes on to the end of what it sent.
-func (p *pipeline) abandon() {
-	p.relay.lock()
-	defer p.relay.unlock()
-	p.abandoned = true
-	p.relay.unsent -= p.out.discard()
-	p.relay.touch(p)
-}
-
-// nextChunk takes back the chunk that was written, and waits for the next. It
-// returns nil when the connection has ended and all is answered.
-func (p *pipeline) nextChunk(written []byte) []byte {
-	p.relay.lock()
-	defer p.relay.unlock()
-	if written != nil {
-		p.relay.unsent -= len(written)
-		p.out.recycle(written)
-		p.advance()
-	}
-	for {
-		if chunk := p.out.take(); chunk != nil || p.ended && p.requests.len() == 0 {
-			return chunk
-		}
-		p.writerWake.Wait()
-	}
-}
-
-func (p *pipeline) awaitAnswer(number uint64) {
-	p.relay.lock()
-	defer p.relay.unlock()
-	for p.requests.head <= number {
-		p.readerWake.Wait()
-	}
-}
-
-func (p *pipeline) end() {
-	p.relay.lock()
-	defer p.relay.unlock()
-	p.ended = true
-	p.writerWake.Signal()
-}

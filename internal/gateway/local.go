@@ -104,13 +104,13 @@ func (s *session) hello(args [][]byte) {
 		return
 	}
 	s.reply(engine.Map(
-		text("server"), text("holdout"),
-		text("version"), text(redisVersion),
-		text("proto"), engine.Integer(int64(s.version)),
-		text("id"), engine.Integer(s.id),
-		text("mode"), text("standalone"),
-		text("role"), text("master"),
-		text("modules"), engine.Array(),
+		bulk("server"), bulk("holdout"),
+		bulk("version"), bulk(redisVersion),
+		bulk("proto"), engine.Integer(int64(s.version)),
+		bulk("id"), engine.Integer(s.id),
+		bulk("mode"), bulk("standalone"),
+		bulk("role"), bulk("master"),
+		bulk("modules"), engine.Array(),
 	))
 }
 

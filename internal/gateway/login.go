@@ -32,7 +32,8 @@ type login struct {
 	list       *users.List // in which user was last found
 	leaveLobby func()
 
-	commands, failures int // while a stranger; of logins
+	commands int // given as a stranger
+	failures int // of logins
 }
 
 // anyone is the user of a gateway without keys.
@@ -40,8 +41,8 @@ var anyone = users.User{Name: "default", Role: users.ReadWrite}
 
 func (l *login) stranger() bool { return l.user.Role == users.Nobody }
 
-// receive puts a new client in the lobby and under TLS, if the gateway has keys.
-func (s *Server) receive(raw net.Conn) (net.Conn, login) {
+// seat puts a new client in the lobby and under TLS, if the gateway has keys.
+func (s *Server) seat(raw net.Conn) (net.Conn, login) {
 	if s.cfg.Keys == nil {
 		return raw, login{user: anyone, leaveLobby: func() {}}
 	}

@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"holdout/internal/engine"
-	"holdout/internal/resp"
 	"holdout/internal/voting"
 )
 
@@ -38,10 +37,10 @@ type pipeline struct {
 	brief       int    // and those that are brief
 	streamUntil uint64 // requests before this one are, or are ahead of, a write
 	lastWrite   time.Duration
-	reading     int          // requests on the read path
-	position    voting.Index // of the last read that was answered from there
-	timeouts    int          // of reads, since then
-	progressed  time.Duration
+	reading     int           // requests on the read path
+	position    voting.Index  // of the last read that was answered from there
+	timeouts    int           // of reads, since then
+	progressed  time.Duration // when a request was last answered, or came to an empty queue
 
 	held     int // memory of the requests
 	fetched  int // memory of their replies, until rendered
@@ -49,7 +48,7 @@ type pipeline struct {
 	out      outbox
 
 	readerWake, writerWake sync.Cond
-	touched                bool
+	touched                bool // it is in relay.touched
 	ended                  bool // nothing more will be submitted
 	abandoned              bool // replies are thrown away
 }
@@ -68,7 +67,7 @@ func (p *pipeline) advance() {
 // dispatch picks the path of the next request, and reports whether to go on.
 func (p *pipeline) dispatch(r *request) bool {
 	switch {
-	case r.text != nil:
+	case r.text != nil: // it needs no cluster
 		p.next++
 	case !p.mayFetch():
 		return false
@@ -79,7 +78,7 @@ func (p *pipeline) dispatch(r *request) bool {
 			return false
 		}
 		p.sendRead(r)
-	case r.write && p.reading > 0:
+	case r.write && p.reading > 0: // it must not overtake them, so they join it in the stream
 		p.streamUntil = p.next + 1
 		p.rewind()
 	case r.write || p.next < p.streamUntil || p.writes > 0:
@@ -88,7 +87,7 @@ func (p *pipeline) dispatch(r *request) bool {
 		p.sendRead(r)
 	case p.relay.now-p.lastWrite < returnToReadPath:
 		p.sendInStream(r)
-	default:
+	default: // only reads are left in the stream, and they go back to the read path
 		p.rewind()
 	}
 	return true
@@ -99,7 +98,7 @@ func (p *pipeline) sendInStream(r *request) {
 	if brief {
 		p.brief++
 	}
-	p.relay.stream.waiting.push(ticket{p, p.next, p.epoch, r.write, brief})
+	p.relay.stream.waiting.push(ticket{pipeline: p, number: p.next, epoch: p.epoch, write: r.write, brief: brief})
 	p.relay.wake()
 	p.next++
 	p.streamed++
@@ -111,7 +110,7 @@ func (p *pipeline) sendInStream(r *request) {
 }
 
 func (p *pipeline) sendRead(r *request) {
-	p.relay.reads.waiting.push(ticket{p, p.next, p.epoch, false, false})
+	p.relay.reads.waiting.push(ticket{pipeline: p, number: p.next, epoch: p.epoch})
 	p.relay.wake()
 	p.next++
 	p.reading++
@@ -175,6 +174,7 @@ func (p *pipeline) settle() {
 	}
 }
 
+// answer renders the first request's reply, and is done with it. A scan's session renders its own.
 func (p *pipeline) answer(r *request) {
 	switch {
 	case r.text != nil:
@@ -196,37 +196,4 @@ func (p *pipeline) answer(r *request) {
 	p.next = max(p.next, p.requests.head)
 	p.progressed = p.relay.now
 	p.relay.waiting--
-}
-
-// giveUp answers a request that the cluster has not. It must be the first unanswered.
-func (p *pipeline) giveUp(r *request, reason string) {
-	p.relay.timeAnswer(r)
-	if r.write && r.sent {
-		p.relay.counts.Unknown++
-		r.text = resp.AppendError(nil, "UNKNOWN the write may or may not take effect: "+reason)
-	} else {
-		p.relay.counts.Unavailable++
-		r.text = resp.AppendError(nil, "UNAVAILABLE "+reason)
-	}
-	if r.scan != nil {
-		r.scan.page = nil // of an attempt that was taken back
-	}
-	r.done = true
-	p.settle()
-	p.relay.touch(p)
-}
-
-// expire gives up on the requests whose deadline has come. Those are at the front.
-func (p *pipeline) expire() {
-	for p.requests.len() > 0 && p.relay.late(p.requests.first()) {
-		r := p.requests.first()
-		p.giveUp(r, p.whyLate(r))
-	}
-}
-
-func (p *pipeline) whyLate(r *request) string {
-	if p.next == p.requests.head && p.out.bytes >= p.relay.backlogLimit() {
-		return "overload: this connection has not read its earlier replies"
-	}
-	return p.relay.whyLate(r)
 }

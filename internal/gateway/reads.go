@@ -64,6 +64,7 @@ func (s *reads) dropLapsed() bool {
 	return s.waiting.len() > 0
 }
 
+// send makes one attempt of the first waiting commands. A scan travels alone.
 func (s *reads) send() {
 	read, count := wire.Read{ID: s.firstID + s.attempts.tail}, 1
 	var records *engine.Table
@@ -94,6 +95,7 @@ func (s *reads) fail(a *attempt, why string) {
 	}
 }
 
+// fetched takes one store's answer, and evaluates the commands once their records are all here.
 func (s *reads) fetched(m *wire.Fetched) {
 	number := m.ID - s.firstID
 	if number <= s.attempts.head {
@@ -159,16 +161,19 @@ func (s *reads) evaluate(a *attempt, last *wire.Fetched) {
 
 // tooLarge asks again a command at a time, to find whether any is too large by itself.
 func (s *reads) tooLarge(a *attempt) {
-	if r := a.tickets[0].request(); r != nil && len(a.tickets) == 1 && r.scan == nil {
-		r.at = a.tickets[0].pipeline.position
-		a.tickets[0].pipeline.complete(r, engine.ReplyTooLarge)
+	first := a.tickets[0]
+	switch r := first.request(); {
+	case r == nil:
+	case r.scan != nil:
+		r.scan.Limit = max(1, r.scan.Limit/2)
+	case len(a.tickets) == 1:
+		r.at = first.pipeline.position
+		first.pipeline.complete(r, engine.ReplyTooLarge)
 		s.end(a)
 		return
-	} else if r != nil && r.scan != nil {
-		r.scan.Limit = max(1, r.scan.Limit/2)
 	}
 	for _, t := range a.tickets {
-		t.pipeline.expected = max(t.pipeline.expected, engine.MaxValueBytes)
+		t.pipeline.expected = max(t.pipeline.expected, engine.MaxValueBytes) // so each fills an attempt
 	}
 	s.retry(a, 0)
 }

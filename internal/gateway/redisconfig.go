@@ -21,7 +21,7 @@ func (s *session) config(args [][]byte) engine.Reply {
 	for _, setting := range redisConfig {
 		matches := func(pattern []byte) bool { return engine.Match([]byte(lower(pattern)), []byte(setting[0])) }
 		if slices.ContainsFunc(args[2:], matches) {
-			pairs = append(pairs, text(setting[0]), text(setting[1]))
+			pairs = append(pairs, bulk(setting[0]), bulk(setting[1]))
 		}
 	}
 	return engine.Map(pairs...)

@@ -2,7 +2,6 @@ package gateway
 
 import (
 	"context"
-	"fmt"
 	"log/slog"
 	"math"
 	"net"
@@ -17,15 +16,7 @@ import (
 	"holdout/internal/wire"
 )
 
-const (
-	tickEvery = 10 * time.Millisecond
-	// deadlineMargin is how early a command is given up, so that the client has the answer in time.
-	deadlineMargin = 10 * tickEvery
-	// lastCall is how much earlier still, if it is not on its way. Sent later, as
-	// when an outage ends, a write would only turn from UNAVAILABLE into UNKNOWN.
-	// While answers are slow, the call comes two of their round trips early.
-	lastCall = 400 * time.Millisecond
-)
+const tickEvery = 10 * time.Millisecond
 
 // relay carries the commands of all connections to the cluster, and the replies
 // back. It is one state machine under one mutex, which is taken for a socket's
@@ -45,13 +36,13 @@ type relay struct {
 	standings standings
 	roster    wire.Roster // the newest that a leader has told of
 	leader    leader
-	last      leader // the last that was known
+	lastKnown leader
 	blame     blame
 	stream    *stream
 	reads     *reads
 	pipelines map[*pipeline]struct{}
 	touched   []*pipeline // to advance before the mutex is let go
-	woken     bool
+	woken     bool        // work has been signalled since the last flush
 	helloAt   time.Duration
 	gaugeAt   time.Duration
 
@@ -77,12 +68,14 @@ func newRelay(cfg process.Config, network *transport.Network) *relay {
 	return r
 }
 
-func (r *relay) follow(c *cluster.Cluster) {
+// takeLayout has the relay ask the logs of this layout from now on.
+func (r *relay) takeLayout(c *cluster.Cluster) {
 	r.lock()
 	defer r.unlock()
 	r.standings = r.standings.of(c.Logs())
 }
 
+// lock also reads the clock, once for all that happens until unlock.
 func (r *relay) lock() {
 	r.mutex.Lock()
 	r.now = r.clock.Monotonic()
@@ -106,6 +99,7 @@ func (l locker) Lock() { l.lock() }
 
 func (l locker) Unlock() { l.unlock() }
 
+// touch has p advanced at the next unlock, once however many of its replies came.
 func (r *relay) touch(p *pipeline) {
 	if !p.touched {
 		p.touched = true
@@ -113,6 +107,7 @@ func (r *relay) touch(p *pipeline) {
 	}
 }
 
+// wake has run flush soon.
 func (r *relay) wake() {
 	if !r.woken {
 		r.woken = true
@@ -248,6 +243,7 @@ func (r *relay) receive(from cluster.Process, frame []byte) {
 	}
 }
 
+// chooseLeader brings r.leader up to date, and tells both paths of a change.
 func (r *relay) chooseLeader() {
 	before := r.leader
 	r.leader = r.standings.leader(r.now)
@@ -258,54 +254,18 @@ func (r *relay) chooseLeader() {
 	case r.leader == before:
 	case !r.leader.known():
 		r.logger.Warn("lost the leader", "site", before.log.Place(), "reason", r.standings.whyLeaderless(r.now))
-	case r.leader.log != r.last.log || r.leader.term != r.last.term:
+	case r.leader.log != r.lastKnown.log || r.leader.term != r.lastKnown.term:
 		r.logger.Info("following a new leader", "site", r.leader.log.Place(), "term", r.leader.term)
-		r.last = r.leader
+		r.lastKnown = r.leader
 		r.stream.follow()
 		r.reads.follow()
-	case r.leader.takesWrites():
+	case r.leader.takesWrites(): // the same one is back, or has stopped refusing
 		r.stream.hurry()
 		r.reads.hurry()
 	}
 }
 
-// obstacle says why a write could not be acknowledged now, or is empty.
-func (r *relay) obstacle() string {
-	site := r.leader.log.Place()
-	switch {
-	case r.stopping():
-		return "the gateway is stopping"
-	case !r.leader.known():
-		return r.standings.whyLeaderless(r.now)
-	case r.leader.refusal != "":
-		return fmt.Sprintf("no safe leader; %s says: %s", site, r.leader.refusal)
-	case !r.stream.open:
-		return fmt.Sprintf("the leader, %s, has not yet given this gateway a stream", site)
-	case r.stream.stalled():
-		return fmt.Sprintf("the leader, %s, is heard but does not answer writes", site)
-	}
-	return ""
-}
-
 func (r *relay) stopping() bool { return r.stopBy != math.MaxInt64 }
-
-func (r *relay) late(asked *request) bool {
-	deadline := asked.deadline
-	if !asked.sent && !asked.reading {
-		deadline -= max(min(lastCall, r.deadline/10), min(2*r.stream.trip.smoothed, r.deadline/2))
-	}
-	return min(deadline, r.stopBy) <= r.now
-}
-
-func (r *relay) whyLate(late *request) string {
-	if late.reading && r.reads.failure != "" && r.leader.known() && !r.stopping() {
-		return "the read failed: " + r.reads.failure
-	}
-	if obstacle := r.obstacle(); obstacle != "" {
-		return obstacle
-	}
-	return fmt.Sprintf("overload or a slow link: the leader, %s, did not answer in time", r.leader.log.Place())
-}
 
 // stopReading has every connection end once it has answered what it has read.
 func (r *relay) stopReading(grace time.Duration) {

@@ -5,7 +5,9 @@
 // in order, and sends each by one of two paths that all connections share: the
 // stream (stream.go), which has the leader execute a command exactly once, or
 // the read path (reads.go), which fetches records and evaluates them here.
-// Both ride out lost messages and changes of leader, until the deadline.
+// Both ride out lost messages and changes of leader, until the deadline (deadline.go).
+// The relay (relay.go) owns the two paths, and the one mutex that guards them and
+// all pipelines. Its memory is bounded in flow.go.
 package gateway
 
 import (
@@ -71,7 +73,7 @@ func (s *Server) Run(ctx context.Context) error {
 	s.relay.network.Serve(s.relay.receive)
 	s.relay.network.KeepOpen(cluster.RoleLog, transport.Reads, transport.Bulk)
 	relay.Go(func() { s.relay.run(relayCtx) })
-	relay.Go(func() { s.cfg.Layout.Follow(relayCtx, s.relay.follow) })
+	relay.Go(func() { s.cfg.Layout.Follow(relayCtx, s.relay.takeLayout) })
 
 	defer context.AfterFunc(ctx, func() { s.listener.Close() })()
 	s.accept(&connections)
@@ -97,23 +99,28 @@ func (s *Server) accept(connections *sync.WaitGroup) {
 			time.Sleep(acceptPause)
 			continue
 		}
-		socket, who := s.receive(raw)
+		socket, who := s.seat(raw)
 		p := s.relay.attach(socket) // here, so that a stop finds every connection
 		connections.Go(func() {
 			defer who.leaveLobby()
 			if p == nil {
 				turnAway(socket)
-				return
+			} else {
+				s.serve(p, id, who)
 			}
-			defer s.relay.detach(p)
-			if !shakeHands(socket) {
-				socket.Close()
-				return
-			}
-			c := &connection{socket: socket, relay: s.relay, pipeline: p}
-			c.serve(newSession(s, c, id, who))
 		})
 	}
+}
+
+// serve returns when the client of an attached pipeline is gone.
+func (s *Server) serve(p *pipeline, id int64, who login) {
+	defer s.relay.detach(p)
+	if !shakeHands(p.socket) {
+		p.socket.Close()
+		return
+	}
+	c := &connection{socket: p.socket, relay: s.relay, pipeline: p}
+	c.serve(newSession(s, c, id, who))
 }
 
 func turnAway(socket net.Conn) {

@@ -95,7 +95,7 @@ func (s *session) handle(args [][]byte) {
 
 func (s *session) handleLocal(local *localCommand, args [][]byte) {
 	switch {
-	case len(args) != local.arity && (local.arity > 0 || len(args) < -local.arity):
+	case !engine.FitsArity(len(args), local.arity):
 		s.reject(engine.WrongArity(local.name).Error())
 	case local.act != nil:
 		local.act(s, args)
@@ -142,4 +142,4 @@ func (s *session) refuseInMulti() bool {
 
 func lower(arg []byte) string { return strings.ToLower(string(arg)) }
 
-func text(s string) engine.Reply { return engine.Bulk([]byte(s)) }
+func bulk(s string) engine.Reply { return engine.Bulk([]byte(s)) }

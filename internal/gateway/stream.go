@@ -22,8 +22,6 @@ const (
 	// A stream unheard for this long may have been forgotten. It finds out with
 	// an empty batch, because one with writes could only be answered UNKNOWN.
 	staleAfter = 3 * keepAliveEvery
-
-	stallAfter = 2 * time.Second
 )
 
 // stream gets commands executed exactly once, in order. It numbers batches; the
@@ -34,7 +32,7 @@ type stream struct {
 	waiting  queue[ticket] // never sent
 	gauge    gauge
 	trip     roundTrip
-	nonce    uint64
+	nonce    uint64 // tells the answer to this registration from those to earlier ones
 	id       engine.StreamID
 	open     bool          // id is registered
 	heard    time.Duration // the last answer
@@ -56,6 +54,7 @@ type stream struct {
 	returned []ticket // of commands that did not run
 }
 
+// batch is one that has been sent, and whose answer has not been delivered.
 type batch struct {
 	frame    []byte
 	tickets  []ticket
@@ -63,7 +62,7 @@ type batch struct {
 	deadline time.Duration // the last of its commands'
 	sentAt   time.Duration
 	repeated bool
-	emptied  bool
+	emptied  bool          // see emptyExpired
 	answer   *wire.Replies // if it came before that of an earlier batch
 }
 
@@ -124,82 +123,71 @@ func (s *stream) encode(number uint64, commands []engine.Command) []byte {
 	return wire.Encode(&wire.Batch{Stream: s.id, Number: number, Confirmed: s.sent.head, Commands: commands})
 }
 
-func (s *stream) repeat(b *batch) bool {
-	if b.answer != nil {
-		return true
+// replied delivers answers in the order of their batches, whatever order they come in.
+func (s *stream) replied(m *wire.Replies) {
+	if !s.open || m.Stream != s.id {
+		return
 	}
-	if !s.relay.network.Send(s.relay.leader.log, transport.Bulk, b.frame) {
-		return false
+	if m.Forgotten {
+		s.forgotten()
+		return
 	}
-	b.repeated = true
-	s.relay.counts.Resends++
-	return true
-}
-
-// startWaiting begins the wait for the oldest unanswered request.
-func (s *stream) startWaiting() {
-	s.probeAt, s.outdated = s.relay.now+s.trip.patience(s.losses), s.probes
-}
-
-func (s *stream) expectsAnswer() bool { return !s.open || s.sent.len() > 0 }
-
-// stalled reports a leader that has left the oldest batch unanswered for long.
-func (s *stream) stalled() bool {
-	return s.sent.len() > 0 && s.relay.now-max(s.heard, s.sent.first().sentAt) > stallAfter
-}
-
-// lastUnanswered is the number of the newest batch, or zero if none awaits an answer.
-func (s *stream) lastUnanswered() uint64 {
-	if s.sent.len() == 0 {
-		return 0
+	if m.Number <= s.sent.head || m.Number > s.sent.tail {
+		return
 	}
-	return s.sent.tail
-}
-
-// waited is how long the present leader has owed the oldest answer.
-func (s *stream) waited() time.Duration {
-	if s.sent.len() == 0 {
-		return 0
-	}
-	return s.relay.now - max(s.since, s.sent.first().sentAt)
-}
-
-// probe sends a few bytes after the unanswered batches. Sending those again on
-// a mere timeout would fill a slow link with repeats, which cause more timeouts.
-func (s *stream) probe() {
-	s.probes++
-	s.probeAt = s.relay.now + minPatience
-	s.relay.network.Send(s.relay.leader.log, transport.Bulk, wire.Encode(&wire.Hello{Echo: s.probes}))
-}
-
-// echoed takes a probe that went there and back while nothing was answered.
-func (s *stream) echoed(probe uint64) {
-	if probe > s.outdated && probe <= s.probes && s.expectsAnswer() {
-		s.losses++
-		s.startOver()
+	s.sent.at(m.Number - 1).answer = m
+	for s.sent.len() > 0 && s.sent.first().answer != nil {
+		b := s.sent.first()
+		if !b.repeated { // or else it is unclear which sending was answered
+			s.trip.observe(s.relay.now - b.sentAt)
+		}
+		s.heard, s.losses = s.relay.now, 0
+		s.gauge.answered += len(b.answer.Replies)
+		s.deliver(b)
+		s.dropOldest()
+		s.startWaiting()
 	}
 }
 
-// follow turns to a new leader, which has none of the unanswered batches.
-func (s *stream) follow() {
-	s.losses = 0
-	s.startOver()
-}
-
-// startOver sends the registration again, or has flush send the batches again:
-// all of them, since the leader drops any that comes before its turn.
-func (s *stream) startOver() {
-	if !s.open {
-		s.relay.network.Send(s.relay.leader.log, transport.Bulk, wire.Encode(&wire.Register{Nonce: s.nonce}))
+// deliver hands a batch's replies to their connections, and keeps the commands that did not run.
+func (s *stream) deliver(b *batch) {
+	for i, t := range b.tickets {
+		r := t.request()
+		if i >= len(b.answer.Replies) {
+			s.stopped, s.returned = true, append(s.returned, t)
+			if r != nil {
+				r.sent = false
+			}
+			continue
+		}
+		if t.resolve(); r != nil {
+			t.pipeline.complete(r, b.answer.Replies[i])
+		}
 	}
-	s.again = s.sent.head
-	s.startWaiting()
 }
 
-// hurry ends the long waits that grew while the leader was silent or refusing.
-func (s *stream) hurry() {
-	s.losses = 0
-	s.probeAt = min(s.probeAt, s.relay.now+s.trip.patience(0))
+// dropOldest is done with the oldest batch, whose tickets have been dealt with.
+func (s *stream) dropOldest() {
+	b := s.sent.first()
+	s.commands, s.bytes = s.commands-len(b.tickets), s.bytes-b.bytes
+	s.sent.pop()
+	s.again = max(s.again, s.sent.head)
+	if s.stopped && s.sent.len() == 0 {
+		s.giveBack()
+	}
+}
+
+// giveBack has the connections dispatch all unexecuted commands afresh, now that
+// they know how large their replies are. Left in the queue, one client's
+// gigabytes of GETs would stand before everybody else's writes.
+func (s *stream) giveBack() {
+	for _, t := range append(s.returned, s.waiting.take(s.waiting.len())...) {
+		if p := t.pipeline; t.epoch == p.epoch {
+			p.writes = 0 // nothing is under way, so none of them can execute
+			p.rewind()
+		}
+	}
+	s.stopped, s.returned = false, nil
 }
 
 func (s *stream) tick() {
@@ -233,57 +221,15 @@ func (s *stream) registered(m *wire.Registered) {
 	}
 }
 
-// replied delivers answers in the order of their batches, whatever order they come in.
-func (s *stream) replied(m *wire.Replies) {
-	if !s.open || m.Stream != s.id {
-		return
-	}
-	if m.Forgotten {
-		s.forgotten()
-		return
-	}
-	if m.Number <= s.sent.head || m.Number > s.sent.tail {
-		return
-	}
-	s.sent.at(m.Number - 1).answer = m
-	for s.sent.len() > 0 && s.sent.first().answer != nil {
-		b := s.sent.first()
-		if !b.repeated { // or else it is unclear which sending was answered
-			s.trip.observe(s.relay.now - b.sentAt)
-		}
-		s.heard, s.losses = s.relay.now, 0
-		s.gauge.answered += len(b.answer.Replies)
-		s.deliver(b)
-		s.retire()
-		s.startWaiting()
-	}
-}
-
-func (s *stream) deliver(b *batch) {
-	for i, t := range b.tickets {
-		r := t.request()
-		if i >= len(b.answer.Replies) {
-			s.stopped, s.returned = true, append(s.returned, t)
-			if r != nil {
-				r.sent = false
-			}
-			continue
-		}
-		if t.resolve(); r != nil {
-			t.pipeline.complete(r, b.answer.Replies[i])
-		}
-	}
-}
-
 // forgotten starts a new stream. What was sent on the old one will not execute
 // from now on, but may have before, and the record of that is gone.
 func (s *stream) forgotten() {
 	s.relay.logger.Warn("the cluster has forgotten this gateway's stream; starting another", "unanswered", s.commands)
-	abandon(s.returned)
+	giveUpOn(s.returned)
 	s.returned = nil
 	for s.sent.len() > 0 {
-		abandon(s.sent.first().tickets)
-		s.retire()
+		giveUpOn(s.sent.first().tickets)
+		s.dropOldest()
 	}
 	s.again, s.sent, s.open, s.nonce = 0, queue[batch]{}, false, rand.Uint64()
 	if s.relay.leader.known() {
@@ -291,35 +237,11 @@ func (s *stream) forgotten() {
 	}
 }
 
-func abandon(tickets []ticket) {
+func giveUpOn(tickets []ticket) {
 	for _, t := range tickets {
 		t.resolve()
 		if r := t.request(); r != nil {
 			t.pipeline.giveUp(r, "the cluster has forgotten this gateway's stream")
 		}
 	}
-}
-
-// retire drops the oldest batch, whose tickets have been dealt with.
-func (s *stream) retire() {
-	b := s.sent.first()
-	s.commands, s.bytes = s.commands-len(b.tickets), s.bytes-b.bytes
-	s.sent.pop()
-	s.again = max(s.again, s.sent.head)
-	if s.stopped && s.sent.len() == 0 {
-		s.giveBack()
-	}
-}
-
-// giveBack has the connections dispatch all unexecuted commands afresh, now that
-// they know how large their replies are. Left in the queue, one client's
-// gigabytes of GETs would stand before everybody else's writes.
-func (s *stream) giveBack() {
-	for _, t := range append(s.returned, s.waiting.take(s.waiting.len())...) {
-		if p := t.pipeline; t.epoch == p.epoch {
-			p.writes = 0 // nothing is under way, so none of them can execute
-			p.rewind()
-		}
-	}
-	s.stopped, s.returned = false, nil
 }

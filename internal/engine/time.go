@@ -1,0 +1,42 @@
+package engine
+
+import (
+	"math"
+	"time"
+)
+
+// Time is the log's time, in Unix nanoseconds. Each executed command has a
+// stamp of its own, greater than all before it, so a Time also names a moment in
+// the history: that is what WATCH remembers.
+type Time int64
+
+// TimeOf converts a reading of a wall clock.
+func TimeOf(t time.Time) Time { return Time(t.UnixNano()) }
+
+func (t Time) add(d time.Duration) Time {
+	if t > math.MaxInt64-Time(d) {
+		return math.MaxInt64
+	}
+	return t + Time(d)
+}
+
+func (t Time) millis() int64 { return int64(t) / int64(time.Millisecond) }
+
+// deadline is the last Unix millisecond in which a key or a hold is alive; zero
+// means none. Redis accepts lifetimes that do not fit in a Time, hence the unit.
+type deadline int64
+
+// deadlineAfter is ms milliseconds after now, unless that overflows.
+func deadlineAfter(now Time, ms int64) (deadline, bool) {
+	return deadline(now.millis() + ms), ms <= math.MaxInt64-now.millis()
+}
+
+// due is the first Time past d, or zero if there is none.
+func (d deadline) due() Time {
+	if d == 0 || int64(d) >= Time(math.MaxInt64).millis() {
+		return 0
+	}
+	return Time(d+1) * Time(time.Millisecond)
+}
+
+func (d deadline) passed(now Time) bool { return d != 0 && now.millis() > int64(d) }

@@ -1,0 +1,87 @@
+package gateway
+
+import (
+	"fmt"
+	"time"
+
+	"holdout/internal/resp"
+)
+
+// Every command is answered by its deadline: UNKNOWN if it is a write that has left
+// the gateway, and otherwise UNAVAILABLE, which is then certain.
+
+const (
+	// deadlineMargin is how early a command is given up, so that the client has the answer in time.
+	deadlineMargin = 10 * tickEvery
+	// lastCall is how much earlier still, if it is not on its way. Sent later, as
+	// when an outage ends, a write would only turn from UNAVAILABLE into UNKNOWN.
+	// While answers are slow, the call comes two of their round trips early.
+	lastCall = 400 * time.Millisecond
+)
+
+// expire gives up on the requests whose deadline has come. Those are at the front.
+func (p *pipeline) expire() {
+	for p.requests.len() > 0 && p.relay.late(p.requests.first()) {
+		r := p.requests.first()
+		p.giveUp(r, p.whyLate(r))
+	}
+}
+
+func (r *relay) late(asked *request) bool {
+	deadline := asked.deadline
+	if !asked.sent && !asked.reading {
+		deadline -= max(min(lastCall, r.deadline/10), min(2*r.stream.trip.smoothed, r.deadline/2))
+	}
+	return min(deadline, r.stopBy) <= r.now
+}
+
+// giveUp answers a request that the cluster has not. It must be the first unanswered.
+func (p *pipeline) giveUp(r *request, reason string) {
+	p.relay.timeAnswer(r)
+	if r.write && r.sent {
+		p.relay.counts.Unknown++
+		r.text = resp.AppendError(nil, "UNKNOWN the write may or may not take effect: "+reason)
+	} else {
+		p.relay.counts.Unavailable++
+		r.text = resp.AppendError(nil, "UNAVAILABLE "+reason)
+	}
+	if r.scan != nil {
+		r.scan.page = nil // of an attempt that was taken back
+	}
+	r.done = true
+	p.settle()
+	p.relay.touch(p)
+}
+
+// whyLate names the most particular cause that is known, for the first unanswered request.
+func (p *pipeline) whyLate(late *request) string {
+	r := p.relay
+	switch {
+	case p.next == p.requests.head && p.out.bytes >= r.backlogLimit():
+		return "overload: this connection has not read its earlier replies"
+	case late.reading && r.reads.failure != "" && r.leader.known() && !r.stopping():
+		return "the read failed: " + r.reads.failure
+	}
+	if obstacle := r.obstacle(); obstacle != "" {
+		return obstacle
+	}
+	return fmt.Sprintf("overload or a slow link: the leader, %s, did not answer in time", r.leader.log.Place())
+}
+
+// obstacle says why a write could not be acknowledged now, or is empty.
+func (r *relay) obstacle() string {
+	site := r.leader.log.Place()
+	switch {
+	case r.stopping():
+		return "the gateway is stopping"
+	case !r.leader.known():
+		return r.standings.whyLeaderless(r.now)
+	case r.leader.refusal != "":
+		return fmt.Sprintf("no safe leader; %s says: %s", site, r.leader.refusal)
+	case !r.stream.open:
+		return fmt.Sprintf("the leader, %s, has not yet given this gateway a stream", site)
+	case r.stream.stalled():
+		return fmt.Sprintf("the leader, %s, is heard but does not answer writes", site)
+	}
+	return ""
+}

@@ -1,0 +1,92 @@
+package gateway
+
+import (
+	"time"
+
+	"holdout/internal/transport"
+	"holdout/internal/wire"
+)
+
+// How the stream learns that batches were lost, and sends them again.
+
+// stallAfter is how long a leader may owe an answer before the gateway calls itself unwritable.
+const stallAfter = 2 * time.Second
+
+// startWaiting begins the wait for the oldest unanswered request.
+func (s *stream) startWaiting() {
+	s.probeAt, s.outdated = s.relay.now+s.trip.patience(s.losses), s.probes
+}
+
+func (s *stream) expectsAnswer() bool { return !s.open || s.sent.len() > 0 }
+
+// probe sends a few bytes after the unanswered batches. Sending those again on
+// a mere timeout would fill a slow link with repeats, which cause more timeouts.
+func (s *stream) probe() {
+	s.probes++
+	s.probeAt = s.relay.now + minPatience
+	s.relay.network.Send(s.relay.leader.log, transport.Bulk, wire.Encode(&wire.Hello{Echo: s.probes}))
+}
+
+// echoed takes a probe that went there and back while nothing was answered.
+func (s *stream) echoed(probe uint64) {
+	if probe > s.outdated && probe <= s.probes && s.expectsAnswer() {
+		s.losses++
+		s.startOver()
+	}
+}
+
+// follow turns to a new leader, which has none of the unanswered batches.
+func (s *stream) follow() {
+	s.losses = 0
+	s.startOver()
+}
+
+// startOver sends the registration again, or has flush send the batches again:
+// all of them, since the leader drops any that comes before its turn.
+func (s *stream) startOver() {
+	if !s.open {
+		s.relay.network.Send(s.relay.leader.log, transport.Bulk, wire.Encode(&wire.Register{Nonce: s.nonce}))
+	}
+	s.again = s.sent.head
+	s.startWaiting()
+}
+
+// repeat reports false if the network will not take the batch now.
+func (s *stream) repeat(b *batch) bool {
+	if b.answer != nil {
+		return true
+	}
+	if !s.relay.network.Send(s.relay.leader.log, transport.Bulk, b.frame) {
+		return false
+	}
+	b.repeated = true
+	s.relay.counts.Resends++
+	return true
+}
+
+// hurry ends the long waits that grew while the leader was silent or refusing.
+func (s *stream) hurry() {
+	s.losses = 0
+	s.probeAt = min(s.probeAt, s.relay.now+s.trip.patience(0))
+}
+
+// stalled reports a leader that has left the oldest batch unanswered for long.
+func (s *stream) stalled() bool {
+	return s.sent.len() > 0 && s.relay.now-max(s.heard, s.sent.first().sentAt) > stallAfter
+}
+
+// lastUnanswered is the number of the newest batch, or zero if none awaits an answer.
+func (s *stream) lastUnanswered() uint64 {
+	if s.sent.len() == 0 {
+		return 0
+	}
+	return s.sent.tail
+}
+
+// waited is how long the present leader has owed the oldest answer.
+func (s *stream) waited() time.Duration {
+	if s.sent.len() == 0 {
+		return 0
+	}
+	return s.relay.now - max(s.since, s.sent.first().sentAt)
+}
