@@ -1,5 +1,5 @@
-// Package clock is the only way for a server to read time, so that a test or
-// the demo can move every clock that a process sees.
+// Package clock gives a server the time that its decisions rest on, so that a test
+// or the demo can move it. Pauses and the timeouts of sockets go by real time.
 package clock
 
 import (

@@ -29,7 +29,7 @@ import (
 //	users               for every machine
 //	PLACE/PROCESS.pem   a certificate and its key, for that process's machine alone
 //
-// The last two share a file so that one rename replaces both.
+// A certificate and its key share a file so that one rename replaces both.
 type Folder string
 
 // Beside is where the keys of a cluster file are, unless told otherwise.

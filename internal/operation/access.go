@@ -31,14 +31,6 @@ func AsUser(trust keys.Trust, clusterID string, login users.Login) *Access {
 	return &Access{calling: func(to cluster.Process) *tls.Config { return trust.Calling(clusterID, to) }, login: login}
 }
 
-// AsProcess may look, but not act. It is nil for a process without keys.
-func AsProcess(ring *keys.Ring) *Access {
-	if ring == nil {
-		return nil
-	}
-	return &Access{calling: ring.Calling}
-}
-
 // Sign adds the login to a request, in a form that is of use at that process alone.
 // It gives the TLS configuration to send it with, which is nil without Access.
 func (a *Access) Sign(r *http.Request, c *cluster.Cluster, to cluster.Process) *tls.Config {

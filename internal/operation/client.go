@@ -15,31 +15,6 @@ import (
 	"holdout/internal/process"
 )
 
-// identityHeader names the process that a request is for, and the one that
-// answered. So a process of another cluster that has taken over an address
-// neither obeys the request nor is mistaken for ours.
-const identityHeader = "Holdout-Process"
-
-func identity(c *cluster.Cluster, p cluster.Process) string { return string(p) + " " + c.ID }
-
-// Identify signs a process's answers, and refuses requests meant for another.
-func Identify(c *cluster.Cluster, self cluster.Process, next http.Handler) http.Handler {
-	own := identity(c, self)
-	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		w.Header().Set(identityHeader, own)
-		stampVersion(w.Header())
-		if wanted := r.Header.Get(identityHeader); wanted != "" && wanted != own {
-			http.Error(w, "this is "+own, http.StatusMisdirectedRequest)
-			return
-		}
-		if err := checkVersion(r.Header); err != nil {
-			http.Error(w, err.Error(), http.StatusBadRequest)
-			return
-		}
-		next.ServeHTTP(w, r)
-	})
-}
-
 // Client reaches the admin addresses of a cluster.
 type Client struct {
 	Cluster *cluster.Cluster
@@ -49,9 +24,13 @@ type Client struct {
 // NewClient is for a cluster without keys.
 func NewClient(c *cluster.Cluster) *Client { return &Client{Cluster: c} }
 
-// ClientOf is for one process to look at the others, as its layout has them now.
+// ClientOf is for one process to look at the others, as its layout has them now. It may not act on them.
 func ClientOf(cfg process.Config) *Client {
-	return &Client{Cluster: cfg.Layout.Current(), Access: AsProcess(cfg.Keys)}
+	c := NewClient(cfg.Layout.Current())
+	if cfg.Keys != nil {
+		c.Access = &Access{calling: cfg.Keys.Calling}
+	}
+	return c
 }
 
 // For gives a client with the same access, for another layout of the cluster.
@@ -97,26 +76,33 @@ func (c *Client) exchange(ctx context.Context, p cluster.Process, method, path s
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", p, err)
 	}
-	if response.Header.Get(identityHeader) != identity(c.Cluster, p) {
-		defer response.Body.Close()
-		if reason, _ := io.ReadAll(io.LimitReader(response.Body, 1<<10)); bytes.Contains(reason, []byte("HTTPS")) {
-			return nil, fmt.Errorf("%w: %s needs TLS and a login; give --keys", ErrDenied, p)
-		}
-		return nil, fmt.Errorf("what answers on %s is not %s of this cluster", address, p)
-	}
-	if err := checkVersion(response.Header); err != nil {
+	if err := c.checkAnswer(p, response); err != nil {
 		response.Body.Close()
-		return nil, fmt.Errorf("%s: %w", p, err)
-	}
-	if response.StatusCode != http.StatusOK {
-		defer response.Body.Close()
-		reason, _ := io.ReadAll(io.LimitReader(response.Body, maxBodyBytes))
-		if response.StatusCode == http.StatusUnauthorized || response.StatusCode == http.StatusForbidden {
-			return nil, fmt.Errorf("%w by %s: %s", ErrDenied, p, bytes.TrimSpace(reason))
-		}
-		return nil, refusal{p, string(bytes.TrimSpace(reason))}
+		return nil, err
 	}
 	return response, nil
+}
+
+// checkAnswer lets pass only a success that is from p, and of this version.
+func (c *Client) checkAnswer(p cluster.Process, response *http.Response) error {
+	if response.Header.Get(identityHeader) != identity(c.Cluster, p) {
+		// Go's TLS server answers a plain request itself, with a sentence about HTTPS.
+		if reason, _ := io.ReadAll(io.LimitReader(response.Body, 1<<10)); bytes.Contains(reason, []byte("HTTPS")) {
+			return fmt.Errorf("%w: %s needs TLS and a login; give --keys", ErrDenied, p)
+		}
+		return fmt.Errorf("what answers on %s is not %s of this cluster", c.Cluster.Endpoint(p).Admin, p)
+	}
+	if err := checkVersion(response.Header); err != nil {
+		return fmt.Errorf("%s: %w", p, err)
+	}
+	if response.StatusCode == http.StatusOK {
+		return nil
+	}
+	reason, _ := io.ReadAll(io.LimitReader(response.Body, maxBodyBytes))
+	if response.StatusCode == http.StatusUnauthorized || response.StatusCode == http.StatusForbidden {
+		return fmt.Errorf("%w by %s: %s", ErrDenied, p, bytes.TrimSpace(reason))
+	}
+	return refusal{p, string(bytes.TrimSpace(reason))}
 }
 
 // Get decodes the JSON at a path into answer.
@@ -125,6 +111,11 @@ func (c *Client) Get(ctx context.Context, p cluster.Process, path string, answer
 	if err != nil {
 		return err
 	}
+	return readJSON(body, answer)
+}
+
+// readJSON also closes the body.
+func readJSON(body io.ReadCloser, answer any) error {
 	defer body.Close()
 	return json.NewDecoder(io.LimitReader(body, maxBodyBytes)).Decode(answer)
 }

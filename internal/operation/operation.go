@@ -7,7 +7,6 @@ import (
 	"bytes"
 	"context"
 	"encoding/json"
-	"io"
 	"net/http"
 
 	"holdout/internal/cluster"
@@ -50,11 +49,10 @@ func handle[Request any](mux *http.ServeMux, name string, answer func(http.Respo
 func (op Operation[Request, Response]) Call(ctx context.Context, c *Client, p cluster.Process, request Request) (Response, error) {
 	var response Response
 	answer, err := c.post(ctx, p, string(op), request)
-	if err != nil {
-		return response, err
+	if err == nil {
+		err = readJSON(answer.Body, &response)
 	}
-	defer answer.Body.Close()
-	return response, json.NewDecoder(io.LimitReader(answer.Body, maxBodyBytes)).Decode(&response)
+	return response, err
 }
 
 func (c *Client) post(ctx context.Context, p cluster.Process, name string, request any) (*http.Response, error) {

@@ -6,10 +6,6 @@ import (
 	"hash/crc32"
 	"io"
 	"math"
-	"net"
-	"time"
-
-	"holdout/internal/socket"
 )
 
 // MaxFrameBytes is the size of the largest frame.
@@ -96,22 +92,7 @@ func readGrowing(r io.Reader, length int) ([]byte, error) {
 	}
 }
 
-// impatientReader fails a read that gets no byte at all within its patience.
-type impatientReader struct {
-	conn          net.Conn
-	from          io.Reader
-	patience      time.Duration // for the next read
-	laterPatience time.Duration
-}
-
-func newImpatientReader(conn net.Conn, patience, laterPatience time.Duration) *impatientReader {
-	return &impatientReader{conn, socket.Reader(conn), patience, laterPatience}
-}
-
-func (r *impatientReader) Read(b []byte) (int, error) {
-	if err := r.conn.SetReadDeadline(time.Now().Add(r.patience)); err != nil {
-		return 0, err
-	}
-	r.patience = r.laterPatience
-	return r.from.Read(b)
+func writeFrame(w io.Writer, frame []byte) error {
+	_, err := w.Write(append(appendHeaderOf(nil, frame), frame...))
+	return err
 }

@@ -67,7 +67,7 @@ var defaultTiming = timing{
 type Network struct {
 	layout *cluster.Live
 	self   cluster.Process
-	era    uint64     // it carries nothing but layouts to or from any other
+	era    uint64     // to and from a process of another era, it carries only layouts
 	keys   *keys.Ring // may be nil
 	clock  clock.Clock
 	log    *slog.Logger
@@ -124,22 +124,6 @@ func listen(cfg process.Config, t timing) (*Network, error) {
 	return n, nil
 }
 
-// timePulses has all connections pulse together, so that an idle process wakes once for them all.
-func (n *Network) timePulses() {
-	ticker := time.NewTicker(n.timing.pulse)
-	defer ticker.Stop()
-	for {
-		select {
-		case <-ticker.C:
-			close(n.pulseDue.Swap(make(chan struct{})).(chan struct{}))
-		case <-n.ctx.Done():
-			return
-		}
-	}
-}
-
-func (n *Network) nextPulse() <-chan struct{} { return n.pulseDue.Load().(chan struct{}) }
-
 // Serve starts delivering frames to h, and returns. Call it once.
 func (n *Network) Serve(h Handler) {
 	n.handler = h
@@ -156,7 +140,7 @@ func (n *Network) Send(to cluster.Process, lane Lane, frame []byte) bool {
 		return false
 	}
 	s := &p.out[lane]
-	s.started.Do(func() { n.spawn(s.run) })
+	s.start()
 	return s.queue.push(frame, n.clock.Monotonic())
 }
 

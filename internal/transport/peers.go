@@ -29,15 +29,14 @@ func (n *Network) follow() map[cluster.Process]*peer {
 	defer n.following.Unlock()
 	c, old := n.layout.Current(), *n.peers.Load()
 	peers := map[cluster.Process]*peer{}
-	for _, name := range c.Processes() {
-		if c.Era.Number != n.era {
-			break
+	if c.Era.Number == n.era {
+		for _, name := range c.Processes() {
+			p, address := old[name], c.Endpoint(name).Peer
+			if p == nil || p.address != address {
+				p = n.newPeer(name, address)
+			}
+			peers[name] = p
 		}
-		p, address := old[name], c.Endpoint(name).Peer
-		if p == nil || p.address != address {
-			p = n.newPeer(name, address)
-		}
-		peers[name] = p
 	}
 	n.peers.Store(&peers)
 	for name, p := range old {
@@ -79,6 +78,6 @@ func (n *Network) keepOpen(p *peer) {
 	for _, lane := range n.kept[p.name.Role()] {
 		s := &p.out[lane]
 		s.kept.Store(true)
-		s.started.Do(func() { n.spawn(s.run) })
+		s.start()
 	}
 }

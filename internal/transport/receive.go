@@ -11,7 +11,6 @@ import (
 
 	"holdout/internal/cluster"
 	"holdout/internal/lobby"
-	"holdout/internal/socket"
 )
 
 // receiver keeps one lane's frames from one peer in order across connections.
@@ -100,13 +99,16 @@ func (n *Network) serve(ctx context.Context, conn net.Conn, h hello) {
 		return
 	}
 	defer context.AfterFunc(p.ctx, func() { conn.Close() })()
-	if h.lane == streamLane {
-		if writeGreeting(conn, nil) == nil {
-			(*n.streamHandler.Load())(h.from, conn)
-		}
-		return
+	if h.lane != streamLane {
+		n.receiveFrames(ctx, conn, p, &p.in[h.lane])
+	} else if writeGreeting(conn, nil) == nil {
+		(*n.streamHandler.Load())(h.from, conn)
 	}
-	lane := &p.in[h.lane]
+}
+
+// receiveFrames welcomes a lane's connection, and delivers its frames until it
+// fails, falls silent or is superseded.
+func (n *Network) receiveFrames(ctx context.Context, conn net.Conn, p *peer, lane *receiver) {
 	connection := lane.admitted.Add(1) // before the welcome: see receiver
 	if writeGreeting(conn, nil) != nil {
 		return
@@ -123,23 +125,9 @@ func (n *Network) serve(ctx context.Context, conn net.Conn, h hello) {
 	for {
 		frame, err := frames.next()
 		if errors.Is(err, errBadFrame) {
-			n.complain("dropped a connection", "peer", h.from, "reason", err)
+			n.complain("dropped a connection", "peer", p.name, "reason", err)
 		}
-		if err != nil || p.ctx.Err() != nil || !lane.deliver(connection, n.handler, h.from, frame) {
-			return
-		}
-	}
-}
-
-func (n *Network) sendPulses(ctx context.Context, conn net.Conn) {
-	w := socket.Writer(conn)
-	for {
-		select {
-		case <-n.nextPulse():
-			if _, err := w.Write(pulse); err != nil {
-				return
-			}
-		case <-ctx.Done():
+		if err != nil || p.ctx.Err() != nil || !lane.deliver(connection, n.handler, p.name, frame) {
 			return
 		}
 	}

@@ -25,6 +25,8 @@ type sender struct {
 	pace    time.Time // no attempt starts before this
 }
 
+func (s *sender) start() { s.started.Do(func() { s.network.spawn(s.run) }) }
+
 func (s *sender) run() {
 	for s.awaitNeed() {
 		for conn := s.establish(); conn != nil; {
@@ -194,14 +196,4 @@ func (s *sender) pump(conn net.Conn) net.Conn {
 		}
 	}
 	return nil
-}
-
-// awaitSilence consumes the receiver's pulses until they stop.
-func awaitSilence(r *impatientReader) {
-	buf := make([]byte, 16*headerBytes)
-	for {
-		if _, err := r.Read(buf); err != nil {
-			return
-		}
-	}
 }

@@ -23,6 +23,7 @@ const (
 	maxLayoutBytes      = 4 << 20
 )
 
+// spreadLayouts keeps each peer informed for as long as the layout has it.
 func (n *Network) spreadLayouts() {
 	var old map[cluster.Process]*peer
 	n.layout.Follow(n.ctx, func(*cluster.Cluster) {
@@ -136,11 +137,6 @@ func swapVersions(w io.Writer, frames *frameReader, own uint64) (theirs uint64, 
 	r := codec.NewReader(frame)
 	theirs = r.Uint()
 	return theirs, errors.Join(err, r.Finish())
-}
-
-func writeFrame(w io.Writer, frame []byte) error {
-	_, err := w.Write(append(appendHeaderOf(nil, frame), frame...))
-	return err
 }
 
 func (n *Network) takeLayout(frames *frameReader, from cluster.Process) error {

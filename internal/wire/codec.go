@@ -6,7 +6,8 @@ import (
 	"holdout/internal/codec"
 )
 
-// Message is a pointer to one of the structs in messages.go.
+// Message is a pointer to a struct of messages.go, history.go or scrub.go. A new one
+// needs a tag, a blank and a tag method here, and its routes in senders.go.
 type Message interface {
 	tag() tag
 	append(b []byte) []byte
@@ -53,11 +54,11 @@ var blanks = [...]func() Message{
 	tagReport:     func() Message { return new(Report) },
 	tagNominate:   func() Message { return new(Nominate) },
 	tagNominees:   func() Message { return new(Nominees) },
+	tagRecall:     func() Message { return new(Recall) },
+	tagMilestones: func() Message { return new(Milestones) },
 	tagDigest:     func() Message { return new(Digest) },
 	tagDigested:   func() Message { return new(Digested) },
 	tagOutvoted:   func() Message { return new(Outvoted) },
-	tagRecall:     func() Message { return new(Recall) },
-	tagMilestones: func() Message { return new(Milestones) },
 }
 
 func (*Voting) tag() tag     { return tagVoting }
@@ -76,6 +77,9 @@ func (*Nominate) tag() tag   { return tagNominate }
 func (*Nominees) tag() tag   { return tagNominees }
 func (*Recall) tag() tag     { return tagRecall }
 func (*Milestones) tag() tag { return tagMilestones }
+func (*Digest) tag() tag     { return tagDigest }
+func (*Digested) tag() tag   { return tagDigested }
+func (*Outvoted) tag() tag   { return tagOutvoted }
 
 // Encode makes the frame of a message.
 func Encode(m Message) []byte { return m.append(append(make([]byte, 0, 128), byte(m.tag()))) }

@@ -56,12 +56,7 @@ type Registered struct {
 
 // Batch is one numbered step of a stream. It executes at most once, and only
 // right after the batch before it.
-type Batch struct {
-	Stream    engine.StreamID
-	Number    uint64 // from 1
-	Confirmed uint64 // the gateway has the replies up to this number
-	Commands  []engine.Command
-}
+type Batch engine.Batch
 
 // Replies answers a Batch, once its effects are released.
 type Replies struct {

@@ -62,10 +62,6 @@ type Sum struct{ Count, Hash uint64 }
 // Add takes in the hash of one more.
 func (s *Sum) Add(hash uint64) { s.Count, s.Hash = s.Count+1, s.Hash+hash }
 
-func (*Digest) tag() tag   { return tagDigest }
-func (*Digested) tag() tag { return tagDigested }
-func (*Outvoted) tag() tag { return tagOutvoted }
-
 func (m *Digest) append(b []byte) []byte {
 	b = codec.AppendUint(codec.AppendUint(b, m.ID), m.At)
 	return codec.AppendUint(m.Partitions.Append(b), m.RestPerWork)

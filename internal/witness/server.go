@@ -9,21 +9,17 @@ package witness
 import (
 	"context"
 	"errors"
-	"fmt"
 	"math/rand/v2"
 	"sync"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"holdout/internal/cluster"
-	"holdout/internal/folder"
 	"holdout/internal/process"
 	"holdout/internal/transport"
 	"holdout/internal/voting"
 	"holdout/internal/wire"
 )
-
-func hostOf(c process.Config) voting.Host { return c.Layout.Current().HostOf(c.Self.Place()) }
 
 // Status is a witness's view, for operators.
 type Status struct {
@@ -45,42 +41,6 @@ type Server struct {
 	syncs   uint64
 }
 
-// disk is a locked folder, and what it held when it was opened.
-type disk struct {
-	folder *folder.Folder
-	slots  *slots
-	state  voting.WitnessState
-	found  bool
-}
-
-func openDisk(c process.Config, fs vfs.FS) (d *disk, err error) {
-	d = new(disk)
-	if d.folder, err = c.OpenFolder(cluster.RoleWitness); err != nil {
-		return nil, err
-	}
-	if d.slots, d.state, d.found, err = openSlots(fs, d.folder.Path()); err != nil {
-		return nil, errors.Join(err, d.folder.Close())
-	}
-	return d, nil
-}
-
-func (d *disk) close() error { return errors.Join(d.slots.close(), d.folder.Close()) }
-
-// Format gives a witness of a new cluster its first state. It must never be run
-// for a replacement disk, which would then speak for the votes of the old one.
-func Format(c process.Config) error {
-	d, err := openDisk(c, vfs.Default)
-	if err != nil {
-		return err
-	}
-	if d.found {
-		err = fmt.Errorf("%s already holds the state of %s: a cluster is created only once", c.Dir, c.Self)
-	} else {
-		err = d.slots.save(voting.WitnessGenesis(hostOf(c)))
-	}
-	return errors.Join(err, d.close())
-}
-
 // Open locks the folder and binds the port. A folder without a readable state
 // is a replacement disk: the witness starts under a new id, with no seat.
 func Open(c process.Config) (*Server, error) { return open(c, vfs.Default) }
@@ -90,15 +50,8 @@ func open(c process.Config, fs vfs.FS) (*Server, error) {
 	if err != nil {
 		return nil, err
 	}
-	if err := c.CheckEra(d.state.Term); err != nil {
+	if err := d.prepare(c); err != nil {
 		return nil, errors.Join(err, d.close())
-	}
-	if !d.found {
-		c.Logger.Warn("no readable state; starting as a replacement disk", "dir", c.Dir)
-		d.state = voting.WitnessBlank(hostOf(c), rand.Uint64())
-		if err := d.slots.save(d.state); err != nil {
-			return nil, errors.Join(err, d.close())
-		}
 	}
 	network, err := transport.Listen(c)
 	if err != nil {
@@ -192,3 +145,5 @@ func (s *Server) carryOut() {
 		s.config.Logger.Info(e.Text, "kind", e.Kind)
 	}
 }
+
+func hostOf(c process.Config) voting.Host { return c.Layout.Current().HostOf(c.Self.Place()) }
