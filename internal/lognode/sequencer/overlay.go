@@ -56,23 +56,23 @@ func (o *overlay) firstAfter(index voting.Index) *layer {
 	return nil
 }
 
-// supply sets the records at those of the places whose keys the overlay has, and
-// returns the other places. A job keeps what it is given, which may leave the
+// supply takes keys by their numbers. It sets the records of those that the overlay has, and
+// returns the other numbers. A job keeps what it is given, which may leave the
 // overlay while it waits. It would otherwise need another round, and with a
 // distant store and a busy overlay, yet another.
-func (o *overlay) supply(records *engine.Table, places []uint32) (others []uint32) {
+func (o *overlay) supply(records *engine.Table, numbers []uint32) (others []uint32) {
 	keys, hashes := records.Keys(), records.Hashes()
 	o.wanted = o.wanted[:0]
-	for _, place := range places {
-		o.wanted = append(o.wanted, hashes[place])
+	for _, number := range numbers {
+		o.wanted = append(o.wanted, hashes[number])
 	}
 	o.values.warm(o.wanted)
-	others = places[:0]
-	for _, place := range places {
-		if w := o.values.latest(keys[place], hashes[place]); w != nil {
-			records.Set(place, w.Value)
+	others = numbers[:0]
+	for _, number := range numbers {
+		if w := o.values.latest(keys[number], hashes[number]); w != nil {
+			records.Set(number, w.Value)
 		} else {
-			others = append(others, place)
+			others = append(others, number)
 		}
 	}
 	return others
@@ -82,9 +82,9 @@ func (o *overlay) supply(records *engine.Table, places []uint32) (others []uint3
 func (o *overlay) refresh(records *engine.Table) {
 	keys, hashes := records.Keys(), records.Hashes()
 	o.values.warm(hashes)
-	for place, hash := range hashes {
-		if w := o.values.latest(keys[place], hash); w != nil {
-			records.Set(uint32(place), w.Value)
+	for number, hash := range hashes {
+		if w := o.values.latest(keys[number], hash); w != nil {
+			records.Set(uint32(number), w.Value)
 		}
 	}
 }

@@ -26,7 +26,7 @@ type fetch struct {
 	job      *job
 	store    cluster.Process
 	request  *wire.Fetch
-	places   []uint32 // of its keys, among the job's records
+	numbers  []uint32 // of its keys, among the job's records
 	sentAt   voting.Time
 	patience time.Duration
 	failed   bool
@@ -77,15 +77,15 @@ func (s *Sequencer) ready(j *job) bool {
 		s.startOver(j)
 	}
 	s.view.Table = j.fetched
-	places := s.missing(j)
-	if len(places) > 0 && j.fetchedBytes > s.limits.FetchedBytes {
+	numbers := s.missing(j)
+	if len(numbers) > 0 && j.fetchedBytes > s.limits.FetchedBytes {
 		s.cutDown(j)
-		places = s.missing(j)
+		numbers = s.missing(j)
 	}
-	if len(places) > 0 {
-		s.ask(j, places)
+	if len(numbers) > 0 {
+		s.ask(j, numbers)
 	}
-	return len(places) == 0
+	return len(numbers) == 0
 }
 
 // startOver picks a position that the stores have reached, so that they answer at once.
@@ -94,12 +94,12 @@ func (s *Sequencer) startOver(j *job) {
 	if j.listed == nil {
 		j.listed = List(new(wire.Batch(j.batch)))
 	}
-	j.fetched, j.namedKeys = j.listed.named, len(j.listed.places)
+	j.fetched, j.namedKeys = j.listed.named, len(j.listed.numbers)
 	s.aheadKeys += j.namedKeys
 	j.asOf = max(s.pin, s.now.Routes.Applied)
 }
 
-// missing gives the places of the records that j needs, and the overlay cannot
+// missing gives the numbers of the records that j needs, and the overlay cannot
 // supply. It goes through all of a batch's commands only if a round falls short.
 func (s *Sequencer) missing(j *job) []uint32 {
 	if j.owed > 0 {
@@ -107,15 +107,15 @@ func (s *Sequencer) missing(j *job) []uint32 {
 	}
 	if listed := j.listed; listed != nil {
 		j.listed = nil
-		if places := s.firstRound(j, listed); len(places) > 0 {
-			return places
+		if numbers := s.firstRound(j, listed); len(numbers) > 0 {
+			return numbers
 		}
 	}
 	for { // a record from the overlay may name further keys
 		keys := s.needs(j)
-		places := s.lacking(j, keys)
-		if len(places) == len(keys) || len(places) > 0 && j.narrow != nil {
-			return places
+		numbers := s.lacking(j, keys)
+		if len(numbers) == len(keys) || len(numbers) > 0 && j.narrow != nil {
+			return numbers
 		}
 	}
 }
@@ -130,18 +130,18 @@ func (s *Sequencer) needs(j *job) [][]byte {
 	return engine.MissingForBatch(*cmp.Or(j.narrow, &j.batch), s.executor)
 }
 
-// lacking lists keys among j's records, and gives the places of those that the overlay lacks.
+// lacking lists keys among j's records, and gives the numbers of those that the overlay lacks.
 func (s *Sequencer) lacking(j *job, keys [][]byte) []uint32 {
-	places := make([]uint32, len(keys))
+	numbers := make([]uint32, len(keys))
 	for i, key := range keys {
-		places[i] = j.fetched.Want(key)
+		numbers[i] = j.fetched.Want(key)
 	}
-	return s.overlay.supply(j.fetched, places)
+	return s.overlay.supply(j.fetched, numbers)
 }
 
 // firstRound is for the named keys that the overlay lacks, and the accounts of the holds that it has.
 func (s *Sequencer) firstRound(j *job, listed *Listed) []uint32 {
-	places := s.overlay.supply(j.fetched, listed.places)
+	numbers := s.overlay.supply(j.fetched, listed.numbers)
 	if j.queue.sweep != nil || j.queue.swap != nil || !engine.MayRun(j.batch, s.executor) {
 		return nil
 	}
@@ -149,7 +149,7 @@ func (s *Sequencer) firstRound(j *job, listed *Listed) []uint32 {
 	accounts := slices.DeleteFunc(engine.Missing(j.narrow.Commands, s.executor), func(key []byte) bool {
 		return key[0] != engine.NamespaceAccount
 	})
-	return append(places, s.lacking(j, accounts)...)
+	return append(numbers, s.lacking(j, accounts)...)
 }
 
 var replyTooMuchToFetch = engine.Error("UNAVAILABLE overload: too many large values at once; send it again")
@@ -171,24 +171,24 @@ func (s *Sequencer) cutDown(j *job) {
 	}
 }
 
-func (s *Sequencer) ask(j *job, places []uint32) {
-	j.owed, j.rounds = len(places), j.rounds+1
+func (s *Sequencer) ask(j *job, numbers []uint32) {
+	j.owed, j.rounds = len(numbers), j.rounds+1
 	if j.keysPerRound > 0 {
-		places = places[:min(len(places), j.keysPerRound)]
+		numbers = numbers[:min(len(numbers), j.keysPerRound)]
 	}
 	keys := s.asking[:0]
-	for _, place := range places {
-		keys = append(keys, j.fetched.Keys()[place])
+	for _, number := range numbers {
+		keys = append(keys, j.fetched.Keys()[number])
 	}
 	shares := s.now.Routes.Split(keys)
 	clear(keys)
 	s.asking = keys
 	for _, share := range shares {
 		for i, slot := range share.Slots {
-			share.Slots[i] = places[slot]
+			share.Slots[i] = numbers[slot]
 		}
 		request := &wire.Fetch{ID: s.nextFetch, At: j.asOf, Keys: share.Keys}
-		s.fetches[request.ID] = &fetch{job: j, store: share.Store, request: request, places: share.Slots, sentAt: s.now.Now, patience: firstPatience}
+		s.fetches[request.ID] = &fetch{job: j, store: share.Store, request: request, numbers: share.Slots, sentAt: s.now.Now, patience: firstPatience}
 		s.nextFetch++
 		s.fetchingKeys += len(share.Keys)
 		j.awaited++
@@ -214,7 +214,7 @@ func (s *Sequencer) onFetched(m *wire.Fetched) {
 	default:
 		j.owed = max(0, j.owed-len(keys))
 		for i, value := range m.Values {
-			j.fetched.Set(f.places[i], value)
+			j.fetched.Set(f.numbers[i], value)
 			j.fetchedBytes += len(value)
 			s.fetchedBytes += len(value)
 		}

@@ -47,16 +47,16 @@ type job struct {
 type Listed struct {
 	*wire.Batch
 	named    *engine.Table // wants its stream's key, and those that its commands name
-	places   []uint32      // all that named has
+	numbers  []uint32      // all that named has
 	indirect engine.Batch
 }
 
 // List may run on any goroutine, and so spares the sequencer's a third of its work.
 func List(b *wire.Batch) *Listed {
 	l := &Listed{Batch: b, named: engine.Batch(*b).Named(), indirect: engine.Batch(*b).Indirect()}
-	l.places = make([]uint32, len(l.named.Keys()))
-	for place := range l.places {
-		l.places[place] = uint32(place)
+	l.numbers = make([]uint32, len(l.named.Keys()))
+	for number := range l.numbers {
+		l.numbers[number] = uint32(number)
 	}
 	return l
 }
