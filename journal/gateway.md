@@ -56,6 +56,4 @@ A few connections with deep pipelines are slowed instead, since a bulk load look
 
 ## Known limits
 - SCAN and HELLO cannot stand in a MULTI. A SCAN waits for the commands before it, and holds up those behind.
-- A SCAN cursor is a 64-bit hash. A client that keeps it in a floating-point number can skip keys.
 - A gateway that is cut from the leader alone does not go through another site. It relies on leadership moving.
-- There are no passwords yet: AUTH answers as a Redis without one does.

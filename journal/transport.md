@@ -16,7 +16,8 @@ Failover does not depend on those 2 s: the voting core and the gateways have the
 ## Finding a heal
 One attempt at a time must choose between a short timeout, which never crosses a long link, and a long one, which
 can hang after the heal. So attempts overlap: one of 400 ms starts every 125 ms, beside one of 10 s. In the demo a connection takes two round trips
-(the proxy's answer, then the handshake), so a heal should be noticed within 125 ms plus those. We have not timed it on its own.
+(the proxy's answer, then the handshake). The pace slows as an outage lasts, to 500 ms, or to 2 s while attempts hang (`redialAfter`
+says why), so a heal should be noticed within that plus those. We have not timed it on its own.
 
 Overlap and reconnection mean that a receiver can hold two connections of one lane. It numbers them as it admits them, and drops an older one's
 leftovers once a newer one has delivered. So frames may be lost, but never reordered.
