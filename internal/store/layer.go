@@ -4,11 +4,13 @@ import (
 	"bytes"
 	"cmp"
 	"encoding/binary"
+	"iter"
 	"math"
 	"math/bits"
 	"slices"
 	"time"
 
+	"holdout/internal/cluster"
 	"holdout/internal/engine"
 	"holdout/internal/voting"
 )
@@ -24,6 +26,8 @@ type layer struct {
 	chains      []link  // a hash table of the versions: the newest in each slot
 	dues        []int32 // the versions that come due
 	earliestDue engine.Time
+	// newest begins a list of the versions of each partition and kind, so that a walk need not go through all.
+	newest [cluster.Partitions][plainKind + 1]link
 }
 
 // version is one effect.
@@ -32,6 +36,7 @@ type version struct {
 	due        engine.Time
 	entry      int32 // in marks
 	older      link  // the version before it in its chain
+	sibling    link  // the version before it of its partition and kind
 	hash       uint32
 	pathBytes  uint32
 	valueBytes int32 // none for a deletion
@@ -86,6 +91,8 @@ func (l *layer) add(e engine.Effect, hash uint64) {
 	v := version{offset: len(l.data), entry: int32(len(l.marks) - 1), hash: uint32(hash), valueBytes: none}
 	l.data = appendPath(l.data, e.Key, hash)
 	v.pathBytes = uint32(len(l.data) - v.offset)
+	newest := &l.newest[cluster.PartitionOfHash(hash)][kindOfPath(l.data[v.offset:])]
+	v.sibling, *newest = *newest, link(len(l.versions)+1)
 	if e.Value != nil {
 		l.data = append(l.data, e.Value...)
 		v.valueBytes, v.due = int32(len(e.Value)), e.Due
@@ -122,6 +129,23 @@ func (l *layer) find(path []byte, hash uint64, at voting.Index) (record, bool) {
 		}
 	}
 	return record{}, false
+}
+
+// within gives the versions in a span of one partition. Of one path, the newest comes first.
+func (l *layer) within(s span) iter.Seq[*version] {
+	return func(yield func(*version) bool) {
+		p := partitionOfPath(s.low)
+		for kind, i := range l.newest[p] {
+			if bytes.Compare([]byte{recordTag, byte(p), byte(kind)}, s.high) >= 0 {
+				return
+			}
+			for ; i != 0; i = l.versions[i-1].sibling {
+				if v := &l.versions[i-1]; s.has(l.path(v)) && !yield(v) {
+					return
+				}
+			}
+		}
+	}
 }
 
 // outcome lists the last version of each path, in path order.

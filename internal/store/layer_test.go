@@ -6,9 +6,13 @@ import (
 	"math/rand/v2"
 	"slices"
 	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"holdout/internal/engine"
 	"holdout/internal/voting"
+	"holdout/internal/wire"
 )
 
 // The names share long beginnings, and many differ only by zeros at the end.
@@ -33,5 +37,67 @@ func TestALayerGivesTheLastVersionOfEachPathInOrder(t *testing.T) {
 		if v := outcome[i]; string(l.path(v)) != path || !bytes.Equal(l.record(v).value, want[path]) || !bytes.Equal(found.value, want[path]) {
 			t.Fatalf("number %d is %q = %s, want %q = %s; find gives %s", i, l.path(v), l.record(v).value, path, want[path], found.value)
 		}
+	}
+}
+
+// peakWindow holds two seconds of the peak's transfers, or fewer, and one client key.
+func peakWindow(t testing.TB, entries int) *replica {
+	r, err := openOnly(t, vfs.NewMem())
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { r.close(false) })
+	r.window.mu.Lock()
+	r.window.maxBytes, r.window.keep = 1<<30, time.Hour
+	r.window.mu.Unlock()
+	for i := range entries {
+		e := &wire.Applied{Position: voting.Position{Term: 1, Index: voting.Index(i + 1)}}
+		for n := range 450 {
+			e.Effects = append(e.Effects, engine.Effect{Key: key(engine.NamespaceAccount, 450*i+n), Value: make([]byte, 20)})
+		}
+		e.Effects[0].Key = universe[0]
+		if err := r.apply(t.Context(), e); err != nil {
+			t.Fatal(err)
+		}
+	}
+	return r
+}
+
+// A scan may run through every partition. Going through the whole window for each took seconds at peak.
+func TestAScanLooksAtNoVersionOfAnAccount(t *testing.T) {
+	v, err := peakWindow(t, 4).view(latest)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer v.close()
+	l := v.snapshots()[0]
+	l.versions, v.layers = slices.Clone(l.versions), []*layer{&l}
+	for i := range l.versions {
+		if version := &l.versions[i]; !isClientKey(keyOfPath(l.path(version))) {
+			version.offset = -1 // whoever looks at it panics
+		}
+	}
+	var answer wire.Fetched
+	if err := v.scan(wire.Scan{Limit: 10}, &answer); err != nil || len(answer.Keys) != 1 || answer.Next != 0 {
+		t.Fatalf("%+v, %v", answer, err)
+	}
+}
+
+func BenchmarkScanPastAPeakWindow(b *testing.B) {
+	r := peakWindow(b, 2000)
+	for b.Loop() {
+		if _, err := r.read(&wire.Fetch{Scan: &wire.Scan{Limit: 10}}, func() {}); err != nil {
+			b.Fatal(err)
+		}
+	}
+}
+
+func BenchmarkLayerAdd(b *testing.B) {
+	l, value := &layer{}, make([]byte, 20)
+	for i := 0; b.Loop(); i++ {
+		if i%100_000 == 0 {
+			l = newLayer(0, l)
+		}
+		l.add(engine.Effect{Key: universe[1], Value: value}, uint64(i)*0x9e3779b97f4a7c15)
 	}
 }

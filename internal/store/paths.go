@@ -1,6 +1,7 @@
 package store
 
 import (
+	"bytes"
 	"encoding/binary"
 
 	"holdout/internal/cluster"
@@ -58,7 +59,7 @@ func appendScanPath(b []byte, hash uint64) []byte {
 }
 
 func keyOfPath(path []byte) []byte {
-	if path[2] == scannedKind {
+	if kindOfPath(path) == scannedKind {
 		return path[scannedHeadBytes:]
 	}
 	return path[plainHeadBytes:]
@@ -66,8 +67,14 @@ func keyOfPath(path []byte) []byte {
 
 func partitionOfPath(path []byte) cluster.Partition { return cluster.Partition(path[1]) }
 
+func kindOfPath(path []byte) byte { return path[2] }
+
 // span is the paths from low up to, but without, high.
 type span struct{ low, high []byte }
+
+func (s span) has(path []byte) bool {
+	return bytes.Compare(path, s.low) >= 0 && bytes.Compare(path, s.high) < 0
+}
 
 func partitionSpan(p cluster.Partition) span {
 	return span{[]byte{recordTag, byte(p)}, []byte{recordTag, byte(p), plainKind + 1}}

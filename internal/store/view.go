@@ -142,12 +142,9 @@ type change struct {
 func (v *view) changes(s span) []change {
 	var found []change
 	for _, l := range slices.Backward(v.snapshots()) {
-		for i := len(l.versions) - 1; i >= 0; i-- {
-			version := &l.versions[i]
-			path := l.path(version)
-			if path[1] == s.low[1] && l.indexOf(version) <= v.at.Index &&
-				bytes.Compare(path, s.low) >= 0 && bytes.Compare(path, s.high) < 0 {
-				found = append(found, change{path, l.record(version)})
+		for version := range l.within(s) {
+			if l.indexOf(version) <= v.at.Index {
+				found = append(found, change{l.path(version), l.record(version)})
 			}
 		}
 	}
