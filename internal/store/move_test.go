@@ -98,6 +98,19 @@ func TestAMoveIsThrottledShowsProgressAndGoesOnAfterACrash(t *testing.T) {
 	}
 }
 
+func TestARecordMovesThoughItTakesLongerThanASilentSourceIsWaitedFor(t *testing.T) {
+	t.Parallel()
+	r := newRig(t)
+	const moved = cluster.Partition(0)
+	r.cluster.MoveRate, r.tuning.copyStall = engine.MaxValueBytes, 700*time.Millisecond
+	r.add(engine.Effect{Key: keysIn(only(moved))[0], Value: make([]byte, engine.MaxValueBytes)})
+	stores := r.startSite("two")
+	to := stores[1]
+	r.place(to.self, to.owned().Union(only(moved)), stores...)
+	to.awaitPlaced()
+	to.expectAll()
+}
+
 func TestAFeedThatLacksAPartitionIsNotTaken(t *testing.T) {
 	t.Parallel()
 	r := newRig(t)

@@ -220,16 +220,22 @@ func (s *shipment) add(key []byte, r record) bool {
 	return s.err == nil && s.sentAt < s.until
 }
 
+// flush paces a piece as it goes, not before: one large record may take
+// longer at the rate for moves than the receiver waits for a silent source.
 func (s *shipment) flush() {
-	if s.err == nil && s.paced() && !s.outflow.pass(s.from.closing, len(s.cargo), s.moveRate()) {
-		s.err = errClosing
-	}
 	if s.err == nil {
 		head := pieceHead{partition: s.partition, at: s.view.at.Index, next: s.cursor}
 		s.frame = append(head.append(s.frame[:0]), s.cargo...)
-		s.err = s.out.send(s.frame)
+		s.err = s.out.sendInSteps(s.frame, min(s.limit, writeStepBytes), s.awaitTurn)
 	}
 	s.beginPiece()
+}
+
+func (s *shipment) awaitTurn(bytes int) error {
+	if s.paced() && !s.outflow.pass(s.from.closing, bytes, s.moveRate()) {
+		return errClosing
+	}
+	return nil
 }
 
 // paced reports whether this shipment shares the store's rate for moves. A rebuild
@@ -241,7 +247,7 @@ func (s *shipment) paced() bool { return s.move || s.busy() }
 func (s *shipment) beginPiece() {
 	s.cargo, s.sentAt, s.limit, s.walk = s.cargo[:0], s.clock.Monotonic(), pieceBytes, s.stride(0)
 	if s.paced() {
-		s.limit, s.walk = int(min(pacedPieceBytes, s.moveRate()/(2*maxPartitionsSent))), s.stride(1)
+		s.limit, s.walk = int(min(pacedPieceBytes, 1+s.moveRate()/(2*maxPartitionsSent))), s.stride(1)
 	}
 }
 

@@ -45,12 +45,20 @@ type stream struct {
 }
 
 func (s *stream) send(body []byte) error {
+	return s.sendInSteps(body, writeStepBytes, func(int) error { return nil })
+}
+
+// sendInSteps writes a frame a few bytes at a time, and calls wait before each step.
+func (s *stream) sendInSteps(body []byte, stepBytes int, wait func(bytes int) error) error {
 	s.sent = crc32.Update(s.sent, castagnoli, body)
 	head := binary.BigEndian.AppendUint32(make([]byte, 0, frameHeadBytes), uint32(len(body)))
 	parts := net.Buffers{binary.BigEndian.AppendUint32(head, s.sent)}
 	for len(parts) > 0 || len(body) > 0 {
-		step := min(len(body), writeStepBytes)
+		step := min(len(body), stepBytes)
 		parts, body = append(parts, body[:step]), body[step:]
+		if err := wait(step); err != nil {
+			return err
+		}
 		if err := s.conn.SetWriteDeadline(time.Now().Add(s.patience)); err != nil {
 			return err
 		}
