@@ -31,6 +31,17 @@ If the last other copy dies in that second, it is as if it had died after the mo
 Read without a finding: the stream across a stopped, emptied or forgotten batch, a pipeline's changes of path, the arithmetic of money and of expiry,
 the transport, logins and keys, and the witness's file.
 
+A later reading, of every line of `store`, `wal` and `dump`, found no way to lose data or give a wrong answer, and these:
+
+| what went wrong | when | the fix | test |
+|---|---|---|---|
+| One `SCAN` kept a store's worker for seconds, long enough for the store to report a stall | Few client keys, and many transfers. A scan runs on through all partitions, and each walk went through every version in the window | A layer links the versions of each partition and kind, in four bytes that were padding | `TestAScanLooksAtNoVersionOfAnAccount` |
+| A move never finished | One record took over 5 s at the rate for moves: 1 MiB at 200 KiB/s. The source waited out that time in silence, the receiver hung up, and both began again | A piece is paced while it is written | `TestARecordMovesThoughItTakesLongerThanASilentSourceIsWaitedFor` |
+| A restore panicked | `store_memory` was under 800 KiB, which only a store's start refused | One check for both | `TestARestoreRefusesTooLittleMemory` |
+
+`go test ./internal/store -run xxx -cpu 2 -bench 'ScanPast|LayerAdd'`, on a shared 32-core machine at a load of 25: a scan past 900,000 versions fell from 2.4 s to 1.2 ms,
+and adding a version was no slower in any of five pairs of runs.
+
 ## Voting, recovery and the doors
 
 | what went wrong | when | the fix | test |

@@ -14,6 +14,7 @@ import (
 
 	"holdout/internal/clock"
 	"holdout/internal/cluster"
+	"holdout/internal/dump"
 	"holdout/internal/process"
 	"holdout/internal/voting"
 	"holdout/internal/wire"
@@ -183,5 +184,14 @@ func TestOpenRefuses(t *testing.T) {
 	config.Layout = cluster.NewLive(fewer)
 	if _, err := open(config, s.shelf.files, r.tuning); err == nil || !strings.Contains(err.Error(), "other partitions") {
 		t.Errorf("a changed number of stores: %v", err)
+	}
+}
+
+func TestARestoreRefusesTooLittleMemory(t *testing.T) {
+	r := newRig(t)
+	r.cluster.RestoredFrom, r.cluster.Settings.StoreMemoryBytes = "backup", 512<<10
+	config := process.Config{Layout: cluster.NewLive(r.cluster), Self: "one/store-0", Dir: t.TempDir(), Clock: clock.System(), Logger: r.logger("one/store-0")}
+	if err := Restore(t.Context(), config, &dump.Backup{Manifest: dump.Manifest{ID: "backup", ClusterID: "another"}}); err == nil || !strings.Contains(err.Error(), "store_memory") {
+		t.Error(err)
 	}
 }

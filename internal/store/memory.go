@@ -17,6 +17,7 @@ type budget struct {
 }
 
 const (
+	minMemoryBytes = 8 << 20
 	// minHeapBytes has room for the runtime and the connections. Below it the
 	// collector would never rest, and save next to nothing.
 	minHeapBytes = 96 << 20

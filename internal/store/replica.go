@@ -13,6 +13,7 @@ import (
 
 	"holdout/internal/clock"
 	"holdout/internal/codec"
+	"holdout/internal/process"
 	"holdout/internal/store/cache"
 	"holdout/internal/voting"
 	"holdout/internal/wire"
@@ -26,6 +27,14 @@ type environment struct {
 	clock  clock.Clock
 	log    *slog.Logger
 	stop   func(error) // ends the process
+}
+
+func newEnvironment(config process.Config, on shelf, t tuning, stop func(error)) (environment, error) {
+	memoryBytes := config.Layout.Current().Settings.StoreMemoryBytes
+	if memoryBytes < minMemoryBytes {
+		return environment{}, fmt.Errorf("store_memory must be at least %d MiB", minMemoryBytes>>20)
+	}
+	return environment{shelf: on, budget: divide(memoryBytes), tuning: t, clock: config.Clock, log: config.Logger, stop: stop}, nil
 }
 
 // replica is one database: Pebble, the window in front of it, and the

@@ -66,9 +66,9 @@ func build(ctx context.Context, config process.Config, on shelf, b *dump.Backup)
 		default:
 		}
 	}
-	env := environment{
-		shelf: on, budget: divide(c.Settings.StoreMemoryBytes), tuning: defaultTuning,
-		clock: config.Clock, log: config.Logger, stop: end,
+	env, err := newEnvironment(config, on, defaultTuning, end)
+	if err != nil {
+		return err
 	}
 	go func() { end(fill(ctx, env, holdingAll(c.Version, c.PartitionsOf(config.Self)), b)) }() // Pebble never returns from some failures of the disk
 	return <-ended

@@ -21,7 +21,6 @@ package store
 import (
 	"context"
 	"errors"
-	"fmt"
 	"math/rand/v2"
 	"runtime"
 	"sync"
@@ -62,12 +61,9 @@ var defaultTuning = tuning{
 	patrolRest:   time.Minute,
 }
 
-const (
-	minMemoryBytes = 8 << 20
-	// abandonAfter is how long a store whose disk has failed waits for Pebble,
-	// which may be stuck on that disk for good.
-	abandonAfter = time.Second
-)
+// abandonAfter is how long a store whose disk has failed waits for Pebble,
+// which may be stuck on that disk for good.
+const abandonAfter = time.Second
 
 // Server is one store process.
 type Server struct {
@@ -109,10 +105,6 @@ type Server struct {
 func Open(config process.Config) (*Server, error) { return open(config, vfs.Default, defaultTuning) }
 
 func open(config process.Config, files vfs.FS, t tuning) (*Server, error) {
-	c := config.Layout.Current()
-	if c.Settings.StoreMemoryBytes < minMemoryBytes {
-		return nil, fmt.Errorf("store_memory must be at least %d MiB", minMemoryBytes>>20)
-	}
 	s := &Server{
 		layout:        config.Layout,
 		self:          config.Self,
@@ -125,16 +117,10 @@ func open(config process.Config, files vfs.FS, t tuning) (*Server, error) {
 		sending:       make(chan struct{}, maxPartitionsSent),
 		fatal:         make(chan error, 1),
 	}
-	s.environment = environment{
-		shelf:  shelf{files, config.Dir},
-		budget: divide(c.Settings.StoreMemoryBytes),
-		tuning: t,
-		clock:  config.Clock,
-		log:    config.Logger,
-		stop:   s.fail,
-	}
-
 	var err error
+	if s.environment, err = newEnvironment(config, shelf{files, config.Dir}, t, s.fail); err != nil {
+		return nil, err
+	}
 	if s.folder, err = config.OpenFolder(cluster.RoleStore); err != nil {
 		return nil, err
 	}
