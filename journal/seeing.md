@@ -28,6 +28,14 @@ With the voters less one in the search's place, 28 of the 150 seeds fail. With c
 dropped may be taken back by the next, and the search counts on no return. The simulator's stores have no partitions, so holes in different
 partitions are tried only in a unit test.
 
+The outside check then found the number too high, in a corner that the simulator lacks: it has no gateways. The search took a witness in reach for a gateway
+in reach, as the core does. We first blamed a voter that was dropped for a hole just before the loss, but the search had foreseen that. Now each gateway tells
+the logs which sites it cannot hear, and a leader that no running gateway reaches counts as the end.
+
+The wrong guess was worth testing. Of 126,313 random outlooks with holes and cuts, 3,580 gave a lower number once *some* of the holed voters were dropped:
+the search had tried only all and none. It now drops them one at a time, between any two losses, and none of the first 12,710 of those outlooks falls.
+That triples its work with each holed voter: 0.01 s for five of seven, 5.5 s for ten of twelve. So beyond five it says that no site is spare, until they are out.
+
 ## The history
 
 Each log knew its own decisions, in memory. So the reason for an election died with the site that won it, which is just when somebody asks.

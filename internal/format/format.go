@@ -29,7 +29,7 @@ var (
 	Folder = Format{"folder", 3, "all that a process keeps on disk", runItsWriter}
 	Log    = Format{"log", 1, "the files of a site's log", runItsWriter}
 	Entry  = Format{"entry", 1, "an entry of the log, and the records in it", runItsWriter}
-	Peer   = Format{"peer", 2, "messages and copies between processes", runOneOnly}
+	Peer   = Format{"peer", 3, "messages and copies between processes", runOneOnly}
 	Admin  = Format{"admin", 1, "status and operations on the admin address", runOneOnly}
 	Backup = Format{"backup", 1, "a backup's manifest and files", runItsWriter}
 )

@@ -36,14 +36,16 @@ type standings []standing
 type standing struct {
 	wire.Standing
 	log   cluster.Process
+	host  voting.Host
 	until time.Duration // when it is no longer believed
 }
 
-// of gives the standings of these logs, with whatever was heard of them.
-func (all standings) of(logs []cluster.Process) standings {
-	next := make(standings, len(logs))
-	for i, log := range logs {
-		next[i].log = log
+// of gives the standings of these sites' logs, with whatever was heard of them.
+func (all standings) of(sites []cluster.Site) standings {
+	next := make(standings, len(sites))
+	for i, site := range sites {
+		log := cluster.LogAt(site.Name)
+		next[i].log, next[i].host = log, site.Host
 		if old := slices.IndexFunc(all, func(s standing) bool { return s.log == log }); old >= 0 {
 			next[i] = all[old]
 		}
@@ -68,6 +70,16 @@ func (all standings) leader(now time.Duration) leader {
 		}
 	}
 	return best
+}
+
+// unheard is the sites whose logs have been silent for too long to be believed.
+func (all standings) unheard(now time.Duration) (sites voting.HostSet) {
+	for _, s := range all {
+		if now >= s.until {
+			sites |= voting.Hosts(s.host)
+		}
+	}
+	return sites
 }
 
 // whyLeaderless words the lack of a leader with what the logs say themselves.

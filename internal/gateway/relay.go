@@ -61,7 +61,7 @@ func newRelay(cfg process.Config, network *transport.Network) *relay {
 		deadline:  max(deadline-deadlineMargin, deadline/2),
 		work:      make(chan struct{}, 1),
 		stopBy:    math.MaxInt64,
-		standings: standings(nil).of(cfg.Layout.Current().Logs()),
+		standings: standings(nil).of(cfg.Layout.Current().Sites),
 		pipelines: map[*pipeline]struct{}{},
 	}
 	r.stream, r.reads = newStream(r), newReads(r)
@@ -72,7 +72,7 @@ func newRelay(cfg process.Config, network *transport.Network) *relay {
 func (r *relay) takeLayout(c *cluster.Cluster) {
 	r.lock()
 	defer r.unlock()
-	r.standings = r.standings.of(c.Logs())
+	r.standings = r.standings.of(c.Sites)
 }
 
 // lock also reads the clock, once for all that happens until unlock.
@@ -195,8 +195,9 @@ func (r *relay) tick() {
 
 // greet asks every log for its standing, and tells the leader how long it keeps this gateway waiting.
 func (r *relay) greet() {
+	unheard := r.standings.unheard(r.now)
 	for _, s := range r.standings {
-		hello := wire.Hello{Wall: engine.TimeOf(r.clock.Wall())}
+		hello := wire.Hello{Wall: engine.TimeOf(r.clock.Wall()), Unheard: unheard}
 		if s.log == r.leader.log {
 			hello.Sent = r.stream.lastUnanswered()
 			hello.Waited = r.blame.of(s.log, r.stream.waited(), r.now)

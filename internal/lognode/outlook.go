@@ -1,6 +1,10 @@
 package lognode
 
 import (
+	"maps"
+	"sync"
+	"time"
+
 	"holdout/internal/cluster"
 	"holdout/internal/engine"
 	"holdout/internal/voting"
@@ -39,6 +43,7 @@ func (s *Server) lookAround(status *Status) {
 	if outlook.Sites == 0 {
 		return
 	}
+	outlook.Stranded = s.audience.stranded(s.clock.Monotonic(), outlook.Sites)
 	status.Outlook = Outlook{Voting: outlook, Copies: map[voting.Host]cluster.PartitionSet{}}
 	for _, site := range s.layout.Current().Sites {
 		status.Outlook.Copies[site.Host] = s.currentCopy(site.Name)
@@ -58,4 +63,39 @@ func (s *Server) currentCopy(site string) cluster.PartitionSet {
 		}
 	}
 	return cluster.AllPartitions().Without(missing)
+}
+
+// audience is which sites each gateway last said that it cannot hear. The core judges
+// an entry point by its witness, and so may elect a site that only dead gateways could reach.
+type audience struct {
+	mu       sync.Mutex
+	gateways map[cluster.Process]hearing
+}
+
+type hearing struct {
+	unheard voting.HostSet
+	until   time.Duration // when the gateway is no longer taken to run
+}
+
+// gatewaySilence is ten of a gateway's Hellos.
+const gatewaySilence = time.Second
+
+func (a *audience) observe(now time.Duration, gateway cluster.Process, unheard voting.HostSet) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if a.gateways == nil {
+		a.gateways = map[cluster.Process]hearing{}
+	}
+	a.gateways[gateway] = hearing{unheard, now + gatewaySilence}
+}
+
+// stranded is those of the sites that no gateway in touch can hear.
+func (a *audience) stranded(now time.Duration, sites voting.HostSet) voting.HostSet {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	maps.DeleteFunc(a.gateways, func(_ cluster.Process, h hearing) bool { return now >= h.until })
+	for _, h := range a.gateways {
+		sites &= h.unheard
+	}
+	return sites
 }

@@ -48,6 +48,7 @@ type Server struct {
 	stores   *stores
 	scrubber *scrub.Scrubber
 	clocks   logtime.Clocks
+	audience audience
 	reign    atomic.Pointer[reign]  // nil unless it leads
 	unwanted atomic.Uint64          // the index up to which the log is over its size
 	logFull  atomic.Pointer[string] // why the log can take no more writes; empty if it can

@@ -36,8 +36,11 @@ func (s *Server) refusal(p progress) string {
 // onHello answers a probe on the lane of batches and replies, so that its
 // return tells the gateway that the link holds nothing older.
 func (s *Server) onHello(from cluster.Process, hello *wire.Hello) {
-	if r := s.reign.Load(); r != nil && hello.Echo == 0 {
-		r.transit.noteHello(s.clock.Monotonic(), from, hello)
+	if hello.Echo == 0 {
+		s.audience.observe(s.clock.Monotonic(), from, hello.Unheard)
+		if r := s.reign.Load(); r != nil {
+			r.transit.noteHello(s.clock.Monotonic(), from, hello)
+		}
 	}
 	standing, lane := s.standing(), transport.Control
 	if standing.Echo = hello.Echo; hello.Echo != 0 {

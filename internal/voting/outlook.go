@@ -14,6 +14,9 @@ type Outlook struct {
 	Holed            HostSet          // sites with a hole in their copy
 	Suspects         HostSet          // hosts whose word is not trusted alone
 	Hears            map[Host]HostSet // by site
+	// Stranded is the sites that no running gateway can reach, whatever its witness
+	// can. The core does not know of gateways, so its owner fills this in.
+	Stranded HostSet
 }
 
 // Outlook is the zero value unless this site leads. It is quick, so that the
@@ -52,11 +55,18 @@ func (o Outlook) Without(h Host) Outlook {
 //
 // covers reports whether some sites have a current copy of every partition between them.
 func (o Outlook) Downfall(covers func(HostSet) bool) []Host {
-	s := search{Outlook: o, covers: covers, known: map[situation][]Host{}}
+	if holed := o.Voters.Sites & o.Holed; holed.Len() > mostHoledVoters && (o.Voters.Sites&^holed).Len() >= 2 {
+		return []Host{(o.Voters.Sites &^ holed).first()}
+	}
+	s := search{Outlook: o, covers: covers, known: map[situation][]Host{}, settled: map[situation][]Host{}}
 	now := situation{voters: o.Voters, outgoing: o.Outgoing, sites: o.Sites, suspects: o.Suspects}
 	// The next loss may come before the leader has acted on what it sees, or after.
 	return shorter(s.afterSettling(now), s.afterALoss(now))
 }
+
+// mostHoledVoters bounds the search, which triples with each voter that is about to be
+// dropped for a hole. Beyond that no site is said to be spare, until they have been.
+const mostHoledVoters = 5
 
 // seat is the voting set that the leader would make of these sites and witnesses.
 func seat(sites, witnesses HostSet) Half {
@@ -86,7 +96,8 @@ func (at situation) trusts(yes HostSet) bool {
 type search struct {
 	Outlook
 	covers func(HostSet) bool
-	known  map[situation][]Host
+	// The answers of afterALoss and of afterSettling, so far.
+	known, settled map[situation][]Host
 }
 
 func (s *search) afterALoss(at situation) []Host {
@@ -109,7 +120,7 @@ func (s *search) afterALoss(at situation) []Host {
 // only in rank, or the search would double with each site.
 func (s *search) victims(at situation) HostSet {
 	everybody := at.sites | s.Witnesses
-	alike := at.sites & at.voters.Sites &^ s.Holed &^ at.suspects
+	alike := at.sites & at.voters.Sites &^ (s.Holed | s.Stranded | at.suspects)
 	for h := range at.sites.All() {
 		if alike &= s.Hears[h]; everybody&^s.Hears[h] != 0 {
 			alike = alike.without(h)
@@ -119,21 +130,36 @@ func (s *search) victims(at situation) HostSet {
 }
 
 // afterSettling elects a leader, and has it drop those that it would.
-func (s *search) afterSettling(at situation) (worst []Host) {
+func (s *search) afterSettling(at situation) []Host {
+	worst, ok := s.settled[at]
+	if ok {
+		return worst
+	}
 	for i, leader := range s.leaders(at) {
-		reached := s.reach(at, leader)
-		if !s.covers(reached&at.sites) || s.Witnesses != 0 && reached&s.Witnesses == 0 {
-			return nil
-		}
-		voters := at.voters.Sites & reached
-		if whole := voters &^ s.Holed; whole.Len() >= 2 {
-			voters = whole.with(leader)
-		}
-		losses := s.afterALoss(situation{voters: seat(voters, reached&s.Witnesses), sites: at.sites})
-		if i == 0 {
+		if losses := s.ledBy(leader, at); i == 0 || len(losses) < len(worst) {
 			worst = losses
 		}
-		worst = shorter(worst, losses)
+	}
+	s.settled[at] = worst
+	return worst
+}
+
+// ledBy lets the next loss come before or after each voter with a hole is dropped:
+// each has a grace of its own, which starts again with every new leader.
+func (s *search) ledBy(leader Host, at situation) []Host {
+	reached := s.reach(at, leader)
+	if s.Stranded.Has(leader) || !s.covers(reached&at.sites) || s.Witnesses != 0 && reached&s.Witnesses == 0 {
+		return nil
+	}
+	keeping := func(voters HostSet) situation {
+		return situation{voters: seat(voters, reached&s.Witnesses), sites: at.sites}
+	}
+	voters := at.voters.Sites & reached
+	worst := s.afterALoss(keeping(voters))
+	if (voters &^ s.Holed).Len() >= 2 {
+		for h := range (voters & s.Holed).without(leader).All() {
+			worst = shorter(worst, s.afterSettling(keeping(voters.without(h))))
+		}
 	}
 	return worst
 }

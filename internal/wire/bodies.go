@@ -22,11 +22,13 @@ func (m *Voting) read(r *codec.Reader) {
 }
 
 func (m *Hello) append(b []byte) []byte {
-	return codec.AppendUint(codec.AppendInt(codec.AppendInt(codec.AppendUint(b, m.Echo), m.Wall), m.Waited), m.Sent)
+	b = codec.AppendInt(codec.AppendInt(codec.AppendUint(b, m.Echo), m.Wall), m.Waited)
+	return codec.AppendUint(codec.AppendUint(b, m.Sent), m.Unheard)
 }
 
 func (m *Hello) read(r *codec.Reader) {
 	m.Echo, m.Wall, m.Waited, m.Sent = r.Uint(), engine.Time(r.Int()), time.Duration(r.Int()), r.Uint()
+	m.Unheard = voting.HostSet(r.Uint())
 }
 
 func (m *Standing) append(b []byte) []byte {

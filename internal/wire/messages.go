@@ -26,6 +26,8 @@ type Hello struct {
 	Waited time.Duration
 	// Sent is the number of the last batch sent to that leader, or zero if all are answered.
 	Sent uint64
+	// Unheard is the sites whose logs have not answered it lately. It is for status alone.
+	Unheard voting.HostSet
 }
 
 // Standing is a log's answer to Hello, and to a request that it cannot serve.

@@ -40,6 +40,19 @@ func probe(t *testing.T, client *operation.Client, p cluster.Process, path strin
 	return err
 }
 
+// The core judges an entry point by its witness, so it would let ash lead alone, with no gateway in reach.
+func TestTheMarginCountsOnlyOnGatewaysThatRun(t *testing.T) {
+	t.Parallel()
+	d := demotest.Start(t, "--no-delay", "--stores", "1")
+	d.Fault("cut ash den")
+	faultEach(d, "kill", "nyc/gateway", "lax/gateway")
+	d.AwaitStatus("ash to be no use as the last site", func(s admin.Status) bool {
+		return s.Writable && s.CanLose == 3 && !slices.Contains(s.Downfall, "ash")
+	})
+	d.Fault("start lax/gateway")
+	d.AwaitStatus("another gateway to reach it", func(s admin.Status) bool { return s.CanLose == 4 })
+}
+
 // The cluster has keys, so that the processes must ask each other with their certificates.
 func TestMetricsAlertsAndProbes(t *testing.T) {
 	t.Parallel()
