@@ -1,7 +1,6 @@
 package main
 
 import (
-	"errors"
 	"fmt"
 	"io"
 	"time"
@@ -10,7 +9,6 @@ import (
 
 	"holdout/internal/dump"
 	"holdout/internal/operator/backup"
-	"holdout/internal/store"
 )
 
 func backupCommand() *cobra.Command {
@@ -72,40 +70,4 @@ func describeBackup(out io.Writer, b *dump.Backup, verdict string) {
   money     %v available and %v held
 `, b.Dir, verdict, b.ID, b.Cluster, b.At.Index, time.Unix(0, int64(b.At.Time)).UTC().Format(time.RFC3339), b.At.Writes,
 		t.Accounts, t.OpenHolds, t.SettledIDs, t.Keys, float64(b.Bytes())/(1<<20), &t.Available, &t.Held)
-}
-
-func restoreCommand() *cobra.Command {
-	var flags processFlags
-	var from string
-	cmd := &cobra.Command{
-		Use:   "restore STORE --from FOLDER --cluster FILE --dir DIR",
-		Short: "Fill a store of a new cluster from a backup",
-		Long: `Fill a store of a new cluster from a backup. The cluster may have any sites and
-stores, but its file must name the backup before any log is formatted. Restore every
-store of at least one site, then format and serve as for any new cluster. Stores that
-were left empty copy from the others.`,
-		Example: `  holdout init second --restore monday --site ash=10.0.1.1 --site chi=10.0.2.1 --entry nyc=10.0.6.1
-  holdout restore ash/store-0 --from monday --cluster second/cluster.toml --dir /var/lib/holdout/store-0
-  holdout demo --dir rehearsal --restore monday`,
-		Args: cobra.ExactArgs(1),
-		RunE: func(cmd *cobra.Command, args []string) error {
-			p, err := flags.process(args[0])
-			if err != nil {
-				return err
-			}
-			b, err := dump.Open(from)
-			if err != nil {
-				return err
-			}
-			if err := store.Restore(cmd.Context(), p, b); err != nil {
-				return errors.Join(err, fmt.Errorf("nothing was restored into %s", p.Dir))
-			}
-			_, err = fmt.Fprintf(cmd.OutOrStdout(), "%s is restored from backup %s.\n", p.Self, b.ID)
-			return err
-		},
-	}
-	flags.register(cmd)
-	cmd.Flags().StringVar(&from, "from", "", "the backup's folder")
-	cmd.MarkFlagRequired("from")
-	return cmd
 }

@@ -43,7 +43,7 @@ give runs that overlap a --prefix each. An interrupt ends the load early, and st
 			var err error
 			if len(addresses) > 0 {
 				options.Gateways = load.NamedGateways(addresses)
-				if err := target.login.unlock(target.clusterFile, options.Gateways); err != nil {
+				if err := target.login.giveAccess(target.clusterFile, options.Gateways); err != nil {
 					return err
 				}
 				report, err = load.Run(cmd.Context(), options)
@@ -109,7 +109,7 @@ func benchCluster(ctx context.Context, target *targetFlags, options load.Options
 		return nil, err
 	}
 	options.Gateways = load.GatewaysOf(client.Cluster)
-	if err := target.login.unlock(target.file(), options.Gateways); err != nil {
+	if err := target.login.giveAccess(target.file(), options.Gateways); err != nil {
 		return nil, err
 	}
 	before := admin.Collect(ctx, client)

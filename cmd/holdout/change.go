@@ -24,9 +24,9 @@ type changer struct {
 	spare  *demo.Spare // nil unless it is a demo
 }
 
-// changeCommand completes a command. It has the leader make the change that word
-// gives, and follows it to its end.
-func changeCommand(cmd *cobra.Command, word func(c *changer, args []string) (planner.Change, error)) *cobra.Command {
+// changeCommand completes a command. It has the leader make the change that the
+// arguments stand for, and follows it to its end.
+func changeCommand(cmd *cobra.Command, changeOf func(c *changer, args []string) (planner.Change, error)) *cobra.Command {
 	var target targetFlags
 	var noWait bool
 	c := &changer{cmd: cmd}
@@ -40,11 +40,11 @@ func changeCommand(cmd *cobra.Command, word func(c *changer, args []string) (pla
 		if target.clusterFile == "" {
 			c.spare = demo.SpareIn(c.client.Cluster)
 		}
-		change, err := word(c, args)
+		change, err := changeOf(c, args)
 		if err != nil {
 			return err
 		}
-		if err := c.make(change); err != nil || noWait {
+		if err := c.order(change); err != nil || noWait {
 			return err
 		}
 		if err := reshape.Follow(cmd.Context(), c.client, change, cmd.OutOrStdout()); err != nil {
@@ -56,7 +56,7 @@ func changeCommand(cmd *cobra.Command, word func(c *changer, args []string) (pla
 	return cmd
 }
 
-func (c *changer) make(change planner.Change) error {
+func (c *changer) order(change planner.Change) error {
 	before := c.client.Cluster
 	_, what, err := change.Apply(before)
 	if err != nil {

@@ -65,13 +65,15 @@ func (f *loginFlags) credentials(clusterFile string) (keys.Trust, users.Login, e
 	return trust, login, err
 }
 
-// unlock has a load use TLS and log in at the gateways, if the cluster has keys.
-func (f *loginFlags) unlock(clusterFile string, gateways []load.Gateway) error {
+// giveAccess has a load use TLS and log in at the gateways, if the cluster has keys.
+func (f *loginFlags) giveAccess(clusterFile string, gateways []load.Gateway) error {
 	trust, login, err := f.credentials(clusterFile)
-	if folder, _ := f.find(clusterFile); err == nil && trust != nil {
-		for i := range gateways {
-			gateways[i].Access = &load.Access{Keys: folder, Login: login}
-		}
+	if err != nil || trust == nil {
+		return err
 	}
-	return err
+	folder, _ := f.find(clusterFile)
+	for i := range gateways {
+		gateways[i].Access = &load.Access{Keys: folder, Login: login}
+	}
+	return nil
 }

@@ -72,7 +72,7 @@ func (f *recordFlags) run(cmd *cobra.Command, args []string) (err error) {
 		}
 		f.options.Gateways, clusterFile = load.GatewaysOf(client.Cluster), f.target.file()
 	}
-	if err := f.target.login.unlock(clusterFile, f.options.Gateways); err != nil {
+	if err := f.target.login.giveAccess(clusterFile, f.options.Gateways); err != nil {
 		return err
 	}
 	if !f.quiet {

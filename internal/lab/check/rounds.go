@@ -56,6 +56,11 @@ type round struct {
 	histories [2][]porcupine.Operation
 }
 
+const (
+	keyHistory = iota
+	moneyHistory
+)
+
 // part is what one client does.
 type part struct {
 	history int
@@ -63,10 +68,10 @@ type part struct {
 }
 
 var parts = []part{
-	{0, func(r *round, _ bool) operation { return r.readKeys() }},
-	{0, func(r *round, _ bool) operation { return r.writeKeys() }},
-	{1, func(r *round, _ bool) operation { return r.readAccounts() }},
-	{1, (*round).moveMoney},
+	{keyHistory, func(r *round, _ bool) operation { return r.readKeys() }},
+	{keyHistory, func(r *round, _ bool) operation { return r.writeKeys() }},
+	{moneyHistory, func(r *round, _ bool) operation { return r.readAccounts() }},
+	{moneyHistory, (*round).moveMoney},
 }
 
 func (r *round) moveMoney(first bool) operation {

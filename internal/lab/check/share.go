@@ -27,8 +27,8 @@ type Share struct {
 	Of     int    `json:"of"`
 }
 
-// cut gives the share its part of the whole load.
-func (s Share) cut(o load.Options) load.Options {
+// partOf gives the share its part of the whole load.
+func (s Share) partOf(o load.Options) load.Options {
 	o.Prefix = fmt.Sprintf("%s%d:", o.Prefix, s.Number)
 	o.Accounts, o.Merchants = (o.Accounts+s.Number-1)/s.Of, max((o.Merchants+s.Number-1)/s.Of, 1)
 	o.WriteRate, o.ReadRate = o.WriteRate/float64(s.Of), o.ReadRate/float64(s.Of)
@@ -42,7 +42,7 @@ func BeginShare(ctx context.Context, options load.Options, share Share) (*Trial,
 	if share.Trial == "" || share.Number < 1 || share.Number > share.Of {
 		return nil, fmt.Errorf("a share needs its trial's name, and a number from 1 to that of the shares; it has %+v", share)
 	}
-	t := newTrial(share.cut(options))
+	t := newTrial(share.partOf(options))
 	t.share = share
 	t.options.Hooks.Start = func() (start time.Time, err error) {
 		t.agreedStart, err = t.meet(ctx)
@@ -55,7 +55,7 @@ func BeginShare(ctx context.Context, options load.Options, share Share) (*Trial,
 // which is the one thing that all of them can reach.
 func (t *Trial) meet(ctx context.Context) (time.Time, error) {
 	key := func(what any) string { return fmt.Sprintf("trial:%s:%v", t.share.Trial, what) }
-	if holder, err := t.settle(key(t.share.Number), t.prefix); err != nil {
+	if holder, err := t.agreeOn(key(t.share.Number), t.prefix); err != nil {
 		return time.Time{}, err
 	} else if holder != t.prefix {
 		return time.Time{}, fmt.Errorf("share %d of trial %q has run already; give each trial a new name, and each share its own number", t.share.Number, t.share.Trial)
@@ -67,7 +67,7 @@ func (t *Trial) meet(ctx context.Context) (time.Time, error) {
 	if err := t.awaitAll(ctx, everyone); err != nil {
 		return time.Time{}, err
 	}
-	start, err := t.settle(key("start"), time.Now().Add(startNotice).UnixNano())
+	start, err := t.agreeOn(key("start"), time.Now().Add(startNotice).UnixNano())
 	if err != nil {
 		return time.Time{}, err
 	}
@@ -75,8 +75,8 @@ func (t *Trial) meet(ctx context.Context) (time.Time, error) {
 	return time.Unix(0, nanoseconds), err
 }
 
-// settle proposes a key's value, and returns the first that was proposed.
-func (t *Trial) settle(key string, value any) (string, error) {
+// agreeOn proposes a key's value, and returns the first that was proposed.
+func (t *Trial) agreeOn(key string, value any) (string, error) {
 	replies, err := t.persist(0, command{"SET", key, value, "NX", "EX", meetingLifeSeconds}, command{"GET", key})
 	if err != nil {
 		return "", fmt.Errorf("meeting the other shares: %w", err)

@@ -25,8 +25,14 @@ const (
 // Timeline is what the load's clients saw, tick by tick. Read it only after Finish.
 type Timeline struct {
 	entries []string
-	lanes   [][2]lane // by entry point: writes, reads
+	lanes   [][2]lane // by entry point
 }
+
+// Each entry point has two lanes.
+const (
+	writeLane = iota
+	readLane
+)
 
 type lane struct {
 	mu    sync.Mutex
@@ -73,9 +79,9 @@ func (t *Timeline) record(r *load.Request) {
 		return
 	}
 	lanes := &t.lanes[slices.Index(t.entries, r.Entry)]
-	l, wait := &lanes[0], r.Done-r.Due
+	l, wait := &lanes[writeLane], r.Done-r.Due
 	if r.Kind == load.Read {
-		l = &lanes[1]
+		l = &lanes[readLane]
 	}
 	class := classOf(wait)
 	l.mu.Lock()
@@ -145,7 +151,7 @@ func (t *Timeline) Entries() []string { return t.entries }
 
 func (t *Timeline) writeTicks(entry string, s Span) []*tick {
 	if n := slices.Index(t.entries, entry); n >= 0 {
-		return t.lanes[n][0].within(s)
+		return t.lanes[n][writeLane].within(s)
 	}
 	return nil
 }
@@ -193,10 +199,10 @@ type Figures struct {
 }
 
 // Writes sums up the writes at some entry points (by default, all).
-func (t *Timeline) Writes(s Span, entries ...string) Figures { return t.sum(0, s, entries) }
+func (t *Timeline) Writes(s Span, entries ...string) Figures { return t.sum(writeLane, s, entries) }
 
 // Reads is like Writes.
-func (t *Timeline) Reads(s Span, entries ...string) Figures { return t.sum(1, s, entries) }
+func (t *Timeline) Reads(s Span, entries ...string) Figures { return t.sum(readLane, s, entries) }
 
 func (t *Timeline) sum(kind int, s Span, entries []string) (f Figures) {
 	var waits [waitClasses]int64

@@ -6,7 +6,7 @@
 // cannot see:
 //
 //	rounds     fight over a few keys, accounts and ids; Porcupine judges the history
-//	snapshots  read all the load's accounts at one instant, and add them up
+//	snapshots  read a closed circle of the load's accounts at one instant, and add them up
 //	replays    send some of the load's writes again, through another gateway
 //	tickets    count up one key, so that two leaders would give a number twice
 //

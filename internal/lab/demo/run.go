@@ -7,6 +7,7 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"text/template"
 	"time"
 
 	"holdout/internal/operator/setup"
@@ -36,43 +37,45 @@ func Run(ctx context.Context, options Options, out io.Writer) error {
 	return nil
 }
 
-const welcome = `
-  gateways   %[1]s
-  dashboard  %[2]s
+var welcome = template.Must(template.New("welcome").Parse(`
+  gateways   {{.Gateways}}
+  dashboard  {{.Dashboard}}
 
 In another terminal, move some money:
 
-%[7]s  redis-cli %[8]s-p %[3]d OPEN alice 1000
-  redis-cli %[8]s-p %[3]d OPEN bob 0
-  redis-cli %[8]s-p %[3]d TRANSFER payment-1 alice bob 250
-  redis-cli %[8]s-p %[4]d BALANCE alice bob
+{{.Login}}  {{.Redis}} -p {{.FirstPort}} OPEN alice 1000
+  {{.Redis}} -p {{.FirstPort}} OPEN bob 0
+  {{.Redis}} -p {{.FirstPort}} TRANSFER payment-1 alice bob 250
+  {{.Redis}} -p {{.LastPort}} BALANCE alice bob
 
 Then lose a site, move some more, and bring it back. Four of the five can go, 15 s apart:
 
-  %[5]s fault%[6]s kill chi
-  %[5]s status%[6]s
-  %[5]s fault%[6]s start chi
+  {{.Holdout}} fault{{.Dir}} kill chi
+  {{.Holdout}} status{{.Dir}}
+  {{.Holdout}} fault{{.Dir}} start chi
 
 Ctrl-C stops the demo and keeps its data.
 
-`
+`))
 
 func (d *Demo) printWelcome(out io.Writer, m Manifest) {
+	entries := d.Cluster().Entries
 	var gateways []string
-	for _, entry := range d.Cluster().Entries {
+	for _, entry := range entries {
 		gateways = append(gateways, entry.Name+" "+entry.Client)
 	}
-	dirFlag := " --dir " + d.options.Dir
-	if defaultDir, _ := filepath.Abs(DefaultDir); d.options.Dir == defaultDir {
-		dirFlag = ""
+	words := map[string]any{
+		"Gateways": strings.Join(gateways, ", "), "Dashboard": m.Dashboard, "Holdout": invocation(), "Dir": "", "Redis": "redis-cli", "Login": "",
+		"FirstPort": portOf(entries[0].Client), "LastPort": portOf(entries[len(entries)-1].Client),
 	}
-	entries := d.Cluster().Entries
-	var login, tlsFlags string
-	if d.keys != nil {
-		login = fmt.Sprintf("  export REDISCLI_AUTH=$(cat %s)   # the dashboard takes it too\n", d.office().SecretFile(setup.FirstAdmin))
-		tlsFlags = fmt.Sprintf("--tls --cacert %s --user %s ", d.office().Keys.AuthorityFile(), setup.FirstAdmin)
+	if defaultDir, _ := filepath.Abs(DefaultDir); d.options.Dir != defaultDir {
+		words["Dir"] = " --dir " + d.options.Dir
 	}
-	fmt.Fprintf(out, welcome, strings.Join(gateways, ", "), m.Dashboard, portOf(entries[0].Client), portOf(entries[len(entries)-1].Client), invocation(), dirFlag, login, tlsFlags)
+	if office := d.office(); d.keys != nil {
+		words["Login"] = fmt.Sprintf("  export REDISCLI_AUTH=$(cat %s)   # the dashboard takes it too\n", office.SecretFile(setup.FirstAdmin))
+		words["Redis"] = fmt.Sprintf("redis-cli --tls --cacert %s --user %s", office.Keys.AuthorityFile(), setup.FirstAdmin)
+	}
+	welcome.Execute(out, words) // fails only if out does
 }
 
 // invocation is how the user runs this program, so that the suggestions can be pasted.

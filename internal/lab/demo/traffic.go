@@ -33,8 +33,9 @@ func (t *traffic) start(c *cluster.Cluster, access *load.Access) {
 		return
 	}
 	options := load.DefaultOptions()
-	for _, entry := range c.Entries {
-		options.Gateways = append(options.Gateways, load.Gateway{Entry: entry.Name, Address: entry.Client, Access: access})
+	options.Gateways = load.GatewaysOf(c)
+	for i := range options.Gateways {
+		options.Gateways[i].Access = access
 	}
 	// New accounts, since the holds of a run that was cut short may still expire.
 	options.Prefix, options.Accounts = fmt.Sprintf("dashboard-%d:", time.Now().UnixMilli()), 3000

@@ -13,6 +13,7 @@ import (
 	"holdout/internal/lognode"
 	"holdout/internal/operation"
 	"holdout/internal/store"
+	"holdout/internal/witness"
 )
 
 // askTimeout is how long a process has to answer before it counts as down.
@@ -79,12 +80,13 @@ func askWithKeys(ctx context.Context, client *operation.Client, p cluster.Proces
 		return nil, nil, err
 	}
 	var common struct{ Keys *keys.Status }
-	answer = blankAnswer(p.Role())
+	answer = BlankStatus(p.Role())
 	err = errors.Join(json.Unmarshal(text, answer), json.Unmarshal(text, &common))
 	return answer, common.Keys, err
 }
 
-func blankAnswer(role cluster.Role) any {
+// BlankStatus points to a status of the type that a process with this role gives.
+func BlankStatus(role cluster.Role) any {
 	switch role {
 	case cluster.RoleLog:
 		return new(lognode.Status)
@@ -93,7 +95,7 @@ func blankAnswer(role cluster.Role) any {
 	case cluster.RoleStore:
 		return new(store.Status)
 	}
-	return new(struct{})
+	return new(witness.Status)
 }
 
 func (a answers) add(p cluster.Process, answer any) {

@@ -2,12 +2,10 @@ package admin
 
 import (
 	"fmt"
-	"slices"
 	"time"
 
 	"holdout/internal/cluster"
 	"holdout/internal/lognode"
-	"holdout/internal/lognode/scrub"
 	"holdout/internal/wire"
 )
 
@@ -56,36 +54,4 @@ func (c Copying) String() string {
 		return progress + ", " + waiting
 	}
 	return fmt.Sprintf("%s, at %s/s, %v left", progress, size(c.BytesPerSecond), time.Duration(c.SecondsLeft)*time.Second)
-}
-
-// repairNotice is how long a repair stays a concern: a machine that once kept wrong data may again.
-const repairNotice = time.Hour
-
-func (list *concerns) addScrub(status scrub.Status, now time.Time) {
-	first, count := map[bool]scrub.Finding{}, map[bool]int{}
-	for _, f := range slices.Backward(status.Findings) {
-		if f.State == scrub.Resolved || f.State == scrub.Repaired && now.Sub(f.Since) > repairNotice {
-			continue
-		}
-		disputed := f.State == scrub.Disputed
-		first[disputed] = f
-		count[disputed]++
-	}
-	if n := count[true]; n > 0 {
-		list.loss("HoldoutCopiesDisagree", "COPIES DISAGREE, and no majority says which is right. The first of %d: %v.", n, first[true])
-	}
-	if n := count[false]; n > 0 {
-		list.notice("HoldoutCopyWasWrong", "The scrub has outvoted a wrong copy; suspect its machine. The first of %d: %v.", n, first[false])
-	}
-}
-
-// scrubbing says in a few words how the comparison of copies stands, or nothing before the first.
-func (s Status) scrubbing() string {
-	switch current, last := s.Scrub.Current, s.Scrub.Last; {
-	case current.Number != 0:
-		return fmt.Sprintf("scrubbing: %d of %d partitions compared", current.Partitions, cluster.Partitions)
-	case last.Number != 0:
-		return fmt.Sprintf("last scrub %s: %s records, %d partitions differed", last.Ended.Local().Format(time.Stamp), thousands(last.Records), last.Differing)
-	}
-	return ""
 }

@@ -3,10 +3,11 @@ package admin
 import (
 	"cmp"
 	"context"
+	"maps"
 	"net/http"
 	"slices"
-	"sync"
 
+	"holdout/internal/cluster"
 	"holdout/internal/lognode"
 	"holdout/internal/operation"
 )
@@ -22,34 +23,27 @@ func HandleHistory(mux *http.ServeMux, history func() []lognode.Milestone) {
 func History(ctx context.Context, client *operation.Client) []lognode.Milestone {
 	ctx, cancel := context.WithTimeout(ctx, askTimeout)
 	defer cancel()
-	logs := client.Cluster.Logs()
-	accounts := make([][]lognode.Milestone, len(logs))
-	var asking sync.WaitGroup
-	for i, log := range logs {
-		asking.Go(func() {
-			if client.Get(ctx, log, historyPath, &accounts[i]) != nil {
-				accounts[i] = nil
-			}
-		})
-	}
-	asking.Wait()
-	return merge(accounts)
+	histories := operation.FromAll(client.Cluster.Logs(), func(log cluster.Process) (history []lognode.Milestone, err error) {
+		err = client.Get(ctx, log, historyPath, &history)
+		return history, err
+	})
+	return merge(slices.Collect(maps.Values(histories)))
 }
 
-// history is no longer than the longest account: what lies before that may have gaps.
+// history is no longer than the longest that one log gave: what lies before that may have gaps.
 func (a answers) history() []lognode.Milestone {
-	var accounts [][]lognode.Milestone
+	var histories [][]lognode.Milestone
 	longest := 0
 	for _, log := range a.logs {
-		accounts, longest = append(accounts, log.History), max(longest, len(log.History))
+		histories, longest = append(histories, log.History), max(longest, len(log.History))
 	}
-	merged := merge(accounts)
+	merged := merge(histories)
 	return merged[max(0, len(merged)-longest):]
 }
 
-// merge keeps the earliest account of each milestone: a site that caught up later saw it late.
-func merge(accounts [][]lognode.Milestone) []lognode.Milestone {
-	all := append([]lognode.Milestone{}, slices.Concat(accounts...)...)
+// merge keeps the earliest record of each milestone: a site that caught up later saw it late.
+func merge(histories [][]lognode.Milestone) []lognode.Milestone {
+	all := append([]lognode.Milestone{}, slices.Concat(histories...)...)
 	slices.SortFunc(all, func(a, b lognode.Milestone) int {
 		return cmp.Or(cmp.Compare(a.At.Term, b.At.Term), cmp.Compare(a.At.Index, b.At.Index), a.Time.Compare(b.Time))
 	})

@@ -179,13 +179,11 @@ func flowCells(f gateway.Flow) (rate, wait string) {
 
 func (s Status) linkTable(all bool) table {
 	rows := table{{"LINK", "STATE", "ROUND TRIP"}}
+	if !all {
+		return rows
+	}
 	for _, link := range s.Links {
-		if trip := ""; all {
-			if link.State == LinkUp {
-				trip = fmt.Sprintf("%.0f ms", link.RoundTrip)
-			}
-			rows = append(rows, []string{link.String(), string(link.State), trip})
-		}
+		rows = append(rows, []string{link.String(), string(link.State), when(link.State == LinkUp, fmt.Sprintf("%.0f ms", link.RoundTrip))})
 	}
 	return rows
 }

@@ -5,6 +5,8 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+
+	"holdout/internal/cluster"
 )
 
 // and gives "a, b and c".
@@ -42,4 +44,17 @@ func when(applies bool, note string) string {
 		return note
 	}
 	return ""
+}
+
+// andProcesses names a place instead of all its processes.
+func andProcesses(c *cluster.Cluster, processes []cluster.Process) string {
+	var names []string
+	for _, p := range processes {
+		name := p.Place()
+		if slices.ContainsFunc(c.ProcessesAt(name), func(q cluster.Process) bool { return !slices.Contains(processes, q) }) {
+			name = string(p)
+		}
+		names = append(names, name)
+	}
+	return and(slices.Compact(names))
 }

@@ -49,14 +49,14 @@ func Refresh(ctx context.Context, client *operation.Client) (refreshed *operatio
 	newest, processes, heard := client.Cluster, client.Cluster.Processes(), false
 	answers := make(chan answer, len(processes))
 	for _, p := range processes {
-		go func() { answers <- layoutAt(ctx, client, p) }()
+		go func() { answers <- askLayout(ctx, client, p) }()
 	}
 	for range processes {
 		a := <-answers
 		if a.err == nil {
 			heard, denial = true, nil
 		}
-		if a.err == nil && a.believed {
+		if a.err == nil && a.fromLog {
 			defer time.AfterFunc(laterPatience, cancel).Stop()
 		}
 		if a.newer != nil && a.newer.Version > newest.Version {
@@ -83,20 +83,20 @@ func Current(ctx context.Context, client *operation.Client) (*cluster.Cluster, e
 
 // LayoutAt gives the newer of the client's layout and one process's.
 func LayoutAt(ctx context.Context, client *operation.Client, p cluster.Process) (*cluster.Cluster, error) {
-	a := layoutAt(ctx, client, p)
+	a := askLayout(ctx, client, p)
 	return cmp.Or(a.newer, client.Cluster), a.err
 }
 
 type answer struct {
-	believed bool // it is from a log
-	newer    *cluster.Cluster
-	err      error
+	fromLog bool // only a log is believed about the layout
+	newer   *cluster.Cluster
+	err     error
 }
 
-func layoutAt(ctx context.Context, client *operation.Client, p cluster.Process) (a answer) {
+func askLayout(ctx context.Context, client *operation.Client, p cluster.Process) (a answer) {
 	var encoded []byte
 	a.err = client.Get(ctx, p, layoutPath+"?known="+strconv.FormatUint(client.Cluster.Version, 10), &encoded)
-	if a.believed = wire.MaySendLayout(p); a.believed && a.err == nil && encoded != nil {
+	if a.fromLog = wire.MaySendLayout(p); a.fromLog && a.err == nil && encoded != nil {
 		a.newer, a.err = client.Cluster.WithLayout(encoded)
 	}
 	return a

@@ -100,10 +100,7 @@ func look(ctx context.Context, client *operation.Client, leader cluster.Process)
 	var asking sync.WaitGroup
 	asking.Go(func() { s.stocks = admin.Stocks(ctx, client) })
 	s.said = operation.FromAll(s.cluster.Processes(), func(p cluster.Process) (any, error) {
-		status := map[cluster.Role]any{
-			cluster.RoleLog: new(lognode.Status), cluster.RoleStore: new(store.Status),
-			cluster.RoleGateway: new(gateway.Status), cluster.RoleWitness: new(witness.Status),
-		}[p.Role()]
+		status := admin.BlankStatus(p.Role())
 		return status, admin.Ask(ctx, client, p, status)
 	})
 	asking.Wait()

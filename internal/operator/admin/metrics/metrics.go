@@ -96,6 +96,6 @@ func (s sink) disk(dir string) {
 	var fs syscall.Statfs_t
 	if syscall.Statfs(dir, &fs) == nil {
 		s.gauge("disk_size_bytes", "Size of the file system that holds the process's folder.", float64(fs.Blocks)*float64(fs.Bsize))
-		s.gauge("disk_free_bytes", "Room left there.", float64(fs.Bavail)*float64(fs.Bsize))
+		s.gauge("disk_free_bytes", "Room left in the file system that holds the process's folder.", float64(fs.Bavail)*float64(fs.Bsize))
 	}
 }

@@ -3,11 +3,8 @@ package admin
 import (
 	"fmt"
 	"slices"
-	"strings"
 
 	"holdout/internal/cluster"
-	"holdout/internal/lognode"
-	"holdout/internal/voting"
 )
 
 // Concern is something that an operator should know of, with what to do about it.
@@ -109,74 +106,4 @@ func (list *concerns) addEntry(name string, entry EntryStatus, writable bool, vo
 	} else if !entry.Seated && writable && voters > 1 { // the last site may have no use for it
 		list.loss("HoldoutWitnessMissing", "%s runs, but is not on the panel. It is seated once the leader has heard it for a few seconds.", cluster.WitnessAt(name))
 	}
-}
-
-// remedy turns a refusal into things to do. The refusal itself says how many of them are needed.
-func (a answers) remedy(s Status, view *lognode.Status) string {
-	if len(a.up) == 0 {
-		return "Start the cluster. If it runs, this machine cannot reach its admin addresses."
-	}
-	if a.allLogsBlank(s) {
-		return "Every log is empty. If the cluster is new, it was not formatted: stop it, empty its folders, and `holdout format` each log and witness. " +
-			"If it has run before, format nothing, and see whether its disks are mounted."
-	}
-	var steps []string
-	if silent := slices.DeleteFunc(s.needed(view), func(p cluster.Process) bool { return a.up[p] }); len(silent) > 0 {
-		steps = append(steps, "Start "+andProcesses(s.cluster, silent)+".")
-	}
-	if cut := s.cutLinks(); cut != nil {
-		steps = append(steps, "Mend the network: "+and(cut)+".")
-	}
-	if len(s.Vouchable) > 0 {
-		steps = append(steps, fmt.Sprintf("If you know that no disk was rolled back, `holdout vouch %s` will do instead.", strings.Join(s.Vouchable, " ")))
-	} else if slices.ContainsFunc(s.Voters, func(site string) bool { return !s.Sites[site].LogUp }) {
-		steps = append(steps, "If voters are gone for good, see HoldoutNotWritable in the runbooks.")
-	}
-	if steps == nil {
-		return "All that is needed runs. If this lasts more than a few seconds, see HoldoutNotWritable in the runbooks."
-	}
-	return strings.Join(steps, " ")
-}
-
-// allLogsBlank reports whether every log runs undamaged, and yet no process knows of any voter.
-func (a answers) allLogsBlank(s Status) bool {
-	return len(s.Voters) == 0 && !slices.ContainsFunc(s.siteNames(), func(site string) bool { return a.logs[site] == nil || a.logs[site].Damage != "" })
-}
-
-// needed lists the processes whose return could end a refusal. A site that was voted out cannot.
-func (s Status) needed(view *lognode.Status) (needed []cluster.Process) {
-	for _, p := range s.cluster.Processes() {
-		switch role := p.Role(); {
-		case view.Writable:
-			if role == cluster.RoleGateway {
-				needed = append(needed, p)
-			}
-		case role == cluster.RoleWitness && s.PanelVotes && slices.Contains(s.Panel, p.Place()),
-			(role == cluster.RoleLog || role == cluster.RoleStore) && (len(s.Voters) == 0 || slices.Contains(s.Voters, p.Place())):
-			needed = append(needed, p)
-		}
-	}
-	return needed
-}
-
-// andProcesses names a place instead of all its processes.
-func andProcesses(c *cluster.Cluster, processes []cluster.Process) string {
-	var names []string
-	for _, p := range processes {
-		name := p.Place()
-		if slices.ContainsFunc(c.ProcessesAt(name), func(q cluster.Process) bool { return !slices.Contains(processes, q) }) {
-			name = string(p)
-		}
-		names = append(names, name)
-	}
-	return and(slices.Compact(names))
-}
-
-// vouchable asks every log, since the best informed need not be the one that could be elected.
-func (a answers) vouchable(c *cluster.Cluster) []string {
-	var doubted voting.HostSet
-	for _, log := range a.logs {
-		doubted |= log.Voting.Doubted
-	}
-	return placesOf(c, doubted)
 }

@@ -1,0 +1,64 @@
+package main
+
+import (
+	"fmt"
+
+	"github.com/spf13/cobra"
+
+	"holdout/internal/operator/maintenance"
+)
+
+func drainCommand() *cobra.Command {
+	var target targetFlags
+	var consent consentFlags
+	cmd := &cobra.Command{
+		Use:   "drain SITE",
+		Short: "Take a site out of the voting set, so that it can be stopped",
+		Long: `Take a site out of the voting set, with no error for any client. If it leads, it
+hands over first. It keeps following the log while it runs, and stays out, through
+any restart, until ` + "`holdout undrain`" + `.`,
+		Args: cobra.ExactArgs(1),
+		RunE: func(cmd *cobra.Command, args []string) error {
+			client, err := target.client()
+			if err != nil {
+				return err
+			}
+			if _, isEntry := client.Cluster.Entry(args[0]); isEntry {
+				return fmt.Errorf("%s is an entry point, which needs no drain: ask `holdout safe-to-stop`, and stop its processes", args[0])
+			}
+			if err := consent.confirmWithout(cmd, client, args[0]); err != nil {
+				return err
+			}
+			if err := maintenance.Drain(cmd.Context(), client, args[0]); err != nil {
+				return err
+			}
+			_, err = fmt.Fprintf(cmd.OutOrStdout(), "%s is drained, and can be stopped. `holdout undrain %[1]s` lets it vote again.\n", args[0])
+			return err
+		},
+	}
+	target.register(cmd)
+	consent.register(cmd)
+	return cmd
+}
+
+func undrainCommand() *cobra.Command {
+	var target targetFlags
+	cmd := &cobra.Command{
+		Use:   "undrain SITE",
+		Short: "Let a drained site vote again",
+		Args:  cobra.ExactArgs(1),
+		RunE: func(cmd *cobra.Command, args []string) error {
+			client, err := target.client()
+			if err != nil {
+				return err
+			}
+			if err := maintenance.Undrain(cmd.Context(), client, args[0]); err != nil {
+				return err
+			}
+			_, err = fmt.Fprintf(cmd.OutOrStdout(), "%s is not drained any more, and will vote once it has caught up and been healthy for 5 s.\n", args[0])
+			return err
+		},
+	}
+	target.register(cmd)
+	return cmd
+}

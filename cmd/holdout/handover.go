@@ -1,0 +1,47 @@
+package main
+
+import (
+	"errors"
+	"fmt"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"holdout/internal/operator/maintenance"
+)
+
+func handoverCommand() *cobra.Command {
+	var target targetFlags
+	var auto bool
+	cmd := &cobra.Command{
+		Use:   "handover [SITE]",
+		Short: "Move the lead to another site",
+		Long: `Move the lead to SITE, or to the best placed of the other voters, with no error for
+any client. The lead then stays there although another site might be faster, until the
+next election or --auto. It still moves if that site fails, or loses links or stores.`,
+		Args: cobra.MaximumNArgs(1),
+		RunE: func(cmd *cobra.Command, args []string) error {
+			client, err := target.client()
+			if err != nil {
+				return err
+			}
+			if auto && len(args) > 0 {
+				return errors.New("give a site or --auto, not both")
+			}
+			if auto {
+				if err = maintenance.FreeLead(cmd.Context(), client); err == nil {
+					_, err = fmt.Fprintln(cmd.OutOrStdout(), "The lead moves to wherever writes are fastest again.")
+				}
+				return err
+			}
+			leader, err := maintenance.HandOver(cmd.Context(), client, strings.Join(args, ""))
+			if err == nil {
+				_, err = fmt.Fprintf(cmd.OutOrStdout(), "%s leads. The lead will not move for speed until the next election, or `holdout handover --auto`.\n", leader)
+			}
+			return err
+		},
+	}
+	target.register(cmd)
+	cmd.Flags().BoolVar(&auto, "auto", false, "let the cluster choose the fastest leader again")
+	return cmd
+}

@@ -1,0 +1,71 @@
+package main
+
+import (
+	"fmt"
+	"log/slog"
+	"os"
+
+	"github.com/spf13/cobra"
+
+	"holdout/internal/clock"
+	"holdout/internal/cluster"
+	"holdout/internal/lab/skew"
+	"holdout/internal/process"
+)
+
+// processFlags say which process of which cluster a command is, and where it keeps its state.
+type processFlags struct {
+	clusterFile, dir, clockFile string
+	log                         logFlags
+}
+
+func (f *processFlags) register(cmd *cobra.Command) {
+	cmd.Flags().StringVar(&f.clusterFile, "cluster", "", "the cluster file, the same on every machine")
+	cmd.Flags().StringVar(&f.dir, "dir", "", "the folder for all of this process's state")
+	f.log.register(cmd)
+	cmd.MarkFlagRequired("cluster")
+	cmd.MarkFlagRequired("dir")
+}
+
+func (f *processFlags) process(name string) (process.Config, error) {
+	c, err := cluster.Load(f.clusterFile)
+	if err != nil {
+		return process.Config{}, err
+	}
+	if !cluster.Process(name).WellFormed() {
+		return process.Config{}, fmt.Errorf("%q is not the name of a process; there are %v", name, c.Processes())
+	}
+	p := process.Config{Layout: cluster.NewLive(c), Self: cluster.Process(name), Dir: f.dir, Clock: clock.System()}
+	if p.Logger, err = f.log.logger(); err != nil {
+		return p, err
+	}
+	p.Logger = p.Logger.With("process", p.Self)
+	slog.SetDefault(p.Logger) // for libraries
+	if f.clockFile != "" {
+		p.Clock, err = skew.Follow(f.clockFile)
+	}
+	return p, err
+}
+
+// logFlags say how a server writes its log, which goes to standard error.
+type logFlags struct{ format, level string }
+
+func (f *logFlags) register(cmd *cobra.Command) {
+	cmd.Flags().StringVar(&f.format, "log-format", "text", "text (key=value) or json")
+	cmd.Flags().StringVar(&f.level, "log-level", "info", "the least that is logged: debug, info, warn or error")
+}
+
+func (f *logFlags) logger() (*slog.Logger, error) {
+	var level slog.Level
+	if level.UnmarshalText([]byte(f.level)) != nil {
+		return nil, fmt.Errorf("--log-level is debug, info, warn or error, not %q", f.level)
+	}
+	options := &slog.HandlerOptions{Level: level}
+	switch f.format {
+	case "text":
+		return slog.New(slog.NewTextHandler(os.Stderr, options)), nil
+	case "json":
+		return slog.New(slog.NewJSONHandler(os.Stderr, options)), nil
+	}
+	return nil, fmt.Errorf("--log-format is text or json, not %q", f.format)
+}

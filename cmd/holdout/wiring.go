@@ -1,0 +1,120 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"os"
+	"runtime"
+
+	"holdout/internal/cluster"
+	"holdout/internal/gateway"
+	"holdout/internal/lognode"
+	"holdout/internal/operation"
+	"holdout/internal/operator/admin"
+	"holdout/internal/operator/admin/dashboard"
+	"holdout/internal/operator/admin/metrics"
+	"holdout/internal/operator/maintenance"
+	"holdout/internal/operator/reshape"
+	"holdout/internal/process"
+	"holdout/internal/store"
+	"holdout/internal/witness"
+)
+
+// serve runs the server of a process's role, with its admin address, until ctx ends.
+func serve(ctx context.Context, p process.Config) error {
+	switch p.Self.Role() {
+	case cluster.RoleLog:
+		defer runtime.KeepAlive(ballast(256 << 20))
+		return runEras(ctx, p, lognode.Open)
+	case cluster.RoleStore:
+		store.LimitHeap(p.Layout.Current().Settings.StoreMemoryBytes)
+		return runEras(ctx, p, store.Open)
+	case cluster.RoleGateway:
+		defer runtime.KeepAlive(ballast(128 << 20))
+		return runEras(ctx, p, gateway.Open)
+	default:
+		return runEras(ctx, p, witness.Open)
+	}
+}
+
+// ballast lets this much more garbage gather before a collection. A process
+// that keeps little and passes on much would otherwise collect a hundred times a
+// second. It is never touched, so it takes no memory itself.
+func ballast(bytes int) []byte { return make([]byte, bytes) }
+
+type server[Status any] interface {
+	Run(context.Context) error
+	Status() Status
+}
+
+// runEras opens the server anew after each forced recovery.
+func runEras[Status any, Server server[Status]](ctx context.Context, p process.Config, open func(process.Config) (Server, error)) error {
+	for {
+		if err := runOneEra(ctx, p, open); !errors.Is(err, process.ErrNewEra) {
+			return err
+		}
+		if ctx.Err() != nil {
+			return nil
+		}
+		p.Logger.Warn("starting again", "why", process.ErrNewEra)
+	}
+}
+
+// runOneEra opens the admin address last, so that an answer there means that the
+// process has its folder and its ports.
+func runOneEra[Status any, Server server[Status]](ctx context.Context, p process.Config, open func(process.Config) (Server, error)) error {
+	s, err := open(p)
+	if err != nil {
+		return err
+	}
+	era := p.Layout.Current().Era.Number
+	stopAdmin, err := admin.Serve(p, viewsOf(p, s, func() any { return s.Status() }), operationsOf(p, s))
+	if err != nil {
+		return fmt.Errorf("admin address of %s: %w", p.Self, err)
+	}
+	defer stopAdmin()
+	ctx, stop := p.UntilDismissed(ctx)
+	defer stop()
+	p.Logger.Info("started", "pid", os.Getpid(), "dir", p.Dir, "tls", p.Keys != nil)
+	running, stopRunning := p.UntilNewEra(context.WithoutCancel(ctx), era)
+	defer stopRunning()
+	// When it is told to stop, a server first makes way, and for that it must still run.
+	defer context.AfterFunc(ctx, func() {
+		if s, ok := any(s).(interface{ MakeWay(context.Context) }); ok {
+			s.MakeWay(running)
+		}
+		stopRunning()
+	})()
+	if err := s.Run(running); err != nil || !errors.Is(context.Cause(running), process.ErrNewEra) {
+		return err
+	}
+	return process.ErrNewEra
+}
+
+// operationsOf gives the function that adds the operations of every process, and the server's own.
+func operationsOf(p process.Config, server any) func(*http.ServeMux) {
+	return func(mux *http.ServeMux) {
+		maintenance.HandleEnterEra(mux, p.Layout)
+		if s, ok := server.(interface{ Operations(*http.ServeMux) }); ok {
+			s.Operations(mux)
+		}
+	}
+}
+
+// viewsOf gives the function that adds what an operator can look at. Logs and
+// gateways serve the dashboard, so that any place that is left has one.
+func viewsOf(p process.Config, server any, status func() any) func(*http.ServeMux) {
+	return func(mux *http.ServeMux) {
+		admin.StatusView(p.Keys, status)(mux)
+		reshape.HandleLayout(mux, p.Layout)
+		metrics.Handle(mux, p, status)
+		if log, ok := server.(*lognode.Server); ok {
+			admin.HandleHistory(mux, log.History)
+		}
+		if role := p.Self.Role(); role == cluster.RoleLog || role == cluster.RoleGateway {
+			dashboard.Handle(mux, dashboard.Options{Client: func() *operation.Client { return operation.ClientOf(p) }})
+		}
+	}
+}
