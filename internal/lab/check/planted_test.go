@@ -111,7 +111,7 @@ func awaitTickets(t *testing.T, trial *Trial, count int64) {
 
 func writtenSince(trial *Trial, from time.Duration, entries ...string) error {
 	for _, entry := range entries {
-		writes := &trial.timeline.lanes[slices.Index(trial.timeline.entries, entry)][0]
+		writes := &trial.timeline.lanes[slices.Index(trial.timeline.entries, entry)][writeLane]
 		writes.mu.Lock()
 		_, wrote := trial.timeline.firstWrite(entry, Span{from, trial.Now()})
 		writes.mu.Unlock()

@@ -144,14 +144,15 @@ func (l *ledger) offer(r *Request) {
 	l.book(r, offered)
 }
 
-// conclude checks a request's final outcome and books it, or says why it is wrong.
+// conclude checks a request's final outcome and books it. The error says why it is wrong.
 func (l *ledger) conclude(r *Request) error {
 	switch {
 	case r.Outcome == Answered:
-		if err := l.checkAnswer(r); err != nil {
-			return err
+		err := l.checkAnswer(r)
+		if err == nil || r.Kind < Read { // an acknowledged write is owed, whatever number came with it
+			l.book(r, confirmed)
 		}
-		l.book(r, confirmed)
+		return err
 	case r.Outcome == NoFunds && (r.Kind == Transfer || r.Kind == Hold):
 		if after, _ := l.since(r.From, r.before[0]); after.least >= 0 {
 			return fmt.Errorf("NOFUNDS, but the payer had at least %d", after.least+r.Amount)

@@ -29,3 +29,19 @@ func TestAReadMaySeeAWriteOnlyIfTheyOverlap(t *testing.T) {
 	expect("in a read sent before its answer", early, true, true)
 	expect("in a read sent after", read(), false, true)
 }
+
+// Left as merely possible, its amount would be slack in which the audit overlooks a loss.
+func TestAnAcknowledgedWriteIsOwedThoughItsAnswerIsWrong(t *testing.T) {
+	l := &ledger{accounts: make([]books, 2)}
+	l.begin(0, Balance{Available: 100})
+	transfer := &Request{Kind: Transfer, From: 0, To: 1, Amount: 30, Value: 71}
+	l.offer(transfer)
+	if l.conclude(transfer) == nil {
+		t.Error("the answer was believed")
+	}
+	for available, want := range map[int64]bool{0: false, 29: false, 30: true} {
+		if err := l.checkBalance(1, l.certainty(1), Balance{Available: available}); (err == nil) != want {
+			t.Errorf("the audit of a payee with %d gives %v", available, err)
+		}
+	}
+}
