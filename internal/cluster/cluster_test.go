@@ -112,11 +112,6 @@ func TestEachPartitionHasOneStoreASite(t *testing.T) {
 				t.Fatalf("of %d stores, %s owns %v", stores, store, owned)
 			}
 			unowned = unowned.Without(owned)
-			for p := range owned.All() {
-				if got := c.StoreFor("a", p); got != store {
-					t.Fatalf("%s owns %d, but StoreFor says %s", store, p, got)
-				}
-			}
 		}
 		if unowned.Len() > 0 {
 			t.Errorf("with %d stores nobody owns %v", stores, unowned)

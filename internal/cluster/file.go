@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"slices"
 	"strings"
 
 	"github.com/pelletier/go-toml/v2"
@@ -45,13 +46,7 @@ func Parse(text []byte) (*Cluster, error) {
 		return nil, fmt.Errorf("settings: %w", err)
 	}
 	for i := range c.Sites {
-		site := &c.Sites[i]
-		if site.Copies = cmp.Or(site.Copies, 1); site.undealt() {
-			site.Deal()
-		}
-		for _, store := range site.Stores {
-			site.NextStore = max(site.NextStore, store.Number+1)
-		}
+		c.Sites[i].fillIn()
 	}
 	if err := c.Validate(); err != nil {
 		return nil, err
@@ -69,7 +64,7 @@ func (c *Cluster) Marshal() ([]byte, error) {
 		f.Fingerprint = c.fingerprint()
 	}
 	for i := range f.Sites {
-		f.Sites[i].undeal()
+		f.Sites[i].abridge()
 	}
 	return toml.Marshal(f)
 }
@@ -89,4 +84,32 @@ func withLines(err error) error {
 		return fmt.Errorf("line %d: %w", line, err)
 	}
 	return err
+}
+
+// fillIn completes a site as a file gives it. One that says nothing of numbers and placement is dealt.
+func (s *Site) fillIn() {
+	s.Copies = cmp.Or(s.Copies, 1)
+	saysMore := func(store Store) bool { return store != Store{Endpoint: store.Endpoint} }
+	if s.NextStore == 0 && !slices.ContainsFunc(s.Stores, saysMore) {
+		s.Deal()
+	}
+	for _, store := range s.Stores {
+		s.NextStore = max(s.NextStore, store.Number+1)
+	}
+}
+
+// abridge leaves out all that fillIn would put back.
+func (s *Site) abridge() {
+	dealt := *s
+	dealt.Stores = slices.Clone(s.Stores)
+	dealt.Deal()
+	if s.Copies == 1 {
+		s.Copies = 0
+	}
+	if dealt.NextStore == s.NextStore && slices.Equal(dealt.Stores, s.Stores) {
+		s.NextStore = 0
+		for i, store := range s.Stores {
+			s.Stores[i] = Store{Endpoint: store.Endpoint}
+		}
+	}
 }

@@ -2,10 +2,7 @@ package cluster
 
 import (
 	"cmp"
-	"encoding/json"
-	"errors"
 	"fmt"
-	"maps"
 	"slices"
 	"strings"
 
@@ -58,19 +55,6 @@ func (c *Cluster) InEra(era voting.Era) *Cluster {
 	return next
 }
 
-// Gone reports whether p was once a process of the cluster, and can never be one again.
-func (c *Cluster) Gone(p Process) bool {
-	if site, ok := c.Site(p.Place()); ok {
-		return p.Role() == RoleStore && !c.Has(p) && p.storeNumber() < site.NextStore
-	}
-	return slices.ContainsFunc(c.Retired, func(r Retired) bool { return r.Name == p.Place() })
-}
-
-// NextHost is the number for a new place: above all that there are, and all that there were.
-func (c *Cluster) NextHost() voting.Host {
-	return slices.Max(slices.Collect(maps.Keys(c.Voting().Names))) + 1
-}
-
 // fingerprint covers all that decides who holds data and who votes. It leaves out
 // addresses, which an operator may edit in the files of a stopped cluster.
 func (l *Layout) fingerprint() string {
@@ -93,55 +77,3 @@ func (l *Layout) fingerprint() string {
 
 // Agrees reports whether two layouts have the same version, places and placement.
 func (l *Layout) Agrees(other *Layout) bool { return l.fingerprint() == other.fingerprint() }
-
-// sealedLayout is a layout in the log, in a folder, or on its way to a peer.
-type sealedLayout struct {
-	Cluster  string          `json:"cluster"`
-	Layout   json.RawMessage `json:"layout"`
-	Checksum uint64          `json:"checksum,string"`
-}
-
-// ErrForeignLayout reports the layout of another cluster, such as one that a backup brought along.
-var ErrForeignLayout = errors.New("the layout belongs to another cluster")
-
-// EncodeLayout gives what WithLayout reads.
-func (c *Cluster) EncodeLayout() []byte { return seal(c.ID, mustMarshal(c.Layout)) }
-
-func seal(clusterID string, layout []byte) []byte {
-	return mustMarshal(sealedLayout{clusterID, layout, checksumOf(clusterID, layout)})
-}
-
-func checksumOf(clusterID string, layout []byte) uint64 {
-	return xxhash.Sum64(append([]byte(clusterID), layout...))
-}
-
-func mustMarshal(value any) []byte {
-	text, err := json.Marshal(value)
-	if err != nil {
-		panic(fmt.Sprintf("cluster: encoding %+v: %v", value, err))
-	}
-	return text
-}
-
-// WithLayout gives the cluster with an encoded layout in the place of its own.
-func (c *Cluster) WithLayout(encoded []byte) (*Cluster, error) {
-	var sealed sealedLayout
-	if err := json.Unmarshal(encoded, &sealed); err != nil {
-		return nil, fmt.Errorf("layout: %w", err)
-	}
-	if checksumOf(sealed.Cluster, sealed.Layout) != sealed.Checksum {
-		return nil, errors.New("the layout fails its checksum")
-	}
-	if sealed.Cluster != c.ID {
-		return nil, ErrForeignLayout
-	}
-	next := *c
-	next.Layout = Layout{}
-	if err := json.Unmarshal(sealed.Layout, &next.Layout); err != nil {
-		return nil, fmt.Errorf("layout: %w", err)
-	}
-	if err := next.Validate(); err != nil {
-		return nil, fmt.Errorf("layout %d: %w", next.Version, err)
-	}
-	return &next, nil
-}

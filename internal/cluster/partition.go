@@ -8,6 +8,8 @@ import (
 	"strings"
 
 	"github.com/cespare/xxhash/v2"
+
+	"holdout/internal/codec"
 )
 
 // Partitions is the number of hash partitions. Data on disk depends on it.
@@ -131,4 +133,20 @@ func (s *PartitionSet) UnmarshalText(text []byte) error {
 		}
 	}
 	return nil
+}
+
+// Append encodes the set.
+func (s PartitionSet) Append(b []byte) []byte {
+	for _, word := range s {
+		b = codec.AppendUint(b, word)
+	}
+	return b
+}
+
+// ReadPartitionSet decodes what Append wrote.
+func ReadPartitionSet(r *codec.Reader) (s PartitionSet) {
+	for i := range s {
+		s[i] = r.Uint()
+	}
+	return s
 }

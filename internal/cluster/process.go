@@ -1,6 +1,8 @@
 package cluster
 
 import (
+	"fmt"
+	"slices"
 	"strconv"
 	"strings"
 )
@@ -64,4 +66,93 @@ func (p Process) storeNumber() int {
 		return -1
 	}
 	return n
+}
+
+// Endpoint holds the addresses of one process, each as host:port.
+type Endpoint struct {
+	Peer  string `toml:"peer" json:"peer"`   // for other processes
+	Admin string `toml:"admin" json:"admin"` // HTTP, for operators
+}
+
+// Processes lists every process, in the order of Places.
+func (c *Cluster) Processes() []Process {
+	var all []Process
+	for _, place := range c.Places() {
+		all = append(all, c.ProcessesAt(place)...)
+	}
+	return all
+}
+
+// ProcessesAt lists the processes of one place, or none if there is no such place.
+func (c *Cluster) ProcessesAt(place string) []Process {
+	if _, ok := c.Site(place); ok {
+		return append([]Process{LogAt(place)}, c.Stores(place)...)
+	}
+	if _, ok := c.Entry(place); ok {
+		return []Process{GatewayAt(place), WitnessAt(place)}
+	}
+	return nil
+}
+
+// Logs lists the sites' log processes in rank order.
+func (c *Cluster) Logs() []Process {
+	var logs []Process
+	for _, s := range c.Sites {
+		logs = append(logs, LogAt(s.Name))
+	}
+	return logs
+}
+
+// Has reports whether p is a process of this cluster. Check a name that came
+// from outside with it: Endpoint panics on a stranger.
+func (c *Cluster) Has(p Process) bool {
+	_, ok := c.endpoint(p)
+	return ok
+}
+
+// Endpoint gives the addresses of a process.
+func (c *Cluster) Endpoint(p Process) Endpoint {
+	endpoint, ok := c.endpoint(p)
+	if !ok {
+		panic(fmt.Sprintf("cluster %s has no process %q", c.Name, p))
+	}
+	return endpoint
+}
+
+// Addresses lists all that a process listens on, or nil if there is no such process.
+func (c *Cluster) Addresses(p Process) []string {
+	endpoint, ok := c.endpoint(p)
+	if !ok {
+		return nil
+	}
+	if entry, _ := c.Entry(p.Place()); p.Role() == RoleGateway {
+		return []string{endpoint.Peer, endpoint.Admin, entry.Client}
+	}
+	return []string{endpoint.Peer, endpoint.Admin}
+}
+
+func (c *Cluster) endpoint(p Process) (Endpoint, bool) {
+	site, isSite := c.Site(p.Place())
+	entry, isEntry := c.Entry(p.Place())
+	switch role := p.Role(); {
+	case isSite && role == RoleLog:
+		return site.Log, true
+	case isSite && role == RoleStore:
+		if store, ok := c.Store(p); ok {
+			return store.Endpoint, true
+		}
+	case isEntry && role == RoleGateway:
+		return entry.Gateway, true
+	case isEntry && role == RoleWitness:
+		return entry.Witness, true
+	}
+	return Endpoint{}, false
+}
+
+// Gone reports whether p was once a process of the cluster, and can never be one again.
+func (c *Cluster) Gone(p Process) bool {
+	if site, ok := c.Site(p.Place()); ok {
+		return p.Role() == RoleStore && !c.Has(p) && p.storeNumber() < site.NextStore
+	}
+	return slices.ContainsFunc(c.Retired, func(r Retired) bool { return r.Name == p.Place() })
 }

@@ -1,13 +1,11 @@
 package cluster
 
 import (
-	"slices"
-
 	"holdout/internal/voting"
 )
 
-// MaxCopies is the most copies of a partition that one site can keep.
-const MaxCopies = 2
+// maxCopies is the most copies of a partition that one site can keep.
+const maxCopies = 2
 
 // Site is a place with at least one whole copy of the data, and one vote.
 type Site struct {
@@ -55,27 +53,6 @@ func (s *Site) Deal() {
 	}
 }
 
-// undealt reports whether the site says nothing of numbers and placement.
-func (s *Site) undealt() bool {
-	return s.NextStore == 0 && !slices.ContainsFunc(s.Stores, func(store Store) bool { return store != Store{Endpoint: store.Endpoint} })
-}
-
-// undeal leaves out all that Deal would put back.
-func (s *Site) undeal() {
-	dealt := *s
-	dealt.Stores = slices.Clone(s.Stores)
-	dealt.Deal()
-	if s.Copies == 1 {
-		s.Copies = 0
-	}
-	if dealt.NextStore == s.NextStore && slices.Equal(dealt.Stores, s.Stores) {
-		s.NextStore = 0
-		for i, store := range s.Stores {
-			s.Stores[i] = Store{Endpoint: store.Endpoint}
-		}
-	}
-}
-
 // Store finds a store by name.
 func (c *Cluster) Store(name Process) (*Store, bool) {
 	if site, ok := c.Site(name.Place()); ok {
@@ -106,16 +83,4 @@ func (c *Cluster) PartitionsOf(name Process) PartitionSet {
 		return store.Partitions
 	}
 	return PartitionSet{}
-}
-
-// StoreFor is the first store that should hold a partition at a site, or "" if there is no such site.
-func (c *Cluster) StoreFor(site string, p Partition) Process {
-	if s, ok := c.Site(site); ok {
-		for _, store := range s.Stores {
-			if store.Partitions.Has(p) {
-				return StoreAt(site, store.Number)
-			}
-		}
-	}
-	return ""
 }

@@ -77,12 +77,13 @@ func (v *validation) site(s Site) {
 		if store.Going.Without(store.Partitions).Len()+store.Coming.Intersect(store.Partitions).Len() > 0 {
 			v.fail("%s must have the partitions that are going, and lack those that are coming", StoreAt(s.Name, store.Number))
 		}
-		if placed = placed.Union(store.Partitions); !store.Draining {
+		placed = placed.Union(store.Partitions)
+		if !store.Draining {
 			planned, staying = planned.Union(store.Goal()), staying+1
 		}
 	}
-	if s.Copies < 1 || s.Copies > MaxCopies {
-		v.fail("site %s can keep from 1 to %d copies, not %d", s.Name, MaxCopies, s.Copies)
+	if s.Copies < 1 || s.Copies > maxCopies {
+		v.fail("site %s can keep from 1 to %d copies, not %d", s.Name, maxCopies, s.Copies)
 	} else if staying < s.Copies {
 		v.fail("site %s would have %d stores, too few to keep each partition on %d", s.Name, staying, s.Copies)
 	}

@@ -1,0 +1,63 @@
+package cluster
+
+import (
+	"maps"
+	"slices"
+
+	"holdout/internal/voting"
+)
+
+// HostOf is a place's host number, or 0 if there is no such place.
+func (c *Cluster) HostOf(place string) voting.Host {
+	if s, ok := c.Site(place); ok {
+		return s.Host
+	}
+	if e, ok := c.Entry(place); ok {
+		return e.Host
+	}
+	return 0
+}
+
+// VoterAt is the log or the witness at a host, or "" if there is no such host.
+func (c *Cluster) VoterAt(h voting.Host) Process {
+	for i := range c.Sites {
+		if c.Sites[i].Host == h {
+			return LogAt(c.Sites[i].Name)
+		}
+	}
+	for i := range c.Entries {
+		if c.Entries[i].Host == h {
+			return WitnessAt(c.Entries[i].Name)
+		}
+	}
+	return ""
+}
+
+// NextHost is the number for a new place: above all that there are, and all that there were.
+func (c *Cluster) NextHost() voting.Host {
+	return slices.Max(slices.Collect(maps.Keys(c.Voting().Names))) + 1
+}
+
+// Voting describes the cluster to the voting core. The caller adds Host and Seed.
+func (c *Cluster) Voting() voting.Config {
+	cfg := voting.Config{Names: map[voting.Host]string{}, Timing: c.Settings.timing()}
+	for _, s := range c.Sites {
+		cfg.Sites |= voting.Hosts(s.Host)
+		cfg.Names[s.Host] = s.Name
+		if s.Retiring {
+			cfg.Retired |= voting.Hosts(s.Host)
+		}
+	}
+	for _, e := range c.Entries {
+		cfg.Witnesses |= voting.Hosts(e.Host)
+		cfg.Names[e.Host] = e.Name
+		if e.Retiring {
+			cfg.Retired |= voting.Hosts(e.Host)
+		}
+	}
+	for _, r := range c.Retired {
+		cfg.Retired |= voting.Hosts(r.Host)
+		cfg.Names[r.Host] = r.Name
+	}
+	return cfg
+}
