@@ -31,6 +31,7 @@ type Event struct {
 // because the voting core must not wait for a log file on a stalled disk.
 type eventLog struct {
 	clock    clock.Clock
+	logger   *slog.Logger
 	unlogged chan Event
 	history  *history.History
 	untold   chan wire.Milestone // to the other logs, which otherwise get it when they next ask
@@ -44,7 +45,10 @@ func newEventLog(cfg process.Config) *eventLog {
 	if err != nil {
 		cfg.Logger.Warn("starting with an empty history; the other sites will fill it", "error", err)
 	}
-	return &eventLog{clock: cfg.Clock, unlogged: make(chan Event, keptEvents), history: past, untold: make(chan wire.Milestone, keptEvents)}
+	return &eventLog{
+		clock: cfg.Clock, logger: cfg.Logger, history: past,
+		unlogged: make(chan Event, keptEvents), untold: make(chan wire.Milestone, keptEvents),
+	}
 }
 
 // addDecision takes an event of the voting core.
@@ -81,13 +85,22 @@ func (l *eventLog) list() []Event {
 	return slices.Clone(l.recent)
 }
 
-func (l *eventLog) run(ctx context.Context, logger *slog.Logger) error {
+func (l *eventLog) run(ctx context.Context) error {
 	for {
 		select {
 		case e := <-l.unlogged:
-			logger.Info(e.Text, "kind", e.Kind)
+			l.log(e)
 		case <-ctx.Done():
 			return nil
 		}
 	}
 }
+
+// flush logs what run has left, or never got to. It must not overlap with run.
+func (l *eventLog) flush() {
+	for len(l.unlogged) > 0 {
+		l.log(<-l.unlogged)
+	}
+}
+
+func (l *eventLog) log(e Event) { l.logger.Info(e.Text, "kind", e.Kind) }

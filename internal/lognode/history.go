@@ -52,10 +52,13 @@ func (s *Server) runHistory(ctx context.Context) error {
 
 // saveHistory runs apart from runHistory, so that a leader whose disk has stalled can still say so.
 func (s *Server) saveHistory(ctx context.Context) error {
+	failing := false
 	save := func() error {
-		if err := s.events.history.Save(); err != nil {
+		err := s.events.history.Save()
+		if err != nil && !failing {
 			s.logger.Warn("cannot save the history; the other sites keep it too", "error", err)
 		}
+		failing = err != nil
 		return nil
 	}
 	defer save()

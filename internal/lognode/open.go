@@ -3,6 +3,7 @@ package lognode
 import (
 	"errors"
 	"fmt"
+	"io/fs"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
@@ -68,6 +69,7 @@ func Open(cfg process.Config) (*Server, error) {
 		return nil, err
 	}
 	events := newEventLog(cfg)
+	defer events.flush() // even if it fails: no later start will tell what this one did to the disk
 	log, err := recoverLog(cfg, events)
 	if err == nil {
 		log, err = enterEra(cfg, log, events)
@@ -111,11 +113,12 @@ func (s *Server) damage(core voting.Status) string {
 	if core.Members.Sites != 0 {
 		return ""
 	}
-	aside, _ := filepath.Glob(filepath.Join(s.folder.Path(), asidePrefix+"*")) // fails only on a bad pattern
+	aside, _ := fs.Glob(os.DirFS(s.folder.Path()), asidePrefix+"*") // fails only on a bad pattern
 	if len(aside) == 0 {
 		return ""
 	}
-	return fmt.Sprintf("its log was damaged, and moved to %s; another voter must refill it, or the folder be restored", aside[len(aside)-1])
+	latest := filepath.Join(s.folder.Path(), aside[len(aside)-1])
+	return fmt.Sprintf("its log was damaged, and moved to %s; another voter must refill it, or the folder be restored", latest)
 }
 
 // setAside keeps a log that cannot be used: what it holds may be nowhere else.

@@ -96,6 +96,7 @@ func (s *Server) Run(ctx context.Context) error {
 	<-ctx.Done()
 	netErr := s.net.Close() // first, so that peers do not wait on a process whose disk hangs
 	running.Wait()
+	s.events.flush()
 	return errors.Join(errors.Join(failures...), netErr, s.log.Close(), s.folder.Close())
 }
 
@@ -105,7 +106,7 @@ func (s *Server) tasks() []func(context.Context) error {
 	return []func(context.Context) error{
 		func(ctx context.Context) error { return every(ctx, voting.TickEvery, s.tick) },
 		func(ctx context.Context) error { return s.voter.disk.run(ctx, s.log.Append, s.voter.synced) },
-		func(ctx context.Context) error { return s.events.run(ctx, s.logger) },
+		s.events.run,
 		s.voter.sendBulk,
 		s.ahead.run,
 		s.runReigns,

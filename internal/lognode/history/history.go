@@ -33,11 +33,11 @@ const (
 
 // History is safe for concurrent use, but for Save. No method holds its lock across I/O.
 type History struct {
-	path string
+	path  string
+	saved []wire.Milestone // what the file holds
 
-	mu      sync.Mutex
-	list    []wire.Milestone // in order of At
-	unsaved bool
+	mu   sync.Mutex
+	list []wire.Milestone // in order of At
 }
 
 // Open reads the file, if there is one. On an error the history is empty, and usable.
@@ -55,7 +55,7 @@ func Open(path string) (*History, error) {
 		return h, fmt.Errorf("%s is damaged", path)
 	}
 	h.Add(list...)
-	h.unsaved = false
+	h.saved = list
 	return h, nil
 }
 
@@ -68,7 +68,7 @@ func (h *History) Add(list ...wire.Milestone) {
 		if known || i == 0 && len(h.list) == Kept || len(m.Text)+len(m.Kind) > maxTextBytes {
 			continue
 		}
-		h.list, h.unsaved = slices.Insert(h.list, i, m), true
+		h.list = slices.Insert(h.list, i, m)
 		h.list = slices.Delete(h.list, 0, max(0, len(h.list)-Kept))
 	}
 }
@@ -102,16 +102,17 @@ func (h *History) Beyond(known []voting.Position, limit int) (lacking []wire.Mil
 	return lacking
 }
 
-// Save replaces the file if anything is new.
+// Save replaces the file if it lacks anything.
 func (h *History) Save() error {
-	h.mu.Lock()
-	unsaved := h.unsaved
-	h.unsaved = false
-	h.mu.Unlock()
-	if !unsaved {
+	list := h.Latest(Kept)
+	if slices.Equal(list, h.saved) {
 		return nil
 	}
-	return folder.WriteFile(h.path, encode(h.Latest(Kept)))
+	if err := folder.WriteFile(h.path, encode(list)); err != nil {
+		return err
+	}
+	h.saved = list
+	return nil
 }
 
 func compare(a, b voting.Position) int {

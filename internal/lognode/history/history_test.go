@@ -1,6 +1,7 @@
 package history
 
 import (
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"os"
@@ -76,5 +77,21 @@ func TestAFileIsReadWholeOrNotAtAll(t *testing.T) {
 				t.Fatalf("damage at byte %d went unnoticed: %v", i, h.Latest(Kept))
 			}
 		}
+	}
+}
+
+func TestASaveThatFailsIsMadeUpFor(t *testing.T) {
+	dir := filepath.Join(t.TempDir(), "missing")
+	path := filepath.Join(dir, "history")
+	h, _ := Open(path)
+	h.Add(milestone(1))
+	if h.Save() == nil {
+		t.Fatal("it saved into a folder that is not there")
+	}
+	if err := errors.Join(os.Mkdir(dir, 0o755), h.Save()); err != nil {
+		t.Fatal(err)
+	}
+	if h, err := Open(path); err != nil || len(h.Known()) != 1 {
+		t.Fatalf("read back %v, %v", h.Latest(Kept), err)
 	}
 }
