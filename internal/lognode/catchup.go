@@ -4,8 +4,6 @@ import (
 	"cmp"
 	"time"
 
-	pb "go.etcd.io/raft/v3/raftpb"
-
 	"holdout/internal/engine"
 	"holdout/internal/voting"
 )
@@ -47,13 +45,4 @@ func catchUpStep(waiting []voting.Write, now engine.Time) (n int, pace time.Dura
 		}
 	}
 	return len(waiting), 0
-}
-
-// timeOf is zero for an entry of the voting core's own.
-func timeOf(e *pb.Entry) engine.Time {
-	if e.GetType() != pb.EntryNormal || len(e.Data) == 0 {
-		return 0
-	}
-	header, _ := engine.DecodeEntryHeader(e.Data) // the feed reports an entry that cannot be decoded
-	return header.Time
 }

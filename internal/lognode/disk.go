@@ -12,12 +12,8 @@ import (
 	"holdout/internal/voting"
 )
 
-const (
-	// maxUnsyncedBytes bounds what a follower accepts ahead of its disk.
-	maxUnsyncedBytes = 64 << 20
-	// entryOverhead is charged for each entry, so that empty ones count too.
-	entryOverhead = 256
-)
+// maxUnsyncedBytes bounds what a follower accepts ahead of its disk.
+const maxUnsyncedBytes = 64 << 20
 
 // diskQueue holds the core's writes until the disk takes them. All that
 // arrive during one sync share the next.
@@ -112,12 +108,4 @@ func weigh(w voting.Write) int {
 
 func diskError(verb string, err error) error {
 	return fmt.Errorf("cannot %s the log, so this process stops; repair or replace the disk, then start it again: %w", verb, err)
-}
-
-// nudge wakes the goroutine that waits on a channel of capacity one.
-func nudge(wake chan struct{}) {
-	select {
-	case wake <- struct{}{}:
-	default:
-	}
 }

@@ -1,13 +1,8 @@
 package lognode
 
 import (
-	"errors"
-	"fmt"
 	"slices"
 	"time"
-
-	"go.etcd.io/raft/v3"
-	pb "go.etcd.io/raft/v3/raftpb"
 
 	"holdout/internal/cluster"
 	"holdout/internal/engine"
@@ -127,31 +122,4 @@ func (f *feed) fill(now voting.Time, apply *wire.Apply, released voting.Index) e
 	}
 	f.unanswered = append(f.unanswered, f.sent.Index)
 	return nil
-}
-
-// trimmed reports whether a read failed only because the log was trimmed or reset meanwhile.
-func trimmed(err error) bool {
-	return errors.Is(err, raft.ErrCompacted) || errors.Is(err, raft.ErrUnavailable)
-}
-
-// decodeEntry opens a log entry. One of the voting core's has only a position.
-func decodeEntry(e *pb.Entry) (wire.Applied, error) {
-	at := voting.Position{Term: voting.Term(e.GetTerm()), Index: voting.Index(e.GetIndex())}
-	if e.GetType() != pb.EntryNormal || len(e.Data) == 0 {
-		return wire.Applied{Position: at}, nil
-	}
-	entry, err := engine.DecodeEntry(e.Data)
-	if err != nil {
-		return wire.Applied{}, fmt.Errorf("log entry %v passes its checksum but cannot be decoded: %w", at, err)
-	}
-	return wire.Applied{Position: at, Time: entry.Time, Writes: entry.Writes, Effects: entry.Effects}, nil
-}
-
-// diverged reports whether a store has applied an entry that the log's released part contradicts.
-func diverged(log voting.Log, released voting.Index, applied voting.Position) bool {
-	if applied.Index == 0 || applied.Index > released {
-		return false
-	}
-	term, err := log.Term(applied.Index)
-	return err == nil && term != applied.Term
 }

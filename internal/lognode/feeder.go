@@ -81,12 +81,3 @@ func followerGap(last *wire.Apply) time.Duration {
 	}
 	return 40 * time.Millisecond
 }
-
-// onReport records how far a store is. One whose history is not the log's does
-// not count as a copy, whatever it says of itself.
-func (s *Server) onReport(from cluster.Process, r wire.Report) {
-	if progress, _ := s.voter.watch(); diverged(s.log, progress.released.Index, r.Applied) {
-		r.Serving, r.Flushed = false, 0
-	}
-	s.stores.observe(from, r)
-}

@@ -23,14 +23,6 @@ const (
 // makeWayLimit covers a handover and a change of membership, several times over.
 const makeWayLimit = 1500 * time.Millisecond
 
-// Operations adds what an operator can ask of a log.
-func (s *Server) Operations(mux *http.ServeMux) {
-	s.handleMaintenance(mux)
-	s.handleScrub(mux)
-	ChangeLayout.Handle(mux, s.changeLayout)
-	s.handleRecovery(mux)
-}
-
 func (s *Server) handleMaintenance(mux *http.ServeMux) {
 	v := s.voter
 	HandOver.Handle(mux, func(_ context.Context, to voting.Host) (successor voting.Host, err error) {
@@ -52,13 +44,6 @@ func (s *Server) handleMaintenance(mux *http.ServeMux) {
 	Vouch.Handle(mux, func(_ context.Context, start uint64) (struct{}, error) {
 		return struct{}{}, v.try(func(voting.Time) error { return v.node.VouchForDisk(start) })
 	})
-}
-
-// try is step for a request that the core may refuse.
-func (v *voter) try(f func(now voting.Time) error) error {
-	err := errBroken
-	v.step(func(now voting.Time) { err = f(now) })
-	return err
 }
 
 // MakeWay prepares a planned end of Run. It returns once the others can do

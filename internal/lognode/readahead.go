@@ -51,12 +51,18 @@ func (r *readAhead) Entries(lo, hi voting.Index, maxBytes uint64) ([]*pb.Entry, 
 		}
 	}
 	entries = entries[:min(len(entries), int(hi-lo))]
-	for n, bytes := 0, uint64(0); n < len(entries); n++ {
-		if bytes += uint64(len(entries[n].Data)) + entryOverhead; bytes > maxBytes {
-			entries = entries[:max(n, 1)]
+	return slices.Clip(cutToSize(entries, maxBytes)), nil
+}
+
+// cutToSize keeps the first entry, however large.
+func cutToSize(entries []*pb.Entry, maxBytes uint64) []*pb.Entry {
+	var bytes uint64
+	for n, e := range entries {
+		if bytes += uint64(len(e.Data)) + entryOverhead; bytes > maxBytes {
+			return entries[:max(n, 1)]
 		}
 	}
-	return slices.Clip(entries), nil
+	return entries
 }
 
 func (r *readAhead) onlyOnDisk(i voting.Index) bool {

@@ -14,7 +14,7 @@ import (
 func (s *Server) onRead(from cluster.Process, read *wire.Read) {
 	for r := s.reign.Load(); r != nil; r = s.reign.Load() {
 		_, changed := s.voter.watch()
-		if at, err := s.voter.vouch(); err == nil {
+		if at, err := s.voter.vouchForRead(); err == nil {
 			for store, fetch := range routeRead(s.stores.routes.Load(), from, read, at.Index) {
 				send(s.net, store, transport.Reads, fetch)
 			}

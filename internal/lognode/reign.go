@@ -34,6 +34,7 @@ type reign struct {
 	// gathered is nil unless the next entry is gathering batches. The timer is a
 	// real one, so a clock that stands still cannot hold an entry back.
 	gathered <-chan time.Time
+	writable bool // as the gateways were last told
 
 	releasedWrites atomic.Uint64
 	transit        transit
@@ -42,6 +43,7 @@ type reign struct {
 	swap    atomic.Pointer[sequencer.Swap] // from the steward; a tick finds it
 }
 
+// input is a message for the sequencer, with its size on the wire.
 type input struct {
 	from    cluster.Process
 	message wire.Message
@@ -86,21 +88,21 @@ func (s *Server) lead(ctx context.Context, term voting.Term) error {
 	}
 	s.reign.Store(r)
 	s.announce()
-	defer s.scrubWhileLeading(ctx)()
-	var steward sync.WaitGroup
-	steward.Go(r.steward)
-	defer steward.Wait()
-	defer func() {
-		s.reign.Store(nil)
-		close(r.ended)
-		s.announce()
-	}()
-	ticker := time.NewTicker(sequencer.TickEvery)
-	defer ticker.Stop()
+	ctx, stop := context.WithCancel(ctx)
+	var tasks sync.WaitGroup
+	tasks.Go(r.steward)
+	tasks.Go(func() { s.scrubber.Run(ctx) })
+
 	seq, err := r.begin(ctx)
 	if seq != nil {
-		r.serve(ctx, seq, ticker.C)
+		r.serve(ctx, seq)
 	}
+
+	s.reign.Store(nil)
+	close(r.ended)
+	s.announce()
+	stop()
+	tasks.Wait()
 	return err
 }
 
@@ -131,15 +133,17 @@ func (r *reign) begin(ctx context.Context) (*sequencer.Sequencer, error) {
 
 // serve takes whatever has arrived, and then steps. An idle leader makes an
 // entry of each batch at once, and a busy one of all that came in an entryGap.
-func (r *reign) serve(ctx context.Context, seq *sequencer.Sequencer, ticks <-chan time.Time) {
-	for writable := false; ; {
-		r.drain(seq)
-		progress, changed := r.server.voter.check()
+func (r *reign) serve(ctx context.Context, seq *sequencer.Sequencer) {
+	ticker := time.NewTicker(sequencer.TickEvery)
+	defer ticker.Stop()
+	for {
+		r.takeArrived(seq)
+		progress, changed := r.server.voter.check() // after the answers: see Conditions.Admitted
 		if !r.lasts(ctx, progress) {
 			return
 		}
 		select {
-		case <-ticks:
+		case <-ticker.C:
 			seq.Tick(r.conditions(progress))
 		case <-r.gathered:
 			r.gathered = nil
@@ -147,16 +151,7 @@ func (r *reign) serve(ctx context.Context, seq *sequencer.Sequencer, ticks <-cha
 		}
 		now := r.conditions(progress)
 		again := seq.Step(now)
-		if seq.Idle() {
-			r.transit.noteIdle(now.Now)
-		} else if seq.Full() {
-			r.transit.noteFull(now.Now)
-		}
-		r.releasedWrites.Store(seq.ReleasedWrites())
-		if was := writable; was != (r.server.refusal(progress) == "") {
-			writable = !was
-			r.server.announce()
-		}
+		r.publish(now.Now, seq, progress)
 		if again {
 			continue
 		}
@@ -165,12 +160,27 @@ func (r *reign) serve(ctx context.Context, seq *sequencer.Sequencer, ticks <-cha
 			seq.Receive(in.from, in.message, in.size)
 		case in := <-r.answers:
 			seq.Receive(in.from, in.message, in.size)
-		case <-ticks:
+		case <-ticker.C:
 			seq.Tick(r.conditions(progress))
 		case <-r.gathered:
 			r.gathered = nil
 		case <-changed:
 		}
+	}
+}
+
+// publish shows the outcome of a step to the rest of the process, and tells the
+// gateways when writes begin or cease to be taken.
+func (r *reign) publish(now voting.Time, seq *sequencer.Sequencer, p progress) {
+	if seq.Idle() {
+		r.transit.noteIdle(now)
+	} else if seq.Full() {
+		r.transit.noteFull(now)
+	}
+	r.releasedWrites.Store(seq.ReleasedWrites())
+	if writable := r.server.refusal(p) == ""; writable != r.writable {
+		r.writable = writable
+		r.server.announce()
 	}
 }
 
@@ -182,7 +192,8 @@ func (r *reign) inbox(seq *sequencer.Sequencer) chan input {
 	return r.requests
 }
 
-func (r *reign) drain(seq *sequencer.Sequencer) {
+// takeArrived never waits, and stops in time for a step however fast the inboxes refill.
+func (r *reign) takeArrived(seq *sequencer.Sequencer) {
 	if swap := r.swap.Swap(nil); swap != nil {
 		seq.SwapLayout(swap)
 	}
@@ -203,7 +214,7 @@ func (r *reign) conditions(p progress) sequencer.Conditions {
 	now := s.clock.Monotonic()
 	agreed := s.clocks.Agreed(now, engine.TimeOf(s.clock.Wall()))
 	return sequencer.Conditions{
-		Now: now, Wall: r.pace.Advance(now, agreed), Routes: s.stores.routes.Load(),
+		Now: now, LogTime: r.pace.Advance(now, agreed), Routes: s.stores.routes.Load(),
 		Released: p.released.Index, Admitted: p.refusal == "", Frozen: *s.logFull.Load() != "",
 		Gathering: r.gathered != nil,
 	}

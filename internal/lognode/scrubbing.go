@@ -32,20 +32,6 @@ func (s *Server) handleScrub(mux *http.ServeMux) {
 	})
 }
 
-// scrubWhileLeading returns the function that ends it.
-func (s *Server) scrubWhileLeading(ctx context.Context) (stop func()) {
-	ctx, cancel := context.WithCancel(ctx)
-	ended := make(chan struct{})
-	go func() {
-		defer close(ended)
-		s.scrubber.Run(ctx)
-	}()
-	return func() {
-		cancel()
-		<-ended
-	}
-}
-
 // scrubWorld implements scrub.World.
 type scrubWorld struct{ *Server }
 

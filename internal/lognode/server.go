@@ -1,11 +1,3 @@
-// Package lognode is a site's log process: the voting core on a real disk and
-// network, the feed of the site's stores and, while it leads, the one executor
-// of the cluster's commands.
-//
-// The parts share as little as they can. The voter owns the core, behind a lock
-// that no slow work ever holds. The disk queue, each store's feed and the
-// leader's reign have a goroutine each, and follow the voter's progress. What
-// needs no I/O is in the packages sequencer and copies.
 package lognode
 
 import (
@@ -18,16 +10,13 @@ import (
 
 	"holdout/internal/clock"
 	"holdout/internal/cluster"
-	"holdout/internal/engine"
 	"holdout/internal/folder"
 	"holdout/internal/lognode/logtime"
 	"holdout/internal/lognode/scrub"
-	"holdout/internal/lognode/sequencer"
 	"holdout/internal/process"
 	"holdout/internal/transport"
 	"holdout/internal/voting"
 	"holdout/internal/wal"
-	"holdout/internal/wire"
 )
 
 // Server is a log process.
@@ -128,63 +117,12 @@ func (s *Server) tick() error {
 	return nil
 }
 
-// handle runs on the goroutine of the connection that brought the frame, so a
-// request that must wait holds up only others of its kind from its sender.
-func (s *Server) handle(from cluster.Process, frame []byte) {
-	message, err := wire.Accept(from, s.self, frame)
-	if err != nil {
-		s.events.addf("bad message", "ignored a message from %s: %v", from, err)
-		return
-	}
-	switch m := message.(type) {
-	case *wire.Voting:
-		if s.layout.Current().VoterAt(m.Message.From.Host()) == from {
-			s.voter.receive(m.Message)
-		}
-	case *wire.Report:
-		s.observeClock(from, m.Wall)
-		s.onReport(from, *m)
-	case *wire.Hello:
-		s.observeClock(from, m.Wall)
-		s.onHello(from, m)
-	case *wire.Recall:
-		s.onRecall(from, m)
-	case *wire.Milestones:
-		s.events.history.Add(m.List...)
-	case *wire.Digested:
-		s.scrubber.Receive(from, m)
-	case *wire.Read:
-		s.onRead(from, m)
-	case *wire.Batch:
-		if r := s.reign.Load(); r != nil {
-			r.transit.noteBatch(from, m.Number)
-		}
-		s.onRequest(input{from, sequencer.List(m), len(frame)})
-	case *wire.Register:
-		s.onRequest(input{from, m, len(frame)})
-	case *wire.Fetched, *wire.Nominees:
-		if r := s.reign.Load(); r != nil {
-			r.put(r.answers, input{from, m, len(frame)})
-		}
-	}
-}
-
-// observeClock leaves out the own site, whose machines share a source of time.
-func (s *Server) observeClock(from cluster.Process, wall engine.Time) {
-	if wall != 0 && from.Place() != s.site {
-		s.clocks.Observe(s.clock.Monotonic(), from.Place(), wall)
-	}
-}
-
-func (s *Server) onRequest(in input) {
-	if r := s.reign.Load(); r == nil || !r.put(r.requests, in) {
-		s.tellStanding(in.from)
-	}
-}
-
-// send drops the message if the peer's queue is full: every protocol resends.
-func send(net *transport.Network, to cluster.Process, lane transport.Lane, m wire.Message) {
-	net.Send(to, lane, wire.Encode(m))
+// followLayout tells the voting core which hosts there are.
+func (s *Server) followLayout(ctx context.Context) error {
+	s.layout.Follow(ctx, func(c *cluster.Cluster) {
+		s.voter.step(func(now voting.Time) { s.voter.node.Reconfigure(now, c.Voting()) })
+	})
+	return nil
 }
 
 // every calls f at intervals, until ctx ends or f fails.
@@ -200,5 +138,13 @@ func every(ctx context.Context, interval time.Duration, f func() error) error {
 		case <-ctx.Done():
 			return nil
 		}
+	}
+}
+
+// nudge wakes the goroutine that waits on a channel of capacity one.
+func nudge(wake chan struct{}) {
+	select {
+	case wake <- struct{}{}:
+	default:
 	}
 }

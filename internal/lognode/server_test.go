@@ -84,7 +84,7 @@ func TestNewLeaderVouchesOnlyAtItsOwnTime(t *testing.T) {
 	r.start("chi/log")
 	log := r.logs["chi/log"]
 	for deadline := time.Now().Add(patience); ; { // no sleep: the moment to catch is one sync long
-		if at, err := log.voter.vouch(); err == nil {
+		if at, err := log.voter.vouchForRead(); err == nil {
 			if e := must(decodeEntry(must(log.log.Entries(at.Index, at.Index+1, 0))[0])); e.Time == 0 && at == log.voter.last() {
 				t.Fatalf("it vouched for %v, whose time is from before the restart", at)
 			}

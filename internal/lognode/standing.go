@@ -3,6 +3,7 @@ package lognode
 import (
 	"cmp"
 	"fmt"
+	"slices"
 
 	"holdout/internal/cluster"
 	"holdout/internal/transport"
@@ -26,11 +27,12 @@ func (s *Server) refusal(p progress) string {
 		return refusal
 	}
 	routes := s.stores.routes.Load()
-	for partition := range routes.Uncovered.All() {
-		return fmt.Sprintf("%d partitions have no current copy in touch; start %s, or a store that holds them at another site",
-			routes.Uncovered.Len(), routes.StoreOf(partition))
+	if routes.Uncovered.Len() == 0 {
+		return ""
 	}
-	return ""
+	uncovered := slices.Collect(routes.Uncovered.All())
+	return fmt.Sprintf("%d partitions have no current copy in touch; start %s, or a store that holds them at another site",
+		len(uncovered), routes.StoreOf(uncovered[0]))
 }
 
 // onHello answers a probe on the lane of batches and replies, so that its

@@ -62,14 +62,13 @@ type StoreStatus struct {
 
 // Status may be called from any goroutine.
 func (s *Server) Status() Status {
-	core := s.voter.status()
-	standing := s.standing()
+	layout, core, standing := s.layout.Current(), s.voter.status(), s.standing()
 	status := Status{
 		Site:     s.site,
 		Voting:   core,
-		Leader:   s.layout.Current().VoterAt(core.Leader).Place(),
-		Voters:   s.places(core.Voters),
-		Panel:    s.places(core.Panel),
+		Leader:   layout.VoterAt(core.Leader).Place(),
+		Voters:   placesOf(layout, core.Voters),
+		Panel:    placesOf(layout, core.Panel),
 		Writable: standing.Leading && standing.Refusal == "",
 		Refusal:  standing.Refusal,
 		Damage:   s.damage(core),
@@ -77,6 +76,8 @@ func (s *Server) Status() Status {
 		LogBytes: s.log.Bytes(),
 		Writes:   s.stores.furthest().Writes,
 		Sites:    map[string]SiteStatus{},
+		Layout:   layout.Version,
+		Moves:    planner.Moves(layout, s.stores.living()),
 		Events:   s.events.list(),
 		History:  s.milestones(shownMilestones),
 	}
@@ -84,22 +85,20 @@ func (s *Server) Status() Status {
 		status.Writes = max(status.Writes, r.releasedWrites.Load())
 		status.Scrub = s.scrubber.Status()
 	}
-	for _, site := range s.layout.Current().Sites {
-		status.Sites[site.Name] = s.siteStatus(site.Name, core.Sites[site.Host], status.Writes)
+	for _, site := range layout.Sites {
+		status.Sites[site.Name] = s.siteStatus(layout, site.Name, core.Sites[site.Host], status.Writes)
 	}
-	layout := s.layout.Current()
-	status.Layout, status.Moves = layout.Version, planner.Moves(layout, s.stores.living())
 	s.lookAround(&status)
 	return status
 }
 
-func (s *Server) siteStatus(name string, core voting.SiteStatus, writes uint64) SiteStatus {
+func (s *Server) siteStatus(layout *cluster.Cluster, name string, core voting.SiteStatus, writes uint64) SiteStatus {
 	slowest, whole := s.stores.site(name)
 	site := SiteStatus{
 		InTouch: core.InTouch, Match: core.Match, Problem: core.Problem,
 		Whole: whole, Writes: slowest.Writes, Stores: map[cluster.Process]StoreStatus{},
 	}
-	for _, store := range s.layout.Current().Stores(name) {
+	for _, store := range layout.Stores(name) {
 		r, inTouch := s.stores.last(store)
 		site.Stores[store] = StoreStatus{inTouch, r.Serving, r.Applied.Index, r.Flushed, r.Writes}
 	}
@@ -107,10 +106,10 @@ func (s *Server) siteStatus(name string, core voting.SiteStatus, writes uint64) 
 	return site
 }
 
-func (s *Server) places(hosts voting.HostSet) []string {
+func placesOf(layout *cluster.Cluster, hosts voting.HostSet) []string {
 	names := []string{}
 	for h := range hosts.All() {
-		names = append(names, s.layout.Current().VoterAt(h).Place())
+		names = append(names, layout.VoterAt(h).Place())
 	}
 	return names
 }

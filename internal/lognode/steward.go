@@ -12,7 +12,6 @@ import (
 	"holdout/internal/lognode/planner"
 	"holdout/internal/lognode/sequencer"
 	"holdout/internal/operation"
-	"holdout/internal/voting"
 )
 
 // planEvery bounds how often the planner makes a layout. Each costs a sync at every process.
@@ -148,12 +147,4 @@ func (r *reign) swapLayout(version uint64, encoded []byte) (recorded []byte, err
 		r.server.events.addf("bad layout", "cannot take up the released layout: %v", err)
 	}
 	return recorded, err
-}
-
-// followLayout tells the voting core which hosts there are.
-func (s *Server) followLayout(ctx context.Context) error {
-	s.layout.Follow(ctx, func(c *cluster.Cluster) {
-		s.voter.step(func(now voting.Time) { s.voter.node.Reconfigure(now, c.Voting()) })
-	})
-	return nil
 }

@@ -91,3 +91,21 @@ func (s *stores) trim(wanted, forced voting.Index) copies.Trim {
 	defer s.mu.Unlock()
 	return s.table.Trim(s.clock.Monotonic(), wanted, forced)
 }
+
+// onReport records how far a store is. One whose history is not the log's does
+// not count as a copy, whatever it says of itself.
+func (s *Server) onReport(from cluster.Process, r wire.Report) {
+	if progress, _ := s.voter.watch(); diverged(s.log, progress.released.Index, r.Applied) {
+		r.Serving, r.Flushed = false, 0
+	}
+	s.stores.observe(from, r)
+}
+
+// diverged reports whether a store has applied an entry that the log's released part contradicts.
+func diverged(log voting.Log, released voting.Index, applied voting.Position) bool {
+	if applied.Index == 0 || applied.Index > released {
+		return false
+	}
+	term, err := log.Term(applied.Index)
+	return err == nil && term != applied.Term
+}

@@ -15,14 +15,17 @@ import (
 const maxTailBytes = 16 << 20
 
 // readTail reads back the log from last down to what the stores have applied,
-// so that a new leader can use their answers at once. It reports false if it
-// must be tried again later.
+// so that a new leader can use their answers at once. It goes at least as far
+// as an entry with a time. It reports false if it must be tried again later.
 func readTail(log voting.Log, last voting.Position, applied voting.Index, furthest wire.Report) (sequencer.Tail, bool, error) {
 	if term, err := log.Term(last.Index); err != nil || term != last.Term {
 		return sequencer.Tail{}, false, nil // not synced yet
 	}
-	tail, timed := sequencer.Tail{Floor: last.Index}, false
-	for bytes := 0; tail.Floor > log.Base().Index && (!timed || tail.Floor > applied && bytes < maxTailBytes); tail.Floor-- {
+	tail, timed, bytes := sequencer.Tail{Floor: last.Index}, false, 0
+	for ; tail.Floor > log.Base().Index; tail.Floor-- {
+		if timed && (tail.Floor <= applied || bytes >= maxTailBytes) {
+			break
+		}
 		entries, err := log.Entries(tail.Floor, tail.Floor+1, 0)
 		if trimmed(err) {
 			return sequencer.Tail{}, false, nil

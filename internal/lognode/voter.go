@@ -77,6 +77,16 @@ func (v *voter) step(f func(now voting.Time)) {
 	v.publish(now)
 }
 
+// try is step for a request that the core may refuse.
+func (v *voter) try(f func(now voting.Time) error) error {
+	err := errBroken
+	v.step(func(now voting.Time) { err = f(now) })
+	return err
+}
+
+// between runs f, which must be quick, between two steps of the core.
+func (v *voter) between(f func()) { v.step(func(voting.Time) { f() }) }
+
 // survive turns Raft's panic on an unreadable log into silence, until the
 // process stops with the disk's own message. Any other panic goes on.
 func (v *voter) survive() {
@@ -179,38 +189,35 @@ func (v *voter) synced(seq uint64) {
 }
 
 func (v *voter) propose(term voting.Term, data []byte) (at voting.Position, err error) {
-	err = errBroken
-	v.step(func(now voting.Time) {
+	err = v.try(func(now voting.Time) (err error) {
 		if at, err = v.node.Propose(now, term, data); err == nil && v.first.Term != term {
 			v.first = at
 		}
+		return err
 	})
 	return at, err
 }
 
-// vouch names a position at which a read that arrived before this call may be
+// vouchForRead names a position at which a read that arrived before this call may be
 // served. The core's own first entry does not suffice: it carries no time, and
 // a read there would show keys that expired during the election.
-func (v *voter) vouch() (at voting.Position, err error) {
-	err = errBroken
-	v.step(func(now voting.Time) {
+func (v *voter) vouchForRead() (at voting.Position, err error) {
+	err = v.try(func(now voting.Time) (err error) {
 		if at, err = v.node.VouchForRead(now); err == nil && (v.first.Term != at.Term || at.Before(v.first)) {
-			err = errNoOwnEntry
+			return errNoOwnEntry
 		}
+		return err
 	})
 	return at, err
 }
 
-// between runs f, which must be quick, between two steps of the core.
-func (v *voter) between(f func()) { v.step(func(voting.Time) { f() }) }
-
 func (v *voter) last() (at voting.Position) {
-	v.step(func(voting.Time) { at = v.node.Last() })
+	v.between(func() { at = v.node.Last() })
 	return at
 }
 
 func (v *voter) trimmable() (upTo voting.Index) {
-	v.step(func(voting.Time) { upTo = v.node.Trimmable() })
+	v.between(func() { upTo = v.node.Trimmable() })
 	return upTo
 }
 

@@ -110,7 +110,8 @@ func (c *chooser) leastLoaded(p cluster.Partition, current func(*store) bool) *s
 	var chosen *candidate
 	for i := range c.own {
 		if s := &c.own[i]; s.stays.Has(p) {
-			if s.load--; current(s.store) && (chosen == nil || s.load < chosen.load) {
+			s.load--
+			if current(s.store) && (chosen == nil || s.load < chosen.load) {
 				chosen = s
 			}
 		}

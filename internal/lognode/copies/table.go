@@ -43,6 +43,7 @@ type store struct {
 
 func (s *store) inTouch(now voting.Time) bool { return s.heard && now-s.heardAt <= s.silence }
 
+// alive is inTouch by the longer limit, even for an own store.
 func (s *store) alive(now voting.Time) bool { return s.heard && now-s.heardAt <= remoteSilence }
 
 func (s *store) serving(now voting.Time) bool { return s.inTouch(now) && s.report.Serving }
@@ -66,7 +67,8 @@ func (t *Table) Follow(c *cluster.Cluster) {
 		for _, layout := range site.Stores {
 			name := cluster.StoreAt(site.Name, layout.Number)
 			s := cmp.Or(old[name], &store{name: name, silence: remoteSilence})
-			if s.layout = layout; site.Name == t.home {
+			s.layout = layout
+			if site.Name == t.home {
 				s.silence = localSilence
 			}
 			t.all, t.sites[site.Name], t.byName[name] = append(t.all, s), append(t.sites[site.Name], s), s
@@ -98,7 +100,7 @@ func (t *Table) Last(now voting.Time, name cluster.Process) (wire.Report, bool) 
 // Furthest is the report of the serving store that has applied the most, or zero.
 func (t *Table) Furthest() wire.Report {
 	var furthest wire.Report
-	for _, s := range t.byName {
+	for _, s := range t.all {
 		if s.report.Serving && s.report.Applied.Index > furthest.Applied.Index {
 			furthest = s.report
 		}

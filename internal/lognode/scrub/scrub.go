@@ -5,7 +5,7 @@
 // function of its position, so all copies must have one digest there. The leader
 // asks each for it, a few partitions at a time.
 //
-// Invariant: a copy is discarded only if, at two positions in a row, more than half
+// Invariant: a copy is discarded only if, in two comparisons in a row, more than half
 // of the copies in service agreed with each other against it, and those were at two
 // sites or more. Two copies at one site may have been made from each other.
 package scrub

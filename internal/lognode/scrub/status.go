@@ -72,7 +72,8 @@ func (s *Scrubber) Status() Status {
 	status := s.status
 	status.Current.Skipped, status.Findings = maps.Clone(status.Current.Skipped), nil
 	for _, p := range slices.Sorted(maps.Keys(s.open)) {
-		if status.Findings = append(status.Findings, s.open[p]); s.open[p].State == Disputed {
+		status.Findings = append(status.Findings, s.open[p])
+		if s.open[p].State == Disputed {
 			status.Disputed++
 		} else {
 			status.Repairing++

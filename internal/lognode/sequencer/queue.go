@@ -36,11 +36,11 @@ type job struct {
 	owed         int           // keys of the last round that have not come
 	rounds       int
 	narrow       *engine.Batch // unless a round has fallen short: the only commands that may need more
-	namedKeys    int
-	fetchedBytes int
-	awaited      int  // fetches under way
-	keysPerRound int  // unless 0, the values have proved large: fetch only when first in line, and this many keys
-	done         bool // it has left its queue
+	namedKeys    int           // its part of Sequencer.aheadKeys
+	fetchedBytes int           // its part of Sequencer.fetchedBytes
+	awaited      int           // fetches under way
+	keysPerRound int           // unless 0, the values have proved large: fetch only when first in line, and this many keys
+	done         bool          // it has left its queue
 }
 
 // Listed is a Batch with the part of its first round that needs no state.

@@ -103,7 +103,7 @@ func (r *rig) conditions() Conditions {
 		}
 	}
 	return Conditions{
-		Now: r.now, Wall: epoch + engine.Time(r.now) + r.wallOffset, Routes: r.table.Routes(r.now, nil),
+		Now: r.now, LogTime: epoch + engine.Time(r.now) + r.wallOffset, Routes: r.table.Routes(r.now, nil),
 		Released: r.released, Admitted: !r.unleased, Frozen: r.frozen,
 	}
 }
@@ -243,7 +243,7 @@ func (s *stream) batch(lines ...string) *wire.Batch {
 func (r *rig) send(b *wire.Batch) *wire.Batch {
 	sent := *b
 	sent.Commands = slices.Clone(b.Commands)
-	r.seq.Receive(gateway, &sent, 0)
+	r.seq.Receive(gateway, List(&sent), 0)
 	r.step()
 	return b
 }

@@ -12,6 +12,11 @@
 // Invariant: nothing learned from that state is told to anyone until an entry
 // proposed afterwards is released. That covers a repeated batch, whose original
 // may not be released yet, and a leader that is deposed and does not know it.
+//
+// A batch waits in its stream's queue (queue.go), while prefetch.go works out
+// which records it needs, takes what it can from overlay.go, and has fetch.go
+// ask the stores for the rest. execute.go runs it, proposes it and answers it.
+// Expiry (sweep.go) and changes of layout (layout.go) take the same way.
 package sequencer
 
 import (
@@ -88,7 +93,7 @@ type Tail struct {
 // Conditions is what a Step needs to know of the moment.
 type Conditions struct {
 	Now      voting.Time
-	Wall     engine.Time
+	LogTime  engine.Time
 	Routes   *copies.Routes
 	Released voting.Index // while leading in the sequencer's term
 	// Admitted means that the lease held at some time after the last Fetched
@@ -162,11 +167,9 @@ func (s *Sequencer) Idle() bool { return s.queuedBytes == 0 }
 // ReleasedWrites counts the client writes up to the last entry released in this term, or is 0.
 func (s *Sequencer) ReleasedWrites() uint64 { return s.releasedWrites }
 
-// Receive takes a Batch, Listed, Register, Fetched or Nominees that took size bytes on the wire.
+// Receive takes a Listed batch, or a Register, Fetched or Nominees, that took size bytes on the wire.
 func (s *Sequencer) Receive(from cluster.Process, m wire.Message, size int) {
 	switch m := m.(type) {
-	case *wire.Batch:
-		s.enqueueBatch(from, List(m), size)
 	case *Listed:
 		s.enqueueBatch(from, m, size)
 	case *wire.Register:
@@ -189,7 +192,7 @@ func (s *Sequencer) Step(now Conditions) (again bool) {
 	if !now.Admitted || s.unreleasedBytes >= s.limits.UnreleasedBytes || len(s.unreleased) >= s.limits.UnreleasedEntries {
 		return false
 	}
-	s.executor.Advance(now.Wall)
+	s.executor.Advance(now.LogTime)
 	if s.open.data == nil && !now.Frozen && !s.storesLag() {
 		s.execute()
 	}

@@ -1,0 +1,35 @@
+// Package lognode is a site's log process: the voting core on a real disk and
+// network, the feed of the site's stores and, while it leads, the one executor
+// of the cluster's commands.
+//
+// The parts share as little as they can. The voter owns the core, behind a lock
+// that no slow work ever holds. The disk queue, each store's feed and the
+// leader's reign have a goroutine each, and follow the voter's progress. What
+// needs no I/O is in the packages below this one.
+//
+// open.go starts the process, and server.go lists its goroutines. A write, and
+// then a read, pass through these in turn, as in docs/architecture.md:
+//
+//	handle.go      where each message goes
+//	reign.go       one term of leadership, which drives the sequencer
+//	voter.go       the voting core behind its lock
+//	disk.go        the core's writes, which share syncs
+//	feed.go        what one store is sent next; feeder.go runs one for each
+//	stores.go      what the stores report
+//	reads.go       vouching for a read, and routing it
+//
+// Around that path:
+//
+//	standing.go    telling gateways who leads; transit.go measures their links
+//	tail.go        the end of the log, which a new leader reads back
+//	readahead.go   old entries for a site that is behind; catchup.go paces it
+//	trim.go        dropping the oldest entries
+//
+// For operators:
+//
+//	steward.go     making layouts
+//	scrubbing.go   having the copies compared
+//	maintenance.go handovers, drains and planned stops
+//	era.go         forced recovery
+//	status.go      with outlook.go, events.go and history.go, what they are shown
+package lognode

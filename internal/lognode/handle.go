@@ -1,0 +1,79 @@
+package lognode
+
+import (
+	"net/http"
+
+	"holdout/internal/cluster"
+	"holdout/internal/engine"
+	"holdout/internal/lognode/sequencer"
+	"holdout/internal/transport"
+	"holdout/internal/wire"
+)
+
+// handle runs on the goroutine of the connection that brought the frame, so a
+// request that must wait holds up only others of its kind from its sender.
+func (s *Server) handle(from cluster.Process, frame []byte) {
+	message, err := wire.Accept(from, s.self, frame)
+	if err != nil {
+		s.events.addf("bad message", "ignored a message from %s: %v", from, err)
+		return
+	}
+	switch m := message.(type) {
+	case *wire.Batch:
+		if r := s.reign.Load(); r != nil {
+			r.transit.noteBatch(from, m.Number)
+		}
+		s.onRequest(input{from, sequencer.List(m), len(frame)})
+	case *wire.Register:
+		s.onRequest(input{from, m, len(frame)})
+	case *wire.Fetched, *wire.Nominees:
+		if r := s.reign.Load(); r != nil {
+			r.put(r.answers, input{from, m, len(frame)})
+		}
+	case *wire.Voting:
+		if s.layout.Current().VoterAt(m.Message.From.Host()) == from {
+			s.voter.receive(m.Message)
+		}
+	case *wire.Report:
+		s.observeClock(from, m.Wall)
+		s.onReport(from, *m)
+	case *wire.Read:
+		s.onRead(from, m)
+	case *wire.Hello:
+		s.observeClock(from, m.Wall)
+		s.onHello(from, m)
+	case *wire.Digested:
+		s.scrubber.Receive(from, m)
+	case *wire.Recall:
+		s.onRecall(from, m)
+	case *wire.Milestones:
+		s.events.history.Add(m.List...)
+	}
+}
+
+// onRequest waits until the reign has room. If there is no reign, it tells the gateway so.
+func (s *Server) onRequest(in input) {
+	if r := s.reign.Load(); r == nil || !r.put(r.requests, in) {
+		s.tellStanding(in.from)
+	}
+}
+
+// observeClock leaves out the own site, whose machines share a source of time.
+func (s *Server) observeClock(from cluster.Process, wall engine.Time) {
+	if wall != 0 && from.Place() != s.site {
+		s.clocks.Observe(s.clock.Monotonic(), from.Place(), wall)
+	}
+}
+
+// send drops the message if the peer's queue is full: every protocol resends.
+func send(net *transport.Network, to cluster.Process, lane transport.Lane, m wire.Message) {
+	net.Send(to, lane, wire.Encode(m))
+}
+
+// Operations adds what an operator can ask of a log.
+func (s *Server) Operations(mux *http.ServeMux) {
+	s.handleMaintenance(mux)
+	s.handleScrub(mux)
+	ChangeLayout.Handle(mux, s.changeLayout)
+	s.handleRecovery(mux)
+}
