@@ -27,7 +27,8 @@
 //	release.go     markers, and the released position
 //	health.go      the leader's verdict on each host, by timeline.go and arrears.go
 //	seats.go       dropping, taking back, and seating the panel, as damper.go allows
-//	placement.go   handing leadership to a better site
+//	handover.go    handing leadership to a better site
+//	jam.go         resigning when its own links or disk are in the way
 //
 // What an operator does, and sees:
 //

@@ -135,8 +135,8 @@ func (n *Node) govern() {
 		return
 	}
 	// A leader that has lost its own links must not drop the sites that still
-	// hear each other, and shrink onto itself: so placement comes first.
-	if !n.place() && n.applied.Index >= l.changeAt && !n.members.Joint() {
+	// hear each other, and shrink onto itself: so passing on the lead comes first.
+	if !n.passLead() && n.applied.Index >= l.changeAt && !n.members.Joint() {
 		n.reseat()
 	}
 }

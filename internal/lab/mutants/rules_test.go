@@ -76,7 +76,7 @@ var releaseRules = []mutant{
 
 var changeRules = []mutant{
 	without("hand over before dropping anyone", "trap_leader_loses_its_links_one_by_one", noResuming,
-		edit{"placement.go", "case steady > (group &^ lost).Len():", "case false:"}),
+		edit{"handover.go", "case steady > (group &^ lost).Len():", "case false:"}),
 	without("a leader whose voters all lag drops none of them", "leader_on_thin_links_drops_nobody", unexpected,
 		edit{"health.go", "case n.starves(h):", "case false:"}),
 	without("a leader that batches cannot reach keeps its last peer", "thin_link_between_the_last_two", unexpected,
@@ -123,7 +123,7 @@ var leaseRules = []mutant{
 	without("the lease waits for an entry of its own term", "new_leader_waits_for_its_own_entry", lostWrite,
 		edit{"lease.go", "case n.released.Index < n.lead.first:", "case false:"}),
 	without("the lease is given up at a handover", "trap_handover_gives_up_the_lease", twoLeases,
-		edit{"placement.go", `n.resign(fmt.Sprintf("handed over to %s, because %s", n.cfg.name(h.to), h.reason))`, "l.handover = nil"}),
+		edit{"handover.go", `n.resign(fmt.Sprintf("handed over to %s, because %s", n.cfg.name(h.to), h.reason))`, "l.handover = nil"}),
 }
 
 var (

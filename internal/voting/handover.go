@@ -17,9 +17,9 @@ type handover struct {
 // worthMoving is the least gain in a write's wait that pays for a handover.
 const worthMoving = 3 * time.Millisecond
 
-// place starts a handover to the best site that should lead instead, or resigns
+// passLead starts a handover to the best site that should lead instead, or resigns
 // if this one is in the way. It reports whether it did either.
-func (n *Node) place() bool {
+func (n *Node) passLead() bool {
 	l := n.lead
 	var best *handover
 	if n.awake >= l.noHandoverTil {
