@@ -61,6 +61,16 @@ others were refused, and all were right once another site had returned. It is no
 Read without a finding: drains, making way, handover and vouching; a crash at each step of a founding; gateways, stores and witnesses that return from an old era; which layouts
 a recovery believes; the table of senders, retired processes, the admin's guard and origins, and a gateway's roles.
 
+## The log process, line by line
+
+A last reading of `lognode`, `voting` and `cluster` found nothing that loses data or gives a wrong answer. It found three things that an operator was not told.
+
+| what went wrong | when | the fix | test |
+|---|---|---|---|
+| Nothing said that a log had been set aside, or was empty | A goroutine logs the events, and it runs only while the server does. A start that then failed to bind its address lost them, and so did a stop | Both log what is left | `TestAStartThatFailsStillTellsWhatItDidToTheDisk`, `TestTheLastEventsBeforeAStopAreLogged` |
+| The history stayed unsaved until its next milestone | One save failed | It is tried again each second | `TestASaveThatFailsIsMadeUpFor` |
+| The status did not explain a damaged log | The folder's path had a bracket, and was taken for a pattern | Only the name within the folder is matched | `TestDamageIsExplainedWhateverTheFolderIsCalled` |
+
 ## Tests that were changed
 
 Each change to a fault test was checked by someone who had not made it.
