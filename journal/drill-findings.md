@@ -102,9 +102,9 @@ From inside, a thin link to the follower looks the same whichever end is at faul
 
 `laggard/leader-of-2` has no write for 49 s without the rule. With it, eight runs of the short form had the full rate back after 7.1 to 7.6 s.
 A review then pointed out that batches also wait when the leader's queue is full. Two voters with a thin link between them could have resigned in turn for ever,
-so that time is left out. The simulator has no gateways, and so does not try this rule or the one before it.
+so that time is left out.
 
-## Open: the same at four sites
+## The same at four sites
 An hour at 7e4fdab, before the fix above, had no write for 14.6 s, until the links were healed. Four sites voted when all of dal's links were throttled, and it led.
 
 | s after dal's writes began to stall | |
@@ -114,8 +114,28 @@ An hour at 7e4fdab, before the fix above, had no write for 14.6 s, until the lin
 | 6.0 | dal is elected again, by the two that are left. |
 | 7.3 | dal drops sea, and is alone. |
 
-The rule for two sites should stop the last step, but dal would then need a second spell of 5 s to resign, which is over 10 s in all. The likely cure is to apply that rule
-at every size: a leader whose own links are full drops nobody for lag. That has not been built, and wants a drill `laggard/leader-of-4` that fails first.
+The rule for two sites stops the last step, but dal would then need a second spell of 5 s to resign. **Our wrong guess** had been that only two sites
+needed it, since a majority of laggards cannot be dropped. But voters never pass the limit at the same moment, and at four, half of them can be.
+
+| option | why not, or why |
+|---|---|
+| The rule for two sites, at every size | Kept, but not enough: under a light load batches still fit through the links, and only the log does not. |
+| Drop for lag only while those who stay are current | Once writes wait, one voter catches up a moment before the others, and they would be dropped then. Not built. |
+| A second sign: every other voter lags, and at least two. Either sign counts for 1.2 s after it has gone | Chosen. It cannot shield a real laggard for long: that one holds up writes, the others catch up, and the sign goes. |
+
+A leader that knows itself jammed now also resigns when one write has waited 2.4 s, so that a failed election still fits in the 10 s.
+
+`holdout drill laggard/leader-of-4 --short --accounts 20000`, seeds 1 to 5, at 3,000 and at 15,000 writes a second, on 8 cores:
+
+| | before | after |
+|---|---|---|
+| runs in which sound sites were dropped | 8 of 10 | 0 of 10 |
+| the full rate is back after | 4.6 to 9.5 s | 6.1 to 9.6 s |
+| elections in the storm | 0 | 0 |
+
+So the drill shows the cause, but none of its runs had the hour's bad luck in the election, and it is no faster now. The quicker resignation seldom comes into play there:
+gateways send less as answers slow down, so writes trickle. The simulator now tries all these rules, being told by a story what the gateways would report
+(`leader_on_thin_links_drops_nobody`, `thin_link_between_the_last_two`, `laggard_is_spared_only_during_a_jam`, `leader_that_gateways_wait_for_gives_way`).
 
 ## A drill that could not place its fault
 At the peak, `disks/flipped-ids` found no file of ids to damage: with two million accounts, a store's first flush held only their opening. It now waits for a later one.
