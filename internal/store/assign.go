@@ -9,7 +9,7 @@ import (
 	"holdout/internal/cluster"
 )
 
-// Only the follower changes which partitions are fed, and only between entries.
+// Only the applier changes which partitions are fed, and only between entries.
 // So it knows the very index at which each begins or ends.
 
 // assignment is what the newest layout gives the store. One older than the database
@@ -26,40 +26,40 @@ func (s *Server) assignment(r *replica) (version uint64, assigned cluster.Partit
 
 // obey takes up a new layout, and drops the arriving partitions that it has taken away.
 // A held one leaves the reports at once, but stays as successor.go says.
-func (f *follower) obey(r *replica) {
-	now, applied := f.clock.Monotonic(), r.applied().Index
-	if before := r.holdings(); f.layout.Current().Version > before.layout {
-		version, assigned := f.assignment(r)
+func (a *applier) obey(r *replica) {
+	now, applied := a.clock.Monotonic(), r.applied().Index
+	if before := r.holdings(); a.layout.Current().Version > before.layout {
+		version, assigned := a.assignment(r)
 		r.amend(func(h *holdings) { h.layout, h.assigned = version, assigned })
 		for p := range before.assigned.Without(assigned).All() {
-			f.dropAt[p] = now + f.tuning.linger
+			a.dropAt[p] = now + a.tuning.linger
 		}
 	}
 	h := r.holdings()
-	f.drop(r, h.arriving.Without(h.assigned), "the layout has taken them away")
+	a.drop(r, h.arriving.Without(h.assigned), "the layout has taken them away")
 	if h.rebuilding && h.assigned.Without(h.readable(applied)).Len() == 0 {
 		r.amend(func(h *holdings) { h.rebuilding = false })
 	}
 }
 
-func (f *follower) drop(r *replica, partitions cluster.PartitionSet, why any) {
+func (a *applier) drop(r *replica, partitions cluster.PartitionSet, why any) {
 	if applied := r.applied().Index; partitions.Len() > 0 {
 		r.amend(func(h *holdings) { h.drop(partitions, applied) })
-		f.log.Info("dropping partitions", "partitions", partitions, "why", why)
+		a.log.Info("dropping partitions", "partitions", partitions, "why", why)
 	}
 }
 
 // subscribe begins the arrival of the assigned partitions that the log has begun to feed.
-func (f *follower) subscribe(r *replica, feed cluster.PartitionSet) {
+func (a *applier) subscribe(r *replica, feed cluster.PartitionSet) {
 	h := r.holdings()
 	if wanted := h.assigned.Intersect(feed).Without(h.fed()).Without(h.stale); wanted.Len() > 0 {
 		applied := r.applied().Index
 		r.amend(func(h *holdings) { h.beginArrival(wanted, applied) })
-		f.log.Info("acquiring partitions", "partitions", wanted, "since", applied)
+		a.log.Info("acquiring partitions", "partitions", wanted, "since", applied)
 	}
 }
 
-// condemnation asks the follower to drop a partition that is wrong.
+// condemnation asks the applier to drop a partition that is wrong.
 type condemnation struct {
 	partition cluster.Partition
 	why       error

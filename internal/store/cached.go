@@ -2,6 +2,8 @@ package store
 
 import (
 	"iter"
+	"sync/atomic"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -42,9 +44,9 @@ func (r *replica) hashAhead(n int, key func(int) []byte) iter.Seq2[int, uint64] 
 
 // updateCache must come before the entry can be read. Every site does it, read
 // or not, so that any copy can take over the reads at once.
-func (r *replica) updateCache(e *wire.Applied, held cluster.PartitionSet) {
+func (r *replica) updateCache(e *wire.Applied, fed cluster.PartitionSet) {
 	for i, hash := range r.hashAhead(len(e.Effects), func(i int) []byte { return e.Effects[i].Key }) {
-		if effect := &e.Effects[i]; cacheable(effect.Key) && held.Has(cluster.PartitionOfHash(hash)) {
+		if effect := &e.Effects[i]; cacheable(effect.Key) && fed.Has(cluster.PartitionOfHash(hash)) {
 			r.cache.Put(effect.Key, hash, effect.Value, e.Position.Index)
 		}
 	}
@@ -63,8 +65,8 @@ func (v *view) cached(space *[]byte, key []byte, hash uint64) (value []byte, ok 
 	return value, answer != cache.Unknown
 }
 
-// offer tells the cache what Pebble had for a key that is in none of the layers.
-func (v *view) offer(key, value []byte) {
+// offerToCache tells the cache what Pebble had for a key that is in none of the layers.
+func (v *view) offerToCache(key, value []byte) {
 	if value != nil && cacheable(key) {
 		v.replica.cache.Offer(key, cluster.KeyHash(key), value, v.at.Index)
 	}
@@ -124,4 +126,30 @@ func (v *view) warm(s span, bytesLeft *int64, stride *stride) bool {
 		return goOn
 	})
 	return goOn && err == nil
+}
+
+// readers lets one goroutine wait for those who were reading when it asked,
+// without ever making a reader wait.
+type readers struct{ current atomic.Pointer[atomic.Int64] }
+
+// enter gives the count from which to take one on leaving.
+func (r *readers) enter() *atomic.Int64 {
+	for {
+		count := r.current.Load()
+		if count.Add(1); r.current.Load() == count {
+			return count
+		}
+		count.Add(-1)
+	}
+}
+
+func (r *readers) outwait(giveUp <-chan struct{}) bool {
+	for earlier := r.current.Swap(new(atomic.Int64)); earlier.Load() > 0; {
+		select {
+		case <-giveUp:
+			return false
+		case <-time.After(time.Millisecond):
+		}
+	}
+	return true
 }

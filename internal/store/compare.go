@@ -47,10 +47,10 @@ func (s *Server) onDigest(ctx context.Context, from cluster.Process, m *wire.Dig
 	ctx, cancel := context.WithCancel(ctx)
 	job := &digestJob{Digest: m, asker: from, cancel: cancel, lease: time.AfterFunc(digestLease, cancel)}
 	s.digests.last = job
-	go s.work(ctx, job) // closing the replica waits for its view
+	go s.answerDigest(ctx, job) // closing the replica waits for its view
 }
 
-func (s *Server) work(ctx context.Context, job *digestJob) {
+func (s *Server) answerDigest(ctx context.Context, job *digestJob) {
 	answer := &wire.Digested{ID: job.ID}
 	sums, err := s.digest(ctx, job.Digest)
 	if answer.Sums = sums; err != nil {

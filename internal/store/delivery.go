@@ -62,26 +62,26 @@ type delivery struct {
 	bytes     uint64       // received, up to the cursor
 }
 
-func (t delivery) append(b []byte) []byte {
-	return codec.AppendUint(codec.AppendUint(t.cursor.append(b), t.exactFrom), t.bytes)
+func (d delivery) append(b []byte) []byte {
+	return codec.AppendUint(codec.AppendUint(d.cursor.append(b), d.exactFrom), d.bytes)
 }
 
 // deliveryOf reads how far a partition has come. It is zero if nothing has.
-func (r *replica) deliveryOf(p cluster.Partition) (t delivery, err error) {
+func (r *replica) deliveryOf(p cluster.Partition) (d delivery, err error) {
 	if !r.users.TryRLock() {
-		return t, errClosing
+		return d, errClosing
 	}
 	defer r.users.RUnlock()
 	value, closer, err := r.db.Get(deliveryKey(p))
 	if errors.Is(err, pebble.ErrNotFound) {
-		return t, nil
+		return d, nil
 	} else if err != nil {
-		return t, r.check(err)
+		return d, r.check(err)
 	}
 	defer closer.Close()
 	in := codec.NewReader(value)
-	t = delivery{cursor: readCursor(in), exactFrom: voting.Index(in.Uint()), bytes: in.Uint()}
-	return t, r.check(in.Finish())
+	d = delivery{cursor: readCursor(in), exactFrom: voting.Index(in.Uint()), bytes: in.Uint()}
+	return d, r.check(in.Finish())
 }
 
 // cargo is the records of a piece. They point into the piece.
@@ -134,7 +134,7 @@ var errDropped = errors.New("the partition is no longer wanted")
 
 // merge writes a piece, and the delivery as it then stands. Unless the batch is
 // sealed, a crash may keep it and lose ids, so its cursor must be that of the last seal.
-func (r *replica) merge(p cluster.Partition, tenure uint32, c cargo, t delivery, seal bool) error {
+func (r *replica) merge(p cluster.Partition, tenure uint32, c cargo, d delivery, seal bool) error {
 	if !r.users.TryRLock() {
 		return errClosing
 	}
@@ -151,16 +151,16 @@ func (r *replica) merge(p cluster.Partition, tenure uint32, c cargo, t delivery,
 		r.settled.milestones.forget()
 	}
 	err := r.putUntouched(b, c.changes)
-	if err == nil && t.stage == finished {
+	if err == nil && d.stage == finished {
 		err = r.deleteSpan(b, graveSpan(p))
 	}
-	if b.set(deliveryKey(p), t.append(nil)); err == nil {
+	if b.set(deliveryKey(p), d.append(nil)); err == nil {
 		err = r.commitLocked(b, seal)
 	}
-	if err == nil && t.stage == finished {
+	if err == nil && d.stage == finished {
 		r.amend(func(h *holdings) {
 			if current(h) {
-				h.arriving, h.held, h.since[p] = h.arriving.Without(only(p)), h.held.Union(only(p)), max(h.since[p], t.exactFrom)
+				h.arriving, h.held, h.since[p] = h.arriving.Without(only(p)), h.held.Union(only(p)), max(h.since[p], d.exactFrom)
 			}
 		})
 	}

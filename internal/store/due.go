@@ -130,7 +130,7 @@ func (p *pass) searchIndex(q queue, upTo int) error {
 			continue
 		}
 		firstLeft = min(firstLeft, due)
-		p.offer(path)
+		p.add(path)
 	}
 	if err := it.Error(); err != nil {
 		return err
@@ -149,13 +149,13 @@ func (p *pass) searchLayers(q queue, upTo int) {
 			}
 			path := l.path(v)
 			if current, _ := p.view.recent(path, cluster.KeyHash(keyOfPath(path))); current.due == v.due {
-				p.offer(path)
+				p.add(path)
 			}
 		}
 	}
 }
 
-func (p *pass) offer(path []byte) {
+func (p *pass) add(path []byte) {
 	if key := keyOfPath(path); p.partitions.Has(partitionOfPath(path)) && !p.seen[string(key)] {
 		p.seen[string(key)] = true
 		p.keys = append(p.keys, bytes.Clone(key))

@@ -89,12 +89,12 @@ func (s *Server) inventory(context.Context, struct{}) (Stock, error) {
 	return Stock{report.Applied.Index, report.Serves}, nil
 }
 
-func (s *Server) pinPosition(ctx context.Context, h PinRequest) (dump.Moment, error) {
-	v, err := s.viewWhenReached(ctx, h.At, h.Partitions)
+func (s *Server) pinPosition(ctx context.Context, q PinRequest) (dump.Moment, error) {
+	v, err := s.viewWhenReached(ctx, q.At, q.Partitions)
 	if err != nil {
 		return dump.Moment{}, err
 	}
-	p := &pinned{PinRequest: h, loans: make(chan *view)}
+	p := &pinned{PinRequest: q, loans: make(chan *view)}
 	p.ctx, p.release = context.WithCancel(v.replica.closing)
 	go p.keep(v)
 	if !s.pins.admit(p) {

@@ -8,17 +8,14 @@ import (
 	"sync"
 	"time"
 
-	"holdout/internal/cluster"
 	"holdout/internal/transport"
 	"holdout/internal/wire"
 )
 
 const (
-	maxFetchWorkers      = 8
-	maxQueuedFetches     = 4096
-	maxWaitingFetches    = 4096
-	maxQueuedNominations = 4
-	sweepEvery           = 100 * time.Millisecond
+	maxFetchWorkers   = 8
+	maxQueuedFetches  = 4096
+	maxWaitingFetches = 4096
 )
 
 var errOverloaded = errors.New("the store has too many reads waiting")
@@ -38,7 +35,7 @@ type waitingFetch struct {
 func (s *Server) admit(f *wire.Fetch) {
 	r, err := s.serving()
 	if err != nil {
-		s.refuse(f, err)
+		s.refuseFetch(f, err)
 		return
 	}
 	// Look at the position under the lock, or the wake-up could be missed.
@@ -48,14 +45,14 @@ func (s *Server) admit(f *wire.Fetch) {
 	case f.At <= r.applied().Index:
 		s.queueFetch(f)
 	case len(s.waiting.fetches) >= maxWaitingFetches:
-		s.refuse(f, errOverloaded)
+		s.refuseFetch(f, errOverloaded)
 	default:
 		s.waiting.fetches = append(s.waiting.fetches, waitingFetch{f, s.clock.Monotonic() + s.tuning.fetchWait})
 	}
 }
 
-// wake lets go of the fetches that can be answered now, or have waited enough.
-func (s *Server) wake() {
+// wakeFetches lets go of the fetches that can be answered now, or have waited enough.
+func (s *Server) wakeFetches() {
 	s.waiting.mu.Lock()
 	defer s.waiting.mu.Unlock()
 	r, err := s.serving()
@@ -67,11 +64,11 @@ func (s *Server) wake() {
 	s.waiting.fetches = slices.DeleteFunc(s.waiting.fetches, func(w waitingFetch) bool {
 		switch {
 		case err != nil:
-			s.refuse(w.fetch, err)
+			s.refuseFetch(w.fetch, err)
 		case w.fetch.At <= applied.Index:
 			s.queueFetch(w.fetch)
 		case now >= w.deadline:
-			s.refuse(w.fetch, fmt.Errorf("the store is at index %d, behind %d", applied.Index, w.fetch.At))
+			s.refuseFetch(w.fetch, errBehind(applied.Index, w.fetch.At))
 		default:
 			return false
 		}
@@ -87,7 +84,7 @@ func (s *Server) queueFetch(f *wire.Fetch) {
 	select {
 	case queue <- f:
 	default:
-		s.refuse(f, errOverloaded)
+		s.refuseFetch(f, errOverloaded)
 	}
 }
 
@@ -97,7 +94,7 @@ func (s *Server) answerFetches(ctx context.Context, worker int) {
 		now := s.clock.Monotonic()
 		s.fetchedAt.Store(int64(now))
 		s.working.begin(worker, now)
-		s.answer(f, onward)
+		s.answerFetch(f, onward)
 		s.working.end(worker)
 	}
 }
@@ -119,14 +116,14 @@ func (s *Server) nextFetch(ctx context.Context) (f *wire.Fetch) {
 	return f
 }
 
-func (s *Server) answer(f *wire.Fetch, onward func()) {
+func (s *Server) answerFetch(f *wire.Fetch, onward func()) {
 	var answer *wire.Fetched
 	r, err := s.serving()
 	if err == nil {
 		answer, err = r.read(f, onward)
 	}
 	if err != nil {
-		s.refuse(f, err)
+		s.refuseFetch(f, err)
 		return
 	}
 	s.counts.fetches.Add(1)
@@ -134,43 +131,8 @@ func (s *Server) answer(f *wire.Fetch, onward func()) {
 	s.network.Send(f.ReplyTo, transport.Reads, wire.Encode(answer))
 }
 
-func (s *Server) refuse(f *wire.Fetch, why error) {
+func (s *Server) refuseFetch(f *wire.Fetch, why error) {
 	s.counts.refusals.Add(1)
 	failure := &wire.Fetched{ID: f.ID, Failure: fmt.Sprintf("%s: %v", s.self, why)}
 	s.network.Send(f.ReplyTo, transport.Reads, wire.Encode(failure))
-}
-
-type nomination struct {
-	from cluster.Process
-	*wire.Nominate
-}
-
-// tendDueIndex answers Nominate, and sweeps in between.
-func (s *Server) tendDueIndex(ctx context.Context) {
-	ticker := time.NewTicker(sweepEvery)
-	defer ticker.Stop()
-	backlog := make(chan struct{}, 1)
-	for {
-		select {
-		case n := <-s.nominations:
-			s.network.Send(n.from, transport.Reads, wire.Encode(&wire.Nominees{Keys: s.nominees(n.Nominate)}))
-		case <-ticker.C:
-			signal(backlog)
-		case <-backlog:
-			if r, err := s.serving(); err == nil && r.sweep() {
-				signal(backlog)
-			}
-		case <-ctx.Done():
-			return
-		}
-	}
-}
-
-func (s *Server) nominees(n *wire.Nominate) [][]byte {
-	r, err := s.serving()
-	if err != nil {
-		return nil
-	}
-	keys, _, _ := r.nominate(n.Partitions.Intersect(r.served()), n.Until, n.Limit) // it has acted on any error
-	return keys
 }

@@ -94,7 +94,7 @@ func readHoldings(r *codec.Reader) *holdings {
 	return h
 }
 
-func (r *replica) holdings() *holdings { return r.held.Load() }
+func (r *replica) holdings() *holdings { return r.amended.Load() }
 
 // amend publishes edited holdings. It takes the window's lock, so a view sees them
 // either before the edit, with a disk that has lost nothing to it, or after, with
@@ -104,7 +104,7 @@ func (r *replica) amend(edit func(*holdings)) {
 	defer r.window.mu.Unlock()
 	next := *r.holdings()
 	edit(&next)
-	r.held.Store(&next)
+	r.amended.Store(&next)
 }
 
 // served is the partitions that can be read now.

@@ -7,7 +7,6 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"holdout/internal/cluster"
-	"holdout/internal/engine"
 )
 
 const (
@@ -21,10 +20,10 @@ const (
 // holdFilters says, by partition, which ids may be in Pebble. Those are the open
 // holds, and without it each new id would still have to be looked for there.
 //
-// The writer adds a hold before Pebble gets it, and makes
-// a filter anew from Pebble once settled holds have filled it. A partition
-// without a filter, as after a start or during its copy, may have any id.
-// The array is replaced, never changed, so a view keeps the filters that fit its Pebble.
+// The writer adds a hold before Pebble gets it, and makes a filter anew from Pebble
+// once settled holds have filled it. A partition without a filter, as after a start
+// or during its copy, may have any id. The array is replaced, never changed, so a
+// view keeps the filters that fit its Pebble.
 type holdFilters [cluster.Partitions]*holdFilter
 
 // holdFilter is a Bloom filter with all the bits of a hash in one word.
@@ -35,7 +34,7 @@ type holdFilter struct {
 	capacity int
 }
 
-func (f *holdFilter) place(hash uint64) (word *atomic.Uint64, mask uint64) {
+func (f *holdFilter) bitsOf(hash uint64) (word *atomic.Uint64, mask uint64) {
 	for shift := 26; shift < 56; shift += 6 {
 		mask |= 1 << (hash >> shift % 64)
 	}
@@ -43,7 +42,7 @@ func (f *holdFilter) place(hash uint64) (word *atomic.Uint64, mask uint64) {
 }
 
 func (f *holdFilter) add(hash uint64) {
-	word, mask := f.place(hash)
+	word, mask := f.bitsOf(hash)
 	word.Or(mask)
 	f.added++
 }
@@ -59,15 +58,8 @@ func (h *holdFilters) mayHave(hash uint64) bool {
 	if f == nil {
 		return true
 	}
-	word, mask := f.place(hash)
+	word, mask := f.bitsOf(hash)
 	return word.Load()&mask == mask
-}
-
-func idSpan(p cluster.Partition) span {
-	return span{
-		[]byte{recordTag, byte(p), plainKind, engine.NamespaceID},
-		[]byte{recordTag, byte(p), plainKind, engine.NamespaceID + 1},
-	}
 }
 
 // renewHoldFilters makes the filters that are missing or full. Each takes
@@ -76,7 +68,7 @@ func (r *replica) renewHoldFilters() error {
 	began := r.clock.Monotonic()
 	for p := range r.holdings().held.All() {
 		capacity := minHoldCapacity
-		if old := r.holds.Load()[p]; old != nil && old.added <= old.capacity {
+		if old := r.holdFilters.Load()[p]; old != nil && old.added <= old.capacity {
 			continue
 		} else if old != nil {
 			capacity += 3 * old.found
@@ -99,9 +91,9 @@ func (r *replica) renewHoldFilter(p cluster.Partition, capacity int) error {
 	if err != nil {
 		return err
 	}
-	next := *r.holds.Load()
+	next := *r.holdFilters.Load()
 	next[p] = f
-	r.holds.Store(&next)
+	r.holdFilters.Store(&next)
 	return nil
 }
 

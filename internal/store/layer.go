@@ -39,15 +39,15 @@ type version struct {
 	sibling    link  // the version before it of its partition and kind
 	hash       uint32
 	pathBytes  uint32
-	valueBytes int32 // none for a deletion
+	valueBytes int32 // or deleted
 }
 
 // link is one more than the number of a version, or zero at the end of a chain.
 type link int32
 
 const (
-	none  = -1
-	never = engine.Time(math.MaxInt64)
+	deleted = -1
+	never   = engine.Time(math.MaxInt64)
 
 	versionOverheadBytes = 40 + 16 // the struct, and its share of the chains and of dues
 	markBytes            = 32
@@ -88,7 +88,7 @@ func (l *layer) last() mark { return l.marks[len(l.marks)-1] }
 
 // add records an effect of the entry whose mark was appended last.
 func (l *layer) add(e engine.Effect, hash uint64) {
-	v := version{offset: len(l.data), entry: int32(len(l.marks) - 1), hash: uint32(hash), valueBytes: none}
+	v := version{offset: len(l.data), entry: int32(len(l.marks) - 1), hash: uint32(hash), valueBytes: deleted}
 	l.data = appendPath(l.data, e.Key, hash)
 	v.pathBytes = uint32(len(l.data) - v.offset)
 	newest := &l.newest[cluster.PartitionOfHash(hash)][kindOfPath(l.data[v.offset:])]
@@ -113,7 +113,7 @@ func (l *layer) add(e engine.Effect, hash uint64) {
 func (l *layer) path(v *version) []byte { return l.data[v.offset:][:v.pathBytes:v.pathBytes] }
 
 func (l *layer) record(v *version) record {
-	if v.valueBytes == none {
+	if v.valueBytes == deleted {
 		return record{}
 	}
 	return record{value: l.data[v.offset+int(v.pathBytes):][:v.valueBytes:v.valueBytes], due: v.due}

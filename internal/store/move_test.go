@@ -215,7 +215,7 @@ func TestACondemnedPartitionIsFetchedAfreshFromTheNamedPeer(t *testing.T) {
 				b.settled = append(b.settled, ids.Record{Key: key, Value: l.effect(nil, "TRANSFER t a b 1").Value})
 			}
 		}
-		if len(b.settled) == 0 || r.commitWithIDs(b, true) != nil {
+		if len(b.settled) == 0 || r.commit(b, true) != nil {
 			t.Fatal("no id was planted")
 		}
 	}

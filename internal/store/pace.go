@@ -20,10 +20,10 @@ const (
 	yieldAtRuns = compactAtRuns * 2
 	stallAtRuns = compactAtRuns * 4
 
-	// A compaction rests for restPerWork times as long as it has worked.
-	restPerWork = 2
-	workSlice   = 5 * time.Millisecond
-	maxRest     = 50 * time.Millisecond
+	// A compaction rests for compactionRestPerWork times as long as it has worked.
+	compactionRestPerWork = 2
+	workSlice             = 5 * time.Millisecond
+	maxRest               = 50 * time.Millisecond
 
 	compactionWrites vfs.DiskWriteCategory = "pebble-compaction"
 )
@@ -59,8 +59,18 @@ func (f *pacedFile) Write(b []byte) (int, error) {
 		return 0, errClosing
 	}
 	if worked := f.pacer.clock.Monotonic() - f.rested; worked >= workSlice && !f.pacer.behind.Load() {
-		time.Sleep(min(restPerWork*worked, maxRest))
+		time.Sleep(min(compactionRestPerWork*worked, maxRest))
 		f.rested = f.pacer.clock.Monotonic()
 	}
 	return f.File.Write(b)
+}
+
+// crowdedOnDisk reports whether compactions are so far behind that a copy should
+// wait for them. If Pebble had to stall its writes, it would stall the log's too.
+func (r *replica) crowdedOnDisk() bool {
+	if !r.pacer.behind.Load() || !r.users.TryRLock() {
+		return false
+	}
+	defer r.users.RUnlock()
+	return r.db.Metrics().Levels[0].Sublevels >= yieldAtRuns
 }

@@ -38,12 +38,15 @@ const (
 var (
 	markKey     = []byte("mmark")
 	holdingsKey = []byte("mholdings")
+	manifestKey = []byte("mids")
 )
 
 // firstHash is the lowest hash of a partition.
 func firstHash(p cluster.Partition) uint64 { return uint64(p) << 56 }
 
 func isClientKey(key []byte) bool { return len(key) > 0 && key[0] == engine.NamespaceKey }
+
+func isID(key []byte) bool { return len(key) > 0 && key[0] == engine.NamespaceID }
 
 func appendPath(b, key []byte, hash uint64) []byte {
 	if isClientKey(key) {
@@ -102,8 +105,12 @@ func scanSpan(from uint64) span {
 
 func clientSpan(p cluster.Partition) span { return scanSpan(firstHash(p)) }
 
-func accountSpan(p cluster.Partition) span {
-	return span{[]byte{recordTag, byte(p), plainKind, engine.NamespaceAccount}, []byte{recordTag, byte(p), plainKind, engine.NamespaceAccount + 1}}
+func accountSpan(p cluster.Partition) span { return namespaceSpan(p, engine.NamespaceAccount) }
+
+func idSpan(p cluster.Partition) span { return namespaceSpan(p, engine.NamespaceID) }
+
+func namespaceSpan(p cluster.Partition, namespace byte) span {
+	return span{[]byte{recordTag, byte(p), plainKind, namespace}, []byte{recordTag, byte(p), plainKind, namespace + 1}}
 }
 
 // record is what a store holds for one key.

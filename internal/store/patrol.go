@@ -7,9 +7,9 @@ import (
 	"slices"
 	"time"
 
-	"holdout/internal/clock"
-
 	"github.com/cockroachdb/pebble/v2/sstable"
+
+	"holdout/internal/clock"
 )
 
 // patrolBytesPerSecond gets through 200 GB in seven hours.

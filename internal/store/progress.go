@@ -10,9 +10,9 @@ import (
 	"holdout/internal/wire"
 )
 
-// copyProgress is what the follower and the mover show of their copying.
+// copyProgress is what the applier and the mover show of their copying.
 type copyProgress struct {
-	active  atomic.Bool             // the follower is talking to peers, not to the log
+	active  atomic.Bool             // the applier is talking to peers, not to the log
 	trouble atomic.Pointer[error]   // why nothing is coming
 	arrival atomic.Pointer[arrival] // nil unless a mover runs
 	outrun  atomic.Int64            // see mover.countOutrun
@@ -43,16 +43,16 @@ func (m *meter) bytesPerSecond(now time.Duration, bytes uint64) uint64 {
 		m.samples = append(m.samples[max(0, n-meterSamples):], sample{now, bytes})
 	}
 	oldest := m.samples[0]
-	return uint64(float64(bytes-oldest.bytes) / max(now-oldest.at, followerTick).Seconds())
+	return uint64(float64(bytes-oldest.bytes) / max(now-oldest.at, pollEvery).Seconds())
 }
 
 // bytesEach estimates the size of a partition. Keys are spread by their hash, so
 // those that have arrived are a good guide. Until then it goes by the sources' disks.
 func (m *mover) bytesEach() uint64 {
 	var sum, n, offered uint64
-	for _, t := range m.deliveries {
-		if t.stage == finished {
-			sum, n = sum+t.bytes, n+1
+	for _, d := range m.deliveries {
+		if d.stage == finished {
+			sum, n = sum+d.bytes, n+1
 		}
 	}
 	if n > 0 {
@@ -67,19 +67,19 @@ func (m *mover) bytesEach() uint64 {
 func (m *mover) publish(h *holdings) {
 	a, each := &arrival{}, m.bytesEach()
 	a.BytesPerSecond = m.meter.bytesPerSecond(m.clock.Monotonic(), m.progress.bytes.Load())
-	for partition, t := range m.deliveries {
-		if t.tenure != h.tenure[partition] {
+	for partition, d := range m.deliveries {
+		if d.tenure != h.tenure[partition] {
 			continue
 		}
 		if p := m.pulls[partition]; p != nil {
-			t.bytes += p.received.Load()
+			d.bytes += p.received.Load()
 			a.sources = append(a.sources, p.peer)
 		}
-		a.DoneBytes += t.bytes
+		a.DoneBytes += d.bytes
 		if h.arriving.Has(partition) {
-			t.bytes = max(t.bytes, each)
+			d.bytes = max(d.bytes, each)
 		}
-		a.TotalBytes += t.bytes
+		a.TotalBytes += d.bytes
 	}
 	slices.Sort(a.sources)
 	a.sources = slices.Compact(a.sources)

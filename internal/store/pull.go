@@ -96,19 +96,9 @@ func (p *pull) receive(ctx context.Context, c *cargo) (pieceHead, error) {
 		return head, err
 	}
 	for len(c.changes) > 0 && p.into.crowdedOnDisk() {
-		if !clock.Sleep(ctx, followerTick) {
+		if !clock.Sleep(ctx, pollEvery) {
 			return head, ctx.Err()
 		}
 	}
 	return head, nil
-}
-
-// crowdedOnDisk reports whether compactions are so far behind that a copy should
-// wait for them. If Pebble had to stall its writes, it would stall the log's too.
-func (r *replica) crowdedOnDisk() bool {
-	if !r.pacer.behind.Load() || !r.users.TryRLock() {
-		return false
-	}
-	defer r.users.RUnlock()
-	return r.db.Metrics().Levels[0].Sublevels >= yieldAtRuns
 }

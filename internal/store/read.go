@@ -36,7 +36,7 @@ func (r *replica) read(f *wire.Fetch, onward func()) (*wire.Fetched, error) {
 	}
 	defer v.close()
 	if v.at.Index < f.At {
-		return nil, fmt.Errorf("the store is at index %d, behind %d", v.at.Index, f.At)
+		return nil, errBehind(v.at.Index, f.At)
 	}
 
 	answer := &wire.Fetched{ID: f.ID, At: v.at.Index, Time: v.at.time}
@@ -85,7 +85,7 @@ func (v *view) lookUp(keys [][]byte, onward func()) ([][]byte, error) {
 		if isID(key) {
 			settled.add(key, hash, i, len(keys))
 		}
-		if !isID(key) || v.holds.mayHave(hash) {
+		if !isID(key) || v.holdFilters.mayHave(hash) {
 			misses = append(misses, miss{paths[start:], i})
 		}
 	}
@@ -104,7 +104,7 @@ func (v *view) lookUp(keys [][]byte, onward func()) ([][]byte, error) {
 			break
 		}
 		values[m.slot] = bytes.Clone(r.value)
-		v.offer(keys[m.slot], r.value)
+		v.offerToCache(keys[m.slot], r.value)
 	}
 	if tooLarge() {
 		return nil, errTooLarge

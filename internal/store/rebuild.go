@@ -20,34 +20,34 @@ const maxUnsupplied = 10
 var errDiverged = errors.New("the store's history is not its log's")
 
 // repair keeps the database in step with the layout, or replaces one that is of no use. An error is fatal.
-func (f *follower) repair(ctx context.Context) error {
-	if r := f.replica.Load(); r != nil && r.condemned() == nil {
-		f.obey(r)
-		f.seekSuccessors(ctx, r)
+func (a *applier) repair(ctx context.Context) error {
+	if r := a.replica.Load(); r != nil && r.condemned() == nil {
+		a.obey(r)
+		a.seekSuccessors(ctx, r)
 	}
-	r, problem := f.serving()
+	r, problem := a.serving()
 	if problem == nil {
-		return f.settle(r)
+		return a.enterService(r)
 	}
-	f.settled = false
-	outrun := f.progress.outrun.Load() >= maxUnsupplied // the only source may stand still, and we began past it
-	if problem == errHalfMade && !outrun || f.clock.Monotonic() < f.nextCopy {
+	a.inService = false
+	outrun := a.progress.outrun.Load() >= maxUnsupplied // the only source may stand still, and we began past it
+	if problem == errHalfMade && !outrun || a.clock.Monotonic() < a.nextCopy {
 		return nil
 	}
-	f.progress.active.Store(true)
-	defer f.progress.active.Store(false)
-	return f.rebuild(ctx, r, outrun || f.unsupplied >= maxUnsupplied)
+	a.progress.active.Store(true)
+	defer a.progress.active.Store(false)
+	return a.rebuild(ctx, r, outrun || a.unsupplied >= maxUnsupplied)
 }
 
-// settle clears away the previous database once the current one is in service.
+// enterService clears away the previous database once the current one is in service.
 // An empty one, as a crash at the start of a copy leaves it, does not count.
-func (f *follower) settle(r *replica) error {
-	if f.settled || r.applied().Index <= genesis || r.durable.Load().rebuilding {
+func (a *applier) enterService(r *replica) error {
+	if a.inService || r.applied().Index <= genesis || r.durable.Load().rebuilding {
 		return nil
 	}
-	f.settled = true
-	f.log.Info("in service", "position", r.applied().Position)
-	if err := f.shelf.dropPrevious(); err != nil {
+	a.inService = true
+	a.log.Info("in service", "position", r.applied().Position)
+	if err := a.shelf.dropPrevious(); err != nil {
 		return diskFailed(err)
 	}
 	return nil
@@ -55,53 +55,53 @@ func (f *follower) settle(r *replica) error {
 
 // rebuild replaces the database, but only once peers have offered every partition from a
 // position that the log can carry on from and that, unless it may go back, is no worse than ours.
-func (f *follower) rebuild(ctx context.Context, old *replica, mayGoBack bool) error {
-	atLeast := max(f.base, genesis+1)
+func (a *applier) rebuild(ctx context.Context, old *replica, mayGoBack bool) error {
+	atLeast := max(a.base, genesis+1)
 	if old != nil && !errors.Is(old.condemned(), errDiverged) && !mayGoBack {
 		atLeast = max(atLeast, old.applied().Index)
 	}
 	h := &holdings{rebuilding: true}
-	h.layout, h.assigned = f.assignment(old)
-	start, err := f.survey(ctx, f.suppliers(h.assigned, f.unsupplied > 0), h.assigned, atLeast)
+	h.layout, h.assigned = a.assignment(old)
+	start, err := a.survey(ctx, a.suppliers(h.assigned, a.unsupplied > 0), h.assigned, atLeast)
 	if err != nil {
-		f.unsupplied++
-		f.nextCopy = f.clock.Monotonic() + f.tuning.copyRetry
+		a.unsupplied++
+		a.nextCopy = a.clock.Monotonic() + a.tuning.copyRetry
 		if ctx.Err() == nil {
-			f.holdUp(err)
+			a.holdUp(err)
 		}
 		return nil
 	}
 
-	if err := f.discard(old); err != nil {
+	if err := a.discard(old); err != nil {
 		return err
 	}
 	h.beginArrival(h.assigned, start.Index)
-	r, err := openReplica(f.environment, start, h)
+	r, err := openReplica(a.environment, start, h)
 	if err != nil {
 		return err
 	}
-	f.unsupplied = 0
-	f.progress.outrun.Store(0)
-	f.progress.begun.Add(1)
-	f.progress.trouble.Store(nil)
-	f.replica.Store(r)
-	f.obstacle.Store(nil)
-	f.log.Info("copying from other sites", "partitions", h.assigned.Len(), "position", start.Position)
+	a.unsupplied = 0
+	a.progress.outrun.Store(0)
+	a.progress.begun.Add(1)
+	a.progress.trouble.Store(nil)
+	a.replica.Store(r)
+	a.obstacle.Store(nil)
+	a.log.Info("copying from other sites", "partitions", h.assigned.Len(), "position", start.Position)
 	return nil
 }
 
 // discard closes the database and moves it out of the way. One that may be
 // worth something to an operator, should the copy never finish, is set aside.
-func (f *follower) discard(old *replica) error {
-	f.replica.Store(nil)
-	remove := f.shelf.setAside
+func (a *applier) discard(old *replica) error {
+	a.replica.Store(nil)
+	remove := a.shelf.setAside
 	if old != nil {
 		if old.holdings().rebuilding || old.applied().Index <= genesis {
-			remove = f.shelf.dropCurrent
+			remove = a.shelf.dropCurrent
 		}
 		old.fault.CompareAndSwap(nil, &errClosing) // for whoever still holds it
 		stuck := time.AfterFunc(closePatience, func() {
-			f.fail(errors.New("the old database will not close; empty the store's folder and start it again"))
+			a.fail(errors.New("the old database will not close; empty the store's folder and start it again"))
 		})
 		defer stuck.Stop()
 		if err := old.close(false); err != nil {

@@ -40,7 +40,7 @@ func Restore(ctx context.Context, config process.Config, b *dump.Backup) error {
 	if err := files.RemoveAll(aside.root); err != nil {
 		return err
 	}
-	if err = build(ctx, config, aside, b); err == nil {
+	if err = buildAside(ctx, config, aside, b); err == nil {
 		err = home.rename(aside.current(), home.current())
 	}
 	return errors.Join(err, files.RemoveAll(aside.root))
@@ -58,7 +58,7 @@ func mayRestore(c *cluster.Cluster, b *dump.Backup) error {
 	return nil
 }
 
-func build(ctx context.Context, config process.Config, on shelf, b *dump.Backup) error {
+func buildAside(ctx context.Context, config process.Config, on shelf, b *dump.Backup) error {
 	c, ended := config.Layout.Current(), make(chan error, 1)
 	end := func(err error) {
 		select {
@@ -70,11 +70,11 @@ func build(ctx context.Context, config process.Config, on shelf, b *dump.Backup)
 	if err != nil {
 		return err
 	}
-	go func() { end(fill(ctx, env, holdingAll(c.Version, c.PartitionsOf(config.Self)), b)) }() // Pebble never returns from some failures of the disk
+	go func() { end(restoreInto(ctx, env, holdingAll(c.Version, c.PartitionsOf(config.Self)), b)) }() // Pebble never returns from some failures of the disk
 	return <-ended
 }
 
-func fill(ctx context.Context, env environment, h *holdings, b *dump.Backup) error {
+func restoreInto(ctx context.Context, env environment, h *holdings, b *dump.Backup) error {
 	r, err := openReplica(env, mark{voting.Restored, b.At.Time, b.At.Writes}, h)
 	if err != nil {
 		return err
@@ -95,7 +95,7 @@ func (r *replica) restorePartition(ctx context.Context, p cluster.Partition, fro
 			b.put(change.path, change.record)
 		}
 		b.settled, c = c.settled, cargo{}
-		return r.commitWithIDs(b, seal)
+		return r.commit(b, seal)
 	}
 	err := from.Walk(ctx, p, func(key, value []byte) error {
 		c.bytes += uint64(len(key) + len(value))

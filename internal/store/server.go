@@ -1,27 +1,11 @@
-// Package store keeps some partitions of the data on Pebble, follows its site's
-// log, and answers for those partitions to anyone who asks.
-//
-// A store decides nothing. It is fed only released entries and applies their
-// effects blindly, so its state is a function of one position in the log. That
-// is why any copy of a partition can stand in for any other, and why the log
-// can be the store's write-ahead log: after a crash the store is at an earlier
-// position, and is fed the rest again.
-//
-//	Apply -> window (the last seconds, every version) -> Pebble (no log of its own)
-//	                                                  -> settled ids (package ids)
-//	Fetch <- a view of all three, as of one index
-//
-// In front of them all is a cache of small records, which Apply keeps current.
-//
-// A store gains and drops partitions as the layout says, while it serves the others.
-// One that its log cannot feed any more, or that finds its data damaged,
-// answers nothing until it has copied its partitions from other sites.
 package store
 
 import (
 	"context"
 	"errors"
+	"fmt"
 	"math/rand/v2"
+	"net"
 	"runtime"
 	"sync"
 	"sync/atomic"
@@ -29,41 +13,22 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"holdout/internal/clock"
 	"holdout/internal/cluster"
 	"holdout/internal/folder"
 	"holdout/internal/process"
 	"holdout/internal/transport"
+	"holdout/internal/voting"
 	"holdout/internal/wire"
 )
 
-// tuning holds the times that tests shorten or lengthen.
-type tuning struct {
-	keepVersions time.Duration // how far back an exact Fetch reaches, memory allowing
-	flushEvery   time.Duration // of a small database; bounds what a restart replays, and what the log must keep
-	fetchWait    time.Duration // how long a Fetch waits for its index
-	stallAfter   time.Duration // how long one Fetch may take before others should be asked
-	copyRound    time.Duration // how long a source sends from one view
-	copyStall    time.Duration // how long a silent source is waited for
-	copyRetry    time.Duration // the pause after an attempt at a copy has failed
-	linger       time.Duration // how long a partition is still answered for, once the layout has taken it away
-	patrolRest   time.Duration // the pause before each check of all tables
-}
-
-var defaultTuning = tuning{
-	keepVersions: 2 * time.Second,
-	flushEvery:   5 * time.Second,
-	fetchWait:    time.Second,
-	stallAfter:   600 * time.Millisecond,
-	copyRound:    15 * time.Second,
-	copyStall:    5 * time.Second,
-	copyRetry:    500 * time.Millisecond,
-	linger:       2 * time.Second,
-	patrolRest:   time.Minute,
-}
-
-// abandonAfter is how long a store whose disk has failed waits for Pebble,
-// which may be stuck on that disk for good.
-const abandonAfter = time.Second
+const (
+	// pollEvery is how often the loops look for what no message announces.
+	pollEvery = 50 * time.Millisecond
+	// abandonAfter is how long a store whose disk has failed waits for Pebble,
+	// which may be stuck on that disk for good.
+	abandonAfter = time.Second
+)
 
 // Server is one store process.
 type Server struct {
@@ -75,9 +40,9 @@ type Server struct {
 	network *transport.Network
 
 	// replica is nil while the database is being replaced, or would not open.
-	// Only the follower changes it.
+	// Only the applier changes it.
 	replica atomic.Pointer[replica]
-	// obstacle is set while the follower knows that the log cannot feed the replica.
+	// obstacle is set while the applier knows that the log cannot feed the replica.
 	obstacle        atomic.Pointer[error]
 	progress        copyProgress
 	counts          counts
@@ -179,13 +144,13 @@ func (s *Server) fail(err error) {
 func (s *Server) Run(ctx context.Context) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	s.network.HandleStreams(s.supply)
+	s.network.HandleStreams(func(from cluster.Process, conn net.Conn) { s.supply(ctx, from, conn) })
 	s.network.Serve(func(from cluster.Process, frame []byte) { s.receive(ctx, from, frame) })
 	s.network.KeepOpen(cluster.RoleLog, transport.Reads)
 	s.network.KeepOpen(cluster.RoleGateway, transport.Reads)
 
 	var tasks sync.WaitGroup
-	tasks.Go(func() { newFollower(s).run(ctx) })
+	tasks.Go(func() { newApplier(s).run(ctx) })
 	tasks.Go(func() { s.acquire(ctx) })
 	tasks.Go(func() { s.reportToLogs(ctx) })
 	tasks.Go(func() { s.patrol(ctx) })
@@ -253,6 +218,23 @@ var errHalfMade = errors.New("the store is copying its partitions from other sit
 func (s *Server) serving() (*replica, error) {
 	r := s.replica.Load()
 	return r, s.problemOf(r)
+}
+
+// servingAt is serving, but first waits a while for an index. The replica may still be behind it.
+func (s *Server) servingAt(ctx context.Context, index voting.Index, patience time.Duration) (*replica, error) {
+	for deadline := s.clock.Monotonic() + patience; ; {
+		r, err := s.serving()
+		if err != nil || r.applied().Index >= index || s.clock.Monotonic() >= deadline {
+			return r, err
+		}
+		if !clock.Sleep(ctx, pollEvery/10) {
+			return nil, context.Cause(ctx)
+		}
+	}
+}
+
+func errBehind(at, wanted voting.Index) error {
+	return fmt.Errorf("the store is at index %d, behind %d", at, wanted)
 }
 
 func (s *Server) problemOf(r *replica) error {

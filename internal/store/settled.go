@@ -1,12 +1,10 @@
 package store
 
 import (
-	"bytes"
 	"math/rand/v2"
 	"slices"
 
 	"holdout/internal/cluster"
-	"holdout/internal/codec"
 	"holdout/internal/engine"
 	"holdout/internal/store/ids"
 )
@@ -27,23 +25,10 @@ type settledIDs struct {
 	records  []ids.Record
 }
 
-var manifestKey = []byte("mids")
-
-func isID(key []byte) bool { return len(key) > 0 && key[0] == engine.NamespaceID }
-
 func isSettled(key, value []byte) bool { return isID(key) && engine.ForgetAt(value) != 0 }
 
-func (r *replica) durableManifest() (manifest []byte, err error) {
-	_, err = r.readDurable(manifestKey, func(in *codec.Reader) { manifest = bytes.Clone(in.Rest()) })
-	return manifest, err
-}
-
-func (r *replica) openSettled() error {
-	manifest, err := r.durableManifest()
-	if err != nil {
-		return err
-	}
-	r.holds.Store(&holdFilters{})
+func (r *replica) openSettled(manifest []byte) (err error) {
+	r.holdFilters.Store(&holdFilters{})
 	r.settled.opening = rand.Uint64() | 1
 	r.settled.Archive, err = ids.Open(ids.Options{
 		Files: r.shelf.files, Dir: r.shelf.current(), MemoryBytes: r.budget.ids - r.budget.ids/holdFilterShare,
@@ -57,55 +42,24 @@ func (r *replica) openSettled() error {
 // log, and returns the versions that are for Pebble. Where a settled id may have
 // been an open hold, those include its deletion. Only the writer calls it.
 func (r *replica) divertSettled(b *batch, l *layer) *layer {
-	holds := r.holds.Load()
+	filters := r.holdFilters.Load()
 	rest := &layer{data: l.data, versions: r.settled.versions[:0]}
 	b.settled = r.settled.records[:0]
 	for _, v := range l.versions {
 		key, value := keyOfPath(l.path(&v)), l.record(&v).value
 		if isSettled(key, value) {
 			b.settled = append(b.settled, ids.Record{Key: key, Value: value})
-			if !holds.mayHave(cluster.KeyHash(key)) {
+			if !filters.mayHave(cluster.KeyHash(key)) {
 				continue
 			}
-			v.valueBytes = none
+			v.valueBytes = deleted
 		} else if isID(key) {
-			holds.add(cluster.KeyHash(key))
+			filters.add(cluster.KeyHash(key))
 		}
 		rest.versions = append(rest.versions, v)
 	}
 	r.settled.versions, r.settled.records = rest.versions, b.settled
 	return rest
-}
-
-// commitWithIDs commits a batch after its settled ids. Unless it is sealed, a
-// crash may keep the batch and lose the ids.
-func (r *replica) commitWithIDs(b *batch, seal bool) error {
-	r.committing.Lock()
-	defer r.committing.Unlock()
-	return r.commitLocked(b, seal)
-}
-
-// commitLocked also saves the holdings, if they have changed.
-func (r *replica) commitLocked(b *batch, seal bool) error {
-	if h := r.holdings(); r.saved.Swap(h) != h {
-		r.settled.Admit(h.fed())
-		b.set(holdingsKey, h.append(nil))
-		seal = true
-	}
-	defer clear(b.settled)       // or they would keep their layer in memory
-	floor, _ := r.window.reach() // no view will be of an earlier time
-	if err := r.settled.Append(b.settled, int64(floor.time)); err != nil {
-		return err
-	}
-	if seal {
-		r.unsealed.Store(false)
-		manifest, err := r.settled.Seal()
-		if err != nil {
-			return err
-		}
-		b.set(manifestKey, manifest)
-	}
-	return r.commit(b)
 }
 
 // idSearch gathers the ids of a Fetch, since the archive is faster with many at once.
@@ -138,20 +92,4 @@ func (v *view) findSettled(s idSearch, values [][]byte, onward func()) error {
 		}
 	}
 	return nil
-}
-
-// walkPartition visits every record of a partition, until visit returns false. The view must have it.
-// A settled id may come twice, or after it was forgotten.
-func (v *view) walkPartition(p cluster.Partition, visit func(key []byte, r record) bool) error {
-	goOn := true
-	err := v.walk(partitionSpan(p), func(path []byte, r record) bool {
-		goOn = visit(keyOfPath(path), r)
-		return goOn
-	})
-	if err != nil || !goOn {
-		return err
-	}
-	return v.replica.check(v.settled.Walk(p, func(key, value []byte) bool {
-		return visit(key, record{value: value})
-	}))
 }

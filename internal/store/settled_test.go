@@ -208,7 +208,7 @@ func TestTheFilterOfHoldsIsRenewedAndMissesNone(t *testing.T) {
 	}
 	s.awaitFlushed(l.last())
 	l.expect(s)
-	if s.stop(); s.replica.Load().holds.Load()[0].added >= len(l.keys) {
+	if s.stop(); s.replica.Load().holdFilters.Load()[0].added >= len(l.keys) {
 		t.Fatal("the filter still has the holds that were settled")
 	}
 }

@@ -112,7 +112,7 @@ func (s *Server) report() *wire.Report {
 	return report
 }
 
-// reportToLogs also times out the waiting fetches, since the follower may be busy.
+// reportToLogs also times out the waiting fetches, since the applier may be busy.
 func (s *Server) reportToLogs(ctx context.Context) {
 	ticker := time.NewTicker(reportEvery)
 	defer ticker.Stop()
@@ -123,7 +123,7 @@ func (s *Server) reportToLogs(ctx context.Context) {
 				s.network.Send(log, transport.Control, frame)
 			}
 		}
-		s.wake()
+		s.wakeFetches()
 		select {
 		case <-ticker.C:
 		case <-ctx.Done():

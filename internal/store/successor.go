@@ -13,7 +13,7 @@ import (
 // is followed and offered like any other, until some store that is to keep it says
 // that it has it on its disk, and is as far in the log as this one.
 
-// successorSearch is the follower's. One search runs at a time.
+// successorSearch is the applier's. One search runs at a time.
 type successorSearch struct {
 	running bool
 	nextAt  time.Duration
@@ -28,40 +28,40 @@ type succession struct {
 }
 
 // lingered is the held partitions that the layout has taken away, and that had lingered by some time.
-func (f *follower) lingered(r *replica, by time.Duration) cluster.PartitionSet {
+func (a *applier) lingered(r *replica, by time.Duration) cluster.PartitionSet {
 	h := r.holdings()
-	return where(h.held.Without(h.assigned), func(p cluster.Partition) bool { return by >= f.dropAt[p] })
+	return where(h.held.Without(h.assigned), func(p cluster.Partition) bool { return by >= a.dropAt[p] })
 }
 
-func (f *follower) seekSuccessors(ctx context.Context, r *replica) {
-	now := f.clock.Monotonic()
-	leaving := f.lingered(r, now)
-	if leaving.Len() == 0 || f.search.running || now < f.search.nextAt {
+func (a *applier) seekSuccessors(ctx context.Context, r *replica) {
+	now := a.clock.Monotonic()
+	leaving := a.lingered(r, now)
+	if leaving.Len() == 0 || a.search.running || now < a.search.nextAt {
 		return
 	}
-	f.search.running = true
+	a.search.running = true
 	go func() {
 		unsafe := leaving
-		for a := range f.askAll(ctx, f.holders(leaving), r.applied().Index) {
-			if a.refusal == nil {
-				unsafe = unsafe.Without(a.durable)
+		for offered := range a.askAll(ctx, a.holders(leaving), r.applied().Index) {
+			if offered.refusal == nil {
+				unsafe = unsafe.Without(offered.durable)
 			}
 			if unsafe.Len() == 0 {
 				break
 			}
 		}
-		f.search.found <- succession{now, leaving.Without(unsafe), unsafe}
+		a.search.found <- succession{now, leaving.Without(unsafe), unsafe}
 	}()
 }
 
 // handOn drops what a search has found a successor for, unless a layout has given it back meanwhile.
-func (f *follower) handOn(found succession) {
-	if r := f.replica.Load(); r != nil && r.condemned() == nil {
-		f.obey(r)
-		f.drop(r, found.safe.Intersect(f.lingered(r, found.askedAt)), "the layout has taken them away, and another store has them")
+func (a *applier) handOn(found succession) {
+	if r := a.replica.Load(); r != nil && r.condemned() == nil {
+		a.obey(r)
+		a.drop(r, found.safe.Intersect(a.lingered(r, found.askedAt)), "the layout has taken them away, and another store has them")
 	}
-	if found.unsafe.Len() > 0 && !f.search.warned {
-		f.log.Warn("keeping partitions that the layout has taken away, until another store has them", "partitions", found.unsafe)
+	if found.unsafe.Len() > 0 && !a.search.warned {
+		a.log.Warn("keeping partitions that the layout has taken away, until another store has them", "partitions", found.unsafe)
 	}
-	f.search.running, f.search.warned, f.search.nextAt = false, found.unsafe.Len() > 0, f.clock.Monotonic()+f.tuning.copyRetry
+	a.search.running, a.search.warned, a.search.nextAt = false, found.unsafe.Len() > 0, a.clock.Monotonic()+a.tuning.copyRetry
 }

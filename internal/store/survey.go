@@ -53,7 +53,7 @@ func (s *Server) askAll(ctx context.Context, peers []cluster.Process, atLeast vo
 		for range peers {
 			a := <-answers
 			if a.refusal == nil && a.at.Index < atLeast {
-				a.refusal = fmt.Errorf("it is at index %d, behind %d", a.at.Index, atLeast)
+				a.refusal = errBehind(a.at.Index, atLeast)
 			}
 			if !yield(a) {
 				return

@@ -3,7 +3,6 @@ package store
 import (
 	"errors"
 	"runtime"
-	"sync/atomic"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -45,7 +44,7 @@ func (r *replica) tidy() {
 		if r.check(err) != nil {
 			return
 		}
-		if pause = followerTick; read > 0 {
+		if pause = pollEvery; read > 0 {
 			pause = time.Duration(read) * time.Second / salvageBytesPerSecond
 		}
 	}
@@ -57,7 +56,7 @@ func (r *replica) clear(partitions cluster.PartitionSet) error {
 		return errClosing
 	}
 	r.cache.Forget(partitions, r.stride(tidyRestPerWork).pause)
-	if err := r.commitWithIDs(r.newBatch(0), true); err != nil { // so that no crash leaves them held, with a part gone
+	if err := r.seal(); err != nil { // so that no crash leaves them held, with a part gone
 		return err
 	}
 	for p := range partitions.All() {
@@ -68,14 +67,14 @@ func (r *replica) clear(partitions cluster.PartitionSet) error {
 
 	r.committing.Lock()
 	defer r.committing.Unlock()
-	b, filters := r.newBatch(0), *r.holds.Load()
+	b, filters := r.newBatch(0), *r.holdFilters.Load()
 	for p := range partitions.All() {
 		filters[p] = nil
 		if err := r.deleteSpan(b, wholeSpan(p)); err != nil {
 			return err
 		}
 	}
-	r.holds.Store(&filters)
+	r.holdFilters.Store(&filters)
 	r.settled.Drop(partitions)
 	if err := r.commitLocked(b, true); err != nil {
 		return err
@@ -114,18 +113,6 @@ func (r *replica) clearDues(p cluster.Partition) error {
 	return b.Commit(pebble.NoSync)
 }
 
-// deleteSpan looks first, since each range deletion slows every read until it has been compacted away.
-func (r *replica) deleteSpan(b *batch, s span) error {
-	it, err := r.db.NewIter(&pebble.IterOptions{LowerBound: s.low, UpperBound: s.high})
-	if err != nil {
-		return err
-	}
-	if it.First() {
-		_ = b.pebble.DeleteRange(s.low, s.high, nil)
-	}
-	return it.Close()
-}
-
 // salvage does a step towards freeing the disk of dropped ids, and says how many bytes it read.
 func (r *replica) salvage() (int, error) {
 	r.committing.Lock()
@@ -149,30 +136,4 @@ func (r *replica) salvage() (int, error) {
 	done()
 	r.unsealed.Store(true)
 	return read, nil
-}
-
-// readers lets one goroutine wait for those who were reading when it asked,
-// without ever making a reader wait.
-type readers struct{ current atomic.Pointer[atomic.Int64] }
-
-// enter gives the count from which to take one on leaving.
-func (r *readers) enter() *atomic.Int64 {
-	for {
-		count := r.current.Load()
-		if count.Add(1); r.current.Load() == count {
-			return count
-		}
-		count.Add(-1)
-	}
-}
-
-func (r *readers) outwait(giveUp <-chan struct{}) bool {
-	for earlier := r.current.Swap(new(atomic.Int64)); earlier.Load() > 0; {
-		select {
-		case <-giveUp:
-			return false
-		case <-time.After(time.Millisecond):
-		}
-	}
-	return true
 }

@@ -2,7 +2,6 @@ package store
 
 import (
 	"bytes"
-	"errors"
 	"fmt"
 	"slices"
 
@@ -16,19 +15,17 @@ import (
 // latest asks for a view of whatever has been applied.
 const latest = ^voting.Index(0)
 
-var errClosing = errors.New("the store is closing its database")
-
 // view reads a replica as of one index. It is for one goroutine, and pins
 // memory and files until it is closed.
 type view struct {
-	at       mark
-	replica  *replica
-	holdings *holdings
-	layers   []*layer // those that start at or before at, oldest first
-	growing  *layer   // the one of them that needs the window's lock, if any
-	disk     *pebble.Iterator
-	settled  *ids.Snapshot
-	holds    *holdFilters
+	at          mark
+	replica     *replica
+	holdings    *holdings
+	layers      []*layer // those that start at or before at, oldest first
+	growing     *layer   // the one of them that needs the window's lock, if any
+	disk        *pebble.Iterator
+	settled     *ids.Snapshot
+	holdFilters *holdFilters
 }
 
 // view opens a view of an index that has been applied, or of latest.
@@ -36,14 +33,15 @@ func (r *replica) view(at voting.Index) (*view, error) {
 	if !r.users.TryRLock() {
 		return nil, errClosing
 	}
-	v, err := r.pin(at)
+	v, err := r.capture(at)
 	if err != nil {
 		r.users.RUnlock()
 	}
 	return v, err
 }
 
-func (r *replica) pin(at voting.Index) (*view, error) {
+// capture takes all parts of a view under one hold of the window's lock.
+func (r *replica) capture(at voting.Index) (*view, error) {
 	w := &r.window
 	w.mu.RLock()
 	defer w.mu.RUnlock()
@@ -65,7 +63,7 @@ func (r *replica) pin(at voting.Index) (*view, error) {
 	if v.disk, err = r.db.NewIter(nil); err != nil {
 		return nil, r.check(err)
 	}
-	v.settled, v.holds = r.settled.Snapshot(), r.holds.Load()
+	v.settled, v.holdFilters = r.settled.Snapshot(), r.holdFilters.Load()
 	return v, nil
 }
 

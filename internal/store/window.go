@@ -33,8 +33,8 @@ type window struct {
 	applied mark
 }
 
-// add applies the entry that follows applied, as far as it touches held.
-func (w *window) add(now time.Duration, e *wire.Applied, held cluster.PartitionSet) {
+// add applies the entry that follows applied, as far as it touches the partitions that are fed.
+func (w *window) add(now time.Duration, e *wire.Applied, fed cluster.PartitionSet) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	if e.Position.Index != w.applied.Index+1 {
@@ -48,7 +48,7 @@ func (w *window) add(now time.Duration, e *wire.Applied, held cluster.PartitionS
 	}
 	l.marks = append(l.marks, w.applied)
 	for _, effect := range e.Effects {
-		if hash := cluster.KeyHash(effect.Key); held.Has(cluster.PartitionOfHash(hash)) {
+		if hash := cluster.KeyHash(effect.Key); fed.Has(cluster.PartitionOfHash(hash)) {
 			l.add(effect, hash)
 		}
 	}

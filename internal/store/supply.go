@@ -4,14 +4,11 @@ import (
 	"bytes"
 	"context"
 	"errors"
-	"fmt"
 	"io"
 	"net"
 	"time"
 
-	"holdout/internal/clock"
 	"holdout/internal/cluster"
-	"holdout/internal/voting"
 	"holdout/internal/wire"
 )
 
@@ -29,7 +26,7 @@ const (
 var errFull = errors.New("it is sending all the partitions that it can")
 
 // supply serves one stream of a store that lacks partitions.
-func (s *Server) supply(from cluster.Process, conn net.Conn) {
+func (s *Server) supply(ctx context.Context, from cluster.Process, conn net.Conn) {
 	if !wire.MayStream(from, s.self) {
 		s.log.Warn("refused a stream: its role may not copy a store", "from", from)
 		return
@@ -37,14 +34,14 @@ func (s *Server) supply(from cluster.Process, conn net.Conn) {
 	out := &stream{conn: conn, patience: sourcePatience * s.tuning.copyStall}
 	var err error
 	for err == nil {
-		err = s.meetRequest(out)
+		err = s.meetRequest(ctx, out)
 	}
 	if err != io.EOF {
 		s.log.Debug("a copy ended early", "to", from, "error", err)
 	}
 }
 
-func (s *Server) meetRequest(out *stream) error {
+func (s *Server) meetRequest(ctx context.Context, out *stream) error {
 	in, err := out.receive()
 	if err != nil {
 		return err
@@ -53,7 +50,7 @@ func (s *Server) meetRequest(out *stream) error {
 	if err != nil {
 		return err
 	}
-	r, err := s.servingAt(q.since)
+	r, err := s.servingAt(ctx, q.since, s.tuning.fetchWait) // sites are a little apart in the log
 	if err != nil {
 		return out.refuse(err)
 	}
@@ -68,20 +65,6 @@ func (s *Server) meetRequest(out *stream) error {
 	}
 	defer context.AfterFunc(r.closing, func() { out.conn.Close() })()
 	return (&shipment{Server: s, from: r, out: out, request: q}).send()
-}
-
-// servingAt is serving. Sites are a little apart in the log, so it first waits a
-// moment for an index that it has not reached.
-func (s *Server) servingAt(index voting.Index) (*replica, error) {
-	for deadline := s.clock.Monotonic() + s.tuning.fetchWait; ; {
-		r, err := s.serving()
-		if err != nil || r.applied().Index >= index || s.clock.Monotonic() >= deadline {
-			return r, err
-		}
-		if !clock.Sleep(r.closing, 10*time.Millisecond) {
-			return nil, errClosing
-		}
-	}
 }
 
 func (s *Server) offerOf(r *replica) offer {
@@ -106,7 +89,7 @@ type shipment struct {
 	out  *stream
 
 	view   *view
-	walk   *stride
+	pace   *stride
 	cargo  []byte
 	frame  []byte
 	sentAt time.Duration
@@ -143,7 +126,7 @@ func (s *shipment) sendFromOneView() (refusal error) {
 		return errNotOwned(s.partition)
 	}
 	if v.at.Index < s.since {
-		return fmt.Errorf("it is at index %d, behind %d", v.at.Index, s.since)
+		return errBehind(v.at.Index, s.since)
 	}
 	s.view, s.until = v, s.clock.Monotonic()+s.tuning.copyRound
 	if s.cursor.stage == recordStage {
@@ -212,7 +195,7 @@ func (s *shipment) sendIDs() error {
 func (s *shipment) add(key []byte, r record) bool {
 	s.cargo = appendCargo(s.cargo, key, r)
 	// Cold ids can take longer to fill a piece than the receiver waits.
-	overdue := s.walk.step() && s.clock.Monotonic()-s.sentAt >= s.tuning.copyStall/4
+	overdue := s.pace.step() && s.clock.Monotonic()-s.sentAt >= s.tuning.copyStall/4
 	if len(s.cargo) < s.limit && !overdue {
 		return true
 	}
@@ -245,9 +228,9 @@ func (s *shipment) paced() bool { return s.move || s.busy() }
 // beginPiece makes a paced piece small, so that neither end works on it for long, and
 // so that pieces keep coming, however low the rate and however many share it.
 func (s *shipment) beginPiece() {
-	s.cargo, s.sentAt, s.limit, s.walk = s.cargo[:0], s.clock.Monotonic(), pieceBytes, s.stride(0)
+	s.cargo, s.sentAt, s.limit, s.pace = s.cargo[:0], s.clock.Monotonic(), pieceBytes, s.stride(0)
 	if s.paced() {
-		s.limit, s.walk = int(min(pacedPieceBytes, 1+s.moveRate()/(2*maxPartitionsSent))), s.stride(1)
+		s.limit, s.pace = int(min(pacedPieceBytes, 1+s.moveRate()/(2*maxPartitionsSent))), s.stride(1)
 	}
 }
 

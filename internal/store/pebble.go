@@ -1,15 +1,10 @@
 package store
 
 import (
-	"errors"
 	"fmt"
-	"io/fs"
 	"log/slog"
 	"math/rand/v2"
 	"runtime"
-	"syscall"
-
-	"holdout/internal/folder"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/bloom"
@@ -17,18 +12,15 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
-// errDamaged marks data that is not what was written. A peer's copy repairs
-// that. Any other error from the disk stops the process, because a copy would
-// have to be written to the same disk.
-var errDamaged = errors.New("the data on disk is damaged")
-
-func damaged(why any) error { return fmt.Errorf("%w: %v", errDamaged, why) }
-
-// isDiskFailure tells an error of the system from Pebble's complaints about
-// what it read. A missing file is damage.
-func isDiskFailure(err error) bool {
-	var errno syscall.Errno
-	return errors.As(err, &errno) && !errors.Is(err, fs.ErrNotExist)
+func (r *replica) openPebble() (err error) {
+	options := pebbleOptions(&r.pacer, r.budget, pebbleLogger{r.log, r.stop}, r.check, func() { r.flushEnded.Store(true) })
+	r.tableOptions, r.blocks = tableOptions(options), newBlockCache(r.budget.cache)
+	defer r.blocks.Unref() // Pebble has its own reference while it is open
+	options.Cache = r.blocks.Cache
+	r.pacer.barred.Store(true)
+	defer r.pacer.barred.Store(false)
+	r.db, err = pebble.Open(r.shelf.current(), options)
+	return err
 }
 
 func pebbleOptions(files vfs.FS, b budget, logger pebbleLogger, check func(error) error, flushed func()) *pebble.Options {
@@ -89,69 +81,4 @@ func (l pebbleLogger) Errorf(format string, args ...any) {
 func (l pebbleLogger) Fatalf(format string, args ...any) {
 	l.stop(diskFailed(fmt.Errorf(format, args...)))
 	select {}
-}
-
-func diskFailed(err error) error {
-	return fmt.Errorf("the disk failed: %w; free some space or replace it, then start the store again (an empty folder is filled from its peers)", err)
-}
-
-// shelf is the directories in a store's folder: the database in use, and the
-// one that it replaced, which is kept until the new one is whole.
-type shelf struct {
-	files vfs.FS
-	root  string
-}
-
-func (s shelf) current() string { return s.files.PathJoin(s.root, "data") }
-
-func (s shelf) previous() string { return s.files.PathJoin(s.root, "previous") }
-
-// setAside makes the current database the previous one, if the disk has room
-// for that beside a new copy.
-func (s shelf) setAside() error {
-	if err := s.dropPrevious(); err != nil {
-		return err
-	}
-	if err := s.rename(s.current(), s.previous()); err != nil {
-		return err
-	}
-	if usage, err := s.files.GetDiskUsage(s.root); err == nil && usage.AvailBytes < 2*s.size(s.previous()) {
-		return s.dropPrevious()
-	}
-	return nil
-}
-
-// dropCurrent renames first, so that a crash cannot leave part of a database.
-func (s shelf) dropCurrent() error {
-	if err := s.emptyTrash(); err != nil {
-		return err
-	}
-	if err := s.rename(s.current(), s.trash()); err != nil {
-		return err
-	}
-	return s.emptyTrash()
-}
-
-func (s shelf) dropPrevious() error { return s.files.RemoveAll(s.previous()) }
-
-func (s shelf) trash() string { return s.files.PathJoin(s.root, "trash") }
-
-func (s shelf) emptyTrash() error { return s.files.RemoveAll(s.trash()) }
-
-func (s shelf) rename(from, to string) error {
-	if err := s.files.Rename(from, to); err != nil {
-		return err
-	}
-	return folder.SyncDirOn(s.files, s.root)
-}
-
-// size adds up the files of a directory, as far as they can be seen.
-func (s shelf) size(dir string) (sum uint64) {
-	names, _ := s.files.List(dir)
-	for _, name := range names {
-		if info, err := s.files.Stat(s.files.PathJoin(dir, name)); err == nil {
-			sum += uint64(info.Size())
-		}
-	}
-	return sum
 }

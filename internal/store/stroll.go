@@ -1,11 +1,11 @@
 package store
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"time"
 
-	"holdout/internal/clock"
 	"holdout/internal/cluster"
 	"holdout/internal/voting"
 )
@@ -14,29 +14,15 @@ import (
 // Whoever asks names a position that is at most a moment old. A store that is
 // behind waits for it, and one that is ahead finds it in its window.
 
-const (
-	// pinPatience is the default lag bound: a store further behind is no current copy.
-	pinPatience = 5 * time.Second
-	pinPoll     = 5 * time.Millisecond
-)
+// strollPatience is the default lag bound: a store further behind is no current copy.
+const strollPatience = 5 * time.Second
 
 // viewWhenReached opens a view of exactly one index, which has all the partitions.
 func (s *Server) viewWhenReached(ctx context.Context, at voting.Index, partitions cluster.PartitionSet) (*view, error) {
-	for deadline := s.clock.Monotonic() + pinPatience; ; {
-		r, err := s.serving()
-		if err != nil {
-			return nil, err
-		}
-		if r.applied().Index >= at || s.clock.Monotonic() >= deadline {
-			return r.viewOf(at, partitions)
-		}
-		if !clock.Sleep(ctx, pinPoll) {
-			return nil, context.Cause(ctx)
-		}
+	r, err := s.servingAt(ctx, at, strollPatience)
+	if err != nil {
+		return nil, err
 	}
-}
-
-func (r *replica) viewOf(at voting.Index, partitions cluster.PartitionSet) (*view, error) {
 	v, err := r.view(at)
 	if err != nil {
 		return nil, err
@@ -72,17 +58,20 @@ func (s *stroll) step() error {
 	return s.ctx.Err()
 }
 
-// through visits every record of a partition, as walkPartition does.
+// through visits every record of a partition, which the view must have.
+// A settled id may come twice, or after it was forgotten.
 func (s *stroll) through(p cluster.Partition, visit func(key []byte, r record) error) error {
 	var failure error
-	err := s.view.walkPartition(p, func(key []byte, r record) bool {
+	goOn := func(key []byte, r record) bool {
 		if failure = s.step(); failure == nil {
 			failure = visit(key, r)
 		}
 		return failure == nil
-	})
-	if err != nil {
-		return err
 	}
-	return failure
+	v := s.view
+	err := v.walk(partitionSpan(p), func(path []byte, r record) bool { return goOn(keyOfPath(path), r) })
+	if err == nil && failure == nil {
+		err = v.replica.check(v.settled.Walk(p, func(key, value []byte) bool { return goOn(key, record{value: value}) }))
+	}
+	return cmp.Or(err, failure)
 }

@@ -1,0 +1,116 @@
+package store
+
+import (
+	"bytes"
+	"cmp"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"holdout/internal/engine"
+	"holdout/internal/store/ids"
+)
+
+// batch writes records together with their entries in the index of what is due.
+// Pebble's batches fail only when indexed, and ours are not.
+type batch struct {
+	pebble  *pebble.Batch
+	dues    []dueEntry
+	settled []ids.Record // for commit
+	scratch []byte
+}
+
+type dueEntry struct {
+	queue queue
+	due   engine.Time
+	path  []byte
+}
+
+func (r *replica) newBatch(bytes int) *batch { return &batch{pebble: r.db.NewBatchWithSize(bytes)} }
+
+func (b *batch) set(key, value []byte) { _ = b.pebble.Set(key, value, nil) }
+
+// put writes or deletes a record. The path must stay as it is until the commit.
+// The index entry of the record it replaces is left for the sweep to find,
+// since to delete it here we would have to read.
+func (b *batch) put(path []byte, r record) {
+	if r.value == nil {
+		_ = b.pebble.Delete(path, nil)
+		return
+	}
+	b.scratch = r.append(b.scratch[:0])
+	b.set(path, b.scratch)
+	if r.due != 0 {
+		b.dues = append(b.dues, dueEntry{queueOf(path, r), r.due, path})
+	}
+}
+
+// deleteSpan looks first, since each range deletion slows every read until it has been compacted away.
+func (r *replica) deleteSpan(b *batch, s span) error {
+	it, err := r.db.NewIter(&pebble.IterOptions{LowerBound: s.low, UpperBound: s.high})
+	if err != nil {
+		return err
+	}
+	if it.First() {
+		_ = b.pebble.DeleteRange(s.low, s.high, nil)
+	}
+	return it.Close()
+}
+
+// commit commits a batch after its settled ids. Unless it is sealed, a
+// crash may keep the batch and lose the ids.
+func (r *replica) commit(b *batch, seal bool) error {
+	r.committing.Lock()
+	defer r.committing.Unlock()
+	return r.commitLocked(b, seal)
+}
+
+// seal commits the holdings and the archive as they stand, without waiting for a layer.
+func (r *replica) seal() error { return r.commit(r.newBatch(0), true) }
+
+// commitLocked also saves the holdings, if they have changed.
+func (r *replica) commitLocked(b *batch, seal bool) error {
+	if h := r.holdings(); r.saved.Swap(h) != h {
+		r.settled.Admit(h.fed())
+		b.set(holdingsKey, h.append(nil))
+		seal = true
+	}
+	defer clear(b.settled)       // or they would keep their layer in memory
+	floor, _ := r.window.reach() // no view will be of an earlier time
+	if err := r.settled.Append(b.settled, int64(floor.time)); err != nil {
+		return err
+	}
+	if seal {
+		r.unsealed.Store(false)
+		manifest, err := r.settled.Seal()
+		if err != nil {
+			return err
+		}
+		b.set(manifestKey, manifest)
+	}
+	return r.writeBatch(b)
+}
+
+// writeBatch is the part of a commit that concerns Pebble.
+func (r *replica) writeBatch(b *batch) error {
+	defer b.pebble.Close()
+	// A memtable takes keys in order several times faster than at random.
+	slices.SortFunc(b.dues, func(x, y dueEntry) int {
+		if order := cmp.Or(cmp.Compare(x.queue, y.queue), cmp.Compare(x.due, y.due)); order != 0 {
+			return order
+		}
+		return bytes.Compare(x.path, y.path)
+	})
+	for _, d := range b.dues {
+		b.scratch = appendDueKey(b.scratch[:0], d.queue, d.due, d.path)
+		b.set(b.scratch, nil)
+	}
+
+	r.due.mu.Lock()
+	defer r.due.mu.Unlock()
+	for _, d := range b.dues {
+		r.due.cleanBefore[d.queue] = min(r.due.cleanBefore[d.queue], d.due)
+	}
+	defer r.unflushed.Store(true)
+	return b.pebble.Commit(pebble.NoSync)
+}

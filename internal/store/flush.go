@@ -1,0 +1,89 @@
+package store
+
+import (
+	"bytes"
+	"errors"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"holdout/internal/codec"
+	"holdout/internal/voting"
+)
+
+// durableState is what a crash would leave: Pebble has no log, so only what it has flushed.
+type durableState struct {
+	mark     mark
+	holdings *holdings // nil in a new database
+	manifest []byte    // of the archive
+}
+
+func (r *replica) readDurable() (d durableState, err error) {
+	it, err := r.db.NewIter(&pebble.IterOptions{OnlyReadGuaranteedDurable: true})
+	if err != nil {
+		return d, err
+	}
+	read := func(key []byte, decode func(*codec.Reader)) (found bool) {
+		if found = it.SeekPrefixGE(key); found {
+			in := codec.NewReader(it.Value())
+			decode(in)
+			err = errors.Join(err, in.Finish())
+		}
+		err = errors.Join(err, it.Error()) // the next seek would forget it
+		return found
+	}
+	if read(markKey, func(in *codec.Reader) { d.mark = readMark(in) }) &&
+		!read(holdingsKey, func(in *codec.Reader) { d.holdings = readHoldings(in) }) && err == nil {
+		err = damaged("the holdings are gone")
+	}
+	read(manifestKey, func(in *codec.Reader) { d.manifest = bytes.Clone(in.Rest()) })
+	return d, errors.Join(err, it.Close())
+}
+
+func (r *replica) flushedIndex() voting.Index { return voting.Index(r.flushed.Load()) }
+
+// flushIfDue learns how far Pebble has flushed, and asks for a flush if the
+// last is too long ago. It returns the time of the last.
+func (r *replica) flushIfDue(now, last time.Duration) (time.Duration, error) {
+	if r.flushEnded.Swap(false) {
+		err := r.noteFlush()
+		m := r.db.Metrics()
+		r.pacer.behind.Store(m.Levels[0].Sublevels >= hurryAtRuns)
+		r.tableBytes.Store(uint64(m.Total().TablesSize))
+		return now, err
+	}
+	if now-last < r.flushInterval() || !r.unflushed.Swap(false) {
+		return last, nil
+	}
+	_, err := r.db.AsyncFlush()
+	return now, err
+}
+
+// noteFlush reads what a crash would leave, and lets the archive delete what that leaves out.
+func (r *replica) noteFlush() error {
+	d, err := r.readDurable()
+	if err != nil {
+		return err
+	}
+	if d.holdings == nil {
+		return damaged("the mark is gone")
+	}
+	r.flushed.Store(uint64(d.mark.Index))
+	r.durable.Store(d.holdings)
+	return r.settled.Durable(d.manifest)
+}
+
+// flushInterval is longer for a large database. Every flush brings the next
+// compaction nearer, and that costs by the size of the database, not of the flush.
+func (r *replica) flushInterval() time.Duration {
+	const bytesPerStep, maxSteps = 32 << 20, 6
+	h, durable := r.holdings(), r.durable.Load()
+	// A partition's old store may drop it only once it is durable here.
+	awaited := h.heldIn(durable).Intersect(durable.readable(r.flushedIndex())) != h.held || durable.rebuilding != h.rebuilding
+	if r.hurry.Load() || awaited && h.arriving.Len() == 0 {
+		return r.tuning.flushEvery / 10
+	} else if awaited {
+		return r.tuning.flushEvery
+	}
+	return r.tuning.flushEvery * time.Duration(min(1+r.tableBytes.Load()/bytesPerStep, maxSteps))
+}

@@ -1,0 +1,161 @@
+package store
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"holdout/internal/cluster"
+	"holdout/internal/engine"
+)
+
+const (
+	// Two streams keep a link full while one of them waits for its next partition.
+	streamsPerSource = 2
+	streamsPerSite   = 4
+	// maxBackOff bounds how often a source's rest doubles.
+	maxBackOff = 4
+	// maxLagForBusy is how far the store may be behind the leader's site, and still copy from it.
+	maxLagForBusy = engine.Time(time.Second)
+)
+
+var errLogFirst = errors.New("this site is behind in the log, which needs the link more")
+
+// source is what the mover knows of a peer.
+type source struct {
+	answer
+	asking         bool
+	askedAt        time.Duration
+	restUntil      time.Duration
+	failures       int       // since it last finished a partition
+	bytesPerSecond float64   // of its last pull that finished
+	idle           []*stream // from pulls that have just finished
+}
+
+// surveyIfDue asks for offers: at once for new partitions, soon if some have no
+// source, and otherwise now and then, to find the peers that have come back.
+func (m *mover) surveyIfDue(ctx context.Context, h *holdings, unsupplied cluster.PartitionSet) {
+	now, pause := m.clock.Monotonic(), max(m.tuning.copyRetry, m.tuning.copyRound/5)
+	if unsupplied.Len() > 0 {
+		pause = m.tuning.copyRetry
+	}
+	if h.arriving.Without(m.surveyed).Len() == 0 && now-m.surveyAt < pause {
+		return
+	}
+	failed := unsupplied.Intersect(m.surveyed).Len() > 0
+	m.surveyAt, m.surveyed = now, h.arriving
+	m.countOutrun(h, unsupplied)
+	since := h.highestSince(h.arriving)
+	for _, peer := range m.suppliers(h.arriving, failed) {
+		if m.sources[peer] == nil {
+			m.sources[peer] = &source{answer: answer{peer: peer}}
+		}
+		if s := m.sources[peer]; !s.asking {
+			s.asking, s.askedAt = true, now
+			m.tasks.Go(func() {
+				select {
+				case m.answers <- m.ask(ctx, peer, since):
+				case <-ctx.Done():
+				}
+			})
+		}
+	}
+}
+
+// countOutrun counts the surveys in a row after which some partition is to be
+// had only from before the index since which the store has followed it.
+func (m *mover) countOutrun(h *holdings, unsupplied cluster.PartitionSet) {
+	for p := range unsupplied.All() {
+		for _, s := range m.sources {
+			if s.refusal == nil && s.partitions.Has(p) && s.at.Index < h.since[p] {
+				m.progress.outrun.Add(1)
+				return
+			}
+		}
+	}
+	m.progress.outrun.Store(0)
+}
+
+// hear takes a peer's answer. The log comes over the same link as a copy from the
+// leader's site, and goes first: a site that falls off the leader's log must begin again.
+// It is not enough to stop reading, as the buffers on the way would go on filling.
+func (m *mover) hear(a answer) {
+	s := m.sources[a.peer]
+	s.answer, s.asking = a, false
+	if a.refusal != nil || !a.busy || m.near(s) || a.at.time-m.into.applied().time <= maxLagForBusy {
+		return
+	}
+	s.refusal = errLogFirst
+	for _, p := range m.pulls {
+		if p.source == s {
+			p.cancel()
+		}
+	}
+}
+
+// able lists the sources that offer a partition, and may be asked for it now.
+func (m *mover) able(h *holdings, p cluster.Partition) (found []*source) {
+	trusted, now := m.trusted[p].Load(), m.clock.Monotonic()
+	for _, s := range m.sources {
+		if s.refusal == nil && s.partitions.Has(p) && s.at.Index >= h.since[p] && now >= s.restUntil &&
+			(trusted == nil || len(*trusted) == 0 || slices.Contains(*trusted, s.peer)) {
+			found = append(found, s)
+		}
+	}
+	return found
+}
+
+// candidates lists the best kind of able sources: the one that can go on with the
+// partition's ids; or those of the own site, if possible ones that no client is
+// waiting for; or else all.
+func (m *mover) candidates(h *holdings, p cluster.Partition) []*source {
+	found, archive := m.able(h, p), m.deliveries[p].archive
+	for _, better := range []func(*source) bool{
+		func(s *source) bool { return s.archive == archive },
+		func(s *source) bool { return m.near(s) && !s.busy },
+		m.near,
+	} {
+		if slices.ContainsFunc(found, better) {
+			return slices.DeleteFunc(found, func(s *source) bool { return !better(s) })
+		}
+	}
+	return found
+}
+
+// near reports whether a source is of the own site. Then nothing is at risk while a
+// partition comes, so it comes no faster than the rate for moves.
+func (m *mover) near(s *source) bool { return s.peer.Place() == m.self.Place() }
+
+// freest picks the source whose site has the fewest pulls, or nil if all have
+// enough. Other sites must wait a moment for the own site's answers.
+func (m *mover) freest(candidates []*source) (best *source) {
+	awaited := false
+	for _, s := range m.sources {
+		awaited = awaited || m.near(s) && s.asking && m.clock.Monotonic()-s.askedAt < m.tuning.fetchWait
+	}
+	fewest := streamsPerSite
+	for _, s := range candidates {
+		ofSource, ofSite := 0, 0
+		for _, p := range m.pulls {
+			if p.source == s {
+				ofSource++
+			}
+			if p.peer.Place() == s.peer.Place() {
+				ofSite++
+			}
+		}
+		if ofSource < streamsPerSource && ofSite < fewest && (m.near(s) || !awaited) {
+			best, fewest = s, ofSite
+		}
+	}
+	return best
+}
+
+// setBack leaves a source's partitions to the others, for longer each time.
+func (m *mover) setBack(s *source, why error) {
+	s.refusal = fmt.Errorf("copying from %s: %w", s.peer, why)
+	s.restUntil = m.clock.Monotonic() + m.tuning.copyRetry<<min(s.failures, maxBackOff)
+	s.failures++
+}
