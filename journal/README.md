@@ -1,44 +1,66 @@
 # The journal
 
-Each entry tells of one decision: the options, the numbers and the wrong guesses. Its figures are those of its time; [docs/](../docs)
-describes the system as it is. *The peak* is the load that Holdout is built for: 150,000 writes and 600,000 reads a second, on
-40 million accounts. *The floor* is the wait that the network alone imposes.
+Why Holdout is as it is. Each entry tells of the decisions on one subject: the options, the numbers and the wrong guesses.
+Its figures are those of its time; [docs/](../docs) describes the system as it is, and [the glossary](../docs/glossary.md) has the words.
+*The peak* is the load that Holdout is built for: 150,000 writes and 600,000 reads a second, on 40 million accounts.
+*The floor* is the wait that the network alone imposes.
 
-| entry | about |
+Begin with [voting-core](voting-core.md) and [leader](leader.md). In [id-storage](id-storage.md), [who-prefetches](who-prefetches.md) and
+[rebuild](rebuild.md) two designs were built and measured, and the entry names the loser's commit.
+
+| who is in charge | |
 |---|---|
 | [voting-core](voting-core.md) | what is Raft's, what is ours, and why |
-| [simulator-findings](simulator-findings.md) | what stories and 100,000 random seeds found, and the pauses that they measured |
-| [mutations](mutations.md) | taking each rule out of the core, to see the checks fail |
-| [formal-model](formal-model.md) | three Spin models, and the flaw that they found |
+| [log-time](log-time.md) | whose clock decides expiry |
 | [planned-work](planned-work.md) | hosts that come and go, drains, planned stops and vouching |
 | [forced-recovery](forced-recovery.md) | going on without the voters, and keeping them out when they return |
-| [log-on-disk](log-on-disk.md) | the log's files, and telling a torn tail from damage |
-| [log-time](log-time.md) | whose clock decides expiry |
-| [transport](transport.md) | noticing a silent cut, and its healing |
-| [security](security.md) | secrets without a slow hash, keys that change under load, and what TLS costs |
+
+| from a command to its reply | |
+|---|---|
+| [gateway](gateway.md) | order on a connection, retries and overload |
 | [engine](engine.md) | commands, records and their corners |
 | [leader](leader.md) | the log process and its one executor |
-| [gateway](gateway.md) | order on a connection, retries and overload |
+| [who-prefetches](who-prefetches.md) | the leader or the gateways: both built and measured |
+| [transport](transport.md) | noticing a silent cut, and its healing |
+| [security](security.md) | secrets without a slow hash, keys that change under load, and what TLS costs |
+
+| on disk | |
+|---|---|
+| [log-on-disk](log-on-disk.md) | the log's files, and telling a torn tail from damage |
 | [store](store.md) | old versions, expiry and copies |
+| [account-storage](account-storage.md) | a cache for reads, and compacting seldom |
+| [id-storage](id-storage.md) | an archive for settled ids, against Pebble alone |
+| [scrub](scrub.md) | comparing copies that differ physically, and what that costs clients |
+| [backup](backup.md) | one position on many stores, and a restore that bypasses the log |
+
+| running it, and changing it | |
+|---|---|
+| [status](status.md) | whose word status takes when nobody leads |
+| [seeing](seeing.md) | a true "can lose N more", a history that outlasts its sites, and cheap metrics |
+| [graceful-stop](graceful-stop.md) | restarting every process without an error or an outage |
 | [layout](layout.md) | changing the cluster while it runs: one record, goals and steps, and what a move costs |
 | [moving-partitions](moving-partitions.md) | gaining and dropping a partition while serving: the log wins |
 | [rebuild](rebuild.md) | filling an empty site from all its peers, before and after |
-| [status](status.md) | whose word status takes when nobody leads |
-| [seeing](seeing.md) | a true "can lose N more", a history that outlasts its sites, and cheap metrics |
+
+| speed, in the order of the work | |
+|---|---|
 | [baseline](baseline.md) | the first whole system, measured before any tuning |
 | [request-path](request-path.md) | making messages and the executor cheap enough for the peak |
 | [tail-waits](tail-waits.md) | where a slow write's time goes: the scheduler, catching up and the executor |
-| [who-prefetches](who-prefetches.md) | the leader or the gateways: both built and measured |
-| [id-storage](id-storage.md) | an archive for settled ids, against Pebble alone |
-| [account-storage](account-storage.md) | a cache for reads, and compacting seldom |
-| [scrub](scrub.md) | comparing copies that differ physically, and what that costs clients |
-| [backup](backup.md) | one position on many stores, and a restore that bypasses the log |
-| [graceful-stop](graceful-stop.md) | restarting every process without an error or an outage |
+| [separate-machines](separate-machines.md) | one verdict from several machines, real power loss, and a store far beyond its memory |
+
+| how it is tested | |
+|---|---|
+| [formal-model](formal-model.md) | three Spin models, and the flaw that they found |
+| [mutations](mutations.md) | taking each rule out of the core, to see the checks fail |
 | [link-simulator](link-simulator.md) | the demo's delays, cuts and clocks |
+| [disk-faults](disk-faults.md) | failing the disk of a running process without root |
 | [load-generator](load-generator.md) | offering the peak, and checking every answer |
 | [checker](checker.md) | judging a cluster from outside without keeping its history |
-| [separate-machines](separate-machines.md) | one verdict from several machines, real power loss, and a store far beyond its memory |
-| [disk-faults](disk-faults.md) | failing the disk of a running process without root |
+
+| what the tests and readers found | |
+|---|---|
+| [simulator-findings](simulator-findings.md) | what stories and 100,000 random seeds found, and the pauses that they measured |
 | [drill-findings](drill-findings.md) | what the drills and fuzzers found |
 | [review-findings](review-findings.md) | what a second reading of the code found |
 | [operator-walk](operator-walk.md) | running it from the documents alone, and what was in the way |

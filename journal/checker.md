@@ -53,6 +53,8 @@ rates do not depend on the load's.
 
 ## Wrong at first
 - Against that server, a Porcupine that had searched no history counted as evidence. A check without answers now leaves its promise undecided.
+- An acknowledged write whose answer was wrong stayed merely *possible*, which gave the audit that much slack on both its accounts. A planted doubled transfer once hid there:
+  the trial failed, but on promise 2 alone. Such a write is now owed like any other.
 - A wait was charged to the span in which its request fell due. A request under way when the next site died then spoiled
   the previous, harmless loss: 1.39 s against an aim of 250 ms. Aims now count from half a second earlier, at both ends.
 - `heal SITE` mends all of that site's links, those to sites that are meant to stay cut off too. The sites' own reasons on

@@ -46,7 +46,7 @@ conflict only if the watch is older than that and the key has no record.
 ## Sizes
 A short command can move much data: EXPIRE rewrites a whole value, and a pipeline of GETs behind a write is recorded with
 its batch. A command that would reply or write over about 64 MiB is undone and gets ERR. Once a batch has used 4 MiB
-it stops, and the gateway sends the rest again. The first limit, 132 MiB and then UNAVAILABLE, failed: see gateway.md.
+it stops, and the gateway sends the rest again. The first limit, 132 MiB and then UNAVAILABLE, failed: see [gateway.md](gateway.md#what-the-real-cluster-taught-us).
 
 Weak spot: DEL, EXISTS and STRLEN fetch whole values though they need only the head of each record.
 

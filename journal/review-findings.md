@@ -71,6 +71,20 @@ A last reading of `lognode`, `voting` and `cluster` found nothing that loses dat
 | The history stayed unsaved until its next milestone | One save failed | It is tried again each second | `TestASaveThatFailsIsMadeUpFor` |
 | The status did not explain a damaged log | The folder's path had a bracket, and was taken for a pattern | Only the name within the folder is matched | `TestDamageIsExplainedWhateverTheFolderIsCalled` |
 
+## The operator's commands
+
+None of these could lose data by itself. Each told an operator, or a script, something untrue.
+
+| what went wrong | when | the fix | test |
+|---|---|---|---|
+| `holdout user delete bob` exited 0 | Cobra answers an unknown subcommand with the help | It is an error | `TestAMistypedVerbFails` |
+| `holdout layout` printed an old layout as the current one | No log answered, so it fell back on the file that it was given. After a forced recovery its output is meant to fence the lost machines | It fails | `TestAnOldFileIsNotPassedOffAsTheCurrentLayout` |
+| A real cluster was taken for a demo, and would have given a new site a loopback proxy | Its folder was given as `--dir`. Both keep a `cluster.toml` | Such a file is refused | `TestARealClusterIsNotTakenForADemo` |
+| A change of layout failed, and left its outcome to the operator; if the leader had died, it said only `EOF` | The lead moved during the order | It orders again. A change names a goal, so a repeat does nothing or is refused, and then the command looks in the layout. An id for each order would have needed a record of its own | `TestAChangeIsMadeOnceAcrossAChangeOfLeader` |
+| Status said `HEALTHY` of a voter with a hole | Its stores answered status, but no log heard them | It is a concern, unless a store already is | `TestWhatTheOperatorIsTold` |
+| `holdout scrub --last` overlooked a dispute | The log that it asked had just lost the lead | It asks the next leader | `TestOnlyALeaderIsBelievedAboutTheScrub` |
+| A trial's recording was emptied | The command was run again by mistake, and refused only afterwards | The file is written at the end | `TestATrialThatCannotBeginSparesAnEarlierRecording` |
+
 ## Tests that were changed
 
 Each change to a fault test was checked by someone who had not made it.

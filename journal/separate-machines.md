@@ -6,7 +6,7 @@ Until now every figure came from one machine, whose links were a proxy and whose
 The ledger bounds each answer by what was under way on its accounts, so it must see all their traffic, on one clock.
 
 - *Ship every answer to one checker.* That is 750,000 records a second, and an order between machines that is only as good as their clocks.
-- *A controller that tells agents what to do, faults included.* It would have to know everybody's way to cut power.
+- *A controller that tells each machine what to do, faults included.* It would have to know everybody's way to cut power.
 - *Shares.* Chosen, by reasoning; the others were not built. Each machine has accounts of its own, and runs the whole checker on them. What is merged is verdicts,
   histograms and ticks, all of which add up. Faults are a text file of times.
 

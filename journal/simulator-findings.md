@@ -69,7 +69,7 @@ That step is argued, and is not in the Spin model. Those who have voted are aske
 - **An old disk counts until the site's stores are rebuilt,** not only until its log is clean. One seed rolled back the second of two sites in the
   second between those, and no copy was left.
 - **An emptied disk and a restart can stop a cluster for good.** At three sites, say, one is emptied and another restarts before the first is voted out.
-  All data is there, but the test for suspects can never be met, and the core has no way for an operator to vouch. Of 22 runs in the first 401 seeds that ended
+  All data is there, but the test for suspects can never be met, and an operator could not yet [vouch](planned-work.md#vouching). Of 22 runs in the first 401 seeds that ended
   refusing, 7 had only emptied disks; the others had a disk rolled back, mostly a last site's.
 - A leader whose control messages pass while its entries do not holds writes up for the 5 s lag bound before it resigns. Those are the worst pauses below.
 
