@@ -30,6 +30,11 @@ alternates: 15 s of partitions, then the log. That also lets a copy go on after 
 
 Of eleven faults planted in the code, the tests caught ten. The survivor, not clearing a partition whose transfer had broken off, now has a test.
 
+## One package
+The store is large, and its one seam runs between the server and the open database. But the server's side uses over forty names of the database,
+its views and its holdings, so a package for it would hide nothing. What has a narrow face is apart: the archive of ids, the cache and the digest.
+[doc.go](../internal/store/doc.go) has a map of the rest.
+
 ## Figures
 From one shared 32-core machine with a load average of 45 to 70, one run each: good for orders of magnitude only.
 

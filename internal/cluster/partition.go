@@ -27,6 +27,9 @@ func PartitionOf(key []byte) Partition { return PartitionOfHash(KeyHash(key)) }
 // PartitionOfHash is PartitionOf, for a hash already computed.
 func PartitionOfHash(hash uint64) Partition { return Partition(hash >> 56) }
 
+// FirstHash is the lowest hash of the partition.
+func (p Partition) FirstHash() uint64 { return uint64(p) << 56 }
+
 // StoreNumber says which of a new site's stores is dealt the partition, given how
 // many it has. Each is dealt one unbroken range.
 func (p Partition) StoreNumber(stores int) int { return int(p) * stores / Partitions }

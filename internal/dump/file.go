@@ -39,7 +39,7 @@ const (
 	maxPairBytes = 2 * engine.MaxValueBytes
 )
 
-// Moment is the one place in the log that a backup shows.
+// Moment is the one position in the log that a backup shows.
 type Moment struct {
 	Term   voting.Term  `json:"term"`
 	Index  voting.Index `json:"index"`

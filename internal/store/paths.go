@@ -41,9 +41,6 @@ var (
 	manifestKey = []byte("mids")
 )
 
-// firstHash is the lowest hash of a partition.
-func firstHash(p cluster.Partition) uint64 { return uint64(p) << 56 }
-
 func isClientKey(key []byte) bool { return len(key) > 0 && key[0] == engine.NamespaceKey }
 
 func isID(key []byte) bool { return len(key) > 0 && key[0] == engine.NamespaceID }
@@ -103,7 +100,7 @@ func scanSpan(from uint64) span {
 	return span{appendScanPath(nil, from), []byte{recordTag, byte(cluster.PartitionOfHash(from)), plainKind}}
 }
 
-func clientSpan(p cluster.Partition) span { return scanSpan(firstHash(p)) }
+func clientSpan(p cluster.Partition) span { return scanSpan(p.FirstHash()) }
 
 func accountSpan(p cluster.Partition) span { return namespaceSpan(p, engine.NamespaceAccount) }
 
@@ -147,11 +144,9 @@ type mark struct {
 }
 
 func (m mark) append(b []byte) []byte {
-	b = codec.AppendUint(codec.AppendUint(b, m.Term), m.Index)
-	return codec.AppendUint(codec.AppendInt(b, m.time), m.writes)
+	return codec.AppendUint(codec.AppendInt(voting.AppendPosition(b, m.Position), m.time), m.writes)
 }
 
 func readMark(r *codec.Reader) mark {
-	position := voting.Position{Term: voting.Term(r.Uint()), Index: voting.Index(r.Uint())}
-	return mark{Position: position, time: engine.Time(r.Int()), writes: r.Uint()}
+	return mark{Position: voting.ReadPosition(r), time: engine.Time(r.Int()), writes: r.Uint()}
 }

@@ -135,7 +135,7 @@ func (v *view) scan(s wire.Scan, answer *wire.Fetched) error {
 		return true
 	}
 	for from := s.From; ; from = answer.Next {
-		answer.Next = firstHash(cluster.PartitionOfHash(from) + 1) // wraps to 0 after the last
+		answer.Next = (cluster.PartitionOfHash(from) + 1).FirstHash() // wraps to 0 after the last
 		if err := v.walk(scanSpan(from), visit); err != nil {
 			return err
 		}

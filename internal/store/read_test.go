@@ -60,7 +60,7 @@ func TestReadsThatCannotBeAnsweredFail(t *testing.T) {
 		"behind":       {At: last + 1, Keys: mine},
 		"not at":       {At: last - 1, Exact: true, Keys: mine},
 		"does not own": {At: last, Keys: universe},
-		"partition 25": {At: last, Scan: &wire.Scan{From: firstHash(255)}},
+		"partition 25": {At: last, Scan: &wire.Scan{From: cluster.Partition(255).FirstHash()}},
 	} {
 		if answer := s.fetch(f); !strings.Contains(answer.Failure, want) {
 			t.Errorf("want %q, got %q", want, answer.Failure)

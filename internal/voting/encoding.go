@@ -78,9 +78,17 @@ func appendBools(b []byte, values ...bool) []byte {
 	return b
 }
 
+// AppendPosition is the one encoding of a position, in messages and on disk.
+func AppendPosition(b []byte, p Position) []byte {
+	return codec.AppendUint(codec.AppendUint(b, p.Term), p.Index)
+}
+
+// ReadPosition reads what AppendPosition wrote.
+func ReadPosition(r *codec.Reader) Position { return reader{r}.position() }
+
 func appendPositions(b []byte, positions ...Position) []byte {
 	for _, p := range positions {
-		b = appendUints(b, uint64(p.Term), uint64(p.Index))
+		b = AppendPosition(b, p)
 	}
 	return b
 }

@@ -75,7 +75,7 @@ func (l *Log) appendGroup(writes []voting.Write, bytes int64) error {
 	record := slices.Grow(t.buffer[:0], int(bytes)+pageBytes)[:prefixBytes]
 	record = codec.AppendUint(appendState(record, state), len(writes))
 	for n, w := range writes {
-		record = appendChange(record, place{segment: t.number, offset: uint32(t.end)}, &changes[n], w.Entries)
+		record = appendChange(record, spot{segment: t.number, offset: uint32(t.end)}, &changes[n], w.Entries)
 	}
 	if err := t.write(record); err != nil {
 		return err

@@ -7,10 +7,10 @@ import (
 	"strconv"
 	"strings"
 
-	"holdout/internal/folder"
-
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sys/unix"
+
+	"holdout/internal/folder"
 )
 
 // segmentNumber counts segments from 1, without gaps.
@@ -20,7 +20,7 @@ const (
 	segmentSuffix = ".log"
 	// A spare file holds nothing that counts. It is on its way to being a segment.
 	spareSuffix = ".spare"
-	// freshSpare is the spare made on the spot when no other is ready.
+	// freshSpare is the spare that the writer makes itself when no other is ready.
 	freshSpare = "fresh" + spareSuffix
 )
 

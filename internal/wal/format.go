@@ -95,7 +95,7 @@ func (h header) record() []byte {
 	b = codec.AppendUint(b, h.number)
 	b = codec.AppendUint(b, h.salt)
 	b = codec.AppendInt(b, h.prevEnd)
-	b = appendPosition(b, h.last)
+	b = voting.AppendPosition(b, h.last)
 	if b = codec.AppendBool(b, h.state != nil); h.state != nil {
 		b = appendState(b, *h.state)
 	}
@@ -111,7 +111,7 @@ func decodeHeader(payload []byte) (header, error) {
 	} else if err := format.Log.Check(version); err != nil {
 		return header{}, err
 	}
-	h := header{number: segmentNumber(r.Uint()), salt: r.Uint(), prevEnd: r.Int(), last: readPosition(r)}
+	h := header{number: segmentNumber(r.Uint()), salt: r.Uint(), prevEnd: r.Int(), last: voting.ReadPosition(r)}
 	if r.Bool() {
 		h.state = readState(r)
 	}
@@ -123,41 +123,41 @@ func decodeHeader(payload []byte) (header, error) {
 type change struct {
 	reset   bool
 	after   voting.Position
-	entries []placed
+	entries []located
 }
 
-// placed is an entry without its content.
-type placed struct {
+// located is an entry without its content.
+type located struct {
 	term voting.Term
-	place
+	spot
 }
 
 // appendChange encodes a change into a record that is to be written at
 // start.offset, and notes in c where each entry will lie.
-func appendChange(record []byte, start place, c *change, entries []*pb.Entry) []byte {
+func appendChange(record []byte, start spot, c *change, entries []*pb.Entry) []byte {
 	record = codec.AppendBool(record, c.reset)
-	record = appendPosition(record, c.after)
+	record = voting.AppendPosition(record, c.after)
 	record = codec.AppendUint(record, len(entries))
 	for _, e := range entries {
 		from := len(record)
 		record = codec.AppendUint(record, e.GetTerm())
 		record = append(record, byte(e.GetType()))
 		record = codec.AppendBytes(record, e.GetData())
-		c.entries = append(c.entries, placed{voting.Term(e.GetTerm()), start.within(record, from, len(record))})
+		c.entries = append(c.entries, located{voting.Term(e.GetTerm()), start.within(record, from, len(record))})
 	}
 	return record
 }
 
 // decodeGroup reads a payload that lies at start, and adds its changes to a list.
-func decodeGroup(payload []byte, start place, changes []change) ([]change, *voting.State, error) {
+func decodeGroup(payload []byte, start spot, changes []change) ([]change, *voting.State, error) {
 	r := codec.NewReader(payload)
 	state := readState(r)
 	for n := r.Count(); n > 0 && r.Err() == nil; n-- {
-		c := change{reset: r.Bool(), after: readPosition(r)}
+		c := change{reset: r.Bool(), after: voting.ReadPosition(r)}
 		for m := r.Count(); m > 0 && r.Err() == nil; m-- {
 			from := len(payload) - r.Len()
 			term, _, _ := readEntry(r)
-			c.entries = append(c.entries, placed{voting.Term(term), start.within(payload, from, len(payload)-r.Len())})
+			c.entries = append(c.entries, located{voting.Term(term), start.within(payload, from, len(payload)-r.Len())})
 		}
 		changes = append(changes, c)
 	}
@@ -166,14 +166,6 @@ func decodeGroup(payload []byte, start place, changes []change) ([]change, *voti
 
 func readEntry(r *codec.Reader) (term uint64, kind pb.EntryType, data []byte) {
 	return r.Uint(), pb.EntryType(r.Byte()), r.Bytes()
-}
-
-func appendPosition(b []byte, p voting.Position) []byte {
-	return codec.AppendUint(codec.AppendUint(b, p.Term), p.Index)
-}
-
-func readPosition(r *codec.Reader) voting.Position {
-	return voting.Position{Term: voting.Term(r.Uint()), Index: voting.Index(r.Uint())}
 }
 
 func appendState(b []byte, s voting.State) []byte { return codec.AppendBytes(b, s.Append(nil)) }

@@ -53,6 +53,10 @@ func (k *keeper) tell(change func()) {
 	k.mu.Lock()
 	change()
 	k.mu.Unlock()
+	k.nudge()
+}
+
+func (k *keeper) nudge() {
 	select {
 	case k.wake <- struct{}{}:
 	default:
@@ -67,11 +71,11 @@ func (k *keeper) wantSpare(bytes int64) {
 	k.wanted = min(bytes, k.files.segmentBytes)
 	k.mu.Unlock()
 	if _, step := k.nextStep(); step > 0 {
-		k.tell(func() {})
+		k.nudge()
 	}
 }
 
-// takeSpare never waits: a file made on the spot is only slower to sync.
+// takeSpare never waits: a fresh file is only slower to sync.
 func (k *keeper) takeSpare() string {
 	k.mu.Lock()
 	defer k.mu.Unlock()

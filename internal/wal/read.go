@@ -74,7 +74,7 @@ func (l *Log) Cached(i voting.Index) bool {
 }
 
 // locate splits a range into the entries to read from disk and the cached ones after them.
-func (l *Log) locate(lo, hi voting.Index, maxBytes uint64) (cold []place, cached []*pb.Entry, err error) {
+func (l *Log) locate(lo, hi voting.Index, maxBytes uint64) (cold []spot, cached []*pb.Entry, err error) {
 	l.mu.RLock()
 	defer l.mu.RUnlock()
 	x := &l.index
@@ -87,10 +87,10 @@ func (l *Log) locate(lo, hi voting.Index, maxBytes uint64) (cold []place, cached
 		return nil, nil, nil
 	}
 	from := int(lo - x.base.Index - 1)
-	to := from + fitting(x.places[from:from+int(hi-lo)], maxBytes)
-	firstCached := len(x.places) - len(l.cache.entries)
+	to := from + fitting(x.spots[from:from+int(hi-lo)], maxBytes)
+	firstCached := len(x.spots) - len(l.cache.entries)
 	if from < firstCached {
-		cold = slices.Clone(x.places[from:min(to, firstCached)])
+		cold = slices.Clone(x.spots[from:min(to, firstCached)])
 	}
 	if to > firstCached {
 		cached = slices.Clone(l.cache.entries[max(from-firstCached, 0) : to-firstCached])
@@ -99,14 +99,14 @@ func (l *Log) locate(lo, hi voting.Index, maxBytes uint64) (cold []place, cached
 }
 
 // fitting counts the leading entries that fit in maxBytes, but at least one.
-func fitting(places []place, maxBytes uint64) int {
+func fitting(spots []spot, maxBytes uint64) int {
 	var bytes uint64
-	for n, p := range places {
+	for n, p := range spots {
 		if bytes += uint64(p.bytes) + entryOverheadBytes; bytes > maxBytes {
 			return max(n, 1)
 		}
 	}
-	return len(places)
+	return len(spots)
 }
 
 func (l *Log) hasSegment(s segmentNumber) bool {
@@ -116,21 +116,21 @@ func (l *Log) hasSegment(s segmentNumber) bool {
 }
 
 // readCold reads entries from index lo on, with one read for each segment.
-func (l *Log) readCold(lo voting.Index, places []place) ([]*pb.Entry, error) {
-	entries := make([]*pb.Entry, 0, len(places))
-	for len(places) > 0 {
-		first, n := places[0], 1
-		for n < len(places) && places[n].segment == first.segment {
+func (l *Log) readCold(lo voting.Index, spots []spot) ([]*pb.Entry, error) {
+	entries := make([]*pb.Entry, 0, len(spots))
+	for len(spots) > 0 {
+		first, n := spots[0], 1
+		for n < len(spots) && spots[n].segment == first.segment {
 			n++
 		}
-		span := make([]byte, places[n-1].offset+places[n-1].bytes-first.offset)
+		span := make([]byte, spots[n-1].offset+spots[n-1].bytes-first.offset)
 		err := l.files.readAt(first.segment, span, int64(first.offset))
 		if errors.Is(err, io.EOF) || errors.Is(err, fs.ErrNotExist) {
 			return nil, damaged(first.segment, "it is missing or cut short")
 		} else if err != nil {
 			return nil, fmt.Errorf("reading the log: %w", err)
 		}
-		for _, p := range places[:n] {
+		for _, p := range spots[:n] {
 			i := uint64(lo) + uint64(len(entries))
 			encoded := span[p.offset-first.offset:][:p.bytes]
 			if checksum(encoded) != p.checksum {
@@ -142,7 +142,7 @@ func (l *Log) readCold(lo voting.Index, places []place) ([]*pb.Entry, error) {
 			}
 			entries = append(entries, &pb.Entry{Term: &term, Index: &i, Type: &kind, Data: data})
 		}
-		places = places[n:]
+		spots = spots[n:]
 	}
 	return entries, nil
 }

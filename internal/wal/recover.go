@@ -83,7 +83,7 @@ func scanSegment(number segmentNumber, segment []byte) (scanned, error) {
 		if payload, ok = payloadAt(segment, h.salt, s.end); !ok {
 			break
 		}
-		start := place{segment: number, offset: uint32(s.end + prefixBytes)}
+		start := spot{segment: number, offset: uint32(s.end + prefixBytes)}
 		if s.changes, s.latest, err = decodeGroup(payload, start, s.changes); err != nil {
 			return scanned{}, damaged(number, "the record at byte %d is malformed", s.end)
 		}

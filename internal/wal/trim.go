@@ -45,7 +45,7 @@ func (l *Log) Trim(upTo voting.Index) {
 			break
 		}
 		l.index.trim(last)
-		l.cache.keep(len(l.index.places))
+		l.cache.keep(len(l.index.spots))
 		l.segments = l.segments[1:]
 		l.keeper.retire(oldest)
 	}

@@ -155,7 +155,7 @@ func (m *Apply) append(b []byte) []byte {
 	b = codec.AppendUint(b, m.Base)
 	b = codec.AppendUint(b, m.Unwanted)
 	b = m.Partitions.Append(b)
-	b = appendPosition(b, m.Prev)
+	b = voting.AppendPosition(b, m.Prev)
 	return appendList(b, m.Entries, appendApplied)
 }
 
@@ -163,19 +163,19 @@ func (m *Apply) read(r *codec.Reader) {
 	m.Base = voting.Index(r.Uint())
 	m.Unwanted = voting.Index(r.Uint())
 	m.Partitions = cluster.ReadPartitionSet(r)
-	m.Prev = readPosition(r)
+	m.Prev = voting.ReadPosition(r)
 	m.Entries = readList(r, readApplied)
 }
 
 func appendApplied(b []byte, e Applied) []byte {
-	b = appendPosition(b, e.Position)
+	b = voting.AppendPosition(b, e.Position)
 	b = codec.AppendInt(b, e.Time)
 	b = codec.AppendUint(b, e.Writes)
 	return engine.AppendEffects(b, e.Effects)
 }
 
 func readApplied(r *codec.Reader) (e Applied) {
-	e.Position = readPosition(r)
+	e.Position = voting.ReadPosition(r)
 	e.Time = engine.Time(r.Int())
 	e.Writes = r.Uint()
 	e.Effects = engine.ReadEffects(r)
@@ -184,7 +184,7 @@ func readApplied(r *codec.Reader) (e Applied) {
 
 func (m *Report) append(b []byte) []byte {
 	b = codec.AppendUint(b, m.Start)
-	b = appendPosition(b, m.Applied)
+	b = voting.AppendPosition(b, m.Applied)
 	b = codec.AppendInt(b, m.Time)
 	b = codec.AppendUint(b, m.Writes)
 	b = codec.AppendUint(b, m.Flushed)
@@ -201,7 +201,7 @@ func (m *Report) append(b []byte) []byte {
 
 func (m *Report) read(r *codec.Reader) {
 	m.Start = r.Uint()
-	m.Applied = readPosition(r)
+	m.Applied = voting.ReadPosition(r)
 	m.Time = engine.Time(r.Int())
 	m.Writes = r.Uint()
 	m.Flushed = voting.Index(r.Uint())

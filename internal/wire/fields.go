@@ -5,7 +5,6 @@ import (
 	"slices"
 
 	"holdout/internal/codec"
-	"holdout/internal/voting"
 )
 
 func appendList[T any](b []byte, list []T, appendOne func([]byte, T) []byte) []byte {
@@ -73,14 +72,6 @@ func readUpTo(r *codec.Reader, limit uint64) uint64 {
 func readSlot(r *codec.Reader) uint32 { return uint32(readUpTo(r, math.MaxUint32)) }
 
 func readLimit(r *codec.Reader) int { return int(readUpTo(r, math.MaxInt)) }
-
-func appendPosition(b []byte, p voting.Position) []byte {
-	return codec.AppendUint(codec.AppendUint(b, p.Term), p.Index)
-}
-
-func readPosition(r *codec.Reader) voting.Position {
-	return voting.Position{Term: voting.Term(r.Uint()), Index: voting.Index(r.Uint())}
-}
 
 func appendScan(b []byte, s *Scan) []byte {
 	if b = codec.AppendBool(b, s != nil); s == nil {

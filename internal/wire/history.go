@@ -21,9 +21,9 @@ type Milestone struct {
 	Text string
 }
 
-func (m *Recall) append(b []byte) []byte { return appendList(b, m.Known, appendPosition) }
+func (m *Recall) append(b []byte) []byte { return appendList(b, m.Known, voting.AppendPosition) }
 
-func (m *Recall) read(r *codec.Reader) { m.Known = readList(r, readPosition) }
+func (m *Recall) read(r *codec.Reader) { m.Known = readList(r, voting.ReadPosition) }
 
 func (m *Milestones) append(b []byte) []byte { return AppendMilestones(b, m.List) }
 
@@ -32,7 +32,7 @@ func (m *Milestones) read(r *codec.Reader) { m.List = ReadMilestones(r) }
 // AppendMilestones leaves out the message's type, for a file that must not depend on its number.
 func AppendMilestones(b []byte, list []Milestone) []byte {
 	return appendList(b, list, func(b []byte, m Milestone) []byte {
-		b = codec.AppendInt(appendPosition(b, m.At), m.Wall)
+		b = codec.AppendInt(voting.AppendPosition(b, m.At), m.Wall)
 		return codec.AppendBytes(codec.AppendBytes(b, m.Kind), m.Text)
 	})
 }
@@ -40,6 +40,6 @@ func AppendMilestones(b []byte, list []Milestone) []byte {
 // ReadMilestones undoes AppendMilestones.
 func ReadMilestones(r *codec.Reader) []Milestone {
 	return readList(r, func(r *codec.Reader) Milestone {
-		return Milestone{At: readPosition(r), Wall: engine.Time(r.Int()), Kind: voting.EventKind(r.Text()), Text: r.Text()}
+		return Milestone{At: voting.ReadPosition(r), Wall: engine.Time(r.Int()), Kind: voting.EventKind(r.Text()), Text: r.Text()}
 	})
 }

@@ -24,8 +24,8 @@ const (
 	// maxRows keeps a shard small enough to be doubled under its lock.
 	maxRows = 512
 
-	// MinBytes is the size of the smallest cache.
-	MinBytes = maxRows * bucketBytes
+	// minBytes is the size of the smallest cache.
+	minBytes = maxRows * bucketBytes
 )
 
 // Cache is a hash table that grows with its contents up to a fixed size, and
@@ -36,7 +36,6 @@ type Cache struct {
 	// Shards grow at about the same pace, so only its front is ever resident.
 	buckets []bucket
 	shards  []shard
-	rows    atomic.Int64 // of all shards together
 	filled  [cluster.Partitions]atomic.Bool
 
 	preparedRows atomic.Uint32 // of each shard
@@ -52,11 +51,11 @@ type shard struct {
 
 // New makes a cache that will never take more than maxBytes.
 func New(maxBytes int64) (*Cache, error) {
-	shards := int(maxBytes / MinBytes)
+	shards := int(maxBytes / minBytes)
 	if shards < 1 {
-		panic(fmt.Sprintf("cache: %d bytes are fewer than %d", maxBytes, MinBytes))
+		panic(fmt.Sprintf("cache: %d bytes are fewer than %d", maxBytes, minBytes))
 	}
-	memory, err := syscall.Mmap(-1, 0, shards*MinBytes, syscall.PROT_READ|syscall.PROT_WRITE,
+	memory, err := syscall.Mmap(-1, 0, shards*minBytes, syscall.PROT_READ|syscall.PROT_WRITE,
 		syscall.MAP_PRIVATE|syscall.MAP_ANON|syscall.MAP_NORESERVE)
 	if err != nil {
 		return nil, fmt.Errorf("reserving %d MiB for the cache: %w", maxBytes>>20, err)
@@ -70,7 +69,6 @@ func New(maxBytes int64) (*Cache, error) {
 	for i := range c.shards {
 		c.shards[i].rows.Store(1)
 	}
-	c.rows.Store(int64(shards))
 	c.preparedRows.Store(1)
 	return c, nil
 }
@@ -82,9 +80,6 @@ func (c *Cache) Close() {
 	c.buckets = nil
 	_ = syscall.Munmap(c.memory) // fails only for what is not a mapping
 }
-
-// Bytes is the size to which the table has grown.
-func (c *Cache) Bytes() int64 { return c.rows.Load() * bucketBytes }
 
 // MaxBytes is the size at which it stops growing.
 func (c *Cache) MaxBytes() int64 { return int64(len(c.memory)) }

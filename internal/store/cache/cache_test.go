@@ -67,7 +67,7 @@ func randomValue(random *rand.Rand) []byte {
 // grows and, with the larger numbers of keys, evicts.
 func TestAnswersAreThoseOfTheirIndex(t *testing.T) {
 	for _, keys := range []int{30, 3000, 30_000} {
-		c, w, random := newCache(t, 2*MinBytes), twin{}, rand.New(rand.NewPCG(1, uint64(keys)))
+		c, w, random := newCache(t, 2*minBytes), twin{}, rand.New(rand.NewPCG(1, uint64(keys)))
 		for i := range keys {
 			w[i] = []version{{0, randomValue(random)}}
 		}
@@ -136,27 +136,27 @@ func TestItGrowsWithItsContentsAndKnowsWhatIsAbsent(t *testing.T) {
 	if found, absent := count(c, 0, keys, Found), count(c, keys, 2*keys, Absent); min(found, absent) < keys*99/100 {
 		t.Errorf("of %d keys each, %d were found and %d absent", keys, found, absent)
 	}
-	if c.Bytes() > 160*keys {
-		t.Errorf("%d keys take %d bytes", keys, c.Bytes())
+	if grownBytes(c) > 160*keys {
+		t.Errorf("%d keys take %d bytes", keys, grownBytes(c))
 	}
 }
 
 func TestKeysInUseOutlastTenTimesTheCache(t *testing.T) {
 	const hot, capacity = 2000, maxRows * slots
-	c := newCache(t, MinBytes)
+	c := newCache(t, minBytes)
 	put(c, 0, hot)
 	for round := range 50 {
 		count(c, 0, hot, Found)
 		put(c, hot+round*capacity/5, hot+(round+1)*capacity/5)
 	}
-	if n := count(c, 0, hot, Found); n < hot*99/100 || c.Bytes() != MinBytes {
-		t.Errorf("%d of %d are left, in %d bytes", n, hot, c.Bytes())
+	if n := count(c, 0, hot, Found); n < hot*99/100 || grownBytes(c) != minBytes {
+		t.Errorf("%d of %d are left, in %d bytes", n, hot, grownBytes(c))
 	}
 }
 
 func TestNewFavouritesReplaceOldOnes(t *testing.T) {
 	const capacity = maxRows * slots
-	c := newCache(t, MinBytes)
+	c := newCache(t, minBytes)
 	read := func(from, to int) {
 		for i := from; i < to; i++ {
 			key, hash := keyOf(i)
@@ -177,7 +177,7 @@ func TestNewFavouritesReplaceOldOnes(t *testing.T) {
 }
 
 func TestKeysThatShareAHashAreKeptApart(t *testing.T) {
-	c := newCache(t, MinBytes)
+	c := newCache(t, minBytes)
 	c.Put([]byte("one"), 7, []byte("1"), 1)
 	c.Put([]byte("two"), 7, []byte("2"), 1)
 	for key, want := range map[string]string{"one": "1", "two": "2", "six": ""} {
@@ -188,7 +188,7 @@ func TestKeysThatShareAHashAreKeptApart(t *testing.T) {
 }
 
 func TestAnOldValueDoesNotReturnOnceItsSuccessorIsEvicted(t *testing.T) {
-	c, key := newCache(t, MinBytes), []byte("key")
+	c, key := newCache(t, minBytes), []byte("key")
 	hash := cluster.KeyHash(key)
 	put(c, 0, 2*maxRows*slots)
 	c.Put(key, hash, []byte("new"), 2)
@@ -221,4 +221,12 @@ func TestForgottenPartitionsAreUnknownAndTheOthersStay(t *testing.T) {
 	if kept < keys*7/10 {
 		t.Fatalf("only %d of %d keys are left", kept, keys)
 	}
+}
+
+// grownBytes is the size to which the table has grown.
+func grownBytes(c *Cache) (sum int64) {
+	for i := range c.shards {
+		sum += int64(c.shards[i].rows.Load()) * bucketBytes
+	}
+	return sum
 }

@@ -49,5 +49,4 @@ func (c *Cache) double(s *shard, shard int, rows uint32) {
 		s.bytes += int32(low.load() + high.load())
 	}
 	s.rows.Store(2 * rows)
-	c.rows.Add(int64(rows))
 }

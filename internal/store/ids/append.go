@@ -24,8 +24,6 @@ const (
 // Record is a key and its value.
 type Record struct{ Key, Value []byte }
 
-func hashOf(key []byte) uint64 { return cluster.KeyHash(key) }
-
 // appender is the state of Append and Seal.
 type appender struct {
 	now      int64
@@ -72,31 +70,31 @@ func (a *Archive) Append(records []Record, now int64) error {
 	return nil
 }
 
-// placed is a record's place in the caller's slice.
-type placed struct {
-	hash  uint64
-	place int
+// hashed is a record's hash, and its number in the caller's slice.
+type hashed struct {
+	hash   uint64
+	number int
 }
 
 // arrange orders the live records by partition, so that the copy of one
 // partition need read only a few of their blocks. It also finds when the last lapses.
-func (a *Archive) arrange(records []Record) (order []placed, until int64, err error) {
+func (a *Archive) arrange(records []Record) (order []hashed, until int64, err error) {
 	var starts [cluster.Partitions + 1]int
-	live := make([]placed, 0, len(records))
+	live := make([]hashed, 0, len(records))
 	for i, r := range records {
-		if len(r.Key) == 0 || len(r.Key)+len(r.Value) > MaxRecordBytes {
+		if len(r.Key) == 0 || len(r.Key)+len(r.Value) > maxRecordBytes {
 			return nil, 0, fmt.Errorf("an id of %d bytes with a value of %d does not fit in a block", len(r.Key), len(r.Value))
 		}
 		if lapses := a.Until(r.Value); lapses > a.appender.now {
-			hash := hashOf(r.Key)
-			live, until = append(live, placed{hash, i}), max(until, lapses)
+			hash := cluster.KeyHash(r.Key)
+			live, until = append(live, hashed{hash, i}), max(until, lapses)
 			starts[partitionOf(hash)+1]++
 		}
 	}
 	for p := range cluster.Partitions {
 		starts[p+1] += starts[p]
 	}
-	order = make([]placed, len(live))
+	order = make([]hashed, len(live))
 	for _, r := range live {
 		next := &starts[partitionOf(r.hash)]
 		order[*next] = r
@@ -106,12 +104,12 @@ func (a *Archive) arrange(records []Record) (order []placed, until int64, err er
 }
 
 // fillBlock makes the open generation's next block, and returns the records left.
-func (w *appender) fillBlock(records []Record, order []placed) []placed {
+func (w *appender) fillBlock(records []Record, order []hashed) []hashed {
 	start := len(w.blocks)
 	w.blocks, w.hashes = slices.Grow(w.blocks, blockBytes), w.hashes[:0]
 	for ; len(order) > 0; order = order[1:] {
-		r := records[order[0].place]
-		if len(w.blocks)-start+len(r.Key)+len(r.Value) > MaxRecordBytes {
+		r := records[order[0].number]
+		if len(w.blocks)-start+len(r.Key)+len(r.Value) > maxRecordBytes {
 			break
 		}
 		w.blocks, w.hashes = appendRecord(w.blocks, r.Key, r.Value), append(w.hashes, order[0].hash)

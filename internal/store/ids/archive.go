@@ -21,15 +21,15 @@ package ids
 import (
 	"context"
 	"errors"
-	"fmt"
 	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
 
-	"holdout/internal/folder"
-
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"holdout/internal/cluster"
+	"holdout/internal/folder"
 )
 
 // Options says where an archive is and what it may use.
@@ -125,7 +125,7 @@ func (a *Archive) indexAgain(blocks extent) error {
 	for number := blocks.first; number < blocks.end; number++ {
 		hashes = hashes[:0]
 		err := s.readBlock(number, buffer, func(key, _ []byte) bool {
-			hashes = append(hashes, hashOf(key))
+			hashes = append(hashes, cluster.KeyHash(key))
 			return true
 		})
 		if err == nil {
@@ -205,10 +205,6 @@ func (a *Archive) write(file vfs.File, data []byte) error {
 	a.written.Add(int64(len(data)))
 	_, err := file.Write(data)
 	return err
-}
-
-func errChecksum(name string, offset int64) error {
-	return fmt.Errorf("%s fails its checksum at byte %d", name, offset)
 }
 
 func (a *Archive) syncDir() error { return folder.SyncDirOn(a.Files, a.Dir) }

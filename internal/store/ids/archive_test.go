@@ -121,13 +121,13 @@ func TestOneKeyManyTimesOverflowsItsPage(t *testing.T) {
 func TestKeysWithOneFingerprintAreToldApart(t *testing.T) {
 	t.Parallel()
 	first, second := []byte("id-51760"), []byte("id-813159")
-	if fingerprintOf(hashOf(first)) != fingerprintOf(hashOf(second)) {
+	if fingerprintOf(cluster.KeyHash(first)) != fingerprintOf(cluster.KeyHash(second)) {
 		t.Fatal("the keys no longer collide")
 	}
 	p := newPair(t, vfs.NewMem(), tinyMemory)
 	value := func(key []byte) []byte { return append(binary.BigEndian.AppendUint64(nil, forever), key...) }
 	expect := func(key, want []byte) {
-		s, q := p.Snapshot(), []Query{{Key: key, Hash: hashOf(key)}}
+		s, q := p.Snapshot(), []Query{{Key: key, Hash: cluster.KeyHash(key)}}
 		defer s.Close()
 		if p.must(s.Find(q, 0)); !bytes.Equal(q[0].Value, want) {
 			t.Fatalf("%s has %q, want %q", key, q[0].Value, want)
@@ -151,7 +151,7 @@ func TestAFullFilterStopsNearlyAll(t *testing.T) {
 	p.fill(40, forever)
 	r, passed := p.head().runs[0], 0
 	for n := range 100_000 {
-		hash := hashOf(fmt.Append(nil, "absent", n))
+		hash := cluster.KeyHash(fmt.Append(nil, "absent", n))
 		if mask := bloomMask(hash, r.filter.bits); r.filter.word(r.rank(hash))&mask == mask {
 			passed++
 		}
@@ -165,7 +165,7 @@ func TestARecordThatCannotFitIsRefused(t *testing.T) {
 	t.Parallel()
 	p := newPair(t, vfs.NewMem(), tinyMemory)
 	value := binary.BigEndian.AppendUint64(nil, forever)
-	key := bytes.Repeat([]byte{1}, MaxRecordBytes-len(value))
+	key := bytes.Repeat([]byte{1}, maxRecordBytes-len(value))
 	p.must(p.Append([]Record{{key, value}}, 0))
 	if p.Append([]Record{{append(key, 1), value}}, 0) == nil || p.Append([]Record{{nil, value}}, 0) == nil {
 		t.Fatal("it was taken")

@@ -26,7 +26,7 @@ const (
 	salvageBlocks  = 256
 )
 
-func (s *Snapshot) counts(hash, block uint64) bool { return block >= s.firsts[partitionOf(hash)] }
+func (s *Snapshot) isVoid(hash, block uint64) bool { return block < s.firsts[partitionOf(hash)] }
 
 // End is the number of the next block.
 func (a *Archive) End() uint64 { return a.head().end }
@@ -98,7 +98,7 @@ func (a *Archive) Salvage() (records []Record, bytesRead int, done func(), err e
 	buffer := make([]byte, step.blocks()*blockBytes)
 	for number := step.first; number < step.end && err == nil; number++ {
 		err = s.readBlock(number, buffer[(number-step.first)*blockBytes:][:blockBytes], func(key, value []byte) bool {
-			if s.counts(hashOf(key), number) {
+			if !s.isVoid(cluster.KeyHash(key), number) {
 				records = append(records, Record{key, value})
 			}
 			return true

@@ -96,7 +96,7 @@ func (x *search) inRun(r *runIndex, queries []Query) (err error) {
 func (x *search) inBlocks(s *Snapshot, queries []Query, now int64) (err error) {
 	s.announceBlocks(x.blocks)
 	for i := 0; i < len(x.blocks) && err == nil; i++ {
-		if q := &queries[x.askers[i]]; q.Value == nil && s.counts(q.Hash, x.blocks[i]) {
+		if q := &queries[x.askers[i]]; q.Value == nil && !s.isVoid(q.Hash, x.blocks[i]) {
 			err = s.readBlock(x.blocks[i], x.buffer[:], func(key, value []byte) bool {
 				if bytes.Equal(key, q.Key) && s.archive.Until(value) > now {
 					q.Value = bytes.Clone(value)

@@ -15,8 +15,8 @@ import (
 const (
 	blockBytes = 4096
 	blockRoom  = blockBytes - checksumBytes
-	// MaxRecordBytes bounds a key and its value together.
-	MaxRecordBytes = blockRoom - maxLengthsBytes
+	// maxRecordBytes bounds a key and its value together.
+	maxRecordBytes = blockRoom - maxLengthsBytes
 
 	maxLengthsBytes = 4
 )

@@ -26,7 +26,7 @@ const (
 
 func fingerprintOf(hash uint64) uint64 { return hash &^ offsetMask }
 
-func partitionOf(hash uint64) int { return int(hash >> 56) }
+func partitionOf(hash uint64) int { return int(cluster.PartitionOfHash(hash)) }
 
 func (e entry) fingerprint() uint64 { return fingerprintOf(uint64(e)) }
 

@@ -85,11 +85,11 @@ func (a *Archive) refilter(r run, bytes int64) error {
 			return err
 		}
 	}
-	a.change(func(s *Snapshot) { s.runs[s.placeOf(r)].filter = f })
+	a.change(func(s *Snapshot) { s.runs[s.numberOf(r)].filter = f })
 	return nil
 }
 
-func (s *Snapshot) placeOf(r run) int {
+func (s *Snapshot) numberOf(r run) int {
 	return slices.IndexFunc(s.runs, func(other run) bool { return other.runIndex == r.runIndex })
 }
 

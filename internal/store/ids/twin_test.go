@@ -78,7 +78,7 @@ func (w twin) differences(s *Snapshot, p cluster.Partition) error {
 	queries, inPartition := make([]Query, w.keys+3000), map[string][]byte{}
 	for n := range queries {
 		key := keyOf(n)
-		if queries[n] = (Query{Key: key, Hash: hashOf(key)}); cluster.PartitionOf(key) == p && w.live(n) != nil {
+		if queries[n] = (Query{Key: key, Hash: cluster.KeyHash(key)}); cluster.PartitionOf(key) == p && w.live(n) != nil {
 			inPartition[string(key)] = w.live(n)
 		}
 	}

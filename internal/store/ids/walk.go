@@ -22,7 +22,7 @@ func (s *Snapshot) WalkBlocks(p cluster.Partition, first, end uint64, visit func
 		if !w.begin(r.extent) {
 			continue
 		}
-		c := cursor{run: r.runIndex, page: r.home(uint64(p) << 56)}
+		c := cursor{run: r.runIndex, page: r.home(p.FirstHash())}
 		if err := c.each(w.note); err != nil {
 			return err
 		}
@@ -98,6 +98,6 @@ func (w *walk) read() error {
 }
 
 func (w *walk) filter(key, value []byte) bool {
-	w.stopped = partitionOf(hashOf(key)) == w.partition && !w.visit(w.block, key, value)
+	w.stopped = partitionOf(cluster.KeyHash(key)) == w.partition && !w.visit(w.block, key, value)
 	return !w.stopped
 }
