@@ -232,6 +232,8 @@ func (r *relay) receive(from cluster.Process, frame []byte) {
 		if from == r.leader.log {
 			r.stream.echoed(m.Echo)
 		}
+	case *wire.Sounding:
+		r.network.Send(from, transport.Control, wire.Encode(&wire.Sounding{Sent: m.Sent}))
 	case *wire.Registered:
 		r.stream.registered(m)
 	case *wire.Replies:

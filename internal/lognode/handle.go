@@ -24,6 +24,10 @@ func (s *Server) handle(from cluster.Process, frame []byte) {
 			r.transit.noteBatch(from, m.Number)
 		}
 		s.onRequest(input{from, sequencer.List(m), len(frame)})
+	case *wire.Sounding:
+		if r := s.reign.Load(); r != nil {
+			r.transit.noteSounding(from, m.Sent)
+		}
 	case *wire.Register:
 		s.onRequest(input{from, m, len(frame)})
 	case *wire.Fetched, *wire.Nominees:

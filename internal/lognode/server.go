@@ -110,10 +110,14 @@ func (s *Server) tasks() []func(context.Context) error {
 
 func (s *Server) tick() error {
 	var inTransit voting.Transit
-	if r := s.reign.Load(); r != nil {
+	r := s.reign.Load()
+	if r != nil {
 		inTransit = r.transit.measure(s.clock.Monotonic())
 	}
-	s.voter.tick(s.stores.refresh(s.log.Base().Index), tallyOf(s.stores.furthest()), inTransit)
+	ballast := s.voter.tick(s.stores.refresh(s.log.Base().Index), tallyOf(s.stores.furthest()), inTransit)
+	if r != nil && ballast > 0 {
+		r.sound(s.clock.Monotonic(), ballast)
+	}
 	return nil
 }
 

@@ -14,13 +14,24 @@ import (
 // transitMemory is how long a gateway's word, or the executor's last idle moment, counts.
 const transitMemory = 500 * time.Millisecond
 
-// transit finds the waits that a leader's links to the entry points cause, in two ways.
+const (
+	// mostBallast is little enough for a connection that was idle to carry it in a few round trips.
+	mostBallast = 256 << 10
+	soundEvery  = 500 * time.Millisecond
+	// soundingLost is when a sounding is given up: its connection may have broken.
+	soundingLost = 5 * time.Second
+)
+
+// transit finds the waits that a leader's links to the entry points cause, in three ways.
 //
 // Gateways say how long they have waited. That is time in transit only if the executor keeps
 // running out of work: otherwise it is overload, which another leader would suffer just the same.
 //
 // A gateway's Hello also names the batch that it sent last, and overtakes that on a lane of its own.
 // Unlike the gateway's wait, the batch's delay does not grow when a follower holds up writes.
+//
+// Links can carry the batches and yet not the log, which is several times as much.
+// So when the core asks for it, the leader sends each gateway some ballast, and times that.
 type transit struct {
 	idleAt, fullAt atomic.Int64
 
@@ -34,6 +45,9 @@ type gatewayLink struct {
 	last    uint64        // the batch that came last
 	awaited uint64        // one that has been announced and has not come, or zero
 	since   voting.Time   // when it was announced
+
+	sounded  voting.Time // when the last sounding left
+	sounding bool        // it has not come back
 }
 
 func (t *transit) noteIdle(now voting.Time) { t.idleAt.Store(int64(now)) }
@@ -73,26 +87,56 @@ func (t *transit) noteBatch(gateway cluster.Process, number uint64) {
 	}
 }
 
+// startSoundings gives the gateways in touch that are due one, and counts it as sent.
+func (t *transit) startSoundings(now voting.Time) (due []cluster.Process) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	for gateway, l := range t.gateways {
+		if age := now - l.sounded; now-l.heard <= transitMemory && (age >= soundingLost || age >= soundEvery && !l.sounding) {
+			l.sounded, l.sounding, due = now, true, append(due, gateway)
+		}
+	}
+	return due
+}
+
+func (t *transit) noteSounding(gateway cluster.Process, sent voting.Time) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if l := t.linkTo(gateway); l.sounded == sent {
+		l.sounding = false
+	}
+}
+
+// sound sends the ballast on the lane of the replies, whose connection is open and warm.
+func (r *reign) sound(now voting.Time, ballast uint64) {
+	for _, gateway := range r.transit.startSoundings(now) {
+		r.Send(gateway, &wire.Sounding{Sent: now, Ballast: make([]byte, min(ballast, mostBallast))})
+	}
+}
+
 // measure gives what most of the gateways in touch suffer.
 // One gateway alone proves nothing against the leader: its own links may be thin.
 func (t *transit) measure(now voting.Time) voting.Transit {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	var waits, delays []time.Duration
+	var waits, inbound, outbound []time.Duration
 	for _, l := range t.gateways {
 		if now-l.heard > transitMemory {
 			continue
 		}
-		var delay time.Duration
+		var in, out time.Duration
 		if l.awaited != 0 {
-			delay = now - max(l.since, voting.Time(t.fullAt.Load()))
+			in = now - max(l.since, voting.Time(t.fullAt.Load()))
 		}
-		waits, delays = append(waits, l.waited), append(delays, delay)
+		if l.sounding && now-l.sounded < soundingLost {
+			out = now - l.sounded
+		}
+		waits, inbound, outbound = append(waits, l.waited), append(inbound, in), append(outbound, out)
 	}
 	if now-voting.Time(t.idleAt.Load()) > transitMemory {
 		waits = nil
 	}
-	return voting.Transit{Wait: ofMost(waits), Inbound: ofMost(delays)}
+	return voting.Transit{Wait: ofMost(waits), Inbound: ofMost(inbound), Outbound: ofMost(outbound)}
 }
 
 // ofMost is the longest wait that most of them reach, or zero if there are none.

@@ -54,3 +54,24 @@ func TestABatchIsUnderWayFromItsAnnouncementToItsArrival(t *testing.T) {
 	after("the leader kept it out until now", 12, 10, step)
 	after("a new stream", 1, 1, 0)
 }
+
+func TestASoundingIsUnderWayUntilItIsBackOrGivenUp(t *testing.T) {
+	const gateway = "nyc/gateway"
+	var links transit
+	now := time.Hour
+	after := func(what string, d, want time.Duration, wantDue int) {
+		t.Helper()
+		now += d
+		links.noteHello(now, gateway, &wire.Hello{})
+		if got, due := links.measure(now).Outbound, links.startSoundings(now); got != want || len(due) != wantDue {
+			t.Errorf("%s: %v under way, and %v due; want %v and %d", what, got, due, want, wantDue)
+		}
+	}
+	after("the first", 0, 0, 1)
+	links.noteSounding(gateway, now)
+	after("it came at once", soundEvery/2, 0, 0)
+	after("the second", soundEvery/2, 0, 1)
+	links.noteSounding(gateway, now-soundEvery)
+	after("only the first came, again", time.Second, time.Second, 0)
+	after("it is lost", soundingLost, 0, 1)
+}

@@ -172,7 +172,8 @@ func (v *voter) receive(m voting.Message) {
 	v.step(func(now voting.Time) { v.node.Receive(now, m) })
 }
 
-func (v *voter) tick(own voting.Copy, tally voting.Tally, inTransit voting.Transit) {
+// tick returns the ballast with which the core wants its links sounded, if any.
+func (v *voter) tick(own voting.Copy, tally voting.Tally, inTransit voting.Transit) (ballast uint64) {
 	v.step(func(now voting.Time) {
 		for h := range v.flowing {
 			v.flowing[h] = max(0, v.flowing[h]-1)
@@ -181,7 +182,9 @@ func (v *voter) tick(own voting.Copy, tally voting.Tally, inTransit voting.Trans
 		v.node.SetTally(tally)
 		v.node.SetTransit(inTransit)
 		v.node.Tick(now)
+		ballast = v.node.Ballast()
 	})
+	return ballast
 }
 
 func (v *voter) synced(seq uint64) {

@@ -8,8 +8,9 @@ import "time"
 // Transit is how the links between a leader and most entry points fare.
 // The core cannot see that itself: what does arrive is served at once.
 type Transit struct {
-	Wait    time.Duration // for an answer, while the leader had time to spare
-	Inbound time.Duration // for a batch to reach it
+	Wait     time.Duration // for an answer, while the leader had time to spare
+	Inbound  time.Duration // for a batch to reach it
+	Outbound time.Duration // for the ballast that it has sent them to arrive
 }
 
 // SetTransit reports on a leader's links to the entry points.
@@ -25,11 +26,38 @@ func (n *Node) SetTransit(t Transit) {
 // A sign counts for a while after it has gone: the voters never catch up at quite the same moment.
 func (n *Node) noteJam() {
 	l, t := n.lead, n.cfg.Timing
-	voters := (n.members.votingSites() & n.hears()).without(n.cfg.Host)
-	starved := voters.where(func(h Host) bool { return n.ownLag(h) > t.Lately && !n.diskIsSlow(h) })
-	if l.transit.Inbound > t.Lately || starved == voters && starved.Len() >= 2 {
+	if l.transit.Inbound > t.Lately || n.allLagging().Len() >= 2 || l.transit.Outbound > t.Lately && n.Ballast() > 0 {
 		l.jammedTil = n.awake + t.Stall
 	}
+}
+
+// allLagging is the other voters in touch if each of them lags on a sound disk, and otherwise nobody.
+func (n *Node) allLagging() HostSet {
+	voters := (n.members.votingSites() & n.hears()).without(n.cfg.Host)
+	if voters.where(func(h Host) bool { return n.ownLag(h) <= n.cfg.Timing.Lately || n.diskIsSlow(h) }) != 0 {
+		return 0
+	}
+	return voters
+}
+
+// Ballast is how many bytes a leader should send to each entry point, to find out which end
+// of the link to its only follower is thin: as many as that follower lacks. It is usually zero.
+//
+// Once both have given way in turn, the lead is no better off at the other end, and the follower goes.
+func (n *Node) Ballast() uint64 {
+	l, t := n.lead, n.cfg.Timing
+	if l == nil || l.transit.Inbound > t.Lately {
+		return 0
+	}
+	lagging := n.allLagging()
+	if lagging.Len() != 1 || !n.dispensable() {
+		return 0
+	}
+	h := lagging.first()
+	if theirs := n.gossip(h); n.awake < n.chokedTil && theirs != nil && theirs.Reach.Wait > t.Stall {
+		return 0
+	}
+	return l.timeline.total() - l.timeline.bytesUpTo(l.reached(h))
 }
 
 func (n *Node) diskIsSlow(h Host) bool { return n.lead.peers[h].diskWait > n.cfg.Timing.Lately }

@@ -49,6 +49,17 @@ func (m *Standing) read(r *codec.Reader) {
 	m.Echo = r.Uint()
 }
 
+func (m *Sounding) append(b []byte) []byte {
+	return codec.AppendBytes(codec.AppendInt(b, m.Sent), m.Ballast)
+}
+
+func (m *Sounding) read(r *codec.Reader) {
+	m.Sent = voting.Time(r.Int())
+	if ballast := r.Bytes(); len(ballast) > 0 {
+		m.Ballast = ballast
+	}
+}
+
 func (m *Register) append(b []byte) []byte { return codec.AppendUint(b, m.Nonce) }
 
 func (m *Register) read(r *codec.Reader) { m.Nonce = r.Uint() }

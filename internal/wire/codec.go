@@ -37,6 +37,7 @@ const (
 	tagDigest
 	tagDigested
 	tagOutvoted
+	tagSounding
 )
 
 var blanks = [...]func() Message{
@@ -59,6 +60,7 @@ var blanks = [...]func() Message{
 	tagDigest:     func() Message { return new(Digest) },
 	tagDigested:   func() Message { return new(Digested) },
 	tagOutvoted:   func() Message { return new(Outvoted) },
+	tagSounding:   func() Message { return new(Sounding) },
 }
 
 func (*Voting) tag() tag     { return tagVoting }
@@ -80,6 +82,7 @@ func (*Milestones) tag() tag { return tagMilestones }
 func (*Digest) tag() tag     { return tagDigest }
 func (*Digested) tag() tag   { return tagDigested }
 func (*Outvoted) tag() tag   { return tagOutvoted }
+func (*Sounding) tag() tag   { return tagSounding }
 
 // Encode makes the frame of a message.
 func Encode(m Message) []byte { return m.append(append(make([]byte, 0, 128), byte(m.tag()))) }

@@ -47,6 +47,13 @@ type Roster struct {
 	Changes       uint64
 }
 
+// Sounding tries how much a leader's link to an entry point carries.
+// The gateway sends it back at once, without the ballast.
+type Sounding struct {
+	Sent    voting.Time // on the leader's clock
+	Ballast []byte
+}
+
 // Register asks the leader for a new stream.
 type Register struct{ Nonce uint64 }
 

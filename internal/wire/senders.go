@@ -50,6 +50,7 @@ var routes = [len(blanks)][]route{
 	tagOutvoted:   {logToStore},
 	tagRecall:     {logToLog},
 	tagMilestones: {logToLog},
+	tagSounding:   {logToGateway, gatewayToLog},
 }
 
 // streamRoutes is the same for raw streams, which copy a store's data.

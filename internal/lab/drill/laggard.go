@@ -29,6 +29,7 @@ func laggard() Drill {
 		{Name: "leader-of-4", About: "the same at four sites, where the panel would let it drop two", Schedule: chokedLeader(4)},
 		{Name: "leader-of-3", About: "the same at three sites", Schedule: chokedLeader(3)},
 		{Name: "leader-of-2", About: "the same at two sites, where it must not drop the other", Schedule: chokedLeader(2)},
+		{Name: "narrow-of-2", About: "at two sites, its links carry the clients' requests, but not the log", Schedule: narrowLeader},
 		{Name: "leader-to-clients", About: "only its links to the entry points are, so that all looks well from inside", Schedule: leaderFarFromClients},
 	}}
 }
@@ -147,6 +148,20 @@ func chokedLeader(sites int) func(*Stage) {
 		s.AimFullRate(what, s.Since(from))
 		s.AimChanges(what, s.Since(from), 1, 2) // it alone is dropped, and the lead may then move to a faster site
 	}
+}
+
+// narrowLeader's clients are served, so writes would go on even if it dropped the other voter.
+// But no site could ever catch up with it again, and each new write would have one copy.
+func narrowLeader(s *Stage) {
+	const bitsPerWrite = 667 // two thirds of what the log takes
+	s.ShrinkTo(2)
+	leader, followers := s.Roles()
+	from, what := s.Now(), "narrow all links of "+leader+", the leader"
+	fault := fmt.Sprintf("throttle %%s %%s %g", s.options.Load.WriteRate*bitsPerWrite/1e6)
+	s.DoAs(what, between(fault, []string{leader}, without(s.Demo.Cluster().Places(), leader))...)
+	s.Wait(s.Pick(time.Minute, 15*time.Second))
+	s.MustServe(what, s.Since(from))
+	s.Expect(slices.Contains(s.AwaitWritable().Voters, followers[0]), "%s has dropped %s, whose links are sound", leader, followers[0])
 }
 
 // leaderFarFromClients leaves links so thin that a write is past its deadline

@@ -95,6 +95,10 @@ var networkRules = []prose.Rule[action]{
 		delay := t.time()
 		t.each(t.who(), func(h *host) { h.transit.Inbound = delay })
 	}},
+	{Form: "ballast takes {time} to leave {hosts}", Means: func(t *telling) {
+		delay := t.time()
+		t.each(t.who(), func(h *host) { h.transit.Outbound = delay })
+	}},
 	{Form: "gateways wait {time} for {hosts}", Means: func(t *telling) {
 		wait := t.time()
 		t.each(t.who(), func(h *host) { h.transit.Wait = wait })
