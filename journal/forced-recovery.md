@@ -21,7 +21,7 @@ needs no new rule: its old marker is simply lower.
 |---|---|
 | The founder's disk was copied just before the recovery, as a careful operator would, and is restored later. It hears of the era, finds itself named, and founds it again | Founding follows only from an order on that disk, which is deleted once obeyed. Hearing of the era sets that log aside |
 | Two operators recover on the two sides of a cut, and both eras are number 1 | The number includes the founder's host. One wins, and the other's data is set aside |
-| The witnesses are fenced first, and the command dies: nobody can lead | The founder's order comes first, and decides. It spreads the era itself |
+| The witnesses are fenced first, and the command dies: nobody can lead | The founder's order comes before any voter is told, and decides. It spreads the era itself |
 | The founder's log grows between the survey and the order | The order is carried out at the next opening, when the log stands still, and dropped if its end has moved |
 | Only the founder's committed entries are kept | A follower's commit index trails what was acknowledged. The whole log is kept |
 | A store is at a lower index than the founder's log, but on another branch of its uncommitted tail | The era lists the tail by term, and "lower" counts only up to the commit |
@@ -47,6 +47,22 @@ the live 102, and every write since was set aside.
 
 It also found that a survivor that is ahead of the founder sets its data aside at once, and is then no use for a second recovery. The way back is by hand, in
 [docs/maintenance.md](../docs/maintenance.md#forced-recovery).
+
+## An order that nobody knows of
+
+The founder's order once came first of all. If the founder then died, and the old voters turned out to be alive, they served as if nothing had happened.
+Whenever the founder was next switched on, it set aside all that they had written. The documents said to empty its folders; nothing made anyone do so.
+
+- **A second step, which confirms the order.** The founder can die just after that one instead.
+- **An order that lapses at a restart.** It must outlast one once the founder's log is rewritten, and the founder can die just after that.
+- **Chosen: fence the gateways first.** The order still takes effect however late, but no write can have come in between, except through a gateway that
+  the warning named. Going back is then an act, `recover --abandon`, which asks every log. It is every log, and not just the founder, because a second
+  attempt may have chosen another. Gateways are safe to take back, since they keep nothing else and nobody takes a layout from them.
+
+The price is that an interrupted recovery keeps the old voters from their clients, even if no order was ever given.
+
+The command also used to say that no client could reach the old voters, if every gateway answered. But a quorum can add an entry point, so no survey can show that.
+It now says so, and asks gateways and witnesses too for the names that they have heard of.
 
 ## Saying what is lost
 

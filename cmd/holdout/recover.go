@@ -11,7 +11,7 @@ import (
 func recoverCommand() *cobra.Command {
 	var target targetFlags
 	var site string
-	var dryRun bool
+	var dryRun, abandon bool
 	cmd := &cobra.Command{
 		Use:   "recover",
 		Short: "Go on from one surviving site, when the voters are gone for good",
@@ -20,11 +20,21 @@ THIS CAN LOSE ACKNOWLEDGED WRITES. It first shows each survivor's position, what
 lost and whether the old voters can be fenced, and then asks. There is no --yes.
 
 Start every process that is left before you run it. The old voters can come back
-afterwards, but only to be refilled: what they hold is moved aside.`,
+afterwards, but only to be refilled: what they hold is moved aside.
+
+If it is interrupted, the gateways may be left shunning the old voters. Run it again
+to finish, or with --abandon to go back, which it allows only if no log has the order.`,
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			client, err := target.client()
 			if err != nil {
+				return err
+			}
+			if abandon {
+				freed, err := maintenance.AbandonRecovery(cmd.Context(), client)
+				for _, gateway := range freed {
+					fmt.Fprintf(cmd.OutOrStdout(), "%s is back with the old voters.\n", gateway)
+				}
 				return err
 			}
 			recovery, err := maintenance.PlanRecovery(cmd.Context(), client, site)
@@ -47,5 +57,8 @@ afterwards, but only to be refilled: what they hold is moved aside.`,
 	target.register(cmd)
 	cmd.Flags().StringVar(&site, "from", "", "the site to go on from (default: the one that is furthest along)")
 	cmd.Flags().BoolVar(&dryRun, "dry-run", false, "only show what would happen")
+	cmd.Flags().BoolVar(&abandon, "abandon", false, "give up a recovery that was interrupted before it began")
+	cmd.MarkFlagsMutuallyExclusive("abandon", "dry-run")
+	cmd.MarkFlagsMutuallyExclusive("abandon", "from")
 	return cmd
 }

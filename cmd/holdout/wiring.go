@@ -96,7 +96,7 @@ func runOneEra[Status any, Server server[Status]](ctx context.Context, p process
 // operationsOf gives the function that adds the operations of every process, and the server's own.
 func operationsOf(p process.Config, server any) func(*http.ServeMux) {
 	return func(mux *http.ServeMux) {
-		maintenance.HandleEnterEra(mux, p.Layout)
+		maintenance.HandleEras(mux, p.Self, p.Layout)
 		if s, ok := server.(interface{ Operations(*http.ServeMux) }); ok {
 			s.Operations(mux)
 		}

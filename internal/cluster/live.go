@@ -2,6 +2,7 @@ package cluster
 
 import (
 	"context"
+	"fmt"
 	"sync"
 	"sync/atomic"
 )
@@ -10,6 +11,7 @@ import (
 //
 // Invariant: its version only rises, and a version is kept before it is shown.
 // So nothing that a process has done rests on a layout that a restart forgets.
+// Retreat is the one exception.
 type Live struct {
 	shown atomic.Pointer[shown]
 
@@ -62,14 +64,30 @@ func (l *Live) KeepWith(keep func(*Cluster) error) {
 func (l *Live) Adopt(next *Cluster) error {
 	l.adopting.Lock()
 	defer l.adopting.Unlock()
-	old := l.shown.Load()
-	if next.Version <= old.cluster.Version {
+	if next.Version <= l.Current().Version {
 		return nil
 	}
+	return l.show(next)
+}
+
+// Retreat goes back from an era that never began. It is only for a gateway, which
+// keeps nothing but its layout, and whose layout nobody takes up.
+func (l *Live) Retreat(from uint64, to *Cluster) error {
+	l.adopting.Lock()
+	defer l.adopting.Unlock()
+	switch era := l.Current().Era.Number; {
+	case era == to.Era.Number:
+		return nil
+	case era != from:
+		return fmt.Errorf("it is in era %d, not %d", era, from)
+	}
+	return l.show(to)
+}
+
+func (l *Live) show(next *Cluster) error {
 	if err := l.keep(next); err != nil {
 		return err
 	}
-	l.shown.Store(&shown{next, make(chan struct{})})
-	close(old.outdated)
+	close(l.shown.Swap(&shown{next, make(chan struct{})}).outdated)
 	return nil
 }

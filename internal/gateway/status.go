@@ -12,7 +12,8 @@ type Status struct {
 	Reason   string      `json:"reason,omitempty"` // why not
 	Leader   string      `json:"leader"`           // the site that it hears leading, or ""
 	Term     voting.Term `json:"term"`
-	Roster   wire.Roster `json:"roster"` // as the last leader told it, even if that one is gone
+	Era      uint64      `json:"era,omitempty"` // of its layout
+	Roster   wire.Roster `json:"roster"`        // as the last leader told it, even if that one is gone
 
 	Connections  int    `json:"connections"`
 	Waiting      int    `json:"waiting"`       // commands read and not yet answered
@@ -49,7 +50,7 @@ func (s *Server) Status() Status {
 	reason := r.obstacle()
 	return Status{
 		Entry: s.cfg.Self.Place(), Writable: reason == "", Reason: reason,
-		Leader: r.leader.log.Place(), Term: r.leader.term, Roster: r.roster,
+		Leader: r.leader.log.Place(), Term: r.leader.term, Era: s.cfg.Layout.Current().Era.Number, Roster: r.roster,
 		Connections: len(r.pipelines), Waiting: r.waiting,
 		HeldBytes: int64(r.held), UnsentBytes: int64(r.unsent), FailedLogins: s.failedLogins.Load(), Counts: r.counts,
 		Writes: r.writeWaits.flow, Reads: r.readWaits.flow, WriteWaits: r.writeWaits.waits(), ReadWaits: r.readWaits.waits(),

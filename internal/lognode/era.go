@@ -8,6 +8,7 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"sync"
 
 	"holdout/internal/cluster"
 	"holdout/internal/folder"
@@ -23,6 +24,8 @@ const (
 	Survey operation.Operation[struct{}, Remains] = "survey"
 	// Found has this log begin the era of an encoded layout, as its only voter.
 	Found operation.Operation[[]byte, struct{}] = "found"
+	// Renounce has this log answer for it that it has begun none of some eras, and never will.
+	Renounce operation.Operation[Veto, struct{}] = "renounce"
 )
 
 const (
@@ -31,6 +34,16 @@ const (
 	foundingFile = "founding.json"
 	lostPrefix   = logFolder + "-lost-"
 )
+
+// A Veto is of the eras after one number, up to and including another.
+type Veto struct{ After, Through uint64 }
+
+// orders decides between an order and a veto. The veto is kept only in memory:
+// it is for an order that is still on its way, and that would end with the process.
+type orders struct {
+	mu     sync.Mutex
+	vetoed uint64
+}
 
 // Remains is what one site has left.
 type Remains struct {
@@ -52,6 +65,7 @@ func tallyOf(r wire.Report) voting.Tally { return voting.Tally{Writes: r.Writes,
 func (s *Server) handleRecovery(mux *http.ServeMux) {
 	Survey.Handle(mux, func(context.Context, struct{}) (Remains, error) { return s.survey() })
 	Found.Handle(mux, func(_ context.Context, encoded []byte) (struct{}, error) { return struct{}{}, s.orderFounding(encoded) })
+	Renounce.Handle(mux, func(_ context.Context, veto Veto) (struct{}, error) { return struct{}{}, s.renounce(veto) })
 }
 
 func (s *Server) survey() (Remains, error) {
@@ -79,6 +93,8 @@ func (s *Server) survey() (Remains, error) {
 // orderFounding writes the order down, and has the next Open carry it out: only
 // then is the log certain to stand still.
 func (s *Server) orderFounding(encoded []byte) error {
+	s.orders.mu.Lock()
+	defer s.orders.mu.Unlock()
 	own := s.layout.Current()
 	next, err := own.WithLayout(encoded)
 	if err != nil {
@@ -86,6 +102,9 @@ func (s *Server) orderFounding(encoded []byte) error {
 	}
 	if next.Era.Number <= own.Era.Number {
 		return fmt.Errorf("it is in era %d already", own.Era.Number)
+	}
+	if next.Era.Number <= s.orders.vetoed {
+		return errors.New("that recovery has been abandoned")
 	}
 	state, _ := s.log.State()
 	if _, err := next.Era.Found(s.log, state); err != nil {
@@ -95,6 +114,20 @@ func (s *Server) orderFounding(encoded []byte) error {
 		return err
 	}
 	nudge(s.ordered)
+	return nil
+}
+
+// renounce looks for the order first, since that is removed only once the layout has its era.
+func (s *Server) renounce(veto Veto) error {
+	s.orders.mu.Lock()
+	defer s.orders.mu.Unlock()
+	if _, err := os.Stat(filepath.Join(s.folder.Path(), foundingFile)); !errors.Is(err, fs.ErrNotExist) {
+		return errors.Join(errors.New("it has taken the order"), err)
+	}
+	if era := s.layout.Current().Era.Number; era > veto.After {
+		return fmt.Errorf("it is in era %d", era)
+	}
+	s.orders.vetoed = max(s.orders.vetoed, veto.Through)
 	return nil
 }
 

@@ -109,3 +109,26 @@ func TestAWitnessCannotTalkTheLogsIntoAnotherEra(t *testing.T) {
 	r.stop("ash/log")
 	r.start("ash/log")
 }
+
+func TestAnOrderAndAVetoExcludeEachOther(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 64<<20, "ash", "chi", "dal")
+	late, _ := planEra(r, "chi/log")
+	taken, _ := planEra(r, "dal/log")
+	r.start("chi/log")
+	check(r.logs["chi/log"].renounce(Veto{Through: late.Era.Number}))
+	if err := r.logs["chi/log"].orderFounding(late.EncodeLayout()); err == nil {
+		t.Error("chi took an order that was delayed until after its veto")
+	}
+	r.stop("chi/log")
+	r.start("dal/log")
+	check(folder.WriteFile(filepath.Join(r.config("dal/log").Dir, foundingFile), taken.EncodeLayout()))
+	if r.logs["dal/log"].renounce(Veto{Through: taken.Era.Number}) == nil {
+		t.Error("dal renounced an order that is on its disk")
+	}
+	r.stop("dal/log")
+	r.start("dal/log")
+	if r.logs["dal/log"].renounce(Veto{Through: taken.Era.Number}) == nil {
+		t.Error("dal renounced an era that it has begun")
+	}
+}

@@ -33,6 +33,7 @@ type Server struct {
 	events *eventLog
 
 	ordered  chan struct{} // signalled when an operator has it found an era
+	orders   orders
 	voter    *voter
 	stores   *stores
 	scrubber *scrub.Scrubber

@@ -220,3 +220,72 @@ func TestTheLaterOfTwoRecoveriesPrevails(t *testing.T) {
 	d.AwaitVoters("chi", "sea")
 	expect(t, d.Client("nyc"), "GET k", "second")
 }
+
+// spoil makes the next write of a file in the log's folder fail, until it is mended.
+func spoil(t *testing.T, d *demotest.Demo, log cluster.Process, file string) (mend func()) {
+	draft := filepath.Join(d.Process(log).Dir, file+".tmp")
+	must(t, os.Mkdir(draft, 0o755))
+	return func() { must(t, os.Remove(draft)) }
+}
+
+// interruptRecovery has a recovery from sea fail on one of its files, and the old voters return without sea.
+func interruptRecovery(t *testing.T, file string) *demotest.Demo {
+	d, old := demotest.Start(t, "--no-delay", "--stores", "1"), []string{"ash", "chi", "dal", "sjc"}
+	expect(t, d.Client("nyc"), "SET k before", "OK")
+	d.AwaitStatus("sea to have the write", func(s admin.Status) bool { return s.Writes == 1 && s.Sites["sea"].LagWrites == 0 })
+	awaitStores(t, d, "sea")
+	killAtOnce(t, d, old...)
+	d.AwaitStatus("sea to lose the lead, if it had it", func(s admin.Status) bool { return s.Leader == "" })
+	mend := spoil(t, d, "sea/log", file)
+	cmd := exec.CommandContext(t.Context(), demotest.Binary(t), "recover", "--dir", d.Dir)
+	cmd.Stdin = strings.NewReader("recover from sea\n")
+	must(t, cmd.Start())
+	demotest.Await(t, "the recovery to get as far as it can", func() error {
+		if file != "founding.json" {
+			_, err := os.Stat(filepath.Join(d.Process("sea/log").Dir, "founding.json"))
+			return err
+		}
+		for name, entry := range d.Status().Entries {
+			if !strings.Contains(entry.Problem, "unfinished") {
+				return fmt.Errorf("%s says %q", name, entry.Problem)
+			}
+		}
+		return nil
+	})
+	cmd.Process.Kill()
+	cmd.Wait()
+	d.Fault("kill sea")
+	mend()
+	faultEach(d, "start", old...)
+	status := d.AwaitStatus("the old voters to drop sea", func(s admin.Status) bool { return slices.Equal(s.Voters, old) })
+	if status.Writable || !strings.Contains(status.Remedy, "recover --abandon") {
+		t.Fatalf("sea may yet set aside whatever the old voters take, and status says:\n%v", status)
+	}
+	if output, err := demotest.Run(t, "recover", "--abandon", "--dir", d.Dir); err == nil || !strings.Contains(output, "[sea/log] may hold the order") {
+		t.Fatalf("with sea silent, --abandon gave %v: %s", err, output)
+	}
+	d.Fault("start sea")
+	return d
+}
+
+// The founder dies with the order on its disk, before it has told anyone.
+func TestAnInterruptedRecoveryCostsNoLaterWrite(t *testing.T) {
+	t.Parallel()
+	d := interruptRecovery(t, "layout.json")
+	expect(t, d.Client("nyc"), "GET k", "before")
+	if output, err := demotest.Run(t, "recover", "--abandon", "--dir", d.Dir); err == nil || !strings.Contains(output, "cannot be undone") {
+		t.Errorf("once it had begun, --abandon gave %v: %s", err, output)
+	}
+}
+
+func TestARecoveryThatNeverBeganCanBeAbandoned(t *testing.T) {
+	t.Parallel()
+	d := interruptRecovery(t, "founding.json")
+	operate(t, d, "recover --abandon", "lax/gateway is back with the old voters")
+	faultEach(d, "kill", "nyc/gateway")
+	faultEach(d, "start", "nyc/gateway")
+	d.AwaitStatus("every gateway to take writes", func(s admin.Status) bool {
+		return s.Entries["nyc"].Writable && s.Entries["den"].Writable && s.Entries["lax"].Writable
+	})
+	expect(t, d.Client("nyc"), "SET k after GET", "before")
+}

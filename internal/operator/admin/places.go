@@ -9,6 +9,7 @@ import (
 	"holdout/internal/cluster"
 	"holdout/internal/gateway"
 	"holdout/internal/lognode"
+	"holdout/internal/voting"
 )
 
 // SiteState is a site's part in the cluster.
@@ -157,6 +158,8 @@ func (a answers) entry(e cluster.Entry, rank int, view *lognode.Status) EntrySta
 	}
 	entry.Connections, entry.Waiting, entry.Writes, entry.Reads = gateway.Connections, gateway.Waiting, gateway.Writes, gateway.Reads
 	switch {
+	case a.awaitsRecovery(gateway):
+		entry.Problem = "waits for an unfinished `holdout recover`"
 	case !gateway.Writable && !view.Writable:
 		entry.Problem = "waits for a leader that takes writes"
 	case !gateway.Writable:
@@ -167,6 +170,16 @@ func (a answers) entry(e cluster.Entry, rank int, view *lognode.Status) EntrySta
 		entry.Writable = true
 	}
 	return entry
+}
+
+// awaitsRecovery reports a gateway that was fenced for an era which no log in reach has entered.
+func (a answers) awaitsRecovery(g *gateway.Status) bool {
+	for _, log := range a.logs {
+		if log.Layout >= uint64(voting.Era{Number: g.Era}.FirstTerm()) {
+			return false
+		}
+	}
+	return g.Era != 0 && len(a.logs) > 0 && !g.Writable
 }
 
 // siteNames is in rank order.

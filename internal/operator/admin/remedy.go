@@ -2,6 +2,7 @@ package admin
 
 import (
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 
@@ -20,6 +21,9 @@ func (a answers) remedy(s Status, view *lognode.Status) string {
 			"If it has run before, format nothing, and see whether its disks are mounted."
 	}
 	var steps []string
+	if slices.ContainsFunc(slices.Collect(maps.Values(a.gateways)), a.awaitsRecovery) {
+		steps = append(steps, "A forced recovery is unfinished, or its site is down: start that, run `holdout recover` again, or give it up with `holdout recover --abandon`.")
+	}
 	if silent := slices.DeleteFunc(s.needed(view), func(p cluster.Process) bool { return a.up[p] }); len(silent) > 0 {
 		steps = append(steps, "Start "+andProcesses(s.cluster, silent)+".")
 	}

@@ -4,7 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"net/http"
+	"maps"
 	"slices"
 	"time"
 
@@ -14,26 +14,6 @@ import (
 	"holdout/internal/operator/admin"
 	"holdout/internal/voting"
 )
-
-// enterEra gives a process the encoded layout of a forced recovery, without waiting
-// for a log to. It answers once the process has that on disk, and shuns the old era for good.
-const enterEra operation.Operation[[]byte, struct{}] = "enter-era"
-
-// HandleEnterEra lets an operator tell a process of a forced recovery.
-func HandleEnterEra(mux *http.ServeMux, live *cluster.Live) {
-	enterEra.Handle(mux, func(_ context.Context, encoded []byte) (struct{}, error) {
-		own := live.Current()
-		next, err := own.WithLayout(encoded)
-		switch {
-		case err != nil:
-		case next.Era.Number < own.Era.Number:
-			err = fmt.Errorf("it is in era %d, which was ordered later", own.Era.Number)
-		case next.Era.Number > own.Era.Number:
-			err = live.Adopt(next)
-		}
-		return struct{}{}, err
-	})
-}
 
 // A Recovery is a forced recovery that has been looked into, and has changed nothing yet.
 type Recovery struct {
@@ -67,44 +47,75 @@ func PlanRecovery(ctx context.Context, client *operation.Client, site string) (*
 // Phrase is what the operator must type.
 func (r *Recovery) Phrase() string { return "recover from " + r.founder.Place() }
 
-// Force carries the recovery out. Once the founder has taken the order, the cluster
-// would finish by itself, so an interrupted call has done all of it or none. Telling
-// the others from here reaches those that the founder cannot, and shows who is fenced.
+// Force carries the recovery out. A founder that has taken the order finishes by itself,
+// however much later it next runs. So the gateways are fenced before it is given the
+// order: whenever this is interrupted, the old voters can acknowledge nothing more
+// through them, until AbandonRecovery has made sure that no log has it.
 func (r *Recovery) Force(ctx context.Context) (report string, err error) {
-	if err := refuseIfLed(ctx, r.client); err != nil {
+	if err := r.refuseIfOutdated(ctx); err != nil {
 		return "", err
 	}
-	latest := r.layout.Era.Number
-	for _, w := range r.witnesses {
-		latest = max(latest, w.Voting.Term.Era())
-	}
-	r.era.Number = voting.NumberAfter(latest, time.Now(), r.era.Founder.Host())
+	r.era.Number = voting.NumberAfter(r.latestEra(), time.Now(), r.era.Founder.Host())
 	next := r.layout.InEra(r.era)
 	if err := next.Validate(); err != nil {
 		return "", fmt.Errorf("%w; check this machine's clock", err)
 	}
 	encoded := next.EncodeLayout()
-	if err := r.found(ctx, encoded); err != nil {
-		return "", err
+	told, err := r.fenceGateways(ctx, encoded)
+	if err == nil {
+		err = r.found(ctx, encoded)
 	}
-	told := operation.FromAll(r.layout.Processes(), func(p cluster.Process) (*cluster.Cluster, error) {
-		limit := hiccup // its answer may be cut short, as it opens its server anew
-		if r.up[p] == nil {
-			limit = 0
-		}
-		return r.layout, keepTrying(ctx, limit, func(ctx context.Context) error {
-			ctx, cancel := context.WithTimeout(ctx, surveyTimeout)
-			defer cancel()
-			_, err := enterEra.Call(ctx, r.client, p, encoded)
-			return err
-		})
-	})
+	if err != nil {
+		return "The recovery is unfinished. Finish it with `holdout recover`, or go back to the old voters with `holdout recover --abandon`.", err
+	}
+	// Telling the rest from here reaches those that the founder cannot, and shows who is fenced.
+	maps.Copy(told, r.tell(ctx, slices.DeleteFunc(r.layout.Processes(), func(p cluster.Process) bool { return told[p] != nil }), encoded))
 	report = fmt.Sprintf("Era %d has begun at %s. ", r.era.Number, r.founder.Place()) + r.fence(told, "are")
 	var status admin.Status
 	if status, err = awaitWrites(ctx, r.client.For(next)); err == nil {
 		report += "\n" + status.Headline()
 	}
 	return report, err
+}
+
+// refuseIfOutdated spares the gateways a fence for an order that the founder would refuse.
+func (r *Recovery) refuseIfOutdated(ctx context.Context) error {
+	if err := refuseIfLed(ctx, r.client); err != nil {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(ctx, surveyTimeout)
+	defer cancel()
+	now, err := lognode.Survey.Call(ctx, r.client, r.founder, struct{}{})
+	if err == nil && (now.Era.Founder != r.era.Founder || now.Era.End != r.era.End) {
+		err = fmt.Errorf("%s has changed since it was looked at", r.founder)
+	}
+	if err != nil {
+		return fmt.Errorf("nothing was changed, so run this again: %w", err)
+	}
+	return nil
+}
+
+// fenceGateways fails unless it gets all that the operator was told would shun the old voters.
+func (r *Recovery) fenceGateways(ctx context.Context, encoded []byte) (map[cluster.Process]*cluster.Cluster, error) {
+	gateways := r.running(cluster.RoleGateway)
+	told := r.tell(ctx, gateways, encoded)
+	if loose := slices.DeleteFunc(gateways, func(p cluster.Process) bool { return told[p] != nil }); len(loose) > 0 {
+		return nil, fmt.Errorf("%v could not be fenced, so %s was given no order; mend or stop each", loose, r.founder)
+	}
+	return told, nil
+}
+
+// tell gives those of the processes that have entered the era. One that was silent in the survey gets one try.
+func (r *Recovery) tell(ctx context.Context, processes []cluster.Process, encoded []byte) map[cluster.Process]*cluster.Cluster {
+	return operation.FromAll(processes, func(p cluster.Process) (*cluster.Cluster, error) {
+		if r.up[p] != nil {
+			return r.layout, insist(ctx, r.client, p, enterEra, encoded)
+		}
+		ctx, cancel := context.WithTimeout(ctx, surveyTimeout)
+		defer cancel()
+		_, err := enterEra.Call(ctx, r.client, p, encoded)
+		return r.layout, err
+	})
 }
 
 // found goes by the founder's layout rather than by its answer, which may be cut short.
@@ -119,7 +130,7 @@ func (r *Recovery) found(ctx context.Context, encoded []byte) error {
 	err := keepTrying(ctx, limit, func(ctx context.Context) error {
 		layout, err := layoutAt(ctx, r.client, r.founder)
 		if err == nil && layout.Era.Number != r.era.Number {
-			err = fmt.Errorf("%s has not begun the era; see `holdout status`, and run this again if there is still no leader", r.founder)
+			err = fmt.Errorf("%s has not begun the era", r.founder)
 		} else if err != nil {
 			err = fmt.Errorf("%s does not answer, and may finish the recovery when it is started; see `holdout status` then: %w", r.founder, err)
 		}

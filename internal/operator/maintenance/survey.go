@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"time"
 
@@ -27,6 +28,7 @@ type survivors struct {
 	up        map[cluster.Process]*cluster.Cluster
 	logs      map[cluster.Process]lognode.Remains
 	witnesses map[cluster.Process]witness.Status
+	hearsay   map[cluster.Process]hearsay
 }
 
 // survey gives also a client for the survivors' layout.
@@ -47,7 +49,38 @@ func survey(ctx context.Context, client *operation.Client) (*survivors, *operati
 		return lognode.Survey.Call(ctx, client, p, struct{}{})
 	})
 	s.witnesses = askAll[witness.Status](ctx, client, s.running(cluster.RoleWitness))
+	s.hearsay = operation.FromAll(slices.Collect(maps.Keys(s.up)), func(p cluster.Process) (hearsay, error) {
+		return askHearsay.Call(ctx, client, p, struct{}{})
+	})
 	return s, client
+}
+
+// latestEra is the highest that any survivor has heard of, whether or not it began.
+func (s *survivors) latestEra() uint64 {
+	latest := s.layout.Era.Number
+	for _, w := range s.witnesses {
+		latest = max(latest, w.Voting.Term.Era())
+	}
+	for _, said := range s.hearsay {
+		latest = max(latest, said.Era)
+	}
+	return latest
+}
+
+// entries lists the entry points of the layout, and any that were added after the surviving
+// logs last heard, if some other survivor knows of them.
+func (s *survivors) entries() (names []string) {
+	for _, entry := range s.layout.Entries {
+		names = append(names, entry.Name)
+	}
+	for _, p := range s.layout.Processes() {
+		for _, name := range s.hearsay[p].Entries {
+			if !slices.Contains(names, name) && !s.layout.Gone(cluster.GatewayAt(name)) {
+				names = append(names, name)
+			}
+		}
+	}
+	return names
 }
 
 func layoutAt(ctx context.Context, client *operation.Client, p cluster.Process) (*cluster.Cluster, error) {

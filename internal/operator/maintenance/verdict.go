@@ -69,22 +69,20 @@ func (r *Recovery) fence(told map[cluster.Process]*cluster.Cluster, verb string)
 			loose |= voting.Hosts(h)
 		}
 	}
-	var gateways []string
-	for _, entry := range r.layout.Entries {
-		if told[cluster.GatewayAt(entry.Name)] == nil {
-			gateways = append(gateways, entry.Name)
-		}
-	}
+	gateways := slices.DeleteFunc(r.entries(), func(entry string) bool { return told[cluster.GatewayAt(entry)] != nil })
 	who := fmt.Sprintf("The last voters that any survivor knows of (%s)", strings.Join(r.places(voters), ", "))
 	if !last.CouldGoOn(loose) {
 		return fmt.Sprintf("%s %s fenced: they are no quorum without the witnesses and sites that answer.", who, verb)
 	}
 	text := fmt.Sprintf("%s CANNOT BE FENCED: %s are out of reach, and a quorum by themselves.\n", who, strings.Join(r.places(loose), ", "))
-	if gateways == nil {
-		return text + "But every gateway answers, and will shun them, so no client can reach them."
+	if len(gateways) == 0 {
+		text += fmt.Sprintf("Every gateway that a survivor knows of (%s) answers, and will shun them.\n", strings.Join(r.entries(), ", "))
+	} else {
+		text += fmt.Sprintf("If they run, they can take writes through the gateway at %s until they hear from a recovered site.\n", strings.Join(gateways, ", "))
 	}
-	return text + fmt.Sprintf("If they run, they can take writes through the gateway at %s until they hear from a recovered site,\n"+
-		"and those writes will be lost too. Make sure that they are off.", strings.Join(gateways, ", "))
+	// A quorum can change the layout, so no survey can rule this out.
+	return text + "They can serve any entry point that was added without a survivor hearing of it.\n" +
+		"Whatever they acknowledge will be lost too. Make sure that they are off."
 }
 
 func (r *Recovery) places(hosts voting.HostSet) (names []string) {

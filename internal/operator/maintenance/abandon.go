@@ -1,0 +1,46 @@
+package maintenance
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"holdout/internal/cluster"
+	"holdout/internal/lognode"
+	"holdout/internal/operation"
+)
+
+// AbandonRecovery gives the old voters back the gateways that an interrupted recovery
+// had fenced, and lists those. It takes nobody's word for it that this is safe: any
+// log that is silent might hold the order, and would set aside all that is written
+// from now on whenever it was next started.
+func AbandonRecovery(ctx context.Context, client *operation.Client) (freed []cluster.Process, err error) {
+	s, client := survey(ctx, client)
+	veto := lognode.Veto{After: s.layout.Era.Number}
+	for _, p := range s.layout.Processes() {
+		switch era := s.hearsay[p].Era; {
+		case era <= veto.After:
+		case p.Role() != cluster.RoleGateway:
+			return nil, fmt.Errorf("the recovery has begun, as %s shows, and cannot be undone; start its site, or recover again from another", p)
+		default:
+			freed, veto.Through = append(freed, p), max(veto.Through, era)
+		}
+	}
+	if freed == nil {
+		return nil, errors.New("no gateway that answers waits for a recovery, so nothing was changed; one that has begun cannot be undone")
+	}
+	bound := operation.FromAll(s.layout.Logs(), func(log cluster.Process) (struct{}, error) {
+		return struct{}{}, insist(ctx, client, log, lognode.Renounce, veto)
+	})
+	if doubtful := slices.DeleteFunc(s.layout.Logs(), func(log cluster.Process) bool { _, ok := bound[log]; return ok }); len(doubtful) > 0 {
+		return nil, fmt.Errorf("the gateways stay fenced, since %v may hold the order: start each, on an empty folder if its disk is gone for good, "+
+			"and see `holdout status`; or finish with `holdout recover`", doubtful)
+	}
+	for i, gateway := range freed {
+		if err := insist(ctx, client, gateway, leaveEra, retreat{s.hearsay[gateway].Era, s.layout.EncodeLayout()}); err != nil {
+			return freed[:i], fmt.Errorf("%w; run this again once it answers", err)
+		}
+	}
+	return freed, nil
+}

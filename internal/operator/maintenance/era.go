@@ -1,0 +1,75 @@
+package maintenance
+
+import (
+	"context"
+	"fmt"
+	"net/http"
+
+	"holdout/internal/cluster"
+	"holdout/internal/operation"
+)
+
+const (
+	// askHearsay changes nothing.
+	askHearsay operation.Operation[struct{}, hearsay] = "hearsay"
+	// enterEra gives a process the encoded layout of a forced recovery, without waiting
+	// for a log to. It answers once the process has that on disk, and shuns the old era.
+	enterEra operation.Operation[[]byte, struct{}] = "enter-era"
+	// leaveEra takes a gateway back out of an era that no log will ever begin.
+	leaveEra operation.Operation[retreat, struct{}] = "leave-era"
+)
+
+// hearsay is what one process's layout says. Only a log's is taken for the cluster's,
+// but the others may have heard of things that no surviving log has.
+type hearsay struct {
+	Era     uint64
+	Entries []string
+}
+
+type retreat struct {
+	From   uint64 // the era
+	Layout []byte // to go back to, encoded
+}
+
+// HandleEras lets an operator tell a process of a forced recovery.
+func HandleEras(mux *http.ServeMux, self cluster.Process, live *cluster.Live) {
+	askHearsay.Handle(mux, func(context.Context, struct{}) (hearsay, error) {
+		own := live.Current()
+		said := hearsay{Era: own.Era.Number}
+		for _, entry := range own.Entries {
+			said.Entries = append(said.Entries, entry.Name)
+		}
+		return said, nil
+	})
+	enterEra.Handle(mux, func(_ context.Context, encoded []byte) (struct{}, error) {
+		own := live.Current()
+		next, err := own.WithLayout(encoded)
+		switch {
+		case err != nil:
+		case next.Era.Number < own.Era.Number:
+			err = fmt.Errorf("it is in era %d, which was ordered later", own.Era.Number)
+		case next.Era.Number > own.Era.Number:
+			err = live.Adopt(next)
+		}
+		return struct{}{}, err
+	})
+	if self.Role() == cluster.RoleGateway {
+		leaveEra.Handle(mux, func(_ context.Context, order retreat) (struct{}, error) {
+			back, err := live.Current().WithLayout(order.Layout)
+			if err == nil {
+				err = live.Retreat(order.From, back)
+			}
+			return struct{}{}, err
+		})
+	}
+}
+
+// insist repeats an order for a while, since the answer may be cut short as the process opens its server anew.
+func insist[Request any](ctx context.Context, client *operation.Client, p cluster.Process, op operation.Operation[Request, struct{}], request Request) error {
+	return keepTrying(ctx, hiccup, func(ctx context.Context) error {
+		ctx, cancel := context.WithTimeout(ctx, surveyTimeout)
+		defer cancel()
+		_, err := op.Call(ctx, client, p, request)
+		return err
+	})
+}
