@@ -43,7 +43,8 @@ the live 102, and every write since was set aside.
 
 - **Never yield to an era that does not descend from one's own.** It needs no clock, but every process that heard of the dead era is stuck there until somebody empties it.
 - **Chosen: order eras by the time of the order**, and above any that a survivor knows of. The later decision of an operator is the one that was meant. The price is a
-  dependence on that machine's clock, which the command shows, and terms too large for a float, so metrics count them from the start of the era.
+  dependence on that machine's clock, which the command shows, and terms too large for a float. Metrics count them from the start of the era. Status cannot,
+  since a script may rely on one leader a term, so it shows the era's number and four more digits.
 
 It also found that a survivor that is ahead of the founder sets its data aside at once, and is then no use for a second recovery. The way back is by hand, in
 [docs/maintenance.md](../docs/maintenance.md#forced-recovery).

@@ -53,6 +53,11 @@ func (t Term) Era() uint64 {
 // InEra counts from the start of the term's era, which keeps it exact as a float.
 func (t Term) InEra() uint64 { return uint64(t) - t.Era()*eraTerms }
 
+// Shown is the term as people and scripts see it: the era's number and four more digits,
+// which is below 2⁵³ and so exact in JSON. It rises as the terms do, since it would take
+// a million elections a second for one era to run into the next that is ordered.
+func (t Term) Shown() uint64 { return t.Era()*10_000 + t.InEra() }
+
 // toward is how far one answer can move a host from t to a later term. Leaps end at the
 // middle of the era, so a witness that lies cannot use up its terms, or leave it: a disk
 // with a term of another era never starts again.

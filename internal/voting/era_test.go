@@ -61,3 +61,18 @@ func TestWhatARivalEraDeclaredCommittedIsNotKept(t *testing.T) {
 		t.Error("a log that the founder's goes on from cannot join")
 	}
 }
+
+func TestShownTermsRiseAndFitAFloat(t *testing.T) {
+	now := time.Date(2027, time.March, 1, 0, 0, 0, 0, time.UTC)
+	first := Era{Number: NumberAfter(0, now, 5)}.FirstTerm()
+	second := Era{Number: NumberAfter(first.Era(), now, 1)}.FirstTerm()
+	terms := []Term{7, eraTerms, first, first + 1, first + 900_000, second, second + 1, countLimit - 1}
+	for i, term := range terms[1:] {
+		if before := terms[i]; term.Shown() <= before.Shown() || term.Shown() >= 1<<53 {
+			t.Errorf("%d is shown as %d, and %d as %d", before, before.Shown(), term, term.Shown())
+		}
+	}
+	if Term(7).Shown() != 7 {
+		t.Error("a cluster that was never recovered does not show its own terms")
+	}
+}

@@ -68,7 +68,7 @@ func (n *Node) startLeading() {
 	// The voters that elected it would have refused a log with anything missing.
 	n.suspect, n.vouched = false, true
 	n.noteMilestone(Position{n.term, l.first}, Elected, "%s leads term %d, elected by the voting set %s: %s",
-		n.cfg.name(n.cfg.Host), n.term, n.cfg.names(n.members.votingSites()), n.whyElected())
+		n.cfg.name(n.cfg.Host), n.term.Shown(), n.cfg.names(n.members.votingSites()), n.whyElected())
 	n.setLeader(n.cfg.Host)
 	n.heartbeat()
 }
@@ -83,7 +83,7 @@ func (n *Node) resign(reason string) {
 // stopLeading gives up the lease and tells everybody, which frees them from
 // their promises. This site may stand again at once.
 func (n *Node) stopLeading(reason string) {
-	n.noteMilestone(Position{n.lead.term, max(n.last.Index, n.lead.first) + 1}, Resigned, "%s stopped leading term %d: %s", n.cfg.name(n.cfg.Host), n.lead.term, reason)
+	n.noteMilestone(Position{n.lead.term, max(n.last.Index, n.lead.first) + 1}, Resigned, "%s stopped leading term %d: %s", n.cfg.name(n.cfg.Host), n.lead.term.Shown(), reason)
 	// It counted itself in every round of heartbeats, so it is bound as the others are.
 	n.promise, n.promiseTerm = n.now+n.cfg.Timing.Promise, n.lead.term
 	n.resigned, n.lead = max(n.resigned, n.lead.term), nil
@@ -93,7 +93,7 @@ func (n *Node) stopLeading(reason string) {
 
 func (n *Node) whyDeposed() string {
 	if n.term > n.lead.term {
-		return fmt.Sprintf("term %d has begun", n.term)
+		return fmt.Sprintf("term %d has begun", n.term.Shown())
 	}
 	return "it has left the voting set"
 }

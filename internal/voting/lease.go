@@ -48,7 +48,7 @@ func (n *Node) onHeartbeatReply(from ID, reply *HeartbeatReply) {
 	h := from.Host()
 	n.heard(h, reply.Sent)
 	if reply.Term > l.term {
-		n.stopLeading(fmt.Sprintf("%s has seen term %d", n.cfg.name(h), reply.Term))
+		n.stopLeading(fmt.Sprintf("%s has seen term %d", n.cfg.name(h), reply.Term.Shown()))
 		n.adoptTerm(n.term.toward(reply.Term))
 		return
 	}

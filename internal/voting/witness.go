@@ -119,7 +119,7 @@ func (w *Witness) onVoteRequest(candidate ID, req *VoteRequest) {
 	next := w.state
 	next.Term, next.Vote = req.Term, candidate
 	if w.save(next) {
-		w.note(Voted, "voted for %s in term %d", w.cfg.name(candidate.Host()), req.Term)
+		w.note(Voted, "voted for %s in term %d", w.cfg.name(candidate.Host()), req.Term.Shown())
 	}
 	reply.Term = req.Term
 	w.vote = heldVote{candidate, reply}

@@ -6,7 +6,9 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 	"slices"
+	"strconv"
 	"strings"
 	"syscall"
 	"testing"
@@ -219,6 +221,18 @@ func TestTheLaterOfTwoRecoveriesPrevails(t *testing.T) {
 	faultEach(d, "start", "sea", "nyc")
 	d.AwaitVoters("chi", "sea")
 	expect(t, d.Client("nyc"), "GET k", "second")
+
+	// JavaScript and jq read every number as a float.
+	output, err := demotest.Run(t, "status", "--json", "--all", "--dir", d.Dir)
+	must(t, err)
+	for _, number := range regexp.MustCompile(`"\w+": ?(\d+)`).FindAllStringSubmatch(output, -1) {
+		if n, _ := strconv.ParseUint(number[1], 10, 64); n >= 1<<53 {
+			t.Errorf("status has %s", number[0])
+		}
+	}
+	if status := d.Status(); !strings.Contains(output, fmt.Sprint("leads term ", status.Term)) {
+		t.Errorf("the history has no term %d: %s", status.Term, output)
+	}
 }
 
 // spoil makes the next write of a file in the log's folder fail, until it is mended.

@@ -10,6 +10,7 @@ import (
 	"holdout/internal/cluster"
 	"holdout/internal/lognode"
 	"holdout/internal/operation"
+	"holdout/internal/voting"
 )
 
 const historyPath = "/history"
@@ -27,7 +28,7 @@ func History(ctx context.Context, client *operation.Client) []lognode.Milestone 
 		err = client.Get(ctx, log, historyPath, &history)
 		return history, err
 	})
-	return merge(slices.Collect(maps.Values(histories)))
+	return shown(merge(slices.Collect(maps.Values(histories))))
 }
 
 // history is no longer than the longest that one log gave: what lies before that may have gaps.
@@ -37,7 +38,7 @@ func (a answers) history() []lognode.Milestone {
 	for _, log := range a.logs {
 		histories, longest = append(histories, log.History), max(longest, len(log.History))
 	}
-	merged := merge(histories)
+	merged := shown(merge(histories))
 	return merged[max(0, len(merged)-longest):]
 }
 
@@ -48,6 +49,14 @@ func merge(histories [][]lognode.Milestone) []lognode.Milestone {
 		return cmp.Or(cmp.Compare(a.At.Term, b.At.Term), cmp.Compare(a.At.Index, b.At.Index), a.Time.Compare(b.Time))
 	})
 	return slices.CompactFunc(all, func(a, b lognode.Milestone) bool { return a.At == b.At })
+}
+
+// shown gives milestones the terms that Status has, which keeps their order.
+func shown(milestones []lognode.Milestone) []lognode.Milestone {
+	for i, m := range milestones {
+		milestones[i].At.Term = voting.Term(m.At.Term.Shown())
+	}
+	return milestones
 }
 
 // CollectWithHistory is Collect, with the whole history.

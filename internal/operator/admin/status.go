@@ -30,8 +30,8 @@ type Status struct {
 	Downfall []string  `json:"downfall"`
 	Concerns []Concern `json:"concerns"`
 
-	Leader string      `json:"leader"` // empty if there is none
-	Term   voting.Term `json:"term"`
+	Leader string `json:"leader"` // empty if there is none
+	Term   uint64 `json:"term"`   // as voting.Term shows it, like Layout and the terms in History
 	// Voters is the last committed voting set, as far as any process that answered knows.
 	Voters             []string               `json:"voters"`
 	Panel              []string               `json:"panel"`
@@ -67,7 +67,7 @@ func (a answers) sumUp(c *cluster.Cluster) Status {
 	a.correctOutdated(c, view)
 	s := Status{
 		Cluster: c.Name, Time: time.Now(), Downfall: []string{},
-		Term: view.Voting.Term, Voters: sorted(view.Voters), Panel: sorted(view.Panel),
+		Term: view.Voting.Term.Shown(), Voters: sorted(view.Voters), Panel: sorted(view.Panel),
 		PanelVotes:       voting.PanelVotes(len(view.Voters)),
 		VotingSetChanges: view.Voting.Changes,
 		Writes:           view.Writes,
@@ -76,7 +76,7 @@ func (a answers) sumUp(c *cluster.Cluster) Status {
 		Links:            a.links(c),
 		History:          a.history(),
 		Events:           append([]lognode.Event{}, view.Events...),
-		Layout:           c.Version, LeadKept: view.Voting.Kept, Scrub: view.Scrub,
+		Layout:           voting.Term(c.Version).Shown(), LeadKept: view.Voting.Kept, Scrub: view.Scrub,
 		outlook: view.Outlook, cluster: c,
 	}
 	if view.Voting.Leading {
