@@ -45,12 +45,20 @@ func (c *client) hangUp() {
 // pipeline sends the ops at once, and returns them with their replies.
 // If it cannot connect it records nothing, and they have none.
 func (c *client) pipeline(ops ...op) []op {
+	if c.ask(ops) {
+		c.add(ops...)
+	}
+	return ops
+}
+
+// ask fills in the replies without recording them, and reports whether it could connect.
+func (c *client) ask(ops []op) bool {
 	if !c.connect() {
-		return ops
+		return false
 	}
 	var data []byte
-	for _, o := range ops {
-		data = append(data, encode(o.wire()...)...)
+	for i := range ops {
+		data = appendCommands(data, ops[i].wire())
 	}
 	call, broken := c.now(), false
 	c.conn.send(data)
@@ -68,8 +76,7 @@ func (c *client) pipeline(ops ...op) []op {
 	if broken {
 		c.hangUp()
 	}
-	c.add(ops...)
-	return ops
+	return true
 }
 
 func (c *client) do(o op) reply { return c.pipeline(o)[0].Reply }

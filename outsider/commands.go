@@ -9,6 +9,7 @@ import (
 
 // commands goes through the client's side of the documents, on a cluster that nothing disturbs.
 func commands(s *stage) {
+	s.secure = false // or the bad input would stop at the handshake
 	must(s.start())
 	s.await(5)
 	for _, e := range exchanges(keysTranscript) {
@@ -21,7 +22,7 @@ func commands(s *stage) {
 	pipelining(s)
 	limits(s)
 	garbage(s)
-	flood(s)
+	neverRead(s)
 }
 
 // exchange plays one line on a new connection to any gateway.
@@ -147,8 +148,8 @@ func garbage(s *stage) {
 	s.allRunning(badInput, "after noise on every port")
 }
 
-// flood has clients send without ever reading: large reads, and then writes while there is no leader.
-func flood(s *stage) {
+// neverRead has clients send without ever reading: large reads, and then writes while there is no leader.
+func neverRead(s *stage) {
 	const deafClients, memoryLimit = 64, 2 << 30
 	for _, request := range []command{cmd("GET big:0"), {"SET", "flood", strings.Repeat("f", 64<<10)}} {
 		if request[0] == "SET" {

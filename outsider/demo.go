@@ -34,8 +34,8 @@ type manifest struct {
 	Gateways  map[string]string
 	Dashboard string
 	Processes []struct {
-		Name, Dir, Admin string
-		Pid              int
+		Name, Dir, Log, Admin string
+		Pid                   int
 	}
 }
 
@@ -75,6 +75,9 @@ func (d *demo) start() error {
 	path := filepath.Join(d.dir, "demo.json")
 	old, _ := os.Stat(path)
 	d.process = exec.Command(d.binary, append([]string{"demo", "--dir", d.dir, "--base-port", strconv.Itoa(d.port)}, d.flags...)...)
+	if d.secure {
+		d.process.Args = append(d.process.Args, "--secure")
+	}
 	d.process.Stdout, d.process.Stderr = out, out
 	if err := d.process.Start(); err != nil {
 		return err
@@ -146,6 +149,8 @@ func (d *demo) run(limit time.Duration, typed string, args ...string) (string, e
 	out, err := c.CombinedOutput()
 	if ctx.Err() != nil {
 		err = errHung
+	} else if errors.Is(err, exec.ErrWaitDelay) { // it exited with 0, and this program was too busy to see its pipe close
+		err = nil
 	}
 	return string(out), err
 }

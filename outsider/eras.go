@@ -15,7 +15,7 @@ func rivals(s *stage) {
 	order := s.shuffled(sites)
 	pair := slices.DeleteFunc(slices.Clone(sites), func(site string) bool { return !slices.Contains(order[:2], site) })
 	first, unaware := pair[1], append([]string{pair[0]}, entries...)
-	transfers := s.leaveBehind(order[:2], order[2:], "kill")
+	transfers := s.leaveBehind(order[:2], order[2:], "kill", nil)
 	s.killAtOnce(unaware...)
 	s.inflict("clock %s --step=1h", first)
 	putBack := s.keepClusterFile()
@@ -47,7 +47,7 @@ func (s *stage) keepClusterFile() (putBack func()) {
 func secondTry(s *stage) {
 	s.boot("")
 	order := s.shuffled(sites)
-	transfers := s.leaveBehind(order[:2], order[2:], "kill")
+	transfers := s.leaveBehind(order[:2], order[2:], "kill", nil)
 	s.split(order[:1], order[1:2])
 	first, putBack := order[0], s.keepClusterFile()
 	_, outcome := s.confirm("recover --from "+first, asked)
@@ -70,7 +70,7 @@ func secondTry(s *stage) {
 func twice(s *stage) {
 	s.boot(smallLog)
 	order := s.shuffled(sites)
-	transfers := s.leaveBehind(order[:2], order[2:], "kill")
+	transfers := s.leaveBehind(order[:2], order[2:], "kill", nil)
 	_, kept := s.forceRecovery(transfers, "--from "+order[0])
 	s.undrainAll()
 	s.await(2)

@@ -21,7 +21,7 @@ func forgery(s *stage) {
 	s.await(1) // with one voter, both twins have the same terms
 	twin := s.dir + ".twin"
 	must(s.stop(syscall.SIGTERM))
-	must(os.CopyFS(twin, os.DirFS(s.dir)))
+	must(copyWhole(s.dir, twin))
 	must(s.start())
 	s.exchange(scrubbed, "TRANSFER t a b 66 => :34")
 	s.wait(2, 2)

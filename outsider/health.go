@@ -14,6 +14,11 @@ import (
 
 // get asks an admin address, as the user or as nobody, and returns the status code, or 0.
 func (d *demo) get(url, user string, config *tls.Config) int {
+	code, _ := d.fetch(url, user, config)
+	return code
+}
+
+func (d *demo) fetch(url, user string, config *tls.Config) (code int, body string) {
 	request, err := http.NewRequest(http.MethodGet, url, nil)
 	must(err)
 	if user != "" {
@@ -22,10 +27,11 @@ func (d *demo) get(url, user string, config *tls.Config) int {
 	web := http.Client{Timeout: 6 * time.Second, Transport: &http.Transport{TLSClientConfig: config, DisableKeepAlives: true}}
 	response, err := web.Do(request)
 	if err != nil {
-		return 0
+		return 0, ""
 	}
-	response.Body.Close()
-	return response.StatusCode
+	defer response.Body.Close()
+	text, _ := io.ReadAll(response.Body)
+	return response.StatusCode, string(text)
 }
 
 // judgeReadiness is for a cluster that is whole, or for one that has had no quorum for a while.
@@ -51,11 +57,8 @@ func (s *stage) judgeTermMetric() {
 	log := s.leader() + "/log"
 	term := func() float64 {
 		processes := s.manifest().Processes
-		response, err := http.Get(processes[slices.Index(s.processes("", ""), log)].Admin + "/metrics")
-		must(err)
-		defer response.Body.Close()
-		text, _ := io.ReadAll(response.Body)
-		line := strings.Fields(regexp.MustCompile(`(?m)^holdout_log_term\b.*`).FindString(string(text)))
+		_, text := s.fetch(processes[slices.Index(s.processes("", ""), log)].Admin+"/metrics", "admin", s.trust())
+		line := strings.Fields(regexp.MustCompile(`(?m)^holdout_log_term\b.*`).FindString(text))
 		if len(line) < 2 {
 			must(fmt.Errorf("%s exports no term", log))
 		}

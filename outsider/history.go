@@ -44,6 +44,7 @@ func multi(group, role string, commands ...command) op {
 // The kinds of window.
 const (
 	siteLost      = "site lost"      // one site was lost at From, and nothing else happened until To
+	leaderChoked  = "leader choked"  // the leader's links became too thin at From, and nothing else happened until To
 	noQuorum      = "no quorum"      // no write may be acknowledged
 	plannedWork   = "planned work"   // nothing failed, so no client may get an error
 	gatewayStops  = "gateway stops"  // the gateway named by What got SIGTERM at From, and had ended by To

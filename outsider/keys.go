@@ -12,7 +12,7 @@ import (
 
 // keys tries every door of a secure demo. Then it replaces all keys under load, calmly and amid faults.
 func keys(s *stage) {
-	s.secure, s.flags = true, []string{"--secure"}
+	s.secure = true
 	s.boot(smallLog)
 	for _, role := range []string{"monitor", "read-only", "read-write"} {
 		s.demand(doors, "user add %[1]s --role %[1]s", role)

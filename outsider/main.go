@@ -33,8 +33,16 @@ const (
 var stories = []story{
 	{"lastmoves", underLoad(lastMoves, smallLog)},
 	{"margin", underLoad(margin, "")},
+	{"choke5", underLoad(choke(5), "")},
+	{"choke4", underLoad(choke(4), "")},
+	{"choke3", underLoad(choke(3), "")},
+	{"choke2", underLoad(choke(2), "")},
+	{"brimful", onDrives(brimful)},
+	{"seizure", onDrives(seizure)},
+	{"blackout", onDrives(blackout)},
 	{"bedlam", underLoad(bedlam, smallLog)},
 	{"recovery", recovery},
+	{"hearsay", hearsay},
 	{"twice", twice},
 	{"moves", underLoad(moves, smallLog)},
 	{"turnover", underLoad(turnover, smallLog)},
@@ -56,6 +64,7 @@ var stories = []story{
 	{"clocks", underLoad(clocks, "")},
 	{"countdown", underLoad(countdown, smallLog)},
 	{"rush", underLoad(rush, peakLog)},
+	{"squall", underLoad(squall, peakLog)},
 	{"ebb", underLoad(ebb, peakLog)},
 	{"surge", underLoad(surge, peakLog)},
 	{"vouching", underLoad(vouching, "")},
@@ -73,7 +82,8 @@ var (
 	seed     = flag.Uint64("seed", 1, "seed of the faults and the commands")
 	basePort = flag.Int("base-port", 10000, "first port; each demo that runs at a time takes 500")
 	load     = flag.Int("load", 2, "bulk clients at each gateway; each step adds about 800 commands a second to each demo")
-	bulk     = flag.String("bench", "", "flags for a `holdout bench` to run beside the recorded clients, such as \"--writes 150000 --reads 600000\"")
+	writes   = flag.Int("flood", 500, "writes a second beside the recorded clients, with four reads for each; the peak is 150000")
+	secure   = flag.Bool("secure", false, "use TLS and logins in every story but commands and operator")
 	parallel = flag.Int("parallel", 5, "demos at a time")
 	only     = flag.String("only", "", "stories to run, with commas between (default all)")
 	keep     = flag.String("dir", os.TempDir(), "where to make a folder for the data; that of a failed story is kept, with its history")
@@ -85,8 +95,8 @@ func main() {
 		return *only != "" && !slices.Contains(strings.Split(*only, ","), s.name)
 	})
 	root, err := os.MkdirTemp(*keep, "outsider-")
-	if err == nil && (len(chosen) == 0 || *parallel < 1 || *load < 1) {
-		err = fmt.Errorf("nothing to run: check -only, -parallel and -load")
+	if err == nil && (len(chosen) == 0 || *parallel < 1 || *load < 1 || *writes < 1) {
+		err = fmt.Errorf("nothing to run: check -only, -parallel, -load and -flood")
 	}
 	if err != nil {
 		fmt.Fprintln(os.Stderr, err)
@@ -102,7 +112,7 @@ func main() {
 		port, v := <-ports, newVerdict(story.name, os.Stdout)
 		verdicts = append(verdicts, v)
 		playing.Go(func() {
-			perform(story, v, &demo{binary: *binary, dir: filepath.Join(root, story.name), port: port})
+			perform(story, v, &demo{binary: *binary, dir: filepath.Join(root, story.name), port: port, secure: *secure})
 			ports <- port
 		})
 	}

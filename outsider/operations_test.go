@@ -124,3 +124,13 @@ func TestACrashAndAFalseReadinessAreCaught(t *testing.T) {
 		}
 	}
 }
+
+func TestAChokedLeaderMayNotSilenceAGateway(t *testing.T) {
+	for from, want := range map[float64]int{20: 0, 10: 1} {
+		h, _ := honest()
+		h.mark(window{leaderChoked, "", seconds(from), seconds(35)})
+		if got := broken(h)[givesWay]; got != want {
+			t.Errorf("from %v s: %d silences, want %d", from, got, want)
+		}
+	}
+}

@@ -16,7 +16,7 @@ import (
 
 // operator goes through the demo's flags, faults, status and settings, and an operator's mistakes.
 func operator(s *stage) {
-	s.flags = []string{"--stores", "3", "--no-delay"}
+	s.secure, s.flags = false, []string{"--stores", "3", "--no-delay"}
 	must(s.start())
 	s.check(demoWorks, s.now() < 10*time.Second, "writable only after %v", s.now())
 	s.exchange(demoWorks, "SET kept 1 | OPEN a 9 | OPEN b 0 | HOLD open a b 1 => +OK | :1 | :1 | :8")

@@ -6,7 +6,7 @@ import (
 	"time"
 )
 
-// These stories are short enough to run beside the peak load: see -bench. They run without it too.
+// These stories are short enough to run beside the peak load: see -flood. They run without it too.
 
 // rush has one of each kind of fault and of change, with no time to spare.
 func rush(s *stage) {
@@ -85,4 +85,27 @@ func surge(s *stage) {
 	s.killAtOnce(sites...)
 	s.expect(noQuorum, "no site", 3*time.Second)
 	s.startAll(sites...)
+}
+
+// squall has the faults that are not clean: thin links at five sites and at four, a garbled store, and a deaf leader with a slow clock.
+func squall(s *stage) {
+	first := s.leader()
+	s.chokeLeader(first, slices.Concat(sites, entries), "8", apart)
+	s.lose("kill", first)
+	s.inflict("heal")
+	s.chokeLeader(s.leader(), slices.Concat(sites, entries), pick(s.Rand, "2", "20"), apart)
+	s.inflict("heal")
+	s.startAll(first)
+	store := s.leader() + "/store-1"
+	s.inflict("kill %s", store)
+	s.garble(store)
+	s.startAll(store)
+	s.await(5)
+	leader := s.leader()
+	s.inflict("clock %s --rate=0.99", leader)
+	s.note("%s hears no site", leader)
+	s.atOnce("cut %s "+leader+" --one-way", s.shuffled(sites, leader))
+	s.inflict("clock %s --step=-450ms", leader)
+	s.expect(siteLost, "a deaf leader", 12*time.Second)
+	s.inflict("heal")
 }

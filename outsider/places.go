@@ -14,6 +14,9 @@ import (
 func turnover(s *stage) {
 	oldFile := s.dir + ".old.toml"
 	must(os.WriteFile(oldFile, []byte(s.demand(reshaped, "layout")), 0o644))
+	if s.secure {
+		must(copyWhole(filepath.Join(s.dir, "keys"), s.dir+".old.keys"))
+	}
 	s.demand(reshaped, "entry add bos --yes")
 	s.mark(window{gatewayDown, "bos", 0, s.now()})
 	s.crowd.join("bos", "den")
@@ -144,6 +147,9 @@ func (s *stage) haunt(file string, ghosts []string) (banish func()) {
 		must(err)
 		defer out.Close()
 		p := exec.Command(s.binary, "serve", name, "--cluster", file, "--dir", filepath.Join(s.dir, name)+".ghost")
+		if s.secure {
+			p.Args = append(p.Args, "--keys", s.dir+".old.keys")
+		}
 		p.Stdout, p.Stderr = out, out
 		must(p.Start())
 		processes = append(processes, p)

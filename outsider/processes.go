@@ -3,6 +3,7 @@ package main
 import (
 	"fmt"
 	"os"
+	"os/exec"
 	"strings"
 )
 
@@ -43,3 +44,14 @@ func (s *stage) allRunning(p promise, when string) {
 		s.check(p, running(process.Pid), "%s is not running %s", process.Name, when)
 	}
 }
+
+// tool runs a program of the system.
+func tool(name string, args ...string) error {
+	if out, err := exec.Command(name, args...).CombinedOutput(); err != nil {
+		return fmt.Errorf("%s %v: %w: %s", name, args, err, out)
+	}
+	return nil
+}
+
+// copyWhole keeps modes, which os.CopyFS does not: a key that others may read is refused.
+func copyWhole(from, to string) error { return tool("cp", "-a", from, to) }

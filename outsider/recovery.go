@@ -17,9 +17,9 @@ var (
 	unfenced    = regexp.MustCompile(`through the gateways? at ([a-z, ]+) until`)
 )
 
-// leaveBehind isolates some sites in the middle of moves, lets the others write on, and then takes those away with verb.
+// leaveBehind isolates some sites in the middle of moves, lets the others write on and give their last orders, and then takes those away with verb.
 // The stranded entry point, if any, goes with them. It returns the transfers of the ledger.
-func (s *stage) leaveBehind(survivors, voters []string, verb string, stranded ...string) []op {
+func (s *stage) leaveBehind(survivors, voters []string, verb string, lastOrders func(), stranded ...string) []op {
 	clerks := s.startLedger()
 	s.wait(3, 3)
 	s.refuse(recovered, "recover --dry-run")
@@ -38,6 +38,9 @@ func (s *stage) leaveBehind(survivors, voters []string, verb string, stranded ..
 	if slices.Contains(stranded, "bos") { // which the survivors never hear of
 		defer s.keepClusterFile()()
 		s.demand(reshaped, "entry add bos --yes --no-wait")
+	}
+	if lastOrders != nil {
+		lastOrders()
 	}
 	s.wait(2, 4)
 	gone := slices.Concat(voters, stranded)
@@ -73,7 +76,7 @@ func recovery(s *stage) {
 	order, count := s.shuffled(sites), 2+s.IntN(3)
 	survivors, voters := order[:count], order[count:]
 	verb, stranded := pick(s.Rand, "kill", "pause"), pick(s.Rand, nil, []string{"lax"}, []string{"bos"})
-	transfers := s.leaveBehind(survivors, voters, verb, stranded...)
+	transfers := s.leaveBehind(survivors, voters, verb, nil, stranded...)
 	for _, site := range survivors {
 		s.photograph(site)
 	}
@@ -112,6 +115,33 @@ func recovery(s *stage) {
 	})
 }
 
+// hearsay restarts the survivors with a cluster file that is ahead of their logs: the voters have since ordered
+// new stores for the survivors' own sites, and a new entry point.
+func hearsay(s *stage) {
+	s.boot("")
+	order := s.shuffled(sites)
+	survivors, voters := order[:2], order[2:]
+	transfers := s.leaveBehind(survivors, voters, "kill", func() {
+		s.demand(reshaped, "entry add bos --yes --no-wait")
+		for _, site := range survivors {
+			s.reshape(site, 2)
+		}
+		s.wait(2, 2)
+		s.inflict("kill bos")
+	})
+	for _, place := range slices.Concat(survivors, entries[:s.IntN(4)]) {
+		s.inflict("kill %s", place)
+		s.startAll(place)
+	}
+	s.wait(3, 3)
+	_, kept := s.forceRecovery(transfers, "--from "+pick(s.Rand, survivors...))
+	s.endure(func(s *stage) {
+		s.inflict("heal")
+		s.startAll(slices.Concat(sites, s.places("gateway"))...)
+		s.leaveOnly(recovered, pick(s.Rand, sites...), kept)
+	})
+}
+
 // leaveOnly makes one site the only copy, which must have what was kept, and no more.
 func (s *stage) leaveOnly(p promise, site string, kept cut) {
 	s.undrainAll()
@@ -130,7 +160,7 @@ func (s *stage) leaveOnly(p promise, site string, kept cut) {
 func hollow(s *stage) {
 	s.boot(smallLog)
 	order := s.shuffled(sites)
-	transfers := s.leaveBehind(order[:2], order[2:], "kill")
+	transfers := s.leaveBehind(order[:2], order[2:], "kill", nil)
 	pair := order[:2]
 	victim := pick(s.Rand, s.processes(pair[0], "store")...)
 	s.inflict("kill %s", victim)
@@ -147,7 +177,7 @@ func hollow(s *stage) {
 func reprieve(s *stage) {
 	s.boot("")
 	order := s.shuffled(sites)
-	s.leaveBehind(order[:2], order[2:], "kill")
+	s.leaveBehind(order[:2], order[2:], "kill", nil)
 	_, outcome := s.confirm("recover", func(warning string) string {
 		s.split(order[:2], slices.Concat(order[2:], entries))
 		for _, site := range order[2:] {

@@ -75,15 +75,20 @@ type command []string
 // cmd formats a command whose arguments hold no spaces.
 func cmd(format string, args ...any) command { return strings.Fields(fmt.Sprintf(format, args...)) }
 
-func encode(commands ...command) []byte {
-	var b []byte
+func encode(commands ...command) []byte { return appendCommands(nil, commands) }
+
+func appendCommands(b []byte, commands []command) []byte {
 	for _, c := range commands {
-		b = fmt.Appendf(b, "*%d\r\n", len(c))
+		b = appendHeader(b, '*', len(c))
 		for _, arg := range c {
-			b = fmt.Appendf(b, "$%d\r\n%s\r\n", len(arg), arg)
+			b = append(append(appendHeader(b, '$', len(arg)), arg...), "\r\n"...)
 		}
 	}
 	return b
+}
+
+func appendHeader(b []byte, kind byte, n int) []byte {
+	return append(strconv.AppendInt(append(b, kind), int64(n), 10), "\r\n"...)
 }
 
 type conn struct {
@@ -145,7 +150,7 @@ func (c *conn) read() reply {
 }
 
 func (c *conn) readItems(kind byte, n int64) reply {
-	r := reply{Kind: kind}
+	r := reply{Kind: kind, Items: make([]reply, 0, min(n, 16))}
 	for range n {
 		item := c.read()
 		if item.Kind == 0 {

@@ -2,7 +2,6 @@ package main
 
 import (
 	"bufio"
-	"bytes"
 	"context"
 	"encoding/json"
 	"fmt"
@@ -37,7 +36,7 @@ func (s *stage) boot(settings string) {
 // endure plays the faults under load, waits until the cluster is whole, restarts the demo, reads everything back, and judges.
 func (s *stage) endure(faults func(*stage)) {
 	s.prepare(slices.Concat(bankSetup(), scanSetup()))
-	stopBench := s.startBench()
+	flood := s.startFlood()
 	ctx, cancel := context.WithCancel(context.Background())
 	var watching sync.WaitGroup
 	watching.Go(func() { s.watchStatus(ctx) })
@@ -52,13 +51,14 @@ func (s *stage) endure(faults func(*stage)) {
 		s.judgeReadiness(true)
 	})
 	cancel()
+	flood.recede()
 	s.crowd.sendHome()
-	stopBench()
 	watching.Wait()
 	s.try((*stage).compareCopies)
 	must(s.stop(syscall.SIGTERM))
 	must(s.start())
 	must(readBack(s.auditor(s.history)))
+	must(flood.audit())
 	must(s.stop(syscall.SIGTERM))
 	s.note("judging %d ops", len(s.Ops))
 	judge(s.verdict, s.history)
@@ -80,27 +80,6 @@ func (s *stage) open(gateway string) *conn {
 	c, err := s.dial(gateway)
 	must(err)
 	return c
-}
-
-// startBench adds the bulk of a heavy load. The bench checks its own answers, and audits when it is interrupted.
-func (s *stage) startBench() (stop func()) {
-	if *bulk == "" {
-		return func() {}
-	}
-	var report bytes.Buffer
-	progress, err := os.Create(s.dir + ".bench")
-	must(err)
-	bench := exec.Command(s.binary, cmd("bench --dir %s --duration 1h --patience 3m %s", s.dir, *bulk)...)
-	bench.Stdout, bench.Stderr = io.MultiWriter(&report, progress), progress
-	must(bench.Start())
-	s.wait(12, 12) // for it to open its accounts
-	return func() {
-		defer progress.Close()
-		bench.Process.Signal(syscall.SIGINT)
-		err := bench.Wait()
-		s.check(conserved, err == nil, "the bench failed: %v; see %s", err, progress.Name())
-		s.say("the bench beside:\n%s", &report)
-	}
 }
 
 // A scrubReport is what `holdout scrub --json` prints.

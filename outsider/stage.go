@@ -102,9 +102,14 @@ func (s *stage) lose(verb, site string) {
 // killAtOnce sends all the signals together, well within the time that it takes to drop a site.
 func (s *stage) killAtOnce(targets ...string) {
 	s.note("kill %v at once", targets)
+	s.atOnce("kill %s", targets)
+}
+
+// atOnce runs a fault for each of the targets, side by side.
+func (s *stage) atOnce(format string, targets []string) {
 	results := make(chan error, len(targets))
 	for _, target := range targets {
-		go func() { results <- s.fault("kill " + target) }()
+		go func() { results <- s.fault(fmt.Sprintf(format, target)) }()
 	}
 	for range targets {
 		must(<-results)
@@ -157,15 +162,13 @@ func (s *stage) shuffled(places []string, less ...string) []string {
 // split cuts every link between two sides.
 func (s *stage) split(left, right []string) {
 	s.note("split %v from %v", left, right)
-	results := make(chan error, len(left)*len(right))
+	var links []string
 	for _, a := range left {
 		for _, b := range right {
-			go func() { results <- s.fault("cut " + a + " " + b) }()
+			links = append(links, a+" "+b)
 		}
 	}
-	for range cap(results) {
-		must(<-results)
-	}
+	s.atOnce("cut %s", links)
 }
 
 func (s *stage) wait(least, most float64) {

@@ -79,6 +79,8 @@ func judgeWindows(v *verdict, h *history) {
 		switch w.Kind {
 		case siteLost:
 			judgeLoss(v, h, w, probes)
+		case leaderChoked:
+			judgeSilence(v, h, givesWay, w, probes)
 		case plannedWork:
 			judgePlanned(v, h, w)
 		case noQuorum:
@@ -105,7 +107,8 @@ func judgePlanned(v *verdict, h *history, w window) {
 	v.say("%s at %.0f s: the longest wait was %.2f s", w.What, w.From.Seconds(), longest.Seconds())
 }
 
-func judgeLoss(v *verdict, h *history, w window, probes map[string][]op) {
+// judgeSilence demands that no gateway went 10 s without acknowledging a write.
+func judgeSilence(v *verdict, h *history, p promise, w window, probes map[string][]op) {
 	var longest time.Duration
 	for gateway, ops := range probes {
 		if h.excused(gateway, w.From, w.To) {
@@ -119,10 +122,14 @@ func judgeLoss(v *verdict, h *history, w window, probes map[string][]op) {
 			}
 		}
 		silence = max(silence, w.To-last)
-		v.check(resumption, silence <= resumeWithin, "%s at %v: no write at %s for %v", w.What, w.From, gateway, silence)
+		v.check(p, silence <= resumeWithin, "%s at %v: no write at %s for %v", w.What, w.From, gateway, silence)
 		longest = max(longest, silence)
 	}
 	v.say("%s at %.0f s: writes paused for %.2f s", w.What, w.From.Seconds(), longest.Seconds())
+}
+
+func judgeLoss(v *verdict, h *history, w window, probes map[string][]op) {
+	judgeSilence(v, h, resumption, w, probes)
 	for i := range h.Ops {
 		if o := &h.Ops[i]; o.Return > w.From && o.Return < w.To && !h.excused(o.Gateway, o.Call, o.Return) {
 			v.check(pauseOnly, o.Reply.definite(), "%s at %v: %v", w.What, w.From, o)

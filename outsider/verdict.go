@@ -49,12 +49,15 @@ const (
 	vouched      promise = "status names whom to vouch for, and that suffices"
 	doors        promise = "every door asks who is there, and roles hold"
 	rekeyed      promise = "keys are replaced live, and old ones are void"
+	givesWay     promise = "a leader on thin links gives way within 10 s"
+	failStop     promise = "a full or failing disk stops its process, which says so"
+	exactAtPeak  promise = "every answer of the flood is exact"
 )
 
 var promises = []promise{durable, linearizable, refusal, resumption, pauseOnly, regrowth, once, inOrder, unavailable,
 	unknown, deadline, decidedOnce, conserved, expiry, wrongClock, watched, scanned, statusTrue, keyCommands, moneyRules,
 	sizeLimits, badInput, demoWorks, noCrash, unnoticed, orderlyClose, safeToStop, reshaped, twoCopies, staysOut, canLose,
-	readiness, copiesAgree, scrubbed, backedUp, recovered, vouched, doors, rekeyed}
+	readiness, copiesAgree, scrubbed, backedUp, recovered, vouched, doors, rekeyed, givesWay, failStop, exactAtPeak}
 
 // shownFailures is how many failures of one promise each story prints.
 const shownFailures = 12
@@ -83,6 +86,13 @@ func (v *verdict) check(p promise, ok bool, format string, args ...any) bool {
 	return ok
 }
 
+// passed counts checks that were made without check, which is too slow for the flood.
+func (v *verdict) passed(p promise, checks int) {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	v.checked[p] += checks
+}
+
 func (v *verdict) say(format string, args ...any) {
 	fmt.Fprintf(v.out, "%-10s %s\n", v.story, fmt.Sprintf(format, args...))
 }
@@ -105,7 +115,7 @@ func summarize(out io.Writer, verdicts []*verdict, whole bool) (passed bool) {
 		} else if checked == 0 {
 			word, passed = "unchecked", passed && !whole
 		}
-		fmt.Fprintf(out, "%-9s  %-53s %8d checks%s\n", word, p, checked, broken)
+		fmt.Fprintf(out, "%-9s  %-55s %8d checks%s\n", word, p, checked, broken)
 	}
 	return passed
 }
