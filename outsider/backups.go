@@ -110,19 +110,11 @@ func (s *stage) spoilBackup(folder string) {
 
 // revival makes a restored cluster earn its keep: a storm, an emptied site, new stores, and then the emptied site alone.
 func revival(s *stage) {
-	s.boot("")
-	clerks, b := s.startLedger(), backup{folder: s.dir + ".backup"}
-	s.wait(5, 5)
-	b.from = s.now()
-	s.demand(backedUp, "backup %s", b.folder)
-	b.to = s.now()
-	clerks.sendHome()
-	must(s.stop(syscall.SIGTERM))
-	must(os.RemoveAll(s.dir))
+	b, transfers := s.leaveOnlyABackup()
 	s.flags = []string{"--restore", b.folder}
 	must(s.start())
 	s.flags = nil
-	kept := s.readCut(clerks.history.Ops)
+	kept := s.readCut(transfers)
 	kept.judge(s.verdict, backedUp, b.from, b.to)
 	s.endure(func(s *stage) {
 		site := s.leader()
@@ -133,4 +125,18 @@ func revival(s *stage) {
 		s.rage(30*time.Second, site)
 		s.leaveOnly(backedUp, site, kept)
 	})
+}
+
+// leaveOnlyABackup backs up a demo under the ledger's load, and destroys it.
+func (s *stage) leaveOnlyABackup() (backup, []op) {
+	s.boot("")
+	clerks, b := s.startLedger(), backup{folder: s.dir + ".backup"}
+	s.wait(5, 5)
+	b.from = s.now()
+	s.demand(backedUp, "backup %s", b.folder)
+	b.to = s.now()
+	clerks.sendHome()
+	must(s.stop(syscall.SIGTERM))
+	must(os.RemoveAll(s.dir))
+	return b, clerks.history.Ops
 }

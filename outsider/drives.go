@@ -150,7 +150,7 @@ func brimful(s *stage) {
 			s.expect(siteLost, "a full disk at "+site, apart+5*time.Second)
 		}
 		s.judgeStop(site, "store") // a log that has reached its size may need no more room
-		s.fault("start " + site) // which may fail, but must harm nothing
+		s.fault("start " + site)   // which may fail, but must harm nothing
 		s.wait(5, 5)
 	}
 	for _, free := range frees {

@@ -71,6 +71,7 @@ var stories = []story{
 	{"operator", operator},
 	{"commands", commands},
 	{"jumps", jumps},
+	{"homestead", homestead},
 	{"secondtry", secondTry},
 	{"hollow", hollow},
 	{"reprieve", reprieve},

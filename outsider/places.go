@@ -3,7 +3,6 @@ package main
 import (
 	"math"
 	"os"
-	"os/exec"
 	"path/filepath"
 	"slices"
 )
@@ -141,26 +140,17 @@ func judgeAbsent(v *verdict, now status, places ...string) {
 
 // haunt runs retired processes by hand, on disks and with a file from before they were retired.
 func (s *stage) haunt(file string, ghosts []string) (banish func()) {
-	var processes []*exec.Cmd
+	var kills []func()
 	for _, name := range ghosts {
-		out, err := os.Create(filepath.Join(s.dir, "logs", "ghost-"+filepath.Dir(name)+"-"+filepath.Base(name)))
-		must(err)
-		defer out.Close()
-		p := exec.Command(s.binary, "serve", name, "--cluster", file, "--dir", filepath.Join(s.dir, name)+".ghost")
+		args := cmd("%s --cluster %s --dir %s.ghost", name, file, filepath.Join(s.dir, name))
 		if s.secure {
-			p.Args = append(p.Args, "--keys", s.dir+".old.keys")
+			args = append(args, "--keys", s.dir+".old.keys")
 		}
-		p.Stdout, p.Stderr = out, out
-		must(p.Start())
-		processes = append(processes, p)
+		kills = append(kills, s.serve(name, args))
 	}
 	return func() {
-		for i, p := range processes {
-			if running(p.Process.Pid) {
-				s.note("the retired %s still runs", ghosts[i])
-			}
-			p.Process.Kill()
-			p.Wait()
+		for _, kill := range kills {
+			kill()
 		}
 	}
 }
