@@ -54,7 +54,8 @@ func (n *Node) Ballast() uint64 {
 		return 0
 	}
 	h := lagging.first()
-	if theirs := n.gossip(h); n.awake < n.chokedTil && theirs != nil && theirs.Reach.Wait > t.Stall {
+	justGaveWay := n.awake < n.chokedTil-chokeMemory+oneTurn
+	if theirs := n.gossip(h); justGaveWay && theirs != nil && theirs.Reach.Wait > t.Stall {
 		return 0
 	}
 	return l.timeline.total() - l.timeline.bytesUpTo(l.reached(h))
@@ -76,6 +77,9 @@ func (n *Node) starves(h Host) bool {
 // chokeMemory is how long a site that gave up the lead over its links adds that wait
 // to what it offers. Thin links look sound as soon as they are idle.
 const chokeMemory = 2 * time.Minute
+
+// oneTurn is enough for a successor to give way in its turn. A jam after that is taken for a new one.
+const oneTurn = 30 * time.Second
 
 // giveWay resigns if writes have been stalling for too long, and reports whether it did.
 // A leader that knows itself jammed waits less: that leaves time for an election to go wrong.

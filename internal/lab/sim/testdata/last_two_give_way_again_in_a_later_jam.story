@@ -1,0 +1,14 @@
+# Each has given way once, but that trouble is over. The leader must look at its own links afresh.
+The cluster is down to two sites and three witnesses.
+Call the leader L. Call the followers F.
+Each write has 10000 bytes.
+The link from L to F carries 0.1 Mbit/s. The link from F to L carries 0.1 Mbit/s.
+Ballast takes 1 s to leave the sites.
+Within 12 s, only L votes.
+Ballast takes 0 s to leave the sites. The link from L to F carries 100 Mbit/s. The link from F to L carries 100 Mbit/s.
+Within 20 s, F votes.
+L takes the lead. 30 s pass.
+The link from L to F carries 0.1 Mbit/s.
+Ballast takes 1 s to leave L.
+Within 4 s, F leads.
+Within 3 s, only F votes.
