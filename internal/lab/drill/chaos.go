@@ -72,6 +72,9 @@ func (m *mix) step() {
 	default:
 		if targets := m.targets(); targets == nil {
 			m.mendOne()
+			for len(m.unwoundedSites()) < 2 { // what was mended may have been an entry point
+				m.mendOne()
+			}
 			m.awaitSpare()
 		} else {
 			m.strikeSite(targets)
@@ -107,11 +110,13 @@ func (m *mix) wounded(place string) bool {
 	return slices.ContainsFunc(m.wounds, func(w wound) bool { return slices.Contains(w.places, place) })
 }
 
+func (m *mix) unwoundedSites() []string { return slices.DeleteFunc(topology.Sites(), m.wounded) }
+
 // targets are the sites that may be struck, if any, in the order in which to strike
 // them. They leave out one sound voter, and often begin with the leader.
 func (m *mix) targets() []string {
 	status := m.AwaitWritable()
-	sites := slices.DeleteFunc(topology.Sites(), m.wounded)
+	sites := m.unwoundedSites()
 	m.Random.Shuffle(len(sites), func(i, j int) { sites[i], sites[j] = sites[j], sites[i] })
 	if n := slices.Index(sites, status.Leader); n >= 0 && m.Random.IntN(3) == 0 {
 		sites[0], sites[n] = sites[n], sites[0]
