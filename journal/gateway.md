@@ -41,6 +41,10 @@ a queue moves, but for a second has been too long to drain in a quarter of the d
 With the entry point's links cut to 2 Mbit/s and 15,000 SETs/s offered, it served 5,200 a second throughout, refused the
 rest, kept waits at 3.3 s at most, sent no batch twice and answered no UNKNOWN. Reads behaved alike.
 
+That was not enough after a failover on a machine with little to spare. The outside check saw light clients refused 1.4 to 2.6 s after service had resumed:
+the backlog moved, but slowly. We had assumed that a new leader starts at full speed. Now the 5 s after a standstill do not count, and a connection with
+under 8 commands unanswered is never refused for the queue's length, since it slows down by itself.
+
 A few connections with deep pipelines are slowed instead, since a bulk load looks the same as a storm.
 
 ## What the real cluster taught us

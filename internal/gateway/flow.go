@@ -21,6 +21,9 @@ const (
 	briefBytes = 256
 	// requestBytes is what a request costs beyond its arguments.
 	requestBytes = 400
+	// With under fewQueued commands unanswered, a connection is never refused for the length of
+	// the queue. It waits for its answers, so it is not the cause, and slows down by itself.
+	fewQueued = 8
 	// maxRefused bounds a connection's queue under overload, when it fills with refusals.
 	maxRefused = 64
 )
@@ -56,7 +59,7 @@ func (p *pipeline) hold(bytes int) {
 // admit queues a request or, under overload, its refusal.
 func (p *pipeline) admit(r *request) {
 	if r.text == nil {
-		if refusal := p.relay.overload(r); refusal != nil {
+		if refusal := p.overload(r); refusal != nil {
 			p.relay.counts.Overloaded++
 			*r = request{text: refusal, deadline: r.deadline}
 		}
@@ -69,10 +72,12 @@ func (p *pipeline) admit(r *request) {
 }
 
 // overload is the reply to a request that must be refused, or nil.
-func (r *relay) overload(asked *request) []byte {
-	switch {
+func (p *pipeline) overload(asked *request) []byte {
+	switch r := p.relay; {
 	case r.held+asked.memory() > r.limits.heldInAll:
 		return refusalMemory
+	case p.requests.len() < fewQueued:
+		return nil
 	case asked.write && r.stream.gauge.overloaded(r.stream.queued()),
 		!asked.write && r.reads.gauge.overloaded(r.reads.queued()):
 		return refusalQueue

@@ -184,6 +184,40 @@ func TestGaugeTellsOverloadFromAnOutage(t *testing.T) {
 	}
 }
 
+// A new leader's stores start cold, so the backlog moves slowly at first.
+func TestASlowStartAfterAnOutageIsNotOverload(t *testing.T) {
+	const backlog, drain = 100_000, 2500 * time.Millisecond
+	var g gauge
+	overloadedAfter := func(d time.Duration, answered int) bool {
+		for range d / gaugeEvery {
+			g.answered = answered
+			g.sample(backlog, drain)
+		}
+		return g.overloaded(backlog)
+	}
+	if overloadedAfter(1500*time.Millisecond, 0) || overloadedAfter(4*time.Second, 2000) {
+		t.Error("the backlog of an outage was taken for overload")
+	}
+	if !overloadedAfter(3*time.Second, 2000) {
+		t.Error("a queue that stays too long is never taken for overload")
+	}
+}
+
+func TestOverloadSparesThoseWhoAskLittle(t *testing.T) {
+	r := &relay{limits: defaultLimits}
+	r.stream, r.reads = newStream(r), newReads(r)
+	r.reads.gauge.streak, r.stream.gauge.streak = gaugeStreak, gaugeStreak
+	for _, write := range []bool{false, true} {
+		p := &pipeline{relay: r}
+		for n := range uint64(2 * fewQueued) {
+			p.admit(&request{write: write})
+			if refused := p.requests.at(n).text != nil; refused != (n >= fewQueued) {
+				t.Errorf("behind %d others of its connection: refused is %v", n, refused)
+			}
+		}
+	}
+}
+
 func TestTheWindowFollowsTheRateOfAnswers(t *testing.T) {
 	for perSecond, want := range map[int]int{0: maxQueued, 20_000: 20_000, 1_000_000: windowCommands} {
 		var g gauge
