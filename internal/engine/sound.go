@@ -1,12 +1,18 @@
 package engine
 
+import (
+	"bytes"
+	"math"
+)
+
 // malformedRecord is the panic of a decoder that was given what is no record.
 type malformedRecord string
 
 func (m malformedRecord) Error() string { return string(m) }
 
-// Sound reports whether a record can be decoded. Check each that comes from another
-// process: commands panic on any other, so one store's bug would stop all who ask it.
+// Sound reports whether a record can be decoded, and keeps the invariants that commands
+// rely on. Check each that comes from another process: commands panic on any other, so one
+// store's bug would stop all who ask it. Whether records agree with each other, it cannot tell.
 func Sound(key, record []byte) (sound bool) {
 	if record == nil || len(key) == 0 {
 		return record == nil
@@ -22,17 +28,24 @@ func Sound(key, record []byte) (sound bool) {
 	case NamespaceKey:
 		decodeItem(key, record)
 	case NamespaceAccount:
-		decodeAccount(key, record)
+		return decodeAccount(key, record).sound()
 	case NamespaceID:
-		decodeDecision(key, record)
+		return decodeDecision(key, record).sound()
 	case NamespaceStream:
-		decodeStream(key, record)
+		return len(key) == streamKeyBytes && decodeStream(key, record).last < math.MaxInt64
 	case NamespaceReplies:
 		decodeReplies(key, record)
 	case NamespaceLayout:
 		return len(record) >= layoutVersionBytes
 	}
 	return true
+}
+
+func (a account) sound() bool { return a.held >= 0 && a.available <= math.MaxInt64-a.held }
+
+func (d decision) sound() bool {
+	isAccount := func(key []byte) bool { return len(key) > 0 && key[0] == NamespaceAccount }
+	return d.state != stateHeld || d.amount > 0 && isAccount(d.from) && isAccount(d.to) && !bytes.Equal(d.from, d.to)
 }
 
 // AllSound is Sound for as many records as keys.

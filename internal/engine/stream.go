@@ -46,8 +46,10 @@ type stream struct {
 	stopped   uint64 // the last batch that passed maxBatchBytes, or zero
 }
 
+const streamKeyBytes = 1 + 8
+
 func streamKey(id StreamID) []byte {
-	return binary.BigEndian.AppendUint64(append(make([]byte, 0, 1+8), NamespaceStream), uint64(id))
+	return binary.BigEndian.AppendUint64(append(make([]byte, 0, streamKeyBytes), NamespaceStream), uint64(id))
 }
 
 func streamOf(key []byte) StreamID { return StreamID(binary.BigEndian.Uint64(key[1:])) }

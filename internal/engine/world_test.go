@@ -65,6 +65,9 @@ func (w *world) commit() Entry {
 		if seen[string(e.Key)] || e.Due != DueOf(e.Key, e.Value) {
 			w.t.Fatalf("effect on %q: repeated %v, due %d, DueOf %d", e.Key, seen[string(e.Key)], e.Due, DueOf(e.Key, e.Value))
 		}
+		if !Sound(e.Key, e.Value) {
+			w.t.Fatalf("effect on %q: %x is not sound", e.Key, e.Value)
+		}
 		seen[string(e.Key)] = true
 		if w.stored[string(e.Key)] = e; e.Value == nil {
 			delete(w.stored, string(e.Key))

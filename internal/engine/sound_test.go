@@ -1,0 +1,145 @@
+package engine
+
+import (
+	"math"
+	"testing"
+	"time"
+)
+
+// FuzzSoundRecord has a store come up with any one record that Sound lets through, and
+// then does all that reads records. The answers may be nonsense, but nothing may panic.
+func FuzzSoundRecord(f *testing.F) {
+	w := newWorld(f)
+	w.x.Register()
+	for _, line := range fuzzLines {
+		w.do(mustParse(f, "OPEN a 100"))
+		w.do(mustParse(f, "OPEN b 0"))
+		w.do(mustParse(f, line))
+	}
+	for _, e := range w.stored {
+		f.Add(e.Key, e.Value)
+	}
+	f.Add(LayoutKey(), make([]byte, layoutVersionBytes))
+	for _, e := range unsoundRecords() {
+		f.Add(e.Key, e.Value)
+	}
+	f.Fuzz(func(t *testing.T, key, record []byte) {
+		if record == nil || !Sound(key, record) {
+			return
+		}
+		if Lasting(key, record, testEpoch) {
+			new(Tally).Count(key, record)
+		}
+		Scan{}.Reply(0, [][]byte{key}, [][]byte{record}, testEpoch)
+		for _, use := range usesOf(t, key) {
+			w := newWorld(t)
+			if !w.plant(key, record) {
+				return
+			}
+			use(w)
+			w.wait(2 * StreamLife)
+			w.sweep()
+		}
+	})
+}
+
+// usesOf gives, for any key, a few things to do that between them have every command read it.
+func usesOf(t *testing.T, key []byte) []func(*world) {
+	script := func(lines ...string) func(*world) {
+		return func(w *world) {
+			for _, line := range lines {
+				args := words(line)
+				for i, word := range args {
+					if string(word) == "*" {
+						args[i] = key[1:]
+					}
+				}
+				if c, err := Parse(args); err == nil {
+					w.do(c)
+				}
+			}
+		}
+	}
+	return []func(*world){
+		script(),
+		script("GET *", "MGET *", "STRLEN *", "TYPE *", "TTL *", "PTTL *", "EXISTS *", "WATCH *", "MSETNX * 1", "INCRBY * 1", "EXPIRE * 5 LT", "SET * 1 GET KEEPTTL", "DEL *"),
+		script("PERSIST *", "GETDEL *"),
+		script("OPEN z 50", "OPEN * 1", "BALANCE *", "TRANSFER t * z 1 z * 2", "HOLD g * z 5", "RELEASE g", "HOLD h z * 5", "CAPTURE h", "HOLD i * z 5 EX 1"),
+		script("LOOKUP *", "TRANSFER * y z 1", "HOLD * y z 1", "CAPTURE * 1", "LOOKUP *"),
+		script("CAPTURE *"),
+		script("RELEASE *", "LOOKUP *"),
+		func(w *world) {
+			w.fetched[string(LayoutKey())] = w.stored[string(LayoutKey())].Value
+			w.x.SwapLayout(1, []byte("{}"))
+		},
+		func(w *world) {
+			if key[0] != NamespaceStream {
+				return
+			}
+			last := decodeStream(key, w.stored[string(key)].Value).last
+			for _, number := range []uint64{last, last + 1} {
+				b := Batch{Stream: streamOf(key), Number: number, Confirmed: last, Commands: []Command{mustParse(t, "GET k")}}
+				w.fetch(func() [][]byte { return MissingForBatch(b, w.x) })
+				w.x.RunBatch(b)
+			}
+		},
+	}
+}
+
+// plant stores a record, and those that it speaks of. Records that contradict each other
+// stop the leader on purpose, and Sound cannot tell. It declines if they would be too many.
+func (w *world) plant(key, record []byte) bool {
+	switch key[0] {
+	case NamespaceID:
+		if d := decodeDecision(key, record); d.state == stateHeld {
+			w.x.putAccount(d.to, account{})
+			w.x.putAccount(d.from, account{held: max(d.amount, 0)})
+		}
+	case NamespaceStream:
+		s := decodeStream(key, record)
+		if s.last > s.confirmed && s.last-s.confirmed > 100 {
+			return false
+		}
+		for number := s.last; number > s.confirmed; number-- {
+			w.x.recordReplies(repliesKey(streamOf(key), number), nil)
+		}
+	}
+	w.commit()
+	w.stored[string(key)] = Effect{Key: key, Value: record}
+	return true
+}
+
+// unsoundRecords all decode, and no command writes any of them.
+func unsoundRecords() map[string]Effect {
+	a, b := []byte{NamespaceAccount, 'a'}, []byte{NamespaceAccount, 'b'}
+	hold := func(from, to []byte, amount int64) Effect {
+		return Effect{Key: []byte{NamespaceID, 'h'}, Value: decision{state: stateHeld, amount: amount, from: from, to: to}.append(nil)}
+	}
+	written := func(write func(*machine)) Effect {
+		m := machine{now: testEpoch - Time(time.Hour)}
+		write(&m)
+		return m.changes.take()[0]
+	}
+	return map[string]Effect{
+		"a hold without a payer":            hold(nil, b, 5),
+		"a hold without a payee":            hold(a, nil, 5),
+		"a hold paid by a key":              hold([]byte{NamespaceKey, 'k'}, b, 5),
+		"a hold for its own id":             hold(a, []byte{NamespaceID, 'h'}, 5),
+		"a hold for its payer":              hold(a, a, 5),
+		"a hold of less than nothing":       hold(a, b, -5),
+		"an account that holds less than 0": written(func(m *machine) { m.putAccount(a, account{available: 9, held: -1}) }),
+		"an account whose sum overflows":    written(func(m *machine) { m.putAccount(a, account{available: math.MaxInt64, held: 1}) }),
+		"a stream without an id":            written(func(m *machine) { m.putStream([]byte{NamespaceStream}, stream{}) }),
+		"a stream whose numbers wrap": written(func(m *machine) {
+			m.putStream(streamKey(1), stream{last: math.MaxUint64, confirmed: math.MaxUint64 - 1})
+		}),
+	}
+}
+
+func TestRecordsThatNoCommandWritesAreNotSound(t *testing.T) {
+	for name, e := range unsoundRecords() {
+		if Sound(e.Key, e.Value) {
+			t.Errorf("%s is sound", name)
+		}
+	}
+}
