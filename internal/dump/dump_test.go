@@ -153,6 +153,7 @@ func FuzzRead(f *testing.F) {
 		p := cluster.PartitionOf(e.Key)
 		f.Add(byte(p), encode(f, p, moment, effects))
 	}
+	f.Add(byte(0), fmt.Appendf(nil, `{"format":%d,"at":{"time":1},"tally":{"held":7},"files":[{"bytes":1}]}`, format.Backup.Version))
 	f.Fuzz(func(_ *testing.T, p byte, data []byte) {
 		var tally engine.Tally
 		Read(bytes.NewReader(data), cluster.Partition(p), moment, func(key, value []byte) error { tally.Count(key, value); return nil })

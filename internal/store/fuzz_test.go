@@ -11,6 +11,7 @@ import (
 
 	"holdout/internal/clock"
 	"holdout/internal/cluster"
+	"holdout/internal/codec"
 	"holdout/internal/engine"
 	"holdout/internal/voting"
 	"holdout/internal/wire"
@@ -129,4 +130,19 @@ func openOnly(t testing.TB, files vfs.FS) (*replica, error) {
 		shelf: shelf{files, "/"}, budget: divide(minMemoryBytes), tuning: defaultTuning,
 		clock: clock.System(), log: slog.New(slog.DiscardHandler), stop: func(err error) { t.Error(err) },
 	}, mark{}, holdingAll(0, owned))
+}
+
+// FuzzOwnRecords gives any bytes to the decoders of what a store keeps about itself.
+// FuzzFiles cannot reach them, as Pebble's checksums come first.
+func FuzzOwnRecords(f *testing.F) {
+	f.Add(holdingAll(3, cluster.AllPartitions()).append(nil))
+	f.Add(mark{time: -1, writes: 1}.append(nil))
+	f.Fuzz(func(t *testing.T, data []byte) {
+		decodeRecord(data)
+		readMark(codec.NewReader(data))
+		in := codec.NewReader(data)
+		if h := readHoldings(in); in.Finish() == nil && *readHoldings(codec.NewReader(h.append(nil))) != *h {
+			t.Fatalf("%+v did not survive a second trip", h)
+		}
+	})
 }

@@ -3,6 +3,7 @@ package transport
 import (
 	"bytes"
 	"errors"
+	"io"
 	"runtime"
 	"slices"
 	"testing"
@@ -51,5 +52,21 @@ func FuzzGreeting(f *testing.F) {
 				t.Fatalf("%+v came back as %+v, error %v", h, again, err)
 			}
 		}
+	})
+}
+
+// FuzzFrames puts any bytes behind a header whose own checksum is right.
+func FuzzFrames(f *testing.F) {
+	f.Add(uint32(1), []byte{7})
+	f.Add(uint32(pulseLength), slices.Concat(pulse, framed("one"), framed("")))
+	f.Fuzz(func(t *testing.T, length uint32, rest []byte) {
+		b := append(appendHeader(nil, length, checksum(rest[:min(int(length), len(rest))])), rest...)
+		frames := &frameReader{from: bytes.NewReader(b), maxBytes: MaxFrameBytes}
+		for frame, err := frames.next(); err == nil; frame, err = frames.next() {
+			if !bytes.Contains(b, framed(string(frame))) {
+				t.Fatalf("%x is a frame that was never sent", frame)
+			}
+		}
+		swapVersions(io.Discard, &frameReader{from: bytes.NewReader(b), maxBytes: maxLayoutBytes}, 1)
 	})
 }

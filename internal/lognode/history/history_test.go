@@ -1,8 +1,10 @@
 package history
 
 import (
+	"encoding/binary"
 	"errors"
 	"fmt"
+	"hash/crc32"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
@@ -94,4 +96,22 @@ func TestASaveThatFailsIsMadeUpFor(t *testing.T) {
 	if h, err := Open(path); err != nil || len(h.Known()) != 1 {
 		t.Fatalf("read back %v, %v", h.Latest(Kept), err)
 	}
+}
+
+// FuzzFile gives the decoder a right checksum, so that it sees what is behind it.
+func FuzzFile(f *testing.F) {
+	f.Add(wire.AppendMilestones(nil, []wire.Milestone{milestone(4), milestone(1), milestone(1)}))
+	f.Fuzz(func(t *testing.T, body []byte) {
+		decode(body)
+		list, ok := decode(append(binary.BigEndian.AppendUint32(nil, crc32.ChecksumIEEE(body)), body...))
+		if !ok {
+			return
+		}
+		var h History
+		h.Add(list...)
+		kept := h.Latest(Kept)
+		if again, ok := decode(encode(kept)); !ok || !slices.Equal(again, kept) || !slices.IsSortedFunc(h.Known(), compare) {
+			t.Fatalf("%v came back as %v", kept, again)
+		}
+	})
 }
