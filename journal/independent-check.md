@@ -52,8 +52,8 @@ restarts the demo, and reads the ledger, ids and counters back.
 
 ## The promises, and their verdicts
 
-At 143bf3c, the last change to any code that ships, all 35 stories passed with seed 21, and the counts are from that run. **One verdict does not always hold:**
-seed 35 breaks "can lose" (finding 9). No other failed in any run of the final servers, but for one mistake of the checker's. Finding 10 is a limit that the documents now state.
+At 143bf3c all 35 stories passed with seed 21, and the counts are from that run.
+Seed 35 then broke "can lose" (finding 9), which is fixed since 76d0668. No other verdict failed in any run of those servers, but for one mistake of the checker's.
 
 | promise | how it is judged | checks |
 |---|---|---|
@@ -88,7 +88,7 @@ seed 35 breaks "can lose" (finding 9). No other failed in any run of the final s
 | A change of layout finishes by itself, through any crash, with even shares | status, with no help after the order | 149 |
 | With two copies, a site outlives a store | the last site stays whole, and no client gets an error | 5 |
 | Drained and retired places stay out | no vote and no seat, no write among themselves, no name used again, no key taken | 141 |
-| The cluster can lose as many sites as status says | they are lost, mostly in the order that status fears; **broken in one corner**: finding 9 | 7 |
+| The cluster can lose as many sites as status says | they are lost, mostly in the order that status fears; **broken at first**: finding 9 | 7 |
 | `/healthz`, `/readyz` and `/metrics` tell the truth | when all is well, with no quorum, and across an election; **wrong at first**: finding 8 | 1,337 |
 | All copies agree, whatever went before | a scrub at the end of each story, since clients read only one copy | 35 |
 | The scrub finds a wrong copy, and never guesses | two against one at one site are disputed; four against two repair; the repaired site then serves alone | 8 |
@@ -115,12 +115,11 @@ seed 35 breaks "can lose" (finding 9). No other failed in any run of the final s
 7. **A recovery that should have been refused left half the partitions nowhere** (`hollow`, seed 34, at d2fb4d3). An emptied store of the chosen site had refilled
    itself from a survivor further along. The command counted it, and the new era then set both aside. It is refused since 1049138.
 8. The cure for 5 made terms of about 10^17, at which a float cannot count, so `holdout_log_term` and its alert missed elections. This was found by reading the
-   alert. The metric now counts from the last recovery. `term` in `status --json` is still that large then: parse it as an integer.
-9. **"Can lose 1" was one too many, and still can be** (`margin`, seed 35, at 80bd5fe and again at 143bf3c). It counted on a voter with a hole in its copy, which the leader
-   dropped 1.5 s later with no new fault. The next loss then left a site that the only running gateway could not reach. Writes were refused, and none was lost.
-   The documents now say that the number can fall by itself. The code is not fixed and the story is not changed, so that seed still fails.
-10. **`recover` says that no client can reach the old voters, though it cannot know of an entry point that was added after the survivors were cut off** (`recovery`, seed 34, at 143bf3c).
-    The warning was seen. A write through that gateway was not, since the demo stops it, so no verdict fails. The documents now say so; the command's words are unchanged.
+   alert. The metric now counts from the last recovery. Since 82250bc, `term` in `status --json` fits a float too.
+9. **"Can lose 1" was one too many** (`margin`, seed 35, at 80bd5fe and again at 143bf3c). The next loss left a site that the only running gateway could not reach.
+   Writes were refused, and none was lost. The number had taken a live witness for a live gateway. Fixed in 76d0668, with a second flaw, about voters with holes: see [seeing.md](seeing.md#can-lose-n-more).
+10. **`recover` said that no client could reach the old voters, though it cannot know of an entry point that was added after the survivors were cut off** (`recovery`, seed 34, at 143bf3c).
+    The warning was seen. A write through that gateway was not, since the demo stops it, so no verdict failed. Since ecb898e it names that gateway if any survivor has heard of it, and never rules one out.
 
 Gateways stayed bounded under clients that never read, but not small: 1.1 GiB for 16 of them, and 1.3 GiB for 64.
 
@@ -145,6 +144,8 @@ and with the stories dealt out among four machines. The peak is the command abov
 | 143bf3c, which changes only `safe-to-stop` | 21 | all | passed: all 39 verdicts |
 | 143bf3c | 35 | margin | finding 9 |
 | 304fb02, after a last fix for a leader on thin links | 61 | all, dealt out among six machines with `-parallel 3` | passed |
+| 76d0668, before it was rebased; on a shared 32-core machine | 35 | margin | passed: status says that it can lose none |
+| 82250bc, likewise | 34 | recovery, twice, rivals, secondtry, hollow, reprieve | passed |
 
 A kill leaves the page cache, so once, by hand and with a script that is not kept (at ce11539), a virtual machine's disk dropped its unsynced writes five times,
 while the last site added, drained and replaced stores without a pause. None of 341,816 acknowledged transfers, and as many INCRs, was missing.
