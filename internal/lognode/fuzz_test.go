@@ -10,10 +10,11 @@ import (
 	"holdout/internal/wire"
 )
 
-// FuzzPeer sends a running leader any message, as a gateway or a store. An honest
+// FuzzPeer sends a running leader any message, as a gateway, a store or a log. An honest
 // gateway's write must still be executed once. Voters' messages are fuzzed in package voting.
 func FuzzPeer(f *testing.F) {
-	for n, m := range []wire.Message{
+	senders := []cluster.Process{"nyc/gateway", "chi/store-0", "ash/log"}
+	for _, m := range []wire.Message{
 		&wire.Batch{Number: 1, Commands: []engine.Command{parse("TRANSFER id a b 5"), parse("CAPTURE id"), parse("SET k v PX 1")}},
 		&wire.Batch{Number: 1, Confirmed: math.MaxUint64},
 		&wire.Batch{Stream: 7, Number: math.MaxUint64, Commands: []engine.Command{parse("GET k")}},
@@ -25,9 +26,14 @@ func FuzzPeer(f *testing.F) {
 		&wire.Fetched{At: math.MaxUint64, Slots: []uint32{9}, Values: [][]byte{{1}, nil}},
 		&wire.Nominees{Keys: [][]byte{nil, {engine.NamespaceKey}, {engine.NamespaceAccount, 'a'}}},
 		&wire.Voting{Message: voting.Message{From: 2, To: 1, Body: &voting.Heartbeat{Term: math.MaxUint64}}},
+		&wire.Sounding{Sent: -1, Ballast: []byte{0}},
+		&wire.Digested{Sums: []wire.Sums{{}}},
+		&wire.Recall{Known: []voting.Position{{Term: 9}, {Term: 1}}},
+		&wire.Milestones{List: []wire.Milestone{{At: voting.Position{Term: math.MaxUint64}, Wall: -1, Kind: "?", Text: "\xff"}}},
 	} {
-		f.Add(wire.Encode(m), uint8(n))
-		f.Add(wire.Encode(m), uint8(n+1))
+		for sender := range senders {
+			f.Add(wire.Encode(m), uint8(sender))
+		}
 	}
 	r := newRig(f, 1<<20, "chi")
 	r.start(r.cluster.Processes()...)
@@ -42,8 +48,7 @@ func FuzzPeer(f *testing.F) {
 		if batch, ok := m.(*wire.Batch); ok && batch.Stream == 0 {
 			batch.Stream, hostile = hostile, r.register(3+writes) // a stream's id cannot be guessed
 		}
-		from := []cluster.Process{"nyc/gateway", "chi/store-0"}[sender%2]
-		r.logs["chi/log"].handle(from, wire.Encode(m))
+		r.logs["chi/log"].handle(senders[int(sender)%len(senders)], wire.Encode(m))
 		writes++
 		if reply := r.write(honest, writes, "INCRBY the-honest-gateway's-own-key 1"); reply.Int != int64(writes) {
 			t.Fatalf("write %d got %+v", writes, reply)

@@ -36,7 +36,11 @@ func FuzzPeer(f *testing.F) {
 		&wire.Fetch{Scan: &wire.Scan{From: math.MaxUint64, Limit: -1}},
 		&wire.Nominate{Partitions: all, Until: math.MaxInt64, Limit: math.MaxInt},
 		&wire.Nominate{Partitions: all, Until: -1, Limit: -1},
+		&wire.Digest{ID: 1, At: genesis + entries, Partitions: all, RestPerWork: math.MaxInt},
+		&wire.Digest{At: math.MaxUint64, RestPerWork: -1},
 	}
+	f.Add(wire.Encode(&wire.Digest{ID: 1, At: genesis + entries, Partitions: cluster.PartitionSet{1}}),
+		wire.Encode(&wire.Outvoted{ID: 1, Losses: []wire.Loss{{Majority: []cluster.Process{"two/store-0", "atlantis/log", ""}}, {Partition: 255}}}))
 	for n, m := range seeds {
 		f.Add(wire.Encode(seeds[n%2]), wire.Encode(m))
 	}
@@ -53,6 +57,8 @@ func FuzzPeer(f *testing.F) {
 			// All but the log's own messages come from a peer that does not listen for the answer.
 			s.receive(t.Context(), s.ownLog(), onlyIf[*wire.Apply](frame))
 			s.receive(t.Context(), "two/log", onlyIf[*wire.Nominate](frame))
+			s.receive(t.Context(), "two/log", onlyIf[*wire.Digest](frame))
+			s.receive(t.Context(), "two/log", onlyIf[*wire.Outvoted](frame))
 			if m, _ := wire.Decode(frame); onlyIf[*wire.Fetch](frame) != nil && m.(*wire.Fetch).ReplyTo != s.ownLog() {
 				s.receive(t.Context(), "two/log", frame)
 			}

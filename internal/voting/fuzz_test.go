@@ -12,7 +12,9 @@ import (
 
 // FuzzReceive gives two messages to a leader, a follower and a witness that are at
 // work, and then lets all go on. The protocol trusts its hosts, so a lie may break
-// a promise; but no message may crash or hang the host that gets it.
+// a promise; but no message may crash or hang the host that gets it. The one exception
+// is a committed change of membership that does not follow from the one before: a site
+// that meets it no longer knows who votes, and stops on purpose.
 func FuzzReceive(f *testing.F) {
 	const term, far = 2, math.MaxUint64
 	entry := func(kind pb.EntryType, data string) []*pb.Entry {
