@@ -9,6 +9,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"holdout/internal/format"
 	"holdout/internal/voting"
 )
 
@@ -191,15 +192,22 @@ func FuzzOpen(f *testing.F) {
 	h, _ := decodeHeader(head)
 	group, _ := payloadAt(segment, h.salt, sectorBytes)
 	f.Add(head, group, []byte{})
+	f.Add([]byte("\rholdout log 7"), group, []byte{})
 	f.Add(head, group[:20], segment[:2*sectorBytes])
 	f.Fuzz(func(t *testing.T, head, group, loose []byte) {
-		h, _ := decodeHeader(head)
+		h, ofHeader := decodeHeader(head)
 		b := sealed(nil, head, headerSalt)
 		b = append(sealed(b, group, h.salt), loose...)
 		fs := vfs.NewMem()
 		fs.MkdirAll(testDir, 0o700)
 		writeSegment(t, fs, 1, b)
 		l, err := Open(testDir, small(fs))
+		if errors.Is(ofHeader, format.ErrMismatch) {
+			if !errors.Is(err, format.ErrMismatch) || errors.Is(err, ErrDamaged) { // a damaged log is moved aside
+				t.Fatalf("a log of another version gave %v", err)
+			}
+			return
+		}
 		if errors.Is(err, ErrDamaged) {
 			return
 		} else if err != nil {
