@@ -255,6 +255,7 @@ func (s *stage) watchStatus(ctx context.Context) {
 		now, err := s.status()
 		took := s.now() - asked
 		s.check(statusTrue, err == nil && took <= 2*time.Second, "at %v it took %v: %v", asked, took, err)
+		s.check(statusTrue, now.Term < 1<<53, "JavaScript would round the term %d", now.Term)
 		if now.Leader != "" {
 			earlier, known := leaders[now.Term]
 			s.check(statusTrue, !known || earlier == now.Leader, "both %s and %s led term %d", earlier, now.Leader, now.Term)

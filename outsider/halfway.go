@@ -1,0 +1,89 @@
+package main
+
+import (
+	"bytes"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+)
+
+// halfway interrupts a recovery: the founder dies with the order, before any other log hears of it, and the old voters return.
+// They may acknowledge nothing, since the founder would undo it. Then the operator takes one of the documents' three ways out,
+// which returns whether the old voters' writes must all be there.
+func halfway(wayOut func(s *stage, founder string) (whole bool)) func(*stage) {
+	return func(s *stage) {
+		s.boot("")
+		order := s.shuffled(sites)
+		founder, voters := order[0], order[1:]
+		transfers := s.leaveBehind(order[:1], voters, "kill", nil)
+		s.interruptRecovery(founder)
+		s.inflict("heal")
+		s.startAll(voters...)
+		s.wait(5, 5)
+		s.check(recovered, !s.writesResume(), "the old voters take writes that %s will undo", founder)
+		s.check(recovered, strings.Contains(s.headline(), "unfinished"), "status does not say what is wrong: %s", s.headline())
+		s.refuse(recovered, "recover --abandon")
+		whole := wayOut(s, founder)
+		s.check(recovered, eventually(apart, s.writesResume), "no write after the way out: %s", s.headline())
+		kept := s.readCut(transfers)
+		lost := kept.judge(s.verdict, recovered, 0, s.now())
+		s.check(recovered, whole == (lost == 0), "%d acknowledged transfers were lost", lost)
+		s.endure(func(s *stage) {
+			s.startAll(sites...)
+			s.leaveOnly(recovered, founder, kept)
+		})
+	}
+}
+
+func (s *stage) interruptRecovery(founder string) {
+	s.photograph(founder)
+	s.inflict("isolate %s", founder)
+	s.wait(3, 3)
+	defer s.keepClusterFile()()
+	layout := func() []byte {
+		text, _ := os.ReadFile(filepath.Join(s.dirs(founder + "/log")[0], "layout.json"))
+		return text
+	}
+	before := layout()
+	_, outcome := s.confirm("recover --from "+founder, asked)
+	if !eventually(apart, func() bool { return !bytes.Equal(layout(), before) }) {
+		must(fmt.Errorf("%s got no order: %w", founder, outcome()))
+	}
+	s.inflict("kill %s", founder)
+	outcome()
+}
+
+// finish starts the founder again.
+func finish(s *stage, founder string) bool {
+	s.inflict("isolate %s", founder)
+	s.startAll(founder)
+	s.wait(2, 2)
+	s.refuse(recovered, "recover --abandon")
+	s.inflict("heal")
+	return false
+}
+
+// abandon has the founder return as if it had died just before it synced the order.
+func abandon(s *stage, founder string) bool {
+	s.restore(founder, "old")
+	s.startAll(founder)
+	s.wait(2, 2)
+	s.demand(recovered, "recover --abandon")
+	return true
+}
+
+// outrank recovers from the old voters' leader, while the founder is still away.
+func outrank(s *stage, founder string) bool {
+	leader := s.leader()
+	for _, site := range s.shuffled(sites, leader, founder) {
+		s.inflict("pause %s/log", site)
+	}
+	s.wait(3, 3)
+	_, outcome := s.confirm("recover --from "+leader, asked)
+	s.check(recovered, outcome() == nil, "the recovery from %s failed", leader)
+	for _, site := range s.shuffled(sites, founder) {
+		s.inflict("resume %s", site)
+	}
+	return true
+}
