@@ -8,16 +8,20 @@ import (
 	"strings"
 )
 
-// halfway interrupts a recovery: the founder dies with the order, before any other log hears of it, and the old voters return.
-// They may acknowledge nothing, since the founder would undo it. Then the operator takes one of the documents' three ways out,
+// halfway interrupts a recovery: the founder dies before any other log hears of it, and the old voters return.
+// They may acknowledge nothing, since the founder might undo it. Then the operator takes one of the documents' three ways out,
 // which returns whether the old voters' writes must all be there.
-func halfway(wayOut func(s *stage, founder string) (whole bool)) func(*stage) {
+func halfway(interrupt func(s *stage, founder string), wayOut func(s *stage, founder string) (whole bool)) func(*stage) {
 	return func(s *stage) {
 		s.boot("")
 		order := s.shuffled(sites)
 		founder, voters := order[0], order[1:]
 		transfers := s.leaveBehind(order[:1], voters, "kill", nil)
-		s.interruptRecovery(founder)
+		s.inflict("isolate %s", founder)
+		s.wait(3, 3)
+		putBack := s.keepClusterFile()
+		interrupt(s, founder)
+		putBack()
 		s.inflict("heal")
 		s.startAll(voters...)
 		s.wait(5, 5)
@@ -36,11 +40,19 @@ func halfway(wayOut func(s *stage, founder string) (whole bool)) func(*stage) {
 	}
 }
 
-func (s *stage) interruptRecovery(founder string) {
-	s.photograph(founder)
-	s.inflict("isolate %s", founder)
-	s.wait(3, 3)
-	defer s.keepClusterFile()()
+// beforeTheOrder takes the folder from under the founder's log, so that it answers to the last, but cannot keep the order.
+func beforeTheOrder(s *stage, founder string) {
+	folder := s.dirs(founder + "/log")[0]
+	_, outcome := s.confirm("recover --from "+founder, func(warning string) string {
+		must(os.Rename(folder, folder+".away"))
+		return asked(warning)
+	})
+	s.check(recovered, outcome() != nil, "it succeeded, though %s could not keep the order", founder)
+	s.inflict("kill %s", founder)
+	must(os.Rename(folder+".away", folder))
+}
+
+func afterTheOrder(s *stage, founder string) {
 	layout := func() []byte {
 		text, _ := os.ReadFile(filepath.Join(s.dirs(founder + "/log")[0], "layout.json"))
 		return text
@@ -64,9 +76,8 @@ func finish(s *stage, founder string) bool {
 	return false
 }
 
-// abandon has the founder return as if it had died just before it synced the order.
+// abandon needs the founder's word that it has no order.
 func abandon(s *stage, founder string) bool {
-	s.restore(founder, "old")
 	s.startAll(founder)
 	s.wait(2, 2)
 	s.demand(recovered, "recover --abandon")
