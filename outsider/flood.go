@@ -167,6 +167,17 @@ func (f *flood) recede() {
 	f.crowd.sendHome()
 	f.stage.note("the flood carried %.0f writes and %.0f reads a second for %.0f s; %d got no answer, or an error",
 		float64(f.writes.Load())/seconds, float64(f.reads.Load())/seconds, seconds, f.failures.Load())
+	first, last := map[string]op{}, map[string]op{}
+	for _, o := range f.stage.groups("flood")[""] {
+		if kind := fmt.Sprintf("%.21s", o.Reply); !o.Reply.definite() {
+			if last[kind] = o; first[kind].Work == "" {
+				first[kind] = o
+			}
+		}
+	}
+	for kind, o := range first {
+		f.stage.say("%s from %.1f s to %.1f s", kind, o.Return.Seconds(), last[kind].Return.Seconds())
+	}
 }
 
 // sweep does some work on all pairs, a thousand at a time on each of several connections.
