@@ -137,5 +137,24 @@ So the drill shows the cause, but none of its runs had the hour's bad luck in th
 gateways send less as answers slow down, so writes trickle. The simulator now tries all these rules, being told by a story what the gateways would report
 (`leader_on_thin_links_drops_nobody`, `thin_link_between_the_last_two`, `laggard_is_spared_only_during_a_jam`, `leader_that_gateways_wait_for_gives_way`).
 
+## At two sites, links that carried the requests but not the log
+An hour of chaos throttles a leader only a few times. So we ran its faults densely for a while: mostly those of links, mostly on the leader, with up to three
+sites simply dead, on twenty clusters at once. That schedule was thrown away, since it is only chaos with other dice.
+
+It found a case with no gap in the writes at all. At two sites and 3,000 writes a second, links of 2 Mbit/s carry each gateway's batches, but not the log.
+The leader saw neither sign of a jam, dropped the sound site after 3 to 8 s, and served alone. Nobody could catch up until its links were healed, so every new write had one copy.
+
+| option | why not, or why |
+|---|---|
+| Give way before dropping, to see if the other does better | It looks the same from there, and then the thin site would be the one left alone. Not built. |
+| Judge by the learners' lag | At two sites they are usually dead. Not built. |
+| Send ballast to the gateways, and time it | Chosen. Only a third party can tell the two ends of a link apart. It costs nothing until the only follower lags by 500 ms. |
+
+The ballast is that follower's backlog, which a link as thin as theirs cannot carry in time. It is capped at 256 KiB, for fear that TCP's slow start would make a sound link
+look thin; we did not measure that. So links of over 4 Mbit/s always pass. The thin leader was left alone in 22 of 25 such throttles before, and in 2 of 22 with the sounding.
+
+Those two were our own doing. Lest two sites with thin links take turns for ever, a leader does not sound if both have given way, and that was remembered for two minutes:
+long enough to cover an unrelated throttle. It is now 30 s (`last_two_give_way_again_in_a_later_jam`). `laggard/narrow-of-2` fails without the sounding.
+
 ## A drill that could not place its fault
 At the peak, `disks/flipped-ids` found no file of ids to damage: with two million accounts, a store's first flush held only their opening. It now waits for a later one.
