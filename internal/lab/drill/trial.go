@@ -86,8 +86,14 @@ func (s *Stage) follow(marks []Mark) error {
 		r.Faults = append(r.Faults, Note{At: at, Text: m.Text})
 	}
 	marks = slices.Concat([]Mark{{Duty: Serve, Text: theStart}}, marks)
-	for n, span := range r.stretches() {
-		switch m := marks[n]; m.Duty {
+	spans := r.stretches()
+	for n := 0; n < len(marks); n++ {
+		// Marks of one duty in a row are judged as one, or a breach could hide by straddling them.
+		m, span := marks[n], spans[n]
+		for ; n+1 < len(marks) && marks[n+1].Duty == m.Duty; n++ {
+			m.Text, span.To = m.Text+", then "+marks[n+1].Text, spans[n+1].To
+		}
+		switch m.Duty {
 		case Serve:
 			s.MustServe(m.Text, span)
 		case Refuse:

@@ -12,6 +12,7 @@ import (
 
 	"holdout/internal/lab/check"
 	"holdout/internal/lab/demotest"
+	"holdout/internal/lab/load"
 	"holdout/internal/lab/topology"
 )
 
@@ -138,6 +139,41 @@ func withLostWrite(t *testing.T, file string) string {
 		t.Fatal(err)
 	}
 	return file + ".lost"
+}
+
+func TestAnOutageCannotHideAcrossTwoMarks(t *testing.T) {
+	// For a minute, a write is acknowledged in each tick, but for those from 20 s to 36 s.
+	var ticks []string
+	for at := time.Duration(0); at < time.Minute; at += check.Tick {
+		if at < 20*time.Second || at >= 36*time.Second {
+			ticks = append(ticks, fmt.Sprintf(`{"Answered": 1, "FirstDone": %d, "LastDone": %[1]d}`, at))
+		} else {
+			ticks = append(ticks, "{}")
+		}
+	}
+	r := &Recording{Length: time.Minute}
+	if err := json.Unmarshal([]byte("[[["+strings.Join(ticks, ",")+"], []]]"), &r.Ticks); err != nil {
+		t.Fatal(err)
+	}
+	r.Share, r.Began, r.Entries = check.Share{Trial: "paper", Number: 1, Of: 1}, time.Unix(0, 0), []string{"nyc"}
+	r.Load.Report = new(load.Report)
+	for p := check.Durable; p <= check.Resumes; p++ {
+		r.Verdicts = append(r.Verdicts, check.Verdict{Promise: p})
+	}
+	for text, want := range map[string]check.Ruling{
+		"20 serve chi burns\n28 serve dal burns":                     check.Broken,
+		"28 serve dal burns":                                         check.Broken,
+		"20 serve chi burns\n27 excused so do all\n29 serve all run": check.Kept,
+	} {
+		marks, _ := ParseMarks(text)
+		result, err := Judge([]*Recording{r}, marks)
+		if err != nil {
+			t.Fatal(err)
+		}
+		if got := result.Verdicts[check.Resumes-1]; got.Ruling != want {
+			t.Errorf("%q: %+v, want %s", text, got, want)
+		}
+	}
 }
 
 func TestMarksAreParsedOrRefused(t *testing.T) {
