@@ -29,6 +29,7 @@
 //	seats.go       dropping, taking back, and seating the panel, as damper.go allows
 //	handover.go    handing leadership to a better site
 //	jam.go         resigning when its own links or disk are in the way
+//	stay.go        not resigning, when those before it did no better
 //
 // What an operator does, and sees:
 //

@@ -26,7 +26,12 @@ func (n *Node) SetTransit(t Transit) {
 // A sign counts for a while after it has gone: the voters never catch up at quite the same moment.
 func (n *Node) noteJam() {
 	l, t := n.lead, n.cfg.Timing
-	if l.transit.Inbound > t.Lately || n.allLagging().Len() >= 2 || l.transit.Outbound > t.Lately && n.Ballast() > 0 {
+	narrow := l.transit.Inbound > t.Lately || l.transit.Outbound > t.Lately && n.Ballast() > 0
+	if narrow {
+		l.narrowTil, l.staysTil = n.awake+t.LagBound, 0
+	}
+	n.prolongStay()
+	if narrow || n.allLagging().Len() >= 2 && !n.stays() {
 		l.jammedTil = n.awake + t.Stall
 	}
 }
@@ -42,6 +47,7 @@ func (n *Node) allLagging() HostSet {
 
 // Ballast is how many bytes a leader should send to each entry point, to find out which end
 // of the link to its only follower is thin: as many as that follower lacks. It is usually zero.
+// A leader of more sounds its links only if it might stay.
 //
 // Once both have given way in turn, the lead is no better off at the other end, and the follower goes.
 func (n *Node) Ballast() uint64 {
@@ -50,12 +56,12 @@ func (n *Node) Ballast() uint64 {
 		return 0
 	}
 	lagging := n.allLagging()
-	if lagging.Len() != 1 || !n.dispensable() {
+	if lagging == 0 || lagging.Len() > 1 && !n.othersFailed() || !n.dispensable() {
 		return 0
 	}
 	h := lagging.first()
 	justGaveWay := n.awake < n.chokedTil-chokeMemory+oneTurn
-	if theirs := n.gossip(h); justGaveWay && theirs != nil && theirs.Reach.Wait > t.Stall {
+	if lagging.Len() == 1 && justGaveWay && n.hasChoked(h) {
 		return 0
 	}
 	return l.timeline.total() - l.timeline.bytesUpTo(l.reached(h))
@@ -89,6 +95,9 @@ func (n *Node) giveWay() bool {
 	stuck := max(l.stalls.length(max(unreleased, l.transit.Wait), n.awake, t), n.diskWait())
 	choked := n.jammed() && unreleased > 2*t.Stall
 	if stuck <= t.LagBound && !choked || !n.dispensable() {
+		return false
+	}
+	if n.considerStaying(); n.stays() && n.diskWait() <= t.Stall {
 		return false
 	}
 	if n.jammed() || l.transit.Wait > t.Stall {

@@ -27,6 +27,8 @@ type leadership struct {
 	stalls        spell
 	transit       Transit
 	jammedTil     time.Duration // until when its own links count as full
+	narrowTil     time.Duration // the same, but only by its links to the entry points, and for longer
+	staysTil      time.Duration // see stays
 	handover      *handover
 	noHandoverTil time.Duration
 	kept          bool // at an operator's wish, so the lead does not move for speed

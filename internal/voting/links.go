@@ -19,6 +19,7 @@ type link struct {
 	gossip   *Probe // a site's newest
 	gossipAt time.Duration
 	arrears  arrears
+	ledTil   time.Duration // see noteLeader
 
 	seat damper // counts the times that it was dropped or unseated
 	lead damper // counts the times that it lost the lead

@@ -90,6 +90,7 @@ func (n *Node) Tick(now Time) {
 	n.advance(now)
 	n.noteDisk()
 	n.ageArrears()
+	n.noteLeader()
 	n.tickLinks()
 	if n.lead != nil {
 		n.tickLeader()

@@ -30,6 +30,7 @@ func laggard() Drill {
 		{Name: "leader-of-3", About: "the same at three sites", Schedule: chokedLeader(3)},
 		{Name: "leader-of-2", About: "the same at two sites, where it must not drop the other", Schedule: chokedLeader(2)},
 		{Name: "narrow-of-2", About: "at two sites, its links carry the clients' requests, but not the log", Schedule: narrowLeader},
+		{Name: "backbone", About: "every link between sites is too thin for the load, so that no leader does better", Schedule: thinBackbone},
 		{Name: "leader-to-clients", About: "only its links to the entry points are, so that all looks well from inside", Schedule: leaderFarFromClients},
 	}}
 }
@@ -162,6 +163,20 @@ func narrowLeader(s *Stage) {
 	s.Wait(s.Pick(time.Minute, 15*time.Second))
 	s.MustServe(what, s.Since(from))
 	s.Expect(slices.Contains(s.AwaitWritable().Voters, followers[0]), "%s has dropped %s, whose links are sound", leader, followers[0])
+}
+
+// thinBackbone is outside the fifth promise, but must not be a round of elections for ever.
+func thinBackbone(s *Stage) {
+	const bitsPerWrite = 333 // a third of what the log takes
+	leader, followers := s.Roles()
+	sites, fault := append(followers, leader), fmt.Sprintf("throttle %%s %%s %g", s.options.Load.WriteRate*bitsPerWrite/1e6)
+	var faults []string
+	for n := range sites {
+		faults = append(faults, between(fault, sites[n:n+1], sites[:n])...)
+	}
+	s.DoAs("throttle all links between sites", faults...)
+	s.AwaitVoters(1)
+	s.MustServe("one site is left", s.Wait(s.Pick(time.Minute, 12*time.Second)))
 }
 
 // leaderFarFromClients leaves links so thin that a write is past its deadline
