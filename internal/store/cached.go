@@ -76,6 +76,11 @@ func (v *view) offerToCache(key, value []byte) {
 // read costs thirty times as much, and one would get little time beside the fetch workers.
 const maxWarmers = maxFetchWorkers
 
+// gentleWarming is how long a store that nobody asks warms at half speed. Just after a start it replays
+// as fast as it can into an empty window, and the cache doubles again and again. It is short,
+// since a site may be given the lead ten seconds after it has caught up.
+const gentleWarming = 10 * time.Second
+
 // warm fills the cache with some of the held partitions, accounts first. It gives up on one after
 // reading as many bytes as its share of the cache can hold; reads then choose the rest.
 func (r *replica) warm(partitions cluster.PartitionSet, held, warmers, restPerWork int) {
@@ -84,12 +89,17 @@ func (r *replica) warm(partitions cluster.PartitionSet, held, warmers, restPerWo
 		left[p] = r.cache.MaxBytes() / int64(held)
 	}
 	going := func(p cluster.Partition) bool { return left[p] > 0 }
+	began := r.clock.Monotonic()
 	for _, spanOf := range []func(cluster.Partition) span{accountSpan, clientSpan} {
 		var group errgroup.Group
 		group.SetLimit(warmers)
 		for p := range where(partitions, going).All() {
+			rest := restPerWork
+			if !r.asked.Load() && r.clock.Monotonic()-began < gentleWarming {
+				rest = max(rest, 1)
+			}
 			group.Go(func() error {
-				left[p] = r.warmSpan(p, spanOf(p), left[p], r.stride(restPerWork))
+				left[p] = r.warmSpan(p, spanOf(p), left[p], r.stride(rest))
 				return nil
 			})
 			if !r.asked.Load() { // one at a time: the cores are better spent on catching up

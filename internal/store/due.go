@@ -67,6 +67,20 @@ type pass struct {
 // nominate lists up to limit keys that are due, holds first, and deletes the
 // stale entries that it meets. It reports whether more of those may be left.
 func (r *replica) nominate(partitions cluster.PartitionSet, until engine.Time, limit int) (keys [][]byte, more bool, err error) {
+	return r.searchDue(partitions, until, limit, true)
+}
+
+// sweep deletes stale entries that have come due. Only the leader's site is
+// asked to nominate, so every store sweeps by itself.
+//
+// It leaves out the layers, which have nothing to delete. While a store catches up they span
+// many seconds of the log's time, and most holds in them have come due: the writer would wait for that search.
+func (r *replica) sweep() (more bool) {
+	_, more, _ = r.searchDue(cluster.AllPartitions(), r.applied().time, sweepLookahead, false) // it has acted on any error
+	return more
+}
+
+func (r *replica) searchDue(partitions cluster.PartitionSet, until engine.Time, limit int, layersToo bool) (keys [][]byte, more bool, err error) {
 	r.due.mu.Lock()
 	defer r.due.mu.Unlock()
 	v, err := r.view(latest)
@@ -85,16 +99,11 @@ func (r *replica) nominate(partitions cluster.PartitionSet, until engine.Time, l
 		if err := p.searchIndex(q, upTo); err != nil {
 			return nil, false, r.check(err)
 		}
-		p.searchLayers(q, upTo)
+		if layersToo {
+			p.searchLayers(q, upTo)
+		}
 	}
 	return p.keys, p.unfinished, nil
-}
-
-// sweep deletes stale entries that have come due. Only the leader's site is
-// asked to nominate, so every store sweeps by itself.
-func (r *replica) sweep() (more bool) {
-	_, more, _ = r.nominate(cluster.AllPartitions(), r.applied().time, sweepLookahead) // nominate has acted on any error
-	return more
 }
 
 func (p *pass) searchIndex(q queue, upTo int) error {
