@@ -96,15 +96,28 @@ func (s *Server) answerFetches(ctx context.Context, worker int) {
 		s.working.begin(worker, now)
 		s.answerFetch(f, onward)
 		s.working.end(worker)
+		s.bookFetch(f, s.clock.Monotonic()-now)
 	}
 }
 
-// nextFetch puts prefetches first. The leader has only so many keys under way, so
-// behind a flood of reads its writes would slow to a trickle. For the same reason
-// prefetches cannot shut out the reads. It returns nil once ctx has ended.
+func (s *Server) bookFetch(f *wire.Fetch, took time.Duration) {
+	if f.Exact {
+		s.readShare.served(took)
+	} else if len(s.fetches) > 0 {
+		s.readShare.keptWaiting(took)
+	}
+}
+
+// nextFetch puts prefetches first, unless reads are short of their share. The leader
+// has only so many keys under way, so behind a flood of reads its writes would slow
+// to a trickle. It returns nil once ctx has ended.
 func (s *Server) nextFetch(ctx context.Context) (f *wire.Fetch) {
+	first := s.prefetches
+	if len(s.fetches) > 0 && s.readShare.due() {
+		first = s.fetches
+	}
 	select {
-	case f = <-s.prefetches:
+	case f = <-first:
 		return f
 	default:
 	}

@@ -2,6 +2,7 @@ package store
 
 import (
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -19,6 +20,35 @@ func TestAPrefetchPassesAFullQueueOfReads(t *testing.T) {
 	s.admit(prefetch)
 	if next := s.nextFetch(t.Context()); next != prefetch || s.Status().Refusals != 0 {
 		t.Errorf("the next to be answered is %+v, and %d were refused", next, s.Status().Refusals)
+	}
+	r.run(s)
+}
+
+func TestReadsKeepAThirdOfAStoreThatPrefetchesWouldFill(t *testing.T) {
+	r := newRig(t)
+	s := r.openOn("one/store-0", r.TempDir(), vfs.NewCrashableMem())
+	for _, readCost := range []time.Duration{100 * time.Microsecond, 10 * time.Millisecond} {
+		for range 1000 { // a calm time earns neither side a long turn
+			s.bookFetch(&wire.Fetch{Exact: true}, time.Second)
+		}
+		var reading, all time.Duration
+		for all < 5*time.Second {
+			for len(s.fetches) < 2 {
+				s.admit(&wire.Fetch{Exact: true, ReplyTo: "two/log"})
+			}
+			if len(s.prefetches) == 0 {
+				s.admit(&wire.Fetch{ReplyTo: "two/log"})
+			}
+			f, took := s.nextFetch(t.Context()), time.Millisecond
+			if f.Exact {
+				took, reading = readCost, reading+readCost
+			}
+			s.bookFetch(f, took)
+			all += took
+		}
+		if share := float64(reading) / float64(all); share < 0.32 || share > 0.35 {
+			t.Errorf("reads of %v each got %.2f of the time", readCost, share)
+		}
 	}
 	r.run(s)
 }

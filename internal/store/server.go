@@ -59,6 +59,7 @@ type Server struct {
 	fetches       chan *wire.Fetch // of reads
 	prefetches    chan *wire.Fetch // of the leader, for writes
 	waiting       waitingRoom
+	readShare     readShare
 	nominations   chan nomination
 	condemnations chan condemnation
 	sending       chan struct{} // a token for each partition being sent

@@ -1,0 +1,35 @@
+package store
+
+import (
+	"sync"
+	"time"
+)
+
+// shareSlack is how far either side may get ahead, in the time of one worker. Reads
+// that have had their share lately leave a burst of prefetches to go first, as a whole.
+const shareSlack = 20 * time.Millisecond
+
+// readShare keeps a third of the workers' time for reads, when prefetches would take it all.
+// It counts time and not fetches, since one that goes to the disk can cost a hundred others.
+type readShare struct {
+	mu   sync.Mutex
+	owed time.Duration
+}
+
+// keptWaiting books a prefetch that went ahead of waiting reads.
+func (r *readShare) keptWaiting(took time.Duration) { r.book(took / 2) }
+
+func (r *readShare) served(took time.Duration) { r.book(-took) }
+
+func (r *readShare) book(more time.Duration) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.owed = min(max(r.owed+more, -shareSlack), shareSlack)
+}
+
+// due reports whether a read should go next.
+func (r *readShare) due() bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.owed > 0
+}
