@@ -3,9 +3,11 @@ package store
 import (
 	"fmt"
 	"math/rand/v2"
+	"runtime"
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"holdout/internal/cluster"
 	"holdout/internal/engine"
@@ -34,23 +36,25 @@ func (h *history) churnSmall(entries int) (last voting.Index) {
 func (s *running) awaitCached() {
 	s.log.Helper()
 	s.await(s.log.last())
+	s.log.eventually("the cache is warm", s.mostlyCached)
+}
+
+func (s *running) mostlyCached() bool {
 	state, keys := s.log.stateAt(s.log.last()), keysIn(s.owned())
-	s.log.eventually("the cache is warm", func() bool {
-		v, err := s.replica.Load().view(latest)
-		if err != nil {
-			s.log.Fatal(err)
-		}
-		defer v.close()
-		known, space := 0, []byte{}
-		for _, key := range keys {
-			if value, ok := v.cached(&space, key, cluster.KeyHash(key)); ok {
-				if known++; string(value) != string(state[string(key)]) {
-					s.log.Fatalf("%q is cached as %q, want %q", key, value, state[string(key)])
-				}
+	v, err := s.replica.Load().view(latest)
+	if err != nil {
+		s.log.Fatal(err)
+	}
+	defer v.close()
+	known, space := 0, []byte{}
+	for _, key := range keys {
+		if value, ok := v.cached(&space, key, cluster.KeyHash(key)); ok {
+			if known++; string(value) != string(state[string(key)]) {
+				s.log.Fatalf("%q is cached as %q, want %q", key, value, state[string(key)])
 			}
 		}
-		return known > len(keys)*9/10
-	})
+	}
+	return known > len(keys)*9/10
 }
 
 func TestTheCacheIsWarmBeforeAnyRead(t *testing.T) {
@@ -69,6 +73,25 @@ func TestTheCacheIsWarmBeforeAnyRead(t *testing.T) {
 	copied.awaitCached()
 	if copied.Status().Copies == 0 {
 		t.Error("the store was not copied")
+	}
+}
+
+// The lead waits for this, so it must be neither early nor never.
+func TestAStoreReportsItselfColdUntilItsCacheIsFilled(t *testing.T) {
+	r := newRig(t)
+	r.churnSmall(200)
+	s := r.startSite("one")[0]
+	s.await(r.last())
+	s = s.restartOn(s.crashAfterFlush())
+	for deadline := time.Now().Add(time.Minute); ; runtime.Gosched() { // no sleep, or it would be warm by then
+		if report := s.report(); report.Serving && !report.Cold {
+			break
+		} else if time.Now().After(deadline) {
+			t.Fatalf("it still reports %+v", report)
+		}
+	}
+	if !s.mostlyCached() {
+		t.Error("it no longer calls itself cold, and its cache is not filled")
 	}
 }
 

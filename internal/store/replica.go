@@ -9,6 +9,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/sstable"
 
+	"holdout/internal/cluster"
 	"holdout/internal/store/cache"
 	"holdout/internal/wire"
 )
@@ -25,6 +26,7 @@ type replica struct {
 	asked       atomic.Bool // some Fetch has come
 	window      window
 	holdFilters atomic.Pointer[holdFilters]
+	warmed      atomic.Pointer[cluster.PartitionSet] // those that the cache was filled with
 	db          *pebble.DB
 	settled     settledIDs
 	due         dueIndex
@@ -73,6 +75,7 @@ func openReplica(env environment, start mark, h *holdings) (*replica, error) {
 		tidied:      make(chan struct{}),
 	}
 	r.cacheUsers.current.Store(new(atomic.Int64))
+	r.warmed.Store(new(cluster.PartitionSet))
 	var err error
 	if r.cache, err = cache.New(env.budget.records); err != nil {
 		return nil, err

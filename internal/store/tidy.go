@@ -40,6 +40,7 @@ func (r *replica) tidy() {
 			r.warm(cold, h.held.Len(), warmers, warmersRest)
 			warm, warmers, warmersRest = warm.Union(cold), 1, 1 // what arrives later must not take the cores from the readers
 		}
+		r.warmed.Store(new(warm))
 		read, err := r.salvage()
 		if r.check(err) != nil {
 			return

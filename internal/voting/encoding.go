@@ -121,7 +121,7 @@ func (m *Heartbeat) append(b []byte) []byte {
 
 func (m *HeartbeatReply) append(b []byte) []byte {
 	b = appendUints(append(b, tagHeartbeatReply), uint64(m.Term), uint64(m.For), uint64(m.Sent), m.Nonce, uint64(m.Knows), uint64(m.DiskWait), uint64(m.Copy.Applied))
-	return appendPositions(appendBools(b, m.Copy.Whole, m.Suspect, m.Vouched, m.Lost, m.Stopping), m.Marker)
+	return appendPositions(appendBools(b, m.Copy.Whole, m.Copy.Cold, m.Suspect, m.Vouched, m.Lost, m.Stopping), m.Marker)
 }
 
 func (m *VoteRequest) append(b []byte) []byte {
@@ -203,7 +203,7 @@ func (r reader) body() Body {
 			Last: r.position(), Marker: r.position(), Held: r.position(), Bulletin: r.bulletin()}
 	case tagHeartbeatReply:
 		return &HeartbeatReply{Term: r.term(), For: r.term(), Sent: r.duration(), Nonce: r.Uint(), Knows: r.index(), DiskWait: r.duration(),
-			Copy: Copy{Applied: r.index(), Whole: r.Bool()}, Suspect: r.Bool(), Vouched: r.Bool(), Lost: r.Bool(), Stopping: r.Bool(), Marker: r.position()}
+			Copy: Copy{Applied: r.index(), Whole: r.Bool(), Cold: r.Bool()}, Suspect: r.Bool(), Vouched: r.Bool(), Lost: r.Bool(), Stopping: r.Bool(), Marker: r.position()}
 	case tagVoteRequest:
 		return &VoteRequest{Term: r.term(), Round: r.Uint(), Resigned: r.term(), Pre: r.Bool(), Last: r.position()}
 	case tagVoteReply:

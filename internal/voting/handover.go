@@ -75,6 +75,9 @@ func (n *Node) whyBetter(h Host, theirs, mine Reach) string {
 	if holeFor := n.awake - l.peers[n.cfg.Host].whole; holeFor > t.Stall {
 		return "its copy has had a hole for " + seconds(holeFor)
 	}
+	if l.peers[h].copy.Cold {
+		return "" // its stores would take the reads, at thirty times the cost
+	}
 	calm := !l.kept && n.awake-n.stirred >= n.links[h].lead.wait(n.awake, t.Calm, longestWait)
 	if gain := mine.Wait - theirs.Wait; calm && gain >= max(worthMoving, mine.Wait/20, n.noise()) {
 		return fmt.Sprintf("writes wait %d ms less at %s", gain.Milliseconds(), name)

@@ -58,6 +58,7 @@ type Node struct {
 // Copy is the state of a site's stores.
 type Copy struct {
 	Whole   bool  // every store is up and serving
+	Cold    bool  // some store is still filling its cache
 	Applied Index // of the slowest store
 }
 

@@ -202,6 +202,7 @@ func (m *Report) append(b []byte) []byte {
 	b = codec.AppendUint(b, m.Needs)
 	b = codec.AppendInt(b, m.Wall)
 	b = codec.AppendBool(b, m.Serving)
+	b = codec.AppendBool(b, m.Cold)
 	b = codec.AppendUint(b, m.Layout)
 	b = m.Durable.Append(m.Serves.Append(m.Feed.Append(b)))
 	b = codec.AppendUint(b, m.Arrival.Partitions)
@@ -219,6 +220,7 @@ func (m *Report) read(r *codec.Reader) {
 	m.Needs = voting.Index(r.Uint())
 	m.Wall = engine.Time(r.Int())
 	m.Serving = r.Bool()
+	m.Cold = r.Bool()
 	m.Layout = r.Uint()
 	m.Feed, m.Serves, m.Durable = cluster.ReadPartitionSet(r), cluster.ReadPartitionSet(r), cluster.ReadPartitionSet(r)
 	m.Arrival = Arrival{Partitions: readLimit(r), DoneBytes: r.Uint(), TotalBytes: r.Uint(), BytesPerSecond: r.Uint()}

@@ -147,6 +147,7 @@ type Report struct {
 	Flushed voting.Index    // what a restart would keep; zero for a store that is damaged or rebuilding
 	Needs   voting.Index    // the log should hold what follows: Flushed, even of a store that is rebuilding
 	Serving bool            // false while it rebuilds, or its disk hangs
+	Cold    bool            // it has yet to fill its cache with some of what it serves
 	Wall    engine.Time     // the sender's clock
 
 	Layout  uint64               // the version that the sets below obey

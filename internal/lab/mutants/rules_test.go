@@ -77,6 +77,8 @@ var releaseRules = []mutant{
 var changeRules = []mutant{
 	without("hand over before dropping anyone", "trap_leader_loses_its_links_one_by_one", noResuming,
 		edit{"handover.go", "case steady > (group &^ lost).Len():", "case false:"}),
+	without("the lead waits for a cold site's caches", "cold_site_waits_for_the_lead", unexpected,
+		edit{"handover.go", "if l.peers[h].copy.Cold {", "if false {"}),
 	without("a leader whose voters all lag drops none of them", "leader_on_thin_links_drops_nobody", unexpected,
 		edit{"health.go", "case n.starves(h):", "case false:"}),
 	without("a leader that batches cannot reach keeps its last peer", "thin_link_between_the_last_two", unexpected,

@@ -106,11 +106,16 @@ func (h *host) stallStores() {
 	h.stores.stalled = true
 }
 
+func (h *host) chillStores() {
+	h.w.tracef("%v's stores are cold", h)
+	h.stores.cold = true
+}
+
 func (h *host) mendStores() {
-	if h.stores.dead || h.stores.stalled {
+	if h.stores.dead || h.stores.stalled || h.stores.cold {
 		h.w.tracef("%v's stores recover", h)
 	}
-	h.stores.dead, h.stores.stalled = false, false
+	h.stores.dead, h.stores.stalled, h.stores.cold = false, false, false
 }
 
 func (h *host) stepClock(by time.Duration) {

@@ -19,6 +19,7 @@ type stores struct {
 	applied   voting.Index
 	dead      bool // one of them is down, which leaves a hole in the copy
 	stalled   bool // they answer, but apply nothing
+	cold      bool // their caches are empty
 	rebuiltAt time.Duration
 }
 
@@ -36,7 +37,7 @@ func (s *site) advanceStores() voting.Copy {
 			s.disk.stored = st.applied
 		}
 	}
-	return voting.Copy{Whole: !st.dead && st.applied >= s.disk.base.Index, Applied: st.applied}
+	return voting.Copy{Whole: !st.dead && st.applied >= s.disk.base.Index, Cold: st.cold, Applied: st.applied}
 }
 
 func (s *site) rebuildStores() {

@@ -89,12 +89,15 @@ func TestPartitionsWithoutACopyAreUncovered(t *testing.T) {
 }
 
 func TestOwnCopyHasAHoleUnlessEveryStoreCanFollow(t *testing.T) {
+	cold := at(50)
+	cold.Cold = true
 	for _, test := range []struct {
 		name          string
 		silent, heard reports
 		want          voting.Copy
 	}{
 		{"whole", nil, reports{"chi/store-0": at(60), "chi/store-1": at(50)}, voting.Copy{Whole: true, Applied: 50}},
+		{"cold", nil, reports{"chi/store-0": at(60), "chi/store-1": cold}, voting.Copy{Whole: true, Cold: true, Applied: 50}},
 		{"never heard", nil, reports{"chi/store-0": at(60)}, voting.Copy{}},
 		{"silent", reports{"chi/store-1": at(55)}, reports{"chi/store-0": at(60)}, voting.Copy{Applied: 55}},
 		{"copying", nil, reports{"chi/store-0": at(60), "chi/store-1": copying(55)}, voting.Copy{}},

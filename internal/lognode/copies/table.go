@@ -117,7 +117,8 @@ func (t *Table) Own(now voting.Time, base voting.Index) voting.Copy {
 	slowest, whole := slowestOf(t.own(), func(s *store) bool {
 		return s.alive(now) && s.report.Serving && Reaches(s.report.Applied.Index, base)
 	})
-	return voting.Copy{Whole: whole, Applied: slowest.Applied.Index}
+	cold := slices.ContainsFunc(t.own(), func(s *store) bool { return s.alive(now) && s.report.Cold })
+	return voting.Copy{Whole: whole, Cold: cold, Applied: slowest.Applied.Index}
 }
 
 // Site gives the report of the store that holds back a site's copy, and whether
