@@ -85,6 +85,24 @@ None of these could lose data by itself. Each told an operator, or a script, som
 | `holdout scrub --last` overlooked a dispute | The log that it asked had just lost the lead | It asks the next leader | `TestOnlyALeaderIsBelievedAboutTheScrub` |
 | A trial's recording was emptied | The command was run again by mistake, and refused only afterwards | The file is written at the end | `TestATrialThatCannotBeginSparesAnEarlierRecording` |
 
+## The last changes, read by another
+
+The commits that only move and rename were compared declaration by declaration, with consistent renames folded; what was left was read, and changes no behaviour that matters.
+Read without a finding: the repeated order of a layout change, the fence that a recovery puts first and `--abandon`, the stricter `Sound` (every command keeps its invariants), the gateway's grace after a failover,
+and the store's share for reads. Two things were found.
+
+| what went wrong | when | the fix | test |
+|---|---|---|---|
+| A trial passed with an outage of 16 s | A second `serve` mark fell in the middle of it, and each stretch was judged alone | Marks of one duty in a row are one stretch | `TestAnOutageCannotHideAcrossTwoMarks` |
+| Every leader resigned after 3 s, for ever, and reads stopped too | All links between sites were too thin for the load, so each leader took itself for jammed | One that follows two such within 15 s, and whose ballast reaches the gateways, stays | story `thin_backbone_ends_the_round_of_leaders`, drill `laggard/backbone` |
+
+The second was measured once on each side, on a demo with one store a site, on a shared 32-core machine: `holdout bench --writes 3000 --reads 500 --accounts 10000`, with all ten links between sites throttled to 1 Mbit/s.
+Before, no write was acknowledged in the last 27 s before the links were healed, and reads came and went. After, the third leader stayed, and all reads were served from its election on.
+**It is only half a cure.** Writes still time out behind the backlog until it has dropped the others, which took 44 s and 102 s in two runs of the drill. Refusing early what the links cannot carry would be the rest.
+
+**A wrong guess:** that the rule for jammed leaders had caused this, since the simulator had shrunk to one site without it. On the demo, 919295d had no writes either.
+**Left open:** of three sites, two with thin links can take turns for ever, while the sound one is too far behind to be elected (story `site_on_thin_links_never_keeps_the_lead` shows only that neither stays).
+
 ## Tests that were changed
 
 Each change to a fault test was checked by someone who had not made it.
@@ -101,3 +119,12 @@ Each change to a fault test was checked by someone who had not made it.
 | The pretended stores of the backup's tests | They report a term | Reading: it is the leader's, so the old cases are as they were |
 | `lastVoterWentBack`, again | It covers what was committed, and not only what was released | Reading: wider, but it excuses only a refusal, by a sole voter that has really lost such an entry. No check of safety is touched |
 | The simulator's `stop`; `killAtOnce`; a wait for the lease before a recovery | Each makes the set-up be what the test says it is | Reading: no assertion, limit or seed changed |
+| The load's ledger | An acknowledged write is owed even if its answer was wrong | Reading: stricter, since the audit loses that slack, and the wrong answer is still reported |
+| The outside check's `demo.run` | `exec.ErrWaitDelay` is no failure | Reading: Go gives it only after an exit with 0. The time limit, and what is demanded of the output, are as before |
+| The outside check's bulk load | Its own flood has replaced `holdout bench` | Reading: the recorded clients are judged as before, and the flood is audited after the restart too |
+| `TestWhatAnEntryPointMaySend` | A gateway may send a `Sounding` | Reading: still an exact list. A forged one can only end a sounding of that gateway |
+| `TestOnlyARefusalMeansThatNothingWasChanged` | An order without an answer is now repeated, so the test interrupts the command | Reading: both assertions stand, and the repeat has 30 cases of its own |
+| `TestEachPartitionHasOneStoreASite` | It no longer asks `StoreFor`, which is gone | Reading: each partition must still have exactly one store |
+| Story `leader_on_thin_links_drops_nobody` | "Has not proposed a drop" for "the voting set has not changed" | Stricter for that leader, since a proposal that it leaves behind counts too; its mutant is caught |
+| `FuzzOpen` | A log of another version must be refused as such | Reading: only those headers leave the old path, and for them `ErrDamaged` now fails |
+| The schedule of chaos | It mends until two sites are unwounded, before it waits for a spare | Reading: with fewer, that wait could never end. No limit changed, and no other run draws differently |
