@@ -32,7 +32,7 @@ func Sound(key, record []byte) (sound bool) {
 	case NamespaceID:
 		return decodeDecision(key, record).sound()
 	case NamespaceStream:
-		return len(key) == streamKeyBytes && decodeStream(key, record).last < math.MaxInt64
+		return len(key) == streamKeyBytes && decodeStream(key, record).sound()
 	case NamespaceReplies:
 		decodeReplies(key, record)
 	case NamespaceLayout:
@@ -47,6 +47,8 @@ func (d decision) sound() bool {
 	isAccount := func(key []byte) bool { return len(key) > 0 && key[0] == NamespaceAccount }
 	return d.state != stateHeld || d.amount > 0 && isAccount(d.from) && isAccount(d.to) && !bytes.Equal(d.from, d.to)
 }
+
+func (s stream) sound() bool { return s.confirmed <= s.last && s.last < math.MaxInt64 }
 
 // AllSound is Sound for as many records as keys.
 func AllSound(keys, records [][]byte) bool {

@@ -130,6 +130,7 @@ func unsoundRecords() map[string]Effect {
 		"an account that holds less than 0": written(func(m *machine) { m.putAccount(a, account{available: 9, held: -1}) }),
 		"an account whose sum overflows":    written(func(m *machine) { m.putAccount(a, account{available: math.MaxInt64, held: 1}) }),
 		"a stream without an id":            written(func(m *machine) { m.putStream([]byte{NamespaceStream}, stream{}) }),
+		"a stream confirmed beyond its end": written(func(m *machine) { m.putStream(streamKey(1), stream{last: 1<<57 - 1, confirmed: math.MaxUint64}) }),
 		"a stream whose numbers wrap": written(func(m *machine) {
 			m.putStream(streamKey(1), stream{last: math.MaxUint64, confirmed: math.MaxUint64 - 1})
 		}),
