@@ -156,5 +156,13 @@ look thin; we did not measure that. So links of over 4 Mbit/s always pass. The t
 Those two were our own doing. Lest two sites with thin links take turns for ever, a leader does not sound if both have given way, and that was remembered for two minutes:
 long enough to cover an unrelated throttle. It is now 30 s (`last_two_give_way_again_in_a_later_jam`). `laggard/narrow-of-2` fails without the sounding.
 
+## A needed voter that is just too slow keeps its vote
+At 30,000 writes a second, `laggard/inside-of-3` and `needed-of-3` keep the promises but miss their aim: the full rate is back only after 32 s, when the drill heals the link.
+The last follower's link carries about what is offered, so the backlog of the failure never drains, and writes wait up to 7 s. It is never 1.2 s behind, and so is not dropped:
+as we read it, the leader stops executing first, once its stores are 750 ms behind.
+
+We tried dropping a needed voter that has lagged by 500 ms for 5 s on end. That did nothing (32.1 and 32.7 s, against 33.3 and 32.0), and was not committed. A looser rule would
+fire, but it would also fire in any storm that fills that link, and give up the last spare copy for a little throughput. We leave that choice to the operator, and list it as a limit.
+
 ## A drill that could not place its fault
 At the peak, `disks/flipped-ids` found no file of ids to damage: with two million accounts, a store's first flush held only their opening. It now waits for a later one.
