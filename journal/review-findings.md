@@ -97,8 +97,8 @@ and the store's share for reads. Two things were found.
 | Every leader resigned after 3 s, for ever, and reads stopped too | All links between sites were too thin for the load, so each leader took itself for jammed | One that follows two such within 15 s, and whose ballast reaches the gateways, stays | story `thin_backbone_ends_the_round_of_leaders`, drill `laggard/backbone` |
 
 The second was measured once on each side, on a demo with one store a site, on a shared 32-core machine: `holdout bench --writes 3000 --reads 500 --accounts 10000`, with all ten links between sites throttled to 1 Mbit/s.
-Before, no write was acknowledged in the last 27 s before the links were healed, and reads came and went. After, the third leader stayed, and all reads were served from its election on.
-**It is only half a cure.** Writes still time out behind the backlog until it has dropped the others, which took 44 s and 102 s in two runs of the drill. Refusing early what the links cannot carry would be the rest.
+Before, no write was acknowledged in any second that we sampled, one in three, of the last 27 s before the links were healed, and reads came and went. After, the third leader stayed, and served reads at the full rate.
+**It is only half a cure.** Writes still time out behind the backlog until it has dropped the others, which took 44, 92 and 102 s in three runs of the drill. Refusing early what the links cannot carry would be the rest.
 
 **A wrong guess:** that the rule for jammed leaders had caused this, since the simulator had shrunk to one site without it. On the demo, 919295d had no writes either.
 **Left open:** of three sites, two with thin links can take turns for ever, while the sound one is too far behind to be elected (story `site_on_thin_links_never_keeps_the_lead` shows only that neither stays).
