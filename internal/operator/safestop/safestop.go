@@ -167,16 +167,10 @@ func (s scene) needs(p cluster.Process, lead *lognode.Status) error {
 		if len(lead.Outlook.Without(s.cluster.HostOf(p.Place())).Downfall()) == 0 {
 			return fmt.Errorf("writes would stop: no other voters could go on without %s", p.Place())
 		}
+		// Its stores stand still without it, and only a voter with a whole copy can relieve it of its vote.
+		return s.needsCopies(s.cluster.ProcessesAt(p.Place()), lead)
 	case cluster.RoleStore:
-		missing := cluster.AllPartitions()
-		for other, stock := range s.stocks {
-			if other != p && stock.Applied >= s.current && slices.Contains(lead.Voters, other.Place()) {
-				missing = missing.Without(stock.Partitions)
-			}
-		}
-		if missing.Len() > 0 {
-			return fmt.Errorf("writes would stop: no other store of a voting site has a current copy of %d partitions", missing.Len())
-		}
+		return s.needsCopies([]cluster.Process{p}, lead)
 	case cluster.RoleGateway:
 		for other, said := range s.said {
 			if own, ok := said.(*gateway.Status); ok && other != p && own.Writable {
@@ -184,6 +178,20 @@ func (s scene) needs(p cluster.Process, lead *lognode.Status) error {
 			}
 		}
 		return errors.New("clients would be cut off: no other gateway takes writes")
+	}
+	return nil
+}
+
+// needsCopies says whether the voting sites would lack a partition without these processes.
+func (s scene) needsCopies(stopped []cluster.Process, lead *lognode.Status) error {
+	missing := cluster.AllPartitions()
+	for other, stock := range s.stocks {
+		if !slices.Contains(stopped, other) && stock.Applied >= s.current && slices.Contains(lead.Voters, other.Place()) {
+			missing = missing.Without(stock.Partitions)
+		}
+	}
+	if missing.Len() > 0 {
+		return fmt.Errorf("writes would stop: no other store of a voting site has a current copy of %d partitions", missing.Len())
 	}
 	return nil
 }

@@ -71,6 +71,8 @@ func TestEachReasonToWait(t *testing.T) {
 		{2, "ash/log", "", func(s scene, l *lognode.Status) { l.Voting.Members.Drained = voting.Hosts(s.cluster.HostOf("dal")) }, ""},
 		{2, "ash/store-0", "dal chi/store-0", behind, "128 partitions"},
 		{2, "ash/store-1", "dal chi/store-0", behind, ""},
+		{2, "ash/log", "dal chi/store-0", behind, "128 partitions"}, // though dal, which has no vote, has them
+		{2, "chi/log", "dal chi/store-0", behind, ""},
 		{1, "ash/log", "chi dal", nil, "writes would stop"},
 		{1, "ash/store-0", "chi dal", nil, "writes would stop"},
 		{1, "nyc/gateway", "chi dal", nil, ""},
