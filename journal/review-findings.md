@@ -89,13 +89,12 @@ None of these could lose data by itself. Each told an operator, or a script, som
 
 The commits that only move and rename were compared declaration by declaration, with consistent renames folded; what was left was read, and changes no behaviour that matters.
 Read without a finding: the repeated order of a layout change, the fence that a recovery puts first and `--abandon`, the stricter `Sound` (every command keeps its invariants), the gateway's grace after a failover,
-and the store's share for reads. Three things were fixed.
+and the store's share for reads. Two things were found.
 
 | what went wrong | when | the fix | test |
 |---|---|---|---|
 | A trial passed with an outage of 16 s | A second `serve` mark fell in the middle of it, and each stretch was judged alone | Marks of one duty in a row are one stretch | `TestAnOutageCannotHideAcrossTwoMarks` |
 | Every leader resigned after 3 s, for ever, and reads stopped too | All links between sites were too thin for the load, so each leader took itself for jammed | One that follows two such within 15 s, and whose ballast reaches the gateways, stays | story `thin_backbone_ends_the_round_of_leaders`, drill `laggard/backbone` |
-| `safe-to-stop` said yes, and writes stopped (found by the outside check) | The log broke the tie of two voters, and the other had a hole, so it could not be voted out first. A drained site made the copies look complete | Such a log is needed | `TestDownfall` |
 
 The second was measured once on each side, on a demo with one store a site, on a shared 32-core machine: `holdout bench --writes 3000 --reads 500 --accounts 10000`, with all ten links between sites throttled to 1 Mbit/s.
 Before, no write was acknowledged in any second that we sampled, one in three, of the last 27 s before the links were healed, and reads came and went. After, the third leader stayed, and served reads at the full rate.

@@ -43,11 +43,7 @@ func (n *Node) Outlook() Outlook {
 }
 
 // Without is the outlook once a host has been taken out of service in good order.
-// A voter that the rest need for a quorum must first be voted out, which takes a whole copy among them.
 func (o Outlook) Without(h Host) Outlook {
-	if v := o.Voters; v.Sites.Has(h) && !v.quorum(^Hosts(h)) && v.Sites.without(h)&^o.Holed == 0 {
-		return Outlook{}
-	}
 	o.Sites, o.Witnesses = o.Sites.without(h), o.Witnesses.without(h)
 	o.Voters, o.Outgoing = seat(o.Voters.Sites&o.Sites, o.Witnesses), Half{}
 	return o

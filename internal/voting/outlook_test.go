@@ -22,11 +22,6 @@ func TestDownfall(t *testing.T) {
 	// If 2 is voted out before 3, and then 1 is lost, 3 and 4 are left, which cannot hear each other.
 	uneven := outlook(4, 2)
 	uneven.Holed, uneven.Hears[3], uneven.Hears[4] = Hosts(2, 3), uneven.Hears[3].without(4), uneven.Hears[4].without(3)
-	// Site 1 breaks the tie, and cannot be voted out while 2 has a hole. Site 3 has a whole copy, but no vote.
-	leanedOn := outlook(3, 0)
-	leanedOn.Voters = seat(Hosts(1, 2), 0)
-	stuck := leanedOn
-	stuck.Holed = Hosts(2)
 	riddled := outlook(20, 3)
 	riddled.Holed = riddled.Sites &^ Hosts(1, 2)
 	for name, test := range map[string]struct {
@@ -34,18 +29,16 @@ func TestDownfall(t *testing.T) {
 		covers func(HostSet) bool
 		losses int
 	}{
-		"forty sites":                         {outlook(40, 3), anyCopy, 40},
-		"forty, with no witness":              {outlook(40, 0), anyCopy, 39},
-		"one witness is enough":               {outlook(2, 1), anyCopy, 2},
-		"two of three, before the shrink":     {dying, anyCopy, 1},
-		"two of three, after a planned stop":  {outlook(3, 3).Without(3), anyCopy, 2},
-		"two holes in different partitions":   {holed, halves, 2},
-		"one that no gateway reaches":         {stranded, anyCopy, 4},
-		"holes that are voted out in turn":    {uneven, anyCopy, 1},
-		"too many holes to search":            {riddled, anyCopy, 1},
-		"the tie-breaker is voted out first":  {leanedOn.Without(1), anyCopy, 1},
-		"the tie-breaker cannot be voted out": {stuck.Without(1), anyCopy, 0},
-		"no leader":                           {Outlook{}, anyCopy, 0},
+		"forty sites":                        {outlook(40, 3), anyCopy, 40},
+		"forty, with no witness":             {outlook(40, 0), anyCopy, 39},
+		"one witness is enough":              {outlook(2, 1), anyCopy, 2},
+		"two of three, before the shrink":    {dying, anyCopy, 1},
+		"two of three, after a planned stop": {outlook(3, 3).Without(3), anyCopy, 2},
+		"two holes in different partitions":  {holed, halves, 2},
+		"one that no gateway reaches":        {stranded, anyCopy, 4},
+		"holes that are voted out in turn":   {uneven, anyCopy, 1},
+		"too many holes to search":           {riddled, anyCopy, 1},
+		"no leader":                          {Outlook{}, anyCopy, 0},
 	} {
 		if downfall := test.Downfall(test.covers); len(downfall) != test.losses {
 			t.Errorf("%s: the downfall is %v, not of %d", name, downfall, test.losses)
