@@ -71,6 +71,7 @@ var stories = []story{
 	{"ebb", underLoad(ebb, peakLog)},
 	{"surge", underLoad(surge, peakLog)},
 	{"vouching", underLoad(vouching, "")},
+	{"jigsaw", underLoad(jigsaw, "")},
 	{"operator", operator},
 	{"commands", commands},
 	{"jumps", jumps},

@@ -135,6 +135,30 @@ func brink(s *stage) {
 	s.undrainAll()
 }
 
+// jigsaw asks what is safe to stop when neither of two voters is whole, though the drained sites are: without witnesses, and with.
+func jigsaw(s *stage) {
+	order := s.shuffled(sites)
+	for _, site := range order[2:] {
+		s.demand(staysOut, "drain %s --yes", site)
+	}
+	voters := slices.DeleteFunc(slices.Clone(sites), func(site string) bool { return slices.Contains(order[2:], site) }) // by rank
+	for _, witnesses := range [][]string{s.processes("", "witness"), nil} {
+		dead := append(witnesses, order[0]+"/store-0", order[1]+"/store-1")
+		for _, process := range dead {
+			s.inflict("kill %s", process)
+			s.wait(3, 3)
+		}
+		s.wait(12, 12)
+		for _, site := range voters {
+			s.restartIfSafe(site+"/log", "--wait 8s --ignore "+strings.Join(dead, ","))
+		}
+		s.startAll(dead...)
+		s.await(2)
+		s.wait(10, 10)
+	}
+	s.undrainAll()
+}
+
 func (s *stage) headline() string {
 	text, _ := s.holdout("status", "--dir", s.dir)
 	return text
