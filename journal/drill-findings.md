@@ -58,6 +58,27 @@ The decoders had fuzzers, and no finds. Messages that decode, but that no correc
 - A witness's file with the highest generation lost the next save. A cap only moved the edge, as the fuzzer showed within seconds;
   generations are now compared by their difference (`FuzzStateFile`).
 
+## Longer fuzzing
+`FuzzReceive` had failed once, and its output was not kept. It is deterministic: 502 inputs of its corpus, ten times each, gave the same messages every
+time, and none took over 51 ms. There are two ways for it to fail, and we cannot say which it was.
+
+- **Go's own.** Of 1,048 runs of 300 ms on a busy machine, 28 ended in `context deadline exceeded`, with no input to blame. We took that for the whole answer, too soon.
+- **A real find, after 13 minutes.** A forged snapshot carried a membership newer than itself. The site then took its own changes for ones that a recovery had
+  overruled, proposed them again, and Raft panicked. Such a snapshot is now implausible. With a panic in the place of that check, the simulator's tests and those of forced
+  recovery pass, so none of theirs is refused.
+
+Changing the fields of messages at random instead of their bytes, 184,000 times, found one more way to stop a site: a committed change of membership that does not follow from
+the one before. That stays. Only a log can send it, and a site that went on would not know who votes.
+
+`engine.Sound` asked only whether a record decodes. So it took a hold without accounts, on which LOOKUP panicked, and an account that holds less than nothing, on which
+a release would. It now checks the invariants too, and `FuzzSoundRecord` runs every command on what it lets through. Within 20 s that found one that we had missed:
+a stream confirmed beyond its end, whose sweep never ends. The other way round, each effect that the engine's test world commits must be sound.
+
+Fuzzers go stale, since `go test` runs only their seeds. `FuzzOpen` failed in two seconds, on a log of another version, which is rightly refused; it now demands that
+refusal. The store's and the log's `FuzzPeer` never delivered the scrub's verdicts or other logs' milestones, which came later.
+
+We also looked for tests that fail now and then: 378 runs of whole packages, each held to two cores with `taskset`, of which 11 were of the acceptance tests and 37 under `-race -short`. None failed.
+
 ## A leader on thin links stalled in bursts, and never resigned
 The hour of chaos, at three sites, throttled all the leader's links to 0.5 Mbit/s. It led for 29 s more, and one entry point had no write
 for 14.3 s. The rule was to resign after releasing nothing for 5 s, and we knew that a light load slipped under it; we had wrongly taken
