@@ -47,6 +47,7 @@ Begin with [voting-core](voting-core.md) and [leader](leader.md). In [id-storage
 | [baseline](baseline.md) | the first whole system, measured before any tuning |
 | [request-path](request-path.md) | making messages and the executor cheap enough for the peak |
 | [tail-waits](tail-waits.md) | where a slow write's time goes: the scheduler, catching up and the executor |
+| [catching-up](catching-up.md) | what a returning site costs the others, and why |
 | [separate-machines](separate-machines.md) | one verdict from several machines, real power loss, and a store far beyond its memory |
 
 | how it is tested | |

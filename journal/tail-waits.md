@@ -67,6 +67,7 @@ The site also [paces the log](../internal/lognode/catchup.go) to four times the 
 from 96 ms to 88. The price is that a minute's absence takes 20 s to make up, however fast the links.
 
 With all three, in one run: it voted 29 s after its start, and the worst second's p99, over all entry points, was 114 ms. The floor at lax is 68.
+[A second round](catching-up.md) has the profile.
 
 ## The executor
 Shared, a million accounts, no reads, offered more than it can take. One or two runs each, of 6 to 20 s.
