@@ -30,6 +30,7 @@ func serve(ctx context.Context, p process.Config) error {
 		return runEras(ctx, p, lognode.Open)
 	case cluster.RoleStore:
 		store.LimitHeap(p.Layout.Current().Settings.StoreMemoryBytes)
+		store.SpreadThreads()
 		return runEras(ctx, p, store.Open)
 	case cluster.RoleGateway:
 		defer runtime.KeepAlive(ballast(128 << 20))

@@ -22,7 +22,7 @@
 // A Server is the process, and talks to others. Its replica is the open database, which
 // knows no network, and is exchanged for a new one in a rebuild. In the order of reading:
 //
-//	the start and the end   server, environment, memory, replica, paths, era, leave
+//	the start and the end   server, environment, memory, threads, replica, paths, era, leave
 //	a write                 follow, window, layer, writer, settled, batch, flush
 //	a read                  fetch, share, read, cached, view, holds, stall
 //	expiry                  nominate, due
