@@ -176,6 +176,11 @@ look thin; we did not measure that. So links of over 4 Mbit/s always pass. The t
 
 Those two were our own doing. Lest two sites with thin links take turns for ever, a leader does not sound if both have given way, and that was remembered for two minutes:
 long enough to cover an unrelated throttle. It is now 30 s (`last_two_give_way_again_in_a_later_jam`). `laggard/narrow-of-2` fails without the sounding.
+With 30 s, it was left alone in none of 36.
+
+**Left as it is.** The dense runs also struck twice within seconds, which chaos never does. At three sites and 15,000 writes a second, the leader was frozen, and 1.4 s later a follower
+was throttled. The new leader needed that follower to vote the frozen site out, and resigned after 8.5 s. The thin site then led for 5 s, and only after that was it dropped.
+One entry point had no write for 9.6 s. Other double strikes had gaps of 3.7 s at most.
 
 ## A needed voter that is just too slow keeps its vote
 At 30,000 writes a second, `laggard/inside-of-3` and `needed-of-3` keep the promises but miss their aim: the full rate is back only after 32 s, when the drill heals the link.
