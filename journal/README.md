@@ -49,6 +49,7 @@ Begin with [voting-core](voting-core.md) and [leader](leader.md). In [id-storage
 | [tail-waits](tail-waits.md) | where a slow write's time goes: the scheduler, catching up and the executor |
 | [catching-up](catching-up.md) | what a returning site costs the others, and why |
 | [separate-machines](separate-machines.md) | one verdict from several machines, real power loss, and a store far beyond its memory |
+| [stalls](stalls.md) | a control beside the load: which stalls were ours, a cold leader, and a share for reads |
 
 | how it is tested | |
 |---|---|

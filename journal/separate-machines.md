@@ -20,7 +20,7 @@ Opening takes an unknown time, so a start cannot be given in advance. The shares
 ## What the demo had hidden
 - **TCP.** The demo's proxy delays bytes after TCP has delivered them, so windows, pacing and loss never showed. With BBR, the machines' default, reads at lax had a p99 of 88 ms; with CUBIC
   and larger buffers, 61. But the tunnels lose packets, and the later runs with CUBIC had stalls of up to a second, which we did not see in two short runs with BBR. We suspected our own timers first.
-  A probe beside the load showed no pause of the leader's or the stores' machines over 8 ms, and no sync over 11; in the one run in which we counted, the stalls lined up with TCP's retransmissions. That does not clear us of all of them. We set nothing in the code: it depends on the links.
+  A probe beside the load showed no pause of the leader's or the stores' machines over 8 ms, and no sync over 11; in the one run in which we counted, the stalls lined up with TCP's retransmissions. That does not clear us of all of them: see [stalls](stalls.md). We set nothing in the code: it depends on the links.
 - **A cold start.** After a power loss of all sites, writes trickled within 5 s of the start, but waits were normal only after 40 s. Reads missed the cache, and one goroutine had to fill it beside eight
   that served those reads. It is now filled on all cores, and the same trial took 15 s; other changes came in between, the next among them.
 - **Slow is not stalled.** In that cold start a leader handed over because "its copy has had a hole for 1.2 s". A store calls itself stalled when a fetch takes 0.6 s, which was meant for a disk that hangs; a wide,
