@@ -6,18 +6,22 @@ only through the `holdout` command, `demo.json`, the admin addresses and the pro
 
 ```sh
 go build ./cmd/holdout && go run ./outsider -binary ./holdout    # exits 1 if a promise is broken or unchecked
-go run ./outsider -h                                             # -seed -base-port -load -parallel -only -dir -bench
-go run ./outsider -binary ./holdout -only rush,ebb,surge -parallel 1 -load 1 \
-    -bench '--writes 150000 --reads 600000 --accounts 2000000'   # at the peak, on 32 cores
+go run ./outsider -h                                             # -seed -secure -flood -load -parallel -only -base-port -dir
+go run ./outsider -binary ./holdout -only rush,squall,ebb,surge -parallel 1 -load 1 -secure -flood 150000    # the peak, on 32 cores
 ```
 
-It runs five demos at a time, which fills eight cores, on ports 10000 to 12499. Keep those outside the kernel's ephemeral range.
-The stories add up to 84 minutes.
+It runs five demos at a time unless told otherwise. Give each three or four cores: starved ones fail the verdicts that have a time in them. They use ports
+from 10000 on, which must be outside the kernel's ephemeral range. The stories add up to 130 minutes. Three of them mount disks, and so need root.
 
 ## The stories
 
 Most run under 1,000 to 2,000 recorded commands a second. Each then waits until the cluster is healthy, has the scrub compare all copies,
-restarts the demo, and reads the ledger, ids and counters back.
+restarts the demo, and reads the ledger, ids and counters back. With `-secure`, all but `commands` and `operator` use TLS and logins.
+
+Beside those clients runs **the flood**: 500 writes a second or up to the peak, with four reads for each. That is too much to record, so it is judged as it comes.
+Its accounts come in pairs that take numbered steps, each only after the last was acknowledged. So a write has one right reply, and a read shows how many steps
+it saw: no fewer than any earlier reply showed, and no more than were sent. Half the reads aim at steps in flight, and one write in a hundred repeats an id.
+At the end it reads every balance, and repeats one old id of each pair. It takes 0.9 cores for 250,000 commands a second. `holdout bench` used to carry the peak, and judge it.
 
 | failures | what happens |
 |---|---|
@@ -30,6 +34,8 @@ restarts the demo, and reads the ledger, ids and counters back.
 | clocks | the leader stranded with one gateway, while its clock loses 450 ms |
 | links | cuts, one-way cuts, flaps, throttles and delays |
 | storm, thin | processes and places killed and paused seconds apart, at five sites and at two |
+| choke5, choke4, choke3, choke2 | with so many voters, the leader's links get 0.2 to 8 Mbit/s: all, or those to one kind of place; at once, or in turn. It may then be killed |
+| brimful, seizure, blackout | each place has an ext4 of its own. Disks fill, hang or fail under running processes, down to the last site; seven power cuts drop all that is unsynced, amid moves |
 | commands, operator, jumps | no load: every command, error, limit, flag, fault and status field; bad input; a clock a day ahead |
 
 | failures in the middle of an operator's work | what happens |
@@ -40,63 +46,68 @@ restarts the demo, and reads the ledger, ids and counters back.
 | relay | the only site is retired as its successor is added, seven times, with ever fewer witnesses; the successor loses disks |
 | bedlam | a storm, while an operator drains, hands over, scrubs and reshapes at random |
 | planned | drains, handovers and restarts during moves, down to one site; a drained site returns on a disk from before its drain |
-| margin, brink | a weakened cluster loses as many sites as status allows; a thin one stops all that `safe-to-stop` allows |
+| margin, brink, jigsaw | a weakened cluster loses as many sites as status allows; a thin one, and one with no whole voter, stop all that `safe-to-stop` allows |
 | vouching | power cuts at three sites and at two; a log restarts while the operator reads the warning |
-| backups, revival | backups amid moves and faults, each restored; damaged ones; a restored cluster in a storm |
+| backups, revival, homestead | backups amid moves and faults, each restored; damaged ones; a restored cluster in a storm; one of another shape, made with `init` and no demo |
 | recovery | from a site left behind mid-move, with a clock a day ahead; the old voters return with a gateway, and one ends as the only copy |
+| hearsay | a recovery by survivors whose cluster file is ahead of their logs |
+| finish, abandon, outrank | a recovery is interrupted, the old voters return, and the operator takes each of the three ways out |
 | rivals, twice, secondtry | two recoveries: unaware of each other; one after the other; the first founder lost at once |
 | hollow, reprieve | a recovery from a site that has lost a store; the voters return while the operator reads the warning |
 | forgery | stores from a twin of the cluster: wrong data with right checksums |
 | keys | every door with every role; certificates and authorities replaced amid moves and kills; half-copied key files |
-| rush, ebb, surge | short enough for the peak: one fault of each kind amid moves; down to one site and back; a backup, a scrub, and all sites killed |
+| rush, squall, ebb, surge | short enough for the peak: one fault of each kind amid moves; thin links, a garbled store, and a deaf leader with a slow clock; down to one site and back; a backup, a scrub, and all sites killed |
 
 ## The promises, and their verdicts
 
-At 143bf3c all 35 stories passed with seed 21, and the counts are from that run.
-Seed 35 then broke "can lose" (finding 9), which is fixed since 76d0668. No other verdict failed in any run of those servers, but for one mistake of the checker's.
+**At 7c369f1, after the last fix, all 42 verdicts held**: in all 49 stories with seed 201, in all again with seed 202 and TLS, at the peak, and with each finding's seed.
+The counts are from the two whole runs.
 
 | promise | how it is judged | checks |
 |---|---|---|
-| An acknowledged write survives | each acknowledged transfer, hold and INCRBY is looked for at the end | 3,442,790 |
-| Linearizable across keys, accounts and gateways | Porcupine, on small worlds of keys, accounts and ids that are not partitioned | 1,089 |
+| An acknowledged write survives | each acknowledged transfer, hold and INCRBY is looked for at the end | 9,961,641 |
+| Linearizable across keys, accounts and gateways | Porcupine, on small worlds of keys, accounts and ids that are not partitioned | 3,380 |
 | One leader at a time | only by its effects: the row above, and one leader a term in status | |
-| Without a quorum, writes are refused | no write is acknowledged in such a time | 6,234 |
-| Writes resume within 10 s | the longest silence at each gateway; the worst was 1.50 s | 168 |
-| A failover is a pause, not an error | no error in the 15 s after a site's loss | 1,286,141 |
-| Sites leave and rejoin by themselves | status | 190 |
-| Each command applies once | INCRBY 1, 4, 16, ... on a fresh key: in base 4, its value counts each | 2,098,534 |
-| Pipelined commands apply in order | each reply of such a burst fits the final value; a pipeline does not take a round trip a command | 2,666,922 |
-| UNAVAILABLE never takes effect | its digit is 0, or its id is unknown | 23,227 |
-| UNKNOWN never applies after a later command | the connection's next read fits the final value | 96 |
-| An answer within 10 s | with 0.5 s of slack, and 1 s more where clocks are moved | 7,211,293 |
-| An id is decided once | repeats through another gateway, at once and long after | 142,437 |
-| Money is conserved | the sum at one instant; balances rebuilt from the ids | 1,548,823 |
-| A hold settles once, and expires on time | captures that race the expiry; never early, and within 1 s while writable | 173,249 |
-| One wrong clock harms no id and no hold | **broken at first**: findings 1 and 2 | 24 |
-| EXEC fails if a watched key changed | compare-and-swap; a key set and deleted, across failovers | 39,068 |
-| SCAN gives Redis's guarantee | 300 steady keys and 300 deleted ones, among churn | 130,634 |
-| Status answers in 2 s | asked every second of every story under load | 6,981 |
-| Key commands reply as Redis does | a transcript of Redis 7.0.15, to the letter | 232 |
-| Money commands reply as documented | a transcript written from the documents | 166 |
-| The size limits | at each limit, and one above most | 19 |
-| Bad input gets an error, and harms nothing | frames, noise on every port, clients that never read, wrong files, folders and ports | 452 |
-| The demo, its faults and settings | flags, `demo.json`, signals, and the faults' effects | 183 |
-| No process crashes | every log and every command's output is searched for a panic | 1,501 |
-| Drains, handovers, restarts and new keys give no client an error | every reply in such a time | 217,423 |
-| A stopping gateway answers all that it ran | what has no reply at its orderly close has the digit 0 | 120 |
-| What is safe to stop is safe to stop | it is stopped, and a write must be acknowledged | 32 |
-| A change of layout finishes by itself, through any crash, with even shares | status, with no help after the order | 149 |
-| With two copies, a site outlives a store | the last site stays whole, and no client gets an error | 5 |
-| Drained and retired places stay out | no vote and no seat, no write among themselves, no name used again, no key taken | 141 |
-| The cluster can lose as many sites as status says | they are lost, mostly in the order that status fears; **broken at first**: finding 9 | 7 |
-| `/healthz`, `/readyz` and `/metrics` tell the truth | when all is well, with no quorum, and across an election; **wrong at first**: finding 8 | 1,337 |
-| All copies agree, whatever went before | a scrub at the end of each story, since clients read only one copy | 35 |
-| The scrub finds a wrong copy, and never guesses | two against one at one site are disputed; four against two repair; the repaired site then serves alone | 8 |
-| A backup is one instant, with all earlier writes; a damaged one is refused; a restored id keeps its outcome | restored, its ids must cut the history at one moment between the command's start and end, and explain every balance | 315,788 |
-| A recovery loses only what it says, refuses when it says, fences whom it says, and is for good | the same, from the time in its warning; **broken at first**: findings 5 to 7 | 38,637 |
-| Status names whom to vouch for; that suffices, and holds for one start | the command that it prints is run | 8 |
-| Every door asks who is there, and roles hold | each write, path and operation, by each role and by none; TLS 1.2 and none | 395 |
-| Keys are replaced live, and old ones are void | `cert status`; a key of the old authority at every admin address | 54 |
+| Without a quorum, writes are refused | no write is acknowledged in such a time | 12,210 |
+| Writes resume within 10 s | the longest silence at each gateway; the worst was 2.20 s, for a deaf leader whose clock stepped back, and otherwise 1.71 s | 530 |
+| A failover is a pause, not an error | no error in the 15 s after a site's loss; **broken at first**: finding 12 | 4,282,418 |
+| Sites leave and rejoin by themselves | status | 593 |
+| Each command applies once | INCRBY 1, 4, 16, ... on a fresh key: in base 4, its value counts each | 6,161,199 |
+| Pipelined commands apply in order | each reply of such a burst fits the final value; a pipeline does not take a round trip a command | 7,850,437 |
+| UNAVAILABLE never takes effect | its digit is 0, or its id is unknown | 58,509 |
+| UNKNOWN never applies after a later command | the connection's next read fits the final value | 201 |
+| An answer within 10 s | with 0.5 s of slack, and 1 s more where clocks are moved | 21,654,992 |
+| An id is decided once | repeats through another gateway, at once and long after | 410,858 |
+| Money is conserved | the sum at one instant; balances rebuilt from the ids | 4,384,729 |
+| A hold settles once, and expires on time | captures that race the expiry; never early, and within 1 s while writable | 511,502 |
+| One wrong clock harms no id and no hold | **broken at first**: findings 1 and 2 | 48 |
+| EXEC fails if a watched key changed | compare-and-swap; a key set and deleted, across failovers | 108,645 |
+| SCAN gives Redis's guarantee | 300 steady keys and 300 deleted ones, among churn | 330,555 |
+| Status answers in 2 s | asked every second of every story under load | 31,387 |
+| Key commands reply as Redis does | a transcript of Redis 7.0.15, to the letter | 464 |
+| Money commands reply as documented | a transcript written from the documents | 332 |
+| The size limits | at each limit, and one above most | 38 |
+| Bad input gets an error, and harms nothing | frames, noise on every port, clients that never read, wrong files, folders and ports | 904 |
+| The demo, its faults and settings | flags, `demo.json`, signals, and the faults' effects | 366 |
+| No process crashes | every log and every command's output is searched for a panic | 3,825 |
+| Drains, handovers, restarts and new keys give no client an error | every reply in such a time | 444,018 |
+| A stopping gateway answers all that it ran | what has no reply at its orderly close has the digit 0 | 228 |
+| What is safe to stop is safe to stop | it is stopped, and a write must be acknowledged; **broken at first**: finding 13 | 47 |
+| A change of layout finishes by itself, through any crash, with even shares | status, with no help after the order; **broken at first**: finding 11 | 339 |
+| With two copies, a site outlives a store | the last site stays whole, and no client gets an error | 10 |
+| Drained and retired places stay out | no vote and no seat, no write among themselves, no name used again, no key taken | 332 |
+| The cluster can lose as many sites as status says | they are lost, mostly in the order that status fears; **broken at first**: finding 9 | 14 |
+| `/healthz`, `/readyz` and `/metrics` tell the truth | when all is well, with no quorum, and across an election; **wrong at first**: finding 8 | 3,835 |
+| All copies agree, whatever went before | a scrub at the end of each story, since clients read only one copy | 100 |
+| The scrub finds a wrong copy, and never guesses | two against one at one site are disputed; four against two repair; the repaired site then serves alone | 16 |
+| A backup is one instant, with all earlier writes; a damaged one is refused; a restored id keeps its outcome | restored, its ids must cut the history at one moment between the command's start and end, and explain every balance | 794,819 |
+| A recovery loses only what it says, refuses when it says, fences whom it says, and is for good | the same, from the time in its warning; **broken at first**: findings 5 to 7 | 132,051 |
+| Status names whom to vouch for; that suffices, and holds for one start | the command that it prints is run | 16 |
+| Every door asks who is there, and roles hold | each write, path and operation, by each role and by none; TLS 1.2 and none | 790 |
+| Keys are replaced live, and old ones are void | `cert status`; a key of the old authority at every admin address | 108 |
+| A leader on thin links gives way within 10 s | the longest silence at each gateway; the worst in any run of that commit was 5.58 s | 108 |
+| A full or failing disk stops its process, which says so | it has ended, and its last line blames the disk | 52 |
+| Every answer of the flood is exact | see above; at the peak, 242,638,610 more | 27,553,741 |
 
 ## Findings
 
@@ -120,13 +131,19 @@ Seed 35 then broke "can lose" (finding 9), which is fixed since 76d0668. No othe
    Writes were refused, and none was lost. The number had taken a live witness for a live gateway. Fixed in 76d0668, with a second flaw, about voters with holes: see [seeing.md](seeing.md#can-lose-n-more).
 10. **`recover` said that no client could reach the old voters, though it cannot know of an entry point that was added after the survivors were cut off** (`recovery`, seed 34, at 143bf3c).
     The warning was seen. A write through that gateway was not, since the demo stops it, so no verdict failed. Since ecb898e it names that gateway if any survivor has heard of it, and never rules one out.
+11. **An order failed with no fault at all** (`lastmoves`, seed 101, at 919295d). `store rate` met the cluster's own handover to a faster site, and left the operator to find out
+    whether it had taken effect. Since 0d97a7c the command orders it again, and it is made once.
+12. **A failover was an error after all** (`rush`, seed 102, `-secure -flood 25000`, at 919295d; one run of two). The flood sends what fell due in a pause all at once. For a second, two gateways then refused
+    commands as overload, 701 of them from clients with only a few in flight. `holdout bench` at the same rate did not cause it. Fixed in 4088fe9, and [commands.md](../docs/commands.md) now says what overload is.
+13. **`safe-to-stop` said yes, and writes stopped** until the log was started again (`brink`, seed 111, at 18cb0e8). Two voters each had a dead store, and no witness ran. A drained site had every partition,
+    so the top-ranked log seemed spare, but it could not be voted out. Nothing was lost. Fixed in e9e7209. Our first guess left out the drained site, and `jigsaw` passed until it had one.
 
 Gateways stayed bounded under clients that never read, but not small: 1.1 GiB for 16 of them, and 1.3 GiB for 64.
 
 ## The runs
 
 Each on 8-core virtual machines with 32 GiB, as `outsider -seed N`, unless it says otherwise. From 59aebcc on, that is with `-load 1 -parallel 4`,
-and with the stories dealt out among four machines. The peak is the command above, on a shared 32-core machine.
+and with the stories dealt out among four machines. The peak is on a shared 32-core machine, and before 919295d its load was `holdout bench`.
 
 | servers | seed | stories | result |
 |---|---|---|---|
@@ -146,6 +163,19 @@ and with the stories dealt out among four machines. The peak is the command abov
 | 304fb02, after a last fix for a leader on thin links | 61 | all, dealt out among six machines with `-parallel 3` | passed |
 | 76d0668, before it was rebased; on a shared 32-core machine | 35 | margin | passed: status says that it can lose none |
 | 82250bc, likewise | 34 | recovery, twice, rivals, secondtry, hollow, reprieve | passed |
+| 919295d | 101 | the 35 of that time, on five machines | finding 11; the mistake with the pipe, below |
+| 919295d to 18cb0e8 | 102 to 110 | about 60 runs, mostly of new stories as they were written | finding 12; mistakes in `brimful` and `abandon`; a starved `hearsay` |
+| 18cb0e8 | 111, with TLS | all but `jigsaw`, on five machines with `-parallel 3` | finding 13; a starved `keys` and `operator` |
+| **7c369f1** | 201; 202, with TLS | all 49, each seed on three machines with `-parallel 2` | passed |
+| **7c369f1** | 1, 21, 23, 34, 35, 101, 102, 108, 111 | the story of each finding, and the starved ones | passed |
+| **7c369f1** | 204 | choke5 to choke2, with `-flood 3000` | passed |
+| **7c369f1** | 203, with TLS | rush, squall, ebb, surge, **at the peak**, on 2.2 million accounts | passed |
+
+At the peak the flood carried 149,849, 138,998, 149,904 and 131,794 writes a second, for 106, 86, 74 and 55 s: it gives up what is over 2 s late. A site's loss paused writes for at most 1.45 s,
+a deaf leader for 2.09 s, and a leader on thin links for 4.33 s. Under that one, 388,272 commands were refused as overload. The only other failures were on the connections of a gateway that was stopped.
+
+**Three failures are put down to starved machines**: one had four demos with TLS on eight cores, and the other a load average of 70, with a third of its time stolen by its host. Twice a single status said "not writable", with no gateway in touch
+with the leader, though no pause was over 0.8 and 1.7 s. Once a demo took 10.5 s to start. Nothing was changed for them, and their cause is not proven. The last runs had fewer demos on a machine.
 
 A kill leaves the page cache, so once, by hand and with a script that is not kept (at ce11539), a virtual machine's disk dropped its unsynced writes five times,
 while the last site added, drained and replaced stores without a pause. None of 341,816 acknowledged transfers, and as many INCRs, was missing.
@@ -154,12 +184,16 @@ while the last site added, drained and replaced stores without a pause. None of 
 killed (94dec73). It emptied one of "two copies" after the order for two had been refused. It expected AUTH in a MULTI to be refused before EXEC. It asked
 `/readyz` of a store in the instant that it left. It left its own filler out of the writes that a recovery loses. It killed a new site before the demo had
 started it, and repeated a retirement that had taken effect. It judged a loss while none of its clients ran. It let survivors learn of a new entry point from the demo's file. And its first retired sites never ran, since newcomers had their ports. No limit was loosened, but for the filler's 80 writes.
-Others have since read these corrections, all but the last, and found each as strict. `recovery` no longer tries survivors that have a newer cluster file.
+Others have since read these corrections, all but the last, and found each as strict.
+
+Later it took its own slowness in closing a pipe for a failure of `status`, which had exited with 0 in time. And two new stories were wrong as first written. `brimful` expected a log to stop on a full disk,
+but one that had reached its size wrote on, and the documents speak only of a write that fails. `abandon` rolled back a founder of whose order the witnesses knew, and was rightly refused.
 
 ## It can fail
 
 `go test ./outsider` doctors one reply of an honest history in 26 ways, and each must break the promise that it should. It does the same to a backup's
-ids, planned work, an orderly close, shares, seats, a scrub's report, a log and `/readyz`.
+ids, planned work, an orderly close, shares, seats, a scrub's report, a log and `/readyz`, and gives the flood ten wrong answers.
+By hand, one extra transfer between two of the flood's accounts was caught at the next read, and a power cut like `blackout`'s was seen to drop an unsynced line from a file.
 
 The verdicts that need a live cluster were shown to fail with [a liar](../outsider/testdata/liar), which stands in for the binary. It claims one more site to lose,
 calls everything safe to stop, kills where it should stop, ignores `store copies`, `vouch` and `authority drop`, makes a reader an admin, hands out an old backup,
@@ -170,11 +204,13 @@ reported 11,510 lost writes and two worlds that were not linearizable.
 
 ## What it does not show
 
-- The stories' `kill` leaves the page cache, so a missing sync would go unseen there. No disk is full, or fails a sync.
-- Everything runs on one machine, as a demo: not `init`, `restore` into a cluster of another shape, systemd, or two versions side by side.
+- Only `blackout` and `seizure` drop unsynced writes, and they do not tear one. No disk fills, hangs or fails at the peak: there they are emptied, old or garbled.
+- Everything runs on one machine, and all but `homestead` as a demo: not systemd, real networks, or two versions side by side.
+- Of thin links, only one leader's are tried, and only silence is judged: a trickle of writes passes. The thin cases among [the limits](../docs/protocol.md#the-limits) are not tried.
+- No write goes through an entry point that the survivors of a recovery never heard of (finding 10).
 - Ids are seen to be remembered for minutes, not for 24 hours, and no certificate expires.
-- Only three stories run at the peak, on 2 million accounts, and there the bulk is checked by `holdout bench`, which is not independent. Elsewhere the data is small, so moves take seconds.
-- It does not speak the peers' protocol, so what a stolen key can send is not tried. Only `keys` runs with TLS.
+- Only four stories run at the peak, once each, for under two minutes and on 2.2 million accounts. Elsewhere the data is small, so moves take seconds.
+- It does not speak the peers' protocol, so what a stolen key can send is not tried.
 - "All copies agree" takes the scrub's word, which `forgery` tests. The dashboard, the alerts and most metrics are not looked at.
-- UNKNOWN followed by an answer on the same connection is rare: 96 cases in the last run.
+- UNKNOWN followed by an answer on the same connection is rare: 201 cases in the last two runs.
 - The simulator, the formal model, the drills, the figures of speed and the start on a two-core laptop were not checked.
