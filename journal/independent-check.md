@@ -188,6 +188,7 @@ Others have since read these corrections, all but the last, and found each as st
 
 Later it took its own slowness in closing a pipe for a failure of `status`, which had exited with 0 in time. And two new stories were wrong as first written. `brimful` expected a log to stop on a full disk,
 but one that had reached its size wrote on, and the documents speak only of a write that fails. `abandon` rolled back a founder of whose order the witnesses knew, and was rightly refused.
+Someone else read both corrections, and found that neither drops a promise. A log that ignored a full disk could pass `brimful`; `disks/full` is what would catch it.
 
 ## It can fail
 
