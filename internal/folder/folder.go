@@ -10,8 +10,9 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"os"
 	"path/filepath"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"holdout/internal/cluster"
 	"holdout/internal/format"
@@ -31,8 +32,8 @@ type identity struct {
 
 // Open locks the folder of process p, after creating it if need be. An empty
 // folder becomes p's; any other must be p's already.
-func Open(dir, clusterID string, p cluster.Process) (*Folder, error) {
-	f, err := Lock(dir)
+func Open(files vfs.FS, dir, clusterID string, p cluster.Process) (*Folder, error) {
+	f, err := lockOn(files, dir)
 	if err != nil {
 		return nil, err
 	}
@@ -44,7 +45,7 @@ func Open(dir, clusterID string, p cluster.Process) (*Folder, error) {
 }
 
 func (f *Folder) claim(want identity) error {
-	text, err := os.ReadFile(filepath.Join(f.path, identityFile))
+	text, err := ReadFileOn(f.files, filepath.Join(f.path, identityFile))
 	if errors.Is(err, fs.ErrNotExist) {
 		return f.claimEmpty(want)
 	}
@@ -66,13 +67,13 @@ func (f *Folder) claim(want identity) error {
 }
 
 func (f *Folder) claimEmpty(id identity) error {
-	entries, err := os.ReadDir(f.path)
+	names, err := f.files.List(f.path)
 	if err != nil {
 		return err
 	}
-	for _, entry := range entries {
+	for _, name := range names {
 		// A fresh file system has lost+found, and a crash in here leaves the draft.
-		if name := entry.Name(); name != "lost+found" && name != identityFile+draftSuffix {
+		if name != "lost+found" && name != identityFile+draftSuffix {
 			return fmt.Errorf("%w: it holds %s but no %s; give an empty folder", ErrForeign, name, identityFile)
 		}
 	}
@@ -80,5 +81,5 @@ func (f *Folder) claimEmpty(id identity) error {
 	if err != nil {
 		return err
 	}
-	return WriteFile(filepath.Join(f.path, identityFile), append(text, '\n'))
+	return WriteFileOn(f.files, filepath.Join(f.path, identityFile), append(text, '\n'))
 }

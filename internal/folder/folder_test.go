@@ -6,11 +6,13 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
 func mustOpen(t *testing.T, dir string) *Folder {
 	t.Helper()
-	f, err := Open(dir, "ours", "chi/log")
+	f, err := Open(vfs.Default, dir, "ours", "chi/log")
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -20,7 +22,7 @@ func mustOpen(t *testing.T, dir string) *Folder {
 func TestOneHolderAtATime(t *testing.T) {
 	dir := filepath.Join(t.TempDir(), "chi", "log")
 	first := mustOpen(t, dir)
-	if _, err := Open(dir, "ours", "chi/log"); !errors.Is(err, ErrInUse) {
+	if _, err := Open(vfs.Default, dir, "ours", "chi/log"); !errors.Is(err, ErrInUse) {
 		t.Errorf("second open: %v; want ErrInUse", err)
 	}
 	first.Close()
@@ -30,10 +32,10 @@ func TestOneHolderAtATime(t *testing.T) {
 func TestAFolderKeepsItsOwner(t *testing.T) {
 	dir := t.TempDir()
 	mustOpen(t, dir).Close()
-	if _, err := Open(dir, "theirs", "chi/log"); !errors.Is(err, ErrForeign) {
+	if _, err := Open(vfs.Default, dir, "theirs", "chi/log"); !errors.Is(err, ErrForeign) {
 		t.Errorf("another cluster: %v; want ErrForeign", err)
 	}
-	if _, err := Open(dir, "ours", "ash/log"); !errors.Is(err, ErrForeign) {
+	if _, err := Open(vfs.Default, dir, "ours", "ash/log"); !errors.Is(err, ErrForeign) {
 		t.Errorf("another process: %v; want ErrForeign", err)
 	}
 	mustOpen(t, dir).Close() // the refusals left no lock and no mark
@@ -53,7 +55,7 @@ func TestWhatAFolderMayHold(t *testing.T) {
 		}
 		if c.refusal == "" {
 			mustOpen(t, dir).Close()
-		} else if _, err := Open(dir, "ours", "chi/log"); err == nil || !strings.Contains(err.Error(), c.refusal) {
+		} else if _, err := Open(vfs.Default, dir, "ours", "chi/log"); err == nil || !strings.Contains(err.Error(), c.refusal) {
 			t.Errorf("with %s: %v; want a refusal with %q", c.file, err, c.refusal)
 		}
 	}

@@ -5,6 +5,8 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
 // FuzzIdentity demands that a folder is taken up only if its file names its owner.
@@ -16,7 +18,7 @@ func FuzzIdentity(f *testing.F) {
 		if err := os.WriteFile(filepath.Join(dir, identityFile), text, 0o600); err != nil {
 			t.Fatal(err)
 		}
-		folder, err := Open(dir, "ours", "chi/log")
+		folder, err := Open(vfs.Default, dir, "ours", "chi/log")
 		if err != nil {
 			return
 		}

@@ -1,7 +1,9 @@
 package folder
 
 import (
+	"bytes"
 	"errors"
+	"io"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -13,29 +15,53 @@ const draftSuffix = ".tmp"
 
 // WriteFile replaces a file durably. After a crash it has all of the old content
 // or all of the new. Writes to one path must not overlap.
-func WriteFile(path string, data []byte) error { return replace(path, data, 0o644) }
+func WriteFile(path string, data []byte) error { return WriteFileOn(vfs.Default, path, data) }
+
+// WriteFileOn is WriteFile on a file system that a test may have replaced.
+func WriteFileOn(files vfs.FS, path string, data []byte) error {
+	draft, err := files.Create(path+draftSuffix, vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	return replace(files, draft, path, data)
+}
 
 // WriteSecret is WriteFile for a file that only its owner may read.
 func WriteSecret(path string, data []byte) error {
 	if err := os.Remove(path + draftSuffix); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err // an old draft would keep its mode
 	}
-	return replace(path, data, 0o600)
-}
-
-func replace(path string, data []byte, mode fs.FileMode) error {
-	draft, err := os.OpenFile(path+draftSuffix, os.O_WRONLY|os.O_CREATE|os.O_TRUNC, mode)
+	draft, err := os.OpenFile(path+draftSuffix, os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600)
 	if err != nil {
 		return err
 	}
-	_, err = draft.Write(data)
-	if err := errors.Join(err, draft.Sync(), draft.Close()); err != nil {
+	return replace(vfs.Default, draft, path, data)
+}
+
+type draft interface {
+	io.WriteCloser
+	Sync() error
+}
+
+func replace(files vfs.FS, d draft, path string, data []byte) error {
+	_, err := d.Write(bytes.Clone(data)) // a vfs.File may change what it is given
+	if err := errors.Join(err, d.Sync(), d.Close()); err != nil {
 		return err
 	}
-	if err := os.Rename(draft.Name(), path); err != nil {
+	if err := files.Rename(path+draftSuffix, path); err != nil {
 		return err
 	}
-	return SyncDir(filepath.Dir(path))
+	return SyncDirOn(files, filepath.Dir(path))
+}
+
+// ReadFileOn is os.ReadFile on a file system that a test may have replaced.
+func ReadFileOn(files vfs.FS, path string) ([]byte, error) {
+	f, err := files.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	data, err := io.ReadAll(f)
+	return data, errors.Join(err, f.Close())
 }
 
 // SyncDir makes the creation, renaming and removal of a directory's files durable.
@@ -52,17 +78,17 @@ func SyncDirOn(files vfs.FS, dir string) error {
 
 // makeDirs is os.MkdirAll, but durable: a synced file is still lost in a power
 // cut if the directory that holds it is.
-func makeDirs(dir string) error {
+func makeDirs(files vfs.FS, dir string) error {
 	dir = filepath.Clean(dir)
-	if _, err := os.Stat(dir); !errors.Is(err, fs.ErrNotExist) {
+	if _, err := files.Stat(dir); !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
 	parent := filepath.Dir(dir)
-	if err := makeDirs(parent); err != nil {
+	if err := makeDirs(files, parent); err != nil {
 		return err
 	}
-	if err := os.Mkdir(dir, 0o755); err != nil && !errors.Is(err, fs.ErrExist) {
+	if err := files.MkdirAll(dir, 0o755); err != nil {
 		return err
 	}
-	return SyncDir(parent)
+	return SyncDirOn(files, parent)
 }

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"io/fs"
 	"net/http"
-	"os"
 	"path/filepath"
 	"sync"
 
@@ -110,7 +109,7 @@ func (s *Server) orderFounding(encoded []byte) error {
 	if _, err := next.Era.Found(s.log, state); err != nil {
 		return err
 	}
-	if err := folder.WriteFile(filepath.Join(s.folder.Path(), foundingFile), encoded); err != nil {
+	if err := folder.WriteFileOn(s.folder.Files(), filepath.Join(s.folder.Path(), foundingFile), encoded); err != nil {
 		return err
 	}
 	nudge(s.ordered)
@@ -121,7 +120,7 @@ func (s *Server) orderFounding(encoded []byte) error {
 func (s *Server) renounce(veto Veto) error {
 	s.orders.mu.Lock()
 	defer s.orders.mu.Unlock()
-	if _, err := os.Stat(filepath.Join(s.folder.Path(), foundingFile)); !errors.Is(err, fs.ErrNotExist) {
+	if _, err := s.folder.Files().Stat(filepath.Join(s.folder.Path(), foundingFile)); !errors.Is(err, fs.ErrNotExist) {
 		return errors.Join(errors.New("it has taken the order"), err)
 	}
 	if era := s.layout.Current().Era.Number; era > veto.After {
@@ -143,7 +142,7 @@ func (s *Server) awaitFounding(ctx context.Context) error {
 // found carries out an order, if there is one. After a crash it does the rest.
 func found(cfg process.Config, log *wal.Log, events *eventLog) error {
 	path := filepath.Join(cfg.Dir, foundingFile)
-	encoded, err := os.ReadFile(path)
+	encoded, err := folder.ReadFileOn(cfg.Disk(), path)
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil
 	} else if err != nil {
@@ -164,10 +163,10 @@ func found(cfg process.Config, log *wal.Log, events *eventLog) error {
 			Text: fmt.Sprintf("an operator forced a recovery: era %d goes on from the log of %s, at %v", next.Era.Number, cfg.Self.Place(), next.Era.End),
 		})
 	}
-	if err := os.Remove(path); err != nil {
+	if err := cfg.Disk().Remove(path); err != nil {
 		return err
 	}
-	return folder.SyncDir(cfg.Dir)
+	return folder.SyncDirOn(cfg.Disk(), cfg.Dir)
 }
 
 func planFounding(own *cluster.Cluster, encoded []byte, log *wal.Log) (*cluster.Cluster, []voting.Write, error) {

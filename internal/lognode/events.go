@@ -41,7 +41,7 @@ type eventLog struct {
 }
 
 func newEventLog(cfg process.Config) *eventLog {
-	past, err := history.Open(filepath.Join(cfg.Dir, historyFile))
+	past, err := history.Open(cfg.Disk(), filepath.Join(cfg.Dir, historyFile))
 	if err != nil {
 		cfg.Logger.Warn("starting with an empty history; the other sites will fill it", "error", err)
 	}

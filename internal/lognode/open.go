@@ -3,10 +3,10 @@ package lognode
 import (
 	"errors"
 	"fmt"
-	"io/fs"
 	"math/rand/v2"
-	"os"
 	"path/filepath"
+	"slices"
+	"strings"
 
 	"holdout/internal/cluster"
 	"holdout/internal/folder"
@@ -29,7 +29,7 @@ func votingConfig(cfg process.Config) voting.Config {
 }
 
 func openLog(cfg process.Config) (*wal.Log, error) {
-	return wal.Open(filepath.Join(cfg.Dir, logFolder), wal.Options{LogBytes: cfg.Layout.Current().Settings.LogBytes})
+	return wal.Open(filepath.Join(cfg.Dir, logFolder), wal.Options{FS: cfg.Disk(), LogBytes: cfg.Layout.Current().Settings.LogBytes})
 }
 
 // Format prepares the folder of a founding member of a new cluster. Never use
@@ -113,19 +113,20 @@ func (s *Server) damage(core voting.Status) string {
 	if core.Members.Sites != 0 {
 		return ""
 	}
-	aside, _ := fs.Glob(os.DirFS(s.folder.Path()), asidePrefix+"*") // fails only on a bad pattern
+	names, _ := s.folder.Files().List(s.folder.Path()) // a folder that cannot be listed explains nothing
+	aside := slices.DeleteFunc(names, func(name string) bool { return !strings.HasPrefix(name, asidePrefix) })
 	if len(aside) == 0 {
 		return ""
 	}
-	latest := filepath.Join(s.folder.Path(), aside[len(aside)-1])
+	latest := filepath.Join(s.folder.Path(), slices.Max(aside))
 	return fmt.Sprintf("its log was damaged, and moved to %s; another voter must refill it, or the folder be restored", latest)
 }
 
 // setAside keeps a log that cannot be used: what it holds may be nowhere else.
 func setAside(cfg process.Config, prefix string) (string, error) {
 	aside := filepath.Join(cfg.Dir, prefix+cfg.Clock.Wall().UTC().Format("20060102T150405.000"))
-	if err := os.Rename(filepath.Join(cfg.Dir, logFolder), aside); err != nil {
+	if err := cfg.Disk().Rename(filepath.Join(cfg.Dir, logFolder), aside); err != nil {
 		return "", err
 	}
-	return aside, folder.SyncDir(cfg.Dir)
+	return aside, folder.SyncDirOn(cfg.Disk(), cfg.Dir)
 }

@@ -2,14 +2,16 @@
 package process
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"io/fs"
 	"log/slog"
-	"os"
 	"path/filepath"
 	"slices"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"holdout/internal/clock"
 	"holdout/internal/cluster"
@@ -20,7 +22,8 @@ import (
 // layoutFile holds the newest layout that the process has known.
 const layoutFile = "layout.json"
 
-// Config says which process of which cluster to be.
+// Config says which process of which cluster to be. A server reaches its machine
+// only through Clock, Files and Sockets, so that a whole cluster can be simulated.
 type Config struct {
 	Layout *cluster.Live
 	Self   cluster.Process
@@ -28,15 +31,21 @@ type Config struct {
 	Clock  clock.Clock
 	Logger *slog.Logger
 
+	Files   vfs.FS  // nil for the machine's own; use Disk
+	Sockets Sockets // nil for TCP; use Listen and Dial
+
 	Insecure bool       // it may listen beyond loopback without Keys
 	Keys     *keys.Ring // nil for no TLS and no logins
 }
+
+// Disk is the file system that Dir is on.
+func (c Config) Disk() vfs.FS { return cmp.Or(c.Files, vfs.Default) }
 
 // OpenFolder locks the folder of a process that has the given role. It takes up
 // the layout there, if that is newer than the seed, and keeps later ones there.
 func (c Config) OpenFolder(role cluster.Role) (*folder.Folder, error) {
 	seed := c.Layout.Current()
-	kept, err := KeptLayout(c.Dir, seed)
+	kept, err := KeptLayout(c.Disk(), c.Dir, seed)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, cluster.ErrForeignLayout) {
 		c.Logger.Warn("the kept layout is unreadable; starting from the cluster file, until a peer has a newer one", "error", err)
 	}
@@ -47,7 +56,7 @@ func (c Config) OpenFolder(role cluster.Role) (*folder.Folder, error) {
 	if err := c.belongs(newest, role); err != nil {
 		return nil, err
 	}
-	dir, err := folder.Open(c.Dir, seed.ID, c.Self)
+	dir, err := folder.Open(c.Disk(), c.Dir, seed.ID, c.Self)
 	if err != nil {
 		return nil, err
 	}
@@ -79,12 +88,12 @@ func (c Config) belongs(to *cluster.Cluster, role cluster.Role) error {
 }
 
 func (c Config) keep(layout *cluster.Cluster) error {
-	return folder.WriteFile(filepath.Join(c.Dir, layoutFile), layout.EncodeLayout())
+	return folder.WriteFileOn(c.Disk(), filepath.Join(c.Dir, layoutFile), layout.EncodeLayout())
 }
 
 // KeptLayout gives seed with the layout that a process has kept in its folder.
-func KeptLayout(dir string, seed *cluster.Cluster) (*cluster.Cluster, error) {
-	encoded, err := os.ReadFile(filepath.Join(dir, layoutFile))
+func KeptLayout(files vfs.FS, dir string, seed *cluster.Cluster) (*cluster.Cluster, error) {
+	encoded, err := folder.ReadFileOn(files, filepath.Join(dir, layoutFile))
 	if err != nil {
 		return nil, err
 	}

@@ -68,7 +68,7 @@ type Server struct {
 
 // Open locks the folder, opens the database and binds the peer address.
 // Damaged data is no error: the store then starts out of service.
-func Open(config process.Config) (*Server, error) { return open(config, vfs.Default, defaultTuning) }
+func Open(config process.Config) (*Server, error) { return open(config, config.Disk(), defaultTuning) }
 
 func open(config process.Config, files vfs.FS, t tuning) (*Server, error) {
 	s := &Server{

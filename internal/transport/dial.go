@@ -17,7 +17,7 @@ func (n *Network) connect(ctx context.Context, p *peer, lane Lane) (net.Conn, er
 	if proxied {
 		firstHop = proxy
 	}
-	raw, err := new(net.Dialer).DialContext(ctx, "tcp", firstHop)
+	raw, err := n.dial(ctx, firstHop)
 	if err != nil {
 		return nil, fmt.Errorf("reaching %s: %w", to, err)
 	}

@@ -72,6 +72,7 @@ type Network struct {
 	clock  clock.Clock
 	log    *slog.Logger
 	timing timing
+	dial   func(ctx context.Context, address string) (net.Conn, error)
 
 	peers     atomic.Pointer[map[cluster.Process]*peer] // replaced whole
 	following sync.Mutex                                // orders changes to peers and kept
@@ -104,6 +105,7 @@ func listen(cfg process.Config, t timing) (*Network, error) {
 	c, self := cfg.Layout.Current(), cfg.Self
 	n := &Network{
 		layout: cfg.Layout, self: self, era: c.Era.Number, keys: cfg.Keys, clock: cfg.Clock, log: cfg.Logger, timing: t,
+		dial:    cfg.Dial,
 		kept:    map[cluster.Role][]Lane{},
 		serving: make(chan struct{}),
 	}

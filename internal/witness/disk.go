@@ -47,7 +47,7 @@ func (d *disk) close() error { return errors.Join(d.slots.close(), d.folder.Clos
 // Format gives a witness of a new cluster its first state. It must never be run
 // for a replacement disk, which would then speak for the votes of the old one.
 func Format(c process.Config) error {
-	d, err := openDisk(c, vfs.Default)
+	d, err := openDisk(c, c.Disk())
 	if err != nil {
 		return err
 	}

@@ -6,6 +6,8 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"holdout/internal/cluster"
 	"holdout/internal/process"
 )
@@ -35,7 +37,7 @@ func (d *Demo) startFollowing() error {
 // newest gives c, or the latest layout that a log has kept, on this run's ports.
 func (d *Demo) newest(c *cluster.Cluster) *cluster.Cluster {
 	for _, log := range c.Logs() {
-		if kept, err := process.KeptLayout(d.DataDir(log), c); err == nil && kept.Version > c.Version {
+		if kept, err := process.KeptLayout(vfs.Default, d.DataDir(log), c); err == nil && kept.Version > c.Version {
 			return d.newest(rebased(kept, d.options.BasePort)) // it may name other logs
 		}
 	}

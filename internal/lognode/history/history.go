@@ -14,9 +14,10 @@ import (
 	"fmt"
 	"hash/crc32"
 	"io/fs"
-	"os"
 	"slices"
 	"sync"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"holdout/internal/codec"
 	"holdout/internal/folder"
@@ -33,6 +34,7 @@ const (
 
 // History is safe for concurrent use, but for Save. No method holds its lock across I/O.
 type History struct {
+	files vfs.FS
 	path  string
 	saved []wire.Milestone // what the file holds
 
@@ -41,9 +43,9 @@ type History struct {
 }
 
 // Open reads the file, if there is one. On an error the history is empty, and usable.
-func Open(path string) (*History, error) {
-	h := &History{path: path}
-	content, err := os.ReadFile(path)
+func Open(files vfs.FS, path string) (*History, error) {
+	h := &History{files: files, path: path}
+	content, err := folder.ReadFileOn(files, path)
 	if errors.Is(err, fs.ErrNotExist) {
 		return h, nil
 	}
@@ -108,7 +110,7 @@ func (h *History) Save() error {
 	if slices.Equal(list, h.saved) {
 		return nil
 	}
-	if err := folder.WriteFile(h.path, encode(list)); err != nil {
+	if err := folder.WriteFileOn(h.files, h.path, encode(list)); err != nil {
 		return err
 	}
 	h.saved = list

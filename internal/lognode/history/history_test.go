@@ -11,6 +11,8 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"holdout/internal/voting"
 	"holdout/internal/wire"
 )
@@ -52,7 +54,7 @@ func TestHistoriesWithGapsComeToAgreeAndFallSilent(t *testing.T) {
 
 func TestAFileIsReadWholeOrNotAtAll(t *testing.T) {
 	path := filepath.Join(t.TempDir(), "history")
-	h, err := Open(path)
+	h, err := Open(vfs.Default, path)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -64,7 +66,7 @@ func TestAFileIsReadWholeOrNotAtAll(t *testing.T) {
 	if err := os.WriteFile(path+".tmp", []byte("half"), 0o644); err != nil {
 		t.Fatal(err)
 	}
-	if h, err = Open(path); err != nil || !slices.Equal(h.Latest(Kept), []wire.Milestone{milestone(1), milestone(2)}) {
+	if h, err = Open(vfs.Default, path); err != nil || !slices.Equal(h.Latest(Kept), []wire.Milestone{milestone(1), milestone(2)}) {
 		t.Fatalf("read back %v, %v", h.Latest(Kept), err)
 	}
 	content, _ := os.ReadFile(path)
@@ -75,7 +77,7 @@ func TestAFileIsReadWholeOrNotAtAll(t *testing.T) {
 			if err := os.WriteFile(path, damaged, 0o644); err != nil {
 				t.Fatal(err)
 			}
-			if h, err := Open(path); err == nil || len(h.Known()) > 0 {
+			if h, err := Open(vfs.Default, path); err == nil || len(h.Known()) > 0 {
 				t.Fatalf("damage at byte %d went unnoticed: %v", i, h.Latest(Kept))
 			}
 		}
@@ -85,7 +87,7 @@ func TestAFileIsReadWholeOrNotAtAll(t *testing.T) {
 func TestASaveThatFailsIsMadeUpFor(t *testing.T) {
 	dir := filepath.Join(t.TempDir(), "missing")
 	path := filepath.Join(dir, "history")
-	h, _ := Open(path)
+	h, _ := Open(vfs.Default, path)
 	h.Add(milestone(1))
 	if h.Save() == nil {
 		t.Fatal("it saved into a folder that is not there")
@@ -93,7 +95,7 @@ func TestASaveThatFailsIsMadeUpFor(t *testing.T) {
 	if err := errors.Join(os.Mkdir(dir, 0o755), h.Save()); err != nil {
 		t.Fatal(err)
 	}
-	if h, err := Open(path); err != nil || len(h.Known()) != 1 {
+	if h, err := Open(vfs.Default, path); err != nil || len(h.Known()) != 1 {
 		t.Fatalf("read back %v, %v", h.Latest(Kept), err)
 	}
 }

@@ -1,13 +1,31 @@
 package process
 
 import (
+	"context"
 	"fmt"
 	"net"
 )
 
+// Sockets stands in for TCP.
+type Sockets interface {
+	Listen(address string) (net.Listener, error)
+	Dial(ctx context.Context, address string) (net.Conn, error)
+}
+
+// Dial opens a connection. The context bounds only the opening.
+func (c Config) Dial(ctx context.Context, address string) (net.Conn, error) {
+	if c.Sockets != nil {
+		return c.Sockets.Dial(ctx, address)
+	}
+	return new(net.Dialer).DialContext(ctx, "tcp", address)
+}
+
 // Listen binds one of the process's addresses. Without keys, whoever reaches it
 // could move money or vote, so it must be loopback unless the operator insists.
 func (c Config) Listen(address string) (net.Listener, error) {
+	if c.Sockets != nil {
+		return c.Sockets.Listen(address)
+	}
 	resolved, err := net.ResolveTCPAddr("tcp", address)
 	if err != nil {
 		return nil, err
