@@ -25,6 +25,7 @@
 //	leader.go      what a leader keeps, and when it resigns
 //	lease.go       heartbeats, and the lease that their replies give
 //	release.go     markers, and the released position
+//	confirm.go     the quorum with which a gateway confirms a read
 //	health.go      the leader's verdict on each host, by timeline.go and arrears.go
 //	seats.go       dropping, taking back, and seating the panel, as damper.go allows
 //	handover.go    handing leadership to a better site

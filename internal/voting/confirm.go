@@ -1,0 +1,115 @@
+package voting
+
+import "holdout/internal/codec"
+
+// A leader cannot know that it still leads: it may have been paused, together
+// with its clock, while a successor was elected. So a gateway confirms each read
+// itself. It asks the hosts for their terms, in numbered rounds, while it asks
+// the leader for the data.
+//
+// Invariant: if a round confirms a term, no later term had a leader when that
+// round was sent. Any quorum that elects one shares a host with the quorum that
+// answered, other than any one suspect, and that host would have named the later
+// term. Nothing here reads a clock.
+
+// Attestation is a host's answer to a round.
+type Attestation struct {
+	Round   uint64
+	From    ID
+	Term    Term
+	Suspect bool
+	// Members is set by the leader of Term alone. It has only Voters, Outgoing and
+	// IDs. An earlier answer's will not do: the voters may have changed since.
+	Members *Membership
+}
+
+// Attest answers a round. It changes nothing, and promises nothing.
+func (n *Node) Attest(round uint64) Attestation {
+	a := Attestation{Round: round, From: n.self, Term: n.term, Suspect: n.suspect}
+	if n.lead != nil {
+		a.Members = &Membership{Voters: n.members.Voters, Outgoing: n.members.Outgoing, IDs: n.members.IDs}
+	}
+	return a
+}
+
+// Attest is Node.Attest for a witness.
+func (w *Witness) Attest(round uint64) Attestation {
+	return Attestation{Round: round, From: w.self, Term: w.state.Term, Suspect: w.suspect}
+}
+
+// ReadQuorum tallies the answers to one asker's rounds. Those are numbered
+// upwards, above zero, so an answer to one round is good for all earlier ones.
+// The asker must add no answer to a round that it has not sent.
+type ReadQuorum struct {
+	answered HostSet
+	latest   [MaxHost + 1]Attestation
+}
+
+// Add takes an answer, in any order.
+func (q *ReadQuorum) Add(a Attestation) {
+	if h := a.From.Host(); a.Round > q.latest[h].Round {
+		q.latest[h], q.answered = a, q.answered.with(h)
+	}
+}
+
+// Confirmed is the latest round that confirms term, or zero. A read may be
+// answered at a position that the leader of term named after the read arrived,
+// if that round too was sent after the read arrived.
+func (q *ReadQuorum) Confirmed(term Term) (round uint64) {
+	leader := q.leaderOf(term)
+	if leader == nil {
+		return 0
+	}
+	for h := range q.answered.All() {
+		if r := q.latest[h].Round; r > round && r <= leader.Round && leader.Members.trusts(q.following(leader, r)) {
+			round = r
+		}
+	}
+	return round
+}
+
+// Electors are the hosts whose answers count, as the leader of term last told.
+func (q *ReadQuorum) Electors(term Term) HostSet {
+	if leader := q.leaderOf(term); leader != nil {
+		return leader.Members.electors()
+	}
+	return 0
+}
+
+func (q *ReadQuorum) leaderOf(term Term) *Attestation {
+	for h := range q.answered.All() {
+		if a := &q.latest[h]; a.Members != nil && a.Term == term {
+			return a
+		}
+	}
+	return nil
+}
+
+// following is the hosts that knew of no term after the leader's, in this round
+// or a later one, and those of them that are suspect.
+func (q *ReadQuorum) following(leader *Attestation, round uint64) (yes, suspects HostSet) {
+	yes = q.answered.where(func(h Host) bool {
+		a := &q.latest[h]
+		return a.Round >= round && a.Term <= leader.Term && leader.Members.counts(a.From)
+	})
+	return yes, yes.where(func(h Host) bool { return q.latest[h].Suspect })
+}
+
+// Append appends a's encoding to b.
+func (a Attestation) Append(b []byte) []byte {
+	b = appendBools(appendUints(b, a.Round, uint64(a.From), uint64(a.Term)), a.Suspect, a.Members != nil)
+	if a.Members != nil {
+		b = a.Members.append(b)
+	}
+	return b
+}
+
+// ReadAttestation reads what Attestation.Append wrote.
+func ReadAttestation(from *codec.Reader) Attestation {
+	r := reader{from}
+	a := Attestation{Round: r.Uint(), From: r.id(), Term: r.term(), Suspect: r.Bool()}
+	if r.Bool() {
+		a.Members = new(r.membership())
+	}
+	return a
+}
