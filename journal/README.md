@@ -12,6 +12,7 @@ Begin with [voting-core](voting-core.md) and [leader](leader.md). In [id-storage
 |---|---|
 | [voting-core](voting-core.md) | what is Raft's, what is ours, and why |
 | [log-time](log-time.md) | whose clock decides expiry |
+| [retention](retention.md) | the clock by which ids are forgotten |
 | [planned-work](planned-work.md) | hosts that come and go, drains, planned stops and vouching |
 | [forced-recovery](forced-recovery.md) | going on without the voters, and keeping them out when they return |
 

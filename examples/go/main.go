@@ -7,6 +7,7 @@ import (
 	"context"
 	"crypto/tls"
 	"crypto/x509"
+	"errors"
 	"fmt"
 	"log"
 	"os"
@@ -19,10 +20,18 @@ import (
 // bank talks to one gateway at a time, and moves on to the next when that fails.
 type bank struct{ gateways []*redis.Client }
 
-// transfer gives the payer's new balance. An id is decided once, so sending the very
-// same command again is always safe, and the only way to learn a lost outcome.
-func (b *bank) transfer(ctx context.Context, id, from, to string, amount int64) (int64, error) {
+// retryWindow is the cluster's id_retention, less an hour for wrong clocks and slow requests.
+const retryWindow = 23 * time.Hour
+
+var errTooOld = errors.New("the cluster may have forgotten the id, so sending it again could pay twice")
+
+// transfer gives the payer's new balance. An id is decided once, so sending the very same
+// command again is the way to learn a lost outcome, for retryWindow since the first attempt.
+func (b *bank) transfer(ctx context.Context, id, from, to string, amount int64, since time.Time) (int64, error) {
 	for {
+		if time.Since(since) > retryWindow {
+			return 0, errTooOld
+		}
 		balance, err := b.gateways[0].Do(ctx, "TRANSFER", id, from, to, amount).Int64()
 		if err == nil || refused(err) {
 			return balance, err
@@ -31,7 +40,7 @@ func (b *bank) transfer(ctx context.Context, id, from, to string, amount int64) 
 		select {
 		case <-time.After(100 * time.Millisecond):
 		case <-ctx.Done():
-			return 0, fmt.Errorf("the outcome of %s is unknown; send it again later: %w", id, err)
+			return 0, fmt.Errorf("the outcome of %s is unknown; send it again with SINCE %d: %w", id, since.Unix(), err)
 		}
 	}
 }
@@ -73,15 +82,18 @@ func main() {
 	for input := bufio.NewScanner(os.Stdin); input.Scan(); {
 		var id, from, to string
 		var amount int64
-		if _, err := fmt.Sscan(input.Text(), &id, &from, &to, &amount); err != nil || amount <= 0 {
-			log.Fatalf("%q is not ID FROM TO AMOUNT", input.Text())
+		since := time.Now().Unix()
+		if n, _ := fmt.Sscan(input.Text(), &id, &from, &to, &amount, &since); n < 4 || n != len(strings.Fields(input.Text())) || amount <= 0 {
+			log.Fatalf("%q is not ID FROM TO AMOUNT [SINCE]", input.Text())
 		}
 		ctx, cancel := context.WithTimeout(context.Background(), time.Minute)
-		switch balance, err := b.transfer(ctx, id, from, to, amount); {
+		switch balance, err := b.transfer(ctx, id, from, to, amount, time.Unix(since, 0)); {
 		case err == nil:
 			fmt.Println(id, "posted", balance)
 		case refused(err):
 			fmt.Println(id, "refused", err)
+		case errors.Is(err, errTooOld):
+			fmt.Println(id, "unresolved", err)
 		default:
 			log.Fatal(err)
 		}

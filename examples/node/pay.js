@@ -25,15 +25,20 @@ const gateways = process.argv.slice(2).map(connect);
 // a broken connection and a failed login say nothing of earlier attempts.
 const refused = (error) => /^(NOFUNDS|NOACCOUNT|IDCONFLICT)\b/.test(error.message);
 
-// Gives the payer's new balance. An id is decided once, so sending the very same
-// command again is always safe, and the only way to learn a lost outcome.
-async function transfer(id, from, to, amount) {
+// The cluster's id_retention in seconds, less an hour for wrong clocks and slow requests.
+const retryWindow = 23 * 3600;
+const tooOld = new Error("the cluster may have forgotten the id, so sending it again could pay twice");
+
+// Gives the payer's new balance. An id is decided once, so sending the very same command
+// again is the way to learn a lost outcome, for retryWindow since the first attempt.
+async function transfer(id, from, to, amount, since) {
   for (const deadline = Date.now() + 60_000; ; await sleep(100)) {
+    if (Date.now() / 1000 - since > retryWindow) throw tooOld;
     try {
       return BigInt(await gateways[0].call("TRANSFER", id, from, to, amount));
     } catch (error) {
       if (refused(error)) throw error;
-      if (Date.now() > deadline) throw new Error(`the outcome of ${id} is unknown; send it again later`, { cause: error });
+      if (Date.now() > deadline) throw new Error(`the outcome of ${id} is unknown; send it again with SINCE ${since}`, { cause: error });
       gateways.push(gateways.shift());
     }
   }
@@ -41,13 +46,13 @@ async function transfer(id, from, to, amount) {
 
 if (gateways.length === 0) throw new Error("give each gateway's HOST:PORT, the nearest first");
 for await (const line of createInterface({ input: process.stdin })) {
-  const [id, from, to, amount] = line.trim().split(/\s+/);
-  if (!/^[1-9]\d*$/.test(amount)) throw new Error(`"${line}" is not ID FROM TO AMOUNT`);
+  const [id, from, to, amount, since = Math.floor(Date.now() / 1000)] = line.trim().split(/\s+/);
+  if (!/^[1-9]\d*$/.test(amount) || !/^\d+$/.test(since)) throw new Error(`"${line}" is not ID FROM TO AMOUNT [SINCE]`);
   try {
-    console.log(`${id} posted ${await transfer(id, from, to, amount)}`);
+    console.log(`${id} posted ${await transfer(id, from, to, amount, since)}`);
   } catch (error) {
-    if (!refused(error)) throw error;
-    console.log(`${id} refused ${error.message}`);
+    if (!refused(error) && error !== tooOld) throw error;
+    console.log(`${id} ${error === tooOld ? "unresolved" : "refused"} ${error.message}`);
   }
 }
 for (const gateway of gateways) gateway.disconnect();

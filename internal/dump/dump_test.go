@@ -15,7 +15,7 @@ import (
 	"holdout/internal/format"
 )
 
-var moment = Moment{Term: 3, Index: 70, Time: engine.Time(time.Hour)}
+var moment = Moment{Term: 3, Index: 70, Time: engine.Time(time.Hour), Uptime: engine.Uptime(time.Minute)}
 
 func must(t testing.TB, err error) {
 	t.Helper()
@@ -31,7 +31,7 @@ func (f fetched) Lookup(key []byte) ([]byte, bool) { return f[string(key)], true
 
 // records are what the engine makes of some commands.
 func records(t testing.TB) []engine.Effect {
-	x := engine.NewExecutor(fetched{}, engine.Entry{Time: moment.Time}, time.Hour)
+	x := engine.NewExecutor(fetched{}, engine.Entry{Time: moment.Time, Uptime: moment.Uptime}, time.Hour)
 	for _, line := range []string{"OPEN a 100", "OPEN b 5", "TRANSFER t a b 10", "HOLD h a b 7", "SET k v"} {
 		command, err := engine.Parse(bytes.Fields([]byte(line)))
 		must(t, err)
@@ -113,7 +113,7 @@ func TestVerifyRefusesWhatIsNotTheBackup(t *testing.T) {
 		{manifest, nil, "never finished"},
 		{manifest, text[:len(text)/2], "damaged"},
 		{manifest, bytes.Replace(text, []byte(`"writes": 0`), []byte(`"writes": 1`), 1), "checksum"},
-		{manifest, bytes.Replace(text, []byte(`"format": 1`), []byte(`"format": 9`), 1), "backup format 9"},
+		{manifest, bytes.Replace(text, []byte(`"format": 2`), []byte(`"format": 9`), 1), "backup format 9"},
 	} {
 		original, err := os.ReadFile(c.path)
 		must(t, errors.Join(err, os.Remove(c.path)))

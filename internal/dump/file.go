@@ -29,7 +29,7 @@ import (
 // A file is a row of pairs, and then the SHA-256 of them all:
 //
 //	pair    = length of the key, length of the value, key, value
-//	first   = magic; version, partition, position, time
+//	first   = magic; version, partition, position, time, uptime
 //	others  = a record, in no particular order; a settled id may come twice
 //	last    = both empty
 const (
@@ -41,15 +41,17 @@ const (
 
 // Moment is the one position in the log that a backup shows.
 type Moment struct {
-	Term   voting.Term  `json:"term"`
-	Index  voting.Index `json:"index"`
-	Time   engine.Time  `json:"time"`   // the log's, in Unix nanoseconds
-	Writes uint64       `json:"writes"` // client writes up to here
+	Term   voting.Term   `json:"term"`
+	Index  voting.Index  `json:"index"`
+	Time   engine.Time   `json:"time"`   // the log's, in Unix nanoseconds
+	Uptime engine.Uptime `json:"uptime"` // in nanoseconds; ids go on ageing from here
+	Writes uint64        `json:"writes"` // client writes up to here
 }
 
 func head(p cluster.Partition, at Moment) []byte {
 	b := append(codec.AppendUint(nil, format.Backup.Version), byte(p))
-	return codec.AppendInt(codec.AppendUint(codec.AppendUint(b, at.Term), at.Index), at.Time)
+	b = codec.AppendUint(codec.AppendUint(b, at.Term), at.Index)
+	return codec.AppendInt(codec.AppendInt(b, at.Time), at.Uptime)
 }
 
 // Writer makes the file of one partition.
@@ -111,7 +113,7 @@ func Read(from io.Reader, p cluster.Partition, at Moment, visit Visitor) (File, 
 			return File{}, err
 		case len(key)+len(value) == 0:
 			return r.finish()
-		case !engine.Sound(key, value) || !engine.Lasting(key, value, at.Time) || cluster.PartitionOf(key) != p:
+		case !engine.Sound(key, value) || !engine.Lasting(key, value, at.Time, at.Uptime) || cluster.PartitionOf(key) != p:
 			return File{}, fmt.Errorf("it is damaged: what ends at byte %d is no record of partition %d", r.bytes, p)
 		}
 		if err := visit(key, value); err != nil {

@@ -37,7 +37,7 @@ type decision struct {
 	state     state
 	arguments fingerprint
 	balance   int64 // the first reply, unless that was a refusal
-	forgetAt  int64 // in Unix seconds; zero while held
+	forgetAt  int64 // in seconds of Uptime; zero while held
 
 	// Of a granted hold.
 	amount   int64
@@ -90,33 +90,37 @@ func (d decision) due() Time {
 	return 0
 }
 
-// ForgetAt is, for the record of a settled id, the first time at which it counts
+// ForgetAt is, for the record of a settled id, the first Uptime at which it counts
 // as absent, and zero for any other record of an id. Until then no effect touches
 // the id. From then on a store may drop the record whenever it likes: no effect
 // deletes it, and no answer depends on whether it is still there.
-func ForgetAt(record []byte) Time {
+func ForgetAt(record []byte) Uptime {
 	const head = 1 + len(fingerprint{})
 	if len(record) < head || state(record[0]) == stateHeld {
 		return 0
 	}
 	r := codec.NewReader(record[head:])
 	r.Int() // the balance
-	return Time(r.Int()) * Time(time.Second)
+	return Uptime(r.Int()) * Uptime(time.Second)
 }
 
 // decision reads an id, which is unknown again once its retention has passed.
 func (m *machine) decision(key []byte) decision {
 	d := decodeDecision(key, m.read(key))
-	if d.state != stateHeld && Time(d.forgetAt)*Time(time.Second) <= m.now {
+	if d.state != stateHeld && Uptime(d.forgetAt)*Uptime(time.Second) <= m.uptime {
 		return decision{}
 	}
 	return d
 }
 
+// longestRetention is as good as for ever, and keeps an Uptime from overflowing.
+const longestRetention = 100 * 365 * 24 * time.Hour
+
 // decide records an id. Unless it is now held, its retention starts.
 func (m *machine) decide(key []byte, d decision) {
 	if d.state != stateHeld {
-		d.forgetAt = int64(m.now.add(m.idRetention).add(time.Second)) / int64(time.Second)
+		end := time.Duration(m.uptime) + min(m.idRetention, longestRetention)
+		d.forgetAt = int64(end/time.Second) + 1
 	}
 	var space [16 * binary.MaxVarintLen64]byte
 	m.write(key, d.append(space[:0]), nil, d.due())

@@ -19,6 +19,7 @@ type Effect struct {
 // that it was computed on.
 type Entry struct {
 	Time    Time     // not before any stamp in it, and before every later stamp
+	Uptime  Uptime   // never less than in an earlier entry
 	Writes  uint64   // client writes executed since the cluster was made
 	Effects []Effect // at most one for a key
 }
@@ -33,6 +34,7 @@ func (e Effect) Size() int { return effectOverhead + len(e.Key) + len(e.Value) }
 func (e Entry) Append(b []byte) []byte {
 	b = append(b, byte(format.Entry.Version))
 	b = codec.AppendInt(b, e.Time)
+	b = codec.AppendInt(b, e.Uptime)
 	b = codec.AppendUint(b, e.Writes)
 	return AppendEffects(b, e.Effects)
 }
@@ -52,14 +54,14 @@ func DecodeEntry(data []byte) (Entry, error) {
 	return e, nil
 }
 
-// DecodeEntryHeader decodes Time and Writes only, in constant time.
+// DecodeEntryHeader decodes all but the effects, in constant time.
 func DecodeEntryHeader(data []byte) (Entry, error) { return readHeader(codec.NewReader(data)) }
 
 func readHeader(r *codec.Reader) (Entry, error) {
 	if version := uint64(r.Byte()); r.Err() == nil && version != format.Entry.Version {
 		return Entry{}, format.Entry.Check(version)
 	}
-	e := Entry{Time: Time(r.Int()), Writes: r.Uint()}
+	e := Entry{Time: Time(r.Int()), Uptime: Uptime(r.Int()), Writes: r.Uint()}
 	if err := r.Err(); err != nil {
 		return Entry{}, fmt.Errorf("log entry: %w", err)
 	}

@@ -17,15 +17,18 @@ type Executor struct {
 	scratch []byte // for encoding a batch's replies
 }
 
-// NewExecutor continues the log after the entry whose Time and Writes are in
-// last. Ids will be remembered for idRetention from when they settle.
+// NewExecutor continues the log after the entry whose header is in last.
+// Ids will be remembered for idRetention of Uptime from when they settle.
 func NewExecutor(base View, last Entry, idRetention time.Duration) *Executor {
-	return &Executor{machine: machine{base: base, now: last.Time, idRetention: idRetention}, writes: last.Writes}
+	return &Executor{machine: machine{base: base, now: last.Time, uptime: last.Uptime, idRetention: idRetention}, writes: last.Writes}
 }
 
 // Advance tells the time by the leader's wall clock. The log's time follows it
 // forward, and creeps on by a nanosecond a command while the clock is behind.
 func (x *Executor) Advance(wall Time) { x.wall = wall }
+
+// AddUptime counts a further stretch in which the cluster was writable.
+func (x *Executor) AddUptime(d time.Duration) { x.uptime += Uptime(d) }
 
 // Time is the latest stamp.
 func (x *Executor) Time() Time { return x.now }
@@ -41,7 +44,7 @@ func (x *Executor) Size() int { return x.changes.size }
 // Finish closes the entry, which may be empty, and begins the next. The effects are the caller's to keep.
 func (x *Executor) Finish() Entry {
 	x.stamp()
-	return Entry{Time: x.now, Writes: x.writes, Effects: x.changes.take()}
+	return Entry{Time: x.now, Uptime: x.uptime, Writes: x.writes, Effects: x.changes.take()}
 }
 
 // maxWriteBytes bounds one command's values and their records' headers. A short
@@ -68,13 +71,13 @@ func (x *Executor) Run(c Command) Reply {
 	return reply
 }
 
-// Evaluate answers a read-only command from a view of one position, whose time
-// is now. Missing must list nothing for it.
-func Evaluate(c Command, view View, now Time) Reply {
+// Evaluate answers a read-only command from a view of one position, whose entry
+// has this time and uptime. Missing must list nothing for it.
+func Evaluate(c Command, view View, now Time, uptime Uptime) Reply {
 	if !c.ReadOnly() {
 		panic(fmt.Sprintf("engine: evaluating a write, opcode %d", c.body[0]))
 	}
-	m := machine{base: view, now: now}
+	m := machine{base: view, now: now, uptime: uptime}
 	if reply := m.execute(c); reply.Size() <= MaxBytes {
 		return reply
 	}

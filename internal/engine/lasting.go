@@ -2,25 +2,25 @@ package engine
 
 import "math/big"
 
-// Lapsed reports whether a record is a settled id that counts as absent at now.
+// Lapsed reports whether a record is a settled id that counts as absent at this uptime.
 // Copies drop those whenever they like, so it is the one way in which they differ.
-func Lapsed(key, record []byte, now Time) bool {
+func Lapsed(key, record []byte, uptime Uptime) bool {
 	if len(key) == 0 || key[0] != NamespaceID {
 		return false
 	}
 	forgetAt := ForgetAt(record)
-	return forgetAt != 0 && forgetAt <= now
+	return forgetAt != 0 && forgetAt <= uptime
 }
 
 // Lasting reports whether a sound record is clients' data at now, and so would mean
 // something in another cluster. Tombstones serve only WATCHes, and streams only
 // gateways, none of which outlive their cluster.
-func Lasting(key, record []byte, now Time) bool {
+func Lasting(key, record []byte, now Time, uptime Uptime) bool {
 	switch key[0] {
 	case NamespaceAccount:
 		return true
 	case NamespaceID:
-		return !Lapsed(key, record, now)
+		return !Lapsed(key, record, uptime)
 	case NamespaceKey:
 		return decodeItem(key, record).at(now).live
 	}

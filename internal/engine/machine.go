@@ -11,6 +11,7 @@ import (
 type machine struct {
 	base        View
 	now         Time // the command's stamp
+	uptime      Uptime
 	idRetention time.Duration
 	changes     changes
 	arena       arena

@@ -22,6 +22,11 @@ func (t Time) add(d time.Duration) Time {
 
 func (t Time) millis() int64 { return int64(t) / int64(time.Millisecond) }
 
+// Uptime is for how long the cluster has been writable, in all, as of some point
+// in the log. Settled ids age by it and not by Time: a client cannot repeat a
+// command during an outage, so an outage must not use up its chance to.
+type Uptime time.Duration
+
 // deadline is the last Unix millisecond in which a key or a hold is alive; zero
 // means none. Redis accepts lifetimes that do not fit in a Time, hence the unit.
 type deadline int64

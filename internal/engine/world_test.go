@@ -36,7 +36,7 @@ func newWorld(t testing.TB) *world {
 // failOver starts a new leader, which loses the unfinished entry.
 func (w *world) failOver() {
 	clear(w.fetched)
-	w.x = NewExecutor(w.fetched, Entry{Time: w.last.Time, Writes: w.last.Writes}, testRetention)
+	w.x = NewExecutor(w.fetched, Entry{Time: w.last.Time, Uptime: w.last.Uptime, Writes: w.last.Writes}, testRetention)
 	w.x.Advance(w.wall)
 }
 
@@ -95,7 +95,7 @@ func (w *world) do(c Command) Reply {
 		return w.execute(c)
 	}
 	w.fetch(func() [][]byte { return Missing([]Command{c}, w.fetched) })
-	return Evaluate(c, w.fetched, w.last.Time)
+	return Evaluate(c, w.fetched, w.last.Time, w.last.Uptime)
 }
 
 func (w *world) expect(line, want string) {
@@ -106,6 +106,11 @@ func (w *world) expect(line, want string) {
 }
 
 func (w *world) wait(d time.Duration) {
+	w.x.AddUptime(d)
+	w.waitUnwritable(d)
+}
+
+func (w *world) waitUnwritable(d time.Duration) {
 	w.wall += Time(d)
 	w.x.Advance(w.wall)
 	w.commit()
@@ -123,7 +128,7 @@ func (w *world) sweep() Reply {
 
 func (w *world) dropForgotten() (dropped int) {
 	for key, e := range w.stored {
-		if at := ForgetAt(e.Value); key[0] == NamespaceID && at != 0 && at <= w.last.Time {
+		if at := ForgetAt(e.Value); key[0] == NamespaceID && at != 0 && at <= w.last.Uptime {
 			delete(w.stored, key)
 			dropped++
 		}

@@ -26,12 +26,12 @@ const (
 
 // The formats.
 var (
-	Folder = Format{"folder", 3, "all that a process keeps on disk", runItsWriter}
+	Folder = Format{"folder", 4, "all that a process keeps on disk", runItsWriter}
 	Log    = Format{"log", 1, "the files of a site's log", runItsWriter}
-	Entry  = Format{"entry", 1, "an entry of the log, and the records in it", runItsWriter}
-	Peer   = Format{"peer", 3, "messages and copies between processes", runOneOnly}
+	Entry  = Format{"entry", 2, "an entry of the log, and the records in it", runItsWriter}
+	Peer   = Format{"peer", 4, "messages and copies between processes", runOneOnly}
 	Admin  = Format{"admin", 1, "status and operations on the admin address", runOneOnly}
-	Backup = Format{"backup", 1, "a backup's manifest and files", runItsWriter}
+	Backup = Format{"backup", 2, "a backup's manifest and files", runItsWriter}
 )
 
 // All lists the formats.

@@ -151,7 +151,7 @@ func (s *reads) evaluate(a *attempt, last *wire.Fetched) {
 		if r.scan != nil {
 			r.scan.page = last
 		} else {
-			reply = engine.Evaluate(r.command, a.records, last.Time)
+			reply = engine.Evaluate(r.command, a.records, last.Time, last.Uptime)
 		}
 		r.at = a.at
 		t.pipeline.complete(r, reply)

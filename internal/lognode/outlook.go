@@ -89,6 +89,18 @@ func (a *audience) observe(now time.Duration, gateway cluster.Process, unheard v
 	a.gateways[gateway] = hearing{unheard, now + gatewaySilence}
 }
 
+// hears reports whether some gateway is in touch with a site, in both directions.
+func (a *audience) hears(now time.Duration, site voting.Host) bool {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	for _, h := range a.gateways {
+		if now < h.until && !h.unheard.Has(site) {
+			return true
+		}
+	}
+	return false
+}
+
 // stranded is those of the sites that no gateway in touch can hear.
 func (a *audience) stranded(now time.Duration, sites voting.HostSet) voting.HostSet {
 	a.mu.Lock()

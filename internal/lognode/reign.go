@@ -25,6 +25,7 @@ const inboxSize = 64
 type reign struct {
 	server *Server
 	term   voting.Term
+	host   voting.Host
 	ended  chan struct{}
 	pace   logtime.Pace
 	// requests come from gateways, and answers from stores. They are apart
@@ -82,7 +83,7 @@ func (s *Server) runReigns(ctx context.Context) error {
 // then travel and are prefetched while the lease is coming.
 func (s *Server) lead(ctx context.Context, term voting.Term) error {
 	r := &reign{
-		server: s, term: term, ended: make(chan struct{}),
+		server: s, term: term, host: s.layout.Current().HostOf(s.site), ended: make(chan struct{}),
 		changes:  make(chan request),
 		requests: make(chan input, inboxSize), answers: make(chan input, inboxSize),
 	}
@@ -216,7 +217,7 @@ func (r *reign) conditions(p progress) sequencer.Conditions {
 	return sequencer.Conditions{
 		Now: now, LogTime: r.pace.Advance(now, agreed), Routes: s.stores.routes.Load(),
 		Released: p.released.Index, Admitted: p.refusal == "", Frozen: *s.logFull.Load() != "",
-		Gathering: r.gathered != nil,
+		Gathering: r.gathered != nil, Writable: r.writable && s.audience.hears(now, r.host),
 	}
 }
 
@@ -230,7 +231,7 @@ func (r *reign) Propose(data []byte) (voting.Index, error) {
 }
 
 // tickEntryBytes bounds an entry that only tells the time. Nothing waits behind those.
-const tickEntryBytes = 24
+const tickEntryBytes = 32
 
 // entryGap is how long to gather batches after an entry of this size. However
 // small, an entry costs a sync at every site and some twenty messages.

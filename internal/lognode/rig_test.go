@@ -200,5 +200,5 @@ func (r *rig) read(line string) (engine.Reply, engine.Time) {
 		}
 		return len(records) == len(keys)
 	})
-	return engine.Evaluate(command, records, first.Time), first.Time
+	return engine.Evaluate(command, records, first.Time, first.Uptime), first.Time
 }

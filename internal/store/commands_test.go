@@ -13,8 +13,8 @@ type nothing struct{}
 func (nothing) Lookup([]byte) ([]byte, bool) { return nil, true }
 
 // lastIDEffect runs commands on an empty state, and gives what they leave under their id.
-func lastIDEffect(now engine.Time, retention time.Duration, commands ...string) (id engine.Effect) {
-	x := engine.NewExecutor(nothing{}, engine.Entry{Time: now}, retention)
+func lastIDEffect(now engine.Uptime, retention time.Duration, commands ...string) (id engine.Effect) {
+	x := engine.NewExecutor(nothing{}, engine.Entry{Uptime: now}, retention)
 	for _, line := range commands {
 		c, err := engine.Parse(bytes.Fields([]byte(line)))
 		if err != nil {

@@ -105,7 +105,7 @@ func (s *Server) pinPosition(ctx context.Context, q PinRequest) (dump.Moment, er
 }
 
 func (v *view) moment() dump.Moment {
-	return dump.Moment{Term: v.at.Term, Index: v.at.Index, Time: v.at.time, Writes: v.at.writes}
+	return dump.Moment{Term: v.at.Term, Index: v.at.Index, Time: v.at.time, Uptime: v.at.uptime, Writes: v.at.writes}
 }
 
 // admit lets a backup replace its own pin, as when another store has missed the position.
@@ -167,7 +167,7 @@ func (v *view) export(ctx context.Context, p cluster.Partition, to io.Writer) er
 		if !engine.Sound(key, r.value) {
 			return fmt.Errorf("the record of %q is malformed; run `holdout scrub`, or back up from another site", key)
 		}
-		if !engine.Lasting(key, r.value, v.at.time) {
+		if !engine.Lasting(key, r.value, v.at.time, v.at.uptime) {
 			return nil
 		}
 		return file.Add(key, r.value)

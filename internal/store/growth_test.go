@@ -89,7 +89,7 @@ func (g *growth) storeUpTo(ids int) {
 		e = wire.Applied{Position: voting.Position{Term: 1, Index: g.replica.applied().Index + 1}, Effects: e.Effects[:0]}
 		e.Time = engine.Time(1_800_000_000*time.Second + time.Duration(g.stored)*idEvery)
 		if posted.Key == nil || e.Position.Index%100 == 0 {
-			posted = lastIDEffect(e.Time, time.Duration(*growthIDs)*idEvery, "OPEN a 1000000", "OPEN b 0", "TRANSFER t a b 250")
+			posted = lastIDEffect(e.Uptime, time.Duration(*growthIDs)*idEvery, "OPEN a 1000000", "OPEN b 0", "TRANSFER t a b 250")
 			e.Effects = g.expire(e.Effects, e.Time)
 		}
 		space = space[:0]

@@ -30,6 +30,8 @@ func newHistory() *history {
 	}
 }
 
+func uptimeAt(i voting.Index) engine.Uptime { return engine.Uptime(timeAt(i)) }
+
 func timeAt(i voting.Index) engine.Time { return engine.Time(i) * engine.Time(time.Millisecond) }
 
 func (h *history) add(effects ...engine.Effect) voting.Index {
@@ -37,7 +39,7 @@ func (h *history) add(effects ...engine.Effect) voting.Index {
 	defer h.mu.Unlock()
 	i := voting.Index(len(h.entries))
 	h.entries = append(h.entries, wire.Applied{
-		Position: voting.Position{Term: h.term, Index: i}, Time: timeAt(i), Writes: 10 * uint64(i), Effects: effects,
+		Position: voting.Position{Term: h.term, Index: i}, Time: timeAt(i), Uptime: uptimeAt(i), Writes: 10 * uint64(i), Effects: effects,
 	})
 	return i
 }

@@ -84,7 +84,7 @@ func (s *shuffle) probe(store *running, p cluster.Partition, back voting.Index) 
 	for i, key := range keys {
 		got, want := answer.Values[i], state[string(key)]
 		if isID(key) {
-			got, want = counted(got, answer.Time), counted(want, answer.Time)
+			got, want = counted(got, answer.Uptime), counted(want, answer.Uptime)
 		}
 		if !bytes.Equal(got, want) {
 			s.Fatalf("%s has %q at index %d as %.40q, want %.40q", store.self, key, answer.At, got, want)

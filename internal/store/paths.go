@@ -140,13 +140,15 @@ func splitDueKey(key []byte) (due engine.Time, path []byte) {
 type mark struct {
 	voting.Position
 	time   engine.Time
+	uptime engine.Uptime
 	writes uint64
 }
 
 func (m mark) append(b []byte) []byte {
-	return codec.AppendUint(codec.AppendInt(voting.AppendPosition(b, m.Position), m.time), m.writes)
+	b = codec.AppendInt(codec.AppendInt(voting.AppendPosition(b, m.Position), m.time), m.uptime)
+	return codec.AppendUint(b, m.writes)
 }
 
 func readMark(r *codec.Reader) mark {
-	return mark{Position: voting.ReadPosition(r), time: engine.Time(r.Int()), writes: r.Uint()}
+	return mark{Position: voting.ReadPosition(r), time: engine.Time(r.Int()), uptime: engine.Uptime(r.Int()), writes: r.Uint()}
 }

@@ -17,7 +17,7 @@ import (
 )
 
 // settleIDs adds entries of new ids. The history's clock is near zero, so those of a time before it lapse at once.
-func (r *rig) settleIDs(prefix string, entries int, at engine.Time) (keys []string) {
+func (r *rig) settleIDs(prefix string, entries int, at engine.Uptime) (keys []string) {
 	for i := range entries {
 		var effects []engine.Effect
 		for j := range 20 {
@@ -78,7 +78,7 @@ func TestCopiesOfDifferentPastsHaveOneDigest(t *testing.T) {
 	t.Parallel()
 	r := newRig(t)
 	r.settleIDs("kept", 30, 1)
-	r.settleIDs("lapsing", 10, engine.Time(-time.Hour)) // in the history's first second
+	r.settleIDs("lapsing", 10, engine.Uptime(-time.Hour)) // in the history's first second
 	r.churn(200)
 	original := r.startSite("one")[0]
 	original.awaitFlushed(r.last())

@@ -75,7 +75,7 @@ func buildAside(ctx context.Context, config process.Config, on shelf, b *dump.Ba
 }
 
 func restoreInto(ctx context.Context, env environment, h *holdings, b *dump.Backup) error {
-	r, err := openReplica(env, mark{voting.Restored, b.At.Time, b.At.Writes}, h)
+	r, err := openReplica(env, mark{voting.Restored, b.At.Time, b.At.Uptime, b.At.Writes}, h)
 	if err != nil {
 		return err
 	}

@@ -36,13 +36,13 @@ func newLedger(t *testing.T, ids int, retention time.Duration) *ledger {
 // effect is what the commands leave under an id, in the next entry.
 func (l *ledger) effect(key []byte, commands ...string) engine.Effect {
 	open := []string{fmt.Sprint("OPEN a ", 100+l.random.IntN(1e6)), "OPEN b 0"}
-	e := lastIDEffect(timeAt(l.last()+1), l.retention, append(open, commands...)...)
+	e := lastIDEffect(uptimeAt(l.last()+1), l.retention, append(open, commands...)...)
 	e.Key, l.now[string(key)] = key, e.Value
 	return e
 }
 
 // counted is a record as the engine sees it at a time.
-func counted(value []byte, now engine.Time) []byte {
+func counted(value []byte, now engine.Uptime) []byte {
 	if at := engine.ForgetAt(value); at != 0 && at <= now {
 		return nil
 	}
@@ -55,7 +55,7 @@ func (l *ledger) trade(entries, each int) voting.Index {
 		var effects []engine.Effect
 		for i, from := 0, l.random.IntN(len(l.keys)); i < each; i++ {
 			key := l.keys[(from+i)%len(l.keys)]
-			switch value := counted(l.now[string(key)], timeAt(l.last())); {
+			switch value := counted(l.now[string(key)], uptimeAt(l.last())); {
 			case value == nil && l.random.IntN(3) > 0:
 				effects = append(effects, l.effect(key, "TRANSFER t a b 1"))
 			case value == nil:
@@ -78,7 +78,7 @@ func (l *ledger) differs(s *running, f wire.Fetch) error {
 	}
 	state := l.stateAt(answer.At)
 	for i, key := range f.Keys {
-		if got, want := counted(answer.Values[i], answer.Time), counted(state[string(key)], answer.Time); !bytes.Equal(got, want) {
+		if got, want := counted(answer.Values[i], answer.Uptime), counted(state[string(key)], answer.Uptime); !bytes.Equal(got, want) {
 			return fmt.Errorf("%q at index %d is %x, want %x", key, answer.At, got, want)
 		}
 	}

@@ -40,7 +40,7 @@ func (w *window) add(now time.Duration, e *wire.Applied, fed cluster.PartitionSe
 	if e.Position.Index != w.applied.Index+1 {
 		panic(fmt.Sprintf("store: entry %v does not follow %v", e.Position, w.applied.Position))
 	}
-	w.applied = mark{e.Position, max(w.applied.time, e.Time), max(w.applied.writes, e.Writes)}
+	w.applied = mark{e.Position, max(w.applied.time, e.Time), max(w.applied.uptime, e.Uptime), max(w.applied.writes, e.Writes)}
 
 	l := w.open
 	if l == nil || now-l.born >= w.keep/layersPerWindow || l.usedBytes() >= w.maxBytes/layersPerWindow {

@@ -144,6 +144,7 @@ func (m *Fetched) append(b []byte) []byte {
 	b = codec.AppendBool(b, m.TooLarge)
 	b = codec.AppendUint(b, m.At)
 	b = codec.AppendInt(b, m.Time)
+	b = codec.AppendInt(b, m.Uptime)
 	b = appendList(b, m.Slots, codec.AppendUint[uint32])
 	b = appendList(makeRoom(b, m.Values), m.Values, appendValue)
 	b = appendKeys(b, m.Keys)
@@ -156,6 +157,7 @@ func (m *Fetched) read(r *codec.Reader) {
 	m.TooLarge = r.Bool()
 	m.At = voting.Index(r.Uint())
 	m.Time = engine.Time(r.Int())
+	m.Uptime = engine.Uptime(r.Int())
 	m.Slots = readList(r, readSlot)
 	m.Values = readList(r, readValue)
 	m.Keys = readKeys(r)
@@ -181,6 +183,7 @@ func (m *Apply) read(r *codec.Reader) {
 func appendApplied(b []byte, e Applied) []byte {
 	b = voting.AppendPosition(b, e.Position)
 	b = codec.AppendInt(b, e.Time)
+	b = codec.AppendInt(b, e.Uptime)
 	b = codec.AppendUint(b, e.Writes)
 	return engine.AppendEffects(b, e.Effects)
 }
@@ -188,6 +191,7 @@ func appendApplied(b []byte, e Applied) []byte {
 func readApplied(r *codec.Reader) (e Applied) {
 	e.Position = voting.ReadPosition(r)
 	e.Time = engine.Time(r.Int())
+	e.Uptime = engine.Uptime(r.Int())
 	e.Writes = r.Uint()
 	e.Effects = engine.ReadEffects(r)
 	return e
@@ -197,6 +201,7 @@ func (m *Report) append(b []byte) []byte {
 	b = codec.AppendUint(b, m.Start)
 	b = voting.AppendPosition(b, m.Applied)
 	b = codec.AppendInt(b, m.Time)
+	b = codec.AppendInt(b, m.Uptime)
 	b = codec.AppendUint(b, m.Writes)
 	b = codec.AppendUint(b, m.Flushed)
 	b = codec.AppendUint(b, m.Needs)
@@ -215,6 +220,7 @@ func (m *Report) read(r *codec.Reader) {
 	m.Start = r.Uint()
 	m.Applied = voting.ReadPosition(r)
 	m.Time = engine.Time(r.Int())
+	m.Uptime = engine.Uptime(r.Int())
 	m.Writes = r.Uint()
 	m.Flushed = voting.Index(r.Uint())
 	m.Needs = voting.Index(r.Uint())

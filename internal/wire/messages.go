@@ -110,7 +110,8 @@ type Fetched struct {
 	Failure  string // if set, nothing else is: ask again
 	TooLarge bool   // the values pass the size limit: ask for fewer
 	At       voting.Index
-	Time     engine.Time // the log's time at At
+	Time     engine.Time   // the log's time at At
+	Uptime   engine.Uptime // likewise
 	Slots    []uint32
 	Values   [][]byte // nil for an absent key
 	Keys     [][]byte // of a Scan, one for each value
@@ -132,8 +133,9 @@ type Apply struct {
 // Applied is one log entry as a store sees it.
 type Applied struct {
 	Position voting.Position
-	Time     engine.Time // zero for an entry of the voting core: time stands still
-	Writes   uint64      // likewise zero
+	Time     engine.Time   // zero for an entry of the voting core: time stands still
+	Uptime   engine.Uptime // likewise zero
+	Writes   uint64        // likewise zero
 	Effects  []engine.Effect
 }
 
@@ -143,6 +145,7 @@ type Report struct {
 	Start   uint64          // names this start of the store
 	Applied voting.Position // the next Apply should follow this
 	Time    engine.Time     // of Applied
+	Uptime  engine.Uptime   // of Applied
 	Writes  uint64          // of Applied
 	Flushed voting.Index    // what a restart would keep; zero for a store that is damaged or rebuilding
 	Needs   voting.Index    // the log should hold what follows: Flushed, even of a store that is rebuilding

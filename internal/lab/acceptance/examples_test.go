@@ -12,6 +12,7 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"holdout/internal/lab/demotest"
 )
@@ -69,6 +70,7 @@ func payThroughFailures(t *testing.T, command ...string) {
 	}
 
 	pay("p1 alice bob 10", "p1 posted 9007199254741083\n")
+	pay(fmt.Sprint("p0 alice bob 10 ", time.Now().Add(-24*time.Hour).Unix()), "p0 unresolved")
 	loseReply.Store(true)
 	pay("p2 alice bob 10", "p2 posted 9007199254741073\n")
 	if loseReply.Load() {
@@ -79,6 +81,7 @@ func payThroughFailures(t *testing.T, command ...string) {
 	d.Fault("kill den/gateway")
 	pay("p4 alice bob 10", "p4 posted 9007199254741053\n")
 	pay("p1 alice bob 10", "p1 posted 9007199254741083\n")
+	pay(fmt.Sprint("p0 alice bob 10 ", time.Now().Add(-24*time.Hour).Unix()), "p0 unresolved")
 	pay("p5 bob alice 41", "p5 refused NOFUNDS")
 	input.Close()
 	must(t, example.Wait())

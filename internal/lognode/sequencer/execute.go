@@ -18,6 +18,7 @@ type entry struct {
 	effects []engine.Effect
 	writes  uint64
 	index   voting.Index // once proposed
+	at      voting.Time  // likewise
 	bytes   int          // likewise
 }
 
@@ -105,7 +106,7 @@ func (s *Sequencer) propose() bool {
 	for _, sweep := range e.sweeps {
 		sweep.proposed(index)
 	}
-	proposed := entry{answers: e.answers, swaps: e.swaps, writes: e.writes, index: index, bytes: len(e.data) + e.replayedBytes}
+	proposed := entry{answers: e.answers, swaps: e.swaps, writes: e.writes, index: index, at: s.now.Now, bytes: len(e.data) + e.replayedBytes}
 	s.unreleased = append(s.unreleased, proposed)
 	s.unreleasedBytes += proposed.bytes
 	s.open, s.proposedAt, s.timeIsDue = entry{}, s.now.Now, false
@@ -113,7 +114,7 @@ func (s *Sequencer) propose() bool {
 }
 
 // entryHeaderBytes is room for what precedes an entry's effects.
-const entryHeaderBytes = 32
+const entryHeaderBytes = 40
 
 func (s *Sequencer) answerReleased() {
 	for len(s.unreleased) > 0 && s.unreleased[0].index <= s.now.Released {

@@ -64,7 +64,7 @@ func (r *rig) elect(last voting.Index) {
 	r.log = r.log[:last-1]
 	tail := Tail{Floor: r.applied, Entries: slices.Clone(r.log[r.applied-1:])}
 	if last > 1 {
-		tail.Last = engine.Entry{Time: r.log[last-2].Time, Writes: r.log[last-2].Writes}
+		tail.Last = engine.Entry{Time: r.log[last-2].Time, Uptime: r.log[last-2].Uptime, Writes: r.log[last-2].Writes}
 	}
 	r.seq = New(Config{Limits: r.limits, IDRetention: time.Hour, FirstFetch: uint64(r.now), Tail: tail}, r, r.now)
 	r.now += time.Millisecond
@@ -81,7 +81,7 @@ func (r *rig) Propose(data []byte) (voting.Index, error) {
 	if n := len(r.log); n > 0 && (e.Time <= r.log[n-1].Time || e.Writes < r.log[n-1].Writes) {
 		r.t.Fatalf("time %d and %d writes follow time %d and %d writes", e.Time, e.Writes, r.log[n-1].Time, r.log[n-1].Writes)
 	}
-	r.log = append(r.log, wire.Applied{Position: voting.Position{Index: r.last() + 1}, Time: e.Time, Writes: e.Writes, Effects: e.Effects})
+	r.log = append(r.log, wire.Applied{Position: voting.Position{Index: r.last() + 1}, Time: e.Time, Uptime: e.Uptime, Writes: e.Writes, Effects: e.Effects})
 	return r.last(), nil
 }
 
@@ -104,7 +104,7 @@ func (r *rig) conditions() Conditions {
 	}
 	return Conditions{
 		Now: r.now, LogTime: epoch + engine.Time(r.now) + r.wallOffset, Routes: r.table.Routes(r.now, nil),
-		Released: r.released, Admitted: !r.unleased, Frozen: r.frozen,
+		Released: r.released, Admitted: !r.unleased, Frozen: r.frozen, Writable: !r.unleased && !r.frozen,
 	}
 }
 

@@ -17,6 +17,7 @@
 // which records it needs, takes what it can from overlay.go, and has fetch.go
 // ask the stores for the rest. execute.go runs it, proposes it and answers it.
 // Expiry (sweep.go) and changes of layout (layout.go) take the same way.
+// uptime.go keeps the clock by which ids are forgotten.
 package sequencer
 
 import (
@@ -87,7 +88,7 @@ type Config struct {
 type Tail struct {
 	Floor   voting.Index
 	Entries []wire.Applied // all that follow Floor
-	Last    engine.Entry   // the Time and Writes at the log's end
+	Last    engine.Entry   // the header of the entry at the log's end
 }
 
 // Conditions is what a Step needs to know of the moment.
@@ -101,6 +102,8 @@ type Conditions struct {
 	Admitted bool
 	// Frozen stops commands but not time, for a log that must not grow.
 	Frozen bool
+	// Writable means that the leader knows of nothing that would refuse a write, and that a gateway is in touch.
+	Writable bool
 	// Gathering keeps the entry open, unless it is full, for more batches to share it.
 	Gathering bool
 }
@@ -137,6 +140,7 @@ type Sequencer struct {
 	proposedAt      voting.Time
 	timeIsDue       bool // propose an entry even if it is empty
 	releasedWrites  uint64
+	lastWritable    moment // of the last step, if a write could have been acknowledged then
 }
 
 // New makes a Sequencer. Its first entry is due at once, since reads wait for it.
@@ -187,6 +191,7 @@ func (s *Sequencer) Receive(from cluster.Process, m wire.Message, size int) {
 func (s *Sequencer) Step(now Conditions) (again bool) {
 	s.now = now
 	s.answerReleased()
+	s.countUptime()
 	s.shed()
 	s.prefetch()
 	if !now.Admitted || s.unreleasedBytes >= s.limits.UnreleasedBytes || len(s.unreleased) >= s.limits.UnreleasedEntries {

@@ -19,11 +19,11 @@ type fetched map[string][]byte
 
 func (f fetched) Lookup(key []byte) ([]byte, bool) { return f[string(key)], true }
 
-const now = engine.Time(10 * time.Hour)
+const now = engine.Uptime(10 * time.Hour)
 
 // settle makes ids that are remembered for an hour from a time.
-func settle(t testing.TB, prefix string, count int, at engine.Time) []engine.Effect {
-	x := engine.NewExecutor(fetched{}, engine.Entry{Time: at}, time.Hour)
+func settle(t testing.TB, prefix string, count int, at engine.Uptime) []engine.Effect {
+	x := engine.NewExecutor(fetched{}, engine.Entry{Uptime: at}, time.Hour)
 	for i := range count {
 		command, err := engine.Parse(bytes.Fields(fmt.Appendf(nil, "RELEASE %s%d", prefix, i)))
 		if err != nil {
@@ -53,7 +53,7 @@ func sum(t testing.TB, runHashes int, lists ...[]engine.Effect) wire.Sums {
 }
 
 func TestOnlyTheMeaningCounts(t *testing.T) {
-	live, lapsed := settle(t, "live", 1000, now), settle(t, "old", 300, now-engine.Time(2*time.Hour))
+	live, lapsed := settle(t, "live", 1000, now), settle(t, "old", 300, now-engine.Uptime(2*time.Hour))
 	rest := []engine.Effect{{Key: []byte("aalice"), Value: []byte("1")}, {Key: []byte("kname"), Value: []byte("v"), Due: 5}}
 	want := sum(t, defaultRunHashes, live, rest)
 	if want[wire.SettledIDs].Count != 1000 || want[wire.Accounts].Count != 1 || want[wire.Keys].Count != 1 {
@@ -66,7 +66,7 @@ func TestOnlyTheMeaningCounts(t *testing.T) {
 		for what, other := range map[string][]engine.Effect{
 			"a missing id":             slices.Concat(live[1:], rest),
 			"a repeat for another id":  slices.Concat(live[1:], live[1:2], rest),
-			"an id with two outcomes":  slices.Concat(live, settle(t, "live", 1, now+engine.Time(time.Minute)), rest),
+			"an id with two outcomes":  slices.Concat(live, settle(t, "live", 1, now+engine.Uptime(time.Minute)), rest),
 			"another balance":          slices.Concat(live, rest[1:], []engine.Effect{{Key: rest[0].Key, Value: []byte("2")}}),
 			"a key that never expires": slices.Concat(live, rest[:1], []engine.Effect{{Key: rest[1].Key, Value: rest[1].Value}}),
 		} {
