@@ -42,7 +42,7 @@ func startSite(o options) (*site, error) {
 	return s, nil
 }
 
-func (s *site) gateway() string { return s.cluster.Entries[0].Client }
+func (s *site) gateway() string { return s.cluster.Entries[0].Gateways[0].Client }
 
 func (s *site) folder(p cluster.Process) string { return filepath.Join(s.dir, string(p)) }
 

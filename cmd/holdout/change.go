@@ -126,19 +126,27 @@ func (c *changer) endpoint(given string) (cluster.Endpoint, error) {
 	return cluster.Endpoint{Peer: addresses[0], Admin: addresses[1]}, nil
 }
 
-// endpoints takes those that were given, or else count spare ones.
-func (c *changer) endpoints(given []string, count int) ([]cluster.Endpoint, error) {
+func (c *changer) gateway(given string) (cluster.Gateway, error) {
+	addresses, err := c.addresses(given, gatewayForm)
+	if err != nil {
+		return cluster.Gateway{}, err
+	}
+	return cluster.Gateway{Endpoint: cluster.Endpoint{Peer: addresses[0], Admin: addresses[1]}, Client: addresses[2]}, nil
+}
+
+// eachOrSpare reads the addresses of the processes that were given, or else takes spare ones for count of them.
+func eachOrSpare[T any](given []string, count int, read func(string) (T, error)) ([]T, error) {
 	if len(given) == 0 {
 		given = make([]string, min(max(count, 0), cluster.Partitions))
 	}
-	endpoints := make([]cluster.Endpoint, len(given))
+	all := make([]T, len(given))
 	for i, text := range given {
 		var err error
-		if endpoints[i], err = c.endpoint(text); err != nil {
+		if all[i], err = read(text); err != nil {
 			return nil, err
 		}
 	}
-	return endpoints, nil
+	return all, nil
 }
 
 // proxy is the one that was given, or a demo's link simulator.

@@ -23,6 +23,9 @@ data that it finds in its folder, and runs until it is interrupted.`,
 			if cmd.Flags().Changed("stores") && options.Stores == 0 {
 				return errors.New("a site needs at least one store")
 			}
+			if cmd.Flags().Changed("gateways") && options.Gateways == 0 {
+				return errors.New("an entry point needs at least one gateway")
+			}
 			// The link simulator runs here. More threads would only wake each other.
 			runtime.GOMAXPROCS(max(1, runtime.GOMAXPROCS(0)/8))
 			return demo.Run(cmd.Context(), options, cmd.OutOrStdout())
@@ -33,6 +36,7 @@ data that it finds in its folder, and runs until it is interrupted.`,
 	flags.IntVar(&options.BasePort, "base-port", demo.DefaultBasePort, "first of the 500 loopback ports to use")
 	flags.IntVar(&options.Stores, "stores", 0, fmt.Sprintf("stores a site (default %d, or as the folder's data has)", demo.DefaultStores))
 	flags.IntVar(&options.Copies, "copies", 0, "how many of a site's stores hold each partition: 1 or 2 (default 1, or as the folder's data has)")
+	flags.IntVar(&options.Gateways, "gateways", 0, "gateways at each entry point (default 1, or as the folder's data has)")
 	flags.BoolVar(&options.NoDelay, "no-delay", false, "leave out the delays between places")
 	flags.BoolVar(&options.Secure, "secure", false, "use TLS and logins everywhere, as a real cluster does")
 	flags.StringVar(&options.Restore, "restore", "", "start a new demo from the backup in this folder")

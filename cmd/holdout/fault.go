@@ -16,7 +16,8 @@ func faultCommand() *cobra.Command {
 		Long: `Break or mend a running demo. The command returns once the fault is in force.
 
 A place is a site (ash chi dal sjc sea) or an entry point (nyc den lax). A process
-is SITE/log, SITE/store-0, SITE/store-1, ..., ENTRY/gateway or ENTRY/witness.`,
+is SITE/log, SITE/store-0, SITE/store-1, ..., ENTRY/gateway, ENTRY/gateway-1, ...
+or ENTRY/witness.`,
 		Example: `  holdout fault kill chi
   holdout fault cut ash dal --one-way
   holdout fault throttle chi sea 0.5

@@ -34,7 +34,7 @@ process, and the user admin. Nothing in DIR is ever overwritten.
 Without --site, it makes the keys for the cluster.toml that is in DIR already.`,
 		Example: `  holdout init kestrel --name kestrel \
     --site ash=10.0.1.1,10.0.1.2,10.0.1.3 --site chi=10.0.2.1,10.0.2.2,10.0.2.3 --site dal=10.0.3.1 \
-    --entry nyc=10.0.6.1 --entry den=10.0.7.1 --entry lax=10.0.8.1,10.0.8.2`,
+    --entry nyc=10.0.6.1 --entry den=10.0.7.1 --entry lax=10.0.8.1,10.0.8.2,10.0.8.3`,
 		Args: cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
 			if backup != "" {
@@ -60,7 +60,7 @@ Without --site, it makes the keys for the cluster.toml that is in DIR already.`,
 	flags.SortFlags = false
 	flags.StringVar(&plan.Name, "name", "holdout", "the cluster's name")
 	flags.StringArrayVar(&plan.Sites, "site", nil, "a site, as `NAME=LOG_HOST[,STORE_HOST...]`; give one for each, the preferred first")
-	flags.StringArrayVar(&plan.Entries, "entry", nil, "an entry point, as `NAME=GATEWAY_HOST[,WITNESS_HOST]`; give one for each")
+	flags.StringArrayVar(&plan.Entries, "entry", nil, "an entry point, as `NAME=GATEWAY_HOST[,GATEWAY_HOST...,WITNESS_HOST]`; give one for each")
 	flags.IntVar(&plan.Stores, "stores", 1, "stores on the log's host, for a site that names no store hosts")
 	flags.IntVar(&plan.Copies, "copies", 1, "copies of each partition within a site")
 	flags.IntVar(&plan.FirstPort, "first-port", 7100, "each host's processes take two ports each from here on: for peers, and for admin")

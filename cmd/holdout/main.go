@@ -51,7 +51,7 @@ func rootCommand() *cobra.Command {
 	section("Try it", demoCommand(), faultCommand(), benchCommand(), drillCommand(), trialCommand())
 	section("Set it up", initCommand(), formatCommand(), serveCommand(), userCommand(), certCommand(), authorityCommand())
 	section("Look after it", statusCommand(), safeToStopCommand(), drainCommand(), undrainCommand(), handoverCommand(), backupCommand(), scrubCommand(), versionCommand())
-	section("Change its layout", storeCommand(), siteCommand(), entryCommand(), layoutCommand())
+	section("Change its layout", storeCommand(), siteCommand(), gatewayCommand(), entryCommand(), layoutCommand())
 	section("Bring it back", vouchCommand(), recoverCommand(), restoreCommand())
 	return root
 }

@@ -18,7 +18,7 @@ func siteCommand() *cobra.Command {
 
 func entryCommand() *cobra.Command {
 	cmd := &cobra.Command{Use: "entry", Short: "Add an entry point to a live cluster, or retire one for good"}
-	cmd.AddCommand(entryAddCommand(), retireCommand("entry point", func(c *cluster.Cluster, name string) bool { return c.Has(cluster.GatewayAt(name)) }))
+	cmd.AddCommand(entryAddCommand(), retireCommand("entry point", func(c *cluster.Cluster, name string) bool { return c.Has(cluster.WitnessAt(name)) }))
 	return cmd
 }
 
@@ -38,7 +38,7 @@ func siteAddCommand() *cobra.Command {
 	proxy := flags.String("proxy", "", proxyUsage)
 	return changeCommand(cmd, func(c *changer, args []string) (planner.Change, error) {
 		site := &cluster.Site{Name: args[0], Copies: *copies, Proxy: c.proxy(*proxy)}
-		endpoints, err := c.endpoints(*stores, *count)
+		endpoints, err := eachOrSpare(*stores, *count, c.endpoint)
 		for _, endpoint := range endpoints {
 			site.Stores = append(site.Stores, cluster.Store{Endpoint: endpoint})
 		}
@@ -51,22 +51,23 @@ func siteAddCommand() *cobra.Command {
 
 func entryAddCommand() *cobra.Command {
 	cmd := &cobra.Command{
-		Use:   "add NAME [--gateway " + gatewayForm + " --witness " + endpointForm + "]",
-		Short: "Add an entry point, with its gateway and its witness",
+		Use:   "add NAME [--gateway " + gatewayForm + " ... --witness " + endpointForm + "]",
+		Short: "Add an entry point, with its gateways and its witness",
 		Args:  cobra.ExactArgs(1),
 	}
 	flags := cmd.Flags()
-	gateway := flags.String("gateway", "", "the addresses of its gateway; a demo needs none")
+	given := flags.StringArray("gateway", nil, "the addresses of a gateway, once for each; a demo needs none")
+	count := flags.Int("count", 1, "how many gateways, in a demo")
 	witness := flags.String("witness", "", "the addresses of its witness")
 	proxy := flags.String("proxy", "", proxyUsage)
 	return changeCommand(cmd, func(c *changer, args []string) (planner.Change, error) {
-		at, gatewayErr := c.addresses(*gateway, gatewayForm)
+		gateways, gatewayErr := eachOrSpare(*given, *count, c.gateway)
 		witnessAt, witnessErr := c.endpoint(*witness)
 		if err := errors.Join(gatewayErr, witnessErr); err != nil {
 			return planner.Change{}, err
 		}
 		return planner.Change{AddEntry: &cluster.Entry{
-			Name: args[0], Proxy: c.proxy(*proxy), Client: at[2], Gateway: cluster.Endpoint{Peer: at[0], Admin: at[1]}, Witness: witnessAt,
+			Name: args[0], Proxy: c.proxy(*proxy), Gateways: gateways, Witness: witnessAt,
 		}}, nil
 	})
 }

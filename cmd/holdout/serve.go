@@ -20,7 +20,7 @@ func serveCommand() *cobra.Command {
 		Use:   "serve PROCESS --cluster FILE --dir DIR",
 		Short: "Run one process of a cluster",
 		Long: `Run one process of a cluster until it is interrupted. PROCESS is SITE/log,
-SITE/store-N, ENTRY/gateway or ENTRY/witness. A process that starts on an empty
+SITE/store-N, ENTRY/gateway[-N] or ENTRY/witness. A process that starts on an empty
 folder counts as a replaced disk, and is rebuilt from the other sites.
 
 With keys, every address speaks TLS and needs a certificate or a login. Without,

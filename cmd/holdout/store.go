@@ -33,7 +33,7 @@ func storeAddCommand() *cobra.Command {
 	}
 	count := cmd.Flags().Int("count", 1, "how many to add to a demo")
 	return changeCommand(cmd, func(c *changer, args []string) (planner.Change, error) {
-		endpoints, err := c.endpoints(args[1:], *count)
+		endpoints, err := eachOrSpare(args[1:], *count, c.endpoint)
 		return planner.Change{Site: args[0], AddStores: endpoints}, err
 	})
 }
@@ -61,7 +61,7 @@ func storeReplaceCommand() *cobra.Command {
 		Args:  cobra.RangeArgs(1, 2),
 	}, func(c *changer, args []string) (change planner.Change, err error) {
 		change = drainOf(args[0])
-		change.AddStores, err = c.endpoints(args[1:], 1)
+		change.AddStores, err = eachOrSpare(args[1:], 1, c.endpoint)
 		return change, err
 	})
 }

@@ -3,10 +3,6 @@
 // with the description. From then on its Layout changes through the log.
 package cluster
 
-import (
-	"holdout/internal/voting"
-)
-
 // Cluster is the content of a cluster file. Once shared, it never changes: see Live and Clone.
 type Cluster struct {
 	Name string `toml:"name"`
@@ -17,17 +13,6 @@ type Cluster struct {
 	RestoredFrom string `toml:"restored_from,omitempty"`
 	Layout
 	Settings Settings `toml:"-"` // the file spells these with units: see settingsText
-}
-
-// Entry is an entry point: a place near clients, with a gateway and a witness.
-type Entry struct {
-	Name     string      `toml:"name" json:"name"`
-	Host     voting.Host `toml:"host" json:"host"`
-	Proxy    string      `toml:"proxy,omitempty" json:"proxy,omitempty"`
-	Retiring bool        `toml:"retiring,omitempty" json:"retiring,omitempty"` // it is to be unseated, and then leave the layout
-	Client   string      `toml:"client" json:"client"`                         // where the gateway speaks the Redis protocol
-	Gateway  Endpoint    `toml:"gateway,inline" json:"gateway"`
-	Witness  Endpoint    `toml:"witness,inline" json:"witness"`
 }
 
 // Site finds a site by name.

@@ -46,7 +46,7 @@ func TestLookups(t *testing.T) {
 			t.Errorf("check %d: got %v, want %v", i, check[0], check[1])
 		}
 	}
-	for _, stranger := range []Process{"", "chi", "chi/", "chi/store", "chi/store-3", "chi/store-01", "chi/store--1", "chi/x/store-0", "chi/gateway", "nyc/log", "sea/log"} {
+	for _, stranger := range []Process{"", "chi", "chi/", "chi/store", "chi/store-3", "chi/store-01", "chi/store--1", "chi/x/store-0", "chi/gateway", "nyc/log", "nyc/gateway-0", "nyc/gateway-1", "nyc/gateway-", "sea/log"} {
 		if c.Has(stranger) {
 			t.Errorf("the cluster claims to have %q", stranger)
 		}
@@ -54,7 +54,11 @@ func TestLookups(t *testing.T) {
 }
 
 func TestMarshalRoundTrip(t *testing.T) {
-	for _, c := range []*Cluster{example(t), Loopback([]string{"a", "b"}, []string{"x"}, 2, 7000)} {
+	several := example(t)
+	several.Entries[0].AddGateway(Endpoint{"a:1", "a:2"}, "a:3")
+	firstGone, lastGone := several.Clone(), several.Clone()
+	firstGone.Entries[0].Gateways, lastGone.Entries[0].Gateways = several.Entries[0].Gateways[1:], several.Entries[0].Gateways[:1]
+	for _, c := range []*Cluster{example(t), several, firstGone, lastGone, Loopback([]string{"a", "b"}, []string{"x"}, 2, 7000)} {
 		text, err := c.Marshal()
 		if err != nil {
 			t.Fatal(err)
@@ -82,7 +86,7 @@ func TestAWrongFileSaysWhatIsWrong(t *testing.T) {
 		{`host = 6`, `host = 2`, `chi and nyc both have host number 2`},
 		{`host = 6`, ``, `nyc needs a host number`},
 		{`host = 1`, `host = 3`, `rank order`},
-		{`10.0.6.1:6379`, `10.0.2.3:7200`, `chi/store-1's admin address and nyc's client address are both 10.0.2.3:7200`},
+		{`10.0.6.1:6379`, `10.0.2.3:7200`, `chi/store-1's admin address and nyc/gateway's client address are both 10.0.2.3:7200`},
 		{`10.0.1.1:7100`, `10.0.1.1`, `ash/log's peer address is "10.0.1.1": it must be host:port`},
 		{`{ peer = "10.0.1.2:7100", admin = "10.0.1.2:7200" },`, ``, `site ash has 0 stores`},
 	} {

@@ -48,11 +48,14 @@ func Parse(text []byte) (*Cluster, error) {
 	for i := range c.Sites {
 		c.Sites[i].fillIn()
 	}
+	for i := range c.Entries {
+		c.Entries[i].fillIn()
+	}
 	if err := c.Validate(); err != nil {
 		return nil, err
 	}
 	if c.Version > 0 && f.Fingerprint != c.fingerprint() {
-		return nil, errors.New("its version, places or partitions were edited by hand: get the file from `holdout layout`, and make changes with `holdout store`, `site` and `entry`")
+		return nil, errors.New("its version, places or partitions were edited by hand: get the file from `holdout layout`, and make changes with `holdout store`, `site`, `gateway` and `entry`")
 	}
 	return c, nil
 }
@@ -65,6 +68,9 @@ func (c *Cluster) Marshal() ([]byte, error) {
 	}
 	for i := range f.Sites {
 		f.Sites[i].abridge()
+	}
+	for i := range f.Entries {
+		f.Entries[i].abridge()
 	}
 	return toml.Marshal(f)
 }

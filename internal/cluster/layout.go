@@ -44,6 +44,9 @@ func (c *Cluster) Clone() *Cluster {
 	for i := range clone.Sites {
 		clone.Sites[i].Stores = slices.Clone(clone.Sites[i].Stores)
 	}
+	for i := range clone.Entries {
+		clone.Entries[i].Gateways = slices.Clone(clone.Entries[i].Gateways)
+	}
 	return &clone
 }
 
@@ -55,7 +58,7 @@ func (c *Cluster) InEra(era voting.Era) *Cluster {
 	return next
 }
 
-// fingerprint covers all that decides who holds data and who votes. It leaves out
+// fingerprint covers all that decides who holds data, who votes and who takes clients. It leaves out
 // addresses, which an operator may edit in the files of a stopped cluster.
 func (l *Layout) fingerprint() string {
 	var b strings.Builder
@@ -71,6 +74,9 @@ func (l *Layout) fingerprint() string {
 	}
 	for _, entry := range l.Entries {
 		fmt.Fprintln(&b, entry.Name, entry.Host, entry.Retiring)
+		for _, gateway := range entry.Gateways {
+			fmt.Fprintln(&b, gateway.Number, gateway.Leaving)
+		}
 	}
 	return fmt.Sprintf("%016x", xxhash.Sum64String(b.String()))
 }

@@ -7,8 +7,8 @@ import (
 	"holdout/internal/voting"
 )
 
-// Loopback describes a new cluster on one machine, with default settings and no
-// proxies. It takes ports in a row from firstPort: the client addresses, then
+// Loopback describes a new cluster on one machine, with default settings, one gateway
+// at each entry point, and no proxies. It takes ports in a row from firstPort: the client addresses, then
 // two for each process.
 func Loopback(sites, entries []string, storesPerSite, firstPort int) *Cluster {
 	port := firstPort - 1
@@ -20,10 +20,11 @@ func Loopback(sites, entries []string, storesPerSite, firstPort int) *Cluster {
 
 	c := &Cluster{Name: "loopback", ID: rand.Text(), Settings: DefaultSettings()}
 	for i, name := range entries {
-		c.Entries = append(c.Entries, Entry{Name: name, Host: voting.Host(len(sites) + i + 1), Client: address()})
+		c.Entries = append(c.Entries, Entry{Name: name, Host: voting.Host(len(sites) + i + 1)})
+		c.Entries[i].AddGateway(Endpoint{}, address())
 	}
 	for i := range c.Entries {
-		c.Entries[i].Gateway, c.Entries[i].Witness = endpoint(), endpoint()
+		c.Entries[i].Gateways[0].Endpoint, c.Entries[i].Witness = endpoint(), endpoint()
 	}
 	for i, name := range sites {
 		site := Site{Name: name, Host: voting.Host(i + 1), Log: endpoint()}

@@ -7,13 +7,13 @@ import (
 	"strings"
 )
 
-// Process names one process: "chi/log", "chi/store-0", "nyc/gateway" or "nyc/witness".
+// Process names one process: "chi/log", "chi/store-0", "nyc/gateway", "nyc/gateway-1" or "nyc/witness".
 type Process string
 
 // Role is the kind of a process.
 type Role string
 
-// A site has a log and stores; an entry point has a gateway and a witness.
+// A site has a log and stores; an entry point has gateways and a witness.
 const (
 	RoleLog     Role = "log"
 	RoleStore   Role = "store"
@@ -27,8 +27,16 @@ func LogAt(site string) Process { return Process(site + "/log") }
 // StoreAt names one of a site's stores, counting from 0.
 func StoreAt(site string, n int) Process { return Process(site + "/store-" + strconv.Itoa(n)) }
 
-// GatewayAt names an entry point's gateway.
+// GatewayAt names the gateway that an entry point began with. Cluster.Gateways lists those that it has.
 func GatewayAt(entry string) Process { return Process(entry + "/gateway") }
+
+// NthGatewayAt names one of an entry point's gateways, counting from 0.
+func NthGatewayAt(entry string, n int) Process {
+	if n == 0 {
+		return GatewayAt(entry)
+	}
+	return Process(entry + "/gateway-" + strconv.Itoa(n))
+}
 
 // WitnessAt names an entry point's witness.
 func WitnessAt(entry string) Process { return Process(entry + "/witness") }
@@ -47,6 +55,8 @@ func (p Process) Role() Role {
 		return role
 	case p.storeNumber() >= 0:
 		return RoleStore
+	case p.gatewayNumber() >= 0:
+		return RoleGateway
 	}
 	return ""
 }
@@ -54,15 +64,30 @@ func (p Process) Role() Role {
 // WellFormed reports whether some cluster could have a process of this name.
 func (p Process) WellFormed() bool { return p.Role() != "" && placeName.MatchString(p.Place()) }
 
-// storeNumber is the n of StoreAt, or -1. Only StoreAt's own spelling counts,
-// so that no store has two names.
-func (p Process) storeNumber() int {
-	_, digits, ok := strings.Cut(string(p), "/store-")
+// storeNumber is the n of StoreAt, or -1.
+func (p Process) storeNumber() int { return p.numberAfter("store-") }
+
+// gatewayNumber is the n of NthGatewayAt, or -1.
+func (p Process) gatewayNumber() int {
+	switch n := p.numberAfter("gateway-"); {
+	case p[len(p.Place()):] == "/gateway":
+		return 0
+	case n > 0:
+		return n
+	}
+	return -1
+}
+
+// numberAfter gives the number that ends a name, or -1. Only one spelling counts,
+// so that no process has two names.
+func (p Process) numberAfter(prefix string) int {
+	_, name, _ := strings.Cut(string(p), "/")
+	digits, ok := strings.CutPrefix(name, prefix)
 	if !ok {
 		return -1
 	}
 	n, err := strconv.Atoi(digits)
-	if err != nil || n < 0 || strconv.Itoa(n) != digits || len(p) != len(p.Place())+len("/store-")+len(digits) {
+	if err != nil || n < 0 || strconv.Itoa(n) != digits {
 		return -1
 	}
 	return n
@@ -89,7 +114,7 @@ func (c *Cluster) ProcessesAt(place string) []Process {
 		return append([]Process{LogAt(place)}, c.Stores(place)...)
 	}
 	if _, ok := c.Entry(place); ok {
-		return []Process{GatewayAt(place), WitnessAt(place)}
+		return append(c.Gateways(place), WitnessAt(place))
 	}
 	return nil
 }
@@ -125,8 +150,8 @@ func (c *Cluster) Addresses(p Process) []string {
 	if !ok {
 		return nil
 	}
-	if entry, _ := c.Entry(p.Place()); p.Role() == RoleGateway {
-		return []string{endpoint.Peer, endpoint.Admin, entry.Client}
+	if gateway, ok := c.Gateway(p); ok {
+		return []string{endpoint.Peer, endpoint.Admin, gateway.Client}
 	}
 	return []string{endpoint.Peer, endpoint.Admin}
 }
@@ -142,7 +167,9 @@ func (c *Cluster) endpoint(p Process) (Endpoint, bool) {
 			return store.Endpoint, true
 		}
 	case isEntry && role == RoleGateway:
-		return entry.Gateway, true
+		if gateway, ok := c.Gateway(p); ok {
+			return gateway.Endpoint, true
+		}
 	case isEntry && role == RoleWitness:
 		return entry.Witness, true
 	}
@@ -153,6 +180,9 @@ func (c *Cluster) endpoint(p Process) (Endpoint, bool) {
 func (c *Cluster) Gone(p Process) bool {
 	if site, ok := c.Site(p.Place()); ok {
 		return p.Role() == RoleStore && !c.Has(p) && p.storeNumber() < site.NextStore
+	}
+	if entry, ok := c.Entry(p.Place()); ok {
+		return p.Role() == RoleGateway && !c.Has(p) && p.gatewayNumber() < entry.NextGateway
 	}
 	return slices.ContainsFunc(c.Retired, func(r Retired) bool { return r.Name == p.Place() })
 }

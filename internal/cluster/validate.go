@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"net"
 	"regexp"
+	"slices"
 	"strconv"
 
 	"holdout/internal/voting"
@@ -32,10 +33,7 @@ func (c *Cluster) Validate() error {
 		}
 	}
 	for _, e := range c.Entries {
-		v.place(e.Name, e.Host, e.Proxy)
-		v.listener(e.Name+"'s client address", e.Client)
-		v.endpoint(GatewayAt(e.Name), e.Gateway)
-		v.endpoint(WitnessAt(e.Name), e.Witness)
+		v.entry(e)
 	}
 	for _, r := range c.Retired {
 		v.place(r.Name, r.Host, "")
@@ -89,6 +87,22 @@ func (v *validation) site(s Site) {
 	}
 	if homeless := AllPartitions().Without(placed.Intersect(planned)); homeless.Len() > 0 {
 		v.fail("no store of site %s has partitions %v", s.Name, homeless)
+	}
+}
+
+func (v *validation) entry(e Entry) {
+	v.place(e.Name, e.Host, e.Proxy)
+	v.endpoint(WitnessAt(e.Name), e.Witness)
+	for i, gateway := range e.Gateways {
+		name := NthGatewayAt(e.Name, gateway.Number)
+		v.listener(string(name)+"'s client address", gateway.Client)
+		v.endpoint(name, gateway.Endpoint)
+		if gateway.Number < 0 || gateway.Number >= e.NextGateway || i > 0 && gateway.Number <= e.Gateways[i-1].Number {
+			v.fail("the gateways of entry point %s must have rising numbers from 0, or none at all", e.Name)
+		}
+	}
+	if !slices.ContainsFunc(e.Gateways, func(g Gateway) bool { return !g.Leaving }) {
+		v.fail("entry point %s would have no gateway: it needs at least one", e.Name)
 	}
 }
 

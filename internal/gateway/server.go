@@ -35,7 +35,7 @@ const (
 	acceptPause   = 100 * time.Millisecond
 )
 
-// Server is one entry point's gateway.
+// Server is one of an entry point's gateways.
 type Server struct {
 	cfg        process.Config
 	folder     *folder.Folder
@@ -54,8 +54,8 @@ func Open(cfg process.Config) (*Server, error) {
 	if err != nil {
 		return nil, err
 	}
-	entry, _ := cfg.Layout.Current().Entry(cfg.Self.Place())
-	listener, err := cfg.Listen(entry.Client)
+	own, _ := cfg.Layout.Current().Gateway(cfg.Self)
+	listener, err := cfg.Listen(own.Client)
 	if err != nil {
 		return nil, errors.Join(fmt.Errorf("listening for clients: %w", err), dir.Close())
 	}
@@ -67,13 +67,14 @@ func Open(cfg process.Config) (*Server, error) {
 }
 
 // Run serves clients until ctx ends. Then it answers the commands that it has read, and closes all.
+// A gateway that is leaving the layout does so at once, while the cluster still listens to it.
 func (s *Server) Run(ctx context.Context) error {
 	relayCtx, stopRelay := context.WithCancel(context.WithoutCancel(ctx))
 	var relay, connections sync.WaitGroup
 	s.relay.network.Serve(s.relay.receive)
 	s.relay.network.KeepOpen(cluster.RoleLog, transport.Reads, transport.Bulk)
 	relay.Go(func() { s.relay.run(relayCtx) })
-	relay.Go(func() { s.cfg.Layout.Follow(relayCtx, s.relay.takeLayout) })
+	relay.Go(func() { s.cfg.Layout.Follow(relayCtx, s.takeLayout) })
 
 	defer context.AfterFunc(ctx, func() { s.listener.Close() })()
 	s.accept(&connections)
@@ -82,9 +83,17 @@ func (s *Server) Run(ctx context.Context) error {
 	impatience := time.AfterFunc(stopGrace+deliveryGrace, s.relay.disconnectAll)
 	connections.Wait()
 	impatience.Stop()
+	<-ctx.Done()
 	stopRelay()
 	relay.Wait()
 	return errors.Join(s.relay.network.Close(), s.folder.Close())
+}
+
+func (s *Server) takeLayout(c *cluster.Cluster) {
+	s.relay.takeLayout(c)
+	if own, ok := c.Gateway(s.cfg.Self); ok && own.Leaving {
+		s.listener.Close()
+	}
 }
 
 // accept returns when the listener is closed.

@@ -117,7 +117,7 @@ func newWorld(t *testing.T, adjust ...func(*limits)) *world {
 	c := cluster.Loopback([]string{"ash", "chi"}, []string{"nyc"}, testStores, ports.Reserve(t))
 	c.Settings.CommandDeadline = 2 * testTimeout
 	w := &world{
-		t: t, address: c.Entries[0].Client, clock: &jumpingClock{Clock: clock.System()},
+		t: t, address: c.Entries[0].Gateways[0].Client, clock: &jumpingClock{Clock: clock.System()},
 		networks: map[cluster.Process]*transport.Network{}, leader: "ash/log", term: 1,
 		history: history{versions: map[string][]version{}},
 	}

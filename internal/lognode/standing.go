@@ -55,7 +55,7 @@ func (s *Server) tellStanding(to cluster.Process) { send(s.net, to, transport.Co
 
 // announce spares the gateways the wait for their next Hello.
 func (s *Server) announce() {
-	for _, entry := range s.layout.Current().Entries {
-		s.tellStanding(cluster.GatewayAt(entry.Name))
+	for _, gateway := range s.layout.Current().AllGateways() {
+		s.tellStanding(gateway)
 	}
 }

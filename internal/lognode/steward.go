@@ -74,6 +74,7 @@ func (r *reign) steward() {
 	s := r.server
 	ticker := time.NewTicker(planEvery)
 	defer ticker.Stop()
+	leaving := departures{}
 	for learned := false; ; {
 		var changes chan request
 		if learned = learned || r.learn(); learned {
@@ -87,7 +88,9 @@ func (r *reign) steward() {
 			}
 			asked.outcome <- outcome{next, err}
 		case <-ticker.C:
-			if next, what := planner.Step(s.layout.Current(), s.facts()); next != nil && learned {
+			layout, facts := s.layout.Current(), s.facts()
+			facts.Finished = leaving.finished(layout, s.clock.Monotonic())
+			if next, what := planner.Step(layout, facts); next != nil && learned {
 				r.enact(next, what) // after a failure, the next step is planned afresh
 			}
 		case <-r.ended:
@@ -102,6 +105,25 @@ func (s *Server) facts() planner.Facts {
 		facts.Gone = core.Members.Gone()
 	}
 	return facts
+}
+
+// departures is when this leader first saw each gateway leaving.
+type departures map[cluster.Process]time.Duration
+
+// departureGrace is as long as a gateway takes to stop. The leader goes by the time and not by
+// the gateway's word, so that one which is dead, or in the wrong hands, is shut out just as soon.
+const departureGrace = 3 * time.Second
+
+func (d departures) finished(c *cluster.Cluster, now time.Duration) (gateways []cluster.Process) {
+	for _, name := range c.AllGateways() {
+		gateway, _ := c.Gateway(name)
+		if since, seen := d[name]; gateway.Leaving && !seen {
+			d[name] = now
+		} else if seen && now-since >= departureGrace {
+			gateways = append(gateways, name)
+		}
+	}
+	return gateways
 }
 
 func (r *reign) learn() bool {

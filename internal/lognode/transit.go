@@ -114,13 +114,13 @@ func (r *reign) sound(now voting.Time, ballast uint64) {
 	}
 }
 
-// measure gives what most of the gateways in touch suffer.
-// One gateway alone proves nothing against the leader: its own links may be thin.
+// measure gives what most of the entry points in touch suffer, however many gateways each has.
+// One entry point alone proves nothing against the leader: its own links may be thin.
 func (t *transit) measure(now voting.Time) voting.Transit {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	var waits, inbound, outbound []time.Duration
-	for _, l := range t.gateways {
+	waits, inbound, outbound := byEntry{}, byEntry{}, byEntry{}
+	for gateway, l := range t.gateways {
 		if now-l.heard > transitMemory {
 			continue
 		}
@@ -131,12 +131,24 @@ func (t *transit) measure(now voting.Time) voting.Transit {
 		if l.sounding && now-l.sounded < soundingLost {
 			out = now - l.sounded
 		}
-		waits, inbound, outbound = append(waits, l.waited), append(inbound, in), append(outbound, out)
+		at := gateway.Place()
+		waits[at], inbound[at], outbound[at] = append(waits[at], l.waited), append(inbound[at], in), append(outbound[at], out)
 	}
 	if now-voting.Time(t.idleAt.Load()) > transitMemory {
 		waits = nil
 	}
-	return voting.Transit{Wait: ofMost(waits), Inbound: ofMost(inbound), Outbound: ofMost(outbound)}
+	return voting.Transit{Wait: waits.ofMost(), Inbound: inbound.ofMost(), Outbound: outbound.ofMost()}
+}
+
+// byEntry has a wait for each gateway, by entry point.
+type byEntry map[string][]time.Duration
+
+func (b byEntry) ofMost() time.Duration {
+	var entries []time.Duration
+	for _, gateways := range b {
+		entries = append(entries, ofMost(gateways))
+	}
+	return ofMost(entries)
 }
 
 // ofMost is the longest wait that most of them reach, or zero if there are none.

@@ -75,3 +75,16 @@ func TestASoundingIsUnderWayUntilItIsBackOrGivenUp(t *testing.T) {
 	after("only the first came, again", time.Second, time.Second, 0)
 	after("it is lost", soundingLost, 0, 1)
 }
+
+func TestAnEntryPointCountsOnceHoweverManyGatewaysItHas(t *testing.T) {
+	const now = time.Hour
+	var links transit
+	links.noteIdle(now)
+	for n := range 5 {
+		links.noteHello(now, cluster.NthGatewayAt("nyc", n), &wire.Hello{Waited: 3 * time.Second})
+	}
+	links.noteHello(now, "den/gateway", &wire.Hello{})
+	if got := links.measure(now).Wait; got != 0 {
+		t.Errorf("the thin link of one entry point is held against the leader: %v", got)
+	}
+}

@@ -24,7 +24,7 @@ type caller struct {
 
 func (d *doors) call(t *testing.T) *caller {
 	t.Helper()
-	conn, err := tls.Dial("tcp", d.cluster.Entries[0].Client, d.trust.ForClients())
+	conn, err := tls.Dial("tcp", d.cluster.Entries[0].Gateways[0].Client, d.trust.ForClients())
 	must(t, err)
 	return newCaller(t, conn)
 }
@@ -68,7 +68,7 @@ func (c *caller) lastWords() string {
 }
 
 func (d *doors) tryClients(t *testing.T) {
-	plain, err := net.Dial("tcp", d.cluster.Entries[0].Client)
+	plain, err := net.Dial("tcp", d.cluster.Entries[0].Gateways[0].Client)
 	must(t, err)
 	newCaller(t, plain).pipeline(d.auth("admin"), "-ERR").lastWords()
 

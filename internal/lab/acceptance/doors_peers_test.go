@@ -28,7 +28,7 @@ func (d *doors) intruder(t *testing.T, name cluster.Process, folder keys.Folder,
 			c.Sites[i].Stores[0].Peer = "127.0.0.1:0"
 		}
 	}
-	c.Entries[0].Gateway.Peer = "127.0.0.1:0"
+	c.Entries[0].Gateways[0].Peer = "127.0.0.1:0"
 	cfg := process.Config{Layout: cluster.NewLive(c), Self: name, Clock: clock.System(), Logger: slog.New(slog.DiscardHandler)}
 	var err error
 	if folder != "" {

@@ -185,13 +185,13 @@ func TestWithoutKeysOnlyLoopbackAndItsOwnNameWillDo(t *testing.T) {
 		return []string{"serve", "nyc/gateway", "--cluster", file, "--dir", t.TempDir()}
 	}
 	entry := &c.Entries[0]
-	for _, address := range []*string{&entry.Client, &entry.Gateway.Peer, &entry.Gateway.Admin} {
+	for _, address := range []*string{&entry.Gateways[0].Client, &entry.Gateways[0].Peer, &entry.Gateways[0].Admin} {
 		expectRefusal(t, "beyond loopback", serve(address)...)
 	}
 
-	demotest.Background(t, append(serve(&entry.Gateway.Peer), "--insecure")...)
+	demotest.Background(t, append(serve(&entry.Gateways[0].Peer), "--insecure")...)
 	demotest.Await(t, "the gateway", func() error { return operation.NewClient(c).Get(t.Context(), "nyc/gateway", "/status", new(any)) })
-	url := "http://" + entry.Gateway.Admin
+	url := "http://" + entry.Gateways[0].Admin
 	for header, want := range map[[2]string]int{
 		{"Host", "localhost:1"}:          http.StatusOK,
 		{"Origin", url}:                  http.StatusOK,

@@ -37,6 +37,10 @@ func (d *Demo) prepareCluster() error {
 		return fmt.Errorf("the data in %s has --copies %d, not %d; leave that out and use `holdout store copies`, or give another --dir",
 			d.options.Dir, copies, d.options.Copies)
 	}
+	if gateways := len(c.Entries[0].Gateways); d.options.Gateways != 0 && d.options.Gateways != gateways {
+		return fmt.Errorf("the data in %s has --gateways %d, not %d; leave that out and use `holdout gateway`, or give another --dir",
+			d.options.Dir, gateways, d.options.Gateways)
+	}
 	if err := d.beginWith(c); err != nil {
 		return err
 	}
@@ -62,7 +66,7 @@ func (d *Demo) beginWith(c *cluster.Cluster) error {
 // therefore keeps a draft's name until every format is durable, and no server
 // starts before the rename. A draft found later proves that none ever did.
 func (d *Demo) create() error {
-	c := layOut(d.options.BasePort, cmp.Or(d.options.Stores, DefaultStores), d.options.Copies)
+	c := layOut(d.options.BasePort, cmp.Or(d.options.Stores, DefaultStores), d.options.Copies, d.options.Gateways)
 	if err := d.beginWith(c); err != nil {
 		return err
 	}

@@ -24,6 +24,7 @@ const (
 const (
 	clusterName = "demo"
 	maxStores   = 32
+	maxGateways = 8
 )
 
 func (d *Demo) path(names ...string) string {
@@ -63,7 +64,7 @@ func loadOwnCluster(dir string) (*cluster.Cluster, error) {
 func ClusterFile(dir string) string { return filepath.Join(dir, clusterFile) }
 
 // layOut describes a new demo cluster.
-func layOut(basePort, stores, copies int) *cluster.Cluster {
+func layOut(basePort, stores, copies, gateways int) *cluster.Cluster {
 	c := cluster.Loopback(topology.Sites(), topology.Entries(), stores, basePort+1)
 	c.Name = clusterName
 	c.Settings.StoreMemoryBytes = storeMemory(stores * len(c.Sites))
@@ -74,6 +75,13 @@ func layOut(basePort, stores, copies int) *cluster.Cluster {
 	}
 	for i := range c.Entries {
 		c.Entries[i].Proxy = loopback(basePort + proxyOffsetOf(c.Entries[i].Host))
+	}
+	next := basePort + len(c.Entries) + 2*len(c.Processes()) + 1
+	for i := range c.Entries {
+		for range gateways - 1 {
+			c.Entries[i].AddGateway(cluster.Endpoint{Peer: loopback(next + 1), Admin: loopback(next + 2)}, loopback(next))
+			next += 3
+		}
 	}
 	return c
 }

@@ -16,10 +16,11 @@ import (
 
 // Manifest is the content of demo.json, which appears once the cluster takes writes.
 type Manifest struct {
-	Gateways  map[string]string `json:"gateways"` // client addresses, by entry point
-	Dashboard string            `json:"dashboard"`
-	NoDelay   bool              `json:"no_delay"`
-	Processes []ProcessInfo     `json:"processes"`
+	Gateways    map[string]string   `json:"gateways"`     // the client address of each entry point's first gateway
+	AllGateways map[string][]string `json:"all_gateways"` // and those of all
+	Dashboard   string              `json:"dashboard"`
+	NoDelay     bool                `json:"no_delay"`
+	Processes   []ProcessInfo       `json:"processes"`
 }
 
 // ProcessInfo locates one process.
@@ -71,9 +72,11 @@ func (d *Demo) AwaitWritable(ctx context.Context) (Manifest, error) {
 
 // gatewaysReady spares the first client a gateway that has yet to find the leader.
 func (d *Demo) gatewaysReady(status admin.Status) bool {
-	for name, entry := range status.Entries {
-		if !entry.Writable && d.child(cluster.GatewayAt(name)).running() {
-			return false
+	for _, entry := range status.Entries {
+		for _, gateway := range entry.Gateways {
+			if !gateway.Writable && !gateway.Leaving && d.child(gateway.Name).running() {
+				return false
+			}
 		}
 	}
 	return true
@@ -88,9 +91,12 @@ func (d *Demo) publish() (Manifest, error) {
 
 // manifest needs d.mu.
 func (d *Demo) manifest() Manifest {
-	m := Manifest{Gateways: map[string]string{}, Dashboard: d.url(dashboardAddress(d.Cluster())), NoDelay: d.options.NoDelay}
+	m := Manifest{Gateways: map[string]string{}, AllGateways: map[string][]string{}, Dashboard: d.url(dashboardAddress(d.Cluster())), NoDelay: d.options.NoDelay}
 	for _, entry := range d.Cluster().Entries {
-		m.Gateways[entry.Name] = entry.Client
+		m.Gateways[entry.Name] = entry.Gateways[0].Client
+		for _, gateway := range entry.Gateways {
+			m.AllGateways[entry.Name] = append(m.AllGateways[entry.Name], gateway.Client)
+		}
 	}
 	for _, p := range d.Cluster().Processes() {
 		c := d.children[p]

@@ -17,8 +17,8 @@ import (
 // PortCount is how many ports one demo takes, from its base port on.
 const PortCount = 500
 
-// The base port is the dashboard's. The gateways' client ports follow it, then
-// two ports for each process. The link simulator has the last ones, one for each
+// The base port is the dashboard's. The first gateways' client ports follow it, then
+// two ports for each process, and three for each further gateway. The link simulator has the last ones, one for each
 // host number.
 const (
 	proxyOffset      = 490
@@ -51,7 +51,10 @@ func dashboardAddress(c *cluster.Cluster) string { return loopback(basePortOf(c)
 func addressesOf(c *cluster.Cluster) (all []*string) {
 	for i := range c.Entries {
 		e := &c.Entries[i]
-		all = append(all, &e.Client, &e.Gateway.Peer, &e.Gateway.Admin, &e.Witness.Peer, &e.Witness.Admin, &e.Proxy)
+		all = append(all, &e.Witness.Peer, &e.Witness.Admin, &e.Proxy)
+		for j := range e.Gateways {
+			all = append(all, &e.Gateways[j].Client, &e.Gateways[j].Peer, &e.Gateways[j].Admin)
+		}
 	}
 	for i := range c.Sites {
 		s := &c.Sites[i]

@@ -6,10 +6,20 @@ import (
 )
 
 func TestARetiredGatewaysPortIsNotGivenAway(t *testing.T) {
-	c := layOut(7000, 1, 1)
-	retired := c.Entries[2]
+	c := layOut(7000, 1, 1, 1)
+	retired := c.Entries[2].Gateways[0]
 	c.Entries = c.Entries[:2]
 	if given, err := SpareIn(c).Take(5); err != nil || slices.Contains(given, retired.Client) {
 		t.Errorf("clients still dial %s, and a newcomer gets %v (%v)", retired.Client, given, err)
+	}
+}
+
+func TestTheLargestDemoFitsItsPorts(t *testing.T) {
+	c := layOut(7000, maxStores, 1, maxGateways)
+	if err := c.Validate(); err != nil {
+		t.Fatal(err)
+	}
+	if last := c.Entries[2].Gateways[maxGateways-1].Admin; portOf(last) >= 7000+firstProxyOffset {
+		t.Errorf("%s belongs to the link simulator", last)
 	}
 }

@@ -62,11 +62,11 @@ func (d *Demo) printWelcome(out io.Writer, m Manifest) {
 	entries := d.Cluster().Entries
 	var gateways []string
 	for _, entry := range entries {
-		gateways = append(gateways, entry.Name+" "+entry.Client)
+		gateways = append(gateways, entry.Name+" "+strings.Join(m.AllGateways[entry.Name], " "))
 	}
 	words := map[string]any{
 		"Gateways": strings.Join(gateways, ", "), "Dashboard": m.Dashboard, "Holdout": invocation(), "Dir": "", "Redis": "redis-cli", "Login": "",
-		"FirstPort": portOf(entries[0].Client), "LastPort": portOf(entries[len(entries)-1].Client),
+		"FirstPort": portOf(entries[0].Gateways[0].Client), "LastPort": portOf(entries[len(entries)-1].Gateways[0].Client),
 	}
 	if defaultDir, _ := filepath.Abs(DefaultDir); d.options.Dir != defaultDir {
 		words["Dir"] = " --dir " + d.options.Dir

@@ -174,7 +174,7 @@ func burnt(s *Stage) {
 	s.Do("kill den")
 	s.AwaitChange(s.Change(planner.Change{Retire: "den"}))
 	s.AwaitChange(s.Change(planner.Change{AddEntry: &cluster.Entry{
-		Name: "slc", Proxy: demo.SpareIn(s.Demo.Cluster()).Proxy(), Client: entry.Client, Gateway: entry.Gateway, Witness: entry.Witness,
+		Name: "slc", Proxy: demo.SpareIn(s.Demo.Cluster()).Proxy(), Gateways: entry.Gateways, Witness: entry.Witness,
 	}}))
 	s.Await("slc to sit on the panel", func(status admin.Status) bool { return slices.Contains(status.Panel, "slc") })
 	s.expectCopiesAgree()

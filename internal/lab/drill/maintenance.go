@@ -77,7 +77,7 @@ func (s *Stage) awaitSafeToStop(p cluster.Process, dead []string) {
 func (s *Stage) aimRestartWait(p cluster.Process, sites int, span check.Span) {
 	var entries []string
 	for _, entry := range s.Demo.Cluster().Entries {
-		if cluster.GatewayAt(entry.Name) != p {
+		if p.Role() != cluster.RoleGateway || p.Place() != entry.Name {
 			entries = append(entries, entry.Name)
 		}
 	}

@@ -128,11 +128,12 @@ func (s *Stage) ShrinkTo(count int) (dead []string) {
 	return dead
 }
 
-// AwaitService waits until each of the entry points (by default, all) takes writes.
+// AwaitService waits until every gateway of the entry points (by default, all) takes writes.
 func (s *Stage) AwaitService(entries ...string) {
 	s.Await("the entry points to take writes", func(status admin.Status) bool {
 		for name, entry := range status.Entries {
-			if !entry.Writable && (entries == nil || slices.Contains(entries, name)) {
+			waits := slices.ContainsFunc(entry.Gateways, func(g admin.GatewayStatus) bool { return !g.Writable && !g.Leaving })
+			if waits && (entries == nil || slices.Contains(entries, name)) {
 				return false
 			}
 		}

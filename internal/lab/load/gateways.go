@@ -6,10 +6,12 @@ import (
 	"holdout/internal/cluster"
 )
 
-// GatewaysOf lists the gateway of each entry point.
+// GatewaysOf lists the gateways of every entry point.
 func GatewaysOf(c *cluster.Cluster) (gateways []Gateway) {
 	for _, entry := range c.Entries {
-		gateways = append(gateways, Gateway{Entry: entry.Name, Address: entry.Client})
+		for _, gateway := range entry.Gateways {
+			gateways = append(gateways, Gateway{Entry: entry.Name, Address: gateway.Client})
+		}
 	}
 	return gateways
 }

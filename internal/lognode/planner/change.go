@@ -19,6 +19,11 @@ type Change struct {
 	Drain     []cluster.Process  `json:"drain,omitempty"`
 	Copies    int                `json:"copies,omitempty"`
 
+	// Entry is the entry point whose gateways the next two fields are about. New ones get their numbers here.
+	Entry          string            `json:"entry,omitempty"`
+	AddGateways    []cluster.Gateway `json:"add_gateways,omitempty"`
+	RemoveGateways []cluster.Process `json:"remove_gateways,omitempty"`
+
 	MoveRate cluster.Size `json:"move_rate,omitempty"`
 
 	// A new place gets its host number and its placement here.
@@ -34,7 +39,7 @@ type Change struct {
 // Apply gives the layout after the change and says what it does, or says why it cannot be made.
 func (ch Change) Apply(c *cluster.Cluster) (next *cluster.Cluster, what string, err error) {
 	e := &edit{Change: ch, draft: draft{next: c.Clone()}}
-	for _, part := range []func() error{e.changeStores, e.setMoveRate, e.addSite, e.addEntry, e.retire, e.readdress} {
+	for _, part := range []func() error{e.changeStores, e.changeGateways, e.setMoveRate, e.addSite, e.addEntry, e.retire, e.readdress} {
 		if err := part(); err != nil {
 			return nil, "", err
 		}
@@ -84,6 +89,28 @@ func (e *edit) changeStores() error {
 	return nil
 }
 
+func (e *edit) changeGateways() error {
+	if e.Entry == "" {
+		return nil
+	}
+	entry, ok := e.next.Entry(e.Entry)
+	if !ok {
+		return e.noSuch("entry point", e.Entry)
+	}
+	for _, gateway := range e.AddGateways {
+		e.did("adding %s", entry.AddGateway(gateway.Endpoint, gateway.Client))
+	}
+	for _, name := range e.RemoveGateways {
+		gateway, ok := e.next.Gateway(name)
+		if !ok || name.Place() != entry.Name {
+			return fmt.Errorf("%s has no gateway %q; it has %v", entry.Name, name, e.next.Gateways(entry.Name))
+		}
+		gateway.Leaving = true
+		e.did("removing %s", name)
+	}
+	return nil
+}
+
 func (e *edit) setMoveRate() error {
 	if e.MoveRate != 0 {
 		e.next.MoveRate = e.MoveRate
@@ -112,8 +139,11 @@ func (e *edit) addEntry() (err error) {
 	if e.AddEntry == nil {
 		return nil
 	}
-	entry := *e.AddEntry
-	entry.Retiring = false
+	asked := e.AddEntry
+	entry := cluster.Entry{Name: asked.Name, Proxy: asked.Proxy, Witness: asked.Witness}
+	for _, gateway := range asked.Gateways {
+		entry.AddGateway(gateway.Endpoint, gateway.Client)
+	}
 	if entry.Host, err = e.hostFor(entry.Name); err != nil {
 		return err
 	}
@@ -176,7 +206,8 @@ func (e *edit) readdress() error {
 		store, _ := e.next.Store(p)
 		store.Endpoint = endpoint
 	case cluster.RoleGateway:
-		entry.Gateway, entry.Client = endpoint, to[2]
+		gateway, _ := e.next.Gateway(p)
+		gateway.Endpoint, gateway.Client = endpoint, to[2]
 	case cluster.RoleWitness:
 		entry.Witness = endpoint
 	}

@@ -15,7 +15,8 @@ func FuzzChange(f *testing.F) {
 		{Site: "chi", AddStores: []cluster.Endpoint{at("a")}, Drain: []cluster.Process{"chi/store-0"}, Copies: 2, MoveRate: 1 << 20},
 		{AddSite: &cluster.Site{Name: "den", Copies: 1, Log: at("b"), Stores: []cluster.Store{{Endpoint: at("c")}}}, Retire: "chi"},
 		{AddSite: &cluster.Site{Name: "den", Log: at("b")}},
-		{AddEntry: &cluster.Entry{Name: "sea", Client: "d:3", Gateway: at("d"), Witness: at("e")}, Retire: "nyc"},
+		{AddEntry: &cluster.Entry{Name: "sea", Gateways: []cluster.Gateway{{Endpoint: at("d"), Client: "d:3"}}, Witness: at("e")}, Retire: "nyc"},
+		{Entry: "nyc", AddGateways: []cluster.Gateway{{Endpoint: at("h"), Client: "h:3"}}, RemoveGateways: []cluster.Process{"nyc/gateway"}},
 		{Readdress: "nyc/gateway", Addresses: []string{"f:1", "f:2", "f:3"}},
 		{Readdress: "chi/store-1", Addresses: []string{"g:1", "g:2"}},
 	}

@@ -3,6 +3,7 @@ package planner
 import (
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"strings"
 	"testing"
 
@@ -272,6 +273,22 @@ func TestAPlaceLeavesOnceItHasNoVoteAndNoOnlyCopy(t *testing.T) {
 	}
 }
 
+func TestAGatewayLeavesOnceItHasHadTimeAndItsNameStaysUnused(t *testing.T) {
+	add := func(host string) Change {
+		return Change{Entry: "nyc", AddGateways: []cluster.Gateway{{Endpoint: cluster.Endpoint{Peer: host + ":1", Admin: host + ":2"}, Client: host + ":3"}}}
+	}
+	c, _, _ := add("a").Apply(cluster.Loopback([]string{"chi"}, []string{"nyc"}, 1, 1000))
+	c, _, _ = Change{Entry: "nyc", RemoveGateways: []cluster.Process{"nyc/gateway-1"}}.Apply(c)
+	if next, what := Step(c, Facts{}); next != nil {
+		t.Fatalf("before it could answer its last commands: %s", what)
+	}
+	c, _ = Step(c, Facts{Finished: c.Gateways("nyc")})
+	c, _, _ = add("a").Apply(c)
+	if got := c.Gateways("nyc"); !slices.Equal(got, []cluster.Process{"nyc/gateway", "nyc/gateway-2"}) || !c.Gone("nyc/gateway-1") {
+		t.Errorf("nyc has %v", got)
+	}
+}
+
 func TestAChangeThatCannotBeMadeSaysWhy(t *testing.T) {
 	c := cluster.Loopback([]string{"chi"}, []string{"nyc"}, 2, 1000)
 	before := string(c.EncodeLayout())
@@ -285,6 +302,8 @@ func TestAChangeThatCannotBeMadeSaysWhy(t *testing.T) {
 		"are both":           {Site: "chi", AddStores: []cluster.Endpoint{c.Endpoint("chi/log")}},
 		"already":            {AddEntry: &cluster.Entry{Name: "chi"}},
 		"has 0 stores":       {AddSite: &cluster.Site{Name: "atl"}},
+		"have no gateway":    {Entry: "nyc", RemoveGateways: c.Gateways("nyc")},
+		"has no gateway":     {Entry: "nyc", RemoveGateways: []cluster.Process{"nyc/witness"}},
 		"last site":          {Retire: "chi"},
 		"last entry point":   {Retire: "nyc"},
 		"has 3 addresses":    {Readdress: "nyc/gateway", Addresses: []string{"h:1", "h:2"}},

@@ -32,6 +32,8 @@ const (
 type Facts struct {
 	Reports map[cluster.Process]wire.Report // of the stores that are not silent
 	Gone    voting.HostSet                  // retired hosts that have no part in any vote
+	// Finished are the leaving gateways that have had the time to answer their last commands.
+	Finished []cluster.Process
 }
 
 // Step gives the next layout and says what it does, or gives nil if nothing is due.
@@ -41,6 +43,7 @@ func Step(c *cluster.Cluster, facts Facts) (next *cluster.Cluster, what string) 
 		s.now = max(s.now, report.Time)
 	}
 	s.removePlaces()
+	s.removeGateways()
 	for i := range s.next.Sites {
 		site := &s.next.Sites[i]
 		s.removeStores(site) // first: a store leaves one step after its last partition
@@ -114,6 +117,20 @@ func (s *step) removeStores(site *cluster.Site) {
 		}
 		return done
 	})
+}
+
+func (s *step) removeGateways() {
+	for i := range s.next.Entries {
+		entry := &s.next.Entries[i]
+		entry.Gateways = slices.DeleteFunc(entry.Gateways, func(gateway cluster.Gateway) bool {
+			name := cluster.NthGatewayAt(entry.Name, gateway.Number)
+			done := gateway.Leaving && slices.Contains(s.Finished, name)
+			if done {
+				s.did("%s has left", name)
+			}
+			return done
+		})
+	}
 }
 
 // removePlaces waits for the sites that stay to have every partition, since a

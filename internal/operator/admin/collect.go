@@ -32,7 +32,7 @@ type answers struct {
 	up       map[cluster.Process]bool
 	logs     map[string]*lognode.Status // by site
 	stores   map[cluster.Process]*store.Status
-	gateways map[string]*gateway.Status       // by entry point
+	gateways map[cluster.Process]*gateway.Status
 	keys     map[cluster.Process]*keys.Status // of those that have any
 	denials  map[cluster.Process]error        // by those that run, but would not answer this asker
 	ailments map[cluster.Process]string       // why a log or a store that is up has no data to serve
@@ -46,7 +46,7 @@ func newAnswers() answers {
 		denials:  map[cluster.Process]error{},
 		logs:     map[string]*lognode.Status{},
 		stores:   map[cluster.Process]*store.Status{},
-		gateways: map[string]*gateway.Status{},
+		gateways: map[cluster.Process]*gateway.Status{},
 	}
 }
 
@@ -106,6 +106,6 @@ func (a answers) add(p cluster.Process, answer any) {
 	case *store.Status:
 		a.stores[p], a.ailments[p] = answer, answer.Problem
 	case *gateway.Status:
-		a.gateways[p.Place()] = answer
+		a.gateways[p] = answer
 	}
 }

@@ -93,13 +93,19 @@ func (list *concerns) addStores(stores []StoreStatus) {
 }
 
 func (list *concerns) addEntry(name string, entry EntryStatus, writable bool, voters int) {
-	switch {
-	case entry.Retiring:
+	if entry.Retiring {
 		return
-	case !entry.GatewayUp:
-		list.loss("HoldoutProcessDown", "%s does not answer. Start it; until then its clients need another entry point.", cluster.GatewayAt(name))
-	case !entry.Writable && writable:
-		list.loss("HoldoutGatewayRefusing", "%s takes no writes, though others do: %s.", cluster.GatewayAt(name), entry.Problem)
+	}
+	for _, g := range entry.Gateways {
+		switch {
+		case g.Leaving:
+		case !g.Up && entry.GatewayUp:
+			list.loss("HoldoutProcessDown", "%s does not answer. Start it, or remove it; until then its clients use the other gateways of %s.", g.Name, name)
+		case !g.Up:
+			list.loss("HoldoutProcessDown", "%s does not answer. Start it; until then its clients need another entry point.", g.Name)
+		case !g.Writable && writable:
+			list.loss("HoldoutGatewayRefusing", "%s takes no writes, though others do: %s.", g.Name, g.Problem)
+		}
 	}
 	if !entry.WitnessUp {
 		list.loss("HoldoutWitnessMissing", "%s does not answer. Start it: witnesses break the tie between the last two sites.", cluster.WitnessAt(name))

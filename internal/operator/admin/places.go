@@ -7,9 +7,7 @@ import (
 	"strings"
 
 	"holdout/internal/cluster"
-	"holdout/internal/gateway"
 	"holdout/internal/lognode"
-	"holdout/internal/voting"
 )
 
 // SiteState is a site's part in the cluster.
@@ -64,23 +62,6 @@ type StoreStatus struct {
 // outOfService is true of a store that is a concern by itself.
 func (s StoreStatus) outOfService() bool {
 	return s.State == StoreDown || s.State == StoreRebuilding || s.State == StoreAiling
-}
-
-// EntryStatus describes one entry point.
-type EntryStatus struct {
-	Rank      int    `json:"rank"`    // from 1
-	Address   string `json:"address"` // for clients
-	GatewayUp bool   `json:"gateway_up"`
-	WitnessUp bool   `json:"witness_up"`
-	Seated    bool   `json:"seated"` // its witness is on the panel
-	Retiring  bool   `json:"retiring"`
-	Writable  bool   `json:"writable"`
-	Problem   string `json:"problem,omitempty"`
-
-	Connections int          `json:"connections"`
-	Waiting     int          `json:"waiting"` // commands without an answer yet
-	Writes      gateway.Flow `json:"writes"`
-	Reads       gateway.Flow `json:"reads"`
 }
 
 func (a answers) site(c *cluster.Cluster, laid cluster.Site, rank int, view *lognode.Status) SiteStatus {
@@ -144,42 +125,6 @@ func (a answers) ailmentsAt(c *cluster.Cluster, sites ...string) (ailments []str
 		}
 	}
 	return ailments
-}
-
-func (a answers) entry(e cluster.Entry, rank int, view *lognode.Status) EntryStatus {
-	gateway, answered := a.gateways[e.Name]
-	entry := EntryStatus{
-		Rank: rank, Address: e.Client, GatewayUp: answered, Retiring: e.Retiring,
-		WitnessUp: a.up[cluster.WitnessAt(e.Name)], Seated: slices.Contains(view.Panel, e.Name),
-	}
-	if !answered {
-		entry.Problem = "its gateway does not answer"
-		return entry
-	}
-	entry.Connections, entry.Waiting, entry.Writes, entry.Reads = gateway.Connections, gateway.Waiting, gateway.Writes, gateway.Reads
-	switch {
-	case a.awaitsRecovery(gateway):
-		entry.Problem = "waits for an unfinished `holdout recover`"
-	case !gateway.Writable && !view.Writable:
-		entry.Problem = "waits for a leader that takes writes"
-	case !gateway.Writable:
-		entry.Problem = gateway.Reason
-	case !view.Writable || gateway.Leader != view.Site:
-		entry.Problem = fmt.Sprintf("waits for %s, which takes no writes", gateway.Leader)
-	default:
-		entry.Writable = true
-	}
-	return entry
-}
-
-// awaitsRecovery reports a gateway that was fenced for an era which no log in reach has entered.
-func (a answers) awaitsRecovery(g *gateway.Status) bool {
-	for _, log := range a.logs {
-		if log.Layout >= uint64(voting.Era{Number: g.Era}.FirstTerm()) {
-			return false
-		}
-	}
-	return g.Era != 0 && len(a.logs) > 0 && !g.Writable
 }
 
 // siteNames is in rank order.

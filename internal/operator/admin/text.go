@@ -8,6 +8,7 @@ import (
 	"text/tabwriter"
 	"time"
 
+	"holdout/internal/cluster"
 	"holdout/internal/gateway"
 )
 
@@ -148,24 +149,29 @@ func (s Status) storeTable(all bool) table {
 	return rows
 }
 
+// entryTable has a row for each gateway. The first of an entry point also tells of the witness.
 func (s Status) entryTable() table {
 	rows := table{{"ENTRY POINT", "ADDRESS", "GATEWAY", "WITNESS", "WRITES/S", "P99", "READS/S", "P99", "NOTE"}}
 	for _, name := range s.entryNames() {
 		entry := s.Entries[name]
-		gateway, witness := "down", "down"
-		if entry.Writable {
-			gateway = "writable"
-		} else if entry.GatewayUp {
-			gateway = "waiting"
-		}
+		witness := "down"
 		if entry.WitnessUp && entry.Seated {
 			witness = "seated"
 		} else if entry.WitnessUp {
 			witness = "unseated"
 		}
-		writes, writeWait := flowCells(entry.Writes)
-		reads, readWait := flowCells(entry.Reads)
-		rows = append(rows, []string{name, entry.Address, gateway, witness, writes, writeWait, reads, readWait, notes(when(entry.Retiring, "retiring"), entry.Problem)})
+		for i, g := range entry.Gateways {
+			state := "down"
+			if g.Writable {
+				state = "writable"
+			} else if g.Up {
+				state = "waiting"
+			}
+			writes, writeWait := flowCells(g.Writes)
+			reads, readWait := flowCells(g.Reads)
+			note := notes(when(len(entry.Gateways) > 1 || g.Name != cluster.GatewayAt(name), string(g.Name)), when(entry.Retiring, "retiring"), when(g.Leaving, "leaving"), g.Problem)
+			rows = append(rows, []string{when(i == 0, name), g.Address, state, when(i == 0, witness), writes, writeWait, reads, readWait, note})
+		}
 	}
 	return rows
 }

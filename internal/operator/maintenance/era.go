@@ -22,8 +22,8 @@ const (
 // hearsay is what one process's layout says. Only a log's is taken for the cluster's,
 // but the others may have heard of things that no surviving log has.
 type hearsay struct {
-	Era     uint64
-	Entries []string
+	Era      uint64
+	Gateways []cluster.Process
 }
 
 type retreat struct {
@@ -35,11 +35,7 @@ type retreat struct {
 func HandleEras(mux *http.ServeMux, self cluster.Process, live *cluster.Live) {
 	askHearsay.Handle(mux, func(context.Context, struct{}) (hearsay, error) {
 		own := live.Current()
-		said := hearsay{Era: own.Era.Number}
-		for _, entry := range own.Entries {
-			said.Entries = append(said.Entries, entry.Name)
-		}
-		return said, nil
+		return hearsay{Era: own.Era.Number, Gateways: own.AllGateways()}, nil
 	})
 	enterEra.Handle(mux, func(_ context.Context, encoded []byte) (struct{}, error) {
 		own := live.Current()

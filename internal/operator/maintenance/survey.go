@@ -67,15 +67,13 @@ func (s *survivors) latestEra() uint64 {
 	return latest
 }
 
-// entries lists the entry points of the layout, and any that were added after the surviving
+// gateways lists those of the layout, and any that were added after the surviving
 // logs last heard, if some other survivor knows of them.
-func (s *survivors) entries() (names []string) {
-	for _, entry := range s.layout.Entries {
-		names = append(names, entry.Name)
-	}
+func (s *survivors) gateways() []cluster.Process {
+	names := s.layout.AllGateways()
 	for _, p := range s.layout.Processes() {
-		for _, name := range s.hearsay[p].Entries {
-			if !slices.Contains(names, name) && !s.layout.Gone(cluster.GatewayAt(name)) {
+		for _, name := range s.hearsay[p].Gateways {
+			if !slices.Contains(names, name) && !s.layout.Gone(name) {
 				names = append(names, name)
 			}
 		}
@@ -161,12 +159,8 @@ func (s *survivors) traces(founder cluster.Process) (all []trace) {
 
 // refuseIfLed asks the gateways too: a leader may be out of the operator's reach, and not of theirs.
 func refuseIfLed(ctx context.Context, client *operation.Client) error {
-	var gateways []cluster.Process
-	for _, entry := range client.Cluster.Entries {
-		gateways = append(gateways, cluster.GatewayAt(entry.Name))
-	}
 	var leader string
-	for _, status := range askAll[gateway.Status](ctx, client, gateways) {
+	for _, status := range askAll[gateway.Status](ctx, client, client.Cluster.AllGateways()) {
 		leader = cmp.Or(leader, status.Leader)
 	}
 	for _, status := range askAll[lognode.Status](ctx, client, client.Cluster.Logs()) {

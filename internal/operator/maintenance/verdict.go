@@ -69,19 +69,19 @@ func (r *Recovery) fence(told map[cluster.Process]*cluster.Cluster, verb string)
 			loose |= voting.Hosts(h)
 		}
 	}
-	gateways := slices.DeleteFunc(r.entries(), func(entry string) bool { return told[cluster.GatewayAt(entry)] != nil })
+	gateways := slices.DeleteFunc(r.gateways(), func(gateway cluster.Process) bool { return told[gateway] != nil })
 	who := fmt.Sprintf("The last voters that any survivor knows of (%s)", strings.Join(r.places(voters), ", "))
 	if !last.CouldGoOn(loose) {
 		return fmt.Sprintf("%s %s fenced: they are no quorum without the witnesses and sites that answer.", who, verb)
 	}
 	text := fmt.Sprintf("%s CANNOT BE FENCED: %s are out of reach, and a quorum by themselves.\n", who, strings.Join(r.places(loose), ", "))
 	if len(gateways) == 0 {
-		text += fmt.Sprintf("Every gateway that a survivor knows of (%s) answers, and will shun them.\n", strings.Join(r.entries(), ", "))
+		text += fmt.Sprintf("Every gateway that a survivor knows of (%s) answers, and will shun them.\n", entriesOf(r.gateways()))
 	} else {
-		text += fmt.Sprintf("If they run, they can take writes through the gateway at %s until they hear from a recovered site.\n", strings.Join(gateways, ", "))
+		text += fmt.Sprintf("If they run, they can take writes through the gateway at %s until they hear from a recovered site.\n", entriesOf(gateways))
 	}
 	// A quorum can change the layout, so no survey can rule this out.
-	return text + "They can serve any entry point that was added without a survivor hearing of it.\n" +
+	return text + "They can serve any gateway that was added without a survivor hearing of it.\n" +
 		"Whatever they acknowledge will be lost too. Make sure that they are off."
 }
 
@@ -90,6 +90,16 @@ func (r *Recovery) places(hosts voting.HostSet) (names []string) {
 		names = append(names, cmp.Or(r.layout.VoterAt(h).Place(), fmt.Sprint("host ", h)))
 	}
 	return names
+}
+
+func entriesOf(gateways []cluster.Process) string {
+	var entries []string
+	for _, gateway := range gateways {
+		if !slices.Contains(entries, gateway.Place()) {
+			entries = append(entries, gateway.Place())
+		}
+	}
+	return strings.Join(entries, ", ")
 }
 
 func moment(unixNanos uint64) string {

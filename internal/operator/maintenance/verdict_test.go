@@ -19,8 +19,12 @@ func TestTheFenceIsNotOverstated(t *testing.T) {
 	if text := r.Warning(); strings.Contains(text, "no client") || !strings.Contains(text, "Make sure that they are off") {
 		t.Errorf("with no word of another entry point, it says:\n%s", text)
 	}
-	r.hearsay = map[cluster.Process]hearsay{"nyc/gateway": {Entries: []string{"nyc", "bos"}}}
+	r.hearsay = map[cluster.Process]hearsay{"nyc/gateway": {Gateways: []cluster.Process{"nyc/gateway", "bos/gateway"}}}
 	if text := r.Warning(); !strings.Contains(text, "through the gateway at bos until") {
 		t.Errorf("though nyc has heard of bos, it says:\n%s", text)
+	}
+	r.hearsay = map[cluster.Process]hearsay{"nyc/gateway": {Gateways: []cluster.Process{"nyc/gateway", "nyc/gateway-1"}}}
+	if text := r.Warning(); !strings.Contains(text, "through the gateway at nyc until") {
+		t.Errorf("though nyc has a second gateway that does not answer, it says:\n%s", text)
 	}
 }

@@ -69,6 +69,11 @@ func survey(ctx context.Context, client *operation.Client, change planner.Change
 			left = append(left, whyStillThere(place, status))
 		}
 	}
+	for _, name := range client.Cluster.AllGateways() {
+		if gateway, _ := client.Cluster.Gateway(name); gateway.Leaving && concerns(name.Place()) {
+			left = append(left, fmt.Sprintf("%s has a few seconds to answer its last commands", name))
+		}
+	}
 	for _, p := range awaited(client.Cluster, change) {
 		if !ready(ctx, client, p) {
 			left = append(left, fmt.Sprintf("waiting for %s, on %s", p, strings.Join(client.Cluster.Addresses(p), ",")))
@@ -87,7 +92,7 @@ func subjectOf(change planner.Change) string {
 	case change.AddEntry != nil:
 		return change.AddEntry.Name
 	}
-	return cmp.Or(change.Site, change.Retire, change.Readdress.Place())
+	return cmp.Or(change.Site, change.Entry, change.Retire, change.Readdress.Place())
 }
 
 func whyStillThere(place string, status lognode.Status) string {
@@ -102,6 +107,10 @@ func awaited(c *cluster.Cluster, change planner.Change) []cluster.Process {
 	switch {
 	case change.AddSite != nil, change.AddEntry != nil, change.Copies != 0:
 		return c.ProcessesAt(subjectOf(change))
+	case change.AddGateways != nil:
+		return slices.DeleteFunc(c.Gateways(change.Entry), func(p cluster.Process) bool {
+			return !slices.ContainsFunc(change.AddGateways, func(added cluster.Gateway) bool { return added.Endpoint == c.Endpoint(p) })
+		})
 	case c.Has(change.Readdress):
 		return []cluster.Process{change.Readdress}
 	}

@@ -78,12 +78,22 @@ func isIn(c *cluster.Cluster, change planner.Change) bool {
 			return false
 		}
 	}
+	for _, gateway := range change.AddGateways {
+		if !slices.ContainsFunc(c.Gateways(change.Entry), func(p cluster.Process) bool { return listens(p, gateway.Endpoint) }) {
+			return false
+		}
+	}
+	for _, name := range change.RemoveGateways {
+		if gateway, ok := c.Gateway(name); ok && !gateway.Leaving {
+			return false
+		}
+	}
 	site, hasSite := c.Site(change.Site)
 	retiree := c.HostOf(change.Retire)
 	return (change.Copies == 0 || hasSite && site.Copies == change.Copies) &&
 		(change.MoveRate == 0 || c.MoveRate == change.MoveRate) &&
 		(change.AddSite == nil || listens(cluster.LogAt(change.AddSite.Name), change.AddSite.Log)) &&
-		(change.AddEntry == nil || listens(cluster.GatewayAt(change.AddEntry.Name), change.AddEntry.Gateway)) &&
+		(change.AddEntry == nil || listens(cluster.WitnessAt(change.AddEntry.Name), change.AddEntry.Witness)) &&
 		(retiree == 0 || c.Voting().Retired.Has(retiree)) &&
 		(change.Readdress == "" || slices.Equal(c.Addresses(change.Readdress), change.Addresses))
 }

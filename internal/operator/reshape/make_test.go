@@ -59,16 +59,18 @@ func TestAChangeIsMadeOnceAcrossAChangeOfLeader(t *testing.T) {
 	}
 	at := func(host string) cluster.Endpoint { return cluster.Endpoint{Peer: host + ":1", Admin: host + ":2"} }
 	for name, change := range map[string]planner.Change{
-		"store add":     {Site: "chi", AddStores: []cluster.Endpoint{at("a")}},
-		"store drain":   {Site: "chi", Drain: []cluster.Process{"chi/store-1"}},
-		"store replace": {Site: "chi", Drain: []cluster.Process{"chi/store-1"}, AddStores: []cluster.Endpoint{at("a")}},
-		"store copies":  {Site: "chi", Copies: 2},
-		"store rate":    {MoveRate: 2 << 20},
-		"site add":      {AddSite: &cluster.Site{Name: "dal", Copies: 1, Log: at("a"), Stores: []cluster.Store{{Endpoint: at("b")}}}},
-		"entry add":     {AddEntry: &cluster.Entry{Name: "lax", Client: "a:3", Gateway: at("a"), Witness: at("b")}},
-		"site retire":   {Retire: "chi"},
-		"entry retire":  {Retire: "den"},
-		"readdress":     {Readdress: "den/witness", Addresses: []string{"a:1", "a:2"}},
+		"store add":       {Site: "chi", AddStores: []cluster.Endpoint{at("a")}},
+		"store drain":     {Site: "chi", Drain: []cluster.Process{"chi/store-1"}},
+		"store replace":   {Site: "chi", Drain: []cluster.Process{"chi/store-1"}, AddStores: []cluster.Endpoint{at("a")}},
+		"store copies":    {Site: "chi", Copies: 2},
+		"store rate":      {MoveRate: 2 << 20},
+		"site add":        {AddSite: &cluster.Site{Name: "dal", Copies: 1, Log: at("a"), Stores: []cluster.Store{{Endpoint: at("b")}}}},
+		"entry add":       {AddEntry: &cluster.Entry{Name: "lax", Gateways: []cluster.Gateway{{Endpoint: at("a"), Client: "a:3"}}, Witness: at("b")}},
+		"gateway add":     {Entry: "den", AddGateways: []cluster.Gateway{{Endpoint: at("a"), Client: "a:3"}}},
+		"gateway replace": {Entry: "den", AddGateways: []cluster.Gateway{{Endpoint: at("a"), Client: "a:3"}}, RemoveGateways: []cluster.Process{"den/gateway"}},
+		"site retire":     {Retire: "chi"},
+		"entry retire":    {Retire: "den"},
+		"readdress":       {Readdress: "den/witness", Addresses: []string{"a:1", "a:2"}},
 	} {
 		for when, first := range mishaps {
 			t.Run(name+", "+when, func(t *testing.T) {

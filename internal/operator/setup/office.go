@@ -73,7 +73,7 @@ func (o Office) Issue(c *cluster.Cluster, processes []cluster.Process, moreHosts
 	}
 	for _, p := range processes {
 		if !p.WellFormed() {
-			return fmt.Errorf("%q cannot name a process: use SITE/log, SITE/store-N, ENTRY/gateway or ENTRY/witness", p)
+			return fmt.Errorf("%q cannot name a process: use SITE/log, SITE/store-N, ENTRY/gateway, ENTRY/gateway-N or ENTRY/witness", p)
 		}
 	}
 	for _, p := range processes {

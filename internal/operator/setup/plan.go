@@ -25,7 +25,8 @@ type Plan struct {
 	Sites  []string
 	Stores int
 	Copies int // of each partition, within a site
-	// Entries are NAME=GATEWAY_HOST[,WITNESS_HOST].
+	// Entries are NAME=GATEWAY_HOST[,GATEWAY_HOST...,WITNESS_HOST]. One that names
+	// a single host has its gateway and its witness there.
 	Entries []string
 	// On each host, processes take two ports each from FirstPort on, and gateways
 	// one for clients from ClientPort on.
@@ -59,13 +60,15 @@ func (p Plan) Cluster() (*cluster.Cluster, error) {
 	}
 	for _, given := range p.Entries {
 		name, hosts, ok := parsePlace(given)
-		if !ok || len(hosts) > 2 {
-			return nil, fmt.Errorf("the entry point %q is not NAME=GATEWAY_HOST[,WITNESS_HOST]", given)
+		if !ok {
+			return nil, fmt.Errorf("the entry point %q is not NAME=GATEWAY_HOST[,GATEWAY_HOST...,WITNESS_HOST]", given)
 		}
-		c.Entries = append(c.Entries, cluster.Entry{
-			Name: name, Host: nextHost(), Client: clients.take(hosts[0]),
-			Gateway: processes.endpoint(hosts[0]), Witness: processes.endpoint(hosts[len(hosts)-1]),
-		})
+		entry := cluster.Entry{Name: name, Host: nextHost()}
+		for _, host := range hosts[:max(1, len(hosts)-1)] {
+			entry.AddGateway(processes.endpoint(host), clients.take(host))
+		}
+		entry.Witness = processes.endpoint(hosts[len(hosts)-1])
+		c.Entries = append(c.Entries, entry)
 	}
 	return c, c.Validate()
 }

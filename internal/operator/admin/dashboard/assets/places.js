@@ -60,12 +60,12 @@ export function entryPoints(status, extension) {
 }
 
 function door(status, entry, extension) {
-  const gateway = entry.writable ? ["good", "takes writes"] : entry.gateway_up ? ["warn", "waiting"] : ["bad", "down"];
+  const gateway = g => g.leaving ? ["warn", "leaving"] : g.writable ? ["good", "takes writes"] : g.up ? ["warn", "waiting"] : ["bad", "down"];
   const witness = !entry.witness_up ? ["bad", "down"] : !entry.seated ? ["warn", "not seated"] : ["good", status.panel_votes ? "votes" : "stands by"];
   const part = (name, [tone, state], title) => h(`p.part.${tone}`, { title }, h("i.led"), name, h("span", state));
   const flow = (name, f) => h("p.flow", h("span", `${number(f.per_second)} ${name}/s`), h("span", f.per_second > 0 ? `p99 ${wait(f.p99_ms)}` : ""));
   return h("article.door.card", { "data-entry": entry.name },
     h("h3", entry.name, h("small", entry.retiring ? "retiring" : entry.address), extension.entry?.(entry)),
-    part("gateway", gateway, entry.problem), part("witness", witness),
+    entry.gateways.map(g => part(g.name.split("/")[1], gateway(g), [g.address, g.problem].filter(Boolean).join(": "))), part("witness", witness),
     flow("writes", entry.writes), flow("reads", entry.reads));
 }

@@ -1,0 +1,100 @@
+package admin
+
+import (
+	"fmt"
+	"slices"
+
+	"holdout/internal/cluster"
+	"holdout/internal/gateway"
+	"holdout/internal/lognode"
+	"holdout/internal/voting"
+)
+
+// EntryStatus describes one entry point.
+type EntryStatus struct {
+	Rank      int    `json:"rank"`       // from 1
+	Address   string `json:"address"`    // of its first gateway, for clients
+	GatewayUp bool   `json:"gateway_up"` // any of them
+	WitnessUp bool   `json:"witness_up"`
+	Seated    bool   `json:"seated"` // its witness is on the panel
+	Retiring  bool   `json:"retiring"`
+	Writable  bool   `json:"writable"`          // through any of its gateways
+	Problem   string `json:"problem,omitempty"` // why not
+
+	Traffic                  // the sum of its gateways', with the worst of their latencies
+	Gateways []GatewayStatus `json:"gateways"`
+}
+
+// GatewayStatus describes one gateway.
+type GatewayStatus struct {
+	Name     cluster.Process `json:"name"`
+	Address  string          `json:"address"` // for clients
+	Up       bool            `json:"up"`
+	Leaving  bool            `json:"leaving,omitempty"`
+	Writable bool            `json:"writable"`
+	Problem  string          `json:"problem,omitempty"`
+	Traffic
+}
+
+// Traffic is what clients are doing.
+type Traffic struct {
+	Connections int          `json:"connections"`
+	Waiting     int          `json:"waiting"` // commands without an answer yet
+	Writes      gateway.Flow `json:"writes"`
+	Reads       gateway.Flow `json:"reads"`
+}
+
+func (t Traffic) plus(other Traffic) Traffic {
+	both := func(a, b gateway.Flow) gateway.Flow {
+		return gateway.Flow{PerSecond: a.PerSecond + b.PerSecond, P50: max(a.P50, b.P50), P99: max(a.P99, b.P99)}
+	}
+	return Traffic{t.Connections + other.Connections, t.Waiting + other.Waiting, both(t.Writes, other.Writes), both(t.Reads, other.Reads)}
+}
+
+func (a answers) entry(e cluster.Entry, rank int, view *lognode.Status) EntryStatus {
+	entry := EntryStatus{
+		Rank: rank, Address: e.Gateways[0].Client, Retiring: e.Retiring, Problem: "no gateway of it answers",
+		WitnessUp: a.up[cluster.WitnessAt(e.Name)], Seated: slices.Contains(view.Panel, e.Name),
+	}
+	for _, laid := range e.Gateways {
+		g := a.gateway(cluster.NthGatewayAt(e.Name, laid.Number), laid, view)
+		entry.Gateways, entry.Traffic = append(entry.Gateways, g), entry.plus(g.Traffic)
+		if g.Up && !entry.Writable {
+			entry.GatewayUp, entry.Writable, entry.Problem = true, g.Writable, g.Problem
+		}
+	}
+	return entry
+}
+
+func (a answers) gateway(name cluster.Process, laid cluster.Gateway, view *lognode.Status) GatewayStatus {
+	own, answered := a.gateways[name]
+	g := GatewayStatus{Name: name, Address: laid.Client, Up: answered, Leaving: laid.Leaving}
+	if !answered {
+		g.Problem = "does not answer"
+		return g
+	}
+	g.Traffic = Traffic{own.Connections, own.Waiting, own.Writes, own.Reads}
+	switch {
+	case a.awaitsRecovery(own):
+		g.Problem = "waits for an unfinished `holdout recover`"
+	case !own.Writable && !view.Writable:
+		g.Problem = "waits for a leader that takes writes"
+	case !own.Writable:
+		g.Problem = own.Reason
+	case !view.Writable || own.Leader != view.Site:
+		g.Problem = fmt.Sprintf("waits for %s, which takes no writes", own.Leader)
+	default:
+		g.Writable = true
+	}
+	return g
+}
+
+// awaitsRecovery reports a gateway that was fenced for an era which no log in reach has entered.
+func (a answers) awaitsRecovery(g *gateway.Status) bool {
+	for _, log := range a.logs {
+		if log.Layout >= uint64(voting.Era{Number: g.Era}.FirstTerm()) {
+			return false
+		}
+	}
+	return g.Era != 0 && len(a.logs) > 0 && !g.Writable
+}
