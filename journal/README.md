@@ -30,6 +30,7 @@ Begin with [voting-core](voting-core.md) and [leader](leader.md). In [id-storage
 | [log-on-disk](log-on-disk.md) | the log's files, and telling a torn tail from damage |
 | [store](store.md) | old versions, expiry and copies |
 | [account-storage](account-storage.md) | a cache for reads, and compacting seldom |
+| [keyed-hash](keyed-hash.md) | a secret in every hash of what clients send |
 | [id-storage](id-storage.md) | an archive for settled ids, against Pebble alone |
 | [scrub](scrub.md) | comparing copies that differ physically, and what that costs clients |
 | [backup](backup.md) | one position on many stores, and a restore that bypasses the log |

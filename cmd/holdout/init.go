@@ -42,7 +42,7 @@ Without --site, it makes the keys for the cluster.toml that is in DIR already.`,
 				if err != nil {
 					return err
 				}
-				plan.RestoredFrom = b.ID
+				plan.Backup = b
 			}
 			clusterFile := filepath.Join(args[0], "cluster.toml")
 			c, err := setup.ClusterToFound(clusterFile, plan)

@@ -3,17 +3,24 @@
 // with the description. From then on its Layout changes through the log.
 package cluster
 
+import "holdout/internal/keyhash"
+
 // Cluster is the content of a cluster file. Once shared, it never changes: see Live and Clone.
 type Cluster struct {
 	Name string `toml:"name"`
-	// ID tells this cluster from every other. Folders and connections carry it,
-	// so that a disk or a peer of another cluster is refused.
+	// ID tells this cluster from every other. See FullID.
 	ID string `toml:"id"`
+	// HashSecret keeps clients from choosing keys that collide. It is never sent to another process.
+	HashSecret keyhash.Secret `toml:"hash_secret" json:"-"`
 	// RestoredFrom is the id of the backup that the cluster started from, if any.
 	RestoredFrom string `toml:"restored_from,omitempty"`
 	Layout
 	Settings Settings `toml:"-"` // the file spells these with units: see settingsText
 }
+
+// FullID is carried by folders and connections, so that a disk or a peer of another cluster is refused.
+// It covers the secret, since a store with the wrong one would find no id, and have each paid again.
+func (c *Cluster) FullID() string { return c.ID + "." + c.HashSecret.Fingerprint() }
 
 // Site finds a site by name.
 func (c *Cluster) Site(name string) (*Site, bool) {

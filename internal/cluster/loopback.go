@@ -4,10 +4,14 @@ import (
 	"crypto/rand"
 	"fmt"
 
+	"holdout/internal/keyhash"
 	"holdout/internal/voting"
 )
 
-// Loopback describes a new cluster on one machine, with default settings, one gateway
+// KnownSecret is no secret. It puts each key in the same partition in every run of a test.
+var KnownSecret = keyhash.Secret{1, 2}
+
+// Loopback describes a new cluster on one machine, with KnownSecret, default settings, one gateway
 // at each entry point, and no proxies. It takes ports in a row from firstPort: the client addresses, then
 // two for each process.
 func Loopback(sites, entries []string, storesPerSite, firstPort int) *Cluster {
@@ -18,7 +22,7 @@ func Loopback(sites, entries []string, storesPerSite, firstPort int) *Cluster {
 	}
 	endpoint := func() Endpoint { return Endpoint{Peer: address(), Admin: address()} }
 
-	c := &Cluster{Name: "loopback", ID: rand.Text(), Settings: DefaultSettings()}
+	c := &Cluster{Name: "loopback", ID: rand.Text(), HashSecret: KnownSecret, Settings: DefaultSettings()}
 	for i, name := range entries {
 		c.Entries = append(c.Entries, Entry{Name: name, Host: voting.Host(len(sites) + i + 1)})
 		c.Entries[i].AddGateway(Endpoint{}, address())

@@ -1,15 +1,16 @@
 package cluster
 
 import (
+	"crypto/rand"
+	"encoding/binary"
 	"fmt"
 	"iter"
 	"math/bits"
 	"strconv"
 	"strings"
 
-	"github.com/cespare/xxhash/v2"
-
 	"holdout/internal/codec"
+	"holdout/internal/keyhash"
 )
 
 // Partitions is the number of hash partitions. Data on disk depends on it.
@@ -18,11 +19,17 @@ const Partitions = 256
 // Partition is one 256th of the keys. Every site holds every partition.
 type Partition uint8
 
-// KeyHash is the hash that places a key. Data on disk depends on it.
-func KeyHash(key []byte) uint64 { return xxhash.Sum64(key) }
+// NewHashSecret draws the secret of a new cluster.
+func NewHashSecret() keyhash.Secret {
+	var b [16]byte
+	rand.Read(b[:])
+	return keyhash.Secret{binary.LittleEndian.Uint64(b[:]), binary.LittleEndian.Uint64(b[8:])}
+}
 
 // PartitionOf is the top of the key's hash, so that hash order is partition order.
-func PartitionOf(key []byte) Partition { return PartitionOfHash(KeyHash(key)) }
+func PartitionOf(secret keyhash.Secret, key []byte) Partition {
+	return PartitionOfHash(secret.Hash(key))
+}
 
 // PartitionOfHash is PartitionOf, for a hash already computed.
 func PartitionOfHash(hash uint64) Partition { return Partition(hash >> 56) }

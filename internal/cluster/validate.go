@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strconv"
 
+	"holdout/internal/keyhash"
 	"holdout/internal/voting"
 )
 
@@ -22,6 +23,9 @@ func (c *Cluster) Validate() error {
 	}
 	if c.ID == "" {
 		v.fail("id is missing: give any string that no other cluster has")
+	}
+	if c.HashSecret == (keyhash.Secret{}) {
+		v.fail("hash_secret is missing: a new cluster takes the output of `openssl rand -hex 16`")
 	}
 	if len(c.Sites) == 0 {
 		v.fail("there is no [[site]]")

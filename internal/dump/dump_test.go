@@ -31,7 +31,7 @@ func (f fetched) Lookup(key []byte) ([]byte, bool) { return f[string(key)], true
 
 // records are what the engine makes of some commands.
 func records(t testing.TB) []engine.Effect {
-	x := engine.NewExecutor(fetched{}, engine.Entry{Time: moment.Time, Uptime: moment.Uptime}, time.Hour)
+	x := engine.NewExecutor(fetched{}, engine.Entry{Time: moment.Time, Uptime: moment.Uptime}, time.Hour, cluster.KnownSecret)
 	for _, line := range []string{"OPEN a 100", "OPEN b 5", "TRANSFER t a b 10", "HOLD h a b 7", "SET k v"} {
 		command, err := engine.Parse(bytes.Fields([]byte(line)))
 		must(t, err)
@@ -44,7 +44,7 @@ func encode(t testing.TB, p cluster.Partition, at Moment, effects []engine.Effec
 	var file bytes.Buffer
 	w := NewWriter(&file, p, at)
 	for _, e := range effects {
-		if cluster.PartitionOf(e.Key) == p {
+		if cluster.PartitionOf(cluster.KnownSecret, e.Key) == p {
 			must(t, w.Add(e.Key, e.Value))
 		}
 	}
@@ -53,11 +53,11 @@ func encode(t testing.TB, p cluster.Partition, at Moment, effects []engine.Effec
 }
 
 func write(t *testing.T, effects []engine.Effect) (*Backup, error) {
-	b := &Backup{Dir: t.TempDir(), Manifest: Manifest{At: moment}}
+	b := &Backup{Dir: t.TempDir(), Manifest: Manifest{HashSecret: cluster.KnownSecret, At: moment}}
 	for p := range cluster.AllPartitions().All() {
 		file := encode(t, p, moment, effects)
 		var err error
-		b.Files[p], err = Read(bytes.NewReader(file), p, moment, func(key, value []byte) error { b.Tally.Count(key, value); return nil })
+		b.Files[p], err = Read(bytes.NewReader(file), cluster.KnownSecret, p, moment, func(key, value []byte) error { b.Tally.Count(key, value); return nil })
 		must(t, errors.Join(err, os.WriteFile(b.Path(p), file, 0o600)))
 	}
 	return b, b.Seal()
@@ -68,13 +68,13 @@ func ignore(_, _ []byte) error { return nil }
 func TestEveryChangedOrMissingByteOfAFileIsNoticed(t *testing.T) {
 	effects := records(t)
 	for _, e := range effects {
-		p := cluster.PartitionOf(e.Key)
+		p := cluster.PartitionOf(cluster.KnownSecret, e.Key)
 		file := encode(t, p, moment, effects)
 		for i := range file {
 			changed := bytes.Clone(file)
 			changed[i] ^= 1 << (i % 8)
 			for what, bad := range map[string][]byte{"a change": changed, "a cut": file[:i], "an addition": append(bytes.Clone(file), 0)} {
-				if _, err := Read(bytes.NewReader(bad), p, moment, ignore); err == nil {
+				if _, err := Read(bytes.NewReader(bad), cluster.KnownSecret, p, moment, ignore); err == nil {
 					t.Fatalf("%s at byte %d of the file with %q passed", what, i, e.Key)
 				}
 			}
@@ -98,7 +98,7 @@ func TestVerifyRefusesWhatIsNotTheBackup(t *testing.T) {
 	}
 	must(t, verify())
 
-	p, manifest := cluster.PartitionOf(effects[0].Key), filepath.Join(b.Dir, manifestName)
+	p, manifest := cluster.PartitionOf(cluster.KnownSecret, effects[0].Key), filepath.Join(b.Dir, manifestName)
 	text, err := os.ReadFile(manifest)
 	must(t, err)
 	for _, c := range []struct {
@@ -142,7 +142,7 @@ func TestHeldMoneyWithoutItsHoldIsNotSealed(t *testing.T) {
 func TestAFileOfAnotherVersionIsRefusedAsSuch(t *testing.T) {
 	file := encode(t, 0, moment, nil)
 	file[2+len(magic)]++
-	if _, err := Read(bytes.NewReader(file), 0, moment, ignore); !errors.Is(err, format.ErrMismatch) {
+	if _, err := Read(bytes.NewReader(file), cluster.KnownSecret, 0, moment, ignore); !errors.Is(err, format.ErrMismatch) {
 		t.Errorf("got %v", err)
 	}
 }
@@ -150,13 +150,13 @@ func TestAFileOfAnotherVersionIsRefusedAsSuch(t *testing.T) {
 func FuzzRead(f *testing.F) {
 	effects := records(f)
 	for _, e := range effects {
-		p := cluster.PartitionOf(e.Key)
+		p := cluster.PartitionOf(cluster.KnownSecret, e.Key)
 		f.Add(byte(p), encode(f, p, moment, effects))
 	}
 	f.Add(byte(0), fmt.Appendf(nil, `{"format":%d,"at":{"time":1},"tally":{"held":7},"files":[{"bytes":1}]}`, format.Backup.Version))
 	f.Fuzz(func(_ *testing.T, p byte, data []byte) {
 		var tally engine.Tally
-		Read(bytes.NewReader(data), cluster.Partition(p), moment, func(key, value []byte) error { tally.Count(key, value); return nil })
+		Read(bytes.NewReader(data), cluster.KnownSecret, cluster.Partition(p), moment, func(key, value []byte) error { tally.Count(key, value); return nil })
 		new(Manifest).decode(data)
 	})
 }

@@ -23,6 +23,7 @@ import (
 	"holdout/internal/codec"
 	"holdout/internal/engine"
 	"holdout/internal/format"
+	"holdout/internal/keyhash"
 	"holdout/internal/voting"
 )
 
@@ -101,7 +102,7 @@ type Visitor func(key, value []byte) error
 var errCutShort = errors.New("it is cut short")
 
 // Read goes through a file, which must be of this partition and moment.
-func Read(from io.Reader, p cluster.Partition, at Moment, visit Visitor) (File, error) {
+func Read(from io.Reader, secret keyhash.Secret, p cluster.Partition, at Moment, visit Visitor) (File, error) {
 	r := reader{from: bufio.NewReaderSize(from, bufferBytes), sum: sha256.New()}
 	if err := r.begin(p, at); err != nil {
 		return File{}, err
@@ -113,7 +114,7 @@ func Read(from io.Reader, p cluster.Partition, at Moment, visit Visitor) (File, 
 			return File{}, err
 		case len(key)+len(value) == 0:
 			return r.finish()
-		case !engine.Sound(key, value) || !engine.Lasting(key, value, at.Time, at.Uptime) || cluster.PartitionOf(key) != p:
+		case !engine.Sound(key, value) || !engine.Lasting(key, value, at.Time, at.Uptime) || cluster.PartitionOf(secret, key) != p:
 			return File{}, fmt.Errorf("it is damaged: what ends at byte %d is no record of partition %d", r.bytes, p)
 		}
 		if err := visit(key, value); err != nil {

@@ -18,18 +18,20 @@ import (
 	"holdout/internal/engine"
 	"holdout/internal/folder"
 	"holdout/internal/format"
+	"holdout/internal/keyhash"
 )
 
 const manifestName = "manifest.json"
 
 // Manifest describes a backup. A folder without one holds no backup.
 type Manifest struct {
-	Format    uint64       `json:"format"`
-	ID        string       `json:"id"` // the hash of all the other fields
-	Cluster   string       `json:"cluster"`
-	ClusterID string       `json:"cluster_id"`
-	At        Moment       `json:"at"`
-	Tally     engine.Tally `json:"tally"`
+	Format     uint64         `json:"format"`
+	ID         string         `json:"id"` // the hash of all the other fields
+	Cluster    string         `json:"cluster"`
+	ClusterID  string         `json:"cluster_id"`
+	HashSecret keyhash.Secret `json:"hash_secret"` // it placed the records, and is part of those of ids
+	At         Moment         `json:"at"`
+	Tally      engine.Tally   `json:"tally"`
 
 	Files [cluster.Partitions]File `json:"files"`
 }
@@ -44,6 +46,9 @@ type Backup struct {
 func (b *Backup) Path(p cluster.Partition) string {
 	return filepath.Join(b.Dir, fmt.Sprintf("partition-%03d", p))
 }
+
+// Seed makes a new cluster one that starts from this backup.
+func (m *Manifest) Seed(c *cluster.Cluster) { c.RestoredFrom, c.HashSecret = m.ID, m.HashSecret }
 
 // Bytes is the size of all the files.
 func (m *Manifest) Bytes() (sum int64) {
@@ -75,7 +80,7 @@ func (b *Backup) Seal() error {
 	if err := folder.SyncDir(b.Dir); err != nil {
 		return err
 	}
-	return folder.WriteFile(filepath.Join(b.Dir, manifestName), append(text, '\n'))
+	return folder.WriteSecret(filepath.Join(b.Dir, manifestName), append(text, '\n'))
 }
 
 // balanced checks the one equation that spans partitions. A hold and its payer
@@ -125,7 +130,7 @@ func (b *Backup) Walk(ctx context.Context, p cluster.Partition, visit Visitor) e
 	}
 	defer f.Close()
 	defer context.AfterFunc(ctx, func() { f.Close() })()
-	found, err := Read(f, p, b.At, visit)
+	found, err := Read(f, b.HashSecret, p, b.At, visit)
 	if err == nil && found != b.Files[p] {
 		err = errors.New("it is not the file that the manifest lists")
 	}

@@ -33,8 +33,8 @@ const (
 	opPersist
 	opOpen // numbers: the balance
 	opBalance
-	opTransfer // keys: the id, then from and to for each leg; numbers: the amounts; values: the fingerprint
-	opHold     // keys: id, from, to; numbers: the amount, milliseconds or 0; values: the fingerprint
+	opTransfer // keys: the id, then from and to for each leg; numbers: the amounts
+	opHold     // keys: id, from, to; numbers: the amount, milliseconds or 0
 	opCapture  // numbers: the amount, or 0 for all
 	opRelease
 	opLookup

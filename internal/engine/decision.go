@@ -31,6 +31,16 @@ var stateNames = [...]string{
 
 func (s state) granted() bool { return s >= stateHeld }
 
+// fingerprint stands for the arguments of a transfer or a hold in the record of its id,
+// so the record is small however many legs there were. It is a keyed hash, or a client
+// could craft two transfers that pass for one. Records thus depend on how these two are packed.
+type fingerprint [12]byte
+
+func (m *machine) fingerprint(c Command) fingerprint {
+	sum := m.secret.WideHash(c.body)
+	return fingerprint(sum[:])
+}
+
 // decision is the record of an id. These are most of the data, so it keeps
 // only what a repeat needs: about 21 bytes for a transfer.
 type decision struct {

@@ -3,6 +3,8 @@ package engine
 import (
 	"fmt"
 	"time"
+
+	"holdout/internal/keyhash"
 )
 
 // Executor runs commands in order and gathers their effects into log entries.
@@ -19,8 +21,8 @@ type Executor struct {
 
 // NewExecutor continues the log after the entry whose header is in last.
 // Ids will be remembered for idRetention of Uptime from when they settle.
-func NewExecutor(base View, last Entry, idRetention time.Duration) *Executor {
-	return &Executor{machine: machine{base: base, now: last.Time, uptime: last.Uptime, idRetention: idRetention}, writes: last.Writes}
+func NewExecutor(base View, last Entry, idRetention time.Duration, secret keyhash.Secret) *Executor {
+	return &Executor{machine: machine{base: base, now: last.Time, uptime: last.Uptime, idRetention: idRetention, secret: secret}, writes: last.Writes}
 }
 
 // Advance tells the time by the leader's wall clock. The log's time follows it

@@ -6,6 +6,8 @@ import (
 	"slices"
 	"strings"
 	"testing"
+
+	"holdout/internal/keyhash"
 )
 
 func TestEffectsOnOneKeyCoalesce(t *testing.T) {
@@ -68,7 +70,7 @@ func TestAnUnfetchedIDIsNeverTakenForANewOne(t *testing.T) {
 			t.Error("the transfer ran")
 		}
 	}()
-	NewExecutor(Records{"aa": nil, "ab": nil}, Entry{}, testRetention).Run(mustParse(t, "TRANSFER t a b 1"))
+	NewExecutor(Records{"aa": nil, "ab": nil}, Entry{}, testRetention, keyhash.Secret{1, 2}).Run(mustParse(t, "TRANSFER t a b 1"))
 }
 
 func TestLimitsOfOneCommand(t *testing.T) {
@@ -183,7 +185,7 @@ func BenchmarkTransfer(b *testing.B) {
 	w := newWorld(b)
 	w.expect("OPEN a 1000000000", "1")
 	view := accountsOnly{Records{}, w.stored["aa"].Value}
-	x := NewExecutor(view, w.last, testRetention)
+	x := NewExecutor(view, w.last, testRetention, keyhash.Secret{1, 2})
 	batch := Batch{Stream: x.Register()}
 	for i := range benchmarkBatch {
 		c, _ := Parse(transferArgs(i))
@@ -218,6 +220,18 @@ func BenchmarkParseTransfer(b *testing.B) {
 	for b.Loop() {
 		if _, err := Parse(args); err != nil {
 			b.Fatal(err)
+		}
+	}
+}
+
+// A record keeps this hash for a day, so a change to it would refuse every retry across an upgrade.
+func TestFingerprintsNeverChangeAndNeedTheSecret(t *testing.T) {
+	of := func(secret keyhash.Secret, line string) string {
+		return fmt.Sprintf("%x", (&machine{secret: secret}).fingerprint(mustParse(t, line)))
+	}
+	for line, want := range map[string]string{"TRANSFER t a b 1 b c 2": "ee7757acb1f18991a505c2cd", "HOLD h a b 1 EX 5": "6e4b5aef2f023029d59046eb"} {
+		if got := of(keyhash.Secret{1, 2}, line); got != want || got == of(keyhash.Secret{1, 3}, line) {
+			t.Errorf("%s has the fingerprint %s", line, got)
 		}
 	}
 }

@@ -63,7 +63,7 @@ func FuzzReadCommand(f *testing.F) {
 
 func TestTheLeaderRefusesForgedCommands(t *testing.T) {
 	pay := func(names string, amount int64) Command {
-		return draft{code: opTransfer, names: words(names), numbers: []int64{amount}, values: [][]byte{make([]byte, len(fingerprint{}))}}.pack()
+		return draft{code: opTransfer, names: words(names), numbers: []int64{amount}}.pack()
 	}
 	wrongNamespace := mustParse(t, "SET x 1")
 	wrongNamespace.body[4] = NamespaceAccount

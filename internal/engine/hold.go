@@ -10,10 +10,10 @@ var (
 func replySettled(s state) Reply { return Error("SETTLED the hold is already " + stateNames[s]) }
 
 // hold sets the amount aside. The payee must exist, but is not touched before a capture.
-func (m *machine) hold(o operation) Reply {
+func (m *machine) hold(o operation, arguments fingerprint) Reply {
 	id, from, to := o.keys.bytes(), o.keys.bytes(), o.keys.bytes()
 	amount, ms := o.numbers.number(), o.numbers.number()
-	d := decision{arguments: fingerprint(o.values.bytes())}
+	d := decision{arguments: arguments}
 	if first := m.decision(id); first.state == stateVoided {
 		return replySettled(first.state)
 	} else if first.state != stateUnknown {

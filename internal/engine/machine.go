@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"holdout/internal/codec"
+	"holdout/internal/keyhash"
 )
 
 // machine is what a command sees while it runs.
@@ -13,6 +14,7 @@ type machine struct {
 	now         Time // the command's stamp
 	uptime      Uptime
 	idRetention time.Duration
+	secret      keyhash.Secret
 	changes     changes
 	arena       arena
 }
@@ -82,9 +84,9 @@ func (m *machine) execute(c Command) Reply {
 	case opBalance:
 		return m.balance(o.keys)
 	case opTransfer:
-		return m.transfer(o)
+		return m.transfer(o, m.fingerprint(c))
 	case opHold:
-		return m.hold(o)
+		return m.hold(o, m.fingerprint(c))
 	case opCapture:
 		return m.capture(o.keys.bytes(), o.numbers.number())
 	case opRelease:

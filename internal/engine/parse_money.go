@@ -2,9 +2,6 @@ package engine
 
 import (
 	"bytes"
-	"crypto/sha256"
-
-	"holdout/internal/codec"
 )
 
 var (
@@ -12,32 +9,6 @@ var (
 	replyBadBalance = Error("ERR an opening balance must be zero or a positive 64-bit integer")
 	replySelfPay    = Error("ERR the payer and the payee are the same account")
 )
-
-// fingerprint stands for the arguments of a transfer or a hold in the record of
-// its id, so the record is small however many legs there were. It is a prefix
-// of their SHA-256: with a fast hash, a client could craft two transfers that
-// pass for one. The gateway computes it, to spare the leader.
-type fingerprint [12]byte
-
-func (d draft) fingerprint() fingerprint {
-	var space [128]byte
-	b := append(space[:0], byte(d.code))
-	b = codec.AppendUint(b, len(d.names))
-	for _, name := range d.names {
-		b = codec.AppendBytes(b, name)
-	}
-	for _, n := range d.numbers {
-		b = codec.AppendInt(b, n)
-	}
-	sum := sha256.Sum256(b)
-	return fingerprint(sum[:])
-}
-
-func (d draft) fingerprinted() (Command, error) {
-	sum := d.fingerprint()
-	d.values = [][]byte{sum[:]}
-	return d.checked()
-}
 
 func parseAmount(arg []byte) (int64, bool) {
 	amount, ok := parseInteger(arg)
@@ -82,7 +53,7 @@ func parseTransfer(args [][]byte) (Command, error) {
 		}
 		names, amounts = append(names, legs[0], legs[1]), append(amounts, amount)
 	}
-	return draft{code: opTransfer, names: names, numbers: amounts}.fingerprinted()
+	return draft{code: opTransfer, names: names, numbers: amounts}.checked()
 }
 
 func parseHold(args [][]byte) (Command, error) {
@@ -104,7 +75,7 @@ func parseHold(args [][]byte) (Command, error) {
 			return failing(invalidExpiry("hold"))
 		}
 	}
-	return draft{code: opHold, names: args[:3], numbers: []int64{amount, ms}}.fingerprinted()
+	return draft{code: opHold, names: args[:3], numbers: []int64{amount, ms}}.checked()
 }
 
 func parseCapture(args [][]byte) (Command, error) {

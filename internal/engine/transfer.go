@@ -2,8 +2,8 @@ package engine
 
 // transfer posts all the legs or none, and records the outcome under the id. An
 // overflow is no outcome: it leaves the id unspent.
-func (m *machine) transfer(o operation) Reply {
-	id, arguments := o.keys.bytes(), fingerprint(o.values.bytes())
+func (m *machine) transfer(o operation, arguments fingerprint) Reply {
+	id := o.keys.bytes()
 	if first := m.decision(id); first.state != stateUnknown {
 		return first.repeat(arguments)
 	}

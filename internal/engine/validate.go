@@ -50,9 +50,9 @@ func (o operation) wellShaped() bool {
 	case opSetNX, opMSet, opMSetNX:
 		return keys > 0 && shape == [3]int{keys, 0, keys}
 	case opTransfer:
-		return numbers > 0 && shape == [3]int{1 + 2*numbers, numbers, 1}
+		return numbers > 0 && shape == [3]int{1 + 2*numbers, numbers, 0}
 	case opHold:
-		return shape == [3]int{3, 2, 1}
+		return shape == [3]int{3, 2, 0}
 	case opExec:
 		return keys == numbers
 	}
@@ -80,10 +80,7 @@ func (o operation) validLegs() bool {
 			return false
 		}
 	}
-	if o.code == opHold && o.numbers.number() < 0 {
-		return false
-	}
-	return len(o.values.bytes()) == len(fingerprint{})
+	return o.code != opHold || o.numbers.number() >= 0
 }
 
 func (o operation) validTransaction() bool {

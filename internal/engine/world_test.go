@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"holdout/internal/codec"
+	"holdout/internal/keyhash"
 )
 
 const (
@@ -36,7 +37,7 @@ func newWorld(t testing.TB) *world {
 // failOver starts a new leader, which loses the unfinished entry.
 func (w *world) failOver() {
 	clear(w.fetched)
-	w.x = NewExecutor(w.fetched, Entry{Time: w.last.Time, Uptime: w.last.Uptime, Writes: w.last.Writes}, testRetention)
+	w.x = NewExecutor(w.fetched, Entry{Time: w.last.Time, Uptime: w.last.Uptime, Writes: w.last.Writes}, testRetention, keyhash.Secret{1, 2})
 	w.x.Advance(w.wall)
 }
 

@@ -59,7 +59,7 @@ func (f *Folder) claim(want identity) error {
 	case got.Format != want.Format:
 		return format.Folder.Check(got.Format)
 	case got.Cluster != want.Cluster:
-		return fmt.Errorf("%w: it belongs to cluster %s, not %s; check the cluster file and the path", ErrForeign, got.Cluster, want.Cluster)
+		return fmt.Errorf("%w: it belongs to cluster %s, not %s; check the id and hash_secret in the cluster file, and the path", ErrForeign, got.Cluster, want.Cluster)
 	case got.Process != want.Process:
 		return fmt.Errorf("%w: it belongs to %s, not %s; check the path", ErrForeign, got.Process, want.Process)
 	}

@@ -15,7 +15,7 @@ import (
 func keyIn(store int) string {
 	for n := 0; ; n++ {
 		key := fmt.Sprint("key", n)
-		if cluster.PartitionOf(append([]byte{engine.NamespaceKey}, key...)).StoreNumber(testStores) == store {
+		if cluster.PartitionOf(cluster.KnownSecret, append([]byte{engine.NamespaceKey}, key...)).StoreNumber(testStores) == store {
 			return key
 		}
 	}

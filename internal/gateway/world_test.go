@@ -121,7 +121,7 @@ func newWorld(t *testing.T, adjust ...func(*limits)) *world {
 		networks: map[cluster.Process]*transport.Network{}, leader: "ash/log", term: 1,
 		history: history{versions: map[string][]version{}},
 	}
-	w.executor = engine.NewExecutor(&w.history, engine.Entry{Time: engine.TimeOf(time.Now())}, time.Hour)
+	w.executor = engine.NewExecutor(&w.history, engine.Entry{Time: engine.TimeOf(time.Now())}, time.Hour, cluster.KnownSecret)
 	w.history.add(w.executor.Finish())
 	quiet := slog.New(slog.DiscardHandler)
 	for _, p := range append(c.Logs(), c.Stores("ash")...) {
@@ -212,7 +212,7 @@ func (w *world) fetch(m *wire.Read) {
 	at := w.history.last()
 	var answers [testStores]wire.Fetched
 	for slot, key := range m.Keys {
-		a := &answers[cluster.PartitionOf(key).StoreNumber(testStores)]
+		a := &answers[cluster.PartitionOf(cluster.KnownSecret, key).StoreNumber(testStores)]
 		a.Slots, a.Values = append(a.Slots, uint32(slot)), append(a.Values, w.history.at(at, key))
 	}
 	if m.Scan != nil {
@@ -228,13 +228,13 @@ func (w *world) fetch(m *wire.Read) {
 func (h *history) page(scan *wire.Scan) (page wire.Fetched) {
 	var keys [][]byte
 	for key := range h.versions {
-		if key[0] == engine.NamespaceKey && cluster.KeyHash([]byte(key)) >= scan.From {
+		if key[0] == engine.NamespaceKey && cluster.KnownSecret.Hash([]byte(key)) >= scan.From {
 			keys = append(keys, []byte(key))
 		}
 	}
-	slices.SortFunc(keys, func(a, b []byte) int { return cmp.Compare(cluster.KeyHash(a), cluster.KeyHash(b)) })
+	slices.SortFunc(keys, func(a, b []byte) int { return cmp.Compare(cluster.KnownSecret.Hash(a), cluster.KnownSecret.Hash(b)) })
 	if len(keys) > scan.Limit {
-		keys, page.Next = keys[:scan.Limit], cluster.KeyHash(keys[scan.Limit])
+		keys, page.Next = keys[:scan.Limit], cluster.KnownSecret.Hash(keys[scan.Limit])
 	}
 	for _, key := range keys {
 		page.Keys, page.Values = append(page.Keys, key), append(page.Values, h.at(h.last(), key))

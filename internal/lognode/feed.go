@@ -6,6 +6,7 @@ import (
 
 	"holdout/internal/cluster"
 	"holdout/internal/engine"
+	"holdout/internal/keyhash"
 	"holdout/internal/lognode/copies"
 	"holdout/internal/voting"
 	"holdout/internal/wire"
@@ -29,7 +30,8 @@ const (
 // Invariant: a store is sent only released entries, and only right after a
 // position that it shares with the log, in term as well as index.
 type feed struct {
-	log voting.Log
+	log    voting.Log
+	secret keyhash.Secret
 
 	report     wire.Report
 	heard      bool
@@ -112,7 +114,7 @@ func (f *feed) fill(now voting.Time, apply *wire.Apply, released voting.Index) e
 			return err
 		}
 		applied.Effects = slices.DeleteFunc(applied.Effects, func(e engine.Effect) bool {
-			return !apply.Partitions.Has(cluster.PartitionOf(e.Key))
+			return !apply.Partitions.Has(cluster.PartitionOf(f.secret, e.Key))
 		})
 		apply.Entries = append(apply.Entries, applied)
 		f.sent = applied.Position

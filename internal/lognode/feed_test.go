@@ -47,7 +47,7 @@ func makeLog(t *testing.T, base voting.Position, kinds string) *wal.Log {
 var genesis = voting.Position{Term: 1, Index: 1}
 
 func newFeed(log voting.Log, applied voting.Position) *feed {
-	f := &feed{log: log}
+	f := &feed{log: log, secret: cluster.KnownSecret}
 	f.observe(0, wire.Report{Applied: applied, Feed: cluster.AllPartitions()})
 	return f
 }
@@ -81,7 +81,7 @@ func TestStoresGetOnlyReleasedEntries(t *testing.T) {
 func TestStoresGetOnlyTheirPartitions(t *testing.T) {
 	f := newFeed(makeLog(t, genesis, "d"), genesis)
 	var one cluster.PartitionSet
-	one.Add(cluster.PartitionOf([]byte("k7")))
+	one.Add(cluster.PartitionOf(cluster.KnownSecret, []byte("k7")))
 	f.observe(0, wire.Report{Applied: genesis, Feed: one})
 	if effects := wantFed(t, f, 0, 2, 2).Entries[0].Effects; len(effects) != 1 || string(effects[0].Key) != "k7" {
 		t.Fatalf("the store is sent %v", effects)

@@ -42,7 +42,7 @@ func (s *Server) runFeeds(ctx context.Context) error {
 func (s *Server) runFeed(ctx context.Context, store cluster.Process) error {
 	reported, stop := s.stores.watch(store)
 	defer stop()
-	f := &feed{log: s.log}
+	f := &feed{log: s.log, secret: s.layout.Current().HashSecret}
 	ticker := time.NewTicker(feedKeepAlive / 2)
 	defer ticker.Stop()
 	for ctx.Err() == nil {

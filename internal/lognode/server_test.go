@@ -110,7 +110,7 @@ func TestReadAsksEveryStoreForOnePosition(t *testing.T) {
 			t.Errorf("%s is asked %+v", store, fetch)
 		}
 		for i, key := range fetch.Keys {
-			if asked++; store.Place() != "chi" || !c.PartitionsOf(store).Has(cluster.PartitionOf(key)) || string(read.Keys[fetch.Slots[i]]) != string(key) {
+			if asked++; store.Place() != "chi" || !c.PartitionsOf(store).Has(cluster.PartitionOf(cluster.KnownSecret, key)) || string(read.Keys[fetch.Slots[i]]) != string(key) {
 				t.Errorf("%s is asked for %q, as number %d", store, key, fetch.Slots[i])
 			}
 		}

@@ -13,7 +13,7 @@ import (
 // neither obeys the request nor is mistaken for ours.
 const identityHeader = "Holdout-Process"
 
-func identity(c *cluster.Cluster, p cluster.Process) string { return string(p) + " " + c.ID }
+func identity(c *cluster.Cluster, p cluster.Process) string { return string(p) + " " + c.FullID() }
 
 // Identify signs a process's answers, and refuses requests meant for another.
 func Identify(c *cluster.Cluster, self cluster.Process, next http.Handler) http.Handler {

@@ -56,7 +56,7 @@ func (c Config) OpenFolder(role cluster.Role) (*folder.Folder, error) {
 	if err := c.belongs(newest, role); err != nil {
 		return nil, err
 	}
-	dir, err := folder.Open(c.Disk(), c.Dir, seed.ID, c.Self)
+	dir, err := folder.Open(c.Disk(), c.Dir, seed.FullID(), c.Self)
 	if err != nil {
 		return nil, err
 	}

@@ -24,7 +24,8 @@ const (
 
 func benchReplica(b *testing.B) *replica {
 	r, err := openReplica(environment{
-		shelf: shelf{vfs.Default, b.TempDir()}, budget: divide(cluster.DefaultSettings().StoreMemoryBytes),
+		secret: cluster.KnownSecret,
+		shelf:  shelf{vfs.Default, b.TempDir()}, budget: divide(cluster.DefaultSettings().StoreMemoryBytes),
 		tuning: defaultTuning, clock: clock.System(),
 		log: slog.New(slog.DiscardHandler), stop: func(err error) { b.Error(err) },
 	}, mark{}, holdingAll(0, cluster.AllPartitions()))

@@ -28,7 +28,7 @@ func (r *replica) hashAhead(n int, key func(int) []byte) iter.Seq2[int, uint64] 
 			batch, prefetch := hashes[:min(len(hashes), n-first)], wanted[:0]
 			for i := range batch {
 				key := key(first + i)
-				if batch[i] = cluster.KeyHash(key); cacheable(key) {
+				if batch[i] = r.secret.Hash(key); cacheable(key) {
 					prefetch = append(prefetch, batch[i])
 				}
 			}
@@ -68,7 +68,7 @@ func (v *view) cached(space *[]byte, key []byte, hash uint64) (value []byte, ok 
 // offerToCache tells the cache what Pebble had for a key that is in none of the layers.
 func (v *view) offerToCache(key, value []byte) {
 	if value != nil && cacheable(key) {
-		v.replica.cache.Offer(key, cluster.KeyHash(key), value, v.at.Index)
+		v.replica.cache.Offer(key, v.replica.secret.Hash(key), value, v.at.Index)
 	}
 }
 
@@ -130,7 +130,7 @@ func (v *view) warm(s span, bytesLeft *int64, stride *stride) bool {
 	err := v.walk(s, func(path []byte, record record) bool {
 		stride.step()
 		key := keyOfPath(path)
-		r.cache.Fill(key, cluster.KeyHash(key), record.value, v.at.Index)
+		r.cache.Fill(key, r.secret.Hash(key), record.value, v.at.Index)
 		*bytesLeft -= int64(len(key) + len(record.value))
 		goOn = *bytesLeft > 0 && r.closing.Err() == nil
 		return goOn

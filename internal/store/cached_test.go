@@ -48,7 +48,7 @@ func (s *running) mostlyCached() bool {
 	defer v.close()
 	known, space := 0, []byte{}
 	for _, key := range keys {
-		if value, ok := v.cached(&space, key, cluster.KeyHash(key)); ok {
+		if value, ok := v.cached(&space, key, cluster.KnownSecret.Hash(key)); ok {
 			if known++; string(value) != string(state[string(key)]) {
 				s.log.Fatalf("%q is cached as %q, want %q", key, value, state[string(key)])
 			}
@@ -136,6 +136,6 @@ func TestWarmingDoesNotBringBackAKeyDeletedMeanwhile(t *testing.T) {
 	defer v.close()
 	s.await(r.add(engine.Effect{Key: gone}))
 	left := int64(1 << 20)
-	v.warm(clientSpan(cluster.PartitionOf(gone)), &left, v.replica.stride(0))
+	v.warm(clientSpan(cluster.PartitionOf(cluster.KnownSecret, gone)), &left, v.replica.stride(0))
 	s.expectAll()
 }

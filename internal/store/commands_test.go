@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"time"
 
+	"holdout/internal/cluster"
 	"holdout/internal/engine"
 )
 
@@ -14,7 +15,7 @@ func (nothing) Lookup([]byte) ([]byte, bool) { return nil, true }
 
 // lastIDEffect runs commands on an empty state, and gives what they leave under their id.
 func lastIDEffect(now engine.Uptime, retention time.Duration, commands ...string) (id engine.Effect) {
-	x := engine.NewExecutor(nothing{}, engine.Entry{Uptime: now}, retention)
+	x := engine.NewExecutor(nothing{}, engine.Entry{Uptime: now}, retention, cluster.KnownSecret)
 	for _, line := range commands {
 		c, err := engine.Parse(bytes.Fields([]byte(line)))
 		if err != nil {

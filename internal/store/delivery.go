@@ -11,6 +11,7 @@ import (
 	"holdout/internal/cluster"
 	"holdout/internal/codec"
 	"holdout/internal/engine"
+	"holdout/internal/keyhash"
 	"holdout/internal/store/ids"
 	"holdout/internal/voting"
 )
@@ -96,8 +97,8 @@ func appendCargo(b, key []byte, r record) []byte {
 	return codec.AppendBytes(codec.AppendInt(codec.AppendBytes(b, key), r.due), r.value)
 }
 
-func (c *cargo) add(p cluster.Partition, key []byte, r record) error {
-	hash := cluster.KeyHash(key)
+func (c *cargo) add(secret keyhash.Secret, p cluster.Partition, key []byte, r record) error {
+	hash := secret.Hash(key)
 	if cluster.PartitionOfHash(hash) != p {
 		return fmt.Errorf("partition %d has a key of partition %d", p, cluster.PartitionOfHash(hash))
 	}
@@ -112,7 +113,7 @@ func (c *cargo) add(p cluster.Partition, key []byte, r record) error {
 }
 
 // read replaces the cargo by that of a piece, in the same memory.
-func (c *cargo) read(piece *codec.Reader, p cluster.Partition) error {
+func (c *cargo) read(piece *codec.Reader, secret keyhash.Secret, p cluster.Partition) error {
 	*c = cargo{changes: c.changes[:0], paths: c.paths[:0], settled: c.settled[:0], bytes: uint64(piece.Len())}
 	for piece.Len() > 0 {
 		key := piece.Bytes()
@@ -120,7 +121,7 @@ func (c *cargo) read(piece *codec.Reader, p cluster.Partition) error {
 		if piece.Err() != nil {
 			return fmt.Errorf("a piece of partition %d is malformed", p)
 		}
-		if err := c.add(p, key, r); err != nil {
+		if err := c.add(secret, p, key, r); err != nil {
 			return err
 		}
 	}

@@ -130,7 +130,7 @@ func (p *pass) searchIndex(q queue, upTo int) error {
 			firstLeft, p.unfinished = min(firstLeft, due), p.unfinished || len(p.keys) < upTo
 			break
 		}
-		current, err := p.view.get(path, cluster.KeyHash(keyOfPath(path)))
+		current, err := p.view.get(path, p.view.replica.secret.Hash(keyOfPath(path)))
 		if err != nil {
 			return err
 		}
@@ -157,7 +157,7 @@ func (p *pass) searchLayers(q queue, upTo int) {
 				continue
 			}
 			path := l.path(v)
-			if current, _ := p.view.recent(path, cluster.KeyHash(keyOfPath(path))); current.due == v.due {
+			if current, _ := p.view.recent(path, p.view.replica.secret.Hash(keyOfPath(path))); current.due == v.due {
 				p.add(path)
 			}
 		}

@@ -74,7 +74,7 @@ func TestNomineesAreWhatIsDueNow(t *testing.T) {
 			s.expectNominees(100, hold)
 			s.expectNominees(300, hold, id, item)
 			var only cluster.PartitionSet
-			only.Add(cluster.PartitionOf(id.Key))
+			only.Add(cluster.PartitionOf(cluster.KnownSecret, id.Key))
 			if got := s.nominate(only, 300, 100); len(got) != 1 || !has(got, id.Key) {
 				t.Fatalf("of one partition, nominated %q", got)
 			}

@@ -6,12 +6,14 @@ import (
 	"time"
 
 	"holdout/internal/clock"
+	"holdout/internal/keyhash"
 	"holdout/internal/process"
 )
 
 // environment is what a replica needs from its server.
 type environment struct {
 	shelf  shelf
+	secret keyhash.Secret
 	budget budget
 	tuning tuning
 	clock  clock.Clock
@@ -24,7 +26,7 @@ func newEnvironment(config process.Config, on shelf, t tuning, stop func(error))
 	if memoryBytes < minMemoryBytes {
 		return environment{}, fmt.Errorf("store_memory must be at least %d MiB", minMemoryBytes>>20)
 	}
-	return environment{shelf: on, budget: divide(memoryBytes), tuning: t, clock: config.Clock, log: config.Logger, stop: stop}, nil
+	return environment{shelf: on, secret: config.Layout.Current().HashSecret, budget: divide(memoryBytes), tuning: t, clock: config.Clock, log: config.Logger, stop: stop}, nil
 }
 
 // tuning holds the times that tests shorten or lengthen.

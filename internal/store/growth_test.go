@@ -30,7 +30,8 @@ const (
 // CPU time of the whole process for one id; the last is of as many expiring as coming.
 func BenchmarkIDs(b *testing.B) {
 	r, err := openReplica(environment{
-		shelf: shelf{vfs.Default, b.TempDir()}, budget: divide(*peakMemory << 20),
+		secret: cluster.KnownSecret,
+		shelf:  shelf{vfs.Default, b.TempDir()}, budget: divide(*peakMemory << 20),
 		tuning: defaultTuning, clock: clock.System(),
 		log: slog.New(slog.DiscardHandler), stop: func(err error) { b.Error(err) },
 	}, mark{}, holdingAll(0, cluster.AllPartitions()))

@@ -112,7 +112,7 @@ func key(namespace byte, i int) []byte { return fmt.Appendf(nil, "%c%d", namespa
 
 func keysIn(partitions cluster.PartitionSet) (keys [][]byte) {
 	for _, key := range universe {
-		if partitions.Has(cluster.PartitionOf(key)) {
+		if partitions.Has(cluster.PartitionOf(cluster.KnownSecret, key)) {
 			keys = append(keys, key)
 		}
 	}

@@ -54,7 +54,7 @@ func TestAMoveIsThrottledShowsProgressAndGoesOnAfterACrash(t *testing.T) {
 	const rate, moved = 400_000, cluster.Partition(0)
 	l.cluster.MoveRate = rate
 	for i := 0; len(l.keys) < 400; i++ {
-		if key := fmt.Appendf(nil, "%c%01000d", engine.NamespaceID, i); cluster.PartitionOf(key) == moved {
+		if key := fmt.Appendf(nil, "%c%01000d", engine.NamespaceID, i); cluster.PartitionOf(cluster.KnownSecret, key) == moved {
 			l.keys = append(l.keys, key)
 			l.add(l.effect(key, "TRANSFER t a b 1"))
 		}
@@ -207,11 +207,11 @@ func TestACondemnedPartitionIsFetchedAfreshFromTheNamedPeer(t *testing.T) {
 		r := s.replica.Load()
 		b := r.newBatch(0)
 		for _, key := range keysIn(only(bad)) {
-			b.put(appendPath(nil, key, cluster.KeyHash(key)), record{value: []byte("wrong")})
-			r.cache.Put(key, cluster.KeyHash(key), []byte("wrong"), l.last())
+			b.put(appendPath(nil, key, cluster.KnownSecret.Hash(key)), record{value: []byte("wrong")})
+			r.cache.Put(key, cluster.KnownSecret.Hash(key), []byte("wrong"), l.last())
 		}
 		for _, key := range l.keys {
-			if cluster.PartitionOf(key) == bad && l.now[string(key)] == nil {
+			if cluster.PartitionOf(cluster.KnownSecret, key) == bad && l.now[string(key)] == nil {
 				b.settled = append(b.settled, ids.Record{Key: key, Value: l.effect(nil, "TRANSFER t a b 1").Value})
 			}
 		}

@@ -39,7 +39,7 @@ func newShuffle(t *testing.T, seed uint64) *shuffle {
 	s.tuning.linger, s.tuning.copyRound = 20*time.Millisecond, 50*time.Millisecond
 	s.tuning.keepVersions, s.tuning.flushEvery = 30*time.Millisecond, 40*time.Millisecond
 	for i := 0; len(s.keys) < 60*shuffled; i++ {
-		if key := key(engine.NamespaceID, i); cluster.PartitionOf(key) < shuffled {
+		if key := key(engine.NamespaceID, i); cluster.PartitionOf(cluster.KnownSecret, key) < shuffled {
 			s.keys = append(s.keys, key)
 		}
 	}
@@ -75,7 +75,7 @@ func (s *shuffle) probe(store *running, p cluster.Partition, back voting.Index) 
 		return false
 	}
 	at := max(r.applied().Index, back) - back
-	keys := slices.DeleteFunc(slices.Concat(s.plain, s.keys), func(key []byte) bool { return cluster.PartitionOf(key) != p })
+	keys := slices.DeleteFunc(slices.Concat(s.plain, s.keys), func(key []byte) bool { return cluster.PartitionOf(cluster.KnownSecret, key) != p })
 	answer, err := r.read(&wire.Fetch{At: at, Exact: back > 0, Keys: keys}, func() {})
 	if err != nil {
 		return false
@@ -123,7 +123,7 @@ func (s *shuffle) expectDues(store *running) {
 		}
 	}
 	for key, due := range dues {
-		if due != 0 && store.owned().Has(cluster.PartitionOf([]byte(key))) {
+		if due != 0 && store.owned().Has(cluster.PartitionOf(cluster.KnownSecret, []byte(key))) {
 			want = append(want, key)
 		}
 	}

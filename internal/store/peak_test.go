@@ -36,7 +36,8 @@ const (
 // time of the whole process for one key.
 func BenchmarkPeak(b *testing.B) {
 	env := environment{
-		shelf: shelf{vfs.Default, b.TempDir()}, budget: divide(*peakMemory << 20),
+		secret: cluster.KnownSecret,
+		shelf:  shelf{vfs.Default, b.TempDir()}, budget: divide(*peakMemory << 20),
 		tuning: defaultTuning, clock: clock.System(),
 		log: slog.New(slog.DiscardHandler), stop: func(err error) { b.Error(err) },
 	}

@@ -55,7 +55,7 @@ func TestAPinOutlastsTheWindowAndLetsTheStoreStop(t *testing.T) {
 	for p := range cluster.AllPartitions().All() {
 		var file closingBuffer
 		if err = s.export(t.Context(), Part{1, p}, &file); err == nil {
-			_, err = dump.Read(&file, p, at, func(key, _ []byte) error { got[string(key)] = true; return nil })
+			_, err = dump.Read(&file, cluster.KnownSecret, p, at, func(key, _ []byte) error { got[string(key)] = true; return nil })
 		}
 		if err != nil {
 			t.Fatal(err)

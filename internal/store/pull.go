@@ -92,7 +92,7 @@ func (p *pull) receive(ctx context.Context, c *cargo) (pieceHead, error) {
 	if p.move && !p.inflow.pass(ctx, piece.Len(), p.moveRate()) {
 		return head, ctx.Err()
 	}
-	if err := c.read(piece, p.partition); err != nil {
+	if err := c.read(piece, p.into.secret, p.partition); err != nil {
 		return head, err
 	}
 	for len(c.changes) > 0 && p.into.crowdedOnDisk() {

@@ -124,7 +124,7 @@ func (v *view) scan(s wire.Scan, answer *wire.Fetched) error {
 	var lastHash uint64
 	visit := func(path []byte, r record) bool {
 		key := keyOfPath(path)
-		hash := cluster.KeyHash(key)
+		hash := v.replica.secret.Hash(key)
 		if full = (len(answer.Keys) >= limit || size >= maxScanBytes) && (hash^lastHash)>>wire.ScanSlackBits != 0; full {
 			answer.Next = hash
 			return false

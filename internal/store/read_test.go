@@ -134,7 +134,7 @@ func TestScanListsClientKeysInHashOrder(t *testing.T) {
 			want = append(want, key)
 		}
 	}
-	slices.SortFunc(want, func(a, b []byte) int { return cmp.Compare(cluster.KeyHash(a), cluster.KeyHash(b)) })
+	slices.SortFunc(want, func(a, b []byte) int { return cmp.Compare(cluster.KnownSecret.Hash(a), cluster.KnownSecret.Hash(b)) })
 	for from := uint64(0); ; {
 		s := stores[cluster.PartitionOfHash(from).StoreNumber(len(stores))]
 		s.await(r.last())

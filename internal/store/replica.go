@@ -67,7 +67,7 @@ type replica struct {
 func openReplica(env environment, start mark, h *holdings) (*replica, error) {
 	r := &replica{
 		environment: env,
-		window:      window{maxBytes: env.budget.window, keep: env.tuning.keepVersions},
+		window:      window{secret: env.secret, maxBytes: env.budget.window, keep: env.tuning.keepVersions},
 		pacer:       pacer{FS: env.shelf.files, clock: env.clock},
 		crowded:     make(chan struct{}, 1),
 		room:        make(chan struct{}, 1),
@@ -77,7 +77,7 @@ func openReplica(env environment, start mark, h *holdings) (*replica, error) {
 	r.cacheUsers.current.Store(new(atomic.Int64))
 	r.warmed.Store(new(cluster.PartitionSet))
 	var err error
-	if r.cache, err = cache.New(env.budget.records); err != nil {
+	if r.cache, err = cache.New(env.secret, env.budget.records); err != nil {
 		return nil, err
 	}
 	if err = r.openPebble(); err == nil {

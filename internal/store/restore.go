@@ -54,6 +54,8 @@ func mayRestore(c *cluster.Cluster, b *dump.Backup) error {
 		return fmt.Errorf("put restored_from = %q at the top of the cluster file, on every machine, before any log is formatted", b.ID)
 	case c.RestoredFrom != b.ID:
 		return fmt.Errorf("the cluster file is for backup %s, and this is backup %s", c.RestoredFrom, b.ID)
+	case c.HashSecret != b.HashSecret:
+		return errors.New("copy hash_secret from the backup's manifest.json to the cluster file, on every machine, before any log is formatted")
 	}
 	return nil
 }
@@ -99,7 +101,7 @@ func (r *replica) restorePartition(ctx context.Context, p cluster.Partition, fro
 	}
 	err := from.Walk(ctx, p, func(key, value []byte) error {
 		c.bytes += uint64(len(key) + len(value))
-		err := c.add(p, bytes.Clone(key), record{append([]byte{}, value...), engine.DueOf(key, value)})
+		err := c.add(r.secret, p, bytes.Clone(key), record{append([]byte{}, value...), engine.DueOf(key, value)})
 		if err != nil || c.bytes < restoreBatchBytes {
 			return err
 		}

@@ -146,7 +146,7 @@ func cutDown(whole *wire.Apply, partitions cluster.PartitionSet) *wire.Apply {
 	apply := &wire.Apply{Base: whole.Base, Partitions: partitions, Prev: whole.Prev, Entries: slices.Clone(whole.Entries)}
 	for i := range apply.Entries {
 		effects := &apply.Entries[i].Effects
-		*effects = slices.DeleteFunc(slices.Clone(*effects), func(e engine.Effect) bool { return !partitions.Has(cluster.PartitionOf(e.Key)) })
+		*effects = slices.DeleteFunc(slices.Clone(*effects), func(e engine.Effect) bool { return !partitions.Has(cluster.PartitionOf(cluster.KnownSecret, e.Key)) })
 	}
 	return apply
 }

@@ -4,7 +4,6 @@ import (
 	"math/rand/v2"
 	"slices"
 
-	"holdout/internal/cluster"
 	"holdout/internal/engine"
 	"holdout/internal/store/ids"
 )
@@ -31,7 +30,7 @@ func (r *replica) openSettled(manifest []byte) (err error) {
 	r.holdFilters.Store(&holdFilters{})
 	r.settled.opening = rand.Uint64() | 1
 	r.settled.Archive, err = ids.Open(ids.Options{
-		Files: r.shelf.files, Dir: r.shelf.current(), MemoryBytes: r.budget.ids - r.budget.ids/holdFilterShare,
+		Files: r.shelf.files, Dir: r.shelf.current(), Secret: r.secret, MemoryBytes: r.budget.ids - r.budget.ids/holdFilterShare,
 		Until:  func(value []byte) int64 { return int64(engine.ForgetAt(value)) },
 		Failed: func(err error) { _ = r.check(err) },
 	}, manifest)
@@ -49,12 +48,12 @@ func (r *replica) divertSettled(b *batch, l *layer) *layer {
 		key, value := keyOfPath(l.path(&v)), l.record(&v).value
 		if isSettled(key, value) {
 			b.settled = append(b.settled, ids.Record{Key: key, Value: value})
-			if !filters.mayHave(cluster.KeyHash(key)) {
+			if !filters.mayHave(r.secret.Hash(key)) {
 				continue
 			}
 			v.valueBytes = deleted
 		} else if isID(key) {
-			filters.add(cluster.KeyHash(key))
+			filters.add(r.secret.Hash(key))
 		}
 		rest.versions = append(rest.versions, v)
 	}

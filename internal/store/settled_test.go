@@ -71,7 +71,7 @@ func (l *ledger) trade(entries, each int) voting.Index {
 
 // differs says how a store's ids differ from the history at the index of its answer.
 func (l *ledger) differs(s *running, f wire.Fetch) error {
-	f.Keys = slices.DeleteFunc(slices.Clone(l.keys), func(key []byte) bool { return !s.owned().Has(cluster.PartitionOf(key)) })
+	f.Keys = slices.DeleteFunc(slices.Clone(l.keys), func(key []byte) bool { return !s.owned().Has(cluster.PartitionOf(cluster.KnownSecret, key)) })
 	answer := s.fetch(f)
 	if answer.Failure != "" {
 		return fmt.Errorf("refused: %s", answer.Failure)
@@ -189,7 +189,7 @@ func TestOnlyOpenHoldsAreInPebbleAndForgottenIDsLeaveTheDisk(t *testing.T) {
 func TestTheFilterOfHoldsIsRenewedAndMissesNone(t *testing.T) {
 	l := newLedger(t, 0, time.Hour)
 	for i := 0; len(l.keys) < 4*minHoldCapacity; i++ {
-		if key := key(engine.NamespaceID, i); cluster.PartitionOf(key) == 0 {
+		if key := key(engine.NamespaceID, i); cluster.PartitionOf(cluster.KnownSecret, key) == 0 {
 			l.keys = append(l.keys, key)
 		}
 	}
@@ -251,7 +251,7 @@ func TestIDsFromABrokenTransferAreNotReadBeforeTheirTime(t *testing.T) {
 	l.log("one").end.Store(uint64(low))
 	l.log("three").end.Store(uint64(low))
 	for i := 0; len(l.keys) < 3*pieceBytes/1000; i++ {
-		if key := fmt.Appendf(nil, "%c%01000d", engine.NamespaceID, i); cluster.PartitionOf(key) == 0 {
+		if key := fmt.Appendf(nil, "%c%01000d", engine.NamespaceID, i); cluster.PartitionOf(cluster.KnownSecret, key) == 0 {
 			l.keys = append(l.keys, key)
 			l.add(l.effect(key, "TRANSFER t a b 1"))
 		}

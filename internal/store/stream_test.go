@@ -66,7 +66,7 @@ func FuzzCopyFrames(f *testing.F) {
 	at := cursor{stage: idStage, path: []byte("\x01a"), archive: 5, block: 6}
 	f.Add(request{since: 7, pull: true, partition: 3, cursor: at}.encode())
 	f.Add(offer{at: mark{writes: 1}, partitions: cluster.AllPartitions()}.encode())
-	f.Add(appendCargo(pieceHead{partition: cluster.PartitionOf([]byte("k1")), at: 9, next: at}.append(nil), []byte("k1"), record{[]byte("v"), 5}))
+	f.Add(appendCargo(pieceHead{partition: cluster.PartitionOf(cluster.KnownSecret, []byte("k1")), at: 9, next: at}.append(nil), []byte("k1"), record{[]byte("v"), 5}))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		in, _ := streamOver(bytes.Clone(data))
 		in.receive()
@@ -78,7 +78,7 @@ func FuzzCopyFrames(f *testing.F) {
 		}
 		framed().receiveOffer()
 		if head, piece, err := framed().receivePiece(); err == nil {
-			new(cargo).read(piece, head.partition)
+			new(cargo).read(piece, cluster.KnownSecret, head.partition)
 		}
 	})
 }

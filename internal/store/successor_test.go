@@ -61,7 +61,7 @@ func TestAResumedPullVouchesOnlyForIDsThatAreOnTheDisk(t *testing.T) {
 	l := newLedger(t, 0, time.Hour)
 	const moved = cluster.Partition(0)
 	for i := 0; len(l.keys) < 8*pieceBytes/1000; i++ {
-		if key := fmt.Appendf(nil, "%c%01000d", engine.NamespaceID, i); cluster.PartitionOf(key) == moved {
+		if key := fmt.Appendf(nil, "%c%01000d", engine.NamespaceID, i); cluster.PartitionOf(cluster.KnownSecret, key) == moved {
 			l.keys = append(l.keys, key)
 			l.add(l.effect(key, "TRANSFER t a b 1"))
 		}

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"holdout/internal/cluster"
+	"holdout/internal/keyhash"
 	"holdout/internal/wire"
 )
 
@@ -23,6 +24,7 @@ const layersPerWindow = 8
 // being written; and layers has every entry that Pebble may lack. So any index
 // from floor to applied can be read, from the layers and then from Pebble.
 type window struct {
+	secret   keyhash.Secret
 	maxBytes int64
 	keep     time.Duration
 
@@ -48,7 +50,7 @@ func (w *window) add(now time.Duration, e *wire.Applied, fed cluster.PartitionSe
 	}
 	l.marks = append(l.marks, w.applied)
 	for _, effect := range e.Effects {
-		if hash := cluster.KeyHash(effect.Key); fed.Has(cluster.PartitionOfHash(hash)) {
+		if hash := w.secret.Hash(effect.Key); fed.Has(cluster.PartitionOfHash(hash)) {
 			l.add(effect, hash)
 		}
 	}

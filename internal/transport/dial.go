@@ -29,7 +29,7 @@ func (n *Network) connect(ctx context.Context, p *peer, lane Lane) (net.Conn, er
 		conn, err = n.secureCall(raw, to)
 	}
 	if err == nil {
-		err = introduce(conn, hello{formatVersion, c.ID, n.self, to, lane, n.era})
+		err = introduce(conn, hello{formatVersion, c.FullID(), n.self, to, lane, n.era})
 	}
 	if !keep() {
 		err = ctx.Err()

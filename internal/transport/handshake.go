@@ -92,8 +92,8 @@ func (n *Network) admit(greeting []byte) (hello, error) {
 	c := n.layout.Current()
 	switch {
 	case err != nil:
-	case h.clusterID != c.ID:
-		err = fmt.Errorf("%s belongs to another cluster than %.64q: check the addresses in the cluster file", n.self, h.clusterID)
+	case h.clusterID != c.FullID():
+		err = fmt.Errorf("%s belongs to another cluster than %.64q: check the addresses, the id and hash_secret in the cluster file", n.self, h.clusterID)
 	case h.to != n.self:
 		err = fmt.Errorf("this is %s, not %.64q: use the same cluster file on every machine", n.self, h.to)
 	case h.lane == layoutLane:

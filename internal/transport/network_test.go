@@ -159,13 +159,13 @@ func TestStrangersAreToldWhy(t *testing.T) {
 	c, _ := newCluster(t)
 	to := start(t, c, chi)
 	for want, h := range map[string]hello{
-		"format 99":        {99, c.ID, ash, chi, Control, 0},
+		"format 99":        {99, c.FullID(), ash, chi, Control, 0},
 		"another cluster":  {formatVersion, "other", ash, chi, Control, 0},
-		"this is chi/log":  {formatVersion, c.ID, ash, ash, Control, 0},
-		"knows no process": {formatVersion, c.ID, "sea/log", chi, Control, 0},
-		"is in era 0":      {formatVersion, c.ID, ash, chi, Control, 101},
-		"no lane":          {formatVersion, c.ID, ash, chi, laneCount, 0},
-		"takes no streams": {formatVersion, c.ID, ash, chi, streamLane, 0},
+		"this is chi/log":  {formatVersion, c.FullID(), ash, ash, Control, 0},
+		"knows no process": {formatVersion, c.FullID(), "sea/log", chi, Control, 0},
+		"is in era 0":      {formatVersion, c.FullID(), ash, chi, Control, 101},
+		"no lane":          {formatVersion, c.FullID(), ash, chi, laneCount, 0},
+		"takes no streams": {formatVersion, c.FullID(), ash, chi, streamLane, 0},
 	} {
 		conn, err := net.Dial("tcp", c.Endpoint(chi).Peer)
 		if err != nil {

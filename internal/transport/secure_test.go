@@ -84,7 +84,7 @@ func TestACallerMustProveItsName(t *testing.T) {
 		if config != nil {
 			conn = tls.Client(conn, config)
 		}
-		return introduce(conn, hello{version: formatVersion, clusterID: c.ID, from: ash, to: chi, lane: lane})
+		return introduce(conn, hello{version: formatVersion, clusterID: c.FullID(), from: ash, to: chi, lane: lane})
 	}
 	good, old := showing(office, ash), showing(office, ash)
 	must(t, call(good, Control))

@@ -83,7 +83,7 @@ type Read struct {
 	Scan *Scan // instead of Keys
 }
 
-// Scan asks for client keys of one partition, in order of cluster.KeyHash.
+// Scan asks for client keys of one partition, in the order of their hashes.
 type Scan struct {
 	From  uint64 // the lowest hash wanted; its top bits are the partition
 	Limit int

@@ -82,7 +82,7 @@ func expectError(t *testing.T, client *redis.Client, command, code string) {
 func refuseDamage(t *testing.T, d *demotest.Demo, dir string) {
 	b, err := dump.Open(dir)
 	must(t, err)
-	path := b.Path(cluster.PartitionOf([]byte("aalice")))
+	path := b.Path(cluster.PartitionOf(b.HashSecret, []byte("aalice")))
 	whole, err := os.ReadFile(path)
 	must(t, err)
 	changed := bytes.Clone(whole)

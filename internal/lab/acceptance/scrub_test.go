@@ -43,7 +43,7 @@ func checkScrub(t *testing.T, d *demotest.Demo, backup string) {
 	var away []string
 	for site := range strings.SplitSeq(others, ",") {
 		for _, p := range c.Stores(site) {
-			if c.PartitionsOf(p).Has(cluster.PartitionOf([]byte("aaccount-idle"))) {
+			if c.PartitionsOf(p).Has(cluster.PartitionOf(c.HashSecret, []byte("aaccount-idle"))) {
 				d.Fault("stop", string(p))
 				away = append(away, string(p))
 			}
@@ -114,20 +114,20 @@ func forge(t *testing.T, dir string) (forged *dump.Backup, planted cluster.Parti
 	plants := map[string][]byte{"aaccount-idle": records["abob"], "ipaid": nil, "istowaway": records["ipaid"], "kstowaway": records["klasting"]}
 	maps.Copy(records, plants)
 	for key := range plants {
-		planted.Add(cluster.PartitionOf([]byte(key)))
+		planted.Add(cluster.PartitionOf(original.HashSecret, []byte(key)))
 	}
 
-	forged = &dump.Backup{Dir: t.TempDir(), Manifest: dump.Manifest{At: original.At}}
+	forged = &dump.Backup{Dir: t.TempDir(), Manifest: dump.Manifest{HashSecret: original.HashSecret, At: original.At}}
 	for p := range cluster.AllPartitions().All() {
 		var file bytes.Buffer
 		w := dump.NewWriter(&file, p, forged.At)
 		for key, value := range records {
-			if value != nil && cluster.PartitionOf([]byte(key)) == p {
+			if value != nil && cluster.PartitionOf(original.HashSecret, []byte(key)) == p {
 				must(t, w.Add([]byte(key), value))
 			}
 		}
 		must(t, errors.Join(w.Finish(), os.WriteFile(forged.Path(p), file.Bytes(), 0o600)))
-		forged.Files[p], err = dump.Read(&file, p, forged.At, func(key, value []byte) error { forged.Tally.Count(key, value); return nil })
+		forged.Files[p], err = dump.Read(&file, forged.HashSecret, p, forged.At, func(key, value []byte) error { forged.Tally.Count(key, value); return nil })
 		must(t, err)
 	}
 	must(t, forged.Seal())

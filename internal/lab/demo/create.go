@@ -67,15 +67,16 @@ func (d *Demo) beginWith(c *cluster.Cluster) error {
 // starts before the rename. A draft found later proves that none ever did.
 func (d *Demo) create() error {
 	c := layOut(d.options.BasePort, cmp.Or(d.options.Stores, DefaultStores), d.options.Copies, d.options.Gateways)
-	if err := d.beginWith(c); err != nil {
-		return err
-	}
+	c.HashSecret = cluster.NewHashSecret()
 	if d.options.Restore != "" {
 		backup, err := dump.Open(d.options.Restore)
 		if err != nil {
 			return err
 		}
-		c.RestoredFrom = backup.ID
+		backup.Seed(c)
+	}
+	if err := d.beginWith(c); err != nil {
+		return err
 	}
 	if err := d.clearPlaces(); err != nil {
 		return err

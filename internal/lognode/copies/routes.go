@@ -8,6 +8,7 @@ import (
 
 	"holdout/internal/cluster"
 	"holdout/internal/engine"
+	"holdout/internal/keyhash"
 	"holdout/internal/voting"
 )
 
@@ -27,13 +28,14 @@ type Routes struct {
 	// routed to the own site, in hope.
 	Uncovered cluster.PartitionSet
 
+	secret keyhash.Secret
 	number [cluster.Partitions]uint8 // into Stores
 }
 
 // Routes picks for each partition a store of the own site, unless those are dead
 // or well behind another copy. previous may be nil.
 func (t *Table) Routes(now voting.Time, previous *Routes) *Routes {
-	r := &Routes{Applied: math.MaxUint64}
+	r := &Routes{Applied: math.MaxUint64, secret: t.secret}
 	chooser := newChooser(now, t)
 	for p := range cluster.AllPartitions().All() {
 		var incumbent cluster.Process
@@ -126,6 +128,11 @@ func (c *chooser) leastLoaded(p cluster.Partition, current func(*store) bool) *s
 // StoreOf is the store that answers for p.
 func (r *Routes) StoreOf(p cluster.Partition) cluster.Process { return r.Stores[r.number[p]] }
 
+// StoreOfKey is the store that answers for a key.
+func (r *Routes) StoreOfKey(key []byte) cluster.Process {
+	return r.StoreOf(cluster.PartitionOf(r.secret, key))
+}
+
 // PartitionsOf is the set that one of Stores answers for.
 func (r *Routes) PartitionsOf(name cluster.Process) cluster.PartitionSet {
 	var set cluster.PartitionSet
@@ -148,7 +155,7 @@ type Share struct {
 func (r *Routes) Split(keys [][]byte) []Share {
 	shares := make([]Share, len(r.Stores))
 	for slot, key := range keys {
-		number := r.number[cluster.PartitionOf(key)]
+		number := r.number[cluster.PartitionOf(r.secret, key)]
 		share := &shares[number]
 		if share.Keys == nil {
 			likely := len(keys)/len(shares) + 8

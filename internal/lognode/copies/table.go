@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"holdout/internal/cluster"
+	"holdout/internal/keyhash"
 	"holdout/internal/voting"
 	"holdout/internal/wire"
 )
@@ -27,6 +28,7 @@ const (
 // Table holds the last report of every store. It is not safe for concurrent use.
 type Table struct {
 	home   string
+	secret keyhash.Secret
 	all    []*store // in the layout's order
 	sites  map[string][]*store
 	byName map[cluster.Process]*store
@@ -50,7 +52,7 @@ func (s *store) serving(now voting.Time) bool { return s.inTouch(now) && s.repor
 
 // NewTable makes the table of the log at site home.
 func NewTable(c *cluster.Cluster, home string) *Table {
-	t := &Table{home: home}
+	t := &Table{home: home, secret: c.HashSecret}
 	t.Follow(c)
 	return t
 }

@@ -102,7 +102,7 @@ func (s *Sequencer) chaseFetches() {
 	for _, id := range slices.Sorted(maps.Keys(s.fetches)) {
 		f := s.fetches[id]
 		waited := s.now.Now - f.sentAt
-		rerouted := s.now.Routes.StoreOf(cluster.PartitionOf(f.request.Keys[0])) != f.store
+		rerouted := s.now.Routes.StoreOfKey(f.request.Keys[0]) != f.store
 		switch {
 		case f.failed || rerouted && waited >= rerouteAfter:
 			s.closeFetch(f)

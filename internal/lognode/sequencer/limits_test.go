@@ -100,7 +100,7 @@ func TestSlowStoreIsNotFlooded(t *testing.T) {
 	s := newRig(t, func(l *Limits) { l.FetchingKeys = 10 }).register()
 	var last *wire.Batch
 	for i := 0; s.sent < 30; i++ {
-		if key := fmt.Appendf(nil, "%c%d", engine.NamespaceKey, i); s.cluster.PartitionsOf("chi/store-0").Has(cluster.PartitionOf(key)) {
+		if key := fmt.Appendf(nil, "%c%d", engine.NamespaceKey, i); s.cluster.PartitionsOf("chi/store-0").Has(cluster.PartitionOf(cluster.KnownSecret, key)) {
 			last = s.send(s.batch(fmt.Sprint("INCR ", i)))
 		}
 	}

@@ -145,7 +145,7 @@ func (r *rig) answerTo(q answer, at voting.Index) answer {
 	if n, ok := q.message.(*wire.Nominate); ok {
 		nominees := &wire.Nominees{}
 		for _, key := range slices.Sorted(maps.Keys(state)) {
-			if e := state[key]; e.Due != 0 && e.Due <= n.Until && n.Partitions.Has(cluster.PartitionOf(e.Key)) {
+			if e := state[key]; e.Due != 0 && e.Due <= n.Until && n.Partitions.Has(cluster.PartitionOf(cluster.KnownSecret, e.Key)) {
 				nominees.Keys = append(nominees.Keys, e.Key)
 			}
 		}

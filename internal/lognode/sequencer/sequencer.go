@@ -26,6 +26,7 @@ import (
 
 	"holdout/internal/cluster"
 	"holdout/internal/engine"
+	"holdout/internal/keyhash"
 	"holdout/internal/lognode/copies"
 	"holdout/internal/voting"
 	"holdout/internal/wire"
@@ -78,6 +79,7 @@ func DefaultLimits() Limits {
 type Config struct {
 	Limits      Limits
 	IDRetention time.Duration
+	HashSecret  keyhash.Secret
 	// FirstFetch numbers the first Fetch. It must be random, or an answer to an
 	// earlier term's question could be taken for one to this term's.
 	FirstFetch uint64
@@ -157,7 +159,7 @@ func New(cfg Config, world World, now voting.Time) *Sequencer {
 		}
 		s.overlay.add(e.Position.Index, now, e.Effects)
 	}
-	s.executor = engine.NewExecutor(&s.view, cfg.Tail.Last, cfg.IDRetention)
+	s.executor = engine.NewExecutor(&s.view, cfg.Tail.Last, cfg.IDRetention, cfg.HashSecret)
 	return s
 }
 

@@ -75,6 +75,7 @@ func Take(ctx context.Context, client *operation.Client, o Options) (*dump.Backu
 	fmt.Fprintf(o.Log, "Reading position %d from the stores of %s.\n", from.at.Index, from.site)
 	t := &taking{Options: o, source: from, backup: &dump.Backup{Dir: o.Dir}}
 	t.backup.Cluster, t.backup.ClusterID, t.backup.At = client.Cluster.Name, client.Cluster.ID, from.at
+	t.backup.HashSecret = client.Cluster.HashSecret
 	if err := t.fetchAll(ctx); err != nil {
 		return nil, fmt.Errorf("%w; %s is no backup, and can be deleted", err, o.Dir)
 	}
@@ -147,7 +148,7 @@ func (t *taking) fetch(ctx context.Context, name cluster.Process, p cluster.Part
 	}
 	defer file.Close()
 	var tally engine.Tally
-	found, err := dump.Read(io.TeeReader(pace.reader(ctx, body), file), p, t.source.at, func(key, value []byte) error {
+	found, err := dump.Read(io.TeeReader(pace.reader(ctx, body), file), t.backup.HashSecret, p, t.source.at, func(key, value []byte) error {
 		tally.Count(key, value)
 		return nil
 	})

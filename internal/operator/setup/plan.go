@@ -13,6 +13,7 @@ import (
 	"strings"
 
 	"holdout/internal/cluster"
+	"holdout/internal/dump"
 	"holdout/internal/folder"
 	"holdout/internal/voting"
 )
@@ -31,8 +32,8 @@ type Plan struct {
 	// On each host, processes take two ports each from FirstPort on, and gateways
 	// one for clients from ClientPort on.
 	FirstPort, ClientPort int
-	// RestoredFrom is the id of the backup to start from, if any.
-	RestoredFrom string
+	// Backup is what to start from, or nil.
+	Backup *dump.Backup
 }
 
 // Cluster describes the planned cluster, with a new id and the default settings.
@@ -40,7 +41,10 @@ func (p Plan) Cluster() (*cluster.Cluster, error) {
 	if p.Stores < 1 || p.Stores > cluster.Partitions {
 		return nil, fmt.Errorf("a site can have from 1 to %d stores, not %d", cluster.Partitions, p.Stores)
 	}
-	c := &cluster.Cluster{Name: p.Name, ID: rand.Text(), RestoredFrom: p.RestoredFrom, Settings: cluster.DefaultSettings()}
+	c := &cluster.Cluster{Name: p.Name, ID: rand.Text(), HashSecret: cluster.NewHashSecret(), Settings: cluster.DefaultSettings()}
+	if p.Backup != nil {
+		p.Backup.Seed(c)
+	}
 	processes, clients := ports{p.FirstPort, map[string]int{}}, ports{p.ClientPort, map[string]int{}}
 	nextHost := func() voting.Host { return voting.Host(len(c.Places()) + 1) }
 	for _, given := range p.Sites {
@@ -76,7 +80,7 @@ func (p Plan) Cluster() (*cluster.Cluster, error) {
 // ClusterToFound writes the planned cluster's file, or with no plan reads the one that is there.
 func ClusterToFound(path string, plan Plan) (*cluster.Cluster, error) {
 	_, err := os.Lstat(path)
-	switch exists, planned := !errors.Is(err, fs.ErrNotExist), len(plan.Sites)+len(plan.Entries) > 0 || plan.RestoredFrom != ""; {
+	switch exists, planned := !errors.Is(err, fs.ErrNotExist), len(plan.Sites)+len(plan.Entries) > 0 || plan.Backup != nil; {
 	case exists && planned:
 		return nil, fmt.Errorf("%s exists, and a cluster may depend on it; give another folder", path)
 	case exists:

@@ -3,7 +3,6 @@ package cache
 import (
 	"bytes"
 
-	"holdout/internal/cluster"
 	"holdout/internal/voting"
 )
 
@@ -142,14 +141,14 @@ func (b *bucket) removeAll(unwanted func(key []byte) bool) {
 
 // split moves some records to a new bucket. Both keep all that this one knew
 // of writes and of missing records.
-func (b *bucket) split(to *bucket, moves func(hash uint64) bool) {
+func (b *bucket) split(to *bucket, moves func(key []byte) bool) {
 	old := *b
 	*b = bucket{changed: old.changed, forgotten: old.forgotten, omitted: old.omitted}
 	*to = *b
 	offset := 0
 	for slot, size := range old.sizes[:old.count] {
 		r, into := record(old.data[offset:][:size]), b
-		if moves(cluster.KeyHash(r.key())) {
+		if moves(r.key()) {
 			into = to
 		}
 		into.insert(r.key(), old.tags[slot], r.value())

@@ -17,6 +17,7 @@ import (
 	"unsafe"
 
 	"holdout/internal/cluster"
+	"holdout/internal/keyhash"
 	"holdout/internal/voting"
 )
 
@@ -29,8 +30,9 @@ const (
 )
 
 // Cache is a hash table that grows with its contents up to a fixed size, and
-// then evicts. It is safe for concurrent use. A hash is cluster.KeyHash of the key.
+// then evicts. It is safe for concurrent use. A hash is that of the key under the cache's secret.
 type Cache struct {
+	secret keyhash.Secret
 	memory []byte
 	// buckets has the first row of every shard, then the second, and so on.
 	// Shards grow at about the same pace, so only its front is ever resident.
@@ -50,7 +52,7 @@ type shard struct {
 }
 
 // New makes a cache that will never take more than maxBytes.
-func New(maxBytes int64) (*Cache, error) {
+func New(secret keyhash.Secret, maxBytes int64) (*Cache, error) {
 	shards := int(maxBytes / minBytes)
 	if shards < 1 {
 		panic(fmt.Sprintf("cache: %d bytes are fewer than %d", maxBytes, minBytes))
@@ -62,6 +64,7 @@ func New(maxBytes int64) (*Cache, error) {
 	}
 	_ = syscall.Madvise(memory, syscall.MADV_HUGEPAGE) // without them it is only slower
 	c := &Cache{
+		secret:  secret,
 		memory:  memory,
 		buckets: unsafe.Slice((*bucket)(unsafe.Pointer(&memory[0])), shards*maxRows),
 		shards:  make([]shard, shards),
@@ -192,7 +195,7 @@ func (c *Cache) Forget(partitions cluster.PartitionSet, pause func()) {
 		for row := range s.rows.Load() {
 			b := c.bucket(i, row)
 			before := b.load()
-			b.removeAll(func(key []byte) bool { return partitions.Has(cluster.PartitionOf(key)) })
+			b.removeAll(func(key []byte) bool { return partitions.Has(cluster.PartitionOf(c.secret, key)) })
 			s.bytes += int32(b.load() - before)
 		}
 		s.mu.Unlock()

@@ -13,7 +13,7 @@ import (
 )
 
 func newCache(t testing.TB, maxBytes int64) *Cache {
-	c, err := New(maxBytes)
+	c, err := New(cluster.KnownSecret, maxBytes)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -23,7 +23,7 @@ func newCache(t testing.TB, maxBytes int64) *Cache {
 
 func keyOf(i int) ([]byte, uint64) {
 	key := fmt.Appendf(nil, "account-%d", i)
-	return key, cluster.KeyHash(key)
+	return key, cluster.KnownSecret.Hash(key)
 }
 
 func TestABucketFillsItsCacheLines(t *testing.T) {
@@ -189,7 +189,7 @@ func TestKeysThatShareAHashAreKeptApart(t *testing.T) {
 
 func TestAnOldValueDoesNotReturnOnceItsSuccessorIsEvicted(t *testing.T) {
 	c, key := newCache(t, minBytes), []byte("key")
-	hash := cluster.KeyHash(key)
+	hash := cluster.KnownSecret.Hash(key)
 	put(c, 0, 2*maxRows*slots)
 	c.Put(key, hash, []byte("new"), 2)
 	for i := range 2 * slots {

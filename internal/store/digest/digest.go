@@ -7,16 +7,17 @@
 package digest
 
 import (
-	"github.com/cespare/xxhash/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"holdout/internal/codec"
 	"holdout/internal/engine"
+	"holdout/internal/keyhash"
 	"holdout/internal/wire"
 )
 
 // Summer makes the digest of one partition, in bounded memory.
 type Summer struct {
+	secret  keyhash.Secret
 	uptime  engine.Uptime
 	sums    wire.Sums
 	settled distinct
@@ -25,8 +26,8 @@ type Summer struct {
 
 // New begins a digest as of a position with this uptime. A large partition needs a file at
 // path, of eight bytes an id. Between small steps Sum calls goOn, which may rest.
-func New(uptime engine.Uptime, files vfs.FS, path string, goOn func() error) *Summer {
-	return &Summer{uptime: uptime, settled: distinct{files: files, path: path, goOn: goOn, runHashes: defaultRunHashes}}
+func New(secret keyhash.Secret, uptime engine.Uptime, files vfs.FS, path string, goOn func() error) *Summer {
+	return &Summer{secret: secret, uptime: uptime, settled: distinct{files: files, path: path, goOn: goOn, runHashes: defaultRunHashes}}
 }
 
 // Add takes a record, which need not be sound.
@@ -35,7 +36,7 @@ func (s *Summer) Add(key, value []byte, due engine.Time) error {
 		return nil
 	}
 	s.scratch = append(codec.AppendInt(codec.AppendBytes(s.scratch[:0], key), due), value...)
-	hash, kind := xxhash.Sum64(s.scratch), kindOf(key, value)
+	hash, kind := s.secret.Hash(s.scratch), kindOf(key, value)
 	if kind == wire.SettledIDs {
 		return s.settled.add(hash)
 	}

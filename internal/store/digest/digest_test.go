@@ -11,6 +11,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"holdout/internal/cluster"
 	"holdout/internal/engine"
 	"holdout/internal/wire"
 )
@@ -23,7 +24,7 @@ const now = engine.Uptime(10 * time.Hour)
 
 // settle makes ids that are remembered for an hour from a time.
 func settle(t testing.TB, prefix string, count int, at engine.Uptime) []engine.Effect {
-	x := engine.NewExecutor(fetched{}, engine.Entry{Uptime: at}, time.Hour)
+	x := engine.NewExecutor(fetched{}, engine.Entry{Uptime: at}, time.Hour, cluster.KnownSecret)
 	for i := range count {
 		command, err := engine.Parse(bytes.Fields(fmt.Appendf(nil, "RELEASE %s%d", prefix, i)))
 		if err != nil {
@@ -37,7 +38,7 @@ func settle(t testing.TB, prefix string, count int, at engine.Uptime) []engine.E
 func sum(t testing.TB, runHashes int, lists ...[]engine.Effect) wire.Sums {
 	records := slices.Concat(lists...)
 	rand.Shuffle(len(records), func(i, j int) { records[i], records[j] = records[j], records[i] })
-	s := New(now, vfs.Default, filepath.Join(t.TempDir(), "scratch"), func() error { return nil })
+	s := New(cluster.KnownSecret, now, vfs.Default, filepath.Join(t.TempDir(), "scratch"), func() error { return nil })
 	defer s.Close()
 	s.settled.runHashes = runHashes
 	for _, r := range records {
@@ -80,7 +81,7 @@ func TestOnlyTheMeaningCounts(t *testing.T) {
 // BenchmarkSettledID includes the id's share of sorting and merging.
 func BenchmarkSettledID(b *testing.B) {
 	id := settle(b, "01234567890123456789012345678901", 1, now)[0]
-	s := New(now, vfs.Default, filepath.Join(b.TempDir(), "scratch"), func() error { return nil })
+	s := New(cluster.KnownSecret, now, vfs.Default, filepath.Join(b.TempDir(), "scratch"), func() error { return nil })
 	defer s.Close()
 	for i := range b.N {
 		id.Key[1], id.Key[2], id.Key[3], id.Key[4] = byte(i), byte(i>>8), byte(i>>16), byte(i>>24)

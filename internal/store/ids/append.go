@@ -86,7 +86,7 @@ func (a *Archive) arrange(records []Record) (order []hashed, until int64, err er
 			return nil, 0, fmt.Errorf("an id of %d bytes with a value of %d does not fit in a block", len(r.Key), len(r.Value))
 		}
 		if lapses := a.Until(r.Value); lapses > a.appender.now {
-			hash := cluster.KeyHash(r.Key)
+			hash := a.Secret.Hash(r.Key)
 			live, until = append(live, hashed{hash, i}), max(until, lapses)
 			starts[partitionOf(hash)+1]++
 		}

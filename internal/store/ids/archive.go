@@ -28,14 +28,15 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"holdout/internal/cluster"
 	"holdout/internal/folder"
+	"holdout/internal/keyhash"
 )
 
 // Options says where an archive is and what it may use.
 type Options struct {
-	Files vfs.FS
-	Dir   string // may hold other files, if their names do not start with "ids-"
+	Files  vfs.FS
+	Dir    string         // may hold other files, if their names do not start with "ids-"
+	Secret keyhash.Secret // of all hashes of keys
 	// MemoryBytes bounds the table and the filters, which are outside Go's heap.
 	MemoryBytes int64
 	// Until reads from a value the first time at which its record is absent.
@@ -125,7 +126,7 @@ func (a *Archive) indexAgain(blocks extent) error {
 	for number := blocks.first; number < blocks.end; number++ {
 		hashes = hashes[:0]
 		err := s.readBlock(number, buffer, func(key, _ []byte) bool {
-			hashes = append(hashes, cluster.KeyHash(key))
+			hashes = append(hashes, a.Secret.Hash(key))
 			return true
 		})
 		if err == nil {

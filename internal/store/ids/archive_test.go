@@ -114,20 +114,20 @@ func TestOneKeyManyTimesOverflowsItsPage(t *testing.T) {
 	s := p.Snapshot()
 	defer s.Close()
 	for partition := range cluster.Partition(8) {
-		p.must(p.twin.differences(s, cluster.PartitionOf(keyOf(int(partition)+1))))
+		p.must(p.twin.differences(s, cluster.PartitionOf(cluster.KnownSecret, keyOf(int(partition)+1))))
 	}
 }
 
 func TestKeysWithOneFingerprintAreToldApart(t *testing.T) {
 	t.Parallel()
-	first, second := []byte("id-51760"), []byte("id-813159")
-	if fingerprintOf(cluster.KeyHash(first)) != fingerprintOf(cluster.KeyHash(second)) {
+	first, second := []byte("id-780422"), []byte("id-2128959")
+	if fingerprintOf(cluster.KnownSecret.Hash(first)) != fingerprintOf(cluster.KnownSecret.Hash(second)) {
 		t.Fatal("the keys no longer collide")
 	}
 	p := newPair(t, vfs.NewMem(), tinyMemory)
 	value := func(key []byte) []byte { return append(binary.BigEndian.AppendUint64(nil, forever), key...) }
 	expect := func(key, want []byte) {
-		s, q := p.Snapshot(), []Query{{Key: key, Hash: cluster.KeyHash(key)}}
+		s, q := p.Snapshot(), []Query{{Key: key, Hash: cluster.KnownSecret.Hash(key)}}
 		defer s.Close()
 		if p.must(s.Find(q, 0)); !bytes.Equal(q[0].Value, want) {
 			t.Fatalf("%s has %q, want %q", key, q[0].Value, want)
@@ -151,7 +151,7 @@ func TestAFullFilterStopsNearlyAll(t *testing.T) {
 	p.fill(40, forever)
 	r, passed := p.head().runs[0], 0
 	for n := range 100_000 {
-		hash := cluster.KeyHash(fmt.Append(nil, "absent", n))
+		hash := cluster.KnownSecret.Hash(fmt.Append(nil, "absent", n))
 		if mask := bloomMask(hash, r.filter.bits); r.filter.word(r.rank(hash))&mask == mask {
 			passed++
 		}

@@ -117,7 +117,7 @@ func (m *measured) find(keys, from int) int {
 	for range keys / len(queries) {
 		for i := range queries {
 			key := appendNthKey(queries[i].Key[:0], from+rand.IntN(*benchRecords))
-			queries[i] = Query{Key: key, Hash: cluster.KeyHash(key)}
+			queries[i] = Query{Key: key, Hash: cluster.KnownSecret.Hash(key)}
 		}
 		if m.must(s.Find(queries, 0)); (queries[0].Value != nil) != (from == 0) {
 			m.Fatalf("%x has %x", queries[0].Key, queries[0].Value)

@@ -98,7 +98,7 @@ func (a *Archive) Salvage() (records []Record, bytesRead int, done func(), err e
 	buffer := make([]byte, step.blocks()*blockBytes)
 	for number := step.first; number < step.end && err == nil; number++ {
 		err = s.readBlock(number, buffer[(number-step.first)*blockBytes:][:blockBytes], func(key, value []byte) bool {
-			if !s.isVoid(cluster.KeyHash(key), number) {
+			if !s.isVoid(a.Secret.Hash(key), number) {
 				records = append(records, Record{key, value})
 			}
 			return true

@@ -41,7 +41,7 @@ func TestDroppedRecordsNeverComeBackAndSalvageFreesTheirDisk(t *testing.T) {
 	most := cluster.AllPartitions()
 	most[0] = 0
 	p.Drop(most)
-	maps.DeleteFunc(p.twin.values, func(n int, _ []byte) bool { return most.Has(cluster.PartitionOf(keyOf(n))) })
+	maps.DeleteFunc(p.twin.values, func(n int, _ []byte) bool { return most.Has(cluster.PartitionOf(cluster.KnownSecret, keyOf(n))) })
 	p.must(p.differences())
 	p.seal()
 	crash()

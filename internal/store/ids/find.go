@@ -6,7 +6,7 @@ import (
 	"sync"
 )
 
-// Query asks for the value of a key, whose cluster.KeyHash is Hash.
+// Query asks for the value of a key, with its Hash under the archive's Secret.
 type Query struct {
 	Key   []byte
 	Hash  uint64

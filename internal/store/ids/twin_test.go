@@ -26,7 +26,7 @@ func untilOf(value []byte) int64 {
 }
 
 func options(t testing.TB, files vfs.FS, memory int64) Options {
-	return Options{Files: files, Dir: "/", MemoryBytes: memory, Until: untilOf, Failed: func(err error) { t.Error(err) }}
+	return Options{Secret: cluster.KnownSecret, Files: files, Dir: "/", MemoryBytes: memory, Until: untilOf, Failed: func(err error) { t.Error(err) }}
 }
 
 // twin is an archive written the obvious way. Keys are numbered.
@@ -78,7 +78,7 @@ func (w twin) differences(s *Snapshot, p cluster.Partition) error {
 	queries, inPartition := make([]Query, w.keys+3000), map[string][]byte{}
 	for n := range queries {
 		key := keyOf(n)
-		if queries[n] = (Query{Key: key, Hash: cluster.KeyHash(key)}); cluster.PartitionOf(key) == p && w.live(n) != nil {
+		if queries[n] = (Query{Key: key, Hash: cluster.KnownSecret.Hash(key)}); cluster.PartitionOf(cluster.KnownSecret, key) == p && w.live(n) != nil {
 			inPartition[string(key)] = w.live(n)
 		}
 	}

@@ -98,6 +98,6 @@ func (w *walk) read() error {
 }
 
 func (w *walk) filter(key, value []byte) bool {
-	w.stopped = partitionOf(cluster.KeyHash(key)) == w.partition && !w.visit(w.block, key, value)
+	w.stopped = partitionOf(w.snapshot.archive.Secret.Hash(key)) == w.partition && !w.visit(w.block, key, value)
 	return !w.stopped
 }
