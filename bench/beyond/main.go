@@ -71,6 +71,7 @@ func run(ctx context.Context, o options) error {
 	past := newPast(o, s.gateway(), waits, fail)
 	var beside sync.WaitGroup
 	o.load.Gateways, o.load.Warmup = []load.Gateway{{Entry: "door", Address: s.gateway()}}, 0
+	o.load.Pipeline, o.load.Keys, o.load.Repeats = true, 0, 0 // it measures the stores, and asks about the past by itself
 	o.load.Hooks.Attempt = func(r *load.Request) { waits.recordAttempt(r); past.remember(r) }
 	o.load.Hooks.Began = func(began time.Time) {
 		past.began = began

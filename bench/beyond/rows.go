@@ -61,7 +61,7 @@ func (w *waits) record(k kind, wait time.Duration, count int) {
 func (w *waits) recordAttempt(r *load.Request) {
 	switch {
 	case r.Outcome > load.NoFunds:
-	case r.Kind < load.Read:
+	case r.Kind.Writes():
 		w.record(write, r.Done-r.Due, 1)
 	case r.Kind == load.Read:
 		w.record(read, r.Done-r.Due, 1)

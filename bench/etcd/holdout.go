@@ -45,6 +45,7 @@ func tryHoldout(ctx context.Context, o options, t traffic, binary string) (trial
 	run := usual
 	run.Accounts, run.Warmup, run.Duration = o.accounts, o.warmup, o.duration
 	run.ReadRate, run.Holds, run.MerchantShare = 0, 0, t.merchantShare
+	run.Pipeline, run.Keys, run.Repeats, run.Day = true, 0, 0, 0
 	run.Gateways = load.GatewaysOf(d.Cluster())
 	for run.WriteRate = o.firstRate; run.WriteRate <= o.lastRate; run.WriteRate *= rateStep {
 		report, err := load.Run(ctx, run)

@@ -17,6 +17,7 @@ import (
 
 func benchCommand() *cobra.Command {
 	options := load.DefaultOptions()
+	options.Course = true
 	var target targetFlags
 	var addresses []string
 	var asJSON, quiet bool
@@ -24,13 +25,18 @@ func benchCommand() *cobra.Command {
 		Use:   "bench",
 		Short: "Move money at a set rate, time it, and check every answer",
 		Long: `Offer transfers, holds and reads at a set rate from every entry point, and report
-the waits, counted from when each request was due. Every answer is checked, and
+the latencies, counted from when each request was first due. Every answer is checked, and
 every balance is audited afterwards: a wrong one fails the run.
+
+The clients are ordinary ones: pools of connections with one request at a time on
+each, which time out and send again. The report says when the p99 left the floor,
+and how long it took to come back.
 
 The run's accounts stay in the cluster for good. Nothing else may use them meanwhile, so
 give runs that overlap a --prefix each. An interrupt ends the load early, and still audits.`,
 		Example: `  holdout bench
-  holdout bench --accounts 40000000 --writes 150000 --reads 600000 --duration 5m
+  holdout bench --accounts 40000000 --writes 150000 --reads 600000 --duration 5m --pipeline
+  holdout bench --timeout 100ms --backoff 0 --retry anywhere --give-up 4s
   holdout bench --cluster kestrel/cluster.toml --user payments
   holdout bench --gateway nyc=10.0.0.1:6379 --gateway den=10.0.1.1:6379 --json`,
 		Args: cobra.NoArgs,
@@ -59,7 +65,7 @@ give runs that overlap a --prefix each. An interrupt ends the load early, and st
 	flags := cmd.Flags()
 	flags.SortFlags = false
 	target.registerCluster(cmd)
-	flags.StringSliceVar(&addresses, "gateway", nil, "`[NAME=]HOST:PORT` of a gateway, instead of the cluster's own; give one for each entry point")
+	flags.StringSliceVar(&addresses, "gateway", nil, "`[NAME=]HOST:PORT` of a gateway, instead of the cluster's own; those of one entry point share its NAME")
 	target.login.register(cmd)
 	flags.BoolVar(&asJSON, "json", false, "print the report as JSON")
 	flags.BoolVar(&quiet, "quiet", false, "show no progress")
@@ -78,6 +84,8 @@ func addLoadFlags(cmd *cobra.Command, o *load.Options) {
 	flags.StringVar(&o.Prefix, "prefix", o.Prefix, "start of the accounts' names")
 	flags.Float64Var(&o.Holds, "holds", o.Holds, "share of payments made by a hold and its capture, release or expiry")
 	flags.Float64Var(&o.WideReads, "wide-reads", o.WideReads, "share of reads that span several accounts")
+	flags.Float64Var(&o.Keys, "plain-keys", o.Keys, "share of writes and of reads that are a SET or GET of a plain key")
+	flags.Float64Var(&o.Repeats, "repeats", o.Repeats, "share of payments that repeat an id up to 10 minutes old")
 	flags.IntVar(&o.Merchants, "merchants", o.Merchants, "number of hot merchants")
 	flags.Float64Var(&o.MerchantShare, "merchant-share", o.MerchantShare, "share of payments to hot merchants; 0 makes traffic even")
 	flags.DurationVar(&o.MerchantLife, "merchant-life", o.MerchantLife, "how long a merchant stays hot")
@@ -86,10 +94,22 @@ func addLoadFlags(cmd *cobra.Command, o *load.Options) {
 	flags.DurationVar(&o.Burst.For, "burst-for", 0, "length of a burst")
 	flags.DurationVar(&o.Burst.At, "burst-at", 0, "when the burst starts, after the warm-up")
 	flags.Float64Var(&o.Burst.Factor, "burst-factor", 2, "what the burst multiplies the rates by")
-	flags.IntVar(&o.Connections, "connections", o.Connections, "connections for writes, and again for reads, at each entry point (default: as the rate needs)")
-	flags.BoolVar(&o.Mixed, "mixed", o.Mixed, "send reads and writes on the same connections")
-	flags.BoolVar(&o.NoPipeline, "no-pipeline", o.NoPipeline, "one request at a time on each connection")
+	flags.DurationVar(&o.Day, "day", o.Day, "period with which the load moves round the entry points; 0 keeps it even")
+	flags.StringVar(&o.Shift.To, "shift-to", "", "an `ENTRY` to which the whole load moves")
+	flags.DurationVar(&o.Shift.At, "shift-at", 0, "when it moves there, after the warm-up")
+	addClientFlags(cmd, &o.Clients)
 	flags.DurationVar(&o.Patience, "patience", o.Patience, "how long to wait for a cluster that does not serve")
+}
+
+func addClientFlags(cmd *cobra.Command, c *load.Clients) {
+	flags := cmd.Flags()
+	flags.IntVar(&c.Connections, "connections", c.Connections, "connections in all (default: as the rate needs), but no more than the process may open")
+	flags.DurationVar(&c.Timeout, "timeout", c.Timeout, "how long a client waits before it closes the connection and sends again")
+	flags.DurationVar(&c.Backoff, "backoff", c.Backoff, "pause before the first retry, which doubles five times; 0 retries at once")
+	flags.StringVar((*string)(&c.Retry), "retry", string(c.Retry), "where a retry goes: to the same gateway, to any of its entry point, or anywhere (`same|entry|anywhere`)")
+	flags.DurationVar(&c.GiveUp, "give-up", c.GiveUp, "drop a request that is this late, unless it may have taken effect (default: never)")
+	flags.BoolVar(&c.Mixed, "mixed", c.Mixed, "send reads and writes on the same connections")
+	flags.BoolVar(&c.Pipeline, "pipeline", c.Pipeline, "use a few deep pipelines without a timeout, instead of pools")
 }
 
 // benchCluster loads every gateway of the layout. Only a demo knows the round trips, and so the floor.
@@ -119,7 +139,7 @@ func benchCluster(ctx context.Context, target *targetFlags, options load.Options
 	}
 	after := admin.Collect(context.WithoutCancel(ctx), client)
 	if roundTrip != nil {
-		report.Floor = load.FloorOf(after.Voters, after.Panel, topology.Entries(), roundTrip)
+		report.SetFloor(load.FloorOf(after.Voters, after.Panel, topology.Entries(), roundTrip))
 	}
 	report.Leader = after.Leader
 	report.VotingSetChanges = after.VotingSetChanges - min(before.VotingSetChanges, after.VotingSetChanges)

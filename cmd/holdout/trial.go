@@ -37,6 +37,7 @@ type recordFlags struct {
 
 func recordCommand() *cobra.Command {
 	f := recordFlags{options: drill.DefaultLoad()}
+	f.options.Course = true
 	cmd := &cobra.Command{
 		Use:   "record NAME FILE",
 		Short: "Offer one share of a trial's load, and write what it saw to a file",
@@ -52,7 +53,7 @@ starts when every share has opened its accounts.`,
 	flags.StringVar(&f.share, "share", "1/1", "which share this is, of how many")
 	flags.StringSliceVar(&f.options.From, "from", nil, "the `ENTRY` at which this share offers its load (default: all)")
 	f.target.register(cmd)
-	flags.StringSliceVar(&f.addresses, "gateway", nil, "`[NAME=]HOST:PORT` of a gateway, where the sites cannot be asked; give one for each entry point")
+	flags.StringSliceVar(&f.addresses, "gateway", nil, "`[NAME=]HOST:PORT` of a gateway, where the sites cannot be asked; those of one entry point share its NAME")
 	flags.BoolVar(&f.quiet, "quiet", false, "show no progress")
 	addLoadFlags(cmd, &f.options)
 	cmd.MarkFlagsMutuallyExclusive("dir", "cluster", "gateway")

@@ -53,7 +53,7 @@ func newReplays(t *Trial) *replays {
 }
 
 func (rp *replays) consider(r *load.Request) {
-	if r.Kind >= load.Read || r.Outcome > load.NoFunds || r.Attempt == 1 && uint64(binary.BigEndian.Uint32(r.ID[:])) > rp.limit {
+	if !r.Kind.Pays() || r.Outcome > load.NoFunds || r.Attempt == 1 && uint64(binary.BigEndian.Uint32(r.ID[:])) > rp.limit {
 		return
 	}
 	rp.mu.Lock()

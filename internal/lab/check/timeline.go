@@ -14,7 +14,7 @@ const Tick = 250 * time.Millisecond
 
 const (
 	// Prompt is the wait within which a card authorisation is of use.
-	Prompt = 2 * time.Second
+	Prompt = load.Prompt
 	// backlogged is a wait that no settled cluster causes, so a sign of a backlog.
 	backlogged = time.Second
 
@@ -53,12 +53,8 @@ type tick struct {
 	Waits          [waitClasses]uint32
 }
 
-func newTimeline(gateways []load.Gateway) *Timeline {
-	t := &Timeline{lanes: make([][2]lane, len(gateways))}
-	for _, gateway := range gateways {
-		t.entries = append(t.entries, gateway.Entry)
-	}
-	return t
+func newTimeline(entries []string) *Timeline {
+	return &Timeline{entries: entries, lanes: make([][2]lane, len(entries))}
 }
 
 func (l *lane) at(when time.Duration) *tick {
@@ -80,7 +76,7 @@ func (t *Timeline) record(r *load.Request) {
 	}
 	lanes := &t.lanes[slices.Index(t.entries, r.Entry)]
 	l, wait := &lanes[writeLane], r.Done-r.Due
-	if r.Kind == load.Read {
+	if !r.Kind.Writes() {
 		l = &lanes[readLane]
 	}
 	class := classOf(wait)

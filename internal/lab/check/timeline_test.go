@@ -15,7 +15,7 @@ var threeGateways = []load.Gateway{{Entry: "nyc"}, {Entry: "den"}, {Entry: "lax"
 
 // paperTrial has no cluster. Tests write its timeline.
 func paperTrial() *Trial {
-	t := &Trial{options: load.Options{Gateways: threeGateways, WriteRate: 150_000}, timeline: newTimeline(threeGateways)}
+	t := &Trial{options: load.Options{Gateways: threeGateways, WriteRate: 150_000}, timeline: newTimeline([]string{"nyc", "den", "lax"})}
 	t.replays = newReplays(t)
 	return t
 }

@@ -74,7 +74,7 @@ func Begin(ctx context.Context, options load.Options) (*Trial, error) {
 }
 
 func newTrial(options load.Options) *Trial {
-	t := &Trial{options: options, prefix: "check:" + rand.Text()[:8] + ":", timeline: newTimeline(options.Loaded())}
+	t := &Trial{options: options, prefix: "check:" + rand.Text()[:8] + ":", timeline: newTimeline(options.Entries())}
 	t.rounds, t.snapshots, t.replays, t.tickets = newRounds(t), &snapshots{trial: t}, newReplays(t), &tickets{trial: t}
 	return t
 }
@@ -147,6 +147,7 @@ func (t *Trial) judgeLoad() {
 	c := t.report.Counts
 	writes := c.Transfers + c.Holds + c.Captures + c.Releases
 	t.docket.checked(Linearizable, "%d writes and %d reads agree with the ledger, and nothing is overdrawn", writes, c.Reads)
+	t.docket.checked(Linearizable, "%d GETs agree with %d SETs, and %d old ids got their first answer again", c.Gets, c.Sets, c.Repeats)
 	if !t.report.Audited || t.report.Unresolved > 0 {
 		t.docket.doubt(Durable, "the audit is incomplete: %v", t.loadErr)
 		return

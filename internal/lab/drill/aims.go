@@ -44,7 +44,7 @@ func (s *Stage) AimFullRate(what string, span check.Span, entries ...string) {
 func (s *Stage) AimPrompt(what string, span check.Span, least float64, entries ...string) {
 	s.Aim(func(r *Result) Aim {
 		writes := r.Timeline.Writes(span, entries...)
-		share := float64(writes.Prompt) / float64(max(writes.Served+r.Load.Unsent+r.Load.Unresolved, 1))
+		share := float64(writes.Prompt) / float64(max(writes.Served+r.Load.Writes.GivenUp+r.Load.Unsent+r.Load.Unresolved, 1))
 		return Aim{what + ": writes served within 2 s", fmt.Sprintf("≥ %.0f%%", 100*least), fmt.Sprintf("%.2f%%", 100*share), share >= least}
 	})
 }

@@ -20,7 +20,7 @@ const (
 func storm() Drill {
 	return Drill{"storm", "three times the load that the cluster can carry, with clients retrying", []Variant{
 		{Name: "threefold", About: "the capacity is measured, and then exceeded for a minute", Schedule: threefold, Tested: true,
-			Load: func(o *load.Options) { o.Connections = stormConnections }},
+			Load: func(o *load.Options) { o.Connections = 6 * stormConnections }},
 	}}
 }
 

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"holdout/internal/keys"
+	"holdout/internal/socket"
 	"holdout/internal/users"
 )
 
@@ -34,18 +35,26 @@ func (g Gateway) Dial(ctx context.Context) (net.Conn, error) {
 	if err != nil {
 		return nil, err
 	}
-	socket, err := (&tls.Dialer{Config: trust.ForClients()}).DialContext(ctx, "tcp", g.Address)
-	if _, untrusted := errors.AsType[*tls.CertificateVerificationError](err); untrusted {
-		return nil, fmt.Errorf("%w: %w", errLogin, err)
-	}
+	plain, err := new(net.Dialer).DialContext(ctx, "tcp", g.Address)
 	if err != nil {
 		return nil, err
 	}
-	if err := logIn(socket, g.Access.Login); err != nil {
-		socket.Close()
+	config := trust.ForClients()
+	if config.ServerName == "" {
+		config.ServerName, _, _ = net.SplitHostPort(g.Address) // it has been dialled, so it is sound
+	}
+	secured := socket.Client(plain, config)
+	if err = secured.HandshakeContext(ctx); err == nil {
+		err = logIn(secured, g.Access.Login)
+	}
+	if _, untrusted := errors.AsType[*tls.CertificateVerificationError](err); untrusted {
+		err = fmt.Errorf("%w: %w", errLogin, err)
+	}
+	if err != nil {
+		secured.Close()
 		return nil, err
 	}
-	return socket, nil
+	return secured, nil
 }
 
 // logIn may buffer the reply, since nothing follows it unasked.

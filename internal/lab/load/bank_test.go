@@ -19,6 +19,7 @@ type bank struct {
 	balances map[string]Balance
 	outcomes map[string]string // by command and id
 	holds    map[string]*hold
+	values   map[string]string
 	served   int
 	// twist stands in for execute. An empty reply drops the connection.
 	twist func(b *bank, args []string) string
@@ -32,7 +33,7 @@ type hold struct {
 }
 
 func newBank() *bank {
-	return &bank{balances: map[string]Balance{}, outcomes: map[string]string{}, holds: map[string]*hold{}, twist: (*bank).execute}
+	return &bank{balances: map[string]Balance{}, outcomes: map[string]string{}, holds: map[string]*hold{}, values: map[string]string{}, twist: (*bank).execute}
 }
 
 // gateway listens until the test ends, or the listener is closed.
@@ -116,6 +117,14 @@ func (b *bank) execute(args []string) string {
 			}
 		}
 		return reply
+	case "SET":
+		b.values[args[1]] = args[2]
+		return "+OK\r\n"
+	case "GET":
+		if value, exists := b.values[args[1]]; exists {
+			return fmt.Sprintf("$%d\r\n%s\r\n", len(value), value)
+		}
+		return "$-1\r\n"
 	case "LOOKUP":
 		h := b.record(args[1])
 		if h == nil {

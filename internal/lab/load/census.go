@@ -38,7 +38,7 @@ func census[Chunk any](ctx context.Context, r *run, phase Phase, chunks []Chunk,
 	var taken, done atomic.Int64
 	began := time.Now()
 	defer r.everySecond(func() Progress {
-		return Progress{Phase: phase, Elapsed: time.Since(began), Fraction: float64(done.Load()) / float64(len(chunks))}
+		return Progress{Phase: phase, Elapsed: time.Since(began), Fraction: float64(done.Load()) / float64(max(len(chunks), 1))}
 	})()
 	var clerks sync.WaitGroup
 	for n := range min(len(chunks), clerksPerGateway*len(r.Gateways)) {

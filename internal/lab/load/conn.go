@@ -6,10 +6,14 @@ import (
 	"encoding/hex"
 	"errors"
 	"fmt"
+	"io"
 	"net"
+	"os"
 	"strconv"
 	"strings"
 	"time"
+
+	"holdout/internal/socket"
 )
 
 const (
@@ -22,18 +26,23 @@ const (
 // spend more on each reply than the gateway does, on cores that they share.
 type conn struct {
 	socket  net.Conn
+	input   io.Reader
+	output  io.Writer
 	replies *bufio.Reader
-	arrival time.Time // of the bytes being read
-	keep    func() bool
+	// patience, unless zero, bounds each wait for bytes, and has their arrival timed.
+	patience time.Duration
+	arrival  time.Time
+	keep     func() bool
 }
 
 // dial makes a connection that ends with ctx.
 func dial(ctx context.Context, gateway Gateway, bufferBytes int) (*conn, error) {
-	socket, err := gateway.Dial(ctx)
+	opened, err := gateway.Dial(ctx)
 	if err != nil {
 		return nil, err
 	}
-	c := &conn{socket: socket, keep: context.AfterFunc(ctx, func() { socket.Close() })}
+	c := &conn{socket: opened, input: socket.Reader(opened), output: socket.Writer(opened), patience: replyTimeout}
+	c.keep = context.AfterFunc(ctx, func() { opened.Close() })
 	c.replies = bufio.NewReaderSize(c, bufferBytes)
 	return c, nil
 }
@@ -43,12 +52,28 @@ func (c *conn) close() {
 	c.socket.Close()
 }
 
+// abort closes with a reset. This machine stands for hundreds, and would run out
+// of ports if each connection that timed out kept its own for another minute.
+func (c *conn) abort() {
+	beneath := c.socket
+	if secured, ok := beneath.(socket.TLS); ok {
+		beneath = secured.NetConn()
+	}
+	if tcp, ok := beneath.(*net.TCPConn); ok {
+		tcp.SetLinger(0) // fails only if it is closed already
+	}
+	c.close()
+}
+
 // Read is for c.replies. It is called only while a reply is owed.
 func (c *conn) Read(b []byte) (int, error) {
-	if err := c.socket.SetReadDeadline(time.Now().Add(replyTimeout)); err != nil {
+	if c.patience == 0 {
+		return c.input.Read(b)
+	}
+	if err := c.socket.SetReadDeadline(time.Now().Add(c.patience)); err != nil {
 		return 0, err
 	}
-	n, err := c.socket.Read(b)
+	n, err := c.input.Read(b)
 	c.arrival = time.Now()
 	return n, err
 }
@@ -101,6 +126,9 @@ func outcomeOf(err error) Outcome {
 	}
 	if errors.Is(err, errMalformed) || errors.Is(err, errLogin) {
 		return Unexpected
+	}
+	if errors.Is(err, os.ErrDeadlineExceeded) {
+		return TimedOut
 	}
 	return Lost
 }
@@ -194,7 +222,7 @@ func (c *conn) readField(name string) (value string, err error) {
 	return value, err
 }
 
-// readScalar reads an integer or a string. The run's strings hold no line ends.
+// readScalar reads an integer or a string. The run's strings are short, and hold no line ends.
 func (c *conn) readScalar() (string, error) {
 	line, err := c.readLine()
 	switch {
@@ -205,6 +233,8 @@ func (c *conn) readScalar() (string, error) {
 		return string(line), err
 	case len(line) > 0 && (line[0] == ':' || line[0] == '+'):
 		return string(line[1:]), nil
+	case len(line) > 0 && line[0] == '-':
+		return "", errorReply(line[1:])
 	}
 	return "", malformed(line)
 }

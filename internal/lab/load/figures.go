@@ -7,6 +7,9 @@ import (
 	"github.com/HdrHistogram/hdrhistogram-go"
 )
 
+// Prompt is the latency within which a card authorisation is of use.
+const Prompt = 2 * time.Second
+
 // longestWait is where the histograms end. A longer wait is counted as this.
 const longestWait = time.Hour
 
@@ -41,13 +44,6 @@ type meters struct{ writes, reads meter }
 
 func newMeters() meters { return meters{newMeter(), newMeter()} }
 
-func (m *meters) of(k Kind) *meter {
-	if k == Read {
-		return &m.reads
-	}
-	return &m.writes
-}
-
 func (m *meters) add(other meters) {
 	m.writes.add(other.writes)
 	m.reads.add(other.reads)
@@ -55,18 +51,26 @@ func (m *meters) add(other meters) {
 
 // figures are what one source has measured.
 type figures struct {
+	withCourse bool
+
 	mu       sync.Mutex
-	measured meters // after the warm-up
+	measured tally  // after the warm-up
 	recent   meters // since the last progress
-	lateness meter  // from due to first sent
 	counts   Counts
 }
 
-func newFigures() *figures {
-	return &figures{measured: newMeters(), recent: newMeters(), lateness: newMeter()}
+func newFigures(o *Options) *figures {
+	return &figures{withCourse: o.Course, measured: newTally(""), recent: newMeters()}
 }
 
-// record takes in an attempt. A wait is measured if its request was due between
+func (f *figures) of(k Kind) (measured *service, recent *meter) {
+	if k.Writes() {
+		return &f.measured.Writes, &f.recent.writes
+	}
+	return &f.measured.Reads, &f.recent.reads
+}
+
+// record takes in an attempt. A latency is measured if its request was due between
 // from and to; a rate counts the answers that came between them.
 func (f *figures) record(r *Request, from, to time.Duration) {
 	f.mu.Lock()
@@ -75,15 +79,34 @@ func (f *figures) record(r *Request, from, to time.Duration) {
 	if r.Outcome >= Unavailable || r.Kind == Lookup {
 		return
 	}
-	recent, measured := f.recent.of(r.Kind), f.measured.of(r.Kind)
+	measured, recent := f.of(r.Kind)
 	recent.answered++
 	recent.wait(r.Done - r.Due)
+	if f.withCourse {
+		measured.Course.record(r)
+	}
 	if from <= r.Done && r.Done < to {
-		measured.answered++
+		measured.FromDue.answered++
+		measured.ByAttempt.wait(r.Done - r.Sent)
 	}
 	if from <= r.Due && r.Due < to {
-		measured.wait(r.Done - r.Due)
-		f.lateness.wait(r.FirstSent - r.Due)
+		measured.FromDue.wait(r.Done - r.Due)
+		f.measured.Lateness.wait(r.FirstSent - r.Due)
+		if r.Done-r.Due <= Prompt {
+			measured.Prompt++
+		}
+	}
+}
+
+func (f *figures) recordGivenUp(r *Request, from, to time.Duration) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	measured, _ := f.of(r.Kind)
+	if f.withCourse {
+		measured.Course.at(r.Due).Latencies[classes-1]++
+	}
+	if from <= r.Due && r.Due < to {
+		measured.GivenUp++
 	}
 }
 
@@ -106,15 +129,19 @@ type Counts struct {
 	Captures    int64 `json:"captures"`
 	Releases    int64 `json:"releases"`
 	Expiries    int64 `json:"expiries"`
+	Repeats     int64 `json:"repeats"`
+	Sets        int64 `json:"sets"`
+	Gets        int64 `json:"gets"`
 	Reads       int64 `json:"reads"`
 	NoFunds     int64 `json:"no_funds"`
 	Unavailable int64 `json:"unavailable"`
 	Unknown     int64 `json:"unknown"`
 	Lost        int64 `json:"lost"`
+	TimedOut    int64 `json:"timed_out"`
 }
 
 // Retries is how many attempts had to be made again.
-func (c Counts) Retries() int64 { return c.Unavailable + c.Unknown + c.Lost }
+func (c Counts) Retries() int64 { return c.Unavailable + c.Unknown + c.Lost + c.TimedOut }
 
 func (c *Counts) count(r *Request) {
 	switch r.Outcome {
@@ -130,11 +157,14 @@ func (c *Counts) count(r *Request) {
 		c.Unknown++
 	case Lost:
 		c.Lost++
+	case TimedOut:
+		c.TimedOut++
 	}
 }
 
 func (c *Counts) ofKind() [Lookup + 1]*int64 {
-	return [...]*int64{Transfer: &c.Transfers, Hold: &c.Holds, Capture: &c.Captures, Release: &c.Releases, Read: &c.Reads, Lookup: &c.Expiries}
+	return [...]*int64{Transfer: &c.Transfers, Hold: &c.Holds, Capture: &c.Captures, Release: &c.Releases,
+		Repeat: &c.Repeats, Set: &c.Sets, Get: &c.Gets, Read: &c.Reads, Lookup: &c.Expiries}
 }
 
 func (c *Counts) add(other Counts) {
@@ -145,4 +175,5 @@ func (c *Counts) add(other Counts) {
 	c.Unavailable += other.Unavailable
 	c.Unknown += other.Unknown
 	c.Lost += other.Lost
+	c.TimedOut += other.TimedOut
 }

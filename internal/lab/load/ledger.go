@@ -149,7 +149,7 @@ func (l *ledger) conclude(r *Request) error {
 	switch {
 	case r.Outcome == Answered:
 		err := l.checkAnswer(r)
-		if err == nil || r.Kind < Read { // an acknowledged write is owed, whatever number came with it
+		if err == nil || r.Kind.Pays() { // an acknowledged write is owed, whatever number came with it
 			l.book(r, confirmed)
 		}
 		return err

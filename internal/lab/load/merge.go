@@ -13,17 +13,43 @@ import (
 // tally is the waits at one entry point. Percentiles cannot be added up, so a
 // report keeps these for as long as it may be merged with others.
 type tally struct {
-	Entry                   string
-	Writes, Reads, Lateness meter
+	Entry         string
+	Writes, Reads service
+	Lateness      meter
 }
 
-func newTally(entry string) tally { return tally{entry, newMeter(), newMeter(), newMeter()} }
+// service is how the writes, or the reads, were served.
+type service struct {
+	FromDue, ByAttempt meter
+	Prompt, GivenUp    int64
+	Course             course
+}
+
+func newTally(entry string) tally {
+	newService := func() service { return service{FromDue: newMeter(), ByAttempt: newMeter()} }
+	return tally{entry, newService(), newService(), newMeter()}
+}
 
 func (t *tally) add(other tally) {
 	t.Writes.add(other.Writes)
 	t.Reads.add(other.Reads)
 	t.Lateness.add(other.Lateness)
 }
+
+func (s *service) add(other service) {
+	s.FromDue.add(other.FromDue)
+	s.ByAttempt.add(other.ByAttempt)
+	s.Prompt, s.GivenUp = s.Prompt+other.Prompt, s.GivenUp+other.GivenUp
+	s.Course.add(other.Course)
+}
+
+func (s *service) over(span time.Duration) Waits {
+	w := s.FromDue.over(span)
+	w.AttemptP99, w.Prompt, w.GivenUp = s.ByAttempt.over(0).P99, s.Prompt, s.GivenUp
+	return w
+}
+
+func (s *service) incomplete() bool { return s.FromDue.waits == nil || s.ByAttempt.waits == nil }
 
 func (r *Report) tallyOf(entry string) *tally {
 	n := slices.IndexFunc(r.tallies, func(t tally) bool { return t.Entry == entry })
@@ -41,6 +67,7 @@ func (r *Report) sumUp() {
 		r.Entries = append(r.Entries, EntryReport{t.Entry, t.Writes.over(span), t.Reads.over(span)})
 	}
 	r.Writes, r.Reads, r.Lateness = all.Writes.over(span), all.Reads.over(span), all.Lateness.over(0)
+	r.SetFloor(nil)
 }
 
 // Part is a report in the form in which it can be stored as JSON, and merged.
@@ -78,7 +105,7 @@ func Merge(parts []Part) (*Report, error) {
 
 func (p Part) incomplete() bool {
 	return p.Report == nil || slices.ContainsFunc(p.Tallies, func(t tally) bool {
-		return t.Writes.waits == nil || t.Reads.waits == nil || t.Lateness.waits == nil
+		return t.Writes.incomplete() || t.Reads.incomplete() || t.Lateness.waits == nil
 	})
 }
 

@@ -2,8 +2,8 @@
 // and checks every answer. It is `holdout bench`, and the load under the drills.
 //
 // The load is open-loop. Each request has a time at which it is due, whatever
-// became of those before it, and its wait runs from then until its final answer.
-// So a stall counts against every request that it held up, sent or not.
+// became of those before it, and its latency runs from then, through all its
+// retries, until its final answer. So a stall counts against every request that it held up, sent or not.
 //
 // The run must be the only user of its accounts. It then knows, at each instant,
 // the least and the most that each can hold (see ledger). An answer outside those
@@ -18,7 +18,7 @@ import (
 	"time"
 )
 
-// Gateway is where the clients of one entry point connect.
+// Gateway is where clients connect. An entry point may have several.
 type Gateway struct {
 	Entry   string
 	Address string
@@ -36,13 +36,13 @@ type Options struct {
 	Prefix   string `json:"prefix"`
 	Accounts int    `json:"accounts"`
 
-	// Rates are per second, in all, and shared evenly between the entry points.
+	// Rates are per second, in all, and on average shared evenly between the entry points.
 	WriteRate float64       `json:"write_rate"`
 	ReadRate  float64       `json:"read_rate"`
 	Warmup    time.Duration `json:"warmup_ns"` // checked, but left out of the figures
 	Duration  time.Duration `json:"duration_ns"`
-	Burst     Burst         `json:"burst,omitzero"`
-	Pace      *Pace         `json:"-"` // may be nil
+	Demand
+	Clients
 
 	Holds         float64       `json:"holds"`          // share of payments that begin as a hold
 	WideReads     float64       `json:"wide_reads"`     // share of reads that span several accounts
@@ -51,6 +51,8 @@ type Options struct {
 	MerchantLife  time.Duration `json:"merchant_life_ns"`
 	HotPayer      float64       `json:"hot_payer"` // share of payments on one account, which stays near zero
 	HotPayee      float64       `json:"hot_payee"` // share of payments to one account
+	Keys          float64       `json:"keys"`      // share of writes, and of reads, that are of plain keys
+	Repeats       float64       `json:"repeats"`   // share of payments that are an old one again
 
 	// Circle, unless 0, makes the first so many accounts pay only each other, so
 	// that one BALANCE can show their money to be conserved.
@@ -59,11 +61,8 @@ type Options struct {
 	// RollCall has the audit look up every id as well. That takes a byte of memory for each.
 	RollCall bool `json:"roll_call,omitempty"`
 
-	// Connections is the number for writes, and again for reads, at each entry
-	// point. Zero means as many as the rate needs.
-	Connections int  `json:"connections"`
-	Mixed       bool `json:"mixed"`       // reads and writes share connections
-	NoPipeline  bool `json:"no_pipeline"` // a connection has one request under way
+	// Course has the report find the disturbances. That takes about 3 kB a second for each client.
+	Course bool `json:"-"`
 
 	// Grace is how long after the end overdue requests are still sent. From then
 	// on, clients turn to other entry points for the outcomes that they lack.
@@ -75,13 +74,6 @@ type Options struct {
 	KeepGoing bool `json:"-"`
 
 	Hooks Hooks `json:"-"`
-}
-
-// Burst multiplies the rates for a while.
-type Burst struct {
-	At     time.Duration `json:"at_ns"` // after the warm-up
-	For    time.Duration `json:"for_ns"`
-	Factor float64       `json:"factor"`
 }
 
 // Hooks let a caller watch a run. Each may be nil, and must be quick.
@@ -106,18 +98,23 @@ func DefaultOptions() Options {
 	return Options{
 		Prefix: "bench:", Accounts: 100_000,
 		WriteRate: 1000, ReadRate: 4000, Warmup: 2 * time.Second, Duration: 20 * time.Second,
-		Holds: 0.2, WideReads: 0.05,
+		Holds: 0.2, WideReads: 0.05, Keys: 0.05, Repeats: 0.01,
+		Demand:    Demand{Day: time.Minute},
+		Clients:   Clients{Timeout: time.Second, Backoff: 20 * time.Millisecond, Retry: SameEntry},
 		Merchants: 10, MerchantShare: 0.2, MerchantLife: 20 * time.Second,
 		Grace: 5 * time.Second, Patience: time.Minute,
 	}
 }
 
-// Loaded gives the gateways at which the load is offered.
-func (o *Options) Loaded() []Gateway {
-	return slices.DeleteFunc(slices.Clone(o.Gateways), func(g Gateway) bool { return !o.loads(g) })
+// Entries names the entry points at which the load is offered.
+func (o *Options) Entries() (entries []string) {
+	for _, g := range o.Gateways {
+		if (len(o.From) == 0 || slices.Contains(o.From, g.Entry)) && !slices.Contains(entries, g.Entry) {
+			entries = append(entries, g.Entry)
+		}
+	}
+	return entries
 }
-
-func (o *Options) loads(g Gateway) bool { return len(o.From) == 0 || slices.Contains(o.From, g.Entry) }
 
 const (
 	minAccounts = 10
@@ -129,26 +126,26 @@ func (o *Options) validate() error {
 	switch {
 	case len(o.Gateways) == 0:
 		return errors.New("there is no gateway to send to")
-	case len(o.From) > 0 && len(o.Loaded()) != len(o.From):
+	case len(o.From) > 0 && len(o.Entries()) != len(o.From):
 		return fmt.Errorf("the load is to come from %v, but these do not each name one of the gateways %v", o.From, o.Gateways)
 	case o.Accounts < minAccounts || o.Accounts > math.MaxInt32:
 		return fmt.Errorf("the number of accounts must be from %d to %d", minAccounts, math.MaxInt32)
 	case !within(0, maxRate, o.WriteRate, o.ReadRate) || o.WriteRate+o.ReadRate == 0:
 		return fmt.Errorf("the rates must be from 0 to %.0f, and not both 0", maxRate)
-	case min(o.Duration, o.Patience) <= 0 || min(o.Warmup, o.Grace, o.Burst.At, o.Burst.For) < 0:
+	case min(o.Duration, o.Patience) <= 0 || min(o.Warmup, o.Grace, o.Burst.At, o.Burst.For, o.Shift.At, o.Day) < 0:
 		return errors.New("the duration and the patience must be positive, and no time may be negative")
 	case o.Burst.For > 0 && !within(1, maxBurst, o.Burst.Factor):
 		return fmt.Errorf("a burst's factor must be from 1 to %d", maxBurst)
-	case !within(0, 1, o.Holds, o.WideReads, o.MerchantShare, o.HotPayer, o.HotPayee, o.MerchantShare+o.HotPayee):
+	case !within(0, 1, o.Holds, o.WideReads, o.Keys, o.Repeats, o.MerchantShare, o.HotPayer, o.HotPayee, o.MerchantShare+o.HotPayee):
 		return errors.New("each share must be from 0 to 1, and so must the merchants' and the hot payee's together")
 	case o.MerchantShare > 0 && (o.Merchants <= 0 || o.MerchantLife <= 0):
 		return errors.New("hot merchants need a positive number and lifetime")
 	case o.Circle != 0 && (o.Circle < minAccounts || o.Circle == o.Accounts-1):
 		return fmt.Errorf("a circle needs %d accounts, and must not leave out just one", minAccounts)
-	case o.Connections < 0:
-		return errors.New("the number of connections cannot be negative")
+	case o.Shift.To != "" && !slices.Contains(o.Entries(), o.Shift.To):
+		return fmt.Errorf("the load cannot shift to %q; it is offered at %v", o.Shift.To, o.Entries())
 	}
-	return nil
+	return o.Clients.validate()
 }
 
 // within is false for NaN too.

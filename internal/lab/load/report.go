@@ -2,6 +2,7 @@ package load
 
 import (
 	"fmt"
+	"math"
 	"strings"
 	"text/tabwriter"
 )
@@ -29,6 +30,8 @@ type Report struct {
 	WrongCount int64    `json:"wrong_count"`
 	Wrong      []string `json:"wrong,omitempty"` // the first few
 
+	Disturbances []Disturbance `json:"disturbances,omitempty"` // if the options ask for the course
+
 	// Set by a caller that knows the cluster, as of the end of the run.
 	Floor            *Floor `json:"floor,omitempty"`
 	Leader           string `json:"leader,omitempty"`
@@ -47,18 +50,22 @@ type EntryReport struct {
 // Waits sums up requests, from when each was due until its final answer.
 type Waits struct {
 	Count int64   `json:"count"`
-	Rate  float64 `json:"rate,omitempty"` // answers a second
+	Rate  float64 `json:"rate,omitempty"` // answers a second that their client was still waiting for
 	P50   float64 `json:"p50_ms"`
 	P99   float64 `json:"p99_ms"`
 	P999  float64 `json:"p999_ms"`
 	Max   float64 `json:"max_ms"`
+	// AttemptP99 counts from the sending of the attempt that was answered.
+	AttemptP99 float64 `json:"attempt_p99_ms,omitempty"`
+	Prompt     int64   `json:"prompt,omitempty"`   // of Count, those answered within 2 s
+	GivenUp    int64   `json:"given_up,omitempty"` // and so not in Count
 }
 
 // report requires that the clients have stopped.
 func (r *run) report() *Report {
 	report := &Report{Options: r.Options, Seconds: max(r.end()-r.Warmup, 0).Seconds()}
 	for _, s := range r.sources {
-		report.tallyOf(r.Gateways[s.gateway].Entry).add(tally{Writes: s.figures.measured.writes, Reads: s.figures.measured.reads, Lateness: s.figures.lateness})
+		report.tallyOf(r.entries[s.entry]).add(s.figures.measured)
 		report.Counts.add(s.figures.counts)
 		report.Unsent += s.skipRest()
 		report.Unresolved += s.open.Load()
@@ -73,8 +80,8 @@ func (r *Report) String() string {
 	fmt.Fprintf(&b, "%s\n%.0f writes/s and %.0f reads/s, of %.0f and %.0f offered, for %.0f s.\n\n",
 		r.verdict(), r.Writes.Rate, r.Reads.Rate, r.Options.WriteRate, r.Options.ReadRate, r.Seconds)
 	r.writeTable(&b)
-	b.WriteString("\nWaits are in ms, from when a request was due.")
-	fmt.Fprintf(&b, " Before being sent, 99%% had waited %.1f ms or less.\n", r.Lateness.P99)
+	b.WriteString("\nLatencies are in ms, from when a request was due; the last is from its last sending.\n")
+	fmt.Fprintf(&b, "Before being sent, 99%% had waited %.1f ms or less.\n", r.Lateness.P99)
 	if f := r.Floor; f != nil {
 		fmt.Fprintf(&b, "The floor is for %s voting and %s leading", strings.Join(f.Voters, ", "), f.Leader)
 		if r.Leader != f.Leader && r.Leader != "" {
@@ -85,11 +92,18 @@ func (r *Report) String() string {
 	if r.VotingSetChanges > 0 {
 		fmt.Fprintf(&b, "Changes of the voting set during the run: %d.\n", r.VotingSetChanges)
 	}
+	r.writeDisturbances(&b)
 	c := r.Counts
-	fmt.Fprintf(&b, "In all: %d transfers, %d holds (%d captured, %d released, %d expired), %d NOFUNDS, %d reads.\n",
-		c.Transfers, c.Holds, c.Captures, c.Releases, c.Expiries, c.NoFunds, c.Reads)
+	fmt.Fprintf(&b, "In all: %d transfers, %d holds (%d captured, %d released, %d expired), %d NOFUNDS, %d old ids, %d reads, %d SETs, %d GETs.\n",
+		c.Transfers, c.Holds, c.Captures, c.Releases, c.Expiries, c.NoFunds, c.Repeats, c.Reads, c.Sets, c.Gets)
 	if c.Retries() > 0 {
-		fmt.Fprintf(&b, "Sent again: %d after UNAVAILABLE, %d after UNKNOWN, %d after a broken connection.\n", c.Unavailable, c.Unknown, c.Lost)
+		fmt.Fprintf(&b, "Sent again: %d after UNAVAILABLE, %d after UNKNOWN, %d after a timeout, %d after a broken connection.\n", c.Unavailable, c.Unknown, c.TimedOut, c.Lost)
+	}
+	if due := r.Writes.Count + r.Writes.GivenUp + r.Unsent; r.Writes.Count > 0 && r.Writes.Prompt < due {
+		fmt.Fprintf(&b, "%.2f%% of the writes were answered within %v.\n", math.Floor(1e4*float64(r.Writes.Prompt)/float64(due))/100, Prompt)
+	}
+	if r.Writes.GivenUp+r.Reads.GivenUp > 0 {
+		fmt.Fprintf(&b, "Given up after %v, and left out of the table: %d writes and %d reads.\n", r.Options.GiveUp, r.Writes.GivenUp, r.Reads.GivenUp)
 	}
 	if r.Unsent > 0 {
 		fmt.Fprintf(&b, "%d requests fell due but were never sent, so the true waits are longer.\n", r.Unsent)
@@ -111,14 +125,14 @@ func (r *Report) verdict() string {
 
 func (r *Report) writeTable(b *strings.Builder) {
 	table := tabwriter.NewWriter(b, 0, 0, 2, ' ', tabwriter.AlignRight)
-	fmt.Fprintln(table, "\tentry\tper second\tfloor\tp50\tp99\tp99.9\tmax\t")
+	fmt.Fprintln(table, "\tentry\tper second\tfloor\tp50\tp99\tp99.9\tmax\tattempt p99\t")
 	row := func(what, entry string, w Waits, floors map[string]float64) {
 		floor := "-"
 		if ms, ok := floors[entry]; ok {
 			floor = fmt.Sprintf("%.0f", ms)
 		}
 		if w.Count > 0 {
-			fmt.Fprintf(table, "%s\t%s\t%.0f\t%s\t%.1f\t%.1f\t%.1f\t%.1f\t\n", what, entry, w.Rate, floor, w.P50, w.P99, w.P999, w.Max)
+			fmt.Fprintf(table, "%s\t%s\t%.0f\t%s\t%.1f\t%.1f\t%.1f\t%.1f\t%.1f\t\n", what, entry, w.Rate, floor, w.P50, w.P99, w.P999, w.Max, w.AttemptP99)
 		}
 	}
 	var floor Floor

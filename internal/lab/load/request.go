@@ -24,19 +24,28 @@ type Balance struct{ Available, Held int64 }
 // Kind is a request's command.
 type Kind uint8
 
-// The kinds. Those before Read are writes.
+// The kinds.
 const (
 	Transfer Kind = iota
 	Hold
 	Capture
 	Release
+	Repeat // of a transfer that was answered long ago
+	Set
 	Read
+	Get
 	Lookup // of a hold that should have expired
 )
 
 func (k Kind) String() string {
-	return [...]string{"TRANSFER", "HOLD", "CAPTURE", "RELEASE", "BALANCE", "LOOKUP"}[k]
+	return [...]string{"TRANSFER", "HOLD", "CAPTURE", "RELEASE", "TRANSFER", "SET", "BALANCE", "GET", "LOOKUP"}[k]
 }
+
+// Pays is true of the writes that move money.
+func (k Kind) Pays() bool { return k <= Release }
+
+// Writes is true of those, of repeats, and of the writes of plain keys.
+func (k Kind) Writes() bool { return k < Read }
 
 // Outcome is what came of one attempt.
 type Outcome uint8
@@ -48,7 +57,8 @@ const (
 	Unexpected                 // an error or a reply that this load can never earn; see Text
 	Unavailable                // this attempt had no effect
 	Unknown                    // it may have
-	Lost                       // the connection broke or fell silent; it may have
+	Lost                       // the connection broke; it may have
+	TimedOut                   // the client stopped waiting; it may have
 )
 
 // maxWide is the most accounts in one read.
@@ -62,7 +72,7 @@ type Request struct {
 	Kind  Kind
 	Entry string // whose client made it
 
-	// Of all but a Read. Every step of a hold carries that hold's.
+	// Of the kinds that have an id. Every step of a hold carries that hold's.
 	ID       ID
 	From, To Account
 	Amount   int64
@@ -76,7 +86,13 @@ type Request struct {
 	Attempt int // from 1
 	Outcome Outcome
 	Value   int64  // the answer to a write
-	Text    string // an error, or the state that a Lookup found
+	Text    string // an error, the state that a Lookup found, or the answer to a Get or Set
+
+	source  *source
+	inDoubt bool        // some attempt may have taken effect
+	first   firstAnswer // of a Repeat
+	plain   keyVersion  // what a Set writes, or the least that a Get must find
+	value   string      // of a Set
 
 	serial   uint64 // of ID, in its source's roll
 	wide     int    // how many of each array are in use
@@ -90,12 +106,25 @@ func (r *Request) Accounts() []Account { return r.accounts[:r.wide] }
 
 // step is the next request of a hold.
 func (r *Request) step(kind Kind) Request {
-	return Request{Kind: kind, Entry: r.Entry, ID: r.ID, From: r.From, To: r.To, Amount: r.Amount, Expires: r.Expires, serial: r.serial}
+	return Request{Kind: kind, Entry: r.Entry, ID: r.ID, From: r.From, To: r.To, Amount: r.Amount, Expires: r.Expires, serial: r.serial, source: r.source}
+}
+
+// dispensable is true if nothing is left undone, or unknown, by dropping the request.
+func (r *Request) dispensable() bool {
+	switch r.Kind {
+	case Transfer, Hold, Set:
+		return !r.inDoubt
+	case Repeat, Read, Get:
+		return true
+	}
+	return false
 }
 
 func (r *Request) describe(prefix string) string {
 	what := fmt.Sprintf("%s %s (%d from %s to %s)", r.Kind, r.ID, r.Amount, r.From.Name(prefix), r.To.Name(prefix))
-	if r.Kind == Read {
+	if r.Kind == Get || r.Kind == Set {
+		what = fmt.Sprintf("%s %skey:%d", r.Kind, prefix, r.plain.key)
+	} else if r.Kind == Read {
 		what = r.Kind.String()
 		for _, a := range r.Accounts() {
 			what += " " + a.Name(prefix)
@@ -116,7 +145,11 @@ func (r *Request) encode(b []byte, prefix string) []byte {
 			b = appendNumber(b, prefix, int64(a))
 		}
 		return b
-	case Transfer, Hold:
+	case Get:
+		return appendKey(appendCommand(b, "GET", 1), prefix, r.plain.key)
+	case Set:
+		return appendText(appendKey(appendCommand(b, "SET", 2), prefix, r.plain.key), r.value)
+	case Transfer, Hold, Repeat:
 		arguments := 4
 		if r.Expires {
 			arguments += 2
@@ -147,6 +180,8 @@ func (r *Request) decode(c *conn) (err error) {
 		})
 	case Lookup:
 		r.Text, err = c.readField("state")
+	case Get, Set:
+		r.Text, err = c.readScalar()
 	default:
 		r.Value, err = c.readNumber(':')
 	}

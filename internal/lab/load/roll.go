@@ -46,7 +46,7 @@ func fateOf(r *Request) fate {
 	if r.Outcome == NoFunds {
 		return declined
 	}
-	return [...]fate{Transfer: posted, Capture: captured, Release: released, Lookup: expired}[r.Kind]
+	return [Lookup + 1]fate{Transfer: posted, Capture: captured, Release: released, Lookup: expired}[r.Kind]
 }
 
 func newRoll() *roll {

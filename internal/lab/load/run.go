@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"math"
 	"math/rand/v2"
 	"sync"
 	"sync/atomic"
@@ -18,20 +17,14 @@ var (
 	ErrUnresolved = errors.New("outcomes are missing")
 )
 
-const (
-	maxWrongsKept = 10
-	// pipelinedRate is how many requests a second one connection is given.
-	pipelinedRate = 50_000
-	// plainRate is the same without pipelining, for waits of up to 200 ms.
-	plainRate = 5
-	// maxConnections, of one kind at one entry point, keeps within its ports.
-	maxConnections = 8000
-)
+const maxWrongsKept = 10
 
 // run is the state that all the clients share.
 type run struct {
 	Options
+	entries []string
 	ledger  *ledger
+	keys    *keyBook
 	hotSeed uint64
 	sources []*source
 	began   time.Time
@@ -51,6 +44,7 @@ func Run(ctx context.Context, o Options) (*Report, error) {
 		return nil, err
 	}
 	r := &run{Options: o, hotSeed: rand.Uint64(), ledger: &ledger{prefix: o.Prefix, accounts: make([]books, o.Accounts)}}
+	r.entries, r.keys = o.Entries(), newKeyBook(o.Accounts)
 	r.endsAt.Store(int64(o.Warmup + o.Duration))
 	began := time.Now()
 	if err := r.prepare(ctx); err != nil {
@@ -69,6 +63,9 @@ func Run(ctx context.Context, o Options) (*Report, error) {
 	r.offer(ctx, clients)
 	report := r.report()
 	err := r.audit(context.WithoutCancel(ctx))
+	if err == nil {
+		err = r.auditKeys(context.WithoutCancel(ctx))
+	}
 	if err == nil {
 		err = r.callRoll(context.WithoutCancel(ctx))
 	}
@@ -143,68 +140,23 @@ func (r *run) wrong(why string) {
 }
 
 // offer runs the clients until they have every outcome, or patience runs out.
-func (r *run) offer(ctx context.Context, clients []*client) {
+func (r *run) offer(ctx context.Context, clients []client) {
 	if r.Hooks.Began != nil {
 		r.Hooks.Began(r.began)
 	}
 	defer context.AfterFunc(ctx, r.endEarly)()
 	defer r.everySecond(r.loadProgress())()
 
-	clientCtx, giveUp := context.WithCancel(context.WithoutCancel(ctx))
-	defer giveUp()
-	go func() {
-		for clientCtx.Err() == nil && r.now() < r.end()+r.Grace+r.Patience {
-			time.Sleep(clerkPause)
-		}
-		giveUp()
-	}()
+	clientCtx, stop := context.WithCancel(context.WithoutCancel(ctx))
+	if !r.Pipeline {
+		pooledRuns.Add(1)
+		defer pooledRuns.Add(-1)
+	}
 	var running sync.WaitGroup
 	for _, c := range clients {
 		running.Go(func() { c.run(clientCtx) })
 	}
+	r.awaitDrain()
+	stop()
 	running.Wait()
-}
-
-// plan shares out the load. Reads and writes go on separate connections unless
-// asked otherwise, because a read must wait for its connection's earlier writes.
-func (r *run) plan() (clients []*client) {
-	entries := float64(len(r.Loaded()))
-	writes, reads := r.WriteRate/entries, r.ReadRate/entries
-	for gateway := range r.Gateways {
-		if !r.loads(r.Gateways[gateway]) {
-			continue
-		}
-		if r.Mixed {
-			clients = append(clients, r.clientsFor(gateway, writes, reads)...)
-		} else {
-			clients = append(clients, r.clientsFor(gateway, writes, 0)...)
-			clients = append(clients, r.clientsFor(gateway, 0, reads)...)
-		}
-	}
-	return clients
-}
-
-// clientsFor gives each pipelining client a source of its own. Clients that do
-// not pipeline share one, as a pool of connections would.
-func (r *run) clientsFor(gateway int, writes, reads float64) (clients []*client) {
-	if writes+reads == 0 {
-		return nil
-	}
-	depth, each := pipelineDepth, float64(pipelinedRate)
-	if r.NoPipeline {
-		depth, each = 1, plainRate
-	}
-	count := r.Connections
-	if count == 0 {
-		count = min(int(math.Ceil((writes+reads)/each)), maxConnections)
-	}
-	sources := make([]*source, min(count, depth))
-	for n := range sources {
-		sources[n] = newSource(r, gateway, writes/float64(len(sources)), reads/float64(len(sources)))
-	}
-	r.sources = append(r.sources, sources...)
-	for n := range count {
-		clients = append(clients, &client{source: sources[n%len(sources)], depth: depth})
-	}
-	return clients
 }

@@ -19,7 +19,7 @@ func optionsFor(t *testing.T, b *bank) Options {
 		o.Gateways = append(o.Gateways, gateway)
 	}
 	o.Accounts, o.WriteRate, o.ReadRate, o.Holds = 1500, 1000, 1000, 0
-	o.Warmup, o.Duration, o.Grace = 0, 400*time.Millisecond, time.Minute
+	o.Warmup, o.Duration, o.Grace, o.Day, o.Timeout = 0, 400*time.Millisecond, time.Minute, 0, replyTimeout
 	return o
 }
 
@@ -38,7 +38,7 @@ func TestAnHonestBankPassesEveryKindOfLoadAgainAndAgain(t *testing.T) {
 	o.Holds, o.HotPayer, o.HotPayee, o.Duration, o.RollCall = 0.5, 0.33, 0.1, time.Second, true
 	report := mustPass(t, o)
 	c := report.Counts
-	if min(c.Transfers, c.Holds, c.Captures, c.Releases, c.Expiries, c.NoFunds) == 0 || c.Holds != c.Captures+c.Releases+c.Expiries {
+	if min(c.Transfers, c.Holds, c.Captures, c.Releases, c.Expiries, c.NoFunds, c.Sets, c.Gets) == 0 || c.Holds != c.Captures+c.Releases+c.Expiries {
 		t.Errorf("counts: %+v", c)
 	}
 	if report.Writes.Count != 1000 || report.Reads.Count != 1000 || report.Entries[1].Reads.Count != 500 {
@@ -46,7 +46,7 @@ func TestAnHonestBankPassesEveryKindOfLoadAgainAndAgain(t *testing.T) {
 	}
 	o.Holds, o.Duration, o.Accounts = 0, 300*time.Millisecond, 2500
 	for _, mode := range [][2]bool{{true, false}, {false, true}, {true, true}} {
-		o.Mixed, o.NoPipeline = mode[0], mode[1]
+		o.Mixed, o.Pipeline = mode[0], mode[1]
 		mustPass(t, o)
 	}
 	o.Burst = Burst{At: 100 * time.Millisecond, For: 100 * time.Millisecond, Factor: 3}
@@ -57,7 +57,7 @@ func TestAnHonestBankPassesEveryKindOfLoadAgainAndAgain(t *testing.T) {
 
 // unreliable fails some of the run's requests in each way that a gateway may.
 func unreliable(b *bank, args []string) string {
-	if args[0] == "OPEN" || len(args) > 100 {
+	if args[0] == "OPEN" || args[0] == "GET" || len(args) > 100 {
 		return b.execute(args)
 	}
 	switch b.served % 100 {
@@ -92,7 +92,7 @@ func TestDoubtIsResolvedWithTheSameIDAndTheHookSeesItAll(t *testing.T) {
 		}
 		if r.Outcome >= Unavailable {
 			attempts++
-		} else if r.Kind < Read {
+		} else if r.Kind.Pays() {
 			concluded[r.Kind.String()+r.ID.String()]++
 		}
 	}
@@ -161,6 +161,24 @@ func TestALyingBankFailsTheRun(t *testing.T) {
 			}
 			return b.execute(args)
 		}, "BALANCE"},
+		"a lost SET": {func(b *bank, args []string) string {
+			if args[0] == "SET" && b.values[args[1]] != "" {
+				return "+OK\r\n"
+			}
+			return b.execute(args)
+		}, "has version 1"},
+		"a damaged value": {func(b *bank, args []string) string {
+			if args[0] == "SET" {
+				args[2] = args[2][:valueBytes-1] + "!"
+			}
+			return b.execute(args)
+		}, "never sent"},
+		"an old id answered anew": {func(b *bank, args []string) string {
+			if args[0] == "TRANSFER" && b.outcomes[args[0]+args[1]] != "" {
+				return integer(7)
+			}
+			return b.execute(args)
+		}, "first answer"},
 		"an id decided twice": {once("TRANSFER", func(b *bank, args []string) string {
 			b.decide(args)
 			return "-UNKNOWN\r\n"
@@ -184,7 +202,10 @@ func TestALyingBankFailsTheRun(t *testing.T) {
 			b.twist = lie.twist
 			o := optionsFor(t, b)
 			// Few requests under way at once keep the bounds tight on any machine.
-			o.Accounts, o.NoPipeline, o.Connections, o.RollCall = 50, true, 1, true
+			o.Accounts, o.Connections, o.RollCall, o.Keys, o.Repeats = 50, 1, true, 0.2, 0
+			if strings.Contains(name, "old id") {
+				o.Repeats = 0.2
+			}
 			if strings.Contains(name, "hold") {
 				o.Holds, o.Duration = 1, time.Second
 			}
@@ -205,7 +226,7 @@ func TestAStallCountsAgainstRequestsThatItKeptFromBeingSent(t *testing.T) {
 		return b.execute(args)
 	})
 	o := optionsFor(t, b)
-	o.NoPipeline, o.Connections, o.Duration = true, 1, stall
+	o.Connections, o.Duration = 1, stall
 	if waits := mustPass(t, o).Writes; waits.Count != 500 || waits.P50 < milliseconds(stall)/3 || waits.Max < milliseconds(stall) {
 		t.Fatalf("waits: %+v", waits)
 	}
@@ -263,6 +284,9 @@ func TestBadOptionsAreRefused(t *testing.T) {
 		func(o *Options) { o.WriteRate, o.ReadRate = 0, 0 },
 		func(o *Options) { o.HotPayee = 0.9 },
 		func(o *Options) { o.Merchants = 0 },
+		func(o *Options) { o.Timeout = 0 },
+		func(o *Options) { o.Retry = "home" },
+		func(o *Options) { o.Shift.To = "den" },
 		func(o *Options) { o.Burst.For = time.Second },
 	} {
 		o := DefaultOptions()

@@ -9,7 +9,6 @@ import (
 )
 
 const (
-	retryAfter = 20 * time.Millisecond
 	// settleAfter is how long a hold stays open before its capture or release.
 	settleAfter = 200 * time.Millisecond
 	// lookupAfter is when a hold should have expired, and been released.
@@ -18,10 +17,11 @@ const (
 	lookupAgain = 200 * time.Millisecond
 	// nap is the longest sleep, and so how late a retry can be noticed.
 	nap = 5 * time.Millisecond
-	// maxBatch bounds the requests of one system call.
-	maxBatch = 512
+	// batchEvery is the shortest sleep. It adds to the latencies, but waking for
+	// every request or two would take the cores from the cluster.
+	batchEvery = 500 * time.Microsecond
 	// maxRetries is how many requests of one source may wait to be sent again
-	// before new ones are held back, with their waits running.
+	// before new ones are held back, with their latencies running.
 	maxRetries = 1 << 14
 )
 
@@ -30,162 +30,147 @@ const (
 // is just the distance between the schedule and the clock.
 type source struct {
 	run        *run
-	gateway    int
+	entry      int // in run.entries
+	route      route
 	gap        float64 // between requests, in nanoseconds
 	writeShare float64
 	figures    *figures
-
-	turn    sync.Mutex // held by the one connection that is waiting for work
-	traffic *traffic
-	next    float64 // when the next request is due
+	past       past
 
 	// open counts the requests that are made and not concluded, and the holds
 	// that await their last step.
-	open  atomic.Int64
-	ended atomic.Bool
+	open atomic.Int64
 
 	mu          sync.Mutex
+	traffic     *traffic
+	next        float64 // when the next request is due
 	retries     waiting
 	settlements waiting // each takes the place of a payment
 	lookups     waiting // beside the schedule, and not timed
 }
 
-func newSource(r *run, gateway int, writeRate, readRate float64) *source {
+func newSource(r *run, entry int, route route, writeRate, readRate float64) *source {
 	rate := writeRate + readRate
 	gap := float64(time.Second) / rate
 	return &source{
-		run: r, gateway: gateway, gap: gap, writeShare: writeRate / rate, next: gap * rand.Float64(),
-		figures: newFigures(), traffic: newTraffic(&r.Options, r.hotSeed),
+		run: r, entry: entry, route: route, gap: gap, writeShare: writeRate / rate, next: gap * rand.Float64(),
+		figures: newFigures(&r.Options), traffic: newTraffic(&r.Options, r.hotSeed),
 	}
 }
 
-// waiting is a queue of requests, none of which may go before its time.
-type waiting []delayed
-
-type delayed struct {
-	Request
-	until time.Duration
-}
-
-func (w *waiting) ready(now time.Duration) bool { return len(*w) > 0 && (*w)[0].until <= now }
-
-func (w *waiting) pop() Request {
-	r := (*w)[0].Request
-	*w = (*w)[1:]
-	return r
-}
-
-func (s *source) later(w *waiting, r Request, until time.Duration) {
+func (s *source) later(w *waiting, r *Request, until time.Duration) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	*w = append(*w, delayed{r, until})
+	w.add(r, until)
 }
 
-// take waits for requests to fall due, and returns up to limit of them, ready to
-// send. It returns none once the source has finished, or ctx has ended.
+// take waits for requests to fall due, and returns up to limit of them. It returns
+// none once ctx has ended.
 func (s *source) take(ctx context.Context, batch []Request, limit int) []Request {
-	s.turn.Lock()
-	defer s.turn.Unlock()
 	for ctx.Err() == nil {
-		now := s.run.now()
-		if batch = s.collect(batch, limit, now); len(batch) > 0 {
-			s.prepare(batch)
+		var pause time.Duration
+		if batch, pause = s.collect(batch, limit, s.run.now()); len(batch) > 0 {
 			break
 		}
-		if !s.scheduling(now) && s.open.Load() == 0 {
-			s.ended.Store(true)
-			break
-		}
-		if pause := time.Duration(s.next) - now; pause > 0 {
-			time.Sleep(min(pause, nap))
-		} else {
-			time.Sleep(nap)
-		}
+		time.Sleep(pause)
 	}
 	return batch
 }
 
-// scheduling reports whether new requests are still to be made. The caller holds turn.
+// scheduling reports whether new requests are still to be made. The caller holds mu.
 func (s *source) scheduling(now time.Duration) bool {
 	return s.next < float64(s.run.end()) && !s.run.overtime(now)
 }
 
-// done reports that nothing more will be sent, also if no client ever got to take.
-func (s *source) done() bool {
-	return s.ended.Load() || s.run.overtime(s.run.now()) && s.open.Load() == 0
+// busy reports that something is still to be sent or answered. Once false, it stays so.
+func (s *source) busy() bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.scheduling(s.run.now()) || s.open.Load() > 0
 }
 
-func (s *source) collect(batch []Request, limit int, now time.Duration) []Request {
+// collect also says how long to pause if it has found nothing.
+func (s *source) collect(batch []Request, limit int, now time.Duration) ([]Request, time.Duration) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	for len(batch) < limit {
+		batch = append(batch, Request{})
+		r := &batch[len(batch)-1]
 		switch scheduling := s.scheduling(now); {
 		case s.retries.ready(now):
-			batch = append(batch, s.retries.pop())
+			s.retries.takeInto(r)
 		case s.lookups.ready(now):
-			batch = append(batch, s.lookups.pop())
+			s.lookups.takeInto(r)
 		case scheduling && s.next <= float64(now) && len(s.retries) < maxRetries:
-			batch = append(batch, Request{})
-			s.originate(&batch[len(batch)-1], now)
+			s.originate(r, now)
 		case !scheduling && now >= s.run.end() && len(s.settlements) > 0:
-			batch = append(batch, s.settlements.pop())
-			s.settle(&batch[len(batch)-1], now)
+			s.settle(r, now)
+		case scheduling:
+			return batch[:len(batch)-1], time.Duration(min(max(s.next-float64(now), float64(batchEvery)), float64(nap)))
 		default:
-			return batch
+			return batch[:len(batch)-1], nap
+		}
+		if s.run.tooLate(r.Due, now) && r.dispensable() {
+			r.source.giveUp(r)
+			batch = batch[:len(batch)-1]
 		}
 	}
-	return batch
+	return batch, 0
 }
+
+func (r *run) tooLate(due, now time.Duration) bool { return r.GiveUp > 0 && now-due > r.GiveUp }
 
 // originate fills in the next request of the schedule.
 func (s *source) originate(r *Request, now time.Duration) {
-	due := s.advance()
-	write := s.traffic.chance(s.writeShare)
+	due, t := s.advance(), s.traffic
+	write := t.chance(s.writeShare)
 	if write && s.settlements.ready(now) {
-		*r = s.settlements.pop()
 		s.settle(r, due)
 		return
 	}
 	s.open.Add(1)
-	if r.Entry, r.Due = s.run.Gateways[s.gateway].Entry, due; write {
-		s.traffic.payment(r)
-	} else {
-		s.traffic.read(r)
+	r.Entry, r.Due, r.source = s.run.entries[s.entry], due, s
+	plain, key := t.chance(t.Keys), t.random.Uint32N(uint32(len(s.run.keys.keys)))
+	switch {
+	case !write && plain:
+		r.Kind, r.plain.key = Get, key
+	case !write:
+		t.read(r)
+	case plain && s.run.keys.set(r, key):
+	case t.chance(t.Repeats) && s.past.repeat(r, now):
+	default:
+		t.payment(r)
 	}
 }
 
 func (s *source) settle(r *Request, due time.Duration) {
+	s.settlements.takeInto(r)
 	r.Due = due
 	s.traffic.settlement(r)
 }
 
 // advance returns when the next request is due, and moves on to the one after.
 func (s *source) advance() time.Duration {
-	due, gap, burst := time.Duration(s.next), s.gap/s.run.Pace.get(), &s.run.Burst
-	if into := due - s.run.Warmup - burst.At; 0 <= into && into < burst.For {
-		gap /= burst.Factor
-	}
-	s.next += gap
+	due := time.Duration(s.next)
+	s.next += s.gap / s.run.rateFactor(s.entry, due) // for ever, once the load has moved away
 	return due
 }
 
-func (s *source) prepare(batch []Request) {
-	for n := range batch {
-		if batch[n].Attempt == 0 {
-			s.run.ledger.offer(&batch[n])
-		}
+// prepare must come just before each sending of a request. It returns the time.
+func (s *source) prepare(r *Request) time.Duration {
+	if r.Attempt == 0 && r.Kind == Get {
+		s.run.keys.offer(r)
+	} else if r.Attempt == 0 {
+		s.run.ledger.offer(r)
 	}
-	now := s.run.now()
-	for n := range batch {
-		r := &batch[n]
-		if r.Attempt++; r.Attempt == 1 {
-			r.FirstSent = now
-		}
-		r.Sent = now
+	r.Sent = s.run.now()
+	if r.Attempt++; r.Attempt == 1 {
+		r.FirstSent = r.Sent
 	}
+	return r.Sent
 }
 
-// attempted takes in what came of an attempt.
+// attempted takes in what came of an attempt at one of the source's own requests.
 func (s *source) attempted(r *Request) {
 	if hook := s.run.Hooks.Attempt; hook != nil {
 		hook(r)
@@ -193,32 +178,73 @@ func (s *source) attempted(r *Request) {
 	s.figures.record(r, s.run.Warmup, s.run.end())
 	switch {
 	case r.Outcome >= Unavailable:
-		s.later(&s.retries, *r, r.Done+retryAfter)
+		r.inDoubt = r.inDoubt || r.Outcome > Unavailable
+		by := s.retrier()
+		by.later(&by.retries, r, r.Done+s.run.pauseAfter(r.Attempt))
 		return
 	case r.Kind == Lookup && r.Outcome == Answered && r.Text == "held":
-		s.later(&s.lookups, *r, r.Done+lookupAgain)
+		s.later(&s.lookups, r, r.Done+lookupAgain)
 		return
 	}
-	if err := s.run.ledger.conclude(r); err != nil {
+	switch err := s.run.conclude(r); {
+	case err != nil:
 		s.run.wrong(r.describe(s.run.Prefix) + ": " + err.Error())
-	} else if r.Kind == Hold && r.Outcome == Answered {
+	case r.Kind == Hold && r.Outcome == Answered:
 		s.follow(r)
 		return
-	} else if s.run.RollCall {
-		s.traffic.roll.note(r)
+	case r.Kind.Pays() || r.Kind == Lookup:
+		if s.run.RollCall {
+			s.traffic.roll.note(r)
+		}
+		if r.Kind == Transfer && s.run.Repeats > 0 {
+			s.past.note(r)
+		}
 	}
+	s.open.Add(-1)
+}
+
+// conclude checks a request's final outcome and books it. The error says why it is wrong.
+func (r *run) conclude(request *Request) error {
+	switch request.Kind {
+	case Get, Set:
+		return r.keys.conclude(request)
+	case Repeat:
+		return checkRepeat(request)
+	}
+	return r.ledger.conclude(request)
+}
+
+// retrier is the source whose connections send a request again.
+func (s *source) retrier() *source {
+	for s.run.Retry == Anywhere {
+		if other := s.run.sources[rand.IntN(len(s.run.sources))]; other.writeShare == s.writeShare {
+			return other
+		}
+	}
+	return s
+}
+
+// giveUp drops a request that was never sent, or only ever answered UNAVAILABLE.
+// From now on the checks count on it, so they test what that answer promises.
+func (s *source) giveUp(r *Request) {
+	if r.Kind == Set {
+		s.run.keys.withdraw(r)
+	} else if r.Attempt > 0 {
+		s.run.ledger.book(r, refused)
+	}
+	s.figures.recordGivenUp(r, s.run.Warmup, s.run.end())
 	s.open.Add(-1)
 }
 
 // follow queues the last step of a hold that was granted.
 func (s *source) follow(hold *Request) {
 	if !hold.Expires {
-		s.later(&s.settlements, hold.step(Capture), hold.Done+settleAfter)
+		s.later(&s.settlements, new(hold.step(Capture)), hold.Done+settleAfter)
 		return
 	}
 	lookup := hold.step(Lookup)
 	lookup.Due = hold.Done + lookupAfter
-	s.later(&s.lookups, lookup, lookup.Due)
+	s.later(&s.lookups, &lookup, lookup.Due)
 }
 
 // skipRest counts the requests that fell due and were never made.

@@ -5,15 +5,15 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"holdout/internal/clock"
 )
 
 const (
 	// pipelineDepth is the most requests that a pipelining connection has under way.
 	pipelineDepth = 1 << 14
-	// batchEvery spaces a busy connection's system calls, unless it is behind. It
-	// adds to the waits, but a call for every request or two would take the cores
-	// from the cluster.
-	batchEvery = 500 * time.Microsecond
+	// maxBatch bounds the requests of one system call.
+	maxBatch = 512
 	// maxBatchesUnderWay lets batches leave for seconds on end without an answer.
 	maxBatchesUnderWay = 1 << 13
 	redialAfter        = 100 * time.Millisecond
@@ -22,49 +22,41 @@ const (
 // batches are reused, so that a steady load makes almost no garbage.
 var batches = sync.Pool{New: func() any { return new([]Request) }}
 
-// client is one connection after another, fed by a source.
-//
-// During the run it keeps to its own entry point, so that each one's figures are
-// its own. In overtime it tries the others, since any can tell an id's outcome.
-type client struct {
+// pipeliner is one connection after another, each with many requests under way.
+type pipeliner struct {
 	source *source
-	depth  int
-	hops   int // how far it has moved on from its own gateway
+	moves  int // from gateway to gateway
 }
 
-func (c *client) run(ctx context.Context) {
+func (c *pipeliner) run(ctx context.Context) {
 	r := c.source.run
-	for ctx.Err() == nil {
-		gateway := r.Gateways[(c.source.gateway+c.hops)%len(r.Gateways)]
-		if conn, err := dial(ctx, gateway, min(4<<10*c.depth, 64<<10)); err == nil {
+	for ; ctx.Err() == nil; clock.Sleep(ctx, redialAfter) {
+		conn, err := dial(ctx, c.source.gateway(c.moves), 64<<10)
+		if err == nil {
 			c.converse(ctx, conn)
 		}
-		if c.source.done() {
-			return
+		if err != nil || r.Retry != SameGateway || r.overtime(r.now()) {
+			c.moves++
 		}
-		if r.overtime(r.now()) {
-			c.hops++
-		}
-		time.Sleep(redialAfter)
 	}
 }
 
 // conversation is the state that a connection's sender and receiver share.
 type conversation struct {
-	*client
+	*pipeliner
 	conn     *conn
 	sent     chan *[]Request // in the order of their replies
 	underWay atomic.Int64
 	room     chan struct{} // signalled when underWay falls
 }
 
-// converse returns when the source has finished or the connection has failed.
+// converse returns when ctx has ended or the connection has failed.
 // Each request that it took has been handed back with an outcome by then.
-func (c *client) converse(ctx context.Context, conn *conn) {
+func (c *pipeliner) converse(ctx context.Context, conn *conn) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	defer conn.close()
-	v := &conversation{client: c, conn: conn, sent: make(chan *[]Request, min(c.depth, maxBatchesUnderWay)), room: make(chan struct{}, 1)}
+	v := &conversation{pipeliner: c, conn: conn, sent: make(chan *[]Request, maxBatchesUnderWay), room: make(chan struct{}, 1)}
 	var receiver sync.WaitGroup
 	receiver.Go(func() { v.receive(cancel) })
 	v.send(ctx)
@@ -75,7 +67,7 @@ func (c *client) converse(ctx context.Context, conn *conn) {
 func (v *conversation) send(ctx context.Context) {
 	var out []byte
 	for ctx.Err() == nil {
-		room := v.depth - int(v.underWay.Load())
+		room := pipelineDepth - int(v.underWay.Load())
 		if room == 0 {
 			select {
 			case <-v.room:
@@ -87,14 +79,15 @@ func (v *conversation) send(ctx context.Context) {
 		if *batch = v.source.take(ctx, (*batch)[:0], limit); len(*batch) == 0 {
 			return
 		}
-		full, taken := len(*batch) == limit, (*batch)[0].Sent
+		full, taken := len(*batch) == limit, v.source.run.now()
 		out = out[:0]
 		for n := range *batch {
+			v.source.prepare(&(*batch)[n])
 			out = (*batch)[n].encode(out, v.source.run.Prefix)
 		}
 		v.underWay.Add(int64(len(*batch)))
 		v.sent <- batch
-		if _, err := v.conn.socket.Write(out); err != nil {
+		if _, err := v.conn.output.Write(out); err != nil {
 			return
 		}
 		if !full {
@@ -118,7 +111,7 @@ func (v *conversation) receive(stopSending func()) {
 				// or a request that keeps failing would starve those behind it.
 				stopSending()
 			}
-			v.source.attempted(r)
+			r.source.attempted(r)
 		}
 		v.underWay.Add(-int64(len(*batch)))
 		batches.Put(batch)
