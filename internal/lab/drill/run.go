@@ -36,7 +36,6 @@ type Options struct {
 func DefaultLoad() load.Options {
 	o := load.DefaultOptions()
 	o.WriteRate, o.ReadRate, o.Patience = 5000, 20_000, patience
-	o.Pipeline, o.Keys, o.Repeats, o.Day = true, 0, 0, 0
 	return o
 }
 

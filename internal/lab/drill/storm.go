@@ -10,17 +10,22 @@ import (
 
 const (
 	stormFactor = 3
-	// stormConnections, for writes and again for reads at each entry point, can have
-	// more under way than a gateway will queue, so that it has to refuse.
-	stormConnections = 16
+	// stormPipelines can have more under way than the gateways will queue, so that they have to refuse.
+	stormPipelines = 96
+	// stormPools is the number of ordinary connections, for each request a second of the drill's usual load.
+	stormPools = 0.6
 	// stormMemoryBytes is what a process may hold beside a store's budget.
 	stormMemoryBytes = 1 << 30
 )
 
 func storm() Drill {
 	return Drill{"storm", "three times the load that the cluster can carry, with clients retrying", []Variant{
-		{Name: "threefold", About: "the capacity is measured, and then exceeded for a minute", Schedule: threefold, Tested: true,
-			Load: func(o *load.Options) { o.Connections = 6 * stormConnections }},
+		{Name: "threefold", About: "the capacity is measured, and then exceeded for a minute by deep pipelines", Schedule: threefold, Tested: true,
+			Load: func(o *load.Options) { o.Pipeline, o.Connections = true, stormPipelines }},
+		{Name: "ordinary", About: "the same from ordinary clients, which retry without a pause", Schedule: threefold,
+			Load: func(o *load.Options) {
+				o.Pipeline, o.Backoff, o.Connections = false, 0, int(stormPools*(o.WriteRate+o.ReadRate))
+			}},
 	}}
 }
 
