@@ -30,6 +30,10 @@ func (l leader) known() bool { return l.log != "" }
 
 func (l leader) takesWrites() bool { return l.known() && l.refusal == "" }
 
+func (l leader) unconfirmed() string {
+	return fmt.Sprintf("no quorum of the voters has confirmed to this gateway that %s still leads", l.log.Place())
+}
+
 // standings keeps what each log said last.
 type standings []standing
 

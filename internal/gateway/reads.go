@@ -4,6 +4,7 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"holdout/internal/confirm"
 	"holdout/internal/engine"
 	"holdout/internal/transport"
 	"holdout/internal/voting"
@@ -17,8 +18,11 @@ const (
 	failurePause = 20 * time.Millisecond
 )
 
-// reads is the read path. The leader vouches for a position, the stores send
-// the records there, and the commands are evaluated here: nothing is logged.
+// reads is the read path. The leader names a position, the stores send the
+// records there, and the commands are evaluated here: nothing is logged.
+//
+// Invariant: nothing that the stores say reaches a client until a round, sent
+// after the read arrived, has confirmed the term of that leader.
 //
 // An attempt is never repeated. When one fails, its connections take back all
 // their reads and dispatch them afresh, which keeps them in order.
@@ -30,6 +34,7 @@ type reads struct {
 	commands int    // in attempts
 	gauge    gauge
 	trip     roundTrip
+	askedAt  time.Duration // when it last started a round
 	moved    time.Duration // the last answer that was not past the oldest attempt
 	failure  string        // why the last attempt failed, unless one has worked since
 }
@@ -38,6 +43,9 @@ type reads struct {
 type attempt struct {
 	tickets  []ticket
 	records  *engine.Table // nil for a scan
+	term     voting.Term
+	round    uint64        // that must confirm the term
+	last     *wire.Fetched // set once the stores have said all
 	begun    bool          // some store has answered
 	at       voting.Index  // of the records so far
 	sentAt   time.Duration
@@ -66,7 +74,7 @@ func (s *reads) dropLapsed() bool {
 
 // send makes one attempt of the first waiting commands. A scan travels alone.
 func (s *reads) send() {
-	read, count := wire.Read{ID: s.firstID + s.attempts.tail}, 1
+	read, count := wire.Read{ID: s.firstID + s.attempts.tail, Term: s.relay.leader.term}, 1
 	var records *engine.Table
 	if scan := s.waiting.first().request().scan; scan != nil {
 		read.Scan = &scan.Scan
@@ -75,7 +83,7 @@ func (s *reads) send() {
 		records = engine.Named(commands)
 		read.Keys, count = records.Keys(), len(commands)
 	}
-	a := attempt{tickets: s.waiting.take(count), records: records, sentAt: s.relay.now}
+	a := attempt{tickets: s.waiting.take(count), records: records, term: read.Term, round: s.ask(), sentAt: s.relay.now}
 	timeouts := 0
 	for _, t := range a.tickets {
 		timeouts = max(timeouts, t.pipeline.timeouts)
@@ -88,6 +96,11 @@ func (s *reads) send() {
 	s.commands += count
 }
 
+func (s *reads) ask() (round uint64) {
+	s.askedAt = s.relay.now
+	return s.relay.rounds.Next(s.relay.leader.term)
+}
+
 func (s *reads) fail(a *attempt, why string) {
 	s.failure = why
 	if a.retryAt == 0 {
@@ -95,7 +108,7 @@ func (s *reads) fail(a *attempt, why string) {
 	}
 }
 
-// fetched takes one store's answer, and evaluates the commands once their records are all here.
+// fetched takes one store's answer, which may be the last that its attempt needs.
 func (s *reads) fetched(m *wire.Fetched) {
 	number := m.ID - s.firstID
 	if number <= s.attempts.head {
@@ -105,16 +118,39 @@ func (s *reads) fetched(m *wire.Fetched) {
 		return
 	}
 	switch a := s.attempts.at(number); {
+	case a.last != nil:
 	case m.Failure != "":
 		s.fail(a, m.Failure)
 	case m.TooLarge:
-		s.tooLarge(a)
+		a.last = m
+		s.finish(a)
 	case !a.add(m):
 		s.fail(a, "the stores' answers are malformed, or do not fit together")
 	case a.records == nil || a.records.Complete():
-		s.evaluate(a, m)
+		a.last = m
+		s.finish(a)
 	}
 	s.trim()
+}
+
+// confirmed finishes the attempts that have waited for the latest round.
+func (s *reads) confirmed() {
+	round := s.relay.rounds.Confirmed(s.relay.lastKnown.term)
+	for n := s.attempts.head; n < s.attempts.tail && s.attempts.at(n).round <= round; n++ {
+		s.finish(s.attempts.at(n))
+	}
+	s.trim()
+}
+
+// finish ends an attempt if it has both the stores' answers and its confirmation.
+func (s *reads) finish(a *attempt) {
+	switch {
+	case a.last == nil || a.round > s.relay.rounds.Confirmed(a.term):
+	case a.last.TooLarge:
+		s.tooLarge(a)
+	default:
+		s.evaluate(a)
+	}
 }
 
 // add takes one store's records, unless they are of another position than the rest.
@@ -138,7 +174,7 @@ func (a *attempt) add(m *wire.Fetched) bool {
 	return true
 }
 
-func (s *reads) evaluate(a *attempt, last *wire.Fetched) {
+func (s *reads) evaluate(a *attempt) {
 	s.trip.observe(s.relay.now - a.sentAt)
 	s.gauge.answered += len(a.tickets)
 	s.failure = ""
@@ -149,9 +185,9 @@ func (s *reads) evaluate(a *attempt, last *wire.Fetched) {
 		}
 		var reply engine.Reply
 		if r.scan != nil {
-			r.scan.page = last
+			r.scan.page = a.last
 		} else {
-			reply = engine.Evaluate(r.command, a.records, last.Time, last.Uptime)
+			reply = engine.Evaluate(r.command, a.records, a.last.Time, a.last.Uptime)
 		}
 		r.at = a.at
 		t.pipeline.complete(r, reply)
@@ -211,7 +247,12 @@ func (s *reads) tick() {
 			s.retry(a, 0)
 		case now >= max(a.sentAt, s.moved)+a.patience:
 			s.failure = "no store answered in time"
+			if a.last != nil {
+				s.failure = s.relay.lastKnown.unconfirmed()
+			}
 			s.retry(a, 1)
+		case a.last != nil && now >= s.askedAt+confirm.AskAgain && s.relay.leader.known():
+			s.ask()
 		}
 	}
 	s.trim()

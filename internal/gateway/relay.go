@@ -10,6 +10,7 @@ import (
 
 	"holdout/internal/clock"
 	"holdout/internal/cluster"
+	"holdout/internal/confirm"
 	"holdout/internal/engine"
 	"holdout/internal/process"
 	"holdout/internal/transport"
@@ -24,6 +25,7 @@ const tickEvery = 10 * time.Millisecond
 type relay struct {
 	self     cluster.Process
 	network  *transport.Network
+	rounds   *confirm.Rounds
 	clock    clock.Clock
 	logger   *slog.Logger
 	limits   limits
@@ -58,6 +60,7 @@ func newRelay(cfg process.Config, network *transport.Network) *relay {
 	deadline := cfg.Layout.Current().Settings.CommandDeadline
 	r := &relay{
 		self: cfg.Self, network: network, clock: cfg.Clock, logger: cfg.Logger, limits: defaultLimits,
+		rounds:    confirm.New(network, cfg.Layout),
 		deadline:  max(deadline-deadlineMargin, deadline/2),
 		work:      make(chan struct{}, 1),
 		stopBy:    math.MaxInt64,
@@ -220,6 +223,9 @@ func (r *relay) receive(from cluster.Process, frame []byte) {
 		r.logger.Warn("dropping a frame", "from", from, "error", err)
 		return
 	}
+	if m, ok := message.(*wire.Attested); ok && !r.rounds.Receive(from, m) {
+		return
+	}
 	r.lock()
 	defer r.unlock()
 	switch m := message.(type) {
@@ -240,6 +246,8 @@ func (r *relay) receive(from cluster.Process, frame []byte) {
 		r.stream.replied(m)
 	case *wire.Fetched:
 		r.reads.fetched(m)
+	case *wire.Attested:
+		r.reads.confirmed()
 	}
 	if r.stream.waiting.len()+r.reads.waiting.len() > 0 || r.stream.again < r.stream.sent.tail {
 		r.wake()

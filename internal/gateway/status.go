@@ -1,6 +1,8 @@
 package gateway
 
 import (
+	"cmp"
+
 	"holdout/internal/voting"
 	"holdout/internal/wire"
 )
@@ -41,15 +43,42 @@ type Counts struct {
 	Evictions   uint64 `json:"evictions"` // connections closed for not reading their replies
 }
 
-// Status is safe to call at any time.
+// whyNotWritable is obstacle, except that a quorum must confirm the leader, in a
+// round that is sent now. It takes the mutex itself.
+func (r *relay) whyNotWritable() string {
+	look := func() (leader, string) {
+		r.lock()
+		defer r.unlock()
+		r.chooseLeader()
+		return r.leader, r.obstacle()
+	}
+	asked, obstacle := look()
+	unchanged := func() bool {
+		var now leader
+		now, obstacle = look()
+		return now == asked
+	}
+	if obstacle != "" || r.rounds.Await(asked.term, unchanged) {
+		return obstacle
+	}
+	return cmp.Or(obstacle, asked.unconfirmed())
+}
+
+// Status is safe to call at any time. It takes a round trip to the nearest quorum.
 func (s *Server) Status() Status {
+	reason := s.relay.whyNotWritable()
+	status := s.snapshot()
+	status.Writable, status.Reason = reason == "", reason
+	return status
+}
+
+// snapshot is the part of the status that needs nobody's answer.
+func (s *Server) snapshot() Status {
 	r := s.relay
 	r.lock()
 	defer r.unlock()
-	r.chooseLeader()
-	reason := r.obstacle()
 	return Status{
-		Entry: s.cfg.Self.Place(), Writable: reason == "", Reason: reason,
+		Entry:  s.cfg.Self.Place(),
 		Leader: r.leader.log.Place(), Term: r.leader.term, Era: s.cfg.Layout.Current().Era.Number, Roster: r.roster,
 		Connections: len(r.pipelines), Waiting: r.waiting,
 		HeldBytes: int64(r.held), UnsentBytes: int64(r.unsent), FailedLogins: s.failedLogins.Load(), Counts: r.counts,

@@ -31,6 +31,7 @@ const (
 type world struct {
 	t       *testing.T
 	server  *Server
+	layout  *cluster.Cluster
 	address string
 	clock   *jumpingClock
 	stop    func()
@@ -117,7 +118,7 @@ func newWorld(t *testing.T, adjust ...func(*limits)) *world {
 	c := cluster.Loopback([]string{"ash", "chi"}, []string{"nyc"}, testStores, ports.Reserve(t))
 	c.Settings.CommandDeadline = 2 * testTimeout
 	w := &world{
-		t: t, address: c.Entries[0].Gateways[0].Client, clock: &jumpingClock{Clock: clock.System()},
+		t: t, layout: c, address: c.Entries[0].Gateways[0].Client, clock: &jumpingClock{Clock: clock.System()},
 		networks: map[cluster.Process]*transport.Network{}, leader: "ash/log", term: 1,
 		history: history{versions: map[string][]version{}},
 	}
@@ -188,6 +189,17 @@ func (w *world) serve(self cluster.Process, message wire.Message) {
 			lane = transport.Bulk
 		}
 		w.send(self, lane, &wire.Standing{Term: w.term, Leading: self == w.leader, Refusal: w.refusal, Echo: hello.Echo})
+	}
+	if m, ok := message.(*wire.Confirm); ok {
+		a := voting.Attestation{Round: m.Round, From: voting.ID(w.layout.HostOf(self.Place())), Term: w.term}
+		if self == w.leader {
+			sites := w.layout.Voting().Sites
+			a.Members = &voting.Membership{Voters: voting.Half{Sites: sites}}
+			for h := range sites.All() {
+				a.Members.IDs = append(a.Members.IDs, voting.ID(h))
+			}
+		}
+		w.send(self, transport.Control, &wire.Attested{Attestation: a})
 	}
 	if self != w.leader {
 		return

@@ -43,6 +43,10 @@ func (s *Server) handle(from cluster.Process, frame []byte) {
 		s.onReport(from, *m)
 	case *wire.Read:
 		s.onRead(from, m)
+	case *wire.Confirm:
+		s.onConfirm(from, m)
+	case *wire.Attested:
+		s.rounds.Receive(from, m)
 	case *wire.Hello:
 		s.observeClock(from, m.Wall)
 		s.onHello(from, m)

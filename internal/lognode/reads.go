@@ -8,13 +8,14 @@ import (
 	"holdout/internal/wire"
 )
 
-// onRead vouches for one position, and has every store answer as of it. A
+// onRead names one position, and has every store answer as of it. Whether this
+// log still leads is for the gateway to confirm: see voting.ReadQuorum. A
 // leader that cannot vouch yet keeps the read, and with it the connection,
 // waiting: the gateway would learn only a round trip later when to ask again.
 func (s *Server) onRead(from cluster.Process, read *wire.Read) {
-	for r := s.reign.Load(); r != nil; r = s.reign.Load() {
+	for r := s.reign.Load(); r != nil && r.term == read.Term; r = s.reign.Load() {
 		_, changed := s.voter.watch()
-		if at, err := s.voter.vouchForRead(); err == nil {
+		if at, err := s.voter.vouchForRead(); err == nil && at.Term == read.Term {
 			for store, fetch := range routeRead(s.stores.routes.Load(), from, read, at.Index) {
 				send(s.net, store, transport.Reads, fetch)
 			}
@@ -26,6 +27,13 @@ func (s *Server) onRead(from cluster.Process, read *wire.Read) {
 		}
 	}
 	s.tellStanding(from)
+}
+
+// onConfirm answers at once, whatever the disk or the sequencer is doing.
+func (s *Server) onConfirm(from cluster.Process, confirm *wire.Confirm) {
+	if a, ok := s.voter.attest(confirm.Round); ok {
+		send(s.net, from, transport.Control, &wire.Attested{Attestation: a})
+	}
 }
 
 func routeRead(routes *copies.Routes, gateway cluster.Process, read *wire.Read, at voting.Index) map[cluster.Process]*wire.Fetch {

@@ -125,7 +125,7 @@ func (r *reign) begin(ctx context.Context) (*sequencer.Sequencer, error) {
 			now, own := s.clock.Monotonic(), engine.TimeOf(s.clock.Wall())
 			r.pace = logtime.Resume(now, tail.Last.Time, own, s.clocks.Agreed(now, own))
 			return sequencer.New(sequencer.Config{
-				Limits: sequencer.DefaultLimits(), IDRetention: s.layout.Current().Settings.IDRetention, HashSecret: s.layout.Current().HashSecret,
+				Term: r.term, Limits: sequencer.DefaultLimits(), IDRetention: s.layout.Current().Settings.IDRetention, HashSecret: s.layout.Current().HashSecret,
 				FirstFetch: rand.Uint64() >> 1, Tail: tail,
 			}, r, s.clock.Monotonic()), nil
 		}
@@ -139,7 +139,7 @@ func (r *reign) serve(ctx context.Context, seq *sequencer.Sequencer) {
 	defer ticker.Stop()
 	for {
 		r.takeArrived(seq)
-		progress, changed := r.server.voter.check() // after the answers: see Conditions.Admitted
+		progress, changed := r.server.voter.watch()
 		if !r.lasts(ctx, progress) {
 			return
 		}

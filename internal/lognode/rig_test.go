@@ -184,7 +184,13 @@ func (r *rig) read(line string) (engine.Reply, engine.Time) {
 	var first *wire.Fetched
 	r.ask(transport.Reads, func() wire.Message {
 		r.reads, records, first = r.reads+1, engine.Records{}, nil
-		return &wire.Read{ID: r.reads, Keys: keys}
+		read := &wire.Read{ID: r.reads, Keys: keys}
+		for _, log := range r.logs {
+			if standing := log.standing(); standing.Leading {
+				read.Term = max(read.Term, standing.Term)
+			}
+		}
+		return read
 	}, func(m wire.Message) bool {
 		f, ok := m.(*wire.Fetched)
 		if !ok || f.ID != r.reads || f.Failure != "" {

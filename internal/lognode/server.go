@@ -10,6 +10,7 @@ import (
 
 	"holdout/internal/clock"
 	"holdout/internal/cluster"
+	"holdout/internal/confirm"
 	"holdout/internal/folder"
 	"holdout/internal/lognode/logtime"
 	"holdout/internal/lognode/scrub"
@@ -30,6 +31,7 @@ type Server struct {
 	log    *wal.Log
 	ahead  *readAhead
 	net    *transport.Network
+	rounds *confirm.Rounds // for its status
 	events *eventLog
 
 	ordered  chan struct{} // signalled when an operator has it found an era
@@ -50,7 +52,7 @@ func newServer(cfg process.Config, dir *folder.Folder, log *wal.Log, net *transp
 	ahead := newReadAhead(log)
 	s := &Server{
 		layout: cfg.Layout, self: cfg.Self, site: site, clock: cfg.Clock, logger: cfg.Logger,
-		folder: dir, log: log, ahead: ahead, net: net, events: events,
+		folder: dir, log: log, ahead: ahead, net: net, rounds: confirm.New(net, cfg.Layout), events: events,
 		ordered: make(chan struct{}, 1),
 		voter: &voter{
 			layout: cfg.Layout, clock: cfg.Clock, net: net, logErr: log.Err, events: events,

@@ -1,6 +1,8 @@
 package lognode
 
 import (
+	"cmp"
+
 	"holdout/internal/cluster"
 	"holdout/internal/lognode/planner"
 	"holdout/internal/lognode/scrub"
@@ -60,17 +62,38 @@ type StoreStatus struct {
 	Writes  uint64       `json:"writes"`
 }
 
-// Status may be called from any goroutine.
+// confirmedStatus is the core's status, but a leader has a refusal unless a quorum
+// confirms its term, in a round that is sent now. So a status without one is as good
+// as a read: its released position covers all that was acknowledged before the call.
+func (s *Server) confirmedStatus() voting.Status {
+	asked := s.voter.status()
+	if asked.Refusal != "" {
+		return asked
+	}
+	confirmed := s.rounds.Await(asked.Term, func() bool {
+		p, _ := s.voter.watch()
+		return p.leading && p.term == asked.Term && p.refusal == ""
+	})
+	core := s.voter.status()
+	if !confirmed || core.Term != asked.Term {
+		core.Refusal = cmp.Or(core.Refusal, "no quorum of the voters has confirmed that "+s.site+" still leads")
+	}
+	return core
+}
+
+// Status may be called from any goroutine. On the leader it takes a round trip to the nearest quorum.
 func (s *Server) Status() Status {
-	layout, core, standing := s.layout.Current(), s.voter.status(), s.standing()
+	core := s.confirmedStatus()
+	layout, standing := s.layout.Current(), s.standing()
+	refusal := cmp.Or(core.Refusal, standing.Refusal)
 	status := Status{
 		Site:     s.site,
 		Voting:   core,
 		Leader:   layout.VoterAt(core.Leader).Place(),
 		Voters:   placesOf(layout, core.Voters),
 		Panel:    placesOf(layout, core.Panel),
-		Writable: standing.Leading && standing.Refusal == "",
-		Refusal:  standing.Refusal,
+		Writable: standing.Leading && refusal == "",
+		Refusal:  refusal,
 		Damage:   s.damage(core),
 		Base:     s.log.Base().Index,
 		LogBytes: s.log.Bytes(),

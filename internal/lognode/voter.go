@@ -116,13 +116,6 @@ func (v *voter) watch() (progress, <-chan struct{}) {
 	return v.progress, v.changed
 }
 
-// check is watch with the lease judged now, and not as of the last input,
-// which for a process that was paused may be long ago.
-func (v *voter) check() (progress, <-chan struct{}) {
-	v.step(func(voting.Time) {})
-	return v.watch()
-}
-
 // dispatch sends a message, or drops it if there is no room: the core resends.
 func (v *voter) dispatch(m voting.Message) {
 	if !m.Bulk() {
@@ -212,6 +205,13 @@ func (v *voter) vouchForRead() (at voting.Position, err error) {
 		return err
 	})
 	return at, err
+}
+
+// attest takes no step: the answer changes nothing, and reads no clock.
+func (v *voter) attest(round uint64) (a voting.Attestation, ok bool) {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	return v.node.Attest(round), !v.broken
 }
 
 func (v *voter) last() (at voting.Position) {

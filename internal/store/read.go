@@ -39,7 +39,7 @@ func (r *replica) read(f *wire.Fetch, onward func()) (*wire.Fetched, error) {
 		return nil, errBehind(v.at.Index, f.At)
 	}
 
-	answer := &wire.Fetched{ID: f.ID, At: v.at.Index, Time: v.at.time, Uptime: v.at.uptime}
+	answer := &wire.Fetched{ID: f.ID, At: v.at.Index, Term: v.at.Term, Time: v.at.time, Uptime: v.at.uptime}
 	if f.Scan != nil {
 		return answer, v.scan(*f.Scan, answer)
 	}

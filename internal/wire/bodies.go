@@ -108,15 +108,25 @@ func (m *Replies) read(r *codec.Reader) {
 
 func (m *Read) append(b []byte) []byte {
 	b = codec.AppendUint(b, m.ID)
+	b = codec.AppendUint(b, m.Term)
 	b = appendKeys(b, m.Keys)
 	return appendScan(b, m.Scan)
 }
 
 func (m *Read) read(r *codec.Reader) {
 	m.ID = r.Uint()
+	m.Term = voting.Term(r.Uint())
 	m.Keys = readKeys(r)
 	m.Scan = readScan(r)
 }
+
+func (m *Confirm) append(b []byte) []byte { return codec.AppendUint(b, m.Round) }
+
+func (m *Confirm) read(r *codec.Reader) { m.Round = r.Uint() }
+
+func (m *Attested) append(b []byte) []byte { return m.Attestation.Append(b) }
+
+func (m *Attested) read(r *codec.Reader) { m.Attestation = voting.ReadAttestation(r) }
 
 func (m *Fetch) append(b []byte) []byte {
 	b = codec.AppendUint(b, m.ID)
@@ -143,6 +153,7 @@ func (m *Fetched) append(b []byte) []byte {
 	b = codec.AppendBytes(b, m.Failure)
 	b = codec.AppendBool(b, m.TooLarge)
 	b = codec.AppendUint(b, m.At)
+	b = codec.AppendUint(b, m.Term)
 	b = codec.AppendInt(b, m.Time)
 	b = codec.AppendInt(b, m.Uptime)
 	b = appendList(b, m.Slots, codec.AppendUint[uint32])
@@ -156,6 +167,7 @@ func (m *Fetched) read(r *codec.Reader) {
 	m.Failure = r.Text()
 	m.TooLarge = r.Bool()
 	m.At = voting.Index(r.Uint())
+	m.Term = voting.Term(r.Uint())
 	m.Time = engine.Time(r.Int())
 	m.Uptime = engine.Uptime(r.Int())
 	m.Slots = readList(r, readSlot)

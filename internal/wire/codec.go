@@ -38,6 +38,8 @@ const (
 	tagDigested
 	tagOutvoted
 	tagSounding
+	tagConfirm
+	tagAttested
 )
 
 var blanks = [...]func() Message{
@@ -61,6 +63,8 @@ var blanks = [...]func() Message{
 	tagDigested:   func() Message { return new(Digested) },
 	tagOutvoted:   func() Message { return new(Outvoted) },
 	tagSounding:   func() Message { return new(Sounding) },
+	tagConfirm:    func() Message { return new(Confirm) },
+	tagAttested:   func() Message { return new(Attested) },
 }
 
 func (*Voting) tag() tag     { return tagVoting }
@@ -83,6 +87,8 @@ func (*Digest) tag() tag     { return tagDigest }
 func (*Digested) tag() tag   { return tagDigested }
 func (*Outvoted) tag() tag   { return tagOutvoted }
 func (*Sounding) tag() tag   { return tagSounding }
+func (*Confirm) tag() tag    { return tagConfirm }
+func (*Attested) tag() tag   { return tagAttested }
 
 // Encode makes the frame of a message.
 func Encode(m Message) []byte { return m.append(append(make([]byte, 0, 128), byte(m.tag()))) }

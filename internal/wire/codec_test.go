@@ -22,6 +22,9 @@ func (f *filler) fill(v reflect.Value) {
 	case *engine.Reply:
 		*target = engine.Array(engine.Integer(int64(f.next)), engine.Nil(), engine.Bulk([]byte{}))
 		return
+	case *voting.ID:
+		*target = voting.ID(f.next % voting.MaxHost)
+		return
 	case *voting.Message:
 		*target = voting.Message{From: 1, To: 2, Body: &voting.Heartbeat{Term: 3}}
 		return

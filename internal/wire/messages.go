@@ -78,10 +78,17 @@ type Replies struct {
 // Read asks the leader to vouch for a position and have Keys read there.
 // The stores answer the gateway directly, with one Fetched each.
 type Read struct {
-	ID   uint64 // new for each attempt, and never reused by a later start
+	ID   uint64      // new for each attempt, and never reused by a later start
+	Term voting.Term // only its leader may serve the read, since that is the term which the gateway confirms
 	Keys [][]byte
 	Scan *Scan // instead of Keys
 }
+
+// Confirm asks a log or a witness for its term. It is one round of a voting.ReadQuorum.
+type Confirm struct{ Round uint64 }
+
+// Attested answers Confirm.
+type Attested struct{ voting.Attestation }
 
 // Scan asks for client keys of one partition, in the order of their hashes.
 type Scan struct {
@@ -110,6 +117,7 @@ type Fetched struct {
 	Failure  string // if set, nothing else is: ask again
 	TooLarge bool   // the values pass the size limit: ask for fewer
 	At       voting.Index
+	Term     voting.Term   // of the entry at At
 	Time     engine.Time   // the log's time at At
 	Uptime   engine.Uptime // likewise
 	Slots    []uint32

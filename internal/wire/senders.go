@@ -15,16 +15,18 @@ type route struct {
 }
 
 var (
-	logToLog       = route{from: cluster.RoleLog, to: cluster.RoleLog}
-	logToStore     = route{from: cluster.RoleLog, to: cluster.RoleStore}
-	logToOwnStore  = route{from: cluster.RoleLog, to: cluster.RoleStore, sameSite: true}
-	logToGateway   = route{from: cluster.RoleLog, to: cluster.RoleGateway}
-	logToWitness   = route{from: cluster.RoleLog, to: cluster.RoleWitness}
-	storeToLog     = route{from: cluster.RoleStore, to: cluster.RoleLog}
-	storeToStore   = route{from: cluster.RoleStore, to: cluster.RoleStore}
-	storeToGateway = route{from: cluster.RoleStore, to: cluster.RoleGateway}
-	gatewayToLog   = route{from: cluster.RoleGateway, to: cluster.RoleLog}
-	witnessToLog   = route{from: cluster.RoleWitness, to: cluster.RoleLog}
+	logToLog         = route{from: cluster.RoleLog, to: cluster.RoleLog}
+	logToStore       = route{from: cluster.RoleLog, to: cluster.RoleStore}
+	logToOwnStore    = route{from: cluster.RoleLog, to: cluster.RoleStore, sameSite: true}
+	logToGateway     = route{from: cluster.RoleLog, to: cluster.RoleGateway}
+	logToWitness     = route{from: cluster.RoleLog, to: cluster.RoleWitness}
+	storeToLog       = route{from: cluster.RoleStore, to: cluster.RoleLog}
+	storeToStore     = route{from: cluster.RoleStore, to: cluster.RoleStore}
+	storeToGateway   = route{from: cluster.RoleStore, to: cluster.RoleGateway}
+	gatewayToLog     = route{from: cluster.RoleGateway, to: cluster.RoleLog}
+	gatewayToWitness = route{from: cluster.RoleGateway, to: cluster.RoleWitness}
+	witnessToGateway = route{from: cluster.RoleWitness, to: cluster.RoleGateway}
+	witnessToLog     = route{from: cluster.RoleWitness, to: cluster.RoleLog}
 )
 
 // routes says who may send each message to whom. The transport proves a sender's
@@ -51,6 +53,8 @@ var routes = [len(blanks)][]route{
 	tagRecall:     {logToLog},
 	tagMilestones: {logToLog},
 	tagSounding:   {logToGateway, gatewayToLog},
+	tagConfirm:    {gatewayToLog, gatewayToWitness, logToLog, logToWitness},
+	tagAttested:   {logToGateway, witnessToGateway, logToLog, witnessToLog},
 }
 
 // streamRoutes is the same for raw streams, which copy a store's data.
@@ -80,6 +84,9 @@ func Accept(from, to cluster.Process, frame []byte) (Message, error) {
 	m, err := Decode(frame)
 	if v, ok := m.(*Voting); ok && from.Role() == cluster.RoleWitness && !isAnswer(v.Message.Body) {
 		return nil, forbidden(from, to, v.Message.Body)
+	}
+	if a, ok := m.(*Attested); ok && from.Role() == cluster.RoleWitness && a.Members != nil {
+		return nil, forbidden(from, to, a.Members)
 	}
 	return m, err
 }

@@ -24,8 +24,8 @@ func TestEveryMessageHasARoute(t *testing.T) {
 // keys can do should take a change here too.
 func TestWhatAnEntryPointMaySend(t *testing.T) {
 	for from, want := range map[cluster.Process][]string{
-		"nyc/gateway": {"Batch to log", "Hello to log", "Read to log", "Register to log", "Sounding to log"},
-		"nyc/witness": {"Voting to log"},
+		"nyc/gateway": {"Batch to log", "Confirm to log", "Confirm to witness", "Hello to log", "Read to log", "Register to log", "Sounding to log"},
+		"nyc/witness": {"Attested to gateway", "Attested to log", "Voting to log"},
 		"nobody":      nil,
 	} {
 		var got []string
@@ -65,5 +65,12 @@ func TestAWitnessOnlyAnswers(t *testing.T) {
 		if _, err := Accept("nyc/witness", "chi/log", frame); (err == nil) != allowed {
 			t.Errorf("%T from a witness: %v", body, err)
 		}
+	}
+}
+
+func TestAWitnessCannotSayWhoVotes(t *testing.T) {
+	frame := Encode(&Attested{voting.Attestation{Members: &voting.Membership{}}})
+	if _, err := Accept("nyc/witness", "nyc/gateway", frame); err == nil {
+		t.Error("a witness answered as the leader")
 	}
 }

@@ -97,6 +97,12 @@ func (s *Server) Status() Status {
 
 func (s *Server) receive(from cluster.Process, frame []byte) {
 	decoded, err := wire.Accept(from, s.config.Self, frame)
+	if confirm, ok := decoded.(*wire.Confirm); ok {
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		s.network.Send(from, transport.Control, wire.Encode(&wire.Attested{Attestation: s.core.Attest(confirm.Round)}))
+		return
+	}
 	m, ok := decoded.(*wire.Voting)
 	if err != nil || !ok || s.config.Layout.Current().VoterAt(m.Message.From.Host()) != from || m.Message.To != hostOf(s.config) {
 		s.config.Logger.Debug("ignored a message that is not a voter's own, to this witness", "from", from, "error", err)

@@ -18,11 +18,13 @@ const promise = 1200 * time.Millisecond
 type skew func(s *Stage, by time.Duration, places ...string) (undo []string)
 
 func clocks() Drill {
-	return Drill{"clocks", "clocks err by 500 ms while a leader that still has clients is deposed", []Variant{
+	return Drill{"clocks", "clocks err by 500 ms, or stop, while a leader that still has clients is deposed", []Variant{
 		{Name: "step", About: "clocks jump, at five sites", Schedule: deposeWith(5, step)},
 		{Name: "drift", About: "clocks run fast or slow, at five sites", Schedule: deposeWith(5, race)},
 		{Name: "step-of-2", About: "clocks jump, at two sites, where witnesses give the lease", Schedule: deposeWith(2, step), Tested: true},
 		{Name: "drift-of-2", About: "clocks run fast or slow, at two sites", Schedule: deposeWith(2, race)},
+		{Name: "frozen", About: "the leader is paused together with its clock, and wakes among clients of its own", Schedule: freezeLeader(5)},
+		{Name: "frozen-of-2", About: "the same at two sites, where witnesses confirm reads", Schedule: freezeLeader(2), Tested: true},
 	}}
 }
 
@@ -74,5 +76,26 @@ func deposeWith(sites int, move skew) func(*Stage) {
 			}
 			reunite(s, sites)
 		}
+	}
+}
+
+// freezeLeader stops time for the leader, as a paused virtual machine may. When it
+// wakes its lease seems to hold, and the reads of one entry point are waiting for it.
+func freezeLeader(sites int) func(*Stage) {
+	return func(s *Stage) {
+		s.ShrinkTo(sites)
+		leader, _ := s.Roles()
+		loyal := topology.Entries()[s.Random.IntN(3)]
+		from := s.Now()
+		s.Do("clock %s --rate=0; pause %[1]s", leader)
+		others := s.Divide(leader, loyal)
+		inForce := s.Now()
+		endure(s, "the leader is frozen", from, 2*time.Second, without(topology.Entries(), loyal)...)
+		s.Do("resume %s", leader)
+		s.Wait(2 * time.Second)
+		s.Expect(!s.Status().Entries[loyal].Writable, "%s calls itself writable through a deposed leader", loyal)
+		s.OneSideWrites("the leader is frozen", s.Since(inForce), []string{leader, loyal}, others)
+		s.Do("clock %s --rate=1", leader)
+		reunite(s, sites)
 	}
 }

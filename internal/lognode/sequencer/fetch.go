@@ -73,7 +73,7 @@ func (s *Sequencer) onFetched(m *wire.Fetched) {
 	switch {
 	case m.TooLarge && len(keys) > 1:
 		j.keysPerRound = len(keys) / 2
-	case m.Failure != "" || m.At < j.asOf || !engine.AllSound(keys, m.Values):
+	case m.Failure != "" || m.At < j.asOf || m.Term > s.term || !engine.AllSound(keys, m.Values):
 		f.failed = true // it is asked again at the next tick, not in a tight loop
 		return
 	case s.fetchedBytes > s.limits.FetchedBytes && !j.first():

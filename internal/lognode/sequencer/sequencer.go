@@ -7,7 +7,8 @@
 //
 // Invariant: a command sees the state at the end of the leader's log. For a key
 // written after the overlay's floor, the overlay has it. Any other key has not
-// changed since the floor, so a store's answer from the floor on is as good.
+// changed since the floor, so a store's answer from the floor on is as good,
+// unless it is of a later term: this leader is deposed then, and its log is not the store's.
 //
 // Invariant: nothing learned from that state is told to anyone until an entry
 // proposed afterwards is released. That covers a repeated batch, whose original
@@ -77,6 +78,7 @@ func DefaultLimits() Limits {
 
 // Config starts a Sequencer at the end of a log.
 type Config struct {
+	Term        voting.Term
 	Limits      Limits
 	IDRetention time.Duration
 	HashSecret  keyhash.Secret
@@ -99,8 +101,7 @@ type Conditions struct {
 	LogTime  engine.Time
 	Routes   *copies.Routes
 	Released voting.Index // while leading in the sequencer's term
-	// Admitted means that the lease held at some time after the last Fetched
-	// came. No later leader can have written what that Fetched shows.
+	// Admitted means that the log would take an entry.
 	Admitted bool
 	// Frozen stops commands but not time, for a log that must not grow.
 	Frozen bool
@@ -113,6 +114,7 @@ type Conditions struct {
 // Sequencer belongs to one goroutine, which calls Step after any input.
 type Sequencer struct {
 	world    World
+	term     voting.Term
 	limits   Limits
 	now      Conditions
 	overlay  overlay
@@ -148,7 +150,7 @@ type Sequencer struct {
 // New makes a Sequencer. Its first entry is due at once, since reads wait for it.
 func New(cfg Config, world World, now voting.Time) *Sequencer {
 	s := &Sequencer{
-		world: world, limits: cfg.Limits, timeIsDue: true,
+		world: world, term: cfg.Term, limits: cfg.Limits, timeIsDue: true,
 		overlay: overlay{floor: cfg.Tail.Floor}, pin: cfg.Tail.Floor,
 		fetches: map[uint64]*fetch{}, nextFetch: cfg.FirstFetch, lastAnswers: map[cluster.Process]lastAnswer{},
 		sweeps: map[cluster.Process]*sweep{},

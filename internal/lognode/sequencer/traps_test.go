@@ -104,6 +104,22 @@ func TestFetchFromBeforeTheAskedPositionIsNotUsed(t *testing.T) {
 	s.want(s.replyTo(b), 2)
 }
 
+func TestFetchFromALaterTermIsNotUsed(t *testing.T) {
+	s := newRig(t, noCache).register()
+	s.do("INCR n")
+	s.pass(2 * TickEvery)
+
+	b := s.send(s.batch("INCR n"))
+	for _, a := range s.takeAnswers() {
+		if f, ok := a.message.(*wire.Fetched); ok { // a successor has deleted everything
+			f.At, f.Term, f.Values = f.At+1, s.seq.term+1, make([][]byte, len(f.Values))
+		}
+		s.deliver(a)
+	}
+	s.pass(2 * TickEvery)
+	s.want(s.replyTo(b), 2)
+}
+
 func TestRefusedEntryKeepsItsPlace(t *testing.T) {
 	s := newRig(t).register()
 	s.refusing = true

@@ -16,7 +16,7 @@ const (
 	askAgainAfter  = 50 * time.Millisecond
 )
 
-// Leader finds the log that leads under its lease. It may lose the lead at any
+// Leader finds the log that leads, as a quorum has just confirmed. It may lose the lead at any
 // moment, so the operation that it is then given must check for itself.
 func Leader(ctx context.Context, client *operation.Client) (cluster.Process, error) {
 	patience, cancel := context.WithTimeout(ctx, leaderPatience)

@@ -112,8 +112,8 @@ func (s Status) health() Health {
 	return Healthy
 }
 
-// bestInformed picks the log whose word counts. A leader under its lease is
-// current by construction. Failing that, the newest voting set wins, since a
+// bestInformed picks the log whose word counts. A writable leader has just been
+// confirmed by a quorum. Failing that, the newest voting set wins, since a
 // dropped site, or a deposed leader, goes on believing in the set it last saw.
 func (a answers) bestInformed(c *cluster.Cluster) *lognode.Status {
 	var logs []*lognode.Status

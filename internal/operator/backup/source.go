@@ -64,7 +64,7 @@ func pinSource(ctx context.Context, client *operation.Client, o Options) (*sourc
 	return nil, fmt.Errorf("the stores of %s cannot hold one position: %w", s.site, err)
 }
 
-// vouchedPosition is at or after every write that has been acknowledged, since a leader reports it under its lease.
+// vouchedPosition is at or after every write that has been acknowledged, since a leader reports no refusal only once a quorum has confirmed it.
 func vouchedPosition(ctx context.Context, client *operation.Client, leaderless bool) (site string, at voting.Position, err error) {
 	if leaderless {
 		return "", at, nil

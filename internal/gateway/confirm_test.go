@@ -1,0 +1,66 @@
+package gateway
+
+import (
+	"strings"
+	"testing"
+
+	"holdout/internal/wire"
+)
+
+// deposed has the other site know of a later term, while the leader goes on as if it did not.
+func deposed(p parcel) fate {
+	if m, ok := p.message.(*wire.Attested); ok && m.Members == nil {
+		m.Term++
+	}
+	return pass
+}
+
+func TestADeposedLeaderAnswersNoRead(t *testing.T) {
+	for _, read := range []string{"GET k", "GET absent", "BALANCE absent", "SCAN 0", "WATCH k"} {
+		w := newWorld(t)
+		c := w.connect()
+		c.send("SET k old").expect("OK")
+		w.direct(deposed)
+		c.send(read)
+		w.await("the read to be tried again", func() bool { return len(seen[*wire.Read](w)) > 1 || w.waiting() == 0 && len(seen[*wire.Read](w)) > 0 })
+		w.passDeadline()
+		if got := c.read(); !strings.HasPrefix(got, "-UNAVAILABLE") {
+			t.Errorf("%s was answered with %q", read, got)
+		}
+	}
+}
+
+func TestARoundSentBeforeAReadDoesNotConfirmIt(t *testing.T) {
+	w := newWorld(t)
+	w.direct(every[*wire.Attested](hold))
+	early := w.connect().send("GET k")
+	w.awaitHeld(2)
+	w.direct(every[*wire.Confirm](drop))
+	fetched := len(seen[*wire.Fetched](w))
+	late := w.connect().send("MGET a b")
+	w.await("its records", func() bool { return len(seen[*wire.Fetched](w)) > fetched })
+	w.do(func() {
+		for _, p := range w.held {
+			p.deliver()
+		}
+	})
+	w.await("another try", func() bool { return w.counts().ReadRetries > 0 || w.waiting() == 0 })
+	w.passDeadline()
+	early.read()
+	if got := late.read(); !strings.HasPrefix(got, "-UNAVAILABLE") {
+		t.Errorf("the later read was answered with %q", got)
+	}
+}
+
+func TestStatusIsWritableOnlyAfterAFreshRound(t *testing.T) {
+	w := newWorld(t)
+	w.direct(deposed)
+	if status := w.server.Status(); status.Writable {
+		t.Errorf("a deposed leader's word was taken: %+v", status)
+	}
+}
+
+// waiting and counts, unlike Status, wait for no round.
+func (w *world) waiting() int { return w.server.snapshot().Waiting }
+
+func (w *world) counts() Counts { return w.server.snapshot().Counts }
