@@ -13,6 +13,7 @@
 //
 //	membership.go  who votes, and what a quorum is
 //	voter.go       what sites and witnesses share: promises, suspicion, votes
+//	ticket.go      why a forgotten vote elects nobody, whatever the clocks do
 //	witness.go     the outside witness
 //	node.go        a site's inputs and outputs
 //	replica.go     driving Raft and the disk
@@ -43,7 +44,7 @@
 //	outlook.go     how many more sites can be lost
 //
 // Invariant: any group of hosts that can elect a leader includes one that holds
-// each committed entry, or a marker at or beyond it, and one whose promise has
-// outlasted the old leader's lease. That holds even if one of them has silently
-// gone back to an old disk. docs/protocol.md gives the argument.
+// each committed entry, or a marker at or beyond it, and one whose term then refuses
+// the old leader. That holds whatever the clocks do, and even if one of them has
+// silently gone back to an old disk. docs/protocol.md gives the argument.
 package voting

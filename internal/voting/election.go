@@ -24,15 +24,19 @@ type election struct {
 // round is one pre-vote or vote. We count the answers ourselves, and tell Raft
 // only of a win: it knows neither of panels nor of suspects.
 type round struct {
-	request  *VoteRequest
-	lapses   Time
+	request  VoteRequest
+	held     tickets // those that it was opened with, and the only ones that it uses
+	gathered tickets // those and all that came since, for the next round
+	lapses   Time    // only so that a hopeless round ends: no safety rests on it
 	askAgain Time
 	granted  HostSet
 	suspects HostSet
-	taken    HostSet // those that have voted for another
+	taken    HostSet // those that have voted for another, or whose disk has no vote
 	ahead    HostSet // those that know of later entries
 	repeats  int     // the rounds before it that asked for the same term
 }
+
+type tickets [MaxHost + 1]Ticket
 
 // turn is the pause between one site's candidacy and the next best's. It covers
 // the difference in when their promises end, and the trip of a request.
@@ -46,7 +50,7 @@ func (n *Node) tickElection() {
 	if r := e.round; r != nil {
 		switch {
 		case n.now >= r.lapses && n.worthRepeating(r):
-			n.openRound(n.term, false, r.repeats+1)
+			n.openRound(n.term, false, r.gathered, r.repeats+1)
 		case n.now >= r.lapses:
 			n.lose(r)
 		case n.now >= r.askAgain:
@@ -55,7 +59,7 @@ func (n *Node) tickElection() {
 		return
 	}
 	if n.now >= max(e.leaderless, e.notBefore) && n.mayStand() && n.now >= e.leaderless+turn*time.Duration(n.betterCandidates()) {
-		n.startRound(true)
+		n.startPreVote()
 	}
 }
 
@@ -93,36 +97,33 @@ func (n *Node) wouldVoteFor(rival *Probe) HostSet {
 	})
 }
 
-// startRound opens a pre-vote, or a vote in the next term.
-func (n *Node) startRound(pre bool) {
+func (n *Node) startPreVote() { n.openRound(n.term+1, true, tickets{}, 0) }
+
+// startVote stands in the next term.
+func (n *Node) startVote(held tickets) {
 	term := n.term + 1
 	n.election.round = nil
-	if !pre {
-		_ = n.raft.Campaign() // Raft declines, silently, while a membership waits to be applied
-		n.drainRaft()
-		if n.term != term {
-			return
-		}
+	_ = n.raft.Campaign() // Raft declines, silently, while a membership waits to be applied
+	n.drainRaft()
+	if n.term == term {
 		n.election.yielded = 0
+		n.voidTickets()
+		n.openRound(term, false, held, 0)
 	}
-	n.openRound(term, pre, 0)
 }
 
-// worthRepeating reports whether a vote may only be waiting for a slow disk. A
-// new term would need another sync, and lapse again. A new round in the same
-// term needs none, and is as safe: it counts none of the old round's answers.
+// worthRepeating reports whether a vote may only be waiting for a slow disk, or for hosts whose
+// tickets came too late. A new term would need another sync, and lapse again. A new round in
+// the same term needs none, and may use those tickets: it counts none of the old round's answers.
 func (n *Node) worthRepeating(r *round) bool {
 	return !r.request.Pre && r.request.Term == n.term && r.repeats < maxRepeats &&
 		n.members.trusts(n.hears()&^(r.taken|r.ahead), r.suspects)
 }
 
-func (n *Node) openRound(term Term, pre bool, repeats int) {
+func (n *Node) openRound(term Term, pre bool, held tickets, repeats int) {
 	r := &round{
-		repeats: repeats,
-		request: &VoteRequest{Term: term, Pre: pre, Round: n.rand.Uint64(), Last: n.last, Resigned: n.resigned},
-		// A vote must not be used after its voter has restarted on an old disk
-		// and become free to vote again, which takes a whole promise.
-		lapses: n.now + n.cfg.Timing.Lease(),
+		request: VoteRequest{Term: term, Pre: pre, Round: n.rand.Uint64(), Last: n.last, Resigned: n.resigned},
+		held:    held, gathered: held, repeats: repeats, lapses: n.now + n.cfg.Timing.Lease(),
 	}
 	if n.suspect {
 		r.suspects = Hosts(n.cfg.Host)
@@ -132,18 +133,28 @@ func (n *Node) openRound(term Term, pre bool, repeats int) {
 	n.countVotes()
 }
 
-// ask asks even those who have voted, which keeps them from standing themselves.
+// ask asks even those who have voted, or gave no ticket, which keeps them from standing themselves.
 func (n *Node) ask(r *round) {
 	r.askAgain = n.now + n.cfg.Timing.Heartbeat
 	for h := range n.members.electors().without(n.cfg.Host).All() {
-		n.send(h, r.request)
+		req := r.request
+		req.Ticket = r.held[h]
+		n.send(h, &req)
 	}
 }
 
 func (n *Node) onVoteReply(from ID, reply *VoteReply) {
 	r := n.election.round
-	if r == nil || reply.Round != r.request.Round || !n.members.counts(from) {
+	if r == nil || reply.Round != r.request.Round {
 		return
+	}
+	if !n.members.counts(from) {
+		r.taken = r.taken.with(from.Host())
+		n.dropIfHopeless(r)
+		return
+	}
+	if reply.Ticket != 0 {
+		r.gathered[from.Host()] = reply.Ticket
 	}
 	switch reply.Objection {
 	case NoObjection:
@@ -154,19 +165,19 @@ func (n *Node) onVoteReply(from ID, reply *VoteReply) {
 		n.countVotes()
 	case LogBehind:
 		r.ahead = r.ahead.with(from.Host())
-		n.dropIfSplit(r)
+		n.dropIfHopeless(r)
 	case VotedAlready:
 		r.taken = r.taken.with(from.Host())
-		n.dropIfSplit(r)
+		n.dropIfHopeless(r)
 	case StaleTerm:
 		n.election.round = nil
 		n.adoptTerm(n.term.toward(reply.Term))
 	}
 }
 
-// dropIfSplit ends a vote that a rival has made hopeless. It is not worth waiting out.
-func (n *Node) dropIfSplit(r *round) {
-	if r.taken != 0 && !n.members.quorum(n.hears()&^(r.taken|r.ahead)) {
+// dropIfHopeless ends a vote that too many have turned down for good. It is not worth waiting out.
+func (n *Node) dropIfHopeless(r *round) {
+	if !r.request.Pre && !n.members.quorum(n.hears()&^(r.taken|r.ahead)) {
 		n.election.round = nil
 		n.standBack(0)
 	}
@@ -175,7 +186,7 @@ func (n *Node) dropIfSplit(r *round) {
 // countVotes ends the round if it is won.
 func (n *Node) countVotes() {
 	r := n.election.round
-	if r == nil || n.now >= r.lapses {
+	if r == nil {
 		return
 	}
 	req := r.request
@@ -185,7 +196,7 @@ func (n *Node) countVotes() {
 	}
 	switch {
 	case req.Pre && req.Term == n.term+1:
-		n.startRound(false)
+		n.startVote(r.gathered)
 	case !req.Pre && req.Term == n.term && n.synced.Term == n.term && n.synced.Vote == n.self:
 		n.election.round = nil
 		for half := range n.members.halves {
@@ -221,7 +232,10 @@ func (n *Node) onVoteRequest(candidate ID, req *VoteRequest) {
 	if n.lead != nil {
 		objection = StillPromised // a leader counts itself in its own lease
 	}
-	reply := &VoteReply{Term: n.term, Round: req.Round, Objection: objection, Suspect: n.suspect}
+	reply := n.voteReply(req, n.term, objection)
+	if objection == NoTicket && n.election.round == nil {
+		n.standBack(2 * turn) // the candidate has a quorum's tickets without this one
+	}
 	if objection != NoObjection {
 		n.send(candidate.Host(), reply)
 		return
@@ -235,7 +249,6 @@ func (n *Node) onVoteRequest(candidate ID, req *VoteRequest) {
 	n.standBack(2 * turn)
 	n.step(pb.MsgVote, uint64(candidate), req.Term, &pb.Message{LogTerm: new(uint64(req.Last.Term)), Index: new(uint64(req.Last.Index))})
 	n.drainRaft()
-	reply.Term = req.Term
 	n.heldVote = heldVote{candidate, reply}
 	n.sendIfSynced(&n.heldVote, n.synced.Term, n.synced.Vote)
 }
@@ -263,11 +276,11 @@ func (n *Node) learnResigned(term Term) {
 }
 
 // onTakeOver stands without a pre-vote: the old leader has just shown that a
-// quorum is there, and that this site's log is complete.
+// quorum is there, and that this site's log is complete. It needs no tickets: see honours.
 func (n *Node) onTakeOver(m *TakeOver) {
 	n.learnResigned(m.Term)
 	if m.Term == n.term && !n.suspect && n.mayStand() {
-		n.startRound(false)
+		n.startVote(tickets{})
 	}
 }
 

@@ -125,12 +125,12 @@ func (m *HeartbeatReply) append(b []byte) []byte {
 }
 
 func (m *VoteRequest) append(b []byte) []byte {
-	b = appendUints(append(b, tagVoteRequest), uint64(m.Term), m.Round, uint64(m.Resigned))
+	b = appendUints(append(b, tagVoteRequest), uint64(m.Term), m.Round, uint64(m.Resigned), uint64(m.Ticket))
 	return appendPositions(appendBools(b, m.Pre), m.Last)
 }
 
 func (m *VoteReply) append(b []byte) []byte {
-	return appendBools(appendUints(append(b, tagVoteReply, byte(m.Objection)), uint64(m.Term), m.Round), m.Suspect)
+	return appendBools(appendUints(append(b, tagVoteReply, byte(m.Objection)), uint64(m.Term), m.Round, uint64(m.Ticket)), m.Suspect)
 }
 
 func (m *TakeOver) append(b []byte) []byte {
@@ -205,9 +205,9 @@ func (r reader) body() Body {
 		return &HeartbeatReply{Term: r.term(), For: r.term(), Sent: r.duration(), Nonce: r.Uint(), Knows: r.index(), DiskWait: r.duration(),
 			Copy: Copy{Applied: r.index(), Whole: r.Bool(), Cold: r.Bool()}, Suspect: r.Bool(), Vouched: r.Bool(), Lost: r.Bool(), Stopping: r.Bool(), Marker: r.position()}
 	case tagVoteRequest:
-		return &VoteRequest{Term: r.term(), Round: r.Uint(), Resigned: r.term(), Pre: r.Bool(), Last: r.position()}
+		return &VoteRequest{Term: r.term(), Round: r.Uint(), Resigned: r.term(), Ticket: Ticket(r.Uint()), Pre: r.Bool(), Last: r.position()}
 	case tagVoteReply:
-		return &VoteReply{Objection: Objection(r.Byte()), Term: r.term(), Round: r.Uint(), Suspect: r.Bool()}
+		return &VoteReply{Objection: Objection(r.Byte()), Term: r.term(), Round: r.Uint(), Ticket: Ticket(r.Uint()), Suspect: r.Bool()}
 	case tagTakeOver:
 		return &TakeOver{Term: r.term()}
 	case tagProbe:

@@ -54,8 +54,8 @@ func (n *Node) couldLead(h Host) bool {
 // the leader blamed only for long silences, so a flapping link moves it once.
 func (n *Node) whyBetter(h Host, theirs, mine Reach) string {
 	l, t, name := n.lead, n.cfg.Timing, n.cfg.name(h)
-	if wait := n.diskWait(); wait > t.Stall && l.reached(h) > l.reached(n.cfg.Host) {
-		return "its disk has stalled for " + seconds(wait)
+	if wait := n.diskWait(); wait > 2*t.Lately && l.reached(h) > l.reached(n.cfg.Host) {
+		return "its disk has stalled for " + seconds(wait) // early enough for its successor to drop it after Stall
 	}
 	if why := n.whyLeaving(n.cfg.Host); why != "" && !l.verdict.holed.Has(h) {
 		return why // it never moves back, since such a site is not offered the lead
@@ -78,11 +78,25 @@ func (n *Node) whyBetter(h Host, theirs, mine Reach) string {
 	if l.peers[h].copy.Cold {
 		return "" // its stores would take the reads, at thirty times the cost
 	}
-	calm := !l.kept && n.awake-n.stirred >= n.links[h].lead.wait(n.awake, t.Calm, longestWait)
+	calm := !l.kept && !n.seatsInFlux() && n.awake-n.stirred >= n.links[h].lead.wait(n.awake, t.Calm, longestWait)
 	if gain := mine.Wait - theirs.Wait; calm && gain >= max(worthMoving, mine.Wait/20, n.noise()) {
 		return fmt.Sprintf("writes wait %d ms less at %s", gain.Milliseconds(), name)
 	}
 	return ""
+}
+
+// seatsInFlux reports whether a seat is changing hands, or soon may. A new leader
+// would start the waits for that afresh, so a move for speed comes after.
+func (n *Node) seatsInFlux() bool {
+	l, m := n.lead, &n.members
+	seated := m.Voters.Sites | m.Voters.Panel
+	return m.Joint() || n.applied.Index < l.changeAt || n.others().where(func(h Host) bool {
+		p := l.peers[h]
+		if seated.Has(h) {
+			return n.cfg.Witnesses.Has(h) && n.awake-p.marked > n.cfg.Timing.Stall
+		}
+		return p.ailed < n.awake && !(m.Drained | m.Retired).Has(h)
+	}) != 0
 }
 
 // compareReach is positive if a is better placed to lead than b.

@@ -69,6 +69,7 @@ func (n *Node) startLeading() {
 	n.lead, n.election = l, election{}
 	// The voters that elected it would have refused a log with anything missing.
 	n.suspect, n.vouched = false, true
+	n.voidTickets()
 	n.noteMilestone(Position{n.term, l.first}, Elected, "%s leads term %d, elected by the voting set %s: %s",
 		n.cfg.name(n.cfg.Host), n.term.Shown(), n.cfg.names(n.members.votingSites()), n.whyElected())
 	n.setLeader(n.cfg.Host)
@@ -86,8 +87,6 @@ func (n *Node) resign(reason string) {
 // their promises. This site may stand again at once.
 func (n *Node) stopLeading(reason string) {
 	n.noteMilestone(Position{n.lead.term, max(n.last.Index, n.lead.first) + 1}, Resigned, "%s stopped leading term %d: %s", n.cfg.name(n.cfg.Host), n.lead.term.Shown(), reason)
-	// It counted itself in every round of heartbeats, so it is bound as the others are.
-	n.promise, n.promiseTerm = n.now+n.cfg.Timing.Promise, n.lead.term
 	n.resigned, n.lead = max(n.resigned, n.lead.term), nil
 	n.election = election{leaderless: n.now}
 	n.probe()

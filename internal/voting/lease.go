@@ -71,7 +71,7 @@ func (n *Node) onHeartbeatReply(from ID, reply *HeartbeatReply) {
 	case reply.Lost:
 		// Raft never lowers what it believes a follower holds, within a term.
 		n.resign(fmt.Sprintf("%s is back on an old disk, and only a new term can resend what it lost", n.cfg.name(h)))
-		n.startRound(true)
+		n.startPreVote()
 	case reply.Vouched && n.members.Sites.Has(h) && n.members.counts(from):
 		n.nudge(p)
 	}
@@ -92,8 +92,9 @@ func (n *Node) answeredAfter(t Time) (yes, suspects HostSet) {
 	return yes, suspects
 }
 
-// confirmedAfter reports whether it is certain that no other leader had been
-// elected by t, nor can be within a promise of it.
+// confirmedAfter reports whether it is certain that no other leader had been elected
+// by t. That uses the clock only to order this site's own acts: if it stands still,
+// no heartbeat counts as sent after t.
 func (n *Node) confirmedAfter(t Time) bool { return n.members.trusts(n.answeredAfter(t)) }
 
 var errOpening = errors.New("a new leader is taking over")

@@ -72,6 +72,7 @@ type VoteRequest struct {
 	Round    uint64 // names this candidacy; the reply returns it
 	Last     Position
 	Resigned Term
+	Ticket   Ticket // from the receiver's pre-vote; zero if it gave none in time
 }
 
 // VoteReply grants what was asked unless it has an Objection.
@@ -80,6 +81,7 @@ type VoteReply struct {
 	Round     uint64
 	Objection Objection
 	Suspect   bool
+	Ticket    Ticket // with a pre-vote that is granted, or the objection NoTicket
 }
 
 // TakeOver tells a site that the leader of Term has resigned in its favour.

@@ -15,6 +15,7 @@ const (
 	StaleTerm
 	VotedAlready
 	LogBehind
+	NoTicket
 )
 
 func (o Objection) String() string {
@@ -29,6 +30,8 @@ func (o Objection) String() string {
 		return "it has voted for another"
 	case LogBehind:
 		return "it knows of later entries"
+	case NoTicket:
+		return "it gave no pre-vote, or has followed or voted for another since"
 	}
 	return fmt.Sprintf("objection %d", uint8(o))
 }
@@ -53,6 +56,7 @@ type voter struct {
 	suspect bool
 	vouched bool
 	cleanAt Position
+	ticket  Ticket
 
 	messages []Message
 	events   []Event
@@ -63,18 +67,18 @@ func newVoter(cfg Config, self ID, now Time) voter {
 		panic(fmt.Sprintf("voting: host %d was started on the disk of host %d", cfg.Host, self.Host()))
 	}
 	random := rand.New(rand.NewPCG(cfg.Seed, uint64(self)))
+	nonce := random.Uint64() | 1
 	return voter{
 		cfg: cfg, self: self, rand: random, now: now,
 		startPromise: now + cfg.Timing.Promise,
-		nonce:        random.Uint64() | 1,
+		nonce:        nonce,
+		ticket:       firstTicket(nonce),
 		suspect:      true,
 	}
 }
 
 // promised reports whether this host must refuse a candidate who, when it stood,
-// knew that the terms up to resigned were over. Later news does not count: an
-// older candidacy may hold a vote that a suspect has forgotten, and the leader
-// vouched for that suspect on the strength of this promise.
+// knew that the terms up to resigned were over.
 func (v *voter) promised(resigned Term) bool {
 	return v.now < v.startPromise || v.now < v.promise && v.promiseTerm > resigned
 }
@@ -82,6 +86,7 @@ func (v *voter) promised(resigned Term) bool {
 // heed takes in a heartbeat of the current term.
 func (v *voter) heed(hb *Heartbeat) {
 	v.promise, v.promiseTerm = v.now+v.cfg.Timing.Promise, hb.Term
+	v.voidTickets()
 	if !v.vouched && hb.Echo == v.nonce {
 		v.vouched, v.cleanAt = true, hb.Last
 	}
@@ -96,7 +101,7 @@ func (v *voter) caughtUpTo(held Position) {
 }
 
 // judge decides on a vote as Raft does, for a voter whose log ends at last, but
-// keeps its promises too.
+// keeps its promises too, and asks for a ticket.
 func (v *voter) judge(candidate ID, req *VoteRequest, term Term, vote ID, last Position) Objection {
 	switch {
 	case v.promised(req.Resigned):
@@ -110,6 +115,9 @@ func (v *voter) judge(candidate ID, req *VoteRequest, term Term, vote ID, last P
 		return VotedAlready
 	case req.Last.Before(last):
 		return LogBehind
+	case req.Pre || req.Term == term && vote == candidate: // the reply to a vote may have been lost
+	case !v.honours(req):
+		return NoTicket
 	}
 	return NoObjection
 }

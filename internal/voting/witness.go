@@ -111,7 +111,7 @@ func (w *Witness) answer(leader Host, hb *Heartbeat) {
 
 func (w *Witness) onVoteRequest(candidate ID, req *VoteRequest) {
 	objection := w.judge(candidate, req, w.state.Term, w.state.Vote, w.state.Marker)
-	reply := &VoteReply{Term: w.state.Term, Round: req.Round, Objection: objection, Suspect: w.suspect}
+	reply := w.voteReply(req, w.state.Term, objection)
 	if objection != NoObjection || req.Pre {
 		w.send(candidate.Host(), reply)
 		return
@@ -121,7 +121,6 @@ func (w *Witness) onVoteRequest(candidate ID, req *VoteRequest) {
 	if w.save(next) {
 		w.note(Voted, "voted for %s in term %d", w.cfg.name(candidate.Host()), req.Term.Shown())
 	}
-	reply.Term = req.Term
 	w.vote = heldVote{candidate, reply}
 	w.sendIfSynced(&w.vote, w.synced.Term, w.synced.Vote)
 }

@@ -40,6 +40,11 @@ func (b *witnessBench) answer() Body {
 	return out.Messages[0].Body
 }
 
+// ticket asks for a pre-vote.
+func (b *witnessBench) ticket(term Term) Ticket {
+	return b.say(2, &VoteRequest{Term: term, Pre: true, Last: genesis}).(*VoteReply).Ticket
+}
+
 func (b *witnessBench) wantObjection(from Host, req *VoteRequest, want Objection) {
 	b.t.Helper()
 	if got := b.say(from, req).(*VoteReply).Objection; got != want {
@@ -65,7 +70,7 @@ func TestAWitnessKeepsItsPromises(t *testing.T) {
 func TestAWitnessVotesOnceATermAndOnlyWhenSynced(t *testing.T) {
 	b := newWitnessBench(t)
 	b.now = time.Minute
-	if early := b.say(2, &VoteRequest{Term: 2, Last: genesis}); early != nil {
+	if early := b.say(2, &VoteRequest{Term: 2, Last: genesis, Ticket: b.ticket(2)}); early != nil {
 		t.Fatalf("answered %+v before its sync", early)
 	}
 	if got := b.sync().(*VoteReply); got.Objection != NoObjection || !got.Suspect {
@@ -73,6 +78,27 @@ func TestAWitnessVotesOnceATermAndOnlyWhenSynced(t *testing.T) {
 	}
 	b.wantObjection(3, &VoteRequest{Term: 2, Last: genesis}, VotedAlready)
 	b.wantObjection(2, &VoteRequest{Term: 2, Pre: true, Last: genesis}, StaleTerm)
+}
+
+func TestAWitnessVotesOnlyAgainstItsPresentTicket(t *testing.T) {
+	for event, happen := range map[string]func(*witnessBench){
+		"a heartbeat": func(b *witnessBench) { b.say(1, &Heartbeat{Term: 2}) },
+		"a vote":      func(b *witnessBench) { b.say(3, &VoteRequest{Term: 2, Last: genesis, Ticket: b.ticket(2)}) },
+		"a restart": func(b *witnessBench) {
+			cfg := b.witness.cfg
+			cfg.Seed++
+			b.witness = NewWitness(cfg, WitnessGenesis(6), b.now)
+		},
+	} {
+		t.Run(event, func(t *testing.T) {
+			b := newWitnessBench(t)
+			b.now = time.Minute
+			req := &VoteRequest{Term: 9, Last: genesis, Ticket: b.ticket(9)}
+			happen(b)
+			b.now += time.Minute
+			b.wantObjection(2, req, NoTicket)
+		})
+	}
 }
 
 func TestAWitnessTakesMarkersOnlyOnceVouchedFor(t *testing.T) {

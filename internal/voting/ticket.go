@@ -1,0 +1,41 @@
+package voting
+
+// A vote can be forgotten: its voter goes back to an old disk, and is later cleared of
+// suspicion, while the candidate still counts it. A timeout cannot prevent that, since the
+// candidate's clock may stand still. Tickets do.
+//
+// A host grants a pre-vote with a ticket, and a vote only against that ticket. The candidate
+// opens the vote with the tickets that it has then, and uses no later one in that round. A ticket is void once
+// its host has done anything that can help to clear a suspect: it has heeded a heartbeat, voted,
+// or led. Clearing a suspect takes a quorum, all of which acts after the vote was opened. One of
+// that quorum is among the candidate's voters too. If it voted first, its term refuses the
+// earlier leader or candidate. If it did not, its ticket is void, and the candidate loses.
+
+// Ticket names the state of one start of a host. It is never zero.
+type Ticket uint64
+
+// firstTicket is drawn from the start's nonce, so a restart voids every ticket too.
+func firstTicket(nonce uint64) Ticket { return Ticket(nonce>>1 | 1) }
+
+func (v *voter) voidTickets() { v.ticket++ }
+
+// honours reports whether a request for a vote carries the ticket that it needs.
+//
+// The term right after a resignation needs none, which saves a handover a round trip: the one
+// leader that could have cleared a suspect behind the candidate's back had stopped before it stood.
+func (v *voter) honours(req *VoteRequest) bool {
+	return req.Ticket == v.ticket || req.Resigned != 0 && req.Term == req.Resigned+1
+}
+
+// voteReply answers a request. A vote that it grants must be synced before the reply leaves.
+func (v *voter) voteReply(req *VoteRequest, term Term, objection Objection) *VoteReply {
+	reply := &VoteReply{Term: term, Round: req.Round, Objection: objection, Suspect: v.suspect}
+	switch {
+	case objection == NoObjection && req.Pre, objection == NoTicket:
+		reply.Ticket = v.ticket
+	case objection == NoObjection:
+		reply.Term = req.Term
+		v.voidTickets()
+	}
+	return reply
+}
