@@ -44,6 +44,8 @@ var hostRules = []prose.Rule[action]{
 	{Form: "{hosts} (returns?|starts?)", Means: toEach((*host).start)},
 	{Form: "{hosts} restarts?", Means: toEach((*host).restart)},
 	{Form: "{hosts} (is|are) paused", Means: toEach((*host).pause)},
+	{Form: "{hosts} (is|are) frozen", Means: toEach((*host).freeze)},
+	{Form: "{hosts} thaws?", Means: toEach((*host).thaw)},
 	{Form: "{hosts} resumes?", Means: toEach((*host).resume)},
 	{Form: "{hosts} is asked to hand over to {hosts}", Means: func(t *telling) {
 		from, to := t.someone(), t.someone()
@@ -72,6 +74,7 @@ var hostRules = []prose.Rule[action]{
 
 	{Form: "the clocks? of {hosts} jumps? ahead {time}", Means: stepClocks(1)},
 	{Form: "the clocks? of {hosts} falls? behind {time}", Means: stepClocks(-1)},
+	{Form: "the clocks? of {hosts} stops?", Means: toEach(func(h *host) { h.setClockRate(stopped) })},
 	{Form: "the clocks? of {hosts} runs? at {fraction} times true speed", Means: func(t *telling) {
 		set, rate := t.who(), t.fraction()
 		t.each(set, func(h *host) { h.setClockRate(int64((rate - 1) * 1e6)) })

@@ -23,9 +23,11 @@ type clients struct {
 	pace       time.Duration
 	idle       bool
 	writeBytes int
+	readers    [hostSlots]reader
 
 	// newestCall is when the most recently sent of the acknowledged writes was sent.
 	newestCall time.Duration
+	newestRead time.Duration // likewise, of the reads that were answered
 	lastAck    time.Duration
 	longestGap time.Duration
 }
@@ -41,6 +43,9 @@ func (c *clients) run(entry voting.Host, write bool) {
 
 func (c *clients) call(entry voting.Host, to *host, write bool) {
 	op := c.history.call(c.w.now, entry, write)
+	if !write {
+		c.confirm(op)
+	}
 	served := false // the real gateway's streams see to it that a duplicate does nothing
 	c.w.net.send(entry, to.id, controlLane, requestBytes, func() {
 		to.input(func() {
@@ -52,19 +57,22 @@ func (c *clients) call(entry voting.Host, to *host, write bool) {
 	})
 }
 
-func (c *clients) answer(from voting.Host, op *operation, value uint64, version voting.Index) {
-	c.w.net.send(from, op.client, controlLane, requestBytes, func() {
-		if op.answered != 0 {
-			return
-		}
-		if err := c.history.answer(c.w.now, op, value, version); err != nil {
-			c.w.fail(linearizable, "%v", err)
-		}
-		if op.write {
-			c.longestGap = c.gap()
-			c.lastAck, c.newestCall = c.w.now, max(c.newestCall, op.called)
-		}
-	})
+// acknowledge sends the answer to a write.
+func (c *clients) acknowledge(from voting.Host, op *operation, version voting.Index) {
+	c.w.net.send(from, op.client, controlLane, requestBytes, func() { c.finish(op, op.value, version) })
+}
+
+func (c *clients) finish(op *operation, value uint64, version voting.Index) {
+	if op.answered != 0 {
+		return
+	}
+	if err := c.history.answer(c.w.now, op, value, version); err != nil {
+		c.w.fail(linearizable, "%v", err)
+	}
+	if op.write {
+		c.longestGap = c.gap()
+		c.lastAck, c.newestCall = c.w.now, max(c.newestCall, op.called)
+	}
 }
 
 // gap is the longest time in which no client had a write acknowledged, since resetGap.

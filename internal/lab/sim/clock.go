@@ -15,7 +15,7 @@ func (c *clock) read(now time.Duration) time.Duration { return max(c.floor, c.ra
 
 func (c *clock) raw(now time.Duration) time.Duration {
 	elapsed := now - c.set
-	return c.reading + elapsed + elapsed*time.Duration(c.ppm)/1e6
+	return c.reading + elapsed + elapsed/1e6*time.Duration(c.ppm) + elapsed%1e6*time.Duration(c.ppm)/1e6
 }
 
 func (c *clock) step(now, by time.Duration) {

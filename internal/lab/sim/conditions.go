@@ -12,6 +12,10 @@ var conditionRules = []prose.Rule[condition]{
 		from := t.now
 		return func() bool { return t.clients.newestCall > from }
 	}},
+	{Form: "reads (resume|go on)", Means: func(t *telling) func() bool {
+		from := t.now
+		return func() bool { return t.clients.newestRead > from }
+	}},
 	{Form: "the cluster (settles|is settled)", Means: func(t *telling) func() bool { return t.settled }},
 
 	{Form: "{hosts} (is|are) at least {number}", Means: func(t *telling) func() bool {

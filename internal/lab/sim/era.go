@@ -51,6 +51,7 @@ func (h *host) enterEra() {
 // from those alone. It goes by the founder's disk, and not by what the era says of it.
 func (j *judge) rewind(founder *host) {
 	d := &founder.disk
+	clear(j.tooLate)
 	j.learnUpTo(d.base)
 	j.committed = j.committed[:min(len(j.committed), int(d.state.Commit)+1)]
 	for i := voting.Index(len(j.committed)); i <= d.Last().Index; i++ {

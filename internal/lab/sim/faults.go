@@ -118,20 +118,11 @@ func (h *host) mendStores() {
 	h.stores.dead, h.stores.stalled, h.stores.cold = false, false, false
 }
 
-func (h *host) stepClock(by time.Duration) {
-	h.w.tracef("%v's clock steps by %v", h, by)
-	h.clock.step(h.w.now, by)
-}
-
-func (h *host) setClockRate(ppm int64) {
-	h.w.tracef("%v's clock gains %d parts per million", h, ppm)
-	h.clock.setRate(h.w.now, ppm)
-}
-
 // mend undoes all that is wrong with the host itself.
 func (h *host) mend() {
 	h.mendDisk()
 	h.mendStores()
+	h.mendClock()
 	h.resume()
 	h.start()
 }

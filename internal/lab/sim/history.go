@@ -20,6 +20,10 @@ type operation struct {
 	called   time.Duration
 	answered time.Duration // 0 if the client never learned the outcome
 	floor    voting.Index  // the newest version that any client had seen at the call
+
+	// Of a read:
+	round uint64
+	fence voting.Term // the latest in which a leader had served at the call
 }
 
 // A history is what the clients saw.

@@ -15,16 +15,18 @@ type process interface {
 	Receive(now voting.Time, m voting.Message)
 	Synced(now voting.Time, seq uint64)
 	VouchForDisk(start uint64) error
+	Attest(round uint64) voting.Attestation
 }
 
 // A host is one machine. Its clock and disk outlast its processes.
 type host struct {
 	transit voting.Transit // as a story says; there are no gateways here to measure it
 
-	w     *world
-	id    voting.Host
-	clock clock
-	disk  disk
+	w       *world
+	id      voting.Host
+	clock   clock
+	wildTil time.Duration // until when a lease may rest on an error of that clock
+	disk    disk
 	// lost holds what the disk had each time it was rolled back or emptied.
 	lost []image
 

@@ -42,7 +42,9 @@ type judge struct {
 	committed []fact // by index
 	leaders   map[voting.Term]voting.Host
 	// leased is the highest term in which a site was ever willing to serve.
-	leased       voting.Term
+	leased voting.Term
+	// tooLate is the entries that a leader admitted after its successor had served.
+	tooLate      map[voting.Position]bool
 	released     voting.Position
 	acknowledged voting.Position
 	retired      voting.HostSet // by any committed membership
@@ -71,7 +73,7 @@ type release struct {
 
 func newJudge(w *world) judge {
 	first := &w.hosts[listed(w.layout().listed)[0]].disk
-	j := judge{w: w, leaders: map[voting.Term]voting.Host{}, due: first.base}
+	j := judge{w: w, leaders: map[voting.Term]voting.Host{}, tooLate: map[voting.Position]bool{}, due: first.base}
 	j.committed = make([]fact, first.base.Index+1)
 	j.committed[first.base.Index].term = first.base.Term
 	j.seating, j.seatedAt = seatingOf(first.state.Members), first.base.Index
@@ -130,6 +132,9 @@ func (j *judge) learnUpTo(p voting.Position) {
 
 func (j *judge) checkEntry(h *host, e *pb.Entry) {
 	p := positionOf(e)
+	if j.tooLate[p] {
+		j.w.fail(fenced, "%v commits %v, which was admitted after a later leader had served", h, p)
+	}
 	f := j.committed[p.Index-1]
 	f.term = p.Term
 	if e.GetType() == pb.EntryNormal && len(e.Data) > 0 && !bytes.Equal(e.Data, filler) {
@@ -178,11 +183,17 @@ func (s *site) serves() bool {
 
 // checkLease runs after each input to a leader. A lease can begin only at an
 // input, so an overlap of any length is seen at its first instant.
+//
+// Leases may overlap after a clock has jumped, stopped or run wild. What holds
+// even then is in checkEntry and checkRead: the old leader's acts come to nothing.
 func (j *judge) checkLease(s *site) {
 	if !s.serves() {
 		return
 	}
 	if s.leads < j.leased {
+		if !j.w.allKeepTime() {
+			return
+		}
 		j.w.fail(fenced, "%v serves in term %d, after %s served in term %d",
 			s.host, s.leads, placeNames[j.leaders[j.leased]], j.leased)
 	}
@@ -194,14 +205,30 @@ func (j *judge) checkLease(s *site) {
 	}
 	j.leased = s.leads
 	j.w.each(j.w.elected()&^voting.Hosts(s.id), func(old *host) {
-		if old.site.serves() {
+		if j.w.allKeepTime() && old.site.serves() {
 			j.w.fail(fenced, "%v serves in term %d while %v still does in term %d", s.host, s.leads, old, old.term())
 		}
 	})
 }
 
-// checkAdmission runs when a leader has taken a client's write.
-func (j *judge) checkAdmission(s *site) {
+// checkRead runs when a read is about to be answered.
+func (j *judge) checkRead(f fetched) {
+	if f.term < f.op.fence {
+		j.w.fail(fenced, "%s answers a read from term %d, though %s had served in term %d before it was sent",
+			placeNames[f.op.client], f.term, placeNames[j.leaders[f.op.fence]], f.op.fence)
+	}
+}
+
+// checkAdmission runs when a leader has taken a client's write. One that cannot
+// tell the time may take what it likes: checkRelease still wants a quorum for it.
+func (j *judge) checkAdmission(s *site, at voting.Position) {
+	if s.leads < j.leased {
+		j.tooLate[at] = true
+		return
+	}
+	if !s.keepsTime() {
+		return
+	}
 	lately := j.w.now - j.w.timing.Promise
 	heard := where(allHosts, func(h voting.Host) bool { return h == s.id || s.heard[h] > max(0, lately) })
 	if !s.seating.quorumIn(heard) {

@@ -158,6 +158,7 @@ func (s *schedule) demandRecovery() {
 }
 
 func (w *world) demandRegrowth() {
+	from := w.now
 	w.clients.resetGap()
 	w.demand(regrowthLimit, "the sites and witnesses are not all back", func() bool {
 		return w.judge.seating.new == w.fullSeating() && w.settled()
@@ -165,6 +166,7 @@ func (w *world) demandRegrowth() {
 	if gap := w.clients.gap(); gap >= maxGap {
 		w.fail(resumes, "writes paused for %v during the regrowth", gap)
 	}
+	w.demand(maxGap, "no read is confirmed", func() bool { return w.clients.newestRead > from })
 }
 
 // stepSomeClock steps one clock, unless that could take two clocks beyond the

@@ -17,6 +17,7 @@ import (
 const (
 	usualSeeds    = 2000
 	operatorSeeds = 500
+	clockSeeds    = 1000
 	shortSeeds    = 100
 	// porcupineEvery is how many seeds share one check by Porcupine.
 	porcupineEvery = 10
@@ -27,6 +28,8 @@ const (
 func TestRandomSeeds(t *testing.T) { runSeeds(t, RunSeed, usualSeeds) }
 
 func TestRandomSeedsWithOperators(t *testing.T) { runSeeds(t, RunOperatorSeed, operatorSeeds) }
+
+func TestRandomSeedsWithWildClocks(t *testing.T) { runSeeds(t, RunClockSeed, clockSeeds) }
 
 func runSeeds(t *testing.T, run func(uint64, Options) (Outcome, error), count int) {
 	if *oneSeed >= 0 {

@@ -115,8 +115,7 @@ func (s *site) serve(op *operation) {
 			s.waiting = append(s.waiting, proposal{position, op})
 		}
 	} else if position, err := s.node.VouchForRead(s.now()); err == nil {
-		newest := s.w.judge.committed[position.Index]
-		s.w.clients.answer(s.id, op, newest.value, newest.version)
+		s.w.clients.fetch(s.id, fetched{op, position.Term, s.w.judge.committed[position.Index]})
 	}
 }
 
@@ -126,7 +125,7 @@ func (s *site) propose(data []byte) (voting.Position, bool) {
 	}
 	position, err := s.node.Propose(s.now(), s.leads, data)
 	if err == nil {
-		s.w.judge.checkAdmission(s)
+		s.w.judge.checkAdmission(s, position)
 	}
 	return position, err == nil
 }
@@ -140,7 +139,7 @@ func (s *site) acknowledge() {
 		}
 		if term, err := s.disk.Term(p.position.Index); err == nil && term == p.position.Term {
 			s.w.judge.checkAcknowledgement(s, p)
-			s.w.clients.answer(s.id, p.op, p.op.value, p.position.Index)
+			s.w.clients.acknowledge(s.id, p.op, p.position.Index)
 		}
 		return true
 	})

@@ -52,7 +52,8 @@ type world struct {
 	keepEntries voting.Index // sites trim their logs to this many; 0 keeps all
 	encodes     bool         // messages pass through their codec
 	filters     []*filter
-	heals       int // counts heals of the whole network, which end flapping
+	lastStep    time.Duration // of any clock
+	heals       int           // counts heals of the whole network, which end flapping
 	scratch     []byte
 	said        []saying
 }
