@@ -5,7 +5,7 @@ import "slices"
 // The judge's checks. A story's own expectations are not among them.
 const (
 	lostWrite  = "promise 1"
-	twoLeases  = "promise 3"
+	fenced     = "promise 3"
 	guessed    = "promise 4"
 	noResuming = "promise 5"
 	laggard    = "the lag bound"
@@ -19,7 +19,7 @@ const (
 
 // Each row gives a rule, the story that misses it, the check that then fails,
 // and the edits that take the rule out.
-var mutants = slices.Concat(panelRules, releaseRules, changeRules, leaseRules, diskRules, operatorRules, coveredRules)
+var mutants = slices.Concat(panelRules, releaseRules, changeRules, leaseRules, readRules, diskRules, ticketRules, operatorRules, coveredRules)
 
 var panelRules = []mutant{
 	without("a witness consults its marker", "marker_refuses_a_stale_site", lostWrite,
@@ -30,7 +30,7 @@ var panelRules = []mutant{
 		edit{"release.go", " && marker >= l.first", ""}),
 	without("a marker never passes a survivor's disk", "marker_never_passes_the_last_disk", noResuming,
 		edit{"release.go", "survivors = min(survivors, l.reached(h))", "_ = h"}),
-	without("a witness heeds only a current leader", "witness_ignores_an_earlier_leader", twoLeases,
+	without("a witness heeds only a current leader", "witness_ignores_an_earlier_leader", fenced,
 		edit{"witness.go", "if hb.Term >= w.state.Term {", "if true {"}),
 	without("a marker of an earlier term acknowledges nothing", "marker_of_an_earlier_term_acknowledges_nothing", lostWrite,
 		edit{"lease.go", "reply.Marker.Term == l.term && ", ""}),
@@ -116,25 +116,25 @@ func leaseOf(half string) []edit {
 }
 
 var leaseRules = []mutant{
-	without("sites keep their promise", "trap_sites_keep_their_promise", twoLeases,
+	without("sites keep their promise", "trap_sites_keep_their_promise", fenced,
 		edit{"election.go", "objection := n.judge(", "n.promise = 0\nobjection := n.judge("}),
-	without("witnesses keep their promise", "witnesses_keep_their_promise", twoLeases,
+	without("witnesses keep their promise", "witnesses_keep_their_promise", fenced,
 		edit{"witness.go", "objection := w.judge(", "w.promise = 0\nobjection := w.judge("}),
-	without("a start renews the promise", "trap_restart_renews_the_promise", twoLeases,
+	without("a start renews the promise", "trap_restart_renews_the_promise", fenced,
 		edit{"voter.go", "v.now < v.startPromise || ", ""}),
-	without("a resignation voids only promises up to its term", "trap_sites_keep_their_promise", twoLeases,
+	without("a resignation voids only promises up to its term", "trap_sites_keep_their_promise", fenced,
 		edit{"voter.go", "v.promiseTerm > resigned", "resigned == 0"}),
-	without("the lease allows for drift", "deposed_leader_gets_no_lease", twoLeases,
+	without("the lease allows for drift", "clocks_drift_by_the_whole_bound", fenced,
 		edit{"config.go", "t.Promise - t.Drift - leaseMargin", "t.Promise - leaseMargin"}),
-	without("the lease counts from sending", "deposed_leader_gets_no_lease", twoLeases,
+	without("the lease counts from sending", "deposed_leader_gets_no_lease", fenced,
 		edit{"lease.go", "= from, reply.Sent,", "= from, n.now,"}),
-	without("a reply from a later term is no promise", "deposed_leader_gets_no_lease", twoLeases,
+	without("a reply from a later term is no promise", "deposed_leader_gets_no_lease", fenced,
 		edit{"lease.go", "if reply.Term > l.term {", "if false {"}),
-	without("the lease needs the outgoing half", "lease_needs_the_outgoing_half", twoLeases, leaseOf("n.members.Voters")...),
+	without("the lease needs the outgoing half", "lease_needs_the_outgoing_half", fenced, leaseOf("n.members.Voters")...),
 	without("the lease needs the incoming half", "lease_needs_the_incoming_half", guessed, leaseOf("n.members.Outgoing")...),
 	without("the lease waits for an entry of its own term", "new_leader_waits_for_its_own_entry", lostWrite,
 		edit{"lease.go", "case n.released.Index < n.lead.first:", "case false:"}),
-	without("the lease is given up at a handover", "trap_handover_gives_up_the_lease", twoLeases,
+	without("the lease is given up at a handover", "trap_handover_gives_up_the_lease", fenced,
 		edit{"handover.go", `n.resign(fmt.Sprintf("handed over to %s, because %s", n.cfg.name(h.to), h.reason))`, "l.handover = nil"}),
 }
 
@@ -149,8 +149,8 @@ var diskRules = []mutant{
 		edit{"election.go", "r.suspects = Hosts(n.cfg.Host)", ""}),
 	without("a candidate counts its voters' suspicion", "rule10_suspect_votes_twice", twoLeaders, trustedVoters),
 	without("a witness says that it is suspect", "rule10_witness_forgets_its_marker", lostWrite,
-		edit{"witness.go", "Objection: objection, Suspect: w.suspect", "Objection: objection"}),
-	without("a leader counts its followers' suspicion", "rule10_zombie_leader", twoLeases,
+		edit{"witness.go", "w.voteReply(req, w.state.Term, objection)", "w.voteReply(req, w.state.Term, objection)\nreply.Suspect = false"}),
+	without("a leader counts its followers' suspicion", "rule10_zombie_leader", fenced,
 		edit{"lease.go", "suspects = suspects.with(h)", ""}),
 	without("suspicion counts in the outgoing half", "rule10_suspect_in_the_outgoing_half", twoLeaders,
 		edit{"membership.go", "if !half.trusts(yes, suspects) {", "if !half.quorum(yes) || !m.Voters.trusts(yes, suspects) {"}),
@@ -172,16 +172,8 @@ var diskRules = []mutant{
 		edit{"voter.go", " && !held.Before(v.cleanAt)", ""}),
 	without("a pre-vote must be for a later term", "rule10_same_term_is_won_twice", twoLeaders,
 		edit{"voter.go", "case req.Pre && req.Term == term:", "case false:"}),
-	without("a candidacy lapses", "rule10_forgotten_vote_elects_a_second_leader", twoLeaders,
-		edit{"election.go", "lapses: n.now + n.cfg.Timing.Lease(),", "lapses: n.now + 5*n.cfg.Timing.Lease(),"}),
 	without("a lapsed vote is asked for again in the same term", "voter_syncs_slower_than_a_candidacy", noResuming,
 		edit{"election.go", "r.repeats < maxRepeats", "false"}),
-	without("a leader refuses votes", "rule10_forgotten_vote_elects_a_second_leader", twoLeaders,
-		edit{"election.go", "objection = StillPromised", ""}),
-	without("a leader that stops is bound by a promise", "rule10_forgotten_vote_elects_a_second_leader", twoLeaders,
-		edit{"leader.go", "n.promise, n.promiseTerm = n.now+n.cfg.Timing.Promise, n.lead.term", ""}),
-	without("a resignation does not help an older candidacy", "rule10_forgotten_vote_loses_a_write", lostWrite,
-		edit{"election.go", "objection := n.judge(", "late := *req\nlate.Resigned, req = n.resigned, &late\nobjection := n.judge("}),
 	without("a site syncs its vote before sending it", "sites_sync_their_votes", twoLeaders,
 		edit{"election.go", "heldVote{candidate, reply}\n\tn.sendIfSynced(&n.heldVote, n.synced.Term, n.synced.Vote)", "heldVote{}\n\tn.send(candidate.Host(), reply)"}),
 	without("a heartbeat's commit is checked", "trap_heartbeat_commits_a_stale_tail", twoEntries,
@@ -189,8 +181,8 @@ var diskRules = []mutant{
 	without("lost entries force a new term", "trap_heartbeat_commits_a_stale_tail", noRecovery,
 		edit{"lease.go", "case reply.Lost:", "case false:"}),
 	without("only the seated disk's vote counts", "rule10_empty_witnesses_have_no_vote", lostWrite,
-		edit{"election.go", " || !n.members.counts(from)", ""}),
-	without("only the seated disk's promise counts", "rule10_empty_witnesses_give_no_lease", twoLeases,
+		edit{"election.go", "if !n.members.counts(from) {", "if false {"}),
+	without("only the seated disk's promise counts", "rule10_empty_witnesses_give_no_lease", fenced,
 		edit{"lease.go", "p.asked > t && n.members.counts(p.id)", "p.asked > t"}),
 	without("a site's empty disk gets a new id", "rule10_empty_sites_have_no_vote", lostWrite,
 		edit{"disk.go", "Write{State: State{Self: freshID(h, random)}}", "Write{State: State{Self: firstID(h)}}"}),

@@ -1,0 +1,40 @@
+package mutants
+
+// These rules keep clocks out of every answer.
+
+var ticketRules = []mutant{
+	without("a vote needs a ticket", "ticket_is_void_after_a_heartbeat", lostWrite,
+		edit{"voter.go", "case !v.honours(req):", "case false:"}),
+	without("a heartbeat voids a ticket", "ticket_is_void_after_a_heartbeat", lostWrite,
+		edit{"voter.go", "v.voidTickets()", ""}),
+	without("a vote voids a ticket", "ticket_is_void_after_a_vote", lostWrite,
+		edit{"ticket.go", "\t\tv.voidTickets()", ""}),
+	without("a restart voids a ticket", "ticket_is_void_after_a_heartbeat", lostWrite,
+		edit{"ticket.go", "Ticket(nonce>>1 | 1)", "1"}),
+	without("a round uses only the tickets that it was opened with", "ticket_is_void_after_a_heartbeat", lostWrite,
+		edit{"election.go", "r.held[h]", "r.gathered[h]"}),
+	without("a round with later tickets counts no earlier vote", "ticket_is_void_after_a_heartbeat", lostWrite,
+		edit{"election.go", "n.election.round = r\n", "if repeats > 0 {\nr.granted = n.election.round.granted\n}\nn.election.round = r\n"}),
+	without("only the term right after a resignation needs no ticket", "ticket_is_void_after_a_heartbeat", lostWrite,
+		edit{"ticket.go", " && req.Term == req.Resigned+1", ""}),
+	without("late tickets serve in the next round", "late_tickets_serve_in_the_next_round", noResuming,
+		edit{"election.go", "false, r.gathered, r.repeats+1", "false, r.held, r.repeats+1"}),
+	without("a leader refuses votes, and honours no ticket", "rule10_forgotten_vote_elects_a_second_leader", twoLeaders,
+		edit{"election.go", "objection := n.judge(", "if n.lead != nil {\nn.ticket = req.Ticket\n}\nobjection := n.judge("},
+		edit{"election.go", "objection = StillPromised", ""}),
+}
+
+var readRules = []mutant{
+	without("a read is confirmed", "frozen_leader_answers_nothing", fenced,
+		edit{"confirm.go", "leader := q.leaderOf(term)\n\tif leader == nil {\n\t\treturn 0", "leader := q.leaderOf(term)\n\tif true {\n\t\treturn 1 << 62"}),
+	without("a host in a later term confirms nothing", "frozen_leader_answers_nothing", fenced,
+		edit{"confirm.go", " && a.Term <= leader.Term", ""}),
+	without("an answer to an earlier round confirms nothing", "frozen_leader_answers_nothing", fenced,
+		edit{"confirm.go", "a.Round >= round && ", ""}),
+	without("a read counts suspicion", "reads_doubt_an_old_disk", fenced,
+		edit{"confirm.go", "return q.latest[h].Suspect", "return false"}),
+	without("only the seated disk confirms a read", "reads_count_only_seated_disks", fenced,
+		edit{"confirm.go", " && leader.Members.counts(a.From)", ""}),
+	without("a read is counted in the present membership", "reads_use_the_present_membership", fenced,
+		edit{"confirm.go", "q.latest[h], q.answered = ", "if was := q.latest[h]; was.Term == a.Term && was.Members != nil {\na.Members = was.Members\n}\nq.latest[h], q.answered = "}),
+}
