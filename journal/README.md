@@ -42,6 +42,7 @@ Begin with [voting-core](voting-core.md) and [leader](leader.md). In [id-storage
 | [graceful-stop](graceful-stop.md) | restarting every process without an error or an outage |
 | [layout](layout.md) | changing the cluster while it runs: one record, goals and steps, and what a move costs |
 | [moving-partitions](moving-partitions.md) | gaining and dropping a partition while serving: the log wins |
+| [several-gateways](several-gateways.md) | gateways that come and go, and what a Sentinel should name when every gateway is a master |
 | [rebuild](rebuild.md) | filling an empty site from all its peers, before and after |
 
 | speed, in the order of the work | |

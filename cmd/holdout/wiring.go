@@ -114,6 +114,9 @@ func viewsOf(p process.Config, server any, status func() any) func(*http.ServeMu
 		if log, ok := server.(*lognode.Server); ok {
 			admin.HandleHistory(mux, log.History)
 		}
+		if gateway, ok := server.(*gateway.Server); ok {
+			gateway.Views(mux)
+		}
 		if role := p.Self.Role(); role == cluster.RoleLog || role == cluster.RoleGateway {
 			dashboard.Handle(mux, dashboard.Options{Client: func() *operation.Client { return operation.ClientOf(p) }})
 		}

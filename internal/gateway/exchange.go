@@ -29,6 +29,14 @@ func (p *pipeline) awaitAnswer(number uint64) {
 	}
 }
 
+// push sends a message that answers no request.
+func (p *pipeline) push(message []byte) {
+	p.relay.lock()
+	defer p.relay.unlock()
+	p.emit(append(p.out.open, message...))
+	p.relay.touch(p)
+}
+
 // end tells the writer to stop once all that was submitted is answered.
 func (p *pipeline) end() {
 	p.relay.lock()

@@ -41,6 +41,12 @@ func init() {
 		{name: "command", arity: -1, reply: (*session).command},
 		{name: "info", arity: -1, reply: (*session).info},
 		{name: "config", arity: -2, reply: (*session).config},
+		{name: "sentinel", arity: -2, reply: (*session).sentinel},
+		{name: "role", arity: 1, reply: (*session).role},
+		{name: "subscribe", arity: -2, act: (*session).subscribe},
+		{name: "psubscribe", arity: -2, act: (*session).subscribe},
+		{name: "unsubscribe", arity: -1, act: (*session).subscribe},
+		{name: "punsubscribe", arity: -1, act: (*session).subscribe},
 		{name: "quit", arity: -1, act: (*session).leave},
 	}
 }

@@ -32,21 +32,22 @@ type relay struct {
 	deadline time.Duration
 	work     chan struct{} // there may be something to flush
 
-	mutex     sync.Mutex
-	now       time.Duration
-	stopBy    time.Duration // caps every deadline once the gateway is stopping
-	standings standings
-	roster    wire.Roster // the newest that a leader has told of
-	leader    leader
-	lastKnown leader
-	blame     blame
-	stream    *stream
-	reads     *reads
-	pipelines map[*pipeline]struct{}
-	touched   []*pipeline // to advance before the mutex is let go
-	woken     bool        // work has been signalled since the last flush
-	helloAt   time.Duration
-	gaugeAt   time.Duration
+	mutex        sync.Mutex
+	now          time.Duration
+	stopBy       time.Duration // caps every deadline once the gateway is stopping
+	standings    standings
+	roster       wire.Roster // the newest that a leader has told of
+	leader       leader
+	lastKnown    leader
+	blame        blame
+	stream       *stream
+	reads        *reads
+	pipelines    map[*pipeline]struct{}
+	touched      []*pipeline   // to advance before the mutex is let go
+	woken        bool          // work has been signalled since the last flush
+	unwritableAt time.Duration // when a write last could not have been acknowledged
+	helloAt      time.Duration
+	gaugeAt      time.Duration
 
 	waiting int // commands unanswered
 	held    int // their memory
@@ -174,6 +175,9 @@ func (r *relay) tick() {
 	r.lock()
 	defer r.unlock()
 	r.chooseLeader()
+	if r.obstacle() != "" {
+		r.unwritableAt = r.now
+	}
 	if r.now >= r.helloAt {
 		r.helloAt = r.now + helloEvery
 		r.greet()

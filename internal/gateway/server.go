@@ -21,6 +21,7 @@ import (
 
 	"holdout/internal/cluster"
 	"holdout/internal/folder"
+	"holdout/internal/gateway/siblings"
 	"holdout/internal/lobby"
 	"holdout/internal/process"
 	"holdout/internal/resp"
@@ -41,6 +42,7 @@ type Server struct {
 	folder     *folder.Folder
 	listener   net.Listener
 	relay      *relay
+	siblings   *siblings.Siblings
 	started    time.Duration
 	assembling atomic.Int64 // see limits.assembling
 
@@ -63,7 +65,9 @@ func Open(cfg process.Config) (*Server, error) {
 	if err != nil {
 		return nil, errors.Join(err, listener.Close(), dir.Close())
 	}
-	return &Server{cfg: cfg, folder: dir, listener: listener, relay: newRelay(cfg, network), started: cfg.Clock.Monotonic()}, nil
+	s := &Server{cfg: cfg, folder: dir, listener: listener, relay: newRelay(cfg, network), started: cfg.Clock.Monotonic()}
+	s.siblings = siblings.New(cfg.Clock, s.healthOf)
+	return s, nil
 }
 
 // Run serves clients until ctx ends. Then it answers the commands that it has read, and closes all.

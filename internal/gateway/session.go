@@ -27,6 +27,7 @@ type session struct {
 	version    resp.Version
 	quit       bool
 	login
+	subscriber
 
 	name, library, libraryVersion string
 
@@ -71,10 +72,17 @@ func (s *session) charge(bytes int) bool {
 // settleMemory gives back what reading the last command took.
 func (s *session) settleMemory() { s.charge(s.transaction.memory()) }
 
-func (s *session) close() { s.charge(0) }
+func (s *session) close() {
+	s.endAnnouncements()
+	s.charge(0)
+}
 
 func (s *session) handle(args [][]byte) {
 	if !s.admits(args[0]) {
+		return
+	}
+	if s.onlyListens() {
+		s.handleWhileListening(args)
 		return
 	}
 	if local, ok := findLocal(args[0]); ok {

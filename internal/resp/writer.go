@@ -37,6 +37,15 @@ func (v Version) AppendReply(b []byte, r engine.Reply) []byte {
 	panic(fmt.Sprintf("resp: a reply of unknown kind %d", r.Kind))
 }
 
+// AppendPush appends a message of Pub/Sub, which RESP2 shows as an array.
+func (v Version) AppendPush(b []byte, items ...engine.Reply) []byte {
+	start := len(b)
+	if b = v.AppendReply(b, engine.Array(items...)); v == Version3 {
+		b[start] = '>'
+	}
+	return b
+}
+
 // AppendError appends an error, whose text starts with its code. Both versions spell it alike.
 func AppendError(b []byte, text string) []byte { return appendLine(b, '-', []byte(text)) }
 

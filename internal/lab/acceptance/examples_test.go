@@ -28,15 +28,20 @@ func TestExamplesInGo(t *testing.T) {
 
 func TestExamplesInNode(t *testing.T) {
 	t.Parallel()
+	payThroughFailures(t, "node", filepath.Join(installIORedis(t), "pay.js"))
+}
+
+// installIORedis gives a copy of the Node example, with its library.
+func installIORedis(t *testing.T) (dir string) {
 	demotest.Require(t, "node", "npm")
-	dir := t.TempDir()
+	dir = t.TempDir()
 	must(t, os.CopyFS(dir, os.DirFS(inRepository(t, "examples/node"))))
 	ctx, cancel := context.WithTimeout(t.Context(), demotest.Patience)
 	defer cancel()
 	if output, err := exec.CommandContext(ctx, "npm", "ci", "--prefix", dir, "--prefer-offline", "--fetch-retry-mintimeout=1000", "--fetch-retry-maxtimeout=3000", "--no-audit", "--ignore-scripts").CombinedOutput(); err != nil {
 		demotest.CannotRun(t, fmt.Sprintf("cannot install ioredis: %v: %s", err, output))
 	}
-	payThroughFailures(t, "node", filepath.Join(dir, "pay.js"))
+	return dir
 }
 
 // payThroughFailures has an example pay while a reply is lost, the leader's site dies,

@@ -168,11 +168,17 @@ func (d *Demo) Process(name cluster.Process) demo.ProcessInfo {
 	return demo.ProcessInfo{}
 }
 
-// Client connects to an entry point's gateway. It never retries, so that the test
+// Client connects to an entry point's first gateway. It never retries, so that the test
 // sees every error that the cluster gives. At a secure demo it is the first admin.
 func (d *Demo) Client(entry string) *redis.Client {
 	d.t.Helper()
-	options := &redis.Options{Addr: d.Manifest().Gateways[entry], MaxRetries: -1, ReadTimeout: Patience}
+	return d.ClientAt(d.Manifest().Gateways[entry])
+}
+
+// ClientAt is Client for any address.
+func (d *Demo) ClientAt(address string) *redis.Client {
+	d.t.Helper()
+	options := &redis.Options{Addr: address, MaxRetries: -1, ReadTimeout: Patience}
 	if office := d.Office(); office.Keys.Exists() {
 		login := d.Login(setup.FirstAdmin)
 		options.Username, options.Password = login.Name, login.Secret

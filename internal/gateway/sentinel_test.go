@@ -1,0 +1,62 @@
+package gateway
+
+import (
+	"net"
+	"net/http"
+	"strings"
+	"sync/atomic"
+	"testing"
+
+	"holdout/internal/cluster"
+	"holdout/internal/gateway/siblings"
+	"holdout/internal/operation"
+)
+
+func TestALoneGatewayNamesItself(t *testing.T) {
+	w := newWorld(t)
+	_, port, _ := net.SplitHostPort(w.address)
+	converse(w.connect(), strings.ReplaceAll(`
+		SENTINEL get-master-addr-by-name holdout => [127.0.0.1 PORT]
+		SENTINEL GET-MASTER-ADDR-BY-NAME mymaster => nil
+		SENTINEL masters => [[name holdout ip 127.0.0.1 port PORT runid nyc/gateway flags master role-reported master num-slaves 0 num-other-sentinels 0 quorum 1]]
+		SENTINEL master mymaster => -ERR No such master with that name
+		SENTINEL sentinels holdout => []
+		SENTINEL replicas holdout => []
+		SENTINEL master => -ERR wrong number of arguments for 'sentinel|master' command
+		SENTINEL failover holdout => -ERR unknown subcommand 'failover'...
+		ROLE => [master 0 []]
+		SUBSCRIBE orders => -ERR there is no Pub/Sub here...
+		SUBSCRIBE +switch-master => [subscribe +switch-master 1]
+		PING => [pong ]
+		GET a => -ERR Can't execute 'get'...
+		PUNSUBSCRIBE => [punsubscribe nil 1]
+		UNSUBSCRIBE => [unsubscribe +switch-master 0]
+		GET a => nil`, "PORT", port))
+}
+
+func TestASubscriberHearsWhenItsGatewayChanges(t *testing.T) {
+	w := newWorld(t)
+	_, own, _ := net.SplitHostPort(w.address)
+	c := w.connect()
+	converse(c, `
+		HELLO 3 => {server...
+		PSUBSCRIBE * => [psubscribe * 1]`)
+
+	// Of five pretended siblings, this client's host ranks one above the real gateway.
+	layout, stopping := w.server.cfg.Layout.Current().Clone(), new(atomic.Bool)
+	layout.Version++
+	for range 5 {
+		listener, err := net.Listen("tcp", "127.0.0.1:0")
+		must(t, err)
+		t.Cleanup(func() { listener.Close() })
+		name := layout.Entries[0].AddGateway(cluster.Endpoint{Peer: "10.0.0.7:1", Admin: listener.Addr().String()}, "0.0.0.0:6379")
+		go http.Serve(listener, operation.Identify(layout, name, http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+			operation.WriteJSON(w, siblings.Health{Writable: true, Accepting: !stopping.Load()})
+		})))
+	}
+	must(t, w.server.cfg.Layout.Adopt(layout))
+	c.expect("[pmessage * +switch-master holdout 127.0.0.1 " + own + " 10.0.0.7 6379]")
+	c.send("SENTINEL get-master-addr-by-name holdout").expect("[10.0.0.7 6379]")
+	stopping.Store(true)
+	c.expect("[pmessage * +switch-master holdout 10.0.0.7 6379 127.0.0.1 " + own + "]")
+}

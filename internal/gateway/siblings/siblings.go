@@ -1,0 +1,123 @@
+// Package siblings chooses which of an entry point's gateways a client should use.
+//
+// The choice must be stable: a Sentinel client closes all its connections whenever it is
+// told another address. So each client host ranks the gateways in an order of its own
+// (rendezvous hashing), and gets the first that is fit. Every gateway computes the same
+// order, hosts spread evenly, and a gateway that comes or goes moves only its own share.
+//
+// A gateway is asked how it is when a client wants to know, and not on a timer. So one that
+// was killed is never named, and an entry point without Sentinel clients pays nothing.
+package siblings
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/cespare/xxhash/v2"
+
+	"holdout/internal/clock"
+	"holdout/internal/cluster"
+)
+
+const (
+	// Patience is how long a gateway may take to answer. Much less would take a busy
+	// one for dead, and the reconnects of its clients would only add to the load.
+	Patience = 500 * time.Millisecond
+	// freshFor lets a crowd of clients share one probe.
+	freshFor = 25 * time.Millisecond
+	// settled is how long a gateway must have taken writes before it is preferred to one that
+	// takes none. After a failover all find the leader within moments, and nobody should move.
+	settled = time.Second
+)
+
+// Health is what a gateway says of itself. The zero value is that of a dead one.
+type Health struct {
+	Accepting   bool // it takes new clients
+	Writable    bool
+	WritableFor time.Duration // without a break
+}
+
+// Siblings is one gateway's knowledge of those of its entry point, itself included.
+type Siblings struct {
+	ask   func(context.Context, cluster.Process) Health
+	clock clock.Clock
+
+	mutex  sync.Mutex
+	probes map[cluster.Process]*probe // the latest of each
+}
+
+type probe struct {
+	began time.Duration
+	// suspect is set if the probe before ran out of patience. Then nobody waits for this one.
+	suspect bool
+
+	done     chan struct{} // closed once the rest is set
+	health   Health
+	timedOut bool
+}
+
+// New takes the way to ask a gateway, which must return when its context ends.
+func New(c clock.Clock, ask func(context.Context, cluster.Process) Health) *Siblings {
+	return &Siblings{ask: ask, clock: c, probes: map[cluster.Process]*probe{}}
+}
+
+// Choose picks one of the gateways for a client's host, within Patience. It reports false if none is fit.
+func (s *Siblings) Choose(gateways []cluster.Process, host string) (chosen cluster.Process, ok bool) {
+	rank := func(p cluster.Process) uint64 { return xxhash.Sum64String(host + " " + string(p)) }
+	ranked := slices.SortedFunc(slices.Values(gateways), func(a, b cluster.Process) int { return cmp.Compare(rank(a), rank(b)) })
+	for i, p := range s.probe(ranked) {
+		switch health := p.await(); {
+		case !health.Accepting:
+		case health.Writable && (chosen == "" || health.WritableFor >= settled):
+			return ranked[i], true
+		case chosen == "":
+			chosen = ranked[i]
+		}
+	}
+	return chosen, chosen != ""
+}
+
+// probe gives a probe of each gateway that is recent, or still under way.
+func (s *Siblings) probe(gateways []cluster.Process) []*probe {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	now, probes := s.clock.Monotonic(), make([]*probe, len(gateways))
+	for i, gateway := range gateways {
+		p := s.probes[gateway]
+		if p == nil || p.finished() && now-p.began >= freshFor {
+			p = &probe{began: now, suspect: p != nil && p.timedOut, done: make(chan struct{})}
+			s.probes[gateway] = p
+			go s.run(p, gateway)
+		}
+		probes[i] = p
+	}
+	return probes
+}
+
+func (s *Siblings) run(p *probe, gateway cluster.Process) {
+	ctx, cancel := context.WithTimeout(context.Background(), Patience)
+	defer cancel()
+	p.health = s.ask(ctx, gateway)
+	p.timedOut = ctx.Err() != nil
+	close(p.done)
+}
+
+func (p *probe) finished() bool {
+	select {
+	case <-p.done:
+		return true
+	default:
+		return false
+	}
+}
+
+func (p *probe) await() Health {
+	if p.suspect && !p.finished() {
+		return Health{}
+	}
+	<-p.done
+	return p.health
+}
