@@ -116,10 +116,16 @@ groups:
         annotations: {summary: "{{ $labels.process }} lacks {{ $value }} partitions, and none is arriving."}
 
       - alert: HoldoutLogFilling
-        expr: holdout_log_bytes > 1.5 * holdout_log_limit_bytes
-        for: 2m
+        expr: holdout_log_kept_for_store == 1
+        for: 1m
         labels: {severity: warning}
-        annotations: {summary: "{{ $labels.process }} cannot trim its log. At twice its size, writes can be refused."}
+        annotations: {summary: "{{ $labels.process }} grows, because a store of its site needs the oldest entries."}
+
+      - alert: HoldoutLogNearlyFull
+        expr: holdout_log_room_seconds > 0 and holdout_log_room_seconds < 1800
+        for: 30s
+        labels: {severity: critical}
+        annotations: {summary: "{{ $labels.process }} is full in {{ $value | humanizeDuration }}. Then its site is voted out, or writes are refused."}
 
       - alert: HoldoutDiskFilling
         expr: holdout_disk_free_bytes < 0.1 * holdout_disk_size_bytes

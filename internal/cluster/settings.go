@@ -11,6 +11,7 @@ import (
 // Settings are the choices that hold for the whole cluster.
 type Settings struct {
 	LogBytes         int64         // how much log a site keeps for peers that are away
+	LogLimitBytes    int64         // the most that it keeps for a store of its own; zero for as much as the disk holds
 	IDRetention      time.Duration // how long a settled id is remembered
 	CommandDeadline  time.Duration // a gateway answers every command within this time
 	StoreMemoryBytes int64         // each store's budget for caches and write buffers
@@ -47,6 +48,8 @@ func (s Settings) validate() error {
 	switch {
 	case min(s.LogBytes, s.StoreMemoryBytes) <= 0:
 		return errors.New("log_size and store_memory must be above zero")
+	case s.LogLimitBytes != 0 && s.LogLimitBytes/2 < s.LogBytes:
+		return errors.New(`log_limit must be at least twice log_size, or "0B" for as much as the disk holds`)
 	case min(s.IDRetention, s.CommandDeadline, s.LagBound) <= 0:
 		return errors.New("id_retention, command_deadline and lag_bound must be above zero")
 	case min(s.ClockDrift, s.ScrubEvery) < 0:
@@ -59,6 +62,7 @@ func (s Settings) validate() error {
 // with a unit, so that nobody has to guess whether 10 means seconds.
 type settingsText struct {
 	LogSize         string `toml:"log_size"`
+	LogLimit        string `toml:"log_limit"`
 	IDRetention     string `toml:"id_retention"`
 	CommandDeadline string `toml:"command_deadline"`
 	StoreMemory     string `toml:"store_memory"`
@@ -70,6 +74,7 @@ type settingsText struct {
 func (s Settings) text() settingsText {
 	return settingsText{
 		LogSize:         formatSize(s.LogBytes),
+		LogLimit:        formatSize(s.LogLimitBytes),
 		IDRetention:     s.IDRetention.String(),
 		CommandDeadline: s.CommandDeadline.String(),
 		StoreMemory:     formatSize(s.StoreMemoryBytes),
@@ -97,6 +102,7 @@ func (t settingsText) parse() (Settings, error) {
 	}
 	s := Settings{
 		LogBytes:         size("log_size", t.LogSize),
+		LogLimitBytes:    size("log_limit", t.LogLimit),
 		IDRetention:      duration("id_retention", t.IDRetention),
 		CommandDeadline:  duration("command_deadline", t.CommandDeadline),
 		StoreMemoryBytes: size("store_memory", t.StoreMemory),

@@ -216,7 +216,7 @@ func (r *reign) conditions(p progress) sequencer.Conditions {
 	agreed := s.clocks.Agreed(now, engine.TimeOf(s.clock.Wall()))
 	return sequencer.Conditions{
 		Now: now, LogTime: r.pace.Advance(now, agreed), Routes: s.stores.routes.Load(),
-		Released: p.released.Index, Admitted: p.refusal == "", Frozen: *s.logFull.Load() != "",
+		Released: p.released.Index, Admitted: p.refusal == "", Frozen: p.fullLogs != 0,
 		Gathering: r.gathered != nil, Writable: r.writable && s.audience.hears(now, r.host),
 	}
 }

@@ -8,6 +8,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"holdout/internal/clock"
 	"holdout/internal/cluster"
 	"holdout/internal/engine"
@@ -39,6 +41,7 @@ type rig struct {
 	dir     string
 	logs    map[cluster.Process]*Server
 	stops   map[cluster.Process]func()
+	disks   map[cluster.Process]vfs.FS // where it is not the machine's own
 	gateway *transport.Network
 	inbox   chan wire.Message
 	reads   uint64
@@ -71,7 +74,7 @@ func newRig(t testing.TB, logBytes int64, sites ...string) *rig {
 }
 
 func (r *rig) config(p cluster.Process) process.Config {
-	return process.Config{Layout: cluster.NewLive(r.cluster), Self: p, Dir: filepath.Join(r.dir, string(p)), Clock: clock.System(), Logger: slog.New(slog.DiscardHandler)}
+	return process.Config{Layout: cluster.NewLive(r.cluster), Self: p, Dir: filepath.Join(r.dir, string(p)), Files: r.disks[p], Clock: clock.System(), Logger: slog.New(slog.DiscardHandler)}
 }
 
 func (r *rig) start(processes ...cluster.Process) {

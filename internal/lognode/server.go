@@ -41,9 +41,9 @@ type Server struct {
 	scrubber *scrub.Scrubber
 	clocks   logtime.Clocks
 	audience audience
-	reign    atomic.Pointer[reign]  // nil unless it leads
-	unwanted atomic.Uint64          // the index up to which the log is over its size
-	logFull  atomic.Pointer[string] // why the log can take no more writes; empty if it can
+	reign    atomic.Pointer[reign] // nil unless it leads
+	unwanted atomic.Uint64         // the index up to which the log is over its size
+	room     atomic.Pointer[Room]  // as of the last trim
 }
 
 func newServer(cfg process.Config, dir *folder.Folder, log *wal.Log, net *transport.Network, events *eventLog) *Server {
@@ -64,7 +64,7 @@ func newServer(cfg process.Config, dir *folder.Folder, log *wal.Log, net *transp
 		stores: newStores(cfg.Layout, site, cfg.Clock),
 	}
 	s.scrubber = scrub.New(scrubWorld{s}, cfg.Layout.Current().Settings.ScrubEvery, cfg.Logger)
-	s.logFull.Store(new(string))
+	s.room.Store(new(Room))
 	return s
 }
 
@@ -117,7 +117,9 @@ func (s *Server) tick() error {
 	if r != nil {
 		inTransit = r.transit.measure(s.clock.Monotonic())
 	}
-	ballast := s.voter.tick(s.stores.refresh(s.log.Base().Index), tallyOf(s.stores.furthest()), inTransit)
+	own := s.stores.refresh(s.log.Base().Index)
+	own.LogFull = s.room.Load().Full
+	ballast := s.voter.tick(own, tallyOf(s.stores.furthest()), inTransit)
 	if r != nil && ballast > 0 {
 		r.sound(s.clock.Monotonic(), ballast)
 	}

@@ -23,8 +23,11 @@ func (s *Server) standing() *wire.Standing {
 
 // refusal is why a leader could not get a write acknowledged now, or empty.
 func (s *Server) refusal(p progress) string {
-	if refusal := cmp.Or(p.refusal, *s.logFull.Load()); refusal != "" {
-		return refusal
+	if p.refusal != "" {
+		return p.refusal
+	}
+	if p.fullLogs != 0 {
+		return s.whyFull(p.fullLogs)
 	}
 	routes := s.stores.routes.Load()
 	if routes.Uncovered.Len() == 0 {

@@ -21,6 +21,7 @@ type Status struct {
 	Damage   string        `json:"damage,omitempty"` // why its log is empty, if that was damaged
 	Base     voting.Index  `json:"base"`             // the log holds what follows
 	LogBytes int64         `json:"log_bytes"`
+	Room     Room          `json:"room"`
 	// Writes counts the client writes known to be released since the cluster was made.
 	Writes uint64                `json:"writes"`
 	Sites  map[string]SiteStatus `json:"sites"`
@@ -97,6 +98,7 @@ func (s *Server) Status() Status {
 		Damage:   s.damage(core),
 		Base:     s.log.Base().Index,
 		LogBytes: s.log.Bytes(),
+		Room:     *s.room.Load(),
 		Writes:   s.stores.furthest().Writes,
 		Sites:    map[string]SiteStatus{},
 		Layout:   layout.Version,

@@ -86,17 +86,17 @@ func (s *stores) furthest() wire.Report {
 	return s.table.Furthest()
 }
 
-func (s *stores) trim(wanted, forced voting.Index) copies.Trim {
+func (s *stores) needs(base voting.Index) copies.Needs {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	return s.table.Trim(s.clock.Monotonic(), wanted, forced)
+	return s.table.Needs(s.clock.Monotonic(), base)
 }
 
 // onReport records how far a store is. One whose history is not the log's does
 // not count as a copy, whatever it says of itself.
 func (s *Server) onReport(from cluster.Process, r wire.Report) {
 	if progress, _ := s.voter.watch(); diverged(s.log, progress.released.Index, r.Applied) {
-		r.Serving, r.Flushed = false, 0
+		r.Serving, r.Flushed, r.Durable = false, 0, cluster.PartitionSet{}
 	}
 	s.stores.observe(from, r)
 }

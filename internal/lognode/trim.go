@@ -3,10 +3,33 @@ package lognode
 import (
 	"context"
 	"fmt"
+	"strings"
 	"time"
+
+	"holdout/internal/cluster"
+	"holdout/internal/voting"
 )
 
-const trimEvery = 250 * time.Millisecond
+const (
+	trimEvery = 250 * time.Millisecond
+	// leastLimit is what a log takes however full its disk is: four of the largest segments.
+	// With less, stores that keep up could not flush in time, and the log would always be full.
+	leastLimit = 128 << 20
+)
+
+// Room says how a log stands with its disk.
+type Room struct {
+	Bytes int64 `json:"bytes"` // by which the log can still grow
+	// KeptFor is the own store for which the log is well over its usual size, if there is one.
+	KeptFor cluster.Process `json:"kept_for,omitempty"`
+	// SecondsLeft is how long the room lasts, at the rate at which it has been used since then. Zero if unknown.
+	SecondsLeft float64 `json:"seconds_left,omitempty"`
+	// Full means that there is no room left, and that nothing may be trimmed to make some.
+	Full bool `json:"full,omitempty"`
+
+	keptSince voting.Time
+	keptFrom  int64 // the log's size then
+}
 
 func (s *Server) runTrim(ctx context.Context) error {
 	return every(ctx, trimEvery, func() error {
@@ -18,20 +41,65 @@ func (s *Server) runTrim(ctx context.Context) error {
 	})
 }
 
-// trim keeps the log within its size. If that would take what the last copy of
-// a partition needs, the log grows to twice its size, and then refuses writes.
+// limits gives the size that the log is usually kept to, and the most that it may grow to for its own stores.
+func (s *Server) limits() (usual, most int64) {
+	settings := s.layout.Current().Settings
+	most = s.log.Bytes() + s.log.Room()
+	if settings.LogLimitBytes != 0 {
+		most = min(most, settings.LogLimitBytes)
+	}
+	most = max(most, 2*min(settings.LogBytes, leastLimit/2))
+	return min(settings.LogBytes, most/2), most
+}
+
+// trim keeps the log to its usual size, or for as long as there is room to what the site's
+// stores need. When there is none, the log is full: the voting core then has the site voted
+// out, or writes refused. Only a site without a vote goes on to leave its stores behind.
 func (s *Server) trim() {
-	size, trimmable := s.layout.Current().Settings.LogBytes, s.voter.trimmable()
-	wanted, forced := min(s.log.TrimPoint(size), trimmable), min(s.log.TrimPoint(2*size), trimmable)
-	decision := s.stores.trim(wanted, forced)
+	usual, most := s.limits()
+	trimmable := s.voter.trimmable()
+	wanted, forced := min(s.log.TrimPoint(usual), trimmable), min(s.log.TrimPoint(most), trimmable)
 	s.unwanted.Store(uint64(wanted))
-	s.voter.between(func() { s.log.Trim(decision.UpTo) })
-	refusal := ""
-	if decision.HeldFor != "" && forced > max(decision.UpTo, s.log.Base().Index) {
-		refusal = fmt.Sprintf("the log is full: %s needs its oldest entries, and no other copy in touch has them; "+
-			"bring back that store or another site, or allow a larger log", decision.HeldFor)
+	needs := s.stores.needs(s.log.Base().Index)
+	var room Room
+	s.voter.between(func() { // so that no seat is won between the question and the trim
+		unseated := s.voter.node.Unseated()
+		upTo, heldBy := needs.Trim(wanted, forced, unseated)
+		s.log.Trim(upTo)
+		room.KeptFor, room.Full = heldBy.For, forced > max(needs.Whole.After, s.log.Base().Index)
+		s.voter.noRoom.Store(room.Full && unseated)
+	})
+	s.noteRoom(room, usual, most)
+}
+
+// noteRoom publishes what a trim has found. A store that keeps up holds the log back until
+// its next flush, which is no news.
+func (s *Server) noteRoom(room Room, usual, most int64) {
+	old, now, bytes := s.room.Load(), s.clock.Monotonic(), s.log.Bytes()
+	room.Bytes = max(0, most-bytes)
+	if report, inTouch := s.stores.last(room.KeptFor); inTouch && report.Serving && !room.Full && bytes < usual*3/2 {
+		room.KeptFor = ""
 	}
-	if old := s.logFull.Swap(&refusal); *old != refusal && refusal != "" {
-		s.events.add("log full", refusal)
+	room.keptSince, room.keptFrom = now, bytes
+	if room.KeptFor != "" && old.KeptFor != "" && bytes >= old.keptFrom {
+		room.keptSince, room.keptFrom = old.keptSince, old.keptFrom
 	}
+	if grown := bytes - room.keptFrom; grown > 0 {
+		room.SecondsLeft = (now - room.keptSince).Seconds() * float64(room.Bytes) / float64(grown)
+	}
+	s.room.Store(&room)
+	if room.Full && !old.Full {
+		s.events.addf("log full", "the log has no more room, and %s needs its oldest entries", room.KeptFor)
+	}
+}
+
+// whyFull is the leader's refusal while some voters' logs are full.
+func (s *Server) whyFull(hosts voting.HostSet) string {
+	sites := placesOf(s.layout.Current(), hosts)
+	store := "a store at " + strings.Join(sites, " and ")
+	if room := s.room.Load(); room.Full {
+		store = string(room.KeptFor)
+	}
+	return fmt.Sprintf("the log is full: %s needs its oldest entries, and a voter never gives those up; "+
+		"bring back that store or another site, or make room for the log", store)
 }

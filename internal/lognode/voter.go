@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"holdout/internal/clock"
@@ -38,6 +39,7 @@ type voter struct {
 	disk   *diskQueue
 	events *eventLog
 	bulk   chan voting.Message
+	noRoom atomic.Bool // it has no vote, and its log is full of what no other site has
 
 	mu       sync.Mutex
 	node     *voting.Node
@@ -54,6 +56,7 @@ type progress struct {
 	leading  bool
 	refusal  string // why a proposal would be refused; empty if it would not
 	released voting.Position
+	fullLogs voting.HostSet // voters that have no room for more writes
 }
 
 // step runs f on the core, and sends on their way the messages and writes that result.
@@ -96,7 +99,7 @@ func (v *voter) survive() {
 }
 
 func (v *voter) publish(now voting.Time) {
-	next := progress{released: v.node.Released()}
+	next := progress{released: v.node.Released(), fullLogs: v.node.FullLogs()}
 	if next.term, next.leading = v.node.Leading(); next.leading {
 		if err := v.node.Admit(now); err != nil {
 			next.refusal = err.Error()
@@ -157,9 +160,10 @@ func (v *voter) sendBulk(ctx context.Context) error {
 }
 
 // receive drops entries while the disk is behind, because the core would keep
-// them all in memory. Heartbeats still pass, and the leader sends the entries again.
+// them all in memory, and while the log has no room for them. Heartbeats still pass,
+// and the leader sends the entries again.
 func (v *voter) receive(m voting.Message) {
-	if m.Bulk() && v.disk.full() {
+	if m.Bulk() && (v.disk.full() || v.noRoom.Load()) {
 		return
 	}
 	v.step(func(now voting.Time) { v.node.Receive(now, m) })

@@ -116,12 +116,12 @@ func (m *Membership) append(b []byte) []byte {
 
 func (m *Heartbeat) append(b []byte) []byte {
 	b = appendUints(append(b, tagHeartbeat), uint64(m.Term), uint64(m.Sent), m.Echo, uint64(m.Seat), uint64(m.Commit), uint64(m.Released))
-	return m.Bulletin.append(appendPositions(b, m.Last, m.Marker, m.Held))
+	return m.Bulletin.append(appendPositions(appendBools(b, m.Unseated), m.Last, m.Marker, m.Held))
 }
 
 func (m *HeartbeatReply) append(b []byte) []byte {
 	b = appendUints(append(b, tagHeartbeatReply), uint64(m.Term), uint64(m.For), uint64(m.Sent), m.Nonce, uint64(m.Knows), uint64(m.DiskWait), uint64(m.Copy.Applied))
-	return appendPositions(appendBools(b, m.Copy.Whole, m.Copy.Cold, m.Suspect, m.Vouched, m.Lost, m.Stopping), m.Marker)
+	return appendPositions(appendBools(b, m.Copy.Whole, m.Copy.Cold, m.Copy.Dependent, m.Copy.LogFull, m.Suspect, m.Vouched, m.Lost, m.Stopping), m.Marker)
 }
 
 func (m *VoteRequest) append(b []byte) []byte {
@@ -200,10 +200,11 @@ func (r reader) body() Body {
 	switch r.Byte() {
 	case tagHeartbeat:
 		return &Heartbeat{Term: r.term(), Sent: r.duration(), Echo: r.Uint(), Seat: r.id(), Commit: r.index(), Released: r.index(),
-			Last: r.position(), Marker: r.position(), Held: r.position(), Bulletin: r.bulletin()}
+			Unseated: r.Bool(), Last: r.position(), Marker: r.position(), Held: r.position(), Bulletin: r.bulletin()}
 	case tagHeartbeatReply:
 		return &HeartbeatReply{Term: r.term(), For: r.term(), Sent: r.duration(), Nonce: r.Uint(), Knows: r.index(), DiskWait: r.duration(),
-			Copy: Copy{Applied: r.index(), Whole: r.Bool(), Cold: r.Bool()}, Suspect: r.Bool(), Vouched: r.Bool(), Lost: r.Bool(), Stopping: r.Bool(), Marker: r.position()}
+			Copy:    Copy{Applied: r.index(), Whole: r.Bool(), Cold: r.Bool(), Dependent: r.Bool(), LogFull: r.Bool()},
+			Suspect: r.Bool(), Vouched: r.Bool(), Lost: r.Bool(), Stopping: r.Bool(), Marker: r.position()}
 	case tagVoteRequest:
 		return &VoteRequest{Term: r.term(), Round: r.Uint(), Resigned: r.term(), Ticket: Ticket(r.Uint()), Pre: r.Bool(), Last: r.position()}
 	case tagVoteReply:

@@ -17,7 +17,7 @@ func (n *Node) onHeartbeat(leader ID, hb *Heartbeat) {
 		n.drainRaft()
 		n.heed(hb)
 		n.caughtUpTo(n.applied)
-		n.toldReleased = max(n.toldReleased, hb.Released)
+		n.toldReleased, n.unseated = max(n.toldReleased, hb.Released), hb.Unseated
 		if hb.Term > n.resigned {
 			n.setLeader(leader.Host())
 			n.election = election{leaderless: n.promise, mustHold: n.election.mustHold}

@@ -22,7 +22,7 @@ func FuzzReceive(f *testing.F) {
 	}
 	bodies := []Body{
 		&Heartbeat{Term: term, Seat: firstID(2), Held: Position{term, 2}, Commit: far, Released: far, Marker: Position{term, far}},
-		&HeartbeatReply{Term: term, For: term, Sent: time.Second, Vouched: true, Marker: Position{term, far}, Copy: Copy{true, true, far}},
+		&HeartbeatReply{Term: term, For: term, Sent: time.Second, Vouched: true, Marker: Position{term, far}, Copy: Copy{Whole: true, Cold: true, Applied: far}},
 		&HeartbeatReply{Term: term, For: term, Sent: 2 * time.Second, Lost: true},
 		&VoteRequest{Term: term + 1, Last: Position{term, far}, Resigned: term},
 		&VoteReply{Term: term + 1}, &TakeOver{Term: term}, &ProbeReply{Sent: -1},

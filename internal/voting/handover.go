@@ -60,6 +60,12 @@ func (n *Node) whyBetter(h Host, theirs, mine Reach) string {
 	if why := n.whyLeaving(n.cfg.Host); why != "" && !l.verdict.holed.Has(h) {
 		return why // it never moves back, since such a site is not offered the lead
 	}
+	if why := n.copy.whyInsufficient(); why != "" && n.selfSufficient(Hosts(h)) != 0 {
+		return why
+	}
+	if n.copyOf(h).whyInsufficient() != "" && n.copy.whyInsufficient() == "" {
+		return "" // it would hand back at once
+	}
 	lost := n.others().where(func(o Host) bool { return n.silence(o) > t.Stall })
 	for _, group := range []HostSet{n.cfg.Witnesses, n.members.Voters.Sites} {
 		switch steady := (theirs.Steady & group).Len(); {

@@ -123,13 +123,13 @@ func (n *Node) judgeSite(h Host, stalling bool) string {
 	return ""
 }
 
-// judgeCopy reports whether a site's stores are missing, or past the lag bound.
+// judgeCopy reports whether a site's stores are missing, past the lag bound, or about to be left behind by its log.
 func (n *Node) judgeCopy(p *peer, c Copy) (holed bool) {
 	var behind time.Duration
 	if c.Applied < n.released.Index {
 		behind = n.lead.timeline.age(c.Applied, n.awake)
 	}
-	if holed = !c.Whole || behind > n.cfg.Timing.LagBound; !holed {
+	if holed = !c.Whole || c.LogFull || behind > n.cfg.Timing.LagBound; !holed {
 		p.whole = max(p.whole, n.awake-behind) // so the grace of stalled stores runs from the stall
 	}
 	return holed

@@ -21,7 +21,7 @@ func (n *Node) sendHeartbeats(to HostSet) {
 			hb.Echo = p.nonce
 		}
 		if n.cfg.Sites.Has(h) {
-			hb.Seat, hb.Released = n.members.ID(h), n.released.Index
+			hb.Seat, hb.Released, hb.Unseated = n.members.ID(h), n.released.Index, n.unseatedWord(h)
 			if held, ok := n.ownPosition(p.reached); ok {
 				hb.Held, hb.Commit = held, min(n.commit, held.Index)
 			}

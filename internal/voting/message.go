@@ -44,6 +44,7 @@ type Heartbeat struct {
 	Held     Position // what the leader believes it has synced; zero if unknown
 	Commit   Index    // at most Held
 	Released Index
+	Unseated bool // see Node.Unseated
 }
 
 // HeartbeatReply is a promise if Term and For are the same.

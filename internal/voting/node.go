@@ -46,6 +46,7 @@ type Node struct {
 	leader       Host // the last one known, which may be gone
 	leaderHeard  time.Duration
 	toldReleased Index
+	unseated     bool // by the last heartbeat that it heeded
 	resigned     Term // no leader of this term or below will use a lease again
 	heldVote     heldVote
 	election     election
@@ -53,13 +54,6 @@ type Node struct {
 
 	handedOver time.Duration // when it last passed the lead on
 	stopping   bool
-}
-
-// Copy is the state of a site's stores.
-type Copy struct {
-	Whole   bool  // every store is up and serving
-	Cold    bool  // some store is still filling its cache
-	Applied Index // of the slowest store
 }
 
 // Output is the work that a node's inputs have caused. Messages may leave at
@@ -142,10 +136,6 @@ func (n *Node) Synced(now Time, seq uint64) {
 	n.countVotes()
 	n.settle()
 }
-
-// SetCopy reports the state of this site's stores. Until the first call, the
-// copy is taken to have a hole.
-func (n *Node) SetCopy(c Copy) { n.copy = c }
 
 // VouchForRead returns a position at which a read that has already arrived may be
 // answered: no leader, this one or another, has acknowledged anything beyond it.

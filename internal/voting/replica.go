@@ -150,7 +150,9 @@ func (n *Node) relay(m *pb.Message) {
 		n.send(to.Host(), &AppendReply{Term: term, Index: Index(m.GetIndex()), Reject: m.GetReject(), Hint: hint})
 	case pb.MsgSnap:
 		at, members := fromRaftSnapshot(m.GetSnapshot())
-		n.send(to.Host(), &Snapshot{Term: term, Seat: to, At: at, Members: members})
+		if !n.withholdsSnapshot(to.Host()) {
+			n.send(to.Host(), &Snapshot{Term: term, Seat: to, At: at, Members: members})
+		}
 		if n.lead != nil {
 			n.lead.peers[to.Host()].sentSnapshot(at.Index, n.awake+n.cfg.Timing.Promise)
 		}

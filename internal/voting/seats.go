@@ -28,6 +28,7 @@ func (n *Node) reseat() {
 	n.planDrains(p)
 	n.planRetirement(p)
 	n.planShrink(p)
+	n.planInsufficient(p)
 	if n.planDepartures(p); p.voters.Sites == m.Voters.Sites {
 		n.planGrowth(p)
 	}

@@ -1,6 +1,7 @@
 package voting
 
 import (
+	"cmp"
 	"fmt"
 	"strings"
 	"time"
@@ -101,7 +102,7 @@ func (n *Node) Status(now Time) Status {
 		for h := range n.cfg.Sites.All() {
 			site := SiteStatus{InTouch: n.inTouch(h), Match: l.reached(h), Problem: l.peers[h].problem}
 			if site.Problem == "" && l.verdict.holed.Has(h) {
-				site.Problem = "a hole in its copy"
+				site.Problem = cmp.Or(n.copyOf(h).whyInsufficient(), "a hole in its copy")
 			}
 			s.Sites[h] = site
 		}

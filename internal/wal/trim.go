@@ -1,6 +1,9 @@
 package wal
 
-import "holdout/internal/voting"
+import (
+	"holdout/internal/folder"
+	"holdout/internal/voting"
+)
 
 // Bytes is the size of the log. The disk also holds the unused end of the tail,
 // and up to two spare segments.
@@ -16,6 +19,9 @@ func (l *Log) bytes() (total int64) {
 	}
 	return total
 }
+
+// Room is how much the log can grow before its disk is nearly full: see folder.Room.
+func (l *Log) Room() int64 { return folder.Room(l.files.fs, l.files.dir) }
 
 // TrimPoint is the lowest index that Trim must be given to bring the log within
 // keepBytes, or as near as it can come while keeping the tail.

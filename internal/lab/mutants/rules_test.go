@@ -19,7 +19,7 @@ const (
 
 // Each row gives a rule, the story that misses it, the check that then fails,
 // and the edits that take the rule out.
-var mutants = slices.Concat(panelRules, releaseRules, changeRules, leaseRules, readRules, diskRules, ticketRules, operatorRules, coveredRules)
+var mutants = slices.Concat(panelRules, releaseRules, changeRules, leaseRules, readRules, diskRules, ticketRules, operatorRules, copyRules, coveredRules)
 
 var panelRules = []mutant{
 	without("a witness consults its marker", "marker_refuses_a_stale_site", lostWrite,
@@ -206,6 +206,15 @@ var operatorRules = []mutant{
 		edit{"era.go", "= e.FirstTerm(), 0, e.members()", "= e.FirstTerm(), 0, state.Members"}),
 	without("a copy of the founder's disk founds nothing", "recovery_is_not_founded_twice", twoLeaders,
 		edit{"era.go", "state.Self == e.Founder || ", ""}),
+}
+
+var copyRules = []mutant{
+	without("a log lets go only once its site is voted out", "full_log_is_voted_out_before_it_trims", lostWrite,
+		edit{"copy.go", "return n.unseated && !n.isVoter()", "return true"}),
+	without("a site with a full log is voted out at any size", "full_log_is_voted_out_before_it_trims", unexpected,
+		edit{"seats.go", "n.planInsufficient(p)", ""}),
+	without("a snapshot waits until its site is voted out", "voter_is_voted_out_before_its_log_starts_over", unexpected,
+		edit{"replica.go", "!n.withholdsSnapshot(to.Host())", "true"}),
 }
 
 // These rules are not missed while another stands in for them. The arguments are

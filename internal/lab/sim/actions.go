@@ -70,6 +70,7 @@ var hostRules = []prose.Rule[action]{
 	{Form: "{hosts} loses? a store", Means: toEach((*host).killStore)},
 	{Form: "the stores of {hosts} stall", Means: toEach((*host).stallStores)},
 	{Form: "the stores of {hosts} are cold", Means: toEach((*host).chillStores)},
+	{Form: "the logs? of {hosts} (has|have) no room to grow", Means: toEach((*host).crampLog)},
 	{Form: "the stores of {hosts} recover", Means: toEach((*host).mendStores)},
 
 	{Form: "the clocks? of {hosts} jumps? ahead {time}", Means: stepClocks(1)},

@@ -81,6 +81,11 @@ var conditionRules = []prose.Rule[condition]{
 
 	{Form: "{hosts} (is|are) (still )?suspect", Means: all((*host).suspect)},
 	{Form: "{hosts} (is|are) clean", Means: all(func(h *host) bool { return !h.suspect() })},
+	{Form: "every voter can make itself whole", Means: func(t *telling) func() bool {
+		return func() bool {
+			return where(t.voters(), func(h voting.Host) bool { return !t.hosts[h].disk.whole() }) == 0
+		}
+	}},
 	{Form: "{hosts} (has|have) every acknowledged write", Means: func(t *telling) func() bool {
 		newest := t.judge.acknowledged
 		return all(func(h *host) bool { return h.disk.holds(newest) && h.stores.applied >= newest.Index })(t)

@@ -111,6 +111,11 @@ func (h *host) chillStores() {
 	h.stores.cold = true
 }
 
+func (h *host) crampLog() {
+	h.w.tracef("%v's log has no room to grow", h)
+	h.stores.cramped = true
+}
+
 func (h *host) mendStores() {
 	if h.stores.dead || h.stores.stalled || h.stores.cold {
 		h.w.tracef("%v's stores recover", h)

@@ -260,6 +260,13 @@ func (j *judge) checkMembership(next voting.Membership) {
 	}
 }
 
+// checkLettingGo runs when a log is about to drop entries that its stores need.
+func (j *judge) checkLettingGo(s *site) {
+	if (j.seating.old.sites | j.seating.new.sites).Has(s.id) {
+		j.w.fail(durable, "%v trims what its stores need while it votes, under %v", s.host, j.seating)
+	}
+}
+
 // checkSurvival is promise 1 right after a failure: a voter that it spared has
 // every acknowledged write on its disk.
 func (j *judge) checkSurvival(spared voting.HostSet) {

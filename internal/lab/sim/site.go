@@ -57,9 +57,13 @@ func (s *site) tick() {
 }
 
 func (s *site) trim() {
-	keep := s.w.keepEntries
+	keep, needed := s.w.keepEntries, s.disk.stored
+	if s.logFull() && s.node.Unseated() {
+		s.w.judge.checkLettingGo(s)
+		needed = s.disk.Last().Index
+	}
 	if last := s.disk.Last().Index; keep > 0 && last > keep {
-		s.disk.trim(min(last-keep, s.disk.stored, s.node.Trimmable()))
+		s.disk.trim(min(last-keep, needed, s.node.Trimmable()))
 	}
 }
 
@@ -120,7 +124,7 @@ func (s *site) serve(op *operation) {
 }
 
 func (s *site) propose(data []byte) (voting.Position, bool) {
-	if s.node.Admit(s.now()) != nil {
+	if s.node.Admit(s.now()) != nil || s.node.FullLogs() != 0 {
 		return voting.Position{}, false
 	}
 	position, err := s.node.Propose(s.now(), s.leads, data)

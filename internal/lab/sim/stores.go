@@ -20,6 +20,7 @@ type stores struct {
 	dead      bool // one of them is down, which leaves a hole in the copy
 	stalled   bool // they answer, but apply nothing
 	cold      bool // their caches are empty
+	cramped   bool // the log has no room to grow for them
 	rebuiltAt time.Duration
 }
 
@@ -37,7 +38,16 @@ func (s *site) advanceStores() voting.Copy {
 			s.disk.stored = st.applied
 		}
 	}
-	return voting.Copy{Whole: !st.dead && st.applied >= s.disk.base.Index, Cold: st.cold, Applied: st.applied}
+	return voting.Copy{
+		Whole: !st.dead && s.disk.whole(), Cold: st.cold, Applied: st.applied,
+		Dependent: !s.disk.whole(), LogFull: s.logFull(),
+	}
+}
+
+// logFull reports whether the log holds more than it has room for, because the stores need it.
+func (s *site) logFull() bool {
+	keep := s.w.keepEntries
+	return s.stores.cramped && keep > 0 && s.disk.whole() && s.disk.Last().Index > s.disk.stored+2*keep
 }
 
 func (s *site) rebuildStores() {

@@ -36,6 +36,7 @@ func holding(table *Table, name cluster.Process, r wire.Report) wire.Report {
 		r.Serves = table.byName[name].layout.Partitions
 		r.Durable = r.Serves
 	}
+	r.Feed = table.byName[name].layout.Partitions
 	return r
 }
 
@@ -89,8 +90,8 @@ func TestPartitionsWithoutACopyAreUncovered(t *testing.T) {
 }
 
 func TestOwnCopyHasAHoleUnlessEveryStoreCanFollow(t *testing.T) {
-	cold := at(50)
-	cold.Cold = true
+	cold, unflushed := at(50), at(55)
+	cold.Cold, unflushed.Flushed = true, 49
 	for _, test := range []struct {
 		name          string
 		silent, heard reports
@@ -100,8 +101,10 @@ func TestOwnCopyHasAHoleUnlessEveryStoreCanFollow(t *testing.T) {
 		{"cold", nil, reports{"chi/store-0": at(60), "chi/store-1": cold}, voting.Copy{Whole: true, Cold: true, Applied: 50}},
 		{"never heard", nil, reports{"chi/store-0": at(60)}, voting.Copy{}},
 		{"silent", reports{"chi/store-1": at(55)}, reports{"chi/store-0": at(60)}, voting.Copy{Applied: 55}},
-		{"copying", nil, reports{"chi/store-0": at(60), "chi/store-1": copying(55)}, voting.Copy{}},
-		{"below the base", nil, reports{"chi/store-0": at(60), "chi/store-1": at(49)}, voting.Copy{Applied: 49}},
+		{"copying", nil, reports{"chi/store-0": at(60), "chi/store-1": copying(55)}, voting.Copy{Dependent: true}},
+		{"below the base", nil, reports{"chi/store-0": at(60), "chi/store-1": at(49)}, voting.Copy{Dependent: true, Applied: 49}},
+		{"silent, and left behind", reports{"chi/store-1": at(49)}, reports{"chi/store-0": at(60)}, voting.Copy{Dependent: true, Applied: 49}},
+		{"a crash would leave it behind", nil, reports{"chi/store-0": at(60), "chi/store-1": unflushed}, voting.Copy{Dependent: true, Applied: 55}},
 	} {
 		table := newTable()
 		if got := table.Own(hear(table, test.silent, test.heard), 50); got != test.want {
@@ -110,27 +113,61 @@ func TestOwnCopyHasAHoleUnlessEveryStoreCanFollow(t *testing.T) {
 	}
 }
 
-func TestTrimKeepsWhatTheLastCopyNeeds(t *testing.T) {
-	const wanted, forced = 800, 400
-	for _, test := range []struct {
-		name          string
-		silent, heard reports // chi/store-1 is current throughout
-		want          Trim
-	}{
-		{"all flushed", nil, reports{"chi/store-0": at(900)}, Trim{UpTo: wanted}},
-		{"a live store is waited for", nil, reports{"chi/store-0": at(600), "ash/store-0": at(900)}, Trim{UpTo: 600}},
-		{"but not beyond twice the size", nil, reports{"chi/store-0": at(100), "ash/store-0": at(900)}, Trim{UpTo: forced}},
-		{"so is a copy under way", nil, reports{"chi/store-0": copying(600), "ash/store-0": at(900)}, Trim{UpTo: 600}},
-		{"a dead store is left behind", reports{"chi/store-0": at(100)}, reports{"dal/store-0": at(900)}, Trim{UpTo: wanted}},
-		{"only as far as a peer has flushed", reports{"chi/store-0": at(100)}, reports{"ash/store-0": at(300)}, Trim{300, "chi/store-0"}},
-		{"a silent peer is no copy", reports{"chi/store-0": at(100), "ash/store-0": at(900)}, nil, Trim{100, "chi/store-0"}},
-		{"nor is one with other partitions", reports{"chi/store-0": at(100)}, reports{"ash/store-1": at(900)}, Trim{100, "chi/store-0"}},
-		{"a store not heard since the start may need it all", nil, nil, Trim{0, "chi/store-0"}},
-	} {
-		table := newTable()
-		hear(table, nil, reports{"chi/store-1": at(900)})
-		if got := table.Trim(hear(table, test.silent, test.heard), wanted, forced); got != test.want {
-			t.Errorf("%s: got %+v, want %+v", test.name, got, test.want)
+// The log of these tests is within its usual size after wanted, and within its room after forced.
+const base, wanted, forced = 50, 800, 400
+
+type trim struct {
+	upTo   voting.Index
+	heldBy cluster.Process
+}
+
+func trimOf(table *Table, now voting.Time, unseated bool) trim {
+	upTo, need := table.Needs(now, base).Trim(wanted, forced, unseated)
+	return trim{upTo, need.For}
+}
+
+type trimCase struct {
+	name          string
+	silent, heard reports // chi/store-1 is current throughout
+	upTo          voting.Index
+}
+
+func expectTrims(t *testing.T, unseated bool, cases []trimCase) {
+	for _, test := range cases {
+		table, want := newTable(), trim{test.upTo, "chi/store-0"}
+		if hear(table, nil, reports{"chi/store-1": at(900)}); test.upTo == wanted {
+			want.heldBy = ""
+		}
+		if got := trimOf(table, hear(table, test.silent, test.heard), unseated); got != want {
+			t.Errorf("%s: got %+v, want %+v", test.name, got, want)
 		}
 	}
+}
+
+func TestAVoterKeepsWhatItsStoresNeed(t *testing.T) {
+	peer := reports{"dal/store-0": at(900)}
+	expectTrims(t, false, []trimCase{
+		{"all flushed", nil, reports{"chi/store-0": at(900)}, wanted},
+		{"a live store is waited for", nil, reports{"chi/store-0": at(600), "ash/store-0": at(900)}, 600},
+		{"even without room", nil, reports{"chi/store-0": at(100), "ash/store-0": at(900)}, 100},
+		{"so is a dead one, whatever the peers have", reports{"chi/store-0": at(100)}, peer, 100},
+		{"a store not heard since the start may need it all", nil, peer, 0},
+		{"a copy under way is waited for", nil, reports{"chi/store-0": copying(600), "ash/store-0": at(900)}, 600},
+		{"but only while there is room", nil, reports{"chi/store-0": copying(100), "ash/store-0": at(900)}, forced},
+		{"a store that is behind the log's base has no use for it", reports{"chi/store-0": at(base - 1)}, peer, wanted},
+	})
+}
+
+func TestTrimKeepsWhatTheLastCopyNeeds(t *testing.T) {
+	dead := reports{"chi/store-0": at(100)}
+	expectTrims(t, true, []trimCase{
+		{"a dead store is waited for while there is room", reports{"chi/store-0": at(600)}, reports{"dal/store-0": at(900)}, 600},
+		{"and then left behind", dead, reports{"dal/store-0": at(900)}, forced},
+		{"so is a live one", nil, reports{"chi/store-0": at(100), "ash/store-0": at(900)}, forced},
+		{"only as far as a peer has flushed", dead, reports{"ash/store-0": at(300)}, 300},
+		{"a silent peer is no copy", reports{"chi/store-0": at(100), "ash/store-0": at(900)}, nil, 100},
+		{"nor is one with other partitions", dead, reports{"ash/store-1": at(900)}, 100},
+		{"a store not heard since the start may need it all", nil, nil, 0},
+		{"a rebuild needs the log from where its source is", nil, reports{"chi/store-0": copying(0), "ash/store-0": at(300)}, 300},
+	})
 }

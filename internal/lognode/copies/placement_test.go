@@ -34,8 +34,8 @@ func TestASiteWithTwoCopiesOutlivesAStore(t *testing.T) {
 	if own := table.Own(now, 500); own != (voting.Copy{Whole: true, Applied: 900}) {
 		t.Errorf("its copy is %+v", own)
 	}
-	if trim := table.Trim(now, 800, 400); trim != (Trim{UpTo: 800}) {
-		t.Errorf("the trim is %+v", trim)
+	if got := trimOf(table, now, false); got != (trim{upTo: wanted}) {
+		t.Errorf("the trim is %+v", got)
 	}
 }
 
@@ -46,8 +46,8 @@ func TestTrimCountsOnNoSilentTwin(t *testing.T) {
 	} {
 		table := NewTable(twoCopies(), "chi")
 		now := hear(table, reports{"chi/store-0": at(900), "chi/store-1": at(100)}, heard)
-		if trim := table.Trim(now, 800, 400); trim != (Trim{100, "chi/store-1"}) {
-			t.Errorf("%s: the trim is %+v", name, trim)
+		if got := trimOf(table, now, true); got != (trim{100, "chi/store-1"}) {
+			t.Errorf("%s: the trim is %+v", name, got)
 		}
 	}
 }
@@ -74,7 +74,7 @@ func TestAMovingPartitionIsWhereItIsReported(t *testing.T) {
 	c = c.Clone()
 	c.Sites[0].Stores[0].Partitions.Remove(0)
 	table.Follow(c)
-	if trim := table.Trim(now, 500, 400); trim != (Trim{0, "chi/store-1"}) {
-		t.Errorf("a copy that is about to be dropped lets the log trim: %+v", trim)
+	if got := trimOf(table, now, true); got != (trim{0, "chi/store-1"}) {
+		t.Errorf("a copy that is about to be dropped lets the log trim: %+v", got)
 	}
 }

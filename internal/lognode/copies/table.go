@@ -50,6 +50,18 @@ func (s *store) alive(now voting.Time) bool { return s.heard && now-s.heardAt <=
 
 func (s *store) serving(now voting.Time) bool { return s.inTouch(now) && s.report.Serving }
 
+// recoverable is the partitions that a log with this base can bring up to date from the
+// store's disk. One that has not been heard since the log started may have all that it should.
+func (s *store) recoverable(base voting.Index) cluster.PartitionSet {
+	switch {
+	case !s.heard:
+		return s.layout.Partitions
+	case Reaches(s.report.Flushed, base):
+		return s.report.Durable
+	}
+	return cluster.PartitionSet{}
+}
+
 // NewTable makes the table of the log at site home.
 func NewTable(c *cluster.Cluster, home string) *Table {
 	t := &Table{home: home, secret: c.HashSecret}
@@ -111,7 +123,7 @@ func (t *Table) Furthest() wire.Report {
 }
 
 // Own describes the own site's copy, given the base of its log. A store below
-// the base is a hole even if it has not noticed yet.
+// the base is a hole even if it has not noticed yet, and so is one that a crash would put there.
 //
 // A store that misses a few reports loses its traffic at once, which is cheap.
 // It makes a hole, which can cost the site its lead, only after a longer silence.
@@ -120,7 +132,14 @@ func (t *Table) Own(now voting.Time, base voting.Index) voting.Copy {
 		return s.alive(now) && s.report.Serving && Reaches(s.report.Applied.Index, base)
 	})
 	cold := slices.ContainsFunc(t.own(), func(s *store) bool { return s.alive(now) && s.report.Cold })
-	return voting.Copy{Whole: whole, Cold: cold, Applied: slowest.Applied.Index}
+	var certain, possible cluster.PartitionSet
+	for _, s := range t.own() {
+		if possible = possible.Union(s.recoverable(base)); s.alive(now) {
+			certain = certain.Union(s.recoverable(base))
+		}
+	}
+	all := cluster.AllPartitions()
+	return voting.Copy{Whole: whole && certain == all, Dependent: possible != all, Cold: cold, Applied: slowest.Applied.Index}
 }
 
 // Site gives the report of the store that holds back a site's copy, and whether

@@ -1,54 +1,105 @@
 package copies
 
 import (
+	"math"
+
 	"holdout/internal/cluster"
 	"holdout/internal/voting"
 )
 
-// Trim is a decision on how much of the log to drop.
-type Trim struct {
-	UpTo voting.Index
-	// HeldFor names an own store that needs what follows UpTo, and has a
-	// partition that no other store could give it. Empty if there is none.
-	HeldFor cluster.Process
+// Need says that the log should hold what follows an index, for the sake of an own store.
+type Need struct {
+	After voting.Index
+	For   cluster.Process // empty if nothing is needed
 }
 
-// Trim decides how far to trim a log that is within its configured size after
-// index wanted, and within twice that after index forced.
+var noNeed = Need{After: math.MaxUint64}
+
+func (n Need) earlier(other Need) Need {
+	if other.After < n.After {
+		return other
+	}
+	return n
+}
+
+// Needs ranks the reasons to keep old entries. Each is at or before the next.
+type Needs struct {
+	// Useful spares an own store a rebuild. It is kept for as long as there is room.
+	Useful Need
+	// Whole lets the site make itself whole from its own disks. A voter always keeps it.
+	Whole Need
+	// LastCopy leaves some disk, here or in touch, from which the log can bring each
+	// partition up to date. It is always kept.
+	LastCopy Need
+}
+
+// Needs says what the stores need of a log with this base.
 //
-// Up to twice the size, the log waits for an own store that is in touch: it is
-// about to flush, and would otherwise have to be copied from the start. Any
-// other store is left behind, to be rebuilt from a peer, but only as far as a
-// peer that is in touch has each of its partitions on disk.
-func (t *Table) Trim(now voting.Time, wanted, forced voting.Index) Trim {
-	trim := Trim{UpTo: wanted}
-	for _, s := range t.own() {
-		if s.inTouch(now) {
-			trim.UpTo = min(trim.UpTo, max(s.report.Needs, forced))
-		}
-	}
-	serving := serving(now, t.all)
+// A silent store whose partitions a neighbour serves is left behind, since a rebuild
+// within the site is cheap. A store that was left behind already needs nothing.
+func (t *Table) Needs(now voting.Time, base voting.Index) Needs {
+	needs, serving := Needs{noNeed, noNeed, noNeed}, serving(now, t.all)
 	for p := range cluster.AllPartitions().All() {
-		if safe, keptFor := t.onDisk(serving, p); safe < trim.UpTo {
-			trim = Trim{UpTo: safe, HeldFor: keptFor.name}
+		own, recoverable := t.ownNeed(now, p, base)
+		anywhere := own
+		for _, s := range serving {
+			anywhere.After = max(anywhere.After, s.flushed(p))
+		}
+		needs.LastCopy = needs.LastCopy.earlier(anywhere)
+		if recoverable {
+			needs.Whole = needs.Whole.earlier(own)
 		}
 	}
-	return trim
+	needs.Whole = needs.Whole.earlier(needs.LastCopy)
+	needs.Useful = needs.Whole
+	for _, s := range t.own() {
+		if s.alive(now) && s.report.Feed.Len() > 0 {
+			needs.Useful = needs.Useful.earlier(Need{s.report.Needs, s.name})
+		}
+	}
+	return needs
 }
 
-// onDisk is the highest position at which some disk is known to hold p. The own
-// stores count even while silent, since they are what the log is kept for. Nobody
-// knows which of two will come back, so they count as the one that is further behind.
-func (t *Table) onDisk(serving []*store, p cluster.Partition) (flushed voting.Index, keptFor *store) {
+// ownNeed is from where the log must carry on to give the own site p, if it still can. The
+// furthest serving store decides. Failing that, nobody knows which of two will come back, so the
+// one that is further behind does; and one that has not been heard may need everything.
+func (t *Table) ownNeed(now voting.Time, p cluster.Partition, base voting.Index) (need Need, recoverable bool) {
+	served, silent := Need{}, noNeed
 	for _, s := range t.own() {
-		if s.layout.Partitions.Has(p) && (keptFor == nil || s.flushed(p) < flushed) {
-			flushed, keptFor = s.flushed(p), s
+		if !s.layout.Partitions.Has(p) || !s.recoverable(base).Has(p) {
+			continue
+		}
+		if from := (Need{s.flushed(p), s.name}); !s.serving(now) {
+			silent = silent.earlier(from)
+		} else if from.After >= served.After {
+			served = from
 		}
 	}
-	for _, s := range serving {
-		flushed = max(flushed, s.flushed(p))
+	switch {
+	case served.For != "":
+		return served, true
+	case silent.For != "":
+		return silent, true
 	}
-	return flushed, keptFor
+	return Need{For: t.owner(p).name}, false
+}
+
+// Trim decides how far to trim a log that is within its usual size after index wanted, and
+// within its room after index forced. If that is short of forced, the log is full.
+func (n Needs) Trim(wanted, forced voting.Index, unseated bool) (upTo voting.Index, heldBy Need) {
+	firm := n.Whole
+	if unseated {
+		firm = n.LastCopy
+	}
+	switch {
+	case n.Useful.After >= wanted:
+		return wanted, noNeed
+	case n.Useful.After >= forced:
+		return n.Useful.After, n.Useful
+	case firm.After >= forced:
+		return forced, n.Useful
+	}
+	return firm.After, firm
 }
 
 // flushed is how far a restart would keep p, unless the store is to drop it.

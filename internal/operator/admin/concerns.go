@@ -3,8 +3,10 @@ package admin
 import (
 	"fmt"
 	"slices"
+	"time"
 
 	"holdout/internal/cluster"
+	"holdout/internal/lognode"
 )
 
 // Concern is something that an operator should know of, with what to do about it.
@@ -29,6 +31,7 @@ func (s Status) concerns() []Concern {
 	list.addScrub(s.Scrub, s.Time)
 	for _, name := range s.siteNames() {
 		list.addSite(name, s.Sites[name], len(s.Voters) == 0 || slices.Contains(s.Voters, name), s.Writable)
+		list.addLog(name, s.Sites[name].LogRoom, s.Voters)
 	}
 	for _, name := range s.entryNames() {
 		list.addEntry(name, s.Entries[name], s.Writable, len(s.Voters))
@@ -65,6 +68,27 @@ func (list *concerns) addSite(name string, site SiteStatus, voter, writable bool
 		list.loss(runbook, "%s votes, but: %s. It will be voted out if that lasts.", name, site.Problem)
 	}
 	list.addStores(site.StoreList)
+}
+
+// addLog warns of a log that grows for a store's sake, and says what will happen when its room is gone.
+func (list *concerns) addLog(site string, room lognode.Room, voters []string) {
+	if room.KeptFor == "" {
+		return
+	}
+	left := "has room for " + size(uint64(room.Bytes)) + " more"
+	if room.Full {
+		left = "is full"
+	} else if room.SecondsLeft > 0 {
+		left += fmt.Sprintf(", or about %v", time.Duration(min(room.SecondsLeft+1, 1e9))*time.Second)
+	}
+	outcome := site + " is voted out, or writes are refused if no other voter can do without it"
+	if !slices.Contains(voters, site) {
+		outcome = "the store must be rebuilt from other sites"
+	} else if len(voters) == 1 {
+		outcome = "writes are refused"
+	}
+	list.notice("HoldoutLogFilling", "%s keeps old entries for %s, and %s. Without room, %s. Mend the store, or make room.",
+		cluster.LogAt(site), room.KeptFor, left, outcome)
 }
 
 func (list *concerns) addStores(stores []StoreStatus) {

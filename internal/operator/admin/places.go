@@ -32,6 +32,7 @@ type SiteStatus struct {
 	Stores    int           `json:"stores"`
 	StoresUp  int           `json:"stores_up"`
 	StoreList []StoreStatus `json:"store_list"`
+	LogRoom   lognode.Room  `json:"log_room"`
 	Problem   string        `json:"problem,omitempty"`
 }
 
@@ -71,6 +72,9 @@ func (a answers) site(c *cluster.Cluster, laid cluster.Site, rank int, view *log
 	site := SiteStatus{
 		Rank: rank, State: CatchingUp, LogUp: answered, Drained: view.Voting.Members.Drained.Has(laid.Host),
 		LagWrites: seen.LagWrites, Problem: seen.Problem, Retiring: laid.Retiring, Whole: seen.Whole || answered && own.Sites[name].Whole,
+	}
+	if answered {
+		site.LogRoom = own.Room
 	}
 	for _, laid := range laid.Stores {
 		store := a.store(cluster.StoreAt(name, laid.Number), laid, view)

@@ -20,7 +20,9 @@ func (s sink) log(layout *cluster.Cluster, log *lognode.Status) {
 	s.gauge("log_voting_set_changes", "Shrinks and growths that it knows of, since the cluster was made.", float64(log.Voting.Changes))
 	s.gauge("log_released_index", "How far it knows the log to be released.", float64(log.Voting.Released.Index))
 	s.gauge("log_bytes", "Size of its log on disk.", float64(log.LogBytes))
-	s.gauge("log_limit_bytes", "The log_size setting. At twice this, writes are refused.", float64(layout.Settings.LogBytes))
+	s.flag("log_kept_for_store", "Whether it is well over log_size, because a store of its site needs the oldest entries.", log.Room.KeptFor != "")
+	s.gauge("log_room_bytes", "By how much its log can still grow, on its disk and within log_limit.", float64(log.Room.Bytes))
+	s.gauge("log_room_seconds", "How long that room will last while the log is kept for a store, or 0.", log.Room.SecondsLeft)
 	for _, place := range layout.Places() {
 		if place == log.Site {
 			continue

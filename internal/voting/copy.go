@@ -1,0 +1,101 @@
+package voting
+
+// A vote is worth only as much as the data behind it. The log holds the recent past
+// and the stores hold the rest, so a site has every write only while the two meet.
+//
+// Invariant: a voter can make itself whole from its own disks. Its owner keeps the log
+// for a store that is down, and gives up what that needs only while Unseated. A voter
+// whose log has no room left for that is voted out, or else writes wait: see FullLogs.
+// One whose disks have failed it is voted out as soon as that is known.
+
+// Copy is the state of a site's stores.
+type Copy struct {
+	Whole   bool  // every partition is served, and on a disk from which the log can carry on
+	Cold    bool  // some store is still filling its cache
+	Applied Index // of the slowest store
+
+	// Dependent means that some partition can only be had from another site, even if
+	// every store returns. A store that has not been heard gets the benefit of the doubt.
+	Dependent bool
+	// LogFull means that the log has no room left, and holds nothing that it can spare.
+	LogFull bool
+}
+
+// whyInsufficient is empty if the site can make itself whole, and can go on being able to.
+func (c Copy) whyInsufficient() string {
+	switch {
+	case c.Dependent:
+		return "its own disks cannot make its copy whole"
+	case c.LogFull:
+		return "its log has no more room for what its stores need"
+	}
+	return ""
+}
+
+// SetCopy reports the state of this site's stores. Until the first call, the
+// copy is taken to have a hole.
+func (n *Node) SetCopy(c Copy) { n.copy = c }
+
+// Unseated reports whether the log may drop entries that this site's stores need.
+//
+// The site's own membership cannot tell, since a growth may be on its way. So it goes by
+// the word in the last heartbeat. To be taken back, it must first answer later ones.
+func (n *Node) Unseated() bool { return n.unseated && !n.isVoter() }
+
+// unseatedWord is the leader's word for Unseated. It is given only to a site that
+// has asked for it, and whose probation has therefore not begun.
+func (n *Node) unseatedWord(h Host) bool {
+	l, p := n.lead, n.lead.peers[h]
+	return p.copy.LogFull && n.awake-p.ailed <= n.cfg.Timing.Lately &&
+		!n.members.votingSites().Has(h) && n.applied.Index >= l.changeAt
+}
+
+// FullLogs is the voters whose logs can take no more, as far as this site knows as the
+// leader. While there are any, its owner must propose nothing but what keeps time and the layout.
+func (n *Node) FullLogs() HostSet {
+	if n.lead == nil {
+		return 0
+	}
+	return n.members.votingSites().where(func(h Host) bool { return n.copyOf(h).LogFull })
+}
+
+func (n *Node) copyOf(h Host) Copy {
+	if h == n.cfg.Host {
+		return n.copy
+	}
+	return n.lead.peers[h].copy
+}
+
+// selfSufficient is those of the sites that could stand in for an insufficient one. A hole
+// does not rule a site out, since its log is being kept for the store that is down.
+func (n *Node) selfSufficient(sites HostSet) HostSet {
+	return sites.where(func(h Host) bool {
+		heard := h == n.cfg.Host || n.lead.peers[h].id != 0
+		return heard && n.copyOf(h).whyInsufficient() == "" && n.keepsUp(h) && n.whyLeaving(h) == ""
+	})
+}
+
+// planInsufficient drops the voters that cannot make themselves whole, at any size and
+// with no grace, provided that one stays which can. The leader hands over instead.
+func (n *Node) planInsufficient(p *plan) {
+	if n.selfSufficient(p.voters.Sites)&^(p.retired|p.drained) == 0 {
+		return
+	}
+	for h := range p.voters.Sites.without(n.cfg.Host).All() {
+		if why := n.copyOf(h).whyInsufficient(); why != "" {
+			p.voters.Sites = p.voters.Sites.without(h)
+			p.because("dropped %s: %s", n.cfg.name(h), why)
+		}
+	}
+}
+
+// withholdsSnapshot reports whether a site is to be voted out before its log is started
+// over, which cuts its stores off. That is so unless no change can commit without it.
+func (n *Node) withholdsSnapshot(h Host) bool {
+	l := n.lead
+	if l == nil || !n.members.votingSites().Has(h) {
+		return false
+	}
+	rest := l.verdict.fit.without(h) & n.hears()
+	return !n.members.Joint() && l.proposal == nil && n.members.quorum(rest)
+}
