@@ -18,6 +18,7 @@ var filler = "SET filler " + strings.Repeat("x", 100<<10)
 func TestRepeatIsAnsweredAfterTrimCopyAndFailover(t *testing.T) {
 	t.Parallel()
 	r := newRig(t, 64<<10, "ash", "chi", "dal")
+	r.cluster.Settings.LogLimitBytes = 128 << 10
 	r.start(r.cluster.Processes()...)
 	stream, other := r.register(1), r.register(2)
 	r.write(stream, 1, "INCRBY n 7")
@@ -57,6 +58,7 @@ func TestRepeatIsAnsweredAfterTrimCopyAndFailover(t *testing.T) {
 func TestLogRefusesWritesRatherThanTrimTheLastCopy(t *testing.T) {
 	t.Parallel()
 	r := newRig(t, 32<<10, "chi")
+	r.cluster.Settings.LogLimitBytes = 64 << 10
 	r.start(r.cluster.Processes()...)
 	log, stream := r.logs["chi/log"], r.register(1)
 	r.stop("chi/store-0")
