@@ -2,17 +2,13 @@ package engine
 
 // arena carves small records out of shared chunks, to save an allocation each.
 // It never reuses a byte, so what it returns stays valid.
-type arena struct {
-	free []byte
-	used int // bytes handed out, ever
-}
+type arena struct{ free []byte }
 
 const chunkBytes = 32 << 10
 
 // join copies head and tail into one slice.
 func (a *arena) join(head, tail []byte) []byte {
 	size := len(head) + len(tail)
-	a.used += size
 	var b []byte
 	if size > chunkBytes/8 {
 		b = make([]byte, size)

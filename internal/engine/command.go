@@ -8,7 +8,11 @@ import (
 // an opcode, flags, and lists of keys, numbers and values. The keys already
 // carry their namespace, so the leader runs it without allocating or copying.
 // The zero Command is not valid.
-type Command struct{ body []byte }
+type Command struct {
+	body  []byte
+	chain uint64 // see Chained
+	limit uint32 // see Limited; zero for none
+}
 
 // opcode says what a command does. The numbers travel: add only at the end.
 type opcode uint8
@@ -79,15 +83,6 @@ func (c Command) ReadOnly() bool {
 	return false
 }
 
-// RepliesBriefly reports whether the reply is sure to be a number or an error.
-func (c Command) RepliesBriefly() bool {
-	switch c.code() {
-	case opOpen, opTransfer, opHold, opCapture, opRelease:
-		return true
-	}
-	return false
-}
-
 // Size is the length of the command's encoding, give or take a length prefix.
 func (c Command) Size() int { return len(c.body) }
 
@@ -102,7 +97,7 @@ func (c Command) Weight() int {
 	case opExec:
 		weight := 0
 		for o.values.left > 0 {
-			weight += Command{o.values.bytes()}.Weight()
+			weight += Command{body: o.values.bytes()}.Weight()
 		}
 		return weight
 	}
@@ -132,12 +127,14 @@ func decodeConstant(data []byte) (Reply, bool) {
 }
 
 // Append appends the encoding of c.
-func (c Command) Append(b []byte) []byte { return codec.AppendBytes(b, c.body) }
+func (c Command) Append(b []byte) []byte {
+	return codec.AppendUint(codec.AppendUint(codec.AppendBytes(b, c.body), c.chain), c.limit)
+}
 
 // ReadCommand decodes what Append wrote, and fails r unless it is safe to run.
 // The result aliases the input.
 func ReadCommand(r *codec.Reader) Command {
-	c := Command{r.Bytes()}
+	c := Command{body: r.Bytes(), chain: r.Uint(), limit: uint32(min(r.Uint(), MaxValueBytes))}
 	if !c.valid() {
 		r.Fail()
 		return Command{}

@@ -49,25 +49,16 @@ func (x *Executor) Finish() Entry {
 	return Entry{Time: x.now, Uptime: x.uptime, Writes: x.writes, Effects: x.changes.take()}
 }
 
-// maxWriteBytes bounds one command's values and their records' headers. A short
-// command can write much: EXPIRE rewrites a whole value.
-const maxWriteBytes = MaxBytes + 4<<20
-
-// ReplyTooLarge answers a command whose reply would pass MaxBytes.
-var ReplyTooLarge = Error(fmt.Sprintf("ERR a command or MULTI may read and write up to %d bytes: split it", MaxBytes))
-
 // Run runs one command, such as a Sweep, whole or not at all.
 // Missing, with x as its View, must have listed nothing for it just before.
 func (x *Executor) Run(c Command) Reply {
 	x.stamp()
 	defer x.changes.commit()
-	before := x.changes.save()
-	reply := x.execute(c)
-	if reply.Size() > MaxBytes || x.changes.size-before.size > maxWriteBytes {
-		x.changes.rollBack(before)
-		return ReplyTooLarge
+	if c.code() == opSweep { // its nominees are bounded where they are chosen
+		return x.execute(c)
 	}
-	if !c.ReadOnly() && c.code() != opSweep {
+	reply := x.metered(c, MaxLogBytes)
+	if !c.ReadOnly() && reply.Kind != KindDeferred {
 		x.writes++
 	}
 	return reply
@@ -80,8 +71,5 @@ func Evaluate(c Command, view View, now Time, uptime Uptime) Reply {
 		panic(fmt.Sprintf("engine: evaluating a write, opcode %d", c.body[0]))
 	}
 	m := machine{base: view, now: now, uptime: uptime}
-	if reply := m.execute(c); reply.Size() <= MaxBytes {
-		return reply
-	}
-	return ReplyTooLarge
+	return m.metered(c, MaxBytes)
 }

@@ -90,7 +90,7 @@ func TestLimitsOfOneCommand(t *testing.T) {
 			t.Errorf("%.40s (%d bytes): got %v, want %v", line, len(line), err, want)
 		}
 	}
-	if _, err := Parse(append(words("MSET"), slices.Repeat(words("k "+value), 65)...)); err != ErrTooLarge {
+	if _, err := Parse(append(words("MSET"), slices.Repeat(words("k "+value), 65)...)); err != ErrTooCostly {
 		t.Errorf("MSET of 65 MiB: got %v", err)
 	}
 }
@@ -118,35 +118,11 @@ func TestWhatReadsOrWritesTooMuchHasNoEffect(t *testing.T) {
 		{incr, mustParse(t, readAll)},
 		append([]Command{incr}, slices.Repeat([]Command{mustParse(t, "EXPIRE big 100")}, 5000)...),
 	} {
-		if got := show(w.do(Transaction(cmds, nil))); got != show(ReplyTooLarge) {
+		if got := show(w.do(Transaction(cmds, nil))); got != show(replyTooCostly) {
 			t.Errorf("got %.80s", got)
 		}
 		w.expect("EXISTS n", "0")
 		w.expect("TTL big", "-1")
-	}
-}
-
-func TestABatchOfLargeRepliesStopsEarlyAndNothingOvertakesIt(t *testing.T) {
-	w := newWorld(t)
-	w.expect("SET big "+strings.Repeat("v", MaxValueBytes), "OK")
-	stream, remove := w.x.Register(), []Command{mustParse(t, "GETDEL big")}
-	cmds := append(slices.Repeat([]Command{mustParse(t, "GET big")}, 300), remove...)
-	replies, _ := w.runBatch(Batch{Stream: stream, Number: 1, Commands: cmds})
-	if size := Array(replies...).Size(); size > maxBatchBytes+MaxValueBytes || w.x.Size() > maxBatchBytes+2*MaxValueBytes {
-		t.Errorf("%d bytes of replies, %d of effects", size, w.x.Size())
-	}
-	if len(replies) == 0 || replies[len(replies)-1].Kind != KindBulk {
-		t.Errorf("%d replies, of which the last is no value", len(replies))
-	}
-	w.runBatch(Batch{Stream: stream, Number: 2, Confirmed: 1}) // emptied after the gateway knew
-	if replies, outcome := w.runBatch(Batch{Stream: stream, Number: 3, Commands: remove}); len(replies) > 0 || outcome != Ran {
-		t.Errorf("a batch sent before the gateway knew got %d replies and outcome %d", len(replies), outcome)
-	}
-	if got := show(w.execute(mustParse(t, "EXISTS big"))); got != "1" {
-		t.Error("a command without a reply took effect")
-	}
-	if replies, _ := w.runBatch(Batch{Stream: stream, Number: 4, Confirmed: 3, Commands: remove}); len(replies) != 1 {
-		t.Errorf("the stream does not go on: %d replies", len(replies))
 	}
 }
 

@@ -17,23 +17,71 @@ type item struct {
 	live     bool
 	changed  Time // the stamp of the last write, or when it expired
 	deadline deadline
-	value    []byte
+	length   int
+	value    []byte // nil if the record is abridged
 }
 
-// An item is encoded as its stamp in eight bytes, a flag for live, its deadline and its value.
+func (it item) abridged() bool { return len(it.value) < it.length }
+
+// An item is encoded as its stamp in eight bytes, its form, its deadline and its value.
 const stampBytes = 8
+
+// The forms of an item's record. An abridged one has the length of the value in its
+// place. It is never stored: it is what a store answers when the value is not wanted.
+const (
+	formTombstone = iota
+	formLive
+	formAbridged
+)
+
+// shortValueBytes is how long a value is never abridged. Every integer fits.
+const shortValueBytes = 32
+
+// Abridge gives the record of a client key without its value, if that is longer than
+// limit, and reports whether it did so. It looks only at the first few bytes.
+func Abridge(key, record []byte, limit int) ([]byte, bool) {
+	if len(record) <= shortValueBytes || len(key) == 0 || key[0] != NamespaceKey {
+		return record, false
+	}
+	r := codec.NewReader(record[stampBytes:])
+	form := r.Byte()
+	if r.Uint(); r.Err() != nil || form != formLive || r.Len() <= max(limit, shortValueBytes) {
+		return record, false
+	}
+	head := codec.AppendUint(append(make([]byte, 0, shortValueBytes), record[:len(record)-r.Len()]...), r.Len())
+	head[stampBytes] = formAbridged
+	return head, true
+}
+
+// Omitted is the length of the value that an abridged record leaves out, and zero for any other record.
+func Omitted(key, record []byte) int {
+	if len(key) == 0 || key[0] != NamespaceKey || len(record) <= stampBytes || record[stampBytes] != formAbridged {
+		return 0
+	}
+	r := codec.NewReader(record[stampBytes+1:])
+	r.Uint() // the deadline
+	return int(min(r.Uint(), MaxValueBytes))
+}
 
 func decodeItem(key, record []byte) item {
 	if record == nil {
 		return item{}
 	}
 	r := codec.NewReader(record[min(stampBytes, len(record)):])
-	it := item{live: r.Bool(), deadline: deadline(r.Uint())}
+	form := r.Byte()
+	it := item{live: form != formTombstone, deadline: deadline(r.Uint())}
+	if form > formAbridged {
+		r.Fail()
+	}
 	if r.Err() != nil {
 		mustBeWhole(r, key, record)
 	}
 	it.changed = Time(binary.BigEndian.Uint64(record))
-	it.value = record[len(record)-r.Len():]
+	if form == formAbridged {
+		it.length = Omitted(key, record)
+	} else {
+		it.length, it.value = r.Len(), record[len(record)-r.Len():]
+	}
 	return it
 }
 
@@ -53,12 +101,13 @@ func (it item) due() Time {
 	return it.changed.add(tombstoneLife)
 }
 
-// reply is what GET answers.
-func (it item) reply() Reply {
-	if it.live {
-		return Bulk(it.value)
+// valueReply is what GET answers.
+func (m *machine) valueReply(it item) Reply {
+	if !it.live {
+		return Nil()
 	}
-	return Nil()
+	value, _ := m.meter.valueOf(it)
+	return Bulk(value)
 }
 
 func (m *machine) item(key []byte) item { return decodeItem(key, m.read(key)).at(m.now) }
@@ -72,4 +121,11 @@ func (m *machine) putItem(key []byte, it item) {
 
 func (m *machine) putValue(key, value []byte, until deadline) {
 	m.putItem(key, item{live: true, changed: m.now, deadline: until, value: value})
+}
+
+// putDeadline rewrites a live item with another deadline.
+func (m *machine) putDeadline(key []byte, it item, until deadline) {
+	if value, ok := m.meter.valueOf(it); ok {
+		m.putValue(key, value, until)
+	}
 }

@@ -12,7 +12,7 @@ var (
 func (m *machine) readKey(code opcode, it item) Reply {
 	switch code {
 	case opStrlen:
-		return Integer(int64(len(it.value)))
+		return Integer(int64(it.length))
 	case opType:
 		if it.live {
 			return replyTypeString
@@ -23,7 +23,7 @@ func (m *machine) readKey(code opcode, it item) Reply {
 	case opPTTL:
 		return m.timeToLive(it, 1)
 	}
-	return it.reply()
+	return m.valueReply(it)
 }
 
 // timeToLive rounds to the nearest multiple of unit, which is in milliseconds.
@@ -40,7 +40,7 @@ func (m *machine) timeToLive(it item, unit int64) Reply {
 func (m *machine) mget(keys list) Reply {
 	values := make([]Reply, keys.left)
 	for i := range values {
-		values[i] = m.item(keys.bytes()).reply()
+		values[i] = m.valueReply(m.item(keys.bytes()))
 	}
 	return Array(values...)
 }
@@ -78,7 +78,7 @@ func (m *machine) set(key, value []byte, f flags, ms int64) Reply {
 	}
 	switch {
 	case f.has(flagGet):
-		return old.reply()
+		return m.valueReply(old)
 	case refused:
 		return Nil()
 	}
@@ -155,7 +155,7 @@ func (m *machine) expire(key []byte, f flags, ms int64) Reply {
 	if ms <= 0 {
 		m.remove(key)
 	} else {
-		m.putValue(key, old.value, until)
+		m.putDeadline(key, old, until)
 	}
 	return Integer(1)
 }
@@ -171,7 +171,7 @@ func mayExpire(f flags, old, until deadline) bool {
 func (m *machine) persist(key []byte) Reply {
 	old := m.item(key)
 	if old.deadline != 0 {
-		m.putValue(key, old.value, 0)
+		m.putDeadline(key, old, 0)
 	}
 	return boolean(old.deadline != 0)
 }

@@ -17,6 +17,7 @@ type machine struct {
 	secret      keyhash.Secret
 	changes     changes
 	arena       arena
+	meter       meter
 }
 
 func (m *machine) view(key []byte) ([]byte, bool) {
@@ -70,7 +71,7 @@ func (m *machine) execute(c Command) Reply {
 	case opSetNX, opMSetNX:
 		return m.msetnx(o.keys, o.values)
 	case opGetDel:
-		return m.remove(o.keys.bytes()).reply()
+		return m.valueReply(m.remove(o.keys.bytes()))
 	case opDel:
 		return m.del(o.keys)
 	case opIncrBy:

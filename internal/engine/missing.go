@@ -31,7 +31,11 @@ func named(stream []byte, cmds []Command) *Table {
 		s.need(stream)
 	}
 	s.commands(cmds)
-	return tableOf(s.missing)
+	t := tableOf(s.missing)
+	for _, c := range cmds {
+		t.allow(c)
+	}
+	return t
 }
 
 // MissingForBatch is Missing for RunBatch. A batch that is Early gets the keys
@@ -43,7 +47,7 @@ func MissingForBatch(b Batch, view View) [][]byte {
 	stream := decodeStream(key, record)
 	switch outcome := stream.judge(b.Number); {
 	case !fetched || outcome == Ran || outcome == Early:
-		s.commands(stream.runnable(b))
+		s.commands(b.Commands)
 	case outcome == Replayed:
 		s.need(repliesKey(b.Stream, b.Number))
 	}
@@ -56,7 +60,7 @@ func MayRun(b Batch, view View) bool {
 	record, fetched := view.Lookup(key)
 	stream := decodeStream(key, record)
 	outcome := stream.judge(b.Number)
-	return !fetched || (outcome == Ran || outcome == Early) && len(stream.runnable(b)) > 0
+	return !fetched || (outcome == Ran || outcome == Early) && len(b.Commands) > 0
 }
 
 // Indirect is b with only those commands that may need keys which they do not
@@ -114,7 +118,7 @@ func (s *shortfall) command(c Command) {
 		}
 	}
 	for o.code == opExec && o.values.left > 0 {
-		s.command(Command{o.values.bytes()})
+		s.command(Command{body: o.values.bytes()})
 	}
 }
 

@@ -44,7 +44,7 @@ func (d draft) pack() Command {
 	for _, value := range d.values {
 		b = codec.AppendBytes(b, value)
 	}
-	return Command{b}
+	return Command{body: b}
 }
 
 // namespace is that of the command's key number i.

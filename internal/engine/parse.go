@@ -114,13 +114,13 @@ var (
 	errLongValue = fmt.Errorf("ERR values may be up to %d bytes", MaxValueBytes)
 	// ErrTooHeavy refuses a command or a transaction above MaxWeight.
 	ErrTooHeavy = fmt.Errorf("ERR a command or MULTI may have up to %d keys or legs: split it", MaxWeight)
-	// ErrTooLarge refuses a command or a transaction above MaxBytes.
+	// ErrTooLarge refuses a transaction above MaxBytes.
 	ErrTooLarge = fmt.Errorf("ERR a command or MULTI may have up to %d bytes in all: split it", MaxBytes)
 )
 
 // checked packs a client's command, if it is within the limits.
 func (d draft) checked() (Command, error) {
-	weight, size := len(d.names), 0
+	weight, carried := len(d.names), 0
 	if d.code == opTransfer {
 		weight = len(d.numbers)
 	}
@@ -128,17 +128,17 @@ func (d draft) checked() (Command, error) {
 		return Command{}, ErrTooHeavy
 	}
 	for _, name := range d.names {
-		if size += len(name); len(name) > MaxNameBytes {
+		if len(name) > MaxNameBytes {
 			return Command{}, errLongName
 		}
 	}
 	for _, value := range d.values {
-		if size += len(value); len(value) > MaxValueBytes {
+		if carried += len(value); len(value) > MaxValueBytes {
 			return Command{}, errLongValue
 		}
 	}
-	if size > MaxBytes {
-		return Command{}, ErrTooLarge
+	if carried > MaxLogBytes {
+		return Command{}, ErrTooCostly
 	}
 	return d.pack(), nil
 }

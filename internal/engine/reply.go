@@ -19,6 +19,7 @@ const (
 	KindBulk                 // Text, any bytes
 	KindArray                // Items
 	KindMap                  // Items: field, value, field, value
+	KindDeferred             // never for a client: the command did not run. See Need.
 )
 
 // Reply is the answer to a command, in no particular protocol.
@@ -77,6 +78,15 @@ func (r Reply) Size() int {
 	return size
 }
 
+// Longest is the length of the longest text in the reply.
+func (r Reply) Longest() int {
+	longest := len(r.Text)
+	for i := range r.Items {
+		longest = max(longest, r.Items[i].Longest())
+	}
+	return longest
+}
+
 // AppendReplies appends the encoding of a list of replies.
 func AppendReplies(b []byte, replies []Reply) []byte {
 	b = codec.AppendUint(b, len(replies))
@@ -89,7 +99,7 @@ func AppendReplies(b []byte, replies []Reply) []byte {
 func appendReply(b []byte, r *Reply) []byte {
 	b = append(b, byte(r.Kind))
 	switch r.Kind {
-	case KindInteger:
+	case KindInteger, KindDeferred:
 		return codec.AppendInt(b, r.Int)
 	case KindStatus, KindError, KindBulk:
 		return codec.AppendBytes(b, r.Text)
@@ -132,6 +142,10 @@ func readReply(r *codec.Reader, depth int, budget *int) Reply {
 	case KindNil, KindNilArray:
 	case KindInteger:
 		reply.Int = r.Int()
+	case KindDeferred:
+		if reply.Int = r.Int(); depth < maxReplyDepth { // only a whole command is deferred
+			r.Fail()
+		}
 	case KindStatus, KindError, KindBulk:
 		reply.Text = r.Bytes()
 	case KindArray, KindMap:

@@ -2,6 +2,7 @@ package engine
 
 import (
 	"encoding/binary"
+	"slices"
 	"time"
 
 	"holdout/internal/codec"
@@ -20,6 +21,7 @@ type Batch struct {
 	Number    uint64 // from 1
 	Confirmed uint64 // the gateway has the replies up to this number
 	Commands  []Command
+	Heavy     bool // it is for the leader to run behind those that are not
 }
 
 // Outcome tells what RunBatch did. Only Ran changes anything. An outcome may
@@ -43,8 +45,11 @@ type stream struct {
 	last      uint64
 	confirmed uint64
 	forgetAt  Time   // zero if there is no record
-	stopped   uint64 // the last batch that passed maxBatchBytes, or zero
+	stops     []stop // oldest first
 }
+
+// stop is a chain of which a link was deferred, and the batch in which that happened.
+type stop struct{ chain, batch uint64 }
 
 const streamKeyBytes = 1 + 8
 
@@ -65,8 +70,8 @@ func decodeStream(key, record []byte) stream {
 	}
 	r := codec.NewReader(record)
 	s := stream{last: r.Uint(), confirmed: r.Uint(), forgetAt: Time(r.Int())}
-	if r.Len() > 0 {
-		s.stopped = r.Uint()
+	for r.Len() > 0 && r.Err() == nil {
+		s.stops = append(s.stops, stop{r.Uint(), r.Uint()})
 	}
 	mustBeWhole(r, key, record)
 	return s
@@ -80,8 +85,9 @@ func (m *machine) putStream(key []byte, s stream) {
 	}
 	var space [4 * binary.MaxVarintLen64]byte
 	b := codec.AppendUint(codec.AppendUint(space[:0], s.last), s.confirmed)
-	if b = codec.AppendInt(b, s.forgetAt); s.stopped != 0 {
-		b = codec.AppendUint(b, s.stopped)
+	b = codec.AppendInt(b, s.forgetAt)
+	for _, stop := range s.stops {
+		b = codec.AppendUint(codec.AppendUint(b, stop.chain), stop.batch)
 	}
 	m.write(key, b, nil, s.forgetAt)
 }
@@ -109,22 +115,9 @@ func (x *Executor) Register() StreamID {
 	return id
 }
 
-// maxBatchBytes of replies and effects stop a batch. Both are logged, and only
-// here is their size known: a few kilobytes of GETs can ask for gigabytes.
-const maxBatchBytes = 4 << 20
-
-// runnable is the commands of b that may run. Once a batch has stopped early, those
-// sent before the gateway knew of it run none, or they would overtake the rest of it.
-func (s stream) runnable(b Batch) []Command {
-	if b.Confirmed < s.stopped {
-		return nil
-	}
-	return b.Commands
-}
-
 // RunBatch runs b if it is the next of its stream. There are replies if the
-// outcome is Ran or Replayed. Commands past the last reply have not run, and
-// the gateway may put them in a later batch.
+// outcome is Ran or Replayed. A command whose reply is of KindDeferred has not
+// run, and the gateway may put it in a later batch.
 // MissingForBatch, with x as its View, must have listed nothing just before.
 func (x *Executor) RunBatch(b Batch) ([]Reply, Outcome) {
 	key := streamKey(b.Stream)
@@ -134,11 +127,7 @@ func (x *Executor) RunBatch(b Batch) ([]Reply, Outcome) {
 	} else if outcome != Ran {
 		return nil, outcome
 	}
-	commands := s.runnable(b)
-	replies := x.runSome(commands)
-	if len(replies) < len(commands) {
-		s.stopped = b.Number
-	}
+	replies := x.runCommands(b, &s)
 	x.recordReplies(repliesKey(b.Stream, b.Number), replies)
 	confirmed := max(s.confirmed, min(b.Confirmed, s.last))
 	x.dropReplies(b.Stream, s.confirmed, confirmed)
@@ -147,11 +136,24 @@ func (x *Executor) RunBatch(b Batch) ([]Reply, Outcome) {
 	return replies, Ran
 }
 
-func (x *Executor) runSome(cmds []Command) []Reply {
-	replies := make([]Reply, 0, len(cmds))
-	for limit := x.Size() + maxBatchBytes; len(replies) < len(cmds) && x.Size() < limit; {
-		reply := x.Run(cmds[len(replies)])
-		replies, limit = append(replies, reply), limit-reply.Size()
+// runCommands stops the chain of a command that is deferred, so that the links which the gateway
+// sent before it knew cannot overtake that one. All other commands go on as if nothing had happened.
+func (x *Executor) runCommands(b Batch, s *stream) []Reply {
+	if len(b.Commands) == 0 {
+		return nil // it may have been emptied, and so confirm more than the batches behind it do
+	}
+	s.stops = slices.DeleteFunc(s.stops, func(old stop) bool { return old.batch <= b.Confirmed })
+	stopped := make(map[uint64]bool, len(s.stops))
+	for _, stop := range s.stops {
+		stopped[stop.chain] = true
+	}
+	replies := make([]Reply, len(b.Commands))
+	for i, c := range b.Commands {
+		if c.chain != 0 && stopped[c.chain] {
+			replies[i] = Need{}.reply()
+		} else if replies[i] = x.Run(c); replies[i].Kind == KindDeferred && c.chain != 0 {
+			stopped[c.chain], s.stops = true, append(s.stops, stop{c.chain, b.Number})
+		}
 	}
 	return replies
 }

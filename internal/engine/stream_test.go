@@ -8,7 +8,7 @@ import (
 // offer runs a batch of one INCR, leaves the entry open, and checks what came of it.
 func (w *world) offer(id StreamID, number, confirmed uint64, want Outcome, wantReplies string) {
 	w.t.Helper()
-	replies, outcome := w.runBatch(Batch{id, number, confirmed, []Command{mustParse(w.t, "INCR n")}})
+	replies, outcome := w.runBatch(Batch{Stream: id, Number: number, Confirmed: confirmed, Commands: []Command{mustParse(w.t, "INCR n")}})
 	if got := show(Array(replies...)); outcome != want || got != wantReplies {
 		w.t.Fatalf("batch %d: outcome %d with %s, want %d with %s", number, outcome, got, want, wantReplies)
 	}

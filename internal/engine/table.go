@@ -62,6 +62,7 @@ type Table struct {
 	keySet
 	values  [][]byte
 	fetched []bool
+	limits  []uint32 // by number, as far as any is above zero
 	lacking int
 	warmth  uint64 // keeps the compiler from dropping the loads of Warm
 }
@@ -84,6 +85,33 @@ func (t *Table) Want(key []byte) uint32 {
 
 // Keys lists the keys by number. The list is the table's own.
 func (t *Table) Keys() [][]byte { return t.keys }
+
+// allow raises the limits of the keys whose values a command reads.
+func (t *Table) allow(c Command) {
+	if code := c.code(); code != opExec && code.namespace(0) != NamespaceKey {
+		return
+	}
+	c.eachPart(func(o operation) {
+		for o.readsValues() && o.keys.left > 0 {
+			if t.limits == nil {
+				t.limits = make([]uint32, len(t.keys))
+			}
+			number := t.add(o.keys.bytes())
+			t.limits[number] = max(t.limits[number], uint32(c.valueLimit()))
+		}
+	})
+}
+
+// Limit is the longest value that is wanted for the key with this number. For a longer one, its abridged record will do.
+func (t *Table) Limit(number uint32) uint32 {
+	if int(number) < len(t.limits) {
+		return t.limits[number]
+	}
+	return 0
+}
+
+// Limits lists the Limit of each of Keys, or is nil if all are zero. The list is the table's own.
+func (t *Table) Limits() []uint32 { return t.limits }
 
 // Hashes lists the Hash of each of Keys.
 func (t *Table) Hashes() []uint64 { return t.hashes }

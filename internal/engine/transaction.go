@@ -11,10 +11,10 @@ type Watch struct {
 // key has changed. One that passes the limits becomes a Constant error.
 func Transaction(cmds []Command, watches []Watch) Command {
 	d := draft{code: opExec, flags: flagReadOnly, values: make([][]byte, len(cmds))}
-	weight, size := 0, 0
+	weight, size, carried := 0, 0, 0
 	for i, c := range cmds {
 		d.values[i] = c.body
-		weight, size = weight+c.Weight(), size+c.Size()
+		weight, size, carried = weight+c.Weight(), size+c.Size(), carried+c.carried()
 		if !c.ReadOnly() {
 			d.flags = 0
 		}
@@ -27,6 +27,8 @@ func Transaction(cmds []Command, watches []Watch) Command {
 		return Constant(Error(ErrTooHeavy.Error()))
 	case size > MaxBytes:
 		return Constant(Error(ErrTooLarge.Error()))
+	case carried > MaxLogBytes && !d.flags.has(flagReadOnly):
+		return Constant(replyTooCostly)
 	}
 	return d.pack()
 }
@@ -38,14 +40,9 @@ func (m *machine) exec(o operation) Reply {
 			return Reply{Kind: KindNilArray}
 		}
 	}
-	before, copied := m.changes.save(), m.arena.used
 	replies := make([]Reply, o.values.left)
 	for i := range replies {
-		replies[i] = m.execute(Command{o.values.bytes()})
-		if m.arena.used-copied > maxWriteBytes {
-			m.changes.rollBack(before) // now, and not after copying gigabytes
-			return ReplyTooLarge
-		}
+		replies[i] = m.execute(Command{body: o.values.bytes()})
 	}
 	return Array(replies...)
 }

@@ -85,7 +85,7 @@ func (o operation) validLegs() bool {
 
 func (o operation) validTransaction() bool {
 	for o.values.left > 0 {
-		c := Command{o.values.bytes()}
+		c := Command{body: o.values.bytes()}
 		if len(c.body) == 0 || c.code() == opExec || !c.valid() {
 			return false
 		}

@@ -98,13 +98,13 @@ func (c *connection) await(number uint64) {
 }
 
 func (c *connection) writeReplies() {
-	var chunk []byte
+	var next chunk
 	output := socket.Writer(c.socket)
 	for {
-		if chunk = c.pipeline.nextChunk(chunk); chunk == nil {
+		if next = c.pipeline.nextChunk(next); next.size() == 0 {
 			return
 		}
-		if _, err := output.Write(chunk); err != nil {
+		if next.writeTo(output) != nil {
 			c.pipeline.abandon()
 		}
 	}

@@ -59,6 +59,8 @@ func (p *pipeline) whyLate(late *request) string {
 	switch {
 	case p.next == p.requests.head && p.out.bytes >= r.backlogLimit():
 		return "overload: this connection has not read its earlier replies"
+	case late.claiming && r.obstacle() == "":
+		return "overload: this connection asks for more than its share; send less, or smaller commands"
 	case late.reading && r.reads.failure != "" && r.leader.known() && !r.stopping():
 		return "the read failed: " + r.reads.failure
 	}

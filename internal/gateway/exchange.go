@@ -46,18 +46,18 @@ func (p *pipeline) end() {
 }
 
 // nextChunk takes back the chunk that was written, and waits for the next. It
-// returns nil when the connection has ended and all is answered.
-func (p *pipeline) nextChunk(written []byte) []byte {
+// returns an empty one when the connection has ended and all is answered.
+func (p *pipeline) nextChunk(written chunk) chunk {
 	p.relay.lock()
 	defer p.relay.unlock()
-	if written != nil {
-		p.relay.unsent -= len(written)
+	if written.size() > 0 {
+		p.relay.unsent -= written.size()
 		p.out.recycle(written)
 		p.advance()
 	}
 	for {
-		if chunk := p.out.take(); chunk != nil || p.ended && p.requests.len() == 0 {
-			return chunk
+		if next := p.out.take(); next.size() > 0 || p.ended && p.requests.len() == 0 {
+			return next
 		}
 		p.writerWake.Wait()
 	}

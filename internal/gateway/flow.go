@@ -15,10 +15,8 @@ const (
 	// After this long without an answer, a connection is read on past maxQueued,
 	// so that in an outage its commands meet their deadline here and do not sit in a socket.
 	stuckAfter = 500 * time.Millisecond
-	// maxStreamShare bounds the bytes that one connection has in the stream, where all others wait behind them.
-	maxStreamShare = windowBytes / 2
-	// briefBytes bounds the arguments of a command that counts as brief.
-	briefBytes = 256
+	// modestBytes of each connection may pass heldInAll by half, so that those who fill it cannot keep the others out.
+	modestBytes = 16 << 10
 	// requestBytes is what a request costs beyond its arguments.
 	requestBytes = 400
 	// With under fewQueued commands unanswered, a connection is never refused for the length of
@@ -28,12 +26,13 @@ const (
 	maxRefused = 64
 )
 
-// limits bound the gateway's memory. All but the first are in bytes.
+// limits bound the gateway's memory and its work. All but the first are in bytes.
 type limits struct {
 	connections             int
 	heldEach, heldInAll     int // unanswered commands
 	unsentEach, unsentInAll int // replies that clients have not taken
 	assembling              int // half-read commands, open MULTIs and WATCHes, beyond freeAssemblyBytes each
+	rates                   [kindsOfWork]rates
 }
 
 var defaultLimits = limits{
@@ -41,6 +40,7 @@ var defaultLimits = limits{
 	heldEach:    64 << 20, heldInAll: 512 << 20,
 	unsentEach: 64 << 20, unsentInAll: 1 << 30,
 	assembling: 256 << 20,
+	rates:      defaultRates,
 }
 
 var (
@@ -74,7 +74,8 @@ func (p *pipeline) admit(r *request) {
 // overload is the reply to a request that must be refused, or nil.
 func (p *pipeline) overload(asked *request) []byte {
 	switch r := p.relay; {
-	case r.held+asked.memory() > r.limits.heldInAll:
+	case r.held+asked.memory() > r.limits.heldInAll && p.held+asked.memory() > modestBytes,
+		r.held+asked.memory() > r.limits.heldInAll/2*3:
 		return refusalMemory
 	case p.requests.len() < fewQueued:
 		return nil
@@ -107,11 +108,8 @@ func (p *pipeline) queueLimit() int {
 	return min(max(int(path.rate), maxQueued), 4*maxQueued)
 }
 
-// mayFetch says whether there should be room for one more reply, going by the size of the last.
-func (p *pipeline) mayFetch() bool {
-	streamed := (p.streamed-p.brief)*p.expected + p.brief*min(p.expected, briefBytes)
-	return streamed < maxStreamShare && p.out.bytes+streamed+p.reading*p.expected < p.relay.backlogLimit()
-}
+// mayFetch says whether there should be room for one more reply, going by the prices of those to come.
+func (p *pipeline) mayFetch() bool { return p.out.bytes+p.flying < p.relay.backlogLimit() }
 
 func (p *pipeline) backlog() int { return p.out.bytes + p.fetched }
 
@@ -123,13 +121,23 @@ func (r *relay) backlogLimit() int {
 	return r.limits.unsentEach
 }
 
-// emit takes the outbox's open chunk with a reply appended.
-func (p *pipeline) emit(chunk []byte) {
-	if p.abandoned {
-		return
+// emit puts a request's reply in the outbox. A scan's session renders its own.
+func (p *pipeline) emit(asked *request) {
+	r, out := p.relay, &p.out
+	switch {
+	case p.abandoned:
+	case len(asked.text) > largeReplyBytes:
+		r.unsent += out.add(chunk{text: asked.text})
+	case asked.text != nil:
+		r.unsent += out.grow(append(out.open, asked.text...))
+	case asked.render != nil:
+		r.unsent += out.grow(asked.render(out.open, asked.reply))
+	case asked.size > largeReplyBytes:
+		r.unsent += out.add(chunk{large: &largeReply{asked.reply, asked.version, asked.size}})
+	case asked.scan == nil:
+		r.unsent += out.grow(asked.version.AppendReply(out.open, asked.reply))
 	}
-	r := p.relay
-	if r.unsent += p.out.grow(chunk); r.unsent > r.limits.unsentInAll {
+	if r.unsent > r.limits.unsentInAll && !p.abandoned {
 		r.evict()
 	}
 }

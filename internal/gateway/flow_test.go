@@ -205,7 +205,7 @@ func TestASlowStartAfterAnOutageIsNotOverload(t *testing.T) {
 
 func TestOverloadSparesThoseWhoAskLittle(t *testing.T) {
 	r := &relay{limits: defaultLimits}
-	r.stream, r.reads = newStream(r), newReads(r)
+	r.stream, r.reads = newStream(r, false), newReads(r, false)
 	r.reads.gauge.streak, r.stream.gauge.streak = gaugeStreak, gaugeStreak
 	for _, write := range []bool{false, true} {
 		p := &pipeline{relay: r}
@@ -233,7 +233,7 @@ func TestTheWindowFollowsTheRateOfAnswers(t *testing.T) {
 
 func TestAWriteThatCannotBeAnsweredInTimeIsNotSent(t *testing.T) {
 	r := &relay{deadline: 10 * time.Second, now: 7 * time.Second, stopBy: time.Hour}
-	r.stream = newStream(r)
+	r.stream = newStream(r, false)
 	for trip, want := range map[time.Duration]bool{50 * time.Millisecond: false, 2 * time.Second: true} {
 		if r.stream.trip.smoothed = trip; r.late(&request{write: true, deadline: r.deadline}) != want {
 			t.Errorf("with 3 s left and round trips of %v, giving up is %v", trip, !want)

@@ -1,55 +1,106 @@
 package gateway
 
-// chunkBytes is about how much goes to a socket in one write.
-const chunkBytes = 64 << 10
+import (
+	"bufio"
+	"io"
 
-// outbox holds a connection's rendered replies until its socket takes them.
+	"holdout/internal/engine"
+	"holdout/internal/resp"
+)
+
+const (
+	// chunkBytes is about how much goes to a socket in one write.
+	chunkBytes = 64 << 10
+	// largeReplyBytes is the most that is copied under the relay's mutex.
+	largeReplyBytes = 8 << 10
+)
+
+// chunk is some rendered replies, or one large one that its connection's writer renders.
+// The zero value is none.
+type chunk struct {
+	text  []byte
+	large *largeReply
+}
+
+type largeReply struct {
+	reply   engine.Reply
+	version resp.Version
+	size    int
+}
+
+func (c chunk) size() int {
+	if c.large != nil {
+		return c.large.size
+	}
+	return len(c.text)
+}
+
+func (c chunk) writeTo(socket io.Writer) error {
+	if c.large == nil {
+		_, err := socket.Write(c.text)
+		return err
+	}
+	w := bufio.NewWriterSize(socket, min(chunkBytes, c.large.size))
+	c.large.version.WriteReply(w, c.large.reply)
+	return w.Flush()
+}
+
+// outbox holds a connection's replies until its socket takes them.
 type outbox struct {
-	full  queue[[]byte]
-	open  []byte // replies are appended here
+	full  queue[chunk]
+	open  []byte // small replies are appended here
 	spare []byte
 	bytes int // including the chunk that is being written
 }
 
 // grow takes back the open chunk with a reply appended, and returns the reply's size.
-func (o *outbox) grow(chunk []byte) int {
-	size := len(chunk) - len(o.open)
+func (o *outbox) grow(text []byte) int {
+	size := len(text) - len(o.open)
 	o.bytes += size
-	o.open = chunk
-	if len(chunk) >= chunkBytes {
-		o.full.push(chunk)
-		o.open = nil
+	if o.open = text; len(text) >= chunkBytes {
+		o.close()
 	}
 	return size
 }
 
-// take returns the oldest chunk, or nil. It counts until it is given to recycle.
-func (o *outbox) take() []byte {
-	if o.full.len() > 0 {
-		chunk := *o.full.first()
-		o.full.pop()
-		return chunk
-	}
-	if len(o.open) == 0 {
-		return nil
-	}
-	chunk := o.open
-	o.open, o.spare = o.spare, nil
-	return chunk
+// add puts a large reply behind all the others, and returns its size.
+func (o *outbox) add(c chunk) int {
+	o.close()
+	o.full.push(c)
+	o.bytes += c.size()
+	return c.size()
 }
 
-func (o *outbox) recycle(chunk []byte) {
-	o.bytes -= len(chunk)
-	if cap(chunk) <= chunkBytes/4 {
-		o.spare = chunk[:0]
+func (o *outbox) close() {
+	if len(o.open) > 0 {
+		o.full.push(chunk{text: o.open})
+		o.open = nil
+	}
+}
+
+// take returns the oldest chunk, if any. It counts until it is given to recycle.
+func (o *outbox) take() (c chunk) {
+	if o.full.len() > 0 {
+		c = *o.full.first()
+		o.full.pop()
+	} else if len(o.open) > 0 {
+		c.text, o.open, o.spare = o.open, o.spare, nil
+	}
+	return c
+}
+
+func (o *outbox) recycle(c chunk) {
+	o.bytes -= c.size()
+	if c.large == nil && cap(c.text) <= chunkBytes/4 {
+		o.spare = c.text[:0]
 	}
 }
 
 // discard drops all that is not being written, and returns its size.
 func (o *outbox) discard() int {
 	size := 0
-	for chunk := o.take(); chunk != nil; chunk = o.take() {
-		size += len(chunk)
+	for c := o.take(); c.size() > 0; c = o.take() {
+		size += c.size()
 	}
 	o.bytes -= size
 	return size

@@ -19,8 +19,8 @@ const returnToReadPath = time.Second
 //
 // The stream keeps order by itself, but a read on the read path may happen at
 // any position up to the moment it is answered. Hence the invariant: a
-// connection's unresolved commands are all in the stream, or all on the read
-// path. It changes path by taking back its reads, which is always harmless.
+// connection's unresolved commands are all in one stream, or all on the read
+// path. It changes path by taking back its reads, which is always harmless, or by waiting.
 // An UNKNOWN write is answered but unresolved, and so keeps what follows it in
 // the stream, behind itself.
 //
@@ -32,20 +32,28 @@ type pipeline struct {
 	next     uint64         // the first request that is not on its way
 	epoch    uint32         // counts rewinds
 
-	streamed    int    // unresolved tickets in the stream
-	writes      int    // those of them that write
-	brief       int    // and those that are brief
-	streamUntil uint64 // requests before this one are, or are ahead of, a write
+	stream      *stream // that its tickets are in
+	chain       uint64  // of those, or zero if none can be deferred: see engine.Command.Chained
+	streamed    int     // unresolved tickets in the stream
+	writes      int     // those of them that write
+	streamUntil uint64  // requests before this one are, or are ahead of, a write
 	lastWrite   time.Duration
+	lastHeavy   time.Duration
+	heavyUntil  uint64        // requests before this one are, or are ahead of, a heavy read
 	reading     int           // requests on the read path
 	position    voting.Index  // of the last read that was answered from there
 	timeouts    int           // of reads, since then
 	progressed  time.Duration // when a request was last answered, or came to an empty queue
 
-	held     int // memory of the requests
-	fetched  int // memory of their replies, until rendered
-	expected int // about the size of the largest recent reply
-	out      outbox
+	held    int // memory of the requests
+	fetched int // memory of their replies, until rendered
+	out     outbox
+
+	flying     int // the prices of the requests that are on their way
+	credit     int // paid for and not used; below zero if replies have cost more than their price
+	spent      int // since costs last looked
+	expected   int // about the length of the longest recent value
+	expectedAt time.Duration
 
 	readerWake, writerWake sync.Cond
 	touched                bool // it is in relay.touched
@@ -66,55 +74,89 @@ func (p *pipeline) advance() {
 
 // dispatch picks the path of the next request, and reports whether to go on.
 func (p *pipeline) dispatch(r *request) bool {
-	switch {
-	case r.text != nil: // it needs no cluster
+	if r.text != nil { // it needs no cluster
 		p.next++
-	case !p.mayFetch():
+		return true
+	}
+	if r.claiming || !p.mayFetch() {
 		return false
+	}
+	if r.price.bytes == 0 {
+		p.quote(r)
+	}
+	streamed := r.write || p.next < p.streamUntil || p.writes > 0 || p.streamed > 0 && p.relay.now-p.lastWrite < returnToReadPath
+	switch {
 	case r.scan != nil:
 		// A scan cannot travel in the stream, so it waits for all before it.
 		// Its session submits nothing behind it.
-		if p.next > p.requests.head || p.streamed > 0 {
-			return false
-		}
-		p.sendRead(r)
+		return p.next == p.requests.head && p.streamed == 0 && p.sendRead(r)
+	case !r.write && r.price.bytes > engine.MaxLogBytes: // nor can a read whose reply is too large for the log
+		return p.streamed == 0 && p.sendRead(r)
+	case streamed && p.requests.head < p.heavyUntil: // too costly to take back
+		return false
 	case r.write && p.reading > 0: // it must not overtake them, so they join it in the stream
 		p.streamUntil = p.next + 1
-		p.rewind()
-	case r.write || p.next < p.streamUntil || p.writes > 0:
-		p.sendInStream(r)
+	case streamed:
+		return p.sendInStream(r)
 	case p.streamed == 0:
-		p.sendRead(r)
-	case p.relay.now-p.lastWrite < returnToReadPath:
-		p.sendInStream(r)
+		return p.sendRead(r)
 	default: // only reads are left in the stream, and they go back to the read path
-		p.rewind()
 	}
+	p.rewind()
 	return true
 }
 
-func (p *pipeline) sendInStream(r *request) {
-	brief := r.write && r.bytes <= briefBytes && r.command.RepliesBriefly()
-	if brief {
-		p.brief++
+// ticket is for the next request.
+func (p *pipeline) ticket(r *request) ticket {
+	return ticket{pipeline: p, number: p.next, epoch: p.epoch, write: r.write}
+}
+
+// sendInStream changes streams only when the old one has answered all. So that
+// it need not do so often, light commands follow a heavy one for a while.
+func (p *pipeline) sendInStream(r *request) bool {
+	now, s := p.relay.now, p.relay.stream
+	if r.price.heavy || p.streamed > 0 && now-p.lastHeavy < returnToReadPath && p.stream.heavy {
+		s = p.relay.heavyStream
 	}
-	p.relay.stream.waiting.push(ticket{pipeline: p, number: p.next, epoch: p.epoch, write: r.write, brief: brief})
+	if p.streamed > 0 && p.stream != s || !p.pay(r, true) {
+		return false
+	}
+	if p.streamed == 0 {
+		p.stream, p.chain = s, 0
+	}
+	if p.chain == 0 && (r.cost.Values > 0 || !r.write) {
+		s.chains++
+		p.chain = s.chains
+	}
+	r.command = r.command.Chained(p.chain)
+	s.waiting.push(p.ticket(r))
 	p.relay.wake()
 	p.next++
 	p.streamed++
 	if r.write {
 		p.writes++
-		p.lastWrite = p.relay.now
-		p.expected = max(p.expected, r.bytes) // the reads behind it may well ask for it
+		p.lastWrite = now
 	}
+	if r.price.heavy {
+		p.lastHeavy = now
+	}
+	return true
 }
 
-func (p *pipeline) sendRead(r *request) {
-	p.relay.reads.waiting.push(ticket{pipeline: p, number: p.next, epoch: p.epoch})
+func (p *pipeline) sendRead(r *request) bool {
+	if !p.pay(r, false) {
+		return false
+	}
+	path := p.relay.reads
+	if r.price.heavy {
+		path, p.heavyUntil = p.relay.heavyReads, p.next+1
+	}
+	path.waiting.push(p.ticket(r))
 	p.relay.wake()
 	p.next++
 	p.reading++
 	r.reading = true
+	return true
 }
 
 // rewind takes back every request that is on its way, to be dispatched afresh.
@@ -127,23 +169,31 @@ func (p *pipeline) rewind() {
 		}
 		if r.text == nil {
 			p.dropReply(r)
-			r.done, r.reading = false, false
+			r.done, r.reading, r.price = false, false, price{}
 		}
 	}
+	if p.next < p.requests.tail {
+		r := p.requests.at(p.next)
+		r.claiming, r.price = false, price{}
+	}
 	p.epoch++
-	p.next, p.streamed, p.brief, p.reading = p.requests.head, 0, 0, 0
+	p.next, p.streamed, p.reading, p.flying, p.heavyUntil = p.requests.head, 0, 0, 0, 0
 	p.relay.touch(p)
 }
 
 // complete takes the cluster's reply to a request.
 func (p *pipeline) complete(r *request, reply engine.Reply) {
+	if reply.Kind == engine.KindDeferred {
+		p.deferred(r, reply.Need())
+		return
+	}
 	size := reply.Size()
-	p.expected = max(size, p.expected-p.expected/8)
+	p.settleUp(r, reply, size)
 	if r.reading && p.backlog() >= p.relay.backlogLimit() {
 		p.rewind() // a read can be had again when the client is ready for it
 		return
 	}
-	r.done, r.reply = true, reply
+	r.done, r.reply, r.size = true, reply, size
 	p.fetched += size
 	p.relay.unsent += size
 	p.settle()
@@ -151,12 +201,9 @@ func (p *pipeline) complete(r *request, reply engine.Reply) {
 }
 
 func (p *pipeline) dropReply(r *request) {
-	if r.done && r.text == nil {
-		size := r.reply.Size()
-		p.fetched -= size
-		p.relay.unsent -= size
-		r.reply = engine.Reply{}
-	}
+	p.fetched -= r.size
+	p.relay.unsent -= r.size
+	r.reply, r.size = engine.Reply{}, 0
 }
 
 // settle answers the finished requests at the front.
@@ -174,15 +221,11 @@ func (p *pipeline) settle() {
 	}
 }
 
-// answer renders the first request's reply, and is done with it. A scan's session renders its own.
+// answer emits the first request's reply, and is done with it.
 func (p *pipeline) answer(r *request) {
-	switch {
-	case r.text != nil:
-		p.emit(append(p.out.open, r.text...))
-	case r.render != nil:
-		p.emit(r.render(p.out.open, r.reply))
-	case r.scan == nil:
-		p.emit(r.version.AppendReply(p.out.open, r.reply))
+	p.emit(r)
+	if p.requests.head < p.next {
+		p.flying -= r.price.bytes
 	}
 	if r.text == nil {
 		p.relay.timeAnswer(r)

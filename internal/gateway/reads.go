@@ -14,6 +14,10 @@ import (
 const (
 	windowAttempts = 4096
 	windowReads    = 64 << 10
+	// windowHeavyBytes bounds the prices of the heavy reads under way, but for the last.
+	windowHeavyBytes = 8 << 20
+	// slowestHeavy is the speed, in bytes a second, under which a heavy read is taken for lost.
+	slowestHeavy = 1 << 20
 	// failurePause keeps a read that is refused from going round in a tight loop.
 	failurePause = 20 * time.Millisecond
 )
@@ -26,8 +30,13 @@ const (
 //
 // An attempt is never repeated. When one fails, its connections take back all
 // their reads and dispatch them afresh, which keeps them in order.
+//
+// A relay has a second one for heavy reads.
 type reads struct {
 	relay    *relay
+	heavy    bool
+	bytes    int // the prices of the commands in attempts
+	delay    delayMeter
 	waiting  queue[ticket]
 	attempts queue[attempt]
 	firstID  uint64 // random, so that an answer meant for an earlier start fits no attempt
@@ -46,6 +55,7 @@ type attempt struct {
 	term     voting.Term
 	round    uint64        // that must confirm the term
 	last     *wire.Fetched // set once the stores have said all
+	bytes    int           // their prices
 	begun    bool          // some store has answered
 	at       voting.Index  // of the records so far
 	sentAt   time.Duration
@@ -53,13 +63,24 @@ type attempt struct {
 	retryAt  time.Duration // set once it is known to have failed
 }
 
-func newReads(r *relay) *reads { return &reads{relay: r, firstID: rand.Uint64()} }
+func newReads(r *relay, heavy bool) *reads {
+	return &reads{relay: r, heavy: heavy, firstID: rand.Uint64()}
+}
+
+// waited is how long the oldest attempt has been under way.
+func (s *reads) waited() time.Duration {
+	if s.attempts.len() == 0 {
+		return 0
+	}
+	return s.relay.now - s.attempts.first().sentAt
+}
 
 func (s *reads) queued() int { return s.waiting.len() + s.commands }
 
 // flush sends what can be sent.
 func (s *reads) flush() {
-	for s.relay.leader.known() && s.attempts.len() < windowAttempts && s.commands < windowReads && s.dropLapsed() {
+	for s.relay.leader.known() && s.attempts.len() < windowAttempts && s.commands < windowReads &&
+		(!s.heavy || s.bytes < windowHeavyBytes) && s.dropLapsed() {
 		s.send()
 	}
 }
@@ -74,22 +95,24 @@ func (s *reads) dropLapsed() bool {
 
 // send makes one attempt of the first waiting commands. A scan travels alone.
 func (s *reads) send() {
-	read, count := wire.Read{ID: s.firstID + s.attempts.tail, Term: s.relay.leader.term}, 1
+	read, count := wire.Read{ID: s.firstID + s.attempts.tail, Term: s.relay.leader.term, Heavy: s.heavy}, 1
 	var records *engine.Table
 	if scan := s.waiting.first().request().scan; scan != nil {
 		read.Scan = &scan.Scan
 	} else {
 		commands := nextBatch(&s.waiting)
 		records = engine.Named(commands)
-		read.Keys, count = records.Keys(), len(commands)
+		read.Keys, read.Limits, count = records.Keys(), records.Limits(), len(commands)
 	}
 	a := attempt{tickets: s.waiting.take(count), records: records, term: read.Term, round: s.ask(), sentAt: s.relay.now}
 	timeouts := 0
 	for _, t := range a.tickets {
 		timeouts = max(timeouts, t.pipeline.timeouts)
+		a.bytes += t.request().price.bytes
 	}
+	s.bytes += a.bytes
 	a.patience = s.trip.patience(timeouts)
-	if !s.relay.network.Send(s.relay.leader.log, transport.Reads, wire.Encode(&read)) {
+	if !s.relay.network.Send(s.relay.leader.log, transport.Reads.Or(s.heavy), wire.Encode(&read)) {
 		s.fail(&a, "overload: the link to the leader is full")
 	}
 	s.attempts.push(a)
@@ -111,7 +134,7 @@ func (s *reads) fail(a *attempt, why string) {
 // fetched takes one store's answer, which may be the last that its attempt needs.
 func (s *reads) fetched(m *wire.Fetched) {
 	number := m.ID - s.firstID
-	if number <= s.attempts.head {
+	if number <= s.attempts.head { // which it is not, if it is for the other path
 		s.moved = s.relay.now
 	}
 	if number < s.attempts.head || number >= s.attempts.tail || s.attempts.at(number).tickets == nil {
@@ -176,6 +199,7 @@ func (a *attempt) add(m *wire.Fetched) bool {
 
 func (s *reads) evaluate(a *attempt) {
 	s.trip.observe(s.relay.now - a.sentAt)
+	s.delay.observe(s.relay.now-a.sentAt, s.relay.now)
 	s.gauge.answered += len(a.tickets)
 	s.failure = ""
 	for _, t := range a.tickets {
@@ -209,7 +233,9 @@ func (s *reads) tooLarge(a *attempt) {
 		return
 	}
 	for _, t := range a.tickets {
-		t.pipeline.expected = max(t.pipeline.expected, engine.MaxValueBytes) // so each fills an attempt
+		if r := t.request(); r != nil {
+			r.need = engine.Need{Longest: max(r.need.Longest, leastGuess), Total: max(r.need.Total, maxBatchBytes)} // so each fills an attempt
+		}
 	}
 	s.retry(a, 0)
 }
@@ -227,7 +253,7 @@ func (s *reads) retry(a *attempt, timeouts int) {
 }
 
 func (s *reads) end(a *attempt) {
-	s.commands -= len(a.tickets)
+	s.commands, s.bytes = s.commands-len(a.tickets), s.bytes-a.bytes
 	*a = attempt{}
 }
 
@@ -235,6 +261,14 @@ func (s *reads) trim() {
 	for s.attempts.len() > 0 && s.attempts.first().tickets == nil {
 		s.attempts.pop()
 	}
+}
+
+// allowance is the time that the heavy answers under way may take to cross a slow link.
+func (s *reads) allowance() time.Duration {
+	if !s.heavy {
+		return 0
+	}
+	return time.Duration(s.bytes) * (time.Second / slowestHeavy)
 }
 
 // tick retries what has failed. While answers to earlier attempts still come,
@@ -245,7 +279,7 @@ func (s *reads) tick() {
 		case a.tickets == nil:
 		case a.retryAt != 0 && now >= a.retryAt:
 			s.retry(a, 0)
-		case now >= max(a.sentAt, s.moved)+a.patience:
+		case now >= max(a.sentAt, s.moved)+a.patience+s.allowance():
 			s.failure = "no store answered in time"
 			if a.last != nil {
 				s.failure = s.relay.lastKnown.unconfirmed()

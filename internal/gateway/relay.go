@@ -49,6 +49,12 @@ type relay struct {
 	helloAt      time.Duration
 	gaugeAt      time.Duration
 
+	heavyStream *stream
+	heavyReads  *reads
+	budgets     [kindsOfWork]budget
+	adjustAt    time.Duration
+	timeUntil   time.Duration // see probeEvery
+
 	waiting int // commands unanswered
 	held    int // their memory
 	unsent  int // the memory of replies that clients have not taken
@@ -68,9 +74,24 @@ func newRelay(cfg process.Config, network *transport.Network) *relay {
 		standings: standings(nil).of(cfg.Layout.Current().Sites),
 		pipelines: map[*pipeline]struct{}{},
 	}
-	r.stream, r.reads = newStream(r), newReads(r)
+	r.stream, r.reads = newStream(r, false), newReads(r, false)
+	r.heavyStream, r.heavyReads = newStream(r, true), newReads(r, true)
+	for kind := range r.budgets {
+		r.budgets[kind] = budget{rates: &r.limits.rates[kind], rate: r.limits.rates[kind].usual}
+	}
 	return r
 }
+
+// path is a way to the cluster: a stream, or a read path.
+type path interface {
+	flush()
+	tick()
+	follow()
+	hurry()
+}
+
+// paths lists the light ones first.
+func (r *relay) paths() [4]path { return [...]path{r.stream, r.reads, r.heavyStream, r.heavyReads} }
 
 // takeLayout has the relay ask the logs of this layout from now on.
 func (r *relay) takeLayout(c *cluster.Cluster) {
@@ -165,9 +186,13 @@ func (r *relay) flush() int {
 	defer r.unlock()
 	r.woken = false
 	r.chooseLeader()
+	for kind := range r.budgets {
+		r.budgets[kind].serve(r.now)
+	}
 	before := r.stream.commands + r.reads.commands
-	r.stream.flush()
-	r.reads.flush()
+	for _, path := range r.paths() {
+		path.flush()
+	}
 	return r.stream.commands + r.reads.commands - before
 }
 
@@ -196,8 +221,13 @@ func (r *relay) tick() {
 	}
 	r.writeWaits.tick(r.now)
 	r.readWaits.tick(r.now)
-	r.stream.tick()
-	r.reads.tick()
+	for _, path := range r.paths() {
+		path.tick()
+	}
+	if r.now >= r.adjustAt {
+		r.adjustAt = r.now + adjustEvery
+		r.adjustBudgets()
+	}
 }
 
 // greet asks every log for its standing, and tells the leader how long it keeps this gateway waiting.
@@ -236,24 +266,32 @@ func (r *relay) receive(from cluster.Process, frame []byte) {
 	case *wire.Standing:
 		r.standings.hear(from, *m, r.now)
 		if m.Leading && m.Roster.Changes >= r.roster.Changes {
+			if m.Roster.Changes > r.roster.Changes {
+				r.forgetFloors()
+			}
 			r.roster = m.Roster
 		}
 		r.chooseLeader()
 		if from == r.leader.log {
 			r.stream.echoed(m.Echo)
+			r.heavyStream.echoed(m.Echo)
 		}
 	case *wire.Sounding:
 		r.network.Send(from, transport.Control, wire.Encode(&wire.Sounding{Sent: m.Sent}))
 	case *wire.Registered:
 		r.stream.registered(m)
+		r.heavyStream.registered(m)
 	case *wire.Replies:
 		r.stream.replied(m)
+		r.heavyStream.replied(m)
 	case *wire.Fetched:
 		r.reads.fetched(m)
+		r.heavyReads.fetched(m)
 	case *wire.Attested:
 		r.reads.confirmed()
+		r.heavyReads.confirmed()
 	}
-	if r.stream.waiting.len()+r.reads.waiting.len() > 0 || r.stream.again < r.stream.sent.tail {
+	if r.stream.waiting.len()+r.reads.waiting.len()+r.heavyStream.waiting.len()+r.heavyReads.waiting.len() > 0 || r.stream.again < r.stream.sent.tail {
 		r.wake()
 	}
 }
@@ -272,11 +310,14 @@ func (r *relay) chooseLeader() {
 	case r.leader.log != r.lastKnown.log || r.leader.term != r.lastKnown.term:
 		r.logger.Info("following a new leader", "site", r.leader.log.Place(), "term", r.leader.term)
 		r.lastKnown = r.leader
-		r.stream.follow()
-		r.reads.follow()
+		r.forgetFloors()
+		for _, path := range r.paths() {
+			path.follow()
+		}
 	case r.leader.takesWrites(): // the same one is back, or has stopped refusing
-		r.stream.hurry()
-		r.reads.hurry()
+		for _, path := range r.paths() {
+			path.hurry()
+		}
 	}
 }
 

@@ -22,10 +22,16 @@ type request struct {
 	bytes    int // of its arguments
 	deadline time.Duration
 
+	cost     engine.Cost
+	need     engine.Need // once it has been deferred
+	price    price
+	claiming bool // it is in line for a budget
+
 	sent    bool // a batch that holds it has left the gateway
 	reading bool // it is on the read path
 	done    bool
 	reply   engine.Reply
+	size    int          // of the reply
 	at      voting.Index // where the read path found the reply
 }
 
@@ -36,7 +42,6 @@ type ticket struct {
 	number   uint64
 	epoch    uint32
 	write    bool
-	brief    bool // a small write, whose reply will be small whatever the others were
 }
 
 // request is nil once the ticket has lapsed.
@@ -47,14 +52,6 @@ func (t ticket) request() *request {
 	return nil
 }
 
-// bytes is the size of a live ticket's command, or of its likely reply if that is larger.
-func (t ticket) bytes() int {
-	if t.brief {
-		return t.request().bytes
-	}
-	return max(t.request().bytes, t.pipeline.expected)
-}
-
 // resolve notes that the stream will not execute the ticket's command from now on.
 func (t ticket) resolve() {
 	p := t.pipeline
@@ -63,16 +60,13 @@ func (t ticket) resolve() {
 		if t.write {
 			p.writes--
 		}
-		if t.brief {
-			p.brief--
-		}
 		p.relay.touch(p)
 	}
 }
 
 const (
 	maxBatchCommands = 1024
-	maxBatchBytes    = 256 << 10 // of commands and their likely replies; passed by at most one command
+	maxBatchBytes    = 256 << 10 // of their prices; passed by at most one command
 )
 
 // nextBatch lists the first waiting commands, as many as should travel together.
@@ -84,7 +78,7 @@ func nextBatch(waiting *queue[ticket]) []engine.Command {
 		if r == nil || r.scan != nil {
 			break
 		}
-		commands, size = append(commands, r.command), size+t.bytes()
+		commands, size = append(commands, r.command), size+r.price.bytes
 	}
 	return commands
 }

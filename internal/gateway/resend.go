@@ -17,14 +17,16 @@ func (s *stream) startWaiting() {
 	s.probeAt, s.outdated = s.relay.now+s.trip.patience(s.losses), s.probes
 }
 
-func (s *stream) expectsAnswer() bool { return !s.open || s.sent.len() > 0 }
+func (s *stream) expectsAnswer() bool {
+	return s.sent.len() > 0 || !s.open && (!s.heavy || s.waiting.len() > 0)
+}
 
 // probe sends a few bytes after the unanswered batches. Sending those again on
 // a mere timeout would fill a slow link with repeats, which cause more timeouts.
 func (s *stream) probe() {
 	s.probes++
 	s.probeAt = s.relay.now + minPatience
-	s.relay.network.Send(s.relay.leader.log, transport.Bulk, wire.Encode(&wire.Hello{Echo: s.probes}))
+	s.relay.network.Send(s.relay.leader.log, s.lane(), wire.Encode(&wire.Hello{Echo: s.probes, Heavy: s.heavy}))
 }
 
 // echoed takes a probe that went there and back while nothing was answered.
@@ -44,6 +46,9 @@ func (s *stream) follow() {
 // startOver sends the registration again, or has flush send the batches again:
 // all of them, since the leader drops any that comes before its turn.
 func (s *stream) startOver() {
+	if !s.expectsAnswer() {
+		return
+	}
 	if !s.open {
 		s.relay.network.Send(s.relay.leader.log, transport.Bulk, wire.Encode(&wire.Register{Nonce: s.nonce}))
 	}
@@ -56,7 +61,7 @@ func (s *stream) repeat(b *batch) bool {
 	if b.answer != nil {
 		return true
 	}
-	if !s.relay.network.Send(s.relay.leader.log, transport.Bulk, b.frame) {
+	if !s.relay.network.Send(s.relay.leader.log, s.lane(), b.frame) {
 		return false
 	}
 	b.repeated = true

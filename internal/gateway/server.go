@@ -7,7 +7,8 @@
 // the read path (reads.go), which fetches records and evaluates them here.
 // Both ride out lost messages and changes of leader, until the deadline (deadline.go).
 // The relay (relay.go) owns the two paths, and the one mutex that guards them and
-// all pipelines. Its memory is bounded in flow.go.
+// all pipelines. Its memory is bounded in flow.go. Requests are charged for what they
+// cost (price.go), and costly ones wait for their share (budget.go).
 package gateway
 
 import (

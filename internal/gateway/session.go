@@ -120,7 +120,7 @@ func (s *session) forward(command engine.Command, render func([]byte, engine.Rep
 		s.reply(reply)
 		return
 	}
-	s.connection.stage(request{command: command, render: render, version: s.version, write: !command.ReadOnly(), bytes: command.Size()})
+	s.connection.stage(request{command: command, render: render, version: s.version, write: !command.ReadOnly(), bytes: command.Size(), cost: command.Cost()})
 }
 
 func (s *session) reply(reply engine.Reply) { s.answer(s.version.AppendReply(nil, reply)) }

@@ -14,7 +14,7 @@ const (
 	// here, where they can still be refused with certainty.
 	windowBatches  = 2048
 	windowCommands = 32 << 10
-	windowBytes    = 8 << 20
+	windowBytes    = 12 << 20 // of their prices
 
 	// An idle stream sends an empty batch this often, to confirm its last
 	// replies and to keep from being forgotten.
@@ -27,8 +27,13 @@ const (
 // stream gets commands executed exactly once, in order. It numbers batches; the
 // leader runs each only right after the one before, and answers a repeat from
 // its record. So a batch can be sent again at will, to any leader.
+//
+// A relay has a second one for heavy commands, which registers when the first of those comes.
 type stream struct {
 	relay    *relay
+	heavy    bool
+	chains   uint64 // the last that was given to a connection
+	delay    delayMeter
 	waiting  queue[ticket] // never sent
 	gauge    gauge
 	trip     roundTrip
@@ -46,19 +51,13 @@ type stream struct {
 	commands int          // in sent
 	bytes    int          // in sent
 	again    uint64       // the items from here on are to be sent again
-
-	// The leader stops a batch whose replies grow too large, and then runs
-	// nothing that was sent before the news got here. No new batch leaves until
-	// all those are back, so that their commands keep their order.
-	stopped  bool
-	returned []ticket // of commands that did not run
 }
 
 // batch is one that has been sent, and whose answer has not been delivered.
 type batch struct {
 	frame    []byte
 	tickets  []ticket
-	bytes    int           // of its commands, or their likely replies
+	bytes    int           // the prices of its commands
 	deadline time.Duration // the last of its commands'
 	sentAt   time.Duration
 	repeated bool
@@ -66,13 +65,24 @@ type batch struct {
 	answer   *wire.Replies // if it came before that of an earlier batch
 }
 
-func newStream(r *relay) *stream { return &stream{relay: r, nonce: rand.Uint64()} }
+func newStream(r *relay, heavy bool) *stream {
+	probes := rand.Uint64() >> 16 // so that the echo of another stream's probe is not taken for one of its own
+	return &stream{relay: r, heavy: heavy, nonce: rand.Uint64(), probes: probes, outdated: probes}
+}
 
-func (s *stream) queued() int { return s.waiting.len() + len(s.returned) + s.commands }
+func (s *stream) lane() transport.Lane { return transport.Bulk.Or(s.heavy) }
+
+func (s *stream) queued() int { return s.waiting.len() + s.commands }
 
 // flush sends what can be sent.
 func (s *stream) flush() {
-	if !s.open || !s.relay.leader.known() {
+	if !s.relay.leader.known() {
+		return
+	}
+	if !s.open {
+		if s.heavy && s.expectsAnswer() && s.probeAt == 0 {
+			s.startOver()
+		}
 		return
 	}
 	for s.again < s.sent.tail && s.repeat(s.sent.at(s.again)) {
@@ -85,7 +95,7 @@ func (s *stream) flush() {
 // mayStartBatch holds writes back unless they could be acknowledged: one that
 // never left can be answered UNAVAILABLE, and one that did only UNKNOWN.
 func (s *stream) mayStartBatch() bool {
-	return s.open && s.relay.leader.takesWrites() && s.again == s.sent.tail && !s.stopped &&
+	return s.open && s.relay.leader.takesWrites() && s.again == s.sent.tail &&
 		s.sent.len() < windowBatches && s.commands < s.gauge.window(windowCommands) && s.bytes < windowBytes
 }
 
@@ -101,14 +111,14 @@ func (s *stream) dropLapsed() bool {
 // send makes the next batch of the first waiting commands, unless the network will not take it.
 func (s *stream) send(commands []engine.Command) bool {
 	b := batch{frame: s.encode(s.sent.tail+1, commands), sentAt: s.relay.now}
-	if !s.relay.network.Send(s.relay.leader.log, transport.Bulk, b.frame) {
+	if !s.relay.network.Send(s.relay.leader.log, s.lane(), b.frame) {
 		return false
 	}
 	b.tickets = s.waiting.take(len(commands))
 	for _, t := range b.tickets {
 		r := t.request()
 		r.sent, b.deadline = true, max(b.deadline, r.deadline)
-		b.bytes += t.bytes()
+		b.bytes += r.price.bytes
 	}
 	s.sent.push(b)
 	s.again, s.commands, s.bytes = s.sent.tail, s.commands+len(commands), s.bytes+b.bytes
@@ -120,7 +130,7 @@ func (s *stream) send(commands []engine.Command) bool {
 }
 
 func (s *stream) encode(number uint64, commands []engine.Command) []byte {
-	return wire.Encode(&wire.Batch{Stream: s.id, Number: number, Confirmed: s.sent.head, Commands: commands})
+	return wire.Encode(&wire.Batch{Stream: s.id, Number: number, Confirmed: s.sent.head, Commands: commands, Heavy: s.heavy})
 }
 
 // replied delivers answers in the order of their batches, whatever order they come in.
@@ -140,6 +150,7 @@ func (s *stream) replied(m *wire.Replies) {
 		b := s.sent.first()
 		if !b.repeated { // or else it is unclear which sending was answered
 			s.trip.observe(s.relay.now - b.sentAt)
+			s.delay.observe(s.relay.now-b.sentAt, s.relay.now)
 		}
 		s.heard, s.losses = s.relay.now, 0
 		s.gauge.answered += len(b.answer.Replies)
@@ -149,19 +160,20 @@ func (s *stream) replied(m *wire.Replies) {
 	}
 }
 
-// deliver hands a batch's replies to their connections, and keeps the commands that did not run.
+// deliver hands a batch's replies to their connections.
 func (s *stream) deliver(b *batch) {
+	replies := b.answer.Replies
+	if len(replies) != len(b.tickets) { // it ran after it was emptied
+		giveUpOn(b.tickets, "its deadline has passed")
+		return
+	}
 	for i, t := range b.tickets {
-		r := t.request()
-		if i >= len(b.answer.Replies) {
-			s.stopped, s.returned = true, append(s.returned, t)
-			if r != nil {
-				r.sent = false
-			}
-			continue
-		}
-		if t.resolve(); r != nil {
-			t.pipeline.complete(r, b.answer.Replies[i])
+		p, r := t.pipeline, t.request()
+		t.resolve()
+		if r != nil {
+			p.complete(r, replies[i])
+		} else if t.epoch == p.epoch && replies[i].Kind == engine.KindDeferred {
+			p.deferred(nil, replies[i].Need())
 		}
 	}
 }
@@ -172,22 +184,6 @@ func (s *stream) dropOldest() {
 	s.commands, s.bytes = s.commands-len(b.tickets), s.bytes-b.bytes
 	s.sent.pop()
 	s.again = max(s.again, s.sent.head)
-	if s.stopped && s.sent.len() == 0 {
-		s.giveBack()
-	}
-}
-
-// giveBack has the connections dispatch all unexecuted commands afresh, now that
-// they know how large their replies are. Left in the queue, one client's
-// gigabytes of GETs would stand before everybody else's writes.
-func (s *stream) giveBack() {
-	for _, t := range append(s.returned, s.waiting.take(s.waiting.len())...) {
-		if p := t.pipeline; t.epoch == p.epoch {
-			p.writes = 0 // nothing is under way, so none of them can execute
-			p.rewind()
-		}
-	}
-	s.stopped, s.returned = false, nil
 }
 
 func (s *stream) tick() {
@@ -198,9 +194,17 @@ func (s *stream) tick() {
 	case !s.relay.leader.known():
 	case s.expectsAnswer() && now >= s.probeAt:
 		s.probe()
-	case !s.expectsAnswer() && now-s.heard >= keepAliveEvery && s.mayStartBatch():
+	case !s.expectsAnswer() && now-s.heard >= s.idleTime() && s.mayStartBatch():
 		s.send(nil)
 	}
+}
+
+// idleTime is how long the stream may go without a batch.
+func (s *stream) idleTime() time.Duration {
+	if !s.heavy && s.relay.now < s.relay.timeUntil {
+		return probeEvery
+	}
+	return keepAliveEvery
 }
 
 // emptyExpired drops the commands of batches that nobody waits for any more.
@@ -225,10 +229,8 @@ func (s *stream) registered(m *wire.Registered) {
 // from now on, but may have before, and the record of that is gone.
 func (s *stream) forgotten() {
 	s.relay.logger.Warn("the cluster has forgotten this gateway's stream; starting another", "unanswered", s.commands)
-	giveUpOn(s.returned)
-	s.returned = nil
 	for s.sent.len() > 0 {
-		giveUpOn(s.sent.first().tickets)
+		giveUpOn(s.sent.first().tickets, "the cluster has forgotten this gateway's stream")
 		s.dropOldest()
 	}
 	s.again, s.sent, s.open, s.nonce = 0, queue[batch]{}, false, rand.Uint64()
@@ -237,11 +239,11 @@ func (s *stream) forgotten() {
 	}
 }
 
-func giveUpOn(tickets []ticket) {
+func giveUpOn(tickets []ticket, reason string) {
 	for _, t := range tickets {
 		t.resolve()
 		if r := t.request(); r != nil {
-			t.pipeline.giveUp(r, "the cluster has forgotten this gateway's stream")
+			t.pipeline.giveUp(r, reason)
 		}
 	}
 }

@@ -186,7 +186,7 @@ func (w *world) serve(self cluster.Process, message wire.Message) {
 	if hello, ok := message.(*wire.Hello); ok {
 		lane := transport.Control
 		if hello.Echo != 0 {
-			lane = transport.Bulk
+			lane = transport.Bulk.Or(hello.Heavy)
 		}
 		w.send(self, lane, &wire.Standing{Term: w.term, Leading: self == w.leader, Refusal: w.refusal, Echo: hello.Echo})
 	}
@@ -213,7 +213,7 @@ func (w *world) serve(self cluster.Process, message wire.Message) {
 		replies, outcome := w.executor.RunBatch(engine.Batch(*m))
 		w.history.add(w.executor.Finish())
 		if outcome != engine.Early && outcome != engine.Confirmed {
-			w.send(self, transport.Bulk, &wire.Replies{Stream: m.Stream, Number: m.Number, Replies: replies, Forgotten: outcome == engine.Forgotten})
+			w.send(self, transport.Bulk.Or(m.Heavy), &wire.Replies{Stream: m.Stream, Number: m.Number, Replies: replies, Forgotten: outcome == engine.Forgotten})
 		}
 	case *wire.Read:
 		w.fetch(m)
@@ -225,14 +225,15 @@ func (w *world) fetch(m *wire.Read) {
 	var answers [testStores]wire.Fetched
 	for slot, key := range m.Keys {
 		a := &answers[cluster.PartitionOf(cluster.KnownSecret, key).StoreNumber(testStores)]
-		a.Slots, a.Values = append(a.Slots, uint32(slot)), append(a.Values, w.history.at(at, key))
+		value, _ := engine.Abridge(key, w.history.at(at, key), (&wire.Fetch{Abridge: true, Limits: m.Limits}).Limit(slot))
+		a.Slots, a.Values = append(a.Slots, uint32(slot)), append(a.Values, value)
 	}
 	if m.Scan != nil {
 		answers[0] = w.history.page(m.Scan)
 	}
 	for n, a := range answers {
 		if a.ID, a.At, a.Time = m.ID, at, w.history.times[at]; len(a.Slots) > 0 || m.Scan != nil && n == 0 {
-			w.send(cluster.StoreAt("ash", n), transport.Reads, &a)
+			w.send(cluster.StoreAt("ash", n), transport.Reads.Or(m.Heavy), &a)
 		}
 	}
 }

@@ -20,7 +20,7 @@ func (s *Server) handle(from cluster.Process, frame []byte) {
 	}
 	switch m := message.(type) {
 	case *wire.Batch:
-		if r := s.reign.Load(); r != nil {
+		if r := s.reign.Load(); r != nil && !m.Heavy {
 			r.transit.noteBatch(from, m.Number)
 		}
 		s.onRequest(input{from, sequencer.List(m), len(frame)})

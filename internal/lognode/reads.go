@@ -17,7 +17,7 @@ func (s *Server) onRead(from cluster.Process, read *wire.Read) {
 		_, changed := s.voter.watch()
 		if at, err := s.voter.vouchForRead(); err == nil && at.Term == read.Term {
 			for store, fetch := range routeRead(s.stores.routes.Load(), from, read, at.Index) {
-				send(s.net, store, transport.Reads, fetch)
+				send(s.net, store, transport.Reads.Or(read.Heavy), fetch)
 			}
 			return
 		}
@@ -39,7 +39,7 @@ func (s *Server) onConfirm(from cluster.Process, confirm *wire.Confirm) {
 func routeRead(routes *copies.Routes, gateway cluster.Process, read *wire.Read, at voting.Index) map[cluster.Process]*wire.Fetch {
 	fetches := map[cluster.Process]*wire.Fetch{}
 	ask := func(store cluster.Process) *wire.Fetch {
-		fetches[store] = &wire.Fetch{ID: read.ID, ReplyTo: gateway, At: at, Exact: true}
+		fetches[store] = &wire.Fetch{ID: read.ID, ReplyTo: gateway, At: at, Exact: true, Abridge: true, Heavy: read.Heavy}
 		return fetches[store]
 	}
 	switch {
@@ -51,6 +51,9 @@ func routeRead(routes *copies.Routes, gateway cluster.Process, read *wire.Read, 
 		for _, share := range routes.Split(read.Keys) {
 			fetch := ask(share.Store)
 			fetch.Keys, fetch.Slots = share.Keys, share.Slots
+			for i := 0; i < len(share.Slots) && int(share.Slots[i]) < len(read.Limits); i++ {
+				fetch.Limits = append(fetch.Limits, read.Limits[share.Slots[i]])
+			}
 		}
 	}
 	return fetches

@@ -246,8 +246,11 @@ func (r *reign) Send(to cluster.Process, m wire.Message) {
 	if to.Role() == cluster.RoleStore {
 		lane = transport.Reads
 	}
-	if fetch, ok := m.(*wire.Fetch); ok {
-		fetch.ReplyTo = r.server.self
+	switch m := m.(type) {
+	case *wire.Fetch:
+		m.ReplyTo, lane = r.server.self, lane.Or(m.Heavy)
+	case *wire.Replies:
+		lane = lane.Or(m.Heavy)
 	}
 	send(r.server.net, to, lane, m)
 }

@@ -49,7 +49,7 @@ func (s *Server) onHello(from cluster.Process, hello *wire.Hello) {
 	}
 	standing, lane := s.standing(), transport.Control
 	if standing.Echo = hello.Echo; hello.Echo != 0 {
-		lane = transport.Bulk
+		lane = transport.Bulk.Or(hello.Heavy)
 	}
 	send(s.net, from, lane, standing)
 }

@@ -1,6 +1,7 @@
 package resp
 
 import (
+	"bufio"
 	"fmt"
 	"strconv"
 
@@ -46,15 +47,35 @@ func (v Version) AppendPush(b []byte, items ...engine.Reply) []byte {
 	return b
 }
 
+// WriteReply writes a reply that may be large, without making a copy of it. Errors stay with w.
+func (v Version) WriteReply(w *bufio.Writer, r engine.Reply) {
+	switch r.Kind {
+	case engine.KindBulk:
+		w.Write(appendNumber(w.AvailableBuffer(), '$', int64(len(r.Text))))
+		w.Write(r.Text)
+		w.WriteString("\r\n")
+	case engine.KindArray, engine.KindMap:
+		w.Write(v.appendCount(w.AvailableBuffer(), r))
+		for _, item := range r.Items {
+			v.WriteReply(w, item)
+		}
+	default:
+		w.Write(v.AppendReply(w.AvailableBuffer(), r))
+	}
+}
+
 // AppendError appends an error, whose text starts with its code. Both versions spell it alike.
 func AppendError(b []byte, text string) []byte { return appendLine(b, '-', []byte(text)) }
 
-func (v Version) appendItems(b []byte, r engine.Reply) []byte {
+func (v Version) appendCount(b []byte, r engine.Reply) []byte {
 	if r.Kind == engine.KindMap && v == Version3 {
-		b = appendNumber(b, '%', int64(len(r.Items)/2))
-	} else {
-		b = appendNumber(b, '*', int64(len(r.Items)))
+		return appendNumber(b, '%', int64(len(r.Items)/2))
 	}
+	return appendNumber(b, '*', int64(len(r.Items)))
+}
+
+func (v Version) appendItems(b []byte, r engine.Reply) []byte {
+	b = v.appendCount(b, r)
 	for _, item := range r.Items {
 		b = v.AppendReply(b, item)
 	}

@@ -19,6 +19,20 @@ func cacheable(key []byte) bool {
 	return isClientKey(key) || len(key) > 0 && key[0] == engine.NamespaceAccount
 }
 
+// cachedForm abridges the record of a large value, which the cache would leave out. A command
+// that needs only its head is charged for no more, so it must not have the whole read from the disk.
+func cachedForm(key, record []byte) []byte {
+	const largeValueBytes = 4 << 10
+	record, _ = engine.Abridge(key, record, largeValueBytes)
+	return record
+}
+
+// suffices reports whether a record from the cache has its value, if that is no longer than limit.
+func suffices(key, record []byte, limit int) bool {
+	omitted := engine.Omitted(key, record)
+	return omitted == 0 || omitted > limit
+}
+
 // hashAhead gives the numbers from 0 to n, each with the hash of that key. It
 // works a little ahead, to have the cache's memory at hand when it is needed.
 func (r *replica) hashAhead(n int, key func(int) []byte) iter.Seq2[int, uint64] {
@@ -47,7 +61,7 @@ func (r *replica) hashAhead(n int, key func(int) []byte) iter.Seq2[int, uint64] 
 func (r *replica) updateCache(e *wire.Applied, fed cluster.PartitionSet) {
 	for i, hash := range r.hashAhead(len(e.Effects), func(i int) []byte { return e.Effects[i].Key }) {
 		if effect := &e.Effects[i]; cacheable(effect.Key) && fed.Has(cluster.PartitionOfHash(hash)) {
-			r.cache.Put(effect.Key, hash, effect.Value, e.Position.Index)
+			r.cache.Put(effect.Key, hash, cachedForm(effect.Key, effect.Value), e.Position.Index)
 		}
 	}
 }
@@ -68,7 +82,7 @@ func (v *view) cached(space *[]byte, key []byte, hash uint64) (value []byte, ok 
 // offerToCache tells the cache what Pebble had for a key that is in none of the layers.
 func (v *view) offerToCache(key, value []byte) {
 	if value != nil && cacheable(key) {
-		v.replica.cache.Offer(key, v.replica.secret.Hash(key), value, v.at.Index)
+		v.replica.cache.Offer(key, v.replica.secret.Hash(key), cachedForm(key, value), v.at.Index)
 	}
 }
 
@@ -130,7 +144,7 @@ func (v *view) warm(s span, bytesLeft *int64, stride *stride) bool {
 	err := v.walk(s, func(path []byte, record record) bool {
 		stride.step()
 		key := keyOfPath(path)
-		r.cache.Fill(key, r.secret.Hash(key), record.value, v.at.Index)
+		r.cache.Fill(key, r.secret.Hash(key), cachedForm(key, record.value), v.at.Index)
 		*bytesLeft -= int64(len(key) + len(record.value))
 		goOn = *bytesLeft > 0 && r.closing.Err() == nil
 		return goOn

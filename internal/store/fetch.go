@@ -78,7 +78,9 @@ func (s *Server) wakeFetches() {
 
 func (s *Server) queueFetch(f *wire.Fetch) {
 	queue := s.prefetches
-	if f.Exact {
+	if f.Heavy {
+		queue = s.heavyFetches
+	} else if f.Exact {
 		queue = s.fetches
 	}
 	select {
@@ -97,6 +99,22 @@ func (s *Server) answerFetches(ctx context.Context, worker int) {
 		s.answerFetch(f, onward)
 		s.working.end(worker)
 		s.bookFetch(f, s.clock.Monotonic()-now)
+	}
+}
+
+// answerHeavyFetches is the only worker that takes those, so they cannot hold up any other.
+func (s *Server) answerHeavyFetches(ctx context.Context) {
+	const worker = maxFetchWorkers
+	onward := func() { s.working.begin(worker, s.clock.Monotonic()) }
+	for {
+		select {
+		case f := <-s.heavyFetches:
+			onward()
+			s.answerFetch(f, onward)
+			s.working.end(worker)
+		case <-ctx.Done():
+			return
+		}
 	}
 }
 
@@ -141,7 +159,7 @@ func (s *Server) answerFetch(f *wire.Fetch, onward func()) {
 	}
 	s.counts.fetches.Add(1)
 	s.counts.keysRead.Add(uint64(len(answer.Values)))
-	s.network.Send(f.ReplyTo, transport.Reads, wire.Encode(answer))
+	s.network.Send(f.ReplyTo, transport.Reads.Or(f.Heavy), wire.Encode(answer))
 }
 
 func (s *Server) refuseFetch(f *wire.Fetch, why error) {

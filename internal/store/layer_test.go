@@ -78,7 +78,7 @@ func TestAScanLooksAtNoVersionOfAnAccount(t *testing.T) {
 		}
 	}
 	var answer wire.Fetched
-	if err := v.scan(wire.Scan{Limit: 10}, &answer); err != nil || len(answer.Keys) != 1 || answer.Next != 0 {
+	if err := v.scan(&wire.Fetch{Scan: &wire.Scan{Limit: 10}}, &answer); err != nil || len(answer.Keys) != 1 || answer.Next != 0 {
 		t.Fatalf("%+v, %v", answer, err)
 	}
 }

@@ -16,7 +16,9 @@ const (
 	// records. A single record is sent whatever its size: nobody can ask for less.
 	maxFetchedBytes = engine.MaxBytes + engine.MaxBytes/16
 	maxScanKeys     = 10_000
-	maxScanBytes    = 4 << 20
+	maxScanBytes    = 1 << 20 // of the records that it goes through
+	// bytesPerRead of a large value take about as long as one read of a small one.
+	bytesPerRead = 32 << 10
 )
 
 // read answers a Fetch whose index has been applied. It calls onward after each
@@ -41,10 +43,10 @@ func (r *replica) read(f *wire.Fetch, onward func()) (*wire.Fetched, error) {
 
 	answer := &wire.Fetched{ID: f.ID, At: v.at.Index, Term: v.at.Term, Time: v.at.time, Uptime: v.at.uptime}
 	if f.Scan != nil {
-		return answer, v.scan(*f.Scan, answer)
+		return answer, v.scan(f, answer)
 	}
 	answer.Slots = f.Slots
-	if answer.Values, err = v.lookUp(f.Keys, onward); err == errTooLarge {
+	if answer.Values, err = v.lookUp(f, onward); err == errTooLarge {
 		return &wire.Fetched{ID: f.ID, TooLarge: true}, nil
 	}
 	return answer, err
@@ -57,11 +59,12 @@ func errNotOwned(p cluster.Partition) error {
 }
 
 // lookUp reads keys, and gives up once their values pass maxFetchedBytes.
-func (v *view) lookUp(keys [][]byte, onward func()) ([][]byte, error) {
+func (v *view) lookUp(f *wire.Fetch, onward func()) ([][]byte, error) {
 	type miss struct {
 		path []byte
 		slot int
 	}
+	keys := f.Keys
 	values, size := make([][]byte, len(keys)), 0
 	var misses []miss
 	var paths []byte
@@ -72,14 +75,15 @@ func (v *view) lookUp(keys [][]byte, onward func()) ([][]byte, error) {
 		if p := cluster.PartitionOfHash(hash); !v.has(p) {
 			return nil, errNotOwned(p)
 		}
-		if value, ok := v.cached(&space, key, hash); ok {
+		if value, ok := v.cached(&space, key, hash); ok && suffices(key, value, f.Limit(i)) {
 			values[i], size = value, size+len(value)
 			continue
 		}
 		start := len(paths)
 		paths = appendPath(paths, key, hash)
 		if r, ok := v.recent(paths[start:], hash); ok {
-			values[i], size = r.value, size+len(r.value)
+			values[i], _ = engine.Abridge(key, r.value, f.Limit(i))
+			size += len(values[i])
 			continue
 		}
 		if isID(key) {
@@ -92,18 +96,22 @@ func (v *view) lookUp(keys [][]byte, onward func()) ([][]byte, error) {
 
 	tooLarge := func() bool { return size > maxFetchedBytes && len(keys) > 1 }
 	slices.SortFunc(misses, func(a, b miss) int { return bytes.Compare(a.path, b.path) })
-	for i, m := range misses {
-		if i > 0 && i%readsPerStep == 0 {
+	reads := 0 // of blocks, in this step
+	for _, m := range misses {
+		if reads >= readsPerStep {
 			onward()
+			reads = 0
 		}
 		r, err := v.stored(m.path)
 		if err != nil {
 			return nil, err
 		}
-		if size += len(r.value); tooLarge() {
+		reads += 1 + len(r.value)/bytesPerRead
+		value, _ := engine.Abridge(keys[m.slot], r.value, f.Limit(m.slot))
+		if size += len(value); tooLarge() {
 			break
 		}
-		values[m.slot] = bytes.Clone(r.value)
+		values[m.slot] = bytes.Clone(value)
 		v.offerToCache(keys[m.slot], r.value)
 	}
 	if tooLarge() {
@@ -116,7 +124,8 @@ func (v *view) lookUp(keys [][]byte, onward func()) ([][]byte, error) {
 // partitions, so that a SCAN of a small database takes a round trip for each
 // store and not for each partition. Next becomes a cursor, so keys that share
 // one go into the same answer.
-func (v *view) scan(s wire.Scan, answer *wire.Fetched) error {
+func (v *view) scan(f *wire.Fetch, answer *wire.Fetched) error {
+	s := f.Scan
 	if p := cluster.PartitionOfHash(s.From); !v.has(p) {
 		return errNotOwned(p)
 	}
@@ -130,7 +139,8 @@ func (v *view) scan(s wire.Scan, answer *wire.Fetched) error {
 			return false
 		}
 		answer.Keys = append(answer.Keys, bytes.Clone(key))
-		answer.Values = append(answer.Values, bytes.Clone(r.value))
+		value, _ := engine.Abridge(key, r.value, f.Limit(0))
+		answer.Values = append(answer.Values, bytes.Clone(value))
 		lastHash, size = hash, size+len(key)+len(r.value)
 		return true
 	}

@@ -58,6 +58,7 @@ type Server struct {
 	applies       chan *wire.Apply
 	fetches       chan *wire.Fetch // of reads
 	prefetches    chan *wire.Fetch // of the leader, for writes
+	heavyFetches  chan *wire.Fetch // of either kind
 	waiting       waitingRoom
 	readShare     readShare
 	nominations   chan nomination
@@ -78,6 +79,7 @@ func open(config process.Config, files vfs.FS, t tuning) (*Server, error) {
 		applies:       make(chan *wire.Apply, maxQueuedApplies),
 		fetches:       make(chan *wire.Fetch, maxQueuedFetches),
 		prefetches:    make(chan *wire.Fetch, maxQueuedFetches),
+		heavyFetches:  make(chan *wire.Fetch, maxQueuedFetches),
 		nominations:   make(chan nomination, maxQueuedNominations),
 		condemnations: make(chan condemnation),
 		sending:       make(chan struct{}, maxPartitionsSent),
@@ -159,6 +161,7 @@ func (s *Server) Run(ctx context.Context) error {
 	for worker := range min(runtime.GOMAXPROCS(0), maxFetchWorkers) {
 		tasks.Go(func() { s.answerFetches(ctx, worker) })
 	}
+	tasks.Go(func() { s.answerHeavyFetches(ctx) })
 	closed := make(chan error, 1)
 	go func() {
 		<-ctx.Done()

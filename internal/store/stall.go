@@ -17,7 +17,7 @@ const readsPerStep = 256
 // A store whose disk hangs goes on applying from memory and reporting, so to the
 // leader it looks the best of copies, while every write waits for it. Only the
 // store can tell. It reports that it is not serving, and still answers what it can.
-type stallWatch [maxFetchWorkers]atomic.Int64
+type stallWatch [maxFetchWorkers + 1]atomic.Int64
 
 func (w *stallWatch) begin(worker int, now time.Duration) { w[worker].Store(int64(max(now, 1))) }
 

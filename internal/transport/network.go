@@ -36,8 +36,17 @@ const (
 	Control Lane = iota // small and urgent
 	Reads               // reads and their answers
 	Bulk                // batches, entries and effects
+	Heavy               // costly commands and their answers, which nothing else must wait behind
 	laneCount
 )
+
+// Or is the Heavy lane for a heavy message, and l for any other.
+func (l Lane) Or(heavy bool) Lane {
+	if heavy {
+		return Heavy
+	}
+	return l
+}
 
 // Handler takes a frame, which it then owns. Calls for one peer and lane never
 // overlap. It may block, which slows the sender, but must return once its

@@ -23,12 +23,12 @@ func (m *Voting) read(r *codec.Reader) {
 
 func (m *Hello) append(b []byte) []byte {
 	b = codec.AppendInt(codec.AppendInt(codec.AppendUint(b, m.Echo), m.Wall), m.Waited)
-	return codec.AppendUint(codec.AppendUint(b, m.Sent), m.Unheard)
+	return codec.AppendBool(codec.AppendUint(codec.AppendUint(b, m.Sent), m.Unheard), m.Heavy)
 }
 
 func (m *Hello) read(r *codec.Reader) {
 	m.Echo, m.Wall, m.Waited, m.Sent = r.Uint(), engine.Time(r.Int()), time.Duration(r.Int()), r.Uint()
-	m.Unheard = voting.HostSet(r.Uint())
+	m.Unheard, m.Heavy = voting.HostSet(r.Uint()), r.Bool()
 }
 
 func (m *Standing) append(b []byte) []byte {
@@ -80,9 +80,10 @@ func (m *Batch) append(b []byte) []byte {
 	b = codec.AppendUint(b, m.Confirmed)
 	size := 0
 	for _, c := range m.Commands {
-		size += prefixBytes + c.Size()
+		size += 2*prefixBytes + c.Size()
 	}
-	return appendList(slices.Grow(b, size), m.Commands, func(b []byte, c engine.Command) []byte { return c.Append(b) })
+	b = appendList(slices.Grow(b, size), m.Commands, func(b []byte, c engine.Command) []byte { return c.Append(b) })
+	return codec.AppendBool(b, m.Heavy)
 }
 
 func (m *Batch) read(r *codec.Reader) {
@@ -90,13 +91,15 @@ func (m *Batch) read(r *codec.Reader) {
 	m.Number = r.Uint()
 	m.Confirmed = r.Uint()
 	m.Commands = readList(r, engine.ReadCommand)
+	m.Heavy = r.Bool()
 }
 
 func (m *Replies) append(b []byte) []byte {
 	b = codec.AppendUint(b, m.Stream)
 	b = codec.AppendUint(b, m.Number)
 	b = codec.AppendBool(b, m.Forgotten)
-	return engine.AppendReplies(slices.Grow(b, engine.Array(m.Replies...).Size()), m.Replies)
+	b = engine.AppendReplies(slices.Grow(b, engine.Array(m.Replies...).Size()), m.Replies)
+	return codec.AppendBool(b, m.Heavy)
 }
 
 func (m *Replies) read(r *codec.Reader) {
@@ -104,13 +107,15 @@ func (m *Replies) read(r *codec.Reader) {
 	m.Number = r.Uint()
 	m.Forgotten = r.Bool()
 	m.Replies = engine.ReadReplies(r)
+	m.Heavy = r.Bool()
 }
 
 func (m *Read) append(b []byte) []byte {
 	b = codec.AppendUint(b, m.ID)
 	b = codec.AppendUint(b, m.Term)
 	b = appendKeys(b, m.Keys)
-	return appendScan(b, m.Scan)
+	b = appendList(appendScan(b, m.Scan), m.Limits, codec.AppendUint[uint32])
+	return codec.AppendBool(b, m.Heavy)
 }
 
 func (m *Read) read(r *codec.Reader) {
@@ -118,6 +123,7 @@ func (m *Read) read(r *codec.Reader) {
 	m.Term = voting.Term(r.Uint())
 	m.Keys = readKeys(r)
 	m.Scan = readScan(r)
+	m.Limits, m.Heavy = readList(r, readSlot), r.Bool()
 }
 
 func (m *Confirm) append(b []byte) []byte { return codec.AppendUint(b, m.Round) }
@@ -135,7 +141,8 @@ func (m *Fetch) append(b []byte) []byte {
 	b = codec.AppendBool(b, m.Exact)
 	b = appendKeys(b, m.Keys)
 	b = appendList(b, m.Slots, codec.AppendUint[uint32])
-	return appendScan(b, m.Scan)
+	b = codec.AppendBool(appendScan(b, m.Scan), m.Abridge)
+	return codec.AppendBool(appendList(b, m.Limits, codec.AppendUint[uint32]), m.Heavy)
 }
 
 func (m *Fetch) read(r *codec.Reader) {
@@ -146,6 +153,7 @@ func (m *Fetch) read(r *codec.Reader) {
 	m.Keys = readKeys(r)
 	m.Slots = readList(r, readSlot)
 	m.Scan = readScan(r)
+	m.Abridge, m.Limits, m.Heavy = r.Bool(), readList(r, readSlot), r.Bool()
 }
 
 func (m *Fetched) append(b []byte) []byte {

@@ -30,13 +30,16 @@ func readList[T any](r *codec.Reader, readOne func(*codec.Reader) T) []T {
 // prefixBytes bounds what precedes a key, a value or a command in a frame.
 const prefixBytes = 5
 
+// tailBytes is room for the fields that follow a list, so that they do not have a large frame copied.
+const tailBytes = 64
+
 // makeRoom grows b once for a whole list, instead of many times on the way.
 func makeRoom(b []byte, list [][]byte) []byte {
 	size := 0
 	for _, element := range list {
 		size += prefixBytes + len(element)
 	}
-	return slices.Grow(b, size)
+	return slices.Grow(b, size+tailBytes)
 }
 
 func appendKeys(b []byte, keys [][]byte) []byte {

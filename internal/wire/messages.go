@@ -5,6 +5,7 @@
 package wire
 
 import (
+	"math"
 	"time"
 
 	"holdout/internal/cluster"
@@ -28,6 +29,7 @@ type Hello struct {
 	Sent uint64
 	// Unheard is the sites whose logs have not answered it lately. It is for status alone.
 	Unheard voting.HostSet
+	Heavy   bool // the probe is of the heavy stream, and travels on its lane
 }
 
 // Standing is a log's answer to Hello, and to a request that it cannot serve.
@@ -72,7 +74,8 @@ type Replies struct {
 	Stream    engine.StreamID
 	Number    uint64
 	Forgotten bool           // the stream is unknown: none of its batches will execute from now on
-	Replies   []engine.Reply // commands past the last of these have not run: see engine.RunBatch
+	Replies   []engine.Reply // one for each command of the form of the batch that ran
+	Heavy     bool           // as the batch was
 }
 
 // Read asks the leader to vouch for a position and have Keys read there.
@@ -82,6 +85,9 @@ type Read struct {
 	Term voting.Term // only its leader may serve the read, since that is the term which the gateway confirms
 	Keys [][]byte
 	Scan *Scan // instead of Keys
+	// Limits is the longest value wanted for each key. It is empty if none is.
+	Limits []uint32
+	Heavy  bool // it goes behind light work, and its answers take the Heavy lane
 }
 
 // Confirm asks a log or a witness for its term. It is one round of a voting.ReadQuorum.
@@ -109,6 +115,22 @@ type Fetch struct {
 	Keys    [][]byte
 	Slots   []uint32 // the asker's number for each key, returned as it is
 	Scan    *Scan
+	// Abridge asks for the abridged record (see engine.Abridge) in place of each
+	// value that is longer than its key's limit. A limit that is left out is zero.
+	Abridge bool
+	Limits  []uint32
+	Heavy   bool // as in Read
+}
+
+// Limit is the longest value that is wanted for key number i.
+func (m *Fetch) Limit(i int) int {
+	switch {
+	case !m.Abridge:
+		return math.MaxInt
+	case i < len(m.Limits):
+		return int(m.Limits[i])
+	}
+	return 0
 }
 
 // Fetched answers a Fetch. A leader that cannot route a Read sends a Failure too.

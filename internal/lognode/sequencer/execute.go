@@ -13,6 +13,7 @@ type entry struct {
 	sweeps        []*sweep
 	swaps         []*Swap
 	replayedBytes int // of replies that are not among the effects
+	heavyBytes    int // what it weighs at the least, if it is of a heavy job
 
 	data    []byte // nil until it is sealed
 	effects []engine.Effect
@@ -26,6 +27,8 @@ type answer struct {
 	to      cluster.Process
 	message wire.Message
 }
+
+func (e *entry) empty() bool { return e.data == nil && len(e.answers)+len(e.sweeps)+len(e.swaps) == 0 }
 
 func (s *Sequencer) entryFull() bool {
 	return s.executor.Size()+s.open.replayedBytes >= s.limits.EntryBytes
@@ -81,7 +84,7 @@ func (s *Sequencer) run(j *job) {
 		s.open.replayedBytes += requestOverhead + engine.Array(replies...).Size()
 	}
 	s.open.answers = append(s.open.answers, answer{j.from, &wire.Replies{
-		Stream: j.batch.Stream, Number: j.batch.Number, Forgotten: outcome == engine.Forgotten, Replies: replies,
+		Stream: j.batch.Stream, Number: j.batch.Number, Forgotten: outcome == engine.Forgotten, Replies: replies, Heavy: j.batch.Heavy,
 	}})
 }
 
@@ -90,7 +93,8 @@ func (s *Sequencer) run(j *job) {
 func (s *Sequencer) propose() bool {
 	e := &s.open
 	if e.data == nil {
-		if len(e.answers) == 0 && len(e.sweeps) == 0 && !s.timeIsDue {
+		if e.empty() && !s.timeIsDue {
+			e.heavyBytes = 0 // its job was a stray copy
 			return false
 		}
 		size := s.executor.Size()
@@ -107,6 +111,9 @@ func (s *Sequencer) propose() bool {
 		sweep.proposed(index)
 	}
 	proposed := entry{answers: e.answers, swaps: e.swaps, writes: e.writes, index: index, at: s.now.Now, bytes: len(e.data) + e.replayedBytes}
+	if e.heavyBytes > 0 {
+		s.heavy.underWay = append(s.heavy.underWay, slice{index, max(e.heavyBytes, proposed.bytes)})
+	}
 	s.unreleased = append(s.unreleased, proposed)
 	s.unreleasedBytes += proposed.bytes
 	s.open, s.proposedAt, s.timeIsDue = entry{}, s.now.Now, false

@@ -51,13 +51,19 @@ func (s *Sequencer) ask(j *job, numbers []uint32) {
 	clear(keys)
 	s.asking = keys
 	for _, share := range shares {
+		request := &wire.Fetch{ID: s.nextFetch, At: j.asOf, Keys: share.Keys, Abridge: true, Heavy: j.queue.heavy}
 		for i, slot := range share.Slots {
-			share.Slots[i] = numbers[slot]
+			if share.Slots[i] = numbers[slot]; j.fetched.Limits() != nil {
+				request.Limits = append(request.Limits, j.fetched.Limit(numbers[slot]))
+			}
 		}
-		request := &wire.Fetch{ID: s.nextFetch, At: j.asOf, Keys: share.Keys}
-		s.fetches[request.ID] = &fetch{job: j, store: share.Store, request: request, numbers: share.Slots, sentAt: s.now.Now, patience: firstPatience}
+		f := &fetch{job: j, store: share.Store, request: request, numbers: share.Slots, sentAt: s.now.Now, patience: lastPatience}
+		if !request.Heavy {
+			f.patience = firstPatience
+			s.fetchingKeys += len(share.Keys)
+		}
+		s.fetches[request.ID] = f
 		s.nextFetch++
-		s.fetchingKeys += len(share.Keys)
 		j.awaited++
 		s.world.Send(share.Store, request)
 	}
@@ -68,7 +74,9 @@ func (s *Sequencer) onFetched(m *wire.Fetched) {
 	if f == nil {
 		return
 	}
-	s.lastAnswers[f.store] = lastAnswer{m.ID, s.now.Now}
+	if !f.request.Heavy {
+		s.lastAnswers[f.store] = lastAnswer{m.ID, s.now.Now}
+	}
 	j, keys := f.job, f.request.Keys
 	switch {
 	case m.TooLarge && len(keys) > 1:
@@ -91,8 +99,10 @@ func (s *Sequencer) onFetched(m *wire.Fetched) {
 
 func (s *Sequencer) closeFetch(f *fetch) {
 	delete(s.fetches, f.request.ID)
-	s.fetchingKeys -= len(f.request.Keys)
-	if f.job.awaited--; f.job.awaited == 0 {
+	if f.job.awaited--; f.request.Heavy {
+		return
+	}
+	if s.fetchingKeys -= len(f.request.Keys); f.job.awaited == 0 {
 		s.answered = append(s.answered, f.job)
 	}
 }

@@ -89,8 +89,10 @@ func TestLargeValuesAreFetchedInPartsOrRefused(t *testing.T) {
 	}
 	s.pass(2 * TickEvery)
 
-	s.want(s.do("EXISTS "+strings.Join(keys[:15], " ")), 15)
-	if reply := s.do("DEL " + strings.Join(keys, " ")); reply.Kind != engine.KindError {
+	if reply := s.do("MGET " + strings.Join(keys[:15], " ")); len(reply.Items) != 15 || len(reply.Items[14].Text) != 1000 {
+		t.Fatalf("values that fit were answered %+v", reply)
+	}
+	if reply := s.do("MGET " + strings.Join(keys, " ")); reply.Kind != engine.KindError {
 		t.Fatalf("it fetched twice its limit, and answered %+v", reply)
 	}
 	s.want(s.do("EXISTS k0 k39"), 2)

@@ -1,6 +1,7 @@
 package sequencer
 
 import (
+	"slices"
 	"sort"
 
 	"holdout/internal/engine"
@@ -104,7 +105,7 @@ func (s *Sequencer) shed() {
 
 func (s *Sequencer) movePin() {
 	pin := s.now.Routes.Applied
-	for _, q := range s.queues {
+	for _, q := range slices.Concat(s.queues, s.heavy.queues) {
 		for _, j := range q.jobs {
 			if j.fetched != nil {
 				pin = min(pin, j.asOf)

@@ -65,8 +65,10 @@ func (s *Sequencer) startOver(j *job) {
 	if j.listed == nil {
 		j.listed = List(new(wire.Batch(j.batch)))
 	}
-	j.fetched, j.namedKeys = j.listed.named, len(j.listed.numbers)
-	s.aheadKeys += j.namedKeys
+	if j.fetched = j.listed.named; !j.queue.heavy {
+		j.namedKeys = len(j.listed.numbers)
+		s.aheadKeys += j.namedKeys
+	}
 	j.asOf = max(s.pin, s.now.Routes.Applied)
 }
 

@@ -19,6 +19,7 @@ type queue struct {
 	stream engine.StreamID
 	sweep  *sweep // instead of a stream
 	swap   *Swap  // likewise
+	heavy  bool   // see heavyWork
 	jobs   []*job
 }
 
@@ -66,7 +67,10 @@ func (j *job) first() bool { return j.queue.jobs[0] == j }
 // enqueueBatch ignores a batch that is waiting already. One that has executed
 // is queued like any other: the engine knows it, and replays its replies.
 func (s *Sequencer) enqueueBatch(from cluster.Process, b *Listed, size int) {
-	q := s.queueOf(b.Stream)
+	if b.Heavy && s.heavy.queuedBytes >= s.limits.HeavyQueuedBytes {
+		return // to hold it back would hold back light batches too; the gateway will send it again
+	}
+	q := s.queueOf(b.Stream, b.Heavy)
 	at, waiting := slices.BinarySearchFunc(q.jobs, b.Number, func(j *job, number uint64) int {
 		return cmp.Compare(j.batch.Number, number)
 	})
@@ -75,29 +79,42 @@ func (s *Sequencer) enqueueBatch(from cluster.Process, b *Listed, size int) {
 	}
 }
 
-func (s *Sequencer) queueOf(stream engine.StreamID) *queue {
-	for _, q := range s.queues {
+// accountOf gives the queues of one kind of work, and the bytes in them.
+func (s *Sequencer) accountOf(heavy bool) (queues *[]*queue, bytes *int) {
+	if heavy {
+		return &s.heavy.queues, &s.heavy.queuedBytes
+	}
+	return &s.queues, &s.queuedBytes
+}
+
+func (s *Sequencer) queueOf(stream engine.StreamID, heavy bool) *queue {
+	queues, _ := s.accountOf(heavy)
+	for _, q := range *queues {
 		if q.sweep == nil && q.swap == nil && q.stream == stream {
 			return q
 		}
 	}
-	return &queue{stream: stream}
+	return &queue{stream: stream, heavy: heavy}
 }
 
 func (s *Sequencer) enqueue(at int, j *job) {
+	queues, bytes := s.accountOf(j.queue.heavy)
 	if len(j.queue.jobs) == 0 {
-		s.queues = append(s.queues, j.queue)
+		*queues = append(*queues, j.queue)
 	}
 	j.queue.jobs = slices.Insert(j.queue.jobs, at, j)
-	s.queuedBytes += requestOverhead + j.bytes
-	s.unfetched = append(s.unfetched, j)
+	*bytes += requestOverhead + j.bytes
+	if !j.queue.heavy {
+		s.unfetched = append(s.unfetched, j)
+	}
 }
 
 // dequeue removes a queue's first job.
 func (s *Sequencer) dequeue(q *queue) {
 	j := q.jobs[0]
 	q.jobs[0], q.jobs = nil, q.jobs[1:]
-	s.queuedBytes -= requestOverhead + j.bytes
+	_, bytes := s.accountOf(q.heavy)
+	*bytes -= requestOverhead + j.bytes
 	s.forgetFetched(j)
 	j.done = true
 }

@@ -153,8 +153,8 @@ func (r *rig) answerTo(q answer, at voting.Index) answer {
 	}
 	f := q.message.(*wire.Fetch)
 	fetched, bytes := &wire.Fetched{ID: f.ID, At: at}, 0
-	for _, key := range f.Keys {
-		value := state[string(key)].Value
+	for i, key := range f.Keys {
+		value, _ := engine.Abridge(key, state[string(key)].Value, f.Limit(i))
 		fetched.Values, bytes = append(fetched.Values, value), bytes+len(value)
 	}
 	if bytes > r.storeLimit && len(f.Keys) > 1 {

@@ -18,6 +18,7 @@
 // which records it needs, takes what it can from overlay.go, and has fetch.go
 // ask the stores for the rest. execute.go runs it, proposes it and answers it.
 // Expiry (sweep.go) and changes of layout (layout.go) take the same way.
+// heavy.go keeps costly jobs behind the rest.
 // uptime.go keeps the clock by which ids are forgotten.
 package sequencer
 
@@ -56,6 +57,8 @@ type Limits struct {
 	CachedBytes       int           // of overlay kept though the stores have it, so that hot keys need no fetch
 	OverlayBytes      int           // of overlay in all
 	StoreLag          time.Duration // from proposing an entry until the stores have it; reads wait this long
+	HeavyQueuedBytes  int           // like QueuedBytes, of heavy jobs
+	HeavyBytes        int           // of their entries that the stores lack; passed by at most one
 	Nominees          int           // in one sweep
 }
 
@@ -72,6 +75,8 @@ func DefaultLimits() Limits {
 		CachedBytes:       8 << 20,
 		OverlayBytes:      128 << 20,
 		StoreLag:          750 * time.Millisecond,
+		HeavyQueuedBytes:  256 << 20,
+		HeavyBytes:        1 << 20,
 		Nominees:          8192,
 	}
 }
@@ -124,6 +129,7 @@ type Sequencer struct {
 	queues        []*queue // those that have jobs, in the order of their turns
 	registrations []answer
 	queuedBytes   int
+	heavy         heavyWork
 
 	unfetched    []*job // that have not had a round of fetches, oldest first
 	answered     []*job // that have had one, and may need another
@@ -190,7 +196,7 @@ func (s *Sequencer) Receive(from cluster.Process, m wire.Message, size int) {
 	}
 }
 
-// Step does what the inputs so far allow, up to one entry's worth. It reports
+// Step does what the inputs so far allow, up to one entry of light work and one of heavy. It reports
 // whether another Step might do more.
 func (s *Sequencer) Step(now Conditions) (again bool) {
 	s.now = now
@@ -202,14 +208,19 @@ func (s *Sequencer) Step(now Conditions) (again bool) {
 		return false
 	}
 	s.executor.Advance(now.LogTime)
-	if s.open.data == nil && !now.Frozen && !s.storesLag() {
+	running := !now.Frozen && !s.storesLag()
+	if running && s.open.data == nil {
 		s.execute()
 	}
 	full := s.open.data != nil || s.entryFull()
 	if full || !now.Gathering {
-		return s.propose() && full
+		again = s.propose() && full
 	}
-	return false
+	if running && s.open.empty() && s.executeHeavy() {
+		s.propose()
+		return true
+	}
+	return again
 }
 
 // Tick does what depends on the passing of time. A Step must follow.

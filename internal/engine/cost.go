@@ -1,0 +1,144 @@
+package engine
+
+import "fmt"
+
+// What a command costs, in bytes: those that it carries, a charge for each command and
+// key in it, and the stored values that it reads. Whatever it copies, logs or returns
+// is one of those. The first two parts show in the command. The third does not, so a
+// command is given a limit on the length of a value, and is paid for up to that.
+//
+// Invariant: no value longer than its limit is fetched, copied or returned for a command.
+// A command that meets one is deferred: it has no effect, and its reply says what it needs.
+
+// The charges make a small command weigh about as much as the work of its bytes in a large one.
+const (
+	commandCost = 96
+	keyCost     = 32
+)
+
+// Cost is the part of a command's cost that shows in the command.
+type Cost struct {
+	Fixed  int // in bytes
+	Values int // how many stored values it reads; their lengths come on top
+}
+
+// Cost takes time in proportion to the number of keys.
+func (c Command) Cost() Cost {
+	cost := Cost{Fixed: c.Size()}
+	c.eachPart(func(o operation) {
+		cost.Fixed += commandCost + keyCost*o.keys.left
+		if o.readsValues() {
+			cost.Values += o.keys.left
+		}
+	})
+	return cost
+}
+
+// eachPart visits the command and, if it is a transaction, the commands in it.
+func (c Command) eachPart(visit func(operation)) {
+	o := c.unpack()
+	visit(o)
+	for o.code == opExec && o.values.left > 0 {
+		visit(Command{body: o.values.bytes()}.unpack())
+	}
+}
+
+// readsValues reports whether a command needs its keys' values. All others go by their heads.
+func (o operation) readsValues() bool {
+	switch o.code {
+	case opGet, opMGet, opGetDel, opExpire, opPersist: // a new deadline rewrites the record
+		return true
+	}
+	return o.code == opSet && o.flags.has(flagGet)
+}
+
+// carried is the size of the values in a command. One that writes puts them into the log.
+func (c Command) carried() (size int) {
+	c.eachPart(func(o operation) {
+		for o.code != opExec && o.values.left > 0 {
+			size += len(o.values.bytes())
+		}
+	})
+	return size
+}
+
+// Limited is c with a limit on the length of each stored value that it reads.
+func (c Command) Limited(valueBytes int) Command {
+	c.limit = uint32(min(max(valueBytes, shortValueBytes), MaxValueBytes))
+	return c
+}
+
+// valueLimit is the longest value that c may read.
+func (c Command) valueLimit() int {
+	if c.limit == 0 {
+		return MaxValueBytes
+	}
+	return int(c.limit)
+}
+
+// Chained is c as a link in a chain, which is not zero. In a stream, the links behind
+// one that is deferred are deferred too, until the gateway knows of it: see RunBatch.
+func (c Command) Chained(chain uint64) Command {
+	c.chain = chain
+	return c
+}
+
+// Need is what a deferred command would have read. It is zero for one that only followed another.
+type Need struct{ Longest, Total int }
+
+const longestBits = 21 // hold MaxValueBytes
+
+func (n Need) reply() Reply {
+	return Reply{Kind: KindDeferred, Int: int64(n.Total)<<longestBits | int64(n.Longest)}
+}
+
+// Need is for a reply of KindDeferred.
+func (r Reply) Need() Need {
+	return Need{Longest: int(r.Int & (1<<longestBits - 1)), Total: int(min(max(r.Int>>longestBits, 0), MaxBytes))}
+}
+
+var (
+	// ReplyTooLarge answers a read whose reply would pass MaxBytes.
+	ReplyTooLarge = Error(fmt.Sprintf("ERR a command or MULTI may read up to %d bytes: split it", MaxBytes))
+	// ErrTooCostly refuses a command or a transaction that writes, and would pass MaxLogBytes.
+	ErrTooCostly   = fmt.Errorf("ERR a command or MULTI that writes may put up to %d bytes into the log, its reply included: split it", MaxLogBytes)
+	replyTooCostly = Error(ErrTooCostly.Error())
+)
+
+// meter counts the values that the running command reads.
+type meter struct {
+	Need
+	limit, most int  // on one value, and on all
+	short       bool // it has been denied a value
+}
+
+// valueOf gives an item's value if the command may have it. If not, the command goes on
+// without, so that its whole need is known, and whatever it did is undone afterwards.
+func (m *meter) valueOf(it item) (value []byte, ok bool) {
+	m.Longest, m.Total = max(m.Longest, it.length), m.Total+it.length
+	if m.short = m.short || it.length > m.limit || m.Total > m.most || it.abridged(); m.short {
+		return nil, false
+	}
+	return it.value, true
+}
+
+// metered runs a command whole or not at all. What it reads, writes and returns may
+// come to most bytes. Past that, a read is deferred if it could be evaluated elsewhere.
+func (m *machine) metered(c Command, most int) Reply {
+	m.meter = meter{limit: c.valueLimit(), most: most}
+	before := m.changes.save()
+	reply := m.execute(c)
+	need := m.meter.Need
+	need.Total = max(need.Total, reply.Size()+m.changes.size-before.size)
+	if !m.meter.short && need.Total <= most {
+		return reply
+	}
+	m.changes.rollBack(before)
+	switch {
+	case !c.ReadOnly() && need.Total > most:
+		return replyTooCostly
+	case need.Total > MaxBytes:
+		return ReplyTooLarge
+	}
+	return need.reply()
+}

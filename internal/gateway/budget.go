@@ -1,0 +1,160 @@
+package gateway
+
+import (
+	"math/bits"
+	"time"
+)
+
+const (
+	// quantum is the least that a connection is granted in its turn, so that it gets a few small commands at a time.
+	quantum = 1 << 10
+	// sizeClasses of claims begin at a quantum, and each is for four times the cost of the one before.
+	sizeClasses = 10
+)
+
+// rates are those of a budget, in bytes of cost a second, but for burst.
+type rates struct {
+	least, usual, most float64
+	burst              float64       // what it saves up while nobody waits
+	tolerance          time.Duration // the delay of light work at which it slows down
+}
+
+// budget meters one kind of work into the cluster, and shares it out when more is wanted.
+//
+// Commands are paid for before they leave. Claims of about the same size take turns by
+// connection, and each size that is waiting gets an equal part of the rate. So a command
+// never waits behind a much larger one, and a connection that wants a lot waits for its own turns.
+type budget struct {
+	*rates
+	rate    float64
+	tokens  float64
+	filled  time.Duration // when tokens were last added
+	classes [sizeClasses]sizeClass
+	claims  int  // in all classes
+	limited bool // a claim has had to wait since the last adjustment
+}
+
+type sizeClass struct {
+	claims queue[claim]
+	saved  float64 // towards the first
+}
+
+// claim is a connection's place in line. It lapses with the ticket of the request that it is for.
+type claim struct {
+	ticket
+	bytes int
+}
+
+// take reports whether the ticket's connection has been credited with so many bytes. If not, it will be.
+func (b *budget) take(t ticket, bytes int, now time.Duration) bool {
+	if b.claims == 0 {
+		if b.fill(now); b.tokens >= float64(bytes) {
+			b.tokens -= float64(bytes)
+			t.pipeline.credit += bytes
+			return true
+		}
+	}
+	bytes = max(bytes, quantum)
+	b.classes[min((bits.Len(uint(bytes-1)/quantum)+1)/2, sizeClasses-1)].claims.push(claim{t, bytes})
+	b.claims++
+	b.limited = true
+	return false
+}
+
+func (b *budget) fill(now time.Duration) {
+	b.tokens += b.rate * (now - b.filled).Seconds()
+	if b.filled = now; b.claims == 0 {
+		b.tokens = min(b.tokens, b.burst)
+	}
+}
+
+// serve grants what has been saved up. A connection that is granted its claim may make the next at once.
+func (b *budget) serve(now time.Duration) {
+	if b.claims == 0 {
+		return
+	}
+	for b.fill(now); b.claims > 0 && b.tokens >= 1; {
+		waiting := 0
+		for i := range b.classes {
+			waiting += min(b.classes[i].claims.len(), 1)
+		}
+		part := b.tokens / float64(waiting)
+		b.tokens = 0
+		for i := range b.classes {
+			if c := &b.classes[i]; c.claims.len() > 0 && waiting > 0 {
+				waiting--
+				c.saved += part
+				b.grant(c)
+			}
+		}
+	}
+}
+
+func (b *budget) grant(c *sizeClass) {
+	for c.claims.len() > 0 {
+		first := *c.claims.first()
+		r := first.request()
+		if r != nil && c.saved < float64(first.bytes) {
+			return
+		}
+		c.claims.pop()
+		if b.claims--; r != nil {
+			c.saved -= float64(first.bytes)
+			r.claiming = false
+			first.pipeline.credit += first.bytes
+			first.pipeline.advance()
+		}
+	}
+	b.tokens, c.saved = b.tokens+min(c.saved, b.burst), 0
+	c.claims.shrink()
+}
+
+// adjust slows down while light work is being delayed, and speeds up while more is
+// wanted and it is not. Whichever link, disk or core the work fills, the delay shows it.
+func (b *budget) adjust(delay time.Duration) {
+	const backOff, speedUp = 0.7, 1.1
+	switch {
+	case delay > b.tolerance:
+		b.rate *= backOff
+	case b.limited || b.rate < b.usual:
+		b.rate *= speedUp
+	default:
+		b.rate = max(b.rate/speedUp, b.usual)
+	}
+	b.rate, b.limited = min(max(b.rate, b.least), b.most), b.claims > 0
+}
+
+const (
+	adjustEvery = 100 * time.Millisecond
+	// floorMemory is how long the shortest round trip of a path counts, at the least.
+	floorMemory = 15 * time.Second
+)
+
+// delayMeter tells how much longer a path's answers take than they do at best.
+type delayMeter struct {
+	floors  [2]time.Duration // the shortest in this period of floorMemory, and in the one before; zero for none
+	began   time.Duration    // this period
+	total   time.Duration    // of the samples since the last reading
+	samples int
+}
+
+func (d *delayMeter) observe(sample, now time.Duration) {
+	if now-d.began > floorMemory {
+		d.floors, d.began = [2]time.Duration{0, d.floors[0]}, now
+	}
+	for i, floor := range d.floors {
+		if floor == 0 || sample < floor {
+			d.floors[i] = sample
+		}
+	}
+	d.total, d.samples = d.total+sample, d.samples+1
+}
+
+// read gives the mean delay since it was last called, or that of the oldest unanswered request if that is longer.
+func (d *delayMeter) read(oldest time.Duration) time.Duration {
+	mean := d.total / time.Duration(max(d.samples, 1))
+	if d.total, d.samples = 0, 0; d.floors[1] == 0 {
+		return 0
+	}
+	return max(mean, oldest) - d.floors[1]
+}

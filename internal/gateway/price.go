@@ -1,0 +1,150 @@
+package gateway
+
+import (
+	"time"
+
+	"holdout/internal/engine"
+)
+
+// What a request is charged (see engine.Cost), and what follows from that:
+//
+//	up to freeBytes, and alone on its connection   it leaves at once
+//	up to ordinaryBytes                            it waits for the budget of ordinary commands
+//	more                                           it waits for the budget of large ones
+//	more than heavyBytes                           and then it takes a heavy path
+//
+// The heavy paths have a lane, a stream, a queue at the leader and a worker at each store to themselves.
+const (
+	freeBytes     = 512
+	ordinaryBytes = 2 << 10
+	heavyBytes    = 64 << 10
+
+	// The lengths of stored values are guessed from the connection's recent ones. A guess
+	// that is too low costs that connection a round trip, and one too high some of its share.
+	leastGuess    = 128
+	loneGuess     = 2 << 10 // in all, and without charge, for a command that is alone
+	mostGuess     = 2 * engine.MaxValueBytes
+	guessHalfLife = 250 * time.Millisecond
+
+	// scanKeyBytes is charged beforehand for each key that a SCAN asks for.
+	scanKeyBytes = 64
+)
+
+// The kinds of work, each of which has a budget.
+const (
+	ordinaryWrites = iota
+	largeWrites
+	ordinaryReads
+	largeReads
+	kindsOfWork
+)
+
+// defaultRates never hold ordinary commands under twice a gateway's third of the peak. Large ones
+// may be slowed to what gets the largest through within the deadline, and thin links can carry.
+var defaultRates = [kindsOfWork]rates{
+	ordinaryWrites: {least: 24 << 20, usual: 48 << 20, most: 256 << 20, burst: 2 << 20, tolerance: 20 * time.Millisecond},
+	largeWrites:    {least: 1 << 20, usual: 8 << 20, most: 64 << 20, burst: 256 << 10, tolerance: 10 * time.Millisecond},
+	ordinaryReads:  {least: 64 << 20, usual: 128 << 20, most: 1 << 30, burst: 2 << 20, tolerance: 20 * time.Millisecond},
+	largeReads:     {least: 4 << 20, usual: 64 << 20, most: 256 << 20, burst: 256 << 10, tolerance: 10 * time.Millisecond},
+}
+
+// price is a request's for one dispatch. The zero value is none.
+type price struct {
+	bytes int
+	heavy bool
+	free  bool
+}
+
+// quote sets the price of the next request, and the limit on the values that it may read.
+func (p *pipeline) quote(r *request) {
+	if r.scan != nil { // even an empty page may take a store through all its partitions
+		r.price = price{bytes: max(heavyBytes, r.scan.Limit*scanKeyBytes), heavy: true}
+		return
+	}
+	alone, values := p.next == p.requests.head, r.cost.Values
+	limit, bytes := 0, r.cost.Fixed
+	switch {
+	case r.need.Total > 0:
+		limit, bytes = 2*r.need.Longest, bytes+r.need.Total // the values may grow meanwhile
+	case values > 0:
+		limit = min(max(2*p.expected, leastGuess), engine.MaxValueBytes, mostGuess/values)
+		if bytes += values * limit; alone {
+			limit = max(limit, loneGuess/values)
+		}
+	}
+	if values > 0 {
+		r.command = r.command.Limited(limit)
+	}
+	r.price = price{bytes: bytes, heavy: max(bytes, values*limit) > heavyBytes, free: alone && bytes <= freeBytes && p.credit >= 0}
+}
+
+// pay reports whether the next request may leave. If not, the pipeline is advanced when it may.
+func (p *pipeline) pay(r *request, streamed bool) bool {
+	if !r.price.free {
+		kind := ordinaryReads
+		if streamed {
+			kind = ordinaryWrites
+		}
+		if r.price.bytes > ordinaryBytes {
+			kind++
+		}
+		if owed := r.price.bytes - p.credit; owed > 0 {
+			r.claiming = !p.relay.budgets[kind].take(p.ticket(r), owed, p.relay.now)
+		}
+		if r.claiming {
+			return false
+		}
+		p.credit -= r.price.bytes
+		if r.price.bytes > ordinaryBytes {
+			p.relay.timeUntil = p.relay.now + time.Second
+		}
+	}
+	p.flying += r.price.bytes
+	p.spent += r.price.bytes
+	return true
+}
+
+// settleUp charges what a reply cost beyond its price, and learns the lengths of the connection's values from it.
+func (p *pipeline) settleUp(r *request, reply engine.Reply, size int) {
+	if more := size - r.price.bytes; more > 0 && !r.price.free {
+		p.credit, p.spent = p.credit-more, p.spent+more
+	}
+	if r.cost.Values > 0 {
+		p.expect(reply.Longest())
+	}
+}
+
+func (p *pipeline) expect(length int) {
+	if now := p.relay.now; length >= p.expected || now-p.expectedAt >= guessHalfLife {
+		p.expected, p.expectedAt = max(length, p.expected/2), now
+	}
+}
+
+// deferred takes back a command that met longer values than it had paid for, and all behind it.
+// In a stream those are of its chain, so none of them will run. r is nil if it has been given up.
+func (p *pipeline) deferred(r *request, need engine.Need) {
+	if r != nil && need.Total > 0 {
+		r.need = need
+	}
+	p.expect(need.Longest)
+	p.relay.counts.Deferred++
+	for n := p.requests.head; n < p.next; n++ {
+		p.requests.at(n).sent = false
+	}
+	p.writes = 0
+	p.rewind()
+}
+
+// probeEvery is how often the light stream is timed after a large command, if it has nothing to carry.
+const probeEvery = 50 * time.Millisecond
+
+// adjustBudgets goes by the worse of the two light paths, since a store that is slow to write delays reads.
+func (r *relay) adjustBudgets() {
+	delay := max(r.stream.delay.read(r.stream.waited()), r.reads.delay.read(r.reads.waited()))
+	for kind := range r.budgets {
+		r.budgets[kind].adjust(delay)
+	}
+}
+
+// forgetFloors is for when the shortest round trip may have changed.
+func (r *relay) forgetFloors() { r.stream.delay, r.reads.delay = delayMeter{}, delayMeter{} }
