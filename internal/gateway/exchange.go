@@ -33,7 +33,7 @@ func (p *pipeline) awaitAnswer(number uint64) {
 func (p *pipeline) push(message []byte) {
 	p.relay.lock()
 	defer p.relay.unlock()
-	p.emit(append(p.out.open, message...))
+	p.emit(&request{text: message})
 	p.relay.touch(p)
 }
 
