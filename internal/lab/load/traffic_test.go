@@ -50,10 +50,10 @@ func TestFloor(t *testing.T) {
 		leader        string
 		writes, reads [3]float64
 	}{
-		{topology.Sites(), entries, "chi", [3]float64{40, 42, 68}, [3]float64{18, 20, 46}},
-		{[]string{"ash", "chi", "sjc", "sea"}, entries, "chi", [3]float64{62, 64, 90}, [3]float64{18, 20, 46}},
-		{[]string{"ash", "sea"}, entries, "ash", [3]float64{72, 104, 126}, [3]float64{6, 38, 60}},
-		{[]string{"sea"}, entries, "sea", [3]float64{90, 56, 54}, [3]float64{62, 28, 26}},
+		{topology.Sites(), entries, "chi", [3]float64{40, 42, 68}, [3]float64{36, 26, 46}},
+		{[]string{"ash", "chi", "sjc", "sea"}, entries, "chi", [3]float64{62, 64, 90}, [3]float64{42, 28, 46}},
+		{[]string{"ash", "sea"}, entries, "ash", [3]float64{72, 104, 126}, [3]float64{42, 38, 60}},
+		{[]string{"sea"}, entries, "sea", [3]float64{90, 56, 54}, [3]float64{62, 28, 28}},
 		{[]string{"sea"}, []string{"sea"}, "sea", [3]float64{62, 28, 26}, [3]float64{62, 28, 26}},
 	} {
 		f := FloorOf(c.voters, c.panel, entries, topology.RoundTrip)
