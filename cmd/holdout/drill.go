@@ -107,6 +107,9 @@ func (f *drillFlags) publish(cmd *cobra.Command, results []*drill.Result) error 
 			fmt.Fprintln(cmd.OutOrStdout(), r.Headline())
 		}
 	}
+	if !f.asJSON {
+		fmt.Fprint(cmd.OutOrStdout(), drill.LossTable(results))
+	}
 	var html bytes.Buffer
 	if err := page.Write(&html, results); err != nil {
 		return err

@@ -32,7 +32,7 @@ func (t *Trial) MustServe(what string, span Span, entries ...string) {
 	t.owe(func() {
 		var longest time.Duration
 		for _, entry := range t.timeline.orAll(entries) {
-			gap := t.timeline.longestGap(entry, span)
+			gap := t.timeline.LongestGap(entry, span)
 			if longest = max(longest, gap.To-gap.From); gap.To-gap.From > ResumeWithin {
 				t.docket.breach(Resumes, "gap", "%s: no write was acknowledged at %s from %v", what, entry, gap)
 			}

@@ -152,9 +152,9 @@ func (t *Timeline) writeTicks(entry string, s Span) []*tick {
 	return nil
 }
 
-// longestGap is the longest part of a span without an acknowledged write. It
+// LongestGap is the longest part of a span without an acknowledged write. It
 // overlooks gaps inside one tick.
-func (t *Timeline) longestGap(entry string, s Span) (longest Span) {
+func (t *Timeline) LongestGap(entry string, s Span) (longest Span) {
 	last := s.From
 	until := func(next time.Duration) {
 		if next-last > longest.To-longest.From {

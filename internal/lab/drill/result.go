@@ -26,6 +26,7 @@ type Result struct {
 	// Troubles are processes that crashed, steps that failed, and unmet expectations.
 	Troubles []string `json:"troubles,omitempty"`
 	Aims     []Aim    `json:"aims"`
+	Losses   []Loss   `json:"losses,omitempty"`
 	Folder   string   `json:"folder,omitempty"` // with the data and logs of a drill that failed
 
 	Faults []Note   `json:"faults"`

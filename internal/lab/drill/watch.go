@@ -84,7 +84,11 @@ func (w *watch) hear(status *lognode.Status, during check.Span, known []lognode.
 	for _, e := range status.Events {
 		same := func(k lognode.Event) bool { return k.Time.Equal(e.Time) && k.Text == e.Text }
 		if len(w.events) < maxEvents && !slices.ContainsFunc(known, same) {
-			w.events = append(w.events, Note{At: now, Text: status.Site + ": " + e.Text})
+			at := now
+			if age := time.Since(e.Time); 0 < age && age < leaderSilence { // or else the site's clock is wrong
+				at -= age
+			}
+			w.events = append(w.events, Note{At: at, Text: status.Site + ": " + e.Text})
 		}
 	}
 	if !status.Writable {
