@@ -53,7 +53,10 @@ func (m *machine) actOnDue(key []byte) {
 }
 
 // Urgent reports whether a client waits for the effect's Due: it is the expiry
-// of an open hold, which must not queue behind a backlog of old keys.
+// of an open hold, which must not queue behind a backlog of old keys. A hold with
+// very long names is not urgent, or a crowd of those would hold up all the others.
 func Urgent(e Effect) bool {
-	return e.Due != 0 && len(e.Key) > 0 && e.Key[0] == NamespaceID && len(e.Value) > 0 && state(e.Value[0]) == stateHeld
+	const largeHoldBytes = 480 // 400 of names, and the rest of the record
+	return e.Due != 0 && len(e.Key) > 0 && e.Key[0] == NamespaceID && len(e.Value) > 0 && state(e.Value[0]) == stateHeld &&
+		len(e.Key)+len(e.Value) <= largeHoldBytes
 }

@@ -109,7 +109,10 @@ func (r *replica) writeBatch(b *batch) error {
 	r.due.mu.Lock()
 	defer r.due.mu.Unlock()
 	for _, d := range b.dues {
-		r.due.cleanBefore[d.queue] = min(r.due.cleanBefore[d.queue], d.due)
+		b.scratch = appendDueKey(b.scratch[:0], d.queue, d.due, nil)
+		if cleanBefore := &r.due.cleanBefore[d.queue]; bytes.Compare(b.scratch, *cleanBefore) < 0 {
+			*cleanBefore = bytes.Clone(b.scratch)
+		}
 	}
 	defer r.unflushed.Store(true)
 	return b.pebble.Commit(pebble.NoSync)

@@ -8,6 +8,7 @@ import (
 
 	"holdout/internal/cluster"
 	"holdout/internal/engine"
+	"holdout/internal/wire"
 )
 
 // queue is one part of the index of what is due. An expired hold keeps someone
@@ -24,9 +25,11 @@ const (
 
 const (
 	maxNominees = 1 << 16
-	// maxStalePerPass bounds the time for which a pass through one queue keeps
-	// the other queues, and the writer, waiting.
-	maxStalePerPass = 8192
+	// A slice of the index ends after so many entries, or bytes of their records. That
+	// bounds the time for which a search keeps the other one, and the writer, waiting.
+	sliceEntries, sliceBytes = 1024, 2 << 20
+	// nomineeBytes of their keys and holds make a slice of nominees, if sliceEntries do not.
+	nomineeBytes = 128 << 10
 	// sweepLookahead is how many live entries a sweep passes in search of stale ones.
 	sweepLookahead = 48
 )
@@ -46,127 +49,176 @@ func queueOf(path []byte, r record) queue {
 // time. It may go as soon as a layer shows that: after a crash the log brings
 // the same layer again.
 type dueIndex struct {
-	// mu keeps commits out of a pass, which could otherwise judge an entry stale
+	// mu keeps commits out of a slice of a pass, which could otherwise judge an entry stale
 	// and delete it just after it was written anew.
 	mu sync.Mutex
-	// cleanBefore is a time before which a queue is empty. Starting there spares
+	// cleanBefore is a key before which a queue is empty, or nil. Starting there spares
 	// each pass the Pebble tombstones that earlier passes left.
-	cleanBefore [queues]engine.Time
+	cleanBefore [queues][]byte
 }
 
-// pass is one search for keys that are due.
+// pass is one search for keys that are due. It deletes the stale entries that it meets.
 type pass struct {
-	view       *view
-	partitions cluster.PartitionSet
-	until      engine.Time
-	keys       [][]byte
-	seen       map[string]bool
-	unfinished bool // it stopped at maxStalePerPass
+	wire.Nominate
+	replica *replica
+	emit    func(keys [][]byte)
+	seen    map[string]bool // all that it has found
+	keys    [][]byte        // those not yet emitted
+	bytes   int             // theirs
+	deleted int
 }
 
-// nominate lists up to limit keys that are due, holds first, and deletes the
-// stale entries that it meets. It reports whether more of those may be left.
-func (r *replica) nominate(partitions cluster.PartitionSet, until engine.Time, limit int) (keys [][]byte, more bool, err error) {
-	return r.searchDue(partitions, until, limit, true)
+func queuesOf(holds bool) []queue {
+	if holds {
+		return []queue{holdQueue}
+	}
+	return []queue{keyQueue, restQueue}
 }
 
-// sweep deletes stale entries that have come due. Only the leader's site is
-// asked to nominate, so every store sweeps by itself.
+// nominate gives emit the keys that are due, a slice at a time. It acts on any error.
+func (r *replica) nominate(ask wire.Nominate, emit func(keys [][]byte)) {
+	ask.Until, ask.Limit = min(max(ask.Until, 0), never-1), min(ask.Limit, maxNominees)
+	p := &pass{Nominate: ask, replica: r, emit: emit, seen: map[string]bool{}}
+	for _, q := range queuesOf(ask.Holds) {
+		upTo := p.Limit
+		if q == keyQueue {
+			upTo /= 2 // the last queue gets its share
+		}
+		for from := p.searchIndex(q, nil, upTo); from != nil; {
+			from = p.searchIndex(q, from, upTo)
+		}
+		p.searchLayers(q, upTo)
+	}
+	p.flush()
+}
+
+// sweep deletes a slice of the stale entries that have come due, and reports whether more may
+// be left. Only the leader's site is asked to nominate, so every store sweeps by itself.
 //
 // It leaves out the layers, which have nothing to delete. While a store catches up they span
-// many seconds of the log's time, and most holds in them have come due: the writer would wait for that search.
-func (r *replica) sweep() (more bool) {
-	_, more, _ = r.searchDue(cluster.AllPartitions(), r.applied().time, sweepLookahead, false) // it has acted on any error
+// many seconds of the log's time, and most holds in them have come due.
+func (r *replica) sweep(holds bool) (more bool) {
+	for _, q := range queuesOf(holds) {
+		ask := wire.Nominate{Partitions: cluster.AllPartitions(), Until: min(max(r.applied().time, 0), never-1)}
+		p := &pass{Nominate: ask, replica: r, emit: func([][]byte) {}, seen: map[string]bool{}}
+		more = p.searchIndex(q, nil, sweepLookahead) != nil && p.deleted > 0 || more
+	}
 	return more
 }
 
-func (r *replica) searchDue(partitions cluster.PartitionSet, until engine.Time, limit int, layersToo bool) (keys [][]byte, more bool, err error) {
+// searchIndex goes through one slice of a queue, and returns where the next begins, or nil.
+func (p *pass) searchIndex(q queue, from []byte, upTo int) (next []byte) {
+	r := p.replica
 	r.due.mu.Lock()
 	defer r.due.mu.Unlock()
 	v, err := r.view(latest)
 	if err != nil {
-		return nil, false, err
-	}
-	defer v.close()
-
-	p := &pass{view: v, partitions: partitions, until: min(until, never-1), seen: map[string]bool{}}
-	limit = min(limit, maxNominees)
-	for q := range queues {
-		upTo := limit
-		if q == keyQueue {
-			upTo -= (limit - len(p.keys)) / 2 // the last queue gets its share
-		}
-		if err := p.searchIndex(q, upTo); err != nil {
-			return nil, false, r.check(err)
-		}
-		if layersToo {
-			p.searchLayers(q, upTo)
-		}
-	}
-	return p.keys, p.unfinished, nil
-}
-
-func (p *pass) searchIndex(q queue, upTo int) error {
-	r := p.view.replica
-	cleanBefore := &r.due.cleanBefore[q]
-	if *cleanBefore > p.until {
 		return nil
 	}
-	it, err := r.db.NewIter(&pebble.IterOptions{
-		LowerBound: appendDueKey(nil, q, *cleanBefore, nil),
-		UpperBound: appendDueKey(nil, q, p.until+1, nil),
-	})
+	defer v.close()
+	cleanBefore := &r.due.cleanBefore[q]
+	if *cleanBefore == nil {
+		*cleanBefore = appendDueKey(nil, q, 0, nil)
+	}
+	if from == nil {
+		from = *cleanBefore
+	}
+	rest := span{from, appendDueKey(nil, q, p.Until+1, nil)}
+	if bytes.Compare(rest.low, rest.high) >= 0 {
+		return nil
+	}
+	firstLeft, next, err := p.searchSlice(v, rest, upTo)
+	if r.check(err) != nil {
+		return nil
+	}
+	if bytes.Equal(from, *cleanBefore) {
+		*cleanBefore = firstLeft
+	}
+	return next
+}
+
+// searchSlice also gives a key before which it has left nothing in the span.
+func (p *pass) searchSlice(v *view, s span, upTo int) (firstLeft, next []byte, err error) {
+	r := p.replica
+	it, err := r.db.NewIter(&pebble.IterOptions{LowerBound: s.low, UpperBound: s.high})
 	if err != nil {
-		return err
+		return nil, nil, err
 	}
 	defer it.Close()
 	stale := r.db.NewBatch()
 	defer stale.Close()
 
-	firstLeft := p.until + 1
-	for ok := it.First(); ok; ok = it.Next() {
+	entries, size, ok := 0, 0, it.First()
+	for ; ok && len(p.seen) < upTo && entries < sliceEntries && size < sliceBytes; ok = it.Next() {
 		due, path := splitDueKey(it.Key())
-		if len(p.keys) >= upTo || stale.Count() >= maxStalePerPass {
-			firstLeft, p.unfinished = min(firstLeft, due), p.unfinished || len(p.keys) < upTo
-			break
-		}
-		current, err := p.view.get(path, p.view.replica.secret.Hash(keyOfPath(path)))
+		current, err := v.get(path, r.secret.Hash(keyOfPath(path)))
 		if err != nil {
-			return err
+			return nil, nil, err
 		}
+		entries, size = entries+1, size+len(current.value)
 		if current.due == 0 || max(current.due, 0) != due {
 			_ = stale.Delete(it.Key(), nil)
+			p.deleted++
 			continue
 		}
-		firstLeft = min(firstLeft, due)
-		p.add(path)
+		if p.add(path, current); firstLeft == nil {
+			firstLeft = bytes.Clone(it.Key())
+		}
+	}
+	end := s.high
+	if ok {
+		if end = bytes.Clone(it.Key()); len(p.seen) < upTo {
+			next = end
+		}
+	}
+	if firstLeft == nil {
+		firstLeft = end
 	}
 	if err := it.Error(); err != nil {
-		return err
+		return nil, nil, err
 	}
-	*cleanBefore = firstLeft
-	return stale.Commit(pebble.NoSync)
+	return firstLeft, next, stale.Commit(pebble.NoSync)
 }
 
 // searchLayers finds what came due before it even reached the index.
 func (p *pass) searchLayers(q queue, upTo int) {
-	for _, l := range p.view.snapshots() {
-		for i := 0; l.earliestDue <= p.until && i < len(l.dues) && len(p.keys) < upTo; i++ {
+	view, err := p.replica.view(latest)
+	if err != nil {
+		return
+	}
+	defer view.close()
+	for _, l := range view.snapshots() {
+		for i := 0; l.earliestDue <= p.Until && i < len(l.dues) && len(p.seen) < upTo; i++ {
 			v := &l.versions[l.dues[i]]
-			if v.due > p.until || queueOf(l.path(v), l.record(v)) != q {
+			if v.due > p.Until || queueOf(l.path(v), l.record(v)) != q {
 				continue
 			}
 			path := l.path(v)
-			if current, _ := p.view.recent(path, p.view.replica.secret.Hash(keyOfPath(path))); current.due == v.due {
-				p.add(path)
+			if current, _ := view.recent(path, p.replica.secret.Hash(keyOfPath(path))); current.due == v.due {
+				p.add(path, current)
 			}
 		}
 	}
 }
 
-func (p *pass) add(path []byte) {
-	if key := keyOfPath(path); p.partitions.Has(partitionOfPath(path)) && !p.seen[string(key)] {
-		p.seen[string(key)] = true
-		p.keys = append(p.keys, bytes.Clone(key))
+func (p *pass) add(path []byte, r record) {
+	key := keyOfPath(path)
+	if !p.Partitions.Has(partitionOfPath(path)) || p.seen[string(key)] {
+		return
 	}
+	p.seen[string(key)] = true
+	p.keys, p.bytes = append(p.keys, bytes.Clone(key)), p.bytes+len(key)
+	if isID(key) {
+		p.bytes += len(r.value) // it names the account that the sweep will write
+	}
+	if len(p.keys) >= sliceEntries || p.bytes >= nomineeBytes {
+		p.flush()
+	}
+}
+
+func (p *pass) flush() {
+	if len(p.keys) > 0 {
+		p.emit(p.keys)
+	}
+	p.keys, p.bytes = nil, 0
 }

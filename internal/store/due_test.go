@@ -22,17 +22,39 @@ func idEffect(i int, due engine.Time, open bool) engine.Effect {
 	return e
 }
 
-func (s *running) nominate(partitions cluster.PartitionSet, until engine.Time, limit int) [][]byte {
+// nominate asks for the holds, and then for the rest.
+func (s *running) nominate(partitions cluster.PartitionSet, until engine.Time, limit int) (keys [][]byte) {
 	s.await(s.log.last())
 	s.fetch(wire.Fetch{}) // a frame sent before the connection is up again may be lost
-	s.send(&wire.Nominate{Partitions: partitions, Until: until, Limit: limit})
-	select {
-	case answer := <-s.log.nominees:
-		return answer.Keys
-	case <-time.After(patience):
-		s.log.Fatal("no nominees came")
+	for _, holds := range []bool{true, false} {
+		s.send(&wire.Nominate{Partitions: partitions, Until: until, Limit: limit, Holds: holds})
+		for more := true; more; {
+			select {
+			case answer := <-s.log.nominees:
+				keys, more = append(keys, answer.Keys...), answer.More
+			case <-time.After(patience):
+				s.log.Fatal("no nominees came")
+			}
+		}
+	}
+	return keys
+}
+
+func (s *Server) nominees(partitions cluster.PartitionSet, until engine.Time, limit int) [][]byte {
+	r, err := s.serving()
+	if err != nil {
 		return nil
 	}
+	return r.allDue(partitions.Intersect(r.served()), until, limit)
+}
+
+// allDue is what a replica nominates of either kind.
+func (r *replica) allDue(partitions cluster.PartitionSet, until engine.Time, limit int) (keys [][]byte) {
+	for _, holds := range []bool{true, false} {
+		ask := wire.Nominate{Partitions: partitions, Until: until, Limit: limit, Holds: holds}
+		r.nominate(ask, func(slice [][]byte) { keys = append(keys, slice...) })
+	}
+	return keys
 }
 
 func (s *running) expectNominees(until engine.Time, want ...engine.Effect) {
@@ -101,7 +123,7 @@ func TestAFloodStarvesNeitherHoldsNorEachOther(t *testing.T) {
 	r.add(flood...)
 	s.awaitFlushed(r.add(hold))
 
-	got, count := s.nominate(s.owned(), 1000, 21), map[byte]int{}
+	got, count := s.nominate(s.owned(), 1000, 20), map[byte]int{}
 	for _, key := range got {
 		count[key[0]]++
 	}
@@ -113,7 +135,7 @@ func TestAFloodStarvesNeitherHoldsNorEachOther(t *testing.T) {
 func TestStaleEntriesGoThoughNobodyAsks(t *testing.T) {
 	r := newRig(t)
 	s := r.start("one/store-0")
-	const n = 2*maxStalePerPass + 10
+	const n = 16*sliceEntries + 10
 	var holds, deletions []engine.Effect
 	for i := range n {
 		holds = append(holds, idEffect(i, timeAt(10), true))

@@ -110,15 +110,8 @@ func (g *growth) storeUpTo(ids int) {
 
 // expire plays the leader's sweep, without its fetch of the nominees.
 func (g *growth) expire(effects []engine.Effect, now engine.Time) []engine.Effect {
-	for more := true; more; {
-		var keys [][]byte
-		var err error
-		if keys, more, err = g.replica.nominate(cluster.AllPartitions(), now, 200*idsPerEntry); err != nil {
-			g.Fatal(err)
-		}
-		for i := 0; i < len(keys) && !more; i++ {
-			effects = append(effects, engine.Effect{Key: keys[i]})
-		}
+	for _, key := range g.replica.allDue(cluster.AllPartitions(), now, 200*idsPerEntry) {
+		effects = append(effects, engine.Effect{Key: key})
 	}
 	return effects
 }

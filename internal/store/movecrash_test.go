@@ -128,7 +128,7 @@ func (s *shuffle) expectDues(store *running) {
 		}
 	}
 	var got []string
-	for _, key := range store.nominees(&wire.Nominate{Partitions: cluster.AllPartitions(), Until: never, Limit: maxNominees}) {
+	for _, key := range store.nominees(cluster.AllPartitions(), never, maxNominees) {
 		got = append(got, string(key))
 	}
 	slices.Sort(got)

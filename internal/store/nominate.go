@@ -20,19 +20,26 @@ type nomination struct {
 	*wire.Nominate
 }
 
-// tendDueIndex answers Nominate, and sweeps in between.
-func (s *Server) tendDueIndex(ctx context.Context) {
+func (s *Server) nominationsOf(holds bool) chan nomination {
+	if holds {
+		return s.holdNominations
+	}
+	return s.nominations
+}
+
+// tendDueIndex answers Nominate, and sweeps in between, either for the holds or for all the rest.
+func (s *Server) tendDueIndex(ctx context.Context, holds bool) {
 	ticker := time.NewTicker(sweepEvery)
 	defer ticker.Stop()
 	backlog := make(chan struct{}, 1)
 	for {
 		select {
-		case n := <-s.nominations:
-			s.network.Send(n.from, transport.Reads, wire.Encode(&wire.Nominees{Keys: s.nominees(n.Nominate)}))
+		case n := <-s.nominationsOf(holds):
+			s.answerNomination(n)
 		case <-ticker.C:
 			signal(backlog)
 		case <-backlog:
-			if r, err := s.serving(); err == nil && r.sweep() {
+			if r, err := s.serving(); err == nil && r.sweep(holds) {
 				signal(backlog)
 			}
 		case <-ctx.Done():
@@ -41,11 +48,15 @@ func (s *Server) tendDueIndex(ctx context.Context) {
 	}
 }
 
-func (s *Server) nominees(n *wire.Nominate) [][]byte {
-	r, err := s.serving()
-	if err != nil {
-		return nil
+// answerNomination sends each slice as it is found, so that the leader works while the search goes on.
+func (s *Server) answerNomination(n nomination) {
+	send := func(keys [][]byte, more bool) {
+		s.network.Send(n.from, transport.Reads.Or(!n.Holds), wire.Encode(&wire.Nominees{Keys: keys, Holds: n.Holds, More: more}))
 	}
-	keys, _, _ := r.nominate(n.Partitions.Intersect(r.served()), n.Until, n.Limit) // it has acted on any error
-	return keys
+	if r, err := s.serving(); err == nil {
+		ask := *n.Nominate
+		ask.Partitions = ask.Partitions.Intersect(r.served())
+		r.nominate(ask, func(keys [][]byte) { send(keys, true) })
+	}
+	send(nil, false)
 }

@@ -55,16 +55,16 @@ type Server struct {
 	pins    pins
 	digests digests
 
-	applies       chan *wire.Apply
-	fetches       chan *wire.Fetch // of reads
-	prefetches    chan *wire.Fetch // of the leader, for writes
-	heavyFetches  chan *wire.Fetch // of either kind
-	waiting       waitingRoom
-	readShare     readShare
-	nominations   chan nomination
-	condemnations chan condemnation
-	sending       chan struct{} // a token for each partition being sent
-	fatal         chan error
+	applies                      chan *wire.Apply
+	fetches                      chan *wire.Fetch // of reads
+	prefetches                   chan *wire.Fetch // of the leader, for writes
+	heavyFetches                 chan *wire.Fetch // of either kind
+	waiting                      waitingRoom
+	readShare                    readShare
+	nominations, holdNominations chan nomination
+	condemnations                chan condemnation
+	sending                      chan struct{} // a token for each partition being sent
+	fatal                        chan error
 }
 
 // Open locks the folder, opens the database and binds the peer address.
@@ -73,17 +73,18 @@ func Open(config process.Config) (*Server, error) { return open(config, config.D
 
 func open(config process.Config, files vfs.FS, t tuning) (*Server, error) {
 	s := &Server{
-		layout:        config.Layout,
-		self:          config.Self,
-		start:         rand.Uint64() | 1,
-		applies:       make(chan *wire.Apply, maxQueuedApplies),
-		fetches:       make(chan *wire.Fetch, maxQueuedFetches),
-		prefetches:    make(chan *wire.Fetch, maxQueuedFetches),
-		heavyFetches:  make(chan *wire.Fetch, maxQueuedFetches),
-		nominations:   make(chan nomination, maxQueuedNominations),
-		condemnations: make(chan condemnation),
-		sending:       make(chan struct{}, maxPartitionsSent),
-		fatal:         make(chan error, 1),
+		layout:          config.Layout,
+		self:            config.Self,
+		start:           rand.Uint64() | 1,
+		applies:         make(chan *wire.Apply, maxQueuedApplies),
+		fetches:         make(chan *wire.Fetch, maxQueuedFetches),
+		prefetches:      make(chan *wire.Fetch, maxQueuedFetches),
+		heavyFetches:    make(chan *wire.Fetch, maxQueuedFetches),
+		nominations:     make(chan nomination, maxQueuedNominations),
+		holdNominations: make(chan nomination, maxQueuedNominations),
+		condemnations:   make(chan condemnation),
+		sending:         make(chan struct{}, maxPartitionsSent),
+		fatal:           make(chan error, 1),
 	}
 	var err error
 	if s.environment, err = newEnvironment(config, shelf{files, config.Dir}, t, s.fail); err != nil {
@@ -157,7 +158,8 @@ func (s *Server) Run(ctx context.Context) error {
 	tasks.Go(func() { s.acquire(ctx) })
 	tasks.Go(func() { s.reportToLogs(ctx) })
 	tasks.Go(func() { s.patrol(ctx) })
-	tasks.Go(func() { s.tendDueIndex(ctx) })
+	tasks.Go(func() { s.tendDueIndex(ctx, true) })
+	tasks.Go(func() { s.tendDueIndex(ctx, false) })
 	for worker := range min(runtime.GOMAXPROCS(0), maxFetchWorkers) {
 		tasks.Go(func() { s.answerFetches(ctx, worker) })
 	}
@@ -208,7 +210,7 @@ func (s *Server) receive(ctx context.Context, from cluster.Process, frame []byte
 		s.onOutvoted(ctx, from, m)
 	case *wire.Nominate:
 		select {
-		case s.nominations <- nomination{from, m}:
+		case s.nominationsOf(m.Holds) <- nomination{from, m}:
 		default: // the leader asks again
 		}
 	}

@@ -255,15 +255,17 @@ func (m *Report) read(r *codec.Reader) {
 func (m *Nominate) append(b []byte) []byte {
 	b = m.Partitions.Append(b)
 	b = codec.AppendInt(b, m.Until)
-	return codec.AppendUint(b, m.Limit)
+	return codec.AppendBool(codec.AppendUint(b, m.Limit), m.Holds)
 }
 
 func (m *Nominate) read(r *codec.Reader) {
 	m.Partitions = cluster.ReadPartitionSet(r)
 	m.Until = engine.Time(r.Int())
-	m.Limit = readLimit(r)
+	m.Limit, m.Holds = readLimit(r), r.Bool()
 }
 
-func (m *Nominees) append(b []byte) []byte { return appendKeys(b, m.Keys) }
+func (m *Nominees) append(b []byte) []byte {
+	return codec.AppendBool(codec.AppendBool(appendKeys(b, m.Keys), m.Holds), m.More)
+}
 
-func (m *Nominees) read(r *codec.Reader) { m.Keys = readKeys(r) }
+func (m *Nominees) read(r *codec.Reader) { m.Keys, m.Holds, m.More = readKeys(r), r.Bool(), r.Bool() }

@@ -211,7 +211,12 @@ type Nominate struct {
 	Partitions cluster.PartitionSet
 	Until      engine.Time
 	Limit      int
+	Holds      bool // it asks for those that are engine.Urgent, or else for all the others
 }
 
-// Nominees answers Nominate. The leader checks each again before it acts.
-type Nominees struct{ Keys [][]byte }
+// Nominees is a slice of the answer to Nominate. The leader checks each again before it acts.
+type Nominees struct {
+	Keys  [][]byte
+	Holds bool // as asked
+	More  bool // another slice follows
+}

@@ -143,9 +143,9 @@ func (r *rig) stateAt(index voting.Index) map[string]engine.Effect {
 func (r *rig) answerTo(q answer, at voting.Index) answer {
 	state := r.stateAt(at)
 	if n, ok := q.message.(*wire.Nominate); ok {
-		nominees := &wire.Nominees{}
+		nominees := &wire.Nominees{Holds: n.Holds}
 		for _, key := range slices.Sorted(maps.Keys(state)) {
-			if e := state[key]; e.Due != 0 && e.Due <= n.Until && n.Partitions.Has(cluster.PartitionOf(cluster.KnownSecret, e.Key)) {
+			if e := state[key]; e.Due != 0 && e.Due <= n.Until && engine.Urgent(e) == n.Holds && n.Partitions.Has(cluster.PartitionOf(cluster.KnownSecret, e.Key)) {
 				nominees.Keys = append(nominees.Keys, e.Key)
 			}
 		}

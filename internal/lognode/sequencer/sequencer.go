@@ -60,6 +60,7 @@ type Limits struct {
 	HeavyQueuedBytes  int           // like QueuedBytes, of heavy jobs
 	HeavyBytes        int           // of their entries that the stores lack; passed by at most one
 	Nominees          int           // in one sweep
+	HoldsPerSecond    int           // at which expired ones are released, at the most
 }
 
 // DefaultLimits has room for twice the target load across a continent.
@@ -77,7 +78,8 @@ func DefaultLimits() Limits {
 		StoreLag:          750 * time.Millisecond,
 		HeavyQueuedBytes:  256 << 20,
 		HeavyBytes:        1 << 20,
-		Nominees:          8192,
+		Nominees:          1 << 16,
+		HoldsPerSecond:    300_000,
 	}
 }
 
@@ -142,7 +144,7 @@ type Sequencer struct {
 	lastAnswers  map[cluster.Process]lastAnswer
 	pin          voting.Index // no job relies on a position below it, nor will
 
-	sweeps map[cluster.Process]*sweep
+	sweeps []*sweep
 
 	open            entry   // being filled, or sealed and refused
 	unreleased      []entry // oldest first
@@ -159,7 +161,6 @@ func New(cfg Config, world World, now voting.Time) *Sequencer {
 		world: world, term: cfg.Term, limits: cfg.Limits, timeIsDue: true,
 		overlay: overlay{floor: cfg.Tail.Floor}, pin: cfg.Tail.Floor,
 		fetches: map[uint64]*fetch{}, nextFetch: cfg.FirstFetch, lastAnswers: map[cluster.Process]lastAnswer{},
-		sweeps: map[cluster.Process]*sweep{},
 	}
 	for i, e := range cfg.Tail.Entries {
 		if e.Position.Index != cfg.Tail.Floor+1+voting.Index(i) {
@@ -192,7 +193,7 @@ func (s *Sequencer) Receive(from cluster.Process, m wire.Message, size int) {
 	case *wire.Fetched:
 		s.onFetched(m)
 	case *wire.Nominees:
-		s.onNominees(from, m.Keys)
+		s.onNominees(from, m)
 	}
 }
 
@@ -203,6 +204,7 @@ func (s *Sequencer) Step(now Conditions) (again bool) {
 	s.answerReleased()
 	s.countUptime()
 	s.shed()
+	s.startSlices()
 	s.prefetch()
 	if !now.Admitted || s.unreleasedBytes >= s.limits.UnreleasedBytes || len(s.unreleased) >= s.limits.UnreleasedEntries {
 		return false

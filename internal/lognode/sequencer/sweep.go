@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"holdout/internal/cluster"
+	"holdout/internal/engine"
 	"holdout/internal/voting"
 	"holdout/internal/wire"
 )
@@ -13,18 +14,39 @@ const (
 	nominateEvery = 100 * time.Millisecond
 	// nominatePatience is short enough to fit a lost question into that second too.
 	nominatePatience = 400 * time.Millisecond
+	// slicesAtOnce of one sweep are fetched and run together. More would stand before clients' prefetches.
+	slicesAtOnce = 4
 )
 
-// sweep is the cycle of one store: it is asked what is due, the executor checks
-// the nominees, and the store applies the outcome. Asking any sooner would
-// bring the same keys again.
+// sweep is a cycle of one store: it is asked what is due, the executor checks the
+// nominees a slice at a time, and the store applies the outcome. Asking any sooner
+// would bring the same keys again.
+//
+// Each store has two. Somebody waits for a hold's money, so holds are light work, and
+// wait for nothing but their own pace. All the rest only takes up room, and is heavy work.
 type sweep struct {
-	askAt   voting.Time  // the next question is not due before
-	running bool         // its nominees are queued, or in the open entry
-	index   voting.Index // of the entry with the last outcome
+	store cluster.Process
+	holds bool
+
+	askAt    voting.Time  // the next question is not due before
+	nominees int          // since the last question
+	slices   [][][]byte   // that are not yet jobs
+	startAt  voting.Time  // nor may the next of them become one before
+	running  int          // jobs that are queued, or in the open entry
+	index    voting.Index // of the entry with the last outcome
 }
 
-func (w *sweep) proposed(index voting.Index) { w.running, w.index = false, index }
+func (w *sweep) proposed(index voting.Index) { w.running, w.index = w.running-1, index }
+
+func (s *Sequencer) sweepOf(store cluster.Process, holds bool) *sweep {
+	for _, w := range s.sweeps {
+		if w.store == store && w.holds == holds {
+			return w
+		}
+	}
+	s.sweeps = append(s.sweeps, &sweep{store: store, holds: holds})
+	return s.sweeps[len(s.sweeps)-1]
+}
 
 func (s *Sequencer) nominate() {
 	if !s.now.Admitted || s.now.Frozen {
@@ -32,29 +54,42 @@ func (s *Sequencer) nominate() {
 	}
 	routes := s.now.Routes
 	for _, store := range routes.Stores {
-		w := s.sweeps[store]
-		if w == nil {
-			w = &sweep{}
-			s.sweeps[store] = w
-		}
-		if !w.running && routes.Applied >= w.index && s.now.Now >= w.askAt {
-			w.askAt = s.now.Now + nominatePatience
-			s.world.Send(store, &wire.Nominate{Partitions: routes.PartitionsOf(store), Until: s.executor.Time(), Limit: s.limits.Nominees})
+		for _, holds := range []bool{true, false} {
+			w := s.sweepOf(store, holds)
+			if w.running+len(w.slices) == 0 && routes.Applied >= w.index && s.now.Now >= w.askAt {
+				w.askAt, w.nominees = s.now.Now+nominatePatience, 0
+				s.world.Send(store, &wire.Nominate{Partitions: routes.PartitionsOf(store), Until: s.executor.Time(), Limit: s.limits.Nominees, Holds: holds})
+			}
 		}
 	}
 }
 
-func (s *Sequencer) onNominees(from cluster.Process, keys [][]byte) {
-	w := s.sweeps[from]
-	if w == nil || w.running {
-		return
+func (s *Sequencer) onNominees(from cluster.Process, m *wire.Nominees) {
+	w := s.sweepOf(from, m.Holds)
+	if keys := m.Keys[:min(len(m.Keys), s.limits.Nominees-w.nominees)]; len(keys) > 0 {
+		w.slices, w.nominees = append(w.slices, keys), w.nominees+len(keys)
 	}
-	w.askAt = s.now.Now + nominateEvery
-	if len(keys) >= s.limits.Nominees/2 {
-		w.askAt = s.now.Now // there is a backlog
+	switch {
+	case m.More:
+		w.askAt = s.now.Now + nominatePatience
+	case w.nominees >= s.limits.Nominees/2: // there is a backlog
+		w.askAt = s.now.Now
+	default:
+		w.askAt = s.now.Now + nominateEvery
 	}
-	if len(keys) > 0 {
-		w.running = true
-		s.enqueue(0, &job{queue: &queue{sweep: w}, nominees: keys[:min(len(keys), s.limits.Nominees)]})
+}
+
+// startSlices spreads out holds that are due all at once to HoldsPerSecond, which
+// is what the log and the stores can take beside the clients' writes.
+func (s *Sequencer) startSlices() {
+	for _, w := range s.sweeps {
+		for len(w.slices) > 0 && w.running < slicesAtOnce && s.now.Now >= w.startAt {
+			keys := w.slices[0]
+			if w.slices, w.running = w.slices[1:], w.running+1; w.holds {
+				each := time.Duration(len(s.now.Routes.Stores)) * time.Second / time.Duration(s.limits.HoldsPerSecond)
+				w.startAt = max(w.startAt, s.now.Now-TickEvery) + time.Duration(len(keys))*each
+			}
+			s.enqueue(0, &job{queue: &queue{sweep: w, heavy: !w.holds}, nominees: keys, bytes: engine.Sweep(keys).Size()})
+		}
 	}
 }
