@@ -58,7 +58,7 @@ func (n *Node) tickElection() {
 		}
 		return
 	}
-	if n.now >= max(e.leaderless, e.notBefore) && n.mayStand() && n.now >= e.leaderless+turn*time.Duration(n.betterCandidates()) {
+	if n.now >= max(e.leaderless, e.notBefore) && n.mayStand() && n.now >= e.leaderless+n.deference()+turn*time.Duration(n.betterCandidates()) {
 		n.startPreVote()
 	}
 }

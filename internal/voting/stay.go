@@ -1,5 +1,7 @@
 package voting
 
+import "time"
+
 // If all links between sites are too thin for the load, every leader is jammed, and giving way
 // is a round of elections without end, in which reads stop too. This file is how that round ends.
 
@@ -22,6 +24,16 @@ func (n *Node) hasChoked(h Host) bool {
 func (n *Node) othersFailed() bool {
 	failed := func(h Host) bool { return n.awake < n.links[h].ledTil && n.hasChoked(h) }
 	return (n.cfg.Sites & n.others()).where(failed).Len() >= 2
+}
+
+// deference is how long a site that has just given way lets the others stand first. Its links
+// are still full of its last term. Without this, two sites of three can pass the lead back and
+// forth for good, since the third gets each entry a moment later, and so the round never ends.
+func (n *Node) deference() time.Duration {
+	if n.members.Voters.Sites.Len() > 2 && n.awake < n.chokedTil-chokeMemory+oneTurn/2 {
+		return n.cfg.Timing.Stall
+	}
+	return 0
 }
 
 // considerStaying is for a leader that is about to give way. Its links to the entry
