@@ -64,3 +64,25 @@ func TestStatusIsWritableOnlyAfterAFreshRound(t *testing.T) {
 func (w *world) waiting() int { return w.server.snapshot().Waiting }
 
 func (w *world) counts() Counts { return w.server.snapshot().Counts }
+
+func TestWritesGoToACandidateBeforeItHasWon(t *testing.T) {
+	w := newWorld(t)
+	w.direct(func(p parcel) fate {
+		if m, ok := p.message.(*wire.Standing); ok && p.peer == "chi/log" {
+			m.Term, m.Opening, m.Refusal = m.Term+1, true, "an election is under way"
+		}
+		if _, ok := p.message.(*wire.Batch); ok && p.peer == "chi/log" {
+			return hold
+		}
+		return pass
+	})
+	w.await("the candidate to be chosen", func() bool { return w.server.snapshot().Leader == "chi" })
+	c := w.connect().send("SET k v")
+	w.awaitHeld(1)
+	if w.server.Status().Writable {
+		t.Error("a gateway calls itself writable through a candidate")
+	}
+	w.do(func() { w.leader, w.term = "chi/log", w.term+1 })
+	w.release()
+	c.expect("OK")
+}

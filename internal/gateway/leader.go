@@ -24,11 +24,12 @@ type leader struct {
 	log     cluster.Process
 	term    voting.Term
 	refusal string
+	opening bool // see wire.Standing
 }
 
 func (l leader) known() bool { return l.log != "" }
 
-func (l leader) takesWrites() bool { return l.known() && l.refusal == "" }
+func (l leader) takesWrites() bool { return l.known() && (l.refusal == "" || l.opening) }
 
 func (l leader) unconfirmed() string {
 	return fmt.Sprintf("no quorum of the voters has confirmed to this gateway that %s still leads", l.log.Place())
@@ -65,12 +66,12 @@ func (all standings) hear(from cluster.Process, said wire.Standing, now time.Dur
 	}
 }
 
-// leader is the log that leads the highest term, among those heard lately.
+// leader is the log that leads the highest term, or is about to, among those heard lately.
 func (all standings) leader(now time.Duration) leader {
 	var best leader
 	for _, s := range all {
-		if now < s.until && s.Leading && (!best.known() || s.Term > best.term) {
-			best = leader{s.log, s.Term, s.Refusal}
+		if now < s.until && (s.Leading || s.Opening) && (!best.known() || s.Term > best.term || s.Term == best.term && s.Leading) {
+			best = leader{s.log, s.Term, s.Refusal, s.Opening}
 		}
 	}
 	return best

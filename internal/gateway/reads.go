@@ -285,6 +285,8 @@ func (s *reads) tick() {
 				s.failure = s.relay.lastKnown.unconfirmed()
 			}
 			s.retry(a, 1)
+		case s.relay.leader.opening && now > s.askedAt: // a round that finds it still a candidate confirms nothing
+			s.ask()
 		case a.last != nil && now >= s.askedAt+confirm.AskAgain && s.relay.leader.known():
 			s.ask()
 		}

@@ -26,6 +26,7 @@ type reign struct {
 	server *Server
 	term   voting.Term
 	host   voting.Host
+	began  voting.Time
 	ended  chan struct{}
 	pace   logtime.Pace
 	// requests come from gateways, and answers from stores. They are apart
@@ -61,11 +62,11 @@ func (r *reign) put(inbox chan input, in input) bool {
 	}
 }
 
-// runReigns leads whenever the voting core does.
+// runReigns leads whenever the voting core does, or is about to.
 func (s *Server) runReigns(ctx context.Context) error {
 	for ctx.Err() == nil {
 		progress, changed := s.voter.watch()
-		if progress.leading {
+		if progress.leading || progress.candidate {
 			if err := s.lead(ctx, progress.term); err != nil {
 				return err
 			}
@@ -79,11 +80,11 @@ func (s *Server) runReigns(ctx context.Context) error {
 	return nil
 }
 
-// lead invites the gateways at the election, not at the lease: their batches
-// then travel and are prefetched while the lease is coming.
+// lead invites the gateways as soon as this site asks for votes. Their batches and
+// reads then travel while the votes do, and wait here for the outcome.
 func (s *Server) lead(ctx context.Context, term voting.Term) error {
 	r := &reign{
-		server: s, term: term, host: s.layout.Current().HostOf(s.site), ended: make(chan struct{}),
+		server: s, term: term, began: s.clock.Monotonic(), host: s.layout.Current().HostOf(s.site), ended: make(chan struct{}),
 		changes:  make(chan request),
 		requests: make(chan input, inboxSize), answers: make(chan input, inboxSize),
 	}
@@ -91,11 +92,11 @@ func (s *Server) lead(ctx context.Context, term voting.Term) error {
 	s.announce()
 	ctx, stop := context.WithCancel(ctx)
 	var tasks sync.WaitGroup
-	tasks.Go(r.steward)
-	tasks.Go(func() { s.scrubber.Run(ctx) })
 
 	seq, err := r.begin(ctx)
 	if seq != nil {
+		tasks.Go(r.steward)
+		tasks.Go(func() { s.scrubber.Run(ctx) })
 		r.serve(ctx, seq)
 	}
 
@@ -108,7 +109,21 @@ func (s *Server) lead(ctx context.Context, term voting.Term) error {
 }
 
 func (r *reign) lasts(ctx context.Context, p progress) bool {
-	return ctx.Err() == nil && p.leading && p.term == r.term
+	return ctx.Err() == nil && (p.leading || p.candidate) && p.term == r.term
+}
+
+// awaitElection reports whether this site has won the reign's term.
+func (r *reign) awaitElection(ctx context.Context) bool {
+	for {
+		progress, changed := r.server.voter.watch()
+		if lasts := r.lasts(ctx, progress); !lasts || progress.leading {
+			return lasts
+		}
+		select {
+		case <-changed:
+		case <-ctx.Done():
+		}
+	}
 }
 
 // begin makes the sequencer, or returns nil if the reign ends first. It usually
@@ -116,6 +131,9 @@ func (r *reign) lasts(ctx context.Context, p progress) bool {
 // tells of that, so it polls; the lease is a round trip away in any case.
 func (r *reign) begin(ctx context.Context) (*sequencer.Sequencer, error) {
 	s := r.server
+	if !r.awaitElection(ctx) {
+		return nil, nil
+	}
 	for last := s.voter.last(); ; time.Sleep(time.Millisecond) {
 		tail, ok, err := readTail(s.log, last, s.stores.routes.Load().Applied, s.stores.furthest())
 		if progress, _ := s.voter.watch(); err != nil || !r.lasts(ctx, progress) {

@@ -4,21 +4,33 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
+	"time"
 
 	"holdout/internal/cluster"
 	"holdout/internal/transport"
 	"holdout/internal/wire"
 )
 
-// standing says that this log leads only once there is a reign to take requests.
+// longestOpening bounds how long gateways send new writes to a leader that has yet to
+// release anything. If it never does, those end as UNKNOWN, and later ones as UNAVAILABLE.
+const longestOpening = time.Second
+
+// standing invites requests only once there is a reign to take them.
 func (s *Server) standing() *wire.Standing {
 	core := s.voter.status()
 	progress, _ := s.voter.watch()
-	if r := s.reign.Load(); r != nil && progress.leading && progress.term == r.term {
-		roster := wire.Roster{Voters: core.Voters, Panel: core.Panel, Changes: core.Changes}
-		return &wire.Standing{Term: r.term, Leading: true, Refusal: s.refusal(progress), Roster: roster}
+	standing := &wire.Standing{Term: core.Term, Refusal: cmp.Or(core.Refusal, s.site+" does not lead")}
+	r := s.reign.Load()
+	if r == nil || progress.term != r.term {
+		return standing
 	}
-	return &wire.Standing{Term: core.Term, Refusal: cmp.Or(core.Refusal, s.site+" does not lead")}
+	if progress.leading {
+		roster := wire.Roster{Voters: core.Voters, Panel: core.Panel, Changes: core.Changes}
+		standing = &wire.Standing{Term: r.term, Leading: true, Refusal: s.refusal(progress), Roster: roster}
+	}
+	standing.Opening = standing.Term == r.term && (progress.leading || progress.candidate) &&
+		progress.released.Term < r.term && s.clock.Monotonic()-r.began < longestOpening
+	return standing
 }
 
 // refusal is why a leader could not get a write acknowledged now, or empty.

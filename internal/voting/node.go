@@ -178,6 +178,13 @@ func (n *Node) Propose(now Time, term Term, data []byte) (Position, error) {
 // resigned. That is no lease: see VouchForRead and Admit.
 func (n *Node) Leading() (Term, bool) { return n.term, n.lead != nil }
 
+// Candidate reports whether this site is asking for real votes in its term. A
+// quorum has said that it would give them, so it will most likely lead in a round trip.
+func (n *Node) Candidate() bool {
+	r := n.election.round
+	return r != nil && !r.request.Pre && r.request.Term == n.term
+}
+
 // Last is the end of the log, with the writes that are not yet synced.
 func (n *Node) Last() Position { return n.last }
 

@@ -34,6 +34,7 @@ func (m *Hello) read(r *codec.Reader) {
 func (m *Standing) append(b []byte) []byte {
 	b = codec.AppendUint(b, m.Term)
 	b = codec.AppendBool(b, m.Leading)
+	b = codec.AppendBool(b, m.Opening)
 	b = codec.AppendBytes(b, m.Refusal)
 	b = codec.AppendUint(b, m.Roster.Voters)
 	b = codec.AppendUint(b, m.Roster.Panel)
@@ -44,6 +45,7 @@ func (m *Standing) append(b []byte) []byte {
 func (m *Standing) read(r *codec.Reader) {
 	m.Term = voting.Term(r.Uint())
 	m.Leading = r.Bool()
+	m.Opening = r.Bool()
 	m.Refusal = r.Text()
 	m.Roster = Roster{Voters: voting.HostSet(r.Uint()), Panel: voting.HostSet(r.Uint()), Changes: r.Uint()}
 	m.Echo = r.Uint()

@@ -36,7 +36,10 @@ type Hello struct {
 // A log also sends it unasked to every gateway when it starts or stops leading.
 type Standing struct {
 	Term    voting.Term
-	Leading bool   // it is the leader of Term, and takes batches and reads
+	Leading bool // it is the leader of Term, and takes batches and reads
+	// Opening means that it is being elected in Term, or has just been. It keeps
+	// whatever it is sent until it can serve it, so a gateway need not wait for that.
+	Opening bool
 	Refusal string // why a write could not be acknowledged now; empty if it could
 	Echo    uint64 // of the Hello that it answers
 	Roster  Roster // from a leader only
