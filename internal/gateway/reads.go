@@ -120,6 +120,9 @@ func (s *reads) send() {
 }
 
 func (s *reads) ask() (round uint64) {
+	if confirm.Lease {
+		return 0
+	}
 	s.askedAt = s.relay.now
 	return s.relay.rounds.Next(s.relay.leader.term)
 }
