@@ -10,7 +10,6 @@ package confirm
 
 import (
 	"math/rand/v2"
-	"os"
 	"sync"
 	"time"
 
@@ -20,20 +19,10 @@ import (
 	"holdout/internal/wire"
 )
 
-// Experiment: HOLDOUT_READS=lease trusts the leader's lease, and a duration sets the gap.
-var Lease = os.Getenv("HOLDOUT_READS") == "lease"
-
-var gap = func() time.Duration {
-	if d, err := time.ParseDuration(os.Getenv("HOLDOUT_READS")); err == nil {
-		return d
-	}
-	return defaultGap
-}()
-
 const (
 	// gap is the least time between two rounds. It bounds their cost at any load,
 	// and adds half as much to the mean latency of a read that waits for one.
-	defaultGap = 2 * time.Millisecond
+	gap = 2 * time.Millisecond
 	// AskAgain is how often a caller that waits for a round should start another.
 	AskAgain = 50 * time.Millisecond
 	// statusPatience is less than the second for which an operator's tools wait.

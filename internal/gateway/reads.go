@@ -120,9 +120,6 @@ func (s *reads) send() {
 }
 
 func (s *reads) ask() (round uint64) {
-	if confirm.Lease {
-		return 0
-	}
 	s.askedAt = s.relay.now
 	return s.relay.rounds.Next(s.relay.leader.term)
 }
