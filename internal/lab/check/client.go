@@ -36,6 +36,7 @@ type refusal string
 // never sends anything twice, and knows whether a failed call was sent at all.
 type client struct {
 	gateway load.Gateway
+	dial    Dialer // nil for the gateway's own
 	socket  net.Conn
 	replies *bufio.Reader
 }
@@ -44,7 +45,7 @@ type client struct {
 // or a slice of these. The call fails if one of the commands has no outcome.
 func (c *client) call(commands ...command) ([]any, error) {
 	if c.socket == nil {
-		socket, err := c.gateway.Dial(context.Background())
+		socket, err := c.connect()
 		if err != nil {
 			return nil, fmt.Errorf("%w: %w", errNoEffect, err)
 		}
@@ -64,6 +65,13 @@ func (c *client) call(commands ...command) ([]any, error) {
 		}
 	}
 	return replies, err
+}
+
+func (c *client) connect() (net.Conn, error) {
+	if c.dial != nil {
+		return c.dial(c.gateway)
+	}
+	return c.gateway.Dial(context.Background())
 }
 
 func (c *client) exchange(commands []command) (replies []any, err error) {

@@ -2,7 +2,6 @@ package check
 
 import (
 	"fmt"
-	"math/rand/v2"
 	"strconv"
 )
 
@@ -72,8 +71,8 @@ func (r *round) readKeys() operation {
 }
 
 func (r *round) writeKeys() operation {
-	key, value := rand.IntN(2), 1+rand.Int64N(1e9)
-	switch rand.IntN(5) {
+	key, value := r.dice.IntN(2), 1+r.dice.Int64N(1e9)
+	switch r.dice.IntN(5) {
 	case 0:
 		return write(func(w *world) any { w.keys[key] = value; return "OK" }, command{"SET", r.key(key), value})
 	case 1:
@@ -133,10 +132,10 @@ type payment struct {
 	hold         bool
 }
 
-func newPayment(id int) payment {
-	from := rand.IntN(roundAccounts)
-	to := (from + 1 + rand.IntN(roundAccounts-1)) % roundAccounts
-	return payment{id, from, to, 1 + rand.Int64N(roundMaxAmount), rand.IntN(3) == 0}
+func (r *round) newPayment(id int) payment {
+	from := r.dice.IntN(roundAccounts)
+	to := (from + 1 + r.dice.IntN(roundAccounts-1)) % roundAccounts
+	return payment{id, from, to, 1 + r.dice.Int64N(roundMaxAmount), r.dice.IntN(3) == 0}
 }
 
 func (r *round) pay(p payment) operation {
@@ -148,7 +147,7 @@ func (r *round) pay(p payment) operation {
 }
 
 func (r *round) settle(p payment) operation {
-	if rand.IntN(2) == 0 {
+	if r.dice.IntN(2) == 0 {
 		return write(p.capture, command{"CAPTURE", r.id(p.id)})
 	}
 	return write(p.release, command{"RELEASE", r.id(p.id)})

@@ -36,9 +36,11 @@ const (
 // Readers have connections of their own. A client that also wrote would hang at a
 // deposed leader with its first write, and never get to make the stale read.
 type rounds struct {
-	trial *Trial
+	trial   *Trial
+	contest Contest
 
 	mu      sync.Mutex
+	dice    *rand.Rand
 	current *round
 	count   int
 
@@ -49,6 +51,9 @@ type rounds struct {
 // round is guarded by the mutex of rounds.
 type round struct {
 	prefix   string
+	dice     *rand.Rand
+	began    time.Duration // of its first operation
+	unsure   int
 	payments []payment
 	begun    int
 	underWay int
@@ -78,19 +83,19 @@ func (r *round) moveMoney(first bool) operation {
 	if first {
 		return r.open()
 	}
-	if len(r.payments) == 0 || rand.IntN(2) == 0 {
-		r.payments = append(r.payments, newPayment(len(r.payments)))
+	if len(r.payments) == 0 || r.dice.IntN(2) == 0 {
+		r.payments = append(r.payments, r.newPayment(len(r.payments)))
 		return r.pay(r.payments[len(r.payments)-1])
 	}
-	p := r.payments[len(r.payments)-1-rand.IntN(min(len(r.payments), recentIDs))]
-	if p.hold && rand.IntN(4) > 0 {
+	p := r.payments[len(r.payments)-1-r.dice.IntN(min(len(r.payments), recentIDs))]
+	if p.hold && r.dice.IntN(4) > 0 {
 		return r.settle(p)
 	}
 	return r.pay(p)
 }
 
-func newRounds(t *Trial) *rounds {
-	rs := &rounds{trial: t}
+func newRounds(t *Trial, c Contest) *rounds {
+	rs := &rounds{trial: t, contest: c, dice: rand.New(rand.NewPCG(c.Seed, 0))}
 	rs.advance()
 	return rs
 }
@@ -98,7 +103,7 @@ func newRounds(t *Trial) *rounds {
 func (rs *rounds) advance() {
 	old := rs.current
 	rs.count++
-	rs.current = &round{prefix: fmt.Sprintf("%s%d:", rs.trial.prefix, rs.count)}
+	rs.current = &round{prefix: fmt.Sprintf("%s%d:", rs.trial.prefix, rs.count), dice: rs.dice}
 	if old != nil {
 		rs.closeIfOver(old)
 	}
@@ -116,7 +121,7 @@ func (rs *rounds) closeIfOver(r *round) {
 
 func (rs *rounds) run(ctx context.Context) {
 	var clients sync.WaitGroup
-	for _, gateway := range rs.trial.options.Gateways {
+	for _, gateway := range rs.contest.Gateways {
 		for _, p := range parts {
 			clients.Go(func() { rs.play(ctx, gateway, p) })
 		}
@@ -134,16 +139,16 @@ type step struct {
 }
 
 func (rs *rounds) play(ctx context.Context, gateway load.Gateway, p part) {
-	c := client{gateway: gateway}
+	c := client{gateway: gateway, dial: rs.contest.Dial}
 	defer c.hangUp()
 	var last *round
-	for rest := roundPace; clock.Sleep(ctx, rest); {
+	for rest := rs.contest.Pace; clock.Sleep(ctx, rest); {
 		r, op := rs.begin(p, last)
 		record := &porcupine.Operation{Input: step{op, gateway.Entry}, Call: int64(rs.trial.Now())}
 		replies, err := c.call(op.commands...)
-		switch last, rest = r, retryPause; {
-		case err == nil:
-			record.Output, record.Return, rest = shown(replies[len(replies)-1]), int64(rs.trial.Now()), roundPace
+		switch last, rest = r, max(retryPause, rs.contest.Pace); {
+		case err == nil && (p.history == keyHistory || rs.remembered(r)):
+			record.Output, record.Return, rest = shown(replies[len(replies)-1]), int64(rs.trial.Now()), rs.contest.Pace
 		case op.readOnly || errors.Is(err, errNoEffect):
 			record = nil
 		default:
@@ -154,14 +159,28 @@ func (rs *rounds) play(ctx context.Context, gateway load.Gateway, p part) {
 	}
 }
 
+// remembered reports whether the cluster is sure to know all of a round's ids still.
+// After that, a repeat may rightly pay again, which the model does not allow for.
+func (rs *rounds) remembered(r *round) bool {
+	return rs.contest.IDRetention == 0 || rs.trial.Now()-r.began < rs.contest.IDRetention
+}
+
+func (rs *rounds) full(r *round) bool {
+	old := rs.contest.IDRetention > 0 && r.begun > 0 && rs.trial.Now()-r.began > rs.contest.IDRetention/2
+	vague := rs.contest.MaxUnsure > 0 && r.unsure >= rs.contest.MaxUnsure
+	return old || vague || r.begun == maxRoundOperations || len(r.payments) == roundIDs
+}
+
 func (rs *rounds) begin(p part, last *round) (*round, operation) {
 	rs.mu.Lock()
 	defer rs.mu.Unlock()
-	if rs.current.begun == maxRoundOperations || len(rs.current.payments) == roundIDs {
+	if rs.full(rs.current) {
 		rs.advance()
 	}
 	r := rs.current
-	r.begun++
+	if r.begun++; r.begun == 1 {
+		r.began = rs.trial.Now()
+	}
 	r.underWay++
 	return r, p.next(r, r != last)
 }
@@ -171,6 +190,9 @@ func (rs *rounds) end(r *round, p part, record *porcupine.Operation) {
 	defer rs.mu.Unlock()
 	if record != nil {
 		r.histories[p.history] = append(r.histories[p.history], *record)
+		if record.Return == never {
+			r.unsure++
+		}
 	}
 	r.underWay--
 	rs.closeIfOver(r)

@@ -75,7 +75,8 @@ func Begin(ctx context.Context, options load.Options) (*Trial, error) {
 
 func newTrial(options load.Options) *Trial {
 	t := &Trial{options: options, prefix: "check:" + rand.Text()[:8] + ":", timeline: newTimeline(options.Entries())}
-	t.rounds, t.snapshots, t.replays, t.tickets = newRounds(t), &snapshots{trial: t}, newReplays(t), &tickets{trial: t}
+	contest := Contest{Gateways: options.Gateways, Pace: roundPace, Seed: uint64(time.Now().UnixNano())}
+	t.rounds, t.snapshots, t.replays, t.tickets = newRounds(t, contest), &snapshots{trial: t}, newReplays(t), &tickets{trial: t}
 	return t
 }
 
