@@ -83,8 +83,12 @@ func (s *Server) confirmedStatus() voting.Status {
 }
 
 // Status may be called from any goroutine. On the leader it takes a round trip to the nearest quorum.
-func (s *Server) Status() Status {
-	core := s.confirmedStatus()
+func (s *Server) Status() Status { return s.describe(s.confirmedStatus()) }
+
+// Unconfirmed is Status by this log's own belief, and takes no time. A deposed leader may call itself writable in it.
+func (s *Server) Unconfirmed() Status { return s.describe(s.voter.status()) }
+
+func (s *Server) describe(core voting.Status) Status {
 	layout, standing := s.layout.Current(), s.standing()
 	refusal := cmp.Or(core.Refusal, standing.Refusal)
 	status := Status{

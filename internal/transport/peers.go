@@ -55,6 +55,7 @@ func (n *Network) newPeer(name cluster.Process, address string) *peer {
 	p.ctx, p.drop = context.WithCancel(n.ctx)
 	for lane := range laneCount {
 		p.out[lane] = sender{network: n, peer: p, lane: lane, queue: newQueue(queueBytes[lane])}
+		p.in[lane].turn = make(chan struct{}, 1)
 	}
 	return p
 }

@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"net"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -22,14 +21,16 @@ import (
 type receiver struct {
 	admitted atomic.Uint64 // numbers the connections
 
-	mu      sync.Mutex // held during delivery
+	// turn holds a token during delivery. A handler may block for long, and under
+	// testing/synctest no time would pass while another connection waited for a mutex.
+	turn    chan struct{}
 	current uint64
 }
 
 // deliver reports false if the connection has been superseded.
 func (r *receiver) deliver(connection uint64, h Handler, from cluster.Process, frame []byte) bool {
-	r.mu.Lock()
-	defer r.mu.Unlock()
+	r.turn <- struct{}{}
+	defer func() { <-r.turn }()
 	if connection < r.current {
 		return false
 	}
