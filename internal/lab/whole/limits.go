@@ -1,0 +1,167 @@
+package whole
+
+import (
+	"slices"
+	"time"
+
+	"holdout/internal/cluster"
+	"holdout/internal/voting"
+)
+
+// This file says what docs/protocol.md promises in a given state, and where its limits
+// begin. It restates the quorum arithmetic, so that a mistake in the core is not repeated.
+
+// spacing is how far apart promises 1 and 5 take failures to be.
+const spacing = 15 * time.Second
+
+func mostOf(all, yes voting.HostSet) bool { return (all & yes).Len() > (all &^ yes).Len() }
+
+// isQuorum is most of the sites, or half of them with most of the panel. The last site needs the panel too.
+func isQuorum(h voting.Half, yes voting.HostSet) bool {
+	switch present := (h.Sites & yes).Len(); {
+	case present == 0:
+		return false
+	case h.Sites.Len() == 1 || 2*present == h.Sites.Len():
+		return mostOf(h.Panel, yes)
+	}
+	return mostOf(h.Sites, yes)
+}
+
+// trusted is a quorum in which no suspect is the only link to an earlier one.
+func trusted(h voting.Half, yes, suspects voting.HostSet) bool {
+	silent := seats(h) &^ yes
+	for suspect := range (suspects & yes).All() {
+		if silent != 0 && isQuorum(h, silent|voting.Hosts(suspect)) {
+			return false
+		}
+	}
+	return isQuorum(h, yes)
+}
+
+func seats(h voting.Half) voting.HostSet {
+	if h.Sites.Len() > 1 && h.Sites.Len()%2 == 1 {
+		return h.Sites
+	}
+	return h.Sites | h.Panel
+}
+
+func canDecide(m voting.Membership, yes, suspects voting.HostSet) bool {
+	return trusted(m.Voters, yes, suspects) && (!m.Joint() || trusted(m.Outgoing, yes, suspects))
+}
+
+// hostOf is zero for a store or a gateway.
+func (w *world) hostOf(n *node) voting.Host {
+	if h := w.layout.HostOf(n.Name.Place()); w.layout.VoterAt(h) == n.Name {
+		return h
+	}
+	return 0
+}
+
+func (w *world) hostsOf(nodes []*node) (hosts voting.HostSet) {
+	for _, n := range nodes {
+		if h := w.hostOf(n); h != 0 {
+			hosts |= voting.Hosts(h)
+		}
+	}
+	return hosts
+}
+
+// seated reports whether a node has a vote, or a place on the panel, which may get one.
+func (w *world) seated(n *node) bool {
+	m := w.members()
+	return (m.Voters.Sites | m.Voters.Panel | m.Outgoing.Sites | m.Outgoing.Panel).Has(w.hostOf(n))
+}
+
+// standing is who can do their part at one moment.
+type standing struct {
+	at              time.Duration
+	membership      int // the newest, in watch.memberships
+	last            voting.Index
+	able            []*node
+	hosts, suspects voting.HostSet
+	// holds has, for each site with a log that is able, what its able and current stores hold.
+	holds map[voting.Host]cluster.PartitionSet
+}
+
+// standingWithout is the standing as of the last look, less some nodes.
+func (w *world) standingWithout(victims []*node) standing {
+	s := standing{at: w.now(), membership: len(w.memberships) - 1, last: w.last, holds: map[voting.Host]cluster.PartitionSet{}}
+	s.able = w.where(func(n *node) bool { return n.hampered == 0 && n.Server() != nil && !slices.Contains(victims, n) })
+	s.hosts = w.hostsOf(s.able)
+	for _, n := range s.able {
+		if n.seen.log.Voting.Suspect || n.seen.witness.Suspect {
+			s.suspects |= w.hostsOf([]*node{n})
+		}
+		store, site := n.seen.store, w.layout.HostOf(n.Name.Place())
+		if store.Serving && store.Missing == 0 && store.Applied.Index >= w.releasedBy(w.now()-w.settings.LagBound) && s.hosts.Has(site) {
+			s.holds[site] = s.holds[site].Union(w.layout.PartitionsOf(n.Name))
+		}
+	}
+	return s
+}
+
+// inPlay lists the newest membership of a standing, and any that was then proposed already.
+// A proposal cannot be withdrawn, but it shows only once it has been committed.
+func (w *world) inPlay(s standing) []voting.Membership {
+	all := w.memberships[s.membership:]
+	for len(all) > 1 && all[len(all)-1].Index > s.last {
+		all = all[:len(all)-1]
+	}
+	return all
+}
+
+// hasQuorum reports whether those who are able can elect a leader and change the membership.
+func (w *world) hasQuorum(s standing) bool {
+	return !slices.ContainsFunc(w.inPlay(s), func(m voting.Membership) bool { return !canDecide(m, s.hosts, s.suspects) })
+}
+
+// owesService is the condition of promise 5: a quorum is left, and its voters have every partition.
+// If logs can fill, one voter must have them all, since the others' are kept for their stores that are down.
+func (w *world) owesService(s standing) bool {
+	missing, oneIsWhole := cluster.AllPartitions(), false
+	for h := range w.memberships[s.membership].Voters.Sites.All() {
+		missing, oneIsWhole = missing.Without(s.holds[h]), oneIsWhole || s.holds[h] == cluster.AllPartitions()
+	}
+	return missing.Len() == 0 && (oneIsWhole || w.settings.LogLimitBytes == 0) && w.hasQuorum(s)
+}
+
+// sparesAVoter is the condition of promise 1: some member of the last committed voting set,
+// other than this site, still has all its disks. Its processes need not be running.
+func (w *world) sparesAVoter(site string) bool {
+	m := w.members()
+	return slices.ContainsFunc(w.inRole(cluster.RoleLog), func(log *node) bool {
+		h, place := w.hostOf(log), log.Name.Place()
+		intact := !slices.ContainsFunc(w.nodes, func(n *node) bool {
+			return n.Name.Place() == place && w.layout.Has(n.Name) && (n.destroyed || n.lostAt != 0)
+		})
+		return place != site && intact && m.Voters.Sites.Has(h) && (!m.Joint() || m.Outgoing.Sites.Has(h))
+	})
+}
+
+// mayLoseDisk keeps to the first three limits. One disk at a time is old or empty, another
+// voter has all the data, and no site goes back past a time when it was a quorum by itself.
+func (w *world) mayLoseDisk(n *node, backTo time.Duration) bool {
+	if len(w.where(func(n *node) bool { return n.lostAt != 0 })) > 0 || !w.sparesAVoter(n.Name.Place()) {
+		return false
+	}
+	alone, ever := w.aloneAt[w.hostOf(n)]
+	return !ever || alone+lookEvery < backTo
+}
+
+// mustRefuse lists the gateways that cannot reach a quorum now, even by way of other
+// processes. By promises 3 and 4, no write that is sent to one of them may be acknowledged.
+func (w *world) mustRefuse() (gateways []int) {
+	for i, name := range w.layout.AllGateways() {
+		reached := []*node{w.node(name)}
+		for next := 0; next < len(reached); next++ {
+			from := string(reached[next].Name)
+			reached = append(reached, w.where(func(n *node) bool {
+				return n.Up() && !slices.Contains(reached, n) && (w.network.Passes(from, string(n.Name)) || w.network.Passes(string(n.Name), from))
+			})...)
+		}
+		if !isQuorum(w.members().Voters, w.hostsOf(reached)) {
+			gateways = append(gateways, i)
+		}
+	}
+	return gateways
+}

@@ -1,0 +1,220 @@
+package whole
+
+import (
+	"slices"
+	"time"
+
+	"holdout/internal/cluster"
+	"holdout/internal/lab/check"
+)
+
+const (
+	// playFor is when the last episode may begin.
+	playFor = 45 * time.Second
+	// recoverWithin is for a cluster that could not serve, once all that can be repaired has been.
+	recoverWithin = 30 * time.Second
+	// healWithin covers the longest wait for a seat, and a rebuild.
+	healWithin = 90 * time.Second
+)
+
+// play is a series of episodes. Each begins with a cluster that serves, though
+// faults of earlier ones may still be in force, and ends with one that serves again.
+func (w *world) play() {
+	w.run(lookEvery)
+	w.demandService("its start")
+	w.disturbed = -spacing
+	w.run(time.Second + upTo(w.dice, 2*time.Second))
+	calm := w.oneIn(2) // only failures that are far apart, so that they pile up
+	for w.now() < playFor {
+		w.takeSnapshots()
+		if w.oneIn(3) {
+			w.doUpkeep()
+		}
+		switch n := w.dice.IntN(10); {
+		case calm || n < 3:
+			w.failOne()
+		case n < 9:
+			w.storm()
+		default:
+			w.blackout()
+		}
+	}
+	w.recoverAll("the last episode")
+	if w.oneIn(8) {
+		w.demandHealth()
+	}
+}
+
+func (w *world) takeSnapshots() {
+	for _, n := range w.nodes {
+		n.snapshots = append(n.snapshots, snapshot{n.Snapshot(), w.now()})
+	}
+}
+
+// failOne is a failure that comes 15 s or more after the last. It is often never repaired.
+func (w *world) failOne() {
+	w.run(spacing - (w.now() - w.disturbed))
+	var f *fault
+	var before standing
+	for f == nil {
+		if victims := w.victims(); victims[0].hampered == 0 || len(victims) > 1 && !victims[0].destroyed {
+			f = w.inflict(oneOf(w.dice, harms...), victims)
+		}
+	}
+	before = w.standingWithout(nil)
+	w.considerDestroying(f, before)
+	struck, owed := w.now(), w.owesService(before)
+	if f.otherEnd != nil {
+		owed = owed && w.owesService(w.standingWithout(f.otherEnd))
+	}
+
+	if f.brief || w.oneIn(6) {
+		w.run(upTo(w.dice, 2500*time.Millisecond))
+		w.repair(f)
+	}
+	if !owed {
+		w.run(upTo(w.dice, 2*spacing))
+		w.recoverAll(f.String())
+		return
+	}
+	w.run(6*time.Second + upTo(w.dice, 4*time.Second) - (w.now() - struck))
+	w.repairSome(f)
+	w.run(spacing - (w.now() - struck))
+	if w.hasQuorum(before) { // a change that was under way may have come to light since
+		w.demandNoPause(f, struck, before)
+	} else {
+		w.recoverAll(f.String())
+	}
+	if f.otherEnd != nil || !f.crashed && slices.ContainsFunc(f.victims, w.seated) {
+		w.repair(f) // it has kept its seat, so the next failure would be a second one at once
+		w.demandService(f.String())
+	}
+}
+
+// considerDestroying makes the loss of a whole site final, if promise 1 allows for that.
+func (w *world) considerDestroying(f *fault, s standing) {
+	site := f.victims[0].Name.Place()
+	_, isSite := w.layout.Site(site)
+	if isSite && len(f.victims) == len(w.at(site)) && f.crashed && !w.oneIn(3) && w.hasQuorum(s) && w.sparesAVoter(site) && w.settled() {
+		w.tracef("schedule", "%s is destroyed, with all its disks", site)
+		w.count("sites destroyed", 1)
+		for _, n := range f.victims {
+			n.destroyed = true
+		}
+	}
+}
+
+// settled reports whether no change of membership was under way at the last look.
+func (w *world) settled() bool { return w.members().Outgoing.Sites == 0 }
+
+// repairSome brings back some earlier victims that have no seat, so that the next failure may meet them on their way in.
+func (w *world) repairSome(latest *fault) {
+	for _, f := range slices.Clone(w.faults) {
+		if w.oneIn(4) && !slices.ContainsFunc(f.victims, w.seated) && f.otherEnd == nil {
+			w.repair(f)
+		}
+	}
+}
+
+// demandNoPause is promise 5, at each gateway that the failure spared.
+func (w *world) demandNoPause(f *fault, since time.Duration, s standing) {
+	for i, name := range w.layout.AllGateways() {
+		if !slices.Contains(s.able, w.node(name)) {
+			continue
+		}
+		pause := w.tickets.longestPause(i, since, w.now())
+		w.count("checks that writes resume", 1)
+		if w.notePause(pause); pause > check.ResumeWithin {
+			w.failWithStatus(Resumes, "%s acknowledged no write for %.1f s after this fault at %.3f s: %v", name, pause.Seconds(), since.Seconds(), f)
+		}
+	}
+}
+
+// storm is several faults within seconds. The cluster may refuse until they are repaired, but must not be wrong.
+func (w *world) storm() {
+	var standing []*fault
+	for range 2 + w.dice.IntN(6) {
+		h, victims := oneOf(w.dice, harms...), w.victims()
+		if w.oneIn(4) {
+			h, victims = oneOf(w.dice, (*world).isolate, (*world).isolate, (*world).cutPower), w.somePlaces(victims)
+		}
+		if f := w.inflict(h, victims); f != nil && f.brief {
+			w.repair(f)
+		} else if f != nil {
+			standing = append(standing, f)
+		}
+		w.run(upTo(w.dice, oneOf(w.dice, 100*time.Millisecond, time.Second, 4*time.Second)))
+		if len(standing) > 0 && w.oneIn(3) {
+			w.repair(oneOf(w.dice, standing...))
+		}
+		if w.oneIn(8) {
+			w.doUpkeep()
+		}
+	}
+	w.run(upTo(w.dice, 5*time.Second))
+	for _, f := range someOf(w.dice, standing, len(standing)) {
+		w.repair(f)
+		w.run(upTo(w.dice, time.Second))
+	}
+	w.recoverAll("a storm")
+}
+
+// somePlaces is the place of some nodes, and about half of the others.
+func (w *world) somePlaces(with []*node) []*node {
+	chosen := map[string]bool{with[0].Name.Place(): true}
+	for _, n := range w.where(func(n *node) bool { return w.hostOf(n) != 0 }) {
+		chosen[n.Name.Place()] = chosen[n.Name.Place()] || w.oneIn(3)
+	}
+	return w.where(func(n *node) bool { return chosen[n.Name.Place()] })
+}
+
+// blackout takes every site, or everything, often for longer than ids are remembered.
+func (w *world) blackout() {
+	entriesToo := w.oneIn(2)
+	w.inflict((*world).cutPower, w.where(func(n *node) bool {
+		_, atSite := w.layout.Site(n.Name.Place())
+		return atSite || entriesToo
+	}))
+	w.count("blackouts", 1)
+	w.run(upTo(w.dice, 3*w.settings.IDRetention))
+	w.recoverAll("a blackout")
+}
+
+// recoverAll repairs all that is not destroyed.
+func (w *world) recoverAll(after string) {
+	for len(w.faults) > 0 {
+		w.repair(oneOf(w.dice, w.faults...))
+	}
+	w.demandService(after)
+}
+
+// demandService waits for a new write at each gateway that is able. Without one,
+// what was acknowledged cannot be had: that is promise 1.
+func (w *world) demandService(after string) {
+	since := w.now()
+	for i, name := range w.layout.AllGateways() {
+		if w.node(name).hampered == 0 && !w.await(since+recoverWithin-w.now(), func() bool { return w.tickets.lastSent(i) >= since }) {
+			w.failWithStatus(Durable, "%s has acknowledged no write in the %v since the repairs after %s", name, recoverWithin, after)
+		}
+	}
+}
+
+// demandHealth waits until every site that is left votes, with all its stores in service.
+func (w *world) demandHealth() {
+	var ailing []*node
+	healthy := func() bool {
+		ailing = w.where(func(n *node) bool {
+			switch n.Name.Role() {
+			case cluster.RoleLog:
+				return !w.members().Voters.Sites.Has(w.hostOf(n))
+			case cluster.RoleStore:
+				return !n.seen.store.Serving || n.seen.store.Missing > 0
+			}
+			return false
+		})
+		return len(ailing) == 0
+	}
+	if w.count("checks that all heals", 1); !w.await(healWithin, healthy) {
+		w.failWithStatus(Heals, "%v are not back in service %v after the last repair", names(ailing), healWithin)
+	}
+}

@@ -1,0 +1,69 @@
+package whole
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"net/http"
+	"net/http/httptest"
+	"time"
+
+	"holdout/internal/cluster"
+	"holdout/internal/lognode"
+	"holdout/internal/lognode/planner"
+	"holdout/internal/operation"
+	"holdout/internal/voting"
+)
+
+// maxStores bounds a site, and so the cost of a run.
+const maxStores = 3
+
+// doUpkeep has an operator ask the leader for something, and does not wait for it to be done.
+func (w *world) doUpkeep() {
+	if w.look(); w.leader == nil {
+		return
+	}
+	site := oneOf(w.dice, w.inRole(cluster.RoleLog)...).Name.Place()
+	stores, change := w.layout.Stores(site), planner.Change{Site: site}
+	switch n := w.dice.IntN(5); {
+	case n == 0:
+		ask(w, lognode.HandOver, voting.Host(0))
+		w.disturbed = w.now()
+		return
+	case n == 1 && len(stores) > 1:
+		change.Drain = []cluster.Process{oneOf(w.dice, stores...)}
+	case n == 2 && len(stores) > 1:
+		change.Copies = oneOf(w.dice, 1, 2)
+	case len(stores) < maxStores:
+		w.endpoints++
+		if change.AddStores = []cluster.Endpoint{newEndpoint(w.endpoints)}; w.oneIn(2) {
+			change.Drain = []cluster.Process{oneOf(w.dice, stores...)}
+		}
+	}
+	ask(w, lognode.ChangeLayout, change)
+	w.run(upTo(w.dice, 2*time.Second))
+}
+
+func ask[Request, Response any](w *world, op operation.Operation[Request, Response], request Request) {
+	text, _ := json.Marshal(request) // plain data
+	w.tracef("schedule", "UPKEEP: asking %s for %s %s", w.leader.Name, op, text)
+	server := w.leader.Operations()
+	go func() {
+		ctx, cancel := context.WithTimeout(context.Background(), time.Minute)
+		defer cancel()
+		answer := httptest.NewRecorder()
+		server.ServeHTTP(answer, httptest.NewRequestWithContext(ctx, http.MethodPost, "/operations/"+string(op), bytes.NewReader(text)))
+		w.tracef("schedule", "%s is answered: %d %.100q", op, answer.Code, answer.Body)
+		w.countIf("operations: "+string(op), answer.Code == http.StatusOK)
+	}()
+}
+
+// enlist starts a store that the layout has gained.
+func (w *world) enlist(n *node) {
+	n.snapshots = []snapshot{{n.Snapshot(), w.now()}}
+	if log := w.node(cluster.LogAt(n.Name.Place())); log.destroyed {
+		n.destroyed = true
+		return
+	}
+	n.Start(w.layout)
+}

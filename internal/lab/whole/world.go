@@ -1,0 +1,211 @@
+package whole
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"net"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"holdout/internal/cluster"
+	"holdout/internal/keyhash"
+	"holdout/internal/lab/check"
+	"holdout/internal/lab/load"
+	"holdout/internal/lab/topology"
+	"holdout/internal/lab/whole/machine"
+	"holdout/internal/lab/whole/simnet"
+)
+
+// world is one run. One goroutine, which follows the schedule, owns all of it but the
+// trace, the network and what the clients lock for themselves.
+type world struct {
+	*trace
+	seed      uint64
+	dice      *rand.Rand
+	layout    *cluster.Cluster // the newest that any log has shown
+	settings  cluster.Settings
+	network   *simnet.Network
+	nodes     []*node // in the layout's order, then those added
+	gateways  []load.Gateway
+	endpoints int // how many have been made for stores that were added
+
+	watch
+	faults []*fault // in force
+	// disturbed is when the last thing happened that the promises count as a failure.
+	disturbed time.Duration
+
+	tickets *tickets
+	ledger  *ledger
+	notes   *notes
+}
+
+// node is a machine, with what the schedule has done to it.
+type node struct {
+	*machine.Machine
+	down      int  // how many faults keep it from running
+	hampered  int  // how many faults, those included, excuse it from doing its part
+	destroyed bool // it never comes back
+	// lostAt is when its disk was emptied or rolled back, until it has made that good.
+	lostAt    time.Duration
+	snapshots []snapshot
+	seen      progress
+}
+
+type snapshot struct {
+	image machine.Image
+	taken time.Duration
+}
+
+// Run plays the schedule of a seed, and calls end with the result. It must run in a
+// synctest bubble, and end must not return, since the servers are not stopped.
+func Run(seed uint64, out io.Writer, end func(Result)) {
+	w := &world{trace: newTrace(seed, out, end), seed: seed, dice: rand.New(rand.NewPCG(seed, 0))}
+	w.layOut()
+	for _, p := range w.layout.Processes() {
+		n := w.addNode(p)
+		if err := n.Format(w.layout); err != nil {
+			w.fail(Crashed, "formatting %s: %v", p, err)
+		}
+		n.Start(w.layout)
+	}
+	stopClients := w.startClients()
+	w.play()
+	stopClients()
+	w.lastAudit()
+	w.tallyServers()
+	w.finish()
+}
+
+// layOut favours few sites. They cost less, and are nearer to the states that are hard.
+func (w *world) layOut() {
+	sites := someOf(w.dice, topology.Sites(), oneOf(w.dice, 2, 2, 2, 3, 3, 3, 4, 5))
+	entries := someOf(w.dice, topology.Entries(), oneOf(w.dice, 1, 2, 3, 3))
+	stores := oneOf(w.dice, 1, 2, 2)
+	c := cluster.Loopback(sites, entries, stores, 1000) // only names: no socket is opened
+	c.HashSecret = keyhash.Secret{w.dice.Uint64(), w.dice.Uint64()}
+	if w.oneIn(5) {
+		c.Entries[0].AddGateway(newEndpoint(0), "127.0.0.1:999")
+	}
+	if site := &c.Sites[w.dice.IntN(len(sites))]; stores == 2 && w.oneIn(5) {
+		site.Copies = 2
+		site.Deal()
+	}
+	s := &c.Settings
+	s.LogBytes = oneOf[int64](w.dice, 64<<10, 64<<10, 128<<10, 512<<10)
+	s.LogLimitBytes = s.LogBytes * oneOf[int64](w.dice, 0, 0, 2, 4)
+	s.StoreMemoryBytes = 8 << 20
+	s.IDRetention = oneOf(w.dice, 12*time.Second, 20*time.Second)
+	s.CommandDeadline = oneOf(w.dice, 3*time.Second, 10*time.Second)
+	s.ScrubEvery = oneOf(w.dice, 0, 0, 0, 20*time.Second)
+	if err := c.Validate(); err != nil {
+		w.fail(Crashed, "the layout is not valid: %v", err)
+	}
+	w.layout, w.settings, w.gateways = c, *s, load.GatewaysOf(c)
+
+	jitter, dice := oneOf(w.dice, 0, time.Millisecond, 10*time.Millisecond), w.newDice()
+	w.network = simnet.New(func(from, to string) time.Duration {
+		if from, to = placeOf(from), placeOf(to); from != to {
+			return topology.RoundTrip(from, to)/2 + upTo(dice, jitter)
+		}
+		return 100 * time.Microsecond
+	})
+	w.tracef("schedule", "seed %d: %v, jitter %v, settings %+v", w.seed, c.Processes(), jitter, *s)
+}
+
+func newEndpoint(n int) cluster.Endpoint {
+	return cluster.Endpoint{Peer: fmt.Sprint("127.0.0.1:", 2000+2*n), Admin: fmt.Sprint("127.0.0.1:", 2001+2*n)}
+}
+
+func (w *world) addNode(p cluster.Process) *node {
+	n := &node{Machine: machine.New(machine.Options{
+		Name: p, Network: w.network, Dice: w.newDice(), Log: w.logger(p),
+		Clock:     machine.NewClock(time.Minute + upTo(w.dice, time.Hour)),
+		DiskBytes: 1 << 40,
+		SyncTime:  oneOf(w.dice, 0, 500*time.Microsecond, 5*time.Millisecond),
+		Failed:    func(err error) { w.fail(Crashed, "%s has stopped: %v", p, err) },
+	})}
+	w.nodes = append(w.nodes, n)
+	return n
+}
+
+// startClients returns a function that stops them, and waits for their last outcomes.
+func (w *world) startClients() (stop func()) {
+	hosts := map[string]*simnet.Host{}
+	for _, g := range w.gateways {
+		hosts[g.Entry] = w.network.Attach(g.Entry + "/clients")
+	}
+	dialer := func(who string) check.Dialer {
+		return func(g load.Gateway) (net.Conn, error) {
+			ctx, cancel := context.WithTimeout(context.Background(), time.Second)
+			defer cancel()
+			conn, err := hosts[g.Entry].Dial(ctx, g.Address)
+			return w.tap(conn, who+"@"+g.Entry), err
+		}
+	}
+	w.tickets, w.ledger, w.notes = newTickets(w), newLedger(w, dialer), newNotes(w, dialer("notes"))
+
+	ctx, cancel := context.WithCancel(context.Background())
+	var clients sync.WaitGroup
+	for n, g := range w.gateways {
+		clients.Go(func() { w.tickets.draw(ctx, n, check.NewClient(g, dialer("tickets"))) })
+	}
+	clients.Go(func() { w.ledger.run(ctx) })
+	clients.Go(func() { w.notes.run(ctx) })
+	clients.Go(func() {
+		contest := check.Contest{
+			Gateways: w.gateways, Dial: dialer("rounds"), Pace: 400 * time.Millisecond, Seed: w.seed,
+			IDRetention: w.settings.IDRetention, MaxUnsure: 6,
+		}
+		if v := contest.Run(ctx); v.Failed() {
+			w.fail(Linearizable, "%s", strings.Join(append(v.Examples, v.Doubts...), "; "))
+		}
+	})
+	return func() {
+		cancel()
+		clients.Wait()
+	}
+}
+
+func (w *world) node(p cluster.Process) *node {
+	return w.nodes[slices.IndexFunc(w.nodes, func(n *node) bool { return n.Name == p })]
+}
+
+// where lists those of the layout's nodes that are not destroyed, and pass a test.
+func (w *world) where(test func(*node) bool) (nodes []*node) {
+	for _, n := range w.nodes {
+		if !n.destroyed && w.layout.Has(n.Name) && test(n) {
+			nodes = append(nodes, n)
+		}
+	}
+	return nodes
+}
+
+func (w *world) at(place string) []*node {
+	return w.where(func(n *node) bool { return n.Name.Place() == place })
+}
+
+func (w *world) inRole(role cluster.Role) []*node {
+	return w.where(func(n *node) bool { return n.Name.Role() == role })
+}
+
+func placeOf(host string) string { return cluster.Process(host).Place() }
+
+func (w *world) newDice() *rand.Rand { return rand.New(rand.NewPCG(w.dice.Uint64(), 0)) }
+
+func (w *world) oneIn(n int) bool { return w.dice.IntN(n) == 0 }
+
+func oneOf[T any](dice *rand.Rand, choices ...T) T { return choices[dice.IntN(len(choices))] }
+
+func someOf[T any](dice *rand.Rand, all []T, n int) []T {
+	all = slices.Clone(all)
+	dice.Shuffle(len(all), func(i, j int) { all[i], all[j] = all[j], all[i] })
+	return all[:n]
+}
+
+func upTo(dice *rand.Rand, d time.Duration) time.Duration {
+	return time.Duration(dice.Float64() * float64(d))
+}
