@@ -1,6 +1,8 @@
 package lognode
 
 import (
+	"math/rand/v2"
+
 	"holdout/internal/cluster"
 	"holdout/internal/lognode/copies"
 	"holdout/internal/transport"
@@ -16,7 +18,7 @@ func (s *Server) onRead(from cluster.Process, read *wire.Read) {
 	for r := s.reign.Load(); r != nil && r.term == read.Term; r = s.reign.Load() {
 		_, changed := s.voter.watch()
 		if at, err := s.voter.vouchForRead(); err == nil && at.Term == read.Term {
-			for store, fetch := range routeRead(s.stores.routes.Load(), from, read, at.Index) {
+			for store, fetch := range routeRead(s.stores.routes.Load().ForRead(rand.Float64()), from, read, at.Index) {
 				send(s.net, store, transport.Reads.Or(read.Heavy), fetch)
 			}
 			return

@@ -82,6 +82,7 @@ func (s *Server) queueFetch(f *wire.Fetch) {
 		queue = s.heavyFetches
 	} else if f.Exact {
 		queue = s.fetches
+		s.noteQueue()
 	}
 	select {
 	case queue <- f:

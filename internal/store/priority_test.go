@@ -52,3 +52,23 @@ func TestReadsKeepAThirdOfAStoreThatPrefetchesWouldFill(t *testing.T) {
 	}
 	r.run(s)
 }
+
+func TestAStoreIsFullOnlyWhileReadsQueueWithoutABreak(t *testing.T) {
+	r := newRig(t)
+	s := r.openOn("one/store-0", r.TempDir(), vfs.NewCrashableMem())
+	read := func() { s.admit(&wire.Fetch{Exact: true, ReplyTo: "two/log"}) }
+	read()
+	time.Sleep(fullAfter)
+	read()
+	if s.nextFetch(t.Context()); !s.report().Full {
+		t.Error("a standing queue is not reported")
+	}
+	if s.nextFetch(t.Context()); s.report().Full {
+		t.Error("an empty queue is reported")
+	}
+	before := s.clock.Monotonic()
+	if read(); s.report().Full && s.clock.Monotonic()-before < fullAfter {
+		t.Error("a new queue is reported")
+	}
+	r.run(s)
+}

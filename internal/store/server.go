@@ -61,6 +61,7 @@ type Server struct {
 	heavyFetches                 chan *wire.Fetch // of either kind
 	waiting                      waitingRoom
 	readShare                    readShare
+	queuedSince                  atomic.Int64 // when a read last found none before it
 	nominations, holdNominations chan nomination
 	condemnations                chan condemnation
 	sending                      chan struct{} // a token for each partition being sent

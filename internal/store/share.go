@@ -33,3 +33,19 @@ func (r *readShare) due() bool {
 	defer r.mu.Unlock()
 	return r.owed > 0
 }
+
+// fullAfter is how long reads must queue without a break for the store to count as full.
+// A burst passes sooner, and is not worth a detour to another site.
+const fullAfter = 50 * time.Millisecond
+
+// noteQueue is called just before a read joins the queue.
+func (s *Server) noteQueue() {
+	if len(s.fetches) == 0 {
+		s.queuedSince.Store(int64(s.clock.Monotonic()))
+	}
+}
+
+// full tells the leader to send some reads to other sites.
+func (s *Server) full() bool {
+	return len(s.fetches) > 0 && s.clock.Monotonic()-time.Duration(s.queuedSince.Load()) >= fullAfter
+}

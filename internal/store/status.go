@@ -108,6 +108,7 @@ func (s *Server) report() *wire.Report {
 	report.Arrival.Partitions = h.assigned.Without(h.held).Len()
 	if problem == nil {
 		report.Serving, report.Serves = !s.stalled() && !s.leaving.Load(), h.readable(applied.Index).Intersect(h.assigned)
+		report.Full = s.full()
 		report.Cold = report.Serves.Without(*r.warmed.Load()).Len() > 0
 	}
 	return report

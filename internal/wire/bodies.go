@@ -230,6 +230,7 @@ func (m *Report) append(b []byte) []byte {
 	b = codec.AppendInt(b, m.Wall)
 	b = codec.AppendBool(b, m.Serving)
 	b = codec.AppendBool(b, m.Cold)
+	b = codec.AppendBool(b, m.Full)
 	b = codec.AppendUint(b, m.Layout)
 	b = m.Durable.Append(m.Serves.Append(m.Feed.Append(b)))
 	b = codec.AppendUint(b, m.Arrival.Partitions)
@@ -249,6 +250,7 @@ func (m *Report) read(r *codec.Reader) {
 	m.Wall = engine.Time(r.Int())
 	m.Serving = r.Bool()
 	m.Cold = r.Bool()
+	m.Full = r.Bool()
 	m.Layout = r.Uint()
 	m.Feed, m.Serves, m.Durable = cluster.ReadPartitionSet(r), cluster.ReadPartitionSet(r), cluster.ReadPartitionSet(r)
 	m.Arrival = Arrival{Partitions: readLimit(r), DoneBytes: r.Uint(), TotalBytes: r.Uint(), BytesPerSecond: r.Uint()}

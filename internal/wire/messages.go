@@ -184,6 +184,7 @@ type Report struct {
 	Needs   voting.Index    // the log should hold what follows: Flushed, even of a store that is rebuilding
 	Serving bool            // false while it rebuilds, or its disk hangs
 	Cold    bool            // it has yet to fill its cache with some of what it serves
+	Full    bool            // reads have been queueing for its workers without a break
 	Wall    engine.Time     // the sender's clock
 
 	Layout  uint64               // the version that the sets below obey

@@ -30,6 +30,7 @@ type Routes struct {
 
 	secret keyhash.Secret
 	number [cluster.Partitions]uint8 // into Stores
+	spill  spill
 }
 
 // Routes picks for each partition a store of the own site, unless those are dead
@@ -54,6 +55,9 @@ func (t *Table) Routes(now voting.Time, previous *Routes) *Routes {
 		}
 		r.number[p] = uint8(number)
 		r.Applied = min(r.Applied, chosen.report.Applied.Index)
+	}
+	if previous != nil {
+		r.spill = t.spillFrom(r, previous.spill, now)
 	}
 	return r
 }
