@@ -83,6 +83,19 @@ func (c Command) ReadOnly() bool {
 	return false
 }
 
+// Idempotent gives the bytes of a command that has an id, and so is decided once, or else nil.
+// If such a command is answered with an integer, so is each later one with the same bytes.
+func (c Command) Idempotent() []byte {
+	switch c.code() {
+	case opTransfer, opHold, opCapture, opRelease:
+		return c.body
+	}
+	return nil
+}
+
+// Hash is equal for commands that ask the same.
+func (c Command) Hash() uint64 { return Hash(c.body) }
+
 // Size is the length of the command's encoding, give or take a length prefix.
 func (c Command) Size() int { return len(c.body) }
 

@@ -24,6 +24,7 @@ type connection struct {
 	staged   []request
 	count    uint64        // of requests so far, and so the number of the next
 	arrived  time.Duration // when the commands now being parsed came
+	client   presence
 }
 
 // serve returns when the client has the replies to all that was read from it, or is gone.
@@ -33,7 +34,7 @@ func (c *connection) serve(s *session) {
 	c.readCommands(s)
 	s.close()
 	c.submit()
-	c.pipeline.end()
+	c.pipeline.end(c.client)
 	writer.Wait()
 	hangUp(c.socket)
 }
@@ -66,8 +67,11 @@ func (c *connection) readCommands(s *session) {
 // on what it has, since the client may send no more until that is answered.
 func (c *connection) Read(p []byte) (int, error) {
 	c.submit()
+	asked := c.relay.clock.Monotonic()
 	n, err := c.input.Read(p)
-	c.arrived = c.relay.clock.Monotonic()
+	if c.arrived = c.relay.clock.Monotonic(); err != nil {
+		c.client = presenceAfter(err, c.arrived-asked)
+	}
 	return n, err
 }
 

@@ -19,13 +19,23 @@ const (
 	lastCall = 400 * time.Millisecond
 )
 
-// expire gives up on the requests whose deadline has come. Those are at the front.
+// expire gives up on the requests whose deadline has come, or whose client has gone. Those are at the front.
 func (p *pipeline) expire() {
-	for p.requests.len() > 0 && p.relay.late(p.requests.first()) {
-		r := p.requests.first()
-		p.giveUp(r, p.whyLate(r))
+	for p.settle(); p.requests.len() > 0; {
+		switch r := p.requests.first(); {
+		case p.deserted(r):
+			p.relay.counts.Deserted++
+			p.fail(r, "the client closed the connection while the command waited")
+		case p.relay.late(r):
+			p.giveUp(r, p.whyLate(r))
+		default:
+			return
+		}
 	}
 }
+
+// ageOf is how long ago a request arrived.
+func (r *relay) ageOf(asked *request) time.Duration { return r.now - (asked.deadline - r.deadline) }
 
 func (r *relay) late(asked *request) bool {
 	deadline := asked.deadline
@@ -40,9 +50,16 @@ func (p *pipeline) giveUp(r *request, reason string) {
 	p.relay.timeAnswer(r)
 	if r.write && r.sent {
 		p.relay.counts.Unknown++
-		r.text = resp.AppendError(nil, "UNKNOWN the write may or may not take effect: "+reason)
 	} else {
 		p.relay.counts.Unavailable++
+	}
+	p.fail(r, reason)
+}
+
+func (p *pipeline) fail(r *request, reason string) {
+	if r.write && r.sent {
+		r.text = resp.AppendError(nil, "UNKNOWN the write may or may not take effect: "+reason)
+	} else {
 		r.text = resp.AppendError(nil, "UNAVAILABLE "+reason)
 	}
 	if r.scan != nil {

@@ -38,10 +38,11 @@ func (p *pipeline) push(message []byte) {
 }
 
 // end tells the writer to stop once all that was submitted is answered.
-func (p *pipeline) end() {
+func (p *pipeline) end(client presence) {
 	p.relay.lock()
 	defer p.relay.unlock()
 	p.ended = true
+	p.depart(client)
 	p.writerWake.Signal()
 }
 
@@ -68,4 +69,5 @@ func (p *pipeline) abandon() {
 	p.relay.lock()
 	defer p.relay.unlock()
 	p.discardReplies()
+	p.depart(gone)
 }

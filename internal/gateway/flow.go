@@ -19,16 +19,14 @@ const (
 	modestBytes = 16 << 10
 	// requestBytes is what a request costs beyond its arguments.
 	requestBytes = 400
-	// With under fewQueued commands unanswered, a connection is never refused for the length of
-	// the queue. It waits for its answers, so it is not the cause, and slows down by itself.
-	fewQueued = 8
 	// maxRefused bounds a connection's queue under overload, when it fills with refusals.
 	maxRefused = 64
 )
 
-// limits bound the gateway's memory and its work. All but the first are in bytes.
+// limits bound the gateway's memory and its work. All but the first two are in bytes.
 type limits struct {
 	connections             int
+	leastWindow             int // in commands
 	heldEach, heldInAll     int // unanswered commands
 	unsentEach, unsentInAll int // replies that clients have not taken
 	assembling              int // half-read commands, open MULTIs and WATCHes, beyond freeAssemblyBytes each
@@ -37,16 +35,14 @@ type limits struct {
 
 var defaultLimits = limits{
 	connections: 10_000,
+	leastWindow: 128,
 	heldEach:    64 << 20, heldInAll: 512 << 20,
 	unsentEach: 64 << 20, unsentInAll: 1 << 30,
 	assembling: 256 << 20,
 	rates:      defaultRates,
 }
 
-var (
-	refusalMemory = resp.AppendError(nil, "UNAVAILABLE overload: the gateway's memory for waiting commands is full; slow down and try again")
-	refusalQueue  = resp.AppendError(nil, "UNAVAILABLE overload: commands come faster than the cluster answers them; slow down and try again")
-)
+var refusalMemory = resp.AppendError(nil, "UNAVAILABLE overload: the gateway's memory for waiting commands is full; slow down and try again")
 
 func (r *request) memory() int { return requestBytes + r.bytes }
 
@@ -56,13 +52,11 @@ func (p *pipeline) hold(bytes int) {
 	p.relay.held += bytes
 }
 
-// admit queues a request or, under overload, its refusal.
+// admit queues a request or, if there is no memory for it, its refusal.
 func (p *pipeline) admit(r *request) {
-	if r.text == nil {
-		if refusal := p.overload(r); refusal != nil {
-			p.relay.counts.Overloaded++
-			*r = request{text: refusal, deadline: r.deadline}
-		}
+	if r.text == nil && p.outOfMemory(r) {
+		p.relay.counts.Overloaded++
+		*r = request{text: refusalMemory, deadline: r.deadline}
 	}
 	r.done = r.text != nil
 	p.requests.push(*r)
@@ -71,19 +65,11 @@ func (p *pipeline) admit(r *request) {
 	p.relay.counts.Commands++
 }
 
-// overload is the reply to a request that must be refused, or nil.
-func (p *pipeline) overload(asked *request) []byte {
-	switch r := p.relay; {
-	case r.held+asked.memory() > r.limits.heldInAll && p.held+asked.memory() > modestBytes,
-		r.held+asked.memory() > r.limits.heldInAll/2*3:
-		return refusalMemory
-	case p.requests.len() < fewQueued:
-		return nil
-	case asked.write && r.stream.gauge.overloaded(r.stream.queued()),
-		!asked.write && r.reads.gauge.overloaded(r.reads.queued()):
-		return refusalQueue
-	}
-	return nil
+// outOfMemory reports that a request must be refused at once.
+func (p *pipeline) outOfMemory(asked *request) bool {
+	r := p.relay
+	held := r.held + asked.memory()
+	return held > r.limits.heldInAll && p.held+asked.memory() > modestBytes || held > r.limits.heldInAll/2*3
 }
 
 // hasRoom says whether to read more from the client.
@@ -101,11 +87,11 @@ func (p *pipeline) hasRoom() bool {
 // queueLimit is higher while that many commands are answered in a quarter of a
 // second. A fixed one would hold a connection on a long link to about 100,000 a second.
 func (p *pipeline) queueLimit() int {
-	path := &p.relay.reads.gauge
+	path := &p.relay.reads.window
 	if p.streamed > 0 {
-		path = &p.relay.stream.gauge
+		path = &p.relay.stream.window
 	}
-	return min(max(int(path.rate), maxQueued), 4*maxQueued)
+	return min(max(int(path.rate/4), maxQueued), 4*maxQueued)
 }
 
 // mayFetch says whether there should be room for one more reply, going by the prices of those to come.
@@ -155,8 +141,7 @@ func (r *relay) evict() {
 	worst.disconnect()
 }
 
-// disconnect ends the connection's reading and writing. The commands that were
-// read still take effect, as they would in Redis.
+// disconnect ends the connection's reading and writing.
 func (p *pipeline) disconnect() {
 	p.discardReplies()
 	p.socket.SetDeadline(longAgo) // fails only if it is closed already

@@ -3,6 +3,7 @@ package gateway
 import (
 	"fmt"
 	"net"
+	"net/netip"
 	"sync"
 	"time"
 
@@ -55,6 +56,13 @@ type pipeline struct {
 	expected   int // about the length of the longest recent value
 	expectedAt time.Duration
 
+	host      netip.Addr // of the client
+	client    presence
+	place     place
+	stoppedAt *gate // during advance: where the next request has to queue
+	turnAt    *gate // and where it may pass, with so many commands
+	turn      int
+
 	readerWake, writerWake sync.Cond
 	touched                bool // it is in relay.touched
 	ended                  bool // nothing more will be submitted
@@ -64,8 +72,13 @@ type pipeline struct {
 // advance answers what can be answered, and sends off what can be sent.
 func (p *pipeline) advance() {
 	p.settle()
-	for p.next < p.requests.tail && p.dispatch(p.requests.at(p.next)) {
+	for p.stoppedAt = nil; p.next < p.requests.tail; {
+		// A request that has been refused on the way lets those behind it go on.
+		if r := p.requests.at(p.next); !p.dispatch(r) && r.text == nil {
+			break
+		}
 	}
+	p.queueAt(p.stoppedAt)
 	p.readerWake.Signal()
 	if p.out.bytes > 0 || p.ended {
 		p.writerWake.Signal()
@@ -78,7 +91,12 @@ func (p *pipeline) dispatch(r *request) bool {
 		p.next++
 		return true
 	}
-	if r.claiming || !p.mayFetch() {
+	if p.client != present {
+		p.relay.counts.Deserted++
+		p.refuse(r, refusalGone)
+		return true
+	}
+	if r.claiming || !p.mayFetch() || r.write && p.join(r) {
 		return false
 	}
 	if r.price.bytes == 0 {
@@ -108,7 +126,7 @@ func (p *pipeline) dispatch(r *request) bool {
 
 // ticket is for the next request.
 func (p *pipeline) ticket(r *request) ticket {
-	return ticket{pipeline: p, number: p.next, epoch: p.epoch, write: r.write}
+	return ticket{pipeline: p, number: p.next, epoch: p.epoch, write: r.write, alone: p.alone()}
 }
 
 // sendInStream changes streams only when the old one has answered all. So that
@@ -118,7 +136,7 @@ func (p *pipeline) sendInStream(r *request) bool {
 	if r.price.heavy || p.streamed > 0 && now-p.lastHeavy < returnToReadPath && p.stream.heavy {
 		s = p.relay.heavyStream
 	}
-	if p.streamed > 0 && p.stream != s || !p.pay(r, true) {
+	if p.streamed > 0 && p.stream != s || !s.heavy && !p.relay.writeGate.pass(p, r) || !p.pay(r, true) {
 		return false
 	}
 	if p.streamed == 0 {
@@ -144,19 +162,30 @@ func (p *pipeline) sendInStream(r *request) bool {
 }
 
 func (p *pipeline) sendRead(r *request) bool {
-	if !p.pay(r, false) {
-		return false
-	}
 	path := p.relay.reads
 	if r.price.heavy {
-		path, p.heavyUntil = p.relay.heavyReads, p.next+1
+		path = p.relay.heavyReads
+	} else if !p.relay.readGate.pass(p, r) {
+		return false
+	}
+	if !p.pay(r, false) {
+		p.relay.sharers.add(p, r)
+		return false
+	}
+	p.relay.sharers.bring(path, r)
+	p.enterRead(path, r)
+	return true
+}
+
+func (p *pipeline) enterRead(path *reads, r *request) {
+	if path.heavy {
+		p.heavyUntil = p.next + 1
 	}
 	path.waiting.push(p.ticket(r))
 	p.relay.wake()
 	p.next++
 	p.reading++
 	r.reading = true
-	return true
 }
 
 // rewind takes back every request that is on its way, to be dispatched afresh.

@@ -147,4 +147,8 @@ func (r *relay) adjustBudgets() {
 }
 
 // forgetFloors is for when the shortest round trip may have changed.
-func (r *relay) forgetFloors() { r.stream.delay, r.reads.delay = delayMeter{}, delayMeter{} }
+func (r *relay) forgetFloors() {
+	r.stream.delay, r.reads.delay = delayMeter{}, delayMeter{}
+	r.stream.window.forgetFloor()
+	r.reads.window.forgetFloor()
+}

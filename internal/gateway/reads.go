@@ -41,7 +41,7 @@ type reads struct {
 	attempts queue[attempt]
 	firstID  uint64 // random, so that an answer meant for an earlier start fits no attempt
 	commands int    // in attempts
-	gauge    gauge
+	window   window
 	trip     roundTrip
 	askedAt  time.Duration // when it last started a round
 	moved    time.Duration // the last answer that was not past the oldest attempt
@@ -64,7 +64,7 @@ type attempt struct {
 }
 
 func newReads(r *relay, heavy bool) *reads {
-	return &reads{relay: r, heavy: heavy, firstID: rand.Uint64()}
+	return &reads{relay: r, heavy: heavy, window: window{target: readDelayTarget}, firstID: rand.Uint64()}
 }
 
 // waited is how long the oldest attempt has been under way.
@@ -74,6 +74,8 @@ func (s *reads) waited() time.Duration {
 	}
 	return s.relay.now - s.attempts.first().sentAt
 }
+
+func (s *reads) serving() bool { return s.relay.leader.known() }
 
 func (s *reads) queued() int { return s.waiting.len() + s.commands }
 
@@ -200,7 +202,7 @@ func (a *attempt) add(m *wire.Fetched) bool {
 func (s *reads) evaluate(a *attempt) {
 	s.trip.observe(s.relay.now - a.sentAt)
 	s.delay.observe(s.relay.now-a.sentAt, s.relay.now)
-	s.gauge.answered += len(a.tickets)
+	s.window.observe(len(a.tickets), s.relay.now-a.sentAt, s.relay.now)
 	s.failure = ""
 	for _, t := range a.tickets {
 		r := t.request()
@@ -274,6 +276,7 @@ func (s *reads) allowance() time.Duration {
 // tick retries what has failed. While answers to earlier attempts still come,
 // the link is slow and not lossy, and asking again would only make it slower.
 func (s *reads) tick() {
+	s.window.tick(s.queued(), s.relay.limits.leastWindow, s.relay.now)
 	for n, now := s.attempts.head, s.relay.now; n < s.attempts.tail; n++ {
 		switch a := s.attempts.at(n); {
 		case a.tickets == nil:

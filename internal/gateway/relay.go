@@ -17,7 +17,10 @@ import (
 	"holdout/internal/wire"
 )
 
-const tickEvery = 10 * time.Millisecond
+const (
+	tickEvery = 10 * time.Millisecond
+	tidyEvery = 250 * time.Millisecond
+)
 
 // relay carries the commands of all connections to the cluster, and the replies
 // back. It is one state machine under one mutex, which is taken for a socket's
@@ -47,7 +50,12 @@ type relay struct {
 	woken        bool          // work has been signalled since the last flush
 	unwritableAt time.Duration // when a write last could not have been acknowledged
 	helloAt      time.Duration
-	gaugeAt      time.Duration
+	tidyAt       time.Duration
+
+	writeGate, readGate *gate
+	originals           *originals
+	joining             joining
+	sharers             sharers
 
 	heavyStream *stream
 	heavyReads  *reads
@@ -75,6 +83,8 @@ func newRelay(cfg process.Config, network *transport.Network) *relay {
 		pipelines: map[*pipeline]struct{}{},
 	}
 	r.stream, r.reads = newStream(r, false), newReads(r, false)
+	r.writeGate, r.readGate = newGate(r, r.stream, &r.stream.window), newGate(r, r.reads, &r.reads.window)
+	r.originals, r.sharers = new(originals), sharers{}
 	r.heavyStream, r.heavyReads = newStream(r, true), newReads(r, true)
 	for kind := range r.budgets {
 		r.budgets[kind] = budget{rates: &r.limits.rates[kind], rate: r.limits.rates[kind].usual}
@@ -150,7 +160,7 @@ func (r *relay) attach(socket net.Conn) *pipeline {
 	if len(r.pipelines) >= r.limits.connections {
 		return nil
 	}
-	p := &pipeline{relay: r, socket: socket}
+	p := &pipeline{relay: r, socket: socket, host: hostOf(socket)}
 	p.readerWake.L, p.writerWake.L = locker{r}, locker{r}
 	r.pipelines[p] = struct{}{}
 	return p
@@ -186,6 +196,8 @@ func (r *relay) flush() int {
 	defer r.unlock()
 	r.woken = false
 	r.chooseLeader()
+	r.writeGate.serve()
+	r.readGate.serve()
 	for kind := range r.budgets {
 		r.budgets[kind].serve(r.now)
 	}
@@ -207,9 +219,9 @@ func (r *relay) tick() {
 		r.helloAt = r.now + helloEvery
 		r.greet()
 	}
-	if r.now >= r.gaugeAt {
-		r.gaugeAt = r.now + gaugeEvery
-		r.sampleLoad()
+	if r.now >= r.tidyAt {
+		r.tidyAt = r.now + tidyEvery
+		r.tidy()
 	}
 	for p := range r.pipelines {
 		if p.requests.len() > 0 {
@@ -224,6 +236,9 @@ func (r *relay) tick() {
 	for _, path := range r.paths() {
 		path.tick()
 	}
+	r.writeGate.tick()
+	r.readGate.tick()
+	r.tickJoining()
 	if r.now >= r.adjustAt {
 		r.adjustAt = r.now + adjustEvery
 		r.adjustBudgets()
@@ -243,9 +258,8 @@ func (r *relay) greet() {
 	}
 }
 
-func (r *relay) sampleLoad() {
-	r.stream.gauge.sample(r.stream.queued(), r.deadline/4)
-	r.reads.gauge.sample(r.reads.queued(), r.deadline/4)
+func (r *relay) tidy() {
+	r.sharers.sweep()
 	for p := range r.pipelines {
 		p.requests.shrink()
 	}
@@ -290,6 +304,9 @@ func (r *relay) receive(from cluster.Process, frame []byte) {
 	case *wire.Attested:
 		r.reads.confirmed()
 		r.heavyReads.confirmed()
+	}
+	if r.writeGate.turns.Len()+r.readGate.turns.Len() > 0 {
+		r.wake()
 	}
 	if r.stream.waiting.len()+r.reads.waiting.len()+r.heavyStream.waiting.len()+r.heavyReads.waiting.len() > 0 || r.stream.again < r.stream.sent.tail {
 		r.wake()

@@ -25,7 +25,9 @@ type request struct {
 	cost     engine.Cost
 	need     engine.Need // once it has been deferred
 	price    price
-	claiming bool // it is in line for a budget
+	claiming bool      // it is in line for a budget
+	admitted bool      // it has passed a gate
+	original *original // that it waits for
 
 	sent    bool // a batch that holds it has left the gateway
 	reading bool // it is on the read path
@@ -42,6 +44,8 @@ type ticket struct {
 	number   uint64
 	epoch    uint32
 	write    bool
+	alone    bool      // see pipeline.alone
+	original *original // once retries can join it
 }
 
 // request is nil once the ticket has lapsed.

@@ -35,7 +35,9 @@ type Status struct {
 type Counts struct {
 	Commands    uint64 `json:"commands"`
 	Unavailable uint64 `json:"unavailable"` // at their deadline
-	Overloaded  uint64 `json:"overloaded"`  // UNAVAILABLE at once
+	Overloaded  uint64 `json:"overloaded"`  // UNAVAILABLE at once, or after a short wait
+	Deserted    uint64 `json:"deserted"`    // dropped because their client had gone
+	Joined      uint64 `json:"joined"`      // retries that got the answer to their original
 	Unknown     uint64 `json:"unknown"`
 	Batches     uint64 `json:"batches"`
 	Resends     uint64 `json:"resends"` // of batches

@@ -35,7 +35,7 @@ type stream struct {
 	chains   uint64 // the last that was given to a connection
 	delay    delayMeter
 	waiting  queue[ticket] // never sent
-	gauge    gauge
+	window   window
 	trip     roundTrip
 	nonce    uint64 // tells the answer to this registration from those to earlier ones
 	id       engine.StreamID
@@ -56,21 +56,25 @@ type stream struct {
 // batch is one that has been sent, and whose answer has not been delivered.
 type batch struct {
 	frame    []byte
+	commands []engine.Command
 	tickets  []ticket
 	bytes    int           // the prices of its commands
 	deadline time.Duration // the last of its commands'
 	sentAt   time.Duration
 	repeated bool
+	listed   bool          // see listOriginals
 	emptied  bool          // see emptyExpired
 	answer   *wire.Replies // if it came before that of an earlier batch
 }
 
 func newStream(r *relay, heavy bool) *stream {
 	probes := rand.Uint64() >> 16 // so that the echo of another stream's probe is not taken for one of its own
-	return &stream{relay: r, heavy: heavy, nonce: rand.Uint64(), probes: probes, outdated: probes}
+	return &stream{relay: r, heavy: heavy, window: window{target: writeDelayTarget}, nonce: rand.Uint64(), probes: probes, outdated: probes}
 }
 
 func (s *stream) lane() transport.Lane { return transport.Bulk.Or(s.heavy) }
+
+func (s *stream) serving() bool { return s.open && s.relay.leader.takesWrites() }
 
 func (s *stream) queued() int { return s.waiting.len() + s.commands }
 
@@ -95,8 +99,8 @@ func (s *stream) flush() {
 // mayStartBatch holds writes back unless they could be acknowledged: one that
 // never left can be answered UNAVAILABLE, and one that did only UNKNOWN.
 func (s *stream) mayStartBatch() bool {
-	return s.open && s.relay.leader.takesWrites() && s.again == s.sent.tail &&
-		s.sent.len() < windowBatches && s.commands < s.gauge.window(windowCommands) && s.bytes < windowBytes
+	return s.serving() && s.again == s.sent.tail &&
+		s.sent.len() < windowBatches && s.commands < min(s.window.ceiling(), windowCommands) && s.bytes < windowBytes
 }
 
 // dropLapsed reports whether a live command is left waiting.
@@ -110,7 +114,7 @@ func (s *stream) dropLapsed() bool {
 
 // send makes the next batch of the first waiting commands, unless the network will not take it.
 func (s *stream) send(commands []engine.Command) bool {
-	b := batch{frame: s.encode(s.sent.tail+1, commands), sentAt: s.relay.now}
+	b := batch{frame: s.encode(s.sent.tail+1, commands), commands: commands, sentAt: s.relay.now}
 	if !s.relay.network.Send(s.relay.leader.log, s.lane(), b.frame) {
 		return false
 	}
@@ -148,12 +152,14 @@ func (s *stream) replied(m *wire.Replies) {
 	s.sent.at(m.Number - 1).answer = m
 	for s.sent.len() > 0 && s.sent.first().answer != nil {
 		b := s.sent.first()
+		var latency time.Duration
 		if !b.repeated { // or else it is unclear which sending was answered
-			s.trip.observe(s.relay.now - b.sentAt)
-			s.delay.observe(s.relay.now-b.sentAt, s.relay.now)
+			latency = s.relay.now - b.sentAt
+			s.trip.observe(latency)
+			s.delay.observe(latency, s.relay.now)
 		}
 		s.heard, s.losses = s.relay.now, 0
-		s.gauge.answered += len(b.answer.Replies)
+		s.window.observe(len(b.answer.Replies), latency, s.relay.now)
 		s.deliver(b)
 		s.dropOldest()
 		s.startWaiting()
@@ -170,6 +176,10 @@ func (s *stream) deliver(b *batch) {
 	for i, t := range b.tickets {
 		p, r := t.pipeline, t.request()
 		t.resolve()
+		if t.original != nil {
+			s.relay.conclude(t.original, replies[i], r != nil && p.client == present)
+			b.tickets[i].original = nil
+		}
 		if r != nil {
 			p.complete(r, replies[i])
 		} else if t.epoch == p.epoch && replies[i].Kind == engine.KindDeferred {
@@ -181,12 +191,18 @@ func (s *stream) deliver(b *batch) {
 // dropOldest is done with the oldest batch, whose tickets have been dealt with.
 func (s *stream) dropOldest() {
 	b := s.sent.first()
+	for _, t := range b.tickets {
+		if t.original != nil {
+			s.relay.conclude(t.original, engine.Reply{}, false)
+		}
+	}
 	s.commands, s.bytes = s.commands-len(b.tickets), s.bytes-b.bytes
 	s.sent.pop()
 	s.again = max(s.again, s.sent.head)
 }
 
 func (s *stream) tick() {
+	s.window.tick(s.queued(), s.relay.limits.leastWindow, s.relay.now)
 	s.dropLapsed()
 	s.emptyExpired()
 	s.waiting.shrink()
@@ -214,7 +230,7 @@ func (s *stream) emptyExpired() {
 	for n := s.sent.head; n < s.sent.tail && s.sent.at(n).deadline <= s.relay.now; n++ {
 		if b := s.sent.at(n); !b.emptied {
 			s.bytes -= b.bytes
-			b.frame, b.bytes, b.emptied = s.encode(n+1, nil), 0, true
+			b.frame, b.commands, b.bytes, b.emptied = s.encode(n+1, nil), nil, 0, true
 		}
 	}
 }

@@ -96,5 +96,5 @@ func (r *relay) timeAnswer(answered *request) {
 	if answered.write {
 		meter = &r.writeWaits
 	}
-	meter.observe(r.now - (answered.deadline - r.deadline))
+	meter.observe(r.ageOf(answered))
 }

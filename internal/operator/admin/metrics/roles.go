@@ -95,6 +95,8 @@ func (s sink) gateway(g *gateway.Status) {
 	s.gauge("gateway_unsent_bytes", "Replies that clients have not taken.", float64(g.UnsentBytes))
 	s.counter("gateway_commands_total", "Commands of all kinds.", g.Counts.Commands)
 	s.counter("gateway_resends_total", "Batches sent again.", g.Counts.Resends)
+	s.counter("gateway_deserted_total", "Commands dropped because their client had closed the connection.", g.Counts.Deserted)
+	s.counter("gateway_joined_total", "Retries of payments that got the answer to their original.", g.Counts.Joined)
 	s.counter("gateway_read_retries_total", "Reads asked again.", g.Counts.ReadRetries)
 	s.counter("gateway_evictions_total", "Connections closed for not reading their replies.", g.Counts.Evictions)
 	s.counter("gateway_failed_logins_total", "AUTH with a wrong user or secret.", g.FailedLogins)

@@ -1,0 +1,229 @@
+package gateway
+
+import (
+	"container/list"
+	"net"
+	"net/netip"
+	"os"
+	"time"
+
+	"holdout/internal/resp"
+)
+
+const (
+	// Commands must have queued for overloadAfter without a break before any is refused, so that a
+	// burst or a pause is not taken for overload. It then lasts for as long after the last refusal.
+	overloadAfter = time.Second
+	// outageGrace is how long after an outage nothing is refused for having waited: the
+	// backlog is no sign of overload, and a new leader's stores are slow until their caches fill.
+	outageGrace = 5 * time.Second
+	// maxWait is how long a command may wait under overload. Its refusal is not given
+	// sooner, because a client that retries at once would then cost more than one that is served.
+	maxWait = 150 * time.Millisecond
+	// maxPipelinedWait is the same for the commands of deep pipelines, but only in a crowd.
+	// Fewer are slowed and never refused, since a bulk load looks the same as a storm.
+	maxPipelinedWait = 500 * time.Millisecond
+	crowd            = 8
+	// freshFor is the wait up to which a queue is served in the order of arrival.
+	freshFor = 20 * time.Millisecond
+	// A connection with under fewQueued commands unanswered does not count as a deep pipeline.
+	fewQueued = 8
+	// turnCommands is how many commands a queue sends off in its turn.
+	turnCommands = 32
+)
+
+var shedding = os.Getenv("HOLDOUT_SHEDDING")
+
+var refusalQueue = resp.AppendError(nil, "UNAVAILABLE overload: commands come faster than the cluster answers them; slow down and try again")
+
+// gate admits commands to a path while its window has room, and queues the rest.
+//
+// What queues is connections and not commands. Each waits with the first command that it
+// has not sent off, so the order within a connection holds whatever the order among them.
+// Each host has one queue for its deep pipelines and one for its other connections, and
+// the queues take turns. So however much a client asks for, it waits only for itself.
+type gate struct {
+	relay  *relay
+	path   gated
+	window *window
+
+	queues    map[queueKey]*hostQueue
+	turns     list.List // of those queues, none of which is empty
+	pipelines int       // deep ones in the queues
+
+	queuedSince   time.Duration // without a break
+	overloadUntil time.Duration
+	graceUntil    time.Duration
+}
+
+// gated is what a gate needs to know of its path.
+type gated interface {
+	serving() bool
+	queued() int // commands that have been admitted and not answered
+}
+
+type queueKey struct {
+	host      netip.Addr
+	pipelined bool
+}
+
+type hostQueue struct {
+	queueKey
+	waiting list.List // of pipelines, the oldest first
+	turn    *list.Element
+}
+
+// place is where a pipeline waits. The zero value is nowhere.
+type place struct {
+	gate    *gate
+	queue   *hostQueue
+	element *list.Element
+}
+
+func newGate(r *relay, path gated, w *window) *gate {
+	return &gate{relay: r, path: path, window: w, queues: map[queueKey]*hostQueue{}}
+}
+
+func hostOf(socket net.Conn) netip.Addr {
+	if tcp, ok := socket.RemoteAddr().(*net.TCPAddr); ok {
+		return tcp.AddrPort().Addr()
+	}
+	return netip.Addr{}
+}
+
+func (g *gate) hasRoom() bool { return g.path.serving() && g.path.queued() < g.window.limit() }
+
+func (p *pipeline) deep() bool { return p.requests.len() >= fewQueued }
+
+// pass reports whether the next request may go on. If not, it has been refused, or p is to queue.
+func (g *gate) pass(p *pipeline, r *request) bool {
+	switch {
+	case r.admitted:
+	case g.tooLate(p, r):
+		g.overloadUntil = g.relay.now + overloadAfter
+		g.relay.counts.Overloaded++
+		p.refuse(r, refusalQueue)
+	case p.turn > 0 && p.turnAt == g:
+		p.turn--
+		r.admitted = true
+	case g.turns.Len() == 0 && g.hasRoom():
+		r.admitted = true
+	default:
+		p.stoppedAt = g
+	}
+	return r.admitted
+}
+
+func (g *gate) tooLate(p *pipeline, r *request) bool {
+	switch now := g.relay.now; {
+	case now >= g.overloadUntil || now < g.graceUntil:
+		return false
+	case p.deep():
+		return g.pipelines >= crowd && g.relay.ageOf(r) > maxPipelinedWait
+	case shedding == "at-once":
+		return !g.hasRoom() || g.relay.ageOf(r) > maxWait
+	}
+	return g.relay.ageOf(r) > maxWait
+}
+
+// queueAt has p wait at a gate, or at none. It keeps its place if it has one there.
+func (p *pipeline) queueAt(g *gate) {
+	if p.place.gate == g {
+		return
+	}
+	if was := p.place; was.gate != nil {
+		was.gate.leave(was)
+		p.place = place{}
+	}
+	if g != nil {
+		p.place = g.enter(p)
+	}
+}
+
+func (g *gate) enter(p *pipeline) place {
+	if g.turns.Len() == 0 {
+		g.queuedSince = g.relay.now
+	}
+	key := queueKey{p.host, p.deep()}
+	q := g.queues[key]
+	if q == nil {
+		q = &hostQueue{queueKey: key}
+		q.turn, g.queues[key] = g.turns.PushBack(q), q
+	}
+	if q.pipelined {
+		g.pipelines++
+	}
+	g.relay.wake()
+	return place{g, q, q.waiting.PushBack(p)}
+}
+
+func (g *gate) leave(from place) {
+	q := from.queue
+	if q.waiting.Remove(from.element); q.pipelined {
+		g.pipelines--
+	}
+	if q.waiting.Len() == 0 {
+		g.turns.Remove(q.turn)
+		delete(g.queues, q.queueKey)
+	}
+}
+
+// serve fills the room in the window.
+func (g *gate) serve() {
+	for g.turns.Len() > 0 && g.hasRoom() {
+		q := g.turns.Front().Value.(*hostQueue)
+		g.turns.MoveToBack(q.turn)
+		for left := turnCommands; left > 0 && q.waiting.Len() > 0; {
+			p := g.nextOf(q, left)
+			p.queueAt(nil)
+			p.turnAt, p.turn = g, left
+			p.advance()
+			left, p.turn = min(p.turn, left-1), 0
+		}
+	}
+}
+
+// nextOf takes the newest first, once the queue has grown stale. The oldest are then the
+// likeliest to be given up by their clients before the answer comes, and serving them in order
+// would make every command just as old. After an outage they get every other place,
+// so that a patient client's pause ends with the outage.
+func (g *gate) nextOf(q *hostQueue, count int) *pipeline {
+	oldest := q.waiting.Front().Value.(*pipeline)
+	if q.pipelined || shedding == "oldest-first" || g.relay.now < g.graceUntil && count%2 == 0 || oldest.waited() <= freshFor {
+		return oldest
+	}
+	return q.waiting.Back().Value.(*pipeline)
+}
+
+// waited is the age of the request with which p queues.
+func (p *pipeline) waited() time.Duration {
+	if p.next >= p.requests.tail { // it has just been given up
+		return 0
+	}
+	return p.relay.ageOf(p.requests.at(p.next))
+}
+
+// tick tells overload from an outage, and refuses what has waited too long.
+func (g *gate) tick() {
+	now := g.relay.now
+	if !g.path.serving() || g.window.still(now) {
+		g.graceUntil = now + outageGrace
+	}
+	if g.turns.Len() == 0 || now < g.graceUntil {
+		return
+	}
+	if now-g.queuedSince >= overloadAfter {
+		g.overloadUntil = now + overloadAfter
+	}
+	for turn := g.turns.Front(); turn != nil && now < g.overloadUntil; turn = turn.Next() {
+		for e := turn.Value.(*hostQueue).waiting.Front(); e != nil && e.Value.(*pipeline).waited() > maxWait; e = e.Next() {
+			g.relay.touch(e.Value.(*pipeline))
+		}
+	}
+}
+
+// refuse answers the next request, which has never left the gateway.
+func (p *pipeline) refuse(r *request, text []byte) {
+	r.text, r.done, r.price = text, true, price{}
+	p.relay.touch(p)
+}
