@@ -19,6 +19,8 @@ var ticketRules = []mutant{
 		edit{"ticket.go", " && req.Term == req.Resigned+1", ""}),
 	without("late tickets serve in the next round", "late_tickets_serve_in_the_next_round", noResuming,
 		edit{"election.go", "false, r.gathered, r.repeats+1", "false, r.held, r.repeats+1"}),
+	without("a leader refuses votes", "leader_gives_no_ticket", twoLeaders,
+		edit{"election.go", "objection = StillPromised", ""}),
 	without("a leader refuses votes, and honours no ticket", "rule10_forgotten_vote_elects_a_second_leader", twoLeaders,
 		edit{"election.go", "objection := n.judge(", "if n.lead != nil {\nn.ticket = req.Ticket\n}\nobjection := n.judge("},
 		edit{"election.go", "objection = StillPromised", ""}),
