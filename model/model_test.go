@@ -7,7 +7,7 @@ import (
 	"testing"
 )
 
-var large = flag.Bool("large", false, "also exhaust the large sizes, which takes minutes and up to 12 GB a job")
+var large = flag.Bool("large", false, "also exhaust the large sizes, which takes an hour of CPU time and up to 12 GB a job")
 
 // A size is one instance of a model, with what must be true of it.
 type size struct {
@@ -21,13 +21,18 @@ type size struct {
 }
 
 const (
-	oneLeader    = "oneLeaderPerTerm"
-	nothingLost  = "leaderHoldsCommitted"
-	fenced       = "oldLeaderIsFenced"
-	oneLog       = "commitsFormOneLog"
-	noStaleLease = "staleLeaderGetsNoLease"
+	oneLeader   = "oneLeaderPerTerm"
+	nothingLost = "leaderHoldsCommitted"
+	fenced      = "oldLeaderIsFenced"
+	oneLog      = "commitsFormOneLog"
+	noStaleRead = "lateReadIsRefused"
 
 	ticks = " PROMISE=3 DRIFT=1"
+
+	lastSite   = "SITES=1 WITNESSES=3 TERMS=2 WRITES=1 FROM=A+W1+W2+W3"
+	twoToOne   = "SITES=2 WITNESSES=1 TERMS=2 WRITES=0 FROM=A+B+W1 TO=A+W1"
+	threeToOne = "SITES=3 WITNESSES=1 TERMS=2 WRITES=0 FROM=A+B+C+W1 TO=A+B+W1 THEN=A+W1"
+	newEra     = " FORCED_RECOVERY HONEST_DISKS"
 )
 
 var sizes = []size{
@@ -85,39 +90,87 @@ var sizes = []size{
 	{model: "lease", name: "finer_ticks", defines: "SITES=2 WITNESSES=1 TERMS=3 FROM=A+B+W1 TO=A+W1 PROMISE=6 DRIFT=2", large: true},
 
 	{
-		model: "olddisk", name: "three_sites", defines: "SITES=3 WITNESSES=0 TERMS=3 WRITES=0 FROM=A+B+C TO=A+B+C",
+		model: "fencing", name: "three_sites", defines: "SITES=3 WITNESSES=0 TERMS=3 WRITES=0 FROM=A+B+C",
 		needs: map[string]string{
 			"NO_DOUBT_IN_ELECTIONS":    oneLeader,
-			"NO_DOUBT_IN_LEASES":       noStaleLease,
 			"NO_DOUBT_IN_HANDOVER":     oneLeader,
 			"NO_DOUBT_UNTIL_CAUGHT_UP": oneLeader,
 			"NO_FRESH_TERM_IN_PREVOTE": oneLeader,
 			"NO_WAIT_FOR_ECHO":         oneLog,
-			"NO_ROUND_BEFORE_ECHO":     noStaleLease,
+			"NO_ROUND_BEFORE_ECHO":     oneLog,
+			"NO_DOUBT_IN_READS":        noStaleRead,
+			"NO_ROUND_AFTER_ARRIVAL":   noStaleRead,
+			"NO_DISK_IDS_IN_READS":     noStaleRead,
 		},
-		reaches: []string{"CLEANED_HOST_LEADS_AGAIN"},
+		reaches: []string{"SUSPECT_IS_ELECTED", "HANDOVER_WINS"},
 	},
 	{
-		model: "olddisk", name: "two_to_one", defines: "SITES=2 WITNESSES=1 TERMS=2 WRITES=0 FROM=A+B+W1 TO=A+W1",
-		needs:   map[string]string{"NO_DOUBT_IN_OLD_HALF": oneLeader},
-		reaches: []string{"CHANGE_ENDS_AFTER_ECHO"},
+		// Tickets matter only where a quorum takes three hosts or more.
+		model: "fencing", name: "five_sites", defines: "SITES=5 WITNESSES=0 TERMS=2 WRITES=0 FROM=A+B+C+D+E",
+		needs: map[string]string{
+			"NO_COUNT_OF_HEARTBEATS":         oneLog,
+			"NO_COUNT_OF_VOTES":              oneLeader,
+			"NO_COUNT_OF_LEADING":            oneLog,
+			"NO_NONCE_IN_TICKET":             oneLog,
+			"NO_FROZEN_TICKETS":              oneLog,
+			"NO_RESIGNATION_BEFORE_STANDING": oneLog,
+		},
+		reaches: []string{"ECHO_VOIDS_A_TICKET"},
 	},
 	{
-		model: "olddisk", name: "one_to_two", defines: "SITES=2 WITNESSES=1 TERMS=3 WRITES=0 FROM=A+W1 TO=A+B+W1",
-		needs: map[string]string{"NO_DOUBT_IN_NEW_HALF": noStaleLease},
+		model: "fencing", name: "five_sites_three_terms", defines: "SITES=5 WITNESSES=0 TERMS=3 WRITES=0 FROM=A+B+C+D+E", large: true,
+		needs: map[string]string{"NO_HANDOVER_TO_NEXT_TERM_ONLY": oneLog},
 	},
-	{model: "olddisk", name: "last_site", defines: "SITES=1 WITNESSES=3 TERMS=2 WRITES=1 FROM=A+W1+W2+W3 TO=A+W1+W2+W3"},
+	{model: "fencing", name: "four_sites", defines: "SITES=4 WITNESSES=1 TERMS=2 WRITES=0 FROM=A+B+C+D+W1"},
 	{
-		model: "olddisk", name: "three_witnesses", defines: "SITES=2 WITNESSES=3 TERMS=2 WRITES=0 FROM=A+B+W1+W2+W3 TO=A+B+W1+W2+W3",
-		needs: map[string]string{"NO_CANDIDACY_LAPSE": oneLog, "NO_PROMISE_PAST_RESIGNATION": oneLog},
+		model: "fencing", name: "three_witnesses", defines: "SITES=2 WITNESSES=3 TERMS=2 WRITES=0 FROM=A+B+W1+W2+W3",
+		needs: map[string]string{"NO_QUORUM_IN_READS": noStaleRead},
+	},
+	{model: "fencing", name: "last_site", defines: lastSite},
+	{
+		model: "fencing", name: "two_to_one", defines: twoToOne,
+		needs:   map[string]string{"NO_DOUBT_IN_OLD_HALF": oneLeader, "NO_OLD_HALF_IN_READS": noStaleRead},
+		reaches: []string{"CHANGE_ENDS_IN_DOUBT"},
 	},
 	{
-		model: "olddisk", name: "two_to_three", defines: "SITES=3 WITNESSES=1 TERMS=2 WRITES=0 FROM=A+B+W1 TO=A+B+C+W1", large: true,
-		needs: map[string]string{"NO_PROMISE_BY_LEADER": oneLeader},
+		model: "fencing", name: "one_to_two", defines: "SITES=2 WITNESSES=1 TERMS=2 WRITES=0 FROM=A+W1 TO=A+B+W1",
+		needs: map[string]string{"NO_DOUBT_IN_NEW_HALF": oneLeader},
 	},
-	{model: "olddisk", name: "three_to_two", defines: "SITES=3 WITNESSES=1 TERMS=2 WRITES=0 FROM=A+B+C+W1 TO=A+B+W1", large: true},
-	{model: "olddisk", name: "new_panel", defines: "SITES=2 WITNESSES=2 TERMS=2 WRITES=0 FROM=A+B+W1 TO=A+B+W2", large: true},
-	{model: "olddisk", name: "four_sites", defines: "SITES=4 WITNESSES=1 TERMS=2 WRITES=0 FROM=A+B+C+D+W1 TO=A+B+C+D+W1", large: true},
+	{
+		model: "fencing", name: "era_after_the_last_site", defines: lastSite + newEra,
+		needs: map[string]string{"NO_PANEL_IN_READS": noStaleRead},
+	},
+	{
+		model: "fencing", name: "era_during_a_change", defines: twoToOne + newEra,
+		needs: map[string]string{"NO_FENCE_IN_BOTH_HALVES": noStaleRead},
+	},
+	{
+		model: "fencing", name: "three_to_two", defines: "SITES=3 WITNESSES=1 TERMS=2 WRITES=0 FROM=A+B+C+W1 TO=A+B+W1", large: true,
+		needs: map[string]string{"NO_MEMBERSHIP_IN_ANSWER": noStaleRead},
+	},
+	largeFencing("two_to_three", "SITES=3 WITNESSES=1 TERMS=2 WRITES=0 FROM=A+B+W1 TO=A+B+C+W1"),
+	largeFencing("three_to_four", "SITES=4 WITNESSES=1 TERMS=2 WRITES=0 FROM=A+B+C+W1 TO=A+B+C+D+W1"),
+	largeFencing("four_to_three", "SITES=4 WITNESSES=1 TERMS=2 WRITES=0 FROM=A+B+C+D+W1 TO=A+B+C+W1"),
+	largeFencing("four_to_five", "SITES=5 WITNESSES=1 TERMS=2 WRITES=0 FROM=A+B+C+D+W1 TO=A+B+C+D+E+W1"),
+	largeFencing("five_to_four", "SITES=5 WITNESSES=1 TERMS=2 WRITES=0 FROM=A+B+C+D+E+W1 TO=A+B+C+D+W1"),
+	largeFencing("three_to_two_to_one", threeToOne),
+	largeFencing("era_during_two_changes", threeToOne+newEra),
+	largeFencing("new_panel", "SITES=2 WITNESSES=2 TERMS=2 WRITES=0 FROM=A+B+W1 TO=A+B+W2"),
+	largeFencing("two_sites_lose_a_witness", "SITES=2 WITNESSES=3 TERMS=2 WRITES=0 FROM=A+B+W1+W2+W3 TO=A+B+W1+W2"),
+	largeFencing("last_site_loses_a_witness", "SITES=1 WITNESSES=3 TERMS=2 WRITES=0 FROM=A+W1+W2+W3 TO=A+W1+W2"),
+	largeFencing("four_sites_three_witnesses", "SITES=4 WITNESSES=3 TERMS=2 WRITES=0 FROM=A+B+C+D+W1+W2+W3"),
+	largeFencing("two_to_one_three_witnesses", "SITES=2 WITNESSES=3 TERMS=2 WRITES=0 FROM=A+B+W1+W2+W3 TO=A+W1+W2+W3"),
+	largeFencing("one_to_two_three_witnesses", "SITES=2 WITNESSES=3 TERMS=2 WRITES=0 FROM=A+W1+W2+W3 TO=A+B+W1+W2+W3"),
+	largeFencing("five_sites_with_a_write", "SITES=5 WITNESSES=0 TERMS=2 WRITES=1 FROM=A+B+C+D+E"),
+	largeFencing("five_sites_unreduced", "SITES=5 WITNESSES=0 TERMS=2 WRITES=0 FROM=A+B+C+D+E UNREDUCED"),
+	largeFencing("four_sites_three_terms", "SITES=4 WITNESSES=1 TERMS=3 WRITES=0 FROM=A+B+C+D+W1"),
+	largeFencing("three_witnesses_three_terms", "SITES=2 WITNESSES=3 TERMS=3 WRITES=0 FROM=A+B+W1+W2+W3"),
+	largeFencing("two_to_one_three_terms", "SITES=2 WITNESSES=1 TERMS=3 WRITES=0 FROM=A+B+W1 TO=A+W1"),
+	largeFencing("one_to_two_three_terms", "SITES=2 WITNESSES=1 TERMS=3 WRITES=0 FROM=A+W1 TO=A+B+W1"),
+}
+
+func largeFencing(name, defines string) size {
+	return size{model: "fencing", name: name, defines: defines, large: true}
 }
 
 func TestRulesAreSafe(t *testing.T) {
@@ -161,7 +214,12 @@ func TestGoalsAreReached(t *testing.T) {
 
 // This is a stated limit: nobody else need have seen what such a host did.
 func TestHostThatIsAQuorumAloneIsUnprotected(t *testing.T) {
-	wantViolation(t, "olddisk", "SITES=2 WITNESSES=0 TERMS=1 WRITES=0 FROM=A+B TO=A+B", oneLeader)
+	wantViolation(t, "fencing", "SITES=2 WITNESSES=0 TERMS=1 WRITES=0 FROM=A+B", oneLeader)
+}
+
+// So is this: a host that goes back to a disk from before an era has not heard of it.
+func TestOldDiskCanBreakTheFenceOfAnEra(t *testing.T) {
+	wantViolation(t, "fencing", lastSite+" FORCED_RECOVERY", noStaleRead)
 }
 
 func TestSearchCutShortIsNoProof(t *testing.T) {

@@ -22,6 +22,7 @@
 #define B  2
 #define C  4
 #define D  8
+#define E  16
 #define W1 (1 << SITES)
 #define W2 (2 << SITES)
 #define W3 (4 << SITES)
@@ -75,10 +76,23 @@ inline check(name, holds) { name = (holds); assert(name) }
 /* Branches are taken only inside a d_step, so this adds no states. */
 #define When(cond, then) if :: (cond) -> then :: else fi
 
-/* Two of the models script one change, from the half FROM to the half TO. Its
- * stages are 0 before it, 1 while joint and 2 after it. */
-#define OldHalf(stage) ((stage) < 2 -> (FROM) : (TO))
-#define NewHalf(stage) ((stage) < 1 -> (FROM) : (TO))
-#define LAST_STAGE     ((FROM) == (TO) -> 0 : 2)
+/* Two of the models script a change from the half FROM to the half TO, and
+ * perhaps a second one to the half THEN. The odd stages are the joint ones. */
+#ifndef TO
+#define TO FROM
+#endif
+#ifdef THEN
+#define Half(n)    ((n) == 0 -> (FROM) : ((n) == 1 -> (TO) : (THEN)))
+#define LAST_STAGE 4
+#else
+#define Half(n)    ((n) == 0 -> (FROM) : (TO))
+#if (FROM) == (TO)
+#define LAST_STAGE 0
+#else
+#define LAST_STAGE 2
+#endif
+#endif
+#define OldHalf(stage) Half((stage) / 2)
+#define NewHalf(stage) Half(((stage) + 1) / 2)
 #define StageQuorum(stage, set) JointQuorum(OldHalf(stage), NewHalf(stage), set)
 #define Member(stage, h)        Has(OldHalf(stage) | NewHalf(stage), h)

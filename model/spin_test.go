@@ -33,8 +33,8 @@ type effort struct {
 
 var (
 	// A search that stops at a counterexample takes less time than the optimizer.
-	quickEffort = effort{optimize: "-O0", memoryMiB: 900, hashBits: 22, maxDepth: 1_000_000}
-	fullEffort  = effort{optimize: "-O1", memoryMiB: 900, hashBits: 23, maxDepth: 1_000_000}
+	quickEffort = effort{optimize: "-O0", memoryMiB: 900, hashBits: 20, maxDepth: 200_000}
+	fullEffort  = effort{optimize: "-O1", memoryMiB: 900, hashBits: 22, maxDepth: 500_000}
 	largeEffort = effort{optimize: "-O2", memoryMiB: 12_000, hashBits: 27, maxDepth: 20_000_000}
 )
 
