@@ -4,7 +4,6 @@ import (
 	"errors"
 	"io"
 	"net"
-	"sync"
 	"time"
 
 	"holdout/internal/resp"
@@ -14,7 +13,7 @@ import (
 // maxStaged bounds the commands that are parsed before the relay gets them.
 const maxStaged = 256
 
-// connection moves one client's bytes, with a goroutine each way. It hands the
+// connection reads one client's commands, in a goroutine of its own. It hands the
 // relay all the commands of one read from the socket at once.
 type connection struct {
 	socket   net.Conn
@@ -22,6 +21,7 @@ type connection struct {
 	relay    *relay
 	pipeline *pipeline
 	staged   []request
+	bytes    int           // of those
 	count    uint64        // of requests so far, and so the number of the next
 	arrived  time.Duration // when the commands now being parsed came
 	client   presence
@@ -29,13 +29,10 @@ type connection struct {
 
 // serve returns when the client has the replies to all that was read from it, or is gone.
 func (c *connection) serve(s *session) {
-	var writer sync.WaitGroup
-	writer.Go(c.writeReplies)
 	c.readCommands(s)
 	s.close()
 	c.submit()
 	c.pipeline.end(c.client)
-	writer.Wait()
 	hangUp(c.socket)
 }
 
@@ -78,6 +75,7 @@ func (c *connection) Read(p []byte) (int, error) {
 func (c *connection) stage(r request) {
 	r.deadline = c.arrived + c.relay.deadline
 	c.staged = append(c.staged, r)
+	c.bytes += r.bytes
 	c.count++
 	if len(c.staged) == maxStaged {
 		c.submit()
@@ -86,6 +84,11 @@ func (c *connection) stage(r request) {
 
 func (c *connection) submit() {
 	if len(c.staged) == 0 {
+		return
+	}
+	empty, left := c.pipeline.leave(c.staged, c.bytes)
+	if c.bytes = 0; left {
+		c.staged = empty
 		return
 	}
 	if waited := c.pipeline.submit(c.staged); waited {
@@ -99,17 +102,4 @@ func (c *connection) submit() {
 func (c *connection) await(number uint64) {
 	c.submit()
 	c.pipeline.awaitAnswer(number)
-}
-
-func (c *connection) writeReplies() {
-	var next chunk
-	output := socket.Writer(c.socket)
-	for {
-		if next = c.pipeline.nextChunk(next); next.size() == 0 {
-			return
-		}
-		if next.writeTo(output) != nil {
-			c.pipeline.abandon()
-		}
-	}
 }

@@ -37,12 +37,20 @@ func (p *pipeline) expire() {
 // ageOf is how long ago a request arrived.
 func (r *relay) ageOf(asked *request) time.Duration { return r.now - (asked.deadline - r.deadline) }
 
-func (r *relay) late(asked *request) bool {
+func (r *relay) late(asked *request) bool { return r.dueOf(asked) <= r.now }
+
+// dueOf is when a request is given up, as things stand. That is never before half its time is over.
+func (r *relay) dueOf(asked *request) time.Duration {
 	deadline := asked.deadline
 	if !asked.sent && !asked.reading {
 		deadline -= max(min(lastCall, r.deadline/10), min(2*r.stream.trip.smoothed, r.deadline/2))
 	}
-	return min(deadline, r.stopBy) <= r.now
+	return min(deadline, r.stopBy)
+}
+
+// nextLook is when to see whether a request is late. Things may not stay as they stand.
+func (r *relay) nextLook(asked *request) time.Duration {
+	return max(asked.deadline-r.deadline/2, min(r.dueOf(asked), r.now+deadlineMargin))
 }
 
 // giveUp answers a request that the cluster has not. It must be the first unanswered.

@@ -1,6 +1,8 @@
 package gateway
 
 import (
+	"math"
+	"syscall"
 	"time"
 
 	"holdout/internal/resp"
@@ -34,7 +36,7 @@ type limits struct {
 }
 
 var defaultLimits = limits{
-	connections: 10_000,
+	connections: mostConnections(),
 	leastWindow: 128,
 	heldEach:    64 << 20, heldInAll: 512 << 20,
 	unsentEach: 64 << 20, unsentInAll: 1 << 30,
@@ -44,12 +46,31 @@ var defaultLimits = limits{
 
 var refusalMemory = resp.AppendError(nil, "UNAVAILABLE overload: the gateway's memory for waiting commands is full; slow down and try again")
 
+// mostConnections is as many as the process may open, less the files that its own work needs.
+func mostConnections() int {
+	const ownFiles = 512
+	limit := syscall.Rlimit{Cur: 1024}
+	syscall.Getrlimit(syscall.RLIMIT_NOFILE, &limit) // on failure, the usual limit stands
+	files := int(min(limit.Cur, math.MaxInt32))
+	return max(files-ownFiles, files/2)
+}
+
 func (r *request) memory() int { return requestBytes + r.bytes }
 
 // hold accounts for the memory of requests, and gives it back if bytes is negative.
 func (p *pipeline) hold(bytes int) {
 	p.held += bytes
 	p.relay.held += bytes
+}
+
+func (p *pipeline) admitAll(requests []request) {
+	if p.requests.len() == 0 {
+		p.progressed = p.relay.now
+	}
+	for i := range requests {
+		p.admit(&requests[i])
+	}
+	p.advance()
 }
 
 // admit queues a request or, if there is no memory for it, its refusal.

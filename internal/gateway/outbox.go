@@ -15,7 +15,7 @@ const (
 	largeReplyBytes = 8 << 10
 )
 
-// chunk is some rendered replies, or one large one that its connection's writer renders.
+// chunk is some rendered replies, or one large one that is rendered as it is written.
 // The zero value is none.
 type chunk struct {
 	text  []byte
@@ -78,7 +78,7 @@ func (o *outbox) close() {
 	}
 }
 
-// take returns the oldest chunk, if any. It counts until it is given to recycle.
+// take returns the oldest chunk, if any. It still counts in bytes.
 func (o *outbox) take() (c chunk) {
 	if o.full.len() > 0 {
 		c = *o.full.first()
@@ -89,9 +89,9 @@ func (o *outbox) take() (c chunk) {
 	return c
 }
 
-func (o *outbox) recycle(c chunk) {
-	o.bytes -= c.size()
-	if c.large == nil && cap(c.text) <= chunkBytes/4 {
+// reuse takes back the memory of a chunk that has been written.
+func (o *outbox) reuse(c chunk) {
+	if c.text != nil && cap(c.text) <= chunkBytes/4 {
 		o.spare = c.text[:0]
 	}
 }

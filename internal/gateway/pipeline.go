@@ -25,7 +25,7 @@ const returnToReadPath = time.Second
 // An UNKNOWN write is answered but unresolved, and so keeps what follows it in
 // the stream, behind itself.
 //
-// The relay's mutex guards all of it.
+// The relay's mutex guards all of it but the tray and the sender.
 type pipeline struct {
 	relay    *relay
 	socket   net.Conn
@@ -63,10 +63,13 @@ type pipeline struct {
 	turnAt    *gate // and where it may pass, with so many commands
 	turn      int
 
-	readerWake, writerWake sync.Cond
-	touched                bool // it is in relay.touched
-	ended                  bool // nothing more will be submitted
-	abandoned              bool // replies are thrown away
+	tray        tray
+	sender      sender
+	appointment appointment
+	readerWake  sync.Cond
+	touched     bool // it is in relay.touched
+	ended       bool // nothing more will be submitted
+	abandoned   bool // replies are thrown away
 }
 
 // advance answers what can be answered, and sends off what can be sent.
@@ -79,10 +82,12 @@ func (p *pipeline) advance() {
 		}
 	}
 	p.queueAt(p.stoppedAt)
-	p.readerWake.Signal()
-	if p.out.bytes > 0 || p.ended {
-		p.writerWake.Signal()
+	p.sendReplies()
+	if closed := !p.hasRoom(); closed != p.tray.closed.Load() {
+		p.tray.closed.Store(closed)
 	}
+	p.makeAppointment()
+	p.readerWake.Signal()
 }
 
 // dispatch picks the path of the next request, and reports whether to go on.

@@ -16,7 +16,7 @@ func (q *queue[T]) first() *T { return q.at(q.head) }
 
 func (q *queue[T]) push(item T) {
 	if q.len() == len(q.ring) {
-		q.resize(max(4, 2*len(q.ring)))
+		q.resize(max(1, 2*len(q.ring)))
 	}
 	*q.at(q.tail) = item
 	q.tail++
@@ -38,10 +38,14 @@ func (q *queue[T]) take(n int) []T {
 	return items
 }
 
-// shrink gives back some of the memory that a burst left behind.
+// shrink gives back the memory that a burst left behind.
 func (q *queue[T]) shrink() {
-	if len(q.ring) > 16 && q.len() < len(q.ring)/8 {
-		q.resize(len(q.ring) / 2)
+	size := len(q.ring)
+	for size > 16 && q.len() < size/8 {
+		size /= 2
+	}
+	if size < len(q.ring) {
+		q.resize(size)
 	}
 }
 

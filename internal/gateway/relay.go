@@ -5,7 +5,9 @@ import (
 	"log/slog"
 	"math"
 	"net"
+	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"holdout/internal/clock"
@@ -13,6 +15,7 @@ import (
 	"holdout/internal/confirm"
 	"holdout/internal/engine"
 	"holdout/internal/process"
+	"holdout/internal/socket"
 	"holdout/internal/transport"
 	"holdout/internal/wire"
 )
@@ -23,8 +26,8 @@ const (
 )
 
 // relay carries the commands of all connections to the cluster, and the replies
-// back. It is one state machine under one mutex, which is taken for a socket's
-// worth of commands or a frame's worth of replies, never for a single one of them.
+// back. It is one state machine under one mutex, which is taken for a flush's
+// worth of commands or a frame's worth of replies, and seldom for one connection.
 type relay struct {
 	self     cluster.Process
 	network  *transport.Network
@@ -34,6 +37,8 @@ type relay struct {
 	limits   limits
 	deadline time.Duration
 	work     chan struct{} // there may be something to flush
+	woken    atomic.Bool   // work has been signalled since the last flush
+	intake   intake
 
 	mutex        sync.Mutex
 	now          time.Duration
@@ -46,8 +51,9 @@ type relay struct {
 	stream       *stream
 	reads        *reads
 	pipelines    map[*pipeline]struct{}
-	touched      []*pipeline   // to advance before the mutex is let go
-	woken        bool          // work has been signalled since the last flush
+	touched      []*pipeline // to advance before the mutex is let go
+	ready        []*pipeline // to write to once it is
+	agenda       agenda
 	unwritableAt time.Duration // when a write last could not have been acknowledged
 	helloAt      time.Duration
 	tidyAt       time.Duration
@@ -114,6 +120,16 @@ func (r *relay) takeLayout(c *cluster.Cluster) {
 func (r *relay) lock() {
 	r.mutex.Lock()
 	r.now = r.clock.Monotonic()
+	r.takeIn()
+}
+
+func (r *relay) tryLock() bool {
+	if !r.mutex.TryLock() {
+		return false
+	}
+	r.now = r.clock.Monotonic()
+	r.takeIn()
+	return true
 }
 
 func (r *relay) unlock() {
@@ -124,7 +140,15 @@ func (r *relay) unlock() {
 	}
 	clear(r.touched)
 	r.touched = r.touched[:0]
+	if len(r.ready) == 0 {
+		r.mutex.Unlock()
+		return
+	}
+	d := &delivery{pipelines: slices.Clone(r.ready)}
+	clear(r.ready)
+	r.ready = r.ready[:0]
 	r.mutex.Unlock()
+	go d.work()
 }
 
 // locker lets a sync.Cond go through lock and unlock.
@@ -142,10 +166,9 @@ func (r *relay) touch(p *pipeline) {
 	}
 }
 
-// wake has run flush soon.
+// wake has run flush soon. It needs no mutex.
 func (r *relay) wake() {
-	if !r.woken {
-		r.woken = true
+	if !r.woken.Load() && r.woken.CompareAndSwap(false, true) {
 		select {
 		case r.work <- struct{}{}:
 		default:
@@ -154,14 +177,14 @@ func (r *relay) wake() {
 }
 
 // attach returns nil if there are too many connections.
-func (r *relay) attach(socket net.Conn) *pipeline {
+func (r *relay) attach(conn net.Conn) *pipeline {
 	r.lock()
 	defer r.unlock()
 	if len(r.pipelines) >= r.limits.connections {
 		return nil
 	}
-	p := &pipeline{relay: r, socket: socket, host: hostOf(socket)}
-	p.readerWake.L, p.writerWake.L = locker{r}, locker{r}
+	p := &pipeline{relay: r, socket: conn, host: hostOf(conn), sender: sender{output: socket.Writer(conn)}}
+	p.readerWake.L = locker{r}
 	r.pipelines[p] = struct{}{}
 	return p
 }
@@ -170,6 +193,7 @@ func (r *relay) detach(p *pipeline) {
 	r.lock()
 	defer r.unlock()
 	delete(r.pipelines, p)
+	r.agenda.forget(p)
 }
 
 // run sends batches and keeps time until ctx ends.
@@ -194,7 +218,8 @@ func (r *relay) run(ctx context.Context) {
 func (r *relay) flush() int {
 	r.lock()
 	defer r.unlock()
-	r.woken = false
+	r.woken.Store(false)
+	r.takeIn() // what was left since the mutex was taken has woken nobody
 	r.chooseLeader()
 	r.writeGate.serve()
 	r.readGate.serve()
@@ -221,16 +246,9 @@ func (r *relay) tick() {
 	}
 	if r.now >= r.tidyAt {
 		r.tidyAt = r.now + tidyEvery
-		r.tidy()
+		r.sharers.sweep()
 	}
-	for p := range r.pipelines {
-		if p.requests.len() > 0 {
-			p.expire()
-			r.touch(p) // room may have come with time, or from other connections
-		} else if p.out.bytes > 0 {
-			r.touch(p)
-		}
-	}
+	r.keepAppointments()
 	r.writeWaits.tick(r.now)
 	r.readWaits.tick(r.now)
 	for _, path := range r.paths() {
@@ -255,13 +273,6 @@ func (r *relay) greet() {
 			hello.Waited = r.blame.of(s.log, r.stream.waited(), r.now)
 		}
 		r.network.Send(s.log, transport.Control, wire.Encode(&hello))
-	}
-}
-
-func (r *relay) tidy() {
-	r.sharers.sweep()
-	for p := range r.pipelines {
-		p.requests.shrink()
 	}
 }
 

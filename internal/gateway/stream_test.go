@@ -180,6 +180,7 @@ func (r *relay) age(d time.Duration) {
 		for n := p.requests.head; n < p.requests.tail; n++ {
 			p.requests.at(n).deadline -= d
 		}
+		p.lookAgainBy(p.appointment.at - d)
 	}
 }
 

@@ -1,0 +1,97 @@
+package gateway
+
+import (
+	"io"
+	"sync/atomic"
+)
+
+// No goroutine waits to write for a connection. The replies that become ready while the mutex
+// is held are written afterwards, as one delivery, and mostly without the mutex being taken again.
+
+// lightChunkBytes of a connection's replies count as taken once they are handed to a writer.
+const lightChunkBytes = 4 << 10
+
+// The states of a sender.
+const (
+	idle    int32 = iota
+	writing       // its chunk belongs to a writer
+	awaited       // and the writer must tell the relay when it is done
+)
+
+// sender is a connection's one chunk that is on its way to the socket.
+type sender struct {
+	state  atomic.Int32
+	output io.Writer
+	chunk  chunk
+	owed   int // of the chunk, in the accounts of unsent replies
+}
+
+// sendReplies hands the next chunk to a writer, or else has the present one call back.
+func (p *pipeline) sendReplies() {
+	s, r := &p.sender, p.relay
+	if p.out.bytes == 0 && !p.ended || s.state.CompareAndSwap(writing, awaited) || s.state.Load() == awaited {
+		return
+	}
+	p.out.reuse(s.chunk)
+	if s.chunk = p.out.take(); s.chunk.size() == 0 {
+		return
+	}
+	if s.owed = s.chunk.size(); s.owed <= lightChunkBytes {
+		p.noteTaken()
+	}
+	if p.out.bytes > 0 || p.ended {
+		s.state.Store(awaited)
+	} else {
+		s.state.Store(writing)
+	}
+	r.ready = append(r.ready, p)
+}
+
+func (p *pipeline) noteTaken() {
+	p.out.bytes -= p.sender.owed
+	p.relay.unsent -= p.sender.owed
+	p.sender.owed = 0
+}
+
+// write sends the chunk. If the client is gone, reading goes on to the end of what it sent.
+func (p *pipeline) write() {
+	s := &p.sender
+	err := s.chunk.writeTo(s.output)
+	if err == nil && s.state.CompareAndSwap(writing, idle) {
+		return
+	}
+	p.relay.lock()
+	defer p.relay.unlock()
+	p.noteTaken()
+	p.out.reuse(s.chunk)
+	s.chunk = chunk{}
+	if s.state.Store(idle); err != nil {
+		p.discardReplies()
+		p.depart(gone)
+	}
+	p.relay.touch(p)
+}
+
+// delivery is some pipelines that each have a chunk to write.
+//
+// Invariant: before a goroutine writes, another has been started for the rest. So a client that does
+// not read holds up nobody else. Idle cores join in that way, and busy ones switch no goroutines.
+type delivery struct {
+	pipelines []*pipeline
+	taken     atomic.Int64
+	helper    atomic.Bool // one has been started, and has not yet run
+}
+
+func (d *delivery) work() {
+	d.helper.Store(false)
+	for count := int64(len(d.pipelines)); ; {
+		n := d.taken.Add(1)
+		if n > count {
+			return
+		}
+		if n < count && !d.helper.Load() && d.helper.CompareAndSwap(false, true) {
+			go d.work()
+		}
+		d.pipelines[n-1].write()
+	}
+}
