@@ -35,6 +35,20 @@ func parseGlob(pattern []byte) *glob {
 	return g
 }
 
+// backtrack is the most steps that a match may try at one byte of a name, beyond the first.
+func (g *glob) backtrack() (most int) {
+	run := 0
+	for _, step := range g.steps {
+		if step.afterStar {
+			run = 1
+		} else if run > 0 {
+			run++
+		}
+		most = max(most, run)
+	}
+	return most
+}
+
 // matches goes back, on a mismatch, to the latest star only. That is enough, as
 // every step takes exactly one byte, and it rules out exponential patterns.
 func (g *glob) matches(name []byte) bool {

@@ -55,6 +55,19 @@ func (s *Scan) setOption(option [][]byte) (mistake *Reply) {
 	return nil
 }
 
+// MaxPageBytes of records end a page of a SCAN.
+const MaxPageBytes = 1 << 20
+
+// Cost is that of one page, in bytes. It allows for the slowest match that the pattern could have.
+func (s Scan) Cost() int {
+	const stepsPerByte = 8
+	cost := commandCost + 2*keyCost*s.Count
+	if s.pattern != nil {
+		cost += min(s.Count*MaxNameBytes, MaxPageBytes) * s.pattern.backtrack() / stepsPerByte
+	}
+	return min(cost, MaxBytes)
+}
+
 // Reply answers the SCAN from a page of stored keys and their records, read at
 // a position whose time is now. next is the cursor of the page after it.
 func (s Scan) Reply(next uint64, keys, records [][]byte, now Time) Reply {

@@ -25,9 +25,6 @@ const (
 	loneGuess     = 2 << 10 // in all, and without charge, for a command that is alone
 	mostGuess     = 2 * engine.MaxValueBytes
 	guessHalfLife = 250 * time.Millisecond
-
-	// scanKeyBytes is charged beforehand for each key that a SCAN asks for.
-	scanKeyBytes = 64
 )
 
 // The kinds of work, each of which has a budget.
@@ -58,7 +55,7 @@ type price struct {
 // quote sets the price of the next request, and the limit on the values that it may read.
 func (p *pipeline) quote(r *request) {
 	if r.scan != nil { // even an empty page may take a store through all its partitions
-		r.price = price{bytes: max(heavyBytes, r.scan.Limit*scanKeyBytes), heavy: true}
+		r.price = price{bytes: max(heavyBytes, r.cost.Fixed), heavy: true}
 		return
 	}
 	alone, values := p.next == p.requests.head, r.cost.Values

@@ -26,18 +26,18 @@ func (s *session) scan(args [][]byte) {
 		s.reject(err.Error())
 		return
 	}
-	page := s.fetchPage(options.Cursor<<wire.ScanSlackBits, options.Count)
+	page := s.fetchPage(options.Cursor<<wire.ScanSlackBits, options)
 	for page != nil && len(page.Keys) == 0 && page.Next != 0 {
-		page = s.fetchPage(page.Next, options.Count)
+		page = s.fetchPage(page.Next, options)
 	}
 	if page != nil {
 		s.reply(options.Reply(page.Next>>wire.ScanSlackBits, page.Keys, page.Values, page.Time))
 	}
 }
 
-func (s *session) fetchPage(from uint64, limit int) *wire.Fetched {
-	asked, number := &scan{Scan: wire.Scan{From: from, Limit: limit}}, s.connection.count
-	s.connection.stage(request{scan: asked})
+func (s *session) fetchPage(from uint64, options engine.Scan) *wire.Fetched {
+	asked, number := &scan{Scan: wire.Scan{From: from, Limit: options.Count}}, s.connection.count
+	s.connection.stage(request{scan: asked, cost: engine.Cost{Fixed: options.Cost()}})
 	s.connection.await(number)
 	return asked.page
 }

@@ -16,7 +16,6 @@ const (
 	// records. A single record is sent whatever its size: nobody can ask for less.
 	maxFetchedBytes = engine.MaxBytes + engine.MaxBytes/16
 	maxScanKeys     = 10_000
-	maxScanBytes    = 1 << 20 // of the records that it goes through
 	// bytesPerRead of a large value take about as long as one read of a small one.
 	bytesPerRead = 32 << 10
 )
@@ -134,7 +133,7 @@ func (v *view) scan(f *wire.Fetch, answer *wire.Fetched) error {
 	visit := func(path []byte, r record) bool {
 		key := keyOfPath(path)
 		hash := v.replica.secret.Hash(key)
-		if full = (len(answer.Keys) >= limit || size >= maxScanBytes) && (hash^lastHash)>>wire.ScanSlackBits != 0; full {
+		if full = (len(answer.Keys) >= limit || size >= engine.MaxPageBytes) && (hash^lastHash)>>wire.ScanSlackBits != 0; full {
 			answer.Next = hash
 			return false
 		}

@@ -138,6 +138,7 @@ const (
 // Put must have been told of every write up to that index.
 func (c *Cache) Get(dst, key []byte, hash uint64, at voting.Index) ([]byte, Answer) {
 	filled := c.filled[cluster.PartitionOfHash(hash)].Load() // before the bucket is looked at, which may be filled next
+	key = filedAs(key, hash)
 	s, b := c.lock(hash)
 	defer s.mu.Unlock()
 	if b.changed > at {
@@ -156,6 +157,7 @@ func (c *Cache) Get(dst, key []byte, hash uint64, at voting.Index) ([]byte, Answ
 // Put takes a write of the log's entry at an index; a nil value deletes.
 // Writes must come in the log's order.
 func (c *Cache) Put(key []byte, hash uint64, value []byte, index voting.Index) {
+	key = filedAs(key, hash)
 	s, b := c.lock(hash)
 	defer s.mu.Unlock()
 	before := b.load()
@@ -195,7 +197,7 @@ func (c *Cache) Forget(partitions cluster.PartitionSet, pause func()) {
 		for row := range s.rows.Load() {
 			b := c.bucket(i, row)
 			before := b.load()
-			b.removeAll(func(key []byte) bool { return partitions.Has(cluster.PartitionOf(c.secret, key)) })
+			b.removeAll(func(key []byte) bool { return partitions.Has(cluster.PartitionOfHash(c.hashOf(key))) })
 			s.bytes += int32(b.load() - before)
 		}
 		s.mu.Unlock()
@@ -204,6 +206,7 @@ func (c *Cache) Forget(partitions cluster.PartitionSet, pause func()) {
 }
 
 func (c *Cache) offer(key []byte, hash uint64, value []byte, at voting.Index, evict bool) {
+	key = filedAs(key, hash)
 	s, b := c.lock(hash)
 	defer s.mu.Unlock()
 	// A later write would be in the bucket, or among those that it has forgotten.

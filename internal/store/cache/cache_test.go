@@ -230,3 +230,36 @@ func grownBytes(c *Cache) (sum int64) {
 	}
 	return sum
 }
+
+func TestLongKeysSurviveGrowthAndAreForgottenWithTheirPartition(t *testing.T) {
+	c, err := New(cluster.KnownSecret, 4*minBytes)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer c.Close()
+	const count = 2000
+	long := func(i int) ([]byte, uint64) {
+		key := fmt.Appendf(nil, "%01000d", i)
+		return key, cluster.KnownSecret.Hash(key)
+	}
+	for i := range count {
+		key, hash := long(i)
+		c.Put(key, hash, key[990:], 1)
+	}
+	var dropped cluster.PartitionSet
+	_, first := long(0)
+	dropped.Add(cluster.PartitionOfHash(first))
+	c.Forget(dropped, func() {})
+	found := 0
+	for i := range count {
+		key, hash := long(i)
+		if value, answer := c.Get(nil, key, hash, 1); answer == Found {
+			if found++; string(value) != string(key[990:]) || dropped.Has(cluster.PartitionOfHash(hash)) {
+				t.Fatalf("key %d has %q", i, value)
+			}
+		}
+	}
+	if found < count*9/10 {
+		t.Fatalf("%d of %d were found", found, count)
+	}
+}
