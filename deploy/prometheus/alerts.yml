@@ -27,6 +27,12 @@ groups:
         labels: {severity: warning}
         annotations: {summary: "{{ $labels.process }} keeps failing commands as {{ $labels.answer }}."}
 
+      - alert: HoldoutClientHeldBack
+        expr: holdout_gateway_holding_back == 1
+        for: 10m
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.process }} keeps holding back a client that wants more than its share."}
+
       - alert: HoldoutWritesSlow
         expr: histogram_quantile(0.99, sum by (cluster, process, le) (rate(holdout_gateway_wait_seconds_bucket{kind="write"}[1m]))) > 0.5
         for: 5m

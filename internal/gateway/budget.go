@@ -102,6 +102,8 @@ func (b *budget) grant(c *sizeClass) {
 			c.saved -= float64(first.bytes)
 			r.claiming = false
 			first.pipeline.credit += first.bytes
+			first.pipeline.spent += first.bytes
+			first.pipeline.waitedFor(r)
 			first.pipeline.advance()
 		}
 	}

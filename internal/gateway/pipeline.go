@@ -5,6 +5,7 @@ import (
 	"net"
 	"net/netip"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"holdout/internal/engine"
@@ -50,9 +51,11 @@ type pipeline struct {
 	fetched int // memory of their replies, until rendered
 	out     outbox
 
-	flying     int // the prices of the requests that are on their way
-	credit     int // paid for and not used; below zero if replies have cost more than their price
-	spent      int // since costs last looked
+	flying     int           // the prices of the requests that are on their way
+	credit     int           // paid for and not used; below zero if replies have cost more than their price
+	spent      int           // since its last report to costlyClients
+	heldFor time.Duration // for budgets, likewise
+	identity atomic.Pointer[Client]
 	expected   int // about the length of the longest recent value
 	expectedAt time.Duration
 

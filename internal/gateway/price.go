@@ -40,9 +40,9 @@ const (
 // may be slowed to what gets the largest through within the deadline, and thin links can carry.
 var defaultRates = [kindsOfWork]rates{
 	ordinaryWrites: {least: 24 << 20, usual: 48 << 20, most: 256 << 20, burst: 2 << 20, tolerance: 20 * time.Millisecond},
-	largeWrites:    {least: 1 << 20, usual: 8 << 20, most: 64 << 20, burst: 256 << 10, tolerance: 10 * time.Millisecond},
+	largeWrites:    {least: 4 << 20, usual: 16 << 20, most: 64 << 20, burst: 256 << 10, tolerance: 10 * time.Millisecond},
 	ordinaryReads:  {least: 64 << 20, usual: 128 << 20, most: 1 << 30, burst: 2 << 20, tolerance: 20 * time.Millisecond},
-	largeReads:     {least: 4 << 20, usual: 64 << 20, most: 256 << 20, burst: 256 << 10, tolerance: 10 * time.Millisecond},
+	largeReads:     {least: 8 << 20, usual: 64 << 20, most: 256 << 20, burst: 256 << 10, tolerance: 10 * time.Millisecond},
 }
 
 // price is a request's for one dispatch. The zero value is none.
@@ -86,7 +86,7 @@ func (p *pipeline) pay(r *request, streamed bool) bool {
 			kind++
 		}
 		if owed := r.price.bytes - p.credit; owed > 0 {
-			r.claiming = !p.relay.budgets[kind].take(p.ticket(r), owed, p.relay.now)
+			r.claiming, r.claimedAt = !p.relay.budgets[kind].take(p.ticket(r), owed, p.relay.now), p.relay.now
 		}
 		if r.claiming {
 			return false
@@ -97,14 +97,13 @@ func (p *pipeline) pay(r *request, streamed bool) bool {
 		}
 	}
 	p.flying += r.price.bytes
-	p.spent += r.price.bytes
 	return true
 }
 
 // settleUp charges what a reply cost beyond its price, and learns the lengths of the connection's values from it.
 func (p *pipeline) settleUp(r *request, reply engine.Reply, size int) {
 	if more := size - r.price.bytes; more > 0 && !r.price.free {
-		p.credit, p.spent = p.credit-more, p.spent+more
+		p.credit -= more
 	}
 	if r.cost.Values > 0 {
 		p.expect(reply.Longest())

@@ -50,17 +50,19 @@ type reads struct {
 
 // attempt is one Read. The zero value is one that is over.
 type attempt struct {
-	tickets  []ticket
-	records  *engine.Table // nil for a scan
-	term     voting.Term
-	round    uint64        // that must confirm the term
-	last     *wire.Fetched // set once the stores have said all
-	bytes    int           // their prices
-	begun    bool          // some store has answered
-	at       voting.Index  // of the records so far
-	sentAt   time.Duration
-	patience time.Duration
-	retryAt  time.Duration // set once it is known to have failed
+	tickets    []ticket
+	commands   []engine.Command // one for each ticket; nil for a scan
+	records    *engine.Table    // nil for a scan
+	term       voting.Term
+	round      uint64        // that must confirm the term
+	last       *wire.Fetched // set once the stores have said all
+	bytes      int           // their prices
+	evaluating bool
+	begun      bool         // some store has answered
+	at         voting.Index // of the records so far
+	sentAt     time.Duration
+	patience   time.Duration
+	retryAt    time.Duration // set once it is known to have failed
 }
 
 func newReads(r *relay, heavy bool) *reads {
@@ -98,15 +100,14 @@ func (s *reads) dropLapsed() bool {
 // send makes one attempt of the first waiting commands. A scan travels alone.
 func (s *reads) send() {
 	read, count := wire.Read{ID: s.firstID + s.attempts.tail, Term: s.relay.leader.term, Heavy: s.heavy}, 1
-	var records *engine.Table
+	var commands []engine.Command
 	if scan := s.waiting.first().request().scan; scan != nil {
-		read.Scan = &scan.Scan
+		read.Scan = new(scan.Scan)
 	} else {
-		commands := nextBatch(&s.waiting)
-		records = engine.Named(commands)
-		read.Keys, read.Limits, count = records.Keys(), records.Limits(), len(commands)
+		commands = nextBatch(&s.waiting)
+		count = len(commands)
 	}
-	a := attempt{tickets: s.waiting.take(count), records: records, term: read.Term, round: s.ask(), sentAt: s.relay.now}
+	a := attempt{tickets: s.waiting.take(count), commands: commands, term: read.Term, round: s.ask(), sentAt: s.relay.now}
 	timeouts := 0
 	for _, t := range a.tickets {
 		timeouts = max(timeouts, t.pipeline.timeouts)
@@ -114,11 +115,43 @@ func (s *reads) send() {
 	}
 	s.bytes += a.bytes
 	a.patience = s.trip.patience(timeouts)
-	if !s.relay.network.Send(s.relay.leader.log, transport.Reads.Or(s.heavy), wire.Encode(&read)) {
-		s.fail(&a, "overload: the link to the leader is full")
-	}
 	s.attempts.push(a)
 	s.commands += count
+
+	var records *engine.Table
+	var frame []byte
+	s.aside(read.ID, func() {
+		if read.Scan == nil {
+			records = engine.Named(commands)
+			read.Keys, read.Limits = records.Keys(), records.Limits()
+		}
+		frame = wire.Encode(&read)
+	}, func(a *attempt) {
+		a.records = records
+		if !s.relay.network.Send(s.relay.leader.log, transport.Reads.Or(s.heavy), frame) {
+			s.fail(a, "overload: the link to the leader is full")
+		}
+	})
+}
+
+// aside is relay.aside for the attempt with an id. It leaves out the rest if the attempt is over by then.
+func (s *reads) aside(id uint64, work func(), rest func(*attempt)) {
+	s.relay.aside(s.heavy, work, func() {
+		if a := s.live(id); a != nil {
+			rest(a)
+		}
+		if s.heavy && s.waiting.len() > 0 {
+			s.relay.wake()
+		}
+	})
+}
+
+// live is the attempt with an id, or nil if that is over.
+func (s *reads) live(id uint64) *attempt {
+	if n := id - s.firstID; n >= s.attempts.head && n < s.attempts.tail && s.attempts.at(n).tickets != nil {
+		return s.attempts.at(n)
+	}
+	return nil
 }
 
 func (s *reads) ask() (round uint64) {
@@ -139,11 +172,8 @@ func (s *reads) fetched(m *wire.Fetched) {
 	if number <= s.attempts.head { // which it is not, if it is for the other path
 		s.moved = s.relay.now
 	}
-	if number < s.attempts.head || number >= s.attempts.tail || s.attempts.at(number).tickets == nil {
-		return
-	}
-	switch a := s.attempts.at(number); {
-	case a.last != nil:
+	switch a := s.live(m.ID); {
+	case a == nil || a.last != nil:
 	case m.Failure != "":
 		s.fail(a, m.Failure)
 	case m.TooLarge:
@@ -170,7 +200,7 @@ func (s *reads) confirmed() {
 // finish ends an attempt if it has both the stores' answers and its confirmation.
 func (s *reads) finish(a *attempt) {
 	switch {
-	case a.last == nil || a.round > s.relay.rounds.Confirmed(a.term):
+	case a.last == nil || a.evaluating || a.round > s.relay.rounds.Confirmed(a.term):
 	case a.last.TooLarge:
 		s.tooLarge(a)
 	default:
@@ -204,21 +234,23 @@ func (s *reads) evaluate(a *attempt) {
 	s.delay.observe(s.relay.now-a.sentAt, s.relay.now)
 	s.window.observe(len(a.tickets), s.relay.now-a.sentAt, s.relay.now)
 	s.failure = ""
-	for _, t := range a.tickets {
-		r := t.request()
-		if r == nil {
-			continue
+	a.evaluating = true
+	commands, records, last, replies := a.commands, a.records, a.last, make([]engine.Reply, len(a.tickets))
+	s.aside(last.ID, func() {
+		for i, c := range commands {
+			replies[i] = engine.Evaluate(c, records, last.Time, last.Uptime)
 		}
-		var reply engine.Reply
-		if r.scan != nil {
-			r.scan.page = a.last
-		} else {
-			reply = engine.Evaluate(r.command, a.records, a.last.Time, a.last.Uptime)
+	}, func(a *attempt) {
+		for i, t := range a.tickets {
+			if r := t.request(); r != nil {
+				if r.at = a.at; r.scan != nil {
+					r.scan.page = last
+				}
+				t.pipeline.complete(r, replies[i])
+			}
 		}
-		r.at = a.at
-		t.pipeline.complete(r, reply)
-	}
-	s.end(a)
+		s.end(a)
+	})
 }
 
 // tooLarge asks again a command at a time, to find whether any is too large by itself.

@@ -66,6 +66,7 @@ type relay struct {
 	heavyStream *stream
 	heavyReads  *reads
 	budgets     [kindsOfWork]budget
+	costly      *costlyClients
 	adjustAt    time.Duration
 	timeUntil   time.Duration // see probeEvery
 
@@ -91,6 +92,7 @@ func newRelay(cfg process.Config, network *transport.Network) *relay {
 	r.stream, r.reads = newStream(r, false), newReads(r, false)
 	r.writeGate, r.readGate = newGate(r, r.stream, &r.stream.window), newGate(r, r.reads, &r.reads.window)
 	r.originals, r.sharers = new(originals), sharers{}
+	r.costly = new(costlyClients)
 	r.heavyStream, r.heavyReads = newStream(r, true), newReads(r, true)
 	for kind := range r.budgets {
 		r.budgets[kind] = budget{rates: &r.limits.rates[kind], rate: r.limits.rates[kind].usual}
@@ -149,6 +151,22 @@ func (r *relay) unlock() {
 	r.ready = r.ready[:0]
 	r.mutex.Unlock()
 	go d.work()
+}
+
+// aside does work that may be large without the mutex, and then the rest with it.
+// For light work, which is quicker done than handed over, it does both at once.
+func (r *relay) aside(heavy bool, work, rest func()) {
+	if !heavy {
+		work()
+		rest()
+		return
+	}
+	go func() {
+		work()
+		r.lock()
+		defer r.unlock()
+		rest()
+	}()
 }
 
 // locker lets a sync.Cond go through lock and unlock.

@@ -22,12 +22,13 @@ type request struct {
 	bytes    int // of its arguments
 	deadline time.Duration
 
-	cost     engine.Cost
-	need     engine.Need // once it has been deferred
-	price    price
-	claiming bool      // it is in line for a budget
-	admitted bool      // it has passed a gate
-	original *original // that it waits for
+	cost      engine.Cost
+	need      engine.Need // once it has been deferred
+	price     price
+	claiming  bool // it is in line for a budget
+	claimedAt time.Duration
+	admitted  bool      // it has passed a gate
+	original  *original // that it waits for
 
 	sent    bool // a batch that holds it has left the gateway
 	reading bool // it is on the read path

@@ -120,6 +120,7 @@ func (s *session) forward(command engine.Command, render func([]byte, engine.Rep
 		s.reply(reply)
 		return
 	}
+	s.introduce()
 	s.connection.stage(request{command: command, render: render, version: s.version, write: !command.ReadOnly(), bytes: command.Size(), cost: command.Cost()})
 }
 

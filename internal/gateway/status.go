@@ -24,6 +24,8 @@ type Status struct {
 	FailedLogins uint64 `json:"failed_logins"` // since it started
 	Counts       Counts `json:"counts"`
 
+	CostlyClient *CostlyClient `json:"costly_client,omitempty"`
+
 	// Of the commands that went to the cluster, whatever their answer.
 	Writes     Flow  `json:"writes"`
 	Reads      Flow  `json:"reads"`
@@ -85,6 +87,7 @@ func (s *Server) snapshot() Status {
 		Leader: r.leader.log.Place(), Term: r.leader.term, Era: s.cfg.Layout.Current().Era.Number, Roster: r.roster,
 		Connections: len(r.pipelines), Waiting: r.waiting,
 		HeldBytes: int64(r.held), UnsentBytes: int64(r.unsent), FailedLogins: s.failedLogins.Load(), Counts: r.counts,
-		Writes: r.writeWaits.flow, Reads: r.readWaits.flow, WriteWaits: r.writeWaits.waits(), ReadWaits: r.readWaits.waits(),
+		CostlyClient: r.costly.worst(r.now),
+		Writes:       r.writeWaits.flow, Reads: r.readWaits.flow, WriteWaits: r.writeWaits.waits(), ReadWaits: r.readWaits.waits(),
 	}
 }

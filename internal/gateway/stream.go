@@ -32,6 +32,7 @@ const (
 type stream struct {
 	relay    *relay
 	heavy    bool
+	encoding bool   // see sendNext
 	chains   uint64 // the last that was given to a connection
 	delay    delayMeter
 	waiting  queue[ticket] // never sent
@@ -92,8 +93,31 @@ func (s *stream) flush() {
 	for s.again < s.sent.tail && s.repeat(s.sent.at(s.again)) {
 		s.again++
 	}
-	for s.mayStartBatch() && s.relay.now-s.heard < staleAfter && s.dropLapsed() && s.send(nextBatch(&s.waiting)) {
+	for s.mayStartBatch() && s.relay.now-s.heard < staleAfter && s.dropLapsed() && s.sendNext() {
 	}
+}
+
+// sendNext reports whether another batch may follow at once. A heavy one is encoded
+// without the mutex, and sent afterwards unless something in it has lapsed meanwhile.
+func (s *stream) sendNext() bool {
+	if !s.heavy {
+		return s.send(nextBatch(&s.waiting))
+	}
+	if s.encoding {
+		return false
+	}
+	s.encoding = true
+	next, first := s.batchOf(s.sent.tail+1, nextBatch(&s.waiting)), s.waiting.head
+	var frame []byte
+	s.relay.aside(true, func() { frame = wire.Encode(next) }, func() {
+		s.encoding = false
+		intact := s.id == next.Stream && s.sent.tail+1 == next.Number && s.waiting.head == first &&
+			len(nextBatch(&s.waiting)) >= len(next.Commands)
+		if !intact || !s.mayStartBatch() || s.sendFrame(frame, next.Commands) {
+			s.relay.wake()
+		}
+	})
+	return false
 }
 
 // mayStartBatch holds writes back unless they could be acknowledged: one that
@@ -114,7 +138,11 @@ func (s *stream) dropLapsed() bool {
 
 // send makes the next batch of the first waiting commands, unless the network will not take it.
 func (s *stream) send(commands []engine.Command) bool {
-	b := batch{frame: s.encode(s.sent.tail+1, commands), commands: commands, sentAt: s.relay.now}
+	return s.sendFrame(s.encode(s.sent.tail+1, commands), commands)
+}
+
+func (s *stream) sendFrame(frame []byte, commands []engine.Command) bool {
+	b := batch{frame: frame, commands: commands, sentAt: s.relay.now}
 	if !s.relay.network.Send(s.relay.leader.log, s.lane(), b.frame) {
 		return false
 	}
@@ -134,7 +162,11 @@ func (s *stream) send(commands []engine.Command) bool {
 }
 
 func (s *stream) encode(number uint64, commands []engine.Command) []byte {
-	return wire.Encode(&wire.Batch{Stream: s.id, Number: number, Confirmed: s.sent.head, Commands: commands, Heavy: s.heavy})
+	return wire.Encode(s.batchOf(number, commands))
+}
+
+func (s *stream) batchOf(number uint64, commands []engine.Command) *wire.Batch {
+	return &wire.Batch{Stream: s.id, Number: number, Confirmed: s.sent.head, Commands: commands, Heavy: s.heavy}
 }
 
 // replied delivers answers in the order of their batches, whatever order they come in.

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"holdout/internal/cluster"
+	"holdout/internal/gateway"
 	"holdout/internal/lognode"
 )
 
@@ -130,10 +131,22 @@ func (list *concerns) addEntry(name string, entry EntryStatus, writable bool, vo
 		case !g.Writable && writable:
 			list.loss("HoldoutGatewayRefusing", "%s takes no writes, though others do: %s.", g.Name, g.Problem)
 		}
+		if c := g.CostlyClient; c != nil && !g.Leaving {
+			list.notice("HoldoutClientHeldBack", "%s holds back %s, which wants more than its share of %.1f MiB/s. One of its commands names %q.",
+				g.Name, describeClient(c), float64(c.BytesPerSecond)/(1<<20), c.Key)
+		}
 	}
 	if !entry.WitnessUp {
 		list.loss("HoldoutWitnessMissing", "%s does not answer. Start it: witnesses break the tie between the last two sites.", cluster.WitnessAt(name))
 	} else if !entry.Seated && writable && voters > 1 { // the last site may have no use for it
 		list.loss("HoldoutWitnessMissing", "%s runs, but is not on the panel. It is seated once the leader has heard it for a few seconds.", cluster.WitnessAt(name))
 	}
+}
+
+// describeClient quotes what the client has chosen itself.
+func describeClient(c *gateway.CostlyClient) string {
+	if c.Name != "" {
+		return fmt.Sprintf("the client %q (user %s, at %s)", c.Name, c.User, c.Address)
+	}
+	return fmt.Sprintf("a client (user %s, at %s)", c.User, c.Address)
 }

@@ -34,6 +34,7 @@ type GatewayStatus struct {
 	Writable bool            `json:"writable"`
 	Problem  string          `json:"problem,omitempty"`
 	Traffic
+	CostlyClient *gateway.CostlyClient `json:"costly_client,omitempty"`
 }
 
 // Traffic is what clients are doing.
@@ -73,7 +74,7 @@ func (a answers) gateway(name cluster.Process, laid cluster.Gateway, view *logno
 		g.Problem = "does not answer"
 		return g
 	}
-	g.Traffic = Traffic{own.Connections, own.Waiting, own.Writes, own.Reads}
+	g.Traffic, g.CostlyClient = Traffic{own.Connections, own.Waiting, own.Writes, own.Reads}, own.CostlyClient
 	switch {
 	case a.awaitsRecovery(own):
 		g.Problem = "waits for an unfinished `holdout recover`"

@@ -98,6 +98,8 @@ func (s sink) gateway(g *gateway.Status) {
 	s.counter("gateway_deserted_total", "Commands dropped because their client had closed the connection.", g.Counts.Deserted)
 	s.counter("gateway_joined_total", "Retries of payments that got the answer to their original.", g.Counts.Joined)
 	s.counter("gateway_read_retries_total", "Reads asked again.", g.Counts.ReadRetries)
+	s.counter("gateway_deferred_total", "Commands sent again because their values were longer than expected.", g.Counts.Deferred)
+	s.flag("gateway_holding_back", "Whether a client has lately waited a second in all for its share.", g.CostlyClient != nil)
 	s.counter("gateway_evictions_total", "Connections closed for not reading their replies.", g.Counts.Evictions)
 	s.counter("gateway_failed_logins_total", "AUTH with a wrong user or secret.", g.FailedLogins)
 	for answer, n := range map[string]uint64{"unavailable": g.Counts.Unavailable, "overloaded": g.Counts.Overloaded, "unknown": g.Counts.Unknown} {

@@ -1,0 +1,149 @@
+package gateway
+
+import (
+	"fmt"
+	"runtime"
+	"strconv"
+	"strings"
+	"testing"
+	"time"
+
+	"holdout/internal/engine"
+	"holdout/internal/wire"
+)
+
+var mebibyte = strings.Repeat("v", engine.MaxValueBytes)
+
+// unmetered is for tests that move much, and are not about budgets.
+func unmetered(l *limits) {
+	for kind := range l.rates {
+		l.rates[kind].least, l.rates[kind].most, l.rates[kind].burst = 1<<40, 1<<40, 1<<40
+	}
+}
+
+// holdHeavy holds up whatever is sent on the heavy paths.
+func holdHeavy(p parcel) fate {
+	batch, _ := p.message.(*wire.Batch)
+	read, _ := p.message.(*wire.Read)
+	if batch != nil && batch.Heavy || read != nil && read.Heavy {
+		return hold
+	}
+	return pass
+}
+
+func TestOnlyLengthsCrossTheNetworkForCommandsThatNeedNoMore(t *testing.T) {
+	w := newWorld(t, unmetered)
+	c := w.connect()
+	c.send("SET big " + mebibyte).expect("OK")
+	c.send("EXISTS big", "STRLEN big", "TYPE big", "TTL big", "WATCH big").expect("1", "1048576", "string", "-1", "OK")
+	for _, m := range seen[*wire.Fetched](w) {
+		if size := len(wire.Encode(m)); size > 1000 {
+			t.Fatalf("an answer has %d bytes", size)
+		}
+	}
+}
+
+func TestNothingLargeTakesALightPathOrHoldsOneUp(t *testing.T) {
+	w := newWorld(t, unmetered)
+	other := w.connect()
+	other.send("SET big " + mebibyte).expect("OK")
+	w.direct(holdHeavy)
+	get := w.connect().send("GET big")
+	expire := w.connect().send("EXPIRE big 100", "INCR after")
+	set := w.connect().send("SET more " + mebibyte)
+	exec := w.connect().send("MULTI", "INCR n", "GET big", "EXEC")
+	w.await("all to turn to the heavy paths", func() bool { return w.server.snapshot().Counts.Deferred >= 3 })
+	other.send("INCR m", "TTL big", "EXISTS after n more").expect("1", "-1", "0")
+	for _, m := range seen[*wire.Replies](w) {
+		if size := len(wire.Encode(m)); size > 1000 {
+			t.Fatalf("a light batch has %d bytes of replies", size)
+		}
+	}
+	w.release()
+	get.expect(mebibyte)
+	expire.expect("1", "1")
+	set.expect("OK")
+	exec.expect("OK", "QUEUED", "QUEUED", "[1 "+mebibyte+"]")
+}
+
+func TestAWriteWithAHugeReplyIsRefusedBeforeAnyOfItMoves(t *testing.T) {
+	w := newWorld(t, unmetered)
+	c := w.connect()
+	c.send("SET big " + mebibyte).expect("OK")
+	w.direct(holdHeavy)
+	c = w.connect().send("MULTI", "INCR n", "MGET"+strings.Repeat(" big", 63), "EXEC", "EXISTS n")
+	c.expect("OK", "QUEUED", "QUEUED", "-ERR a command or MULTI that writes may put up to 4194304 bytes into the log...", "0")
+}
+
+func TestAReadTooLargeForTheLogKeepsItsPlaceBetweenWrites(t *testing.T) {
+	c := newWorld(t, unmetered).connect()
+	c.send("SET big " + mebibyte).expect("OK")
+	c.send("SET k 1", "MGET k"+strings.Repeat(" big", 5), "SET k 2", "GET k")
+	c.expect("OK", "[1"+strings.Repeat(" "+mebibyte, 5)+"]", "OK", "2")
+}
+
+// Values of every size come and go under a deep pipeline, which so changes paths and is deferred again and again.
+func TestOrderSurvivesDeferrals(t *testing.T) {
+	w := newWorld(t, unmetered)
+	c, sizes := w.connect(), []int{10, 5000, 100, 200_000, 10, 70_000, 1000}
+	var script strings.Builder
+	for n := range 70 {
+		script.WriteString(frames("SET k "+mebibyte[:sizes[n%len(sizes)]], "INCR n", "GET k", "EXPIRE k 100", "GET n", "GETDEL k"))
+	}
+	go c.write(script.String())
+	for n := range 70 {
+		value, count := mebibyte[:sizes[n%len(sizes)]], strconv.Itoa(n+1)
+		c.expect("OK", count, value, "1", count, value)
+	}
+}
+
+func TestALargeReplyIsNotCopiedToWaitForItsClient(t *testing.T) {
+	const clients, copies = 8, 60
+	w := newWorld(t, unmetered)
+	w.connect().send("SET big " + mebibyte).expect("OK")
+	var before, after runtime.MemStats
+	runtime.ReadMemStats(&before)
+	for range clients {
+		w.connect().send("MGET" + strings.Repeat(" big", copies))
+	}
+	w.await("the replies", func() bool { return w.server.snapshot().UnsentBytes > clients*copies<<20 })
+	runtime.ReadMemStats(&after)
+	if made := after.TotalAlloc - before.TotalAlloc; made > clients*copies<<20/4 {
+		t.Fatalf("%d MiB were allocated", made>>20)
+	}
+}
+
+func TestAClientWaitsForItsOwnShareAndIsNamed(t *testing.T) {
+	w := newWorld(t, func(l *limits) { l.rates[largeWrites] = rates{least: 100_000, most: 100_000} })
+	greedy, other := w.connect(), w.connect()
+	greedy.send("CLIENT SETNAME loader").expect("OK")
+	greedy.write(strings.Repeat(frames("SET bulk "+mebibyte[:50_000]), 100))
+	other.send("SET k "+mebibyte[:3000], "INCR n").expect("OK", "1")
+	w.await("status to name it", func() bool { return w.server.snapshot().CostlyClient != nil })
+	if c := w.server.snapshot().CostlyClient; c.Name != "loader" || c.Key != "bulk" || c.Address != greedy.socket.LocalAddr().String() {
+		t.Errorf("status names %+v", c)
+	}
+	if sent := commandsIn(seen[*wire.Batch](w)); sent > 50 {
+		t.Errorf("%d commands have been sent", sent)
+	}
+	w.clock.jump(w.server.relay.deadline - 10*time.Second)
+	w.await("it to be forgotten", func() bool { w.clock.jump(noticePeriod); return w.server.snapshot().CostlyClient == nil })
+}
+
+func TestABudgetFollowsTheDelayOfLightWork(t *testing.T) {
+	limits := defaultRates[largeWrites]
+	b := budget{rates: &limits, rate: limits.usual}
+	for _, phase := range []struct {
+		delay   time.Duration
+		limited bool
+		want    float64
+	}{{0, true, limits.most}, {2 * limits.tolerance, true, limits.least}, {0, false, limits.usual}} {
+		for range 3 * time.Second / adjustEvery {
+			b.limited = phase.limited
+			b.adjust(phase.delay)
+		}
+		if got, want := fmt.Sprintf("%.0f", b.rate), fmt.Sprintf("%.0f", phase.want); got != want {
+			t.Errorf("with a delay of %v the rate comes to %s, want %s", phase.delay, got, want)
+		}
+	}
+}

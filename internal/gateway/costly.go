@@ -1,0 +1,124 @@
+package gateway
+
+import (
+	"maps"
+	"net"
+	"sync"
+	"time"
+)
+
+// CostlyClient is the client that has had most out of a gateway's budgets
+// lately, among those that had to wait for them. Its connections count as one
+// as far as they come from one host, and have the same user and name.
+type CostlyClient struct {
+	Client
+	Address        string `json:"address"`          // of the connection that waited last
+	Key            string `json:"key"`              // the beginning of a key or account in the command that waited last
+	BytesPerSecond int64  `json:"bytes_per_second"` // what it has been charged
+}
+
+// Client is who a connection says it is.
+type Client struct {
+	User string `json:"user"`
+	Name string `json:"name,omitempty"` // from CLIENT SETNAME
+}
+
+const (
+	// A client is named once its commands have waited noticeWait in all, within one or two periods.
+	noticeWait, noticePeriod = time.Second, 5 * time.Second
+	// reportWait is how much a connection waits between its reports.
+	reportWait = 50 * time.Millisecond
+	// maxCostlyClients bounds what clients with ever new names can make a gateway remember.
+	maxCostlyClients = 1024
+	shownKeyBytes    = 64
+)
+
+// costlyClients has a lock of its own, which is taken after the relay's.
+type costlyClients struct {
+	mutex   sync.Mutex
+	periods [2]map[clientAt]*tab // the present one, and the one before
+	began   time.Duration        // the present one
+}
+
+type clientAt struct {
+	Client
+	host string
+}
+
+type tab struct {
+	CostlyClient
+	since  time.Duration
+	bytes  int
+	waited time.Duration
+}
+
+// waitedFor notes that a request has come to the end of its wait for a budget.
+func (p *pipeline) waitedFor(r *request) {
+	now := p.relay.now
+	if p.heldFor += now - r.claimedAt; p.heldFor < reportWait {
+		return
+	}
+	report := tab{since: now - p.heldFor, bytes: p.spent, waited: p.heldFor}
+	report.Address = p.socket.RemoteAddr().String()
+	if client := p.identity.Load(); client != nil {
+		report.Client = *client
+	}
+	if r.scan == nil {
+		key := r.command.FirstName()
+		report.Key = string(key[:min(len(key), shownKeyBytes)])
+	}
+	p.relay.costly.add(now, report)
+	p.spent, p.heldFor = 0, 0
+}
+
+func (c *costlyClients) add(now time.Duration, report tab) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.turn(now)
+	host, _, _ := net.SplitHostPort(report.Address)
+	who := clientAt{report.Client, host}
+	if len(c.periods[0]) >= maxCostlyClients && c.periods[0][who] == nil {
+		who.Name = ""
+	}
+	if old := c.periods[0][who]; old != nil {
+		report.since, report.bytes, report.waited = min(old.since, report.since), old.bytes+report.bytes, old.waited+report.waited
+	}
+	c.periods[0][who] = &report
+}
+
+func (c *costlyClients) turn(now time.Duration) {
+	switch age := now - c.began; {
+	case age >= 2*noticePeriod || c.periods[0] == nil:
+		c.periods, c.began = [2]map[clientAt]*tab{{}, {}}, now
+	case age >= noticePeriod:
+		c.periods, c.began = [2]map[clientAt]*tab{{}, c.periods[0]}, c.began+noticePeriod
+	}
+}
+
+// worst is nil if no client has waited long.
+func (c *costlyClients) worst(now time.Duration) (worst *CostlyClient) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.turn(now)
+	tabs := maps.Clone(c.periods[1])
+	maps.Copy(tabs, c.periods[0])
+	for who, latest := range tabs {
+		sum := *latest
+		if old := c.periods[1][who]; old != nil && old != latest {
+			sum.since, sum.bytes, sum.waited = old.since, sum.bytes+old.bytes, sum.waited+old.waited
+		}
+		sum.BytesPerSecond = int64(float64(sum.bytes) / max(now-sum.since, time.Second).Seconds())
+		if sum.waited >= noticeWait && (worst == nil || sum.BytesPerSecond > worst.BytesPerSecond) {
+			worst = &sum.CostlyClient
+		}
+	}
+	return worst
+}
+
+// introduce tells the pipeline who its client is, if that has changed.
+func (s *session) introduce() {
+	known, now := &s.connection.pipeline.identity, Client{s.user.Name, s.name[:min(len(s.name), shownKeyBytes)]}
+	if old := known.Load(); old == nil || *old != now {
+		known.Store(new(now))
+	}
+}
