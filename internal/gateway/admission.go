@@ -102,6 +102,7 @@ func (g *gate) pass(p *pipeline, r *request) bool {
 	case g.tooLate(p, r):
 		g.overloadUntil = g.relay.now + overloadAfter
 		g.relay.counts.Overloaded++
+		g.relay.noteFailure(r, "it is overloaded")
 		p.refuse(r, refusalQueue)
 	case p.turn > 0 && p.turnAt == g:
 		p.turn--

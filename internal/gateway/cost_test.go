@@ -147,3 +147,33 @@ func TestABudgetFollowsTheDelayOfLightWork(t *testing.T) {
 		}
 	}
 }
+
+func TestAGatewayWhoseClientsGetNoWritesIsNotWritable(t *testing.T) {
+	w := newWorld(t, func(l *limits) { l.connections = 2 })
+	hog := w.connect()
+	hog.send("PING").expect("PONG")
+	w.connect().send("PING").expect("PONG")
+	var reason string
+	w.await("status to say so", func() bool {
+		w.connect().expect("-ERR max number of clients reached")
+		time.Sleep(50 * time.Millisecond)
+		reason = w.server.Status().Reason
+		return strings.Contains(reason, "no room for more connections")
+	})
+	if !strings.Contains(reason, "127.0.0.1 has the most of it, on 2 connections") {
+		t.Errorf("the reason is %q", reason)
+	}
+	hog.send("INCR n").expect("1")
+	if reason := w.server.Status().Reason; strings.Contains(reason, "no writes") {
+		t.Errorf("after a write, the reason is %q", reason)
+	}
+}
+
+func TestThoseWhoFillTheMemoryCannotKeepOthersOut(t *testing.T) {
+	w := newWorld(t, func(l *limits) { l.heldInAll = 1 << 20 })
+	w.direct(holdHeavy)
+	w.connect().write(strings.Repeat(frames("SET k "+mebibyte[:1<<17-500]), 8) + strings.Repeat(frames("INCR m"), 10))
+	w.await("the memory to be full", func() bool { return w.server.snapshot().Counts.Overloaded > 0 })
+	w.connect().send("INCR n").expect("1")
+	w.release()
+}

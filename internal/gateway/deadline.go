@@ -56,6 +56,7 @@ func (r *relay) nextLook(asked *request) time.Duration {
 // giveUp answers a request that the cluster has not. It must be the first unanswered.
 func (p *pipeline) giveUp(r *request, reason string) {
 	p.relay.timeAnswer(r)
+	p.relay.noteFailure(r, "they meet their deadline")
 	if r.write && r.sent {
 		p.relay.counts.Unknown++
 	} else {

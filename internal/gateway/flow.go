@@ -77,6 +77,7 @@ func (p *pipeline) admitAll(requests []request) {
 func (p *pipeline) admit(r *request) {
 	if r.text == nil && p.outOfMemory(r) {
 		p.relay.counts.Overloaded++
+		p.relay.noteFailure(r, "its memory for waiting commands is full")
 		*r = request{text: refusalMemory, deadline: r.deadline}
 	}
 	r.done = r.text != nil

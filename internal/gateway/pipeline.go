@@ -54,8 +54,8 @@ type pipeline struct {
 	flying     int           // the prices of the requests that are on their way
 	credit     int           // paid for and not used; below zero if replies have cost more than their price
 	spent      int           // since its last report to costlyClients
-	heldFor time.Duration // for budgets, likewise
-	identity atomic.Pointer[Client]
+	heldFor    time.Duration // for budgets, likewise
+	identity   atomic.Pointer[Client]
 	expected   int // about the length of the longest recent value
 	expectedAt time.Duration
 
@@ -223,6 +223,9 @@ func (p *pipeline) complete(r *request, reply engine.Reply) {
 	if reply.Kind == engine.KindDeferred {
 		p.deferred(r, reply.Need())
 		return
+	}
+	if r.write {
+		p.relay.unserved.why = ""
 	}
 	size := reply.Size()
 	p.settleUp(r, reply, size)

@@ -66,6 +66,7 @@ type relay struct {
 	heavyStream *stream
 	heavyReads  *reads
 	budgets     [kindsOfWork]budget
+	unserved    unserved
 	costly      *costlyClients
 	adjustAt    time.Duration
 	timeUntil   time.Duration // see probeEvery
@@ -199,6 +200,7 @@ func (r *relay) attach(conn net.Conn) *pipeline {
 	r.lock()
 	defer r.unlock()
 	if len(r.pipelines) >= r.limits.connections {
+		r.noteFailure(nil, "it has no room for more connections")
 		return nil
 	}
 	p := &pipeline{relay: r, socket: conn, host: hostOf(conn), sender: sender{output: socket.Writer(conn)}}

@@ -55,7 +55,7 @@ func (r *relay) whyNotWritable() string {
 		r.lock()
 		defer r.unlock()
 		r.chooseLeader()
-		return r.leader, r.obstacle()
+		return r.leader, cmp.Or(r.obstacle(), r.whyUnserved())
 	}
 	asked, obstacle := look()
 	unchanged := func() bool {

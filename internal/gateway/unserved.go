@@ -1,0 +1,47 @@
+package gateway
+
+import (
+	"fmt"
+	"net/netip"
+	"time"
+)
+
+// Failures must go on for unservedAfter to count, and are forgotten unservedFor after the last.
+const unservedAfter, unservedFor = time.Second, 2 * time.Second
+
+// unserved judges a gateway by what its clients get, whatever it believes of the
+// leader and of itself: it is not writable while small writes fail and none succeeds.
+type unserved struct {
+	first, last time.Duration // of the failures since the last success
+	why         string        // of the last; empty if there is none
+}
+
+// noteFailure takes a request, or nil for a client that was turned away. It leaves out costly writes, which may fail while all others go through,
+// and the failures of an outage, which has its own reason and may be over at any moment.
+func (r *relay) noteFailure(failed *request, why string) {
+	if failed != nil && (!failed.write || failed.cost.Fixed > freeBytes || failed.need.Total > 0) || r.obstacle() != "" {
+		return
+	}
+	u := &r.unserved
+	if u.why == "" || r.now-u.last > unservedFor {
+		u.first = r.now
+	}
+	u.last, u.why = r.now, why
+}
+
+// whyUnserved is empty unless clients get no writes.
+func (r *relay) whyUnserved() string {
+	u := r.unserved
+	if u.why == "" || u.last-u.first < unservedAfter || r.now-u.last > unservedFor {
+		return ""
+	}
+	type share struct{ connections, bytes int }
+	shares, worst := map[netip.Addr]share{}, netip.Addr{}
+	for p := range r.pipelines {
+		s := share{shares[p.host].connections + 1, shares[p.host].bytes + modestBytes + p.held + p.out.bytes}
+		if shares[p.host] = s; s.bytes >= shares[worst].bytes {
+			worst = p.host
+		}
+	}
+	return fmt.Sprintf("its clients get no writes, because %s; %v has the most of it, on %d connections", u.why, worst, shares[worst].connections)
+}
