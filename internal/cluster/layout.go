@@ -69,7 +69,7 @@ func (l *Layout) fingerprint() string {
 	for _, site := range l.Sites {
 		fmt.Fprintln(&b, site.Name, site.Host, site.Retiring)
 		for _, store := range site.Stores {
-			fmt.Fprintln(&b, store.Number, store.Partitions, store.Coming, store.Going, store.Draining)
+			fmt.Fprintln(&b, store.Number, store.Partitions, store.Coming, store.Going, store.Draining, store.Failed)
 		}
 	}
 	for _, entry := range l.Entries {

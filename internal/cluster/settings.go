@@ -17,6 +17,7 @@ type Settings struct {
 	StoreMemoryBytes int64         // each store's budget for caches and write buffers
 	ClockDrift       time.Duration // the most that two clocks gain or lose on each other within one lease
 	LagBound         time.Duration // a voter has each write within this time, or is dropped
+	RebuildAfter     time.Duration // the downtime after which a store's partitions go to its site's other stores; zero for never
 	ScrubEvery       time.Duration // the pause between comparisons of all copies; zero for only on request
 }
 
@@ -30,6 +31,7 @@ func DefaultSettings() Settings {
 		StoreMemoryBytes: 1 << 30,
 		ClockDrift:       timing.Drift,
 		LagBound:         timing.LagBound,
+		RebuildAfter:     10 * time.Minute,
 		ScrubEvery:       6 * time.Hour,
 	}
 }
@@ -50,6 +52,8 @@ func (s Settings) validate() error {
 		return errors.New("log_size and store_memory must be above zero")
 	case s.LogLimitBytes != 0 && s.LogLimitBytes/2 < s.LogBytes:
 		return errors.New(`log_limit must be at least twice log_size, or "0B" for as much as the disk holds`)
+	case s.RebuildAfter < 0:
+		return errors.New("rebuild_after must not be negative")
 	case min(s.IDRetention, s.CommandDeadline, s.LagBound) <= 0:
 		return errors.New("id_retention, command_deadline and lag_bound must be above zero")
 	case min(s.ClockDrift, s.ScrubEvery) < 0:
@@ -68,6 +72,7 @@ type settingsText struct {
 	StoreMemory     string `toml:"store_memory"`
 	ClockDrift      string `toml:"clock_drift"`
 	LagBound        string `toml:"lag_bound"`
+	RebuildAfter    string `toml:"rebuild_after"`
 	ScrubEvery      string `toml:"scrub_every"`
 }
 
@@ -80,6 +85,7 @@ func (s Settings) text() settingsText {
 		StoreMemory:     formatSize(s.StoreMemoryBytes),
 		ClockDrift:      s.ClockDrift.String(),
 		LagBound:        s.LagBound.String(),
+		RebuildAfter:    s.RebuildAfter.String(),
 		ScrubEvery:      s.ScrubEvery.String(),
 	}
 }
@@ -108,6 +114,7 @@ func (t settingsText) parse() (Settings, error) {
 		StoreMemoryBytes: size("store_memory", t.StoreMemory),
 		ClockDrift:       duration("clock_drift", t.ClockDrift),
 		LagBound:         duration("lag_bound", t.LagBound),
+		RebuildAfter:     duration("rebuild_after", t.RebuildAfter),
 		ScrubEvery:       duration("scrub_every", t.ScrubEvery),
 	}
 	return s, errors.Join(problems...)

@@ -33,7 +33,12 @@ type Store struct {
 	Going  PartitionSet `toml:"going,omitzero" json:"going,omitzero"`
 	// Draining means that it is to give up all its partitions, and then leave the layout.
 	Draining bool `toml:"draining,omitempty" json:"draining,omitempty"`
+	// Failed means that it was down for too long. It is to give up all its partitions, but gets a share again if it returns.
+	Failed bool `toml:"failed,omitempty" json:"failed,omitempty"`
 }
+
+// Emptying reports whether the store is to hold nothing.
+func (s *Store) Emptying() bool { return s.Draining || s.Failed }
 
 // Goal is what the store will hold once all moves are done.
 func (s *Store) Goal() PartitionSet { return s.Partitions.Without(s.Going).Union(s.Coming) }

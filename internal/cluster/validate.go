@@ -80,7 +80,7 @@ func (v *validation) site(s Site) {
 			v.fail("%s must have the partitions that are going, and lack those that are coming", StoreAt(s.Name, store.Number))
 		}
 		placed = placed.Union(store.Partitions)
-		if !store.Draining {
+		if !store.Emptying() {
 			planned, staying = planned.Union(store.Goal()), staying+1
 		}
 	}

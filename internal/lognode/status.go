@@ -23,11 +23,12 @@ type Status struct {
 	LogBytes int64         `json:"log_bytes"`
 	Room     Room          `json:"room"`
 	// Writes counts the client writes known to be released since the cluster was made.
-	Writes uint64                `json:"writes"`
-	Sites  map[string]SiteStatus `json:"sites"`
-	Layout uint64                `json:"layout"` // its version
-	Moves  []planner.Move        `json:"moves,omitempty"`
-	Events []Event               `json:"events"` // its own, since it started; oldest first
+	Writes  uint64                `json:"writes"`
+	Sites   map[string]SiteStatus `json:"sites"`
+	Layout  uint64                `json:"layout"` // its version
+	Moves   []planner.Move        `json:"moves,omitempty"`
+	Outages []planner.Outage      `json:"outages,omitempty"`
+	Events  []Event               `json:"events"` // its own, since it started; oldest first
 
 	History    []Milestone        `json:"history"`        // the cluster's latest, oldest first
 	RoundTrips map[string]float64 `json:"round_trips_ms"` // to each place that is in touch
@@ -107,6 +108,7 @@ func (s *Server) describe(core voting.Status) Status {
 		Sites:    map[string]SiteStatus{},
 		Layout:   layout.Version,
 		Moves:    planner.Moves(layout, s.stores.living()),
+		Outages:  planner.Outages(layout, s.facts()),
 		Events:   s.events.list(),
 		History:  s.milestones(shownMilestones),
 	}

@@ -44,9 +44,11 @@ type outcome struct {
 }
 
 func (s *Server) changeLayout(ctx context.Context, change planner.Change) (Changed, error) {
-	r, refusal := s.reign.Load(), s.standing().Refusal
-	if r == nil || refusal != "" {
-		return Changed{NotNow: cmp.Or(refusal, "the lead is moving")}, nil
+	r := s.reign.Load()
+	progress, _ := s.voter.watch()
+	progress.fullLogs = 0 // a change may be just what a full log needs
+	if r == nil || !progress.leading || s.refusal(progress) != "" {
+		return Changed{NotNow: cmp.Or(s.standing().Refusal, "the lead is moving")}, nil
 	}
 	asked := request{change, make(chan outcome, 1)}
 	select {
@@ -100,8 +102,9 @@ func (r *reign) steward() {
 }
 
 func (s *Server) facts() planner.Facts {
-	facts := planner.Facts{Reports: s.stores.living()}
-	if core := s.voter.status(); core.Unsettled == "" {
+	core := s.voter.status()
+	facts := planner.Facts{Reports: s.stores.living(), Downtime: s.stores.downtime(), Drained: core.Members.Drained}
+	if core.Unsettled == "" {
 		facts.Gone = core.Members.Gone()
 	}
 	return facts

@@ -3,6 +3,7 @@ package lognode
 import (
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"holdout/internal/clock"
 	"holdout/internal/cluster"
@@ -58,6 +59,7 @@ func (s *stores) refresh(base voting.Index) voting.Copy {
 		s.followed = c
 	}
 	now := s.clock.Monotonic()
+	s.table.Tick(now)
 	s.routes.Store(s.table.Routes(now, s.routes.Load()))
 	return s.table.Own(now, base)
 }
@@ -78,6 +80,12 @@ func (s *stores) living() map[cluster.Process]wire.Report {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	return s.table.Living(s.clock.Monotonic())
+}
+
+func (s *stores) downtime() map[cluster.Process]time.Duration {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.table.Downtime()
 }
 
 func (s *stores) furthest() wire.Report {

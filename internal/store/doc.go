@@ -31,7 +31,7 @@
 //	giving one              supply, stream, milestones, throttle
 //	backups and the scrub   stroll, stride, export, restore, compare
 //	the disk                pebble, blocks, pace, fault, patrol
-//	telling others          status
+//	telling others          status, room
 //
 // # Who changes what
 //

@@ -62,7 +62,11 @@ func (a *applier) rebuild(ctx context.Context, old *replica, mayGoBack bool) err
 	}
 	h := &holdings{rebuilding: true}
 	h.layout, h.assigned = a.assignment(old)
-	start, err := a.survey(ctx, a.suppliers(h.assigned, a.unsupplied > 0), h.assigned, atLeast)
+	wanted := h.assigned
+	if old != nil {
+		wanted = wanted.Union(old.holdings().held) // also those that were rebuilt elsewhere while the store was down
+	}
+	start, err := a.survey(ctx, a.suppliers(wanted, a.unsupplied > 0), wanted, atLeast)
 	if err != nil {
 		a.unsupplied++
 		a.nextCopy = a.clock.Monotonic() + a.tuning.copyRetry

@@ -46,6 +46,7 @@ type Server struct {
 	obstacle        atomic.Pointer[error]
 	progress        copyProgress
 	counts          counts
+	diskUse         diskUse
 	working         stallWatch
 	fetchedAt       atomic.Int64 // when the last Fetch began
 	inflow, outflow throttle     // of moves
@@ -158,6 +159,7 @@ func (s *Server) Run(ctx context.Context) error {
 	tasks.Go(func() { newApplier(s).run(ctx) })
 	tasks.Go(func() { s.acquire(ctx) })
 	tasks.Go(func() { s.reportToLogs(ctx) })
+	tasks.Go(func() { s.measureDisk(ctx) })
 	tasks.Go(func() { s.patrol(ctx) })
 	tasks.Go(func() { s.tendDueIndex(ctx, true) })
 	tasks.Go(func() { s.tendDueIndex(ctx, false) })

@@ -233,6 +233,7 @@ func (m *Report) append(b []byte) []byte {
 	b = codec.AppendBool(b, m.Full)
 	b = codec.AppendUint(b, m.Layout)
 	b = m.Durable.Append(m.Serves.Append(m.Feed.Append(b)))
+	b = codec.AppendUint(codec.AppendUint(b, m.Bytes), m.Room)
 	b = codec.AppendUint(b, m.Arrival.Partitions)
 	b = codec.AppendUint(b, m.Arrival.DoneBytes)
 	b = codec.AppendUint(b, m.Arrival.TotalBytes)
@@ -253,6 +254,7 @@ func (m *Report) read(r *codec.Reader) {
 	m.Full = r.Bool()
 	m.Layout = r.Uint()
 	m.Feed, m.Serves, m.Durable = cluster.ReadPartitionSet(r), cluster.ReadPartitionSet(r), cluster.ReadPartitionSet(r)
+	m.Bytes, m.Room = r.Uint(), r.Uint()
 	m.Arrival = Arrival{Partitions: readLimit(r), DoneBytes: r.Uint(), TotalBytes: r.Uint(), BytesPerSecond: r.Uint()}
 }
 

@@ -192,7 +192,12 @@ type Report struct {
 	Serves  cluster.PartitionSet // while Serving, it answers for these, from Applied on
 	Durable cluster.PartitionSet // a restart would keep these, as of Flushed
 	Arrival Arrival
+
+	Bytes, Room uint64 // what its data takes on its disk, and how much more would fit
 }
+
+// Stalled reports whether the store has partitions to serve and yet does not, as when its disk hangs.
+func (r Report) Stalled() bool { return !r.Serving && r.Serves.Len() > 0 }
 
 // Arrival is how far a store has got with the partitions that it is to hold and lacks.
 type Arrival struct {

@@ -14,9 +14,10 @@ import (
 	"holdout/internal/operator/admin"
 )
 
+func shortLog(s *cluster.Settings) { s.LogBytes = 2 << 20 }
+
 func growth() Drill {
 	modest := func(s *cluster.Settings) { s.StoreMemoryBytes = 256 << 20 }
-	shortLog := func(s *cluster.Settings) { s.LogBytes = 2 << 20 }
 	return Drill{"growth", "stores, sites and entry points come and go", []Variant{
 		{Name: "one-site", About: "the leader's site grows from 2 stores to 8, and is drained to 2 again", Schedule: leaderThrough(8, 2), Settings: modest},
 		{Name: "two-to-eight", About: "the same, at every site at once", Schedule: through(topology.Sites(), 8, 2), Settings: modest},

@@ -17,6 +17,9 @@ func machine() Drill {
 		{Name: "leader", About: "a store of the leader's site is killed, then one is frozen", Schedule: eachWay(1, true), Tested: true},
 		{Name: "three-sites", About: "one in each of three sites at once, the leader's too", Schedule: eachWay(3, true)},
 		{Name: "every-site", About: "one in every site at once, so that none is whole", Schedule: eachWay(5, true)},
+		{Name: "last-two", About: "at two sites a store is down while the logs turn over; then the other site dies", Schedule: storeOutlastsTheLog, Settings: shortLog},
+		{Name: "full-log", About: "the same with no room for the log: its site is voted out, and the last one refuses", Schedule: logRunsOutOfRoom, Settings: crampedLog},
+		{Name: "hot-spare", About: "a store stays down, is rebuilt on its neighbour, and then returns", Schedule: hotSpare, Settings: promptRebuild, Tested: true},
 	}}
 }
 

@@ -32,15 +32,19 @@ type Table struct {
 	all    []*store // in the layout's order
 	sites  map[string][]*store
 	byName map[cluster.Process]*store
+
+	ticked          voting.Time
+	longestDowntime time.Duration
 }
 
 type store struct {
-	name    cluster.Process
-	layout  cluster.Store
-	silence time.Duration
-	report  wire.Report
-	heard   bool // ever, since this log started
-	heardAt voting.Time
+	name     cluster.Process
+	layout   cluster.Store
+	silence  time.Duration
+	report   wire.Report
+	heard    bool // ever, since this log started
+	heardAt  voting.Time
+	downtime time.Duration // see Tick
 }
 
 func (s *store) inTouch(now voting.Time) bool { return s.heard && now-s.heardAt <= s.silence }
@@ -76,6 +80,7 @@ func (t *Table) Follow(c *cluster.Cluster) {
 		return
 	}
 	old := t.byName
+	t.longestDowntime = c.Settings.RebuildAfter
 	t.all, t.sites, t.byName = nil, map[string][]*store{}, map[cluster.Process]*store{}
 	for _, site := range c.Sites {
 		for _, layout := range site.Stores {

@@ -13,7 +13,7 @@ import (
 func balance(site *cluster.Site) {
 	var shares []*share
 	for i := range site.Stores {
-		if store := &site.Stores[i]; store.Draining {
+		if store := &site.Stores[i]; store.Emptying() {
 			store.Coming, store.Going = cluster.PartitionSet{}, store.Partitions
 		} else {
 			shares = append(shares, &share{store, store.Partitions})

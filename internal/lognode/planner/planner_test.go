@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"holdout/internal/cluster"
 	"holdout/internal/engine"
@@ -16,11 +17,12 @@ import (
 // world is one site's stores, which hear of layouts late, report late, and crash.
 type world struct {
 	*testing.T
-	history []*cluster.Cluster // by version
-	stores  map[cluster.Process]*fakeStore
-	reports map[cluster.Process]wire.Report // as the leader has them
-	ports   int
-	copied  int
+	history  []*cluster.Cluster // by version
+	stores   map[cluster.Process]*fakeStore
+	reports  map[cluster.Process]wire.Report // as the leader has them
+	downtime map[cluster.Process]time.Duration
+	ports    int
+	copied   int
 }
 
 type fakeStore struct {
@@ -73,7 +75,7 @@ func (w *world) change(change Change) {
 }
 
 func (w *world) plan() bool {
-	next, what := Step(w.current(), Facts{Reports: w.reports})
+	next, what := Step(w.current(), Facts{Reports: w.reports, Downtime: w.downtime})
 	if next == nil {
 		return false
 	}

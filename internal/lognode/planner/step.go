@@ -32,21 +32,23 @@ const (
 type Facts struct {
 	Reports map[cluster.Process]wire.Report // of the stores that are not silent
 	Gone    voting.HostSet                  // retired hosts that have no part in any vote
+	Drained voting.HostSet                  // sites that an operator is working on
+	// Downtime is how long stores have been down while their sites served: see copies.Table.Tick.
+	Downtime map[cluster.Process]time.Duration
 	// Finished are the leaving gateways that have had the time to answer their last commands.
 	Finished []cluster.Process
 }
 
 // Step gives the next layout and says what it does, or gives nil if nothing is due.
 func Step(c *cluster.Cluster, facts Facts) (next *cluster.Cluster, what string) {
-	s := &step{Facts: facts, draft: draft{next: c.Clone()}, version: c.Version}
-	for _, report := range facts.Reports {
-		s.now = max(s.now, report.Time)
-	}
+	s := newStep(c, facts)
 	s.removePlaces()
 	s.removeGateways()
 	for i := range s.next.Sites {
 		site := &s.next.Sites[i]
 		s.removeStores(site) // first: a store leaves one step after its last partition
+		s.reinstateStores(site)
+		s.failStores(site)
 		s.take(site)
 		s.give(site)
 	}
@@ -58,6 +60,14 @@ type step struct {
 	draft
 	version uint64
 	now     engine.Time
+}
+
+func newStep(c *cluster.Cluster, facts Facts) *step {
+	s := &step{Facts: facts, draft: draft{next: c.Clone()}, version: c.Version}
+	for _, report := range facts.Reports {
+		s.now = max(s.now, report.Time)
+	}
+	return s
 }
 
 // report is a store's word, if it serves, is current and obeys the present layout.
@@ -90,7 +100,9 @@ func (s *step) take(site *cluster.Site) {
 	}
 }
 
+// give looks at the room again for each lot that no operator has asked for, since stores may share a disk.
 func (s *step) give(site *cluster.Site) {
+	unasked := slices.ContainsFunc(site.Stores, func(store cluster.Store) bool { return store.Failed && !store.Draining && store.Going.Len() > 0 })
 	for i := range site.Stores {
 		store := &site.Stores[i]
 		r, ok := s.report(site, store)
@@ -103,6 +115,9 @@ func (s *step) give(site *cluster.Site) {
 			if arriving+given.Len() < maxArriving {
 				given.Add(p)
 			}
+		}
+		if unasked && !s.fits(cluster.StoreAt(site.Name, store.Number), arriving+given.Len()) {
+			continue
 		}
 		store.Partitions, store.Coming = store.Partitions.Union(given), store.Coming.Without(given)
 		s.did("%s takes on %d partitions", cluster.StoreAt(site.Name, store.Number), given.Len())

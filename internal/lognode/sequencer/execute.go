@@ -37,11 +37,13 @@ func (s *Sequencer) entryFull() bool {
 // execute runs jobs into the open entry. Queues take turns, so that a flooded
 // gateway does not make the others wait.
 func (s *Sequencer) execute() {
-	s.register()
+	if !s.now.Frozen {
+		s.register()
+	}
 	for waiting := 0; waiting < len(s.queues) && !s.entryFull(); {
 		q := s.queues[0]
 		s.queues = s.queues[1:]
-		if j := q.jobs[0]; j.awaited == 0 && s.readyToRun(j) {
+		if j := q.jobs[0]; j.awaited == 0 && (!s.now.Frozen || q.swap != nil) && s.readyToRun(j) {
 			s.run(j)
 			s.dequeue(q)
 			waiting = 0

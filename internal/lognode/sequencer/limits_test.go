@@ -54,6 +54,15 @@ func TestFullLogTakesTicksButNoWrites(t *testing.T) {
 	}
 }
 
+func TestFullLogTakesALayout(t *testing.T) {
+	r := newRig(t)
+	r.frozen = true
+	recorded := r.swap(1, "one")
+	if r.settle(); *recorded != "one" {
+		t.Fatalf("the layout is %q", *recorded)
+	}
+}
+
 func TestEntriesAreBounded(t *testing.T) {
 	const limit = 4 << 10
 	s := newRig(t, func(l *Limits) { l.EntryBytes = limit }).register()

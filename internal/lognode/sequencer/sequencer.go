@@ -110,7 +110,7 @@ type Conditions struct {
 	Released voting.Index // while leading in the sequencer's term
 	// Admitted means that the log would take an entry.
 	Admitted bool
-	// Frozen stops commands but not time, for a log that must not grow.
+	// Frozen stops commands, for a log that must not grow. Time goes on, and the layout may change, to relieve it.
 	Frozen bool
 	// Writable means that the leader knows of nothing that would refuse a write, and that a gateway is in touch.
 	Writable bool
@@ -210,7 +210,7 @@ func (s *Sequencer) Step(now Conditions) (again bool) {
 		return false
 	}
 	s.executor.Advance(now.LogTime)
-	running := !now.Frozen && !s.storesLag()
+	running := !s.storesLag()
 	if running && s.open.data == nil {
 		s.execute()
 	}
@@ -218,7 +218,7 @@ func (s *Sequencer) Step(now Conditions) (again bool) {
 	if full || !now.Gathering {
 		again = s.propose() && full
 	}
-	if running && s.open.empty() && s.executeHeavy() {
+	if running && !now.Frozen && s.open.empty() && s.executeHeavy() {
 		s.propose()
 		return true
 	}

@@ -95,7 +95,7 @@ func (list *concerns) addLog(site string, room lognode.Room, voters []string) {
 func (list *concerns) addStores(stores []StoreStatus) {
 	in := func(state StoreState) (names []string) {
 		for _, store := range stores {
-			if store.State == state {
+			if store.State == state && !store.replaced() {
 				names = append(names, string(store.Name))
 			}
 		}
@@ -108,12 +108,32 @@ func (list *concerns) addStores(stores []StoreStatus) {
 		list.loss("HoldoutStoreNotServing", "Rebuilding %s from other copies. Keep those running until it ends.", and(rebuilding))
 	}
 	for _, store := range stores {
-		if store.State == StoreAiling {
+		if store.Outage != nil {
+			list.addOutage(store)
+		}
+		if store.State == StoreAiling && !store.replaced() {
 			list.loss("HoldoutStoreNotServing", "%s does not serve: %s.", store.Name, store.Problem)
 		}
 		if store.Copying != nil && store.Copying.HeldUp != "" {
 			list.notice("HoldoutCopyStalled", "%s has %v.", store.Name, store.Copying)
 		}
+	}
+}
+
+// addOutage says what the hot spare is doing about a store.
+func (list *concerns) addOutage(store StoreStatus) {
+	const runbook = "HoldoutProcessDown"
+	switch o := store.Outage; {
+	case o.Failed && !store.outOfService():
+		list.notice(runbook, "%s is back, and gets its share of the partitions again once it has stayed up for a while.", store.Name)
+	case store.replaced():
+		list.notice(runbook, "%s was down for too long, and the other stores of its site now hold its partitions. Start it, and it gets a share again; or drain it for good.", store.Name)
+	case o.Obstacle != "":
+		list.notice(runbook, "The partitions of %s cannot be rebuilt on the other stores of its site: %s.", store.Name, o.Obstacle)
+	case o.Failed:
+		list.notice(runbook, "%s was down for too long. Its partitions are being rebuilt on the other stores of its site, with %d to go.", store.Name, store.Going)
+	default:
+		list.notice(runbook, "Unless %s returns within %v, its partitions are rebuilt on the other stores of its site.", store.Name, o.DueIn.Round(time.Second))
 	}
 }
 

@@ -8,6 +8,7 @@ import (
 
 	"holdout/internal/cluster"
 	"holdout/internal/lognode"
+	"holdout/internal/lognode/planner"
 )
 
 // SiteState is a site's part in the cluster.
@@ -57,8 +58,12 @@ type StoreStatus struct {
 	Going      int             `json:"going,omitempty"` // that it has yet to hand on
 	LagWrites  uint64          `json:"lag_writes"`
 	Copying    *Copying        `json:"copying,omitempty"`
+	Outage     *planner.Outage `json:"outage,omitempty"`
 	Problem    string          `json:"problem,omitempty"`
 }
+
+// replaced is true of a store that was down for so long that the others of its site now hold all that it did.
+func (s StoreStatus) replaced() bool { return s.Outage != nil && s.Outage.Failed && s.Going == 0 }
 
 // outOfService is true of a store that is a concern by itself.
 func (s StoreStatus) outOfService() bool {
@@ -103,6 +108,9 @@ func (a answers) site(c *cluster.Cluster, laid cluster.Site, rank int, view *log
 
 func (a answers) store(name cluster.Process, laid cluster.Store, view *lognode.Status) StoreStatus {
 	store := StoreStatus{Name: name, State: StoreDown, Partitions: laid.Goal().Len(), Going: laid.Going.Len(), Copying: a.copying(name, view)}
+	if i := slices.IndexFunc(view.Outages, func(o planner.Outage) bool { return o.Store == name }); i >= 0 {
+		store.Outage = &view.Outages[i]
+	}
 	writes := view.Sites[name.Place()].Stores[name].Writes
 	if own := a.stores[name]; own != nil {
 		writes, store.State, store.Problem = own.Writes, StoreServing, own.Problem

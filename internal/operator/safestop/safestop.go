@@ -118,7 +118,9 @@ func (s scene) mayStop(p cluster.Process, ignored []string) error {
 	}
 	for _, other := range s.cluster.Processes() {
 		drained := lead.Voting.Members.Drained.Has(s.cluster.HostOf(other.Place()))
-		if other == p || drained || slices.Contains(ignored, other.Place()) || slices.Contains(ignored, string(other)) {
+		laid, isStore := s.cluster.Store(other)
+		replaced := isStore && laid.Failed && laid.Partitions.Len() == 0
+		if other == p || drained || replaced || slices.Contains(ignored, other.Place()) || slices.Contains(ignored, string(other)) {
 			continue
 		}
 		if why := s.whyNotBack(other, lead); why != "" {
