@@ -14,16 +14,17 @@ const (
 	// Commands must have queued for overloadAfter without a break before any is refused, so that a
 	// burst or a pause is not taken for overload. It then lasts for as long after the last refusal.
 	overloadAfter = time.Second
-	// outageGrace is how long after an outage nothing is refused for having waited: the
-	// backlog is no sign of overload, and a new leader's stores are slow until their caches fill.
-	outageGrace = 5 * time.Second
+	// For graceFactor times the length of an outage, but at most maxGrace, nothing is refused for having
+	// waited: the backlog is no sign of overload, and a new leader's stores are slow until their caches fill.
+	graceFactor, maxGrace = 10, 5 * time.Second
 	// maxWait is how long a command may wait under overload. Its refusal is not given
 	// sooner, because a client that retries at once would then cost more than one that is served.
 	maxWait = 150 * time.Millisecond
-	// maxPipelinedWait is the same for the commands of deep pipelines, but only in a crowd.
-	// Fewer are slowed and never refused, since a bulk load looks the same as a storm.
+	// maxPipelinedWait is the same for the commands of deep pipelines.
 	maxPipelinedWait = 500 * time.Millisecond
-	crowd            = 8
+	// While fewer than a crowd of either kind of connection queue, they are not refused. A few pipelines
+	// are slowed instead, since a bulk load looks the same as a storm, and a few others are not the cause.
+	crowd = 8
 	// freshFor is the wait up to which a queue is served in the order of arrival.
 	freshFor = 20 * time.Millisecond
 	// A connection with under fewQueued commands unanswered does not count as a deep pipeline.
@@ -47,13 +48,14 @@ type gate struct {
 	path   gated
 	window *window
 
-	queues    map[queueKey]*hostQueue
-	turns     list.List // of those queues, none of which is empty
-	pipelines int       // deep ones in the queues
+	queues        map[queueKey]*hostQueue
+	turns         list.List // of those queues, none of which is empty
+	deep, shallow int       // connections in them
 
-	queuedSince   time.Duration // without a break
-	overloadUntil time.Duration
-	graceUntil    time.Duration
+	queuedSince        time.Duration // without a break
+	overloadUntil      time.Duration
+	movedAt, resumedAt time.Duration // when the path was last seen to move; and not to
+	graceUntil         time.Duration
 }
 
 // gated is what a gate needs to know of its path.
@@ -120,11 +122,11 @@ func (g *gate) tooLate(p *pipeline, r *request) bool {
 	case now >= g.overloadUntil || now < g.graceUntil:
 		return false
 	case p.deep():
-		return g.pipelines >= crowd && g.relay.ageOf(r) > maxPipelinedWait
+		return g.deep >= crowd && g.relay.ageOf(r) > maxPipelinedWait
 	case shedding == "at-once":
 		return !g.hasRoom() || g.relay.ageOf(r) > maxWait
 	}
-	return g.relay.ageOf(r) > maxWait
+	return g.shallow >= crowd && g.relay.ageOf(r) > maxWait
 }
 
 // queueAt has p wait at a gate, or at none. It keeps its place if it has one there.
@@ -151,18 +153,23 @@ func (g *gate) enter(p *pipeline) place {
 		q = &hostQueue{queueKey: key}
 		q.turn, g.queues[key] = g.turns.PushBack(q), q
 	}
-	if q.pipelined {
-		g.pipelines++
-	}
+	g.count(q, 1)
 	g.relay.wake()
 	return place{g, q, q.waiting.PushBack(p)}
 }
 
+func (g *gate) count(q *hostQueue, more int) {
+	if q.pipelined {
+		g.deep += more
+	} else {
+		g.shallow += more
+	}
+}
+
 func (g *gate) leave(from place) {
 	q := from.queue
-	if q.waiting.Remove(from.element); q.pipelined {
-		g.pipelines--
-	}
+	q.waiting.Remove(from.element)
+	g.count(q, -1)
 	if q.waiting.Len() == 0 {
 		g.turns.Remove(q.turn)
 		delete(g.queues, q.queueKey)
@@ -186,11 +193,11 @@ func (g *gate) serve() {
 
 // nextOf takes the newest first, once the queue has grown stale. The oldest are then the
 // likeliest to be given up by their clients before the answer comes, and serving them in order
-// would make every command just as old. After an outage they get every other place,
-// so that a patient client's pause ends with the outage.
+// would make every command just as old. Those that waited through an outage get every
+// other place, so that a patient client's pause ends with the outage.
 func (g *gate) nextOf(q *hostQueue, count int) *pipeline {
 	oldest := q.waiting.Front().Value.(*pipeline)
-	if q.pipelined || shedding == "oldest-first" || g.relay.now < g.graceUntil && count%2 == 0 || oldest.waited() <= freshFor {
+	if q.pipelined || shedding == "oldest-first" || oldest.waited() > g.relay.now-g.resumedAt && count%2 == 0 || oldest.waited() <= freshFor {
 		return oldest
 	}
 	return q.waiting.Back().Value.(*pipeline)
@@ -207,8 +214,10 @@ func (p *pipeline) waited() time.Duration {
 // tick tells overload from an outage, and refuses what has waited too long.
 func (g *gate) tick() {
 	now := g.relay.now
-	if !g.path.serving() || g.window.still(now) {
-		g.graceUntil = now + outageGrace
+	if g.path.serving() && !g.window.still(now) {
+		g.movedAt = g.window.moved
+	} else {
+		g.resumedAt, g.graceUntil = now, max(g.graceUntil, now+min(graceFactor*(now-g.movedAt), maxGrace))
 	}
 	if g.turns.Len() == 0 || now < g.graceUntil {
 		return

@@ -1,0 +1,310 @@
+package gateway
+
+import (
+	"math/rand/v2"
+	"net/netip"
+	"strings"
+	"testing"
+	"time"
+
+	"holdout/internal/engine"
+	"holdout/internal/wire"
+)
+
+// flood is a relay without sockets, before a cluster that answers so many writes a millisecond
+// and takes floodFloor to do it. Its clients send again as soon as they have any reply.
+type flood struct {
+	*relay
+	capacity int
+	underWay queue[flight]
+	clients  []*floodClient
+}
+
+type flight struct {
+	ticket
+	sentAt time.Duration
+}
+
+type floodClient struct {
+	*pipeline
+	depth           int
+	served, refused int
+	longest         time.Duration // of those served
+	sentAt          queue[time.Duration]
+}
+
+const floodFloor = 40 * time.Millisecond
+
+func newFlood(capacity int) *flood {
+	r := &relay{limits: defaultLimits, deadline: 10 * time.Second, now: time.Hour, stopBy: 2 * time.Hour, leader: leader{log: "ash/log"}, originals: new(originals)}
+	r.stream, r.reads = newStream(r, false), newReads(r, false)
+	r.stream.open, r.writeGate = true, newGate(r, r.stream, &r.stream.window)
+	r.budgets[ordinaryWrites] = budget{rates: &rates{burst: 1e12}, rate: 1e12}
+	return &flood{relay: r, capacity: capacity}
+}
+
+func (f *flood) connect(host byte, connections, depth int) (clients []*floodClient) {
+	for range connections {
+		clients = append(clients, &floodClient{pipeline: &pipeline{relay: f.relay, host: netip.AddrFrom4([4]byte{10, 0, 0, host})}, depth: depth})
+	}
+	f.clients = append(f.clients, clients...)
+	return clients
+}
+
+var increment, _ = engine.Parse([][]byte{[]byte("INCR"), []byte("n")})
+
+// run starts every client's counts afresh.
+func (f *flood) run(length time.Duration) {
+	for _, c := range f.clients {
+		c.served, c.refused, c.longest = 0, 0, 0
+	}
+	s := f.stream
+	for end := f.now + length; f.now < end; f.now += time.Millisecond {
+		for n := 0; n < f.capacity && f.underWay.len() > 0 && f.now-f.underWay.first().sentAt >= floodFloor; n++ {
+			t := *f.underWay.first()
+			f.underWay.pop()
+			s.commands--
+			s.window.observe(1, f.now-t.sentAt, f.now)
+			t.resolve()
+			t.pipeline.complete(t.request(), engine.Reply{Kind: engine.KindInteger})
+		}
+		if f.now%tickEvery == 0 {
+			s.window.tick(s.queued(), f.limits.leastWindow, f.now)
+			f.writeGate.tick()
+		}
+		for _, p := range f.touched {
+			p.touched = false
+			p.advance()
+		}
+		f.touched, f.ready = f.touched[:0], f.ready[:0]
+		first := rand.IntN(len(f.clients))
+		for n := range f.clients {
+			f.clients[(first+n)%len(f.clients)].goOn()
+		}
+		f.writeGate.serve()
+		for ; s.waiting.len() > 0; s.waiting.pop() {
+			f.underWay.push(flight{*s.waiting.first(), f.now})
+			s.commands++
+		}
+	}
+}
+
+func (c *floodClient) goOn() {
+	for c.sender.state.Swap(idle) != idle {
+		for reply := range strings.Lines(string(c.sender.chunk.text)) {
+			if reply[0] == '-' {
+				c.refused++
+			} else {
+				c.served, c.longest = c.served+1, max(c.longest, c.relay.now-*c.sentAt.first())
+			}
+			c.sentAt.pop()
+		}
+		c.noteTaken()
+		c.sendReplies()
+	}
+	if c.sentAt.len() == c.depth {
+		return
+	}
+	for c.sentAt.len() < c.depth {
+		c.sentAt.push(c.relay.now)
+		c.admit(&request{command: increment, write: true, deadline: c.relay.now + c.relay.deadline})
+	}
+	c.advance()
+}
+
+func sumOf(clients []*floodClient) (sum floodClient) {
+	for _, c := range clients {
+		sum.served, sum.refused, sum.longest = sum.served+c.served, sum.refused+c.refused, max(sum.longest, c.longest)
+	}
+	return sum
+}
+
+func TestUnderOverloadWhatIsAdmittedIsAnsweredQuicklyAndNoHostStarvesAnother(t *testing.T) {
+	const capacity, length = 5, 10 * time.Second
+	f := newFlood(capacity)
+	pool, pipelines, light := f.connect(1, 3000, 1), f.connect(2, 2*crowd, 1000), f.connect(3, 1, 1)
+	f.run(20 * time.Second)
+	f.run(length)
+	all, most := sumOf(f.clients), capacity*int(length.Milliseconds())
+	if all.served < most*95/100 {
+		t.Errorf("%d were served, of %d that could be", all.served, most)
+	}
+	quickly := floodFloor + writeDelayTarget + 2*tickEvery
+	if s := sumOf(pool); s.longest > quickly+maxWait || s.served < most/3 || s.refused == 0 || s.refused > 3000*int(length/maxWait) {
+		t.Errorf("the pool had %d served, within %v, and %d refused", s.served, s.longest, s.refused)
+	}
+	if s := sumOf(pipelines); s.served < most/3 || s.refused == 0 || s.longest > quickly+2*maxPipelinedWait {
+		t.Errorf("the pipelines had %d served, within %v, and %d refused", s.served, s.longest, s.refused)
+	}
+	if s := sumOf(light); s.refused > 0 || s.served == 0 || s.longest > quickly+2*turnCommands/capacity*time.Millisecond {
+		t.Errorf("the light client had %d served, within %v, and %d refused", s.served, s.longest, s.refused)
+	}
+}
+
+func TestABulkLoadIsSlowedAndNotRefused(t *testing.T) {
+	f := newFlood(5)
+	bulk, light := f.connect(1, 2, maxQueued), f.connect(1, 1, 1)
+	if f.run(20 * time.Second); sumOf(f.clients).refused > 0 {
+		t.Errorf("%d were refused", sumOf(f.clients).refused)
+	}
+	if f.run(5 * time.Second); light[0].longest > 2*(floodFloor+writeDelayTarget) || sumOf(bulk).served < 20_000 {
+		t.Errorf("beside a bulk load of which %d were served, a client of the same host waited %v", sumOf(bulk).served, light[0].longest)
+	}
+}
+
+// A new leader's stores start cold, so the backlog moves slowly at first.
+func TestNothingIsRefusedForAnOutageOrASlowStartAfterIt(t *testing.T) {
+	for _, leaderless := range []bool{false, true} {
+		f := newFlood(100)
+		f.connect(1, 2000, 1)
+		refusedIn := func(length time.Duration, capacity int) int {
+			f.capacity = capacity
+			f.run(length)
+			return sumOf(f.clients).refused
+		}
+		refused := refusedIn(7*time.Second, 100)
+		if leaderless {
+			f.leader = leader{}
+		}
+		refused += refusedIn(3*time.Second, 0)
+		f.leader = leader{log: "chi/log"}
+		if refused += refusedIn(4*time.Second, 2); refused > 0 {
+			t.Errorf("%d were refused", refused)
+		}
+		if refusedIn(3*time.Second, 2) == 0 {
+			t.Error("a queue that stays too long is never taken for overload")
+		}
+	}
+}
+
+func TestTheWindowOpensAgainWhenTheWayHasOnlyBecomeLonger(t *testing.T) {
+	const wanted, least = 5000, 128
+	w, now := window{target: readDelayTarget}, time.Duration(0)
+	for _, latency := range []time.Duration{20 * time.Millisecond, 200 * time.Millisecond} {
+		for end := now + 10*time.Second; now < end; now += tickEvery {
+			underWay := min(wanted, w.limit())
+			w.observe(underWay*int(tickEvery)/int(latency), latency, now)
+			w.tick(underWay, least, now)
+		}
+		if w.limit() < wanted {
+			t.Errorf("with a latency of %v whatever the load, the window is %d", latency, w.limit())
+		}
+	}
+}
+
+func TestReadsMakeWayForWritesInAQueueThatTheyShare(t *testing.T) {
+	const perSecond, floor, least, writesWanted = 100_000, 20 * time.Millisecond, 128, 80_000
+	reads, writes := window{target: readDelayTarget, floor: floor}, window{target: writeDelayTarget, floor: floor}
+	latency, writeRate := floor, 0.0
+	for now := time.Duration(0); now < 20*time.Second; now += tickEvery {
+		reading, writing := reads.limit(), min(int(writesWanted*latency.Seconds()), writes.limit())
+		latency += (max(floor, time.Duration(reading+writing)*time.Second/perSecond) - latency) / 4
+		for w, underWay := range map[*window]int{&reads: reading, &writes: writing} {
+			w.observe(underWay*int(tickEvery)/int(latency), latency, now)
+			w.tick(underWay, least, now)
+		}
+		writeRate = float64(writing) / latency.Seconds()
+	}
+	if writeRate < 0.99*writesWanted || latency > floor+writeDelayTarget {
+		t.Errorf("beside a flood of reads, %.0f writes a second get through, in %v", writeRate, latency)
+	}
+}
+
+// withoutService makes the leader refuse writes, and returns what ends that.
+func (w *world) withoutService() (resume func()) {
+	w.do(func() { w.refusal = "not now" })
+	w.await("the refusal", func() bool { return !w.server.Status().Writable })
+	return func() { w.do(func() { w.refusal = "" }) }
+}
+
+func (c *client) reset() {
+	c.socket.SetLinger(0)
+	c.socket.Close()
+}
+
+func TestNothingIsDoneForAClientThatHasGone(t *testing.T) {
+	w := newWorld(t)
+	resume := w.withoutService()
+	patient, reset, closed := w.connect().send("INCR n"), w.connect().send("INCR n", "INCR n"), w.connect().send("INCR n")
+	w.awaitWaiting(4)
+	time.Sleep(4 * closedLate)
+	reset.reset()
+	closed.socket.CloseWrite()
+	closed.expect("-UNAVAILABLE the client closed...")
+	w.await("their connections to be freed", func() bool { return w.server.Status().Connections == 1 })
+	resume()
+	patient.expect("1")
+	patient.send("GET n").expect("1")
+}
+
+func TestAScriptThatClosesBehindItsLastCommandGetsItsReplies(t *testing.T) {
+	w := newWorld(t)
+	resume := w.withoutService()
+	script := w.connect().send("INCR n", "GET n")
+	script.socket.CloseWrite()
+	w.awaitWaiting(2)
+	time.Sleep(2 * lastChance)
+	resume()
+	script.expect("1", "1")
+}
+
+func commandsSent(w *world) (count int) {
+	numbers := map[uint64]bool{}
+	for _, b := range seen[*wire.Batch](w) {
+		if !numbers[b.Number] {
+			numbers[b.Number], count = true, count+len(b.Commands)
+		}
+	}
+	return count
+}
+
+func TestARetryJoinsItsOriginal(t *testing.T) {
+	w := newWorld(t)
+	w.connect().send("OPEN a 100", "OPEN b 0").expect("1", "1")
+	listed := func(count int32) {
+		w.await("the originals", func() bool { return w.server.relay.originals.count.Load() == count })
+	}
+	w.direct(every[*wire.Batch](hold))
+	original, early := w.connect().send("TRANSFER t a b 30"), w.connect().send("CAPTURE h")
+	listed(2)
+	original.reset()
+	w.awaitWaiting(1)
+	retry, other := w.connect().send("TRANSFER t a b 30", "BALANCE a"), w.connect().send("TRANSFER t a b 31")
+	hold := w.connect().send("HOLD h a b 5")
+	w.awaitWaiting(5)
+	capture := w.connect().send("CAPTURE h")
+	w.awaitWaiting(6)
+	w.release()
+	retry.expect("70", "[[65 ...")
+	other.expect("-IDCONFLICT...")
+	hold.expect("65")
+	early.expect("-NOHOLD...")
+	capture.expect("5") // NOHOLD decides nothing, so it does not speak for a later attempt
+	if sent, joined := commandsSent(w), w.server.Status().Counts.Joined; sent != 7 || joined != 1 {
+		t.Errorf("%d commands were sent, and %d joined", sent, joined)
+	}
+	listed(0)
+}
+
+func TestLargeReadsThatWaitForTheSameValueShareAFetch(t *testing.T) {
+	const readers = 40
+	value := strings.Repeat("v", 256<<10)
+	w := newWorld(t, func(l *limits) { l.rates[largeReads] = rates{least: 1 << 20, usual: 1 << 20, most: 1 << 20} })
+	w.connect().send("SET big " + value).expect("OK")
+	var clients []*client
+	for range readers {
+		clients = append(clients, w.connect().send("GET big"))
+	}
+	for _, c := range clients {
+		c.expect(value)
+	}
+	fetches := 0
+	for _, m := range seen[*wire.Fetched](w) {
+		if len(m.Values[0]) > len(value) {
+			fetches++
+		}
+	}
+	if fetches > readers/2 {
+		t.Errorf("the value was fetched %d times for %d readers", fetches, readers)
+	}
+}
