@@ -72,7 +72,8 @@ func (f *flood) run(length time.Duration) {
 			s.window.tick(s.queued(), f.limits.leastWindow, f.now)
 			f.writeGate.tick()
 		}
-		for _, p := range f.touched {
+		for i := 0; i < len(f.touched); i++ {
+			p := f.touched[i]
 			p.touched = false
 			p.advance()
 		}
