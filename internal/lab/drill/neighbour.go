@@ -1,0 +1,106 @@
+package drill
+
+import (
+	"context"
+	"fmt"
+	"sync"
+	"time"
+
+	"holdout/internal/lab/check"
+	"holdout/internal/lab/load"
+	"holdout/internal/lab/neighbour"
+	"holdout/internal/lab/topology"
+)
+
+// neighbourSlack is what the others' p99 may be above the floor.
+const neighbourSlack = 50 * time.Millisecond
+
+func badNeighbour() Drill {
+	variant := func(name, about string, schedule func(*Stage)) Variant {
+		return Variant{Name: name, About: about, Schedule: schedule, Load: tenthOfThePeak}
+	}
+	values := variant("values", "large values are written, read, measured and given new deadlines", func(s *Stage) { beside(s, neighbour.Values()) })
+	values.Tested = true
+	return Drill{"neighbour", "one client sends the worst legal traffic, and the others are timed at a tenth of the peak", []Variant{
+		values,
+		variant("floods", "small commands by the million, and commands of 10,000 keys", func(s *Stage) { beside(s, neighbour.Floods()) }),
+		variant("expiries", "large keys, small keys and holds come due all at once", func(s *Stage) { beside(s, neighbour.Expiries()) }),
+		variant("links", "the large values, on links of the sizes that the capacity page asks for", func(s *Stage) {
+			limitLinks(s)
+			beside(s, neighbour.Values())
+		}),
+	}}
+}
+
+// tenthOfThePeak leaves alone a load that has been asked for.
+func tenthOfThePeak(o *load.Options) {
+	if usual := DefaultLoad(); o.WriteRate == usual.WriteRate && o.ReadRate == usual.ReadRate {
+		o.WriteRate, o.ReadRate = 15_000, 60_000
+	}
+}
+
+func limitLinks(s *Stage) {
+	var faults []string
+	sites := topology.Sites()
+	for i, site := range sites {
+		for _, other := range sites[:i] {
+			faults = append(faults, fmt.Sprintf("throttle %s %s 500", site, other))
+		}
+		for _, entry := range topology.Entries() {
+			faults = append(faults, fmt.Sprintf("throttle %s %s 210", site, entry))
+		}
+	}
+	s.DoAs("500 Mbit/s between sites, and 210 to each entry point", faults...)
+}
+
+// beside has the attacks come one after another, through the first gateway.
+func beside(s *Stage, attacks []neighbour.Attack) {
+	began, gateways := s.Now(), s.options.Load.Gateways
+	s.aimNearFloor("no neighbour", s.Wait(s.Pick(5*time.Second, time.Second)))
+	if s.Short {
+		attacks = attacks[:min(len(attacks), 3)]
+	}
+	for _, attack := range attacks {
+		from := s.Now()
+		s.Mark(attack.Name)
+		s.must(attack.Prepare(s.ctx, gateways[0]))
+
+		ctx, stop := context.WithTimeout(s.ctx, max(attack.Lasts, s.Pick(10*time.Second, 2*time.Second)))
+		var tasks sync.WaitGroup
+		var replies neighbour.Tally
+		tasks.Go(func() { replies = attack.Run(ctx, gateways[0]) })
+		timed := s.Now()
+		late := neighbour.WatchHolds(ctx, gateways[len(gateways)-1])
+		tasks.Wait()
+		stop()
+		if attack.Connections > 0 {
+			s.logf("the neighbour's replies: %v", replies)
+		}
+		s.aimNearFloor(attack.Name, s.Since(timed))
+		for _, concern := range s.Status().Concerns {
+			s.logf("status: %s", concern.Text)
+		}
+		s.Aim(func(*Result) Aim {
+			return Aim{attack.Name + ": latest hold", "≤ " + seconds(time.Second), seconds(late), late <= time.Second}
+		})
+		s.Wait(time.Second)
+		s.AimWait(attack.Name, s.Since(from), time.Second)
+	}
+	s.MustServe("beside the neighbour", s.Since(began))
+	s.aimNoElection("beside the neighbour", s.Since(began))
+}
+
+// aimNearFloor goes by the worse of reads and writes, at the entry point that is worst off.
+func (s *Stage) aimNearFloor(what string, span check.Span) {
+	status := s.AwaitWritable()
+	floor := load.FloorOf(status.Voters, status.Panel, topology.Entries(), topology.RoundTrip)
+	s.Aim(func(r *Result) Aim {
+		var over [2]time.Duration
+		for _, entry := range r.Timeline.Entries() {
+			over[0] = max(over[0], r.Timeline.Writes(span, entry).P99-time.Duration(floor.Writes[entry]*float64(time.Millisecond)))
+			over[1] = max(over[1], r.Timeline.Reads(span, entry).P99-time.Duration(floor.Reads[entry]*float64(time.Millisecond)))
+		}
+		return Aim{what + ": p99 over the floor", fmt.Sprintf("≤ %d ms", neighbourSlack.Milliseconds()),
+			fmt.Sprintf("writes %d ms, reads %d ms", over[0].Milliseconds(), over[1].Milliseconds()), max(over[0], over[1]) <= neighbourSlack}
+	})
+}

@@ -1,0 +1,206 @@
+// Package neighbour is a client that sends the worst legal traffic we know of,
+// for a drill to time everybody else beside it. Each Attack aims at one thing that
+// clients share: a link, the log, the executor, a store, or a gateway's lock or memory.
+package neighbour
+
+import (
+	"bufio"
+	"context"
+	"fmt"
+	"maps"
+	"net"
+	"slices"
+	"strconv"
+	"strings"
+	"sync"
+	"time"
+
+	"holdout/internal/lab/load"
+)
+
+// Attack is one kind of traffic.
+type Attack struct {
+	Name string
+	// Before, if given, is sent a script at a time before the others are timed.
+	Before func(yield func(Script) bool)
+	// Lasts is how long it needs, if that is not up to the drill.
+	Lasts time.Duration
+
+	Connections int
+	Depth       int  // scripts that a connection has unanswered; zero for as many as it can send
+	Deaf        bool // it reads no replies
+	Fickle      bool // it sends each script on a new connection
+	// Next gives a script for a number that no other call gets, or none if it has ended.
+	Next func(number int) Script
+}
+
+// Script is some commands that are sent together.
+type Script struct {
+	text     []byte
+	commands int
+}
+
+// Add appends a command.
+func (s Script) Add(args ...string) Script {
+	s.text = append(strconv.AppendInt(append(s.text, '*'), int64(len(args)), 10), "\r\n"...)
+	for _, arg := range args {
+		s.text = append(strconv.AppendInt(append(s.text, '$'), int64(len(arg)), 10), "\r\n"...)
+		s.text = append(append(s.text, arg...), "\r\n"...)
+	}
+	s.commands++
+	return s
+}
+
+// Tally counts replies: "ok", or the code of an error.
+type Tally map[string]int
+
+func (t Tally) String() string {
+	var parts []string
+	for _, kind := range slices.Sorted(maps.Keys(t)) {
+		parts = append(parts, fmt.Sprint(t[kind], " ", kind))
+	}
+	return strings.Join(parts, ", ")
+}
+
+// Prepare sends what must be there before the attack.
+func (a Attack) Prepare(ctx context.Context, g load.Gateway) error {
+	if a.Before == nil {
+		return nil
+	}
+	c, err := dial(ctx, g)
+	if err != nil {
+		return err
+	}
+	defer c.close()
+	for script := range a.Before {
+		if _, err := c.do(script); err != nil {
+			return fmt.Errorf("preparing %s: %w", a.Name, err)
+		}
+	}
+	return nil
+}
+
+// Run attacks until ctx ends. A connection that is closed on it comes back.
+func (a Attack) Run(ctx context.Context, g load.Gateway) Tally {
+	var connections sync.WaitGroup
+	tallies := make([]Tally, a.Connections)
+	for i := range tallies {
+		tallies[i] = Tally{}
+		number := i - a.Connections
+		next := func() Script { number += a.Connections; return a.Next(number) }
+		connections.Go(func() {
+			for ctx.Err() == nil {
+				if c, err := dial(ctx, g); err == nil {
+					a.runOn(ctx, c, next, tallies[i])
+				}
+			}
+		})
+	}
+	connections.Wait()
+	total := Tally{}
+	for _, tally := range tallies {
+		for kind, count := range tally {
+			total[kind] += count
+		}
+	}
+	return total
+}
+
+func (a Attack) runOn(ctx context.Context, c *connection, next func() Script, tally Tally) {
+	const unlimited = 1 << 12
+	defer c.close()
+	sent, room := make(chan int, unlimited), make(chan struct{}, unlimited)
+	if a.Depth > 0 {
+		room = make(chan struct{}, a.Depth)
+	}
+	var reader sync.WaitGroup
+	reader.Go(func() {
+		for commands := range sent {
+			for ; commands > 0 && !a.Deaf; commands-- {
+				if line, err := c.skipReply(); err != nil {
+					break
+				} else {
+					tally[kindOf(line)]++
+				}
+			}
+			<-room
+		}
+	})
+	defer reader.Wait()
+	defer close(sent)
+	for again := true; again; again = !a.Fickle {
+		room <- struct{}{}
+		script := next()
+		if script.commands == 0 {
+			<-ctx.Done()
+			return
+		}
+		sent <- script.commands
+		if _, err := c.Write(script.text); err != nil {
+			return
+		}
+	}
+}
+
+func kindOf(line string) string {
+	if code, _, _ := strings.Cut(line, " "); code[0] == '-' {
+		return code[1:]
+	}
+	return "ok"
+}
+
+// connection closes when its context ends.
+type connection struct {
+	net.Conn
+	replies *bufio.Reader
+	forget  func() bool
+}
+
+func dial(ctx context.Context, g load.Gateway) (*connection, error) {
+	socket, err := g.Dial(ctx)
+	if err != nil {
+		return nil, err
+	}
+	return &connection{socket, bufio.NewReaderSize(socket, 32<<10), context.AfterFunc(ctx, func() { socket.Close() })}, nil
+}
+
+func (c *connection) close() {
+	c.forget()
+	c.Close()
+}
+
+// do gives the last line of the last reply, unless any is an error.
+func (c *connection) do(s Script) (line string, err error) {
+	go c.Write(s.text) // if it fails, so does a read
+	for range s.commands {
+		if line, err = c.skipReply(); err == nil && line[0] == '-' {
+			err = fmt.Errorf("the reply is %s", line)
+		}
+		if err != nil {
+			break
+		}
+	}
+	return line, err
+}
+
+// skipReply reads a reply, and gives its last line that is not a value.
+func (c *connection) skipReply() (string, error) {
+	var line []byte
+	var err error
+	for left := 1; left > 0; left-- {
+		if line, err = c.replies.ReadSlice('\n'); err != nil {
+			return "", err
+		}
+		switch line = line[:len(line)-2]; line[0] {
+		case '*':
+			n, _ := strconv.Atoi(string(line[1:]))
+			left += max(n, 0)
+		case '$':
+			if n, _ := strconv.Atoi(string(line[1:])); n >= 0 {
+				line = []byte("$")
+				_, err = c.replies.Discard(n + 2)
+			}
+		}
+	}
+	return string(line), err
+}
