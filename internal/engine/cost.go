@@ -12,7 +12,7 @@ import "fmt"
 
 // The charges make a small command weigh about as much as the work of its bytes in a large one.
 const (
-	commandCost = 96
+	CommandCost = 96
 	keyCost     = 32
 )
 
@@ -26,7 +26,7 @@ type Cost struct {
 func (c Command) Cost() Cost {
 	cost := Cost{Fixed: c.Size()}
 	c.eachPart(func(o operation) {
-		cost.Fixed += commandCost + keyCost*o.keys.left
+		cost.Fixed += CommandCost + keyCost*o.keys.left
 		if o.readsValues() {
 			cost.Values += o.keys.left
 		}

@@ -61,7 +61,7 @@ const MaxPageBytes = 1 << 20
 // Cost is that of one page, in bytes. It allows for the slowest match that the pattern could have.
 func (s Scan) Cost() int {
 	const stepsPerByte = 8
-	cost := commandCost + 2*keyCost*s.Count
+	cost := CommandCost + 2*keyCost*s.Count
 	if s.pattern != nil {
 		cost += min(s.Count*MaxNameBytes, MaxPageBytes) * s.pattern.backtrack() / stepsPerByte
 	}

@@ -39,23 +39,27 @@ type sizeClass struct {
 	saved  float64 // towards the first
 }
 
-// claim is a connection's place in line. It lapses with the ticket of the request that it is for.
+// claim is a connection's place in line. It is for a debt, or else lapses with the ticket of its request.
 type claim struct {
 	ticket
-	bytes int
+	bytes  int
+	ofDebt bool
 }
 
-// take reports whether the ticket's connection has been credited with so many bytes. If not, it will be.
-func (b *budget) take(t ticket, bytes int, now time.Duration) bool {
+func (c claim) lapsed() bool { return !c.ofDebt && c.request() == nil }
+
+// take reports whether a claim has been granted. If not, it will be, and its connection is then advanced.
+func (b *budget) take(c claim, now time.Duration) bool {
 	if b.claims == 0 {
-		if b.fill(now); b.tokens >= float64(bytes) {
-			b.tokens -= float64(bytes)
-			t.pipeline.credit += bytes
+		if b.fill(now); b.tokens >= float64(c.bytes) {
+			if b.tokens -= float64(c.bytes); !c.ofDebt {
+				c.pipeline.credit += c.bytes
+			}
 			return true
 		}
 	}
-	bytes = max(bytes, quantum)
-	b.classes[min((bits.Len(uint(bytes-1)/quantum)+1)/2, sizeClasses-1)].claims.push(claim{t, bytes})
+	c.bytes = max(c.bytes, quantum)
+	b.classes[min((bits.Len(uint(c.bytes-1)/quantum)+1)/2, sizeClasses-1)].claims.push(c)
 	b.claims++
 	b.limited = true
 	return false
@@ -93,18 +97,14 @@ func (b *budget) serve(now time.Duration) {
 func (b *budget) grant(c *sizeClass) {
 	for c.claims.len() > 0 {
 		first := *c.claims.first()
-		r := first.request()
-		if r != nil && c.saved < float64(first.bytes) {
+		lapsed := first.lapsed()
+		if !lapsed && c.saved < float64(first.bytes) {
 			return
 		}
 		c.claims.pop()
-		if b.claims--; r != nil {
+		if b.claims--; !lapsed {
 			c.saved -= float64(first.bytes)
-			r.claiming = false
-			first.pipeline.credit += first.bytes
-			first.pipeline.spent += first.bytes
-			first.pipeline.waitedFor(r)
-			first.pipeline.advance()
+			first.pipeline.granted(first)
 		}
 	}
 	b.tokens, c.saved = b.tokens+min(c.saved, b.burst), 0

@@ -6,6 +6,7 @@ import (
 	"net"
 	"time"
 
+	"holdout/internal/engine"
 	"holdout/internal/resp"
 	"holdout/internal/socket"
 )
@@ -22,6 +23,7 @@ type connection struct {
 	pipeline *pipeline
 	staged   []request
 	bytes    int           // of those
+	unparsed int           // bytes read since the last request
 	count    uint64        // of requests so far, and so the number of the next
 	arrived  time.Duration // when the commands now being parsed came
 	client   presence
@@ -66,6 +68,7 @@ func (c *connection) Read(p []byte) (int, error) {
 	c.submit()
 	asked := c.relay.clock.Monotonic()
 	n, err := c.input.Read(p)
+	c.unparsed += n
 	if c.arrived = c.relay.clock.Monotonic(); err != nil {
 		c.client = presenceAfter(err, c.arrived-asked)
 	}
@@ -74,7 +77,10 @@ func (c *connection) Read(p []byte) (int, error) {
 
 func (c *connection) stage(r request) {
 	r.deadline = c.arrived + c.relay.deadline
-	c.staged = append(c.staged, r)
+	if r.text != nil {
+		r.cost.Fixed = engine.CommandCost + c.unparsed + len(r.text)
+	}
+	c.staged, c.unparsed = append(c.staged, r), 0
 	c.bytes += r.bytes
 	c.count++
 	if len(c.staged) == maxStaged {

@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"fmt"
+	"io"
 	"runtime"
 	"strconv"
 	"strings"
@@ -176,4 +177,17 @@ func TestThoseWhoFillTheMemoryCannotKeepOthersOut(t *testing.T) {
 	w.await("the memory to be full", func() bool { return w.server.snapshot().Counts.Overloaded > 0 })
 	w.connect().send("INCR n").expect("1")
 	w.release()
+}
+
+func TestCommandsThatNeedNoClusterArePaidForToo(t *testing.T) {
+	w := newWorld(t, func(l *limits) { l.rates[largeReads] = rates{least: 1 << 20, most: 1 << 20} })
+	const pings = 300_000
+	flood := w.connect()
+	go io.WriteString(flood.socket, strings.Repeat("PING\r\n", pings))
+	go io.Copy(io.Discard, flood.socket)
+	w.await("status to name it", func() bool { return w.server.snapshot().CostlyClient != nil })
+	w.connect().send("PING", "INCR n").expect("PONG", "1")
+	if read := w.server.snapshot().Counts.Commands; read >= pings {
+		t.Errorf("%d commands have been read", read)
+	}
 }

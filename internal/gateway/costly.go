@@ -52,10 +52,11 @@ type tab struct {
 	waited time.Duration
 }
 
-// waitedFor notes that a request has come to the end of its wait for a budget.
-func (p *pipeline) waitedFor(r *request) {
+// waitedFor notes the end of a wait for a budget. r is nil if it was for a debt.
+func (p *pipeline) waitedFor(bytes int, since time.Duration, r *request) {
 	now := p.relay.now
-	if p.heldFor += now - r.claimedAt; p.heldFor < reportWait {
+	p.spent += bytes
+	if p.heldFor += now - since; p.heldFor < reportWait {
 		return
 	}
 	report := tab{since: now - p.heldFor, bytes: p.spent, waited: p.heldFor}
@@ -63,7 +64,7 @@ func (p *pipeline) waitedFor(r *request) {
 	if client := p.identity.Load(); client != nil {
 		report.Client = *client
 	}
-	if r.scan == nil {
+	if r != nil && r.scan == nil {
 		key := r.command.FirstName()
 		report.Key = string(key[:min(len(key), shownKeyBytes)])
 	}

@@ -78,7 +78,10 @@ func (p *pipeline) admit(r *request) {
 	if r.text == nil && p.outOfMemory(r) {
 		p.relay.counts.Overloaded++
 		p.relay.noteFailure(r, "its memory for waiting commands is full")
-		*r = request{text: refusalMemory, deadline: r.deadline}
+		*r = request{text: refusalMemory, deadline: r.deadline, cost: r.cost}
+	}
+	if r.text != nil {
+		p.owe(r.cost.Fixed)
 	}
 	r.done = r.text != nil
 	p.requests.push(*r)
@@ -97,7 +100,7 @@ func (p *pipeline) outOfMemory(asked *request) bool {
 // hasRoom says whether to read more from the client.
 func (p *pipeline) hasRoom() bool {
 	r, queued := p.relay, p.requests.len()
-	if p.out.bytes >= r.backlogLimit() || p.held >= r.limits.heldEach {
+	if p.out.bytes >= r.backlogLimit() || p.held >= r.limits.heldEach || p.debt.claiming && !r.stopping() {
 		return false
 	}
 	if r.held >= r.limits.heldInAll {

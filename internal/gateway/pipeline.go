@@ -51,9 +51,10 @@ type pipeline struct {
 	fetched int // memory of their replies, until rendered
 	out     outbox
 
-	flying     int           // the prices of the requests that are on their way
-	credit     int           // paid for and not used; below zero if replies have cost more than their price
-	spent      int           // since its last report to costlyClients
+	flying     int // the prices of the requests that are on their way
+	credit     int // paid for and not used; below zero if replies have cost more than their price
+	spent      int // since its last report to costlyClients
+	debt       debt
 	heldFor    time.Duration // for budgets, likewise
 	identity   atomic.Pointer[Client]
 	expected   int // about the length of the longest recent value

@@ -86,7 +86,7 @@ func (p *pipeline) pay(r *request, streamed bool) bool {
 			kind++
 		}
 		if owed := r.price.bytes - p.credit; owed > 0 {
-			r.claiming, r.claimedAt = !p.relay.budgets[kind].take(p.ticket(r), owed, p.relay.now), p.relay.now
+			r.claiming, r.claimedAt = !p.relay.budgets[kind].take(claim{ticket: p.ticket(r), bytes: owed}, p.relay.now), p.relay.now
 		}
 		if r.claiming {
 			return false
@@ -98,6 +98,45 @@ func (p *pipeline) pay(r *request, streamed bool) bool {
 	}
 	p.flying += r.price.bytes
 	return true
+}
+
+// granted ends the wait for a claim.
+func (p *pipeline) granted(c claim) {
+	if c.ofDebt {
+		p.waitedFor(c.bytes, p.debt.at, nil)
+		p.debt.claiming, p.debt.at = false, p.relay.now
+		p.owe(0)
+	} else {
+		r := c.request()
+		p.waitedFor(c.bytes, r.claimedAt, r)
+		r.claiming = false
+		p.credit += c.bytes
+	}
+	p.advance()
+}
+
+// debt is for the commands that the gateway answers by itself, such as PING, or a mistake. They cost its
+// own time, which is spent before their price is known. So they are paid for before any more are read.
+type debt struct {
+	bytes    int
+	at       time.Duration // when bytes was right, or when it was claimed
+	claiming bool
+}
+
+// forgivenBytes of a debt, and as much again each second, are never claimed.
+const forgivenBytes = 32 << 10
+
+func (p *pipeline) owe(bytes int) {
+	d, now := &p.debt, p.relay.now
+	if d.claiming {
+		d.bytes += bytes
+		return
+	}
+	d.bytes, d.at = max(d.bytes-int(forgivenBytes*(now-d.at).Seconds()), 0)+bytes, now
+	if d.bytes > forgivenBytes {
+		d.claiming = !p.relay.budgets[largeReads].take(claim{ticket: ticket{pipeline: p}, bytes: d.bytes, ofDebt: true}, now)
+		d.bytes = 0
+	}
 }
 
 // settleUp charges what a reply cost beyond its price, and learns the lengths of the connection's values from it.

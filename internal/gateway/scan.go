@@ -26,7 +26,6 @@ func (s *session) scan(args [][]byte) {
 		s.reject(err.Error())
 		return
 	}
-	s.introduce()
 	page := s.fetchPage(options.Cursor<<wire.ScanSlackBits, options)
 	for page != nil && len(page.Keys) == 0 && page.Next != 0 {
 		page = s.fetchPage(page.Next, options)

@@ -78,6 +78,7 @@ func (s *session) close() {
 }
 
 func (s *session) handle(args [][]byte) {
+	s.introduce()
 	if !s.admits(args[0]) {
 		return
 	}
@@ -120,7 +121,6 @@ func (s *session) forward(command engine.Command, render func([]byte, engine.Rep
 		s.reply(reply)
 		return
 	}
-	s.introduce()
 	s.connection.stage(request{command: command, render: render, version: s.version, write: !command.ReadOnly(), bytes: command.Size(), cost: command.Cost()})
 }
 

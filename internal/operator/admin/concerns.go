@@ -152,8 +152,7 @@ func (list *concerns) addEntry(name string, entry EntryStatus, writable bool, vo
 			list.loss("HoldoutGatewayRefusing", "%s takes no writes, though others do: %s.", g.Name, g.Problem)
 		}
 		if c := g.CostlyClient; c != nil && !g.Leaving {
-			list.notice("HoldoutClientHeldBack", "%s holds back %s, which wants more than its share of %.1f MiB/s. One of its commands names %q.",
-				g.Name, describeClient(c), float64(c.BytesPerSecond)/(1<<20), c.Key)
+			list.notice("HoldoutClientHeldBack", "%s holds back %s", g.Name, describeClient(c))
 		}
 	}
 	if !entry.WitnessUp {
@@ -165,8 +164,13 @@ func (list *concerns) addEntry(name string, entry EntryStatus, writable bool, vo
 
 // describeClient quotes what the client has chosen itself.
 func describeClient(c *gateway.CostlyClient) string {
+	text := "a client"
 	if c.Name != "" {
-		return fmt.Sprintf("the client %q (user %s, at %s)", c.Name, c.User, c.Address)
+		text = fmt.Sprintf("the client %q", c.Name)
 	}
-	return fmt.Sprintf("a client (user %s, at %s)", c.User, c.Address)
+	text += fmt.Sprintf(" (user %s, at %s), which wants more than its share of %.1f MiB/s.", c.User, c.Address, float64(c.BytesPerSecond)/(1<<20))
+	if c.Key != "" {
+		text += fmt.Sprintf(" One of its commands names %q.", c.Key)
+	}
+	return text
 }
