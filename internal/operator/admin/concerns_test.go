@@ -65,6 +65,14 @@ func TestWhatTheOperatorIsTold(t *testing.T) {
 			},
 			NotWritable, []string{"it was not formatted", "If it has run before, format nothing"},
 		},
+		"a client that wants too much": {
+			func(a answers) {
+				a.gateways["x/gateway"].CostlyClient = &gateway.CostlyClient{
+					Client: gateway.Client{User: "batch", Name: "loader"}, Address: "10.0.0.7:4242", Key: "big\n", BytesPerSecond: 8 << 20,
+				}
+			},
+			Healthy, []string{"HoldoutClientHeldBack", `"loader"`, "10.0.0.7:4242", `"big\n"`},
+		},
 		"a rebuild": {
 			func(a answers) { a.add("b/store-0", &store.Status{Rebuilding: true, Arrival: arrival}) },
 			Degraded, []string{"HoldoutStoreNotServing", "25% of 4.0 GiB, at 32.0 MiB/s, 1m37s left"},
