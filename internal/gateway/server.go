@@ -5,6 +5,7 @@
 // in order, and sends each by one of two paths that all connections share: the
 // stream (stream.go), which has the leader execute a command exactly once, or
 // the read path (reads.go), which fetches records and evaluates them here.
+// A gate before each (admission.go) keeps what they cannot answer quickly from setting out.
 // Both ride out lost messages and changes of leader, until the deadline (deadline.go).
 // The relay (relay.go) owns the two paths, and the one mutex that guards them and
 // all pipelines. Its memory is bounded in flow.go. Requests are charged for what they

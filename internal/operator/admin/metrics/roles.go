@@ -103,7 +103,7 @@ func (s sink) gateway(g *gateway.Status) {
 	s.counter("gateway_evictions_total", "Connections closed for not reading their replies.", g.Counts.Evictions)
 	s.counter("gateway_failed_logins_total", "AUTH with a wrong user or secret.", g.FailedLogins)
 	for answer, n := range map[string]uint64{"unavailable": g.Counts.Unavailable, "overloaded": g.Counts.Overloaded, "unknown": g.Counts.Unknown} {
-		s.with("answer", answer).counter("gateway_failures_total", "Commands answered UNAVAILABLE at their deadline, UNAVAILABLE at once, or UNKNOWN.", n)
+		s.with("answer", answer).counter("gateway_failures_total", "Commands answered UNAVAILABLE at their deadline, UNAVAILABLE for overload, or UNKNOWN.", n)
 	}
 	s.with("kind", "write").waits(g.WriteWaits)
 	s.with("kind", "read").waits(g.ReadWaits)
