@@ -66,11 +66,11 @@ func (c *connection) readCommands(s *session) {
 // on what it has, since the client may send no more until that is answered.
 func (c *connection) Read(p []byte) (int, error) {
 	c.submit()
-	asked := c.relay.clock.Monotonic()
+	asked := time.Now()
 	n, err := c.input.Read(p)
 	c.unparsed += n
 	if c.arrived = c.relay.clock.Monotonic(); err != nil {
-		c.client = presenceAfter(err, c.arrived-asked)
+		c.client = presenceAfter(err, time.Since(asked))
 	}
 	return n, err
 }

@@ -127,7 +127,7 @@ func TestAClientWaitsForItsOwnShareAndIsNamed(t *testing.T) {
 	if sent := commandsIn(seen[*wire.Batch](w)); sent > 50 {
 		t.Errorf("%d commands have been sent", sent)
 	}
-	w.clock.jump(w.server.relay.deadline - 10*time.Second)
+	w.clock.jump(w.server.shards.deadline - 10*time.Second)
 	w.await("it to be forgotten", func() bool { w.clock.jump(noticePeriod); return w.server.snapshot().CostlyClient == nil })
 }
 

@@ -118,8 +118,8 @@ func (c *costlyClients) worst(now time.Duration) (worst *CostlyClient) {
 
 // introduce tells the pipeline who its client is, if that has changed.
 func (s *session) introduce() {
-	known, now := &s.connection.pipeline.identity, Client{s.user.Name, s.name[:min(len(s.name), shownKeyBytes)]}
-	if old := known.Load(); old == nil || *old != now {
-		known.Store(new(now))
+	if now := (Client{s.user.Name, s.name[:min(len(s.name), shownKeyBytes)]}); now != s.introduced {
+		s.introduced = now
+		s.connection.pipeline.identity.Store(new(now))
 	}
 }

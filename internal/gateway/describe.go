@@ -142,7 +142,7 @@ func (s *Server) infoSections() [][]string {
 	return [][]string{
 		{"Server", field("redis_version", redisVersion), "redis_mode:standalone", "server_name:holdout", field("process_id", os.Getpid()),
 			field("uptime_in_seconds", int((s.cfg.Clock.Monotonic() - s.started).Seconds()))},
-		{"Clients", field("connected_clients", status.Connections), field("maxclients", s.relay.limits.connections)},
+		{"Clients", field("connected_clients", status.Connections), field("maxclients", s.limits.connections)},
 		{"Persistence", "loading:0"},
 		{"Stats", field("total_commands_processed", status.Counts.Commands)},
 		{"Replication", "role:master"},

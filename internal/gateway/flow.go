@@ -46,6 +46,19 @@ var defaultLimits = limits{
 
 var refusalMemory = resp.AppendError(nil, "UNAVAILABLE overload: the gateway's memory for waiting commands is full; slow down and try again")
 
+// share gives the limits of one of so many relays. Each connection keeps its own, and
+// a budget keeps its highest rate, since one connection may be alone in using it.
+func (l limits) share(relays int) limits {
+	l.heldInAll, l.unsentInAll, l.leastWindow = l.heldInAll/relays, l.unsentInAll/relays, l.leastWindow/relays
+	for kind := range l.rates {
+		l.rates[kind].least /= float64(relays)
+	}
+	for _, kind := range []int{largeWrites, largeReads} {
+		l.rates[kind].usual /= float64(relays)
+	}
+	return l
+}
+
 // mostConnections is as many as the process may open, less the files that its own work needs.
 func mostConnections() int {
 	const ownFiles = 512

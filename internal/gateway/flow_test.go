@@ -155,7 +155,7 @@ func TestConnectionsAreLimited(t *testing.T) {
 }
 
 func TestAWriteThatCannotBeAnsweredInTimeIsNotSent(t *testing.T) {
-	r := &relay{deadline: 10 * time.Second, now: 7 * time.Second, stopBy: time.Hour}
+	r := &relay{common: &common{deadline: 10 * time.Second}, now: 7 * time.Second, stopBy: time.Hour}
 	r.stream = newStream(r, false)
 	for trip, want := range map[time.Duration]bool{50 * time.Millisecond: false, 2 * time.Second: true} {
 		if r.stream.trip.smoothed = trip; r.late(&request{write: true, deadline: r.deadline}) != want {

@@ -68,7 +68,7 @@ func FuzzPeer(f *testing.F) {
 		w.direct(func(p parcel) fate {
 			if lie := disguise(frame, p.message); lie != nil && lies > 0 {
 				lies--
-				w.server.relay.receive(p.peer, wire.Encode(lie))
+				w.server.shards.receive(p.peer, wire.Encode(lie))
 			}
 			return pass
 		})

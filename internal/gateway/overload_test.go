@@ -36,7 +36,7 @@ type floodClient struct {
 const floodFloor = 40 * time.Millisecond
 
 func newFlood(capacity int) *flood {
-	r := &relay{limits: defaultLimits, deadline: 10 * time.Second, now: time.Hour, stopBy: 2 * time.Hour, leader: leader{log: "ash/log"}, originals: new(originals)}
+	r := &relay{common: &common{deadline: 10 * time.Second, originals: new(originals)}, limits: defaultLimits, now: time.Hour, stopBy: 2 * time.Hour, leader: leader{log: "ash/log"}}
 	r.stream, r.reads = newStream(r, false), newReads(r, false)
 	r.stream.open, r.writeGate = true, newGate(r, r.stream, &r.stream.window)
 	r.budgets[ordinaryWrites] = budget{rates: &rates{burst: 1e12}, rate: 1e12}
@@ -263,7 +263,7 @@ func TestARetryJoinsItsOriginal(t *testing.T) {
 	w := newWorld(t)
 	w.connect().send("OPEN a 100", "OPEN b 0").expect("1", "1")
 	listed := func(count int32) {
-		w.await("the originals", func() bool { return w.server.relay.originals.count.Load() == count })
+		w.await("the originals", func() bool { return w.server.shards.originals.count.Load() == count })
 	}
 	w.direct(every[*wire.Batch](hold))
 	original, early := w.connect().send("TRANSFER t a b 30"), w.connect().send("CAPTURE h")

@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"math/rand/v2"
+	"sync/atomic"
 	"time"
 
 	"holdout/internal/confirm"
@@ -33,19 +34,20 @@ const (
 //
 // A relay has a second one for heavy reads.
 type reads struct {
-	relay    *relay
-	heavy    bool
-	bytes    int // the prices of the commands in attempts
-	delay    delayMeter
-	waiting  queue[ticket]
-	attempts queue[attempt]
-	firstID  uint64 // random, so that an answer meant for an earlier start fits no attempt
-	commands int    // in attempts
-	window   window
-	trip     roundTrip
-	askedAt  time.Duration // when it last started a round
-	moved    time.Duration // the last answer that was not past the oldest attempt
-	failure  string        // why the last attempt failed, unless one has worked since
+	relay       *relay
+	heavy       bool
+	bytes       int // the prices of the commands in attempts
+	delay       delayMeter
+	waiting     queue[ticket]
+	attempts    queue[attempt]
+	firstID     uint64 // random, so that an answer meant for an earlier start fits no attempt
+	commands    int    // in attempts
+	window      window
+	trip        roundTrip
+	awaitsRound atomic.Bool   // for those who route confirmations: set before it asks, and until no attempt is left
+	askedAt     time.Duration // when it last started a round
+	moved       time.Duration // the last answer that was not past the oldest attempt
+	failure     string        // why the last attempt failed, unless one has worked since
 }
 
 // attempt is one Read. The zero value is one that is over.
@@ -156,6 +158,7 @@ func (s *reads) live(id uint64) *attempt {
 
 func (s *reads) ask() (round uint64) {
 	s.askedAt = s.relay.now
+	s.awaitsRound.Store(true)
 	return s.relay.rounds.Next(s.relay.leader.term)
 }
 
@@ -295,6 +298,7 @@ func (s *reads) trim() {
 	for s.attempts.len() > 0 && s.attempts.first().tickets == nil {
 		s.attempts.pop()
 	}
+	s.awaitsRound.Store(s.attempts.len() > 0)
 }
 
 // allowance is the time that the heavy answers under way may take to cross a slow link.

@@ -129,7 +129,7 @@ func TestFailedReadIsTriedAgainUntilItsDeadline(t *testing.T) {
 	})
 	c := w.connect().send("GET k")
 	w.await("retries", func() bool { return len(seen[*wire.Read](w)) >= 3 })
-	w.server.relay.age(w.server.relay.deadline)
+	w.server.shards.relays[0].age(w.server.shards.deadline)
 	c.expect("-UNAVAILABLE...")
 	c.send("GET k")
 	w.awaitWaiting(1)

@@ -1,7 +1,6 @@
 package gateway
 
 import (
-	"context"
 	"log/slog"
 	"math"
 	"net"
@@ -10,9 +9,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"holdout/internal/clock"
 	"holdout/internal/cluster"
-	"holdout/internal/confirm"
 	"holdout/internal/engine"
 	"holdout/internal/process"
 	"holdout/internal/socket"
@@ -25,20 +22,19 @@ const (
 	tidyEvery = 250 * time.Millisecond
 )
 
-// relay carries the commands of all connections to the cluster, and the replies
+// relay carries the commands of its connections to the cluster, and the replies
 // back. It is one state machine under one mutex, which is taken for a flush's
 // worth of commands or a frame's worth of replies, and seldom for one connection.
 type relay struct {
-	self     cluster.Process
-	network  *transport.Network
-	rounds   *confirm.Rounds
-	clock    clock.Clock
-	logger   *slog.Logger
-	limits   limits
-	deadline time.Duration
-	work     chan struct{} // there may be something to flush
-	woken    atomic.Bool   // work has been signalled since the last flush
-	intake   intake
+	*common
+	logger, leaderLog *slog.Logger
+	limits            limits
+	inbox             chan envelope
+	ended             chan struct{} // closed once nothing is taken from the inbox
+	connections       atomic.Int64
+	work              chan struct{} // there may be something to flush
+	woken             atomic.Bool   // work has been signalled since the last flush
+	intake            intake
 
 	mutex        sync.Mutex
 	now          time.Duration
@@ -47,7 +43,6 @@ type relay struct {
 	roster       wire.Roster // the newest that a leader has told of
 	leader       leader
 	lastKnown    leader
-	blame        blame
 	stream       *stream
 	reads        *reads
 	pipelines    map[*pipeline]struct{}
@@ -55,11 +50,9 @@ type relay struct {
 	ready        []*pipeline // to write to once it is
 	agenda       agenda
 	unwritableAt time.Duration // when a write last could not have been acknowledged
-	helloAt      time.Duration
 	tidyAt       time.Duration
 
 	writeGate, readGate *gate
-	originals           *originals
 	joining             joining
 	sharers             sharers
 
@@ -67,7 +60,6 @@ type relay struct {
 	heavyReads  *reads
 	budgets     [kindsOfWork]budget
 	unserved    unserved
-	costly      *costlyClients
 	adjustAt    time.Duration
 	timeUntil   time.Duration // see probeEvery
 
@@ -79,12 +71,11 @@ type relay struct {
 	writeWaits, readWaits waitMeter
 }
 
-func newRelay(cfg process.Config, network *transport.Network) *relay {
-	deadline := cfg.Layout.Current().Settings.CommandDeadline
+func newRelay(shared *common, cfg process.Config, l limits) *relay {
 	r := &relay{
-		self: cfg.Self, network: network, clock: cfg.Clock, logger: cfg.Logger, limits: defaultLimits,
-		rounds:    confirm.New(network, cfg.Layout),
-		deadline:  max(deadline-deadlineMargin, deadline/2),
+		common: shared, logger: cfg.Logger, leaderLog: cfg.Logger, limits: l,
+		inbox:     make(chan envelope, inboxMessages),
+		ended:     make(chan struct{}),
 		work:      make(chan struct{}, 1),
 		stopBy:    math.MaxInt64,
 		standings: standings(nil).of(cfg.Layout.Current().Sites),
@@ -92,8 +83,7 @@ func newRelay(cfg process.Config, network *transport.Network) *relay {
 	}
 	r.stream, r.reads = newStream(r, false), newReads(r, false)
 	r.writeGate, r.readGate = newGate(r, r.stream, &r.stream.window), newGate(r, r.reads, &r.reads.window)
-	r.originals, r.sharers = new(originals), sharers{}
-	r.costly = new(costlyClients)
+	r.sharers = sharers{}
 	r.heavyStream, r.heavyReads = newStream(r, true), newReads(r, true)
 	for kind := range r.budgets {
 		r.budgets[kind] = budget{rates: &r.limits.rates[kind], rate: r.limits.rates[kind].usual}
@@ -111,13 +101,6 @@ type path interface {
 
 // paths lists the light ones first.
 func (r *relay) paths() [4]path { return [...]path{r.stream, r.reads, r.heavyStream, r.heavyReads} }
-
-// takeLayout has the relay ask the logs of this layout from now on.
-func (r *relay) takeLayout(c *cluster.Cluster) {
-	r.lock()
-	defer r.unlock()
-	r.standings = r.standings.of(c.Sites)
-}
 
 // lock also reads the clock, once for all that happens until unlock.
 func (r *relay) lock() {
@@ -185,7 +168,7 @@ func (r *relay) touch(p *pipeline) {
 	}
 }
 
-// wake has run flush soon. It needs no mutex.
+// wake has the relay flush soon. It needs no mutex.
 func (r *relay) wake() {
 	if !r.woken.Load() && r.woken.CompareAndSwap(false, true) {
 		select {
@@ -195,14 +178,10 @@ func (r *relay) wake() {
 	}
 }
 
-// attach returns nil if there are too many connections.
 func (r *relay) attach(conn net.Conn) *pipeline {
 	r.lock()
 	defer r.unlock()
-	if len(r.pipelines) >= r.limits.connections {
-		r.noteFailure(nil, "it has no room for more connections")
-		return nil
-	}
+	r.connections.Add(1)
 	p := &pipeline{relay: r, socket: conn, host: hostOf(conn), sender: sender{output: socket.Writer(conn)}}
 	p.readerWake.L = locker{r}
 	r.pipelines[p] = struct{}{}
@@ -213,33 +192,12 @@ func (r *relay) detach(p *pipeline) {
 	r.lock()
 	defer r.unlock()
 	delete(r.pipelines, p)
+	r.connections.Add(-1)
 	r.agenda.forget(p)
-}
-
-// run sends batches and keeps time until ctx ends.
-func (r *relay) run(ctx context.Context) {
-	ticker := time.NewTicker(tickEvery)
-	defer ticker.Stop()
-	for {
-		select {
-		case <-ctx.Done():
-			return
-		case <-ticker.C:
-			r.tick()
-		case <-r.work:
-		}
-		if commands := r.flush(); commands > 0 {
-			time.Sleep(flushGap(commands))
-		}
-	}
 }
 
 // flush sends what can be sent, and counts the commands.
 func (r *relay) flush() int {
-	r.lock()
-	defer r.unlock()
-	r.woken.Store(false)
-	r.takeIn() // what was left since the mutex was taken has woken nobody
 	r.chooseLeader()
 	r.writeGate.serve()
 	r.readGate.serve()
@@ -254,15 +212,9 @@ func (r *relay) flush() int {
 }
 
 func (r *relay) tick() {
-	r.lock()
-	defer r.unlock()
 	r.chooseLeader()
 	if r.obstacle() != "" {
 		r.unwritableAt = r.now
-	}
-	if r.now >= r.helloAt {
-		r.helloAt = r.now + helloEvery
-		r.greet()
 	}
 	if r.now >= r.tidyAt {
 		r.tidyAt = r.now + tidyEvery
@@ -281,32 +233,24 @@ func (r *relay) tick() {
 		r.adjustAt = r.now + adjustEvery
 		r.adjustBudgets()
 	}
+	if !r.woken.Load() {
+		r.flush()
+	}
 }
 
-// greet asks every log for its standing, and tells the leader how long it keeps this gateway waiting.
-func (r *relay) greet() {
+func (r *relay) greet(blame *blame) {
 	unheard := r.standings.unheard(r.now)
 	for _, s := range r.standings {
 		hello := wire.Hello{Wall: engine.TimeOf(r.clock.Wall()), Unheard: unheard}
 		if s.log == r.leader.log {
-			hello.Sent = r.stream.lastUnanswered()
-			hello.Waited = r.blame.of(s.log, r.stream.waited(), r.now)
+			hello.Stream, hello.Sent = r.stream.id, r.stream.lastUnanswered()
+			hello.Waited = blame.of(s.log, r.stream.waited(), r.now)
 		}
 		r.network.Send(s.log, transport.Control, wire.Encode(&hello))
 	}
 }
 
-func (r *relay) receive(from cluster.Process, frame []byte) {
-	message, err := wire.Accept(from, r.self, frame)
-	if err != nil {
-		r.logger.Warn("dropping a frame", "from", from, "error", err)
-		return
-	}
-	if m, ok := message.(*wire.Attested); ok && !r.rounds.Receive(from, m) {
-		return
-	}
-	r.lock()
-	defer r.unlock()
+func (r *relay) receive(from cluster.Process, message wire.Message) {
 	switch m := message.(type) {
 	case *wire.Standing:
 		r.standings.hear(from, *m, r.now)
@@ -321,8 +265,6 @@ func (r *relay) receive(from cluster.Process, frame []byte) {
 			r.stream.echoed(m.Echo)
 			r.heavyStream.echoed(m.Echo)
 		}
-	case *wire.Sounding:
-		r.network.Send(from, transport.Control, wire.Encode(&wire.Sounding{Sent: m.Sent}))
 	case *wire.Registered:
 		r.stream.registered(m)
 		r.heavyStream.registered(m)
@@ -336,10 +278,8 @@ func (r *relay) receive(from cluster.Process, frame []byte) {
 		r.reads.confirmed()
 		r.heavyReads.confirmed()
 	}
-	if r.writeGate.turns.Len()+r.readGate.turns.Len() > 0 {
-		r.wake()
-	}
-	if r.stream.waiting.len()+r.reads.waiting.len()+r.heavyStream.waiting.len()+r.heavyReads.waiting.len() > 0 || r.stream.again < r.stream.sent.tail {
+	waiting := r.writeGate.turns.Len() + r.readGate.turns.Len() + r.stream.waiting.len() + r.reads.waiting.len()
+	if waiting+r.heavyStream.waiting.len()+r.heavyReads.waiting.len() > 0 || r.stream.again < r.stream.sent.tail {
 		r.wake()
 	}
 }
@@ -354,9 +294,9 @@ func (r *relay) chooseLeader() {
 	switch {
 	case r.leader == before:
 	case !r.leader.known():
-		r.logger.Warn("lost the leader", "site", before.log.Place(), "reason", r.standings.whyLeaderless(r.now))
+		r.leaderLog.Warn("lost the leader", "site", before.log.Place(), "reason", r.standings.whyLeaderless(r.now))
 	case r.leader.log != r.lastKnown.log || r.leader.term != r.lastKnown.term:
-		r.logger.Info("following a new leader", "site", r.leader.log.Place(), "term", r.leader.term)
+		r.leaderLog.Info("following a new leader", "site", r.leader.log.Place(), "term", r.leader.term)
 		r.lastKnown = r.leader
 		r.forgetFloors()
 		for _, path := range r.paths() {
@@ -372,18 +312,14 @@ func (r *relay) chooseLeader() {
 func (r *relay) stopping() bool { return r.stopBy != math.MaxInt64 }
 
 // stopReading has every connection end once it has answered what it has read.
-func (r *relay) stopReading(grace time.Duration) {
-	r.lock()
-	defer r.unlock()
-	r.stopBy = r.now + grace
+func (r *relay) stopReading() {
+	r.stopBy = r.now + stopGrace
 	for p := range r.pipelines {
 		p.socket.SetReadDeadline(longAgo) // fails only if it is closed already
 	}
 }
 
 func (r *relay) disconnectAll() {
-	r.lock()
-	defer r.unlock()
 	r.stopBy = r.now
 	for p := range r.pipelines {
 		p.disconnect()

@@ -108,13 +108,13 @@ const healthPath = "/sibling"
 
 // Views adds, to the admin address, what the other gateways of the entry point ask.
 func (s *Server) Views(mux *http.ServeMux) {
-	mux.HandleFunc("GET "+healthPath, func(w http.ResponseWriter, _ *http.Request) { operation.WriteJSON(w, s.relay.health()) })
+	mux.HandleFunc("GET "+healthPath, func(w http.ResponseWriter, _ *http.Request) { operation.WriteJSON(w, s.health()) })
 }
 
 // healthOf asks on the admin address, where the machine of a dead process refuses the connection at once.
 func (s *Server) healthOf(ctx context.Context, gateway cluster.Process) (health siblings.Health) {
 	if gateway == s.cfg.Self {
-		return s.relay.health()
+		return s.health()
 	}
 	if client := operation.ClientOf(s.cfg); !client.Cluster.Has(gateway) || client.Get(ctx, gateway, healthPath, &health) != nil {
 		return siblings.Health{}
@@ -123,7 +123,8 @@ func (s *Server) healthOf(ctx context.Context, gateway cluster.Process) (health 
 }
 
 // health takes the leader's word, unlike Status: it decides only where a client goes, and must be quick.
-func (r *relay) health() siblings.Health {
+func (s *Server) health() siblings.Health {
+	r := s.shards.relays[0]
 	r.lock()
 	defer r.unlock()
 	return siblings.Health{Accepting: !r.stopping(), Writable: r.obstacle() == "", WritableFor: r.now - r.unwritableAt}

@@ -2,13 +2,14 @@
 //
 // A session (session.go) answers what concerns only its connection, and turns
 // the rest into requests. The connection's pipeline (pipeline.go) keeps those
-// in order, and sends each by one of two paths that all connections share: the
+// in order, and sends each by one of two paths that connections share: the
 // stream (stream.go), which has the leader execute a command exactly once, or
 // the read path (reads.go), which fetches records and evaluates them here.
 // A gate before each (admission.go) keeps what they cannot answer quickly from setting out.
 // Both ride out lost messages and changes of leader, until the deadline (deadline.go).
-// The relay (relay.go) owns the two paths, and the one mutex that guards them and
-// all pipelines. Its memory is bounded in flow.go. Requests are charged for what they
+// A relay (relay.go) owns the two paths, and the one mutex that guards them and its
+// pipelines. Requests reach it (intake.go), and replies leave it (delivery.go), without
+// that mutex. A gateway with many cores has several relays (shards.go). Memory is bounded in flow.go. Requests are charged for what they
 // cost (price.go), and costly ones wait for their share (budget.go).
 package gateway
 
@@ -43,7 +44,8 @@ type Server struct {
 	cfg        process.Config
 	folder     *folder.Folder
 	listener   net.Listener
-	relay      *relay
+	shards     *shards
+	limits     limits
 	siblings   *siblings.Siblings
 	started    time.Duration
 	assembling atomic.Int64 // see limits.assembling
@@ -53,7 +55,14 @@ type Server struct {
 }
 
 // Open locks the folder and binds the ports.
-func Open(cfg process.Config) (*Server, error) {
+func Open(cfg process.Config) (*Server, error) { return OpenSharded(cfg, shardCount()) }
+
+// OpenSharded is Open with a number of shards that does not depend on the machine.
+func OpenSharded(cfg process.Config, shards int) (*Server, error) {
+	return open(cfg, shards, defaultLimits)
+}
+
+func open(cfg process.Config, shards int, l limits) (*Server, error) {
 	dir, err := cfg.OpenFolder(cluster.RoleGateway)
 	if err != nil {
 		return nil, err
@@ -67,7 +76,7 @@ func Open(cfg process.Config) (*Server, error) {
 	if err != nil {
 		return nil, errors.Join(err, listener.Close(), dir.Close())
 	}
-	s := &Server{cfg: cfg, folder: dir, listener: listener, relay: newRelay(cfg, network), started: cfg.Clock.Monotonic()}
+	s := &Server{cfg: cfg, folder: dir, listener: listener, shards: newShards(cfg, network, shards, l), limits: l, started: cfg.Clock.Monotonic()}
 	s.siblings = siblings.New(cfg.Clock, s.healthOf)
 	return s, nil
 }
@@ -76,27 +85,27 @@ func Open(cfg process.Config) (*Server, error) {
 // A gateway that is leaving the layout does so at once, while the cluster still listens to it.
 func (s *Server) Run(ctx context.Context) error {
 	relayCtx, stopRelay := context.WithCancel(context.WithoutCancel(ctx))
-	var relay, connections sync.WaitGroup
-	s.relay.network.Serve(s.relay.receive)
-	s.relay.network.KeepOpen(cluster.RoleLog, transport.Reads, transport.Bulk)
-	relay.Go(func() { s.relay.run(relayCtx) })
-	relay.Go(func() { s.cfg.Layout.Follow(relayCtx, s.takeLayout) })
+	var background, connections sync.WaitGroup
+	s.shards.network.Serve(s.shards.receive)
+	s.shards.network.KeepOpen(cluster.RoleLog, transport.Reads, transport.Bulk)
+	background.Go(func() { s.shards.run(relayCtx) })
+	background.Go(func() { s.cfg.Layout.Follow(relayCtx, s.takeLayout) })
 
 	defer context.AfterFunc(ctx, func() { s.listener.Close() })()
 	s.accept(&connections)
 
-	s.relay.stopReading(stopGrace)
-	impatience := time.AfterFunc(stopGrace+deliveryGrace, s.relay.disconnectAll)
+	s.shards.each((*relay).stopReading)
+	impatience := time.AfterFunc(stopGrace+deliveryGrace, func() { s.shards.each((*relay).disconnectAll) })
 	connections.Wait()
 	impatience.Stop()
 	<-ctx.Done()
 	stopRelay()
-	relay.Wait()
-	return errors.Join(s.relay.network.Close(), s.folder.Close())
+	background.Wait()
+	return errors.Join(s.shards.network.Close(), s.folder.Close())
 }
 
 func (s *Server) takeLayout(c *cluster.Cluster) {
-	s.relay.takeLayout(c)
+	s.shards.each(func(r *relay) { r.standings = r.standings.of(c.Sites) })
 	if own, ok := c.Gateway(s.cfg.Self); ok && own.Leaving {
 		s.listener.Close()
 	}
@@ -115,7 +124,7 @@ func (s *Server) accept(connections *sync.WaitGroup) {
 			continue
 		}
 		socket, who := s.seat(raw)
-		p := s.relay.attach(socket) // here, so that a stop finds every connection
+		p := s.shards.attach(socket, s.limits.connections) // here, so that a stop finds every connection
 		connections.Go(func() {
 			defer who.leaveLobby()
 			if p == nil {
@@ -129,12 +138,12 @@ func (s *Server) accept(connections *sync.WaitGroup) {
 
 // serve returns when the client of an attached pipeline is gone.
 func (s *Server) serve(p *pipeline, id int64, who login) {
-	defer s.relay.detach(p)
+	defer p.relay.detach(p)
 	if !shakeHands(p.socket) {
 		p.socket.Close()
 		return
 	}
-	c := &connection{socket: p.socket, relay: s.relay, pipeline: p}
+	c := &connection{socket: p.socket, relay: p.relay, pipeline: p}
 	c.serve(newSession(s, c, id, who))
 }
 

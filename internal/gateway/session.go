@@ -30,6 +30,7 @@ type session struct {
 	subscriber
 
 	name, library, libraryVersion string
+	introduced                    Client // to the pipeline
 
 	transaction transaction
 	charged     int // of server.assembling
@@ -61,7 +62,7 @@ func (s *session) charge(bytes int) bool {
 	if more == 0 {
 		return true
 	}
-	if total := s.server.assembling.Add(int64(more)); more > 0 && total > int64(s.server.relay.limits.assembling) {
+	if total := s.server.assembling.Add(int64(more)); more > 0 && total > int64(s.server.limits.assembling) {
 		s.server.assembling.Add(int64(-more))
 		return false
 	}

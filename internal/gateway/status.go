@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"cmp"
+	"reflect"
 
 	"holdout/internal/voting"
 	"holdout/internal/wire"
@@ -48,14 +49,22 @@ type Counts struct {
 	Evictions   uint64 `json:"evictions"` // connections closed for not reading their replies
 }
 
+func (c *Counts) add(more Counts) {
+	sum, others := reflect.ValueOf(c).Elem(), reflect.ValueOf(more)
+	for i := range sum.NumField() {
+		sum.Field(i).SetUint(sum.Field(i).Uint() + others.Field(i).Uint())
+	}
+}
+
 // whyNotWritable is obstacle, except that a quorum must confirm the leader, in a
-// round that is sent now. It takes the mutex itself.
-func (r *relay) whyNotWritable() string {
-	look := func() (leader, string) {
-		r.lock()
-		defer r.unlock()
-		r.chooseLeader()
-		return r.leader, cmp.Or(r.obstacle(), r.whyUnserved())
+// round that is sent now.
+func (s *shards) whyNotWritable() string {
+	look := func() (now leader, obstacle string) {
+		s.each(func(r *relay) {
+			r.chooseLeader()
+			now, obstacle = r.leader, cmp.Or(obstacle, r.obstacle(), r.whyUnserved())
+		})
+		return now, obstacle
 	}
 	asked, obstacle := look()
 	unchanged := func() bool {
@@ -63,7 +72,7 @@ func (r *relay) whyNotWritable() string {
 		now, obstacle = look()
 		return now == asked
 	}
-	if obstacle != "" || r.rounds.Await(asked.term, unchanged) {
+	if obstacle != "" || s.rounds.Await(asked.term, unchanged) {
 		return obstacle
 	}
 	return cmp.Or(obstacle, asked.unconfirmed())
@@ -71,7 +80,7 @@ func (r *relay) whyNotWritable() string {
 
 // Status is safe to call at any time. It takes a round trip to the nearest quorum.
 func (s *Server) Status() Status {
-	reason := s.relay.whyNotWritable()
+	reason := s.shards.whyNotWritable()
 	status := s.snapshot()
 	status.Writable, status.Reason = reason == "", reason
 	return status
@@ -79,15 +88,19 @@ func (s *Server) Status() Status {
 
 // snapshot is the part of the status that needs nobody's answer.
 func (s *Server) snapshot() Status {
-	r := s.relay
-	r.lock()
-	defer r.unlock()
-	return Status{
-		Entry:  s.cfg.Self.Place(),
-		Leader: r.leader.log.Place(), Term: r.leader.term, Era: s.cfg.Layout.Current().Era.Number, Roster: r.roster,
-		Connections: len(r.pipelines), Waiting: r.waiting,
-		HeldBytes: int64(r.held), UnsentBytes: int64(r.unsent), FailedLogins: s.failedLogins.Load(), Counts: r.counts,
-		CostlyClient: r.costly.worst(r.now),
-		Writes:       r.writeWaits.flow, Reads: r.readWaits.flow, WriteWaits: r.writeWaits.waits(), ReadWaits: r.readWaits.waits(),
-	}
+	status := Status{Entry: s.cfg.Self.Place(), Era: s.cfg.Layout.Current().Era.Number, FailedLogins: s.failedLogins.Load()}
+	var writes, reads recentWaits
+	s.shards.each(func(r *relay) {
+		status.Leader, status.Term, status.Roster = r.leader.log.Place(), r.leader.term, r.roster
+		status.Connections += len(r.pipelines)
+		status.Waiting += r.waiting
+		status.HeldBytes += int64(r.held)
+		status.UnsentBytes += int64(r.unsent)
+		status.Counts.add(r.counts)
+		r.writeWaits.addTo(&status.WriteWaits, &writes)
+		r.readWaits.addTo(&status.ReadWaits, &reads)
+	})
+	status.CostlyClient = s.shards.costly.worst(s.cfg.Clock.Monotonic())
+	status.Writes, status.Reads = writes.flow(), reads.flow()
+	return status
 }

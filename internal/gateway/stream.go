@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"math/rand/v2"
+	"sync/atomic"
 	"time"
 
 	"holdout/internal/engine"
@@ -40,6 +41,7 @@ type stream struct {
 	trip     roundTrip
 	nonce    uint64 // tells the answer to this registration from those to earlier ones
 	id       engine.StreamID
+	shownID  atomic.Uint64 // a copy, for those who route its replies
 	open     bool          // id is registered
 	heard    time.Duration // the last answer
 	since    time.Duration // from when it has heard the present leader without a break
@@ -270,6 +272,7 @@ func (s *stream) emptyExpired() {
 func (s *stream) registered(m *wire.Registered) {
 	if !s.open && m.Nonce == s.nonce {
 		s.id, s.open, s.heard, s.losses = m.Stream, true, s.relay.now, 0
+		s.shownID.Store(uint64(s.id))
 	}
 }
 

@@ -43,8 +43,9 @@ func TestFailoverAppliesEachWriteOnce(t *testing.T) {
 	c.send("INCR n", "GET n").expect("5", "5")
 }
 
-func TestLossAndChangesOfLeaderKeepOrder(t *testing.T) {
-	w := newWorld(t)
+func TestLossAndChangesOfLeaderKeepOrder(t *testing.T) { keepOrderThroughLosses(newWorld(t)) }
+
+func keepOrderThroughLosses(w *world) {
 	random := rand.New(rand.NewPCG(1, 2))
 	w.direct(func(p parcel) fate {
 		switch p.message.(type) {
@@ -149,7 +150,7 @@ func TestWriteWithoutLeaderIsRefusedWithCertainty(t *testing.T) {
 			w.await("the reason", explained)
 			c := w.connect().send("INCR n", "GET n", "PING")
 			w.awaitWaiting(3)
-			w.server.relay.age(w.server.relay.deadline)
+			w.server.shards.relays[0].age(w.server.shards.deadline)
 			if got := c.read(); !strings.HasPrefix(got, "-UNAVAILABLE no safe leader") || !strings.Contains(got, "start dal or sjc") {
 				t.Fatalf("got %q", got)
 			}
@@ -166,8 +167,8 @@ func TestWriteIsNotSentWithNoTimeLeftForAnAnswer(t *testing.T) {
 	w.await("the refusal", func() bool { return strings.Contains(w.server.Status().Reason, "not yet") })
 	c := w.connect().send("INCR n")
 	w.awaitWaiting(1)
-	w.server.relay.age(w.server.relay.deadline - lastCall)
-	w.server.relay.tick()
+	w.server.shards.relays[0].age(w.server.shards.deadline - lastCall)
+	w.server.shards.each((*relay).tick)
 	w.do(func() { w.refusal = "" })
 	c.send("INCR n").expect("-UNAVAILABLE...", "1")
 }

@@ -38,7 +38,31 @@ type waitMeter struct {
 
 	total, earlier Waits
 	earlierAt      time.Duration
-	flow           Flow
+	recent         recentWaits
+}
+
+// recentWaits is what makes a Flow, in a form that adds up.
+type recentWaits struct {
+	Waits
+	count     uint64
+	perSecond float64
+}
+
+func (r recentWaits) flow() Flow {
+	return Flow{PerSecond: math.Round(r.perSecond), P50: r.milliseconds(0.50 * float64(r.count)), P99: r.milliseconds(0.99 * float64(r.count))}
+}
+
+func (w *Waits) add(more Waits) {
+	for i, n := range more.Buckets {
+		w.Buckets[i] += n
+	}
+	w.Seconds += more.Seconds
+}
+
+func (m *waitMeter) addTo(total *Waits, recent *recentWaits) {
+	total.add(m.waits())
+	recent.add(m.recent.Waits)
+	recent.count, recent.perSecond = recent.count+m.recent.count, recent.perSecond+m.recent.perSecond
 }
 
 func (m *waitMeter) observe(wait time.Duration) {
@@ -70,10 +94,7 @@ func (m *waitMeter) tick(now time.Duration) {
 		recent.Buckets[i] -= m.earlier.Buckets[i]
 		count += recent.Buckets[i]
 	}
-	m.flow = Flow{
-		PerSecond: math.Round(float64(count) / (now - m.earlierAt).Seconds()),
-		P50:       recent.milliseconds(0.50 * float64(count)), P99: recent.milliseconds(0.99 * float64(count)),
-	}
+	m.recent = recentWaits{recent, count, float64(count) / (now - m.earlierAt).Seconds()}
 	m.earlier, m.earlierAt = m.total, now
 }
 

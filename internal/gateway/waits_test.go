@@ -11,21 +11,21 @@ func TestAFlowCoversOnlyItsSecond(t *testing.T) {
 		m.observe(time.Minute)
 	}
 	m.tick(time.Second)
-	if want := (Flow{PerSecond: 500, P50: 10000, P99: 10000}); m.flow != want {
-		t.Errorf("%+v, not %+v", m.flow, want)
+	if want := (Flow{PerSecond: 500, P50: 10000, P99: 10000}); m.recent.flow() != want {
+		t.Errorf("%+v, not %+v", m.recent.flow(), want)
 	}
 	for n := range 2000 {
 		m.observe(time.Duration(1+n/20) * ms) // evenly from 1 to 100 ms
 	}
 	m.tick(3 * time.Second)
-	if want := (Flow{PerSecond: 1000, P50: 50, P99: 99}); m.flow != want {
-		t.Errorf("%+v, not %+v", m.flow, want)
+	if want := (Flow{PerSecond: 1000, P50: 50, P99: 99}); m.recent.flow() != want {
+		t.Errorf("%+v, not %+v", m.recent.flow(), want)
 	}
 	if sum := m.waits().Seconds; sum < 30100.9 || sum > 30101.1 {
 		t.Errorf("the waits add up to %v s, not 30101", sum)
 	}
-	if m.tick(4 * time.Second); m.flow != (Flow{}) {
-		t.Errorf("an idle second has %+v", m.flow)
+	if m.tick(4 * time.Second); m.recent.flow() != (Flow{}) {
+		t.Errorf("an idle second has %+v", m.recent.flow())
 	}
 }
 

@@ -114,7 +114,9 @@ func (c *jumpingClock) jump(d time.Duration) {
 	c.ahead += d
 }
 
-func newWorld(t *testing.T, adjust ...func(*limits)) *world {
+func newWorld(t *testing.T, adjust ...func(*limits)) *world { return newShardedWorld(t, 1, adjust...) }
+
+func newShardedWorld(t *testing.T, shards int, adjust ...func(*limits)) *world {
 	c := cluster.Loopback([]string{"ash", "chi"}, []string{"nyc"}, testStores, ports.Reserve(t))
 	c.Settings.CommandDeadline = 2 * testTimeout
 	w := &world{
@@ -132,11 +134,12 @@ func newWorld(t *testing.T, adjust ...func(*limits)) *world {
 		w.networks[p] = network
 		network.Serve(func(_ cluster.Process, frame []byte) { w.receive(p, frame) })
 	}
-	server, err := Open(process.Config{Layout: cluster.NewLive(c), Self: testGateway, Dir: t.TempDir(), Clock: w.clock, Logger: quiet})
-	must(t, err)
+	limits := defaultLimits
 	for _, change := range adjust {
-		change(&server.relay.limits)
+		change(&limits)
 	}
+	server, err := open(process.Config{Layout: cluster.NewLive(c), Self: testGateway, Dir: t.TempDir(), Clock: w.clock, Logger: quiet}, shards, limits)
+	must(t, err)
 	w.start(server)
 	w.await("a writable gateway", func() bool { return server.Status().Writable })
 	return w

@@ -21,7 +21,7 @@ func (s *Server) handle(from cluster.Process, frame []byte) {
 	switch m := message.(type) {
 	case *wire.Batch:
 		if r := s.reign.Load(); r != nil && !m.Heavy {
-			r.transit.noteBatch(from, m.Number)
+			r.transit.noteBatch(from, m.Stream, m.Number)
 		}
 		s.onRequest(input{from, sequencer.List(m), len(frame)})
 	case *wire.Sounding:

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"holdout/internal/cluster"
+	"holdout/internal/engine"
 	"holdout/internal/voting"
 	"holdout/internal/wire"
 )
@@ -21,6 +22,9 @@ const (
 	// soundingLost is when a sounding is given up: its connection may have broken.
 	soundingLost = 5 * time.Second
 )
+
+// mostStreams bounds what is remembered of a gateway, which has new streams after each restart.
+const mostStreams = 256
 
 // transit finds the waits that a leader's links to the entry points cause, in three ways.
 //
@@ -41,10 +45,11 @@ type transit struct {
 
 type gatewayLink struct {
 	heard   voting.Time
-	waited  time.Duration // by its own account
-	last    uint64        // the batch that came last
-	awaited uint64        // one that has been announced and has not come, or zero
-	since   voting.Time   // when it was announced
+	waited  time.Duration              // by its own account
+	last    map[engine.StreamID]uint64 // the batch that came last, of each of its streams
+	stream  engine.StreamID            // that it tells of
+	awaited uint64                     // one that has been announced and has not come, or zero
+	since   voting.Time                // when it was announced
 
 	sounded  voting.Time // when the last sounding left
 	sounding bool        // it has not come back
@@ -60,7 +65,7 @@ func (t *transit) linkTo(gateway cluster.Process) *gatewayLink {
 		t.gateways = map[cluster.Process]*gatewayLink{}
 	}
 	if t.gateways[gateway] == nil {
-		t.gateways[gateway] = new(gatewayLink)
+		t.gateways[gateway] = &gatewayLink{last: map[engine.StreamID]uint64{}}
 	}
 	return t.gateways[gateway]
 }
@@ -70,19 +75,25 @@ func (t *transit) noteHello(now voting.Time, gateway cluster.Process, hello *wir
 	defer t.mu.Unlock()
 	l := t.linkTo(gateway)
 	l.heard, l.waited = now, hello.Waited
+	if hello.Stream != l.stream {
+		l.stream, l.awaited = hello.Stream, 0
+	}
 	switch {
-	case hello.Sent <= l.last || hello.Sent < l.awaited: // all have come, or it has a new stream
+	case hello.Sent <= l.last[l.stream]: // all have come
 		l.awaited = 0
 	case l.awaited == 0:
 		l.awaited, l.since = hello.Sent, now
 	}
 }
 
-func (t *transit) noteBatch(gateway cluster.Process, number uint64) {
+func (t *transit) noteBatch(gateway cluster.Process, stream engine.StreamID, number uint64) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	l := t.linkTo(gateway)
-	if l.last = number; number >= l.awaited {
+	if len(l.last) >= mostStreams {
+		clear(l.last)
+	}
+	if l.last[stream] = number; stream == l.stream && number >= l.awaited {
 		l.awaited = 0
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"holdout/internal/cluster"
+	"holdout/internal/engine"
 	"holdout/internal/wire"
 )
 
@@ -36,11 +37,12 @@ func TestOnlyMostGatewaysAndAnIdleExecutorBlameTheLinks(t *testing.T) {
 func TestABatchIsUnderWayFromItsAnnouncementToItsArrival(t *testing.T) {
 	const gateway, step = "nyc/gateway", 100 * time.Millisecond
 	var in transit
-	now := time.Hour
+	now, stream := time.Hour, engine.StreamID(1)
 	after := func(what string, announced, arrived uint64, want time.Duration) {
 		t.Helper()
-		in.noteHello(now, gateway, &wire.Hello{Sent: announced})
-		in.noteBatch(gateway, arrived)
+		in.noteHello(now, gateway, &wire.Hello{Stream: stream, Sent: announced})
+		in.noteBatch(gateway, stream, arrived)
+		in.noteBatch(gateway, stream+100, 1000) // of another shard
 		if now += step; in.measure(now).Inbound != want {
 			t.Errorf("%s: %v, want %v", what, in.measure(now).Inbound, want)
 		}
@@ -52,6 +54,7 @@ func TestABatchIsUnderWayFromItsAnnouncementToItsArrival(t *testing.T) {
 	after("the next is under way", 12, 10, step)
 	in.noteFull(now)
 	after("the leader kept it out until now", 12, 10, step)
+	stream++
 	after("a new stream", 1, 1, 0)
 }
 

@@ -23,12 +23,13 @@ func (m *Voting) read(r *codec.Reader) {
 
 func (m *Hello) append(b []byte) []byte {
 	b = codec.AppendInt(codec.AppendInt(codec.AppendUint(b, m.Echo), m.Wall), m.Waited)
+	b = codec.AppendUint(b, m.Stream)
 	return codec.AppendBool(codec.AppendUint(codec.AppendUint(b, m.Sent), m.Unheard), m.Heavy)
 }
 
 func (m *Hello) read(r *codec.Reader) {
-	m.Echo, m.Wall, m.Waited, m.Sent = r.Uint(), engine.Time(r.Int()), time.Duration(r.Int()), r.Uint()
-	m.Unheard, m.Heavy = voting.HostSet(r.Uint()), r.Bool()
+	m.Echo, m.Wall, m.Waited, m.Stream = r.Uint(), engine.Time(r.Int()), time.Duration(r.Int()), engine.StreamID(r.Uint())
+	m.Sent, m.Unheard, m.Heavy = r.Uint(), voting.HostSet(r.Uint()), r.Bool()
 }
 
 func (m *Standing) append(b []byte) []byte {

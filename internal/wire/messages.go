@@ -25,8 +25,9 @@ type Hello struct {
 	Wall engine.Time // the sender's clock, or zero
 	// Waited is how long this log, as the sender's leader, has owed it the answer to a batch.
 	Waited time.Duration
-	// Sent is the number of the last batch sent to that leader, or zero if all are answered.
-	Sent uint64
+	// Sent is the number of the last batch that Stream has sent to that leader, or zero if all are answered.
+	Sent   uint64
+	Stream engine.StreamID
 	// Unheard is the sites whose logs have not answered it lately. It is for status alone.
 	Unheard voting.HostSet
 	Heavy   bool // the probe is of the heavy stream, and travels on its lane

@@ -116,7 +116,7 @@ func open(config process.Config) (Server, error) {
 	case cluster.RoleStore:
 		return store.Open(config)
 	case cluster.RoleGateway:
-		return gateway.Open(config)
+		return gateway.OpenSharded(config, 2) // whatever cores the test has
 	}
 	return witness.Open(config)
 }

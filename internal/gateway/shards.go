@@ -1,0 +1,247 @@
+package gateway
+
+import (
+	"context"
+	"log/slog"
+	"net"
+	"os"
+	"runtime"
+	"strconv"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"holdout/internal/clock"
+	"holdout/internal/cluster"
+	"holdout/internal/confirm"
+	"holdout/internal/process"
+	"holdout/internal/transport"
+	"holdout/internal/wire"
+)
+
+const (
+	// coresPerShard: a relay's own work is about a quarter of a request's. The rest, its
+	// system calls and its parsing, is spread over all cores whatever the number of relays.
+	coresPerShard = 4
+	// maxShards carry more than a leader can. Further ones would only make the batches smaller.
+	maxShards = 4
+	// inboxMessages may wait for a relay, before the connections that bring them do.
+	inboxMessages = 64
+)
+
+// shards is a gateway's relays. Each connection belongs to one for good, and each relay has its own
+// mutex, streams, queues and share of the limits. To the cluster they are one process, on one set of connections.
+type shards struct {
+	*common
+	relays []*relay
+
+	// Only run touches these.
+	helloAt  time.Duration
+	blame    blame
+	reported int // the relay whose stream the leader is told of
+}
+
+// common is what the relays share. None of it is locked for a single command.
+type common struct {
+	self      cluster.Process
+	network   *transport.Network
+	rounds    *confirm.Rounds
+	originals *originals
+	costly    *costlyClients
+	clock     clock.Clock
+	deadline  time.Duration
+	pacer     pacer
+}
+
+// envelope is a message on its way to a relay.
+type envelope struct {
+	from    cluster.Process
+	message wire.Message
+}
+
+func shardCount() int {
+	if n, err := strconv.Atoi(os.Getenv("HOLDOUT_SHARDS")); err == nil {
+		return n
+	}
+	return min(max(runtime.GOMAXPROCS(0)/coresPerShard, 1), maxShards)
+}
+
+func newShards(cfg process.Config, network *transport.Network, count int, inAll limits) *shards {
+	deadline := cfg.Layout.Current().Settings.CommandDeadline
+	s := &shards{common: &common{
+		self: cfg.Self, network: network, clock: cfg.Clock, rounds: confirm.New(network, cfg.Layout), originals: new(originals), costly: new(costlyClients),
+		deadline: max(deadline-deadlineMargin, deadline/2), pacer: pacer{shards: count, epoch: time.Now()},
+	}}
+	for n := range count {
+		r := newRelay(s.common, cfg, inAll.share(count))
+		if n > 0 { // all follow the same leader
+			r.leaderLog = slog.New(slog.DiscardHandler)
+		}
+		s.relays = append(s.relays, r)
+	}
+	return s
+}
+
+// each calls f for one relay after another, under its mutex.
+func (s *shards) each(f func(*relay)) {
+	for _, r := range s.relays {
+		r.lock()
+		f(r)
+		r.unlock()
+	}
+}
+
+// attach gives a connection to the relay that has fewest. It returns nil if there are too many.
+func (s *shards) attach(conn net.Conn, most int) *pipeline {
+	emptiest, total := s.relays[0], int64(0)
+	for _, r := range s.relays {
+		if total += r.connections.Load(); r.connections.Load() < emptiest.connections.Load() {
+			emptiest = r
+		}
+	}
+	if total >= int64(most) {
+		emptiest.lock()
+		defer emptiest.unlock()
+		emptiest.noteFailure(nil, "it has no room for more connections")
+		return nil
+	}
+	return emptiest.attach(conn)
+}
+
+// run keeps time until ctx ends. One timer serves all relays, so more of them do not make an idle gateway wake more often.
+func (s *shards) run(ctx context.Context) {
+	var relays sync.WaitGroup
+	defer relays.Wait()
+	for _, r := range s.relays {
+		relays.Go(func() { r.sendUntil(ctx) })
+		relays.Go(func() { r.receiveUntil(ctx) })
+	}
+	ticker := time.NewTicker(tickEvery)
+	defer ticker.Stop()
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-ticker.C:
+		}
+		s.each((*relay).tick)
+		if now := s.clock.Monotonic(); now >= s.helloAt {
+			s.helloAt = now + helloEvery
+			s.greet()
+		}
+	}
+}
+
+// greet asks every log for its standing, and tells the leader how long it keeps this gateway waiting.
+// All streams share one connection to it, so any that has batches under way shows how that one does.
+func (s *shards) greet() {
+	for range s.relays {
+		r := s.relays[s.reported]
+		r.lock()
+		busy := r.stream.sent.len() > 0
+		r.unlock()
+		if busy {
+			break
+		}
+		s.reported = (s.reported + 1) % len(s.relays)
+	}
+	r := s.relays[s.reported]
+	r.lock()
+	defer r.unlock()
+	r.greet(&s.blame)
+}
+
+// receive passes a message to the relays that it concerns.
+func (s *shards) receive(from cluster.Process, frame []byte) {
+	message, err := wire.Accept(from, s.self, frame)
+	if err != nil {
+		s.relays[0].logger.Warn("dropping a frame", "from", from, "error", err)
+		return
+	}
+	switch m := message.(type) {
+	case *wire.Sounding:
+		s.network.Send(from, transport.Control, wire.Encode(&wire.Sounding{Sent: m.Sent}))
+		return
+	case *wire.Attested:
+		if !s.rounds.Receive(from, m) {
+			return
+		}
+	case *wire.Standing:
+		if m.Echo == 0 { // an echo must stay behind the replies that came before it
+			s.each(func(r *relay) { r.receive(from, m) })
+			return
+		}
+	}
+	for _, r := range s.relays {
+		if r.expects(message) {
+			select {
+			case r.inbox <- envelope{from, message}:
+			case <-r.ended:
+			}
+		}
+	}
+}
+
+// expects needs no mutex. It may say yes to a message that the relay will ignore.
+func (r *relay) expects(message wire.Message) bool {
+	switch m := message.(type) {
+	case *wire.Replies:
+		return uint64(m.Stream) == r.stream.shownID.Load() || uint64(m.Stream) == r.heavyStream.shownID.Load()
+	case *wire.Fetched:
+		const moreThanEver = 1 << 48
+		return m.ID-r.reads.firstID < moreThanEver || m.ID-r.heavyReads.firstID < moreThanEver
+	case *wire.Attested:
+		return r.reads.awaitsRound.Load() || r.heavyReads.awaitsRound.Load()
+	}
+	return true
+}
+
+// receiveUntil lets the relays evaluate and render side by side, whichever connection brought their answers.
+func (r *relay) receiveUntil(ctx context.Context) {
+	defer close(r.ended)
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case e := <-r.inbox:
+			r.lock()
+			r.receive(e.from, e.message)
+			r.unlock()
+		}
+	}
+}
+
+// sendUntil flushes whenever there is work, at the pace of the whole gateway.
+func (r *relay) sendUntil(ctx context.Context) {
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-r.work:
+		}
+		r.lock()
+		r.woken.Store(false)
+		r.takeIn() // what was left since the mutex was taken has woken nobody
+		commands := r.flush()
+		if r.unlock(); commands > 0 {
+			r.pacer.rest(commands)
+		}
+	}
+}
+
+// pacer has busy relays flush at the same instants. Their frames then share a
+// system call, and wake the leader and the stores once for them all.
+type pacer struct {
+	shards int
+	epoch  time.Time
+	next   atomic.Int64 // since then
+}
+
+// rest sleeps until the next instant, which the first relay to come sets.
+func (p *pacer) rest(commands int) {
+	now := time.Since(p.epoch)
+	if next := p.next.Load(); next <= int64(now) {
+		p.next.CompareAndSwap(next, int64(now+flushGap(commands*p.shards)))
+	}
+	time.Sleep(time.Duration(p.next.Load()) - now)
+}

@@ -1,0 +1,84 @@
+package gateway
+
+import (
+	"strings"
+	"testing"
+
+	"holdout/internal/engine"
+	"holdout/internal/wire"
+)
+
+func TestShardsKeepOrderThroughLossAndChangesOfLeader(t *testing.T) {
+	keepOrderThroughLosses(newShardedWorld(t, 4))
+}
+
+func TestAShardWhoseBatchIsHeldUpHoldsUpNoOther(t *testing.T) {
+	w := newShardedWorld(t, 2)
+	first := w.connect()
+	first.send("SET a 1").expect("OK")
+	second := w.connect()
+	var stream engine.StreamID
+	w.direct(func(p parcel) fate {
+		if b, ok := p.message.(*wire.Batch); ok && len(b.Commands) > 0 && (stream == 0 || b.Stream == stream) {
+			stream = b.Stream
+			return hold
+		}
+		return pass
+	})
+	first.send("INCR a")
+	w.awaitHeld(1)
+	second.send("INCR a", "GET a").expect("2", "2")
+	if s := w.server.snapshot(); s.Connections != 2 || s.Waiting != 1 || s.Counts.Commands != 4 {
+		t.Errorf("the status does not add up: %+v", s)
+	}
+	w.direct(nil)
+	first.expect("3")
+}
+
+// Their replies are evaluated together, and so are written in one delivery.
+func TestAWriteThatBlocksHoldsUpNoOtherOfItsDelivery(t *testing.T) {
+	blocked, written := make(chan struct{}), make(chan string)
+	d := new(delivery)
+	for _, name := range []string{"blocks", "blocks", "a", "blocks", "b"} {
+		p := &pipeline{sender: sender{chunk: chunk{text: []byte(name)}, output: writerFunc(func(text []byte) {
+			if name == "blocks" {
+				<-blocked
+			} else {
+				written <- string(text)
+			}
+		})}}
+		p.sender.state.Store(writing)
+		d.pipelines = append(d.pipelines, p)
+	}
+	go d.work()
+	if got := <-written + <-written; got != "ab" && got != "ba" {
+		t.Errorf("written: %s", got)
+	}
+	close(blocked)
+}
+
+type writerFunc func([]byte)
+
+func (f writerFunc) Write(text []byte) (int, error) {
+	f(text)
+	return len(text), nil
+}
+
+func TestTheTickLeavesAloneConnectionsThatAreAnsweredInTime(t *testing.T) {
+	w := newWorld(t)
+	r := w.server.shards.relays[0]
+	for range 20 {
+		w.connect().send("SET a " + strings.Repeat("x", 100)).expect("OK")
+	}
+	r.lock()
+	if next := r.agenda[0].appointment.at - r.now; next < r.deadline/4 {
+		t.Errorf("a connection is to be looked at in %v", next)
+	}
+	r.unlock()
+	r.age(r.deadline)
+	w.await("an empty agenda", func() bool {
+		r.lock()
+		defer r.unlock()
+		return len(r.agenda) == 0
+	})
+}
