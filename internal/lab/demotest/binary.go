@@ -14,6 +14,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
 	"syscall"
@@ -41,18 +42,55 @@ var build = sync.OnceValues(func() (string, error) {
 	if buildDir == "" {
 		return "", errors.New("TestMain must call demotest.Main")
 	}
+	return buildIn(buildDir)
+})
+
+var moduleRoot = sync.OnceValues(func() (string, error) {
 	goMod, err := exec.Command("go", "env", "GOMOD").Output()
 	if err != nil {
 		return "", fmt.Errorf("finding the module: %w", err)
 	}
-	root := filepath.Dir(string(bytes.TrimSpace(goMod)))
+	return filepath.Dir(string(bytes.TrimSpace(goMod))), nil
+})
+
+func buildIn(dir string, flags ...string) (binary string, err error) {
+	root, err := moduleRoot()
+	if err != nil {
+		return "", err
+	}
 	dependOnSources(root)
-	binary := filepath.Join(buildDir, "holdout")
-	if output, err := exec.Command("go", "build", "-C", root, "-o", binary, "./cmd/holdout").CombinedOutput(); err != nil {
+	binary = filepath.Join(dir, "holdout")
+	args := slices.Concat([]string{"build", "-C", root, "-o", binary}, flags, []string{"./cmd/holdout"})
+	if output, err := exec.Command("go", args...).CombinedOutput(); err != nil {
 		return "", fmt.Errorf("building holdout: %w\n%s", err, output)
 	}
 	return binary, nil
-})
+}
+
+// Mutant builds a binary with a planted bug: in one file of the module, text that occurs once is replaced.
+func Mutant(t testing.TB, file, old, new string) (binary string) {
+	t.Helper()
+	must := func(err error) {
+		t.Helper()
+		if err != nil {
+			t.Fatal(err)
+		}
+	}
+	root, err := moduleRoot()
+	must(err)
+	source, err := os.ReadFile(filepath.Join(root, file))
+	must(err)
+	if n := strings.Count(string(source), old); n != 1 {
+		t.Fatalf("%s has %q %d times", file, old, n)
+	}
+	dir := t.TempDir()
+	edited, overlay := filepath.Join(dir, "edited.go"), filepath.Join(dir, "overlay.json")
+	must(os.WriteFile(edited, []byte(strings.Replace(string(source), old, new, 1)), 0o600))
+	must(os.WriteFile(overlay, fmt.Appendf(nil, `{"Replace": {%q: %q}}`, file, edited), 0o600))
+	binary, err = buildIn(dir, "-overlay", overlay)
+	must(err)
+	return binary
+}
 
 // dependOnSources keeps `go test` from reusing a cached pass after a change to a
 // server that the test does not import. It watches the files that a test looks at.

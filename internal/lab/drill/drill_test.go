@@ -30,10 +30,12 @@ func takeTurn(t *testing.T) {
 }
 
 // runShort scales the load to the cores that one cluster gets.
-func runShort(t *testing.T, v Variant) *Result {
+func runShort(t *testing.T, v Variant) *Result { return runShortOn(t, demotest.Binary, v) }
+
+func runShortOn(t *testing.T, binary func(testing.TB) string, v Variant) *Result {
 	takeTurn(t)
 	o := Options{
-		Demo: demo.Options{Dir: filepath.Join(t.TempDir(), "demo"), BasePort: ports.Reserve(t), Binary: demotest.Binary(t)},
+		Demo: demo.Options{Dir: filepath.Join(t.TempDir(), "demo"), BasePort: ports.Reserve(t), Binary: binary(t)},
 		Load: DefaultLoad(), Short: true, Log: t.Output(),
 	}
 	cores := float64(runtime.NumCPU() / cap(clusters))
@@ -73,10 +75,15 @@ func TestShortFormsKeepThePromises(t *testing.T) {
 	}
 }
 
-// A lease rests on clocks that err by 500 ms at most. Stopping the leader's plants
-// two real leaders in unchanged servers: the old one never sees its lease end.
+// trustingLeases builds servers that take every round for confirmed.
+func trustingLeases(t testing.TB) string {
+	return demotest.Mutant(t, "internal/confirm/rounds.go", "	return r.confirmed\n", "	return r.next\n")
+}
+
+// A leader whose clock is stopped never sees its lease end. Among servers that
+// trust the lease, that plants two real leaders.
 func TestTwoLeadersAreCaught(t *testing.T) {
-	result := runShort(t, Variant{Name: "stopped-clock", Schedule: func(s *Stage) {
+	result := runShortOn(t, trustingLeases, Variant{Name: "stopped-clock", Schedule: func(s *Stage) {
 		leader, _ := s.Roles()
 		s.Do("clock %s --rate=0", leader)
 		s.Divide(leader, "lax")
