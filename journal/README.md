@@ -11,6 +11,7 @@ Begin with [voting-core](voting-core.md) and [leader](leader.md). In [id-storage
 | who is in charge | |
 |---|---|
 | [voting-core](voting-core.md) | what is Raft's, what is ours, and why |
+| [confirmed-reads](confirmed-reads.md) | reads that trust a lease against reads that ask a quorum: both measured |
 | [log-time](log-time.md) | whose clock decides expiry |
 | [retention](retention.md) | the clock by which ids are forgotten |
 | [planned-work](planned-work.md) | hosts that come and go, drains, planned stops and vouching |
