@@ -211,8 +211,12 @@ func (s *reads) finish(a *attempt) {
 	}
 }
 
-// add takes one store's records, unless they are of another position than the rest.
+// add takes one store's records, unless they are of another position than the rest,
+// or of another term than the one that is being confirmed.
 func (a *attempt) add(m *wire.Fetched) bool {
+	if m.Term != a.term {
+		return false
+	}
 	if !a.begun {
 		a.begun, a.at = true, m.At
 	}

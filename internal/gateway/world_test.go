@@ -235,7 +235,7 @@ func (w *world) fetch(m *wire.Read) {
 		answers[0] = w.history.page(m.Scan)
 	}
 	for n, a := range answers {
-		if a.ID, a.At, a.Time = m.ID, at, w.history.times[at]; len(a.Slots) > 0 || m.Scan != nil && n == 0 {
+		if a.ID, a.At, a.Term, a.Time = m.ID, at, m.Term, w.history.times[at]; len(a.Slots) > 0 || m.Scan != nil && n == 0 {
 			w.send(cluster.StoreAt("ash", n), transport.Reads.Or(m.Heavy), &a)
 		}
 	}

@@ -77,6 +77,9 @@ func (s *Server) confirmedStatus() voting.Status {
 		return p.leading && p.term == asked.Term && p.refusal == ""
 	})
 	core := s.voter.status()
+	if core.Released.Term != core.Term { // it does not know yet what earlier leaders acknowledged
+		core.Refusal = cmp.Or(core.Refusal, errNoOwnEntry.Error())
+	}
 	if !confirmed || core.Term != asked.Term {
 		core.Refusal = cmp.Or(core.Refusal, "no quorum of the voters has confirmed that "+s.site+" still leads")
 	}
