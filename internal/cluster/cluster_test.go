@@ -79,7 +79,7 @@ func TestAWrongFileSaysWhatIsWrong(t *testing.T) {
 		{`"64MiB"`, `"99999999999TiB"`, `is not a size`},
 		{`"64MiB"`, `"0B"`, `must be above zero`},
 		{`log_size = "64MiB"`, `lag_bound = "5"`, `lag_bound = "5" is not a duration`},
-		{`log_size = "64MiB"`, `clock_drift = "-1s"`, `must not be negative`},
+		{`log_size = "64MiB"`, `election_timeout = "10ms"`, `must be from 180ms to 5s`},
 		{`id = "c0ffee"`, ``, `id is missing`},
 		{`name = "nyc"`, `name = "chi"`, `two places are named "chi"`},
 		{`name = "nyc"`, `name = "../nyc"`, `cannot name a place`},
@@ -96,13 +96,13 @@ func TestAWrongFileSaysWhatIsWrong(t *testing.T) {
 	}
 }
 
-func TestMoreDriftLengthensThePromise(t *testing.T) {
-	c, err := parseEdited(`log_size = "64MiB"`, `clock_drift = "3s"`)
+func TestTheElectionTimeoutIsTheLeastPromise(t *testing.T) {
+	c, err := parseEdited(`log_size = "64MiB"`, `election_timeout = "3s"`)
 	if err != nil {
 		t.Fatal(err)
 	}
-	if timing := c.Voting().Timing; timing.Drift != 3*time.Second || timing.Lease() != voting.DefaultTiming().Lease() {
-		t.Errorf("drift %v leaves a lease of %v", timing.Drift, timing.Lease())
+	if timing := c.Voting().Timing; timing.Promise != 3*time.Second {
+		t.Errorf("the promise is %v", timing.Promise)
 	}
 }
 

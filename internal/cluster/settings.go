@@ -15,7 +15,7 @@ type Settings struct {
 	IDRetention      time.Duration // how long a settled id is remembered
 	CommandDeadline  time.Duration // a gateway answers every command within this time
 	StoreMemoryBytes int64         // each store's budget for caches and write buffers
-	ClockDrift       time.Duration // the most that two clocks gain or lose on each other within one lease
+	ElectionTimeout  time.Duration // the least silence after which a leader is replaced
 	LagBound         time.Duration // a voter has each write within this time, or is dropped
 	RebuildAfter     time.Duration // the downtime after which a store's partitions go to its site's other stores; zero for never
 	ScrubEvery       time.Duration // the pause between comparisons of all copies; zero for only on request
@@ -29,19 +29,16 @@ func DefaultSettings() Settings {
 		IDRetention:      24 * time.Hour,
 		CommandDeadline:  10 * time.Second,
 		StoreMemoryBytes: 1 << 30,
-		ClockDrift:       timing.Drift,
+		ElectionTimeout:  timing.Promise,
 		LagBound:         timing.LagBound,
 		RebuildAfter:     10 * time.Minute,
 		ScrubEvery:       6 * time.Hour,
 	}
 }
 
-// timing lengthens the promise by any drift beyond the default. The lease then
-// keeps its length, and worse clocks are paid for in slower failover.
 func (s Settings) timing() voting.Timing {
 	t := voting.DefaultTiming()
-	t.Promise += max(0, s.ClockDrift-t.Drift)
-	t.Drift = s.ClockDrift
+	t.Promise = s.ElectionTimeout
 	t.LagBound = s.LagBound
 	return t
 }
@@ -56,8 +53,8 @@ func (s Settings) validate() error {
 		return errors.New("rebuild_after must not be negative")
 	case min(s.IDRetention, s.CommandDeadline, s.LagBound) <= 0:
 		return errors.New("id_retention, command_deadline and lag_bound must be above zero")
-	case min(s.ClockDrift, s.ScrubEvery) < 0:
-		return errors.New("scrub_every and clock_drift must not be negative")
+	case s.ScrubEvery < 0:
+		return errors.New("scrub_every must not be negative")
 	}
 	return s.timing().Validate()
 }
@@ -70,7 +67,7 @@ type settingsText struct {
 	IDRetention     string `toml:"id_retention"`
 	CommandDeadline string `toml:"command_deadline"`
 	StoreMemory     string `toml:"store_memory"`
-	ClockDrift      string `toml:"clock_drift"`
+	ElectionTimeout string `toml:"election_timeout"`
 	LagBound        string `toml:"lag_bound"`
 	RebuildAfter    string `toml:"rebuild_after"`
 	ScrubEvery      string `toml:"scrub_every"`
@@ -83,7 +80,7 @@ func (s Settings) text() settingsText {
 		IDRetention:     s.IDRetention.String(),
 		CommandDeadline: s.CommandDeadline.String(),
 		StoreMemory:     formatSize(s.StoreMemoryBytes),
-		ClockDrift:      s.ClockDrift.String(),
+		ElectionTimeout: s.ElectionTimeout.String(),
 		LagBound:        s.LagBound.String(),
 		RebuildAfter:    s.RebuildAfter.String(),
 		ScrubEvery:      s.ScrubEvery.String(),
@@ -112,7 +109,7 @@ func (t settingsText) parse() (Settings, error) {
 		IDRetention:      duration("id_retention", t.IDRetention),
 		CommandDeadline:  duration("command_deadline", t.CommandDeadline),
 		StoreMemoryBytes: size("store_memory", t.StoreMemory),
-		ClockDrift:       duration("clock_drift", t.ClockDrift),
+		ElectionTimeout:  duration("election_timeout", t.ElectionTimeout),
 		LagBound:         duration("lag_bound", t.LagBound),
 		RebuildAfter:     duration("rebuild_after", t.RebuildAfter),
 		ScrubEvery:       duration("scrub_every", t.ScrubEvery),

@@ -22,12 +22,11 @@ type Config struct {
 	Seed uint64
 }
 
-// Timing holds the protocol's durations. All hosts must agree on Promise and
-// Drift; the others affect only how soon things happen.
+// Timing holds the protocol's durations. They affect only how soon things happen,
+// and hosts need not agree on them. See timers.go for those that adapt.
 type Timing struct {
-	Heartbeat time.Duration // between a leader's heartbeats; probes go half as often
-	Promise   time.Duration // how long a heartbeat, or a start, keeps a host from voting
-	Drift     time.Duration // the most that two clocks gain or lose on each other within one promise
+	Heartbeat time.Duration // between a leader's heartbeats
+	Promise   time.Duration // the least for which a heartbeat keeps a host from voting
 	Lately    time.Duration // a host that answered within this time is in touch
 	Silence   time.Duration // a host that has not answered for this long is dropped
 	Stall     time.Duration // replaces Silence and LagBound for sites that hold up writes
@@ -37,12 +36,11 @@ type Timing struct {
 	Calm      time.Duration // how long nothing must change before leadership moves for speed
 }
 
-// DefaultTiming suits round trips of up to about 300 ms.
+// DefaultTiming suits round trips of up to about 500 ms.
 func DefaultTiming() Timing {
 	return Timing{
-		Heartbeat: 100 * time.Millisecond,
-		Promise:   1200 * time.Millisecond,
-		Drift:     500 * time.Millisecond,
+		Heartbeat: 60 * time.Millisecond,
+		Promise:   200 * time.Millisecond,
 		Lately:    500 * time.Millisecond,
 		Silence:   1500 * time.Millisecond,
 		Stall:     1200 * time.Millisecond,
@@ -56,20 +54,19 @@ func DefaultTiming() Timing {
 // TickEvery is how often Node.Tick should be called.
 const TickEvery = 20 * time.Millisecond
 
-// leaseMargin keeps the lease safe when the drift is exactly at its bound.
-const leaseMargin = 100 * time.Millisecond
+// probeEvery is how often a site measures its links, and tells the others how it is doing.
+const probeEvery = 200 * time.Millisecond
 
-// Lease is how long a leader trusts a promise, counted from when it asked for it.
-func (t Timing) Lease() time.Duration { return t.Promise - t.Drift - leaseMargin }
+// promiseLimit is the most that a heartbeat may ask for. Writes must resume within twice that.
+const promiseLimit = 5 * time.Second
 
-// Validate reports timing under which no leader could keep a lease.
+// Validate reports timing under which no leader could keep a lease, or be replaced in time.
 func (t Timing) Validate() error {
-	if min(t.Heartbeat, t.Lately, t.Silence, t.Stall, t.LagBound, t.HoleGrace, t.Probation, t.Calm) <= 0 || t.Drift < 0 {
+	if min(t.Heartbeat, t.Lately, t.Silence, t.Stall, t.LagBound, t.HoleGrace, t.Probation, t.Calm) <= 0 {
 		return errors.New("every duration must be positive")
 	}
-	if t.Lease() < 3*t.Heartbeat {
-		return fmt.Errorf("a promise of %v less a drift of %v leaves a lease of %v, under three heartbeats: lengthen the promise",
-			t.Promise, t.Drift, t.Lease())
+	if least := 3 * t.Heartbeat; t.Promise < least || t.Promise > promiseLimit {
+		return fmt.Errorf("the election timeout must be from %v to %v, not %v", least, promiseLimit, t.Promise)
 	}
 	return nil
 }

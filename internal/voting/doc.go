@@ -18,6 +18,7 @@
 //	node.go        a site's inputs and outputs
 //	replica.go     driving Raft and the disk
 //	links.go       who hears whom, and how quickly
+//	timers.go      how long to wait for a host, going by the delays of the last minute
 //
 // A term, from its start:
 //

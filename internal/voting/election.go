@@ -12,28 +12,32 @@ import (
 type election struct {
 	leaderless Time // from when the promises allow an election
 	notBefore  Time
+	warned     bool // it has told the others that the leader is overdue
 	// yielded limits giving way to each rival to once a vote, or one that can
 	// ask but never win would keep everybody waiting.
 	yielded  HostSet
 	mustHold Position // released, by another site's word: a leader needs it
 	round    *round
-	failure  string  // why the last round was lost
-	doubted  HostSet // the suspects that cost it that round
+	wonLease Time      // see leadership.firstLease
+	takeOver *TakeOver // that waits for the last entries
+	failure  string    // why the last round was lost
+	doubted  HostSet   // the suspects that cost it that round
 }
 
 // round is one pre-vote or vote. We count the answers ourselves, and tell Raft
 // only of a win: it knows neither of panels nor of suspects.
 type round struct {
-	request  VoteRequest
-	held     tickets // those that it was opened with, and the only ones that it uses
-	gathered tickets // those and all that came since, for the next round
-	lapses   Time    // only so that a hopeless round ends: no safety rests on it
-	askAgain Time
-	granted  HostSet
-	suspects HostSet
-	taken    HostSet // those that have voted for another, or whose disk has no vote
-	ahead    HostSet // those that know of later entries
-	repeats  int     // the rounds before it that asked for the same term
+	request   VoteRequest
+	held      tickets // those that it was opened with, and the only ones that it uses
+	gathered  tickets // those and all that came since, for the next round
+	lapses    Time    // only so that a hopeless round ends: no safety rests on it
+	askAgain  Time
+	leaseEnds Time // of the lease that these votes give
+	granted   HostSet
+	suspects  HostSet
+	taken     HostSet // those that have voted for another, or whose disk has no vote
+	ahead     HostSet // those that know of later entries
+	repeats   int     // the rounds before it that asked for the same term
 }
 
 type tickets [MaxHost + 1]Ticket
@@ -42,11 +46,18 @@ type tickets [MaxHost + 1]Ticket
 // the difference in when their promises end, and the trip of a request.
 const turn = 150 * time.Millisecond
 
+// roundTime is how long a round waits for answers.
+const roundTime = longestLease
+
 // maxRepeats is how often a vote is asked for again before the term is given up.
 const maxRepeats = 3
 
 func (n *Node) tickElection() {
 	e := &n.election
+	if !e.warned && n.leaderOverdue() {
+		e.warned = true
+		n.probe()
+	}
 	if r := e.round; r != nil {
 		switch {
 		case n.now >= r.lapses && n.worthRepeating(r):
@@ -65,7 +76,7 @@ func (n *Node) tickElection() {
 
 // mayStand reports whether a candidacy is allowed, and has any hope.
 func (n *Node) mayStand() bool {
-	return !n.promised(n.resigned) && !n.stopping && n.isVoter() && !n.last.Before(n.election.mustHold) &&
+	return !n.promised(n.term+1, n.resigned) && !n.stopping && n.isVoter() && !n.last.Before(n.election.mustHold) &&
 		n.diskWait() <= n.cfg.Timing.Lately && n.members.quorum(n.hears())
 }
 
@@ -79,7 +90,7 @@ func (n *Node) betterCandidates() int {
 	mine := n.reach()
 	return (n.members.Voters.Sites &^ (n.members.Drained | n.members.Retired)).where(func(h Host) bool {
 		rival := n.gossip(h)
-		if rival == nil || !n.members.quorum(n.wouldVoteFor(rival)) {
+		if rival == nil || h == n.leader && n.leaderOverdue() || !n.members.quorum(n.wouldVoteFor(rival)) {
 			return false
 		}
 		return cmp.Or(n.compareReach(rival.Reach, mine), cmp.Compare(n.cfg.Host, h)) > 0
@@ -123,7 +134,11 @@ func (n *Node) worthRepeating(r *round) bool {
 func (n *Node) openRound(term Term, pre bool, held tickets, repeats int) {
 	r := &round{
 		request: VoteRequest{Term: term, Pre: pre, Round: n.rand.Uint64(), Last: n.last, Resigned: n.resigned},
-		held:    held, gathered: held, repeats: repeats, lapses: n.now + n.cfg.Timing.Lease(),
+		held:    held, gathered: held, repeats: repeats, lapses: n.now + roundTime,
+	}
+	if !pre {
+		r.request.Promise = n.promiseNeeded()
+		r.leaseEnds = n.now + leaseFrom(r.request.Promise)
 	}
 	if n.suspect {
 		r.suspects = Hosts(n.cfg.Host)
@@ -135,7 +150,10 @@ func (n *Node) openRound(term Term, pre bool, held tickets, repeats int) {
 
 // ask asks even those who have voted, or gave no ticket, which keeps them from standing themselves.
 func (n *Node) ask(r *round) {
-	r.askAgain = n.now + n.cfg.Timing.Heartbeat
+	r.askAgain = n.now + n.cfg.Timing.Heartbeat/2
+	if n.now >= r.leaseEnds {
+		r.request.Promise = 0 // it would only hold up the next candidate
+	}
 	for h := range n.members.electors().without(n.cfg.Host).All() {
 		req := r.request
 		req.Ticket = r.held[h]
@@ -198,7 +216,7 @@ func (n *Node) countVotes() {
 	case req.Pre && req.Term == n.term+1:
 		n.startVote(r.gathered)
 	case !req.Pre && req.Term == n.term && n.synced.Term == n.term && n.synced.Vote == n.self:
-		n.election.round = nil
+		n.election.round, n.election.wonLease = nil, r.leaseEnds
 		for half := range n.members.halves {
 			panelID := half.PanelID
 			if !mostOf(half.Panel, yes) {
@@ -275,10 +293,19 @@ func (n *Node) learnResigned(term Term) {
 	}
 }
 
-// onTakeOver stands without a pre-vote: the old leader has just shown that a
-// quorum is there, and that this site's log is complete. It needs no tickets: see honours.
 func (n *Node) onTakeOver(m *TakeOver) {
 	n.learnResigned(m.Term)
+	n.election.takeOver = m
+}
+
+// takeOver stands as soon as this site has the old leader's whole log. It needs no pre-vote,
+// as that leader has just shown that a quorum is there, and no tickets: see honours.
+func (n *Node) takeOver() {
+	m := n.election.takeOver
+	if m == nil || m.Term == n.term && n.last.Before(m.Last) {
+		return
+	}
+	n.election.takeOver = nil
 	if m.Term == n.term && !n.suspect && n.mayStand() {
 		n.startVote(tickets{})
 	}
@@ -287,8 +314,9 @@ func (n *Node) onTakeOver(m *TakeOver) {
 // learnCommitted advances the commit index by another site's word. A leader can
 // die between committing a change and saying so, and the only site with a log
 // good enough to follow it may believe that it has no vote.
+// One that is about to win has no need to know, and would lose its votes.
 func (n *Node) learnCommitted(at Position) {
-	if n.lead != nil || at.Index <= n.commit || n.currentLeader() != 0 {
+	if n.lead != nil || n.Candidate() || at.Index <= n.commit || n.currentLeader() != 0 {
 		return
 	}
 	if mine, ok := n.positionAt(at.Index); ok && mine == at {

@@ -115,17 +115,17 @@ func (m *Membership) append(b []byte) []byte {
 }
 
 func (m *Heartbeat) append(b []byte) []byte {
-	b = appendUints(append(b, tagHeartbeat), uint64(m.Term), uint64(m.Sent), m.Echo, uint64(m.Seat), uint64(m.Commit), uint64(m.Released))
+	b = appendUints(append(b, tagHeartbeat), uint64(m.Term), uint64(m.Sent), uint64(m.Promise), m.Echo, uint64(m.Seat), uint64(m.Commit), uint64(m.Released))
 	return m.Bulletin.append(appendPositions(appendBools(b, m.Unseated), m.Last, m.Marker, m.Held))
 }
 
 func (m *HeartbeatReply) append(b []byte) []byte {
-	b = appendUints(append(b, tagHeartbeatReply), uint64(m.Term), uint64(m.For), uint64(m.Sent), m.Nonce, uint64(m.Knows), uint64(m.DiskWait), uint64(m.Copy.Applied))
+	b = appendUints(append(b, tagHeartbeatReply), uint64(m.Term), uint64(m.For), uint64(m.Sent), uint64(m.Promise), m.Nonce, uint64(m.Knows), uint64(m.DiskWait), uint64(m.Copy.Applied))
 	return appendPositions(appendBools(b, m.Copy.Whole, m.Copy.Cold, m.Copy.Dependent, m.Copy.LogFull, m.Suspect, m.Vouched, m.Lost, m.Stopping), m.Marker)
 }
 
 func (m *VoteRequest) append(b []byte) []byte {
-	b = appendUints(append(b, tagVoteRequest), uint64(m.Term), m.Round, uint64(m.Resigned), uint64(m.Ticket))
+	b = appendUints(append(b, tagVoteRequest), uint64(m.Term), m.Round, uint64(m.Resigned), uint64(m.Ticket), uint64(m.Promise))
 	return appendPositions(appendBools(b, m.Pre), m.Last)
 }
 
@@ -134,7 +134,7 @@ func (m *VoteReply) append(b []byte) []byte {
 }
 
 func (m *TakeOver) append(b []byte) []byte {
-	return appendUints(append(b, tagTakeOver), uint64(m.Term))
+	return appendPositions(appendUints(append(b, tagTakeOver), uint64(m.Term)), m.Last)
 }
 
 func (m *Probe) append(b []byte) []byte {
@@ -199,18 +199,18 @@ func (r reader) membership() Membership {
 func (r reader) body() Body {
 	switch r.Byte() {
 	case tagHeartbeat:
-		return &Heartbeat{Term: r.term(), Sent: r.duration(), Echo: r.Uint(), Seat: r.id(), Commit: r.index(), Released: r.index(),
+		return &Heartbeat{Term: r.term(), Sent: r.duration(), Promise: r.duration(), Echo: r.Uint(), Seat: r.id(), Commit: r.index(), Released: r.index(),
 			Unseated: r.Bool(), Last: r.position(), Marker: r.position(), Held: r.position(), Bulletin: r.bulletin()}
 	case tagHeartbeatReply:
-		return &HeartbeatReply{Term: r.term(), For: r.term(), Sent: r.duration(), Nonce: r.Uint(), Knows: r.index(), DiskWait: r.duration(),
+		return &HeartbeatReply{Term: r.term(), For: r.term(), Sent: r.duration(), Promise: r.duration(), Nonce: r.Uint(), Knows: r.index(), DiskWait: r.duration(),
 			Copy:    Copy{Applied: r.index(), Whole: r.Bool(), Cold: r.Bool(), Dependent: r.Bool(), LogFull: r.Bool()},
 			Suspect: r.Bool(), Vouched: r.Bool(), Lost: r.Bool(), Stopping: r.Bool(), Marker: r.position()}
 	case tagVoteRequest:
-		return &VoteRequest{Term: r.term(), Round: r.Uint(), Resigned: r.term(), Ticket: Ticket(r.Uint()), Pre: r.Bool(), Last: r.position()}
+		return &VoteRequest{Term: r.term(), Round: r.Uint(), Resigned: r.term(), Ticket: Ticket(r.Uint()), Promise: r.duration(), Pre: r.Bool(), Last: r.position()}
 	case tagVoteReply:
 		return &VoteReply{Objection: Objection(r.Byte()), Term: r.term(), Round: r.Uint(), Ticket: Ticket(r.Uint()), Suspect: r.Bool()}
 	case tagTakeOver:
-		return &TakeOver{Term: r.term()}
+		return &TakeOver{Term: r.term(), Last: r.position()}
 	case tagProbe:
 		return &Probe{Sent: r.duration(), Resigned: r.term(), Last: r.position(), Applied: r.position(), Released: r.position(),
 			Reach: Reach{Hears: r.hosts(), Steady: r.hosts(), Wait: r.duration(), Whole: r.Bool()}}

@@ -20,6 +20,7 @@ func (n *Node) onHeartbeat(leader ID, hb *Heartbeat) {
 		n.toldReleased, n.unseated = max(n.toldReleased, hb.Released), hb.Unseated
 		if hb.Term > n.resigned {
 			n.setLeader(leader.Host())
+			n.promiseLength = hb.Promise
 			n.election = election{leaderless: n.promise, mustHold: n.election.mustHold}
 		}
 	}

@@ -84,6 +84,9 @@ func (n *Node) whyBetter(h Host, theirs, mine Reach) string {
 	if l.peers[h].copy.Cold {
 		return "" // its stores would take the reads, at thirty times the cost
 	}
+	if n.awake-l.peers[h].whole > t.Stall {
+		return "" // its stores are falling behind, and it might have to pass the lead on again
+	}
 	calm := !l.kept && !n.seatsInFlux() && n.awake-n.stirred >= n.links[h].lead.wait(n.awake, t.Calm, longestWait)
 	if gain := mine.Wait - theirs.Wait; calm && gain >= max(worthMoving, mine.Wait/20, n.noise()) {
 		return fmt.Sprintf("writes wait %d ms less at %s", gain.Milliseconds(), name)
@@ -117,8 +120,8 @@ func (n *Node) compareReach(a, b Reach) int {
 	return cmp.Or(reached(n.cfg.Witnesses), reached(n.members.Voters.Sites), whole(a)-whole(b), cmp.Compare(b.Wait, a.Wait))
 }
 
-// finishHandover resigns in favour of the successor once it has the whole log,
-// and reports whether it did. It waits a little for the last writes to be
+// finishHandover resigns in favour of the successor once it has the whole log, or is
+// about to, and reports whether it did. It waits a little for the last writes to be
 // released, which spares their clients a retry.
 func (n *Node) finishHandover() bool {
 	l, t := n.lead, n.cfg.Timing
@@ -127,14 +130,14 @@ func (n *Node) finishHandover() bool {
 		return false
 	}
 	waited := n.awake - h.started
-	if l.reached(h.to) == n.last.Index && (n.released == n.last || waited > t.Heartbeat) {
+	if (l.reached(h.to) == n.last.Index || n.keepsPace(h.to)) && (n.released == n.last || waited > 2*t.Heartbeat) {
 		// The heartbeat carries the commit index: Raft will not let the
 		// successor stand under a membership that it knows to be outdated.
 		n.sendHeartbeats(Hosts(h.to))
-		n.send(h.to, &TakeOver{Term: n.term})
+		n.send(h.to, &TakeOver{Term: n.term, Last: n.last})
 		n.handedOver = n.awake
 		n.resign(fmt.Sprintf("handed over to %s, because %s", n.cfg.name(h.to), h.reason))
-		n.standBack(t.Lease())
+		n.standBack(roundTime)
 		return true
 	}
 	if waited > t.Lately {
@@ -142,4 +145,11 @@ func (n *Node) finishHandover() bool {
 		n.note(Refused, "gave up handing over to %s: it did not catch up in %s", n.cfg.name(h.to), seconds(waited))
 	}
 	return false
+}
+
+// keepsPace reports whether a site lacks only writes that it has had no time to acknowledge.
+func (n *Node) keepsPace(h Host) bool {
+	l, p := n.lead, n.lead.peers[h]
+	settled := n.applied.Index >= l.changeAt && p.knows >= n.members.Index
+	return settled && !p.probing && n.links[h] != nil && n.lag(h) <= n.links[h].roundTrip.value()+TickEvery
 }

@@ -30,7 +30,7 @@ func (n *Node) relink() {
 		if !n.others().Has(h) {
 			n.links[h] = nil
 		} else if n.links[h] == nil {
-			n.links[h] = newLink(n.awake, n.cfg.Timing)
+			n.links[h] = newLink(n.awake)
 		}
 	}
 }

@@ -104,7 +104,7 @@ func (n *Node) giveWay() bool {
 		n.choked, n.chokedTil = stuck, n.awake+chokeMemory
 	}
 	n.resign("writes have been stalling for " + seconds(stuck))
-	n.standBack(2 * t.Promise) // its log is the longest, so it would win: let the others survive a split vote
+	n.standBack(2 * longPromise) // its log is the longest, so it would win: let the others survive a split vote
 	return true
 }
 

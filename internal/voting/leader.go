@@ -7,16 +7,21 @@ import (
 
 // leadership is all that a site knows only while it leads one term.
 type leadership struct {
-	term    Term
-	first   Index // the empty entry that opened the term
-	elected Time
-	leased  time.Duration      // when it last had a quorum's word within a lease
-	peers   [MaxHost + 1]*peer // every host, this one too
+	term   Term
+	first  Index         // the empty entry that opened the term
+	leased time.Duration // when it last had a quorum's promises
+	// firstLease is the end of the lease that its votes gave it, under the membership that elected it.
+	// Writes may follow the term's first entry at once, where reads must wait for its release.
+	firstLease Time
+	peers      [MaxHost + 1]*peer // every host, this one too
 
-	nextHeartbeat Time
-	marker        Index            // the highest that the panel was asked to record
-	panelAcked    map[uint64]Index // what Raft was told that each panel acknowledged
-	timeline      timeline
+	nextHeartbeat, nextToAll Time
+	promise                  time.Duration    // that its heartbeats ask for
+	confirmed                Time             // when the newest heartbeat was sent that a quorum has answered
+	renewed                  time.Duration    // when that last moved
+	marker                   Index            // the highest that the panel was asked to record
+	panelAcked               map[uint64]Index // what Raft was told that each panel acknowledged
+	timeline                 timeline
 
 	verdict  verdict
 	judged   Index       // the membership that the verdict is about
@@ -39,15 +44,16 @@ type leadership struct {
 // peer is what the leader knows of one host.
 type peer struct {
 	// From the reply to the newest heartbeat:
-	id       ID // zero until it answers
-	asked    Time
-	nonce    uint64
-	nonceAt  Time // when that nonce was first seen
-	suspect  bool
-	knows    Index
-	copy     Copy
-	stopping bool
-	diskWait time.Duration
+	id        ID // zero until it answers
+	asked     Time
+	leaseEnds Time
+	nonce     uint64
+	nonceAt   Time // when that nonce was first seen
+	suspect   bool
+	knows     Index
+	copy      Copy
+	stopping  bool
+	diskWait  time.Duration
 
 	// reached is how far its disk has got in this term: a site's log or a
 	// witness's marker. It is zero unless that disk is the one that counts.
@@ -61,7 +67,8 @@ type peer struct {
 }
 
 func (n *Node) startLeading() {
-	l := &leadership{term: n.term, first: n.last.Index, changeAt: n.last.Index, elected: n.now, leased: n.awake, panelAcked: map[uint64]Index{}}
+	l := &leadership{term: n.term, first: n.last.Index, changeAt: n.last.Index,
+		firstLease: n.election.wonLease, confirmed: n.now, renewed: n.awake, nextToAll: n.now, leased: n.awake, panelAcked: map[uint64]Index{}}
 	for h := range Host(MaxHost + 1) {
 		l.peers[h] = &peer{health: newHealth(n.awake)}
 	}
@@ -100,16 +107,17 @@ func (n *Node) whyDeposed() string {
 }
 
 func (n *Node) tickLeader() {
-	l, t := n.lead, n.cfg.Timing
-	if n.now-l.elected > t.Promise && !n.confirmedAfter(n.now-t.Promise) {
+	l, patience := n.lead, max(n.cfg.Timing.Promise, longPromise)
+	n.noteRenewal()
+	if n.now-l.confirmed > patience || n.awake-l.renewed > 3*l.promise {
 		// If its heartbeats still arrive, they only keep others from voting.
-		n.resign(n.whyNoQuorum(n.answeredAfter(n.now - t.Promise)))
+		n.resign(n.whyNoQuorum(n.answeredAfter(l.confirmed)))
 		return
 	}
-	if n.confirmedAfter(n.now - t.Lease()) {
+	if n.leased() {
 		l.leased = n.awake
-	} else if without := n.awake - l.leased; without > t.Promise {
-		// Round trips longer than a lease, but shorter than a promise.
+	} else if without := n.awake - l.leased; without > patience {
+		// Round trips longer than any lease.
 		n.resign("answers have come too late to give it a lease for " + seconds(without))
 		return
 	}
@@ -132,7 +140,7 @@ func (n *Node) govern() {
 		n.standBack(n.cfg.Timing.LagBound) // long enough for the others, whom it may not hear, to win
 		return
 	}
-	if l.handover != nil || !n.confirmedAfter(n.now-n.cfg.Timing.Lease()) {
+	if l.handover != nil || !n.leased() {
 		return
 	}
 	// A leader that has lost its own links must not drop the sites that still

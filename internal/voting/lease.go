@@ -5,16 +5,23 @@ import (
 	"fmt"
 )
 
+// heartbeat spares most rounds to witnesses whose answer does not count.
 func (n *Node) heartbeat() {
-	n.lead.nextHeartbeat = n.now + n.cfg.Timing.Heartbeat
-	n.sendHeartbeats(n.others())
+	l, to := n.lead, n.others()
+	l.nextHeartbeat, l.promise = n.now+n.cfg.Timing.Heartbeat-TickEvery/2, n.promiseNeeded()
+	if n.now < l.nextToAll {
+		to &= n.cfg.Sites | n.members.electors()
+	} else {
+		l.nextToAll = n.now + probeEvery - TickEvery*3/2
+	}
+	n.sendHeartbeats(to)
 }
 
 func (n *Node) sendHeartbeats(to HostSet) {
 	l := n.lead
 	for h := range to.All() {
 		p := l.peers[h]
-		hb := &Heartbeat{Term: n.term, Sent: n.now, Last: n.last}
+		hb := &Heartbeat{Term: n.term, Sent: n.now, Promise: l.promise, Last: n.last}
 		// A quorum that followed this leader after the suspect's start shows
 		// that the suspect has not forgotten a later one.
 		if p.suspect && n.confirmedAfter(p.nonceAt) {
@@ -63,6 +70,7 @@ func (n *Node) onHeartbeatReply(from ID, reply *HeartbeatReply) {
 		p.nonce, p.nonceAt = reply.Nonce, n.now
 	}
 	p.id, p.asked, p.suspect, p.knows, p.copy = from, reply.Sent, reply.Suspect, reply.Knows, reply.Copy
+	p.leaseEnds = reply.Sent + leaseFrom(reply.Promise)
 	p.stopping, p.diskWait = reply.Stopping, reply.DiskWait
 	if reply.Marker.Term == l.term && reply.Marker.Index > p.marker {
 		p.marker, p.marked = reply.Marker.Index, n.awake
@@ -77,12 +85,21 @@ func (n *Node) onHeartbeatReply(from ID, reply *HeartbeatReply) {
 	}
 }
 
-// answeredAfter is the hosts that have answered a heartbeat sent after t, with
-// the leader, and those of them that are suspect.
+// answeredAfter is those that have answered a heartbeat sent after t.
 func (n *Node) answeredAfter(t Time) (yes, suspects HostSet) {
+	return n.answered(func(p *peer) bool { return p.asked > t })
+}
+
+// promising is those whose promise the leader may still count on.
+func (n *Node) promising() (yes, suspects HostSet) {
+	return n.answered(func(p *peer) bool { return n.now < p.leaseEnds })
+}
+
+// answered is the leader and the electors whose newest answer is recent enough, and the suspects among them.
+func (n *Node) answered(recent func(*peer) bool) (yes, suspects HostSet) {
 	yes = Hosts(n.cfg.Host)
 	for h := range n.members.electors().All() {
-		if p := n.lead.peers[h]; p.id != 0 && p.asked > t && n.members.counts(p.id) {
+		if p := n.lead.peers[h]; p.id != 0 && recent(p) && n.members.counts(p.id) {
 			yes = yes.with(h)
 			if p.suspect {
 				suspects = suspects.with(h)
@@ -97,10 +114,12 @@ func (n *Node) answeredAfter(t Time) (yes, suspects HostSet) {
 // no heartbeat counts as sent after t.
 func (n *Node) confirmedAfter(t Time) bool { return n.members.trusts(n.answeredAfter(t)) }
 
+func (n *Node) leased() bool { return n.members.trusts(n.promising()) }
+
 var errOpening = errors.New("a new leader is taking over")
 
 // checkLease counts from when the heartbeats were sent, before any promise was
-// made, and ends early by more than the clocks can drift. Nothing is cached, so
+// made, and ends early by more than ordinary clocks can drift. Nothing is cached, so
 // a new membership needs its own quorum from the moment it is applied.
 func (n *Node) checkLease() error {
 	switch {
@@ -109,9 +128,8 @@ func (n *Node) checkLease() error {
 	case n.released.Index < n.lead.first:
 		return errOpening // until then it does not know what earlier leaders acknowledged
 	}
-	yes, suspects := n.answeredAfter(n.now - n.cfg.Timing.Lease())
-	if !n.members.trusts(yes, suspects) {
-		return errors.New("the leader has no lease: " + n.whyNoQuorum(yes, suspects))
+	if !n.leased() {
+		return errors.New("the leader has no lease: " + n.whyNoQuorum(n.promising()))
 	}
 	return nil
 }

@@ -16,6 +16,9 @@ type link struct {
 	roundTrip windowMin
 	queueing  time.Duration // how far round trips lie above that least one, smoothed
 
+	spoke time.Duration // when its last message came, answer or not
+	gaps  worstDelay    // between its messages
+
 	gossip   *Probe // a site's newest
 	gossipAt time.Duration
 	arrears  arrears
@@ -25,9 +28,9 @@ type link struct {
 	lead damper // counts the times that it lost the lead
 }
 
-func newLink(now time.Duration, t Timing) *link {
+func newLink(now time.Duration) *link {
 	// Hosts never start at quite the same time, so silence counts from later.
-	return &link{heard: now + t.Promise}
+	return &link{heard: now + longPromise, spoke: now + longPromise}
 }
 
 // windowMin is the least of the recent samples. Round trips use it rather than
@@ -99,6 +102,9 @@ func (n *Node) gossip(h Host) *Probe {
 
 func (n *Node) reach() Reach {
 	hears := n.hears()
+	if n.leaderOverdue() {
+		hears = hears.without(n.leader)
+	}
 	steady := hears.where(func(h Host) bool { return h == n.cfg.Host || n.awake >= n.links[h].steadyAt })
 	return Reach{Hears: hears, Steady: steady, Whole: n.copy.Whole, Wait: n.expectedWait(hears)}
 }
@@ -148,7 +154,7 @@ func (n *Node) tickLinks() {
 }
 
 func (n *Node) probe() {
-	n.nextProbe = n.now + 2*n.cfg.Timing.Heartbeat
+	n.nextProbe = n.now + probeEvery
 	probe := &Probe{Sent: n.now, Resigned: n.resigned, Last: n.last, Applied: n.applied, Released: n.released, Reach: n.reach()}
 	for h := range n.others().All() {
 		n.send(h, probe)

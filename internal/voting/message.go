@@ -31,10 +31,11 @@ func (m Message) Bulk() bool {
 // Heartbeat asks a host for its promise. The leader sends it to every host,
 // seated or not.
 type Heartbeat struct {
-	Term Term
-	Sent Time     // on the leader's clock; the reply returns it
-	Last Position // the end of the leader's log
-	Echo uint64   // the receiver's start nonce, once the leader vouches for it
+	Term    Term
+	Sent    Time          // on the leader's clock; the reply returns it
+	Promise time.Duration // how long it asks for; the reply returns it
+	Last    Position      // the end of the leader's log
+	Echo    uint64        // the receiver's start nonce, once the leader vouches for it
 
 	Marker   Position // for a witness; zero for none
 	Bulletin Bulletin // goes with it
@@ -49,9 +50,10 @@ type Heartbeat struct {
 
 // HeartbeatReply is a promise if Term and For are the same.
 type HeartbeatReply struct {
-	Term    Term // the sender's
-	For     Term // the heartbeat's
-	Sent    Time // the heartbeat's
+	Term    Term          // the sender's
+	For     Term          // the heartbeat's
+	Sent    Time          // the heartbeat's
+	Promise time.Duration // likewise
 	Nonce   uint64
 	Suspect bool
 	Vouched bool // it takes entries and markers
@@ -73,7 +75,8 @@ type VoteRequest struct {
 	Round    uint64 // names this candidacy; the reply returns it
 	Last     Position
 	Resigned Term
-	Ticket   Ticket // from the receiver's pre-vote; zero if it gave none in time
+	Ticket   Ticket        // from the receiver's pre-vote; zero if it gave none in time
+	Promise  time.Duration // that a vote is to make, as a heartbeat's answer does
 }
 
 // VoteReply grants what was asked unless it has an Objection.
@@ -86,7 +89,10 @@ type VoteReply struct {
 }
 
 // TakeOver tells a site that the leader of Term has resigned in its favour.
-type TakeOver struct{ Term Term }
+type TakeOver struct {
+	Term Term
+	Last Position // of that leader's log; the entries may still be on their way
+}
 
 // Probe measures a link, and tells other sites how the sender is doing.
 type Probe struct {

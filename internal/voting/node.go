@@ -15,7 +15,9 @@ type Node struct {
 	// awake is the time that this start has been running, without its pauses.
 	// Leases need the real clock, but others are judged by this one: after a
 	// pause of our own, their silence says nothing about them.
-	awake time.Duration
+	awake            time.Duration
+	pauses, renewals worstDelay // see promiseNeeded
+	ticked           Time
 
 	raft *raft.RawNode
 	log  Log
@@ -43,14 +45,15 @@ type Node struct {
 	choked, chokedTil time.Duration // see chokeMemory
 	stirred           time.Duration // when a link, the membership or the leader last changed
 
-	leader       Host // the last one known, which may be gone
-	leaderHeard  time.Duration
-	toldReleased Index
-	unseated     bool // by the last heartbeat that it heeded
-	resigned     Term // no leader of this term or below will use a lease again
-	heldVote     heldVote
-	election     election
-	lead         *leadership // nil unless leading
+	leader        Host // the last one known, which may be gone
+	leaderHeard   time.Duration
+	promiseLength time.Duration // that it last asked for
+	toldReleased  Index
+	unseated      bool // by the last heartbeat that it heeded
+	resigned      Term // no leader of this term or below will use a lease again
+	heldVote      heldVote
+	election      election
+	lead          *leadership // nil unless leading
 
 	handedOver time.Duration // when it last passed the lead on
 	stopping   bool
@@ -70,7 +73,7 @@ func NewNode(cfg Config, log Log, state State, now Time) *Node {
 		voter: newVoter(cfg, state.Self, now),
 		log:   log, last: log.Last(), synced: state,
 		term: state.Term, vote: state.Vote, commit: state.Commit, members: state.Members,
-		listed: roll{cfg.Sites, cfg.Witnesses}, nextProbe: now,
+		listed: roll{cfg.Sites, cfg.Witnesses}, nextProbe: now, ticked: now,
 	}
 	n.applied = n.mustPositionAt(state.Applied)
 	n.relink()
@@ -83,6 +86,8 @@ func NewNode(cfg Config, log Log, state State, now Time) *Node {
 // Tick lets time pass.
 func (n *Node) Tick(now Time) {
 	n.advance(now)
+	n.pauses.add(now-n.ticked, n.awake)
+	n.ticked = now
 	n.noteDisk()
 	n.ageArrears()
 	n.noteLeader()
@@ -101,6 +106,7 @@ func (n *Node) Receive(now Time, m Message) {
 	if m.To != n.cfg.Host || !n.others().Has(m.From.Host()) || !m.plausible() {
 		return
 	}
+	n.links[m.From.Host()].noteMessage(n.awake)
 	switch body := m.Body.(type) {
 	case *Probe:
 		n.onProbe(m.From.Host(), body)
@@ -138,7 +144,8 @@ func (n *Node) Synced(now Time, seq uint64) {
 }
 
 // VouchForRead returns a position at which a read that has already arrived may be
-// answered: no leader, this one or another, has acknowledged anything beyond it.
+// answered, once a ReadQuorum has confirmed its term: no leader up to that term has
+// acknowledged anything beyond it.
 func (n *Node) VouchForRead(now Time) (Position, error) {
 	n.advance(now)
 	if err := n.checkLease(); err != nil {
@@ -149,8 +156,11 @@ func (n *Node) VouchForRead(now Time) (Position, error) {
 
 // Admit says why a write would be refused now, or nil if it would be taken.
 func (n *Node) Admit(now Time) error {
-	if _, err := n.VouchForRead(now); err != nil {
-		return err
+	n.advance(now)
+	if n.lead == nil || n.now >= n.lead.firstLease {
+		if err := n.checkLease(); err != nil {
+			return err
+		}
 	}
 	return n.checkAdmission()
 }
@@ -207,15 +217,20 @@ func (n *Node) Output() Output {
 }
 
 func (n *Node) advance(now Time) {
-	if now > n.now {
-		n.awake += min(now-n.now, 2*n.cfg.Timing.Heartbeat)
-		n.now = now
+	passed, heartbeat := now-n.now, n.cfg.Timing.Heartbeat
+	if passed <= 0 {
+		return
+	}
+	n.now, n.awake = now, n.awake+min(passed, 2*heartbeat)
+	if passed > 2*heartbeat { // the leader's heartbeats may be waiting to be read
+		n.election.notBefore = max(n.election.notBefore, now+heartbeat)
 	}
 }
 
 // settle draws every consequence of an input.
 func (n *Node) settle() {
 	n.drainRaft()
+	n.takeOver()
 	for n.lead != nil && n.progress() {
 		n.drainRaft()
 	}

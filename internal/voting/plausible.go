@@ -14,11 +14,11 @@ const countLimit = 1 << 63
 func (m Message) plausible() bool {
 	switch b := m.Body.(type) {
 	case *Heartbeat:
-		return b.Term < countLimit && b.Marker.within(b.Term)
+		return b.Term < countLimit && b.Marker.within(b.Term) && b.Promise <= promiseLimit
 	case *HeartbeatReply:
 		return b.Term < countLimit
 	case *VoteRequest:
-		return b.Term < countLimit && b.Resigned < countLimit
+		return b.Term < countLimit && b.Resigned < countLimit && b.Promise <= promiseLimit
 	case *VoteReply:
 		return b.Term < countLimit
 	case *Probe:

@@ -154,7 +154,7 @@ func (n *Node) relay(m *pb.Message) {
 			n.send(to.Host(), &Snapshot{Term: term, Seat: to, At: at, Members: members})
 		}
 		if n.lead != nil {
-			n.lead.peers[to.Host()].sentSnapshot(at.Index, n.awake+n.cfg.Timing.Promise)
+			n.lead.peers[to.Host()].sentSnapshot(at.Index, n.awake+n.cfg.Timing.Stall)
 		}
 	}
 }
@@ -306,6 +306,9 @@ func (n *Node) applyMembership(e *pb.Entry) {
 func (n *Node) setMembers(members Membership) {
 	n.members, n.stirred = members, n.awake
 	n.election.round = nil // its votes were counted against the old membership
+	if n.lead != nil {
+		n.lead.firstLease = n.now // likewise
+	}
 	n.relink()
 }
 

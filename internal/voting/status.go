@@ -85,7 +85,8 @@ func (n *Node) Status(now Time) Status {
 	if n.members.Joint() {
 		settled = n.members.Outgoing
 	}
-	err := n.Admit(now)
+	n.advance(now)
+	err := cmp.Or(n.checkLease(), n.Admit(now)) // with no refusal, Released has all that was acknowledged
 	s := Status{
 		Self: n.self, Term: n.term, Leader: n.currentLeader(), Leading: n.lead != nil, Suspect: n.suspect,
 		Voters: settled.Sites, Panel: settled.Panel, Changes: n.members.Changes, Members: n.members,

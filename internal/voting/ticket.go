@@ -35,6 +35,7 @@ func (v *voter) voteReply(req *VoteRequest, term Term, objection Objection) *Vot
 		reply.Ticket = v.ticket
 	case objection == NoObjection:
 		reply.Term = req.Term
+		v.votePromise, v.voteTerm = max(v.votePromise, v.now+req.Promise), req.Term
 		v.voidTickets()
 	}
 	return reply

@@ -48,6 +48,8 @@ type voter struct {
 	startPromise Time
 	promise      Time // to the leader of promiseTerm
 	promiseTerm  Term
+	votePromise  Time // to whoever wins voteTerm
+	voteTerm     Term
 
 	// A host is suspect from every start, because nothing on a disk can show
 	// that the disk is the newest. It takes no entry or marker until a leader
@@ -70,22 +72,24 @@ func newVoter(cfg Config, self ID, now Time) voter {
 	nonce := random.Uint64() | 1
 	return voter{
 		cfg: cfg, self: self, rand: random, now: now,
-		startPromise: now + cfg.Timing.Promise,
+		startPromise: now + longPromise,
 		nonce:        nonce,
 		ticket:       firstTicket(nonce),
 		suspect:      true,
 	}
 }
 
-// promised reports whether this host must refuse a candidate who, when it stood,
-// knew that the terms up to resigned were over.
-func (v *voter) promised(resigned Term) bool {
-	return v.now < v.startPromise || v.now < v.promise && v.promiseTerm > resigned
+// promised reports whether this host must refuse a candidate for term who,
+// when it stood, knew that the terms up to resigned were over.
+func (v *voter) promised(term, resigned Term) bool {
+	return v.now < v.startPromise || v.now < v.promise && v.promiseTerm > resigned ||
+		v.now < v.votePromise && resigned < v.voteTerm && v.voteTerm < term
 }
 
-// heed takes in a heartbeat of the current term.
+// heed takes in a heartbeat of the current term. A promise is never shortened:
+// the leader may be counting on an earlier, longer one.
 func (v *voter) heed(hb *Heartbeat) {
-	v.promise, v.promiseTerm = v.now+v.cfg.Timing.Promise, hb.Term
+	v.promise, v.promiseTerm = max(v.promise, v.now+hb.Promise), hb.Term
 	v.voidTickets()
 	if !v.vouched && hb.Echo == v.nonce {
 		v.vouched, v.cleanAt = true, hb.Last
@@ -104,7 +108,7 @@ func (v *voter) caughtUpTo(held Position) {
 // keeps its promises too, and asks for a ticket.
 func (v *voter) judge(candidate ID, req *VoteRequest, term Term, vote ID, last Position) Objection {
 	switch {
-	case v.promised(req.Resigned):
+	case v.promised(req.Term, req.Resigned):
 		return StillPromised
 	case req.Term < term:
 		return StaleTerm
@@ -138,7 +142,7 @@ func (v *voter) sendIfSynced(held *heldVote, term Term, vote ID) {
 }
 
 func (v *voter) heartbeatReply(hb *Heartbeat, term Term) *HeartbeatReply {
-	return &HeartbeatReply{Term: term, For: hb.Term, Sent: hb.Sent, Nonce: v.nonce, Suspect: v.suspect, Vouched: v.vouched}
+	return &HeartbeatReply{Term: term, For: hb.Term, Sent: hb.Sent, Promise: hb.Promise, Nonce: v.nonce, Suspect: v.suspect, Vouched: v.vouched}
 }
 
 func (v *voter) send(to Host, body Body) {

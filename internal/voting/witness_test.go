@@ -56,12 +56,13 @@ func TestAWitnessKeepsItsPromises(t *testing.T) {
 	b, promise := newWitnessBench(t), DefaultTiming().Promise
 	ask := &VoteRequest{Term: 9, Pre: true, Last: genesis}
 
-	b.now = promise - time.Millisecond
+	b.now = longPromise - time.Millisecond
 	b.wantObjection(2, &VoteRequest{Term: 9, Pre: true, Last: genesis, Resigned: 2}, StillPromised)
-	b.now = promise
+	b.now = longPromise
 	b.wantObjection(2, ask, NoObjection)
 
-	b.say(1, &Heartbeat{Term: 3})
+	b.say(1, &Heartbeat{Term: 3, Promise: promise})
+	b.say(1, &Heartbeat{Term: 3, Promise: promise / 2})
 	b.now += promise - time.Millisecond
 	b.wantObjection(2, ask, StillPromised)
 	b.wantObjection(2, &VoteRequest{Term: 9, Pre: true, Last: genesis, Resigned: 3}, NoObjection)

@@ -21,9 +21,6 @@ var ticketRules = []mutant{
 		edit{"election.go", "false, r.gathered, r.repeats+1", "false, r.held, r.repeats+1"}),
 	without("a leader refuses votes", "leader_gives_no_ticket", twoLeaders,
 		edit{"election.go", "objection = StillPromised", ""}),
-	without("a leader refuses votes, and honours no ticket", "rule10_forgotten_vote_elects_a_second_leader", twoLeaders,
-		edit{"election.go", "objection := n.judge(", "if n.lead != nil {\nn.ticket = req.Ticket\n}\nobjection := n.judge("},
-		edit{"election.go", "objection = StillPromised", ""}),
 }
 
 var readRules = []mutant{
@@ -39,4 +36,22 @@ var readRules = []mutant{
 		edit{"confirm.go", " && leader.Members.counts(a.From)", ""}),
 	without("a read is counted in the present membership", "reads_use_the_present_membership", fenced,
 		edit{"confirm.go", "q.latest[h], q.answered = ", "if was := q.latest[h]; was.Term == a.Term && was.Members != nil {\na.Members = was.Members\n}\nq.latest[h], q.answered = "}),
+}
+
+// These cost time or a copy, and never an answer.
+var timerRules = []mutant{
+	without("the promise follows the delays", "timers_follow_the_network", unexpected,
+		edit{"timers.go", "max(t.Promise, min(max(expected, n.renewals.value(n.awake))*3/2, longPromise))", "t.Promise + 0*expected"}),
+	without("the promise follows the pauses", "timers_follow_the_pauses", unexpected,
+		edit{"timers.go", "n.renewals.add(n.now-before, n.awake)", ""}, edit{"timers.go", " + n.pauses.value(n.awake)", ""}),
+	without("an outage does not lengthen the timers", "failover_is_quick_after_an_outage", unexpected,
+		edit{"timers.go", "sample <= longPromise", "true"}),
+	without("a delay is forgotten", "timers_follow_the_pauses", unexpected,
+		edit{"timers.go", "w.previous, w.current = w.current, 0", ""}),
+	without("a successor does not wait for the dead leader's turn", "failover_is_quick", unexpected,
+		edit{"election.go", "h == n.leader && n.leaderOverdue() || ", ""}, edit{"links.go", "if n.leaderOverdue() {", "if false {"}),
+	without("a dead site does not hold up writes for long", "last_but_one_is_dropped_quickly", unexpected,
+		edit{"health.go", " || n.seemsDead(h)", ""}),
+	without("a link's usual gaps are no death", "last_two_keep_their_seats_on_a_lossy_link", unexpected,
+		edit{"timers.go", ", l.gaps.value(n.awake)*5/2)", ")"}),
 }

@@ -9,6 +9,7 @@ import (
 
 var setupRules = []prose.Rule[action]{
 	// Timing must be set before the cluster starts.
+	{Form: "the election timeout is {time}", Means: func(t *telling) { t.timing.Promise = t.time() }},
 	{Form: "the lag bound is {time}", Means: func(t *telling) { t.timing.LagBound = t.time() }},
 	{Form: "sites may hold up writes for {time}", Means: func(t *telling) { t.timing.Stall = t.time() }},
 	{Form: "a silent host is dropped after {time}", Means: func(t *telling) { t.timing.Silence = t.time() }},

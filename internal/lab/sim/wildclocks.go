@@ -18,7 +18,8 @@ const (
 )
 
 // allowedError is how far a clock may err within one promise, beyond an ordinary rate.
-func (w *world) allowedError() time.Duration { return w.timing.Drift }
+// Only a long election timeout leaves room for that, since no lease lasts over 600 ms.
+func (w *world) allowedError() time.Duration { return max(0, w.timing.Promise-700*time.Millisecond) }
 
 func (h *host) stepClock(by time.Duration) {
 	h.w.tracef("%v's clock steps by %v", h, by)
@@ -91,6 +92,7 @@ var clockMischiefs = []mischief{
 // RunClockSeed is a run of chaos in which clocks also stop, jump and run at any rate.
 func RunClockSeed(seed uint64, options Options) (Outcome, error) {
 	return runSchedule(seed, options, func(s *schedule) {
+		s.each(s.someOf(allHosts), func(h *host) { h.setClockRate(oneOf[int64](s.world, -ordinaryRate, ordinaryRate)) })
 		s.startCluster()
 		s.shrinkTo(1+s.dice.IntN(5), oneOf(s.world, 3, 3, 3, 2, 1, 0))
 		s.keepBackups()

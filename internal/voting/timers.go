@@ -1,0 +1,123 @@
+package voting
+
+import (
+	"slices"
+	"time"
+)
+
+// Terms fence an old leader, so a timer that fires too soon costs an election or a seat, and never
+// an answer. The timers that a failover waits for are therefore short, and grow only as far as
+// the delays of the last minute call for.
+
+const (
+	// longestLease also bounds the round trips of a leader: one that needs more gives way.
+	longestLease = 600 * time.Millisecond
+	// longPromise outlasts any lease. A host makes it at every start, since it has forgotten
+	// what it promised before, and no delay makes a leader ask for more.
+	longPromise = 2 * longestLease
+	// delayMemory is the least time for which a delay is remembered, and half of the most.
+	delayMemory = 30 * time.Second
+)
+
+// leaseFrom is how long a leader trusts a promise, counted from when it asked for it.
+// What it leaves over lets one clock lose a tenth while another gains a tenth.
+func leaseFrom(promise time.Duration) time.Duration { return min(promise*4/5, longestLease) }
+
+// worstDelay is the longest of the recent samples. It leaves out those that no timer would wait
+// for: they were outages, and would only slow the next failover. Its times are on Node.awake.
+type worstDelay struct {
+	previous, current time.Duration
+	period            time.Duration // of current, in units of delayMemory
+}
+
+func (w *worstDelay) add(sample, now time.Duration) {
+	if w.age(now); sample <= longPromise {
+		w.current = max(w.current, sample)
+	}
+}
+
+func (w *worstDelay) value(now time.Duration) time.Duration {
+	w.age(now)
+	return max(w.previous, w.current)
+}
+
+func (w *worstDelay) age(now time.Duration) {
+	for ; w.period < now/delayMemory; w.period++ {
+		w.previous, w.current = w.current, 0
+	}
+}
+
+// promiseNeeded is what this site asks for when it leads: half as much again as it has
+// lately had to go on one round of answers. A site that has not led lately goes by
+// its round trips and its own pauses.
+func (n *Node) promiseNeeded() time.Duration {
+	t := n.cfg.Timing
+	expected := t.Heartbeat + n.quorumRoundTrip() + n.pauses.value(n.awake)
+	return max(t.Promise, min(max(expected, n.renewals.value(n.awake))*3/2, longPromise))
+}
+
+// quorumRoundTrip is the least time in which a quorum answers, or zero if none is in touch.
+func (n *Node) quorumRoundTrip() time.Duration {
+	trip := func(h Host) time.Duration { return n.links[h].roundTrip.value() }
+	near := Hosts(n.cfg.Host)
+	for _, h := range slices.SortedFunc((n.hears() &^ near).All(), func(a, b Host) int { return int(trip(a) - trip(b)) }) {
+		if near = near.with(h); n.members.quorum(near) {
+			return trip(h)
+		}
+	}
+	return 0
+}
+
+// noteRenewal times how old the newest confirmed heartbeat had become when a later one was confirmed.
+// That one figure takes in round trips, jitter, lost packets, and pauses at either end; but
+// only those that hold up a quorum, so that one bad host slows nobody's failover.
+func (n *Node) noteRenewal() {
+	l := n.lead
+	before := l.confirmed
+	if n.confirmedAfter(n.now) { // it is a quorum by itself
+		l.confirmed = n.now
+	}
+	for h := range n.members.electors().All() {
+		if asked := l.peers[h].asked; asked > l.confirmed && n.confirmedAfter(asked-1) {
+			l.confirmed = asked
+		}
+	}
+	if n.confirmedAfter(before) {
+		n.renewals.add(n.now-before, n.awake)
+		l.renewed = n.awake
+	}
+}
+
+// leaderOverdue reports that a follower has just missed a heartbeat or two. It then reckons
+// without the leader, and says so, so that all agree on a successor by the time they are free.
+func (n *Node) leaderOverdue() bool {
+	missed := n.awake - n.leaderHeard
+	return n.lead == nil && n.promiseTerm > n.resigned && missed > n.promiseLength/2 && missed <= longPromise
+}
+
+// noteMessage times the gaps between one host's messages.
+func (l *link) noteMessage(now time.Duration) {
+	l.gaps.add(now-l.spoke, now)
+	l.spoke = now
+}
+
+// seemsDead reports whether writes should stop waiting for a site before Timing.Stall is over:
+// nothing at all has come from it for far longer than usual, and no other voter hears it either.
+// A mistake costs a copy for some seconds, so this waits twice as long as an election would.
+func (n *Node) seemsDead(h Host) bool {
+	l := n.links[h]
+	if l == nil || n.lead.peers[h].stopping { // it means to be back at once
+		return false
+	}
+	if n.awake-l.spoke <= max(n.cfg.Timing.Lately, 2*n.lead.promise, l.gaps.value(n.awake)*5/2) {
+		return false
+	}
+	// Hosts that fell silent with it must not still pass for being in touch.
+	if n.hears().where(func(other Host) bool { return n.silence(other) > n.cfg.Timing.Lately/2 }) != 0 {
+		return false
+	}
+	return n.members.votingSites().without(h).where(func(other Host) bool {
+		theirs := n.gossip(other)
+		return theirs != nil && theirs.Reach.Hears.Has(h)
+	}) == 0
+}
