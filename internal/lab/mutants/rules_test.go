@@ -19,7 +19,7 @@ const (
 
 // Each row gives a rule, the story that misses it, the check that then fails,
 // and the edits that take the rule out.
-var mutants = slices.Concat(panelRules, releaseRules, changeRules, leaseRules, readRules, diskRules, ticketRules, operatorRules, copyRules, coveredRules)
+var mutants = slices.Concat(panelRules, releaseRules, changeRules, leaseRules, timerRules, readRules, diskRules, ticketRules, operatorRules, copyRules, coveredRules)
 
 var panelRules = []mutant{
 	without("a witness consults its marker", "marker_refuses_a_stale_site", lostWrite,
@@ -111,23 +111,33 @@ var changeRules = []mutant{
 func leaseOf(half string) []edit {
 	return []edit{
 		{"lease.go", "n.members.trusts(n.answeredAfter(t))", "n.members.trusts(n.answeredAfter(t)) || " + half + ".trusts(n.answeredAfter(t))"},
-		{"lease.go", "!n.members.trusts(yes, suspects)", "!n.members.trusts(yes, suspects) && !" + half + ".trusts(yes, suspects)"},
+		{"lease.go", "n.members.trusts(n.promising())", "n.members.trusts(n.promising()) || " + half + ".trusts(n.promising())"},
 	}
 }
 
 var leaseRules = []mutant{
 	without("sites keep their promise", "trap_sites_keep_their_promise", fenced,
 		edit{"election.go", "objection := n.judge(", "n.promise = 0\nobjection := n.judge("}),
-	without("witnesses keep their promise", "witnesses_keep_their_promise", fenced,
+	without("witnesses keep their promise", "witnesses_keep_their_promise_to_a_silent_leader", fenced,
 		edit{"witness.go", "objection := w.judge(", "w.promise = 0\nobjection := w.judge("}),
 	without("a start renews the promise", "trap_restart_renews_the_promise", fenced,
 		edit{"voter.go", "v.now < v.startPromise || ", ""}),
 	without("a resignation voids only promises up to its term", "trap_sites_keep_their_promise", fenced,
 		edit{"voter.go", "v.promiseTerm > resigned", "resigned == 0"}),
-	without("the lease allows for drift", "clocks_drift_by_the_whole_bound", fenced,
-		edit{"config.go", "t.Promise - t.Drift - leaseMargin", "t.Promise - leaseMargin"}),
+	without("the lease allows for drift", "clocks_drift_at_an_ordinary_rate", fenced,
+		edit{"timers.go", "promise*4/5", "promise"}),
+	without("a start's promise outlasts any lease", "trap_restart_outlasts_a_long_lease", fenced,
+		edit{"voter.go", "now + longPromise", "now + cfg.Timing.Promise"}),
+	without("a vote is a promise", "vote_is_a_promise", fenced,
+		edit{"ticket.go", "v.now+req.Promise", "0"}),
+	without("the lease that votes give ends", "vote_is_a_promise", fenced,
+		edit{"node.go", "n.now >= n.lead.firstLease", "false"}),
+	without("a promise is never shortened", "promise_is_never_shortened", fenced,
+		edit{"voter.go", "max(v.promise, v.now+hb.Promise)", "v.now+hb.Promise"}),
+	without("the lease goes by the promise that was given", "lease_goes_by_the_promise_that_was_given", fenced,
+		edit{"lease.go", "leaseFrom(reply.Promise)", "leaseFrom(l.promise)"}),
 	without("the lease counts from sending", "deposed_leader_gets_no_lease", fenced,
-		edit{"lease.go", "= from, reply.Sent,", "= from, n.now,"}),
+		edit{"lease.go", "= from, reply.Sent,", "= from, n.now,"}, edit{"lease.go", "reply.Sent + leaseFrom", "n.now + leaseFrom"}),
 	without("a reply from a later term is no promise", "deposed_leader_gets_no_lease", fenced,
 		edit{"lease.go", "if reply.Term > l.term {", "if false {"}),
 	without("the lease needs the outgoing half", "lease_needs_the_outgoing_half", fenced, leaseOf("n.members.Voters")...),
@@ -167,7 +177,7 @@ var diskRules = []mutant{
 	without("the echo waits for a confirmed round", "rule10_zombie_leader", twoEntries,
 		edit{"lease.go", " && n.confirmedAfter(p.nonceAt)", ""}),
 	without("that round begins after the nonce was seen", "rule10_zombie_leader", twoEntries,
-		edit{"lease.go", "n.confirmedAfter(p.nonceAt)", "n.confirmedAfter(n.now - n.cfg.Timing.Promise)"}),
+		edit{"lease.go", "n.confirmedAfter(p.nonceAt)", "n.confirmedAfter(n.now - longPromise)"}),
 	without("a suspect is clean only once it has caught up", "rule10_echo_alone_cleans_nobody", lostWrite,
 		edit{"voter.go", " && !held.Before(v.cleanAt)", ""}),
 	without("a pre-vote must be for a later term", "rule10_same_term_is_won_twice", twoLeaders,
@@ -183,7 +193,7 @@ var diskRules = []mutant{
 	without("only the seated disk's vote counts", "rule10_empty_witnesses_have_no_vote", lostWrite,
 		edit{"election.go", "if !n.members.counts(from) {", "if false {"}),
 	without("only the seated disk's promise counts", "rule10_empty_witnesses_give_no_lease", fenced,
-		edit{"lease.go", "p.asked > t && n.members.counts(p.id)", "p.asked > t"}),
+		edit{"lease.go", "recent(p) && n.members.counts(p.id)", "recent(p)"}),
 	without("a site's empty disk gets a new id", "rule10_empty_sites_have_no_vote", lostWrite,
 		edit{"disk.go", "Write{State: State{Self: freshID(h, random)}}", "Write{State: State{Self: firstID(h)}}"}),
 	without("a witness's empty disk gets a new id", "rule10_empty_witnesses_have_no_vote", lostWrite,

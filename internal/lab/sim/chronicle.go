@@ -81,7 +81,7 @@ func changesSeating(e *pb.Entry) bool { return e.GetType() != pb.EntryNormal }
 // changing reports whether a change has been proposed that is not yet complete
 // and has not been lost with its leader.
 func (j *judge) changing() bool {
-	return j.seating.joint || j.proposed.Index > j.seatedAt && j.proposed.Term >= j.leased
+	return j.seating.joint || j.proposed.Index > j.seatedAt && j.proposed.Term >= j.served
 }
 
 // settled reports whether a leader serves, no change is under way, and all who

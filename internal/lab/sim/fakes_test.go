@@ -58,7 +58,7 @@ func TestFalseStoriesFail(t *testing.T) {
 		"Four sites vote.",
 		"Within 5 s, nobody leads.",
 		"For 1 s, writes are refused.",
-		"The leader dies. For 5 s, writes never pause for more than 1 s.",
+		"The leader dies. For 5 s, writes never pause for more than 200 ms.",
 		"Sea dies. For 5 s, sea still votes.",
 		"Sea dies. 5 s pass. The voting set has changed at most 0 times.",
 		`The leader has said "dropped".`,

@@ -28,6 +28,8 @@ const (
 const (
 	// maxGap is promise 5.
 	maxGap = 10 * time.Second
+	// longTimeout is an election timeout under which leases allow for a clock's step of clockStep.
+	longTimeout, clockStep = 1200 * time.Millisecond, 500 * time.Millisecond
 	// lagSlack is the "about" in "within about 5 s": the time to vote a site out.
 	lagSlack = time.Second
 	// longestService is the most that one admission adds to the time in service.
@@ -41,8 +43,8 @@ type judge struct {
 
 	committed []fact // by index
 	leaders   map[voting.Term]voting.Host
-	// leased is the highest term in which a site was ever willing to serve.
-	leased voting.Term
+	// The highest terms in which a site was ever willing to take a write, and to answer.
+	leased, served voting.Term
 	// tooLate is the entries that a leader admitted after its successor had served.
 	tooLate      map[voting.Position]bool
 	released     voting.Position
@@ -175,11 +177,14 @@ func (j *judge) checkAcknowledgement(s *site, p proposal) {
 	}
 }
 
-// serves asks a site whether it would take a write or a read at this instant.
+// serves asks a site whether it would answer a read at this instant.
 func (s *site) serves() bool {
 	_, err := s.node.VouchForRead(s.now())
-	return err == nil || s.node.Admit(s.now()) == nil
+	return err == nil
 }
+
+// hasLease asks whether it would take a read or a write.
+func (s *site) hasLease() bool { return s.serves() || s.node.Admit(s.now()) == nil }
 
 // checkLease runs after each input to a leader. A lease can begin only at an
 // input, so an overlap of any length is seen at its first instant.
@@ -187,7 +192,10 @@ func (s *site) serves() bool {
 // Leases may overlap after a clock has jumped, stopped or run wild. What holds
 // even then is in checkEntry and checkRead: the old leader's acts come to nothing.
 func (j *judge) checkLease(s *site) {
-	if !s.serves() {
+	if s.released.Term == s.leads {
+		j.served = max(j.served, s.leads)
+	}
+	if !s.hasLease() {
 		return
 	}
 	if s.leads < j.leased {
@@ -197,7 +205,7 @@ func (j *judge) checkLease(s *site) {
 		j.w.fail(fenced, "%v serves in term %d, after %s served in term %d",
 			s.host, s.leads, placeNames[j.leaders[j.leased]], j.leased)
 	}
-	if s.released.Index < j.acknowledged.Index || !s.disk.holds(j.acknowledged) && j.acknowledged.Index > 0 {
+	if s.released.Index < j.acknowledged.Index && s.serves() || !s.disk.holds(j.acknowledged) && j.acknowledged.Index > 0 {
 		j.w.fail(durable, "%v serves from %v, without the write acknowledged at %v", s.host, s.released, j.acknowledged)
 	}
 	if s.leads == j.leased {
@@ -205,7 +213,7 @@ func (j *judge) checkLease(s *site) {
 	}
 	j.leased = s.leads
 	j.w.each(j.w.elected()&^voting.Hosts(s.id), func(old *host) {
-		if j.w.allKeepTime() && old.site.serves() {
+		if j.w.allKeepTime() && old.site.hasLease() {
 			j.w.fail(fenced, "%v serves in term %d while %v still does in term %d", s.host, s.leads, old, old.term())
 		}
 	})
@@ -222,14 +230,14 @@ func (j *judge) checkRead(f fetched) {
 // checkAdmission runs when a leader has taken a client's write. One that cannot
 // tell the time may take what it likes: checkRelease still wants a quorum for it.
 func (j *judge) checkAdmission(s *site, at voting.Position) {
-	if s.leads < j.leased {
+	if s.leads < j.served {
 		j.tooLate[at] = true
 		return
 	}
 	if !s.keepsTime() {
 		return
 	}
-	lately := j.w.now - j.w.timing.Promise
+	lately := j.w.now - longTimeout
 	heard := where(allHosts, func(h voting.Host) bool { return h == s.id || s.heard[h] > max(0, lately) })
 	if !s.seating.quorumIn(heard) {
 		j.w.fail(neverGuessed, "%v takes a write under %v, having lately heard only %s", s.host, s.seating, names(heard))

@@ -77,13 +77,14 @@ func (s *schedule) drawConditions() {
 	s.keepEntries = oneOf[voting.Index](s.world, 0, 0, 16, 64)
 	s.encodes = s.oneIn(8)
 	s.clients.writeBytes = oneOf(s.world, 8, 8, 1000)
-	s.maxStep = s.timing.Drift
+	s.timing.Promise = oneOf(s.world, s.timing.Promise, s.timing.Promise, s.timing.Promise, longTimeout)
+	s.maxStep = clockStep
 	if s.oneIn(2) {
 		// Two clocks then differ by up to 2%, which takes its share of the drift.
 		s.each(allHosts, func(h *host) { h.setClockRate(s.dice.Int64N(20_001) - 10_000) })
-		s.maxStep -= s.timing.Promise / 40
+		s.maxStep -= longTimeout / 40
 	}
-	s.tracef("logs keep %d entries (0 is all); writes have %d bytes", s.keepEntries, s.clients.writeBytes)
+	s.tracef("logs keep %d entries (0 is all); writes have %d bytes; the election timeout is %v", s.keepEntries, s.clients.writeBytes, s.timing.Promise)
 }
 
 func (w *world) startCluster() {
@@ -169,10 +170,10 @@ func (w *world) demandRegrowth() {
 	w.demand(maxGap, "no read is confirmed", func() bool { return w.clients.newestRead > from })
 }
 
-// stepSomeClock steps one clock, unless that could take two clocks beyond the
-// drift bound within one promise.
+// stepSomeClock steps one clock, unless that could take two clocks further apart
+// than clockStep within one promise.
 func (s *schedule) stepSomeClock(target voting.HostSet, direction time.Duration) {
-	if s.now < s.steppedAt+s.timing.Promise+2*s.timing.Drift {
+	if s.now < s.steppedAt+longTimeout+2*clockStep {
 		return
 	}
 	s.steppedAt = s.now

@@ -36,7 +36,7 @@ func (c *clients) confirm(op *operation) {
 		*r = reader{era: era, rounds: r.rounds}
 	}
 	r.rounds++
-	op.round, op.fence = r.rounds, c.w.judge.leased
+	op.round, op.fence = r.rounds, c.w.judge.served
 	c.w.each(allHosts, func(h *host) {
 		c.w.net.send(op.client, h.id, controlLane, attestationBytes, func() {
 			h.input(func() {

@@ -1,5 +1,6 @@
 # Promise 3 at its limit: the leader is cut off, and in the same lease its clock
 # loses 500 ms on all the others. The judge sees any overlap of leases.
+Either the election timeout is 1.2 s, or nothing happens.
 For every N of 2, 3, 4 and 5:
 The cluster is down to N sites and three witnesses.
 For 5 rolls of the dice:

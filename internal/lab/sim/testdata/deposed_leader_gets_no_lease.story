@@ -1,5 +1,6 @@
 # The leader is cut off, and its clock loses 500 ms, so it still thinks it leads
 # when its successor serves. Then old replies reach it, or new ones of a later term.
+The election timeout is 1.2 s.
 The cluster is down to ash, chi, dal and the witnesses. Chi takes the lead.
 For 3 rolls of the dice:
 Heartbeat replies from the sites to chi are held back. 100 ms pass.

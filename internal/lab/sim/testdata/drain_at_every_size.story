@@ -2,12 +2,13 @@
 For every N of five, four, three, two:
 For every W of three, two, no:
 The cluster is down to N sites and W witnesses. 8 s pass.
+Each entry point sends a request every 100 ms. 300 ms pass.
 For every one of the voters, called X:
 X is drained.
-For 2 s, writes never pause for 500 ms.
+For 2 s, writes never pause for 400 ms.
 X does not vote.
 Either X dies, or nothing happens.
-For 10 s, writes never pause for 500 ms.
+For 10 s, writes never pause for 400 ms.
 X returns. Either the leader restarts, or nothing happens.
 For 15 s, X does not vote.
 X is undrained.

@@ -1,5 +1,6 @@
 # Only nyc records chi's last entries. Ash is elected without them, and then hears
 # that marker from nyc. It is far along, but in another history.
+The election timeout is 1.2 s.
 The cluster is down to ash, chi and the witnesses. Chi takes the lead.
 The clients stop. 300 ms pass.
 Messages from chi to ash are lost. Messages from ash to chi are lost.

@@ -1,5 +1,6 @@
 # The panel elects ash, and then loses its disks. Chi, which was cut off and has not
 # yet stepped down, is the first to ask the new ones for their promise.
+The election timeout is 1.2 s.
 The cluster is down to ash, chi and the witnesses. Chi takes the lead.
 For 3 rolls of the dice:
 Messages from chi to everyone are lost. Messages from everyone to chi are lost.

@@ -1,6 +1,7 @@
 # Found by the Spin model. Chi stands and gets dal's vote. Dal forgets it, and the
 # old leader, sea, vouches for dal. If sea then completes chi's quorum, dal is clean
 # and free to elect another site in the same term.
+The election timeout is 1.2 s.
 Leadership moves for speed after 60 min.
 The cluster starts. Sea takes the lead.
 The clients stop. 300 ms pass. The disk of dal is backed up.

@@ -1,6 +1,7 @@
 # Found by the Spin model. Chi stands and gets dal's vote. Dal forgets it, and helps
 # the old leader, sea, to commit. Sea then resigns. If that freed ash to complete
 # chi's quorum, chi would lead without those entries.
+The election timeout is 1.2 s.
 Leadership moves for speed after 60 min.
 The cluster starts. Sea takes the lead.
 The clients stop. 300 ms pass. The disk of dal is backed up.

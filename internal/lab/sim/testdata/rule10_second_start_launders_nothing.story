@@ -10,7 +10,7 @@ Within 1 s, a change is half done. Within 1 s, chi knows the seating.
 Chi dies. The disk of ash is backed up.
 Messages flow again. Messages from the sites to the witnesses are lost.
 Within 4 s, there is a new election. 300 ms pass.
-Dal dies. Ash returns on the backup. Chi returns.
+Dal dies. Ash dies. 100 ms pass. Ash returns on the backup. Chi returns.
 Messages flow again. The clients carry on.
 
 Within 1 s, ash knows the seating.

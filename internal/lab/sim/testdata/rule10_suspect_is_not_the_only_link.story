@@ -1,5 +1,6 @@
 # Dal misses a second of writes, which only chi and ash have. Chi dies, and ash
 # returns from before them. Ash and dal are a majority, but must wait for chi.
+Either the election timeout is 1.2 s, or nothing happens.
 The cluster is down to ash, chi, dal and the witnesses. Chi takes the lead.
 Messages from chi to dal are lost. Probes from ash to dal are lost. 100 ms pass.
 The disk of ash is backed up.

@@ -1,5 +1,6 @@
 # The leader is cut off with writes in hand, and has not yet stepped down when its
 # successor is gone and that one's only voter returns from before the election.
+The election timeout is 1.2 s.
 The cluster is down to ash, chi, dal and the witnesses. Chi takes the lead.
 Each entry point sends a request every 20 ms. 300 ms pass.
 For 3 rolls of the dice:

@@ -1,5 +1,6 @@
 # Chi proposes to drop ash, but only nyc records that. Den and lax elect ash. Then
 # den returns from before the election, while chi still thinks that it leads.
+The election timeout is 1.2 s.
 The cluster is down to ash, chi and the witnesses. Chi takes the lead.
 The clients stop. 300 ms pass.
 For 3 rolls of the dice:

@@ -7,7 +7,7 @@ The clients stop. 300 ms pass. The disk of dal is backed up.
 Pre-votes from the sites but chi to everyone are lost. Messages from chi to sjc and sea are lost.
 Vote requests from chi to ash are held back.
 Messages from sea to ash and chi are lost.
-Sea is frozen. Either nothing happens, or ash restarts and then an operator looks at ash and then the operator vouches for ash.
+Sea is frozen. 50 ms pass. Either nothing happens, or ash restarts and then an operator looks at ash and then the operator vouches for ash.
 Within 3 s, chi stands for election. Within 100 ms, dal has voted for chi. 20 ms pass.
 
 Chi is frozen. Vote requests from chi to dal are lost. Dal returns on the backup.

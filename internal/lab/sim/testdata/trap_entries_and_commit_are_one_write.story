@@ -1,6 +1,7 @@
 # Five shrink to three. Ash learns that the change began from the very message that
 # ends it, and loses power after one write. Back under the set of five, it and the
 # two that were dropped would be a majority.
+The election timeout is 1.2 s.
 Leadership moves for speed after 60 min.
 The cluster starts. Chi takes the lead.
 For 4 rolls of the dice:

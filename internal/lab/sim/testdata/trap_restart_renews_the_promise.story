@@ -1,5 +1,6 @@
 # Ash hears no heartbeats and keeps standing. The three on whom the lease rests
 # restart together. They cannot remember their promise, so they make it again.
+The election timeout is 1.2 s.
 Leadership moves for speed after 60 min.
 The cluster starts. Chi takes the lead.
 The clients stop. 300 ms pass.

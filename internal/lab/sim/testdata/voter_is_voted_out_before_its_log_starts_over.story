@@ -1,6 +1,6 @@
 # A short absence is enough to fall off a short log. A snapshot would cut the voter's
 # stores off from its log, so it waits until the site has lost its vote.
-Logs keep only 8 entries.
+Logs keep only 4 entries.
 For every N of 3, 4 and 5:
 The cluster is down to N sites and three witnesses.
 Call one of the followers X.

@@ -1,5 +1,6 @@
 # Heartbeats of a leader that has resigned reach the panel late. They must not take
 # the place of its promise to the present one, which ash is waiting to see end.
+The election timeout is 1.2 s.
 Leadership moves for speed after 60 min.
 The cluster is down to ash, chi, dal, sjc and the witnesses. Ash takes the lead.
 Heartbeats from ash to the witnesses are held back. 200 ms pass.

@@ -11,5 +11,5 @@ Vote requests from the sites to the witnesses are held back.
 Pre-votes from the sites to the witnesses get through.
 Within 2 s, ash and chi stand for election.
 Vote requests from the sites to the witnesses get through.
-Within 3 s, there is a new election. 500 ms pass.
+Within 3 s, there is a new election. 1 s passes.
 The cluster recovers.
