@@ -23,3 +23,9 @@ The price is one SipHash for each transfer on the executor, and that the packing
 Its store would find no id, and every retry would be paid again. So folders and handshakes, which already carried the cluster's id, carry a fingerprint of the secret with it. A backup's manifest has the secret, and `init --restore` copies it.
 
 **Left over.** The secret cannot be changed, even by a restore. A SCAN's cursor shows the top bits of a plain key's hash, so a client can pick plain keys for one partition by trying 256 for each. That is no worse than one hot key, and ids cannot be scanned.
+
+## Fetches that nobody waits for
+
+The attack outlasted its client because nothing was ever called off. The leader repeated a slow fetch, the store queued each repeat, and a fetch that had gone to another site still ran at the first.
+We thought of giving each fetch a deadline, which needs no message. But the asker does not know in advance how long it will wait, and a fetch that needs longer than its deadline would never be done.
+So the asker cancels, a repeat joins its original, and a deadline remains only for an asker that has died. A store looks between the steps of a long fetch, and not only before it.

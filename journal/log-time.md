@@ -21,3 +21,15 @@ We first meant to run a log that is ahead 1% slow, until it was right again. But
 is simply kept. Its only cost is that later outages are undercounted by that much, which errs on the late side.
 
 **Left over.** If most clocks are wrong together, they are believed.
+
+## A read just after a deadline
+
+A read is evaluated at the time of the last released entry. On an idle cluster that is up to 25 ms old, so a client could set a key for 1 ms, sleep for 2, and read it. For the same reason a WATCH of a key that had
+just expired saw it expire afterwards, and failed its EXEC.
+
+- *Evaluate at the leader's present time.* It is free, and wrong. A PERSIST that was stamped before the deadline may not be released yet, so one read would find the key gone and the next would find it back.
+- *Tick faster.* It only narrows the gap, and an idle cluster pays for it.
+- *Ask again until the position has passed the deadline.* It takes two or three round trips, and spins where those are short.
+- *Do the read again in the stream*, where it is stamped like a write. Chosen. The leader sends its present time along with each read, and the gateway takes this way only if a key that the command names has its deadline between the two times.
+
+The reads that are in flight on that connection go with it, to keep their order. So a deep pipeline over keys that keep expiring has many of its reads logged. We have not measured that case.

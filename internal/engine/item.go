@@ -94,6 +94,29 @@ func (it item) at(now Time) item {
 	return it
 }
 
+// Outdated reports whether a read names a key that is alive in a view whose time is
+// at, and whose deadline has passed by the present. Such a view cannot answer it: the key
+// may have expired, or been given more time by a write that the view does not show yet.
+func Outdated(c Command, view View, at, present Time) bool {
+	if c.code().namespace(0) != NamespaceKey {
+		return false
+	}
+	o := c.unpack()
+	for o.keys.left > 0 {
+		key := o.keys.bytes()
+		record, _ := view.Lookup(key)
+		if it := decodeItem(key, record).at(at); it.live && it.deadline.passed(present) {
+			return true
+		}
+	}
+	for o.code == opExec && o.values.left > 0 {
+		if Outdated(Command{body: o.values.bytes()}, view, at, present) {
+			return true
+		}
+	}
+	return false
+}
+
 func (it item) due() Time {
 	if it.live {
 		return it.deadline.due()

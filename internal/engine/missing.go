@@ -102,12 +102,7 @@ func (s *shortfall) commands(cmds []Command) {
 
 func (s *shortfall) command(c Command) {
 	o := c.unpack()
-	switch {
-	case o.code == opMSet, o.code == opSet && !o.flags.has(setReads):
-		return
-	case o.code == opWatch:
-		// It needs no record. It asks for one because a position's time comes with it.
-		s.need(o.keys.bytes())
+	if o.code == opMSet || o.code == opSet && !o.flags.has(setReads) {
 		return
 	}
 	for o.keys.left > 0 {

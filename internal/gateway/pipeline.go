@@ -38,7 +38,7 @@ type pipeline struct {
 	chain       uint64  // of those, or zero if none can be deferred: see engine.Command.Chained
 	streamed    int     // unresolved tickets in the stream
 	writes      int     // those of them that write
-	streamUntil uint64  // requests before this one are, or are ahead of, a write
+	streamUntil uint64  // until the requests before this one are answered, all go in the stream
 	lastWrite   time.Duration
 	lastHeavy   time.Duration
 	heavyUntil  uint64        // requests before this one are, or are ahead of, a heavy read
@@ -111,7 +111,7 @@ func (p *pipeline) dispatch(r *request) bool {
 	if r.price.bytes == 0 {
 		p.quote(r)
 	}
-	streamed := r.write || p.next < p.streamUntil || p.writes > 0 || p.streamed > 0 && p.relay.now-p.lastWrite < returnToReadPath
+	streamed := r.write || p.requests.head < p.streamUntil || p.writes > 0 || p.streamed > 0 && p.relay.now-p.lastWrite < returnToReadPath
 	switch {
 	case r.scan != nil:
 		// A scan cannot travel in the stream, so it waits for all before it.
@@ -217,6 +217,13 @@ func (p *pipeline) rewind() {
 	p.epoch++
 	p.next, p.streamed, p.reading, p.flying, p.heavyUntil = p.requests.head, 0, 0, 0, 0
 	p.relay.touch(p)
+}
+
+// retime sends the reads that are on their way through the stream instead, where they
+// get the present time. The read path has only that of the last released entry.
+func (p *pipeline) retime(r *request) {
+	r.retimed, p.streamUntil = true, max(p.streamUntil, p.next)
+	p.rewind()
 }
 
 // complete takes the cluster's reply to a request.

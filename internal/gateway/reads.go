@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"math/rand/v2"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -243,11 +244,20 @@ func (s *reads) evaluate(a *attempt) {
 	s.failure = ""
 	a.evaluating = true
 	commands, records, last, replies := a.commands, a.records, a.last, make([]engine.Reply, len(a.tickets))
+	var outdated []int
 	s.aside(last.ID, func() {
 		for i, c := range commands {
 			replies[i] = engine.Evaluate(c, records, last.Time, last.Uptime)
+			if engine.Outdated(c, records, last.Time, last.Present) {
+				outdated = append(outdated, i)
+			}
 		}
 	}, func(a *attempt) {
+		for _, i := range outdated {
+			if t := a.tickets[i]; t.live() && !t.request().retimed {
+				t.pipeline.retime(t.request())
+			}
+		}
 		for i, t := range a.tickets {
 			if r := t.request(); r != nil {
 				if r.at = a.at; r.scan != nil {
@@ -317,9 +327,14 @@ func (s *reads) allowance() time.Duration {
 // the link is slow and not lossy, and asking again would only make it slower.
 func (s *reads) tick() {
 	s.window.tick(s.queued(), s.relay.limits.leastWindow, s.relay.now)
+	var givenUp []uint64 // stores may still be working on these
 	for n, now := s.attempts.head, s.relay.now; n < s.attempts.tail; n++ {
-		switch a := s.attempts.at(n); {
+		a := s.attempts.at(n)
+		unanswered := a.tickets != nil && a.last == nil
+		switch {
 		case a.tickets == nil:
+		case !slices.ContainsFunc(a.tickets, ticket.live):
+			s.end(a)
 		case a.retryAt != 0 && now >= a.retryAt:
 			s.retry(a, 0)
 		case now >= max(a.sentAt, s.moved)+a.patience+s.allowance():
@@ -333,6 +348,12 @@ func (s *reads) tick() {
 		case a.last != nil && now >= s.askedAt+confirm.AskAgain && s.relay.leader.known():
 			s.ask()
 		}
+		if unanswered && a.tickets == nil {
+			givenUp = append(givenUp, s.firstID+n)
+		}
+	}
+	if givenUp != nil && s.relay.leader.known() {
+		s.relay.network.Send(s.relay.leader.log, transport.Reads, wire.Encode(&wire.Cancel{IDs: givenUp}))
 	}
 	s.trim()
 	s.dropLapsed()

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"holdout/internal/cluster"
 	"holdout/internal/engine"
@@ -188,4 +189,38 @@ func TestScanVisitsEveryLiveKeyOnce(t *testing.T) {
 		t.Fatalf("got %v", got)
 	}
 	c.send("SET z v", "SCAN 0 MATCH z COUNT 1000", "DEL z").expect("OK", "[0 [z]]", "1")
+}
+
+// The last entry is older than the key's deadline, and the present is not.
+func TestAKeyIsNeverReadAfterItHasExpired(t *testing.T) {
+	w := newWorld(t)
+	c := w.connect()
+	expire := func() {
+		c.send("SET other 1", "SET k v PX 5").expect("OK", "OK")
+		w.do(func() { w.idle = 10 * time.Millisecond })
+	}
+	expire()
+	c.send("GET other", "EXISTS other k", "GET other").expect("1", "1", "1")
+	expire()
+	c.send("MULTI", "EXISTS k", "EXEC").expect("OK", "QUEUED", "[0]")
+	expire()
+	c.send("WATCH other k").expect("OK") // a key that had expired already has not changed
+	c.send("MULTI", "SET other 2", "EXEC").expect("OK", "QUEUED", "[OK]")
+
+	expire()
+	logged := commandsIn(seen[*wire.Batch](w))
+	c.send("GET other").expect("1")
+	if commandsIn(seen[*wire.Batch](w)) != logged {
+		t.Fatal("a read of another key went through the stream")
+	}
+}
+
+func TestAReadThatIsGivenUpIsCancelled(t *testing.T) {
+	w := newWorld(t)
+	w.direct(every[*wire.Read](drop))
+	w.connect().send("GET k")
+	w.await("a cancellation", func() bool { return len(seen[*wire.Cancel](w)) > 0 })
+	if read, cancel := seen[*wire.Read](w)[0], seen[*wire.Cancel](w)[0]; cancel.IDs[0] != read.ID {
+		t.Fatalf("read %d was given up, and %v cancelled", read.ID, cancel.IDs)
+	}
 }

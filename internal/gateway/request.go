@@ -32,6 +32,7 @@ type request struct {
 
 	sent    bool // a batch that holds it has left the gateway
 	reading bool // it is on the read path
+	retimed bool // it has been sent to the stream, to learn whether a key has expired
 	done    bool
 	reply   engine.Reply
 	size    int          // of the reply
@@ -39,7 +40,7 @@ type request struct {
 }
 
 // ticket is how a batch or a read refers to a request. It lapses when the
-// request is answered or taken back, so nothing need ever be called off.
+// request is answered or taken back.
 type ticket struct {
 	pipeline *pipeline
 	number   uint64
@@ -56,6 +57,8 @@ func (t ticket) request() *request {
 	}
 	return nil
 }
+
+func (t ticket) live() bool { return t.request() != nil }
 
 // resolve notes that the stream will not execute the ticket's command from now on.
 func (t ticket) resolve() {

@@ -41,6 +41,7 @@ type world struct {
 	leader   cluster.Process
 	term     voting.Term
 	refusal  string
+	idle     time.Duration // since the last entry
 	executor *engine.Executor
 	history  history
 	script   func(parcel) fate
@@ -213,8 +214,10 @@ func (w *world) serve(self cluster.Process, message wire.Message) {
 		w.history.add(w.executor.Finish())
 		w.send(self, transport.Bulk, &wire.Registered{Nonce: m.Nonce, Stream: stream})
 	case *wire.Batch:
+		w.executor.Advance(w.present())
 		replies, outcome := w.executor.RunBatch(engine.Batch(*m))
 		w.history.add(w.executor.Finish())
+		w.idle = 0
 		if outcome != engine.Early && outcome != engine.Confirmed {
 			w.send(self, transport.Bulk.Or(m.Heavy), &wire.Replies{Stream: m.Stream, Number: m.Number, Replies: replies, Forgotten: outcome == engine.Forgotten})
 		}
@@ -222,6 +225,8 @@ func (w *world) serve(self cluster.Process, message wire.Message) {
 		w.fetch(m)
 	}
 }
+
+func (w *world) present() engine.Time { return w.executor.Time() + engine.Time(w.idle) }
 
 func (w *world) fetch(m *wire.Read) {
 	at := w.history.last()
@@ -235,6 +240,7 @@ func (w *world) fetch(m *wire.Read) {
 		answers[0] = w.history.page(m.Scan)
 	}
 	for n, a := range answers {
+		a.Present = w.present()
 		if a.ID, a.At, a.Term, a.Time = m.ID, at, m.Term, w.history.times[at]; len(a.Slots) > 0 || m.Scan != nil && n == 0 {
 			w.send(cluster.StoreAt("ash", n), transport.Reads.Or(m.Heavy), &a)
 		}

@@ -47,6 +47,8 @@ func (s *Server) handle(from cluster.Process, frame []byte) {
 		s.onConfirm(from, m)
 	case *wire.Attested:
 		s.rounds.Receive(from, m)
+	case *wire.Cancel:
+		s.onCancel(from, m)
 	case *wire.Hello:
 		s.observeClock(from, m.Wall)
 		s.onHello(from, m)

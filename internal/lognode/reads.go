@@ -2,6 +2,7 @@ package lognode
 
 import (
 	"math/rand/v2"
+	"slices"
 
 	"holdout/internal/cluster"
 	"holdout/internal/lognode/copies"
@@ -19,6 +20,7 @@ func (s *Server) onRead(from cluster.Process, read *wire.Read) {
 		_, changed := s.voter.watch()
 		if at, err := s.voter.vouchForRead(); err == nil && at.Term == read.Term {
 			for store, fetch := range routeRead(s.stores.routes.Load().ForRead(rand.Float64()), from, read, at.Index) {
+				fetch.Present = r.present()
 				send(s.net, store, transport.Reads.Or(read.Heavy), fetch)
 			}
 			return
@@ -29,6 +31,17 @@ func (s *Server) onRead(from cluster.Process, read *wire.Read) {
 		}
 	}
 	s.tellStanding(from)
+}
+
+// onCancel passes a gateway's word on to the stores that reads are usually sent to.
+// A read that spilled over to another store runs its course.
+func (s *Server) onCancel(from cluster.Process, cancel *wire.Cancel) {
+	cancel.Asker = from
+	stores := slices.Concat(s.layout.Current().Stores(s.site), s.stores.routes.Load().Stores)
+	slices.Sort(stores)
+	for _, store := range slices.Compact(stores) {
+		send(s.net, store, transport.Reads, cancel)
+	}
 }
 
 // onConfirm answers at once, whatever the disk or the sequencer is doing.

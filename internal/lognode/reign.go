@@ -38,6 +38,7 @@ type reign struct {
 	gathered <-chan time.Time
 	writable bool // as the gateways were last told
 
+	timeOffset     atomic.Int64 // the log's time less the monotonic clock, as of the last step
 	releasedWrites atomic.Uint64
 	transit        transit
 
@@ -98,6 +99,7 @@ func (s *Server) lead(ctx context.Context, term voting.Term) error {
 		tasks.Go(r.steward)
 		tasks.Go(func() { s.scrubber.Run(ctx) })
 		r.serve(ctx, seq)
+		seq.Close()
 	}
 
 	s.reign.Store(nil)
@@ -232,11 +234,18 @@ func (r *reign) conditions(p progress) sequencer.Conditions {
 	s := r.server
 	now := s.clock.Monotonic()
 	agreed := s.clocks.Agreed(now, engine.TimeOf(s.clock.Wall()))
+	logTime := r.pace.Advance(now, agreed)
+	r.timeOffset.Store(int64(logTime) - int64(now))
 	return sequencer.Conditions{
-		Now: now, LogTime: r.pace.Advance(now, agreed), Routes: s.stores.routes.Load(),
+		Now: now, LogTime: logTime, Routes: s.stores.routes.Load(),
 		Released: p.released.Index, Admitted: p.refusal == "", Frozen: p.fullLogs != 0,
 		Gathering: r.gathered != nil, Writable: r.writable && s.audience.hears(now, r.host),
 	}
+}
+
+// present is the log's time now, which is later than that of any released entry.
+func (r *reign) present() engine.Time {
+	return engine.Time(r.timeOffset.Load() + int64(r.server.clock.Monotonic()))
 }
 
 // Propose implements sequencer.World.
@@ -267,6 +276,8 @@ func (r *reign) Send(to cluster.Process, m wire.Message) {
 	switch m := m.(type) {
 	case *wire.Fetch:
 		m.ReplyTo, lane = r.server.self, lane.Or(m.Heavy)
+	case *wire.Cancel:
+		m.Asker = r.server.self
 	case *wire.Replies:
 		lane = lane.Or(m.Heavy)
 	}

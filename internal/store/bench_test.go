@@ -104,7 +104,7 @@ func BenchmarkFetch(b *testing.B) {
 					for i := range f.Keys {
 						f.Keys[i] = draw()
 					}
-					if _, err := r.read(&f, func() {}); err != nil {
+					if _, err := r.read(&f, goOn); err != nil {
 						b.Error(err)
 					}
 				}

@@ -40,7 +40,7 @@ func TestALargeValueIsNeitherSentNorReadForItsLength(t *testing.T) {
 			t.Fatal(err)
 		}
 		ask.Limits = nil
-		if _, err := v.lookUp(&ask, func() {}); err != nil || v.disk.Stats().ForwardSeekCount[0] > 0 {
+		if _, err := v.lookUp(&ask, goOn); err != nil || v.disk.Stats().ForwardSeekCount[0] > 0 {
 			t.Errorf("the head of %.10s was looked for on the disk; error %v", name, err)
 		}
 		v.close()

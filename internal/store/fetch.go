@@ -32,7 +32,13 @@ type waitingFetch struct {
 	deadline time.Duration
 }
 
+// longestRepeat covers the pauses between a leader's repeats of one fetch.
+const longestRepeat = 3 * time.Second
+
 func (s *Server) admit(f *wire.Fetch) {
+	if !s.wanted.add(f, s.clock.Monotonic()+max(s.layout.Current().Settings.CommandDeadline, longestRepeat)) {
+		return
+	}
 	r, err := s.serving()
 	if err != nil {
 		s.refuseFetch(f, err)
@@ -92,27 +98,20 @@ func (s *Server) queueFetch(f *wire.Fetch) {
 }
 
 func (s *Server) answerFetches(ctx context.Context, worker int) {
-	onward := func() { s.working.begin(worker, s.clock.Monotonic()) }
 	for f := s.nextFetch(ctx); f != nil; f = s.nextFetch(ctx) {
 		now := s.clock.Monotonic()
 		s.fetchedAt.Store(int64(now))
-		s.working.begin(worker, now)
-		s.answerFetch(f, onward)
-		s.working.end(worker)
+		s.answerFetch(f, worker)
 		s.bookFetch(f, s.clock.Monotonic()-now)
 	}
 }
 
 // answerHeavyFetches is the only worker that takes those, so they cannot hold up any other.
 func (s *Server) answerHeavyFetches(ctx context.Context) {
-	const worker = maxFetchWorkers
-	onward := func() { s.working.begin(worker, s.clock.Monotonic()) }
 	for {
 		select {
 		case f := <-s.heavyFetches:
-			onward()
-			s.answerFetch(f, onward)
-			s.working.end(worker)
+			s.answerFetch(f, maxFetchWorkers)
 		case <-ctx.Done():
 			return
 		}
@@ -148,9 +147,18 @@ func (s *Server) nextFetch(ctx context.Context) (f *wire.Fetch) {
 	return f
 }
 
-func (s *Server) answerFetch(f *wire.Fetch, onward func()) {
+func (s *Server) answerFetch(f *wire.Fetch, worker int) {
+	defer s.working.end(worker)
+	onward := func() error {
+		now := s.clock.Monotonic()
+		s.working.begin(worker, now)
+		return s.wanted.check(f, now)
+	}
 	var answer *wire.Fetched
 	r, err := s.serving()
+	if err == nil {
+		err = onward()
+	}
 	if err == nil {
 		answer, err = r.read(f, onward)
 	}
@@ -158,12 +166,14 @@ func (s *Server) answerFetch(f *wire.Fetch, onward func()) {
 		s.refuseFetch(f, err)
 		return
 	}
+	s.wanted.remove(f.ReplyTo, f.ID)
 	s.counts.fetches.Add(1)
 	s.counts.keysRead.Add(uint64(len(answer.Values)))
 	s.network.Send(f.ReplyTo, transport.Reads.Or(f.Heavy), wire.Encode(answer))
 }
 
 func (s *Server) refuseFetch(f *wire.Fetch, why error) {
+	s.wanted.remove(f.ReplyTo, f.ID)
 	s.counts.refusals.Add(1)
 	failure := &wire.Fetched{ID: f.ID, Failure: fmt.Sprintf("%s: %v", s.self, why)}
 	s.network.Send(f.ReplyTo, transport.Reads, wire.Encode(failure))

@@ -119,7 +119,7 @@ func FuzzFiles(f *testing.F) {
 		if err == nil {
 			defer r.close(false)
 			var answer *wire.Fetched
-			if answer, err = r.read(&wire.Fetch{Keys: universe}, func() {}); err == nil {
+			if answer, err = r.read(&wire.Fetch{Keys: universe}, goOn); err == nil {
 				err = h.mismatch(universe, answer)
 			}
 		}

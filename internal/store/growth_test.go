@@ -126,7 +126,7 @@ func (g *growth) ask(ids int, stored bool) {
 			}
 			f.Keys[i] = appendNthID(f.Keys[i][:0], n)
 		}
-		answer, err := g.replica.read(&f, func() {})
+		answer, err := g.replica.read(&f, goOn)
 		if err != nil {
 			g.Fatal(err)
 		}

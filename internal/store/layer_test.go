@@ -86,7 +86,7 @@ func TestAScanLooksAtNoVersionOfAnAccount(t *testing.T) {
 func BenchmarkScanPastAPeakWindow(b *testing.B) {
 	r := peakWindow(b, 2000)
 	for b.Loop() {
-		if _, err := r.read(&wire.Fetch{Scan: &wire.Scan{Limit: 10}}, func() {}); err != nil {
+		if _, err := r.read(&wire.Fetch{Scan: &wire.Scan{Limit: 10}}, goOn); err != nil {
 			b.Fatal(err)
 		}
 	}

@@ -76,7 +76,7 @@ func (s *shuffle) probe(store *running, p cluster.Partition, back voting.Index) 
 	}
 	at := max(r.applied().Index, back) - back
 	keys := slices.DeleteFunc(slices.Concat(s.plain, s.keys), func(key []byte) bool { return cluster.PartitionOf(cluster.KnownSecret, key) != p })
-	answer, err := r.read(&wire.Fetch{At: at, Exact: back > 0, Keys: keys}, func() {})
+	answer, err := r.read(&wire.Fetch{At: at, Exact: back > 0, Keys: keys}, goOn)
 	if err != nil {
 		return false
 	}

@@ -127,7 +127,7 @@ func (p *peak) read() {
 	for i := range f.Keys {
 		f.Keys[i] = p.key(rand.IntN(*peakAccounts))
 	}
-	if answer, err := p.replica.read(&f, func() {}); err != nil || answer.Values[0] == nil {
+	if answer, err := p.replica.read(&f, goOn); err != nil || answer.Values[0] == nil {
 		p.Fatalf("%q is missing: %v", f.Keys[0], err)
 	}
 }

@@ -21,8 +21,8 @@ const (
 )
 
 // read answers a Fetch whose index has been applied. It calls onward after each
-// readsPerStep keys that it had to look for on disk.
-func (r *replica) read(f *wire.Fetch, onward func()) (*wire.Fetched, error) {
+// readsPerStep keys that it had to look for on disk, and gives up if that fails.
+func (r *replica) read(f *wire.Fetch, onward func() error) (*wire.Fetched, error) {
 	if !r.asked.Load() {
 		r.asked.Store(true)
 	}
@@ -40,7 +40,7 @@ func (r *replica) read(f *wire.Fetch, onward func()) (*wire.Fetched, error) {
 		return nil, errBehind(v.at.Index, f.At)
 	}
 
-	answer := &wire.Fetched{ID: f.ID, At: v.at.Index, Term: v.at.Term, Time: v.at.time, Uptime: v.at.uptime}
+	answer := &wire.Fetched{ID: f.ID, At: v.at.Index, Term: v.at.Term, Time: v.at.time, Uptime: v.at.uptime, Present: f.Present}
 	if f.Scan != nil {
 		return answer, v.scan(f, answer)
 	}
@@ -58,7 +58,7 @@ func errNotOwned(p cluster.Partition) error {
 }
 
 // lookUp reads keys, and gives up once their values pass maxFetchedBytes.
-func (v *view) lookUp(f *wire.Fetch, onward func()) ([][]byte, error) {
+func (v *view) lookUp(f *wire.Fetch, onward func() error) ([][]byte, error) {
 	type miss struct {
 		path []byte
 		slot int
@@ -98,7 +98,9 @@ func (v *view) lookUp(f *wire.Fetch, onward func()) ([][]byte, error) {
 	reads := 0 // of blocks, in this step
 	for _, m := range misses {
 		if reads >= readsPerStep {
-			onward()
+			if err := onward(); err != nil {
+				return nil, err
+			}
 			reads = 0
 		}
 		r, err := v.stored(m.path)

@@ -274,3 +274,5 @@ func (s *running) crashAfterFlush() *vfs.MemFS {
 	s.awaitFlushed(s.log.last())
 	return s.crash()
 }
+
+func goOn() error { return nil }

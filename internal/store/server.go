@@ -61,6 +61,7 @@ type Server struct {
 	prefetches                   chan *wire.Fetch // of the leader, for writes
 	heavyFetches                 chan *wire.Fetch // of either kind
 	waiting                      waitingRoom
+	wanted                       wanted
 	readShare                    readShare
 	queuedSince                  atomic.Int64 // when a read last found none before it
 	nominations, holdNominations chan nomination
@@ -202,6 +203,8 @@ func (s *Server) receive(ctx context.Context, from cluster.Process, frame []byte
 		if from == s.ownLog() {
 			s.queueApply(ctx, m)
 		}
+	case *wire.Cancel:
+		s.wanted.remove(m.Asker, m.IDs...)
 	case *wire.Fetch:
 		if m.ReplyTo == "" {
 			m.ReplyTo = from

@@ -76,13 +76,15 @@ func (s *idSearch) add(key []byte, hash uint64, slot, keys int) {
 
 // findSettled fills in the values of the ids that are settled. They are too
 // small to count towards the size of an answer.
-func (v *view) findSettled(s idSearch, values [][]byte, onward func()) error {
+func (v *view) findSettled(s idSearch, values [][]byte, onward func() error) error {
 	for some := range slices.Chunk(s.queries, readsPerStep) {
 		if err := v.settled.Find(some, int64(v.at.uptime)); err != nil {
 			return v.replica.check(err)
 		}
 		if len(some) == readsPerStep {
-			onward()
+			if err := onward(); err != nil {
+				return err
+			}
 		}
 	}
 	for i, q := range s.queries {

@@ -156,7 +156,7 @@ func TestAnIDIsKeptForThePositionsThatCanStillBeRead(t *testing.T) {
 		t.Fatal(err)
 	}
 	for at, found := range map[voting.Index]bool{posted: true, l.last(): false} {
-		answer, err := db.read(&wire.Fetch{At: at, Exact: true, Keys: l.keys}, func() {})
+		answer, err := db.read(&wire.Fetch{At: at, Exact: true, Keys: l.keys}, goOn)
 		if err != nil || (answer.Values[0] != nil) != found {
 			t.Fatalf("at index %d: %+v, %v", at, answer, err)
 		}

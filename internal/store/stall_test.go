@@ -52,7 +52,7 @@ func TestAWideColdReadShowsThatItGoesOn(t *testing.T) {
 			keys = append(keys, fmt.Append([]byte{namespace}, n))
 		}
 		steps := 0
-		if _, err := r.read(&wire.Fetch{Keys: keys}, func() { steps++ }); err != nil || steps < 10 {
+		if _, err := r.read(&wire.Fetch{Keys: keys}, func() error { steps++; return nil }); err != nil || steps < 10 {
 			t.Errorf("%d keys of namespace %c were read in %d steps: %v", len(keys), namespace, steps, err)
 		}
 	}

@@ -141,6 +141,7 @@ func (m *Fetch) append(b []byte) []byte {
 	b = codec.AppendUint(b, m.ID)
 	b = codec.AppendBytes(b, m.ReplyTo)
 	b = codec.AppendUint(b, m.At)
+	b = codec.AppendInt(b, m.Present)
 	b = codec.AppendBool(b, m.Exact)
 	b = appendKeys(b, m.Keys)
 	b = appendList(b, m.Slots, codec.AppendUint[uint32])
@@ -152,11 +153,20 @@ func (m *Fetch) read(r *codec.Reader) {
 	m.ID = r.Uint()
 	m.ReplyTo = cluster.Process(r.Text())
 	m.At = voting.Index(r.Uint())
+	m.Present = engine.Time(r.Int())
 	m.Exact = r.Bool()
 	m.Keys = readKeys(r)
 	m.Slots = readList(r, readSlot)
 	m.Scan = readScan(r)
 	m.Abridge, m.Limits, m.Heavy = r.Bool(), readList(r, readSlot), r.Bool()
+}
+
+func (m *Cancel) append(b []byte) []byte {
+	return appendList(codec.AppendBytes(b, m.Asker), m.IDs, codec.AppendUint[uint64])
+}
+
+func (m *Cancel) read(r *codec.Reader) {
+	m.Asker, m.IDs = cluster.Process(r.Text()), readList(r, (*codec.Reader).Uint)
 }
 
 func (m *Fetched) append(b []byte) []byte {
@@ -167,6 +177,7 @@ func (m *Fetched) append(b []byte) []byte {
 	b = codec.AppendUint(b, m.Term)
 	b = codec.AppendInt(b, m.Time)
 	b = codec.AppendInt(b, m.Uptime)
+	b = codec.AppendInt(b, m.Present)
 	b = appendList(b, m.Slots, codec.AppendUint[uint32])
 	b = appendList(makeRoom(b, m.Values), m.Values, appendValue)
 	b = appendKeys(b, m.Keys)
@@ -181,6 +192,7 @@ func (m *Fetched) read(r *codec.Reader) {
 	m.Term = voting.Term(r.Uint())
 	m.Time = engine.Time(r.Int())
 	m.Uptime = engine.Uptime(r.Int())
+	m.Present = engine.Time(r.Int())
 	m.Slots = readList(r, readSlot)
 	m.Values = readList(r, readValue)
 	m.Keys = readKeys(r)

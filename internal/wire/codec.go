@@ -40,6 +40,7 @@ const (
 	tagSounding
 	tagConfirm
 	tagAttested
+	tagCancel
 )
 
 var blanks = [...]func() Message{
@@ -56,6 +57,7 @@ var blanks = [...]func() Message{
 	tagApply:      func() Message { return new(Apply) },
 	tagReport:     func() Message { return new(Report) },
 	tagNominate:   func() Message { return new(Nominate) },
+	tagCancel:     func() Message { return new(Cancel) },
 	tagNominees:   func() Message { return new(Nominees) },
 	tagRecall:     func() Message { return new(Recall) },
 	tagMilestones: func() Message { return new(Milestones) },
@@ -80,6 +82,7 @@ func (*Fetched) tag() tag    { return tagFetched }
 func (*Apply) tag() tag      { return tagApply }
 func (*Report) tag() tag     { return tagReport }
 func (*Nominate) tag() tag   { return tagNominate }
+func (*Cancel) tag() tag     { return tagCancel }
 func (*Nominees) tag() tag   { return tagNominees }
 func (*Recall) tag() tag     { return tagRecall }
 func (*Milestones) tag() tag { return tagMilestones }

@@ -124,6 +124,8 @@ type Fetch struct {
 	Abridge bool
 	Limits  []uint32
 	Heavy   bool // as in Read
+	// Present is the time that the leader would have stamped on a write instead of this read. It is returned as it is.
+	Present engine.Time
 }
 
 // Limit is the longest value that is wanted for key number i.
@@ -137,6 +139,13 @@ func (m *Fetch) Limit(i int) int {
 	return 0
 }
 
+// Cancel says that nobody waits for some fetches any more. A gateway sends it to
+// the leader, which alone knows the stores, and the leader passes it on.
+type Cancel struct {
+	Asker cluster.Process // the fetches' ReplyTo; the leader fills it in
+	IDs   []uint64
+}
+
 // Fetched answers a Fetch. A leader that cannot route a Read sends a Failure too.
 type Fetched struct {
 	ID       uint64
@@ -146,6 +155,7 @@ type Fetched struct {
 	Term     voting.Term   // of the entry at At
 	Time     engine.Time   // the log's time at At
 	Uptime   engine.Uptime // likewise
+	Present  engine.Time   // as in the Fetch
 	Slots    []uint32
 	Values   [][]byte // nil for an absent key
 	Keys     [][]byte // of a Scan, one for each value

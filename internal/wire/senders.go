@@ -42,6 +42,7 @@ var routes = [len(blanks)][]route{
 	tagReplies:    {logToGateway},
 	tagRead:       {gatewayToLog},
 	tagFetch:      {logToStore},
+	tagCancel:     {gatewayToLog, logToStore},
 	tagFetched:    {storeToLog, storeToGateway, logToGateway},
 	tagApply:      {logToOwnStore},
 	tagReport:     {storeToLog},

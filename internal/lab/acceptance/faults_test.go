@@ -224,6 +224,17 @@ func TestOneWrongClockExpiresNothing(t *testing.T) {
 	expect(t, client, "CAPTURE long", "5")
 }
 
+// An idle log's time moves only every 25 ms, and a read must not go by that.
+func TestAnIdleClusterShowsNoExpiredKey(t *testing.T) {
+	t.Parallel()
+	client := demotest.Start(t, "--no-delay", "--stores", "1").Client("nyc")
+	for range 20 {
+		expect(t, client, "SET brief v PX 1", "OK")
+		time.Sleep(3 * time.Millisecond)
+		expect(t, client, "EXISTS brief", 0)
+	}
+}
+
 func TestClockStepsAddUpAndLast(t *testing.T) {
 	t.Parallel()
 	d := demotest.Start(t, "--no-delay", "--stores", "1")

@@ -114,12 +114,26 @@ func (s *Sequencer) chaseFetches() {
 		waited := s.now.Now - f.sentAt
 		rerouted := s.now.Routes.StoreOfKey(f.request.Keys[0]) != f.store
 		switch {
-		case f.failed || rerouted && waited >= rerouteAfter:
+		case f.failed:
+			s.closeFetch(f)
+		case rerouted && waited >= rerouteAfter:
+			s.cancel(f)
 			s.closeFetch(f)
 		case waited >= f.patience && !s.stillComing(f):
 			f.sentAt, f.patience = s.now.Now, min(2*f.patience, lastPatience)
 			s.world.Send(f.store, f.request)
 		}
+	}
+}
+
+func (s *Sequencer) cancel(f *fetch) {
+	s.world.Send(f.store, &wire.Cancel{IDs: []uint64{f.request.ID}})
+}
+
+// Close cancels the fetches that are under way, at the end of the term.
+func (s *Sequencer) Close() {
+	for _, id := range slices.Sorted(maps.Keys(s.fetches)) {
+		s.cancel(s.fetches[id])
 	}
 }
 

@@ -2,6 +2,7 @@ package sequencer
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -135,4 +136,22 @@ func TestSlowStoreIsNotFlooded(t *testing.T) {
 		}
 	}
 	s.want(s.replyTo(last), 1)
+}
+
+func TestFetchesThatNobodyWaitsForAreCancelled(t *testing.T) {
+	r := newRig(t, noCache)
+	s := r.register()
+	r.deadSite = "chi"
+	s.send(s.batch("INCR a"))
+	first := r.questions[0].message.(*wire.Fetch).ID
+	for range time.Second / TickEvery {
+		r.tick()
+	}
+	if !slices.Contains(r.cancelled, first) {
+		t.Fatalf("fetch %d went to another site, and %v were cancelled", first, r.cancelled)
+	}
+	r.cancelled = nil
+	if r.seq.Close(); len(r.cancelled) == 0 {
+		t.Fatal("the end of the term cancelled nothing")
+	}
 }

@@ -42,6 +42,7 @@ type rig struct {
 	questions  []answer // to stores, not yet answered
 	replies    []*wire.Replies
 	registered []engine.StreamID
+	cancelled  []uint64
 }
 
 func newRig(t testing.TB, tune ...func(*Limits)) *rig {
@@ -89,6 +90,8 @@ func (r *rig) Send(to cluster.Process, m wire.Message) {
 	switch m := m.(type) {
 	case *wire.Replies:
 		r.replies = append(r.replies, m)
+	case *wire.Cancel:
+		r.cancelled = append(r.cancelled, m.IDs...)
 	case *wire.Registered:
 		r.registered = append(r.registered, m.Stream)
 	default:

@@ -1,0 +1,51 @@
+package store
+
+import (
+	"testing"
+	"time"
+
+	"holdout/internal/engine"
+	"holdout/internal/wire"
+)
+
+func TestARepeatedFetchIsDoneOnceAndACancelledOneNever(t *testing.T) {
+	r := newRig(t)
+	r.tuning.fetchWait = time.Hour
+	s := r.start("one/store-0")
+	at := r.churn(5) + 1 // they wait for this
+	repeated, cancelled := wire.Fetch{At: at, Keys: universe}, wire.Fetch{At: at, Keys: universe}
+	answer := s.ask(repeated)
+	repeated.ID, repeated.ReplyTo = s.log.ids.Load(), s.ownLog()
+	s.send(&repeated)
+	refusal := s.ask(cancelled)
+	s.send(&wire.Cancel{Asker: s.ownLog(), IDs: []uint64{s.log.ids.Load()}})
+	s.fetch(wire.Fetch{}) // it follows them on their connection
+	before := s.counts.keysRead.Load()
+
+	r.churn(1)
+	if m := <-answer; m.Failure != "" {
+		t.Fatal(m.Failure)
+	}
+	if m := <-refusal; m.Failure == "" {
+		t.Fatal("the cancelled fetch was answered")
+	}
+	s.stop()
+	if read := s.counts.keysRead.Load() - before; read != uint64(len(universe)) || len(s.wanted.fetches) > 0 {
+		t.Fatalf("read %d keys for a fetch of %d, and %d fetches are left", read, len(universe), len(s.wanted.fetches))
+	}
+}
+
+func TestALongFetchStopsOnceItIsUnwanted(t *testing.T) {
+	r := newRig(t)
+	s := r.start("one/store-0")
+	s.await(r.churn(1))
+	for _, namespace := range []byte{engine.NamespaceID, engine.NamespaceStream} { // neither is cached
+		var f wire.Fetch
+		for i := range 4 * readsPerStep {
+			f.Keys = append(f.Keys, key(namespace, i))
+		}
+		if _, err := s.replica.Load().read(&f, func() error { return errUnwanted }); err != errUnwanted {
+			t.Errorf("namespace %c: %v", namespace, err)
+		}
+	}
+}
