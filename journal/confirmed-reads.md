@@ -25,7 +25,8 @@ One 32-core virtual machine (AMD EPYC) held everything. Each design ran three ti
 
     HOLDOUT_READS=lease bench/measure --pipeline --day 0 --accounts 2000000 --writes 150000 --reads 600000 --duration 12s
 
-Latencies are in ms, run by run. The host was busy during the first two runs of each design: the machine's CPUs waited 11 to 86 s for it, against 5 s in the last runs of three of the designs.
+Latencies are in ms, run by run. The host was busy during the first two runs of each design. For the lease and the two rejected designs together, the machine's CPUs
+waited 79, 86 and 5 s for it; for the design that we kept, which ran for a third as long, 12, 18 and 11 s.
 
 | | floor at nyc | read p50 at nyc | read p99 at nyc | at den | at lax | write p99 at nyc | cores in all |
 |---|---|---|---|---|---|---|---|
@@ -37,7 +38,7 @@ Latencies are in ms, run by run. The host was busy during the first two runs of 
 So the median read takes 18 ms longer at nyc, 6 ms at den, and under 1 ms longer at lax, where the leader is further than the quorum. The p99 was 12 to 28 ms over the new floor: within the
 aim of 25 at nyc and den in all three runs, and at lax only in the calm one (+28, +26, +15).
 
-Rounds cost 1.2 to 2 cores at the peak, of which half a core is the demo's link simulator. We had guessed half as much: a message costs far more than the tally. On the busy host the writes' p99
+Rounds cost 1.2 to 2 cores at the peak, of which half a core is the demo's link simulator. On the busy host the writes' p99
 was worse with confirmed reads than with the lease, which would follow from having fewer cores to spare. In the calm runs it was the same. These runs cannot tell that from the host's own noise.
 
 ## Trying to win the time back
