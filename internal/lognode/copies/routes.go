@@ -64,6 +64,7 @@ func (t *Table) Routes(now voting.Time, previous *Routes) *Routes {
 
 // chooser picks a store for one partition after another.
 type chooser struct {
+	now     voting.Time
 	serving []*store // the furthest first
 	own     []candidate
 }
@@ -78,7 +79,7 @@ type candidate struct {
 }
 
 func newChooser(now voting.Time, t *Table) *chooser {
-	c := &chooser{serving: serving(now, t.all)}
+	c := &chooser{now: now, serving: serving(now, t.all)}
 	slices.SortStableFunc(c.serving, func(a, b *store) int { return cmp.Compare(b.report.Time, a.report.Time) })
 	for _, s := range serving(now, t.own()) {
 		stays := s.report.Serves.Intersect(s.layout.Goal())
@@ -96,7 +97,9 @@ func (c *chooser) choose(p cluster.Partition, incumbent *store) *store {
 		return nil
 	}
 	best := c.serving[furthest]
-	current := func(s *store) bool { return s.report.Serves.Has(p) && s.report.Time+switchMargin >= best.report.Time }
+	current := func(s *store) bool {
+		return s.report.Serves.Has(p) && s.report.Time+switchMargin >= best.report.Time && !s.quiet(c.now)
+	}
 	if s := c.leastLoaded(p, current); s != nil {
 		return s
 	}
@@ -107,6 +110,9 @@ func (c *chooser) choose(p cluster.Partition, incumbent *store) *store {
 	}
 	if slices.Contains(c.serving, incumbent) && current(incumbent) {
 		return incumbent
+	}
+	if heard := slices.IndexFunc(c.serving, current); heard >= 0 {
+		return c.serving[heard]
 	}
 	return best
 }

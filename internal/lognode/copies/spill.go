@@ -60,7 +60,7 @@ func (t *Table) routesWithin(site []*store, now voting.Time, furthest engine.Tim
 	r, missing := &Routes{secret: t.secret}, cluster.AllPartitions()
 	for _, s := range serving(now, site) {
 		staying := s.report.Serves.Intersect(s.layout.Goal()).Intersect(missing)
-		if s.report.Full || s.report.Time+engine.Time(now-s.heardAt)+spillLag < furthest || staying.Len() == 0 {
+		if s.report.Full || s.quiet(now) || s.report.Time+engine.Time(now-s.heardAt)+spillLag < furthest || staying.Len() == 0 {
 			continue
 		}
 		for p := range staying.All() {

@@ -54,3 +54,23 @@ func TestReadsSpillOverOnlyAsFarAsTheOwnStoresAreFull(t *testing.T) {
 		}
 	}
 }
+
+// A new leader's stores are full with the backlog, and those of the dead leader were the furthest along.
+func TestNoReadGoesToASiteThatHasJustFallenSilent(t *testing.T) {
+	table := newTable()
+	full := at(1000)
+	full.Full = true
+	died := hear(table, nil, reports{"ash/store-0": at(1050), "ash/store-1": at(1050)})
+	var routes *Routes
+	for now := died + 300*time.Millisecond; now < died+remoteSilence; now += 10 * time.Millisecond {
+		for name, r := range (reports{"chi/store-1": full, "dal/store-0": at(1000)}) { // chi/store-0 is down
+			table.Observe(now, name, holding(table, name, r))
+		}
+		routes = table.Routes(now, routes)
+		for draw := 0.0; draw < 1; draw += 0.01 {
+			if store := routes.ForRead(draw).StoreOf(0); store.Place() == "ash" {
+				t.Fatalf("%s is asked %v after its last report", store, now-died)
+			}
+		}
+	}
+}

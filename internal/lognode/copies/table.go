@@ -49,6 +49,10 @@ type store struct {
 
 func (s *store) inTouch(now voting.Time) bool { return s.heard && now-s.heardAt <= s.silence }
 
+// quiet reports a store that has missed several reports. Its site may just have
+// died, so it is sent reads only if no other store can answer them.
+func (s *store) quiet(now voting.Time) bool { return now-s.heardAt > localSilence }
+
 // alive is inTouch by the longer limit, even for an own store.
 func (s *store) alive(now voting.Time) bool { return s.heard && now-s.heardAt <= remoteSilence }
 
