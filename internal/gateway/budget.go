@@ -24,12 +24,13 @@ type rates struct {
 // Commands are paid for before they leave. Claims of about the same size take turns by
 // connection, and each size that is waiting gets an equal part of the rate. So a command
 // never waits behind a much larger one, and a connection that wants a lot waits for its own turns.
+// Commands that are alone on their connection have classes of their own, apart from the pipelines.
 type budget struct {
 	*rates
 	rate    float64
 	tokens  float64
 	filled  time.Duration // when tokens were last added
-	classes [sizeClasses]sizeClass
+	classes [2 * sizeClasses]sizeClass
 	claims  int  // in all classes
 	limited bool // a claim has had to wait since the last adjustment
 }
@@ -59,7 +60,11 @@ func (b *budget) take(c claim, now time.Duration) bool {
 		}
 	}
 	c.bytes = max(c.bytes, quantum)
-	b.classes[min((bits.Len(uint(c.bytes-1)/quantum)+1)/2, sizeClasses-1)].claims.push(c)
+	class := min((bits.Len(uint(c.bytes-1)/quantum)+1)/2, sizeClasses-1)
+	if c.alone {
+		class += sizeClasses
+	}
+	b.classes[class].claims.push(c)
 	b.claims++
 	b.limited = true
 	return false

@@ -109,6 +109,9 @@ func (a Attack) Run(ctx context.Context, g load.Gateway) Tally {
 func (a Attack) runOn(ctx context.Context, c *connection, next func() Script, tally Tally) {
 	const unlimited = 1 << 12
 	defer c.close()
+	if _, err := c.do(Script{}.Add("CLIENT", "SETNAME", "neighbour")); err != nil {
+		return
+	}
 	sent, room := make(chan int, unlimited), make(chan struct{}, unlimited)
 	if a.Depth > 0 {
 		room = make(chan struct{}, a.Depth)
