@@ -105,7 +105,9 @@ func (g *gate) pass(p *pipeline, r *request) bool {
 		g.overloadUntil = g.relay.now + overloadAfter
 		g.relay.counts.Overloaded++
 		g.relay.noteFailure(r, "it is overloaded")
-		p.refuse(r, refusalQueue)
+		if p.refuse(r, refusalQueue); p.deep() {
+			p.owe(r.cost.Fixed) // or a flood could have them refused as fast as it can send
+		}
 	case p.turn > 0 && p.turnAt == g:
 		p.turn--
 		r.admitted = true

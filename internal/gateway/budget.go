@@ -14,7 +14,7 @@ const (
 
 // rates are those of a budget, in bytes of cost a second, but for burst.
 type rates struct {
-	least, usual, most float64
+	least, usual, most float64       // usual is where it rests while it is hardly used
 	burst              float64       // what it saves up while nobody waits
 	tolerance          time.Duration // the delay of light work at which it slows down
 }
@@ -31,8 +31,12 @@ type budget struct {
 	tokens  float64
 	filled  time.Duration // when tokens were last added
 	classes [2 * sizeClasses]sizeClass
-	claims  int  // in all classes
-	limited bool // a claim has had to wait since the last adjustment
+	claims  int // in all classes
+
+	// Since the last adjustment:
+	limited bool    // a claim has had to wait
+	spent   float64 // on claims
+	unpaid  float64 // what the commands of its kind that are free would have cost
 }
 
 type sizeClass struct {
@@ -51,7 +55,7 @@ func (c claim) lapsed() bool { return !c.ofDebt && c.request() == nil }
 
 // take reports whether a claim has been granted. If not, it will be, and its connection is then advanced.
 func (b *budget) take(c claim, now time.Duration) bool {
-	if b.claims == 0 {
+	if b.spent += float64(c.bytes); b.claims == 0 {
 		if b.fill(now); b.tokens >= float64(c.bytes) {
 			if b.tokens -= float64(c.bytes); !c.ofDebt {
 				c.pipeline.credit += c.bytes
@@ -118,17 +122,29 @@ func (b *budget) grant(c *sizeClass) {
 
 // adjust slows down while light work is being delayed, and speeds up while more is
 // wanted and it is not. Whichever link, disk or core the work fills, the delay shows it.
-func (b *budget) adjust(delay time.Duration) {
+func (b *budget) adjust(congested bool) {
 	const backOff, speedUp = 0.7, 1.1
+	least := b.guaranteed()
 	switch {
-	case delay > b.tolerance:
+	case congested:
 		b.rate *= backOff
-	case b.limited || b.rate < b.usual:
+	case b.limited || b.rate < max(b.usual, 2*b.spent/adjustEvery.Seconds()):
 		b.rate *= speedUp
 	default:
 		b.rate = max(b.rate/speedUp, b.usual)
 	}
-	b.rate, b.limited = min(max(b.rate, b.least), b.most), b.claims > 0
+	b.rate = min(max(b.rate, least), b.most)
+	b.limited, b.spent, b.unpaid = b.claims > 0, 0, 0
+}
+
+// guaranteed is the rate that no delay takes away. Pipelines may be all of a gateway's load, and
+// holding that back would help nobody. But beside a crowd of clients that send one command
+// at a time, they are sure of only twice what the crowd takes.
+func (b *budget) guaranteed() float64 {
+	if crowd := b.unpaid / adjustEvery.Seconds(); crowd > b.least/128 {
+		return min(max(2*crowd, b.least/8), b.least)
+	}
+	return b.least
 }
 
 const (

@@ -132,20 +132,36 @@ func TestAClientWaitsForItsOwnShareAndIsNamed(t *testing.T) {
 }
 
 func TestABudgetFollowsTheDelayOfLightWork(t *testing.T) {
-	limits := defaultRates[largeWrites]
-	b := budget{rates: &limits, rate: limits.usual}
-	for _, phase := range []struct {
-		delay   time.Duration
-		limited bool
-		want    float64
-	}{{0, true, limits.most}, {2 * limits.tolerance, true, limits.least}, {0, false, limits.usual}} {
+	large, ordinary := defaultRates[largeWrites], defaultRates[ordinaryWrites]
+	for _, c := range []struct {
+		rates              rates
+		congested, limited bool
+		crowd, want        float64
+	}{
+		{large, false, true, 0, large.most},
+		{large, true, true, 0, large.least},
+		{large, false, false, 0, large.usual},
+		{ordinary, true, true, 0, ordinary.least},
+		{ordinary, true, true, 2 << 20, 4 << 20},
+		{ordinary, true, true, 1 << 30, ordinary.least},
+	} {
+		b := budget{rates: &c.rates, rate: c.rates.most / 2}
 		for range 3 * time.Second / adjustEvery {
-			b.limited = phase.limited
-			b.adjust(phase.delay)
+			b.limited, b.unpaid = c.limited, c.crowd*adjustEvery.Seconds()
+			b.adjust(c.congested)
 		}
-		if got, want := fmt.Sprintf("%.0f", b.rate), fmt.Sprintf("%.0f", phase.want); got != want {
-			t.Errorf("with a delay of %v the rate comes to %s, want %s", phase.delay, got, want)
+		if got, want := fmt.Sprintf("%.0f", b.rate), fmt.Sprintf("%.0f", c.want); got != want {
+			t.Errorf("%+v: the rate comes to %s", c, got)
 		}
+	}
+}
+
+func TestAFloodThatWaitsForItsShareStaysInItsSocket(t *testing.T) {
+	w := newWorld(t, func(l *limits) { l.rates[largeWrites] = rates{least: 100_000, most: 100_000} })
+	go io.WriteString(w.connect().socket, strings.Repeat(frames("SET k "+mebibyte[:20_000]), 1000))
+	w.await("it to be held back", func() bool { return w.server.snapshot().CostlyClient != nil })
+	if held := w.server.snapshot().HeldBytes; held > 200_000 {
+		t.Errorf("the gateway holds %d bytes of it", held)
 	}
 }
 

@@ -113,7 +113,7 @@ func (p *pipeline) outOfMemory(asked *request) bool {
 // hasRoom says whether to read more from the client.
 func (p *pipeline) hasRoom() bool {
 	r, queued := p.relay, p.requests.len()
-	if p.out.bytes >= r.backlogLimit() || p.held >= r.limits.heldEach || p.debt.claiming && !r.stopping() {
+	if p.out.bytes >= r.backlogLimit() || p.held >= r.limits.heldEach || (p.debt.claiming || p.farAhead()) && !r.stopping() {
 		return false
 	}
 	if r.held >= r.limits.heldInAll {

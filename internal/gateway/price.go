@@ -36,12 +36,12 @@ const (
 	kindsOfWork
 )
 
-// defaultRates never hold ordinary commands under twice a gateway's third of the peak. Large ones
-// may be slowed to what gets the largest through within the deadline, and thin links can carry.
+// defaultRates give ordinary commands at least twice a gateway's third of the peak, but see guaranteed.
+// Large ones may be slowed to what gets the largest through within the deadline, and thin links can carry.
 var defaultRates = [kindsOfWork]rates{
-	ordinaryWrites: {least: 24 << 20, usual: 48 << 20, most: 256 << 20, burst: 2 << 20, tolerance: 20 * time.Millisecond},
+	ordinaryWrites: {least: 24 << 20, most: 256 << 20, burst: 2 << 20, tolerance: 20 * time.Millisecond},
 	largeWrites:    {least: 4 << 20, usual: 16 << 20, most: 64 << 20, burst: 256 << 10, tolerance: 10 * time.Millisecond},
-	ordinaryReads:  {least: 64 << 20, usual: 128 << 20, most: 1 << 30, burst: 2 << 20, tolerance: 20 * time.Millisecond},
+	ordinaryReads:  {least: 64 << 20, most: 1 << 30, burst: 2 << 20, tolerance: 20 * time.Millisecond},
 	largeReads:     {least: 8 << 20, usual: 64 << 20, most: 256 << 20, burst: 256 << 10, tolerance: 10 * time.Millisecond},
 }
 
@@ -77,11 +77,13 @@ func (p *pipeline) quote(r *request) {
 
 // pay reports whether the next request may leave. If not, the pipeline is advanced when it may.
 func (p *pipeline) pay(r *request, streamed bool) bool {
-	if !r.price.free {
-		kind := ordinaryReads
-		if streamed {
-			kind = ordinaryWrites
-		}
+	kind := ordinaryReads
+	if streamed {
+		kind = ordinaryWrites
+	}
+	if r.price.free {
+		p.relay.budgets[kind].unpaid += float64(r.price.bytes)
+	} else {
 		if r.price.bytes > ordinaryBytes {
 			kind++
 		}
@@ -139,6 +141,18 @@ func (p *pipeline) owe(bytes int) {
 	}
 }
 
+// farAhead reports that a connection waits for its share, and has enough commands ready for when it
+// gets that. The rest stay in its socket, where they cost nobody else memory, nor time at their deadline.
+func (p *pipeline) farAhead() bool {
+	const ordinaryAhead, largeAhead = 512, 2
+	ahead := p.requests.tail - p.next
+	if ahead < largeAhead {
+		return false
+	}
+	next := p.requests.at(p.next)
+	return (next.claiming || !p.mayFetch()) && (next.price.bytes > ordinaryBytes || ahead >= ordinaryAhead)
+}
+
 // settleUp charges what a reply cost beyond its price, and learns the lengths of the connection's values from it.
 func (p *pipeline) settleUp(r *request, reply engine.Reply, size int) {
 	if more := size - r.price.bytes; more > 0 && !r.price.free {
@@ -175,9 +189,13 @@ const probeEvery = 50 * time.Millisecond
 
 // adjustBudgets goes by the worse of the two light paths, since a store that is slow to write delays reads.
 func (r *relay) adjustBudgets() {
+	const maxBacklog = 8
 	delay := max(r.stream.delay.read(r.stream.waited()), r.reads.delay.read(r.reads.waited()))
+	var backedUp [kindsOfWork]bool // what it lets through only waits for a heavy path
+	backedUp[largeWrites], backedUp[largeReads] = r.heavyStream.waiting.len() > maxBacklog, r.heavyReads.waiting.len() > maxBacklog
 	for kind := range r.budgets {
-		r.budgets[kind].adjust(delay)
+		b := &r.budgets[kind]
+		b.adjust(delay > b.tolerance || backedUp[kind])
 	}
 }
 

@@ -86,7 +86,7 @@ func newRelay(shared *common, cfg process.Config, l limits) *relay {
 	r.sharers = sharers{}
 	r.heavyStream, r.heavyReads = newStream(r, true), newReads(r, true)
 	for kind := range r.budgets {
-		r.budgets[kind] = budget{rates: &r.limits.rates[kind], rate: r.limits.rates[kind].usual}
+		r.budgets[kind] = budget{rates: &r.limits.rates[kind], rate: max(r.limits.rates[kind].least, r.limits.rates[kind].usual)}
 	}
 	return r
 }
