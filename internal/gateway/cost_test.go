@@ -3,12 +3,15 @@ package gateway
 import (
 	"fmt"
 	"io"
+	"math/rand/v2"
 	"runtime"
 	"strconv"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
+	"holdout/internal/cluster"
 	"holdout/internal/engine"
 	"holdout/internal/wire"
 )
@@ -83,18 +86,40 @@ func TestAReadTooLargeForTheLogKeepsItsPlaceBetweenWrites(t *testing.T) {
 	c.expect("OK", "[1"+strings.Repeat(" "+mebibyte, 5)+"]", "OK", "2")
 }
 
-// Values of every size come and go under a deep pipeline, which so changes paths and is deferred again and again.
-func TestOrderSurvivesDeferrals(t *testing.T) {
+// Values of every size come and go under deep pipelines, which so change paths and are deferred
+// again and again, while messages are lost and leaders change.
+func TestOrderSurvivesDeferralsAndFailovers(t *testing.T) {
 	w := newWorld(t, unmetered)
-	c, sizes := w.connect(), []int{10, 5000, 100, 200_000, 10, 70_000, 1000}
-	var script strings.Builder
-	for n := range 70 {
-		script.WriteString(frames("SET k "+mebibyte[:sizes[n%len(sizes)]], "INCR n", "GET k", "EXPIRE k 100", "GET n", "GETDEL k"))
+	random := rand.New(rand.NewPCG(1, 2))
+	w.direct(func(p parcel) fate {
+		switch p.message.(type) {
+		case *wire.Batch, *wire.Replies, *wire.Read, *wire.Fetched:
+			if random.IntN(60) == 0 {
+				w.leader, w.term = []cluster.Process{"ash/log", "chi/log"}[w.term%2], w.term+1
+			}
+			if random.IntN(60) == 0 {
+				return drop
+			}
+		}
+		return pass
+	})
+	var clients sync.WaitGroup
+	for id := range 6 {
+		c, random := w.connect(), rand.New(rand.NewPCG(3, uint64(id)))
+		var script strings.Builder
+		var due []string
+		key, counter := fmt.Sprint("k", id), fmt.Sprint("n", id)
+		for n := range 12 {
+			value, count := mebibyte[:[]int{10, 1000, 5000, 30_000, 200_000}[random.IntN(5)]], strconv.Itoa(n+1)
+			script.WriteString(frames("SET "+key+" "+value, "GET "+key, "INCR "+counter, "EXPIRE "+key+" 1000", "GET "+counter, "GETDEL "+key))
+			due = append(due, "OK", value, count, "1", count, value)
+		}
+		clients.Go(func() { c.write(script.String()) })
+		clients.Go(func() { c.expect(due...) })
 	}
-	go c.write(script.String())
-	for n := range 70 {
-		value, count := mebibyte[:sizes[n%len(sizes)]], strconv.Itoa(n+1)
-		c.expect("OK", count, value, "1", count, value)
+	clients.Wait()
+	if w.server.snapshot().Counts.Deferred == 0 {
+		t.Error("nothing was deferred")
 	}
 }
 
