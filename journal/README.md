@@ -20,6 +20,7 @@ Begin with [voting-core](voting-core.md) and [leader](leader.md). In [id-storage
 | from a command to its reply | |
 |---|---|
 | [gateway](gateway.md) | order on a connection, retries and overload |
+| [costs](costs.md) | why no client can stall the others: prices, deferral, budgets, and holds that expire on time |
 | [engine](engine.md) | commands, records and their corners |
 | [leader](leader.md) | the log process and its one executor |
 | [who-prefetches](who-prefetches.md) | the leader or the gateways: both built and measured |

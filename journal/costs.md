@@ -1,0 +1,60 @@
+# What a command may cost
+
+## The problem
+
+One client could stall all the others with legal requests of a few hundred bytes. These were timed on the demo, with 32 cores:
+
+| the request | the others went without an answer for | because |
+|---|---|---|
+| `MULTI; INCR; MGET` of one 1 MiB key 63 times; `EXEC` | 2 s; 17 s and two elections on limited links | the reply was logged at every site |
+| that MGET, once on each of 300 connections | 35 s | replies were rendered under the gateway's one mutex |
+| EXPIRE of a 1 MiB key, many times | 40 s | each copied the value, and the batch's limit counted only the last copy |
+| one EXISTS of fifty such keys, on a 70 Mbit/s link | 10 s | whole values crossed the network, and the slow answer was asked for again |
+| 1,500 such keys expire together | an unrelated hold was 1.8 s late | holds shared the keys' sweep. A million holds that were due at once took 21 s |
+
+Each had its own small fix, and the next client would have found a sixth. They have one cause: the cost of a command depends on stored values,
+so nobody knew it until everybody had paid it. The limits that we had all acted after the fact.
+
+## Knowing the price first
+
+| option | |
+|---|---|
+| Lower the limits | A value of 1 MiB is promised, and a pipeline of legal commands adds up to any size. |
+| Keep each value apart from its key's head, in a record of its own | EXPIRE would cost nothing. But every GET would need two records, and it changes the disk, the backups and the scrub. It also leaves GET's price unknown. |
+| Ask for the lengths first, always | It doubles the latency of every GET. |
+| **Guess, and defer a command that exceeds its guess** | One round trip in the usual case. A wrong guess costs that connection one more, and nothing large moves meanwhile. |
+
+Only the last was built. The stores answer with a record's head in place of a value that is over its limit, which also settles EXISTS, DEL, SCAN and expiry: their limit is zero.
+That alone would still read 1 MiB from the disk for each STRLEN, at the price of a small command. So the cache keeps the heads of large values. A name of 1 KiB did not fit the cache, and
+would have got round that, so long names are now filed under their SHA-256.
+
+A deferred command must not be overtaken by those that its connection has already sent. The leader used to stop the whole stream at a batch with large replies, which cost every client of that gateway
+a round trip: 68 ms at lax, and more than we may add. Now a connection's commands carry a chain number from its first command that can be deferred, and the stream's record lists the stopped chains.
+Payments need none. We considered hashing connections into a fixed number of slots, to bound that record. But a command that is skipped for a collision must stop its own followers too, and so keeps the slot stopped.
+
+## Who waits
+
+A fixed rate for large commands is either too slow for good links or too fast for thin ones. So a budget's rate follows the delay that light commands see, as LEDBAT's does, between a least and a most.
+That needs no knowledge of which link, disk or core is short. Claims are served by size class and then by connection. With fair queueing by finish times, three hundred equal claims
+of 63 MiB all come due together, and a small one then waits behind most of them.
+
+Pacing does not help a transfer that is behind 4 MiB in the same TCP connection, or behind a batch that waits for 30,000 cold keys. Hence the second stream, lane and store worker.
+The log itself stays shared. An entry is atomic, and to cut a write into several we would have to stage its values first; the limit of 4 MiB bounds the wait instead.
+
+## Wrong guesses
+
+- **That the least rate could be tiny.** It was 1 MiB/s for writes and 4 for reads. A busy machine always shows 10 ms of delay, so the budgets sat there, and a legal read of 60 MiB could never be paid for within its deadline.
+- **That a command which waits at the gateway costs nothing.** 300 connections that pipelined MGETs and read nothing filled the gateway's 512 MiB with them, and the others' p99 went to floor + 825 ms.
+  The gateway now stops reading from a connection that waits for its share.
+- **That only the cluster needs protecting.** PING, ECHO and mistakes took no budget, and a SCAN's pattern could take a core for a second.
+
+## Holds
+
+The sweep asked a store for up to 8,192 due keys, fetched them, ran them, and waited for the store to apply the outcome before it asked again. Each search also stopped after 8,192 stale entries
+of the index, which the last round had just left. Now holds have a sweep of their own, the store sends slices as it finds them, and the leader runs four at a time.
+They are paced at 300,000 a second, twice what is promised, so that a million at once do not flood the stores. A hold with names of 1 KiB logs ten times as much as an ordinary one, so such holds go with the keys.
+
+## What is left
+
+A client that sends one small command at a time on each of thousands of connections looks like thousands of ordinary clients, and is left to [overload](../docs/overload.md).
+The memory for half-read commands is still first come, first served, above 64 KiB a connection.
