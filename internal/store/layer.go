@@ -19,9 +19,12 @@ import (
 // grows, so a copy of the struct is a snapshot of everything but the chains. Its
 // bulk has no pointers, which keeps it out of the garbage collector's way.
 type layer struct {
-	born        time.Duration
-	marks       []mark // one for each entry
-	data        []byte // paths and values
+	born  time.Duration
+	marks []mark // one for each entry
+	data  []byte // paths and values
+	// large values are not copied, since that would be under the window's lock. In data, each has its number here.
+	large       [][]byte
+	largeBytes  int
 	versions    []version
 	chains      []link  // a hash table of the versions: the newest in each slot
 	dues        []int32 // the versions that come due
@@ -49,6 +52,8 @@ const (
 	deleted = -1
 	never   = engine.Time(math.MaxInt64)
 
+	uncopiedBytes = 32 << 10 // from which a value is large
+
 	versionOverheadBytes = 40 + 16 // the struct, and its share of the chains and of dues
 	markBytes            = 32
 )
@@ -75,11 +80,11 @@ func (l *layer) link(i int) {
 }
 
 func (l *layer) bytes() int64 {
-	return int64(cap(l.data) + cap(l.versions)*versionOverheadBytes + cap(l.marks)*markBytes)
+	return int64(cap(l.data) + l.largeBytes + cap(l.versions)*versionOverheadBytes + cap(l.marks)*markBytes)
 }
 
 func (l *layer) usedBytes() int64 {
-	return int64(len(l.data) + len(l.versions)*versionOverheadBytes + len(l.marks)*markBytes)
+	return int64(len(l.data) + l.largeBytes + len(l.versions)*versionOverheadBytes + len(l.marks)*markBytes)
 }
 
 func (l *layer) first() voting.Index { return l.marks[0].Index }
@@ -93,8 +98,13 @@ func (l *layer) add(e engine.Effect, hash uint64) {
 	v.pathBytes = uint32(len(l.data) - v.offset)
 	newest := &l.newest[cluster.PartitionOfHash(hash)][kindOfPath(l.data[v.offset:])]
 	v.sibling, *newest = *newest, link(len(l.versions)+1)
-	if e.Value != nil {
+	if len(e.Value) >= uncopiedBytes {
+		l.data = binary.BigEndian.AppendUint32(l.data, uint32(len(l.large)))
+		l.large, l.largeBytes = append(l.large, e.Value), l.largeBytes+len(e.Value)
+	} else {
 		l.data = append(l.data, e.Value...)
+	}
+	if e.Value != nil {
 		v.valueBytes, v.due = int32(len(e.Value)), e.Due
 	}
 	if v.due != 0 {
@@ -116,7 +126,11 @@ func (l *layer) record(v *version) record {
 	if v.valueBytes == deleted {
 		return record{}
 	}
-	return record{value: l.data[v.offset+int(v.pathBytes):][:v.valueBytes:v.valueBytes], due: v.due}
+	rest := l.data[v.offset+int(v.pathBytes):]
+	if v.valueBytes >= uncopiedBytes {
+		rest = l.large[binary.BigEndian.Uint32(rest)]
+	}
+	return record{value: rest[:v.valueBytes:v.valueBytes], due: v.due}
 }
 
 func (l *layer) indexOf(v *version) voting.Index { return l.first() + voting.Index(v.entry) }

@@ -42,7 +42,7 @@ func (r *replica) openSettled(manifest []byte) (err error) {
 // been an open hold, those include its deletion. Only the writer calls it.
 func (r *replica) divertSettled(b *batch, l *layer) *layer {
 	filters := r.holdFilters.Load()
-	rest := &layer{data: l.data, versions: r.settled.versions[:0]}
+	rest := &layer{data: l.data, large: l.large, versions: r.settled.versions[:0]}
 	b.settled = r.settled.records[:0]
 	for _, v := range l.versions {
 		key, value := keyOfPath(l.path(&v)), l.record(&v).value

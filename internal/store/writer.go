@@ -62,7 +62,7 @@ func (r *replica) writeOldest(now time.Duration, everything bool) (wrote bool, e
 	if l == nil {
 		return false, nil
 	}
-	b := r.newBatch(len(l.data) + 16*len(l.versions))
+	b := r.newBatch(len(l.data) + l.largeBytes + 16*len(l.versions))
 	arriving := r.holdings().arriving
 	for _, v := range r.divertSettled(b, l).outcome() {
 		path, record := l.path(v), l.record(v)
