@@ -50,6 +50,10 @@ func (p *pair) ash() Status { return p.logs["ash/log"].Status() }
 
 func (p *pair) ashVotes() bool { return slices.Contains(p.logs["chi/log"].Status().Voters, "ash") }
 
+func (p *pair) droppedFor(reason string) bool {
+	return slices.ContainsFunc(p.logs["chi/log"].Status().History, func(m Milestone) bool { return strings.Contains(m.Text, "dropped ash: "+reason) })
+}
+
 func (p *pair) do(line string) {
 	p.batches++
 	p.write(p.stream, p.batches, line)
@@ -109,8 +113,8 @@ func TestASiteIsVotedOutBeforeItsLogLeavesAStoreBehind(t *testing.T) {
 	flushed := p.loseStore()
 	p.ashDisk.full.Store(true)
 	p.await("ash has left its store behind", func() bool { return p.ash().Base > flushed })
-	if p.ashVotes() {
-		t.Fatal("ash still votes")
+	if p.ashVotes() || !p.droppedFor("its log has no more room") {
+		t.Fatalf("ash was not voted out first: %+v", p.logs["chi/log"].Status().History)
 	}
 	p.turnOver()
 
@@ -128,11 +132,7 @@ func TestAStoreOnAnEmptyDiskCostsItsSiteTheVote(t *testing.T) {
 	p.loseStore()
 	check(os.RemoveAll(p.config("ash/store-0").Dir))
 	p.start("ash/store-0")
-	p.await("ash is voted out", func() bool {
-		return slices.ContainsFunc(p.logs["chi/log"].Status().History, func(m Milestone) bool {
-			return strings.Contains(m.Text, "dropped ash: its own disks cannot make its copy whole")
-		})
-	})
+	p.await("ash is voted out", func() bool { return p.droppedFor("its own disks cannot make its copy whole") })
 	p.await("ash is out", func() bool { return !p.ashVotes() })
 	p.await("ash votes again", p.ashVotes)
 	p.proveAlone()

@@ -143,11 +143,13 @@ func (t *Table) Own(now voting.Time, base voting.Index) voting.Copy {
 	cold := slices.ContainsFunc(t.own(), func(s *store) bool { return s.alive(now) && s.report.Cold })
 	var certain, possible cluster.PartitionSet
 	for _, s := range t.own() {
-		if possible = possible.Union(s.recoverable(base)); s.alive(now) {
+		if s.alive(now) {
 			certain = certain.Union(s.recoverable(base))
+		} else {
+			possible = possible.Union(s.recoverable(base).Intersect(s.layout.Partitions)) // the log is not kept for the rest
 		}
 	}
-	all := cluster.AllPartitions()
+	all, possible := cluster.AllPartitions(), possible.Union(certain)
 	return voting.Copy{Whole: whole && certain == all, Dependent: possible != all, Cold: cold, Applied: slowest.Applied.Index}
 }
 
