@@ -314,7 +314,8 @@ func (n *Node) takeOver() {
 // learnCommitted advances the commit index by another site's word. A leader can
 // die between committing a change and saying so, and the only site with a log
 // good enough to follow it may believe that it has no vote.
-// One that is about to win has no need to know, and would lose its votes.
+// One that is about to win has no need to know, and would lose its votes. A leader must
+// not: it could confirm reads in a membership that a later leader has since left behind.
 func (n *Node) learnCommitted(at Position) {
 	if n.lead != nil || n.Candidate() || at.Index <= n.commit || n.currentLeader() != 0 {
 		return

@@ -17,6 +17,7 @@ type leadership struct {
 
 	nextHeartbeat, nextToAll Time
 	promise                  time.Duration    // that its heartbeats ask for
+	promiseNoted             time.Duration    // in the last event about that
 	confirmed                Time             // when the newest heartbeat was sent that a quorum has answered
 	renewed                  time.Duration    // when that last moved
 	marker                   Index            // the highest that the panel was asked to record
@@ -68,7 +69,7 @@ type peer struct {
 
 func (n *Node) startLeading() {
 	l := &leadership{term: n.term, first: n.last.Index, changeAt: n.last.Index,
-		firstLease: n.election.wonLease, confirmed: n.now, renewed: n.awake, nextToAll: n.now, leased: n.awake, panelAcked: map[uint64]Index{}}
+		firstLease: n.election.wonLease, promiseNoted: n.cfg.Timing.Promise, confirmed: n.now, renewed: n.awake, nextToAll: n.now, leased: n.awake, panelAcked: map[uint64]Index{}}
 	for h := range Host(MaxHost + 1) {
 		l.peers[h] = &peer{health: newHealth(n.awake)}
 	}

@@ -8,7 +8,8 @@ import (
 // heartbeat spares most rounds to witnesses whose answer does not count.
 func (n *Node) heartbeat() {
 	l, to := n.lead, n.others()
-	l.nextHeartbeat, l.promise = n.now+n.cfg.Timing.Heartbeat-TickEvery/2, n.promiseNeeded()
+	l.nextHeartbeat = n.now + n.cfg.Timing.Heartbeat - TickEvery/2
+	n.retime()
 	if n.now < l.nextToAll {
 		to &= n.cfg.Sites | n.members.electors()
 	} else {

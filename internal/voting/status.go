@@ -31,6 +31,7 @@ const (
 	Rebuilding EventKind = "rebuilding"
 	Cleared    EventKind = "cleared"   // no longer suspect
 	Recovered  EventKind = "recovered" // by force
+	Retimed    EventKind = "retimed"   // the leader asks for much longer or shorter promises
 	Refused    EventKind = "refused"
 )
 

@@ -56,6 +56,17 @@ func (n *Node) promiseNeeded() time.Duration {
 	return max(t.Promise, min(max(expected, n.renewals.value(n.awake))*3/2, longPromise))
 }
 
+// retime sets the promise for the next heartbeats, and tells the operator of a large change.
+func (n *Node) retime() {
+	l := n.lead
+	l.promise = n.promiseNeeded()
+	if (l.promise - l.promiseNoted).Abs() > l.promiseNoted/4 {
+		l.promiseNoted = l.promise
+		n.note(Retimed, "the election timeout is now %d ms: lately it has gone up to %d ms on one round of answers, and paused for up to %d ms",
+			l.promise.Milliseconds(), n.renewals.value(n.awake).Milliseconds(), n.pauses.value(n.awake).Milliseconds())
+	}
+}
+
 // quorumRoundTrip is the least time in which a quorum answers, or zero if none is in touch.
 func (n *Node) quorumRoundTrip() time.Duration {
 	trip := func(h Host) time.Duration { return n.links[h].roundTrip.value() }
