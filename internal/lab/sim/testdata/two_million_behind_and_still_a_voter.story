@@ -16,4 +16,4 @@ The network heals. Within 1 min, writes resume.
 Within 5 s, only ash and dal vote.
 
 Ash dies. Within 3 s, dal leads.
-Dal has every acknowledged write.
+Within 20 ms, dal has every acknowledged write.
