@@ -71,6 +71,8 @@ var releaseRules = []mutant{
 	without("lag is bounded at all", "laggard_is_voted_out", laggard, anyAge, anyBacklog, neverHeld),
 	without("lag outlasts a change of leader", "laggard_outlasts_its_leaders", laggard,
 		edit{"health.go", "n.inheritedLag(h)", "0"}),
+	without("votes give no lease while a voter has long been silent", "leaders_without_heartbeats_leave_nobody_behind", laggard,
+		edit{"leader.go", "n.silence(h) > n.cfg.Timing.Silence", "false"}),
 	without("the time to drain a backlog is bounded", "backlog_is_judged_by_its_size", noResuming, anyBacklog),
 }
 

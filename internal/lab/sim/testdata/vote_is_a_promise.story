@@ -5,7 +5,7 @@ The cluster starts. Chi takes the lead. The clients stop. 300 ms pass.
 Round trips from everyone to everyone take 2 ms.
 Pre-votes from the sites but ash to everyone are lost.
 Heartbeats and appends from ash to everyone are lost.
-Chi dies. Within 2 s, ash is elected.
+Chi restarts. Within 2 s, ash is elected.
 Messages from ash to everyone are lost. Messages from everyone to ash are lost.
 The clock of ash falls behind 500 ms.
 Pre-votes from dal, sjc and sea to everyone get through.
