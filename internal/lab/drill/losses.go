@@ -19,6 +19,9 @@ type Loss struct {
 	Timeline []Note        `json:"timeline"` // its times count from the loss
 }
 
+// shownPause is the shortest pause in writes that a timeline shows. It misses any that falls within one check.Tick.
+const shownPause = 60 * time.Millisecond
+
 // lossIn gathers the sites' decisions in a span, and what each entry point saw.
 func (r *Result) lossIn(row Row, what string, span check.Span) Loss {
 	l := Loss{Row: row, What: what}
@@ -31,8 +34,11 @@ func (r *Result) lossIn(row Row, what string, span check.Span) Loss {
 		write, read := r.Timeline.Writes(struckIn(span), entry).Worst, r.Timeline.Reads(struckIn(span), entry).Worst
 		pause := r.Timeline.LongestGap(entry, span)
 		l.Worst = max(l.Worst, write, read)
-		l.Timeline = append(l.Timeline, Note{At: pause.To - span.From, Text: fmt.Sprintf("%s: writes resume after %d ms; worst write %d ms, worst read %d ms",
-			entry, (pause.To - pause.From).Milliseconds(), write.Milliseconds(), read.Milliseconds())})
+		note := Note{At: span.To - span.From, Text: fmt.Sprintf("%s: worst write %d ms, worst read %d ms", entry, write.Milliseconds(), read.Milliseconds())}
+		if length := pause.To - pause.From; length >= shownPause {
+			note.At, note.Text = pause.To-span.From, fmt.Sprintf("%s; writes resume, after %d ms", note.Text, length.Milliseconds())
+		}
+		l.Timeline = append(l.Timeline, note)
 	}
 	slices.SortStableFunc(l.Timeline, func(a, b Note) int { return cmp.Compare(a.At, b.At) })
 	return l
