@@ -34,6 +34,7 @@ type round struct {
 	askAgain  Time
 	leaseEnds Time // of the lease that these votes give
 	granted   HostSet
+	logEnds   []Message // the votes that tell where their sites' logs end
 	suspects  HostSet
 	taken     HostSet // those that have voted for another, or whose disk has no vote
 	ahead     HostSet // those that know of later entries
@@ -164,6 +165,7 @@ func (n *Node) ask(r *round) {
 func (n *Node) onVoteReply(from ID, reply *VoteReply) {
 	r := n.election.round
 	if r == nil || reply.Round != r.request.Round {
+		n.skipProbe(from, reply) // it may have come just after the win
 		return
 	}
 	if !n.members.counts(from) {
@@ -177,6 +179,9 @@ func (n *Node) onVoteReply(from ID, reply *VoteReply) {
 	switch reply.Objection {
 	case NoObjection:
 		r.granted = r.granted.with(from.Host())
+		if reply.Last != (Position{}) {
+			r.logEnds = append(r.logEnds, Message{From: from, Body: reply})
+		}
 		if reply.Suspect {
 			r.suspects = r.suspects.with(from.Host())
 		}
@@ -226,6 +231,23 @@ func (n *Node) countVotes() {
 				n.step(pb.MsgVoteResp, id, n.term, &pb.Message{})
 			}
 		}
+		n.drainRaft()
+		for _, vote := range r.logEnds {
+			n.skipProbe(vote.From, vote.Body.(*VoteReply))
+		}
+	}
+}
+
+// skipProbe spares a new leader the round trip in which Raft finds where a follower's log ends,
+// and before which it sends no further entry. A site that voted in this term takes nothing more
+// from an earlier leader. So if its log ended at an entry that the leader has, that is as good
+// as its acknowledgement of that entry, which is of an earlier term and commits nothing.
+func (n *Node) skipProbe(from ID, vote *VoteReply) {
+	if n.lead == nil || vote.Term != n.term || vote.Suspect || vote.Last == (Position{}) || !n.members.counts(from) {
+		return
+	}
+	if mine, ok := n.positionAt(vote.Last.Index); ok && mine == vote.Last && mine.Term < n.term {
+		n.onAppendReply(from, &AppendReply{Term: n.term, Index: mine.Index})
 	}
 }
 
@@ -265,6 +287,9 @@ func (n *Node) onVoteRequest(candidate ID, req *VoteRequest) {
 	}
 	n.election.round = nil
 	n.standBack(2 * turn)
+	if n.term != req.Term || n.vote != candidate { // all earlier writes are synced before this vote is
+		reply.Last = n.last
+	}
 	n.step(pb.MsgVote, uint64(candidate), req.Term, &pb.Message{LogTerm: new(uint64(req.Last.Term)), Index: new(uint64(req.Last.Index))})
 	n.drainRaft()
 	n.heldVote = heldVote{candidate, reply}

@@ -130,7 +130,8 @@ func (m *VoteRequest) append(b []byte) []byte {
 }
 
 func (m *VoteReply) append(b []byte) []byte {
-	return appendBools(appendUints(append(b, tagVoteReply, byte(m.Objection)), uint64(m.Term), m.Round, uint64(m.Ticket)), m.Suspect)
+	b = appendUints(append(b, tagVoteReply, byte(m.Objection)), uint64(m.Term), m.Round, uint64(m.Ticket))
+	return appendPositions(appendBools(b, m.Suspect), m.Last)
 }
 
 func (m *TakeOver) append(b []byte) []byte {
@@ -208,7 +209,7 @@ func (r reader) body() Body {
 	case tagVoteRequest:
 		return &VoteRequest{Term: r.term(), Round: r.Uint(), Resigned: r.term(), Ticket: Ticket(r.Uint()), Promise: r.duration(), Pre: r.Bool(), Last: r.position()}
 	case tagVoteReply:
-		return &VoteReply{Objection: Objection(r.Byte()), Term: r.term(), Round: r.Uint(), Ticket: Ticket(r.Uint()), Suspect: r.Bool()}
+		return &VoteReply{Objection: Objection(r.Byte()), Term: r.term(), Round: r.Uint(), Ticket: Ticket(r.Uint()), Suspect: r.Bool(), Last: r.position()}
 	case tagTakeOver:
 		return &TakeOver{Term: r.term(), Last: r.position()}
 	case tagProbe:

@@ -85,7 +85,8 @@ type VoteReply struct {
 	Round     uint64
 	Objection Objection
 	Suspect   bool
-	Ticket    Ticket // with a pre-vote that is granted, or the objection NoTicket
+	Ticket    Ticket   // with a pre-vote that is granted, or the objection NoTicket
+	Last      Position // the synced end of a site's log, with the first grant of a vote
 }
 
 // TakeOver tells a site that the leader of Term has resigned in its favour.
