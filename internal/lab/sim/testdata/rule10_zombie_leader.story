@@ -10,6 +10,7 @@ Pre-votes from dal to everyone are lost.
 The clock of chi falls behind 500 ms.
 100 ms pass. The disk of dal is backed up.
 Within 2 s, ash leads.
+Messages from ash to dal are lost. 50 ms pass.
 Ash dies. Dal returns on the backup.
 Chi is elected.
 
