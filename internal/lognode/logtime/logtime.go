@@ -6,7 +6,8 @@
 //
 // Invariant: the log's time leaps far only to a reading that more than half of
 // the places in touch, and at least two, have reached. Otherwise it runs by the
-// leader's own elapsed time, so it does not stand still for long either.
+// leader's own elapsed time, so it does not stand still for long either. But it
+// runs no faster than the others' clocks do, since the leader's may be racing.
 package logtime
 
 import (
@@ -77,6 +78,8 @@ func (c *Clocks) Agreed(now time.Duration, own engine.Time) engine.Time {
 type Pace struct {
 	time engine.Time
 	at   time.Duration
+	// ahead is by how much it has given up waiting for the clocks. It gains no more on them.
+	ahead engine.Time
 }
 
 // Resume starts from the time at the end of the log. A new leader that hears
@@ -86,16 +89,22 @@ func Resume(now time.Duration, last, own, agreed engine.Time) Pace {
 	if agreed == 0 && (last == 0 || time.Duration(own-last) <= plausibleVacancy) {
 		last = max(last, own)
 	}
-	return Pace{last, now}
+	return Pace{time: last, at: now}
 }
 
 // Advance returns the log's time now, given what Clocks.Agreed says.
 func (p *Pace) Advance(now time.Duration, agreed engine.Time) engine.Time {
-	if agreed != 0 && p.time <= agreed+engine.Time(worthWaiting) {
-		p.time = max(p.time, agreed)
-	} else {
-		p.time += engine.Time(min(now-p.at, longestStride))
+	byOwn := p.time + engine.Time(min(now-p.at, longestStride))
+	switch p.at = now; {
+	case agreed == 0:
+		p.time = byOwn
+	case p.time > agreed+p.ahead+engine.Time(worthWaiting):
+		p.time, p.ahead = byOwn, byOwn-agreed
+	default:
+		p.time = max(p.time, agreed, min(byOwn, agreed+p.ahead))
+		if p.time == agreed { // the clocks have caught up
+			p.ahead = 0
+		}
 	}
-	p.at = now
 	return p.time
 }

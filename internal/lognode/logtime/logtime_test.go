@@ -61,6 +61,23 @@ func TestTheLogKeepsTrueTime(t *testing.T) {
 	}
 }
 
+// A place that falls silent is extrapolated by the leader's own clock, which is enough to put the log ahead.
+func TestAFastLeaderDoesNotRunAwayWithTheLog(t *testing.T) {
+	const rate, length = 4, time.Minute
+	var clocks Clocks
+	pace, logTime := Resume(0, noon, noon, noon), noon
+	clocks.Observe(0, "falls silent", noon)
+	for elapsed := time.Duration(0); elapsed <= length; elapsed += tick {
+		if elapsed%(4*tick) == 0 {
+			clocks.Observe(rate*elapsed, "is right", noon+engine.Time(elapsed))
+		}
+		logTime = pace.Advance(rate*elapsed, clocks.Agreed(rate*elapsed, noon+engine.Time(rate*elapsed)))
+	}
+	if got := time.Duration(logTime - noon); (got - length).Abs() > heardWithin {
+		t.Errorf("the log's time moved %v in %v", got, length)
+	}
+}
+
 func TestALoneLeaderBelievesOnlyAPlausibleVacancy(t *testing.T) {
 	for vacancy, want := range map[time.Duration]time.Duration{2 * time.Second: 2 * time.Second, day: 0, -day: 0} {
 		pace := Resume(0, noon, noon+engine.Time(vacancy), 0)
