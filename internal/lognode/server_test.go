@@ -75,6 +75,23 @@ func TestLogRefusesWritesRatherThanTrimTheLastCopy(t *testing.T) {
 	r.write(stream, 2, "INCR a")
 }
 
+// A store keeps its last two seconds in memory, however small the limit is.
+func TestAStoreThatKeepsUpNeverFillsTheLog(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 32<<10, "chi")
+	r.cluster.Settings.LogLimitBytes = 64 << 10
+	r.start(r.cluster.Processes()...)
+	log, stream := r.logs["chi/log"], r.register(1)
+	r.write(stream, 1, filler)
+	written := log.Status().Voting.Last.Index
+	r.await("the write is trimmed", func() bool { return log.Status().Base >= written })
+	for _, e := range log.Status().Events {
+		if e.Kind == "log full" {
+			t.Fatal(e.Text)
+		}
+	}
+}
+
 func TestNewLeaderVouchesOnlyAtItsOwnTime(t *testing.T) {
 	t.Parallel()
 	r := newRig(t, 1<<20, "chi")

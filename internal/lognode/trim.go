@@ -15,6 +15,9 @@ const (
 	// leastLimit is what a log takes however full its disk is: four of the largest segments.
 	// With less, stores that keep up could not flush in time, and the log would always be full.
 	leastLimit = 128 << 20
+	// flushWithin is how long a store that keeps up may take to have an entry on its disk, once
+	// the log waits for that. It keeps the last two seconds in memory, whatever the log's limit.
+	flushWithin = 5 * time.Second
 )
 
 // Room says how a log stands with its disk.
@@ -32,8 +35,12 @@ type Room struct {
 }
 
 func (s *Server) runTrim(ctx context.Context) error {
+	var past [flushWithin / trimEvery]voting.Index // what could be trimmed at each of the last turns
+	turn := 0
 	return every(ctx, trimEvery, func() error {
-		s.trim()
+		trimmable := s.voter.trimmable()
+		s.trim(trimmable, past[turn])
+		past[turn], turn = trimmable, (turn+1)%len(past)
 		if err := s.log.Err(); err != nil {
 			return diskError("use", err)
 		}
@@ -55,12 +62,17 @@ func (s *Server) limits() (usual, most int64) {
 // trim keeps the log to its usual size, or for as long as there is room to what the site's
 // stores need. When there is none, the log is full: the voting core then has the site voted
 // out, or writes refused. Only a site without a vote goes on to leave its stores behind.
-func (s *Server) trim() {
+//
+// A store in touch is given time to flush what follows overdue, even beyond log_limit. Otherwise
+// a burst of writes would have sites voted out, one after another, where nothing has failed.
+func (s *Server) trim(trimmable, overdue voting.Index) {
 	usual, most := s.limits()
-	trimmable := s.voter.trimmable()
 	wanted, forced := min(s.log.TrimPoint(usual), trimmable), min(s.log.TrimPoint(most), trimmable)
 	s.unwanted.Store(uint64(wanted))
 	needs := s.stores.needs(s.log.Base().Index)
+	if _, inTouch := s.stores.last(needs.Useful.For); inTouch && s.log.Room() > 0 {
+		forced = min(forced, overdue)
+	}
 	var room Room
 	s.voter.between(func() { // so that no seat is won between the question and the trim
 		unseated := s.voter.node.Unseated()
