@@ -44,6 +44,22 @@ type client struct {
 // call sends commands together. Each reply is nil, an int64, a string, a refusal
 // or a slice of these. The call fails if one of the commands has no outcome.
 func (c *client) call(commands ...command) ([]any, error) {
+	replies, err := c.send(commands)
+	if err != nil {
+		return nil, err
+	}
+	for _, reply := range replies {
+		switch reply {
+		case refusal("UNKNOWN"):
+			return nil, fmt.Errorf("%s answered UNKNOWN", c.gateway.Entry)
+		case refusal("UNAVAILABLE"):
+			err = fmt.Errorf("%w: %s answered UNAVAILABLE", errNoEffect, c.gateway.Entry)
+		}
+	}
+	return replies, err
+}
+
+func (c *client) send(commands []command) ([]any, error) {
 	if c.socket == nil {
 		socket, err := c.connect()
 		if err != nil {
@@ -54,15 +70,6 @@ func (c *client) call(commands ...command) ([]any, error) {
 	replies, err := c.exchange(commands)
 	if err != nil {
 		c.hangUp()
-		return nil, err
-	}
-	for _, reply := range replies {
-		switch reply {
-		case refusal("UNKNOWN"):
-			return nil, fmt.Errorf("%s answered UNKNOWN", c.gateway.Entry)
-		case refusal("UNAVAILABLE"):
-			err = fmt.Errorf("%w: %s answered UNAVAILABLE", errNoEffect, c.gateway.Entry)
-		}
 	}
 	return replies, err
 }

@@ -51,10 +51,27 @@ func (c *Client) Call(words ...any) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	if code, refused := replies[0].(refusal); refused {
-		return string(code), nil
+	return unwrapped(replies[0]), nil
+}
+
+// Pipeline sends commands together. Here UNKNOWN and UNAVAILABLE are replies like any other, and only a broken connection fails.
+func (c *Client) Pipeline(commands ...[]any) ([]any, error) {
+	var all []command
+	for _, words := range commands {
+		all = append(all, words)
 	}
-	return replies[0], nil
+	replies, err := c.client.send(all)
+	for n, reply := range replies {
+		replies[n] = unwrapped(reply)
+	}
+	return replies, err
+}
+
+func unwrapped(reply any) any {
+	if code, refused := reply.(refusal); refused {
+		return string(code)
+	}
+	return reply
 }
 
 // NoEffect reports whether a call that failed is sure never to take effect.
