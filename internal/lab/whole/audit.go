@@ -6,11 +6,15 @@ import (
 	"time"
 )
 
-const auditPace = 1500 * time.Millisecond
+const (
+	auditPace = 1500 * time.Millisecond
+	// holdGrace is how soon a cluster in service releases a hold that has run out.
+	holdGrace = time.Second
+)
 
 // audit reads every account at one instant, and reports whether it got an answer.
 // Each must agree with what its payer was told, and all together hold what they were opened with.
-func (l *ledger) audit(t *teller) (held int64, answered bool) {
+func (l *ledger) audit() (held int64, answered bool) {
 	l.mu.Lock()
 	payments, sent := slices.Clone(l.payments), l.w.now()
 	l.mu.Unlock()
@@ -18,7 +22,7 @@ func (l *ledger) audit(t *teller) (held int64, answered bool) {
 	for _, p := range payments {
 		command = append(command, p.id)
 	}
-	reply, err := t.call(command...)
+	reply, err := l.auditor.call(command...)
 	if err != nil {
 		return 0, false
 	}
@@ -32,7 +36,7 @@ func (l *ledger) audit(t *teller) (held int64, answered bool) {
 	for n, balance := range balances {
 		pair, _ := balance.([]any)
 		if len(pair) != 2 {
-			l.w.fail(Durable, "the account %s was opened, and now reads as %v", command[n+1], balance)
+			l.w.fail(l.w.missing(), "the account %s was opened, and now reads as %v", command[n+1], balance)
 		}
 		if n > 0 {
 			available, aside := pair[0].(int64), pair[1].(int64)
@@ -61,12 +65,14 @@ func (l *ledger) judgeAccount(p *payment, paid, aside int64, sent time.Duration)
 	case moved > 0 && !p.tried || paid > 0 && p.hold && !p.capturing:
 		fail(NeverGuesses, "though every attempt was refused for certain")
 	case paid == 0 && (before(p.made) && !p.hold || before(p.captured)):
-		fail(Durable, "after its payment was acknowledged")
+		fail(l.w.missing(), "after its payment was acknowledged")
 	case l.mayHaveRepeated(p):
 	case moved > price:
 		fail(PaidOnce, "within the time in which a retry is safe")
 	case moved > 0 && before(p.expired):
 		fail(Linearizable, "after its hold was seen to have expired")
+	case aside > 0 && p.made != 0 && before(p.made+holdLife+holdGrace) && p.firstSent > time.Duration(l.w.calmSince.Load()) && !l.w.clocksErred.Load():
+		fail(Expiry, "over a second after its hold ran out")
 	case moved == 0 && before(p.made):
 		l.noteExpiry(p)
 	}
@@ -76,26 +82,23 @@ func (l *ledger) noteExpiry(p *payment) {
 	if p.expired != 0 {
 		return
 	}
-	if age := l.w.now() - p.firstSent; age < holdLife-expirySlack && !l.w.clocksErred.Load() {
+	if age := l.w.now() - p.firstSent; age < holdLife && !l.w.clocksErred.Load() {
 		l.w.fail(Expiry, "the hold %s is gone after %v of its %v", p.id, age, holdLife)
 	}
 	p.expired = l.w.now()
 	l.w.count("holds that expired", 1)
 }
 
-// expirySlack is how far the log's time may be behind when a lifetime begins. After an outage it has yet to catch up.
-const expirySlack = 0
-
 // lookUp asks for the id of some payment that was acknowledged. It must be known for id_retention.
-func (l *ledger) lookUp(t *teller) {
+func (l *ledger) lookUp() {
 	l.mu.Lock()
 	made := slices.DeleteFunc(slices.Clone(l.payments), func(p *payment) bool { return p.made == 0 })
 	l.mu.Unlock()
 	if len(made) == 0 {
 		return
 	}
-	p := oneOf(t.dice, made...)
-	if record, err := t.call("LOOKUP", p.id); err != nil || record != nil {
+	p := oneOf(l.auditor.dice, made...)
+	if record, err := l.auditor.call("LOOKUP", p.id); err != nil || record != nil {
 		return
 	}
 	l.mu.Lock()
@@ -106,13 +109,21 @@ func (l *ledger) lookUp(t *teller) {
 	l.w.count("ids seen to be forgotten", 1)
 }
 
+// missing names the promise that is broken when a read lacks a write. While faults go on, the read may be merely stale.
+func (w *world) missing() string {
+	if w.auditing {
+		return Durable
+	}
+	return Linearizable
+}
+
 // lastAudit runs once the clients have stopped. All must still be there, and every hold must run out.
 func (w *world) lastAudit() {
-	auditor := w.ledger.teller(payers, "auditor")
+	w.auditing = true
 	var held int64
 	var answered bool
 	w.await(recoverWithin, func() bool {
-		held, answered = w.ledger.audit(auditor)
+		held, answered = w.ledger.audit()
 		return answered && held == 0
 	})
 	if !answered {

@@ -13,6 +13,6 @@
 //	the cluster          world, trace, watch
 //	what happens to it   schedule, faults, upkeep
 //	what is then owed    limits
-//	the clients          tickets, payments, audit, notes, and the rounds of package check
+//	the clients          teller, tickets, payments, audit, notes, pipelines, and the rounds of package check
 //	many schedules       sweep
 package whole

@@ -29,7 +29,7 @@ var harms = []harm{
 	(*world).kill, (*world).kill, (*world).stop,
 	(*world).isolate, (*world).isolate, (*world).cutOneWay, (*world).spoilLink, (*world).resetConnections,
 	(*world).freeze, (*world).stallDisk, (*world).upsetClock, (*world).upsetClock, (*world).setWallClock,
-	(*world).emptyDisk, (*world).rollBackDisk,
+	(*world).emptyDisk, (*world).rollBackDisk, (*world).strandLeader,
 }
 
 // victims picks a place or one process. Voters and the leader are the likeliest.
@@ -43,12 +43,15 @@ func (w *world) victims() []*node {
 	}
 	site, gateway := log.Name.Place(), oneOf(w.dice, w.inRole(cluster.RoleGateway)...)
 	switch n := w.dice.IntN(20); {
-	case n < 8:
+	case n < 7:
 		return w.at(site)
-	case n < 10:
+	case n < 9:
 		return []*node{log}
 	case n < 16:
-		return []*node{w.node(oneOf(w.dice, w.layout.Stores(site)...))}
+		if stores := slices.DeleteFunc(w.at(site), func(n *node) bool { return n == log }); len(stores) > 0 {
+			return []*node{oneOf(w.dice, stores...)}
+		}
+		return []*node{log}
 	case n < 17:
 		return []*node{gateway}
 	case n < 19:
@@ -57,9 +60,21 @@ func (w *world) victims() []*node {
 	return w.at(gateway.Name.Place())
 }
 
+func (w *world) votersByCopy() (whole, holed []string) {
+	for _, log := range w.where(func(n *node) bool { return n.hampered == 0 && w.members().Voters.Sites.Has(w.hostOf(n)) }) {
+		if site := log.Name.Place(); slices.ContainsFunc(w.at(site), func(n *node) bool { return n.hampered > 0 }) {
+			holed = append(holed, site)
+		} else {
+			whole = append(whole, site)
+		}
+	}
+	return whole, holed
+}
+
 // inflict does a harm, and keeps the books. It returns nil if the harm does not apply.
 func (w *world) inflict(h harm, victims []*node) *fault {
 	w.look()
+	w.calmSince.Store(int64(never))
 	f := h(w, victims)
 	if f == nil {
 		return nil
@@ -144,7 +159,7 @@ func (w *world) stop(victims []*node) *fault {
 func (w *world) emptyDisk(victims []*node) *fault {
 	n := oneOf(w.dice, victims...)
 	// An emptied seat stays silent until it is voted out, for which the others must be a quorum.
-	if !w.mayLoseDisk(n, 0) || w.hostOf(n) != 0 && (w.now()-w.disturbed < spacing || !w.hasQuorum(w.standingWithout([]*node{n}))) {
+	if !w.mayLoseDisk(n, 0) || w.seated(n) && (w.storming || !w.hasQuorum(w.standingWithout([]*node{n}))) {
 		return nil
 	}
 	return w.loseDisk("empty disk", n, n.Wipe)
@@ -192,6 +207,21 @@ func (w *world) isolate(victims []*node) *fault {
 func (w *world) cutOneWay(victims []*node) *fault {
 	inside, outward := among(victims), w.oneIn(2)
 	return w.cut("one-way cut", victims, func(from, to string) bool { return inside(from) == outward && inside(to) != outward })
+}
+
+// strandLeader cuts the leader off together with an entry point, and stops its clock.
+// By that clock its lease never ends, and it still has clients.
+func (w *world) strandLeader([]*node) *fault {
+	if w.leader == nil || w.leader.destroyed {
+		return nil
+	}
+	leader := w.leader
+	f := w.isolate(slices.Concat(w.at(leader.Name.Place()), w.at(oneOf(w.dice, w.layout.Entries...).Name)))
+	w.clocksErred.Store(true)
+	leader.Clock.SetRate(0)
+	heal := f.undo
+	f.kind, f.undo = "stranded leader", func() { heal(); setRight([]*node{leader}) }
+	return f
 }
 
 // spoilLink cuts or delays the link between a site and one other place.

@@ -125,6 +125,15 @@ func (w *world) owesService(s standing) bool {
 	return missing.Len() == 0 && (oneIsWhole || w.settings.LogLimitBytes == 0) && w.hasQuorum(s)
 }
 
+// aLogIsFilling reports whether a voter's log was full at the last look, for a store that is down.
+// That counts as a failure, since the site is then voted out.
+func (w *world) aLogIsFilling() bool {
+	return slices.ContainsFunc(w.inRole(cluster.RoleLog), func(n *node) bool {
+		room := n.seen.log.Room
+		return room.Full && w.seated(n) && room.KeptFor != "" && (w.node(room.KeptFor).hampered > 0 || !w.node(room.KeptFor).Up())
+	})
+}
+
 // sparesAVoter is the condition of promise 1: some member of the last committed voting set,
 // other than this site, still has all its disks. Its processes need not be running.
 func (w *world) sparesAVoter(site string) bool {
@@ -132,7 +141,7 @@ func (w *world) sparesAVoter(site string) bool {
 	return slices.ContainsFunc(w.inRole(cluster.RoleLog), func(log *node) bool {
 		h, place := w.hostOf(log), log.Name.Place()
 		intact := !slices.ContainsFunc(w.nodes, func(n *node) bool {
-			return n.Name.Place() == place && w.layout.Has(n.Name) && (n.destroyed || n.lostAt != 0)
+			return n.Name.Place() == place && (n.destroyed || n.lostAt != 0) && (n == log || w.layout.PartitionsOf(n.Name).Len() > 0)
 		})
 		return place != site && intact && m.Voters.Sites.Has(h) && (!m.Joint() || m.Outgoing.Sites.Has(h))
 	})

@@ -20,7 +20,7 @@ const (
 // notes writes values that are large enough to turn the log over, each once, and reads them back.
 // Every other one has a lifetime. Only one goroutine uses it at a time.
 type notes struct {
-	w       *world // only its trace, and clocksErred
+	w       *world // only its trace, clocksErred and missing
 	teller  *teller
 	written []note
 }
@@ -33,7 +33,7 @@ type note struct {
 }
 
 func newNotes(w *world, dial check.Dialer) *notes {
-	return &notes{w: w, teller: newTeller(w.newDice(), w.gateways, dial)}
+	return &notes{w: w, teller: w.newTeller(dial)}
 }
 
 func valueOf(key string) string { return key + strings.Repeat(".", noteBytes) }
@@ -56,6 +56,21 @@ func (ns *notes) run(ctx context.Context) {
 }
 
 func (ns *notes) readAll(ctx context.Context) (answered bool) {
+	listed := map[any]bool{}
+	for cursor, begun := any("0"), false; !begun || cursor != "0"; begun = true {
+		reply, ok := ns.teller.persist(ctx, "SCAN", cursor, "MATCH", "note*", "COUNT", 200)
+		if !ok {
+			return false
+		}
+		page := reply.([]any)
+		cursor = page[0]
+		for _, key := range page[1].([]any) {
+			listed[key] = true
+		}
+	}
+	if i := slices.IndexFunc(ns.written, func(n note) bool { return !n.expires && !listed[n.key] }); i >= 0 {
+		ns.w.fail(Durable, "SCAN leaves out %s", ns.written[i].key)
+	}
 	for some := range slices.Chunk(ns.written, 100) {
 		if !ns.read(ctx, some) {
 			return false
@@ -78,8 +93,8 @@ func (ns *notes) read(ctx context.Context, some []note) (answered bool) {
 	for i, value := range values {
 		switch n, timely := some[i], !ns.w.clocksErred.Load(); {
 		case value != nil && value != valueOf(n.key), value == nil && !n.expires:
-			ns.w.fail(Durable, "%s was written at %.3f s, and now reads as %.20q", n.key, n.ok.Seconds(), value)
-		case value == nil && timely && ns.w.now()-n.sent < noteLife-expirySlack:
+			ns.w.fail(ns.w.missing(), "%s was written at %.3f s, and now reads as %.20q", n.key, n.ok.Seconds(), value)
+		case value == nil && timely && ns.w.now()-n.sent < noteLife:
 			ns.w.fail(Expiry, "%s, sent at %.3f s, is gone before its %v are over", n.key, n.sent.Seconds(), noteLife)
 		case value != nil && timely && n.expires && sent-n.ok > noteLife+time.Second:
 			ns.w.fail(Expiry, "%s, written at %.3f s for %v, is still there in a read sent at %.3f s", n.key, n.ok.Seconds(), noteLife, sent.Seconds())

@@ -3,33 +3,30 @@ package whole
 import (
 	"context"
 	"fmt"
-	"math/rand/v2"
 	"sync"
 	"time"
 
 	"holdout/internal/clock"
 	"holdout/internal/lab/check"
-	"holdout/internal/lab/load"
 )
 
 const (
 	payers      = 2
 	paymentPace = 250 * time.Millisecond
-	retryPause  = 200 * time.Millisecond
 	// Each payment has an account of its own, which opens with this much and pays the shop once.
 	// So a balance tells how often its payment was made, and a lost partition cannot be written over.
 	openingBalance, price = 1000, 10
 	holdLife              = 2 * time.Second
-	// uptimeSlack covers the grain of watch.writable.
+	// uptimeSlack covers the grain of world.uptime.
 	uptimeSlack = 2 * lookEvery
 	never       = time.Duration(1<<63 - 1)
 )
 
 // ledger has payers make payments with the safe retry of docs/commands.md, and an auditor read them back.
 type ledger struct {
-	w      *world // only its trace, its settings, its gateways and uptime
-	dialer func(who string) check.Dialer
-	dice   []*rand.Rand
+	w       *world // only its trace, its settings, uptime, calmSince and clocksErred
+	payers  []*teller
+	auditor *teller
 
 	mu       sync.Mutex
 	payments []*payment // whose accounts are open
@@ -53,57 +50,25 @@ type payment struct {
 	expired   time.Duration // when it was first seen so
 }
 
-func newLedger(w *world, dialer func(string) check.Dialer) *ledger {
-	l := &ledger{w: w, dialer: dialer}
-	for range payers + 1 {
-		l.dice = append(l.dice, w.newDice())
+func newLedger(w *world, dialer func(who string) check.Dialer) *ledger {
+	l := &ledger{w: w, auditor: w.newTeller(dialer("auditor"))}
+	for n := range payers {
+		l.payers = append(l.payers, w.newTeller(dialer(fmt.Sprint("payer", n))))
 	}
 	return l
 }
 
-// teller is a client that goes to any gateway.
-type teller struct {
-	dice    *rand.Rand
-	clients []*check.Client
-}
-
-func newTeller(dice *rand.Rand, gateways []load.Gateway, dial check.Dialer) *teller {
-	t := &teller{dice: dice}
-	for _, g := range gateways {
-		t.clients = append(t.clients, check.NewClient(g, dial))
-	}
-	return t
-}
-
-func (t *teller) call(words ...any) (any, error) { return oneOf(t.dice, t.clients...).Call(words...) }
-
-// persist sends a command that does no harm twice, until it has an outcome or ctx ends.
-func (t *teller) persist(ctx context.Context, words ...any) (reply any, ok bool) {
-	for {
-		if reply, err := t.call(words...); err == nil {
-			return reply, true
-		} else if !clock.Sleep(ctx, retryPause) {
-			return nil, false
-		}
-	}
-}
-
-func (l *ledger) teller(n int, who string) *teller {
-	return newTeller(l.dice[n], l.w.gateways, l.dialer(who))
-}
-
 func (l *ledger) run(ctx context.Context) {
-	auditor := l.teller(payers, "auditor")
-	if _, ok := auditor.persist(ctx, "OPEN", "shop", 0); !ok {
+	if _, ok := l.auditor.persist(ctx, "OPEN", "shop", 0); !ok {
 		return
 	}
 	var clients sync.WaitGroup
-	for n := range payers {
-		clients.Go(func() { l.pay(ctx, n, l.teller(n, fmt.Sprint("payer", n))) })
+	for n, payer := range l.payers {
+		clients.Go(func() { l.pay(ctx, n, payer) })
 	}
 	for clock.Sleep(ctx, auditPace) {
-		l.audit(auditor)
-		l.lookUp(auditor)
+		l.audit()
+		l.lookUp()
 	}
 	clients.Wait()
 }
@@ -180,7 +145,7 @@ func (l *ledger) takeOutcome(p *payment, reply any, repeated bool) {
 		l.w.count("payments", 1)
 	}
 	l.w.countIf("payments sent again", repeated)
-	l.w.countIf("payments sent again after an outage longer than id_retention", repeated && l.w.now()-p.firstSent > l.w.settings.IDRetention)
+	l.w.countIf("payments sent again, safe only since outages do not count", repeated && l.w.now()-p.firstSent > l.w.settings.IDRetention)
 }
 
 func (l *ledger) capture(t *teller, p *payment) {

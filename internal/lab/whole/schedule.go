@@ -23,8 +23,12 @@ func (w *world) play() {
 	w.run(lookEvery)
 	w.demandService("its start")
 	w.disturbed = -spacing
+	w.calmSince.Store(int64(w.now()))
 	w.run(time.Second + upTo(w.dice, 2*time.Second))
-	calm := w.oneIn(2) // only failures that are far apart, so that they pile up
+	calm := w.oneIn(2)               // only failures that are far apart, so that they pile up
+	if w.harms = harms; w.oneIn(2) { // a run with few kinds of fault meets each several times
+		w.harms = append(someOf(w.dice, harms, 3), (*world).cutPower)
+	}
 	for w.now() < playFor {
 		w.takeSnapshots()
 		if w.oneIn(3) {
@@ -55,15 +59,18 @@ func (w *world) takeSnapshots() {
 func (w *world) failOne() {
 	w.run(spacing - (w.now() - w.disturbed))
 	var f *fault
-	var before standing
 	for f == nil {
-		if victims := w.victims(); victims[0].hampered == 0 || len(victims) > 1 && !victims[0].destroyed {
-			f = w.inflict(oneOf(w.dice, harms...), victims)
+		if whole, holed := w.votersByCopy(); len(whole) > 0 && len(holed) > 0 && w.oneIn(2) {
+			f = w.inflict((*world).cutPower, w.at(oneOf(w.dice, whole...))) // the hardest case for a site with a store down
+		} else if victims := w.victims(); victims[0].hampered == 0 || len(victims) > 1 {
+			f = w.inflict(oneOf(w.dice, w.harms...), victims)
 		}
 	}
-	before = w.standingWithout(nil)
-	w.considerDestroying(f, before)
-	struck, owed := w.now(), w.owesService(before)
+	before, filling := w.standingWithout(nil), w.aLogIsFilling()
+	if !filling {
+		w.considerDestroying(f, before)
+	}
+	struck, owed := w.now(), w.owesService(before) && !filling
 	if f.otherEnd != nil {
 		owed = owed && w.owesService(w.standingWithout(f.otherEnd))
 	}
@@ -77,8 +84,11 @@ func (w *world) failOne() {
 		w.recoverAll(f.String())
 		return
 	}
+	if f.otherEnd == nil {
+		w.calmSince.Store(int64(struck + check.ResumeWithin))
+	}
 	w.run(6*time.Second + upTo(w.dice, 4*time.Second) - (w.now() - struck))
-	w.repairSome(f)
+	w.repairSome()
 	w.run(spacing - (w.now() - struck))
 	if w.hasQuorum(before) { // a change that was under way may have come to light since
 		w.demandNoPause(f, struck, before)
@@ -91,13 +101,16 @@ func (w *world) failOne() {
 	}
 }
 
-// considerDestroying makes the loss of a whole site final, if promise 1 allows for that.
+// considerDestroying makes the loss of a whole site, or of one store, final, if promise 1 allows for that.
 func (w *world) considerDestroying(f *fault, s standing) {
 	site := f.victims[0].Name.Place()
 	_, isSite := w.layout.Site(site)
-	if isSite && len(f.victims) == len(w.at(site)) && f.crashed && !w.oneIn(3) && w.hasQuorum(s) && w.sparesAVoter(site) && w.settled() {
-		w.tracef("schedule", "%s is destroyed, with all its disks", site)
-		w.count("sites destroyed", 1)
+	wholeSite := isSite && len(f.victims) == len(w.at(site)) && !w.oneIn(4)
+	oneStore := len(f.victims) == 1 && f.victims[0].Name.Role() == cluster.RoleStore && w.oneIn(4)
+	if (wholeSite || oneStore) && f.crashed && !f.brief && w.hasQuorum(s) && w.sparesAVoter(site) && w.settled() {
+		w.tracef("schedule", "DESTROYED, disks and all: %v", names(f.victims))
+		w.countIf("sites destroyed", wholeSite)
+		w.countIf("stores destroyed", !wholeSite)
 		for _, n := range f.victims {
 			n.destroyed = true
 		}
@@ -108,7 +121,7 @@ func (w *world) considerDestroying(f *fault, s standing) {
 func (w *world) settled() bool { return w.members().Outgoing.Sites == 0 }
 
 // repairSome brings back some earlier victims that have no seat, so that the next failure may meet them on their way in.
-func (w *world) repairSome(latest *fault) {
+func (w *world) repairSome() {
 	for _, f := range slices.Clone(w.faults) {
 		if w.oneIn(4) && !slices.ContainsFunc(f.victims, w.seated) && f.otherEnd == nil {
 			w.repair(f)
@@ -133,8 +146,10 @@ func (w *world) demandNoPause(f *fault, since time.Duration, s standing) {
 // storm is several faults within seconds. The cluster may refuse until they are repaired, but must not be wrong.
 func (w *world) storm() {
 	var standing []*fault
+	w.storming = true
+	defer func() { w.storming = false }()
 	for range 2 + w.dice.IntN(6) {
-		h, victims := oneOf(w.dice, harms...), w.victims()
+		h, victims := oneOf(w.dice, w.harms...), w.victims()
 		if w.oneIn(4) {
 			h, victims = oneOf(w.dice, (*world).isolate, (*world).isolate, (*world).cutPower), w.somePlaces(victims)
 		}
@@ -186,6 +201,7 @@ func (w *world) recoverAll(after string) {
 		w.repair(oneOf(w.dice, w.faults...))
 	}
 	w.demandService(after)
+	w.calmSince.Store(int64(w.now() + check.ResumeWithin))
 }
 
 // demandService waits for a new write at each gateway that is able. Without one,
@@ -199,6 +215,19 @@ func (w *world) demandService(after string) {
 	}
 }
 
+// needsOperator reports whether a site has lost a store for good that no hot spare will replace in time.
+func (w *world) needsOperator(site string) bool {
+	lost, spares := false, 0
+	for _, name := range w.layout.Stores(site) {
+		if store, _ := w.layout.Store(name); w.node(name).destroyed {
+			lost = true
+		} else if !store.Draining {
+			spares++
+		}
+	}
+	return lost && (spares == 0 || w.settings.RebuildAfter > healWithin)
+}
+
 // demandHealth waits until every site that is left votes, with all its stores in service.
 func (w *world) demandHealth() {
 	var ailing []*node
@@ -206,7 +235,7 @@ func (w *world) demandHealth() {
 		ailing = w.where(func(n *node) bool {
 			switch n.Name.Role() {
 			case cluster.RoleLog:
-				return !w.members().Voters.Sites.Has(w.hostOf(n))
+				return !w.members().Voters.Sites.Has(w.hostOf(n)) && !w.needsOperator(n.Name.Place())
 			case cluster.RoleStore:
 				return !n.seen.store.Serving || n.seen.store.Missing > 0
 			}

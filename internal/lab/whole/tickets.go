@@ -43,7 +43,40 @@ func (t *tickets) draw(ctx context.Context, gateway int, c *check.Client) {
 		t.mu.Lock()
 		if err == nil {
 			t.take(gateway, reply, sent, highestBefore)
+			t.answered[gateway] = append(t.answered[gateway], check.Span{From: sent, To: t.now()})
 		} else if check.NoEffect(err) {
+			t.asked--
+		}
+		t.mu.Unlock()
+	}
+}
+
+// drawWatched draws by reading the key and writing the next number. Only WATCH keeps that from being somebody else's.
+func (t *tickets) drawWatched(ctx context.Context, teller *teller) {
+	for clock.Sleep(ctx, 3*ticketPace) {
+		gateway := teller.dice.IntN(len(teller.clients))
+		t.mu.Lock()
+		sent, highestBefore := t.now(), t.highest
+		t.mu.Unlock()
+		read, err := teller.clients[gateway].Pipeline([]any{"UNWATCH"}, []any{"WATCH", "tickets"}, []any{"GET", "tickets"})
+		if err != nil || read[1] != "OK" || numberIn(read[2]) < 0 {
+			continue
+		}
+		last := numberIn(read[2])
+		t.mu.Lock()
+		if t.asked++; last < highestBefore {
+			t.fail(Linearizable, "gateway %d read ticket %d as the last, though %d had been given before it was asked", gateway, last, highestBefore)
+		}
+		t.mu.Unlock()
+		written, err := teller.clients[gateway].Pipeline([]any{"MULTI"}, []any{"SET", "tickets", last + 1}, []any{"EXEC"})
+		if err != nil || written[2] == "UNKNOWN" {
+			continue
+		}
+		t.mu.Lock()
+		if _, done := written[2].([]any); done {
+			t.take(gateway, last+1, sent, highestBefore)
+			t.count("tickets drawn under WATCH", 1)
+		} else {
 			t.asked--
 		}
 		t.mu.Unlock()
@@ -65,7 +98,6 @@ func (t *tickets) take(gateway int, reply any, sent time.Duration, highestBefore
 		t.fail(OneLeader, "gateways %d and %d both gave ticket %d: there are two histories", other, gateway, ticket)
 	}
 	t.holders[ticket], t.highest = gateway, max(t.highest, ticket)
-	t.answered[gateway] = append(t.answered[gateway], check.Span{From: sent, To: t.now()})
 	t.count("tickets drawn", 1)
 }
 

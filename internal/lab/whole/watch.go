@@ -28,11 +28,10 @@ type watch struct {
 
 	lookedAt    time.Duration
 	wasWritable bool
-	// writable is at least the time for which the cluster has been writable.
-	writable atomic.Int64
+	// unwritable is at most the time for which the cluster has not been writable.
+	unwritable atomic.Int64
 	// clocksErred is set once any clock has been wrong.
 	clocksErred atomic.Bool
-	wasAhead    bool
 }
 
 type release struct {
@@ -51,8 +50,9 @@ type progress struct {
 
 func (w *world) members() voting.Membership { return w.memberships[len(w.memberships)-1] }
 
-// uptime may be called from any goroutine.
-func (w *world) uptime() time.Duration { return time.Duration(w.writable.Load()) }
+// uptime is for how long the cluster has been writable. It counts all time since the last look, and
+// may be called from any goroutine.
+func (w *world) uptime() time.Duration { return w.now() - time.Duration(w.unwritable.Load()) }
 
 // run lets time pass.
 func (w *world) run(d time.Duration) { w.await(d, func() bool { return false }) }
@@ -102,8 +102,8 @@ func (w *world) look() {
 	if len(admitting) > 1 && !w.clocksErred.Load() {
 		w.fail(OneLeader, "%s and %s both admit writes", admitting[0].Name, admitting[1].Name)
 	}
-	if len(admitting) > 0 || w.wasWritable {
-		w.writable.Add(int64(w.now() - w.lookedAt))
+	if passed := w.now() - w.lookedAt; len(admitting) == 0 && !w.wasWritable && passed <= lookEvery {
+		w.unwritable.Add(int64(passed))
 	}
 	w.lookedAt, w.wasWritable = w.now(), len(admitting) > 0
 	w.noteWhoIsAlone()
@@ -146,7 +146,7 @@ func (w *world) lookAtStore(n *node, s store.Status) (summary string) {
 		n.lostAt = 0
 	}
 	w.countIf("flushes of a store", before.Flushed > 0 && s.Flushed > before.Flushed)
-	w.countIf("rebuilds of a store", s.Copies > before.Copies)
+	w.countIf("rebuilds of a store", s.Copies > before.Copies && s.Partitions > 0)
 	w.count("partitions moved", max(0, before.Partitions-s.Partitions))
 	return fmt.Sprintf("serving %v, %d partitions, %d missing, problem %q, held up %q", s.Serving, s.Partitions, s.Missing, s.Problem, s.HeldUp)
 }
@@ -178,8 +178,13 @@ func (w *world) noteWhoIsAlone() {
 
 // adopt follows a newer layout, and starts the stores that it adds.
 func (w *world) adopt(layout *cluster.Cluster) {
+	before := w.layout
 	w.layout = layout
 	for _, p := range layout.Processes() {
+		if now, isStore := layout.Store(p); isStore && now.Failed {
+			was, known := before.Store(p)
+			w.countIf("stores given up for a hot spare", known && !was.Failed)
+		}
 		if !slices.ContainsFunc(w.nodes, func(n *node) bool { return n.Name == p }) {
 			w.enlist(w.addNode(p))
 		}

@@ -16,7 +16,16 @@ var (
 	keep    = flag.Bool("keep", false, "keep the traces of those that pass too")
 )
 
-const schedulesPerCore = 10
+const schedulesPerCore = 8
+
+// mustHappen keeps the schedules from passing because they do nothing. It gives the least
+// share of them that must have each thing, which is well below what they have.
+var mustHappen = map[string]int{
+	"trims of a log": 2, "flushes of a store": 2, "holds that expired": 2, "keys seen to have expired": 2,
+	"ids seen to be forgotten": 3, "changes of membership": 3, "checks that writes resume": 3,
+	"rebuilds of a store": 5, "partitions moved": 5, "writes that had to be refused": 5, "runs that came down to one voter": 5,
+	"payments sent again, safe only since outages do not count": 10, "sites destroyed": 25, "stores given up for a hot spare": 50,
+}
 
 func TestOneSchedule(t *testing.T) { ServeSweep(t) }
 
@@ -35,4 +44,9 @@ func TestSchedules(t *testing.T) {
 		}
 	}
 	t.Log(&tally)
+	for what, oneIn := range mustHappen {
+		if got, want := tally.RunsWith[what], int64(schedules/oneIn); got < want && schedules >= 2*schedulesPerCore {
+			t.Errorf("only %d schedules have %s, and not %d or more", got, what, want)
+		}
+	}
 }

@@ -9,6 +9,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"holdout/internal/cluster"
@@ -28,15 +29,22 @@ type world struct {
 	dice      *rand.Rand
 	layout    *cluster.Cluster // the newest that any log has shown
 	settings  cluster.Settings
+	drift     float64 // by which monotonic clocks may run fast or slow, all the time
 	network   *simnet.Network
 	nodes     []*node // in the layout's order, then those added
 	gateways  []load.Gateway
 	endpoints int // how many have been made for stores that were added
 
 	watch
+	harms  []harm   // that this run draws from
 	faults []*fault // in force
 	// disturbed is when the last thing happened that the promises count as a failure.
 	disturbed time.Duration
+	// calmSince is from when the cluster owes normal service, as far as that is known. Any goroutine may read it.
+	calmSince atomic.Int64
+	auditing  bool // the clients have stopped
+	storming  bool
+	wasAhead  bool // some place's wall clocks have been
 
 	tickets *tickets
 	ledger  *ledger
@@ -97,6 +105,7 @@ func (w *world) layOut() {
 	s := &c.Settings
 	s.LogBytes = oneOf[int64](w.dice, 64<<10, 64<<10, 128<<10, 512<<10)
 	s.LogLimitBytes = s.LogBytes * oneOf[int64](w.dice, 0, 0, 2, 4)
+	s.RebuildAfter = oneOf(w.dice, s.RebuildAfter, s.RebuildAfter, 3*time.Second, 12*time.Second)
 	s.StoreMemoryBytes = 8 << 20
 	s.IDRetention = oneOf(w.dice, 12*time.Second, 20*time.Second)
 	s.CommandDeadline = oneOf(w.dice, 3*time.Second, 10*time.Second)
@@ -106,6 +115,7 @@ func (w *world) layOut() {
 	}
 	w.layout, w.settings, w.gateways = c, *s, load.GatewaysOf(c)
 
+	w.drift = oneOf(w.dice, 0, 0, 0.1) // the most that promise 3 calls ordinary
 	jitter, dice := oneOf(w.dice, 0, time.Millisecond, 10*time.Millisecond), w.newDice()
 	w.network = simnet.New(func(from, to string) time.Duration {
 		if from, to = placeOf(from), placeOf(to); from != to {
@@ -113,7 +123,7 @@ func (w *world) layOut() {
 		}
 		return 100 * time.Microsecond
 	})
-	w.tracef("schedule", "seed %d: %v, jitter %v, settings %+v", w.seed, c.Processes(), jitter, *s)
+	w.tracef("schedule", "seed %d: %v, jitter %v, drift %v, settings %+v", w.seed, c.Processes(), jitter, w.drift, *s)
 }
 
 func newEndpoint(n int) cluster.Endpoint {
@@ -123,7 +133,7 @@ func newEndpoint(n int) cluster.Endpoint {
 func (w *world) addNode(p cluster.Process) *node {
 	n := &node{Machine: machine.New(machine.Options{
 		Name: p, Network: w.network, Dice: w.newDice(), Log: w.logger(p),
-		Clock:     machine.NewClock(time.Minute + upTo(w.dice, time.Hour)),
+		Clock:     machine.NewClock(time.Minute+upTo(w.dice, time.Hour), 1+w.drift*oneOf(w.dice, -1.0, 0, 1)),
 		DiskBytes: 1 << 40,
 		SyncTime:  oneOf(w.dice, 0, 500*time.Microsecond, 5*time.Millisecond),
 		Failed:    func(err error) { w.fail(Crashed, "%s has stopped: %v", p, err) },
@@ -153,6 +163,9 @@ func (w *world) startClients() (stop func()) {
 	for n, g := range w.gateways {
 		clients.Go(func() { w.tickets.draw(ctx, n, check.NewClient(g, dialer("tickets"))) })
 	}
+	watcher, pipelines := w.newTeller(dialer("watcher")), w.newTeller(dialer("pipelines"))
+	clients.Go(func() { w.tickets.drawWatched(ctx, watcher) })
+	clients.Go(func() { sendPipelines(ctx, w.trace, pipelines) })
 	clients.Go(func() { w.ledger.run(ctx) })
 	clients.Go(func() { w.notes.run(ctx) })
 	clients.Go(func() {

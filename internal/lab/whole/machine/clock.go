@@ -10,23 +10,26 @@ type Clock struct {
 	mu    sync.Mutex
 	since time.Time // of the last change
 	rate  float64
+	drift float64 // the monotonic reading's own rate, on top of that
 	// The readings at that time.
 	monotonic time.Duration
 	wall      time.Time
 }
 
-// NewClock makes a clock that is right, and whose monotonic reading begins at origin.
-func NewClock(origin time.Duration) *Clock {
-	return &Clock{since: time.Now(), rate: 1, monotonic: origin, wall: time.Now()}
+// NewClock makes a clock whose time of day is right. Its monotonic reading begins at origin, and runs at drift times true time.
+func NewClock(origin time.Duration, drift float64) *Clock {
+	return &Clock{since: time.Now(), rate: 1, drift: drift, monotonic: origin, wall: time.Now()}
 }
 
 func (c *Clock) elapsed() time.Duration { return time.Duration(c.rate * float64(time.Since(c.since))) }
+
+func (c *Clock) drifted(d time.Duration) time.Duration { return time.Duration(c.drift * float64(d)) }
 
 // Monotonic implements clock.Clock.
 func (c *Clock) Monotonic() time.Duration {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	return c.monotonic + c.elapsed()
+	return c.monotonic + c.drifted(c.elapsed())
 }
 
 // Wall implements clock.Clock.
@@ -40,7 +43,7 @@ func (c *Clock) change(f func()) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	elapsed := c.elapsed()
-	c.since, c.monotonic, c.wall = time.Now(), c.monotonic+elapsed, c.wall.Add(elapsed)
+	c.since, c.monotonic, c.wall = time.Now(), c.monotonic+c.drifted(elapsed), c.wall.Add(elapsed)
 	f()
 }
 
