@@ -48,7 +48,7 @@ func TestMain(m *testing.M) {
 }
 
 func TestEachRuleIsMissed(t *testing.T) {
-	binary := buildMutants(t)
+	binary := buildMutants(t, ".", mutants)
 	for _, m := range mutants {
 		t.Run(m.rule, func(t *testing.T) {
 			t.Parallel()

@@ -20,16 +20,16 @@ const (
 	mutantVariable = "HOLDOUT_MUTANT"
 )
 
-// An edit replaces text that occurs once in a file of the core, inside a function.
+// An edit replaces text that occurs once in a file, inside a function. The file is named from the core's folder.
 type edit struct{ file, old, new string }
 
-// buildMutants compiles this test again, on a core that holds every mutant:
+// buildMutants compiles a package's tests, on sources that hold all these mutants:
 // each edited function begins with a copy of its body for each of them.
 //
 //	func f() { if mutant == "a rule" { edited body }; body }
 //
 // So edits may overlap, and there is one compilation instead of dozens.
-func buildMutants(t *testing.T) (binary string) {
+func buildMutants(t *testing.T, pkg string, mutants []mutant) (binary string) {
 	sources := map[string]*source{}
 	for _, m := range mutants {
 		for _, e := range m.edits {
@@ -48,18 +48,18 @@ func buildMutants(t *testing.T) (binary string) {
 	dir := t.TempDir()
 	replace := map[string]string{}
 	overlay := func(file, text string) {
-		replace[filepath.Join(coreDir, file)] = writeFile(t, dir, file, []byte(text))
+		replace[filepath.Join(coreDir, file)] = writeFile(t, dir, strings.ReplaceAll(file, "/", "-"), []byte(text))
 	}
-	overlay("mutant.go", fmt.Sprintf("package voting\nimport \"os\"\nvar mutant = os.Getenv(%q)\n", mutantVariable))
 	for file, s := range sources {
 		overlay(file, s.String())
+		overlay(filepath.Join(filepath.Dir(file), "mutant.go"), fmt.Sprintf("package %s\nimport \"os\"\nvar mutant = os.Getenv(%q)\n", s.pkg, mutantVariable))
 	}
 	listing, err := json.Marshal(map[string]any{"Replace": replace})
 	if err != nil {
 		t.Fatal(err)
 	}
 	binary = filepath.Join(dir, "mutants.test")
-	build := exec.Command("go", "test", "-c", "-vet=off", "-overlay", writeFile(t, dir, "overlay.json", listing), "-o", binary)
+	build := exec.Command("go", "test", "-c", "-vet=off", "-overlay", writeFile(t, dir, "overlay.json", listing), "-o", binary, pkg)
 	if out, err := build.CombinedOutput(); err != nil {
 		t.Fatalf("a mutant does not compile: %v\n%s", err, out)
 	}
@@ -74,8 +74,9 @@ func writeFile(t *testing.T, dir, name string, data []byte) (path string) {
 	return path
 }
 
-// A source is one file of the core.
+// A source is one file that has edits.
 type source struct {
+	pkg       string
 	text      string
 	functions []*function
 }
@@ -98,7 +99,7 @@ func readSource(t *testing.T, name string) *source {
 	if err != nil {
 		t.Fatal(err)
 	}
-	s := &source{text: string(text)}
+	s := &source{pkg: file.Name.Name, text: string(text)}
 	for _, declaration := range file.Decls {
 		if f, ok := declaration.(*ast.FuncDecl); ok {
 			from, to := int(f.Body.Lbrace-file.FileStart)+1, int(f.Body.Rbrace-file.FileStart)
