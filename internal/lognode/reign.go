@@ -67,8 +67,8 @@ func (r *reign) put(inbox chan input, in input) bool {
 func (s *Server) runReigns(ctx context.Context) error {
 	for ctx.Err() == nil {
 		progress, changed := s.voter.watch()
-		if progress.leading || progress.candidate {
-			if err := s.lead(ctx, progress.term); err != nil {
+		if progress.invites != 0 {
+			if err := s.lead(ctx, progress.invites); err != nil {
 				return err
 			}
 			continue
@@ -81,7 +81,7 @@ func (s *Server) runReigns(ctx context.Context) error {
 	return nil
 }
 
-// lead invites the gateways as soon as this site asks for votes. Their batches and
+// lead invites the gateways as soon as this site expects to lead. Their batches and
 // reads then travel while the votes do, and wait here for the outcome.
 func (s *Server) lead(ctx context.Context, term voting.Term) error {
 	r := &reign{
@@ -111,7 +111,7 @@ func (s *Server) lead(ctx context.Context, term voting.Term) error {
 }
 
 func (r *reign) lasts(ctx context.Context, p progress) bool {
-	return ctx.Err() == nil && (p.leading || p.candidate) && p.term == r.term
+	return ctx.Err() == nil && p.invites == r.term
 }
 
 // awaitElection reports whether this site has won the reign's term.

@@ -21,15 +21,16 @@ func (s *Server) standing() *wire.Standing {
 	progress, _ := s.voter.watch()
 	standing := &wire.Standing{Term: core.Term, Refusal: cmp.Or(core.Refusal, s.site+" does not lead")}
 	r := s.reign.Load()
-	if r == nil || progress.term != r.term {
+	if r == nil || progress.invites != r.term {
 		return standing
 	}
 	if progress.leading {
 		roster := wire.Roster{Voters: core.Voters, Panel: core.Panel, Changes: core.Changes}
 		standing = &wire.Standing{Term: r.term, Leading: true, Refusal: s.refusal(progress), Roster: roster}
 	}
-	standing.Opening = standing.Term == r.term && (progress.leading || progress.candidate) &&
-		progress.released.Term < r.term && s.clock.Monotonic()-r.began < longestOpening
+	if progress.released.Term < r.term && s.clock.Monotonic()-r.began < longestOpening {
+		standing.Term, standing.Opening = r.term, true
+	}
 	return standing
 }
 

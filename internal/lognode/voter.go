@@ -52,12 +52,12 @@ type voter struct {
 
 // progress is what the rest of the process needs to know of the core.
 type progress struct {
-	term      voting.Term
-	leading   bool
-	candidate bool
-	refusal   string // why a proposal would be refused; empty if it would not
-	released  voting.Position
-	fullLogs  voting.HostSet // voters that have no room for more writes
+	term     voting.Term
+	leading  bool
+	invites  voting.Term // the term that it leads or is about to, or zero
+	refusal  string      // why a proposal would be refused; empty if it would not
+	released voting.Position
+	fullLogs voting.HostSet // voters that have no room for more writes
 }
 
 // step runs f on the core, and sends on their way the messages and writes that result.
@@ -100,8 +100,9 @@ func (v *voter) survive() {
 }
 
 func (v *voter) publish(now voting.Time) {
-	next := progress{candidate: v.node.Candidate(), released: v.node.Released(), fullLogs: v.node.FullLogs()}
+	next := progress{invites: v.node.Candidacy(), released: v.node.Released(), fullLogs: v.node.FullLogs()}
 	if next.term, next.leading = v.node.Leading(); next.leading {
+		next.invites = next.term
 		if err := v.node.Admit(now); err != nil {
 			next.refusal = err.Error()
 		}

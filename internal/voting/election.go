@@ -15,13 +15,14 @@ type election struct {
 	warned     bool // it has told the others that the leader is overdue
 	// yielded limits giving way to each rival to once a vote, or one that can
 	// ask but never win would keep everybody waiting.
-	yielded  HostSet
-	mustHold Position // released, by another site's word: a leader needs it
-	round    *round
-	wonLease Time      // see leadership.firstLease
-	takeOver *TakeOver // that waits for the last entries
-	failure  string    // why the last round was lost
-	doubted  HostSet   // the suspects that cost it that round
+	yielded   HostSet
+	mustHold  Position // released, by another site's word: a leader needs it
+	round     *round
+	wonLease  Time      // see leadership.firstLease
+	successor bool      // by the leader's last heartbeat
+	takeOver  *TakeOver // that waits for the last entries
+	failure   string    // why the last round was lost
+	doubted   HostSet   // the suspects that cost it that round
 }
 
 // round is one pre-vote or vote. We count the answers ourselves, and tell Raft
@@ -330,7 +331,7 @@ func (n *Node) takeOver() {
 	if m == nil || m.Term == n.term && n.last.Before(m.Last) {
 		return
 	}
-	n.election.takeOver = nil
+	n.election.takeOver, n.election.successor = nil, false
 	if m.Term == n.term && !n.suspect && n.mayStand() {
 		n.startVote(tickets{})
 	}
@@ -342,7 +343,7 @@ func (n *Node) takeOver() {
 // One that is about to win has no need to know, and would lose its votes. A leader must
 // not: it could confirm reads in a membership that a later leader has since left behind.
 func (n *Node) learnCommitted(at Position) {
-	if n.lead != nil || n.Candidate() || at.Index <= n.commit || n.currentLeader() != 0 {
+	if n.lead != nil || n.candidate() || at.Index <= n.commit || n.currentLeader() != 0 {
 		return
 	}
 	if mine, ok := n.positionAt(at.Index); ok && mine == at {

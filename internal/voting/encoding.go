@@ -116,7 +116,7 @@ func (m *Membership) append(b []byte) []byte {
 
 func (m *Heartbeat) append(b []byte) []byte {
 	b = appendUints(append(b, tagHeartbeat), uint64(m.Term), uint64(m.Sent), uint64(m.Promise), m.Echo, uint64(m.Seat), uint64(m.Commit), uint64(m.Released))
-	return m.Bulletin.append(appendPositions(appendBools(b, m.Unseated), m.Last, m.Marker, m.Held))
+	return m.Bulletin.append(appendPositions(appendBools(b, m.Unseated, m.Successor), m.Last, m.Marker, m.Held))
 }
 
 func (m *HeartbeatReply) append(b []byte) []byte {
@@ -201,7 +201,7 @@ func (r reader) body() Body {
 	switch r.Byte() {
 	case tagHeartbeat:
 		return &Heartbeat{Term: r.term(), Sent: r.duration(), Promise: r.duration(), Echo: r.Uint(), Seat: r.id(), Commit: r.index(), Released: r.index(),
-			Unseated: r.Bool(), Last: r.position(), Marker: r.position(), Held: r.position(), Bulletin: r.bulletin()}
+			Unseated: r.Bool(), Successor: r.Bool(), Last: r.position(), Marker: r.position(), Held: r.position(), Bulletin: r.bulletin()}
 	case tagHeartbeatReply:
 		return &HeartbeatReply{Term: r.term(), For: r.term(), Sent: r.duration(), Promise: r.duration(), Nonce: r.Uint(), Knows: r.index(), DiskWait: r.duration(),
 			Copy:    Copy{Applied: r.index(), Whole: r.Bool(), Cold: r.Bool(), Dependent: r.Bool(), LogFull: r.Bool()},

@@ -21,7 +21,7 @@ func (n *Node) onHeartbeat(leader ID, hb *Heartbeat) {
 		if hb.Term > n.resigned {
 			n.setLeader(leader.Host())
 			n.promiseLength = hb.Promise
-			n.election = election{leaderless: n.promise, mustHold: n.election.mustHold}
+			n.election = election{leaderless: n.promise, mustHold: n.election.mustHold, successor: hb.Successor}
 		}
 	}
 	reply := n.heartbeatReply(hb, n.term)

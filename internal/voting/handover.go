@@ -12,6 +12,7 @@ type handover struct {
 	to      Host
 	reason  string
 	started time.Duration
+	told    bool // the successor knows, and is inviting the gateways
 }
 
 // worthMoving is the least gain in a write's wait that pays for a handover.
@@ -130,7 +131,12 @@ func (n *Node) finishHandover() bool {
 		return false
 	}
 	waited := n.awake - h.started
-	if (l.reached(h.to) == n.last.Index || n.keepsPace(h.to)) && (n.released == n.last || waited > 2*t.Heartbeat) {
+	current := l.reached(h.to) == n.last.Index || n.keepsPace(h.to)
+	if current && !h.told {
+		h.told = true
+		n.sendHeartbeats(Hosts(h.to))
+	}
+	if current && (n.released == n.last || waited > 2*t.Heartbeat) {
 		// The heartbeat carries the commit index: Raft will not let the
 		// successor stand under a membership that it knows to be outdated.
 		n.sendHeartbeats(Hosts(h.to))

@@ -30,6 +30,7 @@ func (n *Node) sendHeartbeats(to HostSet) {
 		}
 		if n.cfg.Sites.Has(h) {
 			hb.Seat, hb.Released, hb.Unseated = n.members.ID(h), n.released.Index, n.unseatedWord(h)
+			hb.Successor = l.handover != nil && l.handover.to == h && l.handover.told
 			if held, ok := n.ownPosition(p.reached); ok {
 				hb.Held, hb.Commit = held, min(n.commit, held.Index)
 			}

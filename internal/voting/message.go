@@ -41,11 +41,12 @@ type Heartbeat struct {
 	Bulletin Bulletin // goes with it
 
 	// For a site, if its disk is Seat:
-	Seat     ID
-	Held     Position // what the leader believes it has synced; zero if unknown
-	Commit   Index    // at most Held
-	Released Index
-	Unseated bool // see Node.Unseated
+	Seat      ID
+	Held      Position // what the leader believes it has synced; zero if unknown
+	Commit    Index    // at most Held
+	Released  Index
+	Unseated  bool // see Node.Unseated
+	Successor bool // a TakeOver will follow in a moment: see Node.Candidacy
 }
 
 // HeartbeatReply is a promise if Term and For are the same.

@@ -188,11 +188,23 @@ func (n *Node) Propose(now Time, term Term, data []byte) (Position, error) {
 // resigned. That is no lease: see VouchForRead and Admit.
 func (n *Node) Leading() (Term, bool) { return n.term, n.lead != nil }
 
-// Candidate reports whether this site is asking for real votes in its term. A
-// quorum has said that it would give them, so it will most likely lead in a round trip.
-func (n *Node) Candidate() bool {
+// candidate reports whether this site is asking for real votes in its term.
+func (n *Node) candidate() bool {
 	r := n.election.round
 	return r != nil && !r.request.Pre && r.request.Term == n.term
+}
+
+// Candidacy is the term that this site will most likely lead in a round trip or two, or zero.
+// Either it is asking for real votes, which a quorum has said that it would give, or the
+// leader is handing over to it. This decides nothing: it only lets requests set out early.
+func (n *Node) Candidacy() Term {
+	switch {
+	case n.candidate():
+		return n.term
+	case n.election.successor && n.promiseTerm == n.term && n.now < n.promise:
+		return n.term + 1
+	}
+	return 0
 }
 
 // Last is the end of the log, with the writes that are not yet synced.

@@ -38,7 +38,7 @@ type Hello struct {
 type Standing struct {
 	Term    voting.Term
 	Leading bool // it is the leader of Term, and takes batches and reads
-	// Opening means that it is being elected in Term, or has just been. It keeps
+	// Opening means that it is about to be elected in Term, or has just been. It keeps
 	// whatever it is sent until it can serve it, so a gateway need not wait for that.
 	Opening bool
 	Refusal string // why a write could not be acknowledged now; empty if it could
