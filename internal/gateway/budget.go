@@ -10,6 +10,8 @@ const (
 	quantum = 1 << 10
 	// sizeClasses of claims begin at a quantum, and each is for four times the cost of the one before.
 	sizeClasses = 10
+	// longestBurst bounds what a budget saves up, in time at its present rate.
+	longestBurst = 40 * time.Millisecond
 )
 
 // rates are those of a budget, in bytes of cost a second, but for burst.
@@ -77,7 +79,7 @@ func (b *budget) take(c claim, now time.Duration) bool {
 func (b *budget) fill(now time.Duration) {
 	b.tokens += b.rate * (now - b.filled).Seconds()
 	if b.filled = now; b.claims == 0 {
-		b.tokens = min(b.tokens, b.burst)
+		b.tokens = min(b.tokens, b.burst, b.rate*longestBurst.Seconds())
 	}
 }
 
@@ -122,11 +124,11 @@ func (b *budget) grant(c *sizeClass) {
 
 // adjust slows down while light work is being delayed, and speeds up while more is
 // wanted and it is not. Whichever link, disk or core the work fills, the delay shows it.
-func (b *budget) adjust(congested bool) {
+func (b *budget) adjust(delay time.Duration, backedUp bool) {
 	const backOff, speedUp = 0.7, 1.1
-	least := b.guaranteed()
+	least, tolerance := b.terms()
 	switch {
-	case congested:
+	case delay > tolerance || backedUp:
 		b.rate *= backOff
 	case b.limited || b.rate < max(b.usual, 2*b.spent/adjustEvery.Seconds()):
 		b.rate *= speedUp
@@ -137,14 +139,14 @@ func (b *budget) adjust(congested bool) {
 	b.limited, b.spent, b.unpaid = b.claims > 0, 0, 0
 }
 
-// guaranteed is the rate that no delay takes away. Pipelines may be all of a gateway's load, and
-// holding that back would help nobody. But beside a crowd of clients that send one command
-// at a time, they are sure of only twice what the crowd takes.
-func (b *budget) guaranteed() float64 {
+// terms gives the rate that no delay takes away, and the delay at which to slow down. Pipelines may
+// be all of a gateway's load, and holding that back would help nobody. But beside a crowd of clients
+// that send one command at a time, they are sure of only twice what the crowd takes, and yield sooner.
+func (b *budget) terms() (least float64, tolerance time.Duration) {
 	if crowd := b.unpaid / adjustEvery.Seconds(); crowd > b.least/128 {
-		return min(max(2*crowd, b.least/8), b.least)
+		return min(max(2*crowd, b.least/8), b.least), b.tolerance / 2
 	}
-	return b.least
+	return b.least, b.tolerance
 }
 
 const (

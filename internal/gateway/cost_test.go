@@ -173,7 +173,7 @@ func TestABudgetFollowsTheDelayOfLightWork(t *testing.T) {
 		b := budget{rates: &c.rates, rate: c.rates.most / 2}
 		for range 3 * time.Second / adjustEvery {
 			b.limited, b.unpaid = c.limited, c.crowd*adjustEvery.Seconds()
-			b.adjust(c.congested)
+			b.adjust(map[bool]time.Duration{true: time.Second}[c.congested], false)
 		}
 		if got, want := fmt.Sprintf("%.0f", b.rate), fmt.Sprintf("%.0f", c.want); got != want {
 			t.Errorf("%+v: the rate comes to %s", c, got)

@@ -36,7 +36,7 @@ const (
 	kindsOfWork
 )
 
-// defaultRates give ordinary commands at least twice a gateway's third of the peak, but see guaranteed.
+// defaultRates give ordinary commands at least twice a gateway's third of the peak, but see budget.terms.
 // Large ones may be slowed to what gets the largest through within the deadline, and thin links can carry.
 var defaultRates = [kindsOfWork]rates{
 	ordinaryWrites: {least: 24 << 20, most: 256 << 20, burst: 2 << 20, tolerance: 20 * time.Millisecond},
@@ -194,8 +194,7 @@ func (r *relay) adjustBudgets() {
 	var backedUp [kindsOfWork]bool // what it lets through only waits for a heavy path
 	backedUp[largeWrites], backedUp[largeReads] = r.heavyStream.waiting.len() > maxBacklog, r.heavyReads.waiting.len() > maxBacklog
 	for kind := range r.budgets {
-		b := &r.budgets[kind]
-		b.adjust(delay > b.tolerance || backedUp[kind])
+		r.budgets[kind].adjust(delay, backedUp[kind])
 	}
 }
 
