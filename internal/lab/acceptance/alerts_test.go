@@ -164,6 +164,7 @@ var provocations = map[string]struct {
 	"HoldoutNeedsVouching":       {`^holdout_log_needs_vouching.*ash`, steady("1"), 2},
 	"HoldoutGatewayRefusing":     {`^holdout_gateway_writable.*nyc`, steady("0"), 2},
 	"HoldoutCommandsFailing":     {`^holdout_gateway_failures_total.*unknown.*nyc`, "0+1x20", 9},
+	"HoldoutClientHeldBack":      {`^holdout_gateway_holding_back.*nyc`, steady("1"), 11},
 	"HoldoutWritesSlow":          {`^holdout_gateway_wait_seconds_bucket.*"write".*le="(1|1.5|2|3|5|10|\+Inf)"`, "1000+1000x20", 9},
 	"HoldoutNoSiteToSpare":       {`^holdout_cluster_can_lose_sites`, steady("0"), 2},
 	"HoldoutSiteNotVoting":       {`^holdout_site_voting.*site="sea"`, steady("0"), 2},
