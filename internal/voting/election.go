@@ -222,7 +222,10 @@ func (n *Node) countVotes() {
 	case req.Pre && req.Term == n.term+1:
 		n.startVote(r.gathered)
 	case !req.Pre && req.Term == n.term && n.synced.Term == n.term && n.synced.Vote == n.self:
-		n.election.round, n.election.wonLease = nil, r.leaseEnds
+		n.election.round = nil
+		if r.suspects.without(n.cfg.Host) == 0 { // else they should be cleared before the first write is answered
+			n.election.wonLease = r.leaseEnds
+		}
 		for half := range n.members.halves {
 			panelID := half.PanelID
 			if !mostOf(half.Panel, yes) {

@@ -84,7 +84,7 @@ func (n *Node) noteDisk() {
 // stalling is the slow voters, if writes cannot be released without them.
 func (n *Node) stalling() HostSet {
 	slow := n.members.votingSites().where(func(h Host) bool {
-		return max(n.silence(h), n.ownLag(h)) > n.cfg.Timing.Stall || n.seemsDead(h)
+		return n.silence(h) > n.cfg.Timing.Stall || n.ownLag(h) > n.lagAllowed(h) || n.seemsDead(h)
 	})
 	for half := range n.members.halves {
 		if !mostOf(half.Sites, ^slow) {

@@ -132,3 +132,13 @@ func (n *Node) seemsDead(h Host) bool {
 		return theirs != nil && theirs.Reach.Hears.Has(h)
 	}) == 0
 }
+
+// lagAllowed is how far a site that holds up writes may be behind. Each message that is
+// lost on the way to it costs Raft two or three round trips.
+func (n *Node) lagAllowed(h Host) time.Duration {
+	stall := n.cfg.Timing.Stall
+	if n.links[h] == nil {
+		return stall
+	}
+	return min(max(stall, 8*n.links[h].roundTrip.value()), 2*stall)
+}

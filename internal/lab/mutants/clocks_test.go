@@ -52,6 +52,12 @@ var timerRules = []mutant{
 		edit{"election.go", "h == n.leader && n.leaderOverdue() || ", ""}, edit{"links.go", "if n.leaderOverdue() {", "if false {"}),
 	without("a dead site does not hold up writes for long", "last_but_one_is_dropped_quickly", unexpected,
 		edit{"health.go", " || n.seemsDead(h)", ""}),
+	without("a site that another voter hears is not dead", "site_that_others_hear_is_not_dead", unexpected,
+		edit{"timers.go", "theirs != nil && theirs.Reach.Hears.Has(h)", "theirs != nil && false"}),
+	without("those that fell silent with it are out of touch first", "witnesses_fall_silent_just_after_the_peer", unexpected,
+		edit{"timers.go", "n.silence(other) > n.cfg.Timing.Lately/2", "false"}),
+	without("a far site may lag for longer", "far_site_gets_time_to_make_up_a_loss", unexpected,
+		edit{"health.go", "n.lagAllowed(h)", "n.cfg.Timing.Stall"}),
 	without("a link's usual gaps are no death", "last_two_keep_their_seats_on_a_lossy_link", unexpected,
 		edit{"timers.go", ", l.gaps.value(n.awake)*5/2)", ")"}),
 }
