@@ -69,7 +69,11 @@ func (b Batch) Indirect() Batch {
 	all := b.Commands
 	b.Commands = nil
 	for _, c := range all {
-		if code := c.code(); code.followsHolds() || code == opExec {
+		follows := c.code().followsHolds()
+		if c.code() == opExec {
+			c.eachPart(func(o operation) { follows = follows || o.code.followsHolds() })
+		}
+		if follows {
 			b.Commands = append(b.Commands, c)
 		}
 	}

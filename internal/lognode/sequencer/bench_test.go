@@ -75,3 +75,36 @@ func BenchmarkTransfers(b *testing.B) {
 	}
 	b.ReportMetric(float64(spent)/float64(max(1, r.seq.ReleasedWrites())), "ns/transfer")
 }
+
+// BenchmarkTheHeaviestBatch reports for how long a MULTI of 10,000 transfers keeps the sequencer from all else.
+func BenchmarkTheHeaviestBatch(b *testing.B) {
+	r := newRig(b)
+	stream := r.register()
+	stream.do("OPEN a 1000000000")
+	w := &richWorld{last: r.last(), account: r.stateAt(r.last())["aa"].Value}
+	r.seq.world = w
+	var asking, running time.Duration
+	for b.Loop() {
+		commands := make([]engine.Command, engine.MaxWeight)
+		for i := range commands {
+			commands[i] = r.parse(fmt.Sprintf("TRANSFER %x%x bench:%d bench:%d 1", rand.Uint64(), rand.Uint64(), rand.IntN(40_000_000), i))
+		}
+		batch := stream.batch()
+		batch.Commands, batch.Heavy = []engine.Command{engine.Transaction(commands, nil)}, true
+		r.seq.Receive(gateway, List(batch), 0)
+		r.released, r.applied = w.last, w.last
+		now := r.conditions()
+		r.seq.Tick(now)
+
+		began := time.Now()
+		r.seq.Step(now)
+		asked := time.Now()
+		for ; len(w.answers) > 0; w.answers = w.answers[1:] {
+			r.seq.Receive("chi/store-0", w.answers[0], 0)
+		}
+		r.seq.Step(now)
+		asking, running = asking+asked.Sub(began), running+time.Since(asked)
+	}
+	b.ReportMetric(asking.Seconds()*1000/float64(b.N), "ms/ask")
+	b.ReportMetric(running.Seconds()*1000/float64(b.N), "ms/run")
+}
