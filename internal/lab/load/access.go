@@ -8,7 +8,10 @@ import (
 	"fmt"
 	"net"
 	"strings"
+	"syscall"
 	"time"
+
+	"golang.org/x/sys/unix"
 
 	"holdout/internal/keys"
 	"holdout/internal/socket"
@@ -17,6 +20,21 @@ import (
 
 // errLogin is final: trying again would not help.
 var errLogin = errors.New("cannot log in")
+
+// dialer leaves out keep-alives, which cost four system calls. Every wait for a reply has a timeout.
+//
+// On loopback, each of the servers that the load stands for has an address of its own. A gateway then
+// tells them apart as it would real ones, and the kernel need not search one address's ports for a free one.
+func (g Gateway) dialer() *net.Dialer {
+	d := &net.Dialer{KeepAlive: -1}
+	if g.server > 0 && strings.HasPrefix(g.Address, "127.") {
+		d.LocalAddr = &net.TCPAddr{IP: net.IPv4(127, 1, byte(g.server>>8), byte(g.server))}
+		d.Control = func(_, _ string, raw syscall.RawConn) error {
+			return raw.Control(func(fd uintptr) { unix.SetsockoptInt(int(fd), unix.IPPROTO_IP, unix.IP_BIND_ADDRESS_NO_PORT, 1) })
+		}
+	}
+	return d
+}
 
 // Access is how to get into a gateway that has keys.
 type Access struct {
@@ -29,13 +47,13 @@ func (g Gateway) Dial(ctx context.Context) (net.Conn, error) {
 	ctx, cancel := context.WithTimeout(ctx, dialTimeout)
 	defer cancel()
 	if g.Access == nil {
-		return new(net.Dialer).DialContext(ctx, "tcp", g.Address)
+		return g.dialer().DialContext(ctx, "tcp", g.Address)
 	}
 	trust, err := g.Access.Keys.Authorities()
 	if err != nil {
 		return nil, err
 	}
-	plain, err := new(net.Dialer).DialContext(ctx, "tcp", g.Address)
+	plain, err := g.dialer().DialContext(ctx, "tcp", g.Address)
 	if err != nil {
 		return nil, err
 	}

@@ -23,6 +23,8 @@ type Gateway struct {
 	Entry   string
 	Address string
 	Access  *Access `json:"-"` // nil if it has no keys
+
+	server int // that dials it, from 1; or 0 for the machine itself
 }
 
 // Options describe a run. Start from DefaultOptions.

@@ -13,10 +13,12 @@ import (
 
 const (
 	resizeEvery = 100 * time.Millisecond
-	// maxDialing bounds the connections that one pool opens at once.
+	// maxDialing bounds the connections that one pool opens at once, as it grows.
 	maxDialing = 32
 	// minPool is what a pool keeps however little it has to send, unless it is told a number.
 	minPool = 8
+	// serverConnections is how many one application server has.
+	serverConnections = 100
 	// spareFiles are left to the rest of the process.
 	spareFiles      = 1000
 	poolBufferBytes = 512
@@ -51,6 +53,7 @@ type pool struct {
 	work    chan *Request // unbuffered; nil asks a connection to close
 	dialing chan struct{}
 	size    int // connections, open or being opened
+	server  int // whose connection was the last to be added
 	running sync.WaitGroup
 }
 
@@ -106,7 +109,11 @@ func (p *pool) resize(ctx context.Context) {
 		if run.Retry != SameGateway {
 			moves += p.size
 		}
-		p.running.Go(func() { p.keepConnection(ctx, moves) })
+		if p.size%serverConnections == 0 {
+			p.server = int(run.servers.Add(1))
+		}
+		server := p.server
+		p.running.Go(func() { p.keepConnection(ctx, server, moves) })
 	}
 	for ; p.size > wanted; p.size-- {
 		select {
@@ -118,22 +125,34 @@ func (p *pool) resize(ctx context.Context) {
 }
 
 // keepConnection is one connection after another, until the pool can do without it.
-func (p *pool) keepConnection(ctx context.Context, moves int) {
+func (p *pool) keepConnection(ctx context.Context, server, moves int) {
 	run := p.source.run
-	for ctx.Err() == nil {
-		p.dialing <- struct{}{}
-		conn, err := dial(ctx, p.source.gateway(moves), poolBufferBytes)
-		if err != nil {
-			clock.Sleep(ctx, redialAfter) // keeping its turn, or thousands would dial a dead gateway
-		}
-		<-p.dialing
-		if err == nil && !p.serve(conn) {
+	for replacing := false; ctx.Err() == nil; {
+		gateway := p.source.gateway(moves)
+		gateway.server = server
+		conn, err := p.open(ctx, gateway, replacing)
+		if replacing = err == nil; replacing && !p.serve(conn) {
 			return
 		}
 		if err != nil || run.Retry != SameGateway || run.overtime(run.now()) {
 			moves++
 		}
 	}
+}
+
+// open replaces a broken connection at once, as each of many servers would. Otherwise it takes
+// turns with the pool's others, so that thousands do not dial a dead gateway again and again.
+func (p *pool) open(ctx context.Context, gateway Gateway, replacing bool) (*conn, error) {
+	if replacing {
+		return dial(ctx, gateway, poolBufferBytes)
+	}
+	p.dialing <- struct{}{}
+	defer func() { <-p.dialing }()
+	conn, err := dial(ctx, gateway, poolBufferBytes)
+	if err != nil {
+		clock.Sleep(ctx, redialAfter)
+	}
+	return conn, err
 }
 
 // serve sends one request after another, and reports whether the connection is to be replaced.

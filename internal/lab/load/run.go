@@ -28,6 +28,7 @@ type run struct {
 	hotSeed uint64
 	sources []*source
 	began   time.Time
+	servers atomic.Int64 // that the pools have stood for so far
 	endsAt  atomic.Int64 // since began; nothing falls due from then on
 
 	mu         sync.Mutex
