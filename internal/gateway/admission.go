@@ -17,20 +17,20 @@ const (
 	// For graceFactor times the length of an outage, but at most maxGrace, nothing is refused for having
 	// waited: the backlog is no sign of overload, and a new leader's stores are slow until their caches fill.
 	graceFactor, maxGrace = 10, 5 * time.Second
-	// maxWait is how long a command may wait under overload. Its refusal is not given
-	// sooner, because a client that retries at once would then cost more than one that is served.
-	maxWait = 150 * time.Millisecond
-	// maxPipelinedWait is the same for the commands of deep pipelines.
-	maxPipelinedWait = 500 * time.Millisecond
+	// Under overload a command is refused after a wait within these bounds. A refusal costs a gateway nearly as
+	// much as an answer, and brings the client straight back. So the wait is as long as it takes for refusals
+	// to be no more than a tenth of the answers. A waiting connection costs nothing.
+	shortestWait, longestWait = 150 * time.Millisecond, 750 * time.Millisecond
+	answersPerRefusal         = 10
+	// pipelinedWait is the wait for the commands of deep pipelines, whose refusals are cheap.
+	pipelinedWait = 500 * time.Millisecond
 	// While fewer than a crowd of either kind of connection queue, they are not refused. A few pipelines
 	// are slowed instead, since a bulk load looks the same as a storm, and a few others are not the cause.
 	crowd = 8
-	// freshFor is the wait up to which a queue is served in the order of arrival.
-	freshFor = 20 * time.Millisecond
 	// A connection with under fewQueued commands unanswered does not count as a deep pipeline.
 	fewQueued = 8
 	// turnCommands is how many commands a queue sends off in its turn.
-	turnCommands = 32
+	turnCommands = 4
 )
 
 var shedding = os.Getenv("HOLDOUT_SHEDDING")
@@ -44,9 +44,10 @@ var refusalQueue = resp.AppendError(nil, "UNAVAILABLE overload: commands come fa
 // Each host has one queue for its deep pipelines and one for its other connections, and
 // the queues take turns. So however much a client asks for, it waits only for itself.
 type gate struct {
-	relay  *relay
-	path   gated
-	window *window
+	relay       *relay
+	path        gated
+	window      *window
+	usualTarget time.Duration // of the window
 
 	queues        map[queueKey]*hostQueue
 	turns         list.List // of those queues, none of which is empty
@@ -83,7 +84,7 @@ type place struct {
 }
 
 func newGate(r *relay, path gated, w *window) *gate {
-	return &gate{relay: r, path: path, window: w, queues: map[queueKey]*hostQueue{}}
+	return &gate{relay: r, path: path, window: w, usualTarget: w.target, queues: map[queueKey]*hostQueue{}}
 }
 
 func hostOf(socket net.Conn) netip.Addr {
@@ -93,7 +94,11 @@ func hostOf(socket net.Conn) netip.Addr {
 	return netip.Addr{}
 }
 
-func (g *gate) hasRoom() bool { return g.path.serving() && g.path.queued() < g.window.limit() }
+// hasRoom sends nothing into a silence while clients are timing out, since it could not refuse that in time.
+func (g *gate) hasRoom() bool {
+	w, now := g.window, g.relay.now
+	return g.path.serving() && g.path.queued() < w.limit() && !(g.relay.reconnects.raging(now) && now-w.moved > w.floor+w.target)
+}
 
 func (p *pipeline) deep() bool { return p.requests.len() >= fewQueued }
 
@@ -120,16 +125,31 @@ func (g *gate) pass(p *pipeline, r *request) bool {
 }
 
 func (g *gate) tooLate(p *pipeline, r *request) bool {
-	switch now := g.relay.now; {
+	switch now, age := g.relay.now, g.relay.ageOf(r); {
+	case p.place.gate == g && g.relay.reconnects.forestall(p, age, now):
+		return true
 	case now >= g.overloadUntil || now < g.graceUntil:
 		return false
 	case p.deep():
-		return g.deep >= crowd && g.relay.ageOf(r) > maxPipelinedWait
+		return g.deep >= crowd && age > pipelinedWait
 	case shedding == "at-once":
-		return !g.hasRoom() || g.relay.ageOf(r) > maxWait
+		return !g.hasRoom() || age > shortestWait
+	default:
+		return g.shallow >= crowd && age > g.wait()
 	}
-	return g.shallow >= crowd && g.relay.ageOf(r) > maxWait
 }
+
+// wait is how long a connection that does not pipeline queues under overload.
+func (g *gate) wait() time.Duration {
+	if shedding == "oldest-first" || shedding == "newest-150" {
+		return shortestWait
+	}
+	seconds := float64(answersPerRefusal*g.shallow) / max(g.window.rate, 1)
+	return min(max(time.Duration(seconds*float64(time.Second)), shortestWait), longestWait)
+}
+
+// presses reports that the path would send more if it could, and has more than the least under way.
+func (g *gate) presses() bool { return g.turns.Len() > 0 && g.window.spare }
 
 // queueAt has p wait at a gate, or at none. It keeps its place if it has one there.
 func (p *pipeline) queueAt(g *gate) {
@@ -199,10 +219,18 @@ func (g *gate) serve() {
 // other place, so that a patient client's pause ends with the outage.
 func (g *gate) nextOf(q *hostQueue, count int) *pipeline {
 	oldest := q.waiting.Front().Value.(*pipeline)
-	if q.pipelined || shedding == "oldest-first" || oldest.waited() > g.relay.now-g.resumedAt && count%2 == 0 || oldest.waited() <= freshFor {
+	if q.pipelined || shedding == "oldest-first" || oldest.waited() > g.relay.now-g.resumedAt && count%2 == 0 || oldest.waited() <= g.freshFor() {
 		return oldest
 	}
 	return q.waiting.Back().Value.(*pipeline)
+}
+
+// freshFor is the wait up to which a queue is served in the order of arrival, which is the fairest.
+func (g *gate) freshFor() time.Duration {
+	if shedding == "newest-150" {
+		return 20 * time.Millisecond
+	}
+	return min(shortestWait/2, g.relay.reconnects.room(g.window.floor, g.relay.now)/2)
 }
 
 // waited is the age of the request with which p queues.
@@ -216,20 +244,25 @@ func (p *pipeline) waited() time.Duration {
 // tick tells overload from an outage, and refuses what has waited too long.
 func (g *gate) tick() {
 	now := g.relay.now
+	g.window.target = g.relay.reconnects.delayTarget(g.usualTarget, g.window.floor, now)
 	if g.path.serving() && !g.window.still(now) {
 		g.movedAt = g.window.moved
 	} else {
 		g.resumedAt, g.graceUntil = now, max(g.graceUntil, now+min(graceFactor*(now-g.movedAt), maxGrace))
 	}
-	if g.turns.Len() == 0 || now < g.graceUntil {
-		return
-	}
-	if now-g.queuedSince >= overloadAfter {
+	if g.turns.Len() > 0 && now >= g.graceUntil && now-g.queuedSince >= overloadAfter {
 		g.overloadUntil = now + overloadAfter
 	}
-	for turn := g.turns.Front(); turn != nil && now < g.overloadUntil; turn = turn.Next() {
-		for e := turn.Value.(*hostQueue).waiting.Front(); e != nil && e.Value.(*pipeline).waited() > maxWait; e = e.Next() {
-			g.relay.touch(e.Value.(*pipeline))
+	for turn := g.turns.Front(); turn != nil; turn = turn.Next() {
+		q := turn.Value.(*hostQueue)
+		soonest := g.relay.reconnects.longestWait(q.host, now)
+		if now < g.overloadUntil {
+			soonest = min(soonest, g.wait(), pipelinedWait)
+		}
+		for e := q.waiting.Front(); e != nil && e.Value.(*pipeline).waited() > soonest; e = e.Next() {
+			if p := e.Value.(*pipeline); p.next < p.requests.tail && g.tooLate(p, p.requests.at(p.next)) {
+				g.relay.touch(p)
+			}
 		}
 	}
 }

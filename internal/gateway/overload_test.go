@@ -45,7 +45,7 @@ func newFlood(capacity int) *flood {
 
 func (f *flood) connect(host byte, connections, depth int) (clients []*floodClient) {
 	for range connections {
-		clients = append(clients, &floodClient{pipeline: &pipeline{relay: f.relay, host: netip.AddrFrom4([4]byte{10, 0, 0, host})}, depth: depth})
+		clients = append(clients, &floodClient{pipeline: &pipeline{relay: f.relay, host: netip.AddrFrom4([4]byte{10, 0, 0, host}), openedAt: f.now}, depth: depth})
 	}
 	f.clients = append(f.clients, clients...)
 	return clients
@@ -69,7 +69,7 @@ func (f *flood) run(length time.Duration) {
 			t.pipeline.complete(t.request(), engine.Reply{Kind: engine.KindInteger})
 		}
 		if f.now%tickEvery == 0 {
-			s.window.tick(s.queued(), f.limits.leastWindow, f.now)
+			s.window.tick(s.queued(), f.limits.leastWindow, false, f.now)
 			f.writeGate.tick()
 		}
 		for i := 0; i < len(f.touched); i++ {
@@ -131,13 +131,13 @@ func TestUnderOverloadWhatIsAdmittedIsAnsweredQuicklyAndNoHostStarvesAnother(t *
 		t.Errorf("%d were served, of %d that could be", all.served, most)
 	}
 	quickly := floodFloor + writeDelayTarget + 2*tickEvery
-	if s := sumOf(pool); s.longest > quickly+maxWait || s.served < most/3 || s.refused == 0 || s.refused > 3000*int(length/maxWait) {
+	if s := sumOf(pool); s.longest > quickly+longestWait || s.served < most/3 || s.refused == 0 || s.refused > 3000*int(length/shortestWait) {
 		t.Errorf("the pool had %d served, within %v, and %d refused", s.served, s.longest, s.refused)
 	}
-	if s := sumOf(pipelines); s.served < most/3 || s.refused == 0 || s.longest > quickly+2*maxPipelinedWait {
+	if s := sumOf(pipelines); s.served < most/3 || s.refused == 0 || s.longest > quickly+2*pipelinedWait {
 		t.Errorf("the pipelines had %d served, within %v, and %d refused", s.served, s.longest, s.refused)
 	}
-	if s := sumOf(light); s.refused > 0 || s.served == 0 || s.longest > quickly+2*turnCommands/capacity*time.Millisecond {
+	if s := sumOf(light); s.refused > 0 || s.served == 0 || s.longest > quickly {
 		t.Errorf("the light client had %d served, within %v, and %d refused", s.served, s.longest, s.refused)
 	}
 }
@@ -185,7 +185,7 @@ func TestTheWindowOpensAgainWhenTheWayHasOnlyBecomeLonger(t *testing.T) {
 		for end := now + 10*time.Second; now < end; now += tickEvery {
 			underWay := min(wanted, w.limit())
 			w.observe(underWay*int(tickEvery)/int(latency), latency, now)
-			w.tick(underWay, least, now)
+			w.tick(underWay, least, false, now)
 		}
 		if w.limit() < wanted {
 			t.Errorf("with a latency of %v whatever the load, the window is %d", latency, w.limit())
@@ -202,7 +202,7 @@ func TestReadsMakeWayForWritesInAQueueThatTheyShare(t *testing.T) {
 		latency += (max(floor, time.Duration(reading+writing)*time.Second/perSecond) - latency) / 4
 		for w, underWay := range map[*window]int{&reads: reading, &writes: writing} {
 			w.observe(underWay*int(tickEvery)/int(latency), latency, now)
-			w.tick(underWay, least, now)
+			w.tick(underWay, least, w == &writes, now)
 		}
 		writeRate = float64(writing) / latency.Seconds()
 	}
@@ -307,5 +307,51 @@ func TestLargeReadsThatWaitForTheSameValueShareAFetch(t *testing.T) {
 	}
 	if fetches > readers/2 {
 		t.Errorf("the value was fetched %d times for %d readers", fetches, readers)
+	}
+}
+
+func TestAStormOfReconnectsIsRefusedBeforeItsTimeoutsButNobodyElse(t *testing.T) {
+	const timeout = 100 * time.Millisecond
+	f := newFlood(100)
+	before := f.connect(1, 1, 1)
+	f.run(time.Second)
+	f.leader = leader{}
+	for range stormCount {
+		f.reconnects.note(before[0].host, timeout, f.now)
+	}
+	again, elsewhere := f.connect(1, 100, 1), f.connect(2, 1, 1)
+	f.run(3 * time.Second)
+	if refused, least := sumOf(again).refused, len(again)*int(3*time.Second/timeout); refused < least || refused > 2*least {
+		t.Errorf("the new connections were refused %d times, and would have timed out %d times", refused, least)
+	}
+	f.leader = leader{log: "chi/log"}
+	if refused := before[0].refused + elsewhere[0].refused; refused > 0 {
+		t.Errorf("patient clients were refused %d times", refused)
+	}
+	f.run(2 * stormMemory)
+	f.leader = leader{}
+	if f.run(time.Second); sumOf(f.clients).refused > 0 {
+		t.Errorf("%d were refused in a later outage", sumOf(f.clients).refused)
+	}
+}
+
+// The link carries too little for the writes alone, so reads stay at their least window with too much delay.
+func TestFloorsDoNotPushEachOtherUp(t *testing.T) {
+	const perSecond, floor = 8000, 20 * time.Millisecond
+	f := newFlood(0)
+	f.readGate = newGate(f.relay, f.reads, &f.reads.window)
+	f.writeGate.turns.PushBack(nil)
+	f.readGate.turns.PushBack(nil)
+	latency := floor
+	for end := f.now + time.Minute; f.now < end; f.now += tickEvery {
+		f.stream.window.observe(1, latency, f.now)
+		f.reads.window.observe(1, latency, f.now)
+		f.stream.commands, f.reads.commands = f.stream.window.limit(), f.reads.window.limit()
+		f.stream.tickWindow()
+		f.reads.tickWindow()
+		latency += (max(floor, time.Duration(f.stream.commands+f.reads.commands)*time.Second/perSecond) - latency) / 8
+	}
+	if latency > floor+2*writeDelayTarget || f.stream.commands < 3*f.reads.commands {
+		t.Errorf("%d writes and %d reads are under way, for %v", f.stream.commands, f.reads.commands, latency)
 	}
 }

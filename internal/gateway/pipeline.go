@@ -61,6 +61,7 @@ type pipeline struct {
 	expectedAt time.Duration
 
 	host      netip.Addr // of the client
+	openedAt  time.Duration
 	client    presence
 	place     place
 	stoppedAt *gate // during advance: where the next request has to queue

@@ -43,6 +43,7 @@ type reads struct {
 	attempts    queue[attempt]
 	firstID     uint64 // random, so that an answer meant for an earlier start fits no attempt
 	commands    int    // in attempts
+	yieldUntil  time.Duration
 	window      window
 	trip        roundTrip
 	awaitsRound atomic.Bool   // for those who route confirmations: set before it asks, and until no attempt is left
@@ -326,7 +327,7 @@ func (s *reads) allowance() time.Duration {
 // tick retries what has failed. While answers to earlier attempts still come,
 // the link is slow and not lossy, and asking again would only make it slower.
 func (s *reads) tick() {
-	s.window.tick(s.queued(), s.relay.limits.leastWindow, s.relay.now)
+	s.tickWindow()
 	var givenUp []uint64 // stores may still be working on these
 	for n, now := s.attempts.head, s.relay.now; n < s.attempts.tail; n++ {
 		a := s.attempts.at(n)

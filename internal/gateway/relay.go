@@ -53,6 +53,7 @@ type relay struct {
 	tidyAt       time.Duration
 
 	writeGate, readGate *gate
+	reconnects          reconnects
 	joining             joining
 	sharers             sharers
 
@@ -182,7 +183,7 @@ func (r *relay) attach(conn net.Conn) *pipeline {
 	r.lock()
 	defer r.unlock()
 	r.connections.Add(1)
-	p := &pipeline{relay: r, socket: conn, host: hostOf(conn), sender: sender{output: socket.Writer(conn)}}
+	p := &pipeline{relay: r, socket: conn, host: hostOf(conn), openedAt: r.now, sender: sender{output: socket.Writer(conn)}}
 	p.readerWake.L = locker{r}
 	r.pipelines[p] = struct{}{}
 	return p

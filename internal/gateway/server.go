@@ -48,6 +48,7 @@ type Server struct {
 	limits     limits
 	siblings   *siblings.Siblings
 	started    time.Duration
+	lastClient atomic.Int64 // the id of the latest
 	assembling atomic.Int64 // see limits.assembling
 
 	lobby        lobby.Lobby // of clients that have yet to log in
@@ -92,7 +93,11 @@ func (s *Server) Run(ctx context.Context) error {
 	background.Go(func() { s.cfg.Layout.Follow(relayCtx, s.takeLayout) })
 
 	defer context.AfterFunc(ctx, func() { s.listener.Close() })()
-	s.accept(&connections)
+	var acceptors sync.WaitGroup
+	for range 2 * len(s.shards.relays) { // after a timeout, thousands of clients connect at once
+		acceptors.Go(func() { s.accept(&connections) })
+	}
+	acceptors.Wait()
 
 	s.shards.each((*relay).stopReading)
 	impatience := time.AfterFunc(stopGrace+deliveryGrace, func() { s.shards.each((*relay).disconnectAll) })
@@ -113,7 +118,7 @@ func (s *Server) takeLayout(c *cluster.Cluster) {
 
 // accept returns when the listener is closed.
 func (s *Server) accept(connections *sync.WaitGroup) {
-	for id := int64(1); ; id++ {
+	for {
 		raw, err := s.listener.Accept()
 		if errors.Is(err, net.ErrClosed) {
 			return
@@ -130,7 +135,7 @@ func (s *Server) accept(connections *sync.WaitGroup) {
 			if p == nil {
 				turnAway(socket)
 			} else {
-				s.serve(p, id, who)
+				s.serve(p, s.lastClient.Add(1), who)
 			}
 		})
 	}

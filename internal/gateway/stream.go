@@ -236,7 +236,7 @@ func (s *stream) dropOldest() {
 }
 
 func (s *stream) tick() {
-	s.window.tick(s.queued(), s.relay.limits.leastWindow, s.relay.now)
+	s.tickWindow()
 	s.dropLapsed()
 	s.emptyExpired()
 	s.waiting.shrink()

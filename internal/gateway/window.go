@@ -6,7 +6,10 @@ const (
 	// Both paths share links, stores and cores. Reads tolerate less delay there, so they make way for writes.
 	readDelayTarget, writeDelayTarget = 30 * time.Millisecond, 75 * time.Millisecond
 	// minPeriod is the shortest time between two changes of a window.
-	minPeriod = 50 * time.Millisecond
+	minPeriod     = 50 * time.Millisecond
+	periodsInVain = 2
+	// yieldFor is how long reads keep to their least window, once both paths are found to be overloaded.
+	yieldFor  = 3 * time.Second
 	rateEvery = 250 * time.Millisecond
 	// stillAfter is how much longer than its floor a path must go without an answer to be out of service.
 	stillAfter = 200 * time.Millisecond
@@ -21,11 +24,14 @@ const (
 type window struct {
 	target time.Duration // of that queue
 	size   float64       // zero for no limit but the ceiling
+	spare  bool          // it could still shrink
 	floor  time.Duration // the latency without a queue; zero if unknown
 
 	began    time.Duration // the period
 	shortest time.Duration // in it, or zero
 	peak     int           // of the commands under way in it
+	delayed  int           // periods in a row with a standing queue
+	inVain   int           // periods in a row with the least window and too much delay
 
 	moved    time.Duration // when it last had an answer, or nothing to wait for
 	answered int           // since rateAt
@@ -52,7 +58,9 @@ func (w *window) limit() int {
 }
 
 // tick keeps the window from going under least, which is too little to be the cause of a queue.
-func (w *window) tick(underWay, least int, now time.Duration) {
+// If the latency stays high even so, it is the way that has become longer, unless the
+// gateway's other path is pressing on it.
+func (w *window) tick(underWay, least int, otherPresses bool, now time.Duration) {
 	if w.peak = max(w.peak, underWay); underWay == 0 {
 		w.moved = now
 	}
@@ -63,17 +71,24 @@ func (w *window) tick(underWay, least int, now time.Duration) {
 	if w.shortest == 0 || now-w.began < max(minPeriod, w.shortest) {
 		return
 	}
+	if w.delayed++; w.shortest <= w.floor+w.target/2 {
+		w.delayed = 0
+	}
+	if w.inVain++; w.peak > least+least/4 || otherPresses || w.shortest <= w.floor+w.target {
+		w.inVain = 0
+	}
 	if w.floor == 0 || w.shortest < w.floor {
 		w.floor = w.shortest
-	} else if w.peak <= 2*least { // so it is the way that has become longer
-		w.floor += (w.shortest - w.floor) / 4
+	} else if w.inVain >= periodsInVain { // by no more than it takes to open the window, or floors would push each other up
+		w.floor = w.shortest - w.target/2
 	}
 	size, factor := w.limit(), float64(w.floor+w.target)/float64(w.shortest)
 	if factor < 1 {
 		size = min(size, w.peak)
 	}
 	// The constant part lets the windows of all shards and gateways tend to one size.
-	w.size = max(float64(size)*min(max(factor, 0.5), 2)+float64(least)/16, float64(least))
+	w.size = max(float64(size)*min(max(factor, 0.5), 2)+float64(least)/8, float64(least))
+	w.spare = w.size > float64(least)
 	w.began, w.shortest, w.peak = now, 0, underWay
 }
 
@@ -81,4 +96,22 @@ func (w *window) tick(underWay, least int, now time.Duration) {
 func (w *window) still(now time.Duration) bool { return now-w.moved > w.floor+stillAfter }
 
 // forgetFloor is for when the shortest latency may have changed.
-func (w *window) forgetFloor() { w.size, w.floor, w.shortest = 0, 0, 0 }
+func (w *window) forgetFloor() { w.floor, w.shortest = 0, 0 }
+
+func (s *stream) tickWindow() {
+	s.window.tick(s.queued(), s.relay.limits.leastWindow, s.relay.readGate.presses(), s.relay.now)
+}
+
+// tickWindow has reads make way for writes, but not so far that they starve. A link that is shared
+// evenly between connections would give them half, so it is not left to their lower target alone.
+func (s *reads) tickWindow() {
+	least := max(s.relay.limits.leastWindow, s.relay.stream.commands/4)
+	w, writes, now := &s.window, s.relay.writeGate, s.relay.now
+	if w.tick(s.queued(), least, writes.presses(), now); writes.presses() && now < writes.overloadUntil {
+		if now < s.yieldUntil {
+			w.size = float64(least)
+		} else if w.delayed >= periodsInVain {
+			s.yieldUntil = now + yieldFor
+		}
+	}
+}
