@@ -41,7 +41,7 @@ set that could go on writing without the others. Nothing below beats that.
 
 ## Making five sites fit
 
-The old model needed 15.6M states for four sites and a witness, with no tickets and no reads, and could not do five. It also let a host go back only once, and a leader
+The old model needed 15.6M states for four sites and a witness, with no tickets and no reads, and was not run at five. It also let a host go back only once, and a leader
 that had stepped down sent nothing more.
 
 Our first rewrite made leaders and candidacies outlive their hosts, sorted interchangeable hosts, and gave up runs with a hopeless candidacy. We expected it to be
