@@ -111,6 +111,7 @@ inline win() {
 	at = candidacy[x].end;
 	for (i : 0 .. IndexOf(at)) { leader[x].entry[i] = At(at, i); leader[x].stages[i] = leader[TermOf(at)].stages[i] }
 	leader[x].last = at;
+	leader[x].known = candidacy[x].view;
 	append(x, 0);
 	close(x)
 }
@@ -203,7 +204,7 @@ inline sendHeartbeats() {
 
 /* The echo comes as soon as it can, and the victim may be as slow as it likes to act on it. */
 inline echo() {
-	findViews(leader[roundTerm].last);
+	findLeaderViews(roundTerm);
 	if
 	:: (roundViews & views) != 0 ->
 		printf("the leader of term %d echoes the nonce of host %d\n", roundTerm, name[victim]);
@@ -241,7 +242,7 @@ inline commit() {
 		for (u : 1 .. TERMS) {
 			for (k : 1 .. IndexOf(leader[u].last)) {
 				at = leader[u].entry[k];
-				When(TermOf(at) == u && !Extends(committed, at), tryToCommit())
+				When(TermOf(at) == u && Pending(u, k), tryToCommit())
 			}
 			skip
 		}
@@ -252,14 +253,15 @@ inline commit() {
 
 inline tryToCommit() {
 	Gather(Acked(h, u) >= k);
-	findViews(leader[u].last);
+	findLeaderViews(u);
 	for (v : 0 .. LAST_STAGE) {
 		if
-		:: Has(views, v) && StageQuorum(v, set) && committed != at ->
+		:: Has(views, v) && StageQuorum(v, set) && Pending(u, k) ->
 			printf("entry %d of term %d is committed\n", k, u);
-			check(commitsFormOneLog, Extends(at, committed));
+			check(commitsFormOneLog, Extends(at, committed) || Extends(committed, at));
 			Reach(CHANGE_ENDS_IN_DOUBT, status == ECHOED && StageOf(at) == LAST_STAGE);
-			committed = at;
+			When(Extends(at, committed), committed = at);
+			When(StageOf(at) > leader[u].known, leader[u].known = StageOf(at));
 			again = true
 		:: else
 		fi
@@ -269,7 +271,7 @@ inline tryToCommit() {
 
 /* One change at a time. */
 inline propose() {
-	findViews(leader[x].last);
+	findLeaderViews(x);
 	When(Has(views, StageOf(leader[x].last)), append(x, 1); moved = true)
 }
 

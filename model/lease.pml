@@ -1,5 +1,6 @@
 /*
- * Leases: no leader holds one once a later leader has been elected.
+ * Leases: while clocks drift within a bound, no leader holds one once a later leader
+ * has been elected. fencing.pml shows what holds when they do not.
  *
  * Logs are left out. What membership.pml shows about them stands in: whoever is
  * elected acts on the newest committed membership, or on the one before it.
@@ -8,15 +9,20 @@
  * is slow to arrive buys the same lease with a later promise, and a vote that is
  * cast early only makes the voter refuse the old leader sooner.
  *
- * Size: SITES, WITNESSES, TERMS, the change FROM .. TO, and PROMISE and DRIFT in ticks.
+ * Size: SITES, WITNESSES, TERMS, the change FROM .. TO, and in ticks the longest
+ * PROMISE and the DRIFT within any one. The leader may ask for a shorter promise.
  */
 #include "quorum.pml"
 
 #ifdef NO_DRIFT_ALLOWANCE
-#define LEASE PROMISE
+#define Lease(ticks) (ticks)
+#elif defined(NO_LENGTH_IN_REPLY) /* the leader has since come to ask for longer promises */
+#define Lease(ticks) (PROMISE - DRIFT)
 #else
-#define LEASE (PROMISE - DRIFT)
+#define Lease(ticks) ((ticks) - DRIFT)
 #endif
+
+#define SHORTEST (DRIFT + 1)
 
 #define ANY_TERM 255 /* a host that starts does not know whom it had promised */
 
@@ -90,13 +96,32 @@ inline tick() {
 	skip
 }
 
-/* Leader x's heartbeat reaches host y. */
-inline heartbeat() {
-	printf("host %d promises %d\n", y, x);
+/* Leader x's heartbeat reaches host y, and its reply takes the place of any earlier one. */
+inline heartbeat(length) {
+	printf("host %d promises %d for %d ticks\n", y, x, length);
 	When(Leads(y), resign(y); stopLeading(y));
 	term[y] = term[x];
-	setPromise(y, PROMISE, term[x]);
-	lead[x].trust[y] = LEASE
+	setPromise(y, length, term[x]);
+	lead[x].trust[y] = Lease(length)
+}
+
+/* If the reply is lost, the leader goes on counting on the earlier one. */
+inline heartbeatWithoutReply() {
+	printf("host %d promises %d for %d ticks, and its reply is lost\n", y, x, SHORTEST);
+#ifndef NO_PROMISE_KEPT_AT_ITS_LONGEST
+	When(promise[y].left < SHORTEST, promise[y].left = SHORTEST)
+#else
+	promise[y].left = SHORTEST
+#endif
+}
+
+/* A vote is a promise too, so that the winner may admit writes at once. */
+inline vote(g) {
+	term[g] = elected;
+#ifndef NO_PROMISE_IN_VOTE
+	When(g != x, setPromise(g, SHORTEST, elected));
+#endif
+	When(g != x, lead[x].trust[g] = SHORTEST - DRIFT)
 }
 
 inline gain() {
@@ -120,6 +145,8 @@ inline restart() {
 	When(Leads(x), stopLeading(x));
 #ifdef NO_START_PROMISE
 	setPromise(x, 0, 0)
+#elif defined(NO_LONGEST_PROMISE_AT_START)
+	setPromise(x, SHORTEST, ANY_TERM)
 #else
 	setPromise(x, PROMISE, ANY_TERM)
 #endif
@@ -144,7 +171,7 @@ inline elect(behind) {
 	:: least ->
 		elected++;
 		printf("the set %d elects host %d in term %d, at stage %d\n", y, x, elected, stage);
-		for (h : 0 .. HOSTS - 1) { When(Has(y, h), term[h] = elected) }
+		for (h : 0 .. HOSTS - 1) { When(Has(y, h), vote(h)) }
 		lead[x].held = true;
 		lead[x].committed = committed;
 		lead[x].applied = stage
@@ -206,12 +233,18 @@ inline hostStep() {
 
 inline leaderStep() {
 	if
-	:: choose(y, 0, HOSTS - 1); d_step { When(y != x && term[y] <= term[x], heartbeat()) }
+	:: choose(y, 0, HOSTS - 1);
+		if
+		:: d_step { y != x && term[y] <= term[x] -> heartbeat(PROMISE) }
+		:: d_step { y != x && term[y] <= term[x] -> heartbeat(SHORTEST) }
+		:: d_step { lead[x].trust[y] > 0 && promise[y].term == term[x] -> heartbeatWithoutReply() }
+		:: else
+		fi
 	:: d_step { resign(x) }
 	:: d_step { lead[x].applied == lead[x].committed && lead[x].committed < LAST_STAGE -> commit() }
 	:: d_step { lead[x].applied < lead[x].committed -> apply() }
 #ifdef NO_COUNT_FROM_SENDING /* a slow reply arrives, and the leader counts from now */
-	:: choose(y, 0, HOSTS - 1); d_step { When(lead[x].trust[y] > 0, lead[x].trust[y] = LEASE) }
+	:: choose(y, 0, HOSTS - 1); d_step { When(lead[x].trust[y] > 0, lead[x].trust[y] = Lease(PROMISE)) }
 #endif
 	fi
 }

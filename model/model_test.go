@@ -77,6 +77,11 @@ var sizes = []size{
 			"NO_COUNT_FROM_SENDING": fenced,
 			"NO_LEASE_GIVEN_UP":     fenced,
 			"NO_LIMIT_ON_NEWS":      fenced,
+
+			"NO_LENGTH_IN_REPLY":             fenced,
+			"NO_PROMISE_KEPT_AT_ITS_LONGEST": fenced,
+			"NO_LONGEST_PROMISE_AT_START":    fenced,
+			"NO_PROMISE_IN_VOTE":             fenced,
 		},
 		reaches: []string{"HAND_OVER", "LEASE_IN_THE_LAST_TERM_AND_STAGE"},
 	},
@@ -159,6 +164,8 @@ var sizes = []size{
 	largeFencing("two_sites_lose_a_witness", "SITES=2 WITNESSES=3 TERMS=2 WRITES=0 FROM=A+B+W1+W2+W3 TO=A+B+W1+W2"),
 	largeFencing("last_site_loses_a_witness", "SITES=1 WITNESSES=3 TERMS=2 WRITES=0 FROM=A+W1+W2+W3 TO=A+W1+W2"),
 	largeFencing("four_sites_three_witnesses", "SITES=4 WITNESSES=3 TERMS=2 WRITES=0 FROM=A+B+C+D+W1+W2+W3"),
+	largeFencing("three_to_two_three_witnesses", "SITES=3 WITNESSES=3 TERMS=2 WRITES=0 FROM=A+B+C+W1+W2+W3 TO=A+B+W1+W2+W3"),
+	largeFencing("two_to_three_three_witnesses", "SITES=3 WITNESSES=3 TERMS=2 WRITES=0 FROM=A+B+W1+W2+W3 TO=A+B+C+W1+W2+W3"),
 	largeFencing("two_to_one_three_witnesses", "SITES=2 WITNESSES=3 TERMS=2 WRITES=0 FROM=A+B+W1+W2+W3 TO=A+W1+W2+W3"),
 	largeFencing("one_to_two_three_witnesses", "SITES=2 WITNESSES=3 TERMS=2 WRITES=0 FROM=A+W1+W2+W3 TO=A+B+W1+W2+W3"),
 	largeFencing("five_sites_with_a_write", "SITES=5 WITNESSES=0 TERMS=2 WRITES=1 FROM=A+B+C+D+E"),
@@ -212,6 +219,15 @@ func TestGoalsAreReached(t *testing.T) {
 	}
 }
 
+// The one rule whose counterexample takes millions of states to find.
+func TestLeaderMustTakeNobodysWordForACommit(t *testing.T) {
+	if !*large {
+		t.Skip("needs -large")
+	}
+	const defines = "SITES=3 WITNESSES=1 TERMS=3 WRITES=0 FROM=A+B+W1 TO=A+B+C+W1 VICTIM=2 HONEST_DISKS"
+	wantViolationWith(t, largeEffort, "fencing", defines+" NO_OWN_COMMITS_ONLY", noStaleRead)
+}
+
 // This is a stated limit: nobody else need have seen what such a host did.
 func TestHostThatIsAQuorumAloneIsUnprotected(t *testing.T) {
 	wantViolation(t, "fencing", "SITES=2 WITNESSES=0 TERMS=1 WRITES=0 FROM=A+B", oneLeader)
@@ -235,8 +251,12 @@ func TestSearchCutShortIsNoProof(t *testing.T) {
 }
 
 func wantViolation(t *testing.T, model, defines, property string) {
+	wantViolationWith(t, quickEffort, model, defines, property)
+}
+
+func wantViolationWith(t *testing.T, e effort, model, defines, property string) {
 	t.Parallel()
-	r := search(t, model, defines, quickEffort)
+	r := search(t, model, defines, e)
 	if got := r.violated(); got != property {
 		t.Fatalf("%s: the search found %q violated, want %q\n%s%s", defines, got, property, r.story, r.output)
 	}

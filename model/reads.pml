@@ -10,8 +10,9 @@
  * deposed leader gets no lease from heartbeats that it sends after the election.
  *
  * A read needs no state. Nothing that later terms do after it arrives can help to
- * confirm it, so whoever confirms it may as well stay out of them, and all answers
- * may as well come at once. Only the victim's can be better for coming sooner.
+ * confirm it, since a leader learns nothing from them. So whoever confirms it may as
+ * well stay out of them, and all answers may as well come at once. Only the victim's
+ * can be better for coming sooner.
  * The leader's own word is a host's like any other.
  */
 hidden byte lateReadIsRefused;
@@ -51,7 +52,7 @@ inline answerLateRead() {
 #else
 	Gather(Term(h) <= u || h == victim && Has(trusted, u));
 #endif
-	findViews(leader[u].last);
+	findLeaderViews(u);
 #ifdef NO_MEMBERSHIP_IN_ANSWER /* the gateway has an older one */
 	views = 2 * views - 1;
 #endif

@@ -57,10 +57,10 @@ inline swapHosts() {
 	spare = name[g]; name[g] = name[h]; name[h] = spare
 }
 
-/* An acknowledgement of a committed entry decides nothing more. */
+/* An acknowledgement of an entry that is no longer pending decides nothing. */
 inline forgetAcknowledgements() {
 	for (u : 1 .. TERMS) {
-		for (h : 0 .. HOSTS - 1) { When(Extends(committed, leader[u].entry[Acked(h, u)]), Acked(h, u) = 0) }
+		for (h : 0 .. HOSTS - 1) { When(!Pending(u, Acked(h, u)), Acked(h, u) = 0) }
 		skip
 	}
 	skip
@@ -92,7 +92,7 @@ inline giveUpIfHopeless() {
 inline startOver() {
 	for (u : 0 .. TERMS) {
 		close(u);
-		leader[u].last = 0;
+		leader[u].last = 0; leader[u].known = 0;
 		for (i : 0 .. LONGEST) { leader[u].entry[i] = 0; leader[u].stages[i] = 0 }
 		skip
 	}

@@ -15,7 +15,12 @@
 /* A leader is apart from its host, whose disk it reaches as it reaches any other.
  * It never learns that it is deposed, and outlives every restart. That stands for
  * any pause, and for any of its messages arriving however late. */
-typedef Leader { byte last; byte entry[LONGEST + 1]; byte stages[LONGEST + 1] }
+typedef Leader {
+	byte last;
+	byte known; /* the latest stage that it knows to be committed */
+	byte entry[LONGEST + 1];
+	byte stages[LONGEST + 1]
+}
 Leader leader[TERMS + 1]; /* by term; term 0 is the genesis */
 
 /* A candidacy is apart from its host too, and never lapses. There is one a term:
@@ -80,6 +85,21 @@ inline findViews(p) {
 	}
 	skip
 }
+
+/* A leader takes nobody's word for a commit. If it heard from a later term that
+ * its last change was committed, it would count confirmations under a membership
+ * that is two steps from the one that elected its successor. */
+inline findLeaderViews(term) {
+#ifdef NO_OWN_COMMITS_ONLY
+	findViews(leader[term].last)
+#else
+	views = Just(leader[term].known) | Just((StageOf(leader[term].last) > 0 -> StageOf(leader[term].last) - 1 : 0))
+#endif
+}
+
+/* Whether anything would follow from that leader's committing the entry at an index. */
+#define Pending(term, index) \
+	(!Extends(committed, leader[term].entry[index]) || leader[term].stages[index] > leader[term].known)
 
 /* The test for pre-votes, votes, heartbeat replies and confirmations. If the
  * silent and the suspect are no quorum, then whatever any quorum did, someone
