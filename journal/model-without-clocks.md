@@ -57,10 +57,18 @@ far smaller, and it was far larger: three sites and three terms had not finished
 | two sites, three witnesses | 1,321,592 | 2,436,672 | 22,736 |
 | four sites, one witness | 15,623,182 | over 3.3M | 23,644 |
 | five sites | | over 2.7M | 7,562 |
-| two sites to three | 12,472,913 | over 3.1M | 587,053 |
-| a new panel | 6,089,523 | over 2.9M | 535,142 |
+| two sites to three | 12,472,913 | over 3.1M | 613,625 |
+| a new panel | 6,089,523 | over 2.9M | 557,573 |
 
 Each of these steps rests on an argument, and a wrong one would hide a flaw. Our guard is that every rule that the old model needed, and that still exists, is needed in the new one too.
+
+## A rule that nobody had written down
+
+For two sites growing to three, with three terms, the search failed after 27M states. The model had let every site, leaders included, act on a change as soon as *any* term had committed it.
+A deposed leader could then learn from the third term that its own last change was committed, and count confirmations under the new membership alone, although the second term had been elected under the old one.
+The code was right, since a leader ignores gossip about commits, but nothing said that reads depend on it. The model now has the rule, and its removal (`NO_OWN_COMMITS_ONLY`).
+
+The failure also showed that the argument for reads without state had been wrong as first written: a later term *could* help a stale read. It was seen only because the host that goes back does keep its confirmation.
 
 ## A limit that it found
 
