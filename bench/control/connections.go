@@ -68,7 +68,8 @@ func (h *history) add(s sample, now time.Time) {
 	h.sample = s
 }
 
-// connections lists those on the ports that holdout init gives out: see sock_diag(7).
+// connections lists those between processes, on the ports that holdout init gives out: see sock_diag(7).
+// The kernel describes every connection, so where there are thousands of clients this takes much of a core.
 func connections(kernel int, buffer []byte) (all []sample) {
 	const established, wantInfo = 1 << 1, 1 << 1
 	request := struct {
@@ -110,4 +111,4 @@ func parseSample(m []byte) (s sample, ours bool) {
 	return s, true
 }
 
-func holdoutPort(port uint16) bool { return port == 6379 || port >= 7100 && port < 7200 }
+func holdoutPort(port uint16) bool { return port >= 7100 && port < 7200 }

@@ -19,9 +19,9 @@ type appointment struct {
 // makeAppointment covers each way in which time alone can change what the pipeline should do.
 func (p *pipeline) makeAppointment() {
 	switch r := p.relay; {
-	case p.requests.len() == 0:
-	case p.next < p.requests.tail && !p.mayFetch(): // room may come from other connections
+	case p.tray.closed.Load(), p.next < p.requests.tail && !p.mayFetch(): // room may come with time, or from other connections
 		p.lookAgainBy(r.now)
+	case p.requests.len() == 0:
 	case p.client != present:
 		p.lookAgainBy(min(r.now-r.ageOf(p.requests.first())+lastChance, r.nextLook(p.requests.first())))
 	case !p.appointment.listed:

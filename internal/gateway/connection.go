@@ -22,7 +22,6 @@ type connection struct {
 	relay    *relay
 	pipeline *pipeline
 	staged   []request
-	bytes    int           // of those
 	unparsed int           // bytes read since the last request
 	count    uint64        // of requests so far, and so the number of the next
 	arrived  time.Duration // when the commands now being parsed came
@@ -81,7 +80,6 @@ func (c *connection) stage(r request) {
 		r.cost.Fixed = engine.CommandCost + c.unparsed + len(r.text)
 	}
 	c.staged, c.unparsed = append(c.staged, r), 0
-	c.bytes += r.bytes
 	c.count++
 	if len(c.staged) == maxStaged {
 		c.submit()
@@ -92,12 +90,7 @@ func (c *connection) submit() {
 	if len(c.staged) == 0 {
 		return
 	}
-	empty, left := c.pipeline.leave(c.staged, c.bytes)
-	if c.bytes = 0; left {
-		c.staged = empty
-		return
-	}
-	if waited := c.pipeline.submit(c.staged); waited {
+	if heldBack := c.pipeline.submit(c.staged); heldBack {
 		c.arrived = c.relay.clock.Monotonic()
 	}
 	clear(c.staged)

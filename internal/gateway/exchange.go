@@ -3,17 +3,6 @@ package gateway
 // A connection's reader meets its pipeline here, and in intake.go. Each of these
 // methods takes the relay's mutex; the pipeline's others expect it held.
 
-// submit queues requests, then waits until there is room for more.
-func (p *pipeline) submit(requests []request) (waited bool) {
-	p.relay.lock()
-	defer p.relay.unlock()
-	for p.admitAll(requests); !p.hasRoom(); waited = true {
-		p.lookAgainBy(p.relay.now) // room may come with time, or from other connections
-		p.readerWake.Wait()
-	}
-	return waited
-}
-
 // awaitAnswer returns once the request with this number has been answered.
 func (p *pipeline) awaitAnswer(number uint64) {
 	p.relay.lock()

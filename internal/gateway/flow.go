@@ -83,7 +83,6 @@ func (p *pipeline) admitAll(requests []request) {
 	for i := range requests {
 		p.admit(&requests[i])
 	}
-	p.advance()
 }
 
 // admit queues a request or, if there is no memory for it, its refusal.

@@ -1,46 +1,63 @@
 package gateway
 
-import "sync/atomic"
+import (
+	"sync"
+	"sync/atomic"
+)
 
 // A connection's reader leaves its requests for the relay without taking the mutex. They would
-// wait for the next flush in any case. Thousands of readers that queued for the mutex would each
-// have to be woken to pass it on, and the relay would go no faster than the scheduler can do that.
+// wait for the next flush in any case. Readers that queued for the mutex would each have to be
+// woken to pass it on, and the relay would go no faster than the scheduler can do that.
 //
-// Invariant: whoever takes the mutex first admits all that was left. So a connection's
-// requests are admitted in order, whichever way they come.
+// Invariant: whoever takes the mutex first admits all that was left. So a reader
+// that does take it, as to wait for an answer, finds its requests in its pipeline.
 
-// maxLeftBytes bounds what a reader may leave at once, before it learns whether there is room.
-const maxLeftBytes = 32 << 10
+// maxLeftBytes of requests may wait in a tray, before their reader waits to learn whether there is room.
+const maxLeftBytes = 128 << 10
 
-// intake is a stack of the pipelines whose readers have left requests.
+// intake is a stack of the pipelines whose trays are not empty.
 type intake struct{ top atomic.Pointer[pipeline] }
 
-// tray is where one reader leaves them. It belongs to the relay while it is full, and otherwise to the reader.
+// tray is where one reader leaves its requests.
 type tray struct {
-	full     atomic.Bool
-	closed   atomic.Bool // the pipeline had no room when it last advanced
+	mutex    sync.Mutex
 	requests []request
 	below    *pipeline // in the intake
+
+	left    atomic.Int64  // the memory of those that are not yet admitted
+	closed  atomic.Bool   // the pipeline had no room when it last advanced
+	changed chan struct{} // signalled when either may let the reader go on
 }
 
-// leave takes the requests and gives an empty slice in return, unless the reader must use submit.
-func (p *pipeline) leave(requests []request, bytes int) (empty []request, ok bool) {
+// submit leaves copies of the requests, then waits until there is room for more.
+func (p *pipeline) submit(requests []request) (heldBack bool) {
 	t, r := &p.tray, p.relay
-	if bytes > maxLeftBytes || t.full.Load() || t.closed.Load() {
-		return nil, false
+	left := t.left.Add(memoryOf(requests))
+	t.mutex.Lock()
+	if t.requests = append(t.requests, requests...); len(t.requests) == len(requests) {
+		for t.below = r.intake.top.Load(); !r.intake.top.CompareAndSwap(t.below, p); {
+			t.below = r.intake.top.Load()
+		}
 	}
-	local := requests[0].text != nil
-	empty, t.requests = t.requests, requests
-	t.full.Store(true)
-	for t.below = r.intake.top.Load(); !r.intake.top.CompareAndSwap(t.below, p); {
-		t.below = r.intake.top.Load()
-	}
-	if local && r.tryLock() { // a PING has no reason to wait for a flush
+	t.mutex.Unlock()
+	// A PING has no reason to wait for a flush, nor has a reader that can go no further.
+	if (requests[0].text != nil || left > maxLeftBytes) && r.tryLock() {
 		r.unlock()
 	} else {
 		r.wake()
 	}
-	return empty, true
+	for t.left.Load() > maxLeftBytes || t.closed.Load() {
+		heldBack = heldBack || t.closed.Load()
+		<-t.changed
+	}
+	return heldBack
+}
+
+func memoryOf(requests []request) (bytes int64) {
+	for i := range requests {
+		bytes += int64(requests[i].memory())
+	}
+	return bytes
 }
 
 // takeIn admits all that was left, the oldest first.
@@ -55,9 +72,30 @@ func (r *relay) takeIn() {
 	for oldest != nil {
 		p, t := oldest, &oldest.tray
 		oldest, t.below = t.below, nil
+		t.mutex.Lock()
+		bytes := memoryOf(t.requests)
 		p.admitAll(t.requests)
 		clear(t.requests)
 		t.requests = t.requests[:0]
-		t.full.Store(false)
+		t.mutex.Unlock()
+		p.advance()
+		if t.left.Add(-bytes)+bytes > maxLeftBytes {
+			t.signal()
+		}
+	}
+}
+
+// setClosed tells the reader whether to stop reading.
+func (t *tray) setClosed(closed bool) {
+	if closed != t.closed.Load() {
+		t.closed.Store(closed)
+		t.signal()
+	}
+}
+
+func (t *tray) signal() {
+	select {
+	case t.changed <- struct{}{}:
+	default:
 	}
 }

@@ -88,9 +88,7 @@ func (p *pipeline) advance() {
 	}
 	p.queueAt(p.stoppedAt)
 	p.sendReplies()
-	if closed := !p.hasRoom(); closed != p.tray.closed.Load() {
-		p.tray.closed.Store(closed)
-	}
+	p.tray.setClosed(!p.ended && !p.hasRoom())
 	p.makeAppointment()
 	p.readerWake.Signal()
 }

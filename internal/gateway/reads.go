@@ -20,6 +20,8 @@ const (
 	windowHeavyBytes = 8 << 20
 	// slowestHeavy is the speed, in bytes a second, under which a heavy read is taken for lost.
 	slowestHeavy = 1 << 20
+	// manyReads are evaluated without the mutex, which would otherwise be held for that a quarter of its time.
+	manyReads = 128
 	// failurePause keeps a read that is refused from going round in a tight loop.
 	failurePause = 20 * time.Millisecond
 )
@@ -124,7 +126,7 @@ func (s *reads) send() {
 
 	var records *engine.Table
 	var frame []byte
-	s.aside(read.ID, func() {
+	s.aside(read.ID, s.heavy, func() {
 		if read.Scan == nil {
 			records = engine.Named(commands)
 			read.Keys, read.Limits = records.Keys(), records.Limits()
@@ -139,8 +141,8 @@ func (s *reads) send() {
 }
 
 // aside is relay.aside for the attempt with an id. It leaves out the rest if the attempt is over by then.
-func (s *reads) aside(id uint64, work func(), rest func(*attempt)) {
-	s.relay.aside(s.heavy, work, func() {
+func (s *reads) aside(id uint64, large bool, work func(), rest func(*attempt)) {
+	s.relay.aside(large, work, func() {
 		if a := s.live(id); a != nil {
 			rest(a)
 		}
@@ -246,7 +248,7 @@ func (s *reads) evaluate(a *attempt) {
 	a.evaluating = true
 	commands, records, last, replies := a.commands, a.records, a.last, make([]engine.Reply, len(a.tickets))
 	var outdated []int
-	s.aside(last.ID, func() {
+	s.aside(last.ID, s.heavy || len(commands) >= manyReads, func() {
 		for i, c := range commands {
 			replies[i] = engine.Evaluate(c, records, last.Time, last.Uptime)
 			if engine.Outdated(c, records, last.Time, last.Present) {

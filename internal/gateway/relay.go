@@ -139,9 +139,9 @@ func (r *relay) unlock() {
 }
 
 // aside does work that may be large without the mutex, and then the rest with it.
-// For light work, which is quicker done than handed over, it does both at once.
-func (r *relay) aside(heavy bool, work, rest func()) {
-	if !heavy {
+// For a little work, which is quicker done than handed over, it does both at once.
+func (r *relay) aside(large bool, work, rest func()) {
+	if !large {
 		work()
 		rest()
 		return
@@ -184,7 +184,7 @@ func (r *relay) attach(conn net.Conn) *pipeline {
 	defer r.unlock()
 	r.connections.Add(1)
 	p := &pipeline{relay: r, socket: conn, host: hostOf(conn), openedAt: r.now, sender: sender{output: socket.Writer(conn)}}
-	p.readerWake.L = locker{r}
+	p.readerWake.L, p.tray.changed = locker{r}, make(chan struct{}, 1)
 	r.pipelines[p] = struct{}{}
 	return p
 }

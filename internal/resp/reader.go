@@ -12,7 +12,8 @@ import (
 )
 
 const (
-	bufferBytes = 16 << 10
+	// A reader begins with a buffer for one small command at a time, and takes a larger once it gets more.
+	firstBufferBytes, bufferBytes = 1 << 10, 16 << 10
 	// The next three are Redis's own bounds. Past them a peer is taken not to speak the protocol.
 	maxLineBytes = 64 << 10
 	maxBulkBytes = 512 << 20
@@ -55,12 +56,15 @@ type Reader struct {
 
 // NewReader reads from r. It calls r only when it has no whole command left.
 func NewReader(r io.Reader, limits Limits) *Reader {
-	return &Reader{in: bufio.NewReaderSize(r, bufferBytes), limits: limits}
+	return &Reader{in: bufio.NewReaderSize(r, firstBufferBytes), limits: limits}
 }
 
 // Read returns the next command, which has at least one argument. The
 // arguments are valid until the next call.
 func (r *Reader) Read() ([][]byte, error) {
+	if r.in.Size() < bufferBytes && r.in.Buffered()+len(r.text) > firstBufferBytes/2 {
+		r.in = bufio.NewReaderSize(r.in, bufferBytes) // the first gives up what it has, and is passed by from then on
+	}
 	r.reset()
 	for len(r.ends) == 0 {
 		line, err := r.line()
