@@ -143,10 +143,18 @@ func (b *budget) adjust(delay time.Duration, backedUp bool) {
 // be all of a gateway's load, and holding that back would help nobody. But beside a crowd of clients
 // that send one command at a time, they are sure of only twice what the crowd takes, and yield sooner.
 func (b *budget) terms() (least float64, tolerance time.Duration) {
-	if crowd := b.unpaid / adjustEvery.Seconds(); crowd > b.least/128 {
+	if crowd := b.crowd(); crowd > 0 {
 		return min(max(2*crowd, b.least/8), b.least), b.tolerance / 2
 	}
 	return b.least, b.tolerance
+}
+
+// crowd is the rate of those clients, or zero if they are too few to count.
+func (b *budget) crowd() float64 {
+	if rate := b.unpaid / adjustEvery.Seconds(); rate > b.least/128 {
+		return rate
+	}
+	return 0
 }
 
 const (
@@ -157,10 +165,11 @@ const (
 
 // delayMeter tells how much longer a path's answers take than they do at best.
 type delayMeter struct {
-	floors  [2]time.Duration // the shortest in this period of floorMemory, and in the one before; zero for none
-	began   time.Duration    // this period
-	total   time.Duration    // of the samples since the last reading
-	samples int
+	floors   [2]time.Duration // the shortest in this period of floorMemory, and in the one before; zero for none
+	began    time.Duration    // this period
+	total    time.Duration    // of the samples since the last reading
+	shortest time.Duration    // of them
+	samples  int
 }
 
 func (d *delayMeter) observe(sample, now time.Duration) {
@@ -172,14 +181,23 @@ func (d *delayMeter) observe(sample, now time.Duration) {
 			d.floors[i] = sample
 		}
 	}
+	if d.samples == 0 || sample < d.shortest {
+		d.shortest = sample
+	}
 	d.total, d.samples = d.total+sample, d.samples+1
 }
 
-// read gives the mean delay since it was last called, or that of the oldest unanswered request if that is longer.
-func (d *delayMeter) read(oldest time.Duration) time.Duration {
-	mean := d.total / time.Duration(max(d.samples, 1))
-	if d.total, d.samples = 0, 0; d.floors[1] == 0 {
-		return 0
+// delays are over a path's floor. A pause raises the mean, but only a standing queue delays every answer.
+type delays struct{ mean, standing time.Duration }
+
+// read covers the time since it was last called. The oldest unanswered request counts too.
+func (d *delayMeter) read(oldest time.Duration) delays {
+	mean, shortest := oldest, oldest
+	if d.samples > 0 {
+		mean, shortest = max(d.total/time.Duration(d.samples), oldest), d.shortest
 	}
-	return max(mean, oldest) - d.floors[1]
+	if d.total, d.samples = 0, 0; d.floors[1] == 0 {
+		return delays{}
+	}
+	return delays{mean - d.floors[1], shortest - d.floors[1]}
 }

@@ -150,7 +150,8 @@ func (p *pipeline) farAhead() bool {
 		return false
 	}
 	next := p.requests.at(p.next)
-	return (next.claiming || !p.mayFetch()) && (next.price.bytes > ordinaryBytes || ahead >= ordinaryAhead)
+	slowed := p.stoppedAt != nil && p.relay.now-p.progressed < stuckAfter
+	return (next.claiming || slowed || !p.mayFetch()) && (next.price.bytes > ordinaryBytes || ahead >= ordinaryAhead)
 }
 
 // settleUp charges what a reply cost beyond its price, and learns the lengths of the connection's values from it.
@@ -190,10 +191,16 @@ const probeEvery = 50 * time.Millisecond
 // adjustBudgets goes by the worse of the two light paths, since a store that is slow to write delays reads.
 func (r *relay) adjustBudgets() {
 	const maxBacklog = 8
-	delay := max(r.stream.delay.read(r.stream.waited()), r.reads.delay.read(r.reads.waited()))
+	writes, reads := r.stream.delay.read(r.stream.waited()), r.reads.delay.read(r.reads.waited())
+	crowd := r.budgets[ordinaryWrites].crowd()+r.budgets[ordinaryReads].crowd() > 0
 	var backedUp [kindsOfWork]bool // what it lets through only waits for a heavy path
 	backedUp[largeWrites], backedUp[largeReads] = r.heavyStream.waiting.len() > maxBacklog, r.heavyReads.waiting.len() > maxBacklog
 	for kind := range r.budgets {
+		delay := max(writes.mean, reads.mean)
+		if !crowd && (kind == ordinaryWrites || kind == ordinaryReads) {
+			// Pipelines are the whole load here. Slowing them for every pause would leave the rate at its least.
+			delay = max(writes.standing, reads.standing)
+		}
 		r.budgets[kind].adjust(delay, backedUp[kind])
 	}
 }
