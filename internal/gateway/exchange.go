@@ -29,4 +29,5 @@ func (p *pipeline) end(client presence) {
 	for p.advance(); p.requests.len() > 0 || p.sender.state.Load() != idle; {
 		p.readerWake.Wait()
 	}
+	p.relay.agenda.forget(p)
 }

@@ -168,10 +168,13 @@ func (p *pipeline) emit(asked *request) {
 // evict disconnects the client that is furthest behind with reading its replies.
 func (r *relay) evict() {
 	var worst *pipeline
-	for p := range r.pipelines {
+	for _, p := range r.pipelines.all() {
 		if !p.abandoned && (worst == nil || p.out.bytes > worst.out.bytes) {
 			worst = p
 		}
+	}
+	if worst == nil { // the last has just left
+		return
 	}
 	r.counts.Evictions++
 	r.logger.Warn("closing a connection that does not read its replies", "client", worst.socket.RemoteAddr(), "unsent_bytes", worst.out.bytes)

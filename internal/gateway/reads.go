@@ -378,7 +378,7 @@ func (s *reads) hurry() {
 		a := s.attempts.at(n)
 		a.patience = min(a.patience, s.trip.patience(0))
 	}
-	for p := range s.relay.pipelines {
+	for _, p := range s.relay.pipelines.all() {
 		p.timeouts = 0
 	}
 }

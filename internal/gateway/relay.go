@@ -3,7 +3,6 @@ package gateway
 import (
 	"log/slog"
 	"math"
-	"net"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -12,7 +11,6 @@ import (
 	"holdout/internal/cluster"
 	"holdout/internal/engine"
 	"holdout/internal/process"
-	"holdout/internal/socket"
 	"holdout/internal/transport"
 	"holdout/internal/wire"
 )
@@ -31,7 +29,7 @@ type relay struct {
 	limits            limits
 	inbox             chan envelope
 	ended             chan struct{} // closed once nothing is taken from the inbox
-	connections       atomic.Int64
+	pipelines         members
 	work              chan struct{} // there may be something to flush
 	woken             atomic.Bool   // work has been signalled since the last flush
 	intake            intake
@@ -45,7 +43,6 @@ type relay struct {
 	lastKnown    leader
 	stream       *stream
 	reads        *reads
-	pipelines    map[*pipeline]struct{}
 	touched      []*pipeline // to advance before the mutex is let go
 	ready        []*pipeline // to write to once it is
 	agenda       agenda
@@ -80,7 +77,7 @@ func newRelay(shared *common, cfg process.Config, l limits) *relay {
 		work:      make(chan struct{}, 1),
 		stopBy:    math.MaxInt64,
 		standings: standings(nil).of(cfg.Layout.Current().Sites),
-		pipelines: map[*pipeline]struct{}{},
+		pipelines: members{set: map[*pipeline]struct{}{}},
 	}
 	r.stream, r.reads = newStream(r, false), newReads(r, false)
 	r.writeGate, r.readGate = newGate(r, r.stream, &r.stream.window), newGate(r, r.reads, &r.reads.window)
@@ -177,24 +174,6 @@ func (r *relay) wake() {
 		default:
 		}
 	}
-}
-
-func (r *relay) attach(conn net.Conn) *pipeline {
-	r.lock()
-	defer r.unlock()
-	r.connections.Add(1)
-	p := &pipeline{relay: r, socket: conn, host: hostOf(conn), openedAt: r.now, sender: sender{output: socket.Writer(conn)}}
-	p.readerWake.L, p.tray.changed = locker{r}, make(chan struct{}, 1)
-	r.pipelines[p] = struct{}{}
-	return p
-}
-
-func (r *relay) detach(p *pipeline) {
-	r.lock()
-	defer r.unlock()
-	delete(r.pipelines, p)
-	r.connections.Add(-1)
-	r.agenda.forget(p)
 }
 
 // flush sends what can be sent, and counts the commands.
@@ -315,14 +294,14 @@ func (r *relay) stopping() bool { return r.stopBy != math.MaxInt64 }
 // stopReading has every connection end once it has answered what it has read.
 func (r *relay) stopReading() {
 	r.stopBy = r.now + stopGrace
-	for p := range r.pipelines {
+	for _, p := range r.pipelines.all() {
 		p.socket.SetReadDeadline(longAgo) // fails only if it is closed already
 	}
 }
 
 func (r *relay) disconnectAll() {
 	r.stopBy = r.now
-	for p := range r.pipelines {
+	for _, p := range r.pipelines.all() {
 		p.disconnect()
 	}
 }

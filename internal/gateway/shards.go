@@ -93,13 +93,14 @@ func (s *shards) each(f func(*relay)) {
 
 // attach gives a connection to the relay that has fewest. It returns nil if there are too many.
 func (s *shards) attach(conn net.Conn, most int) *pipeline {
-	emptiest, total := s.relays[0], int64(0)
+	emptiest, fewest, total := s.relays[0], most, 0
 	for _, r := range s.relays {
-		if total += r.connections.Load(); r.connections.Load() < emptiest.connections.Load() {
-			emptiest = r
+		count := r.pipelines.len()
+		if total += count; count < fewest {
+			emptiest, fewest = r, count
 		}
 	}
-	if total >= int64(most) {
+	if total >= most {
 		emptiest.lock()
 		defer emptiest.unlock()
 		emptiest.noteFailure(nil, "it has no room for more connections")

@@ -92,7 +92,7 @@ func (s *Server) snapshot() Status {
 	var writes, reads recentWaits
 	s.shards.each(func(r *relay) {
 		status.Leader, status.Term, status.Roster = r.leader.log.Place(), r.leader.term, r.roster
-		status.Connections += len(r.pipelines)
+		status.Connections += r.pipelines.len()
 		status.Waiting += r.waiting
 		status.HeldBytes += int64(r.held)
 		status.UnsentBytes += int64(r.unsent)

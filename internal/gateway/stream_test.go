@@ -177,7 +177,7 @@ func TestWriteIsNotSentWithNoTimeLeftForAnAnswer(t *testing.T) {
 func (r *relay) age(d time.Duration) {
 	r.lock()
 	defer r.unlock()
-	for p := range r.pipelines {
+	for _, p := range r.pipelines.all() {
 		for n := p.requests.head; n < p.requests.tail; n++ {
 			p.requests.at(n).deadline -= d
 		}

@@ -37,7 +37,7 @@ func (r *relay) whyUnserved() string {
 	}
 	type share struct{ connections, bytes int }
 	shares, worst := map[netip.Addr]share{}, netip.Addr{}
-	for p := range r.pipelines {
+	for _, p := range r.pipelines.all() {
 		s := share{shares[p.host].connections + 1, shares[p.host].bytes + modestBytes + p.held + p.out.bytes}
 		if shares[p.host] = s; s.bytes >= shares[worst].bytes {
 			worst = p.host
