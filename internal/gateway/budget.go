@@ -38,7 +38,7 @@ type budget struct {
 	// Since the last adjustment:
 	limited bool    // a claim has had to wait
 	spent   float64 // on claims
-	unpaid  float64 // what the commands of its kind that are free would have cost
+	unpaid  float64 // what its kind would have cost on connections that never pipeline
 }
 
 type sizeClass struct {

@@ -81,9 +81,10 @@ func (p *pipeline) pay(r *request, streamed bool) bool {
 	if streamed {
 		kind = ordinaryWrites
 	}
-	if r.price.free {
+	if p.pipelines = p.pipelines || p.requests.len() > 1; r.price.free && !p.pipelines {
 		p.relay.budgets[kind].unpaid += float64(r.price.bytes)
-	} else {
+	}
+	if !r.price.free {
 		if r.price.bytes > ordinaryBytes {
 			kind++
 		}
