@@ -16,9 +16,12 @@ const (
 
 // rates are those of a budget, in bytes of cost a second, but for burst.
 type rates struct {
-	least, usual, most float64       // usual is where it rests while it is hardly used
-	burst              float64       // what it saves up while nobody waits
-	tolerance          time.Duration // the delay of light work at which it slows down
+	least, usual, most float64 // usual is where it rests while it is hardly used
+	// uncrowded replaces least while pipelines are all the load. It is not divided among relays, since a
+	// few pipelines fall unevenly on them, and one with most of the load could never drain a failover's backlog.
+	uncrowded float64
+	burst     float64       // what it saves up while nobody waits
+	tolerance time.Duration // the delay of light work at which it slows down
 }
 
 // budget meters one kind of work into the cluster, and shares it out when more is wanted.
@@ -146,7 +149,7 @@ func (b *budget) terms() (least float64, tolerance time.Duration) {
 	if crowd := b.crowd(); crowd > 0 {
 		return min(max(2*crowd, b.least/8), b.least), b.tolerance / 2
 	}
-	return b.least, b.tolerance
+	return max(b.least, b.uncrowded), b.tolerance
 }
 
 // crowd is the rate of those clients, or zero if they are too few to count.

@@ -3,6 +3,7 @@ package gateway
 import (
 	"strings"
 	"testing"
+	"time"
 
 	"holdout/internal/wire"
 )
@@ -85,4 +86,30 @@ func TestWritesGoToACandidateBeforeItHasWon(t *testing.T) {
 	w.do(func() { w.leader, w.term = "chi/log", w.term+1 })
 	w.release()
 	c.expect("OK")
+}
+
+func TestASlowQuorumIsNotTakenForAQueue(t *testing.T) {
+	w := newWorld(t)
+	w.direct(every[*wire.Attested](hold))
+	c := w.connect().send("GET k")
+	fetched := func() (done bool) {
+		w.server.shards.each(func(r *relay) { done = done || r.reads.attempts.len() > 0 && r.reads.attempts.first().last != nil })
+		return done
+	}
+	w.await("the records", fetched)
+	w.clock.jump(readDelayTarget + minPatience/2)
+	w.server.shards.each(func(r *relay) {
+		if waited := r.reads.waited(); waited > readDelayTarget && r.reads.attempts.first().last != nil {
+			t.Errorf("the stores are blamed for %v", waited)
+		}
+	})
+	w.release()
+	c.expect("nil")
+}
+
+func TestOneShardMayCarryAllTheLoadOfAFewPipelines(t *testing.T) {
+	b := budget{rates: &new(defaultLimits.share(maxShards)).rates[ordinaryWrites]}
+	if b.adjust(time.Second, false); b.rate < defaultRates[ordinaryWrites].least {
+		t.Errorf("after a failover a shard may send only %.0f bytes a second", b.rate)
+	}
 }

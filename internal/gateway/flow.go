@@ -50,6 +50,9 @@ var refusalMemory = resp.AppendError(nil, "UNAVAILABLE overload: the gateway's m
 // a budget keeps its highest rate, since one connection may be alone in using it.
 func (l limits) share(relays int) limits {
 	l.heldInAll, l.unsentInAll, l.leastWindow = l.heldInAll/relays, l.unsentInAll/relays, l.leastWindow/relays
+	for _, kind := range []int{ordinaryWrites, ordinaryReads} {
+		l.rates[kind].uncrowded = l.rates[kind].least
+	}
 	for kind := range l.rates {
 		l.rates[kind].least /= float64(relays)
 	}

@@ -62,6 +62,7 @@ type attempt struct {
 	term       voting.Term
 	round      uint64        // that must confirm the term
 	last       *wire.Fetched // set once the stores have said all
+	fetchedIn  time.Duration // how long that took
 	bytes      int           // their prices
 	evaluating bool
 	begun      bool         // some store has answered
@@ -75,12 +76,14 @@ func newReads(r *relay, heavy bool) *reads {
 	return &reads{relay: r, heavy: heavy, window: window{target: readDelayTarget}, firstID: rand.Uint64()}
 }
 
-// waited is how long the oldest attempt has been under way.
+// waited is how long the stores have owed their oldest answer.
 func (s *reads) waited() time.Duration {
-	if s.attempts.len() == 0 {
-		return 0
+	for n := s.attempts.head; n < s.attempts.tail; n++ {
+		if a := s.attempts.at(n); a.tickets != nil && a.last == nil {
+			return s.relay.now - a.sentAt
+		}
 	}
-	return s.relay.now - s.attempts.first().sentAt
+	return 0
 }
 
 func (s *reads) serving() bool { return s.relay.leader.known() }
@@ -184,12 +187,12 @@ func (s *reads) fetched(m *wire.Fetched) {
 	case m.Failure != "":
 		s.fail(a, m.Failure)
 	case m.TooLarge:
-		a.last = m
+		a.last, a.fetchedIn = m, s.relay.now-a.sentAt
 		s.finish(a)
 	case !a.add(m):
 		s.fail(a, "the stores' answers are malformed, or do not fit together")
 	case a.records == nil || a.records.Complete():
-		a.last = m
+		a.last, a.fetchedIn = m, s.relay.now-a.sentAt
 		s.finish(a)
 	}
 	s.trim()
@@ -242,8 +245,9 @@ func (a *attempt) add(m *wire.Fetched) bool {
 
 func (s *reads) evaluate(a *attempt) {
 	s.trip.observe(s.relay.now - a.sentAt)
-	s.delay.observe(s.relay.now-a.sentAt, s.relay.now)
-	s.window.observe(len(a.tickets), s.relay.now-a.sentAt, s.relay.now)
+	// A round waits in no queue of reads. When it takes longer, a voter has died, and holding reads back would not help.
+	s.delay.observe(a.fetchedIn, s.relay.now)
+	s.window.observe(len(a.tickets), a.fetchedIn, s.relay.now)
 	s.failure = ""
 	a.evaluating = true
 	commands, records, last, replies := a.commands, a.records, a.last, make([]engine.Reply, len(a.tickets))

@@ -235,7 +235,7 @@ func (r *relay) receive(from cluster.Process, message wire.Message) {
 	case *wire.Standing:
 		r.standings.hear(from, *m, r.now)
 		if m.Leading && m.Roster.Changes >= r.roster.Changes {
-			if m.Roster.Changes > r.roster.Changes {
+			if m.Roster != r.roster {
 				r.forgetFloors()
 			}
 			r.roster = m.Roster
