@@ -238,8 +238,8 @@ func TestTheLaterOfTwoRecoveriesPrevails(t *testing.T) {
 // spoil makes the next write of a file in the log's folder fail, until it is mended.
 func spoil(t *testing.T, d *demotest.Demo, log cluster.Process, file string) (mend func()) {
 	draft := filepath.Join(d.Process(log).Dir, file+".tmp")
-	must(t, os.Mkdir(draft, 0o755))
-	return func() { must(t, os.Remove(draft)) }
+	must(t, os.MkdirAll(filepath.Join(draft, "in-the-way"), 0o755)) // an empty folder would be replaced
+	return func() { must(t, os.RemoveAll(draft)) }
 }
 
 // interruptRecovery has a recovery from sea fail on one of its files, and the old voters return without sea.
