@@ -51,7 +51,7 @@ func (w *window) observe(commands int, latency, now time.Duration) {
 func (w *window) ceiling() int { return min(max(int(w.rate), maxQueued), windowReads) }
 
 func (w *window) limit() int {
-	if w.size == 0 {
+	if w.size == 0 || shedding == "none" {
 		return w.ceiling()
 	}
 	return min(int(w.size), w.ceiling())
