@@ -44,17 +44,23 @@ type Access struct {
 
 // Dial gives a connection that is ready for commands. The context bounds only the opening.
 func (g Gateway) Dial(ctx context.Context) (net.Conn, error) {
+	return g.dialThrough(ctx, func(plain net.Conn) net.Conn { return plain })
+}
+
+// dialThrough has the caller wrap the connection, beneath TLS.
+func (g Gateway) dialThrough(ctx context.Context, wrap func(net.Conn) net.Conn) (net.Conn, error) {
 	ctx, cancel := context.WithTimeout(ctx, dialTimeout)
 	defer cancel()
-	if g.Access == nil {
-		return g.dialer().DialContext(ctx, "tcp", g.Address)
-	}
-	trust, err := g.Access.Keys.Authorities()
+	plain, err := g.dialer().DialContext(ctx, "tcp", g.Address)
 	if err != nil {
 		return nil, err
 	}
-	plain, err := g.dialer().DialContext(ctx, "tcp", g.Address)
+	if plain = wrap(plain); g.Access == nil {
+		return plain, nil
+	}
+	trust, err := g.Access.Keys.Authorities()
 	if err != nil {
+		plain.Close()
 		return nil, err
 	}
 	config := trust.ForClients()

@@ -29,10 +29,8 @@ type conn struct {
 	input   io.Reader
 	output  io.Writer
 	replies *bufio.Reader
-	// patience, unless zero, bounds each wait for bytes, and has their arrival timed.
-	patience time.Duration
-	arrival  time.Time
-	keep     func() bool
+	arrival time.Time // of the bytes being read
+	keep    func() bool
 }
 
 // dial makes a connection that ends with ctx.
@@ -41,7 +39,7 @@ func dial(ctx context.Context, gateway Gateway, bufferBytes int) (*conn, error) 
 	if err != nil {
 		return nil, err
 	}
-	c := &conn{socket: opened, input: socket.Reader(opened), output: socket.Writer(opened), patience: replyTimeout}
+	c := &conn{socket: opened, input: socket.Reader(opened), output: socket.Writer(opened)}
 	c.keep = context.AfterFunc(ctx, func() { opened.Close() })
 	c.replies = bufio.NewReaderSize(c, bufferBytes)
 	return c, nil
@@ -52,25 +50,9 @@ func (c *conn) close() {
 	c.socket.Close()
 }
 
-// abort closes with a reset. This machine stands for hundreds, and would run out
-// of ports if each connection that timed out kept its own for another minute.
-func (c *conn) abort() {
-	beneath := c.socket
-	if secured, ok := beneath.(socket.TLS); ok {
-		beneath = secured.NetConn()
-	}
-	if tcp, ok := beneath.(*net.TCPConn); ok {
-		tcp.SetLinger(0) // fails only if it is closed already
-	}
-	c.close()
-}
-
 // Read is for c.replies. It is called only while a reply is owed.
 func (c *conn) Read(b []byte) (int, error) {
-	if c.patience == 0 {
-		return c.input.Read(b)
-	}
-	if err := c.socket.SetReadDeadline(time.Now().Add(c.patience)); err != nil {
+	if err := c.socket.SetReadDeadline(time.Now().Add(replyTimeout)); err != nil {
 		return 0, err
 	}
 	n, err := c.input.Read(b)

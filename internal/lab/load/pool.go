@@ -1,12 +1,21 @@
 package load
 
 import (
+	"bufio"
+	"bytes"
+	"cmp"
 	"context"
+	"errors"
+	"fmt"
+	"io"
 	"math"
+	"os"
 	"sync"
 	"sync/atomic"
 	"syscall"
 	"time"
+
+	"golang.org/x/sys/unix"
 
 	"holdout/internal/clock"
 )
@@ -20,8 +29,9 @@ const (
 	// serverConnections is how many one application server has.
 	serverConnections = 100
 	// spareFiles are left to the rest of the process.
-	spareFiles      = 1000
-	poolBufferBytes = 512
+	spareFiles = 1000
+	// maxEvents bounds the replies, or the requests, of one round of a pool.
+	maxEvents = 256
 )
 
 // pooledRuns counts the runs of this process that have pools, and so share its open files.
@@ -45,56 +55,201 @@ func (r *run) poolConnections() float64 {
 
 // pool stands for the connection pools of some application servers. Requests wait
 // in order for a free connection, and the one that has been free longest takes the next.
+//
+// One goroutine does all but the dialing, with an epoll set of its own. Go's is a single one
+// for the process, and with a goroutine for each connection that held the load to 250,000 a second.
 type pool struct {
 	source *source
 	home   int     // its gateway, while it keeps to one
 	weight float64 // its part of the run's connections, while the load is even
 
-	work    chan *Request // unbuffered; nil asks a connection to close
-	dialing chan struct{}
-	size    int // connections, open or being opened
-	server  int // whose connection was the last to be added
-	running sync.WaitGroup
+	epoll    int
+	slots    map[int32]*slot // that are connected, by descriptor
+	free     []use           // the longest first
+	underWay []use           // the oldest first
+	size     int             // of slots, with those being dialled
+	server   int             // whose slot was the last to be added
+
+	dialers sync.WaitGroup
+	turns   chan struct{} // see open
+	opened  chan *slot
+
+	in, out []byte
+	reply   bytes.Reader
+	parser  conn
 }
 
-var requests = sync.Pool{New: func() any { return new(Request) }}
+// slot is one connection after another.
+type slot struct {
+	server, moves int
+	link          *link
+	busy          bool
+	uses          uint64 // changes whenever it is taken, freed or closed
+	request       Request
+	partial       []byte // of the reply
+}
+
+// use is a slot's place in a queue. It lapses when the slot's state changes.
+type use struct {
+	*slot
+	number uint64
+}
+
+func (s *slot) nextUse() use {
+	s.uses++
+	return use{s, s.uses}
+}
+
+// first drops the uses that have lapsed, and gives the slot of the first that has not.
+func first(queue *[]use) *slot {
+	for ; len(*queue) > 0; *queue = (*queue)[1:] {
+		if u := (*queue)[0]; u.number == u.uses {
+			return u.slot
+		}
+	}
+	return nil
+}
 
 func newPool(s *source, home int, weight float64) *pool {
-	return &pool{source: s, home: home, weight: weight, work: make(chan *Request), dialing: make(chan struct{}, maxDialing)}
+	p := &pool{
+		source: s, home: home, weight: weight, slots: map[int32]*slot{}, in: make([]byte, 4<<10),
+		turns: make(chan struct{}, maxDialing), opened: make(chan *slot, maxEvents),
+	}
+	p.parser.replies = bufio.NewReader(&p.reply)
+	return p
 }
 
 func (p *pool) run(ctx context.Context) {
-	var resizing sync.WaitGroup
-	resizing.Go(func() {
-		for p.resize(ctx); clock.Sleep(ctx, resizeEvery); {
+	var err error
+	if p.epoll, err = unix.EpollCreate1(unix.EPOLL_CLOEXEC); err != nil {
+		panic(fmt.Sprintf("load: no epoll set: %v", err))
+	}
+	defer p.close()
+	run, events := p.source.run, make([]unix.EpollEvent, maxEvents)
+	var resizeAt, pause time.Duration
+	for ctx.Err() == nil {
+		ready, _ := unix.EpollWait(p.epoll, events, int((pause+time.Millisecond-1)/time.Millisecond)) // it may be interrupted
+		for _, e := range events[:max(ready, 0)] {
+			p.receive(ctx, p.slots[e.Fd])
+		}
+		now := run.now()
+		// Replies that are already here count, however late the pool gets to them.
+		for s := first(&p.underWay); s != nil && ready < maxEvents && now-s.request.Sent >= run.Timeout; s = first(&p.underWay) {
+			p.fail(ctx, s, os.ErrDeadlineExceeded)
+		}
+		if now >= resizeAt {
+			resizeAt = now + resizeEvery
 			p.resize(ctx)
 		}
-	})
-	p.handOut(ctx)
-	resizing.Wait()
-	close(p.work)
-	p.running.Wait()
+		for len(p.opened) > 0 {
+			p.adopt(ctx, <-p.opened)
+		}
+		pause = p.send(ctx)
+	}
 }
 
-func (p *pool) handOut(ctx context.Context) {
-	for batch := make([]Request, 0, 1); ; {
-		// One at a time, so that what no connection can take yet is not made yet.
-		if batch = p.source.take(ctx, batch[:0], 1); len(batch) == 0 {
-			return
+func (p *pool) close() {
+	p.dialers.Wait()
+	for len(p.opened) > 0 {
+		(<-p.opened).link.abort()
+	}
+	for _, s := range p.slots {
+		s.link.abort()
+	}
+	unix.Close(p.epoll)
+}
+
+// send gives what is due to the free connections, and says how long there will be no more to do.
+// It takes one at a time, so that what no connection can take yet is not made yet.
+func (p *pool) send(ctx context.Context) time.Duration {
+	for range maxEvents {
+		s := first(&p.free)
+		if s == nil {
+			return time.Millisecond
 		}
-		r := requests.Get().(*Request)
-		*r = batch[0]
-		select { // the usual case, without the cost of watching ctx
-		case p.work <- r:
-			continue
-		default:
+		if found, pause := p.source.collect(&s.request, p.source.run.now()); !found {
+			return pause
 		}
-		select {
-		case p.work <- r:
-		case <-ctx.Done():
-			return
+		p.source.prepare(&s.request)
+		s.busy, p.underWay = true, append(p.underWay, s.nextUse())
+		p.out = s.request.encode(p.out[:0], p.source.run.Prefix)
+		if _, err := s.link.stream.Write(p.out); err != nil {
+			p.fail(ctx, s, err)
 		}
 	}
+	return 0
+}
+
+// receive reads what has come, which is nearly always one whole reply.
+func (p *pool) receive(ctx context.Context, s *slot) {
+	for {
+		n, err := s.link.stream.Read(p.in)
+		if n == 0 && errors.Is(err, syscall.EAGAIN) {
+			return
+		}
+		if n == 0 || !s.busy {
+			p.fail(ctx, s, cmp.Or(err, io.ErrNoProgress))
+			return
+		}
+		text := p.in[:n]
+		if len(s.partial) > 0 {
+			text = append(s.partial, text...)
+		}
+		p.reply.Reset(text)
+		p.parser.replies.Reset(&p.reply)
+		switch err = s.request.decode(&p.parser); {
+		case err == io.EOF:
+			s.partial = bytes.Clone(text)
+			continue
+		case err == nil && p.parser.replies.Buffered()+p.reply.Len() > 0:
+			p.fail(ctx, s, malformed(text))
+		default:
+			p.finish(ctx, s, err == nil)
+		}
+		return
+	}
+}
+
+// fail ends a connection, and the attempt on it if there is one.
+func (p *pool) fail(ctx context.Context, s *slot, err error) {
+	s.request.Outcome, s.request.Text = outcomeOf(err), err.Error()
+	p.finish(ctx, s, false)
+}
+
+func (p *pool) finish(ctx context.Context, s *slot, usable bool) {
+	run, r := p.source.run, &s.request
+	now, used := run.now(), s.busy
+	if used {
+		r.Done, usable = now, usable && !(r.Outcome >= Unavailable && run.overtime(now))
+		r.source.attempted(r)
+	}
+	if s.busy, s.partial = false, nil; usable {
+		p.free = append(p.free, s.nextUse())
+		return
+	}
+	p.disconnect(s)
+	if run.Retry != SameGateway || run.overtime(now) {
+		s.moves++
+	}
+	p.dialers.Go(func() {
+		if used || clock.Sleep(ctx, redialAfter) { // in case the gateway closes every connection at once
+			p.open(ctx, s, used)
+		}
+	})
+}
+
+func (p *pool) disconnect(s *slot) {
+	s.nextUse()
+	delete(p.slots, int32(s.link.fd))
+	// Closing would not do it while a child that is being started holds a copy of the descriptor.
+	unix.EpollCtl(p.epoll, unix.EPOLL_CTL_DEL, s.link.fd, nil)
+	s.link.abort()
+}
+
+func (p *pool) adopt(ctx context.Context, s *slot) {
+	p.slots[int32(s.link.fd)] = s
+	err := unix.EpollCtl(p.epoll, unix.EPOLL_CTL_ADD, s.link.fd, &unix.EpollEvent{Events: unix.EPOLLIN, Fd: int32(s.link.fd)})
+	p.finish(ctx, s, err == nil)
 }
 
 // resize follows the load as it moves between entry points.
@@ -105,81 +260,44 @@ func (p *pool) resize(ctx context.Context) {
 	}
 	wanted := max(int(math.Round(p.weight*run.poolConnections()*run.entryFactor(p.source.entry, run.now()))), least)
 	for ; p.size < wanted; p.size++ {
-		moves := p.home
-		if run.Retry != SameGateway {
-			moves += p.size
-		}
 		if p.size%serverConnections == 0 {
 			p.server = int(run.servers.Add(1))
 		}
-		server := p.server
-		p.running.Go(func() { p.keepConnection(ctx, server, moves) })
+		s := &slot{server: p.server, moves: p.home}
+		if run.Retry != SameGateway {
+			s.moves += p.size
+		}
+		p.dialers.Go(func() { p.open(ctx, s, false) })
 	}
-	for ; p.size > wanted; p.size-- {
-		select {
-		case p.work <- nil:
-		default:
-			return
-		}
-	}
-}
-
-// keepConnection is one connection after another, until the pool can do without it.
-func (p *pool) keepConnection(ctx context.Context, server, moves int) {
-	run := p.source.run
-	for replacing := false; ctx.Err() == nil; {
-		gateway := p.source.gateway(moves)
-		gateway.server = server
-		conn, err := p.open(ctx, gateway, replacing)
-		if replacing = err == nil; replacing && !p.serve(conn) {
-			return
-		}
-		if err != nil || run.Retry != SameGateway || run.overtime(run.now()) {
-			moves++
-		}
+	for s := first(&p.free); s != nil && p.size > wanted; s = first(&p.free) {
+		p.disconnect(s)
+		p.size--
 	}
 }
 
-// open replaces a broken connection at once, as each of many servers would. Otherwise it takes
-// turns with the pool's others, so that thousands do not dial a dead gateway again and again.
-func (p *pool) open(ctx context.Context, gateway Gateway, replacing bool) (*conn, error) {
-	if replacing {
-		return dial(ctx, gateway, poolBufferBytes)
+// open dials until it succeeds. It replaces a broken connection at once, as each of many servers would.
+// Otherwise it takes turns with the pool's others, so that thousands do not dial a dead gateway again and again.
+func (p *pool) open(ctx context.Context, s *slot, replacing bool) {
+	if !replacing || !p.try(ctx, s) {
+		p.turns <- struct{}{}
+		for !p.try(ctx, s) && clock.Sleep(ctx, redialAfter) {
+		}
+		<-p.turns
 	}
-	p.dialing <- struct{}{}
-	defer func() { <-p.dialing }()
-	conn, err := dial(ctx, gateway, poolBufferBytes)
-	if err != nil {
-		clock.Sleep(ctx, redialAfter)
-	}
-	return conn, err
 }
 
-// serve sends one request after another, and reports whether the connection is to be replaced.
-func (p *pool) serve(conn *conn) (replace bool) {
-	defer conn.abort()
-	run := p.source.run
-	conn.patience = 0
-	var out []byte
-	for {
-		r := <-p.work
-		if r == nil {
-			return false
-		}
-		now := p.source.prepare(r)
-		conn.socket.SetReadDeadline(run.began.Add(now + run.Timeout)) // fails only if the write does too
-		out = r.encode(out[:0], run.Prefix)
-		_, err := conn.output.Write(out)
-		if err == nil {
-			err = r.decode(conn)
-		} else {
-			r.Outcome, r.Text = Lost, err.Error()
-		}
-		r.Done = run.now()
-		moveOn := err != nil || r.Outcome >= Unavailable && run.overtime(r.Done)
-		r.source.attempted(r)
-		if requests.Put(r); moveOn {
-			return true
-		}
+func (p *pool) try(ctx context.Context, s *slot) bool {
+	gateway := p.source.gateway(s.moves)
+	gateway.server = s.server
+	var err error
+	if s.link, err = dialLink(ctx, gateway); err != nil {
+		s.moves++
+		return false
 	}
+	select {
+	case p.opened <- s:
+	case <-ctx.Done():
+		s.link.abort()
+	}
+	return true
 }

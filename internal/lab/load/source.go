@@ -67,12 +67,14 @@ func (s *source) later(w *waiting, r *Request, until time.Duration) {
 // take waits for requests to fall due, and returns up to limit of them. It returns
 // none once ctx has ended.
 func (s *source) take(ctx context.Context, batch []Request, limit int) []Request {
-	for ctx.Err() == nil {
-		var pause time.Duration
-		if batch, pause = s.collect(batch, limit, s.run.now()); len(batch) > 0 {
-			break
+	for ctx.Err() == nil && len(batch) < limit {
+		batch = append(batch, Request{})
+		if found, pause := s.collect(&batch[len(batch)-1], s.run.now()); !found {
+			if batch = batch[:len(batch)-1]; len(batch) > 0 {
+				break
+			}
+			time.Sleep(pause)
 		}
-		time.Sleep(pause)
 	}
 	return batch
 }
@@ -89,13 +91,12 @@ func (s *source) busy() bool {
 	return s.scheduling(s.run.now()) || s.open.Load() > 0
 }
 
-// collect also says how long to pause if it has found nothing.
-func (s *source) collect(batch []Request, limit int, now time.Duration) ([]Request, time.Duration) {
+// collect fills in the next request that is due, or else says how long to pause.
+func (s *source) collect(r *Request, now time.Duration) (found bool, pause time.Duration) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	for len(batch) < limit {
-		batch = append(batch, Request{})
-		r := &batch[len(batch)-1]
+	for {
+		*r = Request{}
 		switch scheduling := s.scheduling(now); {
 		case s.retries.ready(now):
 			s.retries.takeInto(r)
@@ -106,16 +107,15 @@ func (s *source) collect(batch []Request, limit int, now time.Duration) ([]Reque
 		case !scheduling && now >= s.run.end() && len(s.settlements) > 0:
 			s.settle(r, now)
 		case scheduling:
-			return batch[:len(batch)-1], time.Duration(min(max(s.next-float64(now), float64(batchEvery)), float64(nap)))
+			return false, time.Duration(min(max(s.next-float64(now), float64(batchEvery)), float64(nap)))
 		default:
-			return batch[:len(batch)-1], nap
+			return false, nap
 		}
-		if s.run.tooLate(r.Due, now) && r.dispensable() {
-			r.source.giveUp(r)
-			batch = batch[:len(batch)-1]
+		if !s.run.tooLate(r.Due, now) || !r.dispensable() {
+			return true, 0
 		}
+		r.source.giveUp(r)
 	}
-	return batch, 0
 }
 
 func (r *run) tooLate(due, now time.Duration) bool { return r.GiveUp > 0 && now-due > r.GiveUp }
@@ -156,8 +156,8 @@ func (s *source) advance() time.Duration {
 	return due
 }
 
-// prepare must come just before each sending of a request. It returns the time.
-func (s *source) prepare(r *Request) time.Duration {
+// prepare must come just before each sending of a request.
+func (s *source) prepare(r *Request) {
 	if r.Attempt == 0 && r.Kind == Get {
 		s.run.keys.offer(r)
 	} else if r.Attempt == 0 {
@@ -167,7 +167,6 @@ func (s *source) prepare(r *Request) time.Duration {
 	if r.Attempt++; r.Attempt == 1 {
 		r.FirstSent = r.Sent
 	}
-	return r.Sent
 }
 
 // attempted takes in what came of an attempt at one of the source's own requests.

@@ -2,8 +2,11 @@ package load
 
 import (
 	"container/heap"
+	"sync"
 	"time"
 )
+
+var requests = sync.Pool{New: func() any { return new(Request) }}
 
 // waiting holds requests that may not go before their time. The earliest comes out first.
 type waiting []delayed
