@@ -85,7 +85,7 @@ func addLoadFlags(cmd *cobra.Command, o *load.Options) {
 	flags.Float64Var(&o.Holds, "holds", o.Holds, "share of payments made by a hold and its capture, release or expiry")
 	flags.Float64Var(&o.WideReads, "wide-reads", o.WideReads, "share of reads that span several accounts")
 	flags.Float64Var(&o.Keys, "plain-keys", o.Keys, "share of writes and of reads that are a SET or GET of a plain key")
-	flags.Float64Var(&o.Repeats, "repeats", o.Repeats, "share of payments that repeat an id up to 10 minutes old")
+	flags.Float64Var(&o.Repeats, "repeats", o.Repeats, "share of payments that repeat an id that is 10 s to 10 minutes old")
 	flags.IntVar(&o.Merchants, "merchants", o.Merchants, "number of hot merchants")
 	flags.Float64Var(&o.MerchantShare, "merchant-share", o.MerchantShare, "share of payments to hot merchants; 0 makes traffic even")
 	flags.DurationVar(&o.MerchantLife, "merchant-life", o.MerchantLife, "how long a merchant stays hot")

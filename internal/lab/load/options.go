@@ -76,6 +76,8 @@ type Options struct {
 	KeepGoing bool `json:"-"`
 
 	Hooks Hooks `json:"-"`
+
+	repeatAfter time.Duration
 }
 
 // Hooks let a caller watch a run. Each may be nil, and must be quick.
@@ -104,7 +106,7 @@ func DefaultOptions() Options {
 		Demand:    Demand{Day: time.Minute},
 		Clients:   Clients{Timeout: time.Second, Backoff: 20 * time.Millisecond, Retry: SameEntry},
 		Merchants: 10, MerchantShare: 0.2, MerchantLife: 20 * time.Second,
-		Grace: 5 * time.Second, Patience: time.Minute,
+		Grace: 5 * time.Second, Patience: time.Minute, repeatAfter: repeatAfter,
 	}
 }
 

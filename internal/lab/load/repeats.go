@@ -10,6 +10,8 @@ import (
 const (
 	// pastKept is how many old transfers a source remembers.
 	pastKept = 4096
+	// repeatAfter leaves time for a check to look an id up first, since a repeat would make good its loss.
+	repeatAfter = 10 * time.Second
 	// repeatWithin bounds the age of an id that is sent again. The cluster must remember ids for longer.
 	repeatWithin = 10 * time.Minute
 )
@@ -48,14 +50,14 @@ func (p *past) note(r *Request) {
 }
 
 // repeat fills in an old transfer, if it finds one.
-func (p *past) repeat(r *Request, now time.Duration) bool {
+func (p *past) repeat(r *Request, now, leastAge time.Duration) bool {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	if len(p.kept) == 0 {
 		return false
 	}
 	old := p.kept[rand.IntN(len(p.kept))]
-	if now-old.at > repeatWithin {
+	if age := now - old.at; age < leastAge || age > repeatWithin {
 		return false
 	}
 	r.Kind, r.ID, r.From, r.To, r.Amount, r.first = Repeat, old.id, old.from, old.to, old.amount, old.first

@@ -204,7 +204,7 @@ func TestALyingBankFailsTheRun(t *testing.T) {
 			// Few requests under way at once keep the bounds tight on any machine.
 			o.Accounts, o.Connections, o.RollCall, o.Keys, o.Repeats = 50, 1, true, 0.2, 0
 			if strings.Contains(name, "old id") {
-				o.Repeats = 0.2
+				o.Repeats, o.repeatAfter = 0.2, 0
 			}
 			if strings.Contains(name, "hold") {
 				o.Holds, o.Duration = 1, time.Second

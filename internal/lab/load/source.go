@@ -137,7 +137,7 @@ func (s *source) originate(r *Request, now time.Duration) {
 	case !write:
 		t.read(r)
 	case plain && s.run.keys.set(r, key):
-	case t.chance(t.Repeats) && s.past.repeat(r, now):
+	case t.chance(t.Repeats) && s.past.repeat(r, now, t.repeatAfter):
 	default:
 		t.payment(r)
 	}
