@@ -4,7 +4,8 @@ import "time"
 
 const (
 	// Both paths share links, stores and cores. Reads tolerate less delay there, so they make way for writes.
-	readDelayTarget, writeDelayTarget = 30 * time.Millisecond, 75 * time.Millisecond
+	// Either is more than the loss of a site or a witness usually adds to a floor.
+	readDelayTarget, writeDelayTarget = 50 * time.Millisecond, 100 * time.Millisecond
 	// minPeriod is the shortest time between two changes of a window.
 	minPeriod     = 50 * time.Millisecond
 	periodsInVain = 2
