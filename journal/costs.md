@@ -47,6 +47,9 @@ The log itself stays shared. An entry is atomic, and to cut a write into several
 - **That a command which waits at the gateway costs nothing.** 300 connections that pipelined MGETs and read nothing filled the gateway's 512 MiB with them, and the others' p99 went to floor + 825 ms.
   The gateway now stops reading from a connection that waits for its share.
 - **That only the cluster needs protecting.** PING, ECHO and mistakes took no budget, and a SCAN's pattern could take a core for a second.
+- **That reading a command is free.** Fifty connections that each sent MSETs of 3 MiB took the others' p99 to floor + 690 ms, though few of those were let through. Large commands are now paid for as they are read.
+- **That a fixed guarantee suits all pipelines.** At twice a gateway's share of the peak, a flood of transfers stalled ordinary clients for 25 s on a machine that was short of cores.
+  Beside such clients it is now twice what they take. The first version of that took a pipeline's own first commands for the crowd, and held back a load of pipelines alone.
 
 ## Holds
 

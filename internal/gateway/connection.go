@@ -14,6 +14,9 @@ import (
 // maxStaged bounds the commands that are parsed before the relay gets them.
 const maxStaged = 256
 
+// inputSliceBytes of a large command are paid for before any more of it is read.
+const inputSliceBytes = 256 << 10
+
 // connection reads one client's commands, in a goroutine of its own. It hands the
 // relay all the commands of one read from the socket at once.
 type connection struct {
@@ -22,7 +25,7 @@ type connection struct {
 	relay    *relay
 	pipeline *pipeline
 	staged   []request
-	unparsed int           // bytes read since the last request
+	unparsed int           // bytes read since the last request, and not paid for
 	count    uint64        // of requests so far, and so the number of the next
 	arrived  time.Duration // when the commands now being parsed came
 	client   presence
@@ -64,7 +67,10 @@ func (c *connection) readCommands(s *session) {
 // Read is what the parser calls when it runs out of input: the moment to pass
 // on what it has, since the client may send no more until that is answered.
 func (c *connection) Read(p []byte) (int, error) {
-	c.submit()
+	if c.submit(); c.unparsed >= inputSliceBytes {
+		c.pipeline.payForInput(c.unparsed)
+		c.unparsed = 0
+	}
 	asked := time.Now()
 	n, err := c.input.Read(p)
 	c.unparsed += n

@@ -220,6 +220,15 @@ func TestThoseWhoFillTheMemoryCannotKeepOthersOut(t *testing.T) {
 	w.release()
 }
 
+func TestALargeCommandIsPaidForAsItIsRead(t *testing.T) {
+	w := newWorld(t, func(l *limits) { l.rates[largeReads] = rates{least: 1 << 20, most: 1 << 20} })
+	go io.WriteString(w.connect().socket, frames("MSET"+strings.Repeat(" k "+mebibyte, 60)))
+	w.await("it to be held back", func() bool { return w.server.snapshot().CostlyClient != nil })
+	if read := w.server.snapshot().Counts.Commands; read > 0 {
+		t.Error("all of it was read first")
+	}
+}
+
 func TestCommandsThatNeedNoClusterArePaidForToo(t *testing.T) {
 	w := newWorld(t, func(l *limits) { l.rates[largeReads] = rates{least: 1 << 20, most: 1 << 20} })
 	const pings = 300_000

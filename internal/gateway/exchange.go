@@ -12,6 +12,15 @@ func (p *pipeline) awaitAnswer(number uint64) {
 	}
 }
 
+// payForInput returns once so many bytes of a command that is still being read are paid for.
+func (p *pipeline) payForInput(bytes int) {
+	p.relay.lock()
+	defer p.relay.unlock()
+	for p.owe(bytes); p.debt.claiming; {
+		p.readerWake.Wait()
+	}
+}
+
 // push sends a message that answers no request.
 func (p *pipeline) push(message []byte) {
 	p.relay.lock()
