@@ -63,7 +63,7 @@ func beside(s *Stage, attacks []neighbour.Attack) {
 	for _, attack := range attacks {
 		from := s.Now()
 		s.Mark(attack.Name)
-		s.must(attack.Prepare(s.ctx, gateways[0]))
+		prepare(s, attack)
 
 		ctx, stop := context.WithTimeout(s.ctx, max(attack.Lasts, s.Pick(10*time.Second, 2*time.Second)))
 		var tasks sync.WaitGroup
@@ -88,6 +88,19 @@ func beside(s *Stage, attacks []neighbour.Attack) {
 	}
 	s.MustServe("beside the neighbour", s.Since(began))
 	s.aimNoElection("beside the neighbour", s.Since(began))
+}
+
+// prepare has the others all but pause for an attack that must be ready in time, and returns just before that comes due.
+func prepare(s *Stage, attack neighbour.Attack) {
+	if attack.Timed != nil {
+		s.setPace(0.01)
+	}
+	due, err := attack.Prepare(s.ctx, s.options.Load.Gateways[0])
+	s.must(err)
+	if attack.Timed != nil {
+		s.setPace(1)
+		s.Wait(time.Until(due) - time.Second)
+	}
 }
 
 // aimNearFloor goes by the worse of reads and writes, at the entry point that is worst off.

@@ -125,30 +125,35 @@ func Floods() []Attack {
 	}
 }
 
-// Expiries have much come due at once. They count from when they are prepared.
+// Expiries have much come due at once.
 func Expiries() []Attack {
-	const lead = 20 * time.Second
 	return []Attack{
-		{Name: "200 values of 1 MiB and 200,000 keys expire together", Lasts: 5 * time.Second, Before: func(yield func(Script) bool) {
-			at := time.Now().Add(2 * lead)
-			stock(200, named("fleeting", 0), mebibyte, "PXAT", fmt.Sprint(at.UnixMilli()))(yield)
-			stock(200_000, named("brief", 0), 10, "PXAT", fmt.Sprint(at.UnixMilli()))(yield)
-			time.Sleep(time.Until(at) - 2*time.Second)
-		}},
-		{Name: "150,000 holds expire in each of 4 seconds", Lasts: 9 * time.Second, Before: func(yield func(Script) bool) {
-			accounts(yield)
-			at, prefix := time.Now().Add(lead), strconv.FormatUint(rand.Uint64(), 36)
-			const perScript = 5000
-			for n := range 4 * 150_000 / perScript {
-				seconds := fmt.Sprint(max(int(time.Until(at)/time.Second), 0) + 1 + n%4)
-				hold := func(i int) []string {
-					return []string{"HOLD", fmt.Sprint(prefix, n*perScript+i), "rich", "poor", "1", "EX", seconds}
-				}
-				if !yield(several(perScript, hold)) {
-					return
-				}
-			}
-			time.Sleep(time.Until(at) - 2*time.Second)
-		}},
+		{Name: "100 values of 1 MiB and 200,000 keys expire together", Lead: 70 * time.Second, Timed: keysDue},
+		{Name: "150,000 holds expire in each of 4 seconds", Lead: 25 * time.Second, Lasts: 9 * time.Second, Timed: holdsDue},
+	}
+}
+
+func keysDue(due time.Time, yield func(Script) bool) {
+	at := fmt.Sprint(due.UnixMilli())
+	for script := range stock(100, named("fleeting", 0), mebibyte, "PXAT", at) {
+		if !yield(script) {
+			return
+		}
+	}
+	stock(200_000, named("brief", 0), 10, "PXAT", at)(yield)
+}
+
+func holdsDue(due time.Time, yield func(Script) bool) {
+	const perScript, seconds = 5000, 4
+	prefix := strconv.FormatUint(rand.Uint64(), 36)
+	accounts(yield)
+	for n := range seconds * 150_000 / perScript {
+		life := fmt.Sprint(int(time.Until(due)/time.Second) + 1 + n%seconds)
+		hold := func(i int) []string {
+			return []string{"HOLD", fmt.Sprint(prefix, n*perScript+i), "rich", "poor", "1", "EX", life}
+		}
+		if !yield(several(perScript, hold)) {
+			return
+		}
 	}
 }

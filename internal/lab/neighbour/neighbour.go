@@ -23,6 +23,9 @@ type Attack struct {
 	Name string
 	// Before, if given, is sent a script at a time before the others are timed.
 	Before func(yield func(Script) bool)
+	// Timed is Before for things that are to come due, at Lead after it begins.
+	Timed func(due time.Time, yield func(Script) bool)
+	Lead  time.Duration
 	// Lasts is how long it needs, if that is not up to the drill.
 	Lasts time.Duration
 
@@ -62,22 +65,32 @@ func (t Tally) String() string {
 	return strings.Join(parts, ", ")
 }
 
-// Prepare sends what must be there before the attack.
-func (a Attack) Prepare(ctx context.Context, g load.Gateway) error {
-	if a.Before == nil {
-		return nil
+// Prepare sends what must be there before the attack, and says when that comes due, if it does.
+// It fails if that is too soon for the others to be timed from before it.
+func (a Attack) Prepare(ctx context.Context, g load.Gateway) (due time.Time, err error) {
+	const notice = 3 * time.Second
+	scripts := a.Before
+	if a.Timed != nil {
+		due = time.Now().Add(a.Lead)
+		scripts = func(yield func(Script) bool) { a.Timed(due, yield) }
+	}
+	if scripts == nil {
+		return due, nil
 	}
 	c, err := dial(ctx, g)
 	if err != nil {
-		return err
+		return due, err
 	}
 	defer c.close()
-	for script := range a.Before {
+	for script := range scripts {
 		if _, err := c.do(script); err != nil {
-			return fmt.Errorf("preparing %s: %w", a.Name, err)
+			return due, fmt.Errorf("preparing %s: %w", a.Name, err)
+		}
+		if a.Timed != nil && time.Until(due) < notice {
+			return due, fmt.Errorf("preparing %s takes this machine over %v", a.Name, a.Lead-notice)
 		}
 	}
-	return nil
+	return due, nil
 }
 
 // Run attacks until ctx ends. A connection that is closed on it comes back.
