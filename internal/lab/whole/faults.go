@@ -180,7 +180,7 @@ func (w *world) loseDisk(kind string, n *node, replace func()) *fault {
 	if replace(); n.Name.Role() != cluster.RoleGateway {
 		n.lostAt = w.now()
 	}
-	f.brief = true
+	f.brief, w.disksLost = true, w.disksLost+1
 	return f
 }
 

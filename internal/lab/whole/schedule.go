@@ -144,8 +144,12 @@ func (w *world) demandNoPause(f *fault, since time.Duration, s standing) {
 }
 
 // storm is several faults within seconds. The cluster may refuse until they are repaired, but must not be wrong.
+// Then it must serve again, even if the faults of earlier episodes still stand.
 func (w *world) storm() {
 	var standing []*fault
+	w.look()
+	wasSound := w.owesService(w.standingWithout(nil)) && len(w.where(func(n *node) bool { return n.hampered > 0 && w.seated(n) })) == 0
+	disksLost := w.disksLost
 	w.storming = true
 	defer func() { w.storming = false }()
 	for range 2 + w.dice.IntN(6) {
@@ -171,7 +175,12 @@ func (w *world) storm() {
 		w.repair(f)
 		w.run(upTo(w.dice, time.Second))
 	}
-	w.recoverAll("a storm")
+	if wasSound && w.disksLost == disksLost && len(w.faults) > 0 {
+		w.count("storms after which earlier faults still stand", 1)
+		w.demandService("a storm")
+	} else {
+		w.recoverAll("a storm")
+	}
 }
 
 // somePlaces is the place of some nodes, and about half of the others.

@@ -43,6 +43,7 @@ type world struct {
 	// calmSince is from when the cluster owes normal service, as far as that is known. Any goroutine may read it.
 	calmSince atomic.Int64
 	auditing  bool // the clients have stopped
+	disksLost int  // emptied or rolled back
 	storming  bool
 	wasAhead  bool // some place's wall clocks have been
 
