@@ -60,6 +60,7 @@ Begin with [voting-core](voting-core.md) and [leader](leader.md). In [id-storage
 
 | how it is tested | |
 |---|---|
+| [whole-system](whole-system.md) | the real servers under virtual time: the seams, the judge, and what the schedules found |
 | [formal-model](formal-model.md) | three Spin models, and the flaw that they found |
 | [model-without-clocks](model-without-clocks.md) | modelling tickets and confirmed reads: a hole in the first rules, and cheaper reads that are not safe |
 | [mutations](mutations.md) | taking each rule out of the core, to see the checks fail |

@@ -1,0 +1,59 @@
+# Simulating the whole system
+
+A log trimmed what its own store needed, while its site kept its vote, and acknowledged writes were lost. A hundred thousand seeds of the voting simulator had not seen it,
+and could not have: its stores are a number that follows the log. The drills run the real thing, but in real time, and their logs were too large to turn over.
+What was missing was a test with the real parts, small limits and cheap time. [docs/simulation.md](../docs/simulation.md) describes the result.
+
+## The choices
+
+| question | options | chosen, and why |
+|---|---|---|
+| How to get virtual time | Rewrite the servers as state machines, as the core is; patch Go's runtime, so that runs repeat exactly; `testing/synctest` | synctest. It needed no change to how the servers are written, and a plain `go test` runs it. The price is that a seed does not repeat exactly, so every run writes a trace. A failure often comes back with its seed, but not always |
+| How a server reaches its machine | Hooks in global variables, as the first trial had; fields of `process.Config` | Fields: `Files`, `Sockets` and `Clock`. The limits were already settings of the cluster |
+| One process for all schedules, or one each | In one process a panic ends all, and a bubble cannot end until every goroutine of a crashed Pebble has | One each, on one thread. It exits from inside the bubble, and a panic or a hang costs one schedule |
+| How to crash a server | Goroutines cannot be killed | Its disk is copied as a power cut would leave it, and its sockets are cut off, in one instant. It then winds down unseen. File operations take no virtual time, so a crash at a random time would never fall between two of them: one fault therefore waits for a sync and strikes inside it |
+| The money's judge | The benchmark's ledger; a ledger of its own | Its own. The benchmark's takes ids to be remembered for ever, and its accounts are written over. Here each payment has an account of its own, so a balance says how often it was paid and a lost partition stays visible. Porcupine's rounds are those of `lab/check` |
+
+The first trial took 15 s of CPU for 100 s of a five-site cluster. A schedule now takes about 3 s for some 55 s. Most clusters are small, since two sites reach the hard states
+sooner than five, and a reader in the simulated network is woken once for a message, when it arrives. A profile of what is left is flat: no function of ours has over a tenth.
+
+## Time stands still at a mutex
+
+A bubble's clock moves only when every goroutine is blocked on a channel, a timer or a condition. Waiting for a `sync.Mutex` does not count. Two of the first 120 schedules hung:
+
+- The transport held a mutex while a handler blocked, and the peer's next connection waited for it. It is now a channel.
+- Pebble holds its commit mutex while writes are stalled behind a flush. That is not ours to change, so a store's disk cannot stall here.
+
+A watchdog outside the bubble now turns such a hang into a failure with all the stacks.
+
+## Does it find the bugs that we knew?
+
+On the code as it was before the fix, 4 of the first 120 schedules lost data for good, all with a store down at one of two sites. Only two were the known case, in which the other
+site is then destroyed. In the other two no site was destroyed at all: the other site came back with its log rolled back, and its log was started over past what its stores held.
+
+The [mutants](../internal/lab/mutants/whole_test.go) keep this shown. No story is written for them; each must be found by random schedules. Of 300 schedules:
+
+MUTANTS
+
+Two of them taught us something about the schedules:
+
+- **The stale read was found by none of 300.** It needs a leader that is cut off, with its clock stopped, and with clients on its side: three independent faults. It is now one fault.
+- **The lost write was found by 1 of 300.** It needs a store to stay down and then the one whole site to die. Now, when a voter has a store down, half of the next failures take a whole voter.
+  Half of the runs also draw from only four kinds of fault, so that each comes several times.
+
+## What it found
+
+| schedules | what the clients saw | cause | fix |
+|---|---|---|---|
+| 1 of 2,800 | An id was forgotten after 9 s of its 12 | The leader's clock ran at three times the true rate. The last reading of a place that fell silent was carried forward by that clock, which put the log's time over 600 ms ahead. From there on the log went by the leader's clock alone, and so did the uptime | The log's time gains no more on the other clocks than it had ([logtime.go](../internal/lognode/logtime/logtime.go)) |
+| 1 of 2,800 | A key was read 8 s after it had expired | The last site's disk stalled, so the log's time stood still, while reads went on at that time | A read that meets a key which has expired by the leader's running clock goes through the log |
+| 19 of 7,200 | Sound sites were voted out, down to the last, and never taken back. Holds were released late. Twice the leader died while it dropped the other site, and writes stopped | A store keeps its last two seconds in memory. With a `log_limit` of about three seconds of writes, every log was full now and then, though nothing had failed | A store in touch has 5 s to flush, even beyond the limit, while the disk has room ([trim.go](../internal/lognode/trim.go)) |
+
+For the third it was tempting to call the limit too small, and raise it in the test. But nothing tells an operator how many seconds a limit is, and a burst shortens them.
+
+## Where the judge was wrong
+
+- It measured writable time by looking at the logs, and did not look while the schedule waited for a sync. So six ids that were forgotten on time were called early. Time that nobody has looked at now counts as writable.
+- A storm emptied a voter's disk and then restarted the other voter. The limits say that this is refused until an operator vouches.
+
+SWEEP
