@@ -159,9 +159,14 @@ func (w *world) stop(victims []*node) *fault {
 func (w *world) emptyDisk(victims []*node) *fault {
 	n := oneOf(w.dice, victims...)
 	// An emptied seat stays silent until it is voted out, for which the others must be a quorum.
-	if !w.mayLoseDisk(n, 0) || w.seated(n) && (w.storming || !w.hasQuorum(w.standingWithout([]*node{n}))) {
+	others := w.standingWithout([]*node{n})
+	if w.storming { // all will be back, and an operator may vouch for them
+		others.hosts, others.suspects = w.hostsOf(w.where(func(o *node) bool { return o != n })), 0
+	}
+	if !w.mayLoseDisk(n, 0) || w.seated(n) && !w.hasQuorum(others) {
 		return nil
 	}
+	w.emptiedSeat = w.emptiedSeat || w.storming && w.seated(n)
 	return w.loseDisk("empty disk", n, n.Wipe)
 }
 

@@ -2,6 +2,7 @@ package whole
 
 import (
 	"slices"
+	"strings"
 	"time"
 
 	"holdout/internal/cluster"
@@ -126,11 +127,24 @@ func (w *world) owesService(s standing) bool {
 }
 
 // aLogIsFilling reports whether a voter's log was full at the last look, for a store that is down.
-// That counts as a failure, since the site is then voted out.
+// The leader then drops that site, and its own death at that moment would be a second failure.
 func (w *world) aLogIsFilling() bool {
 	return slices.ContainsFunc(w.inRole(cluster.RoleLog), func(n *node) bool {
 		room := n.seen.log.Room
 		return room.Full && w.seated(n) && room.KeptFor != "" && (w.node(room.KeptFor).hampered > 0 || !w.node(room.KeptFor).Up())
+	})
+}
+
+// The refusals that go with the limits on two failures within seconds.
+const (
+	askingForVouch   = "holdout vouch"
+	unfinishedChange = "a change of the voting set cannot finish"
+	behindAnother    = "is behind what"
+)
+
+func (w *world) someLogSays(refusals ...string) bool {
+	return slices.ContainsFunc(w.inRole(cluster.RoleLog), func(n *node) bool {
+		return slices.ContainsFunc(refusals, func(text string) bool { return strings.Contains(n.seen.log.Refusal, text) })
 	})
 }
 

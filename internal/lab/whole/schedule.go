@@ -70,7 +70,7 @@ func (w *world) failOne() {
 	if !filling {
 		w.considerDestroying(f, before)
 	}
-	struck, owed := w.now(), w.owesService(before) && !filling
+	struck, owed := w.now(), w.owesService(before)
 	if f.otherEnd != nil {
 		owed = owed && w.owesService(w.standingWithout(f.otherEnd))
 	}
@@ -90,7 +90,8 @@ func (w *world) failOne() {
 	w.run(6*time.Second + upTo(w.dice, 4*time.Second) - (w.now() - struck))
 	w.repairSome()
 	w.run(spacing - (w.now() - struck))
-	if w.hasQuorum(before) { // a change that was under way may have come to light since
+	// A change that was under way may have come to light since.
+	if w.hasQuorum(before) && !(filling && w.someLogSays(unfinishedChange)) {
 		w.demandNoPause(f, struck, before)
 	} else {
 		w.recoverAll(f.String())
@@ -150,7 +151,7 @@ func (w *world) storm() {
 	w.look()
 	wasSound := w.owesService(w.standingWithout(nil)) && len(w.where(func(n *node) bool { return n.hampered > 0 && w.seated(n) })) == 0
 	disksLost := w.disksLost
-	w.storming = true
+	w.storming, w.emptiedSeat = true, false
 	defer func() { w.storming = false }()
 	for range 2 + w.dice.IntN(6) {
 		h, victims := oneOf(w.dice, w.harms...), w.victims()
@@ -175,12 +176,30 @@ func (w *world) storm() {
 		w.repair(f)
 		w.run(upTo(w.dice, time.Second))
 	}
-	if wasSound && w.disksLost == disksLost && len(w.faults) > 0 {
+	if w.emptiedSeat {
+		w.recoverFromEmptiedSeat()
+	} else if wasSound && w.disksLost == disksLost && len(w.faults) > 0 {
 		w.count("storms after which earlier faults still stand", 1)
 		w.demandService("a storm")
 	} else {
 		w.recoverAll("a storm")
 	}
+}
+
+// recoverFromEmptiedSeat follows the limits, by which an empty disk and another fault within seconds can stop
+// writes. Nothing wrong may be answered, and an operator's word must help wherever status asks for it.
+func (w *world) recoverFromEmptiedSeat() {
+	w.repairAll()
+	since := w.now()
+	served := func() bool { return w.tickets.lastSent(0) >= since }
+	if !w.await(check.ResumeWithin, served) && w.someLogSays(askingForVouch) {
+		w.vouchForAll()
+	}
+	if !w.await(check.ResumeWithin, served) && w.someLogSays(unfinishedChange, behindAnother) {
+		w.count("runs that end early, since the site that was ahead lost its disk", 1)
+		w.finish()
+	}
+	w.recoverAll("a storm that emptied a disk")
 }
 
 // somePlaces is the place of some nodes, and about half of the others.
@@ -204,11 +223,15 @@ func (w *world) blackout() {
 	w.recoverAll("a blackout")
 }
 
-// recoverAll repairs all that is not destroyed.
-func (w *world) recoverAll(after string) {
+// repairAll repairs all that is not destroyed.
+func (w *world) repairAll() {
 	for len(w.faults) > 0 {
 		w.repair(oneOf(w.dice, w.faults...))
 	}
+}
+
+func (w *world) recoverAll(after string) {
+	w.repairAll()
 	w.demandService(after)
 	w.calmSince.Store(int64(w.now() + check.ResumeWithin))
 }

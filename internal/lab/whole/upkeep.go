@@ -13,6 +13,7 @@ import (
 	"holdout/internal/lognode/planner"
 	"holdout/internal/operation"
 	"holdout/internal/voting"
+	"holdout/internal/witness"
 )
 
 // maxStores bounds a site, and so the cost of a run.
@@ -27,7 +28,7 @@ func (w *world) doUpkeep() {
 	stores, change := w.layout.Stores(site), planner.Change{Site: site}
 	switch n := w.dice.IntN(5); {
 	case n == 0:
-		ask(w, lognode.HandOver, voting.Host(0))
+		ask(w, w.leader, lognode.HandOver, voting.Host(0))
 		w.disturbed = w.now()
 		return
 	case n == 1 && len(stores) > 1:
@@ -40,14 +41,25 @@ func (w *world) doUpkeep() {
 			change.Drain = []cluster.Process{oneOf(w.dice, stores...)}
 		}
 	}
-	ask(w, lognode.ChangeLayout, change)
+	ask(w, w.leader, lognode.ChangeLayout, change)
 	w.run(upTo(w.dice, 2*time.Second))
 }
 
-func ask[Request, Response any](w *world, op operation.Operation[Request, Response], request Request) {
+// vouchForAll gives the operator's word for each host that has restarted on its own disk.
+func (w *world) vouchForAll() {
+	for _, n := range w.where(func(n *node) bool { return n.lostAt == 0 }) {
+		if core := n.seen.log.Voting; core.Suspect {
+			ask(w, n, lognode.Vouch, core.Start)
+		} else if n.seen.witness.Suspect {
+			ask(w, n, witness.Vouch, n.seen.witness.Start)
+		}
+	}
+}
+
+func ask[Request, Response any](w *world, n *node, op operation.Operation[Request, Response], request Request) {
 	text, _ := json.Marshal(request) // plain data
-	w.tracef("schedule", "UPKEEP: asking %s for %s %s", w.leader.Name, op, text)
-	server := w.leader.Operations()
+	w.tracef("schedule", "UPKEEP: asking %s for %s %s", n.Name, op, text)
+	server := n.Operations()
 	go func() {
 		ctx, cancel := context.WithTimeout(context.Background(), time.Minute)
 		defer cancel()

@@ -86,7 +86,7 @@ func (w *world) look() {
 			summary = w.lookAtStore(n, server.Status())
 		case *witness.Server:
 			n.seen.witness = server.Status().Voting
-			if !n.seen.witness.Suspect {
+			if m := w.members(); !n.seen.witness.Suspect && (!w.seated(n) || m.ID(w.hostOf(n)) == n.seen.witness.Self) {
 				n.lostAt = 0
 			}
 			summary = fmt.Sprintf("term %d, suspect %v", n.seen.witness.Term, n.seen.witness.Suspect)
