@@ -82,6 +82,7 @@ func (w *world) inflict(h harm, victims []*node) *fault {
 	for _, n := range f.victims {
 		n.hampered++
 	}
+	w.look()
 	w.faults, w.disturbed = append(w.faults, f), w.now()
 	w.tracef("schedule", "FAULT: %v", f)
 	w.count("faults: "+f.kind, 1)
@@ -141,7 +142,6 @@ func (w *world) cutPower(victims []*node) *fault {
 func (w *world) cutPowerAtSync(victims []*node) *fault {
 	first := oneOf(w.dice, victims...)
 	first.CutPowerAtSync(w.dice.IntN(6), 5*time.Second)
-	defer w.look()
 	return w.crash("power cut during a sync", victims, func(n *node) { n.CutPower() })
 }
 
@@ -166,7 +166,6 @@ func (w *world) emptyDisk(victims []*node) *fault {
 	if !w.mayLoseDisk(n, 0) || w.seated(n) && !w.hasQuorum(others) {
 		return nil
 	}
-	w.emptiedSeat = w.emptiedSeat || w.storming && w.seated(n)
 	return w.loseDisk("empty disk", n, n.Wipe)
 }
 
@@ -185,6 +184,7 @@ func (w *world) loseDisk(kind string, n *node, replace func()) *fault {
 	if replace(); n.Name.Role() != cluster.RoleGateway {
 		n.lostAt = w.now()
 	}
+	w.lostSeat = w.lostSeat || w.storming && w.seated(n)
 	f.brief, w.disksLost = true, w.disksLost+1
 	return f
 }
@@ -222,7 +222,7 @@ func (w *world) strandLeader([]*node) *fault {
 	}
 	leader := w.leader
 	f := w.isolate(slices.Concat(w.at(leader.Name.Place()), w.at(oneOf(w.dice, w.layout.Entries...).Name)))
-	w.clocksErred.Store(true)
+	w.clocksErred = true
 	leader.Clock.SetRate(0)
 	heal := f.undo
 	f.kind, f.undo = "stranded leader", func() { heal(); setRight([]*node{leader}) }
@@ -269,7 +269,7 @@ func (w *world) stallDisk(victims []*node) *fault {
 // freeze pauses machines with their clocks, which may or may not catch up when they wake.
 func (w *world) freeze(victims []*node) *fault {
 	began, catchesUp := w.now(), w.oneIn(2)
-	w.clocksErred.Store(true)
+	w.clocksErred = true
 	for _, n := range victims {
 		n.Clock.SetRate(0)
 		n.Pause(true)
@@ -294,7 +294,7 @@ func (w *world) upsetClock(victims []*node) *fault {
 	if rate == 1 {
 		jump = upTo(w.dice, oneOf(w.dice, 2*time.Second, time.Minute, 48*time.Hour))
 	}
-	w.clocksErred.Store(true)
+	w.clocksErred = true
 	w.tracef("schedule", "the clocks of %v jump by %v and run at %v", names(victims), jump, rate)
 	for _, n := range victims {
 		n.Clock.SetRate(rate)

@@ -1,6 +1,7 @@
 package whole
 
 import (
+	"cmp"
 	"slices"
 	"strings"
 	"time"
@@ -139,13 +140,44 @@ func (w *world) aLogIsFilling() bool {
 const (
 	askingForVouch   = "holdout vouch"
 	unfinishedChange = "a change of the voting set cannot finish"
-	behindAnother    = "is behind what"
 )
 
-func (w *world) someLogSays(refusals ...string) bool {
-	return slices.ContainsFunc(w.inRole(cluster.RoleLog), func(n *node) bool {
-		return slices.ContainsFunc(refusals, func(text string) bool { return strings.Contains(n.seen.log.Refusal, text) })
+func (w *world) someLogSays(refusal string) bool {
+	return slices.ContainsFunc(w.inRole(cluster.RoleLog), func(n *node) bool { return strings.Contains(n.seen.log.Refusal, refusal) })
+}
+
+// aSeatIsEmptied reports whether some host has another disk than the one that has its seat.
+func (w *world) aSeatIsEmptied() bool {
+	m := w.members()
+	return len(w.where(func(n *node) bool {
+		return w.seated(n) && m.ID(w.hostOf(n)) != cmp.Or(n.seen.log.Voting.Self, n.seen.witness.Self)
+	})) > 0
+}
+
+// markerPassesAllVoters reports whether a witness on the panel has recorded an entry that no voter has any more.
+func (w *world) markerPassesAllVoters() bool {
+	return slices.ContainsFunc(w.inRole(cluster.RoleWitness), func(witness *node) bool {
+		return w.seated(witness) && !slices.ContainsFunc(w.inRole(cluster.RoleLog), func(log *node) bool {
+			return w.seated(log) && !log.seen.log.Voting.Last.Before(witness.seen.witness.Marker)
+		})
 	})
+}
+
+// halfAreBehind reports whether the time of day is behind at half or more of the places in touch with the leader.
+func (w *world) halfAreBehind() bool {
+	if w.leader == nil {
+		return false
+	}
+	own := w.leader.Name.Place()
+	inTouch, behind := map[string]bool{own: true}, map[string]bool{}
+	for _, n := range w.where(func(n *node) bool { return n == w.leader || w.hostOf(n) == 0 && n.Name.Place() != own }) {
+		if place := n.Name.Place(); n.Up() && w.network.Passes(string(n.Name), string(w.leader.Name)) {
+			if inTouch[place] = true; n.Clock.IsBehind() {
+				behind[place] = true
+			}
+		}
+	}
+	return 2*len(behind) >= len(inTouch)
 }
 
 // sparesAVoter is the condition of promise 1: some member of the last committed voting set,

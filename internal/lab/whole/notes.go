@@ -20,7 +20,7 @@ const (
 // notes writes values that are large enough to turn the log over, each once, and reads them back.
 // Every other one has a lifetime. Only one goroutine uses it at a time.
 type notes struct {
-	w       *world // only its trace, clocksErred and missing
+	w       *world // only its trace, timeInDoubt and missing
 	teller  *teller
 	written []note
 }
@@ -91,7 +91,7 @@ func (ns *notes) read(ctx context.Context, some []note) (answered bool) {
 		ns.w.fail(Linearizable, "a read of %d keys is answered %.80v", len(some), reply)
 	}
 	for i, value := range values {
-		switch n, timely := some[i], !ns.w.clocksErred.Load(); {
+		switch n, timely := some[i], !ns.w.timeInDoubt.Load(); {
 		case value != nil && value != valueOf(n.key), value == nil && !n.expires:
 			ns.w.fail(ns.w.missing(), "%s was written at %.3f s, and now reads as %.20q", n.key, n.ok.Seconds(), value)
 		case value == nil && timely && ns.w.now()-n.sent < noteLife:

@@ -151,7 +151,7 @@ func (w *world) storm() {
 	w.look()
 	wasSound := w.owesService(w.standingWithout(nil)) && len(w.where(func(n *node) bool { return n.hampered > 0 && w.seated(n) })) == 0
 	disksLost := w.disksLost
-	w.storming, w.emptiedSeat = true, false
+	w.storming, w.lostSeat = true, false
 	defer func() { w.storming = false }()
 	for range 2 + w.dice.IntN(6) {
 		h, victims := oneOf(w.dice, w.harms...), w.victims()
@@ -176,8 +176,8 @@ func (w *world) storm() {
 		w.repair(f)
 		w.run(upTo(w.dice, time.Second))
 	}
-	if w.emptiedSeat {
-		w.recoverFromEmptiedSeat()
+	if w.lostSeat {
+		w.recoverFromLostSeat()
 	} else if wasSound && w.disksLost == disksLost && len(w.faults) > 0 {
 		w.count("storms after which earlier faults still stand", 1)
 		w.demandService("a storm")
@@ -186,20 +186,20 @@ func (w *world) storm() {
 	}
 }
 
-// recoverFromEmptiedSeat follows the limits, by which an empty disk and another fault within seconds can stop
+// recoverFromLostSeat follows the limits, by which a lost disk and another fault within seconds can stop
 // writes. Nothing wrong may be answered, and an operator's word must help wherever status asks for it.
-func (w *world) recoverFromEmptiedSeat() {
+func (w *world) recoverFromLostSeat() {
 	w.repairAll()
 	since := w.now()
 	served := func() bool { return w.tickets.lastSent(0) >= since }
-	if !w.await(check.ResumeWithin, served) && w.someLogSays(askingForVouch) {
+	if !w.await(check.ResumeWithin, served) && w.someLogSays(askingForVouch) && w.aSeatIsEmptied() {
 		w.vouchForAll()
 	}
-	if !w.await(check.ResumeWithin, served) && w.someLogSays(unfinishedChange, behindAnother) {
+	if !w.await(check.ResumeWithin, served) && (w.markerPassesAllVoters() || w.aSeatIsEmptied() && w.someLogSays(unfinishedChange)) {
 		w.count("runs that end early, since the site that was ahead lost its disk", 1)
 		w.finish()
 	}
-	w.recoverAll("a storm that emptied a disk")
+	w.recoverAll("a storm in which a disk was lost")
 }
 
 // somePlaces is the place of some nodes, and about half of the others.

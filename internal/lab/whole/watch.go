@@ -29,9 +29,10 @@ type watch struct {
 	lookedAt    time.Duration
 	wasWritable bool
 	// unwritable is at most the time for which the cluster has not been writable.
-	unwritable atomic.Int64
-	// clocksErred is set once any clock has been wrong.
-	clocksErred atomic.Bool
+	unwritable  atomic.Int64
+	clocksErred bool // some monotonic clock has stopped, jumped or run at a wild rate
+	// timeInDoubt is set once the log's time may rightly have been wrong. Any goroutine may read it.
+	timeInDoubt atomic.Bool
 }
 
 type release struct {
@@ -99,7 +100,7 @@ func (w *world) look() {
 		}
 	}
 	// With a clock that stops or jumps, an old leader may still admit writes. None may take effect, which the clients check.
-	if len(admitting) > 1 && !w.clocksErred.Load() {
+	if len(admitting) > 1 && !w.clocksErred {
 		w.fail(OneLeader, "%s and %s both admit writes", admitting[0].Name, admitting[1].Name)
 	}
 	if passed := w.now() - w.lookedAt; len(admitting) == 0 && !w.wasWritable && passed <= lookEvery {
@@ -107,6 +108,9 @@ func (w *world) look() {
 	}
 	w.lookedAt, w.wasWritable = w.now(), len(admitting) > 0
 	w.noteWhoIsAlone()
+	if w.clocksErred || w.halfAreBehind() {
+		w.timeInDoubt.Store(true)
+	}
 }
 
 func (w *world) lookAtLog(n *node, s lognode.Status) (summary string) {

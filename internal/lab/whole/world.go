@@ -41,12 +41,12 @@ type world struct {
 	// disturbed is when the last thing happened that the promises count as a failure.
 	disturbed time.Duration
 	// calmSince is from when the cluster owes normal service, as far as that is known. Any goroutine may read it.
-	calmSince   atomic.Int64
-	auditing    bool // the clients have stopped
-	disksLost   int  // emptied or rolled back
-	emptiedSeat bool // in this storm
-	storming    bool
-	wasAhead    bool // some place's wall clocks have been
+	calmSince atomic.Int64
+	auditing  bool // the clients have stopped
+	disksLost int  // emptied or rolled back
+	lostSeat  bool // in this storm, the disk of a host with a seat was emptied or rolled back
+	storming  bool
+	wasAhead  bool // some place's wall clocks have been
 
 	tickets *tickets
 	ledger  *ledger

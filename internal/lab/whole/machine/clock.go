@@ -47,6 +47,9 @@ func (c *Clock) change(f func()) {
 	f()
 }
 
+// IsBehind reports whether the time of day is earlier than it should be.
+func (c *Clock) IsBehind() bool { return c.Wall().Before(time.Now()) }
+
 // SetRate has both readings run at a multiple of true time. Zero stops them.
 func (c *Clock) SetRate(rate float64) { c.change(func() { c.rate = rate }) }
 

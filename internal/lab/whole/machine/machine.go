@@ -100,6 +100,9 @@ func (m *Machine) Start(layout *cluster.Cluster) {
 func (s *start) run(ctx context.Context) error {
 	server, err := open(s.config)
 	if err != nil {
+		if kept, _ := process.KeptLayout(s.disk, dir, s.config.Layout.Current()); kept != nil && kept.Gone(s.config.Self) {
+			return nil // it is right to refuse
+		}
 		return err
 	}
 	s.server.Store(&server)
