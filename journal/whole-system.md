@@ -33,7 +33,18 @@ site is then destroyed. In the other two no site was destroyed at all: the other
 
 The [mutants](../internal/lab/mutants/whole_test.go) keep this shown. No story is written for them; each must be found by random schedules. Of 300 schedules:
 
-MUTANTS
+| without this rule | caught by | as |
+|---|---|---|
+| A voter keeps the log for its store that is down | 7 | data that cannot be had again |
+| Ids age only while the cluster is writable | 101 | a payment made twice, or an id forgotten early |
+| A read is confirmed by a quorum | 19 | a stale read |
+| The log is synced before it counts | 102 | lost writes |
+| A write that has left the gateway is not refused for certain | 61 | an UNAVAILABLE that took effect, or a history that is not linearizable |
+| A reply waits for other sites | 54 | mostly a write acknowledged without a quorum |
+| A dead site is voted out | 70 | mostly writes that do not resume |
+| A hold that is due is released | 299 | money that stays set aside |
+
+    go test ./internal/lab/mutants -v -timeout 0 -run RandomSchedules -census 300
 
 Two of them taught us something about the schedules:
 
@@ -49,11 +60,19 @@ Two of them taught us something about the schedules:
 | 1 of 2,800 | A key was read 8 s after it had expired | The last site's disk stalled, so the log's time stood still, while reads went on at that time | A read that meets a key which has expired by the leader's running clock goes through the log |
 | 19 of 7,200 | Sound sites were voted out, down to the last, and never taken back. Holds were released late. Twice the leader died while it dropped the other site, and writes stopped | A store keeps its last two seconds in memory. With a `log_limit` of about three seconds of writes, every log was full now and then, though nothing had failed | A store in touch has 5 s to flush, even beyond the limit, while the disk has room ([trim.go](../internal/lognode/trim.go)) |
 
-For the third it was tempting to call the limit too small, and raise it in the test. But nothing tells an operator how many seconds a limit is, and a burst shortens them.
+The first sweep of 20,000 found no wrong answer about money, and two limits that the documents did not state. Both are now in [the table](../docs/protocol.md#the-limits):
+
+- **Five schedules stopped for good.** At two sites one was cut off, and the other was elected and had the panel record its first entry. Within seconds its disk was rolled back. The marker is then
+  beyond every log, and a witness cannot know that nothing was acknowledged under it. Only a forced recovery helps. The voting simulator had always excused this, but the documents said that the site's return is enough.
+- **In two, a key expired over a second early.** The leader's wall clock was behind, and only one other place was in touch. A tie goes to the earlier clock, so the log's time fell behind, and leapt when the tie was broken.
+  With two clocks that disagree there is no telling which is right.
+
+For the third bug in the table it was tempting to call the limit too small, and raise it in the test. But nothing tells an operator how many seconds a limit is, and a burst shortens them.
 
 ## Where the judge was wrong
 
 - It measured writable time by looking at the logs, and did not look while the schedule waited for a sync. So six ids that were forgotten on time were called early. Time that nobody has looked at now counts as writable.
-- A storm emptied a voter's disk and then restarted the other voter. The limits say that this is refused until an operator vouches.
+- A storm emptied a voter's disk and then restarted the other voter. The limits say that this is refused until an operator vouches. Our first remedy was to leave that fault out of storms,
+  and a review objected that safety then went untested just there. So the fault is back, the schedule plays the operator, and only the refusal is excused.
+- It called a drained store's refusal to start a crash.
 
-SWEEP
