@@ -62,4 +62,7 @@ The simpler rule was for a leader's status to wait for a round like any read, wh
 The sequencer had leaned on the lease as well. A store answers a prefetch as of its newest position, which for a deposed leader may be of a later term. Such an entry could never commit, but the
 engine would have run on records from two histories. Now a store names the term of its position, and the sequencer refuses a later one.
 
+Confirmation also made reads depend on links that they had never used, such as those between entry points at the last site. A gateway that reaches the leader and no quorum would have taken
+writes and refused reads. So a read whose round goes unanswered is now sent through the log, like a write.
+
 `TestTwoLeadersAreCaught` used to plant two leaders by stopping a clock, to show that the checker notices. That no longer works, so it now builds servers without the confirmation.

@@ -9,7 +9,11 @@ import (
 )
 
 // deposed has the other site know of a later term, while the leader goes on as if it did not.
+// It can release nothing then.
 func deposed(p parcel) fate {
+	if _, ok := p.message.(*wire.Replies); ok {
+		return drop
+	}
 	if m, ok := p.message.(*wire.Attested); ok && m.Members == nil {
 		m.Term++
 	}
@@ -23,7 +27,7 @@ func TestADeposedLeaderAnswersNoRead(t *testing.T) {
 		c.send("SET k old").expect("OK")
 		w.direct(deposed)
 		c.send(read)
-		w.await("the read to be tried again", func() bool { return len(seen[*wire.Read](w)) > 1 || w.waiting() == 0 && len(seen[*wire.Read](w)) > 0 })
+		w.await("the read to be tried again", func() bool { return w.counts().ReadRetries > 0 || w.waiting() == 0 && len(seen[*wire.Read](w)) > 0 })
 		w.passDeadline()
 		if got := c.read(); !strings.HasPrefix(got, "-UNAVAILABLE") {
 			t.Errorf("%s was answered with %q", read, got)
@@ -36,7 +40,7 @@ func TestARoundSentBeforeAReadDoesNotConfirmIt(t *testing.T) {
 	w.direct(every[*wire.Attested](hold))
 	early := w.connect().send("GET k")
 	w.awaitHeld(2)
-	w.direct(every[*wire.Confirm](drop))
+	w.direct(func(p parcel) fate { return max(every[*wire.Confirm](drop)(p), every[*wire.Batch](drop)(p)) })
 	fetched := len(seen[*wire.Fetched](w))
 	late := w.connect().send("MGET a b")
 	w.await("its records", func() bool { return len(seen[*wire.Fetched](w)) > fetched })
@@ -112,4 +116,12 @@ func TestOneShardMayCarryAllTheLoadOfAFewPipelines(t *testing.T) {
 	if b.adjust(time.Second, false); b.rate < defaultRates[ordinaryWrites].least {
 		t.Errorf("after a failover a shard may send only %.0f bytes a second", b.rate)
 	}
+}
+
+func TestAGatewayThatReachesOnlyTheLeaderReadsThroughTheLog(t *testing.T) {
+	w := newWorld(t)
+	c := w.connect()
+	c.send("SET k v").expect("OK")
+	w.direct(every[*wire.Attested](drop))
+	c.send("GET k", "WATCH k").expect("v", "OK")
 }

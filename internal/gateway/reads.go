@@ -310,6 +310,17 @@ func (s *reads) retry(a *attempt, timeouts int) {
 	s.end(a)
 }
 
+// divert sends an attempt's reads through the stream, where the release of an entry confirms them.
+// That is slow and costly, but serves a gateway that reaches the leader and no quorum.
+func (s *reads) divert(a *attempt) {
+	for _, t := range a.tickets {
+		if r := t.request(); r != nil && r.scan == nil && s.relay.leader.takesWrites() {
+			s.relay.counts.ReadRetries++
+			t.pipeline.retime(r)
+		}
+	}
+}
+
 func (s *reads) end(a *attempt) {
 	s.commands, s.bytes = s.commands-len(a.tickets), s.bytes-a.bytes
 	*a = attempt{}
@@ -348,6 +359,7 @@ func (s *reads) tick() {
 			s.failure = "no store answered in time"
 			if a.last != nil {
 				s.failure = s.relay.lastKnown.unconfirmed()
+				s.divert(a)
 			}
 			s.retry(a, 1)
 		case s.relay.leader.opening && now > s.askedAt: // a round that finds it still a candidate confirms nothing
