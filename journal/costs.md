@@ -57,6 +57,10 @@ The sweep asked a store for up to 8,192 due keys, fetched them, ran them, and wa
 of the index, which the last round had just left. Now holds have a sweep of their own, the store sends slices as it finds them, and the leader runs four at a time.
 They are paced at 300,000 a second, twice what is promised, so that a million at once do not flood the stores. A hold with names of 1 KiB logs ten times as much as an ordinary one, so such holds go with the keys.
 
+With 600,000 holds due over four seconds, and two stores a site, the latest was 1.2 to 1.5 s late on a busy 32-core machine, and up to 2.2 s on a busier one. That is a miss.
+The limit is the store's search, which reads each hold from Pebble on one core, in 15 to 20 µs. We tried eight readers. On a machine with no idle core they were no faster, and we had no other, so they were taken out again.
+The first version of that drill passed at 0.2 s, probably because it was still making holds at their deadline.
+
 ## What is left
 
 A client that sends one small command at a time on each of thousands of connections looks like thousands of ordinary clients, and is left to [overload](../docs/overload.md).
