@@ -206,6 +206,19 @@ func (r *relay) adjustBudgets() {
 	}
 }
 
+// noteNetworkFloor tells a longer path from a queue, which the latencies of commands cannot.
+// Without it, writes would be held back until the old floors had been forgotten.
+func (r *relay) noteNetworkFloor(floor time.Duration) {
+	switch {
+	case floor == 0:
+	case floor < r.networkFloor || r.networkFloor == 0:
+		r.networkFloor = floor
+	case floor > r.networkFloor+writeDelayTarget:
+		r.networkFloor = floor
+		r.forgetFloors()
+	}
+}
+
 // forgetFloors is for when the shortest round trip may have changed.
 func (r *relay) forgetFloors() {
 	r.stream.delay, r.reads.delay = delayMeter{}, delayMeter{}

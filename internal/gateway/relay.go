@@ -38,7 +38,8 @@ type relay struct {
 	now          time.Duration
 	stopBy       time.Duration // caps every deadline once the gateway is stopping
 	standings    standings
-	roster       wire.Roster // the newest that a leader has told of
+	roster       wire.Roster   // the newest that a leader has told of
+	networkFloor time.Duration // likewise: the least since the floors were last forgotten for it
 	leader       leader
 	lastKnown    leader
 	stream       *stream
@@ -239,6 +240,7 @@ func (r *relay) receive(from cluster.Process, message wire.Message) {
 				r.forgetFloors()
 			}
 			r.roster = m.Roster
+			r.noteNetworkFloor(m.Floor)
 		}
 		r.chooseLeader()
 		if from == r.leader.log {

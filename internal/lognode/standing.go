@@ -61,6 +61,8 @@ func (s *Server) onHello(from cluster.Process, hello *wire.Hello) {
 		}
 	}
 	standing, lane := s.standing(), transport.Control
+	entry := s.layout.Current().HostOf(from.Place())
+	s.voter.between(func() { standing.Floor = s.voter.node.WriteFloor(entry) })
 	if standing.Echo = hello.Echo; hello.Echo != 0 {
 		lane = transport.Bulk.Or(hello.Heavy)
 	}

@@ -67,6 +67,19 @@ func (n *Node) retime() {
 	}
 }
 
+// WriteFloor is the least round trip to an entry point and then to a quorum, or zero if this site does not lead.
+// It is timed with small messages that pass the queues of writes.
+func (n *Node) WriteFloor(entry Host) time.Duration {
+	if n.lead == nil {
+		return 0
+	}
+	floor := n.quorumRoundTrip()
+	if l := n.links[entry]; l != nil {
+		floor += l.roundTrip.value()
+	}
+	return floor
+}
+
 // quorumRoundTrip is the least time in which a quorum answers, or zero if none is in touch.
 func (n *Node) quorumRoundTrip() time.Duration {
 	trip := func(h Host) time.Duration { return n.links[h].roundTrip.value() }

@@ -40,6 +40,7 @@ func (m *Standing) append(b []byte) []byte {
 	b = codec.AppendUint(b, m.Roster.Voters)
 	b = codec.AppendUint(b, m.Roster.Panel)
 	b = codec.AppendUint(b, m.Roster.Changes)
+	b = codec.AppendUint(b, uint64(m.Floor))
 	return codec.AppendUint(b, m.Echo)
 }
 
@@ -49,6 +50,7 @@ func (m *Standing) read(r *codec.Reader) {
 	m.Opening = r.Bool()
 	m.Refusal = r.Text()
 	m.Roster = Roster{Voters: voting.HostSet(r.Uint()), Panel: voting.HostSet(r.Uint()), Changes: r.Uint()}
+	m.Floor = time.Duration(r.Uint())
 	m.Echo = r.Uint()
 }
 

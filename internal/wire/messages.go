@@ -44,6 +44,8 @@ type Standing struct {
 	Refusal string // why a write could not be acknowledged now; empty if it could
 	Echo    uint64 // of the Hello that it answers
 	Roster  Roster // from a leader only
+	// Floor is what the network alone adds to a write from the asker's entry point, or zero if unknown.
+	Floor time.Duration
 }
 
 // Roster is the last completed voting set. It decides nothing: gateways recall it
