@@ -5,7 +5,7 @@ voting core, tells one story, and demands a named violation from the judge. A st
 pass the same story.
 
     go test ./internal/lab/mutants -v                       # each catch, in the judge's words
-    go test ./internal/lab/mutants -v -run 'Missed/a_candidacy_lapses' -tell     # with its trace
+    go test ./internal/lab/mutants -v -run 'Missed/a_vote_needs_a_ticket' -tell     # with its trace
 
 ## How a rule is taken out
 

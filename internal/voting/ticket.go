@@ -36,7 +36,11 @@ func (v *voter) voteReply(req *VoteRequest, term Term, objection Objection) *Vot
 	case objection == NoObjection:
 		reply.Term = req.Term
 		v.votePromise, v.voteTerm = max(v.votePromise, v.now+req.Promise), req.Term
-		v.voidTickets()
+		// A repeat gives that round nothing new. If it voided tickets, two candidates could keep each other out for good.
+		if req.Round != v.votedRound {
+			v.votedRound = req.Round
+			v.voidTickets()
+		}
 	}
 	return reply
 }

@@ -60,6 +60,8 @@ type voter struct {
 	cleanAt Position
 	ticket  Ticket
 
+	votedRound uint64 // the last in which it granted a vote
+
 	messages []Message
 	events   []Event
 }

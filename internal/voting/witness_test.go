@@ -84,7 +84,7 @@ func TestAWitnessVotesOnceATermAndOnlyWhenSynced(t *testing.T) {
 func TestAWitnessVotesOnlyAgainstItsPresentTicket(t *testing.T) {
 	for event, happen := range map[string]func(*witnessBench){
 		"a heartbeat": func(b *witnessBench) { b.say(1, &Heartbeat{Term: 2}) },
-		"a vote":      func(b *witnessBench) { b.say(3, &VoteRequest{Term: 2, Last: genesis, Ticket: b.ticket(2)}) },
+		"a vote":      func(b *witnessBench) { b.say(3, &VoteRequest{Term: 2, Round: 1, Last: genesis, Ticket: b.ticket(2)}) },
 		"a restart": func(b *witnessBench) {
 			cfg := b.witness.cfg
 			cfg.Seed++
@@ -99,6 +99,22 @@ func TestAWitnessVotesOnlyAgainstItsPresentTicket(t *testing.T) {
 			b.now += time.Minute
 			b.wantObjection(2, req, NoTicket)
 		})
+	}
+}
+
+func TestOnlyTheFirstVoteInARoundVoidsATicket(t *testing.T) {
+	b := newWitnessBench(t)
+	b.now = time.Minute
+	req := VoteRequest{Term: 2, Round: 1, Last: genesis, Ticket: b.ticket(2)}
+	b.say(3, new(req))
+	b.sync()
+	ticket := b.ticket(9)
+	if b.say(3, new(req)); b.ticket(9) != ticket {
+		t.Error("a repeat in the same round voided a ticket")
+	}
+	req.Round++
+	if b.say(3, new(req)); b.ticket(9) == ticket {
+		t.Error("a repeat in a new round left a ticket valid")
 	}
 }
 

@@ -8,7 +8,7 @@ var ticketRules = []mutant{
 	without("a heartbeat voids a ticket", "ticket_is_void_after_a_heartbeat", lostWrite,
 		edit{"voter.go", "v.voidTickets()", ""}),
 	without("a vote voids a ticket", "ticket_is_void_after_a_vote", lostWrite,
-		edit{"ticket.go", "\t\tv.voidTickets()", ""}),
+		edit{"ticket.go", "\t\t\tv.voidTickets()", ""}),
 	without("a restart voids a ticket", "ticket_is_void_after_a_heartbeat", lostWrite,
 		edit{"ticket.go", "Ticket(nonce>>1 | 1)", "1"}),
 	without("a round uses only the tickets that it was opened with", "ticket_is_void_after_a_heartbeat", lostWrite,
