@@ -1,6 +1,7 @@
 package store
 
 import (
+	"math/rand/v2"
 	"testing"
 	"time"
 
@@ -14,7 +15,7 @@ func TestAPrefetchPassesAFullQueueOfReads(t *testing.T) {
 	r := newRig(t)
 	s := r.openOn("one/store-0", r.TempDir(), vfs.NewCrashableMem())
 	for range maxQueuedFetches {
-		s.admit(&wire.Fetch{Exact: true, ReplyTo: "two/log"})
+		s.admit(&wire.Fetch{ID: rand.Uint64(), Exact: true, ReplyTo: "two/log"})
 	}
 	prefetch := &wire.Fetch{ReplyTo: "two/log"}
 	s.admit(prefetch)
@@ -34,10 +35,10 @@ func TestReadsKeepAThirdOfAStoreThatPrefetchesWouldFill(t *testing.T) {
 		var reading, all time.Duration
 		for all < 5*time.Second {
 			for len(s.fetches) < 2 {
-				s.admit(&wire.Fetch{Exact: true, ReplyTo: "two/log"})
+				s.admit(&wire.Fetch{ID: rand.Uint64(), Exact: true, ReplyTo: "two/log"})
 			}
 			if len(s.prefetches) == 0 {
-				s.admit(&wire.Fetch{ReplyTo: "two/log"})
+				s.admit(&wire.Fetch{ID: rand.Uint64(), ReplyTo: "two/log"})
 			}
 			f, took := s.nextFetch(t.Context()), time.Millisecond
 			if f.Exact {
@@ -56,7 +57,7 @@ func TestReadsKeepAThirdOfAStoreThatPrefetchesWouldFill(t *testing.T) {
 func TestAStoreIsFullOnlyWhileReadsQueueWithoutABreak(t *testing.T) {
 	r := newRig(t)
 	s := r.openOn("one/store-0", r.TempDir(), vfs.NewCrashableMem())
-	read := func() { s.admit(&wire.Fetch{Exact: true, ReplyTo: "two/log"}) }
+	read := func() { s.admit(&wire.Fetch{ID: rand.Uint64(), Exact: true, ReplyTo: "two/log"}) }
 	read()
 	time.Sleep(fullAfter)
 	read()
