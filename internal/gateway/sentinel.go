@@ -2,11 +2,13 @@ package gateway
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"net"
 	"net/http"
 	"slices"
 	"strconv"
+	"syscall"
 
 	"holdout/internal/cluster"
 	"holdout/internal/engine"
@@ -116,8 +118,13 @@ func (s *Server) healthOf(ctx context.Context, gateway cluster.Process) (health 
 	if gateway == s.cfg.Self {
 		return s.health()
 	}
-	if client := operation.ClientOf(s.cfg); !client.Cluster.Has(gateway) || client.Get(ctx, gateway, healthPath, &health) != nil {
-		return siblings.Health{}
+	client := operation.ClientOf(s.cfg)
+	if !client.Cluster.Has(gateway) {
+		return siblings.Health{HungUp: true}
+	}
+	if err := client.Get(ctx, gateway, healthPath, &health); err != nil {
+		unreachable := ctx.Err() != nil || errors.Is(err, syscall.EHOSTUNREACH) || errors.Is(err, syscall.ENETUNREACH)
+		return siblings.Health{HungUp: !unreachable}
 	}
 	return health
 }
@@ -127,5 +134,5 @@ func (s *Server) health() siblings.Health {
 	r := s.shards.relays[0]
 	r.lock()
 	defer r.unlock()
-	return siblings.Health{Accepting: !r.stopping(), Writable: r.obstacle() == "", WritableFor: r.now - r.unwritableAt}
+	return siblings.Health{Accepting: !r.stopping(), HungUp: r.stopping(), Writable: r.obstacle() == "", WritableFor: r.now - r.unwritableAt}
 }

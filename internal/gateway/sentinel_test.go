@@ -43,7 +43,7 @@ func TestASubscriberHearsWhenItsGatewayChanges(t *testing.T) {
 		PSUBSCRIBE * => [psubscribe * 1]`)
 
 	// Of five pretended siblings, this client's host ranks one above the real gateway.
-	layout, stopping := w.server.cfg.Layout.Current().Clone(), new(atomic.Bool)
+	layout, dead, asked := w.server.cfg.Layout.Current().Clone(), new(atomic.Bool), new(atomic.Int64)
 	layout.Version++
 	for range 5 {
 		listener, err := net.Listen("tcp", "127.0.0.1:0")
@@ -51,12 +51,21 @@ func TestASubscriberHearsWhenItsGatewayChanges(t *testing.T) {
 		t.Cleanup(func() { listener.Close() })
 		name := layout.Entries[0].AddGateway(cluster.Endpoint{Peer: "10.0.0.7:1", Admin: listener.Addr().String()}, "0.0.0.0:6379")
 		go http.Serve(listener, operation.Identify(layout, name, http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
-			operation.WriteJSON(w, siblings.Health{Writable: true, Accepting: !stopping.Load()})
+			if dead.Load() {
+				asked.Add(1)
+				panic(http.ErrAbortHandler)
+			}
+			operation.WriteJSON(w, siblings.Health{Writable: true, Accepting: true})
 		})))
 	}
 	must(t, w.server.cfg.Layout.Adopt(layout))
 	c.expect("[pmessage * +switch-master holdout 127.0.0.1 " + own + " 10.0.0.7 6379]")
 	c.send("SENTINEL get-master-addr-by-name holdout").expect("[10.0.0.7 6379]")
-	stopping.Store(true)
-	c.expect("[pmessage * +switch-master holdout 10.0.0.7 6379 127.0.0.1 " + own + "]")
+
+	// The death of its gateway is no news to a client. What it hears next is that the gateway is back.
+	dead.Store(true)
+	w.await("three looks at each sibling", func() bool { return asked.Load() >= 3*5 })
+	c.send("SENTINEL get-master-addr-by-name holdout").expect("[127.0.0.1 " + own + "]")
+	dead.Store(false)
+	c.expect("[pmessage * +switch-master holdout 127.0.0.1 " + own + " 10.0.0.7 6379]")
 }

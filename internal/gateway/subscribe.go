@@ -9,12 +9,16 @@ import (
 	"sync"
 	"time"
 
+	"holdout/internal/cluster"
 	"holdout/internal/engine"
 	"holdout/internal/resp"
 )
 
 // A Sentinel client may subscribe to hear when its gateway changes. That is how it leaves one whose
 // machine has fallen silent, without waiting for its own timeouts. Nothing else is ever published.
+//
+// A client whose gateway has hung up is not told. It is asking for another already, and
+// ioredis gives up for good if it hears of a change while it does that.
 
 const (
 	switchChannel    = "+switch-master"
@@ -97,7 +101,8 @@ func (s *session) beginAnnouncements() {
 	if headings == nil {
 		return
 	}
-	current, version := s.server.masterAddress(s.connection), s.version
+	current, currentAt := s.server.masterOf(s.connection)
+	version := s.version
 	s.connection.await(s.connection.count - 1) // so that no message overtakes a reply
 	var ctx context.Context
 	ctx, s.stopAnnouncer = context.WithCancel(context.Background())
@@ -108,12 +113,13 @@ func (s *session) beginAnnouncements() {
 			case <-ctx.Done():
 				return
 			}
-			if next := s.server.masterAddress(s.connection); next != current {
+			next, nextAt := s.server.masterOf(s.connection)
+			if next != current && !s.server.siblings.Of(current).HungUp {
 				for _, heading := range headings {
-					s.connection.pipeline.push(version.AppendPush(nil, append(heading, bulk(masterName+" "+current+" "+next))...))
+					s.connection.pipeline.push(version.AppendPush(nil, append(heading, bulk(masterName+" "+currentAt+" "+nextAt))...))
 				}
-				current = next
 			}
+			current, currentAt = next, nextAt
 		}
 	})
 }
@@ -125,9 +131,10 @@ func (s *session) endAnnouncements() {
 	}
 }
 
-// masterAddress is a client's gateway, as Sentinel's events spell it.
-func (s *Server) masterAddress(c *connection) string {
+// masterOf is a client's gateway, and its address as Sentinel's events spell it.
+func (s *Server) masterOf(c *connection) (gateway cluster.Process, address string) {
 	layout := s.cfg.Layout.Current()
-	host, port := clientAddress(layout, s.gatewayFor(layout, c.socket.RemoteAddr()))
-	return host + " " + port
+	gateway = s.gatewayFor(layout, c.socket.RemoteAddr())
+	host, port := clientAddress(layout, gateway)
+	return gateway, host + " " + port
 }

@@ -33,9 +33,10 @@ const (
 	settled = time.Second
 )
 
-// Health is what a gateway says of itself. The zero value is that of a dead one.
+// Health is what a gateway says of itself. The zero value is that of one that cannot be reached.
 type Health struct {
 	Accepting   bool // it takes new clients
+	HungUp      bool // it has closed its clients' connections, or is doing so: it is stopping, or its process has died
 	Writable    bool
 	WritableFor time.Duration // without a break
 }
@@ -78,6 +79,11 @@ func (s *Siblings) Choose(gateways []cluster.Process, host string) (chosen clust
 		}
 	}
 	return chosen, chosen != ""
+}
+
+// Of is the health of one gateway, within Patience.
+func (s *Siblings) Of(gateway cluster.Process) Health {
+	return s.probe([]cluster.Process{gateway})[0].await()
 }
 
 // probe gives a probe of each gateway that is recent, or still under way.
