@@ -37,6 +37,7 @@ Short timers made races real that 1.2 s had hidden. The simulator found each.
 | The leader died right after its first answer, and nobody could be elected (a test of the real server) | On the lease of the votes, that answer left before the followers were cleared of suspicion | Nor if a voter was a suspect |
 | Two lost messages cost a copy, at two sites 300 ms apart | Raft needs two or three round trips for each loss, and `Stall` was fixed | It is at least eight round trips |
 | Two candidates that could not hear each other took turns for good (1 of 7,000 seeds) | Each one's repeated requests voided the other's tickets | Only the first vote in a round does |
+| Every new leader resigned at once, with all hosts sound (1 of 3,000 seeds) | The change that it inherited needed a site whose lag it had inherited too, and which could catch up only under a leader | A site in touch gets 1.2 s |
 
 Tickets had another: a voter with a stalled disk gives its pre-vote first, since that needs no sync, and then never votes, while the others' tickets always come too late.
 So a refusal for want of a ticket brings one, for the next round of the same term.

@@ -8,7 +8,8 @@ import (
 // leadership is all that a site knows only while it leads one term.
 type leadership struct {
 	term   Term
-	first  Index         // the empty entry that opened the term
+	first  Index // the empty entry that opened the term
+	began  time.Duration
 	leased time.Duration // when it last had a quorum's promises
 	// firstLease is the end of the lease that its votes gave it, under the membership that elected it.
 	// Writes may follow the term's first entry at once, where reads must wait for its release.
@@ -69,7 +70,7 @@ type peer struct {
 
 func (n *Node) startLeading() {
 	l := &leadership{term: n.term, first: n.last.Index, changeAt: n.last.Index,
-		firstLease: n.election.wonLease, promiseNoted: n.cfg.Timing.Promise, confirmed: n.now, renewed: n.awake, nextToAll: n.now, leased: n.awake, panelAcked: map[uint64]Index{}}
+		firstLease: n.election.wonLease, promiseNoted: n.cfg.Timing.Promise, confirmed: n.now, renewed: n.awake, nextToAll: n.now, began: n.awake, leased: n.awake, panelAcked: map[uint64]Index{}}
 	for h := range Host(MaxHost + 1) {
 		l.peers[h] = &peer{health: newHealth(n.awake)}
 	}
@@ -135,7 +136,11 @@ func (n *Node) tickLeader() {
 func (n *Node) govern() {
 	l := n.lead
 	l.verdict, l.judged = n.judgeAll(), n.members.Index
-	if l.proposal != nil && n.needsPanel() && !l.proposal.quorum(n.able()) {
+	hopeful := n.able()
+	if n.awake-l.began < n.cfg.Timing.Stall {
+		hopeful |= n.hears() // a site whose lag is inherited can make it up only under a leader
+	}
+	if l.proposal != nil && n.needsPanel() && !l.proposal.quorum(hopeful) {
 		// The panel could commit a change that this leader cannot finish, and
 		// its marker would then keep out the sites that can go on without it.
 		missing := n.cfg.names(l.proposal.electors() &^ n.able())

@@ -31,6 +31,16 @@ func TestRandomSeedsWithOperators(t *testing.T) { runSeeds(t, RunOperatorSeed, o
 
 func TestRandomSeedsWithWildClocks(t *testing.T) { runSeeds(t, RunClockSeed, clockSeeds) }
 
+// These seeds once ended with no leader. A change to the core may take them elsewhere.
+func TestSeedsThatFoundALivelock(t *testing.T) {
+	if _, err := RunClockSeed(10345, Options{}); err != nil {
+		t.Error(err)
+	}
+	if _, err := RunOperatorSeed(20582, Options{}); err != nil {
+		t.Error(err)
+	}
+}
+
 func runSeeds(t *testing.T, run func(uint64, Options) (Outcome, error), count int) {
 	if *oneSeed >= 0 {
 		if _, err := run(uint64(*oneSeed), replaying()); err != nil {
