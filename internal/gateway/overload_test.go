@@ -35,7 +35,10 @@ type floodClient struct {
 
 const floodFloor = 40 * time.Millisecond
 
-func newFlood(capacity int) *flood {
+func newFlood(t *testing.T, capacity int) *flood {
+	if testing.Short() {
+		t.Skip("it has one goroutine, and is slow under the race detector")
+	}
 	r := &relay{common: &common{deadline: 10 * time.Second, originals: new(originals)}, limits: defaultLimits, now: time.Hour, stopBy: 2 * time.Hour, leader: leader{log: "ash/log"}}
 	r.stream, r.reads = newStream(r, false), newReads(r, false)
 	r.stream.open, r.writeGate = true, newGate(r, r.stream, &r.stream.window)
@@ -122,7 +125,7 @@ func sumOf(clients []*floodClient) (sum floodClient) {
 
 func TestUnderOverloadWhatIsAdmittedIsAnsweredQuicklyAndNoHostStarvesAnother(t *testing.T) {
 	const capacity, length = 5, 10 * time.Second
-	f := newFlood(capacity)
+	f := newFlood(t, capacity)
 	pool, pipelines, light := f.connect(1, 3000, 1), f.connect(2, 2*crowd, 1000), f.connect(3, 1, 1)
 	f.run(20 * time.Second)
 	f.run(length)
@@ -143,7 +146,7 @@ func TestUnderOverloadWhatIsAdmittedIsAnsweredQuicklyAndNoHostStarvesAnother(t *
 }
 
 func TestABulkLoadIsSlowedAndNotRefused(t *testing.T) {
-	f := newFlood(5)
+	f := newFlood(t, 5)
 	bulk, light := f.connect(1, 2, maxQueued), f.connect(1, 1, 1)
 	if f.run(20 * time.Second); sumOf(f.clients).refused > 0 {
 		t.Errorf("%d were refused", sumOf(f.clients).refused)
@@ -156,7 +159,7 @@ func TestABulkLoadIsSlowedAndNotRefused(t *testing.T) {
 // A new leader's stores start cold, so the backlog moves slowly at first.
 func TestNothingIsRefusedForAnOutageOrASlowStartAfterIt(t *testing.T) {
 	for _, leaderless := range []bool{false, true} {
-		f := newFlood(100)
+		f := newFlood(t, 100)
 		f.connect(1, 2000, 1)
 		refusedIn := func(length time.Duration, capacity int) int {
 			f.capacity = capacity
@@ -312,7 +315,7 @@ func TestLargeReadsThatWaitForTheSameValueShareAFetch(t *testing.T) {
 
 func TestAStormOfReconnectsIsRefusedBeforeItsTimeoutsButNobodyElse(t *testing.T) {
 	const timeout = 100 * time.Millisecond
-	f := newFlood(100)
+	f := newFlood(t, 100)
 	before := f.connect(1, 1, 1)
 	f.run(time.Second)
 	f.leader = leader{}
@@ -338,7 +341,7 @@ func TestAStormOfReconnectsIsRefusedBeforeItsTimeoutsButNobodyElse(t *testing.T)
 // The link carries too little for the writes alone, so reads stay at their least window with too much delay.
 func TestFloorsDoNotPushEachOtherUp(t *testing.T) {
 	const perSecond, floor = 8000, 20 * time.Millisecond
-	f := newFlood(0)
+	f := newFlood(t, 0)
 	f.readGate = newGate(f.relay, f.reads, &f.reads.window)
 	f.writeGate.turns.PushBack(nil)
 	f.readGate.turns.PushBack(nil)
