@@ -20,7 +20,7 @@ const (
 	// Under overload a command is refused after a wait within these bounds. A refusal costs a gateway nearly as
 	// much as an answer, and brings the client straight back. So the wait is as long as it takes for refusals
 	// to be no more than a tenth of the answers. A waiting connection costs nothing.
-	shortestWait, longestWait = 150 * time.Millisecond, 750 * time.Millisecond
+	shortestWait, longestWait = 125 * time.Millisecond, 750 * time.Millisecond
 	answersPerRefusal         = 10
 	// pipelinedWait is the wait for the commands of deep pipelines, whose refusals are cheap.
 	pipelinedWait = 500 * time.Millisecond

@@ -5,7 +5,7 @@ import "time"
 const (
 	// Both paths share links, stores and cores. Reads tolerate less delay there, so they make way for writes.
 	// Either is more than the loss of a site or a witness usually adds to a floor.
-	readDelayTarget, writeDelayTarget = 50 * time.Millisecond, 100 * time.Millisecond
+	readDelayTarget, writeDelayTarget = 45 * time.Millisecond, 75 * time.Millisecond
 	// minPeriod is the shortest time between two changes of a window.
 	minPeriod     = 50 * time.Millisecond
 	periodsInVain = 2
