@@ -4,7 +4,6 @@ import (
 	"container/list"
 	"net"
 	"net/netip"
-	"os"
 	"time"
 
 	"holdout/internal/resp"
@@ -17,11 +16,11 @@ const (
 	// For graceFactor times the length of an outage, but at most maxGrace, nothing is refused for having
 	// waited: the backlog is no sign of overload, and a new leader's stores are slow until their caches fill.
 	graceFactor, maxGrace = 10, 5 * time.Second
-	// Under overload a command is refused after a wait within these bounds. A refusal costs a gateway nearly as
-	// much as an answer, and brings the client straight back. So the wait is as long as it takes for refusals
-	// to be no more than a tenth of the answers. A waiting connection costs nothing.
-	shortestWait, longestWait = 125 * time.Millisecond, 750 * time.Millisecond
-	answersPerRefusal         = 10
+	// maxWait is how long a command may wait under overload. A refusal costs a gateway nearly as much as
+	// an answer, and may bring the client straight back, so it is not given sooner. Waiting costs nothing.
+	maxWait = 125 * time.Millisecond
+	// freshFor is the wait up to which a queue is served in the order of arrival.
+	freshFor = 20 * time.Millisecond
 	// pipelinedWait is the wait for the commands of deep pipelines, whose refusals are cheap.
 	pipelinedWait = 500 * time.Millisecond
 	// While fewer than a crowd of either kind of connection queue, they are not refused. A few pipelines
@@ -32,8 +31,6 @@ const (
 	// turnCommands is how many commands a queue sends off in its turn.
 	turnCommands = 4
 )
-
-var shedding = os.Getenv("HOLDOUT_SHEDDING")
 
 var refusalQueue = resp.AppendError(nil, "UNAVAILABLE overload: commands come faster than the cluster answers them; slow down and try again")
 
@@ -132,20 +129,9 @@ func (g *gate) tooLate(p *pipeline, r *request) bool {
 		return false
 	case p.deep():
 		return g.deep >= crowd && age > pipelinedWait
-	case shedding == "at-once":
-		return !g.hasRoom() || age > shortestWait
 	default:
-		return g.shallow >= crowd && age > g.wait()
+		return g.shallow >= crowd && age > maxWait
 	}
-}
-
-// wait is how long a connection that does not pipeline queues under overload.
-func (g *gate) wait() time.Duration {
-	if shedding == "oldest-first" || shedding == "newest-150" {
-		return shortestWait
-	}
-	seconds := float64(answersPerRefusal*g.shallow) / max(g.window.rate, 1)
-	return min(max(time.Duration(seconds*float64(time.Second)), shortestWait), longestWait)
 }
 
 // presses reports that the path would send more if it could, and has more than the least under way.
@@ -219,18 +205,10 @@ func (g *gate) serve() {
 // other place, so that a patient client's pause ends with the outage.
 func (g *gate) nextOf(q *hostQueue, count int) *pipeline {
 	oldest := q.waiting.Front().Value.(*pipeline)
-	if q.pipelined || shedding == "oldest-first" || oldest.waited() > g.relay.now-g.resumedAt && count%2 == 0 || oldest.waited() <= g.freshFor() {
+	if q.pipelined || oldest.waited() > g.relay.now-g.resumedAt && count%2 == 0 || oldest.waited() <= freshFor {
 		return oldest
 	}
 	return q.waiting.Back().Value.(*pipeline)
-}
-
-// freshFor is the wait up to which a queue is served in the order of arrival, which is the fairest.
-func (g *gate) freshFor() time.Duration {
-	if shedding == "newest-150" {
-		return 20 * time.Millisecond
-	}
-	return min(shortestWait/2, g.relay.reconnects.room(g.window.floor, g.relay.now)/2)
 }
 
 // waited is the age of the request with which p queues.
@@ -256,8 +234,8 @@ func (g *gate) tick() {
 	for turn := g.turns.Front(); turn != nil; turn = turn.Next() {
 		q := turn.Value.(*hostQueue)
 		soonest := g.relay.reconnects.longestWait(q.host, now)
-		if now < g.overloadUntil {
-			soonest = min(soonest, g.wait(), pipelinedWait)
+		if now < g.overloadUntil && now >= g.graceUntil {
+			soonest = min(soonest, maxWait)
 		}
 		for e := q.waiting.Front(); e != nil && e.Value.(*pipeline).waited() > soonest; e = e.Next() {
 			if p := e.Value.(*pipeline); p.next < p.requests.tail && g.tooLate(p, p.requests.at(p.next)) {

@@ -134,7 +134,7 @@ func TestUnderOverloadWhatIsAdmittedIsAnsweredQuicklyAndNoHostStarvesAnother(t *
 		t.Errorf("%d were served, of %d that could be", all.served, most)
 	}
 	quickly := floodFloor + writeDelayTarget + 2*tickEvery
-	if s := sumOf(pool); s.longest > quickly+longestWait || s.served < most/3 || s.refused == 0 || s.refused > 3000*int(length/shortestWait) {
+	if s := sumOf(pool); s.longest > quickly+maxWait || s.served < most/3 || s.refused == 0 || s.refused > 3000*int(length/maxWait) {
 		t.Errorf("the pool had %d served, within %v, and %d refused", s.served, s.longest, s.refused)
 	}
 	if s := sumOf(pipelines); s.served < most/3 || s.refused == 0 || s.longest > quickly+2*pipelinedWait {

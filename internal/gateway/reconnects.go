@@ -3,7 +3,6 @@ package gateway
 import (
 	"math"
 	"net/netip"
-	"os"
 	"time"
 )
 
@@ -16,10 +15,8 @@ const (
 	leastPatience = 50 * time.Millisecond
 )
 
-var forestalling = os.Getenv("HOLDOUT_FORESTALL") != "no"
-
 // reconnects notices when clients time out in such numbers that their reconnects are an overload
-// by themselves. A new connection costs as much as ten commands, and with TLS as much as fifty, so
+// by themselves. A new connection costs many times as much as a command, with TLS above all, so
 // a gateway that spends its cores on them stays too slow for those timeouts after the cause has gone.
 //
 // It then learns each host's timeout from how long its clients waited, and has their commands
@@ -34,7 +31,7 @@ type reconnects struct {
 	patience     map[netip.Addr]time.Duration
 }
 
-func (s *reconnects) raging(now time.Duration) bool { return now < s.until && forestalling }
+func (s *reconnects) raging(now time.Duration) bool { return now < s.until }
 
 // note takes in a client that has closed its connection after waiting so long.
 func (s *reconnects) note(host netip.Addr, waited, now time.Duration) {
@@ -73,16 +70,11 @@ func (s *reconnects) forestall(p *pipeline, age, now time.Duration) bool {
 	return true
 }
 
-// room is how much longer than a floor the clients wait before they time out.
-func (s *reconnects) room(floor, now time.Duration) time.Duration {
-	if !s.raging(now) {
-		return math.MaxInt64
-	}
-	return s.latest - floor
-}
-
 // delayTarget scales a path's usual target down, so that what is admitted is answered before the clients time out.
 func (s *reconnects) delayTarget(usual, floor, now time.Duration) time.Duration {
-	scale := float64(s.room(floor, now)) / 2 / float64(writeDelayTarget)
-	return time.Duration(float64(usual) * min(max(scale, 0.25), 1))
+	if !s.raging(now) {
+		return usual
+	}
+	scale := float64(s.latest-floor) / 2 / float64(writeDelayTarget)
+	return time.Duration(float64(usual) * min(max(scale, 0.125), 1))
 }

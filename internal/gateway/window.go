@@ -4,8 +4,9 @@ import "time"
 
 const (
 	// Both paths share links, stores and cores. Reads tolerate less delay there, so they make way for writes.
-	// Either is more than the loss of a site or a witness usually adds to a floor.
-	readDelayTarget, writeDelayTarget = 45 * time.Millisecond, 75 * time.Millisecond
+	// Both are above what busy cores, or the loss of a site, add to a latency: a smaller window would not help against those.
+	// They come down while clients are timing out.
+	readDelayTarget, writeDelayTarget = 100 * time.Millisecond, 150 * time.Millisecond
 	// minPeriod is the shortest time between two changes of a window.
 	minPeriod     = 50 * time.Millisecond
 	periodsInVain = 2
@@ -52,7 +53,7 @@ func (w *window) observe(commands int, latency, now time.Duration) {
 func (w *window) ceiling() int { return min(max(int(w.rate), maxQueued), windowReads) }
 
 func (w *window) limit() int {
-	if w.size == 0 || shedding == "none" {
+	if w.size == 0 {
 		return w.ceiling()
 	}
 	return min(int(w.size), w.ceiling())
