@@ -161,6 +161,7 @@ type Tally struct {
 	Schedules, Failed int
 	CPU               time.Duration
 	LongestPause      time.Duration
+	PausedSeed        uint64
 	Counts, RunsWith  map[string]int64
 }
 
@@ -169,7 +170,10 @@ func (t *Tally) Add(o Outcome) {
 	if t.Counts == nil {
 		t.Counts, t.RunsWith = map[string]int64{}, map[string]int64{}
 	}
-	t.Schedules, t.CPU, t.LongestPause = t.Schedules+1, t.CPU+o.CPU, max(t.LongestPause, o.LongestPause)
+	t.Schedules, t.CPU = t.Schedules+1, t.CPU+o.CPU
+	if o.LongestPause > t.LongestPause {
+		t.LongestPause, t.PausedSeed = o.LongestPause, o.Seed
+	}
 	if o.Check != "" {
 		t.Failed++
 	}
@@ -181,8 +185,8 @@ func (t *Tally) Add(o Outcome) {
 
 func (t *Tally) String() string {
 	var b strings.Builder
-	fmt.Fprintf(&b, "%d schedules, %d failed, %.0f s of CPU; the longest pause where service was owed: %.2f s\n%10s %9s\n",
-		t.Schedules, t.Failed, t.CPU.Seconds(), t.LongestPause.Seconds(), "in all", "schedules")
+	fmt.Fprintf(&b, "%d schedules, %d failed, %.0f s of CPU; the longest pause where service was owed, in seed %d: %.2f s\n%10s %9s\n",
+		t.Schedules, t.Failed, t.CPU.Seconds(), t.PausedSeed, t.LongestPause.Seconds(), "in all", "schedules")
 	for _, what := range slices.Sorted(maps.Keys(t.Counts)) {
 		fmt.Fprintf(&b, "%10d %9d  %s\n", t.Counts[what], t.RunsWith[what], what)
 	}
