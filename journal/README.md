@@ -12,6 +12,7 @@ Begin with [voting-core](voting-core.md) and [leader](leader.md). In [id-storage
 |---|---|
 | [voting-core](voting-core.md) | what is Raft's, what is ours, and why |
 | [confirmed-reads](confirmed-reads.md) | reads that trust a lease against reads that ask a quorum: both measured |
+| [failover](failover.md) | what clients wait for after an election, and how the gateways throttled themselves |
 | [log-time](log-time.md) | whose clock decides expiry |
 | [retention](retention.md) | the clock by which ids are forgotten |
 | [planned-work](planned-work.md) | hosts that come and go, drains, planned stops and vouching |
