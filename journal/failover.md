@@ -46,5 +46,8 @@ We had expected the backlog, and a cold leader, to be the trouble. It was the ga
   Once a failover had made one answer late, the backlog could only grow. Now each shard may use the whole rate, unless there are other clients to protect. The count of those clients was also wrong: it included the first command of a pipeline.
 - When a witness dies, the quorum for a read is up to 36 ms further away, and the window for reads shrank to nothing in trying to remove that delay. The window now goes by the stores' answers alone. A round waits in none of the queues that it controls.
 
+After those fixes, and others to the same controls, twelve runs on a calm host met the aims in 59 of 60 deaths; the other took 610 ms. The earlier runs' host was busy, so not all of the gain is ours.
+Eleven of twelve handovers missed, by 2 to 108 ms. Our sums had promised 170 to 225 ms for them, and had left out the backlog.
+
 Reading the routes showed one more, which no run had met. A dead site's stores counted as serving for a second, and were the furthest along. A new leader, whose own stores are full with the backlog,
 would have spilled reads to them. A store that has missed 200 ms of reports now gets reads only if no other has the partition.
