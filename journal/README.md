@@ -20,8 +20,9 @@ Begin with [voting-core](voting-core.md) and [leader](leader.md). In [id-storage
 
 | from a command to its reply | |
 |---|---|
-| [gateway](gateway.md) | order on a connection, retries and overload |
+| [gateway](gateway.md) | order on a connection, and retries |
 | [costs](costs.md) | why no client can stall the others: prices, deferral, budgets, and holds that expire on time |
+| [overload](overload.md) | retry storms: five policies for shedding load, and a window that did harm |
 | [engine](engine.md) | commands, records and their corners |
 | [leader](leader.md) | the log process and its one executor |
 | [who-prefetches](who-prefetches.md) | the leader or the gateways: both built and measured |

@@ -36,6 +36,8 @@ lane both ways. Batches go again only if the probe returns before their answer. 
 instead wait for as long as answers to earlier reads are still arriving.
 
 ## Overload
+This was the first design. [overload](overload.md) tells why it was replaced.
+
 A fixed limit cannot tell a storm from what piles up in a failover, which must not be refused. So the gateway refuses when
 a queue moves, but for a second has been too long to drain in a quarter of the deadline. A byte limit stands behind that.
 With the entry point's links cut to 2 Mbit/s and 15,000 SETs/s offered, it served 5,200 a second throughout, refused the

@@ -28,3 +28,15 @@ so the figures are rough, and some of the change may be noise.
 The wrong guess was that Go's timers would batch for us at a millisecond. The first version spent 45% of its CPU in the kernel, which suggests
 that in a busy process they do not. Spacing adds up to 500 µs to a wait. It is counted, and each report says how long requests waited before they were sent.
 Against that instant server the median wait was 0.6 ms, which is the generator's share of any figure at this load.
+
+## Ordinary clients
+Deep pipelines that wait for the gateway's deadline hid what an application's servers do: they hold tens of thousands of connections, time out, close and send again. Those are now the default.
+
+- **Giving up is optional, and off.** Clients that never give up make every outage a backlog, which drains only as fast as there is room to spare: 30 s at 80% of the capacity takes two minutes.
+  That is the clients' doing, so the rows on overload use `--give-up 2s`. A payment that is given up after nothing but UNAVAILABLE is booked as never made, so the audit tests that promise.
+- **A SET that timed out may take effect after later ones.** Each value names its key and version, and only the versions that had an unanswered attempt may come back.
+- **A repeat of an old id hides the loss of its write**, by making it again. The test that plants a lost write found that out. Ids are now repeated only after 10 s, when the checker has looked them up.
+- **One source address is not enough.** With 19,000 connections to one port, `connect` took 27% of the generator's CPU in its search for a free port. On loopback each hundred connections now have an address of their own,
+  which also lets a gateway tell the servers apart.
+- **A goroutine for each connection was the first design.** The load levelled off at 220,000 to 280,000 a second with a quarter of the 32 cores idle, and clients saw latencies well above those that the gateways measured.
+  We took Go's single poller for the cause, and gave each pool an epoll set of its own. [The results](../docs/overload.md#results) have what it carries now.
