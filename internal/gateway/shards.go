@@ -4,9 +4,7 @@ import (
 	"context"
 	"log/slog"
 	"net"
-	"os"
 	"runtime"
-	"strconv"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -60,9 +58,6 @@ type envelope struct {
 }
 
 func shardCount() int {
-	if n, err := strconv.Atoi(os.Getenv("HOLDOUT_SHARDS")); err == nil {
-		return n
-	}
 	return min(max(runtime.GOMAXPROCS(0)/coresPerShard, 1), maxShards)
 }
 
