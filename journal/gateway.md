@@ -19,7 +19,7 @@ ring every 10 ms. The first command after a pause is sent at once, and batches a
 
 With redis-benchmark (50 connections, pipelined): 199,000 GETs/s at 3.0 µs of gateway CPU each, and 75,000 INCRs/s at
 3.3 µs. Both rates were set by the client's pipeline depth and the round trip, so they are not the gateway's limit.
-If the mutex becomes one, connections can be split among several relays, each with its own stream.
+The mutex did become one, and [a later entry](gateway-cores.md) replaces this design.
 
 ## Keeping a connection in order
 Reads that bypass the log may happen at any position until they are answered. The options were to make each command wait
