@@ -65,3 +65,9 @@ The first version of that drill passed at 0.2 s, probably because it was still m
 
 A client that sends one small command at a time on each of thousands of connections looks like thousands of ordinary clients, and is left to [overload](../docs/overload.md).
 The memory for half-read commands is still first come, first served, above 64 KiB a connection.
+
+## A guess that was too high was never paid back
+
+The outside check pipelined 400 GETs of values that were, at random, one byte or 70 KB long. On a busy cluster they took 10 s, and a quarter were refused. Each had been priced at twice the longest recent value,
+so 4 to 14 MB of replies cost 56 MB of a budget that was at its least. A read's unused price now goes back to the budget, and small requests for large values leave in order, since one that overtook another had both done again.
+Beside a light load and a lengthened link, on an overloaded machine, the same pipelines took 1.0 to 9.9 s with up to 106 refusals before, and 0.6 to 3.6 s with none after (five and six runs).

@@ -79,6 +79,9 @@ func (b *budget) take(c claim, now time.Duration) bool {
 	return false
 }
 
+// refund takes back what was paid and not used.
+func (b *budget) refund(bytes int) { b.tokens += float64(bytes) }
+
 func (b *budget) fill(now time.Duration) {
 	b.tokens += b.rate * (now - b.filled).Seconds()
 	if b.filled = now; b.claims == 0 {

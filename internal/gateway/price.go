@@ -156,9 +156,12 @@ func (p *pipeline) farAhead() bool {
 }
 
 // settleUp charges what a reply cost beyond its price, and learns the lengths of the connection's values from it.
+// A read costs no more than its reply shows. Without a refund, one long value would make all the short ones around it as dear.
 func (p *pipeline) settleUp(r *request, reply engine.Reply, size int) {
 	if more := size - r.price.bytes; more > 0 && !r.price.free {
 		p.credit -= more
+	} else if unused := -more - r.cost.Fixed; unused > 0 && r.reading && r.price.bytes > ordinaryBytes {
+		p.relay.budgets[largeReads].refund(unused)
 	}
 	if r.cost.Values > 0 {
 		p.expect(reply.Longest())

@@ -117,10 +117,11 @@ func (s *reads) send() {
 		count = len(commands)
 	}
 	a := attempt{tickets: s.waiting.take(count), commands: commands, term: read.Term, round: s.ask(), sentAt: s.relay.now}
-	timeouts := 0
+	timeouts, asked := 0, 0
 	for _, t := range a.tickets {
 		timeouts = max(timeouts, t.pipeline.timeouts)
 		a.bytes += t.request().price.bytes
+		asked += t.request().cost.Fixed
 	}
 	s.bytes += a.bytes
 	a.patience = s.trip.patience(timeouts)
@@ -129,7 +130,7 @@ func (s *reads) send() {
 
 	var records *engine.Table
 	var frame []byte
-	s.aside(read.ID, s.heavy, func() {
+	s.aside(read.ID, s.heavy && asked > heavyBytes, func() { // any others leave in order, and so get their positions in order
 		if read.Scan == nil {
 			records = engine.Named(commands)
 			read.Keys, read.Limits = records.Keys(), records.Limits()
