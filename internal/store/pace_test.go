@@ -2,10 +2,16 @@ package store
 
 import (
 	"errors"
+	"log/slog"
+	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
 
+	"holdout/internal/clock"
+
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 )
 
 func TestACompactionThatIsCalledOffDoesNoHarm(t *testing.T) {
@@ -94,5 +100,27 @@ func TestAStartDoesNotWaitForACompactionThatIsDue(t *testing.T) {
 	case <-disk.begun:
 	case <-time.After(10 * time.Second):
 		t.Fatal("the compaction never came back")
+	}
+}
+
+func TestAFolderThatCannotBeSyncedFailsTheStartWithoutAPanic(t *testing.T) {
+	for healthy := 0; ; healthy++ {
+		var syncs atomic.Int64
+		disk := errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(op errorfs.Op) error {
+			if op.Kind == errorfs.OpFileSync && op.Path == "data" && syncs.Add(1) == int64(healthy+1) {
+				return syscall.EIO
+			}
+			return nil
+		}))
+		r := &replica{environment: environment{shelf: shelf{files: disk}, budget: divide(minMemoryBytes), log: slog.New(slog.DiscardHandler)}}
+		r.pacer = pacer{FS: disk, clock: clock.System()}
+		if err := r.openPebble(); err == nil {
+			if r.db.Close(); healthy == 0 {
+				t.Fatal("no sync of the folder was failed")
+			}
+			return
+		} else if !isDiskFailure(err) {
+			t.Fatal(err)
+		}
 	}
 }

@@ -19,6 +19,13 @@ func (r *replica) openPebble() (err error) {
 	options.Cache = r.blocks.Cache
 	r.pacer.barred.Store(true)
 	defer r.pacer.barred.Store(false)
+	defer func() { // Pebble panics if it cannot sync the folder
+		if p := recover(); p != nil {
+			if err, _ = p.(error); !isDiskFailure(err) {
+				panic(p)
+			}
+		}
+	}()
 	r.db, err = pebble.Open(r.shelf.current(), options)
 	return err
 }

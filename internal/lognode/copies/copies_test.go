@@ -171,3 +171,14 @@ func TestTrimKeepsWhatTheLastCopyNeeds(t *testing.T) {
 		{"a rebuild needs the log from where its source is", nil, reports{"chi/store-0": copying(0), "ash/store-0": at(300)}, 300},
 	})
 }
+
+func TestAStoreWithNoPartitionsIsNotLeftBehind(t *testing.T) {
+	table := NewTable(cluster.Loopback([]string{"chi"}, []string{"nyc"}, 2, 1000), "chi")
+	all := cluster.AllPartitions()
+	table.Observe(0, "chi/store-0", wire.Report{Applied: voting.Position{Index: 900}, Flushed: 900, Needs: 900, Serving: true, Feed: all, Serves: all, Durable: all})
+	table.Observe(0, "chi/store-1", wire.Report{Applied: voting.Position{Index: 800}})
+	table.byName["chi/store-0"].layout.Partitions, table.byName["chi/store-1"].layout.Partitions = all, cluster.PartitionSet{}
+	if got := table.Needs(0, 700).Useful; got != (Need{800, "chi/store-1"}) {
+		t.Fatalf("the log is kept for %+v", got)
+	}
+}

@@ -53,8 +53,12 @@ func (t *Table) Needs(now voting.Time, base voting.Index) Needs {
 	needs.Whole = needs.Whole.earlier(needs.LastCopy)
 	needs.Useful = needs.Whole
 	for _, s := range t.own() {
-		if s.alive(now) && s.report.Feed.Len() > 0 {
-			needs.Useful = needs.Useful.earlier(Need{s.report.Needs, s.name})
+		need := Need{s.report.Needs, s.name}
+		if s.report.Feed.Len() == 0 { // it has nothing to flush, but left behind it would start afresh again and again
+			need.After = s.report.Applied.Index
+		}
+		if s.alive(now) {
+			needs.Useful = needs.Useful.earlier(need)
 		}
 	}
 	return needs
