@@ -140,3 +140,15 @@ func (s *stage) leaveOnlyABackup() (backup, []op) {
 	must(os.RemoveAll(s.dir))
 	return b, clerks.history.Ops
 }
+
+// restoreLater destroys the demo, and restores it from a backup after so many seconds.
+func (s *stage) restoreLater(folder string, seconds float64, settings string) {
+	must(s.stop(syscall.SIGTERM))
+	s.judgeLogs()
+	must(os.RemoveAll(s.dir))
+	s.wait(seconds, seconds)
+	s.flags = []string{"--restore", folder}
+	must(s.start())
+	s.flags = nil
+	must(s.configure(settings))
+}

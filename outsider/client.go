@@ -13,7 +13,8 @@ type client struct {
 	dial                func(gateway string) (*conn, error)
 	conn                *conn
 	dialed              time.Duration
-	connections         int // how many it has opened
+	connections         int           // how many it has opened
+	timeout             time.Duration // after which it gives up and closes the connection; 0 is patient
 }
 
 // twin is another client of the same workload, at another gateway.
@@ -62,6 +63,9 @@ func (c *client) ask(ops []op) bool {
 	}
 	call, broken := c.now(), false
 	c.conn.send(data)
+	if c.timeout > 0 {
+		c.conn.SetReadDeadline(time.Now().Add(c.timeout))
+	}
 	for i := range ops {
 		o := &ops[i]
 		for range o.wire() {
@@ -72,6 +76,7 @@ func (c *client) ask(ops []op) bool {
 		}
 		o.Work, o.Gateway, o.Dialed, o.Call, o.Return = c.work, c.gateway, c.dialed, call, c.now()
 		o.Closed = broken && c.conn.closed
+		o.GaveUp = broken && c.timeout > 0 && o.Return-call >= c.timeout
 	}
 	if broken {
 		c.hangUp()

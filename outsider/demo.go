@@ -31,7 +31,8 @@ type demo struct {
 }
 
 type manifest struct {
-	Gateways  map[string]string
+	Gateways  map[string]string   // by entry point for its first, and by the name of the process for any other
+	All       map[string][]string `json:"all_gateways"`
 	Dashboard string
 	Processes []struct {
 		Name, Dir, Log, Admin string
@@ -132,6 +133,15 @@ func (d *demo) configure(settings string) error {
 func (d *demo) manifest() (m manifest) {
 	text, _ := os.ReadFile(filepath.Join(d.dir, "demo.json"))
 	json.Unmarshal(text, &m)
+	seen := map[string]int{}
+	for _, p := range m.Processes {
+		if entry, name, _ := strings.Cut(p.Name, "/"); strings.HasPrefix(name, "gateway") && seen[entry] < len(m.All[entry]) {
+			if name != "gateway" {
+				m.Gateways[p.Name] = m.All[entry][seen[entry]]
+			}
+			seen[entry]++
+		}
+	}
 	return m
 }
 

@@ -20,6 +20,7 @@ type op struct {
 	Call, Return time.Duration
 	Reply        reply
 	Closed       bool // no reply came, and the gateway closed the connection in an orderly way
+	GaveUp       bool // no reply came within the client's own timeout, so none was owed
 }
 
 func (o op) String() string {

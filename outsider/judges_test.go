@@ -81,6 +81,21 @@ func honest() (*history, map[string]*op) {
 	add("spoiled", at(0, "watch", "spoiled", "GET k", "_"))
 	add("page", at(0, "scan", "page", "SCAN 0", scanPage(steadyKeys)))
 
+	add("", at(0, "retry", "", "OPEN a 100; OPEN b 0", "*2 :1 :1"))
+	add("", at(1, "retry", "", "CAPTURE h", "-UNKNOWN"))
+	add("", at(2, "retry", "", "HOLD h a b 7", ":93"))
+	add("other", at(2, "retry", "", "HOLD h a b 8", "-IDCONFLICT"))
+	add("joined", at(3, "retry", "", "CAPTURE h", ":7"))
+
+	add("", at(0, "sizes", "", "SET k 5/a", "+OK"))
+	add("", at(0, "sizes", "", "SET k 9/b", "-UNKNOWN"))
+	add("length", at(0, "sizes", "", "STRLEN k", ":5"))
+	add("value", at(0, "sizes", "", "GET k", "+5/a"))
+
+	add("", at(0, "ttl", "set", "SET k 1 PX 100", "+OK"))
+	add("alive", at(0.05, "ttl", "", "EXISTS k", ":1"))
+	add("dead", at(0.12, "ttl", "", "EXISTS k", ":0"))
+
 	for tenth := range 30 {
 		add("", at(float64(tenth)/10, "probe", "", "SET p 1", "+OK"))
 	}
@@ -135,6 +150,12 @@ func TestADoctoredReplyIsCaught(t *testing.T) {
 		{"a change is missed", "spoiled", "*1 _", watched},
 		{"a scan skips a key", "page", scanPage(steadyKeys - 1), scanned},
 		{"a scan finds a deleted key", "page", "*2 +7 *1 +scan:gone:1", scanned},
+		{"a retry gets a stale answer", "joined", "-NOHOLD", retried},
+		{"a retry gets another command's answer", "other", ":93", retried},
+		{"a light read overtakes a heavy write", "length", ":0", inOrder},
+		{"a heavy write applies late", "value", "+9/b", inOrder},
+		{"a key goes early", "alive", ":0", durable},
+		{"a key is read after its deadline", "dead", ":1", keyDeadline},
 		{"writes resume late", "resumed", "-UNAVAILABLE", resumption},
 		{"a failover shows as an error", "resumed", "-UNKNOWN", pauseOnly},
 		{"a minority writes", "stalled", "+OK", refusal},

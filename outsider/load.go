@@ -25,6 +25,9 @@ var workloads = []workload{
 	{"hold", auditHold, judgeHold},
 	{"watch", nil, judgeWatch},
 	{"scan", nil, judgeScan},
+	{"retry", auditRetry, judgeRetry},
+	{"sizes", auditSizes, judgeSizes},
+	{"ttl", nil, judgeTTL},
 }
 
 // A crowd is clients that play until they are sent home.

@@ -33,6 +33,14 @@ const (
 var stories = []story{
 	{"lastmoves", underLoad(lastMoves, smallLog)},
 	{"margin", underLoad(margin, "")},
+	{"lasting5", underLoad(withRetries(lasting(5)), "")},
+	{"lasting4", underLoad(withRetries(lasting(4)), "")},
+	{"lasting3", underLoad(withRetries(lasting(3)), "")},
+	{"lasting2", underLoad(withRetries(lasting(2)), "")},
+	{"retention", retention},
+	{"wild5", underLoad(withRetries(wild(5)), "")},
+	{"wild3", underLoad(withRetries(wild(3)), "")},
+	{"wild2", underLoad(withRetries(wild(2)), "")},
 	{"choke5", underLoad(choke(5), "")},
 	{"choke4", underLoad(choke(4), "")},
 	{"choke3", underLoad(choke(3), "")},
@@ -57,6 +65,13 @@ var stories = []story{
 	{"rivals", rivals},
 	{"majorities", underLoad(majorities, "")},
 	{"storm", underLoad(storm, smallLog)},
+	{"tempest", underLoad(withRetries(storm), smallLog)},
+	{"frozen", underLoad(withRetries(frozen), "")},
+	{"spare", withFlags("--stores 3", underLoad(withRetries(spare), smallLog+"\nrebuild_after = \"10s\""))},
+	{"lasttwo", underLoad(withRetries(lastTwo), smallLog)},
+	{"cramped", underLoad(withRetries(lastTwo), smallLog+"\nlog_limit = \"48MiB\"")},
+	{"siblings", withFlags("--gateways 3", underLoad(withRetries(siblings), ""))},
+	{"crush", underLoad(withRetries(crush), "")},
 	{"links", underLoad(links, "")},
 	{"brink", underLoad(brink, "")},
 	{"relay", underLoad(relay, smallLog)},
@@ -70,10 +85,12 @@ var stories = []story{
 	{"squall", underLoad(squall, peakLog)},
 	{"ebb", underLoad(ebb, peakLog)},
 	{"surge", underLoad(surge, peakLog)},
+	{"stampede", underLoad(withRetries(stampede), peakLog)},
 	{"vouching", underLoad(vouching, "")},
 	{"jigsaw", underLoad(jigsaw, "")},
 	{"operator", operator},
 	{"commands", commands},
+	{"costs", withFlags("--no-delay", costs)},
 	{"jumps", jumps},
 	{"homestead", homestead},
 	{"secondtry", secondTry},
@@ -100,6 +117,9 @@ func main() {
 		return *only != "" && !slices.Contains(strings.Split(*only, ","), s.name)
 	})
 	root, err := os.MkdirTemp(*keep, "outsider-")
+	if err == nil {
+		root, err = filepath.Abs(root) // as demo.json has it
+	}
 	if err == nil && (len(chosen) == 0 || *parallel < 1 || *load < 1 || *writes < 1) {
 		err = fmt.Errorf("nothing to run: check -only, -parallel, -load and -flood")
 	}

@@ -2,7 +2,6 @@ package main
 
 import (
 	"fmt"
-	"math"
 	"time"
 
 	"github.com/anishathalye/porcupine"
@@ -105,17 +104,6 @@ var worldModel = porcupine.Model{
 }
 
 func judgeMixed(v *verdict, _ *history, g string, ops []op) {
-	var operations []porcupine.Operation
-	for _, o := range ops {
-		if o.Reply.refused() || o.Reply.inDoubt() && o.Role == "read" {
-			continue
-		}
-		end := int64(o.Return)
-		if o.Reply.inDoubt() {
-			end = math.MaxInt64 // it may apply at any later time, or after everything, which is never
-		}
-		operations = append(operations, porcupine.Operation{Input: o, Call: int64(o.Call), Return: end})
-	}
-	result := porcupine.CheckOperationsTimeout(worldModel, operations, time.Minute)
-	v.check(linearizable, result == porcupine.Ok, "Porcupine says %s of the %d ops on %s", result, len(operations), g)
+	result := linearize(ops)
+	v.check(linearizable, result == porcupine.Ok, "Porcupine says %s of the %d ops on %s", result, len(ops), g)
 }

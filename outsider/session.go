@@ -25,6 +25,14 @@ func underLoad(faults func(*stage), settings string) func(*stage) {
 	}
 }
 
+// withFlags starts the story's demo with these flags.
+func withFlags(flags string, play func(*stage)) func(*stage) {
+	return func(s *stage) {
+		s.flags = strings.Fields(flags)
+		play(s)
+	}
+}
+
 func (s *stage) boot(settings string) {
 	must(s.start())
 	if settings != "" {

@@ -67,7 +67,7 @@ func judgeDeadlines(v *verdict, h *history) {
 		if o.Reply.code() == "ERR" { // no workload sends anything wrong, and the other judges take an ERR for an answer
 			v.check(pauseOnly, false, "%v", o)
 		}
-		if !h.excused(o.Gateway, o.Call, o.Return) && !h.orphaned(o) {
+		if !h.excused(o.Gateway, o.Call, o.Return) && !h.orphaned(o) && !o.GaveUp {
 			v.check(deadline, o.Reply.Kind != 0 && o.Return-o.Call <= limit, "%v", o)
 		}
 	}
@@ -99,7 +99,7 @@ func judgePlanned(v *verdict, h *history, w window) {
 	var longest time.Duration
 	for i := range h.Ops {
 		if o := &h.Ops[i]; o.Call > w.From && o.Call < w.To {
-			gone := o.Reply.Kind == 0 && (h.excused(o.Gateway, o.Call, o.Return) || h.orphaned(o))
+			gone := o.GaveUp || o.Reply.Kind == 0 && (h.excused(o.Gateway, o.Call, o.Return) || h.orphaned(o))
 			v.check(unnoticed, gone || o.Reply.definite(), "%s at %v: %v", w.What, w.From, o)
 			longest = max(longest, o.Return-o.Call)
 		}
@@ -131,7 +131,7 @@ func judgeSilence(v *verdict, h *history, p promise, w window, probes map[string
 func judgeLoss(v *verdict, h *history, w window, probes map[string][]op) {
 	judgeSilence(v, h, resumption, w, probes)
 	for i := range h.Ops {
-		if o := &h.Ops[i]; o.Return > w.From && o.Return < w.To && !h.excused(o.Gateway, o.Call, o.Return) {
+		if o := &h.Ops[i]; o.Return > w.From && o.Return < w.To && !h.excused(o.Gateway, o.Call, o.Return) && !o.GaveUp {
 			v.check(pauseOnly, o.Reply.definite(), "%s at %v: %v", w.What, w.From, o)
 		}
 	}

@@ -52,12 +52,23 @@ const (
 	givesWay     promise = "a leader on thin links gives way within 10 s"
 	failStop     promise = "a full or failing disk stops its process, which says so"
 	exactAtPeak  promise = "every answer of the flood is exact"
+	retried      promise = "a retry gets its own command's answer"
+	keyDeadline  promise = "no key is read after its deadline"
+	costly       promise = "a command that costs too much takes no effect"
+	retained     promise = "only writable time counts towards retention"
+	selfRepair   promise = "a voter can make itself whole"
+	hotSpare     promise = "a dead store is rebuilt on its site's others"
+	sentinel     promise = "Sentinel names a live gateway of the entry point"
+	shedding     promise = "overload is refused, and ends with its cause"
+	departed     promise = "what a closed connection left waiting is not run"
+	rearranged   promise = "a lasting fault is worked around within 15 s"
 )
 
 var promises = []promise{durable, linearizable, refusal, resumption, pauseOnly, regrowth, once, inOrder, unavailable,
 	unknown, deadline, decidedOnce, conserved, expiry, wrongClock, watched, scanned, statusTrue, keyCommands, moneyRules,
 	sizeLimits, badInput, demoWorks, noCrash, unnoticed, orderlyClose, safeToStop, reshaped, twoCopies, staysOut, canLose,
-	readiness, copiesAgree, scrubbed, backedUp, recovered, vouched, doors, rekeyed, givesWay, failStop, exactAtPeak}
+	readiness, copiesAgree, scrubbed, backedUp, recovered, vouched, doors, rekeyed, givesWay, failStop, exactAtPeak,
+	retried, keyDeadline, costly, retained, selfRepair, hotSpare, sentinel, shedding, departed, rearranged}
 
 // shownFailures is how many failures of one promise each story prints.
 const shownFailures = 12
