@@ -38,7 +38,7 @@ func (d *demo) fetch(url, user string, config *tls.Config) (code int, body strin
 // Then no gateway is ready, but no process that runs is unhealthy for it.
 func (s *stage) judgeReadiness(whole bool) {
 	for _, p := range s.manifest().Processes {
-		if !running(p.Pid) || procField(p.Pid, "State") == "T" {
+		if !runsIn(p.Pid, p.Dir) || procField(p.Pid, "State") == "T" {
 			continue
 		}
 		code := s.get(p.Admin+"/healthz", "", s.trust())

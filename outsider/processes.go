@@ -21,6 +21,12 @@ func running(pid int) bool {
 	return state != "" && state != "Z"
 }
 
+// runsIn is running for a process that may have died long ago, so that another may have its number by now.
+func runsIn(pid int, dir string) bool {
+	arguments, _ := os.ReadFile(fmt.Sprintf("/proc/%d/cmdline", pid))
+	return running(pid) && strings.Contains(string(arguments), dir)
+}
+
 func (d *demo) pid(name string) int {
 	for _, p := range d.manifest().Processes {
 		if p.Name == name {
