@@ -141,6 +141,7 @@ var sizes = []size{
 		model: "fencing", name: "one_to_two", defines: "SITES=2 WITNESSES=1 TERMS=2 WRITES=0 FROM=A+W1 TO=A+B+W1",
 		needs: map[string]string{"NO_DOUBT_IN_NEW_HALF": oneLeader},
 	},
+	{model: "fencing", name: "one_to_two_three_terms", defines: "SITES=2 WITNESSES=1 TERMS=3 WRITES=0 FROM=A+W1 TO=A+B+W1"},
 	{
 		model: "fencing", name: "era_after_the_last_site", defines: lastSite + newEra,
 		needs: map[string]string{"NO_PANEL_IN_READS": noStaleRead},
@@ -173,7 +174,6 @@ var sizes = []size{
 	largeFencing("four_sites_three_terms", "SITES=4 WITNESSES=1 TERMS=3 WRITES=0 FROM=A+B+C+D+W1"),
 	largeFencing("three_witnesses_three_terms", "SITES=2 WITNESSES=3 TERMS=3 WRITES=0 FROM=A+B+W1+W2+W3"),
 	largeFencing("two_to_one_three_terms", "SITES=2 WITNESSES=1 TERMS=3 WRITES=0 FROM=A+B+W1 TO=A+W1"),
-	largeFencing("one_to_two_three_terms", "SITES=2 WITNESSES=1 TERMS=3 WRITES=0 FROM=A+W1 TO=A+B+W1"),
 }
 
 func largeFencing(name, defines string) size {
