@@ -184,7 +184,9 @@ func (w *world) loseDisk(kind string, n *node, replace func()) *fault {
 	if replace(); n.Name.Role() != cluster.RoleGateway {
 		n.lostAt = w.now()
 	}
-	w.lostSeat = w.lostSeat || w.storming && w.seated(n)
+	if w.storming && w.seated(n) {
+		w.lostSeats = append(w.lostSeats, n)
+	}
 	f.brief, w.disksLost = true, w.disksLost+1
 	return f
 }

@@ -151,7 +151,7 @@ func (w *world) storm() {
 	w.look()
 	wasSound := w.owesService(w.standingWithout(nil)) && len(w.where(func(n *node) bool { return n.hampered > 0 && w.seated(n) })) == 0
 	disksLost := w.disksLost
-	w.storming, w.lostSeat = true, false
+	w.storming, w.lostSeats = true, nil
 	defer func() { w.storming = false }()
 	for range 2 + w.dice.IntN(6) {
 		h, victims := oneOf(w.dice, w.harms...), w.victims()
@@ -176,7 +176,7 @@ func (w *world) storm() {
 		w.repair(f)
 		w.run(upTo(w.dice, time.Second))
 	}
-	if w.lostSeat {
+	if w.lostSeats != nil {
 		w.recoverFromLostSeat()
 	} else if wasSound && w.disksLost == disksLost && len(w.faults) > 0 {
 		w.count("storms after which earlier faults still stand", 1)
@@ -194,11 +194,15 @@ func (w *world) recoverFromLostSeat() {
 	served := func() bool { return w.tickets.lastSent(0) >= since }
 	if !w.await(check.ResumeWithin, served) && w.someLogSays(askingForVouch) && w.aSeatIsEmptied() {
 		w.vouchForAll()
+		since = w.now()
 	}
-	if !w.await(check.ResumeWithin, served) && (w.markerPassesAllVoters() || w.aSeatIsEmptied() && w.someLogSays(unfinishedChange)) {
+	// Only the loss of a log's disk can leave a marker beyond every log.
+	lostLog := slices.ContainsFunc(w.lostSeats, func(n *node) bool { return n.Name.Role() == cluster.RoleLog })
+	if !w.await(since+recoverWithin-w.now(), served) && (lostLog && w.markerPassesAllVoters() || w.aSeatIsEmptied() && w.someLogSays(unfinishedChange)) {
 		w.count("runs that end early, since the site that was ahead lost its disk", 1)
 		w.finish()
 	}
+	w.demandServiceSince(since, "a storm in which a disk was lost")
 	w.recoverAll("a storm in which a disk was lost")
 }
 
@@ -238,8 +242,9 @@ func (w *world) recoverAll(after string) {
 
 // demandService waits for a new write at each gateway that is able. Without one,
 // what was acknowledged cannot be had: that is promise 1.
-func (w *world) demandService(after string) {
-	since := w.now()
+func (w *world) demandService(after string) { w.demandServiceSince(w.now(), after) }
+
+func (w *world) demandServiceSince(since time.Duration, after string) {
 	for i, name := range w.layout.AllGateways() {
 		if w.node(name).hampered == 0 && !w.await(since+recoverWithin-w.now(), func() bool { return w.tickets.lastSent(i) >= since }) {
 			w.failWithStatus(Durable, "%s has acknowledged no write in the %v since the repairs after %s", name, recoverWithin, after)

@@ -109,7 +109,7 @@ func (w *world) look() {
 	w.lookedAt, w.wasWritable = w.now(), len(admitting) > 0
 	w.noteWhoIsAlone()
 	if w.clocksErred || w.halfAreBehind() {
-		w.timeInDoubt.Store(true)
+		w.countIf("runs in which the times of expiry cease to be judged", !w.timeInDoubt.Swap(true))
 	}
 }
 

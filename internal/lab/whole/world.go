@@ -42,9 +42,9 @@ type world struct {
 	disturbed time.Duration
 	// calmSince is from when the cluster owes normal service, as far as that is known. Any goroutine may read it.
 	calmSince atomic.Int64
-	auditing  bool // the clients have stopped
-	disksLost int  // emptied or rolled back
-	lostSeat  bool // in this storm, the disk of a host with a seat was emptied or rolled back
+	auditing  bool    // the clients have stopped
+	disksLost int     // emptied or rolled back
+	lostSeats []*node // the hosts with a seat whose disks were emptied or rolled back in this storm
 	storming  bool
 	wasAhead  bool // some place's wall clocks have been
 
