@@ -24,6 +24,8 @@ func badNeighbour() Drill {
 	return Drill{"neighbour", "one client sends the worst legal traffic, and the others are timed at a tenth of the peak", []Variant{
 		values,
 		variant("floods", "small commands by the million, and commands of 10,000 keys", func(s *Stage) { beside(s, neighbour.Floods()) }),
+		variant("crowds", "thousands of connections each ask for a little, or take memory and keep it", func(s *Stage) { beside(s, neighbour.Crowds()) }),
+		variant("tricks", "commands that cost more than their size suggests", func(s *Stage) { beside(s, neighbour.Tricks()) }),
 		variant("expiries", "large keys, small keys and holds come due all at once", func(s *Stage) { beside(s, neighbour.Expiries()) }),
 		variant("links", "the large values, on links of the sizes that the capacity page asks for", func(s *Stage) {
 			limitLinks(s)
@@ -69,6 +71,8 @@ func beside(s *Stage, attacks []neighbour.Attack) {
 		var tasks sync.WaitGroup
 		var replies neighbour.Tally
 		tasks.Go(func() { replies = attack.Run(ctx, gateways[0]) })
+		var visits neighbour.Visits
+		tasks.Go(func() { visits = neighbour.Visit(ctx, gateways[0]) })
 		timed := s.Now()
 		late := neighbour.WatchHolds(ctx, gateways[len(gateways)-1])
 		tasks.Wait()
@@ -82,6 +86,9 @@ func beside(s *Stage, attacks []neighbour.Attack) {
 		}
 		s.Aim(func(*Result) Aim {
 			return Aim{attack.Name + ": latest hold", "≤ " + seconds(time.Second), seconds(late), late <= time.Second}
+		})
+		s.Aim(func(*Result) Aim {
+			return Aim{attack.Name + ": a visitor's worst wait", "≤ " + seconds(time.Second) + ", no error", visits.String(), visits.Worst <= time.Second && visits.Err == nil}
 		})
 		s.Wait(time.Second)
 		s.AimWait(attack.Name, s.Since(from), time.Second)

@@ -36,6 +36,12 @@ func (g Gateway) dialer() *net.Dialer {
 	return d
 }
 
+// From is g as one of the clients' servers sees it. They are numbered from one.
+func (g Gateway) From(server int) Gateway {
+	g.server = server
+	return g
+}
+
 // Access is how to get into a gateway that has keys.
 type Access struct {
 	Keys  keys.Folder // read at each dial, since a run may outlast an authority

@@ -5,8 +5,10 @@ package neighbour
 
 import (
 	"bufio"
+	"cmp"
 	"context"
 	"fmt"
+	"io"
 	"maps"
 	"net"
 	"slices"
@@ -33,7 +35,8 @@ type Attack struct {
 	Depth       int  // scripts that a connection has unanswered; zero for as many as it can send
 	Deaf        bool // it reads no replies
 	Fickle      bool // it sends each script on a new connection
-	// Next gives a script for a number that no other call gets, or none if it has ended.
+	Idle        bool // it sends one script on each connection, and then only keeps it open
+	// Next gives a script for a number that no other call gets.
 	Next func(number int) Script
 }
 
@@ -104,7 +107,7 @@ func (a Attack) Run(ctx context.Context, g load.Gateway) Tally {
 		connections.Go(func() {
 			for ctx.Err() == nil {
 				if c, err := dial(ctx, g); err == nil {
-					a.runOn(ctx, c, next, tallies[i])
+					a.runOn(c, next, tallies[i])
 				}
 			}
 		})
@@ -119,20 +122,18 @@ func (a Attack) Run(ctx context.Context, g load.Gateway) Tally {
 	return total
 }
 
-func (a Attack) runOn(ctx context.Context, c *connection, next func() Script, tally Tally) {
+func (a Attack) runOn(c *connection, next func() Script, tally Tally) {
 	const unlimited = 1 << 12
 	defer c.close()
 	if _, err := c.do(Script{}.Add("CLIENT", "SETNAME", "neighbour")); err != nil {
 		return
 	}
-	sent, room := make(chan int, unlimited), make(chan struct{}, unlimited)
-	if a.Depth > 0 {
-		room = make(chan struct{}, a.Depth)
-	}
+	depth := cmp.Or(a.Depth, unlimited)
+	sent, room := make(chan int, depth), make(chan struct{}, depth)
 	var reader sync.WaitGroup
 	reader.Go(func() {
 		for commands := range sent {
-			for ; commands > 0 && !a.Deaf; commands-- {
+			for ; commands > 0 && !a.Deaf && !a.Idle; commands-- {
 				if line, err := c.skipReply(); err != nil {
 					break
 				} else {
@@ -147,12 +148,12 @@ func (a Attack) runOn(ctx context.Context, c *connection, next func() Script, ta
 	for again := true; again; again = !a.Fickle {
 		room <- struct{}{}
 		script := next()
-		if script.commands == 0 {
-			<-ctx.Done()
-			return
-		}
 		sent <- script.commands
 		if _, err := c.Write(script.text); err != nil {
+			return
+		}
+		if a.Idle {
+			io.Copy(io.Discard, c.Conn) // until either side closes
 			return
 		}
 	}
