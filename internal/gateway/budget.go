@@ -2,6 +2,8 @@ package gateway
 
 import (
 	"math/bits"
+	"net/netip"
+	"slices"
 	"time"
 )
 
@@ -26,22 +28,30 @@ type rates struct {
 
 // budget meters one kind of work into the cluster, and shares it out when more is wanted.
 //
-// Commands are paid for before they leave. Claims of about the same size take turns by
-// connection, and each size that is waiting gets an equal part of the rate. So a command
-// never waits behind a much larger one, and a connection that wants a lot waits for its own turns.
+// Commands are paid for before they leave. Each host that is waiting gets an equal part of the rate,
+// however many connections it has. Within a host, so does each size of claim, and claims of about the same
+// size take turns by connection. So a command never waits behind another host's, nor behind a much larger one.
 // Commands that are alone on their connection have classes of their own, apart from the pipelines.
 type budget struct {
 	*rates
-	rate    float64
-	tokens  float64
-	filled  time.Duration // when tokens were last added
-	classes [2 * sizeClasses]sizeClass
-	claims  int // in all classes
+	rate   float64
+	tokens float64
+	filled time.Duration // when tokens were last added
+	lines  []*line
+	lineOf map[netip.Addr]*line
+	claims int // in all lines
 
 	// Since the last adjustment:
 	limited bool    // a claim has had to wait
 	spent   float64 // on claims
 	unpaid  float64 // what its kind would have cost on connections that never pipeline
+}
+
+// line is one host's claims.
+type line struct {
+	host    netip.Addr
+	classes [2 * sizeClasses]sizeClass
+	waiting uint32 // a bit for each class that has any
 }
 
 type sizeClass struct {
@@ -73,7 +83,9 @@ func (b *budget) take(c claim, now time.Duration) bool {
 	if c.alone {
 		class += sizeClasses
 	}
-	b.classes[class].claims.push(c)
+	l := b.lineFor(c.pipeline.host)
+	l.classes[class].claims.push(c)
+	l.waiting |= 1 << class
 	b.claims++
 	b.limited = true
 	return false
@@ -81,6 +93,17 @@ func (b *budget) take(c claim, now time.Duration) bool {
 
 // refund takes back what was paid and not used.
 func (b *budget) refund(bytes int) { b.tokens += float64(bytes) }
+
+func (b *budget) lineFor(host netip.Addr) *line {
+	if b.lineOf == nil {
+		b.lineOf = map[netip.Addr]*line{}
+	}
+	if b.lineOf[host] == nil {
+		b.lineOf[host] = &line{host: host}
+		b.lines = append(b.lines, b.lineOf[host])
+	}
+	return b.lineOf[host]
+}
 
 func (b *budget) fill(now time.Duration) {
 	b.tokens += b.rate * (now - b.filled).Seconds()
@@ -95,18 +118,28 @@ func (b *budget) serve(now time.Duration) {
 		return
 	}
 	for b.fill(now); b.claims > 0 && b.tokens >= 1; {
-		waiting := 0
-		for i := range b.classes {
-			waiting += min(b.classes[i].claims.len(), 1)
-		}
-		part := b.tokens / float64(waiting)
+		part := b.tokens / float64(len(b.lines))
 		b.tokens = 0
-		for i := range b.classes {
-			if c := &b.classes[i]; c.claims.len() > 0 && waiting > 0 {
-				waiting--
-				c.saved += part
-				b.grant(c)
+		for _, l := range b.lines {
+			b.serveLine(l, part)
+		}
+		b.lines = slices.DeleteFunc(b.lines, func(l *line) bool {
+			if l.waiting == 0 {
+				delete(b.lineOf, l.host)
 			}
+			return l.waiting == 0
+		})
+	}
+}
+
+func (b *budget) serveLine(l *line, tokens float64) {
+	part := tokens / float64(bits.OnesCount32(l.waiting))
+	for left := l.waiting; left != 0; left &= left - 1 {
+		class := bits.TrailingZeros32(left)
+		c := &l.classes[class]
+		c.saved += part
+		if b.grant(c); c.claims.len() == 0 {
+			l.waiting &^= 1 << class
 		}
 	}
 }

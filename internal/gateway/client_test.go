@@ -19,8 +19,11 @@ type client struct {
 	in     *bufio.Reader
 }
 
-func (w *world) connect() *client {
-	socket, err := net.Dial("tcp", w.address)
+func (w *world) connect() *client { return w.connectFrom(1) }
+
+func (w *world) connectFrom(host byte) *client {
+	dialer := net.Dialer{LocalAddr: &net.TCPAddr{IP: net.IPv4(127, 0, 0, host)}}
+	socket, err := dialer.Dial("tcp", w.address)
 	must(w.t, err)
 	w.t.Cleanup(func() { socket.Close() })
 	must(w.t, socket.SetDeadline(time.Now().Add(testTimeout)))

@@ -14,8 +14,13 @@ import (
 // maxStaged bounds the commands that are parsed before the relay gets them.
 const maxStaged = 256
 
-// inputSliceBytes of a large command are paid for before any more of it is read.
-const inputSliceBytes = 256 << 10
+const (
+	// A connection pays for the gateway's own work a slice at a time. The first is small, since thousands of new
+	// connections may each take one at once. They double, so that a large command need not wait for many turns.
+	firstSliceBytes, largestSliceBytes = 4 << 10, 128 << 10
+	// idleBytes a second of that work are free, which is enough for health checks.
+	idleBytes = 1 << 10
+)
 
 // connection reads one client's commands, in a goroutine of its own. It hands the
 // relay all the commands of one read from the socket at once.
@@ -26,6 +31,8 @@ type connection struct {
 	pipeline *pipeline
 	staged   []request
 	unparsed int           // bytes read since the last request, and not paid for
+	unpaid   int           // for the commands that the gateway has answered by itself
+	slice    int           // how much of both it may run up
 	count    uint64        // of requests so far, and so the number of the next
 	arrived  time.Duration // when the commands now being parsed came
 	client   presence
@@ -41,7 +48,7 @@ func (c *connection) serve(s *session) {
 }
 
 func (c *connection) readCommands(s *session) {
-	c.input = socket.Reader(c.socket)
+	c.input, c.slice = socket.Reader(c.socket), firstSliceBytes
 	reader := resp.NewReader(c, s.limits())
 	for !s.quit {
 		args, err := reader.Read()
@@ -67,14 +74,15 @@ func (c *connection) readCommands(s *session) {
 // Read is what the parser calls when it runs out of input: the moment to pass
 // on what it has, since the client may send no more until that is answered.
 func (c *connection) Read(p []byte) (int, error) {
-	if c.submit(); c.unparsed >= inputSliceBytes {
-		c.pipeline.payForInput(c.unparsed)
-		c.unparsed = 0
+	if c.submit(); c.unparsed >= c.slice {
+		c.unpaid, c.unparsed = c.unpaid+c.unparsed, 0
+		c.payUp()
 	}
 	asked := time.Now()
 	n, err := c.input.Read(p)
-	c.unparsed += n
-	if c.arrived = c.relay.clock.Monotonic(); err != nil {
+	now := c.relay.clock.Monotonic()
+	c.unparsed, c.unpaid = c.unparsed+n, max(c.unpaid-int(idleBytes*(now-c.arrived).Seconds()), 0)
+	if c.arrived = now; err != nil {
 		c.client = presenceAfter(err, time.Since(asked))
 	}
 	return n, err
@@ -83,13 +91,25 @@ func (c *connection) Read(p []byte) (int, error) {
 func (c *connection) stage(r request) {
 	r.deadline = c.arrived + c.relay.deadline
 	if r.text != nil {
-		r.cost.Fixed = engine.CommandCost + c.unparsed + len(r.text)
+		c.unpaid += engine.CommandCost + c.unparsed + len(r.text)
 	}
 	c.staged, c.unparsed = append(c.staged, r), 0
 	c.count++
 	if len(c.staged) == maxStaged {
 		c.submit()
 	}
+	c.payUp()
+}
+
+// payUp charges for the work that the gateway does by itself: reading a large command, or answering a PING
+// or a mistake. Its price is not known beforehand, so the reader stops after each slice until that is paid for.
+func (c *connection) payUp() {
+	if c.unpaid < c.slice {
+		return
+	}
+	c.submit()
+	c.pipeline.payForOwnWork(c.unpaid)
+	c.unpaid, c.slice, c.arrived = 0, min(2*c.slice, largestSliceBytes), c.relay.clock.Monotonic()
 }
 
 func (c *connection) submit() {

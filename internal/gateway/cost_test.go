@@ -221,7 +221,7 @@ func TestThoseWhoFillTheMemoryCannotKeepOthersOut(t *testing.T) {
 }
 
 func TestALargeCommandIsPaidForAsItIsRead(t *testing.T) {
-	w := newWorld(t, func(l *limits) { l.rates[largeReads] = rates{least: 1 << 20, most: 1 << 20} })
+	w := newWorld(t, func(l *limits) { l.rates[ownWork] = rates{least: 1 << 20, most: 1 << 20} })
 	go io.WriteString(w.connect().socket, frames("MSET"+strings.Repeat(" k "+mebibyte, 60)))
 	w.await("it to be held back", func() bool { return w.server.snapshot().CostlyClient != nil })
 	if read := w.server.snapshot().Counts.Commands; read > 0 {
@@ -230,7 +230,7 @@ func TestALargeCommandIsPaidForAsItIsRead(t *testing.T) {
 }
 
 func TestCommandsThatNeedNoClusterArePaidForToo(t *testing.T) {
-	w := newWorld(t, func(l *limits) { l.rates[largeReads] = rates{least: 1 << 20, most: 1 << 20} })
+	w := newWorld(t, func(l *limits) { l.rates[ownWork] = rates{least: 1 << 20, most: 1 << 20} })
 	const pings = 300_000
 	flood := w.connect()
 	go io.WriteString(flood.socket, strings.Repeat("PING\r\n", pings))

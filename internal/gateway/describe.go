@@ -134,7 +134,9 @@ func (s *session) info(args [][]byte) engine.Reply {
 
 // infoSections gives each section as its title, then its lines.
 func (s *Server) infoSections() [][]string {
-	status, writable := s.Status(), 0
+	// A status takes every relay's mutex several times, so those who ask together share one.
+	shared, _, _ := s.asking.Do("", func() (any, error) { return s.Status(), nil })
+	status, writable := shared.(Status), 0
 	if status.Writable {
 		writable = 1
 	}

@@ -12,11 +12,14 @@ func (p *pipeline) awaitAnswer(number uint64) {
 	}
 }
 
-// payForInput returns once so many bytes of a command that is still being read are paid for.
-func (p *pipeline) payForInput(bytes int) {
+// payForOwnWork returns once so many bytes of the reader's work are paid for.
+func (p *pipeline) payForOwnWork(bytes int) {
 	p.relay.lock()
 	defer p.relay.unlock()
-	for p.owe(bytes); p.debt.claiming; {
+	if p.debt.bytes += bytes; !p.debt.claiming {
+		p.claimDebt()
+	}
+	for p.debt.claiming && !p.relay.stopping() {
 		p.readerWake.Wait()
 	}
 }

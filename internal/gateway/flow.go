@@ -17,7 +17,7 @@ const (
 	// After this long without an answer, a connection is read on past maxQueued,
 	// so that in an outage its commands meet their deadline here and do not sit in a socket.
 	stuckAfter = 500 * time.Millisecond
-	// modestBytes of each connection may pass heldInAll by half, so that those who fill it cannot keep the others out.
+	// modestBytes of each connection may use the reserve above heldInAll, whatever its host holds.
 	modestBytes = 16 << 10
 	// requestBytes is what a request costs beyond its arguments.
 	requestBytes = 400
@@ -26,6 +26,7 @@ const (
 )
 
 // limits bound the gateway's memory and its work. All but the first two are in bytes.
+// The connections, heldInAll and assembling each have a reserve above them: see fits.
 type limits struct {
 	connections             int
 	leastWindow             int // in commands
@@ -62,13 +63,13 @@ func (l limits) share(relays int) limits {
 	return l
 }
 
-// mostConnections is as many as the process may open, less the files that its own work needs.
+// mostConnections is, with its reserve, as many as the process may open, less the files that its own work needs.
 func mostConnections() int {
 	const ownFiles = 512
 	limit := syscall.Rlimit{Cur: 1024}
 	syscall.Getrlimit(syscall.RLIMIT_NOFILE, &limit) // on failure, the usual limit stands
 	files := int(min(limit.Cur, math.MaxInt32))
-	return max(files-ownFiles, files/2)
+	return max(files-ownFiles, files/2) / 3 * 2
 }
 
 func (r *request) memory() int { return requestBytes + r.bytes }
@@ -76,6 +77,7 @@ func (r *request) memory() int { return requestBytes + r.bytes }
 // hold accounts for the memory of requests, and gives it back if bytes is negative.
 func (p *pipeline) hold(bytes int) {
 	p.held += bytes
+	p.holdings.held += bytes
 	p.relay.held += bytes
 }
 
@@ -93,10 +95,8 @@ func (p *pipeline) admit(r *request) {
 	if r.text == nil && p.outOfMemory(r) {
 		p.relay.counts.Overloaded++
 		p.relay.noteFailure(r, "its memory for waiting commands is full")
-		*r = request{text: refusalMemory, deadline: r.deadline, cost: r.cost}
-	}
-	if r.text != nil {
 		p.owe(r.cost.Fixed)
+		*r = request{text: refusalMemory, deadline: r.deadline}
 	}
 	r.done = r.text != nil
 	p.requests.push(*r)
@@ -107,9 +107,11 @@ func (p *pipeline) admit(r *request) {
 
 // outOfMemory reports that a request must be refused at once.
 func (p *pipeline) outOfMemory(asked *request) bool {
-	r := p.relay
-	held := r.held + asked.memory()
-	return held > r.limits.heldInAll && p.held+asked.memory() > modestBytes || held > r.limits.heldInAll/2*3
+	own := p.holdings.held + asked.memory()
+	if p.held+asked.memory() <= modestBytes {
+		own = 0
+	}
+	return !fits(p.relay.held+asked.memory(), own, p.relay.limits.heldInAll)
 }
 
 // hasRoom says whether to read more from the client.

@@ -139,8 +139,8 @@ func TestMultiAndExecNeedNoMemory(t *testing.T) {
 	c := w.connect()
 	c.send(watch, "PING").expect("OK", "PONG")
 	w.connect().send("SET k changed").expect("OK")
-	w.server.assembling.Add(1 << 20) // as if other clients had taken all the rest
-	defer w.server.assembling.Add(-1 << 20)
+	w.server.assembling.Add(2 << 20) // as if other clients had taken all the rest, and the reserve
+	defer w.server.assembling.Add(-2 << 20)
 	c.send("MULTI", "SET k v", "EXEC", "GET k").expect("OK", "-UNAVAILABLE overload...", "-EXECABORT...", "changed")
 }
 

@@ -3,6 +3,7 @@ package gateway
 import (
 	"maps"
 	"net"
+	"net/netip"
 	"slices"
 	"sync"
 
@@ -14,12 +15,22 @@ import (
 type members struct {
 	mutex sync.Mutex
 	set   map[*pipeline]struct{}
+	hosts map[netip.Addr]*holdings
 }
 
 func (m *members) len() int {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	return len(m.set)
+}
+
+func (m *members) connectionsOf(host netip.Addr) int {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if h := m.hosts[host]; h != nil {
+		return h.connections
+	}
+	return 0
 }
 
 // all is for rare events, since it takes time in proportion to the connections.
@@ -35,6 +46,11 @@ func (r *relay) attach(conn net.Conn) *pipeline {
 	r.pipelines.mutex.Lock()
 	defer r.pipelines.mutex.Unlock()
 	r.pipelines.set[p] = struct{}{}
+	if p.holdings = r.pipelines.hosts[p.host]; p.holdings == nil {
+		p.holdings = new(holdings)
+		r.pipelines.hosts[p.host] = p.holdings
+	}
+	p.holdings.connections++
 	return p
 }
 
@@ -43,4 +59,7 @@ func (r *relay) detach(p *pipeline) {
 	r.pipelines.mutex.Lock()
 	defer r.pipelines.mutex.Unlock()
 	delete(r.pipelines.set, p)
+	if p.holdings.connections--; p.holdings.connections == 0 {
+		delete(r.pipelines.hosts, p.host)
+	}
 }

@@ -48,7 +48,7 @@ func newFlood(t *testing.T, capacity int) *flood {
 
 func (f *flood) connect(host byte, connections, depth int) (clients []*floodClient) {
 	for range connections {
-		clients = append(clients, &floodClient{pipeline: &pipeline{relay: f.relay, host: netip.AddrFrom4([4]byte{10, 0, 0, host}), openedAt: f.now}, depth: depth})
+		clients = append(clients, &floodClient{pipeline: &pipeline{relay: f.relay, host: netip.AddrFrom4([4]byte{10, 0, 0, host}), holdings: new(holdings), openedAt: f.now}, depth: depth})
 	}
 	f.clients = append(f.clients, clients...)
 	return clients

@@ -62,6 +62,7 @@ type pipeline struct {
 	expectedAt time.Duration
 
 	host      netip.Addr // of the client
+	holdings  *holdings  // of that host
 	openedAt  time.Duration
 	client    presence
 	place     place

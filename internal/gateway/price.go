@@ -33,6 +33,7 @@ const (
 	largeWrites
 	ordinaryReads
 	largeReads
+	ownWork // of the gateway: see connection.payUp
 	kindsOfWork
 )
 
@@ -43,6 +44,8 @@ var defaultRates = [kindsOfWork]rates{
 	largeWrites:    {least: 4 << 20, usual: 16 << 20, most: 64 << 20, burst: 256 << 10, tolerance: 10 * time.Millisecond},
 	ordinaryReads:  {least: 64 << 20, most: 1 << 30, burst: 2 << 20, tolerance: 20 * time.Millisecond},
 	largeReads:     {least: 8 << 20, usual: 64 << 20, most: 256 << 20, burst: 256 << 10, tolerance: 10 * time.Millisecond},
+	// A byte of this takes up to 25 ns, so at most it has about one of a relay's four cores.
+	ownWork: {least: 8 << 20, usual: 32 << 20, most: 32 << 20, burst: 256 << 10, tolerance: 10 * time.Millisecond},
 }
 
 // price is a request's for one dispatch. The zero value is none.
@@ -118,8 +121,7 @@ func (p *pipeline) granted(c claim) {
 	p.advance()
 }
 
-// debt is for the commands that the gateway answers by itself, such as PING, or a mistake. They cost its
-// own time, which is spent before their price is known. So they are paid for before any more are read.
+// debt is for commands that were refused. They have cost the gateway's own time, so they are paid for before any more are read.
 type debt struct {
 	bytes    int
 	at       time.Duration // when bytes was right, or when it was claimed
@@ -137,9 +139,14 @@ func (p *pipeline) owe(bytes int) {
 	}
 	d.bytes, d.at = max(d.bytes-int(forgivenBytes*(now-d.at).Seconds()), 0)+bytes, now
 	if d.bytes > forgivenBytes {
-		d.claiming = !p.relay.budgets[largeReads].take(claim{ticket: ticket{pipeline: p}, bytes: d.bytes, ofDebt: true}, now)
-		d.bytes = 0
+		p.claimDebt()
 	}
+}
+
+func (p *pipeline) claimDebt() {
+	d, now := &p.debt, p.relay.now
+	d.claiming = !p.relay.budgets[ownWork].take(claim{ticket: ticket{pipeline: p}, bytes: d.bytes, ofDebt: true}, now)
+	d.bytes, d.at = 0, now
 }
 
 // farAhead reports that a connection waits for its share, and has enough commands ready for when it

@@ -3,6 +3,7 @@ package gateway
 import (
 	"log/slog"
 	"math"
+	"net/netip"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -78,7 +79,7 @@ func newRelay(shared *common, cfg process.Config, l limits) *relay {
 		work:      make(chan struct{}, 1),
 		stopBy:    math.MaxInt64,
 		standings: standings(nil).of(cfg.Layout.Current().Sites),
-		pipelines: members{set: map[*pipeline]struct{}{}},
+		pipelines: members{set: map[*pipeline]struct{}{}, hosts: map[netip.Addr]*holdings{}},
 	}
 	r.stream, r.reads = newStream(r, false), newReads(r, false)
 	r.writeGate, r.readGate = newGate(r, r.stream, &r.stream.window), newGate(r, r.reads, &r.reads.window)
@@ -298,6 +299,7 @@ func (r *relay) stopReading() {
 	r.stopBy = r.now + stopGrace
 	for _, p := range r.pipelines.all() {
 		p.socket.SetReadDeadline(longAgo) // fails only if it is closed already
+		r.touch(p)
 	}
 }
 

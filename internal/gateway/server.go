@@ -22,6 +22,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/singleflight"
+
 	"holdout/internal/cluster"
 	"holdout/internal/folder"
 	"holdout/internal/gateway/siblings"
@@ -48,8 +50,9 @@ type Server struct {
 	limits     limits
 	siblings   *siblings.Siblings
 	started    time.Duration
-	lastClient atomic.Int64 // the id of the latest
-	assembling atomic.Int64 // see limits.assembling
+	lastClient atomic.Int64       // the id of the latest
+	assembling atomic.Int64       // see limits.assembling
+	asking     singleflight.Group // for the status
 
 	lobby        lobby.Lobby // of clients that have yet to log in
 	failedLogins atomic.Uint64

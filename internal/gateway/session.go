@@ -62,8 +62,11 @@ func (s *session) charge(bytes int) bool {
 	if more == 0 {
 		return true
 	}
-	if total := s.server.assembling.Add(int64(more)); more > 0 && total > int64(s.server.limits.assembling) {
+	ofHost := &s.connection.pipeline.holdings.assembling
+	total, own := s.server.assembling.Add(int64(more)), ofHost.Add(int64(more))
+	if more > 0 && !fits(int(total), int(own)*len(s.server.shards.relays), s.server.limits.assembling) {
 		s.server.assembling.Add(int64(-more))
+		ofHost.Add(int64(-more))
 		return false
 	}
 	s.charged += more
@@ -110,7 +113,9 @@ func (s *session) handleLocal(local *localCommand, args [][]byte) {
 	case local.act != nil:
 		local.act(s, args)
 	case s.transaction.open:
-		s.enqueue(engine.Constant(local.reply(s, args)))
+		command := engine.Constant(local.reply(s, args))
+		s.connection.unpaid += command.Size() // the work is done, even if no EXEC follows
+		s.enqueue(command)
 	default:
 		s.reply(local.reply(s, args))
 	}

@@ -3,6 +3,7 @@ package gateway
 import (
 	"context"
 	"log/slog"
+	"math"
 	"net"
 	"runtime"
 	"sync"
@@ -88,14 +89,14 @@ func (s *shards) each(f func(*relay)) {
 
 // attach gives a connection to the relay that has fewest. It returns nil if there are too many.
 func (s *shards) attach(conn net.Conn, most int) *pipeline {
-	emptiest, fewest, total := s.relays[0], most, 0
+	emptiest, fewest, total := s.relays[0], math.MaxInt, 0
 	for _, r := range s.relays {
 		count := r.pipelines.len()
 		if total += count; count < fewest {
 			emptiest, fewest = r, count
 		}
 	}
-	if total >= most {
+	if own := emptiest.pipelines.connectionsOf(hostOf(conn)) + 1; !fits(total+1, own*len(s.relays), most) {
 		emptiest.lock()
 		defer emptiest.unlock()
 		emptiest.noteFailure(nil, "it has no room for more connections")

@@ -1,0 +1,20 @@
+package gateway
+
+import "sync/atomic"
+
+// Whatever a connection gets, a client can have thousands of times over. So what
+// clients share is shared by host: the gates, the budgets, and the limits here.
+
+// holdings is what one host has at one relay.
+type holdings struct {
+	connections int          // guarded by the mutex of members
+	assembling  atomic.Int64 // see limits.assembling
+	held        int          // the memory of its requests; guarded by the relay's mutex
+}
+
+// fits reports whether a total is within a limit, given the part of it that the asking host would have.
+// Above each limit is a reserve of half as much again, for hosts that hold little. So one
+// that takes all it can keeps no other out, and nothing has to be taken back from it.
+func fits(total, own, limit int) bool {
+	return total <= limit || own <= limit/4 && total-limit <= limit/2
+}

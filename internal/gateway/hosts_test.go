@@ -1,0 +1,72 @@
+package gateway
+
+import (
+	"fmt"
+	"io"
+	"strings"
+	"testing"
+
+	"holdout/internal/wire"
+)
+
+func TestAHostHasOneShareOfABudgetHoweverManyConnections(t *testing.T) {
+	const crowd = 200
+	w := newWorld(t, func(l *limits) { l.rates[largeWrites] = rates{least: 40_000, most: 40_000} })
+	set := "SET k " + mebibyte[:3000]
+	for range crowd {
+		w.connect().send(set)
+	}
+	w.await("all to be read", func() bool { return w.server.snapshot().Counts.Commands == crowd })
+	w.connectFrom(2).send(set).expect("OK")
+	if sent := commandsIn(seen[*wire.Batch](w)); sent > crowd/2 {
+		t.Errorf("it waited for %d commands of the crowd", sent)
+	}
+	w.passDeadline()
+}
+
+func TestAHostThatTakesAllConnectionsKeepsNoOtherOut(t *testing.T) {
+	const limit = 32
+	w := newWorld(t, func(l *limits) { l.connections = limit })
+	for range limit {
+		w.connect().send("PING").expect("PONG")
+	}
+	w.connect().expect("-ERR max number of clients reached")
+	for host := range byte(limit / 2) {
+		w.connectFrom(2 + host).send("PING").expect("PONG")
+	}
+	w.connectFrom(100).expect("-ERR max number of clients reached")
+}
+
+func TestAHostThatStallsInLargeCommandsKeepsNoOtherOut(t *testing.T) {
+	const stalled, each = 4, 1 << 20
+	w := newWorld(t, func(l *limits) { l.assembling = stalled * each })
+	for range stalled {
+		w.connect().write(fmt.Sprintf("*3\r\n$3\r\nSET\r\n$1\r\nk\r\n$%d\r\n", each))
+	}
+	w.await("their shares", func() bool { return w.server.assembling.Load() > (stalled-1)*each })
+	large := "SET k " + mebibyte[:320<<10]
+	w.connect().send(large).expect("-UNAVAILABLE overload...")
+	w.connectFrom(2).send(large).expect("OK")
+}
+
+func TestAHostThatFillsTheMemoryKeepsNoLargeCommandOfAnotherOut(t *testing.T) {
+	w := newWorld(t, unmetered, func(l *limits) { l.heldInAll = 1 << 20 })
+	w.direct(holdHeavy)
+	for range 20 {
+		w.connect().send("SET k " + mebibyte[:70_000])
+	}
+	w.await("all to be read", func() bool { return w.server.snapshot().Counts.Commands == 20 })
+	other := w.connectFrom(2).send("SET k " + mebibyte[:70_000])
+	w.await("it to be read", func() bool { return w.server.snapshot().Counts.Commands == 21 })
+	w.release()
+	other.expect("OK")
+}
+
+func TestRepliesThatAMultiNeverSendsArePaidForToo(t *testing.T) {
+	const commands = 3000 // their "QUEUED"s alone would be paid for before status names anyone
+	w := newWorld(t, func(l *limits) { l.rates[ownWork] = rates{least: 1 << 20, most: 1 << 20} })
+	flood := w.connect()
+	go io.WriteString(flood.socket, "MULTI\r\n"+strings.Repeat("COMMAND\r\n", commands))
+	go io.Copy(io.Discard, flood.socket)
+	w.await("status to name it", func() bool { return w.server.snapshot().CostlyClient != nil })
+}
