@@ -15,6 +15,9 @@ import (
 // neighbourSlack is what the others' p99 may be above the floor.
 const neighbourSlack = 50 * time.Millisecond
 
+// neighbourHosts is past the numbers of the load's own servers.
+const neighbourHosts = 50_000
+
 func badNeighbour() Drill {
 	variant := func(name, about string, schedule func(*Stage)) Variant {
 		return Variant{Name: name, About: about, Schedule: schedule, Load: tenthOfThePeak}
@@ -62,15 +65,16 @@ func beside(s *Stage, attacks []neighbour.Attack) {
 	if s.Short {
 		attacks = attacks[:min(len(attacks), 3)]
 	}
-	for _, attack := range attacks {
-		from := s.Now()
+	for n, attack := range attacks {
+		// Each has a host of its own, or it would queue behind what the last one has left in its sockets.
+		from, gateway := s.Now(), gateways[0].From(neighbourHosts+n)
 		s.Mark(attack.Name)
-		prepare(s, attack)
+		prepare(s, attack, gateway)
 
 		ctx, stop := context.WithTimeout(s.ctx, max(attack.Lasts, s.Pick(10*time.Second, 2*time.Second)))
 		var tasks sync.WaitGroup
 		var replies neighbour.Tally
-		tasks.Go(func() { replies = attack.Run(ctx, gateways[0]) })
+		tasks.Go(func() { replies = attack.Run(ctx, gateway) })
 		var visits neighbour.Visits
 		tasks.Go(func() { visits = neighbour.Visit(ctx, gateways[0]) })
 		timed := s.Now()
@@ -98,11 +102,11 @@ func beside(s *Stage, attacks []neighbour.Attack) {
 }
 
 // prepare has the others all but pause for an attack that must be ready in time, and returns just before that comes due.
-func prepare(s *Stage, attack neighbour.Attack) {
+func prepare(s *Stage, attack neighbour.Attack, gateway load.Gateway) {
 	if attack.Timed != nil {
 		s.setPace(0.01)
 	}
-	due, err := attack.Prepare(s.ctx, s.options.Load.Gateways[0])
+	due, err := attack.Prepare(s.ctx, gateway)
 	s.must(err)
 	if attack.Timed != nil {
 		s.setPace(1)
