@@ -24,10 +24,15 @@ func badNeighbour() Drill {
 	}
 	values := variant("values", "large values are written, read, measured and given new deadlines", func(s *Stage) { beside(s, neighbour.Values()) })
 	values.Tested = true
+	crowds := variant("crowds", "thousands of connections each ask for a little, or take memory and keep it", func(s *Stage) { beside(s, neighbour.Crowds()) })
+	crowds.Load = func(o *load.Options) {
+		tenthOfThePeak(o)
+		o.Connections = min(int(o.WriteRate+o.ReadRate)/5, 12_000) // the neighbour needs 4,000 of the same process's open files
+	}
 	return Drill{"neighbour", "one client sends the worst legal traffic, and the others are timed at a tenth of the peak", []Variant{
 		values,
 		variant("floods", "small commands by the million, and commands of 10,000 keys", func(s *Stage) { beside(s, neighbour.Floods()) }),
-		variant("crowds", "thousands of connections each ask for a little, or take memory and keep it", func(s *Stage) { beside(s, neighbour.Crowds()) }),
+		crowds,
 		variant("tricks", "commands that cost more than their size suggests", func(s *Stage) { beside(s, neighbour.Tricks()) }),
 		variant("expiries", "large keys, small keys and holds come due all at once", func(s *Stage) { beside(s, neighbour.Expiries()) }),
 		variant("links", "the large values, on links of the sizes that the capacity page asks for", func(s *Stage) {
