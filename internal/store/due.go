@@ -78,6 +78,11 @@ func queuesOf(holds bool) []queue {
 // nominate gives emit the keys that are due, a slice at a time. It acts on any error.
 func (r *replica) nominate(ask wire.Nominate, emit func(keys [][]byte)) {
 	ask.Until, ask.Limit = min(max(ask.Until, 0), never-1), min(ask.Limit, maxNominees)
+	before, err := r.view(latest) // a layer that is written during the search may reach the index behind it
+	if err != nil {
+		return
+	}
+	defer before.close()
 	p := &pass{Nominate: ask, replica: r, emit: emit, seen: map[string]bool{}}
 	for _, q := range queuesOf(ask.Holds) {
 		upTo := p.Limit
@@ -87,7 +92,7 @@ func (r *replica) nominate(ask wire.Nominate, emit func(keys [][]byte)) {
 		for from := p.searchIndex(q, nil, upTo); from != nil; {
 			from = p.searchIndex(q, from, upTo)
 		}
-		p.searchLayers(q, upTo)
+		p.searchLayers(before, q, upTo)
 	}
 	p.flush()
 }
@@ -181,12 +186,7 @@ func (p *pass) searchSlice(v *view, s span, upTo int) (firstLeft, next []byte, e
 }
 
 // searchLayers finds what came due before it even reached the index.
-func (p *pass) searchLayers(q queue, upTo int) {
-	view, err := p.replica.view(latest)
-	if err != nil {
-		return
-	}
-	defer view.close()
+func (p *pass) searchLayers(view *view, q queue, upTo int) {
 	for _, l := range view.snapshots() {
 		for i := 0; l.earliestDue <= p.Until && i < len(l.dues) && len(p.seen) < upTo; i++ {
 			v := &l.versions[l.dues[i]]
