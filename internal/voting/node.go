@@ -31,6 +31,7 @@ type Node struct {
 	members  Membership
 	copy     Copy
 	tally    Tally
+	measured Measurements
 
 	seq         uint64
 	pending     []pendingWrite

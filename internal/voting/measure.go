@@ -1,0 +1,54 @@
+package voting
+
+import "time"
+
+// Measurements are what a site's process knows and the core cannot see for itself.
+// The core times round trips, lost probes and syncs on its own.
+type Measurements struct {
+	// Capacity has the links to sites and entry points on which a limit has been seen.
+	Capacity map[Host]Capacity
+	// Gateways is the entry points at which a gateway is in touch with this site, both ways.
+	Gateways HostSet
+	// Demand is known to a leader. While it is zero, the last leader's word stands.
+	Demand Demand
+}
+
+// Capacity is what a link carries from this site and to it, in bytes a second. Zero is no known limit.
+type Capacity struct{ Out, In uint64 }
+
+// Demand is what clients have offered in about the last second, admitted or not, in bytes a second.
+type Demand struct {
+	Log      uint64 // from the leader to each other site
+	Requests uint64 // from the busiest entry point to the leader
+	Replies  uint64 // and back
+}
+
+// SetMeasurements replaces the last ones. The core keeps the map, and does not modify it.
+func (n *Node) SetMeasurements(m Measurements) {
+	if m.Demand == (Demand{}) {
+		m.Demand = n.measured.Demand
+	}
+	n.measured = m
+}
+
+// queueTime is the longest that an admitted write should wait for a link.
+const queueTime = 250 * time.Millisecond
+
+// Congested reports that the links to most voters are full of unreleased entries. The
+// leader's owner should then refuse writes at once. So no backlog forms, a change of
+// membership gets through, and a successor is current.
+func (n *Node) Congested() bool {
+	l := n.lead
+	if l == nil || len(n.measured.Capacity) == 0 {
+		return false
+	}
+	unreleased := l.timeline.total() - l.timeline.bytesUpTo(n.released.Index)
+	for _, p := range n.pending {
+		unreleased += p.bytes
+	}
+	full := n.others().where(func(h Host) bool {
+		rate := n.measured.Capacity[h].Out
+		return rate != 0 && float64(unreleased) > float64(rate)*(n.links[h].roundTrip.value()+queueTime).Seconds()
+	})
+	return n.members.Voters.Sites&full != 0 && !mostOf(n.members.Voters.Sites, n.hears()&^full)
+}
