@@ -54,6 +54,8 @@ type gate struct {
 	overloadUntil      time.Duration
 	movedAt, resumedAt time.Duration // when the path was last seen to move; and not to
 	graceUntil         time.Duration
+	// bottleneck is the refusal while a link is known to carry less than is offered. A queue is then no burst, and gets no grace.
+	bottleneck []byte
 }
 
 // gated is what a gate needs to know of its path.
@@ -107,7 +109,7 @@ func (g *gate) pass(p *pipeline, r *request) bool {
 		g.overloadUntil = g.relay.now + overloadAfter
 		g.relay.counts.Overloaded++
 		g.relay.noteFailure(r, "it is overloaded")
-		if p.refuse(r, refusalQueue); p.deep() {
+		if p.refuse(r, g.refusal()); p.deep() {
 			p.owe(r.cost.Fixed) // or a flood could have them refused as fast as it can send
 		}
 	case p.turn > 0 && p.turnAt == g:
@@ -119,6 +121,13 @@ func (g *gate) pass(p *pipeline, r *request) bool {
 		p.stoppedAt = g
 	}
 	return r.admitted
+}
+
+func (g *gate) refusal() []byte {
+	if g.bottleneck != nil {
+		return g.bottleneck
+	}
+	return refusalQueue
 }
 
 func (g *gate) tooLate(p *pipeline, r *request) bool {
@@ -228,7 +237,10 @@ func (g *gate) tick() {
 	} else {
 		g.resumedAt, g.graceUntil = now, max(g.graceUntil, now+min(graceFactor*(now-g.movedAt), maxGrace))
 	}
-	if g.turns.Len() > 0 && now >= g.graceUntil && now-g.queuedSince >= overloadAfter {
+	if g.bottleneck != nil {
+		g.graceUntil = 0
+	}
+	if g.turns.Len() > 0 && now >= g.graceUntil && (now-g.queuedSince >= overloadAfter || g.bottleneck != nil) {
 		g.overloadUntil = now + overloadAfter
 	}
 	for turn := g.turns.Front(); turn != nil; turn = turn.Next() {

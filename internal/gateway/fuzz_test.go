@@ -54,7 +54,8 @@ func FuzzPeer(f *testing.F) {
 		&wire.Fetched{Slots: []uint32{math.MaxUint32}, Values: [][]byte{nil}, At: math.MaxUint64},
 		&wire.Fetched{TooLarge: true},
 		&wire.Registered{Stream: 1},
-		&wire.Sounding{Sent: -1, Ballast: []byte{0}},
+		&wire.LinkMark{Number: 1, Lane: 9, Padding: []byte{0}},
+		&wire.LinkReport{Announced: 1, At: -1},
 		&wire.Standing{Term: math.MaxUint64, Leading: true, Echo: 1, Roster: wire.Roster{Voters: math.MaxUint64}},
 	} {
 		f.Add(wire.Encode(m))

@@ -77,6 +77,14 @@ func (all standings) leader(now time.Duration) leader {
 	return best
 }
 
+// bottleneck is what a log has last said of its links.
+func (all standings) bottleneck(log cluster.Process) string {
+	if i := slices.IndexFunc(all, func(s standing) bool { return s.log == log }); i >= 0 {
+		return all[i].Bottleneck
+	}
+	return ""
+}
+
 // unheard is the sites whose logs have been silent for too long to be believed.
 func (all standings) unheard(now time.Duration) (sites voting.HostSet) {
 	for _, s := range all {

@@ -67,6 +67,7 @@ type relay struct {
 	held    int // their memory
 	unsent  int // the memory of replies that clients have not taken
 	counts  Counts
+	offered offer // since the last greeting
 
 	writeWaits, readWaits waitMeter
 }
@@ -220,15 +221,11 @@ func (r *relay) tick() {
 	}
 }
 
-func (r *relay) greet(blame *blame) {
-	unheard := r.standings.unheard(r.now)
+// greet asks every log for its standing, and tells it the writes a second that the gateway is offered.
+func (r *relay) greet(offered uint64) {
+	hello := wire.Encode(&wire.Hello{Wall: engine.TimeOf(r.clock.Wall()), Offered: offered, Unheard: r.standings.unheard(r.now)})
 	for _, s := range r.standings {
-		hello := wire.Hello{Wall: engine.TimeOf(r.clock.Wall()), Unheard: unheard}
-		if s.log == r.leader.log {
-			hello.Stream, hello.Sent = r.stream.id, r.stream.lastUnanswered()
-			hello.Waited = blame.of(s.log, r.stream.waited(), r.now)
-		}
-		r.network.Send(s.log, transport.Control, wire.Encode(&hello))
+		r.network.Send(s.log, transport.Control, hello)
 	}
 }
 

@@ -80,14 +80,6 @@ func (s *stream) stalled() bool {
 	return s.sent.len() > 0 && s.relay.now-max(s.heard, s.sent.first().sentAt) > stallAfter
 }
 
-// lastUnanswered is the number of the newest batch, or zero if none awaits an answer.
-func (s *stream) lastUnanswered() uint64 {
-	if s.sent.len() == 0 {
-		return 0
-	}
-	return s.sent.tail
-}
-
 // waited is how long the present leader has owed the oldest answer.
 func (s *stream) waited() time.Duration {
 	if s.sent.len() == 0 {

@@ -10,6 +10,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"holdout/internal/bandwidth"
 	"holdout/internal/clock"
 	"holdout/internal/cluster"
 	"holdout/internal/confirm"
@@ -33,11 +34,11 @@ const (
 type shards struct {
 	*common
 	relays []*relay
+	meter  *bandwidth.Meter
 
 	// Only run touches these.
-	helloAt  time.Duration
-	blame    blame
-	reported int // the relay whose stream the leader is told of
+	helloAt time.Duration
+	demand  demand
 }
 
 // common is what the relays share. None of it is locked for a single command.
@@ -64,7 +65,7 @@ func shardCount() int {
 
 func newShards(cfg process.Config, network *transport.Network, count int, inAll limits) *shards {
 	deadline := cfg.Layout.Current().Settings.CommandDeadline
-	s := &shards{common: &common{
+	s := &shards{meter: bandwidth.New(network, cfg.Clock), common: &common{
 		self: cfg.Self, network: network, clock: cfg.Clock, rounds: confirm.New(network, cfg.Layout), originals: new(originals), costly: new(costlyClients),
 		deadline: max(deadline-deadlineMargin, deadline/2), pacer: pacer{shards: count, epoch: time.Now()},
 	}}
@@ -124,28 +125,9 @@ func (s *shards) run(ctx context.Context) {
 		s.each((*relay).tick)
 		if now := s.clock.Monotonic(); now >= s.helloAt {
 			s.helloAt = now + helloEvery
-			s.greet()
+			s.greet(now)
 		}
 	}
-}
-
-// greet asks every log for its standing, and tells the leader how long it keeps this gateway waiting.
-// All streams share one connection to it, so any that has batches under way shows how that one does.
-func (s *shards) greet() {
-	for range s.relays {
-		r := s.relays[s.reported]
-		r.lock()
-		busy := r.stream.sent.len() > 0
-		r.unlock()
-		if busy {
-			break
-		}
-		s.reported = (s.reported + 1) % len(s.relays)
-	}
-	r := s.relays[s.reported]
-	r.lock()
-	defer r.unlock()
-	r.greet(&s.blame)
 }
 
 // receive passes a message to the relays that it concerns.
@@ -156,8 +138,11 @@ func (s *shards) receive(from cluster.Process, frame []byte) {
 		return
 	}
 	switch m := message.(type) {
-	case *wire.Sounding:
-		s.network.Send(from, transport.Control, wire.Encode(&wire.Sounding{Sent: m.Sent}))
+	case *wire.LinkMark:
+		s.meter.Marked(from, m)
+		return
+	case *wire.LinkReport:
+		s.meter.Reported(from, m)
 		return
 	case *wire.Attested:
 		if !s.rounds.Receive(from, m) {

@@ -20,7 +20,8 @@
 //
 // Around that path:
 //
-//	standing.go    telling gateways who leads; transit.go measures their links
+//	standing.go    telling gateways who leads
+//	links.go       what the links carry, and what is asked of them
 //	tail.go        the end of the log, which a new leader reads back
 //	readahead.go   old entries for a site that is behind; catchup.go paces it
 //	trim.go        dropping the oldest entries

@@ -20,14 +20,15 @@ func (s *Server) handle(from cluster.Process, frame []byte) {
 	}
 	switch m := message.(type) {
 	case *wire.Batch:
-		if r := s.reign.Load(); r != nil && !m.Heavy {
-			r.transit.noteBatch(from, m.Stream, m.Number)
+		if r := s.reign.Load(); r != nil && !m.Heavy && len(m.Commands) > 0 {
+			r.costs.commands.Add(uint64(len(m.Commands)))
+			r.costs.requestBytes.Add(uint64(len(frame)))
 		}
 		s.onRequest(input{from, sequencer.List(m), len(frame)})
-	case *wire.Sounding:
-		if r := s.reign.Load(); r != nil {
-			r.transit.noteSounding(from, m.Sent)
-		}
+	case *wire.LinkMark:
+		s.meter.Marked(from, m)
+	case *wire.LinkReport:
+		s.meter.Reported(from, m)
 	case *wire.Register:
 		s.onRequest(input{from, m, len(frame)})
 	case *wire.Fetched, *wire.Nominees:

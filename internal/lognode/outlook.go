@@ -8,6 +8,7 @@ import (
 	"holdout/internal/cluster"
 	"holdout/internal/engine"
 	"holdout/internal/voting"
+	"holdout/internal/wire"
 )
 
 // Outlook is a leader's evidence on how many more sites can be lost.
@@ -74,19 +75,20 @@ type audience struct {
 
 type hearing struct {
 	unheard voting.HostSet
+	offered uint64
 	until   time.Duration // when the gateway is no longer taken to run
 }
 
 // gatewaySilence is ten of a gateway's Hellos.
 const gatewaySilence = time.Second
 
-func (a *audience) observe(now time.Duration, gateway cluster.Process, unheard voting.HostSet) {
+func (a *audience) observe(now time.Duration, gateway cluster.Process, hello *wire.Hello) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	if a.gateways == nil {
 		a.gateways = map[cluster.Process]hearing{}
 	}
-	a.gateways[gateway] = hearing{unheard, now + gatewaySilence}
+	a.gateways[gateway] = hearing{hello.Unheard, hello.Offered, now + gatewaySilence}
 }
 
 // hears reports whether some gateway is in touch with a site, in both directions.
@@ -99,6 +101,19 @@ func (a *audience) hears(now time.Duration, site voting.Host) bool {
 		}
 	}
 	return false
+}
+
+// listeners gives the gateways that are in touch with a site in both directions, and the writes a second that each is offered.
+func (a *audience) listeners(now time.Duration, site voting.Host) map[cluster.Process]uint64 {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	offered := map[cluster.Process]uint64{}
+	for gateway, h := range a.gateways {
+		if now < h.until && !h.unheard.Has(site) {
+			offered[gateway] = h.offered
+		}
+	}
+	return offered
 }
 
 // stranded is those of the sites that no gateway in touch can hear.

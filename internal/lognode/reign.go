@@ -40,7 +40,7 @@ type reign struct {
 
 	timeOffset     atomic.Int64 // the log's time less the monotonic clock, as of the last step
 	releasedWrites atomic.Uint64
-	transit        transit
+	costs          costs
 
 	changes chan request                   // for the steward
 	swap    atomic.Pointer[sequencer.Swap] // from the steward; a tick finds it
@@ -170,9 +170,8 @@ func (r *reign) serve(ctx context.Context, seq *sequencer.Sequencer) {
 			r.gathered = nil
 		default:
 		}
-		now := r.conditions(progress)
-		again := seq.Step(now)
-		r.publish(now.Now, seq, progress)
+		again := seq.Step(r.conditions(progress))
+		r.publish(seq, progress)
 		if again {
 			continue
 		}
@@ -192,12 +191,7 @@ func (r *reign) serve(ctx context.Context, seq *sequencer.Sequencer) {
 
 // publish shows the outcome of a step to the rest of the process, and tells the
 // gateways when writes begin or cease to be taken.
-func (r *reign) publish(now voting.Time, seq *sequencer.Sequencer, p progress) {
-	if seq.Idle() {
-		r.transit.noteIdle(now)
-	} else if seq.Full() {
-		r.transit.noteFull(now)
-	}
+func (r *reign) publish(seq *sequencer.Sequencer, p progress) {
 	r.releasedWrites.Store(seq.ReleasedWrites())
 	if writable := r.server.refusal(p) == ""; writable != r.writable {
 		r.writable = writable
@@ -238,7 +232,7 @@ func (r *reign) conditions(p progress) sequencer.Conditions {
 	r.timeOffset.Store(int64(logTime) - int64(now))
 	return sequencer.Conditions{
 		Now: now, LogTime: logTime, Routes: s.stores.routes.Load(),
-		Released: p.released.Index, Admitted: p.refusal == "", Frozen: p.fullLogs != 0,
+		Released: p.released.Index, Admitted: p.refusal == "", Frozen: p.fullLogs != 0 || p.congested,
 		Gathering: r.gathered != nil, Writable: r.writable && s.audience.hears(now, r.host),
 	}
 }
@@ -253,6 +247,7 @@ func (r *reign) Propose(data []byte) (voting.Index, error) {
 	at, err := r.server.voter.propose(r.term, data)
 	if err == nil && len(data) > tickEntryBytes {
 		r.gathered = time.After(entryGap(len(data)))
+		r.costs.logBytes.Add(uint64(len(data)))
 	}
 	return at.Index, err
 }
@@ -281,5 +276,10 @@ func (r *reign) Send(to cluster.Process, m wire.Message) {
 	case *wire.Replies:
 		lane = lane.Or(m.Heavy)
 	}
-	send(r.server.net, to, lane, m)
+	frame := wire.Encode(m)
+	if replies, ok := m.(*wire.Replies); ok && !replies.Heavy && len(replies.Replies) > 0 {
+		r.costs.answers.Add(uint64(len(replies.Replies)))
+		r.costs.replyBytes.Add(uint64(len(frame)))
+	}
+	r.server.net.Send(to, lane, frame)
 }

@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"holdout/internal/bandwidth"
 	"holdout/internal/clock"
 	"holdout/internal/cluster"
 	"holdout/internal/confirm"
@@ -41,6 +42,8 @@ type Server struct {
 	scrubber *scrub.Scrubber
 	clocks   logtime.Clocks
 	audience audience
+	meter    *bandwidth.Meter
+	links    atomic.Pointer[linkState]
 	reign    atomic.Pointer[reign] // nil unless it leads
 	unwanted atomic.Uint64         // the index up to which the log is over its size
 	room     atomic.Pointer[Room]  // as of the last trim
@@ -62,7 +65,9 @@ func newServer(cfg process.Config, dir *folder.Folder, log *wal.Log, net *transp
 			changed: make(chan struct{}),
 		},
 		stores: newStores(cfg.Layout, site, cfg.Clock),
+		meter:  bandwidth.New(net, cfg.Clock),
 	}
+	s.links.Store(new(linkState))
 	s.scrubber = scrub.New(scrubWorld{s}, cfg.Layout.Current().Settings.ScrubEvery, cfg.Logger)
 	s.room.Store(new(Room))
 	return s
@@ -98,6 +103,7 @@ func (s *Server) tasks() []func(context.Context) error {
 	return []func(context.Context) error{
 		func(ctx context.Context) error { return every(ctx, voting.TickEvery, s.tick) },
 		func(ctx context.Context) error { return s.voter.disk.run(ctx, s.log.Append, s.voter.synced) },
+		func(ctx context.Context) error { return every(ctx, bandwidth.Every, s.measureLinks) },
 		s.events.run,
 		s.voter.sendBulk,
 		s.ahead.run,
@@ -112,17 +118,9 @@ func (s *Server) tasks() []func(context.Context) error {
 }
 
 func (s *Server) tick() error {
-	var inTransit voting.Transit
-	r := s.reign.Load()
-	if r != nil {
-		inTransit = r.transit.measure(s.clock.Monotonic())
-	}
 	own := s.stores.refresh(s.log.Base().Index)
 	own.LogFull = s.room.Load().Full
-	ballast := s.voter.tick(own, tallyOf(s.stores.furthest()), inTransit)
-	if r != nil && ballast > 0 {
-		r.sound(s.clock.Monotonic(), ballast)
-	}
+	s.voter.tick(own, tallyOf(s.stores.furthest()), s.links.Load().Measurements)
 	return nil
 }
 

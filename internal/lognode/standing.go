@@ -27,6 +27,7 @@ func (s *Server) standing() *wire.Standing {
 	if progress.leading {
 		roster := wire.Roster{Voters: core.Voters, Panel: core.Panel, Changes: core.Changes}
 		standing = &wire.Standing{Term: r.term, Leading: true, Refusal: s.refusal(progress), Roster: roster}
+		standing.Bottleneck = s.links.Load().bottleneck(s.site, core.Voters)
 	}
 	if progress.released.Term < r.term && s.clock.Monotonic()-r.began < longestOpening {
 		standing.Term, standing.Opening = r.term, true
@@ -55,10 +56,7 @@ func (s *Server) refusal(p progress) string {
 // return tells the gateway that the link holds nothing older.
 func (s *Server) onHello(from cluster.Process, hello *wire.Hello) {
 	if hello.Echo == 0 {
-		s.audience.observe(s.clock.Monotonic(), from, hello.Unheard)
-		if r := s.reign.Load(); r != nil {
-			r.transit.noteHello(s.clock.Monotonic(), from, hello)
-		}
+		s.audience.observe(s.clock.Monotonic(), from, hello)
 	}
 	standing, lane := s.standing(), transport.Control
 	entry := s.layout.Current().HostOf(from.Place())

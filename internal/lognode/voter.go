@@ -52,12 +52,13 @@ type voter struct {
 
 // progress is what the rest of the process needs to know of the core.
 type progress struct {
-	term     voting.Term
-	leading  bool
-	invites  voting.Term // the term that it leads or is about to, or zero
-	refusal  string      // why a proposal would be refused; empty if it would not
-	released voting.Position
-	fullLogs voting.HostSet // voters that have no room for more writes
+	term      voting.Term
+	leading   bool
+	invites   voting.Term // the term that it leads or is about to, or zero
+	refusal   string      // why a proposal would be refused; empty if it would not
+	released  voting.Position
+	fullLogs  voting.HostSet // voters that have no room for more writes
+	congested bool           // the links to the voters have no room for more writes
 }
 
 // step runs f on the core, and sends on their way the messages and writes that result.
@@ -102,7 +103,7 @@ func (v *voter) survive() {
 func (v *voter) publish(now voting.Time) {
 	next := progress{invites: v.node.Candidacy(), released: v.node.Released(), fullLogs: v.node.FullLogs()}
 	if next.term, next.leading = v.node.Leading(); next.leading {
-		next.invites = next.term
+		next.invites, next.congested = next.term, v.node.Congested()
 		if err := v.node.Admit(now); err != nil {
 			next.refusal = err.Error()
 		}
@@ -171,19 +172,22 @@ func (v *voter) receive(m voting.Message) {
 	v.step(func(now voting.Time) { v.node.Receive(now, m) })
 }
 
-// tick returns the ballast with which the core wants its links sounded, if any.
-func (v *voter) tick(own voting.Copy, tally voting.Tally, inTransit voting.Transit) (ballast uint64) {
+func (v *voter) tick(own voting.Copy, tally voting.Tally, measured voting.Measurements) {
 	v.step(func(now voting.Time) {
 		for h := range v.flowing {
 			v.flowing[h] = max(0, v.flowing[h]-1)
 		}
 		v.node.SetCopy(own)
 		v.node.SetTally(tally)
-		v.node.SetTransit(inTransit)
+		v.node.SetMeasurements(measured)
 		v.node.Tick(now)
-		ballast = v.node.Ballast()
 	})
-	return ballast
+}
+
+// needs gives the demand as the core knows it, and a round trip for each host that is in touch.
+func (v *voter) needs() (demand voting.Demand, inTouch map[voting.Host]time.Duration) {
+	v.between(func() { demand, inTouch = v.node.Demand(), v.node.RoundTrips() })
+	return demand, inTouch
 }
 
 func (v *voter) synced(seq uint64) {

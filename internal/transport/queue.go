@@ -2,6 +2,7 @@ package transport
 
 import (
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
@@ -17,6 +18,7 @@ const frameOverheadBytes = 64
 type queue struct {
 	limitBytes int
 	filled     chan struct{} // signalled when the queue stops being empty
+	taken      atomic.Uint64 // bytes, in all
 
 	mu     sync.Mutex
 	frames []queued
@@ -46,6 +48,7 @@ func (q *queue) push(frame []byte, now time.Duration) bool {
 	}
 	q.frames = append(q.frames, queued{frame, now})
 	q.bytes += len(frame) + frameOverheadBytes
+	q.taken.Add(uint64(len(frame)))
 	return true
 }
 

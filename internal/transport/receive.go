@@ -20,6 +20,7 @@ import (
 // still in the buffers of an earlier one must be dropped.
 type receiver struct {
 	admitted atomic.Uint64 // numbers the connections
+	received atomic.Uint64 // bytes
 
 	// turn holds a token during delivery. A handler may block for long, and under
 	// testing/synctest no time would pass while another connection waited for a mutex.
@@ -122,7 +123,7 @@ func (n *Network) receiveFrames(ctx context.Context, conn net.Conn, p *peer, lan
 	}
 	// The first byte takes a round trip. Later ones keep the pulses' pace, however long the link is.
 	incoming := newImpatientReader(conn, n.timing.patient, n.timing.silence)
-	frames := frameReader{from: bufio.NewReaderSize(incoming, bufferBytes), maxBytes: MaxFrameBytes}
+	frames := frameReader{from: bufio.NewReaderSize(countingReader{incoming, &lane.received}, bufferBytes), maxBytes: MaxFrameBytes}
 	for {
 		frame, err := frames.next()
 		if errors.Is(err, errBadFrame) {

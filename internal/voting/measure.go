@@ -31,6 +31,9 @@ func (n *Node) SetMeasurements(m Measurements) {
 	n.measured = m
 }
 
+// Demand is the latest that a leader has measured.
+func (n *Node) Demand() Demand { return n.measured.Demand }
+
 // queueTime is the longest that an admitted write should wait for a link.
 const queueTime = 250 * time.Millisecond
 

@@ -22,14 +22,12 @@ func (m *Voting) read(r *codec.Reader) {
 }
 
 func (m *Hello) append(b []byte) []byte {
-	b = codec.AppendInt(codec.AppendInt(codec.AppendUint(b, m.Echo), m.Wall), m.Waited)
-	b = codec.AppendUint(b, m.Stream)
-	return codec.AppendBool(codec.AppendUint(codec.AppendUint(b, m.Sent), m.Unheard), m.Heavy)
+	b = codec.AppendInt(codec.AppendUint(b, m.Echo), m.Wall)
+	return codec.AppendBool(codec.AppendUint(codec.AppendUint(b, m.Offered), m.Unheard), m.Heavy)
 }
 
 func (m *Hello) read(r *codec.Reader) {
-	m.Echo, m.Wall, m.Waited, m.Stream = r.Uint(), engine.Time(r.Int()), time.Duration(r.Int()), engine.StreamID(r.Uint())
-	m.Sent, m.Unheard, m.Heavy = r.Uint(), voting.HostSet(r.Uint()), r.Bool()
+	m.Echo, m.Wall, m.Offered, m.Unheard, m.Heavy = r.Uint(), engine.Time(r.Int()), r.Uint(), voting.HostSet(r.Uint()), r.Bool()
 }
 
 func (m *Standing) append(b []byte) []byte {
@@ -41,7 +39,7 @@ func (m *Standing) append(b []byte) []byte {
 	b = codec.AppendUint(b, m.Roster.Panel)
 	b = codec.AppendUint(b, m.Roster.Changes)
 	b = codec.AppendUint(b, uint64(m.Floor))
-	return codec.AppendUint(b, m.Echo)
+	return codec.AppendBytes(codec.AppendUint(b, m.Echo), m.Bottleneck)
 }
 
 func (m *Standing) read(r *codec.Reader) {
@@ -51,17 +49,32 @@ func (m *Standing) read(r *codec.Reader) {
 	m.Refusal = r.Text()
 	m.Roster = Roster{Voters: voting.HostSet(r.Uint()), Panel: voting.HostSet(r.Uint()), Changes: r.Uint()}
 	m.Floor = time.Duration(r.Uint())
-	m.Echo = r.Uint()
+	m.Echo, m.Bottleneck = r.Uint(), r.Text()
 }
 
-func (m *Sounding) append(b []byte) []byte {
-	return codec.AppendBytes(codec.AppendInt(b, m.Sent), m.Ballast)
+func (m *LinkMark) append(b []byte) []byte {
+	return codec.AppendBytes(codec.AppendUint(append(codec.AppendUint(b, m.Number), m.Lane), m.Limit), m.Padding)
 }
 
-func (m *Sounding) read(r *codec.Reader) {
-	m.Sent = voting.Time(r.Int())
-	if ballast := r.Bytes(); len(ballast) > 0 {
-		m.Ballast = ballast
+func (m *LinkMark) read(r *codec.Reader) {
+	m.Number, m.Lane, m.Limit = r.Uint(), r.Byte(), r.Uint()
+	if padding := r.Bytes(); len(padding) > 0 {
+		m.Padding = padding
+	}
+}
+
+func (m *LinkReport) append(b []byte) []byte {
+	b = codec.AppendInt(codec.AppendUint(b, m.Announced), m.At)
+	for _, lane := range m.Lanes {
+		b = codec.AppendBool(codec.AppendUint(codec.AppendUint(b, lane.Mark), lane.Bytes), lane.Handling)
+	}
+	return b
+}
+
+func (m *LinkReport) read(r *codec.Reader) {
+	m.Announced, m.At = r.Uint(), time.Duration(r.Int())
+	for i := range m.Lanes {
+		m.Lanes[i] = LaneReport{Mark: r.Uint(), Bytes: r.Uint(), Handling: r.Bool()}
 	}
 }
 

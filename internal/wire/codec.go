@@ -37,10 +37,11 @@ const (
 	tagDigest
 	tagDigested
 	tagOutvoted
-	tagSounding
+	tagLinkMark
 	tagConfirm
 	tagAttested
 	tagCancel
+	tagLinkReport
 )
 
 var blanks = [...]func() Message{
@@ -64,9 +65,10 @@ var blanks = [...]func() Message{
 	tagDigest:     func() Message { return new(Digest) },
 	tagDigested:   func() Message { return new(Digested) },
 	tagOutvoted:   func() Message { return new(Outvoted) },
-	tagSounding:   func() Message { return new(Sounding) },
+	tagLinkMark:   func() Message { return new(LinkMark) },
 	tagConfirm:    func() Message { return new(Confirm) },
 	tagAttested:   func() Message { return new(Attested) },
+	tagLinkReport: func() Message { return new(LinkReport) },
 }
 
 func (*Voting) tag() tag     { return tagVoting }
@@ -89,9 +91,10 @@ func (*Milestones) tag() tag { return tagMilestones }
 func (*Digest) tag() tag     { return tagDigest }
 func (*Digested) tag() tag   { return tagDigested }
 func (*Outvoted) tag() tag   { return tagOutvoted }
-func (*Sounding) tag() tag   { return tagSounding }
+func (*LinkMark) tag() tag   { return tagLinkMark }
 func (*Confirm) tag() tag    { return tagConfirm }
 func (*Attested) tag() tag   { return tagAttested }
+func (*LinkReport) tag() tag { return tagLinkReport }
 
 // Encode makes the frame of a message.
 func Encode(m Message) []byte { return m.append(append(make([]byte, 0, 128), byte(m.tag()))) }

@@ -23,12 +23,9 @@ type Hello struct {
 	// batches and replies, so its return shows that those are lost and not just slow.
 	Echo uint64
 	Wall engine.Time // the sender's clock, or zero
-	// Waited is how long this log, as the sender's leader, has owed it the answer to a batch.
-	Waited time.Duration
-	// Sent is the number of the last batch that Stream has sent to that leader, or zero if all are answered.
-	Sent   uint64
-	Stream engine.StreamID
-	// Unheard is the sites whose logs have not answered it lately. It is for status alone.
+	// Offered is the small writes a second that its clients send, admitted or not.
+	Offered uint64
+	// Unheard is the sites whose logs have not answered it lately.
 	Unheard voting.HostSet
 	Heavy   bool // the probe is of the heavy stream, and travels on its lane
 }
@@ -46,6 +43,8 @@ type Standing struct {
 	Roster  Roster // from a leader only
 	// Floor is what the network alone adds to a write from the asker's entry point, or zero if unknown.
 	Floor time.Duration
+	// Bottleneck says which of a leader's links carry less than the writes that are offered, if any do.
+	Bottleneck string
 }
 
 // Roster is the last completed voting set. It decides nothing: gateways recall it
@@ -55,11 +54,25 @@ type Roster struct {
 	Changes       uint64
 }
 
-// Sounding tries how much a leader's link to an entry point carries.
-// The gateway sends it back at once, without the ballast.
-type Sounding struct {
-	Sent    voting.Time // on the leader's clock
-	Ballast []byte
+// LinkMark is sent on several lanes at once, to measure a link: see package bandwidth.
+type LinkMark struct {
+	Number  uint64
+	Lane    uint8  // that this copy takes
+	Limit   uint64 // the bytes a second that the sender has found the link to carry, or zero
+	Padding []byte
+}
+
+// LinkReport answers a LinkMark that came on the Control lane, or had padding.
+type LinkReport struct {
+	Announced uint64        // the mark's number, in the first case
+	At        time.Duration // on the reporter's clock
+	Lanes     [2]LaneReport // Bulk and Heavy
+}
+
+// LaneReport is what has come on one lane.
+type LaneReport struct {
+	Mark, Bytes uint64
+	Handling    bool // the reporter was not waiting for more
 }
 
 // Register asks the leader for a new stream.

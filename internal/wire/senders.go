@@ -53,7 +53,8 @@ var routes = [len(blanks)][]route{
 	tagOutvoted:   {logToStore},
 	tagRecall:     {logToLog},
 	tagMilestones: {logToLog},
-	tagSounding:   {logToGateway, gatewayToLog},
+	tagLinkMark:   {logToLog, logToGateway, gatewayToLog},
+	tagLinkReport: {logToLog, logToGateway, gatewayToLog},
 	tagConfirm:    {gatewayToLog, gatewayToWitness, logToLog, logToWitness},
 	tagAttested:   {logToGateway, witnessToGateway, logToLog, witnessToLog},
 }

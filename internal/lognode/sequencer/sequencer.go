@@ -110,7 +110,7 @@ type Conditions struct {
 	Released voting.Index // while leading in the sequencer's term
 	// Admitted means that the log would take an entry.
 	Admitted bool
-	// Frozen stops commands, for a log that must not grow. Time goes on, and the layout may change, to relieve it.
+	// Frozen stops commands, for a log that must not grow, or whose links are full. Time goes on, and the layout may change, to relieve it.
 	Frozen bool
 	// Writable means that the leader knows of nothing that would refuse a write, and that a gateway is in touch.
 	Writable bool
@@ -175,9 +175,6 @@ func New(cfg Config, world World, now voting.Time) *Sequencer {
 // Full reports whether the caller must hold back further batches and
 // registrations. What is queued never waits for those, so it will drain.
 func (s *Sequencer) Full() bool { return s.queuedBytes >= s.limits.QueuedBytes }
-
-// Idle reports that nothing waits to be executed.
-func (s *Sequencer) Idle() bool { return s.queuedBytes == 0 }
 
 // ReleasedWrites counts the client writes up to the last entry released in this term, or is 0.
 func (s *Sequencer) ReleasedWrites() uint64 { return s.releasedWrites }

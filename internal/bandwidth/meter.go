@@ -1,0 +1,172 @@
+// Package bandwidth finds out which links carry less than they should, and how much that is.
+//
+// A link shows its capacity only while it is full. So a sender puts a numbered mark behind
+// its data, and announces the mark on the Control lane, which overtakes the data. If the
+// receiver still waits for one mark when the next is announced, a queue stands before
+// the link, and the bytes that arrive meanwhile are all that it carries (queue.go).
+// A long round trip delays both alike, and a receiver that is too busy to read says so.
+//
+// A link that carries what is needed of it proves itself, and costs a few small messages.
+// One that is idle is tried with padding, a little at first (trial.go).
+package bandwidth
+
+import (
+	"fmt"
+	"sync"
+	"time"
+
+	"holdout/internal/clock"
+	"holdout/internal/cluster"
+	"holdout/internal/transport"
+	"holdout/internal/wire"
+)
+
+const (
+	// Every is how often Tick should be called, and so the shortest queue that is noticed.
+	Every = 100 * time.Millisecond
+	// lapse is how long a limit stands without being seen again. It is longer than trialEvery and a trial.
+	lapse = 5 * time.Second
+	// leastBytes between two ticks are worth a mark.
+	leastBytes = 1 << 10
+)
+
+// lanes are those that are marked. Padding takes the second, so that no payment waits behind it.
+var lanes = [2]transport.Lane{transport.Bulk, transport.Heavy}
+
+const padded = 1 // in lanes
+
+// Network is the part of a transport.Network that a Meter uses.
+type Network interface {
+	Send(to cluster.Process, lane transport.Lane, frame []byte) bool
+	Usage(peer cluster.Process, lane transport.Lane) transport.Usage
+}
+
+// Reading is what is known of the link to one process. Rates are in bytes a second.
+type Reading struct {
+	Out, In uint64 // what it carries each way, or zero if no limit has been seen
+	Queued  bool   // a queue stands before it now, which may be too young to give Out
+}
+
+// Meter measures one process's links. It is safe for concurrent use.
+type Meter struct {
+	net   Network
+	clock clock.Clock
+
+	mu    sync.Mutex
+	links map[cluster.Process]*link
+}
+
+type link struct {
+	peer cluster.Process
+
+	number  uint64  // of the last mark sent
+	sent    uint64  // bytes of data, as of the last tick
+	use     float64 // their rate, smoothed
+	told    uint64  // the limit that the peer has been told of
+	queue   queue
+	trial   trial
+	out, in limit
+
+	arrived [len(lanes)]uint64 // the peer's last mark on each lane
+}
+
+type limit struct {
+	rate  uint64
+	until time.Duration
+}
+
+func (l limit) at(now time.Duration) uint64 {
+	if now >= l.until {
+		return 0
+	}
+	return l.rate
+}
+
+// New makes a Meter, to which the process must pass each wire.LinkMark and wire.LinkReport.
+func New(net Network, c clock.Clock) *Meter {
+	return &Meter{net: net, clock: c, links: map[cluster.Process]*link{}}
+}
+
+func (m *Meter) linkTo(peer cluster.Process) *link {
+	if m.links[peer] == nil {
+		m.links[peer] = &link{peer: peer}
+	}
+	return m.links[peer]
+}
+
+// Tick takes the peers that are in touch, each with the rate that its link should be able
+// to carry, and gives a reading for each.
+func (m *Meter) Tick(needs map[cluster.Process]uint64) map[cluster.Process]Reading {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	now, readings := m.clock.Monotonic(), map[cluster.Process]Reading{}
+	for peer, need := range needs {
+		l := m.linkTo(peer)
+		sent := m.net.Usage(peer, transport.Bulk).Sent
+		fresh := sent - min(l.sent, sent)
+		l.sent, l.use = sent, l.use+(float64(fresh)/Every.Seconds()-l.use)/4
+		if padding := l.startTrial(float64(need), now); padding > 0 || fresh >= leastBytes || l.trial.mark != 0 || l.queue.stands(now) || l.told != l.out.at(now) {
+			m.mark(l, padding, now)
+		}
+		readings[peer] = Reading{Out: l.out.at(now), In: l.in.at(now), Queued: l.queue.stands(now)}
+	}
+	return readings
+}
+
+func (m *Meter) mark(l *link, padding int, now time.Duration) {
+	if l.number++; padding > 0 {
+		l.trial.send(l.number, padding)
+	}
+	l.told = l.out.at(now)
+	m.net.Send(l.peer, transport.Control, wire.Encode(&wire.LinkMark{Number: l.number, Lane: uint8(transport.Control), Limit: l.told}))
+	for i, lane := range lanes {
+		mark := &wire.LinkMark{Number: l.number, Lane: uint8(lane)}
+		if i == padded {
+			mark.Padding = make([]byte, padding)
+		}
+		m.net.Send(l.peer, lane, wire.Encode(mark))
+	}
+}
+
+// Marked answers an announcement, and the end of some padding.
+func (m *Meter) Marked(from cluster.Process, mark *wire.LinkMark) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	l, report := m.linkTo(from), &wire.LinkReport{At: m.clock.Monotonic()}
+	for i, lane := range lanes {
+		if lane == transport.Lane(mark.Lane) {
+			l.arrived[i] = mark.Number
+		}
+		usage := m.net.Usage(from, lane)
+		report.Lanes[i] = wire.LaneReport{Mark: l.arrived[i], Bytes: usage.Received, Handling: usage.Handling}
+	}
+	if transport.Lane(mark.Lane) == transport.Control {
+		report.Announced, l.in = mark.Number, limit{mark.Limit, report.At + lapse}
+	}
+	if report.Announced != 0 || len(mark.Padding) > 0 {
+		m.net.Send(from, transport.Control, wire.Encode(report))
+	}
+}
+
+// Reported takes the answer to a mark.
+func (m *Meter) Reported(from cluster.Process, report *wire.LinkReport) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	l, now := m.linkTo(from), m.clock.Monotonic()
+	if rate := l.queue.observe(report, now); rate != 0 {
+		l.out = limit{rate, now + lapse}
+		l.trial.due, l.trial.done = now+trialEvery, true
+	}
+	if padding := l.continueTrial(report, now); padding > 0 {
+		m.mark(l, padding, now)
+	}
+}
+
+// Text gives a rate in the unit in which links are sold.
+func Text(bytesPerSecond uint64) string {
+	mbit := float64(bytesPerSecond) * 8 / 1e6
+	if mbit < 10 {
+		return fmt.Sprintf("%.2g Mbit/s", mbit)
+	}
+	return fmt.Sprintf("%.0f Mbit/s", mbit)
+}

@@ -1,0 +1,85 @@
+package bandwidth
+
+import (
+	"time"
+
+	"holdout/internal/wire"
+)
+
+const (
+	trialEvery = 3 * time.Second
+	// A trial begins with what the link must carry in firstPadding, so a sound link gives it under 1% of that.
+	// Padding that is slow is followed by more, until it takes longPadding, which is enough for a queue to stand.
+	firstPadding, longPadding = 20 * time.Millisecond, 800 * time.Millisecond
+	growth, mostSteps         = 4, 6
+	leastPadding, mostPadding = 2 << 10, 16 << 20
+	// leastNeed is too little to be worth a trial, in bytes a second.
+	leastNeed = 8 << 10
+	// A link is sound if padding crosses it at headroom times the need, or if it is used for inUse of that.
+	headroom, inUse = 1.25, 0.8
+)
+
+// trial loads a link that is not full, until that is either shown to be sound or shows its limit.
+// Only one piece of padding is under way at a time, so little is left behind on a thin link.
+type trial struct {
+	due   time.Duration // the next
+	need  float64       // of this one or the last
+	steps int
+	done  bool // a limit has been seen since it began
+
+	mark    uint64 // that has the padding which is under way, or zero
+	padding int
+	began   wire.LinkReport // the answer to its announcement
+}
+
+func (t *trial) send(mark uint64, padding int) {
+	t.mark, t.padding, t.began = mark, padding, wire.LinkReport{}
+	t.steps++
+}
+
+// startTrial returns the first padding of a trial, if one is due. That is at once if the need has leapt.
+func (l *link) startTrial(need float64, now time.Duration) (padding int) {
+	t := &l.trial
+	if t.mark != 0 || need < leastNeed || l.queue.stands(now) || now < t.due && need < 2*t.need {
+		return 0
+	}
+	*t = trial{due: now + trialEvery, need: need}
+	switch known := float64(l.out.at(now)); {
+	case l.use >= inUse*need:
+		return 0
+	case known != 0:
+		return bounded(known * longPadding.Seconds())
+	}
+	return bounded(need * firstPadding.Seconds())
+}
+
+// continueTrial returns the next padding, if the last has just arrived and has settled nothing.
+func (l *link) continueTrial(r *wire.LinkReport, now time.Duration) (padding int) {
+	t := &l.trial
+	if t.mark == 0 {
+		return 0
+	}
+	if r.Announced == t.mark {
+		t.began = *r
+	}
+	if r.Lanes[padded].Mark < t.mark {
+		return 0
+	}
+	lost := r.Lanes[padded].Mark > t.mark
+	t.mark = 0
+	took, timed := between(&t.began, r)
+	rate := float64(max(took.bytes, uint64(t.padding))) / took.length.Seconds()
+	switch overtook := t.began.Announced == 0; {
+	case lost || t.done:
+	case overtook || timed && rate >= headroom*t.need:
+		if overtook || rate > headroom*float64(l.out.rate) {
+			l.out = limit{}
+		}
+	case timed && t.steps < mostSteps:
+		return bounded(min(growth*float64(t.padding), rate*longPadding.Seconds()))
+	}
+	t.due = now + trialEvery
+	return 0
+}
+
+func bounded(padding float64) int { return int(min(max(padding, leastPadding), mostPadding)) }

@@ -1,0 +1,35 @@
+package transport
+
+import (
+	"io"
+	"sync/atomic"
+
+	"holdout/internal/cluster"
+)
+
+// Usage is how one lane to a peer has been used, since the peer entered the layout.
+type Usage struct {
+	Sent     uint64 // bytes of the frames that Send has taken
+	Received uint64 // bytes that have come, even of a frame that is not whole yet
+	Handling bool   // the Handler has a frame now, so nothing is being read
+}
+
+// Usage is zero for a process that the layout does not have.
+func (n *Network) Usage(peer cluster.Process, lane Lane) Usage {
+	p := n.peer(peer)
+	if p == nil {
+		return Usage{}
+	}
+	return Usage{Sent: p.out[lane].queue.taken.Load(), Received: p.in[lane].received.Load(), Handling: len(p.in[lane].turn) > 0}
+}
+
+type countingReader struct {
+	from  io.Reader
+	count *atomic.Uint64
+}
+
+func (r countingReader) Read(b []byte) (int, error) {
+	n, err := r.from.Read(b)
+	r.count.Add(uint64(n))
+	return n, err
+}
