@@ -7,19 +7,20 @@ import (
 
 	"holdout/internal/cluster"
 	"holdout/internal/engine"
+	"holdout/internal/placement"
 	"holdout/internal/voting"
 	"holdout/internal/wire"
 )
 
 // Outlook is a leader's evidence on how many more sites can be lost.
 type Outlook struct {
-	Voting voting.Outlook                       `json:"voting"`
+	Voting voting.Survey                        `json:"voting"`
 	Copies map[voting.Host]cluster.PartitionSet `json:"copies"` // what each site could serve now
 }
 
-// Downfall is the shortest series of losses that could stop writes: see voting.Outlook.
+// Downfall is the shortest series of losses that could stop writes: see placement.Downfall.
 func (o Outlook) Downfall() []voting.Host {
-	return o.Voting.Downfall(func(sites voting.HostSet) bool {
+	return placement.Downfall(o.Voting, func(sites voting.HostSet) bool {
 		missing := cluster.AllPartitions()
 		for h := range sites.All() {
 			missing = missing.Without(o.Copies[h])
@@ -29,7 +30,9 @@ func (o Outlook) Downfall() []voting.Host {
 }
 
 // Without is the outlook once a host has been taken out of service in good order.
-func (o Outlook) Without(h voting.Host) Outlook { return Outlook{o.Voting.Without(h), o.Copies} }
+func (o Outlook) Without(h voting.Host) Outlook {
+	return Outlook{placement.Without(o.Voting, h), o.Copies}
+}
 
 // CanLose is how many more sites a leader can lose, whichever they are, one at a time.
 func (s *Status) CanLose() int { return max(0, len(s.Downfall)-1) }
@@ -44,7 +47,6 @@ func (s *Server) lookAround(status *Status) {
 	if outlook.Sites == 0 {
 		return
 	}
-	outlook.Stranded = s.audience.stranded(s.clock.Monotonic(), outlook.Sites)
 	status.Outlook = Outlook{Voting: outlook, Copies: map[voting.Host]cluster.PartitionSet{}}
 	for _, site := range s.layout.Current().Sites {
 		status.Outlook.Copies[site.Host] = s.currentCopy(site.Name)
@@ -66,8 +68,7 @@ func (s *Server) currentCopy(site string) cluster.PartitionSet {
 	return cluster.AllPartitions().Without(missing)
 }
 
-// audience is which sites each gateway last said that it cannot hear. The core judges
-// an entry point by its witness, and so may elect a site that only dead gateways could reach.
+// audience is which sites each gateway last said that it cannot hear.
 type audience struct {
 	mu       sync.Mutex
 	gateways map[cluster.Process]hearing
@@ -107,22 +108,12 @@ func (a *audience) hears(now time.Duration, site voting.Host) bool {
 func (a *audience) listeners(now time.Duration, site voting.Host) map[cluster.Process]uint64 {
 	a.mu.Lock()
 	defer a.mu.Unlock()
+	maps.DeleteFunc(a.gateways, func(_ cluster.Process, h hearing) bool { return now >= h.until })
 	offered := map[cluster.Process]uint64{}
 	for gateway, h := range a.gateways {
-		if now < h.until && !h.unheard.Has(site) {
+		if !h.unheard.Has(site) {
 			offered[gateway] = h.offered
 		}
 	}
 	return offered
-}
-
-// stranded is those of the sites that no gateway in touch can hear.
-func (a *audience) stranded(now time.Duration, sites voting.HostSet) voting.HostSet {
-	a.mu.Lock()
-	defer a.mu.Unlock()
-	maps.DeleteFunc(a.gateways, func(_ cluster.Process, h hearing) bool { return now >= h.until })
-	for _, h := range a.gateways {
-		sites &= h.unheard
-	}
-	return sites
 }

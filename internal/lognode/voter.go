@@ -240,7 +240,7 @@ func (v *voter) status() (s voting.Status) {
 }
 
 // surroundings is for operators only, unlike status, which gateways ask for all the time.
-func (v *voter) surroundings() (outlook voting.Outlook, roundTrips map[voting.Host]time.Duration) {
-	v.between(func() { outlook, roundTrips = v.node.Outlook(), v.node.RoundTrips() })
+func (v *voter) surroundings() (outlook voting.Survey, roundTrips map[voting.Host]time.Duration) {
+	v.between(func() { outlook, roundTrips = v.node.Survey(), v.node.RoundTrips() })
 	return outlook, roundTrips
 }

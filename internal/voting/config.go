@@ -17,6 +17,7 @@ type Config struct {
 	Retired HostSet
 	Names   map[Host]string
 	Timing  Timing
+	Policy  Policy // with none, seats and the lead change only as they must
 	// Seed is the only source of chance. It must differ at every start of a
 	// host, because the start's nonce is drawn from it.
 	Seed uint64
@@ -91,3 +92,6 @@ func (c *Config) names(s HostSet) string {
 
 // seconds words a duration for a reason: "1.5 s".
 func seconds(d time.Duration) string { return fmt.Sprintf("%.1f s", d.Seconds()) }
+
+// Named lists hosts by their names.
+func (c *Config) Named(s HostSet) string { return c.names(s) }

@@ -31,8 +31,7 @@
 //	health.go      the leader's verdict on each host, by timeline.go and arrears.go
 //	seats.go       dropping, taking back, and seating the panel, as damper.go allows
 //	handover.go    handing leadership to a better site
-//	jam.go         resigning when its own links or disk are in the way
-//	stay.go        not resigning, when those before it did no better
+//	survey.go      asking a Policy who should lead and vote, with what measure.go gathers
 //
 // What an operator does, and sees:
 //
@@ -42,7 +41,6 @@
 //	era.go         going on from one site's log, when the voters are gone for good
 //	bulletin.go    what the witnesses can tell of them then
 //	status.go      events, and the reasons for refusals
-//	outlook.go     how many more sites can be lost
 //
 // Invariant: any group of hosts that can elect a leader includes one that holds
 // each committed entry, or a marker at or beyond it, and one whose term then refuses

@@ -1,7 +1,6 @@
 package voting
 
 import (
-	"cmp"
 	"time"
 
 	"go.etcd.io/raft/v3"
@@ -71,7 +70,7 @@ func (n *Node) tickElection() {
 		}
 		return
 	}
-	if n.now >= max(e.leaderless, e.notBefore) && n.mayStand() && n.now >= e.leaderless+n.deference()+turn*time.Duration(n.betterCandidates()) {
+	if n.now >= max(e.leaderless, e.notBefore) && n.mayStand() && n.now >= e.leaderless+turn*time.Duration(n.betterCandidates()) {
 		n.startPreVote()
 	}
 }
@@ -88,15 +87,16 @@ func (n *Node) isVoter() bool {
 
 // betterCandidates counts the voters that could win and are better placed, so
 // that the first leader elected is usually the one to keep.
-func (n *Node) betterCandidates() int {
-	mine := n.reach()
-	return (n.members.Voters.Sites &^ (n.members.Drained | n.members.Retired)).where(func(h Host) bool {
-		rival := n.gossip(h)
-		if rival == nil || h == n.leader && n.leaderOverdue() || !n.members.quorum(n.wouldVoteFor(rival)) {
-			return false
+func (n *Node) betterCandidates() (better int) {
+	for _, h := range n.ranking() {
+		if h == n.cfg.Host {
+			break
 		}
-		return cmp.Or(n.compareReach(rival.Reach, mine), cmp.Compare(n.cfg.Host, h)) > 0
-	}).Len()
+		if rival := n.gossip(h); rival != nil && n.members.quorum(n.wouldVoteFor(rival)) {
+			better++
+		}
+	}
+	return better
 }
 
 // wouldVoteFor is the hosts that the rival hears, less the sites with a later log.

@@ -140,11 +140,16 @@ func (m *TakeOver) append(b []byte) []byte {
 
 func (m *Probe) append(b []byte) []byte {
 	b = appendPositions(appendUints(append(b, tagProbe), uint64(m.Sent), uint64(m.Resigned)), m.Last, m.Applied, m.Released)
-	return appendBools(appendUints(b, uint64(m.Reach.Hears), uint64(m.Reach.Steady), uint64(m.Reach.Wait)), m.Reach.Whole)
+	b = appendUints(b, m.Demand.Log, m.Demand.Requests, m.Demand.Replies, uint64(m.Reach.Hears), uint64(m.Reach.Gateways))
+	b = codec.AppendUint(appendBools(b, m.Reach.Whole), len(m.Reach.Links))
+	for _, l := range m.Reach.Links {
+		b = appendUints(append(b, byte(l.To), l.Loss), uint64(l.RoundTrip), l.Capacity.Out, l.Capacity.In)
+	}
+	return b
 }
 
 func (m *ProbeReply) append(b []byte) []byte {
-	return appendUints(append(b, tagProbeReply), uint64(m.Sent))
+	return appendUints(append(b, tagProbeReply), uint64(m.Sent), uint64(m.Disk))
 }
 
 func (m *Append) append(b []byte) []byte {
@@ -197,6 +202,14 @@ func (r reader) membership() Membership {
 	return m
 }
 
+func (r reader) reach() Reach {
+	reach := Reach{Hears: r.hosts(), Gateways: r.hosts(), Whole: r.Bool()}
+	for left := r.Count(); left > 0 && r.Err() == nil; left-- {
+		reach.Links = append(reach.Links, Link{To: Host(r.Byte()), Loss: r.Byte(), RoundTrip: r.duration(), Capacity: Capacity{Out: r.Uint(), In: r.Uint()}})
+	}
+	return reach
+}
+
 func (r reader) body() Body {
 	switch r.Byte() {
 	case tagHeartbeat:
@@ -214,9 +227,9 @@ func (r reader) body() Body {
 		return &TakeOver{Term: r.term(), Last: r.position()}
 	case tagProbe:
 		return &Probe{Sent: r.duration(), Resigned: r.term(), Last: r.position(), Applied: r.position(), Released: r.position(),
-			Reach: Reach{Hears: r.hosts(), Steady: r.hosts(), Wait: r.duration(), Whole: r.Bool()}}
+			Demand: Demand{Log: r.Uint(), Requests: r.Uint(), Replies: r.Uint()}, Reach: r.reach()}
 	case tagProbeReply:
-		return &ProbeReply{Sent: r.duration()}
+		return &ProbeReply{Sent: r.duration(), Disk: r.duration()}
 	case tagAppend:
 		m := &Append{Term: r.term(), Seat: r.id(), Commit: r.index(), Released: r.index(), Prev: r.position()}
 		m.Entries = r.entries(m.Prev.Index)

@@ -75,7 +75,6 @@ func (n *Node) followTerm(term Term) {
 
 func (n *Node) setLeader(h Host) {
 	if old := n.leader; old != h {
-		n.stirred = n.awake
 		// If the old leader went because of a bad link, either end may be at fault.
 		blamed := Hosts(old)
 		if last := n.gossip(old); last != nil {

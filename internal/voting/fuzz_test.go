@@ -26,7 +26,7 @@ func FuzzReceive(f *testing.F) {
 		&HeartbeatReply{Term: term, For: term, Sent: 2 * time.Second, Lost: true},
 		&VoteRequest{Term: term + 1, Last: Position{term, far}, Resigned: term},
 		&VoteReply{Term: term + 1}, &TakeOver{Term: term}, &ProbeReply{Sent: -1},
-		&Probe{Resigned: term, Applied: Position{term, 3}, Released: Position{term, far}, Reach: Reach{Hears: far, Steady: far, Wait: -1}},
+		&Probe{Resigned: term, Applied: Position{term, 3}, Released: Position{term, far}, Reach: Reach{Hears: far, Gateways: far, Links: []Link{{To: MaxHost, RoundTrip: -1, Loss: 255}}}},
 		&Append{Term: term, Seat: firstID(2), Prev: Position{term, 3}, Entries: entry(pb.EntryNormal, "x"), Commit: far},
 		&AppendReply{Term: term, Index: 3, Reject: true, Hint: Position{far, far}},
 		&Snapshot{Term: term, Seat: firstID(2), At: Position{term, 9}, Members: founders(trioConfig(1))},

@@ -3,6 +3,7 @@ package voting
 import (
 	"cmp"
 	"fmt"
+	"slices"
 	"time"
 )
 
@@ -15,30 +16,98 @@ type handover struct {
 	told    bool // the successor knows, and is inviting the gateways
 }
 
-// worthMoving is the least gain in a write's wait that pays for a handover.
-const worthMoving = 3 * time.Millisecond
+// urgentPatience is how long a site must have been better to be given the lead at once. It outlasts
+// the time in which the news of one failure goes round, and ends before a silent host is dropped.
+const urgentPatience = 700 * time.Millisecond
 
-// passLead starts a handover to the best site that should lead instead, or resigns
-// if this one is in the way. It reports whether it did either.
+// passLead starts a handover to a site that should lead instead, or resigns if this one is
+// in the way. It reports whether it did either, or may be about to: no seat changes meanwhile.
 func (n *Node) passLead() bool {
-	l := n.lead
-	var best *handover
+	l, t := n.lead, n.cfg.Timing
 	if n.awake >= l.noHandoverTil {
-		mine := n.reach()
-		for h := range n.members.Voters.Sites.where(n.couldLead).All() {
-			theirs := n.gossip(h).Reach
-			if best != nil && n.compareReach(theirs, n.gossip(best.to).Reach) <= 0 {
-				continue
-			}
-			if reason := n.whyBetter(h, theirs, mine); reason != "" {
-				best = &handover{to: h, reason: reason, started: n.awake}
-			}
+		if l.handover = cmp.Or(n.makeWay(), n.takeAdvice()); l.handover != nil {
+			return true
 		}
 	}
-	l.handover = best
-	return best != nil || n.giveWay()
+	// With no explanation for a stall that no drop has ended, the likeliest fault is its own.
+	stuck := min(l.timeline.age(n.released.Index, n.awake), n.awake-n.diskStalled)
+	unexplained := stuck > 2*t.Stall && !n.Congested()
+	if stuck := max(stuck, n.diskWait()); (unexplained || stuck > t.LagBound) && n.members.quorum(n.hears().without(n.cfg.Host)) {
+		return n.giveWay("writes have been stalling for " + seconds(stuck))
+	}
+	for _, r := range l.counsel.Rivals {
+		theirs := n.gossip(r.Host)
+		if l.counsel.urgent[r.Host].lasted(urgentPatience, n.awake) && stuck > t.Lately && l.marker <= n.released.Index &&
+			n.inTouch(r.Host) && theirs != nil && n.members.quorum(theirs.Reach.Hears.without(n.cfg.Host)) {
+			return n.giveWay(r.Reason + "; no successor can catch up with it")
+		}
+	}
+	return n.awaitsRival()
 }
 
+// awaitsRival reports that the lead may be about to move. Until that is known the leader does nothing
+// that would shut a rival out: it drops nobody, and lets no marker run ahead.
+func (n *Node) awaitsRival() bool {
+	c := &n.lead.counsel
+	return c.contested.so && !c.contested.lasted(urgentPatience+n.cfg.Timing.Lately+2*consultEvery, n.awake)
+}
+
+// giveWay leaves it to an election. Its log is the longest, so it must not stand before the others have survived a split vote.
+func (n *Node) giveWay(reason string) bool {
+	n.resign(reason)
+	n.standBack(2 * longPromise)
+	return true
+}
+
+// makeWay is the handover of a leader that must go, whatever the policy says. The lead never moves back to such a site.
+func (n *Node) makeWay() *handover {
+	leaving, insufficient := n.whyLeaving(n.cfg.Host), n.copy.whyInsufficient()
+	stalled := n.diskWait() > 2*n.cfg.Timing.Lately // early enough for its successor to drop it after Stall
+	if leaving == "" && insufficient == "" && !stalled {
+		return nil
+	}
+	for _, h := range n.successors() {
+		if stalled && n.lead.reached(h) > n.lead.reached(n.cfg.Host) {
+			return &handover{to: h, reason: "its disk has stalled for " + seconds(n.diskWait()), started: n.awake}
+		}
+		if leaving != "" && !n.lead.verdict.holed.Has(h) {
+			return &handover{to: h, reason: leaving, started: n.awake}
+		}
+		if insufficient != "" && n.selfSufficient(Hosts(h)) != 0 {
+			return &handover{to: h, reason: insufficient, started: n.awake}
+		}
+	}
+	return nil
+}
+
+// takeAdvice is the handover to the best rival that has been better for long enough.
+func (n *Node) takeAdvice() *handover {
+	l := n.lead
+	for _, r := range l.counsel.Rivals {
+		if !n.couldLead(r.Host) {
+			continue
+		}
+		calm := !l.kept && !n.seatsInFlux() && l.counsel.better[r.Host].lasted(n.links[r.Host].lead.wait(n.awake, n.cfg.Timing.Calm, longestWait), n.awake)
+		if calm || l.counsel.urgent[r.Host].lasted(urgentPatience, n.awake) {
+			return &handover{to: r.Host, reason: r.Reason, started: n.awake}
+		}
+		break
+	}
+	return nil
+}
+
+// successors is the sites that could take over now, best first.
+func (n *Node) successors() []Host {
+	all := slices.AppendSeq(slices.Clone(n.lead.counsel.Ranking), n.members.Voters.Sites.All())
+	return slices.DeleteFunc(all, func(h Host) bool { return !n.couldLead(h) })
+}
+
+// mayLead reports whether a voter would keep the lead if it had it.
+func (n *Node) mayLead(h Host) bool {
+	return n.whyLeaving(h) == "" && !n.lead.peers[h].suspect && (n.copyOf(h).whyInsufficient() == "" || n.copy.whyInsufficient() != "")
+}
+
+// couldLead reports whether a site can be handed the lead now.
 func (n *Node) couldLead(h Host) bool {
 	if h == n.cfg.Host || !n.members.Voters.Sites.Has(h) || n.whyLeaving(h) != "" {
 		return false
@@ -46,53 +115,6 @@ func (n *Node) couldLead(h Host) bool {
 	p, gossip := n.lead.peers[h], n.gossip(h)
 	return n.lead.verdict.fit.Has(h) && n.inTouch(h) && p.id != 0 && !p.suspect && n.lag(h) <= n.cfg.Timing.Lately &&
 		gossip != nil && n.members.quorum(gossip.Reach.Hears)
-}
-
-// whyBetter gives the reason why h should lead instead, if there is one.
-//
-// The reasons are ranked, and a lower one never undoes a higher, so leadership
-// cannot go round in circles. A rival is credited only with its steady links and
-// the leader blamed only for long silences, so a flapping link moves it once.
-func (n *Node) whyBetter(h Host, theirs, mine Reach) string {
-	l, t, name := n.lead, n.cfg.Timing, n.cfg.name(h)
-	if wait := n.diskWait(); wait > 2*t.Lately && l.reached(h) > l.reached(n.cfg.Host) {
-		return "its disk has stalled for " + seconds(wait) // early enough for its successor to drop it after Stall
-	}
-	if why := n.whyLeaving(n.cfg.Host); why != "" && !l.verdict.holed.Has(h) {
-		return why // it never moves back, since such a site is not offered the lead
-	}
-	if why := n.copy.whyInsufficient(); why != "" && n.selfSufficient(Hosts(h)) != 0 {
-		return why
-	}
-	if n.copyOf(h).whyInsufficient() != "" && n.copy.whyInsufficient() == "" {
-		return "" // it would hand back at once
-	}
-	lost := n.others().where(func(o Host) bool { return n.silence(o) > t.Stall })
-	for _, group := range []HostSet{n.cfg.Witnesses, n.members.Voters.Sites} {
-		switch steady := (theirs.Steady & group).Len(); {
-		case steady > (group &^ lost).Len():
-			return fmt.Sprintf("it cannot reach %s, and %s can", n.cfg.names(theirs.Steady&group&lost), name)
-		case steady < (mine.Steady & group).Len():
-			return ""
-		}
-	}
-	if l.verdict.holed.Has(h) {
-		return ""
-	}
-	if holeFor := n.awake - l.peers[n.cfg.Host].whole; holeFor > t.Stall {
-		return "its copy has had a hole for " + seconds(holeFor)
-	}
-	if l.peers[h].copy.Cold {
-		return "" // its stores would take the reads, at thirty times the cost
-	}
-	if n.awake-l.peers[h].whole > t.Stall {
-		return "" // its stores are falling behind, and it might have to pass the lead on again
-	}
-	calm := !l.kept && !n.seatsInFlux() && n.awake-n.stirred >= n.links[h].lead.wait(n.awake, t.Calm, longestWait)
-	if gain := mine.Wait - theirs.Wait; calm && gain >= max(worthMoving, mine.Wait/20, n.noise()) {
-		return fmt.Sprintf("writes wait %d ms less at %s", gain.Milliseconds(), name)
-	}
-	return ""
 }
 
 // seatsInFlux reports whether a seat is changing hands, or soon may. A new leader
@@ -105,20 +127,8 @@ func (n *Node) seatsInFlux() bool {
 		if seated.Has(h) {
 			return n.cfg.Witnesses.Has(h) && n.awake-p.marked > n.cfg.Timing.Stall
 		}
-		return p.ailed < n.awake && !(m.Drained | m.Retired).Has(h)
+		return p.ailed < n.awake && !(m.Drained | m.Retired | l.declined).Has(h)
 	}) != 0
-}
-
-// compareReach is positive if a is better placed to lead than b.
-func (n *Node) compareReach(a, b Reach) int {
-	reached := func(group HostSet) int { return cmp.Compare((a.Hears & group).Len(), (b.Hears & group).Len()) }
-	whole := func(r Reach) int {
-		if r.Whole {
-			return 1
-		}
-		return 0
-	}
-	return cmp.Or(reached(n.cfg.Witnesses), reached(n.members.Voters.Sites), whole(a)-whole(b), cmp.Compare(b.Wait, a.Wait))
 }
 
 // finishHandover resigns in favour of the successor once it has the whole log, or is

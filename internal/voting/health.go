@@ -33,7 +33,6 @@ func (n *Node) judgeAll() verdict {
 		v.holed = Hosts(n.cfg.Host)
 	}
 	n.noteDisk()
-	n.noteJam()
 	stalling := n.stalling()
 	for h := range n.others().All() {
 		p, holed := l.peers[h], false
@@ -50,7 +49,7 @@ func (n *Node) judgeAll() verdict {
 			v.holed = v.holed.with(h)
 		}
 		if p.problem != "" || holed || p.id == 0 || p.suspect || p.stopping || !n.inTouch(h) || n.cfg.Sites.Has(h) && n.lag(h) > t.Stall {
-			p.ailed = n.awake
+			p.ailed, l.declined = n.awake, l.declined.without(h)
 		}
 	}
 	v.overdue = n.members.votingSites().where(func(h Host) bool { return n.lag(h) > t.LagBound })
@@ -112,8 +111,6 @@ func (n *Node) judgeSite(h Host, stalling bool) string {
 		return "back with another disk"
 	case p.rebuildTo != 0:
 		return "rebuilding its copy"
-	case n.starves(h):
-		return ""
 	case stalling:
 		return seconds(n.knownLag(h)) + " behind, and holding up writes"
 	case lag > t.LagBound:

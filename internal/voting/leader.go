@@ -31,11 +31,8 @@ type leadership struct {
 	proposal *Membership // the joint membership that is in its log, until that is applied
 	newcomer Host        // of a growth that it may not know of yet
 
-	stalls        spell
-	transit       Transit
-	jammedTil     time.Duration // until when its own links count as full
-	narrowTil     time.Duration // the same, but only by its links to the entry points, and for longer
-	staysTil      time.Duration // see stays
+	counsel       counsel
+	declined      HostSet // had earned a seat, and were not wanted
 	handover      *handover
 	noHandoverTil time.Duration
 	kept          bool // at an operator's wish, so the lead does not move for speed
@@ -152,6 +149,7 @@ func (n *Node) govern() {
 	if l.handover != nil || !n.leased() {
 		return
 	}
+	n.consult()
 	// A leader that has lost its own links must not drop the sites that still
 	// hear each other, and shrink onto itself: so passing on the lead comes first.
 	if !n.passLead() && n.applied.Index >= l.changeAt && !n.members.Joint() {

@@ -1,7 +1,6 @@
 package voting
 
 import (
-	"slices"
 	"time"
 )
 
@@ -11,10 +10,11 @@ import (
 type link struct {
 	heard     time.Duration
 	everHeard bool
-	steadyAt  time.Duration // when the present unbroken run of answers starts to count as steady
-	up        bool          // as of the last tick
 	roundTrip windowMin
 	queueing  time.Duration // how far round trips lie above that least one, smoothed
+	loss      float64       // the share of probes that got no timely answer, smoothed
+	answers   int           // timely ones, since the last probe
+	disk      time.Duration // how long it says that its syncs take
 
 	spoke time.Duration // when its last message came, answer or not
 	gaps  worstDelay    // between its messages
@@ -22,7 +22,6 @@ type link struct {
 	gossip   *Probe // a site's newest
 	gossipAt time.Duration
 	arrears  arrears
-	ledTil   time.Duration // see noteLeader
 
 	seat damper // counts the times that it was dropped or unseated
 	lead damper // counts the times that it lost the lead
@@ -44,6 +43,7 @@ type windowMin struct {
 const (
 	roundTripWindow = 2 * time.Second
 	queueingSamples = 64 // a few seconds' worth
+	lossSamples     = 16 // likewise
 )
 
 func (w *windowMin) add(sample, now time.Duration) {
@@ -61,13 +61,7 @@ func (w *windowMin) value() time.Duration { return min(w.previous, w.current) }
 
 // heard notes an answer to something sent at the given time.
 func (n *Node) heard(from Host, sent Time) {
-	l, t := n.links[from], n.cfg.Timing
-	switch {
-	case !l.everHeard:
-		l.steadyAt = n.awake + t.Stall
-	case !n.inTouch(from):
-		l.steadyAt = n.awake + t.Probation
-	}
+	l := n.links[from]
 	l.heard, l.everHeard = n.awake, true
 	if sent <= n.now {
 		l.roundTrip.add(n.now-sent, n.awake)
@@ -105,31 +99,12 @@ func (n *Node) reach() Reach {
 	if n.leaderOverdue() {
 		hears = hears.without(n.leader)
 	}
-	steady := hears.where(func(h Host) bool { return h == n.cfg.Host || n.awake >= n.links[h].steadyAt })
-	return Reach{Hears: hears, Steady: steady, Whole: n.copy.Whole, Wait: n.expectedWait(hears)}
-}
-
-// expectedWait is the network's floor under a write if this site led: the mean
-// round trip to the entry points, and one to the nearest majority of sites.
-func (n *Node) expectedWait(hears HostSet) time.Duration {
-	var wait time.Duration
-	if n.awake < n.chokedTil {
-		wait = n.choked
+	r := Reach{Hears: hears, Gateways: n.measured.Gateways, Whole: n.copy.Whole}
+	for h := range ((hears | r.Gateways) & n.others()).All() {
+		l := n.links[h]
+		r.Links = append(r.Links, Link{To: h, RoundTrip: l.roundTrip.value(), Loss: uint8(100 * max(l.loss, 0)), Capacity: n.measured.Capacity[h]})
 	}
-	entries := hears & n.cfg.Witnesses
-	for h := range entries.All() {
-		wait += n.links[h].roundTrip.value() / time.Duration(entries.Len())
-	}
-	sites := n.members.Voters.Sites
-	var trips []time.Duration
-	for h := range (hears & sites).without(n.cfg.Host).All() {
-		trips = append(trips, n.links[h].roundTrip.value())
-	}
-	slices.Sort(trips)
-	if needed := min(sites.Len()/2, len(trips)); needed > 0 {
-		wait += trips[needed-1]
-	}
-	return wait
+	return r
 }
 
 // noise is how much the round trips to the entry points vary. Under overload no
@@ -142,30 +117,36 @@ func (n *Node) noise() (noise time.Duration) {
 	return noise
 }
 
-func (n *Node) tickLinks() {
+func (n *Node) probe() {
+	n.nextProbe = n.now + probeEvery
+	probe := &Probe{Sent: n.now, Resigned: n.resigned, Last: n.last, Applied: n.applied, Released: n.released, Reach: n.reach(), Demand: n.measured.Demand}
+	bare := &Probe{Sent: n.now}
 	for h := range n.others().All() {
-		if l := n.links[h]; l.up != n.inTouch(h) {
-			l.up, n.stirred = !l.up, n.awake
+		// An outage shows for itself, and is not held against a link once it is over.
+		if l := n.links[h]; n.inTouch(h) {
+			l.loss, l.answers = l.loss+(float64(1-l.answers)-l.loss)/lossSamples, 0
 		}
-	}
-	if n.now >= n.nextProbe {
-		n.probe()
+		if n.cfg.Sites.Has(h) {
+			n.send(h, probe)
+		} else {
+			n.send(h, bare)
+		}
 	}
 }
 
-func (n *Node) probe() {
-	n.nextProbe = n.now + probeEvery
-	probe := &Probe{Sent: n.now, Resigned: n.resigned, Last: n.last, Applied: n.applied, Released: n.released, Reach: n.reach()}
-	for h := range n.others().All() {
-		n.send(h, probe)
+func (n *Node) onProbeReply(from Host, reply *ProbeReply) {
+	n.heard(from, reply.Sent)
+	l := n.links[from]
+	if l.disk = reply.Disk; n.now-reply.Sent <= n.cfg.Timing.Lately {
+		l.answers++
 	}
 }
 
 func (n *Node) onProbe(from Host, p *Probe) {
-	n.send(from, &ProbeReply{Sent: p.Sent})
+	n.send(from, &ProbeReply{Sent: p.Sent, Disk: n.syncs.latency(n.awake, n.diskWait())})
 	l := n.links[from]
-	if l.gossip == nil || l.gossip.Reach.Hears != p.Reach.Hears {
-		n.stirred = n.awake
+	if from == n.currentLeader() {
+		n.measured.Demand = p.Demand
 	}
 	n.noteArrears(l, p)
 	l.gossip, l.gossipAt = p, n.awake

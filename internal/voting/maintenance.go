@@ -41,13 +41,13 @@ func (n *Node) KeepLead(now Time, keep bool) error {
 }
 
 // bestSuccessor is zero if no site with a whole copy could take over.
-func (n *Node) bestSuccessor() (best Host) {
-	for h := range (n.members.Voters.Sites &^ n.lead.verdict.holed).where(n.couldLead).All() {
-		if best == 0 || n.compareReach(n.gossip(h).Reach, n.gossip(best).Reach) > 0 {
-			best = h
+func (n *Node) bestSuccessor() Host {
+	for _, h := range n.successors() {
+		if !n.lead.verdict.holed.Has(h) {
+			return h
 		}
 	}
-	return best
+	return 0
 }
 
 // Drain asks the leader to take a site out of the voting set and keep it out, or

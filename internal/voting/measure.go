@@ -55,3 +55,19 @@ func (n *Node) Congested() bool {
 	})
 	return n.members.Voters.Sites&full != 0 && !mostOf(n.members.Voters.Sites, n.hears()&^full)
 }
+
+// syncTimes is how long a host's last two syncs took. A single stall is over once it ends, but a slow disk is not.
+type syncTimes struct{ last, before, ended time.Duration }
+
+// syncMemory is how long an idle disk keeps its reputation.
+const syncMemory = 10 * time.Second
+
+func (s *syncTimes) add(took, now time.Duration) { *s = syncTimes{took, s.last, now} }
+
+// latency takes in how long the oldest unsynced write has been waiting.
+func (s *syncTimes) latency(now, waiting time.Duration) time.Duration {
+	if waiting == 0 && now-s.ended > syncMemory {
+		return 0
+	}
+	return max(waiting, min(s.last, s.before))
+}

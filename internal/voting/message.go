@@ -104,18 +104,30 @@ type Probe struct {
 	Applied  Position
 	Released Position
 	Reach    Reach
+	Demand   Demand
 }
 
 // Reach is how well a site is placed to lead.
 type Reach struct {
-	Hears  HostSet       // those that have answered it lately, and itself
-	Steady HostSet       // those of them that have done so for a good while
-	Whole  bool          // its copy has no hole
-	Wait   time.Duration // of a write, as a mean over the entry points, if it led
+	Hears    HostSet // those that have answered it lately, and itself
+	Gateways HostSet // see Measurements
+	Whole    bool    // its copy has no hole
+	Links    []Link  // to each of those
+}
+
+// Link is a site's measurement of its link to another place.
+type Link struct {
+	To        Host
+	RoundTrip time.Duration // the least of the last few seconds
+	Loss      uint8         // percent of probes whose answer was lost or late
+	Capacity  Capacity
 }
 
 // ProbeReply returns a probe's time.
-type ProbeReply struct{ Sent Time }
+type ProbeReply struct {
+	Sent Time
+	Disk time.Duration // how long the sender's syncs take
+}
 
 // Append is Raft's MsgApp, for the disk Seat.
 type Append struct {

@@ -39,12 +39,10 @@ type Node struct {
 	writes      []Write
 	diskStalled time.Duration // when it was last seen so
 
-	listed            roll
-	links             [MaxHost + 1]*link
-	nextProbe         Time
-	aged              time.Duration // up to when the links' arrears are counted
-	choked, chokedTil time.Duration // see chokeMemory
-	stirred           time.Duration // when a link, the membership or the leader last changed
+	listed    roll
+	links     [MaxHost + 1]*link
+	nextProbe Time
+	aged      time.Duration // up to when the links' arrears are counted
 
 	leader        Host // the last one known, which may be gone
 	leaderHeard   time.Duration
@@ -91,8 +89,9 @@ func (n *Node) Tick(now Time) {
 	n.ticked = now
 	n.noteDisk()
 	n.ageArrears()
-	n.noteLeader()
-	n.tickLinks()
+	if n.now >= n.nextProbe {
+		n.probe()
+	}
 	if n.lead != nil {
 		n.tickLeader()
 	} else {
@@ -112,7 +111,7 @@ func (n *Node) Receive(now Time, m Message) {
 	case *Probe:
 		n.onProbe(m.From.Host(), body)
 	case *ProbeReply:
-		n.heard(m.From.Host(), body.Sent)
+		n.onProbeReply(m.From.Host(), body)
 	case *Heartbeat:
 		n.onHeartbeat(m.From, body)
 	case *HeartbeatReply:
@@ -136,6 +135,7 @@ func (n *Node) Receive(now Time, m Message) {
 // Synced reports that every write up to seq is on disk, and shows in the Log.
 func (n *Node) Synced(now Time, seq uint64) {
 	n.advance(now)
+	n.syncs.add(n.diskWait(), n.awake)
 	for len(n.pending) > 0 && n.pending[0].seq <= seq {
 		n.finishWrite()
 	}

@@ -79,7 +79,7 @@ func (n *Node) mark() {
 	marker := n.released.Index
 	ahead := cmp.Or(l.proposal, &n.members)
 	// Without a quorum it would lead nowhere, and only keep other sites from winning.
-	urgent := n.needsPanel() && ahead.quorum(n.able()&n.hears())
+	urgent := n.needsPanel() && ahead.quorum(n.able()&n.hears()) && (ahead.Joint() || ahead.Voters.Sites.Len() == 1 || n.applied.Index < l.changeAt || !n.awaitsRival())
 	if urgent {
 		survivors := n.last.Index
 		for h := range (l.verdict.fit & ahead.votingSites()).All() {

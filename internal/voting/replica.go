@@ -304,7 +304,7 @@ func (n *Node) applyMembership(e *pb.Entry) {
 }
 
 func (n *Node) setMembers(members Membership) {
-	n.members, n.stirred = members, n.awake
+	n.members = members
 	n.election.round = nil // its votes were counted against the old membership
 	if n.lead != nil {
 		n.lead.firstLease = n.now // likewise

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"strings"
+	"time"
 )
 
 // plan is a change of membership in the making.
@@ -25,14 +26,16 @@ func (p *plan) because(format string, args ...any) {
 func (n *Node) reseat() {
 	m := &n.members
 	p := &plan{voters: m.Voters, sites: m.Sites, drained: m.Drained, retired: m.Retired}
+	newcomers := n.newcomers()
 	n.planDrains(p)
 	n.planRetirement(p)
 	n.planShrink(p)
 	n.planInsufficient(p)
+	n.planAdvised(p)
 	if n.planDepartures(p); p.voters.Sites == m.Voters.Sites {
-		n.planGrowth(p)
+		n.planGrowth(p, newcomers)
 	}
-	n.planPanel(p)
+	n.planPanel(p, newcomers)
 	n.planEnrolment(p)
 	if len(p.reasons) == 0 {
 		return
@@ -81,17 +84,58 @@ func (n *Node) planShrink(p *plan) {
 	}
 }
 
-// planGrowth takes back one site, once the one before knows that it votes.
-func (n *Node) planGrowth(p *plan) {
-	if n.unannounced() != 0 {
-		return
+// congestedPatience is how long writes must have been refused for each copy that is given up to admit them.
+const congestedPatience = 1500 * time.Millisecond
+
+// planAdvised drops the voters that the policy has long done better without, provided that those
+// who stay are current, and one has a whole copy.
+func (n *Node) planAdvised(p *plan) {
+	l, patience := n.lead, n.cfg.Timing.Probation
+	unwanted := p.voters.Sites.where(func(h Host) bool { return l.counsel.unwanted[h].so })
+	if n.Congested() {
+		patience = congestedPatience * time.Duration(unwanted.Len())
 	}
-	for h := range (p.sites &^ p.voters.Sites &^ p.drained).All() {
-		if n.earnedSeat(h) && n.lag(h) <= n.cfg.Timing.Lately {
-			p.voters.Sites = p.voters.Sites.with(h)
-			p.because("took back %s: caught up, and healthy for %s", n.cfg.name(h), seconds(n.awake-n.lead.peers[h].ailed))
-			return
+	unwanted = unwanted.where(func(h Host) bool { return l.counsel.unwanted[h].lasted(patience, n.awake) })
+	if rest := p.voters.Sites &^ unwanted; unwanted != 0 && mostOf(rest, rest.where(n.keepsUp)) && n.carriers(rest) != 0 {
+		p.voters.Sites = rest
+		for h := range unwanted.All() {
+			p.because("dropped %s: %s", n.cfg.name(h), l.counsel.Without[h])
 		}
+	}
+}
+
+// eligible is the hosts that have a seat, the witnesses that are on probation for one, and one such site.
+// Sites are taken back one at a time, each once the one before knows that it votes.
+func (n *Node) eligible() HostSet {
+	m, t := &n.members, n.cfg.Timing
+	healthy := (n.others() &^ (m.Drained | m.Retired)).where(func(h Host) bool { return n.awake-n.lead.peers[h].ailed > t.Lately })
+	hosts := m.Voters.Sites | m.Voters.Panel | healthy&n.cfg.Witnesses
+	learners := (healthy & m.Sites &^ m.Voters.Sites).where(func(h Host) bool { return n.lag(h) <= t.Lately })
+	if next := cmp.Or(learners.where(n.earnedSeat), learners); next != 0 && n.unannounced() == 0 {
+		return hosts.with(next.first())
+	}
+	return hosts
+}
+
+// newcomers is the eligible hosts without a seat that have earned one, and that the policy wants. The others start their probation
+// again. Nobody comes in while somebody is on the way out, since the policy judged the seats without that one.
+func (n *Node) newcomers() HostSet {
+	l, m := n.lead, &n.members
+	fresh := l.counsel.eligible & n.others() &^ (m.Voters.Sites | m.Voters.Panel)
+	unwanted := l.counsel.eligible.where(func(h Host) bool { return l.counsel.unwanted[h].so })
+	for h := range (fresh & unwanted).All() {
+		l.peers[h].ailed, l.declined = n.awake, l.declined.with(h)
+	}
+	if unwanted&^fresh != 0 {
+		return 0
+	}
+	return (fresh &^ unwanted).where(n.earnedSeat)
+}
+
+func (n *Node) planGrowth(p *plan, newcomers HostSet) {
+	for h := range (newcomers & p.sites &^ p.drained).All() {
+		p.voters.Sites = p.voters.Sites.with(h)
+		p.because("took back %s: caught up, and healthy for %s", n.cfg.name(h), seconds(n.awake-n.lead.peers[h].ailed))
 	}
 }
 
@@ -104,15 +148,17 @@ func (n *Node) earnedSeat(h Host) bool {
 }
 
 // planPanel has the panel follow the witnesses, and the top-ranked site.
-func (n *Node) planPanel(p *plan) {
+func (n *Node) planPanel(p *plan, newcomers HostSet) {
 	l, before := n.lead, p.voters.Panel
-	staying := before & n.cfg.Witnesses & l.verdict.fit &^ p.retired
-	p.voters.Panel = panelFor(p.voters.Sites, staying|(n.cfg.Witnesses&^before&^p.retired).where(n.earnedSeat))
+	staying := (before & n.cfg.Witnesses & l.verdict.fit &^ p.retired).where(func(h Host) bool {
+		return !l.counsel.unwanted[h].lasted(n.cfg.Timing.Probation, n.awake)
+	})
+	p.voters.Panel = panelFor(p.voters.Sites, staying|newcomers&n.cfg.Witnesses&^p.retired)
 	if p.voters.Panel == before {
 		return
 	}
 	for h := range (before & n.cfg.Witnesses &^ staying).All() {
-		p.because("unseated %s: %s", n.cfg.name(h), cmp.Or(l.peers[h].problem, "it is retired"))
+		p.because("unseated %s: %s", n.cfg.name(h), cmp.Or(l.peers[h].problem, l.counsel.Without[h], "it is retired"))
 	}
 	for h := range (p.voters.Panel & n.cfg.Witnesses &^ before).All() {
 		p.disks = append(p.disks, l.peers[h].id)

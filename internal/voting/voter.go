@@ -62,6 +62,8 @@ type voter struct {
 
 	votedRound uint64 // the last in which it granted a vote
 
+	syncs syncTimes
+
 	messages []Message
 	events   []Event
 }

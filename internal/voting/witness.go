@@ -11,12 +11,17 @@ type Witness struct {
 	state   WitnessState // what it acts on
 	synced  WitnessState // what it may claim
 	seq     uint64
-	pending []WitnessWrite
+	pending []pendingState
 	writes  []WitnessWrite
 
 	vote      heldVote
 	leader    Host
 	heartbeat *Heartbeat // the newest, to answer again when a marker is synced
+}
+
+type pendingState struct {
+	WitnessWrite
+	started Time
 }
 
 // WitnessOutput is the work that a witness's inputs have caused.
@@ -50,7 +55,7 @@ func (w *Witness) Receive(now Time, m Message) {
 	}
 	switch body := m.Body.(type) {
 	case *Probe:
-		w.send(m.From.Host(), &ProbeReply{Sent: body.Sent})
+		w.send(m.From.Host(), &ProbeReply{Sent: body.Sent, Disk: w.syncs.latency(now, w.diskWait())})
 	case *Heartbeat:
 		w.onHeartbeat(m.From.Host(), body)
 	case *VoteRequest:
@@ -62,6 +67,7 @@ func (w *Witness) Receive(now Time, m Message) {
 func (w *Witness) Synced(now Time, seq uint64) {
 	w.now = now
 	before := w.synced.Marker
+	w.syncs.add(w.diskWait(), now)
 	for len(w.pending) > 0 && w.pending[0].Seq <= seq {
 		w.synced, w.pending = w.pending[0].State, w.pending[1:]
 	}
@@ -70,6 +76,14 @@ func (w *Witness) Synced(now Time, seq uint64) {
 	if w.synced.Marker != before {
 		w.answer(w.leader, w.heartbeat)
 	}
+}
+
+// diskWait is how long the oldest unsynced write has been waiting.
+func (w *Witness) diskWait() Time {
+	if len(w.pending) == 0 {
+		return 0
+	}
+	return w.now - w.pending[0].started
 }
 
 // Output returns the work caused since the last call.
@@ -140,6 +154,6 @@ func (w *Witness) save(next WitnessState) bool {
 	if len(w.pending) == maxPendingWitnessWrites {
 		w.pending = w.pending[:len(w.pending)-1]
 	}
-	w.pending, w.writes = append(w.pending, write), append(w.writes, write)
+	w.pending, w.writes = append(w.pending, pendingState{write, w.now}), append(w.writes, write)
 	return true
 }

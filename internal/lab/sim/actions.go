@@ -68,6 +68,7 @@ var hostRules = []prose.Rule[action]{
 	}},
 	{Form: "the disks? of {hosts} recovers?", Means: toEach((*host).mendDisk)},
 
+	{Form: "the gateways? of {hosts} dies?", Means: func(t *telling) { t.killGateways(t.who()) }},
 	{Form: "{hosts} loses? a store", Means: toEach((*host).killStore)},
 	{Form: "the stores of {hosts} stall", Means: toEach((*host).stallStores)},
 	{Form: "the stores of {hosts} are cold", Means: toEach((*host).chillStores)},
@@ -97,17 +98,8 @@ var networkRules = []prose.Rule[action]{
 	{Form: "the links? from {hosts} to {hosts} (carries|carry) {fraction} Mbit/s", Means: func(t *telling) {
 		t.throttle(t.who(), t.who(), t.fraction()*1e6)
 	}},
-	{Form: "batches take {time} to reach {hosts}", Means: func(t *telling) {
-		delay := t.time()
-		t.each(t.who(), func(h *host) { h.transit.Inbound = delay })
-	}},
-	{Form: "ballast takes {time} to leave {hosts}", Means: func(t *telling) {
-		delay := t.time()
-		t.each(t.who(), func(h *host) { h.transit.Outbound = delay })
-	}},
-	{Form: "gateways wait {time} for {hosts}", Means: func(t *telling) {
-		wait := t.time()
-		t.each(t.who(), func(h *host) { h.transit.Wait = wait })
+	{Form: "the links? from {hosts} to {hosts} loses? {fraction}% of messages", Means: func(t *telling) {
+		t.spoil(t.who(), t.who(), t.fraction()/100)
 	}},
 	{Form: "round trips from {hosts} to {hosts} take {time}", Means: func(t *telling) { t.delay(t.who(), t.who(), t.time()) }},
 	{Form: "messages between {hosts} and {hosts} queue for up to {time}", Means: func(t *telling) {
@@ -146,6 +138,8 @@ func (t *telling) makeLeader(to voting.HostSet) {
 func (t *telling) flood(writes, perSecond int) {
 	const every = 10 * time.Millisecond
 	burst := max(1, perSecond/int(time.Second/every))
+	t.clients.flooding = perSecond
+	defer func() { t.clients.flooding = 0 }()
 	for lastTaken := t.now; writes > 0; t.run(every) {
 		t.each(t.leader(), func(h *host) {
 			h.input(func() {

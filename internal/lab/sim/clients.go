@@ -11,6 +11,8 @@ const (
 	// usualPace is the mean time between one entry point's requests.
 	usualPace    = 200 * time.Millisecond
 	requestBytes = 64
+	// gatewayQueue is the backlog on its link beyond which a gateway refuses writes.
+	gatewayQueue = 250 * time.Millisecond
 )
 
 // clients write and read in turn at each entry point, without waiting for
@@ -18,12 +20,14 @@ const (
 // that believes it leads, so a deposed leader gets every chance to do harm; and
 // the pauses they see leave out the time a gateway needs to find a new leader.
 type clients struct {
-	w          *world
-	history    history
-	pace       time.Duration
-	idle       bool
-	writeBytes int
-	readers    [hostSlots]reader
+	w            *world
+	history      history
+	pace         time.Duration
+	idle         bool
+	writeBytes   int
+	flooding     int // writes a second that the leader is given besides
+	deadGateways voting.HostSet
+	readers      [hostSlots]reader
 
 	// newestCall is when the most recently sent of the acknowledged writes was sent.
 	newestCall time.Duration
@@ -34,7 +38,7 @@ type clients struct {
 
 func (c *clients) run(entry voting.Host, write bool) {
 	c.w.after(c.pace/2+upTo(c.w.dice, c.pace), func() {
-		if !c.idle {
+		if !c.idle && c.gateways().Has(entry) {
 			c.w.each(c.w.pick(c.w.elected()), func(h *host) { c.call(entry, h, write) })
 		}
 		c.run(entry, !write)
@@ -47,7 +51,13 @@ func (c *clients) call(entry voting.Host, to *host, write bool) {
 		c.confirm(op)
 	}
 	served := false // the real gateway's streams see to it that a duplicate does nothing
-	c.w.net.send(entry, to.id, controlLane, requestBytes, func() {
+	via, bytes := controlLane, requestBytes
+	if l := &c.w.net.links[entry][to.id]; write && l.bitsPerSecond != 0 {
+		if via, bytes = bulkLane, bytes+c.writeBytes; l.drained[via] > c.w.now+gatewayQueue {
+			return
+		}
+	}
+	c.w.net.send(entry, to.id, via, bytes, func() {
 		to.input(func() {
 			if !served {
 				served = true

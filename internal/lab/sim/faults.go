@@ -186,6 +186,11 @@ func (w *world) delay(a, b voting.HostSet, roundTrip time.Duration) {
 	w.shape(a, b, func(l *link) { l.delay = roundTrip / 2 })
 }
 
+func (w *world) spoil(a, b voting.HostSet, loss float64) {
+	w.tracef("links between %s and %s lose %g of their messages", names(a), names(b), loss)
+	w.shape(a, b, func(l *link) { l.loss = loss })
+}
+
 func (w *world) healNetwork() {
 	w.tracef("the network heals")
 	w.heals++
@@ -198,7 +203,7 @@ func (w *world) healEverything() {
 	w.healNetwork()
 	w.each(allHosts, (*host).learnLayout)
 	w.each(allHosts, (*host).mend)
-	w.clients.idle = false
+	w.clients.idle, w.clients.deadGateways = false, 0
 }
 
 // handOver does what an operator might: it asks a leader to make way.

@@ -20,8 +20,6 @@ type process interface {
 
 // A host is one machine. Its clock and disk outlast its processes.
 type host struct {
-	transit voting.Transit // as a story says; there are no gateways here to measure it
-
 	w       *world
 	id      voting.Host
 	clock   clock

@@ -38,6 +38,7 @@ type link struct {
 	delay         time.Duration
 	queueing      time.Duration // the most that a message waits besides
 	bitsPerSecond float64       // 0 is unlimited
+	loss          float64
 	cut           bool
 	// holds makes a cut behave as TCP does: what was sent arrives on healing.
 	holds bool
@@ -63,7 +64,7 @@ func (n *network) send(from, to voting.Host, via lane, bytes int, deliver func()
 		return
 	}
 	queued, ok := l.enqueue(n.agenda.now, via, bytes)
-	if !ok || n.happens(n.weather.loss) {
+	if !ok || n.happens(n.weather.loss) || n.happens(l.loss) {
 		return
 	}
 	arrive := func() {

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"testing"
 
+	"holdout/internal/placement"
 	"holdout/internal/voting"
 )
 
@@ -33,7 +34,7 @@ func (w *world) tryOutlook(cuts bool) {
 		return
 	}
 	covers := func(sites voting.HostSet) bool { return sites&^w.holed() != 0 }
-	downfall := w.hosts[listed(w.serving())[0]].site.node.Outlook().Downfall(covers)
+	downfall := placement.Downfall(w.hosts[listed(w.serving())[0]].site.node.Survey(), covers)
 	w.tracef("the downfall is %v", downfall)
 	exact := !cuts && w.oneIn(2)
 	for i, victim := range downfall {

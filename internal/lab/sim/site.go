@@ -17,6 +17,7 @@ type site struct {
 	seating  seating // as last applied
 	waiting  []proposal
 	stopping bool
+	offered  []voting.Demand          // the latest samples
 	checked  voting.Index             // the judge has compared its log with the others up to here
 	heard    [hostSlots]time.Duration // when each host's latest message arrived, in true time
 }
@@ -32,6 +33,7 @@ func (h *host) startSite() {
 	s := &site{host: h, node: node, seating: seatingOf(h.disk.state.Members)}
 	h.site, h.process = s, node
 	h.stores.applied, h.stores.rebuiltAt = h.disk.stored, 0
+	s.measure(voting.Measurements{})
 	var tick func()
 	tick = func() {
 		if h.site != s {
@@ -47,7 +49,6 @@ func (h *host) startSite() {
 
 func (s *site) tick() {
 	s.node.SetCopy(s.advanceStores())
-	s.node.SetTransit(s.transit)
 	s.trim()
 	s.node.Tick(s.now())
 	s.output()
@@ -124,7 +125,7 @@ func (s *site) serve(op *operation) {
 }
 
 func (s *site) propose(data []byte) (voting.Position, bool) {
-	if s.node.Admit(s.now()) != nil || s.node.FullLogs() != 0 {
+	if s.node.Admit(s.now()) != nil || s.node.FullLogs() != 0 || s.node.Congested() {
 		return voting.Position{}, false
 	}
 	position, err := s.node.Propose(s.now(), s.leads, data)

@@ -11,6 +11,7 @@ import (
 	"holdout/internal/lognode"
 	"holdout/internal/lognode/planner"
 	"holdout/internal/lognode/scrub"
+	"holdout/internal/placement"
 	"holdout/internal/store"
 	"holdout/internal/voting"
 	"holdout/internal/wire"
@@ -21,12 +22,12 @@ func healthy(c *cluster.Cluster) answers {
 	a := newAnswers()
 	hosts := voting.Hosts(c.HostOf("a"), c.HostOf("b"), c.HostOf("c"))
 	outlook := lognode.Outlook{
-		Voting: voting.Outlook{Voters: voting.Half{Sites: hosts}, Sites: hosts, Witnesses: voting.Hosts(c.HostOf("x")), Hears: map[voting.Host]voting.HostSet{}},
+		Voting: placement.Sound(hosts, voting.Hosts(c.HostOf("x"))),
 		Copies: map[voting.Host]cluster.PartitionSet{},
 	}
 	whole := lognode.SiteStatus{InTouch: true, Whole: true}
 	for _, site := range everybody {
-		outlook.Voting.Hears[c.HostOf(site)], outlook.Copies[c.HostOf(site)] = hosts|outlook.Voting.Witnesses, cluster.AllPartitions()
+		outlook.Copies[c.HostOf(site)] = cluster.AllPartitions()
 		a.add(cluster.LogAt(site), &lognode.Status{
 			Site: site, Voters: everybody, Panel: []string{"x"}, Writable: site == "a", Downfall: everybody, Outlook: outlook,
 			Voting:     voting.Status{Term: 2, Leading: site == "a"},

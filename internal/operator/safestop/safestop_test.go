@@ -11,6 +11,7 @@ import (
 	"holdout/internal/gateway"
 	"holdout/internal/lognode"
 	"holdout/internal/operation"
+	"holdout/internal/placement"
 	"holdout/internal/store"
 	"holdout/internal/voting"
 	"holdout/internal/witness"
@@ -34,14 +35,13 @@ func settled(voters int) (scene, *lognode.Status) {
 	}
 	lead := s.said[s.leader].(*lognode.Status)
 	lead.Writable, lead.Voters, lead.Panel = true, c.Places()[:voters], c.Places()[3:]
-	o := voting.Outlook{Witnesses: c.Voting().Witnesses, Hears: map[voting.Host]voting.HostSet{}}
+	var sites voting.HostSet
 	lead.Outlook.Copies = map[voting.Host]cluster.PartitionSet{}
 	for _, site := range c.Sites[:voters] {
-		o.Sites |= voting.Hosts(site.Host)
-		o.Hears[site.Host], lead.Outlook.Copies[site.Host] = c.Voting().Sites|o.Witnesses, cluster.AllPartitions()
+		sites |= voting.Hosts(site.Host)
+		lead.Outlook.Copies[site.Host] = cluster.AllPartitions()
 	}
-	o.Voters.Sites = o.Sites
-	lead.Outlook.Voting = o
+	lead.Outlook.Voting = placement.Sound(sites, c.Voting().Witnesses)
 	return s, lead
 }
 

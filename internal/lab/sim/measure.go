@@ -1,0 +1,66 @@
+package sim
+
+import (
+	"time"
+
+	"holdout/internal/voting"
+)
+
+// measureEvery is how often a site looks at its links. What it sees reaches the core
+// one period later, since no real measurement is instant.
+const measureEvery = 250 * time.Millisecond
+
+// demandSamples make up the last second.
+const demandSamples = int(time.Second / measureEvery)
+
+// measure keeps telling a site's core what its process would find out about the fake network.
+func (s *site) measure(seen voting.Measurements) {
+	if s.host.site != s {
+		return
+	}
+	if !s.paused {
+		s.node.SetMeasurements(seen)
+	}
+	next := voting.Measurements{Gateways: where(s.w.clients.gateways(), func(entry voting.Host) bool { return s.w.net.joins(s.id, entry) })}
+	for h := range allHosts.All() {
+		out, in := s.w.net.links[s.id][h].bitsPerSecond, s.w.net.links[h][s.id].bitsPerSecond
+		if out+in == 0 {
+			continue
+		}
+		if next.Capacity == nil {
+			next.Capacity = map[voting.Host]voting.Capacity{}
+		}
+		next.Capacity[h] = voting.Capacity{Out: uint64(out / 8), In: uint64(in / 8)}
+	}
+	s.offered = append(s.offered[max(0, len(s.offered)+1-demandSamples):], s.w.clients.demand())
+	if samples := uint64(len(s.offered)); s.leads != 0 {
+		for _, d := range s.offered {
+			next.Demand.Log += d.Log/samples + 1
+			next.Demand.Requests += d.Requests / samples
+			next.Demand.Replies += d.Replies / samples
+		}
+	}
+	s.w.after(measureEvery, func() { s.measure(next) })
+}
+
+// gateways is the entry points whose gateway runs.
+func (c *clients) gateways() voting.HostSet { return allWitnesses &^ c.deadGateways }
+
+// demand is what the clients offer on average. Every other request is a write.
+func (c *clients) demand() voting.Demand {
+	writes := float64(time.Second) / float64(2*c.pace)
+	if c.idle {
+		writes = 0
+	}
+	each := func(bytes int) uint64 { return uint64(writes * float64(bytes)) }
+	return voting.Demand{
+		Log:      each(c.gateways().Len()*len(payload(0, c.writeBytes))) + uint64(c.flooding*len(filler)),
+		Requests: each(2*requestBytes + c.writeBytes),
+		Replies:  each(2 * requestBytes),
+	}
+}
+
+func (w *world) killGateways(entries voting.HostSet) {
+	w.tracef("the gateways of %s die", names(entries))
+	w.clients.deadGateways |= entries
+}

@@ -1,0 +1,60 @@
+package placement
+
+import (
+	"slices"
+	"testing"
+
+	"holdout/internal/voting"
+)
+
+// sound numbers the sites from 1, and the witnesses after them.
+func sound(sites, witnesses int) voting.Survey {
+	return Sound(1<<(sites+1)-2, (1<<witnesses-1)<<(sites+1))
+}
+
+func cut(s voting.Survey, a, b host) {
+	for from, to := range map[host]host{a: b, b: a} {
+		if reach, isSite := s.Reach[from]; isSite {
+			reach.Hears, reach.Gateways = reach.Hears&^one(to), reach.Gateways&^one(to)
+			reach.Links = slices.DeleteFunc(reach.Links, func(l voting.Link) bool { return l.To == to })
+			s.Reach[from] = reach
+		}
+	}
+}
+
+// The simulator tries the answers out on five sites. This is about the search's size, and its corners.
+func TestDownfall(t *testing.T) {
+	anyCopy := func(sites hosts) bool { return sites != 0 }
+	halves := func(sites hosts) bool { return sites.Has(1) || sites.Has(2) && sites.Has(3) }
+	dying, holed := sound(3, 3), sound(3, 3)
+	dying.Fit, holed.Holed = dying.Fit&^one(3), voting.Hosts(2, 3)
+	// Site 3 reaches every witness, and no gateway.
+	stranded := sound(5, 3)
+	stranded.Reach[3] = voting.Reach{Hears: stranded.Fit, Links: stranded.Reach[3].Links}
+	// If 2 is voted out before 3, and then 1 is lost, 3 and 4 are left, which cannot hear each other.
+	uneven := sound(4, 2)
+	uneven.Holed = voting.Hosts(2, 3)
+	cut(uneven, 3, 4)
+	riddled := sound(20, 3)
+	riddled.Holed = riddled.Sites &^ voting.Hosts(1, 2)
+	for name, test := range map[string]struct {
+		voting.Survey
+		covers func(hosts) bool
+		losses int
+	}{
+		"forty sites":                        {sound(40, 3), anyCopy, 40},
+		"forty, with no witness":             {sound(40, 0), anyCopy, 39},
+		"one witness is enough":              {sound(2, 1), anyCopy, 2},
+		"two of three, before the shrink":    {dying, anyCopy, 1},
+		"two of three, after a planned stop": {Without(sound(3, 3), 3), anyCopy, 2},
+		"two holes in different partitions":  {holed, halves, 2},
+		"one that no gateway reaches":        {stranded, anyCopy, 4},
+		"holes that are voted out in turn":   {uneven, anyCopy, 1},
+		"too many holes to search":           {riddled, anyCopy, 1},
+		"no leader":                          {voting.Survey{}, anyCopy, 0},
+	} {
+		if downfall := Downfall(test.Survey, test.covers); len(downfall) != test.losses {
+			t.Errorf("%s: the downfall is %v, not of %d", name, downfall, test.losses)
+		}
+	}
+}

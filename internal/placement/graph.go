@@ -1,0 +1,133 @@
+package placement
+
+import (
+	"fmt"
+	"time"
+
+	"holdout/internal/voting"
+)
+
+type (
+	host  = voting.Host
+	hosts = voting.HostSet
+)
+
+const (
+	// slowest is the longest round trip or sync that an election or a lease can count on.
+	slowest = 500 * time.Millisecond
+	// lossiest is the highest percentage of probes that a link may lose, and be counted on.
+	lossiest = 33
+	// headroom is how much more than the log a link must carry for a site to get a seat, as against keeping one.
+	headroom = 1.25
+)
+
+// graph is a survey, reduced to which links and disks are good enough for what.
+type graph struct {
+	*voting.Survey
+	quick  hosts                     // whose disks sync in time
+	joined [voting.MaxHost + 1]hosts // by site: whom it can exchange votes and heartbeats with, and itself
+	feeds  [voting.MaxHost + 1]hosts // by site: those of them to which its link also carries the log
+	served [voting.MaxHost + 1]int   // by site: 2 for each entry point that it could serve in full, and 1 for each in part
+	// entries is the entry points with a gateway that some site hears.
+	entries hosts
+	fatal   map[voting.Half]hosts // remembers fatalLosses
+}
+
+func newGraph(s *voting.Survey) *graph {
+	g := &graph{Survey: s, quick: ^hosts(0), fatal: map[voting.Half]hosts{}}
+	for h, latency := range s.Disks {
+		if latency > slowest {
+			g.quick &^= one(h)
+		}
+	}
+	for site, reach := range s.Reach {
+		g.entries |= reach.Gateways
+		g.joined[site], g.feeds[site] = one(site), one(site)
+		for _, l := range reach.Links {
+			l, answers := g.bothEnds(site, l), reach.Hears.Has(l.To)
+			timely := l.RoundTrip <= slowest && l.Loss <= lossiest
+			if answers && timely {
+				g.joined[site] |= one(l.To)
+				if carries(l.Capacity.Out, g.logFor(l.To)) {
+					g.feeds[site] |= one(l.To)
+				}
+			}
+			if reach.Gateways.Has(l.To) {
+				g.served[site]++
+				if (timely || !answers) && carries(l.Capacity.In, s.Demand.Requests) && carries(l.Capacity.Out, s.Demand.Replies) {
+					g.served[site]++
+				}
+			}
+		}
+	}
+	return g
+}
+
+// logFor is what a link must carry to feed a host.
+func (g *graph) logFor(h host) uint64 {
+	if g.Sites.Has(h) && !g.Voters.Sites.Has(h) {
+		return uint64(headroom * float64(g.Demand.Log))
+	}
+	return g.Demand.Log
+}
+
+// bothEnds gives a link the lower of the capacities that its two ends have seen.
+func (g *graph) bothEnds(site host, l voting.Link) voting.Link {
+	if in := g.link(l.To, site).Capacity.In; in != 0 && carries(l.Capacity.Out, in) {
+		l.Capacity.Out = in
+	}
+	return l
+}
+
+// link is what a site says of its link to a host.
+func (g *graph) link(site, to host) voting.Link {
+	for _, l := range g.Reach[site].Links {
+		if l.To == to {
+			return l
+		}
+	}
+	return voting.Link{To: to}
+}
+
+func carries(capacity, demand uint64) bool { return capacity == 0 || capacity >= demand }
+
+// usable is the hosts that could have a seat under a leader. A witness is not sent the log.
+func (g *graph) usable(leader host) hosts {
+	return (g.feeds[leader]&g.Sites | g.joined[leader]&^g.Sites) & g.quick
+}
+
+// stranded reports that no client could reach a site if it led.
+func (g *graph) stranded(site host) bool { return g.entries != 0 && g.served[site] == 0 }
+
+// flaw says why a host is not usable under a leader.
+func (g *graph) flaw(leader, h host) string {
+	l := g.bothEnds(leader, g.link(leader, h))
+	switch from := g.name(leader); {
+	case !g.quick.Has(h):
+		return fmt.Sprintf("its disk takes %.1f s to sync", g.Disks[h].Seconds())
+	case !g.Reach[leader].Hears.Has(h):
+		return "it is out of touch with " + from
+	case l.RoundTrip > slowest:
+		return fmt.Sprintf("round trips from %s take %d ms", from, l.RoundTrip.Milliseconds())
+	case l.Loss > lossiest:
+		return fmt.Sprintf("%d%% of probes from %s are lost or late", l.Loss, from)
+	}
+	return fmt.Sprintf("its link from %s carries %.3g Mbit/s, and the log takes %.3g", g.name(leader), mbits(l.Capacity.Out), mbits(g.Demand.Log))
+}
+
+func mbits(bytes uint64) float64 { return float64(bytes) * 8 / 1e6 }
+
+func (g *graph) name(h host) string { return g.names(one(h)) }
+
+func (g *graph) names(set hosts) string { return (&voting.Config{Names: g.Names}).Named(set) }
+
+func one(h host) hosts { return voting.Hosts(h) }
+
+func where(set hosts, keep func(host) bool) (kept hosts) {
+	for h := range set.All() {
+		if keep(h) {
+			kept |= one(h)
+		}
+	}
+	return kept
+}

@@ -1,0 +1,160 @@
+package voting
+
+import "time"
+
+// A Policy says which site should lead, and which hosts should have seats. It must be a pure function.
+//
+// The core takes its answer as advice. It gives a seat only to a host that has earned one, hands the lead only
+// to a current voter, and makes every change by joint consensus. So a bad policy can cost time, and nothing else.
+type Policy func(*Survey) Advice
+
+// A Survey is all that one site knows of the cluster's condition.
+type Survey struct {
+	Leader           Host // zero before an election
+	Voters, Outgoing Half
+	Sites            HostSet // the other hosts are witnesses
+
+	Fit        HostSet // in touch with the leader, and keeping up
+	Eligible   HostSet // those that have a seat, and those that are healthy and may earn one
+	Contenders HostSet // the voters that may be given the lead
+	Holed      HostSet // sites whose stores are missing or behind
+	Cold       HostSet // sites whose stores are filling their caches
+	Suspects   HostSet
+
+	Reach  map[Host]Reach         // each site's latest word on its links
+	Disks  map[Host]time.Duration // how long each host's syncs take
+	Demand Demand
+	Noise  time.Duration   // how much queues add to round trips; a smaller difference means nothing
+	Names  map[Host]string `json:"-"`
+}
+
+// Advice is a policy's answer.
+type Advice struct {
+	Ranking []Host          // the contenders, best first
+	Rivals  []Rival         // those of them that are clearly better than the leader, best first
+	Without map[Host]string // the eligible hosts that should have no seat under this leader, and why
+}
+
+// A Rival is a site that should lead instead.
+type Rival struct {
+	Host   Host
+	Reason string
+	Urgent bool // requests go unserved, or seats would be lost, until it does
+}
+
+// Seat is the voting set that these sites and outside witnesses make.
+func Seat(sites, witnesses HostSet) Half {
+	if sites == 0 {
+		return Half{}
+	}
+	half := Half{Sites: sites, Panel: panelFor(sites, witnesses)}
+	if PanelVotes(sites.Len()) {
+		half.PanelID = panelBit
+	}
+	return half
+}
+
+// Elects reports whether the votes of yes are enough in this half.
+func (h Half) Elects(yes, suspects HostSet) bool { return h.trusts(yes, suspects) }
+
+// Survey is the zero value unless this site leads. It shares nothing that the core will modify.
+func (n *Node) Survey() Survey {
+	l, m := n.lead, &n.members
+	if l == nil {
+		return Survey{}
+	}
+	s := n.survey(n.hears())
+	s.Leader, s.Fit, s.Eligible, s.Contenders = n.cfg.Host, s.Fit&l.verdict.fit, n.eligible(), m.Voters.Sites.where(n.mayLead)
+	s.Suspects = s.Fit.where(func(h Host) bool { return l.peers[h].suspect })
+	s.Cold = n.cfg.Sites.where(func(h Host) bool { return l.peers[h].copy.Cold })
+	s.Holed = n.cfg.Sites.where(func(h Host) bool {
+		holeFor := n.awake - l.peers[h].whole
+		return holeFor > n.cfg.Timing.Stall || l.verdict.holed.Has(h) && (h != n.cfg.Host || holeFor > n.cfg.Timing.Lately)
+	})
+	return s
+}
+
+// survey is the part that any site knows, of the given hosts.
+func (n *Node) survey(fit HostSet) Survey {
+	m := &n.members
+	s := Survey{
+		Voters: m.Voters, Outgoing: m.Outgoing, Sites: n.cfg.Sites | m.Sites, Fit: fit, Eligible: m.Voters.Sites | m.Voters.Panel,
+		Reach: map[Host]Reach{n.cfg.Host: n.reach()}, Disks: map[Host]time.Duration{n.cfg.Host: n.syncs.latency(n.awake, n.diskWait())},
+		Demand: n.measured.Demand, Noise: n.noise(), Names: n.cfg.Names,
+	}
+	for h := range n.others().All() {
+		s.Disks[h] = n.links[h].disk
+		if gossip := n.gossip(h); gossip != nil {
+			s.Reach[h] = gossip.Reach
+		}
+	}
+	return s
+}
+
+// ranking is the voters in the order in which they should stand for election.
+func (n *Node) ranking() []Host {
+	s := n.survey(n.reach().Hears)
+	s.Contenders = s.Voters.Sites &^ (n.members.Drained | n.members.Retired)
+	s.Holed = s.Contenders.where(func(h Host) bool { return !s.Reach[h].Whole })
+	if n.leaderOverdue() {
+		s.Eligible, s.Contenders = s.Eligible.without(n.leader), s.Contenders.without(n.leader)
+	}
+	return n.advise(&s).Ranking
+}
+
+func (n *Node) advise(s *Survey) Advice {
+	if n.cfg.Policy == nil {
+		return Advice{}
+	}
+	return n.cfg.Policy(s)
+}
+
+// counsel is the leader's latest advice, and since when each part of it has stood.
+type counsel struct {
+	Advice
+	given    time.Duration
+	members  Index
+	eligible HostSet
+
+	better, urgent, unwanted [MaxHost + 1]streak
+	contested                streak // by an urgent rival that is in touch
+}
+
+// consultEvery is how often a leader asks the policy, unless a seat is in question.
+const consultEvery = 100 * time.Millisecond
+
+func (n *Node) consult() {
+	c := &n.lead.counsel
+	if n.awake-c.given < consultEvery && c.members == n.members.Index && c.eligible == n.eligible() {
+		return
+	}
+	s := n.Survey()
+	c.Advice, c.given, c.members, c.eligible = n.advise(&s), n.awake, n.members.Index, s.Eligible
+	var better, urgent HostSet
+	for _, r := range c.Rivals {
+		if better = better.with(r.Host); r.Urgent {
+			urgent = urgent.with(r.Host)
+		}
+	}
+	c.contested.note(urgent&n.hears() != 0, n.awake)
+	for h := range n.others().All() {
+		_, unwanted := c.Without[h]
+		c.better[h].note(better.Has(h), n.awake)
+		c.urgent[h].note(urgent.Has(h), n.awake)
+		c.unwanted[h].note(unwanted, n.awake)
+	}
+}
+
+// streak times how long something has been so without a break.
+type streak struct {
+	so    bool
+	since time.Duration
+}
+
+func (s *streak) note(so bool, now time.Duration) {
+	if so != s.so {
+		*s = streak{so, now}
+	}
+}
+
+func (s *streak) lasted(least, now time.Duration) bool { return s.so && now-s.since >= least }
