@@ -26,7 +26,7 @@ const (
 	Every = 100 * time.Millisecond
 	// lapse is how long a limit stands without being seen again. It is longer than trialEvery and a trial.
 	lapse = 5 * time.Second
-	// leastBytes between two ticks are worth a mark.
+	// leastBytes of data are worth a mark.
 	leastBytes = 1 << 10
 )
 
@@ -59,13 +59,14 @@ type Meter struct {
 type link struct {
 	peer cluster.Process
 
-	number  uint64  // of the last mark sent
-	sent    uint64  // bytes of data, as of the last tick
-	use     float64 // their rate, smoothed
-	told    uint64  // the limit that the peer has been told of
-	queue   queue
-	trial   trial
-	out, in limit
+	number   uint64  // of the last mark sent
+	unmarked uint64  // bytes of data since
+	sent     uint64  // bytes of data, as of the last tick
+	use      float64 // their rate, smoothed
+	told     uint64  // the limit that the peer has been told of
+	queue    queue
+	trial    trial
+	out, in  limit
 
 	arrived [len(lanes)]uint64 // the peer's last mark on each lane
 }
@@ -104,8 +105,9 @@ func (m *Meter) Tick(needs map[cluster.Process]uint64) map[cluster.Process]Readi
 		l := m.linkTo(peer)
 		sent := m.net.Usage(peer, transport.Bulk).Sent
 		fresh := sent - min(l.sent, sent)
+		l.unmarked += fresh
 		l.sent, l.use = sent, l.use+(float64(fresh)/Every.Seconds()-l.use)/4
-		if padding := l.startTrial(float64(need), now); padding > 0 || fresh >= leastBytes || l.trial.mark != 0 || l.queue.stands(now) || l.told != l.out.at(now) {
+		if padding := l.startTrial(float64(need), now); padding > 0 || l.unmarked >= leastBytes || l.trial.mark != 0 || l.queue.stands(now) || l.told != l.out.at(now) {
 			m.mark(l, padding, now)
 		}
 		readings[peer] = Reading{Out: l.out.at(now), In: l.in.at(now), Queued: l.queue.stands(now)}
@@ -117,7 +119,7 @@ func (m *Meter) mark(l *link, padding int, now time.Duration) {
 	if l.number++; padding > 0 {
 		l.trial.send(l.number, padding)
 	}
-	l.told = l.out.at(now)
+	l.unmarked, l.told = 0, l.out.at(now)
 	m.net.Send(l.peer, transport.Control, wire.Encode(&wire.LinkMark{Number: l.number, Lane: uint8(transport.Control), Limit: l.told}))
 	for i, lane := range lanes {
 		mark := &wire.LinkMark{Number: l.number, Lane: uint8(lane)}

@@ -14,7 +14,7 @@ const (
 	growth, mostSteps         = 4, 6
 	leastPadding, mostPadding = 2 << 10, 16 << 20
 	// leastNeed is too little to be worth a trial, in bytes a second.
-	leastNeed = 8 << 10
+	leastNeed = 1 << 10
 	// A link is sound if padding crosses it at headroom times the need, or if it is used for inUse of that.
 	headroom, inUse = 1.25, 0.8
 )
