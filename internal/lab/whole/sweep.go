@@ -34,7 +34,7 @@ const (
 )
 
 // ServeSweep is the whole of the test that a Sweep names. It skips, unless a Sweep has started this process.
-func ServeSweep(t *testing.T) {
+func ServeSweep(t *testing.T, plot Plot) {
 	seed, err := strconv.ParseUint(os.Getenv(seedVariable), 10, 64)
 	if err != nil {
 		t.Skip("this runs one schedule of a sweep")
@@ -52,7 +52,7 @@ func ServeSweep(t *testing.T) {
 		os.Stdout.Write(line)
 	})
 	synctest.Test(t, func(*testing.T) {
-		Run(seed, out, func(r Result) {
+		Run(plot, seed, out, func(r Result) {
 			text, _ := json.Marshal(r) // plain data
 			fmt.Printf("%s%s\n", resultPrefix, text)
 			os.Exit(0)

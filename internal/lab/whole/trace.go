@@ -21,6 +21,7 @@ const (
 	OneLeader    = "promise 3"
 	NeverGuesses = "promise 4"
 	Resumes      = "promise 5"
+	CanLose      = "can_lose is never wrong"
 	PaidOnce     = "an id is decided once"
 	Money        = "the money adds up"
 	Expiry       = "expiry is on time"

@@ -70,9 +70,15 @@ type snapshot struct {
 	taken time.Duration
 }
 
+// A Plot is a kind of schedule.
+type Plot func(*world)
+
+// Mixed has faults of every kind, most of which are repaired. Lasting has a few that stay, and then losses of sites.
+var Mixed, Lasting Plot = (*world).play, (*world).playLasting
+
 // Run plays the schedule of a seed, and calls end with the result. It must run in a
 // synctest bubble, and end must not return, since the servers are not stopped.
-func Run(seed uint64, out io.Writer, end func(Result)) {
+func Run(plot Plot, seed uint64, out io.Writer, end func(Result)) {
 	w := &world{trace: newTrace(seed, out, end), seed: seed, dice: rand.New(rand.NewPCG(seed, 0))}
 	w.layOut()
 	for _, p := range w.layout.Processes() {
@@ -83,7 +89,7 @@ func Run(seed uint64, out io.Writer, end func(Result)) {
 		n.Start(w.layout)
 	}
 	stopClients := w.startClients()
-	w.play()
+	plot(w)
 	stopClients()
 	w.lastAudit()
 	w.tallyServers()

@@ -18,6 +18,7 @@ type disk struct {
 	syncTime time.Duration
 
 	stalled atomic.Bool
+	slowBy  atomic.Int64 // a time.Duration
 	// trap, if set, is called once, in the middle of the process's next sync.
 	trap atomic.Pointer[func()]
 	// renaming makes a rename one step. In a MemFS it is two, and a sync of the directory could come between.
@@ -95,7 +96,7 @@ func (f *file) Sync() error {
 		(*trap)()
 	}
 	if f.slow {
-		for time.Sleep(d.syncTime); d.stalled.Load(); {
+		for time.Sleep(d.syncTime + time.Duration(d.slowBy.Load())); d.stalled.Load(); {
 			time.Sleep(50 * time.Millisecond)
 		}
 	}

@@ -226,6 +226,13 @@ func (m *Machine) StallDisk(stalled bool) {
 	}
 }
 
+// SlowDisk has each of those syncs take so much longer, until a restart.
+func (m *Machine) SlowDisk(extra time.Duration) {
+	if m.current != nil {
+		m.current.disk.slowBy.Store(int64(extra))
+	}
+}
+
 // Snapshot copies what a power cut would leave on the disk.
 func (m *Machine) Snapshot() Image { return m.image.afterCrash(0, nil) }
 

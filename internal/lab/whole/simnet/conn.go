@@ -5,6 +5,7 @@ import (
 	"io"
 	"net"
 	"os"
+	"slices"
 	"syscall"
 	"time"
 )
@@ -16,8 +17,8 @@ import (
 type pipe struct {
 	from, to *Host
 	back     *pipe
-	cut      bool
-	extra    time.Duration
+	condition
+	busyUntil time.Time // under a limit
 
 	queue     []chunk
 	finished  bool // the end of the stream has been queued
@@ -42,7 +43,7 @@ func (p *pipe) open(back *pipe) {
 }
 
 func (p *pipe) takeConditions() {
-	p.cut, p.extra = p.from.network.condition(p.from.name, p.to.name)
+	p.condition = p.from.network.condition(p.from.name, p.to.name)
 	p.cut = p.cut || p.from.paused || p.to.paused
 }
 
@@ -50,8 +51,9 @@ func (p *pipe) trip() time.Duration { return p.from.network.delay(p.from.name, p
 
 // reconsider follows a change of conditions. What waited at a cut has its trip still to make.
 func (p *pipe) reconsider() {
-	wasCut := p.cut
-	if p.takeConditions(); wasCut && !p.cut {
+	was := p.condition
+	if p.takeConditions(); was.cut && !p.cut || was.rate != 0 && p.rate == 0 {
+		p.busyUntil = time.Time{}
 		arrives := time.Now().Add(p.trip())
 		for i := range p.queue {
 			p.queue[i].arrives = arrives
@@ -67,7 +69,14 @@ func (p *pipe) push(c chunk) {
 	if p.abandoned {
 		return
 	}
-	c.arrives = time.Now().Add(p.trip())
+	leaves := time.Now()
+	if p.rate != 0 {
+		leaves = leaves.Add(max(0, time.Until(p.busyUntil)) + time.Duration(len(c.data))*time.Second/time.Duration(p.rate))
+		p.busyUntil = leaves
+	}
+	if c.arrives = leaves.Add(p.trip()); p.resending != nil {
+		c.arrives = c.arrives.Add(p.resending())
+	}
 	if p.queue = append(p.queue, c); len(p.queue) == 1 {
 		p.arm()
 	}
@@ -133,6 +142,9 @@ func (p *pipe) take(b []byte, now time.Time) (n int, err error) {
 	return n, err
 }
 
+// packetsPerSecond is how often some bytes arrive under a limit.
+const packetsPerSecond = 20
+
 // conn is one end of a connection. One goroutine at a time may read.
 type conn struct{ in, out *pipe }
 
@@ -168,8 +180,12 @@ func (c *conn) Write(b []byte) (int, error) {
 	if c.out.finished || c.in.abandoned {
 		return 0, syscall.EPIPE
 	}
-	if len(b) > 0 {
-		c.out.push(chunk{data: bytes.Clone(b)})
+	size := max(1, len(b))
+	if c.out.rate != 0 {
+		size = c.out.rate / packetsPerSecond
+	}
+	for packet := range slices.Chunk(bytes.Clone(b), size) {
+		c.out.push(chunk{data: packet})
 	}
 	return len(b), nil
 }

@@ -3,11 +3,12 @@
 // It behaves as TCP does under faults. A connection delivers its bytes in order, or
 // breaks. A cut gives no error: bytes wait, and arrive if it heals before either end
 // has given up. A process that is killed closes its connections, while a machine
-// that loses power falls silent until it is back. Links have a delay but no capacity,
-// and a write never blocks.
+// that loses power falls silent until it is back. Links have a delay, and no limit
+// unless a fault sets one. A write never blocks.
 package simnet
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"net"
@@ -37,10 +38,14 @@ func New(delay func(from, to string) time.Duration) *Network {
 	return &Network{delay: delay, hosts: map[string]*Host{}, listeners: map[string]*listener{}, pipes: map[*pipe]struct{}{}}
 }
 
-// Fault cuts or delays what some hosts send to others.
+// Fault hinders what some hosts send to others. One that says no more than that is a cut.
 type Fault struct {
 	Between func(from, to string) bool
-	Delay   time.Duration // zero for a cut
+	Delay   time.Duration
+	// BytesPerSecond limits each connection by itself, as a router with a queue for each would.
+	BytesPerSecond int
+	// Resending is how much longer a write takes for being lost. It is called under the network's lock.
+	Resending func() time.Duration
 }
 
 // Impose puts a fault in force until it is healed.
@@ -67,17 +72,29 @@ func (n *Network) Reset(between func(from, to string) bool) {
 func (n *Network) Passes(from, to string) bool {
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	cut, _ := n.condition(from, to)
-	return !cut
+	return !n.condition(from, to).cut
 }
 
-func (n *Network) condition(from, to string) (cut bool, extra time.Duration) {
+// condition is the sum of the faults on one way.
+type condition struct {
+	cut       bool
+	extra     time.Duration
+	rate      int
+	resending func() time.Duration
+}
+
+func (n *Network) condition(from, to string) (c condition) {
 	for _, f := range n.faults {
-		if f.Between(from, to) {
-			cut, extra = cut || f.Delay == 0, extra+f.Delay
+		if !f.Between(from, to) {
+			continue
+		}
+		c.cut = c.cut || f.Delay == 0 && f.BytesPerSecond == 0 && f.Resending == nil
+		c.extra, c.rate = c.extra+f.Delay, cmp.Or(c.rate, f.BytesPerSecond)
+		if f.Resending != nil {
+			c.resending = f.Resending
 		}
 	}
-	return cut, extra
+	return c
 }
 
 // change does f, and then has every connection take up the new conditions.
