@@ -40,7 +40,7 @@ type Variant struct {
 
 // All lists the drills.
 func All() []Drill {
-	return []Drill{afternoon(), failover(), laggard(), flap(), clocks(), split(), massacre(), diskFaults(), machine(), storm(), badNeighbour(), plannedWork(), growth(), chaos()}
+	return []Drill{afternoon(), failover(), laggard(), grey(), flap(), clocks(), split(), massacre(), diskFaults(), machine(), storm(), badNeighbour(), plannedWork(), growth(), chaos()}
 }
 
 // Select finds the variants that a name stands for: "all", a drill such as "flap",
