@@ -46,6 +46,7 @@ func (l *link) startTrial(need float64, now time.Duration) (padding int) {
 	*t = trial{due: now + trialEvery, need: need}
 	switch known := float64(l.out.at(now)); {
 	case l.use >= inUse*need:
+		l.out = limit{}
 		return 0
 	case known != 0:
 		return bounded(known * longPadding.Seconds())

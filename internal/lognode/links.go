@@ -37,9 +37,8 @@ func (s *Server) measureLinks() error {
 	next := linkStateOf(layout, s.meter.Tick(needs), demand.Log)
 	if r := s.reign.Load(); r == nil {
 		next.strained = false
-	} else {
-		next.Demand = r.costs.demand(gateways)
-		next.Demand = lingering(last.Demand, next.Demand, next.strained || next.limits(last.Demand))
+	} else if offered, priced := r.costs.demand(gateways); priced {
+		next.Demand = lingering(demand, offered, next.strained || next.limits(demand))
 	}
 	s.links.Store(next)
 	return nil
@@ -120,6 +119,14 @@ func (s *linkState) bottleneck(site string, voters voting.HostSet) string {
 		site, bandwidth.Text(limits[spared]), bandwidth.Text(s.Demand.Log))
 }
 
+func (s *Server) describeLinks(status *Status) {
+	status.Demand, _ = s.voter.needs()
+	status.Capacity = map[string]voting.Capacity{}
+	for h, capacity := range s.links.Load().Capacity {
+		status.Capacity[s.layout.Current().VoterAt(h).Place()] = capacity
+	}
+}
+
 // costs counts what a leader's light commands have taken, to price those that are only offered.
 type costs struct {
 	commands, requestBytes, logBytes atomic.Uint64
@@ -129,11 +136,11 @@ type costs struct {
 // costMemory is about how many commands the prices are taken from.
 const costMemory = 1 << 16
 
-// demand takes the writes a second that each gateway is offered. It is zero until some have run.
-func (c *costs) demand(offered map[cluster.Process]uint64) voting.Demand {
+// demand takes the writes a second that each gateway is offered. It reports false until some have run.
+func (c *costs) demand(offered map[cluster.Process]uint64) (_ voting.Demand, priced bool) {
 	commands, answers := c.commands.Load(), c.answers.Load()
 	if commands == 0 || answers == 0 {
-		return voting.Demand{}
+		return voting.Demand{}, false
 	}
 	var all, busiest uint64
 	byEntry := map[string]uint64{}
@@ -149,5 +156,5 @@ func (c *costs) demand(offered map[cluster.Process]uint64) voting.Demand {
 			count.Add(-(count.Load() / 2))
 		}
 	}
-	return d
+	return d, true
 }
