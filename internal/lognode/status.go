@@ -32,6 +32,9 @@ type Status struct {
 
 	History    []Milestone        `json:"history"`        // the cluster's latest, oldest first
 	RoundTrips map[string]float64 `json:"round_trips_ms"` // to each place that is in touch
+	// Capacity has the links to places on which a limit has been seen, and Demand what the leader says is asked of them.
+	Capacity map[string]voting.Capacity `json:"capacity,omitempty"`
+	Demand   voting.Demand              `json:"demand,omitzero"`
 	// Downfall is the shortest series of sites whose loss could stop writes. Only a leader has these two.
 	Downfall []string `json:"downfall,omitempty"`
 	Outlook  Outlook  `json:"outlook,omitzero"`
@@ -123,6 +126,7 @@ func (s *Server) describe(core voting.Status) Status {
 		status.Sites[site.Name] = s.siteStatus(layout, site.Name, core.Sites[site.Host], status.Writes)
 	}
 	s.lookAround(&status)
+	s.describeLinks(&status)
 	return status
 }
 

@@ -1,6 +1,12 @@
 package admin
 
-import "holdout/internal/cluster"
+import (
+	"fmt"
+	"strings"
+
+	"holdout/internal/bandwidth"
+	"holdout/internal/cluster"
+)
 
 // LinkState is what the probes of the voting protocol find of a link.
 type LinkState string
@@ -18,6 +24,22 @@ type Link struct {
 	Peer      string    `json:"peer"`
 	State     LinkState `json:"state"`
 	RoundTrip float64   `json:"round_trip_ms,omitempty"` // the least of the last few seconds
+	// Out and In are the bytes a second that it carries from the site and to it, if it has been seen to have a limit.
+	Out  uint64 `json:"out_bytes_per_second,omitempty"`
+	In   uint64 `json:"in_bytes_per_second,omitempty"`
+	Thin bool   `json:"thin,omitempty"` // that is less than the present writes need, or would if its site led
+}
+
+// carries is empty for a link without a known limit.
+func (l Link) carries() string {
+	var ways []string
+	if l.Out != 0 {
+		ways = append(ways, fmt.Sprintf("%s to %s", bandwidth.Text(l.Out), l.Peer))
+	}
+	if l.In != 0 {
+		ways = append(ways, fmt.Sprintf("%s to %s", bandwidth.Text(l.In), l.Site))
+	}
+	return strings.Join(ways, ", ")
 }
 
 func (l Link) String() string { return l.Site + "-" + l.Peer }
@@ -32,6 +54,14 @@ func (a answers) links(c *cluster.Cluster) []Link {
 				link.State, link.RoundTrip = LinkUp, trip
 			case a.logs[site.Name] != nil && a.up[c.VoterAt(c.HostOf(peer))]:
 				link.State = LinkCut
+			}
+			if log := a.logs[site.Name]; log != nil {
+				needOut, needIn := log.Demand.Replies, log.Demand.Requests
+				if _, isSite := c.Site(peer); isSite {
+					needOut, needIn = log.Demand.Log, log.Demand.Log
+				}
+				link.Out, link.In = log.Capacity[peer].Out, log.Capacity[peer].In
+				link.Thin = link.Out != 0 && link.Out < needOut || link.In != 0 && link.In < needIn
 			}
 			links = append(links, link)
 		}

@@ -184,12 +184,12 @@ func flowCells(f gateway.Flow) (rate, wait string) {
 }
 
 func (s Status) linkTable(all bool) table {
-	rows := table{{"LINK", "STATE", "ROUND TRIP"}}
-	if !all {
-		return rows
-	}
+	rows := table{{"LINK", "STATE", "ROUND TRIP", "CARRIES"}}
 	for _, link := range s.Links {
-		rows = append(rows, []string{link.String(), string(link.State), when(link.State == LinkUp, fmt.Sprintf("%.0f ms", link.RoundTrip))})
+		if all || link.Thin {
+			state := string(link.State) + when(link.Thin, ", too thin")
+			rows = append(rows, []string{link.String(), state, when(link.State == LinkUp, fmt.Sprintf("%.0f ms", link.RoundTrip)), link.carries()})
+		}
 	}
 	return rows
 }

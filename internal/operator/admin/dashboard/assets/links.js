@@ -34,7 +34,7 @@ function wire(status, link, at, led) {
   const along = share => ({ x: from.x + (to.x - from.x) * share, y: from.y + (to.y - from.y) * share });
   const label = along(Math.hypot(to.x - from.x, to.y - from.y) > 130 ? 0.7 : 0.5);
   return h("g.wire", { "data-link": `${link.site} ${link.peer}`, "data-state": link.state, "data-led": led },
-    h("title", `${link.site}–${link.peer}: ${link.state === "up" ? wait(link.round_trip_ms ?? 0) : link.state}`),
+    h("title", `${link.site}–${link.peer}: ${link.state === "up" ? wait(link.round_trip_ms ?? 0) : link.state}${link.thin ? ", too thin for the load" : ""}`),
     h("line.reach", ends), h("line", ends),
     led && h("text", label, String(Math.round(link.round_trip_ms ?? 0))),
     link.state === "cut" && h("text", along(0.5), "✕"));

@@ -1,0 +1,3 @@
+# Measuring links
+
+To be written with the results.
