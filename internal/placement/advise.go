@@ -40,7 +40,7 @@ func Advise(s *voting.Survey) voting.Advice {
 	var present arrangement
 	if s.Leader != 0 {
 		present = g.arrange(s.Leader, s.Voters, s.Eligible&s.Fit)
-		advice.Without = g.whyLeftOut(present)
+		advice.Without, advice.Spare = g.whyLeftOut(present), g.spare(present.seated&(s.Voters.Sites|s.Voters.Panel))
 	}
 	// A host that fails the leader over a bad link may do well under another.
 	hopeful := s.Eligible & (s.Fit | ^g.feeds[s.Leader])
@@ -120,6 +120,11 @@ func (g *graph) whyLeftOut(a arrangement) map[host]string {
 		}
 	}
 	return without
+}
+
+// spare is the sites with a hole that can go without making any loss fatal. Most of a copy may still be a vote that counts.
+func (g *graph) spare(seated hosts) hosts {
+	return where(seated&g.Holed, func(h host) bool { return g.safer(g.fatalLosses(seated&^one(h)), g.fatalLosses(seated)) >= 0 })
 }
 
 // mostDoubtful bounds the search for seats, which doubles with each host that has a bad link.

@@ -131,7 +131,7 @@ func (p *playout) arranged(a arrangement, at situation) []host {
 	}
 	worst := p.lose(keeping(a.seated))
 	if voters := a.seated & p.Sites; (voters &^ p.Holed).Len() >= 2 {
-		for h := range (voters & p.Holed &^ one(a.leader)).All() {
+		for h := range (p.spare(a.seated) &^ one(a.leader)).All() {
 			worst = shorter(worst, p.unsettled(keeping(a.seated&^one(h))))
 		}
 	}

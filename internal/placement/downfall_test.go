@@ -31,7 +31,7 @@ func TestDownfall(t *testing.T) {
 	// Site 3 reaches every witness, and no gateway.
 	stranded := sound(5, 3)
 	stranded.Reach[3] = voting.Reach{Hears: stranded.Fit, Links: stranded.Reach[3].Links}
-	// If 2 is voted out before 3, and then 1 is lost, 3 and 4 are left, which cannot hear each other.
+	// If 2 were voted out before 3, and then 1 were lost, 3 and 4 would be left, which cannot hear each other.
 	uneven := sound(4, 2)
 	uneven.Holed = voting.Hosts(2, 3)
 	cut(uneven, 3, 4)
@@ -49,7 +49,7 @@ func TestDownfall(t *testing.T) {
 		"two of three, after a planned stop": {Without(sound(3, 3), 3), anyCopy, 2},
 		"two holes in different partitions":  {holed, halves, 2},
 		"one that no gateway reaches":        {stranded, anyCopy, 4},
-		"holes that are voted out in turn":   {uneven, anyCopy, 1},
+		"a hole that cannot be spared":       {uneven, anyCopy, 2},
 		"too many holes to search":           {riddled, anyCopy, 1},
 		"no leader":                          {voting.Survey{}, anyCopy, 0},
 	} {

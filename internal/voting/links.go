@@ -122,8 +122,8 @@ func (n *Node) probe() {
 	probe := &Probe{Sent: n.now, Resigned: n.resigned, Last: n.last, Applied: n.applied, Released: n.released, Reach: n.reach(), Demand: n.measured.Demand}
 	bare := &Probe{Sent: n.now}
 	for h := range n.others().All() {
-		// An outage shows for itself, and is not held against a link once it is over.
-		if l := n.links[h]; n.inTouch(h) {
+		// An outage shows for itself, and only its start is held against a link once it is over.
+		if l := n.links[h]; l.everHeard && n.silence(h) <= n.cfg.Timing.Stall {
 			l.loss, l.answers = l.loss+(float64(1-l.answers)-l.loss)/lossSamples, 0
 		}
 		if n.cfg.Sites.Has(h) {

@@ -53,7 +53,12 @@ func (n *Node) Congested() bool {
 		rate := n.measured.Capacity[h].Out
 		return rate != 0 && float64(unreleased) > float64(rate)*(n.links[h].roundTrip.value()+queueTime).Seconds()
 	})
-	return n.members.Voters.Sites&full != 0 && !mostOf(n.members.Voters.Sites, n.hears()&^full)
+	for half := range n.members.halves {
+		if half.Sites&full != 0 && !mostOf(half.Sites, n.hears()&^full) {
+			return true
+		}
+	}
+	return false
 }
 
 // syncTimes is how long a host's last two syncs took. A single stall is over once it ends, but a slow disk is not.

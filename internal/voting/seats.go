@@ -63,8 +63,8 @@ func (n *Node) proposeChange(next Membership) {
 	}
 }
 
-// planShrink drops the voters that are unfit, and those that have had a hole for
-// too long, provided that two whole copies stay.
+// planShrink drops the voters that are unfit, and one that has had a hole for
+// too long, provided that two whole copies stay and the policy can spare it.
 func (n *Node) planShrink(p *plan) {
 	l, before := n.lead, p.voters.Sites
 	for h := range (before &^ l.verdict.fit).All() {
@@ -75,10 +75,11 @@ func (n *Node) planShrink(p *plan) {
 		}
 	}
 	if (p.voters.Sites &^ l.verdict.holed).Len() >= 2 {
-		for h := range (p.voters.Sites & l.verdict.holed).without(n.cfg.Host).All() {
+		for h := range (p.voters.Sites & l.verdict.holed & l.counsel.Spare).without(n.cfg.Host).All() {
 			if holeFor := n.awake - l.peers[h].whole; holeFor > n.cfg.Timing.HoleGrace {
 				p.voters.Sites = p.voters.Sites.without(h)
 				p.because("dropped %s: a hole in its copy for %s", n.cfg.name(h), seconds(holeFor))
+				break
 			}
 		}
 	}

@@ -60,8 +60,9 @@ type Status struct {
 
 	// On the leader only:
 	Sites     map[Host]SiteStatus
-	Kept      bool   // at an operator's wish, so the lead does not move for speed
-	Unsettled string // why no host should be stopped on purpose just now; empty if one may be
+	Unseated  map[Host]string // why each witness that is being kept off the panel is
+	Kept      bool            // at an operator's wish, so the lead does not move for speed
+	Unsettled string          // why no host should be stopped on purpose just now; empty if one may be
 }
 
 // RoundTrips gives the least recent round trip to each host that is in touch.
@@ -101,11 +102,18 @@ func (n *Node) Status(now Time) Status {
 	}
 	if l := n.lead; l != nil {
 		s.Sites, s.Kept, s.Unsettled = map[Host]SiteStatus{}, l.kept, n.unsettled()
+		s.Unseated = map[Host]string{}
+		for h := range (n.cfg.Witnesses &^ settled.Panel).All() {
+			if why := cmp.Or(l.peers[h].problem, l.counsel.why[h]); why != "" {
+				s.Unseated[h] = why
+			}
+		}
 		for h := range n.cfg.Sites.All() {
 			site := SiteStatus{InTouch: n.inTouch(h), Match: l.reached(h), Problem: l.peers[h].problem}
 			if site.Problem == "" && l.verdict.holed.Has(h) {
 				site.Problem = cmp.Or(n.copyOf(h).whyInsufficient(), "a hole in its copy")
 			}
+			site.Problem = cmp.Or(site.Problem, l.counsel.why[h])
 			s.Sites[h] = site
 		}
 	}

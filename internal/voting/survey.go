@@ -33,6 +33,7 @@ type Advice struct {
 	Ranking []Host          // the contenders, best first
 	Rivals  []Rival         // those of them that are clearly better than the leader, best first
 	Without map[Host]string // the eligible hosts that should have no seat under this leader, and why
+	Spare   HostSet         // the voters with a hole whose seats it could do without
 }
 
 // A Rival is a site that should lead instead.
@@ -117,7 +118,8 @@ type counsel struct {
 	eligible HostSet
 
 	better, urgent, unwanted [MaxHost + 1]streak
-	contested                streak // by an urgent rival that is in touch
+	why                      [MaxHost + 1]string // the reason for Without, as of when each host was last eligible
+	contested                streak              // by an urgent rival that is in touch
 }
 
 // consultEvery is how often a leader asks the policy, unless a seat is in question.
@@ -138,7 +140,10 @@ func (n *Node) consult() {
 	}
 	c.contested.note(urgent&n.hears() != 0, n.awake)
 	for h := range n.others().All() {
-		_, unwanted := c.Without[h]
+		why, unwanted := c.Without[h]
+		if s.Eligible.Has(h) {
+			c.why[h] = why
+		}
 		c.better[h].note(better.Has(h), n.awake)
 		c.urgent[h].note(urgent.Has(h), n.awake)
 		c.unwanted[h].note(unwanted, n.awake)

@@ -10,6 +10,9 @@ import (
 // one period later, since no real measurement is instant.
 const measureEvery = 250 * time.Millisecond
 
+// stallingLoss is the share of lost packets at which a gateway's TCP connection spends most of its time backing off.
+const stallingLoss = .4
+
 // demandSamples make up the last second.
 const demandSamples = int(time.Second / measureEvery)
 
@@ -21,7 +24,9 @@ func (s *site) measure(seen voting.Measurements) {
 	if !s.paused {
 		s.node.SetMeasurements(seen)
 	}
-	next := voting.Measurements{Gateways: where(s.w.clients.gateways(), func(entry voting.Host) bool { return s.w.net.joins(s.id, entry) })}
+	next := voting.Measurements{Gateways: where(s.w.clients.gateways(), func(entry voting.Host) bool {
+		return s.w.net.joins(s.id, entry) && s.w.net.links[entry][s.id].loss < stallingLoss
+	})}
 	for h := range allHosts.All() {
 		out, in := s.w.net.links[s.id][h].bitsPerSecond, s.w.net.links[h][s.id].bitsPerSecond
 		if out+in == 0 {

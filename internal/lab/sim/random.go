@@ -32,11 +32,12 @@ type schedule struct {
 	outcome Outcome
 	backups [hostSlots][]backup
 	// damaged is the host that last lost its disk, and lostID what that disk was called.
-	damaged   voting.Host
-	lostID    voting.ID
-	failed    voting.HostSet // one by one, and not yet repaired
-	steppedAt time.Duration
-	maxStep   time.Duration
+	damaged    voting.Host
+	lostID     voting.ID
+	failed     voting.HostSet // one by one, and not yet repaired
+	brownedOut voting.HostSet
+	steppedAt  time.Duration
+	maxStep    time.Duration
 }
 
 // RunSeed makes one random run. It brings the cluster down to some size, and

@@ -15,10 +15,12 @@ import (
 )
 
 const (
-	usualSeeds    = 2000
-	operatorSeeds = 500
-	clockSeeds    = 1000
-	shortSeeds    = 100
+	usualSeeds     = 2000
+	operatorSeeds  = 500
+	clockSeeds     = 1000
+	lastingSeeds   = 500
+	badPolicySeeds = 300
+	shortSeeds     = 100
 	// porcupineEvery is how many seeds share one check by Porcupine.
 	porcupineEvery = 10
 	// maxReports is how many failures of one kind are spelled out.
@@ -40,6 +42,10 @@ func TestSeedsThatFoundALivelock(t *testing.T) {
 		t.Error(err)
 	}
 }
+
+func TestRandomSeedsWithLastingFaults(t *testing.T) { runSeeds(t, RunLastingSeed, lastingSeeds) }
+
+func TestRandomSeedsWithABadPolicy(t *testing.T) { runSeeds(t, RunBadPolicySeed, badPolicySeeds) }
 
 func runSeeds(t *testing.T, run func(uint64, Options) (Outcome, error), count int) {
 	if *oneSeed >= 0 {

@@ -60,6 +60,8 @@ func (s *schedule) failOneByOne() {
 		switch victim := s.hosts[s.victim()]; {
 		case !s.judge.seating.hosts().Has(victim.id):
 		case allWitnesses&^s.failed == victim.set(): // its clients are the last that are sure to be in reach
+		case s.brownedOut&s.failed != 0 && !s.maySpare(victim.id) && (len(s.downfall()) < 2 || allWitnesses.Has(victim.id)):
+			// A fault is still in place, and neither the twin nor the leader says that this host can go.
 		case s.indispensable(victim.id):
 			s.failOne(victim, reboot)
 		default:
@@ -91,9 +93,7 @@ func (s *schedule) failOne(victim *host, f failure) {
 		s.outcome.Gaps = append(s.outcome.Gaps, gap)
 	}
 	if f.name == "brown-out" {
-		// It may have kept its seat, and then the next failure would be a second one.
-		s.repair(victim)
-		s.run(s.timing.LagBound)
+		s.brownedOut |= victim.set()
 	}
 }
 
