@@ -63,6 +63,8 @@ func (list *concerns) addSite(name string, site SiteStatus, voter, writable bool
 		list.loss(runbook, "%s runs, but the leader cannot hear it. It rejoins by itself once the link is back.", name)
 	case site.State == CatchingUp && writable && !site.Whole:
 		list.loss(runbook, "%s does not vote, and cannot until its stores serve every partition.", name)
+	case site.State == CatchingUp && writable && site.Problem != "":
+		list.loss(runbook, "%s does not vote: %s. It is taken back a few seconds after that has ended.", name, site.Problem)
 	case site.State == CatchingUp && writable:
 		list.loss(runbook, "%s does not vote. It is taken back once it has caught up, and stayed healthy for a few seconds.", name)
 	case site.State == Voting && site.Problem != "" && (site.Whole || !slices.ContainsFunc(site.StoreList, StoreStatus.outOfService)):
@@ -157,6 +159,8 @@ func (list *concerns) addEntry(name string, entry EntryStatus, writable bool, vo
 	}
 	if !entry.WitnessUp {
 		list.loss("HoldoutWitnessMissing", "%s does not answer. Start it: witnesses break the tie between the last two sites.", cluster.WitnessAt(name))
+	} else if !entry.Seated && writable && entry.WhyUnseated != "" {
+		list.loss("HoldoutWitnessMissing", "%s runs, but is kept off the panel: %s.", cluster.WitnessAt(name), entry.WhyUnseated)
 	} else if !entry.Seated && writable && voters > 1 { // the last site may have no use for it
 		list.loss("HoldoutWitnessMissing", "%s runs, but is not on the panel. It is seated once the leader has heard it for a few seconds.", cluster.WitnessAt(name))
 	}

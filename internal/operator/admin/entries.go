@@ -12,14 +12,15 @@ import (
 
 // EntryStatus describes one entry point.
 type EntryStatus struct {
-	Rank      int    `json:"rank"`       // from 1
-	Address   string `json:"address"`    // of its first gateway, for clients
-	GatewayUp bool   `json:"gateway_up"` // any of them
-	WitnessUp bool   `json:"witness_up"`
-	Seated    bool   `json:"seated"` // its witness is on the panel
-	Retiring  bool   `json:"retiring"`
-	Writable  bool   `json:"writable"`          // through any of its gateways
-	Problem   string `json:"problem,omitempty"` // why not
+	Rank        int    `json:"rank"`       // from 1
+	Address     string `json:"address"`    // of its first gateway, for clients
+	GatewayUp   bool   `json:"gateway_up"` // any of them
+	WitnessUp   bool   `json:"witness_up"`
+	Seated      bool   `json:"seated"`                 // its witness is on the panel
+	WhyUnseated string `json:"why_unseated,omitempty"` // if the leader is keeping it off
+	Retiring    bool   `json:"retiring"`
+	Writable    bool   `json:"writable"`          // through any of its gateways
+	Problem     string `json:"problem,omitempty"` // why not
 
 	Traffic                  // the sum of its gateways', with the worst of their latencies
 	Gateways []GatewayStatus `json:"gateways"`
@@ -55,7 +56,7 @@ func (t Traffic) plus(other Traffic) Traffic {
 func (a answers) entry(e cluster.Entry, rank int, view *lognode.Status) EntryStatus {
 	entry := EntryStatus{
 		Rank: rank, Address: e.Gateways[0].Client, Retiring: e.Retiring, Problem: "no gateway of it answers",
-		WitnessUp: a.up[cluster.WitnessAt(e.Name)], Seated: slices.Contains(view.Panel, e.Name),
+		WitnessUp: a.up[cluster.WitnessAt(e.Name)], Seated: slices.Contains(view.Panel, e.Name), WhyUnseated: view.Voting.Unseated[e.Host],
 	}
 	for _, laid := range e.Gateways {
 		g := a.gateway(cluster.NthGatewayAt(e.Name, laid.Number), laid, view)
