@@ -28,6 +28,8 @@ const (
 	lapse = 5 * time.Second
 	// leastBytes of data are worth a mark.
 	leastBytes = 1 << 10
+	// idleEvery is how often an idle link is marked, for its round trip.
+	idleEvery = time.Second
 )
 
 // lanes are those that are marked. Padding takes the second, so that no payment waits behind it.
@@ -45,6 +47,8 @@ type Network interface {
 type Reading struct {
 	Out, In uint64 // what it carries each way, or zero if no limit has been seen
 	Queued  bool   // a queue stands before it now, which may be too young to give Out
+	// RoundTrip is the shorter of the last two on the Control lane, or zero before there are two.
+	RoundTrip time.Duration
 }
 
 // Meter measures one process's links. It is safe for concurrent use.
@@ -59,7 +63,9 @@ type Meter struct {
 type link struct {
 	peer cluster.Process
 
-	number   uint64  // of the last mark sent
+	number   uint64            // of the last mark sent
+	markedAt [32]time.Duration // by number, of the latest
+	trips    [2]time.Duration
 	unmarked uint64  // bytes of data since
 	sent     uint64  // bytes of data, as of the last tick
 	use      float64 // their rate, smoothed
@@ -107,19 +113,25 @@ func (m *Meter) Tick(needs map[cluster.Process]uint64) map[cluster.Process]Readi
 		fresh := sent - min(l.sent, sent)
 		l.unmarked += fresh
 		l.sent, l.use = sent, l.use+(float64(fresh)/Every.Seconds()-l.use)/4
-		if padding := l.startTrial(float64(need), now); padding > 0 || l.unmarked >= leastBytes || l.trial.mark != 0 || l.queue.stands(now) || l.told != l.out.at(now) {
+		if padding := l.startTrial(float64(need), now); padding > 0 || l.needsMark(now) {
 			m.mark(l, padding, now)
 		}
-		readings[peer] = Reading{Out: l.out.at(now), In: l.in.at(now), Queued: l.queue.stands(now)}
+		readings[peer] = Reading{Out: l.out.at(now), In: l.in.at(now), Queued: l.queue.stands(now), RoundTrip: min(l.trips[0], l.trips[1])}
 	}
 	return readings
 }
+
+func (l *link) needsMark(now time.Duration) bool {
+	return l.unmarked >= leastBytes || l.trial.mark != 0 || l.queue.stands(now) || l.told != l.out.at(now) || now-*l.timeOf(l.number) >= idleEvery
+}
+
+func (l *link) timeOf(mark uint64) *time.Duration { return &l.markedAt[mark%uint64(len(l.markedAt))] }
 
 func (m *Meter) mark(l *link, padding int, now time.Duration) {
 	if l.number++; padding > 0 {
 		l.trial.send(l.number, padding)
 	}
-	l.unmarked, l.told = 0, l.out.at(now)
+	l.unmarked, l.told, *l.timeOf(l.number) = 0, l.out.at(now), now
 	m.net.Send(l.peer, transport.Control, wire.Encode(&wire.LinkMark{Number: l.number, Lane: uint8(transport.Control), Limit: l.told}))
 	for i, lane := range lanes {
 		mark := &wire.LinkMark{Number: l.number, Lane: uint8(lane)}
@@ -155,6 +167,9 @@ func (m *Meter) Reported(from cluster.Process, report *wire.LinkReport) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	l, now := m.linkTo(from), m.clock.Monotonic()
+	if report.Announced != 0 && l.number-report.Announced < uint64(len(l.markedAt)) {
+		l.trips = [2]time.Duration{l.trips[1], now - *l.timeOf(report.Announced)}
+	}
 	if rate := l.queue.observe(report, now); rate != 0 {
 		l.out = limit{rate, now + lapse}
 		l.trial.due, l.trial.done = now+trialEvery, true

@@ -172,3 +172,12 @@ func TestASoundLinkCostsLittle(t *testing.T) {
 		}
 	}
 }
+
+func TestAnIdleLinkHasARoundTrip(t *testing.T) {
+	b := newBench(t, 0)
+	b.need, b.delay = 0, 350*time.Millisecond
+	b.run(3 * idleEvery)
+	if got := b.near.meter.Tick(map[cluster.Process]uint64{"peer": 0})["peer"].RoundTrip; got != 2*b.delay {
+		t.Errorf("the round trip is %v", got)
+	}
+}

@@ -1,9 +1,11 @@
 package lognode
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"sync/atomic"
+	"time"
 
 	"holdout/internal/bandwidth"
 	"holdout/internal/cluster"
@@ -46,7 +48,7 @@ func (s *Server) measureLinks() error {
 
 // linkStateOf sums up by place. An entry point's link has a limit only if each of its gateways has met one.
 func linkStateOf(layout *cluster.Cluster, readings map[cluster.Process]bandwidth.Reading, log uint64) *linkState {
-	s := &linkState{Measurements: voting.Measurements{Capacity: map[voting.Host]voting.Capacity{}}}
+	s := &linkState{Measurements: voting.Measurements{Capacity: map[voting.Host]voting.Capacity{}, GatewayTrips: map[voting.Host]time.Duration{}}}
 	var sites, slow, freeOut, freeIn voting.HostSet
 	for peer, r := range readings {
 		h := layout.HostOf(peer.Place())
@@ -55,6 +57,7 @@ func linkStateOf(layout *cluster.Cluster, readings map[cluster.Process]bandwidth
 		}
 		if peer.Role() == cluster.RoleGateway {
 			s.Gateways |= voting.Hosts(h)
+			s.GatewayTrips[h] = min(cmp.Or(s.GatewayTrips[h], r.RoundTrip), r.RoundTrip)
 		} else if sites |= voting.Hosts(h); r.Queued || r.Out != 0 && r.Out < log {
 			slow |= voting.Hosts(h)
 		}

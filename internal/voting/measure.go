@@ -9,6 +9,8 @@ type Measurements struct {
 	Capacity map[Host]Capacity
 	// Gateways is the entry points at which a gateway is in touch with this site, both ways.
 	Gateways HostSet
+	// GatewayTrips is the round trip to the nearest of those gateways, where it is known.
+	GatewayTrips map[Host]time.Duration
 	// Demand is known to a leader. While it is zero, the last leader's word stands.
 	Demand Demand
 }
