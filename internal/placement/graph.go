@@ -16,7 +16,7 @@ const (
 	// slowest is the longest round trip or sync that an election or a lease can count on.
 	slowest = 500 * time.Millisecond
 	// lossiest is the highest percentage of probes that a link may lose, and be counted on.
-	lossiest = 33
+	lossiest = 20
 	// headroom is how much more than the log a link must carry for a site to get a seat, as against keeping one.
 	headroom = 1.25
 )
@@ -54,7 +54,7 @@ func newGraph(s *voting.Survey) *graph {
 			}
 			if reach.Gateways.Has(l.To) {
 				g.served[site]++
-				if (timely || !answers) && carries(l.Capacity.In, s.Demand.Requests) && carries(l.Capacity.Out, s.Demand.Replies) {
+				if timely && carries(l.Capacity.In, s.Demand.Requests) && carries(l.Capacity.Out, s.Demand.Replies) {
 					g.served[site]++
 				}
 			}
@@ -110,7 +110,7 @@ func (g *graph) flaw(leader, h host) string {
 	case l.RoundTrip > slowest:
 		return fmt.Sprintf("round trips from %s take %d ms", from, l.RoundTrip.Milliseconds())
 	case l.Loss > lossiest:
-		return fmt.Sprintf("%d%% of probes from %s are lost or late", l.Loss, from)
+		return fmt.Sprintf("over %d%% of probes from %s are lost or late", lossiest, from)
 	}
 	return fmt.Sprintf("its link from %s carries %.3g Mbit/s, and the log takes %.3g", g.name(leader), mbits(l.Capacity.Out), mbits(g.Demand.Log))
 }

@@ -196,6 +196,9 @@ func (n *Node) onVoteReply(from ID, reply *VoteReply) {
 	case StaleTerm:
 		n.election.round = nil
 		n.adoptTerm(n.term.toward(reply.Term))
+		if !r.request.Pre {
+			n.standBack(0) // or two candidates that cannot hear each other outbid one another for ever
+		}
 	}
 }
 

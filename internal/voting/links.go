@@ -12,7 +12,8 @@ type link struct {
 	everHeard bool
 	roundTrip windowMin
 	queueing  time.Duration // how far round trips lie above that least one, smoothed
-	loss      float64       // the share of probes that got no timely answer, smoothed
+	loss      loss
+	lossHeard loss          // as of its last answer
 	answers   int           // timely ones, since the last probe
 	disk      time.Duration // how long it says that its syncs take
 
@@ -43,7 +44,7 @@ type windowMin struct {
 const (
 	roundTripWindow = 2 * time.Second
 	queueingSamples = 64 // a few seconds' worth
-	lossSamples     = 16 // likewise
+
 )
 
 func (w *windowMin) add(sample, now time.Duration) {
@@ -62,7 +63,10 @@ func (w *windowMin) value() time.Duration { return min(w.previous, w.current) }
 // heard notes an answer to something sent at the given time.
 func (n *Node) heard(from Host, sent Time) {
 	l := n.links[from]
-	l.heard, l.everHeard = n.awake, true
+	if n.silence(from) > outage || !l.everHeard {
+		l.loss = l.lossHeard // an outage shows for itself, and is not held against a link once it is over
+	}
+	l.heard, l.everHeard, l.lossHeard = n.awake, true, l.loss
 	if sent <= n.now {
 		l.roundTrip.add(n.now-sent, n.awake)
 		l.queueing += (n.now - sent - l.roundTrip.value() - l.queueing) / queueingSamples
@@ -99,10 +103,13 @@ func (n *Node) reach() Reach {
 	if n.leaderOverdue() {
 		hears = hears.without(n.leader)
 	}
-	r := Reach{Hears: hears, Gateways: n.measured.Gateways, Whole: n.copy.Whole}
+	r := Reach{Hears: hears, Gateways: n.measured.Gateways & n.cfg.Witnesses, Whole: n.copy.Whole}
 	for h := range ((hears | r.Gateways) & n.others()).All() {
-		l := n.links[h]
-		r.Links = append(r.Links, Link{To: h, RoundTrip: l.roundTrip.value(), Loss: uint8(100 * max(l.loss, 0)), Capacity: n.measured.Capacity[h]})
+		l := Link{To: h, RoundTrip: n.measured.GatewayTrips[h], Capacity: n.measured.Capacity[h]}
+		if hears.Has(h) {
+			l.RoundTrip, l.Loss = n.links[h].roundTrip.value(), uint8(100*n.links[h].loss.peak)
+		}
+		r.Links = append(r.Links, l)
 	}
 	return r
 }
@@ -122,10 +129,9 @@ func (n *Node) probe() {
 	probe := &Probe{Sent: n.now, Resigned: n.resigned, Last: n.last, Applied: n.applied, Released: n.released, Reach: n.reach(), Demand: n.measured.Demand}
 	bare := &Probe{Sent: n.now}
 	for h := range n.others().All() {
-		// An outage shows for itself, and only its start is held against a link once it is over.
-		if l := n.links[h]; l.everHeard && n.silence(h) <= n.cfg.Timing.Stall {
-			l.loss, l.answers = l.loss+(float64(1-l.answers)-l.loss)/lossSamples, 0
-		}
+		l := n.links[h]
+		l.loss.add(1 - l.answers)
+		l.answers = 0
 		if n.cfg.Sites.Has(h) {
 			n.send(h, probe)
 		} else {
@@ -137,7 +143,7 @@ func (n *Node) probe() {
 func (n *Node) onProbeReply(from Host, reply *ProbeReply) {
 	n.heard(from, reply.Sent)
 	l := n.links[from]
-	if l.disk = reply.Disk; n.now-reply.Sent <= n.cfg.Timing.Lately {
+	if l.disk = reply.Disk; n.now-reply.Sent <= l.roundTrip.value()+lateAnswer {
 		l.answers++
 	}
 }

@@ -78,3 +78,22 @@ func (s *syncTimes) latency(now, waiting time.Duration) time.Duration {
 	}
 	return max(waiting, min(s.last, s.before))
 }
+
+// loss is the share of recent probes that got no timely answer. Losses come in bursts, so
+// what counts is a peak that falls slowly: a bad link must not look sound between two of them.
+type loss struct{ mean, peak float64 }
+
+const (
+	// lateAnswer is how much later than the quickest an answer may be. Over TCP, a lost packet shows only as such a delay.
+	lateAnswer = 300 * time.Millisecond
+	// outage is a silence that is too long to be a run of lost packets.
+	outage      = 2 * time.Second
+	lossSamples = 32
+	worstLoss   = 0.4 // so that a link which has been mended is trusted again within seconds
+)
+
+// add takes in one probe, less the answers that have come since the last.
+func (l *loss) add(missed int) {
+	l.mean = min(worstLoss, max(0, l.mean+(float64(missed)-l.mean)/lossSamples))
+	l.peak = max(l.mean, l.peak-0.005)
+}

@@ -35,9 +35,7 @@ func lastingFaults(up voting.HostSet) (all []lastingFault) {
 			add(func(w *world) { w.cutOneWay(b, a) }, "%s is cut inwards", between)
 			add(func(w *world) { w.throttle(a, b, 15e3) }, "%s is thin", between)
 			add(func(w *world) { w.spoil(a, b, .5) }, "%s is lossy", between)
-			if up.Has(other) { // only a witness times a link to an entry point
-				add(func(w *world) { w.delay(a, b, 700*time.Millisecond) }, "%s is slow", between)
-			}
+			add(func(w *world) { w.delay(a, b, 700*time.Millisecond) }, "%s is slow", between)
 		}
 		add(func(w *world) { w.hosts[site].killStore() }, "a store of %s is dead", placeNames[site])
 	}

@@ -27,6 +27,10 @@ func (s *site) measure(seen voting.Measurements) {
 	next := voting.Measurements{Gateways: where(s.w.clients.gateways(), func(entry voting.Host) bool {
 		return s.w.net.joins(s.id, entry) && s.w.net.links[entry][s.id].loss < stallingLoss
 	})}
+	next.GatewayTrips = map[voting.Host]time.Duration{}
+	for entry := range next.Gateways.All() {
+		next.GatewayTrips[entry] = s.w.net.links[s.id][entry].delay + s.w.net.links[entry][s.id].delay
+	}
 	for h := range allHosts.All() {
 		out, in := s.w.net.links[s.id][h].bitsPerSecond, s.w.net.links[h][s.id].bitsPerSecond
 		if out+in == 0 {
