@@ -92,10 +92,7 @@ func (p *pipeline) admitAll(requests []request) {
 
 // admit queues a request or, if there is no memory for it, its refusal.
 func (p *pipeline) admit(r *request) {
-	if r.write && r.cost.Fixed <= freeBytes { // costly ones have a budget, and can wait
-		p.relay.offered.writes++
-		p.relay.offered.bytes += float64(r.bytes)
-	}
+	p.noteOffer(r)
 	if r.text == nil && p.outOfMemory(r) {
 		p.relay.counts.Overloaded++
 		p.relay.noteFailure(r, "its memory for waiting commands is full")

@@ -10,36 +10,70 @@ import (
 	"holdout/internal/resp"
 )
 
-// offer is the small writes that clients have sent, admitted or not.
+// offer is small writes that clients have sent, admitted or not.
 type offer struct{ writes, bytes float64 }
 
-// demand is the rate of those, over about the last second.
+func (o offer) plus(more offer) offer { return offer{o.writes + more.writes, o.bytes + more.bytes} }
+
+func (o offer) times(f float64) offer { return offer{o.writes * f, o.bytes * f} }
+
+// offers keeps those of deep pipelines apart.
+type offers struct{ single, pipelined offer }
+
+func (p *pipeline) noteOffer(r *request) {
+	if !r.write || r.cost.Fixed > freeBytes { // costly ones have a budget, and can wait
+		return
+	}
+	sum := &p.relay.offered.single
+	if p.deep() {
+		sum = &p.relay.offered.pipelined
+	}
+	*sum = sum.plus(offer{1, float64(r.bytes)})
+}
+
+// demand is what clients want in a second, going by about the last.
+//
+// Clients that wait send less, though they want no less. So it does not fall while writes are held up.
+// Nor do pipelines raise it then: a bulk load takes all that there is, and must not cost a site its vote.
 type demand struct {
-	offer
+	offers
 	at time.Duration
 }
 
-func (d *demand) add(more offer, now time.Duration) {
-	passed := min(max(now-d.at, helloEvery), time.Second).Seconds()
-	d.writes, d.bytes, d.at = d.writes*(1-passed)+more.writes, d.bytes*(1-passed)+more.bytes, now
+func (d *demand) add(more offers, heldUp bool, now time.Duration) {
+	kept := 1 - min(max(now-d.at, helloEvery), time.Second).Seconds()
+	if next := d.single.times(kept).plus(more.single); !heldUp || next.writes > d.single.writes {
+		d.single = next
+	}
+	if d.at = now; !heldUp {
+		d.pipelined = d.pipelined.times(kept).plus(more.pipelined)
+	}
+}
+
+// heldUp reports that writes wait for longer than they should, here or in the cluster.
+func (r *relay) heldUp() bool {
+	return r.writeGate.turns.Len() > 0 || r.stream.waited() > r.stream.window.floor+writeDelayTarget
 }
 
 // greet tells all logs the demand, tries the links to them against it,
 // and tells the relays if the one to the leader carries less.
 func (s *shards) greet(now time.Duration) {
-	var more offer
+	var more offers
+	var heldUp bool
 	s.each(func(r *relay) {
-		more, r.offered = offer{more.writes + r.offered.writes, more.bytes + r.offered.bytes}, offer{}
+		more = offers{more.single.plus(r.offered.single), more.pipelined.plus(r.offered.pipelined)}
+		r.offered, heldUp = offers{}, heldUp || r.heldUp()
 	})
-	s.demand.add(more, now)
+	s.demand.add(more, heldUp, now)
+	wanted := s.demand.single.plus(s.demand.pipelined)
 
 	needs, first := map[cluster.Process]uint64{}, s.relays[0]
 	first.lock()
-	first.greet(uint64(s.demand.writes))
+	first.greet(uint64(wanted.writes))
 	leader := first.leader.log
 	for _, standing := range first.standings {
 		if now < standing.until {
-			needs[standing.log] = uint64(s.demand.bytes)
+			needs[standing.log] = uint64(wanted.bytes)
 		}
 	}
 	first.unlock()

@@ -39,8 +39,8 @@ func (s *Server) measureLinks() error {
 	next := linkStateOf(layout, s.meter.Tick(needs), demand.Log)
 	if r := s.reign.Load(); r == nil {
 		next.strained = false
-	} else if offered, priced := r.costs.demand(gateways); priced {
-		next.Demand = lingering(demand, offered, next.strained || next.limits(demand))
+	} else {
+		next.Demand = r.costs.demand(gateways)
 	}
 	s.links.Store(next)
 	return nil
@@ -84,27 +84,6 @@ func linkStateOf(layout *cluster.Cluster, readings map[cluster.Process]bandwidth
 	return s
 }
 
-// limits reports whether the link from some entry point carries less than its requests.
-func (s *linkState) limits(d voting.Demand) bool {
-	for h := range s.Gateways.All() {
-		if in := s.Capacity[h].In; in != 0 && in < d.Requests {
-			return true
-		}
-	}
-	return false
-}
-
-// lingering keeps the demand from falling fast while links hold writes up.
-// Clients that wait for answers offer less, though they want no less.
-func lingering(last, now voting.Demand, heldUp bool) voting.Demand {
-	kept := 0.9 // of each tick
-	if heldUp {
-		kept = 0.997
-	}
-	fall := func(last, now uint64) uint64 { return max(now, uint64(float64(last)*kept)) }
-	return voting.Demand{Log: fall(last.Log, now.Log), Requests: fall(last.Requests, now.Requests), Replies: fall(last.Replies, now.Replies)}
-}
-
 // bottleneck says so if the links to the voters that a write needs carry less of the log than clients ask for.
 func (s *linkState) bottleneck(site string, voters voting.HostSet) string {
 	var limits []uint64
@@ -139,11 +118,11 @@ type costs struct {
 // costMemory is about how many commands the prices are taken from.
 const costMemory = 1 << 16
 
-// demand takes the writes a second that each gateway is offered. It reports false until some have run.
-func (c *costs) demand(offered map[cluster.Process]uint64) (_ voting.Demand, priced bool) {
+// demand takes the writes a second that each gateway is offered. It is zero until some have run.
+func (c *costs) demand(offered map[cluster.Process]uint64) voting.Demand {
 	commands, answers := c.commands.Load(), c.answers.Load()
 	if commands == 0 || answers == 0 {
-		return voting.Demand{}, false
+		return voting.Demand{}
 	}
 	var all, busiest uint64
 	byEntry := map[string]uint64{}
@@ -159,5 +138,5 @@ func (c *costs) demand(offered map[cluster.Process]uint64) (_ voting.Demand, pri
 			count.Add(-(count.Load() / 2))
 		}
 	}
-	return d, true
+	return d
 }
