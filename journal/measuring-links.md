@@ -1,3 +1,69 @@
-# Measuring links
+# Measuring links, and admitting what they carry
 
-To be written with the results.
+## The problem
+
+Nothing measured a link. A leader inferred a thin one from its followers' lag, from how long the gateways said that they had waited, and from up to 256 KiB of ballast.
+Gateways kept their own record of which leaders had failed them, so as not to depose one after another. Each rule answered one chaos run, and three things stayed broken:
+
+- `laggard/backbone` failed at the peak. The executor slowed down before any follower was 1.2 s behind, so nobody was dropped.
+- Once gateways bounded their queues by delay, lag and long waits stopped forming at all. In `laggard/leader-of-5` a leader on links of 0.5 Mbit/s then kept the lead until the drill healed them
+  (5,000 writes a second, one run: no election in 12 s, and the full rate after 18.8 s). Good admission control hides exactly the symptoms that the old rules looked for.
+- A link that was idle, as between two followers, was never looked at until it was needed.
+
+The function that [chooses who votes and leads](../docs/protocol.md#who-leads) needs two numbers for each link instead: what it carries, and what is asked of it.
+
+## What a link carries
+
+We reasoned about the first four, and built only the last.
+
+| option | verdict |
+|---|---|
+| Ask the kernel (`TCP_INFO` has a delivery rate) | It describes the first hop. Behind a proxy, as in the demo, that is the loopback; and the whole-system simulation has no kernel. |
+| One-way delays from timestamps | Clocks may drift by a tenth, and a longer route looks like a queue. |
+| The bytes that a follower acknowledges | That is the least of its link, its disk and the load. It says nothing of idle links or of gateways. |
+| A transfer at full speed on every link, now and then | To show 135 Mbit/s for half a second takes 8 MB. Between five sites, every 3 s, that is 430 Mbit/s: nearly as much again as replication. |
+| **A mark behind the data, announced on another connection** | Chosen. |
+
+The announcement and the mark take the same route, so the round trip cancels out, and only the receiver's clock times the interval. While each mark is still missing when the next
+is announced, the link has had more to send all the time, and the delivery rate is its capacity. That is BBR's distinction between samples that the application limits and those that the link does.
+
+Three things also delay a mark, and each has a case in `TestOtherDelaysShowNoLimit`. A receiver that is busy says so in its report. A pause delivers several announcements at once, so no interval counts for more than 150 ms
+of the 350 that a queue must stand. A connection that is being made moves no bytes, so a lane must have moved twice.
+
+**Idle links** get padding on the lane of heavy commands, where no payment waits behind it. A steady stream at the needed rate would have left two minutes of padding queued on a link of 0.5 Mbit/s before the first report came back.
+So one piece is under way at a time. The first is 20 ms' worth of the need, and each later one at most four times the last. A sound link passes the first: 0.7% of the log's rate, every 3 s.
+
+| the link was throttled to | it was measured at | how |
+|---|---|---|
+| 4 Mbit/s, leader to follower, 10,000 writes a second | 3.9 to 4.0 | under load |
+| 13.3 Mbit/s, all links between sites, 40,000 writes a second | 13.1 to 13.3 | under load |
+| 8.3 Mbit/s, likewise, 25,000 writes a second, on a machine with a load average of 250 | 7.2 to 8.0 | under load |
+| 0.2 Mbit/s, gateway to follower | 0.13 | with padding |
+
+The figure is what is left for these two processes' writes. Heartbeats, reads and copies between stores take their share first, which is why the last row is low.
+
+## What is asked of it
+
+**The first version was wrong.** Gateways reported the writes that they were offered, and the leader let that figure fall only slowly while its links were full. But pooled clients that wait send less, and each new
+leader began from the sunken figure. With 40,000 writes a second, about 38 Mbit/s of log, the demand read 19.7 against a link of 13.1, and 28 against one of 26.2. A little lower, and a link that refused a third of the payments
+would have counted as enough.
+
+Only the gateway knows that its clients are waiting, so it now holds the figure while they do. That also took two functions out of the leader. The error is now on the high side, since retries count as offers:
+26.6 to 35.5 Mbit/s for a true 24 or so. It lasts only while writes are held up.
+
+Deep pipelines cannot raise the figure while they are held up. A bulk load takes whatever there is, so it would otherwise always exceed the links, and cost sites their votes. We reasoned that out, and did not see it happen.
+
+## Admission
+
+No second mechanism was needed. The gateway's window already keeps the queue in the cluster near 100 ms, whatever causes it. Two things were added:
+
+- The executor waits while the links to the voters hold more than 250 ms of unreleased entries. What gateways had already sent then queues before the log and not in it, so a change of membership does not wait behind it.
+- A gateway that knows a link to be the cause gives its queue no grace as a burst, and its refusals name the link and both rates. A command still waits 150 to 750 ms first, since a quicker refusal only brings the client back sooner.
+
+What was written in the half second before a limit shows is still in the way. On a link of 0.5 Mbit/s that can be minutes' worth, so such a leader resigns instead of handing over.
+
+## Testing the word of "can lose"
+
+`TestLastingFaults` leaves one to three faults in place in the whole system, and then loses as many sites as status says that it can. The old rules broke their word in 3 of 48 schedules.
+The first version of the new ones did in 5 of 96. In four, no gateway was alive and the leader still gave a number. In the fifth, a link between two followers lost a fifth of its packets and counted as sound,
+since TCP delivers every probe in the end; the leader's death then cost 10.4 s. A probe that is 300 ms late now counts as lost.
