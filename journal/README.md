@@ -11,6 +11,7 @@ Begin with [voting-core](voting-core.md) and [leader](leader.md). In [id-storage
 | who is in charge | |
 |---|---|
 | [voting-core](voting-core.md) | what is Raft's, what is ours, and why |
+| [one-policy](one-policy.md) | one function for who leads and who votes, in place of a rule for each kind of bad link |
 | [confirmed-reads](confirmed-reads.md) | reads that trust a lease against reads that ask a quorum: both measured |
 | [failover](failover.md) | what clients wait for after an election, and how the gateways throttled themselves |
 | [log-time](log-time.md) | whose clock decides expiry |

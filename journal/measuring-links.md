@@ -10,7 +10,7 @@ Gateways kept their own record of which leaders had failed them, so as not to de
   (5,000 writes a second, one run: no election in 12 s, and the full rate after 18.8 s). Good admission control hides exactly the symptoms that the old rules looked for.
 - A link that was idle, as between two followers, was never looked at until it was needed.
 
-The function that [chooses who votes and leads](../docs/protocol.md#who-leads) needs two numbers for each link instead: what it carries, and what is asked of it.
+The function that [chooses who votes and leads](../docs/protocol.md#who-leads-and-who-votes) needs two numbers for each link instead: what it carries, and what is asked of it.
 
 ## What a link carries
 

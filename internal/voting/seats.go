@@ -75,8 +75,8 @@ func (n *Node) planShrink(p *plan) {
 		}
 	}
 	if (p.voters.Sites &^ l.verdict.holed).Len() >= 2 {
-		for h := range (p.voters.Sites & l.verdict.holed & l.counsel.Spare).without(n.cfg.Host).All() {
-			if holeFor := n.awake - l.peers[h].whole; holeFor > n.cfg.Timing.HoleGrace {
+		for h := range (p.voters.Sites & l.verdict.holed).without(n.cfg.Host).All() {
+			if holeFor := n.awake - l.peers[h].whole; holeFor > n.cfg.Timing.HoleGrace && l.counsel.spare[h].lasted(n.cfg.Timing.Silence, n.awake) {
 				p.voters.Sites = p.voters.Sites.without(h)
 				p.because("dropped %s: a hole in its copy for %s", n.cfg.name(h), seconds(holeFor))
 				break

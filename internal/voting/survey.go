@@ -117,9 +117,9 @@ type counsel struct {
 	members  Index
 	eligible HostSet
 
-	better, urgent, unwanted [MaxHost + 1]streak
-	why                      [MaxHost + 1]string // the reason for Without, as of when each host was last eligible
-	contested                streak              // by an urgent rival that is in touch
+	better, urgent, unwanted, spare [MaxHost + 1]streak
+	why                             [MaxHost + 1]string // the reason for Without, as of when each host was last eligible
+	contested                       streak              // by an urgent rival that is in touch
 }
 
 // consultEvery is how often a leader asks the policy, unless a seat is in question.
@@ -147,6 +147,7 @@ func (n *Node) consult() {
 		c.better[h].note(better.Has(h), n.awake)
 		c.urgent[h].note(urgent.Has(h), n.awake)
 		c.unwanted[h].note(unwanted, n.awake)
+		c.spare[h].note(c.Spare.Has(h), n.awake)
 	}
 }
 
