@@ -95,9 +95,9 @@ func (g *graph) challenge(a, present arrangement) voting.Rival {
 	case a.served > present.served:
 		r.Reason = name + " can serve more of the entry points' requests"
 	case g.safer(a.fatal, present.fatal) > 0:
-		r.Reason = fmt.Sprintf("losing %s would stop writes, and %s can do better", g.names(present.fatal), name)
+		r.Reason = fmt.Sprintf("losing %s would stop writes, and %s can do better", g.Named(present.fatal), name)
 	case a.reach > present.reach:
-		r.Reason = fmt.Sprintf("its links to %s are cut, slow or thin, and those of %s are sound", g.names(g.feeds[a.leader]&^g.feeds[present.leader]), name)
+		r.Reason = fmt.Sprintf("its links to %s are cut, slow or thin, and those of %s are sound", g.Named(g.feeds[a.leader]&^g.feeds[present.leader]), name)
 		r.Urgent = (g.Voters.Sites|g.Voters.Panel)&^present.seated != 0
 	case a.whole != present.whole:
 		r.Reason = "its copy has a hole"
@@ -116,7 +116,7 @@ func (g *graph) whyLeftOut(a arrangement) map[host]string {
 		case !g.usable(a.leader).Has(h):
 			without[h] = g.flaw(a.leader, h)
 		default:
-			without[h] = fmt.Sprintf("its links are not all sound, so that with it the loss of %s would stop writes", g.names(g.fatalLosses(a.seated|one(h))))
+			without[h] = fmt.Sprintf("its links are not all sound, so that with it the loss of %s would stop writes", g.Named(g.fatalLosses(a.seated|one(h))))
 		}
 	}
 	return without

@@ -102,7 +102,8 @@ func (g *graph) stranded(site host) bool { return g.entries != 0 && g.served[sit
 // flaw says why a host is not usable under a leader.
 func (g *graph) flaw(leader, h host) string {
 	l := g.bothEnds(leader, g.link(leader, h))
-	switch from := g.name(leader); {
+	from := g.name(leader)
+	switch {
 	case !g.quick.Has(h):
 		return fmt.Sprintf("its disk takes %.1f s to sync", g.Disks[h].Seconds())
 	case !g.Reach[leader].Hears.Has(h):
@@ -112,14 +113,12 @@ func (g *graph) flaw(leader, h host) string {
 	case l.Loss > lossiest:
 		return fmt.Sprintf("over %d%% of probes from %s are lost or late", lossiest, from)
 	}
-	return fmt.Sprintf("its link from %s carries %.3g Mbit/s, and the log takes %.3g", g.name(leader), mbits(l.Capacity.Out), mbits(g.Demand.Log))
+	return fmt.Sprintf("its link from %s carries %.3g Mbit/s, and the log takes %.3g", from, mbits(l.Capacity.Out), mbits(g.Demand.Log))
 }
 
 func mbits(bytes uint64) float64 { return float64(bytes) * 8 / 1e6 }
 
-func (g *graph) name(h host) string { return g.names(one(h)) }
-
-func (g *graph) names(set hosts) string { return (&voting.Config{Names: g.Names}).Named(set) }
+func (g *graph) name(h host) string { return g.Named(one(h)) }
 
 func one(h host) hosts { return voting.Hosts(h) }
 

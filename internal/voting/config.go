@@ -92,6 +92,3 @@ func (c *Config) names(s HostSet) string {
 
 // seconds words a duration for a reason: "1.5 s".
 func seconds(d time.Duration) string { return fmt.Sprintf("%.1f s", d.Seconds()) }
-
-// Named lists hosts by their names.
-func (c *Config) Named(s HostSet) string { return c.names(s) }

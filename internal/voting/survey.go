@@ -28,6 +28,9 @@ type Survey struct {
 	Names  map[Host]string `json:"-"`
 }
 
+// Named lists hosts by their names.
+func (s *Survey) Named(hosts HostSet) string { return (&Config{Names: s.Names}).names(hosts) }
+
 // Advice is a policy's answer.
 type Advice struct {
 	Ranking []Host          // the contenders, best first
