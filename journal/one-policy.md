@@ -40,6 +40,7 @@ so a short burst costs nothing, but 6 s of demand above every link's capacity ta
 | `rule10_witness_forgets_its_marker` | The leader resigned for a rival after its marker had passed that rival's log, so nobody could be elected | No marker runs ahead while a rival is awaited, and a leader whose marker has does not resign |
 | `link_flaps_at_other_periods` | A site was taken back if it happened to be wanted at the instant that its probation ended: 8 changes in 2 minutes | It must be wanted throughout |
 | the whole system, with 20% of packets lost | TCP loses no probe, it only delays some. With "lost" as later than 500 ms, and a limit of a third, the link passed for sound, and a failover over it took 10.4 s | Late is 300 ms above the quickest, the limit is a fifth, and a peak falls slowly |
+| the whole system, with a witness that syncs in 300 ms | A write's wait for the sync before it was counted too. The disk measured 300 to 600 ms, and so was counted on by the status, and then unseated | Only the sync is timed, and "can lose N" leaves a margin |
 | lasting faults, seed 808 | Two candidates on either side of a slow link outbid each other for 33 terms | A candidate that is outbid waits a random time |
 
 ## What it cost

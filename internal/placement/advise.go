@@ -35,7 +35,7 @@ const worthMoving = 3 * time.Millisecond
 
 // Advise is the cluster's voting.Policy.
 func Advise(s *voting.Survey) voting.Advice {
-	g := newGraph(s)
+	g := newGraph(s, 1)
 	var advice voting.Advice
 	var present arrangement
 	if s.Leader != 0 {

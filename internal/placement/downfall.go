@@ -13,7 +13,7 @@ import (
 // The answer errs only on the low side. It counts on no host that the leader doubts, and on no
 // repair: no site is taken back, no link heals, and no hole is filled.
 func Downfall(s voting.Survey, covers func(voting.HostSet) bool) []voting.Host {
-	p := playout{graph: newGraph(&s), covers: covers, afterLoss: map[situation][]host{}, afterSettling: map[situation][]host{}}
+	p := playout{graph: newGraph(&s, headroom), covers: covers, afterLoss: map[situation][]host{}, afterSettling: map[situation][]host{}}
 	if s.Fit == 0 {
 		return nil
 	}

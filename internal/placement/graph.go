@@ -17,7 +17,8 @@ const (
 	slowest = 500 * time.Millisecond
 	// lossiest is the highest percentage of probes that a link may lose, and be counted on.
 	lossiest = 20
-	// headroom is how much more than the log a link must carry for a site to get a seat, as against keeping one.
+	// headroom is the margin by which a link must carry the log for a site to get a seat, as against keeping one.
+	// Downfall asks it of every limit, since whatever is near one may be judged on its other side a moment later.
 	headroom = 1.25
 )
 
@@ -33,7 +34,9 @@ type graph struct {
 	fatal   map[voting.Half]hosts // remembers fatalLosses
 }
 
-func newGraph(s *voting.Survey) *graph {
+// newGraph counts only on what is better than the limits by a factor of margin.
+func newGraph(s *voting.Survey, margin float64) *graph {
+	slowest, lossiest := time.Duration(float64(slowest)/margin), uint8(lossiest/margin)
 	g := &graph{Survey: s, quick: ^hosts(0), fatal: map[voting.Half]hosts{}}
 	for h, latency := range s.Disks {
 		if latency > slowest {
@@ -48,7 +51,7 @@ func newGraph(s *voting.Survey) *graph {
 			timely := l.RoundTrip <= slowest && l.Loss <= lossiest
 			if answers && timely {
 				g.joined[site] |= one(l.To)
-				if carries(l.Capacity.Out, g.logFor(l.To)) {
+				if carries(l.Capacity.Out, g.logFor(l.To, margin)) {
 					g.feeds[site] |= one(l.To)
 				}
 			}
@@ -64,11 +67,11 @@ func newGraph(s *voting.Survey) *graph {
 }
 
 // logFor is what a link must carry to feed a host.
-func (g *graph) logFor(h host) uint64 {
+func (g *graph) logFor(h host, margin float64) uint64 {
 	if g.Sites.Has(h) && !g.Voters.Sites.Has(h) {
-		return uint64(headroom * float64(g.Demand.Log))
+		margin = headroom
 	}
-	return g.Demand.Log
+	return uint64(margin * float64(g.Demand.Log))
 }
 
 // bothEnds gives a link the lower of the capacities that its two ends have seen.

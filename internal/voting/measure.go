@@ -69,14 +69,17 @@ type syncTimes struct{ last, before, ended time.Duration }
 // syncMemory is how long an idle disk keeps its reputation.
 const syncMemory = 10 * time.Second
 
-func (s *syncTimes) add(took, now time.Duration) { *s = syncTimes{took, s.last, now} }
+// add takes in how long the oldest write of a sync waited. Its wait for the sync before does not count.
+func (s *syncTimes) add(waited, now time.Duration) {
+	*s = syncTimes{min(waited, now-s.ended), s.last, now}
+}
 
 // latency takes in how long the oldest unsynced write has been waiting.
 func (s *syncTimes) latency(now, waiting time.Duration) time.Duration {
 	if waiting == 0 && now-s.ended > syncMemory {
 		return 0
 	}
-	return max(waiting, min(s.last, s.before))
+	return max(min(waiting, now-s.ended), min(s.last, s.before))
 }
 
 // loss is the share of recent probes that got no timely answer. Losses come in bursts, so
