@@ -32,9 +32,10 @@ func (n *Node) ageArrears() {
 }
 
 // inheritedLag is a site's arrears once they pass the lag bound, and otherwise
-// zero: they are too coarse for the finer judgements.
+// zero: they are too coarse for the finer judgements. A silent site has them too,
+// or a run of short terms could write on for ever, and never drop it.
 func (n *Node) inheritedLag(h Host) time.Duration {
-	if n.gossip(h) == nil {
+	if n.links[h] == nil {
 		return 0
 	}
 	if a := n.links[h].arrears; a.lasted > n.cfg.Timing.LagBound && n.lead.reached(h) < a.owed {

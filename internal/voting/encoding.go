@@ -140,7 +140,7 @@ func (m *TakeOver) append(b []byte) []byte {
 
 func (m *Probe) append(b []byte) []byte {
 	b = appendPositions(appendUints(append(b, tagProbe), uint64(m.Sent), uint64(m.Resigned)), m.Last, m.Applied, m.Released)
-	b = appendUints(b, m.Demand.Log, m.Demand.Requests, m.Demand.Replies, uint64(m.Reach.Hears), uint64(m.Reach.Gateways))
+	b = appendUints(appendBools(b, m.Retiring), m.Demand.Log, m.Demand.Requests, m.Demand.Replies, uint64(m.Reach.Hears), uint64(m.Reach.Gateways))
 	b = codec.AppendUint(appendBools(b, m.Reach.Whole), len(m.Reach.Links))
 	for _, l := range m.Reach.Links {
 		b = appendUints(append(b, byte(l.To), l.Loss), uint64(l.RoundTrip), l.Capacity.Out, l.Capacity.In)
@@ -227,7 +227,7 @@ func (r reader) body() Body {
 		return &TakeOver{Term: r.term(), Last: r.position()}
 	case tagProbe:
 		return &Probe{Sent: r.duration(), Resigned: r.term(), Last: r.position(), Applied: r.position(), Released: r.position(),
-			Demand: Demand{Log: r.Uint(), Requests: r.Uint(), Replies: r.Uint()}, Reach: r.reach()}
+			Retiring: r.Bool(), Demand: Demand{Log: r.Uint(), Requests: r.Uint(), Replies: r.Uint()}, Reach: r.reach()}
 	case tagProbeReply:
 		return &ProbeReply{Sent: r.duration(), Disk: r.duration()}
 	case tagAppend:

@@ -35,9 +35,10 @@ func (n *Node) passLead() bool {
 	if stuck := max(stuck, n.diskWait()); (unexplained || stuck > t.LagBound) && n.members.quorum(n.hears().without(n.cfg.Host)) {
 		return n.giveWay("writes have been stalling for " + seconds(stuck))
 	}
+	// A leader that has yet to release anything may only be waiting to drop somebody, as its successor would.
 	for _, r := range l.counsel.Rivals {
 		theirs := n.gossip(r.Host)
-		if l.counsel.urgent[r.Host].lasted(urgentPatience, n.awake) && stuck > t.Lately && l.marker <= n.released.Index &&
+		if l.counsel.urgent[r.Host].lasted(urgentPatience, n.awake) && stuck > t.Lately && max(l.marker, l.first) <= n.released.Index &&
 			n.inTouch(r.Host) && theirs != nil && n.members.quorum(theirs.Reach.Hears.without(n.cfg.Host)) {
 			return n.giveWay(r.Reason + "; no successor can catch up with it")
 		}
@@ -104,6 +105,9 @@ func (n *Node) successors() []Host {
 
 // mayLead reports whether a voter would keep the lead if it had it.
 func (n *Node) mayLead(h Host) bool {
+	if theirs := n.gossip(h); theirs != nil && theirs.Retiring {
+		return false
+	}
 	return n.whyLeaving(h) == "" && !n.lead.peers[h].suspect && (n.copyOf(h).whyInsufficient() == "" || n.copy.whyInsufficient() != "")
 }
 

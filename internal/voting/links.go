@@ -126,7 +126,8 @@ func (n *Node) noise() (noise time.Duration) {
 
 func (n *Node) probe() {
 	n.nextProbe = n.now + probeEvery
-	probe := &Probe{Sent: n.now, Resigned: n.resigned, Last: n.last, Applied: n.applied, Released: n.released, Reach: n.reach(), Demand: n.measured.Demand}
+	probe := &Probe{Sent: n.now, Resigned: n.resigned, Last: n.last, Applied: n.applied, Released: n.released, Reach: n.reach(),
+		Demand: n.measured.Demand, Retiring: n.cfg.Retired.Has(n.cfg.Host)}
 	bare := &Probe{Sent: n.now}
 	for h := range n.others().All() {
 		l := n.links[h]

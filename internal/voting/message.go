@@ -105,6 +105,7 @@ type Probe struct {
 	Released Position
 	Reach    Reach
 	Demand   Demand
+	Retiring bool // by its own layout, which may be newer than the leader's
 }
 
 // Reach is how well a site is placed to lead.
