@@ -43,7 +43,7 @@ func tryLastingFault(t *testing.T, up voting.HostSet, fault lastingFault) {
 			fault.do(w)
 			w.clients.resetGap()
 			w.run(spacing)
-			all := w.bestArrangements()
+			all := w.bestArrangements(allHosts)
 			if len(all) == 0 || w.indispensableAndSlow() {
 				t.Skip("the fault is the loss of a host that no arrangement could spare")
 			}

@@ -39,7 +39,7 @@ func (s *site) measure(seen voting.Measurements) {
 		if next.Capacity == nil {
 			next.Capacity = map[voting.Host]voting.Capacity{}
 		}
-		next.Capacity[h] = voting.Capacity{Out: uint64(out / 8), In: uint64(in / 8)}
+		next.Capacity[h] = voting.Capacity{Out: forEntries(out), In: forEntries(in)}
 	}
 	s.offered = append(s.offered[max(0, len(s.offered)+1-demandSamples):], s.w.clients.demand())
 	if samples := uint64(len(s.offered)); s.leads != 0 {
@@ -50,6 +50,15 @@ func (s *site) measure(seen voting.Measurements) {
 		}
 	}
 	s.w.after(measureEvery, func() { s.measure(next) })
+}
+
+// forEntries is the bytes a second that heartbeats and probes leave of a link, which is what a real meter sees arrive.
+func forEntries(bitsPerSecond float64) uint64 {
+	const control = 1200
+	if bitsPerSecond == 0 {
+		return 0
+	}
+	return uint64(max(1, bitsPerSecond/8-control))
 }
 
 // gateways is the entry points whose gateway runs.

@@ -36,6 +36,7 @@ type schedule struct {
 	lostID     voting.ID
 	failed     voting.HostSet // one by one, and not yet repaired
 	brownedOut voting.HostSet
+	repaired   [hostSlots]time.Duration // when, last
 	steppedAt  time.Duration
 	maxStep    time.Duration
 }

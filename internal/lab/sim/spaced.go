@@ -111,6 +111,7 @@ func (s *schedule) dieUnevenly(h *host) {
 
 // repair leaves alone the links to other hosts that have failed.
 func (s *schedule) repair(h *host) {
+	s.repaired[h.id] = s.now
 	s.failed &^= h.set()
 	s.heal(h.set(), allHosts&^s.failed)
 	s.dropFilters()

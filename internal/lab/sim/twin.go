@@ -26,8 +26,8 @@ func (m merit) compare(o merit) int {
 }
 
 // bestArrangements gives the merits of all that no other beats.
-func (w *world) bestArrangements() (best []merit) {
-	working := where(w.up(), func(id voting.Host) bool {
+func (w *world) bestArrangements(among voting.HostSet) (best []merit) {
+	working := where(w.up()&among, func(id voting.Host) bool {
 		h := w.hosts[id]
 		return !h.paused && !h.disk.stalled && h.disk.slowest < tooSlow
 	})
@@ -81,7 +81,8 @@ func (w *world) servedBy(site voting.Host) int {
 }
 
 // maySpare reports whether every best arrangement would survive the loss of a host.
-func (w *world) maySpare(h voting.Host) bool {
-	best := w.bestArrangements()
+// It does not count on hosts that were repaired too lately for the cluster to have rearranged itself.
+func (s *schedule) maySpare(h voting.Host) bool {
+	best := s.bestArrangements(where(allHosts, func(h voting.Host) bool { return s.repaired[h] == 0 || s.now-s.repaired[h] >= spacing }))
 	return len(best) > 0 && !slices.ContainsFunc(best, func(m merit) bool { return m.served == 0 || m.fatal.Has(h) })
 }
