@@ -41,6 +41,9 @@ so a short burst costs nothing, but 6 s of demand above every link's capacity ta
 | `link_flaps_at_other_periods` | A site was taken back if it happened to be wanted at the instant that its probation ended: 8 changes in 2 minutes | It must be wanted throughout |
 | the whole system, with 20% of packets lost | TCP loses no probe, it only delays some. With "lost" as later than 500 ms, and a limit of a third, the link passed for sound, and a failover over it took 10.4 s | Late is 300 ms above the quickest, the limit is a fifth, and a peak falls slowly |
 | the whole system, with a witness that syncs in 300 ms | A write's wait for the sync before it was counted too. The disk measured 300 to 600 ms, and so was counted on by the status, and then unseated | Only the sync is timed, and "can lose N" leaves a margin |
+| 100,000 seeds, with faults left in place | A follower that missed one heartbeat told the others that it did not hear the leader. With 1% of messages lost, that broke the advice every few seconds, and a drop took 14 s | Only an election reckons without an overdue leader |
+| the same | Leaders resigned in turn, every 0.7 s, for a rival that looked best and could not be elected | A leader resigns for a rival only once it has released something |
+| seeds with operators | The lead went back and forth with a site that alone knew of its retirement. No term was long enough to drop a silent voter, which broke the lag bound | A site says that it is retiring, and a silent voter's lag outlasts a term |
 | lasting faults, seed 808 | Two candidates on either side of a slow link outbid each other for 33 terms | A candidate that is outbid waits a random time |
 
 ## What it cost

@@ -101,7 +101,7 @@ func (n *Node) betterCandidates() (better int) {
 
 // wouldVoteFor is the hosts that the rival hears, less the sites with a later log.
 func (n *Node) wouldVoteFor(rival *Probe) HostSet {
-	return rival.Reach.Hears.where(func(h Host) bool {
+	return (rival.Reach.Hears &^ n.givenUp()).where(func(h Host) bool {
 		if h == n.cfg.Host {
 			return !rival.Last.Before(n.last)
 		}

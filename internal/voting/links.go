@@ -100,9 +100,6 @@ func (n *Node) gossip(h Host) *Probe {
 
 func (n *Node) reach() Reach {
 	hears := n.hears()
-	if n.leaderOverdue() {
-		hears = hears.without(n.leader)
-	}
 	r := Reach{Hears: hears, Gateways: n.measured.Gateways & n.cfg.Witnesses, Whole: n.copy.Whole}
 	for h := range ((hears | r.Gateways) & n.others()).All() {
 		l := Link{To: h, RoundTrip: n.measured.GatewayTrips[h], Capacity: n.measured.Capacity[h]}

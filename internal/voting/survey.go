@@ -97,13 +97,24 @@ func (n *Node) survey(fit HostSet) Survey {
 
 // ranking is the voters in the order in which they should stand for election.
 func (n *Node) ranking() []Host {
-	s := n.survey(n.reach().Hears)
+	s := n.survey(n.hears())
 	s.Contenders = s.Voters.Sites &^ (n.members.Drained | n.members.Retired)
 	s.Holed = s.Contenders.where(func(h Host) bool { return !s.Reach[h].Whole })
-	if n.leaderOverdue() {
-		s.Eligible, s.Contenders = s.Eligible.without(n.leader), s.Contenders.without(n.leader)
+	gone := n.givenUp()
+	s.Eligible, s.Contenders = s.Eligible&^gone, s.Contenders&^gone
+	for h, reach := range s.Reach {
+		reach.Hears &^= gone
+		s.Reach[h] = reach
 	}
 	return n.advise(&s).Ranking
+}
+
+// givenUp is the leader if it is overdue. All reckon without it, though some may not yet count it as silent.
+func (n *Node) givenUp() HostSet {
+	if n.leaderOverdue() {
+		return Hosts(n.leader)
+	}
+	return 0
 }
 
 func (n *Node) advise(s *Survey) Advice {

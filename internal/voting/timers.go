@@ -113,7 +113,7 @@ func (n *Node) noteRenewal() {
 }
 
 // leaderOverdue reports that a follower has just missed a heartbeat or two. It then reckons
-// without the leader, and says so, so that all agree on a successor by the time they are free.
+// without the leader, and tells the others where its log ends, so that all agree on a successor by the time they are free.
 func (n *Node) leaderOverdue() bool {
 	missed := n.awake - n.leaderHeard
 	return n.lead == nil && n.promiseTerm > n.resigned && missed > n.promiseLength/2 && missed <= longPromise

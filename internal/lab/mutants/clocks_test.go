@@ -49,7 +49,7 @@ var timerRules = []mutant{
 	without("a delay is forgotten", "timers_follow_the_pauses", unexpected,
 		edit{"timers.go", "w.previous, w.current = w.current, 0", ""}),
 	without("a successor does not wait for the dead leader's turn", "failover_is_quick", unexpected,
-		edit{"survey.go", "if n.leaderOverdue() {", "if false {"}, edit{"links.go", "if n.leaderOverdue() {", "if false {"}),
+		edit{"survey.go", "if n.leaderOverdue() {", "if false {"}),
 	without("a dead site does not hold up writes for long", "last_but_one_is_dropped_quickly", unexpected,
 		edit{"health.go", " || n.seemsDead(h)", ""}),
 	without("a site that another voter hears is not dead", "site_that_others_hear_is_not_dead", unexpected,
