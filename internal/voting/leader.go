@@ -29,6 +29,7 @@ type leadership struct {
 	judged   Index       // the membership that the verdict is about
 	changeAt Index       // no change may be proposed until this is applied
 	proposal *Membership // the joint membership that is in its log, until that is applied
+	left     Half        // the half that the last growth or change of panel left behind
 	newcomer Host        // of a growth that it may not know of yet
 
 	counsel       counsel

@@ -189,6 +189,11 @@ func (n *Node) noteChange(next Membership) {
 		return
 	}
 	before, after := n.members.Outgoing, next.Voters
+	if n.lead != nil {
+		if n.lead.left = before; before.Sites&^after.Sites != 0 {
+			n.lead.left = Half{}
+		}
+	}
 	kind := Reseated
 	switch {
 	case before.Sites&^after.Sites != 0:

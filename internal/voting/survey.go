@@ -69,6 +69,9 @@ func (n *Node) Survey() Survey {
 	}
 	s := n.survey(n.hears())
 	s.Leader, s.Fit, s.Eligible, s.Contenders = n.cfg.Host, s.Fit&l.verdict.fit, n.eligible(), m.Voters.Sites.where(n.mayLead)
+	if !m.Joint() && (m.Voters.Sites&s.Fit).without(n.cfg.Host).where(func(h Host) bool { return l.peers[h].knows < m.Index }) != 0 {
+		s.Outgoing = l.left // a voter that has not heard of the change would still need it
+	}
 	s.Suspects = s.Fit.where(func(h Host) bool { return l.peers[h].suspect })
 	s.Cold = n.cfg.Sites.where(func(h Host) bool { return l.peers[h].copy.Cold })
 	s.Holed = n.cfg.Sites.where(func(h Host) bool {
