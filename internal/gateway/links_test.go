@@ -37,7 +37,7 @@ func TestDemandIsWhatClientsWantAndNotWhatTheyGet(t *testing.T) {
 func TestTheExcessOverAThinLinkIsRefusedAtOnceAndSaysWhy(t *testing.T) {
 	const why = "the links from ash to the other voters carry 4 Mbit/s"
 	refusedSoon := func(bottleneck string) (int, string) {
-		f := newFlood(1)
+		f := newFlood(t, 1)
 		f.standings = standings{{log: f.leader.log, Standing: wire.Standing{Bottleneck: bottleneck}}}
 		f.noteBottleneck("")
 		clients := f.connect(1, 3*maxQueued/2, 1)
