@@ -28,8 +28,8 @@ const (
 	minPool = 8
 	// serverConnections is how many one application server has.
 	serverConnections = 100
-	// spareFiles are left to the rest of the process.
-	spareFiles = 1000
+	// spareFiles are left to the rest of the process. In a drill that has the link simulator, which keeps 1,400 open, and more while connections are made again.
+	spareFiles = 2500
 	// maxEvents bounds the replies, or the requests, of one round of a pool.
 	maxEvents = 256
 )
