@@ -1,12 +1,14 @@
 package store
 
 import (
+	"strings"
 	"sync/atomic"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"holdout/internal/clock"
+	"holdout/internal/folder"
 )
 
 const (
@@ -41,6 +43,13 @@ type pacer struct {
 func (p *pacer) Unwrap() vfs.FS { return p.FS }
 
 func (p *pacer) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	// Pebble creates a manifest and then a marker that names it, and syncs their directory once.
+	// A power cut before that may keep only the marker, and the database would never open again.
+	if strings.HasPrefix(p.PathBase(name), "marker.") {
+		if err := folder.SyncDirOn(p.FS, p.PathDir(name)); err != nil {
+			return nil, err
+		}
+	}
 	file, err := p.FS.Create(name, category)
 	if err != nil || category != compactionWrites {
 		return file, err
