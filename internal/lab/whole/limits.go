@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"holdout/internal/cluster"
+	"holdout/internal/lab/topology"
 	"holdout/internal/voting"
 )
 
@@ -15,6 +16,9 @@ import (
 
 // spacing is how far apart promises 1 and 5 take failures to be.
 const spacing = 15 * time.Second
+
+// longestRoundTrip is what the default timing assumes.
+const longestRoundTrip = 300 * time.Millisecond
 
 func mostOf(all, yes voting.HostSet) bool { return (all & yes).Len() > (all &^ yes).Len() }
 
@@ -147,11 +151,19 @@ func (w *world) someLogSays(refusal string) bool {
 }
 
 // aSeatIsEmptied reports whether some host has another disk than the one that has its seat.
-func (w *world) aSeatIsEmptied() bool {
+func (w *world) aSeatIsEmptied() bool { return w.emptiedSeats() != 0 }
+
+// changeNeedsAnEmptiedSeat reports whether a change is under way whose new half is no quorum without the emptied disks.
+func (w *world) changeNeedsAnEmptiedSeat() bool {
 	m := w.members()
-	return len(w.where(func(n *node) bool {
+	return m.Joint() && !isQuorum(m.Voters, ^w.emptiedSeats())
+}
+
+func (w *world) emptiedSeats() voting.HostSet {
+	m := w.members()
+	return w.hostsOf(w.where(func(n *node) bool {
 		return w.seated(n) && m.ID(w.hostOf(n)) != cmp.Or(n.seen.log.Voting.Self, n.seen.witness.Self)
-	})) > 0
+	}))
 }
 
 // markerPassesAllVoters reports whether a witness on the panel has recorded an entry that no voter has any more.
@@ -163,7 +175,19 @@ func (w *world) markerPassesAllVoters() bool {
 	})
 }
 
+// isDelayed reports whether a slow link between two places is beyond the round trips that the timing allows for.
+func (w *world) isDelayed(a, b string) bool {
+	return slices.ContainsFunc(w.faults, func(f *fault) bool {
+		if f.delay == 0 || topology.RoundTrip(a, b)+2*f.delay <= longestRoundTrip || a == b {
+			return false
+		}
+		ends := []string{f.victims[0].Name.Place(), f.otherEnd[0].Name.Place()}
+		return slices.Contains(ends, a) && slices.Contains(ends, b)
+	})
+}
+
 // halfAreBehind reports whether the time of day is behind at half or more of the places in touch with the leader.
+// So it seems to be, too, if their readings are long on the way.
 func (w *world) halfAreBehind() bool {
 	if w.leader == nil {
 		return false
@@ -172,7 +196,7 @@ func (w *world) halfAreBehind() bool {
 	inTouch, behind := map[string]bool{own: true}, map[string]bool{}
 	for _, n := range w.where(func(n *node) bool { return n == w.leader || w.hostOf(n) == 0 && n.Name.Place() != own }) {
 		if place := n.Name.Place(); n.Up() && w.network.Passes(string(n.Name), string(w.leader.Name)) {
-			if inTouch[place] = true; n.Clock.IsBehind() {
+			if inTouch[place] = true; n.Clock.IsBehind() || w.isDelayed(place, own) {
 				behind[place] = true
 			}
 		}

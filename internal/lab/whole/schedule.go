@@ -91,7 +91,9 @@ func (w *world) failOne() {
 	w.repairSome()
 	w.run(spacing - (w.now() - struck))
 	// A change that was under way may have come to light since.
-	if w.hasQuorum(before) && !(filling && w.someLogSays(unfinishedChange)) {
+	// One that can never commit shows only in a refusal, and may follow only from two failures at once.
+	twoAtOnce := filling || w.hostsOf(f.victims).Len() > 1
+	if w.hasQuorum(before) && !(twoAtOnce && w.someLogSays(unfinishedChange)) {
 		w.demandNoPause(f, struck, before)
 	} else {
 		w.recoverAll(f.String())
@@ -198,7 +200,7 @@ func (w *world) recoverFromLostSeat() {
 	}
 	// Only the loss of a log's disk can leave a marker beyond every log.
 	lostLog := slices.ContainsFunc(w.lostSeats, func(n *node) bool { return n.Name.Role() == cluster.RoleLog })
-	if !w.await(since+recoverWithin-w.now(), served) && (lostLog && w.markerPassesAllVoters() || w.aSeatIsEmptied() && w.someLogSays(unfinishedChange)) {
+	if !w.await(since+recoverWithin-w.now(), served) && (lostLog && w.markerPassesAllVoters() || w.aSeatIsEmptied() && (w.someLogSays(unfinishedChange) || w.changeNeedsAnEmptiedSeat())) {
 		w.count("runs that end early, since the site that was ahead lost its disk", 1)
 		w.finish()
 	}
