@@ -59,6 +59,7 @@ Two of them taught us something about the schedules:
 | 1 of 2,800 | An id was forgotten after 9 s of its 12 | The leader's clock ran at three times the true rate. The last reading of a place that fell silent was carried forward by that clock, which put the log's time over 600 ms ahead. From there on the log went by the leader's clock alone, and so did the uptime | The log's time gains no more on the other clocks than it had ([logtime.go](../internal/lognode/logtime/logtime.go)) |
 | 1 of 2,800 | A key was read 8 s after it had expired | The last site's disk stalled, so the log's time stood still, while reads went on at that time | A read that meets a key which has expired by the leader's running clock goes through the log |
 | 19 of 7,200 | Sound sites were voted out, down to the last, and never taken back. Holds were released late. Twice the leader died while it dropped the other site, and writes stopped | A store keeps its last two seconds in memory. With a `log_limit` of about three seconds of writes, every log was full now and then, though nothing had failed | A store in touch has 5 s to flush, even beyond the limit, while the disk has room ([trim.go](../internal/lognode/trim.go)) |
+| 1 of 40,000 | The last site never served again after a power cut | The power failed while a store was opening its database. Pebble creates a manifest and a marker that names it, and syncs their directory once. The disk kept the marker alone. Journalling file systems keep that order, but POSIX does not promise it | The directory is synced before a marker is created ([pace.go](../internal/store/pace.go)) |
 
 The first sweep of 20,000 found no wrong answer about money, and two limits that the documents did not state. Both are now in [the table](../docs/protocol.md#the-limits):
 
@@ -75,4 +76,35 @@ For the third bug in the table it was tempting to call the limit too small, and 
 - A storm emptied a voter's disk and then restarted the other voter. The limits say that this is refused until an operator vouches. Our first remedy was to leave that fault out of storms,
   and a review objected that safety then went untested just there. So the fault is back, the schedule plays the operator, and only the refusal is excused.
 - It called a drained store's refusal to start a crash.
+- It cannot see a change of membership that was proposed and never committed. Twice such a change needed a host that was then lost along with another, and the refusal was right.
+- A link that took 400 ms each way made the only other clock seem behind, and a hold went 76 ms early when the link recovered. That is the limit on clocks above.
+
+## The sweeps
+
+Each ran on 50 virtual machines of 8 cores, in under four minutes, and took 10 to 16 hours of CPU. One machine does the same with
+
+    go test ./internal/lab/whole -v -timeout 0 -run 'TestSchedules$' -seed 200000 -schedules 20000
+
+| seeds from | schedules | failed | of those, bugs | limits that the judge did not know, or its own mistakes |
+|---|---|---|---|---|
+| 100,000 | 20,000 | 8 | 0 | 8 |
+| 200,000 | 20,000 | 4 | 1 | 3 |
+| 220,000, with the policy that scores arrangements, shortly before it was merged | 10,000 | 0 | | |
+
+No sweep of 20,000 has been run since the last of those fixes. The second covered 315 hours of the cluster's time:
+
+| what happened | times | in so many schedules |
+|---|---|---|
+| payments, and payments sent again | 3.1 million, 1.0 million | 20,000 |
+| a payment sent again that was safe only since outages do not count | 26,488 | 7,102 |
+| a log was seen trimmed | 3.6 million | 19,778 |
+| a store was seen to have flushed | 4.4 million | 19,848 |
+| a store was rebuilt | 28,087 | 11,615 |
+| a partition left a store | 2.1 million | 11,215 |
+| a hot spare took a store's place | 2,240 | 2,011 |
+| a hold expired | 391,020 | 19,919 |
+| an id was seen to be forgotten | 136,834 | 17,310 |
+| a site was destroyed | 4,687 | 4,399 |
+| the cluster came down to one voter | | 10,902 |
+| a write had to be refused | 140,792 | 10,519 |
 
