@@ -2,9 +2,11 @@ package store
 
 import (
 	"bytes"
+	"slices"
 	"sync"
 
 	"github.com/cockroachdb/pebble/v2"
+	"golang.org/x/sync/errgroup"
 
 	"holdout/internal/cluster"
 	"holdout/internal/engine"
@@ -132,7 +134,7 @@ func (p *pass) searchIndex(q queue, from []byte, upTo int) (next []byte) {
 	if bytes.Compare(rest.low, rest.high) >= 0 {
 		return nil
 	}
-	firstLeft, next, err := p.searchSlice(v, rest, upTo)
+	firstLeft, next, err := p.searchSlice(v, q, rest, upTo)
 	if r.check(err) != nil {
 		return nil
 	}
@@ -143,7 +145,7 @@ func (p *pass) searchIndex(q queue, from []byte, upTo int) (next []byte) {
 }
 
 // searchSlice also gives a key before which it has left nothing in the span.
-func (p *pass) searchSlice(v *view, s span, upTo int) (firstLeft, next []byte, err error) {
+func (p *pass) searchSlice(v *view, q queue, s span, upTo int) (firstLeft, next []byte, err error) {
 	r := p.replica
 	it, err := r.db.NewIter(&pebble.IterOptions{LowerBound: s.low, UpperBound: s.high})
 	if err != nil {
@@ -153,11 +155,17 @@ func (p *pass) searchSlice(v *view, s span, upTo int) (firstLeft, next []byte, e
 	stale := r.db.NewBatch()
 	defer stale.Close()
 
+	var ahead []record
+	if q == holdQueue && upTo-len(p.seen) >= sliceEntries {
+		ahead = r.readAhead(it)
+	}
 	entries, size, ok := 0, 0, it.First()
 	for ; ok && len(p.seen) < upTo && entries < sliceEntries && size < sliceBytes; ok = it.Next() {
 		due, path := splitDueKey(it.Key())
-		current, err := v.get(path, r.secret.Hash(keyOfPath(path)))
-		if err != nil {
+		var current record
+		if entries < len(ahead) {
+			current = ahead[entries]
+		} else if current, err = v.get(path, r.secret.Hash(keyOfPath(path))); err != nil {
 			return nil, nil, err
 		}
 		entries, size = entries+1, size+len(current.value)
@@ -183,6 +191,47 @@ func (p *pass) searchSlice(v *view, s span, upTo int) (firstLeft, next []byte, e
 		return nil, nil, err
 	}
 	return firstLeft, next, stale.Commit(pebble.NoSync)
+}
+
+// readAhead reads the records of the iterator's first slice on several cores, since one finds
+// only about 60,000 a second. It gives nil if that is not worth it, or fails.
+func (r *replica) readAhead(it *pebble.Iterator) []record {
+	const perReader = sliceEntries / 8
+	var paths [][]byte
+	for ok := it.First(); ok && len(paths) < sliceEntries; ok = it.Next() {
+		_, path := splitDueKey(it.Key())
+		paths = append(paths, bytes.Clone(path))
+	}
+	if len(paths) <= perReader {
+		return nil
+	}
+	records := make([]record, len(paths))
+	order := make([]int, len(paths)) // each reader gets neighbours on the disk, in rising order
+	for i := range order {
+		order[i] = i
+	}
+	slices.SortFunc(order, func(a, b int) int { return bytes.Compare(paths[a], paths[b]) })
+	var readers errgroup.Group
+	for part := range slices.Chunk(order, perReader) {
+		readers.Go(func() error {
+			v, err := r.view(latest)
+			if err != nil {
+				return err
+			}
+			defer v.close()
+			for _, i := range part {
+				if records[i], err = v.get(paths[i], r.secret.Hash(keyOfPath(paths[i]))); err != nil {
+					return err
+				}
+				records[i].value = bytes.Clone(records[i].value)
+			}
+			return nil
+		})
+	}
+	if readers.Wait() != nil {
+		return nil
+	}
+	return records
 }
 
 // searchLayers finds what came due before it even reached the index.
