@@ -51,7 +51,11 @@ would have counted as enough.
 Only the gateway knows that its clients are waiting, so it now holds the figure while they do. That also took two functions out of the leader. The error is now on the high side, since retries count as offers:
 26.6 to 35.5 Mbit/s for a true 24 or so. It lasts only while writes are held up.
 
-Deep pipelines cannot raise the figure while they are held up. A bulk load takes whatever there is, so it would otherwise always exceed the links, and cost sites their votes. We reasoned that out, and did not see it happen.
+A bulk load takes whatever there is, so counted as offered it would always exceed the links, and cost sites their votes. We reasoned that out, and did not see it happen.
+So at first deep pipelines could not move the figure at all while they were held up. **That was wrong too.** In `laggard/backbone --pipeline` at the peak, two sites kept their votes on links of 50 Mbit/s
+until we stopped the run after 27 s. As we read it, a cold start had counted as being held up, and each gap in the queue then pulled the figure down to what the links carried.
+Writes now count as held up for a second longer, and pipelines may raise the figure to 80% of the rate at which they are answered. The drill then passed: one site was left 9 s after the throttle,
+with the links measured at 49.8 to 50.2 Mbit/s and the demand at 87 to 94, for a true 135. That was one run, on a 32-core machine that had other work. Two handovers came first, each to a site whose thin links had not shown yet.
 
 ## Admission
 

@@ -10,45 +10,56 @@ import (
 	"holdout/internal/resp"
 )
 
-// offer is small writes that clients have sent, admitted or not.
-type offer struct{ writes, bytes float64 }
-
-func (o offer) plus(more offer) offer { return offer{o.writes + more.writes, o.bytes + more.bytes} }
-
-func (o offer) times(f float64) offer { return offer{o.writes * f, o.bytes * f} }
-
-// offers keeps those of deep pipelines apart.
-type offers struct{ single, pipelined offer }
+// offer is the small writes that clients have sent, admitted or not. Those of deep pipelines are kept apart.
+type offer struct{ single, pipelined, bytes float64 }
 
 func (p *pipeline) noteOffer(r *request) {
 	if !r.write || r.cost.Fixed > freeBytes { // costly ones have a budget, and can wait
 		return
 	}
-	sum := &p.relay.offered.single
-	if p.deep() {
-		sum = &p.relay.offered.pipelined
+	o := &p.relay.offered
+	if o.bytes += float64(r.bytes); p.deep() {
+		o.pipelined++
+	} else {
+		o.single++
 	}
-	*sum = sum.plus(offer{1, float64(r.bytes)})
 }
 
-// demand is what clients want in a second, going by about the last.
+const (
+	// heldUpFor is how long writes count as held up once they were. A queue behind a thin link comes and goes.
+	heldUpFor = time.Second
+	// provenShare of the rate at which writes are answered is surely wanted, and surely within what the links carry.
+	provenShare = 0.8
+)
+
+// demand is the writes that clients want in a second, going by about the last.
 //
-// Clients that wait send less, though they want no less. So it does not fall while writes are held up.
-// Nor do pipelines raise it then: a bulk load takes all that there is, and must not cost a site its vote.
+// Clients that wait send less, though they want no less. So it does not fall while writes are held up. Pipelines
+// then raise it only by what is answered: a bulk load takes all that there is, and must not cost a site its vote.
 type demand struct {
-	offers
-	at time.Duration
+	single, pipelined float64
+	bytesEach         float64
+	at, heldUntil     time.Duration
 }
 
-func (d *demand) add(more offers, heldUp bool, now time.Duration) {
+func (d *demand) add(more offer, answered float64, heldUp bool, now time.Duration) {
 	kept := 1 - min(max(now-d.at, helloEvery), time.Second).Seconds()
-	if next := d.single.times(kept).plus(more.single); !heldUp || next.writes > d.single.writes {
-		d.single = next
+	if d.at = now; heldUp {
+		d.heldUntil = now + heldUpFor
 	}
-	if d.at = now; !heldUp {
-		d.pipelined = d.pipelined.times(kept).plus(more.pipelined)
+	if writes := more.single + more.pipelined; writes > 0 {
+		d.bytesEach = more.bytes / writes
 	}
+	single := d.single*kept + more.single
+	if now >= d.heldUntil {
+		d.single, d.pipelined = single, d.pipelined*kept+more.pipelined
+		return
+	}
+	d.single = max(d.single, single)
+	d.pipelined = max(d.pipelined, provenShare*answered-d.single)
 }
+
+func (d *demand) writes() float64 { return d.single + d.pipelined }
 
 // heldUp reports that writes wait for longer than they should, here or in the cluster.
 func (r *relay) heldUp() bool {
@@ -58,22 +69,22 @@ func (r *relay) heldUp() bool {
 // greet tells all logs the demand, tries the links to them against it,
 // and tells the relays if the one to the leader carries less.
 func (s *shards) greet(now time.Duration) {
-	var more offers
+	var more offer
+	var answered float64
 	var heldUp bool
 	s.each(func(r *relay) {
-		more = offers{more.single.plus(r.offered.single), more.pipelined.plus(r.offered.pipelined)}
-		r.offered, heldUp = offers{}, heldUp || r.heldUp()
+		more = offer{more.single + r.offered.single, more.pipelined + r.offered.pipelined, more.bytes + r.offered.bytes}
+		r.offered, answered, heldUp = offer{}, answered+r.stream.window.rate, heldUp || r.heldUp()
 	})
-	s.demand.add(more, heldUp, now)
-	wanted := s.demand.single.plus(s.demand.pipelined)
+	s.demand.add(more, answered, heldUp, now)
 
 	needs, first := map[cluster.Process]uint64{}, s.relays[0]
 	first.lock()
-	first.greet(uint64(wanted.writes))
+	first.greet(uint64(s.demand.writes()))
 	leader := first.leader.log
 	for _, standing := range first.standings {
 		if now < standing.until {
-			needs[standing.log] = uint64(wanted.bytes)
+			needs[standing.log] = uint64(s.demand.writes() * s.demand.bytesEach)
 		}
 	}
 	first.unlock()

@@ -67,7 +67,7 @@ type relay struct {
 	held    int // their memory
 	unsent  int // the memory of replies that clients have not taken
 	counts  Counts
-	offered offers // since the last greeting
+	offered offer // since the last greeting
 
 	writeWaits, readWaits waitMeter
 }
