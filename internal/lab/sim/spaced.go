@@ -60,10 +60,10 @@ func (s *schedule) failOneByOne() {
 		switch victim := s.hosts[s.victim()]; {
 		case !s.judge.seating.hosts().Has(victim.id):
 		case allWitnesses&^s.failed == victim.set(): // its clients are the last that are sure to be in reach
-		case s.brownedOut&s.failed != 0 && !s.maySpare(victim.id) && (len(s.downfall()) < 2 || allWitnesses.Has(victim.id)):
-			// A fault is still in place, and neither the twin nor the leader says that this host can go.
 		case s.indispensable(victim.id):
 			s.failOne(victim, reboot)
+		case s.brownedOut != 0 && !s.maySpare(victim.id) && (len(s.downfall()) < 2 || allWitnesses.Has(victim.id)):
+			// A fault is still in place, and neither the twin nor the leader says that this host can go.
 		default:
 			s.failOne(victim, oneOf(s.world, failures...))
 		}
@@ -75,6 +75,9 @@ func (s *schedule) failOne(victim *host, f failure) {
 	voted, spared := s.voters().Has(victim.id), !s.indispensable(victim.id)
 	s.clients.resetGap()
 	s.failed |= victim.set()
+	if f.name == "brown-out" {
+		s.brownedOut |= victim.set()
+	}
 	f.do(s, victim)
 	if spared {
 		s.judge.checkSurvival(allHosts &^ victim.set())
@@ -91,9 +94,6 @@ func (s *schedule) failOne(victim *host, f failure) {
 	}
 	if voted {
 		s.outcome.Gaps = append(s.outcome.Gaps, gap)
-	}
-	if f.name == "brown-out" {
-		s.brownedOut |= victim.set()
 	}
 }
 
@@ -113,6 +113,7 @@ func (s *schedule) dieUnevenly(h *host) {
 func (s *schedule) repair(h *host) {
 	s.repaired[h.id] = s.now
 	s.failed &^= h.set()
+	s.brownedOut &^= h.set()
 	s.heal(h.set(), allHosts&^s.failed)
 	s.dropFilters()
 	h.mend()
