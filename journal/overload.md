@@ -37,6 +37,7 @@ A write takes about six times the bytes of a read, which is why the totals fall 
 - **That a lower delay target makes reads yield.** It does in a shared queue. A link that is shared evenly between connections gave them half, so they are now held to a quarter of the writes' window while both are overloaded.
 - **That tight targets cost nothing.** With 45 ms for reads and 75 for writes, and everything on 8 saturated cores, the scheduler's delay alone exceeded them. The windows closed, refusals took the cores that this freed,
   and 17,000 to 46,000 requests a second were answered, against 123,000 with no window. The loss of a witness, which adds 36 ms to a read, closed them too. The targets are now 100 and 150 ms, and come down only while clients are timing out.
+  Eight cores of another machine then answered 99,000, and refused nothing.
 - **That clients would wait for their refusal.** With a timeout of 100 ms they close the connection first, and the reconnects are the overload. Hence the refusal that comes just before a host's timeout.
   It works where the queue is at the gate. Where the delay is in the cores' run queues, no command is at the gate to refuse, and the storm goes on: see [the results](../docs/overload.md#results).
 
