@@ -44,9 +44,13 @@ so a short burst costs nothing, but 6 s of demand above every link's capacity ta
 | 100,000 seeds, with faults left in place | A follower that missed one heartbeat told the others that it did not hear the leader. With 1% of messages lost, that broke the advice every few seconds, and a drop took 14 s | Only an election reckons without an overdue leader |
 | the same | Leaders resigned in turn, every 0.7 s, for a rival that looked best and could not be elected | A leader resigns for a rival only once it has released something |
 | seeds with operators | The lead went back and forth with a site that alone knew of its retirement. No term was long enough to drop a silent voter, which broke the lag bound | A site says that it is retiring, and a silent voter's lag outlasts a term |
+| lasting faults, seed 29474 | After four faults and two losses, the only site that reached every entry point had its quorum over a thin link and a lossy one. "Can lose N" assumed that it would get a change through them | It no longer assumes that. The cluster itself still tries, since demand comes first, and in that seed writes then stalled |
 | lasting faults, seed 808 | Two candidates on either side of a slow link outbid each other for 33 terms | A candidate that is outbid waits a random time |
 
 ## What it cost
+
+A failover takes as long as before. Over 5,000 seeds, the median pause after the leader's death at five, four, three and two sites was 0.57, 0.53, 0.58 and 0.82 s before, and is 0.54, 0.56, 0.56 and 0.84 s now.
+The worst was 2.1 s, and is 3.4 s, in a run in which a slow link is still in place. Those figures include the clients' own gaps, and a quarter of the runs have a long election timeout.
 
 We expected less code, and were wrong. The voting core is as long as it was, about 5,100 lines, since gathering the survey takes as much as the special cases did. The policy adds 500 lines, and [measuring the links](measuring-links.md) adds
 about 370 more than the code that it replaced. What shrank is the number of rules, and the table of limits, from nine rows on bad links to two. In the simulator the policy takes about 7% of the time.

@@ -123,7 +123,8 @@ func (p *playout) outcomes(at situation) []arrangement {
 // arranged lets the next loss come before or after each voter with a hole is dropped:
 // each has a grace of its own, which starts again with every new leader.
 func (p *playout) arranged(a arrangement, at situation) []host {
-	if p.stranded(a.leader) || !p.covers(p.joined[a.leader]&at.alive&p.Sites) {
+	// A leader whose quorum lies beyond thin links may never get a change through them.
+	if p.stranded(a.leader) || !at.elects(p.usable(a.leader)&at.alive) || !p.covers(p.joined[a.leader]&at.alive&p.Sites) {
 		return nil
 	}
 	keeping := func(seated hosts) situation {
