@@ -21,11 +21,27 @@ const (
 // Only a long election timeout leaves room for that, since no lease lasts over 600 ms.
 func (w *world) allowedError() time.Duration { return max(0, w.timing.Promise-700*time.Millisecond) }
 
+// allowedStep is allowedError, less what clocks that run at an ordinary rate have used of the same room.
+// A step back lengthens a lease, and a step ahead shortens a promise.
+func (w *world) allowedStep(by time.Duration) time.Duration {
+	const longestLease = float64(600 * time.Millisecond)
+	var gain, loss float64
+	w.each(allHosts, func(h *host) {
+		rate := float64(max(-ordinaryRate, min(h.clock.ppm, ordinaryRate))) / 1e6
+		gain, loss = max(gain, rate), max(loss, -rate)
+	})
+	room := float64(w.timing.Promise)*(1-loss)/(1+gain) - longestLease
+	if by > 0 {
+		room = float64(w.timing.Promise) - longestLease*(1+gain)/(1-loss)
+	}
+	return max(0, min(w.allowedError(), time.Duration(room)))
+}
+
 func (h *host) stepClock(by time.Duration) {
 	h.w.tracef("%v's clock steps by %v", h, by)
 	h.clock.step(h.w.now, by)
 	again := h.w.lastStep != h.w.now && h.w.now < h.w.lastStep+aftermath
-	if by.Abs() > h.w.allowedError() || again {
+	if by.Abs() > h.w.allowedStep(by) || again {
 		h.wildTil = max(h.wildTil, h.w.now+h.clock.floor-min(h.clock.floor, h.clock.reading)+aftermath)
 	}
 	h.w.lastStep = h.w.now
