@@ -23,6 +23,7 @@ Begin with [voting-core](voting-core.md) and [leader](leader.md). In [id-storage
 |---|---|
 | [gateway](gateway.md) | order on a connection, and retries |
 | [costs](costs.md) | why no client can stall the others: prices, deferral, budgets, and holds that expire on time |
+| [second-attack](second-attack.md) | attacking those rules from their documents: why a client is a host and not a connection |
 | [overload](overload.md) | retry storms: five policies for shedding load, and a window that did harm |
 | [engine](engine.md) | commands, records and their corners |
 | [leader](leader.md) | the log process and its one executor |

@@ -57,17 +57,10 @@ The sweep asked a store for up to 8,192 due keys, fetched them, ran them, and wa
 of the index, which the last round had just left. Now holds have a sweep of their own, the store sends slices as it finds them, and the leader runs four at a time.
 They are paced at 300,000 a second, twice what is promised, so that a million at once do not flood the stores. A hold with names of 1 KiB logs ten times as much as an ordinary one, so such holds go with the keys.
 
-With 600,000 holds due over four seconds, and two stores a site, the latest was 1.2 to 1.5 s late on a busy 32-core machine, and up to 2.2 s on a busier one. That is a miss.
-The limit is the store's search, which reads each hold from Pebble on one core, in 15 to 20 µs. We tried eight readers. On a machine with no idle core they were no faster, and we had no other, so they were taken out again.
+With 600,000 holds due over four seconds, and two stores a site, the latest was 1.2 to 1.5 s late on a busy 32-core machine, and up to 2.2 s on a busier one. That was a miss.
+The limit was the store's search, which read each hold from Pebble on one core, in 15 to 20 µs. Eight readers were no faster on a machine with no idle core, and were taken out again.
+They came back with each slice sorted into the order of the disk. In three alternating pairs of runs, with no other client, one reader was 1.73, 0.76 and 0.56 s late, and eight were 0.52, 0.45 and 0.46 s late.
+The machine was shared, and its load average fell from 143 to 32 meanwhile, which favours the second of each pair. We did not measure the sorting apart from the readers.
 The first version of that drill passed at 0.2 s, probably because it was still making holds at their deadline.
 
-## What is left
-
-A client that sends one small command at a time on each of thousands of connections looks like thousands of ordinary clients, and is left to [overload](../docs/overload.md).
-The memory for half-read commands is still first come, first served, above 64 KiB a connection.
-
-## A guess that was too high was never paid back
-
-The outside check pipelined 400 GETs of values that were, at random, one byte or 70 KB long. On a busy cluster they took 10 s, and a quarter were refused. Each had been priced at twice the longest recent value,
-so 4 to 14 MB of replies cost 56 MB of a budget that was at its least. A read's unused price now goes back to the budget, and small requests for large values leave in order, since one that overtook another had both done again.
-Beside a light load and a lengthened link, on an overloaded machine, the same pipelines took 1.0 to 9.9 s with up to 106 refusals before, and 0.6 to 3.6 s with none after (five and six runs).
+Later runs are in [the drills](../docs/drills.md#results-neighbour). How all this was then attacked from its documents, and what is left, is in [the second attack](second-attack.md).

@@ -1,0 +1,64 @@
+# Attacking the cost rules from their documents
+
+## How it was done
+
+The first attacks in the `neighbour` drill were written together with [the rules](costs.md) that answer them, so they could only find what those rules had thought of.
+For the second round, a list of 23 attacks was written from the README, [the commands page](../docs/commands.md) and the client interface alone, before any of the code was read.
+The code was then read, which ruled out some and sharpened others. Fourteen became the variants `crowds` and `tricks`.
+
+| on the list | what became of it |
+|---|---|
+| Multiply each allowance of a connection by thousands of connections: the free small command, the free PINGs, the turn at a budget, INFO | `crowds` |
+| Take memory and keep it: half-sent commands, headers without values, open MULTIs, WATCHes | `crowds`, and tests of the gateway |
+| Take every connection; connect again and again | a test of the gateway, since the drill's one process has too few open files; `crowds` |
+| Work that bytes do not measure: local commands in a MULTI, 10,000 cold accounts, a short CAPTURE of a hold with long names, reads near a deadline | `tricks`, with empty lines, which the parser suggested |
+| Unread replies, large GETs on new connections, STRLEN and EXPIRE of large values, slow SCAN patterns, mass expiry | already in the drill |
+| A million subscriptions, a huge client name, a pattern of 1 MiB | not run: the code bounds them |
+| Large commands on the others' hot accounts; mass expiry of holds with long names | not run |
+
+The drill had a blind spot too. Its ordinary clients keep their connections and send one small command at a time, so they never wait for a budget.
+A client that was starved of a budget, of memory or of a connection would not have shown. The drill now has a visitor, on a host of its own,
+which connects again and again, pipelines, and writes and reads values of 1 to 100 KB.
+
+## What it found
+
+These are single runs of `holdout drill neighbour/crowds neighbour/tricks --writes 3000 --reads 12000`, on 32 cores that other work kept saturated. They show waits of seconds, and say nothing of a p99.
+
+| attack | before | after |
+|---|---|---|
+| `MULTI`, a thousand `COMMAND`s, `DISCARD`, on 200 connections | **the gateway was dead for 87 s**, from an attack of 10 s | worst wait 0.35 s |
+| 4,000 connections send SETs of 50,000 bytes | the visitor waited **9.3 s** | 0.20 s |
+| 4,000 connections open a MULTI and never end it | the visitor's SET of 100 KB was **refused** | 0.33 s, no error |
+| 4,000 connections pipeline PINGs | ordinary clients waited **1.35 s** | 0.53 s |
+| 4,000 connections pipeline transfers | the visitor waited **1.3 s** | 0.53 s |
+| repeated CAPTUREs of a hold with long names | not reached | **1.5 s**, see below |
+
+The first was charged only for its `QUEUED` replies, although the gateway had built each full reply. The commands that were left in the sockets kept it busy long after the attacker had gone.
+
+## The rule: a client is a host
+
+All but the first have one cause. Turns, allowances and memory were given to each connection, and connections are free.
+
+- **Budgets** are now divided equally among the hosts that wait, and only then by size and by connection. Taking turns by host within each size would have been a smaller change, but a host that filled all twenty classes would leave another a fortieth of the rate.
+- **Memory and connections** each have a reserve above their limit, for hosts that hold little. The alternative was to close the connections of the host that holds most. A reserve takes nothing back, and is one line that serves all three limits. It costs a lone host a third of the connections.
+- **The gateway's own work** has a budget of its own, whose highest rate is about one core in four. It used to share the budget of large reads, whose highest rate would have bought every core.
+  It is paid for in slices that begin at 4 KiB and double. Before, each new connection could run up hundreds of commands before it first waited, and thousands did so at once.
+- Those who ask for INFO together share one status, which takes every shard's mutex several times.
+
+By user would be fairer than by address behind a balancer. But one user is commonly a whole fleet of servers, and overload control already goes by address.
+
+## Wrong guesses
+
+- That 300 headers which each promise 1 MiB would keep large commands out. They left a remainder under 1 MiB, in which the visitor's 100 KB fitted. Smaller pieces did keep it out.
+- That attacks could follow each other from one address. Once shares went by host, an attack queued behind what the last had left in its sockets, and one got no reply at all. Each now has an address of its own.
+- That the repeated CAPTURE is undercharged enough to matter. A profile showed 540,000 a second taking half of the executor's core. We did not find the cause of its one wait of 1.5 s, at a load average near 200.
+  At so little ordinary load a gateway may see no crowd to protect, and then lets pipelines have their full least rate.
+
+## What is left
+
+- The final figures, and the aims that they miss, are in [the drills](../docs/drills.md#results-neighbour).
+- Clients behind one address share one part, and an attacker with many addresses gets many.
+- One small command at a time on each of thousands of connections needs no budget. Only [overload control](../docs/overload.md) limits that, and it tolerates more delay than 50 ms.
+- With TLS, the 512 seats for connections that have not logged in are not shared by host. By the code, thousands of silent connections delay everybody's new ones by many seconds. That is neither measured nor fixed.
+- The least rates of large commands are divided among a gateway's shards. On a busy machine one connection then loads 1 MiB a second, which is why `values` takes five minutes there, and a read of 60 MiB is refused.
+  Undivided, they would let a flood have four times as much when the cluster is congested already.
