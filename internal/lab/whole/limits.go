@@ -187,8 +187,8 @@ func (w *world) isDelayed(a, b string) bool {
 }
 
 // halfAreBehind reports whether the time of day is behind at half or more of the places in touch with the leader.
-// So it seems to be, too, if their readings are long on the way.
-func (w *world) halfAreBehind() bool {
+// With orSeemSo, a place also counts if its readings are long on the way.
+func (w *world) halfAreBehind(orSeemSo bool) bool {
 	if w.leader == nil {
 		return false
 	}
@@ -196,7 +196,7 @@ func (w *world) halfAreBehind() bool {
 	inTouch, behind := map[string]bool{own: true}, map[string]bool{}
 	for _, n := range w.where(func(n *node) bool { return n == w.leader || w.hostOf(n) == 0 && n.Name.Place() != own }) {
 		if place := n.Name.Place(); n.Up() && w.network.Passes(string(n.Name), string(w.leader.Name)) {
-			if inTouch[place] = true; n.Clock.IsBehind() || w.isDelayed(place, own) {
+			if inTouch[place] = true; n.Clock.IsBehind() || orSeemSo && w.isDelayed(place, own) {
 				behind[place] = true
 			}
 		}
