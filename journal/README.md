@@ -70,6 +70,7 @@ Begin with [voting-core](voting-core.md) and [leader](leader.md). In [id-storage
 | [formal-model](formal-model.md) | three Spin models, and the flaw that they found |
 | [model-without-clocks](model-without-clocks.md) | modelling tickets and confirmed reads: a hole in the first rules, and cheaper reads that are not safe |
 | [mutations](mutations.md) | taking each rule out of the core, to see the checks fail |
+| [changed-fault-tests](changed-fault-tests.md) | which fault tests changed and why, and where the new ones are weaker |
 | [link-simulator](link-simulator.md) | the demo's delays, cuts and clocks |
 | [disk-faults](disk-faults.md) | failing the disk of a running process without root |
 | [load-generator](load-generator.md) | offering the peak, and checking every answer |

@@ -5,7 +5,7 @@ import "time"
 // A Policy says which site should lead, and which hosts should have seats. It must be a pure function.
 //
 // The core takes its answer as advice. It gives a seat only to a host that has earned one, hands the lead only
-// to a current voter, and makes every change by joint consensus. So a bad policy can cost time, and nothing else.
+// to a current voter, and makes every change by joint consensus. So a bad policy can cost time and spare copies, but no answer.
 type Policy func(*Survey) Advice
 
 // A Survey is all that one site knows of the cluster's condition.
