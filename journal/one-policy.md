@@ -47,6 +47,9 @@ so a short burst costs nothing, but 6 s of demand above every link's capacity ta
 | lasting faults, seed 29474 | After four faults and two losses, the only site that reached every entry point had its quorum over a thin link and a lossy one. "Can lose N" assumed that it would get a change through them | It no longer assumes that. The cluster itself still tries, since demand comes first, and in that seed writes then stalled |
 | lasting faults, seed 808 | Two candidates on either side of a slow link outbid each other for 33 terms | A candidate that is outbid waits a random time |
 
+After those fixes, 100,000 plain seeds and 30,000 with operators passed, as did all 1,096 single faults of the enumeration. Eight more are skipped: a slow disk at a host without which there is no quorum.
+Of 10,000 seeds with random advice one ends refusing, rightly, and the judge has no excuse for it: in seed 4522 the advice leaves one voter with no witness, which then goes back to an old disk.
+
 ## What it cost
 
 A failover takes as long as before. Over 5,000 seeds, the median pause after the leader's death at five, four, three and two sites was 0.57, 0.53, 0.58 and 0.82 s before, and is 0.54, 0.56, 0.56 and 0.84 s now.

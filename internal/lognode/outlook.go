@@ -20,13 +20,6 @@ type Outlook struct {
 
 // Downfall is the shortest series of losses that could stop writes: see placement.Downfall.
 func (o Outlook) Downfall() []voting.Host {
-	var entries voting.HostSet
-	for _, reach := range o.Voting.Reach {
-		entries |= reach.Gateways
-	}
-	if entries == 0 { // no client can write as it is
-		return nil
-	}
 	return placement.Downfall(o.Voting, func(sites voting.HostSet) bool {
 		missing := cluster.AllPartitions()
 		for h := range sites.All() {

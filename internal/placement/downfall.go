@@ -14,7 +14,7 @@ import (
 // repair: no site is taken back, no link heals, and no hole is filled.
 func Downfall(s voting.Survey, covers func(voting.HostSet) bool) []voting.Host {
 	p := playout{graph: newGraph(&s, headroom), covers: covers, afterLoss: map[situation][]host{}, afterSettling: map[situation][]host{}}
-	if s.Fit == 0 {
+	if s.Fit == 0 || p.entries == 0 { // there is no leader, or no client can reach any site
 		return nil
 	}
 	downfall := p.unsettled(situation{voters: s.Voters, outgoing: s.Outgoing, alive: s.Fit, suspects: s.Suspects})

@@ -26,6 +26,7 @@ func cut(s voting.Survey, a, b host) {
 func TestDownfall(t *testing.T) {
 	anyCopy := func(sites hosts) bool { return sites != 0 }
 	halves := func(sites hosts) bool { return sites.Has(1) || sites.Has(2) && sites.Has(3) }
+	unwitnessed := Without(sound(40, 1), 41) // its gateway still runs
 	dying, holed := sound(3, 3), sound(3, 3)
 	dying.Fit, holed.Holed = dying.Fit&^one(3), voting.Hosts(2, 3)
 	// Site 3 reaches every witness, and no gateway.
@@ -43,7 +44,8 @@ func TestDownfall(t *testing.T) {
 		losses int
 	}{
 		"forty sites":                        {sound(40, 3), anyCopy, 40},
-		"forty, with no witness":             {sound(40, 0), anyCopy, 39},
+		"forty, with no witness":             {unwitnessed, anyCopy, 39},
+		"no gateway":                         {sound(3, 0), anyCopy, 0},
 		"one witness is enough":              {sound(2, 1), anyCopy, 2},
 		"two of three, before the shrink":    {dying, anyCopy, 1},
 		"two of three, after a planned stop": {Without(sound(3, 3), 3), anyCopy, 2},
