@@ -28,6 +28,8 @@ const (
 	Patience = 500 * time.Millisecond
 	// freshFor lets a crowd of clients share one probe.
 	freshFor = 25 * time.Millisecond
+	// suspectFor is how long after it began a probe that timed out still speaks against its gateway.
+	suspectFor = 3 * Patience
 	// settled is how long a gateway must have taken writes before it is preferred to one that
 	// takes none. After a failover all find the leader within moments, and nobody should move.
 	settled = time.Second
@@ -52,7 +54,7 @@ type Siblings struct {
 
 type probe struct {
 	began time.Duration
-	// suspect is set if the probe before ran out of patience. Then nobody waits for this one.
+	// suspect is set if a recent probe ran out of patience. Then nobody waits for this one.
 	suspect bool
 
 	done     chan struct{} // closed once the rest is set
@@ -94,7 +96,7 @@ func (s *Siblings) probe(gateways []cluster.Process) []*probe {
 	for i, gateway := range gateways {
 		p := s.probes[gateway]
 		if p == nil || p.finished() && now-p.began >= freshFor {
-			p = &probe{began: now, suspect: p != nil && p.timedOut, done: make(chan struct{})}
+			p = &probe{began: now, suspect: p != nil && p.timedOut && now-p.began < suspectFor, done: make(chan struct{})}
 			s.probes[gateway] = p
 			go s.run(p, gateway)
 		}

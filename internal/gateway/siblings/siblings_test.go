@@ -127,3 +127,17 @@ func TestASilentGatewayIsWaitedForOnceAndTakenBack(t *testing.T) {
 		}
 	})
 }
+
+func TestAnOldSilenceIsNotHeldAgainstAGateway(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		e := newEntry()
+		own := e.choice("a")
+		e.set(func() { e.silent = own })
+		e.choice("a")
+		e.set(func() { e.silent = "" })
+		time.Sleep(suspectFor)
+		if now := e.choice("a"); now != own {
+			t.Errorf("%s has long been back, and its client gets %s", own, now)
+		}
+	})
+}
