@@ -26,7 +26,7 @@ No stage owns the tail. In most seconds every one of them has a worst case of se
 **We had blamed the shared disk, and were wrong.** Both earlier series had their unexplained bad run first, on a new virtual machine. So had ours: +71, and +23 for the same
 binary right after. All of it came in the first three seconds. Syncs took 16 ms at most, while batches waited up to 107 ms in the leader, and the machine's CPUs waited
 42 s for their host. We take that to be the host supplying memory that was never touched. With 32 GiB touched beforehand a first run gave +19, but on newer code, so that is no proof.
-A busy host does the same at any time: see the [six runs](../docs/performance.md#old-against-new), where reads suffer too.
+A busy host does the same at any time: see the [six runs](earlier-comparisons.md), where reads suffer too.
 
 The disk did stall once, for 134 ms, as the kernel wrote back what the compiler had left. That was in a run without pre-written segments, which also had
 slower syncs (0.8 ms against 0.5). So they stay. `sync` before measuring.
