@@ -190,7 +190,7 @@ as we read it, the leader stops executing first, once its stores are 750 ms behi
 We tried dropping a needed voter that has lagged by 500 ms for 5 s on end. That did nothing (32.1 and 32.7 s, against 33.3 and 32.0), and was not committed. A looser rule would
 fire, but it would also fire in any storm that fills that link, and give up the last spare copy for a little throughput. We leave that choice to the operator, and list it as a limit.
 
-**Open:** `laggard/backbone` fails at the peak, probably for the same reason. With links of 50 Mbit/s, nobody resigned or was dropped in three minutes, and the drill expects one site to be left.
+**Since settled** by [measuring the links](measuring-links.md): `laggard/backbone` failed at the peak, probably for the same reason. With links of 50 Mbit/s, nobody resigned or was dropped in three minutes, and the drill expects one site to be left.
 So the choice above needs making again, for links that carry far less than the load. Time spent with execution held back for the followers would be a better sign than their lag.
 
 ## A drill that could not place its fault

@@ -71,3 +71,24 @@ What was written in the half second before a limit shows is still in the way. On
 `TestLastingFaults` leaves one to three faults in place in the whole system, and then loses as many sites as status says that it can. The old rules broke their word in 3 of 48 schedules.
 The first version of the new ones did in 5 of 96. In four, no gateway was alive and the leader still gave a number. In the fifth, a link between two followers lost a fifth of its packets and counted as sound,
 since TCP delivers every probe in the end; the leader's death then cost 10.4 s. A probe that is 300 ms late now counts as lost.
+
+## The drills
+
+`holdout drill NAME --writes 15000 --reads 30000`, with pooled clients, once each on an 8-core virtual machine. `two-million` and `disks/stalled` ran in the short form. All kept the promises.
+
+| drill | result | aim |
+|---|---|---|
+| `laggard/leader-of-5`, `-of-3`, `-of-2`, `leader-to-clients` | the full rate after 6.6, 4.0, 7.9 and 4.9 s | 10 s |
+| `laggard/inside-of-5`, `inside-of-3`, `needed-of-3` | after 0, 7.5 and 6.3 s; the last two [used to take 32 s](drill-findings.md#a-needed-voter-that-is-just-too-slow-keeps-its-vote), at 30,000 writes a second | 10 s |
+| `laggard/leader` | after 4.1 s, but with **three** changes of leader | 10 s, and one |
+| `laggard/leader-of-4` | **after 58.5 s**, with one change of leader and one of the voters. We did not keep its logs, and do not know why | 10 s |
+| `laggard/two-million` | **waits of 0.57 to 1.42 s** for a follower; the full rate **11.3 s** after the last site's return | 0.25 s; 10 s |
+| `laggard/backbone`, `narrow-of-2`, `disks/stalled` | passed | |
+| `grey`, five variants | the worst wait after the second failure was 0.07 to 1.23 s. Under the old rules the three that we ran all failed, with no write until the link was mended | 2 s |
+
+The short forms of all 14 `disks` drills passed at 2,000 writes a second.
+
+**At the peak only `backbone` has passed**, with `--pipeline`. We tried the laggard drills there with pooled clients, on one 32-core machine, and learnt little. The drill's own process ran out of open files, which is mended, and
+its 19,000 connections carried only about 55,000 writes and 170,000 reads a second. `backbone` had not ended after 170 s, probably because that load fits its links of 50 Mbit/s.
+
+**Not measured:** what the marks and the padding cost at the peak, and how trials fare under a real network's slow start and token buckets.
