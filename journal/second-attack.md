@@ -54,9 +54,32 @@ By user would be fairer than by address behind a balancer. But one user is commo
 - That the repeated CAPTURE is undercharged enough to matter. A profile showed 540,000 a second taking half of the executor's core. We did not find the cause of its one wait of 1.5 s, at a load average near 200.
   At so little ordinary load a gateway may see no crowd to protect, and then lets pipelines have their full least rate.
 
+## The final runs
+
+Each variant but `links` was then run once at a tenth of the peak, on 32 virtual cores with nothing else on them. [The drills](../docs/drills.md#results-neighbour) have the table.
+No ordinary client waited over 0.51 s, no hold was over 0.34 s late, and there was no election. The p99 was missed beside 18 of 37 attacks. These were the worst:
+
+| attack | writes and reads over the floor |
+|---|---|
+| 300 unread MGETs of 63 MiB | 390 and 336 ms |
+| a crowd pipelines transfers | 216 and 268 ms |
+| a reply of 3 MiB to a write | 216 and 44 ms |
+| a crowd sends MULTIs that never end | 175 and 179 ms |
+| pipelined SETs of 1,800 bytes | 168 and 18 ms |
+| MGETs of 60 MiB | 141 and 145 ms |
+| reads of keys that are about to expire | 141 and 116 ms |
+
+The worst of the earlier runs are now milder: MSETs of 3 MiB gave 88 ms, DELs of long names just over 50, and pipelined PINGs 24.
+The host took cores away during `values` (264 s of waiting in a run of 183 s), and `crowds` and `tricks` missed the p99 before their first attack. The attacker also runs in the
+process that times the others. So some of these misses may not be the system's, but we have not shown that of any.
+
+**The visitor waited 2.5 s** beside WATCHes of 10,000 keys, and again in the attack that followed. We have not found why. Our guess is the heavy paths, whose queue is first come, first served once a command has been paid for.
+
+On an overloaded machine, ordinary clients waited 4.6 s beside STRLENs with long names and 2.9 s in the next attack, and in `links` 5.6 s around the MGETs of 60 MiB. The quiet run of `values` showed none of those, and we did not trace them.
+
 ## What is left
 
-- The final figures, and the aims that they miss, are in [the drills](../docs/drills.md#results-neighbour).
+- The misses above.
 - Clients behind one address share one part, and an attacker with many addresses gets many.
 - One small command at a time on each of thousands of connections needs no budget. Only [overload control](../docs/overload.md) limits that, and it tolerates more delay than 50 ms.
 - With TLS, the 512 seats for connections that have not logged in are not shared by host. By the code, thousands of silent connections delay everybody's new ones by many seconds. That is neither measured nor fixed.
