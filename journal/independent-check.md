@@ -7,11 +7,13 @@ only through the `holdout` command, `demo.json`, the admin addresses and the pro
 ```sh
 go build ./cmd/holdout && go run ./outsider -binary ./holdout    # exits 1 if a promise is broken or unchecked
 go run ./outsider -h                                             # -seed -secure -flood -load -parallel -only -base-port -dir
-go run ./outsider -binary ./holdout -only rush,squall,ebb,surge -parallel 1 -load 1 -secure -flood 150000    # the peak, on 32 cores
+go run ./outsider -binary ./holdout -only rush,squall,ebb,surge,stampede -parallel 1 -load 1 -secure -flood 150000    # the peak, on 32 cores
 ```
 
 It runs five demos at a time unless told otherwise. Give each three or four cores: starved ones fail the verdicts that have a time in them. They use ports
-from 10000 on, which must be outside the kernel's ephemeral range. The stories add up to 130 minutes. Three of them mount disks, and so need root.
+from 10000 on, which must be outside the kernel's ephemeral range. The stories add up to about three hours. Three of them mount disks, and so need root.
+
+[The second check](#the-second-check) has the latest verdicts. The sections before it describe the first.
 
 ## The stories
 
@@ -215,3 +217,89 @@ reported 11,510 lost writes and two worlds that were not linearizable.
 - "All copies agree" takes the scrub's word, which `forgery` tests. The dashboard, the alerts and most metrics are not looked at.
 - UNKNOWN followed by an answer on the same connection is rare: 201 cases in the last two runs.
 - The simulator, the formal model, the drills, the figures of speed and the start on a two-core laptop were not checked.
+
+## The second check
+
+Confirmed reads, short timers, the overload rules, the costs of commands and the placement policy changed what the documents promise. So the promises were listed
+again, from the documents alone and without reading the servers. The 49 older stories kept their faults, clients and limits, and 17 were added.
+
+### The new clients
+
+They run beside all the older ones, in the new stories only.
+
+- **Clients that time out** after 1 ms to 2 s, hang up, and send again to the same gateway or another. Since a gateway may give a retry the answer of its original, rivals send
+  near misses at the same moment: the same id with another amount or verb, the same bytes cut into other arguments, and a CAPTURE that was abandoned before its HOLD. Porcupine judges each episode.
+- **Pipelines of light and heavy commands** on one key, whose value changes between 1 byte and 70 KiB. These travel in different lanes, and must still apply in order.
+- **Keys that live for 20 to 320 ms,** read at every entry point around their deadline.
+
+| story | what happens |
+|---|---|
+| frozen | at five, four, three and two sites, the leader's clock stops, and it is cut off with one entry point, whose clock may stop too. It is paused, or runs on |
+| wild5, wild3, wild2 | up to three clocks stop, or run at 0.3, 3 or 30 times the rate, with cuts and pauses. At five and three sites a voter goes back to an old disk meanwhile |
+| lasting5 to lasting2 | a link is cut, thin or slow, or a store or witness is dead, and stays so. After 15 s, up to two of the sites that status says can be lost are lost |
+| lasttwo, cramped | at two sites a store is down while the logs turn over, with and without a `log_limit`. Every disk outside one voter is then destroyed |
+| spare | a store stays dead, and its site is struck while it rebuilds. Every other site is then destroyed, and the store returns on an old disk |
+| retention | six kinds of outage that outlast `id_retention`, a leader whose clock races, and a late restore. The last payments before each are sent again |
+| siblings | three gateways at an entry point; the one that Sentinel names is killed, stopped or paused, at times with the leader |
+| crush | 600 more clients behind links of 2 and 0.5 Mbit/s, and a fault at the leader's site; then clients that hang up, or half close, at a gateway that is cut off |
+| costs | deadlines on an idle cluster without delays; writes whose cost shows only once their values are read |
+| tempest, stampede | the old storm with the new clients; a frozen leader, a lasting cut and a death, short enough for the peak |
+
+### Verdicts
+
+After the last fixes, all 66 stories ran with seed 321, and again with seed 322 and TLS, three at a time on 8-core virtual machines, with `-load 1`.
+**No answer was wrong and no acknowledged write was lost. Of the 52 verdicts, 51 held, and one broke once: finding 17.** The stories of findings 14 to 16 passed with the seeds that had found them.
+
+| promise | checks in the two runs |
+|---|---|
+| An acknowledged write survives, also with a node back on an old or empty disk | 14,600,574 |
+| Linearizable, also with clocks that stop or race (worlds judged by Porcupine) | 4,938 |
+| Every answer of the flood is exact | 41,658,893 |
+| Money is conserved | 6,152,176 |
+| A retry gets its own command's answer (episodes) | 192,016 |
+| Pipelined commands apply in order | 12,083,405 |
+| UNAVAILABLE never takes effect | 107,148 |
+| UNKNOWN never applies after a later command | 687 |
+| No key is read after its deadline | 92,479 |
+| Only writable time counts towards retention | 10,678 |
+| A command that costs too much gets ERR, and takes no effect | 86 |
+| A voter can make itself whole; a dead store is rebuilt on its site's others | 4; 2 |
+| Sentinel names a live gateway, and tells a subscriber of a silent one | 40 |
+| Overload is refused, and ends with its cause; a closed connection's waiting command is not run | 8; 4 |
+| A lasting fault is worked around within 15 s | 32 |
+| The cluster can lose as many sites as status says | 63 |
+| Writes resume within 10 s. The worst pause was 2.35 s, for a deaf leader whose clock stepped back, and otherwise 1.42 s | 548 |
+| A leader on thin links gives way within 10 s. **Broken once, for 20.5 s**; otherwise the worst was 4.08 s | 108 |
+
+`stampede`, `ebb`, `rush` and `squall` also passed **at the peak**, with seed 323 and TLS, on one 32-core machine. The flood carried 148,015 to 149,917 writes and 598,855 to 599,853 reads a second, for 74 to 106 s each,
+and its 268 million answers were exact. A site's loss paused writes for 0.12 to 0.78 s, in seven losses, and a leader on thin links for at most 1.97 s. In `squall`, 71,014 commands got an error, and those that were sampled were refusals for overload.
+
+### Findings
+
+14. **A pipeline of reads took a round trip for each, and was then refused on an idle cluster** (`frozen` and `wild3`, seed 302). Of 400 GETs of values of 1 byte or 70 KiB, about 35 were answered a second,
+    and the last 102 got UNAVAILABLE. We blamed the change between lanes, which was wrong: a read was charged for a guessed length, and the unused part never went back to the budget. Fixed. The same pipeline then took 3.7 s on a busy machine.
+15. **A store died with a panic** when its disk failed while a rebuild reopened its database (`blackout`, seed 311). The store had no partitions left, and was rebuilding itself four times a second. Both are fixed.
+16. **Sentinel answered from a stale verdict** (`siblings`, seed 312). Five seconds after a gateway had woken, its siblings still passed over it, once each. A client that subscribed after that answer was not told when the gateway that it had been given fell silent. Fixed.
+17. **A leader on thin links shrank onto itself** (`choke2`, seed 322 with TLS). At two sites, its links to the other site and the entry points fell to 0.2 Mbit/s one after another, within 2 s. It dropped the sound site for being 1.3 s behind, and was then the only voter
+    until the links were healed. One entry point had no write for 20.5 s, and its clients waited 10 s for UNKNOWN. [The protocol](../docs/protocol.md#who-leads-and-who-votes) says that such a leader gives way, and that what the links cannot carry is refused at once.
+    It happened in one of the 36 such faults of the last two runs, and in none of the 18 of the run before. **It was open when this check ended.**
+
+Two earlier whole runs, with seeds 311 and 312, found 15 and 16. The first was made before the placement policy, and `lasting3` rightly failed in it: after a one-way cut at three sites, no further loss could be survived.
+
+### It can fail
+
+On the servers as they were before this round of work, `frozen` reported stale reads and a history that was not linearizable, `retention` reported payments made twice, `lasttwo` lost half the partitions,
+and `costs` read a key after its deadline and had an oversized write accepted. `go test ./outsider` doctors six more replies, for the three new kinds of client.
+
+**The checker was wrong three times.** It took a stranger that had inherited a dead process's pid for that process, and demanded `/healthz` of it (`majorities`, seed 304; `amnesia` failed in the same way); it now looks at the command line.
+`crush` began with links of 8 Mbit/s, which were no overload, and its own guard said so. And `operator` failed when `-dir` was a relative path.
+Once, at a load average of up to 400 on 32 cores, a refusal came after 10.57 s, where 10.5 s are allowed. That is put down to the machine, without proof, and the limit was not changed. The story passed with that seed on a quieter one.
+
+### What it does not show
+
+- At the peak, most of the load is pipelined. Only about 300 clients there send one command at a time, so a retry storm at the peak was not tried. `surge` was not run at the peak again.
+- Overload comes from thin links, and not from full cores. Reads that spill over to other sites were not provoked.
+- All clients have one IP address, so fairness between hosts and Sentinel's spreading of them are not tried. Nor are real client libraries, or a balancer.
+- A demo cannot make a link lossy or a disk merely slow, so those lasting faults are not tried. "Can lose N" is checked for being too high. It is checked for being too low only in that one fault must leave at least 1.
+- Leases cannot be seen from outside, so promise 3 is judged only by its effects on answers. A demo's clock belongs to a whole place, and never to one process.
+- The latency of others beside a costly client, the hash secret, the rate of 150,000 expiries a second and the failover times in milliseconds are not judged.
