@@ -130,3 +130,16 @@ to find the new leader is not included.
 | empty disk of a follower | 0.39 / 0.68 | 0.39 / 1.63 | 0.39 / 1.61 | 0.39 / 1.20 |  |
 | stalled disk of a follower | 0.39 / 0.66 | 0.39 / 0.94 | 0.39 / 1.33 | 1.31 / 1.83 |  |
 | brown-out of a follower | 0.39 / 1.27 | 0.39 / 3.43 | 0.39 / 5.84 | 0.99 / 1.87 |  |
+
+## Open findings
+
+The last sweep was at `3d00adf`: 100,000 plain seeds from 1,000,000 on, and 30,000 with wild clocks. No check of an answer or of an acknowledged write failed. Four runs failed other checks, and neither the system nor the judge has been changed for them.
+Replay one with `go test ./internal/lab/sim -v -run 'TestRandomSeeds$' -seed SEED`.
+
+| seed | what happened | what we make of it |
+|---|---|---|
+| 1021532, 1056449 | With a bad link in place, the policy chose seats that need the leader. The leader restarted at the instant that the joint membership was committed, and lost the entry that leaves it. It is a suspect and behind, and the others cannot do without it. Writes stop until an operator vouches. | **A breach of promise 5.** The policy weighs the arrangement before and after a change, and not the joint one in between. |
+| 1096278 | A leader sent a snapshot at an entry that it had committed with the panel, and was rolled back before its disk said so. The judge reported a log that starts at an entry which was never committed. | The witnesses' markers cover the entry, so we think that the judge missed the commit. That is from reading the trace, and is not proven. |
+| 1092286, in `TestRandomSeedsWithWildClocks` | Writes had not resumed at the end, with one site's faults left in place. That site was the only voter until a moment before. | Not analysed. |
+
+`TestRandomSeedsWithABadPolicy -seed 4522` also fails. Random advice leaves one voter, which is then rolled back and refuses, and the judge does not excuse that.

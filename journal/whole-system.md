@@ -108,3 +108,6 @@ No sweep of 20,000 has been run since the last of those fixes. The second covere
 | the cluster came down to one voter | | 10,902 |
 | a write had to be refused | 140,792 | 10,519 |
 
+
+A last sweep at `3d00adf`, of seeds 300,000 to 319,999, failed once, and gave no wrong answer. In seed 307889 the only voter's log disk was emptied 137 ms after it had proposed to take a second site back, and writes were refused from then on.
+That is the documented loss of the last site's disk, which the judge does not recognise while a change is under way. We have left the judge as it is, so the seed may fail again.
