@@ -91,7 +91,7 @@ Each ran on 50 virtual machines of 8 cores, in under four minutes, and took 10 t
 | 200,000 | 20,000 | 4 | 1 | 3 |
 | 220,000, with the policy that scores arrangements, shortly before it was merged | 10,000 | 0 | | |
 
-No sweep of 20,000 has been run since the last of those fixes. The second covered 315 hours of the cluster's time:
+A later sweep is described at the end. The second covered 315 hours of the cluster's time:
 
 | what happened | times | in so many schedules |
 |---|---|---|
