@@ -51,3 +51,40 @@ Eleven of twelve handovers missed, by 2 to 108 ms. Our sums had promised 170 to 
 
 Reading the routes showed one more, which no run had met. A dead site's stores counted as serving for a second, and were the furthest along. A new leader, whose own stores are full with the backlog,
 would have spilled reads to them. A store that has missed 200 ms of reports now gets reads only if no other has the partition.
+
+## Before and after the placement policy
+
+These are those twelve runs on a calm host, from before the placement policy that measures links. No promise was broken, and there was no election but those that the drill caused.
+
+| ms | losses | least | median | most | aim | missed |
+|---|---|---|---|---|---|---|
+| the leader's site dies, at five, four or three sites | 18 | 421 | 494 | **610** | 600 | **1** |
+| either of the last two dies | 12 | 640 | 804 | 907 | 1,000 | 0 |
+| any other site dies | 18 | 76 | 116 | 150 | 200 | 0 |
+| a witness dies, at the last site | 12 | 87 | 139 | 150 | 200 | 0 |
+| a planned handover, to a voter drawn at random | 12 | 147 | **234** | **308** | 200 | **11** |
+
+**The leader's miss.** sjc was killed, leaving ash and sea, which are 66 ms apart. ash was elected after 341 ms. Writes resumed at nyc after 419 ms, at den after 436, and at lax after 470.
+The worst write took 538 ms. The worst read, at lax, took 610. We suspect, but have not shown, that it queued behind half a second of other reads.
+
+**The handovers' misses.** Times count from the operator's order, which first spends a round trip on finding the leader. Writes go on until then.
+
+| from, to | sites | the old leader resigns | the new one is elected | worst write / read at nyc | at den | at lax |
+|---|---|---|---|---|---|---|
+| chi, sjc | 3 | 49 | 114 | **202** / 186 | 184 / 143 | 186 / 181 |
+| chi, dal | 3 | 53 | 89 | 150 / **205** | 128 / 111 | 153 / 144 |
+| chi, dal | 4 | 71 | 118 | 206 / 198 | 215 / 171 | **223** / 192 |
+| chi, sea | 4 | 48 | 117 | **229** / 207 | 212 / 177 | 226 / 188 |
+| chi, sea | 4 | 75 | 127 | 223 / 200 | 218 / 179 | **230** / 197 |
+| chi, sea | 5 | 51 | 119 | **234** / 201 | 221 / 176 | 217 / 187 |
+| dal, sea | 4 | 83 | 139 | **237** / 206 | 202 / 191 | 209 / 192 |
+| sjc, ash | 3 | 45 | 142 | 241 / 244 | 251 / 214 | **255** / 234 |
+| sjc, ash | 3 | 45 | 140 | **261** / 251 | 251 / 221 | 258 / 226 |
+| chi, sjc | 5 | 53 | 119 | **264** / 194 | 214 / 160 | 214 / 174 |
+| ash, sea | 2 | 110 | 172 | 281 / 268 | 282 / 262 | 291 / **308** |
+
+With the policy in place we ran each variant twice again, with new seeds, and repeated no run. [performance.md](../docs/performance.md#failover) has that table. All twelve passed, and the medians moved by 20 ms or less.
+The bad ends are worse. Three of 18 deaths of a leader missed, at 678, 678 and 710 ms, and so did one of the last two sites, at 1,015 ms. Eight of twelve handovers missed, and the worst took 375 ms.
+
+The host was busy in the first two runs, which had one of the 678s and the 375. The other three missed deaths were on a calm host, so the host does not explain them. All four look like the earlier miss:
+the writes met the aim, and one entry point's reads came 119 to 213 ms after the worst write. Four misses in 60 against one in 60 are too few to say whether the policy has a part in it, and we have not found the cause.
