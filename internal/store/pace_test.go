@@ -3,6 +3,7 @@ package store
 import (
 	"errors"
 	"log/slog"
+	"strings"
 	"sync/atomic"
 	"syscall"
 	"testing"
@@ -114,12 +115,15 @@ func TestAFolderThatCannotBeSyncedFailsTheStartWithoutAPanic(t *testing.T) {
 		}))
 		r := &replica{environment: environment{shelf: shelf{files: disk}, budget: divide(minMemoryBytes), log: slog.New(slog.DiscardHandler)}}
 		r.pacer = pacer{FS: disk, clock: clock.System()}
-		if err := r.openPebble(); err == nil {
+		ended := make(chan error, 1) // Pebble reports some failures by stopping the process, and then never returns
+		r.stop = func(err error) { ended <- err }
+		go func() { ended <- r.openPebble() }()
+		if err := <-ended; err == nil {
 			if r.db.Close(); healthy == 0 {
 				t.Fatal("no sync of the folder was failed")
 			}
 			return
-		} else if !isDiskFailure(err) {
+		} else if !isDiskFailure(err) && !strings.HasPrefix(err.Error(), "the disk failed") {
 			t.Fatal(err)
 		}
 	}
