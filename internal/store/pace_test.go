@@ -123,7 +123,7 @@ func TestAFolderThatCannotBeSyncedFailsTheStartWithoutAPanic(t *testing.T) {
 				t.Fatal("no sync of the folder was failed")
 			}
 			return
-		} else if !isDiskFailure(err) && !strings.HasPrefix(err.Error(), "the disk failed") {
+		} else if !isDiskFailure(err) && !(strings.HasPrefix(err.Error(), "the disk failed") && strings.Contains(err.Error(), syscall.EIO.Error())) {
 			t.Fatal(err)
 		}
 	}
