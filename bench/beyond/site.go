@@ -11,6 +11,7 @@ import (
 	"syscall"
 
 	"holdout/internal/cluster"
+	"holdout/internal/lab/spawn"
 )
 
 // site is a cluster of one site and one entry point.
@@ -61,16 +62,16 @@ func (s *site) start() error {
 	for _, p := range s.cluster.Processes() {
 		command := func(verb string) *exec.Cmd {
 			cmd := exec.Command(s.binary, verb, string(p), "--cluster", file, "--dir", s.folder(p))
-			cmd.Stderr, cmd.SysProcAttr = os.Stderr, &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL, Setpgid: true}
+			cmd.Stderr, cmd.SysProcAttr = os.Stderr, &syscall.SysProcAttr{Setpgid: true}
 			return cmd
 		}
 		if p.Role() == cluster.RoleLog || p.Role() == cluster.RoleWitness {
-			if err := command("format").Run(); err != nil {
+			if err := spawn.Run(command("format")); err != nil {
 				return err
 			}
 		}
 		server := command("serve")
-		if err := server.Start(); err != nil {
+		if err := spawn.Start(server); err != nil {
 			return err
 		}
 		if s.servers = append(s.servers, server); p == theStore {

@@ -7,7 +7,6 @@ package demotest
 
 import (
 	"bytes"
-	"context"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -17,7 +16,6 @@ import (
 	"slices"
 	"strings"
 	"sync"
-	"syscall"
 	"testing"
 	"time"
 )
@@ -113,16 +111,6 @@ func Binary(t testing.TB) string {
 	return binary
 }
 
-// Run runs the binary to its end, and returns all that it printed.
-func Run(t testing.TB, args ...string) (output string, err error) {
-	t.Helper()
-	binary := Binary(t)
-	ctx, cancel := context.WithTimeout(t.Context(), Patience)
-	defer cancel()
-	printed, err := exec.CommandContext(ctx, binary, args...).CombinedOutput()
-	return string(printed), err
-}
-
 // Await polls until check returns nil, and fails the test with its last error if
 // it never does.
 func Await(t testing.TB, what string, check func() error) {
@@ -136,24 +124,6 @@ func Await(t testing.TB, what string, check func() error) {
 			t.Fatalf("gave up waiting for %s: %v", what, err)
 		}
 	}
-}
-
-// Background runs the binary until the test ends, and shows its output after a failure.
-func Background(t testing.TB, args ...string) {
-	t.Helper()
-	var output bytes.Buffer
-	cmd := exec.Command(Binary(t), args...)
-	cmd.Stdout, cmd.Stderr = &output, &output
-	cmd.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL} // in case the test times out
-	if err := cmd.Start(); err != nil {
-		t.Fatal(err)
-	}
-	t.Cleanup(func() {
-		cmd.Process.Kill()
-		if cmd.Wait(); t.Failed() {
-			t.Logf("holdout %s printed:\n%s", strings.Join(args, " "), &output)
-		}
-	})
 }
 
 // Require skips the test if a program is not installed. In CI it fails instead.

@@ -8,7 +8,6 @@ import (
 	"fmt"
 	"net"
 	"os"
-	"os/exec"
 	"path/filepath"
 	"slices"
 	"strconv"
@@ -32,10 +31,9 @@ type Demo struct {
 	Dir      string
 	BasePort int
 
-	t          testing.TB
-	outputFile string
-	cmd        *exec.Cmd
-	ended      chan struct{}
+	t       testing.TB
+	child   *Child // of the last start
+	stopped bool   // by the test, since then
 }
 
 // Start runs a new demo with the given extra flags, and waits until it takes
@@ -52,8 +50,7 @@ func Start(t testing.TB, flags ...string) *Demo {
 func New(t testing.TB) *Demo {
 	t.Helper()
 	Binary(t) // before the ports are held
-	scratch := t.TempDir()
-	d := &Demo{Dir: filepath.Join(scratch, "demo"), BasePort: ports.Reserve(t), t: t, outputFile: filepath.Join(scratch, "output")}
+	d := &Demo{Dir: filepath.Join(t.TempDir(), "demo"), BasePort: ports.Reserve(t), t: t}
 	t.Cleanup(d.finish)
 	return d
 }
@@ -66,23 +63,10 @@ func (d *Demo) Args(flags ...string) []string {
 // Start runs the demo on whatever its folder holds, and waits until it takes writes.
 func (d *Demo) Start(flags ...string) {
 	d.t.Helper()
-	output, err := os.Create(d.outputFile)
-	d.must(err)
-	defer output.Close()
-	cmd, ended := exec.Command(Binary(d.t), d.Args(flags...)...), make(chan struct{})
-	cmd.Stdout, cmd.Stderr = output, output
-	cmd.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL} // in case the test times out
-	d.must(cmd.Start())
-	d.cmd, d.ended = cmd, ended
-	go func() {
-		cmd.Wait()
-		close(ended)
-	}()
+	d.child, d.stopped = startChild(d.t, Command(d.t, d.Args(flags...)...)), false
 	Await(d.t, "the demo to take writes", func() error {
-		select {
-		case <-ended:
-			d.t.Fatalf("the demo ended: %v", cmd.ProcessState)
-		default:
+		if d.child.Ended() {
+			d.t.Fatal("the demo ended")
 		}
 		if printed := d.Output(); !strings.Contains(printed, "Holdout is writable") {
 			return fmt.Errorf("it printed:\n%s", printed)
@@ -93,16 +77,14 @@ func (d *Demo) Start(flags ...string) {
 
 // Stop signals the demo, waits for it to end, and returns its exit code.
 func (d *Demo) Stop(signal syscall.Signal) int {
-	d.cmd.Process.Signal(signal)
-	<-d.ended
-	return d.cmd.ProcessState.ExitCode()
+	d.stopped = true
+	d.child.Process.Signal(signal)
+	d.child.Wait()
+	return d.child.ProcessState.ExitCode()
 }
 
 // Output is what the demo has printed since its last start.
-func (d *Demo) Output() string {
-	printed, _ := os.ReadFile(d.outputFile)
-	return string(printed)
-}
+func (d *Demo) Output() string { return d.child.Output() }
 
 // Fault runs `holdout fault` with the given words, such as "cut ash chi --one-way".
 func (d *Demo) Fault(words ...string) {
@@ -224,8 +206,11 @@ func (d *Demo) must(err error) {
 
 // finish stops the demo. After a failure it shows the logs, which go with the folder.
 func (d *Demo) finish() {
-	if d.cmd == nil {
+	if d.child == nil {
 		return
+	}
+	if d.child.Ended() && !d.stopped {
+		d.t.Errorf("the demo ended by itself: %v", d.child.ProcessState)
 	}
 	d.Stop(syscall.SIGTERM)
 	files, _ := filepath.Glob(filepath.Join(d.Dir, "logs", "*"))

@@ -20,6 +20,8 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"holdout/internal/lab/spawn"
 )
 
 // Each schedule has a process of its own. A panic or a hang then costs one schedule and
@@ -121,7 +123,7 @@ func (s Sweep) runOne(ctx context.Context, seed uint64) (o Outcome) {
 	child := exec.CommandContext(ctx, s.Binary, "-test.run=^"+s.Test+"$")
 	child.Env = slices.Concat(os.Environ(), s.Env, []string{fmt.Sprint(seedVariable, "=", seed), "GOMAXPROCS=1", "GOGC=400", "GORACE=halt_on_error=1"})
 	child.Stdout, child.Stderr = &trace, &trace
-	err := child.Run()
+	err := spawn.Run(child)
 	if child.ProcessState != nil {
 		o.CPU = child.ProcessState.UserTime() + child.ProcessState.SystemTime()
 	}
