@@ -2,7 +2,6 @@ package acceptance
 
 import (
 	"bytes"
-	"context"
 	"errors"
 	"fmt"
 	"net"
@@ -14,7 +13,6 @@ import (
 	"strings"
 	"sync"
 	"sync/atomic"
-	"syscall"
 	"testing"
 	"time"
 
@@ -106,8 +104,7 @@ func TestHAProxyFindsAnotherGateway(t *testing.T) {
 	}
 	file := filepath.Join(t.TempDir(), "haproxy.cfg")
 	must(t, os.WriteFile(file, []byte(strings.NewReplacer(edits...).Replace(string(text))), 0o644))
-	balancer := b.command("haproxy", "-db", "-f", file)
-	must(t, balancer.Start())
+	demotest.Spawn(b.t, exec.Command("haproxy", "-db", "-f", file))
 
 	finish := b.payWith(b.ClientAt(front))
 	b.loseEachGateway()
@@ -171,30 +168,18 @@ func (b branch) payWith(client *redis.Client) (finish func() int64) {
 
 // payBy is payWith for a program of testdata/sentinel.
 func (b branch) payBy(program, script string) (finish func() int64) {
-	cmd, output := b.command(program, append([]string{script, b.entry}, b.addresses()...)...), new(bytes.Buffer)
+	cmd, output := exec.Command(program, append([]string{script, b.entry}, b.addresses()...)...), new(bytes.Buffer)
 	cmd.Env = append(os.Environ(), "HOLDOUT_SECRET="+b.Login("app").Secret, "HOLDOUT_AUTHORITY="+b.Office().Keys.AuthorityFile())
 	cmd.Stdout = output
 	input, err := cmd.StdinPipe()
 	must(b.t, err)
-	must(b.t, cmd.Start())
+	child := demotest.Spawn(b.t, cmd)
 	return func() int64 {
-		must(b.t, errors.Join(input.Close(), cmd.Wait()))
+		must(b.t, errors.Join(input.Close(), child.Wait()))
 		made, err := strconv.ParseInt(strings.TrimSpace(output.String()), 10, 64)
 		must(b.t, err)
 		return made
 	}
-}
-
-// command is for a program that ends with the test.
-func (b branch) command(program string, args ...string) *exec.Cmd {
-	ctx, cancel := context.WithCancel(context.Background())
-	cmd := exec.CommandContext(ctx, program, args...)
-	cmd.Stderr, cmd.SysProcAttr = b.t.Output(), &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
-	b.t.Cleanup(func() {
-		cancel()
-		cmd.Wait()
-	})
-	return cmd
 }
 
 // loseEachGateway kills the one that carries the load, starts it again, and kills the other.

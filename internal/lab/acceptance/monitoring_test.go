@@ -148,7 +148,7 @@ func TestHistoryOutlivesThoseWhoMadeIt(t *testing.T) {
 
 	// Now it has nobody to ask.
 	d.Stop(syscall.SIGTERM)
-	log := exec.Command(demotest.Binary(t), "serve", first+"/log", "--cluster", demo.ClusterFile(d.Dir),
+	log := demotest.Command(t, "serve", first+"/log", "--cluster", demo.ClusterFile(d.Dir),
 		"--dir", folder, "--log-format", "json")
 	var started struct{ Level, Msg, Process string }
 	for lines := startForLines(t, log); started.Msg != "started"; {
@@ -158,7 +158,7 @@ func TestHistoryOutlivesThoseWhoMadeIt(t *testing.T) {
 	}
 	awaitAccount(first, story[0], story[2])
 
-	watch := startForLines(t, exec.Command(demotest.Binary(t), "status", "--dir", d.Dir, "--watch", "--json", "--all"))
+	watch := startForLines(t, demotest.Command(t, "status", "--dir", d.Dir, "--watch", "--json", "--all"))
 	for range 2 {
 		var status admin.Status
 		if !watch.Scan() || json.Unmarshal(watch.Bytes(), &status) != nil || status.Health != admin.NotWritable || !strings.Contains(status.Detail(), story[2]) {
@@ -172,12 +172,8 @@ func startForLines(t *testing.T, cmd *exec.Cmd) *bufio.Scanner {
 	t.Helper()
 	output, err := cmd.StdoutPipe()
 	must(t, err)
-	cmd.Stderr, cmd.SysProcAttr = cmd.Stdout, &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
-	must(t, cmd.Start())
-	t.Cleanup(func() {
-		cmd.Process.Kill()
-		cmd.Wait()
-	})
+	cmd.Stderr = cmd.Stdout
+	demotest.Spawn(t, cmd)
 	lines := bufio.NewScanner(output)
 	lines.Buffer(nil, 1<<20)
 	return lines

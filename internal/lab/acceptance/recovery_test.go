@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"os"
-	"os/exec"
 	"path/filepath"
 	"regexp"
 	"slices"
@@ -24,12 +23,12 @@ import (
 // forceRecovery types an answer to `holdout recover`, which must print all the given words.
 func forceRecovery(t *testing.T, d *demotest.Demo, typed string, words ...string) error {
 	t.Helper()
-	cmd := exec.CommandContext(t.Context(), demotest.Binary(t), "recover", "--dir", d.Dir)
+	cmd := demotest.Command(t, "recover", "--dir", d.Dir)
 	cmd.Stdin = strings.NewReader(typed + "\n")
-	output, err := cmd.CombinedOutput()
-	t.Logf("%s", output)
+	recovery := demotest.Spawn(t, cmd)
+	err := recovery.Wait()
 	for _, want := range words {
-		if !strings.Contains(string(output), want) {
+		if !strings.Contains(recovery.Output(), want) {
 			t.Fatalf("holdout recover does not say %q", want)
 		}
 	}
@@ -251,9 +250,9 @@ func interruptRecovery(t *testing.T, file string) *demotest.Demo {
 	killAtOnce(t, d, old...)
 	d.AwaitStatus("sea to lose the lead, if it had it", func(s admin.Status) bool { return s.Leader == "" })
 	mend := spoil(t, d, "sea/log", file)
-	cmd := exec.CommandContext(t.Context(), demotest.Binary(t), "recover", "--dir", d.Dir)
+	cmd := demotest.Command(t, "recover", "--dir", d.Dir)
 	cmd.Stdin = strings.NewReader("recover from sea\n")
-	must(t, cmd.Start())
+	recovery := demotest.Spawn(t, cmd)
 	demotest.Await(t, "the recovery to get as far as it can", func() error {
 		if file != "founding.json" {
 			_, err := os.Stat(filepath.Join(d.Process("sea/log").Dir, "founding.json"))
@@ -266,8 +265,8 @@ func interruptRecovery(t *testing.T, file string) *demotest.Demo {
 		}
 		return nil
 	})
-	cmd.Process.Kill()
-	cmd.Wait()
+	recovery.Process.Kill()
+	recovery.Wait()
 	d.Fault("kill sea")
 	mend()
 	faultEach(d, "start", old...)

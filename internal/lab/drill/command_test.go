@@ -1,10 +1,10 @@
 package drill
 
 import (
+	"bytes"
 	"encoding/json"
 	"encoding/xml"
 	"os"
-	"os/exec"
 	"path/filepath"
 	"regexp"
 	"strconv"
@@ -19,13 +19,14 @@ import (
 func TestTheCommandGivesJSONAndAPageAndCleansUp(t *testing.T) {
 	takeTurn(t)
 	dir, pageFile := t.TempDir(), filepath.Join(t.TempDir(), "drill.html")
-	command := exec.Command(demotest.Binary(t), "drill", "massacre/five-to-two", "--short", "--json", "--writes=100", "--reads=400",
+	command := demotest.Command(t, "drill", "massacre/five-to-two", "--short", "--json", "--writes=100", "--reads=400",
 		"--accounts=1000", "--dir", dir, "--page", pageFile, "--base-port", strconv.Itoa(ports.Reserve(t)))
-	command.Stderr = t.Output()
-	output, err := command.Output()
+	var output bytes.Buffer
+	command.Stdout = &output
+	err := demotest.Spawn(t, command).Wait()
 	var results []Result
-	if err != nil || json.Unmarshal(output, &results) != nil || len(results) != 1 || len(results[0].Verdicts) != 5 {
-		t.Fatalf("%v: %.3000s", err, output)
+	if err != nil || json.Unmarshal(output.Bytes(), &results) != nil || len(results) != 1 || len(results[0].Verdicts) != 5 {
+		t.Fatalf("%v: %.3000s", err, &output)
 	}
 	for _, v := range results[0].Verdicts {
 		if v.Ruling != check.Kept {

@@ -4,7 +4,6 @@ import (
 	"encoding/json"
 	"fmt"
 	"os"
-	"os/exec"
 	"path/filepath"
 	"strings"
 	"testing"
@@ -18,37 +17,23 @@ import (
 
 // share is a `holdout trial record` under way.
 type share struct {
-	*exec.Cmd
-	file, progress string
+	*demotest.Child
+	file string
 }
 
 func startShare(t *testing.T, d *demotest.Demo, number int, from string) share {
-	dir := t.TempDir()
-	s := share{file: filepath.Join(dir, "recording"), progress: filepath.Join(dir, "progress")}
-	s.Cmd = exec.CommandContext(t.Context(), demotest.Binary(t), "trial", "record", "outage", s.file, "--dir", d.Dir, "--from", from,
-		fmt.Sprintf("--share=%d/2", number), "--writes=200", "--reads=400", "--accounts=1001", "--warmup=0", "--duration=1h")
-	progress, err := os.Create(s.progress)
-	if err != nil {
-		t.Fatal(err)
-	}
-	defer progress.Close()
-	s.Stderr = progress
-	if err := s.Start(); err != nil {
-		t.Fatal(err)
-	}
-	return s
+	file := filepath.Join(t.TempDir(), "recording")
+	return share{demotest.Background(t, "trial", "record", "outage", file, "--dir", d.Dir, "--from", from,
+		fmt.Sprintf("--share=%d/2", number), "--writes=200", "--reads=400", "--accounts=1001", "--warmup=0", "--duration=1h"), file}
 }
 
 // awaitSeconds lets the share's load run on for so many reports.
 func (s share) awaitSeconds(t *testing.T, more int) {
-	seconds := func() (int, []byte) {
-		text, _ := os.ReadFile(s.progress)
-		return strings.Count(string(text), "writes/s"), text
-	}
-	before, _ := seconds()
+	seconds := func() int { return strings.Count(s.Output(), "writes/s") }
+	want := seconds() + more
 	demotest.Await(t, "the load to run", func() error {
-		if now, text := seconds(); now < before+more {
-			return fmt.Errorf("it printed:\n%s", text)
+		if now := seconds(); now < want {
+			return fmt.Errorf("it has made %d reports of %d", now, want)
 		}
 		return nil
 	})
@@ -82,8 +67,7 @@ func TestSharesRideOutTheLossOfAllSitesAndAreJudgedTogether(t *testing.T) {
 	}
 	for _, s := range shares {
 		if err := s.Wait(); err != nil {
-			text, _ := os.ReadFile(s.progress)
-			t.Fatalf("%v: %s", err, text)
+			t.Fatal(err)
 		}
 	}
 

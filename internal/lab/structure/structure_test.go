@@ -133,3 +133,22 @@ func TestPurePackagesDoNoIOAndReadNoClock(t *testing.T) {
 		})
 	}
 }
+
+// Anywhere else the signal can come while the parent lives, for the reason that package spawn gives.
+func TestOnlyThoseWhoHoldAThreadSetTheParentDeathSignal(t *testing.T) {
+	allowed := regexp.MustCompile(`^lab/(spawn/|structure/|demo/child.go)`)
+	sources := os.DirFS(filepath.Join(root, "internal"))
+	err := fs.WalkDir(sources, ".", func(name string, _ fs.DirEntry, err error) error {
+		if err != nil || path.Ext(name) != ".go" || allowed.MatchString(name) {
+			return err
+		}
+		text, err := fs.ReadFile(sources, name)
+		if strings.Contains(string(text), "Pdeathsig") {
+			t.Errorf("%s sets Pdeathsig; use spawn.Start, or demotest.Spawn in a test", name)
+		}
+		return err
+	})
+	if err != nil {
+		t.Fatal(err)
+	}
+}
