@@ -66,10 +66,14 @@ func (x *Executor) Run(c Command) Reply {
 
 // Evaluate answers a read-only command from a view of one position, whose entry
 // has this time and uptime. Missing must list nothing for it.
-func Evaluate(c Command, view View, now Time, uptime Uptime) Reply {
+//
+// The reply is outdated if it rests on a key that is alive in the view, and whose deadline has passed by
+// the present. That key may have expired, or been given more time by a write that the view does not show yet.
+func Evaluate(c Command, view View, now Time, uptime Uptime, present Time) (reply Reply, outdated bool) {
 	if !c.ReadOnly() {
 		panic(fmt.Sprintf("engine: evaluating a write, opcode %d", c.body[0]))
 	}
-	m := machine{base: view, now: now, uptime: uptime}
-	return m.metered(c, MaxBytes)
+	m := machine{base: view, now: now, uptime: uptime, present: present}
+	reply = m.metered(c, MaxBytes)
+	return reply, m.outdated
 }

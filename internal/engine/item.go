@@ -94,29 +94,6 @@ func (it item) at(now Time) item {
 	return it
 }
 
-// Outdated reports whether a read names a key that is alive in a view whose time is
-// at, and whose deadline has passed by the present. Such a view cannot answer it: the key
-// may have expired, or been given more time by a write that the view does not show yet.
-func Outdated(c Command, view View, at, present Time) bool {
-	if c.code().namespace(0) != NamespaceKey {
-		return false
-	}
-	o := c.unpack()
-	for o.keys.left > 0 {
-		key := o.keys.bytes()
-		record, _ := view.Lookup(key)
-		if it := decodeItem(key, record).at(at); it.live && it.deadline.passed(present) {
-			return true
-		}
-	}
-	for o.code == opExec && o.values.left > 0 {
-		if Outdated(Command{body: o.values.bytes()}, view, at, present) {
-			return true
-		}
-	}
-	return false
-}
-
 func (it item) due() Time {
 	if it.live {
 		return it.deadline.due()
@@ -133,7 +110,11 @@ func (m *machine) valueReply(it item) Reply {
 	return Bulk(value)
 }
 
-func (m *machine) item(key []byte) item { return decodeItem(key, m.read(key)).at(m.now) }
+func (m *machine) item(key []byte) item {
+	it := decodeItem(key, m.read(key)).at(m.now)
+	m.outdated = m.outdated || it.live && it.deadline.passed(m.present)
+	return it
+}
 
 func (m *machine) putItem(key []byte, it item) {
 	var space [stampBytes + 1 + binary.MaxVarintLen64]byte

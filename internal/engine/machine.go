@@ -13,6 +13,8 @@ type machine struct {
 	base        View
 	now         Time // the command's stamp
 	uptime      Uptime
+	present     Time // of a read, if that is later: see Evaluate
+	outdated    bool
 	idRetention time.Duration
 	secret      keyhash.Secret
 	changes     changes
@@ -95,6 +97,9 @@ func (m *machine) execute(c Command) Reply {
 	case opLookup:
 		return m.decision(o.keys.bytes()).describe()
 	case opWatch:
+		if m.present > m.now { // a key that has expired meanwhile must not count as changed after the WATCH
+			m.countLive(o.keys)
+		}
 		return Integer(int64(m.now))
 	case opExec:
 		return m.exec(o)

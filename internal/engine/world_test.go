@@ -96,7 +96,8 @@ func (w *world) do(c Command) Reply {
 		return w.execute(c)
 	}
 	w.fetch(func() [][]byte { return Missing([]Command{c}, w.fetched) })
-	return Evaluate(c, w.fetched, w.last.Time, w.last.Uptime)
+	reply, _ := Evaluate(c, w.fetched, w.last.Time, w.last.Uptime, w.last.Time)
+	return reply
 }
 
 func (w *world) expect(line, want string) {

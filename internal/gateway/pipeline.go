@@ -220,10 +220,10 @@ func (p *pipeline) rewind() {
 	p.relay.touch(p)
 }
 
-// retime sends the reads that are on their way through the stream instead, where they
-// get the present time. The read path has only that of the last released entry.
-func (p *pipeline) retime(r *request) {
-	r.retimed, p.streamUntil = true, max(p.streamUntil, p.next)
+// divert sends the reads that are on their way through the stream instead, because the read path cannot
+// answer r. In the stream they get the present time, and the release of their entry confirms them.
+func (p *pipeline) divert(r *request) {
+	r.diverted, p.streamUntil = true, max(p.streamUntil, p.next)
 	p.rewind()
 }
 

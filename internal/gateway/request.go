@@ -30,13 +30,13 @@ type request struct {
 	admitted  bool      // it has passed a gate
 	original  *original // that it waits for
 
-	sent    bool // a batch that holds it has left the gateway
-	reading bool // it is on the read path
-	retimed bool // it has been sent to the stream, to learn whether a key has expired
-	done    bool
-	reply   engine.Reply
-	size    int          // of the reply
-	at      voting.Index // where the read path found the reply
+	sent     bool // a batch that holds it has left the gateway
+	reading  bool // it is on the read path
+	diverted bool // see pipeline.divert
+	done     bool
+	reply    engine.Reply
+	size     int          // of the reply
+	at       voting.Index // where the read path found the reply
 }
 
 // ticket is how a batch or a read refers to a request. It lapses when the

@@ -209,5 +209,6 @@ func (r *rig) read(line string) (engine.Reply, engine.Time) {
 		}
 		return len(records) == len(keys)
 	})
-	return engine.Evaluate(command, records, first.Time, first.Uptime), first.Time
+	reply, _ := engine.Evaluate(command, records, first.Time, first.Uptime, first.Present)
+	return reply, first.Time
 }
