@@ -33,11 +33,10 @@ func (s *Server) onRead(from cluster.Process, read *wire.Read) {
 	s.tellStanding(from)
 }
 
-// onCancel passes a gateway's word on to the stores that reads are usually sent to.
-// A read that spilled over to another store runs its course.
+// onCancel passes a gateway's word on to every store that the read may have gone to.
 func (s *Server) onCancel(from cluster.Process, cancel *wire.Cancel) {
 	cancel.Asker = from
-	stores := slices.Concat(s.layout.Current().Stores(s.site), s.stores.routes.Load().Stores)
+	stores := slices.Concat(s.layout.Current().Stores(s.site), s.stores.routes.Load().Readers())
 	slices.Sort(stores)
 	for _, store := range slices.Compact(stores) {
 		send(s.net, store, transport.Reads, cancel)

@@ -36,6 +36,15 @@ func (r *Routes) ForRead(draw float64) *Routes {
 	return r
 }
 
+// Readers lists the stores that ForRead can name, some of them twice.
+func (r *Routes) Readers() []cluster.Process {
+	stores := slices.Clone(r.Stores)
+	for _, site := range r.spill.sites {
+		stores = append(stores, site.Stores...)
+	}
+	return stores
+}
+
 func (t *Table) spillFrom(usual *Routes, before spill, now voting.Time) spill {
 	full := slices.ContainsFunc(usual.Stores, func(name cluster.Process) bool { return t.byName[name].report.Full })
 	s, passed := spill{share: before.share, asOf: now}, min(now-before.asOf, localSilence).Seconds()

@@ -2,6 +2,7 @@ package copies
 
 import (
 	"math"
+	"slices"
 	"testing"
 	"time"
 
@@ -35,6 +36,9 @@ func TestReadsSpillOverOnlyAsFarAsTheOwnStoresAreFull(t *testing.T) {
 				store := table.byName[chosen.StoreOf(p)]
 				if !store.report.Serves.Has(p) {
 					t.Fatalf("%s is asked for partition %d", store.name, p)
+				}
+				if !slices.Contains(routes.Readers(), store.name) {
+					t.Fatalf("a cancellation would not reach %s", store.name)
 				}
 				if got[store.name.Place()] += demand / draws; n >= 2000 {
 					mean[store.name.Place()] += demand / draws / 1000
