@@ -49,4 +49,13 @@ Each case is a row in [the limits](../docs/protocol.md#the-limits):
 | `spoil` in the tests of recovery, and `neighbour/expiries` | Their faults had silently not been injected |
 | `olddisk.pml`, now `fencing.pml` | It assumed that a candidacy lapses. The properties are the same, with reads in place of leases, and the adversary is stronger |
 
+## Removed with their mechanisms
+
+| test | what holds its rule now |
+|---|---|
+| `TestGaugeTellsOverloadFromAnOutage`, `TestASlowStartAfterAnOutageIsNotOverload` | `TestNothingIsRefusedForAnOutageOrASlowStartAfterIt`, on a running gateway. The gauge of the queue's length is gone |
+| `TestOverloadSparesThoseWhoAskLittle` | `TestUnderOverloadWhatIsAdmittedIsAnsweredQuicklyAndNoHostStarvesAnother` |
+| `TestTheWindowFollowsTheRateOfAnswers` | The same test, and `TestTheWindowOpensAgainWhenTheWayHasOnlyBecomeLonger`, since the window now follows the delay. The rate of answers is still its ceiling, which has no test of its own |
+| `TestABatchOfLargeRepliesStopsEarlyAndNothingOvertakesIt` | `TestADeferredCommandStopsItsOwnChainAndNoOther` and `TestLargeRepliesComeInSmallStepsAndInOrder`. A batch no longer stops as a whole |
+
 One more test retries: the load generator's own test runs up to ten more times until a payment has met NOFUNDS. Every one of those runs must pass all its checks.
