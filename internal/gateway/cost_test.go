@@ -11,7 +11,6 @@ import (
 	"testing"
 	"time"
 
-	"holdout/internal/cluster"
 	"holdout/internal/engine"
 	"holdout/internal/wire"
 )
@@ -90,19 +89,7 @@ func TestAReadTooLargeForTheLogKeepsItsPlaceBetweenWrites(t *testing.T) {
 // again and again, while messages are lost and leaders change.
 func TestOrderSurvivesDeferralsAndFailovers(t *testing.T) {
 	w := newWorld(t, unmetered)
-	random := rand.New(rand.NewPCG(1, 2))
-	w.direct(func(p parcel) fate {
-		switch p.message.(type) {
-		case *wire.Batch, *wire.Replies, *wire.Read, *wire.Fetched:
-			if random.IntN(60) == 0 {
-				w.leader, w.term = []cluster.Process{"ash/log", "chi/log"}[w.term%2], w.term+1
-			}
-			if random.IntN(60) == 0 {
-				return drop
-			}
-		}
-		return pass
-	})
+	w.beUnreliable(60, 60)
 	var clients sync.WaitGroup
 	for id := range 6 {
 		c, random := w.connect(), rand.New(rand.NewPCG(3, uint64(id)))

@@ -43,22 +43,27 @@ func TestFailoverAppliesEachWriteOnce(t *testing.T) {
 	c.send("INCR n", "GET n").expect("5", "5")
 }
 
-func TestLossAndChangesOfLeaderKeepOrder(t *testing.T) { keepOrderThroughLosses(newWorld(t)) }
-
-func keepOrderThroughLosses(w *world) {
+// beUnreliable changes the leader at one in so many requests and answers, and loses one in so many.
+func (w *world) beUnreliable(perFailover, perLoss int) {
 	random := rand.New(rand.NewPCG(1, 2))
 	w.direct(func(p parcel) fate {
 		switch p.message.(type) {
 		case *wire.Batch, *wire.Replies, *wire.Read, *wire.Fetched:
-			if random.IntN(40) == 0 {
+			if random.IntN(perFailover) == 0 {
 				w.leader, w.term = []cluster.Process{"ash/log", "chi/log"}[w.term%2], w.term+1
 			}
-			if random.IntN(12) == 0 {
+			if random.IntN(perLoss) == 0 {
 				return drop
 			}
 		}
 		return pass
 	})
+}
+
+func TestLossAndChangesOfLeaderKeepOrder(t *testing.T) { keepOrderThroughLosses(newWorld(t)) }
+
+func keepOrderThroughLosses(w *world) {
+	w.beUnreliable(40, 12)
 	var clients sync.WaitGroup
 	for id := range 8 {
 		c, key, random := w.connect(), strconv.Itoa(id), rand.New(rand.NewPCG(3, uint64(id)))
