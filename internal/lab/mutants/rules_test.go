@@ -65,6 +65,8 @@ var (
 var releaseRules = []mutant{
 	without("release needs most of the sites", "panel_never_stands_in_for_data", lostWrite,
 		edit{"release.go", "durable = min(durable, reachedByMost(half.Sites, n.lead.reached))", "_ = half"}),
+	without("a snapshot is of committed entries only", "snapshot_outlives_its_leaders_disk", twoEntries,
+		edit{"replica.go", "raftSnapshot(s.n.applied, s.n.members)", "raftSnapshot(s.n.last, s.n.members)"}),
 	without("release needs both halves", "panel_never_stands_in_for_data", lostWrite,
 		edit{"release.go", "reachedByMost(half.Sites, n.lead.reached))", "max(reachedByMost(half.Sites, n.lead.reached), reachedByMost(n.members.Voters.Sites, n.lead.reached)))"}),
 	without("writes wait for a laggard that cannot be voted out", "laggard_holds_writes_back", laggard, neverHeld),

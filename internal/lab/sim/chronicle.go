@@ -70,10 +70,13 @@ func (c *chronicle) noteSync(before voting.State, write voting.Write) {
 	}
 }
 
-func (c *chronicle) noteWitnessSync(before, after voting.WitnessState) {
-	if before.Marker.Before(c.proposed) && !after.Marker.Before(c.proposed) {
-		c.steps++
+func (j *judge) noteWitnessSync(before, after voting.WitnessState) {
+	if before.Marker.Before(j.proposed) && !after.Marker.Before(j.proposed) {
+		j.steps++
 	}
+	marked, h := j.marked[after.Marker.Term], after.Self.Host()
+	marked[h] = max(marked[h], after.Marker.Index)
+	j.marked[after.Marker.Term] = marked
 }
 
 func changesSeating(e *pb.Entry) bool { return e.GetType() != pb.EntryNormal }

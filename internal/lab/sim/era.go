@@ -52,7 +52,6 @@ func (h *host) enterEra() {
 func (j *judge) rewind(founder *host) {
 	d := &founder.disk
 	clear(j.tooLate)
-	j.learnUpTo(d.base)
 	j.committed = j.committed[:min(len(j.committed), int(d.state.Commit)+1)]
 	for i := voting.Index(len(j.committed)); i <= d.Last().Index; i++ {
 		j.checkEntry(founder, d.entry(i))

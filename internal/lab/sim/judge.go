@@ -43,6 +43,7 @@ type judge struct {
 
 	committed []fact // by index
 	leaders   map[voting.Term]voting.Host
+	marked    map[voting.Term][hostSlots]voting.Index // the highest marker of each term that each witness ever synced
 	// The highest terms in which a site was ever willing to take a write, and to answer.
 	leased, served voting.Term
 	// tooLate is the entries that a leader admitted after its successor had served.
@@ -75,7 +76,7 @@ type release struct {
 
 func newJudge(w *world) judge {
 	first := &w.hosts[listed(w.layout().listed)[0]].disk
-	j := judge{w: w, leaders: map[voting.Term]voting.Host{}, tooLate: map[voting.Position]bool{}, due: first.base}
+	j := judge{w: w, marked: map[voting.Term][hostSlots]voting.Index{}, leaders: map[voting.Term]voting.Host{}, tooLate: map[voting.Position]bool{}, due: first.base}
 	j.committed = make([]fact, first.base.Index+1)
 	j.committed[first.base.Index].term = first.base.Term
 	j.seating, j.seatedAt = seatingOf(first.state.Members), first.base.Index
@@ -110,7 +111,6 @@ func (j *judge) checkSync(s *site, before voting.State, write voting.Write) {
 // those that any site ever did.
 func (j *judge) checkCommitted(s *site, upTo voting.Index) {
 	if base := s.disk.base; s.checked < base.Index {
-		j.learnUpTo(base)
 		if int(base.Index) >= len(j.committed) || j.committed[base.Index].term != base.Term {
 			j.w.fail(oneEntry, "%v's log starts after %v, which was never committed", s.host, base)
 		}
@@ -121,15 +121,19 @@ func (j *judge) checkCommitted(s *site, upTo voting.Index) {
 	}
 }
 
-// learnUpTo covers a leader that sends a snapshot before its own disk says that
-// those entries are committed.
-func (j *judge) learnUpTo(p voting.Position) {
-	for id := range allSites.All() {
-		h := j.w.hosts[id]
-		for next := voting.Index(len(j.committed)); next <= p.Index && h.disk.holds(p) && h.disk.entry(next) != nil; next++ {
-			j.checkEntry(h, h.disk.entry(next))
+// checkSnapshot runs when a leader sends a snapshot, which tells its receiver that a position is
+// committed. No disk may say so yet, and none ever will if the leader then loses its own. So the
+// judge counts for itself: a quorum must have synced the entry, or a marker that covers it.
+func (j *judge) checkSnapshot(s *site, at voting.Position) {
+	if int(at.Index) >= len(j.committed) {
+		recorded := where(allHosts, func(h voting.Host) bool {
+			return j.w.hosts[h].hasSynced(at) || j.marked[at.Term][h] >= at.Index
+		})
+		if !s.seating.quorumIn(recorded) && !seatingOf(s.disk.state.Members).quorumIn(recorded) {
+			j.w.fail(oneEntry, "%v sends a snapshot at %v, which only %s recorded, under %v", s.host, at, names(recorded), s.seating)
 		}
 	}
+	j.checkCommitted(s, at.Index)
 }
 
 func (j *judge) checkEntry(h *host, e *pb.Entry) {

@@ -76,6 +76,11 @@ func (s *site) output() {
 		s.persist(write)
 		seatings = append(seatings, s.seating)
 	}
+	for _, m := range out.Messages {
+		if snapshot, ok := m.Body.(*voting.Snapshot); ok {
+			s.w.judge.checkSnapshot(s, snapshot.At)
+		}
+	}
 	s.noteElection()
 	if released := s.node.Released(); released != s.released {
 		s.w.judge.checkRelease(s, released, seatings)
