@@ -22,6 +22,23 @@ is simply kept. Its only cost is that later outages are undercounted by that muc
 
 **Left over.** If most clocks are wrong together, they are believed.
 
+## A late answer is not a slow clock
+
+Those readings travelled one way, so one that had spent 400 ms on a slow link looked like a clock that was 400 ms behind. With one other place in touch, the tie went to it, and the log's time fell behind.
+A hold that was made meanwhile got a deadline in that lagging time, and when the link recovered and the log caught up, it expired early. The whole-system simulation saw 76 ms, with every clock right.
+We first documented this as a limit, which was wrong.
+
+- *Never slow the log down.* A leader whose clock races would then run away with it. One-way readings cannot tell that from a link whose queue grows.
+- *Keep a lag for ever*, as we keep a lead. The next leader cannot tell a lag from a vacancy, unless every entry records it, and absolute deadlines would be late for good.
+- *Set deadlines by the leader's own clock, and expire by the log's.* Never early, but a leader that is a day ahead makes holds that last a day.
+- *Read clocks by a round trip*, as NTP does. Chosen. Each log asks the other logs and the gateways five times a second. An answer bounds that clock from both sides, and the leader uses
+  its own clock unless it is more than 250 ms outside the median bounds. A right clock is inside every right clock's bounds, however slow the link. Stores no longer tell the time.
+
+Looking for other ways to lag, we found one more. A leader that has heard nobody yet, after a long pause or outage, does not believe its own clock, and could run a command just before the first reading made the log leap.
+Commands now wait for that reading, which the gateway that sent them gives within 200 ms and a round trip.
+
+The price is that a leader whose clock is ahead by less than 250 ms and the answers' trip is believed.
+
 ## A read just after a deadline
 
 A read is evaluated at the time of the last released entry. On an idle cluster that is up to 25 ms old, so a client could set a key for 1 ms, sleep for 2, and read it. For the same reason a WATCH of a key that had

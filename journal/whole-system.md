@@ -77,7 +77,7 @@ For the third bug in the table it was tempting to call the limit too small, and 
   and a review objected that safety then went untested just there. So the fault is back, the schedule plays the operator, and only the refusal is excused.
 - It called a drained store's refusal to start a crash.
 - It cannot see a change of membership that was proposed and never committed. Twice such a change needed a host that was then lost along with another, and the refusal was right.
-- A link that took 400 ms each way made the only other clock seem behind, and a hold went 76 ms early when the link recovered. That is the limit on clocks above.
+- A link that took 400 ms each way made the only other clock seem behind, and a hold went 76 ms early when the link recovered. That was a defect, and [is fixed](log-time.md#a-late-answer-is-not-a-slow-clock).
 
 ## The sweeps
 

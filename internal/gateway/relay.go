@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"holdout/internal/cluster"
-	"holdout/internal/engine"
 	"holdout/internal/process"
 	"holdout/internal/transport"
 	"holdout/internal/wire"
@@ -223,7 +222,7 @@ func (r *relay) tick() {
 
 // greet asks every log for its standing, and tells it the writes a second that the gateway is offered.
 func (r *relay) greet(offered uint64) {
-	hello := wire.Encode(&wire.Hello{Wall: engine.TimeOf(r.clock.Wall()), Offered: offered, Unheard: r.standings.unheard(r.now)})
+	hello := wire.Encode(&wire.Hello{Offered: offered, Unheard: r.standings.unheard(r.now)})
 	for _, s := range r.standings {
 		r.network.Send(s.log, transport.Control, hello)
 	}

@@ -14,6 +14,7 @@ import (
 	"holdout/internal/clock"
 	"holdout/internal/cluster"
 	"holdout/internal/confirm"
+	"holdout/internal/engine"
 	"holdout/internal/process"
 	"holdout/internal/transport"
 	"holdout/internal/wire"
@@ -143,6 +144,9 @@ func (s *shards) receive(from cluster.Process, frame []byte) {
 		return
 	case *wire.LinkReport:
 		s.meter.Reported(from, m)
+		return
+	case *wire.AskTime:
+		s.network.Send(from, transport.Control, wire.Encode(&wire.TellTime{AskTime: *m, Wall: engine.TimeOf(s.clock.Wall())}))
 		return
 	case *wire.Attested:
 		if !s.rounds.Receive(from, m) {

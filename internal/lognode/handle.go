@@ -40,7 +40,6 @@ func (s *Server) handle(from cluster.Process, frame []byte) {
 			s.voter.receive(m.Message)
 		}
 	case *wire.Report:
-		s.observeClock(from, m.Wall)
 		s.onReport(from, *m)
 	case *wire.Read:
 		s.onRead(from, m)
@@ -51,8 +50,11 @@ func (s *Server) handle(from cluster.Process, frame []byte) {
 	case *wire.Cancel:
 		s.onCancel(from, m)
 	case *wire.Hello:
-		s.observeClock(from, m.Wall)
 		s.onHello(from, m)
+	case *wire.AskTime:
+		send(s.net, from, transport.Control, &wire.TellTime{AskTime: *m, Wall: engine.TimeOf(s.clock.Wall())})
+	case *wire.TellTime:
+		s.clocks.Observe(m.Sent, s.clock.Monotonic(), from.Place(), m.Wall)
 	case *wire.Digested:
 		s.scrubber.Receive(from, m)
 	case *wire.Recall:
@@ -66,13 +68,6 @@ func (s *Server) handle(from cluster.Process, frame []byte) {
 func (s *Server) onRequest(in input) {
 	if r := s.reign.Load(); r == nil || !r.put(r.requests, in) {
 		s.tellStanding(in.from)
-	}
-}
-
-// observeClock leaves out the own site, whose machines share a source of time.
-func (s *Server) observeClock(from cluster.Process, wall engine.Time) {
-	if wall != 0 && from.Place() != s.site {
-		s.clocks.Observe(s.clock.Monotonic(), from.Place(), wall)
 	}
 }
 

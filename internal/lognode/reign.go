@@ -226,13 +226,13 @@ func (r *reign) takeArrived(seq *sequencer.Sequencer) {
 
 func (r *reign) conditions(p progress) sequencer.Conditions {
 	s := r.server
-	now := s.clock.Monotonic()
-	agreed := s.clocks.Agreed(now, engine.TimeOf(s.clock.Wall()))
+	now, own := s.clock.Monotonic(), engine.TimeOf(s.clock.Wall())
+	agreed := s.clocks.Agreed(now, own)
 	logTime := r.pace.Advance(now, agreed)
 	r.timeOffset.Store(int64(logTime) - int64(now))
 	return sequencer.Conditions{
 		Now: now, LogTime: logTime, Routes: s.stores.routes.Load(),
-		Released: p.released.Index, Admitted: p.refusal == "", Frozen: p.fullLogs != 0 || p.congested,
+		Released: p.released.Index, Admitted: p.refusal == "", Frozen: p.fullLogs != 0 || p.congested || logtime.MayLag(logTime, own, agreed),
 		Gathering: r.gathered != nil, Writable: r.writable && s.audience.hears(now, r.host),
 	}
 }

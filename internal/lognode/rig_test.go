@@ -58,9 +58,14 @@ func newRig(t testing.TB, logBytes int64, sites ...string) *rig {
 	}
 	check(witness.Format(r.config("nyc/witness")))
 	r.gateway = must(transport.Listen(process.Config{Layout: cluster.NewLive(r.cluster), Self: "nyc/gateway", Clock: clock.System(), Logger: slog.New(slog.DiscardHandler)}))
-	r.gateway.Serve(func(_ cluster.Process, frame []byte) {
+	r.gateway.Serve(func(from cluster.Process, frame []byte) {
+		m := must(wire.Decode(frame))
+		if ask, ok := m.(*wire.AskTime); ok {
+			send(r.gateway, from, transport.Control, &wire.TellTime{AskTime: *ask, Wall: engine.TimeOf(time.Now())})
+			return
+		}
 		select {
-		case r.inbox <- must(wire.Decode(frame)):
+		case r.inbox <- m:
 		default:
 		}
 	})

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -19,6 +20,7 @@ import (
 	"holdout/internal/transport"
 	"holdout/internal/voting"
 	"holdout/internal/wal"
+	"holdout/internal/wire"
 )
 
 // Server is a log process.
@@ -104,6 +106,7 @@ func (s *Server) tasks() []func(context.Context) error {
 		func(ctx context.Context) error { return every(ctx, voting.TickEvery, s.tick) },
 		func(ctx context.Context) error { return s.voter.disk.run(ctx, s.log.Append, s.voter.synced) },
 		func(ctx context.Context) error { return every(ctx, bandwidth.Every, s.measureLinks) },
+		func(ctx context.Context) error { return every(ctx, logtime.AskEvery, s.askTime) },
 		s.events.run,
 		s.voter.sendBulk,
 		s.ahead.run,
@@ -121,6 +124,17 @@ func (s *Server) tick() error {
 	own := s.stores.refresh(s.log.Base().Index)
 	own.LogFull = s.room.Load().Full
 	s.voter.tick(own, tallyOf(s.stores.furthest()), s.links.Load().Measurements)
+	return nil
+}
+
+// askTime runs at every site, so that a new leader knows the time at once.
+func (s *Server) askTime() error {
+	layout := s.layout.Current()
+	for _, peer := range slices.Concat(layout.Logs(), layout.AllGateways()) {
+		if peer != s.self {
+			send(s.net, peer, transport.Control, &wire.AskTime{Sent: s.clock.Monotonic()})
+		}
+	}
 	return nil
 }
 

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"holdout/internal/cluster"
-	"holdout/internal/engine"
 	"holdout/internal/store/ids"
 	"holdout/internal/transport"
 	"holdout/internal/voting"
@@ -87,7 +86,7 @@ func (s *Server) Status() Status {
 // report tells the logs how far the store is. A store with nothing to go on
 // needs everything, so that its log stands still until a copy has begun.
 func (s *Server) report() *wire.Report {
-	report := &wire.Report{Start: s.start, Wall: engine.TimeOf(s.clock.Wall()), Bytes: s.diskUse.bytes.Load(), Room: s.diskUse.room.Load()}
+	report := &wire.Report{Start: s.start, Bytes: s.diskUse.bytes.Load(), Room: s.diskUse.room.Load()}
 	r, problem := s.serving()
 	if r == nil || r.condemned() != nil {
 		report.Layout, report.Feed = s.assignment(r)

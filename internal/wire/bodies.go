@@ -22,12 +22,12 @@ func (m *Voting) read(r *codec.Reader) {
 }
 
 func (m *Hello) append(b []byte) []byte {
-	b = codec.AppendInt(codec.AppendUint(b, m.Echo), m.Wall)
+	b = codec.AppendUint(b, m.Echo)
 	return codec.AppendBool(codec.AppendUint(codec.AppendUint(b, m.Offered), m.Unheard), m.Heavy)
 }
 
 func (m *Hello) read(r *codec.Reader) {
-	m.Echo, m.Wall, m.Offered, m.Unheard, m.Heavy = r.Uint(), engine.Time(r.Int()), r.Uint(), voting.HostSet(r.Uint()), r.Bool()
+	m.Echo, m.Offered, m.Unheard, m.Heavy = r.Uint(), r.Uint(), voting.HostSet(r.Uint()), r.Bool()
 }
 
 func (m *Standing) append(b []byte) []byte {
@@ -76,6 +76,17 @@ func (m *LinkReport) read(r *codec.Reader) {
 	for i := range m.Lanes {
 		m.Lanes[i] = LaneReport{Mark: r.Uint(), Bytes: r.Uint(), Handling: r.Bool()}
 	}
+}
+
+func (m *AskTime) append(b []byte) []byte { return codec.AppendInt(b, m.Sent) }
+
+func (m *AskTime) read(r *codec.Reader) { m.Sent = time.Duration(r.Int()) }
+
+func (m *TellTime) append(b []byte) []byte { return codec.AppendInt(m.AskTime.append(b), m.Wall) }
+
+func (m *TellTime) read(r *codec.Reader) {
+	m.AskTime.read(r)
+	m.Wall = engine.Time(r.Int())
 }
 
 func (m *Register) append(b []byte) []byte { return codec.AppendUint(b, m.Nonce) }
@@ -255,7 +266,6 @@ func (m *Report) append(b []byte) []byte {
 	b = codec.AppendUint(b, m.Writes)
 	b = codec.AppendUint(b, m.Flushed)
 	b = codec.AppendUint(b, m.Needs)
-	b = codec.AppendInt(b, m.Wall)
 	b = codec.AppendBool(b, m.Serving)
 	b = codec.AppendBool(b, m.Cold)
 	b = codec.AppendBool(b, m.Full)
@@ -276,7 +286,6 @@ func (m *Report) read(r *codec.Reader) {
 	m.Writes = r.Uint()
 	m.Flushed = voting.Index(r.Uint())
 	m.Needs = voting.Index(r.Uint())
-	m.Wall = engine.Time(r.Int())
 	m.Serving = r.Bool()
 	m.Cold = r.Bool()
 	m.Full = r.Bool()

@@ -42,6 +42,8 @@ const (
 	tagAttested
 	tagCancel
 	tagLinkReport
+	tagAskTime
+	tagTellTime
 )
 
 var blanks = [...]func() Message{
@@ -69,6 +71,8 @@ var blanks = [...]func() Message{
 	tagConfirm:    func() Message { return new(Confirm) },
 	tagAttested:   func() Message { return new(Attested) },
 	tagLinkReport: func() Message { return new(LinkReport) },
+	tagAskTime:    func() Message { return new(AskTime) },
+	tagTellTime:   func() Message { return new(TellTime) },
 }
 
 func (*Voting) tag() tag     { return tagVoting }
@@ -95,6 +99,8 @@ func (*LinkMark) tag() tag   { return tagLinkMark }
 func (*Confirm) tag() tag    { return tagConfirm }
 func (*Attested) tag() tag   { return tagAttested }
 func (*LinkReport) tag() tag { return tagLinkReport }
+func (*AskTime) tag() tag    { return tagAskTime }
+func (*TellTime) tag() tag   { return tagTellTime }
 
 // Encode makes the frame of a message.
 func Encode(m Message) []byte { return m.append(append(make([]byte, 0, 128), byte(m.tag()))) }

@@ -22,7 +22,6 @@ type Hello struct {
 	// Echo, if set, is a probe. It and its answer travel on the Bulk lane, behind
 	// batches and replies, so its return shows that those are lost and not just slow.
 	Echo uint64
-	Wall engine.Time // the sender's clock, or zero
 	// Offered is the small writes a second that its clients send, admitted or not.
 	Offered uint64
 	// Unheard is the sites whose logs have not answered it lately.
@@ -73,6 +72,17 @@ type LinkReport struct {
 type LaneReport struct {
 	Mark, Bytes uint64
 	Handling    bool // the reporter was not waiting for more
+}
+
+// AskTime asks a log or a gateway for the time of day: see package logtime.
+type AskTime struct {
+	Sent time.Duration // on the asker's monotonic clock
+}
+
+// TellTime answers AskTime.
+type TellTime struct {
+	AskTime
+	Wall engine.Time
 }
 
 // Register asks the leader for a new stream.
@@ -211,7 +221,6 @@ type Report struct {
 	Serving bool            // false while it rebuilds, or its disk hangs
 	Cold    bool            // it has yet to fill its cache with some of what it serves
 	Full    bool            // reads have been queueing for its workers without a break
-	Wall    engine.Time     // the sender's clock
 
 	Layout  uint64               // the version that the sets below obey
 	Feed    cluster.PartitionSet // Applies must carry these: all that it holds, is to hold, or has yet to drop

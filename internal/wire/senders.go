@@ -55,6 +55,8 @@ var routes = [len(blanks)][]route{
 	tagMilestones: {logToLog},
 	tagLinkMark:   {logToLog, logToGateway, gatewayToLog},
 	tagLinkReport: {logToLog, logToGateway, gatewayToLog},
+	tagAskTime:    {logToLog, logToGateway},
+	tagTellTime:   {logToLog, gatewayToLog},
 	tagConfirm:    {gatewayToLog, gatewayToWitness, logToLog, logToWitness},
 	tagAttested:   {logToGateway, witnessToGateway, logToLog, witnessToLog},
 }

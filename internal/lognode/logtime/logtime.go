@@ -8,6 +8,11 @@
 // the places in touch, and at least two, have reached. Otherwise it runs by the
 // leader's own elapsed time, so it does not stand still for long either. But it
 // runs no faster than the others' clocks do, since the leader's may be racing.
+//
+// Invariant: while all clocks are right, a command runs at the leader's own time,
+// however slow the links. A deadline that was set while the log's time lagged
+// would come early when it caught up. So a clock is read by a round trip, which
+// tells a late answer from a clock that is behind.
 package logtime
 
 import (
@@ -18,11 +23,16 @@ import (
 	"holdout/internal/engine"
 )
 
+// AskEvery is how often each log should ask the other places for the time.
+const AskEvery = 200 * time.Millisecond
+
 const (
+	// longestTrip is the round trip beyond which a reading says too little.
+	longestTrip = 3 * time.Second
 	// heardWithin is how long another place's reading is of use.
 	heardWithin = time.Second
-	// closeEnough covers a reading's trip. Within it the leader's own clock is
-	// used, which is smoother than the median.
+	// closeEnough is how far the leader's own clock may be from the others and still
+	// be used. It is smoother than their median.
 	closeEnough = 250 * time.Millisecond
 	// worthWaiting is how far ahead the log may be, and still wait for the clocks.
 	worthWaiting = 600 * time.Millisecond
@@ -38,40 +48,56 @@ type Clocks struct {
 	readings []reading
 }
 
+// reading is what a place's clock showed at some moment between asked and at, on our monotonic clock.
 type reading struct {
-	place string
-	wall  engine.Time
-	at    time.Duration // on our monotonic clock
+	place     string
+	wall      engine.Time
+	asked, at time.Duration
 }
 
-// Observe notes the wall clock of another place.
-func (c *Clocks) Observe(now time.Duration, place string, wall engine.Time) {
+// Observe notes the wall clock of another place, and when it was asked for.
+func (c *Clocks) Observe(asked, now time.Duration, place string, wall engine.Time) {
+	if asked > now || asked < now-longestTrip {
+		return
+	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.readings = slices.DeleteFunc(c.readings, func(r reading) bool { return r.place == place })
-	c.readings = append(c.readings, reading{place, wall, now})
+	c.readings = append(c.readings, reading{place, wall, asked, now})
 }
 
-// Agreed is the time of day by most clocks, ours included, or zero if no other
-// is in touch. A tie goes to the earlier: late expiry does less harm than early.
+// Agreed is the time of day by most clocks, ours included, or zero if no other is
+// in touch. That is our own, unless the others show it to be wrong.
 func (c *Clocks) Agreed(now time.Duration, own engine.Time) engine.Time {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	walls := append(make([]engine.Time, 0, 16), own)
+	atLeast, atMost := append(make([]engine.Time, 0, 16), own), append(make([]engine.Time, 0, 16), own)
 	for _, r := range c.readings {
-		if age := now - r.at; age <= heardWithin {
-			walls = append(walls, r.wall+engine.Time(age))
+		if now-r.at <= heardWithin {
+			atLeast, atMost = append(atLeast, r.wall+engine.Time(now-r.at)), append(atMost, r.wall+engine.Time(now-r.asked))
 		}
 	}
-	if len(walls) == 1 {
+	if len(atLeast) == 1 {
 		return 0
 	}
-	slices.Sort(walls)
-	median := walls[(len(walls)-1)/2]
-	if time.Duration(own-median).Abs() <= closeEnough {
+	earliest, latest := median(atLeast), median(atMost)
+	if earliest-engine.Time(closeEnough) <= own && own <= latest+engine.Time(closeEnough) {
 		return own
 	}
-	return median
+	return earliest + (latest-earliest)/2
+}
+
+// median gives a tie to the earlier time: late expiry does less harm than early.
+func median(times []engine.Time) engine.Time {
+	slices.Sort(times)
+	return times[(len(times)-1)/2]
+}
+
+// MayLag reports that the log is behind the leader's own clock, as after a long
+// pause or outage, and that nobody has said yet which is right. Commands must wait
+// for that. It is not long, since the gateways that send them tell the time too.
+func MayLag(log, own, agreed engine.Time) bool {
+	return agreed == 0 && time.Duration(own-log) > time.Millisecond
 }
 
 // Pace is the log's time during one leadership.

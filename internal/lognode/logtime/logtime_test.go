@@ -32,7 +32,7 @@ func gained(lead time.Duration, errors ...time.Duration) time.Duration {
 		now := elapsed + max(0, wrongBy(0))
 		logTime = pace.Advance(now, clocks.Agreed(now, wall(0)))
 		for place := 1; place < len(errors); place++ {
-			clocks.Observe(now, fmt.Sprint(place), wall(place))
+			clocks.Observe(now, now, fmt.Sprint(place), wall(place))
 		}
 	}
 	return time.Duration(logTime - start)
@@ -66,10 +66,10 @@ func TestAFastLeaderDoesNotRunAwayWithTheLog(t *testing.T) {
 	const rate, length = 4, time.Minute
 	var clocks Clocks
 	pace, logTime := Resume(0, noon, noon, noon), noon
-	clocks.Observe(0, "falls silent", noon)
+	clocks.Observe(0, 0, "falls silent", noon)
 	for elapsed := time.Duration(0); elapsed <= length; elapsed += tick {
 		if elapsed%(4*tick) == 0 {
-			clocks.Observe(rate*elapsed, "is right", noon+engine.Time(elapsed))
+			clocks.Observe(rate*elapsed, rate*elapsed, "is right", noon+engine.Time(elapsed))
 		}
 		logTime = pace.Advance(rate*elapsed, clocks.Agreed(rate*elapsed, noon+engine.Time(rate*elapsed)))
 	}
@@ -83,6 +83,37 @@ func TestALoneLeaderBelievesOnlyAPlausibleVacancy(t *testing.T) {
 		pace := Resume(0, noon, noon+engine.Time(vacancy), 0)
 		if got := time.Duration(pace.Advance(0, 0) - noon); got != want {
 			t.Errorf("with its clock %v past the log's, time moved %v, want %v", vacancy, got, want)
+		}
+	}
+}
+
+// If the log lagged while a link was slow, a deadline set meanwhile would come early once the link recovered.
+func TestASlowLinkDoesNotHoldTheLogBack(t *testing.T) {
+	for _, c := range []struct{ out, back time.Duration }{{400 * time.Millisecond, 400 * time.Millisecond}, {0, 2 * time.Second}, {2 * time.Second, 0}, {0, time.Minute}} {
+		var clocks Clocks
+		pace := Resume(0, noon, noon, noon)
+		for now := tick; now <= 10*time.Second; now += tick {
+			own := noon + engine.Time(now)
+			clocks.Observe(now-c.back-c.out, now, "far", own-engine.Time(c.back))
+			if lag := time.Duration(own - pace.Advance(now, clocks.Agreed(now, own))); lag != 0 {
+				t.Fatalf("with %v out and %v back, the log is %v behind clocks that are right", c.out, c.back, lag)
+			}
+		}
+	}
+}
+
+func TestCommandsWaitUntilALagIsExplained(t *testing.T) {
+	for name, c := range map[string]struct{ passed, want time.Duration }{"an outage": {day, day}, "a clock that is ahead": {0, 0}} {
+		var clocks Clocks
+		own := noon + engine.Time(day)
+		pace := Resume(0, noon, own, clocks.Agreed(0, own))
+		if !MayLag(pace.Advance(0, 0), own, 0) {
+			t.Errorf("%s: commands may run before anybody has told the time", name)
+		}
+		clocks.Observe(0, 0, "other", noon+engine.Time(c.passed))
+		agreed := clocks.Agreed(0, own)
+		if log := pace.Advance(0, agreed); MayLag(log, own, agreed) || time.Duration(log-noon) != c.want {
+			t.Errorf("%s: the log's time moved %v, and commands wait: %v", name, time.Duration(log-noon), MayLag(log, own, agreed))
 		}
 	}
 }

@@ -110,7 +110,7 @@ type Conditions struct {
 	Released voting.Index // while leading in the sequencer's term
 	// Admitted means that the log would take an entry.
 	Admitted bool
-	// Frozen stops commands, for a log that must not grow, or whose links are full. Time goes on, and the layout may change, to relieve it.
+	// Frozen stops commands, for a log that must not grow, whose links are full, or whose time is in doubt. Time goes on, and the layout may change, to relieve it.
 	Frozen bool
 	// Writable means that the leader knows of nothing that would refuse a write, and that a gateway is in touch.
 	Writable bool
