@@ -21,14 +21,13 @@ Each case is a row in [the limits](../docs/protocol.md#the-limits):
 - A storm that loses a seated disk may end the run early, without its last audit. That needs either a lost log and a marker beyond every log, or an emptied disk that a change of membership waits for.
 - The 10 s of promise 5 are waived if two hosts are lost at once, or one while a log is full, and a log then says that a change cannot finish.
 - The times of expiry are not judged once a monotonic clock has stopped or jumped, or half the wall clocks have been behind. That came to pass in 58 runs of 150.
-- **A slow link can make a hold expire early though every clock is right**, by up to the link's added delay; 76 ms was seen. This is a flaw that we documented and did not fix.
 
 ## Made strict again
 
 | test | what had slipped |
 |---|---|
 | The whole system, after a storm that loses a disk | Service was owed after 50 s, where other storms have 30 s. A marker beyond every log was excused even if the lost disk was a witness's |
-| The whole system, beside a very slow link | Expiry went unjudged for the rest of the run. Now it may be off by the added delay, and no more |
+| The whole system, beside a very slow link | Expiry went unjudged for the rest of the run. Now a slow link excuses nothing, since [the defect is fixed](log-time.md#a-late-answer-is-not-a-slow-clock) |
 | The voting simulator's failures 15 s apart | A host that could not be spared was not even restarted under a brown-out, and a brown-out that had been repaired still excused failures |
 | The model of one site growing to two | Its search at three terms had moved to `-large`, and so out of CI |
 

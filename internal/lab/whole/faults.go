@@ -16,9 +16,8 @@ type fault struct {
 	undo    func()
 	// otherEnd is set for a bad link. The cluster may do without either end.
 	otherEnd []*node
-	delay    time.Duration // of a slow link, each way
-	crashed  bool          // its victims do not run
-	brief    bool          // it is repaired at once
+	crashed  bool // its victims do not run
+	brief    bool // it is repaired at once
 }
 
 // A harm makes a fault, or returns nil if it does not apply to these victims.
@@ -247,7 +246,7 @@ func (w *world) spoilLink(victims []*node) *fault {
 		kind, link.Delay = "slow link", time.Millisecond+upTo(w.dice, time.Second)
 		w.tracef("schedule", "%v more each way between %s and %s", link.Delay, a, b)
 	}
-	return &fault{kind: kind, victims: w.at(a), otherEnd: w.at(b), delay: link.Delay, undo: w.network.Impose(link)}
+	return &fault{kind: kind, victims: w.at(a), otherEnd: w.at(b), undo: w.network.Impose(link)}
 }
 
 func (w *world) resetConnections(victims []*node) *fault {

@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"holdout/internal/cluster"
-	"holdout/internal/lab/topology"
 	"holdout/internal/voting"
 )
 
@@ -16,9 +15,6 @@ import (
 
 // spacing is how far apart promises 1 and 5 take failures to be.
 const spacing = 15 * time.Second
-
-// longestRoundTrip is what the default timing assumes.
-const longestRoundTrip = 300 * time.Millisecond
 
 func mostOf(all, yes voting.HostSet) bool { return (all & yes).Len() > (all &^ yes).Len() }
 
@@ -175,29 +171,17 @@ func (w *world) markerPassesAllVoters() bool {
 	})
 }
 
-// isDelayed reports whether a slow link between two places is beyond the round trips that the timing allows for.
-func (w *world) isDelayed(a, b string) bool {
-	return slices.ContainsFunc(w.faults, func(f *fault) bool {
-		if f.delay == 0 || topology.RoundTrip(a, b)+2*f.delay <= longestRoundTrip || a == b {
-			return false
-		}
-		ends := []string{f.victims[0].Name.Place(), f.otherEnd[0].Name.Place()}
-		return slices.Contains(ends, a) && slices.Contains(ends, b)
-	})
-}
-
-// halfAreBehind reports whether the time of day is behind at half or more of the places in touch with the leader.
-// With orSeemSo, a place also counts if its readings are long on the way.
-func (w *world) halfAreBehind(orSeemSo bool) bool {
+// halfAreBehind reports whether the time of day is behind at half or more of the places that can tell the leader the time.
+func (w *world) halfAreBehind() bool {
 	if w.leader == nil {
 		return false
 	}
-	own := w.leader.Name.Place()
-	inTouch, behind := map[string]bool{own: true}, map[string]bool{}
-	for _, n := range w.where(func(n *node) bool { return n == w.leader || w.hostOf(n) == 0 && n.Name.Place() != own }) {
-		if place := n.Name.Place(); n.Up() && w.network.Passes(string(n.Name), string(w.leader.Name)) {
-			if inTouch[place] = true; n.Clock.IsBehind() || orSeemSo && w.isDelayed(place, own) {
-				behind[place] = true
+	leader := string(w.leader.Name)
+	inTouch, behind := map[string]bool{}, map[string]bool{}
+	for _, n := range slices.Concat(w.inRole(cluster.RoleLog), w.inRole(cluster.RoleGateway)) {
+		if n == w.leader || n.Up() && w.network.Passes(string(n.Name), leader) && w.network.Passes(leader, string(n.Name)) {
+			if inTouch[n.Name.Place()] = true; n.Clock.IsBehind() {
+				behind[n.Name.Place()] = true
 			}
 		}
 	}

@@ -20,7 +20,7 @@ const (
 // notes writes values that are large enough to turn the log over, each once, and reads them back.
 // Every other one has a lifetime. Only one goroutine uses it at a time.
 type notes struct {
-	w       *world // only its trace, timeInDoubt, expirySlack and missing
+	w       *world // only its trace, timeInDoubt and missing
 	teller  *teller
 	written []note
 }
@@ -94,9 +94,9 @@ func (ns *notes) read(ctx context.Context, some []note) (answered bool) {
 		switch n, timely := some[i], !ns.w.timeInDoubt.Load(); {
 		case value != nil && value != valueOf(n.key), value == nil && !n.expires:
 			ns.w.fail(ns.w.missing(), "%s was written at %.3f s, and now reads as %.20q", n.key, n.ok.Seconds(), value)
-		case value == nil && timely && ns.w.now()-n.sent < noteLife-ns.w.expirySlack():
+		case value == nil && timely && ns.w.now()-n.sent < noteLife:
 			ns.w.fail(Expiry, "%s, sent at %.3f s, is gone before its %v are over", n.key, n.sent.Seconds(), noteLife)
-		case value != nil && timely && n.expires && sent-n.ok > noteLife+time.Second+ns.w.expirySlack():
+		case value != nil && timely && n.expires && sent-n.ok > noteLife+time.Second:
 			ns.w.fail(Expiry, "%s, written at %.3f s for %v, is still there in a read sent at %.3f s", n.key, n.ok.Seconds(), noteLife, sent.Seconds())
 		}
 		ns.w.countIf("keys seen to have expired", value == nil)

@@ -24,7 +24,7 @@ const (
 
 // ledger has payers make payments with the safe retry of docs/commands.md, and an auditor read them back.
 type ledger struct {
-	w       *world // only its trace, its settings, uptime, calmSince, timeInDoubt and expirySlack
+	w       *world // only its trace, its settings, uptime, calmSince and timeInDoubt
 	payers  []*teller
 	auditor *teller
 

@@ -33,11 +33,7 @@ type watch struct {
 	clocksErred bool // some monotonic clock has stopped, jumped or run at a wild rate
 	// timeInDoubt is set once the log's time may rightly have been wrong. Any goroutine may read it.
 	timeInDoubt atomic.Bool
-	// timeLag is the most by which slow links may have held the log's time back, though the clocks were right.
-	timeLag atomic.Int64
 }
-
-func (w *watch) expirySlack() time.Duration { return time.Duration(w.timeLag.Load()) }
 
 type release struct {
 	index voting.Index
@@ -112,14 +108,8 @@ func (w *world) look() {
 	}
 	w.lookedAt, w.wasWritable = w.now(), len(admitting) > 0
 	w.noteWhoIsAlone()
-	if w.clocksErred || w.halfAreBehind(false) {
+	if w.clocksErred || w.halfAreBehind() {
 		w.countIf("runs in which the times of expiry cease to be judged", !w.timeInDoubt.Swap(true))
-	} else if w.halfAreBehind(true) {
-		var lag time.Duration
-		for _, f := range w.faults {
-			lag += f.delay
-		}
-		w.timeLag.Store(int64(max(lag, w.expirySlack())))
 	}
 }
 
