@@ -2,7 +2,6 @@ package gateway
 
 import (
 	"container/list"
-	"net"
 	"net/netip"
 	"time"
 
@@ -84,13 +83,6 @@ type place struct {
 
 func newGate(r *relay, path gated, w *window) *gate {
 	return &gate{relay: r, path: path, window: w, usualTarget: w.target, queues: map[queueKey]*hostQueue{}}
-}
-
-func hostOf(socket net.Conn) netip.Addr {
-	if tcp, ok := socket.RemoteAddr().(*net.TCPAddr); ok {
-		return tcp.AddrPort().Addr()
-	}
-	return netip.Addr{}
 }
 
 // hasRoom sends nothing into a silence while clients are timing out, since it could not refuse that in time.

@@ -6,6 +6,7 @@ import (
 	"net"
 
 	"holdout/internal/engine"
+	"holdout/internal/lobby"
 	"holdout/internal/resp"
 	"holdout/internal/socket"
 	"holdout/internal/users"
@@ -28,9 +29,9 @@ const (
 
 // login is who a session's client is.
 type login struct {
-	user       users.User
-	list       *users.List // in which user was last found
-	leaveLobby func()
+	user  users.User
+	list  *users.List  // in which user was last found
+	guest *lobby.Guest // nil if the gateway has no keys
 
 	commands int // given as a stranger
 	failures int // of logins
@@ -44,9 +45,9 @@ func (l *login) stranger() bool { return l.user.Role == users.Nobody }
 // seat puts a new client in the lobby and under TLS, if the gateway has keys.
 func (s *Server) seat(raw net.Conn) (net.Conn, login) {
 	if s.cfg.Keys == nil {
-		return raw, login{user: anyone, leaveLobby: func() {}}
+		return raw, login{user: anyone}
 	}
-	return socket.Server(raw, s.cfg.Keys.Answering(tls.NoClientCert)), login{leaveLobby: s.lobby.Enter(raw)}
+	return socket.Server(raw, s.cfg.Keys.Answering(tls.NoClientCert)), login{guest: s.lobby.Enter(raw)}
 }
 
 // shakeHands reports whether the client can be talked to.
@@ -128,7 +129,7 @@ func (s *session) logIn(given users.Login) engine.Reply {
 	user := list.Check(given)
 	if user.Role >= users.ReadOnly {
 		s.user, s.list = user, list
-		s.leaveLobby()
+		s.guest.Leave()
 		return engine.OK
 	}
 	s.server.failedLogins.Add(1)

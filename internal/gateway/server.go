@@ -134,7 +134,10 @@ func (s *Server) accept(connections *sync.WaitGroup) {
 		socket, who := s.seat(raw)
 		p := s.shards.attach(socket, s.limits.connections) // here, so that a stop finds every connection
 		connections.Go(func() {
-			defer who.leaveLobby()
+			if who.guest != nil {
+				defer who.guest.Leave()
+				who.guest.Await()
+			}
 			if p == nil {
 				turnAway(socket)
 			} else {

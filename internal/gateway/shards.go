@@ -15,6 +15,7 @@ import (
 	"holdout/internal/cluster"
 	"holdout/internal/confirm"
 	"holdout/internal/engine"
+	"holdout/internal/lobby"
 	"holdout/internal/process"
 	"holdout/internal/transport"
 	"holdout/internal/wire"
@@ -98,7 +99,7 @@ func (s *shards) attach(conn net.Conn, most int) *pipeline {
 			emptiest, fewest = r, count
 		}
 	}
-	if own := emptiest.pipelines.connectionsOf(hostOf(conn)) + 1; !fits(total+1, own*len(s.relays), most) {
+	if own := emptiest.pipelines.connectionsOf(lobby.HostOf(conn)) + 1; !fits(total+1, own*len(s.relays), most) {
 		emptiest.lock()
 		defer emptiest.unlock()
 		emptiest.noteFailure(nil, "it has no room for more connections")

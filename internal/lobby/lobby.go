@@ -1,60 +1,153 @@
 // Package lobby bounds the connections that have not yet proved who they are.
 //
-// A fixed limit alone would let a stranger fill it with idle connections, and lock
-// everyone out. So when the lobby is full, whoever has been there longest makes
-// room, once they have had time enough to log in.
+// A fixed limit alone would let a stranger fill it with idle connections, and lock everyone out.
+// So whoever has had time enough to log in makes room, and the seats are shared by host. A listener
+// never waits here: its backlog is first come, first served, and one host could fill that too.
 package lobby
 
 import (
 	"container/list"
 	"net"
+	"net/netip"
 	"sync"
 	"time"
 )
 
 const (
-	// Seats is the most connections that wait at one address.
-	Seats = 512
+	// Seats is the most connections that are talked to at one address, but for
+	// the reserve, which is for hosts that have fewer than fewSeats.
+	Seats, reserve, fewSeats = 512, 256, 8
+	// maxQueued connections wait for a seat, and cost little more than a descriptor each.
+	maxQueued = 4096
 	// fairTime covers a TLS handshake and a login across the longest link.
-	fairTime  = 2 * time.Second
-	pollEvery = 5 * time.Millisecond
+	fairTime = 2 * time.Second
 )
 
 // Lobby is ready to use as it is.
 type Lobby struct {
-	mu      sync.Mutex
-	waiting list.List // of guest, oldest first
+	mu     sync.Mutex
+	hosts  map[netip.Addr]*host
+	seated list.List // of guests, oldest first
+	queued int
+	timer  *time.Timer // for when the oldest has had its time
 }
 
-type guest struct {
-	conn  net.Conn
-	since time.Time
+type host struct {
+	address netip.Addr
+	seats   int
+	queue   list.List // of guests, oldest first
 }
 
-// Enter seats a connection, and waits for a seat if it must. Call leave, any number
-// of times, when the connection has proved itself or ended.
-func (l *Lobby) Enter(conn net.Conn) (leave func()) {
-	for {
-		if seat := l.seat(conn); seat != nil {
-			return func() {
-				l.mu.Lock()
-				defer l.mu.Unlock()
-				l.waiting.Remove(seat)
-			}
-		}
-		time.Sleep(pollEvery)
+// Guest is one connection in a lobby.
+type Guest struct {
+	lobby    *Lobby
+	conn     net.Conn
+	host     *host
+	place    *list.Element // in its host's queue, or among the seated; nil once it has left
+	seatedAt time.Time
+	waited   chan struct{} // closed once it has a seat, or has left
+}
+
+// HostOf tells clients apart, wherever something is shared among them.
+func HostOf(conn net.Conn) netip.Addr {
+	if tcp, ok := conn.RemoteAddr().(*net.TCPAddr); ok {
+		return tcp.AddrPort().Addr()
 	}
+	return netip.Addr{}
 }
 
-func (l *Lobby) seat(conn net.Conn) *list.Element {
+// Enter returns at once. If the queue is full, the newest connection of the host with most in it is closed.
+func (l *Lobby) Enter(conn net.Conn) *Guest {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if l.waiting.Len() == Seats {
-		oldest := l.waiting.Front()
-		if time.Since(oldest.Value.(guest).since) < fairTime {
-			return nil
-		}
-		l.waiting.Remove(oldest).(guest).conn.Close()
+	if l.hosts == nil {
+		l.hosts = map[netip.Addr]*host{}
 	}
-	return l.waiting.PushBack(guest{conn, time.Now()})
+	address := HostOf(conn)
+	if l.hosts[address] == nil {
+		l.hosts[address] = &host{address: address}
+	}
+	g := &Guest{lobby: l, conn: conn, host: l.hosts[address], waited: make(chan struct{})}
+	g.place = g.host.queue.PushBack(g)
+	l.queued++
+	if l.fillSeats(); l.queued > maxQueued {
+		longest := l.first(func(a, b *host) bool { return a.queue.Len() > b.queue.Len() })
+		l.putOut(longest.queue.Back())
+	}
+	return g
+}
+
+// Await returns once the connection may be talked to, or has been closed.
+func (g *Guest) Await() { <-g.waited }
+
+// Leave is for when the connection has proved itself or ended. It may be called any number of times.
+func (g *Guest) Leave() {
+	l := g.lobby
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.remove(g)
+	l.fillSeats()
+}
+
+// fillSeats serves the hosts that have fewest first.
+func (l *Lobby) fillSeats() {
+	for l.queued > 0 {
+		h := l.first(func(a, b *host) bool { return a.seats < b.seats })
+		if taken := l.seated.Len(); taken < Seats || h.seats < fewSeats && taken < Seats+reserve {
+			g := h.queue.Remove(h.queue.Front()).(*Guest)
+			g.place, g.seatedAt = l.seated.PushBack(g), time.Now()
+			l.queued, h.seats = l.queued-1, h.seats+1
+			close(g.waited)
+		} else if left := fairTime - time.Since(l.seated.Front().Value.(*Guest).seatedAt); left <= 0 {
+			l.putOut(l.seated.Front())
+		} else {
+			l.fillSeatsAfter(left)
+			return
+		}
+	}
+}
+
+func (l *Lobby) fillSeatsAfter(d time.Duration) {
+	if l.timer != nil {
+		l.timer.Reset(d)
+		return
+	}
+	l.timer = time.AfterFunc(d, func() {
+		l.mu.Lock()
+		defer l.mu.Unlock()
+		l.fillSeats()
+	})
+}
+
+// first picks among the hosts that have a queue.
+func (l *Lobby) first(before func(a, b *host) bool) (best *host) {
+	for _, h := range l.hosts {
+		if h.queue.Len() > 0 && (best == nil || before(h, best)) {
+			best = h
+		}
+	}
+	return best
+}
+
+func (l *Lobby) putOut(place *list.Element) {
+	g := place.Value.(*Guest)
+	g.conn.Close()
+	l.remove(g)
+}
+
+func (l *Lobby) remove(g *Guest) {
+	switch {
+	case g.place == nil:
+		return
+	case g.seatedAt.IsZero():
+		g.host.queue.Remove(g.place)
+		l.queued--
+		close(g.waited)
+	default:
+		l.seated.Remove(g.place)
+		g.host.seats--
+	}
+	if g.place = nil; g.host.seats+g.host.queue.Len() == 0 {
+		delete(l.hosts, g.host.address)
+	}
 }

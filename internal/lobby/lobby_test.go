@@ -4,33 +4,68 @@ import (
 	"net"
 	"slices"
 	"testing"
+	"testing/synctest"
 	"time"
 )
 
 type conn struct {
 	net.Conn
+	host   byte
 	closed bool
 }
+
+func (c *conn) RemoteAddr() net.Addr { return &net.TCPAddr{IP: net.IPv4(10, 0, 0, c.host)} }
 
 func (c *conn) Close() error {
 	c.closed = true
 	return nil
 }
 
+func isClosed(c conn) bool { return c.closed }
+
 func TestTheLongestWaitingStrangerMakesRoom(t *testing.T) {
-	var l Lobby
-	conns, began := make([]conn, Seats+2), time.Now()
-	leave := l.Enter(&conns[0])
-	leave()
-	leave()
-	for i := range conns[1:] {
-		l.Enter(&conns[1+i])
-	}
-	if waited := time.Since(began); waited < fairTime {
-		t.Errorf("a guest was put out after %v", waited)
-	}
-	closed := func(c conn) bool { return c.closed }
-	if conns[0].closed || !conns[1].closed || slices.ContainsFunc(conns[2:], closed) {
-		t.Errorf("connection %d was closed, or more than one; want only 1", slices.IndexFunc(conns, closed))
-	}
+	synctest.Test(t, func(t *testing.T) {
+		var l Lobby
+		conns, began := make([]conn, Seats+2), time.Now()
+		guest := l.Enter(&conns[0])
+		guest.Leave()
+		guest.Leave()
+		for i := range conns[1:] {
+			l.Enter(&conns[1+i]).Await()
+		}
+		if waited := time.Since(began); waited < fairTime {
+			t.Errorf("a guest was put out after %v", waited)
+		}
+		if conns[0].closed || !conns[1].closed || slices.ContainsFunc(conns[2:], isClosed) {
+			t.Errorf("connection %d was closed, or more than one; want only 1", slices.IndexFunc(conns, isClosed))
+		}
+	})
+}
+
+func TestOneHostCannotKeepAnotherWaiting(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var l Lobby
+		silent, began := make([]conn, 2*maxQueued), time.Now()
+		for i := range silent {
+			l.Enter(&silent[i])
+		}
+		if first := slices.IndexFunc(silent, isClosed); first != Seats+maxQueued {
+			t.Errorf("%d connections were let in", first)
+		}
+		var guests []*Guest
+		others := slices.Repeat([]conn{{host: 1}}, 1000)
+		for i := range others {
+			guests = append(guests, l.Enter(&others[i]))
+		}
+		for i := 0; i < fewSeats; i++ {
+			guests[i].Await()
+		}
+		for _, guest := range guests {
+			guest.Await()
+			guest.Leave()
+		}
+		if waited := time.Since(began); waited > 0 || slices.ContainsFunc(others, isClosed) {
+			t.Errorf("the other host waited %v, or was put out", waited)
+		}
+	})
 }

@@ -52,13 +52,14 @@ func (n *Network) accept() {
 			time.Sleep(n.timing.redial)
 			continue
 		}
-		leaveLobby := strangers.Enter(raw)
+		guest := strangers.Enter(raw)
 		ctx, hangUp := context.WithCancel(n.ctx)
 		context.AfterFunc(ctx, func() { raw.Close() })
 		n.running.Go(func() {
 			defer hangUp()
+			guest.Await()
 			conn, h, err := n.greet(ctx, raw)
-			leaveLobby()
+			guest.Leave()
 			if err == nil {
 				n.serve(ctx, conn, h)
 			}

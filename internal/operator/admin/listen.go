@@ -62,17 +62,22 @@ func (w *waitingRoom) Accept() (net.Conn, error) {
 
 type guest struct {
 	net.Conn
-	leave func()
+	*lobby.Guest
+}
+
+func (g *guest) Read(p []byte) (int, error) {
+	g.Await()
+	return g.Conn.Read(p)
 }
 
 func (g *guest) Close() error {
-	g.leave()
+	g.Leave()
 	return g.Conn.Close()
 }
 
 type guestKey struct{}
 
-func leaveLobby(r *http.Request) { r.Context().Value(guestKey{}).(*guest).leave() }
+func leaveLobby(r *http.Request) { r.Context().Value(guestKey{}).(*guest).Leave() }
 
 // strangersLeftOut drops the line that net/http logs for each failed handshake, with
 // which anyone could fill the disk.
