@@ -28,6 +28,10 @@ type Recovery struct {
 // named one, or else the one that is furthest along.
 func PlanRecovery(ctx context.Context, client *operation.Client, site string) (*Recovery, error) {
 	admin.Leader(ctx, client) // only to wait out an election, so that a passing outage is not taken for the end
+	return planRecovery(ctx, client, site)
+}
+
+func planRecovery(ctx context.Context, client *operation.Client, site string) (*Recovery, error) {
 	if err := refuseIfLed(ctx, client); err != nil {
 		return nil, err
 	}

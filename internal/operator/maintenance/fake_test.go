@@ -1,0 +1,177 @@
+package maintenance
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"net/http/httptest"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"holdout/internal/cluster"
+	"holdout/internal/gateway"
+	"holdout/internal/lognode"
+	"holdout/internal/operation"
+	"holdout/internal/operator/reshape"
+	"holdout/internal/voting"
+	"holdout/internal/witness"
+)
+
+// fakeCluster is three sites and two entry points that have no leader. Its processes keep
+// their layouts as real ones do. What they say of their logs is whatever the test sets.
+type fakeCluster struct {
+	*operation.Client
+	layouts map[cluster.Process]*cluster.Live
+
+	mu        sync.Mutex
+	processes map[cluster.Process]*fakeProcess
+	leader    string
+	doubted   voting.HostSet
+	orders    []string // that changed something, as "sea/log found"
+}
+
+type fakeProcess struct {
+	down     bool
+	refuses  string // an operation
+	remains  lognode.Remains
+	marker   voting.Position
+	bulletin voting.Bulletin
+	start    uint64
+	leader   string // that only this gateway hears
+}
+
+func newFakeCluster(t *testing.T) *fakeCluster {
+	t.Parallel()
+	c := cluster.Loopback([]string{"ash", "chi", "sea"}, []string{"den", "nyc"}, 1, 1)
+	f := &fakeCluster{Client: operation.NewClient(c), layouts: map[cluster.Process]*cluster.Live{}, processes: map[cluster.Process]*fakeProcess{}}
+	servers := map[cluster.Process]*httptest.Server{}
+	place := func(p cluster.Process, at *cluster.Endpoint) {
+		servers[p] = httptest.NewUnstartedServer(nil)
+		at.Admin = servers[p].Listener.Addr().String()
+	}
+	for i, site := range c.Sites {
+		place(cluster.LogAt(site.Name), &c.Sites[i].Log)
+		place(storeOf(site.Name), &site.Stores[0].Endpoint)
+	}
+	for i, entry := range c.Entries {
+		place(c.VoterAt(entry.Host), &c.Entries[i].Witness)
+		place(cluster.Process(entry.Name+"/gateway"), &entry.Gateways[0].Endpoint)
+	}
+	for p, server := range servers {
+		f.layouts[p], f.processes[p] = cluster.NewLive(c), &fakeProcess{start: 1}
+		server.Config.Handler = operation.Identify(c, p, f.handler(p))
+		t.Cleanup(server.Close)
+	}
+	for _, server := range servers {
+		server.Start()
+	}
+	for _, site := range c.Sites {
+		f.logEndsAt(site.Name, voting.Position{Term: 2, Index: 100}, 100)
+	}
+	return f
+}
+
+func storeOf(site string) cluster.Process { return cluster.Process(site + "/store-0") }
+
+func (f *fakeCluster) handler(self cluster.Process) http.Handler {
+	mux, p, live := http.NewServeMux(), f.processes[self], f.layouts[self]
+	reshape.HandleLayout(mux, live)
+	HandleEras(mux, self, live)
+	mux.HandleFunc("/status", func(w http.ResponseWriter, _ *http.Request) { operation.WriteJSON(w, f.status(self)) })
+	lognode.Survey.Handle(mux, func(context.Context, struct{}) (lognode.Remains, error) { return p.remains, nil })
+	lognode.Renounce.Handle(mux, func(context.Context, lognode.Veto) (struct{}, error) { return struct{}{}, nil })
+	lognode.Found.Handle(mux, func(_ context.Context, encoded []byte) (struct{}, error) {
+		next, err := f.Cluster.WithLayout(encoded)
+		if err == nil {
+			f.leader, err = self.Place(), live.Adopt(next)
+		}
+		return struct{}{}, err
+	})
+	witness.Vouch.Handle(mux, func(_ context.Context, start uint64) (struct{}, error) { // a log's has the same name
+		if start != p.start {
+			return struct{}{}, errors.New("it has restarted")
+		}
+		if f.doubted &^= voting.Hosts(f.Cluster.HostOf(self.Place())); f.doubted == 0 {
+			f.leader = "ash"
+		}
+		return struct{}{}, nil
+	})
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		f.mu.Lock()
+		defer f.mu.Unlock()
+		op, isOperation := strings.CutPrefix(r.URL.Path, "/operations/")
+		switch {
+		case p.down:
+			panic(http.ErrAbortHandler)
+		case op == p.refuses:
+			http.Error(w, "its disk has failed", http.StatusConflict)
+			return
+		case isOperation && op != string(lognode.Survey) && op != string(askHearsay):
+			f.orders = append(f.orders, fmt.Sprint(self, " ", op))
+		}
+		mux.ServeHTTP(w, r)
+	})
+}
+
+func (f *fakeCluster) status(self cluster.Process) any {
+	switch p, leads := f.processes[self], f.leader == self.Place(); self.Role() {
+	case cluster.RoleLog:
+		return lognode.Status{Site: self.Place(), Writable: leads, Voting: voting.Status{Leading: leads, Doubted: f.doubted, Start: p.start, Last: p.remains.Era.End}}
+	case cluster.RoleWitness:
+		return witness.Status{Voting: voting.WitnessStatus{Term: p.marker.Term, Marker: p.marker, Bulletin: p.bulletin, Start: p.start}}
+	case cluster.RoleGateway:
+		return gateway.Status{Leader: f.leader + p.leader, Writable: f.leader != ""}
+	}
+	return struct{}{}
+}
+
+func (f *fakeCluster) change(p cluster.Process, how func(*fakeProcess)) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	how(f.processes[p])
+}
+
+func (f *fakeCluster) setDown(down bool, processes ...cluster.Process) {
+	for _, p := range processes {
+		f.change(p, func(p *fakeProcess) { p.down = down })
+	}
+}
+
+// logEndsAt gives a site a log of one term, which its store has applied to the end.
+func (f *fakeCluster) logEndsAt(site string, end voting.Position, writes uint64) {
+	tally, host := voting.Tally{Writes: writes}, f.Cluster.HostOf(site)
+	era := voting.Era{Number: voting.NumberAfter(0, time.Time{}, host), Founder: voting.ID(host), End: end, Kept: []voting.Stretch{{Term: end.Term, Index: end.Index}}}
+	f.change(cluster.LogAt(site), func(p *fakeProcess) {
+		p.remains = lognode.Remains{
+			Era:      era,
+			Bulletin: voting.Bulletin{Voters: voting.Half{Sites: f.Cluster.Voting().Sites}, Tally: tally},
+			Stores:   map[cluster.Process]lognode.StoreRemains{storeOf(site): {Applied: end, Tally: tally, Serves: cluster.AllPartitions()}},
+		}
+	})
+}
+
+func (f *fakeCluster) eraOf(p cluster.Process) uint64 { return f.layouts[p].Current().Era.Number }
+
+func (f *fakeCluster) ordersSoFar() []string {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return slices.Clone(f.orders)
+}
+
+func (f *fakeCluster) wantNoOrders(t *testing.T) {
+	t.Helper()
+	if orders := f.ordersSoFar(); len(orders) > 0 {
+		t.Errorf("nothing was to change, but these orders were given: %q", orders)
+	}
+}
+
+func wantError(t *testing.T, err error, words string) {
+	t.Helper()
+	if err == nil || !strings.Contains(err.Error(), words) {
+		t.Fatalf("got the error %v, want one that says %q", err, words)
+	}
+}

@@ -1,0 +1,136 @@
+package maintenance
+
+import (
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"holdout/internal/cluster"
+	"holdout/internal/voting"
+)
+
+func (f *fakeCluster) plan(t *testing.T, site string) *Recovery {
+	t.Helper()
+	r, err := planRecovery(t.Context(), f.Client, site)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return r
+}
+
+func TestARecoveryGoesOnFromTheFurthestLogThatHasItsData(t *testing.T) {
+	f := newFakeCluster(t)
+	f.logEndsAt("ash", voting.Position{Term: 2, Index: 300}, 300)
+	f.logEndsAt("chi", voting.Position{Term: 3, Index: 200}, 200)
+	if got := f.plan(t, "").Phrase(); got != "recover from chi" {
+		t.Errorf("the latest term must win over the longest log, but the phrase is %q", got)
+	}
+	if r := f.plan(t, "sea"); r.Phrase() != "recover from sea" || !strings.Contains(r.Warning(), "AT LEAST 100 WRITES WILL BE LOST") {
+		t.Errorf("the operator chose sea, which lacks 100 of chi's writes, and is told:\n%s", r.Warning())
+	}
+
+	f.change("chi/log", func(p *fakeProcess) { p.remains.Stores = nil })
+	if got := f.plan(t, "").Phrase(); got != "recover from ash" {
+		t.Errorf("chi has no store, but the phrase is %q", got)
+	}
+	_, err := planRecovery(t.Context(), f.Client, "chi")
+	wantError(t, err, "no store in touch with chi")
+
+	f.change("ash/log", func(p *fakeProcess) {
+		store := p.remains.Stores[storeOf("ash")]
+		p.remains.Base, store.Applied.Index = 250, 240
+		p.remains.Stores[storeOf("ash")] = store
+	})
+	if got := f.plan(t, "").Phrase(); got != "recover from sea" {
+		t.Errorf("ash's log no longer reaches back to its store, but the phrase is %q", got)
+	}
+	f.wantNoOrders(t)
+}
+
+func TestTheWarningCountsWritesThatOnlyAWitnessHeardOf(t *testing.T) {
+	f := newFakeCluster(t)
+	f.setDown(true, "ash/log", "chi/log")
+	if text := f.plan(t, "").Warning(); strings.Contains(text, "AT LEAST") || !strings.Contains(text, "WILL BE LOST") {
+		t.Errorf("no loss is known, and none can be ruled out, but it says:\n%s", text)
+	}
+	f.change("nyc/witness", func(p *fakeProcess) { p.marker, p.bulletin.Writes = voting.Position{Term: 2, Index: 150}, 142 })
+	if text := f.plan(t, "").Warning(); !strings.Contains(text, "AT LEAST 42 WRITES WILL BE LOST") {
+		t.Errorf("nyc's witness knows of 42 more writes, but it says:\n%s", text)
+	}
+}
+
+func TestNoRecoveryIsForcedWhileOnlyAGatewayHearsALeader(t *testing.T) {
+	f := newFakeCluster(t)
+	f.setDown(true, "ash/log", "chi/log")
+	planned := f.plan(t, "")
+	f.change("den/gateway", func(p *fakeProcess) { p.leader = "ash" })
+	_, err := planRecovery(t.Context(), f.Client, "")
+	wantError(t, err, "ash leads")
+	_, err = planned.Force(t.Context())
+	wantError(t, err, "ash leads")
+	f.wantNoOrders(t)
+}
+
+func TestAPlanForALogThatHasMovedOnChangesNothing(t *testing.T) {
+	f := newFakeCluster(t)
+	r := f.plan(t, "sea")
+	f.logEndsAt("sea", voting.Position{Term: 2, Index: 101}, 101)
+	_, err := r.Force(t.Context())
+	wantError(t, err, "sea/log has changed")
+	f.wantNoOrders(t)
+}
+
+func TestEveryGatewayIsFencedBeforeTheFounderIsGivenItsOrder(t *testing.T) {
+	f := newFakeCluster(t)
+	f.setDown(true, "ash/log", "chi/log")
+	// Another recovery, ordered by a clock that was a year ahead, got no further than this witness.
+	rival := voting.Era{Number: voting.NumberAfter(0, time.Now().AddDate(1, 0, 0), 1)}
+	f.change("den/witness", func(p *fakeProcess) { p.marker.Term = rival.FirstTerm() })
+	if _, err := f.plan(t, "").Force(t.Context()); err != nil {
+		t.Fatal(err)
+	}
+	orders := f.ordersSoFar()
+	before := orders[:max(0, slices.Index(orders, "sea/log found"))]
+	if slices.Sort(before); !slices.Equal(before, []string{"den/gateway enter-era", "nyc/gateway enter-era"}) {
+		t.Errorf("the orders were %q", orders)
+	}
+	for _, p := range []cluster.Process{"sea/log", "sea/store-0", "den/gateway", "nyc/gateway", "den/witness", "nyc/witness"} {
+		if era := f.eraOf(p); era != f.eraOf("sea/log") || era <= rival.Number {
+			t.Errorf("%s is in era %d and the founder in %d, which must be after %d", p, era, f.eraOf("sea/log"), rival.Number)
+		}
+	}
+	_, err := AbandonRecovery(t.Context(), f.Client)
+	wantError(t, err, "cannot be undone")
+}
+
+// interrupt has a recovery from sea fence nyc's gateway, and fail at den's.
+func (f *fakeCluster) interrupt(t *testing.T) {
+	t.Helper()
+	f.change("den/gateway", func(p *fakeProcess) { p.refuses = string(enterEra) })
+	_, err := f.plan(t, "sea").Force(t.Context())
+	wantError(t, err, "[den/gateway] could not be fenced")
+}
+
+func TestAGatewayThatCannotBeFencedStopsTheRecovery(t *testing.T) {
+	f := newFakeCluster(t)
+	f.interrupt(t)
+	if orders := f.ordersSoFar(); !slices.Equal(orders, []string{"nyc/gateway enter-era"}) {
+		t.Errorf("the orders were %q", orders)
+	}
+}
+
+func TestARecoveryIsAbandonedOnlyOnceEveryLogHasRenouncedIt(t *testing.T) {
+	f := newFakeCluster(t)
+	f.interrupt(t)
+	f.setDown(true, "sea/log")
+	_, err := AbandonRecovery(t.Context(), f.Client)
+	if wantError(t, err, "[sea/log] may hold the order"); f.eraOf("nyc/gateway") == 0 {
+		t.Fatal("the gateway was given back to the old voters all the same")
+	}
+	f.setDown(false, "sea/log")
+	freed, err := AbandonRecovery(t.Context(), f.Client)
+	if err != nil || !slices.Equal(freed, []cluster.Process{"nyc/gateway"}) || f.eraOf("nyc/gateway") != 0 {
+		t.Errorf("it freed %v, and the gateway is in era %d: %v", freed, f.eraOf("nyc/gateway"), err)
+	}
+}
