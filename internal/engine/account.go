@@ -18,11 +18,7 @@ type account struct {
 	held      int64
 }
 
-var (
-	replyNoFunds       = Error("NOFUNDS the payer lacks the amount")
-	replyNoAccount     = Error("NOACCOUNT an account is unknown")
-	replyMoneyOverflow = Error("ERR a balance would overflow")
-)
+var replyMoneyOverflow = Error("ERR a balance would overflow")
 
 func (m *machine) account(key []byte) account { return decodeAccount(key, m.read(key)) }
 

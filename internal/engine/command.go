@@ -45,12 +45,21 @@ const (
 	opWatch
 	opExec // keys: those watched; numbers: since when; values: the commands
 	opSweep
+	opSetEx       // as opSet, but for the name in its errors
+	opGetEx       // numbers: milliseconds, or 0 to persist; values: none, or the error to give if the key exists
+	opAppend      // values: what to append
+	opSetRange    // numbers: the offset; values: what to write there
+	opGetRange    // numbers: the first and the last offset
+	opIncrByFloat // values: the increment
+	opRename      // keys: from, to
+	opCopy        // likewise
+	opTime
 )
 
 // flags are a command's options. Their meaning depends on the opcode.
 type flags uint8
 
-// Of SET and EXPIRE.
+// Of the commands on keys.
 const (
 	flagNX flags = 1 << iota
 	flagXX
@@ -59,7 +68,7 @@ const (
 	flagAbsolute // the milliseconds count from 1970, not from now
 	flagGT
 	flagLT
-	flagSeconds // the client said EXPIRE, not PEXPIRE
+	flagSeconds // the client counts in seconds
 )
 
 const (
@@ -74,13 +83,36 @@ func (c Command) code() opcode { return opcode(c.body[0]) }
 
 // ReadOnly reports whether the command never changes anything, so that Evaluate may answer it.
 func (c Command) ReadOnly() bool {
-	switch c.code() {
+	return c.code().readOnly() || c.code() == opExec && flags(c.body[1]).has(flagReadOnly)
+}
+
+func (code opcode) readOnly() bool {
+	switch code {
 	case opConstant, opGet, opMGet, opExists, opStrlen, opType, opTTL, opPTTL, opBalance, opLookup, opWatch:
 		return true
-	case opExec:
-		return flags(c.body[1]).has(flagReadOnly)
 	}
 	return false
+}
+
+// Writes reports whether the command may change anything. One that is not ReadOnly may
+// still write nothing: it runs at the leader for the exact time, or to stay near a long value.
+func (c Command) Writes() (writes bool) {
+	c.eachPart(func(o operation) {
+		writes = writes || !o.code.readOnly() && o.code != opExec && o.code != opGetRange && o.code != opTime
+	})
+	return writes
+}
+
+// Keys lists the client keys that the command names.
+func (c Command) Keys() (names [][]byte) {
+	c.eachPart(func(o operation) {
+		for o.keys.left > 0 {
+			if key := o.keys.bytes(); key[0] == NamespaceKey {
+				names = append(names, key[1:])
+			}
+		}
+	})
+	return names
 }
 
 // Idempotent gives the bytes of a command that has an id, and so is decided once, or else nil.

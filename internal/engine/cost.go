@@ -26,7 +26,7 @@ type Cost struct {
 func (c Command) Cost() Cost {
 	cost := Cost{Fixed: c.Size()}
 	c.eachPart(func(o operation) {
-		cost.Fixed += CommandCost + keyCost*o.keys.left
+		cost.Fixed += CommandCost + keyCost*o.keys.left + o.surcharge()
 		if o.readsValues() {
 			cost.Values += o.keys.left
 		}
@@ -46,15 +46,29 @@ func (c Command) eachPart(visit func(operation)) {
 // readsValues reports whether a command needs its keys' values. All others go by their heads.
 func (o operation) readsValues() bool {
 	switch o.code {
-	case opGet, opMGet, opGetDel, opExpire, opPersist: // a new deadline rewrites the record
+	case opGet, opMGet, opGetDel, opGetEx, opGetRange, opAppend, opSetRange, opIncrByFloat, opRename, opCopy:
+		return true
+	case opExpire, opPersist: // a new deadline rewrites the record
 		return true
 	}
 	return o.code == opSet && o.flags.has(flagGet)
 }
 
-// carried is the size of the values in a command. One that writes puts them into the log.
+// surcharge is the cost of work that neither the command's bytes nor a stored value stand for.
+func (o operation) surcharge() int {
+	switch o.code {
+	case opSetRange:
+		return int(o.numbers.number()) // it may have to write so many zeros first
+	case opIncrByFloat:
+		return floatCost
+	}
+	return 0
+}
+
+// carried is the size of the values in a command, which one that writes puts into the log, and its surcharge.
 func (c Command) carried() (size int) {
 	c.eachPart(func(o operation) {
+		size += o.surcharge()
 		for o.code != opExec && o.values.left > 0 {
 			size += len(o.values.bytes())
 		}

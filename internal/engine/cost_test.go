@@ -47,6 +47,17 @@ func TestEveryCopyOfAValueCounts(t *testing.T) {
 	}
 }
 
+// A few bytes of SETRANGE write a megabyte, and one write may replace the last.
+func TestThePaddingOfSetRangeIsPaidFor(t *testing.T) {
+	pad := mustParse(t, "SETRANGE k 1000000 v")
+	if cost := pad.Cost().Fixed; cost < 1000000 {
+		t.Errorf("it costs %d", cost)
+	}
+	if reply, _ := Transaction(slices.Repeat([]Command{pad, mustParse(t, "DEL k")}, 5), nil).Constant(); show(reply) != show(replyTooCostly) {
+		t.Errorf("five of them give %s", show(reply))
+	}
+}
+
 // Any command must do with the records that its table asks for, and answer as it would from whole ones.
 func TestOnlyCommandsThatPayForValuesNeedThem(t *testing.T) {
 	w := newWorld(t)
@@ -56,6 +67,7 @@ func TestOnlyCommandsThatPayForValuesNeedThem(t *testing.T) {
 	for _, line := range []string{
 		"GET k", "MGET k k", "GETDEL k", "SET k v GET", "EXPIRE k 5", "PERSIST k", "EXISTS k", "STRLEN k", "TYPE k", "TTL k", "PTTL k",
 		"DEL k", "INCR k", "SETNX k v", "MSETNX k v", "SET k v XX", "SET k v KEEPTTL", "WATCH k",
+		"GETSET k v", "GETEX k EX 5", "APPEND k v", "SETRANGE k 1 v", "GETRANGE k 0 0", "TOUCH k", "UNLINK k", "EXPIRETIME k",
 	} {
 		c := mustParse(t, line)
 		run := func(c Command, record []byte) string {

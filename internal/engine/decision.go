@@ -2,6 +2,7 @@ package engine
 
 import (
 	"encoding/binary"
+	"fmt"
 	"strconv"
 	"time"
 
@@ -46,7 +47,7 @@ func (m *machine) fingerprint(c Command) fingerprint {
 type decision struct {
 	state     state
 	arguments fingerprint
-	balance   int64 // the first reply, unless that was a refusal
+	result    int64 // the balance that was answered or, of a refusal, the account at fault: see refusal
 	forgetAt  int64 // in seconds of Uptime; zero while held
 
 	// Of a granted hold.
@@ -69,7 +70,7 @@ func decodeDecision(key, record []byte) (d decision) {
 	for i := range d.arguments {
 		d.arguments[i] = r.Byte()
 	}
-	d.balance, d.forgetAt = r.Int(), r.Int()
+	d.result, d.forgetAt = r.Int(), r.Int()
 	if d.state.granted() {
 		d.amount, d.captured = r.Int(), r.Int()
 	}
@@ -82,7 +83,7 @@ func decodeDecision(key, record []byte) (d decision) {
 
 func (d decision) append(b []byte) []byte {
 	b = append(append(b, byte(d.state)), d.arguments[:]...)
-	b = codec.AppendInt(codec.AppendInt(b, d.balance), d.forgetAt)
+	b = codec.AppendInt(codec.AppendInt(b, d.result), d.forgetAt)
 	if d.state.granted() {
 		b = codec.AppendInt(codec.AppendInt(b, d.amount), d.captured)
 	}
@@ -110,7 +111,7 @@ func ForgetAt(record []byte) Uptime {
 		return 0
 	}
 	r := codec.NewReader(record[head:])
-	r.Int() // the balance
+	r.Int() // the result
 	return Uptime(r.Int()) * Uptime(time.Second)
 }
 
@@ -138,23 +139,41 @@ func (m *machine) decide(key []byte, d decision) {
 
 var replyIDConflict = Error("IDCONFLICT the id was used with other arguments")
 
-// outcome is the reply to the TRANSFER or HOLD that decided the id.
-func (d decision) outcome() Reply {
-	switch d.state {
-	case stateNoFunds:
-		return replyNoFunds
-	case stateNoAccount:
-		return replyNoAccount
+func (s state) refused() bool { return s == stateNoFunds || s == stateNoAccount }
+
+// outcome is the reply to the TRANSFER or HOLD that decided the id, and named these accounts.
+func (d decision) outcome(accounts list) Reply {
+	if d.state.refused() {
+		return d.refusal(accounts)
 	}
-	return Integer(d.balance)
+	return Integer(d.result)
 }
 
+// refusal names the leg and the account. The record keeps only the account's place among
+// those of the command, counted from zero, since a repeat brings the same names again.
+func (d decision) refusal(accounts list) Reply {
+	const shownBytes = 128
+	name := accounts.bytes()
+	for i := d.result; i > 0 && accounts.left > 0; i-- {
+		name = accounts.bytes()
+	}
+	name = name[1:min(len(name), 1+shownBytes)]
+	format := "NOFUNDS leg %d: account %q lacks the amount"
+	if d.state == stateNoAccount {
+		format = "NOACCOUNT leg %d: account %q is unknown"
+	}
+	return Reply{Kind: KindError, Text: fmt.Appendf(nil, format, d.refusedLeg(), name)}
+}
+
+// refusedLeg counts from one.
+func (d decision) refusedLeg() int64 { return d.result/2 + 1 }
+
 // repeat answers a TRANSFER or HOLD whose id is already decided.
-func (d decision) repeat(arguments fingerprint) Reply {
+func (d decision) repeat(arguments fingerprint, accounts list) Reply {
 	if d.state == stateVoided || d.arguments != arguments {
 		return replyIDConflict
 	}
-	return d.outcome()
+	return d.outcome(accounts)
 }
 
 // describe answers LOOKUP. All values are strings, as in a Redis hash.
@@ -178,6 +197,9 @@ func (d decision) describe() Reply {
 	case stateHeld:
 		field("from", string(d.from[1:]))
 		field("to", string(d.to[1:]))
+	}
+	if d.state.refused() {
+		field("leg", strconv.FormatInt(d.refusedLeg(), 10))
 	}
 	return Map(pairs...)
 }

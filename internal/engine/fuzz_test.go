@@ -10,7 +10,8 @@ import (
 var fuzzLines = []string{
 	"GET k", "MGET k l", "SET k 1 NX GET PX 50", "MSETNX k 1 l 2", "DEL k", "INCRBY k 5", "EXPIRE k 5 GT", "WATCH k",
 	"SET k v FROB", "OPEN c 5 UNLIMITED", "BALANCE a", "TRANSFER t a b 1 b a 2", "HOLD g a b 5 EX 1", "CAPTURE h 3",
-	"RELEASE h", "LOOKUP h",
+	"RELEASE h", "LOOKUP h", "SETEX k 5 v", "GETEX k PXAT 5", "APPEND k v", "SETRANGE k 9 v", "GETRANGE k -5 2", "INCRBYFLOAT k 1e3",
+	"RENAME k l", "COPY k l REPLACE", "TIME",
 }
 
 // runAmongMoney checks that a command, whatever it is, leaves 100 in the two
@@ -105,7 +106,7 @@ func FuzzDecodeEntry(f *testing.F) {
 }
 
 func FuzzReadReplies(f *testing.F) {
-	f.Add(AppendReplies(nil, []Reply{OK, Nil(), Array(Integer(-1), Bulk(nil), Map(OK, replyNoFunds)), {Kind: KindNilArray}}))
+	f.Add(AppendReplies(nil, []Reply{OK, Nil(), Array(Integer(-1), Bulk(nil), Map(OK, replyNoHold)), {Kind: KindNilArray}}))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		r := codec.NewReader(data)
 		replies := ReadReplies(r)

@@ -11,13 +11,15 @@ func replySettled(s state) Reply { return Error("SETTLED the hold is already " +
 
 // hold sets the amount aside. The payee must exist, but is not touched before a capture.
 func (m *machine) hold(o operation, arguments fingerprint) Reply {
-	id, from, to := o.keys.bytes(), o.keys.bytes(), o.keys.bytes()
+	id := o.keys.bytes()
+	accounts := o.keys
+	from, to := o.keys.bytes(), o.keys.bytes()
 	amount, ms := o.numbers.number(), o.numbers.number()
 	d := decision{arguments: arguments}
 	if first := m.decision(id); first.state == stateVoided {
 		return replySettled(first.state)
 	} else if first.state != stateUnknown {
-		return first.repeat(d.arguments)
+		return first.repeat(d.arguments, accounts)
 	}
 	if ms != 0 {
 		var ok bool
@@ -26,18 +28,20 @@ func (m *machine) hold(o operation, arguments fingerprint) Reply {
 		}
 	}
 	switch payer := m.account(from); {
-	case !payer.exists || m.read(to) == nil:
+	case !payer.exists:
 		d.state = stateNoAccount
+	case m.read(to) == nil:
+		d.state, d.result = stateNoAccount, 1
 	case !payer.affords(amount):
 		d.state = stateNoFunds
 	case !payer.reserve(amount):
 		return replyMoneyOverflow
 	default:
 		m.putAccount(from, payer)
-		d.state, d.balance, d.amount, d.from, d.to = stateHeld, payer.available, amount, from, to
+		d.state, d.result, d.amount, d.from, d.to = stateHeld, payer.available, amount, from, to
 	}
 	m.decide(id, d)
-	return d.outcome()
+	return d.outcome(accounts)
 }
 
 // currentHold reads an id, first expiring it if it is a hold past its deadline

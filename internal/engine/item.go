@@ -127,7 +127,7 @@ func (m *machine) putValue(key, value []byte, until deadline) {
 	m.putItem(key, item{live: true, changed: m.now, deadline: until, value: value})
 }
 
-// putDeadline rewrites a live item with another deadline.
+// putDeadline writes the value of a live item under key, with this deadline.
 func (m *machine) putDeadline(key []byte, it item, until deadline) {
 	if value, ok := m.meter.valueOf(it); ok {
 		m.putValue(key, value, until)

@@ -1,6 +1,9 @@
 package engine
 
-import "strconv"
+import (
+	"bytes"
+	"strconv"
+)
 
 var (
 	replyTypeString = Status("string")
@@ -9,7 +12,7 @@ var (
 )
 
 // readKey answers the commands that read one key.
-func (m *machine) readKey(code opcode, it item) Reply {
+func (m *machine) readKey(code opcode, f flags, it item) Reply {
 	switch code {
 	case opStrlen:
 		return Integer(int64(it.length))
@@ -19,20 +22,22 @@ func (m *machine) readKey(code opcode, it item) Reply {
 		}
 		return replyTypeNone
 	case opTTL:
-		return m.timeToLive(it, 1000)
+		return m.timeToLive(it, f, 1000)
 	case opPTTL:
-		return m.timeToLive(it, 1)
+		return m.timeToLive(it, f, 1)
 	}
 	return m.valueReply(it)
 }
 
 // timeToLive rounds to the nearest multiple of unit, which is in milliseconds.
-func (m *machine) timeToLive(it item, unit int64) Reply {
+func (m *machine) timeToLive(it item, f flags, unit int64) Reply {
 	switch {
 	case !it.live:
 		return Integer(-2)
 	case it.deadline == 0:
 		return Integer(-1)
+	case f.has(flagAbsolute):
+		return Integer(int64((uint64(it.deadline) + uint64(unit/2)) / uint64(unit)))
 	}
 	return Integer((int64(it.deadline) - m.now.millis() + unit/2) / unit)
 }
@@ -57,13 +62,16 @@ func (m *machine) countLive(keys list) (live int64) {
 // setReads are the options that make SET look at what it replaces. Without them it needs no fetch.
 const setReads = flagNX | flagXX | flagGet | flagKeepTTL
 
-func (m *machine) set(key, value []byte, f flags, ms int64) Reply {
-	until := deadline(ms)
-	if ms != 0 && !f.has(flagAbsolute) {
-		var ok bool
-		if until, ok = deadlineAfter(m.now, ms); !ok {
-			return invalidExpiry("set")
-		}
+func (m *machine) set(o operation) Reply {
+	key, value, f, ms := o.keys.bytes(), o.values.bytes(), o.flags, o.numbers.number()
+	until, ok := deadlineOf(m.now, f, ms)
+	switch {
+	case ms == 0:
+		until = 0
+	case !ok && o.code == opSetEx:
+		return invalidExpiry(f.variant("setex"))
+	case !ok:
+		return invalidExpiry("set")
 	}
 	var old item
 	if f.has(setReads) {
@@ -141,18 +149,15 @@ func add(a, b int64) (int64, bool) {
 }
 
 func (m *machine) expire(key []byte, f flags, ms int64) Reply {
-	until, ok := deadlineAfter(m.now, ms)
-	switch {
-	case !ok && f.has(flagSeconds):
-		return invalidExpiry("expire")
-	case !ok:
-		return invalidExpiry("pexpire")
+	until, ok := deadlineOf(m.now, f, ms)
+	if !ok {
+		return invalidExpiry(f.variant("expire"))
 	}
 	old := m.item(key)
 	if !old.live || !mayExpire(f, old.deadline, until) {
 		return Integer(0)
 	}
-	if ms <= 0 {
+	if int64(until) <= m.now.millis() {
 		m.remove(key)
 	} else {
 		m.putDeadline(key, old, until)
@@ -174,4 +179,52 @@ func (m *machine) persist(key []byte) Reply {
 		m.putDeadline(key, old, 0)
 	}
 	return boolean(old.deadline != 0)
+}
+
+func (m *machine) getEx(o operation) Reply {
+	key, ms := o.keys.bytes(), o.numbers.number()
+	old := m.item(key)
+	until, ok := deadlineOf(m.now, o.flags, ms)
+	switch {
+	case !old.live:
+	case o.values.left > 0:
+		return Error(string(o.values.bytes()))
+	case !ok:
+		return invalidExpiry("getex")
+	case ms == 0 && old.deadline == 0:
+	case ms == 0:
+		m.putValue(key, old.value, 0)
+	case int64(until) <= m.now.millis():
+		m.remove(key)
+	default:
+		m.putValue(key, old.value, until)
+	}
+	return m.valueReply(old) // if the value is denied, all of this is undone
+}
+
+var replyNoSuchKey = Error("ERR no such key")
+
+// copyKey gives one key the value and the deadline of another, and reports whether it did.
+// With flagNX it does not replace a key.
+func (m *machine) copyKey(source item, to []byte, f flags) bool {
+	if !source.live || f.has(flagNX) && m.item(to).live {
+		return false
+	}
+	m.putDeadline(to, source, source.deadline)
+	return true
+}
+
+func (m *machine) rename(from, to []byte, f flags) Reply {
+	source := m.item(from)
+	if !source.live {
+		return replyNoSuchKey
+	}
+	moved := !bytes.Equal(from, to) && m.copyKey(source, to, f)
+	if moved {
+		m.remove(from)
+	}
+	if f.has(flagNX) {
+		return boolean(moved)
+	}
+	return OK
 }

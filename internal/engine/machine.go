@@ -60,13 +60,13 @@ func (m *machine) execute(c Command) Reply {
 		reply, _ := decodeConstant(o.values.bytes())
 		return reply
 	case opGet, opStrlen, opType, opTTL, opPTTL:
-		return m.readKey(o.code, m.item(o.keys.bytes()))
+		return m.readKey(o.code, o.flags, m.item(o.keys.bytes()))
 	case opMGet:
 		return m.mget(o.keys)
 	case opExists:
 		return Integer(m.countLive(o.keys))
-	case opSet:
-		return m.set(o.keys.bytes(), o.values.bytes(), o.flags, o.numbers.number())
+	case opSet, opSetEx:
+		return m.set(o)
 	case opMSet:
 		m.mset(o.keys, o.values)
 		return OK
@@ -103,6 +103,20 @@ func (m *machine) execute(c Command) Reply {
 		return Integer(int64(m.now))
 	case opExec:
 		return m.exec(o)
+	case opGetEx:
+		return m.getEx(o)
+	case opAppend, opSetRange:
+		return m.overwrite(o)
+	case opGetRange:
+		return m.getRange(o.keys.bytes(), o.numbers.number(), o.numbers.number())
+	case opIncrByFloat:
+		return m.incrByFloat(o.keys.bytes(), o.values.bytes())
+	case opRename:
+		return m.rename(o.keys.bytes(), o.keys.bytes(), o.flags)
+	case opCopy:
+		return boolean(m.copyKey(m.item(o.keys.bytes()), o.keys.bytes(), o.flags))
+	case opTime:
+		return m.now.reply()
 	case opSweep:
 		return m.sweep(o.keys)
 	default:

@@ -106,7 +106,7 @@ func (s *shortfall) commands(cmds []Command) {
 
 func (s *shortfall) command(c Command) {
 	o := c.unpack()
-	if o.code == opMSet || o.code == opSet && !o.flags.has(setReads) {
+	if o.code == opMSet || (o.code == opSet || o.code == opSetEx) && !o.flags.has(setReads) {
 		return
 	}
 	for o.keys.left > 0 {

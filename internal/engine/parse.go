@@ -23,35 +23,58 @@ type Spec struct {
 // parser gets the arguments after the name, in a number that fits the arity.
 type parser func(args [][]byte) (Command, error)
 
+// specs is searched in order, so the commands of a payment come first.
 var specs = []Spec{
-	{"get", 2, true, 1, 1, 1, namesOnly(opGet)},
-	{"mget", -2, true, 1, -1, 1, namesOnly(opMGet)},
-	{"exists", -2, true, 1, -1, 1, namesOnly(opExists)},
-	{"strlen", 2, true, 1, 1, 1, namesOnly(opStrlen)},
-	{"type", 2, true, 1, 1, 1, namesOnly(opType)},
-	{"ttl", 2, true, 1, 1, 1, namesOnly(opTTL)},
-	{"pttl", 2, true, 1, 1, 1, namesOnly(opPTTL)},
-	{"watch", -2, true, 1, -1, 1, namesOnly(opWatch)},
-	{"set", -3, false, 1, 1, 1, parseSet},
-	{"setnx", 3, false, 1, 1, 1, pairs(opSetNX, "setnx")},
-	{"mset", -3, false, 1, -1, 2, pairs(opMSet, "mset")},
-	{"msetnx", -3, false, 1, -1, 2, pairs(opMSetNX, "msetnx")},
-	{"getdel", 2, false, 1, 1, 1, namesOnly(opGetDel)},
-	{"del", -2, false, 1, -1, 1, namesOnly(opDel)},
-	{"incr", 2, false, 1, 1, 1, increment(+1)},
-	{"decr", 2, false, 1, 1, 1, increment(-1)},
-	{"incrby", 3, false, 1, 1, 1, increment(+1)},
-	{"decrby", 3, false, 1, 1, 1, increment(-1)},
-	{"expire", -3, false, 1, 1, 1, expiry(flagSeconds)},
-	{"pexpire", -3, false, 1, 1, 1, expiry(0)},
-	{"persist", 2, false, 1, 1, 1, namesOnly(opPersist)},
-	{"open", -3, false, 0, 0, 0, parseOpen},
-	{"balance", -2, true, 0, 0, 0, namesOnly(opBalance)},
 	{"transfer", -5, false, 0, 0, 0, parseTransfer},
+	{"balance", -2, true, 0, 0, 0, namesOnly(opBalance)},
 	{"hold", -5, false, 0, 0, 0, parseHold},
 	{"capture", -2, false, 0, 0, 0, parseCapture},
 	{"release", 2, false, 0, 0, 0, namesOnly(opRelease)},
 	{"lookup", 2, true, 0, 0, 0, namesOnly(opLookup)},
+	{"open", -3, false, 0, 0, 0, parseOpen},
+
+	{"get", 2, true, 1, 1, 1, namesOnly(opGet)},
+	{"set", -3, false, 1, 1, 1, parseSet},
+	{"mget", -2, true, 1, -1, 1, namesOnly(opMGet)},
+	{"mset", -3, false, 1, -1, 2, pairs(opMSet, "mset")},
+	{"setnx", 3, false, 1, 1, 1, pairs(opSetNX, "setnx")},
+	{"msetnx", -3, false, 1, -1, 2, pairs(opMSetNX, "msetnx")},
+	{"setex", 4, false, 1, 1, 1, setWithLifetime(flagSeconds)},
+	{"psetex", 4, false, 1, 1, 1, setWithLifetime(0)},
+	{"getset", 3, false, 1, 1, 1, parseGetSet},
+	{"getex", -2, false, 1, 1, 1, parseGetEx},
+	{"getdel", 2, false, 1, 1, 1, namesOnly(opGetDel)},
+	{"strlen", 2, true, 1, 1, 1, namesOnly(opStrlen)},
+	{"append", 3, false, 1, 1, 1, pairs(opAppend, "append")},
+	{"setrange", 4, false, 1, 1, 1, parseSetRange},
+	{"getrange", 4, true, 1, 1, 1, parseGetRange},
+	{"substr", 4, true, 1, 1, 1, parseGetRange},
+	{"incr", 2, false, 1, 1, 1, increment(+1)},
+	{"decr", 2, false, 1, 1, 1, increment(-1)},
+	{"incrby", 3, false, 1, 1, 1, increment(+1)},
+	{"decrby", 3, false, 1, 1, 1, increment(-1)},
+	{"incrbyfloat", 3, false, 1, 1, 1, pairs(opIncrByFloat, "incrbyfloat")},
+
+	{"exists", -2, true, 1, -1, 1, namesOnly(opExists)},
+	{"touch", -2, true, 1, -1, 1, namesOnly(opExists)},
+	{"type", 2, true, 1, 1, 1, namesOnly(opType)},
+	{"del", -2, false, 1, -1, 1, namesOnly(opDel)},
+	{"unlink", -2, false, 1, -1, 1, namesOnly(opDel)},
+	{"rename", 3, false, 1, 2, 1, namesOnly(opRename)},
+	{"renamenx", 3, false, 1, 2, 1, flagged(opRename, flagNX)},
+	{"copy", -3, false, 1, 2, 1, parseCopy},
+	{"watch", -2, true, 1, -1, 1, namesOnly(opWatch)},
+
+	{"expire", -3, false, 1, 1, 1, expiry(flagSeconds)},
+	{"pexpire", -3, false, 1, 1, 1, expiry(0)},
+	{"expireat", -3, false, 1, 1, 1, expiry(flagSeconds | flagAbsolute)},
+	{"pexpireat", -3, false, 1, 1, 1, expiry(flagAbsolute)},
+	{"persist", 2, false, 1, 1, 1, namesOnly(opPersist)},
+	{"ttl", 2, true, 1, 1, 1, namesOnly(opTTL)},
+	{"pttl", 2, true, 1, 1, 1, namesOnly(opPTTL)},
+	{"expiretime", 2, true, 1, 1, 1, flagged(opTTL, flagAbsolute)},
+	{"pexpiretime", 2, true, 1, 1, 1, flagged(opPTTL, flagAbsolute)},
+	{"time", 1, true, 0, 0, 0, namesOnly(opTime)},
 }
 
 // Specs lists the commands that Parse knows.
@@ -146,8 +169,10 @@ func (d draft) checked() (Command, error) {
 // failing is the result of parsing a command that will fail when it runs.
 func failing(reply Reply) (Command, error) { return Constant(reply), nil }
 
-func namesOnly(code opcode) parser {
-	return func(args [][]byte) (Command, error) { return draft{code: code, names: args}.checked() }
+func namesOnly(code opcode) parser { return flagged(code, 0) }
+
+func flagged(code opcode, f flags) parser {
+	return func(args [][]byte) (Command, error) { return draft{code: code, flags: f, names: args}.checked() }
 }
 
 // is reports whether arg is the lower-case word, in any ASCII case.

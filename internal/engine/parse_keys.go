@@ -1,8 +1,10 @@
 package engine
 
 import (
+	"bytes"
 	"fmt"
 	"math"
+	"slices"
 )
 
 var (
@@ -72,15 +74,136 @@ func parseSet(args [][]byte) (Command, error) {
 	}
 	var ms int64
 	if o.expiry != nil {
-		count, ok := parseInteger(o.count)
-		if !ok {
-			return failing(replyNotInteger)
-		}
-		if ms, ok = toMillis(count, o.expiry.unit); !ok || ms <= 0 {
-			return failing(invalidExpiry("set"))
+		var mistake *Reply
+		if ms, mistake = parseLifetime(o.count, o.expiry.unit, "set"); mistake != nil {
+			return failing(*mistake)
 		}
 	}
 	return draft{code: opSet, flags: o.flags, names: args[:1], numbers: []int64{ms}, values: args[1:2]}.checked()
+}
+
+// parseLifetime reads a positive count of a unit, and gives it in milliseconds.
+func parseLifetime(arg []byte, unit int64, command string) (ms int64, mistake *Reply) {
+	count, ok := parseInteger(arg)
+	if !ok {
+		return 0, &replyNotInteger
+	}
+	if ms, ok = toMillis(count, unit); !ok || ms <= 0 {
+		return 0, new(invalidExpiry(command))
+	}
+	return ms, nil
+}
+
+// unit is that of the times which the client gave, in milliseconds.
+func (f flags) unit() int64 {
+	if f.has(flagSeconds) {
+		return 1000
+	}
+	return 1
+}
+
+// variant is the name of one of a family of commands, such as PEXPIREAT of EXPIRE.
+func (f flags) variant(family string) string {
+	if !f.has(flagSeconds) {
+		family = "p" + family
+	}
+	if f.has(flagAbsolute) {
+		family += "at"
+	}
+	return family
+}
+
+// setWithLifetime parses PSETEX or, with flagSeconds, SETEX.
+func setWithLifetime(f flags) parser {
+	name := f.variant("setex")
+	return func(args [][]byte) (Command, error) {
+		ms, mistake := parseLifetime(args[1], f.unit(), name)
+		if mistake != nil {
+			return failing(*mistake)
+		}
+		return draft{code: opSetEx, flags: f, names: args[:1], numbers: []int64{ms}, values: args[2:]}.checked()
+	}
+}
+
+func parseGetSet(args [][]byte) (Command, error) {
+	return draft{code: opSet, flags: flagGet, names: args[:1], numbers: []int64{0}, values: args[1:]}.checked()
+}
+
+func parseGetEx(args [][]byte) (Command, error) {
+	d, options := draft{code: opGetEx, names: args[:1], numbers: []int64{0}}, args[1:]
+	if len(options) == 0 {
+		return namesOnly(opGet)(args)
+	}
+	if !slices.ContainsFunc(options, func(arg []byte) bool { return !is(arg, "persist") }) {
+		return d.checked()
+	}
+	o, ok := parseSetOptions(options)
+	if !ok || o.flags&^flagAbsolute != 0 {
+		return failing(replySyntax)
+	}
+	ms, mistake := parseLifetime(o.count, o.expiry.unit, "getex")
+	if d.flags, d.numbers[0] = o.flags, ms; mistake != nil { // Redis looks for the key first
+		d.values = [][]byte{mistake.Text}
+	}
+	return d.checked()
+}
+
+func parseSetRange(args [][]byte) (Command, error) {
+	offset, ok := parseInteger(args[1])
+	switch {
+	case !ok:
+		return failing(replyNotInteger)
+	case offset < 0:
+		return failing(Error("ERR offset is out of range"))
+	case len(args[2]) == 0:
+		return namesOnly(opStrlen)(args[:1])
+	case offset > int64(MaxValueBytes-len(args[2])):
+		return failing(replyLongString)
+	}
+	return draft{code: opSetRange, names: args[:1], numbers: []int64{offset}, values: args[2:]}.checked()
+}
+
+func parseGetRange(args [][]byte) (Command, error) {
+	first, firstOK := parseInteger(args[1])
+	last, lastOK := parseInteger(args[2])
+	if !firstOK || !lastOK {
+		return failing(replyNotInteger)
+	}
+	return draft{code: opGetRange, names: args[:1], numbers: []int64{first, last}}.checked()
+}
+
+func parseCopy(args [][]byte) (Command, error) {
+	f := flagNX
+	for options := args[2:]; len(options) > 0; options = options[1:] {
+		if is(options[0], "replace") {
+			f = 0
+			continue
+		}
+		if !is(options[0], "db") || len(options) == 1 {
+			return failing(replySyntax)
+		}
+		options = options[1:]
+		if reply := SelectDatabase(options[0]); reply.Kind == KindError {
+			return failing(reply)
+		}
+	}
+	if bytes.Equal(args[0], args[1]) {
+		return failing(Error("ERR source and destination objects are the same"))
+	}
+	return draft{code: opCopy, flags: f, names: args[:2]}.checked()
+}
+
+// SelectDatabase answers SELECT. There is only database 0.
+func SelectDatabase(number []byte) Reply {
+	switch n, ok := parseInteger(number); {
+	case !ok:
+		return replyNotInteger
+	case n != int64(int32(n)):
+		return Error(fmt.Sprintf("ERR value is out of range, value must between %d and %d", math.MinInt32, math.MaxInt32))
+	case n != 0:
+		return Error("ERR DB index is out of range")
+	}
+	return OK
 }
 
 // pairs parses keys that are each followed by a value.
@@ -115,8 +238,8 @@ func increment(sign int64) parser {
 	}
 }
 
-// expiry parses PEXPIRE or, with flagSeconds, EXPIRE.
-func expiry(unit flags) parser {
+// expiry parses the variants of EXPIRE.
+func expiry(f flags) parser {
 	return func(args [][]byte) (Command, error) {
 		conditions, mistake := parseExpiryConditions(args[2:])
 		if mistake != "" {
@@ -126,12 +249,10 @@ func expiry(unit flags) parser {
 		if !ok {
 			return failing(replyNotInteger)
 		}
-		if unit.has(flagSeconds) {
-			if ms, ok = toMillis(ms, 1000); !ok {
-				return failing(invalidExpiry("expire"))
-			}
+		if ms, ok = toMillis(ms, f.unit()); !ok {
+			return failing(invalidExpiry(f.variant("expire")))
 		}
-		return draft{code: opExpire, flags: unit | conditions, names: args[:1], numbers: []int64{ms}}.checked()
+		return draft{code: opExpire, flags: f | conditions, names: args[:1], numbers: []int64{ms}}.checked()
 	}
 }
 

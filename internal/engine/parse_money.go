@@ -67,12 +67,8 @@ func parseHold(args [][]byte) (Command, error) {
 	}
 	var ms int64
 	if expires {
-		seconds, ok := parseInteger(args[5])
-		if !ok {
-			return failing(replyNotInteger)
-		}
-		if ms, ok = toMillis(seconds, 1000); !ok || ms <= 0 {
-			return failing(invalidExpiry("hold"))
+		if ms, mistake = parseLifetime(args[5], 1000, "hold"); mistake != nil {
+			return failing(*mistake)
 		}
 	}
 	return draft{code: opHold, names: args[:3], numbers: []int64{amount, ms}}.checked()

@@ -32,7 +32,7 @@ func TestStories(t *testing.T) {
 	}
 }
 
-var errorText = regexp.MustCompile(`(-(?:NOFUNDS|NOACCOUNT|NOHOLD|SETTLED|IDCONFLICT)) [a-z ]+`)
+var errorText = regexp.MustCompile(`(-(?:NOFUNDS|NOACCOUNT|NOHOLD|SETTLED|IDCONFLICT)) (leg \d+: account "[^"]*")?[a-z ]+`)
 
 func tell(t *testing.T, path string, step func(line string) string) {
 	text, err := os.ReadFile(path)

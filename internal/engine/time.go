@@ -2,6 +2,7 @@ package engine
 
 import (
 	"math"
+	"strconv"
 	"time"
 )
 
@@ -34,6 +35,20 @@ type deadline int64
 // deadlineAfter is ms milliseconds after now, unless that overflows.
 func deadlineAfter(now Time, ms int64) (deadline, bool) {
 	return deadline(now.millis() + ms), ms <= math.MaxInt64-now.millis()
+}
+
+// deadlineOf is deadlineAfter, unless the flags say that ms is a deadline already.
+func deadlineOf(now Time, f flags, ms int64) (deadline, bool) {
+	if f.has(flagAbsolute) {
+		return deadline(ms), true
+	}
+	return deadlineAfter(now, ms)
+}
+
+// reply answers TIME: seconds and microseconds.
+func (t Time) reply() Reply {
+	decimal := func(n Time) Reply { return Bulk(strconv.AppendInt(nil, int64(n), 10)) }
+	return Array(decimal(t/Time(time.Second)), decimal(t%Time(time.Second)/Time(time.Microsecond)))
 }
 
 // due is the first Time past d, or zero if there is none.

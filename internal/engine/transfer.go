@@ -5,37 +5,38 @@ package engine
 func (m *machine) transfer(o operation, arguments fingerprint) Reply {
 	id := o.keys.bytes()
 	if first := m.decision(id); first.state != stateUnknown {
-		return first.repeat(arguments)
+		return first.repeat(arguments, o.keys)
 	}
 	before := m.changes.save()
 	d := decision{arguments: arguments}
-	d.state, d.balance = m.post(o.keys, o.numbers)
+	d.state, d.result = m.post(o.keys, o.numbers)
 	if d.state != statePosted {
 		m.changes.rollBack(before)
 		// Searched for only now, so that a good transfer reads each account once.
-		if !m.allExist(o.keys) {
-			d.state = stateNoAccount
+		if place, found := m.firstUnknown(o.keys); found {
+			d.state, d.result = stateNoAccount, place
 		}
 	}
 	if d.state == stateUnknown {
 		return replyMoneyOverflow
 	}
 	m.decide(id, d)
-	return d.outcome()
+	return d.outcome(o.keys)
 }
 
 // post applies legs in order until one fails; an overflow gives stateUnknown.
-// The balance is what the first payer has available after the last leg.
-func (m *machine) post(accounts, amounts list) (outcome state, balance int64) {
+// The result is what the first payer has available after the last leg, or the place of the payer that lacks funds.
+func (m *machine) post(accounts, amounts list) (outcome state, result int64) {
 	var firstPayer []byte
-	for accounts.left > 0 {
+	var balance int64
+	for place := int64(0); accounts.left > 0; place += 2 {
 		from, to, amount := accounts.bytes(), accounts.bytes(), amounts.number()
 		payer, payee := m.account(from), m.account(to)
 		switch {
 		case !payer.exists || !payee.exists:
 			return stateNoAccount, 0
 		case !payer.affords(amount):
-			return stateNoFunds, 0
+			return stateNoFunds, place
 		case !payer.debit(amount) || !payee.credit(amount):
 			return stateUnknown, 0
 		}
@@ -50,11 +51,11 @@ func (m *machine) post(accounts, amounts list) (outcome state, balance int64) {
 	return statePosted, balance
 }
 
-func (m *machine) allExist(accounts list) bool {
-	for accounts.left > 0 {
+func (m *machine) firstUnknown(accounts list) (place int64, found bool) {
+	for ; accounts.left > 0; place++ {
 		if m.read(accounts.bytes()) == nil {
-			return false
+			return place, true
 		}
 	}
-	return true
+	return 0, false
 }

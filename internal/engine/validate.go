@@ -45,8 +45,18 @@ func (o operation) wellShaped() bool {
 		return keys > 0 && shape == [3]int{keys, 0, 0}
 	case opIncrBy, opExpire, opOpen, opCapture:
 		return shape == [3]int{1, 1, 0}
-	case opSet:
+	case opSet, opSetEx, opSetRange:
 		return shape == [3]int{1, 1, 1}
+	case opGetEx:
+		return keys == 1 && numbers == 1
+	case opGetRange:
+		return shape == [3]int{1, 2, 0}
+	case opAppend, opIncrByFloat:
+		return shape == [3]int{1, 0, 1}
+	case opRename, opCopy:
+		return shape == [3]int{2, 0, 0}
+	case opTime:
+		return shape == [3]int{}
 	case opSetNX, opMSet, opMSetNX:
 		return keys > 0 && shape == [3]int{keys, 0, keys}
 	case opTransfer:
@@ -64,8 +74,10 @@ func (o operation) validArguments() bool {
 	case opConstant:
 		_, ok := decodeConstant(o.values.bytes())
 		return ok
-	case opSet, opOpen, opCapture:
+	case opSet, opSetEx, opGetEx, opOpen, opCapture:
 		return o.numbers.number() >= 0
+	case opSetRange:
+		return uint64(o.numbers.number()) <= MaxValueBytes
 	case opTransfer, opHold:
 		return o.validLegs()
 	case opExec:

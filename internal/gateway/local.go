@@ -85,15 +85,7 @@ func (s *session) leave([][]byte) {
 	s.answer(textOK)
 }
 
-func (s *session) selectDatabase(args [][]byte) engine.Reply {
-	switch number, err := strconv.ParseInt(string(args[1]), 10, 32); {
-	case err != nil:
-		return engine.Error("ERR value is not an integer or out of range")
-	case number != 0:
-		return engine.Error("ERR DB index is out of range")
-	}
-	return engine.OK
-}
+func (s *session) selectDatabase(args [][]byte) engine.Reply { return engine.SelectDatabase(args[1]) }
 
 func (s *session) hello(args [][]byte) {
 	if s.refuseInMulti() {

@@ -99,7 +99,7 @@ func (s *session) countCommand() {
 
 // permits reports whether the user's role allows a command.
 func (s *session) permits(command engine.Command) bool {
-	return s.user.Role >= users.ReadWrite || command.ReadOnly()
+	return s.user.Role >= users.ReadWrite || !command.Writes()
 }
 
 // auth answers AUTH [user] secret. A failure leaves the session as it was.

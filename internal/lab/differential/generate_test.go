@@ -3,7 +3,9 @@ package differential
 import (
 	"fmt"
 	"math/rand/v2"
+	"strconv"
 	"strings"
+	"time"
 )
 
 // templates are the commands to draw from. A word in lower case stands for a random one of its kind.
@@ -14,6 +16,11 @@ var templates = []string{
 	"GETDEL key", "DEL key", "DEL key key key",
 	"INCR key", "DECR key", "INCRBY key number", "DECRBY key number",
 	"EXPIRE key seconds", "PEXPIRE key millis", "EXPIRE key seconds condition", "PEXPIRE key millis condition condition", "PERSIST key",
+	"SETEX key seconds value", "PSETEX key millis value", "GETSET key value", "GETEX key", "GETEX key option", "GETEX key option option", "GETEX key PERSIST",
+	"APPEND key value", "SETRANGE key offset value", "GETRANGE key offset offset", "GETRANGE key number number", "SUBSTR key offset offset",
+	"INCRBYFLOAT key float", "INCRBYFLOAT key float", "SET key float",
+	"EXPIREAT key unixSeconds", "PEXPIREAT key unixMillis condition", "EXPIRETIME key", "PEXPIRETIME key",
+	"UNLINK key key", "TOUCH key key", "RENAME key key", "RENAMENX key key", "COPY key key", "COPY key key REPLACE", "COPY key key DB 0", "COPY key key DB number",
 	"WATCH key", "WATCH key key", "UNWATCH", "MULTI", "EXEC", "DISCARD",
 	"PING", "PING value", "ECHO value", "SELECT 0",
 }
@@ -23,6 +30,8 @@ var (
 	notNumbers = []string{"", "x", "1.5", " 1", "+1", "01", "-0", "9223372036854775808"}
 	numbers    = []string{"0", "1", "-1", "7", "-30", "9223372036854775807", "-9223372036854775808", "9223372036854775800"}
 	texts      = []string{"hello", "line\r\nbreak", "\x00\xfe", strings.Repeat("long", 5000)}
+	offsets    = []string{"0", "0", "1", "2", "5", "40", "-1", "-2", "-7", "-100", "x"}
+	floats     = []string{"0.1", "-0.1", "1.5", "10.50", "5.0e3", "-1e-3", "1e20", "3.", ".25", "1e-30", "0x10", "inf", "nan", "1_0", "1 ", "1e"}
 	// pastLifetimes are those that delete a key at once, or that overflow.
 	pastLifetimes = []string{"0", "-1", "-9223372036854775808", "9223372036854775807"}
 )
@@ -53,6 +62,15 @@ func (g *generator) lifetime(perSecond int) string {
 	return fmt.Sprint((1 + g.lifetimes*61_803%prime) * lifetimeStep * perSecond)
 }
 
+// deadline is a lifetime, counted from 1970.
+func (g *generator) deadline(perSecond int) string {
+	lifetime := g.lifetime(perSecond)
+	if n, err := strconv.Atoi(lifetime); err == nil && n >= lifetimeStep {
+		return fmt.Sprint(n%1e15 + int(time.Now().Unix())*perSecond) // within the range of timeToLive
+	}
+	return lifetime
+}
+
 func (g *generator) expand(word string) []string {
 	switch word {
 	case "key":
@@ -67,10 +85,18 @@ func (g *generator) expand(word string) []string {
 		word = g.lifetime(1)
 	case "millis":
 		word = g.lifetime(1000)
+	case "unixSeconds":
+		word = g.deadline(1)
+	case "unixMillis":
+		word = g.deadline(1000)
+	case "offset":
+		word = g.pick(offsets...)
+	case "float":
+		word = g.pick(floats...)
 	case "condition":
 		return g.fill(g.pick("NX", "XX", "GT", "LT"))
 	case "option":
-		return g.fill(g.pick("NX", "XX", "GET", "KEEPTTL", "EX seconds", "PX millis"))
+		return g.fill(g.pick("NX", "XX", "GET", "KEEPTTL", "EX seconds", "PX millis", "EXAT unixSeconds", "PXAT unixMillis"))
 	default:
 		word = g.pick(word, word, strings.ToLower(word))
 	}

@@ -44,7 +44,7 @@ func TestAgainstRedis(t *testing.T) {
 func startRedis(t *testing.T) endpoint {
 	dir := t.TempDir()
 	socket := filepath.Join(dir, "redis")
-	demotest.Spawn(t, exec.Command("redis-server", "--port", "0", "--unixsocket", socket, "--dir", dir, "--save", ""))
+	demotest.Spawn(t, exec.Command("redis-server", "--port", "0", "--unixsocket", socket, "--dir", dir, "--save", "", "--databases", "1"))
 	for deadline := time.Now().Add(30 * time.Second); ; time.Sleep(10 * time.Millisecond) {
 		conn, err := net.Dial("unix", socket)
 		if err == nil {

@@ -31,7 +31,7 @@ func useRedisCLI(t *testing.T, s servers) {
 		{"redis-cli", "OPEN ann 100\nOPEN shop 0\nTRANSFER t1 ann shop 30\nHOLD h1 ann shop 5\n", "1 1 70 65"},
 		{"redis-cli BALANCE ann shop", "", "65 5 30 0"},
 		{"redis-cli -3 --no-raw LOOKUP t1", "", `1# "state" => "posted"`},
-		{"redis-cli TRANSFER t2 shop ann 31", "", "NOFUNDS the payer lacks the amount"},
+		{"redis-cli TRANSFER t2 shop ann 31", "", `NOFUNDS leg 1: account "shop" lacks the amount`},
 		{"redis-cli", "MULTI\nSET cli:a 1\nINCR cli:a\nEXEC\n", "OK QUEUED QUEUED OK 2"},
 		{"redis-cli --scan --pattern cli:*", "", "cli:a"},
 		{"redis-cli --pipe", strings.Repeat("INCR cli:n\r\n", 1000), "errors: 0, replies: 1000"},
