@@ -59,7 +59,7 @@ func TestRandomSchedulesMissEachRuleOfTheSystem(t *testing.T) {
 		t.Run(m.rule, func(t *testing.T) {
 			t.Parallel()
 			sweep := whole.Sweep{
-				Binary: binary, Test: "TestOneSchedule", Env: []string{mutantVariable + "=" + m.rule},
+				Binary: binary, Test: "TestSchedules", Env: []string{mutantVariable + "=" + m.rule},
 				Workers: max(1, runtime.GOMAXPROCS(0)/4), Traces: t.TempDir(),
 			}
 			if *census > 0 {

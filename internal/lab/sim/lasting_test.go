@@ -28,7 +28,7 @@ func TestEveryLastingFault(t *testing.T) {
 func tryLastingFault(t *testing.T, up voting.HostSet, fault lastingFault) {
 	var best, got merit
 	var downfall []voting.Host
-	var covered bool
+	var covered, hopeless bool
 	for victim := range up.All() {
 		w := newWorld(0, Options{})
 		if *onePath == placeNames[victim] {
@@ -44,8 +44,8 @@ func tryLastingFault(t *testing.T, up voting.HostSet, fault lastingFault) {
 			w.clients.resetGap()
 			w.run(spacing)
 			all := w.bestArrangements(allHosts)
-			if len(all) == 0 || w.indispensableAndSlow() {
-				t.Skip("the fault is the loss of a host that no arrangement could spare")
+			if hopeless = len(all) == 0 || w.indispensableAndSlow(); hopeless {
+				return
 			}
 			if gap := w.clients.gap(); gap >= maxGap || w.serving() == 0 {
 				w.fail(resumes, "writes paused for %v", gap)
@@ -58,6 +58,9 @@ func tryLastingFault(t *testing.T, up voting.HostSet, fault lastingFault) {
 		})
 		if err != nil {
 			t.Fatalf("%v\nreplay with -path %s", err, placeNames[victim])
+		}
+		if hopeless {
+			return // the fault is the loss of a host that no arrangement could spare, so only safety was owed
 		}
 	}
 	if got.compare(best) < 0 {

@@ -35,11 +35,12 @@ const (
 	quietPauses, pause = 200, 100 * time.Millisecond
 )
 
-// ServeSweep is the whole of the test that a Sweep names. It skips, unless a Sweep has started this process.
+// ServeSweep begins the test that a Sweep names. If a Sweep has started this process, it runs
+// one schedule and exits. Otherwise it does nothing.
 func ServeSweep(t *testing.T, plot Plot) {
 	seed, err := strconv.ParseUint(os.Getenv(seedVariable), 10, 64)
 	if err != nil {
-		t.Skip("this runs one schedule of a sweep")
+		return
 	}
 	var quiet atomic.Int64
 	go func() {
@@ -60,6 +61,7 @@ func ServeSweep(t *testing.T, plot Plot) {
 			os.Exit(0)
 		})
 	})
+	t.Fatal("the schedule ended without a result")
 }
 
 // Sweep runs schedules side by side.

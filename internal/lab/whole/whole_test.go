@@ -27,24 +27,21 @@ var mustHappen = map[string]int{
 	"payments sent again, safe only since outages do not count": 10, "sites destroyed": 25, "stores given up for a hot spare": 50,
 }
 
-func TestOneSchedule(t *testing.T) { ServeSweep(t, Mixed) }
-
-func TestOneLastingFault(t *testing.T) { ServeSweep(t, Lasting) }
-
-func TestSchedules(t *testing.T) { sweep(t, "TestOneSchedule", schedulesPerCore, mustHappen) }
+func TestSchedules(t *testing.T) { sweep(t, Mixed, schedulesPerCore, mustHappen) }
 
 func TestLastingFaults(t *testing.T) {
-	sweep(t, "TestOneLastingFault", 3, map[string]int{"losses on the word of can_lose": 2, "changes of membership": 2})
+	sweep(t, Lasting, 3, map[string]int{"losses on the word of can_lose": 2, "changes of membership": 2})
 }
 
-func sweep(t *testing.T, test string, perCore int, mustHappen map[string]int) {
+func sweep(t *testing.T, plot Plot, perCore int, mustHappen map[string]int) {
+	ServeSweep(t, plot)
 	schedules := *count
 	if schedules == 0 && testing.Short() {
 		schedules = max(1, *workers/4) // the race detector makes each ten times dearer
 	} else if schedules == 0 {
 		schedules = perCore * *workers
 	}
-	sweep := Sweep{Binary: os.Args[0], Test: test, Workers: *workers, Traces: *traces, KeepAll: *keep}
+	sweep := Sweep{Binary: os.Args[0], Test: t.Name(), Workers: *workers, Traces: *traces, KeepAll: *keep}
 	var tally Tally
 	for o := range sweep.Run(t.Context(), Seeds(*first, schedules)) {
 		if tally.Add(o); o.Check != "" {
