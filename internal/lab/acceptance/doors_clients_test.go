@@ -107,20 +107,29 @@ func (d *doors) tryStrangers(t *testing.T) {
 	d.call(t).pipeline(fmt.Sprintf("*2\r\n$4\r\nAUTH\r\n$%d\r\n%s", 1<<19, strings.Repeat("x", 1<<19)), "-NOAUTH")
 
 	member := d.call(t).pipeline(d.auth("read-only"), "+OK")
-	var first []*caller
+	// Several threads accept, so only an answer proves that one stranger came before the others.
+	oldest := d.call(t).pipeline("GET k", "-NOAUTH")
+	endings := map[string]chan error{}
 	for _, address := range d.cluster.Addresses("nyc/gateway") {
-		for i := range lobby.Seats + 1 {
-			idle, err := net.Dial("tcp", address)
+		ended := make(chan error, lobby.Seats+1)
+		endings[address] = ended
+		for range cap(ended) {
+			conn, err := net.Dial("tcp", address)
 			must(t, err)
-			if c := newCaller(t, idle); i == 0 {
-				first = append(first, c)
-			}
+			idle := newCaller(t, conn)
+			go func() {
+				_, err := io.ReadAll(idle)
+				ended <- err
+			}()
 		}
 	}
 	d.call(t).pipeline(d.auth("read-only"), "+OK", "PING", "+PONG")
 	member.pipeline("PING", "+PONG")
-	for _, c := range first {
-		c.lastWords()
+	oldest.lastWords()
+	for address, ended := range endings {
+		if os.IsTimeout(<-ended) {
+			t.Errorf("%s kept more silent strangers than it has seats", address)
+		}
 	}
 }
 
