@@ -40,5 +40,6 @@ data that it finds in its folder, and runs until it is interrupted.`,
 	flags.BoolVar(&options.NoDelay, "no-delay", false, "leave out the delays between places")
 	flags.BoolVar(&options.Secure, "secure", false, "use TLS and logins everywhere, as a real cluster does")
 	flags.StringVar(&options.Restore, "restore", "", "start a new demo from the backup in this folder")
+	flags.StringVar(&options.Binary, "binary", "", "the holdout executable that runs the servers; replace it to rehearse an upgrade (default: this one)")
 	return cmd
 }

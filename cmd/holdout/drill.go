@@ -11,6 +11,7 @@ import (
 
 	"holdout/internal/lab/drill"
 	"holdout/internal/lab/drill/page"
+	"holdout/internal/lab/release"
 )
 
 type drillFlags struct {
@@ -36,7 +37,8 @@ NAME is all, a drill, or one of its variants, as in afternoon/mixed:
 ` + drillList(),
 		Example: `  holdout drill afternoon/mixed
   holdout drill flap --short --json
-  holdout drill all --parallel 3`,
+  holdout drill all --parallel 3
+  holdout drill upgrade --from 1.0.0`,
 		Args: cobra.MinimumNArgs(1),
 		RunE: f.run,
 	}
@@ -50,6 +52,7 @@ NAME is all, a drill, or one of its variants, as in afternoon/mixed:
 	flags.DurationVar(&f.options.Load.Timeout, "timeout", f.options.Load.Timeout, "how long a client waits before it sends again")
 	flags.DurationVar(&f.options.Load.Backoff, "backoff", f.options.Load.Backoff, "pause before the first retry; 0 retries at once")
 	flags.BoolVar(&f.options.Load.Pipeline, "pipeline", false, "use a few deep pipelines without a timeout, instead of pools")
+	flags.StringVar(&f.options.From, "from", "", "what the upgrade drill starts from: a binary, or else a release or commit to build from the git checkout here (default: this binary)")
 	flags.StringVar(&f.page, "page", "drill.html", "where to write the page")
 	flags.BoolVar(&f.asJSON, "json", false, "print the results as JSON")
 	flags.BoolVar(&f.quiet, "quiet", false, "show no progress")
@@ -85,6 +88,16 @@ func (f *drillFlags) run(cmd *cobra.Command, names []string) error {
 	}
 	if !f.quiet {
 		f.options.Log = cmd.ErrOrStderr()
+	}
+	if from := f.options.From; from != "" {
+		scratch, err := os.MkdirTemp(f.dir, "holdout-from-")
+		if err != nil {
+			return err
+		}
+		defer os.RemoveAll(scratch)
+		if f.options.From, err = release.Find(cmd.Context(), from, scratch); err != nil {
+			return err
+		}
 	}
 	results, err := drill.RunAll(cmd.Context(), variants, f.options, f.dir, f.parallel, func(r *drill.Result) {
 		if !f.asJSON {

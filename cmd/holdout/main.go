@@ -14,6 +14,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"holdout/internal/format"
 	"holdout/internal/punctual"
 )
 
@@ -33,9 +34,11 @@ func rootCommand() *cobra.Command {
 		Use:           "holdout",
 		Short:         "A database for money that keeps going down to its last site",
 		Long:          "Holdout is a database for money that keeps going down to its last site.\nTo see it work, run `holdout demo`.",
+		Version:       format.Release,
 		SilenceErrors: true,
 		SilenceUsage:  true,
 	}
+	root.SetVersionTemplate(versionText())
 	root.SetFlagErrorFunc(func(cmd *cobra.Command, err error) error {
 		return fmt.Errorf("%w; see `%s --help`", err, cmd.CommandPath())
 	})
@@ -50,7 +53,7 @@ func rootCommand() *cobra.Command {
 	}
 	section("Try it", demoCommand(), faultCommand(), benchCommand(), drillCommand(), trialCommand())
 	section("Set it up", initCommand(), formatCommand(), serveCommand(), userCommand(), certCommand(), authorityCommand())
-	section("Look after it", statusCommand(), safeToStopCommand(), drainCommand(), undrainCommand(), handoverCommand(), backupCommand(), scrubCommand(), versionCommand())
+	section("Look after it", statusCommand(), safeToStopCommand(), drainCommand(), undrainCommand(), handoverCommand(), backupCommand(), scrubCommand(), finishUpgradeCommand(), versionCommand())
 	section("Change its layout", storeCommand(), siteCommand(), gatewayCommand(), entryCommand(), layoutCommand())
 	section("Bring it back", vouchCommand(), recoverCommand(), restoreCommand())
 	return root

@@ -2,8 +2,7 @@ package main
 
 import (
 	"fmt"
-	"runtime/debug"
-	"text/tabwriter"
+	"runtime"
 
 	"github.com/spf13/cobra"
 
@@ -11,21 +10,29 @@ import (
 )
 
 func versionCommand() *cobra.Command {
-	return &cobra.Command{
+	var asJSON bool
+	cmd := &cobra.Command{
 		Use:   "version",
-		Short: "Print this binary's version, and the formats that it reads and writes",
-		Long: `Print this binary's version, and the formats that it reads and writes. Two
-binaries that list the same formats can replace each other by a rolling restart.`,
+		Short: "Print this binary's release, and the formats that it speaks",
+		Long: `Print this binary's release, and the formats that it speaks. It can run in any
+cluster whose active format, which ` + "`holdout status`" + ` shows, is one of those.`,
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
-			table := tabwriter.NewWriter(cmd.OutOrStdout(), 0, 0, 2, ' ', 0)
-			if build, ok := debug.ReadBuildInfo(); ok {
-				fmt.Fprintf(table, "holdout %s, built with %s\n\n", build.Main.Version, build.GoVersion)
+			if asJSON {
+				return printJSON(cmd.OutOrStdout(), format.ThisBuild())
 			}
-			for _, f := range format.All() {
-				fmt.Fprintf(table, "%s format\t%d\t%s\n", f.Name, f.Version, f.Covers)
-			}
-			return table.Flush()
+			_, err := fmt.Fprint(cmd.OutOrStdout(), versionText())
+			return err
 		},
 	}
+	cmd.Flags().BoolVar(&asJSON, "json", false, "print JSON")
+	return cmd
+}
+
+func versionText() string {
+	formats := fmt.Sprint("format ", format.First)
+	if format.Newest > format.First {
+		formats = fmt.Sprintf("formats %d to %d", format.First, format.Newest)
+	}
+	return fmt.Sprintf("holdout %v, %s, %s %s/%s\n", format.ThisBuild(), formats, runtime.Version(), runtime.GOOS, runtime.GOARCH)
 }

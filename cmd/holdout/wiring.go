@@ -108,7 +108,7 @@ func operationsOf(p process.Config, server any) func(*http.ServeMux) {
 // gateways serve the dashboard, so that any place that is left has one.
 func viewsOf(p process.Config, server any, status func() any) func(*http.ServeMux) {
 	return func(mux *http.ServeMux) {
-		admin.StatusView(p.Keys, status)(mux)
+		admin.StatusView(p, status)(mux)
 		reshape.HandleLayout(mux, p.Layout)
 		metrics.Handle(mux, p, status)
 		if log, ok := server.(*lognode.Server); ok {

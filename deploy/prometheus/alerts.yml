@@ -139,6 +139,22 @@ groups:
         labels: {severity: warning}
         annotations: {summary: "The disk of {{ $labels.process }} has {{ $value | humanize1024 }}B left. A failed write stops the process."}
 
+  - name: holdout-upgrades
+    rules:
+      - alert: HoldoutReleaseTooOld
+        expr: holdout_format_newest < on (cluster) group_left max by (cluster) (holdout_format_active)
+        for: 1m
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.process }} cannot read the active format, and the others refuse it."}
+
+      - alert: HoldoutUpgradeUnfinished
+        expr: >
+          count by (cluster) (group by (cluster, release, commit) (holdout_build_info)) > 1
+          or max by (cluster) (holdout_format_newest) > max by (cluster) (holdout_format_active)
+        for: 4h
+        labels: {severity: warning}
+        annotations: {summary: "An upgrade of {{ $labels.cluster }} is neither finished nor undone."}
+
   - name: holdout-keys
     rules:
       - alert: HoldoutCertificateExpiring

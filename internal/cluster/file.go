@@ -10,6 +10,8 @@ import (
 	"strings"
 
 	"github.com/pelletier/go-toml/v2"
+
+	"holdout/internal/format"
 )
 
 // file is the form of a cluster file.
@@ -37,11 +39,12 @@ func Load(path string) (*Cluster, error) {
 // error: a misspelt setting would otherwise silently keep its default.
 func Parse(text []byte) (*Cluster, error) {
 	f := file{Settings: DefaultSettings().text()}
-	if err := toml.NewDecoder(bytes.NewReader(text)).DisallowUnknownFields().Decode(&f); err != nil {
-		return nil, withLines(err)
+	f.Format = format.First
+	err := toml.NewDecoder(bytes.NewReader(text)).DisallowUnknownFields().Decode(&f)
+	if err := cmp.Or(format.Check(f.Format), withLines(err)); err != nil { // a later format may have fields of its own
+		return nil, err
 	}
 	c := &f.Cluster
-	var err error
 	if c.Settings, err = f.Settings.parse(); err != nil {
 		return nil, fmt.Errorf("settings: %w", err)
 	}

@@ -8,6 +8,7 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 
+	"holdout/internal/format"
 	"holdout/internal/voting"
 )
 
@@ -17,6 +18,8 @@ import (
 // have one history, and of any two the one with the higher Version is the newer.
 type Layout struct {
 	Version uint64 `toml:"version,omitempty" json:"version"` // 0 until the first change
+	// Format is the active format. It never falls, not even with a later Version: see Live.Raise.
+	Format format.Version `toml:"format" json:"format"`
 	// MoveRate limits the bytes a second at which one store takes over partitions.
 	MoveRate Size      `toml:"move_rate,omitempty" json:"move_rate,omitempty"`
 	Sites    []Site    `toml:"site" json:"sites"` // in rank order
@@ -59,7 +62,7 @@ func (c *Cluster) InEra(era voting.Era) *Cluster {
 }
 
 // fingerprint covers all that decides who holds data, who votes and who takes clients. It leaves out
-// addresses, which an operator may edit in the files of a stopped cluster.
+// addresses, which an operator may edit in the files of a stopped cluster, and the format.
 func (l *Layout) fingerprint() string {
 	var b strings.Builder
 	fmt.Fprintln(&b, l.Version, l.Retired)

@@ -5,13 +5,15 @@ import (
 	"fmt"
 	"sync"
 	"sync/atomic"
+
+	"holdout/internal/format"
 )
 
 // Live is the newest description of the cluster that a process knows of.
 //
-// Invariant: its version only rises, and a version is kept before it is shown.
+// Invariant: its version and its format only rise, and each is kept before it is shown.
 // So nothing that a process has done rests on a layout that a restart forgets.
-// Retreat is the one exception.
+// Retreat is the one exception, and only for the version.
 type Live struct {
 	shown atomic.Pointer[shown]
 
@@ -70,6 +72,29 @@ func (l *Live) Adopt(next *Cluster) error {
 	return l.show(next)
 }
 
+// Raise takes up a format that is active elsewhere, ahead of the layout that says so.
+func (l *Live) Raise(active format.Version) error {
+	if active <= l.Current().Format {
+		return nil
+	}
+	l.adopting.Lock()
+	defer l.adopting.Unlock()
+	if active <= l.Current().Format {
+		return nil
+	}
+	return l.show(l.Current().atLeast(active))
+}
+
+// atLeast gives the cluster with a format that is no lower than v.
+func (c *Cluster) atLeast(v format.Version) *Cluster {
+	if c.Format >= v {
+		return c
+	}
+	raised := *c
+	raised.Format = v
+	return &raised
+}
+
 // Retreat goes back from an era that never began. It is only for a gateway, which
 // keeps nothing but its layout, and whose layout nobody takes up.
 func (l *Live) Retreat(from uint64, to *Cluster) error {
@@ -85,6 +110,7 @@ func (l *Live) Retreat(from uint64, to *Cluster) error {
 }
 
 func (l *Live) show(next *Cluster) error {
+	next = next.atLeast(l.Current().Format) // a forced recovery may go on from a site that missed a raise
 	if err := l.keep(next); err != nil {
 		return err
 	}

@@ -4,6 +4,7 @@ import (
 	"crypto/rand"
 	"fmt"
 
+	"holdout/internal/format"
 	"holdout/internal/keyhash"
 	"holdout/internal/voting"
 )
@@ -22,7 +23,7 @@ func Loopback(sites, entries []string, storesPerSite, firstPort int) *Cluster {
 	}
 	endpoint := func() Endpoint { return Endpoint{Peer: address(), Admin: address()} }
 
-	c := &Cluster{Name: "loopback", ID: rand.Text(), HashSecret: KnownSecret, Settings: DefaultSettings()}
+	c := &Cluster{Name: "loopback", ID: rand.Text(), HashSecret: KnownSecret, Layout: Layout{Format: format.Newest}, Settings: DefaultSettings()}
 	for i, name := range entries {
 		c.Entries = append(c.Entries, Entry{Name: name, Host: voting.Host(len(sites) + i + 1)})
 		c.Entries[i].AddGateway(Endpoint{}, address())

@@ -1,11 +1,14 @@
 package cluster
 
 import (
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
 
 	"github.com/cespare/xxhash/v2"
+
+	"holdout/internal/format"
 )
 
 // sealedLayout is a layout in the log, in a folder, or on its way to a peer.
@@ -35,7 +38,8 @@ func (c *Cluster) WithLayout(encoded []byte) (*Cluster, error) {
 	}
 	next := *c
 	next.Layout = Layout{}
-	if err := json.Unmarshal(sealed.Layout, &next.Layout); err != nil {
+	err := json.Unmarshal(sealed.Layout, &next.Layout) // it fills in what it can
+	if err := cmp.Or(format.Check(next.Format), err); err != nil {
 		return nil, fmt.Errorf("layout: %w", err)
 	}
 	if err := next.Validate(); err != nil {

@@ -15,7 +15,7 @@ import (
 	"holdout/internal/format"
 )
 
-var moment = Moment{Term: 3, Index: 70, Time: engine.Time(time.Hour), Uptime: engine.Uptime(time.Minute)}
+var moment = Moment{Format: format.First, Term: 3, Index: 70, Time: engine.Time(time.Hour), Uptime: engine.Uptime(time.Minute)}
 
 func must(t testing.TB, err error) {
 	t.Helper()
@@ -109,11 +109,11 @@ func TestVerifyRefusesWhatIsNotTheBackup(t *testing.T) {
 		{b.Path(p), nil, "no such file"},
 		{b.Path(p), encode(t, p, moment, nil), "not the file that the manifest lists"},
 		{b.Path(p), encode(t, p+1, moment, effects), "another partition or backup"},
-		{b.Path(p), encode(t, p, Moment{Index: 71}, effects), "another partition or backup"},
+		{b.Path(p), encode(t, p, Moment{Format: format.First, Index: 71}, effects), "another partition or backup"},
 		{manifest, nil, "never finished"},
 		{manifest, text[:len(text)/2], "damaged"},
 		{manifest, bytes.Replace(text, []byte(`"writes": 0`), []byte(`"writes": 1`), 1), "checksum"},
-		{manifest, bytes.Replace(text, []byte(`"format": 2`), []byte(`"format": 9`), 1), "backup format 9"},
+		{manifest, bytes.Replace(text, []byte(`"format": 5`), []byte(`"format": 99`), 1), "unsupported format 99"},
 	} {
 		original, err := os.ReadFile(c.path)
 		must(t, errors.Join(err, os.Remove(c.path)))
@@ -141,8 +141,8 @@ func TestHeldMoneyWithoutItsHoldIsNotSealed(t *testing.T) {
 
 func TestAFileOfAnotherVersionIsRefusedAsSuch(t *testing.T) {
 	file := encode(t, 0, moment, nil)
-	file[2+len(magic)]++
-	if _, err := Read(bytes.NewReader(file), cluster.KnownSecret, 0, moment, ignore); !errors.Is(err, format.ErrMismatch) {
+	file[2+len(magic)] = byte(format.Newest + 1)
+	if _, err := Read(bytes.NewReader(file), cluster.KnownSecret, 0, moment, ignore); !errors.Is(err, format.ErrUnsupported) {
 		t.Errorf("got %v", err)
 	}
 }
@@ -153,7 +153,7 @@ func FuzzRead(f *testing.F) {
 		p := cluster.PartitionOf(cluster.KnownSecret, e.Key)
 		f.Add(byte(p), encode(f, p, moment, effects))
 	}
-	f.Add(byte(0), fmt.Appendf(nil, `{"format":%d,"at":{"time":1},"tally":{"held":7},"files":[{"bytes":1}]}`, format.Backup.Version))
+	f.Add(byte(0), fmt.Appendf(nil, `{"format":%d,"at":{"time":1},"tally":{"held":7},"files":[{"bytes":1}]}`, format.First))
 	f.Fuzz(func(_ *testing.T, p byte, data []byte) {
 		var tally engine.Tally
 		Read(bytes.NewReader(data), cluster.KnownSecret, cluster.Partition(p), moment, func(key, value []byte) error { tally.Count(key, value); return nil })

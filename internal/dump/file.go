@@ -30,7 +30,7 @@ import (
 // A file is a row of pairs, and then the SHA-256 of them all:
 //
 //	pair    = length of the key, length of the value, key, value
-//	first   = magic; version, partition, position, time, uptime
+//	first   = magic; format, partition, position, time, uptime
 //	others  = a record, in no particular order; a settled id may come twice
 //	last    = both empty
 const (
@@ -42,15 +42,16 @@ const (
 
 // Moment is the one position in the log that a backup shows.
 type Moment struct {
-	Term   voting.Term   `json:"term"`
-	Index  voting.Index  `json:"index"`
-	Time   engine.Time   `json:"time"`   // the log's, in Unix nanoseconds
-	Uptime engine.Uptime `json:"uptime"` // in nanoseconds; ids go on ageing from here
-	Writes uint64        `json:"writes"` // client writes up to here
+	Format format.Version `json:"format"` // the active one, which no record is beyond
+	Term   voting.Term    `json:"term"`
+	Index  voting.Index   `json:"index"`
+	Time   engine.Time    `json:"time"`   // the log's, in Unix nanoseconds
+	Uptime engine.Uptime  `json:"uptime"` // in nanoseconds; ids go on ageing from here
+	Writes uint64         `json:"writes"` // client writes up to here
 }
 
 func head(p cluster.Partition, at Moment) []byte {
-	b := append(codec.AppendUint(nil, format.Backup.Version), byte(p))
+	b := append(codec.AppendUint(nil, at.Format), byte(p))
 	b = codec.AppendUint(codec.AppendUint(b, at.Term), at.Index)
 	return codec.AppendInt(codec.AppendInt(b, at.Time), at.Uptime)
 }
@@ -138,7 +139,7 @@ func (r *reader) begin(p cluster.Partition, at Moment) error {
 	if string(key) != magic {
 		return errors.New("it is damaged, or no file of a backup")
 	}
-	if err := format.Backup.Check(codec.NewReader(value).Uint()); err != nil {
+	if err := format.Check(format.Version(codec.NewReader(value).Uint())); err != nil {
 		return err
 	}
 	if !bytes.Equal(value, head(p, at)) {

@@ -25,7 +25,7 @@ const manifestName = "manifest.json"
 
 // Manifest describes a backup. A folder without one holds no backup.
 type Manifest struct {
-	Format     uint64         `json:"format"`
+	Format     format.Version `json:"format"`
 	ID         string         `json:"id"` // the hash of all the other fields
 	Cluster    string         `json:"cluster"`
 	ClusterID  string         `json:"cluster_id"`
@@ -48,7 +48,10 @@ func (b *Backup) Path(p cluster.Partition) string {
 }
 
 // Seed makes a new cluster one that starts from this backup.
-func (m *Manifest) Seed(c *cluster.Cluster) { c.RestoredFrom, c.HashSecret = m.ID, m.HashSecret }
+// It keeps the backup's format, so that the release which wrote that can run it too.
+func (m *Manifest) Seed(c *cluster.Cluster) {
+	c.RestoredFrom, c.HashSecret, c.Format = m.ID, m.HashSecret, m.Format
+}
 
 // Bytes is the size of all the files.
 func (m *Manifest) Bytes() (sum int64) {
@@ -71,7 +74,7 @@ func (b *Backup) Seal() error {
 	if err := balanced(&b.Tally); err != nil {
 		return err
 	}
-	b.Format = format.Backup.Version
+	b.Format = b.At.Format
 	b.ID = b.hash()
 	text, err := json.MarshalIndent(&b.Manifest, "", "  ")
 	if err != nil {
@@ -110,8 +113,8 @@ func Open(dir string) (*Backup, error) {
 
 func (m *Manifest) decode(text []byte) error {
 	err := json.Unmarshal(text, m) // it fills in what it can
-	if m.Format != 0 && m.Format != format.Backup.Version {
-		return format.Backup.Check(m.Format)
+	if err := format.Check(m.Format); m.Format != 0 && err != nil {
+		return err
 	}
 	if err != nil {
 		return fmt.Errorf("it is damaged: %w", err)

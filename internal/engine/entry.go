@@ -18,10 +18,11 @@ type Effect struct {
 // Entry is the payload of a log entry. It is valid only right after the entry
 // that it was computed on.
 type Entry struct {
-	Time    Time     // not before any stamp in it, and before every later stamp
-	Uptime  Uptime   // never less than in an earlier entry
-	Writes  uint64   // client writes executed since the cluster was made
-	Effects []Effect // at most one for a key
+	Format  format.Version // the active one when it was finished
+	Time    Time           // not before any stamp in it, and before every later stamp
+	Uptime  Uptime         // never less than in an earlier entry
+	Writes  uint64         // client writes executed since the cluster was made
+	Effects []Effect       // at most one for a key
 }
 
 // effectOverhead bounds the encoding of an effect without its key and value.
@@ -32,7 +33,7 @@ func (e Effect) Size() int { return effectOverhead + len(e.Key) + len(e.Value) }
 
 // Append appends the encoding of e.
 func (e Entry) Append(b []byte) []byte {
-	b = append(b, byte(format.Entry.Version))
+	b = codec.AppendUint(b, max(e.Format, format.First))
 	b = codec.AppendInt(b, e.Time)
 	b = codec.AppendInt(b, e.Uptime)
 	b = codec.AppendUint(b, e.Writes)
@@ -58,10 +59,11 @@ func DecodeEntry(data []byte) (Entry, error) {
 func DecodeEntryHeader(data []byte) (Entry, error) { return readHeader(codec.NewReader(data)) }
 
 func readHeader(r *codec.Reader) (Entry, error) {
-	if version := uint64(r.Byte()); r.Err() == nil && version != format.Entry.Version {
-		return Entry{}, format.Entry.Check(version)
+	version := format.Version(r.Uint())
+	if err := format.Check(version); r.Err() == nil && err != nil {
+		return Entry{}, err
 	}
-	e := Entry{Time: Time(r.Int()), Uptime: Uptime(r.Int()), Writes: r.Uint()}
+	e := Entry{Format: version, Time: Time(r.Int()), Uptime: Uptime(r.Int()), Writes: r.Uint()}
 	if err := r.Err(); err != nil {
 		return Entry{}, fmt.Errorf("log entry: %w", err)
 	}

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"time"
 
+	"holdout/internal/format"
 	"holdout/internal/keyhash"
 )
 
@@ -22,12 +23,15 @@ type Executor struct {
 // NewExecutor continues the log after the entry whose header is in last.
 // Ids will be remembered for idRetention of Uptime from when they settle.
 func NewExecutor(base View, last Entry, idRetention time.Duration, secret keyhash.Secret) *Executor {
-	return &Executor{machine: machine{base: base, now: last.Time, uptime: last.Uptime, idRetention: idRetention, secret: secret}, writes: last.Writes}
+	return &Executor{machine: machine{base: base, format: max(last.Format, format.First), now: last.Time, uptime: last.Uptime, idRetention: idRetention, secret: secret}, writes: last.Writes}
 }
 
 // Advance tells the time by the leader's wall clock. The log's time follows it
 // forward, and creeps on by a nanosecond a command while the clock is behind.
 func (x *Executor) Advance(wall Time) { x.wall = wall }
+
+// Activate lets commands write the records of a format from now on.
+func (x *Executor) Activate(v format.Version) { x.format = max(x.format, v) }
 
 // AddUptime counts a further stretch in which the cluster was writable.
 func (x *Executor) AddUptime(d time.Duration) { x.uptime += Uptime(d) }
@@ -46,7 +50,7 @@ func (x *Executor) Size() int { return x.changes.size }
 // Finish closes the entry, which may be empty, and begins the next. The effects are the caller's to keep.
 func (x *Executor) Finish() Entry {
 	x.stamp()
-	return Entry{Time: x.now, Uptime: x.uptime, Writes: x.writes, Effects: x.changes.take()}
+	return Entry{Format: x.format, Time: x.now, Uptime: x.uptime, Writes: x.writes, Effects: x.changes.take()}
 }
 
 // Run runs one command, such as a Sweep, whole or not at all.

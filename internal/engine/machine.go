@@ -5,13 +5,15 @@ import (
 	"time"
 
 	"holdout/internal/codec"
+	"holdout/internal/format"
 	"holdout/internal/keyhash"
 )
 
 // machine is what a command sees while it runs.
 type machine struct {
 	base        View
-	now         Time // the command's stamp
+	format      format.Version // the active one; no record of a later format may be written
+	now         Time           // the command's stamp
 	uptime      Uptime
 	present     Time // of a read, if that is later: see Evaluate
 	outdated    bool

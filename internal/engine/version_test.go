@@ -9,8 +9,8 @@ import (
 
 func TestAnEntryOfAnotherVersionIsRefusedAsSuch(t *testing.T) {
 	data := Entry{Time: 1}.Append(nil)
-	data[0]++
-	if _, err := DecodeEntry(data); !errors.Is(err, format.ErrMismatch) {
+	data[0] = byte(format.Newest + 1)
+	if _, err := DecodeEntry(data); !errors.Is(err, format.ErrUnsupported) {
 		t.Errorf("got %v", err)
 	}
 }

@@ -23,9 +23,9 @@ const identityFile = "identity.json"
 // ErrForeign means that a folder holds something other than this process's state.
 var ErrForeign = errors.New("not this process's folder")
 
-// identity says whose folder it is.
+// identity says whose folder it is, and the latest format that anything in it may have.
 type identity struct {
-	Format  uint64          `json:"format"`
+	Format  format.Version  `json:"format"`
 	Cluster string          `json:"cluster"`
 	Process cluster.Process `json:"process"`
 }
@@ -37,7 +37,7 @@ func Open(files vfs.FS, dir, clusterID string, p cluster.Process) (*Folder, erro
 	if err != nil {
 		return nil, err
 	}
-	if err := f.claim(identity{Format: format.Folder.Version, Cluster: clusterID, Process: p}); err != nil {
+	if err := f.claim(identity{Format: format.First, Cluster: clusterID, Process: p}); err != nil {
 		f.Close()
 		return nil, fmt.Errorf("folder %s: %w", dir, err)
 	}
@@ -56,14 +56,26 @@ func (f *Folder) claim(want identity) error {
 	switch err := json.Unmarshal(text, &got); {
 	case err != nil:
 		return fmt.Errorf("%s is damaged (%w); empty the folder to have it rebuilt from the other sites", identityFile, err)
-	case got.Format != want.Format:
-		return format.Folder.Check(got.Format)
+	case format.Check(got.Format) != nil:
+		return format.Check(got.Format)
 	case got.Cluster != want.Cluster:
 		return fmt.Errorf("%w: it belongs to cluster %s, not %s; check the id and hash_secret in the cluster file, and the path", ErrForeign, got.Cluster, want.Cluster)
 	case got.Process != want.Process:
 		return fmt.Errorf("%w: it belongs to %s, not %s; check the path", ErrForeign, got.Process, want.Process)
 	}
+	f.owner = got
 	return nil
+}
+
+// Format is the latest that anything in the folder may have.
+func (f *Folder) Format() format.Version { return f.owner.Format }
+
+// Raise has every binary that lacks a format refuse the folder from now on.
+func (f *Folder) Raise(v format.Version) error {
+	if v <= f.owner.Format {
+		return nil
+	}
+	return f.sign(identity{v, f.owner.Cluster, f.owner.Process})
 }
 
 func (f *Folder) claimEmpty(id identity) error {
@@ -77,9 +89,16 @@ func (f *Folder) claimEmpty(id identity) error {
 			return fmt.Errorf("%w: it holds %s but no %s; give an empty folder", ErrForeign, name, identityFile)
 		}
 	}
+	return f.sign(id)
+}
+
+func (f *Folder) sign(id identity) error {
 	text, err := json.Marshal(id)
-	if err != nil {
-		return err
+	if err == nil {
+		err = WriteFileOn(f.files, filepath.Join(f.path, identityFile), append(text, '\n'))
 	}
-	return WriteFileOn(f.files, filepath.Join(f.path, identityFile), append(text, '\n'))
+	if err == nil {
+		f.owner = id
+	}
+	return err
 }

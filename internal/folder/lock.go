@@ -16,6 +16,7 @@ type Folder struct {
 	files vfs.FS
 	path  string
 	dir   vfs.File
+	owner identity // unless it was only locked
 }
 
 // Lock creates dir if need be and locks it, whatever it holds. The lock is on

@@ -1,9 +1,15 @@
-// Package format lists the version of everything that Holdout writes to a disk
-// or a connection.
+// Package format numbers all that Holdout writes to a disk or a connection, and
+// says which of those formats this binary speaks.
 //
-// Raise a version with each change that an older binary would misread. A binary
-// reads exactly one version of each format, and refuses any other by name: it
-// must never take a newer format for damage, which it would "repair" by erasing.
+// A cluster has one active format, which an operator raises once every process
+// can read the next. Three rules make a rolling upgrade, and its rollback, safe:
+//
+//  1. A binary reads every format from First to Newest, whichever is active.
+//  2. It writes nothing of a format that is not yet active.
+//  3. It refuses any other format by name. It never takes one for damage, which
+//     it would "repair" by erasing.
+//
+// docs/upgrades.md says how to add a format.
 package format
 
 import (
@@ -11,39 +17,37 @@ import (
 	"fmt"
 )
 
-// Format is one thing that has a version.
-type Format struct {
-	Name    string
-	Version uint64
-	Covers  string
-	remedy  string
-}
+// Version is the number of a format.
+type Version uint64
 
+// The formats. Lower numbers were used before the first release.
 const (
-	runItsWriter = "run the version of holdout that wrote it"
-	runOneOnly   = "run one version of holdout everywhere"
+	// First is the format of release 1.0.0.
+	First Version = iota + 5
+
+	next // add a new one above this line
 )
 
-// The formats.
-var (
-	Folder = Format{"folder", 4, "all that a process keeps on disk", runItsWriter}
-	Log    = Format{"log", 1, "the files of a site's log", runItsWriter}
-	Entry  = Format{"entry", 2, "an entry of the log, and the records in it", runItsWriter}
-	Peer   = Format{"peer", 4, "messages and copies between processes", runOneOnly}
-	Admin  = Format{"admin", 1, "status and operations on the admin address", runOneOnly}
-	Backup = Format{"backup", 2, "a backup's manifest and files", runItsWriter}
-)
+// Newest is the latest format that this binary speaks.
+var Newest = next - 1 + Version(len(rehearsal))
 
-// All lists the formats.
-func All() []Format { return []Format{Folder, Log, Entry, Peer, Admin, Backup} }
+// rehearsal is set only by the linker. It makes a binary claim one more format,
+// which changes nothing but the numbers, so that an upgrade can be tested at any commit.
+var rehearsal string
 
-// ErrMismatch marks something that is whole, but of another version.
-var ErrMismatch = errors.New("another version")
+// RehearsalFlags are the linker's flags for such a binary.
+const RehearsalFlags = "-X holdout/internal/format.rehearsal=+"
 
-// Check refuses any version but this binary's.
-func (f Format) Check(version uint64) error {
-	if version == f.Version {
-		return nil
+// ErrUnsupported marks something that is whole, but of a format that this binary does not speak.
+var ErrUnsupported = errors.New("unsupported format")
+
+// Check refuses a format that this binary does not speak.
+func Check(v Version) error {
+	switch {
+	case v > Newest:
+		return fmt.Errorf("%w %d: holdout %s reads formats up to %d; run a later release", ErrUnsupported, v, Release, Newest)
+	case v < First:
+		return fmt.Errorf("%w %d, from before release 1.0.0; run the build that wrote it", ErrUnsupported, v)
 	}
-	return fmt.Errorf("%w: met %s format %d, and this binary has format %d; %s", ErrMismatch, f.Name, version, f.Version, f.remedy)
+	return nil
 }

@@ -231,7 +231,7 @@ func (r *reign) conditions(p progress) sequencer.Conditions {
 	logTime := r.pace.Advance(now, agreed)
 	r.timeOffset.Store(int64(logTime) - int64(now))
 	return sequencer.Conditions{
-		Now: now, LogTime: logTime, Routes: s.stores.routes.Load(),
+		Now: now, LogTime: logTime, Format: s.layout.Current().Format, Routes: s.stores.routes.Load(),
 		Released: p.released.Index, Admitted: p.refusal == "", Frozen: p.fullLogs != 0 || p.congested || logtime.MayLag(logTime, own, agreed),
 		Gathering: r.gathered != nil, Writable: r.writable && s.audience.hears(now, r.host),
 	}

@@ -66,7 +66,6 @@ func (c *Client) exchange(ctx context.Context, p cluster.Process, method, path s
 		return nil, err
 	}
 	request.Header.Set(identityHeader, identity(c.Cluster, p))
-	stampVersion(request.Header)
 	// This ignores HTTP_PROXY, and keeps no connection to a process that may die.
 	direct := &http.Transport{DisableKeepAlives: true, TLSClientConfig: c.Access.Sign(request, c.Cluster, p)}
 	response, err := direct.RoundTrip(request)
@@ -83,7 +82,7 @@ func (c *Client) exchange(ctx context.Context, p cluster.Process, method, path s
 	return response, nil
 }
 
-// checkAnswer lets pass only a success that is from p, and of this version.
+// checkAnswer lets pass only a success that is from p.
 func (c *Client) checkAnswer(p cluster.Process, response *http.Response) error {
 	if response.Header.Get(identityHeader) != identity(c.Cluster, p) {
 		// Go's TLS server answers a plain request itself, with a sentence about HTTPS.
@@ -91,9 +90,6 @@ func (c *Client) checkAnswer(p cluster.Process, response *http.Response) error {
 			return fmt.Errorf("%w: %s needs TLS and a login; give --keys", ErrDenied, p)
 		}
 		return fmt.Errorf("what answers on %s is not %s of this cluster", c.Cluster.Endpoint(p).Admin, p)
-	}
-	if err := checkVersion(response.Header); err != nil {
-		return fmt.Errorf("%s: %w", p, err)
 	}
 	if response.StatusCode == http.StatusOK {
 		return nil

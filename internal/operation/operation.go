@@ -1,6 +1,9 @@
 // Package operation carries an operator's requests to a process's admin address,
 // as JSON over HTTP. A server's package declares each operation once, and both
 // its handler and the command line are typed by that declaration.
+//
+// Releases differ only by added operations and fields. An older process refuses a
+// request that uses one, and an older caller ignores one in an answer.
 package operation
 
 import (

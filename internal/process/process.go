@@ -16,6 +16,7 @@ import (
 	"holdout/internal/clock"
 	"holdout/internal/cluster"
 	"holdout/internal/folder"
+	"holdout/internal/format"
 	"holdout/internal/keys"
 )
 
@@ -46,7 +47,9 @@ func (c Config) Disk() vfs.FS { return cmp.Or(c.Files, vfs.Default) }
 func (c Config) OpenFolder(role cluster.Role) (*folder.Folder, error) {
 	seed := c.Layout.Current()
 	kept, err := KeptLayout(c.Disk(), c.Dir, seed)
-	if err != nil && !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, cluster.ErrForeignLayout) {
+	if errors.Is(err, format.ErrUnsupported) {
+		return nil, fmt.Errorf("folder %s: %w", c.Dir, err)
+	} else if err != nil && !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, cluster.ErrForeignLayout) {
 		c.Logger.Warn("the kept layout is unreadable; starting from the cluster file, until a peer has a newer one", "error", err)
 	}
 	newest := seed
@@ -60,18 +63,29 @@ func (c Config) OpenFolder(role cluster.Role) (*folder.Folder, error) {
 	if err != nil {
 		return nil, err
 	}
+	keep := func(layout *cluster.Cluster) error {
+		if err := dir.Raise(layout.Format); err != nil {
+			return err
+		}
+		return folder.WriteFileOn(c.Disk(), filepath.Join(c.Dir, layoutFile), layout.EncodeLayout())
+	}
 	switch {
 	case kept == nil || kept.Version < seed.Version:
-		err = c.keep(seed)
+		err = keep(seed)
+	case seed.Version == 0 && kept.Format < seed.Format:
+		err = fmt.Errorf("the cluster file has format %d, and %s was last run with format %d: restore the file, and raise the format with `holdout finish-upgrade`", seed.Format, c.Self, kept.Format)
 	case kept.Version == seed.Version && !kept.Agrees(&seed.Layout):
 		err = fmt.Errorf("the cluster file has other partitions or places than %s was last run with: restore the file, and make changes with `holdout store`, `site` and `entry`", c.Self)
 	default:
 		err = c.Layout.Adopt(kept)
 	}
+	if err == nil {
+		c.Layout.KeepWith(keep)
+		err = errors.Join(dir.Raise(c.Layout.Current().Format), c.Layout.Raise(dir.Format()))
+	}
 	if err != nil {
 		return nil, errors.Join(err, dir.Close())
 	}
-	c.Layout.KeepWith(c.keep)
 	return dir, nil
 }
 
@@ -85,10 +99,6 @@ func (c Config) belongs(to *cluster.Cluster, role cluster.Role) error {
 		return fmt.Errorf("%s is not a %s", c.Self, role)
 	}
 	return nil
-}
-
-func (c Config) keep(layout *cluster.Cluster) error {
-	return folder.WriteFileOn(c.Disk(), filepath.Join(c.Dir, layoutFile), layout.EncodeLayout())
 }
 
 // KeptLayout gives seed with the layout that a process has kept in its folder.

@@ -12,6 +12,7 @@ import (
 	"holdout/internal/cluster"
 	"holdout/internal/dump"
 	"holdout/internal/engine"
+	"holdout/internal/format"
 	"holdout/internal/operation"
 	"holdout/internal/voting"
 )
@@ -63,6 +64,7 @@ type pins struct {
 // pinned is a view that outlives requests. One goroutine owns it, and lends it out.
 type pinned struct {
 	PinRequest
+	moment  dump.Moment
 	ctx     context.Context // ends when the view should be closed
 	release context.CancelFunc
 	loans   chan *view // out, and then back
@@ -94,18 +96,18 @@ func (s *Server) pinPosition(ctx context.Context, q PinRequest) (dump.Moment, er
 	if err != nil {
 		return dump.Moment{}, err
 	}
-	p := &pinned{PinRequest: q, loans: make(chan *view)}
+	p := &pinned{PinRequest: q, moment: v.moment(s.layout.Current().Format), loans: make(chan *view)}
 	p.ctx, p.release = context.WithCancel(v.replica.closing)
 	go p.keep(v)
 	if !s.pins.admit(p) {
 		p.release()
 		return dump.Moment{}, fmt.Errorf("another backup is reading this store; one that was killed is forgotten after %v", pinLease)
 	}
-	return v.moment(), nil
+	return p.moment, nil
 }
 
-func (v *view) moment() dump.Moment {
-	return dump.Moment{Term: v.at.Term, Index: v.at.Index, Time: v.at.time, Uptime: v.at.uptime, Writes: v.at.writes}
+func (v *view) moment(active format.Version) dump.Moment {
+	return dump.Moment{Format: active, Term: v.at.Term, Index: v.at.Index, Time: v.at.time, Uptime: v.at.uptime, Writes: v.at.writes}
 }
 
 // admit lets a backup replace its own pin, as when another store has missed the position.
@@ -153,7 +155,7 @@ func (s *Server) export(ctx context.Context, part Part, to io.WriteCloser) error
 	case v := <-p.loans:
 		defer func() { p.loans <- v }()
 		defer context.AfterFunc(p.ctx, func() { to.Close() })() // a slow reader must not keep the store from stopping
-		return v.export(ctx, part.Partition, to)
+		return v.export(ctx, part.Partition, p.moment, to)
 	case <-p.ctx.Done():
 		return errNotPinned
 	case <-ctx.Done():
@@ -161,8 +163,8 @@ func (s *Server) export(ctx context.Context, part Part, to io.WriteCloser) error
 	}
 }
 
-func (v *view) export(ctx context.Context, p cluster.Partition, to io.Writer) error {
-	file := dump.NewWriter(to, p, v.moment())
+func (v *view) export(ctx context.Context, p cluster.Partition, at dump.Moment, to io.Writer) error {
+	file := dump.NewWriter(to, p, at)
 	err := v.stroll(ctx, exportRest).through(p, func(key []byte, r record) error {
 		if !engine.Sound(key, r.value) {
 			return fmt.Errorf("the record of %q is malformed; run `holdout scrub`, or back up from another site", key)

@@ -56,6 +56,8 @@ func mayRestore(c *cluster.Cluster, b *dump.Backup) error {
 		return fmt.Errorf("the cluster file is for backup %s, and this is backup %s", c.RestoredFrom, b.ID)
 	case c.HashSecret != b.HashSecret:
 		return errors.New("copy hash_secret from the backup's manifest.json to the cluster file, on every machine, before any log is formatted")
+	case c.Format != b.Format:
+		return fmt.Errorf("put format = %d, the backup's, in the cluster file, on every machine, before any log is formatted", b.Format)
 	}
 	return nil
 }

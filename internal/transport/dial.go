@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"net"
 	"net/http"
+
+	"holdout/internal/format"
 )
 
 // connect makes one attempt to reach a peer and be admitted.
@@ -29,7 +31,7 @@ func (n *Network) connect(ctx context.Context, p *peer, lane Lane) (net.Conn, er
 		conn, err = n.secureCall(raw, to)
 	}
 	if err == nil {
-		err = introduce(conn, hello{formatVersion, c.FullID(), n.self, to, lane, n.era})
+		err = introduce(conn, hello{c.Format, format.Newest, c.FullID(), n.self, to, lane, n.era})
 	}
 	if !keep() {
 		err = ctx.Err()

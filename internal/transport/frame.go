@@ -6,6 +6,8 @@ import (
 	"hash/crc32"
 	"io"
 	"math"
+
+	"holdout/internal/format"
 )
 
 // MaxFrameBytes is the size of the largest frame.
@@ -17,6 +19,7 @@ const headerBytes = 12
 
 const (
 	// pulseLength, in a header, marks a sign of life with nothing behind it.
+	// In the place of a checksum it has the sender's active format.
 	pulseLength = math.MaxUint32
 	// A frame's buffer starts at no more than firstChunkBytes and grows by
 	// chunkGrowth when it is full, so a length alone cannot claim much memory.
@@ -29,7 +32,6 @@ const (
 var (
 	castagnoli  = crc32.MakeTable(crc32.Castagnoli)
 	errBadFrame = errors.New("damaged or oversized frame")
-	pulse       = appendHeader(nil, pulseLength, 0)
 )
 
 func checksum(b []byte) uint32 { return crc32.Checksum(b, castagnoli) }
@@ -40,6 +42,8 @@ func appendHeader(b []byte, length, sum uint32) []byte {
 	return binary.LittleEndian.AppendUint32(b, checksum(b[len(b)-8:]))
 }
 
+func pulse(active format.Version) []byte { return appendHeader(nil, pulseLength, uint32(active)) }
+
 func appendHeaderOf(b, frame []byte) []byte {
 	return appendHeader(b, uint32(len(frame)), checksum(frame))
 }
@@ -49,6 +53,7 @@ type frameReader struct {
 	from     io.Reader
 	maxBytes uint32
 	header   [headerBytes]byte
+	onPulse  func(active format.Version) error // may be nil
 }
 
 // next returns the next frame, passing over pulses.
@@ -62,6 +67,11 @@ func (r *frameReader) next() ([]byte, error) {
 		case binary.LittleEndian.Uint32(r.header[8:]) != checksum(r.header[:8]):
 			return nil, errBadFrame
 		case length == pulseLength:
+			if r.onPulse != nil {
+				if err := r.onPulse(format.Version(binary.LittleEndian.Uint32(r.header[4:]))); err != nil {
+					return nil, err
+				}
+			}
 			continue
 		case length > r.maxBytes:
 			return nil, errBadFrame

@@ -7,6 +7,8 @@ import (
 	"runtime"
 	"slices"
 	"testing"
+
+	"holdout/internal/format"
 )
 
 func framed(text string) []byte { return append(appendHeaderOf(nil, []byte(text)), text...) }
@@ -16,7 +18,7 @@ func firstFrame(b []byte) ([]byte, error) {
 }
 
 func TestEveryFlippedBitIsCaught(t *testing.T) {
-	good := slices.Concat(pulse, framed("payload"))
+	good := slices.Concat(pulse(format.First), framed("payload"))
 	if frame, err := firstFrame(good); err != nil || string(frame) != "payload" {
 		t.Fatalf("got %q, error %v", frame, err)
 	}
@@ -40,7 +42,7 @@ func TestALengthAloneClaimsLittleMemory(t *testing.T) {
 }
 
 func FuzzGreeting(f *testing.F) {
-	body := hello{formatVersion, "id", ash, chi, Bulk, 0}.encode()
+	body := hello{format.First, format.Newest, "id", ash, chi, Bulk, 0}.encode()
 	f.Add(body)
 	f.Add(slices.Concat([]byte(magic), framed(string(body))))
 	f.Fuzz(func(t *testing.T, b []byte) {
@@ -58,7 +60,7 @@ func FuzzGreeting(f *testing.F) {
 // FuzzFrames puts any bytes behind a header whose own checksum is right.
 func FuzzFrames(f *testing.F) {
 	f.Add(uint32(1), []byte{7})
-	f.Add(uint32(pulseLength), slices.Concat(pulse, framed("one"), framed("")))
+	f.Add(uint32(pulseLength), slices.Concat(pulse(format.First), framed("one"), framed("")))
 	f.Fuzz(func(t *testing.T, length uint32, rest []byte) {
 		b := append(appendHeader(nil, length, checksum(rest[:min(int(length), len(rest))])), rest...)
 		frames := &frameReader{from: bytes.NewReader(b), maxBytes: MaxFrameBytes}

@@ -1,7 +1,6 @@
 package transport
 
 import (
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"io"
@@ -11,12 +10,9 @@ import (
 	"holdout/internal/format"
 )
 
-// formatVersion covers the frames and all the messages in them.
-var formatVersion = format.Peer.Version
-
 // magic opens a connection in both directions. A frame follows it: the
 // dialler's hello, and in answer the reason for a refusal, empty for none.
-// Every version must keep that, and keep the version first in the hello.
+// Every format must keep that, and keep the active format first in the hello.
 const magic = "HOLDOUT\n"
 
 const (
@@ -32,15 +28,15 @@ var errForeign = errors.New("the other end does not speak Holdout's peer protoco
 
 // hello says who is calling, and whom it expects to have reached.
 type hello struct {
-	version   uint64
-	clusterID string
-	from, to  cluster.Process
-	lane      Lane
-	era       uint64
+	active, newest format.Version // the caller's
+	clusterID      string
+	from, to       cluster.Process
+	lane           Lane
+	era            uint64
 }
 
 func (h hello) encode() []byte {
-	b := binary.AppendUvarint(nil, h.version)
+	b := codec.AppendUint(codec.AppendUint(nil, h.active), h.newest)
 	b = codec.AppendBytes(b, h.clusterID)
 	b = codec.AppendBytes(b, h.from)
 	b = codec.AppendBytes(b, h.to)
@@ -49,10 +45,11 @@ func (h hello) encode() []byte {
 
 func decodeHello(b []byte) (hello, error) {
 	r := codec.NewReader(b)
-	h := hello{version: r.Uint()}
-	if r.Err() == nil && h.version != formatVersion {
-		return h, format.Peer.Check(h.version)
+	h := hello{active: format.Version(r.Uint())}
+	if err := format.Check(h.active); r.Err() == nil && err != nil {
+		return h, fmt.Errorf("the caller has the %w", err)
 	}
+	h.newest = format.Version(r.Uint())
 	h.clusterID, h.from, h.to, h.lane = r.Text(), cluster.Process(r.Text()), cluster.Process(r.Text()), Lane(r.Byte())
 	h.era = r.Uint()
 	return h, r.Finish()
@@ -96,7 +93,8 @@ func (n *Network) admit(greeting []byte) (hello, error) {
 		err = fmt.Errorf("%s belongs to another cluster than %.64q: check the addresses, the id and hash_secret in the cluster file", n.self, h.clusterID)
 	case h.to != n.self:
 		err = fmt.Errorf("this is %s, not %.64q: use the same cluster file on every machine", n.self, h.to)
-	case h.lane == layoutLane:
+	case h.lane == layoutLane: // which is open even to those that have left, and so raises nothing
+		err = n.agree(h, format.First)
 	case h.era != n.era || c.Era.Number != n.era:
 		err = fmt.Errorf("%s is in era %d, and %.64q in era %d: a recovery was forced, and a log will tell whichever is behind", n.self, n.era, h.from, h.era)
 	case c.Gone(h.from):
@@ -107,6 +105,10 @@ func (n *Network) admit(greeting []byte) (hello, error) {
 		err = fmt.Errorf("%s takes no streams", n.self)
 	case h.lane != streamLane && h.lane >= laneCount:
 		err = fmt.Errorf("there is no lane %d", h.lane)
+	case h.lane == streamLane && h.active < c.Format:
+		err = fmt.Errorf("%w to %d, and %.64q has yet to hear of that", errFormatRaised, c.Format, h.from)
+	default:
+		err = n.agree(h, h.active)
 	}
 	return h, err
 }

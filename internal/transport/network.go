@@ -166,7 +166,12 @@ func (n *Network) Dial(ctx context.Context, to cluster.Process) (net.Conn, error
 	ctx, cancel := context.WithTimeout(ctx, n.timing.patient)
 	defer cancel()
 	defer context.AfterFunc(p.ctx, cancel)()
-	return n.connect(ctx, p, streamLane)
+	opened := n.layout.Current().Format
+	conn, err := n.connect(ctx, p, streamLane)
+	if err != nil {
+		return nil, err
+	}
+	return rawStream{conn, n.layout, opened}, nil
 }
 
 // HandleStreams has h called, in a goroutine of its own, for each stream that a

@@ -34,7 +34,7 @@ func (n *Network) sendPulses(ctx context.Context, conn net.Conn) {
 	for {
 		select {
 		case <-n.nextPulse():
-			if _, err := w.Write(pulse); err != nil {
+			if _, err := w.Write(pulse(n.layout.Current().Format)); err != nil {
 				return
 			}
 		case <-ctx.Done():

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"holdout/internal/cluster"
+	"holdout/internal/format"
 	"holdout/internal/lobby"
 )
 
@@ -103,15 +104,16 @@ func (n *Network) serve(ctx context.Context, conn net.Conn, h hello) {
 	}
 	defer context.AfterFunc(p.ctx, func() { conn.Close() })()
 	if h.lane != streamLane {
-		n.receiveFrames(ctx, conn, p, &p.in[h.lane])
+		n.receiveFrames(ctx, conn, p, h)
 	} else if writeGreeting(conn, nil) == nil {
-		(*n.streamHandler.Load())(h.from, conn)
+		(*n.streamHandler.Load())(h.from, rawStream{conn, n.layout, h.active})
 	}
 }
 
 // receiveFrames welcomes a lane's connection, and delivers its frames until it
 // fails, falls silent or is superseded.
-func (n *Network) receiveFrames(ctx context.Context, conn net.Conn, p *peer, lane *receiver) {
+func (n *Network) receiveFrames(ctx context.Context, conn net.Conn, p *peer, h hello) {
+	lane := &p.in[h.lane]
 	connection := lane.admitted.Add(1) // before the welcome: see receiver
 	if writeGreeting(conn, nil) != nil {
 		return
@@ -125,9 +127,13 @@ func (n *Network) receiveFrames(ctx context.Context, conn net.Conn, p *peer, lan
 	// The first byte takes a round trip. Later ones keep the pulses' pace, however long the link is.
 	incoming := newImpatientReader(conn, n.timing.patient, n.timing.silence)
 	frames := frameReader{from: bufio.NewReaderSize(countingReader{incoming, &lane.received}, bufferBytes), maxBytes: MaxFrameBytes}
+	frames.onPulse = func(active format.Version) error { return n.agree(h, active) }
 	for {
 		frame, err := frames.next()
-		if errors.Is(err, errBadFrame) {
+		if err == nil && n.layout.Current().Format > h.newest {
+			err = n.agree(h, h.active) // which says why the sender is now refused
+		}
+		if errors.Is(err, errBadFrame) || errors.Is(err, format.ErrUnsupported) {
 			n.complain("dropped a connection", "peer", p.name, "reason", err)
 		}
 		if err != nil || p.ctx.Err() != nil || !lane.deliver(connection, n.handler, p.name, frame) {

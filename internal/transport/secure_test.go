@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"holdout/internal/cluster"
+	"holdout/internal/format"
 	"holdout/internal/keys"
 	"holdout/internal/operator/setup"
 )
@@ -84,7 +85,7 @@ func TestACallerMustProveItsName(t *testing.T) {
 		if config != nil {
 			conn = tls.Client(conn, config)
 		}
-		return introduce(conn, hello{version: formatVersion, clusterID: c.FullID(), from: ash, to: chi, lane: lane})
+		return introduce(conn, hello{active: format.First, newest: format.Newest, clusterID: c.FullID(), from: ash, to: chi, lane: lane})
 	}
 	good, old := showing(office, ash), showing(office, ash)
 	must(t, call(good, Control))
@@ -143,7 +144,7 @@ func TestANewAuthorityLosesNoFrameAndShutsOutTheOldKeys(t *testing.T) {
 					sent++
 				}
 			}
-			stolen.Write(pulse)
+			stolen.Write(pulse(format.First))
 			return done()
 		})
 	}
@@ -153,7 +154,7 @@ func TestANewAuthorityLosesNoFrameAndShutsOutTheOldKeys(t *testing.T) {
 	sent++
 	connections := &to.peer(ash).in[Bulk].admitted
 	for _, step := range []func(*cluster.Cluster) error{office.AddAuthority, office.SwitchAuthority, func(*cluster.Cluster) error { return office.DropAuthorities() }} {
-		if _, err := stolen.Write(pulse); err != nil {
+		if _, err := stolen.Write(pulse(format.First)); err != nil {
 			t.Fatalf("an old key was shut out early: %v", err)
 		}
 		must(t, step(c))
@@ -165,7 +166,7 @@ func TestANewAuthorityLosesNoFrameAndShutsOutTheOldKeys(t *testing.T) {
 		proxy.slow.Store(false)
 	}
 	sendUntil("the end of the thief's connection", func() bool {
-		_, err := stolen.Write(pulse)
+		_, err := stolen.Write(pulse(format.First))
 		return err != nil
 	})
 	if _, err := thief.connect(t.Context(), thief.peer(chi), Control); err == nil {
@@ -210,7 +211,7 @@ func TestARetiredKeyOpensNothing(t *testing.T) {
 	newer.Version, newer.Sites, newer.Retired = 1, newer.Sites[1:], []cluster.Retired{{Name: "ash", Host: 1}}
 	must(t, to.layout.Adopt(newer))
 	await(t, "the end of its connection", func() bool {
-		_, err := open.Write(pulse)
+		_, err := open.Write(pulse(format.First))
 		return err != nil
 	})
 	if _, err := from.connect(t.Context(), from.peer(chi), Control); !errors.Is(err, ErrRefused) {

@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"holdout/internal/format"
 	"holdout/internal/keys"
 	"holdout/internal/socket"
 )
@@ -164,8 +165,13 @@ func (s *sender) pump(conn net.Conn) net.Conn {
 	w := bufio.NewWriterSize(socket.Writer(conn), bufferBytes)
 	header := make([]byte, 0, headerBytes)
 	var batch [][]byte
+	var told format.Version
 	for ctx.Err() == nil {
 		if batch = s.queue.take(batch[:0]); len(batch) > 0 {
+			if active := n.layout.Current().Format; active != told {
+				told = active
+				w.Write(pulse(told))
+			}
 			for _, frame := range batch {
 				w.Write(appendHeaderOf(header, frame))
 				if _, err := w.Write(frame); err != nil {
@@ -183,7 +189,7 @@ func (s *sender) pump(conn net.Conn) net.Conn {
 		case <-s.queue.filled:
 		case <-pulseDue:
 			if !spoke { // frames are signs of life too
-				w.Write(pulse)
+				w.Write(pulse(n.layout.Current().Format))
 			}
 			pulseDue, spoke = n.nextPulse(), false
 		case next := <-renewed:

@@ -202,8 +202,8 @@ func FuzzOpen(f *testing.F) {
 		fs.MkdirAll(testDir, 0o700)
 		writeSegment(t, fs, 1, b)
 		l, err := Open(testDir, small(fs))
-		if errors.Is(ofHeader, format.ErrMismatch) {
-			if !errors.Is(err, format.ErrMismatch) || errors.Is(err, ErrDamaged) { // a damaged log is moved aside
+		if errors.Is(ofHeader, format.ErrUnsupported) {
+			if !errors.Is(err, format.ErrUnsupported) || errors.Is(err, ErrDamaged) { // a damaged log is moved aside
 				t.Fatalf("a log of another version gave %v", err)
 			}
 			return

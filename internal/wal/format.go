@@ -26,7 +26,7 @@ import (
 // makes it safe to look for records behind a bad one: neither what a reused
 // file held before, nor a value chosen by a client, can pass for one.
 const (
-	magic       = "holdout log %d" // with the version
+	magic       = "holdout log %d" // with the format in which the framing last changed; entries name their own
 	prefixBytes = 16
 	sectorBytes = 512
 	pageBytes   = 4096
@@ -91,7 +91,7 @@ type header struct {
 const headerSalt = 0
 
 func (h header) record() []byte {
-	b := codec.AppendBytes(make([]byte, prefixBytes), fmt.Sprintf(magic, format.Log.Version))
+	b := codec.AppendBytes(make([]byte, prefixBytes), fmt.Sprintf(magic, format.First))
 	b = codec.AppendUint(b, h.number)
 	b = codec.AppendUint(b, h.salt)
 	b = codec.AppendInt(b, h.prevEnd)
@@ -105,10 +105,10 @@ func (h header) record() []byte {
 
 func decodeHeader(payload []byte) (header, error) {
 	r := codec.NewReader(payload)
-	var version uint64
+	var version format.Version
 	if _, err := fmt.Sscanf(r.Text(), magic, &version); err != nil {
 		r.Fail()
-	} else if err := format.Log.Check(version); err != nil {
+	} else if err := format.Check(version); err != nil {
 		return header{}, err
 	}
 	h := header{number: segmentNumber(r.Uint()), salt: r.Uint(), prevEnd: r.Int(), last: voting.ReadPosition(r)}

@@ -70,7 +70,7 @@ func (f *files) scan(number segmentNumber, buffer *[]byte) (scanned, error) {
 func scanSegment(number segmentNumber, segment []byte) (scanned, error) {
 	payload, ok := payloadAt(segment, headerSalt, 0)
 	h, err := decodeHeader(payload)
-	if errors.Is(err, format.ErrMismatch) {
+	if errors.Is(err, format.ErrUnsupported) {
 		return scanned{}, err // not damage, for which the log would be set aside
 	}
 	if !ok || err != nil || h.number != number {

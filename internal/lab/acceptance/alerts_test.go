@@ -181,6 +181,8 @@ var provocations = map[string]struct {
 	"HoldoutLogFilling":          {`^holdout_log_kept_for_store.*sea`, steady("1"), 3},
 	"HoldoutLogNearlyFull":       {`^holdout_log_room_seconds.*sea`, steady("600"), 2},
 	"HoldoutDiskFilling":         {`^holdout_disk_free_bytes.*sea`, steady("50"), 6},
+	"HoldoutReleaseTooOld":       {`^holdout_format_newest.*sea`, steady("1"), 2},
+	"HoldoutUpgradeUnfinished":   {`^holdout_format_newest.*sea`, steady("99"), 250},
 	"HoldoutCertificateExpiring": {`^holdout_certificate_expiry_timestamp_seconds.*sea`, steady("86400"), 1},
 	"HoldoutKeysRejected":        {`^holdout_keys_rejected.*sea`, steady("1"), 6},
 	"HoldoutLoginsFailing":       {`^holdout_gateway_failed_logins_total.*nyc`, "0+60x30", 20},

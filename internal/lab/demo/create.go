@@ -3,6 +3,7 @@ package demo
 import (
 	"bytes"
 	"cmp"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -15,6 +16,7 @@ import (
 	"holdout/internal/cluster"
 	"holdout/internal/dump"
 	"holdout/internal/folder"
+	"holdout/internal/format"
 )
 
 // prepareCluster leaves a cluster file in the folder that has this run's ports.
@@ -67,7 +69,11 @@ func (d *Demo) beginWith(c *cluster.Cluster) error {
 // starts before the rename. A draft found later proves that none ever did.
 func (d *Demo) create() error {
 	c := layOut(d.options.BasePort, cmp.Or(d.options.Stores, DefaultStores), d.options.Copies, d.options.Gateways)
-	c.HashSecret = cluster.NewHashSecret()
+	build, err := BuildOf(d.options.Binary)
+	if err != nil {
+		return err
+	}
+	c.HashSecret, c.Format = cluster.NewHashSecret(), build.Newest
 	if d.options.Restore != "" {
 		backup, err := dump.Open(d.options.Restore)
 		if err != nil {
@@ -99,6 +105,15 @@ func (d *Demo) create() error {
 		return err
 	}
 	return folder.SyncDir(d.options.Dir)
+}
+
+// BuildOf asks a holdout executable what it is.
+func BuildOf(binary string) (build format.Build, err error) {
+	text, err := exec.Command(binary, "version", "--json").Output()
+	if err != nil {
+		return build, fmt.Errorf("%s version --json: %w", binary, err)
+	}
+	return build, json.Unmarshal(text, &build)
 }
 
 // clearPlaces removes what an interrupted creation left, and refuses anything else.

@@ -58,7 +58,8 @@ type Options struct {
 	FaultyDisks bool
 	// Restore is the folder of a backup, for a new demo to start from.
 	Restore string
-	// Binary is the holdout executable that runs the servers; by default this one.
+	// Binary is the holdout executable that runs the servers; by default this one. It is
+	// looked up at each start, so an upgrade can replace it. A new cluster has its newest format.
 	Binary string
 	// Settings replaces those in Dir's cluster file.
 	Settings *cluster.Settings

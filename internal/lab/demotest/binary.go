@@ -18,13 +18,18 @@ import (
 	"sync"
 	"testing"
 	"time"
+
+	"holdout/internal/format"
 )
 
 // Patience bounds every wait. It is far above what anything takes, so that a slow
 // machine fails no test: these tests are about what happens, not how soon.
 const Patience = 90 * time.Second
 
-var buildDir string
+var (
+	buildDir    string
+	linkerFlags string
+)
 
 // Main runs the tests, and removes the binary that they built.
 func Main(m *testing.M) {
@@ -36,11 +41,28 @@ func Main(m *testing.M) {
 	m.Run()
 }
 
+// MainAsNextRelease is Main, but the tests and their Binary claim one more format than the sources have.
+func MainAsNextRelease(m *testing.M) {
+	format.Newest, linkerFlags = format.Newest+1, format.RehearsalFlags
+	Main(m)
+}
+
+// PlainBinary is Binary without that claim.
+func PlainBinary(t testing.TB) string {
+	t.Helper()
+	Binary(t) // which leaves only the linking to do
+	binary, err := buildIn(t.TempDir())
+	if err != nil {
+		t.Fatal(err)
+	}
+	return binary
+}
+
 var build = sync.OnceValues(func() (string, error) {
 	if buildDir == "" {
 		return "", errors.New("TestMain must call demotest.Main")
 	}
-	return buildIn(buildDir)
+	return buildIn(buildDir, "-ldflags="+linkerFlags)
 })
 
 var moduleRoot = sync.OnceValues(func() (string, error) {

@@ -33,6 +33,8 @@ type Variant struct {
 	Tested bool
 	// FaultyDisks lets the schedule make the disks of running processes fail.
 	FaultyDisks bool
+	// Upgrades starts the cluster on Options.From, for the schedule to replace.
+	Upgrades bool
 	// Settings and Load, if given, adjust the cluster and the load.
 	Settings func(*cluster.Settings)
 	Load     func(*load.Options)
@@ -40,7 +42,7 @@ type Variant struct {
 
 // All lists the drills.
 func All() []Drill {
-	return []Drill{afternoon(), failover(), laggard(), grey(), flap(), clocks(), split(), massacre(), diskFaults(), machine(), storm(), badNeighbour(), plannedWork(), growth(), chaos()}
+	return []Drill{afternoon(), failover(), laggard(), grey(), flap(), clocks(), split(), massacre(), diskFaults(), machine(), storm(), badNeighbour(), plannedWork(), upgrade(), growth(), chaos()}
 }
 
 // Select finds the variants that a name stands for: "all", a drill such as "flap",

@@ -26,6 +26,8 @@ type Options struct {
 	Demo  demo.Options
 	Load  load.Options // but for its gateways
 	Short bool
+	// From is the binary of an older release, for the upgrade drill. By default it is Demo.Binary itself.
+	From string
 	// Seed decides the schedule's choices. Zero draws one.
 	Seed uint64
 	// Log, if given, gets a line for each step.
@@ -54,7 +56,14 @@ func Run(ctx context.Context, v Variant, o Options) (*Result, error) {
 	}
 	o.Demo.Settings, o.Log, o.Seed = &settings, cmp.Or(o.Log, io.Discard), cmp.Or(o.Seed, 1+rand.Uint64N(1e6))
 	o.Demo.FaultyDisks, o.Load.Pace = v.FaultyDisks, new(load.Pace)
-	d, err := demo.Start(o.Demo)
+	servers := o.Demo
+	if v.Upgrades {
+		servers.Binary = o.installed()
+		if err := o.install(o.From); err != nil {
+			return nil, err
+		}
+	}
+	d, err := demo.Start(servers)
 	if err != nil {
 		return nil, err
 	}

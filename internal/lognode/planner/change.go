@@ -7,6 +7,7 @@ import (
 	"strings"
 
 	"holdout/internal/cluster"
+	"holdout/internal/format"
 	"holdout/internal/voting"
 )
 
@@ -26,6 +27,9 @@ type Change struct {
 
 	MoveRate cluster.Size `json:"move_rate,omitempty"`
 
+	// Format raises the active format. The operator's command has checked that every process speaks it.
+	Format format.Version `json:"format,omitempty"`
+
 	// A new place gets its host number and its placement here.
 	AddSite  *cluster.Site  `json:"add_site,omitempty"`
 	AddEntry *cluster.Entry `json:"add_entry,omitempty"`
@@ -39,7 +43,7 @@ type Change struct {
 // Apply gives the layout after the change and says what it does, or says why it cannot be made.
 func (ch Change) Apply(c *cluster.Cluster) (next *cluster.Cluster, what string, err error) {
 	e := &edit{Change: ch, draft: draft{next: c.Clone()}}
-	for _, part := range []func() error{e.changeStores, e.changeGateways, e.setMoveRate, e.addSite, e.addEntry, e.retire, e.readdress} {
+	for _, part := range []func() error{e.changeStores, e.changeGateways, e.setMoveRate, e.raiseFormat, e.addSite, e.addEntry, e.retire, e.readdress} {
 		if err := part(); err != nil {
 			return nil, "", err
 		}
@@ -117,6 +121,15 @@ func (e *edit) setMoveRate() error {
 		e.did("partitions move at %v a second", e.MoveRate)
 	}
 	return nil
+}
+
+func (e *edit) raiseFormat() error {
+	if e.Format <= e.next.Format {
+		return nil
+	}
+	e.next.Format = e.Format
+	e.did("format %d is active", e.Format)
+	return format.Check(e.Format)
 }
 
 func (e *edit) addSite() error {

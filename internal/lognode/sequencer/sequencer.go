@@ -28,6 +28,7 @@ import (
 
 	"holdout/internal/cluster"
 	"holdout/internal/engine"
+	"holdout/internal/format"
 	"holdout/internal/keyhash"
 	"holdout/internal/lognode/copies"
 	"holdout/internal/voting"
@@ -106,6 +107,7 @@ type Tail struct {
 type Conditions struct {
 	Now      voting.Time
 	LogTime  engine.Time
+	Format   format.Version // the active one, read after the batches were taken in
 	Routes   *copies.Routes
 	Released voting.Index // while leading in the sequencer's term
 	// Admitted means that the log would take an entry.
@@ -207,6 +209,7 @@ func (s *Sequencer) Step(now Conditions) (again bool) {
 		return false
 	}
 	s.executor.Advance(now.LogTime)
+	s.executor.Activate(now.Format)
 	running := !s.storesLag()
 	if running && s.open.data == nil {
 		s.execute()

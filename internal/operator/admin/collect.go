@@ -33,6 +33,7 @@ type answers struct {
 	logs     map[string]*lognode.Status // by site
 	stores   map[cluster.Process]*store.Status
 	gateways map[cluster.Process]*gateway.Status
+	running  map[cluster.Process]Running
 	keys     map[cluster.Process]*keys.Status // of those that have any
 	denials  map[cluster.Process]error        // by those that run, but would not answer this asker
 	ailments map[cluster.Process]string       // why a log or a store that is up has no data to serve
@@ -42,6 +43,7 @@ func newAnswers() answers {
 	return answers{
 		up:       map[cluster.Process]bool{},
 		ailments: map[cluster.Process]string{},
+		running:  map[cluster.Process]Running{},
 		keys:     map[cluster.Process]*keys.Status{},
 		denials:  map[cluster.Process]error{},
 		logs:     map[string]*lognode.Status{},
@@ -59,12 +61,12 @@ func Collect(ctx context.Context, client *operation.Client) Status {
 	var asking sync.WaitGroup
 	for _, p := range c.Processes() {
 		asking.Go(func() {
-			answer, ring, err := askWithKeys(ctx, client, p)
+			answer, shared, err := askStatus(ctx, client, p)
 			mu.Lock()
 			defer mu.Unlock()
 			if err == nil {
 				heard.add(p, answer)
-				heard.keys[p] = ring
+				heard.running[p], heard.keys[p] = shared.Running, shared.Keys
 			} else if errors.Is(err, operation.ErrDenied) {
 				heard.denials[p] = err
 			}
@@ -74,15 +76,14 @@ func Collect(ctx context.Context, client *operation.Client) Status {
 	return heard.sumUp(c)
 }
 
-func askWithKeys(ctx context.Context, client *operation.Client, p cluster.Process) (answer any, ring *keys.Status, err error) {
+func askStatus(ctx context.Context, client *operation.Client, p cluster.Process) (answer any, shared common, err error) {
 	var text json.RawMessage
 	if err := Ask(ctx, client, p, &text); err != nil {
-		return nil, nil, err
+		return nil, shared, err
 	}
-	var common struct{ Keys *keys.Status }
 	answer = BlankStatus(p.Role())
-	err = errors.Join(json.Unmarshal(text, answer), json.Unmarshal(text, &common))
-	return answer, common.Keys, err
+	err = errors.Join(json.Unmarshal(text, answer), json.Unmarshal(text, &shared))
+	return answer, shared, err
 }
 
 // BlankStatus points to a status of the type that a process with this role gives.

@@ -40,6 +40,7 @@ func (s Status) concerns() []Concern {
 	if cut := s.cutLinks(); cut != nil {
 		list.loss("HoldoutLinkCut", "No answer crosses %s, though both ends run. Check the network.", and(cut))
 	}
+	list.addSoftware(s.Software)
 	return list
 }
 

@@ -10,6 +10,7 @@ import (
 	"net/http"
 	"net/http/pprof"
 
+	"holdout/internal/format"
 	"holdout/internal/keys"
 	"holdout/internal/operation"
 	"holdout/internal/process"
@@ -28,24 +29,28 @@ func Serve(cfg process.Config, views, operations func(*http.ServeMux)) (stop fun
 }
 
 // StatusView serves the result of status as JSON at /status, and judges it at /healthz and /readyz.
-func StatusView(ring *keys.Ring, status func() any) func(*http.ServeMux) {
+func StatusView(cfg process.Config, status func() any) func(*http.ServeMux) {
 	return func(mux *http.ServeMux) {
-		mux.HandleFunc("GET /status", func(w http.ResponseWriter, _ *http.Request) { operation.WriteJSON(w, withKeys(status(), ring)) })
+		mux.HandleFunc("GET /status", func(w http.ResponseWriter, _ *http.Request) { operation.WriteJSON(w, withCommon(status(), cfg)) })
 		handleProbes(mux, status)
 	}
 }
 
-// withKeys adds the field "keys" to a status, which spares a collection a second handshake.
-func withKeys(status any, ring *keys.Ring) any {
-	if ring == nil {
-		return status
-	}
+// common is the part of a status that every process has.
+type common struct {
+	Running Running      `json:"running"`
+	Keys    *keys.Status `json:"keys,omitempty"`
+}
+
+// withCommon adds those fields to a server's status, which spares a collection a second handshake.
+func withCommon(status any, cfg process.Config) any {
 	var fields map[string]json.RawMessage
-	text, err := json.Marshal(status)
-	if err != nil || json.Unmarshal(text, &fields) != nil {
-		return status // whose encoding will say what is wrong
+	for _, part := range []any{status, common{Running{format.ThisBuild(), cfg.Layout.Current().Format}, cfg.Keys.Status()}} {
+		text, err := json.Marshal(part)
+		if err != nil || json.Unmarshal(text, &fields) != nil {
+			return status // whose encoding will say what is wrong
+		}
 	}
-	fields["keys"], _ = json.Marshal(ring.Status())
 	return fields
 }
 

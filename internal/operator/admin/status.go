@@ -46,6 +46,7 @@ type Status struct {
 	Layout             uint64                 `json:"layout"`    // its version
 	LeadKept           bool                   `json:"lead_kept"` // by `holdout handover`, so that it does not move for speed
 	Scrub              scrub.Status           `json:"scrub"`
+	Software           Software               `json:"software"`
 	CertificatesExpire time.Time              `json:"certificates_expire,omitzero"` // the first of them
 
 	outlook lognode.Outlook
@@ -77,7 +78,8 @@ func (a answers) sumUp(c *cluster.Cluster) Status {
 		History:          a.history(),
 		Events:           append([]lognode.Event{}, view.Events...),
 		Layout:           voting.Term(c.Version).Shown(), LeadKept: view.Voting.Kept, Scrub: view.Scrub,
-		outlook: view.Outlook, cluster: c,
+		Software: a.software(c),
+		outlook:  view.Outlook, cluster: c,
 	}
 	if view.Voting.Leading {
 		s.Leader = view.Site

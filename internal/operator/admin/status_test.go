@@ -30,7 +30,8 @@ func newScene(t *testing.T) scene {
 }
 
 func (s scene) says(p cluster.Process, status any) {
-	stop, err := Serve(process.Config{Layout: cluster.NewLive(s.Cluster), Self: p}, StatusView(nil, func() any { return status }), func(*http.ServeMux) {})
+	cfg := process.Config{Layout: cluster.NewLive(s.Cluster), Self: p}
+	stop, err := Serve(cfg, StatusView(cfg, func() any { return status }), func(*http.ServeMux) {})
 	if err != nil {
 		s.t.Fatal(err)
 	}

@@ -85,9 +85,9 @@ func (s Status) facts() string {
 	return strings.TrimSpace(facts + "\n" + s.Upkeep())
 }
 
-// Upkeep tells in one line of the slower things: the layout, the scrub and the certificates.
+// Upkeep tells in one line of the slower things: the releases, the layout, the scrub and the certificates.
 func (s Status) Upkeep() string {
-	return notes(when(s.Layout > 0, fmt.Sprint("layout version ", s.Layout)), s.scrubbing(),
+	return notes(s.Software.String(), when(s.Layout > 0, fmt.Sprint("layout version ", s.Layout)), s.scrubbing(),
 		when(!s.CertificatesExpire.IsZero(), "certificates last until "+s.CertificatesExpire.Format(time.DateOnly)))
 }
 

@@ -14,6 +14,7 @@ import (
 
 	"holdout/internal/cluster"
 	"holdout/internal/dump"
+	"holdout/internal/format"
 	"holdout/internal/lognode"
 	"holdout/internal/operation"
 	"holdout/internal/store"
@@ -62,9 +63,9 @@ func pretend(t *testing.T, trouble func(cluster.Process, string) error) *pretenc
 
 func (f *pretence) moment(p cluster.Process) dump.Moment {
 	if p.Place() == f.astray {
-		return dump.Moment{Term: term - 1, Index: f.pinned[p]}
+		return dump.Moment{Format: format.First, Term: term - 1, Index: f.pinned[p]}
 	}
-	return dump.Moment{Term: term, Index: f.pinned[p]}
+	return dump.Moment{Format: format.First, Term: term, Index: f.pinned[p]}
 }
 
 func (f *pretence) store(p cluster.Process, stock store.Stock) *http.ServeMux {

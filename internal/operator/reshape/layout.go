@@ -8,6 +8,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"maps"
 	"net/http"
 	"slices"
@@ -15,6 +16,7 @@ import (
 	"time"
 
 	"holdout/internal/cluster"
+	"holdout/internal/format"
 	"holdout/internal/operation"
 	"holdout/internal/wire"
 )
@@ -42,7 +44,8 @@ func HandleLayout(mux *http.ServeMux, live *cluster.Live) {
 
 // Refresh gives a client with the newest layout that any log has. So an old
 // cluster file will do, while one of its logs is still there. It fails only
-// if none answers and one denies the login, which would look like a dead cluster.
+// if that layout is of a format that this binary lacks, or if none answers and one
+// denies the login, which would look like a dead cluster.
 func Refresh(ctx context.Context, client *operation.Client) (refreshed *operation.Client, denial error) {
 	ctx, cancel := context.WithTimeout(ctx, firstPatience)
 	defer cancel()
@@ -53,6 +56,9 @@ func Refresh(ctx context.Context, client *operation.Client) (refreshed *operatio
 	}
 	for range processes {
 		a := <-answers
+		if errors.Is(a.err, format.ErrUnsupported) {
+			return client, fmt.Errorf("the cluster's %w", a.err)
+		}
 		if a.err == nil {
 			heard, denial = true, nil
 		}

@@ -91,6 +91,7 @@ func isIn(c *cluster.Cluster, change planner.Change) bool {
 	site, hasSite := c.Site(change.Site)
 	retiree := c.HostOf(change.Retire)
 	return (change.Copies == 0 || hasSite && site.Copies == change.Copies) &&
+		c.Format >= change.Format &&
 		(change.MoveRate == 0 || c.MoveRate == change.MoveRate) &&
 		(change.AddSite == nil || listens(cluster.LogAt(change.AddSite.Name), change.AddSite.Log)) &&
 		(change.AddEntry == nil || listens(cluster.WitnessAt(change.AddEntry.Name), change.AddEntry.Witness)) &&

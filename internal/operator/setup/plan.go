@@ -15,6 +15,7 @@ import (
 	"holdout/internal/cluster"
 	"holdout/internal/dump"
 	"holdout/internal/folder"
+	"holdout/internal/format"
 	"holdout/internal/voting"
 )
 
@@ -41,7 +42,7 @@ func (p Plan) Cluster() (*cluster.Cluster, error) {
 	if p.Stores < 1 || p.Stores > cluster.Partitions {
 		return nil, fmt.Errorf("a site can have from 1 to %d stores, not %d", cluster.Partitions, p.Stores)
 	}
-	c := &cluster.Cluster{Name: p.Name, ID: rand.Text(), HashSecret: cluster.NewHashSecret(), Settings: cluster.DefaultSettings()}
+	c := &cluster.Cluster{Name: p.Name, ID: rand.Text(), HashSecret: cluster.NewHashSecret(), Layout: cluster.Layout{Format: format.Newest}, Settings: cluster.DefaultSettings()}
 	if p.Backup != nil {
 		p.Backup.Seed(c)
 	}

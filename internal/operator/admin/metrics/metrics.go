@@ -14,6 +14,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/collectors"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
+	"holdout/internal/format"
 	"holdout/internal/gateway"
 	"holdout/internal/lognode"
 	"holdout/internal/operator/admin"
@@ -42,6 +43,10 @@ func (c collector) Collect(out chan<- prometheus.Metric) {
 	s := sink{out: out, labels: prometheus.Labels{"cluster": layout.Name, "process": string(c.cfg.Self)}}
 	s.flag("ready", "Whether the process is doing its job, as /readyz says.", admin.Ready(status))
 	s.gauge("layout_version", "The version of the layout that the process has, counted from the last forced recovery.", float64(layout.Version-uint64(layout.Era.FirstTerm())))
+	build := format.ThisBuild()
+	s.with("release", build.Release).with("commit", build.Commit).gauge("build_info", "Always 1; the labels say what the process runs.", 1)
+	s.gauge("format_newest", "The latest format that the process's binary speaks.", float64(build.Newest))
+	s.gauge("format_active", "The cluster's active format, as far as the process has heard.", float64(layout.Format))
 	s.disk(c.cfg.Dir)
 	if keys := c.cfg.Keys.Status(); keys != nil {
 		s.gauge("certificate_expiry_timestamp_seconds", "When its certificate, or that of the issuer, expires.", float64(keys.Expires.Unix()))

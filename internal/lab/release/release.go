@@ -1,0 +1,67 @@
+// Package release builds the binary of an older release, from the git checkout that
+// the working directory is in. CHANGELOG.md says which commit each release is.
+package release
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+)
+
+// Release is one heading of the changelog.
+type Release struct{ Name, Commit string }
+
+var heading = regexp.MustCompile("(?m)^## ([0-9.]+) .*commit `([0-9a-f]{40})`")
+
+// In lists the releases of a changelog, the latest first.
+func In(changelog []byte) (releases []Release) {
+	for _, match := range heading.FindAllSubmatch(changelog, -1) {
+		releases = append(releases, Release{string(match[1]), string(match[2])})
+	}
+	return releases
+}
+
+// Find gives the path of a binary. The name is that of a file, or else of a release
+// or a commit, which is then built in the empty folder scratch.
+func Find(ctx context.Context, name, scratch string) (binary string, err error) {
+	if info, err := os.Stat(name); err == nil && !info.IsDir() {
+		return filepath.Abs(name)
+	}
+	root, err := run(ctx, ".", "git", "rev-parse", "--show-toplevel")
+	if err != nil {
+		return "", fmt.Errorf("%s is no file, and there is no checkout to build it from: %w", name, err)
+	}
+	changelog, _ := os.ReadFile(filepath.Join(root, "CHANGELOG.md")) // a commit needs none
+	for _, r := range In(changelog) {
+		if r.Name == name {
+			name = r.Commit
+		}
+	}
+	if scratch, err = filepath.Abs(scratch); err != nil {
+		return "", err
+	}
+	archive, binary := filepath.Join(scratch, "source.tar"), filepath.Join(scratch, "holdout")
+	if _, err := run(ctx, root, "git", "archive", "--output", archive, "--end-of-options", name); err != nil {
+		return "", fmt.Errorf("%w; a shallow clone needs `git fetch --unshallow`", err)
+	}
+	if _, err := run(ctx, scratch, "tar", "-xf", archive); err != nil {
+		return "", err
+	}
+	// Without the folder's name in the objects, Go's cache has them the next time.
+	_, err = run(ctx, scratch, "go", "build", "-trimpath", "-buildvcs=false", "-o", binary, "./cmd/holdout")
+	return binary, err
+}
+
+func run(ctx context.Context, dir string, words ...string) (output string, err error) {
+	cmd := exec.CommandContext(ctx, words[0], words[1:]...)
+	cmd.Dir = dir
+	printed, err := cmd.CombinedOutput()
+	if printed = bytes.TrimSpace(printed); err != nil {
+		return "", fmt.Errorf("%s %s: %w: %s", words[0], words[1], err, printed)
+	}
+	return string(printed), nil
+}

@@ -1,0 +1,41 @@
+# Upgrades without a stop
+
+## The problem
+
+There were six version numbers, for folders, log files, entries, peer messages, the admin API and backups, and a binary accepted exactly one value of each. Any change of a
+format therefore meant stopping every process, and a change on disk meant a backup and a restore. The next feature, postings, changes entries, records and commands at once.
+
+## One number instead of six
+
+An operator needs one fact: can this binary run in this cluster? Six numbers would need a table from releases to six ranges, and six gates in the code, for no case that one number
+does not cover. So there is one *format*. It starts at 5, because the old numbers had reached 4, and a folder from before the release must not pass for a newer one.
+
+The admin API lost its number altogether. It is JSON, an old process already refuses a request with an unknown field, and an old caller ignores an unknown field in an answer. A strict
+number there would have kept `holdout status` from describing a mixed cluster, which is when it is needed most.
+
+## How the raise travels
+
+The decision is a field of the layout, since that is already recorded in the log, kept in every folder, and seeded by the cluster file. The first design stopped there. It has a hole: layouts
+spread on connections of their own, so a store can get records of the new format before its folder says so. If it then crashes and is rolled back, the old binary opens data that it
+misreads. These ways to close the hole were weighed, on paper:
+
+| option | why not |
+|---|---|
+| Two phases: first every process records the new format, then the leader starts to write it | A process that is down or cut off during the first phase has the same hole when it returns. The upgrade must be able to finish without a lost site. |
+| Reconnect after a raise, and refuse a caller whose format is ahead until the layout has come | Every lane would stall for four or five round trips, heartbeats too, which is long enough for an election. |
+| Believe only logs about the format, as about layouts, and hold others' frames until a log has spoken | It can deadlock. With two sites, the leader tells the witnesses and dies. The other site needs their votes, cannot take their frames, and no log is left to tell it. |
+| **Name the format in the stream, and believe any peer** | Chosen. |
+
+A pulse had four unused bytes, which now hold the sender's active format, and a sender writes one before its first frame after a raise. The receiver makes that durable before it reads on.
+So the format is a register that only rises, and travels ahead of all that depends on it, like a Lamport clock. A new leader that holds an entry of the new format has the format; so has one that is
+sent a new command; so has the founder of a forced recovery, if any survivor had it. None of these needed code of its own. The cost is an atomic load for each frame received and each batch sent.
+
+The price is trust. Whoever has stolen the key of any process can raise the format of those that run a newer binary, and so end a rollback early, or shut out the processes that have yet to be upgraded.
+It cannot make a binary accept a format that it lacks.
+
+An old binary that hears of a later format does not stop. It refuses those connections, and they refuse it. That keeps its admin address up, so that status can say what is wrong, and it leaves no message that stops a process.
+
+## Testing a raise before there is a second format
+
+A linker flag makes a binary claim one more format. That binary stamps its folders, entries, greetings and backups with the new number once it is active, so the real binary really cannot read them.
+An overlay of the source would do the same, but recompiles every package, where the flag only links again.
