@@ -26,6 +26,7 @@
 //	follower.go    following one
 //	leader.go      what a leader keeps, and when it resigns
 //	lease.go       heartbeats, and the lease that their replies give
+//	outbox.go      which followers may get ahead of the leader's disk
 //	release.go     markers, and the released position
 //	confirm.go     the quorum with which a gateway confirms a read
 //	health.go      the leader's verdict on each host, by timeline.go and arrears.go

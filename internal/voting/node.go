@@ -37,6 +37,7 @@ type Node struct {
 	pending     []pendingWrite
 	synced      State
 	writes      []Write
+	outbox      []Message     // appends, which may have to wait for those writes
 	diskStalled time.Duration // when it was last seen so
 
 	listed    roll

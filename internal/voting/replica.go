@@ -128,6 +128,7 @@ func (n *Node) drainRaft() {
 			n.startLeading()
 		}
 	}
+	n.sendOutbox()
 }
 
 // relay sends what Raft has to say about the log. Its heartbeats and votes are
@@ -144,7 +145,8 @@ func (n *Node) relay(m *pb.Message) {
 		if n.lead != nil && n.lead.peers[to.Host()].repeating {
 			entries = nil
 		}
-		n.send(to.Host(), &Append{Term: term, Seat: to, Prev: prev, Entries: entries, Commit: Index(m.GetCommit())})
+		app := &Append{Term: term, Seat: to, Prev: prev, Entries: entries, Commit: Index(m.GetCommit())}
+		n.outbox = append(n.outbox, Message{To: to.Host(), Body: app})
 	case pb.MsgAppResp:
 		hint := Position{Term(m.GetLogTerm()), Index(m.GetRejectHint())}
 		n.send(to.Host(), &AppendReply{Term: term, Index: Index(m.GetIndex()), Reject: m.GetReject(), Hint: hint})

@@ -67,6 +67,8 @@ var releaseRules = []mutant{
 		edit{"release.go", "durable = min(durable, reachedByMost(half.Sites, n.lead.reached))", "_ = half"}),
 	without("a snapshot is of committed entries only", "snapshot_outlives_its_leaders_disk", twoEntries,
 		edit{"replica.go", "raftSnapshot(s.n.applied, s.n.members)", "raftSnapshot(s.n.last, s.n.members)"}),
+	without("a follower that could not be elected never gets ahead of the leader's disk", "needed_leader_restarts_with_unsynced_entries", noResuming,
+		edit{"outbox.go", "trailing = n.couldNotSucceed()", "_ = n.couldNotSucceed()"}),
 	without("release needs both halves", "panel_never_stands_in_for_data", lostWrite,
 		edit{"release.go", "reachedByMost(half.Sites, n.lead.reached))", "max(reachedByMost(half.Sites, n.lead.reached), reachedByMost(n.members.Voters.Sites, n.lead.reached)))"}),
 	without("writes wait for a laggard that cannot be voted out", "laggard_holds_writes_back", laggard, neverHeld),
