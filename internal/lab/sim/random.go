@@ -140,8 +140,18 @@ func (s *schedule) demandProgressWithout(outcast *host) {
 	rest := allHosts &^ outcast.set()
 	s.net.heal(rest, rest)
 	s.each(rest, (*host).mend)
-	healed := s.now
-	if !s.await(maxGap+maxStraggle, func() bool { return s.clients.newestCall > healed }) && !s.mayBeStranded(outcast.set()) {
+	healed, needed := s.now, s.now
+	resumed := func() bool {
+		if s.indispensable(outcast.id) {
+			needed = s.now
+		}
+		return s.clients.newestCall > healed
+	}
+	if s.await(maxGap+maxStraggle, resumed) || s.mayBeStranded(outcast.set()) {
+		return
+	}
+	// The others owe nothing while they are no quorum, and have promise 5's time from when they become one.
+	if !s.await(needed+maxGap-s.now, resumed) {
 		s.fail(progress, "writes do not resume, though everything but %v has healed", outcast)
 	}
 }
