@@ -136,11 +136,11 @@ func (w *world) lostOnlyLink(st seating, gone voting.HostSet) bool {
 	return gone != 0 && (accomplices != 0 || !st.quorumIn(allHosts&^gone))
 }
 
-// lastVoterWentBack reports whether a planned departure left one voter, which then
-// lost what it had committed. The site that left knows that it may not lead.
+// lastVoterWentBack reports whether the only voter is a quorum by itself, and has lost entries
+// that were committed. Nobody can tell what else it went on to acknowledge, so it must not lead.
 func (w *world) lastVoterWentBack() bool {
 	last := w.hosts[listed(w.voters())[0]]
 	newest := len(w.judge.committed) - 1
 	lacks := !last.disk.holds(voting.Position{Term: w.judge.committed[newest].term, Index: voting.Index(newest)})
-	return w.judge.members.Excused != 0 && w.voters().Len() == 1 && len(last.lost) > 0 && lacks
+	return w.voters().Len() == 1 && w.judge.seating.quorumIn(last.set()) && len(last.lost) > 0 && lacks
 }
