@@ -7,6 +7,7 @@ import (
 
 	"holdout/internal/cluster"
 	"holdout/internal/lab/whole/simnet"
+	"holdout/internal/voting"
 )
 
 // A fault lasts until it is repaired.
@@ -180,12 +181,13 @@ func (w *world) rollBackDisk(victims []*node) *fault {
 }
 
 func (w *world) loseDisk(kind string, n *node, replace func()) *fault {
+	alone := n.seen.log.Voting.Leading && n.seen.log.Voting.Voters == voting.Hosts(w.hostOf(n))
 	f := w.crash(kind, []*node{n}, func(n *node) { n.CutPower() })
 	if replace(); n.Name.Role() != cluster.RoleGateway {
 		n.lostAt = w.now()
 	}
 	if w.storming && w.seated(n) {
-		w.lostSeats = append(w.lostSeats, n)
+		w.lostSeats, w.lostLastSite = append(w.lostSeats, n), w.lostLastSite || alone
 	}
 	f.brief, w.disksLost = true, w.disksLost+1
 	return f

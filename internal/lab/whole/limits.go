@@ -155,6 +155,15 @@ func (w *world) changeNeedsAnEmptiedSeat() bool {
 	return m.Joint() && !isQuorum(m.Voters, ^w.emptiedSeats())
 }
 
+// growthNeedsTheLastSite reports whether the last site lost its disk before it had told anybody that a second
+// votes, and the second has not heard that the growth ended. It must then go on waiting for the first.
+func (w *world) growthNeedsTheLastSite() bool {
+	return w.lostLastSite && !slices.ContainsFunc(w.inRole(cluster.RoleLog), func(log *node) bool {
+		theirs := log.seen.log.Voting.Members
+		return w.seated(log) && !w.emptiedSeats().Has(w.hostOf(log)) && (!theirs.Joint() || isQuorum(theirs.Outgoing, ^w.emptiedSeats()))
+	})
+}
+
 func (w *world) emptiedSeats() voting.HostSet {
 	m := w.members()
 	return w.hostsOf(w.where(func(n *node) bool {

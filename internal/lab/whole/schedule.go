@@ -153,7 +153,7 @@ func (w *world) storm() {
 	w.look()
 	wasSound := w.owesService(w.standingWithout(nil)) && len(w.where(func(n *node) bool { return n.hampered > 0 && w.seated(n) })) == 0
 	disksLost := w.disksLost
-	w.storming, w.lostSeats = true, nil
+	w.storming, w.lostSeats, w.lostLastSite = true, nil, false
 	defer func() { w.storming = false }()
 	for range 2 + w.dice.IntN(6) {
 		h, victims := oneOf(w.dice, w.harms...), w.victims()
@@ -200,7 +200,7 @@ func (w *world) recoverFromLostSeat() {
 	}
 	// Only the loss of a log's disk can leave a marker beyond every log.
 	lostLog := slices.ContainsFunc(w.lostSeats, func(n *node) bool { return n.Name.Role() == cluster.RoleLog })
-	if !w.await(since+recoverWithin-w.now(), served) && (lostLog && w.markerPassesAllVoters() || w.aSeatIsEmptied() && (w.someLogSays(unfinishedChange) || w.changeNeedsAnEmptiedSeat())) {
+	if !w.await(since+recoverWithin-w.now(), served) && (lostLog && w.markerPassesAllVoters() || w.aSeatIsEmptied() && (w.someLogSays(unfinishedChange) || w.changeNeedsAnEmptiedSeat() || w.growthNeedsTheLastSite())) {
 		w.count("runs that end early, since the site that was ahead lost its disk", 1)
 		w.finish()
 	}

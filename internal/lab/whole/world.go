@@ -41,12 +41,13 @@ type world struct {
 	// disturbed is when the last thing happened that the promises count as a failure.
 	disturbed time.Duration
 	// calmSince is from when the cluster owes normal service, as far as that is known. Any goroutine may read it.
-	calmSince atomic.Int64
-	auditing  bool    // the clients have stopped
-	disksLost int     // emptied or rolled back
-	lostSeats []*node // the hosts with a seat whose disks were emptied or rolled back in this storm
-	storming  bool
-	wasAhead  bool // some place's wall clocks have been
+	calmSince    atomic.Int64
+	auditing     bool    // the clients have stopped
+	disksLost    int     // emptied or rolled back
+	lostSeats    []*node // the hosts with a seat whose disks were emptied or rolled back in this storm
+	lostLastSite bool    // one of them had last said that it was the only voter
+	storming     bool
+	wasAhead     bool // some place's wall clocks have been
 
 	tickets *tickets
 	ledger  *ledger
