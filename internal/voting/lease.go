@@ -22,7 +22,7 @@ func (n *Node) sendHeartbeats(to HostSet) {
 	l := n.lead
 	for h := range to.All() {
 		p := l.peers[h]
-		hb := &Heartbeat{Term: n.term, Sent: n.now, Promise: l.promise, Last: n.last}
+		hb := &Heartbeat{Term: n.term, Sent: n.now, Promise: n.promiseAsked(), Last: n.last}
 		// A quorum that followed this leader after the suspect's start shows
 		// that the suspect has not forgotten a later one.
 		if p.suspect && n.confirmedAfter(p.nonceAt) {

@@ -67,6 +67,17 @@ func (n *Node) retime() {
 	}
 }
 
+// promiseAsked is longer than usual while answers are later than a lease. Otherwise, when round trips
+// suddenly grow, all that is asked before the first slow answer arrives would be spent on its way back.
+// It holds up no failover: these heartbeats keep their receivers from voting until the leader resigns anyway.
+func (n *Node) promiseAsked() time.Duration {
+	l := n.lead
+	if n.now-l.confirmed > leaseFrom(l.promise) {
+		return max(l.promise, min(3*l.promise, longPromise))
+	}
+	return l.promise
+}
+
 // WriteFloor is the least round trip to an entry point and then to a quorum, or zero if this site does not lead.
 // It is timed with small messages that pass the queues of writes.
 func (n *Node) WriteFloor(entry Host) time.Duration {
