@@ -2,13 +2,7 @@
 // or the demo can move it. Pauses and the timeouts of sockets go by real time.
 package clock
 
-import (
-	"fmt"
-	"time"
-	"unsafe"
-
-	"golang.org/x/sys/unix"
-)
+import "time"
 
 // Clock reads the time. It is safe for concurrent use.
 type Clock interface {
@@ -24,14 +18,5 @@ type Clock interface {
 func System() Clock { return system{} }
 
 type system struct{}
-
-// Monotonic makes a raw call: an ordinary one would wake the runtime's monitor thread.
-func (system) Monotonic() time.Duration {
-	var now unix.Timespec
-	if _, _, err := unix.RawSyscall(unix.SYS_CLOCK_GETTIME, unix.CLOCK_BOOTTIME, uintptr(unsafe.Pointer(&now)), 0); err != 0 {
-		panic(fmt.Sprintf("clock: reading CLOCK_BOOTTIME: %v", err))
-	}
-	return time.Duration(now.Nano())
-}
 
 func (system) Wall() time.Time { return time.Now() }

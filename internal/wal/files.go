@@ -8,7 +8,6 @@ import (
 	"strings"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
-	"golang.org/x/sys/unix"
 
 	"holdout/internal/folder"
 )
@@ -78,15 +77,6 @@ func (f *files) overwrite(name string, b []byte, offset int64) error {
 	}
 	uncache(file)
 	return errors.Join(err, file.Close())
-}
-
-// uncache drops a synced file from the page cache. Linux keeps what was written
-// or read in bulk in folios of up to 2 MiB, and then counts and scans a whole one
-// for each small record. This is only advice, so a failure does not matter.
-func uncache(file vfs.File) {
-	if fd := file.Fd(); fd != vfs.InvalidFd {
-		_ = unix.Fadvise(int(fd), 0, 0, unix.FADV_DONTNEED)
-	}
 }
 
 func (f *files) rename(from, to string) error {

@@ -2,7 +2,6 @@ package demo
 
 import (
 	"bytes"
-	"errors"
 	"fmt"
 	"io"
 	"os"
@@ -11,9 +10,8 @@ import (
 	"sync/atomic"
 	"syscall"
 
-	"golang.org/x/sys/unix"
-
 	"holdout/internal/lab/disks"
+	"holdout/internal/lab/spawn"
 )
 
 // child is one start of one server process.
@@ -31,7 +29,7 @@ type child struct {
 // must hold that thread until the child has ended. A process group of its own
 // keeps the terminal's Ctrl-C from reaching the child ahead of the demo.
 func tiedToParent() *syscall.SysProcAttr {
-	return &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL, Setpgid: true}
+	return spawn.Tie(&syscall.SysProcAttr{Setpgid: true})
 }
 
 // startChild puts the child on a disk that can fail, unless that is nil.
@@ -87,15 +85,6 @@ func (c *child) signal(s syscall.Signal) { c.process.Signal(s) }
 func (c *child) dismiss(s syscall.Signal) {
 	c.dismissed.Store(true)
 	c.signal(s)
-}
-
-// awaitPaused blocks until all of the child's threads have stopped, or it has ended.
-func (c *child) awaitPaused() {
-	c.process.WithHandle(func(pidfd uintptr) {
-		var info unix.Siginfo
-		for errors.Is(unix.Waitid(unix.P_PIDFD, int(pidfd), &info, unix.WSTOPPED|unix.WEXITED|unix.WNOWAIT, nil), unix.EINTR) {
-		}
-	})
 }
 
 // obituary says how an ended child ended, with its last words.

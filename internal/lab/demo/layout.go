@@ -6,7 +6,6 @@ import (
 	"io/fs"
 	"path/filepath"
 	"strings"
-	"syscall"
 
 	"holdout/internal/cluster"
 	"holdout/internal/lab/topology"
@@ -91,10 +90,6 @@ func layOut(basePort, stores, copies, gateways int) *cluster.Cluster {
 // their data grows.
 func storeMemory(stores int) int64 {
 	const step, ample = 64 << 20, 30 << 30
-	var info syscall.Sysinfo_t
-	if syscall.Sysinfo(&info) != nil {
-		return step
-	}
-	share := min(int64(info.Totalram)*int64(info.Unit)/4, ample) / int64(stores)
+	share := min(machineMemory()/4, ample) / int64(stores)
 	return max(step, share/step*step)
 }

@@ -8,13 +8,17 @@
 package disks
 
 import (
+	"cmp"
+	"errors"
 	"fmt"
-	"os"
 	"slices"
 	"sync"
 
 	"golang.org/x/sys/unix"
 )
+
+// ErrUnsupported reports a machine on which a running process's disk cannot be made to fail.
+var ErrUnsupported = errors.New("this machine cannot inject disk faults: that needs seccomp's user notification, in Linux 5.5 or later and not barred by a container")
 
 // State is how a disk behaves.
 type State string
@@ -66,10 +70,8 @@ func (d *Disk) decide(c call) {
 		c.fail(unix.EIO)
 	case d.state == Full && !c.reads():
 		c.fail(unix.ENOSPC)
-	case d.state == Tearing && !d.syncWaits() && c.number == unix.SYS_PWRITE64:
-		if path, err := os.Readlink(fmt.Sprintf("/proc/%d/fd/%d", c.thread, c.args[0])); err == nil {
-			d.unsynced = &extent{path, int64(c.args[3]), int64(c.args[2])}
-		}
+	case d.state == Tearing && !d.syncWaits() && !c.syncs():
+		d.unsynced = cmp.Or(c.written(), d.unsynced)
 		c.proceed()
 	case d.state == Stalled, d.state == Tearing && d.unsynced != nil && (c.syncs() || d.syncWaits()):
 		// A thread that a signal interrupts asks again, and its earlier call is void.

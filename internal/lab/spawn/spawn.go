@@ -30,7 +30,7 @@ func Start(cmd *exec.Cmd) error {
 	if cmd.SysProcAttr == nil {
 		cmd.SysProcAttr = new(syscall.SysProcAttr)
 	}
-	cmd.SysProcAttr.Pdeathsig = syscall.SIGKILL
+	Tie(cmd.SysProcAttr)
 	started := make(chan error)
 	starter() <- func() { started <- cmd.Start() }
 	return <-started

@@ -18,6 +18,7 @@ import (
 
 	"holdout/internal/cluster"
 	"holdout/internal/keyhash"
+	"holdout/internal/store/pages"
 	"holdout/internal/voting"
 )
 
@@ -62,7 +63,7 @@ func New(secret keyhash.Secret, maxBytes int64) (*Cache, error) {
 	if err != nil {
 		return nil, fmt.Errorf("reserving %d MiB for the cache: %w", maxBytes>>20, err)
 	}
-	_ = syscall.Madvise(memory, syscall.MADV_HUGEPAGE) // without them it is only slower
+	pages.Huge(memory)
 	c := &Cache{
 		secret:  secret,
 		memory:  memory,

@@ -3,7 +3,7 @@ package cache
 import (
 	"slices"
 
-	"golang.org/x/sys/unix"
+	"holdout/internal/store/pages"
 )
 
 const (
@@ -34,8 +34,8 @@ func (c *Cache) noteLoad(s *shard, hash uint64, change int) {
 // for as long as the kernel takes to clear it.
 func (c *Cache) prepare(rows uint32) {
 	half := int(rows) * len(c.shards) * bucketBytes
-	for pages := range slices.Chunk(c.memory[half&^(hugePageBytes-1):2*half], hugePageBytes) {
-		if c.closing.Load() || unix.Madvise(pages, unix.MADV_POPULATE_WRITE) != nil {
+	for chunk := range slices.Chunk(c.memory[half&^(hugePageBytes-1):2*half], hugePageBytes) {
+		if c.closing.Load() || !pages.Populate(chunk) {
 			return // pages then come when they are touched
 		}
 	}

@@ -5,6 +5,8 @@ import (
 	"sync/atomic"
 	"syscall"
 	"unsafe"
+
+	"holdout/internal/store/pages"
 )
 
 // shared is something that is freed when the last snapshot that has it is closed.
@@ -33,7 +35,7 @@ func allocate(words int) *memory {
 	if err != nil {
 		panic(fmt.Sprintf("ids: no memory for %d bytes: %v", 8*words, err))
 	}
-	_ = syscall.Madvise(mapped, syscall.MADV_HUGEPAGE) // a hint: every access is to a random word
+	pages.Huge(mapped)
 	m := &memory{words: unsafe.Slice((*uint64)(unsafe.Pointer(&mapped[0])), words)}
 	m.free = func() { _ = syscall.Munmap(mapped) }
 	return m

@@ -1,16 +1,13 @@
 package disks
 
 import (
-	"errors"
 	"fmt"
+	"os"
 	"sync/atomic"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
 )
-
-// ErrUnsupported reports a machine on which a running process's disk cannot be made to fail.
-var ErrUnsupported = errors.New("this machine cannot inject disk faults: that needs seccomp's user notification, in Linux 5.5 or later and not barred by a container")
 
 // Attach puts the calling thread on the disk, and with it every process that the
 // thread starts. That cannot be undone: lock the goroutine to its thread first, and
@@ -97,6 +94,18 @@ func (d *Disk) listen(listener int, detached *atomic.Bool) {
 
 func (c call) syncs() bool { return c.number == unix.SYS_FSYNC || c.number == unix.SYS_FDATASYNC }
 func (c call) reads() bool { return c.number == unix.SYS_PREAD64 }
+
+// written is what the call would write, if it is a write at an offset.
+func (c call) written() *extent {
+	if c.number != unix.SYS_PWRITE64 {
+		return nil
+	}
+	path, err := os.Readlink(fmt.Sprintf("/proc/%d/fd/%d", c.thread, c.args[0]))
+	if err != nil {
+		return nil
+	}
+	return &extent{path, int64(c.args[3]), int64(c.args[2])}
+}
 
 func (c call) proceed() { c.respond(response{id: c.id, flags: unix.SECCOMP_USER_NOTIF_FLAG_CONTINUE}) }
 
