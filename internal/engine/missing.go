@@ -121,6 +121,15 @@ func (s *shortfall) command(c Command) {
 	}
 }
 
+// AccountsOfHold gives the keys of the payer and the payee if a sound record is that of an open hold, and else nil.
+func AccountsOfHold(key, record []byte) [][]byte {
+	if len(record) == 0 || key[0] != NamespaceID || state(record[0]) != stateHeld {
+		return nil
+	}
+	d := decodeDecision(key, record)
+	return [][]byte{d.from, d.to}
+}
+
 func (s *shortfall) accountsOfHold(code opcode, key, record []byte) {
 	if key[0] != NamespaceID {
 		return

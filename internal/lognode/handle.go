@@ -31,7 +31,11 @@ func (s *Server) handle(from cluster.Process, frame []byte) {
 		s.meter.Reported(from, m)
 	case *wire.Register:
 		s.onRequest(input{from, m, len(frame)})
-	case *wire.Fetched, *wire.Nominees:
+	case *wire.Fetched:
+		if r := s.reign.Load(); r != nil && !r.hedger.Answered(s.clock.Monotonic(), from, m.ID) {
+			r.put(r.answers, input{from, m, len(frame)})
+		}
+	case *wire.Nominees:
 		if r := s.reign.Load(); r != nil {
 			r.put(r.answers, input{from, m, len(frame)})
 		}

@@ -5,9 +5,7 @@ import (
 	"slices"
 
 	"holdout/internal/cluster"
-	"holdout/internal/lognode/copies"
 	"holdout/internal/transport"
-	"holdout/internal/voting"
 	"holdout/internal/wire"
 )
 
@@ -19,9 +17,13 @@ func (s *Server) onRead(from cluster.Process, read *wire.Read) {
 	for r := s.reign.Load(); r != nil && r.term == read.Term; r = s.reign.Load() {
 		_, changed := s.voter.watch()
 		if at, err := s.voter.vouchForRead(); err == nil && at.Term == read.Term {
-			for store, fetch := range routeRead(s.stores.routes.Load().ForRead(rand.Float64()), from, read, at.Index) {
-				fetch.Present = r.present()
-				send(s.net, store, transport.Reads.Or(read.Heavy), fetch)
+			whole := &wire.Fetch{
+				ID: read.ID, ReplyTo: from, At: at.Index, Exact: true, Present: r.present(),
+				Keys: read.Keys, Scan: read.Scan, Abridge: true, Limits: read.Limits, Heavy: read.Heavy,
+			}
+			now := s.clock.Monotonic()
+			for store, part := range s.stores.routes.Load().ForRead(rand.Float64()).Divide(whole) {
+				r.hedger.Fetch(now, store, part)
 			}
 			return
 		}
@@ -50,25 +52,6 @@ func (s *Server) onConfirm(from cluster.Process, confirm *wire.Confirm) {
 	}
 }
 
-func routeRead(routes *copies.Routes, gateway cluster.Process, read *wire.Read, at voting.Index) map[cluster.Process]*wire.Fetch {
-	fetches := map[cluster.Process]*wire.Fetch{}
-	ask := func(store cluster.Process) *wire.Fetch {
-		fetches[store] = &wire.Fetch{ID: read.ID, ReplyTo: gateway, At: at, Exact: true, Abridge: true, Heavy: read.Heavy}
-		return fetches[store]
-	}
-	switch {
-	case read.Scan != nil:
-		ask(routes.StoreOf(cluster.PartitionOfHash(read.Scan.From))).Scan = read.Scan
-	case len(read.Keys) == 0: // it wants only the position and its time
-		ask(routes.Stores[0])
-	default:
-		for _, share := range routes.Split(read.Keys) {
-			fetch := ask(share.Store)
-			fetch.Keys, fetch.Slots = share.Keys, share.Slots
-			for i := 0; i < len(share.Slots) && int(share.Slots[i]) < len(read.Limits); i++ {
-				fetch.Limits = append(fetch.Limits, read.Limits[share.Slots[i]])
-			}
-		}
-	}
-	return fetches
+func (s *Server) sendFetch(to cluster.Process, f *wire.Fetch) {
+	send(s.net, to, transport.Reads.Or(f.Heavy), f)
 }

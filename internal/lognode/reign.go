@@ -9,6 +9,7 @@ import (
 
 	"holdout/internal/cluster"
 	"holdout/internal/engine"
+	"holdout/internal/lognode/hedge"
 	"holdout/internal/lognode/logtime"
 	"holdout/internal/lognode/sequencer"
 	"holdout/internal/transport"
@@ -29,6 +30,7 @@ type reign struct {
 	began  voting.Time
 	ended  chan struct{}
 	pace   logtime.Pace
+	hedger *hedge.Hedger // all fetches go through it
 	// requests come from gateways, and answers from stores. They are apart
 	// because a sequencer that is full needs answers to make room.
 	requests, answers chan input
@@ -86,7 +88,7 @@ func (s *Server) runReigns(ctx context.Context) error {
 func (s *Server) lead(ctx context.Context, term voting.Term) error {
 	r := &reign{
 		server: s, term: term, began: s.clock.Monotonic(), host: s.layout.Current().HostOf(s.site), ended: make(chan struct{}),
-		changes:  make(chan request),
+		hedger: hedge.New(s.self, s.stores.routes.Load, s.sendFetch), changes: make(chan request),
 		requests: make(chan input, inboxSize), answers: make(chan input, inboxSize),
 	}
 	s.reign.Store(r)
@@ -97,6 +99,9 @@ func (s *Server) lead(ctx context.Context, term voting.Term) error {
 	seq, err := r.begin(ctx)
 	if seq != nil {
 		tasks.Go(r.steward)
+		tasks.Go(func() {
+			_ = every(ctx, hedge.TickEvery, func() error { r.hedger.Tick(s.clock.Monotonic()); return nil })
+		})
 		tasks.Go(func() { s.scrubber.Run(ctx) })
 		r.serve(ctx, seq)
 		seq.Close()
@@ -146,7 +151,7 @@ func (r *reign) begin(ctx context.Context) (*sequencer.Sequencer, error) {
 			r.pace = logtime.Resume(now, tail.Last.Time, own, s.clocks.Agreed(now, own))
 			return sequencer.New(sequencer.Config{
 				Term: r.term, Limits: sequencer.DefaultLimits(), IDRetention: s.layout.Current().Settings.IDRetention, HashSecret: s.layout.Current().HashSecret,
-				FirstFetch: rand.Uint64() >> 1, Tail: tail,
+				FirstFetch: rand.Uint64() >> 2, Tail: tail,
 			}, r, s.clock.Monotonic()), nil
 		}
 	}
@@ -270,7 +275,8 @@ func (r *reign) Send(to cluster.Process, m wire.Message) {
 	}
 	switch m := m.(type) {
 	case *wire.Fetch:
-		m.ReplyTo, lane = r.server.self, lane.Or(m.Heavy)
+		r.hedger.Fetch(r.server.clock.Monotonic(), to, m)
+		return
 	case *wire.Cancel:
 		m.Asker = r.server.self
 	case *wire.Replies:

@@ -107,6 +107,7 @@ func (s *Server) tasks() []func(context.Context) error {
 		func(ctx context.Context) error { return s.voter.disk.run(ctx, s.log.Append, s.voter.synced) },
 		func(ctx context.Context) error { return every(ctx, bandwidth.Every, s.measureLinks) },
 		func(ctx context.Context) error { return every(ctx, logtime.AskEvery, s.askTime) },
+		func(ctx context.Context) error { return every(ctx, noteLinksEvery, s.noteLinks) },
 		s.events.run,
 		s.voter.sendBulk,
 		s.ahead.run,

@@ -119,12 +119,12 @@ func TestNewLeaderVouchesOnlyAtItsOwnTime(t *testing.T) {
 
 func TestReadAsksEveryStoreForOnePosition(t *testing.T) {
 	c := cluster.Loopback([]string{"chi"}, []string{"nyc"}, 3, 1000)
-	read := &wire.Read{ID: 9}
+	read := &wire.Fetch{ID: 9, At: 42, Exact: true, ReplyTo: "nyc/gateway"}
 	for _, key := range strings.Fields("a b c d e f g h i j k l m n o p") {
 		read.Keys = append(read.Keys, []byte(key))
 	}
 	asked := 0
-	for store, fetch := range routeRead(copies.NewTable(c, "chi").Routes(0, nil), "nyc/gateway", read, 42) {
+	for store, fetch := range copies.NewTable(c, "chi").Routes(0, nil).Divide(read) {
 		if fetch.ID != 9 || fetch.At != 42 || !fetch.Exact || fetch.ReplyTo != "nyc/gateway" {
 			t.Errorf("%s is asked %+v", store, fetch)
 		}

@@ -39,7 +39,8 @@ type Status struct {
 	Downfall []string `json:"downfall,omitempty"`
 	Outlook  Outlook  `json:"outlook,omitzero"`
 
-	Scrub scrub.Status `json:"scrub,omitzero"` // only a leader has it
+	Hedges uint64       `json:"hedges,omitempty"` // fetches that a leader has sent to second copies in its term
+	Scrub  scrub.Status `json:"scrub,omitzero"`   // only a leader has it
 }
 
 // SiteStatus describes one site's copy. For a site that is down, the figures
@@ -120,7 +121,7 @@ func (s *Server) describe(core voting.Status) Status {
 	}
 	if r := s.reign.Load(); r != nil {
 		status.Writes = max(status.Writes, r.releasedWrites.Load())
-		status.Scrub = s.scrubber.Status()
+		status.Scrub, status.Hedges = s.scrubber.Status(), r.hedger.Hedges()
 	}
 	for _, site := range layout.Sites {
 		status.Sites[site.Name] = s.siteStatus(layout, site.Name, core.Sites[site.Host], status.Writes)

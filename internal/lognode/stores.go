@@ -64,6 +64,12 @@ func (s *stores) refresh(base voting.Index) voting.Copy {
 	return s.table.Own(now, base)
 }
 
+func (s *stores) setLink(site string, link copies.Link) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.table.SetLink(site, link)
+}
+
 func (s *stores) last(name cluster.Process) (r wire.Report, inTouch bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -98,6 +104,21 @@ func (s *stores) needs(base voting.Index) copies.Needs {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	return s.table.Needs(s.clock.Monotonic(), base)
+}
+
+// noteLinksEvery is how often the routes learn which copies are near.
+const noteLinksEvery = 250 * time.Millisecond
+
+func (s *Server) noteLinks() error {
+	var trips map[voting.Host]time.Duration
+	s.voter.between(func() { trips = s.voter.node.RoundTrips() })
+	for host, trip := range trips {
+		if trip > 0 {
+			limited := s.links.Load().Capacity[host] != voting.Capacity{}
+			s.stores.setLink(s.layout.Current().VoterAt(host).Place(), copies.Link{RoundTrip: trip, Limited: limited})
+		}
+	}
+	return nil
 }
 
 // onReport records how far a store is. One whose history is not the log's does

@@ -166,14 +166,14 @@ func (s *Server) answerFetch(f *wire.Fetch, worker int) {
 		s.refuseFetch(f, err)
 		return
 	}
-	s.wanted.remove(f.ReplyTo, f.ID)
+	s.wanted.finish(f)
 	s.counts.fetches.Add(1)
 	s.counts.keysRead.Add(uint64(len(answer.Values)))
 	s.network.Send(f.ReplyTo, transport.Reads.Or(f.Heavy), wire.Encode(answer))
 }
 
 func (s *Server) refuseFetch(f *wire.Fetch, why error) {
-	s.wanted.remove(f.ReplyTo, f.ID)
+	s.wanted.finish(f)
 	s.counts.refusals.Add(1)
 	failure := &wire.Fetched{ID: f.ID, Failure: fmt.Sprintf("%s: %v", s.self, why)}
 	s.network.Send(f.ReplyTo, transport.Reads, wire.Encode(failure))

@@ -45,10 +45,31 @@ func (r *replica) read(f *wire.Fetch, onward func() error) (*wire.Fetched, error
 		return answer, v.scan(f, answer)
 	}
 	answer.Slots = f.Slots
-	if answer.Values, err = v.lookUp(f, onward); err == errTooLarge {
+	if answer.Values, err = v.lookUp(f, onward); err == nil && !f.Exact && !f.Heavy {
+		err = v.addAccountsOfHolds(f, answer, onward)
+	}
+	if err == errTooLarge {
 		return &wire.Fetched{ID: f.ID, TooLarge: true}, nil
 	}
 	return answer, err
+}
+
+// addAccountsOfHolds adds those that this store has. That spares the leader a
+// second round trip, which matters when it has had to ask another site.
+func (v *view) addAccountsOfHolds(f *wire.Fetch, answer *wire.Fetched, onward func() error) error {
+	for i, value := range answer.Values {
+		if !isID(f.Keys[i]) || !engine.Sound(f.Keys[i], value) {
+			continue
+		}
+		for _, account := range engine.AccountsOfHold(f.Keys[i], value) {
+			if v.has(cluster.PartitionOf(v.replica.secret, account)) {
+				answer.Keys = append(answer.Keys, account)
+			}
+		}
+	}
+	accounts, err := v.lookUp(&wire.Fetch{Keys: answer.Keys}, onward)
+	answer.Values = append(answer.Values, accounts...)
+	return err
 }
 
 var errTooLarge = errors.New("the values pass the size limit")

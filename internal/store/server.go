@@ -204,7 +204,7 @@ func (s *Server) receive(ctx context.Context, from cluster.Process, frame []byte
 			s.queueApply(ctx, m)
 		}
 	case *wire.Cancel:
-		s.wanted.remove(m.Asker, m.IDs...)
+		s.wanted.cancel(m.Asker, m.IDs)
 	case *wire.Fetch:
 		if m.ReplyTo == "" {
 			m.ReplyTo = from

@@ -2,6 +2,7 @@ package store
 
 import (
 	"errors"
+	"slices"
 	"sync"
 	"time"
 
@@ -26,8 +27,9 @@ type question struct {
 	id    uint64
 }
 
+// openFetch may have several parts, since a store can be the second copy for others that were asked the same question.
 type openFetch struct {
-	*wire.Fetch
+	parts []*wire.Fetch
 	until time.Duration
 }
 
@@ -39,11 +41,12 @@ func (w *wanted) add(f *wire.Fetch, until time.Duration) bool {
 		w.fetches = map[question]openFetch{}
 	}
 	q := question{f.ReplyTo, f.ID}
-	original, repeat := w.fetches[q]
-	if repeat {
-		f = original.Fetch
+	parts := w.fetches[q].parts
+	repeat := slices.ContainsFunc(parts, func(part *wire.Fetch) bool { return slices.Equal(part.Slots, f.Slots) })
+	if !repeat {
+		parts = append(parts, f)
 	}
-	w.fetches[q] = openFetch{f, until}
+	w.fetches[q] = openFetch{parts, until}
 	return !repeat
 }
 
@@ -51,14 +54,26 @@ func (w *wanted) add(f *wire.Fetch, until time.Duration) bool {
 func (w *wanted) check(f *wire.Fetch, now time.Duration) error {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	if open := w.fetches[question{f.ReplyTo, f.ID}]; open.Fetch != f || now > open.until {
+	if open := w.fetches[question{f.ReplyTo, f.ID}]; !slices.Contains(open.parts, f) || now > open.until {
 		return errUnwanted
 	}
 	return nil
 }
 
-// remove must come before the answer is sent, or a repeat that follows a lost answer could be ignored.
-func (w *wanted) remove(asker cluster.Process, ids ...uint64) {
+// finish must come before the answer is sent, or a repeat that follows a lost answer could be ignored.
+func (w *wanted) finish(f *wire.Fetch) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	q := question{f.ReplyTo, f.ID}
+	open := w.fetches[q]
+	if open.parts = slices.DeleteFunc(open.parts, func(part *wire.Fetch) bool { return part == f }); len(open.parts) > 0 {
+		w.fetches[q] = open
+	} else {
+		delete(w.fetches, q)
+	}
+}
+
+func (w *wanted) cancel(asker cluster.Process, ids []uint64) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	for _, id := range ids {

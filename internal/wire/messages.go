@@ -183,8 +183,10 @@ type Fetched struct {
 	Present  engine.Time   // as in the Fetch
 	Slots    []uint32
 	Values   [][]byte // nil for an absent key
-	Keys     [][]byte // of a Scan, one for each value
-	Next     uint64   // of a Scan: where to go on, or 0 after the last partition
+	// Keys are those of the last so many Values, which were not asked for by name. They are
+	// what a Scan found or, unless the Fetch was Exact, accounts of the open holds among the rest.
+	Keys [][]byte
+	Next uint64 // of a Scan: where to go on, or 0 after the last partition
 }
 
 // Apply feeds a store the released entries after Prev, cut down to the partitions

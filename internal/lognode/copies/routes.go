@@ -2,6 +2,7 @@ package copies
 
 import (
 	"cmp"
+	"iter"
 	"math"
 	"slices"
 	"time"
@@ -10,6 +11,7 @@ import (
 	"holdout/internal/engine"
 	"holdout/internal/keyhash"
 	"holdout/internal/voting"
+	"holdout/internal/wire"
 )
 
 // switchMargin is how far a copy must be ahead, in log time, to take a
@@ -27,6 +29,8 @@ type Routes struct {
 	// Uncovered holds the partitions with no serving copy in touch. They are
 	// routed to the own site, in hope.
 	Uncovered cluster.PartitionSet
+	// Second has for each partition the copy to ask when the first is late, or else the first again.
+	Second *Routes
 
 	secret keyhash.Secret
 	number [cluster.Partitions]uint8 // into Stores
@@ -34,27 +38,23 @@ type Routes struct {
 }
 
 // Routes picks for each partition a store of the own site, unless those are dead
-// or well behind another copy. previous may be nil.
+// or well behind another copy, and then the nearest other. previous may be nil.
 func (t *Table) Routes(now voting.Time, previous *Routes) *Routes {
-	r := &Routes{Applied: math.MaxUint64, secret: t.secret}
+	r := &Routes{Applied: math.MaxUint64, secret: t.secret, Second: &Routes{secret: t.secret}}
 	chooser := newChooser(now, t)
 	for p := range cluster.AllPartitions().All() {
 		var incumbent cluster.Process
 		if previous != nil {
 			incumbent = previous.StoreOf(p)
 		}
-		chosen := chooser.choose(p, t.byName[incumbent])
-		if chosen == nil {
+		first, second := chooser.choose(p, t.byName[incumbent])
+		if first == nil {
 			r.Uncovered.Add(p)
-			chosen = t.owner(p)
+			first = t.owner(p)
 		}
-		number := slices.Index(r.Stores, chosen.name)
-		if number < 0 {
-			number = len(r.Stores)
-			r.Stores = append(r.Stores, chosen.name)
-		}
-		r.number[p] = uint8(number)
-		r.Applied = min(r.Applied, chosen.report.Applied.Index)
+		r.assign(p, first)
+		r.Second.assign(p, cmp.Or(second, first))
+		r.Applied = min(r.Applied, first.report.Applied.Index)
 	}
 	if previous != nil {
 		r.spill = t.spillFrom(r, previous.spill, now)
@@ -62,11 +62,20 @@ func (t *Table) Routes(now voting.Time, previous *Routes) *Routes {
 	return r
 }
 
-// chooser picks a store for one partition after another.
+func (r *Routes) assign(p cluster.Partition, s *store) {
+	number := slices.Index(r.Stores, s.name)
+	if number < 0 {
+		number, r.Stores = len(r.Stores), append(r.Stores, s.name)
+	}
+	r.number[p] = uint8(number)
+}
+
+// chooser picks stores for one partition after another.
 type chooser struct {
 	now     voting.Time
-	serving []*store // the furthest first
+	serving []*store // the nearest first, and of those the furthest along
 	own     []candidate
+	holders []*store // scratch
 }
 
 // candidate is a serving store of the own site.
@@ -80,7 +89,9 @@ type candidate struct {
 
 func newChooser(now voting.Time, t *Table) *chooser {
 	c := &chooser{now: now, serving: serving(now, t.all)}
-	slices.SortStableFunc(c.serving, func(a, b *store) int { return cmp.Compare(b.report.Time, a.report.Time) })
+	slices.SortStableFunc(c.serving, func(a, b *store) int {
+		return cmp.Or(cmp.Compare(a.link.RoundTrip, b.link.RoundTrip), cmp.Compare(b.report.Time, a.report.Time))
+	})
 	for _, s := range serving(now, t.own()) {
 		stays := s.report.Serves.Intersect(s.layout.Goal())
 		c.own = append(c.own, candidate{s, stays, stays.Len()})
@@ -88,42 +99,45 @@ func newChooser(now voting.Time, t *Table) *chooser {
 	return c
 }
 
-// choose compares copies by the log time that they have reached. That finds the
-// slow as well as the dead, and favours near sites, whose reports are fresher.
-// Reads leave a store as soon as its successor serves, well before it drops anything.
-func (c *chooser) choose(p cluster.Partition, incumbent *store) *store {
-	furthest := slices.IndexFunc(c.serving, func(s *store) bool { return s.report.Serves.Has(p) })
-	if furthest < 0 {
-		return nil
-	}
-	best := c.serving[furthest]
-	current := func(s *store) bool {
-		return s.report.Serves.Has(p) && s.report.Time+switchMargin >= best.report.Time && !s.quiet(c.now)
-	}
-	if s := c.leastLoaded(p, current); s != nil {
-		return s
-	}
-	for _, s := range c.own {
-		if current(s.store) {
-			return s.store
+// choose compares copies by the log time that they have reached, which finds the slow as well as
+// the dead. Reads leave a store as soon as its successor serves, well before it drops anything.
+// A second copy must have room for hedges, in its workers and on its link.
+func (c *chooser) choose(p cluster.Partition, incumbent *store) (first, second *store) {
+	holders := c.holders[:0]
+	for _, s := range c.serving {
+		if s.report.Serves.Has(p) {
+			holders = append(holders, s)
 		}
 	}
-	if slices.Contains(c.serving, incumbent) && current(incumbent) {
-		return incumbent
+	if c.holders = holders; len(holders) == 0 {
+		return nil, nil
 	}
-	if heard := slices.IndexFunc(c.serving, current); heard >= 0 {
-		return c.serving[heard]
+	best := slices.MaxFunc(holders, func(a, b *store) int { return cmp.Compare(a.report.Time, b.report.Time) })
+	holders = slices.DeleteFunc(holders, func(s *store) bool { return s.report.Time+switchMargin < best.report.Time || s.quiet(c.now) })
+	switch first = c.leastLoaded(p, holders); {
+	case first != nil:
+	case len(holders) == 0:
+		first = best
+	case slices.Contains(holders, incumbent) && incumbent.link.RoundTrip == holders[0].link.RoundTrip:
+		first = incumbent
+	default:
+		first = holders[0]
 	}
-	return best
+	for _, s := range holders {
+		if s != first && !s.report.Full && !s.report.Cold && !s.link.Limited {
+			return first, s
+		}
+	}
+	return first, nil
 }
 
 // leastLoaded chooses among the own stores that are to keep p.
-func (c *chooser) leastLoaded(p cluster.Partition, current func(*store) bool) *store {
+func (c *chooser) leastLoaded(p cluster.Partition, current []*store) *store {
 	var chosen *candidate
 	for i := range c.own {
 		if s := &c.own[i]; s.stays.Has(p) {
 			s.load--
-			if current(s.store) && (chosen == nil || s.load < chosen.load) {
+			if slices.Contains(current, s.store) && (chosen == nil || s.load < chosen.load) {
 				chosen = s
 			}
 		}
@@ -175,4 +189,33 @@ func (r *Routes) Split(keys [][]byte) []Share {
 		share.Slots = append(share.Slots, uint32(slot))
 	}
 	return slices.DeleteFunc(shares, func(s Share) bool { return s.Keys == nil })
+}
+
+// Divide cuts a Fetch into one for each store that answers for some of it. Each names the slots of its keys.
+func (r *Routes) Divide(f *wire.Fetch) iter.Seq2[cluster.Process, *wire.Fetch] {
+	return func(yield func(cluster.Process, *wire.Fetch) bool) {
+		switch {
+		case f.Scan != nil:
+			yield(r.StoreOf(cluster.PartitionOfHash(f.Scan.From)), f)
+			return
+		case len(f.Keys) == 0: // it wants only the position and its time
+			yield(r.Stores[0], f)
+			return
+		}
+		for _, share := range r.Split(f.Keys) {
+			part := *f
+			part.Keys, part.Slots, part.Limits = share.Keys, share.Slots, nil
+			for i, slot := range share.Slots {
+				if int(slot) < len(f.Limits) {
+					part.Limits = append(part.Limits, f.Limits[slot])
+				}
+				if f.Slots != nil {
+					part.Slots[i] = f.Slots[slot]
+				}
+			}
+			if !yield(share.Store, &part) {
+				return
+			}
+		}
+	}
 }

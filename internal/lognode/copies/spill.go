@@ -36,9 +36,9 @@ func (r *Routes) ForRead(draw float64) *Routes {
 	return r
 }
 
-// Readers lists the stores that ForRead can name, some of them twice.
+// Readers lists the stores that a read may be sent to, some of them twice.
 func (r *Routes) Readers() []cluster.Process {
-	stores := slices.Clone(r.Stores)
+	stores := slices.Concat(r.Stores, r.Second.Stores)
 	for _, site := range r.spill.sites {
 		stores = append(stores, site.Stores...)
 	}

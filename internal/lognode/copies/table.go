@@ -41,10 +41,27 @@ type store struct {
 	name     cluster.Process
 	layout   cluster.Store
 	silence  time.Duration
+	link     Link // to its site
 	report   wire.Report
 	heard    bool // ever, since this log started
 	heardAt  voting.Time
 	downtime time.Duration // see Tick
+}
+
+// Link is what is known of the way to a site.
+type Link struct {
+	RoundTrip time.Duration
+	Limited   bool // it has been seen to fill up
+}
+
+// unmeasured stands for the link to another site until that has been measured.
+var unmeasured = Link{RoundTrip: time.Hour}
+
+// SetLink notes the link to another site.
+func (t *Table) SetLink(site string, link Link) {
+	for _, s := range t.sites[site] {
+		s.link = link
+	}
 }
 
 func (s *store) inTouch(now voting.Time) bool { return s.heard && now-s.heardAt <= s.silence }
@@ -89,10 +106,10 @@ func (t *Table) Follow(c *cluster.Cluster) {
 	for _, site := range c.Sites {
 		for _, layout := range site.Stores {
 			name := cluster.StoreAt(site.Name, layout.Number)
-			s := cmp.Or(old[name], &store{name: name, silence: remoteSilence})
+			s := cmp.Or(old[name], &store{name: name, silence: remoteSilence, link: unmeasured})
 			s.layout = layout
 			if site.Name == t.home {
-				s.silence = localSilence
+				s.silence, s.link = localSilence, Link{}
 			}
 			t.all, t.sites[site.Name], t.byName[name] = append(t.all, s), append(t.sites[site.Name], s), s
 		}

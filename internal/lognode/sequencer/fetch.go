@@ -1,6 +1,7 @@
 package sequencer
 
 import (
+	"bytes"
 	"maps"
 	"slices"
 	"time"
@@ -18,14 +19,28 @@ const (
 	// store may be slow rather than deaf, and repeats would slow it further.
 	firstPatience = 300 * time.Millisecond
 	lastPatience  = 2 * time.Second
+
+	// keysPerFetch is about the most that jobs put into one fetch, which one worker answers.
+	keysPerFetch = 512
+	// Fetches leave at one for each fetchGap, in bursts of up to fetchBurst. Beyond that, jobs wait
+	// to share them. Otherwise the messages would grow as the batches times the stores.
+	fetchGap, fetchBurst = 25 * time.Microsecond, time.Millisecond
 )
 
-// fetch is a question that a store has not answered.
+// want is one record that a job has asked for. Its job is nil once that is over.
+type want struct {
+	job    *job
+	number uint32 // among the job's records
+}
+
+func (w want) key() []byte { return w.job.fetched.Keys()[w.number] }
+
+// fetch is a question that has not been answered in full. A second copy may answer any part of it.
 type fetch struct {
-	job      *job
 	store    cluster.Process
 	request  *wire.Fetch
-	numbers  []uint32 // of its keys, among the job's records
+	wants    []want // one for each of its keys
+	awaited  int    // of those
 	sentAt   voting.Time
 	patience time.Duration
 	failed   bool
@@ -37,73 +52,182 @@ type lastAnswer struct {
 	at voting.Time
 }
 
-// ask begins a round: one fetch to each store that answers for some of the keys.
+// ask begins a round. Jobs share their fetches, but for those whose records may be large.
 func (s *Sequencer) ask(j *job, numbers []uint32) {
-	j.owed, j.rounds = len(numbers), j.rounds+1
-	if j.keysPerRound > 0 {
+	if j.owed = len(numbers); j.keysPerRound > 0 {
 		numbers = numbers[:min(len(numbers), j.keysPerRound)]
 	}
-	keys := s.asking[:0]
-	for _, number := range numbers {
-		keys = append(keys, j.fetched.Keys()[number])
-	}
-	shares := s.now.Routes.Split(keys)
-	clear(keys)
-	s.asking = keys
-	for _, share := range shares {
-		request := &wire.Fetch{ID: s.nextFetch, At: j.asOf, Keys: share.Keys, Abridge: true, Heavy: j.queue.heavy}
-		for i, slot := range share.Slots {
-			if share.Slots[i] = numbers[slot]; j.fetched.Limits() != nil {
-				request.Limits = append(request.Limits, j.fetched.Limit(numbers[slot]))
-			}
-		}
-		f := &fetch{job: j, store: share.Store, request: request, numbers: share.Slots, sentAt: s.now.Now, patience: lastPatience}
-		if !request.Heavy {
-			f.patience = firstPatience
-			s.fetchingKeys += len(share.Keys)
-		}
-		s.fetches[request.ID] = f
-		s.nextFetch++
-		j.awaited++
-		s.world.Send(share.Store, request)
+	if j.queue.heavy || j.keysPerRound > 0 || j.fetched.Limits() != nil {
+		s.sendFetches(s.appendWants(nil, j, numbers))
+	} else {
+		s.unsent = s.appendWants(s.unsent, j, numbers)
 	}
 }
 
-func (s *Sequencer) onFetched(m *wire.Fetched) {
+func (s *Sequencer) appendWants(wants []want, j *job, numbers []uint32) []want {
+	for _, number := range numbers {
+		wants = append(wants, want{j, number})
+	}
+	if j.awaited += len(numbers); !j.queue.heavy {
+		s.fetchingKeys += len(numbers)
+	}
+	return wants
+}
+
+// sendShared needs no timer: it holds back only while an answer is due, which brings another Step.
+func (s *Sequencer) sendShared() {
+	if s.now.Now < s.sendAt && s.fetchingKeys > len(s.unsent) {
+		return
+	}
+	before := s.nextFetch
+	for wants := range slices.Chunk(s.unsent, keysPerFetch*len(s.now.Routes.Stores)) {
+		s.sendFetches(wants)
+	}
+	s.sendAt = min(max(s.sendAt, s.now.Now-fetchBurst), s.now.Now) + time.Duration(s.nextFetch-before)*fetchGap
+	s.unsent = slices.Delete(s.unsent, 0, len(s.unsent))
+}
+
+// sendFetches sends one to each store that answers for some of the keys.
+func (s *Sequencer) sendFetches(wants []want) {
+	keys, at := s.asking[:0], voting.Index(0)
+	for _, w := range wants {
+		keys, at = append(keys, w.key()), max(at, w.job.asOf)
+	}
+	for _, share := range s.now.Routes.Split(keys) {
+		request := &wire.Fetch{ID: s.nextFetch, At: at, Keys: share.Keys, Abridge: true, Heavy: wants[0].job.queue.heavy}
+		f := &fetch{store: share.Store, request: request, wants: make([]want, len(share.Keys)), awaited: len(share.Keys), sentAt: s.now.Now, patience: firstPatience}
+		for i, slot := range share.Slots {
+			w := wants[slot]
+			if f.wants[i] = w; w.job.fetched.Limit(w.number) > 0 {
+				request.Limits = append(append(request.Limits, make([]uint32, i-len(request.Limits))...), w.job.fetched.Limit(w.number))
+			}
+		}
+		if request.Heavy {
+			f.patience = lastPatience
+		}
+		s.fetches[request.ID] = f
+		s.nextFetch++
+		s.world.Send(share.Store, request)
+	}
+	clear(keys)
+	s.asking = keys
+}
+
+// onFetched heeds a refusal only from the store that was asked first.
+func (s *Sequencer) onFetched(from cluster.Process, m *wire.Fetched) {
 	f := s.fetches[m.ID]
 	if f == nil {
 		return
 	}
-	if !f.request.Heavy {
+	if from == f.store && !f.request.Heavy {
 		s.lastAnswers[f.store] = lastAnswer{m.ID, s.now.Now}
 	}
-	j, keys := f.job, f.request.Keys
-	switch {
+	switch keys := f.request.Keys; {
+	case m.Failure == "" && !m.TooLarge && m.At >= f.request.At && m.Term <= s.term && sound(keys, m):
+		s.take(f, m)
+	case from != f.store:
 	case m.TooLarge && len(keys) > 1:
-		j.keysPerRound = len(keys) / 2
-	case m.Failure != "" || m.At < j.asOf || m.Term > s.term || !engine.AllSound(keys, m.Values):
-		f.failed = true // it is asked again at the next tick, not in a tight loop
-		return
-	case s.fetchedBytes > s.limits.FetchedBytes && !j.first():
-		j.keysPerRound = len(keys)
-	default:
-		j.owed = max(0, j.owed-len(keys))
-		for i, value := range m.Values {
-			j.fetched.Set(f.numbers[i], value)
-			j.fetchedBytes += len(value)
-			s.fetchedBytes += len(value)
+		for _, w := range f.wants {
+			if w.job != nil {
+				w.job.keysPerRound = len(keys) / 2
+			}
 		}
+		s.closeFetch(f)
+	default:
+		f.failed = true // it is asked again at the next tick, not in a tight loop
 	}
-	s.closeFetch(f)
 }
 
-func (s *Sequencer) closeFetch(f *fetch) {
-	delete(s.fetches, f.request.ID)
-	if f.job.awaited--; f.request.Heavy {
+// slotOf is the place among the keys asked for of an answer's value number i.
+func slotOf(m *wire.Fetched, i int) int {
+	if m.Slots == nil {
+		return i
+	}
+	return int(m.Slots[i])
+}
+
+// sound reports whether an answer has a sound record for each key that it speaks of.
+func sound(keys [][]byte, m *wire.Fetched) bool {
+	n := len(m.Values) - len(m.Keys)
+	if m.Slots == nil && n != len(keys) || m.Slots != nil && n != len(m.Slots) {
+		return false
+	}
+	for i, value := range m.Values[:n] {
+		if slot := slotOf(m, i); slot >= len(keys) || !engine.Sound(keys[slot], value) {
+			return false
+		}
+	}
+	return engine.AllSound(m.Keys, m.Values[n:])
+}
+
+// take gives the jobs those records of an answer that they still wait for. The accounts of a
+// hold are asked for at once, unless they came with it, so that no round waits for another store's.
+func (s *Sequencer) take(f *fetch, m *wire.Fetched) {
+	n := len(m.Values) - len(m.Keys)
+	extraKeys, extras := m.Keys, m.Values[n:]
+	full := s.fetchedBytes > s.limits.FetchedBytes
+	for i, value := range m.Values[:n] {
+		slot := slotOf(m, i)
+		j, number := f.wants[slot].job, f.wants[slot].number
+		if j != nil && full && !j.first() {
+			j.keysPerRound, j = len(f.wants), nil
+		} else if j != nil {
+			s.keep(j, number, value)
+			j.owed--
+		}
+		for _, account := range engine.AccountsOfHold(f.request.Keys[slot], value) {
+			came := len(extraKeys) > 0 && bytes.Equal(extraKeys[0], account)
+			if j != nil && !j.queue.heavy {
+				s.follow(j, account, extras, came)
+			}
+			if came {
+				extraKeys, extras = extraKeys[1:], extras[1:]
+			}
+		}
+		s.closeWant(f, slot)
+	}
+}
+
+// follow has j get the account of a hold, which is the first of the extras if it came.
+func (s *Sequencer) follow(j *job, account []byte, extras [][]byte, came bool) {
+	listed := len(j.fetched.Keys())
+	switch number := j.fetched.Want(account); {
+	case int(number) < listed:
+	case came:
+		s.keep(j, number, extras[0])
+	default:
+		numbers := s.overlay.supply(j.fetched, []uint32{number})
+		s.unsent, j.owed = s.appendWants(s.unsent, j, numbers), j.owed+len(numbers)
+	}
+}
+
+func (s *Sequencer) keep(j *job, number uint32, value []byte) {
+	j.fetched.Set(number, value)
+	j.fetchedBytes += len(value)
+	s.fetchedBytes += len(value)
+}
+
+func (s *Sequencer) closeWant(f *fetch, slot int) {
+	j := f.wants[slot].job
+	if j == nil {
 		return
 	}
-	if s.fetchingKeys -= len(f.request.Keys); f.job.awaited == 0 {
-		s.answered = append(s.answered, f.job)
+	f.wants[slot].job = nil
+	if f.awaited--; f.awaited == 0 {
+		delete(s.fetches, f.request.ID)
+	}
+	if j.awaited--; j.queue.heavy {
+		return
+	}
+	if s.fetchingKeys--; j.awaited == 0 {
+		s.answered = append(s.answered, j)
+	}
+}
+
+// closeFetch gives up what has not come. Its jobs ask for that again.
+func (s *Sequencer) closeFetch(f *fetch) {
+	for slot := range f.wants {
+		s.closeWant(f, slot)
 	}
 }
 

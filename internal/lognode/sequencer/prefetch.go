@@ -23,14 +23,10 @@ func (s *Sequencer) prefetch() {
 func (s *Sequencer) prefetchFirst(jobs *[]*job) {
 	j := (*jobs)[0]
 	(*jobs)[0], *jobs = nil, (*jobs)[1:]
-	if !j.done && j.awaited == 0 && (j.keysPerRound == 0 || j.first()) && !j.fetchedAhead() {
+	if !j.done && j.awaited == 0 && (j.keysPerRound == 0 || j.first()) {
 		s.askForMissing(j)
 	}
 }
-
-// fetchedAhead reports whether j has had the keys that it names, and then the accounts
-// of its holds. Only a hold made since can need more, and that shows at j's turn.
-func (j *job) fetchedAhead() bool { return j.narrow != nil && j.rounds >= 2 && j.owed == 0 }
 
 // readyToRun reports whether the executor now sees all that j needs, as it is at the end of the log.
 // If not, the rest has been asked for.
@@ -148,5 +144,5 @@ func (s *Sequencer) forgetFetched(j *job) {
 	s.fetchedBytes -= j.fetchedBytes
 	s.aheadKeys -= j.namedKeys
 	j.fetched, j.fetchedBytes, j.namedKeys = nil, 0, 0
-	j.owed, j.rounds, j.narrow = 0, 0, nil
+	j.owed, j.narrow = 0, nil
 }

@@ -35,11 +35,10 @@ type job struct {
 	fetched      *engine.Table // nil before the first round
 	asOf         voting.Index  // each fetched record is as of this position or later
 	owed         int           // keys of the last round that have not come
-	rounds       int
 	narrow       *engine.Batch // unless a round has fallen short: the only commands that may need more
 	namedKeys    int           // its part of Sequencer.aheadKeys
 	fetchedBytes int           // its part of Sequencer.fetchedBytes
-	awaited      int           // fetches under way
+	awaited      int           // records that it has asked for, and that may yet come
 	keysPerRound int           // unless 0, the values have proved large: fetch only when first in line, and this many keys
 	done         bool          // it has left its queue
 }

@@ -38,6 +38,7 @@ type rig struct {
 	storeLimit int // the bytes of values above which a store says TooLarge
 
 	unleased, refusing, frozen bool
+	storesHaveAll              bool // so each sends the accounts of its holds along
 
 	questions  []answer // to stores, not yet answered
 	replies    []*wire.Replies
@@ -159,6 +160,13 @@ func (r *rig) answerTo(q answer, at voting.Index) answer {
 	for i, key := range f.Keys {
 		value, _ := engine.Abridge(key, state[string(key)].Value, f.Limit(i))
 		fetched.Values, bytes = append(fetched.Values, value), bytes+len(value)
+	}
+	for _, key := range f.Keys {
+		for _, account := range engine.AccountsOfHold(key, state[string(key)].Value) {
+			if r.storesHaveAll {
+				fetched.Keys, fetched.Values = append(fetched.Keys, account), append(fetched.Values, state[string(account)].Value)
+			}
+		}
 	}
 	if bytes > r.storeLimit && len(f.Keys) > 1 {
 		fetched = &wire.Fetched{ID: f.ID, TooLarge: true}

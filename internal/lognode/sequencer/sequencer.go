@@ -90,7 +90,7 @@ type Config struct {
 	Limits      Limits
 	IDRetention time.Duration
 	HashSecret  keyhash.Secret
-	// FirstFetch numbers the first Fetch. It must be random, or an answer to an
+	// FirstFetch numbers the first Fetch. It must be below 1<<62, and random, or an answer to an
 	// earlier term's question could be taken for one to this term's.
 	FirstFetch uint64
 	Tail       Tail
@@ -135,8 +135,10 @@ type Sequencer struct {
 	queuedBytes   int
 	heavy         heavyWork
 
-	unfetched    []*job // that have not had a round of fetches, oldest first
-	answered     []*job // that have had one, and may need another
+	unfetched    []*job      // that have not had a round of fetches, oldest first
+	answered     []*job      // that have had one, and may need another
+	unsent       []want      // of jobs that will share their fetches
+	sendAt       voting.Time // see fetchGap
 	fetches      map[uint64]*fetch
 	nextFetch    uint64
 	asking       [][]byte // scratch
@@ -190,7 +192,7 @@ func (s *Sequencer) Receive(from cluster.Process, m wire.Message, size int) {
 		s.registrations = append(s.registrations, answer{from, &wire.Registered{Nonce: m.Nonce}})
 		s.queuedBytes += requestOverhead
 	case *wire.Fetched:
-		s.onFetched(m)
+		s.onFetched(from, m)
 	case *wire.Nominees:
 		s.onNominees(from, m)
 	}
@@ -205,6 +207,8 @@ func (s *Sequencer) Step(now Conditions) (again bool) {
 	s.shed()
 	s.startSlices()
 	s.prefetch()
+	s.sendShared()
+	defer s.sendShared() // for the jobs that find at their turn that they need more
 	if !now.Admitted || s.unreleasedBytes >= s.limits.UnreleasedBytes || len(s.unreleased) >= s.limits.UnreleasedEntries {
 		return false
 	}

@@ -47,6 +47,7 @@ func (s sink) leader(layout *cluster.Cluster, log *lognode.Status) {
 	s.gauge("cluster_voting_sites", "Sites in the voting set.", float64(len(log.Voters)))
 	s.gauge("cluster_can_lose_sites", "How many more sites can be lost, whichever they are, 15 s apart.", float64(log.CanLose()))
 	s.gauge("cluster_writes", "Client writes since the cluster was made.", float64(log.Writes))
+	s.gauge("log_hedged_fetches", "Fetches that it has sent to a second copy in this term, because a store of its site was late.", float64(log.Hedges))
 	s.scrub(log)
 	coming := 0
 	for _, move := range log.Moves {
