@@ -4,9 +4,6 @@ import (
 	"slices"
 	"time"
 
-	"holdout/internal/cluster"
-	"holdout/internal/engine"
-	"holdout/internal/keyhash"
 	"holdout/internal/lognode/copies"
 	"holdout/internal/voting"
 	"holdout/internal/wire"
@@ -30,8 +27,8 @@ const (
 // Invariant: a store is sent only released entries, and only right after a
 // position that it shares with the log, in term as well as index.
 type feed struct {
-	log    voting.Log
-	secret keyhash.Secret
+	log     voting.Log
+	decoded *decodedEntries
 
 	report     wire.Report
 	heard      bool
@@ -109,13 +106,10 @@ func (f *feed) fill(now voting.Time, apply *wire.Apply, released voting.Index) e
 		return diskError("read", err)
 	}
 	for _, e := range entries {
-		applied, err := decodeEntry(e)
+		applied, err := f.decoded.cut(e, apply.Partitions)
 		if err != nil {
 			return err
 		}
-		applied.Effects = slices.DeleteFunc(applied.Effects, func(e engine.Effect) bool {
-			return !apply.Partitions.Has(cluster.PartitionOf(f.secret, e.Key))
-		})
 		apply.Entries = append(apply.Entries, applied)
 		f.sent = applied.Position
 	}

@@ -47,7 +47,7 @@ func makeLog(t *testing.T, base voting.Position, kinds string) *wal.Log {
 var genesis = voting.Position{Term: 1, Index: 1}
 
 func newFeed(log voting.Log, applied voting.Position) *feed {
-	f := &feed{log: log, secret: cluster.KnownSecret}
+	f := &feed{log: log, decoded: &decodedEntries{secret: cluster.KnownSecret}}
 	f.observe(0, wire.Report{Applied: applied, Feed: cluster.AllPartitions()})
 	return f
 }
@@ -162,7 +162,7 @@ func TestNewLeaderReadsBackWhatTheStoresLack(t *testing.T) {
 }
 
 func TestAStoreThatWasJustAddedIsSparedThePast(t *testing.T) {
-	f := &feed{log: makeLog(t, genesis, "dddddd")}
+	f := &feed{log: makeLog(t, genesis, "dddddd"), decoded: new(decodedEntries)}
 	f.observe(0, wire.Report{})
 	if apply := wantFed(t, f, feedKeepAlive, 6); apply.Base != 6 {
 		t.Fatalf("it is told that the log begins after %d", apply.Base)
