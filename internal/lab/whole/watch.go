@@ -137,6 +137,7 @@ func (w *world) lookAtLog(n *node, s lognode.Status) (summary string) {
 		w.fail(CopiesAgree, "the scrub finds %v", s.Scrub.Findings[0])
 	}
 	w.countIf("trims of a log", before.Base > 0 && s.Base > before.Base)
+	w.count("fetches hedged", int(s.Hedges-min(s.Hedges, before.Hedges)))
 	w.countIf("elections", core.Leading && !before.Voting.Leading)
 	w.countIf("passes of the scrub", s.Scrub.Last.Number > before.Scrub.Last.Number)
 	return fmt.Sprintf("term %d, leader %q, voters %v, panel %v, joint %v, suspect %v, refusal %q",

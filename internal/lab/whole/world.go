@@ -127,10 +127,11 @@ func (w *world) layOut() {
 	w.drift = oneOf(w.dice, 0, 0, 0.1) // the most that promise 3 calls ordinary
 	jitter, dice := oneOf(w.dice, 0, time.Millisecond, 10*time.Millisecond), w.newDice()
 	w.network = simnet.New(func(from, to string) time.Duration {
+		paused := max(w.pauseLeft(from), w.pauseLeft(to))
 		if from, to = placeOf(from), placeOf(to); from != to {
-			return topology.RoundTrip(from, to)/2 + upTo(dice, jitter)
+			return paused + topology.RoundTrip(from, to)/2 + upTo(dice, jitter)
 		}
-		return 100 * time.Microsecond
+		return paused + 100*time.Microsecond
 	})
 	w.tracef("schedule", "seed %d: %v, jitter %v, drift %v, settings %+v", w.seed, c.Processes(), jitter, w.drift, *s)
 }
