@@ -32,7 +32,7 @@ var systemMutants = []systemMutant{
 	systemWithout("ids age only while the cluster is writable", whole.PaidOnce, 2,
 		edit{"../engine/executor.go", "x.now = max(x.now+1, x.wall)", "x.now = max(x.now+1, x.wall); x.uptime = Uptime(x.now)"}),
 	systemWithout("a read is confirmed by a quorum", whole.Linearizable, 50,
-		edit{"../gateway/reads.go", " || a.round > s.relay.rounds.Confirmed(a.term)", ""}),
+		edit{"../gateway/attempt.go", " || a.round > s.relay.rounds.Confirmed(a.term)", ""}),
 
 	systemWithout("the log is synced before it counts", whole.Durable, 2,
 		edit{"../wal/append.go", "if err := t.file.SyncData(); err != nil {\n\t\treturn err\n\t}\n\tt.end, t.empty", "t.end, t.empty"}),
@@ -44,7 +44,7 @@ var systemMutants = []systemMutant{
 		edit{"../lognode/copies/routes.go", "part.Slots[i] = f.Slots[slot]", "part.Slots[i] = f.Slots[len(f.Slots)-1-int(slot)]"}),
 	systemWithout("a hedge is read at the position of its read", whole.Linearizable, 3,
 		edit{"../lognode/hedge/hedge.go", "h.hedges++", "part.At -= min(part.At-1, 20)"}),
-	systemWithout("an account that comes with a hold is the one that it names", whole.Linearizable, 3,
+	systemWithout("an account that comes with a hold is the one that it names", whole.Crashed, 2,
 		edit{"../lognode/sequencer/fetch.go", "came := len(extraKeys) > 0 && bytes.Equal(extraKeys[0], account)", "came := len(extraKeys) > 0 || bytes.Equal(nil, account)"}),
 	systemWithout("a dead site is voted out", whole.Resumes, 1,
 		edit{"seats.go", "range (before &^ l.verdict.fit).All()", "range (before &^ before).All()"}),
