@@ -62,6 +62,7 @@ Begin with [voting-core](voting-core.md) and [leader](leader.md). In [id-storage
 | [catching-up](catching-up.md) | what a returning site costs the others, and why |
 | [separate-machines](separate-machines.md) | one verdict from several machines, real power loss, and a store far beyond its memory |
 | [stalls](stalls.md) | a control beside the load: which stalls were ours, a cold leader, and a share for reads |
+| [slow-stores](slow-stores.md) | one slow store is nobody's problem: hedged fetches, and what many stores cost |
 | [gateway-cores](gateway-cores.md) | a gateway on all its cores: why the mutex was not slow but its queue was, and what shards cost the leader |
 | [short-timers](short-timers.md) | a promise of 200 ms that grows with the delays, and what it costs in false alarms |
 | [measuring-links](measuring-links.md) | finding what a link carries without loading it, and admitting no more than that |
