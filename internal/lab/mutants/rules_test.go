@@ -214,6 +214,8 @@ var diskRules = []mutant{
 }
 
 var operatorRules = []mutant{
+	without("a retired site stays until a voter has a whole copy", "retired_site_stays_while_its_copy_is_needed", unexpected,
+		edit{"hosts.go", " && n.carriers(p.voters.Sites) != 0", ""}),
 	without("the membership remembers a retirement", "retired_host_never_returns", takenBack,
 		edit{"hosts.go", "gone := n.members.Gone()", "gone := n.members.Gone() & n.cfg.Retired"},
 		edit{"seats.go", "retired: m.Retired}", "retired: m.Retired & n.cfg.Retired}"},
