@@ -109,8 +109,13 @@ func (s *schedule) dieUnevenly(h *host) {
 	h.kill()
 }
 
-// repair leaves alone the links to other hosts that have failed.
+// repair leaves alone the links to other hosts that have failed. But it lets all their messages through again.
 func (s *schedule) repair(h *host) {
+	for _, f := range s.filters {
+		if f.from.Len() == 1 {
+			s.repaired[listed(f.from)[0]] = s.now
+		}
+	}
 	s.repaired[h.id] = s.now
 	s.failed &^= h.set()
 	s.brownedOut &^= h.set()
