@@ -8,6 +8,7 @@
  * and whose tickets are void, only makes the rules stricter.
  *
  * Size: SITES, WITNESSES, TERMS, WRITES and the change FROM .. TO, or .. THEN.
+ * With REPEATED_VOTES a candidate may ask again in the same term, any number of times.
  * With FORCED_RECOVERY an operator may found an era; HONEST_DISKS spares the victim.
  */
 #include "quorum.pml"
@@ -26,6 +27,7 @@ hidden byte oneLeaderPerTerm, commitsFormOneLog, goalNotReached;
 #define HANDOVER_WINS         2
 #define CHANGE_ENDS_IN_DOUBT  3
 #define ECHO_VOIDS_A_TICKET   4
+#define REPEATED_VOTE_WINS    5
 
 /* A ticket is a host's start nonce and a count. The pair never repeats, so all that
  * matters is whether it has changed since, and that is one bit. Here host g gives its
@@ -68,6 +70,11 @@ inline handOver() {
 	When(roundTerm == PREDECESSOR, roundViews = 0)
 }
 
+inline issueTickets() {
+	for (h : 0 .. HOSTS - 1) { When(!HasTicket(h, x) && Term(h) < x, Tickets(h) = Tickets(h) | Just(x)) }
+	skip
+}
+
 /* Site y stands for term x at stage z. A pre-vote could only keep it from that, so
  * all that is left of one is the tickets, issued at the latest moment that they can be. */
 inline stand() {
@@ -75,14 +82,30 @@ inline stand() {
 	candidacy[x].open = true; candidacy[x].end = End(y); candidacy[x].view = z;
 	When(y == victim, victimStands = victimStands | Just(x));
 	When(y == victim && status == FORGETFUL, status = SUSPECT);
-	for (h : 0 .. HOSTS - 1) { When(!HasTicket(h, x) && Term(h) < x, Tickets(h) = Tickets(h) | Just(x)) }
+	issueTickets();
 #if defined(NO_COUNT_OF_LEADING) || defined(NO_FRESH_TERM_IN_PREVOTE) || defined(NO_DOUBT_IN_HANDOVER)
 	Stood(y) = Stood(y) | Just(x);
 #endif
 	castVote()
 }
 
-#define WouldVote (Term(y) < x && End(y) <= candidacy[x].end && !Has(Ballots(y), x))
+/* A host that is in the term of an open candidacy has voted for it, and grants it again without a ticket. */
+#define WouldVote (Term(y) <= x && End(y) <= candidacy[x].end && !Has(Ballots(y), x))
+#define Honours   (Term(y) == x || HasTicket(y, x))
+
+/* A new round in the same term has all the tickets that came before it, and none of the old answers. */
+inline askAgain() {
+	printf("the candidate for term %d asks again\n", x);
+#ifndef NO_FRESH_COUNT_IN_REPEAT
+	for (h : 0 .. HOSTS - 1) { Ballots(h) = Ballots(h) & ~Just(x) }
+	candidacy[x].doubted = false;
+#endif
+#ifdef GOAL
+	candidacy[x].repeated = true;
+#endif
+	issueTickets();
+	moved = true
+}
 
 /* Host y votes in term x. The vote counts even if it is later forgotten. */
 inline castVote() {
@@ -105,6 +128,7 @@ inline countVotes() {
 inline win() {
 	printf("term %d has a leader\n", x);
 	Reach(SUSPECT_IS_ELECTED, Has(victimStands, x) && SUSPECTED && committed != 0);
+	Reach(REPEATED_VOTE_WINS, candidacy[x].repeated && committed != 0);
 	Reach(HANDOVER_WINS, HandedOver(x) && committed != 0);
 	elected = elected | Just(x);
 	When(Has(victimStands, x), setStatus(CLEAN));
@@ -308,11 +332,11 @@ inline pickOldDisk() {
 
 inline voteStep() {
 	if
-	:: d_step { WouldVote && HasTicket(y, x) -> castVote() }
+	:: d_step { WouldVote && Honours -> castVote() }
 #if defined(NO_NONCE_IN_TICKET)
-	:: d_step { WouldVote && !HasTicket(y, x) -> printf("host %d restarts, and its count comes to its ticket's again\n", name[y]); castVote() }
+	:: d_step { WouldVote && !Honours -> printf("host %d restarts, and its count comes to its ticket's again\n", name[y]); castVote() }
 #elif defined(NO_FROZEN_TICKETS)
-	:: d_step { WouldVote && !HasTicket(y, x) -> printf("host %d answers the pre-vote late, with a new ticket\n", name[y]); castVote() }
+	:: d_step { WouldVote && !Honours -> printf("host %d answers the pre-vote late, with a new ticket\n", name[y]); castVote() }
 #endif
 	:: else
 	fi
@@ -322,6 +346,10 @@ inline termStep() {
 	if
 	:: Has(elected, x) -> leaderStep()
 	:: candidacy[x].open -> choose(y, 0, HOSTS - 1); voteStep()
+#ifdef REPEATED_VOTES
+	:: d_step { candidacy[x].open -> askAgain() }
+	:: d_step { candidacy[x].open && !Has(victimStands, x) && x > PREDECESSOR && Has(elected, PREDECESSOR) -> handOver(); askAgain() }
+#endif
 	:: else ->
 		if
 		:: choose(y, 0, SITES - 1)

@@ -32,6 +32,7 @@ const (
 	lastSite   = "SITES=1 WITNESSES=3 TERMS=2 WRITES=1 FROM=A+W1+W2+W3"
 	twoToOne   = "SITES=2 WITNESSES=1 TERMS=2 WRITES=0 FROM=A+B+W1 TO=A+W1"
 	threeToOne = "SITES=3 WITNESSES=1 TERMS=2 WRITES=0 FROM=A+B+C+W1 TO=A+B+W1 THEN=A+W1"
+	repeats    = " REPEATED_VOTES"
 	newEra     = " FORCED_RECOVERY HONEST_DISKS"
 )
 
@@ -123,6 +124,11 @@ var sizes = []size{
 		reaches: []string{"ECHO_VOIDS_A_TICKET"},
 	},
 	{
+		model: "fencing", name: "five_sites_repeats", defines: "SITES=5 WITNESSES=0 TERMS=2 WRITES=0 FROM=A+B+C+D+E" + repeats,
+		needs:   map[string]string{"NO_FRESH_COUNT_IN_REPEAT": oneLog},
+		reaches: []string{"REPEATED_VOTE_WINS"},
+	},
+	{
 		model: "fencing", name: "five_sites_three_terms", defines: "SITES=5 WITNESSES=0 TERMS=3 WRITES=0 FROM=A+B+C+D+E", large: true,
 		needs: map[string]string{"NO_HANDOVER_TO_NEXT_TERM_ONLY": oneLog},
 	},
@@ -154,6 +160,12 @@ var sizes = []size{
 		model: "fencing", name: "three_to_two", defines: "SITES=3 WITNESSES=1 TERMS=2 WRITES=0 FROM=A+B+C+W1 TO=A+B+W1", large: true,
 		needs: map[string]string{"NO_MEMBERSHIP_IN_ANSWER": noStaleRead},
 	},
+	largeFencing("three_sites_repeats", "SITES=3 WITNESSES=0 TERMS=3 WRITES=0 FROM=A+B+C"+repeats),
+	largeFencing("four_sites_repeats", "SITES=4 WITNESSES=1 TERMS=2 WRITES=0 FROM=A+B+C+D+W1"+repeats),
+	largeFencing("three_witnesses_repeats", "SITES=2 WITNESSES=3 TERMS=2 WRITES=0 FROM=A+B+W1+W2+W3"+repeats),
+	largeFencing("five_sites_three_terms_repeats", "SITES=5 WITNESSES=0 TERMS=3 WRITES=0 FROM=A+B+C+D+E"+repeats),
+	largeFencing("two_to_one_repeats", twoToOne+repeats),
+	largeFencing("three_to_two_repeats", "SITES=3 WITNESSES=1 TERMS=2 WRITES=0 FROM=A+B+C+W1 TO=A+B+W1"+repeats),
 	largeFencing("two_to_three", "SITES=3 WITNESSES=1 TERMS=2 WRITES=0 FROM=A+B+W1 TO=A+B+C+W1"),
 	largeFencing("three_to_four", "SITES=4 WITNESSES=1 TERMS=2 WRITES=0 FROM=A+B+C+W1 TO=A+B+C+D+W1"),
 	largeFencing("four_to_three", "SITES=4 WITNESSES=1 TERMS=2 WRITES=0 FROM=A+B+C+D+W1 TO=A+B+C+W1"),
@@ -208,6 +220,10 @@ func TestEachRuleIsNeeded(t *testing.T) {
 			t.Run(s.model+"/"+removal, func(t *testing.T) { wantViolation(t, s.model, s.defines+" "+removal, property) })
 		}
 	}
+	if *large { // this counterexample takes millions of states to find
+		const defines = "SITES=3 WITNESSES=1 TERMS=3 WRITES=0 FROM=A+B+W1 TO=A+B+C+W1 VICTIM=2 HONEST_DISKS NO_OWN_COMMITS_ONLY"
+		t.Run("fencing/NO_OWN_COMMITS_ONLY", func(t *testing.T) { wantViolationWith(t, largeEffort, "fencing", defines, noStaleRead) })
+	}
 }
 
 func TestGoalsAreReached(t *testing.T) {
@@ -217,15 +233,6 @@ func TestGoalsAreReached(t *testing.T) {
 			t.Run(s.model+"/"+goal, func(t *testing.T) { wantViolation(t, s.model, s.defines+" GOAL="+goal, "goalNotReached") })
 		}
 	}
-}
-
-// The one rule whose counterexample takes millions of states to find.
-func TestLeaderMustTakeNobodysWordForACommit(t *testing.T) {
-	if !*large {
-		t.Skip("needs -large")
-	}
-	const defines = "SITES=3 WITNESSES=1 TERMS=3 WRITES=0 FROM=A+B+W1 TO=A+B+C+W1 VICTIM=2 HONEST_DISKS"
-	wantViolationWith(t, largeEffort, "fencing", defines+" NO_OWN_COMMITS_ONLY", noStaleRead)
 }
 
 // This is a stated limit: nobody else need have seen what such a host did.

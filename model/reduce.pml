@@ -66,10 +66,16 @@ inline forgetAcknowledgements() {
 	skip
 }
 
+#ifdef REPEATED_VOTES
+#define MayYetVote(g, term) (Term(g) <= (term))
+#define StaysInDoubt(term)  false
+#else
+#define StaysInDoubt(term)  candidacy[term].doubted
 #if defined(NO_NONCE_IN_TICKET) || defined(NO_FROZEN_TICKETS) || defined(NO_RESIGNATION_BEFORE_STANDING)
 #define MayYetVote(g, term) (Term(g) < (term))
 #else
 #define MayYetVote(g, term) (Term(g) < (term) && HasTicket(g, term))
+#endif
 #endif
 
 /* A candidacy that never wins only raises terms and voids tickets, so any run is
@@ -80,7 +86,7 @@ inline giveUpIfHopeless() {
 		if
 		:: candidacy[u].open ->
 			Gather(h == victim || Has(Ballots(h), u) || MayYetVote(h, u));
-			test(candidacy[u].view, set, candidacy[u].doubted);
+			test(candidacy[u].view, set, StaysInDoubt(u));
 			again = again || !passed
 		:: else
 		fi

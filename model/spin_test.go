@@ -9,6 +9,7 @@ import (
 	"os"
 	"os/exec"
 	"regexp"
+	"runtime"
 	"strings"
 	"sync"
 	"testing"
@@ -18,7 +19,7 @@ import (
 //go:embed *.pml
 var sources embed.FS
 
-var jobs = flag.Int("jobs", 6, "the most searches to run at once")
+var jobs = flag.Int("jobs", runtime.GOMAXPROCS(0), "the most searches to run at once")
 
 // slots bounds memory, however many tests `go test` runs in parallel.
 var slots = sync.OnceValue(func() chan struct{} { return make(chan struct{}, max(*jobs, 1)) })

@@ -29,6 +29,7 @@ typedef Candidacy {
 	bool open;
 	byte end, view; /* the candidate's log and stage when it stood */
 	byte resigned;  /* the term that handed over to it, if any */
+	bool repeated;  /* only a goal needs to know */
 	bool doubted    /* whether the victim was suspect when it voted */
 }
 Candidacy candidacy[TERMS + 1];
@@ -122,7 +123,7 @@ inline test(stage, ayes, wary) {
 inline close(ofTerm) {
 	resigned = resigned & ~Just(candidacy[ofTerm].resigned);
 	candidacy[ofTerm].open = false; candidacy[ofTerm].end = 0; candidacy[ofTerm].view = 0;
-	candidacy[ofTerm].resigned = 0; candidacy[ofTerm].doubted = false;
+	candidacy[ofTerm].resigned = 0; candidacy[ofTerm].repeated = false; candidacy[ofTerm].doubted = false;
 	victimStands = victimStands & ~Just(ofTerm);
 	for (h : 0 .. HOSTS - 1) { Ballots(h) = Ballots(h) & ~Just(ofTerm); Tickets(h) = Tickets(h) & ~Just(ofTerm) }
 	skip
