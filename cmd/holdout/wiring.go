@@ -71,13 +71,13 @@ func runOneEra[Status any, Server server[Status]](ctx context.Context, p process
 		return err
 	}
 	era := p.Layout.Current().Era.Number
-	stopAdmin, err := admin.Serve(p, viewsOf(p, s, func() any { return s.Status() }), operationsOf(p, s))
+	ctx, stop := p.UntilDismissed(ctx)
+	defer stop()
+	stopAdmin, err := admin.Serve(p, viewsOf(ctx, p, s, func() any { return s.Status() }), operationsOf(p, s))
 	if err != nil {
 		return fmt.Errorf("admin address of %s: %w", p.Self, err)
 	}
 	defer stopAdmin()
-	ctx, stop := p.UntilDismissed(ctx)
-	defer stop()
 	p.Logger.Info("started", "pid", os.Getpid(), "dir", p.Dir, "tls", p.Keys != nil)
 	running, stopRunning := p.UntilNewEra(context.WithoutCancel(ctx), era)
 	defer stopRunning()
@@ -106,7 +106,7 @@ func operationsOf(p process.Config, server any) func(*http.ServeMux) {
 
 // viewsOf gives the function that adds what an operator can look at. Logs and
 // gateways serve the dashboard, so that any place that is left has one.
-func viewsOf(p process.Config, server any, status func() any) func(*http.ServeMux) {
+func viewsOf(ctx context.Context, p process.Config, server any, status func() any) func(*http.ServeMux) {
 	return func(mux *http.ServeMux) {
 		admin.StatusView(p, status)(mux)
 		reshape.HandleLayout(mux, p.Layout)
@@ -116,6 +116,7 @@ func viewsOf(p process.Config, server any, status func() any) func(*http.ServeMu
 		}
 		if gateway, ok := server.(*gateway.Server); ok {
 			gateway.Views(mux)
+			dashboard.Remember(ctx, mux, gateway.Glance)
 		}
 		if role := p.Self.Role(); role == cluster.RoleLog || role == cluster.RoleGateway {
 			dashboard.Handle(mux, dashboard.Options{Client: func() *operation.Client { return operation.ClientOf(p) }})

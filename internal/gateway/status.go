@@ -86,6 +86,14 @@ func (s *Server) Status() Status {
 	return status
 }
 
+// Glance is Status without the round trip, and so may take a deposed leader for one that takes writes.
+func (s *Server) Glance() Status {
+	status := s.snapshot()
+	status.Writable = true
+	s.shards.each(func(r *relay) { status.Writable = status.Writable && r.obstacle() == "" })
+	return status
+}
+
 // snapshot is the part of the status that needs nobody's answer.
 func (s *Server) snapshot() Status {
 	status := Status{Entry: s.cfg.Self.Place(), Era: s.cfg.Layout.Current().Era.Number, FailedLogins: s.failedLogins.Load()}

@@ -13,6 +13,7 @@ import (
 
 	"github.com/chromedp/chromedp"
 
+	"holdout/internal/format"
 	"holdout/internal/lab/demotest"
 	"holdout/internal/operator/admin"
 )
@@ -146,6 +147,9 @@ func TestTheDashboardInABrowser(t *testing.T) {
 	// A log serves the same page without the buttons, and it fits a telephone.
 	b.do(chromedp.EmulateViewport(360, 740), chromedp.Navigate(d.Process("dal/log").Admin))
 	b.await(".history [data-kind=grew]", "took back "+leader)
+	// The load ended before this page was opened, so its lines are from the gateways' memory.
+	b.expect(`[...document.querySelectorAll(".waits path.line")].some(line => line.getAttribute("d").split("L").length > 3)`)
+	b.await(".upkeep", "holdout "+format.Release)
 	b.expect(`!document.querySelector("button") && document.documentElement.scrollWidth <= innerWidth`)
 	b.expect(`performance.getEntriesByType("resource").every(r => r.name.startsWith(location.origin))`)
 	d.Stop(syscall.SIGTERM)

@@ -46,7 +46,8 @@ type Traffic struct {
 	Reads       gateway.Flow `json:"reads"`
 }
 
-func (t Traffic) plus(other Traffic) Traffic {
+// Plus adds the rates, and takes the worse latencies.
+func (t Traffic) Plus(other Traffic) Traffic {
 	both := func(a, b gateway.Flow) gateway.Flow {
 		return gateway.Flow{PerSecond: a.PerSecond + b.PerSecond, P50: max(a.P50, b.P50), P99: max(a.P99, b.P99)}
 	}
@@ -60,7 +61,7 @@ func (a answers) entry(e cluster.Entry, rank int, view *lognode.Status) EntrySta
 	}
 	for _, laid := range e.Gateways {
 		g := a.gateway(cluster.NthGatewayAt(e.Name, laid.Number), laid, view)
-		entry.Gateways, entry.Traffic = append(entry.Gateways, g), entry.plus(g.Traffic)
+		entry.Gateways, entry.Traffic = append(entry.Gateways, g), entry.Plus(g.Traffic)
 		if g.Up && !entry.Writable {
 			entry.GatewayUp, entry.Writable, entry.Problem = true, g.Writable, g.Problem
 		}

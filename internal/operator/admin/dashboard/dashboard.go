@@ -44,6 +44,7 @@ type Options struct {
 func Handle(mux *http.ServeMux, options Options) {
 	status := shared(func(ctx context.Context) admin.Status { return admin.Collect(ctx, options.Client()) })
 	history := shared(func(ctx context.Context) any { return admin.History(ctx, options.Client()) })
+	traffic := shared(func(ctx context.Context) any { return recent(ctx, options.Client()) })
 	mux.Handle("GET /assets/", http.FileServerFS(assets))
 	mux.HandleFunc("GET /{$}", func(w http.ResponseWriter, _ *http.Request) {
 		w.Header().Set("Content-Type", "text/html; charset=utf-8")
@@ -63,6 +64,7 @@ func Handle(mux *http.ServeMux, options Options) {
 		}{s.Headline(), s.Explanation(), s.Upkeep(), s})
 	})
 	mux.HandleFunc("GET /cluster/history", func(w http.ResponseWriter, _ *http.Request) { operation.WriteJSON(w, history()) })
+	mux.HandleFunc("GET /cluster/recent", func(w http.ResponseWriter, _ *http.Request) { operation.WriteJSON(w, traffic()) })
 	mux.HandleFunc("GET /cluster/targets", func(w http.ResponseWriter, _ *http.Request) {
 		operation.WriteJSON(w, targets(options.Client().Cluster))
 	})

@@ -1,13 +1,18 @@
-// Throughput and waits, as far back as this page has been open. For more, use the metrics.
-import { h, ranked, number, brief, wait } from "./dom.js";
+// Throughput and waits, over the last minutes. For more, use the metrics.
+import { h, fetchJSON, ranked, number, brief, wait } from "./dom.js";
 
-const period = 60_000, longestGap = 3000; // ms
+const period = 180_000, longestGap = 3000; // ms
 const height = 132, edge = { left: 44, top: 8, bottom: 18 };
 
 let samples = [];
 
-export function record(status) {
-  const at = performance.now();
+// What the page has not seen, because it was closed or hidden, comes from the gateways' own memory.
+export async function record(status) {
+  const at = performance.now(), seen = samples.at(-1)?.at ?? -Infinity;
+  if (at - seen > longestGap) {
+    const missed = (await fetchJSON("/cluster/recent")).map(s => ({ ...s, at: at - 1000 * s.seconds_ago }));
+    samples.push(...missed.filter(s => s.at > seen));
+  }
   samples = [...samples.filter(s => s.at > at - period), { at, entries: status.entries, writable: status.writable }];
 }
 
@@ -48,7 +53,7 @@ function chart(name, title, series, scaleFor, format) {
       refusals,
       scale.ticks.map(tick => [
         h("line.grid", { x1: edge.left, x2: width, y1: y(tick), y2: y(tick) }), h("text.tick", { x: edge.left - 6, y: y(tick) }, scale.label(tick))]),
-      [40, 20].map(ago => h("text.ago", { x: x(last.at - 1000 * ago), y: height - 3 }, `${ago} s ago`)),
+      [2, 1].map(ago => h("text.ago", { x: x(last.at - 60_000 * ago), y: height - 3 }, `${ago} min ago`)),
       h("text.tick", { x: width, y: height - 7 }, "now"),
       series.map((s, i) => h(`g.series-${i % 6}`, runs(s.value).map(run => {
         const line = "M" + run.map(sample => `${x(sample.at).toFixed(1)},${y(s.value(sample)).toFixed(1)}`).join("L");
@@ -56,7 +61,7 @@ function chart(name, title, series, scaleFor, format) {
       })))));
 }
 
-// runs splits the samples where there is no value, or the page was not looking.
+// runs splits the samples where there is no value, or no sample.
 function runs(value) {
   const all = [];
   samples.forEach((sample, i) => {

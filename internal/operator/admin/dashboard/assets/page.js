@@ -76,7 +76,7 @@ async function poll() {
   try {
     if (!document.hidden || !status) {
       [status] = await Promise.all([fetchJSON("/cluster"), extension.poll?.()]);
-      record(status);
+      await record(status);
       await updateHistory();
       silentSince = null;
     }
