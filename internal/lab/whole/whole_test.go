@@ -35,6 +35,7 @@ func TestLastingFaults(t *testing.T) {
 
 func sweep(t *testing.T, plot Plot, perCore int, mustHappen map[string]int) {
 	ServeSweep(t, plot)
+	t.Parallel() // or the cores would idle during each sweep's last schedules
 	schedules := *count
 	if schedules == 0 && testing.Short() {
 		schedules = max(1, *workers/4) // the race detector makes each ten times dearer
