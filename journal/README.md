@@ -78,6 +78,7 @@ Begin with [voting-core](voting-core.md) and [leader](leader.md). In [id-storage
 | [disk-faults](disk-faults.md) | failing the disk of a running process without root |
 | [load-generator](load-generator.md) | offering the peak, and checking every answer |
 | [checker](checker.md) | judging a cluster from outside without keeping its history |
+| [continuous-integration](continuous-integration.md) | a test that hung because a thread ended, and which tests may share the cores |
 
 | what the tests and readers found | |
 |---|---|

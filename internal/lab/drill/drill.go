@@ -29,7 +29,8 @@ type Variant struct {
 	Name     string
 	About    string
 	Schedule func(*Stage)
-	// Tested has `go test` run the short form. Each costs about half a minute of two cores.
+	// Tested has `go test` run the short form. Each costs about half a minute of two cores,
+	// where this package's tests already take over seven of the ten minutes that `go test` allows.
 	Tested bool
 	// FaultyDisks lets the schedule make the disks of running processes fail.
 	FaultyDisks bool
