@@ -6,13 +6,15 @@
 // thread. For a process that wakes to pass on one small message, that costs more
 // than the message. These calls cannot block: waiting is left to the network
 // poller, so deadlines and Close work as usual.
+//
+// For a process with thousands of busy connections, a Poller takes over the waiting too.
 package socket
 
 import (
 	"io"
+	"net"
 	"os"
 	"syscall"
-	"unsafe"
 )
 
 // maxCallBytes keeps a call short, since the collector cannot interrupt it.
@@ -23,7 +25,7 @@ const maxCallBytes = 256 << 10
 // one goroutine at a time.
 func Reader(c io.Reader) io.Reader {
 	if raw := descriptor(c); raw != nil {
-		return reader{newCall(raw.Read, syscall.SYS_READ, "read")}
+		return reader{newCall(raw.Read, ReadNow, "read")}
 	}
 	return c
 }
@@ -31,7 +33,7 @@ func Reader(c io.Reader) io.Reader {
 // Writer is like Reader.
 func Writer(c io.Writer) io.Writer {
 	if raw := descriptor(c); raw != nil {
-		return writer{newCall(raw.Write, syscall.SYS_WRITE, "write")}
+		return writer{newCall(raw.Write, WriteNow, "write")}
 	}
 	return c
 }
@@ -70,18 +72,18 @@ func (w writer) Write(b []byte) (written int, err error) {
 // call is a read or a write. Its arguments and results live here, so that making
 // it allocates nothing.
 type call struct {
-	poll   func(attempt func(fd uintptr) (done bool)) error
-	try    func(fd uintptr) bool // attempt, bound once
-	number uintptr
-	name   string
+	poll func(attempt func(fd uintptr) (done bool)) error
+	try  func(fd uintptr) bool // attempt, bound once
+	move func(fd int, b []byte) (int, error)
+	name string
 
 	buffer []byte
-	moved  uintptr
-	errno  syscall.Errno
+	moved  int
+	err    error
 }
 
-func newCall(poll func(func(uintptr) bool) error, number uintptr, name string) *call {
-	c := &call{poll: poll, number: number, name: name}
+func newCall(poll func(func(uintptr) bool) error, move func(int, []byte) (int, error), name string) *call {
+	c := &call{poll: poll, move: move, name: name}
 	c.try = c.attempt
 	return c
 }
@@ -93,17 +95,25 @@ func (c *call) do(b []byte) (int, error) {
 	switch {
 	case err != nil:
 		return 0, err
-	case c.errno != 0:
-		return 0, os.NewSyscallError(c.name, c.errno)
+	case c.err != nil:
+		return 0, os.NewSyscallError(c.name, c.err)
 	}
-	return int(c.moved), nil
+	return c.moved, nil
 }
 
 func (c *call) attempt(fd uintptr) (done bool) {
 	for {
-		c.moved, _, c.errno = syscall.RawSyscall(c.number, fd, uintptr(unsafe.Pointer(&c.buffer[0])), uintptr(len(c.buffer)))
-		if c.errno != syscall.EINTR {
-			return c.errno != syscall.EAGAIN
+		c.moved, c.err = c.move(int(fd), c.buffer)
+		if c.err != syscall.EINTR {
+			return c.err != syscall.EAGAIN
 		}
+	}
+}
+
+// LimitBacklog bounds the connections that the kernel opens before they are accepted. It ignores
+// further attempts, which TCP repeats after a second. A listener without a descriptor is left alone.
+func LimitBacklog(l net.Listener, connections int) {
+	if raw := descriptor(l); raw != nil {
+		raw.Control(func(fd uintptr) { syscall.Listen(int(fd), connections) }) // on failure, the system's limit stands
 	}
 }

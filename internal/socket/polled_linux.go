@@ -1,0 +1,185 @@
+package socket
+
+import (
+	"io"
+	"net"
+	"os"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+// polled is a TCP connection of a Poller.
+type polled struct {
+	poller        *Poller
+	local, remote net.Addr
+	in, out       waiter
+	drained       bool        // the last read emptied the socket, so the next begins by waiting
+	ended         atomic.Bool // the peer has closed or reset it, which no further event will repeat
+
+	mutex sync.RWMutex // held for each system call, so that none meets a number that has been reused
+	fd    int          // negative once closed
+}
+
+func (c *polled) notify(events uint32, round *sync.WaitGroup) {
+	if events&(unix.EPOLLRDHUP|unix.EPOLLHUP|unix.EPOLLERR) != 0 {
+		c.ended.Store(true)
+	}
+	if events&^unix.EPOLLOUT != 0 {
+		c.in.wake(round)
+	}
+	if events&^unix.EPOLLIN != 0 {
+		c.out.wake(round)
+	}
+}
+
+func (c *polled) Read(b []byte) (int, error) {
+	if len(b) == 0 {
+		return 0, nil
+	}
+	c.in.turn.Lock()
+	defer c.in.turn.Unlock()
+	if c.drained && !c.ended.Load() && !c.in.expired.Load() {
+		c.in.wait()
+	}
+	b = b[:min(len(b), maxCallBytes)]
+	n, err := c.call(&c.in, ReadNow, "read", b)
+	if c.drained = 0 < n && n < len(b); n == 0 && err == nil {
+		err = io.EOF
+	}
+	return n, err
+}
+
+func (c *polled) Write(b []byte) (written int, err error) {
+	c.out.turn.Lock()
+	defer c.out.turn.Unlock()
+	for n := 0; written < len(b) && err == nil; written += n {
+		n, err = c.call(&c.out, WriteNow, "write", b[written:min(len(b), written+maxCallBytes)])
+	}
+	return written, err
+}
+
+// call waits until the socket gives or takes some bytes.
+func (c *polled) call(w *waiter, move func(int, []byte) (int, error), name string, b []byte) (int, error) {
+	for ; !w.expired.Load(); w.wait() {
+		c.mutex.RLock()
+		n, err := move(c.fd, b)
+		c.mutex.RUnlock()
+		switch err {
+		case nil:
+			return n, nil
+		case unix.EBADF:
+			return 0, net.ErrClosed
+		case unix.EAGAIN:
+		default:
+			return 0, os.NewSyscallError(name, err)
+		}
+	}
+	return 0, os.ErrDeadlineExceeded
+}
+
+func (c *polled) Close() error {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.fd < 0 {
+		return net.ErrClosed
+	}
+	c.poller.forget(c)
+	err := unix.Close(c.fd)
+	c.fd = -1
+	c.ended.Store(true)
+	c.in.wake(nil)
+	c.out.wake(nil)
+	return err
+}
+
+// CloseWrite tells the peer that nothing more will come.
+func (c *polled) CloseWrite() error {
+	c.mutex.RLock()
+	defer c.mutex.RUnlock()
+	return unix.Shutdown(c.fd, unix.SHUT_WR)
+}
+
+// Undelivered reports whether the peer's machine has yet to acknowledge some bytes.
+func (c *polled) Undelivered() bool {
+	c.mutex.RLock()
+	defer c.mutex.RUnlock()
+	bytes, _ := unix.IoctlGetInt(c.fd, unix.SIOCOUTQ)
+	return bytes > 0
+}
+
+func (c *polled) LocalAddr() net.Addr  { return c.local }
+func (c *polled) RemoteAddr() net.Addr { return c.remote }
+
+func (c *polled) SetReadDeadline(t time.Time) error  { c.in.setDeadline(t); return nil }
+func (c *polled) SetWriteDeadline(t time.Time) error { c.out.setDeadline(t); return nil }
+
+func (c *polled) SetDeadline(t time.Time) error {
+	c.in.setDeadline(t)
+	c.out.setDeadline(t)
+	return nil
+}
+
+// The states of a waiter.
+const (
+	quiet    int32 = iota
+	notified       // since the last wait
+	waiting
+)
+
+// waiter is where a connection's reader, or its writer, sleeps. No wake is lost, and a needless one costs a system call.
+type waiter struct {
+	turn    sync.Mutex // held by that goroutine
+	state   atomic.Int32
+	woken   chan *sync.WaitGroup // brings the round to report to, if any
+	expired atomic.Bool          // the deadline has passed
+
+	mutex sync.Mutex
+	timer *time.Timer // for the deadline
+}
+
+func newWaiter() waiter { return waiter{woken: make(chan *sync.WaitGroup, 1)} }
+
+func (w *waiter) wait() {
+	if w.state.CompareAndSwap(quiet, waiting) {
+		if round := <-w.woken; round != nil {
+			round.Done()
+		}
+	}
+	w.state.Store(quiet) // the caller looks at the socket next, and so sees whatever this forgets
+}
+
+func (w *waiter) wake(round *sync.WaitGroup) {
+	if w.state.Load() != notified && w.state.Swap(notified) == waiting {
+		if round != nil {
+			round.Add(1)
+		}
+		w.woken <- round
+	}
+}
+
+func (w *waiter) setDeadline(at time.Time) {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	if w.timer != nil {
+		w.timer.Stop()
+		w.timer = nil
+	}
+	left := time.Until(at)
+	if w.expired.Store(!at.IsZero() && left <= 0); w.expired.Load() {
+		w.wake(nil)
+	} else if !at.IsZero() {
+		var timer *time.Timer
+		timer = time.AfterFunc(left, func() {
+			w.mutex.Lock()
+			defer w.mutex.Unlock()
+			if w.timer == timer {
+				w.expired.Store(true)
+				w.wake(nil)
+			}
+		})
+		w.timer = timer
+	}
+}

@@ -1,0 +1,20 @@
+package socket
+
+import (
+	"syscall"
+	"unsafe"
+)
+
+// ReadNow is one read from a non-blocking descriptor, into a buffer that is not empty.
+func ReadNow(fd int, b []byte) (int, error) { return raw(syscall.SYS_READ, fd, b) }
+
+// WriteNow is one write, likewise.
+func WriteNow(fd int, b []byte) (int, error) { return raw(syscall.SYS_WRITE, fd, b) }
+
+func raw(number uintptr, fd int, b []byte) (int, error) {
+	n, _, errno := syscall.RawSyscall(number, uintptr(fd), uintptr(unsafe.Pointer(&b[0])), uintptr(len(b)))
+	if errno != 0 {
+		return 0, errno
+	}
+	return int(n), nil
+}

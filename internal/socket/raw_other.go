@@ -1,0 +1,17 @@
+//go:build !linux
+
+package socket
+
+import "syscall"
+
+// ReadNow is one read from a non-blocking descriptor. On this system the scheduler is told of it.
+func ReadNow(fd int, b []byte) (int, error) {
+	n, err := syscall.Read(fd, b)
+	return max(n, 0), err
+}
+
+// WriteNow is one write, likewise.
+func WriteNow(fd int, b []byte) (int, error) {
+	n, err := syscall.Write(fd, b)
+	return max(n, 0), err
+}
