@@ -56,7 +56,7 @@ func HostOf(conn net.Conn) netip.Addr {
 	return netip.Addr{}
 }
 
-// Enter returns at once. If the queue is full, the newest connection of the host with most in it is closed.
+// Enter returns at once. If the queue is full, the oldest connection of the host with most in it is closed.
 func (l *Lobby) Enter(conn net.Conn) *Guest {
 	l.mu.Lock()
 	defer l.mu.Unlock()
@@ -72,7 +72,7 @@ func (l *Lobby) Enter(conn net.Conn) *Guest {
 	l.queued++
 	if l.fillSeats(); l.queued > maxQueued {
 		longest := l.first(func(a, b *host) bool { return a.queue.Len() > b.queue.Len() })
-		l.putOut(longest.queue.Back())
+		l.putOut(longest.queue.Front())
 	}
 	return g
 }
@@ -89,12 +89,13 @@ func (g *Guest) Leave() {
 	l.fillSeats()
 }
 
-// fillSeats serves the hosts that have fewest first.
+// fillSeats serves the hosts that have fewest first, and of a host's connections the newest.
+// In a queue that stands, the oldest are those whose clients are about to give up.
 func (l *Lobby) fillSeats() {
 	for l.queued > 0 {
 		h := l.first(func(a, b *host) bool { return a.seats < b.seats })
 		if taken := l.seated.Len(); taken < Seats || h.seats < fewSeats && taken < Seats+reserve {
-			g := h.queue.Remove(h.queue.Front()).(*Guest)
+			g := h.queue.Remove(h.queue.Back()).(*Guest)
 			g.place, g.seatedAt = l.seated.PushBack(g), time.Now()
 			l.queued, h.seats = l.queued-1, h.seats+1
 			close(g.waited)

@@ -49,8 +49,8 @@ func TestOneHostCannotKeepAnotherWaiting(t *testing.T) {
 		for i := range silent {
 			l.Enter(&silent[i])
 		}
-		if first := slices.IndexFunc(silent, isClosed); first != Seats+maxQueued {
-			t.Errorf("%d connections were let in", first)
+		if open := slices.DeleteFunc(slices.Clone(silent), isClosed); len(open) != Seats+maxQueued || !silent[Seats].closed {
+			t.Errorf("%d connections were let in, or the oldest in the queue was kept", len(open))
 		}
 		var guests []*Guest
 		others := slices.Repeat([]conn{{host: 1}}, 1000)
@@ -60,6 +60,7 @@ func TestOneHostCannotKeepAnotherWaiting(t *testing.T) {
 		for i := 0; i < fewSeats; i++ {
 			guests[i].Await()
 		}
+		slices.Reverse(guests[fewSeats:])
 		for _, guest := range guests {
 			guest.Await()
 			guest.Leave()
