@@ -85,11 +85,7 @@ func newGate(r *relay, path gated, w *window) *gate {
 	return &gate{relay: r, path: path, window: w, usualTarget: w.target, queues: map[queueKey]*hostQueue{}}
 }
 
-// hasRoom sends nothing into a silence while clients are timing out, since it could not refuse that in time.
-func (g *gate) hasRoom() bool {
-	w, now := g.window, g.relay.now
-	return g.path.serving() && g.path.queued() < w.limit() && !(g.relay.reconnects.raging(now) && now-w.moved > w.floor+w.target)
-}
+func (g *gate) hasRoom() bool { return g.path.serving() && g.path.queued() < g.window.limit() }
 
 func (p *pipeline) deep() bool { return p.requests.len() >= fewQueued }
 
@@ -124,8 +120,6 @@ func (g *gate) refusal() []byte {
 
 func (g *gate) tooLate(p *pipeline, r *request) bool {
 	switch now, age := g.relay.now, g.relay.ageOf(r); {
-	case p.place.gate == g && g.relay.reconnects.forestall(p, age, now):
-		return true
 	case now >= g.overloadUntil || now < g.graceUntil:
 		return false
 	case p.deep():
@@ -223,7 +217,7 @@ func (p *pipeline) waited() time.Duration {
 // tick tells overload from an outage, and refuses what has waited too long.
 func (g *gate) tick() {
 	now := g.relay.now
-	g.window.target = g.relay.reconnects.delayTarget(g.usualTarget, g.window.floor, now)
+	g.window.target = g.relay.timeouts.delayTarget(g.usualTarget, g.window.floor, now)
 	if g.path.serving() && !g.window.still(now) {
 		g.movedAt = g.window.moved
 	} else {
@@ -235,13 +229,12 @@ func (g *gate) tick() {
 	if g.turns.Len() > 0 && now >= g.graceUntil && (now-g.queuedSince >= overloadAfter || g.bottleneck != nil) {
 		g.overloadUntil = now + overloadAfter
 	}
+	if now >= g.overloadUntil || now < g.graceUntil {
+		return
+	}
 	for turn := g.turns.Front(); turn != nil; turn = turn.Next() {
 		q := turn.Value.(*hostQueue)
-		soonest := g.relay.reconnects.longestWait(q.host, now)
-		if now < g.overloadUntil && now >= g.graceUntil {
-			soonest = min(soonest, maxWait)
-		}
-		for e := q.waiting.Front(); e != nil && e.Value.(*pipeline).waited() > soonest; e = e.Next() {
+		for e := q.waiting.Front(); e != nil && e.Value.(*pipeline).waited() > maxWait; e = e.Next() {
 			if p := e.Value.(*pipeline); p.next < p.requests.tail && g.tooLate(p, p.requests.at(p.next)) {
 				g.relay.touch(p)
 			}

@@ -36,7 +36,9 @@ func (p *pipeline) push(message []byte) {
 func (p *pipeline) end(client presence) {
 	p.relay.lock()
 	defer p.relay.unlock()
-	p.ended = true
+	if p.ended = true; client == gone {
+		p.discardReplies()
+	}
 	p.depart(client)
 	for p.advance(); p.requests.len() > 0 || p.sender.state.Load() != idle; {
 		p.readerWake.Wait()

@@ -4,10 +4,7 @@ import (
 	"errors"
 	"net"
 	"os"
-	"syscall"
 	"time"
-
-	"golang.org/x/sys/unix"
 )
 
 const (
@@ -44,13 +41,8 @@ func beneathTLS(socket net.Conn) net.Conn {
 	return socket
 }
 
-// undelivered reports whether the client's machine has yet to acknowledge some bytes.
+// undelivered reports whether the client's machine is known to have bytes left to acknowledge.
 func undelivered(socket net.Conn) bool {
-	bytes := 0
-	if conn, ok := socket.(syscall.Conn); ok {
-		if raw, err := conn.SyscallConn(); err == nil {
-			raw.Control(func(fd uintptr) { bytes, _ = unix.IoctlGetInt(int(fd), unix.SIOCOUTQ) })
-		}
-	}
-	return bytes > 0
+	conn, ok := socket.(interface{ Undelivered() bool })
+	return ok && conn.Undelivered()
 }

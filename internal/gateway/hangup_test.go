@@ -5,6 +5,8 @@ import (
 	"net"
 	"testing"
 	"time"
+
+	"holdout/internal/socket"
 )
 
 // The client is slow to read, and sends more after a long pause: as a pipelining
@@ -19,6 +21,14 @@ func TestHangUpDeliversRepliesToAClientThatIsStillSending(t *testing.T) {
 	defer client.Close()
 	server, err := listener.Accept()
 	must(t, err)
+	poller := socket.NewPoller()
+	defer poller.Close()
+	server = poller.Adopt(server)
+	go func() {
+		for ; t.Context().Err() == nil; time.Sleep(time.Millisecond) {
+			poller.Poll()
+		}
+	}()
 
 	server.SetWriteDeadline(time.Now().Add(100 * time.Millisecond))
 	written, _ := server.Write(make([]byte, 64<<20)) // until the buffers of both ends are full

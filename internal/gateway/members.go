@@ -42,7 +42,7 @@ func (m *members) all() []*pipeline {
 }
 
 func (r *relay) attach(conn net.Conn) *pipeline {
-	p := &pipeline{relay: r, socket: conn, host: lobby.HostOf(conn), openedAt: r.clock.Monotonic(), sender: sender{output: socket.Writer(conn)}}
+	p := &pipeline{relay: r, socket: conn, host: lobby.HostOf(conn), sender: sender{output: socket.Writer(conn)}}
 	p.readerWake.L, p.tray.changed = locker{r}, make(chan struct{}, 1)
 	r.pipelines.mutex.Lock()
 	defer r.pipelines.mutex.Unlock()

@@ -5,6 +5,7 @@ import (
 	"net/netip"
 	"strings"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"holdout/internal/engine"
@@ -48,7 +49,7 @@ func newFlood(t *testing.T, capacity int) *flood {
 
 func (f *flood) connect(host byte, connections, depth int) (clients []*floodClient) {
 	for range connections {
-		clients = append(clients, &floodClient{pipeline: &pipeline{relay: f.relay, host: netip.AddrFrom4([4]byte{10, 0, 0, host}), holdings: new(holdings), openedAt: f.now}, depth: depth})
+		clients = append(clients, &floodClient{pipeline: &pipeline{relay: f.relay, host: netip.AddrFrom4([4]byte{10, 0, 0, host}), holdings: new(holdings)}, depth: depth})
 	}
 	f.clients = append(f.clients, clients...)
 	return clients
@@ -313,29 +314,35 @@ func TestLargeReadsThatWaitForTheSameValueShareAFetch(t *testing.T) {
 	}
 }
 
-func TestAStormOfReconnectsIsRefusedBeforeItsTimeoutsButNobodyElse(t *testing.T) {
+func TestWhatIsAdmittedIsAnsweredInTimeForClientsThatTimeOut(t *testing.T) {
 	const timeout = 100 * time.Millisecond
-	f := newFlood(t, 100)
-	before := f.connect(1, 1, 1)
-	f.run(time.Second)
-	f.leader = leader{}
-	for range stormCount {
-		f.reconnects.note(before[0].host, timeout, f.now)
+	f := newFlood(t, 5)
+	f.connect(1, 3000, 1)
+	for range 10 * time.Second / timeoutPeriod {
+		for range 2 * manyTimeouts {
+			f.timeouts.note(timeout, f.now)
+		}
+		f.run(timeoutPeriod)
 	}
-	again, elsewhere := f.connect(1, 100, 1), f.connect(2, 1, 1)
-	f.run(3 * time.Second)
-	if refused, least := sumOf(again).refused, len(again)*int(3*time.Second/timeout); refused < least || refused > 2*least {
-		t.Errorf("the new connections were refused %d times, and would have timed out %d times", refused, least)
+	if latency := f.now - f.underWay.first().sentAt; latency >= timeout || sumOf(f.clients).served < 5*95 {
+		t.Errorf("%d were served in the last %v, after %v in the cluster", sumOf(f.clients).served, timeoutPeriod, latency)
 	}
-	f.leader = leader{log: "chi/log"}
-	if refused := before[0].refused + elsewhere[0].refused; refused > 0 {
-		t.Errorf("patient clients were refused %d times", refused)
-	}
-	f.run(2 * stormMemory)
-	f.leader = leader{}
-	if f.run(time.Second); sumOf(f.clients).refused > 0 {
-		t.Errorf("%d were refused in a later outage", sumOf(f.clients).refused)
-	}
+}
+
+func TestARoundLetsInOnlyAFewConnections(t *testing.T) {
+	const each = 3
+	synctest.Test(t, func(t *testing.T) {
+		r, q := &relay{work: make(chan struct{}, 1)}, make(quota, each)
+		for range 2*each + 1 {
+			go q.take(r)
+		}
+		for _, want := range []int{each, each, 1, 0} {
+			synctest.Wait()
+			if woken := r.woken.Swap(false); q.renew() != want || woken != (want > 0) {
+				t.Fatalf("a round did not let in %d, or was not asked for", want)
+			}
+		}
+	})
 }
 
 // The link carries too little for the writes alone, so reads stay at their least window with too much delay.

@@ -63,7 +63,6 @@ type pipeline struct {
 
 	host      netip.Addr // of the client
 	holdings  *holdings  // of that host
-	openedAt  time.Duration
 	client    presence
 	place     place
 	stoppedAt *gate // during advance: where the next request has to queue

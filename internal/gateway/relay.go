@@ -11,6 +11,7 @@ import (
 
 	"holdout/internal/cluster"
 	"holdout/internal/process"
+	"holdout/internal/socket"
 	"holdout/internal/transport"
 	"holdout/internal/wire"
 )
@@ -25,14 +26,16 @@ const (
 // worth of commands or a frame's worth of replies, and seldom for one connection.
 type relay struct {
 	*common
-	logger, leaderLog *slog.Logger
-	limits            limits
-	inbox             chan envelope
-	ended             chan struct{} // closed once nothing is taken from the inbox
-	pipelines         members
-	work              chan struct{} // there may be something to flush
-	woken             atomic.Bool   // work has been signalled since the last flush
-	intake            intake
+	logger, leaderLog    *slog.Logger
+	limits               limits
+	inbox                chan envelope
+	ended                chan struct{} // closed once nothing is taken from the inbox
+	pipelines            members
+	work                 chan struct{} // there may be something to flush
+	woken                atomic.Bool   // work has been signalled since the last flush
+	intake               intake
+	poller               *socket.Poller // of its clients' connections
+	arrivals, handshakes quota
 
 	mutex        sync.Mutex
 	now          time.Duration
@@ -51,7 +54,7 @@ type relay struct {
 	tidyAt       time.Duration
 
 	writeGate, readGate *gate
-	reconnects          reconnects
+	timeouts            timeouts
 	joining             joining
 	sharers             sharers
 
@@ -74,12 +77,15 @@ type relay struct {
 func newRelay(shared *common, cfg process.Config, l limits) *relay {
 	r := &relay{
 		common: shared, logger: cfg.Logger, leaderLog: cfg.Logger, limits: l,
-		inbox:     make(chan envelope, inboxMessages),
-		ended:     make(chan struct{}),
-		work:      make(chan struct{}, 1),
-		stopBy:    math.MaxInt64,
-		standings: standings(nil).of(cfg.Layout.Current().Sites),
-		pipelines: members{set: map[*pipeline]struct{}{}, hosts: map[netip.Addr]*holdings{}},
+		inbox:      make(chan envelope, inboxMessages),
+		ended:      make(chan struct{}),
+		work:       make(chan struct{}, 1),
+		poller:     socket.NewPoller(),
+		arrivals:   make(quota, arrivalsPerRound),
+		handshakes: make(quota, handshakesPerRound),
+		stopBy:     math.MaxInt64,
+		standings:  standings(nil).of(cfg.Layout.Current().Sites),
+		pipelines:  members{set: map[*pipeline]struct{}{}, hosts: map[netip.Addr]*holdings{}},
 	}
 	r.stream, r.reads = newStream(r, false), newReads(r, false)
 	r.writeGate, r.readGate = newGate(r, r.stream, &r.stream.window), newGate(r, r.reads, &r.reads.window)

@@ -30,6 +30,7 @@ import (
 	"holdout/internal/lobby"
 	"holdout/internal/process"
 	"holdout/internal/resp"
+	"holdout/internal/socket"
 	"holdout/internal/transport"
 )
 
@@ -76,6 +77,7 @@ func open(cfg process.Config, shards int, l limits) (*Server, error) {
 	if err != nil {
 		return nil, errors.Join(fmt.Errorf("listening for clients: %w", err), dir.Close())
 	}
+	socket.LimitBacklog(listener, backlog)
 	network, err := transport.Listen(cfg)
 	if err != nil {
 		return nil, errors.Join(err, listener.Close(), dir.Close())
@@ -131,15 +133,21 @@ func (s *Server) accept(connections *sync.WaitGroup) {
 			time.Sleep(acceptPause)
 			continue
 		}
-		socket, who := s.seat(raw)
-		p := s.shards.attach(socket, s.limits.connections) // here, so that a stop finds every connection
+		r, room := s.shards.relayFor(raw, s.limits.connections)
+		r.arrivals.take(r)
+		conn, who := s.seat(r.poller.Adopt(raw))
+		var p *pipeline
+		if room {
+			p = r.attach(conn) // here, so that a stop finds every connection
+		}
 		connections.Go(func() {
 			if who.guest != nil {
 				defer who.guest.Leave()
 				who.guest.Await()
+				r.handshakes.take(r)
 			}
 			if p == nil {
-				turnAway(socket)
+				turnAway(conn)
 			} else {
 				s.serve(p, s.lastClient.Add(1), who)
 			}

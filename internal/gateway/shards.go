@@ -90,22 +90,22 @@ func (s *shards) each(f func(*relay)) {
 	}
 }
 
-// attach gives a connection to the relay that has fewest. It returns nil if there are too many.
-func (s *shards) attach(conn net.Conn, most int) *pipeline {
-	emptiest, fewest, total := s.relays[0], math.MaxInt, 0
+// relayFor gives the relay that has fewest connections, and whether it has room for this one.
+func (s *shards) relayFor(conn net.Conn, most int) (emptiest *relay, room bool) {
+	fewest, total := math.MaxInt, 0
 	for _, r := range s.relays {
 		count := r.pipelines.len()
 		if total += count; count < fewest {
 			emptiest, fewest = r, count
 		}
 	}
-	if own := emptiest.pipelines.connectionsOf(lobby.HostOf(conn)) + 1; !fits(total+1, own*len(s.relays), most) {
+	own := emptiest.pipelines.connectionsOf(lobby.HostOf(conn)) + 1
+	if room = fits(total+1, own*len(s.relays), most); !room {
 		emptiest.lock()
 		defer emptiest.unlock()
 		emptiest.noteFailure(nil, "it has no room for more connections")
-		return nil
 	}
-	return emptiest.attach(conn)
+	return emptiest, room
 }
 
 // run keeps time until ctx ends. One timer serves all relays, so more of them do not make an idle gateway wake more often.
@@ -198,20 +198,24 @@ func (r *relay) receiveUntil(ctx context.Context) {
 	}
 }
 
-// sendUntil flushes whenever there is work, at the pace of the whole gateway.
+// sendUntil runs a round whenever there is work, at the pace of the whole gateway: the
+// connections that have input read it, and then all that can be sent is flushed.
 func (r *relay) sendUntil(ctx context.Context) {
+	defer r.poller.Close()
 	for {
 		select {
 		case <-ctx.Done():
 			return
 		case <-r.work:
+		case <-r.poller.Ready():
 		}
+		r.poller.Poll()
 		r.lock()
 		r.woken.Store(false)
 		r.takeIn() // what was left since the mutex was taken has woken nobody
-		commands := r.flush()
-		if r.unlock(); commands > 0 {
-			r.pacer.rest(commands)
+		done := r.flush() + r.arrivals.renew() + r.handshakes.renew()
+		if r.unlock(); done > 0 {
+			r.pacer.rest(done)
 		}
 	}
 }
