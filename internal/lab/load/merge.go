@@ -64,7 +64,9 @@ func (r *Report) sumUp() {
 	all, span := newTally(""), time.Duration(r.Seconds*float64(time.Second))
 	for _, t := range r.tallies {
 		all.add(t)
-		r.Entries = append(r.Entries, EntryReport{t.Entry, t.Writes.over(span), t.Reads.over(span)})
+		e, from := EntryReport{t.Entry, t.Writes.over(span), t.Reads.over(span)}, r.Options.Warmup
+		e.Writes.Windows, e.Reads.Windows = t.Writes.Course.windows(from, from+span), t.Reads.Course.windows(from, from+span)
+		r.Entries = append(r.Entries, e)
 	}
 	r.Writes, r.Reads, r.Lateness = all.Writes.over(span), all.Reads.over(span), all.Lateness.over(0)
 	r.SetFloor(nil)

@@ -59,6 +59,8 @@ type Waits struct {
 	AttemptP99 float64 `json:"attempt_p99_ms,omitempty"`
 	Prompt     int64   `json:"prompt,omitempty"`   // of Count, those answered within 2 s
 	GivenUp    int64   `json:"given_up,omitempty"` // and so not in Count
+	// Windows has the p99 of every 10 s at one entry point, if the options ask for the course.
+	Windows []float64 `json:"window_p99_ms,omitempty"`
 }
 
 // report requires that the clients have stopped.
@@ -92,6 +94,7 @@ func (r *Report) String() string {
 	if r.VotingSetChanges > 0 {
 		fmt.Fprintf(&b, "Changes of the voting set during the run: %d.\n", r.VotingSetChanges)
 	}
+	r.writeWindows(&b)
 	r.writeDisturbances(&b)
 	c := r.Counts
 	fmt.Fprintf(&b, "In all: %d transfers, %d holds (%d captured, %d released, %d expired), %d NOFUNDS, %d old ids, %d reads, %d SETs, %d GETs.\n",
