@@ -8,10 +8,7 @@ import (
 	"fmt"
 	"net"
 	"strings"
-	"syscall"
 	"time"
-
-	"golang.org/x/sys/unix"
 
 	"holdout/internal/keys"
 	"holdout/internal/socket"
@@ -22,16 +19,10 @@ import (
 var errLogin = errors.New("cannot log in")
 
 // dialer leaves out keep-alives, which cost four system calls. Every wait for a reply has a timeout.
-//
-// On loopback, each of the servers that the load stands for has an address of its own. A gateway then
-// tells them apart as it would real ones, and the kernel need not search one address's ports for a free one.
 func (g Gateway) dialer() *net.Dialer {
 	d := &net.Dialer{KeepAlive: -1}
 	if g.server > 0 && strings.HasPrefix(g.Address, "127.") {
-		d.LocalAddr = &net.TCPAddr{IP: net.IPv4(127, 1, byte(g.server>>8), byte(g.server))}
-		d.Control = func(_, _ string, raw syscall.RawConn) error {
-			return raw.Control(func(fd uintptr) { unix.SetsockoptInt(int(fd), unix.IPPROTO_IP, unix.IP_BIND_ADDRESS_NO_PORT, 1) })
-		}
+		dialFromOwnAddress(d, g.server)
 	}
 	return d
 }

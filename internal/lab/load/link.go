@@ -5,9 +5,10 @@ import (
 	"io"
 	"net"
 	"syscall"
-	"unsafe"
 
 	"golang.org/x/sys/unix"
+
+	"holdout/internal/socket"
 )
 
 // link is a pool's connection. It is opened like any other, and then taken from
@@ -41,7 +42,7 @@ func (l *link) Read(b []byte) (int, error) {
 	if l.stream == nil {
 		return l.Conn.Read(b)
 	}
-	n, err := l.call(unix.SYS_READ, b)
+	n, err := socket.ReadNow(l.fd, b)
 	if n == 0 && err == nil {
 		err = io.EOF
 	}
@@ -53,19 +54,11 @@ func (l *link) Write(b []byte) (int, error) {
 	if l.stream == nil {
 		return l.Conn.Write(b)
 	}
-	n, err := l.call(unix.SYS_WRITE, b)
+	n, err := socket.WriteNow(l.fd, b)
 	if n < len(b) && err == nil {
 		err = io.ErrShortWrite
 	}
 	return n, err
-}
-
-func (l *link) call(number uintptr, b []byte) (int, error) {
-	n, _, errno := unix.RawSyscall(number, uintptr(l.fd), uintptr(unsafe.Pointer(&b[0])), uintptr(len(b)))
-	if errno != 0 {
-		return 0, errno
-	}
-	return int(n), nil
 }
 
 // abort closes with a reset. This machine stands for hundreds, and would run out

@@ -9,7 +9,7 @@ import (
 
 const (
 	// poolRate and pipelineRate are how many requests a second one source is given.
-	poolRate     = 10_000
+	poolRate     = 20_000
 	pipelineRate = 50_000
 	// connectionRate is how many requests a second a pool expects of a connection.
 	// That allows for latencies of 200 ms; beyond those, requests wait in the pool.

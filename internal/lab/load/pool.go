@@ -6,7 +6,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"fmt"
 	"io"
 	"math"
 	"os"
@@ -15,9 +14,8 @@ import (
 	"syscall"
 	"time"
 
-	"golang.org/x/sys/unix"
-
 	"holdout/internal/clock"
+	"holdout/internal/punctual"
 )
 
 const (
@@ -32,6 +30,8 @@ const (
 	spareFiles = 2500
 	// maxEvents bounds the replies, or the requests, of one round of a pool.
 	maxEvents = 256
+	// manyUnderWay requests bring a reply about every round.
+	manyUnderWay = 64
 )
 
 // pooledRuns counts the runs of this process that have pools, and so share its open files.
@@ -56,19 +56,19 @@ func (r *run) poolConnections() float64 {
 // pool stands for the connection pools of some application servers. Requests wait
 // in order for a free connection, and the one that has been free longest takes the next.
 //
-// One goroutine does all but the dialing, with an epoll set of its own. Go's is a single one
-// for the process, and with a goroutine for each connection that held the load to 250,000 a second.
+// One goroutine does all but the dialing, and polls its connections itself, which leaves more of the cores to the cluster.
 type pool struct {
 	source *source
 	home   int     // its gateway, while it keeps to one
 	weight float64 // its part of the run's connections, while the load is even
 
-	epoll    int
-	slots    map[int32]*slot // that are connected, by descriptor
-	free     []use           // the longest first
-	underWay []use           // the oldest first
-	size     int             // of slots, with those being dialled
-	server   int             // whose slot was the last to be added
+	inputs   *inputs
+	alarm    punctual.Alarm
+	slots    map[int]*slot // that are connected, by descriptor
+	free     []use         // the longest first
+	underWay []use         // the oldest first
+	size     int           // of slots, with those being dialled
+	server   int           // whose slot was the last to be added
 
 	dialers sync.WaitGroup
 	turns   chan struct{} // see open
@@ -112,7 +112,7 @@ func first(queue *[]use) *slot {
 
 func newPool(s *source, home int, weight float64) *pool {
 	p := &pool{
-		source: s, home: home, weight: weight, slots: map[int32]*slot{}, in: make([]byte, 4<<10),
+		source: s, home: home, weight: weight, slots: map[int]*slot{}, in: make([]byte, 4<<10),
 		turns: make(chan struct{}, maxDialing), opened: make(chan *slot, maxEvents),
 	}
 	p.parser.replies = bufio.NewReader(&p.reply)
@@ -120,21 +120,18 @@ func newPool(s *source, home int, weight float64) *pool {
 }
 
 func (p *pool) run(ctx context.Context) {
-	var err error
-	if p.epoll, err = unix.EpollCreate1(unix.EPOLL_CLOEXEC); err != nil {
-		panic(fmt.Sprintf("load: no epoll set: %v", err))
-	}
+	p.inputs = newInputs()
 	defer p.close()
-	run, events := p.source.run, make([]unix.EpollEvent, maxEvents)
+	run, ready := p.source.run, make([]int, 0, maxEvents)
 	var resizeAt, pause time.Duration
 	for ctx.Err() == nil {
-		ready, _ := unix.EpollWait(p.epoll, events, int((pause+time.Millisecond-1)/time.Millisecond)) // it may be interrupted
-		for _, e := range events[:max(ready, 0)] {
-			p.receive(ctx, p.slots[e.Fd])
+		ready = p.await(ready[:0], pause)
+		for _, fd := range ready {
+			p.receive(ctx, p.slots[fd])
 		}
 		now := run.now()
 		// Replies that are already here count, however late the pool gets to them.
-		for s := first(&p.underWay); s != nil && ready < maxEvents && now-s.request.Sent >= run.Timeout; s = first(&p.underWay) {
+		for s := first(&p.underWay); s != nil && len(ready) < maxEvents && now-s.request.Sent >= run.Timeout; s = first(&p.underWay) {
 			p.fail(ctx, s, os.ErrDeadlineExceeded)
 		}
 		if now >= resizeAt {
@@ -144,11 +141,24 @@ func (p *pool) run(ctx context.Context) {
 		for len(p.opened) > 0 {
 			p.adopt(ctx, <-p.opened)
 		}
-		pause = p.send(ctx)
+		if pause = p.send(ctx); len(ready) >= maxEvents {
+			pause = 0
+		}
 	}
 }
 
+// await appends the descriptors that have input. A busy pool sleeps without listening and then looks, since
+// a reply that had to wake it would cost the gateway, which shares its machine, more than the reply itself.
+func (p *pool) await(ready []int, pause time.Duration) []int {
+	if len(p.underWay) >= manyUnderWay {
+		p.alarm.Sleep(min(pause, batchEvery))
+		pause = 0
+	}
+	return p.inputs.await(ready, int((pause+time.Millisecond-1)/time.Millisecond))
+}
+
 func (p *pool) close() {
+	p.alarm.Close()
 	p.dialers.Wait()
 	for len(p.opened) > 0 {
 		(<-p.opened).link.abort()
@@ -156,7 +166,7 @@ func (p *pool) close() {
 	for _, s := range p.slots {
 		s.link.abort()
 	}
-	unix.Close(p.epoll)
+	p.inputs.close()
 }
 
 // send gives what is due to the free connections, and says how long there will be no more to do.
@@ -240,16 +250,14 @@ func (p *pool) finish(ctx context.Context, s *slot, usable bool) {
 
 func (p *pool) disconnect(s *slot) {
 	s.nextUse()
-	delete(p.slots, int32(s.link.fd))
-	// Closing would not do it while a child that is being started holds a copy of the descriptor.
-	unix.EpollCtl(p.epoll, unix.EPOLL_CTL_DEL, s.link.fd, nil)
+	delete(p.slots, s.link.fd)
+	p.inputs.remove(s.link.fd)
 	s.link.abort()
 }
 
 func (p *pool) adopt(ctx context.Context, s *slot) {
-	p.slots[int32(s.link.fd)] = s
-	err := unix.EpollCtl(p.epoll, unix.EPOLL_CTL_ADD, s.link.fd, &unix.EpollEvent{Events: unix.EPOLLIN, Fd: int32(s.link.fd)})
-	p.finish(ctx, s, err == nil)
+	p.slots[s.link.fd] = s
+	p.finish(ctx, s, p.inputs.add(s.link.fd) == nil)
 }
 
 // resize follows the load as it moves between entry points.
