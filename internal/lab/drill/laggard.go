@@ -29,6 +29,7 @@ func laggard() Drill {
 		{Name: "leader-of-4", About: "the same at four sites, where the panel would let it drop two", Schedule: chokedLeader(4)},
 		{Name: "leader-of-3", About: "the same at three sites", Schedule: chokedLeader(3)},
 		{Name: "leader-of-2", About: "the same at two sites, where it must not drop the other", Schedule: chokedLeader(2)},
+		{Name: "one-by-one-of-2", About: "the link to the other is throttled 2 s before the rest", Schedule: linksThinOneByOne},
 		{Name: "narrow-of-2", About: "at two sites, its links carry the clients' requests, but not the log", Schedule: narrowLeader},
 		{Name: "backbone", About: "every link between sites is too thin for the load, so that no leader does better", Schedule: thinBackbone},
 		{Name: "leader-to-clients", About: "only its links to the entry points are, so that all looks well from inside", Schedule: leaderFarFromClients},
@@ -151,6 +152,20 @@ func chokedLeader(sites int) func(*Stage) {
 	}
 }
 
+// linksThinOneByOne leaves the leader a while in which either of the two sites may be at fault.
+func linksThinOneByOne(s *Stage) {
+	s.ShrinkTo(2)
+	leader, followers := s.Roles()
+	from, what := s.Now(), "throttle the links of "+leader+", the leader, one by one"
+	s.Do("throttle %s %s 0.2", leader, followers[0])
+	s.Wait(2 * time.Second)
+	s.DoAs(what, between("throttle %s %s 0.2", []string{leader}, topology.Entries())...)
+	s.Wait(s.Pick(time.Minute, 12*time.Second))
+	s.MustServe(what, s.Since(from))
+	s.AimFullRate(what, s.Since(from))
+	s.Expect(s.AwaitWritable().Leader == followers[0], "%s does not lead, though its links are sound", followers[0])
+}
+
 // narrowLeader's clients are served, so writes would go on even if it dropped the other voter.
 // But no site could ever catch up with it again, and each new write would have one copy.
 func narrowLeader(s *Stage) {
@@ -167,16 +182,21 @@ func narrowLeader(s *Stage) {
 
 // thinBackbone is outside the fifth promise, but must not be a round of elections for ever.
 func thinBackbone(s *Stage) {
-	const bitsPerWrite = 333 // a third of what the log takes
+	s.throttleBackbone(0.333)
+	s.AwaitVoters(1)
+	s.MustServe("one site is left", s.Wait(s.Pick(time.Minute, 12*time.Second)))
+}
+
+// throttleBackbone leaves every link between the voters a multiple of what the log takes.
+func (s *Stage) throttleBackbone(times float64) {
+	const bitsPerWrite = 1000
 	leader, followers := s.Roles()
-	sites, fault := append(followers, leader), fmt.Sprintf("throttle %%s %%s %g", s.options.Load.WriteRate*bitsPerWrite/1e6)
+	sites, fault := append(followers, leader), fmt.Sprintf("throttle %%s %%s %g", times*s.options.Load.WriteRate*bitsPerWrite/1e6)
 	var faults []string
 	for n := range sites {
 		faults = append(faults, between(fault, sites[n:n+1], sites[:n])...)
 	}
 	s.DoAs("throttle all links between sites", faults...)
-	s.AwaitVoters(1)
-	s.MustServe("one site is left", s.Wait(s.Pick(time.Minute, 12*time.Second)))
 }
 
 // leaderFarFromClients leaves links so thin that a write is past its deadline

@@ -22,11 +22,41 @@ func storm() Drill {
 	return Drill{"storm", "three times the load that the cluster can carry, with clients retrying", []Variant{
 		{Name: "threefold", About: "the capacity is measured, and then exceeded for a minute by deep pipelines", Schedule: threefold, Tested: true,
 			Load: func(o *load.Options) { o.Pipeline, o.Connections = true, stormPipelines }},
-		{Name: "ordinary", About: "the same from ordinary clients, which retry without a pause", Schedule: threefold,
-			Load: func(o *load.Options) {
-				o.Pipeline, o.Backoff, o.Connections = false, 0, int(stormPools*(o.WriteRate+o.ReadRate))
-			}},
+		{Name: "ordinary", About: "the same from ordinary clients, which retry without a pause", Schedule: threefold, Load: impatientPools},
+		{Name: "links-of-5", About: "ten times the usual load, on links between sites that carry half as much again", Schedule: floodTheLinks(5), Load: impatientWriters},
+		{Name: "links-of-2", About: "the same at two sites", Schedule: floodTheLinks(2), Load: impatientWriters},
 	}}
+}
+
+func impatientPools(o *load.Options) {
+	o.Pipeline, o.Backoff, o.Connections = false, 0, int(stormPools*(o.WriteRate+o.ReadRate))
+}
+
+// impatientWriters read little, so that the links fill before the cores do.
+func impatientWriters(o *load.Options) {
+	o.ReadRate = min(o.ReadRate, o.WriteRate)
+	impatientPools(o)
+}
+
+// floodTheLinks must cost no copy, though one site by itself could serve more.
+func floodTheLinks(sites int) func(*Stage) {
+	return func(s *Stage) {
+		s.ShrinkTo(sites)
+		s.Wait(s.Pick(failureGap, 4*time.Second)) // until the opening of the accounts no longer counts as demand
+		s.throttleBackbone(1.5)
+		from := s.Wait(time.Second).From
+		s.setPace(10)
+		s.Wait(s.Pick(time.Minute, failureGap))
+		s.setPace(1)
+		s.Wait(s.Pick(failureGap, 2*time.Second))
+		whole := s.Since(from)
+		s.MustServe("the flood", whole)
+		s.Aim(func(r *Result) Aim {
+			changes, _ := r.changes(whole)
+			s.Expect(changes == 0, "the flood changed the voting set %d times", changes)
+			return Aim{"the flood: changes of the voting set", "0", fmt.Sprint(changes), changes == 0}
+		})
+	}
 }
 
 func threefold(s *Stage) {
