@@ -8,6 +8,7 @@
 //
 // A link that carries what is needed of it proves itself, and costs a few small messages.
 // One that is idle is tried with padding, a little at first (trial.go).
+// What is needed of it is what has lately been served (demand.go).
 package bandwidth
 
 import (
@@ -46,7 +47,9 @@ type Network interface {
 // Reading is what is known of the link to one process. Rates are in bytes a second.
 type Reading struct {
 	Out, In uint64 // what it carries each way, or zero if no limit has been seen
-	Queued  bool   // a queue stands before it now, which may be too young to give Out
+	// Sent and Received are the bytes of data since the last tick.
+	Sent, Received uint64
+	Queued         bool // a queue stands before it now, which may be too young to give Out
 	// RoundTrip is the shorter of the last two on the Control lane, or zero before there are two.
 	RoundTrip time.Duration
 }
@@ -66,10 +69,10 @@ type link struct {
 	number   uint64            // of the last mark sent
 	markedAt [32]time.Duration // by number, of the latest
 	trips    [2]time.Duration
-	unmarked uint64  // bytes of data since
-	sent     uint64  // bytes of data, as of the last tick
-	use      float64 // their rate, smoothed
-	told     uint64  // the limit that the peer has been told of
+	unmarked uint64          // bytes of data since
+	usage    transport.Usage // of the data's lane, as of the last tick
+	use      float64         // the rate at which data is sent, smoothed
+	told     uint64          // the limit that the peer has been told of
 	queue    queue
 	trial    trial
 	out, in  limit
@@ -109,14 +112,16 @@ func (m *Meter) Tick(needs map[cluster.Process]uint64) map[cluster.Process]Readi
 	now, readings := m.clock.Monotonic(), map[cluster.Process]Reading{}
 	for peer, need := range needs {
 		l := m.linkTo(peer)
-		sent := m.net.Usage(peer, transport.Bulk).Sent
-		fresh := sent - min(l.sent, sent)
-		l.unmarked += fresh
-		l.sent, l.use = sent, l.use+(float64(fresh)/Every.Seconds()-l.use)/4
+		usage := m.net.Usage(peer, transport.Bulk)
+		sent, received := usage.Sent-min(l.usage.Sent, usage.Sent), usage.Received-min(l.usage.Received, usage.Received)
+		l.unmarked += sent
+		l.usage, l.use = usage, l.use+(float64(sent)/Every.Seconds()-l.use)/4
 		if padding := l.startTrial(float64(need), now); padding > 0 || l.needsMark(now) {
 			m.mark(l, padding, now)
 		}
-		readings[peer] = Reading{Out: l.out.at(now), In: l.in.at(now), Queued: l.queue.stands(now), RoundTrip: min(l.trips[0], l.trips[1])}
+		readings[peer] = Reading{
+			Out: l.out.at(now), In: l.in.at(now), Sent: sent, Received: received, Queued: l.queue.stands(now), RoundTrip: min(l.trips[0], l.trips[1]),
+		}
 	}
 	return readings
 }
@@ -155,10 +160,26 @@ func (m *Meter) Marked(from cluster.Process, mark *wire.LinkMark) {
 		report.Lanes[i] = wire.LaneReport{Mark: l.arrived[i], Bytes: usage.Received, Handling: usage.Handling}
 	}
 	if transport.Lane(mark.Lane) == transport.Control {
+		if Full(mark.Limit, uint64(l.trial.need)) && l.in.at(report.At) == 0 {
+			m.suspect(l, mark.Limit, report.At)
+		}
 		report.Announced, l.in = mark.Number, limit{mark.Limit, report.At + lapse}
 	}
 	if report.Announced != 0 || len(mark.Padding) > 0 {
 		m.net.Send(from, transport.Control, wire.Encode(report))
+	}
+}
+
+// suspect takes a link that has just become thin inwards for thin both ways, until a trial shows otherwise, and has all links tried now.
+// Or else an idle site would look better than the leader until its next trials, and be handed the lead.
+func (m *Meter) suspect(thin *link, rate uint64, now time.Duration) {
+	for _, l := range m.links {
+		if l.out.at(now) == 0 {
+			l.trial.due = now
+		}
+	}
+	if thin.out.at(now) == 0 {
+		thin.out = limit{rate, now + lapse}
 	}
 }
 

@@ -53,7 +53,7 @@ type gate struct {
 	overloadUntil      time.Duration
 	movedAt, resumedAt time.Duration // when the path was last seen to move; and not to
 	graceUntil         time.Duration
-	// bottleneck is the refusal while a link is known to carry less than is offered. A queue is then no burst, and gets no grace.
+	// bottleneck is the refusal while a link is known to be full. A queue is then no burst, and gets no grace.
 	bottleneck []byte
 }
 

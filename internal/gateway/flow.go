@@ -92,7 +92,6 @@ func (p *pipeline) admitAll(requests []request) {
 
 // admit queues a request or, if there is no memory for it, its refusal.
 func (p *pipeline) admit(r *request) {
-	p.noteOffer(r)
 	if r.text == nil && p.outOfMemory(r) {
 		p.relay.counts.Overloaded++
 		p.relay.noteFailure(r, "its memory for waiting commands is full")

@@ -69,7 +69,6 @@ type relay struct {
 	held    int // their memory
 	unsent  int // the memory of replies that clients have not taken
 	counts  Counts
-	offered offer // since the last greeting
 
 	writeWaits, readWaits waitMeter
 }
@@ -226,9 +225,9 @@ func (r *relay) tick() {
 	}
 }
 
-// greet asks every log for its standing, and tells it the writes a second that the gateway is offered.
-func (r *relay) greet(offered uint64) {
-	hello := wire.Encode(&wire.Hello{Offered: offered, Unheard: r.standings.unheard(r.now)})
+// greet asks every log for its standing, and tells it whether writes are held up.
+func (r *relay) greet(heldUp bool) {
+	hello := wire.Encode(&wire.Hello{HeldUp: heldUp, Unheard: r.standings.unheard(r.now)})
 	for _, s := range r.standings {
 		r.network.Send(s.log, transport.Control, hello)
 	}

@@ -40,7 +40,7 @@ type shards struct {
 
 	// Only run touches these.
 	helloAt time.Duration
-	demand  demand
+	demand  bandwidth.Demand
 }
 
 // common is what the relays share. None of it is locked for a single command.

@@ -20,10 +20,6 @@ func (s *Server) handle(from cluster.Process, frame []byte) {
 	}
 	switch m := message.(type) {
 	case *wire.Batch:
-		if r := s.reign.Load(); r != nil && !m.Heavy && len(m.Commands) > 0 {
-			r.costs.commands.Add(uint64(len(m.Commands)))
-			r.costs.requestBytes.Add(uint64(len(frame)))
-		}
 		s.onRequest(input{from, sequencer.List(m), len(frame)})
 	case *wire.LinkMark:
 		s.meter.Marked(from, m)

@@ -3,8 +3,6 @@ package lognode
 import (
 	"cmp"
 	"fmt"
-	"slices"
-	"sync/atomic"
 	"time"
 
 	"holdout/internal/bandwidth"
@@ -17,13 +15,15 @@ type linkState struct {
 	voting.Measurements
 	// strained means that the log queues on the way to every site that it is sent to.
 	strained bool
+	// bottleneck says so if this site leads, and writes wait for its links to the other voters.
+	bottleneck string
 }
 
 // measureLinks runs at every site, since any may have to lead.
 func (s *Server) measureLinks() error {
-	layout, last := s.layout.Current(), s.links.Load()
-	gateways := s.audience.listeners(s.clock.Monotonic(), layout.HostOf(s.site))
-	demand, inTouch := s.voter.needs()
+	layout, last, now := s.layout.Current(), s.links.Load(), s.clock.Monotonic()
+	gateways, heldUp := s.audience.listeners(now, layout.HostOf(s.site))
+	demand, limit, inTouch := s.voter.needs()
 
 	needs := map[cluster.Process]uint64{}
 	for _, site := range layout.Sites {
@@ -31,16 +31,21 @@ func (s *Server) measureLinks() error {
 			needs[cluster.LogAt(site.Name)] = demand.Log
 		}
 	}
-	for gateway := range gateways {
+	for _, gateway := range gateways {
 		if needs[gateway] = demand.Replies; last.strained { // to tell which end of those links is thin
 			needs[gateway] = demand.Log
 		}
 	}
-	next := linkStateOf(layout, s.meter.Tick(needs), demand.Log)
+	readings := s.meter.Tick(needs)
+	next := linkStateOf(layout, readings, demand.Log)
 	if r := s.reign.Load(); r == nil {
 		next.strained = false
+		s.demand.set(demand)
 	} else {
-		next.Demand = r.costs.demand(gateways)
+		next.Demand = s.demand.add(r.releasedBytes.Swap(0), readings, heldUp || limit != 0, now)
+	}
+	if bandwidth.Full(limit, next.Demand.Log) {
+		next.bottleneck = fmt.Sprintf("the links from %s to the other voters carry only %s", s.site, bandwidth.Text(limit))
 	}
 	s.links.Store(next)
 	return nil
@@ -84,59 +89,35 @@ func linkStateOf(layout *cluster.Cluster, readings map[cluster.Process]bandwidth
 	return s
 }
 
-// bottleneck says so if the links to the voters that a write needs carry less of the log than clients ask for.
-func (s *linkState) bottleneck(site string, voters voting.HostSet) string {
-	var limits []uint64
-	for h := range voters.All() {
-		if out := s.Capacity[h].Out; out != 0 && out < s.Demand.Log {
-			limits = append(limits, out)
-		}
-	}
-	spared := (voters.Len() - 1) / 2
-	if len(limits) <= spared {
-		return ""
-	}
-	slices.Sort(limits)
-	return fmt.Sprintf("the links from %s to the other voters carry %s, and these writes need %s",
-		site, bandwidth.Text(limits[spared]), bandwidth.Text(s.Demand.Log))
-}
-
 func (s *Server) describeLinks(status *Status) {
-	status.Demand, _ = s.voter.needs()
+	status.Demand, _, _ = s.voter.needs()
 	status.Capacity = map[string]voting.Capacity{}
 	for h, capacity := range s.links.Load().Capacity {
 		status.Capacity[s.layout.Current().VoterAt(h).Place()] = capacity
 	}
 }
 
-// costs counts what a leader's light commands have taken, to price those that are only offered.
-type costs struct {
-	commands, requestBytes, logBytes atomic.Uint64
-	answers, replyBytes              atomic.Uint64
+// demand is measured by the leader. The others follow its word, so that any of them can go on from there.
+type demand struct{ log, requests, replies bandwidth.Demand }
+
+func (d *demand) set(to voting.Demand) {
+	d.log.Set(to.Log)
+	d.requests.Set(to.Requests)
+	d.replies.Set(to.Replies)
 }
 
-// costMemory is about how many commands the prices are taken from.
-const costMemory = 1 << 16
-
-// demand takes the writes a second that each gateway is offered. It is zero until some have run.
-func (c *costs) demand(offered map[cluster.Process]uint64) voting.Demand {
-	commands, answers := c.commands.Load(), c.answers.Load()
-	if commands == 0 || answers == 0 {
-		return voting.Demand{}
-	}
-	var all, busiest uint64
-	byEntry := map[string]uint64{}
-	for gateway, rate := range offered {
-		byEntry[gateway.Place()] += rate
-		all, busiest = all+rate, max(busiest, byEntry[gateway.Place()])
-	}
-	d := voting.Demand{
-		Log: all * c.logBytes.Load() / commands, Requests: busiest * c.requestBytes.Load() / commands, Replies: busiest * c.replyBytes.Load() / answers,
-	}
-	if answers > costMemory {
-		for _, count := range []*atomic.Uint64{&c.commands, &c.requestBytes, &c.logBytes, &c.answers, &c.replyBytes} {
-			count.Add(-(count.Load() / 2))
+// add takes in the bytes that were released since the last call, and those that the busiest entry point sent and got.
+func (d *demand) add(released uint64, readings map[cluster.Process]bandwidth.Reading, heldUp bool, now time.Duration) voting.Demand {
+	var requests, replies uint64
+	from, to := map[string]uint64{}, map[string]uint64{}
+	for peer, r := range readings {
+		if entry := peer.Place(); peer.Role() == cluster.RoleGateway {
+			from[entry], to[entry] = from[entry]+r.Received, to[entry]+r.Sent
+			requests, replies = max(requests, from[entry]), max(replies, to[entry])
 		}
 	}
-	return d
+	d.log.Add(released, heldUp, now)
+	d.requests.Add(requests, heldUp, now)
+	d.replies.Add(replies, heldUp, now)
+	return voting.Demand{Log: d.log.Rate(), Requests: d.requests.Rate(), Replies: d.replies.Rate()}
 }

@@ -2,7 +2,6 @@ package lognode
 
 import (
 	"maps"
-	"strings"
 	"testing"
 
 	"holdout/internal/bandwidth"
@@ -12,21 +11,14 @@ import (
 
 func TestReadingsAreSummedUpByPlace(t *testing.T) {
 	c := cluster.Loopback([]string{"ash", "chi", "dal"}, []string{"nyc", "den"}, 1, 1000)
-	ash, chi, dal, nyc, den := c.HostOf("ash"), c.HostOf("chi"), c.HostOf("dal"), c.HostOf("nyc"), c.HostOf("den")
+	chi, nyc, den := c.HostOf("chi"), c.HostOf("nyc"), c.HostOf("den")
 	readings := map[cluster.Process]bandwidth.Reading{
 		"chi/log": {Out: 500_000}, "dal/log": {},
 		"nyc/gateway": {Out: 10, In: 20}, "nyc/gateway-1": {In: 30}, "den/gateway": {},
 	}
 	s := linkStateOf(c, readings, 1e6)
-	s.Demand.Log = 1e6
 	if want := map[voting.Host]voting.Capacity{chi: {Out: 500_000}, nyc: {In: 50}}; !maps.Equal(s.Capacity, want) || s.Gateways != voting.Hosts(nyc, den) || s.strained {
 		t.Errorf("got %+v", s)
-	}
-	if why := s.bottleneck("ash", voting.Hosts(ash, chi, dal)); why != "" {
-		t.Errorf("writes need not wait for one thin link of two, but: %s", why)
-	}
-	if why := s.bottleneck("ash", voting.Hosts(ash, chi)); !strings.Contains(why, "carry 4 Mbit/s, and these writes need 8 Mbit/s") {
-		t.Errorf("with the only other voter behind a thin link: %q", why)
 	}
 	readings["dal/log"] = bandwidth.Reading{Queued: true}
 	if !linkStateOf(c, readings, 1e6).strained {

@@ -76,7 +76,7 @@ type audience struct {
 
 type hearing struct {
 	unheard voting.HostSet
-	offered uint64
+	heldUp  bool
 	until   time.Duration // when the gateway is no longer taken to run
 }
 
@@ -89,7 +89,7 @@ func (a *audience) observe(now time.Duration, gateway cluster.Process, hello *wi
 	if a.gateways == nil {
 		a.gateways = map[cluster.Process]hearing{}
 	}
-	a.gateways[gateway] = hearing{hello.Unheard, hello.Offered, now + gatewaySilence}
+	a.gateways[gateway] = hearing{hello.Unheard, hello.HeldUp, now + gatewaySilence}
 }
 
 // hears reports whether some gateway is in touch with a site, in both directions.
@@ -104,16 +104,15 @@ func (a *audience) hears(now time.Duration, site voting.Host) bool {
 	return false
 }
 
-// listeners gives the gateways that are in touch with a site in both directions, and the writes a second that each is offered.
-func (a *audience) listeners(now time.Duration, site voting.Host) map[cluster.Process]uint64 {
+// listeners gives the gateways that are in touch with a site in both directions, and whether writes are held up at any gateway.
+func (a *audience) listeners(now time.Duration, site voting.Host) (gateways []cluster.Process, heldUp bool) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	maps.DeleteFunc(a.gateways, func(_ cluster.Process, h hearing) bool { return now >= h.until })
-	offered := map[cluster.Process]uint64{}
 	for gateway, h := range a.gateways {
-		if !h.unheard.Has(site) {
-			offered[gateway] = h.offered
+		if heldUp = heldUp || h.heldUp; !h.unheard.Has(site) {
+			gateways = append(gateways, gateway)
 		}
 	}
-	return offered
+	return gateways, heldUp
 }

@@ -42,7 +42,7 @@ type reign struct {
 
 	timeOffset     atomic.Int64 // the log's time less the monotonic clock, as of the last step
 	releasedWrites atomic.Uint64
-	costs          costs
+	releasedBytes  atomic.Uint64 // of light entries, since the demand was last measured
 
 	changes chan request                   // for the steward
 	swap    atomic.Pointer[sequencer.Swap] // from the steward; a tick finds it
@@ -198,6 +198,7 @@ func (r *reign) serve(ctx context.Context, seq *sequencer.Sequencer) {
 // gateways when writes begin or cease to be taken.
 func (r *reign) publish(seq *sequencer.Sequencer, p progress) {
 	r.releasedWrites.Store(seq.ReleasedWrites())
+	r.releasedBytes.Add(seq.TakeReleasedBytes())
 	if writable := r.server.refusal(p) == ""; writable != r.writable {
 		r.writable = writable
 		r.server.announce()
@@ -252,7 +253,6 @@ func (r *reign) Propose(data []byte) (voting.Index, error) {
 	at, err := r.server.voter.propose(r.term, data)
 	if err == nil && len(data) > tickEntryBytes {
 		r.gathered = time.After(entryGap(len(data)))
-		r.costs.logBytes.Add(uint64(len(data)))
 	}
 	return at.Index, err
 }
@@ -282,10 +282,5 @@ func (r *reign) Send(to cluster.Process, m wire.Message) {
 	case *wire.Replies:
 		lane = lane.Or(m.Heavy)
 	}
-	frame := wire.Encode(m)
-	if replies, ok := m.(*wire.Replies); ok && !replies.Heavy && len(replies.Replies) > 0 {
-		r.costs.answers.Add(uint64(len(replies.Replies)))
-		r.costs.replyBytes.Add(uint64(len(frame)))
-	}
-	r.server.net.Send(to, lane, frame)
+	send(r.server.net, to, lane, m)
 }

@@ -46,6 +46,7 @@ type Server struct {
 	audience audience
 	meter    *bandwidth.Meter
 	links    atomic.Pointer[linkState]
+	demand   demand                // only measureLinks uses it
 	reign    atomic.Pointer[reign] // nil unless it leads
 	unwanted atomic.Uint64         // the index up to which the log is over its size
 	room     atomic.Pointer[Room]  // as of the last trim

@@ -27,7 +27,7 @@ func (s *Server) standing() *wire.Standing {
 	if progress.leading {
 		roster := wire.Roster{Voters: core.Voters, Panel: core.Panel, Changes: core.Changes}
 		standing = &wire.Standing{Term: r.term, Leading: true, Refusal: s.refusal(progress), Roster: roster}
-		standing.Bottleneck = s.links.Load().bottleneck(s.site, core.Voters)
+		standing.Bottleneck = s.links.Load().bottleneck
 	}
 	if progress.released.Term < r.term && s.clock.Monotonic()-r.began < longestOpening {
 		standing.Term, standing.Opening = r.term, true

@@ -184,10 +184,10 @@ func (v *voter) tick(own voting.Copy, tally voting.Tally, measured voting.Measur
 	})
 }
 
-// needs gives the demand as the core knows it, and a round trip for each host that is in touch.
-func (v *voter) needs() (demand voting.Demand, inTouch map[voting.Host]time.Duration) {
-	v.between(func() { demand, inTouch = v.node.Demand(), v.node.RoundTrips() })
-	return demand, inTouch
+// needs gives the demand and the limit on the log as the core knows them, and a round trip for each host that is in touch.
+func (v *voter) needs() (demand voting.Demand, limit uint64, inTouch map[voting.Host]time.Duration) {
+	v.between(func() { demand, limit, inTouch = v.node.Demand(), v.node.LogLimit(), v.node.RoundTrips() })
+	return demand, limit, inTouch
 }
 
 func (v *voter) synced(seq uint64) {

@@ -25,7 +25,7 @@ type arrangement struct {
 	viable bool  // the present voting set could elect it, and keep it
 	served int   // see graph.served
 	fatal  hosts // those whose loss would stop writes
-	reach  int   // the hosts that it feeds: the more, the sooner it can take any site back
+	reach  int   // see graph.reach
 	whole  bool
 	wait   time.Duration // of a write, as a mean over the entry points
 }
@@ -55,6 +55,9 @@ func Advise(s *voting.Survey) voting.Advice {
 		advice.Ranking = append(advice.Ranking, a.leader)
 		if s.Leader == 0 {
 			continue
+		}
+		if g.compare(a, present) >= 0 {
+			advice.Equals |= one(a.leader)
 		}
 		if rival := g.challenge(a, present); rival.Reason != "" {
 			advice.Rivals = append(advice.Rivals, rival)
@@ -97,7 +100,7 @@ func (g *graph) challenge(a, present arrangement) voting.Rival {
 	case g.safer(a.fatal, present.fatal) > 0:
 		r.Reason = fmt.Sprintf("losing %s would stop writes, and %s can do better", g.Named(present.fatal), name)
 	case a.reach > present.reach:
-		r.Reason = fmt.Sprintf("its links to %s are cut, slow or thin, and those of %s are sound", g.Named(g.feeds[a.leader]&^g.feeds[present.leader]), name)
+		r.Reason = fmt.Sprintf("its links to %s are cut, slow or thin, and those of %s are sound", g.Named(g.feeds[a.leader]&^g.feeds[present.leader]|g.ample[a.leader]&^g.ample[present.leader]), name)
 		r.Urgent = (g.Voters.Sites|g.Voters.Panel)&^present.seated != 0
 	case a.whole != present.whole:
 		r.Reason = "its copy has a hole"
@@ -137,7 +140,7 @@ func (g *graph) arrange(leader host, now voting.Half, eligible hosts) arrangemen
 	a := arrangement{
 		leader: leader, seated: all, fatal: g.fatalLosses(all),
 		viable: g.quick.Has(leader) && now.Elects(g.joined[leader]&g.quick, 0),
-		served: g.served[leader], reach: g.feeds[leader].Len(), whole: !g.Holed.Has(leader),
+		served: g.served[leader], reach: g.reach(leader, ^hosts(0)), whole: !g.Holed.Has(leader),
 	}
 	if a.fatal != 0 {
 		doubtful, had := g.doubtful(leader, all), now.Sites|now.Panel

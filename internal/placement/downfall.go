@@ -109,7 +109,7 @@ func (p *playout) outcomes(at situation) []arrangement {
 	for h := range (at.alive & at.voters.Sites & p.quick).All() {
 		if at.elects(p.joined[h] & at.alive & p.quick) {
 			a := p.arrange(h, at.voters, at.seated())
-			a.reach = (p.feeds[h] & (at.alive | ^p.Fit)).Len()
+			a.reach = p.reach(h, at.alive|^p.Fit)
 			all = append(all, a)
 		}
 	}

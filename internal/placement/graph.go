@@ -20,6 +20,9 @@ const (
 	// headroom is the margin by which a link must carry the log for a site to get a seat, as against keeping one.
 	// Downfall asks it of every limit, since whatever is near one may be judged on its other side a moment later.
 	headroom = 1.25
+	// tolerance is the share of the demand that a link must carry to be kept. A link that is full carries
+	// about all of the demand, and an error in either figure must not cost a copy.
+	tolerance = 0.9
 )
 
 // graph is a survey, reduced to which links and disks are good enough for what.
@@ -28,6 +31,7 @@ type graph struct {
 	quick  hosts                     // whose disks sync in time
 	joined [voting.MaxHost + 1]hosts // by site: whom it can exchange votes and heartbeats with, and itself
 	feeds  [voting.MaxHost + 1]hosts // by site: those of them to which its link also carries the log
+	ample  [voting.MaxHost + 1]hosts // by site: those of them whose link also has headroom, both ways
 	served [voting.MaxHost + 1]int   // by site: 2 for each entry point that it could serve in full, and 1 for each in part
 	// entries is the entry points with a gateway that some site hears.
 	entries hosts
@@ -45,19 +49,22 @@ func newGraph(s *voting.Survey, margin float64) *graph {
 	}
 	for site, reach := range s.Reach {
 		g.entries |= reach.Gateways
-		g.joined[site], g.feeds[site] = one(site), one(site)
+		g.joined[site], g.feeds[site], g.ample[site] = one(site), one(site), one(site)
 		for _, l := range reach.Links {
 			l, answers := g.bothEnds(site, l), reach.Hears.Has(l.To)
 			timely := l.RoundTrip <= slowest && l.Loss <= lossiest
 			if answers && timely {
 				g.joined[site] |= one(l.To)
-				if carries(l.Capacity.Out, g.logFor(l.To, margin)) {
+				if carries(l.Capacity.Out, s.Demand.Log, g.marginFor(l.To, margin)) {
 					g.feeds[site] |= one(l.To)
+				}
+				if carries(l.Capacity.Out, s.Demand.Log, headroom) && carries(l.Capacity.In, s.Demand.Requests, headroom) {
+					g.ample[site] |= one(l.To)
 				}
 			}
 			if reach.Gateways.Has(l.To) {
 				g.served[site]++
-				if timely && carries(l.Capacity.In, s.Demand.Requests) && carries(l.Capacity.Out, s.Demand.Replies) {
+				if timely && carries(l.Capacity.In, s.Demand.Requests, tolerance) && carries(l.Capacity.Out, s.Demand.Replies, tolerance) {
 					g.served[site]++
 				}
 			}
@@ -66,17 +73,23 @@ func newGraph(s *voting.Survey, margin float64) *graph {
 	return g
 }
 
-// logFor is what a link must carry to feed a host.
-func (g *graph) logFor(h host, margin float64) uint64 {
+// marginFor is the multiple of the log's rate that a link must carry to feed a host.
+func (g *graph) marginFor(h host, margin float64) float64 {
 	if g.Sites.Has(h) && !g.Voters.Sites.Has(h) {
-		margin = headroom
+		return headroom
 	}
-	return uint64(margin * float64(g.Demand.Log))
+	return margin * tolerance
+}
+
+// reach counts the hosts that a site could feed, and twice those that it has headroom for. The more it feeds, the sooner
+// it can take any site back. And the demand is only what was served, so clients may want more than a full link carries.
+func (g *graph) reach(site host, among hosts) int {
+	return (g.feeds[site] & among).Len() + (g.ample[site] & among).Len()
 }
 
 // bothEnds gives a link the lower of the capacities that its two ends have seen.
 func (g *graph) bothEnds(site host, l voting.Link) voting.Link {
-	if in := g.link(l.To, site).Capacity.In; in != 0 && carries(l.Capacity.Out, in) {
+	if in := g.link(l.To, site).Capacity.In; in != 0 && carries(l.Capacity.Out, in, 1) {
 		l.Capacity.Out = in
 	}
 	return l
@@ -92,7 +105,9 @@ func (g *graph) link(site, to host) voting.Link {
 	return voting.Link{To: to}
 }
 
-func carries(capacity, demand uint64) bool { return capacity == 0 || capacity >= demand }
+func carries(capacity, demand uint64, margin float64) bool {
+	return capacity == 0 || float64(capacity) >= margin*float64(demand)
+}
 
 // usable is the hosts that could have a seat under a leader. A witness is not sent the log.
 func (g *graph) usable(leader host) hosts {

@@ -31,7 +31,7 @@ func (n *Node) passLead() bool {
 	}
 	// With no explanation for a stall that no drop has ended, the likeliest fault is its own.
 	stuck := min(l.timeline.age(n.released.Index, n.awake), n.awake-n.diskStalled)
-	unexplained := stuck > 2*t.Stall && !n.Congested()
+	unexplained := stuck > 2*t.Stall && n.linkBound() == 0
 	if stuck := max(stuck, n.diskWait()); (unexplained || stuck > t.LagBound) && n.members.quorum(n.hears().without(n.cfg.Host)) {
 		return n.giveWay("writes have been stalling for " + seconds(stuck))
 	}
@@ -129,7 +129,7 @@ func (n *Node) seatsInFlux() bool {
 	return m.Joint() || n.applied.Index < l.changeAt || n.others().where(func(h Host) bool {
 		p := l.peers[h]
 		if seated.Has(h) {
-			return n.cfg.Witnesses.Has(h) && n.awake-p.marked > n.cfg.Timing.Stall
+			return l.counsel.unwanted[h].so || n.cfg.Witnesses.Has(h) && n.awake-p.marked > n.cfg.Timing.Stall
 		}
 		return p.ailed < n.awake && !(m.Drained | m.Retired | l.declined).Has(h)
 	}) != 0

@@ -1,6 +1,9 @@
 package voting
 
-import "time"
+import (
+	"cmp"
+	"time"
+)
 
 // health is the leader's running record of one host. Its times are on Node.awake.
 type health struct {
@@ -33,12 +36,12 @@ func (n *Node) judgeAll() verdict {
 		v.holed = Hosts(n.cfg.Host)
 	}
 	n.noteDisk()
-	stalling := n.stalling()
+	stalling, linkBound := n.stalling(), n.linkBound()&cmp.Or(l.proposal, &n.members).Voters.Sites
 	for h := range n.others().All() {
 		p, holed := l.peers[h], false
 		if n.cfg.Sites.Has(h) {
 			holed = n.judgeCopy(p, p.copy)
-			p.problem = n.judgeSite(h, stalling.Has(h))
+			p.problem = n.judgeSite(h, stalling.Has(h), linkBound.Has(h))
 		} else {
 			p.problem = n.judgeWitness(h)
 		}
@@ -93,7 +96,7 @@ func (n *Node) stalling() HostSet {
 	return 0
 }
 
-func (n *Node) judgeSite(h Host, stalling bool) string {
+func (n *Node) judgeSite(h Host, stalling, linkBound bool) string {
 	l, t := n.lead, n.cfg.Timing
 	p, lag, silence := l.peers[h], n.lag(h), n.silence(h)
 	bytes := l.timeline.bytesUpTo(p.reached)
@@ -111,10 +114,11 @@ func (n *Node) judgeSite(h Host, stalling bool) string {
 		return "back with another disk"
 	case p.rebuildTo != 0:
 		return "rebuilding its copy"
-	case stalling:
+	case stalling && !linkBound:
 		return seconds(n.knownLag(h)) + " behind, and holding up writes"
 	case lag > t.LagBound:
 		return seconds(lag) + " behind"
+	case linkBound: // the cause may be a flood, or the leader's end of the link, so the policy decides
 	case n.ownLag(h) > t.LagBound/3 && lag > t.LagBound/3 && !p.pace.drains(bytes, l.timeline.total(), n.awake, t.LagBound):
 		// If another site died now, writes would wait for all of this backlog.
 		return seconds(lag) + " behind, and too slow to catch up within " + seconds(t.LagBound)

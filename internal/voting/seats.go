@@ -85,8 +85,13 @@ func (n *Node) planShrink(p *plan) {
 	}
 }
 
-// congestedPatience is how long writes must have been refused for each copy that is given up to admit them.
-const congestedPatience = 1500 * time.Millisecond
+const (
+	// congestedPatience is how long writes must have been refused for each copy that is given up to admit them.
+	congestedPatience = 1500 * time.Millisecond
+	// doubtfulPatience is the least wait if the fault may as well be the leader's, which its other links may yet show.
+	// A leader on thin links that has dropped the others can never hand over. It ends before the lag bound does.
+	doubtfulPatience = 3500 * time.Millisecond
+)
 
 // planAdvised drops the voters that the policy has long done better without, provided that those
 // who stay are current, and one has a whole copy.
@@ -94,7 +99,9 @@ func (n *Node) planAdvised(p *plan) {
 	l, patience := n.lead, n.cfg.Timing.Probation
 	unwanted := p.voters.Sites.where(func(h Host) bool { return l.counsel.unwanted[h].so })
 	if n.Congested() {
-		patience = congestedPatience * time.Duration(unwanted.Len())
+		if patience = congestedPatience * time.Duration(unwanted.Len()); unwanted&l.counsel.Equals != 0 {
+			patience = max(patience, doubtfulPatience)
+		}
 	}
 	unwanted = unwanted.where(func(h Host) bool { return l.counsel.unwanted[h].lasted(patience, n.awake) })
 	if rest := p.voters.Sites &^ unwanted; unwanted != 0 && mostOf(rest, rest.where(n.keepsUp)) && n.carriers(rest) != 0 {

@@ -36,6 +36,7 @@ type Advice struct {
 	Ranking []Host          // the contenders, best first
 	Rivals  []Rival         // those of them that are clearly better than the leader, best first
 	Without map[Host]string // the eligible hosts that should have no seat under this leader, and why
+	Equals  HostSet         // the contenders that would do no worse than the leader, latency aside
 	Spare   HostSet         // the voters with a hole whose seats it could do without
 }
 

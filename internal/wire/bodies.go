@@ -23,11 +23,11 @@ func (m *Voting) read(r *codec.Reader) {
 
 func (m *Hello) append(b []byte) []byte {
 	b = codec.AppendUint(b, m.Echo)
-	return codec.AppendBool(codec.AppendUint(codec.AppendUint(b, m.Offered), m.Unheard), m.Heavy)
+	return codec.AppendBool(codec.AppendUint(codec.AppendBool(b, m.HeldUp), m.Unheard), m.Heavy)
 }
 
 func (m *Hello) read(r *codec.Reader) {
-	m.Echo, m.Offered, m.Unheard, m.Heavy = r.Uint(), r.Uint(), voting.HostSet(r.Uint()), r.Bool()
+	m.Echo, m.HeldUp, m.Unheard, m.Heavy = r.Uint(), r.Bool(), voting.HostSet(r.Uint()), r.Bool()
 }
 
 func (m *Standing) append(b []byte) []byte {

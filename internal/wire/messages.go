@@ -22,8 +22,8 @@ type Hello struct {
 	// Echo, if set, is a probe. It and its answer travel on the Bulk lane, behind
 	// batches and replies, so its return shows that those are lost and not just slow.
 	Echo uint64
-	// Offered is the small writes a second that its clients send, admitted or not.
-	Offered uint64
+	// HeldUp means that its clients' writes wait for longer than they should.
+	HeldUp bool
 	// Unheard is the sites whose logs have not answered it lately.
 	Unheard voting.HostSet
 	Heavy   bool // the probe is of the heavy stream, and travels on its lane
@@ -42,7 +42,7 @@ type Standing struct {
 	Roster  Roster // from a leader only
 	// Floor is what the network alone adds to a write from the asker's entry point, or zero if unknown.
 	Floor time.Duration
-	// Bottleneck says which of a leader's links carry less than the writes that are offered, if any do.
+	// Bottleneck says which of a leader's links are full, if writes wait for any.
 	Bottleneck string
 }
 

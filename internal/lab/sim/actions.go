@@ -32,7 +32,8 @@ var setupRules = []prose.Rule[action]{
 	{Form: "each write has {number} bytes", Means: func(t *telling) { t.clients.writeBytes = t.number() }},
 	{Form: "the clients stop", Means: func(t *telling) { t.clients.idle = true }},
 	{Form: "the clients carry on", Means: func(t *telling) { t.clients.idle = false }},
-	{Form: "the leader takes {number} writes, {number} a second", Means: func(t *telling) { t.flood(t.number(), t.number()) }},
+	{Form: "the leader takes {number} writes, {number} a second", Means: func(t *telling) { t.flood(t.number(), 0, t.number()) }},
+	{Form: "the leader takes {number} writes of {number} bytes, {number} a second", Means: func(t *telling) { t.flood(t.number(), t.number(), t.number()) }},
 	{Form: "we start counting", Means: func(t *telling) {
 		t.counted = tally{t.judge.changes, t.judge.leaderChanges, len(t.said)}
 	}},
@@ -135,11 +136,10 @@ func (t *telling) makeLeader(to voting.HostSet) {
 }
 
 // flood has the leader take writes in bulk, beside those of the clients.
-func (t *telling) flood(writes, perSecond int) {
+func (t *telling) flood(writes, bytes, perSecond int) {
 	const every = 10 * time.Millisecond
 	burst := max(1, perSecond/int(time.Second/every))
-	t.clients.flooding = perSecond
-	defer func() { t.clients.flooding = 0 }()
+	filler := payload(0, bytes) // a write to something other than the register
 	for lastTaken := t.now; writes > 0; t.run(every) {
 		t.each(t.leader(), func(h *host) {
 			h.input(func() {
@@ -156,6 +156,3 @@ func (t *telling) flood(writes, perSecond int) {
 		}
 	}
 }
-
-// filler is a write to something other than the register.
-var filler = payload(0, 0)

@@ -25,7 +25,6 @@ type clients struct {
 	pace         time.Duration
 	idle         bool
 	writeBytes   int
-	flooding     int // writes a second that the leader is given besides
 	deadGateways voting.HostSet
 	readers      [hostSlots]reader
 

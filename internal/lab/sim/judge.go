@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"bytes"
 	"slices"
 	"time"
 
@@ -143,7 +142,7 @@ func (j *judge) checkEntry(h *host, e *pb.Entry) {
 	}
 	f := j.committed[p.Index-1]
 	f.term = p.Term
-	if e.GetType() == pb.EntryNormal && len(e.Data) > 0 && !bytes.Equal(e.Data, filler) {
+	if e.GetType() == pb.EntryNormal && len(e.Data) > 0 && valueOf(e.Data) != 0 {
 		f.value, f.version = valueOf(e.Data), p.Index
 	}
 	if int(p.Index) == len(j.committed) {

@@ -64,7 +64,7 @@ func forEntries(bitsPerSecond float64) uint64 {
 // gateways is the entry points whose gateway runs.
 func (c *clients) gateways() voting.HostSet { return allWitnesses &^ c.deadGateways }
 
-// demand is what the clients offer on average. Every other request is a write.
+// demand is what the clients offer on average, of which every other request is a write. A flood is no part of it.
 func (c *clients) demand() voting.Demand {
 	writes := float64(time.Second) / float64(2*c.pace)
 	if c.idle {
@@ -72,7 +72,7 @@ func (c *clients) demand() voting.Demand {
 	}
 	each := func(bytes int) uint64 { return uint64(writes * float64(bytes)) }
 	return voting.Demand{
-		Log:      each(c.gateways().Len()*len(payload(0, c.writeBytes))) + uint64(c.flooding*len(filler)),
+		Log:      each(c.gateways().Len() * len(payload(0, c.writeBytes))),
 		Requests: each(2*requestBytes + c.writeBytes),
 		Replies:  each(2 * requestBytes),
 	}

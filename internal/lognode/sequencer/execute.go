@@ -21,6 +21,8 @@ type entry struct {
 	index   voting.Index // once proposed
 	at      voting.Time  // likewise
 	bytes   int          // likewise
+
+	lightBytes int // of its data once it is proposed, unless it is heavy
 }
 
 type answer struct {
@@ -115,6 +117,8 @@ func (s *Sequencer) propose() bool {
 	proposed := entry{answers: e.answers, swaps: e.swaps, writes: e.writes, index: index, at: s.now.Now, bytes: len(e.data) + e.replayedBytes}
 	if e.heavyBytes > 0 {
 		s.heavy.underWay = append(s.heavy.underWay, slice{index, max(e.heavyBytes, proposed.bytes)})
+	} else {
+		proposed.lightBytes = len(e.data)
 	}
 	s.unreleased = append(s.unreleased, proposed)
 	s.unreleasedBytes += proposed.bytes
@@ -130,7 +134,7 @@ func (s *Sequencer) answerReleased() {
 		e := s.unreleased[0]
 		s.unreleased[0], s.unreleased = entry{}, s.unreleased[1:]
 		s.unreleasedBytes -= e.bytes
-		s.releasedWrites = e.writes
+		s.releasedWrites, s.releasedBytes = e.writes, s.releasedBytes+uint64(e.lightBytes)
 		for _, a := range e.answers {
 			s.world.Send(a.to, a.message)
 		}

@@ -156,6 +156,7 @@ type Sequencer struct {
 	proposedAt      voting.Time
 	timeIsDue       bool // propose an entry even if it is empty
 	releasedWrites  uint64
+	releasedBytes   uint64
 	lastWritable    moment // of the last step, if a write could have been acknowledged then
 }
 
@@ -182,6 +183,13 @@ func (s *Sequencer) Full() bool { return s.queuedBytes >= s.limits.QueuedBytes }
 
 // ReleasedWrites counts the client writes up to the last entry released in this term, or is 0.
 func (s *Sequencer) ReleasedWrites() uint64 { return s.releasedWrites }
+
+// TakeReleasedBytes is the size of the light entries that were released since the last call.
+// Heavy ones are no demand on the links: they have a budget, and can wait.
+func (s *Sequencer) TakeReleasedBytes() (bytes uint64) {
+	bytes, s.releasedBytes = s.releasedBytes, 0
+	return bytes
+}
 
 // Receive takes a Listed batch, or a Register, Fetched or Nominees, that took size bytes on the wire.
 func (s *Sequencer) Receive(from cluster.Process, m wire.Message, size int) {

@@ -1,0 +1,56 @@
+package bandwidth
+
+import "time"
+
+const (
+	// heldUpFor is how long writes count as held up once they were. A queue before a thin link comes and goes.
+	heldUpFor = time.Second
+	// noticedWithin is the longest that it takes to notice that writes are held up, in calls of Add.
+	noticedWithin = int(1500 * time.Millisecond / Every)
+	// provenShare of the rate at which writes are served under overload is surely within what the links carry.
+	provenShare = 0.9
+	// forgetAfter is the time constant with which the demand falls while writes are held up.
+	// Clients that are always held up, such as a bulk load, must not keep it at its peak for ever.
+	forgetAfter = 5 * time.Minute
+)
+
+// Demand estimates the bytes a second that a link must carry: the rate at which writes are served while none waits.
+//
+// It counts only what was served, so no flood and no retry can raise it above what the links carry.
+// It hardly falls while writes are held up, so a link that has become thinner stays below it.
+type Demand struct {
+	rate          float64
+	served        [noticedWithin]float64 // smoothed over about a second, the latest first
+	at, heldUntil time.Duration
+}
+
+// Add takes in the bytes that were served since the last call. It should be called once in Every.
+func (d *Demand) Add(bytes uint64, heldUp bool, now time.Duration) {
+	passed := min(max(now-d.at, Every), time.Second)
+	if d.at = now; heldUp {
+		d.heldUntil = now + heldUpFor
+	}
+	copy(d.served[1:], d.served[:])
+	d.served[0] = d.served[0]*(1-passed.Seconds()) + float64(bytes)
+	if now < d.heldUntil {
+		d.rate = max(d.rate*(1-float64(passed)/float64(forgetAfter)), provenShare*d.served[0])
+	} else {
+		d.rate = max(d.served[0], min(d.rate, d.served[noticedWithin-1]))
+	}
+}
+
+// Set starts again from a rate that was measured elsewhere.
+func (d *Demand) Set(rate uint64) {
+	d.rate = float64(rate)
+	for i := range d.served {
+		d.served[i] = d.rate
+	}
+}
+
+// Rate is the estimate.
+func (d *Demand) Rate() uint64 { return uint64(d.rate) }
+
+// Full reports that a link has a limit, and that this leaves it little or no room above the demand.
+func Full(capacity, demand uint64) bool {
+	return capacity != 0 && float64(capacity) < headroom*float64(demand)
+}
