@@ -29,7 +29,7 @@
 //	outbox.go      which followers may get ahead of the leader's disk
 //	release.go     markers, and the released position
 //	confirm.go     the quorum with which a gateway confirms a read
-//	health.go      the leader's verdict on each host, by timeline.go and arrears.go
+//	health.go      the leader's verdict on each host, by timeline.go and lag.go
 //	seats.go       dropping, taking back, and seating the panel, as damper.go allows
 //	handover.go    handing leadership to a better site
 //	survey.go      asking a Policy who should lead and vote, with what measure.go gathers

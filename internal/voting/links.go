@@ -22,7 +22,7 @@ type link struct {
 
 	gossip   *Probe // a site's newest
 	gossipAt time.Duration
-	arrears  arrears
+	released Index // the furthest that its probes have told of
 
 	seat damper // counts the times that it was dropped or unseated
 	lead damper // counts the times that it lost the lead
@@ -152,8 +152,7 @@ func (n *Node) onProbe(from Host, p *Probe) {
 	if from == n.currentLeader() {
 		n.measured.Demand = p.Demand
 	}
-	n.noteArrears(l, p)
-	l.gossip, l.gossipAt = p, n.awake
+	l.gossip, l.gossipAt, l.released = p, n.awake, max(l.released, p.Released.Index)
 	n.learnResigned(p.Resigned)
 	if n.election.mustHold.Before(p.Released) {
 		n.election.mustHold = p.Released

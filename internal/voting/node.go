@@ -43,7 +43,7 @@ type Node struct {
 	listed    roll
 	links     [MaxHost + 1]*link
 	nextProbe Time
-	aged      time.Duration // up to when the links' arrears are counted
+	releases  releaseTimes
 
 	leader        Host // the last one known, which may be gone
 	leaderHeard   time.Duration
@@ -89,7 +89,7 @@ func (n *Node) Tick(now Time) {
 	n.pauses.add(now-n.ticked, n.awake)
 	n.ticked = now
 	n.noteDisk()
-	n.ageArrears()
+	n.timeReleases()
 	if n.now >= n.nextProbe {
 		n.probe()
 	}

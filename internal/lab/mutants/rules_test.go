@@ -76,7 +76,7 @@ var releaseRules = []mutant{
 	without("lag outlasts a change of leader", "laggard_outlasts_its_leaders", laggard,
 		edit{"health.go", "n.inheritedLag(h)", "0"}),
 	without("votes give no lease while a voter has long been silent", "leaders_without_heartbeats_leave_nobody_behind", laggard,
-		edit{"leader.go", "n.silence(h) > n.cfg.Timing.Silence", "false"}, edit{"arrears.go", "n.links[h] == nil", "n.gossip(h) == nil"}),
+		edit{"leader.go", "n.silence(h) > n.cfg.Timing.Silence", "false"}, edit{"lag.go", "n.links[h] == nil", "n.gossip(h) == nil"}),
 	without("the time to drain a backlog is bounded", "backlog_is_judged_by_its_size", noResuming, anyBacklog),
 }
 

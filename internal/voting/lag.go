@@ -1,0 +1,40 @@
+package voting
+
+import "time"
+
+// releaseTimes is when entries were released, as any site sees it. A leader times only its own
+// term, so each new one would give a laggard a fresh start. Every site therefore keeps this too.
+//
+// Its clock runs only while somebody leads: a site that missed an entry just before an
+// outage is no further behind for the length of the outage.
+type releaseTimes struct {
+	timeline
+	newest Index
+	led    time.Duration // that clock
+	ticked time.Duration // on Node.awake
+}
+
+func (n *Node) timeReleases() {
+	r := &n.releases
+	if n.currentLeader() != 0 {
+		r.led += n.awake - r.ticked
+	}
+	if r.ticked = n.awake; n.released.Index > r.newest {
+		r.newest = n.released.Index
+		r.add(r.newest, 1, r.led)
+		r.forget(r.led - 2*n.cfg.Timing.LagBound)
+	}
+}
+
+// inheritedLag is how long a site has lacked a released entry, under whichever leaders, if that is past the
+// lag bound. Otherwise it is zero: probes are too coarse for the finer judgements. A silent site has it too,
+// or a run of short terms could write on for ever, and never drop it.
+func (n *Node) inheritedLag(h Host) time.Duration {
+	if n.links[h] == nil {
+		return 0
+	}
+	if lag := n.releases.age(max(n.links[h].released, n.lead.reached(h)), n.releases.led); lag > n.cfg.Timing.LagBound {
+		return lag
+	}
+	return 0
+}
