@@ -37,9 +37,9 @@ func (j *judge) noteElection(s *site) {
 	}
 }
 
-// noteLeading runs after each input to a leader, with the seating that it had before.
-func (j *judge) noteLeading(s *site, st seating) {
-	if st.quorumIn(s.set()) {
+// noteLeading runs after each input to a leader, with the seatings that it held meanwhile.
+func (j *judge) noteLeading(s *site, seatings []seating) {
+	if slices.ContainsFunc(seatings, func(st seating) bool { return st.quorumIn(s.set()) }) {
 		j.lastUnwatched[s.id] = j.w.now
 	}
 }

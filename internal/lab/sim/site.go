@@ -88,7 +88,7 @@ func (s *site) output() {
 		s.acknowledge()
 	}
 	if s.leads != 0 {
-		s.w.judge.noteLeading(s, seatings[0])
+		s.w.judge.noteLeading(s, seatings)
 		s.w.judge.checkLease(s)
 	}
 }
