@@ -3,6 +3,7 @@ package voting
 import (
 	"cmp"
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 )
@@ -119,10 +120,16 @@ func (n *Node) eligible() HostSet {
 	healthy := (n.others() &^ (m.Drained | m.Retired)).where(func(h Host) bool { return n.awake-n.lead.peers[h].ailed > t.Lately })
 	hosts := m.Voters.Sites | m.Voters.Panel | healthy&n.cfg.Witnesses
 	learners := (healthy & m.Sites &^ m.Voters.Sites).where(func(h Host) bool { return n.lag(h) <= t.Lately })
-	if next := cmp.Or(learners.where(n.earnedSeat), learners); next != 0 && n.unannounced() == 0 {
-		return hosts.with(next.first())
+	if learners == 0 || n.unannounced() != 0 {
+		return hosts
 	}
-	return hosts
+	if earned := learners.where(n.earnedSeat); earned != 0 {
+		return hosts.with(earned.first())
+	}
+	// The one that has waited longest keeps its turn: a voter may have been dropped to make room for it.
+	return hosts.with(slices.MinFunc(slices.Collect(learners.All()), func(a, b Host) int {
+		return cmp.Compare(n.lead.peers[a].ailed, n.lead.peers[b].ailed)
+	}))
 }
 
 // newcomers is the eligible hosts without a seat that have earned one, and that the policy wants. The others start their probation
@@ -216,7 +223,9 @@ func (n *Node) noteChange(next Membership) {
 	}
 	n.noteMilestone(n.applied, kind, "%s", next.Reason)
 	for h := range ((before.Sites&^after.Sites | before.Panel&^after.Panel&n.cfg.Witnesses) & n.others() &^ next.Excused).All() {
-		n.links[h].seat.strike(n.awake, n.cfg.Timing.Probation)
+		if n.links[h].seat.strike(n.awake, n.cfg.Timing.Probation); n.lead != nil {
+			n.lead.peers[h].ailed = n.awake // though it may have been healthy throughout, and only unwanted
+		}
 	}
 }
 
