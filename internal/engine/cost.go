@@ -14,6 +14,8 @@ import "fmt"
 const (
 	CommandCost = 96
 	keyCost     = 32
+	// Each key beyond a transfer's three is as much work as a command of its own.
+	usualKeys = 3
 )
 
 // Cost is the part of a command's cost that shows in the command.
@@ -26,7 +28,7 @@ type Cost struct {
 func (c Command) Cost() Cost {
 	cost := Cost{Fixed: c.Size()}
 	c.eachPart(func(o operation) {
-		cost.Fixed += CommandCost + keyCost*o.keys.left + o.surcharge()
+		cost.Fixed += CommandCost*(1+max(o.keys.left-usualKeys, 0)) + keyCost*o.keys.left + o.surcharge()
 		if o.readsValues() {
 			cost.Values += o.keys.left
 		}

@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"cmp"
 	"math/bits"
 	"net/netip"
 	"slices"
@@ -19,6 +20,7 @@ const (
 // rates are those of a budget, in bytes of cost a second, but for burst.
 type rates struct {
 	least, usual, most float64 // usual is where it rests while it is hardly used
+	ample              float64 // beside a crowd, it passes this only slowly
 	// uncrowded replaces least while pipelines are all the load. It is not divided among relays, since a
 	// few pipelines fall unevenly on them, and one with most of the load could never drain a failover's backlog.
 	uncrowded float64
@@ -34,15 +36,19 @@ type rates struct {
 // Commands that are alone on their connection have classes of their own, apart from the pipelines.
 type budget struct {
 	*rates
-	rate   float64
-	tokens float64
-	filled time.Duration // when tokens were last added
-	lines  []*line
-	lineOf map[netip.Addr]*line
-	claims int // in all lines
+	rate    float64
+	harmful float64 // the rate that it fell to when it last delayed light work, or zero
+	crowd   float64 // what the crowd would cost it a second, smoothed
+	delayed bool    // at the last adjustment
+	tokens  float64
+	filled  time.Duration // when tokens were last added
+	lines   []*line
+	lineOf  map[netip.Addr]*line
+	claims  int // in all lines
 
 	// Since the last adjustment:
 	limited bool    // a claim has had to wait
+	blocked bool    // one that was paid for has had to wait for its turn
 	spent   float64 // on claims
 	unpaid  float64 // what its kind would have cost on connections that never pipeline
 }
@@ -71,7 +77,7 @@ func (c claim) lapsed() bool { return !c.ofDebt && c.request() == nil }
 // take reports whether a claim has been granted. If not, it will be, and its connection is then advanced.
 func (b *budget) take(c claim, now time.Duration) bool {
 	if b.spent += float64(c.bytes); b.claims == 0 {
-		if b.fill(now); b.tokens >= float64(c.bytes) {
+		if b.fill(now); b.tokens >= float64(c.bytes) && c.takeTurn() {
 			if b.tokens -= float64(c.bytes); !c.ofDebt {
 				c.pipeline.credit += c.bytes
 			}
@@ -151,6 +157,10 @@ func (b *budget) grant(c *sizeClass) {
 		if !lapsed && c.saved < float64(first.bytes) {
 			return
 		}
+		if !lapsed && !first.takeTurn() {
+			c.saved, b.blocked = float64(first.bytes), true
+			return
+		}
 		c.claims.pop()
 		if b.claims--; !lapsed {
 			c.saved -= float64(first.bytes)
@@ -163,38 +173,43 @@ func (b *budget) grant(c *sizeClass) {
 
 // adjust slows down while light work is being delayed, and speeds up while more is
 // wanted and it is not. Whichever link, disk or core the work fills, the delay shows it.
-func (b *budget) adjust(delay time.Duration, backedUp bool) {
-	const backOff, speedUp = 0.7, 1.1
-	least, tolerance := b.terms()
+//
+// By then the crowd has been delayed, and by much if a buffer hid the excess for a while. So beside
+// a crowd the rate nears its limit slowly, and remembers where that was, as TCP's window does.
+func (b *budget) adjust(delay time.Duration, crowded bool) {
+	const backOff, quickly, slowly, smoothing = 0.7, 1.1, 1.005, 0.1
+	b.crowd += (b.unpaid/adjustEvery.Seconds() - b.crowd) * smoothing
+	least, tolerance := b.terms(crowded)
+	speedUp := quickly
+	if crowded && b.limited && b.rate >= min(b.ample, cmp.Or(b.harmful, b.ample)) {
+		speedUp = slowly
+	}
 	switch {
-	case delay > tolerance || backedUp:
-		b.rate *= backOff
+	case delay > tolerance:
+		if b.rate *= backOff; b.limited && !b.delayed {
+			b.harmful = b.rate
+		}
+	case b.blocked:
 	case b.limited || b.rate < max(b.usual, 2*b.spent/adjustEvery.Seconds()):
 		b.rate *= speedUp
 	default:
-		b.rate = max(b.rate/speedUp, b.usual)
+		b.rate, b.harmful = max(b.rate/quickly, b.usual), 0
 	}
-	b.rate = min(max(b.rate, least), b.most)
-	b.limited, b.spent, b.unpaid = b.claims > 0, 0, 0
+	b.rate, b.delayed = min(max(b.rate, least), b.most), delay > tolerance
+	b.limited, b.blocked, b.spent, b.unpaid = b.claims > 0, false, 0, 0
 }
 
 // terms gives the rate that no delay takes away, and the delay at which to slow down. Pipelines may
-// be all of a gateway's load, and holding that back would help nobody. But beside a crowd of clients
-// that send one command at a time, they are sure of only twice what the crowd takes, and yield sooner.
-func (b *budget) terms() (least float64, tolerance time.Duration) {
-	if crowd := b.crowd(); crowd > 0 {
-		return min(max(2*crowd, b.least/8), b.least), b.tolerance / 2
+// be all of a gateway's load, and holding that back would help nobody. But beside
+// a crowd, they are sure of only twice what the crowd takes, and yield sooner.
+func (b *budget) terms(crowded bool) (least float64, tolerance time.Duration) {
+	if crowded && b.uncrowded > 0 {
+		return min(max(2*b.crowd, b.least/8), b.least), b.tolerance / 2
 	}
 	return max(b.least, b.uncrowded), b.tolerance
 }
 
-// crowd is the rate of those clients, or zero if they are too few to count.
-func (b *budget) crowd() float64 {
-	if rate := b.unpaid / adjustEvery.Seconds(); rate > b.least/128 {
-		return rate
-	}
-	return 0
-}
+func (b *budget) crowded() bool { return b.crowd > leastCrowd*b.least }
 
 const (
 	adjustEvery = 100 * time.Millisecond

@@ -20,6 +20,8 @@ const (
 	firstSliceBytes, largestSliceBytes = 4 << 10, 128 << 10
 	// idleBytes a second of that work are free, which is enough for health checks.
 	idleBytes = 1 << 10
+	// connectionCost covers opening and closing one, and its first slice. Only an outsized host pays it.
+	connectionCost = 2 * firstSliceBytes
 )
 
 // connection reads one client's commands, in a goroutine of its own. It hands the
@@ -49,6 +51,9 @@ func (c *connection) serve(s *session) {
 
 func (c *connection) readCommands(s *session) {
 	c.input, c.slice = socket.Reader(c.socket), firstSliceBytes
+	if c.pipeline.outsized() {
+		c.pipeline.payForOwnWork(connectionCost)
+	}
 	reader := resp.NewReader(c, s.limits())
 	for !s.quit {
 		args, err := reader.Read()
@@ -81,7 +86,9 @@ func (c *connection) Read(p []byte) (int, error) {
 	asked := time.Now()
 	n, err := c.input.Read(p)
 	now := c.relay.clock.Monotonic()
-	c.unparsed, c.unpaid = c.unparsed+n, max(c.unpaid-int(idleBytes*(now-c.arrived).Seconds()), 0)
+	if c.unparsed += n; c.unpaid > 0 && !c.pipeline.outsized() {
+		c.unpaid = max(c.unpaid-int(idleBytes*(now-c.arrived).Seconds()), 0)
+	}
 	if c.arrived = now; err != nil {
 		c.client = presenceAfter(err, time.Since(asked))
 	}
@@ -109,7 +116,9 @@ func (c *connection) payUp() {
 	}
 	c.submit()
 	c.pipeline.payForOwnWork(c.unpaid)
-	c.unpaid, c.slice, c.arrived = 0, min(2*c.slice, largestSliceBytes), c.relay.clock.Monotonic()
+	if c.unpaid, c.arrived = 0, c.relay.clock.Monotonic(); !c.pipeline.outsized() {
+		c.slice = min(2*c.slice, largestSliceBytes)
+	}
 }
 
 func (c *connection) submit() {

@@ -144,7 +144,7 @@ func TestAClientWaitsForItsOwnShareAndIsNamed(t *testing.T) {
 }
 
 func TestABudgetFollowsTheDelayOfLightWork(t *testing.T) {
-	large, ordinary := defaultRates[largeWrites], defaultRates[ordinaryWrites]
+	large, ordinary := defaultRates[largeWrites], defaultLimits.share(1).rates[ordinaryWrites]
 	for _, c := range []struct {
 		rates              rates
 		congested, limited bool
@@ -157,13 +157,30 @@ func TestABudgetFollowsTheDelayOfLightWork(t *testing.T) {
 		{ordinary, true, true, 2 << 20, 4 << 20},
 		{ordinary, true, true, 1 << 30, ordinary.least},
 	} {
-		b := budget{rates: &c.rates, rate: c.rates.most / 2}
+		b := budget{rates: &c.rates, rate: c.rates.most / 2, crowd: c.crowd}
 		for range 3 * time.Second / adjustEvery {
 			b.limited, b.unpaid = c.limited, c.crowd*adjustEvery.Seconds()
-			b.adjust(map[bool]time.Duration{true: time.Second}[c.congested], false)
+			b.adjust(map[bool]time.Duration{true: time.Second}[c.congested], c.crowd > 0)
 		}
 		if got, want := fmt.Sprintf("%.0f", b.rate), fmt.Sprintf("%.0f", c.want); got != want {
 			t.Errorf("%+v: the rate comes to %s", c, got)
+		}
+	}
+}
+
+func TestBesideACrowdABudgetNearsItsLimitSlowly(t *testing.T) {
+	for _, limit := range []float64{10 << 20, 40 << 20} { // beyond which light work is delayed
+		b, delayed := budget{rates: &new(defaultLimits.share(1)).rates[ordinaryWrites]}, 0
+		const adjustments = int(10 * time.Minute / adjustEvery)
+		for range adjustments {
+			var delay time.Duration
+			if b.limited = true; b.rate > limit {
+				delay, delayed = time.Second, delayed+1
+			}
+			b.adjust(delay, true)
+		}
+		if delayed > adjustments/50 || b.rate < limit/2 {
+			t.Errorf("it delayed the crowd in %d periods of %d, and has %.0f of %.0f", delayed, adjustments, b.rate, limit)
 		}
 	}
 }

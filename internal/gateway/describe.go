@@ -123,8 +123,11 @@ func (s *session) info(args [][]byte) engine.Reply {
 			return slices.Contains([]string{strings.ToLower(section), "all", "default", "everything"}, lower(arg))
 		})
 	}
+	// A status takes every relay's mutex several times, so those who ask together share one.
+	sections, _, _ := s.server.asking.Do("", func() (any, error) { return s.server.infoSections(), nil })
+	s.connection.unpaid += infoCost
 	var lines []string
-	for _, section := range s.server.infoSections() {
+	for _, section := range sections.([][]string) {
 		if wanted(section[0]) {
 			lines = append(lines, "# "+strings.Join(section, "\r\n")+"\r\n")
 		}
@@ -132,11 +135,12 @@ func (s *session) info(args [][]byte) engine.Reply {
 	return bulk(strings.Join(lines, "\r\n"))
 }
 
+// infoCost is for the wait for a status, which the length of the reply does not show.
+const infoCost = 2 << 10
+
 // infoSections gives each section as its title, then its lines.
 func (s *Server) infoSections() [][]string {
-	// A status takes every relay's mutex several times, so those who ask together share one.
-	shared, _, _ := s.asking.Do("", func() (any, error) { return s.Status(), nil })
-	status, writable := shared.(Status), 0
+	status, writable := s.Status(), 0
 	if status.Writable {
 		writable = 1
 	}

@@ -25,10 +25,11 @@ const (
 	maxRefused = 64
 )
 
-// limits bound the gateway's memory and its work. All but the first two are in bytes.
+// limits bound the gateway's memory and its work. All but the first three are in bytes.
 // The connections, heldInAll and assembling each have a reserve above them: see fits.
 type limits struct {
 	connections             int
+	usualConnections        int // of a host: see crowd.go
 	leastWindow             int // in commands
 	heldEach, heldInAll     int // unanswered commands
 	unsentEach, unsentInAll int // replies that clients have not taken
@@ -37,9 +38,10 @@ type limits struct {
 }
 
 var defaultLimits = limits{
-	connections: mostConnections(),
-	leastWindow: 128,
-	heldEach:    64 << 20, heldInAll: 512 << 20,
+	connections:      mostConnections(),
+	usualConnections: usualConnections,
+	leastWindow:      128,
+	heldEach:         64 << 20, heldInAll: 512 << 20,
 	unsentEach: 64 << 20, unsentInAll: 1 << 30,
 	assembling: 256 << 20,
 	rates:      defaultRates,
@@ -51,13 +53,13 @@ var refusalMemory = resp.AppendError(nil, "UNAVAILABLE overload: the gateway's m
 // a budget keeps its highest rate, since one connection may be alone in using it.
 func (l limits) share(relays int) limits {
 	l.heldInAll, l.unsentInAll, l.leastWindow = l.heldInAll/relays, l.unsentInAll/relays, l.leastWindow/relays
+	l.usualConnections /= relays
 	for _, kind := range []int{ordinaryWrites, ordinaryReads} {
 		l.rates[kind].uncrowded = l.rates[kind].least
 	}
 	for kind := range l.rates {
 		l.rates[kind].least /= float64(relays)
-	}
-	for _, kind := range []int{largeWrites, largeReads} {
+		l.rates[kind].ample /= float64(relays)
 		l.rates[kind].usual /= float64(relays)
 	}
 	return l
@@ -137,7 +139,7 @@ func (p *pipeline) queueLimit() int {
 }
 
 // mayFetch says whether there should be room for one more reply, going by the prices of those to come.
-func (p *pipeline) mayFetch() bool { return p.out.bytes+p.flying < p.relay.backlogLimit() }
+func (p *pipeline) mayFetch() bool { return p.out.bytes+p.flying.all < p.relay.backlogLimit() }
 
 func (p *pipeline) backlog() int { return p.out.bytes + p.fetched }
 

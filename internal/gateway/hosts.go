@@ -7,9 +7,13 @@ import "sync/atomic"
 
 // holdings is what one host has at one relay.
 type holdings struct {
-	connections int          // guarded by the mutex of members
+	connections atomic.Int64 // changed under the mutex of members
 	assembling  atomic.Int64 // see limits.assembling
-	held        int          // the memory of its requests; guarded by the relay's mutex
+
+	// The relay's mutex guards these.
+	held   int // the memory of its requests
+	heavy  int // the prices of its heavy commands under way
+	unpaid int // those of its free commands, since the last census
 }
 
 // fits reports whether a total is within a limit, given the part of it that the asking host would have.

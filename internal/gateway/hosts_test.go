@@ -5,7 +5,9 @@ import (
 	"io"
 	"strings"
 	"testing"
+	"time"
 
+	"holdout/internal/engine"
 	"holdout/internal/wire"
 )
 
@@ -69,4 +71,79 @@ func TestRepliesThatAMultiNeverSendsArePaidForToo(t *testing.T) {
 	go io.WriteString(flood.socket, "MULTI\r\n"+strings.Repeat("COMMAND\r\n", commands))
 	go io.Copy(io.Discard, flood.socket)
 	w.await("status to name it", func() bool { return w.server.snapshot().CostlyClient != nil })
+}
+
+func TestAHostHasLittleUnderWayOnTheHeavyPaths(t *testing.T) {
+	const connections = 20
+	w := newWorld(t, unmetered)
+	w.direct(holdHeavy)
+	var all []*client
+	for i := range connections {
+		all = append(all, w.connect().send(fmt.Sprint("WATCH", strings.Repeat(fmt.Sprint(" k", i), engine.MaxWeight))))
+	}
+	w.awaitWaiting(connections)
+	other := w.connectFrom(2).send("WATCH" + strings.Repeat(" other", 1000))
+	before := map[string]bool{}
+	w.await("the other host's read", func() bool {
+		for _, read := range seen[*wire.Read](w) {
+			for _, key := range read.Keys {
+				before[string(key[1:])] = true
+			}
+		}
+		return before["other"]
+	})
+	if len(before) > 2 {
+		t.Errorf("it is behind %d reads of one host", len(before)-1)
+	}
+	w.release()
+	for _, c := range append(all, other) {
+		c.expect("OK")
+	}
+}
+
+// gatherCrowd has hosts of one connection each send small commands until the test ends.
+func (w *world) gatherCrowd() {
+	for host := range byte(3) {
+		c := w.connectFrom(10 + host)
+		go func() {
+			for reply := make([]byte, 5); ; {
+				if _, err := io.WriteString(c.socket, frames("SET crowd 1")); err != nil {
+					return
+				}
+				io.ReadFull(c.socket, reply)
+			}
+		}()
+	}
+	r := w.server.shards.relays[0]
+	w.await("a census", func() bool { return r.census.mostConnections.Load() > 0 })
+}
+
+func smallCrowd(l *limits) { l.rates[ordinaryWrites].least, l.usualConnections = 10_000, 8 }
+
+func TestBesideACrowdAHostsHugeWritesAreSpacedOut(t *testing.T) {
+	w := newWorld(t, unmetered, smallCrowd)
+	w.gatherCrowd()
+	huge := "MSET" + strings.Repeat(" k "+mebibyte[:512<<10], 3)
+	c, began := w.connect(), w.clock.Monotonic()
+	c.send(huge).expect("OK")
+	w.connectFrom(2).send(huge).expect("OK")
+	w.connect().send("SET k " + mebibyte).expect("OK")
+	c.send(huge).expect("OK")
+	if took := w.clock.Monotonic() - began; took < time.Second {
+		t.Errorf("two huge writes took %v", took)
+	}
+}
+
+func TestBesideACrowdAnOutsizedHostPaysForItsConnections(t *testing.T) {
+	w := newWorld(t, smallCrowd, func(l *limits) { l.rates[ownWork] = rates{least: 1, most: 1} })
+	w.gatherCrowd()
+	for range 8 {
+		w.connect().send("PING").expect("PONG")
+	}
+	w.connect().send("PING")
+	w.await("it to wait", func() (waits bool) {
+		w.server.shards.each(func(r *relay) { waits = r.budgets[ownWork].claims > 0 })
+		return waits
+	})
+	w.connectFrom(2).send("PING").expect("PONG")
 }

@@ -29,9 +29,17 @@ func (m *members) connectionsOf(host netip.Addr) int {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	if h := m.hosts[host]; h != nil {
-		return h.connections
+		return int(h.connections.Load())
 	}
 	return 0
+}
+
+func (m *members) eachHost(visit func(*holdings)) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	for _, h := range m.hosts {
+		visit(h)
+	}
 }
 
 // all is for rare events, since it takes time in proportion to the connections.
@@ -51,7 +59,7 @@ func (r *relay) attach(conn net.Conn) *pipeline {
 		p.holdings = new(holdings)
 		r.pipelines.hosts[p.host] = p.holdings
 	}
-	p.holdings.connections++
+	p.holdings.connections.Add(1)
 	return p
 }
 
@@ -60,7 +68,7 @@ func (r *relay) detach(p *pipeline) {
 	r.pipelines.mutex.Lock()
 	defer r.pipelines.mutex.Unlock()
 	delete(r.pipelines.set, p)
-	if p.holdings.connections--; p.holdings.connections == 0 {
+	if p.holdings.connections.Add(-1) == 0 {
 		delete(r.pipelines.hosts, p.host)
 	}
 }

@@ -51,7 +51,7 @@ type pipeline struct {
 	fetched int // memory of their replies, until rendered
 	out     outbox
 
-	flying     int // the prices of the requests that are on their way
+	flying     underWay
 	credit     int // paid for and not used; below zero if replies have cost more than their price
 	spent      int // since its last report to costlyClients
 	debt       debt
@@ -215,7 +215,8 @@ func (p *pipeline) rewind() {
 		r.claiming, r.price = false, price{}
 	}
 	p.epoch++
-	p.next, p.streamed, p.reading, p.flying, p.heavyUntil = p.requests.head, 0, 0, 0, 0
+	p.holdings.heavy -= p.flying.heavy
+	p.next, p.streamed, p.reading, p.flying, p.heavyUntil = p.requests.head, 0, 0, underWay{}, 0
 	p.relay.touch(p)
 }
 
@@ -273,7 +274,7 @@ func (p *pipeline) settle() {
 func (p *pipeline) answer(r *request) {
 	p.emit(r)
 	if p.requests.head < p.next {
-		p.flying -= r.price.bytes
+		p.fly(r.price, -1)
 	}
 	if r.text == nil {
 		p.relay.timeAnswer(r)

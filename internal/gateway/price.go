@@ -40,12 +40,12 @@ const (
 // defaultRates give ordinary commands at least twice a gateway's third of the peak, but see budget.terms.
 // Large ones may be slowed to what gets the largest through within the deadline, and thin links can carry.
 var defaultRates = [kindsOfWork]rates{
-	ordinaryWrites: {least: 24 << 20, most: 256 << 20, burst: 2 << 20, tolerance: 20 * time.Millisecond},
-	largeWrites:    {least: 4 << 20, usual: 16 << 20, most: 64 << 20, burst: 256 << 10, tolerance: 10 * time.Millisecond},
-	ordinaryReads:  {least: 64 << 20, most: 1 << 30, burst: 2 << 20, tolerance: 20 * time.Millisecond},
-	largeReads:     {least: 8 << 20, usual: 64 << 20, most: 256 << 20, burst: 256 << 10, tolerance: 10 * time.Millisecond},
+	ordinaryWrites: {least: 24 << 20, ample: 24 << 20, most: 256 << 20, burst: 2 << 20, tolerance: 20 * time.Millisecond},
+	largeWrites:    {least: 4 << 20, usual: 8 << 20, ample: 8 << 20, most: 64 << 20, burst: 256 << 10, tolerance: 10 * time.Millisecond},
+	ordinaryReads:  {least: 64 << 20, ample: 64 << 20, most: 1 << 30, burst: 2 << 20, tolerance: 20 * time.Millisecond},
+	largeReads:     {least: 8 << 20, usual: 32 << 20, ample: 32 << 20, most: 256 << 20, burst: 256 << 10, tolerance: 10 * time.Millisecond},
 	// A byte of this takes up to 25 ns, so at most it has about one of a relay's four cores.
-	ownWork: {least: 8 << 20, usual: 32 << 20, most: 32 << 20, burst: 256 << 10, tolerance: 10 * time.Millisecond},
+	ownWork: {least: 8 << 20, usual: 16 << 20, ample: 16 << 20, most: 32 << 20, burst: 256 << 10, tolerance: 10 * time.Millisecond},
 }
 
 // price is a request's for one dispatch. The zero value is none.
@@ -85,7 +85,7 @@ func (p *pipeline) pay(r *request, streamed bool) bool {
 		kind = ordinaryWrites
 	}
 	if p.pipelines = p.pipelines || p.requests.len() > 1; r.price.free && !p.pipelines {
-		p.relay.budgets[kind].unpaid += float64(r.price.bytes)
+		p.joinCrowd(kind, r.price.bytes)
 	}
 	if !r.price.free {
 		if r.price.bytes > ordinaryBytes {
@@ -102,7 +102,7 @@ func (p *pipeline) pay(r *request, streamed bool) bool {
 			p.relay.timeUntil = p.relay.now + time.Second
 		}
 	}
-	p.flying += r.price.bytes
+	p.fly(r.price, 1)
 	return true
 }
 
@@ -201,18 +201,15 @@ const probeEvery = 50 * time.Millisecond
 
 // adjustBudgets goes by the worse of the two light paths, since a store that is slow to write delays reads.
 func (r *relay) adjustBudgets() {
-	const maxBacklog = 8
 	writes, reads := r.stream.delay.read(r.stream.waited()), r.reads.delay.read(r.reads.waited())
-	crowd := r.budgets[ordinaryWrites].crowd()+r.budgets[ordinaryReads].crowd() > 0
-	var backedUp [kindsOfWork]bool // what it lets through only waits for a heavy path
-	backedUp[largeWrites], backedUp[largeReads] = r.heavyStream.waiting.len() > maxBacklog, r.heavyReads.waiting.len() > maxBacklog
+	r.takeCensus()
 	for kind := range r.budgets {
 		delay := max(writes.mean, reads.mean)
-		if !crowd && (kind == ordinaryWrites || kind == ordinaryReads) {
+		if !r.census.crowded && (kind == ordinaryWrites || kind == ordinaryReads) {
 			// Pipelines are the whole load here. Slowing them for every pause would leave the rate at its least.
 			delay = max(writes.standing, reads.standing)
 		}
-		r.budgets[kind].adjust(delay, backedUp[kind])
+		r.budgets[kind].adjust(delay, r.census.crowded)
 	}
 }
 
@@ -232,6 +229,9 @@ func (r *relay) noteNetworkFloor(floor time.Duration) {
 // forgetFloors is for when the shortest round trip may have changed.
 func (r *relay) forgetFloors() {
 	r.stream.delay, r.reads.delay = delayMeter{}, delayMeter{}
+	for kind := range r.budgets {
+		r.budgets[kind].harmful = 0
+	}
 	r.stream.window.forgetFloor()
 	r.reads.window.forgetFloor()
 }

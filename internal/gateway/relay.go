@@ -61,6 +61,7 @@ type relay struct {
 	heavyStream *stream
 	heavyReads  *reads
 	budgets     [kindsOfWork]budget
+	census      census
 	unserved    unserved
 	adjustAt    time.Duration
 	timeUntil   time.Duration // see probeEvery

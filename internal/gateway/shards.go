@@ -50,6 +50,7 @@ type common struct {
 	rounds    *confirm.Rounds
 	originals *originals
 	costly    *costlyClients
+	rests     rests
 	clock     clock.Clock
 	deadline  time.Duration
 	pacer     pacer

@@ -51,7 +51,7 @@ func (all sharers) bring(path *reads, r *request) {
 		if t := waiting[0]; t.waitsAs(same) && t.request() != r {
 			other := t.request()
 			other.claiming, other.price = false, price{bytes: 1, heavy: r.price.heavy, free: true}
-			t.pipeline.flying += other.price.bytes
+			t.pipeline.fly(other.price, 1)
 			t.pipeline.enterRead(path, other)
 			path.relay.touch(t.pipeline)
 			room--

@@ -1,0 +1,64 @@
+package gateway
+
+import (
+	"sync/atomic"
+	"time"
+)
+
+// The crowd is the clients that send one small command at a time, as application servers do. Their commands are free,
+// and the budgets exist to keep their latency low. Without a crowd there is little to protect, and the budgets are looser.
+//
+// Each connection gets a little of the gateway's own work free, and a client could have that thousands
+// of times over. So beside a crowd, a host that has many times the connections of any other gets none.
+
+const (
+	// leastCrowd is the share of an ordinary budget's least rate that a crowd would cost, if it paid.
+	leastCrowd = 1.0 / 128
+	// A host is outsized if it has outsizedFactor times the connections of any other in the crowd, and over usualConnections.
+	outsizedFactor, usualConnections = 4, 256
+	censusEvery                      = time.Second
+)
+
+// census is what a relay knows of the crowd.
+type census struct {
+	crowded         bool
+	nextAt          time.Duration
+	mostConnections atomic.Int64 // of a host that is not outsized, or zero for no limit
+}
+
+// joinCrowd counts a free command.
+func (p *pipeline) joinCrowd(kind, bytes int) {
+	p.relay.budgets[kind].unpaid += float64(bytes)
+	p.holdings.unpaid += bytes
+}
+
+// outsized needs no mutex.
+func (p *pipeline) outsized() bool {
+	most := p.relay.census.mostConnections.Load()
+	return most > 0 && p.holdings.connections.Load() > most
+}
+
+// takeCensus leaves out the host with most connections. So one that
+// carries nearly all the load, or one of two balancers, is never outsized.
+func (r *relay) takeCensus() {
+	c := &r.census
+	if c.crowded = r.budgets[ordinaryWrites].crowded() || r.budgets[ordinaryReads].crowded(); r.now < c.nextAt {
+		return
+	}
+	c.nextAt = r.now + censusEvery
+	var largest, second int64
+	var unpaid, ofLargest int
+	r.pipelines.eachHost(func(h *holdings) {
+		if count := h.connections.Load(); h.unpaid > 0 && count > largest {
+			largest, second, ofLargest = count, largest, h.unpaid
+		} else if h.unpaid > 0 {
+			second = max(second, count)
+		}
+		unpaid, h.unpaid = unpaid+h.unpaid, 0
+	})
+	var most int64
+	if float64(unpaid-ofLargest)/censusEvery.Seconds() > leastCrowd*r.budgets[ordinaryWrites].least {
+		most = max(outsizedFactor*second, int64(r.limits.usualConnections))
+	}
+	c.mostConnections.Store(most)
+}
