@@ -169,7 +169,7 @@ func (s *Server) answerFetch(f *wire.Fetch, worker int) {
 	s.wanted.finish(f)
 	s.counts.fetches.Add(1)
 	s.counts.keysRead.Add(uint64(len(answer.Values)))
-	s.network.Send(f.ReplyTo, transport.Reads.Or(f.Heavy), wire.Encode(answer))
+	s.sendAnswer(f, answer)
 }
 
 func (s *Server) refuseFetch(f *wire.Fetch, why error) {

@@ -37,6 +37,7 @@ const (
 	Reads               // reads and their answers
 	Bulk                // batches, entries and effects
 	Heavy               // costly commands and their answers, which nothing else must wait behind
+	Huge                // answers of many megabytes, which not even those must wait behind
 	laneCount
 )
 
