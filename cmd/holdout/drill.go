@@ -11,6 +11,7 @@ import (
 
 	"holdout/internal/lab/drill"
 	"holdout/internal/lab/drill/page"
+	"holdout/internal/lab/neighbour"
 	"holdout/internal/lab/release"
 )
 
@@ -61,6 +62,18 @@ NAME is all, a drill, or one of its variants, as in afternoon/mixed:
 	flags.IntVar(&f.options.Demo.BasePort, "base-port", 7500, "the first port to use")
 	flags.IntVar(&f.options.Demo.Stores, "stores", 2, "stores a site")
 	return cmd
+}
+
+// neighbourCommand is for the neighbour drill's own use.
+func neighbourCommand() *cobra.Command {
+	return &cobra.Command{
+		Use:    neighbour.Subcommand + " ATTACK ADDRESS HOST",
+		Hidden: true,
+		Args:   cobra.ExactArgs(3),
+		RunE: func(cmd *cobra.Command, args []string) error {
+			return neighbour.Serve(cmd.Context(), args, cmd.InOrStdin(), cmd.OutOrStdout())
+		},
+	}
 }
 
 func drillList() string {

@@ -56,6 +56,7 @@ func rootCommand() *cobra.Command {
 	section("Look after it", statusCommand(), safeToStopCommand(), drainCommand(), undrainCommand(), handoverCommand(), backupCommand(), scrubCommand(), finishUpgradeCommand(), versionCommand())
 	section("Change its layout", storeCommand(), siteCommand(), gatewayCommand(), entryCommand(), layoutCommand())
 	section("Bring it back", vouchCommand(), recoverCommand(), restoreCommand())
+	root.AddCommand(neighbourCommand())
 	return root
 }
 

@@ -24,15 +24,10 @@ func badNeighbour() Drill {
 	}
 	values := variant("values", "large values are written, read, measured and given new deadlines", func(s *Stage) { beside(s, neighbour.Values()) })
 	values.Tested = true
-	crowds := variant("crowds", "thousands of connections each ask for a little, or take memory and keep it", func(s *Stage) { beside(s, neighbour.Crowds()) })
-	crowds.Load = func(o *load.Options) {
-		tenthOfThePeak(o)
-		o.Connections = min(int(o.WriteRate+o.ReadRate)/5, 12_000) // the neighbour needs 4,000 of the same process's open files
-	}
 	return Drill{"neighbour", "one client sends the worst legal traffic, and the others are timed at a tenth of the peak", []Variant{
 		values,
 		variant("floods", "small commands by the million, and commands of 10,000 keys", func(s *Stage) { beside(s, neighbour.Floods()) }),
-		crowds,
+		variant("crowds", "thousands of connections each ask for a little, or take memory and keep it", func(s *Stage) { beside(s, neighbour.Crowds()) }),
 		variant("tricks", "commands that cost more than their size suggests", func(s *Stage) { beside(s, neighbour.Tricks()) }),
 		variant("expiries", "large keys, small keys and holds come due all at once", func(s *Stage) { beside(s, neighbour.Expiries()) }),
 		variant("links", "the large values, on links of the sizes that the capacity page asks for", func(s *Stage) {
@@ -67,25 +62,29 @@ func limitLinks(s *Stage) {
 func beside(s *Stage, attacks []neighbour.Attack) {
 	began, gateways := s.Now(), s.options.Load.Gateways
 	s.aimNearFloor("no neighbour", s.Wait(s.Pick(5*time.Second, time.Second)))
+	s.Wait(time.Second) // or the requests that are still under way, and the span's last tick, would meet the first attack
 	if s.Short {
 		attacks = attacks[:min(len(attacks), 3)]
 	}
 	for n, attack := range attacks {
 		// Each has a host of its own, or it would queue behind what the last one has left in its sockets.
-		from, gateway := s.Now(), gateways[0].From(neighbourHosts+n)
+		from, host := s.Now(), neighbourHosts+n
 		s.Mark(attack.Name)
-		prepare(s, attack, gateway)
+		prepare(s, attack, gateways[0].From(host))
+		attacker, err := attack.Spawn(s.options.Demo.Binary, gateways[0], host)
+		s.must(err)
 
 		ctx, stop := context.WithTimeout(s.ctx, max(attack.Lasts, s.Pick(10*time.Second, 2*time.Second)))
 		var tasks sync.WaitGroup
-		var replies neighbour.Tally
-		tasks.Go(func() { replies = attack.Run(ctx, gateway) })
+		var replies string
+		tasks.Go(func() { replies, err = attacker.Run(ctx) })
 		var visits neighbour.Visits
 		tasks.Go(func() { visits = neighbour.Visit(ctx, gateways[0]) })
 		timed := s.Now()
 		late := neighbour.WatchHolds(ctx, gateways[len(gateways)-1])
 		tasks.Wait()
 		stop()
+		s.must(err)
 		if attack.Connections > 0 {
 			s.logf("the neighbour's replies: %v", replies)
 		}
