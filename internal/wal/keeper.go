@@ -1,8 +1,10 @@
 package wal
 
 import (
+	"errors"
 	"fmt"
 	"sync"
+	"syscall"
 )
 
 const (
@@ -144,17 +146,21 @@ func (k *keeper) dispose(s segmentNumber) error {
 }
 
 // fill writes as many zeros as are wanted. The next start removes an unfinished spare.
+//
+// A spare only saves time, so on a full disk it is put off. The log must go on, since its next trim may be what makes room.
 func (k *keeper) fill() error {
 	for at, step := k.nextStep(); step > 0; at, step = k.nextStep() {
-		if at == 0 {
+		if k.filling == "" {
 			k.filling = k.newName()
 		}
-		if err := k.files.overwrite(k.filling, zeros[:step], at); err != nil {
+		if err := k.files.overwrite(k.filling, zeros[:step], at); errors.Is(err, syscall.ENOSPC) {
+			return nil
+		} else if err != nil {
 			return err
 		}
 		k.mu.Lock()
 		if k.filled += step; k.filled == k.files.segmentBytes {
-			k.spares, k.filled, k.wanted = append(k.spares, k.filling), 0, 0
+			k.spares, k.filling, k.filled, k.wanted = append(k.spares, k.filling), "", 0, 0
 		}
 		k.mu.Unlock()
 	}

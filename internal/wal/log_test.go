@@ -4,8 +4,10 @@ import (
 	"errors"
 	"math"
 	"runtime"
+	"strings"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -144,5 +146,24 @@ func TestASpareGrowsInStepWithTheTail(t *testing.T) {
 	spare := l.keeper.takeSpare()
 	if info, err := l.files.fs.Stat(l.files.path(spare)); err != nil || info.Size() != segmentBytes {
 		t.Fatalf("with the tail nearly full, %s is not whole: %v", spare, err)
+	}
+}
+
+func TestALogGoesOnWithoutASpareThatTheDiskHasNoRoomFor(t *testing.T) {
+	const segmentBytes = 8 * fillStepBytes
+	var refused atomic.Int64
+	full := errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if op.Kind == errorfs.OpFileWriteAt && strings.HasSuffix(op.Path, spareSuffix) && !strings.HasSuffix(op.Path, freshSpare) {
+			refused.Add(1)
+			return syscall.ENOSPC
+		}
+		return nil
+	}))
+	l := mustOpen(t, Options{FS: full, LogBytes: segmentsPerLog * segmentBytes})
+	for i := voting.Index(1); l.Bytes() < 2*segmentBytes || refused.Load() < 2; i++ {
+		mustAppend(t, l, single(i, fillStepBytes/4))
+	}
+	if names, _ := full.List(testDir); strings.Count(strings.Join(names, " "), spareSuffix) > 1 {
+		t.Errorf("the attempts have left %v", names)
 	}
 }
