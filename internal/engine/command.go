@@ -54,6 +54,7 @@ const (
 	opRename      // keys: from, to
 	opCopy        // likewise
 	opTime
+	opEval // keys: each declared name in each of scriptNamespaces; values: the source, then the arguments
 )
 
 // flags are a command's options. Their meaning depends on the opcode.
@@ -73,7 +74,7 @@ const (
 
 const (
 	flagUnlimited flags = 1 // of OPEN
-	flagReadOnly  flags = 1 // of a transaction
+	flagReadOnly  flags = 1 // of a transaction or a script
 )
 
 // has reports whether any of some is set.
@@ -95,10 +96,16 @@ func (code opcode) readOnly() bool {
 }
 
 // Writes reports whether the command may change anything. One that is not ReadOnly may
-// still write nothing: it runs at the leader for the exact time, or to stay near a long value.
+// still write nothing: it runs at the leader for the exact time, to stay near a long value, or because it is a script.
 func (c Command) Writes() (writes bool) {
 	c.eachPart(func(o operation) {
-		writes = writes || !o.code.readOnly() && o.code != opExec && o.code != opGetRange && o.code != opTime
+		switch o.code {
+		case opExec, opGetRange, opTime:
+		case opEval:
+			writes = writes || !o.flags.has(flagReadOnly)
+		default:
+			writes = writes || !o.code.readOnly()
+		}
 	})
 	return writes
 }
@@ -139,6 +146,8 @@ func (c Command) Weight() int {
 		return o.numbers.left
 	case opHold:
 		return 1
+	case opEval:
+		return o.keys.left / len(scriptNamespaces)
 	case opExec:
 		weight := 0
 		for o.values.left > 0 {

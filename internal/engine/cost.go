@@ -29,9 +29,7 @@ func (c Command) Cost() Cost {
 	cost := Cost{Fixed: c.Size()}
 	c.eachPart(func(o operation) {
 		cost.Fixed += CommandCost*(1+max(o.keys.left-usualKeys, 0)) + keyCost*o.keys.left + o.surcharge()
-		if o.readsValues() {
-			cost.Values += o.keys.left
-		}
+		cost.Values += o.valuesRead()
 	})
 	return cost
 }
@@ -48,12 +46,23 @@ func (c Command) eachPart(visit func(operation)) {
 // readsValues reports whether a command needs its keys' values. All others go by their heads.
 func (o operation) readsValues() bool {
 	switch o.code {
-	case opGet, opMGet, opGetDel, opGetEx, opGetRange, opAppend, opSetRange, opIncrByFloat, opRename, opCopy:
+	case opGet, opMGet, opGetDel, opGetEx, opGetRange, opAppend, opSetRange, opIncrByFloat, opRename, opCopy, opEval:
 		return true
 	case opExpire, opPersist: // a new deadline rewrites the record
 		return true
 	}
 	return o.code == opSet && o.flags.has(flagGet)
+}
+
+// valuesRead is how many values the command pays for.
+func (o operation) valuesRead() int {
+	switch {
+	case o.code == opEval:
+		return o.keys.left/len(scriptNamespaces) + scriptValues
+	case o.readsValues():
+		return o.keys.left
+	}
+	return 0
 }
 
 // surcharge is the cost of work that neither the command's bytes nor a stored value stand for.
@@ -63,6 +72,8 @@ func (o operation) surcharge() int {
 		return int(o.numbers.number()) // it may have to write so many zeros first
 	case opIncrByFloat:
 		return floatCost
+	case opEval:
+		return scriptCost
 	}
 	return 0
 }
@@ -140,7 +151,9 @@ var (
 type meter struct {
 	Need
 	limit, most int  // on one value, and on all
-	short       bool // it has been denied a value
+	short       bool // it has been denied a value, or a script has been stopped
+	scripts     bool // it has come to a script, and Total includes what those spend
+	work        int  // of its scripts
 }
 
 // valueOf gives an item's value if the command may have it. If not, the command goes on
@@ -166,6 +179,8 @@ func (m *machine) metered(c Command, most int) Reply {
 	}
 	m.changes.rollBack(before)
 	switch {
+	case m.meter.scripts && m.meter.short:
+		return m.meter.deferScripts(c)
 	case !c.ReadOnly() && need.Total > most:
 		return replyTooCostly
 	case need.Total > MaxBytes:

@@ -26,6 +26,9 @@ func NewExecutor(base View, last Entry, idRetention time.Duration, secret keyhas
 	return &Executor{machine: machine{base: base, format: max(last.Format, format.First), now: last.Time, uptime: last.Uptime, idRetention: idRetention, secret: secret}, writes: last.Writes}
 }
 
+// Interpret gives the executor what it needs before it can run a script.
+func (x *Executor) Interpret(scripts Interpreter) { x.interpreter = scripts }
+
 // Advance tells the time by the leader's wall clock. The log's time follows it
 // forward, and creeps on by a nanosecond a command while the clock is behind.
 func (x *Executor) Advance(wall Time) { x.wall = wall }

@@ -53,6 +53,8 @@ func FuzzReadCommand(f *testing.F) {
 	for _, line := range fuzzLines {
 		c := mustParse(f, line)
 		f.Add(c.body)
+		script, _ := Script([]byte(line), words("k a b h"), nil, false)
+		f.Add(script.body)
 		f.Add(Transaction([]Command{c, c}, []Watch{{[]byte("k"), 2 * testEpoch}}).body)
 	}
 	f.Fuzz(func(t *testing.T, body []byte) {
@@ -74,6 +76,7 @@ func TestTheLeaderRefusesForgedCommands(t *testing.T) {
 		"a payment to oneself":   pay("t a a", 1),
 		"a leg without a payee":  pay("t a", 1),
 		"a SET of an account":    wrongNamespace,
+		"a script's stray id":    draft{code: opEval, names: words("a a b"), values: words("source")}.pack(),
 		"a sweep":                Sweep(words("kk")),
 		"a nested transaction":   Transaction([]Command{Transaction(nil, nil)}, nil),
 		"a write passed as read": draft{code: opExec, flags: flagReadOnly, values: [][]byte{pay("t a b", 1).body}}.pack(),

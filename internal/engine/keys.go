@@ -104,7 +104,7 @@ func (m *machine) msetnx(keys, values list) Reply {
 	if free {
 		m.mset(keys, values)
 	}
-	return boolean(free)
+	return Boolean(free)
 }
 
 // remove deletes a key if it is live, and returns what it was.
@@ -178,7 +178,7 @@ func (m *machine) persist(key []byte) Reply {
 	if old.deadline != 0 {
 		m.putDeadline(key, old, 0)
 	}
-	return boolean(old.deadline != 0)
+	return Boolean(old.deadline != 0)
 }
 
 func (m *machine) getEx(o operation) Reply {
@@ -224,7 +224,7 @@ func (m *machine) rename(from, to []byte, f flags) Reply {
 		m.remove(from)
 	}
 	if f.has(flagNX) {
-		return boolean(moved)
+		return Boolean(moved)
 	}
 	return OK
 }

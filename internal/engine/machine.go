@@ -19,6 +19,7 @@ type machine struct {
 	outdated    bool
 	idRetention time.Duration
 	secret      keyhash.Secret
+	interpreter Interpreter
 	changes     changes
 	arena       arena
 	meter       meter
@@ -116,9 +117,11 @@ func (m *machine) execute(c Command) Reply {
 	case opRename:
 		return m.rename(o.keys.bytes(), o.keys.bytes(), o.flags)
 	case opCopy:
-		return boolean(m.copyKey(m.item(o.keys.bytes()), o.keys.bytes(), o.flags))
+		return Boolean(m.copyKey(m.item(o.keys.bytes()), o.keys.bytes(), o.flags))
 	case opTime:
 		return m.now.reply()
+	case opEval:
+		return m.eval(o)
 	case opSweep:
 		return m.sweep(o.keys)
 	default:

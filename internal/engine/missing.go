@@ -82,7 +82,7 @@ func (b Batch) Indirect() Batch {
 
 // followsHolds reports whether a command needs the accounts of the holds that it names.
 func (code opcode) followsHolds() bool {
-	return code == opCapture || code == opRelease || code == opSweep
+	return code == opCapture || code == opRelease || code == opSweep || code == opEval
 }
 
 // shortfall collects the keys that a view lacks.
@@ -136,7 +136,7 @@ func (s *shortfall) accountsOfHold(code opcode, key, record []byte) {
 	}
 	if d := decodeDecision(key, record); d.state == stateHeld {
 		s.need(d.from)
-		if code == opCapture {
+		if code == opCapture || code == opEval {
 			s.need(d.to)
 		}
 	}

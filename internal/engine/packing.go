@@ -57,6 +57,8 @@ func (code opcode) namespace(i int) byte {
 			return NamespaceAccount
 		}
 		return NamespaceID
+	case opEval:
+		return scriptNamespaces[i%len(scriptNamespaces)]
 	}
 	return NamespaceKey
 }

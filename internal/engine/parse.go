@@ -144,8 +144,11 @@ var (
 // checked packs a client's command, if it is within the limits.
 func (d draft) checked() (Command, error) {
 	weight, carried := len(d.names), 0
-	if d.code == opTransfer {
+	switch d.code {
+	case opTransfer:
 		weight = len(d.numbers)
+	case opEval:
+		weight /= len(scriptNamespaces)
 	}
 	if weight > MaxWeight {
 		return Command{}, ErrTooHeavy

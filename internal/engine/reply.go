@@ -59,7 +59,8 @@ func Array(items ...Reply) Reply { return Reply{Kind: KindArray, Items: items} }
 // Map makes a reply of fields, each followed by its value.
 func Map(pairs ...Reply) Reply { return Reply{Kind: KindMap, Items: pairs} }
 
-func boolean(yes bool) Reply {
+// Boolean is 1 or 0.
+func Boolean(yes bool) Reply {
 	if yes {
 		return Integer(1)
 	}

@@ -62,7 +62,7 @@ const (
 	// Unlike there, numbers must be below maxFloat, because printing one takes time in the square of its length.
 	maxFloat      = 1e40
 	maxFloatBytes = 64
-	floatCost     = 1 << 10
+	floatCost     = 1400
 )
 
 func (m *machine) incrByFloat(key, increment []byte) Reply {

@@ -35,6 +35,8 @@ func (s *keySet) add(key []byte) uint32 {
 	return *slot - 1
 }
 
+func (s *keySet) has(key []byte) bool { return len(s.keys) > 0 && *s.slot(key, Hash(key)) != 0 }
+
 // slot is where key is, or else where it would go.
 func (s *keySet) slot(key []byte, hash uint64) *uint32 {
 	mask := uint64(len(s.slots) - 1)
@@ -96,8 +98,10 @@ func (t *Table) allow(c Command) {
 			if t.limits == nil {
 				t.limits = make([]uint32, len(t.keys))
 			}
-			number := t.add(o.keys.bytes())
-			t.limits[number] = max(t.limits[number], uint32(c.valueLimit()))
+			if key := o.keys.bytes(); key[0] == NamespaceKey {
+				number := t.add(key)
+				t.limits[number] = max(t.limits[number], uint32(c.valueLimit()))
+			}
 		}
 	})
 }

@@ -55,6 +55,8 @@ func (o operation) wellShaped() bool {
 		return shape == [3]int{1, 0, 1}
 	case opRename, opCopy:
 		return shape == [3]int{2, 0, 0}
+	case opEval:
+		return keys%len(scriptNamespaces) == 0 && numbers == 0 && o.values.left > 0
 	case opTime:
 		return shape == [3]int{}
 	case opSetNX, opMSet, opMSetNX:
@@ -82,6 +84,8 @@ func (o operation) validArguments() bool {
 		return o.validLegs()
 	case opExec:
 		return o.validTransaction()
+	case opEval:
+		return o.validScript()
 	}
 	return true
 }
@@ -106,4 +110,17 @@ func (o operation) validTransaction() bool {
 		}
 	}
 	return true
+}
+
+// validScript checks that each declared name is there in all its namespaces, so that all will be fetched.
+func (o operation) validScript() bool {
+	for o.keys.left > 0 {
+		name := o.keys.bytes()[1:]
+		for range len(scriptNamespaces) - 1 {
+			if string(o.keys.bytes()[1:]) != string(name) {
+				return false
+			}
+		}
+	}
+	return len(o.values.bytes()) <= MaxScriptBytes
 }

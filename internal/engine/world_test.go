@@ -39,6 +39,20 @@ func (w *world) failOver() {
 	clear(w.fetched)
 	w.x = NewExecutor(w.fetched, Entry{Time: w.last.Time, Uptime: w.last.Uptime, Writes: w.last.Writes}, testRetention, keyhash.Secret{1, 2})
 	w.x.Advance(w.wall)
+	w.x.Interpret(lineByLine{})
+}
+
+// lineByLine runs scripts whose lines are commands. The first error ends one.
+type lineByLine struct{}
+
+func (lineByLine) Run(r *ScriptRun) (reply Reply, failed bool) {
+	for line := range strings.SplitSeq(string(r.Source), "\n") {
+		var ok bool
+		if reply, ok = r.Call(words(line)); !ok || reply.Kind == KindError {
+			return reply, true
+		}
+	}
+	return reply, false
 }
 
 func (w *world) fetch(missing func() [][]byte) {

@@ -94,7 +94,12 @@ func (s *session) handle(args [][]byte) {
 		s.handleLocal(local, args)
 		return
 	}
-	switch command, err := engine.Parse(args); {
+	s.take(engine.Parse(args))
+}
+
+// take queues or forwards a command of the engine's, unless it was refused with err.
+func (s *session) take(command engine.Command, err error) {
+	switch {
 	case err != nil:
 		s.reject(err.Error())
 	case !s.permits(command):

@@ -14,6 +14,7 @@ import (
 	"holdout/internal/engine"
 	"holdout/internal/lab/ports"
 	"holdout/internal/process"
+	"holdout/internal/script"
 	"holdout/internal/transport"
 	"holdout/internal/voting"
 	"holdout/internal/wire"
@@ -126,6 +127,7 @@ func newShardedWorld(t *testing.T, shards int, adjust ...func(*limits)) *world {
 		history: history{versions: map[string][]version{}},
 	}
 	w.executor = engine.NewExecutor(&w.history, engine.Entry{Time: engine.TimeOf(time.Now())}, time.Hour, cluster.KnownSecret)
+	w.executor.Interpret(script.NewInterpreter())
 	w.history.add(w.executor.Finish())
 	quiet := slog.New(slog.DiscardHandler)
 	for _, p := range append(c.Logs(), c.Stores("ash")...) {

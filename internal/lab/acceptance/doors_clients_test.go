@@ -80,14 +80,14 @@ func (d *doors) tryClients(t *testing.T) {
 		d.auth("read-write"), "+OK", "GET k", "$-1", "OPEN alice 100", ":1", "OPEN bob 0", ":1", "TRANSFER t1 alice bob 30", ":70",
 	)
 	reader := d.call(t).pipeline(d.auth("read-only"), "+OK")
-	for _, write := range []string{"SET k v", "DEL k", "GETDEL k", "INCR k", "EXPIRE k 1", "OPEN eve 1", "TRANSFER t2 alice bob 1", "HOLD h alice bob 1", "CAPTURE h", "RELEASE h"} {
+	for _, write := range []string{"SET k v", "DEL k", "GETDEL k", "INCR k", "EXPIRE k 1", "OPEN eve 1", "TRANSFER t2 alice bob 1", "HOLD h alice bob 1", "CAPTURE h", "RELEASE h", "EVAL return(1) 0", "GETEX k PERSIST"} {
 		reader.pipeline(write, "-NOPERM", "MULTI", "+OK", "GET k", "+QUEUED", write, "-NOPERM", "EXEC", "-EXECABORT")
 	}
 	reader.pipeline(
 		"AUTH admin wrong", "-WRONGPASS", "SET k v", "-NOPERM",
 		"MULTI", "+OK", d.auth("admin"), "+QUEUED", "SET k v", "-NOPERM", "DISCARD", "+OK",
 		"WATCH k", "+OK", "MULTI", "+OK", "GET k", "+QUEUED", "BALANCE alice", "+QUEUED", "EXEC", "*2 $-1 *1 *2 :70 :0",
-		"LOOKUP h", "$-1",
+		"LOOKUP h", "$-1", "EVAL_RO return(1) 0", ":1", "EVAL_RO redis.call(KEYS[1],KEYS[1]) 1 INCR", "-ERR Write", "SCRIPT FLUSH", "-NOPERM",
 	)
 	d.call(t).pipeline("HELLO 3 "+d.auth("read-only"), "%7")
 }

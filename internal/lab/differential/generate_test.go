@@ -18,9 +18,10 @@ var templates = []string{
 	"EXPIRE key seconds", "PEXPIRE key millis", "EXPIRE key seconds condition", "PEXPIRE key millis condition condition", "PERSIST key",
 	"SETEX key seconds value", "PSETEX key millis value", "GETSET key value", "GETEX key", "GETEX key option", "GETEX key option option", "GETEX key PERSIST",
 	"APPEND key value", "SETRANGE key offset value", "GETRANGE key offset offset", "GETRANGE key number number", "SUBSTR key offset offset",
-	"INCRBYFLOAT key float", "INCRBYFLOAT key float", "SET key float",
+	"INCRBYFLOAT floatKey float", "INCRBYFLOAT floatKey float", "SET floatKey float", "SET floatKey value", "DEL floatKey",
 	"EXPIREAT key unixSeconds", "PEXPIREAT key unixMillis condition", "EXPIRETIME key", "PEXPIRETIME key",
 	"UNLINK key key", "TOUCH key key", "RENAME key key", "RENAMENX key key", "COPY key key", "COPY key key REPLACE", "COPY key key DB 0", "COPY key key DB number",
+	"EVAL script 2 key key value", "EVAL script 2 key key value",
 	"WATCH key", "WATCH key key", "UNWATCH", "MULTI", "EXEC", "DISCARD",
 	"PING", "PING value", "ECHO value", "SELECT 0",
 }
@@ -32,6 +33,12 @@ var (
 	texts      = []string{"hello", "line\r\nbreak", "\x00\xfe", strings.Repeat("long", 5000)}
 	offsets    = []string{"0", "0", "1", "2", "5", "40", "-1", "-2", "-7", "-100", "x"}
 	floats     = []string{"0.1", "-0.1", "1.5", "10.50", "5.0e3", "-1e-3", "1e20", "3.", ".25", "1e-30", "0x10", "inf", "nan", "1_0", "1 ", "1e"}
+	// keyScripts never fail, since Redis keeps what a failed script has written.
+	keyScripts = []string{
+		"if #ARGV > 0 and #KEYS > 0 and redis.call('GET', KEYS[1]) == ARGV[1] then return redis.call('DEL', KEYS[1]) end return 0",
+		"return #KEYS > 1 and {redis.pcall('APPEND', KEYS[1], 7), redis.call('MGET', unpack(KEYS)), redis.pcall('RENAME', KEYS[1], KEYS[2])}",
+		"return #ARGV > 0 and redis.pcall('SET', KEYS[2], ARGV[1], 'NX')",
+	}
 	// pastLifetimes are those that delete a key at once, or that overflow.
 	pastLifetimes = []string{"0", "-1", "-9223372036854775808", "9223372036854775807"}
 )
@@ -66,7 +73,7 @@ func (g *generator) lifetime(perSecond int) string {
 func (g *generator) deadline(perSecond int) string {
 	lifetime := g.lifetime(perSecond)
 	if n, err := strconv.Atoi(lifetime); err == nil && n >= lifetimeStep {
-		return fmt.Sprint(n%1e15 + int(time.Now().Unix())*perSecond) // within the range of timeToLive
+		return fmt.Sprint(n%(lifetimeStep*lifetimeStep*perSecond) + int(time.Now().Unix())*perSecond) // within the range of timeToLive
 	}
 	return lifetime
 }
@@ -75,6 +82,8 @@ func (g *generator) expand(word string) []string {
 	switch word {
 	case "key":
 		word = g.prefix + g.pick(keyNames...)
+	case "floatKey": // apart, since APPEND could make a number that only Redis takes
+		word = g.prefix + "float"
 	case "value":
 		word = g.pick(g.pick(numbers...), g.pick(numbers...), g.pick(notNumbers...), g.pick(texts...))
 	case "number":
@@ -89,6 +98,8 @@ func (g *generator) expand(word string) []string {
 		word = g.deadline(1)
 	case "unixMillis":
 		word = g.deadline(1000)
+	case "script":
+		word = g.pick(keyScripts...)
 	case "offset":
 		word = g.pick(offsets...)
 	case "float":

@@ -31,6 +31,7 @@ import (
 	"holdout/internal/format"
 	"holdout/internal/keyhash"
 	"holdout/internal/lognode/copies"
+	"holdout/internal/script"
 	"holdout/internal/voting"
 	"holdout/internal/wire"
 )
@@ -174,6 +175,7 @@ func New(cfg Config, world World, now voting.Time) *Sequencer {
 		s.overlay.add(e.Position.Index, now, e.Effects)
 	}
 	s.executor = engine.NewExecutor(&s.view, cfg.Tail.Last, cfg.IDRetention, cfg.HashSecret)
+	s.executor.Interpret(script.NewInterpreter())
 	return s
 }
 

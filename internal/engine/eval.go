@@ -1,0 +1,160 @@
+package engine
+
+import (
+	"bytes"
+	"fmt"
+)
+
+// A script is a command like any other: it names its keys beforehand, runs once, at the
+// leader, and only its effects and its reply are logged. What it may do is decided here.
+// Its language is an Interpreter's business.
+//
+// Its cost does not show beforehand, as the length of a stored value does not, and is handled
+// in the same way. It is paid for as if it read scriptValues values besides those of its keys, and
+// may spend that much. If it needs more it is undone and deferred, and comes back with more paid.
+
+// Limits on scripts. Work is counted in bytes of cost, each of which takes about 4 ns.
+const (
+	MaxScriptBytes = 16 << 10 // of source
+	MaxScriptWork  = 1 << 20  // of a command or a transaction
+	// MaxScriptDepth is how deeply the arrays of a script's reply may nest.
+	MaxScriptDepth = maxReplyDepth - 2
+
+	scriptCost   = 512
+	scriptValues = MaxLogBytes / MaxValueBytes // so the highest limit pays for all that a command may cost
+)
+
+// scriptNamespaces are those in which each declared name is fetched: it may be a key, an account or an id.
+var scriptNamespaces = [...]byte{NamespaceKey, NamespaceAccount, NamespaceID}
+
+var (
+	// ErrLongScript refuses a source above MaxScriptBytes.
+	ErrLongScript = fmt.Errorf("ERR a script may be up to %d bytes", MaxScriptBytes)
+
+	replyOverBudget  = Error(fmt.Sprintf("ERR the script is over its budget of %d units of work or %d bytes, and took no effect", MaxScriptWork, MaxLogBytes))
+	replyScriptReads = Error("ERR Write commands are not allowed from read-only scripts.")
+)
+
+// Interpreter runs scripts.
+type Interpreter interface {
+	// Run reports whether the script failed, and the reply is then its error.
+	// It must return soon after Spend or Call has reported false, with any results.
+	Run(*ScriptRun) (reply Reply, failed bool)
+}
+
+// Script makes the command that runs source with these KEYS and ARGV. Errors are as those of Parse.
+func Script(source []byte, keys, args [][]byte, readOnly bool) (Command, error) {
+	d := draft{code: opEval, values: append([][]byte{source}, args...)}
+	if readOnly {
+		d.flags = flagReadOnly
+	}
+	for _, key := range keys {
+		d.names = append(d.names, key, key, key)
+	}
+	return d.checked()
+}
+
+// ScriptRun is one run of a script, and its only way to the data.
+type ScriptRun struct {
+	Source     []byte
+	Keys, Args [][]byte
+	Now        Time
+
+	m        *machine
+	readOnly bool
+	declared keySet
+	ceiling  int      // of the meter's total: what has been paid for
+	refusals []Effect // the records of the ids that were refused
+}
+
+// eval runs a script whole or not at all.
+func (m *machine) eval(o operation) Reply {
+	r := &ScriptRun{Source: o.values.bytes(), Now: m.now, m: m, readOnly: o.flags.has(flagReadOnly)}
+	r.ceiling = min(m.meter.Total+scriptCost+m.meter.limit*o.valuesRead(), m.meter.most)
+	m.meter.scripts = true
+	for o.keys.left > 0 {
+		if key := o.keys.bytes(); key[0] == NamespaceKey {
+			r.Keys = append(r.Keys, key[1:])
+			r.declared.add(key[1:])
+			m.meter.valueOf(m.item(key)) // it was fetched, whether or not the script reads it
+		}
+	}
+	for o.values.left > 0 {
+		r.Args = append(r.Args, o.values.bytes())
+	}
+	if !r.Spend(0, 0) {
+		return Nil()
+	}
+	before := m.changes.save()
+	reply, failed := m.interpreter.Run(r)
+	if failed {
+		m.changes.rollBack(before)
+		r.keepRefusals(reply)
+	}
+	return reply
+}
+
+// keepRefusals spends the refused ids again, if the script has failed with a refusal. Its client
+// takes that as final, so a stray copy of the script must not move the money later.
+func (r *ScriptRun) keepRefusals(failure Reply) {
+	for _, e := range r.refusals {
+		if isRefusal(failure) && r.m.decision(e.Key).state == stateUnknown {
+			r.m.write(e.Key, e.Value, nil, 0)
+		}
+	}
+}
+
+func isRefusal(r Reply) bool {
+	return r.Kind == KindError && (bytes.HasPrefix(r.Text, []byte("NOFUNDS")) || bytes.HasPrefix(r.Text, []byte("NOACCOUNT")))
+}
+
+// Spend charges for work, and for bytes that are only allocated or copied. It must come before what it pays for,
+// unless that is small. It reports whether the script may go on, and once it has reported false it always does.
+func (r *ScriptRun) Spend(work, bytes int) bool {
+	m := &r.m.meter
+	if !m.short {
+		m.work, m.Total = m.work+work, m.Total+work+bytes
+		m.short = m.work > MaxScriptWork || m.Total > r.ceiling
+	}
+	return !m.short
+}
+
+// Call runs a command for the script, and reports whether the script may go on.
+func (r *ScriptRun) Call(args [][]byte) (Reply, bool) {
+	c, err := Parse(args)
+	if err != nil {
+		return Error(err.Error()), r.Spend(CommandCost, 0)
+	}
+	if !r.Spend(c.Cost().Fixed-c.Size(), 0) {
+		return Nil(), false
+	}
+	o := c.unpack()
+	switch {
+	case o.code == opWatch:
+		return Error("ERR This Redis command is not allowed from script"), true
+	case r.readOnly && c.Writes():
+		return replyScriptReads, true
+	}
+	for keys := o.keys; keys.left > 0; {
+		if name := keys.bytes()[1:]; !r.declared.has(name) {
+			return Error(fmt.Sprintf("ERR the script uses %.128q, which is not in KEYS: declare every key, account and id", name)), r.Spend(CommandCost, 0)
+		}
+	}
+	reply := r.m.execute(c)
+	if (o.code == opTransfer || o.code == opHold) && isRefusal(reply) {
+		id := o.keys.bytes()
+		r.refusals = append(r.refusals, Effect{Key: id, Value: r.m.read(id)})
+	}
+	return reply, r.Spend(0, 0)
+}
+
+// deferScripts answers a command with scripts that has run short. Nobody knows
+// what they would have spent in all, so it asks for four times as much.
+func (m *meter) deferScripts(c Command) Reply {
+	if m.work > MaxScriptWork || m.Total > m.most {
+		return replyOverBudget
+	}
+	values := c.Cost().Values
+	longest := min(max(m.Longest, 2*m.limit, m.Total/values), MaxValueBytes)
+	return Need{Longest: longest, Total: min(2*longest*values, m.most)}.reply() // its next limit will be twice the longest
+}

@@ -1,0 +1,65 @@
+package script
+
+import (
+	"bytes"
+	"fmt"
+	"strings"
+
+	lua "github.com/yuin/gopher-lua"
+	"github.com/yuin/gopher-lua/parse"
+
+	"holdout/internal/engine"
+)
+
+// The compiler takes time in the square of these, so they are bounded.
+const (
+	maxNesting   = 100
+	maxConstants = 256
+	maxNodes     = 4000 // statements and expressions
+	// Comparing or hashing a string of up to shortBytes is a step like any other.
+	shortBytes   = 64
+	maxNameBytes = 255
+)
+
+const chunkName = "user_script" // as in Redis's errors
+
+// Program is a compiled script. It never changes, so goroutines may share it.
+type Program struct {
+	Source   string
+	proto    *lua.FunctionProto
+	stepWork int
+}
+
+// CompileCost is what to charge before Compile.
+func CompileCost(source []byte) int { return 8<<10 + 128*len(source) }
+
+// Compile checks a script, and puts in its guards. The text of an error is the reply.
+func Compile(source []byte) (p *Program, err error) {
+	if len(source) > engine.MaxScriptBytes {
+		return nil, engine.ErrLongScript
+	}
+	defer func() {
+		if reason := recover(); reason != nil {
+			p, err = nil, fmt.Errorf("ERR Error compiling script: %.200s", strings.TrimSpace(fmt.Sprint(reason)))
+		}
+	}()
+	chunk, err := parse.Parse(bytes.NewReader(source), chunkName)
+	if err != nil {
+		panic(err)
+	}
+	r := rewriter{constants: map[string]bool{}}
+	proto, err := lua.Compile(r.block(chunk), chunkName)
+	if err != nil {
+		panic(err)
+	}
+	// One instruction may clear or copy all the registers of a function.
+	return &Program{Source: string(source), proto: proto, stepWork: max(stepWork, mostRegisters(proto))}, nil
+}
+
+func mostRegisters(proto *lua.FunctionProto) int {
+	most := int(proto.NumUsedRegisters)
+	for _, inner := range proto.FunctionPrototypes {
+		most = max(most, mostRegisters(inner))
+	}
+	return most
+}

@@ -1,0 +1,326 @@
+package script
+
+import (
+	"context"
+	"maps"
+	"math"
+	"slices"
+	"strconv"
+	"strings"
+
+	lua "github.com/yuin/gopher-lua"
+)
+
+type functions = map[string]lua.LGFunction
+
+func newSandbox() *sandbox {
+	s := &sandbox{Context: context.Background(), null: &lua.LUserData{Metatable: lua.LNil}}
+	s.globals = s.tableOf(s.baseLibrary(), nil)
+	s.globals.Metatable = s.tableOf(functions{"__index": func(L *lua.LState) int {
+		s.raise("Script attempted to access nonexistent global variable '%s'", L.Get(2))
+		return 0
+	}}, nil)
+	s.env = newTable()
+	for name, guard := range s.guards() {
+		s.env.RawSetString(name, &lua.LFunction{IsG: true, GFunction: guard})
+	}
+	s.env.Metatable = s.readOnly(s.globals)
+	s.strings = s.readOnly(s.tableOf(s.stringLibrary(), nil))
+
+	// Libraries are not tables to a script, so that no function of tables can change them.
+	for name, metatable := range map[string]*lua.LTable{
+		"string": s.strings,
+		"table":  s.readOnly(s.tableOf(s.tableLibrary(), nil)),
+		"math":   s.readOnly(s.tableOf(s.mathLibrary(), values{"pi": lua.LNumber(math.Pi), "huge": lua.LNumber(math.Inf(1))})),
+		"cjson":  s.readOnly(s.tableOf(functions{"encode": s.encodeJSON, "decode": s.decodeJSON}, values{"null": s.null})),
+		"redis":  s.readOnly(s.tableOf(s.redisLibrary(), logLevels)),
+	} {
+		s.globals.RawSetString(name, &lua.LUserData{Metatable: metatable})
+	}
+	return s
+}
+
+type values = map[string]lua.LValue
+
+func newTable() *lua.LTable { return (*lua.LState)(nil).CreateTable(0, 0) }
+
+func (s *sandbox) builtIn(f lua.LGFunction) *lua.LFunction {
+	return &lua.LFunction{IsG: true, GFunction: func(L *lua.LState) int {
+		s.spend(callWork+L.GetTop(), 0)
+		return f(L)
+	}}
+}
+
+func (s *sandbox) tableOf(all functions, constants values) *lua.LTable {
+	t := newTable()
+	for name, f := range all {
+		t.RawSetString(name, s.builtIn(f))
+	}
+	for name, v := range constants {
+		t.RawSetString(name, v)
+	}
+	return t
+}
+
+// readOnly is a metatable that shows the contents.
+func (s *sandbox) readOnly(contents *lua.LTable) *lua.LTable {
+	return s.tableOf(functions{"__newindex": func(*lua.LState) int {
+		s.raise("Attempt to modify a readonly table")
+		return 0
+	}}, values{"__index": contents})
+}
+
+func (s *sandbox) baseLibrary() functions {
+	next, nextIndex := s.builtIn(s.next), s.builtIn(func(L *lua.LState) int {
+		i := lua.LNumber(s.intAt(L, 2) + 1)
+		if v := L.CheckTable(1).RawGet(i); v != lua.LNil {
+			return push(L, i, v)
+		}
+		return 0
+	})
+	return functions{
+		"assert":   s.assert,
+		"error":    s.error,
+		"pcall":    s.pcall,
+		"xpcall":   s.xpcall,
+		"next":     s.next,
+		"pairs":    func(L *lua.LState) int { return push(L, next, L.CheckTable(1), lua.LNil) },
+		"ipairs":   func(L *lua.LState) int { return push(L, nextIndex, L.CheckTable(1), lua.LNumber(0)) },
+		"select":   s.selectValues,
+		"unpack":   s.unpack,
+		"tonumber": s.tonumber,
+		"tostring": s.tostring,
+		"type":     func(L *lua.LState) int { return push(L, lua.LString(L.CheckAny(1).Type().String())) },
+	}
+}
+
+func (s *sandbox) assert(L *lua.LState) int {
+	if !lua.LVAsBool(L.CheckAny(1)) {
+		s.weigh(L.Get(2))
+		s.raise("%s", L.OptString(2, "assertion failed!"))
+	}
+	return L.GetTop()
+}
+
+func (s *sandbox) error(L *lua.LState) int {
+	s.weigh(L.Get(1))
+	L.Error(L.Get(1), min(s.intAt(L, 2, 1), 1))
+	return 0
+}
+
+// pcall gives the text of a command's error, as Redis's does.
+func (s *sandbox) pcall(L *lua.LState) int {
+	L.CheckAny(1)
+	results, failure := s.attempt(arguments(L, 1))
+	if failure == nil {
+		return push(L, lua.LTrue) + push(L, results...)
+	}
+	if text, ok := field(failure, "err"); ok {
+		failure = text
+	}
+	return push(L, lua.LFalse, failure)
+}
+
+func (s *sandbox) xpcall(L *lua.LState) int {
+	handler := L.CheckFunction(2)
+	results, failure := s.attempt([]lua.LValue{L.Get(1)})
+	if failure == nil {
+		return push(L, lua.LTrue) + push(L, results...)
+	}
+	return push(L, lua.LFalse, call(L, handler, failure))
+}
+
+// call gives the first result of a function of the script's.
+func call(L *lua.LState, f lua.LValue, args ...lua.LValue) lua.LValue {
+	L.Push(f)
+	L.Call(push(L, args...), 1)
+	defer L.Pop(1)
+	return L.Get(-1)
+}
+
+func (s *sandbox) next(L *lua.LState) int {
+	if key, value := s.after(L.CheckTable(1), L.Get(2)); key != lua.LNil {
+		return push(L, key, value)
+	}
+	return push(L, lua.LNil)
+}
+
+// after gives the entry of a table that follows a key.
+func (s *sandbox) after(t *lua.LTable, previous lua.LValue) (key, value lua.LValue) {
+	s.skipHoles()
+	s.weigh(previous)
+	key, value = t.Next(previous)
+	s.weigh(key)
+	return key, value
+}
+
+func (s *sandbox) selectValues(L *lua.LState) int {
+	count := L.GetTop() - 1
+	if L.Get(1) == lua.LString("#") {
+		return push(L, lua.LNumber(count))
+	}
+	first := s.intAt(L, 1)
+	if first < 0 {
+		first += count + 1
+	}
+	if first < 1 {
+		L.ArgError(1, "index out of range")
+	}
+	return max(count-first+1, 0)
+}
+
+func (s *sandbox) unpack(L *lua.LState) int {
+	t := L.CheckTable(1)
+	all := s.elements(t, s.intAt(L, 2, 1), s.intAt(L, 3, s.length(t)))
+	L.SetTop(0)
+	push(L, all...)
+	return s.guardValues(L)
+}
+
+func (s *sandbox) elements(t *lua.LTable, first, last int) []lua.LValue {
+	s.spend(stepWork*max(last-first+1, 0), 0)
+	all := make([]lua.LValue, max(last-first+1, 0))
+	for i := range all {
+		all[i] = t.RawGet(lua.LNumber(first + i))
+	}
+	return all
+}
+
+func (s *sandbox) tonumber(L *lua.LState) int {
+	if base := s.intAt(L, 2, 10); base != 10 {
+		text := s.stringAt(L, 1)
+		s.spend(len(text), 0)
+		if n, err := strconv.ParseInt(strings.TrimSpace(text), max(base, 1), 64); err == nil {
+			return push(L, lua.LNumber(n))
+		}
+	} else if n, ok := s.toNumber(L.CheckAny(1)); ok {
+		return push(L, lua.LNumber(n))
+	}
+	return push(L, lua.LNil)
+}
+
+// tostring shows no addresses.
+func (s *sandbox) tostring(L *lua.LState) int {
+	v := L.CheckAny(1)
+	text, ok := s.toString(v)
+	if v.Type() == lua.LTBool {
+		text = v.String()
+	} else if !ok {
+		text = v.Type().String()
+	}
+	return push(L, lua.LString(text))
+}
+
+func (s *sandbox) tableLibrary() functions {
+	return functions{
+		"getn":   func(L *lua.LState) int { return push(L, lua.LNumber(s.length(L.CheckTable(1)))) },
+		"insert": s.insert,
+		"remove": s.remove,
+		"sort":   s.sort,
+		"concat": func(L *lua.LState) int {
+			t := L.CheckTable(1)
+			return push(L, s.join(s.elements(t, s.intAt(L, 3, 1), s.intAt(L, 4, s.length(t))), L.OptString(2, "")))
+		},
+	}
+}
+
+func (s *sandbox) insert(L *lua.LState) int {
+	t, value := L.CheckTable(1), L.CheckAny(max(L.GetTop(), 2))
+	end := s.length(t) + 1
+	place := end
+	if L.GetTop() > 2 {
+		place = s.intAt(L, 2)
+	}
+	if place >= 1 && place < end {
+		s.spend(end-place, 0)
+		s.holes++ // until it is filled
+		t.Insert(place, lua.LNil)
+	}
+	s.store(t, lua.LNumber(place), value)
+	return 0
+}
+
+func (s *sandbox) remove(L *lua.LState) int {
+	t := L.CheckTable(1)
+	last := s.length(t)
+	place := s.intAt(L, 2, last)
+	if place < 1 || place > last {
+		return 0
+	}
+	s.spend(last-place, 0)
+	return push(L, t.Remove(place))
+}
+
+func (s *sandbox) sort(L *lua.LState) int {
+	t, less := L.CheckTable(1), L.Get(2)
+	all := s.elements(t, 1, s.length(t))
+	slices.SortFunc(all, func(a, b lua.LValue) int {
+		s.spend(callWork, 0)
+		s.weigh(a)
+		if less == lua.LNil && L.LessThan(a, b) || less != lua.LNil && lua.LVAsBool(call(L, less, a, b)) {
+			return -1
+		}
+		return 1
+	})
+	for i, v := range all {
+		s.store(t, lua.LNumber(i+1), v)
+	}
+	return 0
+}
+
+func (s *sandbox) mathLibrary() functions {
+	all := functions{"random": s.randomNumber}
+	number := func(L *lua.LState, n float64) int { return push(L, lua.LNumber(n)) }
+	for name, f := range map[string]func(float64) float64{
+		"abs": math.Abs, "ceil": math.Ceil, "floor": math.Floor, "sqrt": math.Sqrt, "exp": math.Exp, "log": math.Log, "log10": math.Log10,
+	} {
+		all[name] = func(L *lua.LState) int { return number(L, f(s.numberAt(L, 1))) }
+	}
+	for name, f := range map[string]func(a, b float64) float64{"max": math.Max, "min": math.Min} {
+		all[name] = func(L *lua.LState) int {
+			n := s.numberAt(L, 1)
+			for i := 2; i <= L.GetTop(); i++ {
+				n = f(n, s.numberAt(L, i))
+			}
+			return number(L, n)
+		}
+	}
+	maps.Copy(all, functions{
+		"pow": func(L *lua.LState) int { return number(L, math.Pow(s.numberAt(L, 1), s.numberAt(L, 2))) },
+		"fmod": func(L *lua.LState) int {
+			a, b := s.numberAt(L, 1), s.numberAt(L, 2)
+			s.spend(stepWork*(exponent(a)+exponent(b)), 0)
+			return number(L, math.Mod(a, b))
+		},
+		"modf": func(L *lua.LState) int {
+			whole, fraction := math.Modf(s.numberAt(L, 1))
+			return number(L, whole) + number(L, fraction)
+		},
+		"randomseed": func(L *lua.LState) int {
+			s.random.Seed(uint64(s.intAt(L, 1)), 0)
+			return 0
+		},
+	})
+	return all
+}
+
+// exponent is the size of a number's binary exponent, which is what exact division and printing take time for.
+func exponent(n float64) int {
+	_, e := math.Frexp(n)
+	return max(e, -e)
+}
+
+func (s *sandbox) randomNumber(L *lua.LState) int {
+	fraction := float64(s.random.Uint64()%maxExact) / maxExact
+	if L.GetTop() == 0 {
+		return push(L, lua.LNumber(fraction))
+	}
+	low, high := 1, s.intAt(L, L.GetTop())
+	if L.GetTop() > 1 {
+		low = s.intAt(L, 1)
+	}
+	if low > high {
+		L.ArgError(L.GetTop(), "interval is empty")
+	}
+	return push(L, lua.LNumber(low+int(fraction*float64(high-low+1))))
+}

@@ -1,0 +1,180 @@
+package script
+
+import (
+	"crypto/sha1"
+	"encoding/hex"
+	"math"
+	"strconv"
+	"strings"
+
+	lua "github.com/yuin/gopher-lua"
+
+	"holdout/internal/engine"
+)
+
+// The library that Redis gives its scripts, and its conversions between their values and replies.
+
+var logLevels = values{"LOG_DEBUG": lua.LNumber(0), "LOG_VERBOSE": lua.LNumber(1), "LOG_NOTICE": lua.LNumber(2), "LOG_WARNING": lua.LNumber(3)}
+
+// SHA1 is the name of a script in EVALSHA.
+func SHA1(source []byte) string {
+	sum := sha1.Sum(source)
+	return hex.EncodeToString(sum[:])
+}
+
+func (s *sandbox) redisLibrary() functions {
+	return functions{
+		"call": func(L *lua.LState) int {
+			reply := s.command(L)
+			if reply.Kind == engine.KindError {
+				L.Error(s.fromReply(reply), 0)
+			}
+			return push(L, s.fromReply(reply))
+		},
+		"pcall":        func(L *lua.LState) int { return push(L, s.fromReply(s.command(L))) },
+		"status_reply": func(L *lua.LState) int { return push(L, s.wrap("ok", L.CheckString(1))) },
+		"error_reply": func(L *lua.LState) int {
+			text := strings.TrimPrefix(L.CheckString(1), "-")
+			if s.spend(0, len(text)); !strings.Contains(text, " ") {
+				text = "ERR " + text
+			}
+			return push(L, s.wrap("err", text))
+		},
+		"sha1hex": func(L *lua.LState) int {
+			text := s.stringAt(L, 1)
+			s.spend(fieldWork+len(text)/2, len(text))
+			return push(L, lua.LString(SHA1([]byte(text))))
+		},
+		"log":                func(*lua.LState) int { return 0 },                    // a client has no say in a server's log
+		"replicate_commands": func(L *lua.LState) int { return push(L, lua.LTrue) }, // only effects are ever replicated
+	}
+}
+
+// command runs the one that the arguments spell.
+func (s *sandbox) command(L *lua.LState) engine.Reply {
+	args := make([][]byte, L.GetTop())
+	for i := range args {
+		var text string
+		switch v := L.Get(i + 1).(type) {
+		case lua.LString:
+			text = string(v)
+		case lua.LNumber:
+			if math.Abs(float64(v)) >= maxExact {
+				return engine.Error("ERR a number of 2^53 or more may have been rounded: pass it as a string")
+			}
+			text = formatNumber(float64(v), 17)
+		default:
+			return engine.Error("ERR Lua redis lib command arguments must be strings or integers")
+		}
+		s.spend(callWork, len(text))
+		args[i] = []byte(text)
+	}
+	reply, _ := s.run.Call(args)
+	s.spend(0, 0) // it ends the script if the call ran short
+	return reply
+}
+
+func (s *sandbox) newArray(length int) *lua.LTable {
+	s.spend(tableWork+callWork*length, 0)
+	return s.stacks[0].CreateTable(length, 0)
+}
+
+func (s *sandbox) arrayOf(texts [][]byte) *lua.LTable {
+	t := s.newArray(len(texts))
+	for i, text := range texts {
+		t.RawSetInt(i+1, lua.LString(text))
+	}
+	return t
+}
+
+// wrap makes the table that stands for a status or an error.
+func (s *sandbox) wrap(name, text string) *lua.LTable {
+	s.spend(tableWork+fieldWork, 0)
+	t := s.stacks[0].CreateTable(0, 1)
+	t.RawSetString(name, lua.LString(text))
+	return t
+}
+
+// field undoes wrap.
+func field(v lua.LValue, name string) (text lua.LString, ok bool) {
+	if t, isTable := v.(*lua.LTable); isTable {
+		text, ok = t.RawGetString(name).(lua.LString)
+	}
+	return text, ok
+}
+
+// fromReply gives an integer that a Lua number would round as a string of its digits.
+func (s *sandbox) fromReply(r engine.Reply) lua.LValue {
+	switch r.Kind {
+	case engine.KindInteger:
+		if r.Int >= maxExact || r.Int <= -maxExact {
+			return lua.LString(strconv.FormatInt(r.Int, 10))
+		}
+		return lua.LNumber(r.Int)
+	case engine.KindBulk:
+		return lua.LString(r.Text) // the engine has charged for the value
+	case engine.KindStatus:
+		return s.wrap("ok", string(r.Text))
+	case engine.KindError:
+		return s.wrap("err", string(r.Text))
+	case engine.KindArray, engine.KindMap:
+		t := s.newArray(len(r.Items))
+		for i, item := range r.Items {
+			t.RawSetInt(i+1, s.fromReply(item))
+		}
+		return t
+	}
+	return lua.LFalse
+}
+
+// toReply takes arrays that nest up to depth.
+func (s *sandbox) toReply(v lua.LValue, depth int) engine.Reply {
+	text := func(kind engine.Kind, text lua.LString) engine.Reply {
+		s.spend(0, len(text))
+		return engine.Reply{Kind: kind, Text: []byte(text)}
+	}
+	if line, ok := field(v, "err"); ok {
+		return text(engine.KindError, line)
+	} else if line, ok := field(v, "ok"); ok {
+		return text(engine.KindStatus, line)
+	}
+	switch v := v.(type) {
+	case lua.LString:
+		return text(engine.KindBulk, v)
+	case lua.LNumber:
+		if !(math.Abs(float64(v)) < math.MaxInt64) {
+			return engine.Integer(math.MinInt64) // as Redis does on x86
+		}
+		return engine.Integer(int64(v))
+	case lua.LBool:
+		if v {
+			return engine.Integer(1)
+		}
+	case *lua.LTable:
+		if depth == 0 {
+			s.raise("the arrays of a reply may nest %d deep", engine.MaxScriptDepth)
+		}
+		var items []engine.Reply
+		for i := lua.LNumber(1); v.RawGet(i) != lua.LNil; i++ {
+			s.spend(2*elementWork, 0)
+			items = append(items, s.toReply(v.RawGet(i), depth-1))
+		}
+		return engine.Array(items...)
+	}
+	return engine.Nil()
+}
+
+// failureReply passes on the error of a command as it is, so that NOFUNDS is still NOFUNDS.
+func failureReply(failure lua.LValue) engine.Reply {
+	const shownBytes = 1 << 10
+	text, ok := field(failure, "err")
+	if !ok && lua.LVCanConvToString(failure) {
+		text = lua.LString(strings.TrimLeft(failure.String(), " "))
+	} else if !ok {
+		text = "the script failed with a " + lua.LString(failure.Type().String())
+	}
+	if text = text[:min(len(text), shownBytes)]; !ok {
+		text = "ERR " + text
+	}
+	return engine.Error(string(text))
+}

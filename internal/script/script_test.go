@@ -1,0 +1,155 @@
+package script
+
+import (
+	"strings"
+	"testing"
+
+	"holdout/internal/engine"
+)
+
+// The language itself is compared with Redis's in internal/lab/differential.
+
+const payOrder = `
+local balance = redis.call('TRANSFER', KEYS[2], KEYS[3], KEYS[4], ARGV[1])
+redis.call('SET', KEYS[1], 'paid')
+return balance`
+
+func newBank(t testing.TB) *world {
+	w := newWorld(t)
+	w.do("OPEN ann 100 => 1", "OPEN shop 0 => 1")
+	return w
+}
+
+func TestAnOrderIsPaidOnlyIfItsTransferWentThrough(t *testing.T) {
+	w := newBank(t)
+	w.expect(w.script(payOrder, "order1 t1 ann shop", "70"), "30")
+	w.expect(w.script(payOrder, "order1 t1 ann shop", "70"), "30")
+	w.expect(w.script(payOrder, "order2 t2 ann shop", "70"), `-NOFUNDS leg 1: account "ann" lacks the amount`)
+	w.do(`MGET order1 order2 => ["paid" nil]`, "BALANCE ann shop => [[30 0] [70 0]]", "TRANSFER t1 ann shop 70 => 30")
+
+	// The refusal is final, as it is outside a script, though the money is there now.
+	w.do("TRANSFER back shop ann 70 => 0")
+	w.expect(w.script(payOrder, "order2 t2 ann shop", "70"), "-NOFUNDS")
+}
+
+func TestAScriptThatFailsLeavesNothingBehind(t *testing.T) {
+	const start = `redis.call('SET', 'k', 1) redis.call('TRANSFER', 't', 'ann', 'shop', 5) redis.pcall('TRANSFER', 'u', 'ann', 'shop', 500) `
+	for ending, want := range map[string]string{
+		`error('no')`:                           "-ERR user_script:1: no",
+		`return nil + 1`:                        "-ERR user_script:1: attempt to perform arithmetic",
+		`redis.call('GET', 'other')`:            `-ERR the script uses "other"`,
+		`redis.call('BALANCE', 'other')`:        `-ERR the script uses "other"`,
+		`redis.call('CAPTURE', 't')`:            "-NOHOLD",
+		`redis.call('WATCH', 'k')`:              "-ERR This Redis command is not allowed",
+		`redis.call('EVAL', 'return 1', 0)`:     "-ERR unknown command",
+		`return {{{{{{{1}}}}}}}`:                "-ERR the arrays of a reply",
+		`while true do end`:                     "-ERR the script is over its budget",
+		`pcall(string.rep, 'x', 1e9) return 1`:  "-ERR the script is over its budget",
+		`redis.call('INCRBY', 'k', 2^53 + 1)`:   "-ERR a number of 2^53",
+		`redis.call('SET', 'k', {})`:            "-ERR Lua redis lib command arguments",
+		`local function f() f() end return f()`: "-ERR user_script:1: stack overflow",
+	} {
+		w := newBank(t)
+		w.expect(w.script(start+ending, "k t u ann shop", ""), want)
+		w.do("GET k => nil", "LOOKUP t => nil", "LOOKUP u => nil", "BALANCE ann shop => [[100 0] [0 0]]")
+	}
+}
+
+func TestOnlyTheRefusalOutlivesAScriptThatItEnds(t *testing.T) {
+	w := newBank(t)
+	both := w.script(`redis.call('TRANSFER', 't', 'ann', 'shop', 60) redis.call('HOLD', 'u', 'ann', 'shop', 60)`, "t u ann shop", "")
+	w.expect(both, "-NOFUNDS")
+	w.do("LOOKUP t => nil", "HOLD u ann shop 60 => -NOFUNDS", "BALANCE ann => [[100 0]]")
+
+	// The stores rely on it that nothing writes a settled id again.
+	for _, key := range engine.Missing([]engine.Command{both}, w.x) {
+		w.fetched[string(key)] = w.stored[string(key)]
+	}
+	if reply := w.x.Run(both); !strings.HasPrefix(show(reply), "-NOFUNDS") || w.x.Size() > 0 {
+		t.Errorf("a repeat gives %s, and %d bytes of effects", show(reply), w.x.Size())
+	}
+}
+
+func TestAnErrorThatIsReturnedUndoesNothing(t *testing.T) {
+	w := newBank(t)
+	w.expect(w.script(`local r = redis.pcall('TRANSFER', 't', 'shop', 'ann', 1) redis.call('SET', 'k', 'declined') return r`, "k t ann shop", ""), "-NOFUNDS")
+	w.do(`GET k => "declined"`)
+}
+
+func TestAScriptNeedNotDeclareTheAccountsOfAHold(t *testing.T) {
+	w := newBank(t)
+	w.do("HOLD h ann shop 40 => 60")
+	w.expect(w.script(`return redis.call('CAPTURE', KEYS[1], 15)`, "h", ""), "15")
+	w.do("BALANCE ann shop => [[85 0] [15 0]]")
+}
+
+func TestLargeAmountsAreNeverRounded(t *testing.T) {
+	w := newBank(t)
+	w.do("OPEN rich 9007199254740993 => 1")
+	w.expect(w.script(`local all = redis.call('BALANCE', 'rich')[1][1] return {all, redis.call('TRANSFER', 't', 'rich', 'shop', all)}`, "t rich shop", ""),
+		`["9007199254740993" 0]`)
+}
+
+func TestAReadOnlyScriptCannotWrite(t *testing.T) {
+	w := newBank(t)
+	for _, command := range []string{`'SET', 'ann', 1`, `'RELEASE', 'ann'`, `'GETEX', 'ann', 'EX', 1`} {
+		w.expect(w.must(engine.Script([]byte(`return redis.call(`+command+`)`), words("ann"), nil, true)), "-ERR Write commands are not allowed")
+	}
+	w.expect(w.must(engine.Script([]byte(`return redis.call('BALANCE', 'ann')`), words("ann"), nil, true)), "[[100 0]]")
+}
+
+func TestInATransactionAScriptFailsAloneUnlessItIsOverBudget(t *testing.T) {
+	w := newWorld(t)
+	count := w.script(`return {{{{{{redis.call('INCR', 'n')}}}}}}`, "n", "")
+	w.expect(engine.Transaction([]engine.Command{count, w.script(`redis.call('INCR', 'n') error('no', 0)`, "n", ""), count}, nil), "[[[[[[[1]]]]]] -ERR no [[[[[[2]]]]]]]")
+	half := w.script(`for i = 1, 80000 do end`, "", "")
+	w.expect(engine.Transaction([]engine.Command{count, half}, nil), "[[[[[[[3]]]]]] nil]")
+	w.expect(engine.Transaction([]engine.Command{count, half, half}, nil), "-ERR the script is over its budget")
+	w.do(`GET n => "3"`)
+}
+
+func TestNothingPassesFromOneRunToTheNext(t *testing.T) {
+	w := newWorld(t)
+	for _, source := range []string{
+		`x = 1`, `redis = 1`, `function f() end`, `redis.call = 1`, `function string.rep() end`, `local a; a, math.pi = 1, 3`,
+		`table.insert(string, 1)`, `("").len = 1`, `("").__index.len = 1`, `cjson.null.x = 1`,
+		`return _G`, `return os`, `return io`, `return load`, `return require`, `return getfenv`, `return setmetatable`, `return rawset`, `return coroutine`,
+	} {
+		w.expect(w.script(source, "", ""), "-ERR user_script:1:")
+	}
+	w.expect(w.script(`KEYS[1] = 'left' return 1`, "", ""), "1")
+	w.expect(w.script(`return #KEYS`, "", ""), "0")
+}
+
+// A connection that has sent no script lately must not need a second round trip for these.
+func TestUsualScriptsFitTheirFirstAllowance(t *testing.T) {
+	w := newBank(t)
+	const unlock = `if redis.call("GET", KEYS[1]) == ARGV[1] then return redis.call("DEL", KEYS[1]) else return 0 end`
+	for round, id := range []string{"first", "second"} { // the first round compiles
+		w.do("SET lock 0123456789abcdef0123456789abcdef => OK")
+		for _, c := range []engine.Command{w.script(unlock, "lock", "0123456789abcdef0123456789abcdef"), w.script(payOrder, "order "+id+" ann shop", "1")} {
+			if reply := w.run(c); reply.Kind != engine.KindInteger || w.attempts != 2-round {
+				t.Errorf("%s after %d attempts, in round %d", show(reply), w.attempts, round)
+			}
+		}
+	}
+}
+
+func TestAScriptReadsAndWritesTheLongestValue(t *testing.T) {
+	w := newWorld(t)
+	w.do("SETRANGE a 1048575 x => 1048576")
+	w.expect(w.script(`redis.call('SET', KEYS[1], redis.call('GET', KEYS[1])) return 1`, "a", ""), "1")
+}
+
+func FuzzRun(f *testing.F) {
+	f.Add(payOrder)
+	f.Add(`return cjson.encode({string.gsub(string.format('%5s', ARGV[1]), '(%s)%1', '%0'), table.concat({pcall(error)}, 1)})`)
+	f.Fuzz(func(t *testing.T, source string) {
+		if len(source) <= engine.MaxScriptBytes {
+			w := newBank(t)
+			if reply := show(w.run(w.script(source, "order t ann shop", "7"))); strings.Contains(reply, "runtime error") && !strings.Contains(source, "runtime") {
+				t.Error(reply)
+			}
+		}
+	})
+}
