@@ -63,14 +63,14 @@ func (s *Server) limits() (usual, most int64) {
 // stores need. When there is none, the log is full: the voting core then has the site voted
 // out, or writes refused. Only a site without a vote goes on to leave its stores behind.
 //
-// A store in touch is given time to flush what follows overdue, even beyond log_limit. Otherwise
-// a burst of writes would have sites voted out, one after another, where nothing has failed.
+// A store that is alive is given time to flush what follows overdue, even beyond log_limit. Otherwise a
+// burst of writes, or a short pause, would have sites voted out one after another where nothing has failed.
 func (s *Server) trim(trimmable, overdue voting.Index) {
 	usual, most := s.limits()
 	wanted, forced := min(s.log.TrimPoint(usual), trimmable), min(s.log.TrimPoint(most), trimmable)
 	s.unwanted.Store(uint64(wanted))
 	needs := s.stores.needs(s.log.Base().Index)
-	if _, inTouch := s.stores.last(needs.Useful.For); inTouch && s.log.Room() > 0 {
+	if _, alive := s.stores.living()[needs.Useful.For]; alive && s.log.Room() > 0 {
 		forced = min(forced, overdue)
 	}
 	var room Room
