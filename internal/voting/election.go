@@ -230,11 +230,11 @@ func (n *Node) countVotes() {
 			n.election.wonLease = r.leaseEnds
 		}
 		for half := range n.members.halves {
-			panelID := half.PanelID
+			panelIDs := half.panelIDs()
 			if !mostOf(half.Panel, yes) {
-				panelID = 0
+				panelIDs = nil
 			}
-			for _, id := range n.members.raftIDs(half.Sites&yes, panelID) {
+			for _, id := range n.members.raftIDs(half.Sites&yes, panelIDs...) {
 				n.step(pb.MsgVoteResp, id, n.term, &pb.Message{})
 			}
 		}
