@@ -14,6 +14,7 @@ Begin with [voting-core](voting-core.md) and [leader](leader.md). In [id-storage
 | [one-policy](one-policy.md) | one function for who leads and who votes, in place of a rule for each kind of bad link |
 | [confirmed-reads](confirmed-reads.md) | reads that trust a lease against reads that ask a quorum: both measured |
 | [failover](failover.md) | what clients wait for after an election, and how the gateways throttled themselves |
+| [marking-every-batch](marking-every-batch.md) | sparing an operator after a power cut at two or three sites: built, measured, and not kept |
 | [log-time](log-time.md) | whose clock decides expiry |
 | [retention](retention.md) | the clock by which ids are forgotten |
 | [planned-work](planned-work.md) | hosts that come and go, drains, planned stops and vouching |

@@ -28,7 +28,6 @@ hidden byte oneLeaderPerTerm, commitsFormOneLog, goalNotReached;
 #define CHANGE_ENDS_IN_DOUBT  3
 #define ECHO_VOIDS_A_TICKET   4
 #define REPEATED_VOTE_WINS    5
-#define SUSPECT_WINS_WITH_A_SITE_DOWN 6
 
 /* A ticket is a host's start nonce and a count. The pair never repeats, so all that
  * matters is whether it has changed since, and that is one bit. Here host g gives its
@@ -130,7 +129,6 @@ inline win() {
 	printf("term %d has a leader\n", x);
 	Reach(SUSPECT_IS_ELECTED, Has(victimStands, x) && SUSPECTED && committed != 0);
 	Reach(REPEATED_VOTE_WINS, candidacy[x].repeated && committed != 0);
-	Reach(SUSPECT_WINS_WITH_A_SITE_DOWN, candidacy[x].doubted && Has(set, victim) && victim < SITES && Sites(set) != ALL_SITES && committed != 0);
 	Reach(HANDOVER_WINS, HandedOver(x) && committed != 0);
 	elected = elected | Just(x);
 	When(Has(victimStands, x), setStatus(CLEAN));

@@ -137,8 +137,6 @@ var sizes = []size{
 		model: "fencing", name: "three_witnesses", defines: "SITES=2 WITNESSES=3 TERMS=2 WRITES=0 FROM=A+B+W1+W2+W3",
 		needs: map[string]string{"NO_QUORUM_IN_READS": noStaleRead},
 	},
-	{model: "fencing", name: "marked_three", defines: "SITES=3 WITNESSES=3 TERMS=2 WRITES=1 FROM=A+B+C+W1+W2+W3", reaches: []string{"SUSPECT_WINS_WITH_A_SITE_DOWN"}},
-	{model: "fencing", name: "marked_two", defines: "SITES=2 WITNESSES=3 TERMS=2 WRITES=1 FROM=A+B+W1+W2+W3", reaches: []string{"SUSPECT_WINS_WITH_A_SITE_DOWN"}},
 	{model: "fencing", name: "last_site", defines: lastSite},
 	{
 		model: "fencing", name: "two_to_one", defines: twoToOne,

@@ -37,9 +37,7 @@ hidden int qHalf, qSet, qSeats, qAyes;
 
 /* The top-ranked voting site keeps the panel odd. It sits there as itself. */
 #define Panel(half) (Outside(half) | (size[Outside(half)] % 2 == 0 -> TopRanked(half) : 0))
-/* At three sites and at two it brings the votes to four, where it can. */
-#define PanelVotes(half) (size[Sites(half)] == 2 && size[Outside(half)] >= 2 -> 2 : \
-	(size[Sites(half)] % 2 == 0 || size[Sites(half)] == 1 || size[Sites(half)] == 3 && Outside(half) != 0))
+#define PanelVotes(half) (size[Sites(half)] % 2 == 0 || size[Sites(half)] == 1)
 
 #ifdef NO_PANEL_MAJORITY
 #define PanelAgrees(half, set) ((Panel(half) & (set)) != 0)
@@ -55,7 +53,7 @@ inline tabulateQuorums() {
 	for (qHalf : 1 .. EVERYONE) {
 		for (qSet : 0 .. EVERYONE) {
 			qSeats = size[Sites(qHalf)] + PanelVotes(qHalf);
-			qAyes = size[Sites(qHalf) & qSet] + PanelVotes(qHalf) * PanelAgrees(qHalf, qSet);
+			qAyes = size[Sites(qHalf) & qSet] + (PanelVotes(qHalf) && PanelAgrees(qHalf, qSet));
 			Quorum(qHalf, qSet) = (2 * qAyes > qSeats)
 		}
 	}

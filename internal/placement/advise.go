@@ -211,17 +211,5 @@ func (g *graph) wait(leader host, voters hosts) (wait time.Duration) {
 		trips = append(trips, g.link(leader, h).RoundTrip)
 	}
 	slices.Sort(trips)
-	if panel := (g.Voters.Panel &^ g.Sites); panel != 0 && (len(trips) == 2 || len(trips) == 3) {
-		var marks []time.Duration
-		for h := range g.Voters.Panel.All() {
-			marks = append(marks, g.link(leader, h).RoundTrip)
-		}
-		slices.Sort(marks)
-		if marked := trips[1] + marks[len(marks)/2]; len(trips) == 3 {
-			return wait + min(marked, trips[2])
-		} else if len(marks) >= 3 {
-			return wait + marked
-		}
-	}
 	return wait + trips[len(trips)/2]
 }

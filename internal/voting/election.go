@@ -230,11 +230,11 @@ func (n *Node) countVotes() {
 			n.election.wonLease = r.leaseEnds
 		}
 		for half := range n.members.halves {
-			panelIDs := half.panelIDs()
+			panelID := half.PanelID
 			if !mostOf(half.Panel, yes) {
-				panelIDs = nil
+				panelID = 0
 			}
-			for _, id := range n.members.raftIDs(half.Sites&yes, panelIDs...) {
+			for _, id := range n.members.raftIDs(half.Sites&yes, panelID) {
 				n.step(pb.MsgVoteResp, id, n.term, &pb.Message{})
 			}
 		}

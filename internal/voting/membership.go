@@ -25,31 +25,6 @@ type Half struct {
 // tie, or to remember for the last site.
 func PanelVotes(sites int) bool { return sites%2 == 0 || sites == 1 }
 
-// panelWeight is how many votes the panel has. At three sites and at two it brings the total to
-// four where it can, so that any two quorums share two hosts, and no suspect is ever the only link.
-func (h Half) panelWeight() int {
-	switch sites := h.Sites.Len(); {
-	case sites == 3 && h.Panel&^h.Sites != 0:
-		return 1
-	case sites == 2 && h.Panel.Len() >= 3:
-		return 2
-	case PanelVotes(sites):
-		return 1
-	}
-	return 0
-}
-
-// marksEachBatch reports whether the panel is needed, or soon may be, though no site is tied.
-func (h Half) marksEachBatch() bool { return h.Sites.Len() < 4 && h.Sites.Len()+h.panelWeight() == 4 }
-
-// panelIDs are the panel's ids in Raft, one for each of its votes.
-func (h Half) panelIDs() []uint64 {
-	if h.PanelID == 0 {
-		return nil
-	}
-	return []uint64{h.PanelID, h.PanelID | panelBit>>1}[:max(1, h.panelWeight())]
-}
-
 // hosts are all those whose answer counts.
 func (h Half) hosts() HostSet {
 	if h.PanelID == 0 {
@@ -61,9 +36,9 @@ func (h Half) hosts() HostSet {
 func (h Half) quorum(yes HostSet) bool {
 	votes, voters := (h.Sites & yes).Len(), h.Sites.Len()
 	if h.PanelID != 0 {
-		weight := max(1, h.panelWeight())
-		if voters += weight; mostOf(h.Panel, yes) {
-			votes += weight
+		voters++
+		if mostOf(h.Panel, yes) {
+			votes++
 		}
 	}
 	return 2*votes > voters
@@ -123,7 +98,7 @@ type Membership struct {
 func founders(cfg Config) Membership {
 	m := Membership{Index: genesis.Index, Sites: cfg.Sites, Reason: "the cluster was created"}
 	m.Voters = Half{Sites: cfg.Sites, Panel: panelFor(cfg.Sites, cfg.Witnesses)}
-	if m.Voters.panelWeight() > 0 {
+	if PanelVotes(cfg.Sites.Len()) {
 		m.Voters.PanelID = panelBit | uint64(genesis.Index)
 	}
 	for h := range (cfg.Sites | m.Voters.Panel).All() {
@@ -196,7 +171,7 @@ func (m *Membership) doubted(yes, suspects HostSet) HostSet {
 func (m *Membership) enter(voters Half, sites HostSet, disks []ID, reason string) Membership {
 	next := Membership{Voters: voters, Outgoing: m.Voters, Sites: sites, Changes: m.Changes, Reason: reason}
 	switch {
-	case voters.panelWeight() == 0:
+	case !PanelVotes(voters.Sites.Len()):
 		next.Voters.PanelID = 0
 	case voters.Panel == m.Voters.Panel && m.Voters.PanelID != 0:
 		next.Voters.PanelID = m.Voters.PanelID
@@ -222,20 +197,23 @@ func (m *Membership) leave() Membership {
 // confState is m in Raft's terms.
 func (m *Membership) confState() *pb.ConfState {
 	return &pb.ConfState{
-		Voters:         m.raftIDs(m.Voters.Sites, m.Voters.panelIDs()...),
-		VotersOutgoing: m.raftIDs(m.Outgoing.Sites, m.Outgoing.panelIDs()...),
-		Learners:       m.raftIDs(m.Sites &^ m.votingSites()),
-		LearnersNext:   m.raftIDs(m.Outgoing.Sites &^ m.Voters.Sites),
+		Voters:         m.raftIDs(m.Voters.Sites, m.Voters.PanelID),
+		VotersOutgoing: m.raftIDs(m.Outgoing.Sites, m.Outgoing.PanelID),
+		Learners:       m.raftIDs(m.Sites&^m.votingSites(), 0),
+		LearnersNext:   m.raftIDs(m.Outgoing.Sites&^m.Voters.Sites, 0),
 		AutoLeave:      new(false),
 	}
 }
 
-func (m *Membership) raftIDs(sites HostSet, panelIDs ...uint64) []uint64 {
+func (m *Membership) raftIDs(sites HostSet, panelID uint64) []uint64 {
 	var ids []uint64
 	for h := range sites.All() {
 		ids = append(ids, uint64(m.ID(h)))
 	}
-	return append(ids, panelIDs...)
+	if panelID != 0 {
+		ids = append(ids, panelID)
+	}
+	return ids
 }
 
 // confChange tells Raft how to get from m to next, and carries next along.
@@ -251,11 +229,11 @@ func (m *Membership) confChange(next Membership) *pb.ConfChangeV2 {
 		}
 	}
 	// Raft ignores the addition of what it already has, so name everybody.
-	voters := next.raftIDs(next.Voters.Sites, next.Voters.panelIDs()...)
-	learners := next.raftIDs(next.Sites &^ next.Voters.Sites)
+	voters := next.raftIDs(next.Voters.Sites, next.Voters.PanelID)
+	learners := next.raftIDs(next.Sites&^next.Voters.Sites, 0)
 	add(pb.ConfChangeAddNode, voters)
 	add(pb.ConfChangeAddLearnerNode, learners)
-	add(pb.ConfChangeRemoveNode, slices.DeleteFunc(m.raftIDs(m.Sites, m.Voters.panelIDs()...), func(id uint64) bool {
+	add(pb.ConfChangeRemoveNode, slices.DeleteFunc(m.raftIDs(m.Sites, m.Voters.PanelID), func(id uint64) bool {
 		return slices.Contains(voters, id) || slices.Contains(learners, id)
 	}))
 	return cc

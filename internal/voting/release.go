@@ -2,7 +2,6 @@ package voting
 
 import (
 	"cmp"
-	"slices"
 	"time"
 
 	"go.etcd.io/raft/v3"
@@ -88,13 +87,6 @@ func (n *Node) mark() {
 		}
 		marker = max(marker, survivors)
 	}
-	if n.members.Voters.marksEachBatch() || n.members.Outgoing.marksEachBatch() {
-		onMost := n.last.Index // so that whichever site dies, a survivor has it
-		for half := range n.members.halves {
-			onMost = min(onMost, reachedByMost(half.Sites, l.reached))
-		}
-		marker, urgent = max(marker, onMost), true
-	}
 	if marker > l.marker && marker >= l.first { // only for an entry of this term
 		l.marker = marker
 		if urgent {
@@ -105,11 +97,9 @@ func (n *Node) mark() {
 		if half.PanelID == 0 {
 			continue
 		}
-		if recorded := min(l.marker, reachedByMost(half.Panel, l.reached)); recorded > max(n.commit, l.panelAcked[slices.Max(half.panelIDs())]) {
-			for _, id := range half.panelIDs() {
-				l.panelAcked[id] = recorded
-				n.step(pb.MsgAppResp, id, n.term, &pb.Message{Index: new(uint64(recorded))})
-			}
+		if recorded := min(l.marker, reachedByMost(half.Panel, l.reached)); recorded > max(n.commit, l.panelAcked[half.PanelID]) {
+			l.panelAcked[half.PanelID] = recorded
+			n.step(pb.MsgAppResp, half.PanelID, n.term, &pb.Message{Index: new(uint64(recorded))})
 		}
 	}
 }

@@ -53,7 +53,7 @@ func Seat(sites, witnesses HostSet) Half {
 		return Half{}
 	}
 	half := Half{Sites: sites, Panel: panelFor(sites, witnesses)}
-	if half.panelWeight() > 0 {
+	if PanelVotes(sites.Len()) {
 		half.PanelID = panelBit
 	}
 	return half

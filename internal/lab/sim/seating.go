@@ -51,10 +51,6 @@ func (h half) quorumIn(set voting.HostSet) bool {
 	switch present := (h.sites & set).Len(); {
 	case h.sites.Len() == 1:
 		return present == 1 && most(h.panel, set)
-	case h.sites.Len() == 2 && h.panel.Len() >= 3:
-		return present > 0 && most(h.panel, set)
-	case h.sites.Len() == 3 && h.panel&allWitnesses != 0:
-		return present == 3 || present == 2 && most(h.panel, set)
 	case 2*present == h.sites.Len():
 		return most(h.panel, set)
 	}
