@@ -41,9 +41,9 @@ func TestStoppingInGoodOrder(t *testing.T) {
 		text, err := os.ReadFile(path)
 		must(t, err)
 		must(t, os.WriteFile(path, regexp.MustCompile(`"format":\d+`).ReplaceAll(text, []byte(`"format":99`)), 0o644))
-		expectRefusal(t, "folder format 99", "fault", "--dir", d.Dir, "start", string(p))
+		expectRefusal(t, "unsupported format 99", "fault", "--dir", d.Dir, "start", string(p))
 	}
-	if printed := mustRun(t, "version"); !strings.Contains(printed, "folder format") {
+	if printed := mustRun(t, "version"); !strings.Contains(printed, ", format ") {
 		t.Errorf("holdout version printed %s", printed)
 	}
 }
