@@ -194,6 +194,8 @@ func TestThrottleIsSharedAndFair(t *testing.T) {
 func TestAStreamSurvivesEveryFaultIntact(t *testing.T) {
 	w := newWorld(t, 4*time.Millisecond)
 	a, b := w.connect("a", "b")
+	b.send("hello") // a callee that has never spoken is hung up on, soon after its caller has closed
+	a.expect("hello")
 	want := make([]byte, 48<<20) // more than the window
 	rand.NewChaCha8([32]byte{}).Read(want)
 	go func() {
