@@ -7,6 +7,12 @@
 // back to old records of all kinds, evenly, so that no cache helps. Every answer is
 // checked. The store is confined to a cgroup, or the kernel's cache would hold its
 // files; that is what needs root.
+//
+// With -ids the store is first given that many settled ids directly, and starts with
+// nothing in the kernel's cache. This is one of 16 stores under twice the peak, at a third of its size:
+//
+//	sudo go run ./bench/beyond -ids 270000000 -memory 8192 -cache 2048 -writes 18750 -reads 75000 \
+//	    -receipts 0 -holds 0 -retention 24h -duration 6m -every 10s -lapse-at 2m -crash-at 4m
 package main
 
 import (
@@ -20,6 +26,7 @@ import (
 	"syscall"
 	"time"
 
+	"holdout/internal/clock"
 	"holdout/internal/lab/load"
 )
 
@@ -28,6 +35,8 @@ type options struct {
 	port                int
 	memoryMiB, cacheMiB int64
 	retention, every    time.Duration
+	ids                 int64 // built before the start
+	lapseAt, crashAt    time.Duration
 	receipts, holds     float64 // made a second
 	revisits            float64 // a second, of each kind
 	load                load.Options
@@ -49,6 +58,9 @@ func main() {
 	flag.Float64Var(&o.receipts, "receipts", 10_000, "new plain keys a second")
 	flag.Float64Var(&o.holds, "holds", 2000, "holds a second that stay open")
 	flag.Float64Var(&o.revisits, "revisits", 500, "old ids, expired ids, old keys and old holds a second, each")
+	flag.Int64Var(&o.ids, "ids", 0, "settled ids to build the store with")
+	flag.DurationVar(&o.lapseAt, "lapse-at", 2*time.Minute, "when the oldest fifth of those lapse")
+	flag.DurationVar(&o.crashAt, "crash-at", 0, "when to kill the store, and start it again cold (default: never)")
 	flag.Parse()
 
 	ctx, stop := signal.NotifyContext(context.Background(), syscall.SIGINT, syscall.SIGTERM)
@@ -60,7 +72,7 @@ func main() {
 }
 
 func run(ctx context.Context, o options) error {
-	s, err := startSite(o)
+	s, err := startSite(ctx, o)
 	if err != nil {
 		return err
 	}
@@ -76,6 +88,13 @@ func run(ctx context.Context, o options) error {
 	o.load.Hooks.Began = func(began time.Time) {
 		past.began = began
 		beside.Go(func() { past.run(ctx) })
+		beside.Go(func() {
+			if o.crashAt > 0 && clock.Sleep(ctx, o.crashAt) {
+				if err := s.crashStore(ctx); err != nil {
+					fail(err)
+				}
+			}
+		})
 		beside.Go(func() { printRows(ctx, o, s, waits, began) })
 	}
 	report, err := load.Run(ctx, o.load)

@@ -82,6 +82,9 @@ func (p *past) run(ctx context.Context) {
 	for k, next := range map[kind]func(int64) *question{oldID: p.replay, lapsedID: p.lookUpLapsed, oldKey: p.getReceipt, oldHold: p.lookUpHold} {
 		streams.Go(func() { p.stream(ctx, k, p.revisits, new(atomic.Int64), next) })
 	}
+	if p.ids > 0 {
+		streams.Go(func() { p.stream(ctx, builtID, p.revisits, new(atomic.Int64), p.lookUpBuilt) })
+	}
 	streams.Wait()
 }
 
@@ -174,15 +177,19 @@ func (p *past) lookUpHold(int64) *question {
 	if made == 0 {
 		return nil
 	}
-	return &question{[]any{"LOOKUP", holdID(rand.Int64N(made))}, func(reply any) bool {
+	return &question{[]any{"LOOKUP", holdID(rand.Int64N(made))}, hasState("held")}
+}
+
+func hasState(want string) func(any) bool {
+	return func(reply any) bool {
 		fields, _ := reply.([]any)
 		for ; len(fields) >= 2; fields = fields[2:] {
 			if fields[0] == "state" {
-				return fields[1] == "held"
+				return fields[1] == want
 			}
 		}
 		return false
-	}}
+	}
 }
 
 // pick draws one of the transfers of an age, if there is any.

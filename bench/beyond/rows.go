@@ -14,9 +14,6 @@ import (
 	"github.com/HdrHistogram/hdrhistogram-go"
 
 	"holdout/internal/lab/load"
-	"holdout/internal/operation"
-	"holdout/internal/operator/admin"
-	"holdout/internal/store"
 )
 
 // kind is a kind of request, and a column.
@@ -31,10 +28,11 @@ const (
 	lapsedID
 	oldKey
 	oldHold
+	builtID
 	kinds
 )
 
-var kindNames = [kinds]string{"write", "read", "new key", "new hold", "old id", "lapsed", "old key", "old hold"}
+var kindNames = [kinds]string{"write", "read", "new key", "new hold", "old id", "lapsed", "old key", "old hold", "built id"}
 
 // waits has those of each kind since the last row, and since the start, in microseconds.
 type waits struct {
@@ -97,7 +95,7 @@ func printRows(ctx context.Context, o options, s *site, w *waits, began time.Tim
 		fmt.Printf(" %8s", name)
 	}
 	fmt.Println()
-	client, lastRead := operation.NewClient(s.cluster), int64(0)
+	lastRead := int64(0)
 	for at := o.every; at <= o.load.Duration; at += o.every {
 		select {
 		case <-time.After(at - time.Since(began)):
@@ -105,13 +103,12 @@ func printRows(ctx context.Context, o options, s *site, w *waits, began time.Tim
 			return
 		}
 		writes, columns := w.drain()
-		var status store.Status
-		_ = admin.Ask(ctx, client, theStore, &status) // zeros show that it did not answer
-		stored, read, ids := size(s.folder(theStore)), procField(s.storePID, "io", "read_bytes"), float64(max(status.IDs.Records, 1))
+		status, pid := s.storeStatus(ctx), int(s.storePID.Load())
+		stored, read, ids := size(s.folder(theStore)), procField(pid, "io", "read_bytes"), float64(max(status.IDs.Records, 1))
 		fmt.Printf("%5.0f  %8d  %8.1f  %7d  %5.1f  %8.2f  %9.1f  %9.1f  %8.0f         %s\n", at.Seconds(),
-			stored>>20, float64(stored)/float64(o.memoryMiB<<20), procField(s.storePID, "status", "VmHWM")>>10,
+			stored>>20, float64(stored)/float64(o.memoryMiB<<20), procField(pid, "status", "VmHWM")>>10,
 			ids/1e6, float64(status.IDs.MemoryBytes)/ids, float64(status.IDs.DiskBytes)/ids,
-			float64(read-lastRead)/1e6/o.every.Seconds(), float64(writes)/o.every.Seconds(), columns)
+			float64(max(read-lastRead, 0))/1e6/o.every.Seconds(), float64(writes)/o.every.Seconds(), columns)
 		lastRead = read
 	}
 }

@@ -1,40 +1,57 @@
 package main
 
 import (
+	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"regexp"
+	"runtime/debug"
 	"strconv"
+	"sync/atomic"
 	"syscall"
+	"time"
 
+	"holdout/internal/clock"
 	"holdout/internal/cluster"
 	"holdout/internal/lab/spawn"
+	"holdout/internal/operation"
+	"holdout/internal/operator/admin"
+	"holdout/internal/store"
 )
 
 // site is a cluster of one site and one entry point.
 type site struct {
 	dir, binary string
 	cluster     *cluster.Cluster
-	servers     []*exec.Cmd
-	storePID    int
+	servers     map[cluster.Process]*exec.Cmd
+	storePID    atomic.Int64
 	cgroup      string
 }
 
 var theStore = cluster.StoreAt("site", 0)
 
-func startSite(o options) (*site, error) {
+func startSite(ctx context.Context, o options) (*site, error) {
 	dir, err := os.MkdirTemp(o.dir, "holdout-beyond-")
 	if err != nil {
 		return nil, err
 	}
-	s := &site{dir: dir, binary: o.binary, cluster: cluster.Loopback([]string{"site"}, []string{"door"}, 1, o.port)}
+	s := &site{dir: dir, binary: o.binary, servers: map[cluster.Process]*exec.Cmd{}, cluster: cluster.Loopback([]string{"site"}, []string{"door"}, 1, o.port)}
 	settings := &s.cluster.Settings
 	settings.StoreMemoryBytes, settings.IDRetention, settings.LogBytes = o.memoryMiB<<20, o.retention, 1<<30
-	if err = s.start(); err == nil && o.cacheMiB >= 0 {
-		err = s.confineStore((o.memoryMiB + o.cacheMiB) << 20)
+	settings.CommandDeadline = time.Minute // it outlasts a crash of the store
+	if o.cacheMiB >= 0 {
+		err = s.makeCgroup((o.memoryMiB + o.cacheMiB) << 20)
+	}
+	if began := time.Now(); err == nil && o.ids > 0 {
+		err = cmp.Or(s.build(ctx, o), s.chill())
+		fmt.Printf("Built %d ids in %.0f s.\n", o.ids, time.Since(began).Seconds())
+	}
+	if err == nil {
+		err = s.start()
 	}
 	if err != nil {
 		s.close()
@@ -54,35 +71,82 @@ func (s *site) start() error {
 			return fmt.Errorf("building holdout: %w\n%s", err, output)
 		}
 	}
-	file := filepath.Join(s.dir, "cluster.toml")
 	text, err := s.cluster.Marshal()
-	if err := errors.Join(err, os.WriteFile(file, text, 0o644)); err != nil {
+	if err := errors.Join(err, os.WriteFile(s.file(), text, 0o644)); err != nil {
 		return err
 	}
 	for _, p := range s.cluster.Processes() {
-		command := func(verb string) *exec.Cmd {
-			cmd := exec.Command(s.binary, verb, string(p), "--cluster", file, "--dir", s.folder(p))
-			cmd.Stderr, cmd.SysProcAttr = os.Stderr, &syscall.SysProcAttr{Setpgid: true}
-			return cmd
-		}
 		if p.Role() == cluster.RoleLog || p.Role() == cluster.RoleWitness {
-			if err := spawn.Run(command("format")); err != nil {
+			if err := spawn.Run(s.command("format", p)); err != nil {
 				return err
 			}
 		}
-		server := command("serve")
-		if err := spawn.Start(server); err != nil {
+		if err := s.serve(p); err != nil {
 			return err
-		}
-		if s.servers = append(s.servers, server); p == theStore {
-			s.storePID = server.Process.Pid
 		}
 	}
 	return nil
 }
 
-// confineStore bounds the store's memory and the kernel's cache of its files together.
-func (s *site) confineStore(bytes int64) error {
+func (s *site) file() string { return filepath.Join(s.dir, "cluster.toml") }
+
+func (s *site) command(verb string, p cluster.Process) *exec.Cmd {
+	cmd := exec.Command(s.binary, verb, string(p), "--cluster", s.file(), "--dir", s.folder(p))
+	cmd.Stderr, cmd.SysProcAttr = os.Stderr, &syscall.SysProcAttr{Setpgid: true}
+	return cmd
+}
+
+func (s *site) serve(p cluster.Process) error {
+	server := s.command("serve", p)
+	if err := spawn.Start(server); err != nil {
+		return err
+	}
+	if s.servers[p] = server; p != theStore {
+		return nil
+	}
+	if s.storePID.Store(int64(server.Process.Pid)); s.cgroup == "" {
+		return nil
+	}
+	return os.WriteFile(filepath.Join(s.cgroup, "cgroup.procs"), []byte(strconv.Itoa(server.Process.Pid)), 0)
+}
+
+// chill empties the kernel's cache, and gives back the memory that building took.
+func (s *site) chill() error {
+	debug.FreeOSMemory()
+	syscall.Sync()
+	return os.WriteFile("/proc/sys/vm/drop_caches", []byte("1"), 0)
+}
+
+// storeStatus is zero if the store does not answer.
+func (s *site) storeStatus(ctx context.Context) (status store.Status) {
+	_ = admin.Ask(ctx, operation.NewClient(s.cluster), theStore, &status)
+	return status
+}
+
+// crashStore kills the store and starts it cold, and says when it has applied all that it had before.
+func (s *site) crashStore(ctx context.Context) error {
+	before := s.storeStatus(ctx)
+	s.kill(theStore)
+	began := time.Now()
+	if err := cmp.Or(s.chill(), s.serve(theStore)); err != nil {
+		return err
+	}
+	for clock.Sleep(ctx, 50*time.Millisecond) {
+		if now := s.storeStatus(ctx); now.Serving && now.Applied.Index >= before.Applied.Index {
+			fmt.Printf("The store serves %.1f s after its crash.\n", time.Since(began).Seconds())
+			break
+		}
+	}
+	return nil
+}
+
+func (s *site) kill(p cluster.Process) {
+	s.servers[p].Process.Kill()
+	s.servers[p].Wait()
+}
+
+// makeCgroup bounds the store's memory and the kernel's cache of its files together.
+func (s *site) makeCgroup(bytes int64) error {
 	parent, limitFile := "/sys/fs/cgroup", "memory.max"
 	own, _ := os.ReadFile("/proc/self/cgroup")
 	if version1 := regexp.MustCompile(`:memory:(.*)`).FindSubmatch(own); version1 != nil {
@@ -93,15 +157,12 @@ func (s *site) confineStore(bytes int64) error {
 		return fmt.Errorf("%w; run as root, or with -cache -1 on a machine with little memory", err)
 	}
 	s.cgroup = group
-	return errors.Join(
-		os.WriteFile(filepath.Join(group, limitFile), strconv.AppendInt(nil, bytes, 10), 0),
-		os.WriteFile(filepath.Join(group, "cgroup.procs"), []byte(strconv.Itoa(s.storePID)), 0))
+	return os.WriteFile(filepath.Join(group, limitFile), strconv.AppendInt(nil, bytes, 10), 0)
 }
 
 func (s *site) close() {
-	for _, server := range s.servers {
-		server.Process.Kill()
-		server.Wait()
+	for p := range s.servers {
+		s.kill(p)
 	}
 	if s.cgroup != "" {
 		os.Remove(s.cgroup)

@@ -97,19 +97,14 @@ func appendCargo(b, key []byte, r record) []byte {
 	return codec.AppendBytes(codec.AppendInt(codec.AppendBytes(b, key), r.due), r.value)
 }
 
-func (c *cargo) add(secret keyhash.Secret, p cluster.Partition, key []byte, r record) error {
-	hash := secret.Hash(key)
-	if cluster.PartitionOfHash(hash) != p {
-		return fmt.Errorf("partition %d has a key of partition %d", p, cluster.PartitionOfHash(hash))
-	}
+func (c *cargo) add(key []byte, hash uint64, r record) {
 	if isSettled(key, r.value) {
 		c.settled = append(c.settled, ids.Record{Key: key, Value: r.value})
-		return nil
+		return
 	}
 	start := len(c.paths)
 	c.paths = appendPath(c.paths, key, hash)
 	c.changes = append(c.changes, change{c.paths[start:], r})
-	return nil
 }
 
 // read replaces the cargo by that of a piece, in the same memory.
@@ -121,9 +116,11 @@ func (c *cargo) read(piece *codec.Reader, secret keyhash.Secret, p cluster.Parti
 		if piece.Err() != nil {
 			return fmt.Errorf("a piece of partition %d is malformed", p)
 		}
-		if err := c.add(secret, p, key, r); err != nil {
-			return err
+		hash := secret.Hash(key)
+		if cluster.PartitionOfHash(hash) != p {
+			return fmt.Errorf("partition %d has a key of partition %d", p, cluster.PartitionOfHash(hash))
 		}
+		c.add(key, hash, r)
 	}
 	if !slices.IsSortedFunc(c.changes, func(a, b change) int { return bytes.Compare(a.path, b.path) }) {
 		return fmt.Errorf("a piece of partition %d is out of order", p)

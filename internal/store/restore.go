@@ -2,6 +2,7 @@ package store
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -21,12 +22,27 @@ const restoreBatchBytes = 1 << 20
 
 // Restore gives a store of a new cluster its partitions of a backup, as the state
 // at voting.Restored. The time there is the backup's, and the first leader goes
-// on from it. The database is built aside and then renamed, so that no damaged
-// backup and no crash can leave part of one in its place.
+// on from it.
 func Restore(ctx context.Context, config process.Config, b *dump.Backup) error {
 	if err := mayRestore(config.Layout.Current(), b); err != nil {
 		return err
 	}
+	return Build(ctx, config, b.At, func(visit dump.Visitor) error {
+		for p := range config.Layout.Current().PartitionsOf(config.Self).All() {
+			if err := b.Walk(ctx, p, visit); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+}
+
+// Records visits all that a new store is to have.
+type Records func(dump.Visitor) error
+
+// Build is Restore from any source. The database is built aside and then renamed,
+// so that no failure of the source and no crash can leave part of one in its place.
+func Build(ctx context.Context, config process.Config, at dump.Moment, records Records) error {
 	dir, err := config.OpenFolder(cluster.RoleStore)
 	if err != nil {
 		return err
@@ -40,7 +56,7 @@ func Restore(ctx context.Context, config process.Config, b *dump.Backup) error {
 	if err := files.RemoveAll(aside.root); err != nil {
 		return err
 	}
-	if err = buildAside(ctx, config, aside, b); err == nil {
+	if err = buildAside(ctx, config, aside, at, records); err == nil {
 		err = home.rename(aside.current(), home.current())
 	}
 	return errors.Join(err, files.RemoveAll(aside.root))
@@ -62,7 +78,7 @@ func mayRestore(c *cluster.Cluster, b *dump.Backup) error {
 	return nil
 }
 
-func buildAside(ctx context.Context, config process.Config, on shelf, b *dump.Backup) error {
+func buildAside(ctx context.Context, config process.Config, on shelf, at dump.Moment, records Records) error {
 	c, ended := config.Layout.Current(), make(chan error, 1)
 	end := func(err error) {
 		select {
@@ -74,43 +90,42 @@ func buildAside(ctx context.Context, config process.Config, on shelf, b *dump.Ba
 	if err != nil {
 		return err
 	}
-	go func() { end(restoreInto(ctx, env, holdingAll(c.Version, c.PartitionsOf(config.Self)), b)) }() // Pebble never returns from some failures of the disk
+	go func() { end(restoreInto(ctx, env, holdingAll(c.Version, c.PartitionsOf(config.Self)), at, records)) }() // Pebble never returns from some failures of the disk
 	return <-ended
 }
 
-func restoreInto(ctx context.Context, env environment, h *holdings, b *dump.Backup) error {
-	r, err := openReplica(env, mark{voting.Restored, b.At.Time, b.At.Uptime, b.At.Writes}, h)
+func restoreInto(ctx context.Context, env environment, h *holdings, at dump.Moment, records Records) error {
+	r, err := openReplica(env, mark{voting.Restored, at.Time, at.Uptime, at.Writes}, h)
 	if err != nil {
 		return err
 	}
-	for p := range h.held.All() {
-		if err := r.restorePartition(ctx, p, b); err != nil {
-			return errors.Join(err, r.close(false))
-		}
+	if err := r.restore(ctx, records); err != nil {
+		return errors.Join(err, r.close(false))
 	}
 	return errors.Join(r.close(true), r.condemned())
 }
 
-func (r *replica) restorePartition(ctx context.Context, p cluster.Partition, from *dump.Backup) error {
+func (r *replica) restore(ctx context.Context, records Records) error {
 	var c cargo
-	commit := func(seal bool) error {
-		b := r.newBatch(2 * int(c.bytes))
+	commit := func() error {
+		b := r.newBatch(2 * len(c.paths))
 		for _, change := range c.changes {
 			b.put(change.path, change.record)
 		}
 		b.settled, c = c.settled, cargo{}
-		return r.commit(b, seal)
+		defer r.unsealed.Store(true) // the archive merges only what a flush has made durable
+		return cmp.Or(r.commit(b, false), ctx.Err())
 	}
-	err := from.Walk(ctx, p, func(key, value []byte) error {
+	err := records(func(key, value []byte) error {
 		c.bytes += uint64(len(key) + len(value))
-		err := c.add(r.secret, p, bytes.Clone(key), record{append([]byte{}, value...), engine.DueOf(key, value)})
-		if err != nil || c.bytes < restoreBatchBytes {
-			return err
+		c.add(bytes.Clone(key), r.secret.Hash(key), record{append([]byte{}, value...), engine.DueOf(key, value)})
+		if c.bytes < restoreBatchBytes {
+			return nil
 		}
-		return commit(false)
+		return commit()
 	})
 	if err != nil {
 		return err
 	}
-	return commit(true)
+	return commit()
 }
