@@ -59,7 +59,7 @@ func (s *Server) runFeed(ctx context.Context, store cluster.Process, decoded *de
 		if apply != nil {
 			apply.Unwanted = voting.Index(s.unwanted.Load())
 			send(s.net, store, transport.Bulk, apply)
-			if !progress.leading && f.sent == progress.released {
+			if !progress.leading && !f.report.Asked && f.sent == progress.released {
 				time.Sleep(followerGap(apply))
 			}
 			continue
@@ -75,7 +75,7 @@ func (s *Server) runFeed(ctx context.Context, store cluster.Process, decoded *de
 }
 
 // followerGap is how long a follower lets entries pile up for a store that has
-// them all. Reads wait for its stores only while one of the leader's is down.
+// them all, and that nobody reads from.
 func followerGap(last *wire.Apply) time.Duration {
 	if slices.ContainsFunc(last.Entries, func(e wire.Applied) bool { return len(e.Effects) > 0 }) {
 		return 10 * time.Millisecond

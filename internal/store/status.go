@@ -107,7 +107,7 @@ func (s *Server) report() *wire.Report {
 	report.Arrival.Partitions = h.assigned.Without(h.held).Len()
 	if problem == nil {
 		report.Serving, report.Serves = !s.stalled() && !s.leaving.Load(), h.readable(applied.Index).Intersect(h.assigned)
-		report.Full = s.full()
+		report.Full, report.Asked = s.full(), s.clock.Monotonic()-time.Duration(s.fetchedAt.Load()) < reportEvery
 		report.Cold = report.Serves.Without(*r.warmed.Load()).Len() > 0
 	}
 	return report

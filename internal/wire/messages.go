@@ -223,6 +223,7 @@ type Report struct {
 	Serving bool            // false while it rebuilds, or its disk hangs
 	Cold    bool            // it has yet to fill its cache with some of what it serves
 	Full    bool            // reads have been queueing for its workers without a break
+	Asked   bool            // it has lately answered a fetch, so reads may be waiting for what it is fed
 
 	Layout  uint64               // the version that the sets below obey
 	Feed    cluster.PartitionSet // Applies must carry these: all that it holds, is to hold, or has yet to drop

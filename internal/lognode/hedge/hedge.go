@@ -21,7 +21,7 @@ import (
 	"holdout/internal/wire"
 )
 
-// TickEvery is how often Tick should be called, and how often a store's reads are probed.
+// TickEvery is how often Tick should be called.
 const TickEvery = 10 * time.Millisecond
 
 const (
@@ -33,7 +33,8 @@ const (
 	// A store that is bypassFactor times as late is sent nothing more until it has answered.
 	bypassFactor = 10
 	// lostAfter is when an answer is no longer expected.
-	lostAfter = 500 * time.Millisecond
+	lostAfter  = 500 * time.Millisecond
+	probeEvery = 4 * time.Millisecond
 	// probeBit is in the IDs of probes, and in none of the sequencer's.
 	probeBit = 1 << 63
 )
@@ -160,7 +161,7 @@ func (h *Hedger) Tick(now voting.Time) {
 
 func (h *Hedger) queueOf(name queueName) *queue {
 	if h.queues[name] == nil {
-		h.queues[name] = &queue{queueName: name, probedAt: -TickEvery}
+		h.queues[name] = &queue{queueName: name, probedAt: -probeEvery}
 	}
 	return h.queues[name]
 }
@@ -171,7 +172,7 @@ func (h *Hedger) patience(q *queue) time.Duration {
 
 // chase sends the probe that is due, and hedges all that a late store owes.
 func (h *Hedger) chase(now voting.Time, q *queue) {
-	if q.unprobed != 0 && now-q.probedAt >= TickEvery {
+	if q.unprobed != 0 && now-q.probedAt >= probeEvery {
 		h.probes++
 		probe := &wire.Fetch{ID: probeBit | h.probes, At: q.unprobed, Exact: true}
 		h.send(q.store, probe)
