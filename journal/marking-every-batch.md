@@ -14,7 +14,7 @@ after B's restart, A and B must never have been able to decide anything by thems
 ## What was built
 
 The panel's vote is weighted so that there are always four votes, of which a quorum is three. At three sites it has one vote, and at two sites it has two. Any two quorums then share two hosts, and
-the test for suspects passes unchanged. Raft needs nothing new: the panel has one id for each vote. The core grew by about 40 lines.
+the test for suspects passes unchanged. Raft needs nothing new: the panel has one id for each vote. The core grew by about 30 lines.
 
 The marker must follow the sites' syncs, and cannot run beside them. Otherwise a leader's death would leave a marker beyond every surviving disk, which looks exactly like an old disk.
 So a write at two sites takes a round trip to the other site and then one to the panel. At three sites it takes that, or the round trip to the farthest site if that is less.

@@ -48,8 +48,8 @@ second, a voter that got no entries at all kept its seat, and the judge's lag bo
 
 - Keeping the leader's timeline on every site does not help: a new leader knows nobody's position until they answer, so all would look far behind.
 - Holding writes until every voter has answered the new leader would add the wait for a dead one to each failover.
-- **Chosen:** every site counts, from probes, how long each other one has lacked one released entry (`arrears.go`). It matters only past the lag bound.
-  It follows one entry at a time, so a site that creeps forward under ever-changing leaders can be up to twice the bound behind before it shows.
+- **Chosen:** every site counts, from probes, how long each other one has lacked one released entry. It matters only past the lag bound.
+  It followed one entry at a time, so a site could be up to twice the bound behind before it showed. That was [mended later](#the-wider-sweeps).
 
 The first version counted only the probes between which something was released. With sparse writes that ran slow, and 1 telling in 40 still failed.
 It now counts while anybody leads.
@@ -62,7 +62,7 @@ new try was a new term, and so a new sync. With that vote needed, writes were re
 
 A longer candidacy is unsafe: it must end within the promise that a restart makes. So a lapsed vote is asked for again in the *same* term, up to three times,
 and the voter answers from what it has synced meanwhile. The new round counts no old answer, so to the safety argument it is a candidacy that began then.
-That step is argued, and is not in the Spin model. Those who have voted are asked again too, which keeps them from standing and raising the term.
+That step was at first only argued, and is now in the Spin model. Those who have voted are asked again too, which keeps them from standing and raising the term.
 
 ## Limits that the runs made plain
 - **An entry point's links are judged by its witness.** If the witnesses are dead and the leader is cut off from the gateways alone, it stays leader.
@@ -131,15 +131,36 @@ to find the new leader is not included.
 | stalled disk of a follower | 0.39 / 0.66 | 0.39 / 0.94 | 0.39 / 1.33 | 1.31 / 1.83 |  |
 | brown-out of a follower | 0.39 / 1.27 | 0.39 / 3.43 | 0.39 / 5.84 | 0.99 / 1.87 |  |
 
-## Open findings
+## A needed leader restarted with the shortest log
 
-The last sweep was at `3d00adf`: 100,000 plain seeds from 1,000,000 on, and 30,000 with wild clocks. No check of an answer or of an acknowledged write failed. Four runs failed other checks, and neither the system nor the judge has been changed for them.
-Replay one with `go test ./internal/lab/sim -v -run 'TestRandomSeeds$' -seed SEED`.
+Stories: `needed_leader_restarts_*`. Seeds 1021532 and 1056449 broke promise 5. With a bad link in place the leader restarted between the two steps of a change, and writes waited for `holdout vouch`.
 
-| seed | what happened | what we make of it |
+We first blamed the policy, for not weighing the joint membership. That was wrong. A story with no change of seats at all failed in 7 of 8 tellings: any entry will do that the leader has sent and not yet synced.
+The restarted leader is a suspect, so a follower needs nearly everybody's vote, which its bad link denies it. The old leader reaches everybody, but they refuse it for its shorter log. The seeds hit it only during
+changes because their clients write 8 times a second. Under real load a leader always has such entries.
+
+- **Fetch the missing entries from a follower before standing.** This would cover an old disk too. But it needs a new message, and a site that had gone on alone and was then rolled back could
+  walk forward to the membership that made it a quorum by itself, and serve without its later writes. Today it is refused. Not built.
+- **Always sync before sending.** This adds a sync to every write, for a case that needs a bad link.
+- **Chosen:** only a follower that could be elected after the leader's restart gets ahead of the leader's disk (`outbox.go`). The site with the longest log can then always win. With sound links nothing waits, and no safety argument changes.
+
+## The wider sweeps
+
+Sweeps of fresh seeds, of all five kinds, failed about once in 30,000 runs. The core was at fault in these:
+
+| seed | what happened | the rule now | story |
+|---|---|---|---|
+| operator 3302162 | The only other voter went back to an old disk while a retired site was being voted out. The retired site was cut off from the log before its copy had got far enough to rebuild from | It is sent the log until a voter has a whole copy | `retired_site_stays_while_its_copy_is_needed` |
+| operator 3211864 | A laggard's late probe restarted the count of its lag, and under short terms it passed the bound | Every site keeps the times of releases, and lag is read from those | `late_probe_gives_a_laggard_no_fresh_start` |
+| lasting 3213465 | A voter was dropped to make room for a better site, and then took that site's place in the queue. Two voters were dropped for each other without end | A dropped site starts its probation, and the longest waiting keeps its turn | `voter_makes_room_for_a_better_site` |
+| a story, with other dice | When round trips jumped to 300 ms, the promise grew only as slow answers came in. Writes paused for over 1.5 s in 29 of 750 tellings | A leader whose answers are late asks for a longer promise at once. It is now 3 of 750 | `timers_follow_the_network` |
+
+The checks were at fault in these:
+
+| seed | what happened | now |
 |---|---|---|
-| 1021532, 1056449 | With a bad link in place, the policy chose seats that need the leader. The leader restarted at the instant that the joint membership was committed, and lost the entry that leaves it. It is a suspect and behind, and the others cannot do without it. Writes stop until an operator vouches. | **A breach of promise 5.** The policy weighs the arrangement before and after a change, and not the joint one in between. |
-| 1096278 | A leader sent a snapshot at an entry that it had committed with the panel, and was rolled back before its disk said so. The judge reported a log that starts at an entry which was never committed. | The witnesses' markers cover the entry, so we think that the judge missed the commit. That is from reading the trace, and is not proven. |
-| 1092286, in `TestRandomSeedsWithWildClocks` | Writes had not resumed at the end, with one site's faults left in place. That site was the only voter until a moment before. | Not analysed. |
-
-`TestRandomSeedsWithABadPolicy -seed 4522` also fails. Random advice leaves one voter, which is then rolled back and refuses, and the judge does not excuse that.
+| 1096278 | A leader committed with the panel, sent a snapshot, and was rolled back before any disk showed the commit. The judge called the position "never committed". Its own disk and two of three markers had held it | The judge counts the quorum behind each snapshot as it is sent. Before, it trusted any position that some disk held |
+| wild-clock 1092286 | The only voter was the host left broken. It took a second site back 150 ms before the deadline, and a write was demanded in that time. One came 0.8 s later | The others have promise 5's time from when they become a quorum |
+| bad-policy 4522 | A site became the last, with no witness, and went back to a disk from before. It rightly refused | That is excused however it came to be the last, but only if it is a quorum by itself |
+| operator 3207449 | The same, but the site had released a write alone, in the very step that made it the last. **The write was lost.** The schedule spares such sites old disks, and noticed one step late | It notices at once. The limits had named only disks *from* such a time, which was too narrow, and now name every disk from before its end |
+| 3223140 | Repairing one host silently repaired another, and the twin counted on that one after 5 s instead of 15 | Both repairs are noted |

@@ -108,6 +108,9 @@ A later sweep is described at the end. The second covered 315 hours of the clust
 | the cluster came down to one voter | | 10,902 |
 | a write had to be refused | 140,792 | 10,519 |
 
+## Later sweeps
 
-A last sweep at `3d00adf`, of seeds 300,000 to 319,999, failed once, and gave no wrong answer. In seed 307889 the only voter's log disk was emptied 137 ms after it had proposed to take a second site back, and writes were refused from then on.
-That is the documented loss of the last site's disk, which the judge does not recognise while a change is under way. We have left the judge as it is, so the seed may fail again.
+| seed | what happened | now |
+|---|---|---|
+| 307889 | The only voter's log was emptied 8 ms after it had committed a growth, before the newcomer or the status knew. Writes were refused, as after any loss of the last site's disk. The judge went by the leader's own membership, and demanded service | The judge takes a site for the last until it has said otherwise, provided that no survivor has heard of the growth's end |
+| 530071 | On machines that pause for 250 ms now and then, a store passed for out of touch, and was given no time to flush. Sound sites were voted out for their full logs, again and again | A store has that time until it has been silent for a second |
