@@ -81,6 +81,18 @@ func (s Scan) Reply(next uint64, keys, records [][]byte, now Time) Reply {
 	return Array(Bulk(strconv.AppendUint(nil, next, 10)), Array(names...))
 }
 
+// CountKeys tells how many keys of a page exist at now, and how many of those will expire.
+func CountKeys(keys, records [][]byte, now Time) (live, expiring int64) {
+	for i, key := range keys {
+		if _, is := liveKey(key, records[i], now); is {
+			if live++; decodeItem(key, records[i]).deadline != 0 {
+				expiring++
+			}
+		}
+	}
+	return live, expiring
+}
+
 // liveKey gives the client's name for a stored key, if it is a client key that exists at now.
 func liveKey(key, record []byte, now Time) (name []byte, live bool) {
 	if len(key) == 0 || key[0] != NamespaceKey || !decodeItem(key, record).at(now).live {

@@ -3,26 +3,30 @@ package gateway
 import (
 	"bytes"
 	"fmt"
-	"os"
 	"slices"
-	"strings"
 
 	"holdout/internal/engine"
+	"holdout/internal/gateway/manual"
 )
 
 // client answers CLIENT. A connection can see and change only itself.
 func (s *session) client(args [][]byte) engine.Reply {
 	verb := lower(args[1])
-	arity, known := map[string]int{"id": 2, "getname": 2, "info": 2, "list": 2, "setname": 3, "setinfo": 4}[verb]
+	arity, known := map[string]int{"id": 2, "getname": 2, "info": 2, "list": 2, "setname": 3, "setinfo": 4, "tracking": -3, "caching": 3}[verb]
 	switch {
 	case !known:
-		return engine.Error(fmt.Sprintf("ERR unknown subcommand '%.128s'. Try CLIENT ID, GETNAME, SETNAME, SETINFO, INFO or LIST.", args[1]))
-	case len(args) != arity:
+		return engine.Error(fmt.Sprintf("ERR unknown subcommand '%.128s'. Try CLIENT ID, GETNAME, SETNAME, SETINFO, INFO, LIST or TRACKING.", args[1]))
+	case !engine.FitsArity(len(args), arity):
 		return wrongArity("client|" + verb)
 	case verb == "id":
 		return engine.Integer(s.id)
 	case verb == "setname":
 		return setLabel(&s.name, "Client names", args[2])
+	case verb == "tracking":
+		return s.setTracking(args[2:])
+	case verb == "caching":
+		s.tracking.optedIn = true
+		return engine.OK
 	case verb == "setinfo":
 		return s.setInfo(args[2], args[3])
 	case verb == "getname" && s.name == "":
@@ -30,9 +34,15 @@ func (s *session) client(args [][]byte) engine.Reply {
 	case verb == "getname":
 		return bulk(s.name)
 	}
-	socket := s.connection.socket
-	return bulk(fmt.Sprintf("id=%d addr=%s laddr=%s name=%s db=0 user=%s resp=%d lib-name=%s lib-ver=%s\n",
-		s.id, socket.RemoteAddr(), socket.LocalAddr(), s.name, s.user.Name, s.version, s.library, s.libraryVersion))
+	socket, queued := s.connection.socket, -1
+	if s.transaction.open {
+		queued = len(s.transaction.commands)
+	}
+	age := s.server.cfg.Clock.Monotonic() - s.openedAt
+	const buffers = "qbuf=0 qbuf-free=0 argv-mem=0 obl=0 oll=0 omem=0" // Redis's own, which redis-py insists on
+	return bulk(fmt.Sprintf("id=%d addr=%s laddr=%s name=%s age=%d idle=0 flags=N db=0 sub=%d psub=0 multi=%d %s tot-mem=%d cmd=client|%s user=%s resp=%d lib-name=%s lib-ver=%s\n",
+		s.id, socket.RemoteAddr(), socket.LocalAddr(), s.name, int(age.Seconds()), len(s.subscriptions), queued, buffers, s.transaction.memory(),
+		verb, s.user.Name, s.version, s.library, s.libraryVersion))
 }
 
 func (s *session) setInfo(attribute, value []byte) engine.Reply {
@@ -67,7 +77,7 @@ func (s *session) command(args [][]byte) engine.Reply {
 	case verb == "count":
 		return engine.Integer(int64(len(specs)))
 	case verb == "docs":
-		return engine.Map()
+		return commandDocs(specs, args[2:])
 	case verb == "list":
 		for _, spec := range specs {
 			items = append(items, bulk(spec.Name))
@@ -86,11 +96,26 @@ func (s *session) command(args [][]byte) engine.Reply {
 	return engine.Array(items...)
 }
 
+// commandDocs describes the named commands, or all if none is named.
+func commandDocs(specs []engine.Spec, names [][]byte) engine.Reply {
+	wanted := map[string]bool{}
+	for _, name := range names {
+		wanted[lower(name)] = true
+	}
+	var pairs []engine.Reply
+	for _, spec := range specs {
+		if page, ok := manual.Page(spec.Name); ok && (len(names) == 0 || wanted[spec.Name]) {
+			pairs = append(pairs, bulk(spec.Name), page)
+		}
+	}
+	return engine.Map(pairs...)
+}
+
 func allSpecs() []engine.Spec {
 	specs := engine.Specs()
 	for _, local := range localCommands {
 		if !slices.ContainsFunc(specs, func(s engine.Spec) bool { return s.Name == local.name }) {
-			specs = append(specs, engine.Spec{Name: local.name, Arity: local.arity, ReadOnly: true})
+			specs = append(specs, engine.Spec{Name: local.name, Arity: local.arity, ReadOnly: local.name != "eval" && local.name != "evalsha"})
 		}
 	}
 	return specs
@@ -114,46 +139,4 @@ func describeSpec(spec engine.Spec) engine.Reply {
 	return engine.Array(bulk(spec.Name), number(spec.Arity), engine.Array(engine.Status(flag)),
 		number(spec.FirstKey), number(spec.LastKey), number(spec.KeyStep),
 		none, none, none, none) // access categories, tips, key specifications, subcommands
-}
-
-// info answers INFO, with the fields of Redis's that clients look for, and the gateway's Status.
-func (s *session) info(args [][]byte) engine.Reply {
-	wanted := func(section string) bool {
-		return len(args) == 1 || slices.ContainsFunc(args[1:], func(arg []byte) bool {
-			return slices.Contains([]string{strings.ToLower(section), "all", "default", "everything"}, lower(arg))
-		})
-	}
-	// A status takes every relay's mutex several times, so those who ask together share one.
-	sections, _, _ := s.server.asking.Do("", func() (any, error) { return s.server.infoSections(), nil })
-	s.connection.unpaid += infoCost
-	var lines []string
-	for _, section := range sections.([][]string) {
-		if wanted(section[0]) {
-			lines = append(lines, "# "+strings.Join(section, "\r\n")+"\r\n")
-		}
-	}
-	return bulk(strings.Join(lines, "\r\n"))
-}
-
-// infoCost is for the wait for a status, which the length of the reply does not show.
-const infoCost = 2 << 10
-
-// infoSections gives each section as its title, then its lines.
-func (s *Server) infoSections() [][]string {
-	status, writable := s.Status(), 0
-	if status.Writable {
-		writable = 1
-	}
-	field := func(name string, value any) string { return fmt.Sprintf("%s:%v", name, value) }
-	return [][]string{
-		{"Server", field("redis_version", redisVersion), "redis_mode:standalone", "server_name:holdout", field("process_id", os.Getpid()),
-			field("uptime_in_seconds", int((s.cfg.Clock.Monotonic() - s.started).Seconds()))},
-		{"Clients", field("connected_clients", status.Connections), field("maxclients", s.limits.connections)},
-		{"Persistence", "loading:0"},
-		{"Stats", field("total_commands_processed", status.Counts.Commands)},
-		{"Replication", "role:master"},
-		{"Cluster", "cluster_enabled:0"},
-		{"Holdout", field("cluster", s.cfg.Layout.Current().Name), field("entry", status.Entry), field("leader", status.Leader),
-			field("term", status.Term), field("writable", writable), field("reason", status.Reason)},
-	}
 }

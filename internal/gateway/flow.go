@@ -155,7 +155,7 @@ func (r *relay) backlogLimit() int {
 func (p *pipeline) emit(asked *request) {
 	r, out := p.relay, &p.out
 	switch {
-	case p.abandoned:
+	case p.abandoned, asked.scan != nil && asked.scan.quiet:
 	case len(asked.text) > largeReplyBytes:
 		r.unsent += out.add(chunk{text: asked.text})
 	case asked.text != nil:

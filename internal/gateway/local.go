@@ -45,6 +45,8 @@ func init() {
 		{name: "client", arity: -2, reply: (*session).client},
 		{name: "command", arity: -1, reply: (*session).command},
 		{name: "info", arity: -1, reply: (*session).info},
+		{name: "dbsize", arity: 1, act: (*session).dbsize},
+		{name: "cluster", arity: -2, reply: (*session).cluster},
 		{name: "config", arity: -2, reply: (*session).config},
 		{name: "sentinel", arity: -2, reply: (*session).sentinel},
 		{name: "role", arity: 1, reply: (*session).role},
@@ -84,6 +86,11 @@ func (s *session) ping(args [][]byte) engine.Reply {
 }
 
 func (s *session) echo(args [][]byte) engine.Reply { return engine.Bulk(args[1]) }
+
+// cluster answers CLUSTER in the words by which clients know a single Redis.
+func (s *session) cluster([][]byte) engine.Reply {
+	return engine.Error("ERR This instance has cluster support disabled")
+}
 
 func (s *session) leave([][]byte) {
 	s.quit = true

@@ -6,9 +6,9 @@ import (
 	"holdout/internal/engine"
 )
 
-// redisConfig says in Redis's terms that every write goes to a log.
-// redis-benchmark asks for both, and warns if it gets no answer.
-var redisConfig = [][2]string{{"save", ""}, {"appendonly", "yes"}}
+// redisConfig says in Redis's terms that every write goes to a log, and that there is one database.
+// redis-benchmark and redis_exporter ask.
+var redisConfig = [][2]string{{"save", ""}, {"appendonly", "yes"}, {"databases", "1"}}
 
 func (s *session) config(args [][]byte) engine.Reply {
 	if lower(args[1]) != "get" {

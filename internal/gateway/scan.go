@@ -8,7 +8,8 @@ import (
 // scan is a SCAN's request for a page of keys.
 type scan struct {
 	wire.Scan
-	page *wire.Fetched // nil if the request was answered with an error
+	quiet bool          // the client is not to hear of an error
+	page  *wire.Fetched // nil if the request was answered with an error
 }
 
 // scan answers SCAN. Its cursor is the top of a key hash: the stores keep keys in
@@ -26,17 +27,17 @@ func (s *session) scan(args [][]byte) {
 		s.reject(err.Error())
 		return
 	}
-	page := s.fetchPage(options.Cursor<<wire.ScanSlackBits, options)
+	page := s.fetchPage(options.Cursor<<wire.ScanSlackBits, options, false)
 	for page != nil && len(page.Keys) == 0 && page.Next != 0 {
-		page = s.fetchPage(page.Next, options)
+		page = s.fetchPage(page.Next, options, false)
 	}
 	if page != nil {
 		s.reply(options.Reply(page.Next>>wire.ScanSlackBits, page.Keys, page.Values, max(page.Time, page.Present)))
 	}
 }
 
-func (s *session) fetchPage(from uint64, options engine.Scan) *wire.Fetched {
-	asked, number := &scan{Scan: wire.Scan{From: from, Limit: options.Count}}, s.connection.count
+func (s *session) fetchPage(from uint64, options engine.Scan, quiet bool) *wire.Fetched {
+	asked, number := &scan{Scan: wire.Scan{From: from, Limit: options.Count}, quiet: quiet}, s.connection.count
 	s.connection.stage(request{scan: asked, cost: engine.Cost{Fixed: options.Cost()}})
 	s.connection.await(number)
 	return asked.page

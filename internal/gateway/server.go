@@ -54,6 +54,7 @@ type Server struct {
 	lastClient atomic.Int64       // the id of the latest
 	assembling atomic.Int64       // see limits.assembling
 	asking     singleflight.Group // for the status
+	keyCounts  keyCounts
 	scripts    scripts
 
 	lobby        lobby.Lobby // of clients that have yet to log in

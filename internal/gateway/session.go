@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"strings"
+	"time"
 
 	"holdout/internal/engine"
 	"holdout/internal/resp"
@@ -26,8 +27,10 @@ type session struct {
 	id         int64
 	version    resp.Version
 	quit       bool
+	openedAt   time.Duration
 	login
 	subscriber
+	tracking tracking
 
 	name, library, libraryVersion string
 	introduced                    Client // to the pipeline
@@ -37,7 +40,7 @@ type session struct {
 }
 
 func newSession(server *Server, c *connection, id int64, who login) *session {
-	return &session{server: server, connection: c, id: id, version: resp.Version2, login: who}
+	return &session{server: server, connection: c, id: id, version: resp.Version2, login: who, openedAt: server.cfg.Clock.Monotonic()}
 }
 
 func (s *session) limits() resp.Limits {
@@ -119,8 +122,12 @@ func (s *session) handleLocal(local *localCommand, args [][]byte) {
 		local.act(s, args)
 	case s.transaction.open:
 		command := engine.Constant(local.reply(s, args))
-		s.connection.unpaid += command.Size() // the work is done, even if no EXEC follows
-		s.enqueue(command)
+		s.connection.unpaid += command.Size()          // the work is done, even if no EXEC follows
+		if _, travels := command.Constant(); travels { // the reply of COMMAND DOCS nests too deeply
+			s.enqueue(command)
+		} else {
+			s.refuseInMulti()
+		}
 	default:
 		s.reply(local.reply(s, args))
 	}
@@ -133,6 +140,9 @@ func (s *session) forward(command engine.Command, render func([]byte, engine.Rep
 		return
 	}
 	s.connection.stage(request{command: command, render: render, version: s.version, write: !command.ReadOnly(), bytes: command.Size(), cost: command.Cost()})
+	if s.tracking.on {
+		s.invalidate(command)
+	}
 }
 
 func (s *session) reply(reply engine.Reply) { s.answer(s.version.AppendReply(nil, reply)) }
