@@ -33,15 +33,7 @@ func TestExamplesInNode(t *testing.T) {
 
 // installIORedis gives a copy of the Node example, with its library.
 func installIORedis(t *testing.T) (dir string) {
-	demotest.Require(t, "node", "npm")
-	dir = t.TempDir()
-	must(t, os.CopyFS(dir, os.DirFS(inRepository(t, "examples/node"))))
-	ctx, cancel := context.WithTimeout(t.Context(), demotest.Patience)
-	defer cancel()
-	if output, err := exec.CommandContext(ctx, "npm", "ci", "--prefix", dir, "--prefer-offline", "--fetch-retry-mintimeout=1000", "--fetch-retry-maxtimeout=3000", "--no-audit", "--ignore-scripts").CombinedOutput(); err != nil {
-		demotest.CannotRun(t, fmt.Sprintf("cannot install ioredis: %v: %s", err, output))
-	}
-	return dir
+	return demotest.InstallNodePackages(t, inRepository(t, "examples/node"))
 }
 
 // payThroughFailures has an example pay while a reply is lost, the leader's site dies,

@@ -1,0 +1,33 @@
+package main
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/go-redsync/redsync/v4"
+	"github.com/go-redsync/redsync/v4/redis/goredis/v9"
+	"github.com/redis/go-redis/v9"
+)
+
+func goRedis() {
+	r := redis.NewClient(&redis.Options{Addr: address})
+
+	must(r.SetEx(ctx, p+"session", "open", 100*time.Second).Result())
+	fmt.Println("setex", must(r.Get(ctx, p+"session").Result()))
+	multi := r.TxPipeline()
+	one, two := multi.Incr(ctx, p+"n"), multi.Incr(ctx, p+"n")
+	must(multi.Exec(ctx))
+	fmt.Println("multi", one.Val(), two.Val())
+
+	fmt.Println("paid", must(redis.NewScript(payScript).Run(ctx, r, payKeys, 70).Int()))
+	fmt.Println("refused", r.Do(ctx, "TRANSFER", p+"t2", p+"ann", p+"shop", 70).Err())
+
+	locks := redsync.New(goredis.NewPool(r))
+	first, second := locks.NewMutex(p+"lock", redsync.WithExpiry(100*time.Second)), locks.NewMutex(p+"lock", redsync.WithExpiry(100*time.Second))
+	check(first.Lock() == nil && second.TryLock() != nil, "the lock is not exclusive")
+	check(must(first.Extend()) && must(first.Unlock()), "the lock was lost")
+	check(second.Lock() == nil && must(second.Unlock()), "the lock was not released")
+
+	must(r.ClientInfo(ctx).Result())
+	check(must(r.Command(ctx).Result())["transfer"].Arity == -5, "COMMAND lacks TRANSFER")
+}

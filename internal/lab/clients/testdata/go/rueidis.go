@@ -1,0 +1,46 @@
+package main
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/redis/rueidis"
+	"github.com/redis/rueidis/rueidislock"
+)
+
+func useRueidis() {
+	options := rueidis.ClientOption{InitAddress: []string{address}}
+	r := must(rueidis.NewClient(options))
+
+	// Its cache is on by default, and must never hide a write.
+	for _, value := range []string{"1", "2", "3", "open"} {
+		must(r.Do(ctx, r.B().Setex().Key(p+"session").Seconds(100).Value(value).Build()).ToString())
+		cached := r.DoCache(ctx, r.B().Get().Key(p+"session").Cache(), time.Minute)
+		check(must(cached.ToString()) == value, "a stale value from the cache")
+	}
+	fmt.Println("setex open")
+	incr := r.B().Incr().Key(p + "n").Build().Pin()
+	replies := must(r.DoMulti(ctx, r.B().Multi().Build(), incr, incr, r.B().Exec().Build())[3].AsIntSlice())
+	fmt.Println("multi", replies[0], replies[1])
+
+	fmt.Println("paid", must(rueidis.NewLuaScript(payScript).Exec(ctx, r, payKeys, []string{"70"}).AsInt64()))
+	fmt.Println("refused", r.Do(ctx, r.B().Arbitrary("TRANSFER").Args(p+"t2", p+"ann", p+"shop", "70").Build()).Error())
+
+	locker := func() rueidislock.Locker {
+		return must(rueidislock.NewLocker(rueidislock.LockerOption{ClientOption: options, KeyValidity: 100 * time.Second, TryNextAfter: time.Minute}))
+	}
+	held, release, err := locker().WithContext(ctx, p+"lock")
+	check(err == nil, err)
+	second, waited := locker(), make(chan error)
+	_, _, err = second.TryWithContext(ctx, p+"lock")
+	check(err != nil, "the lock is not exclusive")
+	go func() {
+		_, _, err := second.WithContext(ctx, p+"lock")
+		check(held.Err() != nil, "two hold the lock")
+		waited <- err
+	}()
+	time.Sleep(200 * time.Millisecond) // so that the second has, most likely, to be woken
+	check(held.Err() == nil, "the lock was lost")
+	release()
+	check(<-waited == nil, "the lock was not passed on")
+}
