@@ -11,9 +11,6 @@ import (
 	"holdout/internal/socket"
 )
 
-// maxStaged bounds the commands that are parsed before the relay gets them.
-const maxStaged = 256
-
 const (
 	// A connection pays for the gateway's own work a slice at a time. The first is small, since thousands of new
 	// connections may each take one at once. They double, so that a large command need not wait for many turns.
@@ -27,17 +24,18 @@ const (
 // connection reads one client's commands, in a goroutine of its own. It hands the
 // relay all the commands of one read from the socket at once.
 type connection struct {
-	socket   net.Conn
-	input    io.Reader // of the socket
-	relay    *relay
-	pipeline *pipeline
-	staged   []request
-	unparsed int           // bytes read since the last request, and not paid for
-	unpaid   int           // for the commands that the gateway has answered by itself
-	slice    int           // how much of both it may run up
-	count    uint64        // of requests so far, and so the number of the next
-	arrived  time.Duration // when the commands now being parsed came
-	client   presence
+	socket      net.Conn
+	input       io.Reader // of the socket
+	relay       *relay
+	pipeline    *pipeline
+	staged      []request
+	stagedBytes int           // their memory
+	unparsed    int           // bytes read since the last request, and not paid for
+	unpaid      int           // for the commands that the gateway has answered by itself
+	slice       int           // how much of both it may run up
+	count       uint64        // of requests so far, and so the number of the next
+	arrived     time.Duration // when the commands now being parsed came
+	client      presence
 }
 
 // serve returns when the client has the replies to all that was read from it, or is gone.
@@ -102,7 +100,7 @@ func (c *connection) stage(r request) {
 	}
 	c.staged, c.unparsed = append(c.staged, r), 0
 	c.count++
-	if len(c.staged) == maxStaged {
+	if c.stagedBytes += r.memory(); int64(c.stagedBytes) > c.pipeline.tray.allowance() {
 		c.submit()
 	}
 	c.payUp()
@@ -129,7 +127,7 @@ func (c *connection) submit() {
 		c.arrived = c.relay.clock.Monotonic()
 	}
 	clear(c.staged)
-	c.staged = c.staged[:0]
+	c.staged, c.stagedBytes = c.staged[:0], 0
 }
 
 // await returns once the request with this number has been answered.

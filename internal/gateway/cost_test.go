@@ -245,3 +245,16 @@ func TestCommandsThatNeedNoClusterArePaidForToo(t *testing.T) {
 		t.Errorf("%d commands have been read", read)
 	}
 }
+
+func TestLittleIsReadOfConnectionsThatWaitForTheirShare(t *testing.T) {
+	const connections = 50
+	w := newWorld(t, func(l *limits) { l.rates[largeReads] = rates{least: 10_000, most: 10_000} })
+	for range connections {
+		go io.WriteString(w.connect().socket, strings.Repeat(frames("MGET"+strings.Repeat(" k", 63)), 1000))
+	}
+	w.await("them to be held back", func() bool { return w.server.snapshot().CostlyClient != nil })
+	if read := w.server.snapshot().Counts.Commands; read > 20*connections {
+		t.Errorf("%d commands have been read", read)
+	}
+	w.passDeadline()
+}

@@ -12,8 +12,9 @@ import (
 // Invariant: whoever takes the mutex first admits all that was left. So a reader
 // that does take it, as to wait for an answer, finds its requests in its pipeline.
 
-// maxLeftBytes of requests may wait in a tray, before their reader waits to learn whether there is room.
-const maxLeftBytes = 128 << 10
+// So many bytes of requests may wait in a tray, before their reader waits to learn whether there is room. Reading
+// a command is paid for only when it leaves, so that allowance starts low, and grows only while commands do leave.
+const leastLeftBytes, mostLeftBytes = 4 << 10, 128 << 10
 
 // intake is a stack of the pipelines whose trays are not empty.
 type intake struct{ top atomic.Pointer[pipeline] }
@@ -25,6 +26,7 @@ type tray struct {
 	below    *pipeline // in the intake
 
 	left    atomic.Int64  // the memory of those that are not yet admitted
+	grown   atomic.Int64  // by how much the allowance exceeds its least
 	closed  atomic.Bool   // the pipeline had no room when it last advanced
 	changed chan struct{} // signalled when either may let the reader go on
 }
@@ -41,17 +43,19 @@ func (p *pipeline) submit(requests []request) (heldBack bool) {
 	}
 	t.mutex.Unlock()
 	// A PING has no reason to wait for a flush, nor has a reader that can go no further.
-	if (requests[0].text != nil || left > maxLeftBytes) && r.tryLock() {
+	if (requests[0].text != nil || left > t.allowance()) && r.tryLock() {
 		r.unlock()
 	} else {
 		r.wake()
 	}
-	for t.left.Load() > maxLeftBytes || t.closed.Load() {
+	for t.left.Load() > t.allowance() || t.closed.Load() {
 		heldBack = heldBack || t.closed.Load()
 		<-t.changed
 	}
 	return heldBack
 }
+
+func (t *tray) allowance() int64 { return leastLeftBytes + t.grown.Load() }
 
 func memoryOf(requests []request) (bytes int64) {
 	for i := range requests {
@@ -79,7 +83,12 @@ func (r *relay) takeIn() {
 		t.requests = t.requests[:0]
 		t.mutex.Unlock()
 		p.advance()
-		if t.left.Add(-bytes)+bytes > maxLeftBytes {
+		if p.waitsForShare() {
+			t.grown.Store(0)
+		} else if bytes > t.allowance()/2 {
+			t.grown.Store(min(4*t.allowance(), mostLeftBytes) - leastLeftBytes)
+		}
+		if t.left.Add(-bytes)+bytes > leastLeftBytes {
 			t.signal()
 		}
 	}

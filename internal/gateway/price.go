@@ -152,14 +152,21 @@ func (p *pipeline) claimDebt() {
 // farAhead reports that a connection waits for its share, and has enough commands ready for when it
 // gets that. The rest stay in its socket, where they cost nobody else memory, nor time at their deadline.
 func (p *pipeline) farAhead() bool {
-	const ordinaryAhead, largeAhead = 512, 2
-	ahead := p.requests.tail - p.next
-	if ahead < largeAhead {
+	const largeAhead, leastAhead, mostAhead, hostAhead = 2, 8, 512, 4096
+	ahead := int64(p.requests.tail - p.next)
+	if ahead < largeAhead || !p.waitsForShare() {
 		return false
 	}
-	next := p.requests.at(p.next)
+	return p.requests.at(p.next).price.bytes > ordinaryBytes || ahead >= min(max(hostAhead/max(p.holdings.connections.Load(), 1), leastAhead), mostAhead)
+}
+
+// waitsForShare reports that the next request is held back by a budget, a gate that moves, or its client's unread replies.
+func (p *pipeline) waitsForShare() bool {
+	if p.next >= p.requests.tail {
+		return false
+	}
 	slowed := p.stoppedAt != nil && p.relay.now-p.progressed < stuckAfter
-	return (next.claiming || slowed || !p.mayFetch()) && (next.price.bytes > ordinaryBytes || ahead >= ordinaryAhead)
+	return p.requests.at(p.next).claiming || slowed || !p.mayFetch()
 }
 
 // settleUp charges what a reply cost beyond its price, and learns the lengths of the connection's values from it.
