@@ -29,6 +29,8 @@ func badNeighbour() Drill {
 		variant("floods", "small commands by the million, and commands of 10,000 keys", func(s *Stage) { beside(s, neighbour.Floods()) }),
 		variant("crowds", "thousands of connections each ask for a little, or take memory and keep it", func(s *Stage) { beside(s, neighbour.Crowds()) }),
 		variant("tricks", "commands that cost more than their size suggests", func(s *Stage) { beside(s, neighbour.Tricks()) }),
+		variant("rewrites", "a few bytes have a large value padded, copied, renamed or cut", func(s *Stage) { beside(s, neighbour.Rewrites()) }),
+		variant("scripts", "scripts spin, allocate, write much, or are new each time", func(s *Stage) { beside(s, neighbour.Scripts()) }),
 		variant("expiries", "large keys, small keys and holds come due all at once", func(s *Stage) { beside(s, neighbour.Expiries()) }),
 		variant("links", "the large values, on links of the sizes that the capacity page asks for", func(s *Stage) {
 			limitLinks(s)

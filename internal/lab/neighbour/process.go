@@ -61,7 +61,7 @@ func (p *Attacker) Run(ctx context.Context) (string, error) {
 
 // Serve is the other side of Spawn, and takes its three arguments.
 func Serve(ctx context.Context, args []string, orders io.Reader, report io.Writer) error {
-	attacks := slices.Concat(Values(), Floods(), Crowds(), Tricks(), Expiries())
+	attacks := slices.Concat(Values(), Floods(), Crowds(), Tricks(), Expiries(), Rewrites(), Scripts())
 	at := slices.IndexFunc(attacks, func(a Attack) bool { return a.Name == args[0] })
 	host, err := strconv.Atoi(args[2])
 	if at < 0 || err != nil {
