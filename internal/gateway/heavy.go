@@ -31,7 +31,7 @@ func restAfter(r *request) time.Duration {
 	if r.write {
 		usual, perSecond = engine.MaxValueBytes+heavyBytes, 384<<10
 	}
-	return min(time.Duration(max(r.bytes+r.need.Total-usual, 0))*time.Second/time.Duration(perSecond), longestRest)
+	return min(time.Duration(max(r.cost.Fixed+r.need.Total-usual, 0))*time.Second/time.Duration(perSecond), longestRest)
 }
 
 // rests are the times until which hosts may send no huge command. They have a lock of their own, which is taken after the relay's.

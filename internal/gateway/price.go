@@ -22,8 +22,8 @@ const (
 	// The lengths of stored values are guessed from the connection's recent ones. A guess
 	// that is too low costs that connection a round trip, and one too high some of its share.
 	leastGuess    = 128
-	loneGuess     = 2 << 10 // in all, and without charge, for a command that is alone
-	mostGuess     = 2 * engine.MaxValueBytes
+	loneGuess     = 2 << 10              // in all, and without charge, for a command that is alone
+	mostGuess     = engine.MaxValueBytes // in all, so that a huge command is known as such before it runs
 	guessHalfLife = 250 * time.Millisecond
 )
 
