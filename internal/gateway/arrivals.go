@@ -1,5 +1,12 @@
 package gateway
 
+import (
+	"context"
+	"time"
+
+	"holdout/internal/socket"
+)
+
 // A client that times out connects again, which costs as much as several commands, and with TLS as
 // much as thirty. A gateway that spent its cores on that would answer the others too late as well,
 // and they too would connect again: a storm that outlasts its cause.
@@ -9,11 +16,35 @@ package gateway
 
 const (
 	arrivalsPerRound, handshakesPerRound = 32, 4
-	// backlog is how many connections the kernel opens before they are accepted. In a longer queue, a
-	// client's first command would have timed out by the time it was read. Those beyond it are
-	// ignored, and TCP tries again after a second, so even clients without a backoff of their own get one.
-	backlog = 511
+	// The backlog is how many connections the kernel opens before they are accepted. Those beyond it are ignored, and
+	// TCP tries again after a second. It is usually long, so that one host's burst of connections costs no other that second.
+	// While clients time out it is short. In a longer queue, a client's first command would have
+	// timed out by the time it was read, and this way even clients without a backoff of their own get one.
+	usualBacklog, stormBacklog = 1 << 14, 511
 )
+
+// sizeBacklog returns when ctx ends.
+func (s *Server) sizeBacklog(ctx context.Context) {
+	ticker := time.NewTicker(timeoutPeriod)
+	defer ticker.Stop()
+	for was := 0; ; {
+		backlog := usualBacklog
+		s.shards.each(func(r *relay) {
+			if r.now < r.timeouts.until {
+				backlog = stormBacklog
+			}
+		})
+		if backlog != was {
+			socket.LimitBacklog(s.listener, backlog)
+			was = backlog
+		}
+		select {
+		case <-ctx.Done():
+			return
+		case <-ticker.C:
+		}
+	}
+}
 
 // quota lets so many goroutines pass in each round.
 type quota chan struct{}

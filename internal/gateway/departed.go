@@ -50,7 +50,7 @@ func presenceAfter(err error, pause time.Duration) presence {
 
 // depart sends off nothing more for a client that has gone, and frees its connection soon.
 func (p *pipeline) depart(to presence) {
-	if p.client == present && to != present && p.requests.len() > 0 {
+	if p.client == present && to != present && p.requests.len() > 0 && !p.outsized() {
 		p.relay.timeouts.note(p.relay.ageOf(p.requests.first()), p.relay.now)
 	}
 	if p.client = max(p.client, to); p.client != present {

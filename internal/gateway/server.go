@@ -30,7 +30,6 @@ import (
 	"holdout/internal/lobby"
 	"holdout/internal/process"
 	"holdout/internal/resp"
-	"holdout/internal/socket"
 	"holdout/internal/transport"
 )
 
@@ -79,7 +78,6 @@ func open(cfg process.Config, shards int, l limits) (*Server, error) {
 	if err != nil {
 		return nil, errors.Join(fmt.Errorf("listening for clients: %w", err), dir.Close())
 	}
-	socket.LimitBacklog(listener, backlog)
 	network, err := transport.Listen(cfg)
 	if err != nil {
 		return nil, errors.Join(err, listener.Close(), dir.Close())
@@ -97,6 +95,7 @@ func (s *Server) Run(ctx context.Context) error {
 	s.shards.network.Serve(s.shards.receive)
 	s.shards.network.KeepOpen(cluster.RoleLog, transport.Reads, transport.Bulk)
 	background.Go(func() { s.shards.run(relayCtx) })
+	background.Go(func() { s.sizeBacklog(relayCtx) })
 	background.Go(func() { s.cfg.Layout.Follow(relayCtx, s.takeLayout) })
 
 	defer context.AfterFunc(ctx, func() { s.listener.Close() })()
