@@ -64,6 +64,7 @@ type proxy struct {
 
 func (p *proxy) serve(near net.Conn) {
 	defer near.Close()
+	near.(*net.TCPConn).SetReadBuffer(1 << 20) // left to itself, Linux may grow it to 32 MiB, which is as much as a queue holds
 	born := p.cuts.Load()
 	request, err := http.ReadRequest(bufio.NewReader(near))
 	if err != nil || request.Method != http.MethodConnect {
