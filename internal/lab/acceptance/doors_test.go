@@ -8,11 +8,13 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
 	"holdout/internal/cluster"
 	"holdout/internal/keys"
+	"holdout/internal/lab/demo"
 	"holdout/internal/lab/demotest"
 	"holdout/internal/operation"
 	"holdout/internal/operator/setup"
@@ -50,6 +52,12 @@ func TestEveryDoor(t *testing.T) {
 	t.Run("peers", d.tryPeers)
 	t.Run("a store added later", func(t *testing.T) {
 		d.holdout(t, "store", "add", "sea", "--no-wait")
+		demotest.Await(t, "the demo to start the store", func() error {
+			if !slices.ContainsFunc(d.Manifest().Processes, func(p demo.ProcessInfo) bool { return p.Name == "sea/store-1" }) {
+				return errors.New("demo.json does not list it")
+			}
+			return nil
+		})
 		awaitKeys(t, d.Demo)
 		must(t, d.hasLogged("sea/store-1", "tls=true"))
 	})
