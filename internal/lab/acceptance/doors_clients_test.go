@@ -87,7 +87,7 @@ func (d *doors) tryClients(t *testing.T) {
 		"AUTH admin wrong", "-WRONGPASS", "SET k v", "-NOPERM",
 		"MULTI", "+OK", d.auth("admin"), "+QUEUED", "SET k v", "-NOPERM", "DISCARD", "+OK",
 		"WATCH k", "+OK", "MULTI", "+OK", "GET k", "+QUEUED", "BALANCE alice", "+QUEUED", "EXEC", "*2 $-1 *1 *2 :70 :0",
-		"LOOKUP h", "$-1", "EVAL_RO return(1) 0", ":1", "EVAL_RO redis.call(KEYS[1],KEYS[1]) 1 INCR", "-ERR Write", "SCRIPT FLUSH", "-NOPERM",
+		"LOOKUP h", "$-1", "EVAL_RO return(1) 0", ":1", "EVAL_RO redis.call(KEYS[1],KEYS[1]) 1 INCR", "-ERR", "EXISTS INCR", ":0", "SCRIPT FLUSH", "-NOPERM",
 	)
 	d.call(t).pipeline("HELLO 3 "+d.auth("read-only"), "%7")
 }
