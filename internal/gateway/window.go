@@ -66,10 +66,7 @@ func (w *window) tick(underWay, least int, otherPresses bool, now time.Duration)
 	if w.peak = max(w.peak, underWay); underWay == 0 {
 		w.moved = now
 	}
-	if passed := now - w.rateAt; passed >= rateEvery {
-		w.rate += (float64(w.answered)/passed.Seconds() - w.rate) / 2
-		w.answered, w.rateAt = 0, now
-	}
+	w.measureRate(now)
 	if w.shortest == 0 || now-w.began < max(minPeriod, w.shortest) {
 		return
 	}
@@ -92,6 +89,17 @@ func (w *window) tick(underWay, least int, otherPresses bool, now time.Duration)
 	w.size = max(float64(size)*min(max(factor, 0.5), 2)+float64(least)/8, float64(least))
 	w.spare = w.size > float64(least)
 	w.began, w.shortest, w.peak = now, 0, underWay
+}
+
+// measureRate leaves outages out. They say nothing of what the path carries, and a rate
+// that fell meanwhile would make the window smallest just when it has a backlog to carry.
+func (w *window) measureRate(now time.Duration) {
+	if w.still(now) {
+		w.answered, w.rateAt = 0, now
+	} else if passed := w.moved - w.rateAt; passed >= rateEvery {
+		w.rate += (float64(w.answered)/passed.Seconds() - w.rate) / 2
+		w.answered, w.rateAt = 0, w.moved
+	}
 }
 
 // still reports a path that has stopped answering.
