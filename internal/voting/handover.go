@@ -29,8 +29,11 @@ func (n *Node) passLead() bool {
 			return true
 		}
 	}
+	if n.waitsFor(n.others().where(func(h Host) bool { return n.links[h].disk > t.Lately })) {
+		l.awaitedDisk = n.awake // any successor would wait for it too, and so would the election
+	}
 	// With no explanation for a stall that no drop has ended, the likeliest fault is its own.
-	stuck := min(l.timeline.age(n.released.Index, n.awake), n.awake-n.diskStalled)
+	stuck := min(l.timeline.age(n.released.Index, n.awake), n.awake-max(n.diskStalled, l.awaitedDisk))
 	unexplained := stuck > 2*t.Stall && n.linkBound() == 0
 	if stuck := max(stuck, n.diskWait()); (unexplained || stuck > t.LagBound) && n.members.quorum(n.hears().without(n.cfg.Host)) {
 		return n.giveWay("writes have been stalling for " + seconds(stuck))

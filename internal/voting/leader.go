@@ -36,7 +36,8 @@ type leadership struct {
 	declined      HostSet // had earned a seat, and were not wanted
 	handover      *handover
 	noHandoverTil time.Duration
-	kept          bool // at an operator's wish, so the lead does not move for speed
+	awaitedDisk   time.Duration // when writes last had to wait for another site's slow disk
+	kept          bool          // at an operator's wish, so the lead does not move for speed
 
 	drain, undrain HostSet // asked for, and not yet in the membership
 }
