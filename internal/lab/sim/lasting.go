@@ -68,11 +68,15 @@ func (w *world) covers(sites voting.HostSet) bool {
 
 // survives kills a host, and reports whether writes resume as promised, and still go on when the next loss may come.
 func (w *world) survives(victim voting.Host) bool {
+	recently := maxGap / 2
+	for h := range w.endured().All() {
+		recently += 2 * w.hosts[h].disk.slowest // every write waits for that disk to end one sync, and to do the next
+	}
 	w.hosts[victim].kill()
 	from := w.now
 	w.clients.resetGap()
 	w.run(spacing)
-	return w.clients.gap() < maxGap && w.clients.newestCall > from+spacing-maxGap/2
+	return w.clients.gap() < maxGap && w.clients.newestCall > from+spacing-recently
 }
 
 // RunLastingSeed does a few faults that stay, and asks the leader how many more sites can

@@ -28,7 +28,7 @@ func TestEveryLastingFault(t *testing.T) {
 func tryLastingFault(t *testing.T, up voting.HostSet, fault lastingFault) {
 	var best, got merit
 	var downfall []voting.Host
-	var covered, hopeless bool
+	var covered bool
 	for victim := range up.All() {
 		w := newWorld(0, Options{})
 		if *onePath == placeNames[victim] {
@@ -43,14 +43,10 @@ func tryLastingFault(t *testing.T, up voting.HostSet, fault lastingFault) {
 			fault.do(w)
 			w.clients.resetGap()
 			w.run(spacing)
-			all := w.bestArrangements(allHosts)
-			if hopeless = len(all) == 0 || w.indispensableAndSlow(); hopeless {
-				return
-			}
 			if gap := w.clients.gap(); gap >= maxGap || w.serving() == 0 {
 				w.fail(resumes, "writes paused for %v", gap)
 			}
-			best, got.served, downfall = all[0], w.servedBy(listed(w.serving())[0]), w.downfall()
+			best, got.served, downfall = w.bestArrangements(allHosts, w.endured())[0], w.servedBy(listed(w.serving())[0]), w.downfall()
 			covered = where(w.up()&allSites, func(h voting.Host) bool { return !w.covers(w.up() & allSites &^ voting.Hosts(h)) }) == 0
 			if !w.survives(victim) {
 				got.fatal |= voting.Hosts(victim)
@@ -59,9 +55,6 @@ func tryLastingFault(t *testing.T, up voting.HostSet, fault lastingFault) {
 		if err != nil {
 			t.Fatalf("%v\nreplay with -path %s", err, placeNames[victim])
 		}
-		if hopeless {
-			return // the fault is the loss of a host that no arrangement could spare, so only safety was owed
-		}
 	}
 	if got.compare(best) < 0 {
 		t.Errorf("it serves %d entry points and cannot lose %s; the twin's best serves %d, and cannot lose %s", got.served, names(got.fatal), best.served, names(best.fatal))
@@ -69,9 +62,4 @@ func tryLastingFault(t *testing.T, up voting.HostSet, fault lastingFault) {
 	if spare := len(downfall) > 1; spare && got.fatal&allSites != 0 || !spare && covered && best.fatal&allSites == 0 {
 		t.Errorf("its word is that writes stop after the loss of %v, but it cannot lose %s", downfall, names(got.fatal))
 	}
-}
-
-// indispensableAndSlow reports a slow disk at a host without which there is no quorum.
-func (w *world) indispensableAndSlow() bool {
-	return where(w.up(), func(h voting.Host) bool { return w.hosts[h].disk.slowest >= tooSlow && w.indispensable(h) }) != 0
 }

@@ -26,24 +26,26 @@ func (m merit) compare(o merit) int {
 }
 
 // bestArrangements gives the merits of all that no other beats.
-func (w *world) bestArrangements(among voting.HostSet) (best []merit) {
+// It keeps the endured hosts, though their disks are slow. Such a site can vote, and go on leading, but cannot be elected in time.
+func (w *world) bestArrangements(among, endured voting.HostSet) (best []merit) {
 	working := where(w.up()&among, func(id voting.Host) bool {
 		h := w.hosts[id]
-		return !h.paused && !h.disk.stalled && h.disk.slowest < tooSlow
+		return !h.paused && !h.disk.stalled && (h.disk.slowest < tooSlow || endured.Has(id))
 	})
 	var sound [hostSlots]voting.HostSet
 	for site := range (working & allSites).All() {
 		sound[site] = where(working, func(h voting.Host) bool { return w.soundLink(site, h) })
 	}
-	for leader := range (working & allSites).All() {
+	electable := where(working&allSites, func(h voting.Host) bool { return w.hosts[h].disk.slowest < tooSlow || w.serving().Has(h) })
+	for leader := range electable.All() {
 		for seated := sound[leader]; seated != 0; seated = (seated - 1) & sound[leader] {
-			if !seated.Has(leader) {
+			if !seated.Has(leader) || endured&^seated != 0 {
 				continue
 			}
 			seats := seatsFor(seated)
 			m := merit{served: w.servedBy(leader), fatal: where(seated, func(victim voting.Host) bool {
 				left := seated &^ voting.Hosts(victim)
-				return where(left&allSites, func(h voting.Host) bool { return w.servedBy(h) > 0 && seats.quorumIn(sound[h]&left) }) == 0
+				return where(left&electable, func(h voting.Host) bool { return w.servedBy(h) > 0 && seats.quorumIn(sound[h]&left) }) == 0
 			})}
 			if len(best) == 0 || m.compare(best[0]) > 0 {
 				best = []merit{m}
@@ -53,6 +55,11 @@ func (w *world) bestArrangements(among voting.HostSet) (best []merit) {
 		}
 	}
 	return best
+}
+
+// endured is the hosts with a slow disk without which there is no quorum, not even to vote them out.
+func (w *world) endured() voting.HostSet {
+	return where(w.up(), func(h voting.Host) bool { return w.hosts[h].disk.slowest >= tooSlow && w.indispensable(h) })
 }
 
 // seatsFor follows the table of panels in docs/protocol.md.
@@ -83,6 +90,6 @@ func (w *world) servedBy(site voting.Host) int {
 // maySpare reports whether every best arrangement would survive the loss of a host.
 // It does not count on hosts that were repaired too lately for the cluster to have rearranged itself.
 func (s *schedule) maySpare(h voting.Host) bool {
-	best := s.bestArrangements(where(allHosts, func(h voting.Host) bool { return s.repaired[h] == 0 || s.now-s.repaired[h] >= spacing }))
+	best := s.bestArrangements(where(allHosts, func(h voting.Host) bool { return s.repaired[h] == 0 || s.now-s.repaired[h] >= spacing }), 0)
 	return len(best) > 0 && !slices.ContainsFunc(best, func(m merit) bool { return m.served == 0 || m.fatal.Has(h) })
 }
