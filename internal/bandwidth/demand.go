@@ -50,7 +50,10 @@ func (d *Demand) Set(rate uint64) {
 // Rate is the estimate.
 func (d *Demand) Rate() uint64 { return uint64(d.rate) }
 
+// Served is the rate at which bytes have been served in about the last second.
+func (d *Demand) Served() uint64 { return uint64(d.served[0]) }
+
 // Full reports that a link has a limit, and that this leaves it little or no room above the demand.
 func Full(capacity, demand uint64) bool {
-	return capacity != 0 && float64(capacity) < headroom*float64(demand)
+	return capacity != 0 && capacity < demand+demand/4
 }

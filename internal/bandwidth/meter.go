@@ -110,8 +110,15 @@ func (m *Meter) Tick(needs map[cluster.Process]uint64) map[cluster.Process]Readi
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	now, readings := m.clock.Monotonic(), map[cluster.Process]Reading{}
+	var troubled bool
+	for peer, need := range needs {
+		troubled = troubled || Full(m.linkTo(peer).out.at(now), need)
+	}
 	for peer, need := range needs {
 		l := m.linkTo(peer)
+		if troubled && l.out.at(now) == 0 {
+			l.trial.due = min(l.trial.due, now+troubledEvery)
+		}
 		usage := m.net.Usage(peer, transport.Bulk)
 		sent, received := usage.Sent-min(l.usage.Sent, usage.Sent), usage.Received-min(l.usage.Received, usage.Received)
 		l.unmarked += sent
@@ -160,26 +167,15 @@ func (m *Meter) Marked(from cluster.Process, mark *wire.LinkMark) {
 		report.Lanes[i] = wire.LaneReport{Mark: l.arrived[i], Bytes: usage.Received, Handling: usage.Handling}
 	}
 	if transport.Lane(mark.Lane) == transport.Control {
-		if Full(mark.Limit, uint64(l.trial.need)) && l.in.at(report.At) == 0 {
-			m.suspect(l, mark.Limit, report.At)
+		// A link that has just become full inwards is taken to be so both ways, until a trial shows otherwise.
+		// Or else an idle site would look better than the leader, and be handed the lead.
+		if Full(mark.Limit, uint64(l.trial.need)) && l.in.at(report.At) == 0 && l.out.at(report.At) == 0 {
+			l.out, l.trial.due = limit{mark.Limit, report.At + lapse}, report.At
 		}
 		report.Announced, l.in = mark.Number, limit{mark.Limit, report.At + lapse}
 	}
 	if report.Announced != 0 || len(mark.Padding) > 0 {
 		m.net.Send(from, transport.Control, wire.Encode(report))
-	}
-}
-
-// suspect takes a link that has just become thin inwards for thin both ways, until a trial shows otherwise, and has all links tried now.
-// Or else an idle site would look better than the leader until its next trials, and be handed the lead.
-func (m *Meter) suspect(thin *link, rate uint64, now time.Duration) {
-	for _, l := range m.links {
-		if l.out.at(now) == 0 {
-			l.trial.due = now
-		}
-	}
-	if thin.out.at(now) == 0 {
-		thin.out = limit{rate, now + lapse}
 	}
 }
 

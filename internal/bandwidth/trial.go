@@ -7,7 +7,8 @@ import (
 )
 
 const (
-	trialEvery = 3 * time.Second
+	// While one link of a process is full, its others are tried more often. They show at which end the fault is.
+	trialEvery, troubledEvery = 3 * time.Second, 3 * Every
 	// A trial begins with what the link must carry in firstPadding, so a sound link gives it under 1% of that.
 	// Padding that is slow is followed by more, until it takes longPadding, which is enough for a queue to stand.
 	firstPadding, longPadding = 20 * time.Millisecond, 800 * time.Millisecond
@@ -16,7 +17,8 @@ const (
 	// leastNeed is too little to be worth a trial, in bytes a second.
 	leastNeed = 1 << 10
 	// A link is sound if padding crosses it at headroom times the need, or if it is used for inUse of that.
-	headroom, inUse = 1.25, 0.8
+	// A short trial can err by a quarter, so this is well above any margin that is asked of a link.
+	headroom, inUse = 1.6, 0.8
 )
 
 // trial loads a link that is not full, until that is either shown to be sound or shows its limit.
@@ -73,7 +75,7 @@ func (l *link) continueTrial(r *wire.LinkReport, now time.Duration) (padding int
 	switch overtook := t.began.Announced == 0; {
 	case lost || t.done:
 	case overtook || timed && rate >= headroom*t.need:
-		if overtook || rate > headroom*float64(l.out.rate) {
+		if overtook || !Full(uint64(rate), l.out.rate) {
 			l.out = limit{}
 		}
 	case timed && t.steps < mostSteps:

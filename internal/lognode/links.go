@@ -42,7 +42,8 @@ func (s *Server) measureLinks() error {
 		next.strained = false
 		s.demand.set(demand)
 	} else {
-		next.Demand = s.demand.add(r.releasedBytes.Swap(0), readings, heldUp || limit != 0, now)
+		heldUp = heldUp || bandwidth.Full(limit, s.demand.log.Served()) // or clients that pace themselves would raise it to the limit
+		next.Demand = s.demand.add(r.releasedBytes.Swap(0), readings, heldUp, now)
 	}
 	if bandwidth.Full(limit, next.Demand.Log) {
 		next.bottleneck = fmt.Sprintf("the links from %s to the other voters carry only %s", s.site, bandwidth.Text(limit))
