@@ -49,7 +49,6 @@ type Reading struct {
 	Out, In uint64 // what it carries each way, or zero if no limit has been seen
 	// Sent and Received are the bytes of data since the last tick.
 	Sent, Received uint64
-	Queued         bool // a queue stands before it now, which may be too young to give Out
 	// RoundTrip is the shorter of the last two on the Control lane, or zero before there are two.
 	RoundTrip time.Duration
 }
@@ -126,9 +125,7 @@ func (m *Meter) Tick(needs map[cluster.Process]uint64) map[cluster.Process]Readi
 		if padding := l.startTrial(float64(need), now); padding > 0 || l.needsMark(now) {
 			m.mark(l, padding, now)
 		}
-		readings[peer] = Reading{
-			Out: l.out.at(now), In: l.in.at(now), Sent: sent, Received: received, Queued: l.queue.stands(now), RoundTrip: min(l.trips[0], l.trips[1]),
-		}
+		readings[peer] = Reading{Out: l.out.at(now), In: l.in.at(now), Sent: sent, Received: received, RoundTrip: min(l.trips[0], l.trips[1])}
 	}
 	return readings
 }

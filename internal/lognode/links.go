@@ -13,7 +13,7 @@ import (
 // linkState is what this site last measured. It never changes once it is published.
 type linkState struct {
 	voting.Measurements
-	// strained means that the log queues on the way to every site that it is sent to.
+	// strained means that the link to every site in touch is too thin for the log, or nearly.
 	strained bool
 	// bottleneck says so if this site leads, and writes wait for its links to the other voters.
 	bottleneck string
@@ -39,7 +39,6 @@ func (s *Server) measureLinks() error {
 	readings := s.meter.Tick(needs)
 	next := linkStateOf(layout, readings, demand.Log)
 	if r := s.reign.Load(); r == nil {
-		next.strained = false
 		s.demand.set(demand)
 	} else {
 		heldUp = heldUp || bandwidth.Full(limit, s.demand.log.Served()) // or clients that pace themselves would raise it to the limit
@@ -64,7 +63,7 @@ func linkStateOf(layout *cluster.Cluster, readings map[cluster.Process]bandwidth
 		if peer.Role() == cluster.RoleGateway {
 			s.Gateways |= voting.Hosts(h)
 			s.GatewayTrips[h] = min(cmp.Or(s.GatewayTrips[h], r.RoundTrip), r.RoundTrip)
-		} else if sites |= voting.Hosts(h); r.Queued || r.Out != 0 && r.Out < log {
+		} else if sites |= voting.Hosts(h); bandwidth.Full(r.Out, log) {
 			slow |= voting.Hosts(h)
 		}
 		if r.Out == 0 {

@@ -20,8 +20,8 @@ func TestReadingsAreSummedUpByPlace(t *testing.T) {
 	if want := map[voting.Host]voting.Capacity{chi: {Out: 500_000}, nyc: {In: 50}}; !maps.Equal(s.Capacity, want) || s.Gateways != voting.Hosts(nyc, den) || s.strained {
 		t.Errorf("got %+v", s)
 	}
-	readings["dal/log"] = bandwidth.Reading{Queued: true}
+	readings["dal/log"] = bandwidth.Reading{Out: 900_000}
 	if !linkStateOf(c, readings, 1e6).strained {
-		t.Error("the log queues on the way to every site, and that goes unnoticed")
+		t.Error("the link to every site is too thin, and that goes unnoticed")
 	}
 }
