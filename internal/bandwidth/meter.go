@@ -115,14 +115,11 @@ func (m *Meter) Tick(needs map[cluster.Process]uint64) map[cluster.Process]Readi
 	}
 	for peer, need := range needs {
 		l := m.linkTo(peer)
-		if troubled && l.out.at(now) == 0 {
-			l.trial.due = min(l.trial.due, now+troubledEvery)
-		}
 		usage := m.net.Usage(peer, transport.Bulk)
 		sent, received := usage.Sent-min(l.usage.Sent, usage.Sent), usage.Received-min(l.usage.Received, usage.Received)
 		l.unmarked += sent
 		l.usage, l.use = usage, l.use+(float64(sent)/Every.Seconds()-l.use)/4
-		if padding := l.startTrial(float64(need), now); padding > 0 || l.needsMark(now) {
+		if padding := l.startTrial(float64(need), troubled, now); padding > 0 || l.needsMark(now) {
 			m.mark(l, padding, now)
 		}
 		readings[peer] = Reading{Out: l.out.at(now), In: l.in.at(now), Sent: sent, Received: received, RoundTrip: min(l.trips[0], l.trips[1])}
@@ -167,7 +164,7 @@ func (m *Meter) Marked(from cluster.Process, mark *wire.LinkMark) {
 		// A link that has just become full inwards is taken to be so both ways, until a trial shows otherwise.
 		// Or else an idle site would look better than the leader, and be handed the lead.
 		if Full(mark.Limit, uint64(l.trial.need)) && l.in.at(report.At) == 0 && l.out.at(report.At) == 0 {
-			l.out, l.trial.due = limit{mark.Limit, report.At + lapse}, report.At
+			l.out, l.trial.due = limit{mark.Limit, report.At + lapse}, 0
 		}
 		report.Announced, l.in = mark.Number, limit{mark.Limit, report.At + lapse}
 	}

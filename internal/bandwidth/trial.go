@@ -40,9 +40,12 @@ func (t *trial) send(mark uint64, padding int) {
 }
 
 // startTrial returns the first padding of a trial, if one is due. That is at once if the need has leapt.
-func (l *link) startTrial(need float64, now time.Duration) (padding int) {
-	t := &l.trial
-	if t.mark != 0 || need < leastNeed || l.queue.stands(now) || now < t.due && need < 2*t.need {
+func (l *link) startTrial(need float64, troubled bool, now time.Duration) (padding int) {
+	t, due := &l.trial, l.trial.due
+	if troubled && l.out.at(now) == 0 {
+		due -= trialEvery - troubledEvery
+	}
+	if t.mark != 0 || need < leastNeed || l.queue.stands(now) || now < due && need < 2*t.need {
 		return 0
 	}
 	*t = trial{due: now + trialEvery, need: need}

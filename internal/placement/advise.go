@@ -56,8 +56,8 @@ func Advise(s *voting.Survey) voting.Advice {
 		if s.Leader == 0 {
 			continue
 		}
-		if g.compare(a, present) >= 0 {
-			advice.Equals |= one(a.leader)
+		if g.compareLinks(a, present) < 0 {
+			advice.Worse |= one(a.leader)
 		}
 		if rival := g.challenge(a, present); rival.Reason != "" {
 			advice.Rivals = append(advice.Rivals, rival)
@@ -68,7 +68,12 @@ func Advise(s *voting.Survey) voting.Advice {
 
 // compare is positive if a is the better, leaving latency aside.
 func (g *graph) compare(a, b arrangement) int {
-	return cmp.Or(prefer(a.viable, b.viable), a.served-b.served, g.safer(a.fatal, b.fatal), a.reach-b.reach, prefer(a.whole, b.whole))
+	return cmp.Or(g.compareLinks(a, b), prefer(a.whole, b.whole))
+}
+
+// compareLinks leaves the copies aside too. The stores behind a thin link fall behind, at whichever end the fault is.
+func (g *graph) compareLinks(a, b arrangement) int {
+	return cmp.Or(prefer(a.viable, b.viable), a.served-b.served, g.safer(a.fatal, b.fatal), a.reach-b.reach)
 }
 
 // safer is positive if a has fewer sites than b, or as many and fewer witnesses.

@@ -97,14 +97,18 @@ const (
 // planAdvised drops the voters that the policy has long done better without, provided that those
 // who stay are current, and one has a whole copy.
 func (n *Node) planAdvised(p *plan) {
-	l, patience := n.lead, n.cfg.Timing.Probation
+	l, congested := n.lead, n.Congested()
 	unwanted := p.voters.Sites.where(func(h Host) bool { return l.counsel.unwanted[h].so })
-	if n.Congested() {
-		if patience = congestedPatience * time.Duration(unwanted.Len()); unwanted&l.counsel.Equals != 0 {
-			patience = max(patience, doubtfulPatience)
+	forAll := congestedPatience * time.Duration(unwanted.Len())
+	unwanted = unwanted.where(func(h Host) bool {
+		patience := n.cfg.Timing.Probation
+		if congested && l.counsel.worse[h].lasted(urgentPatience, n.awake) {
+			patience = forAll
+		} else if congested {
+			patience = max(forAll, doubtfulPatience)
 		}
-	}
-	unwanted = unwanted.where(func(h Host) bool { return l.counsel.unwanted[h].lasted(patience, n.awake) })
+		return l.counsel.unwanted[h].lasted(patience, n.awake)
+	})
 	if rest := p.voters.Sites &^ unwanted; unwanted != 0 && mostOf(rest, rest.where(n.keepsUp)) && n.carriers(rest) != 0 {
 		p.voters.Sites = rest
 		for h := range unwanted.All() {

@@ -36,7 +36,7 @@ type Advice struct {
 	Ranking []Host          // the contenders, best first
 	Rivals  []Rival         // those of them that are clearly better than the leader, best first
 	Without map[Host]string // the eligible hosts that should have no seat under this leader, and why
-	Equals  HostSet         // the contenders that would do no worse than the leader, latency aside
+	Worse   HostSet         // the contenders whose links or disks are worse than the leader's
 	Spare   HostSet         // the voters with a hole whose seats it could do without
 }
 
@@ -135,9 +135,9 @@ type counsel struct {
 	members  Index
 	eligible HostSet
 
-	better, urgent, unwanted, spare [MaxHost + 1]streak
-	why                             [MaxHost + 1]string // the reason for Without, as of when each host was last eligible
-	contested                       streak              // by an urgent rival that is in touch
+	better, urgent, unwanted, worse, spare [MaxHost + 1]streak
+	why                                    [MaxHost + 1]string // the reason for Without, as of when each host was last eligible
+	contested                              streak              // by an urgent rival that is in touch
 }
 
 // consultEvery is how often a leader asks the policy, unless a seat is in question.
@@ -165,6 +165,7 @@ func (n *Node) consult() {
 		c.better[h].note(better.Has(h), n.awake)
 		c.urgent[h].note(urgent.Has(h), n.awake)
 		c.unwanted[h].note(unwanted, n.awake)
+		c.worse[h].note(c.Worse.Has(h), n.awake)
 		c.spare[h].note(c.Spare.Has(h), n.awake)
 	}
 }

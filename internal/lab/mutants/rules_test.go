@@ -90,7 +90,7 @@ var changeRules = []mutant{
 	without("a leader whose links are thin drops nobody while a rival may do better", "thin_links_of_two_come_one_by_one", unexpected,
 		edit{"handover.go", "return n.awaitsRival()", "return false"}),
 	without("a voter that may be the better leader is given up late", "thin_links_of_two_come_one_by_one", unexpected,
-		edit{"seats.go", "unwanted&l.counsel.Equals != 0", "false"}),
+		edit{"seats.go", "max(forAll, doubtfulPatience)", "forAll"}),
 	without("the lag behind a full link costs no seat", "thin_links_of_two_come_one_by_one", unexpected,
 		edit{"health.go", "stalling && !linkBound", "stalling"}),
 	without("a flood is slowed to the thinnest link of a voter", "flood_costs_no_copy", unexpected,
