@@ -74,10 +74,11 @@ func (s *Stage) awaitSafeToStop(p cluster.Process, dead []string) {
 }
 
 // aimRestartWait leaves out a gateway's own clients: the load's wait for it, where real ones would go elsewhere.
+// They are still working off that backlog when the witness beside it has its turn.
 func (s *Stage) aimRestartWait(p cluster.Process, sites int, span check.Span) {
 	var entries []string
 	for _, entry := range s.Demo.Cluster().Entries {
-		if p.Role() != cluster.RoleGateway || p.Place() != entry.Name {
+		if p.Place() != entry.Name {
 			entries = append(entries, entry.Name)
 		}
 	}

@@ -100,10 +100,18 @@ func unreachableLeader(s *Stage) {
 // entryLost comes at the last site, because there each write needs the witnesses.
 func entryLost(s *Stage) {
 	s.ShrinkTo(1)
+	var returned string
 	for n, entry := range topology.Entries() {
-		way, from := anyLoss[n], s.Now()
-		s.Do("%s %s", way.verb, entry)
-		endure(s, way.verb+" "+entry, from, 250*time.Millisecond, without(topology.Entries(), entry)...)
+		way, from, others := anyLoss[n], s.Now(), without(topology.Entries(), entry)
+		what := way.verb + " " + entry
+		s.Do("%s", what)
+		s.Wait(s.Pick(failureGap, 4*time.Second))
+		s.AwaitService(others...)
+		s.MustServe(what, s.Since(from), others...)
+		s.AimWait(what, s.Since(from), 250*time.Millisecond, without(others, returned)...)
+		if s.Short { // its clients will still be working off the requests that fell due while it was away
+			returned = entry
+		}
 		s.Do("%s %s", way.undo, entry)
 		s.AwaitService()
 		s.Wait(s.Pick(failureGap, time.Second))
