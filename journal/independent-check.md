@@ -282,7 +282,7 @@ and its 268 million answers were exact. A site's loss paused writes for 0.12 to 
 16. **Sentinel answered from a stale verdict** (`siblings`, seed 312). Five seconds after a gateway had woken, its siblings still passed over it, once each. A client that subscribed after that answer was not told when the gateway that it had been given fell silent. Fixed.
 17. **A leader on thin links shrank onto itself** (`choke2`, seed 322 with TLS). At two sites, its links to the other site and the entry points fell to 0.2 Mbit/s one after another, within 2 s. It dropped the sound site for being 1.3 s behind, and was then the only voter
     until the links were healed. One entry point had no write for 20.5 s, and its clients waited 10 s for UNKNOWN. [The protocol](../docs/protocol.md#who-leads-and-who-votes) says that such a leader gives way, and that what the links cannot carry is refused at once.
-    It happened in one of the 36 such faults of the last two runs, and in none of the 18 of the run before. **It was open when this check ended.**
+    It happened in one of the 36 such faults of the last two runs, and in none of the 18 of the run before. It was open when this check ended, and [has since been fixed](floods-and-copies.md).
 
 Two earlier whole runs, with seeds 311 and 312, found 15 and 16. The first was made before the placement policy, and `lasting3` rightly failed in it: after a one-way cut at three sites, no further loss could be survived.
 

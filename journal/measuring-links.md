@@ -44,6 +44,8 @@ The figure is what is left for these two processes' writes. Heartbeats, reads an
 
 ## What is asked of it
 
+This section is history: the demand is now [what was served](floods-and-copies.md), and not what was offered.
+
 **The first version was wrong.** Gateways reported the writes that they were offered, and the leader let that figure fall only slowly while its links were full. But pooled clients that wait send less, and each new
 leader began from the sunken figure. With 40,000 writes a second, about 38 Mbit/s of log, the demand read 19.7 against a link of 13.1, and 28 against one of 26.2. A little lower, and a link that refused a third of the payments
 would have counted as enough.
@@ -81,7 +83,7 @@ since TCP delivers every probe in the end; the leader's death then cost 10.4 s. 
 | `laggard/leader-of-5`, `-of-3`, `-of-2`, `leader-to-clients` | the full rate after 6.6, 4.0, 7.9 and 4.9 s | 10 s |
 | `laggard/inside-of-5`, `inside-of-3`, `needed-of-3` | after 0, 7.5 and 6.3 s; the last two [used to take 32 s](drill-findings.md#a-needed-voter-that-is-just-too-slow-keeps-its-vote), at 30,000 writes a second | 10 s |
 | `laggard/leader` | after 4.1 s, but with **three** changes of leader | 10 s, and one |
-| `laggard/leader-of-4` | **after 58.5 s**, with one change of leader and one of the voters. We did not keep its logs, and do not know why | 10 s |
+| `laggard/leader-of-4` | **after 58.5 s**, with one change of leader and one of the voters. We did not keep its logs. It did not recur in 17 more runs on those rules (12 of them long), which took 2.9 to 5.2 s. One latency of over a second near the end of the minute would give this figure | 10 s |
 | `laggard/two-million` | **waits of 0.57 to 1.42 s** for a follower; the full rate **11.3 s** after the last site's return | 0.25 s; 10 s |
 | `laggard/backbone`, `narrow-of-2`, `disks/stalled` | passed | |
 | `grey`, five variants | the worst wait after the second failure was 0.07 to 1.23 s. Under the old rules the three that we ran all failed, with no write until the link was mended | 2 s |

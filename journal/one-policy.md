@@ -28,7 +28,7 @@ Now the function sees the links as they are, and the core acts on advice that ha
 **Two sites on a thin link** look the same from either end, and either could serve alone. The tie goes to the one whose links to the entry points would carry the log, since others could then catch up with it. That was the ballast's job.
 
 **Demand comes before copies.** If every link between sites is too thin, one site ends up voting alone. An operator might prefer refusals to a single copy. We have not made that a setting. The wait is 1.5 s for each copy given up,
-so a short burst costs nothing, but 6 s of demand above every link's capacity takes five voters to one.
+so a short burst costs nothing, but 6 s of demand above every link's capacity took five voters to one. [That was wrong, and has been changed](floods-and-copies.md).
 
 ## What the tests found
 
@@ -47,7 +47,8 @@ so a short burst costs nothing, but 6 s of demand above every link's capacity ta
 | lasting faults, seed 29474 | After four faults and two losses, the only site that reached every entry point had its quorum over a thin link and a lossy one. "Can lose N" assumed that it would get a change through them | It no longer assumes that. The cluster itself still tries, since demand comes first, and in that seed writes then stalled |
 | lasting faults, seed 808 | Two candidates on either side of a slow link outbid each other for 33 terms | A candidate that is outbid waits a random time |
 
-After those fixes, 100,000 plain seeds and 30,000 with operators passed, as did all 1,096 single faults of the enumeration. Eight more are skipped: a slow disk at a host without which there is no quorum.
+After those fixes, 100,000 plain seeds and 30,000 with operators passed, as did all 1,096 single faults of the enumeration. Eight more were skipped: a slow disk at a host without which there is no quorum.
+They are now judged too, and one of them found a bug. At two sites with no witness, the leader resigned because of the top-ranked site's slow disk, and no election could be won while each sync took 5 s. It now waits for that disk.
 Of 10,000 seeds with random advice one ends refusing, rightly, and the judge has no excuse for it: in seed 4522 the advice leaves one voter with no witness, which then goes back to an old disk.
 
 ## What it cost
