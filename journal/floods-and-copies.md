@@ -58,7 +58,7 @@ The stories `flood_costs_no_copy` and `thin_links_of_two_come_one_by_one` failed
 
 ## What it costs, and where it stops
 
-- If the link between the last two sites becomes a trickle and nothing shows whose fault that is, writes stall for about 4.2 s, where they used to stall for 1.3 s.
+- If the link between the last two sites becomes a trickle and nothing shows whose fault that is, the timers let writes stall for about 4.2 s, where it used to be 1.3 s.
 - If the leader's other links follow more than about 3 s after the first, it has dropped the other site by then. It then serves what its links carry, and what was already under way must cross first.
   On links of 0.2 Mbit/s, under the outsider's load, that took 7.6 s in the one run that we made.
 - A load that the links to a majority carry is served. A site whose own link does not carry it falls behind and loses its vote, flood or not. That can leave two voters, but never one.

@@ -31,6 +31,7 @@ func laggard() Drill {
 		{Name: "leader-of-2", About: "the same at two sites, where it must not drop the other", Schedule: chokedLeader(2)},
 		{Name: "one-by-one-of-2", About: "the link to the other is throttled 2 s before the rest", Schedule: linksThinOneByOne},
 		{Name: "narrow-of-2", About: "at two sites, its links carry the clients' requests, but not the log", Schedule: narrowLeader},
+		{Name: "overnight", About: "its links are throttled while the load is low, and then the load returns", Schedule: throttledOvernight},
 		{Name: "backbone", About: "every link between sites is too thin for the load, so that no leader does better", Schedule: thinBackbone},
 		{Name: "leader-to-clients", About: "only its links to the entry points are, so that all looks well from inside", Schedule: leaderFarFromClients},
 	}}
@@ -178,6 +179,21 @@ func narrowLeader(s *Stage) {
 	s.Wait(s.Pick(time.Minute, 15*time.Second))
 	s.MustServe(what, s.Since(from))
 	s.Expect(slices.Contains(s.AwaitWritable().Voters, followers[0]), "%s has dropped %s, whose links are sound", leader, followers[0])
+}
+
+// throttledOvernight's links carry all that has lately been served, so no link is too thin for the demand.
+func throttledOvernight(s *Stage) {
+	const night, bitsPerWrite = 0.05, 333
+	s.setPace(night)
+	s.Wait(s.Pick(failureGap, 8*time.Second))
+	leader, _ := s.Roles()
+	s.DoAs("throttle "+leader+", the leader", throttle(leader, s.options.Load.WriteRate*bitsPerWrite/1e6)...)
+	s.Wait(s.Pick(failureGap, 2*time.Second))
+	s.setPace(1)
+	morning := s.Wait(s.Pick(time.Minute, failureGap))
+	s.MustServe("the load returns", morning)
+	status := s.AwaitWritable()
+	s.Expect(status.Leader != leader && len(status.Voters) >= 4, "%s leads %v, though only %s has thin links", status.Leader, status.Voters, leader)
 }
 
 // thinBackbone is outside the fifth promise, but must not be a round of elections for ever.
