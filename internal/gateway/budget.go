@@ -20,7 +20,7 @@ const (
 // rates are those of a budget, in bytes of cost a second, but for burst.
 type rates struct {
 	least, usual, most float64 // usual is where it rests while it is hardly used
-	ample              float64 // beside a crowd, it passes this only slowly
+	ample              float64 // beside other clients, it passes this only slowly
 	// uncrowded replaces least while pipelines are all the load. It is not divided among relays, since a
 	// few pipelines fall unevenly on them, and one with most of the load could never drain a failover's backlog.
 	uncrowded float64
@@ -174,14 +174,14 @@ func (b *budget) grant(c *sizeClass) {
 // adjust slows down while light work is being delayed, and speeds up while more is
 // wanted and it is not. Whichever link, disk or core the work fills, the delay shows it.
 //
-// By then the crowd has been delayed, and by much if a buffer hid the excess for a while. So beside
-// a crowd the rate nears its limit slowly, and remembers where that was, as TCP's window does.
-func (b *budget) adjust(delay time.Duration, crowded bool) {
+// By then others have been delayed, and by much if a buffer hid the excess for a while. So beside
+// other clients the rate nears its limit slowly, and remembers where that was, as TCP's window does.
+func (b *budget) adjust(delay time.Duration, beside company) {
 	const backOff, quickly, slowly, smoothing = 0.7, 1.1, 1.005, 0.1
 	b.crowd += (b.unpaid/adjustEvery.Seconds() - b.crowd) * smoothing
-	least, tolerance := b.terms(crowded)
+	least, tolerance := b.terms(beside == aCrowd)
 	speedUp := quickly
-	if crowded && b.limited && b.rate >= min(b.ample, cmp.Or(b.harmful, b.ample)) {
+	if beside > nobody && b.limited && b.rate >= min(b.ample, cmp.Or(b.harmful, b.ample)) {
 		speedUp = slowly
 	}
 	switch {

@@ -113,7 +113,7 @@ func TestASlowQuorumIsNotTakenForAQueue(t *testing.T) {
 
 func TestOneShardMayCarryAllTheLoadOfAFewPipelines(t *testing.T) {
 	b := budget{rates: &new(defaultLimits.share(maxShards)).rates[ordinaryWrites]}
-	if b.adjust(time.Second, false); b.rate < defaultRates[ordinaryWrites].least {
+	if b.adjust(time.Second, nobody); b.rate < defaultRates[ordinaryWrites].least {
 		t.Errorf("after a failover a shard may send only %.0f bytes a second", b.rate)
 	}
 }

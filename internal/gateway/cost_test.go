@@ -160,7 +160,7 @@ func TestABudgetFollowsTheDelayOfLightWork(t *testing.T) {
 		b := budget{rates: &c.rates, rate: c.rates.most / 2, crowd: c.crowd}
 		for range 3 * time.Second / adjustEvery {
 			b.limited, b.unpaid = c.limited, c.crowd*adjustEvery.Seconds()
-			b.adjust(map[bool]time.Duration{true: time.Second}[c.congested], c.crowd > 0)
+			b.adjust(map[bool]time.Duration{true: time.Second}[c.congested], map[bool]company{true: aCrowd}[c.crowd > 0])
 		}
 		if got, want := fmt.Sprintf("%.0f", b.rate), fmt.Sprintf("%.0f", c.want); got != want {
 			t.Errorf("%+v: the rate comes to %s", c, got)
@@ -177,7 +177,7 @@ func TestBesideACrowdABudgetNearsItsLimitSlowly(t *testing.T) {
 			if b.limited = true; b.rate > limit {
 				delay, delayed = time.Second, delayed+1
 			}
-			b.adjust(delay, true)
+			b.adjust(delay, aCrowd)
 		}
 		if delayed > adjustments/50 || b.rate < limit/2 {
 			t.Errorf("it delayed the crowd in %d periods of %d, and has %.0f of %.0f", delayed, adjustments, b.rate, limit)

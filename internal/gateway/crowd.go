@@ -19,9 +19,19 @@ const (
 	censusEvery                      = time.Second
 )
 
+// company is who else a relay has to protect.
+type company int
+
+const (
+	nobody    company = iota
+	fewOthers         // they are not worth slowing a pipeline for, but huge commands and a rising rate make way
+	aCrowd
+)
+
 // census is what a relay knows of the crowd.
 type census struct {
-	crowded         bool
+	company         company
+	others          bool // several hosts are connected, and some command was free
 	nextAt          time.Duration
 	mostConnections atomic.Int64 // of a host that is not outsized, or zero for no limit
 }
@@ -38,27 +48,39 @@ func (p *pipeline) outsized() bool {
 	return most > 0 && p.holdings.connections.Load() > most
 }
 
-// takeCensus leaves out the host with most connections. So one that
-// carries nearly all the load, or one of two balancers, is never outsized.
 func (r *relay) takeCensus() {
 	c := &r.census
-	if c.crowded = r.budgets[ordinaryWrites].crowded() || r.budgets[ordinaryReads].crowded(); r.now < c.nextAt {
-		return
+	if r.now >= c.nextAt {
+		c.nextAt = r.now + censusEvery
+		r.countHosts()
 	}
-	c.nextAt = r.now + censusEvery
+	switch {
+	case r.budgets[ordinaryWrites].crowded() || r.budgets[ordinaryReads].crowded():
+		c.company = aCrowd
+	case c.others:
+		c.company = fewOthers
+	default:
+		c.company = nobody
+	}
+}
+
+// countHosts measures the crowd without its host of most connections. So one
+// that carries nearly all the load, or one of two balancers, is never outsized.
+func (r *relay) countHosts() {
 	var largest, second int64
-	var unpaid, ofLargest int
+	var hosts, unpaid, ofLargest int
 	r.pipelines.eachHost(func(h *holdings) {
 		if count := h.connections.Load(); h.unpaid > 0 && count > largest {
 			largest, second, ofLargest = count, largest, h.unpaid
 		} else if h.unpaid > 0 {
 			second = max(second, count)
 		}
-		unpaid, h.unpaid = unpaid+h.unpaid, 0
+		hosts, unpaid, h.unpaid = hosts+1, unpaid+h.unpaid, 0
 	})
 	var most int64
 	if float64(unpaid-ofLargest)/censusEvery.Seconds() > leastCrowd*r.budgets[ordinaryWrites].least {
 		most = max(outsizedFactor*second, int64(r.limits.usualConnections))
 	}
-	c.mostConnections.Store(most)
+	r.census.mostConnections.Store(most)
+	r.census.others = hosts > 1 && unpaid > 0
 }

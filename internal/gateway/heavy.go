@@ -15,7 +15,7 @@ import (
 // So a host has little under way on them. The rest waits in the budget, which shares by host.
 //
 // A huge command is one piece of work, however slowly it was paid for: a write holds up the log while it
-// crosses the links. So beside a crowd, a host's huge commands are spaced out, over all shards together.
+// crosses the links. So beside other clients, a host's huge commands are spaced out, over all shards together.
 
 const (
 	// heavyWindow bounds the prices of the heavy commands that one host has under way at one relay, unless it has only one.
@@ -65,7 +65,7 @@ func (c claim) takeTurn() bool {
 		return false
 	}
 	rest := restAfter(r)
-	return rest == 0 || !p.relay.census.crowded || p.relay.rests.begin(p.host, p.relay.now, rest)
+	return rest == 0 || p.relay.census.company == nobody || p.relay.rests.begin(p.host, p.relay.now, rest)
 }
 
 // underWay sums the prices of a connection's requests that are on their way.

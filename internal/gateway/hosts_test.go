@@ -147,3 +147,17 @@ func TestBesideACrowdAnOutsizedHostPaysForItsConnections(t *testing.T) {
 	})
 	w.connectFrom(2).send("PING").expect("PONG")
 }
+
+func TestAHeavyReadDoesNotWaitForAnotherHostsHugeOne(t *testing.T) {
+	w, value := newWorld(t, unmetered), mebibyte[:100_000]
+	w.connect().send("SET big "+mebibyte, "SET k "+value).expect("OK", "OK")
+	isHuge := func(p parcel) bool {
+		read, _ := p.message.(*wire.Read)
+		return read != nil && string(read.Keys[0][1:]) == "big" && read.Limits[0] == engine.MaxValueBytes
+	}
+	w.direct(func(p parcel) fate { return map[bool]fate{true: hold}[isHuge(p)] })
+	w.connect().send("MGET" + strings.Repeat(" big", 60))
+	w.awaitHeld(1)
+	w.connectFrom(2).send("GET k").expect(value)
+	w.passDeadline()
+}

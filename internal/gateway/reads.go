@@ -14,8 +14,8 @@ import (
 const (
 	windowAttempts = 4096
 	windowReads    = 64 << 10
-	// windowHeavyBytes bounds the prices of the heavy reads under way, but for the last.
-	windowHeavyBytes = 8 << 20
+	// windowHeavyBytes bounds the prices of the heavy reads under way, but for the last. One host's largest leaves room.
+	windowHeavyBytes = 2 * engine.MaxBytes
 	// slowestHeavy is the speed, in bytes a second, under which a heavy read is taken for lost.
 	slowestHeavy = 1 << 20
 )

@@ -86,6 +86,9 @@ func nextBatch(waiting *queue[ticket]) []engine.Command {
 		if r == nil || r.scan != nil {
 			break
 		}
+		if r.price.bytes > heavyWindow && size > len(commands) { // only those that share its fetch, at 1 each, wait for so much
+			break
+		}
 		commands, size = append(commands, r.command), size+r.price.bytes
 	}
 	return commands
