@@ -44,6 +44,7 @@ func Tricks() []Attack {
 	return []Attack{
 		{Name: "MULTIs of COMMAND, discarded", Connections: 200, Next: always(discarded)},
 		{Name: "empty lines", Connections: 200, Next: always(Script{text: []byte(strings.Repeat("\n", 100_000))})},
+		{Name: "input without end after a QUIT", Connections: 200, Next: always(Script{text: []byte("QUIT\r\n" + noise(100_000))})},
 		{Name: "transfers from 10,000 unknown accounts", Before: accounts, Connections: 20, Depth: 1, Next: legs},
 		{Name: "repeated CAPTUREs of a hold with long names", Before: longHold, Connections: 20, Next: always(repeated(1000, "CAPTURE", "h"))},
 		{Name: "WATCHes of 10,000 keys", Connections: 50, Next: always(wide("WATCH", engine.MaxWeight, named("w", 0)).Add("MULTI").Add("INCR", "n").Add("EXEC"))},
