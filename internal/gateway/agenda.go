@@ -19,7 +19,7 @@ type appointment struct {
 // makeAppointment covers each way in which time alone can change what the pipeline should do.
 func (p *pipeline) makeAppointment() {
 	switch r := p.relay; {
-	case p.tray.closed.Load(), p.next < p.requests.tail && !p.mayFetch(): // room may come with time, or from other connections
+	case p.tray.closed.Load() && !p.claims(), p.next < p.requests.tail && !p.mayFetch(): // room may come with time, or from other connections
 		p.lookAgainBy(r.now)
 	case p.requests.len() == 0:
 	case p.client != present:

@@ -44,7 +44,7 @@ func (c *connection) serve(s *session) {
 	s.close()
 	c.submit()
 	c.pipeline.end(c.client)
-	hangUp(c.socket)
+	hangUp(c.socket, c.pipeline.payForOwnWork)
 }
 
 func (c *connection) readCommands(s *session) {

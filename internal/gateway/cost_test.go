@@ -258,3 +258,9 @@ func TestLittleIsReadOfConnectionsThatWaitForTheirShare(t *testing.T) {
 	}
 	w.passDeadline()
 }
+
+func TestInputAfterAQuitIsPaidFor(t *testing.T) {
+	w := newWorld(t, func(l *limits) { l.rates[ownWork] = rates{least: 100_000, most: 100_000} })
+	go io.WriteString(w.connect().socket, "QUIT\r\n"+strings.Repeat(mebibyte, 10))
+	w.await("it to be held back", func() bool { return w.server.snapshot().CostlyClient != nil })
+}

@@ -53,7 +53,7 @@ func (p *pipeline) noteTaken() {
 	p.sender.owed = 0
 }
 
-// write sends the chunk. If the client is gone, reading goes on to the end of what it sent.
+// write sends the chunk.
 func (p *pipeline) write() {
 	s := &p.sender
 	err := s.chunk.writeTo(s.output)

@@ -53,6 +53,9 @@ func (p *pipeline) depart(to presence) {
 	if p.client == present && to != present && p.requests.len() > 0 && !p.outsized() {
 		p.relay.timeouts.note(p.relay.ageOf(p.requests.first()), p.relay.now)
 	}
+	if to == gone { // what it has left in the socket would only be refused, at no cost to it
+		p.socket.SetReadDeadline(longAgo)
+	}
 	if p.client = max(p.client, to); p.client != present {
 		p.expire()
 		p.relay.touch(p)

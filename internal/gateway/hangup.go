@@ -18,16 +18,21 @@ const (
 // Input that meets a closed socket draws a reset, which destroys whatever is
 // still on its way. So input is swallowed until the client closes too, or has
 // fallen quiet with all replies delivered. Errors are ignored: it may be gone.
-func hangUp(socket net.Conn) {
+// It calls pay with the cost of that, since a client could otherwise flood the gateway after a QUIT.
+func hangUp(socket net.Conn, pay func(bytes int)) {
 	defer socket.Close()
 	if half, ok := socket.(interface{ CloseWrite() error }); !ok || half.CloseWrite() != nil {
 		return
 	}
 	socket = beneathTLS(socket)
-	swallowed := make([]byte, 4<<10)
+	const readsPerPayment, readCost = 8, 512
+	swallowed, reads := make([]byte, 4<<10), 0
 	for began := time.Now(); time.Since(began) < maxLinger; {
 		socket.SetReadDeadline(time.Now().Add(quietFor))
 		_, err := socket.Read(swallowed)
+		if reads++; reads%readsPerPayment == 0 {
+			pay(readsPerPayment * readCost)
+		}
 		if err != nil && !(errors.Is(err, os.ErrDeadlineExceeded) && undelivered(socket)) {
 			return
 		}

@@ -160,6 +160,11 @@ func (p *pipeline) farAhead() bool {
 	return p.requests.at(p.next).price.bytes > ordinaryBytes || ahead >= min(max(hostAhead/max(p.holdings.connections.Load(), 1), leastAhead), mostAhead)
 }
 
+// claims reports that the connection is in line for a budget, which will advance it.
+func (p *pipeline) claims() bool {
+	return p.debt.claiming || p.next < p.requests.tail && p.requests.at(p.next).claiming
+}
+
 // waitsForShare reports that the next request is held back by a budget, a gate that moves, or its client's unread replies.
 func (p *pipeline) waitsForShare() bool {
 	if p.next >= p.requests.tail {
