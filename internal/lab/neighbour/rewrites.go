@@ -52,6 +52,6 @@ func Scripts() []Attack {
 		each("scripts that write 1.5 MiB", eval("local v = string.rep('x', 500000) for i = 1, 3 do redis.call('SET', KEYS[i], v) end", "a", "b", "c")),
 		each("scripts that declare 3,333 keys", eval(write, declared...)),
 		{Name: "a new short script each time", Connections: 200, Next: fresh("")},
-		{Name: "a new script of 16 KiB each time", Connections: 50, Next: fresh("local a = 1 " + strings.Repeat("a=a+a;", engine.MaxScriptBytes/6-10))},
+		{Name: "a new long script each time", Connections: 50, Next: fresh("local a = 1 " + strings.Repeat("a=a+a;", 750))}, // nearly the most that compiles
 	}
 }
