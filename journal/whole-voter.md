@@ -62,6 +62,21 @@ Keeping the log only buys time. So after `rebuild_after`, the dead store's parti
 Putting the old trimming rule back did not bring the lost write back, which was a surprise: the site then notices that it can no longer make itself whole, and is voted out after the fact.
 So the tests check the order of events, and not only the balances.
 
+### On a disk that is really full
+
+The drills reach the limit through `log_limit`, or through a faked error. So we also gave the logs of the last two sites a `tmpfs` of 300 MiB each, mounted on their folders in a demo,
+and ran `holdout bench --pipeline --writes 20000 --reads 5000` through three runs. No answer was wrong in any, and every balance was right.
+
+| step | what happened |
+|---|---|
+| one store is killed | Status named the store and the time left, 42 s, and was right to within a few seconds. The log grew until a tenth of its disk was left. The site was voted out 0.2 s later, and only then trimmed. The slowest write took 0.3 s |
+| a store is killed at both sites | One was voted out. The other refused writes with "the log is full", and named the store |
+| another program takes the rest of that disk, and the stores return | **The log stopped, and stopped again at each start**, until the other program's file was deleted |
+
+The last was a bug. The log prepares a spare segment in the background, which only saves time, and took the failure of that write for the failure of its disk. Its next trim would have freed half the disk.
+A spare is now put off while the disk is full. In the third run both sites voted again within 15 s of the stores' return, with no operator, and went on through a second filling.
+A log still stops if its own next entry does not fit. We have not tried this on ext4 or XFS, nor with a store's disk.
+
 ## What is weak
 
 - A log reads all of its files when it starts. One that has grown to fill a large disk starts slowly; we have not measured that.

@@ -250,7 +250,9 @@ func TestLittleIsReadOfConnectionsThatWaitForTheirShare(t *testing.T) {
 	const connections = 50
 	w := newWorld(t, func(l *limits) { l.rates[largeReads] = rates{least: 10_000, most: 10_000} })
 	for range connections {
-		go io.WriteString(w.connect().socket, strings.Repeat(frames("MGET"+strings.Repeat(" k", 63)), 1000))
+		c := w.connect()
+		defer c.reset()
+		go io.WriteString(c.socket, strings.Repeat(frames("MGET"+strings.Repeat(" k", 63)), 1000))
 	}
 	w.await("them to be held back", func() bool { return w.server.snapshot().CostlyClient != nil })
 	if read := w.server.snapshot().Counts.Commands; read > 20*connections {
