@@ -18,11 +18,14 @@ import (
 func main() {
 	dir := flag.String("dir", ".", "a `folder` on the disk to try")
 	port := flag.Int("port", 7099, "the port, of both TCP and UDP, at which the controls meet")
+	sockets := flag.Bool("connections", true, "watch every TCP connection too, which is too costly beside thousands of clients")
 	flag.Parse()
 	watchCores()
 	go watchDisk(*dir)
 	go watchCounters()
-	go watchConnections()
+	if *sockets {
+		go watchConnections()
+	}
 	watchLinks(*port, flag.Args())
 }
 
