@@ -4,6 +4,7 @@ import (
 	"errors"
 	"io"
 	"net"
+	"syscall"
 	"time"
 
 	"holdout/internal/engine"
@@ -21,13 +22,23 @@ const (
 	connectionCost = 2 * firstSliceBytes
 )
 
-// connection reads one client's commands, in a goroutine of its own. It hands the
-// relay all the commands of one read from the socket at once.
+// connection reads one client's commands. It hands the relay all those of one read from the socket at once.
+//
+// Between commands it gives up its goroutine, if its socket allows that. While the collector marks, it makes
+// every goroutine that allocates help for some tens of microseconds, so thousands of them would stall the gateway.
 type connection struct {
-	socket      net.Conn
-	input       io.Reader // of the socket
-	relay       *relay
-	pipeline    *pipeline
+	socket    net.Conn
+	input     io.Reader        // of the socket
+	suspender socket.Suspender // beneath it, or nil
+	commands  *resp.Reader
+	session   *session
+	relay     *relay
+	pipeline  *pipeline
+	resume    func() // serve, bound once
+	ended     func()
+
+	between     bool      // no byte of the next command has been read
+	asked       time.Time // since when it has waited for input, or zero
 	staged      []request
 	stagedBytes int           // their memory
 	unparsed    int           // bytes read since the last request, and not paid for
@@ -38,25 +49,47 @@ type connection struct {
 	client      presence
 }
 
-// serve returns when the client has the replies to all that was read from it, or is gone.
-func (c *connection) serve(s *session) {
-	c.readCommands(s)
-	s.close()
-	c.submit()
-	c.pipeline.end(c.client)
-	hangUp(c.socket, c.pipeline.payForOwnWork)
+// serve starts on the commands of an attached pipeline. It may return sooner, but calls
+// ended once the client has the replies to all that was read from it, or is gone.
+func (s *Server) serve(p *pipeline, who login, ended func()) {
+	c := &connection{socket: p.socket, input: socket.Reader(p.socket), relay: p.relay, pipeline: p, ended: ended, slice: firstSliceBytes}
+	c.session = newSession(s, c, s.lastClient.Add(1), who)
+	c.commands, c.resume = resp.NewReader(c, c.session.limits()), c.serve
+	c.suspender, _ = beneathTLS(p.socket).(socket.Suspender)
+	if p.outsized() {
+		p.payForOwnWork(connectionCost)
+	}
+	c.serve()
 }
 
-func (c *connection) readCommands(s *session) {
-	c.input, c.slice = socket.Reader(c.socket), firstSliceBytes
-	if c.pipeline.outsized() {
-		c.pipeline.payForOwnWork(connectionCost)
+func (c *connection) serve() {
+	if more := c.readCommands(c.session); more {
+		c.suspender.Suspend(c.resume)
+		return
 	}
-	reader := resp.NewReader(c, s.limits())
-	for !s.quit {
+	c.session.close()
+	c.submit()
+	c.pipeline.end(c.client)
+	c.setNonblocking(false)
+	hangUp(c.socket, c.pipeline.payForOwnWork)
+	c.ended()
+}
+
+func (c *connection) setNonblocking(on bool) {
+	if c.suspender != nil {
+		c.suspender.SetNonblocking(on)
+	}
+}
+
+// readCommands reports whether more may come.
+func (c *connection) readCommands(s *session) (more bool) {
+	for reader := c.commands; !s.quit; {
+		c.between = !reader.Buffered()
 		args, err := reader.Read()
 		if err == nil {
 			s.handle(args)
+		} else if err == syscall.EAGAIN {
+			return true
 		} else if limit, ok := errors.AsType[resp.LimitError](err); ok {
 			s.rejectUnread(reader.Skipped(), limit.Error())
 		} else if errors.Is(err, resp.ErrNoRoom) && s.stranger() {
@@ -65,13 +98,14 @@ func (c *connection) readCommands(s *session) {
 			s.rejectUnread(reader.Skipped(), errAssembly)
 		} else if protocol, ok := errors.AsType[resp.ProtocolError](err); ok {
 			s.answer(resp.AppendError(nil, protocol.Error()))
-			return
+			break
 		} else {
-			return
+			break
 		}
 		s.settleMemory()
 		s.countCommand()
 	}
+	return false
 }
 
 // Read is what the parser calls when it runs out of input: the moment to pass
@@ -81,15 +115,25 @@ func (c *connection) Read(p []byte) (int, error) {
 		c.unpaid, c.unparsed = c.unpaid+c.unparsed, 0
 		c.payUp()
 	}
-	asked := time.Now()
+	if c.asked.IsZero() {
+		c.asked = time.Now()
+	}
+	c.setNonblocking(c.between)
 	n, err := c.input.Read(p)
+	if err == syscall.EAGAIN {
+		if n == 0 {
+			return 0, err
+		}
+		err = nil // TLS has looked ahead, for the end of the connection
+	}
 	now := c.relay.clock.Monotonic()
 	if c.unparsed += n; c.unpaid > 0 && !c.pipeline.outsized() {
 		c.unpaid = max(c.unpaid-int(idleBytes*(now-c.arrived).Seconds()), 0)
 	}
 	if c.arrived = now; err != nil {
-		c.client = presenceAfter(err, time.Since(asked))
+		c.client = presenceAfter(err, time.Since(c.asked))
 	}
+	c.between, c.asked = false, time.Time{}
 	return n, err
 }
 

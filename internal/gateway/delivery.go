@@ -6,7 +6,7 @@ import (
 )
 
 // No goroutine waits to write for a connection. The replies that become ready while the mutex
-// is held are written afterwards, as one delivery, and mostly without the mutex being taken again.
+// is held are written afterwards, by socket.Each, and mostly without the mutex being taken again.
 
 // lightChunkBytes of a connection's replies count as taken once they are handed to a writer.
 const lightChunkBytes = 4 << 10
@@ -70,28 +70,4 @@ func (p *pipeline) write() {
 		p.depart(gone)
 	}
 	p.relay.touch(p)
-}
-
-// delivery is some pipelines that each have a chunk to write.
-//
-// Invariant: before a goroutine writes, another has been started for the rest. So a client that does
-// not read holds up nobody else. Idle cores join in that way, and busy ones switch no goroutines.
-type delivery struct {
-	pipelines []*pipeline
-	taken     atomic.Int64
-	helper    atomic.Bool // one has been started, and has not yet run
-}
-
-func (d *delivery) work() {
-	d.helper.Store(false)
-	for count := int64(len(d.pipelines)); ; {
-		n := d.taken.Add(1)
-		if n > count {
-			return
-		}
-		if n < count && !d.helper.Load() && d.helper.CompareAndSwap(false, true) {
-			go d.work()
-		}
-		d.pipelines[n-1].write()
-	}
 }

@@ -136,11 +136,11 @@ func (r *relay) unlock() {
 		r.mutex.Unlock()
 		return
 	}
-	d := &delivery{pipelines: slices.Clone(r.ready)}
+	ready := slices.Clone(r.ready)
 	clear(r.ready)
 	r.ready = r.ready[:0]
 	r.mutex.Unlock()
-	go d.work()
+	socket.Each(ready, (*pipeline).write)
 }
 
 // aside does work that may be large without the mutex, and then the rest with it.

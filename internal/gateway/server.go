@@ -141,30 +141,35 @@ func (s *Server) accept(connections *sync.WaitGroup) {
 		if room {
 			p = r.attach(conn) // here, so that a stop finds every connection
 		}
-		connections.Go(func() {
+		connections.Add(1)
+		go s.welcome(r, conn, p, who, func() {
+			if p != nil {
+				r.detach(p)
+			}
 			if who.guest != nil {
-				defer who.guest.Leave()
-				who.guest.Await()
-				r.handshakes.take(r)
+				who.guest.Leave()
 			}
-			if p == nil {
-				turnAway(conn)
-			} else {
-				s.serve(p, s.lastClient.Add(1), who)
-			}
+			connections.Done()
 		})
 	}
 }
 
-// serve returns when the client of an attached pipeline is gone.
-func (s *Server) serve(p *pipeline, id int64, who login) {
-	defer p.relay.detach(p)
-	if !shakeHands(p.socket) {
-		p.socket.Close()
+// welcome takes a new client as far as its first command. It has no pipeline if there is no room for it.
+func (s *Server) welcome(r *relay, conn net.Conn, p *pipeline, who login, ended func()) {
+	if who.guest != nil {
+		who.guest.Await()
+		r.handshakes.take(r)
+	}
+	switch {
+	case p == nil:
+		turnAway(conn)
+	case !shakeHands(conn):
+		conn.Close()
+	default:
+		s.serve(p, who, ended)
 		return
 	}
-	c := &connection{socket: p.socket, relay: p.relay, pipeline: p}
-	c.serve(newSession(s, c, id, who))
+	ended()
 }
 
 func turnAway(socket net.Conn) {

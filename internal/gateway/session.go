@@ -20,7 +20,7 @@ const (
 const errAssembly = "UNAVAILABLE overload: the gateway has no memory for so large a command now; try again"
 
 // session is the state of the Redis protocol on one connection. Only the
-// connection's reading goroutine touches it.
+// connection's reader touches it.
 type session struct {
 	server     *Server
 	connection *connection

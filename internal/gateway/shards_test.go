@@ -35,35 +35,6 @@ func TestAShardWhoseBatchIsHeldUpHoldsUpNoOther(t *testing.T) {
 	first.expect("3")
 }
 
-// Their replies are evaluated together, and so are written in one delivery.
-func TestAWriteThatBlocksHoldsUpNoOtherOfItsDelivery(t *testing.T) {
-	blocked, written := make(chan struct{}), make(chan string)
-	d := new(delivery)
-	for _, name := range []string{"blocks", "blocks", "a", "blocks", "b"} {
-		p := &pipeline{sender: sender{chunk: chunk{text: []byte(name)}, output: writerFunc(func(text []byte) {
-			if name == "blocks" {
-				<-blocked
-			} else {
-				written <- string(text)
-			}
-		})}}
-		p.sender.state.Store(writing)
-		d.pipelines = append(d.pipelines, p)
-	}
-	go d.work()
-	if got := <-written + <-written; got != "ab" && got != "ba" {
-		t.Errorf("written: %s", got)
-	}
-	close(blocked)
-}
-
-type writerFunc func([]byte)
-
-func (f writerFunc) Write(text []byte) (int, error) {
-	f(text)
-	return len(text), nil
-}
-
 func TestTheTickLeavesAloneConnectionsThatAreAnsweredInTime(t *testing.T) {
 	w := newWorld(t)
 	r := w.server.shards.relays[0]

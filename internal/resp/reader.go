@@ -88,6 +88,10 @@ func (r *Reader) Read() ([][]byte, error) {
 	return r.args, nil
 }
 
+// Buffered reports whether some of the next command has been read already.
+// If not, and the next Read fails before it gets a byte, it may be repeated.
+func (r *Reader) Buffered() bool { return r.in.Buffered() > 0 }
+
 // Skipped is the name of the command for which Read has just given a LimitError or
 // ErrNoRoom, or nil if the name itself was too much. It is valid until the next Read.
 func (r *Reader) Skipped() []byte {

@@ -23,15 +23,15 @@ type polled struct {
 	fd    int          // negative once closed
 }
 
-func (c *polled) notify(events uint32, round *sync.WaitGroup) {
+func (c *polled) notify(events uint32, r *round) {
 	if events&(unix.EPOLLRDHUP|unix.EPOLLHUP|unix.EPOLLERR) != 0 {
 		c.ended.Store(true)
 	}
 	if events&^unix.EPOLLOUT != 0 {
-		c.in.wake(round)
+		c.in.wake(r)
 	}
 	if events&^unix.EPOLLIN != 0 {
-		c.out.wake(round)
+		c.out.wake(r)
 	}
 }
 
@@ -41,16 +41,20 @@ func (c *polled) Read(b []byte) (int, error) {
 	}
 	c.in.turn.Lock()
 	defer c.in.turn.Unlock()
-	if c.drained && !c.ended.Load() && !c.in.expired.Load() {
-		c.in.wait()
+	if c.drained && !c.ended.Load() && !c.in.expired.Load() && !c.in.wait() {
+		return 0, unix.EAGAIN
 	}
 	b = b[:min(len(b), maxCallBytes)]
 	n, err := c.call(&c.in, ReadNow, "read", b)
-	if c.drained = 0 < n && n < len(b); n == 0 && err == nil {
+	if c.drained = 0 < n && n < len(b) || err == unix.EAGAIN; n == 0 && err == nil {
 		err = io.EOF
 	}
 	return n, err
 }
+
+func (c *polled) SetNonblocking(on bool) { c.in.nonblocking = on }
+
+func (c *polled) Suspend(resume func()) { c.in.suspend(resume) }
 
 func (c *polled) Write(b []byte) (written int, err error) {
 	c.out.turn.Lock()
@@ -63,7 +67,7 @@ func (c *polled) Write(b []byte) (written int, err error) {
 
 // call waits until the socket gives or takes some bytes.
 func (c *polled) call(w *waiter, move func(int, []byte) (int, error), name string, b []byte) (int, error) {
-	for ; !w.expired.Load(); w.wait() {
+	for !w.expired.Load() {
 		c.mutex.RLock()
 		n, err := move(c.fd, b)
 		c.mutex.RUnlock()
@@ -73,6 +77,9 @@ func (c *polled) call(w *waiter, move func(int, []byte) (int, error), name strin
 		case unix.EBADF:
 			return 0, net.ErrClosed
 		case unix.EAGAIN:
+			if !w.wait() {
+				return 0, err
+			}
 		default:
 			return 0, os.NewSyscallError(name, err)
 		}
@@ -120,66 +127,4 @@ func (c *polled) SetDeadline(t time.Time) error {
 	c.in.setDeadline(t)
 	c.out.setDeadline(t)
 	return nil
-}
-
-// The states of a waiter.
-const (
-	quiet    int32 = iota
-	notified       // since the last wait
-	waiting
-)
-
-// waiter is where a connection's reader, or its writer, sleeps. No wake is lost, and a needless one costs a system call.
-type waiter struct {
-	turn    sync.Mutex // held by that goroutine
-	state   atomic.Int32
-	woken   chan *sync.WaitGroup // brings the round to report to, if any
-	expired atomic.Bool          // the deadline has passed
-
-	mutex sync.Mutex
-	timer *time.Timer // for the deadline
-}
-
-func newWaiter() waiter { return waiter{woken: make(chan *sync.WaitGroup, 1)} }
-
-func (w *waiter) wait() {
-	if w.state.CompareAndSwap(quiet, waiting) {
-		if round := <-w.woken; round != nil {
-			round.Done()
-		}
-	}
-	w.state.Store(quiet) // the caller looks at the socket next, and so sees whatever this forgets
-}
-
-func (w *waiter) wake(round *sync.WaitGroup) {
-	if w.state.Load() != notified && w.state.Swap(notified) == waiting {
-		if round != nil {
-			round.Add(1)
-		}
-		w.woken <- round
-	}
-}
-
-func (w *waiter) setDeadline(at time.Time) {
-	w.mutex.Lock()
-	defer w.mutex.Unlock()
-	if w.timer != nil {
-		w.timer.Stop()
-		w.timer = nil
-	}
-	left := time.Until(at)
-	if w.expired.Store(!at.IsZero() && left <= 0); w.expired.Load() {
-		w.wake(nil)
-	} else if !at.IsZero() {
-		var timer *time.Timer
-		timer = time.AfterFunc(left, func() {
-			w.mutex.Lock()
-			defer w.mutex.Unlock()
-			if w.timer == timer {
-				w.expired.Store(true)
-				w.wake(nil)
-			}
-		})
-		w.timer = timer
-	}
 }

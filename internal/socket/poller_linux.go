@@ -18,11 +18,11 @@ const roundEvents = 4096
 // Go's wakes a thread for each packet that finds the process idle, and learns that a socket is
 // empty by reading it in vain. With thousands of clients that each send one small request at a
 // time, that costs more than the requests do. Here nobody listens while the owner keeps polling,
-// so a packet wakes nothing, and each round wakes all the goroutines that have something to do.
+// so a packet wakes nothing, and each round wakes all the readers that have something to do.
 type Poller struct {
 	ready  chan struct{}
 	events []unix.EpollEvent
-	woken  sync.WaitGroup // the goroutines of this round that have yet to run
+	round  round
 
 	mutex  sync.Mutex
 	conns  map[int32]*polled // by descriptor
@@ -128,11 +128,11 @@ func takeEvents(set int, into []unix.EpollEvent) []unix.EpollEvent {
 	return into[:n]
 }
 
-// Poll is one round. It returns once every goroutine that it has woken is running, which
+// Poll is one round. It returns once every reader that it has woken is running, which
 // keeps a backlog in the sockets and out of the scheduler. One goroutine may call it at a time.
 func (p *Poller) Poll() {
 	p.wakeAll()
-	p.woken.Wait()
+	p.round.run()
 }
 
 func (p *Poller) wakeAll() {
@@ -144,7 +144,7 @@ func (p *Poller) wakeAll() {
 	events := takeEvents(p.set, p.events)
 	for _, e := range events {
 		if c := p.conns[e.Fd]; c != nil {
-			c.notify(e.Events, &p.woken)
+			c.notify(e.Events, &p.round)
 		}
 	}
 	if len(events) > 0 || p.arm(unix.EPOLL_CTL_MOD) != nil {

@@ -110,6 +110,15 @@ func (c *call) attempt(fd uintptr) (done bool) {
 	}
 }
 
+// Suspender is a connection whose reader needs no goroutine while there is nothing to read.
+// A Poller's are. Only that reader may call these.
+type Suspender interface {
+	// SetNonblocking has Read fail with syscall.EAGAIN instead of waiting. TLS passes that on, and can read again.
+	SetNonblocking(bool)
+	// Suspend follows such a failure. It has resume called once, by another goroutine, when Read may have something to say.
+	Suspend(resume func())
+}
+
 // LimitBacklog bounds the connections that the kernel opens before they are accepted. It ignores
 // further attempts, which TCP repeats after a second. A listener without a descriptor is left alone.
 func LimitBacklog(l net.Listener, connections int) {

@@ -1,0 +1,107 @@
+package socket
+
+import (
+	"sync"
+	"sync/atomic"
+	"time"
+)
+
+// The states of a waiter.
+const (
+	quiet    int32 = iota
+	notified       // since the last wait
+	waiting
+	suspended
+)
+
+// waiter is where a connection's reader, or its writer, waits. No wake is lost, and a needless one costs a system call.
+type waiter struct {
+	turn        sync.Mutex // held by that goroutine
+	state       atomic.Int32
+	woken       chan *round // brings the round to report to, if any
+	nonblocking bool
+	resume      func()      // while it is suspended
+	expired     atomic.Bool // the deadline has passed
+
+	mutex sync.Mutex
+	timer *time.Timer // for the deadline
+}
+
+// round is the readers and writers that one Poll has woken.
+type round struct {
+	unstarted sync.WaitGroup
+	resumes   []func()
+}
+
+func newWaiter() waiter { return waiter{woken: make(chan *round, 1)} }
+
+// wait reports whether to try the socket again.
+func (w *waiter) wait() bool {
+	if w.nonblocking && w.state.Load() == quiet {
+		return false
+	}
+	if w.state.CompareAndSwap(quiet, waiting) {
+		if r := <-w.woken; r != nil {
+			r.unstarted.Done()
+		}
+	}
+	w.state.Store(quiet) // the caller looks at the socket next, and so sees whatever this forgets
+	return true
+}
+
+func (w *waiter) suspend(resume func()) {
+	if w.resume = resume; !w.state.CompareAndSwap(quiet, suspended) {
+		go resume()
+	}
+}
+
+// wake takes nil outside a round.
+func (w *waiter) wake(r *round) {
+	switch was := w.state.Swap(notified); {
+	case was == waiting:
+		if r != nil {
+			r.unstarted.Add(1)
+		}
+		w.woken <- r
+	case was == suspended && r != nil:
+		r.resumes = append(r.resumes, w.resume)
+	case was == suspended:
+		go w.resume()
+	}
+}
+
+// run returns once all that were woken are running.
+func (r *round) run() {
+	r.unstarted.Add(len(r.resumes))
+	Each(r.resumes, func(resume func()) {
+		r.unstarted.Done()
+		resume()
+	})
+	r.unstarted.Wait()
+	clear(r.resumes)
+	r.resumes = r.resumes[:0]
+}
+
+func (w *waiter) setDeadline(at time.Time) {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	if w.timer != nil {
+		w.timer.Stop()
+		w.timer = nil
+	}
+	left := time.Until(at)
+	if w.expired.Store(!at.IsZero() && left <= 0); w.expired.Load() {
+		w.wake(nil)
+	} else if !at.IsZero() {
+		var timer *time.Timer
+		timer = time.AfterFunc(left, func() {
+			w.mutex.Lock()
+			defer w.mutex.Unlock()
+			if w.timer == timer {
+				w.expired.Store(true)
+				w.wake(nil)
+			}
+		})
+		w.timer = timer
+	}
+}
