@@ -2,6 +2,7 @@ package engine
 
 import (
 	"fmt"
+	"sync"
 	"time"
 
 	"holdout/internal/format"
@@ -80,7 +81,14 @@ func Evaluate(c Command, view View, now Time, uptime Uptime, present Time) (repl
 	if !c.ReadOnly() {
 		panic(fmt.Sprintf("engine: evaluating a write, opcode %d", c.body[0]))
 	}
-	m := machine{base: view, now: now, uptime: uptime, present: present}
+	m := evaluators.Get().(*machine)
+	*m = machine{base: view, now: now, uptime: uptime, present: present}
 	reply = m.metered(c, MaxBytes)
-	return reply, m.outdated
+	outdated = m.outdated
+	*m = machine{}
+	evaluators.Put(m)
+	return reply, outdated
 }
+
+// evaluators spares each read an allocation, since a machine that may run a script cannot live on the stack.
+var evaluators = sync.Pool{New: func() any { return new(machine) }}

@@ -152,7 +152,9 @@ func (r *Ring) Calling(to cluster.Process) *tls.Config {
 func (r *Ring) Answering(ask tls.ClientAuthType) *tls.Config {
 	return &tls.Config{GetConfigForClient: func(*tls.ClientHelloInfo) (*tls.Config, error) {
 		c, config := r.credentials.Load(), baseConfig()
-		config.Certificates, config.ClientAuth, config.ClientCAs = []tls.Certificate{c.own}, ask, c.trust.pool()
+		if config.Certificates, config.ClientAuth = []tls.Certificate{c.own}, ask; ask != tls.NoClientCert {
+			config.ClientCAs = c.trust.pool() // each connection keeps its own
+		}
 		return config, nil
 	}}
 }
