@@ -23,13 +23,14 @@ func inRepository(t *testing.T, name string) string {
 	return path
 }
 
-// TestTheDeploymentGuide runs the page's own commands. Its six machines become
+// TestTheDeploymentGuide runs the page's own commands, and then those for an upgrade. Its six machines become
 // folders, and addresses on the loopback network.
 func TestTheDeploymentGuide(t *testing.T) {
 	t.Parallel()
 	demotest.Require(t, "redis-cli")
 	page, err := os.ReadFile(inRepository(t, "docs/deployment.md"))
 	must(t, err)
+	page = append(page, readFromRepository(t, "docs/upgrades.md")...)
 	var script strings.Builder
 	for _, block := range regexp.MustCompile("(?s)```sh\n(.*?)```").FindAllSubmatch(page, -1) {
 		script.Write(block[1])
@@ -39,7 +40,7 @@ func TestTheDeploymentGuide(t *testing.T) {
 	must(t, os.Symlink(inRepository(t, "deploy"), filepath.Join(home, "deploy")))
 	output := runGuide(t, strings.ReplaceAll(script.String(), "10.0.", network), home, machines)
 
-	for _, want := range []string{"\nHEALTHY", "\n1\n1\n70\n", "all 100 balances are right", "up to date"} {
+	for _, want := range []string{"\nHEALTHY", "\n1\n1\n70\n", "all 100 balances are right", "up to date", "All are restarted", "is active"} {
 		if !strings.Contains(output, want) {
 			t.Errorf("%q is not in:\n%s", want, output)
 		}

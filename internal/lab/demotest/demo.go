@@ -157,6 +157,22 @@ func (d *Demo) Client(entry string) *redis.Client {
 	return d.ClientAt(d.Manifest().Gateways[entry])
 }
 
+// Do sends a command to nyc's gateway, and gives the reply or the error as fmt prints it.
+func (d *Demo) Do(command string) string {
+	d.t.Helper()
+	var args []any
+	for word := range strings.FieldsSeq(command) {
+		args = append(args, word)
+	}
+	client := d.Client("nyc")
+	defer client.Close()
+	reply, err := client.Do(d.t.Context(), args...).Result()
+	if err != nil {
+		return err.Error()
+	}
+	return fmt.Sprint(reply)
+}
+
 // ClientAt is Client for any address.
 func (d *Demo) ClientAt(address string) *redis.Client {
 	d.t.Helper()

@@ -10,17 +10,24 @@ import (
 	"os/exec"
 	"path/filepath"
 	"regexp"
+	"strconv"
+
+	"holdout/internal/format"
 )
 
 // Release is one heading of the changelog.
-type Release struct{ Name, Commit string }
+type Release struct {
+	Name, Commit string
+	Format       format.Version
+}
 
-var heading = regexp.MustCompile("(?m)^## ([0-9.]+) .*commit `([0-9a-f]{40})`")
+var heading = regexp.MustCompile("(?m)^## ([0-9.]+)\\s+Format ([0-9]+), commit `([0-9a-f]{40})`")
 
 // In lists the releases of a changelog, the latest first.
 func In(changelog []byte) (releases []Release) {
 	for _, match := range heading.FindAllSubmatch(changelog, -1) {
-		releases = append(releases, Release{string(match[1]), string(match[2])})
+		newest, _ := strconv.Atoi(string(match[2]))
+		releases = append(releases, Release{string(match[1]), string(match[3]), format.Version(newest)})
 	}
 	return releases
 }

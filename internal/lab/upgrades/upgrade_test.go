@@ -87,17 +87,7 @@ func awaitFormat(d *demotest.Demo, want format.Version, processes []cluster.Proc
 
 func expect(t *testing.T, d *demotest.Demo, command, want string) {
 	t.Helper()
-	var args []any
-	for word := range strings.FieldsSeq(command) {
-		args = append(args, word)
-	}
-	client := d.Client("nyc")
-	defer client.Close()
-	got, err := client.Do(t.Context(), args...).Result()
-	if err != nil {
-		got = err
-	}
-	if !strings.HasPrefix(fmt.Sprint(got), want) {
+	if got := d.Do(command); got != want {
 		t.Fatalf("%s gave %v; want %s", command, got, want)
 	}
 }
