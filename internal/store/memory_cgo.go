@@ -3,7 +3,9 @@
 package store
 
 /*
+#ifdef __linux__
 #include <malloc.h>
+#endif
 
 // Pebble takes its cache and its memtables from malloc. Left to itself, glibc
 // gives each thread an arena that keeps what is freed into it, and a store grows

@@ -25,6 +25,7 @@ import (
 	"path/filepath"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"holdout/internal/cluster"
@@ -104,7 +105,7 @@ func Start(options Options) (*Demo, error) {
 		disks:    map[cluster.Process]*disks.Disk{},
 		children: map[cluster.Process]*child{},
 	}
-	for _, step := range []func() error{d.claimDir, d.prepareCluster, d.prepareKeys, d.startLinks, d.startChildren, d.startFollowing, d.startControl} {
+	for _, step := range []func() error{checkFileLimit, d.claimDir, d.prepareCluster, d.prepareKeys, d.startLinks, d.startChildren, d.startFollowing, d.startControl} {
 		if err := step(); err != nil {
 			d.Close()
 			return nil, err
@@ -147,6 +148,16 @@ func (d *Demo) Close() {
 			d.undo[i]()
 		}
 	})
+}
+
+// checkFileLimit spares the user a demo that hangs: each connection between two places takes two descriptors here.
+func checkFileLimit() error {
+	const fewest = 4096
+	var limit syscall.Rlimit // which Go has raised as far as it may
+	if syscall.Getrlimit(syscall.RLIMIT_NOFILE, &limit) == nil && limit.Cur < fewest {
+		return fmt.Errorf("the demo needs to open %d files, and may open only %d; raise `ulimit -n`, or give a container `--ulimit nofile=%[1]d`", fewest, limit.Cur)
+	}
+	return nil
 }
 
 func (d *Demo) claimDir() error {

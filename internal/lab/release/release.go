@@ -58,8 +58,8 @@ func Find(ctx context.Context, name, scratch string) (binary string, err error) 
 	if _, err := run(ctx, scratch, "tar", "-xf", archive); err != nil {
 		return "", err
 	}
-	// Without the folder's name in the objects, Go's cache has them the next time.
-	_, err = run(ctx, scratch, "go", "build", "-trimpath", "-buildvcs=false", "-o", binary, "./cmd/holdout")
+	// The flags are those of deploy/release. With -trimpath, Go's cache serves whatever the folder is called.
+	_, err = run(ctx, scratch, "env", "CGO_ENABLED=0", "go", "build", "-trimpath", "-buildvcs=false", "-o", binary, "./cmd/holdout")
 	return binary, err
 }
 
@@ -68,7 +68,7 @@ func run(ctx context.Context, dir string, words ...string) (output string, err e
 	cmd.Dir = dir
 	printed, err := cmd.CombinedOutput()
 	if printed = bytes.TrimSpace(printed); err != nil {
-		return "", fmt.Errorf("%s %s: %w: %s", words[0], words[1], err, printed)
+		return "", fmt.Errorf("%s: %w: %s", cmd, err, printed)
 	}
 	return string(printed), nil
 }

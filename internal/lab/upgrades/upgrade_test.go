@@ -62,9 +62,6 @@ func oldBinary(t *testing.T) string {
 }
 
 func TestTheUpgradeDrill(t *testing.T) {
-	if testing.Short() {
-		t.Skip("its servers would not be built with the race detector anyway")
-	}
 	t.Parallel()
 	variants, err := drill.Select("upgrade/there-and-back")
 	must(t, err)

@@ -1,4 +1,4 @@
-package installing
+package grafana
 
 import (
 	"encoding/json"

@@ -1,0 +1,2 @@
+// Package grafana has only a test, of the dashboard in deploy/grafana.
+package grafana
