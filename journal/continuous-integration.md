@@ -29,10 +29,37 @@ but 106 s of eight and 96 s of 32, because two long stories run on one thread.
 - *Sort the packages by whether they watch a clock.* Chosen. Those that do not run together, and beside the linters. The drills then have the machine
   nearly to themselves, and the others run four at a time, longest first. Everything is compiled once, beforehand. The README's command still runs, and finds the results in Go's cache.
 
+## The race detector's page faults
+
+On one virtual machine of eight cores, the store's tests under the race detector waited in vain all over. We took it for a lack of cores, but nine tenths of the time was the kernel's,
+in page faults and in the interrupts that follow them. The detector forgets a large allocation by mapping its shadow memory afresh. `GORACE=clear_shadow_mmap_threshold` has it write zeros instead, which checks the same.
+
+| `go test -race -short -parallel 32 ./internal/store` | seconds | in the kernel | tests that failed |
+|---|---|---|---|
+| by default | 537 | 2,221 | 11 |
+| writing zeros, twice | 144, 143 | 380, 416 | 0, 1 |
+
+On a machine whose page faults are cheap it made no difference. `.ci/run` sets it, and gives each package eight cores.
+
+## Tests that were wrong
+
+Running four packages at once on eight cores, and one on two, found five. Each assumed something that the system does not promise.
+
+| test | what it assumed |
+|---|---|
+| strangers in the lobby | that connections are accepted in the order of dialling, though several threads accept |
+| a store added later | that the demo starts a store before `--no-wait` returns |
+| a stream through the links | that it would answer within the 2 s that the proxy gives a silent callee |
+| back pressure in the transport | that the kernel buffers less than 32 MiB |
+| reads in a moving window | that two hundred reads take under 30 s |
+
 ## What can still fail by chance
 
 No schedule of the whole-system simulation replays exactly: all 40 traces differed between two runs of the same seeds. So a run on 32 cores tries about 370
 new schedules, and a defect that shows in one schedule of 5,000, in the servers or in the judge, fails 7% of runs. That is the test doing its job, and the remedy is to fix
 every failure that a [large sweep](whole-system.md) finds.
+
+Tests that run real servers still need a machine that does not stall for seconds. On the one with slow page faults, before that remedy, a site was rightly dropped
+for its silence and a store was rightly blamed for a late flush, and two tests of `lognode` failed for it. We left those tests as they are.
 
 On two cores the drills' package takes 440 s and the acceptance tests 335 s, of the 600 s that `go test` allows a package. More tests of whole clusters belong in packages of their own.
