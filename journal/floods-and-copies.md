@@ -44,6 +44,7 @@ A voter keeps its seat while its link carries nine tenths of the figure. The gat
 | `storm/links-of-5` | No copy was lost, but the lead moved every 6 s. A trial of 20 ms cannot tell a link with a tenth to spare from one with a quarter | A trial passes a link only at 1.6 times the need |
 | `laggard/one-by-one-of-2` | The leader took 2.2 s to notice its other thin links. Its stalled gateways sent nothing, and an idle link was tried only every 3 s | While one link is full, the others are tried three times a second |
 | the same drill | The sound site was dropped after 1.5 s. Its stores had fallen behind with the link, so it looked like a worse leader | Only links and disks count as evidence |
+| the outsider's `choke2`, seed 333, with TLS | With all of the above in place, a leader still dropped the sound site after 1.2 s, and an entry point had no write for 18 s. The meter counted bytes above TLS, which gives up a record of 16 KiB only when it is whole. On a link of 0.2 Mbit/s that takes over 0.65 s, so the limit showed too late. Finding 17 had TLS too | Bytes are counted beneath TLS |
 
 ## The results
 

@@ -61,10 +61,6 @@ type impatientReader struct {
 	laterPatience time.Duration
 }
 
-func newImpatientReader(conn net.Conn, patience, laterPatience time.Duration) *impatientReader {
-	return &impatientReader{conn, socket.Reader(conn), patience, laterPatience}
-}
-
 func (r *impatientReader) Read(b []byte) (int, error) {
 	if err := r.conn.SetReadDeadline(time.Now().Add(r.patience)); err != nil {
 		return 0, err

@@ -11,6 +11,7 @@ import (
 	"holdout/internal/cluster"
 	"holdout/internal/format"
 	"holdout/internal/lobby"
+	"holdout/internal/socket"
 )
 
 // receiver keeps one lane's frames from one peer in order across connections.
@@ -125,8 +126,8 @@ func (n *Network) receiveFrames(ctx context.Context, conn net.Conn, p *peer, h h
 		return
 	}
 	// The first byte takes a round trip. Later ones keep the pulses' pace, however long the link is.
-	incoming := newImpatientReader(conn, n.timing.patient, n.timing.silence)
-	frames := frameReader{from: bufio.NewReaderSize(countingReader{incoming, &lane.received}, bufferBytes), maxBytes: MaxFrameBytes}
+	incoming := &impatientReader{conn, socket.CountingReader(conn, &lane.received), n.timing.patient, n.timing.silence}
+	frames := frameReader{from: bufio.NewReaderSize(incoming, bufferBytes), maxBytes: MaxFrameBytes}
 	frames.onPulse = func(active format.Version) error { return n.agree(h, active) }
 	for {
 		frame, err := frames.next()

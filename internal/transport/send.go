@@ -157,7 +157,7 @@ func (s *sender) pump(conn net.Conn) net.Conn {
 	context.AfterFunc(ctx, func() { conn.Close() })
 	n.spawn(func() {
 		defer hangUp()
-		awaitSilence(newImpatientReader(conn, n.timing.silence, n.timing.silence))
+		awaitSilence(&impatientReader{conn, socket.Reader(conn), n.timing.silence, n.timing.silence})
 	})
 
 	pulseDue, spoke, renewed := n.nextPulse(), false, s.renewal(ctx, conn)

@@ -1,11 +1,6 @@
 package transport
 
-import (
-	"io"
-	"sync/atomic"
-
-	"holdout/internal/cluster"
-)
+import "holdout/internal/cluster"
 
 // Usage is how one lane to a peer has been used, since the peer entered the layout.
 type Usage struct {
@@ -21,15 +16,4 @@ func (n *Network) Usage(peer cluster.Process, lane Lane) Usage {
 		return Usage{}
 	}
 	return Usage{Sent: p.out[lane].queue.taken.Load(), Received: p.in[lane].received.Load(), Handling: len(p.in[lane].turn) > 0}
-}
-
-type countingReader struct {
-	from  io.Reader
-	count *atomic.Uint64
-}
-
-func (r countingReader) Read(b []byte) (int, error) {
-	n, err := r.from.Read(b)
-	r.count.Add(uint64(n))
-	return n, err
 }
