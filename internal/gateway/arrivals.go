@@ -12,10 +12,13 @@ import (
 // and they too would connect again: a storm that outlasts its cause.
 //
 // So established connections come first. Each of a relay's rounds serves all of those, and only a
-// few new ones. When the cores are short, rounds get longer, and fewer connections are let in.
+// few new ones. A round that is late shows that the cores are short. More connections could
+// then carry no more, so fewer still are let in.
 
 const (
-	arrivalsPerRound, handshakesPerRound = 32, 4
+	arrivalsPerRound, handshakesPerRound = 32, 8
+	// halveAfter is how much of a round's lateness halves them.
+	halveAfter = 2 * time.Millisecond
 	// The backlog is how many connections the kernel opens before they are accepted. Those beyond it are ignored, and
 	// TCP tries again after a second. It is usually long, so that one host's burst of connections costs no other that second.
 	// While clients time out it is short. In a longer queue, a client's first command would have
@@ -47,18 +50,35 @@ func (s *Server) sizeBacklog(ctx context.Context) {
 }
 
 // quota lets so many goroutines pass in each round.
-type quota chan struct{}
+type quota struct {
+	places chan struct{}
+	given  int // for this round
+}
 
-func (q quota) take(r *relay) {
-	q <- struct{}{}
+func newQuota(most int) *quota {
+	q := &quota{places: make(chan struct{}, most)}
+	q.renew(0)
+	return q
+}
+
+func (q *quota) take(r *relay) {
+	<-q.places
 	r.wake()
 }
 
-// renew counts those that have passed. It must come after the relay can be woken again.
-func (q quota) renew() (passed int) {
-	passed = len(q)
-	for range passed {
-		<-q
+// renew begins the next round, after one that was so late, and counts those that passed in that.
+// It must come after the relay can be woken again.
+func (q *quota) renew(late time.Duration) (passed int) {
+	for passed = q.given; len(q.places) > 0; {
+		select {
+		case <-q.places:
+			passed--
+		default:
+		}
+	}
+	q.given = max(cap(q.places)>>(late/halveAfter), 1)
+	for range q.given {
+		q.places <- struct{}{}
 	}
 	return passed
 }

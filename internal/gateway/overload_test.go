@@ -329,17 +329,19 @@ func TestWhatIsAdmittedIsAnsweredInTimeForClientsThatTimeOut(t *testing.T) {
 	}
 }
 
-func TestARoundLetsInOnlyAFewConnections(t *testing.T) {
-	const each = 3
+func TestARoundLetsInAFewConnectionsAndALateOneFewer(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		r, q := &relay{work: make(chan struct{}, 1)}, make(quota, each)
-		for range 2*each + 1 {
+		r, q := &relay{work: make(chan struct{}, 1)}, newQuota(8)
+		for range 8 + 2 + 1 + 8 + 3 {
 			go q.take(r)
 		}
-		for _, want := range []int{each, each, 1, 0} {
+		for _, round := range []struct {
+			passed int
+			late   time.Duration
+		}{{8, 2 * halveAfter}, {2, time.Hour}, {1, 0}, {8, 0}, {3, 0}, {0, 0}} {
 			synctest.Wait()
-			if woken := r.woken.Swap(false); q.renew() != want || woken != (want > 0) {
-				t.Fatalf("a round did not let in %d, or was not asked for", want)
+			if woken, passed := r.woken.Swap(false), q.renew(round.late); passed != round.passed || woken != (passed > 0) {
+				t.Fatalf("a round let in %d and not %d, or was not asked for", passed, round.passed)
 			}
 		}
 	})

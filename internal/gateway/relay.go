@@ -35,7 +35,7 @@ type relay struct {
 	woken                atomic.Bool   // work has been signalled since the last flush
 	intake               intake
 	poller               *socket.Poller // of its clients' connections
-	arrivals, handshakes quota
+	arrivals, handshakes *quota
 
 	mutex        sync.Mutex
 	now          time.Duration
@@ -81,8 +81,8 @@ func newRelay(shared *common, cfg process.Config, l limits) *relay {
 		ended:      make(chan struct{}),
 		work:       make(chan struct{}, 1),
 		poller:     socket.NewPoller(),
-		arrivals:   make(quota, arrivalsPerRound),
-		handshakes: make(quota, handshakesPerRound),
+		arrivals:   newQuota(arrivalsPerRound),
+		handshakes: newQuota(handshakesPerRound),
 		stopBy:     math.MaxInt64,
 		standings:  standings(nil).of(cfg.Layout.Current().Sites),
 		pipelines:  members{set: map[*pipeline]struct{}{}, hosts: map[netip.Addr]*holdings{}},

@@ -203,21 +203,22 @@ func (r *relay) receiveUntil(ctx context.Context) {
 // connections that have input read it, and then all that can be sent is flushed.
 func (r *relay) sendUntil(ctx context.Context) {
 	defer r.poller.Close()
-	for {
+	for overslept := time.Duration(0); ; {
 		select {
 		case <-ctx.Done():
 			return
 		case <-r.work:
 		case <-r.poller.Ready():
 		}
+		began := time.Now()
 		r.poller.Poll()
 		r.lock()
 		r.woken.Store(false)
 		r.takeIn() // what was left since the mutex was taken has woken nobody
-		done := r.flush() + r.arrivals.renew() + r.handshakes.renew()
-		if r.unlock(); done > 0 {
-			r.pacer.rest(done)
-		}
+		done := r.flush()
+		r.unlock()
+		late := overslept + time.Since(began)
+		overslept = r.pacer.rest(done + r.arrivals.renew(late) + r.handshakes.renew(late))
 	}
 }
 
@@ -230,10 +231,15 @@ type pacer struct {
 }
 
 // rest sleeps until the next instant, which the first relay to come sets.
-func (p *pacer) rest(commands int) {
+func (p *pacer) rest(commands int) (overslept time.Duration) {
+	if commands == 0 {
+		return 0
+	}
 	now := time.Since(p.epoch)
 	if next := p.next.Load(); next <= int64(now) {
 		p.next.CompareAndSwap(next, int64(now+flushGap(commands*p.shards)))
 	}
-	time.Sleep(time.Duration(p.next.Load()) - now)
+	next := time.Duration(p.next.Load())
+	time.Sleep(next - now)
+	return max(time.Since(p.epoch)-next, 0)
 }
