@@ -3,7 +3,10 @@ package socket
 import (
 	"io"
 	"net"
+	"os"
+	"syscall"
 	"testing"
+	"time"
 
 	"golang.org/x/net/nettest"
 )
@@ -14,7 +17,7 @@ func newPoller(t *testing.T) *Poller {
 	return p
 }
 
-func TestAPolledConnectionIsANetConn(t *testing.T) {
+func runPoller(t *testing.T) *Poller {
 	p := newPoller(t)
 	go func() {
 		for {
@@ -26,6 +29,11 @@ func TestAPolledConnectionIsANetConn(t *testing.T) {
 			}
 		}
 	}()
+	return p
+}
+
+func TestAPolledConnectionIsANetConn(t *testing.T) {
+	p := runPoller(t)
 	nettest.TestConn(t, func() (near, far net.Conn, stop func(), err error) {
 		near, far = connect(t)
 		near, far = p.Adopt(near).(*polled), p.Adopt(far).(*polled)
@@ -45,5 +53,41 @@ func TestAnEndThatComesWithTheLastDataIsNotMissed(t *testing.T) {
 	}
 	if got, err := io.ReadAll(near); string(got) != "last" || err != nil {
 		t.Errorf("got %q and %v", got, err)
+	}
+}
+
+// A wake that is lost leaves the reader suspended for good, so each way of ending is tried many times.
+func TestASuspendedReaderIsResumedForAllThatHappens(t *testing.T) {
+	p := runPoller(t)
+	for want, end := range map[error]func(near, far net.Conn){
+		io.EOF:                 func(_, far net.Conn) { far.Close() },
+		net.ErrClosed:          func(near, _ net.Conn) { near.Close() },
+		os.ErrDeadlineExceeded: func(near, _ net.Conn) { near.SetDeadline(time.Now().Add(time.Microsecond)) },
+	} {
+		for range 100 {
+			near, far := connect(t)
+			c, outcomes := p.Adopt(near).(*polled), make(chan error)
+			var read func()
+			read = func() {
+				for err := error(nil); err == nil; outcomes <- err {
+					if _, err = c.Read(make([]byte, 2)); err == syscall.EAGAIN {
+						c.Suspend(read)
+						return
+					}
+				}
+			}
+			c.SetNonblocking(true)
+			read()
+			for range 10 {
+				if io.WriteString(far, "x"); <-outcomes != nil {
+					t.Fatal("a byte was not read")
+				}
+			}
+			if end(c, far); <-outcomes != want {
+				t.Fatalf("the reader did not get %v", want)
+			}
+			c.Close()
+			far.Close()
+		}
 	}
 }
