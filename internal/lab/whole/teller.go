@@ -17,8 +17,10 @@ type teller struct {
 	clients []*check.Client // by gateway
 }
 
-func (w *world) newTeller(dial check.Dialer) *teller {
-	t := &teller{dice: w.newDice()}
+func (w *world) newTeller(dial check.Dialer) *teller { return w.tellerWith(w.newDice(), dial) }
+
+func (w *world) tellerWith(dice *rand.Rand, dial check.Dialer) *teller {
+	t := &teller{dice: dice}
 	for _, g := range w.gateways {
 		t.clients = append(t.clients, check.NewClient(g, dial))
 	}

@@ -176,6 +176,8 @@ func (w *world) startClients() (stop func()) {
 	watcher, pipelines := w.newTeller(dialer("watcher")), w.newTeller(dialer("pipelines"))
 	clients.Go(func() { w.tickets.drawWatched(ctx, watcher) })
 	clients.Go(func() { sendPipelines(ctx, w.trace, pipelines) })
+	orders := w.tellerWith(rand.New(rand.NewPCG(w.seed, 1)), dialer("orders")) // dice of its own, so that each seed keeps its faults
+	clients.Go(func() { placeOrders(ctx, w.trace, orders) })
 	clients.Go(func() { w.ledger.run(ctx) })
 	clients.Go(func() { w.notes.run(ctx) })
 	clients.Go(func() {
