@@ -27,6 +27,8 @@ Begin with [voting-core](voting-core.md) and [leader](leader.md). In [id-storage
 | [second-attack](second-attack.md) | attacking those rules from their documents: why a client is a host and not a connection |
 | [overload](overload.md) | retry storms: five policies for shedding load, and a window that did harm |
 | [engine](engine.md) | commands, records and their corners |
+| [scripts](scripts.md) | Lua on the one executor: a budget for a library that has none, and what a failed script leaves |
+| [compatibility](compatibility.md) | what clients need in order to work unchanged: caches that keep nothing, and a count of keys that nobody keeps |
 | [leader](leader.md) | the log process and its one executor |
 | [who-prefetches](who-prefetches.md) | the leader or the gateways: both built and measured |
 | [transport](transport.md) | noticing a silent cut, and its healing |
