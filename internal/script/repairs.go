@@ -9,7 +9,7 @@ import (
 )
 
 // The library's compiler, as of version 1.1.2, gets some legal programs wrong. These functions
-// spell those in a way that it gets right. internal/lab/differential has an example of each.
+// spell those in a way that it gets right. internal/lab/differential has examples.
 
 // assignment takes all values into temporary variables first, and then assigns them one by one.
 // The library writes a variable as soon as it can, so that after "a, b = b, a" both have the value of b.

@@ -132,12 +132,12 @@ func (r *rewriter) expr(expr ast.Expr) ast.Expr {
 	case *ast.AttrGetExpr:
 		e.Object, e.Key = r.expr(e.Object), weighed(r.expr(e.Key))
 	case *ast.TableExpr:
-		shortList(e)
 		for _, field := range e.Fields {
 			if field.Value = r.expr(field.Value); field.Key != nil {
 				field.Key, field.Value = guard(nameKey, r.expr(field.Key)), single(field.Value)
 			}
 		}
+		shortList(e)
 		fields := at(e, &ast.NumberExpr{Value: strconv.Itoa(len(e.Fields))})
 		return guard(nameTable, e, fields)
 	case *ast.FuncCallExpr:

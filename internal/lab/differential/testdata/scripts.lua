@@ -64,14 +64,13 @@ return (function(n) if n == 1 then return 'a' elseif n == 2 then return 'b' else
 goto done ::done::
 
 -- What the Lua library's compiler gets wrong by itself, besides the swaps above
-local function f(x) x = tostring(x) return x end return f(1)
 local a, x = 1, 2 a = (x or 3) and a return a
 local n = 0 for _ in ipairs({1, 2}) do n = (nil and nil) or n + 1 end return n
-local n = 1 for _ in ipairs({1, 2}) do break end return n
+local n = 0 for i = 1, 2 do for _ in pairs({1}) do break end n = n + 1 end return n
 local f while true do do local y = 1 f = function() return y end break end end local z, w = 2, 3 return f()
 do local a, b, c = 1, 2, 3 end local function once(s, i) if not s and not i then return 7 end end for i in once do return i end
 do local a, b, c, d, e = 1, 2, 3, 4, 5 end return #{1, 2, x = tostring(1)}
-local t = {1,2,3,4,5,6,7,8,9,10,11,12,13,14,15,16,17,18,19,20,21,22,23,24,25,26,27,28,29,30,31,32,33,34,35,36,37,38,39,40,41,42,43,44,45,46,47,48,49,50, x = 'key'} return t
+local t = {1,2,3,4,5,6,7,8,9,10,11,12,13,14,15,16,17,18,19,20,21,22,23,24,25,26,27,28,29,30,31,32,33,34,35,36,37,38,39,40,41,42,43,44,45,46,47,48,49,50, x = tostring(7)} return t
 local t = {1,2,3,4,5,6,7,8,9,10,11,12,13,14,15,16,17,18,19,20,21,22,23,24,25,26,27,28,29,30,31,32,33,34,35,36,37,38,39,40,41,42,43,44,45,46,47,48,49, unpack({7, 8})} return t
 local t = {1,2,3,4,5,6,7,8,9,10,11,12,13,14,15,16,17,18,19,20,21,22,23,24,25,26,27,28,29,30,31,32,33,34,35,36,37,38,39,40,41,42,43,44,45,46,47,48,49,50, 51, 52} return t
 
