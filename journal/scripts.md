@@ -46,7 +46,7 @@ On an 8-core AMD EPYC virtual machine, with `go test -bench . ./internal/script`
 | | time on the executor |
 |---|---|
 | the script that pays for an order | 6 µs, against 0.5 µs for its transfer alone |
-| the 66 hostile scripts of `budget_test.go`, each until its budget ends it | up to 9.3 ms; all but two under 4 ms |
+| the hostile scripts of `budget_test.go`, each until its budget ends it | up to 9.3 ms; all but two under 4 ms |
 | compiling that ordinary script | 21 µs |
 | compiling the worst 16 KiB that we could write | 8 ms, or 11 ms for one that then proves invalid, which only a gateway sees |
 

@@ -47,6 +47,7 @@ var attacks = map[string]string{
 	"byte":           forever(long, "s:byte(1, 4000)"),
 	"format":         forever("", "string.format('%99.99f', 1e308)"),
 	"format string":  forever(long, "string.format('%99s%s', s, s)"),
+	"format widths":  forever("local f = string.rep('%99.99d', 5)", "f:format(1, 2, 3, 4, 5)"),
 	"format percent": forever("local f = string.rep('%%', 500)", "f:format()"),
 	"backtracking":   `return string.rep('a', 100):find(string.rep('a*', 30) .. 'b')`,
 	"captures":       `return string.rep('a', 100):find(string.rep('(a-)', 30) .. 'b')`,

@@ -2,7 +2,6 @@ package script
 
 import (
 	"fmt"
-	"regexp"
 	"slices"
 	"strings"
 
@@ -91,11 +90,28 @@ func (s *sandbox) fromBytes(L *lua.LState) int {
 	return push(L, lua.LString(b))
 }
 
-// directive is what Lua allows after a percent sign: flags, and a width and a precision of two digits each.
-var directive = regexp.MustCompile(`^([-+ #0]{0,5}\d{0,2}(?:\.\d{0,2})?)([%cdiuoxXeEfgGs])`)
+// cutDirective takes what Lua allows after a percent sign: flags, a width and a precision of two digits each, and a verb.
+func (s *sandbox) cutDirective(text string) (modifiers, verb, rest string) {
+	const digits = "0123456789"
+	end := 0
+	skip := func(most int, set string) {
+		for ; most > 0 && end < len(text) && strings.IndexByte(set, text[end]) >= 0; most-- {
+			end++
+		}
+	}
+	skip(5, "-+ #0")
+	if skip(2, digits); strings.HasPrefix(text[end:], ".") {
+		end++
+		skip(2, digits)
+	}
+	if end == len(text) || strings.IndexByte("%cdiuoxXeEfgGs", text[end]) < 0 {
+		s.raise("invalid option to 'format'")
+	}
+	return text[:end], text[end : end+1], text[end+1:]
+}
 
 func (s *sandbox) format(L *lua.LState) int {
-	const directiveWork, longestDirective = 256, 12
+	const directiveWork, widestNumber = 128, 200
 	rest := s.stringAt(L, 1)
 	s.spend(0, 2*len(rest))
 	var out strings.Builder
@@ -104,17 +120,14 @@ func (s *sandbox) format(L *lua.LState) int {
 		if out.WriteString(plain); !found {
 			return push(L, lua.LString(out.String()))
 		}
-		s.spend(directiveWork, 0)
-		parts := directive.FindStringSubmatch(after[:min(len(after), longestDirective)])
-		if parts == nil {
-			s.raise("invalid option to 'format'")
-		}
-		if rest = after[len(parts[0]):]; parts[2] == "%" {
+		s.spend(directiveWork, widestNumber)
+		var modifiers, verb string
+		if modifiers, verb, rest = s.cutDirective(after); verb == "%" {
 			out.WriteByte('%')
 			continue
 		}
-		verb, value := s.formatArgument(L, arg, parts[1], parts[2])
-		fmt.Fprintf(&out, "%"+parts[1]+verb, value)
+		verb, value := s.formatArgument(L, arg, modifiers, verb)
+		fmt.Fprintf(&out, "%"+modifiers+verb, value)
 		arg++
 	}
 }
