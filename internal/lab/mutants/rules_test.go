@@ -115,7 +115,8 @@ var changeRules = []mutant{
 		edit{"seats.go", "n.lead.verdict.fit & n.hears()", "n.lead.verdict.fit"}),
 	without("only a site that has caught up is taken back", "growth_waits_for_the_newcomer", laggard,
 		edit{"seats.go", "n.awake-n.lead.peers[h].ailed > t.Lately", "n.inTouch(h)"}, edit{"seats.go", "return n.lag(h) <= t.Lately", "return t.Lately > 0"},
-		edit{"seats.go", "(fresh &^ unwanted).where(n.earnedSeat)", "fresh &^ unwanted"}),
+		edit{"seats.go", "(fresh &^ unwanted).where(n.earnedSeat)", "fresh &^ unwanted"},
+		edit{"health.go", "n.inheritedLag(h)", "0"}), // which would keep a laggard out too
 	without("sites gossip what is committed", "trap_newcomer_does_not_know_that_it_votes", noResuming,
 		edit{"links.go", "n.learnCommitted(p.Applied)", ""}),
 	without("a joint membership is always left", "trap_change_always_goes_forward", noRecovery,
