@@ -2,6 +2,7 @@ package placement
 
 import (
 	"slices"
+	"time"
 
 	"holdout/internal/voting"
 )
@@ -14,6 +15,7 @@ import (
 // repair: no site is taken back, no link heals, and no hole is filled.
 func Downfall(s voting.Survey, covers func(voting.HostSet) bool) []voting.Host {
 	p := playout{graph: newGraph(&s, headroom), covers: covers, afterLoss: map[situation][]host{}, afterSettling: map[situation][]host{}}
+	p.quick &^= where(s.Sites, func(h host) bool { return s.Disks[h] > steadiestLog })
 	if s.Fit == 0 || p.entries == 0 { // there is no leader, or no client can reach any site
 		return nil
 	}
@@ -23,6 +25,10 @@ func Downfall(s voting.Survey, covers func(voting.HostSet) bool) []voting.Host {
 	}
 	return downfall
 }
+
+// steadiestLog is the longest sync at which a site is sure to keep its seat. A write that begins a new
+// segment of the log takes three syncs, and may wait for a fourth; and a second's wait counts as a stall.
+const steadiestLog = 200 * time.Millisecond
 
 // Without is the survey once a host has been taken out of service in good order.
 func Without(s voting.Survey, h voting.Host) voting.Survey {

@@ -3,6 +3,7 @@ package placement
 import (
 	"slices"
 	"testing"
+	"time"
 
 	"holdout/internal/voting"
 )
@@ -36,6 +37,8 @@ func TestDownfall(t *testing.T) {
 	uneven := sound(4, 2)
 	uneven.Holed = voting.Hosts(2, 3)
 	cut(uneven, 3, 4)
+	sluggish := sound(3, 3)
+	sluggish.Disks = map[host]time.Duration{3: 300 * time.Millisecond}
 	riddled := sound(20, 3)
 	riddled.Holed = riddled.Sites &^ voting.Hosts(1, 2)
 	for name, test := range map[string]struct {
@@ -53,6 +56,7 @@ func TestDownfall(t *testing.T) {
 		"one that no gateway reaches":        {stranded, anyCopy, 4},
 		"a hole that cannot be spared":       {uneven, anyCopy, 2},
 		"too many holes to search":           {riddled, anyCopy, 1},
+		"a log that may stall":               {sluggish, anyCopy, 1},
 		"no leader":                          {voting.Survey{}, anyCopy, 0},
 	} {
 		if downfall := Downfall(test.Survey, test.covers); len(downfall) != test.losses {
