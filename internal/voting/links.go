@@ -14,6 +14,7 @@ type link struct {
 	queueing  time.Duration // how far round trips lie above that least one, smoothed
 	loss      loss
 	lossHeard loss          // as of its last answer
+	steadyAt  time.Duration // from when another outage is forgiven
 	answers   int           // timely ones, since the last probe
 	disk      time.Duration // how long it says that its syncs take
 
@@ -64,7 +65,14 @@ func (w *windowMin) value() time.Duration { return min(w.previous, w.current) }
 func (n *Node) heard(from Host, sent Time) {
 	l := n.links[from]
 	if n.silence(from) > outage || !l.everHeard {
-		l.loss = l.lossHeard // an outage shows for itself, and is not held against a link once it is over
+		// An outage shows for itself, and is not held against a link once it is over. But over TCP a
+		// link that loses much is one outage after another, with moments in between that look sound.
+		if !l.everHeard || l.heard >= l.steadyAt {
+			l.loss = l.lossHeard
+		}
+		if l.everHeard {
+			l.steadyAt = n.awake + outage
+		}
 	}
 	l.heard, l.everHeard, l.lossHeard = n.awake, true, l.loss
 	if sent <= n.now {
