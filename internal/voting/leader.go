@@ -139,7 +139,7 @@ func (n *Node) govern() {
 	if n.awake-l.began < n.cfg.Timing.Stall {
 		hopeful |= n.hears() // a site whose lag is inherited can make it up only under a leader
 	}
-	if l.proposal != nil && n.needsPanel() && !l.proposal.quorum(hopeful) {
+	if l.proposal != nil && n.needsPanel() && !l.proposal.quorum(hopeful) && n.members.quorum(hopeful) {
 		// The panel could commit a change that this leader cannot finish, and
 		// its marker would then keep out the sites that can go on without it.
 		missing := n.cfg.names(l.proposal.electors() &^ n.able())
