@@ -35,7 +35,8 @@ func (n *Node) passLead() bool {
 	// With no explanation for a stall that no drop has ended, the likeliest fault is its own.
 	stuck := min(l.timeline.age(n.released.Index, n.awake), n.awake-max(n.diskStalled, l.awaitedDisk))
 	unexplained := stuck > 2*t.Stall && n.linkBound() == 0
-	if stuck := max(stuck, n.diskWait()); (unexplained || stuck > t.LagBound) && n.members.quorum(n.hears().without(n.cfg.Host)) {
+	// Any explanation wears out, but only once a voter that is past the lag bound could have been dropped.
+	if stuck := max(stuck, n.diskWait()); (unexplained || stuck > t.LagBound+t.Lately) && n.members.quorum(n.hears().without(n.cfg.Host)) {
 		return n.giveWay("writes have been stalling for " + seconds(stuck))
 	}
 	// A leader that has yet to release anything may only be waiting to drop somebody, as its successor would.
