@@ -14,7 +14,7 @@ import (
 // The answer errs only on the low side. It counts on no host that the leader doubts, and on no
 // repair: no site is taken back, no link heals, and no hole is filled.
 func Downfall(s voting.Survey, covers func(voting.HostSet) bool) []voting.Host {
-	p := playout{graph: newGraph(&s, headroom), covers: covers, afterLoss: map[situation][]host{}, afterSettling: map[situation][]host{}}
+	p := playout{graph: newGraph(&s, headroom), lenient: lenientGraph(s), covers: covers, afterLoss: map[situation][]host{}, afterSettling: map[situation][]host{}}
 	p.quick &^= where(s.Sites, func(h host) bool { return s.Disks[h] > steadiestLog })
 	if s.Fit == 0 || p.entries == 0 { // there is no leader, or no client can reach any site
 		return nil
@@ -24,6 +24,12 @@ func Downfall(s voting.Survey, covers func(voting.HostSet) bool) []voting.Host {
 		return slices.Collect(s.Voters.Sites.All())[:1]
 	}
 	return downfall
+}
+
+// lenientGraph is what a leader sees when the links are at their best, and the demand at its lowest.
+func lenientGraph(s voting.Survey) *graph {
+	s.Demand.Log = s.Demand.Log * 2 / 5
+	return newGraph(&s, 1/headroom)
 }
 
 // steadiestLog is the longest sync at which a site is sure to keep its seat. A write that begins a new
@@ -52,6 +58,7 @@ func (at situation) seated() hosts { return (at.voters.Sites | at.voters.Panel) 
 // playout tries every order of losses, and assumes the worst wherever timing decides.
 type playout struct {
 	*graph
+	lenient                  *graph // by which a leader may go, since measurements waver: it then keeps a link that cannot be counted on
 	covers                   func(hosts) bool
 	afterLoss, afterSettling map[situation][]host
 }
@@ -98,7 +105,12 @@ func (p *playout) settle(at situation) []host {
 		return worst
 	}
 	for i, a := range p.outcomes(at) {
-		if losses := p.arranged(a, at); i == 0 || len(losses) < len(worst) {
+		losses := p.arranged(a, at)
+		if kept := p.lenient.arrange(a.leader, at.voters, at.seated()).seated; kept != a.seated {
+			a.seated = kept
+			losses = shorter(losses, p.arranged(a, at))
+		}
+		if i == 0 || len(losses) < len(worst) {
 			worst = losses
 		}
 	}

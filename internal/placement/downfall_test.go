@@ -39,6 +39,14 @@ func TestDownfall(t *testing.T) {
 	cut(uneven, 3, 4)
 	sluggish := sound(3, 3)
 	sluggish.Disks = map[host]time.Duration{3: 300 * time.Millisecond}
+	// The link between 2 and 3 is just too thin, so the leader may or may not drop one of them.
+	marginal := sound(4, 3)
+	marginal.Demand.Log = 100
+	for i, l := range marginal.Reach[2].Links {
+		if l.To == 3 {
+			marginal.Reach[2].Links[i].Capacity = voting.Capacity{Out: 80, In: 80}
+		}
+	}
 	riddled := sound(20, 3)
 	riddled.Holed = riddled.Sites &^ voting.Hosts(1, 2)
 	for name, test := range map[string]struct {
@@ -57,6 +65,7 @@ func TestDownfall(t *testing.T) {
 		"a hole that cannot be spared":       {uneven, anyCopy, 2},
 		"too many holes to search":           {riddled, anyCopy, 1},
 		"a log that may stall":               {sluggish, anyCopy, 1},
+		"a link that may be kept":            {marginal, anyCopy, 2},
 		"no leader":                          {voting.Survey{}, anyCopy, 0},
 	} {
 		if downfall := Downfall(test.Survey, test.covers); len(downfall) != test.losses {
