@@ -137,6 +137,7 @@ type counsel struct {
 
 	better, urgent, unwanted, worse, spare [MaxHost + 1]streak
 	why                                    [MaxHost + 1]string // the reason for Without, as of when each host was last eligible
+	misseated                              streak              // some voter has been unwanted, though not always the same
 	contested                              streak              // by an urgent rival that is in touch
 }
 
@@ -147,6 +148,9 @@ func (n *Node) consult() {
 	c := &n.lead.counsel
 	if n.awake-c.given < consultEvery && c.members == n.members.Index && c.eligible == n.eligible() {
 		return
+	}
+	if c.members != n.members.Index {
+		c.misseated = streak{}
 	}
 	s := n.Survey()
 	c.Advice, c.given, c.members, c.eligible = n.advise(&s), n.awake, n.members.Index, s.Eligible
@@ -168,6 +172,7 @@ func (n *Node) consult() {
 		c.worse[h].note(c.Worse.Has(h), n.awake)
 		c.spare[h].note(c.Spare.Has(h), n.awake)
 	}
+	c.misseated.note(s.Voters.Sites.where(func(h Host) bool { return c.unwanted[h].so }) != 0, n.awake)
 }
 
 // streak times how long something has been so without a break.
