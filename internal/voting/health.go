@@ -86,7 +86,7 @@ func (n *Node) noteDisk() {
 // stalling is the slow voters, if writes cannot be released without them.
 func (n *Node) stalling() HostSet {
 	slow := n.members.votingSites().where(func(h Host) bool {
-		return n.silence(h) > n.cfg.Timing.Stall || n.ownLag(h) > n.lagAllowed(h) || n.seemsDead(h)
+		return n.silence(h) > n.cfg.Timing.Stall+n.resendAllowance(h) || n.ownLag(h) > n.lagAllowed(h) || n.seemsDead(h)
 	})
 	for half := range n.members.halves {
 		if !mostOf(half.Sites, ^slow) {
@@ -108,7 +108,7 @@ func (n *Node) judgeSite(h Host, stalling, linkBound bool) string {
 		p.rebuildTo = 0
 	}
 	switch {
-	case silence > t.Silence || stalling && silence > t.Lately:
+	case silence > t.Silence+n.resendAllowance(h) || stalling && silence > t.Lately:
 		return "silent for " + seconds(silence)
 	case p.id != 0 && !n.members.counts(p.id):
 		return "back with another disk"

@@ -141,7 +141,7 @@ func (l *link) noteMessage(now time.Duration) {
 // A mistake costs a copy for some seconds, so this waits twice as long as an election would.
 func (n *Node) seemsDead(h Host) bool {
 	l := n.links[h]
-	if l == nil || n.lead.peers[h].stopping { // it means to be back at once
+	if l == nil || n.resendAllowance(h) > 0 || n.lead.peers[h].stopping { // a stopping site means to be back at once
 		return false
 	}
 	if n.awake-l.spoke <= max(n.cfg.Timing.Lately, 2*n.lead.promise, l.gaps.value(n.awake)*5/2) {
@@ -157,6 +157,15 @@ func (n *Node) seemsDead(h Host) bool {
 	}) == 0
 }
 
+// resendAllowance is how much longer a site is waited for if more than one probe had lately been lost or late, as of its
+// last answer. TCP doubles its wait with each loss of one packet, so such a link will now and then stall for over a second.
+func (n *Node) resendAllowance(h Host) time.Duration {
+	if l := n.links[h]; l != nil && l.lossHeard.peak > 1.5/lossSamples {
+		return longPromise
+	}
+	return 0
+}
+
 // lagAllowed is how far a site that holds up writes may be behind. Each message that is
 // lost on the way to it costs Raft two or three round trips.
 func (n *Node) lagAllowed(h Host) time.Duration {
@@ -164,5 +173,5 @@ func (n *Node) lagAllowed(h Host) time.Duration {
 	if n.links[h] == nil {
 		return stall
 	}
-	return min(max(stall, 8*n.links[h].roundTrip.value()), 2*stall)
+	return min(max(stall+n.resendAllowance(h), 8*n.links[h].roundTrip.value()), 2*stall)
 }
