@@ -87,4 +87,16 @@ With the policy in place we ran each variant twice again, with new seeds, and re
 The bad ends are worse. Three of 18 deaths of a leader missed, at 678, 678 and 710 ms, and so did one of the last two sites, at 1,015 ms. Eight of twelve handovers missed, and the worst took 375 ms.
 
 The host was busy in the first two runs, which had one of the 678s and the 375. The other three missed deaths were on a calm host, so the host does not explain them. All four look like the earlier miss:
-the writes met the aim, and one entry point's reads came 119 to 213 ms after the worst write. Four misses in 60 against one in 60 are too few to say whether the policy has a part in it, and we have not found the cause.
+the writes met the aim, and one entry point's reads came 119 to 213 ms after the worst write. The policy had no part in it, as the next section shows.
+
+## Why reads came late
+
+We had guessed that those reads queued at the new leader's cold stores. To check, we had a gateway log each read that was over 100 ms old, with its window and its store's latency.
+The stores answered in 61 to 67 ms, on a round trip of 60. But the window had fallen from 32,800 reads to 8,200 while the leader was dead.
+
+A window's ceiling is the number of commands answered in a second, so that a dead leader is not sent more than that. The rate behind it halved with every 250 ms in which nothing was answered, and a deep
+pipeline's own limit followed the same rate. So the window was smallest just when it had a backlog to carry. At the peak, 8,192 reads in each 62 ms are 132,000 a second, where 200,000 arrive: the queue
+went on growing until the rate had recovered. Writes never showed it, since they are a quarter as many. The rate now leaves outages out.
+
+We looked at the handover again too. The old leader could tell its successor at once, and go on counting acknowledgements without a lease. That would save 22 to 62 ms, and still miss 200 ms between the coasts.
+But the term after a resignation is the one that needs no tickets, and the model's argument for that starts from a leader that has resigned. We left it: a planned pause of a quarter of a second is not worth a new case in that argument.

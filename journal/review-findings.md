@@ -1,6 +1,6 @@
 # What a second reading found
 
-People who had written none of it read the code for moves, the layout, the scrub and backups, looking for a way to lose data or give a wrong answer.
+The code for moves, the layout, the scrub and backups was read through in reviews that were separate from its writing. They looked for a way to lose data or give a wrong answer.
 Each suspicion had to become a failing test before anything was changed.
 
 ## Storage and layout
