@@ -18,8 +18,8 @@ const (
 	firstSliceBytes, largestSliceBytes = 4 << 10, 128 << 10
 	// idleBytes a second of that work are free, which is enough for health checks.
 	idleBytes = 1 << 10
-	// connectionCost covers opening and closing one, and its first slice. Only an outsized host pays it.
-	connectionCost = 2 * firstSliceBytes
+	// The cost of opening a connection includes its first slice.
+	openingCost, closingCost = 2<<10 + firstSliceBytes, 2 << 10
 )
 
 // connection reads one client's commands. It hands the relay all those of one read from the socket at once.
@@ -56,9 +56,7 @@ func (s *Server) serve(p *pipeline, who login, ended func()) {
 	c.session = newSession(s, c, s.lastClient.Add(1), who)
 	c.commands, c.resume = resp.NewReader(c, c.session.limits()), c.serve
 	c.suspender, _ = beneathTLS(p.socket).(socket.Suspender)
-	if p.outsized() {
-		p.payForOwnWork(connectionCost)
-	}
+	c.payIfOutsized(openingCost)
 	c.serve()
 }
 
@@ -70,9 +68,17 @@ func (c *connection) serve() {
 	c.session.close()
 	c.submit()
 	c.pipeline.end(c.client)
+	c.payIfOutsized(closingCost)
 	c.setNonblocking(false)
 	hangUp(c.socket, c.pipeline.payForOwnWork)
 	c.ended()
+}
+
+// payIfOutsized spreads out thousands of connections that one host opens or closes at once.
+func (c *connection) payIfOutsized(bytes int) {
+	if c.pipeline.outsized() {
+		c.pipeline.payForOwnWork(bytes)
+	}
 }
 
 func (c *connection) setNonblocking(on bool) {
