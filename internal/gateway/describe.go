@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"fmt"
 	"slices"
+	"sync"
 
 	"holdout/internal/engine"
 	"holdout/internal/gateway/manual"
@@ -83,9 +84,7 @@ func (s *session) command(args [][]byte) engine.Reply {
 			items = append(items, bulk(spec.Name))
 		}
 	case verb == "info" && len(args) <= 2:
-		for _, spec := range specs {
-			items = append(items, describeSpec(spec))
-		}
+		items = allDescriptions()
 	case verb == "info":
 		for _, name := range args[2:] {
 			items = append(items, describeNamed(specs, lower(name)))
@@ -111,7 +110,8 @@ func commandDocs(specs []engine.Spec, names [][]byte) engine.Reply {
 	return engine.Map(pairs...)
 }
 
-func allSpecs() []engine.Spec {
+// allSpecs and allDescriptions are made once, since that takes far longer than a reply's length would suggest.
+var allSpecs = sync.OnceValue(func() []engine.Spec {
 	specs := engine.Specs()
 	for _, local := range localCommands {
 		if !slices.ContainsFunc(specs, func(s engine.Spec) bool { return s.Name == local.name }) {
@@ -119,7 +119,14 @@ func allSpecs() []engine.Spec {
 		}
 	}
 	return specs
-}
+})
+
+var allDescriptions = sync.OnceValue(func() (all []engine.Reply) {
+	for _, spec := range allSpecs() {
+		all = append(all, describeSpec(spec))
+	}
+	return all
+})
 
 func describeNamed(specs []engine.Spec, name string) engine.Reply {
 	for _, spec := range specs {

@@ -17,12 +17,8 @@ import (
 // A huge command is one piece of work, however slowly it was paid for: a write holds up the log while it
 // crosses the links. So beside other clients, a host's huge commands are spaced out, over all shards together.
 
-const (
-	// heavyWindow bounds the prices of the heavy commands that one host has under way at one relay, unless it has only one.
-	heavyWindow = 5 * engine.MaxValueBytes / 2
-	// longestRest leaves the next huge command time to be answered by its deadline.
-	longestRest = 5 * time.Second
-)
+// heavyWindow bounds the prices of the heavy commands that one host has under way at one relay, unless it has only one.
+const heavyWindow = 5 * engine.MaxValueBytes / 2
 
 // restAfter is how long a host's next huge command must wait after r, or zero if r is not huge.
 // At 500 Mbit/s, what a write has beyond one value then holds up the log for under 1% of the time.
@@ -31,7 +27,7 @@ func restAfter(r *request) time.Duration {
 	if r.write {
 		usual, perSecond = engine.MaxValueBytes+heavyBytes, 384<<10
 	}
-	return min(time.Duration(max(r.cost.Fixed+r.need.Total-usual, 0))*time.Second/time.Duration(perSecond), longestRest)
+	return time.Duration(max(r.cost.Fixed+r.need.Total-usual, 0)) * time.Second / time.Duration(perSecond)
 }
 
 // rests are the times until which hosts may send no huge command. They have a lock of their own, which is taken after the relay's.
@@ -64,7 +60,7 @@ func (c claim) takeTurn() bool {
 	if underWay := p.holdings.heavy; underWay > 0 && underWay+r.price.bytes > heavyWindow {
 		return false
 	}
-	rest := restAfter(r)
+	rest := min(restAfter(r), p.relay.deadline/2) // the next must have time to be answered
 	return rest == 0 || p.relay.census.company == nobody || p.relay.rests.begin(p.host, p.relay.now, rest)
 }
 
