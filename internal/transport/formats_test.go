@@ -7,6 +7,7 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"holdout/internal/cluster"
 	"holdout/internal/format"
@@ -24,6 +25,7 @@ func callAs(t *testing.T, c *cluster.Cluster, active, newest format.Version, lan
 	conn, err := net.Dial("tcp", c.Endpoint(chi).Peer)
 	must(t, err)
 	t.Cleanup(func() { conn.Close() })
+	must(t, conn.SetDeadline(time.Now().Add(30*time.Second)))
 	return conn, introduce(conn, hello{active, newest, c.FullID(), ash, chi, lane, 0})
 }
 

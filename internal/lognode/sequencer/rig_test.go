@@ -10,6 +10,7 @@ import (
 
 	"holdout/internal/cluster"
 	"holdout/internal/engine"
+	"holdout/internal/format"
 	"holdout/internal/lognode/copies"
 	"holdout/internal/voting"
 	"holdout/internal/wire"
@@ -28,14 +29,15 @@ type rig struct {
 	limits  Limits
 	seq     *Sequencer
 
-	now        voting.Time
-	wallOffset engine.Time
-	log        []wire.Applied // entry i is log[i-2]: 1 is the genesis
-	released   voting.Index
-	applied    voting.Index
-	table      *copies.Table
-	deadSite   string
-	storeLimit int // the bytes of values above which a store says TooLarge
+	now             voting.Time
+	wallOffset      engine.Time
+	active, stamped format.Version // stamped is that of the last entry
+	log             []wire.Applied // entry i is log[i-2]: 1 is the genesis
+	released        voting.Index
+	applied         voting.Index
+	table           *copies.Table
+	deadSite        string
+	storeLimit      int // the bytes of values above which a store says TooLarge
 
 	unleased, refusing, frozen bool
 	storesHaveAll              bool // so each sends the accounts of its holds along
@@ -83,6 +85,7 @@ func (r *rig) Propose(data []byte) (voting.Index, error) {
 	if n := len(r.log); n > 0 && (e.Time <= r.log[n-1].Time || e.Writes < r.log[n-1].Writes) {
 		r.t.Fatalf("time %d and %d writes follow time %d and %d writes", e.Time, e.Writes, r.log[n-1].Time, r.log[n-1].Writes)
 	}
+	r.stamped = e.Format
 	r.log = append(r.log, wire.Applied{Position: voting.Position{Index: r.last() + 1}, Time: e.Time, Uptime: e.Uptime, Writes: e.Writes, Effects: e.Effects})
 	return r.last(), nil
 }
@@ -107,7 +110,7 @@ func (r *rig) conditions() Conditions {
 		}
 	}
 	return Conditions{
-		Now: r.now, LogTime: epoch + engine.Time(r.now) + r.wallOffset, Routes: r.table.Routes(r.now, nil),
+		Now: r.now, LogTime: epoch + engine.Time(r.now) + r.wallOffset, Format: r.active, Routes: r.table.Routes(r.now, nil),
 		Released: r.released, Admitted: !r.unleased, Frozen: r.frozen, Writable: !r.unleased && !r.frozen,
 	}
 }

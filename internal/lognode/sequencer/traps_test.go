@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"holdout/internal/engine"
+	"holdout/internal/format"
 	"holdout/internal/voting"
 	"holdout/internal/wire"
 )
@@ -198,6 +199,17 @@ func TestTimeTicksAndNeverGoesBack(t *testing.T) {
 	r.pass(2 * TickEvery) // the rig fails on an entry whose time goes back
 	r.elect(r.last())
 	r.pass(2 * TickEvery)
+}
+
+func TestEntriesAreOfTheActiveFormatAndNotTheNewest(t *testing.T) {
+	format.Newest++
+	defer func() { format.Newest-- }()
+	r := newRig(t)
+	for _, r.active = range []format.Version{format.First, format.Newest} {
+		if r.pass(2 * TickEvery); r.stamped != r.active {
+			t.Errorf("an entry of format %d while %d was active", r.stamped, r.active)
+		}
+	}
 }
 
 func TestExpiredHoldIsReleasedWithinASecond(t *testing.T) {
