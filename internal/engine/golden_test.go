@@ -10,7 +10,7 @@ import (
 	"holdout/internal/lab/golden"
 )
 
-// goldenCommands has every command. Only the newest format's file is written from it.
+// goldenCommands has every command, with & between those of a transaction. Only the newest format's file is written from it.
 const goldenCommands = `OPEN bank 0 UNLIMITED; OPEN a 100; OPEN b 0; BALANCE a b
 TRANSFER t1 a b 30; TRANSFER t2 bank a 7 a b 2; TRANSFER t3 b a 99; TRANSFER t4 a nobody 1; LOOKUP t1
 HOLD h1 a b 10 EX 60; HOLD h2 a b 5; HOLD h3 a b 4; HOLD h4 a b 999; CAPTURE h1 3; CAPTURE h2; RELEASE h3; RELEASE h5
@@ -18,15 +18,31 @@ SET k v; SET k v NX; SET k v XX GET EX 60; SET k w KEEPTTL; SET k v PX 900; GET 
 MSET k 1 l 2; MSETNX m 1 n 2; SETNX o 1; MGET k l; EXISTS k l; INCR k; DECR k; INCRBY k 5; DECRBY k 2
 EXPIRE k 60; PEXPIRE l 900; PERSIST k; GETDEL l; DEL m n
 SETEX k 60 v; PSETEX k 900 v; GETSET k 1; GETEX k EX 60; GETEX k PERSIST; APPEND k 0; SETRANGE k 1 5; GETRANGE k 0 1; SUBSTR k 0 1; INCRBYFLOAT k 0.5
-TOUCH k; WATCH k; RENAME k l; RENAMENX l m; COPY m n; UNLINK m; EXPIREAT n 1900000000; PEXPIREAT n 1900000000001 GT; EXPIRETIME n; PEXPIRETIME n; TIME`
+TOUCH k; WATCH k; RENAME k l; RENAMENX l m; COPY m n; UNLINK m; EXPIREAT n 1900000000; PEXPIREAT n 1900000000001 GT; EXPIRETIME n; PEXPIRETIME n; TIME
+INCR n & GET n & TRANSFER t5 a b 1; EVAL source key argument`
+
+func goldenCommand(t *testing.T, text string) Command {
+	if args := words(text); string(args[0]) == "EVAL" {
+		c, _ := Script(args[1], args[2:3], args[3:], false)
+		return c
+	}
+	var parts []Command
+	for part := range strings.SplitSeq(text, " & ") {
+		parts = append(parts, mustParse(t, part))
+	}
+	if len(parts) == 1 {
+		return parts[0]
+	}
+	return Transaction(parts, nil)
+}
 
 // transcribe runs commands in a format, and gives for each its packed form and the entry that it made.
 func transcribe(t *testing.T, v format.Version, commands []string) (lines []string) {
 	w := newWorld(t)
 	w.x.Activate(v)
 	for _, text := range commands {
-		c := mustParse(t, text)
-		if !c.ReadOnly() {
+		c := goldenCommand(t, text)
+		if !c.ReadOnly() && c.code() != opEval { // a script writes only what its commands do
 			w.execute(c)
 		}
 		lines = append(lines, fmt.Sprintf("%s\t%x\t%x\n", text, c.Append(nil), w.commit().Append(nil)))

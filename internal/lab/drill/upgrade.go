@@ -95,9 +95,11 @@ func (s *Stage) raiseWithout(lost string, to format.Version) {
 	file := demo.ClusterFile(s.options.Demo.Dir)
 	oldFile, err := os.ReadFile(file)
 	s.must(err)
+	from := s.Now()
 	s.Mark(fmt.Sprint("raise the format to ", to))
 	s.must(reshape.RaiseFormat(s.ctx, s.Demo.Operator(), to, []string{lost}))
 	s.Wait(s.Pick(5*time.Second, time.Second))
+	s.AimWait("the raise", s.Since(from), plannedWait)
 
 	// The demo writes a new cluster file, which an old binary would not get past. Real machines keep theirs.
 	s.Await("the demo to follow", func(admin.Status) bool { return s.Demo.Cluster().Format == to })
