@@ -106,8 +106,6 @@ func (n *Node) planAdvised(p *plan) {
 			patience = forAll
 		} else if congested {
 			patience = max(forAll, doubtfulPatience)
-		} else if l.counsel.misseated.lasted(patience, n.awake) {
-			patience = n.cfg.Timing.Silence // either end of a bad link would do, and the advice may waver between them
 		}
 		return l.counsel.unwanted[h].lasted(patience, n.awake)
 	})

@@ -137,7 +137,6 @@ type counsel struct {
 
 	better, urgent, unwanted, worse, spare [MaxHost + 1]streak
 	why                                    [MaxHost + 1]string // the reason for Without, as of when each host was last eligible
-	misseated                              streak              // some voter has been unwanted, though not always the same
 	contested                              streak              // by an urgent rival that is in touch
 }
 
@@ -149,9 +148,6 @@ func (n *Node) consult() {
 	if n.awake-c.given < consultEvery && c.members == n.members.Index && c.eligible == n.eligible() {
 		return
 	}
-	if c.members != n.members.Index {
-		c.misseated = streak{}
-	}
 	s := n.Survey()
 	c.Advice, c.given, c.members, c.eligible = n.advise(&s), n.awake, n.members.Index, s.Eligible
 	var better, urgent HostSet
@@ -160,6 +156,8 @@ func (n *Node) consult() {
 			urgent = urgent.with(r.Host)
 		}
 	}
+	// Either end of a bad link may go, and the advice can waver between them. That must not put it off for ever.
+	misseated := (s.Voters.Sites | s.Voters.Panel).where(func(h Host) bool { _, unwanted := c.Without[h]; return unwanted }) != 0
 	c.contested.note(urgent&n.hears() != 0, n.awake)
 	for h := range n.others().All() {
 		why, unwanted := c.Without[h]
@@ -168,22 +166,30 @@ func (n *Node) consult() {
 		}
 		c.better[h].note(better.Has(h), n.awake)
 		c.urgent[h].note(urgent.Has(h), n.awake)
-		c.unwanted[h].note(unwanted, n.awake)
+		c.unwanted[h].noteOrPause(unwanted, misseated, n.awake)
 		c.worse[h].note(c.Worse.Has(h), n.awake)
 		c.spare[h].note(c.Spare.Has(h), n.awake)
 	}
-	c.misseated.note(s.Voters.Sites.where(func(h Host) bool { return c.unwanted[h].so }) != 0, n.awake)
 }
 
 // streak times how long something has been so without a break.
 type streak struct {
-	so    bool
-	since time.Duration
+	so     bool
+	since  time.Duration
+	paused time.Duration // how long it had lasted
 }
 
-func (s *streak) note(so bool, now time.Duration) {
-	if so != s.so {
-		*s = streak{so, now}
+func (s *streak) note(so bool, now time.Duration) { s.noteOrPause(so, false, now) }
+
+// noteOrPause carries on after a break, if that was a pause throughout.
+func (s *streak) noteOrPause(so, pause bool, now time.Duration) {
+	switch {
+	case so && !s.so:
+		*s = streak{so: true, since: now - s.paused}
+	case !so && !pause:
+		*s = streak{}
+	case !so && s.so:
+		*s = streak{paused: now - s.since}
 	}
 }
 
