@@ -3,6 +3,7 @@ package gateway
 import (
 	"fmt"
 	"io"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -83,18 +84,14 @@ func TestAHostHasLittleUnderWayOnTheHeavyPaths(t *testing.T) {
 	}
 	w.awaitWaiting(connections)
 	other := w.connectFrom(2).send("WATCH" + strings.Repeat(" other", 1000))
-	before := map[string]bool{}
 	w.await("the other host's read", func() bool {
-		for _, read := range seen[*wire.Read](w) {
-			for _, key := range read.Keys {
-				before[string(key[1:])] = true
-			}
-		}
-		return before["other"]
+		return slices.ContainsFunc(seen[*wire.Read](w), func(read *wire.Read) bool { return string(read.Keys[len(read.Keys)-1][1:]) == "other" })
 	})
-	if len(before) > 2 {
-		t.Errorf("it is behind %d reads of one host", len(before)-1)
-	}
+	w.server.shards.each(func(r *relay) { // those seen would include reads that have timed out since
+		if queued := r.heavyReads.queued(); queued > 2 {
+			t.Errorf("it is behind %d reads of one host", queued-1)
+		}
+	})
 	w.release()
 	for _, c := range append(all, other) {
 		c.expect("OK")
