@@ -122,9 +122,16 @@ func (a Attack) run(ctx context.Context, g load.Gateway) Tally {
 	return total
 }
 
+// sendBufferBytes keeps the gateway's side of a connection full. Left alone, Linux would give each several megabytes, which
+// no gateway sees. Filling those is work for the attacker's own machine, and here it took every core from the cluster.
+const sendBufferBytes = 128 << 10
+
 func (a Attack) runOn(c *connection, next func() Script, tally Tally) {
 	const unlimited = 1 << 12
 	defer c.close()
+	if tcp, ok := c.Conn.(*net.TCPConn); ok {
+		tcp.SetWriteBuffer(sendBufferBytes)
+	}
 	if _, err := c.do(Script{}.Add("CLIENT", "SETNAME", "neighbour")); err != nil {
 		return
 	}
