@@ -54,9 +54,9 @@ By user would be fairer than by address behind a balancer. But one user is commo
 - That the repeated CAPTURE is undercharged enough to matter. A profile showed 540,000 a second taking half of the executor's core. We did not find the cause of its one wait of 1.5 s, at a load average near 200.
   At so little ordinary load a gateway may see no crowd to protect, and then lets pipelines have their full least rate.
 
-## The final runs
+## The runs after it
 
-Each variant but `links` was then run once at a tenth of the peak, on 32 virtual cores with nothing else on them. [The drills](../docs/drills.md#results-neighbour) have the table.
+Each variant but `links` was then run once at a tenth of the peak, on 32 virtual cores with nothing else on them.
 No ordinary client waited over 0.51 s, no hold was over 0.34 s late, and there was no election. The p99 was missed beside 18 of 37 attacks. These were the worst:
 
 | attack | writes and reads over the floor |
@@ -79,9 +79,8 @@ On an overloaded machine, ordinary clients waited 4.6 s beside STRLENs with long
 
 ## What is left
 
-- The misses above.
+- The misses above, which [a later entry](neighbour-latency.md) traces.
 - Clients behind one address share one part, and an attacker with many addresses gets many.
 - One small command at a time on each of thousands of connections needs no budget. Only [overload control](../docs/overload.md) limits that, and it tolerates more delay than 50 ms.
-- With TLS, the 512 seats for connections that have not logged in are not shared by host. By the code, thousands of silent connections delay everybody's new ones by many seconds. That is neither measured nor fixed.
 - The least rates of large commands are divided among a gateway's shards. On a busy machine one connection then loads 1 MiB a second, which is why `values` takes five minutes there, and a read of 60 MiB is refused.
   Undivided, they would let a flood have four times as much when the cluster is congested already.

@@ -1,0 +1,70 @@
+# Keeping the others' p99 beside one bad client
+
+## The problem
+
+After [the prices](costs.md) and [the second attack](second-attack.md), nobody waited for many seconds any more. But the `neighbour` drill asks for a p99 within floor + 50 ms,
+and met that beside only 19 of its 37 attacks. The visitor waited 2.5 s beside WATCHes of 10,000 keys. Two variants missed even before their first attack, and we knew none of the causes.
+
+An attack lasts 10 s, so one stall of 150 ms is enough to miss. A single p99 cannot tell that from a steady delay. So we printed the worst latency of each half second at each entry point,
+and the pauses of the drill's own process. The shape then named the cause. A delay at the attacked entry point alone is the gateway's. A delay of writes alone, everywhere, is the log's.
+A delay of everything, everywhere, is the machine's or the drill's.
+
+Unless it says otherwise, a figure here is from one run on a virtual machine of 8 cores (AMD EPYC), at 4,000 or 5,000 writes a second and four times as many reads.
+A tenth of the peak keeps such a machine 90% busy with no attack, and its p99 is then floor + 290 ms. Its gateway has two cores, so it shows a fault sooner than 32 cores do.
+
+## Three faults of the drill
+
+| what we saw | cause | change |
+|---|---|---|
+| The baselines of `crowds` and `tricks` missed, in their last half second only | A span is rounded out to whole ticks of 250 ms, and those variants begin to attack at once | A second passes between them |
+| Each attack began with a delay at all entry points, and the drill's process paused for up to 90 ms | The attacker ran in the process that simulates every link and times the others | It has a process of its own |
+| A smaller such delay remained | Linux gave each of 300 connections megabytes of send buffer, which the attacker filled on the cluster's cores | Its send buffers have 128 KiB. The gateway's side is still always full, and three attacks got 95 to 112% of their former replies |
+
+## The faults of the system
+
+| attack | before | cause | rule | after |
+|---|---|---|---|---|
+| WATCHes of 10,000 keys | the visitor waited 2.5 s, on 32 cores | A key cost 32 bytes, and the heavy paths took up to 8 and 12 MiB, first come, first served | A host has little under way there, so the queue is in the budget, which is fair. Keys beyond three cost as much as a command | 0.21 s, on 32 cores |
+| MGETs of 60 MiB, on thin links | the visitor waited 2.5 s | The answer was one frame, and also filled the gateway's window | A huge answer goes in pieces on a lane of its own, and leaves room in the window | 0.10 s |
+| Writes of 3 MiB | p99 + 67 to 113 ms | Even the least rate let more than one a second through, and each stops the log while it is copied | A host's huge commands are spaced out, over all shards | + 24 ms; on thin links + 24 to 67 |
+| SETs of 60 KiB; MGETs of 60 MiB | + 67 and + 112 ms | A budget grew by 160% a second until others were delayed, and so delayed them every second or two | Beside other clients it grows by 5% a second, from the rate at which it last did harm | + 24 and + 36 ms |
+| 4,000 new connections | + 175 to 472 ms | Each had 4 KiB of the gateway's work free, and all took it at once | A host with four times the connections of any other pays for opening and closing each | + 24 to 88 ms |
+| 300 connections pipeline MGETs | + 112 ms, at the start and at the first deadline | 256 commands of each were parsed before any was paid for | A connection is read ahead by 4 KiB, and further only while its commands leave | + 50 to 67 ms |
+| 4,000 connections pipeline PINGs | + 112 ms | A profile showed each waiting connection being woken at every tick | One that is in line for a budget is left alone | + 54 ms |
+| Any deep pipeline, as it ends | + 264 ms | What a client had left in its socket was parsed and refused for free | Nothing is read from a connection that was reset. Input after a QUIT is paid for | no delay at the end |
+| 4,000 new connections | the visitor waited 1 to 2 s to connect | A short backlog, which ends [a storm of reconnects](overload.md), overflowed | It is short only while clients time out | 0.38 s |
+
+The table's rules come to two. **Nothing is free, and nothing is bounded, for a connection: it must be so for a host.** And **a rate does not bound a wait**: the size of one piece of work, and the number of pieces in a shared queue, need bounds of their own.
+
+The connections that have not yet logged in had the first fault too. One host could take all 512 seats, and the listener then waited for a seat, with everybody else in its backlog. Now the listener never waits, and the seats are shared by host.
+We considered simply closing the oldest connection of the largest host. But a fleet that reconnects at once would then put out its own handshakes, and might never finish.
+
+## Options that we did not take
+
+| option | why not |
+|---|---|
+| Cut a huge write into several entries | It is the only way to remove its delay, and not just make it rare. But later writes depend on its effects, so its values would have to be staged as records first, in every store, backup and scrub. |
+| Lower the limit of 4 MiB on a write | A MULTI of 10,000 transfers is promised, and a pause costs its sender less than a refusal does. |
+| Charge a large host for its lone small commands | That is exactly what a balancer sends. With a few direct clients beside it, any lasting delay, such as a slow disk's, would cut most of a site's traffic to the least rate. |
+| One budget for all shards | Pipelines pay for each command, so the shards would share a lock again. Only the pauses, which are rare, are shared. |
+
+## Wrong guesses
+
+- That a lane for huge answers was enough. The visitor still waited 2.47 s, for the gateway's window of heavy reads.
+- That only a crowd at the same gateway needs protecting from huge writes. At its quiet hour the attacked entry point had too few clients to count, and the log stopped for the other two. Any other client now counts.
+- That the attacks which take memory were slow for that reason. Nearly all of their delay was in their first half second.
+
+## What it costs
+
+Beside other clients, one host can send a MULTI of 10,000 transfers only every 4.5 s, and a write of 3 MiB every 5 s. Large writes start at 8 MiB/s and large reads at 32, half of what they did, and take 14 s to double.
+A host with very many connections opens about 2,000 a second. With no other host at its gateway, a client has none of these limits but the lower starting rates.
+
+## What is left
+
+[The drills](../docs/drills.md#results-neighbour) have the results, and the attacks that still miss.
+
+- A write of 3 MiB stops the log for 70 to 95 ms on links of 500 Mbit/s. One in 5 s is about 1% of the time, so the p99 beside those is at its limit.
+- Lone small commands on thousands of connections are limited only by [overload control](../docs/overload.md). A gateway with cores to spare carries them, and one with two does not.
+- Under about 700 transfers a second, a gateway's other clients are too few to slow a pipeline for. Beside a flood of SETs on 8 cores, such clients once waited 1.1 s. The flood's rate now grows slowly there too, but we have not repeated that run.
+- A gateway knows only its own clients. An attacker that has one to itself is held back by the delay alone, and its huge writes are not spaced out.
+- Clients behind one address share one part, and an attacker with two addresses of the same size is not outsized if both send small commands.
