@@ -27,7 +27,7 @@ A tenth of the peak keeps such a machine 90% busy with no attack, and its p99 is
 | WATCHes of 10,000 keys | the visitor waited 2.5 s, on 32 cores | A key cost 32 bytes, and the heavy paths took up to 8 and 12 MiB, first come, first served | A host has little under way there, so the queue is in the budget, which is fair. Keys beyond three cost as much as a command | 0.21 s, on 32 cores |
 | MGETs of 60 MiB, on thin links | the visitor waited 2.5 s | The answer was one frame, and also filled the gateway's window | A huge answer goes in pieces on a lane of its own, and leaves room in the window | 0.10 s |
 | Writes of 3 MiB | p99 + 67 to 113 ms | Even the least rate let more than one a second through, and each stops the log while it is copied | A host's huge commands are spaced out, over all shards | + 24 ms; on thin links + 24 to 67 |
-| SETs of 60 KiB; MGETs of 60 MiB | + 67 and + 112 ms | A budget grew by 160% a second until others were delayed, and so delayed them every second or two | Beside other clients it grows by 5% a second, from the rate at which it last did harm | + 24 and + 36 ms |
+| SETs of 60 KiB; MGETs of 60 MiB | + 67 and + 112 ms | A budget grew by 160% a second until others were delayed, and so delayed them every second or two | Beside other clients it grows by 5% a second, beyond a rate that any cluster should carry | + 24 and + 36 ms |
 | 4,000 new connections | + 175 to 472 ms | Each had 4 KiB of the gateway's work free, and all took it at once | A host with four times the connections of any other pays for opening and closing each | + 24 to 88 ms |
 | 300 connections pipeline MGETs | + 112 ms, at the start and at the first deadline | 256 commands of each were parsed before any was paid for | A connection is read ahead by 4 KiB, and further only while its commands leave | + 50 to 67 ms |
 | 4,000 connections pipeline PINGs | + 112 ms | A profile showed each waiting connection being woken at every tick | One that is in line for a budget is left alone | + 54 ms |
@@ -50,6 +50,7 @@ We considered simply closing the oldest connection of the largest host. But a fl
 
 ## Wrong guesses
 
+- That every budget should remember the rate at which it last did harm. Two stalls in a row would then have held clients that multiplex below their demand for many seconds. Only the budgets of large commands and of the gateway's own work remember.
 - That a lane for huge answers was enough. The visitor still waited 2.47 s, for the gateway's window of heavy reads.
 - That only a crowd at the same gateway needs protecting from huge writes. At its quiet hour the attacked entry point had too few clients to count, and the log stopped for the other two. Any other client now counts.
 - That the attacks which take memory were slow for that reason. Nearly all of their delay was in their first half second.
@@ -57,7 +58,7 @@ We considered simply closing the oldest connection of the largest host. But a fl
 ## What it costs
 
 Beside other clients, one host can send a MULTI of 10,000 transfers only every 4.5 s, and a write of 3 MiB every 5 s. Large writes start at 8 MiB/s and large reads at 32, half of what they did, and take 14 s to double.
-A host with very many connections opens about 2,000 a second. With no other host at its gateway, a client has none of these limits but the lower starting rates.
+A host with very many connections opens about 2,000 a second. A client that is alone at its gateway has only the lower starting rates, and the bound on what is under way.
 
 ## What is left
 

@@ -175,7 +175,8 @@ func (b *budget) grant(c *sizeClass) {
 // wanted and it is not. Whichever link, disk or core the work fills, the delay shows it.
 //
 // By then others have been delayed, and by much if a buffer hid the excess for a while. So beside
-// other clients the rate nears its limit slowly, and remembers where that was, as TCP's window does.
+// other clients the rate nears its limit slowly, and remembers where that was, as TCP's window does. An ordinary budget does
+// not remember: a cluster is sized for its ample rate, and clients that multiplex must get that back soon after a stall.
 func (b *budget) adjust(delay time.Duration, beside company) {
 	const backOff, quickly, slowly, smoothing = 0.7, 1.1, 1.005, 0.1
 	b.crowd += (b.unpaid/adjustEvery.Seconds() - b.crowd) * smoothing
@@ -186,7 +187,7 @@ func (b *budget) adjust(delay time.Duration, beside company) {
 	}
 	switch {
 	case delay > tolerance:
-		if b.rate *= backOff; b.limited && !b.delayed {
+		if b.rate *= backOff; b.limited && !b.delayed && !b.ordinary() {
 			b.harmful = b.rate
 		}
 	case b.blocked:
@@ -203,11 +204,13 @@ func (b *budget) adjust(delay time.Duration, beside company) {
 // be all of a gateway's load, and holding that back would help nobody. But beside
 // a crowd, they are sure of only twice what the crowd takes, and yield sooner.
 func (b *budget) terms(crowded bool) (least float64, tolerance time.Duration) {
-	if crowded && b.uncrowded > 0 {
+	if crowded && b.ordinary() {
 		return min(max(2*b.crowd, b.least/8), b.least), b.tolerance / 2
 	}
 	return max(b.least, b.uncrowded), b.tolerance
 }
+
+func (r *rates) ordinary() bool { return r.uncrowded > 0 }
 
 func (b *budget) crowded() bool { return b.crowd > leastCrowd*b.least }
 

@@ -169,8 +169,8 @@ func TestABudgetFollowsTheDelayOfLightWork(t *testing.T) {
 }
 
 func TestBesideACrowdABudgetNearsItsLimitSlowly(t *testing.T) {
-	for _, limit := range []float64{10 << 20, 40 << 20} { // beyond which light work is delayed
-		b, delayed := budget{rates: &new(defaultLimits.share(1)).rates[ordinaryWrites]}, 0
+	for _, limit := range []float64{6 << 20, 20 << 20} { // beyond which light work is delayed
+		b, delayed := budget{rates: &new(defaultLimits.share(1)).rates[largeWrites]}, 0
 		const adjustments = int(10 * time.Minute / adjustEvery)
 		for range adjustments {
 			var delay time.Duration
@@ -182,6 +182,17 @@ func TestBesideACrowdABudgetNearsItsLimitSlowly(t *testing.T) {
 		if delayed > adjustments/50 || b.rate < limit/2 {
 			t.Errorf("it delayed the crowd in %d periods of %d, and has %.0f of %.0f", delayed, adjustments, b.rate, limit)
 		}
+	}
+}
+
+func TestBesideACrowdPipelinesGetTheirRateBackSoonAfterStalls(t *testing.T) {
+	b := budget{rates: &new(defaultLimits.share(1)).rates[ordinaryWrites]}
+	for n := range 5 * time.Second / adjustEvery {
+		b.limited = true
+		b.adjust(map[bool]time.Duration{true: time.Second}[n < 20 && n%2 == 0], aCrowd)
+	}
+	if b.rate < b.ample {
+		t.Errorf("three seconds after the last stall, the rate is %.0f", b.rate)
 	}
 }
 

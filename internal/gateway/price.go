@@ -217,7 +217,7 @@ func (r *relay) adjustBudgets() {
 	r.takeCensus()
 	for kind := range r.budgets {
 		delay := max(writes.mean, reads.mean)
-		if r.census.company < aCrowd && (kind == ordinaryWrites || kind == ordinaryReads) {
+		if r.census.company < aCrowd && r.budgets[kind].ordinary() {
 			// Pipelines are the whole load here. Slowing them for every pause would leave the rate at its least.
 			delay = max(writes.standing, reads.standing)
 		}
