@@ -55,7 +55,7 @@ func (n *Node) judgeAll() verdict {
 			p.ailed, l.declined = n.awake, l.declined.without(h)
 		}
 	}
-	v.overdue = n.members.votingSites().where(func(h Host) bool { return n.lag(h) > t.LagBound })
+	v.overdue = n.members.votingSites().where(func(h Host) bool { return n.lag(h) > t.LagBound || n.mayBeOverdue(h) })
 	return v
 }
 

@@ -9,9 +9,10 @@ import "time"
 // outage is no further behind for the length of the outage.
 type releaseTimes struct {
 	timeline
-	newest Index
-	led    time.Duration // that clock
-	ticked time.Duration // on Node.awake
+	untimed Index // committed before this start, who knows how long ago
+	newest  Index
+	led     time.Duration // that clock
+	ticked  time.Duration // on Node.awake
 }
 
 func (n *Node) timeReleases() {
@@ -37,4 +38,11 @@ func (n *Node) inheritedLag(h Host) time.Duration {
 		return lag
 	}
 	return 0
+}
+
+// mayBeOverdue reports that a site says it lacks an entry which was committed before this one started.
+// That is no reason to drop it, since it may have missed only the last moment before a power cut.
+func (n *Node) mayBeOverdue(h Host) bool {
+	theirs := n.gossip(h)
+	return theirs != nil && max(theirs.Last.Index, n.links[h].released, n.lead.reached(h)) < n.releases.untimed
 }

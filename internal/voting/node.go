@@ -76,6 +76,7 @@ func NewNode(cfg Config, log Log, state State, now Time) *Node {
 		listed: roll{cfg.Sites, cfg.Witnesses}, nextProbe: now, ticked: now,
 	}
 	n.applied = n.mustPositionAt(state.Applied)
+	n.releases.untimed = state.Commit
 	n.relink()
 	n.election.leaderless = n.startPromise
 	n.raft = n.newRaft()
