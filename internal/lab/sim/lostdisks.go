@@ -136,11 +136,11 @@ func (w *world) lostOnlyLink(st seating, gone voting.HostSet) bool {
 	return gone != 0 && (accomplices != 0 || !st.quorumIn(allHosts&^gone))
 }
 
-// lastVoterWentBack reports whether the only voter is a quorum by itself, and has lost entries
+// loneQuorumWentBack reports whether the top-ranked voter is a quorum by itself, and has lost entries
 // that were committed. Nobody can tell what else it went on to acknowledge, so it must not lead.
-func (w *world) lastVoterWentBack() bool {
-	last := w.hosts[listed(w.voters())[0]]
+func (w *world) loneQuorumWentBack() bool {
+	top := w.hosts[listed(w.voters())[0]]
 	newest := len(w.judge.committed) - 1
-	lacks := !last.disk.holds(voting.Position{Term: w.judge.committed[newest].term, Index: voting.Index(newest)})
-	return w.voters().Len() == 1 && w.judge.seating.quorumIn(last.set()) && len(last.lost) > 0 && lacks
+	lacks := !top.disk.holds(voting.Position{Term: w.judge.committed[newest].term, Index: voting.Index(newest)})
+	return w.judge.seating.quorumIn(top.set()) && len(top.lost) > 0 && lacks
 }

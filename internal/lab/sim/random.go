@@ -160,7 +160,7 @@ func (s *schedule) demandRecovery() {
 	s.healEverything()
 	healed := s.now
 	if !s.await(maxGap+maxStraggle, func() bool { return s.clients.newestCall > healed }) {
-		if s.outcome.Stranded = s.mayBeStranded(allHosts&^s.layout().listed) || s.lastVoterWentBack(); s.outcome.Stranded {
+		if s.outcome.Stranded = s.mayBeStranded(allHosts&^s.layout().listed) || s.loneQuorumWentBack(); s.outcome.Stranded {
 			s.tracef("writes are refused, as they must be without %s's lost disk", placeNames[s.damaged])
 			s.traceHosts()
 			return
