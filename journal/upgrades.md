@@ -39,3 +39,25 @@ An old binary that hears of a later format does not stop. It refuses those conne
 
 A linker flag makes a binary claim one more format. That binary stamps its folders, entries, greetings and backups with the new number once it is active, so the real binary really cannot read them.
 An overlay of the source would do the same, but recompiles every package, where the flag only links again.
+
+## Golden files
+
+Each format has a folder of them: every message in hex beside its decoded values, each command with its packed form and the entry that it made, and the folders and backup of a whole stopped cluster.
+Reading them shows that an upgrade works. The rollback needs the opposite, that the new binary writes what the old one did, so messages must encode to the same bytes again, and commands must make the same
+entries while that format is active. The values are listed without their names, and zeros are left out, so that a field can be renamed or added without touching the files.
+
+The cluster's test also searches the servers' logs. A process that could not read its old folder would set it aside and be rebuilt by the others, and every answer would still be right.
+
+## Results
+
+On an 8-core AMD EPYC machine that ran the cluster and the load, the long form of `holdout drill upgrade` passed with seeds 1, 2 and 3, at 5,000 writes and 20,000 reads a second from ordinary clients:
+some sixty restarts, a lost leader and a raise in 138 s, with no client error. The new binary was the old one with the linker's flag.
+
+The mechanism's cost was not measured at the peak. At a tenth of it on that machine (`holdout bench --pipeline --writes 15000 --reads 60000 --accounts 200000`, 15 s, alternately), a write's p99 at nyc was 123, 82 and 80 ms
+before, and 82, 106 and 77 ms after. The machine was nearly full, so that excludes only a large cost.
+
+## What installing it found
+
+- The file that tunes glibc's allocator included `malloc.h`, which macOS lacks. Cross-compiling hid that, since it turns cgo off, and `go run` on a Mac does not. It was found by reading, so there may be more of its kind.
+- In a container that may open only 1,024 files, the demo never became ready, and printed errors about `accept` for ever. It now refuses to start, and says what to raise.
+- The dashboard's history could have come from a process that polls the cluster all the time. Each gateway keeps its own three minutes instead, which costs nothing between machines while nobody looks, and is lost with the gateway.
