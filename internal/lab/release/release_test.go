@@ -76,3 +76,15 @@ func TestAReleaseIsBuiltFromTheCommitThatTheChangelogNames(t *testing.T) {
 		}
 	}
 }
+
+// A heading that is not understood would leave its release out of the tests of upgrades, and its golden files unguarded.
+func TestTheChangelogNamesEveryReleasesCommit(t *testing.T) {
+	changelog := mustRun(t, root, "cat", "CHANGELOG.md")
+	releases := In([]byte(changelog))
+	cutting := !strings.HasSuffix(format.Release, "-dev") // its hash comes with the next commit
+	for _, name := range regexp.MustCompile(`(?m)^## (\d\S+)`).FindAllStringSubmatch(changelog, -1) {
+		if !slices.ContainsFunc(releases, func(r Release) bool { return r.Name == name[1] }) && !(cutting && name[1] == format.Release) {
+			t.Errorf("release %s lacks its format and its commit", name[1])
+		}
+	}
+}
