@@ -68,16 +68,17 @@ func (w *waits) recordAttempt(r *load.Request) {
 
 func p99(h *hdrhistogram.Histogram) float64 { return float64(h.ValueAtPercentile(99)) / 1000 }
 
-// drain gives the number of writes since the last call, and a p99 for each column.
+// drain gives the number of writes since the last call, a p99 for each column, and the worst write.
 func (w *waits) drain() (writes int64, columns string) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	writes = w.recent[write].TotalCount() + w.recent[newKey].TotalCount() + w.recent[newHold].TotalCount()
+	worst := float64(w.recent[write].Max()) / 1000
 	for _, h := range w.recent {
 		columns += fmt.Sprintf(" %8.1f", p99(h))
 		h.Reset()
 	}
-	return writes, columns
+	return writes, columns + fmt.Sprintf(" %12.1f", worst)
 }
 
 func (w *waits) summary() (text string) {
@@ -94,7 +95,7 @@ func printRows(ctx context.Context, o options, s *site, w *waits, began time.Tim
 	for _, name := range kindNames {
 		fmt.Printf(" %8s", name)
 	}
-	fmt.Println()
+	fmt.Println("  worst write")
 	lastRead := int64(0)
 	for at := o.every; at <= o.load.Duration; at += o.every {
 		select {

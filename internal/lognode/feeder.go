@@ -59,8 +59,13 @@ func (s *Server) runFeed(ctx context.Context, store cluster.Process, decoded *de
 		if apply != nil {
 			apply.Unwanted = voting.Index(s.unwanted.Load())
 			send(s.net, store, transport.Bulk, apply)
-			if !progress.leading && !f.report.Asked && f.sent == progress.released {
-				time.Sleep(followerGap(apply))
+			gap := s.layout.Current().FanOutGap(s.site)
+			s.net.Gather(store, transport.Reads, gap)
+			if !progress.leading && !f.report.Asked {
+				gap = followerGap(apply)
+			}
+			if gap > 0 && f.sent == progress.released {
+				time.Sleep(gap)
 			}
 			continue
 		}

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"holdout/internal/cluster"
 	"holdout/internal/transport"
 	"holdout/internal/wire"
 )
@@ -15,6 +16,9 @@ func (s *Server) sendAnswer(f *wire.Fetch, answer *wire.Fetched) {
 	lane, pieces := transport.Reads.Or(f.Heavy), []*wire.Fetched{answer}
 	if f.Exact && isHuge(answer) {
 		lane, pieces = transport.Huge, piecesOf(answer)
+	}
+	if f.ReplyTo.Role() == cluster.RoleGateway {
+		s.network.Gather(f.ReplyTo, transport.Reads, s.layout.Current().FanOutGap(s.self.Place()))
 	}
 	for _, piece := range pieces {
 		s.network.Send(f.ReplyTo, lane, wire.Encode(piece))

@@ -23,7 +23,8 @@ type sender struct {
 	queue   *queue
 	started sync.Once
 	kept    atomic.Bool
-	pace    time.Time // no attempt starts before this
+	gap     atomic.Int64 // see Network.Gather
+	pace    time.Time    // no attempt starts before this
 }
 
 func (s *sender) start() { s.started.Do(func() { s.network.spawn(s.run) }) }
@@ -182,8 +183,12 @@ func (s *sender) pump(conn net.Conn) net.Conn {
 			spoke = true
 			continue
 		}
+		wrote := w.Buffered() > 0
 		if w.Flush() != nil {
 			return nil
+		}
+		if gap := time.Duration(s.gap.Load()); wrote && gap > 0 {
+			time.Sleep(gap)
 		}
 		select {
 		case <-s.queue.filled:

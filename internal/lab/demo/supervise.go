@@ -57,7 +57,7 @@ func (d *Demo) spawn(layout *cluster.Cluster, processes []cluster.Process) (map[
 		}
 		cmd := exec.Command(d.options.Binary, "serve", string(p), "--cluster", d.path(clusterFile),
 			"--dir", d.DataDir(p), "--"+ClockFlag, d.path(clocksDir, p.Place()))
-		cmd.Env = append([]string{"GOMAXPROCS=" + strconv.Itoa(processors(p.Role()))}, os.Environ()...) // the user's own wins
+		cmd.Env = append([]string{"GOMAXPROCS=" + strconv.Itoa(processors(layout, p))}, os.Environ()...) // the user's own wins
 		c, err := startChild(cmd, d.LogFile(p), d.disks[p])
 		if err != nil {
 			return nil, errors.Join(fmt.Errorf("starting %s: %w", p, err), d.updateManifest())
@@ -70,9 +70,12 @@ func (d *Demo) spawn(layout *cluster.Cluster, processes []cluster.Process) (map[
 
 // processors is a process's share of the machine. Left to think that it has all
 // the cores, each of the twenty would wake and spin a thread for every message.
-func processors(role cluster.Role) int {
-	if role == cluster.RoleWitness {
+func processors(layout *cluster.Cluster, p cluster.Process) int {
+	switch p.Role() {
+	case cluster.RoleWitness:
 		return 1
+	case cluster.RoleStore:
+		return max(2, runtime.NumCPU()/2/max(2, len(layout.Stores(p.Place()))))
 	}
 	return max(2, runtime.NumCPU()/4)
 }
