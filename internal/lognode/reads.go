@@ -53,7 +53,5 @@ func (s *Server) onConfirm(from cluster.Process, confirm *wire.Confirm) {
 }
 
 func (s *Server) sendFetch(to cluster.Process, f *wire.Fetch) {
-	if send(s.net, to, transport.Reads.Or(f.Heavy), f); !f.Exact && !f.Heavy {
-		s.net.Hurry(to, transport.Reads) // the sequencer has gathered it already
-	}
+	send(s.net, to, transport.Reads.Or(f.Heavy), f)
 }

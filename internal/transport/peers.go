@@ -55,7 +55,7 @@ func (n *Network) newPeer(name cluster.Process, address string) *peer {
 	p := &peer{name: name, address: address}
 	p.ctx, p.drop = context.WithCancel(n.ctx)
 	for lane := range laneCount {
-		p.out[lane] = sender{network: n, peer: p, lane: lane, queue: newQueue(queueBytes[lane]), hurry: make(chan struct{}, 1)}
+		p.out[lane] = sender{network: n, peer: p, lane: lane, queue: newQueue(queueBytes[lane])}
 		p.in[lane].turn = make(chan struct{}, 1)
 	}
 	return p
@@ -78,16 +78,6 @@ func (n *Network) KeepOpen(role cluster.Role, lanes ...Lane) {
 func (n *Network) Gather(to cluster.Process, lane Lane, gap time.Duration) {
 	if p := n.peer(to); p != nil {
 		p.out[lane].gap.Store(int64(gap))
-	}
-}
-
-// Hurry sends at once what a lane has gathered.
-func (n *Network) Hurry(to cluster.Process, lane Lane) {
-	if p := n.peer(to); p != nil {
-		select {
-		case p.out[lane].hurry <- struct{}{}:
-		default:
-		}
 	}
 }
 

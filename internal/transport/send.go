@@ -23,10 +23,8 @@ type sender struct {
 	queue   *queue
 	started sync.Once
 	kept    atomic.Bool
-	gap     atomic.Int64  // see Network.Gather
-	hurry   chan struct{} // ends a rest
-	rested  *time.Timer
-	pace    time.Time // no attempt starts before this
+	gap     atomic.Int64 // see Network.Gather
+	pace    time.Time    // no attempt starts before this
 }
 
 func (s *sender) start() { s.started.Do(func() { s.network.spawn(s.run) }) }
@@ -170,9 +168,6 @@ func (s *sender) pump(conn net.Conn) net.Conn {
 	var batch [][]byte
 	var told format.Version
 	for ctx.Err() == nil {
-		if len(s.hurry) > 0 {
-			<-s.hurry // what it was for is in the queue
-		}
 		if batch = s.queue.take(batch[:0]); len(batch) > 0 {
 			if active := n.layout.Current().Format; active != told {
 				told = active
@@ -193,7 +188,7 @@ func (s *sender) pump(conn net.Conn) net.Conn {
 			return nil
 		}
 		if gap := time.Duration(s.gap.Load()); wrote && gap > 0 {
-			s.rest(gap)
+			time.Sleep(gap)
 		}
 		select {
 		case <-s.queue.filled:
@@ -212,15 +207,4 @@ func (s *sender) pump(conn net.Conn) net.Conn {
 		}
 	}
 	return nil
-}
-
-func (s *sender) rest(gap time.Duration) {
-	if s.rested == nil {
-		s.rested = time.NewTimer(gap)
-	}
-	s.rested.Reset(gap)
-	select {
-	case <-s.rested.C:
-	case <-s.hurry:
-	}
 }
