@@ -2,6 +2,7 @@ package store
 
 import (
 	"errors"
+	"math/rand/v2"
 	"time"
 
 	"holdout/internal/voting"
@@ -16,7 +17,7 @@ func (r *replica) writeLayers() {
 	defer close(r.written)
 	ticker := time.NewTicker(writerTick)
 	defer ticker.Stop()
-	lastFlush := r.clock.Monotonic()
+	lastFlush := r.clock.Monotonic() - rand.N(r.tuning.flushEvery) // so that stores which start together do not flush in step
 	for r.closing.Err() == nil && r.condemned() == nil {
 		now := r.clock.Monotonic()
 		wrote, err := r.writeOldest(now, false)
