@@ -47,7 +47,7 @@ func Compile(source []byte) (p *Program, err error) {
 	if err != nil {
 		panic(err)
 	}
-	r := rewriter{constants: map[string]bool{}}
+	r := rewriter{constants: map[string]bool{}, recursive: recursiveLocals(source)}
 	proto, err := lua.Compile(r.block(chunk), chunkName)
 	if err != nil {
 		panic(err)

@@ -6,6 +6,8 @@ import (
 	"maps"
 	"math"
 	"slices"
+	"strconv"
+	"unicode/utf8"
 
 	lua "github.com/yuin/gopher-lua"
 )
@@ -36,7 +38,7 @@ func (s *sandbox) toJSON(v lua.LValue, depth int) any {
 		return json.Number(text)
 	case lua.LString:
 		s.spend(4*len(v), 8*len(v)) // a byte may take six
-		return string(v)
+		return s.unicode(string(v))
 	case *lua.LTable:
 		if depth == 0 {
 			s.raise("Cannot serialise, excessive nesting")
@@ -49,32 +51,45 @@ func (s *sandbox) toJSON(v lua.LValue, depth int) any {
 	return nil
 }
 
-// tableToJSON makes an array of a table whose keys are 1 to n, and an object of any other.
+// unicode refuses a text whose bytes Go's JSON would silently replace.
+func (s *sandbox) unicode(text string) string {
+	if !utf8.ValidString(text) {
+		s.raise("a string in JSON must be UTF-8")
+	}
+	return text
+}
+
+// tableToJSON makes an array of a table whose keys are all positive integers, and an object of any other.
 func (s *sandbox) tableToJSON(t *lua.LTable, depth int) any {
-	object, indexes := map[string]any{}, 0
-	var array []any
+	const shortArray = 10 // a longer one must be half full, as in Redis
+	object, isArray, last := map[string]any{}, true, 0.0
 	for key, value := s.after(t, lua.LNil); key != lua.LNil; key, value = s.after(t, key) {
 		name, ok := s.toString(key)
 		if !ok {
 			s.raise("Cannot serialise %s: table key must be a number or string", key.Type())
 		}
-		if arrayIndex(key) == indexes+1 {
-			indexes++
-		}
+		index, _ := key.(lua.LNumber)
+		isArray, last = isArray && index >= 1 && float64(index) == math.Floor(float64(index)), max(last, float64(index))
 		s.spend(fieldWork+4*len(name), 0)
-		object[name] = s.toJSON(value, depth)
-		array = append(array, object[name])
+		object[s.unicode(name)] = s.toJSON(value, depth)
 	}
-	if indexes > 0 && indexes == len(array) {
-		return array
+	if !isArray || last == 0 {
+		return object
 	}
-	return object
+	if last > float64(max(shortArray, 2*len(object))) {
+		s.raise("Cannot serialise table: excessively sparse array")
+	}
+	array := make([]any, int(last))
+	for i := range array {
+		array[i] = object[strconv.Itoa(i+1)]
+	}
+	return array
 }
 
 func (s *sandbox) decodeJSON(L *lua.LState) int {
 	text := s.stringAt(L, 1)
 	s.spend(fieldWork+jsonByteWork*len(text), 0)
-	if !json.Valid([]byte(text)) {
+	if !json.Valid([]byte(s.unicode(text))) {
 		s.raise("the text is not valid JSON")
 	}
 	decoder := json.NewDecoder(bytes.NewReader([]byte(text)))

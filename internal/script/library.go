@@ -188,9 +188,15 @@ func (s *sandbox) elements(t *lua.LTable, first, last int) []lua.LValue {
 
 func (s *sandbox) tonumber(L *lua.LState) int {
 	if base := s.intAt(L, 2, 10); base != 10 {
+		if base < 2 || base > 36 {
+			L.ArgError(2, "base out of range")
+		}
 		text := s.stringAt(L, 1)
 		s.spend(len(text), 0)
-		if n, err := strconv.ParseInt(strings.TrimSpace(text), max(base, 1), 64); err == nil {
+		if text = strings.TrimSpace(text); base == 16 {
+			text = strings.TrimPrefix(strings.ToLower(text), "0x")
+		}
+		if n, err := strconv.ParseUint(strings.TrimPrefix(text, "+"), base, 64); err == nil {
 			return push(L, lua.LNumber(n))
 		}
 	} else if n, ok := s.toNumber(L.CheckAny(1)); ok {
@@ -218,8 +224,11 @@ func (s *sandbox) tableLibrary() functions {
 		"remove": s.remove,
 		"sort":   s.sort,
 		"concat": func(L *lua.LState) int {
-			t := L.CheckTable(1)
-			return push(L, s.join(s.elements(t, s.intAt(L, 3, 1), s.intAt(L, 4, s.length(t))), L.OptString(2, "")))
+			t, separator := L.CheckTable(1), ""
+			if L.Get(2) != lua.LNil {
+				separator = s.stringAt(L, 2)
+			}
+			return push(L, s.join(s.elements(t, s.intAt(L, 3, 1), s.intAt(L, 4, s.length(t))), separator))
 		},
 	}
 }
@@ -272,15 +281,17 @@ func (s *sandbox) mathLibrary() functions {
 	all := functions{"random": s.randomNumber}
 	number := func(L *lua.LState, n float64) int { return push(L, lua.LNumber(n)) }
 	for name, f := range map[string]func(float64) float64{
-		"abs": math.Abs, "ceil": math.Ceil, "floor": math.Floor, "sqrt": math.Sqrt, "exp": math.Exp, "log": math.Log, "log10": math.Log10,
+		"abs": math.Abs, "ceil": math.Ceil, "floor": math.Floor, "sqrt": math.Sqrt, "exp": math.Exp, "log": math.Log, "log10": log10,
 	} {
 		all[name] = func(L *lua.LState) int { return number(L, f(s.numberAt(L, 1))) }
 	}
-	for name, f := range map[string]func(a, b float64) float64{"max": math.Max, "min": math.Min} {
+	for name, sign := range map[string]float64{"max": 1, "min": -1} {
 		all[name] = func(L *lua.LState) int {
 			n := s.numberAt(L, 1)
 			for i := 2; i <= L.GetTop(); i++ {
-				n = f(n, s.numberAt(L, i))
+				if next := s.numberAt(L, i); sign*next > sign*n { // so a later NaN is passed over, as in Lua
+					n = next
+				}
 			}
 			return number(L, n)
 		}
@@ -294,6 +305,9 @@ func (s *sandbox) mathLibrary() functions {
 		},
 		"modf": func(L *lua.LState) int {
 			whole, fraction := math.Modf(s.numberAt(L, 1))
+			if math.IsInf(whole, 0) {
+				fraction = 0
+			}
 			return number(L, whole) + number(L, fraction)
 		},
 		"randomseed": func(L *lua.LState) int {
@@ -302,6 +316,15 @@ func (s *sandbox) mathLibrary() functions {
 		},
 	})
 	return all
+}
+
+// log10 is exact for a power of ten. Go's makes 2.9999999999999996 of 1000.
+func log10(n float64) float64 {
+	log := math.Log10(n)
+	if whole := math.Round(log); math.Abs(whole) <= 308 && math.Pow10(int(whole)) == n {
+		return whole
+	}
+	return log
 }
 
 // exponent is the size of a number's binary exponent, which is what exact division and printing take time for.

@@ -1,11 +1,13 @@
 package script
 
 import (
+	"bytes"
 	"fmt"
 	"slices"
 	"strconv"
 
 	"github.com/yuin/gopher-lua/ast"
+	"github.com/yuin/gopher-lua/parse"
 )
 
 // The library's compiler, as of version 1.1.2, gets some legal programs wrong. These functions
@@ -43,6 +45,23 @@ func assignOne(target, value ast.Expr) ast.Stmt {
 		return at(target, &ast.FuncCallStmt{Expr: guard(nameStore, field.Object, field.Key, value)})
 	}
 	return at(target, &ast.AssignStmt{Lhs: []ast.Expr{target}, Rhs: []ast.Expr{value}})
+}
+
+// recursiveLocals tells, for each "local" of a source that parses, whether "function" follows. The library's
+// tree is the same for "local function f" and for "local f = function", in which f is still the outer one.
+func recursiveLocals(source []byte) (recursive []bool) {
+	scanner, lexer := parse.NewScanner(bytes.NewReader(source), chunkName), &parse.Lexer{}
+	for previous := 0; previous != parse.EOF; {
+		token, err := scanner.Scan(lexer)
+		if err != nil {
+			panic(err)
+		}
+		if previous == parse.TLocal {
+			recursive = append(recursive, token.Type == parse.TFunction)
+		}
+		previous = token.Type
+	}
+	return recursive
 }
 
 // opaque hides a constant in a condition, which the library would turn into a jump.

@@ -8,11 +8,13 @@ import (
 )
 
 // rewriter puts guards into a syntax tree. It panics at whatever it does not know, so nothing runs unguarded.
+// It visits the tree in the order of the source.
 type rewriter struct {
 	depth, nodes     int
 	constants        map[string]bool
-	slow             int // numbers that are slow to read
-	closures, breaks int // so far
+	slow             int    // numbers that are slow to read
+	closures, breaks int    // so far
+	recursive        []bool // of the local statements that are still to come
 }
 
 func (r *rewriter) enter(node ast.PositionHolder) {
@@ -57,9 +59,10 @@ func (r *rewriter) statement(statement ast.Stmt) []ast.Stmt {
 		r.exprs(s.Rhs)
 		return []ast.Stmt{assignment(s)}
 	case *ast.LocalAssignStmt:
-		if f, ok := only(s.Exprs).(*ast.FunctionExpr); ok && len(s.Names) == 1 {
+		recursive := r.recursive[0]
+		if r.recursive = r.recursive[1:]; recursive {
 			// The compiler lets a local function call itself only if it stands alone.
-			r.function(f)
+			r.function(s.Exprs[0].(*ast.FunctionExpr))
 			charge := guard(nameClosure, at(s, &ast.IdentExpr{Value: s.Names[0]}))
 			return []ast.Stmt{s, at(s, &ast.FuncCallStmt{Expr: charge})}
 		}
@@ -78,13 +81,14 @@ func (r *rewriter) statement(statement ast.Stmt) []ast.Stmt {
 	case *ast.WhileStmt:
 		s.Condition, s.Stmts = opaque(r.expr(s.Condition)), r.block(s.Stmts)
 	case *ast.RepeatStmt:
-		s.Condition, s.Stmts = opaque(r.expr(s.Condition)), r.block(s.Stmts)
+		s.Stmts, s.Condition = r.block(s.Stmts), opaque(r.expr(s.Condition))
 	case *ast.IfStmt:
 		s.Condition, s.Then, s.Else = opaque(r.expr(s.Condition)), r.block(s.Then), r.block(s.Else)
 	case *ast.NumberForStmt:
-		if s.Init, s.Limit, s.Stmts = r.number(s.Init), r.number(s.Limit), r.block(s.Stmts); s.Step != nil {
+		if s.Init, s.Limit = r.number(s.Init), r.number(s.Limit); s.Step != nil {
 			s.Step = r.number(s.Step)
 		}
+		s.Stmts = r.block(s.Stmts)
 	case *ast.GenericForStmt:
 		r.exprs(s.Exprs)
 		// Only from a call does the library fill the three values of the iterator up with nils.
@@ -133,20 +137,23 @@ func (r *rewriter) expr(expr ast.Expr) ast.Expr {
 		e.Object, e.Key = r.expr(e.Object), weighed(r.expr(e.Key))
 	case *ast.TableExpr:
 		for _, field := range e.Fields {
-			if field.Value = r.expr(field.Value); field.Key != nil {
-				field.Key, field.Value = guard(nameKey, r.expr(field.Key)), single(field.Value)
+			if field.Key != nil {
+				field.Key, field.Value = guard(nameKey, r.expr(field.Key)), single(r.expr(field.Value))
+			} else {
+				field.Value = r.expr(field.Value)
 			}
 		}
 		shortList(e)
 		fields := at(e, &ast.NumberExpr{Value: strconv.Itoa(len(e.Fields))})
 		return guard(nameTable, e, fields)
 	case *ast.FuncCallExpr:
-		if r.exprs(e.Args); e.Func != nil {
+		if e.Func != nil {
 			e.Func = r.expr(e.Func)
 		} else {
 			r.name(e.Method)
 			e.Receiver = r.expr(e.Receiver)
 		}
+		r.exprs(e.Args)
 	case *ast.FunctionExpr:
 		r.function(e)
 		return guard(nameClosure, e)
@@ -223,13 +230,6 @@ func isShort(expr ast.Expr) bool {
 		return len(e.Value) <= shortBytes
 	}
 	return isNumber(expr)
-}
-
-func only(list []ast.Expr) ast.Expr {
-	if len(list) != 1 {
-		return nil
-	}
-	return list[0]
 }
 
 // guard calls the guard of this name, for one value.

@@ -42,6 +42,8 @@ func TestAScriptThatFailsLeavesNothingBehind(t *testing.T) {
 		`redis.call('CAPTURE', 't')`:            "-NOHOLD",
 		`redis.call('WATCH', 'k')`:              "-ERR This Redis command is not allowed",
 		`redis.call('EVAL', 'return 1', 0)`:     "-ERR unknown command",
+		`cjson.encode({name = '\200'})`:         "-ERR user_script:1: a string in JSON must be UTF-8",
+		`cjson.decode('"\200"')`:                "-ERR user_script:1: a string in JSON must be UTF-8",
 		`return {{{{{{{1}}}}}}}`:                "-ERR the arrays of a reply",
 		`while true do end`:                     "-ERR the script is over its budget",
 		`pcall(string.rep, 'x', 1e9) return 1`:  "-ERR the script is over its budget",

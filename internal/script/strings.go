@@ -2,7 +2,9 @@ package script
 
 import (
 	"fmt"
+	"math"
 	"slices"
+	"strconv"
 	"strings"
 
 	lua "github.com/yuin/gopher-lua"
@@ -126,30 +128,48 @@ func (s *sandbox) format(L *lua.LState) int {
 			out.WriteByte('%')
 			continue
 		}
-		verb, value := s.formatArgument(L, arg, modifiers, verb)
-		fmt.Fprintf(&out, "%"+modifiers+verb, value)
+		out.WriteString(s.formatArgument(L, arg, modifiers, verb))
 		arg++
 	}
 }
 
-// formatArgument gives Go's verb for C's, and the argument as that wants it.
-func (s *sandbox) formatArgument(L *lua.LState, arg int, modifiers, verb string) (string, any) {
+// formatArgument writes an argument as C does.
+func (s *sandbox) formatArgument(L *lua.LState, arg int, modifiers, verb string) string {
+	width, precision, hasPrecision := strings.Cut(modifiers, ".")
 	if verb == "s" {
 		text := s.stringAt(L, arg)
 		s.spend(len(text)/2, 2*len(text))
-		return verb, text
+		if most, _ := strconv.Atoi(precision); hasPrecision {
+			text = text[:min(len(text), most)]
+		}
+		return pad(text, width)
 	}
 	n := s.numberAt(L, arg)
 	switch verb {
 	case "c":
-		return "s", []byte{byte(n)}
-	case "d", "i", "u":
-		return "d", int64(n)
+		return pad(string([]byte{byte(n)}), width)
+	case "d", "i":
+		return fmt.Sprintf("%"+modifiers+"d", int64(n))
+	case "u":
+		return fmt.Sprintf("%"+modifiers+"d", uint64(int64(n)))
 	case "o", "x", "X":
-		return verb, uint64(int64(n))
+		return fmt.Sprintf("%"+modifiers+verb, uint64(int64(n)))
 	}
-	if s.spend(4*stepWork*exponent(n), 0); !strings.Contains(modifiers, ".") {
-		verb = ".6" + verb
+	if math.IsInf(n, 0) || math.IsNaN(n) {
+		return pad(formatNumber(n, 0), width)
 	}
-	return verb, n
+	if s.spend(4*stepWork*exponent(n), 0); !hasPrecision {
+		modifiers += ".6"
+	}
+	return fmt.Sprintf("%"+modifiers+verb, n)
+}
+
+// pad takes the flags and the width of a directive. It counts bytes, where Go would count characters.
+func pad(text, modifiers string) string {
+	width, _ := strconv.Atoi(strings.TrimLeft(modifiers, "-+ #0"))
+	spaces := strings.Repeat(" ", max(width-len(text), 0))
+	if strings.Contains(modifiers, "-") {
+		return text + spaces
+	}
+	return spaces + text
 }

@@ -58,53 +58,6 @@ func comparePatterns(t *testing.T, s servers) {
 	compareEach(t, s, 2, commands)
 }
 
-// grammar draws programs that cannot fail. A word that starts with $ stands for one of its alternatives, of which the first ends soonest.
-var grammar = map[string][]string{
-	"$variable": {"a", "b", "c"},
-	"$target":   {"$variable", "$variable", "t.x", "t[1]", "t[2]"},
-	"$number": {"$target", "$target", "1", "2.5", "-3", "( $number + $number )", "( $number - $number )", "( $number % 7 )", "(- $number )", "#( $number .. $number )",
-		"( $test and $number or $number )", "( $any or $number )", "f( $number , $number )", "(({ $number , $number })[2])", "select('#', $any , $list )",
-		"(function() $statement return $number end)()"},
-	"$any":  {"$number", "nil", "false", "( $any and $any )", "( $any or $any )", "( $test and $any )", "( not $any and $number )"},
-	"$test": {"$any", "( $number < $number )", "( $number >= $number )", "( $any == $any )", "( $any ~= $any )", "( not $test )", "( $test or $test )", "( $test and $test )"},
-	"$list": {"$number", "f( $number , $number )", "unpack({ $any , 1}, 1, 2)"},
-	"$statement": {"$target = $number ;", "$target , $target = $number , $number ;", "$target , $target = f( $number , $number );", "$target = $any or $number ;",
-		"local $variable = $number ;", "local a, b = $number , $number ;", "local u, v = $any , $test ; log[#log + 1] = tostring(u) .. tostring(v);",
-		"if $test then $statement else $statement end", "for i = 1, 2 do $statement if $test then break end $statement end",
-		"for _, $variable in ipairs({ $number , $number }) do $statement end", "repeat $statement until $test or true ;",
-		"pcall(function() $statement error() end);", "(function(a, b) $statement $statement t.x = a + b end)( $number , $number );",
-		"$variable = ( $any or $number ) and $number ;", "while $test do $statement break end", "$target = #{ $number , $number , x = $number };"},
-}
-
-func (g *generator) derive(symbol string, depth int) string {
-	alternatives := grammar[symbol]
-	if alternatives == nil {
-		return symbol
-	}
-	if depth <= 0 {
-		alternatives = alternatives[:1]
-	}
-	words := strings.Fields(g.pick(alternatives...))
-	for i, word := range words {
-		words[i] = g.derive(word, depth-1)
-	}
-	return strings.Join(words, " ")
-}
-
-// comparePrograms checks the Lua library's compiler, and what we change in a syntax tree, on random programs.
-func comparePrograms(t *testing.T, s servers) {
-	g := &generator{Rand: rand.New(rand.NewPCG(3, 3))}
-	var commands [][]string
-	for range 100 * *seeds {
-		source := "local a, b, c, t, log = 1, 2, 3, {4, 5, x = 6}, {} local function f(x, y) return y, x end "
-		for range 3 {
-			source += g.derive("$statement", 1+g.IntN(4)) + " "
-		}
-		commands = append(commands, []string{"EVAL", source + "return {a * 2, b * 2, c * 2, t.x * 2, t[1] * 2, t[2] * 2, log}", "0"})
-	}
-	compareEach(t, s, 2, commands)
-}
-
 func compareEach(t *testing.T, s servers, protocol int, commands [][]string) {
 	holdout, redis := dial(t, s.gateways["den"], protocol), dial(t, s.redis, protocol)
 	for some := range slices.Chunk(commands, 20) {

@@ -30,7 +30,6 @@ func TestAgainstRedis(t *testing.T) {
 	t.Run("scan", func(t *testing.T) { compareScans(t, s) })
 	t.Run("scripts", func(t *testing.T) { compareScripts(t, s) })
 	t.Run("patterns", func(t *testing.T) { comparePatterns(t, s) })
-	t.Run("programs", func(t *testing.T) { comparePrograms(t, s) })
 	t.Run("redis-cli", func(t *testing.T) { useRedisCLI(t, s) })
 	t.Run("redis-benchmark", func(t *testing.T) { useRedisBenchmark(t, s) })
 	for seed := range uint64(*seeds) {

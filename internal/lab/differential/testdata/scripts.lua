@@ -64,6 +64,7 @@ return (function(n) if n == 1 then return 'a' elseif n == 2 then return 'b' else
 goto done ::done::
 
 -- What the Lua library's compiler gets wrong by itself, besides the swaps above
+local tonumber = function(s) return tonumber(s) or 0 end return {tonumber('7'), tonumber('x')}
 local a, x = 1, 2 a = (x or 3) and a return a
 local n = 0 for _ in ipairs({1, 2}) do n = (nil and nil) or n + 1 end return n
 local n = 0 for i = 1, 2 do for _ in pairs({1}) do break end n = n + 1 end return n
