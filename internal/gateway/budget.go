@@ -65,14 +65,20 @@ type sizeClass struct {
 	saved  float64 // towards the first
 }
 
-// claim is a connection's place in line. It is for a debt, or else lapses with the ticket of its request.
+// claim is a connection's place in line. It is for a debt, which may have a time limit, or else lapses with the ticket of its request.
 type claim struct {
 	ticket
 	bytes  int
 	ofDebt bool
+	until  time.Duration // zero for none
 }
 
-func (c claim) lapsed() bool { return !c.ofDebt && c.request() == nil }
+func (c claim) lapsed() bool {
+	if c.ofDebt {
+		return c.until != 0 && c.until <= c.pipeline.relay.now
+	}
+	return c.request() == nil
+}
 
 // take reports whether a claim has been granted. If not, it will be, and its connection is then advanced.
 func (b *budget) take(c claim, now time.Duration) bool {
@@ -164,6 +170,8 @@ func (b *budget) grant(c *sizeClass) {
 		c.claims.pop()
 		if b.claims--; !lapsed {
 			c.saved -= float64(first.bytes)
+		}
+		if !lapsed || first.ofDebt { // a reader waits for either
 			first.pipeline.granted(first)
 		}
 	}

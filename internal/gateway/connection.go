@@ -169,6 +169,17 @@ func (c *connection) payUp() {
 	}
 }
 
+// afford charges beforehand for work on one command, and reports whether to do it. The
+// wait counts towards the command's deadline, and leaves half of that for the cluster.
+func (c *connection) afford(bytes int) bool {
+	if c.unpaid+bytes < c.slice {
+		c.unpaid += bytes
+		return true
+	}
+	c.submit()
+	return c.pipeline.payInAdvance(bytes, c.arrived+c.relay.deadline/2)
+}
+
 func (c *connection) submit() {
 	if len(c.staged) == 0 {
 		return

@@ -1,5 +1,7 @@
 package gateway
 
+import "time"
+
 // A connection's reader meets its pipeline here, and in intake.go. Each of these
 // methods takes the relay's mutex; the pipeline's others expect it held.
 
@@ -17,8 +19,24 @@ func (p *pipeline) payForOwnWork(bytes int) {
 	p.relay.lock()
 	defer p.relay.unlock()
 	if p.debt.bytes += bytes; !p.debt.claiming {
-		p.claimDebt()
+		p.claimDebt(0)
 	}
+	p.awaitDebt()
+}
+
+// payInAdvance is for work that is yet to be done. It reports whether that was paid for before a time, and waits no longer.
+func (p *pipeline) payInAdvance(bytes int, until time.Duration) bool {
+	p.relay.lock()
+	defer p.relay.unlock()
+	p.awaitDebt()
+	p.debt.bytes += bytes
+	p.claimDebt(until)
+	waited := p.debt.claiming
+	p.awaitDebt()
+	return !waited || p.relay.now < until
+}
+
+func (p *pipeline) awaitDebt() {
 	for p.debt.claiming && !p.relay.stopping() {
 		p.readerWake.Wait()
 	}

@@ -139,13 +139,13 @@ func (p *pipeline) owe(bytes int) {
 	}
 	d.bytes, d.at = max(d.bytes-int(forgivenBytes*(now-d.at).Seconds()), 0)+bytes, now
 	if d.bytes > forgivenBytes {
-		p.claimDebt()
+		p.claimDebt(0)
 	}
 }
 
-func (p *pipeline) claimDebt() {
+func (p *pipeline) claimDebt(until time.Duration) {
 	d, now := &p.debt, p.relay.now
-	d.claiming = !p.relay.budgets[ownWork].take(claim{ticket: ticket{pipeline: p}, bytes: d.bytes, ofDebt: true}, now)
+	d.claiming = !p.relay.budgets[ownWork].take(claim{ticket: ticket{pipeline: p}, bytes: d.bytes, ofDebt: true, until: until}, now)
 	d.bytes, d.at = 0, now
 }
 

@@ -23,6 +23,8 @@ type scripts struct {
 //lint:ignore ST1005 clients know it by Redis's very words
 var errNoScript = errors.New("NOSCRIPT No matching script. Please use EVAL.")
 
+var errManyScripts = errors.New("UNAVAILABLE overload: too many new scripts wait to be compiled; pass what changes in ARGV")
+
 // change runs f with the cache to itself.
 func (s *scripts) change(f func(*script.Cache)) {
 	s.mutex.Lock()
@@ -47,8 +49,9 @@ func (s *session) load(source []byte) (sha string, err error) {
 		}
 		return sha, nil
 	}
-	s.connection.unpaid += script.CompileCost(source) / 4 // a byte of the gateway's own work stands for more time
-	s.connection.payUp()
+	if !s.connection.afford(script.CompileCost(source) / 4) { // a byte of the gateway's own work stands for more time
+		return "", errManyScripts
+	}
 	program, err := script.Compile(source)
 	if err == nil {
 		s.server.scripts.change(func(c *script.Cache) { c.Put(sha, program) })
@@ -60,11 +63,14 @@ func (s *session) load(source []byte) (sha string, err error) {
 func (s *session) eval(args [][]byte) {
 	name, readOnly := strings.CutSuffix(lower(args[0]), "_ro")
 	source, keys, mistake := s.prepareScript(name == "evalsha", args)
-	if mistake != nil { // as in Redis, it fails only its own command of a MULTI
+	switch mistake {
+	case nil:
+		s.take(engine.Script(source, args[3:3+keys], args[3+keys:], readOnly))
+	case errManyScripts: // overload must not make a MULTI run in part
+		s.reject(mistake.Error())
+	default: // as in Redis, it fails only its own command of a MULTI
 		s.take(engine.Constant(engine.Error(mistake.Error())), nil)
-		return
 	}
-	s.take(engine.Script(source, args[3:3+keys], args[3+keys:], readOnly))
 }
 
 func (s *session) prepareScript(bySHA bool, args [][]byte) (source []byte, keys int, err error) {

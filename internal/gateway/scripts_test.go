@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"strings"
 	"testing"
 
 	"holdout/internal/script"
@@ -42,4 +43,19 @@ func TestASlowScriptPaysKeepsItsPlaceAndRunsOnceAcrossAFailover(t *testing.T) {
 	w.direct(func(parcel) fate { return pass })
 	w.do(func() { w.leader, w.term = "chi/log", 2 })
 	c.send("GET n").expect("4", "4")
+}
+
+func TestANewScriptThatWaitsToBeCompiledIsAnsweredByItsDeadline(t *testing.T) {
+	w := newWorld(t, func(l *limits) { l.rates[ownWork] = rates{least: 1, most: 1} })
+	long := "EVAL " + counting + strings.Repeat("\t", 1000) + " 1 n"
+	alone, multi := w.connect().send(long), w.connect().send("MULTI", "INCR n", long, "EXEC")
+	w.await("both to wait", func() bool {
+		claims := 0
+		w.server.shards.each(func(r *relay) { claims += r.budgets[ownWork].claims })
+		return claims == 2
+	})
+	w.passDeadline()
+	alone.expect("-UNAVAILABLE overload...")
+	multi.expect("OK", "QUEUED", "-UNAVAILABLE overload...", "-EXECABORT...")
+	alone.send("INCR n").expect("1")
 }
