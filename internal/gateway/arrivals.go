@@ -1,11 +1,6 @@
 package gateway
 
-import (
-	"context"
-	"time"
-
-	"holdout/internal/socket"
-)
+import "time"
 
 // A client that times out connects again, which costs as much as several commands, and with TLS as
 // much as thirty. A gateway that spent its cores on that would answer the others too late as well,
@@ -16,47 +11,22 @@ import (
 // then carry no more, so fewer still are let in.
 
 const (
-	arrivalsPerRound, handshakesPerRound = 32, 8
+	// The least keep a new client from waiting long at a gateway that is always short of cores, and cost it a few percent.
+	mostArrivals, leastArrivals     = 32, 8
+	mostHandshakes, leastHandshakes = 8, 1
 	// halveAfter is how much of a round's lateness halves them.
 	halveAfter = 2 * time.Millisecond
-	// The backlog is how many connections the kernel opens before they are accepted. Those beyond it are ignored, and
-	// TCP tries again after a second. It is usually long, so that one host's burst of connections costs no other that second.
-	// While clients time out it is short. In a longer queue, a client's first command would have
-	// timed out by the time it was read, and this way even clients without a backoff of their own get one.
-	usualBacklog, stormBacklog = 1 << 14, 511
 )
-
-// sizeBacklog returns when ctx ends.
-func (s *Server) sizeBacklog(ctx context.Context) {
-	ticker := time.NewTicker(timeoutPeriod)
-	defer ticker.Stop()
-	for was := 0; ; {
-		backlog := usualBacklog
-		s.shards.each(func(r *relay) {
-			if r.now < r.timeouts.until {
-				backlog = stormBacklog
-			}
-		})
-		if backlog != was {
-			socket.LimitBacklog(s.listener, backlog)
-			was = backlog
-		}
-		select {
-		case <-ctx.Done():
-			return
-		case <-ticker.C:
-		}
-	}
-}
 
 // quota lets so many goroutines pass in each round.
 type quota struct {
 	places chan struct{}
+	least  int
 	given  int // for this round
 }
 
-func newQuota(most int) *quota {
-	q := &quota{places: make(chan struct{}, most)}
+func newQuota(most, least int) *quota {
+	q := &quota{places: make(chan struct{}, most), least: least}
 	q.renew(0)
 	return q
 }
@@ -76,7 +46,7 @@ func (q *quota) renew(late time.Duration) (passed int) {
 		default:
 		}
 	}
-	q.given = max(cap(q.places)>>(late/halveAfter), 1)
+	q.given = max(cap(q.places)>>(late/halveAfter), q.least)
 	for range q.given {
 		q.places <- struct{}{}
 	}

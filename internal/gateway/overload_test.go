@@ -331,7 +331,7 @@ func TestWhatIsAdmittedIsAnsweredInTimeForClientsThatTimeOut(t *testing.T) {
 
 func TestARoundLetsInAFewConnectionsAndALateOneFewer(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		r, q := &relay{work: make(chan struct{}, 1)}, newQuota(8)
+		r, q := &relay{work: make(chan struct{}, 1)}, newQuota(8, 1)
 		for range 8 + 2 + 1 + 8 + 3 {
 			go q.take(r)
 		}

@@ -95,7 +95,7 @@ func (s *Server) Run(ctx context.Context) error {
 	s.shards.network.Serve(s.shards.receive)
 	s.shards.network.KeepOpen(cluster.RoleLog, transport.Reads, transport.Bulk)
 	background.Go(func() { s.shards.run(relayCtx) })
-	background.Go(func() { s.sizeBacklog(relayCtx) })
+	background.Go(func() { s.limitBacklog(relayCtx) })
 	background.Go(func() { s.cfg.Layout.Follow(relayCtx, s.takeLayout) })
 
 	defer context.AfterFunc(ctx, func() { s.listener.Close() })()

@@ -91,3 +91,23 @@ func TestASuspendedReaderIsResumedForAllThatHappens(t *testing.T) {
 		}
 	}
 }
+
+func TestTheBacklogIsCounted(t *testing.T) {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer listener.Close()
+	for want := 1; want <= 3; want++ {
+		conn, err := net.Dial("tcp", listener.Addr().String())
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer conn.Close()
+		for began := time.Now(); Backlog(listener) != want; time.Sleep(time.Millisecond) {
+			if time.Since(began) > time.Minute {
+				t.Fatalf("the backlog is %d, want %d", Backlog(listener), want)
+			}
+		}
+	}
+}

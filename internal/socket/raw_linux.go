@@ -1,8 +1,11 @@
 package socket
 
 import (
+	"net"
 	"syscall"
 	"unsafe"
+
+	"golang.org/x/sys/unix"
 )
 
 // ReadNow is one read from a non-blocking descriptor, into a buffer that is not empty.
@@ -17,4 +20,16 @@ func raw(number uintptr, fd int, b []byte) (int, error) {
 		return 0, errno
 	}
 	return int(n), nil
+}
+
+// Backlog counts the connections that wait to be accepted, or is zero if that is not known.
+func Backlog(l net.Listener) (connections int) {
+	if raw := descriptor(l); raw != nil {
+		raw.Control(func(fd uintptr) {
+			if info, err := unix.GetsockoptTCPInfo(int(fd), unix.IPPROTO_TCP, unix.TCP_INFO); err == nil {
+				connections = int(info.Unacked) // which is where a listener reports it
+			}
+		})
+	}
+	return connections
 }

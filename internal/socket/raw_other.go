@@ -2,7 +2,10 @@
 
 package socket
 
-import "syscall"
+import (
+	"net"
+	"syscall"
+)
 
 // ReadNow is one read from a non-blocking descriptor. On this system the scheduler is told of it.
 func ReadNow(fd int, b []byte) (int, error) {
@@ -15,3 +18,6 @@ func WriteNow(fd int, b []byte) (int, error) {
 	n, err := syscall.Write(fd, b)
 	return max(n, 0), err
 }
+
+// Backlog is not known on this system.
+func Backlog(net.Listener) int { return 0 }
