@@ -29,3 +29,20 @@ func TestLongViewsLeaveRoomForBlocks(t *testing.T) {
 		return db.db.Metrics().BlockCache.Size > 100_000
 	})
 }
+
+// Each compaction rewrites all the accounts, so one for every flush would be a third of a store's work.
+func TestDeletionsBringNoCompactionForward(t *testing.T) {
+	t.Parallel()
+	r := newRig(t)
+	s := r.start("one/store-0")
+	for range compactAtRuns / 2 {
+		deletions := make([]engine.Effect, 1000)
+		for i := range deletions {
+			deletions[i].Key = key(engine.NamespaceKey, i)
+		}
+		s.awaitFlushed(r.add(deletions...))
+	}
+	if n := s.replica.Load().db.Metrics().Compact.TombstoneDensityCount; n > 0 {
+		t.Errorf("Pebble made %d compactions for the deletions", n)
+	}
+}

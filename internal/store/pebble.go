@@ -52,6 +52,9 @@ func pebbleOptions(files vfs.FS, b budget, logger pebbleLogger, check func(error
 	o.TargetFileSizes[0] = 8 << 20
 	o.Experimental.L0CompactionConcurrency = hurryAtRuns
 	o.Experimental.ReadSamplingMultiplier = -1 // keys are random: no range is worth compacting for its reads
+	// Nor for its deletions. Every flush has some, of settled holds and confirmed replies,
+	// and Pebble would rewrite the whole level below at once, instead of after compactAtRuns.
+	o.Experimental.TombstoneDenseCompactionThreshold = -1
 	for i := range o.Levels {
 		o.Levels[i].FilterPolicy = bloom.FilterPolicy(10)
 	}
