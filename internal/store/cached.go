@@ -1,7 +1,6 @@
 package store
 
 import (
-	"iter"
 	"sync/atomic"
 	"time"
 
@@ -33,33 +32,11 @@ func suffices(key, record []byte, limit int) bool {
 	return omitted == 0 || omitted > limit
 }
 
-// hashAhead gives the numbers from 0 to n, each with the hash of that key. It
-// works a little ahead, to have the cache's memory at hand when it is needed.
-func (r *replica) hashAhead(n int, key func(int) []byte) iter.Seq2[int, uint64] {
-	return func(yield func(int, uint64) bool) {
-		var hashes, wanted [cache.PrefetchBatch]uint64
-		for first := 0; first < n; first += len(hashes) {
-			batch, prefetch := hashes[:min(len(hashes), n-first)], wanted[:0]
-			for i := range batch {
-				key := key(first + i)
-				if batch[i] = r.secret.Hash(key); cacheable(key) {
-					prefetch = append(prefetch, batch[i])
-				}
-			}
-			r.cache.Prefetch(prefetch)
-			for i, hash := range batch {
-				if !yield(first+i, hash) {
-					return
-				}
-			}
-		}
-	}
-}
-
 // updateCache must come before the entry can be read. Every site does it, read
 // or not, so that any copy can take over the reads at once.
 func (r *replica) updateCache(e *wire.Applied, fed cluster.PartitionSet) {
-	for i, hash := range r.hashAhead(len(e.Effects), func(i int) []byte { return e.Effects[i].Key }) {
+	prefetch := func(cached, _ []uint64) { r.cache.Prefetch(cached) }
+	for i, hash := range hashAhead(r.secret, len(e.Effects), keysOf(e.Effects), prefetch) {
 		if effect := &e.Effects[i]; cacheable(effect.Key) && fed.Has(cluster.PartitionOfHash(hash)) {
 			r.cache.Put(effect.Key, hash, cachedForm(effect.Key, effect.Value), e.Position.Index)
 		}

@@ -24,7 +24,7 @@
 //
 //	the start and the end   server, environment, memory, threads, replica, paths, era, leave
 //	a write                 follow, window, layer, writer, settled, batch, flush
-//	a read                  fetch, share, read, cached, view, holds, stall
+//	a read                  fetch, share, read, cached, view, holds, stall, ahead
 //	expiry                  nominate, due
 //	which partitions        holdings, assign, successor, tidy, rebuild, shelf
 //	getting a partition     survey, mover, sources, pull, delivery, progress

@@ -38,7 +38,11 @@ func (f *holdFilter) bitsOf(hash uint64) (word *atomic.Uint64, mask uint64) {
 	for shift := 26; shift < 56; shift += 6 {
 		mask |= 1 << (hash >> shift % 64)
 	}
-	return &f.words[uint64(uint32(hash<<6))*uint64(len(f.words))>>32], mask
+	return f.word(hash), mask
+}
+
+func (f *holdFilter) word(hash uint64) *atomic.Uint64 {
+	return &f.words[uint64(uint32(hash<<6))*uint64(len(f.words))>>32]
 }
 
 func (f *holdFilter) add(hash uint64) {

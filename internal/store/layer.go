@@ -181,9 +181,9 @@ type sortable struct {
 
 // appendOutcome orders versions whose paths agree in their first depth bytes.
 func (l *layer) appendOutcome(last []*version, order []sortable, depth int) []*version {
-	for i := range order {
+	for i, v := range l.prefetching(len(order), func(i int) *version { return &l.versions[order[i].version] }) {
 		var digits [8]byte
-		order[i].length = int32(copy(digits[:], l.path(&l.versions[order[i].version])[depth:]))
+		order[i].length = int32(copy(digits[:], l.path(v)[depth:]))
 		order[i].digits = binary.BigEndian.Uint64(digits[:])
 	}
 	slices.SortFunc(order, compareDigits)

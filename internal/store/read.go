@@ -90,7 +90,7 @@ func (v *view) lookUp(f *wire.Fetch, onward func() error) ([][]byte, error) {
 	var paths []byte
 	var settled idSearch
 	space := make([]byte, 0, 8*len(keys))
-	for i, hash := range v.replica.hashAhead(len(keys), func(i int) []byte { return keys[i] }) {
+	for i, hash := range hashAhead(v.replica.secret, len(keys), func(i int) []byte { return keys[i] }, v.prefetch) {
 		key := keys[i]
 		if p := cluster.PartitionOfHash(hash); !v.has(p) {
 			return nil, errNotOwned(p)

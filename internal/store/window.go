@@ -49,9 +49,10 @@ func (w *window) add(now time.Duration, e *wire.Applied, fed cluster.PartitionSe
 		l = w.openLayer(now)
 	}
 	l.marks = append(l.marks, w.applied)
-	for _, effect := range e.Effects {
-		if hash := w.secret.Hash(effect.Key); fed.Has(cluster.PartitionOfHash(hash)) {
-			l.add(effect, hash)
+	prefetch := func(cached, others []uint64) { l.prefetchChains(cached); l.prefetchChains(others) }
+	for i, hash := range hashAhead(w.secret, len(e.Effects), keysOf(e.Effects), prefetch) {
+		if fed.Has(cluster.PartitionOfHash(hash)) {
+			l.add(e.Effects[i], hash)
 		}
 	}
 }

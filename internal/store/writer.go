@@ -65,7 +65,8 @@ func (r *replica) writeOldest(now time.Duration, everything bool) (wrote bool, e
 	}
 	b := r.newBatch(len(l.data) + l.largeBytes + 16*len(l.versions))
 	arriving := r.holdings().arriving
-	for _, v := range r.divertSettled(b, l).outcome() {
+	outcome := r.divertSettled(b, l).outcome()
+	for _, v := range l.prefetching(len(outcome), func(i int) *version { return outcome[i] }) {
 		path, record := l.path(v), l.record(v)
 		if b.put(path, record); record.value == nil && arriving.Has(partitionOfPath(path)) {
 			b.scratch = appendGrave(b.scratch[:0], path)
