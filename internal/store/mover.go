@@ -37,7 +37,7 @@ type stay struct {
 
 // acquire runs a mover whenever partitions are arriving.
 func (s *Server) acquire(ctx context.Context) {
-	for clock.Sleep(ctx, pollEvery/5) {
+	for clock.Sleep(ctx, pollEvery) {
 		if r := s.replica.Load(); s.lacks(r) {
 			m := &mover{
 				Server: s, into: r, answers: make(chan answer), ended: make(chan *pull),
