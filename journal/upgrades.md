@@ -52,6 +52,7 @@ The cluster's test also searches the servers' logs. A process that could not rea
 
 On an 8-core AMD EPYC machine that ran the cluster and the load, the long form of `holdout drill upgrade` passed with seeds 1, 2 and 3, at 5,000 writes and 20,000 reads a second from ordinary clients:
 some sixty restarts, a lost leader and a raise in 138 s, with no client error. The new binary was the old one with the linker's flag.
+With `--from 1.0.0`, which built that commit, it passed once more on a busy 32-core machine, where the worst latency around the raise was 0.29 s.
 
 The mechanism's cost was not measured at the peak. At a tenth of it on that machine (`holdout bench --pipeline --writes 15000 --reads 60000 --accounts 200000`, 15 s, alternately), a write's p99 at nyc was 123, 82 and 80 ms
 before, and 82, 106 and 77 ms after. The machine was nearly full, so that excludes only a large cost.
