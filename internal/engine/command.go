@@ -173,6 +173,19 @@ func (c Command) Constant() (Reply, bool) {
 	return decodeConstant(o.values.bytes())
 }
 
+// FitsConstant reports whether a reply is shallow enough to travel as a Constant.
+func FitsConstant(reply *Reply) bool { return reply.depth() < maxReplyDepth-1 }
+
+func (r *Reply) depth() (levels int) {
+	if r.Kind != KindArray && r.Kind != KindMap {
+		return 0
+	}
+	for i := range r.Items {
+		levels = max(levels, r.Items[i].depth())
+	}
+	return 1 + levels
+}
+
 func decodeConstant(data []byte) (Reply, bool) {
 	r, budget := codec.NewReader(data), len(data)
 	// Two levels are kept for the list of a batch and the list of a transaction.

@@ -89,7 +89,7 @@ func (c *connection) setNonblocking(on bool) {
 
 // readCommands reports whether more may come.
 func (c *connection) readCommands(s *session) (more bool) {
-	for reader := c.commands; !s.quit; {
+	for reader := c.commands; !s.quit && !c.pipeline.reset.Load(); {
 		c.between = !reader.Buffered()
 		args, err := reader.Read()
 		if err == nil {

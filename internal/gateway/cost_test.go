@@ -277,3 +277,15 @@ func TestInputAfterAQuitIsPaidFor(t *testing.T) {
 	go io.WriteString(w.connect().socket, "QUIT\r\n"+strings.Repeat(mebibyte, 10))
 	w.await("it to be held back", func() bool { return w.server.snapshot().CostlyClient != nil })
 }
+
+func TestNoMoreWorkIsDoneForAClientThatHasGone(t *testing.T) {
+	w := newWorld(t, func(l *limits) { l.rates[ownWork] = rates{least: 50_000, most: 50_000} })
+	c := w.connect()
+	c.write(strings.Repeat("COMMAND\r\n", 1500)) // which would take minutes
+	w.await("the first replies", func() bool { return w.server.snapshot().Counts.Commands > 2 })
+	c.reset()
+	w.await("its connection to end", func() bool { return w.server.snapshot().Connections == 0 })
+	if done := w.server.snapshot().Counts.Commands; done > 100 {
+		t.Errorf("%d commands were answered", done)
+	}
+}

@@ -53,7 +53,8 @@ func (p *pipeline) depart(to presence) {
 	if p.client == present && to != present && p.requests.len() > 0 && !p.outsized() {
 		p.relay.timeouts.note(p.relay.ageOf(p.requests.first()), p.relay.now)
 	}
-	if to == gone { // what it has left in the socket would only be refused, at no cost to it
+	if to == gone { // what it has left, in the socket or the parser, is of use to nobody
+		p.reset.Store(true)
 		p.socket.SetReadDeadline(longAgo)
 	}
 	if p.client = max(p.client, to); p.client != present {

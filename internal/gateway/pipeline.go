@@ -64,6 +64,7 @@ type pipeline struct {
 	host      netip.Addr // of the client
 	holdings  *holdings  // of that host
 	client    presence
+	reset     atomic.Bool // client is gone; for the reader
 	place     place
 	stoppedAt *gate // during advance: where the next request has to queue
 	turnAt    *gate // and where it may pass, with so many commands

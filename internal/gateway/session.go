@@ -121,9 +121,10 @@ func (s *session) handleLocal(local *localCommand, args [][]byte) {
 	case local.act != nil:
 		local.act(s, args)
 	case s.transaction.open:
-		command := engine.Constant(local.reply(s, args))
-		s.connection.unpaid += command.Size()          // the work is done, even if no EXEC follows
-		if _, travels := command.Constant(); travels { // the reply of COMMAND DOCS nests too deeply
+		reply := local.reply(s, args)
+		command := engine.Constant(reply)
+		s.connection.unpaid += command.Size() // the work is done, even if no EXEC follows
+		if engine.FitsConstant(&reply) {      // that of COMMAND DOCS does not
 			s.enqueue(command)
 		} else {
 			s.refuseInMulti()
