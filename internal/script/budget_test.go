@@ -77,6 +77,7 @@ var attacks = map[string]string{
 	"registers":      forever("", "local "+numbered(190, "a%d", ",")),
 	"closures":       "local " + numbered(100, "a%d", ",") + forever("", "local f = function() return "+numbered(90, "a%d", ",")+" end"),
 	"open variables": "local function f(n) local " + numbered(50, "a%d", ",") + " local g = function() return " + numbered(50, "a%d", ",") + " end if n > 0 then f(n - 1) else local h = function() end " + forever("", "h()") + " end end f(15)",
+	"overflows":      forever("", "pcall(unpack, {}, 1, 4100)"),
 	"errors":         forever("", "pcall(error)"),
 	"deep errors":    forever(deep, "pcall(deep, 120, error)"),
 	"long errors":    forever(long, "pcall(error, s)"),

@@ -16,6 +16,7 @@ package script
 import (
 	"context"
 	"math/rand/v2"
+	"reflect"
 
 	lua "github.com/yuin/gopher-lua"
 
@@ -24,8 +25,9 @@ import (
 
 const (
 	maxCallDepth = 128
-	maxStack     = 4096 // values, which also bounds unpack
-	maxProtected = 8    // levels of pcall within pcall
+	maxStack     = 4096      // values, which also bounds unpack
+	stackBytes   = 160 << 10 // of the one that has grown and its replacement
+	maxProtected = 8         // levels of pcall within pcall
 
 	stepWork    = 8   // an instruction, at the least
 	callWork    = 16  // a built-in function, besides the steps that call it
@@ -122,10 +124,7 @@ func (s *sandbox) execute(program *Program, run *engine.ScriptRun) (reply engine
 // protect runs f on a stack of its own, and gives the value of its error, or nil.
 func (s *sandbox) protect(f lua.LGFunction) (failure lua.LValue) {
 	if s.level == len(s.stacks) {
-		L := lua.NewState(lua.Options{CallStackSize: maxCallDepth, RegistrySize: maxStack, SkipOpenLibs: true})
-		L.SetContext(s)
-		L.SetMetatable(lua.LString(""), s.strings)
-		s.stacks = append(s.stacks, L)
+		s.stacks = append(s.stacks, s.newStack())
 	}
 	L := s.stacks[s.level]
 	s.level++
@@ -140,8 +139,24 @@ func (s *sandbox) protect(f lua.LGFunction) (failure lua.LValue) {
 	// A panic in Go ends the script, and not the leader: the gateway would send the script on to the next.
 	if err.Type == lua.ApiErrorPanic {
 		s.crashed, s.stacks = true, s.stacks[:s.level]
+	} else if hasGrown(L) {
+		s.stacks[s.level] = s.newStack()
+		s.run.Spend(0, stackBytes)
 	}
 	return err.Object
+}
+
+func (s *sandbox) newStack() *lua.LState {
+	L := lua.NewState(lua.Options{CallStackSize: maxCallDepth, RegistrySize: maxStack, SkipOpenLibs: true})
+	L.SetContext(s)
+	L.SetMetatable(lua.LString(""), s.strings)
+	return L
+}
+
+// hasGrown reports a stack that was full when an error was raised. The library then makes it
+// longer for good, which later runs could tell, and has no other way to show its length.
+func hasGrown(L *lua.LState) bool {
+	return reflect.ValueOf(L).Elem().FieldByName("reg").Elem().FieldByName("array").Len() > maxStack
 }
 
 // failWithoutTrace spares the library a description of the whole stack, which nobody would pay for.

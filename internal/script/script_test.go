@@ -123,6 +123,14 @@ func TestNothingPassesFromOneRunToTheNext(t *testing.T) {
 	w.expect(w.script(`return #KEYS`, "", ""), "0")
 }
 
+func TestAStackThatOverflowedIsNoLargerForTheNextRun(t *testing.T) {
+	w := newWorld(t)
+	for range 50 {
+		w.expect(w.script(`for i = 1, 5 do pcall(unpack, {}, 1, 6000) end`, "", ""), "nil")
+	}
+	w.expect(w.script(`return (pcall(function() unpack({}, 1, 4200) end))`, "", ""), "nil")
+}
+
 // A connection that has sent no script lately must not need a second round trip for these.
 func TestUsualScriptsFitTheirFirstAllowance(t *testing.T) {
 	w := newBank(t)
