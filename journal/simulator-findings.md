@@ -152,7 +152,7 @@ Sweeps of fresh seeds, of all five kinds, failed about once in 30,000 runs. The 
 |---|---|---|---|
 | operator 3302162 | The only other voter went back to an old disk while a retired site was being voted out. The retired site was cut off from the log before its copy had got far enough to rebuild from | It is sent the log until a voter has a whole copy | `retired_site_stays_while_its_copy_is_needed` |
 | operator 3211864 | A laggard's late probe restarted the count of its lag, and under short terms it passed the bound | Every site keeps the times of releases, and lag is read from those | `late_probe_gives_a_laggard_no_fresh_start` |
-| wild-clock 5505929 | A power cut made every site forget how long a laggard had been behind | Writes wait while a voter lacks entries from before the leader's start | `power_cut_gives_a_laggard_no_fresh_start` |
+| wild-clock 5505929, 6603331 | A power cut made every site forget how long a laggard had been behind; or the new leader had been cut off, and never knew | Writes wait while a voter lacks entries whose release the leader could not time | `power_cut_gives_a_laggard_no_fresh_start` |
 | lasting 3213465 | A voter was dropped to make room for a better site, and then took that site's place in the queue. Two voters were dropped for each other without end | A dropped site starts its probation, and the longest waiting keeps its turn | `voter_makes_room_for_a_better_site` |
 | 4529246 | Lag behind a limited link is excused up to the lag bound, which was also when the leader gave way. Two sites, of which one got no entries, took turns to resign | The drop comes first | `follower_behind_a_limited_link_gets_no_entries` |
 | a story, with other dice | When round trips jumped to 300 ms, the promise grew only as slow answers came in. Writes paused for over 1.5 s in 29 of 750 tellings | A leader whose answers are late asks for a longer promise at once. It is now 3 of 750 | `timers_follow_the_network` |

@@ -9,16 +9,19 @@ import "time"
 // outage is no further behind for the length of the outage.
 type releaseTimes struct {
 	timeline
-	untimed Index // committed before this start, who knows how long ago
+	untimed Index // entries up to here may have been released at any time: before this start, or while it heard no leader
 	newest  Index
 	led     time.Duration // that clock
-	ticked  time.Duration // on Node.awake
+
+	ticked, followed time.Duration // on Node.awake: the last tick, and the last with a leader
 }
 
 func (n *Node) timeReleases() {
 	r := &n.releases
 	if n.currentLeader() != 0 {
-		r.led += n.awake - r.ticked
+		r.led, r.followed = r.led+n.awake-r.ticked, n.awake
+	} else if n.awake-r.followed > longPromise {
+		r.untimed = max(r.untimed, n.last.Index)
 	}
 	if r.ticked = n.awake; n.released.Index > r.newest {
 		r.newest = n.released.Index
@@ -40,9 +43,15 @@ func (n *Node) inheritedLag(h Host) time.Duration {
 	return 0
 }
 
-// mayBeOverdue reports that a site says it lacks an entry which was committed before this one started.
-// That is no reason to drop it, since it may have missed only the last moment before a power cut.
+// mayBeOverdue reports that a site in touch has not shown that it has an entry whose release this one could not time.
+// That is no reason to drop it, since it may have missed only the last moment before an outage.
 func (n *Node) mayBeOverdue(h Host) bool {
-	theirs := n.gossip(h)
-	return theirs != nil && max(theirs.Last.Index, n.links[h].released, n.lead.reached(h)) < n.releases.untimed
+	if h == n.cfg.Host || !n.inTouch(h) {
+		return false
+	}
+	has := max(n.links[h].released, n.lead.reached(h))
+	if theirs := n.gossip(h); theirs != nil {
+		has = max(has, theirs.Last.Index)
+	}
+	return has < min(n.releases.untimed, n.lead.first)
 }
