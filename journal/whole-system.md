@@ -115,7 +115,7 @@ A later sweep is described at the end. The second covered 315 hours of the clust
 | 307889 | The only voter's log was emptied 8 ms after it had committed a growth, before the newcomer or the status knew. Writes were refused, as after any loss of the last site's disk. The judge went by the leader's own membership, and demanded service | The judge takes a site for the last until it has said otherwise, provided that no survivor has heard of the growth's end |
 | 530071 | On machines that pause for 250 ms now and then, a store passed for out of touch, and was given no time to flush. Sound sites were voted out for their full logs, again and again | A store has that time until it has been silent for a second |
 
-The schedules with lasting faults had never been swept. They failed 10 times in 5,500, always by losing one site fewer than the status had said. None gave a wrong answer. The core's simulator had
+The schedules with lasting faults had never been swept. They failed 13 times in 9,100, always by losing one site fewer than the status had said. None gave a wrong answer. The core's simulator had
 not seen any of this, because its faults are far beyond each limit and its links lose messages instead of delaying them. These were all faults near a limit, or TCP's way with loss.
 
 | seeds | what happened | now |
@@ -124,7 +124,10 @@ not seen any of this, because its faults are far beyond each limit and its links
 | 520220 | A link that loses 40% is mostly in outages, each of which was forgiven | An outage that follows another within 2 s is not. With 5 s, a link that flaps every 3 s cost a seat |
 | 520368, 520743, 700098 | Either of two hosts could go, and the advice wavered between them, so neither was unwanted for 5 s on end | The count is paused while another host is unwanted |
 | 630848 | A link was too thin at some moments only, so its voter stayed. "Can lose" had assumed that it would go | It also plays through a leader that sees every link at its best |
+| 831307 | A link carried 1.5 times the log, until one large write left its voter too far behind | "Can lose" allows for 2.5 times the present rate |
+| 831441 | A link of 1 KB/s was quick enough for probes, so its witness was seated, and heartbeats then filled it | A witness needs a link that carries them |
 | 631256 | At 5% loss, TCP stalls for 1.4 s about once a minute, which dropped one of the last two sites | A site whose link has lately lost probes is waited for 1.2 s more. Going by the longest gap between its messages did not work, since that sees only one direction |
 | 530114 | One late answer from the only witness made the leader stand back for 5 s, though nobody else could win | It does so only if it could commit the change that it cannot finish |
 
 A link that loses a few percent of its packets looks sound for seconds at a time, and can still stall for longer than any limit. So on such a link the status can be wrong, rarely.
+**Seed 820194 still fails.** It is like 831307, but the link was carrying the log, and the limit of a link that carries its load is forgotten. The status cannot then know that a burst will cost the voter.

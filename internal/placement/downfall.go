@@ -14,7 +14,7 @@ import (
 // The answer errs only on the low side. It counts on no host that the leader doubts, and on no
 // repair: no site is taken back, no link heals, and no hole is filled.
 func Downfall(s voting.Survey, covers func(voting.HostSet) bool) []voting.Host {
-	p := playout{graph: newGraph(&s, headroom), lenient: lenientGraph(s), covers: covers, afterLoss: map[situation][]host{}, afterSettling: map[situation][]host{}}
+	p := playout{graph: graphAt(s, swing, headroom), lenient: graphAt(s, 1/swing, 1/headroom), covers: covers, afterLoss: map[situation][]host{}, afterSettling: map[situation][]host{}}
 	p.quick &^= where(s.Sites, func(h host) bool { return s.Disks[h] > steadiestLog })
 	if s.Fit == 0 || p.entries == 0 { // there is no leader, or no client can reach any site
 		return nil
@@ -26,10 +26,13 @@ func Downfall(s voting.Survey, covers func(voting.HostSet) bool) []voting.Host {
 	return downfall
 }
 
-// lenientGraph is what a leader sees when the links are at their best, and the demand at its lowest.
-func lenientGraph(s voting.Survey) *graph {
-	s.Demand.Log = s.Demand.Log * 2 / 5
-	return newGraph(&s, 1/headroom)
+// swing is the factor by which the log's rate may rise or fall from one moment to the next.
+const swing = 2.5
+
+// graphAt is what a leader would see at a multiple of the log's present rate, and with a margin on every limit.
+func graphAt(s voting.Survey, demand, margin float64) *graph {
+	s.Demand.Log = uint64(demand * float64(s.Demand.Log))
+	return newGraph(&s, margin)
 }
 
 // steadiestLog is the longest sync at which a site is sure to keep its seat. A write that begins a new

@@ -17,6 +17,8 @@ const (
 	slowest = 500 * time.Millisecond
 	// lossiest is the highest percentage of probes that a link may lose, and be counted on.
 	lossiest = 20
+	// heartbeats is the bytes a second that a witness is sent once it has a seat. Until then, a thinner link looks quick.
+	heartbeats = 1500
 	// headroom is the margin by which a link must carry the log for a site to get a seat, as against keeping one.
 	// Downfall asks it of every limit, since whatever is near one may be judged on its other side a moment later.
 	headroom = 1.25
@@ -52,7 +54,7 @@ func newGraph(s *voting.Survey, margin float64) *graph {
 		g.joined[site], g.feeds[site], g.ample[site] = one(site), one(site), one(site)
 		for _, l := range reach.Links {
 			l, answers := g.bothEnds(site, l), reach.Hears.Has(l.To)
-			timely := l.RoundTrip <= slowest && l.Loss <= lossiest
+			timely := l.RoundTrip <= slowest && l.Loss <= lossiest && (g.Sites.Has(l.To) || carries(l.Capacity.Out, heartbeats, 1))
 			if answers && timely {
 				g.joined[site] |= one(l.To)
 				if carries(l.Capacity.Out, s.Demand.Log, g.marginFor(l.To, margin)) {
