@@ -1,6 +1,9 @@
 package engine
 
-import "bytes"
+import (
+	"bytes"
+	"runtime"
+)
 
 // changes holds the effects of the entry being built, one for a key, and can
 // take back the latest of them. It is the executor's hot spot, so it is a bare
@@ -37,6 +40,18 @@ func (c *changes) slot(key []byte) (s *slot, check uint32) {
 			return s, check
 		}
 	}
+}
+
+// warm loads the slots of some hashes, which the processor can do for many at a time.
+func (c *changes) warm(hashes []uint64) {
+	if len(c.slots) == 0 {
+		return
+	}
+	var sum int32
+	for _, hash := range hashes {
+		sum += c.slots[hash&uint64(len(c.slots)-1)].number
+	}
+	runtime.KeepAlive(sum)
 }
 
 func (c *changes) get(key []byte) (value []byte, changed bool) {

@@ -48,6 +48,12 @@ func (x *Executor) stamp() { x.now = max(x.now+1, x.wall) }
 // Lookup implements View, with the unfinished entry included.
 func (x *Executor) Lookup(key []byte) ([]byte, bool) { return x.view(key) }
 
+// Warm loads what running commands on the records in t will need. It changes nothing.
+func (x *Executor) Warm(t *Table) {
+	x.changes.warm(t.hashes)
+	t.warm()
+}
+
 // Size bounds the encoding of the unfinished entry's effects. It is zero if there are none.
 func (x *Executor) Size() int { return x.changes.size }
 

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"hash/maphash"
 	"math/bits"
+	"runtime"
 	"slices"
 )
 
@@ -66,7 +67,6 @@ type Table struct {
 	fetched []bool
 	limits  []uint32 // by number, as far as any is above zero
 	lacking int
-	warmth  uint64 // keeps the compiler from dropping the loads of Warm
 }
 
 // tableOf wants the keys of a set, and has as much room.
@@ -131,9 +131,9 @@ func (t *Table) Set(number uint32, value []byte) {
 	}
 }
 
-// Warm loads what Lookup will need, which other cores wrote some time ago. These loads
+// warm loads what Lookup will need, which other cores wrote some time ago. These loads
 // do not depend on each other, so the processor waits for many at a time.
-func (t *Table) Warm() {
+func (t *Table) warm() {
 	const slotsPerLine = 16
 	var sum uint64
 	for i := 0; i < len(t.slots); i += slotsPerLine {
@@ -146,7 +146,7 @@ func (t *Table) Warm() {
 			}
 		}
 	}
-	t.warmth = sum
+	runtime.KeepAlive(sum)
 }
 
 // Lookup implements View.

@@ -2,6 +2,7 @@ package sequencer
 
 import (
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"testing"
 	"time"
@@ -14,6 +15,7 @@ import (
 
 // richWorld is a log that takes everything, and stores that know every account and no id.
 type richWorld struct {
+	*rig
 	last    voting.Index
 	account []byte
 	answers []*wire.Fetched
@@ -36,38 +38,44 @@ func (w *richWorld) Send(_ cluster.Process, m wire.Message) {
 	}
 }
 
-// BenchmarkTransfers reports the sequencer's own time for a transfer, with
-// several batches under way and stores that are 40,000 transfers behind.
+// BenchmarkTransfers reports the sequencer's own time for a transfer, with a
+// backlog of batches, and stores that are 40,000 transfers behind.
 func BenchmarkTransfers(b *testing.B) {
-	const batchSize, ahead, storesBehind = 200, 16, 200
-	r := newRig(b)
+	b.Run("serial", func(b *testing.B) { runTransfers(b, newRig(b, func(l *Limits) { l.OverlapBytes = math.MaxInt })) })
+	b.Run("overlapped", func(b *testing.B) { runTransfers(b, newRig(b)) })
+}
+
+func runTransfers(b *testing.B, r *rig) {
+	const batchSize, batchesPerStep, storesBehind = 200, 8, 25
 	stream := r.register()
 	stream.do("OPEN a 1000000000")
-	w := &richWorld{last: r.last(), account: r.stateAt(r.last())["aa"].Value}
+	w := &richWorld{rig: r, last: r.last(), account: r.stateAt(r.last())["aa"].Value}
 	r.seq.world = w
 	var spent time.Duration
 	for n := 0; b.Loop(); n++ {
-		lines := make([]string, batchSize)
-		for i := range lines {
-			payee := rand.IntN(40_000_000)
-			if i%5 == 0 {
-				payee %= 10
+		for range batchesPerStep {
+			lines := make([]string, batchSize)
+			for i := range lines {
+				payee := rand.IntN(40_000_000)
+				if i%5 == 0 {
+					payee %= 10
+				}
+				lines[i] = fmt.Sprintf("TRANSFER %x%x bench:%d bench:%d 1", rand.Uint64(), rand.Uint64(), rand.IntN(40_000_000), payee)
 			}
-			lines[i] = fmt.Sprintf("TRANSFER %x%x bench:%d bench:%d 1", rand.Uint64(), rand.Uint64(), rand.IntN(40_000_000), payee)
+			frame := wire.Encode(stream.batch(lines...))
+			decoded, _ := wire.Decode(frame)
+			r.seq.Receive(gateway, List(decoded.(*wire.Batch)), len(frame))
 		}
-		frame := wire.Encode(stream.batch(lines...))
-		decoded, _ := wire.Decode(frame)
-		batch := List(decoded.(*wire.Batch))
-		r.now += 100 * time.Microsecond
+		r.now += 2 * time.Millisecond
 		r.released, r.applied = w.last, max(w.last, r.applied+storesBehind)-storesBehind
 		now := r.conditions()
+		now.Admitted = n > 1 // which makes the backlog
 
 		began := time.Now()
-		r.seq.Receive(gateway, batch, len(frame))
-		for ; len(w.answers) > 2*ahead; w.answers = w.answers[1:] {
+		for ; len(w.answers) > 0; w.answers = w.answers[1:] {
 			r.seq.Receive("chi/store-0", w.answers[0], 0)
 		}
-		if n%16 == 0 {
+		if n%12 == 0 {
 			r.seq.Tick(now)
 		}
 		r.seq.Step(now)
@@ -81,7 +89,7 @@ func BenchmarkTheHeaviestBatch(b *testing.B) {
 	r := newRig(b)
 	stream := r.register()
 	stream.do("OPEN a 1000000000")
-	w := &richWorld{last: r.last(), account: r.stateAt(r.last())["aa"].Value}
+	w := &richWorld{rig: r, last: r.last(), account: r.stateAt(r.last())["aa"].Value}
 	r.seq.world = w
 	var asking, running time.Duration
 	for b.Loop() {

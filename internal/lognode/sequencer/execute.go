@@ -39,9 +39,6 @@ func (s *Sequencer) entryFull() bool {
 // execute runs jobs into the open entry. Queues take turns, so that a flooded
 // gateway does not make the others wait.
 func (s *Sequencer) execute() {
-	if !s.now.Frozen {
-		s.register()
-	}
 	for waiting := 0; waiting < len(s.queues) && !s.entryFull(); {
 		q := s.queues[0]
 		s.queues = s.queues[1:]

@@ -46,6 +46,12 @@ type fetch struct {
 	failed   bool
 }
 
+// arrival is a store's answer.
+type arrival struct {
+	from   cluster.Process
+	answer *wire.Fetched
+}
+
 // lastAnswer is how far a store has got through the fetches.
 type lastAnswer struct {
 	id uint64
@@ -111,6 +117,13 @@ func (s *Sequencer) sendFetches(wants []want) {
 	}
 	clear(keys)
 	s.asking = keys
+}
+
+func (s *Sequencer) takeArrived() {
+	for _, a := range s.arrived {
+		s.onFetched(a.from, a.answer)
+	}
+	s.arrived = slices.Delete(s.arrived, 0, len(s.arrived))
 }
 
 // onFetched heeds a refusal only from the store that was asked first.
@@ -256,6 +269,7 @@ func (s *Sequencer) cancel(f *fetch) {
 
 // Close cancels the fetches that are under way, at the end of the term.
 func (s *Sequencer) Close() {
+	s.takeArrived()
 	for _, id := range slices.Sorted(maps.Keys(s.fetches)) {
 		s.cancel(s.fetches[id])
 	}

@@ -16,8 +16,8 @@ type Swap struct {
 // SwapLayout queues a swap. A Step must follow.
 func (s *Sequencer) SwapLayout(swap *Swap) { s.enqueue(0, &job{queue: &queue{swap: swap}}) }
 
-func (s *Sequencer) missingForSwap() [][]byte {
-	if _, fetched := s.executor.Lookup(engine.LayoutKey()); fetched {
+func missingForSwap(view engine.View) [][]byte {
+	if _, fetched := view.Lookup(engine.LayoutKey()); fetched {
 		return nil
 	}
 	return [][]byte{engine.LayoutKey()}

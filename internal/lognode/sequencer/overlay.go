@@ -91,7 +91,7 @@ func (o *overlay) refresh(records *engine.Table) {
 }
 
 // view is the records of the job at hand. Right after a refresh, they are as at the end of the log.
-type view struct{ *engine.Table }
+type view struct{ *job }
 
 // shed drops from the overlay what the stores have. It spares what waiting jobs
 // rely on, unless the overlay is full: those then fetch again.

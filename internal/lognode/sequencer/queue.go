@@ -21,6 +21,8 @@ type queue struct {
 	swap   *Swap  // likewise
 	heavy  bool   // see heavyWork
 	jobs   []*job
+
+	claimed, ran int // so many of the first jobs, during an overlap
 }
 
 // job is a batch, a sweep or a swap on its way to the executor.
@@ -40,6 +42,7 @@ type job struct {
 	fetchedBytes int           // its part of Sequencer.fetchedBytes
 	awaited      int           // records that it has asked for, and that may yet come
 	keysPerRound int           // unless 0, the values have proved large: fetch only when first in line, and this many keys
+	prepared     bool          // it had all its records when that was last checked
 	done         bool          // it has left its queue
 }
 
@@ -60,6 +63,9 @@ func List(b *wire.Batch) *Listed {
 	}
 	return l
 }
+
+// Lookup makes a job the engine.View of its own records, which may be old.
+func (j *job) Lookup(key []byte) ([]byte, bool) { return j.fetched.Lookup(key) }
 
 func (j *job) first() bool { return j.queue.jobs[0] == j }
 

@@ -18,7 +18,7 @@
 // which records it needs, takes what it can from overlay.go, and has fetch.go
 // ask the stores for the rest. execute.go runs it, proposes it and answers it.
 // Expiry (sweep.go) and changes of layout (layout.go) take the same way.
-// heavy.go keeps costly jobs behind the rest.
+// heavy.go keeps costly jobs behind the rest. overlap.go uses a second core for a backlog.
 // uptime.go keeps the clock by which ids are forgotten.
 package sequencer
 
@@ -45,6 +45,8 @@ type World interface {
 	Propose(data []byte) (voting.Index, error)
 	// Send may lose the message.
 	Send(to cluster.Process, m wire.Message)
+	// Together calls both, in any order or at the same time, and returns when they have. The second may Send.
+	Together(first, second func())
 }
 
 // Limits bounds everything that a Sequencer holds.
@@ -54,6 +56,7 @@ type Limits struct {
 	AheadKeys         int           // named by jobs that have begun to fetch; more would only swell the overlay, which must keep all that follows their fetch
 	FetchedBytes      int           // of records for one batch, and again for all that are not first in line
 	EntryBytes        int           // closes an entry; passed by at most one batch, which the engine bounds
+	OverlapBytes      int           // of jobs ready to run, above which it pays to wake a second core
 	UnreleasedBytes   int           // of entries and their replies
 	UnreleasedEntries int           // likewise, by count
 	CachedBytes       int           // of overlay kept though the stores have it, so that hot keys need no fetch
@@ -73,6 +76,7 @@ func DefaultLimits() Limits {
 		AheadKeys:         48 << 10,
 		FetchedBytes:      2 * engine.MaxBytes,
 		EntryBytes:        256 << 10,
+		OverlapBytes:      32 << 10,
 		UnreleasedBytes:   32 << 20,
 		UnreleasedEntries: 1024,
 		CachedBytes:       8 << 20,
@@ -136,6 +140,7 @@ type Sequencer struct {
 	queuedBytes   int
 	heavy         heavyWork
 
+	arrived      []arrival   // not yet taken
 	unfetched    []*job      // that have not had a round of fetches, oldest first
 	answered     []*job      // that have had one, and may need another
 	unsent       []want      // of jobs that will share their fetches
@@ -202,7 +207,7 @@ func (s *Sequencer) Receive(from cluster.Process, m wire.Message, size int) {
 		s.registrations = append(s.registrations, answer{from, &wire.Registered{Nonce: m.Nonce}})
 		s.queuedBytes += requestOverhead
 	case *wire.Fetched:
-		s.onFetched(from, m)
+		s.arrived = append(s.arrived, arrival{from, m})
 	case *wire.Nominees:
 		s.onNominees(from, m)
 	}
@@ -216,21 +221,27 @@ func (s *Sequencer) Step(now Conditions) (again bool) {
 	s.countUptime()
 	s.shed()
 	s.startSlices()
-	s.prefetch()
-	s.sendShared()
-	defer s.sendShared() // for the jobs that find at their turn that they need more
 	if !now.Admitted || s.unreleasedBytes >= s.limits.UnreleasedBytes || len(s.unreleased) >= s.limits.UnreleasedEntries {
+		s.prepare()
 		return false
 	}
+	defer s.sendShared() // for the jobs that find at their turn that they need more
 	s.executor.Advance(now.LogTime)
 	s.executor.Activate(now.Format)
 	running := !s.storesLag()
-	if running && s.open.data == nil {
-		s.execute()
+	filling := running && s.open.data == nil
+	if filling && !now.Frozen {
+		s.register()
+		again = s.overlap()
+	}
+	if !again {
+		if s.prepare(); filling {
+			s.execute()
+		}
 	}
 	full := s.open.data != nil || s.entryFull()
 	if full || !now.Gathering {
-		again = s.propose() && full
+		again = s.propose() && full || again
 	}
 	if running && !now.Frozen && s.open.empty() && s.executeHeavy() {
 		s.propose()
@@ -247,6 +258,7 @@ func (s *Sequencer) Tick(now Conditions) {
 		idle = time.Second
 	}
 	s.timeIsDue = s.timeIsDue || now.Now-s.proposedAt >= idle
+	s.takeArrived()
 	s.movePin()
 	s.chaseFetches()
 	s.nominate()

@@ -2,6 +2,7 @@ package sequencer
 
 import (
 	"bytes"
+	"runtime"
 
 	"holdout/internal/engine"
 )
@@ -18,9 +19,7 @@ type versions struct {
 	dropped uint64    // the numbers up to this one are gone
 	last    uint64
 
-	hashes []uint64   // scratch
-	heads  []*version // scratch
-	warmth uint64     // keeps the compiler from dropping the loads of warm
+	hashes []uint64 // scratch
 }
 
 type version struct {
@@ -35,8 +34,9 @@ type version struct {
 type bucket uint64
 
 const (
-	markBits    = 12
-	minVersions = 1 << 10
+	markBits     = 12
+	minVersions  = 1 << 10
+	warmedAtOnce = 256
 )
 
 // marksOf picks two of the marks, by bits that do not also pick the bucket.
@@ -76,14 +76,17 @@ func (v *versions) latest(key []byte, hash uint64) *engine.Effect {
 // then the heads of their chains, and then those writes. Within each step the
 // loads do not depend on each other, so the processor waits for many at a time.
 func (v *versions) warm(hashes []uint64) {
-	if v.len() == 0 {
-		return
+	for ; v.len() > 0 && len(hashes) > 0; hashes = hashes[min(len(hashes), warmedAtOnce):] {
+		v.warmSome(hashes[:min(len(hashes), warmedAtOnce)])
 	}
+}
+
+func (v *versions) warmSome(hashes []uint64) {
 	var sum uint64
 	for _, hash := range hashes {
 		sum += uint64(*v.bucket(hash))
 	}
-	heads := v.heads[:0]
+	heads := make([]*version, 0, warmedAtOnce)
 	for _, hash := range hashes {
 		if number := v.chain(hash); number != 0 {
 			heads = append(heads, v.at(number))
@@ -100,7 +103,7 @@ func (v *versions) warm(hashes []uint64) {
 			sum += uint64(key[len(key)-1])
 		}
 	}
-	v.heads, v.warmth = heads, sum
+	runtime.KeepAlive(sum)
 }
 
 // find follows a link to the one that leads to a key's version, or else to the end of the chain.
@@ -161,7 +164,6 @@ func (v *versions) drop(count int) {
 
 func (v *versions) resize(size int) {
 	old := *v
-	v.heads = nil // it points into the old ring
 	v.ring, v.buckets = make([]version, size), make([]bucket, 2*size)
 	for number := v.dropped + 1; number <= v.last; number++ {
 		w := old.at(number)
