@@ -149,6 +149,12 @@ func (s *sandbox) next(L *lua.LState) int {
 func (s *sandbox) after(t *lua.LTable, previous lua.LValue) (key, value lua.LValue) {
 	s.skipHoles()
 	s.weigh(previous)
+	// If table.remove has made the array shorter than this, the library would skip the first of the other keys.
+	if index := arrayIndex(previous); index > 0 && t.RawGetInt(index) == lua.LNil {
+		if previous = lua.LNumber(min(index, s.length(t))); previous == lua.LNumber(0) {
+			previous = lua.LNil
+		}
+	}
 	key, value = t.Next(previous)
 	s.weigh(key)
 	return key, value

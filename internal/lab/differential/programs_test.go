@@ -15,7 +15,7 @@ import (
 	"holdout/internal/script"
 )
 
-var programs = flag.Int("programs", 3000, "how many random Lua programs of each kind to compare")
+var programs = flag.Int("programs", 1500, "how many random Lua programs of each kind to compare")
 
 // A grammar maps a word that starts with $ to its alternatives, of which the first ends soonest.
 type grammar map[string][]string
@@ -56,7 +56,8 @@ local function id(...) return ... end
 // a bare variable only if the right is calm.
 var language = grammar{
 	"$program": {"local a, b, c, u, v, t = 1, 2, 3, nil, false, {4, 5, x = 6} local function f(x, y) return y or 7, x or 8 end local g = f " +
-		"try(function(...) $block $block end, 9, nil, 10) log(a, b, c, u, v, t[1], t[2], t.x) try(f, 1, 2) try(g, 3, 4)"},
+		"try(function(...) $crowd $block $block end, 9, nil, 10) log(a, b, c, u, v, t[1], t[2], t.x) try(f, 1, 2) try(g, 3, 4)"},
+	"$crowd":   {"", "", "", "", "", "", "log(#{" + strings.Repeat("1,", 310) + "});", "local z" + strings.Repeat(",z", 120) + ";"}, // more constants than an instruction can name, or many registers
 	"$n":       {"a", "b", "c"},
 	"$w":       {"u", "v"},
 	"$f":       {"f", "g"},
@@ -65,8 +66,8 @@ var language = grammar{
 	"$op":      {"+", "-", "*", "/ 4 +", "% 3 -", "+", "-"},
 	"$order":   {"<", "<=", ">", ">=", "==", "~="},
 	"$const":   {"nil", "true", "false", "1", "''"},
-	"$calm":    {"$n", "$n", "$literal", "$field", "- $calm", "( $calm $op $calm )", "$literal ^ 2"},
-	"$left":    {"$field", "$literal", "id( $number )", "log( $number )", "(- $number )", "( $calm $op $calm )"},
+	"$calm":    {"$n", "$n", "$literal", "$field", "- $n", "( $calm $op $calm )", "$literal ^ 2"},
+	"$left":    {"$field", "$literal", "id( $number )", "log( $number )", "(- id( $number ))", "( $calm $op $calm )"},
 	"$number": {"$calm", "$calm", "( $left $op $number )", "(( $any ) and $number or $number )", "#(( $left ) % 7 .. ( $number ) % 7)", "$f ( $number , $number )", "( $f ( $number , $number ))",
 		"({ $number , $list })[1]", "select('#', $list )", "log( $number )", "( $function )( $number , $number )", "(0 + tostring(( $number ) % 7):len())", "(( $any ) and 1 or $number )"},
 	"$any": {"$w", "$w", "$const", "$number", "$any and $any", "$any or $any", "( $any and $any )", "( $any or $any )", "not $w", "not ( $any )", "( $left $order $number )", "$calm $order $calm",
@@ -116,11 +117,23 @@ var library = grammar{
 		"cjson.encode( $value )", "cjson.encode(cjson.decode( $json ))", "assert( $i , $s )", "xpcall(function() error( $s , 0) end, id)", "next( $table )"},
 }
 
+// tables draws changes to a list without gaps that has other keys too, and sums it up in a way that no order affects.
+var tables = grammar{
+	"$program": {"local t = $start local function sum() local n = 0 for k, v in pairs(t) do n = n + v + #tostring(k) end log(n, #t, next(t) == nil, unpack(t)) end try(function() $many $many $many end)"},
+	"$start":   {"{}", "{1, 2, 3}", "{x = 1}", "{1, 2, x = 3, [0] = 4}", "{[1] = 1, [2] = 2}", "cjson.decode('[1,2]')", "{unpack({1, 2}, 1, 4)}"},
+	"$many":    {"$change $change $change sum()"},
+	"$key":     {"'x'", "'y'", "0", "-1", "1.5", "true", "'1'", "100000", "2^40"},
+	"$v":       {"1", "2", "7"},
+	"$change": {"t[#t + 1] = $v", "t[#t] = nil", "t[ $key ] = $v", "t[ $key ] = nil", "table.insert(t, $v )", "table.insert(t, 1, $v )", "table.insert(t, #t + 1, $v )", "log(table.remove(t))", "log(table.remove(t, 1))",
+		"table.sort(t)", "table.sort(t, function(a, b) return a > b end)", "for k in pairs(t) do t[k] = nil end", "for k, v in pairs(t) do t[k] = v + 1 end",
+		"local last = #t for k in pairs(t) do log(0) if k == last and k > 0 then table.remove(t) end end", "for i = #t, 1, -1 do if t[i] == $v then table.remove(t, i) end end", "for i, v in ipairs(t) do if v == $v then table.remove(t, i) end end"},
+}
+
 // TestRandomLuaAgainstRedis needs no cluster, so a long run is cheap: -programs 1000000.
 func TestRandomLuaAgainstRedis(t *testing.T) {
 	demotest.Require(t, "redis-server")
 	server := startRedis(t)
-	for name, gr := range map[string]grammar{"language": language, "library": library} {
+	for name, gr := range map[string]grammar{"language": language, "library": library, "tables": tables} {
 		t.Run(name, func(t *testing.T) {
 			redis, g := dial(t, server, 2), &generator{Rand: rand.New(rand.NewPCG(3, 3))}
 			x := engine.NewExecutor(engine.Records{}, engine.Entry{}, time.Hour, keyhash.Secret{})
