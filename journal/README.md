@@ -90,5 +90,6 @@ Begin with [voting-core](voting-core.md) and [leader](leader.md). In [id-storage
 | [simulator-findings](simulator-findings.md) | what stories and 100,000 random seeds found, and the pauses that they measured |
 | [drill-findings](drill-findings.md) | what the drills and fuzzers found |
 | [review-findings](review-findings.md) | what a second reading of the code found |
+| [attacks-on-1.0](attacks-on-1.0.md) | random Lua against Redis, and attacks on the poller, the hedges and the active format |
 | [operator-walk](operator-walk.md) | running it from the documents alone, and what was in the way |
 | [independent-check](independent-check.md) | a checker written from the documents alone, and its findings |

@@ -37,7 +37,7 @@ and the built-in functions are our own. That is more code than we wanted. What t
 **We assumed that its compiler was right, and it is not.** The first comparison with Redis showed that `a, b = b, a` leaves both with the value of `b`, in version 1.1.2. Random programs then found that a loop which begins with a jump goes astray,
 in 2 programs of 2,000. Reading the compiler showed four more: an assignment from `and` and `or`, a `break` that leaves closures attached, an iterator's unset values, and constructors that mix keys with a list.
 [repairs.go](../internal/script/repairs.go) spells each in a way that compiles correctly. Afterwards 15,000 random programs differed from Redis only in an order of evaluation that Lua leaves open, and 22,500 random patterns not at all.
-There may be more such mistakes. They could make a script take a wrong branch, but not break a ledger's invariants, since money moves only through the engine's commands.
+[Wider grammars](attacks-on-1.0.md) later found a seventh, and there may be more. They could make a script take a wrong branch, but not break a ledger's invariants, since money moves only through the engine's commands.
 
 ## Measurements
 
