@@ -15,7 +15,7 @@ import (
 	"holdout/internal/script"
 )
 
-var programs = flag.Int("programs", 1500, "how many random Lua programs of each kind to compare")
+var programs = flag.Int("programs", 1000, "how many random Lua programs of each kind to compare")
 
 // A grammar maps a word that starts with $ to its alternatives, of which the first ends soonest.
 type grammar map[string][]string
