@@ -39,4 +39,4 @@ Deep pipelines that wait for the gateway's deadline hid what an application's se
 - **One source address is not enough.** With 19,000 connections to one port, `connect` took 27% of the generator's CPU in its search for a free port. On loopback each hundred connections now have an address of their own,
   which also lets a gateway tell the servers apart.
 - **A goroutine for each connection was the first design.** The load levelled off at 220,000 to 280,000 a second with a quarter of the 32 cores idle, and clients saw latencies well above those that the gateways measured.
-  We took Go's single poller for the cause, and gave each pool an epoll set of its own. That did not raise the limit: the whole machine carried 250,000 to 280,000 afterwards, as many cores were idle, and we have not found what holds it there.
+  We took Go's single poller for the cause, and gave each pool an epoll set of its own. That did not raise the limit: the whole machine carried 250,000 to 280,000 afterwards, as many cores were idle. [The cause](rounds.md#why-one-machine-stopped-at-270000) was the number of connections.

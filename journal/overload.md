@@ -39,11 +39,44 @@ A write takes about six times the bytes of a read, which is why the totals fall 
   and 17,000 to 46,000 requests a second were answered, against 123,000 with no window. The loss of a witness, which adds 36 ms to a read, closed them too. The targets are now 100 and 150 ms, and come down only while clients are timing out.
   Eight cores of another machine then answered 99,000, and refused nothing.
 - **That clients would wait for their refusal.** With a timeout of 100 ms they close the connection first, and the reconnects are the overload. Hence the refusal that comes just before a host's timeout.
-  It works where the queue is at the gate. Where the delay is in the cores' run queues, no command is at the gate to refuse, and the storm goes on: see [the results](../docs/overload.md#results).
+  It helped only where the queue was at the gate, and has since been removed.
+
+## The storm that did not end
+With timeouts of 100 ms and no backoff, four of nine gateways never recovered from a failover at the peak. We reproduced that on a machine of 8 cores, with the demo on four of them (`taskset`), and one gateway and its clients on the others.
+The leader's site was cut off under 55,000 requests a second on 14,000 connections. Three loops sustained the storm, and the load generator added a fourth.
+
+1. **Reconnects took the cores that the answers needed.** After an outage the clients have a backlog, so every connection is busy, and the latency is their number divided by the rate. Once that is over the timeout, they reconnect, which lowers the rate.
+   All of this delay was in the scheduler's run queues, where no command could be refused. Now input waits in its socket until [a round](rounds.md) takes it, and a round lets in only a few new connections. Timeouts then shed connections until the rest are answered in time.
+2. **The listener's backlog was a standing queue.** A client takes a connection in it for usable, and times out before its command is read. Limiting the arrivals made this worse than before: reads fell to 3,000 a second, nearly all connections being dead when they were accepted.
+   With a short backlog, the kernel ignores the surplus, and those clients back off for a second.
+3. **So was the queue for TLS handshakes**, which is why it is now served newest first. Nobody had tried the storm with TLS, and it was far worse.
+4. **The clients searched for free ports.** On separate machines they all dialled from one address, and in a storm `connect` took up to six of the eight cores that they shared with their gateway. Real clients are on hundreds of machines.
+   We take this from the generator's CPU, which fell from 5 cores to 2 in the same outage once it dialled from many loopback addresses. It probably had a part in the four gateways of the first runs, so not all of the gain is the gateway's.
+
+Each row below ran once on each of two such machines, with the same generator, which dialled from many addresses.
+
+| gateway | what came of the failover |
+|---|---|
+| as it was | One machine was calm 1.3 s after writes resumed. The other never was: 360,000 timeouts, and 9 s behind. |
+| 32 arrivals a round, backlog 128 | The pools could not even open in time: each burst of connections waited out a second. |
+| 32 a round, backlog 511, and no refusals ahead of the timeout | Calm after 0.3 and 1.8 s, with 9,000 and 15,000 timeouts. In a second pair of runs, after 1.6 and 3.3 s. |
+| as it was, with TLS | 7,000 and 10,000 of the 55,000 a second were answered, from the start. |
+| with TLS, 32 handshakes a round | 38,000 and 45,000. |
+| with TLS, 4 a round | All, but up to 1.3 s late, and calm on one machine only, after 6.9 s. |
+
+On nine gateways at the peak, a fixed 32 still left six of them in a lasting storm, at over 77,000 timeouts each. So a round that is late now lets in fewer. That comparison was spoilt by the search for ports, and we did not repeat it without.
+
+- **Refusing just before the clients' timeout** did not help in any run, with or without the rounds, so it went. No outage causes an early refusal now. Narrowing the windows for clients that time out stays, since thin links need it.
+- **A backlog that is always short** lets one host's burst of 4,000 connections cost the others a second. So it is short only in a storm.
+- **Telling a storm by its timeouts alone** missed the worst case. A gateway that was always short of cores let in one connection a round, and the commands of the 4,096 behind it timed out unread, for 15 s.
+  It now looks at the length of the queue itself, and lets in eight at the least. The same load then had no timeout.
+
+### The first results on separate machines
+These were before the rounds, on sixteen machines of 8 cores without TLS, where a write's p99 was 60 to 70 ms over the floor without any fault.
+After a failover with a timeout of 1 s, two of nine gateways were not calm for 10 s. With 250 ms, six took 4.6 to 9.3 s or more. With 100 ms, four stayed in the storm, and fell up to 14 s behind.
+With TLS, 40 million accounts and twelve gateways, a write's p99 was 143 to 206 ms over the floor, and 929 at one gateway. A host that took two cores from one of the leader's stores had its part in that.
 
 ## Considered and not built
-- **Accepting connections slowly** in a storm, or capping their number, so that the kernel drops the surplus SYNs and those clients wait a second. It is the one lever that we see against a storm that fills the cores.
-  It would also keep patient clients from connecting, and would give any client a way to do that to the others.
 - **Joining a read to a fetch that has left.** It could miss a write that was acknowledged before the read arrived.
 - **Treating every end of input as a departure.** `printf ... | nc` closes its side at once and waits for the replies. A client that gives up has waited first, and that pause tells them apart.
 
