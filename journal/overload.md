@@ -70,9 +70,13 @@ On nine gateways at the peak, a fixed 32 still left six of them in a lasting sto
 - **A backlog that is always short** lets one host's burst of 4,000 connections cost the others a second. So it is short only in a storm.
 - **Telling a storm by its timeouts alone** missed the worst case. A gateway that was always short of cores let in one connection a round, and the commands of the 4,096 behind it timed out unread, for 15 s.
   It now looks at the length of the queue itself, and lets in eight at the least. The same load then had no timeout.
+- **What the refusals were worth on a thin link** (`MBIT=4 bench/overload thin:40000:100ms`, on a shared machine): with them 2,000 writes a second and almost no reads were answered. Without them it was 2,000 to 4,000 writes and 4,000 reads, but clients timed out and reconnected 400,000 times and not 230,000.
 
-### The first results on separate machines
-These were before the rounds, on sixteen machines of 8 cores without TLS, where a write's p99 was 60 to 70 ms over the floor without any fault.
+### Earlier results
+On the 32-core machine at 214,000 requests a second, a failover was calm after 6.9 s with a timeout of 1 s, and after 3.2 s with 250 ms. With 100 ms there was a storm from the start.
+Neither 30 s without service nor a burst of 10 s was calm 10 s later. Those have not been run again there.
+
+The first runs on separate machines were on sixteen machines of 8 cores without TLS, where a write's p99 was 60 to 70 ms over the floor without any fault.
 After a failover with a timeout of 1 s, two of nine gateways were not calm for 10 s. With 250 ms, six took 4.6 to 9.3 s or more. With 100 ms, four stayed in the storm, and fell up to 14 s behind.
 With TLS, 40 million accounts and twelve gateways, a write's p99 was 143 to 206 ms over the floor, and 929 at one gateway. A host that took two cores from one of the leader's stores had its part in that.
 
