@@ -92,7 +92,8 @@ func (c Config) OpenFolder(role cluster.Role) (*folder.Folder, error) {
 func (c Config) belongs(to *cluster.Cluster, role cluster.Role) error {
 	switch {
 	case to.Gone(c.Self):
-		return fmt.Errorf("%s has left cluster %s, and can never rejoin it: add its machine under a new name", c.Self, to.Name)
+		return fmt.Errorf("%s has left cluster %s, and can never rejoin it: add its machine under a new name. "+
+			"If a forced recovery has since undone its removal, start it with a new cluster file from `holdout layout`", c.Self, to.Name)
 	case !to.Has(c.Self):
 		return fmt.Errorf("the cluster file has no process %q; it has %v. If it was added lately, get a new file from `holdout layout`", c.Self, to.Processes())
 	case c.Self.Role() != role:
