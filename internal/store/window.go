@@ -37,6 +37,7 @@ type window struct {
 
 // add applies the entry that follows applied, as far as it touches the partitions that are fed.
 func (w *window) add(now time.Duration, e *wire.Applied, fed cluster.PartitionSet) {
+	next := w.nextLayer(now)
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	if e.Position.Index != w.applied.Index+1 {
@@ -44,10 +45,13 @@ func (w *window) add(now time.Duration, e *wire.Applied, fed cluster.PartitionSe
 	}
 	w.applied = mark{e.Position, max(w.applied.time, e.Time), max(w.applied.uptime, e.Uptime), max(w.applied.writes, e.Writes)}
 
-	l := w.open
-	if l == nil || now-l.born >= w.keep/layersPerWindow || l.usedBytes() >= w.maxBytes/layersPerWindow {
-		l = w.openLayer(now)
+	if next == nil && w.open == nil { // it was retired just now
+		next = newLayer(now, &layer{})
 	}
+	if next != nil {
+		w.open, w.layers = next, append(w.layers[:len(w.layers):len(w.layers)], next)
+	}
+	l := w.open
 	l.marks = append(l.marks, w.applied)
 	prefetch := func(cached, others []uint64) { l.prefetchChains(cached); l.prefetchChains(others) }
 	for i, hash := range hashAhead(w.secret, len(e.Effects), keysOf(e.Effects), prefetch) {
@@ -57,14 +61,19 @@ func (w *window) add(now time.Duration, e *wire.Applied, fed cluster.PartitionSe
 	}
 }
 
-func (w *window) openLayer(now time.Duration) *layer {
-	before := w.open
-	if before == nil || before.usedBytes() > 2*w.maxBytes/layersPerWindow { // one huge entry is no guide
-		before = &layer{}
+// nextLayer makes a layer if the open one has had its share. That is done without the lock: an
+// allocation of megabytes can be made to help the collector first, and every fetch would wait.
+func (w *window) nextLayer(now time.Duration) *layer {
+	w.mu.RLock()
+	open := w.open // only the caller changes its contents
+	w.mu.RUnlock()
+	switch share := w.maxBytes / layersPerWindow; {
+	case open == nil || open.usedBytes() > 2*share: // one huge entry is no guide
+		return newLayer(now, &layer{})
+	case now-open.born >= w.keep/layersPerWindow || open.usedBytes() >= share:
+		return newLayer(now, open)
 	}
-	w.open = newLayer(now, before)
-	w.layers = append(w.layers[:len(w.layers):len(w.layers)], w.open)
-	return w.open
+	return nil
 }
 
 // retire picks the oldest layer for writing, if it is old or in the way, or if
