@@ -40,3 +40,38 @@ that is overrun gets the process killed. At 24 GiB it takes 4% from the caches.
 - That one core would make a store the limit for reads. It answered 1.5 million a second from its cache, and four were more than the gateways could use. The stores had to be made to miss.
 - That the executor ended at 300,000 writes a second, as on the shared machine. With a machine to itself the same code carried 440,000, and fell to 320,000 once a backlog had built up.
   The present one carries 460,000 to 520,000 under a backlog.
+
+## The runs before hedging
+
+Five sites on [the machines of the capacity page](../docs/capacity.md#on-separate-machines), with 40 million accounts and pipelining clients. [Later runs](slow-stores.md) had none of these stalls.
+
+The p99 over the floor, in ms, at nyc, den and lax. The aim is +25.
+
+| commit | | for | writes | reads | worst wait |
+|---|---|---|---|---|---|
+| `ddff200` | no TLS; TCP with BBR | 90 s | **+36, +36, +44** | +22, +21, **+42** | 0.14 s |
+| `ddff200` | no TLS; CUBIC from here on | 60 s | **+30, +29, +30** | +16, +14, +15 | 0.14 s |
+| `641885f` | TLS; during a scrub, and on a leader's machine that was short of CPU | 5 min | **+60, +54, +51** | **+43**, +23, **+35** | 1.16 s |
+| `641885f` | TLS | 130 s | **+360, +29, +29** | **+318**, +15, +19 | 1.21 s |
+| `641885f` | TLS | 5 min | **+151**, +18, +17 | **+263**, +14, +13 | 1.14 s |
+| `143bf3c` | TLS | 4 min | **+499, +479, +393** | **+305, +324, +151** | 1.16 s |
+| `45a1345` | no TLS; 16 stores of 4 cores at the leader's site | 90 s | **+71, +28, +28** | **+30**, +14, +13 | 0.56 s |
+| `45a1345` | the same on one core each, which is too little | 60 s | **+759, +785, +760** | **+637, +701, +647** | 1.18 s |
+
+**No run met the aim everywhere.** A few stalls of 0.3 to 1.1 s decide these figures: at `143bf3c` the median second had a writes' p99 of +13, +13 and +12.
+In the fifth run we counted TCP's retransmissions each second. Every wait of over 250 ms came with some, and most timeouts were on nyc's machine. We did not count in the others,
+and the worst stalls of the sixth struck all entry points at once, so a cause of our own is not ruled out for those.
+
+**With [a control](../docs/trials.md#measuring) on every machine**, on other such machines, no stall of that size came back, and the tunnels lost next to nothing. But their hosts were busy,
+and stole time from the leader's: the median write alone was 16 to 36 ms over the floor. A *stall* here is a wait of over floor + 130 ms. All runs had TLS, and logs of 4 cores at the other sites.
+
+| | for | stolen from the leader | writes | reads | stalls | worst wait |
+|---|---|---|---|---|---|---|
+| `2a98b22` | 150 s | 0.5 cores | **+75, +72, +72** | **+48, +47, +47** | 2 | 0.22 s |
+| the same, partly under Go's tracer | 80 s | 1.3 | **+87, +90, +92** | **+59, +61, +64** | 5 | 0.23 s |
+| with the changes of `2436d3d` and `c8defa9`; four sites voting from here on | 4 min | 0.6 | **+87, +88, +92** | **+63, +64, +69** | 14 | 0.26 s |
+| 0.1% of packets lost between the leader and nyc, and then ash | 100 s | 0.1 | **+88, +92, +66** | **+70, +74, +49** | 6 | 0.26 s |
+| no loss; the leader's stores on eight threads, as since `685cefe` | 150 s | 0.4 | **+62, +81, +61** | **+45, +64, +44** | 1, at den alone | 0.21 s |
+| on four again | 100 s | 0.3 | **+70, +76, +63** | **+47, +49, +41** | 4 | 0.24 s |
+
+**These missed the aim too.** The stalls of 0.2 s were ours, in the stores. In the one run with eight threads they were gone, and the writes' p99.9 at nyc was +85, against +160 and +142. [The journal](stalls.md) has the evidence.

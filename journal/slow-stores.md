@@ -3,7 +3,7 @@
 ## The problem
 A batch needs records from nearly every store of the leader's site, and a stream's batches run in order. So a pause in any store was everybody's.
 The leader turned to another copy only after 200 ms of silence, and then to whichever had last reported the furthest position, however far away that was.
-With one store stopped for 300 ms every 5 s, a write's p99 was 264 ms above the floor.
+With one store stopped for 300 ms every 5 s, a write's p99 was 266 ms above the floor.
 
 **The rig.** Virtual machines with AMD EPYC cores, joined by tunnels, with the demo's round trips and TLS. The leader's log had 8 cores and each of its two stores 4. Two more sites, ash and dal, had
 6 cores each, and so had each of three entry points, which made a third of the peak from pipelining clients. With three sites the floor of a write is 36, 38 and 64 ms at nyc, den and lax. Every answer was checked.
@@ -24,7 +24,24 @@ Figures are in ms over the floor, at the worst entry point, and of single runs u
 while the slow part of the first round is still under way. And a store sends along the accounts that it has itself. If the second site divides its partitions differently, some captures still take two round trips.
 
 ## What it gives
-@@SLOW@@
+| one of the leader's two stores | write p50 | write p99; the aim is +40 | read p99 |
+|---|---|---|---|
+| is paused for 300 ms every 5 s; before | +8 | +266 | +297 |
+| the same, with hedging | +8 | +32 | +40 |
+| and a follower feeds a store at once while it is read, and reads are probed every 4 ms instead of 10 (kept); two runs | +8, +9 | +29, +33 | +27, +28 |
+| the same, after a drain had left the sites divided differently; two runs | +10, +9 | **+55, +51** | +37, +34 |
+| runs for 5 ms in every 50; three runs, the first before that last change | +24, +29, +26 | +36, **+70, +43** | +42, +41, +40 |
+| runs for 1 ms in every 10 | +26 | +38 | +38 |
+| the same, divided differently | +41 | **+66** | +46 |
+| runs for 5 ms in every 50, divided differently, while the host took 2.8 of the leader's cores | +59 | **+140** | +65 |
+
+On one calm 32-core machine with five sites, before that last change, the pauses gave +35, and running for 5 ms in every 50 gave **+68**.
+
+So pauses are met, and a store that stays slow is met only just, and not always. In the run with +43 we counted: 97 to 99% of the batches ran within 30 ms of their arrival, which is the 8 ms of patience and one round trip.
+That leaves nothing for the usual tail of the rest of the path. The run with +70 had most of its seconds under +42, and a few far above.
+
+**Sites that divide their partitions differently are a real miss**, since any site that has added or drained stores is in that state. The second site's store has the hold, and its neighbour the account.
+It could pass the question on to that neighbour, which would answer the leader. That takes a new message between stores, and is not built.
 
 ## Are the remaining stalls ours?
 We ran the peak for 330 s on 24 million accounts, which ended with 40 million ids, with Go's tracer on the leader and both its stores throughout, and [a control](../bench/control) on every machine.

@@ -2,7 +2,7 @@
 
 ## The problem
 [On separate machines](separate-machines.md) a few stalls of 0.3 to 1.1 s decided the p99, and we could not say whose they were. So we ran the peak again with
-[a control](../bench/control) on each of 21 machines, and laid every wait of over floor + 130 ms beside what the controls saw. The runs are in [capacity.md](../docs/capacity.md#at-peak).
+[a control](../bench/control) on each of 21 machines, and laid every wait of over floor + 130 ms beside what the controls saw. The runs are in [separate-machines.md](separate-machines.md#the-runs-before-hedging).
 The binary was built without cgo, as [deployment.md](../docs/deployment.md) has it, so Pebble's cache was on Go's heap.
 
 **The question that we came with is still open.** In 820 s of steady load no wait passed 0.27 s, so there was nothing to line up. These were other machines, whose tunnels lost

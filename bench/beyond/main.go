@@ -9,10 +9,10 @@
 // files; that is what needs root.
 //
 // With -ids the store is first given that many settled ids directly, and starts with
-// nothing in the kernel's cache. This is one of 16 stores under twice the peak, at a third of its size:
+// nothing in the kernel's cache. This is one of 16 stores under twice the peak, with two fifths of its ids:
 //
-//	sudo go run ./bench/beyond -ids 270000000 -memory 8192 -cache 2048 -writes 18750 -reads 75000 \
-//	    -receipts 0 -holds 0 -retention 24h -duration 6m -every 10s -lapse-at 2m -crash-at 4m
+//	sudo go run ./bench/beyond -ids 340000000 -memory 10240 -cache 2560 -writes 18750 -reads 75000 \
+//	    -receipts 0 -holds 0 -retention 24h -duration 200s -every 10s -lapse-at 90s -crash-at 160s
 package main
 
 import (
