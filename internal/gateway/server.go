@@ -1,5 +1,7 @@
 // Package gateway is Holdout's Redis front end. It keeps nothing on disk.
 //
+// New connections are let in a few at a time (arrivals.go, backlog.go), and read
+// whenever they have input (connection.go).
 // A session (session.go) answers what concerns only its connection, and turns
 // the rest into requests. The connection's pipeline (pipeline.go) keeps those
 // in order, and sends each by one of two paths that connections share: the
