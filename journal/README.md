@@ -69,6 +69,7 @@ Begin with [voting-core](voting-core.md) and [leader](leader.md). In [id-storage
 | [slow-stores](slow-stores.md) | one slow store is nobody's problem: hedged fetches, and what many stores cost |
 | [gateway-cores](gateway-cores.md) | a gateway on all its cores: why the mutex was not slow but its queue was, and what shards cost the leader |
 | [rounds](rounds.md) | an event loop against a goroutine for each connection: little CPU saved, but the collector no longer stalls the clients |
+| [cpu](cpu.md) | compactions that nobody asked for, a second core for the executor, and each trick measured alone |
 | [short-timers](short-timers.md) | a promise of 200 ms that grows with the delays, and what it costs in false alarms |
 | [floods-and-copies](floods-and-copies.md) | why the demand is what was served, so that no flood costs a copy; and a leader that shrank onto its thin links |
 | [measuring-links](measuring-links.md) | finding what a link carries without loading it, and admitting no more than that |
