@@ -30,8 +30,6 @@ const (
 	// load, and hedges would only add to it.
 	leastPatience  = 8 * time.Millisecond
 	patienceFactor = 4
-	// A store that has been late is hedged at once for waryFor more, since it may only have run for a moment.
-	waryFor = 20 * time.Millisecond
 	// A store that is bypassFactor times as late is sent nothing more until it has answered.
 	bypassFactor = 10
 	// lostAfter is when an answer is no longer expected.
@@ -66,12 +64,11 @@ type queueName struct {
 // queue is what one store owes, oldest first.
 type queue struct {
 	queueName
-	owed      []owed
-	hedged    int // so many of the first need no hedge any more
-	usual     time.Duration
-	waryUntil voting.Time
-	probedAt  voting.Time
-	unprobed  voting.Index // the position of the last read, unless a probe has followed it
+	owed     []owed
+	hedged   int // so many of the first need no hedge any more
+	usual    time.Duration
+	probedAt voting.Time
+	unprobed voting.Index // the position of the last read, unless a probe has followed it
 }
 
 type owed struct {
@@ -181,10 +178,7 @@ func (h *Hedger) chase(now voting.Time, q *queue) {
 		h.send(q.store, probe)
 		q.owed, q.probedAt, q.unprobed = append(q.owed, owed{probe, now, true}), now, 0
 	}
-	if q.waited(now) > h.patience(q) {
-		q.waryUntil = now + waryFor
-	}
-	if now >= q.waryUntil {
+	if q.waited(now) <= h.patience(q) {
 		return
 	}
 	for ; q.hedged < len(q.owed); q.hedged++ {
