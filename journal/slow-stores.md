@@ -39,6 +39,7 @@ On one calm 32-core machine with five sites, before that last change, the pauses
 
 So pauses are met, and a store that stays slow is met only just, and not always. In the run with +43 we counted: 97 to 99% of the batches ran within 30 ms of their arrival, which is the 8 ms of patience and one round trip.
 That leaves nothing for the usual tail of the rest of the path. The run with +70 had most of its seconds under +42, and a few far above.
+To save the 8 ms, we tried hedging at once for 20 ms after a store has been late. At a tenth of the peak on a shared machine, alternately, the p99 was +38, +31 and +43 with that, and +33, +35 and +38 without. It was removed.
 
 **Sites that divide their partitions differently are a real miss**, since any site that has added or drained stores is in that state. The second site's store has the hold, and its neighbour the account.
 It could pass the question on to that neighbour, which would answer the leader. That takes a new message between stores, and is not built.

@@ -25,7 +25,7 @@ The stores collected every 12 to 15 s.
 With more threads than cores Linux decides who runs, and it favours one that has slept. That is our explanation; we did not trace the run with eight, and there was only one.
 It was made with `GOMAXPROCS=8`, which is what [the code](../internal/store/threads.go) now sets. The hosts' load drifted, so the medians of these runs cannot be compared.
 
-Not mended: the applier once held the window's lock for 31 ms, with every fetch behind it.
+The applier once held the window's lock for 31 ms, with every fetch behind it. [Hedging](slow-stores.md) now covers such pauses.
 
 ## The lead went to a cold site
 We replaced the leader's machine, to be rid of a busy host, and the next run had waits of 7.8 s. The site had voted for 5 s, was the best placed, and took the lead, and with it all reads.

@@ -36,7 +36,7 @@ type job struct {
 
 	fetched      *engine.Table // nil before the first round
 	asOf         voting.Index  // each fetched record is as of this position or later
-	owed         int           // keys of the last round that have not come
+	owed         int           // records of this round that have not come
 	narrow       *engine.Batch // unless a round has fallen short: the only commands that may need more
 	namedKeys    int           // its part of Sequencer.aheadKeys
 	fetchedBytes int           // its part of Sequencer.fetchedBytes
