@@ -18,6 +18,9 @@ func commands(s *stage) {
 	for _, e := range exchanges(moneyTranscript) {
 		s.exchange(moneyRules, e)
 	}
+	for _, e := range exchanges(scriptsTranscript) {
+		s.exchange(scripted, e)
+	}
 	timeouts(s)
 	pipelining(s)
 	limits(s)

@@ -52,7 +52,10 @@ type status struct {
 	Health, Reason, Remedy string
 	CanLose                int `json:"can_lose"`
 	Downfall               []string
+	Software               struct{ Processes map[string]software }
 }
+
+type software struct{ Release string }
 
 type siteStatus struct {
 	State           string

@@ -96,6 +96,20 @@ func honest() (*history, map[string]*op) {
 	add("alive", at(0.05, "ttl", "", "EXISTS k", ":1"))
 	add("dead", at(0.12, "ttl", "", "EXISTS k", ":0"))
 
+	eval := func(second float64, resp string, lines ...string) op {
+		o := at(second, "script", "", "EVAL source 0", resp)
+		o.Commands[0] = append(o.Commands[0], lines...)
+		return o
+	}
+	add("", at(0, "script", "", "OPEN a 100; OPEN b 0; SET x 1 GET", "*3 :1 :1 _"))
+	add("", eval(1, "-ERR", "INCR n", "TRANSFER t a b 60", "FAIL"))
+	add("unspent", at(2, "script", "read", "LOOKUP t", "_"))
+	add("", eval(3, "-NOFUNDS", "SET y paid GET", "TRANSFER t a b 101"))
+	add("unpaid", at(4, "script", "read", "GET y; LOOKUP t", "*2 _ *2 +state +refused"))
+	add("ran", eval(5, ":1", "INCR n"))
+	add("", at(6, "script", "", "GETEX x PXAT 9; RENAME x y", "*2 $1 1 +OK"))
+	add("renamed", at(7, "script", "read", "PEXPIRETIME y", ":9"))
+
 	for tenth := range 30 {
 		add("", at(float64(tenth)/10, "probe", "", "SET p 1", "+OK"))
 	}
@@ -156,6 +170,12 @@ func TestADoctoredReplyIsCaught(t *testing.T) {
 		{"a heavy write applies late", "value", "+9/b", inOrder},
 		{"a key goes early", "alive", ":0", durable},
 		{"a key is read after its deadline", "dead", ":1", keyDeadline},
+		{"a failed script spends its id", "unspent", "*2 +state +posted", scripted},
+		{"a refused order is marked paid", "unpaid", "*2 $4 paid *2 +state +refused", scripted},
+		{"a script's refusal is forgotten", "unpaid", "*2 _ _", scripted},
+		{"a script runs twice", "ran", ":2", scripted},
+		{"a script fails for no reason", "ran", "-ERR", scripted},
+		{"a renamed key loses its deadline", "renamed", ":-1", scripted},
 		{"writes resume late", "resumed", "-UNAVAILABLE", resumption},
 		{"a failover shows as an error", "resumed", "-UNKNOWN", pauseOnly},
 		{"a minority writes", "stalled", "+OK", refusal},

@@ -28,6 +28,7 @@ var workloads = []workload{
 	{"retry", auditRetry, judgeRetry},
 	{"sizes", auditSizes, judgeSizes},
 	{"ttl", nil, judgeTTL},
+	{"script", auditScript, judgeScript},
 }
 
 // A crowd is clients that play until they are sent home.

@@ -31,12 +31,15 @@ const (
 
 // stories has the longest first.
 var stories = []story{
+	{"rolling", fromOldRelease(underLoad(withScripts(rolling), ""))},
+	{"mingled", fromOldRelease(underLoad(withScripts(mingled), smallLog))},
 	{"lastmoves", underLoad(lastMoves, smallLog)},
 	{"margin", underLoad(margin, "")},
 	{"lasting5", underLoad(withRetries(lasting(5)), "")},
 	{"lasting4", underLoad(withRetries(lasting(4)), "")},
 	{"lasting3", underLoad(withRetries(lasting(3)), "")},
 	{"lasting2", underLoad(withRetries(lasting(2)), "")},
+	{"scripts3", underLoad(withScripts(lasting(3)), "")},
 	{"retention", retention},
 	{"wild5", underLoad(withRetries(wild(5)), "")},
 	{"wild3", underLoad(withRetries(wild(3)), "")},
@@ -48,6 +51,11 @@ var stories = []story{
 	{"brimful", onDrives(brimful)},
 	{"seizure", onDrives(seizure)},
 	{"blackout", onDrives(blackout)},
+	{"distant", underLoad(distant, "")},
+	{"stutter", underLoad(withScripts(stutter), smallLog)},
+	{"scripts5", underLoad(withScripts(wild(5)), "")},
+	{"glut5", underLoad(glut(5), "")},
+	{"glut2", underLoad(glut(2), "")},
 	{"bedlam", underLoad(bedlam, smallLog)},
 	{"recovery", recovery},
 	{"hearsay", hearsay},
@@ -100,15 +108,16 @@ var stories = []story{
 }
 
 var (
-	binary   = flag.String("binary", "./holdout", "the binary to check")
-	seed     = flag.Uint64("seed", 1, "seed of the faults and the commands")
-	basePort = flag.Int("base-port", 10000, "first port; each demo that runs at a time takes 500")
-	load     = flag.Int("load", 2, "bulk clients at each gateway; each step adds about 800 commands a second to each demo")
-	writes   = flag.Int("flood", 500, "writes a second beside the recorded clients, with four reads for each; the peak is 150000")
-	secure   = flag.Bool("secure", false, "use TLS and logins in every story but commands and operator")
-	parallel = flag.Int("parallel", 5, "demos at a time")
-	only     = flag.String("only", "", "stories to run, with commas between (default all)")
-	keep     = flag.String("dir", os.TempDir(), "where to make a folder for the data; that of a failed story is kept, with its history")
+	binary    = flag.String("binary", "./holdout", "the binary to check")
+	oldBinary = flag.String("old", "", "the release that the upgrade stories start from (default: the binary to check)")
+	seed      = flag.Uint64("seed", 1, "seed of the faults and the commands")
+	basePort  = flag.Int("base-port", 10000, "first port; each demo that runs at a time takes 500")
+	load      = flag.Int("load", 2, "bulk clients at each gateway; each step adds about 800 commands a second to each demo")
+	writes    = flag.Int("flood", 500, "writes a second beside the recorded clients, with four reads for each; the peak is 150000")
+	secure    = flag.Bool("secure", false, "use TLS and logins in every story but commands and operator")
+	parallel  = flag.Int("parallel", 5, "demos at a time")
+	only      = flag.String("only", "", "stories to run, with commas between (default all)")
+	keep      = flag.String("dir", os.TempDir(), "where to make a folder for the data; that of a failed story is kept, with its history")
 )
 
 func main() {

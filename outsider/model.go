@@ -72,6 +72,8 @@ func (w world) run(c command) string {
 		return w.settle(c)
 	case "LOOKUP":
 		return w.ids[c[1]].state
+	case "EVAL": // always of the interpreter
+		return w.eval(c[3+atoi(c[2]):])
 	}
 	return w.runOnKeys(c)
 }
@@ -103,7 +105,7 @@ func (w world) runOnKeys(c command) string {
 		w.keys[c[1]], w.keys[c[3]] = c[2], c[4]
 		return ":1"
 	}
-	panic(fmt.Sprint("the model lacks ", c))
+	return w.rewrite(c)
 }
 
 func (w world) get(key string) string {
@@ -128,10 +130,10 @@ func (w world) add(name string, available, held int64) {
 func (w world) decide(c command) string {
 	request := strings.Join(c, " ")
 	if d, spent := w.ids[c[1]]; spent {
-		switch d.request {
-		case request:
+		switch {
+		case d.request == request:
 			return d.first
-		case "":
+		case d.request == "" && c[0] == "HOLD":
 			return "-SETTLED"
 		}
 		return "-IDCONFLICT"

@@ -64,7 +64,7 @@ func judgeDeadlines(v *verdict, h *history) {
 	}
 	for i := range h.Ops {
 		o := &h.Ops[i]
-		if o.Reply.code() == "ERR" { // no workload sends anything wrong, and the other judges take an ERR for an answer
+		if o.Reply.code() == "ERR" && o.Work != "script" { // no other workload sends anything wrong, and their judges take an ERR for an answer
 			v.check(pauseOnly, false, "%v", o)
 		}
 		if !h.excused(o.Gateway, o.Call, o.Return) && !h.orphaned(o) && !o.GaveUp {

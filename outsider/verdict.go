@@ -62,13 +62,18 @@ const (
 	shedding     promise = "overload is refused, and ends with its cause"
 	departed     promise = "what a closed connection left waiting is not run"
 	rearranged   promise = "a lasting fault is worked around within 15 s"
+	scripted     promise = "scripts and rewrites are atomic, and undone on error"
+	upgraded     promise = "a release is rolled forward and back while it serves"
+	hedged       promise = "one slow store delays nobody"
+	keepsCopies  promise = "a flood that fills the links costs no copy"
 )
 
 var promises = []promise{durable, linearizable, refusal, resumption, pauseOnly, regrowth, once, inOrder, unavailable,
 	unknown, deadline, decidedOnce, conserved, expiry, wrongClock, watched, scanned, statusTrue, keyCommands, moneyRules,
 	sizeLimits, badInput, demoWorks, noCrash, unnoticed, orderlyClose, safeToStop, reshaped, twoCopies, staysOut, canLose,
 	readiness, copiesAgree, scrubbed, backedUp, recovered, vouched, doors, rekeyed, givesWay, failStop, exactAtPeak,
-	retried, keyDeadline, costly, retained, selfRepair, hotSpare, sentinel, shedding, departed, rearranged}
+	retried, keyDeadline, costly, retained, selfRepair, hotSpare, sentinel, shedding, departed, rearranged,
+	scripted, upgraded, hedged, keepsCopies}
 
 // shownFailures is how many failures of one promise each story prints.
 const shownFailures = 12
