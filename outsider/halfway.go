@@ -34,9 +34,24 @@ func halfway(interrupt func(s *stage, founder string), wayOut func(s *stage, fou
 		lost := kept.judge(s.verdict, recovered, 0, s.now())
 		s.check(recovered, whole == (lost == 0), "%d acknowledged transfers were lost", lost)
 		s.endure(func(s *stage) {
-			s.startAll(sites...)
+			s.startSurvivors()
 			s.leaveOnly(recovered, founder, kept)
 		})
+	}
+}
+
+// startSurvivors starts every site. The old voters may have removed a store that the recovery has kept.
+// Only that may refuse, and only until it has the cluster file that its message asks for.
+func (s *stage) startSurvivors() {
+	for _, site := range sites {
+		s.note("start %s", site)
+		err := s.fault("start " + site)
+		if err != nil && strings.Contains(err.Error(), "has left cluster") && strings.Contains(err.Error(), "recovery") {
+			file := s.demand(recovered, "layout")
+			must(os.WriteFile(filepath.Join(s.dir, "cluster.toml"), []byte(file), 0o644))
+			err = s.fault("start " + site)
+		}
+		must(err)
 	}
 }
 
