@@ -49,26 +49,36 @@ func (s *stage) inflict(format string, args ...any) {
 	words := fmt.Sprintf(format, args...)
 	s.note("%s", words)
 	verb, target, _ := strings.Cut(words, " ")
-	gateway, began := strings.TrimSuffix(target, "/gateway"), s.now()
-	serves := s.manifest().Gateways[gateway] != ""
-	if serves && (verb == "kill" || verb == "stop" || verb == "pause") {
-		s.mark(window{gatewayDown, gateway, began, math.MaxInt64})
+	gateways, began := s.gatewaysOf(target), s.now()
+	mark := func(kind string, from, to time.Duration, verbs ...string) {
+		for _, gateway := range gateways {
+			if slices.Contains(verbs, verb) {
+				s.mark(window{kind, gateway, from, to})
+			}
+		}
 	}
+	mark(gatewayDown, began, math.MaxInt64, "kill", "stop", "pause")
 	s.ClocksMoved = s.ClocksMoved || verb == "clock"
 	if err := s.fault(words); err != nil && !s.hasLeft(target) {
 		must(err)
 	}
-	if serves && verb == "stop" {
-		s.mark(window{gatewayStops, gateway, began, s.now()})
-	}
-	if serves && (verb == "kill" || verb == "stop") {
-		s.mark(window{gatewayKilled, gateway, s.now(), s.now()})
-	}
+	mark(gatewayStops, began, s.now(), "stop")
+	mark(gatewayKilled, s.now(), s.now(), "kill", "stop")
 	for i, w := range s.Windows {
-		if (verb == "start" || verb == "resume") && w.What == gateway && w.To == math.MaxInt64 {
+		if (verb == "start" || verb == "resume") && slices.Contains(gateways, w.What) && w.To == math.MaxInt64 {
 			s.Windows[i].To = s.now()
 		}
 	}
+}
+
+// gatewaysOf names the gateways that a fault at a place or a process strikes.
+func (d *demo) gatewaysOf(target string) (gateways []string) {
+	for _, process := range d.processes("", "gateway") {
+		if process == target || strings.HasPrefix(process, target+"/") {
+			gateways = append(gateways, gatewayName(process))
+		}
+	}
+	return gateways
 }
 
 // hasLeft reports whether the target is a store that was drained away just as a fault was meant for it.
