@@ -46,6 +46,7 @@ so a short burst costs nothing, but 6 s of demand above every link's capacity to
 | seeds with operators | The lead went back and forth with a site that alone knew of its retirement. No term was long enough to drop a silent voter, which broke the lag bound | A site says that it is retiring, and a silent voter's lag outlasts a term |
 | lasting faults, seed 29474 | After four faults and two losses, the only site that reached every entry point had its quorum over a thin link and a lossy one. "Can lose N" assumed that it would get a change through them | It no longer assumes that. The cluster itself still tries, since demand comes first, and in that seed writes then stalled |
 | lasting faults, seed 808 | Two candidates on either side of a slow link outbid each other for 33 terms | A candidate that is outbid waits a random time |
+| an outside check, with round trips of 400 ms between two followers of three | One was dropped while the new delay looked like loss, and then taken back. The policy allowed 500 ms and the status only 400, so "can lose" fell from 1 to 0 | The links of a site without a seat need the status's margin |
 
 After those fixes, 100,000 plain seeds and 30,000 with operators passed, as did all 1,096 single faults of the enumeration. Eight more were skipped: a slow disk at a host without which there is no quorum.
 They are now judged too, and one of them found a bug. At two sites with no witness, the leader resigned because of the top-ranked site's slow disk, and no election could be won while each sync took 5 s. It now waits for that disk.

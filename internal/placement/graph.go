@@ -42,10 +42,9 @@ type graph struct {
 
 // newGraph counts only on what is better than the limits by a factor of margin.
 func newGraph(s *voting.Survey, margin float64) *graph {
-	slowest, lossiest := time.Duration(float64(slowest)/margin), uint8(lossiest/margin)
 	g := &graph{Survey: s, quick: ^hosts(0), fatal: map[voting.Half]hosts{}}
 	for h, latency := range s.Disks {
-		if latency > slowest {
+		if latency > time.Duration(float64(slowest)/margin) {
 			g.quick &^= one(h)
 		}
 	}
@@ -54,7 +53,7 @@ func newGraph(s *voting.Survey, margin float64) *graph {
 		g.joined[site], g.feeds[site], g.ample[site] = one(site), one(site), one(site)
 		for _, l := range reach.Links {
 			l, answers := g.bothEnds(site, l), reach.Hears.Has(l.To)
-			timely := l.RoundTrip <= slowest && l.Loss <= lossiest && (g.Sites.Has(l.To) || carries(l.Capacity.Out, heartbeats, 1))
+			timely := g.timely(site, l, margin) && (g.Sites.Has(l.To) || carries(l.Capacity.Out, heartbeats, 1))
 			if answers && timely {
 				g.joined[site] |= one(l.To)
 				if carries(l.Capacity.Out, s.Demand.Log, g.marginFor(l.To, margin)) {
@@ -73,6 +72,15 @@ func newGraph(s *voting.Survey, margin float64) *graph {
 		}
 	}
 	return g
+}
+
+// timely asks headroom of the links between a site without a seat and the other followers, as Downfall does.
+// So taking a site back never lowers what the status says can be lost, and a link near a limit does not flap.
+func (g *graph) timely(site host, l voting.Link, margin float64) bool {
+	if ends := one(site) | one(l.To); ends&g.Sites&^g.Voters.Sites != 0 && !ends.Has(g.Leader) {
+		margin = headroom
+	}
+	return l.RoundTrip <= time.Duration(float64(slowest)/margin) && l.Loss <= uint8(lossiest/margin)
 }
 
 // marginFor is the multiple of the log's rate that a link must carry to feed a host.
