@@ -90,6 +90,7 @@ Begin with [voting-core](voting-core.md) and [leader](leader.md). In [id-storage
 | what the tests and readers found | |
 |---|---|
 | [simulator-findings](simulator-findings.md) | what stories and 100,000 random seeds found, and the pauses that they measured |
+| [drill-runs](drill-runs.md) | the figures of earlier runs of the drills |
 | [drill-findings](drill-findings.md) | what the drills and fuzzers found |
 | [review-findings](review-findings.md) | what a second reading of the code found |
 | [attacks-on-1.0](attacks-on-1.0.md) | random Lua against Redis, and attacks on the poller, the hedges and the active format |

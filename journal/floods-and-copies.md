@@ -55,6 +55,8 @@ A voter keeps its seat while its link carries nine tenths of the figure. The gat
 | five sites | one voter after 10 s, and two changes of leader | five voters, and no change of leader |
 | two sites | one voter after 4 s, and one change of leader | two voters, and no change of leader |
 
+With TLS, the outsider's `choke2` passes with seeds 322 and 333. Under its load we also throttled the leader of two sites to 0.2 Mbit/s 32 times, in half of them one link after another. Writes paused for 0.9 to 4.1 s.
+
 The stories `flood_costs_no_copy` and `thin_links_of_two_come_one_by_one` failed in all of their 4 and 15 tellings on the old rules. The voting simulator is told the clients' usual load, so the estimate itself is tested only by its unit test, the whole-system simulation and the drills.
 
 ## What it costs, and where it stops
@@ -63,4 +65,5 @@ The stories `flood_costs_no_copy` and `thin_links_of_two_come_one_by_one` failed
 - If the leader's other links follow more than about 3 s after the first, it has dropped the other site by then. It then serves what its links carry, and what was already under way must cross first.
   On links of 0.2 Mbit/s, under the outsider's load, that took 7.6 s in the one run that we made.
 - A load that the links to a majority carry is served. A site whose own link does not carry it falls behind and loses its vote, flood or not. That can leave two voters, but never one.
+- When one follower's links become thin, the lead may move needlessly, since a rival's link to that follower is tried a moment later than the leader's. That costs a handover, and sometimes one back.
 - A load that grows beyond every link is refused in part, for good. Nothing gives up copies for it unless an operator drains sites.

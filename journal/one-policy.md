@@ -58,7 +58,7 @@ A failover takes as long as before. Over 5,000 seeds, the median pause after the
 The worst was 2.1 s, and is 3.4 s, in a run in which a slow link is still in place. Those figures include the clients' own gaps, and a quarter of the runs have a long election timeout.
 
 We expected less code, and were wrong. The voting core is as long as it was, about 5,100 lines, since gathering the survey takes as much as the special cases did. The policy adds 500 lines, and [measuring the links](measuring-links.md) adds
-about 370 more than the code that it replaced. What shrank is the number of rules, and the table of limits, from nine rows on bad links to two. In the simulator the policy takes about 7% of the time.
+about 370 more than the code that it replaced. [The later rule for floods](floods-and-copies.md) took the count of offers out of the gateway, and still added about 80 lines. What shrank is the number of rules, and the table of limits, from nine rows on bad links to two. In the simulator the policy takes about 7% of the time.
 
 Eight stories had scripted what a leader measured ("ballast takes 1 s to leave"). They now throttle the simulator's links instead. The simulator reads a link's capacity off the fake link, 250 to 500 ms late, so it tests
 the policy and not the meter. The whole-system simulation and the drills test both.
