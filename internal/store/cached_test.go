@@ -101,7 +101,7 @@ func TestCachedReadsAreExactWhileEntriesAreApplied(t *testing.T) {
 	r.churnSmall(100)
 	s := r.startSite("one")[0]
 	s = s.restartOn(s.crashAfterFlush())
-	var answered, failed atomic.Int64
+	var answered atomic.Int64
 	var readers sync.WaitGroup
 	done := func() bool { return answered.Load() >= 200 || t.Failed() }
 	for range 4 {
@@ -109,7 +109,6 @@ func TestCachedReadsAreExactWhileEntriesAreApplied(t *testing.T) {
 			for !done() {
 				at := r.last() - rand.N[voting.Index](8)
 				if answer := s.fetch(wire.Fetch{At: at, Exact: true, Keys: universe}); answer.Failure != "" {
-					failed.Add(1)
 					continue
 				} else if err := r.mismatch(universe, answer); err != nil || answer.At != at {
 					t.Errorf("asked at %d, answered at %d: %v", at, answer.At, err)
@@ -118,14 +117,11 @@ func TestCachedReadsAreExactWhileEntriesAreApplied(t *testing.T) {
 			}
 		})
 	}
-	// The limit is on the work, which takes ten times as long under the race detector.
-	for ; !done(); time.Sleep(2 * time.Millisecond) {
-		if failed.Load() > 5000 {
-			t.Errorf("only %d reads were answered, and %d failed", answered.Load(), failed.Load())
-		}
+	r.workUntil("enough reads were answered", func() bool {
 		s.send(r.apply(r.last(), r.churnSmall(2)))
 		s.await(r.last())
-	}
+		return done()
+	})
 	readers.Wait()
 }
 

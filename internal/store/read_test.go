@@ -96,18 +96,14 @@ func TestReadsAreExactOrFailWhileTheWindowMoves(t *testing.T) {
 			}
 		})
 	}
-	// The limit is on the work, which takes ten times as long under the race detector.
-	for round := 0; !done(); round++ {
-		if min(int64(round), answered.Load()+failed.Load()) > 5000 {
-			t.Errorf("only %d reads were answered, and %d failed", answered.Load(), failed.Load())
-		}
+	r.workUntil("enough reads were tried", func() bool {
 		s.send(r.apply(r.last(), r.churn(2)))
 		s.await(r.last())
 		if w := &s.replica.Load().window; w.bytes() > w.maxBytes*3/2 {
 			t.Errorf("the window has %d bytes of %d", w.bytes(), w.maxBytes)
 		}
-		time.Sleep(2 * time.Millisecond)
-	}
+		return done()
+	})
 	readers.Wait()
 }
 

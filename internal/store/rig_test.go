@@ -3,6 +3,7 @@ package store
 import (
 	"context"
 	"log/slog"
+	"runtime/debug"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -52,7 +53,22 @@ func (r *rig) logger(p cluster.Process) *slog.Logger {
 
 func (r *rig) eventually(what string, holds func() bool) {
 	r.Helper()
-	for deadline := time.Now().Add(patience); !holds(); time.Sleep(2 * time.Millisecond) {
+	r.within(patience, what, holds)
+}
+
+// workUntil is eventually for a wait that is all computing, which takes ten times as long under the race detector.
+func (r *rig) workUntil(what string, holds func() bool) {
+	r.Helper()
+	limit := patience
+	if build, _ := debug.ReadBuildInfo(); slices.Contains(build.Settings, debug.BuildSetting{Key: "-race", Value: "true"}) {
+		limit *= 10
+	}
+	r.within(limit, what, holds)
+}
+
+func (r *rig) within(limit time.Duration, what string, holds func() bool) {
+	r.Helper()
+	for deadline := time.Now().Add(limit); !holds(); time.Sleep(2 * time.Millisecond) {
 		if time.Now().After(deadline) {
 			r.Fatalf("waited in vain until %s", what)
 		}
