@@ -156,6 +156,8 @@ var leaseRules = []mutant{
 		edit{"voter.go", "max(v.promise, v.now+hb.Promise)", "v.now+hb.Promise"}),
 	without("the lease goes by the promise that was given", "late_answers_are_to_short_promises", fenced,
 		edit{"lease.go", "leaseFrom(reply.Promise)", "leaseFrom(n.promiseAsked())"}),
+	without("a longer election timeout lengthens no earlier promise", "answers_from_before_a_pause_are_to_short_promises", fenced,
+		edit{"lease.go", "leaseFrom(reply.Promise)", "leaseFrom(l.promise)"}),
 	without("the lease counts from sending", "deposed_leader_gets_no_lease", fenced,
 		edit{"lease.go", "= from, reply.Sent,", "= from, n.now,"}, edit{"lease.go", "reply.Sent + leaseFrom", "n.now + leaseFrom"}),
 	without("a reply from a later term is no promise", "deposed_leader_gets_no_lease", fenced,
