@@ -122,8 +122,8 @@ func (a Attack) run(ctx context.Context, g load.Gateway) Tally {
 	return total
 }
 
-// sendBufferBytes keeps the gateway's side of a connection full. Left alone, Linux would give each several megabytes, which
-// no gateway sees. Filling those is work for the attacker's own machine, and here it took every core from the cluster.
+// sendBufferBytes keeps the gateway's side of a connection full. Left alone, Linux would give each several megabytes, which only make an
+// attack outlast its close. Filling those is work for the attacker's own machine, and here it took every core from the cluster.
 const sendBufferBytes = 128 << 10
 
 func (a Attack) runOn(c *connection, next func() Script, tally Tally) {
