@@ -67,9 +67,10 @@ func (w *world) covers(sites voting.HostSet) bool {
 }
 
 // survives kills a host, and reports whether writes resume as promised, and still go on when the next loss may come.
-func (w *world) survives(victim voting.Host) bool {
+// It allows for the slow disks of the endured hosts.
+func (w *world) survives(victim voting.Host, endured voting.HostSet) bool {
 	recently := maxGap / 2
-	for h := range w.endured().All() {
+	for h := range endured.All() {
 		recently += 2 * w.hosts[h].disk.slowest // every write waits for that disk to end one sync, and to do the next
 	}
 	w.hosts[victim].kill()
@@ -99,7 +100,7 @@ func RunLastingSeed(seed uint64, options Options) (Outcome, error) {
 			if !named {
 				victim = listed(s.pick(s.up() & allSites))[0]
 			}
-			if !s.survives(victim) {
+			if !s.survives(victim, 0) {
 				s.fail(resumes, "it could lose %d, but writes stop after loss %d, of %s", len(downfall)-1, i+1, placeNames[victim])
 			}
 		}

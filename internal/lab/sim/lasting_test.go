@@ -48,7 +48,7 @@ func tryLastingFault(t *testing.T, up voting.HostSet, fault lastingFault) {
 			}
 			best, got.served, downfall = w.bestArrangements(allHosts, w.endured())[0], w.servedBy(listed(w.serving())[0]), w.downfall()
 			covered = where(w.up()&allSites, func(h voting.Host) bool { return !w.covers(w.up() & allSites &^ voting.Hosts(h)) }) == 0
-			if !w.survives(victim) {
+			if !w.survives(victim, w.endured()) {
 				got.fatal |= voting.Hosts(victim)
 			}
 		})
