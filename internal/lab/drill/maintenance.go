@@ -39,6 +39,7 @@ func rolling(sites int, downFor time.Duration) func(*Stage) {
 	return func(s *Stage) {
 		dead := s.ShrinkTo(sites)
 		from := s.Now()
+		var previous cluster.Process
 		for _, p := range s.toRestart(dead) {
 			s.awaitSafeToStop(p, dead)
 			stopped := s.Now()
@@ -46,7 +47,8 @@ func rolling(sites int, downFor time.Duration) func(*Stage) {
 			s.Wait(downFor)
 			s.Do("start %s", p)
 			s.Wait(s.Pick(time.Second, 0))
-			s.aimRestartWait(p, sites, s.Since(stopped))
+			s.aimRestartWait(p, previous, sites, s.Since(stopped))
+			previous = p
 		}
 		s.AwaitVoters(sites)
 		s.AwaitService()
@@ -56,13 +58,17 @@ func rolling(sites int, downFor time.Duration) func(*Stage) {
 }
 
 // toRestart begins with a store of the leader, which would otherwise have moved away by its turn.
-// The short form goes on with two logs and one entry point.
+// The short form goes on with two logs and one entry point. The long one first gives the witnesses an extra turn,
+// while no entry point has a backlog, so that the clients beside them are timed too.
 func (s *Stage) toRestart(dead []string) []cluster.Process {
 	c := s.Demo.Cluster()
 	leader, followers := s.Roles()
 	rest := slices.DeleteFunc(c.Processes(), func(p cluster.Process) bool { return slices.Contains(dead, p.Place()) })
 	if s.Short {
 		rest = append([]cluster.Process{cluster.LogAt(leader), cluster.LogAt(followers[0])}, c.ProcessesAt(c.Entries[0].Name)...)
+	} else {
+		witnesses := slices.DeleteFunc(slices.Clone(rest), func(p cluster.Process) bool { return p.Role() != cluster.RoleWitness })
+		rest = append(witnesses, rest...)
 	}
 	return append(c.Stores(leader)[:1], rest...)
 }
@@ -75,10 +81,10 @@ func (s *Stage) awaitSafeToStop(p cluster.Process, dead []string) {
 
 // aimRestartWait leaves out a gateway's own clients: the load's wait for it, where real ones would go elsewhere.
 // They are still working off that backlog when the witness beside it has its turn.
-func (s *Stage) aimRestartWait(p cluster.Process, sites int, span check.Span) {
+func (s *Stage) aimRestartWait(p, previous cluster.Process, sites int, span check.Span) {
 	var entries []string
 	for _, entry := range s.Demo.Cluster().Entries {
-		if p.Place() != entry.Name {
+		if p.Place() != entry.Name || p.Role() != cluster.RoleGateway && previous.Role() != cluster.RoleGateway {
 			entries = append(entries, entry.Name)
 		}
 	}
