@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"regexp"
 	"strings"
 )
 
@@ -40,13 +41,15 @@ func halfway(interrupt func(s *stage, founder string), wayOut func(s *stage, fou
 	}
 }
 
+var removedStore = regexp.MustCompile(`/store-\d+ has left cluster .*recovery`)
+
 // startSurvivors starts every site. The old voters may have removed a store that the recovery has kept.
 // Only that may refuse, and only until it has the cluster file that its message asks for.
 func (s *stage) startSurvivors() {
 	for _, site := range sites {
 		s.note("start %s", site)
 		err := s.fault("start " + site)
-		if err != nil && strings.Contains(err.Error(), "has left cluster") && strings.Contains(err.Error(), "recovery") {
+		if err != nil && removedStore.MatchString(err.Error()) {
 			file := s.demand(recovered, "layout")
 			must(os.WriteFile(filepath.Join(s.dir, "cluster.toml"), []byte(file), 0o644))
 			err = s.fault("start " + site)
