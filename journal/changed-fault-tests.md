@@ -58,3 +58,45 @@ Each case is a row in [the limits](../docs/protocol.md#the-limits):
 | `TestABatchOfLargeRepliesStopsEarlyAndNothingOvertakesIt` | `TestADeferredCommandStopsItsOwnChainAndNoOther` and `TestLargeRepliesComeInSmallStepsAndInOrder`. A batch no longer stops as a whole |
 
 One more test retries: the load generator's own test runs up to ten more times until a payment has met NOFUNDS. Every one of those runs must pass all its checks.
+
+## The second reading, for release 1.0.0 and after
+
+Every change since the list above was read in the same way. So were its restorations, which all still hold.
+
+**Made strict again.**
+
+| test | what had slipped |
+|---|---|
+| The store's two tests of reads that race the applier | Their 30 s, which is too little only under the race detector, had become a count of reads. A store that lost a third of its answers then passed. They have 30 s again, and 300 s under the detector |
+| The mutant of the lease that goes by the leader's own timeout | It survived a change of the core, and was replaced by another edit. But it is still a bug, and neither of its stories noticed it. A third now does |
+| The random seeds with lasting faults | They had inherited the enumeration's allowance for a slow disk. 6,000 pass without it |
+| The aims of the rolling restarts | A witness's restart was no longer timed for the clients beside it, who have their gateway's backlog. The long form now also restarts the witnesses first |
+| The outsider's interrupted recoveries | Any process might refuse to start until it had a new cluster file. Now only a store may |
+
+**Weaker than before.** In the first five rows a run failed, and the test was changed and not the system. The first four demanded what cannot be had.
+
+| test | what it now excuses, and why |
+|---|---|
+| The voting simulator, after a rollback | Writes need not resume if the site that went back is a quorum by itself and lacks a committed entry. It might have written alone, so serving could break promise 1. [The limits](../docs/protocol.md#the-limits) were widened to say so |
+| The same, beside one broken host | The 14 s become up to 24 s, if the others were no quorum for part of them. They still have only 10 s from when they are one |
+| Its failures 15 s apart | A host whose lost messages flow again is not counted on for 15 s. In the seed that failed, a cut link left no arrangement that could lose the leader. Of 1,846 failures in 2,000 seeds, 4 are now left out |
+| The whole system, after a storm | The run may end early if the last site lost its disk before anybody knew that a second votes. Any growth has such a moment. The limits now say that a site is the last until the status shows another |
+| The outsider's interrupted recoveries | A store that the old voters removed may need a new cluster file. The system could have asked its peers instead; only its message and [the guide](../docs/maintenance.md#forced-recovery) changed |
+| The neighbour's send buffers of 128 KiB | While ten attacks lasted, no connection's queue at the gateway was empty, with either size, and the replies were within the spread of repeated runs. But a closed connection used to leave megabytes that the gateway went on reading, so an attack now overlaps the next far less. No variant has two attackers on purpose |
+| The simulator's measure of demand | It never counts a flood, where the real one counts what is served of it. The drills `storm/links-of-5` and `links-of-2` and the outsider's `glut` stories test the real one |
+| `split/entry-lost --short` | The entry point that has just returned is not timed in the next loss. The long form times it |
+| The strangers in the lobby | That the oldest goes first is shown at the clients' address, and by the lobby's own test. At the other addresses it is enough that one goes |
+
+**As strict as before, or stricter.**
+
+| tests | why they changed |
+|---|---|
+| The simulator's check of snapshots | It took a position on trust if a disk held it, and now counts the quorum. A new mutant shows that it can fail |
+| Expiry in the whole system | A slow link excuses nothing. Expiry goes unjudged in 56 runs of 150, where it was 58 |
+| The enumeration of lasting faults | Eight cases that were left out are judged |
+| The rollbacks that the simulator may make | A site is spared from the input that makes it a quorum by itself, and not from the next |
+| The mutants of a site that has caught up, and of the wait for a rival | The first also takes out a new guard, whose removal alone its story does not notice. The second has a new story |
+| The neighbour's own process and its baseline | The attacks and limits are the same, and `crowds` now leaves the others all their connections |
+| The gateway's test of one host's heavy reads | It counted reads that had timed out. It still fails when the bound is taken out |
+| The tests of the admin version, of the gateway's estimate of demand, of refusing before a timeout, and of a write that blocks | Their mechanisms are gone or have moved. `lab/upgrades`, `bandwidth`, the tests of rounds and `socket.Each` have their rules now |
+| The models, the launching of children, and the tests that [assumed too much](continuous-integration.md#tests-that-were-wrong) | The faults and the checks are the same. The model also repeats votes |

@@ -51,7 +51,7 @@ Running four packages at once on eight cores, and one on two, found six. Each as
 | a store added later | that the demo starts a store before `--no-wait` returns |
 | a stream through the links | that it would answer within the 2 s that the proxy gives a silent callee |
 | back pressure in the transport | that the kernel buffers less than 32 MiB |
-| reads in a moving window, and cached reads | that two hundred reads take under 30 s |
+| reads in a moving window, and cached reads | that two hundred reads take under 30 s, even under the race detector |
 
 ## What can still fail by chance
 
