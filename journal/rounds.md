@@ -27,6 +27,13 @@ The third won for another reason. With the second, the p99 of each second was 9 
 While Go's collector marks, a goroutine that allocates must first do 64 KiB of marking, however little it allocates. That is nothing for a few goroutines. For 9,000 it is more than the whole heap, so every request paid, and the gateway stood still until the marking was over.
 Readers cannot avoid allocating, since `crypto/tls` does so for each record. With a few goroutines for all connections, a collection takes as long as before, and requests go on beside it.
 
+The first and the third design then ran alternately, three times each, with 40,000 requests a second on 9,000 TLS connections, and the gateway and its clients on four cores. Other changes lay between the two commits.
+
+| in ms over the floor | the gateway's cores | write p99 | read p99 | read p99.9 |
+|---|---|---|---|---|
+| design 1 | 1.62; 1.62; 1.60 | 25; 77; 27 | 15; 60; 20 | 39; 122; 69 |
+| design 3 | 1.16; 1.38; 1.23 | 19; 25; 18 | 13; 16; 12 | 20; 21; 17 |
+
 We did not take a library. The event loops that we know of for Go replace `net.Conn` with callbacks or buffers of their own, and the gateway needs `crypto/tls` on top and the simulation's connections beneath.
 Ours is a `net.Conn`, which `nettest.TestConn` checks, and where there is no epoll the connection is simply left to Go. We did not try `io_uring`: it would save the entries into the kernel, and not the work there.
 
