@@ -30,7 +30,9 @@ type reign struct {
 	began  voting.Time
 	ended  chan struct{}
 	pace   logtime.Pace
-	hedger *hedge.Hedger // all fetches go through it
+	// unconfirmed is how much of the time up to stepped no other place has seen pass.
+	stepped, unconfirmed time.Duration
+	hedger               *hedge.Hedger // all fetches go through it
 	// requests come from gateways, and answers from stores. They are apart
 	// because a sequencer that is full needs answers to make room.
 	requests, answers chan input
@@ -236,8 +238,10 @@ func (r *reign) conditions(p progress) sequencer.Conditions {
 	agreed := s.clocks.Agreed(now, own)
 	logTime := r.pace.Advance(now, agreed)
 	r.timeOffset.Store(int64(logTime) - int64(now))
+	step := now - r.stepped
+	r.stepped, r.unconfirmed = now, r.unconfirmed+step-s.clocks.Confirm(now, step)
 	return sequencer.Conditions{
-		Now: now, LogTime: logTime, Format: s.layout.Current().Format, Routes: s.stores.routes.Load(),
+		Now: now, Unconfirmed: r.unconfirmed, LogTime: logTime, Format: s.layout.Current().Format, Routes: s.stores.routes.Load(),
 		Released: p.released.Index, Admitted: p.refusal == "", Frozen: p.fullLogs != 0 || p.congested || logtime.MayLag(logTime, own, agreed),
 		Gathering: r.gathered != nil, Writable: r.writable && s.audience.hears(now, r.host),
 	}

@@ -38,6 +38,8 @@ const (
 	worthWaiting = 600 * time.Millisecond
 	// longestStride bounds the elapsed time that the leader believes on its own word.
 	longestStride = 250 * time.Millisecond
+	// mostCredit covers the wait for the next reading. It is also the most that a racing clock can gain.
+	mostCredit = 2 * AskEvery
 	// plausibleVacancy covers an election or a restart.
 	plausibleVacancy = 15 * time.Second
 )
@@ -53,6 +55,8 @@ type reading struct {
 	place     string
 	wall      engine.Time
 	asked, at time.Duration
+	// credit is the time that has passed there, and that Confirm has yet to use.
+	credit time.Duration
 }
 
 // Observe notes the wall clock of another place, and when it was asked for.
@@ -62,8 +66,34 @@ func (c *Clocks) Observe(asked, now time.Duration, place string, wall engine.Tim
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.readings = slices.DeleteFunc(c.readings, func(r reading) bool { return r.place == place })
-	c.readings = append(c.readings, reading{place, wall, asked, now})
+	i := slices.IndexFunc(c.readings, func(r reading) bool { return r.place == place })
+	if i < 0 {
+		i, c.readings = len(c.readings), append(c.readings, reading{wall: wall})
+	}
+	credit := c.readings[i].credit + time.Duration(wall-c.readings[i].wall)
+	c.readings[i] = reading{place, wall, asked, now, min(max(credit, -mostCredit), mostCredit)}
+}
+
+// Confirm returns as much of a step of our own clock as has also passed at more than half of the places
+// in touch, and at least two. It goes by how far their clocks have moved, whatever time they show: a leader
+// that is behind may catch up at any pace, and the log's time with it.
+func (c *Clocks) Confirm(now, step time.Duration) time.Duration {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	passed := append(make([]time.Duration, 0, 16), step)
+	for _, r := range c.readings {
+		if now-r.at <= heardWithin {
+			passed = append(passed, max(0, min(step, r.credit)))
+		}
+	}
+	if len(passed) == 1 {
+		return 0
+	}
+	step = median(passed)
+	for i, r := range c.readings {
+		c.readings[i].credit -= max(0, min(step, r.credit))
+	}
+	return step
 }
 
 // Agreed is the time of day by most clocks, ours included, or zero if no other is
@@ -88,7 +118,7 @@ func (c *Clocks) Agreed(now time.Duration, own engine.Time) engine.Time {
 }
 
 // median gives a tie to the earlier time: late expiry does less harm than early.
-func median(times []engine.Time) engine.Time {
+func median[T engine.Time | time.Duration](times []T) T {
 	slices.Sort(times)
 	return times[(len(times)-1)/2]
 }

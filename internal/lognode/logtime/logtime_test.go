@@ -117,3 +117,31 @@ func TestCommandsWaitUntilALagIsExplained(t *testing.T) {
 		}
 	}
 }
+
+// The log's time is no check on a leader that races from behind, since the earlier of two clocks sets it.
+func TestOnlyTimeThatPassesAtMostPlacesIsConfirmed(t *testing.T) {
+	const length = 10 * time.Second
+	for name, c := range map[string]struct {
+		rates []time.Duration // the leader's first
+		want  time.Duration
+	}{
+		"all are right":            {[]time.Duration{1, 1, 1}, length},
+		"the leader of two races":  {[]time.Duration{3, 1}, length},
+		"half of them race":        {[]time.Duration{3, 3, 1, 1}, length},
+		"one of three has stopped": {[]time.Duration{1, 1, 0}, length},
+		"nobody else is in touch":  {[]time.Duration{1}, 0},
+	} {
+		var clocks Clocks
+		var got time.Duration
+		for elapsed := time.Duration(0); elapsed < length; elapsed += tick {
+			now := elapsed * c.rates[0]
+			for place := 1; place < len(c.rates) && elapsed%AskEvery == 0; place++ {
+				clocks.Observe(now, now, fmt.Sprint(place), noon+engine.Time(elapsed*c.rates[place]))
+			}
+			got += clocks.Confirm(now, tick*c.rates[0])
+		}
+		if got > c.want || got < c.want-mostCredit {
+			t.Errorf("%s: %v is confirmed, want %v", name, got, c.want)
+		}
+	}
+}

@@ -115,6 +115,8 @@ type Conditions struct {
 	Format   format.Version // the active one, read after the batches were taken in
 	Routes   *copies.Routes
 	Released voting.Index // while leading in the sequencer's term
+	// Unconfirmed is how much of the time up to Now the other places' clocks have not seen pass. It never falls.
+	Unconfirmed time.Duration
 	// Admitted means that the log would take an entry.
 	Admitted bool
 	// Frozen stops commands, for a log that must not grow, whose links are full, or whose time is in doubt. Time goes on, and the layout may change, to relieve it.

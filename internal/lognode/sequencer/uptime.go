@@ -10,26 +10,26 @@ import (
 // longestWait is how long the next step, or the release of an entry, may take in a cluster that counts as writable.
 const longestWait = time.Second
 
-// moment is a reading of two clocks. The zero value is none.
+// moment is a reading of the clocks. The zero value is none.
 type moment struct {
-	own voting.Time
-	log engine.Time
+	own, confirmed voting.Time
+	log            engine.Time
 }
 
 // countUptime adds the time since the last step, if a write could have been
 // acknowledged both then and now. Every doubt is settled by counting less, since
 // an id that is kept too long costs some bytes, and one that is forgotten too
 // soon can be paid twice. So a vacancy between leaders is never counted, nor a
-// pause, and where the leader's clock and the log's disagree the slower decides.
+// pause, and of the leader's clock, the log's and the other places' the slowest decides.
 func (s *Sequencer) countUptime() {
 	last := s.lastWritable
 	s.lastWritable = moment{}
 	if !s.now.Writable || s.storesLag() || len(s.unreleased) > 0 && s.now.Now-s.unreleased[0].at > longestWait {
 		return
 	}
-	s.lastWritable = moment{s.now.Now, s.now.LogTime}
+	s.lastWritable = moment{s.now.Now, s.now.Now - s.now.Unconfirmed, s.now.LogTime}
 	byOwn, byLog := s.now.Now-last.own, time.Duration(s.now.LogTime-last.log)
 	if last != (moment{}) && max(byOwn, byLog) <= longestWait {
-		s.executor.AddUptime(min(byOwn, byLog))
+		s.executor.AddUptime(min(s.lastWritable.confirmed-last.confirmed, byLog))
 	}
 }
