@@ -97,7 +97,7 @@ func (n *Node) Status(now Time) Status {
 	if err != nil {
 		s.Refusal = err.Error()
 	}
-	if h := n.unannounced(); h != 0 && !n.members.Joint() {
+	if h := n.unannounced(); h != 0 {
 		s.Voters, s.Changes = s.Voters.without(h), s.Changes-1
 	}
 	if l := n.lead; l != nil {
