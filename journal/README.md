@@ -25,7 +25,7 @@ Begin with [voting-core](voting-core.md) and [leader](leader.md). In [id-storage
 | [gateway](gateway.md) | order on a connection, and retries |
 | [costs](costs.md) | why no client can stall the others: prices, deferral, budgets, and holds that expire on time |
 | [second-attack](second-attack.md) | attacking those rules from their documents: why a client is a host and not a connection |
-| [neighbour-latency](neighbour-latency.md) | the others' p99 beside one bad client: three faults of the drill, nine of the system, and why a rate does not bound a wait |
+| [neighbour-latency](neighbour-latency.md) | the others' p99 beside one bad client: three faults of the drill, ten of the system, and why a rate does not bound a wait |
 | [overload](overload.md) | retry storms: five policies for shedding load, and a window that did harm |
 | [engine](engine.md) | commands, records and their corners |
 | [scripts](scripts.md) | Lua on the one executor: a budget for a library that has none, and what a failed script leaves |

@@ -32,7 +32,8 @@ A tenth of the peak keeps such a machine 90% busy with no attack, and its p99 is
 | 300 connections pipeline MGETs | + 112 ms, at the start and at the first deadline | 256 commands of each were parsed before any was paid for | A connection is read ahead by 4 KiB, and further only while its commands leave | + 50 to 67 ms |
 | 4,000 connections pipeline PINGs | + 112 ms | A profile showed each waiting connection being woken at every tick | One that is in line for a budget is left alone | + 54 ms |
 | Any deep pipeline, as it ends | + 264 ms | What a client had left in its socket was parsed and refused for free | Nothing is read from a connection that was reset. Input after a QUIT is paid for | no delay at the end |
-| 4,000 new connections | the visitor waited 1 to 2 s to connect | A short backlog, which ends [a storm of reconnects](overload.md), overflowed | It is short only while clients time out | 0.38 s |
+| The attacks that followed the MULTIs of COMMAND | + 67 to 394 ms | Their profiles were full of COMMANDs, from connections that had been reset a minute before: the parser had buffered hundreds for each | A reset ends the reading at once. A reply in a MULTI is no longer decoded to learn its depth | + 24 to 71 ms; up to 264 where the host took 12% away |
+| 4,000 new connections | the visitor waited 1 to 2 s to connect | A short backlog, which ends [a storm of reconnects](overload.md), overflowed | It is short only while clients time out | 0.58 s; but once 1.03 s, on 32 cores |
 
 The table's rules come to two. **Nothing is free, and nothing is bounded, for a connection: it must be so for a host.** And **a rate does not bound a wait**: the size of one piece of work, and the number of pieces in a shared queue, need bounds of their own.
 
@@ -62,10 +63,13 @@ A host with very many connections opens about 2,000 a second. A client that is a
 
 ## What is left
 
-[The drills](../docs/drills.md#results-neighbour) have the results, and the attacks that still miss.
+[The drills](../docs/drills.md#results-neighbour) have the results, and the attacks that still miss. On 32 cores the p99 of writes is now within the aim beside 48 of 51 attacks, and at worst 67 ms over the floor.
 
+- Twelve attacks missed by their reads alone, nine of those by 21 ms or less. Reads were 49 ms over the floor before any attack, where a run of an earlier commit, on another host, had 28. We have not found why.
+- The two worst, 187 and 242 ms, were of reads at lax, which the attacker never touches, while 4,000 connections attacked nyc. We have not traced them. An earlier run had 40 ms beside the first of those attacks.
+- The visitor once waited 1.03 s to connect, which is TCP's first repeat. Either 4,000 connections and the pools' own overflowed Linux's backlog of 4,096, or the end of the last attack was taken for a storm of timeouts. The kernel's backlog is not shared by host.
 - A write of 3 MiB stops the log for 70 to 95 ms on links of 500 Mbit/s. One in 5 s is about 1% of the time, so the p99 beside those is at its limit.
-- Lone small commands on thousands of connections are limited only by [overload control](../docs/overload.md). A gateway with cores to spare carries them, and one with two does not.
+- Lone small commands on thousands of connections are limited only by [overload control](../docs/overload.md). Beside 4,000 such connections the p99 was 50 and 71 ms over the floor in two runs on 32 cores, and up to 268 ms on 8.
 - Under about 700 transfers a second, a gateway's other clients are too few to slow a pipeline for. Beside a flood of SETs on 8 cores, such clients once waited 1.1 s. The flood's rate now grows slowly there too, but we have not repeated that run.
 - A gateway knows only its own clients. An attacker that has one to itself is held back by the delay alone, and its huge writes are not spaced out.
 - Clients behind one address share one part, and an attacker with two addresses of the same size is not outsized if both send small commands.

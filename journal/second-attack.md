@@ -69,6 +69,18 @@ No ordinary client waited over 0.51 s, no hold was over 0.34 s late, and there w
 | MGETs of 60 MiB | 141 and 145 ms |
 | reads of keys that are about to expire | 141 and 116 ms |
 
+| variant | p99 over the floor, alone | beside the neighbour | attacks within 50 ms | worst wait | the visitor's | latest hold |
+|---|---|---|---|---|---|---|
+| `values` | 24 ms | 22 to **390 ms** | 6 of 12 | 0.51 s | 0.33 s | 0.34 s |
+| `floods` | 24 ms | 24 to **168 ms** | 7 of 9 | 0.21 s | 0.19 s | 0.20 s |
+| `expiries` | 21 ms | 24 and 39 ms | 2 of 2 | 0.11 s | 0.09 s | 0.27 s |
+| `crowds` | **112 ms** | 24 to **268 ms** | 2 of 8 | 0.41 s | 0.24 s | 0.21 s |
+| `tricks` | **92 ms** | 24 to **141 ms** | 2 of 6 | 0.25 s | **2.49 s** | 0.21 s |
+| `values`, machine overloaded | 36 ms | **88 to 4,574 ms** | 0 of 12 | **4.64 s** | 0.45 s | 0.41 s |
+| `links`, machine overloaded | **220 ms** | 36 to **2,210 ms** | 1 of 12 | **5.64 s** | 0.87 s | 0.38 s |
+
+The last two rows shared their machine with other work, at load averages of 60 to 180.
+
 The worst of the earlier runs are now milder: MSETs of 3 MiB gave 88 ms, DELs of long names just over 50, and pipelined PINGs 24.
 The host took cores away during `values` (264 s of waiting in a run of 183 s), and `crowds` and `tricks` missed the p99 before their first attack. The attacker also runs in the
 process that times the others. So some of these misses may not be the system's, but we have not shown that of any.
