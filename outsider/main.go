@@ -99,6 +99,7 @@ var stories = []story{
 	{"operator", operator},
 	{"commands", commands},
 	{"costs", withFlags("--no-delay", costs)},
+	{"hasty", hasty},
 	{"jumps", jumps},
 	{"homestead", homestead},
 	{"secondtry", secondTry},

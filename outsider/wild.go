@@ -111,3 +111,26 @@ func wild(voters int) func(*stage) {
 		s.startAll(sites...)
 	}
 }
+
+// hasty leaves one site and one entry point, so that no majority of clocks can outvote the site's.
+// That one is then behind, and races, and an id must still be remembered for as long as was promised.
+func hasty(s *stage) {
+	s.boot(`id_retention = "20s"`)
+	last := s.shrinkTo(1)[0]
+	for _, entry := range s.shuffled(entries, "den") {
+		s.wait(8, 8)
+		s.inflict("kill %s", entry)
+	}
+	s.wait(8, 8)
+	c := s.open("den")
+	defer c.Close()
+	exchange("OPEN a 100 | OPEN b 0 => :1 | :1").play(s.verdict, retained, c)
+	s.inflict("clock den --step=10m")
+	s.wait(3, 3)
+	s.inflict("clock %s --rate=3", last)
+	for began := s.now(); s.now() < began+18*time.Second; s.wait(1, 1) {
+		r := c.do(cmd("TRANSFER t a b 1"))
+		s.check(retained, r.refused() || r.number() == 99, "%v after the first attempt: %v", s.now()-began, r)
+	}
+	exchange("BALANCE b => [[:1 :0]]").play(s.verdict, retained, c)
+}
