@@ -12,6 +12,10 @@ type scan struct {
 	page  *wire.Fetched // nil if the request was answered with an error
 }
 
+// mostPages bounds the round trips of one SCAN. Where stores hold every other partition, a search
+// through empty pages could otherwise outlast the command's deadline, and the cursor would never move.
+const mostPages = 8
+
 // scan answers SCAN. Its cursor is the top of a key hash: the stores keep keys in
 // that order, so a cursor means the same on every gateway, copy and number of stores.
 //
@@ -28,7 +32,7 @@ func (s *session) scan(args [][]byte) {
 		return
 	}
 	page := s.fetchPage(options.Cursor<<wire.ScanSlackBits, options, false)
-	for page != nil && len(page.Keys) == 0 && page.Next != 0 {
+	for pages := 1; pages < mostPages && page != nil && len(page.Keys) == 0 && page.Next != 0; pages++ {
 		page = s.fetchPage(page.Next, options, false)
 	}
 	if page != nil {
