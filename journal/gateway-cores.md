@@ -56,5 +56,5 @@ The event loop came [later](rounds.md).
 
 - **250,000 a second on 9,000 connections, at floor + 25 ms.** It is 209,000 to 228,000. At den the mean floor is 29 ms, so that rate allows 7 ms for everything else, and we take about 10. We know of the gap between flushes
   and the 2 ms between rounds of confirmation, and did not time the stages. At nyc and lax the floor alone rules the aim out.
-- **The peak on separate machines** was carried, but [far above the aim](../docs/capacity.md#the-peak-from-ordinary-clients) for its p99. Our first attempt there was spoilt by our own control, which asked the kernel about every client connection forty times a second and wrote a gigabyte of complaints.
+- **The peak on separate machines** was carried, but [far above the aim](overload.md#earlier-results) for its p99. Our first attempt there was spoilt by our own control, which asked the kernel about every client connection forty times a second and wrote a gigabyte of complaints.
 - Not tried: an event loop of our own over `epoll` or `io_uring`, which would save one of a request's two reads and its goroutine's wake-up, but needs a second path for TLS and for the simulation. And one stream for all of a gateway's shards, which would give the leader larger batches.
