@@ -3,6 +3,7 @@ package load
 import (
 	"context"
 	"math"
+	"runtime"
 	"slices"
 	"time"
 )
@@ -11,6 +12,9 @@ const (
 	// poolRate and pipelineRate are how many requests a second one source is given.
 	poolRate     = 20_000
 	pipelineRate = 50_000
+	// easyPoolRate is what a pool is given while there are cores to spare. Each request may have to wake a
+	// gateway's thread, and near poolRate the pool's one goroutine then adds a queue of its own to the latencies.
+	easyPoolRate = 7_000
 	// connectionRate is how many requests a second a pool expects of a connection.
 	// That allows for latencies of 200 ms; beyond those, requests wait in the pool.
 	connectionRate = 5
@@ -60,7 +64,7 @@ func (r *run) clientsFor(entry int, route route, writes, reads float64) (clients
 	}
 	// A write takes about twice as long as a read, and so needs twice the connections.
 	weight := (2*writes + reads) / (2*r.WriteRate + r.ReadRate)
-	count := math.Ceil((writes + reads) / poolRate)
+	count := max(math.Ceil((writes+reads)/poolRate), min(math.Ceil((writes+reads)/easyPoolRate), float64(runtime.NumCPU()/4)))
 	if r.Pipeline {
 		if count = math.Ceil((writes + reads) / pipelineRate); r.Connections > 0 {
 			count = max(math.Round(weight*float64(r.Connections)), 1)
