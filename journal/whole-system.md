@@ -125,7 +125,7 @@ not seen any of this, because its faults are far beyond each limit and its links
 | 520368, 520743, 700098 | Either of two hosts could go, and the advice wavered between them, so neither was unwanted for 5 s on end | The count is paused while another host is unwanted |
 | 630848 | A link was too thin at some moments only, so its voter stayed. "Can lose" had assumed that it would go | It also plays through a leader that sees every link at its best |
 | 831307 | A link carried 1.5 times the log, until one large write left its voter too far behind | "Can lose" allows for 2.5 times the present rate |
-| 831441 | A link of 1 KB/s was quick enough for probes, so its witness was seated, and heartbeats then filled it | A witness needs a link that is not known to be too thin for them. **The seed still fails,** so the limit was probably not known at that moment |
+| 831441, 2600067 | A link of 1 KB/s was quick enough for probes, so its witness was seated, and heartbeats then filled it | A witness needs a link that carries them, and links to entry points are tried for that much however idle they are |
 | 631256 | At 5% loss, TCP stalls for 1.4 s about once a minute, which dropped one of the last two sites | A site whose link has lately lost probes is waited for 1.2 s more. Going by the longest gap between its messages did not work, since that sees only one direction |
 | 2595287 (mixed) | A `SCAN` went on through 112 empty pages, one round trip each, and missed its deadline every time | It answers with an empty page after eight |
 | 530114 | One late answer from the only witness made the leader stand back for 5 s, though nobody else could win | It does so only if it could commit the change that it cannot finish |
@@ -136,5 +136,5 @@ A link that loses a few percent of its packets looks sound for seconds at a time
 The next sweep, of 20,000 mixed schedules and 2,000 with lasting faults, failed once. That was a wrong answer: [an id was forgotten early](retention.md) in seed 1062462.
 On the same code the core's simulator passed 100,000 plain seeds, and 20,000 of each of its four other kinds.
 
-Seeds 2590133, 2595078 and 2600067 are like 831441, and **still fail**: a link of 1 KB/s between an entry point and a site that does not lead. It answers probes in time, and fills once that site leads.
-A link is not tried while its traffic is under 1 KB/s, which is probably why its limit is not known. They were 3 of the next 600 schedules with lasting faults.
+**Seeds 2590133 and 2595078 still fail.** Each has a link of 1 KB/s between an entry point and a site that does not lead. It answers probes in time, and fills once that site leads.
+In the second the thin direction is towards the site, which the rule for witnesses does not look at. The first is not analysed.

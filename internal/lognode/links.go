@@ -32,7 +32,7 @@ func (s *Server) measureLinks() error {
 		}
 	}
 	for _, gateway := range gateways {
-		if needs[gateway] = demand.Replies; last.strained { // to tell which end of those links is thin
+		if needs[gateway] = max(demand.Replies, min(demand.Log, leastEntryNeed)); last.strained { // to tell which end of those links is thin
 			needs[gateway] = demand.Log
 		}
 	}
@@ -121,3 +121,7 @@ func (d *demand) add(released uint64, readings map[cluster.Process]bandwidth.Rea
 	d.replies.Add(replies, heldUp, now)
 	return voting.Demand{Log: d.log.Rate(), Requests: d.requests.Rate(), Replies: d.replies.Rate()}
 }
+
+// leastEntryNeed is the bytes a second for which a busy cluster tries the links to entry points, however
+// little their clients send. They must carry the heartbeats of a witness, if this site comes to lead.
+const leastEntryNeed = 2 << 10
