@@ -138,3 +138,4 @@ On the same code the core's simulator passed 100,000 plain seeds, and 20,000 of 
 
 **Seeds 2590133 and 2595078 still fail.** Each has a link of 1 KB/s between an entry point and a site that does not lead. It answers probes in time, and fills once that site leads.
 In the second the thin direction is towards the site, which the rule for witnesses does not look at. The first is not analysed.
+Seed 3590059, which has a lossy link to an entry point, failed in one run of five, and is not analysed. In all, 4 of the last 3,400 fresh schedules with lasting faults found the status too high.
