@@ -68,10 +68,11 @@ the term would move that much sooner, so it buys no more than a shorter promise 
 | The peak (pipelined, 900,000 accounts, TLS), on eight virtual machines of 8 cores with the demo's round trips | 7.5 min | 0 | 0 | never over 250 ms |
 | The same machines at a tenth of the peak, each losing 1% of the packets that it sends | 2.5 min | 0 | 0 | never over 250 ms |
 | The same, with 270 ms added to every round trip, at once | 1.5 min | 0 | 0 | 750 ms |
+| [The peak from ordinary clients](../docs/capacity.md#the-peak-from-ordinary-clients), on eighteen virtual machines with busy hosts | 30 min | 0 | 0 | not noted |
 | The demo under the race detector, all 21 servers on two cores that other work shared, and overloaded | 4 min | 0 | 0 | 590 to 1,200 ms |
 | The simulator, at five, three, two and one sites: 300 ms, 1% loss, both, and 100 ms of jitter | 1 h each | 0 | 0 | |
 
-These are minutes, where we wanted an hour on a busy machine and half an hour on separate ones. On a busy machine the price is paid in failover instead: any pause of over about 40 ms lengthens the promise for up to a minute.
+These are mostly minutes, where we wanted an hour on a busy machine. On a busy machine the price is paid in failover instead: any pause of over about 40 ms lengthens the promise for up to a minute.
 
 **The run with 300 ms found a fault elsewhere.** The gateways took the longer path for a queue, and held writes to a tenth of the load for 25 s or more, with a p99 over 20 s. The leader now tells each the network's floor.
 On the demo, at 7,500 writes a second, the worst wait after such a step is now 2.1 s, and it is over in about 4 s.
