@@ -99,4 +99,8 @@ Every change since the list above was read in the same way. So were its restorat
 | The neighbour's own process and its baseline | The attacks and limits are the same, and `crowds` now leaves the others all their connections |
 | The gateway's test of one host's heavy reads | It counted reads that had timed out. It still fails when the bound is taken out |
 | The tests of the admin version, of the gateway's estimate of demand, of refusing before a timeout, and of a write that blocks | Their mechanisms are gone or have moved. `lab/upgrades`, `bandwidth`, the tests of rounds and `socket.Each` have their rules now |
+| The load's pools, which are now more and smaller | A full pool's own queue was counted as the cluster's latency. Rates, due times, timeouts and the sum of connections are the same, but latencies from before and after cannot be compared |
+| The lobby's tests, and the test of hanging up | They follow the new interfaces and the new order of seats, with the same demands |
 | The models, the launching of children, and the tests that [assumed too much](continuous-integration.md#tests-that-were-wrong) | The faults and the checks are the same. The model also repeats votes |
+
+One test was left as it is, and can fail: "can lose" is [still sometimes too high](whole-system.md).
