@@ -237,17 +237,21 @@ func (r *reign) conditions(p progress) sequencer.Conditions {
 	now, own := s.clock.Monotonic(), engine.TimeOf(s.clock.Wall())
 	agreed := s.clocks.Agreed(now, own)
 	logTime := r.pace.Advance(now, agreed)
-	r.timeOffset.Store(int64(logTime) - int64(now))
+	present, mayLag := logTime, logtime.MayLag(logTime, own, agreed)
+	if mayLag { // so a read of a key that may have expired waits with the commands
+		present = own
+	}
+	r.timeOffset.Store(int64(present) - int64(now))
 	step := now - r.stepped
 	r.stepped, r.unconfirmed = now, r.unconfirmed+step-s.clocks.Confirm(now, step)
 	return sequencer.Conditions{
 		Now: now, Unconfirmed: r.unconfirmed, LogTime: logTime, Format: s.layout.Current().Format, Routes: s.stores.routes.Load(),
-		Released: p.released.Index, Admitted: p.refusal == "", Frozen: p.fullLogs != 0 || p.congested || logtime.MayLag(logTime, own, agreed),
+		Released: p.released.Index, Admitted: p.refusal == "", Frozen: p.fullLogs != 0 || p.congested || mayLag,
 		Gathering: r.gathered != nil, Writable: r.writable && s.audience.hears(now, r.host),
 	}
 }
 
-// present is the log's time now, which is later than that of any released entry.
+// present is the latest that the log's time may be now. It is later than that of any released entry.
 func (r *reign) present() engine.Time {
 	return engine.Time(r.timeOffset.Load() + int64(r.server.clock.Monotonic()))
 }

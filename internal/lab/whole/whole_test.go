@@ -5,6 +5,7 @@ import (
 	"os"
 	"path/filepath"
 	"runtime"
+	"slices"
 	"testing"
 )
 
@@ -31,6 +32,24 @@ func TestSchedules(t *testing.T) { sweep(t, Mixed, schedulesPerCore, mustHappen)
 
 func TestLastingFaults(t *testing.T) {
 	sweep(t, Lasting, 3, map[string]int{"losses on the word of can_lose": 2, "changes of membership": 2})
+}
+
+// These seeds gave wrong answers that no smaller test shows. A seed does not decide the
+// scheduler, and the second failed in only two runs of five.
+func TestSeedsThatOnceFailed(t *testing.T) {
+	ServeSweep(t, Mixed)
+	t.Parallel()
+	const idsForgottenEarly, expiredKeyRead = 1062462, 8008071
+	seeds := []uint64{idsForgottenEarly}
+	if !testing.Short() {
+		seeds = append(seeds, slices.Repeat([]uint64{expiredKeyRead}, 8)...)
+	}
+	sweep := Sweep{Binary: os.Args[0], Test: t.Name(), Workers: *workers, Traces: *traces}
+	for o := range sweep.Run(t.Context(), slices.Values(seeds)) {
+		if o.Check != "" {
+			t.Error(o)
+		}
+	}
 }
 
 func sweep(t *testing.T, plot Plot, perCore int, mustHappen map[string]int) {
