@@ -6,14 +6,14 @@ only through the `holdout` command, `demo.json`, the admin addresses and the pro
 
 ```sh
 go build ./cmd/holdout && go run ./outsider -binary ./holdout    # exits 1 if a promise is broken or unchecked
-go run ./outsider -h                                             # -seed -secure -flood -load -parallel -only -base-port -dir
+go run ./outsider -h                                             # -seed -secure -old -flood -load -parallel -only -base-port -dir
 go run ./outsider -binary ./holdout -only rush,squall,ebb,surge,stampede -parallel 1 -load 1 -secure -flood 150000    # the peak, on 32 cores
 ```
 
 It runs five demos at a time unless told otherwise. Give each three or four cores: starved ones fail the verdicts that have a time in them. They use ports
-from 10000 on, which must be outside the kernel's ephemeral range. The stories add up to about three hours. Three of them mount disks, and so need root.
+from 10000 on, which must be outside the kernel's ephemeral range. The stories add up to about three and a half hours. Three of them mount disks, and so need root.
 
-[The second check](#the-second-check) has the latest verdicts. The sections before it describe the first.
+[The third check](#the-third-check) has the latest verdicts. The sections before it describe the first two.
 
 ## The stories
 
@@ -303,3 +303,67 @@ Once, at a load average of up to 400 on 32 cores, a refusal came after 10.57 s, 
 - A demo cannot make a link lossy or a disk merely slow, so those lasting faults are not tried. "Can lose N" is checked for being too high. It is checked for being too low only in that one fault must leave at least 1.
 - Leases cannot be seen from outside, so promise 3 is judged only by its effects on answers. A demo's clock belongs to a whole place, and never to one process.
 - The latency of others beside a costly client, the hash secret, the rate of 150,000 expiries a second and the failover times in milliseconds are not judged.
+
+## The third check
+
+Upgrades, scripts, hedged fetches and the rules for floods added promises, which were again taken from the documents alone. Nine stories were added. The 66 older ones kept their faults, clients and limits.
+Give `-old` a binary of [release 1.0.0](../CHANGELOG.md), or the upgrade stories run one release against itself.
+
+A new kind of client races scripts, and the commands that rewrite a key's value, name or deadline. Half of these clients time out and retry. Each script is a list of commands for one small Lua interpreter,
+so the model needs no Lua, and Porcupine judges each episode by the rules of [scripts.md](../docs/scripts.md).
+
+| story | what happens | it can fail: on the servers before the fix |
+|---|---|---|
+| rolling | every process is rolled forward from 1.0.0, back without the leader's site, and forward again, with two gateways at each entry point. No client may get an error | |
+| mingled | a storm in which a restarted process gets either release, with stopped clocks. A site of one release then rebuilds four emptied ones of the other | |
+| scripts5, scripts3 | the new clients, through the faults of `wild5` and `lasting3` | |
+| stutter | one of the leader's stores is paused for 600 ms, eleven times. Then stores everywhere pause, through a storm | a pause added 239 ms at the median, where 100 are allowed |
+| distant | at five, two and one sites, most places become slow to hear from and then quick again, while about 90 holds are open | holds expired early, one by 135 ms at least |
+| glut5, glut2 | 300 clients that time out flood links of 30 Mbit/s, and the leader's site is then destroyed | five voters fell to four, and two to one |
+| hasty | one site and one entry point are left, and the site's clock is behind and races | one id paid three times |
+
+The first versions of `distant`, `glut5` and `hasty` passed on the faulty servers, and were made harsher until they failed there. For scripts, `go test ./outsider` doctors six replies.
+The upgrade stories use the older judges, and their check of the releases that status names has not been seen to fail.
+
+### Verdicts
+
+All 75 stories ran with seed 431, and again with seed 432 and TLS, three at a time on 8-core virtual machines, with `-load 1`. The servers were those of a9f8ce0.
+**No answer was wrong and no acknowledged write was lost. Four of the 150 runs failed: findings 21 to 23.** The stories of findings 17 to 20 passed with the seeds that had found them.
+
+| promise | checks in the two runs |
+|---|---|
+| An acknowledged write survives | 16,205,517 |
+| Linearizable (worlds); a retry gets its own command's answer (episodes) | 5,776; 223,225 |
+| Every answer of the flood is exact; money is conserved | 49,051,173; 6,574,315 |
+| Scripts and rewrites are atomic, apply once, and are undone on error | 21,425 |
+| A release is rolled forward and back; planned work gives no client an error | 148; 941,007 |
+| A hold settles once, and expires neither early nor late | 1,134,309 |
+| One slow store delays nobody. At the median, a pause added 32 ms to the longest wait in one run and nothing in the other; the worst added 103 ms | 2 |
+| Writes resume within 10 s, at worst in 1.65 s; a leader on thin links gives way, at worst in 4.61 s | 590; 108 |
+| A lasting fault is worked around within 15 s; the cluster can lose as many sites as status says | 40; 67 |
+| A flood that fills the links costs no copy. **Broken at five sites in both runs**, and held at two | 210 |
+
+`rush`, `squall`, `ebb`, `surge` and `stampede` passed **at the peak**, with seed 433 and TLS, on one 32-core machine. The flood's 302 million answers were exact. It carried 147,947 to 149,931 writes a second,
+and 132,202 in `surge`, which kills every site. A site's loss paused writes for 0.12 to 0.67 s, and a leader on thin links for at most 1.48 s.
+
+### Findings
+
+The first three are from an earlier run of the older stories, with seed 411, and from the first runs of the new ones.
+
+18. **Status went backwards** (`frozen`, seed 411). Just after a site had been taken back, it named four voters, and then three. Fixed.
+19. **A store said that it could never rejoin, and could** (`finish`, seed 411). The old voters had replaced it during an unfinished recovery, which then undid that. It still refuses until it has the new cluster file.
+    Its message and [the documents](../docs/maintenance.md#forced-recovery) now say so, and the story follows them.
+20. **Taking a site back lowered what the cluster survived** (`scripts3`, seed 421). With 400 ms on one link, a site was dropped for that link and taken back 6 s later, and "can lose" was then 0. Fixed.
+21. **A flood can cost one of five copies** (`glut5`, seeds 431 and 432). All links were equal. In four of the six floods a voter was dropped, for 9 to 27 s: once for being 1.2 s behind, and three times because its links were "not all sound".
+    The lead also moved back and forth for that reason, and a small command from the flood's host waited up to 3.4 s. Half an hour of changes earlier the story had passed, with seed 422 and a less busy machine. **Open.**
+22. **A leader had no lease 15 s after a site's death** (`hearsay`, seed 431), 1.4 s after it had been handed the lead. No client got an error, and writes paused for under 0.3 s. The cause is not known. **Open.**
+23. **A new cluster had no witness in its panel** (`operator`, seed 431). On a busy machine the witnesses started 2.7 s after the first log, were unseated, and were seated again 6 s later. **Open**, and harmless.
+
+**The checker was wrong three times,** all in the new stories. Its model expected SETTLED for a TRANSFER on an id that RELEASE had barred, where the answer is IDCONFLICT. Its transcript used an account's name twice.
+And it demanded an answer of a second gateway that had been killed with its entry point. Once, status took 2.05 and 2.28 s at the same instant in two demos on one machine. That is put down to the machine, and the limit was not changed.
+
+### What it does not show
+
+- Both releases speak format 5, so `finish-upgrade` had nothing to raise. A real raise, and an old binary's refusals after it, are not tried.
+- Stores are paused, but never merely slow. The latency of others beside a costly script is not judged, nor are real client libraries.
+- The scripts and the upgrade were not run at the peak. The limits of the second check still apply.
