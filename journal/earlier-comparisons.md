@@ -36,3 +36,21 @@ and both versions miss the targets there.** Waits are at nyc, in ms over the flo
 | a tenth: cores | 10.1; 10.3; 9.1 | 11.2; 11.1; 11.7 |
 
 The shorter waits cost one to three cores. On calm hosts, nine more runs at peak, of the steps on the way, gave 17 to 20 ms: see [the journal](tail-waits.md).
+
+## Confirmed reads and the front door
+
+`5e3d1a8` and `9e13e97`, alternately, three times each. Between them came confirmed reads, short timers, prices for commands, shards in the gateway and the measuring of links.
+Latencies are in ms over the floor, at the worst entry point. The old commit has only the pipelining clients, and takes none of the first four flags.
+
+    bench/measure --pipeline --day 0 --plain-keys 0 --repeats 0 --accounts 4000000 --writes 150000 --reads 600000 --duration 25s
+
+| run by run | old | new |
+|---|---|---|
+| seconds that the CPUs waited for their host | 37; 11; 2 | 17; 37; 47 |
+| write p99 (target 25) | **32.6**; 20.4; 19.3 | 23.5; **29.6**; **33.0** |
+| read p99 (25) | 18.3; 13.4; 12.9 | 13.6; 15.2; 16.8 |
+| read p99 at nyc, with its floor | 34.8; 31.0; 30.9 | 47.4; 49.3; 50.2 |
+| the servers' cores | 15.6; 14.2; 14.2 | 16.8; 16.5; 17.0 |
+
+**The new code costs about two cores more**, mostly in the gateways and logs, and a read at nyc takes 18 ms longer. Its writes had the higher p99 in two of three pairs.
+Both versions' p99 rose with the wait for the host, and the new one never had a calm host, so these runs cannot tell whether writes have become slower.

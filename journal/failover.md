@@ -83,13 +83,28 @@ The worst write took 538 ms. The worst read, at lax, took 610. We suspect, but h
 | chi, sjc | 5 | 53 | 119 | **264** / 194 | 214 / 160 | 214 / 174 |
 | ash, sea | 2 | 110 | 172 | 281 / 268 | 282 / 262 | 291 / **308** |
 
-With the policy in place we ran each variant twice again, with new seeds, and repeated no run. [performance.md](../docs/performance.md#failover) has that table. All twelve passed, and the medians moved by 20 ms or less.
+With the policy in place we ran each variant twice again, with new seeds, and repeated no run. All twelve passed, and the medians moved by 20 ms or less.
 The bad ends are worse. Three of 18 deaths of a leader missed, at 678, 678 and 710 ms, and so did one of the last two sites, at 1,015 ms. Eight of twelve handovers missed, and the worst took 375 ms.
 
-The host was busy in the first two runs, which had one of the 678s and the 375. The other three missed deaths were on a calm host, so the host does not explain them. All four look like the earlier miss:
-the writes met the aim, and one entry point's reads came 119 to 213 ms after the worst write. The policy had no part in it, as the next section shows.
+| ms | losses | least | median | most | aim | missed |
+|---|---|---|---|---|---|---|
+| the leader's site dies, at five, four or three sites | 18 | 376 | 490 | **710** | 600 | **3** |
+| either of the last two dies | 12 | 683 | 790 | **1,015** | 1,000 | **1** |
+| any other site dies | 18 | 99 | 126 | 185 | 200 | 0 |
+| a witness dies, at the last site | 12 | 108 | 136 | 150 | 200 | 0 |
+| a planned handover, to a voter drawn at random | 12 | 179 | **214** | **375** | 200 | **8** |
 
-## Why reads came late
+| the leader | sites | the new one is elected | writes have resumed everywhere | worst write | worst read |
+|---|---|---|---|---|---|
+| dal is killed | 3 | 310 | 442 | 519 | **678**, at lax |
+| sjc is cut off | 3 | 335 | 460 | 559 | **678**, at nyc |
+| dal is cut off | 4 | 234 | 415 | 497 | **710**, at nyc |
+| sjc is frozen | 2 | 314 | 747 | 821 | **1,015**, at lax |
+
+The host was busy in the first two runs, which had one of the 678s and the 375. The other three missed deaths were on a calm host, so the host does not explain them. All four look like the earlier miss:
+the writes met the aim, and one entry point's reads came 119 to 213 ms after the worst write. Four misses in 60 against one in 60 are too few to say whether the policy has a part in it.
+
+## Why reads come late: one cause, and not the one that matters
 
 We had guessed that those reads queued at the new leader's cold stores. To check, we had a gateway log each read that was over 100 ms old, with its window and its store's latency.
 The stores answered in 61 to 67 ms, on a round trip of 60. But the window had fallen from 32,800 reads to 8,200 while the leader was dead.
@@ -97,6 +112,10 @@ The stores answered in 61 to 67 ms, on a round trip of 60. But the window had fa
 A window's ceiling is the number of commands answered in a second, so that a dead leader is not sent more than that. The rate behind it halved with every 250 ms in which nothing was answered, and a deep
 pipeline's own limit followed the same rate. So the window was smallest just when it had a backlog to carry. At the peak, 8,192 reads in each 62 ms are 132,000 a second, where 200,000 arrive: the queue
 went on growing until the rate had recovered. Writes never showed it, since they are a quarter as many. The rate now leaves outages out.
+
+We took that for the answer, from one run at half the peak, and we were wrong. [At the peak](../docs/performance.md#failover) the late reads are still there, and more often than before. We did not run the two versions
+alternately, so the larger window may even have made them worse: more reads are now sent to a leader that cannot answer yet. The misses have a pattern that a queue would not give. They hit one entry point, near or far, by about
+the 250 ms for which a gateway waits before it asks again. A second trace showed reads being given up and sent again while the new leader was still holding them for its first commit. The next thing to try is to stop that timer while the leader is taking over.
 
 We looked at the handover again too. The old leader could tell its successor at once, and go on counting acknowledgements without a lease. That would save 22 to 62 ms, and still miss 200 ms between the coasts.
 But the term after a resignation is the one that needs no tickets, and the model's argument for that starts from a leader that has resigned. We left it: a planned pause of a quarter of a second is not worth a new case in that argument.

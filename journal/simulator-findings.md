@@ -166,3 +166,14 @@ The checks were at fault in these:
 | bad-policy 4522, wild-clock 5512047 | A site became a quorum by itself, and went back to a disk from before. Writes were rightly refused | That is excused however it came about. Before, only a planned departure was |
 | operator 3207449 | The same, but the site had released a write alone, in the very step that made it the last. **The write was lost.** The schedule spares such sites old disks, and noticed one step late | It notices at once. The limits had named only disks *from* such a time, which was too narrow, and now name every disk from before its end |
 | 3223140 | Repairing one host silently repaired another, and the twin counted on that one after 5 s instead of 15 | Both repairs are noted |
+
+## Open findings
+
+Two sweeps of 100,000 plain seeds each ran on the same voting core, from 7,000,000 and from 9,500,000. The first had no failure, and the second had these three. None is fixed or excused.
+Each replays with `go test ./internal/lab/sim -v -run 'TestRandomSeeds$' -seed N`.
+
+| seed | what happens | what we think, and have not proved |
+|---|---|---|
+| 9525168 | **Two entries are committed at one index.** sjc goes back to an old disk while the set changes to sjc and sea, with sjc as its own panel. Its acknowledgement is still on its way, and commits the change 19 ms later | This is the documented limit of an old disk at a site that is a quorum by itself, which the schedule did not see coming. The old leader had not released the entries that were lost |
+| 9528214 | Writes stop for over 15 s. The leader of two goes back to an old disk, and the other site has been cut off from the only seated witness since before it was seated | With that link cut, no witness could have ruled the old disk out. If so, the status should have said so beforehand |
+| 9593681 | Writes stop for 11.4 s. The leader's appends stop 36 ms after it proposes to take a site back. It resigns after 5.5 s, and its successor waits another 5.1 s before it drops it | The two waits for the lag bound should be one |

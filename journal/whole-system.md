@@ -139,3 +139,7 @@ On the same code the core's simulator passed 100,000 plain seeds, and 20,000 of 
 **Seeds 2590133 and 2595078 still fail.** Each has a link of 1 KB/s between an entry point and a site that does not lead. It answers probes in time, and fills once that site leads.
 In the second the thin direction is towards the site, which the rule for witnesses does not look at. The first is not analysed.
 Seed 3590059, which has a lossy link to an entry point, failed in one run of five, and is not analysed. In all, 4 of the last 3,400 fresh schedules with lasting faults found the status too high.
+
+The sweep after that, of 20,000 mixed schedules and 1,024 with lasting faults, failed once, with another wrong answer. In seed 8008071 a key was read 20 s after it had expired. After a long outage the new leader held commands
+until another place had told it the time, but reads went by the log's old time. They now go by the leader's own clock in that state, which sends a read of such a key after the commands. The seed failed 51 of 128 runs before, and none of 128 since.
+On that code, 20,000 fresh mixed schedules passed. One of 512 with lasting faults found the status too high again, beside a lossy link to an entry point (seed 9016878).
