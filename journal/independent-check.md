@@ -346,6 +346,9 @@ All 75 stories ran with seed 431, and again with seed 432 and TLS, three at a ti
 `rush`, `squall`, `ebb`, `surge` and `stampede` passed **at the peak**, with seed 433 and TLS, on one 32-core machine. The flood's 302 million answers were exact. It carried 147,947 to 149,931 writes a second,
 and 132,202 in `surge`, which kills every site. Another load ran on the machine during parts of the last two. A site's loss paused writes for 0.12 to 0.67 s, and a leader on thin links for at most 1.48 s.
 
+Two small fixes followed. So all 75 stories ran once more at be82e40, with seed 441, and TLS on half of the machines. **Again no answer was wrong and nothing was lost.** Two failed, on one machine: `glut5` and `choke5`, by findings 21 and 22.
+The peak was not run again.
+
 ### Findings
 
 The first three are from an earlier run of the older stories, with seed 411, and from the first runs of the new ones.
@@ -354,9 +357,12 @@ The first three are from an earlier run of the older stories, with seed 411, and
 19. **A store said that it could never rejoin, and could** (`finish`, seed 411). The old voters had replaced it during an unfinished recovery, which then undid that. It still refuses until it has the new cluster file.
     Its message and [the documents](../docs/maintenance.md#forced-recovery) now say so, and the story follows them.
 20. **Taking a site back lowered what the cluster survived** (`scripts3`, seed 421). With 400 ms on one link, a site was dropped for that link and taken back 6 s later, and "can lose" was then 0. Fixed.
-21. **A flood can cost one of five copies** (`glut5`, seeds 431 and 432). All links were equal. In four of the six floods a voter was dropped, for 9 to 27 s: once for being 1.2 s behind, and three times because its links were "not all sound".
-    The lead also moved back and forth for that reason, and a small command from the flood's host waited up to 3.4 s. It had passed on slightly older servers, with seed 422 and a less busy machine. **Open.**
-22. **A leader had no lease 15 s after a site's death** (`hearsay`, seed 431), 1.4 s after it had been handed the lead. No client got an error, and writes paused for under 0.3 s. The cause is not known. **Open.**
+21. **A flood can cost copies, once all but one** (`glut5`, seeds 431, 432 and 441). All links were equal. In four of the first six floods a voter was dropped, for 9 to 27 s: once for being 1.2 s behind, and three times because its links were "not all sound".
+    The lead also moved back and forth for that reason, and a small command from the flood's host waited up to 3.4 s. It had passed on slightly older servers, with seed 422 and a less busy machine.
+    With seed 441, five voters fell to two within 10 s of a flood, and to one 6 s later. The leader measured 8 to 13 Mbit/s on links of 30, against a demand of 21. In an earlier flood four leaders resigned within 8 s, and a small command waited 7.3 s.
+    That machine was probably short of cores, which also carry the demo's links, but that was not measured. **Open.**
+22. **A leader had no lease 15 s after a site's death** (`hearsay`, seed 431), 1.4 s after it had been handed the lead. No client got an error, and writes paused for under 0.3 s.
+    Status caught the same in `choke5` with seed 441, with no handover, where the longest pause was 0.62 s. The cause is not known. **Open.**
 23. **A new cluster had no witness in its panel** (`operator`, seed 431). On a busy machine the witnesses started 2.7 s after the first log, were unseated, and were seated again 6 s later. **Open**, and harmless.
 
 **The checker was wrong three times,** all in the new stories. Its model expected SETTLED for a TRANSFER on an id that RELEASE had barred, where the answer is IDCONFLICT. Its transcript used an account's name twice.
