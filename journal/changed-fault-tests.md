@@ -104,3 +104,6 @@ Every change since the list above was read in the same way. So were its restorat
 | The models, the launching of children, and the tests that [assumed too much](continuous-integration.md#tests-that-were-wrong) | The faults and the checks are the same. The model also repeats votes |
 
 One test was left as it is, and can fail: "can lose" is [still sometimes too high](whole-system.md).
+
+The restorations were then read separately in their turn, all but the new story for the lease. So was one change to the outsider: a fault at an entry point now excuses all its gateways, and not only the first. They are all dead then, so it is as strict.
+The store's two tests of racing reads have 300 s under the race detector, where they had 30.

@@ -63,13 +63,46 @@ A host with very many connections opens about 2,000 a second. A client that is a
 
 ## What is left
 
-[The drills](../docs/drills.md#results-neighbour) have the results, and the attacks that still miss. On 32 cores the p99 of writes is now within the aim beside 48 of 51 attacks, and at worst 67 ms over the floor.
+[The drills](../docs/drills.md#results-neighbour) have the latest results. In [the run before](#earlier-runs), the p99 of writes was within the aim beside 48 of 51 attacks, and at worst 67 ms over the floor.
 
-- Twelve attacks missed by their reads alone, nine of those by 21 ms or less. Reads were 49 ms over the floor before any attack, where a run of an earlier commit, on another host, had 28. We have not found why.
+- Twelve attacks missed by their reads alone, nine of those by 21 ms or less. Reads were 49 ms over the floor before any attack, where a run of an earlier commit, on another host, had 28. That was the load generator: one goroutine sent 25,000 reads a second, and had a queue of its own. With more pools for the same requests and connections, no read has missed in those six variants.
 - The two worst, 187 and 242 ms, were of reads at lax, which the attacker never touches, while 4,000 connections attacked nyc. We have not traced them. An earlier run had 40 ms beside the first of those attacks.
 - The visitor once waited 1.03 s to connect, which is TCP's first repeat. Either 4,000 connections and the pools' own overflowed Linux's backlog of 4,096, or the end of the last attack was taken for a storm of timeouts. The kernel's backlog is not shared by host.
+- In the latest run, writes were 188 ms over the floor beside a write whose reply is 63 MiB. The run before had at most 39 ms there. We have not traced it.
 - A write of 3 MiB stops the log for 70 to 95 ms on links of 500 Mbit/s. One in 5 s is about 1% of the time, so the p99 beside those is at its limit.
 - Lone small commands on thousands of connections are limited only by [overload control](../docs/overload.md). Beside 4,000 such connections the p99 was 50 and 71 ms over the floor in two runs on 32 cores, and up to 268 ms on 8.
 - Under about 700 transfers a second, a gateway's other clients are too few to slow a pipeline for. Beside a flood of SETs on 8 cores, such clients once waited 1.1 s. The flood's rate now grows slowly there too, but we have not repeated that run.
 - A gateway knows only its own clients. An attacker that has one to itself is held back by the delay alone, and its huge writes are not spaced out.
 - Clients behind one address share one part, and an attacker with two addresses of the same size is not outsized if both send small commands.
+
+## Earlier runs
+
+These are from before the load generator had more pools, so their reads include its queue.
+
+This is one run at a tenth of the peak, on 32 virtual cores (AMD EPYC), of which the drill kept 23 busy. The attacks of six variants ran one after another on one cluster.
+Before the first, writes were 36 ms over the floor and reads 49 ms, so reads had nothing to spare.
+
+| attacks | within 50 ms | writes over the floor | reads | worst wait | the visitor's | latest hold |
+|---|---|---|---|---|---|---|
+| `values` | 9 of 12 | 24 to 39 ms | 37 to **61 ms** | 0.12 s | 0.23 s | 0.21 s |
+| `floods` | 7 of 9 | 23 to 34 ms | 28 to **54 ms** | 0.11 s | 0.15 s | 0.21 s |
+| `crowds` | 4 of 8 | 24 to just over 50 ms | 36 to **242 ms** | 0.29 s | **1.03 s**, to connect | 0.21 s |
+| `tricks` | 5 of 7 | 24 to 36 ms | 38 to **54 ms** | 0.11 s | 0.19 s | 0.20 s |
+| `rewrites` | 4 of 7 | 24 to **67 ms** | 38 to **61 ms** | 0.19 s | 0.24 s | 0.20 s |
+| `scripts` | 7 of 8 | 24 ms | 28 to **71 ms** | 0.12 s | 0.24 s | 0.20 s |
+
+These are three runs of `holdout drill neighbour --writes 5250 --reads 21000`, each on 8 virtual cores that it kept 70% busy. The hosts took up to 12% of their time away. A gateway has two cores there.
+`tricks` was run again after a fix that its first three runs had led to; those had waits of up to 0.57 s. The other rows are from before that fix.
+
+| variant | p99 over the floor, alone | beside the neighbour | within 50 ms, in each run | worst wait | the visitor's | latest hold |
+|---|---|---|---|---|---|---|
+| `values` | 24 to 48 ms | 24 to **141 ms** | 5, 5 and 9 of 12 | 0.24 s | 0.17 s | 0.25 s |
+| `floods` | 22 to **54 ms** | 24 to **139 ms** | 9, 3 and 8 of 9 | 0.21 s | 0.17 s | 0.21 s |
+| `crowds` | 20 to 28 ms | 24 to **268 ms** | 3, 1 and 2 of 8 | 0.46 s | 0.58 s | 0.22 s |
+| `tricks` | 35 to **71 ms** | 24 to **264 ms** | 5, 1 and 5 of 7 | 0.32 s | 0.49 s | 0.27 s |
+| `rewrites` | **86 to 113 ms** | 20 to **147 ms** | 6, 3 and 7 of 7 | 0.22 s | 0.24 s | 0.23 s |
+| `scripts` | 24 to 36 ms | 24 to **84 ms** | 5, 4 and 7 of 8 | 0.19 s | 0.19 s | 0.22 s |
+| `links` | 17 to 36 ms | 30 to **84 ms** | 7, 5 and 6 of 12 | 0.18 s | 0.24 s | 0.23 s |
+| `expiries` | 22 to 36 ms | **60 to 264 ms** | 0, 0 and 0 of 2 | 0.34 s | 0.26 s | **3.81 s** |
+
+Eight cores cannot release 150,000 holds a second at five sites. On 32 cores `expiries` met every aim, but it has not been run there since the budgets last changed, and `links` never has on a quiet machine of that size.
