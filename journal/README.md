@@ -96,3 +96,31 @@ Begin with [voting-core](voting-core.md) and [leader](leader.md). In [id-storage
 | [attacks-on-1.0](attacks-on-1.0.md) | random Lua against Redis, and attacks on the poller, the hedges and the active format |
 | [operator-walk](operator-walk.md) | running it from the documents alone, and what was in the way |
 | [independent-check](independent-check.md) | a checker written from the documents alone, and its findings |
+
+## Bugs
+
+One entry for each bug that was found after release 1.0.0: how it showed, its cause, its fix and its test. [The README](../README.md#known-issues) lists those that are open.
+
+| old disks | |
+|---|---|
+
+| the last copy | |
+|---|---|
+
+| the operator's commands | |
+|---|---|
+
+| time | |
+|---|---|
+
+| replies | |
+|---|---|
+
+| commands and scripts | |
+|---|---|
+
+| security | |
+|---|---|
+
+| availability | |
+|---|---|
