@@ -124,3 +124,4 @@ One entry for each bug that was found after release 1.0.0: how it showed, its ca
 
 | availability | |
 |---|---|
+| [bug-can-lose-too-high](bug-can-lose-too-high.md) | "can lose" counted on a link that lost packets, or carried only some requests |

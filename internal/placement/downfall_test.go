@@ -23,6 +23,14 @@ func cut(s voting.Survey, a, b host) {
 	}
 }
 
+// spoiled is two sites and one entry point, with something wrong on the link from the second site to that.
+func spoiled(spoil func(*voting.Link)) voting.Survey {
+	s := sound(2, 1)
+	s.Demand = voting.Demand{Log: 5000, Requests: 5000, Replies: 1000}
+	spoil(&s.Reach[2].Links[1])
+	return s
+}
+
 // The simulator tries the answers out on five sites. This is about the search's size, and its corners.
 func TestDownfall(t *testing.T) {
 	anyCopy := func(sites hosts) bool { return sites != 0 }
@@ -66,6 +74,10 @@ func TestDownfall(t *testing.T) {
 		"too many holes to search":           {riddled, anyCopy, 1},
 		"a log that may stall":               {sluggish, anyCopy, 1},
 		"a link that may be kept":            {marginal, anyCopy, 2},
+		"a witness that missed one probe":    {spoiled(func(l *voting.Link) { l.Loss = 3 }), anyCopy, 2},
+		"a witness behind a lossy link":      {spoiled(func(l *voting.Link) { l.Loss = 12 }), anyCopy, 1},
+		"no room for a witness's answers":    {spoiled(func(l *voting.Link) { l.Capacity.In = 1000 }), anyCopy, 1},
+		"no room for the requests":           {spoiled(func(l *voting.Link) { l.Capacity.In = 3000 }), anyCopy, 1},
 		"no leader":                          {voting.Survey{}, anyCopy, 0},
 	} {
 		if downfall := Downfall(test.Survey, test.covers); len(downfall) != test.losses {

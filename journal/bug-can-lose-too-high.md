@@ -1,0 +1,18 @@
+# "Can lose" was too high beside a lossy or thin link
+
+**How it showed.** Lasting seed 68 of the whole-system simulation failed about one run in twenty. One of two sites reached the only entry point over a link
+that carried 3 KB/s and lost a fifth of its packets. Status said that a site could be lost. The other one died, and no write was served for 11 to 15 s.
+
+**Cause.** `placement.Downfall` counted on a link with up to 16% of its probes lost, and the estimate wavers around that. It did not look at the way back from a witness.
+And it took an entry point for served however little its link carried.
+
+**Fix.** A leader may make do with a link that works in part, but a promise may not. `Downfall` counts on no link that has lately lost over 3% of its probes,
+nor on one that is known not to carry a witness's answers or the entry point's requests. Seats and the lead are chosen as before.
+
+**Tests.** Three rows of `TestDownfall`, and a fourth in which one lost probe changes nothing. Seed 68 is as it was, and failed in none of 240 runs.
+
+**Cost.** After a link has stalled for half a second or more, "can lose" may be too low for up to 15 s, and `safe-to-stop` waits as long.
+
+## The attempt to break it
+
+Not yet made.
