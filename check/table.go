@@ -1,0 +1,133 @@
+package main
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+)
+
+// The promises of ../docs/promises.md: number, a few words, and what of it is not checked here.
+var promises = [][3]string{
+	{"B1", "acknowledged writes survive failures 15 s apart"},
+	{"B2", "linearizable"},
+	{"B3", "one leader"},
+	{"B4", "refusal when a majority vanishes"},
+	{"B5", "writes resume in 10 s"},
+	{"B6", "writable down to one site"},
+	{"B7", "never two groups in charge", "only its effects are seen"},
+	{"B8", "witnesses break ties"},
+	{"B9", "a laggard loses nothing"},
+	{"B10", "a flapping link", "not at 150,000 writes a second"},
+	{"B11", "500 ms of drift"},
+	{"B12", "faults never cost a right answer"},
+	{"B13", "an old or empty disk catches up first"},
+	{"B14", "confirmed data is never lost", "a kill loses no unsynced data, as a real power cut would"},
+	{"B15", "no waiting for what can be rebuilt"},
+	{"B16", "real processes, one command"},
+	{"D1", "leases never overlap", "sampled every 40 ms"},
+	{"D2", "wrong clocks never cost an answer"},
+	{"D3", "one wrong clock changes nothing"},
+	{"D4", "sites rejoin by themselves"},
+	{"D5", "no voter is over 5 s behind", "only its effects are seen"},
+	{"D6", "one old disk at a time"},
+	{"D7", "empty disks"},
+	{"D8", "the last log, old or empty, refuses"},
+	{"D9", "writes resume after the repair"},
+	{"D10", "dropped sites never take over"},
+	{"D11", "a flap costs one change"},
+	{"D12", "one bad link or store is routed around"},
+	{"D13", "a flood costs no voter"},
+	{"D14", "refusals give reason and remedy", "not whether the remedy works"},
+	{"D15", "linearizable across keys and gateways"},
+	{"D16", "pipelines keep order; replies match", "not with a gateway's memory full"},
+	{"D17", "money is conserved"},
+	{"D18", "an id is decided once"},
+	{"D19", "refused means no effect"},
+	{"D20", "UNKNOWN never lands after a later command"},
+	{"D21", "a failover is a pause, and applies once"},
+	{"D22", "every command is answered in 10 s"},
+	{"D23", "a hold is settled once"},
+	{"D24", "holds expire on time"},
+	{"D25", "keys expire on time", "small values only"},
+	{"D26", "MULTI and WATCH"},
+	{"D27", "SCAN and DBSIZE", "not keys that are renewed, nor mass deletes"},
+	{"D28", "Redis's replies", "a sample of 26"},
+	{"D29", "size limits", "a sample"},
+	{"D30", "closing and half-closing", "the plain cases"},
+	{"D31", "nobody waits for a flood", "only the bound of 10 s, and only large writes"},
+	{"D32", "scripts are atomic"},
+	{"D33", "scripts are confined", "a sample"},
+	{"D34", "client libraries and locks", "needs those libraries"},
+	{"D35", "Sentinel names a live gateway", "one case"},
+	{"D36", "SIGTERM of a gateway", "not a client that is slow to read"},
+	{"D37", "planned work gives no error", "restarts at five sites only"},
+	{"D38", "a backup is whole, at one position"},
+	{"D39", "a restore keeps ids and holds"},
+	{"D40", "the scrub repairs only by majority", "needs a wrong copy with right checksums, which cannot be made from outside"},
+	{"D41", "vouching loses nothing"},
+	{"D42", "forced recovery keeps what it says"},
+	{"D43", "old voters are fenced", "not with an old disk from before the recovery (L7)"},
+	{"D44", "the layout changes while it serves"},
+	{"D45", "the hot spare", "not two copies in a site"},
+	{"D46", "upgrades", "needs a second release's binary"},
+	{"D47", "status is true"},
+	{"D48", "healthz and readyz", "not the metrics or alerts"},
+	{"D49", "no crashes", "under these stories' requests only"},
+	{"D50", "loopback only without keys"},
+	{"D51", "TLS, logins and roles", "client and admin doors"},
+	{"D52", "what a stolen key is worth", "needs the peers' wire format, which the documents do not give"},
+	{"D53", "certificates are replaced without a break", "not the authority, nor floods of strangers"},
+}
+
+// table prints a row for each promise, and gives the exit status.
+func table(vs []*Verdict) int {
+	order := func(v *Verdict) int {
+		return slices.IndexFunc(stories, func(s story) bool { return s.name == v.Story })
+	}
+	slices.SortFunc(vs, func(a, b *Verdict) int { return order(a) - order(b) })
+	var held, broken, unchecked int
+	fmt.Print("\n| | promise | verdict | evidence |\n|---|---|---|---|\n")
+	for _, p := range promises {
+		var in []string
+		var first *Finding
+		checks, played := 0, 0
+		for _, v := range vs {
+			if n := v.Checked[p[0]]; n > 0 {
+				checks, played = checks+n, played+1
+			}
+			if i := slices.IndexFunc(v.Findings, func(f *Finding) bool { return slices.Contains(f.Promises, p[0]) }); i >= 0 {
+				if in = append(in, v.Story); first == nil {
+					first = v.Findings[i]
+				}
+			}
+		}
+		verdict, evidence := "held", fmt.Sprintf("%d checks, in %d of the stories", checks, played)
+		switch {
+		case first != nil:
+			broken++
+			verdict, evidence = "**BROKEN**", fmt.Sprintf("in %s. In the first: %s", strings.Join(in, ", "), strings.ReplaceAll(first.Text, "|", "/"))
+		case checks == 0:
+			unchecked++
+			if verdict, evidence = "not checked here", "no story that was run came upon it"; strings.HasPrefix(p[2], "needs") {
+				evidence = "it " + p[2]
+			}
+		default:
+			if held++; p[2] != "" {
+				evidence += "; " + p[2]
+			}
+		}
+		fmt.Printf("| %s | %s | %s | %s |\n", p[0], p[1], verdict, evidence)
+	}
+	fmt.Printf("\n%d held, %d BROKEN, %d not checked here.\n", held, broken, unchecked)
+	status := 0
+	for _, v := range vs {
+		if len(v.Incomplete) > 0 {
+			fmt.Printf("The story %s is incomplete: %s\n", v.Story, v.Incomplete[0])
+			status = 2
+		}
+	}
+	if broken > 0 {
+		return 1
+	}
+	return status
+}
