@@ -71,9 +71,6 @@ func (p *pipeline) fail(r *request, reason string) {
 	} else {
 		r.text = resp.AppendError(nil, "UNAVAILABLE "+reason)
 	}
-	if r.scan != nil {
-		r.scan.page = nil // of an attempt that was taken back
-	}
 	r.done = true
 	p.settle()
 	p.relay.touch(p)

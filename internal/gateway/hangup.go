@@ -14,6 +14,18 @@ const (
 	maxLinger = 3 * time.Second
 )
 
+// An orderly close tells the client that a command without a reply was never run. So only hangUp closes in that way.
+// Any other end of a connection is a reset, even that which the kernel gives it when the gateway is killed.
+func resetOnClose(socket net.Conn, reset bool) {
+	if conn, ok := beneathTLS(socket).(interface{ SetLinger(seconds int) error }); ok {
+		seconds := -1
+		if reset {
+			seconds = 0
+		}
+		conn.SetLinger(seconds) // fails only if it is closed already
+	}
+}
+
 // hangUp ends a connection without losing the replies that were written to it.
 // Input that meets a closed socket draws a reset, which destroys whatever is
 // still on its way. So input is swallowed until the client closes too, or has
@@ -21,6 +33,7 @@ const (
 // It calls pay with the cost of that, since a client could otherwise flood the gateway after a QUIT.
 func hangUp(socket net.Conn, pay func(bytes int)) {
 	defer socket.Close()
+	resetOnClose(socket, false)
 	if half, ok := socket.(interface{ CloseWrite() error }); !ok || half.CloseWrite() != nil {
 		return
 	}

@@ -50,6 +50,7 @@ type pipeline struct {
 	held    int // memory of the requests
 	fetched int // memory of their replies, until rendered
 	out     outbox
+	replies uint64 // put there so far
 
 	flying     underWay
 	credit     int // paid for and not used; below zero if replies have cost more than their price

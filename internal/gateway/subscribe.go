@@ -76,11 +76,13 @@ func (s *session) subscribe(args [][]byte) {
 	if s.subscriptions == nil {
 		s.subscriptions = map[subscription]struct{}{}
 	}
+	confirm := s.answer
 	for _, sub := range named {
 		if delete(s.subscriptions, sub); adding {
 			s.subscriptions[sub] = struct{}{}
 		}
-		s.answer(s.version.AppendPush(nil, bulk(verb), bulk(sub.name), engine.Integer(int64(len(s.subscriptions)))))
+		confirm(s.version.AppendPush(nil, bulk(verb), bulk(sub.name), engine.Integer(int64(len(s.subscriptions)))))
+		confirm = s.follow
 	}
 	if len(named) == 0 {
 		s.answer(s.version.AppendPush(nil, bulk(verb), engine.Nil(), engine.Integer(int64(len(s.subscriptions)))))

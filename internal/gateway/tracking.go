@@ -46,7 +46,7 @@ func (s *session) invalidate(command engine.Command) {
 			keys = append(keys, engine.Bulk(key))
 		}
 		if keys != nil {
-			s.answer(s.version.AppendPush(nil, bulk("invalidate"), engine.Array(keys...)))
+			s.follow(s.version.AppendPush(nil, bulk("invalidate"), engine.Array(keys...)))
 		}
 	}
 }
