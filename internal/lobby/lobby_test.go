@@ -3,6 +3,7 @@ package lobby
 import (
 	"net"
 	"slices"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -68,5 +69,33 @@ func TestOneHostCannotKeepAnotherWaiting(t *testing.T) {
 		if waited := time.Since(began); waited > 0 || slices.ContainsFunc(others, isClosed) {
 			t.Errorf("the other host waited %v, or was put out", waited)
 		}
+	})
+}
+
+func TestOneHostCannotFillTheQueueBehindTheLobby(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var l Lobby
+		var queued, ended atomic.Int64
+		served := make(chan struct{})
+		defer close(served)
+		enter := func(c *conn) {
+			g := l.Enter(c)
+			go func() {
+				defer ended.Add(1)
+				g.InTurn(func() { queued.Add(1); <-served })
+			}()
+		}
+		flood := make([]conn, Seats+maxQueued+100)
+		for i := range flood {
+			enter(&flood[i])
+		}
+		if synctest.Wait(); queued.Load() != fewSeats || ended.Load() != 100 {
+			t.Errorf("%d guests of one host are in the queue, and %d of the 100 that were closed have ended", queued.Load(), ended.Load())
+		}
+		enter(&conn{host: 1})
+		if synctest.Wait(); queued.Load() != fewSeats+1 {
+			t.Error("the guest of another host is not in the queue")
+		}
+		time.Sleep(time.Hour) // all have their seats
 	})
 }
