@@ -32,9 +32,21 @@ type Authority struct{ pair tls.Certificate }
 
 // CreateAuthority writes a new authority, with its key, to a file.
 func CreateAuthority(path, clusterID string) (*Authority, error) {
+	return createAuthority(path, clusterID, nil)
+}
+
+// successorUnit, in its name, marks an authority that was made to replace another.
+const successorUnit = "successor"
+
+// CreateSuccessor is CreateAuthority for one that is to replace another: see Ring.Succeeded.
+func CreateSuccessor(path, clusterID string) (*Authority, error) {
+	return createAuthority(path, clusterID, []string{successorUnit})
+}
+
+func createAuthority(path, clusterID string, units []string) (*Authority, error) {
 	template := &x509.Certificate{
 		// Some clients pick an authority by its name, so two of one cluster must differ in it.
-		Subject:  pkix.Name{CommonName: "Holdout authority " + rand.Text()[:8], Organization: []string{clusterID}},
+		Subject:  pkix.Name{CommonName: "Holdout authority " + rand.Text()[:8], Organization: []string{clusterID}, OrganizationalUnit: units},
 		NotAfter: time.Now().Add(authorityLife),
 		KeyUsage: x509.KeyUsageCertSign,
 		IsCA:     true, BasicConstraintsValid: true, MaxPathLenZero: true,

@@ -31,7 +31,7 @@ func (o Office) AddAuthority(c *cluster.Cluster) error {
 	}
 	next, err := keys.LoadAuthority(o.nextAuthorityFile())
 	if errors.Is(err, fs.ErrNotExist) {
-		next, err = keys.CreateAuthority(o.nextAuthorityFile(), c.ID)
+		next, err = keys.CreateSuccessor(o.nextAuthorityFile(), c.ID)
 	}
 	if err != nil || trust.Has(next.Certificate()) {
 		return err
