@@ -208,3 +208,25 @@ func ReadCommand(r *codec.Reader) Command {
 	}
 	return c
 }
+
+// ReadCommands decodes a count and so many commands, and fails r unless they are within the limits of a batch.
+func ReadCommands(r *codec.Reader) []Command {
+	count := r.Count()
+	if count > MaxBatchCommands {
+		r.Fail()
+	}
+	if count == 0 || r.Err() != nil {
+		return nil
+	}
+	commands, keys := make([]Command, count), 0
+	for i := range commands {
+		if commands[i] = ReadCommand(r); r.Err() != nil {
+			return nil
+		}
+		commands[i].eachPart(func(o operation) { keys += o.keys.left })
+	}
+	if keys > maxBatchKeys {
+		r.Fail()
+	}
+	return commands
+}

@@ -45,7 +45,7 @@ func MissingForBatch(b Batch, view View) [][]byte {
 	key := streamKey(b.Stream)
 	record, fetched := s.need(key)
 	stream := decodeStream(key, record)
-	switch outcome := stream.judge(b.Number); {
+	switch outcome := stream.judge(b); {
 	case !fetched || outcome == Ran || outcome == Early:
 		s.commands(b.Commands)
 	case outcome == Replayed:
@@ -59,7 +59,7 @@ func MayRun(b Batch, view View) bool {
 	key := streamKey(b.Stream)
 	record, fetched := view.Lookup(key)
 	stream := decodeStream(key, record)
-	outcome := stream.judge(b.Number)
+	outcome := stream.judge(b)
 	return !fetched || (outcome == Ran || outcome == Early) && len(b.Commands) > 0
 }
 

@@ -24,8 +24,11 @@ func DueOf(key, value []byte) Time {
 
 func (m *machine) sweep(keys list) Reply {
 	var swept int64
-	for keys.left > 0 {
+	for before := m.changes.size; keys.left > 0; {
 		key := keys.bytes()
+		if m.changes.size-before > maxSweepLogBytes && len(key) > 0 && key[0] == NamespaceStream {
+			continue // each takes its unconfirmed replies along. It will be nominated again.
+		}
 		if due := DueOf(key, m.read(key)); due != 0 && due <= m.now {
 			m.actOnDue(key)
 			swept++

@@ -72,6 +72,11 @@ func (o operation) wellShaped() bool {
 }
 
 func (o operation) validArguments() bool {
+	for values := o.values; values.left > 0 && o.code != opConstant && o.code != opExec && o.code != opEval; {
+		if len(values.bytes()) > MaxValueBytes {
+			return false
+		}
+	}
 	switch o.code {
 	case opConstant:
 		_, ok := decodeConstant(o.values.bytes())

@@ -92,6 +92,7 @@ type Network struct {
 	serving       chan struct{} // closed once handler is set
 	streamHandler atomic.Pointer[func(cluster.Process, net.Conn)]
 	complaints    complaints
+	oversized     complaints   // apart, so that a stranger's cannot drown these
 	pulseDue      atomic.Value // a chan struct{}, closed at the next pulse
 
 	listener net.Listener
@@ -148,7 +149,13 @@ func (n *Network) Serve(h Handler) {
 // process, or the network is closed. True is no promise of delivery.
 func (n *Network) Send(to cluster.Process, lane Lane, frame []byte) bool {
 	p := n.peer(to)
-	if p == nil || len(frame) > MaxFrameBytes || n.ctx.Err() != nil {
+	if p == nil || n.ctx.Err() != nil {
+		return false
+	}
+	if len(frame) > MaxFrameBytes { // no resending will cure that
+		if n.oversized.due(n.clock.Monotonic()) {
+			n.log.Error("a frame is too large to send, which is a bug", "to", to, "type", frame[0], "bytes", len(frame))
+		}
 		return false
 	}
 	s := &p.out[lane]
@@ -212,12 +219,18 @@ type complaints struct {
 
 const complainEvery = 10 * time.Second
 
-func (n *Network) complain(message string, args ...any) {
-	c := &n.complaints
+func (c *complaints) due(now time.Duration) bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if now := n.clock.Monotonic(); now >= c.next {
-		c.next = now + complainEvery
+	if now < c.next {
+		return false
+	}
+	c.next = now + complainEvery
+	return true
+}
+
+func (n *Network) complain(message string, args ...any) {
+	if n.complaints.due(n.clock.Monotonic()) {
 		n.log.Warn(message, args...)
 	}
 }

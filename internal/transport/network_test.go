@@ -233,3 +233,12 @@ func TestAGatheringLaneRestsBetweenWrites(t *testing.T) {
 		t.Fatalf("three writes took %v", took)
 	}
 }
+
+func TestAFrameThatIsTooLargeIsNotDroppedInSilence(t *testing.T) {
+	t.Parallel()
+	c, _ := newCluster(t)
+	n := start(t, c, ash)
+	if n.Send(chi, Bulk, make([]byte, MaxFrameBytes+1)) || n.timesLogged("too large to send") != 1 {
+		t.Error("it was taken, or nothing was logged")
+	}
+}

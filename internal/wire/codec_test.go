@@ -22,6 +22,8 @@ func (f *filler) fill(v reflect.Value) {
 	case *engine.Reply:
 		*target = engine.Array(engine.Integer(int64(f.next)), engine.Nil(), engine.Bulk([]byte{}))
 		return
+	case *engine.Owner: // it does not travel
+		return
 	case *voting.ID:
 		*target = voting.ID(f.next % voting.MaxHost)
 		return

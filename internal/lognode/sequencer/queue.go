@@ -13,10 +13,11 @@ import (
 // requestOverhead is charged for each request, so that empty ones count too.
 const requestOverhead = 1 << 10
 
-// queue holds the jobs of one stream by number, or else one sweep or swap. Only the
+// queue holds one gateway's jobs of one stream by number, or else one sweep or swap. Only the
 // first may run, while all of them fetch.
 type queue struct {
 	stream engine.StreamID
+	from   cluster.Process
 	sweep  *sweep // instead of a stream
 	swap   *Swap  // likewise
 	heavy  bool   // see heavyWork
@@ -75,11 +76,13 @@ func (s *Sequencer) enqueueBatch(from cluster.Process, b *Listed, size int) {
 	if b.Heavy && s.heavy.queuedBytes >= s.limits.HeavyQueuedBytes {
 		return // to hold it back would hold back light batches too; the gateway will send it again
 	}
-	q := s.queueOf(b.Stream, b.Heavy)
+	q := s.queueOf(from, b.Stream, b.Heavy)
 	at, waiting := slices.BinarySearchFunc(q.jobs, b.Number, func(j *job, number uint64) int {
 		return cmp.Compare(j.batch.Number, number)
 	})
 	if !waiting {
+		b.Sender = engine.OwnerOf(string(from))
+		b.indirect.Sender = b.Sender
 		s.enqueue(at, &job{queue: q, from: from, batch: engine.Batch(*b.Batch), listed: b, bytes: size})
 	}
 }
@@ -92,14 +95,14 @@ func (s *Sequencer) accountOf(heavy bool) (queues *[]*queue, bytes *int) {
 	return &s.queues, &s.queuedBytes
 }
 
-func (s *Sequencer) queueOf(stream engine.StreamID, heavy bool) *queue {
+func (s *Sequencer) queueOf(from cluster.Process, stream engine.StreamID, heavy bool) *queue {
 	queues, _ := s.accountOf(heavy)
 	for _, q := range *queues {
-		if q.sweep == nil && q.swap == nil && q.stream == stream {
+		if q.sweep == nil && q.swap == nil && q.stream == stream && q.from == from {
 			return q
 		}
 	}
-	return &queue{stream: stream, heavy: heavy}
+	return &queue{stream: stream, from: from, heavy: heavy}
 }
 
 func (s *Sequencer) enqueue(at int, j *job) {

@@ -95,7 +95,9 @@ func (r *rig) Propose(data []byte) (voting.Index, error) {
 func (r *rig) Send(to cluster.Process, m wire.Message) {
 	switch m := m.(type) {
 	case *wire.Replies:
-		r.replies = append(r.replies, m)
+		if to == gateway {
+			r.replies = append(r.replies, m)
+		}
 	case *wire.Cancel:
 		r.cancelled = append(r.cancelled, m.IDs...)
 	case *wire.Registered:

@@ -1,0 +1,112 @@
+package engine
+
+import (
+	"slices"
+	"strings"
+	"testing"
+
+	"holdout/internal/codec"
+)
+
+// These are batches that only a thief with a gateway's key would send.
+
+// largestEntry is well below the largest frame.
+const largestEntry = 64 << 20
+
+func TestNoBatchMakesAnEntryTooLargeToSend(t *testing.T) {
+	w := newWorld(t)
+	setBig := mustParse(t, "SETRANGE big 1048575 x")
+	b := Batch{Stream: w.x.Register(), Number: 1, Commands: append([]Command{setBig}, slices.Repeat([]Command{mustParse(t, "GET big")}, 260)...)}
+	replies, _ := w.runBatch(b)
+	if w.x.Size() > largestEntry {
+		t.Errorf("the entry has %d bytes", w.x.Size())
+	}
+	if served, last := replies[40], replies[len(replies)-1]; served.Kind != KindBulk || !strings.HasPrefix(string(last.Text), "UNAVAILABLE") {
+		t.Errorf("40 MiB were not served, or the rest was not refused: %.40q, %.40q", served.Text, last.Text)
+	}
+}
+
+func TestABatchBeyondItsLimitsIsNotDecoded(t *testing.T) {
+	get, wide := mustParse(t, "GET k"), mustParse(t, "EXISTS"+strings.Repeat(" k", MaxWeight))
+	set := func(bytes int) Command {
+		return draft{code: opMSet, names: [][]byte{{'k'}}, values: [][]byte{make([]byte, bytes)}}.pack()
+	}
+	for name, c := range map[string]struct {
+		command Command
+		count   int
+		taken   bool
+	}{
+		"the most commands": {get, MaxBatchCommands, true}, "more commands": {get, MaxBatchCommands + 1, false},
+		"many keys": {wide, 6, true}, "too many keys": {wide, 14, false},
+		"the longest value": {set(MaxValueBytes), 1, true}, "a longer value": {set(MaxValueBytes + 1), 1, false},
+	} {
+		b := codec.AppendUint(nil, c.count)
+		for range c.count {
+			b = c.command.Append(b)
+		}
+		r := codec.NewReader(b)
+		if ReadCommands(r); (r.Finish() == nil) != c.taken {
+			t.Errorf("%s: %v", name, r.Err())
+		}
+	}
+}
+
+// runUnconfirmed runs batches on a new stream until one does not run, and gives that one.
+func (w *world) runUnconfirmed(most uint64, commands func(number uint64) []Command) Batch {
+	b := Batch{Stream: w.x.Register()}
+	for b.Number = 1; b.Number <= most; b.Number++ {
+		b.Commands = commands(b.Number)
+		if _, outcome := w.runBatch(b); outcome != Ran {
+			return b
+		}
+	}
+	w.t.Fatalf("%d batches ran, with none confirmed", most)
+	return b
+}
+
+func noCommands(uint64) []Command { return nil }
+
+func TestAStreamThatConfirmsNothingStandsStill(t *testing.T) {
+	w := newWorld(t)
+	w.runBatch(Batch{Stream: w.x.Register(), Number: 1, Commands: []Command{mustParse(t, "SETRANGE long 100 x")}})
+	deferred := mustParse(t, "GET long").Limited(1)
+	stops := func(number uint64) (commands []Command) {
+		for i := range uint64(MaxBatchCommands) {
+			commands = append(commands, deferred.Chained(number*MaxBatchCommands+i))
+		}
+		return commands
+	}
+	for _, b := range []Batch{w.runUnconfirmed(2*maxUnconfirmed, noCommands), w.runUnconfirmed(2*maxStops/MaxBatchCommands, stops)} {
+		b.Confirmed = 1
+		if _, outcome := w.runBatch(b); outcome != Ran {
+			t.Errorf("batch %d has outcome %d, though it confirms the first", b.Number, outcome)
+		}
+	}
+}
+
+func TestASweepForgetsOnlySoManyRepliesAtOnce(t *testing.T) {
+	w := newWorld(t)
+	var keys [][]byte
+	for range 2 * maxSweepLogBytes / maxUnconfirmed / (Effect{Key: repliesKey(1, 1)}).Size() {
+		key := streamKey(w.x.Register())
+		w.x.putStream(key, stream{last: maxUnconfirmed})
+		keys = append(keys, key)
+	}
+	w.x.now = w.x.now.add(2 * StreamLife)
+	if swept := w.x.Run(Sweep(keys)).Int; swept == 0 || w.x.Size() > maxSweepLogBytes+1<<20 {
+		t.Errorf("%d of %d streams were forgotten, in an entry of %d bytes", swept, len(keys), w.x.Size())
+	}
+}
+
+func TestAStreamOfRelease1GoesToItsFirstSender(t *testing.T) {
+	w := newWorld(t)
+	id, den, nyc := w.x.Register(), OwnerOf("den/gateway"), OwnerOf("nyc/gateway")
+	w.runBatch(Batch{Stream: id, Number: 1, Sender: den})
+	w.commit()
+	w.failOver()
+	for sender, want := range map[Owner]Outcome{den: Ran, nyc: Forgotten} {
+		if _, outcome := w.runBatch(Batch{Stream: id, Number: 2, Sender: sender}); outcome != want {
+			t.Errorf("outcome %d, want %d", outcome, want)
+		}
+	}
+}
