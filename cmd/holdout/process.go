@@ -41,6 +41,9 @@ func (f *processFlags) process(name string) (process.Config, error) {
 	}
 	p.Logger = p.Logger.With("process", p.Self)
 	slog.SetDefault(p.Logger) // for libraries
+	for _, amendment := range c.Amendments {
+		p.Logger.Warn("settings: " + amendment)
+	}
 	if f.clockFile != "" {
 		p.Clock, err = skew.Follow(f.clockFile)
 	}

@@ -3,6 +3,7 @@ package main
 import (
 	"context"
 	"fmt"
+	"os"
 
 	"github.com/spf13/cobra"
 
@@ -41,6 +42,9 @@ func (f *targetFlags) client() (*operation.Client, error) {
 	c, err := f.load()
 	if err != nil {
 		return nil, err
+	}
+	for _, amendment := range c.Amendments {
+		fmt.Fprintf(os.Stderr, "warning: cluster file %s: settings: %s\n", f.file(), amendment)
 	}
 	trust, login, err := f.login.credentials(f.file())
 	if err != nil {

@@ -16,6 +16,8 @@ type Cluster struct {
 	RestoredFrom string `toml:"restored_from,omitempty"`
 	Layout
 	Settings Settings `toml:"-"` // the file spells these with units: see settingsText
+	// Amendments says which of the file's settings are not used as they stand. Whoever loads a file should tell the operator.
+	Amendments []string `toml:"-" json:"-"`
 }
 
 // FullID is carried by folders and connections, so that a disk or a peer of another cluster is refused.

@@ -3,9 +3,12 @@ package cluster
 import (
 	_ "embed"
 	"reflect"
+	"regexp"
 	"strings"
 	"testing"
 	"time"
+
+	"holdout/internal/format"
 
 	"holdout/internal/voting"
 )
@@ -92,6 +95,40 @@ func TestAWrongFileSaysWhatIsWrong(t *testing.T) {
 	} {
 		if _, err := parseEdited(c.old, c.new); err == nil || !strings.Contains(err.Error(), c.want) {
 			t.Errorf("with %s: got %v, want %s", c.new, err, c.want)
+		}
+	}
+}
+
+// A file of format 5 may be that of a running cluster, which its upgrade must not stop.
+func TestASettingThatBreaksAPromiseIsNeverUsed(t *testing.T) {
+	for _, test := range []struct {
+		setting, must string
+		lag, deadline time.Duration
+	}{
+		{`lag_bound = "2m"`, "lag_bound must be from 2s to 5s", 5 * time.Second, 10 * time.Second},
+		{`lag_bound = "1s"`, "lag_bound must be from 2s to 5s", 2 * time.Second, 10 * time.Second},
+		{`command_deadline = "1ms"`, "command_deadline must be at least 100ms", 5 * time.Second, 100 * time.Millisecond},
+		{`lag_bound = "2s"`, "", 2 * time.Second, 10 * time.Second},
+	} {
+		old, err := parseEdited(`log_size = "64MiB"`, test.setting)
+		if err != nil {
+			t.Fatalf("with %s in a file of format 5: %v", test.setting, err)
+		}
+		if lag := old.Voting().Timing.LagBound; lag != test.lag || old.Settings.CommandDeadline != test.deadline {
+			t.Errorf("with %s, the lag bound is %v and the deadline %v", test.setting, lag, old.Settings.CommandDeadline)
+		}
+		if told := strings.Join(old.Amendments, ""); !strings.Contains(told, test.must) || test.must == "" && told != "" {
+			t.Errorf("with %s, the operator is told %q", test.setting, told)
+		}
+		old.Format = format.Second
+		text, _ := old.Marshal()
+		if _, err := Parse(text); err != nil {
+			t.Errorf("with %s, the file that it gives out after the raise is refused: %v", test.setting, err)
+		}
+		name, _, _ := strings.Cut(test.setting, " ")
+		text = regexp.MustCompile(name+` = .*`).ReplaceAll(text, []byte(test.setting))
+		if _, err := Parse(text); (err == nil) != (test.must == "") || err != nil && !strings.Contains(err.Error(), test.must) {
+			t.Errorf("with %s in a file of format 6: got %v, want %q", test.setting, err, test.must)
 		}
 	}
 }

@@ -48,6 +48,9 @@ func Parse(text []byte) (*Cluster, error) {
 	if c.Settings, err = f.Settings.parse(); err != nil {
 		return nil, fmt.Errorf("settings: %w", err)
 	}
+	if c.Format < format.Second { // a cluster may be running on this file
+		c.Amendments = c.Settings.amend()
+	}
 	for i := range c.Sites {
 		c.Sites[i].fillIn()
 	}
