@@ -164,6 +164,9 @@ func Constant(reply Reply) Command {
 	return draft{code: opConstant, values: [][]byte{appendReply(nil, &reply)}}.pack()
 }
 
+// Refused is a Constant that takes the place of c in its chain.
+func (c Command) Refused(reply Reply) Command { return Constant(reply).Chained(c.chain) }
+
 // Constant gives the reply of a command that needs no state, such as one with a syntax error.
 func (c Command) Constant() (Reply, bool) {
 	if c.code() != opConstant {
@@ -171,6 +174,31 @@ func (c Command) Constant() (Reply, bool) {
 	}
 	o := c.unpack()
 	return decodeConstant(o.values.bytes())
+}
+
+// Memory is what the command takes until it has been answered: its size and, if it is a Constant, its decoded reply.
+func (c Command) Memory() int {
+	if c.code() == opConstant {
+		return c.Size() + c.unpack().decodedBytes()
+	}
+	return c.Size()
+}
+
+// decodedBytes is the memory that the items of a constant's reply take. Encoded, each may be a single byte.
+func (o operation) decodedBytes() int {
+	const itemBytes = 64 // a Reply
+	items := 0
+	for r := codec.NewReader(o.values.bytes()); r.Len() > 0 && r.Err() == nil; {
+		switch Kind(r.Byte()) {
+		case KindInteger:
+			r.Int()
+		case KindStatus, KindError, KindBulk:
+			r.Bytes()
+		case KindArray, KindMap:
+			items += r.Count() // which follow in line
+		}
+	}
+	return itemBytes * items
 }
 
 // FitsConstant reports whether a reply is shallow enough to travel as a Constant.

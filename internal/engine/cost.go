@@ -73,7 +73,9 @@ func (o operation) surcharge() int {
 	case opIncrByFloat:
 		return floatCost
 	case opEval:
-		return scriptCost
+		return scriptCost + argumentCost*(o.values.left-1)
+	case opConstant:
+		return o.decodedBytes()
 	}
 	return 0
 }

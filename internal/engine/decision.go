@@ -195,8 +195,7 @@ func (d decision) describe() Reply {
 	case stateCaptured:
 		field("captured", strconv.FormatInt(d.captured, 10))
 	case stateHeld:
-		field("from", string(d.from[1:]))
-		field("to", string(d.to[1:]))
+		pairs = append(pairs, Bulk([]byte("from")), Bulk(d.from[1:]), Bulk([]byte("to")), Bulk(d.to[1:])) // names may be long, so they are not copied
 	}
 	if d.state.refused() {
 		field("leg", strconv.FormatInt(d.refusedLeg(), 10))

@@ -19,6 +19,7 @@ type Executor struct {
 	wall    Time
 	writes  uint64
 	scratch []byte // for encoding a batch's replies
+	report  func(fault any)
 }
 
 // NewExecutor continues the log after the entry whose header is in last.
@@ -29,6 +30,29 @@ func NewExecutor(base View, last Entry, idRetention time.Duration, secret keyhas
 
 // Interpret gives the executor what it needs before it can run a script.
 func (x *Executor) Interpret(scripts Interpreter) { x.interpreter = scripts }
+
+// Contain makes a panic in a client's command cost only that command, which is undone and answered
+// with an error. The gateway would otherwise send it to one leader after another. report is called
+// before the stack is unwound.
+func (x *Executor) Contain(report func(fault any)) { x.report = report }
+
+var replyFault = Error("ERR the command met a fault in the server, and took no effect: the leader's log has the details")
+
+// contained is metered, for a command that may panic.
+func (x *Executor) contained(c Command) (reply Reply) {
+	before := x.changes.save()
+	defer func() {
+		if x.report == nil {
+			return
+		}
+		if fault := recover(); fault != nil {
+			x.report(fault)
+			x.changes.rollBack(before)
+			reply = replyFault
+		}
+	}()
+	return x.metered(c, MaxLogBytes)
+}
 
 // Advance tells the time by the leader's wall clock. The log's time follows it
 // forward, and creeps on by a nanosecond a command while the clock is behind.
@@ -71,7 +95,7 @@ func (x *Executor) Run(c Command) Reply {
 	if c.code() == opSweep { // its nominees are bounded where they are chosen
 		return x.execute(c)
 	}
-	reply := x.metered(c, MaxLogBytes)
+	reply := x.contained(c)
 	if !c.ReadOnly() && reply.Kind != KindDeferred {
 		x.writes++
 	}

@@ -127,9 +127,12 @@ func (m *machine) putValue(key, value []byte, until deadline) {
 	m.putItem(key, item{live: true, changed: m.now, deadline: until, value: value})
 }
 
-// putDeadline writes the value of a live item under key, with this deadline.
-func (m *machine) putDeadline(key []byte, it item, until deadline) {
-	if value, ok := m.meter.valueOf(it); ok {
+// putDeadline writes the value of a live item under key, with this deadline, and gives that value.
+// It copies nothing that the meter denies: a transaction goes on after that, and keeps each copy to undo it.
+func (m *machine) putDeadline(key []byte, it item, until deadline) []byte {
+	value, ok := m.meter.valueOf(it)
+	if ok {
 		m.putValue(key, value, until)
 	}
+	return value
 }

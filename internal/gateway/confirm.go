@@ -27,7 +27,7 @@ func (s *reads) confirmByLog(a *attempt) {
 	for _, t := range a.tickets {
 		if r := t.request(); r != nil && r.scan == nil && s.relay.leader.takesWrites() {
 			s.relay.counts.ReadRetries++
-			t.pipeline.divert(r)
+			t.pipeline.divert()
 		}
 	}
 }

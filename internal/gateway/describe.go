@@ -129,9 +129,9 @@ var allDescriptions = sync.OnceValue(func() (all []engine.Reply) {
 })
 
 func describeNamed(specs []engine.Spec, name string) engine.Reply {
-	for _, spec := range specs {
+	for i, spec := range specs {
 		if spec.Name == name {
-			return describeSpec(spec)
+			return allDescriptions()[i]
 		}
 	}
 	return engine.Nil()

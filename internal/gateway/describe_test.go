@@ -6,6 +6,7 @@ import (
 	"strings"
 	"testing"
 
+	"holdout/internal/engine"
 	"holdout/internal/gateway/manual"
 	"holdout/internal/wire"
 )
@@ -65,4 +66,17 @@ func TestINFOAnswersThoughItsSampleFails(t *testing.T) {
 	w.await("the sample", func() bool { return len(seen[*wire.Fetched](w)) > 0 })
 	w.clock.jump(w.layout.Settings.CommandDeadline)
 	c.expect("# Keyspace\r\n")
+}
+
+// Each item of a reply is a byte or two while it is queued, and 64 at EXEC.
+func TestAMULTICountsTheRepliesThatItWillDecode(t *testing.T) {
+	c := newWorld(t).connect()
+	c.send("MULTI", "COMMAND COUNT", "COMMAND INFO get nosuch", "EXEC").expect("OK", "QUEUED", "QUEUED", "[...")
+	c.send("MULTI").expect("OK")
+	for n := 0; c.send("COMMAND INFO"+strings.Repeat(" x", 20000)).read() == "QUEUED"; n++ {
+		if decoded := n * 20000 * 64; decoded > engine.MaxBytes {
+			t.Fatalf("a MULTI has queued replies that will take %d MiB", decoded>>20)
+		}
+	}
+	c.send("EXEC").expect("-EXECABORT...")
 }

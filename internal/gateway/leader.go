@@ -42,7 +42,8 @@ type standing struct {
 	wire.Standing
 	log   cluster.Process
 	host  voting.Host
-	until time.Duration // when it is no longer believed
+	until time.Duration           // when it is no longer believed
+	fell  [mostFallen]voting.Term // the last terms in which it went silent while it led
 }
 
 // of gives the standings of these sites' logs, with whatever was heard of them.
@@ -60,10 +61,29 @@ func (all standings) of(sites []cluster.Site) standings {
 
 func (all standings) hear(from cluster.Process, said wire.Standing, now time.Duration) {
 	for i := range all {
-		if all[i].log == from {
-			all[i].Standing, all[i].until = said, now+silence
+		if s := &all[i]; s.log == from {
+			if s.Leading && now >= s.until && s.fell[0] != s.Term {
+				copy(s.fell[1:], s.fell[:])
+				s.fell[0] = s.Term
+			}
+			s.Standing, s.until = said, now+silence
 		}
 	}
+}
+
+// fallen counts the leaders of these terms that went silent while they led, and those that have neither done so yet nor stepped down.
+func (all standings) fallen(terms []voting.Term, now time.Duration) (fallen, inDoubt int) {
+	for _, s := range all {
+		for _, term := range terms {
+			switch leads := s.Leading && s.Term == term; {
+			case leads && now >= s.until || slices.Contains(s.fell[:], term):
+				fallen++
+			case leads:
+				inDoubt++
+			}
+		}
+	}
+	return fallen, inDoubt
 }
 
 // leader is the log that leads the highest term, or is about to, among those heard lately.

@@ -119,7 +119,7 @@ func (p *pipeline) dispatch(r *request) bool {
 		// A scan cannot travel in the stream, so it waits for all before it.
 		// Its session submits nothing behind it.
 		return p.next == p.requests.head && p.streamed == 0 && p.sendRead(r)
-	case !r.write && r.price.bytes > engine.MaxLogBytes: // nor can a read whose reply is too large for the log
+	case !r.write && !r.fitsLog(): // nor can a read whose reply is too large for the log
 		return p.streamed == 0 && p.sendRead(r)
 	case streamed && p.requests.head < p.heavyUntil: // too costly to take back
 		return false
@@ -137,7 +137,7 @@ func (p *pipeline) dispatch(r *request) bool {
 
 // ticket is for the next request.
 func (p *pipeline) ticket(r *request) ticket {
-	return ticket{pipeline: p, number: p.next, epoch: p.epoch, write: r.write, alone: p.alone()}
+	return ticket{pipeline: p, number: p.next, epoch: p.epoch, write: r.write, large: r.price.bytes > ordinaryBytes, alone: p.alone()}
 }
 
 // sendInStream changes streams only when the old one has answered all. So that
@@ -223,9 +223,10 @@ func (p *pipeline) rewind() {
 }
 
 // divert sends the reads that are on their way through the stream instead, because the read path cannot
-// answer r. In the stream they get the present time, and the release of their entry confirms them.
-func (p *pipeline) divert(r *request) {
-	r.diverted, p.streamUntil = true, max(p.streamUntil, p.next)
+// answer one of them. In the stream they get the present time, and the release of their entry confirms them.
+// Any that does not fit there is read again.
+func (p *pipeline) divert() {
+	p.streamUntil = max(p.streamUntil, p.next)
 	p.rewind()
 }
 

@@ -264,7 +264,8 @@ func (r *relay) receive(from cluster.Process, message wire.Message) {
 		r.heavyReads.confirmed()
 	}
 	waiting := r.writeGate.turns.Len() + r.readGate.turns.Len() + r.stream.waiting.len() + r.reads.waiting.len()
-	if waiting+r.heavyStream.waiting.len()+r.heavyReads.waiting.len() > 0 || r.stream.again < r.stream.sent.tail {
+	if waiting+r.heavyStream.waiting.len()+r.heavyReads.waiting.len() > 0 ||
+		r.stream.again < r.stream.sent.tail || r.heavyStream.again < r.heavyStream.sent.tail {
 		r.wake()
 	}
 }

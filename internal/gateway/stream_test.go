@@ -12,6 +12,7 @@ import (
 
 	"holdout/internal/cluster"
 	"holdout/internal/engine"
+	"holdout/internal/voting"
 	"holdout/internal/wire"
 )
 
@@ -282,4 +283,78 @@ func TestStoppingGatewayDoesNotWaitForADeadCluster(t *testing.T) {
 	w.clock.jump(stopGrace)
 	c.expect("-UNKNOWN...")
 	c.expectClosed()
+}
+
+func TestALargeCommandIsNotSentToLeaderAfterLeader(t *testing.T) {
+	for _, c := range []struct {
+		name      string
+		failovers voting.Term
+		fall, run bool // each of those leaders goes silent; it has run the command
+		bytes     int
+		want      []string
+	}{
+		{"one failover is ridden out", 1, true, false, 2 * ordinaryBytes, []string{"1", "OK", "2", "1"}},
+		{"so are leaders that step down", 3, false, false, 2 * ordinaryBytes, []string{"1", "OK", "2", "1"}},
+		{"a third leader is spared", 2, true, false, 2 * ordinaryBytes, []string{"1", "-UNAVAILABLE two leaders...", "2", "0"}},
+		{"also from a heavy command", 2, true, false, 2 * heavyBytes, []string{"1", "-UNAVAILABLE two leaders...", "2", "0"}},
+		{"one that has run gets its own reply", 2, true, true, 2 * ordinaryBytes, []string{"1", "OK", "2", "1"}},
+	} {
+		t.Run(c.name, func(t *testing.T) {
+			t.Parallel()
+			w := newWorld(t)
+			client := w.connect()
+			var dead cluster.Process
+			reached := false // the large command, this leader
+			w.direct(func(p parcel) fate {
+				b, _ := p.message.(*wire.Batch)
+				_, replies := p.message.(*wire.Replies)
+				switch {
+				case p.peer == dead:
+					return drop
+				case w.term > c.failovers:
+				case b != nil && p.peer == w.leader && slices.ContainsFunc(b.Commands, func(c engine.Command) bool { return c.Size() > ordinaryBytes }):
+					if reached = true; !c.run {
+						return drop
+					}
+				case replies && reached:
+					return drop
+				}
+				return pass
+			})
+			client.send("INCR n", "SET k "+strings.Repeat("v", c.bytes), "INCR n")
+			for n := range c.failovers {
+				w.await("the leader to have it", func() (has bool) {
+					w.do(func() { has = reached })
+					return has
+				})
+				if c.fall {
+					w.do(func() { dead = w.leader })
+					w.await("the silence to be noticed", func() bool { return w.server.Status().Leader == "" })
+				}
+				w.do(func() {
+					w.leader, w.term, dead, reached = []cluster.Process{"chi/log", "ash/log"}[n%2], w.term+1, "", false
+				})
+			}
+			client.expect(c.want[:3]...)
+			client.send("EXISTS k").expect(c.want[3])
+		})
+	}
+}
+
+// A successor is elected well before the gateway could call the last leader silent.
+func TestALeaderIsInDoubtUntilItStepsDownOrFallsSilent(t *testing.T) {
+	all := standings{{log: "ash/log"}, {log: "chi/log"}}
+	check := func(now time.Duration, want [2]int) {
+		t.Helper()
+		if fallen, inDoubt := all.fallen([]voting.Term{1, 2}, now); [2]int{fallen, inDoubt} != want {
+			t.Errorf("at %v: %d have fallen and %d are in doubt, want %v", now, fallen, inDoubt, want)
+		}
+	}
+	all.hear("ash/log", wire.Standing{Term: 1, Leading: true}, 0)
+	all.hear("chi/log", wire.Standing{Term: 2, Leading: true}, silence/2)
+	check(silence/2, [2]int{0, 2})
+	check(silence, [2]int{1, 1})
+	all.hear("ash/log", wire.Standing{Term: 3}, silence)
+	all.hear("chi/log", wire.Standing{Term: 3}, silence)
+	check(2*silence, [2]int{1, 0})
 }

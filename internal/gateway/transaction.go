@@ -62,7 +62,7 @@ func (s *session) enqueue(command engine.Command) {
 	if !t.doomed {
 		t.commands = append(t.commands, command)
 		t.weight += max(1, command.Weight())
-		t.size += command.Size()
+		t.size += command.Memory()
 	}
 	switch {
 	case t.doomed:
