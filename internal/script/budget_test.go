@@ -94,6 +94,15 @@ var attacks = map[string]string{
 	"padding":        forever("", "redis.call('SETRANGE', 'k', 500000, 'v') redis.call('DEL', 'k')"),
 	"float":          forever("", "redis.call('INCRBYFLOAT', 'k', '1.23456789012345678901234567890e-30')"),
 	"slow float":     forever("", "redis.call('INCRBYFLOAT', 'k', '2.2250738585072011e-308')"),
+	"arg":            forever("local function f(...) end", strings.Repeat("f() ", 50)),
+	"long arg":       forever(array+" local function f(...) end", "f(unpack(t, 1, 1000))"),
+	"addresses":      forever("", "tostring({})"),
+	"long fraction":  forever("local s = '2.' .. string.rep('2', 780) .. 'e-308'", "local n = s + 1"),
+	"no number":      forever(long+" s = s .. 'x'", "tonumber(s)"),
+	"long base":      forever(long, "tonumber(s, 16)"),
+	"long pattern":   forever(long, "string.find('', s)"),
+	"lacking":        forever("", "local f = math.nosuch"),
+	"error levels":   forever(deep, "pcall(deep, 120, function() error('', 1e9) end)"),
 	"bad command":    forever(long, "redis.pcall('NOSUCH', s, s)"),
 	"refusals":       forever("", "redis.pcall('TRANSFER', 'k', 'a', 'b', 1)"),
 }
@@ -109,6 +118,33 @@ func TestEveryAttackEndsAtTheBudgetWithLittleMemory(t *testing.T) {
 		runtime.ReadMemStats(&after)
 		if allocated := after.TotalAlloc - before.TotalAlloc; !strings.Contains(reply, "over its budget") || allocated > mostBytes {
 			t.Errorf("%s: %.100s, after allocating %d MiB", name, reply, allocated>>20)
+		}
+	}
+}
+
+// The compiler gives each function 17 KiB of room, and a cache counts only the source.
+func TestAFullCacheOfProgramsStaysSmall(t *testing.T) {
+	const programs, mostPerByte = 4, 80
+	for name, source := range map[string]string{
+		"functions": "local t={" + strings.Repeat("{"+strings.Repeat("function()end,", 230)+"},", 5) + "}",
+		"guards":    "local a;" + strings.Repeat("a=#a%-a;", 560),
+		"tables":    "local f;" + strings.Repeat("f{}{}{}{}{}{}{}{}{}{}", 150),
+	} {
+		var cache Cache
+		var before, after runtime.MemStats
+		runtime.GC()
+		runtime.ReadMemStats(&before)
+		for i := range programs {
+			program, err := Compile([]byte(source))
+			if err != nil {
+				t.Fatal(name, err)
+			}
+			cache.Put(fmt.Sprint(i), program)
+		}
+		runtime.GC()
+		runtime.ReadMemStats(&after)
+		if kept := int(after.HeapAlloc) - int(before.HeapAlloc); kept > mostPerByte*cache.bytes {
+			t.Errorf("%s: a cache that counts %d bytes keeps %d", name, cache.bytes, kept)
 		}
 	}
 }
@@ -152,6 +188,7 @@ func BenchmarkCompile(b *testing.B) {
 		"functions": fill("local "+numbered(190, "a%d", ",")+";", "f(function()end)"),
 		"folding":   fill("", "a="+strings.Repeat("1+", 90)+"a;"),
 		"logic":     fill("", "a="+strings.Repeat("a or ", 90)+"a;"),
+		"escapes":   fill(`f"\n"`, "--\n"),
 		"nesting":   strings.Repeat("f{", engine.MaxScriptBytes/2),
 	} {
 		b.Run(name, func(b *testing.B) {

@@ -1,6 +1,6 @@
 package script
 
-// generationBytes of source make a generation. Compiled, they take about thirty times as much.
+// generationBytes of source make a generation. Compiled, they take up to some eighty times as much: see trim.
 const generationBytes = 512 << 10
 
 // Cache keeps the programs that were used lately, in bounded memory. The zero value is empty.

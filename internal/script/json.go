@@ -7,6 +7,7 @@ import (
 	"math"
 	"slices"
 	"strconv"
+	"strings"
 	"unicode/utf8"
 
 	lua "github.com/yuin/gopher-lua"
@@ -18,13 +19,23 @@ const (
 )
 
 func (s *sandbox) encodeJSON(L *lua.LState) int {
+	s.checkOneArgument(L)
 	var out bytes.Buffer
 	encoder := json.NewEncoder(&out)
 	encoder.SetEscapeHTML(false)
 	if err := encoder.Encode(s.toJSON(L.CheckAny(1), maxJSONDepth)); err != nil {
 		s.raise("%v", err)
 	}
-	return push(L, lua.LString(bytes.TrimSpace(out.Bytes())))
+	return push(L, lua.LString(cjsonEscapes.Replace(string(bytes.TrimSpace(out.Bytes())))))
+}
+
+// cjsonEscapes turns Go's choice of what to escape into cjson's.
+var cjsonEscapes = strings.NewReplacer(`\\`, `\\`, `\u2028`, "\u2028", `\u2029`, "\u2029", "\x7f", `\u007f`)
+
+func (s *sandbox) checkOneArgument(L *lua.LState) {
+	if L.GetTop() != 1 {
+		L.ArgError(1, "expected 1 argument")
+	}
 }
 
 // toJSON charges for encoding a value, and gives it as Go's encoder wants it.
@@ -54,7 +65,7 @@ func (s *sandbox) toJSON(v lua.LValue, depth int) any {
 // unicode refuses a text whose bytes Go's JSON would silently replace.
 func (s *sandbox) unicode(text string) string {
 	if !utf8.ValidString(text) {
-		s.raise("a string in JSON must be UTF-8")
+		s.refuse("a string in JSON must be UTF-8")
 	}
 	return text
 }
@@ -71,6 +82,9 @@ func (s *sandbox) tableToJSON(t *lua.LTable, depth int) any {
 		index, _ := key.(lua.LNumber)
 		isArray, last = isArray && index >= 1 && float64(index) == math.Floor(float64(index)), max(last, float64(index))
 		s.spend(fieldWork+4*len(name), 0)
+		if _, twice := object[name]; twice {
+			s.refuse("Cannot serialise a table that has the key %.64s both as a number and as a string", name)
+		}
 		object[s.unicode(name)] = s.toJSON(value, depth)
 	}
 	if !isArray || last == 0 {
@@ -87,18 +101,36 @@ func (s *sandbox) tableToJSON(t *lua.LTable, depth int) any {
 }
 
 func (s *sandbox) decodeJSON(L *lua.LState) int {
+	s.checkOneArgument(L)
 	text := s.stringAt(L, 1)
 	s.spend(fieldWork+jsonByteWork*len(text), 0)
-	if !json.Valid([]byte(s.unicode(text))) {
+	if !json.Valid([]byte(text)) || hasLoneSurrogate(text) {
 		s.raise("the text is not valid JSON")
 	}
-	decoder := json.NewDecoder(bytes.NewReader([]byte(text)))
+	decoder := json.NewDecoder(strings.NewReader(s.unicode(text)))
 	decoder.UseNumber()
 	var decoded any
 	if err := decoder.Decode(&decoded); err != nil {
 		s.raise("%v", err)
 	}
 	return push(L, s.fromJSON(decoded, maxJSONDepth))
+}
+
+// hasLoneSurrogate finds, in valid JSON, an escape that Go's decoder would silently replace.
+func hasLoneSurrogate(text string) bool {
+	for low := false; ; { // the next character must be the second half of a pair
+		plain, escape, found := strings.Cut(text, `\`)
+		if !found || low && (plain != "" || escape[0] != 'u') {
+			return low
+		}
+		if text = escape[1:]; escape[0] == 'u' {
+			code, _ := strconv.ParseUint(text[:4], 16, 16)
+			if low != (code&0xfc00 == 0xdc00) {
+				return true
+			}
+			text, low = text[4:], code&0xfc00 == 0xd800
+		}
+	}
 }
 
 func (s *sandbox) fromJSON(v any, depth int) lua.LValue {
@@ -114,7 +146,7 @@ func (s *sandbox) fromJSON(v any, depth int) lua.LValue {
 		if n, ok := s.toNumber(lua.LString(v)); ok && !math.IsInf(n, 0) {
 			return lua.LNumber(n)
 		}
-		s.raise("a number is too long")
+		s.refuse("a number is too large")
 	case []any:
 		t := s.newArray(len(v))
 		for _, element := range v {

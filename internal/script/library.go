@@ -2,10 +2,10 @@ package script
 
 import (
 	"context"
+	"fmt"
 	"maps"
 	"math"
 	"slices"
-	"strconv"
 	"strings"
 
 	lua "github.com/yuin/gopher-lua"
@@ -17,6 +17,7 @@ func newSandbox() *sandbox {
 	s := &sandbox{Context: context.Background(), null: &lua.LUserData{Metatable: lua.LNil}}
 	s.globals = s.tableOf(s.baseLibrary(), nil)
 	s.globals.Metatable = s.tableOf(functions{"__index": func(L *lua.LState) int {
+		s.refuseIfLacking(L, "_G")
 		s.raise("Script attempted to access nonexistent global variable '%s'", L.Get(2))
 		return 0
 	}}, nil)
@@ -25,19 +26,49 @@ func newSandbox() *sandbox {
 		s.env.RawSetString(name, &lua.LFunction{IsG: true, GFunction: guard})
 	}
 	s.env.Metatable = s.readOnly(s.globals)
-	s.strings = s.readOnly(s.tableOf(s.stringLibrary(), nil))
 
-	// Libraries are not tables to a script, so that no function of tables can change them.
-	for name, metatable := range map[string]*lua.LTable{
-		"string": s.strings,
-		"table":  s.readOnly(s.tableOf(s.tableLibrary(), nil)),
-		"math":   s.readOnly(s.tableOf(s.mathLibrary(), values{"pi": lua.LNumber(math.Pi), "huge": lua.LNumber(math.Inf(1))})),
-		"cjson":  s.readOnly(s.tableOf(functions{"encode": s.encodeJSON, "decode": s.decodeJSON}, values{"null": s.null})),
-		"redis":  s.readOnly(s.tableOf(s.redisLibrary(), logLevels)),
+	// Libraries are not tables, though type says so, so that no function of tables can change them.
+	for name, contents := range map[string]*lua.LTable{
+		"string": s.tableOf(s.stringLibrary(), nil),
+		"table":  s.tableOf(s.tableLibrary(), nil),
+		"math":   s.tableOf(s.mathLibrary(), values{"pi": lua.LNumber(math.Pi), "huge": lua.LNumber(math.Inf(1))}),
+		"cjson":  s.tableOf(functions{"encode": s.encodeJSON, "decode": s.decodeJSON}, values{"null": s.null}),
+		"redis":  s.tableOf(s.redisLibrary(), logLevels),
 	} {
-		s.globals.RawSetString(name, &lua.LUserData{Metatable: metatable})
+		contents.Metatable = s.tableOf(functions{"__index": func(L *lua.LState) int { s.refuseIfLacking(L, name); return 0 }}, nil)
+		metatable := s.readOnly(contents)
+		if s.globals.RawSetString(name, &lua.LUserData{Metatable: metatable}); name == "string" {
+			s.strings = metatable
+		}
 	}
 	return s
+}
+
+// lacking is what the libraries of Redis 7.0 have, and ours do not. None of it may pass for nil.
+var lacking = map[string][]string{
+	"_G":     strings.Fields("_G _VERSION bit cmsgpack collectgarbage coroutine gcinfo getmetatable load loadstring rawequal rawget rawset setmetatable struct"),
+	"string": strings.Fields("dump gfind"),
+	"table":  strings.Fields("foreach foreachi maxn setn"),
+	"math":   strings.Fields("acos asin atan atan2 cos cosh deg frexp ldexp mod rad sin sinh tan tanh"),
+	"cjson": strings.Fields(`_NAME _VERSION decode_invalid_numbers decode_max_depth encode_invalid_numbers encode_keep_buffer
+		encode_max_depth encode_number_precision encode_sparse_array new`),
+	"redis": strings.Fields("REDIS_VERSION REDIS_VERSION_NUM REPL_ALL REPL_AOF REPL_NONE REPL_REPLICA REPL_SLAVE acl_check_cmd breakpoint debug set_repl setresp"),
+}
+
+// refuseIfLacking is for the __index of a library.
+func (s *sandbox) refuseIfLacking(L *lua.LState, library string) {
+	if name, _ := L.Get(2).(lua.LString); slices.Contains(lacking[library], string(name)) {
+		s.refuse("Holdout's scripts have no '%s'", strings.TrimPrefix(library+"."+string(name), "_G."))
+	}
+}
+
+func (s *sandbox) isLibrary(v lua.LValue) bool { return v.Type() == lua.LTUserData && v != s.null }
+
+func (s *sandbox) typeOf(v lua.LValue) string {
+	if s.isLibrary(v) {
+		return "table"
+	}
+	return v.Type().String()
 }
 
 type values = map[string]lua.LValue
@@ -90,22 +121,39 @@ func (s *sandbox) baseLibrary() functions {
 		"unpack":   s.unpack,
 		"tonumber": s.tonumber,
 		"tostring": s.tostring,
-		"type":     func(L *lua.LState) int { return push(L, lua.LString(L.CheckAny(1).Type().String())) },
+		"type":     func(L *lua.LState) int { return push(L, lua.LString(s.typeOf(L.CheckAny(1)))) },
 	}
 }
 
 func (s *sandbox) assert(L *lua.LState) int {
 	if !lua.LVAsBool(L.CheckAny(1)) {
-		s.weigh(L.Get(2))
-		s.raise("%s", L.OptString(2, "assertion failed!"))
+		text := "assertion failed!"
+		if L.Get(2) != lua.LNil {
+			text = s.stringAt(L, 2)
+		}
+		s.spend(len(text)/shortBytes, 0)
+		s.fail(L, cString(text), 1)
 	}
 	return L.GetTop()
 }
 
 func (s *sandbox) error(L *lua.LState) int {
-	s.weigh(L.Get(1))
-	L.Error(L.Get(1), min(s.intAt(L, 2, 1), 1))
+	if level := s.intAt(L, 2, 1); level > 0 {
+		if text, ok := s.toString(L.Get(1)); ok {
+			s.fail(L, text, level)
+		}
+	}
+	L.Error(L.Get(1), 0)
 	return 0
+}
+
+// fail raises a text, after the place in the script of the caller at a level, if that has one.
+func (s *sandbox) fail(L *lua.LState, text string, level int) {
+	s.spend(len(text)/2+min(level, maxCallDepth), 0)
+	if place := L.Where(level); strings.HasPrefix(place, chunkName) {
+		text = place + " " + text
+	}
+	L.Error(lua.LString(text), 0)
 }
 
 // pcall gives the text of a command's error, as Redis's does.
@@ -138,8 +186,14 @@ func call(L *lua.LState, f lua.LValue, args ...lua.LValue) lua.LValue {
 	return L.Get(-1)
 }
 
+// next refuses a key that the table has never had, from which the library would go on anywhere.
 func (s *sandbox) next(L *lua.LState) int {
-	if key, value := s.after(L.CheckTable(1), L.Get(2)); key != lua.LNil {
+	t, previous := L.CheckTable(1), L.Get(2)
+	if previous != lua.LNil && arrayIndex(previous) == 0 && t.RawGet(previous) == lua.LNil && !s.deleted[entry{t, previous}] {
+		s.weigh(previous)
+		s.raise("invalid key to 'next'")
+	}
+	if key, value := s.after(t, previous); key != lua.LNil {
 		return push(L, key, value)
 	}
 	return push(L, lua.LNil)
@@ -198,11 +252,8 @@ func (s *sandbox) tonumber(L *lua.LState) int {
 			L.ArgError(2, "base out of range")
 		}
 		text := s.stringAt(L, 1)
-		s.spend(len(text), 0)
-		if text = strings.TrimSpace(text); base == 16 {
-			text = strings.TrimPrefix(strings.ToLower(text), "0x")
-		}
-		if n, err := strconv.ParseUint(strings.TrimPrefix(text, "+"), base, 64); err == nil {
+		s.spend(2*len(text), 0)
+		if n, ok := parseUnsigned(text, base); ok {
 			return push(L, lua.LNumber(n))
 		}
 	} else if n, ok := s.toNumber(L.CheckAny(1)); ok {
@@ -211,14 +262,24 @@ func (s *sandbox) tonumber(L *lua.LState) int {
 	return push(L, lua.LNil)
 }
 
-// tostring shows no addresses.
+// tostring numbers the tables and functions of a run in place of their addresses, which differ as those would.
 func (s *sandbox) tostring(L *lua.LState) int {
 	v := L.CheckAny(1)
 	text, ok := s.toString(v)
-	if v.Type() == lua.LTBool {
+	switch {
+	case ok:
+	case v == lua.LNil || v.Type() == lua.LTBool:
 		text = v.String()
-	} else if !ok {
-		text = v.Type().String()
+	case v == s.null:
+		text = "userdata: (nil)"
+	default:
+		if s.spend(fieldWork, 0); s.addresses == nil {
+			s.addresses = map[lua.LValue]int{}
+		}
+		if s.addresses[v] == 0 {
+			s.addresses[v] = len(s.addresses) + 1
+		}
+		text = fmt.Sprintf("%s: 0x%012x", s.typeOf(v), s.addresses[v])
 	}
 	return push(L, lua.LString(text))
 }
@@ -243,10 +304,15 @@ func (s *sandbox) insert(L *lua.LState) int {
 	t, value := L.CheckTable(1), L.CheckAny(max(L.GetTop(), 2))
 	end := s.length(t) + 1
 	place := end
-	if L.GetTop() > 2 {
+	if L.GetTop() > 3 {
+		s.raise("wrong number of arguments to 'insert'")
+	} else if L.GetTop() == 3 {
 		place = s.intAt(L, 2)
 	}
-	if place >= 1 && place < end {
+	if place < 1 {
+		s.refuse("bad argument #2 to 'insert' (a list begins at 1)")
+	}
+	if place < end {
 		s.spend(end-place, 0)
 		s.holes++ // until it is filled
 		t.Insert(place, lua.LNil)
@@ -264,23 +330,6 @@ func (s *sandbox) remove(L *lua.LState) int {
 	}
 	s.spend(last-place, 0)
 	return push(L, t.Remove(place))
-}
-
-func (s *sandbox) sort(L *lua.LState) int {
-	t, less := L.CheckTable(1), L.Get(2)
-	all := s.elements(t, 1, s.length(t))
-	slices.SortFunc(all, func(a, b lua.LValue) int {
-		s.spend(callWork, 0)
-		s.weigh(a)
-		if less == lua.LNil && L.LessThan(a, b) || less != lua.LNil && lua.LVAsBool(call(L, less, a, b)) {
-			return -1
-		}
-		return 1
-	})
-	for i, v := range all {
-		s.store(t, lua.LNumber(i+1), v)
-	}
-	return 0
 }
 
 func (s *sandbox) mathLibrary() functions {
@@ -317,7 +366,7 @@ func (s *sandbox) mathLibrary() functions {
 			return number(L, whole) + number(L, fraction)
 		},
 		"randomseed": func(L *lua.LState) int {
-			s.random.Seed(uint64(s.intAt(L, 1)), 0)
+			s.random = uint64(uint32(s.intAt(L, 1)))<<16 | 0x330e
 			return 0
 		},
 	})
@@ -339,8 +388,13 @@ func exponent(n float64) int {
 	return max(e, -e)
 }
 
+// randomNumber is Redis's, on lrand48, so that a seed gives the same numbers.
 func (s *sandbox) randomNumber(L *lua.LState) int {
-	fraction := float64(s.random.Uint64()%maxExact) / maxExact
+	if L.GetTop() > 2 {
+		s.raise("wrong number of arguments")
+	}
+	s.random = (s.random*0x5deece66d + 0xb) % (1 << 48)
+	fraction := float64(s.random>>17%math.MaxInt32) / math.MaxInt32
 	if L.GetTop() == 0 {
 		return push(L, lua.LNumber(fraction))
 	}
@@ -350,6 +404,9 @@ func (s *sandbox) randomNumber(L *lua.LState) int {
 	}
 	if low > high {
 		L.ArgError(L.GetTop(), "interval is empty")
+	}
+	if high-low >= math.MaxInt32 {
+		s.refuse("the interval of 'random' is too wide")
 	}
 	return push(L, lua.LNumber(low+int(fraction*float64(high-low+1))))
 }

@@ -2,6 +2,7 @@ package script
 
 import (
 	"math"
+	"regexp"
 	"strconv"
 	"strings"
 
@@ -13,21 +14,60 @@ const (
 	maxExact = 1 << 53
 	// slowNumberWork is for the few numbers that are read by long division.
 	slowNumberWork = 8 << 10
-	maxNumberBytes = 64
+	// It is charged again for each usualNumberBytes of a text. Go reads no more than maxNumberBytes exactly.
+	usualNumberBytes, maxNumberBytes = 64, 800
 )
 
 func slowToRead(text string) bool { return len(text) > 19 || strings.ContainsAny(text, "eE") }
 
-// parseNumber reads a number as Lua does.
+const spaces = " \t\n\r\v\f"
+
+// cString is what C sees of a text.
+func cString(text string) string {
+	text, _, _ = strings.Cut(text, "\x00")
+	return text
+}
+
+var notANumber = regexp.MustCompile(`^[-+]?[nN][aA][nN](\(\w{0,64}\))?$`)
+
+// parseNumber reads a number as Lua does, from a text without spaces around it.
 func parseNumber(text string) (float64, bool) {
-	if len(text) > maxNumberBytes || strings.ContainsRune(text, '_') {
+	if strings.ContainsAny(text, "nN") && notANumber.MatchString(text) {
+		return math.NaN(), true
+	}
+	if strings.ContainsRune(text, '_') {
 		return 0, false
 	}
-	if text = strings.Trim(text, " \t\n\r\v\f"); strings.ContainsAny(text, "xX") && !strings.ContainsAny(text, "pP") {
+	if strings.ContainsAny(text, "xX") && !strings.ContainsAny(text, "pP") {
 		text += "p0" // Go wants an exponent after a hexadecimal number
 	}
 	n, err := strconv.ParseFloat(text, 64)
 	return n, err == nil || math.IsInf(n, 0)
+}
+
+func cutSign(text string) (negative bool, rest string) {
+	if rest, negative = strings.CutPrefix(text, "-"); !negative {
+		rest = strings.TrimPrefix(text, "+")
+	}
+	return negative, rest
+}
+
+// parseUnsigned is C's strtoul, on all of a text.
+func parseUnsigned(text string, base int) (uint64, bool) {
+	negative, digits := cutSign(strings.Trim(cString(text), spaces))
+	if base == 16 && (strings.HasPrefix(digits, "0x") || strings.HasPrefix(digits, "0X")) {
+		digits = digits[2:]
+	}
+	for i := range len(digits) { // ParseUint stops at an overflow
+		if c := digits[i]; int(c-'0') >= min(base, 10) && int(c|0x20-'a') >= base-10 {
+			return 0, false
+		}
+	}
+	n, err := strconv.ParseUint(digits, base, 64)
+	if negative && err == nil {
+		n = -n
+	}
+	return n, digits != ""
 }
 
 // formatNumber writes so many digits, but all those of an integer that is exact.
@@ -47,12 +87,24 @@ func (s *sandbox) toNumber(v lua.LValue) (float64, bool) {
 	case lua.LNumber:
 		return float64(v), true
 	case lua.LString:
-		if s.spend(2*callWork, 0); len(v) <= maxNumberBytes && slowToRead(string(v)) {
-			s.spend(slowNumberWork, 0)
-		}
-		return parseNumber(string(v))
+		return s.readNumber(string(v))
 	}
 	return 0, false
+}
+
+func (s *sandbox) readNumber(text string) (float64, bool) {
+	s.spend(2*callWork+len(text)/usualNumberBytes*4*usualNumberBytes, 0)
+	text = strings.Trim(cString(text), spaces)
+	if len(text) <= usualNumberBytes && slowToRead(text) {
+		s.spend(slowNumberWork, 0)
+	}
+	n, ok := parseNumber(text)
+	if ok && len(text) > usualNumberBytes { // a long text that is no number has been quick
+		if s.spend(slowNumberWork*(1+len(text)/usualNumberBytes), 0); len(text) > maxNumberBytes {
+			s.refuse("a number may be written with up to %d characters", maxNumberBytes)
+		}
+	}
+	return n, ok
 }
 
 // toString takes a string or a number.
@@ -78,15 +130,26 @@ func (s *sandbox) numberAt(L *lua.LState, i int) float64 {
 	return n
 }
 
-// intAt gives the argument, or if there is none the default. It is small enough to multiply by a length.
-func (s *sandbox) intAt(L *lua.LState, i int, byDefault ...int) int {
+// integerAt gives the argument, or if there is none the default. It must be within the limit: C would make of it what the processor does.
+func (s *sandbox) integerAt(L *lua.LState, i int, limit float64, byDefault []int) int {
 	if len(byDefault) > 0 && L.Get(i) == lua.LNil {
 		return byDefault[0]
 	}
-	if n := s.numberAt(L, i); !math.IsNaN(n) {
-		return int(min(max(n, math.MinInt32), math.MaxInt32))
+	n := math.Trunc(s.numberAt(L, i))
+	if !(n >= -limit && n < limit) {
+		s.refuse("bad argument #%d (the number is too large for an integer)", i)
 	}
-	return 0
+	return int(n)
+}
+
+// intAt is for an int of C's. It is small enough to multiply by a length.
+func (s *sandbox) intAt(L *lua.LState, i int, byDefault ...int) int {
+	return s.integerAt(L, i, 1<<31, byDefault)
+}
+
+// positionAt is for a place in a string, which may lie far outside it.
+func (s *sandbox) positionAt(L *lua.LState, i int, byDefault ...int) int {
+	return min(max(s.integerAt(L, i, 1<<63, byDefault), math.MinInt32), math.MaxInt32)
 }
 
 func (s *sandbox) stringAt(L *lua.LState, i int) string {

@@ -31,7 +31,9 @@ type matcher struct {
 func (s *sandbox) matcherOf(L *lua.LState) *matcher {
 	s.spend(4*callWork, 0)
 	m := &matcher{sandbox: s, text: s.stringAt(L, 1)}
-	m.pattern, m.anchored = strings.CutPrefix(s.stringAt(L, 2), "^")
+	pattern := s.stringAt(L, 2)
+	s.spend(len(pattern)/2, 0)
+	m.pattern, m.anchored = strings.CutPrefix(cString(pattern), "^")
 	return m
 }
 

@@ -32,22 +32,41 @@ func (s *sandbox) redisLibrary() functions {
 			return push(L, s.fromReply(reply))
 		},
 		"pcall":        func(L *lua.LState) int { return push(L, s.fromReply(s.command(L))) },
-		"status_reply": func(L *lua.LState) int { return push(L, s.wrap("ok", L.CheckString(1))) },
+		"status_reply": func(L *lua.LState) int { return push(L, s.wrap("ok", s.onlyText(L))) },
 		"error_reply": func(L *lua.LState) int {
-			text := strings.TrimPrefix(L.CheckString(1), "-")
-			if s.spend(0, len(text)); !strings.Contains(text, " ") {
-				text = "ERR " + text
+			text := s.onlyText(L)
+			s.spend(len(text)/2, len(text))
+			code, message, hasCode := strings.Cut(strings.TrimPrefix(cString(text), "-"), " ")
+			if !hasCode {
+				code, message = "ERR", code
 			}
-			return push(L, s.wrap("err", text))
+			return push(L, s.wrap("err", code+" "+strings.Trim(message, "\r\n")))
 		},
 		"sha1hex": func(L *lua.LState) int {
+			if L.GetTop() != 1 {
+				s.raise("wrong number of arguments")
+			}
 			text := s.stringAt(L, 1)
 			s.spend(fieldWork+len(text)/2, len(text))
 			return push(L, lua.LString(SHA1([]byte(text))))
 		},
-		"log":                func(*lua.LState) int { return 0 },                    // a client has no say in a server's log
+		"log": func(L *lua.LState) int { // a client has no say in a server's log
+			if level := s.intAt(L, 1); L.GetTop() < 2 || level < 0 || level >= len(logLevels) {
+				s.raise("redis.log() requires a level and a message")
+			}
+			return 0
+		},
 		"replicate_commands": func(L *lua.LState) int { return push(L, lua.LTrue) }, // only effects are ever replicated
 	}
+}
+
+// onlyText is the argument of a function that Redis does not fail for a wrong one.
+func (s *sandbox) onlyText(L *lua.LState) string {
+	text, ok := L.Get(1).(lua.LString)
+	if !ok || L.GetTop() != 1 {
+		s.refuse("wrong number or type of arguments")
+	}
+	return string(text)
 }
 
 // command runs the one that the arguments spell.
@@ -127,10 +146,16 @@ func (s *sandbox) fromReply(r engine.Reply) lua.LValue {
 	return lua.LFalse
 }
 
+// typedReplies are the fields by which Redis takes a table for one of RESP3's types.
+var typedReplies = map[string]lua.LValueType{"double": lua.LTNumber, "big_number": lua.LTString, "verbatim_string": lua.LTTable, "map": lua.LTTable, "set": lua.LTTable}
+
 // toReply takes arrays that nest up to depth.
 func (s *sandbox) toReply(v lua.LValue, depth int) engine.Reply {
 	text := func(kind engine.Kind, text lua.LString) engine.Reply {
 		s.spend(0, len(text))
+		if kind != engine.KindBulk {
+			text = lua.LString(cString(string(text)))
+		}
 		return engine.Reply{Kind: kind, Text: []byte(text)}
 	}
 	if line, ok := field(v, "err"); ok {
@@ -150,7 +175,17 @@ func (s *sandbox) toReply(v lua.LValue, depth int) engine.Reply {
 		if v {
 			return engine.Integer(1)
 		}
+	case *lua.LUserData:
+		if s.isLibrary(v) {
+			s.refuse("a library cannot be returned")
+		}
 	case *lua.LTable:
+		s.spend(callWork, 0)
+		for name, kind := range typedReplies {
+			if v.RawGetString(name).Type() == kind {
+				s.refuse("the types of RESP3 (double, big_number, verbatim_string, map and set) cannot be returned")
+			}
+		}
 		if depth == 0 {
 			s.raise("the arrays of a reply may nest %d deep", engine.MaxScriptDepth)
 		}

@@ -3,8 +3,10 @@ package script
 import (
 	"bytes"
 	"fmt"
+	"regexp"
 	"slices"
 	"strconv"
+	"strings"
 
 	"github.com/yuin/gopher-lua/ast"
 	"github.com/yuin/gopher-lua/parse"
@@ -62,6 +64,32 @@ func recursiveLocals(source []byte) (recursive []bool) {
 		previous = token.Type
 	}
 	return recursive
+}
+
+// opening finds the start of a comment, a long string or a quoted one. A quoted one is taken whole.
+var (
+	opening = regexp.MustCompile(`(?s)(?:--)?\[(=*)\[|--[^\r\n]*|("(?:[^"\\]|\\.)*"|'(?:[^'\\]|\\.)*')`)
+	escape  = regexp.MustCompile(`(?s)\\(?:(\d{3})|.)`)
+)
+
+// checkEscapes refuses a byte above 255 in a source that parses. The library keeps its low bits.
+func checkEscapes(source string) {
+	if !strings.Contains(source, `\`) {
+		return
+	}
+	for at := opening.FindStringSubmatchIndex(source); at != nil; at = opening.FindStringSubmatchIndex(source) {
+		rest := source[at[1]:]
+		if at[2] >= 0 {
+			_, rest, _ = strings.Cut(rest, "]"+source[at[2]:at[3]]+"]")
+		} else if at[4] >= 0 {
+			for _, e := range escape.FindAllStringSubmatch(source[at[4]:at[5]], -1) {
+				if e[1] > "255" {
+					panic("escape sequence too large")
+				}
+			}
+		}
+		source = rest
+	}
 }
 
 // opaque hides a constant in a condition, which the library would turn into a jump.

@@ -15,6 +15,7 @@ type rewriter struct {
 	slow             int    // numbers that are slow to read
 	closures, breaks int    // so far
 	recursive        []bool // of the local statements that are still to come
+	varargs          bool   // the present function has used "..."
 }
 
 func (r *rewriter) enter(node ast.PositionHolder) {
@@ -109,7 +110,14 @@ func (r *rewriter) statement(statement ast.Stmt) []ast.Stmt {
 
 func (r *rewriter) function(f *ast.FunctionExpr) {
 	r.closures++
+	outer := r.varargs
+	r.varargs = false
 	f.Stmts = r.block(f.Stmts)
+	if f.ParList.HasVargs && !r.varargs { // each call then makes the table "arg" of Lua 5.0
+		charge := guard(nameArg, at(f, &ast.IdentExpr{Value: "arg"}))
+		f.Stmts = append([]ast.Stmt{at(f, &ast.FuncCallStmt{Expr: charge})}, f.Stmts...)
+	}
+	r.varargs = outer
 }
 
 func (r *rewriter) exprs(list []ast.Expr) {
@@ -130,7 +138,7 @@ func (r *rewriter) expr(expr ast.Expr) ast.Expr {
 	case *ast.IdentExpr:
 		r.name(e.Value)
 	case *ast.Comma3Expr:
-		if !e.AdjustRet {
+		if r.varargs = true; !e.AdjustRet {
 			return guardAll(e)
 		}
 	case *ast.AttrGetExpr:
@@ -192,7 +200,7 @@ func (r *rewriter) literal(e *ast.NumberExpr) {
 	}
 	r.constant(e.Value)
 	n, ok := parseNumber(e.Value)
-	if !ok {
+	if !ok || len(e.Value) > usualNumberBytes {
 		panic(fmt.Sprintf("line %d has a malformed number", e.Line()))
 	}
 	e.Value = strconv.FormatFloat(n, 'g', -1, 64)

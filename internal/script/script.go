@@ -78,13 +78,15 @@ type sandbox struct {
 }
 
 type accounts struct {
-	run      *engine.ScriptRun
-	level    int // stacks in use
-	step     int // the work of an instruction
-	holes    int // see skipHoles
-	captured int // see guardClosure
-	crashed  bool
-	random   rand.PCG
+	run       *engine.ScriptRun
+	level     int                // stacks in use
+	step      int                // the work of an instruction
+	holes     int                // see skipHoles
+	captured  int                // see guardClosure
+	doomed    bool               // no pcall may catch its error
+	random    uint64             // see randomNumber
+	addresses map[lua.LValue]int // see tostring
+	deleted   map[entry]bool     // see next
 }
 
 // Done charges a step. The virtual machine calls it before each instruction, to see whether its context has ended.
@@ -102,9 +104,14 @@ func (s *sandbox) spend(work, bytes int) {
 
 func (s *sandbox) raise(format string, args ...any) { s.stacks[s.level-1].RaiseError(format, args...) }
 
+// refuse ends a script where Redis would go on. Were that caught, the script would silently compute something else.
+func (s *sandbox) refuse(format string, args ...any) {
+	s.doomed = true
+	s.raise(format, args...)
+}
+
 func (s *sandbox) execute(program *Program, run *engine.ScriptRun) (reply engine.Reply, failed bool) {
-	s.accounts = accounts{run: run, step: program.stepWork}
-	s.random.Seed(uint64(run.Now), 0)
+	s.accounts = accounts{run: run, step: program.stepWork, random: rand.NewPCG(uint64(run.Now), 0).Uint64()}
 	defer func() { s.accounts = accounts{} }()
 	failure := s.protect(func(L *lua.LState) int {
 		s.globals.RawSetString("KEYS", s.arrayOf(run.Keys))
@@ -138,7 +145,7 @@ func (s *sandbox) protect(f lua.LGFunction) (failure lua.LValue) {
 	}
 	// A panic in Go ends the script, and not the leader: the gateway would send the script on to the next.
 	if err.Type == lua.ApiErrorPanic {
-		s.crashed, s.stacks = true, s.stacks[:s.level]
+		s.doomed, s.stacks = true, s.stacks[:s.level]
 	} else if hasGrown(L) {
 		s.stacks[s.level] = s.newStack()
 		s.run.Spend(0, stackBytes)
@@ -167,7 +174,7 @@ func failWithoutTrace(L *lua.LState) {
 // attempt calls the first of the values with the others, as pcall does.
 func (s *sandbox) attempt(values []lua.LValue) (results []lua.LValue, failure lua.LValue) {
 	if s.level > maxProtected {
-		s.raise("pcall is nested more than %d deep", maxProtected)
+		s.refuse("pcall is nested more than %d deep", maxProtected)
 	}
 	s.spend(4*callWork+stepWork*len(values), 0)
 	failure = s.protect(func(L *lua.LState) int {
@@ -175,7 +182,7 @@ func (s *sandbox) attempt(values []lua.LValue) (results []lua.LValue, failure lu
 		results = arguments(L, 1)
 		return 0
 	})
-	if s.crashed {
+	if s.doomed {
 		s.stacks[s.level-1].Error(failure, 0)
 	}
 	if failure != nil {

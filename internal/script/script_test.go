@@ -163,3 +163,20 @@ func FuzzRun(f *testing.F) {
 		}
 	})
 }
+
+func TestAScriptSeesAllItsArguments(t *testing.T) {
+	w := newWorld(t)
+	w.expect(w.script(`ARGV[#ARGV + 1] = 'more' return {#ARGV, ARGV[30000]}`, "", strings.Repeat("a ", 29999)+"z"), `[30001 "z"]`)
+}
+
+// Redis would go on, so a pcall that caught the error would make the script compute something else.
+func TestWhatIsLeftOutEndsTheScript(t *testing.T) {
+	w := newWorld(t)
+	for _, source := range []string{
+		`return math.sin`, `return redis.setresp`, `return bit`, `return ('').gfind`, `math.random(2^40)`, `table.insert({1}, 0, 1)`,
+		`string.format('%d', 2^63)`, `string.format('%q', '')`, `tonumber(string.rep('1', 801))`, `cjson.encode('\200')`, `cjson.encode({1, ['1'] = 2})`,
+	} {
+		w.expect(w.script(`pcall(function() `+source+` end) return 1`, "", ""), "-ERR user_script:1:")
+	}
+	w.expect(w.script(`return {math.nosuch == nil, (pcall(cjson.decode, '\200'))}`, "", ""), "[1 nil]")
+}

@@ -10,13 +10,13 @@ import (
 
 // start is the offset that the third argument of find or match gives.
 func (m *matcher) start(L *lua.LState) int {
-	return min(max(position(m.text, m.intAt(L, 3, 1))-1, 0), len(m.text))
+	return min(max(position(m.text, m.positionAt(L, 3, 1))-1, 0), len(m.text))
 }
 
 func (s *sandbox) find(L *lua.LState) int {
 	m := s.matcherOf(L)
 	offset := m.start(L)
-	if plain := s.stringAt(L, 2); L.ToBool(4) {
+	if plain := s.stringAt(L, 2); L.ToBool(4) || !strings.ContainsAny(cString(plain), "^$*+?.([%-") {
 		s.spend((len(m.text)-offset)/8*(1+len(plain)/8), 0)
 		if at := strings.Index(m.text[offset:], plain); at >= 0 {
 			return push(L, lua.LNumber(offset+at+1), lua.LNumber(offset+at+len(plain)))
@@ -37,7 +37,7 @@ func (s *sandbox) match(L *lua.LState) int {
 
 func (s *sandbox) gmatch(L *lua.LState) int {
 	m, offset := s.matcherOf(L), 0
-	m.pattern, m.anchored = s.stringAt(L, 2), false
+	m.pattern, m.anchored = cString(s.stringAt(L, 2)), false
 	return push(L, s.builtIn(func(L *lua.LState) int {
 		found, ok := m.search(offset)
 		if !ok {
@@ -86,11 +86,13 @@ func (m *matcher) replace(L *lua.LState, parts []lua.LValue, found span) []lua.L
 // expand appends a template in which %0 stands for the whole match, and %1 to %9 for its results.
 func (m *matcher) expand(parts []lua.LValue, template string, whole lua.LValue, results []lua.LValue) []lua.LValue {
 	for {
-		plain, after, _ := strings.Cut(template, "%")
+		plain, after, escaped := strings.Cut(template, "%")
 		m.spend(2*elementWork+len(plain)/shortBytes, 0)
 		switch parts = append(parts, lua.LString(plain)); {
-		case after == "":
+		case !escaped:
 			return parts
+		case after == "": // Lua takes the end of C's string for the character
+			return append(parts, lua.LString("\x00"))
 		case after[0] == '0':
 			parts = append(parts, whole)
 		case after[0]-'0' > 9:

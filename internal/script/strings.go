@@ -14,7 +14,7 @@ func (s *sandbox) stringLibrary() functions {
 	return functions{
 		"len": func(L *lua.LState) int { return push(L, lua.LNumber(len(s.stringAt(L, 1)))) },
 		"sub": func(L *lua.LState) int {
-			return push(L, lua.LString(slice(s.stringAt(L, 1), s.intAt(L, 2), s.intAt(L, 3, -1))))
+			return push(L, lua.LString(slice(s.stringAt(L, 1), s.positionAt(L, 2), s.positionAt(L, 3, -1))))
 		},
 		"upper":   s.rewriting(func(b []byte) { changeCase(b, 'a') }),
 		"lower":   s.rewriting(func(b []byte) { changeCase(b, 'A') }),
@@ -65,14 +65,14 @@ func changeCase(b []byte, a byte) {
 }
 
 func (s *sandbox) repeat(L *lua.LState) int {
-	text, count := s.stringAt(L, 1), max(s.intAt(L, 2), 0)
-	s.spend(0, len(text)*count)
-	return push(L, lua.LString(strings.Repeat(text, count)))
+	text := s.stringAt(L, 1)
+	s.spend(0, len(text)*max(s.positionAt(L, 2), 0))
+	return push(L, lua.LString(strings.Repeat(text, max(s.intAt(L, 2), 0))))
 }
 
 func (s *sandbox) bytesOf(L *lua.LState) int {
-	first := s.intAt(L, 2, 1)
-	text := slice(s.stringAt(L, 1), first, s.intAt(L, 3, first))
+	first := s.positionAt(L, 2, 1)
+	text := slice(s.stringAt(L, 1), first, s.positionAt(L, 3, first))
 	s.spend(stepWork*len(text), 0)
 	for i := range len(text) {
 		L.Push(lua.LNumber(text[i]))
@@ -106,7 +106,10 @@ func (s *sandbox) cutDirective(text string) (modifiers, verb, rest string) {
 		end++
 		skip(2, digits)
 	}
-	if end == len(text) || strings.IndexByte("%cdiuoxXeEfgGs", text[end]) < 0 {
+	if end == len(text) || strings.IndexByte("%cdiuoxXeEfgGs", text[end]) < 0 || end > 0 && text[end] == '%' {
+		if strings.HasPrefix(text[end:], "q") {
+			s.refuse("Holdout's 'format' has no %s", "%q")
+		}
 		s.raise("invalid option to 'format'")
 	}
 	return text[:end], text[end : end+1], text[end+1:]
@@ -139,21 +142,20 @@ func (s *sandbox) formatArgument(L *lua.LState, arg int, modifiers, verb string)
 	if verb == "s" {
 		text := s.stringAt(L, arg)
 		s.spend(len(text)/2, 2*len(text))
+		const longText = 100 // which Lua does not pass through C
 		if most, _ := strconv.Atoi(precision); hasPrecision {
-			text = text[:min(len(text), most)]
+			text = cString(text[:min(len(text), most)])
+		} else if len(text) < longText {
+			text = cString(text)
 		}
 		return pad(text, width)
 	}
 	n := s.numberAt(L, arg)
 	switch verb {
 	case "c":
-		return pad(string([]byte{byte(n)}), width)
-	case "d", "i":
-		return fmt.Sprintf("%"+modifiers+"d", int64(n))
-	case "u":
-		return fmt.Sprintf("%"+modifiers+"d", uint64(int64(n)))
-	case "o", "x", "X":
-		return fmt.Sprintf("%"+modifiers+verb, uint64(int64(n)))
+		return cString(pad(string([]byte{byte(s.intAt(L, arg))}), width))
+	case "d", "i", "u", "o", "x", "X":
+		return s.formatInteger(n, modifiers, verb[0])
 	}
 	if math.IsInf(n, 0) || math.IsNaN(n) {
 		return pad(formatNumber(n, 0), width)
@@ -164,12 +166,58 @@ func (s *sandbox) formatArgument(L *lua.LState, arg int, modifiers, verb string)
 	return fmt.Sprintf("%"+modifiers+verb, n)
 }
 
+// formatInteger follows C's flags, from which Go's differ.
+func (s *sandbox) formatInteger(n float64, modifiers string, verb byte) string {
+	signed := verb == 'd' || verb == 'i'
+	if !(n >= -(1<<63) && (n < 1<<63 || !signed && n < 1<<64)) {
+		s.refuse("bad argument to 'format' (the number is too large for an integer)")
+	}
+	width, precision, hasPrecision := strings.Cut(modifiers, ".")
+	widthDigits := strings.TrimLeft(width, "-+ #0")
+	has := func(flag string) bool { return strings.Contains(width[:len(width)-len(widthDigits)], flag) }
+	prefix, value, base := "", uint64(math.Abs(n)), 10
+	switch negative := n <= -1; {
+	case negative && !signed:
+		value = -value
+	case negative:
+		prefix = "-"
+	case signed && has("+"):
+		prefix = "+"
+	case signed && has(" "):
+		prefix = " "
+	}
+	if verb == 'o' {
+		base = 8
+	} else if verb == 'x' || verb == 'X' {
+		if base = 16; has("#") && value != 0 {
+			prefix = "0x"
+		}
+	}
+	digits, least := "", 1
+	if value != 0 {
+		digits = strconv.FormatUint(value, base)
+	}
+	if hasPrecision {
+		least, _ = strconv.Atoi(precision)
+	} else if columns, _ := strconv.Atoi(widthDigits); has("0") && !has("-") {
+		least = max(columns-len(prefix), 1)
+	}
+	if verb == 'o' && has("#") {
+		least = max(least, len(digits)+1)
+	}
+	text := prefix + strings.Repeat("0", max(least-len(digits), 0)) + digits
+	if verb == 'X' {
+		text = strings.ToUpper(text)
+	}
+	return pad(text, width)
+}
+
 // pad takes the flags and the width of a directive. It counts bytes, where Go would count characters.
 func pad(text, modifiers string) string {
 	width, _ := strconv.Atoi(strings.TrimLeft(modifiers, "-+ #0"))
-	spaces := strings.Repeat(" ", max(width-len(text), 0))
+	padding := strings.Repeat(" ", max(width-len(text), 0))
 	if strings.Contains(modifiers, "-") {
-		return text + spaces
+		return text + padding
 	}
-	return spaces + text
+	return padding + text
 }

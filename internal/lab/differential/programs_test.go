@@ -117,6 +117,19 @@ var library = grammar{
 		"cjson.encode( $value )", "cjson.encode(cjson.decode( $json ))", "assert( $i , $s )", "xpcall(function() error( $s , 0) end, id)", "next( $table )"},
 }
 
+// formats draws directives with every flag, and sorts whose order function has ties.
+var formats = grammar{
+	"$program":   {"$try $try $try $try"},
+	"$try":       {"try(string.format, '%' .. $flag .. $flag .. $width .. $precision .. $verb , $n )", "try(string.format, '%' .. $flag .. $verb , $n )", "$sort"},
+	"$flag":      {"''", "'-'", "'+'", "'\\32'", "'#'", "'0'"},
+	"$width":     {"''", "'1'", "'6'", "'30'"},
+	"$precision": {"''", "''", "'.'", "'.0'", "'.1'", "'.4'", "'.25'"},
+	"$verb":      {"'d'", "'i'", "'u'", "'o'", "'x'", "'X'", "'e'", "'E'", "'f'", "'g'", "'G'", "'s'"},
+	"$n":         {"0", "1", "-1", "-0.5", "0.5", "2.5", "8", "255", "-255", "100000", "1000000", "999999.25", "0.0001", "0.00001234", "1/3", "123456.789", "2^62", "-2^63"},
+	"$d":         {"1", "2", "3", "5", "8"},
+	"$sort":      {"try(function() local t = {} for i = 1, $d * $d do t[i] = i * $d % 41 end table.sort(t, function(a, b) return a % $d < b % $d end) return unpack(t) end)"},
+}
+
 // tables draws changes to a list without gaps that has other keys too, and sums it up in a way that no order affects.
 var tables = grammar{
 	"$program": {"local t = $start local function sum() local n = 0 for k, v in pairs(t) do n = n + v + #tostring(k) end log(n, #t, next(t) == nil, unpack(t)) end try(function() $many $many $many end)"},
@@ -133,7 +146,7 @@ var tables = grammar{
 func TestRandomLuaAgainstRedis(t *testing.T) {
 	demotest.Require(t, "redis-server")
 	server := startRedis(t)
-	for name, gr := range map[string]grammar{"language": language, "library": library, "tables": tables} {
+	for name, gr := range map[string]grammar{"language": language, "library": library, "tables": tables, "formats": formats} {
 		t.Run(name, func(t *testing.T) {
 			redis, g := dial(t, server, 2), &generator{Rand: rand.New(rand.NewPCG(3, 3))}
 			x := engine.NewExecutor(engine.Records{}, engine.Entry{}, time.Hour, keyhash.Secret{})

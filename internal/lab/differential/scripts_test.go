@@ -30,8 +30,23 @@ func compareScripts(t *testing.T, s servers) {
 			commands = append(commands, []string{"EVAL", line, "2", "script:a", "script:b", "10", "two words"})
 		}
 	}
+	commands = append(commands, append([]string{"EVAL", "return {#ARGV, ARGV[#ARGV]}", "0"}, strings.Fields(strings.Repeat("a ", 29999)+"z")...))
 	for _, protocol := range []int{2, 3} {
 		compareEach(t, s, protocol, commands)
+	}
+}
+
+// compareCorners is for what Holdout may refuse. It must never give another answer.
+func compareCorners(t *testing.T, s servers) {
+	text, err := os.ReadFile("testdata/corners.lua")
+	if err != nil {
+		t.Fatal(err)
+	}
+	holdout, redis := dial(t, s.gateways["den"], 2), dial(t, s.redis, 2)
+	for line := range strings.Lines(string(text)) {
+		if got, want := holdout.do("EVAL", line, "0"), redis.do("EVAL", line, "0"); !same(got, want) && !strings.HasPrefix(got.line, "-ERR ") {
+			t.Errorf("%s got %v\nwant %v", line, got, want)
+		}
 	}
 }
 
@@ -64,7 +79,7 @@ func compareEach(t *testing.T, s servers, protocol int, commands [][]string) {
 		got, want := holdout.pipeline(some), redis.pipeline(some)
 		for i, args := range some {
 			if !sameOrBothFail(got[i], want[i]) {
-				t.Errorf("%q:\n got %v\nwant %v", args, got[i], want[i])
+				t.Errorf("%.300q:\n got %v\nwant %v", args, got[i], want[i])
 			}
 		}
 	}

@@ -29,6 +29,7 @@ func TestAgainstRedis(t *testing.T) {
 	s := servers{redis: startRedis(t), gateways: startHoldout(t)}
 	t.Run("scan", func(t *testing.T) { compareScans(t, s) })
 	t.Run("scripts", func(t *testing.T) { compareScripts(t, s) })
+	t.Run("corners", func(t *testing.T) { compareCorners(t, s) })
 	t.Run("patterns", func(t *testing.T) { comparePatterns(t, s) })
 	t.Run("redis-cli", func(t *testing.T) { useRedisCLI(t, s) })
 	t.Run("redis-benchmark", func(t *testing.T) { useRedisBenchmark(t, s) })

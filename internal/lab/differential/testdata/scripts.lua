@@ -116,3 +116,37 @@ return {cjson.encode({1, 'a"\n', true, {}, {x = 1.5}, cjson.null}), cjson.encode
 local t = cjson.decode('{"a": [1, 2.5, "x", null, true], "b": {"c": "\\u00e9"}}') return {t.a[1], tostring(t.a[2]), t.a[3], t.a[4] == cjson.null, t.a[5], t.b.c}
 return cjson.decode('{')
 return cjson.encode(type)
+
+-- Where Lua follows C
+return {tostring(tonumber('1.' .. string.rep('0', 70))), tonumber(string.format('%-70d', 5)), string.rep('0', 100) .. '7' + 1, tonumber(string.rep('ab', 900)) == nil}
+return {tonumber('5\0x'), tonumber('\0005') == nil, tonumber('-nan') ~= nil, tonumber('+-1') == nil, tonumber('1\194\160', 16) == nil}
+return string.format('%.0f %.0f %d %d', tonumber('-ff', 16), tonumber(string.rep('f', 30), 16), tonumber('+0x1f', 16), tonumber('7\0z', 8))
+return {tonumber(string.rep('f', 30) .. 'g', 16) == nil, tonumber('0x', 16) == nil, tonumber('8', 8) == nil, tonumber('@', 36) == nil, tonumber('-', 2) == nil}
+local t = {} return {tostring({}) == tostring({}), tostring(t) == tostring(t), tostring(t):match('^table: 0x%x+$') ~= nil, tostring(type):sub(1, 12), tostring(cjson.null)}
+return {type(cjson), type(redis), type(string), type(cjson.null), math.nosuch == nil}
+return {{pcall(assert, false, 'm')}, {pcall(assert, false, 12)}, {pcall(error, 'm')}, {pcall(function() assert(nil, '100%') end)}, {pcall(function() error(12) end)}, {pcall(error, 12, 0)}}
+local function f() error('m', 2) end return {{pcall(f)}, {pcall(function() f() end)}, {pcall(function() error('%d') end)}}
+return string.format('%x %u %#010x %#x %+u %#o %#.0o %.0d|', 2^63 + 2^20, -1, 255, 0, 5, 8, 0, 0)
+return {string.format('%s|%5s|%c|%3c|', 'a\0b', 'a\0b', 0, 0), #string.format('%s', string.rep('\0', 100))}
+return string.format('%5%')
+return {{('a\0b'):find('\0b')}, {('a\0b'):find('a.\0c')}, {('a\0b'):match('a\0b')}, {('a\0b'):gsub('\0', '-')}, {('a)'):find(')')}, {('ab'):gsub('a', '%')}}
+return {('abc'):sub(2, 2^40), ('abc'):byte(-2^40, 1), ('abc'):find('c', -2^40)}
+local t = {1, 2, 3} table.insert(t, 2, 9, 8) return t
+local t, r = {}, {} for i = 1, 200 do t[i] = {i, i * 7 % 5} end table.sort(t, function(a, b) return a[2] < b[2] end) for i, v in ipairs(t) do r[i] = v[1] end return r
+local t = {1, 1, 1, 1, 1, 1} table.sort(t, function(a, b) return true end) return t
+table.sort({}, 1)
+math.randomseed(42) local r = {math.random(1000), math.random(-5, 2^30), tostring(math.random())} math.randomseed(-7) return {r, math.random(2^31 - 1)}
+return math.random(1, 2, 3)
+local function f(...) return {arg.n, arg[1], arg[3], #arg >= 1} end local function g(...) local a = ... return arg == nil end return {f(4, nil, 6), g(1)}
+return {cjson.encode('\127\226\128\168\\u2028\8\12\1'), cjson.decode('"\\ud83d\\ude00\\\\ud800"')}
+return cjson.decode('"\\ud800"')
+return cjson.decode('"\\ud800x\\udc00"')
+return cjson.decode('"\\udc00"')
+return cjson.encode(1, 2)
+return {redis.error_reply('x y\n').err, redis.error_reply('-x\0 y').err, {ok = 'a\0b'}, {double = 'x'}, {map = 1}}
+return redis.sha1hex('a', 'b')
+redis.log(9, 'x')
+redis.log(redis.LOG_DEBUG)
+return {'\255\\300\2555', [=[]]'\300']=], "'"} --[[ '\300' ]] -- '\300'
+return {[[']], '\256'}
+local t = {a = 1, b = 2, c = 3} local k = next(t) t[k] = nil return next(t, k) ~= nil
