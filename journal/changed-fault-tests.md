@@ -107,3 +107,10 @@ One test was left as it is, and can fail: "can lose" is [still sometimes too hig
 
 The restorations were then read separately in their turn, all but the new story for the lease. So was one change to the outsider: a fault at an entry point now excuses all its gateways, and not only the first. They are all dead then, so it is as strict.
 The store's two tests of racing reads have 300 s under the race detector, where they had 30.
+
+## With the fixes to the operator's commands
+
+| test | change, and why |
+|---|---|
+| `TestBackupRestoreAndScrub` | It plants its wrong copy from another backup, which a store now refuses. It takes the file that says so out of the folder. The faults and the checks are the same |
+| `TestForcedRecoveryFencesTheLastSite` | It waits for all three witnesses to be seated. With two, one old disk could undo the fence, and the command rightly no longer says "are fenced" |

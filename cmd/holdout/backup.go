@@ -29,7 +29,9 @@ was acknowledged before it began. It is not encrypted.`,
 			}
 			options.Dir, options.BytesPerSecond, options.Log = args[0], int64(rate)<<20, cmd.OutOrStdout()
 			b, err := backup.Take(cmd.Context(), client, options)
-			if err == nil {
+			if err == nil && b.MayLackWrites {
+				describeBackup(cmd.OutOrStdout(), b, "is written")
+			} else if err == nil {
 				describeBackup(cmd.OutOrStdout(), b, "is complete")
 			}
 			return err
@@ -70,4 +72,11 @@ func describeBackup(out io.Writer, b *dump.Backup, verdict string) {
   money     %v available and %v held
 `, b.Dir, verdict, b.ID, b.Cluster, b.At.Index, time.Unix(0, int64(b.At.Time)).UTC().Format(time.RFC3339), b.At.Writes,
 		t.Accounts, t.OpenHolds, t.SettledIDs, t.Keys, float64(b.Bytes())/(1<<20), &t.Available, &t.Held)
+	warnOfLack(out, b)
+}
+
+func warnOfLack(out io.Writer, b *dump.Backup) {
+	if b.MayLackWrites {
+		fmt.Fprintln(out, "No leader vouched for this backup: IT MAY LACK ACKNOWLEDGED WRITES from after its position.")
+	}
 }

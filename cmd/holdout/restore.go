@@ -37,6 +37,7 @@ were left empty copy from the others.`,
 				return errors.Join(err, fmt.Errorf("nothing was restored into %s", p.Dir))
 			}
 			_, err = fmt.Fprintf(cmd.OutOrStdout(), "%s is restored from backup %s.\n", p.Self, b.ID)
+			warnOfLack(cmd.OutOrStdout(), b)
 			return err
 		},
 	}

@@ -32,6 +32,8 @@ type Manifest struct {
 	HashSecret keyhash.Secret `json:"hash_secret"` // it placed the records, and is part of those of ids
 	At         Moment         `json:"at"`
 	Tally      engine.Tally   `json:"tally"`
+	// MayLackWrites says that no leader vouched for the copy that was read.
+	MayLackWrites bool `json:"may_lack_writes,omitempty"`
 
 	Files [cluster.Partitions]File `json:"files"`
 }
@@ -64,6 +66,9 @@ func (m *Manifest) Bytes() (sum int64) {
 func (m *Manifest) hash() string {
 	rest := *m
 	rest.ID = ""
+	if m.Format < format.Second { // release 1.0.0 skips the field, and would take a hash of it for damage
+		rest.MayLackWrites = false
+	}
 	text, _ := json.Marshal(&rest) // it holds nothing that JSON cannot
 	sum := sha256.Sum256(text)
 	return hex.EncodeToString(sum[:16])

@@ -1,6 +1,7 @@
 package lognode
 
 import (
+	"strings"
 	"testing"
 
 	"holdout/internal/cluster"
@@ -41,4 +42,20 @@ func TestNewLeaderFindsAReleasedLayoutThatNeverSpread(t *testing.T) {
 		}
 		return true
 	})
+}
+
+func TestTheLastVotersLogIsNotReaddressed(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 1<<30, "ash")
+	r.start(r.cluster.Processes()...)
+	r.register(1)
+	var changed Changed
+	var err error
+	r.await("the leader has decided", func() bool {
+		changed, err = r.logs["ash/log"].changeLayout(t.Context(), planner.Change{Readdress: "ash/log", Addresses: []string{"127.0.0.2:1", "127.0.0.2:2"}})
+		return changed.NotNow == ""
+	})
+	if err == nil || !strings.Contains(err.Error(), "last voter") {
+		t.Errorf("got %+v, %v", changed, err)
+	}
 }

@@ -61,3 +61,17 @@ func TestAFolderKeepsTheNewestLayout(t *testing.T) {
 	}))
 	refused("never rejoin", seed)
 }
+
+func TestAFolderKeepsTheBackupThatItWasMadeFor(t *testing.T) {
+	dir, c := t.TempDir(), cluster.Loopback([]string{"ash"}, []string{"nyc"}, 2, 7000)
+	for _, backup := range []string{"monday", "tuesday", "", "monday"} {
+		c.RestoredFrom = backup
+		f, err := Config{Layout: cluster.NewLive(c), Self: "ash/store-0", Dir: dir, Logger: slog.New(slog.DiscardHandler)}.OpenFolder(cluster.RoleStore)
+		if (err == nil) != (backup == "monday") {
+			t.Fatalf("with restored_from = %q, Monday's folder gave %v", backup, err)
+		}
+		if err == nil {
+			f.Close()
+		}
+	}
+}

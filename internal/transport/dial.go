@@ -3,15 +3,30 @@ package transport
 import (
 	"bufio"
 	"context"
+	"errors"
 	"fmt"
 	"net"
 	"net/http"
+	"strings"
 
 	"holdout/internal/format"
 )
 
 // connect makes one attempt to reach a peer and be admitted.
 func (n *Network) connect(ctx context.Context, p *peer, lane Lane) (net.Conn, error) {
+	c := n.layout.Current()
+	if c.RestoredFrom == "" {
+		return n.connectAs(ctx, c.FullID(), p, lane)
+	}
+	conn, err := n.connectAs(ctx, c.FullID()+originMark+c.RestoredFrom, p, lane)
+	// Release 1.0.0 takes the id with the backup's for another cluster's.
+	if c.Format < format.Second && errors.Is(err, ErrRefused) && strings.Contains(err.Error(), otherCluster) {
+		return n.connectAs(ctx, c.FullID(), p, lane)
+	}
+	return conn, err
+}
+
+func (n *Network) connectAs(ctx context.Context, clusterID string, p *peer, lane Lane) (net.Conn, error) {
 	c, to, target := n.layout.Current(), p.name, p.address
 	firstHop := target
 	proxy := c.Proxy(n.self.Place())
@@ -31,7 +46,7 @@ func (n *Network) connect(ctx context.Context, p *peer, lane Lane) (net.Conn, er
 		conn, err = n.secureCall(raw, to)
 	}
 	if err == nil {
-		err = introduce(conn, hello{c.Format, format.Newest, c.FullID(), n.self, to, lane, n.era})
+		err = introduce(conn, hello{c.Format, format.Newest, clusterID, n.self, to, lane, n.era})
 	}
 	if !keep() {
 		err = ctx.Err()

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"strings"
 
 	"holdout/internal/cluster"
 	"holdout/internal/codec"
@@ -19,6 +20,11 @@ const (
 	maxGreetingBytes = 4 << 10
 	// streamLane, in a hello, asks for a raw stream.
 	streamLane Lane = 0xff
+	// originMark, in a hello, parts the cluster's id from that of the backup it started from.
+	// All restored stores start at one position, so only this keeps two backups from being mixed.
+	originMark = "\n"
+
+	otherCluster = "belongs to another cluster"
 )
 
 // ErrRefused reports a peer that was reached, and would not have the connection.
@@ -87,10 +93,13 @@ func introduce(conn io.ReadWriter, h hello) error {
 func (n *Network) admit(greeting []byte) (hello, error) {
 	h, err := decodeHello(greeting)
 	c := n.layout.Current()
+	clusterID, origin, _ := strings.Cut(h.clusterID, originMark)
 	switch {
 	case err != nil:
-	case h.clusterID != c.FullID():
-		err = fmt.Errorf("%s belongs to another cluster than %.64q: check the addresses, the id and hash_secret in the cluster file", n.self, h.clusterID)
+	case clusterID != c.FullID():
+		err = fmt.Errorf("%s %s than %.64q: check the addresses, the id and hash_secret in the cluster file", n.self, otherCluster, clusterID)
+	case origin != "" && c.RestoredFrom != "" && origin != c.RestoredFrom:
+		err = fmt.Errorf("%s starts from backup %s, and %.64q from backup %.64q: restore every store from one backup, with the same restored_from on every machine", n.self, c.RestoredFrom, h.from, origin)
 	case h.to != n.self:
 		err = fmt.Errorf("this is %s, not %.64q: use the same cluster file on every machine", n.self, h.to)
 	case h.lane == layoutLane: // which is open even to those that have left, and so raises nothing

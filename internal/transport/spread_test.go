@@ -2,9 +2,12 @@ package transport
 
 import (
 	"errors"
+	"net"
+	"strings"
 	"testing"
 
 	"holdout/internal/cluster"
+	"holdout/internal/format"
 	"holdout/internal/lab/ports"
 )
 
@@ -59,4 +62,48 @@ func TestAPeerThatHasLeftIsCutOffAndNotBelieved(t *testing.T) {
 	if err == nil || witness.layout.Current() != after {
 		t.Errorf("the witness is at layout %d: %v", witness.layout.Current().Version, err)
 	}
+}
+
+func TestPeersThatStartFromDifferentBackupsRefuseEachOther(t *testing.T) {
+	for _, active := range []format.Version{format.First, format.Second} {
+		monday := cluster.Loopback([]string{"ash", "chi"}, []string{"nyc"}, 1, ports.Reserve(t))
+		monday.Format, monday.RestoredFrom = active, "monday"
+		tuesday := monday.Clone()
+		tuesday.RestoredFrom = "tuesday"
+		log, same, other := start(t, monday, ash), start(t, monday, chi), start(t, tuesday, "ash/store-0")
+		awaitDelivery(t, same, log, "hello")
+		for from, to := range map[*node]*node{log: other, other: log} {
+			if err := from.compareWith(t.Context(), from.peer(to.self)); !errors.Is(err, ErrRefused) || !strings.Contains(err.Error(), "one backup") {
+				t.Errorf("in format %d, %s called %s: %v", active, from.self, to.self, err)
+			}
+		}
+	}
+}
+
+// Release 1.0.0 compares the whole id.
+func TestARestoredClusterStillCallsAnEarlierRelease(t *testing.T) {
+	c := cluster.Loopback([]string{"ash", "chi"}, []string{"nyc"}, 1, ports.Reserve(t))
+	c.Format, c.RestoredFrom = format.First, "monday"
+	old, err := net.Listen("tcp", c.Endpoint(chi).Peer)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer old.Close()
+	go func() {
+		for conn, err := old.Accept(); err == nil; conn, err = old.Accept() {
+			greeting, _ := readGreeting(conn)
+			var refusal []byte
+			if h, _ := decodeHello(greeting); h.clusterID != c.FullID() {
+				refusal = []byte("chi/log belongs to another cluster than that")
+			}
+			writeGreeting(conn, refusal)
+			conn.Close()
+		}
+	}()
+	n := start(t, c, ash)
+	conn, err := n.connect(t.Context(), n.peer(chi), Control)
+	if err != nil {
+		t.Fatal(err)
+	}
+	conn.Close()
 }

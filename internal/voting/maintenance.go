@@ -95,7 +95,7 @@ func (n *Node) planDepartures(p *plan) {
 			why = "retired"
 		case p.drained.Has(h):
 			why = "drained"
-		case n.lead.peers[h].stopping && !n.stopping && p.voters.leansOn(h):
+		case n.lead.peers[h].stopping && !n.stopping && p.voters.LeansOn(h):
 			why = "stopping"
 		default:
 			continue
@@ -130,11 +130,11 @@ func (n *Node) whyLeaving(h Host) string {
 	return ""
 }
 
-// leansOn reports whether a site should be voted out before even a short stop.
+// LeansOn reports whether a site should be voted out before even a short stop.
 // That is so if the rest are no quorum; and at three sites, where one failure
 // meanwhile would leave a suspect as the only link, which the panel of two
 // prevents. One of two otherwise stays: writes pause for it, but keep two copies.
-func (h Half) leansOn(site Host) bool {
+func (h Half) LeansOn(site Host) bool {
 	return h.Sites.Has(site) && h.Sites.Len() > 1 && (h.Sites.Len() == 3 || !h.quorum(^Hosts(site)))
 }
 
@@ -160,7 +160,7 @@ func (n *Node) MayStop() bool {
 	case n.currentLeader() == 0:
 		return n.awake-n.handedOver > longPromise || n.handedOver == 0 // the successor may need this vote
 	}
-	return n.released.Term == n.term && !n.members.Joint() && !n.members.Voters.leansOn(n.cfg.Host)
+	return n.released.Term == n.term && !n.members.Joint() && !n.members.Voters.LeansOn(n.cfg.Host)
 }
 
 // unsettled says why the next planned stop should wait, or is empty.

@@ -168,6 +168,7 @@ func TestForcedRecoveryFencesTheLastSite(t *testing.T) {
 	}
 	faultEach(d, "kill", "sjc", "dal", "ash")
 	d.AwaitStatus("sea to have the write", func(s admin.Status) bool { return s.Writes == 1 && s.Sites["sea"].LagWrites == 0 })
+	d.AwaitStatus("a full panel, of which no one disk can undo a fence", func(s admin.Status) bool { return slices.Equal(s.Panel, []string{"den", "lax", "nyc"}) })
 	d.Fault("cut chi sea")
 	expect(t, d.Client("nyc"), "SET k lost", "OK")
 	d.Fault("kill chi")

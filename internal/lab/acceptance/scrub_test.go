@@ -52,6 +52,7 @@ func checkScrub(t *testing.T, d *demotest.Demo, backup string) {
 	for _, p := range c.Stores(victim) {
 		replace(p, func(dir string) {
 			mustRun(t, "restore", string(p), "--from", forged.Dir, "--cluster", file, "--dir", dir)
+			must(t, os.Remove(filepath.Join(dir, "restored-from"))) // or the store would refuse to start, and the scrub have nothing to find
 		})
 	}
 	mustRun(t, "safe-to-stop", "nyc/gateway", "--dir", d.Dir, "--wait", "80s", "--ignore", others)

@@ -3,7 +3,7 @@
 //
 // Invariant: all partitions are read at one position, which the leader had released
 // after the backup was asked for. So it holds every write acknowledged before then,
-// and each write wholly or not at all.
+// and each write wholly or not at all. If no leader vouched for that, its manifest says so.
 package backup
 
 import (
@@ -75,7 +75,7 @@ func Take(ctx context.Context, client *operation.Client, o Options) (*dump.Backu
 	fmt.Fprintf(o.Log, "Reading position %d from the stores of %s.\n", from.at.Index, from.site)
 	t := &taking{Options: o, source: from, backup: &dump.Backup{Dir: o.Dir}}
 	t.backup.Cluster, t.backup.ClusterID, t.backup.At = client.Cluster.Name, client.Cluster.ID, from.at
-	t.backup.HashSecret = client.Cluster.HashSecret
+	t.backup.HashSecret, t.backup.MayLackWrites = client.Cluster.HashSecret, !from.current
 	if err := t.fetchAll(ctx); err != nil {
 		return nil, fmt.Errorf("%w; %s is no backup, and can be deleted", err, o.Dir)
 	}

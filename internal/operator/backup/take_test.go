@@ -32,10 +32,12 @@ type pretence struct {
 	// trouble is asked before each pin and export.
 	trouble func(p cluster.Process, doing string) error
 
-	mu     sync.Mutex
-	astray string // a site whose stores went on with a history that the leader does not have
-	pinned map[cluster.Process]voting.Index
-	read   map[string]bool // sites
+	mu         sync.Mutex
+	leaderless bool
+	empty      string // a site whose stores have never been fed
+	astray     string // a site whose stores went on with a history that the leader does not have
+	pinned     map[cluster.Process]voting.Index
+	read       map[string]bool // sites
 }
 
 var errCut = errors.New("the connection breaks")
@@ -50,7 +52,9 @@ func pretend(t *testing.T, trouble func(cluster.Process, string) error) *pretenc
 	}
 	leader := http.NewServeMux()
 	leader.HandleFunc("/status", func(w http.ResponseWriter, _ *http.Request) {
-		operation.WriteJSON(w, lognode.Status{Voting: voting.Status{Leading: true, Released: voting.Position{Term: term, Index: released}}})
+		f.mu.Lock()
+		defer f.mu.Unlock()
+		operation.WriteJSON(w, lognode.Status{Voting: voting.Status{Leading: !f.leaderless, Released: voting.Position{Term: term, Index: released}}})
 	})
 	c.Sites[0].Log.Admin = listen("ash/log", leader)
 	for i, applied := range []voting.Index{released, released - 20, released - 10} {
@@ -70,7 +74,14 @@ func (f *pretence) moment(p cluster.Process) dump.Moment {
 
 func (f *pretence) store(p cluster.Process, stock store.Stock) *http.ServeMux {
 	mux := http.NewServeMux()
-	store.Inventory.Handle(mux, func(context.Context, struct{}) (store.Stock, error) { return stock, nil })
+	store.Inventory.Handle(mux, func(context.Context, struct{}) (store.Stock, error) {
+		f.mu.Lock()
+		defer f.mu.Unlock()
+		if p.Place() == f.empty {
+			return store.Stock{Partitions: stock.Partitions}, nil
+		}
+		return stock, nil
+	})
 	store.Pin.Handle(mux, func(_ context.Context, h store.PinRequest) (dump.Moment, error) {
 		f.mu.Lock()
 		defer f.mu.Unlock()
@@ -157,6 +168,48 @@ func TestTakeShunsAHistoryThatWasGivenUp(t *testing.T) {
 	}
 	if b.At.Term != term {
 		t.Fatalf("the backup is of term %d, and the leader's position of term %d", b.At.Term, term)
+	}
+}
+
+func TestALeaderlessBackupSaysWhetherItMayLackWrites(t *testing.T) {
+	for name, c := range map[string]struct{ leaderless, stuck, mayLack bool }{
+		"a leader, and a current site": {},
+		"a leader, and a site cut off": {stuck: true, mayLack: true},
+		"no leader":                    {leaderless: true, mayLack: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			var f *pretence
+			f = pretend(t, func(p cluster.Process, _ string) error {
+				if c.stuck && f.pinned[p] >= released {
+					return errors.New("it is behind")
+				}
+				return nil
+			})
+			f.mu.Lock()
+			f.leaderless = c.leaderless
+			f.mu.Unlock()
+			dir := t.TempDir()
+			_, err := Take(t.Context(), f.client, Options{Dir: dir, Site: "chi", Leaderless: true, Log: io.Discard})
+			b, unopened := dump.Open(dir)
+			if err := errors.Join(err, unopened); err != nil {
+				t.Fatal(err)
+			}
+			if b.MayLackWrites != c.mayLack || !c.mayLack && b.At.Index < released {
+				t.Errorf("the backup is at %d of %d, and MayLackWrites is %v", b.At.Index, released, b.MayLackWrites)
+			}
+		})
+	}
+}
+
+func TestStoresThatWereNeverFedAreNoCopy(t *testing.T) {
+	t.Parallel()
+	f := pretend(t, func(cluster.Process, string) error { return nil })
+	f.mu.Lock()
+	f.leaderless, f.empty = true, "chi"
+	f.mu.Unlock()
+	if b, err := Take(t.Context(), f.client, Options{Dir: t.TempDir(), Site: "chi", Leaderless: true, Log: io.Discard}); err == nil {
+		t.Errorf("a backup was taken at index %d", b.At.Index)
 	}
 }
 

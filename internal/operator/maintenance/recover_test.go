@@ -134,3 +134,28 @@ func TestARecoveryIsAbandonedOnlyOnceEveryLogHasRenouncedIt(t *testing.T) {
 		t.Errorf("it freed %v, and the gateway is in era %d: %v", freed, f.eraOf("nyc/gateway"), err)
 	}
 }
+
+func TestNoRecoveryIsForcedWhileOnlyAFollowerHearsALeader(t *testing.T) {
+	f := newFakeCluster(t)
+	f.setDown(true, "ash/log", "chi/log", "den/gateway", "nyc/gateway")
+	f.change("sea/log", func(p *fakeProcess) { p.leader = "chi" })
+	_, err := planRecovery(t.Context(), f.Client, "")
+	wantError(t, err, "chi leads")
+}
+
+// sea led, and was cut off with 50 writes that nobody else got. Its successor acknowledged one.
+func TestALossIsNotDeniedByCountingAnotherHistorysWrites(t *testing.T) {
+	f := newFakeCluster(t)
+	f.setDown(true, "ash/log", "chi/log")
+	parted := time.Date(2027, 1, 1, 10, 0, 0, 0, time.UTC)
+	f.change("sea/log", func(p *fakeProcess) {
+		p.remains.Committed = &voting.Tally{Writes: 50, Time: uint64(parted.UnixNano())}
+		p.remains.Bulletin.Time = uint64(parted.Add(time.Minute).UnixNano())
+	})
+	for _, writes := range []uint64{51, 120} {
+		f.change("nyc/witness", func(p *fakeProcess) { p.marker, p.bulletin.Writes = voting.Position{Term: 3, Index: 60}, writes })
+		if text := f.plan(t, "").Warning(); strings.Contains(text, "No survivor knows of a write") || !strings.Contains(text, "acknowledged after 2027-01-01 10:00:00") {
+			t.Errorf("a witness has counted %d writes of a later leader, and it says:\n%s", writes, text)
+		}
+	}
+}

@@ -7,6 +7,7 @@ import (
 	"holdout/internal/cluster"
 	"holdout/internal/lognode"
 	"holdout/internal/voting"
+	"holdout/internal/witness"
 )
 
 // Every gateway in the survivor's layout answers. But the lost voters are a quorum, and may have added another.
@@ -26,5 +27,46 @@ func TestTheFenceIsNotOverstated(t *testing.T) {
 	r.hearsay = map[cluster.Process]hearsay{"nyc/gateway": {Gateways: []cluster.Process{"nyc/gateway", "nyc/gateway-1"}}}
 	if text := r.Warning(); !strings.Contains(text, "through the gateway at nyc until") {
 		t.Errorf("though nyc has a second gateway that does not answer, it says:\n%s", text)
+	}
+}
+
+func TestTheVotersAreCalledFencedOnlyIfNoOneDiskCanUndoThat(t *testing.T) {
+	c := cluster.Loopback([]string{"ash", "chi", "dal", "sjc", "sea"}, []string{"nyc", "den", "lax"}, 1, 1)
+	all, last := voting.Seat(c.Voting().Sites, c.Voting().Witnesses), voting.Seat(voting.Hosts(c.HostOf("chi")), c.Voting().Witnesses)
+	for _, test := range []struct {
+		voters voting.Half
+		told   string // ? marks a suspect, and - an empty disk
+		want   string
+	}{
+		{all, "sea sjc dal ash", "are fenced"},
+		{all, "sea sjc dal", "MAY NOT STAY FENCED"},
+		{all, "sea sjc dal-", "MAY NOT BE FENCED"},
+		{all, "sea sjc dal?", "MAY NOT BE FENCED"},
+		{all, "sea sjc dal? ash", "MAY NOT STAY FENCED"},
+		{all, "sea sjc", "CANNOT BE FENCED"},
+		{last, "sea? nyc den lax", "are fenced"},
+		{last, "sea? nyc den", "MAY NOT STAY FENCED"},
+		{last, "sea? nyc den-", "MAY NOT BE FENCED"},
+		{voting.Half{}, "sea- nyc-", "CANNOT BE FENCED"},
+	} {
+		s := &survivors{
+			layout: c, up: map[cluster.Process]*cluster.Cluster{}, logs: map[cluster.Process]lognode.Remains{},
+			statuses: map[cluster.Process]lognode.Status{}, witnesses: map[cluster.Process]witness.Status{},
+		}
+		for word := range strings.FieldsSeq(test.told) {
+			p, suspect, bulletin := c.VoterAt(c.HostOf(word[:3])), word[3:] == "?", voting.Bulletin{Voters: test.voters}
+			if s.up[p] = c; word[3:] == "-" {
+				bulletin = voting.Bulletin{}
+			}
+			if p.Role() == cluster.RoleWitness {
+				s.witnesses[p] = witness.Status{Voting: voting.WitnessStatus{Suspect: suspect, Bulletin: bulletin}}
+			} else {
+				s.logs[p], s.statuses[p] = lognode.Remains{Bulletin: bulletin}, lognode.Status{Voting: voting.Status{Suspect: suspect}}
+			}
+		}
+		text := (&Recovery{founder: "sea/log", survivors: s}).fence(s.up, "are")
+		if !strings.Contains(text, test.want) || !strings.Contains(text, " off") {
+			t.Errorf("with %s told, want %q, and it says:\n%s", test.told, test.want, text)
+		}
 	}
 }

@@ -3,6 +3,7 @@ package safestop
 import (
 	"net/http"
 	"net/http/httptest"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -50,6 +51,17 @@ func TestEachReasonToWait(t *testing.T) {
 	behind := func(s scene, _ *lognode.Status) {
 		s.stocks["chi/store-0"] = store.Stock{Applied: 49, Partitions: s.stocks["chi/store-0"].Partitions}
 	}
+	// The panel is ash and two witnesses, of which chi reaches only one.
+	cutOff := func(s scene, l *lognode.Status) {
+		chi, den := s.cluster.HostOf("chi"), s.cluster.HostOf("den")
+		l.Outlook.Voting = placement.Sound(l.Outlook.Voting.Voters.Sites, voting.Hosts(den, s.cluster.HostOf("nyc")))
+		reach := l.Outlook.Voting.Reach[chi]
+		reach.Hears, reach.Gateways = reach.Hears&^voting.Hosts(den), reach.Gateways&^voting.Hosts(den)
+		reach.Links = slices.DeleteFunc(reach.Links, func(l voting.Link) bool { return l.To == den })
+		l.Outlook.Voting.Reach[chi] = reach
+	}
+	// The last site reaches two of its three witnesses.
+	shortPanel := func(s scene, l *lognode.Status) { l.Outlook.Voting.Fit &^= voting.Hosts(s.cluster.HostOf("lax")) }
 	for _, c := range []struct {
 		voters        int
 		stop, ignored string
@@ -73,6 +85,11 @@ func TestEachReasonToWait(t *testing.T) {
 		{2, "ash/store-1", "dal chi/store-0", behind, ""},
 		{2, "ash/log", "dal chi/store-0", behind, "128 partitions"}, // though dal, which has no vote, has them
 		{2, "chi/log", "dal chi/store-0", behind, ""},
+		{2, "ash/log", "dal lax", cutOff, "reach no quorum"},
+		{2, "chi/log", "dal lax", cutOff, ""},
+		{2, "nyc/witness", "dal lax", cutOff, ""},
+		{1, "nyc/witness", "chi dal", nil, ""},
+		{1, "nyc/witness", "chi dal lax", shortPanel, "reach no quorum"},
 		{1, "ash/log", "chi dal", nil, "writes would stop"},
 		{1, "ash/store-0", "chi dal", nil, "writes would stop"},
 		{1, "nyc/gateway", "chi dal", nil, ""},

@@ -1,0 +1,15 @@
+# `recover` denied a loss
+
+**How it showed.** A leader was cut off with 50 writes that nobody else got. Its successor acknowledged a transfer, and was lost. `recover` gave that up, and said that no survivor knew of a write that it lacked.
+
+**Cause.** It compared the counts of writes of two different histories.
+
+**Fix.** Counts are compared only within a term. A position of another term that the era does not keep is reported as a loss that may not be countable. The time from which clients must send again is then that of what the founder knows to be committed, not that of its log's end.
+
+**Tests.** `TestALossIsNotDeniedByCountingAnotherHistorysWrites`.
+
+**Cost.** It may warn of a loss where the later term had no writes.
+
+## The attempt to break it
+
+Not yet made.

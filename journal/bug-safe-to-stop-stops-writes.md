@@ -1,0 +1,15 @@
+# `safe-to-stop` said yes to a stop that ended writes
+
+**How it showed.** Two sites voted, and one had lost its link to a witness. Status said that losing the other would stop writes, but `safe-to-stop` allowed its log to be stopped. No write was taken afterwards.
+
+**Cause.** The command assumed that a stopping log is voted out and the panel reseated. One of two keeps its seat. It also assumed that any panel can spare a witness.
+
+**Fix.** For a witness, and for a log that will keep its seat, it also plays out the loss in the present membership, over the present links.
+
+**Tests.** Five rows of `TestEachReasonToWait`, of which two refuse.
+
+**Cost.** None beyond those refusals.
+
+## The attempt to break it
+
+Not yet made.
