@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"holdout/internal/cluster"
+	"holdout/internal/format"
 	"holdout/internal/store/digest"
 	"holdout/internal/transport"
 	"holdout/internal/wire"
@@ -51,10 +52,9 @@ func (s *Server) onDigest(ctx context.Context, from cluster.Process, m *wire.Dig
 }
 
 func (s *Server) answerDigest(ctx context.Context, job *digestJob) {
-	answer := &wire.Digested{ID: job.ID}
-	sums, err := s.digest(ctx, job.Digest)
-	if answer.Sums = sums; err != nil {
-		answer.Failure = err.Error()
+	answer, err := s.digest(ctx, job.Digest)
+	if err != nil {
+		answer = &wire.Digested{ID: job.ID, Failure: err.Error()}
 	}
 	s.digests.mu.Lock()
 	defer s.digests.mu.Unlock()
@@ -62,13 +62,14 @@ func (s *Server) answerDigest(ctx context.Context, job *digestJob) {
 	s.network.Send(job.asker, transport.Reads, job.answer)
 }
 
-func (s *Server) digest(ctx context.Context, m *wire.Digest) (all []wire.Sums, err error) {
+func (s *Server) digest(ctx context.Context, m *wire.Digest) (*wire.Digested, error) {
 	v, err := s.viewWhenReached(ctx, m.At, m.Partitions)
 	if err != nil {
 		return nil, err
 	}
 	defer v.close()
 	walk, scratch := v.stroll(ctx, m.RestPerWork), s.shelf.files.PathJoin(s.shelf.root, fmt.Sprintf("digest-%x", m.ID))
+	answer, tellOrigins := &wire.Digested{ID: m.ID}, s.layout.Current().Format >= format.Second
 	for p := range m.Partitions.All() {
 		summer := digest.New(s.secret, v.at.uptime, s.shelf.files, scratch, walk.step)
 		var sums wire.Sums
@@ -78,9 +79,11 @@ func (s *Server) digest(ctx context.Context, m *wire.Digest) (all []wire.Sums, e
 		if summer.Close(); err != nil {
 			return nil, err
 		}
-		all = append(all, sums)
+		if answer.Sums = append(answer.Sums, sums); tellOrigins {
+			answer.Copied = append(answer.Copied, v.holdings.since[p])
+		}
 	}
-	return all, nil
+	return answer, nil
 }
 
 // onOutvoted heeds only a verdict on the last digest, and only once: a late one

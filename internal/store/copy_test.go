@@ -2,12 +2,14 @@ package store
 
 import (
 	"bytes"
+	"slices"
 	"strings"
 	"testing"
 	"time"
 
 	"holdout/internal/cluster"
 	"holdout/internal/engine"
+	"holdout/internal/format"
 	"holdout/internal/voting"
 	"holdout/internal/wire"
 )
@@ -44,6 +46,31 @@ func TestAnEmptyStoreCopiesFromSitesWithOtherNumbersOfStores(t *testing.T) {
 	s.expectNominees(hold.Due, hold)
 	if status := s.Status(); status.Copies != 1 || status.Writes != 10*uint64(r.last()) {
 		t.Fatalf("%+v", status)
+	}
+}
+
+func TestACopySaysWhenItWasMade(t *testing.T) {
+	r := newRig(t)
+	r.cluster.Format = format.First
+	r.churn(20)
+	source := r.startSite("two")[0]
+	at := r.trim("one")
+	s := r.start("one/store-0")
+	s.expectAll()
+	for _, active := range []format.Version{format.First, format.Second} {
+		for store, copied := range map[*running]voting.Index{source: 0, s: at} {
+			want := []voting.Index{copied}
+			if active == format.First {
+				want = nil
+			}
+			if err := store.layout.Raise(active); err != nil {
+				t.Fatal(err)
+			}
+			got, err := store.digest(t.Context(), &wire.Digest{At: at, Partitions: only(slices.Collect(source.owned().All())[0])})
+			if err != nil || !slices.Equal(got.Copied, want) {
+				t.Errorf("in format %d, %s gave %+v, %v; want %v", active, store.self, got, err, want)
+			}
+		}
 	}
 }
 

@@ -93,7 +93,7 @@ func TestCopiesOfDifferentPastsHaveOneDigest(t *testing.T) {
 		t.Fatal(err)
 	}
 	for _, s := range []*running{replayed, rebuilt} {
-		if got, err := s.digest(t.Context(), ask); err != nil || !slices.Equal(got, want) {
+		if got, err := s.digest(t.Context(), ask); err != nil || !slices.Equal(got.Sums, want.Sums) {
 			t.Errorf("%s has another digest, or none: %v", s.self, err)
 		}
 	}

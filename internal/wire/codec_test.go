@@ -88,11 +88,17 @@ func TestAFrameOfTheWrongLengthIsRefused(t *testing.T) {
 			t.Errorf("%T is accepted with a byte too many", m)
 		}
 		for length := range frame {
-			if _, err := Decode(frame[:length]); err == nil {
+			if got, err := Decode(frame[:length]); err == nil && !isEarlierForm(got, m) {
 				t.Errorf("%T is accepted with %d of its %d bytes", m, length, len(frame))
 			}
 		}
 	}
+}
+
+// isEarlierForm reports whether got is m as format 5 has it, without its last field.
+func isEarlierForm(got, m Message) bool {
+	digested, ok := m.(*Digested)
+	return ok && len(digested.Copied) > 0 && reflect.DeepEqual(got, &Digested{ID: digested.ID, Failure: digested.Failure, Sums: digested.Sums})
 }
 
 func FuzzDecode(f *testing.F) {

@@ -20,6 +20,9 @@ type Digested struct {
 	ID      uint64
 	Failure string // if set, nothing else is
 	Sums    []Sums // one for each of the partitions, in their order
+	// Copied has, for each too, the index as of which it was copied from another store, or 0
+	// if it never was. It is sent from format 6 on.
+	Copied []voting.Index
 }
 
 // Outvoted tells a store that most copies contradict some of the Sums of its
@@ -73,12 +76,21 @@ func (m *Digest) read(r *codec.Reader) {
 }
 
 func (m *Digested) append(b []byte) []byte {
-	return appendList(codec.AppendBytes(codec.AppendUint(b, m.ID), m.Failure), m.Sums, appendSums)
+	b = appendList(codec.AppendBytes(codec.AppendUint(b, m.ID), m.Failure), m.Sums, appendSums)
+	if len(m.Copied) == 0 {
+		return b
+	}
+	return appendList(b, m.Copied, codec.AppendUint[voting.Index])
 }
 
 func (m *Digested) read(r *codec.Reader) {
 	m.ID, m.Failure = r.Uint(), r.Text()
-	m.Sums = readList(r, readSums)
+	if m.Sums = readList(r, readSums); r.Len() > 0 {
+		m.Copied = readList(r, func(r *codec.Reader) voting.Index { return voting.Index(r.Uint()) })
+		if len(m.Copied) == 0 || len(m.Copied) != len(m.Sums) {
+			r.Fail()
+		}
+	}
 }
 
 func appendSums(b []byte, sums Sums) []byte {

@@ -39,6 +39,7 @@ type comparison struct {
 	partitions cluster.PartitionSet
 	copies     map[cluster.Process]Copy // when it began
 	sums       map[cluster.Partition]map[cluster.Process]wire.Sums
+	copied     map[replica]voting.Index // of the stores that say
 	failures   map[cluster.Process]string
 }
 
@@ -46,7 +47,7 @@ type comparison struct {
 func (s *Scrubber) compare(ctx context.Context, partitions cluster.PartitionSet, rest int) *comparison {
 	c := &comparison{
 		id: rand.Uint64(), partitions: partitions, copies: s.world.Copies(), at: s.world.Released(),
-		sums: map[cluster.Partition]map[cluster.Process]wire.Sums{}, failures: map[cluster.Process]string{},
+		sums: map[cluster.Partition]map[cluster.Process]wire.Sums{}, copied: map[replica]voting.Index{}, failures: map[cluster.Process]string{},
 	}
 	waiting := map[cluster.Process]*wire.Digest{}
 	for store, has := range c.copies {
@@ -95,7 +96,9 @@ func (c *comparison) take(a answer, asked cluster.PartitionSet) {
 			if c.sums[p] == nil {
 				c.sums[p] = map[cluster.Process]wire.Sums{}
 			}
-			c.sums[p][a.from] = a.Sums[i]
+			if c.sums[p][a.from] = a.Sums[i]; i < len(a.Copied) {
+				c.copied[replica{p, a.from}] = a.Copied[i]
+			}
 		}
 	}
 }

@@ -40,10 +40,11 @@ type verdict struct {
 	at       voting.Index
 	camps    []camp
 	outvoted []cluster.Process // empty unless the first camp is a majority
+	echoes   []cluster.Process // those of the first camp that may be mere copies of the rest of it
 	unheard  []cluster.Process // they should have a copy, and gave no digest
 }
 
-func (c *comparison) judge(p cluster.Partition) verdict {
+func (c *comparison) judge(p cluster.Partition, l lineage) verdict {
 	v, asked := verdict{at: c.at, camps: c.camps(p)}, 0
 	for store, has := range c.copies {
 		if has.Serves.Has(p) {
@@ -53,8 +54,20 @@ func (c *comparison) judge(p cluster.Partition) verdict {
 			v.unheard = append(v.unheard, store)
 		}
 	}
-	if len(v.camps) > 1 && 2*len(v.camps[0].stores) > asked && v.camps[0].spansSites() {
-		v.outvoted = storesOf(v.camps[1:])
+	if len(v.camps) <= 1 {
+		return v
+	}
+	var opinions camp
+	accused := storesOf(v.camps[1:])
+	for _, store := range v.camps[0].stores {
+		if l.independent(c, replica{p, store}, accused) {
+			opinions.stores = append(opinions.stores, store)
+		} else {
+			v.echoes = append(v.echoes, store)
+		}
+	}
+	if 2*len(opinions.stores) > asked-len(v.echoes) && opinions.spansSites() {
+		v.outvoted = accused
 	}
 	return v
 }
@@ -94,7 +107,11 @@ func (v verdict) difference() string {
 			}
 		}
 	}
-	return strings.Join(clauses, ", and ") + " on " + list(v.camps[0].stores)
+	text := strings.Join(clauses, ", and ") + " on " + list(v.camps[0].stores)
+	if len(v.outvoted) == 0 && len(v.echoes) > 0 {
+		text += fmt.Sprintf(" (%s may have been copied after they came to differ, and is no second opinion)", list(v.echoes))
+	}
+	return text
 }
 
 func list(stores []cluster.Process) string { return strings.Trim(fmt.Sprint(stores), "[]") }

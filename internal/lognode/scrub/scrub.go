@@ -7,7 +7,8 @@
 //
 // Invariant: a copy is discarded only if, in two comparisons in a row, more than half
 // of the copies in service agreed with each other against it, and those were at two
-// sites or more. Two copies at one site may have been made from each other.
+// sites or more. Two copies at one site may have been made from each other. And a
+// copy that may have been made after the difference arose has no say: see lineage.
 package scrub
 
 import (
@@ -60,6 +61,7 @@ type Scrubber struct {
 	every   time.Duration
 	orders  chan struct{}
 	answers chan answer
+	lineage lineage
 
 	mu        sync.Mutex
 	status    Status
@@ -73,7 +75,7 @@ func New(world World, every time.Duration, logger *slog.Logger) *Scrubber {
 	return &Scrubber{
 		world: world, logger: logger, every: every,
 		orders: make(chan struct{}, 1), answers: make(chan answer, maxQueuedAnswers),
-		open: map[cluster.Partition]Finding{},
+		lineage: newLineage(), open: map[cluster.Partition]Finding{},
 	}
 }
 
@@ -144,14 +146,14 @@ func (s *Scrubber) examine(ctx context.Context, partitions cluster.PartitionSet,
 	}
 	lost := map[cluster.Process][]wire.Loss{}
 	for p := range partitions.All() {
-		verdict := first.judge(p)
+		verdict := first.judge(p, s.lineage)
 		if second.partitions.Has(p) {
-			verdict = second.judge(p).confirming(verdict)
+			verdict = second.judge(p, s.lineage).confirming(verdict)
 		}
 		for _, store := range verdict.outvoted {
 			lost[store] = append(lost[store], wire.Loss{Partition: p, Majority: verdict.camps[0].stores})
 		}
-		s.note(p, verdict)
+		s.lineage.learn(p, verdict, s.note(p, verdict))
 	}
 	for store, losses := range lost {
 		s.world.Send(store, &wire.Outvoted{ID: second.id, Losses: losses}) // if it is lost, the next look finds the same

@@ -27,9 +27,12 @@ type fakeStores struct {
 	last     map[cluster.Process]uint64
 	told     []cluster.Process
 	deaf     int // to so many Outvoted
+	// copied is when each store copied its partitions. If it is nil they do not say, as in format 5.
+	copied map[cluster.Process]voting.Index
+	writes voting.Index
 }
 
-func (f *fakeStores) Released() voting.Index { return 9 }
+func (f *fakeStores) Released() voting.Index { return 9 + f.writes }
 
 func (f *fakeStores) Copies() map[cluster.Process]Copy {
 	f.mu.Lock()
@@ -70,6 +73,9 @@ func (f *fakeStores) digest(store cluster.Process, m *wire.Digest) *wire.Digeste
 			return &wire.Digested{ID: m.ID, Failure: "it is behind"}
 		}
 		answer.Sums = append(answer.Sums, wire.Sums{wire.Accounts: {Count: 1, Hash: uint64(letter)}})
+		if f.copied != nil {
+			answer.Copied = append(answer.Copied, f.copied[store])
+		}
 	}
 	return answer
 }
@@ -152,6 +158,46 @@ func TestADisputeStaysOpenUntilAllItsPartiesAgree(t *testing.T) {
 		f.scrubber.pass(t.Context())
 		if s := f.scrubber.Status(); s.Disputed != step.disputed || len(s.Findings) != 1 {
 			t.Fatalf("after chi=%s the status is %+v", step.chi, s)
+		}
+	}
+}
+
+func TestACopyOfACopyIsNoSecondOpinion(t *testing.T) {
+	// Each step is one pass, with a letter for ash, chi, dal and sea. A capital is a copy that has just been made.
+	for _, c := range []struct {
+		steps, want string
+		format5     bool
+	}{
+		{steps: "-a-b Ba-b", want: "[]"},
+		{steps: "-a-b Ba-b", want: "[]", format5: true},
+		{steps: "Ba-b", want: "[]"}, // as a new leader finds it
+		{steps: "BaBb", want: "[]"},
+		{steps: "aa-a -a-a Ba-b", want: "[]"},       // what agreed was ash's earlier copy
+		{steps: "B--b ba-b", want: "[]"},            // it has agreed only with its source
+		{steps: "Baab", want: "[]"},                 // nor does it make a tie into a majority
+		{steps: "-a-b aa-b", want: "[sea/store-3]"}, // a site that returns with its own copy
+		{steps: "Aa-a aa-b", want: "[sea/store-3]"},
+		{steps: "AA-A aa-b", want: "[sea/store-3]"},
+		{steps: "Aaab", want: "[sea/store-3]"},
+		{steps: "aa-B", want: "[sea/store-3]"},
+	} {
+		f := newStores("ash=a chi=a dal=a sea=a", 0)
+		if !c.format5 {
+			f.copied = map[cluster.Process]voting.Index{}
+		}
+		for step := range strings.FieldsSeq(c.steps) {
+			f.writes += 10
+			for n, site := range []string{"ash", "chi", "dal", "sea"} {
+				store, letter := cluster.StoreAt(site, n), step[n:n+1]
+				if f.scripts[store] = strings.ToLower(letter); f.scripts[store] != letter && !c.format5 {
+					f.copied[store] = f.Released() - 1
+				}
+			}
+			f.scrubber.pass(t.Context())
+			f.scrubber.pass(t.Context())
+		}
+		if got := fmt.Sprint(f.told); got != c.want {
+			t.Errorf("%+v: it discarded %s", c, got)
 		}
 	}
 }
