@@ -139,6 +139,12 @@ var sizes = []size{
 	},
 	{model: "fencing", name: "last_site", defines: lastSite},
 	{
+		// A is a quorum by itself.
+		model: "fencing", name: "two_to_one_without_witnesses", defines: "SITES=2 WITNESSES=0 TERMS=2 WRITES=0 FROM=A+B TO=A",
+		needs: map[string]string{"NO_DOUBT_WHEN_ALL_ANSWER": noStaleRead},
+	},
+	{model: "fencing", name: "first_witness", defines: "SITES=1 WITNESSES=1 TERMS=2 WRITES=1 FROM=A TO=A+W1"},
+	{
 		model: "fencing", name: "two_to_one", defines: twoToOne,
 		needs:   map[string]string{"NO_DOUBT_IN_OLD_HALF": oneLeader, "NO_OLD_HALF_IN_READS": noStaleRead},
 		reaches: []string{"CHANGE_ENDS_IN_DOUBT"},
@@ -235,12 +241,7 @@ func TestGoalsAreReached(t *testing.T) {
 	}
 }
 
-// This is a stated limit: nobody else need have seen what such a host did.
-func TestHostThatIsAQuorumAloneIsUnprotected(t *testing.T) {
-	wantViolation(t, "fencing", "SITES=2 WITNESSES=0 TERMS=1 WRITES=0 FROM=A+B", oneLeader)
-}
-
-// So is this: a host that goes back to a disk from before an era has not heard of it.
+// This is a stated limit: a host that goes back to a disk from before an era has not heard of it.
 func TestOldDiskCanBreakTheFenceOfAnEra(t *testing.T) {
 	wantViolation(t, "fencing", lastSite+" FORCED_RECOVERY", noStaleRead)
 }

@@ -106,8 +106,13 @@ inline findLeaderViews(term) {
  * silent and the suspect are no quorum, then whatever any quorum did, someone
  * else who answered took part, and remembers. */
 #define Silent(half, ayes) ((half) & ~(ayes))
+#ifdef NO_DOUBT_WHEN_ALL_ANSWER
+#define Waived(half, ayes) (Silent(half, ayes) == 0)
+#else
+#define Waived(half, ayes) false
+#endif
 #define Credible(half, ayes, wary) \
-	(!(wary) || !Has(ayes, victim) || Silent(half, ayes) == 0 || !Quorum(half, Silent(half, ayes) | Just(victim)))
+	(!(wary) || !Has(ayes, victim) || Waived(half, ayes) || !Quorum(half, Silent(half, ayes) | Just(victim)))
 
 inline test(stage, ayes, wary) {
 	passed = StageQuorum(stage, ayes);

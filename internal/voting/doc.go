@@ -15,6 +15,7 @@
 //	voter.go       what sites and witnesses share: promises, suspicion, votes
 //	ticket.go      why a forgotten vote elects nobody, whatever the clocks do
 //	witness.go     the outside witness
+//	lastsite.go    why the last site keeps its last witness, on any disk
 //	node.go        a site's inputs and outputs
 //	replica.go     driving Raft and the disk
 //	links.go       who hears whom, and how quickly

@@ -2,7 +2,6 @@ package sim
 
 import (
 	"slices"
-	"time"
 
 	pb "go.etcd.io/raft/v3/raftpb"
 
@@ -24,23 +23,12 @@ type chronicle struct {
 	changes       int // of the voting set
 	leaderChanges int
 	lastLeader    voting.Host
-
-	// When each site last led as a quorum by itself: as the last site, or the
-	// top-ranked of two, with no witness but its built-in one.
-	lastUnwatched [hostSlots]time.Duration
 }
 
 func (j *judge) noteElection(s *site) {
 	if s.id != j.lastLeader {
 		j.lastLeader = s.id
 		j.leaderChanges++
-	}
-}
-
-// noteLeading runs after each input to a leader, with the seatings that it held meanwhile.
-func (j *judge) noteLeading(s *site, seatings []seating) {
-	if slices.ContainsFunc(seatings, func(st seating) bool { return st.quorumIn(s.set()) }) {
-		j.lastUnwatched[s.id] = j.w.now
 	}
 }
 

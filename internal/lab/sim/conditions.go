@@ -12,6 +12,10 @@ var conditionRules = []prose.Rule[condition]{
 		from := t.now
 		return func() bool { return t.clients.newestCall > from }
 	}},
+	{Form: "nothing is answered", Means: func(t *telling) func() bool {
+		from := t.now
+		return func() bool { return max(t.clients.newestCall, t.clients.newestRead) <= from }
+	}},
 	{Form: "reads (resume|go on)", Means: func(t *telling) func() bool {
 		from := t.now
 		return func() bool { return t.clients.newestRead > from }
@@ -79,6 +83,9 @@ var conditionRules = []prose.Rule[condition]{
 		return func() bool { return len(t.judge.leaders) > before }
 	}},
 
+	{Form: "no site is a quorum by itself", Means: func(t *telling) func() bool {
+		return func() bool { return t.judge.seating.loners() == 0 }
+	}},
 	{Form: "{hosts} (is|are) (still )?suspect", Means: all((*host).suspect)},
 	{Form: "{hosts} (is|are) clean", Means: all(func(h *host) bool { return !h.suspect() })},
 	{Form: "every voter can make itself whole", Means: func(t *telling) func() bool {

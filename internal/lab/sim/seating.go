@@ -41,6 +41,13 @@ func (st seating) quorumIn(set voting.HostSet) bool {
 	return st.old.quorumIn(set) && st.new.quorumIn(set)
 }
 
+// loners are the sites that are a quorum of either half by themselves.
+func (st seating) loners() voting.HostSet {
+	return where(st.old.sites|st.new.sites, func(h voting.Host) bool {
+		return st.old.quorumIn(voting.Hosts(h)) || st.new.quorumIn(voting.Hosts(h))
+	})
+}
+
 func (st seating) mostSitesIn(set voting.HostSet) bool {
 	return most(st.old.sites, set) && most(st.new.sites, set)
 }

@@ -88,7 +88,6 @@ func (s *site) output() {
 		s.acknowledge()
 	}
 	if s.leads != 0 {
-		s.w.judge.noteLeading(s, seatings)
 		s.w.judge.checkLease(s)
 	}
 }

@@ -164,7 +164,7 @@ func (w *world) emptyDisk(victims []*node) *fault {
 	if w.storming { // all will be back, and an operator may vouch for them
 		others.hosts, others.suspects = w.hostsOf(w.where(func(o *node) bool { return o != n })), 0
 	}
-	if !w.mayLoseDisk(n, 0) || w.seated(n) && !w.hasQuorum(others) {
+	if !w.mayLoseDisk(n) || w.seated(n) && !w.hasQuorum(others) {
 		return nil
 	}
 	return w.loseDisk("empty disk", n, n.Wipe)
@@ -173,7 +173,7 @@ func (w *world) emptyDisk(victims []*node) *fault {
 func (w *world) rollBackDisk(victims []*node) *fault {
 	n := oneOf(w.dice, victims...)
 	old := oneOf(w.dice, n.snapshots...)
-	if !w.mayLoseDisk(n, old.taken) {
+	if !w.mayLoseDisk(n) {
 		return nil
 	}
 	w.tracef("schedule", "%s goes back to its disk of %.3f", n.Name, old.taken.Seconds())

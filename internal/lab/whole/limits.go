@@ -33,7 +33,7 @@ func isQuorum(h voting.Half, yes voting.HostSet) bool {
 func trusted(h voting.Half, yes, suspects voting.HostSet) bool {
 	silent := seats(h) &^ yes
 	for suspect := range (suspects & yes).All() {
-		if silent != 0 && isQuorum(h, silent|voting.Hosts(suspect)) {
+		if isQuorum(h, silent|voting.Hosts(suspect)) {
 			return false
 		}
 	}
@@ -210,14 +210,29 @@ func (w *world) sparesAVoter(site string) bool {
 	})
 }
 
-// mayLoseDisk keeps to the first three limits. One disk at a time is old or empty, another
-// voter has all the data, and no site goes back past a time when it was a quorum by itself.
-func (w *world) mayLoseDisk(n *node, backTo time.Duration) bool {
-	if len(w.where(func(n *node) bool { return n.lostAt != 0 })) > 0 || !w.sparesAVoter(n.Name.Place()) {
-		return false
-	}
-	alone, ever := w.aloneAt[w.hostOf(n)]
-	return !ever || alone+lookEvery < backTo
+// mayLoseDisk keeps to the limits: one disk at a time is old or empty, and another voter has all the data.
+func (w *world) mayLoseDisk(n *node) bool {
+	return len(w.where(func(n *node) bool { return n.lostAt != 0 })) == 0 && w.sparesAVoter(n.Name.Place())
+}
+
+// doubtedLoners are the logs that some log doubts, and rightly takes for a quorum by themselves.
+func (w *world) doubtedLoners() []*node {
+	return w.where(func(n *node) bool {
+		self := voting.Hosts(w.hostOf(n))
+		return n.seen.log.Voting.Suspect && slices.ContainsFunc(w.inRole(cluster.RoleLog), func(log *node) bool {
+			core := log.seen.log.Voting
+			return core.Doubted&self != 0 && (isQuorum(core.Members.Voters, self) || isQuorum(core.Members.Outgoing, self))
+		})
+	})
+}
+
+// aLonerWentBack reports whether a site that is a quorum by itself is on an old disk. Nobody can know what it acknowledged.
+func (w *world) aLonerWentBack() bool {
+	return slices.ContainsFunc(w.inRole(cluster.RoleLog), func(n *node) bool {
+		self, m := voting.Hosts(w.hostOf(n)), w.members()
+		loner := isQuorum(m.Voters, self) || isQuorum(m.Outgoing, self) || slices.Contains(w.doubtedLoners(), n)
+		return loner && n.lostAt != 0 && n.seen.log.Voting.Suspect
+	})
 }
 
 // mustRefuse lists the gateways that cannot reach a quorum now, even by way of other

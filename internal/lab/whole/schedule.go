@@ -249,6 +249,10 @@ func (w *world) demandService(after string) { w.demandServiceSince(w.now(), afte
 func (w *world) demandServiceSince(since time.Duration, after string) {
 	for i, name := range w.layout.AllGateways() {
 		if w.node(name).hampered == 0 && !w.await(since+recoverWithin-w.now(), func() bool { return w.tickets.lastSent(i) >= since }) {
+			if w.aLonerWentBack() {
+				w.count("runs that end early, since a site that is a quorum by itself went back", 1)
+				w.finish()
+			}
 			w.failWithStatus(Durable, "%s has acknowledged no write in the %v since the repairs after %s", name, recoverWithin, after)
 		}
 	}

@@ -56,6 +56,16 @@ func (w *world) vouchForAll() {
 	}
 }
 
+// vouchForLoners is the operator whom a site needs after a restart on its own disk, if it is a quorum by itself.
+func (w *world) vouchForLoners() {
+	for _, n := range w.doubtedLoners() {
+		if n.lostAt == 0 && !n.seen.vouched {
+			n.seen.vouched = true
+			ask(w, n, lognode.Vouch, n.seen.log.Voting.Start)
+		}
+	}
+}
+
 func ask[Request, Response any](w *world, n *node, op operation.Operation[Request, Response], request Request) {
 	text, _ := json.Marshal(request) // plain data
 	w.tracef("schedule", "UPKEEP: asking %s for %s %s", n.Name, op, text)

@@ -23,8 +23,6 @@ type watch struct {
 	leader      *node               // in the highest term, if it is up
 	last        voting.Index        // the furthest that any log has reached
 	released    []release
-	// aloneAt is when each site was last a quorum by itself.
-	aloneAt map[voting.Host]time.Duration
 
 	lookedAt    time.Duration
 	wasWritable bool
@@ -47,6 +45,7 @@ type progress struct {
 	log     lognode.Status
 	store   store.Status
 	witness voting.WitnessStatus
+	vouched bool // an operator has given the word for this start
 }
 
 func (w *world) members() voting.Membership { return w.memberships[len(w.memberships)-1] }
@@ -107,7 +106,7 @@ func (w *world) look() {
 		w.unwritable.Add(int64(passed))
 	}
 	w.lookedAt, w.wasWritable = w.now(), len(admitting) > 0
-	w.noteWhoIsAlone()
+	w.vouchForLoners()
 	if w.clocksErred || w.halfAreBehind() {
 		w.countIf("runs in which the times of expiry cease to be judged", !w.timeInDoubt.Swap(true))
 	}
@@ -168,17 +167,6 @@ func (w *world) releasedBy(when time.Duration) voting.Index {
 		}
 	}
 	return 0
-}
-
-func (w *world) noteWhoIsAlone() {
-	if w.aloneAt == nil {
-		w.aloneAt = map[voting.Host]time.Duration{}
-	}
-	for _, n := range w.inRole(cluster.RoleLog) {
-		if m, h := n.seen.log.Voting.Members, w.hostOf(n); trusted(m.Voters, voting.Hosts(h), 0) || trusted(m.Outgoing, voting.Hosts(h), 0) {
-			w.aloneAt[h] = w.now()
-		}
-	}
 }
 
 // adopt follows a newer layout, and starts the stores that it adds.

@@ -119,6 +119,18 @@ func TestWhatTheOperatorIsTold(t *testing.T) {
 			},
 			NotWritable, []string{"Start c/log.", "`holdout vouch a b`", "has a vote"},
 		},
+		"the last site beside one witness": {
+			func(a answers) {
+				a.logs["a"].Outlook.Voting.Voters = voting.Seat(voting.Hosts(c.HostOf("a")), voting.Hosts(c.HostOf("x")))
+			},
+			Healthy, []string{"a cannot lose its last witness"},
+		},
+		"two sites with no witness": {
+			func(a answers) {
+				a.logs["a"].Outlook.Voting.Voters = voting.Seat(voting.Hosts(c.HostOf("a"), c.HostOf("b")), 0)
+			},
+			Healthy, []string{"nobody can speak for the disk of a"},
+		},
 		"a dispute": {
 			func(a answers) {
 				a.logs["a"].Scrub.Findings = []scrub.Finding{{Partition: 7, State: scrub.Disputed}, {Partition: 9, State: scrub.Disputed}}

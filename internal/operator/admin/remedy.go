@@ -30,7 +30,9 @@ func (a answers) remedy(s Status, view *lognode.Status) string {
 	if cut := s.cutLinks(); cut != nil {
 		steps = append(steps, "Mend the network: "+and(cut)+".")
 	}
-	if len(s.Vouchable) > 0 {
+	if m := view.Voting.Members; len(s.Vouchable) > 0 && (steps == nil || view.Voting.Doubted&(m.Voters.Loner()|m.Outgoing.Loner()) != 0) {
+		steps = append(steps, fmt.Sprintf("Only you can know that no disk was rolled back. If so, run `holdout vouch %s`.", strings.Join(s.Vouchable, " ")))
+	} else if len(s.Vouchable) > 0 {
 		steps = append(steps, fmt.Sprintf("If you know that no disk was rolled back, `holdout vouch %s` will do instead.", strings.Join(s.Vouchable, " ")))
 	} else if slices.ContainsFunc(s.Voters, func(site string) bool { return !s.Sites[site].LogUp }) {
 		steps = append(steps, "If voters are gone for good, see HoldoutNotWritable in the runbooks.")

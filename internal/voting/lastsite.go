@@ -1,0 +1,70 @@
+package voting
+
+// The last site's panel breaks no tie. It is there to speak for that site's disk after a restart, so the site keeps
+// its last witness, and stops while that is away. If it went on alone, a copy of its disk from that moment
+// could not be told from the disk itself. journal/bug-old-disk-second-leader.md has the proof.
+//
+// A witness that loses its disk must not end the cluster, then. So a last site that is clean lets any disk of its panel
+// stand in for the seated one. Every quorum of its half includes it, so it has forgotten nothing that the lost disk knew.
+
+// Loner is the site that is a quorum by itself, if there is one: the top-ranked of one or two, with no outside witness.
+// Nobody else need have seen what it did, so after a restart it waits for an operator's word.
+func (h Half) Loner() HostSet {
+	return h.Sites.where(func(site Host) bool { return h.quorum(Hosts(site)) })
+}
+
+// loners are those of either half.
+func (m *Membership) loners() HostSet { return m.Voters.Loner() | m.Outgoing.Loner() }
+
+// ownPanel is the outside witnesses of a half in which this is the last site.
+func (n *Node) ownPanel() (panel HostSet) {
+	for half := range n.members.halves {
+		if half.Sites == Hosts(n.cfg.Host) {
+			panel |= half.Panel &^ half.Sites
+		}
+	}
+	return panel
+}
+
+// counts reports whether a disk is the seated one, or may stand in for it.
+func (n *Node) counts(id ID) bool {
+	return n.members.counts(id) || !n.suspect && n.ownPanel().Has(id.Host())
+}
+
+// countable strikes the stand-ins from yes, unless each half that has other sites does without them.
+// There the lost disk may have helped those sites to a decision that this one never heard of.
+func (n *Node) countable(yes, suspects, standIns HostSet) HostSet {
+	if standIns == 0 {
+		return yes
+	}
+	for half := range n.members.halves {
+		if half.Sites != Hosts(n.cfg.Host) && !half.trusts(yes&^standIns, suspects) {
+			return yes &^ standIns
+		}
+	}
+	return yes
+}
+
+// planStandIns seats the disks that stand in, once they have caught up. It reports whether there are
+// any, since that is a change of its own: the new disks count in both of its halves.
+func (n *Node) planStandIns(p *plan) bool {
+	for h := range (n.ownPanel() & n.lead.verdict.fit).All() {
+		if peer := n.lead.peers[h]; peer.id != 0 && !peer.suspect && !n.members.counts(peer.id) {
+			p.disks = append(p.disks, peer.id)
+			p.because("seated the new disk of %s", n.cfg.name(h))
+		}
+	}
+	return len(p.disks) > 0
+}
+
+// lastResort is the witnesses to seat when none has earned it. With none at all, a site may become a loner.
+func (n *Node) lastResort(p *plan) HostSet {
+	l, witnesses := n.lead, n.cfg.Witnesses&^p.retired
+	switch {
+	case n.measured.Gateways == 0: // there is no client to go on for, as when everything is being shut down
+		return p.voters.Panel & witnesses
+	case p.voters.Sites.Len() <= 2 && n.members.Voters.Loner() == 0: // one that is still on probation will do
+		return (l.counsel.eligible & l.verdict.fit & witnesses &^ p.voters.Panel).where(func(h Host) bool { return !l.counsel.unwanted[h].so })
+	}
+	return 0
+}
