@@ -20,6 +20,7 @@ import (
 
 var (
 	holdout, _ = filepath.Abs(env("HOLDOUT", "./holdout"))
+	root       = env("ROOT", ".")
 	seed       = atoi(env("SEED", "1"))
 )
 
@@ -46,6 +47,11 @@ func main() {
 			report(vs[len(vs)-1])
 		}
 		os.Exit(table(vs))
+	case "--selftest": // the judge alone is on trial, whatever bugs are open
+		v := judgeFile(args[1])
+		if report(v); v.Story != "selftest" || len(v.Findings)+len(v.Incomplete) > 0 {
+			os.Exit(1)
+		}
 	case "--table":
 		var vs []*Verdict
 		for _, file := range args[1:] {
@@ -73,6 +79,14 @@ func playAll(patterns []string) (vs []*Verdict) {
 	}
 	if !exists(holdout) {
 		fail(holdout, "is not there: build it, or set HOLDOUT")
+	}
+	openBugs() // so as to fail now, and not at the end
+	if slices.ContainsFunc(chosen, func(i int) bool { return strings.HasPrefix(stories[i].name, "upgrade") }) {
+		folder, _ := os.MkdirTemp("", "holdout-release-")
+		defer os.RemoveAll(folder)
+		if old, err := buildRelease(folder); err == nil { // before any story watches a clock
+			os.Setenv("OLD", old)
+		}
 	}
 	out := os.Getenv("OUT")
 	if out == "" {
@@ -102,6 +116,9 @@ func playAll(patterns []string) (vs []*Verdict) {
 				file := filepath.Join(out, stories[i].name+".json")
 				os.Remove(file)
 				c := exec.Command(self, "--play", itoa(int64(i)), itoa(int64(base+500*slot)), out)
+				if stories[i].name == "full-disks" { // what it mounts is seen by it alone, and ends with it
+					c = exec.Command("unshare", append(cmd("-rm"), c.Args...)...)
+				}
 				c.Stdout, c.Stderr = os.Stderr, os.Stderr
 				c.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
 				t := time.AfterFunc(9*time.Minute, func() { c.Process.Kill() })
@@ -149,6 +166,9 @@ func play(st story, base int, out string) {
 	s.crashes()
 	history, _ := run(10*time.Second, "", "status", "--all", "--dir", s.dir)
 	s.down()
+	for _, dir := range s.mounts {
+		syscall.Unmount(dir, syscall.MNT_DETACH)
+	}
 	file := work + ".record.gz"
 	if err := s.rec.save(file); err != nil {
 		fail(err)

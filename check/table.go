@@ -39,7 +39,7 @@ var promises = [][3]string{
 	{"D13", "a flood costs no voter"},
 	{"D14", "refusals give reason and remedy", "not whether the remedy works"},
 	{"D15", "linearizable across keys and gateways"},
-	{"D16", "pipelines keep order; replies match", "not with a gateway's memory full"},
+	{"D16", "pipelines keep order; replies match"},
 	{"D17", "money is conserved"},
 	{"D18", "an id is decided once"},
 	{"D19", "refused means no effect"},
@@ -48,28 +48,28 @@ var promises = [][3]string{
 	{"D22", "every command is answered in 10 s"},
 	{"D23", "a hold is settled once"},
 	{"D24", "holds expire on time"},
-	{"D25", "keys expire on time", "small values only"},
+	{"D25", "keys expire on time"},
 	{"D26", "MULTI and WATCH"},
-	{"D27", "SCAN and DBSIZE", "not keys that are renewed, nor mass deletes"},
+	{"D27", "SCAN and DBSIZE"},
 	{"D28", "Redis's replies", "a sample of 26"},
 	{"D29", "size limits", "a sample"},
-	{"D30", "closing and half-closing", "the plain cases"},
-	{"D31", "nobody waits for a flood", "only the bound of 10 s, and only large writes"},
+	{"D30", "closing and half-closing", "not with TLS"},
+	{"D31", "nobody waits for a flood", "only the bound of 10 s, and memory"},
 	{"D32", "scripts are atomic"},
 	{"D33", "scripts are confined", "a sample"},
 	{"D34", "client libraries and locks", "needs those libraries"},
 	{"D35", "Sentinel names a live gateway", "one case"},
-	{"D36", "SIGTERM of a gateway", "not a client that is slow to read"},
+	{"D36", "SIGTERM of a gateway"},
 	{"D37", "planned work gives no error", "restarts at five sites only"},
 	{"D38", "a backup is whole, at one position"},
 	{"D39", "a restore keeps ids and holds"},
 	{"D40", "the scrub repairs only by majority", "needs a wrong copy with right checksums, which cannot be made from outside"},
 	{"D41", "vouching loses nothing"},
 	{"D42", "forced recovery keeps what it says"},
-	{"D43", "old voters are fenced", "not with an old disk from before the recovery (L7)"},
+	{"D43", "old voters are fenced"},
 	{"D44", "the layout changes while it serves"},
 	{"D45", "the hot spare", "not two copies in a site"},
-	{"D46", "upgrades", "needs a second release's binary"},
+	{"D46", "upgrades", "from 1.0.0"},
 	{"D47", "status is true"},
 	{"D48", "healthz and readyz", "not the metrics or alerts"},
 	{"D49", "no crashes", "under these stories' requests only"},
@@ -86,6 +86,7 @@ func table(vs []*Verdict) int {
 	}
 	slices.SortFunc(vs, func(a, b *Verdict) int { return order(a) - order(b) })
 	var held, broken, unchecked int
+	open := openBugs()
 	fmt.Print("\n| | promise | verdict | evidence |\n|---|---|---|---|\n")
 	for _, p := range promises {
 		var in []string
@@ -106,10 +107,16 @@ func table(vs []*Verdict) int {
 		case first != nil:
 			broken++
 			verdict, evidence = "**BROKEN**", fmt.Sprintf("in %s. In the first: %s", strings.Join(in, ", "), strings.ReplaceAll(first.Text, "|", "/"))
+			if open[p[0]] != nil {
+				evidence += ". Known issues: " + strings.Join(open[p[0]], ", ")
+			}
+		case open[p[0]] != nil:
+			broken++
+			verdict, evidence = "**BROKEN**", "in none of the stories, but by the known issues "+strings.Join(open[p[0]], ", ")
 		case checks == 0:
 			unchecked++
 			if verdict, evidence = "not checked here", "no story that was run came upon it"; strings.HasPrefix(p[2], "needs") {
-				evidence = "it " + p[2]
+				evidence = "it " + p[2] + ". The project's own tests of it: " + ownTests[p[0]]
 			}
 		default:
 			if held++; p[2] != "" {
@@ -126,7 +133,10 @@ func table(vs []*Verdict) int {
 			status = 2
 		}
 	}
-	if broken > 0 {
+	for _, name := range open[""] {
+		fmt.Printf("The known issue %s breaks some promise too, which known.go does not name.\n", name)
+	}
+	if broken+len(open[""]) > 0 {
 		return 1
 	}
 	return status

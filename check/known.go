@@ -1,0 +1,85 @@
+package main
+
+import (
+	"os"
+	"regexp"
+	"slices"
+	"strings"
+)
+
+// What each bug breaks while it is open, by the NAME of its journal/bug-NAME.md. The README's known issues say which are.
+var breaks = map[string]string{
+	"B2 B3 B13 B14": `old-disk-second-leader old-last-site-overrules-the-others last-site-old-disk last-site-no-witness-old-disk
+		top-of-two-old-disk last-witness-away-old-disk two-old-disks`,
+	"B13 B14 D17": "spliced-history old-log-condemns-its-stores",
+	"B3 B13 D43":  "false-fence fenced-voters-revive",
+	"B14": `old-segment-kills-last-site store-wipes-itself pebble-files last-copy-stranded mirror-left-behind recover-ignores-stores
+		last-log-lost recovery-with-stores-ahead failed-append failed-disk-rebuilds`,
+	"B14 D40":       "scrub-outvotes-the-right-copy",
+	"B1 D5":         "long-lag-bound-loses-a-write",
+	"B5":            "short-lag-bound-wedges long-election-timeout split-vote-across-a-slow-link two-waits-for-the-lag-bound",
+	"B15":           "damaged-index-stops-last-site",
+	"D2 D3 D24 D25": "one-racing-clock one-stepped-clock last-site-one-clock stopped-clock-expires-nothing step-back-expires-nothing",
+	"D24 D25":       "witnesses-not-asked hold-expires-early time-stays-ahead",
+	"D24":           "flood-delays-holds",
+	"D12":           "reads-hang-behind-a-cut holes-keep-a-cut-voter",
+	"D13":           "flood-costs-copies flood-and-a-dip-cost-copies",
+	"B2 D15 D16":    "info-shifts-replies",
+	"B14 D16":       "long-line-eats-command",
+	"B2 D15 D23":    "expired-hold-comes-back",
+	"D17":           "go-example-misreads-amounts",
+	"D18 D30":       "late-attempt-pays-twice",
+	"D22":           "answered-past-deadline",
+	"D25":           "large-read-sees-expired-key",
+	"D27":           "scan-misses-renewed-key dbsize-after-deletes",
+	"D29 D33":       "argv-cut-short",
+	"D30":           "closed-client-misjudged",
+	"D31":           "scripts-with-many-arguments-stall neighbour-latency",
+	"D31 D49":       "getex-kills-leaders multi-of-constants-kills-gateway script-cache-eats-memory unread-replies-pin-memory",
+	"D32":           "lua-silent-differences",
+	"D36":           "stop-drops-replies",
+	"D37":           "safe-to-stop-stops-writes",
+	"D38":           "empty-backup leaderless-backup",
+	"D39":           "restore-mixes-backups",
+	"D42":           "recover-denies-loss recover-beside-a-leader",
+	"D44":           "readdress-last-log slowed-move-never-resumes",
+	"D47":           "can-lose-too-high healthy-with-dead-store status-goes-back",
+	"D14 D47":       "stale-store-hides-an-outage",
+	"D49":           "full-stores",
+	"D49 D53":       "stranger-flood",
+	"D51":           "monitor-exhausts-descriptors",
+	"D52": `witness-key-forks witness-key-stops-writes witness-key-exhausts-logs gateway-key-bricks gateway-key-forges-acks
+		retired-key-returns admin-proof-outlives-cure`,
+}
+
+// openBugs reads the README's known issues, and gives the bugs that break each promise. Those that are not in the list above are under "".
+func openBugs() map[string][]string {
+	text, err := os.ReadFile(root + "/README.md")
+	_, section, found := strings.Cut(string(text), "\n## Known issues\n")
+	if err != nil || !found {
+		fail("the known issues are not in", root+"/README.md: set ROOT to the project's folder")
+	}
+	section, _, _ = strings.Cut(section, "\n## ")
+	open := map[string][]string{}
+	for _, m := range regexp.MustCompile(`journal/bug-([\w-]+)\.md`).FindAllStringSubmatch(section, -1) {
+		broken := cmd("")
+		for promises, names := range breaks {
+			if slices.Contains(w(names), strings.ReplaceAll(m[1], "_", "-")) {
+				broken = w(promises)
+			}
+		}
+		for _, p := range broken {
+			if !slices.Contains(open[p], m[1]) {
+				open[p] = append(open[p], m[1])
+			}
+		}
+	}
+	return open
+}
+
+// The project's own tests of what cannot be reached from outside. `.ci/run` runs them; the check does not.
+var ownTests = map[string]string{
+	"D34": "`TestClients` in internal/lab/clients, and `TestSentinelClientsFindAnotherGateway` and `TestHAProxyFindsAnotherGateway` in internal/lab/acceptance",
+	"D40": "`TestOnlyAClearMinorityIsDiscarded` and `TestADisputeStaysOpenUntilAllItsPartiesAgree` in internal/lognode/scrub, and `TestBackupRestoreAndScrub` in internal/lab/acceptance",
+	"D52": "`TestACallerMustProveItsName`, `TestOnlyALogPassesOnALayout` and `TestARetiredKeyOpensNothing` in internal/transport, and `TestATrustedAuthorityOfAnotherClusterProvesNothing` in internal/keys",
+}

@@ -1,0 +1,94 @@
+# Checking the list of promises
+
+[The check](../check/README.md) judges what clients saw against [the list](../docs/promises.md). These are its runs.
+
+## At 79911d6, on quieter cores
+
+All 42 stories, with seed 1, four at a time on 8 cores of a busy machine: 15 minutes, and 5.8 million requests. A second run, twelve at a time on 32 cores, took under 6 minutes, and gave 52 held, 13 BROKEN and 4 not checked.
+In it D22 held, and two more broke: D17 in `old-last-log`, where four accounts that were opened with 4,000 held 5,811, and D27 in `clock-steps`, where DBSIZE was too low.
+A row that held speaks only for these stories. Other cases break some of those rows with requests that this load does not send.
+
+| | promise | verdict | evidence |
+|---|---|---|---|
+| B1 | acknowledged writes survive failures 15 s apart | held | 11 checks, in 7 of the stories |
+| B2 | linearizable | **BROKEN** | in old-last-one-witness, old-last-no-witness, old-higher-of-two, old-two-sites. In the first: `HOLD e0:g239:t45100 e0:g239:a1 e0:g239:a0 208 EX 2` -> 200 (nyc, 44.378 s to 44.397 s), and later `LOOKUP e0:g239:t45100` -> nil (nyc, 47.543 s to 47.558 s) |
+| B3 | one leader | held | 3624 checks, in 9 of the stories |
+| B4 | refusal when a majority vanishes | held | 1965 checks, in 4 of the stories |
+| B5 | writes resume in 10 s | held | 212 checks, in 22 of the stories |
+| B6 | writable down to one site | held | 44 checks, in 7 of the stories |
+| B7 | never two groups in charge | held | 3837 checks, in 7 of the stories; only its effects are seen |
+| B8 | witnesses break ties | held | 161 checks, in 6 of the stories |
+| B9 | a laggard loses nothing | held | 26 checks, in 2 of the stories |
+| B10 | a flapping link | held | 14 checks, in 1 of the stories; not at 150,000 writes a second |
+| B11 | 500 ms of drift | held | 72 checks, in 1 of the stories |
+| B12 | faults never cost a right answer | **BROKEN** | in old-last-one-witness, old-last-no-witness, old-higher-of-two, old-two-sites. In the first: `HOLD e0:g239:t45100 e0:g239:a1 e0:g239:a0 208 EX 2` -> 200 (nyc, 44.378 s to 44.397 s), and later `LOOKUP e0:g239:t45100` -> nil (nyc, 47.543 s to 47.558 s) |
+| B13 | an old or empty disk catches up first | **BROKEN** | in old-last-one-witness, old-last-no-witness, old-last-log, old-higher-of-two, old-two-sites. In the first: `HOLD e0:g239:t45100 e0:g239:a1 e0:g239:a0 208 EX 2` -> 200 (nyc, 44.378 s to 44.397 s), and later `LOOKUP e0:g239:t45100` -> nil (nyc, 47.543 s to 47.558 s) |
+| B14 | confirmed data is never lost | **BROKEN** | in clock-races, clock-of-two, clock-of-last, old-last-one-witness, old-last-no-witness, old-higher-of-two, old-two-sites. In the first: `SET e0:e3898 x PX 1538` -> OK (den, 12.275 s to 12.329 s), and 0.2 s before its deadline `GET e0:e3898` -> nil (den, 13.601 s to 13.651 s) |
+| B15 | no waiting for what can be rebuilt | held | 78 checks, in 6 of the stories |
+| B16 | real processes, one command | held | 41 checks, in 41 of the stories |
+| D1 | leases never overlap | held | 1 checks, in 1 of the stories; sampled every 40 ms |
+| D2 | wrong clocks never cost an answer | **BROKEN** | in clock-races, clock-stops, clock-of-two, clock-of-last. In the first: `SET e0:e3898 x PX 1538` -> OK (den, 12.275 s to 12.329 s), and 0.2 s before its deadline `GET e0:e3898` -> nil (den, 13.601 s to 13.651 s) |
+| D3 | one wrong clock changes nothing | **BROKEN** | in clock-races, clock-stops, clock-of-two, clock-of-last. In the first: `SET e0:e3898 x PX 1538` -> OK (den, 12.275 s to 12.329 s), and 0.2 s before its deadline `GET e0:e3898` -> nil (den, 13.601 s to 13.651 s) |
+| D4 | sites rejoin by themselves | held | 57 checks, in 14 of the stories |
+| D5 | no voter is over 5 s behind | held | 7 checks, in 1 of the stories; only its effects are seen |
+| D6 | one old disk at a time | held | 450 checks, in 4 of the stories |
+| D7 | empty disks | held | 58 checks, in 3 of the stories |
+| D8 | the last log, old or empty, refuses | held | 1119 checks, in 2 of the stories |
+| D9 | writes resume after the repair | held | 34 checks, in 6 of the stories |
+| D10 | dropped sites never take over | held | 736 checks, in 2 of the stories |
+| D11 | a flap costs one change | held | 3 checks, in 1 of the stories |
+| D12 | one bad link or store is routed around | held | 19 checks, in 2 of the stories |
+| D13 | a flood costs no voter | **BROKEN** | in flood. In the first: a flood of 20 KiB writes, on equal links of 30 Mbit/s, changed the voting set 8 times; [ash chi dal sea sjc] vote after it |
+| D14 | refusals give reason and remedy | held | 568 checks, in 37 of the stories; not whether the remedy works |
+| D15 | linearizable across keys and gateways | **BROKEN** | in old-last-one-witness, old-last-no-witness, old-higher-of-two, old-two-sites. In the first: `HOLD e0:g239:t45100 e0:g239:a1 e0:g239:a0 208 EX 2` -> 200 (nyc, 44.378 s to 44.397 s), and later `LOOKUP e0:g239:t45100` -> nil (nyc, 47.543 s to 47.558 s) |
+| D16 | pipelines keep order; replies match | held | 7301886 checks, in 41 of the stories; not with a gateway's memory full |
+| D17 | money is conserved | held | 1006521 checks, in 41 of the stories |
+| D18 | an id is decided once | held | 121536 checks, in 41 of the stories |
+| D19 | refused means no effect | held | 1416 checks, in 16 of the stories |
+| D20 | UNKNOWN never lands after a later command | held | 535 checks, in 15 of the stories |
+| D21 | a failover is a pause, and applies once | held | 648384 checks, in 41 of the stories |
+| D22 | every command is answered in 10 s | **BROKEN** | in flood. In the first: no answer within 10 s: `STRLEN e0:p7489` -> (no reply) (lax, 39.996 s to 53.005 s) |
+| D23 | a hold is settled once | held | 116843 checks, in 41 of the stories |
+| D24 | holds expire on time | **BROKEN** | in clock-races, clock-steps, clock-stops, clock-of-two, clock-of-last, flood. In the first: `HOLD e0:g239:t4444 e0:g239:a2 e0:g239:a3 175 EX 1` -> 1115 (den, 13.199 s to 13.256 s), and 0.2 s before its deadline `LOOKUP e0:g239:t4444` -> [state expired amount 175] (den, 13.908 s to 13.973 s) |
+| D25 | keys expire on time | **BROKEN** | in clock-races, clock-stops, clock-of-two, clock-of-last. In the first: `SET e0:e3898 x PX 1538` -> OK (den, 12.275 s to 12.329 s), and 0.2 s before its deadline `GET e0:e3898` -> nil (den, 13.601 s to 13.651 s) |
+| D26 | MULTI and WATCH | held | 239928 checks, in 41 of the stories |
+| D27 | SCAN and DBSIZE | held | 10520 checks, in 41 of the stories; not keys that are renewed, nor mass deletes |
+| D28 | Redis's replies | held | 26 checks, in 1 of the stories; a sample of 26 |
+| D29 | size limits | held | 9 checks, in 1 of the stories; a sample |
+| D30 | closing and half-closing | held | 3451 checks, in 38 of the stories; the plain cases |
+| D31 | nobody waits for a flood | held | 8 checks, in 1 of the stories; only the bound of 10 s, and only large writes |
+| D32 | scripts are atomic | held | 37150 checks, in 41 of the stories |
+| D33 | scripts are confined | held | 7 checks, in 1 of the stories; a sample |
+| D34 | client libraries and locks | not checked here | it needs those libraries |
+| D35 | Sentinel names a live gateway | held | 1 checks, in 1 of the stories; one case |
+| D36 | SIGTERM of a gateway | held | 2844 checks, in 3 of the stories; not a client that is slow to read |
+| D37 | planned work gives no error | held | 49081 checks, in 1 of the stories; restarts at five sites only |
+| D38 | a backup is whole, at one position | held | 19170 checks, in 1 of the stories |
+| D39 | a restore keeps ids and holds | held | 18084 checks, in 1 of the stories |
+| D40 | the scrub repairs only by majority | not checked here | it needs a wrong copy with right checksums, which cannot be made from outside |
+| D41 | vouching loses nothing | held | 5 checks, in 1 of the stories |
+| D42 | forced recovery keeps what it says | held | 24058 checks, in 3 of the stories |
+| D43 | old voters are fenced | held | 14 checks, in 2 of the stories; not with an old disk from before the recovery (L7) |
+| D44 | the layout changes while it serves | held | 24 checks, in 2 of the stories |
+| D45 | the hot spare | held | 5 checks, in 1 of the stories; not two copies in a site |
+| D46 | upgrades | not checked here | it needs a second release's binary |
+| D47 | status is true | **BROKEN** | in growth. In the first: status said HEALTHY at 60.551 s, though a process had been dead for over 3 s |
+| D48 | healthz and readyz | held | 22 checks, in 1 of the stories; not the metrics or alerts |
+| D49 | no crashes | held | 914 checks, in 42 of the stories; under these stories' requests only |
+| D50 | loopback only without keys | held | 22 checks, in 2 of the stories |
+| D51 | TLS, logins and roles | held | 134 checks, in 1 of the stories; client and admin doors |
+| D52 | what a stolen key is worth | not checked here | it needs the peers' wire format, which the documents do not give |
+| D53 | certificates are replaced without a break | held | 3 checks, in 1 of the stories; not the authority, nor floods of strangers |
+
+53 held, 12 BROKEN, 4 not checked here.
+
+### What to know about these results
+
+- **Two stories were run again, after the check itself was mended**, and the table has those runs. In `selftest`, a command that was sent just before the majority was paused had been laid to the failover before it.
+  `old-last-log` had passed while the site led on its old disk, called itself writable and failed every read. That now counts against B13. In an earlier run that story gave two INCRs one result.
+- **Three rules of a first draft were wrong, and were replaced before this run.** It took a "can lose" that is too low for a lie; now only one that is too high counts. It laid every election to the flapping link, though a busy machine causes its own;
+  now the seats and leads of the sites at the flapping ends count. And a hold is late only once a later write has overtaken its release.
+- `flood` cost a voter in both of its runs, and is the story that depends most on how busy the machine is. The row for D22 is a pipeline behind INFO, as in the case answered-past-deadline, and showed in one of the two.
+- **With trial fixes** for old disks and for time, twelve stories were run once. The seven on old disks held, and so did `clock-steps` and `clock-stops`.
+  `clock-races`, `clock-of-two` and `clock-of-last` were still broken, though far less often: keys and holds ended early or late, the first of each kind by 0.2 to 0.9 s, when one clock changed its rate.
+- **Not played:** an old disk from before a forced recovery (L7), disks that fill or lose what was not synced, and the peak load.
