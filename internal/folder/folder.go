@@ -55,7 +55,7 @@ func (f *Folder) claim(want identity) error {
 	var got identity
 	switch err := json.Unmarshal(text, &got); {
 	case err != nil:
-		return fmt.Errorf("%s is damaged (%w); empty the folder to have it rebuilt from the other sites", identityFile, err)
+		return fmt.Errorf("%s is damaged (%w); %s", identityFile, err, want.remedy())
 	case format.Check(got.Format) != nil:
 		return format.Check(got.Format)
 	case got.Cluster != want.Cluster:
@@ -65,6 +65,12 @@ func (f *Folder) claim(want identity) error {
 	}
 	f.owner = got
 	return nil
+}
+
+// remedy never advises emptying a folder, which may hold the last copy.
+func (id identity) remedy() string {
+	text, _ := json.Marshal(id) // never fails
+	return fmt.Sprintf("if the folder is certainly this process's, keep all else and write %s to %s", text, identityFile)
 }
 
 // Format is the latest that anything in the folder may have.
@@ -86,7 +92,7 @@ func (f *Folder) claimEmpty(id identity) error {
 	for _, name := range names {
 		// A fresh file system has lost+found, and a crash in here leaves the draft.
 		if name != "lost+found" && name != identityFile+draftSuffix {
-			return fmt.Errorf("%w: it holds %s but no %s; give an empty folder", ErrForeign, name, identityFile)
+			return fmt.Errorf("%w: it holds %s but no %s; check the path, and %s", ErrForeign, name, identityFile, id.remedy())
 		}
 	}
 	return f.sign(id)

@@ -84,7 +84,7 @@ func Open(cfg process.Config) (*Server, error) {
 	return newServer(cfg, dir, log, net, events), nil
 }
 
-// recoverLog opens the log. A damaged one may have forgotten a vote or an
+// recoverLog opens the log. One whose end is damaged may have forgotten a vote or an
 // acknowledgement, so the site returns as if on a new disk, under a new ID.
 func recoverLog(cfg process.Config, events *eventLog) (*wal.Log, error) {
 	log, err := openLog(cfg)

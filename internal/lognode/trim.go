@@ -39,6 +39,9 @@ func (s *Server) runTrim(ctx context.Context) error {
 	turn := 0
 	return every(ctx, trimEvery, func() error {
 		trimmable := s.voter.trimmable()
+		if damage := s.log.Shed(trimmable); damage != nil {
+			s.events.addf("damaged log", "the log goes on with what follows %v, and has lost no vote; suspect the disk: %v", s.log.Base(), damage)
+		}
 		s.trim(trimmable, past[turn])
 		past[turn], turn = trimmable, (turn+1)%len(past)
 		if err := s.log.Err(); err != nil {

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"io"
 	"math"
+	"math/rand/v2"
 	"slices"
 	"testing"
 
@@ -105,8 +106,8 @@ func TestLostDataIsRefused(t *testing.T) {
 	}
 }
 
-// No later write follows from a vote, so only the next header shows it was there.
-func TestALostVoteAtTheEndOfASegmentIsRefused(t *testing.T) {
+// The next header repeats a vote, and the log with it is the very one that was written. The last segment has no next.
+func TestALostVoteAtTheEndOfASegmentIsNeverTakenBack(t *testing.T) {
 	disk := vfs.NewCrashableMem()
 	l := mustOpen(t, small(disk))
 	var w twin
@@ -115,10 +116,18 @@ func TestALostVoteAtTheEndOfASegmentIsRefused(t *testing.T) {
 		mustAppend(t, l, vote)
 		w = w.after(vote)
 	}
+	killed := crash(disk, 100, rand.New(rand.NewPCG(1, 1)))
 	l.Close()
 	writeSegment(t, disk, 1, readSegment(t, disk, 1)[:l.segments[0].bytes-sectorBytes])
-	if !openDamaged(t, disk, w) {
-		t.Fatal("the log opened")
+	l = mustOpen(t, small(disk))
+	if err, damage := w.differs(l, 0), l.Shed(0); err != nil || !errors.Is(damage, ErrDamaged) {
+		t.Fatalf("%v; it tells of %v", err, damage)
+	}
+
+	b := readSegment(t, killed, 2)
+	b[sectorBytes+prefixBytes] ^= 1
+	if writeSegment(t, killed, 2, b); !openDamaged(t, killed, w) {
+		t.Fatal("the log opened without its last vote")
 	}
 }
 
@@ -208,7 +217,13 @@ func FuzzOpen(f *testing.F) {
 			}
 			return
 		}
-		if errors.Is(err, ErrDamaged) {
+		if _, _, ofGroup := decodeGroup(group, spot{}, nil); ofHeader != nil || h.number == 1 && ofGroup != nil {
+			if !errors.Is(err, format.ErrUnsupported) || errors.Is(err, ErrDamaged) {
+				t.Fatalf("a whole record that does not decode gave %v", err)
+			}
+			return
+		}
+		if errors.Is(err, ErrDamaged) || errors.Is(err, format.ErrUnsupported) && len(loose) > 0 {
 			return
 		} else if err != nil {
 			t.Fatal(err)

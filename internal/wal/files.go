@@ -10,6 +10,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"holdout/internal/folder"
+	"holdout/internal/format"
 )
 
 // segmentNumber counts segments from 1, without gaps.
@@ -27,6 +28,11 @@ func (s segmentNumber) fileName() string { return fmt.Sprintf("%010d%s", s, segm
 
 func damaged(s segmentNumber, format string, args ...any) error {
 	return fmt.Errorf("segment %s: %s: %w", s.fileName(), fmt.Sprintf(format, args...), ErrDamaged)
+}
+
+// undecodable is not damage, for which a log may be set aside: the bytes are those that were written.
+func undecodable(s segmentNumber, offset int64) error {
+	return fmt.Errorf("segment %s: the record at byte %d is whole, but of an %w; run the release that wrote it", s.fileName(), offset, format.ErrUnsupported)
 }
 
 // files is the log's directory. Its methods are durable when they return.

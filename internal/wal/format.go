@@ -77,6 +77,16 @@ func payloadAt(segment []byte, salt uint64, offset int64) ([]byte, bool) {
 	return rest[:length], true
 }
 
+// saltOf works out the salt from the record at offset, if there is a whole one.
+func saltOf(segment []byte, offset int64) (salt uint64, ok bool) {
+	if offset+prefixBytes > int64(len(segment)) {
+		return 0, false
+	}
+	salt = binary.LittleEndian.Uint64(segment[offset+8:]) ^ seal(segment[offset:], 0, offset)
+	payload, _ := payloadAt(segment, salt, offset)
+	return salt, len(payload) > 0
+}
+
 // header tells how the log stood when a segment was begun, so that the segments
 // before it can be checked for a lost end, and then trimmed.
 type header struct {
@@ -122,6 +132,7 @@ func decodeHeader(payload []byte) (header, error) {
 // position, or all of them, and adds its own.
 type change struct {
 	reset   bool
+	resumes bool // in recovery: the changes just before it could not be read
 	after   voting.Position
 	entries []located
 }

@@ -33,6 +33,15 @@ func (x *index) last() voting.Position { return x.position(x.lastIndex()) }
 
 func (x *index) holds(i voting.Index) bool { return x.base.Index <= i && i <= x.lastIndex() }
 
+func (x *index) has(p voting.Position) bool { return x.holds(p.Index) && x.position(p.Index) == p }
+
+// resuming fits a change that comes after lost ones. Logs that share a position share
+// all before it, so if x has the one that the change follows, no entry was lost.
+func (x *index) resuming(c change) change {
+	c.reset = c.reset || !x.has(c.after)
+	return c
+}
+
 // position requires that the index holds i.
 func (x *index) position(i voting.Index) voting.Position {
 	if i == x.base.Index {

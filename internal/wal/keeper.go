@@ -3,6 +3,7 @@ package wal
 import (
 	"errors"
 	"fmt"
+	"io/fs"
 	"sync"
 	"syscall"
 )
@@ -120,7 +121,9 @@ func (k *keeper) run() error {
 // dispose keeps a segment of the usual size as a spare, if there is room.
 func (k *keeper) dispose(s segmentNumber) error {
 	size, err := k.files.size(s)
-	if err != nil {
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	} else if err != nil {
 		return err
 	}
 	k.mu.Lock()

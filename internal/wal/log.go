@@ -7,10 +7,13 @@
 //
 // Invariant: only the very last record can be torn by a crash. So a bad record
 // with anything valid after it, a record or a segment, was once synced, and is
-// reported as ErrDamaged. Dropping it silently would take back a vote or an
-// acknowledgement. The last record is followed by a receipt once it is synced, so
+// damage. The last record is followed by a receipt once it is synced, so
 // its damage shows too, unless a power cut took the receipt. Only then does damage
 // pass for a tear; the voting core covers that by suspecting every disk at every start.
+//
+// Every record repeats the whole state, and names the position that it follows. So damage
+// to entries that were applied costs what a trim would: the log then begins behind it.
+// Any other is ErrDamaged, since to drop it would take back a vote or an acknowledgement.
 package wal
 
 import (
@@ -25,7 +28,7 @@ import (
 )
 
 // ErrDamaged reports that something once synced no longer reads back.
-var ErrDamaged = errors.New("the log on disk is damaged; empty this process's folder, and it will be rebuilt from the other sites")
+var ErrDamaged = errors.New("the log on disk is damaged")
 
 // ErrClosed reports a write to a closed log.
 var ErrClosed = errors.New("the log is closed")
@@ -68,6 +71,9 @@ type Log struct {
 	segments []extent // oldest first; the last is the tail
 	state    *voting.State
 	poison   error
+
+	damage     error        // that the log has outlived, until Shed has told of it
+	unreadable voting.Index // the last applied entry that a read has found damaged
 }
 
 var _ voting.Log = (*Log)(nil)

@@ -47,23 +47,36 @@ func (l *Log) Term(i voting.Index) (voting.Term, error) {
 
 // Entries returns [lo, hi) as they were at one instant, cut short at about
 // maxBytes but never to nothing. The slice is the caller's; the entries are
-// shared, and must not be changed. Finding damage poisons the log.
+// shared, and must not be changed. A damaged entry that was applied counts as
+// trimmed, and Shed makes it so. Any other damage poisons the log.
 func (l *Log) Entries(lo, hi voting.Index, maxBytes uint64) ([]*pb.Entry, error) {
 	for {
 		cold, cached, err := l.locate(lo, hi, maxBytes)
 		if err != nil || len(cold) == 0 {
 			return cached, err
 		}
-		entries, err := l.readCold(lo, cold)
+		entries, bad, err := l.readCold(lo, cold)
 		if err == nil {
 			return append(entries, cached...), nil
 		}
 		// No lock keeps a segment from being trimmed and reused under a reader.
 		// Segments go oldest first, so if the first is still there, all were.
 		if l.hasSegment(cold[0].segment) {
-			return nil, l.fail(err)
+			return nil, l.failToRead(bad, err)
 		}
 	}
+}
+
+func (l *Log) failToRead(i voting.Index, err error) error {
+	if state, _ := l.State(); !errors.Is(err, ErrDamaged) || i > state.Applied {
+		return l.fail(err)
+	}
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if i > l.unreadable {
+		l.unreadable, l.damage = i, err
+	}
+	return raft.ErrCompacted
 }
 
 // Cached reports whether the entries from i on can be read without the disk.
@@ -115,9 +128,9 @@ func (l *Log) hasSegment(s segmentNumber) bool {
 	return s >= l.segments[0].number
 }
 
-// readCold reads entries from index lo on, with one read for each segment.
-func (l *Log) readCold(lo voting.Index, spots []spot) ([]*pb.Entry, error) {
-	entries := make([]*pb.Entry, 0, len(spots))
+// readCold reads entries from index lo on, with one read for each segment. With ErrDamaged it names an entry that is.
+func (l *Log) readCold(lo voting.Index, spots []spot) (entries []*pb.Entry, bad voting.Index, err error) {
+	entries = make([]*pb.Entry, 0, len(spots))
 	for len(spots) > 0 {
 		first, n := spots[0], 1
 		for n < len(spots) && spots[n].segment == first.segment {
@@ -126,15 +139,15 @@ func (l *Log) readCold(lo voting.Index, spots []spot) ([]*pb.Entry, error) {
 		span := make([]byte, spots[n-1].offset+spots[n-1].bytes-first.offset)
 		err := l.files.readAt(first.segment, span, int64(first.offset))
 		if errors.Is(err, io.EOF) || errors.Is(err, fs.ErrNotExist) {
-			return nil, damaged(first.segment, "it is missing or cut short")
+			return nil, lo + voting.Index(len(entries)+n-1), damaged(first.segment, "it is missing or cut short")
 		} else if err != nil {
-			return nil, fmt.Errorf("reading the log: %w", err)
+			return nil, 0, fmt.Errorf("reading the log: %w", err)
 		}
 		for _, p := range spots[:n] {
 			i := uint64(lo) + uint64(len(entries))
 			encoded := span[p.offset-first.offset:][:p.bytes]
 			if checksum(encoded) != p.checksum {
-				return nil, damaged(p.segment, "entry %d, at byte %d, fails its checksum", i, p.offset)
+				return nil, voting.Index(i), damaged(p.segment, "entry %d, at byte %d, fails its checksum", i, p.offset)
 			}
 			term, kind, data := readEntry(codec.NewReader(encoded))
 			if len(data) == 0 {
@@ -144,5 +157,5 @@ func (l *Log) readCold(lo voting.Index, spots []spot) ([]*pb.Entry, error) {
 		}
 		spots = spots[n:]
 	}
-	return entries, nil
+	return entries, 0, nil
 }

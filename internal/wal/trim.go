@@ -56,3 +56,19 @@ func (l *Log) Trim(upTo voting.Index) {
 		l.keeper.retire(oldest)
 	}
 }
+
+// Shed has the log begin behind any entry that a read has found damaged, as far as Trim could
+// be given upTo. It removes no file. It returns, once, the damage that it or Open has got past.
+func (l *Log) Shed(upTo voting.Index) (damage error) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.unreadable > l.index.base.Index {
+		if l.unreadable > upTo {
+			return nil
+		}
+		l.index.trim(l.unreadable)
+		l.cache.keep(len(l.index.spots))
+	}
+	damage, l.damage = l.damage, nil
+	return damage
+}

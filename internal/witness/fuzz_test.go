@@ -3,11 +3,13 @@ package witness
 import (
 	"bytes"
 	"encoding/binary"
+	"errors"
 	"hash/crc32"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"holdout/internal/format"
 	"holdout/internal/voting"
 )
 
@@ -28,6 +30,12 @@ func FuzzStateFile(f *testing.F) {
 
 		saved := voting.WitnessBlank(6, 99)
 		s, _, _, err := openSlots(fs, "/")
+		if _, _, decodes := decodeSlot(content); !decodes {
+			if !errors.Is(err, format.ErrUnsupported) {
+				t.Fatalf("a whole slot that does not decode gave %v", err)
+			}
+			return
+		}
 		if err != nil || s.save(saved) != nil {
 			t.Fatal(err)
 		}

@@ -11,6 +11,7 @@ import (
 
 	"holdout/internal/codec"
 	"holdout/internal/folder"
+	"holdout/internal/format"
 	"holdout/internal/voting"
 )
 
@@ -59,8 +60,15 @@ func (s *slots) load() (newest voting.WitnessState, found bool, err error) {
 		return newest, false, err
 	}
 	for n := range slotCount {
-		generation, state, ok := decodeSlot(content[n*slotBytes:][:slotBytes])
-		if ok && int(generation%slotCount) == n && (!found || int64(generation-s.generation) > 0) {
+		slot := content[n*slotBytes:][:slotBytes]
+		if binary.LittleEndian.Uint32(slot) != crc32.Checksum(slot[crc32.Size:], castagnoli) {
+			continue
+		}
+		generation, state, ok := decodeSlot(slot)
+		if !ok { // it is what was written, so it is neither a tear nor an empty disk
+			return newest, false, fmt.Errorf("the witness's state is whole, but of an %w; run the release that wrote it", format.ErrUnsupported)
+		}
+		if int(generation%slotCount) == n && (!found || int64(generation-s.generation) > 0) {
 			s.generation, newest, found = generation, state, true
 		}
 	}
@@ -94,9 +102,6 @@ func encodeSlot(generation uint64, state voting.WitnessState) []byte {
 }
 
 func decodeSlot(slot []byte) (generation uint64, state voting.WitnessState, ok bool) {
-	if binary.LittleEndian.Uint32(slot) != crc32.Checksum(slot[crc32.Size:], castagnoli) {
-		return 0, state, false
-	}
 	r := codec.NewReader(slot[crc32.Size:])
 	generation = r.Uint()
 	state, err := voting.DecodeWitnessState(r.Bytes())
