@@ -27,6 +27,8 @@ type Room struct {
 	KeptFor cluster.Process `json:"kept_for,omitempty"`
 	// SecondsLeft is how long the room lasts, at the rate at which it has been used since then. Zero if unknown.
 	SecondsLeft float64 `json:"seconds_left,omitempty"`
+	// Spare means that other stores of the site have KeptFor's partitions, so that it is left behind when the room is gone.
+	Spare bool `json:"spare,omitempty"`
 	// Full means that there is no room left, and that nothing may be trimmed to make some.
 	Full bool `json:"full,omitempty"`
 
@@ -82,6 +84,7 @@ func (s *Server) trim(trimmable, overdue voting.Index) {
 		upTo, heldBy := needs.Trim(wanted, forced, unseated)
 		s.log.Trim(upTo)
 		room.KeptFor, room.Full = heldBy.For, forced > max(needs.Whole.After, s.log.Base().Index)
+		room.Spare = heldBy.For != "" && needs.Whole.After >= wanted
 		s.voter.noRoom.Store(room.Full && unseated)
 	})
 	s.noteRoom(room, usual, most)

@@ -25,7 +25,7 @@ const (
 func benchReplica(b *testing.B) *replica {
 	r, err := openReplica(environment{
 		secret: cluster.KnownSecret,
-		shelf:  shelf{vfs.Default, b.TempDir()}, budget: divide(cluster.DefaultSettings().StoreMemoryBytes),
+		shelf:  shelf{files: vfs.Default, root: b.TempDir()}, budget: divide(cluster.DefaultSettings().StoreMemoryBytes),
 		tuning: defaultTuning, clock: clock.System(),
 		log: slog.New(slog.DiscardHandler), stop: func(err error) { b.Error(err) },
 	}, mark{}, holdingAll(0, cluster.AllPartitions()))

@@ -28,9 +28,9 @@
 //	expiry                  nominate, due
 //	which partitions        holdings, assign, successor, tidy, rebuild, shelf
 //	getting a partition     survey, mover, sources, pull, delivery, progress
-//	giving one              supply, stream, milestones, throttle
+//	giving one              supply, fallback, stream, milestones, throttle
 //	backups and the scrub   stroll, stride, export, restore, compare
-//	the disk                pebble, blocks, pace, fault, patrol
+//	the disk                pebble, blocks, pace, fault, patrol, intact
 //	telling others          status, room
 //
 // # Who changes what

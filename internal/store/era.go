@@ -1,15 +1,9 @@
 package store
 
-import (
-	"fmt"
-
-	"holdout/internal/process"
-)
-
 // enterEra runs before the store answers anybody. Data that a forced recovery has
 // given up is never served or copied from again. But it may be the only record of
 // acknowledged writes, so it is moved aside, and only an operator deletes it.
-func (s *Server) enterEra(config process.Config) error {
+func (s *Server) enterEra() error {
 	r := s.replica.Load()
 	if r == nil {
 		return nil
@@ -26,14 +20,11 @@ func (s *Server) enterEra(config process.Config) error {
 	if err := r.close(false); err != nil {
 		return err
 	}
-	if err := config.CheckEra(at.Term); err != nil {
+	if err := s.checkEra(at.Term); err != nil {
 		return err
 	}
-	aside := s.shelf.files.PathJoin(s.shelf.root, fmt.Sprint("lost-", s.clock.Wall().UTC().Format("20060102T150405.000")))
-	if err := s.shelf.dropPrevious(); err != nil {
-		return err
-	}
-	if err := s.shelf.rename(s.shelf.current(), aside); err != nil {
+	aside, err := s.shelf.keepForGood(s.clock.Wall())
+	if err != nil {
 		return err
 	}
 	s.log.Warn("a forced recovery does not go on from this store's data; starting empty", "era", era.Number, "position", at, "moved_to", aside)

@@ -68,9 +68,24 @@ func (r *replica) noteFlush() error {
 	if d.holdings == nil {
 		return damaged("the mark is gone")
 	}
-	r.flushed.Store(uint64(d.mark.Index))
+	if err := r.vouchFor(d); err != nil {
+		return err
+	}
 	r.durable.Store(d.holdings)
 	return r.settled.Durable(d.manifest)
+}
+
+// vouchFor lets the log hear of a flush. A half-made database has nothing that is worth a receipt.
+func (r *replica) vouchFor(d durableState) error {
+	receipt := d.mark.Index
+	if d.holdings.rebuilding {
+		receipt = 0
+	}
+	if err := r.shelf.writeReceipt(receipt); err != nil {
+		return err
+	}
+	r.flushed.Store(uint64(d.mark.Index))
+	return nil
 }
 
 // flushInterval is longer for a large database. Every flush brings the next

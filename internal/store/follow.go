@@ -27,6 +27,8 @@ type applier struct {
 	inService  bool                              // and so the previous database has been cleared away
 	dropAt     [cluster.Partitions]time.Duration // at the earliest, of those that the layout has taken away
 	search     successorSearch
+
+	triedFallback bool
 }
 
 func newApplier(s *Server) *applier {
@@ -53,6 +55,7 @@ func (s *Server) queueApply(ctx context.Context, m *wire.Apply) {
 }
 
 func (a *applier) run(ctx context.Context) {
+	defer func() { _ = a.closeFallback() }() // nothing in it has changed
 	ticker := time.NewTicker(pollEvery)
 	defer ticker.Stop()
 	for {
@@ -92,7 +95,7 @@ func (a *applier) follow(ctx context.Context, m *wire.Apply) (advanced bool) {
 	r.hurry.Store(max(m.Base, m.Unwanted) > max(genesis, r.flushedIndex()))
 	before := r.applied().Index
 	if m.Base > max(before, genesis) {
-		a.strand(fmt.Errorf("the store is at index %d, and its log holds only what follows %d", before, m.Base))
+		a.strand(stranded{before, m.Base})
 		return false
 	}
 	a.obstacle.Store(nil)
@@ -106,6 +109,13 @@ func (a *applier) follow(ctx context.Context, m *wire.Apply) (advanced bool) {
 		goOn = a.agrees(r, m.Entries[i].Position) && a.take(ctx, r, &m.Entries[i])
 	}
 	return r.applied().Index > before
+}
+
+// stranded is the obstacle of a database that is sound, but that its own log cannot carry on from.
+type stranded struct{ at, base voting.Index }
+
+func (s stranded) Error() string {
+	return fmt.Sprintf("the store is at index %d, and its log holds only what follows %d", s.at, s.base)
 }
 
 func (a *applier) strand(why error) {

@@ -134,7 +134,7 @@ func openOnly(t testing.TB, files vfs.FS) (*replica, error) {
 	owned := cluster.Loopback([]string{"one"}, nil, 1, 1).PartitionsOf("one/store-0")
 	return openReplica(environment{
 		secret: cluster.KnownSecret,
-		shelf:  shelf{files, "/"}, budget: divide(minMemoryBytes), tuning: defaultTuning,
+		shelf:  shelf{files: files, root: "/"}, budget: divide(minMemoryBytes), tuning: defaultTuning,
 		clock: clock.System(), log: slog.New(slog.DiscardHandler), stop: func(err error) { t.Error(err) },
 	}, mark{}, holdingAll(0, owned))
 }

@@ -31,7 +31,7 @@ const (
 func BenchmarkIDs(b *testing.B) {
 	r, err := openReplica(environment{
 		secret: cluster.KnownSecret,
-		shelf:  shelf{vfs.Default, b.TempDir()}, budget: divide(*peakMemory << 20),
+		shelf:  shelf{files: vfs.Default, root: b.TempDir()}, budget: divide(*peakMemory << 20),
 		tuning: defaultTuning, clock: clock.System(),
 		log: slog.New(slog.DiscardHandler), stop: func(err error) { b.Error(err) },
 	}, mark{}, holdingAll(0, cluster.AllPartitions()))

@@ -37,7 +37,7 @@ const (
 func BenchmarkPeak(b *testing.B) {
 	env := environment{
 		secret: cluster.KnownSecret,
-		shelf:  shelf{vfs.Default, b.TempDir()}, budget: divide(*peakMemory << 20),
+		shelf:  shelf{files: vfs.Default, root: b.TempDir()}, budget: divide(*peakMemory << 20),
 		tuning: defaultTuning, clock: clock.System(),
 		log: slog.New(slog.DiscardHandler), stop: func(err error) { b.Error(err) },
 	}

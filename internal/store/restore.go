@@ -49,7 +49,7 @@ func Build(ctx context.Context, config process.Config, at dump.Moment, records R
 	}
 	defer dir.Close()
 	files := vfs.Default
-	home, aside := shelf{files, config.Dir}, shelf{files, files.PathJoin(config.Dir, "restoring")}
+	home, aside := shelf{files: files, root: config.Dir}, shelf{files: files, root: files.PathJoin(config.Dir, "restoring")}
 	if _, err := files.Stat(home.current()); !errors.Is(err, fs.ErrNotExist) {
 		return fmt.Errorf("%s holds a database already; a restore needs an empty folder", config.Dir)
 	}

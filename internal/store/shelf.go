@@ -1,6 +1,8 @@
 package store
 
 import (
+	"time"
+
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"holdout/internal/folder"
@@ -11,15 +13,25 @@ import (
 type shelf struct {
 	files vfs.FS
 	root  string
+	back  bool // this is the view of a replica that is opened on the previous one
 }
 
-func (s shelf) current() string { return s.files.PathJoin(s.root, "data") }
+func (s shelf) current() string {
+	if s.back {
+		return s.previous()
+	}
+	return s.files.PathJoin(s.root, "data")
+}
 
 func (s shelf) previous() string { return s.files.PathJoin(s.root, "previous") }
 
 // setAside makes the current database the previous one, if the disk has room
-// for that beside a new copy.
+// for that beside a new copy. Of two, it keeps the one that had come further.
 func (s shelf) setAside() error {
+	current, _ := s.receipt(s.current())
+	if previous, _ := s.receipt(s.previous()); previous > current {
+		return s.dropCurrent()
+	}
 	if err := s.dropPrevious(); err != nil {
 		return err
 	}
@@ -32,18 +44,41 @@ func (s shelf) setAside() error {
 	return nil
 }
 
-// dropCurrent renames first, so that a crash cannot leave part of a database.
-func (s shelf) dropCurrent() error {
+// keepForGood moves the database, and any previous one, to where only an operator deletes them.
+func (s shelf) keepForGood(now time.Time) (aside string, err error) {
+	aside = s.files.PathJoin(s.root, "lost-"+now.UTC().Format("20060102T150405.000"))
+	if s.hasPrevious() {
+		if err := s.rename(s.previous(), aside+"-previous"); err != nil {
+			return "", err
+		}
+	}
+	return aside, s.rename(s.current(), aside)
+}
+
+func (s shelf) hasPrevious() bool {
+	_, err := s.files.Stat(s.previous())
+	return err == nil
+}
+
+func (s shelf) dropCurrent() error { return s.drop(s.current()) }
+
+// drop renames first, so that a crash cannot leave part of a database.
+func (s shelf) drop(dir string) error {
 	if err := s.emptyTrash(); err != nil {
 		return err
 	}
-	if err := s.rename(s.current(), s.trash()); err != nil {
+	if err := s.rename(dir, s.trash()); err != nil {
 		return err
 	}
 	return s.emptyTrash()
 }
 
-func (s shelf) dropPrevious() error { return s.files.RemoveAll(s.previous()) }
+func (s shelf) dropPrevious() error {
+	if !s.hasPrevious() {
+		return s.emptyTrash()
+	}
+	return s.drop(s.previous())
+}
 
 func (s shelf) trash() string { return s.files.PathJoin(s.root, "trash") }
 

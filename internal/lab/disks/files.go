@@ -30,6 +30,16 @@ func FlipBits(pattern string, at func(used int) int) error {
 	})
 }
 
+// FlipEvery flips a bit at an offset, and at every step after it, in each file that matches a pattern.
+func FlipEvery(pattern string, offset, step int) error {
+	return edit(pattern, func(path string, content []byte) error {
+		for n, used := offset, len(bytes.TrimRight(content, "\x00")); n < used; n += step {
+			content[n] ^= 0x10
+		}
+		return overwrite(path, content, 0)
+	})
+}
+
 // AppendNoise ends each file that matches a pattern with a write that was cut short.
 func AppendNoise(pattern string) error {
 	return edit(pattern, func(path string, content []byte) error { return scribble(path, int64(len(content)), tornAfter) })

@@ -39,7 +39,7 @@ func diskFaults() Drill {
 		Variant{Name: "several", About: "a few of those in a row", Schedule: damageSeveral, FaultyDisks: true, Tested: true},
 		Variant{Name: "power-cut", About: "everything is killed at once, at five, three, two and one sites", Schedule: powerCuts},
 		Variant{Name: "last-log", About: "the last site's log is damaged, so no good copy is left", Schedule: lastCopy(cluster.LogAt)},
-		Variant{Name: "last-store", About: "a store of the last site is damaged", Schedule: lastCopy(firstStore)},
+		Variant{Name: "last-store", About: "a store of the last site is damaged", Schedule: lastCopy(firstStore), Settings: shortLog},
 	)
 	return d
 }
@@ -137,7 +137,7 @@ func powerCut(s *Stage, places []string) {
 	s.MustServe("start everything", s.Since(from))
 }
 
-// lastCopy damages what nobody can repair. The status must name the damage, and no
+// lastCopy damages what nobody can repair: the end of the log, or a store whose log has been trimmed. The status must name the damage, and no
 // answer may be wrong. The files are then put back as they were, so that all can be audited.
 func lastCopy(process func(site string) cluster.Process) func(*Stage) {
 	return func(s *Stage) {
@@ -146,6 +146,9 @@ func lastCopy(process func(site string) cluster.Process) func(*Stage) {
 		s.awaitFiles(p)
 		s.whileDown(p, "flipped bits", func(dir string) error {
 			s.must(disks.Copy(image, dir))
+			if p.Role() == cluster.RoleLog { // every record, since a log outlives damage to old ones
+				return disks.FlipEvery(filepath.Join(dir, "wal", "*.log"), firstRecordByte, 512)
+			}
 			return s.flip(p)
 		})
 		from := s.Now()

@@ -34,8 +34,14 @@ func TestASiteWithTwoCopiesOutlivesAStore(t *testing.T) {
 	if own := table.Own(now, 500); own != (voting.Copy{Whole: true, Applied: 900}) {
 		t.Errorf("its copy is %+v", own)
 	}
-	if got := trimOf(table, now, false); got != (trim{upTo: wanted}) {
-		t.Errorf("the trim is %+v", got)
+	if got := trimOf(table, now, false); got != (trim{forced, "chi/store-0"}) {
+		t.Errorf("for want of room, the trim is %+v", got)
+	}
+	if upTo, _ := table.Needs(now, base).Trim(wanted, base, false); upTo != 100 {
+		t.Errorf("with room, the log is trimmed to %d, and its second copy is at 100", upTo)
+	}
+	if upTo, _ := table.Needs(now, forced).Trim(wanted, forced, false); upTo != wanted {
+		t.Errorf("the log is trimmed only to %d, for a store that it has left behind", upTo)
 	}
 }
 

@@ -152,20 +152,30 @@ func TestDamageIsFoundAndNeverGivesAWrongAnswer(t *testing.T) {
 						break
 					}
 				}
-				if p.Patrol(func(int) bool { return true }) == nil {
-					t.Error("the patrol found nothing")
+				found := p.Patrol(func(int) bool { return true })
+				var index *IndexError
+				if found == nil || errors.As(found, &index) != (kind == ".index") {
+					t.Fatalf("the patrol found: %v", found)
 				}
 				p.close()
 
 				p.Options.Failed = func(error) {}
 				a, err := Open(p.Options, p.twin.manifest)
-				if err != nil {
+				if err != nil && index == nil {
 					return
 				}
+				p.must(err)
 				p.Archive = a
-				remade := name == "missing" && kind == ".index"
+				remade := index != nil && (name == "missing" || name == "cut short" || name == "a bit at the end") // Open reads only the end
 				if err := p.differences(); errors.Is(err, errWrong) || (err == nil) != remade {
 					t.Fatalf("reading it all: %v", err)
+				}
+				if index != nil {
+					p.close()
+					p.must(index.Remove(p.Files, p.Dir))
+					p.Archive, err = Open(p.Options, p.twin.manifest)
+					p.must(err)
+					p.must(p.differences())
 				}
 			})
 		}

@@ -32,7 +32,7 @@ func (a *Archive) Patrol(rest func(bytes int) bool) error {
 func (a *Archive) verify(f *file, unit int64, buffer []byte) error {
 	handle, err := a.Files.Open(a.path(f.name))
 	if err != nil {
-		return err
+		return f.blame(err)
 	}
 	defer handle.Close()
 	return newFile(handle, f.name, f.unitBytes).read(unit, buffer)

@@ -1,0 +1,56 @@
+package store
+
+import (
+	"errors"
+
+	"holdout/internal/cluster"
+)
+
+// A store that is out of service may yet have the last copy of a partition, and the log of
+// whoever asks for it all that follows. So it supplies what it has: from a database that its own
+// log has left behind or, once its rebuild has no source, from the previous and the half-made one.
+// The asker checks the position, as with any source.
+
+// lastResort gives the database from which a store that does not serve can meet a request, or nil.
+func (s *Server) lastResort(q request, r *replica, problem error) *replica {
+	switch {
+	case r == nil || r.condemned() != nil:
+		return nil
+	case !errors.As(problem, new(stranded)) && (problem != errHalfMade || s.progress.trouble.Load() == nil):
+		return nil
+	}
+	old := s.fallback.Load()
+	if old == nil || old.condemned() != nil || old.applied().Index < q.since && r.served().Len() > 0 || q.pull && r.served().Has(q.partition) {
+		return r
+	}
+	return old
+}
+
+// openFallback opens the previous database, once for each rebuild that is held up.
+func (a *applier) openFallback() {
+	if a.triedFallback || a.progress.trouble.Load() == nil || !a.shelf.hasPrevious() {
+		return
+	}
+	a.triedFallback = true
+	env := a.environment
+	env.shelf.back, env.budget = true, divide(minMemoryBytes)
+	old, err := openReplica(env, mark{}, holdingAll(0, cluster.PartitionSet{}))
+	if err != nil {
+		a.log.Warn("the previous database cannot be offered to peers", "why", err)
+		return
+	}
+	if at := old.applied(); !a.layout.Current().Era.Keeps(at.Position) || old.served() != old.holdings().held {
+		_ = old.close(false) // it has, or may have, writes that a recovery gave up
+		return
+	}
+	a.fallback.Store(old)
+}
+
+// closeFallback comes before the previous database is moved or deleted.
+func (a *applier) closeFallback() error {
+	a.triedFallback = false
+	if old := a.fallback.Swap(nil); old != nil {
+		return old.close(false)
+	}
+	return nil
+}

@@ -1,0 +1,141 @@
+package store
+
+import (
+	"bytes"
+	"cmp"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"io"
+	"slices"
+	"strings"
+
+	"github.com/cockroachdb/pebble/v2"
+	pebblerecord "github.com/cockroachdb/pebble/v2/record"
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"holdout/internal/folder"
+	"holdout/internal/voting"
+)
+
+// Pebble takes a bad record in its MANIFEST for the end, and a folder without a marker for a new one.
+// It then deletes every table that it does not know, and the archive every file of ids. That is right
+// after a crash, and ruin after damage. A receipt tells the two apart.
+//
+// Invariant: the log hears of a flush only once the receipt has its index. A database that falls
+// short of its receipt is not opened for writing, unless the log can bring back all that it would lose.
+
+const (
+	receiptFile     = "flushed"
+	manifestPrefix  = "MANIFEST-"
+	manifestMarker  = "marker.manifest."
+	formatMarker    = "marker.format-version."
+	pebbleFormat    = pebble.FormatValueSeparation
+	receiptTemplate = "%d %08x\n" // the index, and a checksum of its digits
+)
+
+func receiptFor(i voting.Index) []byte {
+	return fmt.Appendf(nil, receiptTemplate, i, crc32.ChecksumIEEE(fmt.Append(nil, uint64(i))))
+}
+
+func (s shelf) writeReceipt(i voting.Index) error {
+	return folder.WriteFileOn(s.files, s.files.PathJoin(s.current(), receiptFile), receiptFor(i))
+}
+
+// receipt is how far the database in dir is known to have come. Release 1.0.0 wrote none.
+func (s shelf) receipt(dir string) (i voting.Index, ok bool) {
+	text, _ := folder.ReadFileOn(s.files, s.files.PathJoin(dir, receiptFile))
+	if _, err := fmt.Sscanf(string(text), "%d", &i); err != nil || !bytes.Equal(text, receiptFor(i)) {
+		return 0, false
+	}
+	return i, true
+}
+
+// setBack is damage that has left a whole database, as of an earlier index.
+type setBack struct{ to voting.Index }
+
+func (e setBack) Error() string {
+	return fmt.Sprintf("Pebble's MANIFEST is readable only as far as index %d", e.to)
+}
+
+// inspect makes again those of Pebble's files that hold no data, and looks at the rest without changing them.
+func (r *replica) inspect(options *pebble.Options) error {
+	files, dir := r.shelf.files, r.shelf.current()
+	names, err := files.List(dir)
+	if isDiskFailure(err) {
+		return err
+	}
+	for _, name := range withPrefix(names, "OPTIONS-") { // Pebble writes a new one, but will not open if the old is damaged
+		if err := files.Remove(files.PathJoin(dir, name)); err != nil {
+			return err
+		}
+	}
+	if !slices.ContainsFunc(names, holdsData) {
+		return nil
+	}
+	manifest, err := r.shelf.restoreMarkers(names)
+	if err != nil {
+		return err
+	}
+	options = options.Clone()
+	options.ReadOnly = true
+	if r.db, err = pebble.Open(dir, options); err != nil {
+		return err
+	}
+	d, err := r.readDurable()
+	if err = errors.Join(err, r.db.Close()); err != nil {
+		return err
+	}
+	if receipt, ok := r.shelf.receipt(dir); d.mark.Index < receipt || !ok && (d.holdings == nil || !r.shelf.endsWell(manifest)) {
+		return damaged(setBack{d.mark.Index})
+	}
+	return nil
+}
+
+func holdsData(name string) bool {
+	return strings.HasSuffix(name, ".sst") || strings.HasSuffix(name, ".records")
+}
+
+func withPrefix(names []string, prefix string) []string {
+	found := slices.DeleteFunc(slices.Clone(names), func(name string) bool { return !strings.HasPrefix(name, prefix) })
+	slices.SortFunc(found, func(a, b string) int { return cmp.Or(len(a)-len(b), strings.Compare(a, b)) }) // by their numbers
+	return found
+}
+
+// restoreMarkers makes any marker that is missing, and names the MANIFEST in use. Markers
+// are empty files, which tools that copy or clean are apt to leave out.
+func (s shelf) restoreMarkers(names []string) (manifest string, err error) {
+	var missing []string
+	if len(withPrefix(names, formatMarker)) == 0 {
+		missing = append(missing, fmt.Sprintf("%s%06d.%s", formatMarker, 1, pebbleFormat))
+	}
+	if markers := withPrefix(names, manifestMarker); len(markers) > 0 {
+		_, manifest, _ = strings.Cut(strings.TrimPrefix(markers[len(markers)-1], manifestMarker), ".")
+	} else if manifests := withPrefix(names, manifestPrefix); len(manifests) > 0 {
+		// The lowest count, so that the true marker prevails if it is put back.
+		manifest = manifests[len(manifests)-1]
+		missing = append(missing, fmt.Sprintf("%s%06d.%s", manifestMarker, 1, manifest))
+	}
+	for _, name := range missing {
+		marker, err := s.files.Create(s.files.PathJoin(s.current(), name), vfs.WriteCategoryUnspecified)
+		if err == nil {
+			err = errors.Join(marker.Close(), folder.SyncDirOn(s.files, s.current()))
+		}
+		if err != nil {
+			return "", err
+		}
+	}
+	return manifest, nil
+}
+
+// endsWell reports whether every record of a MANIFEST is whole.
+func (s shelf) endsWell(manifest string) bool {
+	content, err := folder.ReadFileOn(s.files, s.files.PathJoin(s.current(), manifest))
+	for records := pebblerecord.NewReader(bytes.NewReader(content), 0); err == nil; {
+		var next io.Reader
+		if next, err = records.Next(); err == nil {
+			_, err = io.Copy(io.Discard, next)
+		}
+	}
+	return err == io.EOF
+}

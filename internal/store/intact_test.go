@@ -1,0 +1,264 @@
+package store
+
+import (
+	"bytes"
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"holdout/internal/cluster"
+	"holdout/internal/folder"
+	"holdout/internal/wire"
+)
+
+// lastCopy is the disk of a stopped store with several tables, files of ids and their index. No peer runs.
+type lastCopy struct {
+	*ledger
+	stopped *running
+	disk    *vfs.MemFS
+	files   map[string][]byte
+}
+
+func newLastCopy(t *testing.T) *lastCopy {
+	l := newLedger(t, 40_000, time.Hour)
+	l.cluster.Settings.StoreMemoryBytes = minMemoryBytes
+	s := l.start("one/store-0")
+	l.workUntil("the ids have an index", func() bool {
+		l.churn(5)
+		s.awaitFlushed(l.trade(100, 100))
+		return s.Status().IDs.Runs > 0
+	})
+	s.awaitFlushed(l.churn(5))
+	if err := s.stop(); err != nil {
+		t.Fatal(err)
+	}
+	disk := s.shelf.files.(*vfs.MemFS)
+	l.tuning.patrolRest = time.Millisecond
+	return &lastCopy{l, s, disk, contents(disk, s.shelf.current())}
+}
+
+func contents(disk vfs.FS, dir string) map[string][]byte {
+	files := map[string][]byte{}
+	names, _ := disk.List(dir)
+	for _, name := range names {
+		files[name], _ = folder.ReadFileOn(disk, disk.PathJoin(dir, name))
+	}
+	return files
+}
+
+// with gives a copy of a disk on which a file has other content, or none.
+func (c *lastCopy) with(disk *vfs.MemFS, name string, content []byte) *vfs.MemFS {
+	disk = disk.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 100, RNG: rand.New(rand.NewPCG(1, 1))})
+	path := disk.PathJoin(c.stopped.shelf.current(), name)
+	if _ = disk.Remove(path); content != nil {
+		if err := folder.WriteFileOn(disk, path, content); err != nil {
+			c.Fatal(err)
+		}
+	}
+	return disk
+}
+
+func (c *lastCopy) named(part string) (found string) {
+	for _, name := range slices.Sorted(maps.Keys(c.files)) {
+		if strings.Contains(name, part) && !strings.HasPrefix(name, "marker") {
+			found = name
+		}
+	}
+	return found
+}
+
+// firstTable has the lowest number, and named gives the highest. Those between are no different.
+func (c *lastCopy) firstTable() string {
+	names := slices.Sorted(maps.Keys(c.files))
+	return names[slices.IndexFunc(names, func(name string) bool { return strings.HasSuffix(name, ".sst") })]
+}
+
+// answers reports whether the store serves. If it does, every answer must be right.
+func (c *lastCopy) answers(s *running, what string) (serves bool) {
+	c.eventually(what+": the store serves, or says that it is damaged", func() bool {
+		status := s.Status()
+		if serves = false; !status.Serving || status.Applied.Index < c.last() {
+			return strings.Contains(status.Problem, "damaged") && status.HeldUp != ""
+		}
+		keys := keysIn(s.owned())
+		answer := s.fetch(wire.Fetch{At: c.last(), Keys: keys})
+		if answer.Failure != "" {
+			return false
+		}
+		err := c.mismatch(keys, answer)
+		if err == nil {
+			err = c.differs(s, wire.Fetch{})
+		}
+		if serves = err == nil; !serves && !strings.HasPrefix(err.Error(), "refused") {
+			c.Fatalf("%s: %v", what, err)
+		}
+		return serves
+	})
+	return serves
+}
+
+func harms(whole []byte, places int) map[string][]byte {
+	all := map[string][]byte{"removed": nil}
+	if len(whole) > 0 {
+		all["emptied"], all["halved"] = []byte{}, whole[:len(whole)/2]
+		for n := range places {
+			at, flipped := (len(whole)-1)*n/(places-1), bytes.Clone(whole)
+			flipped[at] ^= 1
+			all[fmt.Sprint("flipped at ", at)] = flipped
+		}
+	}
+	return all
+}
+
+// Each file is removed, cut short and flipped, where the log has nothing that the store had flushed. The store answers rightly, as it
+// must if the file held no data of its own. Or it refuses, deletes no data, and is whole again once the file is put back.
+func TestNoDamageToAFileOfTheLastCopyCostsAnother(t *testing.T) {
+	t.Parallel()
+	c := newLastCopy(t)
+	c.trim("one")
+	for _, name := range slices.Sorted(maps.Keys(c.files)) {
+		essential := holdsData(name) || strings.HasPrefix(name, manifestPrefix)
+		places := 3
+		if strings.HasPrefix(name, manifestPrefix) {
+			places = 8
+		}
+		if strings.HasSuffix(name, ".sst") && name != c.named(".sst") && name != c.firstTable() {
+			continue
+		}
+		for harm, content := range harms(c.files[name], places) {
+			what, disk := name+" "+harm, c.with(c.disk, name, content)
+			s := c.stopped.restartOn(disk)
+			serves := c.answers(s, what)
+			if err := s.stop(); err != nil || !serves && !essential {
+				t.Fatalf("%s: the store does not serve: %v", what, err)
+			} else if serves {
+				continue
+			}
+			left := contents(disk, s.shelf.current())
+			for other, whole := range c.files {
+				if holdsData(other) && other != name && !bytes.Equal(left[other], whole) {
+					t.Fatalf("%s: the intact %s is gone", what, other)
+				}
+			}
+			if s = s.restartOn(c.with(disk, name, c.files[name])); !c.answers(s, what+", and put back") || s.stop() != nil {
+				t.Fatalf("%s, and put back: %s", what, s.Status().Problem)
+			}
+		}
+	}
+
+	disk := c.disk
+	for name, content := range c.files {
+		if len(content) == 0 {
+			disk = c.with(disk, name, nil)
+		}
+	}
+	s := c.stopped.restartOn(disk)
+	if !c.answers(s, "no empty file") || s.stop() != nil {
+		t.Fatal("without its empty files, the store does not serve")
+	}
+
+	manifest := c.named(manifestPrefix)
+	flipped := bytes.Clone(c.files[manifest])
+	flipped[len(flipped)/2] ^= 1
+	disk = c.with(c.with(c.disk, receiptFile, nil), manifest, flipped)
+	if s = s.restartOn(disk); c.answers(s, "no receipt") || s.stop() != nil || contents(disk, s.shelf.current())[c.named(".sst")] == nil {
+		t.Fatal("a database of release 1.0.0 has lost a table to its damaged MANIFEST")
+	}
+}
+
+func TestWhatTheLogCanBringBackIsMadeAgain(t *testing.T) {
+	t.Parallel()
+	r := newRig(t)
+	s := r.start("one/store-0")
+	early := r.churn(20)
+	s.awaitFlushed(early)
+	c := &lastCopy{ledger: &ledger{rig: r}, stopped: s}
+	c.files = contents(s.shelf.files, s.shelf.current())
+	manifest := c.named(manifestPrefix)
+	s.awaitFlushed(r.churn(20))
+	disk := s.crash()
+
+	s = s.restartOn(c.with(disk, c.named(".sst"), []byte("no table")))
+	s.expectAll()
+	r.eventually("the damaged database is cleared away", func() bool { return !s.shelf.hasPrevious() })
+	s.stop()
+
+	s.log.base.Store(uint64(early))
+	s = s.restartOn(c.with(disk, manifest, c.files[manifest]))
+	s.expectAll()
+}
+
+func TestADamagedIndexIsMadeAgainWhileTheStoreRuns(t *testing.T) {
+	t.Parallel()
+	c := newLastCopy(t)
+	c.trim("one")
+	s := c.stopped.restartOn(c.disk)
+	before := s.replica.Load()
+	rewrite(t, c.disk, c.disk.PathJoin(s.shelf.current(), c.named(".index")), func(b []byte) []byte { b[100] ^= 1; return b })
+	c.eventually("the patrol has found it", func() bool { return s.replica.Load() != before })
+	c.expect(s)
+}
+
+func TestAStoreThatItsLogLeftBehindStillSupplies(t *testing.T) {
+	t.Parallel()
+	r := newRig(t)
+	r.churn(100)
+	s := r.start("one/store-0")
+	left := s.crashAfterFlush()
+	r.trim("two")
+	r.churn(20)
+	r.trim("one")
+	s = s.restartOn(left)
+	s.awaitProblem("its log holds only what follows")
+	for _, empty := range r.startSite("two") {
+		empty.expectAll()
+	}
+	s.expectAll()
+}
+
+// The only source of a rebuild loses its disk midway. What the store had before, and the source's log, make a whole.
+func TestTheDatabaseThatARebuildReplacesStillSupplies(t *testing.T) {
+	t.Parallel()
+	r := newRig(t)
+	r.tuning.copyStall = time.Second
+	link := r.meddle(midWay/2, func([]byte) verdict { return swallow })
+	r.churn(100)
+	s := r.start("one/store-0")
+	left := s.crashAfterFlush()
+	sources := r.startSite("two")
+	r.trim("two")
+	r.churn(20)
+	r.trim("one")
+	s = s.restartOn(left)
+	r.eventually("the copy is under way", func() bool { return link.hits.Load() > 0 })
+	for _, source := range sources {
+		source.stop()
+	}
+	link.healed.Store(true)
+	for _, empty := range r.startSite("two") {
+		empty.expectAll()
+	}
+	s.expectAll()
+	r.eventually("the previous database is cleared away", func() bool { return !s.shelf.hasPrevious() })
+}
+
+func TestADatabaseOfAnotherHistoryIsKeptForGood(t *testing.T) {
+	t.Parallel()
+	r := newRig(t)
+	r.churn(50)
+	s := r.start("one/store-0")
+	s.awaitFlushed(r.last())
+	r.startSite("two")
+	s.replica.Load().condemn(errDiverged)
+	r.eventually("it is rebuilt", func() bool { return s.Status().Copies > 0 && s.report().Durable == cluster.AllPartitions() })
+	names, _ := s.shelf.files.List(s.dir)
+	if !slices.ContainsFunc(names, func(name string) bool { return strings.HasPrefix(name, "lost-") }) {
+		t.Fatalf("the folder has %v", names)
+	}
+}
