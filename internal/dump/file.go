@@ -30,7 +30,7 @@ import (
 // A file is a row of pairs, and then the SHA-256 of them all:
 //
 //	pair    = length of the key, length of the value, key, value
-//	first   = magic; format, partition, position, time, uptime
+//	first   = magic; format, partition, position, time, any skew, uptime
 //	others  = a record, in no particular order; a settled id may come twice
 //	last    = both empty
 const (
@@ -45,15 +45,16 @@ type Moment struct {
 	Format format.Version `json:"format"` // the active one, which no record is beyond
 	Term   voting.Term    `json:"term"`
 	Index  voting.Index   `json:"index"`
-	Time   engine.Time    `json:"time"`   // the log's, in Unix nanoseconds
-	Uptime engine.Uptime  `json:"uptime"` // in nanoseconds; ids go on ageing from here
-	Writes uint64         `json:"writes"` // client writes up to here
+	Time   engine.Time    `json:"time"`           // the log's, in nanoseconds
+	Skew   engine.Skew    `json:"skew,omitempty"` // the time of day, less that
+	Uptime engine.Uptime  `json:"uptime"`         // in nanoseconds; ids go on ageing from here
+	Writes uint64         `json:"writes"`         // client writes up to here
 }
 
 func head(p cluster.Partition, at Moment) []byte {
 	b := append(codec.AppendUint(nil, at.Format), byte(p))
 	b = codec.AppendUint(codec.AppendUint(b, at.Term), at.Index)
-	return codec.AppendInt(codec.AppendInt(b, at.Time), at.Uptime)
+	return engine.AppendTimes(b, at.Time, at.Skew, at.Uptime)
 }
 
 // Writer makes the file of one partition.

@@ -20,6 +20,7 @@ type Effect struct {
 type Entry struct {
 	Format  format.Version // the active one when it was finished
 	Time    Time           // not before any stamp in it, and before every later stamp
+	Skew    Skew           // as of its end
 	Uptime  Uptime         // never less than in an earlier entry
 	Writes  uint64         // client writes executed since the cluster was made
 	Effects []Effect       // at most one for a key
@@ -34,8 +35,7 @@ func (e Effect) Size() int { return effectOverhead + len(e.Key) + len(e.Value) }
 // Append appends the encoding of e.
 func (e Entry) Append(b []byte) []byte {
 	b = codec.AppendUint(b, max(e.Format, format.First))
-	b = codec.AppendInt(b, e.Time)
-	b = codec.AppendInt(b, e.Uptime)
+	b = AppendTimes(b, e.Time, e.Skew, e.Uptime)
 	b = codec.AppendUint(b, e.Writes)
 	return AppendEffects(b, e.Effects)
 }
@@ -63,7 +63,9 @@ func readHeader(r *codec.Reader) (Entry, error) {
 	if err := format.Check(version); r.Err() == nil && err != nil {
 		return Entry{}, err
 	}
-	e := Entry{Format: version, Time: Time(r.Int()), Uptime: Uptime(r.Int()), Writes: r.Uint()}
+	e := Entry{Format: version}
+	e.Time, e.Skew, e.Uptime = ReadTimes(r)
+	e.Writes = r.Uint()
 	if err := r.Err(); err != nil {
 		return Entry{}, fmt.Errorf("log entry: %w", err)
 	}

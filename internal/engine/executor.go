@@ -25,7 +25,7 @@ type Executor struct {
 // NewExecutor continues the log after the entry whose header is in last.
 // Ids will be remembered for idRetention of Uptime from when they settle.
 func NewExecutor(base View, last Entry, idRetention time.Duration, secret keyhash.Secret) *Executor {
-	return &Executor{machine: machine{base: base, format: max(last.Format, format.First), now: last.Time, uptime: last.Uptime, idRetention: idRetention, secret: secret}, writes: last.Writes}
+	return &Executor{machine: machine{base: base, format: max(last.Format, format.First), now: last.Time, skew: last.Skew, uptime: last.Uptime, idRetention: idRetention, secret: secret}, writes: last.Writes}
 }
 
 // Interpret gives the executor what it needs before it can run a script.
@@ -54,12 +54,19 @@ func (x *Executor) contained(c Command) (reply Reply) {
 	return x.metered(c, MaxLogBytes)
 }
 
-// Advance tells the time by the leader's wall clock. The log's time follows it
-// forward, and creeps on by a nanosecond a command while the clock is behind.
+// Advance tells the log's time. Stamps follow it forward, and creep on by
+// a nanosecond a command while it stands still.
 func (x *Executor) Advance(wall Time) { x.wall = wall }
 
 // Activate lets commands write the records of a format from now on.
 func (x *Executor) Activate(v format.Version) { x.format = max(x.format, v) }
+
+// SetSkew tells how far the time of day is from the log's time. Before format.Second no entry can carry that.
+func (x *Executor) SetSkew(skew Skew) {
+	if x.format >= format.Second {
+		x.skew = Skew(time.Duration(skew).Round(time.Millisecond))
+	}
+}
 
 // AddUptime counts a further stretch in which the cluster was writable.
 func (x *Executor) AddUptime(d time.Duration) { x.uptime += Uptime(d) }
@@ -84,7 +91,7 @@ func (x *Executor) Size() int { return x.changes.size }
 // Finish closes the entry, which may be empty, and begins the next. The effects are the caller's to keep.
 func (x *Executor) Finish() Entry {
 	x.stamp()
-	return Entry{Format: x.format, Time: x.now, Uptime: x.uptime, Writes: x.writes, Effects: x.changes.take()}
+	return Entry{Format: x.format, Time: x.now, Skew: x.skew, Uptime: x.uptime, Writes: x.writes, Effects: x.changes.take()}
 }
 
 // Run runs one command, such as a Sweep, whole or not at all.
@@ -103,16 +110,16 @@ func (x *Executor) Run(c Command) Reply {
 }
 
 // Evaluate answers a read-only command from a view of one position, whose entry
-// has this time and uptime. Missing must list nothing for it.
+// has this time, skew and uptime. Missing must list nothing for it.
 //
 // The reply is outdated if it rests on a key that is alive in the view, and whose deadline has passed by
 // the present. That key may have expired, or been given more time by a write that the view does not show yet.
-func Evaluate(c Command, view View, now Time, uptime Uptime, present Time) (reply Reply, outdated bool) {
+func Evaluate(c Command, view View, now Time, skew Skew, uptime Uptime, present Time) (reply Reply, outdated bool) {
 	if !c.ReadOnly() {
 		panic(fmt.Sprintf("engine: evaluating a write, opcode %d", c.body[0]))
 	}
 	m := evaluators.Get().(*machine)
-	*m = machine{base: view, now: now, uptime: uptime, present: present}
+	*m = machine{base: view, now: now, skew: skew, uptime: uptime, present: present}
 	reply = m.metered(c, MaxBytes)
 	outdated = m.outdated
 	*m = machine{}

@@ -14,6 +14,7 @@ type machine struct {
 	base        View
 	format      format.Version // the active one; no record of a later format may be written
 	now         Time           // the command's stamp
+	skew        Skew
 	uptime      Uptime
 	present     Time // of a read, if that is later: see Evaluate
 	outdated    bool
@@ -119,7 +120,7 @@ func (m *machine) execute(c Command) Reply {
 	case opCopy:
 		return Boolean(m.copyKey(m.item(o.keys.bytes()), o.keys.bytes(), o.flags))
 	case opTime:
-		return m.now.reply()
+		return m.now.OfDay(m.skew).reply()
 	case opEval:
 		return m.eval(o)
 	case opSweep:

@@ -4,9 +4,11 @@ import (
 	"math"
 	"strconv"
 	"time"
+
+	"holdout/internal/codec"
 )
 
-// Time is the log's time, in Unix nanoseconds. Each executed command has a
+// Time is the log's time, in nanoseconds: a stopwatch, which began at the Unix time. Each executed command has a
 // stamp of its own, greater than all before it, so a Time also names a moment in
 // the history: that is what WATCH remembers.
 type Time int64
@@ -23,12 +25,42 @@ func (t Time) add(d time.Duration) Time {
 
 func (t Time) millis() int64 { return int64(t) / int64(time.Millisecond) }
 
+// Skew is the time of day, less the log's time. It serves only the commands that name a time of day, when they run.
+// It is whole milliseconds, and zero before format.Second.
+type Skew time.Duration
+
+// OfDay is the time of day at t.
+func (t Time) OfDay(skew Skew) Time { return t + Time(skew) }
+
+func (s Skew) millis() int64 { return time.Duration(s).Milliseconds() }
+
+// skewFollows stands in the place of an Uptime, which is never negative.
+const skewFollows = math.MinInt64
+
+// AppendTimes encodes the clocks of a position in the log. A skew of zero adds no byte.
+func AppendTimes(b []byte, t Time, skew Skew, uptime Uptime) []byte {
+	if b = codec.AppendInt(b, t); skew != 0 {
+		b = codec.AppendInt(codec.AppendInt(b, int64(skewFollows)), skew)
+	}
+	return codec.AppendInt(b, uptime)
+}
+
+// ReadTimes decodes what AppendTimes wrote.
+func ReadTimes(r *codec.Reader) (t Time, skew Skew, uptime Uptime) {
+	if t, uptime = Time(r.Int()), Uptime(r.Int()); uptime == skewFollows {
+		if skew, uptime = Skew(r.Int()), Uptime(r.Int()); skew == 0 || uptime == skewFollows {
+			r.Fail()
+		}
+	}
+	return t, skew, uptime
+}
+
 // Uptime is for how long the cluster has been writable, in all, as of some point
 // in the log. Settled ids age by it and not by Time: a client cannot repeat a
 // command during an outage, so an outage must not use up its chance to.
 type Uptime time.Duration
 
-// deadline is the last Unix millisecond in which a key or a hold is alive; zero
+// deadline is the last millisecond of the log's time in which a key or a hold is alive; zero
 // means none. Redis accepts lifetimes that do not fit in a Time, hence the unit.
 type deadline int64
 
@@ -37,12 +69,23 @@ func deadlineAfter(now Time, ms int64) (deadline, bool) {
 	return deadline(now.millis() + ms), ms <= math.MaxInt64-now.millis()
 }
 
-// deadlineOf is deadlineAfter, unless the flags say that ms is a deadline already.
-func deadlineOf(now Time, f flags, ms int64) (deadline, bool) {
+// deadlineOf is deadlineAfter, unless the flags say that ms is a time of day.
+func (m *machine) deadlineOf(f flags, ms int64) (deadline, bool) {
 	if f.has(flagAbsolute) {
-		return deadline(ms), true
+		return deadline(shifted(ms, -m.skew.millis())), true
 	}
-	return deadlineAfter(now, ms)
+	return deadlineAfter(m.now, ms)
+}
+
+// shifted moves a time in milliseconds. A positive one stays so, since zero means none.
+func shifted(ms, by int64) int64 {
+	switch {
+	case ms <= 0:
+		return ms
+	case by > math.MaxInt64-ms:
+		return math.MaxInt64
+	}
+	return max(1, ms+by)
 }
 
 // reply answers TIME: seconds and microseconds.

@@ -110,7 +110,7 @@ func (w *world) do(c Command) Reply {
 		return w.execute(c)
 	}
 	w.fetch(func() [][]byte { return Missing([]Command{c}, w.fetched) })
-	reply, _ := Evaluate(c, w.fetched, w.last.Time, w.last.Uptime, w.last.Time)
+	reply, _ := Evaluate(c, w.fetched, w.last.Time, w.last.Skew, w.last.Uptime, w.last.Time)
 	return reply
 }
 

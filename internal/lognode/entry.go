@@ -28,16 +28,16 @@ func decodeEntry(e *pb.Entry) (wire.Applied, error) {
 	if err != nil {
 		return wire.Applied{}, fmt.Errorf("log entry %v passes its checksum but cannot be decoded: %w", at, err)
 	}
-	return wire.Applied{Position: at, Time: entry.Time, Uptime: entry.Uptime, Writes: entry.Writes, Effects: entry.Effects}, nil
+	return wire.Applied{Position: at, Time: entry.Time, Skew: entry.Skew, Uptime: entry.Uptime, Writes: entry.Writes, Effects: entry.Effects}, nil
 }
 
-// timeOf is zero for an entry of the voting core's own.
+// timeOf is the time of day at which an entry was made, or zero for one of the voting core's own.
 func timeOf(e *pb.Entry) engine.Time {
 	if ofTheCore(e) {
 		return 0
 	}
 	header, _ := engine.DecodeEntryHeader(e.Data) // the feed reports an entry that cannot be decoded
-	return header.Time
+	return header.Time.OfDay(header.Skew)
 }
 
 // trimmed reports whether a read failed only because the log was trimmed or reset meanwhile.

@@ -4,7 +4,6 @@ import (
 	"net/http"
 
 	"holdout/internal/cluster"
-	"holdout/internal/engine"
 	"holdout/internal/lognode/sequencer"
 	"holdout/internal/transport"
 	"holdout/internal/wire"
@@ -52,9 +51,9 @@ func (s *Server) handle(from cluster.Process, frame []byte) {
 	case *wire.Hello:
 		s.onHello(from, m)
 	case *wire.AskTime:
-		send(s.net, from, transport.Control, &wire.TellTime{AskTime: *m, Wall: engine.TimeOf(s.clock.Wall())})
+		s.tellTime(from, m)
 	case *wire.TellTime:
-		s.clocks.Observe(m.Sent, s.clock.Monotonic(), from.Place(), m.Wall)
+		s.clocks.Observe(from, m)
 	case *wire.Digested:
 		s.scrubber.Receive(from, m)
 	case *wire.Recall:

@@ -3,8 +3,10 @@ package lognode
 import (
 	"math/rand/v2"
 	"slices"
+	"time"
 
 	"holdout/internal/cluster"
+	"holdout/internal/lognode/logtime"
 	"holdout/internal/transport"
 	"holdout/internal/wire"
 )
@@ -16,9 +18,11 @@ import (
 func (s *Server) onRead(from cluster.Process, read *wire.Read) {
 	for r := s.reign.Load(); r != nil && r.term == read.Term; r = s.reign.Load() {
 		_, changed := s.voter.watch()
-		if at, err := s.voter.vouchForRead(); err == nil && at.Term == read.Term {
+		at, err := s.voter.vouchForRead()
+		present := r.now().Latest
+		if err == nil && at.Term == read.Term && present != 0 {
 			whole := &wire.Fetch{
-				ID: read.ID, ReplyTo: from, At: at.Index, Exact: true, Present: r.present(),
+				ID: read.ID, ReplyTo: from, At: at.Index, Exact: true, Present: present,
 				Keys: read.Keys, Scan: read.Scan, Abridge: true, Limits: read.Limits, Heavy: read.Heavy,
 			}
 			now := s.clock.Monotonic()
@@ -29,6 +33,7 @@ func (s *Server) onRead(from cluster.Process, read *wire.Read) {
 		}
 		select {
 		case <-changed:
+		case <-time.After(logtime.TickEvery):
 		case <-r.ended:
 		}
 	}

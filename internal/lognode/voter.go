@@ -41,13 +41,14 @@ type voter struct {
 	bulk   chan voting.Message
 	noRoom atomic.Bool // it has no vote, and its log is full of what no other site has
 
-	mu       sync.Mutex
-	node     *voting.Node
-	broken   bool // the core met a damaged log in the middle of a step
-	progress progress
-	changed  chan struct{}           // closed when progress changes
-	first    voting.Position         // of the first proposal in the last term that had one
-	flowing  [voting.MaxHost + 1]int // for how many more ticks each host can expect another entry
+	mu        sync.Mutex
+	node      *voting.Node
+	broken    bool // the core met a damaged log in the middle of a step
+	progress  progress
+	changed   chan struct{} // closed when progress changes
+	stillness stillness
+	first     voting.Position         // of the first proposal in the last term that had one
+	flowing   [voting.MaxHost + 1]int // for how many more ticks each host can expect another entry
 }
 
 // progress is what the rest of the process needs to know of the core.
@@ -59,6 +60,7 @@ type progress struct {
 	released  voting.Position
 	fullLogs  voting.HostSet // voters that have no room for more writes
 	congested bool           // the links to the voters have no room for more writes
+	yields    bool           // its clock stands still, and another site could lead
 }
 
 // step runs f on the core, and sends on their way the messages and writes that result.
@@ -104,6 +106,7 @@ func (v *voter) publish(now voting.Time) {
 	next := progress{invites: v.node.Candidacy(), released: v.node.Released(), fullLogs: v.node.FullLogs()}
 	if next.term, next.leading = v.node.Leading(); next.leading {
 		next.invites, next.congested = next.term, v.node.Congested()
+		next.yields = v.stillness.still() && v.node.Status(now).Voters.Len() > 1
 		if err := v.node.Admit(now); err != nil {
 			next.refusal = err.Error()
 		}
@@ -177,6 +180,7 @@ func (v *voter) tick(own voting.Copy, tally voting.Tally, measured voting.Measur
 		for h := range v.flowing {
 			v.flowing[h] = max(0, v.flowing[h]-1)
 		}
+		v.stillness.tick(now)
 		v.node.SetCopy(own)
 		v.node.SetTally(tally)
 		v.node.SetMeasurements(measured)

@@ -140,15 +140,19 @@ func splitDueKey(key []byte) (due engine.Time, path []byte) {
 type mark struct {
 	voting.Position
 	time   engine.Time
+	skew   engine.Skew
 	uptime engine.Uptime
 	writes uint64
 }
 
 func (m mark) append(b []byte) []byte {
-	b = codec.AppendInt(codec.AppendInt(voting.AppendPosition(b, m.Position), m.time), m.uptime)
+	b = engine.AppendTimes(voting.AppendPosition(b, m.Position), m.time, m.skew, m.uptime)
 	return codec.AppendUint(b, m.writes)
 }
 
 func readMark(r *codec.Reader) mark {
-	return mark{Position: voting.ReadPosition(r), time: engine.Time(r.Int()), uptime: engine.Uptime(r.Int()), writes: r.Uint()}
+	m := mark{Position: voting.ReadPosition(r)}
+	m.time, m.skew, m.uptime = engine.ReadTimes(r)
+	m.writes = r.Uint()
+	return m
 }

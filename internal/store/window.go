@@ -43,7 +43,10 @@ func (w *window) add(now time.Duration, e *wire.Applied, fed cluster.PartitionSe
 	if e.Position.Index != w.applied.Index+1 {
 		panic(fmt.Sprintf("store: entry %v does not follow %v", e.Position, w.applied.Position))
 	}
-	w.applied = mark{e.Position, max(w.applied.time, e.Time), max(w.applied.uptime, e.Uptime), max(w.applied.writes, e.Writes)}
+	if e.Time != 0 {
+		w.applied.skew = e.Skew
+	}
+	w.applied = mark{e.Position, max(w.applied.time, e.Time), w.applied.skew, max(w.applied.uptime, e.Uptime), max(w.applied.writes, e.Writes)}
 
 	if next == nil && w.open == nil { // it was retired just now
 		next = newLayer(now, &layer{})

@@ -10,6 +10,7 @@ import (
 
 	"holdout/internal/cluster"
 	"holdout/internal/engine"
+	"holdout/internal/format"
 	"holdout/internal/voting"
 )
 
@@ -74,15 +75,35 @@ type LaneReport struct {
 	Handling    bool // the reporter was not waiting for more
 }
 
-// AskTime asks a log or a gateway for the time of day: see package logtime.
+// AskTime asks a log, a gateway or a witness for the time: see package logtime.
 type AskTime struct {
-	Sent time.Duration // on the asker's monotonic clock
+	Sent time.Duration // names the question; only the asker knows how
 }
 
 // TellTime answers AskTime.
 type TellTime struct {
 	AskTime
 	Wall engine.Time
+	// From format.Second on, the rest of a Reading; and from a leader that is sure of it, the log's time.
+	Run uint64
+	Set time.Duration
+	Log engine.Time
+}
+
+// Reading is what a clock.Stopwatch shows.
+type Reading struct {
+	Run  uint64
+	Wall int64
+	Set  time.Duration
+}
+
+// Answer tells as much of a reading as the active format can carry.
+func (m *AskTime) Answer(r Reading, active format.Version) *TellTime {
+	tell := &TellTime{AskTime: *m, Wall: engine.Time(r.Wall)}
+	if active >= format.Second {
+		tell.Run, tell.Set = r.Run, r.Set
+	}
+	return tell
 }
 
 // Register asks the leader for a new stream.
@@ -179,6 +200,7 @@ type Fetched struct {
 	At       voting.Index
 	Term     voting.Term   // of the entry at At
 	Time     engine.Time   // the log's time at At
+	Skew     engine.Skew   // likewise
 	Uptime   engine.Uptime // likewise
 	Present  engine.Time   // as in the Fetch
 	Slots    []uint32
@@ -205,6 +227,7 @@ type Apply struct {
 type Applied struct {
 	Position voting.Position
 	Time     engine.Time   // zero for an entry of the voting core: time stands still
+	Skew     engine.Skew   // likewise zero
 	Uptime   engine.Uptime // likewise zero
 	Writes   uint64        // likewise zero
 	Effects  []engine.Effect
@@ -216,6 +239,7 @@ type Report struct {
 	Start   uint64          // names this start of the store
 	Applied voting.Position // the next Apply should follow this
 	Time    engine.Time     // of Applied
+	Skew    engine.Skew     // of Applied
 	Uptime  engine.Uptime   // of Applied
 	Writes  uint64          // of Applied
 	Flushed voting.Index    // what a restart would keep; zero for a store that is damaged or rebuilding

@@ -1,0 +1,60 @@
+package clock
+
+import (
+	"math/rand/v2"
+	"sync"
+	"time"
+)
+
+const (
+	// leastStep is the least change that counts as a setting of the wall clock. Two clocks are
+	// never read at one instant, and either may be an eighth faster than the other.
+	leastStep = 50 * time.Millisecond
+	// leastLeap is the least by which the machine's clocks must part from the process's timers to count as having leapt.
+	leastLeap = 400 * time.Millisecond
+)
+
+// Reading is a clock's time of day, and by how much it has been set. Wall less Set is a stopwatch:
+// between two readings of one Run, it gives the time that has passed.
+type Reading struct {
+	Run  uint64 // never zero
+	Wall int64  // in Unix nanoseconds
+	Set  time.Duration
+}
+
+// Stopwatch tells the passing of time from the setting of a clock. It is safe for concurrent use.
+//
+// It follows the wall clock, whose rate is the one that is kept right, for as long as the monotonic clock
+// bears that out. Where both leap and the process's timers do not, it goes by the timers: after a
+// suspension of the machine it is then behind, which ends nothing early.
+type Stopwatch struct {
+	clock Clock
+
+	mu        sync.Mutex
+	last      Reading
+	monotonic time.Duration
+	timers    time.Time
+}
+
+// NewStopwatch begins a Run.
+func NewStopwatch(c Clock) *Stopwatch {
+	return &Stopwatch{clock: c, last: Reading{Run: rand.Uint64() | 1, Wall: c.Wall().UnixNano()}, monotonic: c.Monotonic(), timers: time.Now()}
+}
+
+// Read reads the clock.
+func (s *Stopwatch) Read() Reading {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	wall, monotonic, timers := s.clock.Wall().UnixNano(), s.clock.Monotonic(), time.Now()
+	byWall, byMonotonic, byTimers := time.Duration(wall-s.last.Wall), monotonic-s.monotonic, timers.Sub(s.timers)
+	passed := byWall
+	if stopped := byMonotonic == 0 && byWall > 0; !stopped && (byWall-byMonotonic).Abs() > leastStep+byMonotonic/8 {
+		passed = byMonotonic
+	}
+	if (passed - byTimers).Abs() > leastLeap+byTimers/8 {
+		passed = byTimers
+	}
+	s.last.Wall, s.last.Set = wall, s.last.Set+byWall-passed
+	s.monotonic, s.timers = monotonic, timers
+	return s.last
+}
