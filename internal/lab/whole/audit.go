@@ -71,7 +71,7 @@ func (l *ledger) judgeAccount(p *payment, paid, aside int64, sent time.Duration)
 		fail(PaidOnce, "within the time in which a retry is safe")
 	case moved > 0 && before(p.expired):
 		fail(Linearizable, "after its hold was seen to have expired")
-	case aside > 0 && p.made != 0 && before(p.made+holdLife+holdGrace) && p.firstSent > time.Duration(l.w.calmSince.Load()) && !l.w.timeInDoubt.Load():
+	case aside > 0 && p.made != 0 && before(p.made+holdLife+holdGrace) && p.firstSent > time.Duration(l.w.calmSince.Load()) && !l.w.timekeeping.mayEndLate(p.firstSent):
 		fail(Expiry, "over a second after its hold ran out")
 	case moved == 0 && before(p.made):
 		l.noteExpiry(p)
@@ -82,7 +82,7 @@ func (l *ledger) noteExpiry(p *payment) {
 	if p.expired != 0 {
 		return
 	}
-	if age := l.w.now() - p.firstSent; age < holdLife && !l.w.timeInDoubt.Load() {
+	if age := l.w.now() - p.firstSent; age < holdLife-l.w.timekeeping.mayEndEarly(p.firstSent) {
 		l.w.fail(Expiry, "the hold %s is gone after %v of its %v", p.id, age, holdLife)
 	}
 	p.expired = l.w.now()

@@ -12,7 +12,7 @@
 //
 //	the cluster          world, trace, watch
 //	what happens to it   schedule, faults, upkeep
-//	what is then owed    limits
+//	what is then owed    limits, clocks
 //	the clients          teller, tickets, payments, audit, notes, pipelines, and the rounds of package check
 //	many schedules       sweep
 package whole

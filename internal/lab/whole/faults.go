@@ -277,6 +277,7 @@ func (w *world) freeze(victims []*node) *fault {
 	for _, n := range victims {
 		n.Clock.SetRate(0)
 		n.Pause(true)
+		n.frozen = true
 	}
 	return &fault{kind: "freeze", victims: victims, undo: func() {
 		for _, n := range victims {
@@ -285,6 +286,7 @@ func (w *world) freeze(victims []*node) *fault {
 			}
 			n.Clock.SetWall(0)
 			n.Pause(false)
+			n.frozen = false
 		}
 	}}
 }

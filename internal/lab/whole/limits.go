@@ -180,23 +180,6 @@ func (w *world) markerPassesAllVoters() bool {
 	})
 }
 
-// halfAreBehind reports whether the time of day is behind at half or more of the places that can tell the leader the time.
-func (w *world) halfAreBehind() bool {
-	if w.leader == nil {
-		return false
-	}
-	leader := string(w.leader.Name)
-	inTouch, behind := map[string]bool{}, map[string]bool{}
-	for _, n := range slices.Concat(w.inRole(cluster.RoleLog), w.inRole(cluster.RoleGateway)) {
-		if n == w.leader || n.Up() && w.network.Passes(string(n.Name), leader) && w.network.Passes(leader, string(n.Name)) {
-			if inTouch[n.Name.Place()] = true; n.Clock.IsBehind() {
-				behind[n.Name.Place()] = true
-			}
-		}
-	}
-	return 2*len(behind) >= len(inTouch)
-}
-
 // sparesAVoter is the condition of promise 1: some member of the last committed voting set,
 // other than this site, still has all its disks. Its processes need not be running.
 func (w *world) sparesAVoter(site string) bool {

@@ -20,7 +20,7 @@ const (
 // notes writes values that are large enough to turn the log over, each once, and reads them back.
 // Every other one has a lifetime. Only one goroutine uses it at a time.
 type notes struct {
-	w       *world // only its trace, timeInDoubt and missing
+	w       *world // only its trace, timekeeping and missing
 	teller  *teller
 	written []note
 }
@@ -91,12 +91,12 @@ func (ns *notes) read(ctx context.Context, some []note) (answered bool) {
 		ns.w.fail(Linearizable, "a read of %d keys is answered %.80v", len(some), reply)
 	}
 	for i, value := range values {
-		switch n, timely := some[i], !ns.w.timeInDoubt.Load(); {
+		switch n, clocks := some[i], &ns.w.timekeeping; {
 		case value != nil && value != valueOf(n.key), value == nil && !n.expires:
 			ns.w.fail(ns.w.missing(), "%s was written at %.3f s, and now reads as %.20q", n.key, n.ok.Seconds(), value)
-		case value == nil && timely && ns.w.now()-n.sent < noteLife:
+		case value == nil && ns.w.now()-n.sent < noteLife-clocks.mayEndEarly(n.sent):
 			ns.w.fail(Expiry, "%s, sent at %.3f s, is gone before its %v are over", n.key, n.sent.Seconds(), noteLife)
-		case value != nil && timely && n.expires && sent-n.ok > noteLife+time.Second:
+		case value != nil && !clocks.mayEndLate(n.sent) && n.expires && sent-n.ok > noteLife+time.Second:
 			ns.w.fail(Expiry, "%s, written at %.3f s for %v, is still there in a read sent at %.3f s", n.key, n.ok.Seconds(), noteLife, sent.Seconds())
 		}
 		ns.w.countIf("keys seen to have expired", value == nil)

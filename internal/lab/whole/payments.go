@@ -24,7 +24,7 @@ const (
 
 // ledger has payers make payments with the safe retry of docs/commands.md, and an auditor read them back.
 type ledger struct {
-	w       *world // only its trace, its settings, uptime, calmSince and timeInDoubt
+	w       *world // only its trace, its settings, uptime, calmSince and timekeeping
 	payers  []*teller
 	auditor *teller
 

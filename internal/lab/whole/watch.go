@@ -29,8 +29,7 @@ type watch struct {
 	// unwritable is at most the time for which the cluster has not been writable.
 	unwritable  atomic.Int64
 	clocksErred bool // some monotonic clock has stopped, jumped or run at a wild rate
-	// timeInDoubt is set once the log's time may rightly have been wrong. Any goroutine may read it.
-	timeInDoubt atomic.Bool
+	timekeeping timekeeping
 }
 
 type release struct {
@@ -42,6 +41,7 @@ type release struct {
 type progress struct {
 	server  any
 	summary string
+	led     time.Duration // for how long this start of a log has had a leader that admits writes
 	log     lognode.Status
 	store   store.Status
 	witness voting.WitnessStatus
@@ -105,11 +105,9 @@ func (w *world) look() {
 	if passed := w.now() - w.lookedAt; len(admitting) == 0 && !w.wasWritable && passed <= lookEvery {
 		w.unwritable.Add(int64(passed))
 	}
+	w.lookAtClocks(w.now()-w.lookedAt, len(admitting) > 0)
 	w.lookedAt, w.wasWritable = w.now(), len(admitting) > 0
 	w.vouchForLoners()
-	if w.clocksErred || w.halfAreBehind() {
-		w.countIf("runs in which the times of expiry cease to be judged", !w.timeInDoubt.Swap(true))
-	}
 }
 
 func (w *world) lookAtLog(n *node, s lognode.Status) (summary string) {

@@ -34,6 +34,11 @@ func TestLastingFaults(t *testing.T) {
 	sweep(t, Lasting, 3, map[string]int{"losses on the word of can_lose": 2, "changes of membership": 2})
 }
 
+// Ids are remembered for less than the racing clock gains, so this also shows that no retry pays twice.
+func TestWrongClocks(t *testing.T) {
+	sweep(t, Clocks, 1, map[string]int{"holds that expired": 1, "ids seen to be forgotten": 2})
+}
+
 // These seeds gave wrong answers that no smaller test shows. A seed does not decide the
 // scheduler, and the second failed in only two runs of five.
 func TestSeedsThatOnceFailed(t *testing.T) {

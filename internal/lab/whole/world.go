@@ -57,8 +57,9 @@ type world struct {
 // node is a machine, with what the schedule has done to it.
 type node struct {
 	*machine.Machine
-	down      int  // how many faults keep it from running
-	hampered  int  // how many faults, those included, excuse it from doing its part
+	down      int // how many faults keep it from running
+	hampered  int // how many faults, those included, excuse it from doing its part
+	frozen    bool
 	destroyed bool // it never comes back
 	// lostAt is when its disk was emptied or rolled back, until it has made that good.
 	lostAt    time.Duration
@@ -76,6 +77,9 @@ type Plot func(*world)
 
 // Mixed has faults of every kind, most of which are repaired. Lasting has a few that stay, and then losses of sites.
 var Mixed, Lasting Plot = (*world).play, (*world).playLasting
+
+// Clocks has wrong clocks, and little else.
+var Clocks Plot = (*world).playClocks
 
 // Run plays the schedule of a seed, and calls end with the result. It must run in a
 // synctest bubble, and end must not return, since the servers are not stopped.

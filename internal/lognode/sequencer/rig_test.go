@@ -41,6 +41,7 @@ type rig struct {
 	storeLimit      int // the bytes of values above which a store says TooLarge
 
 	unleased, refusing, frozen bool
+	congested                  bool
 	storesHaveAll              bool // so each sends the accounts of its holds along
 
 	questions  []answer // to stores, not yet answered
@@ -124,7 +125,7 @@ func (r *rig) conditions() Conditions {
 	}
 	return Conditions{
 		Now: r.now, LogTime: epoch + engine.Time(r.now) + r.wallOffset, Format: r.active, Routes: r.table.Routes(r.now, nil),
-		Released: r.released, Admitted: !r.unleased, Frozen: r.frozen, Writable: !r.unleased && !r.frozen,
+		Released: r.released, Admitted: !r.unleased, Frozen: r.frozen, Congested: r.congested, Writable: !r.unleased && !r.frozen,
 	}
 }
 

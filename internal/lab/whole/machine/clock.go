@@ -47,8 +47,15 @@ func (c *Clock) change(f func()) {
 	f()
 }
 
-// IsBehind reports whether the time of day is earlier than it should be.
-func (c *Clock) IsBehind() bool { return c.Wall().Before(time.Now()) }
+// IsWrong reports whether the time of day is not what it should be.
+func (c *Clock) IsWrong() bool { return !c.Wall().Equal(time.Now()) }
+
+// Rate is what SetRate was last given.
+func (c *Clock) Rate() float64 {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.rate
+}
 
 // SetRate has both readings run at a multiple of true time. Zero stops them.
 func (c *Clock) SetRate(rate float64) { c.change(func() { c.rate = rate }) }

@@ -1,0 +1,134 @@
+package whole
+
+import (
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"holdout/internal/cluster"
+)
+
+const (
+	// clockTolerance is how early a lifetime may end once some clock has erred: see docs/protocol.md. Until then it is none.
+	clockTolerance = 200 * time.Millisecond
+	// learnWithin is how long a log needs a leader, to have heard the log's time from it.
+	learnWithin = 2 * time.Second
+)
+
+// timekeeping knows when the log's time may rightly have been wrong. Only what no design can avoid excuses it.
+type timekeeping struct {
+	// wallsWere means that half the wall clocks in touch are wrong, or were when the log's last entry was made.
+	wallsWere bool
+	rightFor  time.Duration // a leader has served, and they have not been wrong
+
+	// Any goroutine may read these. A lifetime that began before one of the times may end late, or early.
+	lateBefore, earlyBefore atomic.Int64
+	erred                   atomic.Bool
+}
+
+// mayEndEarly is by how much a lifetime that began at some time may end early.
+func (k *timekeeping) mayEndEarly(began time.Duration) time.Duration {
+	switch {
+	case began < time.Duration(k.earlyBefore.Load()):
+		return never
+	case k.erred.Load():
+		return clockTolerance
+	}
+	return 0
+}
+
+func (k *timekeeping) mayEndLate(began time.Duration) bool {
+	return began < time.Duration(k.lateBefore.Load())
+}
+
+// lookAtClocks is told for how long it has not looked, and whether a leader admits writes.
+func (w *world) lookAtClocks(passed time.Duration, writable bool) {
+	k, until := &w.timekeeping, int64(w.now()+learnWithin)
+	wallsAre, fresh := false, false
+	for _, log := range w.inRole(cluster.RoleLog) {
+		if writable && log.seen.log.Leader != "" && log.hampered == 0 || log.seen.log.Writable {
+			log.seen.led += passed
+		}
+		fresh = fresh || log.seen.led < learnWithin && !log.destroyed && (!writable || log == w.leader)
+		if log == w.leader || !writable && log.Up() {
+			wallsAre = wallsAre || w.halfInTouch(log, func(n *node) bool { return n.Clock.IsWrong() })
+			if w.halfInTouch(log, func(n *node) bool { return n.Clock.Rate() < 1 }) {
+				w.countIf("runs in which half the clocks in touch were slow", k.lateBefore.Swap(until) == 0)
+			}
+		}
+	}
+	if k.rightFor += passed; wallsAre || !writable {
+		k.rightFor = 0
+	}
+	if k.wallsWere = wallsAre || k.wallsWere && k.rightFor < learnWithin; k.wallsWere && fresh {
+		// Only wall clocks can tell a log that has just started how long there was no leader.
+		w.countIf("runs in which wrong wall clocks may have measured an outage", k.earlyBefore.Swap(until) == 0)
+		k.lateBefore.Store(until)
+	}
+	if w.clocksErred || wallsAre {
+		k.erred.Store(true)
+	}
+}
+
+// halfInTouch reports whether half or more of the places that can tell a log the time have such a clock.
+func (w *world) halfInTouch(log *node, such func(*node) bool) bool {
+	name, inTouch, are := string(log.Name), map[string]bool{}, map[string]bool{}
+	for _, n := range w.nodes {
+		if n == log || n.Name.Role() != cluster.RoleStore && n.Up() && !n.frozen && w.network.Passes(string(n.Name), name) && w.network.Passes(name, string(n.Name)) {
+			if inTouch[n.Name.Place()] = true; such(n) {
+				are[n.Name.Place()] = true
+			}
+		}
+	}
+	return len(inTouch) > 1 && 2*len(are) >= len(inTouch)
+}
+
+// playClocks does to the leader's clock, and then to all, what once ended holds early or kept them open.
+// With an odd seed it first comes down to as few sites as still owe service.
+func (w *world) playClocks() {
+	w.run(lookEvery)
+	w.demandService("its start")
+	w.run(5 * time.Second)
+	for _, log := range w.inRole(cluster.RoleLog)[1:] {
+		if site := w.at(log.Name.Place()); w.seed%2 == 1 && w.owesService(w.standingWithout(site)) {
+			w.inflict((*world).cutPower, site)
+			w.run(spacing)
+		}
+	}
+	upset := func(what string, lasting time.Duration, victims []*node, how func(*node)) {
+		w.tracef("schedule", "FAULT: %s, %v", what, names(victims))
+		w.clocksErred = true
+		w.calmSince.Store(int64(w.now() + 3*time.Second))
+		for _, n := range victims {
+			how(n)
+		}
+		w.run(lasting)
+	}
+	mend := func(victims []*node) {
+		setRight(victims)
+		w.demandService("the repair of the clocks")
+		w.run(2 * time.Second)
+	}
+	for _, rate := range []float64{10, 0} {
+		leader := w.leader
+		upset("the leader's clock races or stops", 9*time.Second, []*node{leader}, func(n *node) { n.Clock.SetRate(rate) })
+		if rate == 0 && w.leader == leader && w.members().Voters.Sites.Len() > 2 {
+			w.failWithStatus(Resumes, "%s still leads, though its clock has stood still for 9 s", leader.Name)
+		}
+		mend([]*node{leader})
+	}
+	leader := []*node{w.leader}
+	upset("the leader's clock leaps", 3*time.Second, leader, func(n *node) { n.Clock.Jump(14 * time.Second); n.Clock.SetWall(14 * time.Second) })
+	mend(leader)
+	for _, ahead := range []time.Duration{time.Hour, -time.Hour} {
+		all := slices.Clone(w.nodes)
+		upset("every clock is set, as the leader's leaps", 4*time.Second, all, func(n *node) {
+			if n.Clock.SetWall(ahead); n == w.leader {
+				n.Clock.Jump(time.Minute) // which costs an election
+			}
+		})
+		mend(all)
+	}
+	w.calmSince.Store(int64(never))
+	w.recoverAll("the last episode")
+}
