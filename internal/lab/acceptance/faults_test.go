@@ -11,8 +11,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/redis/go-redis/v9"
-
 	"holdout/internal/cluster"
 	"holdout/internal/lab/demotest"
 	"holdout/internal/lab/topology"
@@ -239,7 +237,6 @@ func TestClockStepsAddUpAndLast(t *testing.T) {
 	t.Parallel()
 	d := demotest.Start(t, "--no-delay", "--stores", "1")
 	client := d.Client("den")
-	expect(t, client, "SET soon v EX 9000", "OK")   // 2.5 hours
 	expect(t, client, "SET later v EX 12600", "OK") // 3.5 hours
 	for _, fault := range []string{
 		"clock %s --step=2h", "kill %s", "heal %s", "start %s", "clock %s --step=-1h --rate=1.01", "pause %s", "clock %s --step=2h", "resume %s",
@@ -248,9 +245,10 @@ func TestClockStepsAddUpAndLast(t *testing.T) {
 			d.Fault(fmt.Sprintf(fault, site))
 		}
 	}
-	demotest.Await(t, "three hours to have passed", func() error {
-		if value, err := client.Get(t.Context(), "soon").Result(); !errors.Is(err, redis.Nil) {
-			return fmt.Errorf("GET gave %q, %v", value, err)
+	demotest.Await(t, "the time of day to be three hours ahead", func() error {
+		now, err := client.Time(t.Context()).Result()
+		if ahead := time.Until(now); err != nil || (ahead-3*time.Hour).Abs() > time.Minute {
+			return fmt.Errorf("TIME is %v ahead, %v", ahead, err)
 		}
 		return nil
 	})
