@@ -127,6 +127,14 @@ One entry for each bug that was found after release 1.0.0: how it showed, its ca
 
 | commands and scripts | |
 |---|---|
+| [getex-kills-leaders](bug-getex-kills-leaders.md) | a MULTI of GETEX copied gigabytes, at each leader in turn |
+| [multi-of-constants-kills-gateway](bug-multi-of-constants-kills-gateway.md) | local replies in a MULTI were counted at a tenth of their memory |
+| [script-cache-eats-memory](bug-script-cache-eats-memory.md) | the compiler's spare room was cached, and the table `arg` was free |
+| [expired-hold-comes-back](bug-expired-hold-comes-back.md) | a script's failure undid the expiry that it had reported |
+| [scan-misses-renewed-key](bug-scan-misses-renewed-key.md) | with large-read-sees-expired-key: reads that cannot go through the log guessed at expiry |
+| [dbsize-after-deletes](bug-dbsize-after-deletes.md) | tombstones filled the sample |
+| [scripts-with-many-arguments-stall](bug-scripts-with-many-arguments-stall.md) | an empty argument cost one byte |
+| [lua-silent-differences](bug-lua-silent-differences.md) | with argv-cut-short: long numbers, C's formats and strings, ties in a sort, and a short ARGV |
 
 | security | |
 |---|---|

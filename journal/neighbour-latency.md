@@ -68,7 +68,7 @@ A host with very many connections opens about 2,000 a second. A client that is a
 - Twelve attacks missed by their reads alone, nine of those by 21 ms or less. Reads were 49 ms over the floor before any attack, where a run of an earlier commit, on another host, had 28. That was the load generator: one goroutine sent 25,000 reads a second, and had a queue of its own. With more pools for the same requests and connections, no read has missed in those six variants.
 - The two worst, 187 and 242 ms, were of reads at lax, which the attacker never touches, while 4,000 connections attacked nyc. We have not traced them. An earlier run had 40 ms beside the first of those attacks.
 - The visitor once waited 1.03 s to connect, which is TCP's first repeat. Either 4,000 connections and the pools' own overflowed Linux's backlog of 4,096, or the end of the last attack was taken for a storm of timeouts. The kernel's backlog is not shared by host.
-- In the latest run, writes were 188 ms over the floor beside a write whose reply is 63 MiB. The run before had at most 39 ms there. We have not traced it.
+- In the latest run, writes were 188 ms over the floor beside a write whose reply is 63 MiB. The run before had at most 39 ms there. We have not traced it. That write is refused before anything is copied or logged.
 - A write of 3 MiB stops the log for 70 to 95 ms on links of 500 Mbit/s. One in 5 s is about 1% of the time, so the p99 beside those is at its limit.
 - Lone small commands on thousands of connections are limited only by [overload control](../docs/overload.md). Beside 4,000 such connections the p99 was 50 and 71 ms over the floor in two runs on 32 cores, and up to 268 ms on 8.
 - Under about 700 transfers a second, a gateway's other clients are too few to slow a pipeline for. Beside a flood of SETs on 8 cores, such clients once waited 1.1 s. The flood's rate now grows slowly there too, but we have not repeated that run.

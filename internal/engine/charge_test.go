@@ -82,6 +82,14 @@ func TestNoCommandAllocatesMuchMoreThanItIsCharged(t *testing.T) {
 	} {
 		check("the longest "+start, mustParse(t, start+strings.Repeat(part, MaxWeight)))
 	}
+	var captures []Command
+	for n := range 1000 {
+		payer, payee := fmt.Sprintf("%01024d", 2*n), fmt.Sprintf("%01024d", 2*n+1)
+		w.execute(Transaction([]Command{mustParse(t, "OPEN "+payer+" 1"), mustParse(t, "OPEN "+payee+" 0"), mustParse(t, fmt.Sprint("HOLD ", n, " ", payer, " ", payee, " 1"))}, nil))
+		w.commit()
+		captures = append(captures, mustParse(t, fmt.Sprint("CAPTURE ", n)))
+	}
+	check("captures of holds between long names", Transaction(captures, nil))
 	check("a constant of many items", repeated(2, Constant(Array(make([]Reply, 30000)...)), mustParse(t, "INCR j")))
 	check("scripts of many arguments", repeated(8, script("TIME", 30000)))
 }

@@ -122,9 +122,9 @@ func TestEveryAttackEndsAtTheBudgetWithLittleMemory(t *testing.T) {
 	}
 }
 
-// The compiler gives each function 17 KiB of room, and a cache counts only the source.
+// The compiler gives each function 17 KiB of room.
 func TestAFullCacheOfProgramsStaysSmall(t *testing.T) {
-	const programs, mostPerByte = 4, 80
+	const programs, mostPerByte = 4, 50
 	for name, source := range map[string]string{
 		"functions": "local t={" + strings.Repeat("{"+strings.Repeat("function()end,", 230)+"},", 5) + "}",
 		"guards":    "local a;" + strings.Repeat("a=#a%-a;", 560),

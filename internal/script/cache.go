@@ -1,6 +1,6 @@
 package script
 
-// generationBytes of source make a generation. Compiled, they take up to some eighty times as much: see trim.
+// generationBytes of source make a generation. Compiled, they take up to some fifty times as much.
 const generationBytes = 512 << 10
 
 // Cache keeps the programs that were used lately, in bounded memory. The zero value is empty.
@@ -24,10 +24,10 @@ func (c *Cache) Get(key string) *Program {
 
 // Put keeps a program under key.
 func (c *Cache) Put(key string, p *Program) {
-	const overheadBytes = 512
+	const overheadBytes, functionBytes = 512, 16 // an empty function is 13 bytes of source, and a kilobyte compiled
 	if c.recent == nil || c.bytes >= generationBytes {
 		*c = Cache{recent: map[string]*Program{}, older: c.recent}
 	}
 	c.recent[key] = p
-	c.bytes += overheadBytes + len(p.Source)
+	c.bytes += overheadBytes + len(p.Source) + functionBytes*p.functions
 }

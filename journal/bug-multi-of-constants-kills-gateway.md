@@ -1,0 +1,15 @@
+# MULTIs of COMMAND killed a gateway
+
+**How it showed.** Six connections, each with 9,900 COMMAND in a MULTI, took a gateway past 2.5 GiB at EXEC.
+
+**Cause.** A reply that the gateway makes itself is queued encoded, and was counted so. EXEC decodes them all, and an item of one byte then takes 64.
+
+**Fix.** Such a reply counts 64 bytes more for each item: towards the MULTI's size, the gateway's memory for open MULTIs, and the price of the EXEC. COMMAND INFO shares its descriptions.
+
+**Tests.** `TestAMULTICountsTheRepliesThatItWillDecode`, and the constants in `TestNoCommandAllocatesMuchMoreThanItIsCharged`.
+
+**Cost.** A MULTI holds about a thousand COMMAND, and some seventy if it also writes.
+
+## The attempt to break it
+
+Not yet made.
