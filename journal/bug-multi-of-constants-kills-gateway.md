@@ -5,8 +5,9 @@
 **Cause.** A reply that the gateway makes itself is queued encoded, and was counted so. EXEC decodes them all, and an item of one byte then takes 64.
 
 **Fix.** Such a reply counts 64 bytes more for each item: towards the MULTI's size, the gateway's memory for open MULTIs, and the price of the EXEC. COMMAND INFO shares its descriptions.
+Replies that wait for a slow client had the same fault, by a factor of six, as for a BALANCE of 10,000 accounts. They count their items too.
 
-**Tests.** `TestAMULTICountsTheRepliesThatItWillDecode`, and the constants in `TestNoCommandAllocatesMuchMoreThanItIsCharged`.
+**Tests.** `TestUnreadRepliesCountTheirItems`, `TestAMULTICountsTheRepliesThatItWillDecode`, and the constants in `TestNoCommandAllocatesMuchMoreThanItIsCharged`.
 
 **Cost.** A MULTI holds about a thousand COMMAND, and some seventy if it also writes.
 

@@ -186,7 +186,6 @@ func (c Command) Memory() int {
 
 // decodedBytes is the memory that the items of a constant's reply take. Encoded, each may be a single byte.
 func (o operation) decodedBytes() int {
-	const itemBytes = 64 // a Reply
 	items := 0
 	for r := codec.NewReader(o.values.bytes()); r.Len() > 0 && r.Err() == nil; {
 		switch Kind(r.Byte()) {

@@ -88,6 +88,18 @@ func (r Reply) Longest() int {
 	return longest
 }
 
+// itemBytes is the size of a Reply in memory.
+const itemBytes = 64
+
+// Memory is what the reply keeps until it is rendered. For one of many short items that is several times its Size.
+func (r Reply) Memory() int {
+	bytes := replyOverhead + len(r.Text)
+	for i := range r.Items {
+		bytes += itemBytes - replyOverhead + r.Items[i].Memory()
+	}
+	return bytes
+}
+
 // AppendReplies appends the encoding of a list of replies.
 func AppendReplies(b []byte, replies []Reply) []byte {
 	b = codec.AppendUint(b, len(replies))

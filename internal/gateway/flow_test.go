@@ -40,6 +40,16 @@ func TestClientThatDoesNotReadStallsOnlyItself(t *testing.T) {
 	}
 }
 
+// A large reply waits unrendered, and each of its items takes 64 bytes, however short.
+func TestUnreadRepliesCountTheirItems(t *testing.T) {
+	const items = 3 * engine.MaxWeight
+	w := newWorld(t, func(l *limits) { l.unsentEach = 1 << 20 })
+	slow := w.connect()
+	slow.send("OPEN a 9000000000000000000").expect("1")
+	go slow.socket.Write([]byte(strings.Repeat(frames("BALANCE"+strings.Repeat(" a", engine.MaxWeight)), 60))) // more than its socket takes
+	w.await("a reply to count in full", func() bool { return w.server.Status().UnsentBytes >= 64*items })
+}
+
 func TestLargeReadsBehindAWriteDoNotFillTheLog(t *testing.T) {
 	const limit = 1 << 20
 	w := newWorld(t, func(l *limits) { l.unsentEach = limit })

@@ -239,12 +239,12 @@ func (p *pipeline) complete(r *request, reply engine.Reply) {
 	if r.write {
 		p.relay.unserved.why = ""
 	}
-	size := reply.Size()
-	p.settleUp(r, reply, size)
+	p.settleUp(r, reply, reply.Size())
 	if r.reading && p.backlog() >= p.relay.backlogLimit() {
 		p.rewind() // a read can be had again when the client is ready for it
 		return
 	}
+	size := reply.Memory()
 	r.done, r.reply, r.size = true, reply, size
 	p.fetched += size
 	p.relay.unsent += size
