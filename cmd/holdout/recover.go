@@ -10,7 +10,7 @@ import (
 
 func recoverCommand() *cobra.Command {
 	var target targetFlags
-	var site string
+	var choice maintenance.Choice
 	var dryRun, abandon bool
 	cmd := &cobra.Command{
 		Use:   "recover",
@@ -21,6 +21,8 @@ lost and whether the old voters can be fenced, and then asks. There is no --yes.
 
 Start every process that is left before you run it. The old voters can come back
 afterwards, but only to be refilled: what they hold is moved aside.
+
+If a site's log is empty, old or damaged and its stores are whole, it goes on from the stores.
 
 If it is interrupted, the gateways may be left shunning the old voters. Run it again
 to finish, or with --abandon to go back, which it allows only if no log has the order.`,
@@ -37,7 +39,7 @@ to finish, or with --abandon to go back, which it allows only if no log has the 
 				}
 				return err
 			}
-			recovery, err := maintenance.PlanRecovery(cmd.Context(), client, site)
+			recovery, err := maintenance.PlanRecovery(cmd.Context(), client, choice)
 			if err != nil {
 				return err
 			}
@@ -55,7 +57,8 @@ to finish, or with --abandon to go back, which it allows only if no log has the 
 		},
 	}
 	target.register(cmd)
-	cmd.Flags().StringVar(&site, "from", "", "the site to go on from (default: the one that is furthest along)")
+	cmd.Flags().StringVar(&choice.Site, "from", "", "the site to go on from (default: the one that is furthest along)")
+	cmd.Flags().BoolVar(&choice.AcceptTorn, "accept-torn", false, "go on from stores that stand some writes apart for good; each of those may be half applied")
 	cmd.Flags().BoolVar(&dryRun, "dry-run", false, "only show what would happen")
 	cmd.Flags().BoolVar(&abandon, "abandon", false, "give up a recovery that was interrupted before it began")
 	cmd.MarkFlagsMutuallyExclusive("abandon", "dry-run")

@@ -1,6 +1,10 @@
 package engine
 
-import "math/big"
+import (
+	"math/big"
+
+	"holdout/internal/keyhash"
+)
 
 // Lapsed reports whether a record is a settled id that counts as absent at this uptime.
 // Copies drop those whenever they like, so it is the one way in which they differ.
@@ -68,4 +72,17 @@ func (t *Tally) Add(other *Tally) {
 	t.Available.Add(&t.Available, &other.Available)
 	t.Held.Add(&t.Held, &other.Held)
 	t.InHolds.Add(&t.InHolds, &other.InHolds)
+}
+
+// HoldBalance is a record's term in a sum that is zero if each account has as much held as
+// its open holds add up to, and hardly ever otherwise.
+func HoldBalance(secret keyhash.Secret, key, record []byte) uint64 {
+	switch {
+	case key[0] == NamespaceAccount:
+		return uint64(decodeAccount(key, record).held) * (secret.Hash(key) | 1)
+	case key[0] == NamespaceID && ForgetAt(record) == 0:
+		d := decodeDecision(key, record)
+		return uint64(-d.amount) * (secret.Hash(d.from) | 1)
+	}
+	return 0
 }

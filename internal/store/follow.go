@@ -101,6 +101,7 @@ func (a *applier) follow(ctx context.Context, m *wire.Apply) (advanced bool) {
 	a.obstacle.Store(nil)
 
 	a.subscribe(r, m.Partitions)
+	a.fedAt(r, m.Prev.Index+voting.Index(len(m.Entries)))
 	goOn := a.agrees(r, m.Prev) && r.holdings().fed().Without(m.Partitions).Len() == 0
 	if goOn && m.Prev.Index == genesis {
 		goOn = a.take(ctx, r, &wire.Applied{Position: m.Prev})

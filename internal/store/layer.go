@@ -12,6 +12,7 @@ import (
 
 	"holdout/internal/cluster"
 	"holdout/internal/engine"
+	"holdout/internal/keyhash"
 	"holdout/internal/voting"
 )
 
@@ -118,6 +119,20 @@ func (l *layer) add(e engine.Effect, hash uint64) {
 	}
 	l.versions = append(l.versions, v)
 	l.link(len(l.versions) - 1)
+}
+
+// part makes a layer of the entries from one index through another.
+func (l *layer) part(secret keyhash.Secret, from, through voting.Index) *layer {
+	part, versions := newLayer(l.born, &layer{}), l.versions
+	for _, m := range l.marks[from-l.first() : through-l.first()+1] {
+		for part.marks = append(part.marks, m); len(versions) > 0 && l.indexOf(&versions[0]) <= m.Index; versions = versions[1:] {
+			if v := &versions[0]; l.indexOf(v) == m.Index {
+				key, r := keyOfPath(l.path(v)), l.record(v)
+				part.add(engine.Effect{Key: key, Value: r.value, Due: r.due}, secret.Hash(key))
+			}
+		}
+	}
+	return part
 }
 
 func (l *layer) path(v *version) []byte { return l.data[v.offset:][:v.pathBytes:v.pathBytes] }

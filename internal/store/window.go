@@ -3,10 +3,12 @@ package store
 import (
 	"fmt"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"holdout/internal/cluster"
 	"holdout/internal/keyhash"
+	"holdout/internal/voting"
 	"holdout/internal/wire"
 )
 
@@ -33,7 +35,22 @@ type window struct {
 	open    *layer   // the last of layers while it still grows, or nil
 	floor   mark
 	applied mark
+	// kept, unless zero, is an index that floor does not pass while there is room: see orphan.go.
+	kept atomic.Uint64
 }
+
+// keepAt reports false if the index is out of the window already.
+func (w *window) keepAt(i voting.Index) bool {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if i < w.floor.Index {
+		return false
+	}
+	w.kept.Store(uint64(i))
+	return true
+}
+
+func (w *window) release() { w.kept.Store(0) }
 
 // add applies the entry that follows applied, as far as it touches the partitions that are fed.
 func (w *window) add(now time.Duration, e *wire.Applied, fed cluster.PartitionSet) {
@@ -90,6 +107,16 @@ func (w *window) retire(now time.Duration, everything bool) *layer {
 	l := w.layers[0]
 	if !everything && now-l.born < w.keep && w.bytesLocked() < w.maxBytes*3/4 {
 		return nil
+	}
+	if kept := voting.Index(w.kept.Load()); kept != 0 && kept >= w.floor.Index && kept < l.last().Index && (everything || w.bytesLocked() < w.maxBytes) {
+		if kept == w.floor.Index {
+			return nil
+		}
+		if l == w.open {
+			w.open = nil
+		}
+		w.layers = append([]*layer{l.part(w.secret, l.first(), kept), l.part(w.secret, kept+1, l.last().Index)}, w.layers[1:]...)
+		l = w.layers[0]
 	}
 	if l == w.open {
 		w.open = nil

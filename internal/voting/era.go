@@ -125,6 +125,22 @@ func (e Era) Successor(log Log, state State) (Era, error) {
 	return next, nil
 }
 
+// SuccessorAt is the era that a disk of e would found on its site's stores, whose state is that
+// at a released position. It vouches for no other history than the one that leads there.
+func (e Era) SuccessorAt(founder ID, end Position) Era {
+	kept := []Stretch{{end.Term, end.Index, end.Term.Era() == e.Number}}
+	return Era{Number: NumberAfter(e.Number, eraEpoch, founder.Host()), Founder: founder, End: end, Kept: kept}
+}
+
+// FoundOnStores is Found for an era from SuccessorAt. The log must be empty, and begins at the stores' position.
+func (e Era) FoundOnStores() Write {
+	return Write{Reset: e.End, State: e.foundersState()}
+}
+
+func (e Era) foundersState() State {
+	return State{Self: e.Founder, Term: e.FirstTerm(), Commit: e.End.Index, Applied: e.End.Index, Members: e.members()}
+}
+
 // members is the era's first membership: the founder alone, with its built-in
 // witness. It enrols and seats all the others in the usual way.
 func (e Era) members() Membership {
@@ -143,7 +159,7 @@ func (e Era) Found(log Log, state State) (Write, error) {
 	if state.Self != e.Founder || log.Last() != e.End || state.Term >= e.FirstTerm() {
 		return Write{}, fmt.Errorf("the log has changed since it was looked at: it ended at %v, and now at %v", e.End, log.Last())
 	}
-	return Write{State: State{Self: state.Self, Term: e.FirstTerm(), Commit: e.End.Index, Applied: e.End.Index, Members: e.members()}}, nil
+	return Write{State: e.foundersState()}, nil
 }
 
 // Join is the write that brings any other log of an earlier era into this one,

@@ -16,7 +16,8 @@ func (a answers) remedy(s Status, view *lognode.Status) string {
 	if len(a.up) == 0 {
 		return "Start the cluster. If it runs, this machine cannot reach its admin addresses."
 	}
-	if a.allLogsBlank(s) {
+	outrun := a.outrunLogs(s)
+	if a.allLogsBlank(s) && outrun == nil {
 		return "Every log is empty. If the cluster is new, it was not formatted: stop it, empty its folders, and `holdout format` each log and witness. " +
 			"If it has run before, format nothing, and see whether its disks are mounted."
 	}
@@ -30,7 +31,10 @@ func (a answers) remedy(s Status, view *lognode.Status) string {
 	if cut := s.cutLinks(); cut != nil {
 		steps = append(steps, "Mend the network: "+and(cut)+".")
 	}
-	if m := view.Voting.Members; len(s.Vouchable) > 0 && (steps == nil || view.Voting.Doubted&(m.Voters.Loner()|m.Outgoing.Loner()) != 0) {
+	if outrun != nil {
+		steps = append(steps, fmt.Sprintf("The log of %s is empty, or older than its stores. Empty none of those. "+
+			"If its own disk cannot be put back and no other voter can return, `holdout recover` goes on from the stores.", and(outrun)))
+	} else if m := view.Voting.Members; len(s.Vouchable) > 0 && (steps == nil || view.Voting.Doubted&(m.Voters.Loner()|m.Outgoing.Loner()) != 0) {
 		steps = append(steps, fmt.Sprintf("Only you can know that no disk was rolled back. If so, run `holdout vouch %s`.", strings.Join(s.Vouchable, " ")))
 	} else if len(s.Vouchable) > 0 {
 		steps = append(steps, fmt.Sprintf("If you know that no disk was rolled back, `holdout vouch %s` will do instead.", strings.Join(s.Vouchable, " ")))
@@ -46,6 +50,19 @@ func (a answers) remedy(s Status, view *lognode.Status) string {
 // allLogsBlank reports whether every log runs undamaged, and yet no process knows of any voter.
 func (a answers) allLogsBlank(s Status) bool {
 	return len(s.Voters) == 0 && !slices.ContainsFunc(s.siteNames(), func(site string) bool { return a.logs[site] == nil || a.logs[site].Damage != "" })
+}
+
+// outrunLogs names the voters, as far as they are known, whose own stores have applied what their log lacks.
+func (a answers) outrunLogs(s Status) (sites []string) {
+	for _, site := range s.siteNames() {
+		log := a.logs[site]
+		if s.Leader == "" && log != nil && (len(s.Voters) == 0 || slices.Contains(s.Voters, site)) && slices.ContainsFunc(s.cluster.Stores(site), func(p cluster.Process) bool {
+			return a.stores[p] != nil && a.stores[p].Applied.Index > max(log.Voting.Last.Index, voting.Restored.Index)
+		}) {
+			sites = append(sites, site)
+		}
+	}
+	return sites
 }
 
 // needed lists the processes whose return could end a refusal. A site that was voted out cannot.

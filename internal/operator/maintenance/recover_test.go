@@ -12,7 +12,7 @@ import (
 
 func (f *fakeCluster) plan(t *testing.T, site string) *Recovery {
 	t.Helper()
-	r, err := planRecovery(t.Context(), f.Client, site)
+	r, err := planRecovery(t.Context(), f.Client, Choice{Site: site})
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -34,7 +34,7 @@ func TestARecoveryGoesOnFromTheFurthestLogThatHasItsData(t *testing.T) {
 	if got := f.plan(t, "").Phrase(); got != "recover from ash" {
 		t.Errorf("chi has no store, but the phrase is %q", got)
 	}
-	_, err := planRecovery(t.Context(), f.Client, "chi")
+	_, err := planRecovery(t.Context(), f.Client, Choice{Site: "chi"})
 	wantError(t, err, "no store in touch with chi")
 
 	f.change("ash/log", func(p *fakeProcess) {
@@ -65,7 +65,7 @@ func TestNoRecoveryIsForcedWhileOnlyAGatewayHearsALeader(t *testing.T) {
 	f.setDown(true, "ash/log", "chi/log")
 	planned := f.plan(t, "")
 	f.change("den/gateway", func(p *fakeProcess) { p.leader = "ash" })
-	_, err := planRecovery(t.Context(), f.Client, "")
+	_, err := planRecovery(t.Context(), f.Client, Choice{})
 	wantError(t, err, "ash leads")
 	_, err = planned.Force(t.Context())
 	wantError(t, err, "ash leads")
@@ -139,7 +139,7 @@ func TestNoRecoveryIsForcedWhileOnlyAFollowerHearsALeader(t *testing.T) {
 	f := newFakeCluster(t)
 	f.setDown(true, "ash/log", "chi/log", "den/gateway", "nyc/gateway")
 	f.change("sea/log", func(p *fakeProcess) { p.leader = "chi" })
-	_, err := planRecovery(t.Context(), f.Client, "")
+	_, err := planRecovery(t.Context(), f.Client, Choice{})
 	wantError(t, err, "chi leads")
 }
 

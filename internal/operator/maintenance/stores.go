@@ -1,0 +1,198 @@
+package maintenance
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+
+	"holdout/internal/cluster"
+	"holdout/internal/dump"
+	"holdout/internal/lognode/copies"
+	"holdout/internal/operation"
+	"holdout/internal/store"
+	"holdout/internal/voting"
+)
+
+// A wholeCopy is the stores of one site that have every partition between them, with no log
+// to lead up to them. They may stand at different positions, and a recovery needs one.
+type wholeCopy struct {
+	site          string
+	shares        map[cluster.Process]store.Share
+	ahead, behind dump.Moment // the furthest of the stores, and the least far
+	end           dump.Moment // one of those two
+	torn          bool        // the writes between them would be in some partitions only
+}
+
+func positionOf(m dump.Moment) voting.Position { return voting.Position{Term: m.Term, Index: m.Index} }
+
+func tallyOf(m dump.Moment) voting.Tally { return voting.Tally{Writes: m.Writes, Time: uint64(m.Time)} }
+
+// wholeCopies lists the sites that have one, furthest first. It leaves out those whose own log can use it.
+func (s *survivors) wholeCopies() (all []*wholeCopy) {
+	for _, site := range s.layout.Sites {
+		stores := slices.DeleteFunc(s.layout.Stores(site.Name), func(p cluster.Process) bool {
+			remains, ok := s.stores[p]
+			return !ok || s.layout.Era.Number > remains.At.Term.Era() && !s.layout.Era.Keeps(positionOf(remains.At))
+		})
+		slices.SortStableFunc(stores, func(a, b cluster.Process) int { return cmp.Compare(s.stores[b].At.Index, s.stores[a].At.Index) })
+		c, lacking := &wholeCopy{site: site.Name, shares: map[cluster.Process]store.Share{}}, cluster.AllPartitions()
+		for _, p := range stores {
+			remains := s.stores[p]
+			if share := remains.Partitions.Intersect(lacking); share.Len() > 0 {
+				c.shares[p], lacking = store.Share{At: remains.At.Index, Partitions: share}, lacking.Without(share)
+				c.ahead, c.behind = cmp.Or(c.ahead, remains.At), remains.At
+			}
+		}
+		own, up := s.logs[cluster.LogAt(site.Name)]
+		if usable := up && own.Era.Keeps(positionOf(c.ahead)) && copies.Reaches(c.behind.Index, own.Base); lacking.Len() == 0 && !usable {
+			all = append(all, c)
+		}
+	}
+	slices.SortStableFunc(all, func(a, b *wholeCopy) int {
+		return byPosition(trace{at: positionOf(b.behind)}, trace{at: positionOf(a.behind)})
+	})
+	return all
+}
+
+// outdoes reports whether a store may have writes that a recovery from a log would give up.
+func (s *survivors) outdoes(at dump.Moment, founder cluster.Process) bool {
+	log, ok := s.logs[founder]
+	return !ok || at.Term.Era() >= log.Era.End.Term.Era() && lacks(log.Era, log.Bulletin.Tally, trace{at: positionOf(at), Bulletin: voting.Bulletin{Tally: tallyOf(at)}})
+}
+
+// settle finds the one position that a copy can stand for, and gives up as little as it can.
+func (r *Recovery) settle(ctx context.Context, c *wholeCopy, acceptTorn bool) error {
+	if _, up := r.statuses[cluster.LogAt(c.site)]; !up {
+		return fmt.Errorf("start %s, on an empty folder if its disk is lost, and run this again", cluster.LogAt(c.site))
+	}
+	if c.end = c.ahead; c.ahead == c.behind {
+		return nil
+	}
+	// Between two client writes only a hold's expiry spans partitions. Keys that a store has not swept, it will.
+	balanced, err := r.balanced(ctx, c)
+	writes := c.ahead.Writes - c.behind.Writes
+	switch {
+	case err != nil:
+		return err
+	case c.behind.Term > c.ahead.Term || c.behind.Writes > c.ahead.Writes:
+		return errors.New("but they are of different histories")
+	case balanced && writes == 0:
+		return nil
+	case !slices.ContainsFunc(slices.Collect(maps.Keys(c.shares)), func(p cluster.Process) bool { return r.stores[p].Floor > c.behind.Index }):
+		c.end = c.behind
+		for p, share := range c.shares {
+			c.shares[p] = store.Share{At: c.end.Index, Partitions: share.Partitions}
+		}
+		return nil
+	}
+	apart := fmt.Sprintf("but they stand %d writes apart, from %s to %s, and can no longer go back to one position", writes, moment(uint64(c.behind.Time)), moment(uint64(c.ahead.Time)))
+	if !balanced {
+		return fmt.Errorf("%s. A hold was made or ended in between, so their accounts and their holds disagree, and cannot be served", apart)
+	}
+	if c.torn = true; !acceptTorn {
+		return fmt.Errorf("%s. With `--from %s --accept-torn`, it keeps all that they have, and each of those writes may be half applied", apart, c.site)
+	}
+	return nil
+}
+
+// balanced reports whether each account has as much held as its open holds add up to.
+func (r *Recovery) balanced(ctx context.Context, c *wholeCopy) (bool, error) {
+	var sum uint64
+	for p, share := range c.shares {
+		part, err := store.Audit.Call(ctx, r.client, p, share)
+		if err != nil {
+			return false, fmt.Errorf("but %s could not be read: %w", p, err)
+		}
+		sum += part
+	}
+	return sum == 0, nil
+}
+
+// chooseStores has the recovery go on from a site's stores if they are further along than the
+// log that was chosen, or none was. It does not pass over such a copy unless the operator names another site.
+func (r *Recovery) chooseStores(ctx context.Context, o Choice) error {
+	var refusal error
+	for _, c := range r.wholeCopies() {
+		if o.Site != "" && c.site != o.Site || !r.outdoes(c.ahead, r.founder) {
+			continue
+		}
+		if err := r.settle(ctx, c, o.AcceptTorn); err != nil {
+			refusal = errors.Join(refusal, fmt.Errorf("the stores of %s have every partition, and more than any log to go on from: %w. "+
+				"Empty none of them; if they stand at one position, `holdout backup FOLDER --leaderless --from %[1]s` saves them", c.site, err))
+		} else if refusal == nil || o.Site != "" {
+			if r.outdoes(c.end, r.founder) {
+				r.founder, r.copy = cluster.LogAt(c.site), c
+			}
+			return nil
+		}
+	}
+	if refusal != nil && r.founder != "" && r.founder.Place() != o.Site {
+		return fmt.Errorf("%w\nTo give them up, and go on from an older log, add `--from %s`", refusal, r.founder.Place())
+	}
+	return refusal
+}
+
+// storesLayout is the newest that a store has, if no log has it. A log on an empty disk knows only its cluster file.
+func (s *survivors) storesLayout() *cluster.Cluster {
+	newest := s.layout
+	for _, remains := range s.stores {
+		if theirs, err := s.layout.WithLayout(remains.Layout); err == nil && theirs.Version > newest.Version {
+			newest = theirs
+		}
+	}
+	return newest
+}
+
+// alignStores has each store put its share on its disk, and be ready to go on from the era's end.
+func (r *Recovery) alignStores(ctx context.Context) error {
+	if r.copy == nil {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	var failure error
+	failures := operation.FromAll(slices.Collect(maps.Keys(r.copy.shares)), func(p cluster.Process) (error, error) {
+		now, err := store.Survey.Call(ctx, r.client, p, struct{}{})
+		if err == nil && now.At != r.stores[p].At {
+			err = fmt.Errorf("%s has changed since it was looked at", p)
+		}
+		if err == nil {
+			_, err = store.Align.Call(ctx, r.client, p, store.Alignment{Share: r.copy.shares[p], Era: r.era.Number, To: r.copy.end})
+		}
+		return err, nil
+	})
+	for _, err := range failures {
+		failure = errors.Join(failure, err)
+	}
+	return failure
+}
+
+// whatOfStores says what becomes of the copies that no log leads up to.
+func (r *Recovery) whatOfStores() (text string) {
+	for _, c := range r.wholeCopies() {
+		if (r.copy == nil || c.site != r.copy.site) && lacks(r.era, r.kept(), trace{at: positionOf(c.ahead), Bulletin: voting.Bulletin{Tally: tallyOf(c.ahead)}}) {
+			text += fmt.Sprintf("THE STORES OF %s HAVE A WHOLE COPY WITH WRITES THAT THIS GIVES UP. To keep those, run `holdout recover --from %[1]s` instead,\n"+
+				"or first `holdout backup FOLDER --leaderless --from %[1]s`.\n", c.site)
+		}
+	}
+	c := r.copy
+	if c == nil {
+		return text
+	}
+	writes := c.ahead.Writes - c.behind.Writes
+	text += fmt.Sprintf("The log of %s does not lead up to its stores, so it is set aside, and the cluster goes on from the stores.\n", c.site)
+	switch {
+	case c.torn:
+		return text + fmt.Sprintf("THEY STAND %d WRITES APART. Each write from %s to %s MAY BE HALF APPLIED:\n"+
+			"money may have left one account and not reached the other, and an id may be forgotten though it moved money.\n"+
+			"Do not send those again. Set the accounts right from your own books.\n", writes, moment(uint64(c.behind.Time)), moment(uint64(c.ahead.Time)))
+	case writes > 0:
+		return text + fmt.Sprintf("Only some of the stores have their part of the last %d writes. Those parts are dropped, and all else that they have is kept.\n", writes)
+	case c.ahead != c.behind:
+		return text + "They stand at different positions, with no write in between. Every write that they have is kept.\n"
+	}
+	return text + fmt.Sprintf("Every write that they have is kept. `holdout backup FOLDER --leaderless --from %s` would save a copy first.\n", c.site)
+}

@@ -1,0 +1,83 @@
+package maintenance
+
+import (
+	"slices"
+	"strings"
+	"testing"
+
+	"holdout/internal/cluster"
+	"holdout/internal/dump"
+	"holdout/internal/store"
+	"holdout/internal/voting"
+)
+
+// storeAt has a store of chi hold its partitions as of an index of term 2.
+func (f *fakeCluster) storeAt(n int, index, floor voting.Index, writes uint64) {
+	p := cluster.StoreAt("chi", n)
+	f.change(p, func(fake *fakeProcess) {
+		fake.holds = &store.Remains{At: dump.Moment{Term: 2, Index: index, Writes: writes}, Floor: floor, Partitions: f.Cluster.PartitionsOf(p)}
+	})
+}
+
+// Every log ends at 100, after 100 writes. The stores of chi have gone on, to 200 and beyond.
+func TestARecoveryGoesOnFromStoresThatNoLogLeadsUpTo(t *testing.T) {
+	for name, c := range map[string]struct {
+		index, floor voting.Index // of the second store; the first is at 200, after 150 writes
+		writes       uint64
+		tornHold     bool
+		logDown      bool
+		choice       Choice
+		end          voting.Index // zero if it must refuse
+		says         string
+	}{
+		"at one position":           {index: 200, floor: 200, writes: 150, end: 200, says: "Every write that they have is kept"},
+		"idle entries apart":        {index: 230, floor: 230, writes: 150, end: 230, says: "Every write that they have is kept"},
+		"writes apart, in reach":    {index: 230, floor: 190, writes: 157, end: 200, says: "the last 7 writes"},
+		"an expiry apart, in reach": {index: 230, floor: 190, writes: 150, tornHold: true, end: 200},
+		"an expiry apart":           {index: 230, floor: 230, writes: 150, tornHold: true, choice: Choice{AcceptTorn: true}, says: "holds disagree"},
+		"writes apart":              {index: 230, floor: 230, writes: 157, says: "7 writes apart"},
+		"writes apart, accepted":    {index: 230, floor: 230, writes: 157, choice: Choice{"chi", true}, end: 230, says: "HALF APPLIED"},
+		"their log is not started":  {index: 200, floor: 200, writes: 150, logDown: true, says: "start chi/log"},
+		"given up by name":          {index: 200, floor: 200, writes: 150, choice: Choice{Site: "ash"}, end: 100, says: "THE STORES OF chi HAVE A WHOLE COPY"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newFakeClusterOf(t, 2)
+			f.storeAt(0, 200, 200, 150)
+			f.storeAt(1, c.index, c.floor, c.writes)
+			f.change("chi/log", func(p *fakeProcess) { p.remains.Stores, p.down = nil, c.logDown })
+			f.change("chi/store-1", func(p *fakeProcess) { p.tornHold = c.tornHold })
+			r, err := planRecovery(t.Context(), f.Client, c.choice)
+			if f.wantNoOrders(t); c.end == 0 {
+				wantError(t, err, c.says)
+				return
+			} else if err != nil {
+				t.Fatal(err)
+			}
+			if text := r.Warning(); r.era.End.Index != c.end || !strings.Contains(text, c.says) || !strings.Contains(text, "chi/store-1") {
+				t.Fatalf("it would go on from %v, and says:\n%s", r.era.End, text)
+			}
+			if c.choice.Site == "ash" {
+				return
+			}
+			if _, err := r.Force(t.Context()); err != nil {
+				t.Fatal(err)
+			}
+			orders := f.ordersSoFar()
+			before := orders[:max(0, slices.Index(orders, "chi/log found-on-stores"))]
+			if !slices.Contains(before, "chi/store-0 align") || !slices.Contains(before, "chi/store-1 align") {
+				t.Errorf("the orders were %q", orders)
+			}
+		})
+	}
+}
+
+// The log is only out of touch with its stores, and has more than they.
+func TestStoresAreNotPreferredToALogThatLeadsUpToThem(t *testing.T) {
+	f := newFakeClusterOf(t, 2)
+	f.setDown(true, "ash/log", "sea/log")
+	f.storeAt(0, 90, 90, 90)
+	f.storeAt(1, 90, 90, 90)
+	f.change("chi/log", func(p *fakeProcess) { p.remains.Stores = nil })
+	_, err := planRecovery(t.Context(), f.Client, Choice{})
+	wantError(t, err, "no store in touch with chi")
+}

@@ -1,0 +1,70 @@
+package store
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"time"
+
+	"holdout/internal/clock"
+	"holdout/internal/cluster"
+	"holdout/internal/voting"
+)
+
+// A log feeds each of its stores at its own pace. If it dies with its disk, they stop a few
+// entries apart, and a store that is ahead has only its own half of the last transfers. A
+// store cannot go back behind its window. So while its log is away it keeps in the window, and
+// off its disk, what follows the last position at which its site has every partition.
+
+const (
+	orphanEvery       = 100 * time.Millisecond
+	neighbourPatience = 500 * time.Millisecond
+)
+
+// fedAt notes that the own log has shown that it holds all that the store has applied.
+func (s *Server) fedAt(r *replica, held voting.Index) {
+	if held >= r.applied().Index {
+		s.lastFed.Store(int64(s.clock.Monotonic()))
+		r.window.release()
+	}
+}
+
+// orphaned takes five of the log's keep-alives, which is well within the time that the window covers.
+func (s *Server) orphaned() bool {
+	return s.clock.Monotonic()-time.Duration(s.lastFed.Load()) >= s.tuning.keepVersions/4
+}
+
+func (s *Server) keepCommonPosition(ctx context.Context) {
+	for clock.Sleep(ctx, orphanEvery) {
+		r, err := s.serving()
+		if err != nil || !s.orphaned() || r.window.kept.Load() != 0 {
+			continue
+		}
+		if floor, applied := r.window.reach(); floor.writes < applied.writes {
+			if common, ok := s.commonMark(ctx, r); ok && common.writes < applied.writes && s.orphaned() && r.window.keepAt(common.Index) {
+				s.log.Info("the log is away, and another store of this site is behind; keeping what follows in memory", "common", common.Position, "applied", applied.Position)
+			}
+		}
+	}
+}
+
+// commonMark is the highest at which the stores of the own site have every partition.
+func (s *Server) commonMark(ctx context.Context, r *replica) (mark, bool) {
+	ctx, cancel := context.WithTimeout(ctx, neighbourPatience)
+	defer cancel()
+	offers := []offer{s.offerOf(r)}
+	neighbours := slices.DeleteFunc(s.layout.Current().Stores(s.self.Place()), func(p cluster.Process) bool { return p == s.self })
+	for a := range s.askAll(ctx, neighbours, 0) {
+		if a.refusal == nil {
+			offers = append(offers, a.offer)
+		}
+	}
+	slices.SortFunc(offers, func(a, b offer) int { return cmp.Compare(b.at.Index, a.at.Index) })
+	lacking := cluster.AllPartitions()
+	for _, o := range offers {
+		if lacking = lacking.Without(o.partitions); lacking.Len() == 0 {
+			return o.at, true
+		}
+	}
+	return mark{}, false
+}

@@ -1,0 +1,170 @@
+package store
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"net/http"
+
+	"holdout/internal/clock"
+	"holdout/internal/cluster"
+	"holdout/internal/dump"
+	"holdout/internal/engine"
+	"holdout/internal/folder"
+	"holdout/internal/operation"
+	"holdout/internal/voting"
+)
+
+// A forced recovery can go on from a site's stores when no log leads up to them. It asks what
+// each has, and gives each its part in one position, before the site's log begins the era there.
+const (
+	// Survey changes nothing.
+	Survey operation.Operation[struct{}, Remains] = "remains"
+	// Audit sums up the engine.HoldBalance of some partitions. It changes nothing.
+	Audit operation.Operation[Share, uint64] = "audit"
+	// Align answers once the share is on the disk. It changes no data before the era begins.
+	Align operation.Operation[Alignment, struct{}] = "align"
+)
+
+// alignmentFile is an Alignment that waits for its era.
+const alignmentFile = "alignment.json"
+
+// Remains is what a store has, whether or not its log can carry on from there.
+type Remains struct {
+	At         dump.Moment
+	Partitions cluster.PartitionSet
+	Floor      voting.Index // the lowest that it can still go back to
+	Layout     []byte       // encoded
+}
+
+// A Share is some partitions as of an index that the store has applied.
+type Share struct {
+	At         voting.Index
+	Partitions cluster.PartitionSet
+}
+
+// An Alignment has a share stand for the state at which an era begins. What the store has
+// applied after the share is given up, and so are any entries from there up to To.
+type Alignment struct {
+	Share
+	Era uint64
+	To  dump.Moment
+}
+
+func (s *Server) handleRecovery(mux *http.ServeMux) {
+	Survey.Handle(mux, func(context.Context, struct{}) (Remains, error) { return s.remains() })
+	Audit.Handle(mux, s.audit)
+	Align.Handle(mux, func(ctx context.Context, a Alignment) (struct{}, error) { return struct{}{}, s.align(ctx, a) })
+}
+
+// intact views a share, or the latest of all, in a database that is sound and no longer being copied.
+func (s *Server) intact(share Share) (*view, error) {
+	r := s.replica.Load()
+	if r == nil || r.holdings().rebuilding {
+		return nil, errHalfMade
+	}
+	if why := r.condemned(); why != nil {
+		return nil, why
+	}
+	v, err := r.view(share.At)
+	if err != nil {
+		return nil, err
+	}
+	if lacking := share.Partitions.Without(v.holdings.readable(v.at.Index)); lacking.Len() > 0 {
+		v.close()
+		return nil, fmt.Errorf("the store lacks %d of the partitions at index %d", lacking.Len(), share.At)
+	}
+	return v, nil
+}
+
+func (s *Server) remains() (Remains, error) {
+	v, err := s.intact(Share{At: latest})
+	if err != nil {
+		return Remains{}, err
+	}
+	defer v.close()
+	if v.at.Index <= genesis {
+		return Remains{}, errors.New("the store is empty")
+	}
+	layout, partitions := s.layout.Current(), v.holdings.readable(v.at.Index)
+	floor, _ := v.replica.window.reach()
+	return Remains{v.moment(layout.Format), partitions, max(floor.Index, v.holdings.highestSince(partitions)), layout.EncodeLayout()}, nil
+}
+
+func (s *Server) audit(ctx context.Context, share Share) (sum uint64, err error) {
+	v, err := s.intact(share)
+	if err != nil {
+		return 0, err
+	}
+	defer v.close()
+	for p := range share.Partitions.All() {
+		for _, records := range []span{accountSpan(p), idSpan(p)} {
+			err := v.walk(records, func(path []byte, r record) bool {
+				sum += engine.HoldBalance(s.secret, keyOfPath(path), r.value)
+				return ctx.Err() == nil
+			})
+			if err := errors.Join(err, ctx.Err(), v.replica.closing.Err()); err != nil {
+				return 0, err
+			}
+		}
+	}
+	return sum, nil
+}
+
+// align leaves the window's later entries in memory, so they go when the server closes for the era.
+func (s *Server) align(ctx context.Context, a Alignment) error {
+	v, err := s.intact(a.Share)
+	if err != nil {
+		return err
+	}
+	defer v.close()
+	r := v.replica
+	if a.At > a.To.Index || a.At == a.To.Index && v.at.Term != a.To.Term {
+		return fmt.Errorf("position %v does not lead to index %d of term %d", v.at.Position, a.To.Index, a.To.Term)
+	}
+	r.window.keepAt(a.At)
+	for voting.Index(r.committed.Load()) < a.At && r.closing.Err() == nil && r.condemned() == nil && clock.Sleep(ctx, pollEvery) {
+	}
+	if err := errors.Join(r.condemned(), r.closing.Err(), ctx.Err()); err != nil {
+		return err
+	}
+	if err := r.check(r.db.Flush()); err != nil {
+		return err
+	}
+	if at := voting.Index(r.committed.Load()); at != a.At {
+		return fmt.Errorf("the store has gone on to index %d", at)
+	}
+	encoded, err := json.Marshal(a)
+	if err != nil {
+		return err
+	}
+	return folder.WriteFileOn(s.shelf.files, s.shelf.files.PathJoin(s.shelf.root, alignmentFile), encoded)
+}
+
+// takeUpAlignment carries a store that is behind over to where its era begins, if that was ordered.
+// The order names its era and the store's index, so it is void once carried out, or if that era never begins.
+func (s *Server) takeUpAlignment() error {
+	encoded, err := folder.ReadFileOn(s.shelf.files, s.shelf.files.PathJoin(s.shelf.root, alignmentFile))
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	} else if err != nil {
+		return diskFailed(err)
+	}
+	var a Alignment
+	r, era := s.replica.Load(), s.layout.Current().Era
+	if json.Unmarshal(encoded, &a) != nil || r == nil || a.Era != era.Number || a.At != r.applied().Index || a.At >= a.To.Index {
+		return nil
+	}
+	r.amend(func(h *holdings) { h.drop(h.fed().Without(a.Partitions), a.At) })
+	b := r.newBatch(0)
+	b.set(markKey, mark{era.End, a.To.Time, a.To.Skew, a.To.Uptime, a.To.Writes}.append(nil))
+	err = r.commit(b, true)
+	s.replica.Store(nil)
+	if err := errors.Join(err, r.close(err == nil)); err != nil {
+		return err
+	}
+	s.log.Warn("a forced recovery goes on from this store's data, as of a later position", "era", era.Number, "had", a.At, "position", era.End)
+	return s.openDatabase()
+}

@@ -1,0 +1,96 @@
+package store
+
+import (
+	"testing"
+	"time"
+
+	"holdout/internal/dump"
+	"holdout/internal/voting"
+	"holdout/internal/wire"
+)
+
+// apart has the log of site two die when it has sent its first store five entries more than the other.
+func (r *rig) apart() (ahead, behind *running, common voting.Index) {
+	common = r.churn(20)
+	stores := r.startSite("two")
+	r.log("two").silent.Store(true)
+	for _, s := range stores {
+		s.awaitFlushed(common)
+	}
+	ahead, behind = stores[0], stores[1]
+	common = r.churn(3)
+	behind.feed(common-3, common)
+	ahead.feed(common-3, r.churn(5))
+	return ahead, behind, common
+}
+
+func (s *running) feed(prev, last voting.Index) {
+	s.log.eventually("the entries have arrived", func() bool {
+		s.send(s.log.apply(prev, last))
+		return s.Status().Applied.Index == last
+	})
+}
+
+func (s *running) expectStateAt(at voting.Index) {
+	s.log.Helper()
+	keys := keysIn(s.owned())
+	answer := s.fetch(wire.Fetch{Keys: keys})
+	answer.At, answer.Time = at, timeAt(at)
+	if err := s.log.mismatch(keys, answer); err != nil {
+		s.log.Fatalf("%s: %v", s.self, err)
+	}
+}
+
+func TestStoresWhoseLogDiesKeepAPositionInCommon(t *testing.T) {
+	t.Parallel()
+	r := newRig(t)
+	r.tuning.keepVersions = defaultTuning.keepVersions
+	ahead, behind, common := r.apart()
+	behind.awaitFlushed(common)
+	ahead.awaitFlushed(common)
+	time.Sleep(r.tuning.keepVersions / 4)
+	if remains, err := ahead.remains(); err != nil || remains.Floor != common || remains.At.Index != r.last() {
+		t.Fatalf("it has %d to %d, %v; want %d to %d", remains.Floor, remains.At.Index, err, common, r.last())
+	}
+	ahead.expectStateAt(r.last())
+
+	// A stop leaves it there too. And once its log is back, it goes on as ever.
+	files := ahead.shelf.files
+	if err := ahead.stop(); err != nil {
+		t.Fatal(err)
+	}
+	ahead = ahead.restartOn(files)
+	ahead.expectStateAt(common)
+	ahead.feed(common, r.last())
+	r.eventually("it keeps the position again", func() bool { return ahead.replica.Load().window.kept.Load() != 0 })
+	r.log("two").silent.Store(false)
+	ahead.awaitFlushed(r.churn(1))
+	ahead.expectAll()
+}
+
+func TestAStoreIsAlignedOnlyInTheEraThatItWasOrderedFor(t *testing.T) {
+	t.Parallel()
+	r := newRig(t)
+	had := r.churn(20)
+	s := r.startSite("one")[0]
+	r.log("one").silent.Store(true)
+	r.add()
+	end := r.all()[r.last()]
+	to := dump.Moment{Term: end.Position.Term, Index: end.Position.Index, Time: end.Time, Uptime: end.Uptime, Writes: end.Writes}
+	if err := s.align(t.Context(), Alignment{Share{had, s.owned()}, 101, to}); err != nil {
+		t.Fatal(err)
+	}
+	s = s.restartOn(s.crash())
+	if at := s.Status().Applied.Index; at != had {
+		t.Fatalf("before the era it starts at %d, not %d", at, had)
+	}
+	left := s.crash()
+	r.recoverAt(end.Position)
+	for range 2 {
+		s = s.restartOn(left)
+		if status := s.Status(); status.Applied != end.Position || status.Writes != end.Writes || status.Missing != 0 {
+			t.Fatalf("in the era it starts as %+v", status)
+		}
+		left = s.crash()
+	}
+}

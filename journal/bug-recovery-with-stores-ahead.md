@@ -1,0 +1,21 @@
+# With the last log lost, its intact stores could not be used
+
+**How it showed.** The last site's log went back to an old disk, and `holdout recover` refused: no store had the partitions "as of its log". In the cases last-log-lost and recover-ignores-stores the log was emptied, and `recover` went on from a site that had been dropped long before. It set aside stores that held every write. Status named no remedy.
+
+**Cause.** A recovery could go on only from a log, and it knew only of the stores that this log heard.
+
+**Fix.** The command asks every store itself. If a site's stores are whole, and have more than any usable log, the era begins at their position, and that site's log begins there too. Status names this. Stores stop at different positions, so:
+
+- While its log is away, a store keeps in memory what follows the last position at which its site is whole. It can then go back there, also after SIGTERM.
+- If no client wrote between two positions, the stores that are behind move up. Each is given that order beforehand, and carries it out only in that era.
+- Otherwise it says how far apart they are, and goes on only with `--accept-torn`.
+
+**Tests.** `TestTheLastSiteGoesOnFromItsStores` follows the runbook, under load and with an old log. Also `TestARecoveryGoesOnFromStoresThatNoLogLeadsUpTo`, `TestStoresWhoseLogDiesKeepAPositionInCommon`, `TestAStoreIsAlignedOnlyInTheEraThatItWasOrderedFor`.
+
+**Cost.** Four new operations and two small files of orders; no format. The site's log and stores must run this release. A store whose log is silent for half a second asks its neighbours where they are.
+
+**What cannot be had.** If the stores crash when the log's disk is lost, each is left at its last flush, seconds apart. The entries in between were only in that log, so no one state is on any disk. To prevent that, each store would need a log of its own.
+
+## The attempt to break it
+
+Not yet made.
