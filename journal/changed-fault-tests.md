@@ -113,4 +113,7 @@ The store's two tests of racing reads have 300 s under the race detector, where 
 | test | change, and why |
 |---|---|
 | `TestBackupRestoreAndScrub` | It plants its wrong copy from another backup, which a store now refuses. It takes the file that says so out of the folder. The faults and the checks are the same |
+| `TestForcedRecoveryAndTheReturnOfTheOldVoters` | Old voters that reach two witnesses of the new era as they start now stay out. So that they still elect a leader, those links are cut until they have, and are then healed. The checks are the same |
+| `TestAFoundingIsFinishedAfterACrashAtAnyStep`, `TestAnInterruptedRecoveryCostsNoLaterWrite` | A founder that restarts with the order on its disk must now ask for an operator's word, and is given it. The rest is the same |
+| `TestAFrameOfTheWrongLengthIsRefused` | A `Digested` cut just before its new last field is format 5's, and must decode as exactly that |
 | `TestForcedRecoveryFencesTheLastSite` | It waits for all three witnesses to be seated. With two, one old disk could undo the fence, and the command rightly no longer says "are fenced" |

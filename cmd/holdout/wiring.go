@@ -53,9 +53,11 @@ type server[Status any] interface {
 // runEras opens the server anew after each forced recovery.
 func runEras[Status any, Server server[Status]](ctx context.Context, p process.Config, open func(process.Config) (Server, error)) error {
 	for {
-		if err := runOneEra(ctx, p, open); !errors.Is(err, process.ErrNewEra) {
+		err := runOneEra(ctx, p, open)
+		if !errors.Is(err, process.ErrNewEra) {
 			return err
 		}
+		p.Ordered = errors.Is(err, process.ErrOrdered)
 		if ctx.Err() != nil {
 			return nil
 		}

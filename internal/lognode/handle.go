@@ -35,7 +35,7 @@ func (s *Server) handle(from cluster.Process, frame []byte) {
 			r.put(r.answers, input{from, m, len(frame)})
 		}
 	case *wire.Voting:
-		if s.layout.Current().VoterAt(m.Message.From.Host()) == from {
+		if s.layout.Current().VoterAt(m.Message.From.Host()) == from && s.superseded() == "" {
 			s.voter.receive(m.Message)
 		}
 	case *wire.Report:

@@ -52,7 +52,7 @@ func (s *Server) onCancel(from cluster.Process, cancel *wire.Cancel) {
 
 // onConfirm answers at once, whatever the disk or the sequencer is doing.
 func (s *Server) onConfirm(from cluster.Process, confirm *wire.Confirm) {
-	if a, ok := s.voter.attest(confirm.Round); ok {
+	if a, ok := s.voter.attest(confirm.Round); ok && s.superseded() == "" {
 		send(s.net, from, transport.Control, &wire.Attested{Attestation: a})
 	}
 }

@@ -99,6 +99,9 @@ func (s *Server) Unconfirmed() Status { return s.describe(s.voter.status()) }
 func (s *Server) describe(core voting.Status) Status {
 	layout, standing := s.layout.Current(), s.standing()
 	refusal := cmp.Or(core.Refusal, standing.Refusal)
+	if why := s.superseded(); why != "" {
+		refusal = why + "; " + refusal
+	}
 	status := Status{
 		Site:     s.site,
 		Voting:   core,

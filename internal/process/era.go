@@ -16,6 +16,9 @@ import (
 // ErrNewEra ends a Run that should be followed by another Open.
 var ErrNewEra = errors.New("an operator has forced a recovery")
 
+// ErrOrdered is ErrNewEra at the log that was ordered to found the era. Its next Open has Config.Ordered.
+var ErrOrdered = fmt.Errorf("%w, from this log", ErrNewEra)
+
 // UntilNewEra gives a context that ends with ErrNewEra once the layout has another era than this one.
 func (c Config) UntilNewEra(ctx context.Context, era uint64) (context.Context, context.CancelFunc) {
 	ctx, stop := context.WithCancelCause(ctx)

@@ -84,9 +84,10 @@ type Network struct {
 	timing timing
 	dial   func(ctx context.Context, address string) (net.Conn, error)
 
-	peers     atomic.Pointer[map[cluster.Process]*peer] // replaced whole
-	following sync.Mutex                                // orders changes to peers and kept
-	kept      map[cluster.Role][]Lane
+	peers      atomic.Pointer[map[cluster.Process]*peer] // replaced whole
+	heardOfEra atomic.Bool                               // some peer has had laterEra set
+	following  sync.Mutex                                // orders changes to peers and kept
+	kept       map[cluster.Role][]Lane
 
 	handler       Handler
 	serving       chan struct{} // closed once handler is set

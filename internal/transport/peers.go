@@ -18,6 +18,8 @@ type peer struct {
 
 	ctx  context.Context // ends when it leaves the layout or moves, and with Close
 	drop context.CancelFunc
+
+	laterEra atomic.Bool // as it last said
 }
 
 // peer gives nil for a process that the layout does not have.

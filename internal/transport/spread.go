@@ -6,10 +6,12 @@ import (
 	"fmt"
 	"io"
 	"net"
+	"slices"
 	"time"
 
 	"holdout/internal/cluster"
 	"holdout/internal/codec"
+	"holdout/internal/voting"
 	"holdout/internal/wire"
 )
 
@@ -43,16 +45,17 @@ func (n *Network) spreadLayouts() {
 }
 
 // keepInformed compares layouts with a peer once, if either is a log, since
-// either may have been away. A log does it again for each later layout.
+// either may have been away. A log does it again for each later layout. A witness
+// does it with every peer, to hear of eras; and all go on for as long as a peer is in a later one.
 func (n *Network) keepInformed(p *peer) {
 	spreads := n.self.Role() == cluster.RoleLog
-	if p.name == n.self || !spreads && p.name.Role() != cluster.RoleLog {
+	if p.name == n.self || !spreads && p.name.Role() != cluster.RoleLog && n.self.Role() != cluster.RoleWitness {
 		return
 	}
 	for pause := n.timing.redial; n.awaitTurn(p); {
 		_, outdated := n.layout.Watch()
 		var retry <-chan time.Time
-		if n.compareWith(p.ctx, p) != nil {
+		if n.compareWith(p.ctx, p) != nil || p.laterEra.Load() {
 			retry, outdated, pause = time.After(pause), nil, min(2*pause, n.timing.silence)
 		} else if pause = n.timing.redial; !spreads {
 			return
@@ -63,6 +66,21 @@ func (n *Network) keepInformed(p *peer) {
 		case <-p.ctx.Done():
 		}
 	}
+}
+
+// InLaterEra lists the peers that last said that they are in a later era than this process.
+// Only a log is believed about a layout, but anybody's word is a reason to doubt one's own disk.
+func (n *Network) InLaterEra() (peers []cluster.Process) {
+	if !n.heardOfEra.Load() {
+		return nil
+	}
+	for name, p := range *n.peers.Load() {
+		if p.laterEra.Load() {
+			peers = append(peers, name)
+		}
+	}
+	slices.Sort(peers)
+	return peers
 }
 
 // awaitTurn leaves the first word with a store to its own log. Were all logs to
@@ -111,6 +129,12 @@ func (n *Network) compareLayouts(conn net.Conn, with cluster.Process) error {
 	for {
 		own := n.layout.Current()
 		theirs, err := swapVersions(conn, frames, own.Version)
+		if p := n.peer(with); p != nil && err == nil {
+			later := voting.Term(theirs).Era() > n.era
+			if p.laterEra.Store(later); later && !n.heardOfEra.Swap(true) {
+				n.log.Warn("a peer says that a recovery was forced, of which this process has no word", "peer", with)
+			}
+		}
 		switch {
 		case err != nil || theirs == own.Version:
 			return err

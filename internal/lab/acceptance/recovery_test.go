@@ -11,9 +11,11 @@ import (
 	"strings"
 	"syscall"
 	"testing"
+	"time"
 
 	"holdout/internal/cluster"
 	"holdout/internal/lab/demotest"
+	"holdout/internal/lab/known"
 	"holdout/internal/lab/topology"
 	"holdout/internal/lognode"
 	"holdout/internal/operation"
@@ -122,8 +124,9 @@ func TestForcedRecoveryAndTheReturnOfTheOldVoters(t *testing.T) {
 
 	restoreFile()
 	for _, site := range old {
-		d.Fault("cut sea", site)
+		faultEach(d, "cut "+site, "sea", "nyc", "den") // or they would hear of the recovery as they start, and stay out
 	}
+	faultEach(d, "cut lax", "nyc", "den")
 	d.Fault("cut sea lax")
 	faultEach(d, "start", "ash", "chi", "dal", "lax")
 	demotest.Await(t, "the old voters to elect a leader", func() error {
@@ -132,6 +135,9 @@ func TestForcedRecoveryAndTheReturnOfTheOldVoters(t *testing.T) {
 		}
 		return nil
 	})
+	for _, site := range old {
+		faultEach(d, "heal "+site, "nyc", "den")
+	}
 	expect(t, d.Client("lax"), "BALANCE alice", [][]int{{93, 0}}) // just as the command warned
 	for _, entry := range []string{"nyc", "den"} {
 		client := d.Client(entry)
@@ -196,6 +202,42 @@ func TestForcedRecoveryFencesTheLastSite(t *testing.T) {
 	for _, entry := range topology.Entries() {
 		expect(t, d.Client(entry), "GET k", "kept")
 	}
+}
+
+// The last site is fenced by two of its three witnesses, and then one of those goes back to a disk from before.
+func TestAnOldDiskDoesNotReviveFencedVoters(t *testing.T) {
+	t.Parallel()
+	d := demotest.Start(t, "--no-delay", "--stores", "1")
+	for _, site := range []string{"sea", "sjc", "dal", "ash"} {
+		operate(t, d, "drain --yes "+site, "is drained")
+	}
+	faultEach(d, "kill", "sjc", "dal", "ash")
+	d.AwaitStatus("a full panel", func(s admin.Status) bool { return slices.Equal(s.Panel, []string{"den", "lax", "nyc"}) })
+	awaitStores(t, d, "sea")
+	killAtOnce(t, d, "chi", "lax")
+	dir, old, restoreFile := d.Process("nyc/witness").Dir, t.TempDir(), keepClusterFile(t, d)
+	must(t, os.CopyFS(old, os.DirFS(dir)))
+	must(t, forceRecovery(t, d, "recover from sea", "MAY NOT STAY FENCED", "has begun at sea"))
+	expect(t, d.Client("den"), "SET k new", "OK")
+	restoreFile()
+	killAtOnce(t, d, "sea", "nyc") // no log of the new era is left to tell anyone
+	faultEach(d, "cut den", "chi", "lax")
+	revived := func(patience time.Duration) error {
+		must(t, errors.Join(os.RemoveAll(dir), os.CopyFS(dir, os.DirFS(old))))
+		faultEach(d, "start", "nyc/witness", "chi", "lax")
+		defer faultEach(d, "kill", "nyc/witness", "chi", "lax")
+		for began := time.Now(); time.Since(began) < patience; time.Sleep(50 * time.Millisecond) {
+			if logStatus(t, d, "chi").Writable {
+				return errors.New("the old voter takes writes")
+			}
+		}
+		return nil
+	}
+	if err := revived(6 * time.Second); err != nil {
+		t.Fatalf("%v, though the restored witness reaches den, which knows better", err)
+	}
+	d.Fault("cut den nyc")
+	known.Bug(t, "fenced-voters-revive", "takes writes", revived(time.Minute))
 }
 
 // The first founder dies before it has told anyone. It has the higher host number,
@@ -286,6 +328,8 @@ func interruptRecovery(t *testing.T, file string) *demotest.Demo {
 func TestAnInterruptedRecoveryCostsNoLaterWrite(t *testing.T) {
 	t.Parallel()
 	d := interruptRecovery(t, "layout.json")
+	d.AwaitStatus("sea to ask for a word on its disk", func(s admin.Status) bool { return slices.Equal(s.Vouchable, []string{"sea"}) })
+	operate(t, d, "vouch sea --yes", "writable")
 	expect(t, d.Client("nyc"), "GET k", "before")
 	if output, err := demotest.Run(t, "recover", "--abandon", "--dir", d.Dir); err == nil || !strings.Contains(output, "cannot be undone") {
 		t.Errorf("once it had begun, --abandon gave %v: %s", err, output)
