@@ -20,6 +20,17 @@ type Reading struct {
 	Run  uint64 // never zero
 	Wall int64  // in Unix nanoseconds
 	Set  time.Duration
+	// A leader has said that the log's time is the stopwatch plus Offset. It was Tied then; zero if none has.
+	Offset time.Duration
+	Tied   int64
+}
+
+// LogTime is the log's time by this clock, or zero if it was never tied to that.
+func (r Reading) LogTime() int64 {
+	if r.Tied == 0 {
+		return 0
+	}
+	return r.Wall - int64(r.Set) + int64(r.Offset)
 }
 
 // Stopwatch tells the passing of time from the setting of a clock. It is safe for concurrent use.
@@ -39,6 +50,15 @@ type Stopwatch struct {
 // NewStopwatch begins a Run.
 func NewStopwatch(c Clock) *Stopwatch {
 	return &Stopwatch{clock: c, last: Reading{Run: rand.Uint64() | 1, Wall: c.Wall().UnixNano()}, monotonic: c.Monotonic(), timers: time.Now()}
+}
+
+// Tie notes a leader's word, unless that is about another Run.
+func (s *Stopwatch) Tie(run uint64, offset time.Duration, tied int64) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if run == s.last.Run {
+		s.last.Offset, s.last.Tied = offset, tied
+	}
 }
 
 // Read reads the clock.

@@ -16,10 +16,15 @@ import (
 // leader that cannot vouch yet keeps the read, and with it the connection,
 // waiting: the gateway would learn only a round trip later when to ask again.
 func (s *Server) onRead(from cluster.Process, read *wire.Read) {
+	var arrival logtime.Arrival
 	for r := s.reign.Load(); r != nil && r.term == read.Term; r = s.reign.Load() {
 		_, changed := s.voter.watch()
 		at, err := s.voter.vouchForRead()
-		present := r.now().Latest
+		now := r.now()
+		if arrival == (logtime.Arrival{}) {
+			arrival = s.clocks.Arrive(from, read.Made, now)
+		}
+		present := now.PresentFor(arrival)
 		if err == nil && at.Term == read.Term && present != 0 {
 			whole := &wire.Fetch{
 				ID: read.ID, ReplyTo: from, At: at.Index, Exact: true, Present: present,

@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"holdout/internal/cluster"
+	"holdout/internal/engine"
+	"holdout/internal/format"
 	"holdout/internal/lognode/logtime"
 	"holdout/internal/lognode/sequencer"
 	"holdout/internal/transport"
@@ -17,23 +19,28 @@ func (s *Server) askTime() error {
 	peers := slices.DeleteFunc(s.layout.Current().Processes(), func(p cluster.Process) bool {
 		return p.Role() == cluster.RoleStore || p.Place() == s.site
 	})
-	if ask := s.clocks.Tick(peers, s.reign.Load() != nil); ask != nil {
-		for _, peer := range peers {
-			send(s.net, peer, transport.Control, ask)
-		}
+	r := s.reign.Load()
+	sent, due := s.clocks.Tick(peers, r != nil)
+	if !due {
+		return nil
 	}
+	var ties map[cluster.Process]wire.AskTime
+	if r != nil && s.layout.Current().Format >= format.Second {
+		ties = r.pace.Load().Ties()
+	}
+	for _, peer := range peers {
+		ask := ties[peer]
+		ask.Sent = sent
+		send(s.net, peer, transport.Control, &ask)
+	}
+	own := ties[logtime.Own]
+	s.stopwatch.Tie(own.Run, own.Offset, int64(own.Tied))
 	return nil
 }
 
-// tellTime adds the log's time, if this log leads and is sure of it.
 func (s *Server) tellTime(to cluster.Process, ask *wire.AskTime) {
-	tell := ask.Answer(wire.Reading(s.stopwatch.Read()), s.layout.Current().Format)
-	if r := s.reign.Load(); r != nil && tell.Run != 0 {
-		if now := r.now(); now.Sure {
-			tell.Log = now.Time
-		}
-	}
-	send(s.net, to, transport.Control, tell)
+	s.stopwatch.Tie(ask.Run, ask.Offset, int64(ask.Tied))
+	send(s.net, to, transport.Control, ask.Answer(wire.Reading(s.stopwatch.Read()), s.layout.Current().Format))
 }
 
 // now is the zero Moment until the reign has read the end of the log.
@@ -48,12 +55,12 @@ func (r *reign) now() logtime.Moment {
 type waiting struct {
 	requests []waitingRequest
 	bytes    int
-	numbered int // of the requests
+	numbered int // of the requests, whose arrival is noted
 }
 
 type waitingRequest struct {
 	input
-	round int64 // that was sent after it arrived
+	arrival logtime.Arrival
 }
 
 // mostWaitingBytes is far above what arrives in a round trip.
@@ -65,13 +72,17 @@ func (w *waiting) add(in input) {
 
 func (w *waiting) full() bool { return w.bytes >= mostWaitingBytes }
 
-// release hands on the requests that a moment covers. It was read after they arrived, and so was the round.
-func (w *waiting) release(seq *sequencer.Sequencer, now logtime.Moment, round int64) {
+// release hands on the requests that a moment covers. It was read after they arrived.
+func (w *waiting) release(seq *sequencer.Sequencer, clocks *logtime.Clocks, now logtime.Moment) {
 	for ; w.numbered < len(w.requests); w.numbered++ {
-		w.requests[w.numbered].round = round
+		in, made := &w.requests[w.numbered], engine.Time(0)
+		if batch, ok := in.message.(*sequencer.Listed); ok {
+			made = batch.Made
+		}
+		in.arrival = clocks.Arrive(in.from, made, now)
 	}
 	n := 0
-	for ; n < len(w.requests) && now.Covers(w.requests[n].round) && !seq.Full(); n++ {
+	for ; n < len(w.requests) && now.Covers(w.requests[n].arrival) && !seq.Full(); n++ {
 		in := w.requests[n]
 		seq.Receive(in.from, in.message, in.size)
 		w.bytes -= in.size + entryOverhead

@@ -78,32 +78,34 @@ type LaneReport struct {
 // AskTime asks a log, a gateway or a witness for the time: see package logtime.
 type AskTime struct {
 	Sent time.Duration // names the question; only the asker knows how
+	// From format.Second on, a leader ties the stopwatch of this Run to the log's time: see Reading.
+	Run    uint64
+	Offset time.Duration
+	Tied   engine.Time
 }
 
-// TellTime answers AskTime.
+// TellTime answers AskTime, with the same Sent. The rest is a Reading; before format.Second, only its Wall.
 type TellTime struct {
 	AskTime
 	Wall engine.Time
-	// From format.Second on, the rest of a Reading; and from a leader that is sure of it, the log's time.
-	Run uint64
-	Set time.Duration
-	Log engine.Time
+	Set  time.Duration
 }
 
 // Reading is what a clock.Stopwatch shows.
 type Reading struct {
-	Run  uint64
-	Wall int64
-	Set  time.Duration
+	Run    uint64
+	Wall   int64
+	Set    time.Duration
+	Offset time.Duration
+	Tied   int64
 }
 
 // Answer tells as much of a reading as the active format can carry.
 func (m *AskTime) Answer(r Reading, active format.Version) *TellTime {
-	tell := &TellTime{AskTime: *m, Wall: engine.Time(r.Wall)}
-	if active >= format.Second {
-		tell.Run, tell.Set = r.Run, r.Set
+	if active < format.Second {
+		return &TellTime{AskTime: AskTime{Sent: m.Sent}, Wall: engine.Time(r.Wall)}
 	}
-	return tell
+	return &TellTime{AskTime{m.Sent, r.Run, r.Offset, engine.Time(r.Tied)}, engine.Time(r.Wall), r.Set}
 }
 
 // Register asks the leader for a new stream.
@@ -137,7 +139,8 @@ type Read struct {
 	Scan *Scan // instead of Keys
 	// Limits is the longest value wanted for each key. It is empty if none is.
 	Limits []uint32
-	Heavy  bool // it goes behind light work, and its answers take the Heavy lane
+	Heavy  bool        // it goes behind light work, and its answers take the Heavy lane
+	Made   engine.Time // as in a Batch
 }
 
 // Confirm asks a log or a witness for its term. It is one round of a voting.ReadQuorum.

@@ -11,7 +11,7 @@ import (
 const (
 	// clockTolerance is how early a lifetime may end once some clock has erred: see docs/protocol.md. Until then it is none.
 	clockTolerance = 200 * time.Millisecond
-	// learnWithin is how long a log needs a leader, to have heard the log's time from it.
+	// learnWithin covers the time in which a leader learns of a change, and the grain of the looks.
 	learnWithin = 2 * time.Second
 )
 
@@ -19,6 +19,7 @@ const (
 type timekeeping struct {
 	// wallsWere means that half the wall clocks in touch are wrong, or were when the log's last entry was made.
 	wallsWere bool
+	servedAt  time.Duration
 	rightFor  time.Duration // a leader has served, and they have not been wrong
 
 	// Any goroutine may read these. A lifetime that began before one of the times may end late, or early.
@@ -45,23 +46,29 @@ func (k *timekeeping) mayEndLate(began time.Duration) bool {
 func (w *world) lookAtClocks(passed time.Duration, writable bool) {
 	k, until := &w.timekeeping, int64(w.now()+learnWithin)
 	wallsAre, fresh := false, false
-	for _, log := range w.inRole(cluster.RoleLog) {
-		if writable && log.seen.log.Leader != "" && log.hampered == 0 || log.seen.log.Writable {
-			log.seen.led += passed
+	for _, n := range w.nodes {
+		if writable && w.leader != nil && w.inTouch(w.leader, n) {
+			n.seen.tiedAt = w.now()
 		}
-		fresh = fresh || log.seen.led < learnWithin && !log.destroyed && (!writable || log == w.leader)
+	}
+	for _, log := range w.inRole(cluster.RoleLog) {
 		if log == w.leader || !writable && log.Up() {
-			wallsAre = wallsAre || w.halfInTouch(log, func(n *node) bool { return n.Clock.IsWrong() })
-			if w.halfInTouch(log, func(n *node) bool { return n.Clock.Rate() < 1 }) {
+			wallsAre = wallsAre || w.halfInTouch(log, anyClock, func(n *node) bool { return n.Clock.IsWrong() })
+			fresh = fresh || w.halfInTouch(log, anyClock, func(n *node) bool { return n.seen.tiedAt == 0 || n.seen.tiedAt < k.servedAt || n.Clock.Rate() != 1 })
+			// A clock that has stopped has no vote.
+			if w.halfInTouch(log, func(n *node) bool { return n.Clock.Rate() > 0 }, func(n *node) bool { return n.Clock.Rate() < 1 }) {
 				w.countIf("runs in which half the clocks in touch were slow", k.lateBefore.Swap(until) == 0)
 			}
 		}
+	}
+	if writable {
+		k.servedAt = w.now()
 	}
 	if k.rightFor += passed; wallsAre || !writable {
 		k.rightFor = 0
 	}
 	if k.wallsWere = wallsAre || k.wallsWere && k.rightFor < learnWithin; k.wallsWere && fresh {
-		// Only wall clocks can tell a log that has just started how long there was no leader.
+		// Half the clocks have not run through the vacancy, so only the time of day can tell its length.
 		w.countIf("runs in which wrong wall clocks may have measured an outage", k.earlyBefore.Swap(until) == 0)
 		k.lateBefore.Store(until)
 	}
@@ -70,18 +77,28 @@ func (w *world) lookAtClocks(passed time.Duration, writable bool) {
 	}
 }
 
-// halfInTouch reports whether half or more of the places that can tell a log the time have such a clock.
-func (w *world) halfInTouch(log *node, such func(*node) bool) bool {
-	name, inTouch, are := string(log.Name), map[string]bool{}, map[string]bool{}
+// halfInTouch reports whether half or more of the places that can tell a log the time have such a clock, among those that count.
+func (w *world) halfInTouch(log *node, counts, such func(*node) bool) bool {
+	inTouch, counted, are := map[string]bool{}, map[string]bool{}, map[string]bool{}
 	for _, n := range w.nodes {
-		if n == log || n.Name.Role() != cluster.RoleStore && n.Up() && !n.frozen && w.network.Passes(string(n.Name), name) && w.network.Passes(name, string(n.Name)) {
-			if inTouch[n.Name.Place()] = true; such(n) {
-				are[n.Name.Place()] = true
+		if w.inTouch(log, n) {
+			if inTouch[n.Name.Place()] = true; counts(n) {
+				counted[n.Name.Place()] = true
+				if such(n) {
+					are[n.Name.Place()] = true
+				}
 			}
 		}
 	}
-	return len(inTouch) > 1 && 2*len(are) >= len(inTouch)
+	return len(inTouch) > 1 && 2*len(are) >= len(counted)
 }
+
+func (w *world) inTouch(log, n *node) bool {
+	return n == log || n.Name.Role() != cluster.RoleStore && n.Up() && !n.frozen &&
+		w.network.Passes(string(n.Name), string(log.Name)) && w.network.Passes(string(log.Name), string(n.Name))
+}
+
+func anyClock(*node) bool { return true }
 
 // playClocks does to the leader's clock, and then to all, what once ended holds early or kept them open.
 // With an odd seed it first comes down to as few sites as still owe service.

@@ -41,7 +41,7 @@ type release struct {
 type progress struct {
 	server  any
 	summary string
-	led     time.Duration // for how long this start of a log has had a leader that admits writes
+	tiedAt  time.Duration // when this start was last in touch with a leader that admits writes
 	log     lognode.Status
 	store   store.Status
 	witness voting.WitnessStatus

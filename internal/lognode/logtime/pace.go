@@ -4,13 +4,17 @@ import (
 	"slices"
 	"time"
 
+	"holdout/internal/cluster"
 	"holdout/internal/engine"
 	"holdout/internal/format"
+	"holdout/internal/wire"
 )
 
 const (
 	// closeEnough is by how much the skew may be off. It must rest, or a deadline would not read back as it was given.
 	closeEnough = engine.Time(50 * time.Millisecond)
+	// tieLife is how long before the log's last entry a clock may have been tied to it. A leader may have lost time since.
+	tieLife = engine.Time(2 * time.Second)
 	// worthWaiting is how far the log may be ahead of the time of day, before format.Second, and still wait for it.
 	worthWaiting = engine.Time(600 * time.Millisecond)
 )
@@ -39,12 +43,38 @@ type Moment struct {
 	stopwatch engine.Time
 }
 
-// Covers reports whether Time may be stamped on a command that arrived before this Round was sent.
-func (m Moment) Covers(round int64) bool { return m.Sure || round <= m.Reached }
+// Arrival is what is known of when a request came.
+type Arrival struct {
+	round int64 // was sent afterwards
+	// outran means that its sender's clock was well past the leader's. A leader that stood still
+	// together with its clock has no other sign of that, until the next answers come.
+	outran bool
+}
+
+// Arrive notes a request that came before now was read, and that was made at this time by its sender's clock.
+func (c *Clocks) Arrive(from cluster.Process, made engine.Time, now Moment) Arrival {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	s := c.others[from]
+	return Arrival{c.tick + 1, made > now.Time+allowance && s != nil && c.tick-s.setBack >= patience}
+}
+
+// Covers reports whether Time may be stamped on a command.
+func (m Moment) Covers(a Arrival) bool { return m.Sure && !a.outran || a.round <= m.Reached }
+
+// PresentFor is no earlier than the arrival of a read, or zero if that must wait.
+func (m Moment) PresentFor(a Arrival) engine.Time {
+	if a.outran && !m.Covers(a) {
+		return 0
+	}
+	return m.Latest
+}
 
 // Resume continues from the last entry of the log. Time stands there until the vacancy has been measured.
 func (c *Clocks) Resume(last engine.Entry) *Pace {
-	return &Pace{clocks: c, began: c.Round(), now: Moment{Time: last.Time, Skew: last.Skew}}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return &Pace{clocks: c, began: c.tick + 1, now: Moment{Time: last.Time, Skew: last.Skew}}
 }
 
 // Now reads the log's time.
@@ -71,7 +101,6 @@ func (p *Pace) Now(active format.Version) Moment {
 	} else if c.high < p.base && p.base <= c.high+worthWaiting {
 		p.base = c.high
 	}
-	c.base = span{p.base, p.base, c.tick, c.tick}
 	m.Passed, m.stopwatch = m.Passed+time.Duration(max(0, stopwatch-m.stopwatch)), max(m.stopwatch, stopwatch)
 	m.Time, m.Sure, m.Reached = max(m.Time, stopwatch+p.base), sure, c.reached
 	switch {
@@ -85,20 +114,57 @@ func (p *Pace) Now(active format.Version) Moment {
 	return *m
 }
 
+// Own stands for the leader itself among the Ties.
+const Own = cluster.Process("")
+
+// Ties gives what each process should be told, so that its clock can carry the log's time to the next leader. p may be nil.
+func (p *Pace) Ties() map[cluster.Process]wire.AskTime {
+	if p == nil {
+		return nil
+	}
+	c := p.clocks
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if !p.known {
+		return nil
+	}
+	tie := func(s *source) wire.AskTime {
+		return wire.AskTime{Run: s.run, Offset: time.Duration(s.offset + p.base), Tied: p.now.Time}
+	}
+	ties := map[cluster.Process]wire.AskTime{Own: tie(&c.own)}
+	for process, s := range c.others {
+		if c.tick-s.heard < patience {
+			ties[process] = tie(s)
+		}
+	}
+	return ties
+}
+
 func unread(s *source) bool { return s.steady == 0 }
 
-// measureVacancy ties the log's time to the stopwatch, and reports whether it could. If this log has heard a
-// leader tell the time, the stopwatch has run through the vacancy. Otherwise only the time of day can tell its length.
+// measureVacancy ties the log's time to the stopwatch, and reports whether it could. The clocks that the
+// last leader tied to the log have run through the vacancy. Unless they are most, only the time of day can tell its length.
 func (p *Pace) measureVacancy(stopwatch, since engine.Time) bool {
 	c, last := p.clocks, p.now
 	if len(c.places) == 0 || c.reached == 0 || c.low == below || c.high == above || c.high > c.low+allowance && slices.ContainsFunc(c.places, unread) {
 		return false
 	}
 	base := c.low - engine.Time(last.Skew)
-	if told := c.base; told.round != 0 && (base < told.low-allowance || base > told.high+allowance) {
-		if ranThrough := told.low + (told.high-told.low)/2; stopwatch+since+ranThrough >= last.Time || c.reached < p.began {
-			base = ranThrough
+	// What is not tied could say anything. Where that leaves the time of day among the clocks' words, it is the more exact.
+	byTie := func(unknown engine.Time) func(*source) engine.Time {
+		return func(s *source) engine.Time {
+			if s.tied == 0 || s.tied < last.Time-tieLife {
+				return unknown
+			}
+			return s.tie - s.offset
 		}
+	}
+	low, high := c.median(byTie(below)(&c.own), below, byTie(below)), c.median(byTie(above)(&c.own), above, byTie(above))
+	if low == below && slices.ContainsFunc(c.places, unread) && slices.ContainsFunc(c.places, func(s *source) bool { return s.tied != 0 }) {
+		return false // those yet to answer may make them most
+	}
+	if low > below && (base < low-closeEnough || base > high+closeEnough) {
+		base = low
 	}
 	if stopwatch+base < last.Time { // the clocks are behind the log, unless this is old news of them
 		if c.reached < p.began {
