@@ -20,7 +20,7 @@ Each case is a row in [the limits](../docs/protocol.md#the-limits):
 
 - A storm that loses a seated disk may end the run early, without its last audit. That needs either a lost log and a marker beyond every log, or an emptied disk that a change of membership waits for.
 - The 10 s of promise 5 are waived if two hosts are lost at once, or one while a log is full, and a log then says that a change cannot finish.
-- The times of expiry are not judged once a monotonic clock has stopped or jumped, or half the wall clocks have been behind. That came to pass in 58 runs of 150.
+- The times of expiry were, [until the fixes to the log's time](#with-the-fixes-to-the-logs-time), not judged once a monotonic clock has stopped or jumped, or half the wall clocks have been behind. That came to pass in 58 runs of 150.
 
 ## Made strict again
 
@@ -117,3 +117,12 @@ The store's two tests of racing reads have 300 s under the race detector, where 
 | `TestAFoundingIsFinishedAfterACrashAtAnyStep`, `TestAnInterruptedRecoveryCostsNoLaterWrite` | A founder that restarts with the order on its disk must now ask for an operator's word, and is given it. The rest is the same |
 | `TestAFrameOfTheWrongLengthIsRefused` | A `Digested` cut just before its new last field is format 5's, and must decode as exactly that |
 | `TestForcedRecoveryFencesTheLastSite` | It waits for all three witnesses to be seated. With two, one old disk could undo the fence, and the command rightly no longer says "are fenced" |
+
+## With the fixes to the log's time
+
+| test | change, and why |
+|---|---|
+| The whole system's judge of expiry | Stricter. It gave up for the rest of a run once any clock had stopped or jumped. Now it then allows 0.2 s early, and none before. It excuses only lifetimes that began by the time half the running clocks in touch were slow, or wrong wall clocks had to measure an outage |
+| `TestClockStepsAddUpAndLast` | It saw the demo's steps by a key that they made expire early, which is the bug. It sees them in `TIME`, to a minute where it had half an hour. The faults are the same |
+| The unit tests of `logtime` | Rewritten with the package, on a bench with delays. Two stated old rules: that a lone leader believes a vacancy of up to 15 s, and that most clocks which jump ahead are believed, which holds only before format 6 |
+| `TestAWitnessCannotTalkTheLogsIntoAnotherEra`, `TestWhatAnEntryPointMaySend` | A witness is now asked the time, and may answer |

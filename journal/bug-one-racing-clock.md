@@ -1,0 +1,27 @@
+# One wrong clock ended holds early
+
+Also the cases one-stepped-clock, last-site-one-clock and witnesses-not-asked.
+
+**How it showed.** The leader's clock alone ran ten times too fast, or was stepped by 14 s at an election. A hold expired, a transfer spent its money, and its CAPTURE failed.
+
+**Cause.** The leader judged the others' readings by its own clock. If that was wrong they all looked old, and with none left it believed itself. Witnesses were not asked, so two clocks of four could be most.
+
+**Fix.** [The log's time](../docs/protocol.md#the-logs-time) was rebuilt. Rounds are numbered, silence is counted in ticks, and clocks are compared only by the order of questions and answers. The leader's clock serves
+while the others bear it out. Otherwise a command waits until the confirmed time has reached its arrival. A leader that hears nobody believes no vacancy, and the first places to answer are not taken for most.
+From format 6 on a gateway dates its requests, since a leader that was frozen with all its clocks has no other way to notice in time.
+
+Ids age by no more than the slower of that stopwatch and the leader's clock, and never by a leap or a vacancy. So only most clocks running fast can make a retry pay twice.
+
+**Tests.** `TestWrongClocks` in the whole system, whose ids are kept for less than the racing clock gains: without the fix 8 of 8 schedules failed. In `logtime`, `TestOneWrongClockChangesNothing`,
+`TestAnyMinorityOfWrongClocksChangesNothing` and `TestALeaderThatStoodStillWithItsClockStampsNothingEarly`. `TestIdsAgeByTheSlowerClockAndTimersRunByTheFaster`.
+
+**Cost.** A leader asks every 50 ms, not 200, and asks the witnesses too. While its clock is in doubt, or most answers are over 50 ms late, a write takes a round trip or two more. If half of the places
+are silent at a start or fall silent at once, commands wait up to a second.
+
+**What is left.** A clock that changes its rate is found out only by the next answers. Over 3,000 random stories on the bench, three passed the test's 150 ms, and the worst error was 180 ms.
+
+**What failed.** Bounding the leader's time by the others' credit alone left errors of 0.2 to 0.9 s, since readings were still extended by the leader's clock.
+
+## The attempt to break it
+
+Not yet made.

@@ -1,0 +1,19 @@
+# A leader whose clock stood still released no hold
+
+Also the case step-back-expires-nothing.
+
+**How it showed.** Ten seconds after a hold's deadline, BALANCE still showed it, and a transfer of its money got NOFUNDS. At five sites it took load: an idle leader was replaced.
+
+**Cause.** The sweep was paced by the leader's own clock. And that leader sent no heartbeats, so its followers stood for election; but each entry that it sent made them drop their candidacy (`followTerm`),
+and by its own clock its lease never ended.
+
+**Fix.** The sequencer's timers run by the faster of the own clock and the log's stopwatch. A leader whose clock has not moved 100 ms in 50 ticks makes no more entries, unless it is the last site, and so is replaced.
+It does not resign: that would be a rule of the voting core, whose safety must not rest on noticing a stopped clock.
+
+**Tests.** `TestWrongClocks` stops the leader's clock under load, at the last site and above it. `TestIdsAgeByTheSlowerClockAndTimersRunByTheFaster`.
+
+**Cost.** None while clocks run.
+
+## The attempt to break it
+
+Not yet made.
