@@ -126,3 +126,4 @@ The store's two tests of racing reads have 300 s under the race detector, where 
 | `TestClockStepsAddUpAndLast` | It saw the demo's steps by a key that they made expire early, which is the bug. It sees them in `TIME`, to a minute where it had half an hour. The faults are the same |
 | The unit tests of `logtime` | Rewritten with the package, on a bench with delays. Two stated old rules: that a lone leader believes a vacancy of up to 15 s, and that most clocks which jump ahead are believed, which holds only before format 6 |
 | `TestAWitnessCannotTalkTheLogsIntoAnotherEra`, `TestWhatAnEntryPointMaySend` | A witness is now asked the time, and may answer |
+| `TestNominationsAreChecked` | The stores' empty answers about holds are delivered before its write, which now waits for them. The stale nomination of the key still comes after |

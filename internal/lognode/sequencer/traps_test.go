@@ -240,6 +240,11 @@ func TestNominationsAreChecked(t *testing.T) {
 	if !slices.ContainsFunc(stale, func(a answer) bool { return len(a.message.(*wire.Nominees).Keys) > 0 }) {
 		t.Fatal("the expired key was not nominated")
 	}
+	for _, a := range stale { // after so long a gap, commands wait to hear of holds
+		if a.message.(*wire.Nominees).Holds {
+			s.deliver(a)
+		}
+	}
 
 	s.do("SET k 5")
 	s.deliver(stale...)

@@ -1,0 +1,32 @@
+package store
+
+import (
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"holdout/internal/clock"
+	"holdout/internal/cluster"
+	"holdout/internal/dump"
+	"holdout/internal/engine"
+	"holdout/internal/format"
+	"holdout/internal/process"
+	"holdout/internal/wire"
+)
+
+// Without it, the first leader of a restored cluster would take the skew for an outage, and expire holds by that much.
+func TestABackupKeepsTheSkew(t *testing.T) {
+	const self = cluster.Process("one/store-0")
+	r, dir := newRig(t), t.TempDir()
+	at := dump.Moment{Format: format.Second, Time: 1 << 60, Skew: engine.Skew(time.Hour), Uptime: 7}
+	config := process.Config{Layout: cluster.NewLive(r.cluster), Self: self, Dir: dir, Clock: clock.System(), Logger: r.logger(self)}
+	if err := Build(t.Context(), config, at, func(dump.Visitor) error { return nil }); err != nil {
+		t.Fatal(err)
+	}
+	s := r.startOn(self, dir, vfs.Default)
+	r.eventually("the log hears of the skew", func() bool {
+		report, _ := s.log.reports.Load(self)
+		return report != nil && report.(wire.Report).Skew == at.Skew
+	})
+}
