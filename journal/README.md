@@ -131,6 +131,14 @@ One entry for each bug that was found after release 1.0.0: how it showed, its ca
 
 | replies | |
 |---|---|
+| [info-shifts-replies](bug-info-shifts-replies.md) | every reply was one behind after an INFO on a full gateway |
+| [long-line-eats-command](bug-long-line-eats-command.md) | the value of a SET ran as a command |
+| [stop-drops-replies](bug-stop-drops-replies.md) | an orderly close hid commands that had run |
+| [closed-client-misjudged](bug-closed-client-misjudged.md) | a payment ran after its client had given up |
+| [answered-past-deadline](bug-answered-past-deadline.md) | a payment was answered, and made, after its deadline |
+| [unread-replies-pin-memory](bug-unread-replies-pin-memory.md) | 51 MiB of unread replies kept 390 MiB |
+| [late-attempt-pays-twice](bug-late-attempt-pays-twice.md) | a frozen gateway paid again after the id was forgotten |
+| [go-example-misreads-amounts](bug-go-example-misreads-amounts.md) | the Go example paid 64 for 0100 |
 
 | commands and scripts | |
 |---|---|

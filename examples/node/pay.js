@@ -14,6 +14,7 @@ function connect(address) {
     stringNumbers: true, // amounts have 64 bits, and a JavaScript number 53
     commandTimeout: 12_000, // a gateway answers within 10 s
     maxRetriesPerRequest: 0, // the library's own would repeat an INCR too
+    autoResendUnfulfilledCommands: false,
     lazyConnect: true,
   }).on("error", (error) => console.error(`${address}: ${error.message}`));
 }
@@ -38,6 +39,7 @@ async function transfer(id, from, to, amount, since) {
       return BigInt(await gateways[0].call("TRANSFER", id, from, to, amount));
     } catch (error) {
       if (refused(error)) throw error;
+      if (error.message === "Command timed out") gateways[0].disconnect(true); // or the attempt could run much later
       if (Date.now() > deadline) throw new Error(`the outcome of ${id} is unknown; send it again with SINCE ${since}`, { cause: error });
       gateways.push(gateways.shift());
     }
@@ -46,8 +48,8 @@ async function transfer(id, from, to, amount, since) {
 
 if (gateways.length === 0) throw new Error("give each gateway's HOST:PORT, the nearest first");
 for await (const line of createInterface({ input: process.stdin })) {
-  const [id, from, to, amount, since = Math.floor(Date.now() / 1000)] = line.trim().split(/\s+/);
-  if (!/^[1-9]\d*$/.test(amount) || !/^\d+$/.test(since)) throw new Error(`"${line}" is not ID FROM TO AMOUNT [SINCE]`);
+  const [id, from, to, amount, since = Math.floor(Date.now() / 1000), extra] = line.trim().split(/\s+/);
+  if (!/^[1-9]\d*$/.test(amount) || !/^[1-9]\d*$/.test(since) || extra) throw new Error(`"${line}" is not ID FROM TO AMOUNT [SINCE]`);
   try {
     console.log(`${id} posted ${await transfer(id, from, to, amount, since)}`);
   } catch (error) {

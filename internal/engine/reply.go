@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"slices"
 	"strings"
 
 	"holdout/internal/codec"
@@ -77,6 +78,15 @@ func (r Reply) Size() int {
 		size += r.Items[i].Size()
 	}
 	return size
+}
+
+// Clone gives a reply that shares no memory with r.
+func (r Reply) Clone() Reply {
+	r.Text, r.Items = slices.Clone(r.Text), slices.Clone(r.Items)
+	for i := range r.Items {
+		r.Items[i] = r.Items[i].Clone()
+	}
+	return r
 }
 
 // Longest is the length of the longest text in the reply.

@@ -92,3 +92,19 @@ func TestOnlyAnIdleStreamIsForgotten(t *testing.T) {
 		t.Errorf("stream %d was registered after %d", again, id)
 	}
 }
+
+// A batch that was held up on its way must not run once the ids of its payments may be forgotten.
+func TestAStreamIsForgottenBeforeAnyId(t *testing.T) {
+	for _, retention := range []time.Duration{20 * time.Second, time.Minute, time.Hour, 24 * time.Hour} {
+		w := newWorld(t)
+		w.x.idRetention = retention
+		id := w.x.Register()
+		w.wait(15 * time.Second)
+		w.sweep()
+		w.x.idRetention = retention
+		w.offer(id, 1, 0, Ran, "[1]")
+		w.wait(retention * 9 / 10)
+		w.sweep()
+		w.offer(id, 2, 0, Forgotten, "[]")
+	}
+}

@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"cmp"
 	"fmt"
 	"time"
 
@@ -41,6 +42,9 @@ func (r *relay) late(asked *request) bool { return r.dueOf(asked) <= r.now }
 
 // dueOf is when a request is given up, as things stand. That is never before half its time is over.
 func (r *relay) dueOf(asked *request) time.Duration {
+	if r.stale(asked) {
+		return r.now
+	}
 	deadline := asked.deadline
 	if !asked.sent && !asked.reading {
 		deadline -= max(min(lastCall, r.deadline/10), min(2*r.stream.trip.smoothed, r.deadline/2))
@@ -80,6 +84,8 @@ func (p *pipeline) fail(r *request, reason string) {
 func (p *pipeline) whyLate(late *request) string {
 	r := p.relay
 	switch {
+	case r.stale(late):
+		return whyStale
 	case p.next == p.requests.head && p.out.bytes >= r.backlogLimit():
 		return "overload: this connection has not read its earlier replies"
 	case late.claiming && r.obstacle() == "":
@@ -91,6 +97,15 @@ func (p *pipeline) whyLate(late *request) string {
 		return obstacle
 	}
 	return fmt.Sprintf("overload or a slow link: the leader, %s, did not answer in time", r.leader.log.Place())
+}
+
+// tooLate is the refusal for a request whose time was over before it was read.
+func (r *relay) tooLate(asked *request) []byte {
+	r.counts.Unavailable++
+	if r.stale(asked) {
+		return refusalStale
+	}
+	return resp.AppendError(nil, "UNAVAILABLE "+cmp.Or(r.obstacle(), "the command's deadline passed while it waited behind an earlier one of its connection"))
 }
 
 // obstacle says why a write could not be acknowledged now, or is empty.

@@ -65,5 +65,11 @@ func (p *pipeline) depart(to presence) {
 
 // deserted reports that nobody waits for the first unanswered request.
 func (p *pipeline) deserted(first *request) bool {
-	return p.client == gone || p.client == likelyGone && (p.next == p.requests.head || p.relay.ageOf(first) >= lastChance)
+	return p.client == gone || p.client == likelyGone && (p.next == p.requests.head || p.relay.ageOf(first) >= lastChance || p.writeIsLeaving())
+}
+
+// writeIsLeaving reports a write that is in line for a batch. It can be taken out only by answering it, and all before it.
+func (p *pipeline) writeIsLeaving() bool {
+	n := p.latestWrite
+	return p.requests.head <= n && n < p.next && p.requests.at(n).write && !p.requests.at(n).sent
 }

@@ -3,6 +3,7 @@ package gateway
 import (
 	"sync"
 	"sync/atomic"
+	"time"
 )
 
 // A connection's reader leaves its requests for the relay without taking the mutex. They would
@@ -32,7 +33,7 @@ type tray struct {
 }
 
 // submit leaves copies of the requests, then waits until there is room for more.
-func (p *pipeline) submit(requests []request) (heldBack bool) {
+func (p *pipeline) submit(requests []request) (since time.Duration, heldBack bool) {
 	t, r := &p.tray, p.relay
 	left := t.left.Add(memoryOf(requests))
 	t.mutex.Lock()
@@ -49,10 +50,12 @@ func (p *pipeline) submit(requests []request) (heldBack bool) {
 		r.wake()
 	}
 	for t.left.Load() > t.allowance() || t.closed.Load() {
-		heldBack = heldBack || t.closed.Load()
+		if !heldBack && t.closed.Load() {
+			since, heldBack = r.clock.Monotonic(), true
+		}
 		<-t.changed
 	}
-	return heldBack
+	return since, heldBack
 }
 
 func (t *tray) allowance() int64 { return leastLeftBytes + t.grown.Load() }

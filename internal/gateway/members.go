@@ -50,7 +50,7 @@ func (m *members) all() []*pipeline {
 }
 
 func (r *relay) attach(conn net.Conn) *pipeline {
-	p := &pipeline{relay: r, socket: conn, host: lobby.HostOf(conn), sender: sender{output: socket.Writer(conn)}}
+	p := &pipeline{relay: r, socket: conn, host: lobby.HostOf(conn), freezes: r.vigil.past.Load(), sender: sender{output: socket.Writer(conn)}}
 	p.readerWake.L, p.tray.changed = locker{r}, make(chan struct{}, 1)
 	r.pipelines.mutex.Lock()
 	defer r.pipelines.mutex.Unlock()

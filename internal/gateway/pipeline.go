@@ -40,6 +40,7 @@ type pipeline struct {
 	writes      int     // those of them that write
 	streamUntil uint64  // until the requests before this one are answered, all go in the stream
 	lastWrite   time.Duration
+	latestWrite uint64 // the number of its request
 	lastHeavy   time.Duration
 	heavyUntil  uint64        // requests before this one are, or are ahead of, a heavy read
 	reading     int           // requests on the read path
@@ -65,6 +66,7 @@ type pipeline struct {
 	host      netip.Addr // of the client
 	holdings  *holdings  // of that host
 	client    presence
+	freezes   uint32      // that were over when it was accepted
 	reset     atomic.Bool // client is gone; for the reader
 	place     place
 	stoppedAt *gate // during advance: where the next request has to queue
@@ -164,7 +166,7 @@ func (p *pipeline) sendInStream(r *request) bool {
 	p.streamed++
 	if r.write {
 		p.writes++
-		p.lastWrite = now
+		p.lastWrite, p.latestWrite = now, p.next-1
 	}
 	if r.price.heavy {
 		p.lastHeavy = now

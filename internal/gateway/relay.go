@@ -40,6 +40,7 @@ type relay struct {
 	mutex        sync.Mutex
 	now          time.Duration
 	stopBy       time.Duration // caps every deadline once the gateway is stopping
+	freezes      uint32        // that it has acted on: see vigil
 	standings    standings
 	roster       wire.Roster   // the newest that a leader has told of
 	networkFloor time.Duration // likewise: the least since the floors were last forgotten for it
@@ -52,6 +53,7 @@ type relay struct {
 	agenda       agenda
 	unwritableAt time.Duration // when a write last could not have been acknowledged
 	tidyAt       time.Duration
+	tickedAt     time.Duration
 
 	writeGate, readGate *gate
 	timeouts            timeouts
@@ -186,6 +188,7 @@ func (r *relay) wake() {
 
 // flush sends what can be sent, and counts the commands.
 func (r *relay) flush() int {
+	r.dropStale()
 	r.chooseLeader()
 	r.writeGate.serve()
 	r.readGate.serve()
@@ -221,9 +224,12 @@ func (r *relay) tick() {
 		r.adjustAt = r.now + adjustEvery
 		r.adjustBudgets()
 	}
-	if !r.woken.Load() {
+	if r.now-r.tickedAt >= closedLate { // it was held up, and must first hear of the clients that gave up meanwhile
+		r.wake()
+	} else if !r.woken.Load() {
 		r.flush()
 	}
+	r.tickedAt = r.now
 }
 
 // greet asks every log for its standing, and tells it whether writes are held up.

@@ -3,6 +3,7 @@ package gateway
 import (
 	"errors"
 	"io"
+	"runtime"
 	"strings"
 	"syscall"
 	"testing"
@@ -69,4 +70,43 @@ func TestAConnectionThatIsMerelyClosedIsReset(t *testing.T) {
 	c.send("PING").expect("PONG")
 	w.server.shards.relays[0].pipelines.all()[0].socket.Close()
 	c.expectReset()
+}
+
+func TestAReplyThatWaitsKeepsNoOtherRepliesInMemory(t *testing.T) {
+	const rounds, small = 100, 9000
+	w := newWorld(t, unmetered)
+	other, slow := w.connect(), w.connect()
+	other.send("SET small " + mebibyte[:small]).expect("OK")
+	var larger []string
+	for _, key := range strings.Fields("a b c d e f g h i j k l") {
+		other.send("SET " + key + " " + mebibyte[:2*small]).expect("OK")
+		larger = append(larger, "GET "+key)
+	}
+	slow.send("GET small").read()
+	for w.server.snapshot().UnsentBytes < 8<<20 { // its socket is full
+		slow.send("ECHO " + mebibyte)
+	}
+	heap := func() int {
+		w.do(func() { w.log = nil })
+		runtime.GC()
+		var stats runtime.MemStats
+		runtime.ReadMemStats(&stats)
+		return int(stats.HeapAlloc)
+	}
+	before, reads := heap(), w.server.shards.relays[0].reads
+	for range rounds {
+		w.awaitWaiting(0)
+		w.server.shards.each(func(*relay) { reads.commands += windowReads }) // so that all are fetched together
+		slow.send("GET small")
+		other.send(larger...)
+		w.awaitWaiting(1 + len(larger))
+		w.server.shards.each(func(*relay) { reads.commands -= windowReads })
+		for range larger {
+			other.read()
+		}
+	}
+	w.awaitWaiting(0)
+	if grown := heap() - before; grown > 4*rounds*small {
+		t.Errorf("%d KiB of unread replies keep %d KiB", rounds*small>>10, grown>>10)
+	}
 }

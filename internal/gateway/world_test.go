@@ -119,8 +119,14 @@ func (c *jumpingClock) jump(d time.Duration) {
 func newWorld(t *testing.T, adjust ...func(*limits)) *world { return newShardedWorld(t, 1, adjust...) }
 
 func newShardedWorld(t *testing.T, shards int, adjust ...func(*limits)) *world {
+	return newWorldWith(t, shards, func(*cluster.Settings) {}, func(*Server) {}, adjust...)
+}
+
+// newWorldWith lets a test change the settings, and then the server before it runs.
+func newWorldWith(t *testing.T, shards int, configure func(*cluster.Settings), prepare func(*Server), adjust ...func(*limits)) *world {
 	c := cluster.Loopback([]string{"ash", "chi"}, []string{"nyc"}, testStores, ports.Reserve(t))
 	c.Settings.CommandDeadline = 2 * testTimeout
+	configure(&c.Settings)
 	w := &world{
 		t: t, layout: c, address: c.Entries[0].Gateways[0].Client, clock: &jumpingClock{Clock: clock.System()},
 		networks: map[cluster.Process]*transport.Network{}, leader: "ash/log", term: 1,
@@ -143,6 +149,7 @@ func newShardedWorld(t *testing.T, shards int, adjust ...func(*limits)) *world {
 	}
 	server, err := open(process.Config{Layout: cluster.NewLive(c), Self: testGateway, Dir: t.TempDir(), Clock: w.clock, Logger: quiet}, shards, limits)
 	must(t, err)
+	prepare(server)
 	w.start(server)
 	w.await("a writable gateway", func() bool { return server.Status().Writable })
 	return w

@@ -15,6 +15,7 @@ import (
 	"net"
 	"os"
 	"syscall"
+	"time"
 )
 
 // maxCallBytes keeps a call short, since the collector cannot interrupt it.
@@ -125,4 +126,25 @@ func LimitBacklog(l net.Listener, connections int) {
 	if raw := descriptor(l); raw != nil {
 		raw.Control(func(fd uintptr) { syscall.Listen(int(fd), connections) }) // on failure, the system's limit stands
 	}
+}
+
+// Observable is a connection whose input can be known of without reading it. A Poller's are.
+type Observable interface {
+	// Observe has Poll call look when the input ends, and when input comes for which no reader waits.
+	// Poll returns only after look has.
+	Observe(look func())
+	// Taken counts the bytes that have been read, and reports whether more may be there, or their end.
+	// Only the reader may call it.
+	Taken() (bytes uint64, more bool)
+	// Input asks the kernel. It reports false if the connection is closed.
+	Input() (Input, bool)
+}
+
+// Input is what the kernel knows of a connection, however late this process asks.
+type Input struct {
+	Bytes        uint64 // that have come, whether or not they have been read
+	Ended, Reset bool
+	// How long ago the last bytes came, the last packet that acknowledges anything did, and the last bytes left.
+	// The packet that ends the input is one that acknowledges.
+	SinceInput, SinceAck, SinceOutput time.Duration
 }

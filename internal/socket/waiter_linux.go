@@ -31,6 +31,7 @@ type waiter struct {
 type round struct {
 	unstarted sync.WaitGroup
 	resumes   []func()
+	looks     []func() // see Observable
 }
 
 func newWaiter() waiter { return waiter{woken: make(chan *round, 1)} }
@@ -48,6 +49,9 @@ func (w *waiter) wait() bool {
 	w.state.Store(quiet) // the caller looks at the socket next, and so sees whatever this forgets
 	return true
 }
+
+// parked reports that the next wake will be acted on at once.
+func (w *waiter) parked() bool { return w.state.Load() >= waiting }
 
 func (w *waiter) suspend(resume func()) {
 	if w.resume = resume; !w.state.CompareAndSwap(quiet, suspended) {
@@ -72,6 +76,11 @@ func (w *waiter) wake(r *round) {
 
 // run returns once all that were woken are running.
 func (r *round) run() {
+	for _, look := range r.looks {
+		look()
+	}
+	clear(r.looks)
+	r.looks = r.looks[:0]
 	r.unstarted.Add(len(r.resumes))
 	Each(r.resumes, func(resume func()) {
 		r.unstarted.Done()

@@ -23,12 +23,27 @@ func TestExamplesInGo(t *testing.T) {
 	if output, err := exec.Command("go", "build", "-o", program, inRepository(t, "examples/go/main.go")).CombinedOutput(); err != nil {
 		t.Fatalf("%v: %s", err, output)
 	}
+	refuseMisspeltAmounts(t, program)
 	payThroughFailures(t, program)
 }
 
 func TestExamplesInNode(t *testing.T) {
 	t.Parallel()
-	payThroughFailures(t, "node", filepath.Join(installIORedis(t), "pay.js"))
+	program := filepath.Join(installIORedis(t), "pay.js")
+	refuseMisspeltAmounts(t, "node", program)
+	payThroughFailures(t, "node", program)
+}
+
+// refuseMisspeltAmounts needs no cluster, since an example must stop before it sends anything. One that
+// takes the amount reports the payment as unresolved instead, for its SINCE is long ago.
+func refuseMisspeltAmounts(t *testing.T, command ...string) {
+	for _, amount := range []string{"0100", "0x10", "1_000", "+5", "-5", "2,500", "12.50", "1e3", "1 000"} {
+		example := exec.Command(command[0], append(command[1:], "127.0.0.1:1")...)
+		example.Stdin = strings.NewReader("p alice bob " + amount + " 1\n")
+		if output, err := example.CombinedOutput(); err == nil || !strings.Contains(string(output), "is not ID FROM TO AMOUNT") {
+			t.Errorf("the amount %s gave %v: %s", amount, err, output)
+		}
+	}
 }
 
 // installIORedis gives a copy of the Node example, with its library.

@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"holdout/internal/cluster"
+	"holdout/internal/format"
 	"holdout/internal/lab/demotest"
 )
 
@@ -43,7 +44,7 @@ func TestStoppingInGoodOrder(t *testing.T) {
 		must(t, os.WriteFile(path, regexp.MustCompile(`"format":\d+`).ReplaceAll(text, []byte(`"format":99`)), 0o644))
 		expectRefusal(t, "unsupported format 99", "fault", "--dir", d.Dir, "start", string(p))
 	}
-	if printed := mustRun(t, "version"); !strings.Contains(printed, ", format ") {
+	if printed := mustRun(t, "version"); !strings.Contains(printed, fmt.Sprintf(", formats %d to %d", format.First, format.Newest)) {
 		t.Errorf("holdout version printed %s", printed)
 	}
 }

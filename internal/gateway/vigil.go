@@ -1,0 +1,84 @@
+package gateway
+
+import (
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"holdout/internal/resp"
+)
+
+// A gateway that has been frozen cannot tell the age of what it finds in its sockets. The client may have paid through
+// another gateway long ago, and that id may be forgotten. So after a freeze of half of id_retention, it refuses all that it
+// holds, and all that it reads from a connection until it has had to wait for that connection's input.
+//
+// The gateway's own clock shows such a freeze, unless it was frozen too. Then the log's does: the stream is forgotten
+// sooner than any id (engine.StreamLife), so nothing runs before a new one is registered, and its id is the log's time.
+
+// wakingTicks is how long a gateway may take to find all the input that came while it was frozen.
+// It counts ticks and not time, of which a second freeze could take all.
+const wakingTicks = 100
+
+const whyStale = "the gateway was frozen for half of id_retention or more, and cannot tell how old the command is"
+
+var refusalStale = resp.AppendError(nil, "UNAVAILABLE "+whyStale)
+
+// vigil counts a gateway's freezes.
+type vigil struct {
+	limit time.Duration // of one that does no harm
+
+	mutex   sync.Mutex
+	awakeAt time.Duration
+	freezes uint32
+	waking  int           // ticks to go
+	past    atomic.Uint32 // the freezes from which it has woken
+}
+
+// check must come before anything is sent. It gives the number of freezes so far.
+func (v *vigil) check(now time.Duration) uint32 {
+	v.mutex.Lock()
+	defer v.mutex.Unlock()
+	v.missed(now - v.awakeAt)
+	v.awakeAt = max(v.awakeAt, now)
+	return v.freezes
+}
+
+// compare takes how much time has passed between two events, by the log's clock and by the gateway's.
+func (v *vigil) compare(logs, own time.Duration) {
+	v.mutex.Lock()
+	defer v.mutex.Unlock()
+	v.missed(logs - own)
+}
+
+func (v *vigil) missed(d time.Duration) {
+	if d > v.limit {
+		v.freezes, v.waking = v.freezes+1, wakingTicks
+	}
+}
+
+func (v *vigil) tick(now time.Duration) {
+	v.check(now)
+	v.mutex.Lock()
+	defer v.mutex.Unlock()
+	if v.waking = max(v.waking-1, 0); v.waking == 0 {
+		v.past.Store(v.freezes)
+	}
+}
+
+// stale reports a request that may have come before the last freeze ended.
+func (r *relay) stale(asked *request) bool { return asked.freezes < r.freezes }
+
+// dropStale gives up on all that the relay holds from before a freeze.
+func (r *relay) dropStale() {
+	freezes := r.vigil.check(r.now)
+	if freezes == r.freezes {
+		return
+	}
+	r.freezes = freezes
+	r.leaderLog.Warn("refusing commands that may be old", "reason", whyStale)
+	for _, p := range r.pipelines.all() {
+		p.expire()
+	}
+	r.stream.emptyExpired()
+	r.heavyStream.emptyExpired()
+}

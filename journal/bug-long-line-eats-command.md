@@ -1,0 +1,17 @@
+# A SET was lost, and its value ran as a command
+
+**How it showed** (the case `long-line-eats-command`). An inline command ended exactly at the end of the reader's buffer of 16 KiB, and the SET behind it came in two pieces. Its first piece was dropped, and the text of its value ran.
+
+**The cause.** The larger buffer was put on top of the first, which a short read could fill again. `Buffered` did not see those bytes, so the gateway took the connection to be between commands, and started the parser afresh when the socket was empty.
+
+**The fix.** The larger buffer reads from the socket itself, behind what the first has left.
+
+**Tests.** `TestACommandBehindALongLineSurvivesEveryCut` and `FuzzCuts` in `resp`, which read as a gateway does.
+
+**The cost.** Nothing.
+
+**Attempts that failed.** None.
+
+## The attempt to break it
+
+Not yet made.

@@ -1,0 +1,17 @@
+# Unread replies kept seven times their size in memory
+
+**How it showed** (the case `unread-replies-pin-memory`). One connection with 51 MiB of unread replies kept 370 to 393 MiB of a gateway's heap.
+
+**The cause.** A reply of over 8 KiB waits unrendered, and pointed into the store's whole message, with the values of all the other reads of its batch. Replies from the leader did the same.
+
+**The fix.** Such a reply is copied when it is made, if it is under half of its message. So it keeps at most twice what it is charged.
+
+**Tests.** `TestAReplyThatWaitsKeepsNoOtherRepliesInMemory`.
+
+**The cost.** One more copy of a reply of over 8 KiB that travels with larger ones.
+
+**Attempts that failed.** Copying only what has to wait was tried. It copies up to 64 MiB under the relay's mutex, and leaves out each connection's first reply.
+
+## The attempt to break it
+
+Not yet made.
