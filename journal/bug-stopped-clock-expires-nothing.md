@@ -7,12 +7,14 @@ Also the case step-back-expires-nothing.
 **Cause.** The sweep was paced by the leader's own clock. And that leader sent no heartbeats, so its followers stood for election; but each entry that it sent made them drop their candidacy (`followTerm`),
 and by its own clock its lease never ended.
 
-**Fix.** The sequencer's timers run by the faster of the own clock and the log's stopwatch. A leader whose clock has not moved 100 ms in 50 ticks makes no more entries, unless it is the last site, and so is replaced.
+**Fix.** The sequencer's timers run by the faster of the own clock and the log's stopwatch. A leader whose clock has not moved 100 ms in 50 ticks makes no entries for 7 s when another site stands, and so is replaced.
 It does not resign: that would be a rule of the voting core, whose safety must not rest on noticing a stopped clock.
 
-**Tests.** `TestWrongClocks` stops the leader's clock under load, at the last site and above it. `TestIdsAgeByTheSlowerClockAndTimersRunByTheFaster`.
+**Tests.** `TestWrongClocks` stops the leader's clock under load, at the last site and above it. `TestIdsAgeByTheSlowerClockAndTimersRunByTheFaster`, and `TestALeaderWhoseClockStandsStillYieldsOnlyToACandidateAndNotForLong`.
 
-**Cost.** None while clocks run.
+**Cost.** None while clocks run. If a candidate can never win, writes pause for 7 s a minute.
+
+**What failed.** At first it fell silent for good, candidate or not. Setting every clock of the demo back stops them all, and nobody would have been elected.
 
 ## The attempt to break it
 

@@ -112,22 +112,33 @@ func (t *timers) advance(own, passed time.Duration) {
 
 // stillness notices a monotonic clock that stands still, by the ticks that pass meanwhile.
 //
-// A leader with such a clock sends no heartbeats, and notices no site's death. Yet each entry
-// that it sends makes a follower drop its candidacy. So it must fall silent, if another site could lead.
+// A leader with such a clock sends no heartbeats, and notices no site's death. Yet each entry that it
+// sends makes a follower drop its candidacy. So it falls silent when one stands. It does not stay so,
+// since that candidate may never win: the other clocks may have stopped too.
 type stillness struct {
-	since voting.Time
-	ticks int
+	since   voting.Time
+	ticks   int
+	yielded int // the tick at which it last fell silent, or zero
 }
 
 const (
-	stillWithin = 100 * time.Millisecond
-	stillTicks  = int(time.Second / voting.TickEvery)
+	// A clock is still once it has not moved by stillWithin in stillTicks.
+	stillWithin   = 100 * time.Millisecond
+	stillTicks    = int(time.Second / voting.TickEvery)
+	yieldTicks    = 7 * stillTicks
+	betweenYields = 60 * stillTicks
 )
 
 func (s *stillness) tick(now voting.Time) {
 	if s.ticks++; now-s.since >= stillWithin {
-		s.since, s.ticks = now, 0
+		*s = stillness{since: now}
 	}
 }
 
-func (s *stillness) still() bool { return s.ticks >= stillTicks }
+func (s *stillness) noteCandidate() {
+	if s.ticks >= stillTicks && (s.yielded == 0 || s.ticks-s.yielded >= betweenYields) {
+		s.yielded = s.ticks
+	}
+}
+
+func (s *stillness) yields() bool { return s.yielded != 0 && s.ticks-s.yielded < yieldTicks }

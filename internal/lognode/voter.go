@@ -60,7 +60,7 @@ type progress struct {
 	released  voting.Position
 	fullLogs  voting.HostSet // voters that have no room for more writes
 	congested bool           // the links to the voters have no room for more writes
-	yields    bool           // its clock stands still, and another site could lead
+	yields    bool           // its clock stands still, and another site would lead
 }
 
 // step runs f on the core, and sends on their way the messages and writes that result.
@@ -106,7 +106,7 @@ func (v *voter) publish(now voting.Time) {
 	next := progress{invites: v.node.Candidacy(), released: v.node.Released(), fullLogs: v.node.FullLogs()}
 	if next.term, next.leading = v.node.Leading(); next.leading {
 		next.invites, next.congested = next.term, v.node.Congested()
-		next.yields = v.stillness.still() && v.node.Status(now).Voters.Len() > 1
+		next.yields = v.stillness.yields()
 		if err := v.node.Admit(now); err != nil {
 			next.refusal = err.Error()
 		}
@@ -172,7 +172,12 @@ func (v *voter) receive(m voting.Message) {
 	if m.Bulk() && (v.disk.full() || v.noRoom.Load()) {
 		return
 	}
-	v.step(func(now voting.Time) { v.node.Receive(now, m) })
+	v.step(func(now voting.Time) {
+		if _, stands := m.Body.(*voting.VoteRequest); stands {
+			v.stillness.noteCandidate()
+		}
+		v.node.Receive(now, m)
+	})
 }
 
 func (v *voter) tick(own voting.Copy, tally voting.Tally, measured voting.Measurements) {
