@@ -107,6 +107,14 @@ One entry for each bug that was found after release 1.0.0: how it showed, its ca
 
 | the last copy | |
 |---|---|
+| [old-segment-kills-last-site](bug-old-segment-kills-last-site.md) | one bit in an old segment discarded the only log |
+| [store-wipes-itself](bug-store-wipes-itself.md) | a store deleted the last copy for want of an empty file |
+| [last-copy-stranded](bug-last-copy-stranded.md) | nobody would hand over the last copy |
+| [mirror-left-behind](bug-mirror-left-behind.md) | the log gave up a second copy for no need |
+| [failed-append](bug-failed-append.md) | a failed write ruined an intact store |
+| [damaged-index-stops-last-site](bug-damaged-index-stops-last-site.md) | damage to what can be made again stopped the last site |
+| [full-stores](bug-full-stores.md) | every store stopped at once when the disks were full |
+| [slowed-move-never-resumes](bug-slowed-move-never-resumes.md) | a move that was slowed never resumed |
 
 | the operator's commands | |
 |---|---|

@@ -127,3 +127,12 @@ The store's two tests of racing reads have 300 s under the race detector, where 
 | The unit tests of `logtime` | Rewritten with the package, on a bench with delays. Two stated old rules: that a lone leader believes a vacancy of up to 15 s, and that most clocks which jump ahead are believed, which holds only before format 6 |
 | `TestAWitnessCannotTalkTheLogsIntoAnotherEra`, `TestWhatAnEntryPointMaySend` | A witness is now asked the time, and may answer |
 | `TestNominationsAreChecked` | The stores' empty answers about holds are delivered before its write, which now waits for them. The stale nomination of the key still comes after |
+## With the fixes for the last copy
+
+| test | change, and why |
+|---|---|
+| `TestALostVoteAtTheEndOfASegmentIsRefused`, now `...IsNeverTakenBack` | The next header repeats the vote, so refusing gave up a whole log. The log must now be exactly the one that was written, and tell of the damage. A lost vote in the last segment must still be refused |
+| `TestASiteWithTwoCopiesOutlivesAStore` | It demanded that the log leave the silent copy behind. Now it must keep it while it has room, and leave it when it has none |
+| `TestDamageIsFoundAndNeverGivesAWrongAnswer` | It accepted an archive that would not open for a damaged index. Now the patrol must blame the right kind of file, and every answer must be right once the index is made again |
+| `FuzzOpen`, `FuzzStateFile` | A whole record or slot that does not decode passed for damage or an empty disk. Now it must be refused as another format |
+| The drills `disks/last-log` and `disks/last-store` | They need damage that nobody can repair, and theirs now can be. The first flips every record, and the second has a log that is trimmed. The demands are the same |

@@ -3,6 +3,7 @@ package engine
 import (
 	"bytes"
 	"runtime"
+	"slices"
 )
 
 // changes holds the effects of the entry being built, one for a key, and can
@@ -102,6 +103,12 @@ func (c *changes) rollBack(to savepoint) {
 		*s = slot{}
 	}
 	c.effects, c.undo, c.size = c.effects[:to.effects], c.undo[:to.undo], to.size
+}
+
+func (c *changes) onlyDeletionsSince(from savepoint) bool {
+	stores := func(e Effect) bool { return !IsDeletion(e.Key, e.Value) }
+	return !slices.ContainsFunc(c.effects[from.effects:], stores) &&
+		!slices.ContainsFunc(c.undo[from.undo:], func(o overwrite) bool { return stores(c.effects[o.number]) })
 }
 
 // commit gives up all savepoints.

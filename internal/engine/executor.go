@@ -18,6 +18,7 @@ type Executor struct {
 	machine
 	wall    Time
 	writes  uint64
+	noRoom  string // see RefuseGrowth
 	scratch []byte // for encoding a batch's replies
 	report  func(fault any)
 }
@@ -68,6 +69,10 @@ func (x *Executor) SetSkew(skew Skew) {
 	}
 }
 
+// RefuseGrowth has each command that would do more than delete refused for a reason, until it is given none.
+// What counts is the effect, so a script may delete, and a repeated transfer gets its first answer.
+func (x *Executor) RefuseGrowth(why string) { x.noRoom = why }
+
 // AddUptime counts a further stretch in which the cluster was writable.
 func (x *Executor) AddUptime(d time.Duration) { x.uptime += Uptime(d) }
 
@@ -102,7 +107,12 @@ func (x *Executor) Run(c Command) Reply {
 	if c.code() == opSweep { // its nominees are bounded where they are chosen
 		return x.execute(c)
 	}
+	before := x.changes.save()
 	reply := x.contained(c)
+	if x.noRoom != "" && !x.changes.onlyDeletionsSince(before) {
+		x.changes.rollBack(before)
+		return Error("UNAVAILABLE " + x.noRoom)
+	}
 	if !c.ReadOnly() && reply.Kind != KindDeferred {
 		x.writes++
 	}

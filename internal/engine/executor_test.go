@@ -211,3 +211,27 @@ func TestFingerprintsNeverChangeAndNeedTheSecret(t *testing.T) {
 		}
 	}
 }
+
+func TestWithoutRoomCommandsMayOnlyReadAndDelete(t *testing.T) {
+	w := newWorld(t)
+	w.expect("MSET k 1 l 2 m 3 n 4", "OK")
+	w.expect("OPEN a 10", "1")
+	w.expect("OPEN b 0", "1")
+	w.expect("TRANSFER t a b 1", "9")
+	w.x.RefuseGrowth("no room")
+	w.execute(mustParse(t, "DEL n")) // so that the SET below replaces an effect of the open entry
+	for _, c := range []Command{
+		mustParse(t, "SET n 5"), mustParse(t, "INCR k"), mustParse(t, "TRANSFER u a b 1"), mustParse(t, "RENAME k o"),
+		Transaction([]Command{mustParse(t, "DEL k"), mustParse(t, "SET o 1")}, nil),
+	} {
+		if got := w.execute(c); !strings.Contains(show(got), "UNAVAILABLE no room") {
+			t.Errorf("got %s", show(got))
+		}
+	}
+	w.commit()
+	w.expect("EXISTS k l m n o", "3")
+	w.expect("TRANSFER t a b 1", "9")
+	w.expect("DEL k l", "2")
+	w.x.RefuseGrowth("")
+	w.expect("TRANSFER u a b 1", "8")
+}

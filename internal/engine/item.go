@@ -53,6 +53,11 @@ func Abridge(key, record []byte, limit int) ([]byte, bool) {
 	return head, true
 }
 
+// IsDeletion reports whether a key is left with no record, or with only a tombstone.
+func IsDeletion(key, record []byte) bool {
+	return record == nil || len(key) > 0 && key[0] == NamespaceKey && len(record) > stampBytes && record[stampBytes] == formTombstone
+}
+
 // Omitted is the length of the value that an abridged record leaves out, and zero for any other record.
 func Omitted(key, record []byte) int {
 	if len(key) == 0 || key[0] != NamespaceKey || len(record) <= stampBytes || record[stampBytes] != formAbridged {

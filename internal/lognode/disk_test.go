@@ -4,6 +4,7 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"syscall"
@@ -15,6 +16,7 @@ import (
 
 	"holdout/internal/clock"
 	"holdout/internal/cluster"
+	"holdout/internal/engine"
 	"holdout/internal/transport"
 	"holdout/internal/voting"
 	"holdout/internal/wal"
@@ -87,5 +89,38 @@ func TestDamagedLogIsSetAsideAndTheSiteGetsANewID(t *testing.T) {
 	}
 	if damage := r.logs["chi/log"].Status().Damage; !strings.Contains(damage, asidePrefix) {
 		t.Errorf("of the damage, its status says %q", damage)
+	}
+}
+
+func TestTheLastSiteOutlivesDamageToEntriesThatItsStoresHave(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 1<<20, "chi")
+	r.start(r.cluster.Processes()...)
+	stream, batches := r.register(1), uint64(0)
+	do := func(line string) engine.Reply { batches++; return r.write(stream, batches, line) }
+	for round, harm := range []func(path string, content []byte) error{
+		func(path string, content []byte) error { content[530] ^= 1; return os.WriteFile(path, content, 0o600) },
+		func(path string, content []byte) error { return os.WriteFile(path, content[:600], 0o600) },
+		func(path string, _ []byte) error { return os.Remove(path) },
+	} {
+		do("INCR n")
+		for range 3 {
+			do(filler)
+		}
+		do("PERSIST n") // so that all before it is applied
+		last := r.logs["chi/log"].Status().Voting.Last.Index
+		r.await("the stores have it", func() bool { slowest, _ := r.logs["chi/log"].stores.site("chi"); return slowest.Applied.Index >= last })
+		r.stop("chi/log")
+		segments := must(filepath.Glob(filepath.Join(r.config("chi/log").Dir, logFolder, "*.log")))
+		old := segments[len(segments)-2]
+		check(harm(old, must(os.ReadFile(old))))
+
+		r.start("chi/log")
+		if reply := do("INCRBY n 0"); reply.Int != int64(round+1) {
+			t.Fatalf("after %d increments: %+v", round+1, reply)
+		}
+		r.await("it tells of the damage", func() bool {
+			return slices.ContainsFunc(r.logs["chi/log"].Status().Events, func(e Event) bool { return e.Kind == "damaged log" })
+		})
 	}
 }

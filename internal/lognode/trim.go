@@ -56,7 +56,13 @@ func (s *Server) runTrim(ctx context.Context) error {
 // limits gives the size that the log is usually kept to, and the most that it may grow to for its own stores.
 func (s *Server) limits() (usual, most int64) {
 	settings := s.layout.Current().Settings
-	most = s.log.Bytes() + s.log.Room()
+	var headroom uint64 // the stores may share its disk, and writes stop once they are cramped
+	for store, report := range s.stores.living() {
+		if store.Place() == s.site {
+			headroom = max(headroom, report.Headroom())
+		}
+	}
+	most = s.log.Bytes() + s.log.Room() - 2*int64(headroom)
 	if settings.LogLimitBytes != 0 {
 		most = min(most, settings.LogLimitBytes)
 	}

@@ -44,15 +44,16 @@ func (r *replica) flushedIndex() voting.Index { return voting.Index(r.flushed.Lo
 
 // flushIfDue learns how far Pebble has flushed, and asks for a flush if the
 // last is too long ago. It returns the time of the last.
-func (r *replica) flushIfDue(now, last time.Duration) (time.Duration, error) {
+func (r *replica) flushIfDue(now, last time.Duration, u urgency) (time.Duration, error) {
 	if r.flushEnded.Swap(false) {
+		r.pendingBytes.Store(0)
 		err := r.noteFlush()
 		m := r.db.Metrics()
 		r.pacer.behind.Store(m.Levels[0].Sublevels >= hurryAtRuns)
 		r.tableBytes.Store(uint64(m.Total().TablesSize))
 		return now, err
 	}
-	if now-last < r.flushInterval() || !r.unflushed.Swap(false) {
+	if u == flushLate && !r.hurry.Load() || u != flushNow && now-last < r.flushInterval() || !r.unflushed.Swap(false) {
 		return last, nil
 	}
 	_, err := r.db.AsyncFlush()

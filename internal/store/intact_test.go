@@ -2,6 +2,7 @@ package store
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"maps"
 	"math/rand/v2"
@@ -261,4 +262,23 @@ func TestADatabaseOfAnotherHistoryIsKeptForGood(t *testing.T) {
 	if !slices.ContainsFunc(names, func(name string) bool { return strings.HasPrefix(name, "lost-") }) {
 		t.Fatalf("the folder has %v", names)
 	}
+}
+
+// A store that was drained while it was down has left the cluster, but its database can stand in for its successor's.
+func TestADrainedStoresDatabaseCanBeGivenToItsSuccessor(t *testing.T) {
+	t.Parallel()
+	r := newRig(t)
+	r.churn(50)
+	drained := r.start("two/store-0")
+	had, disk := drained.owned(), drained.crashAfterFlush()
+	r.trim("two")
+	r.churn(20)
+	r.place("two/store-0", cluster.PartitionSet{})
+	r.place("two/store-1", had)
+
+	successor := shelf{files: disk, root: t.TempDir()}
+	if err := errors.Join(disk.MkdirAll(successor.root, 0o700), disk.Rename(drained.shelf.current(), successor.current())); err != nil {
+		t.Fatal(err)
+	}
+	r.startOn("two/store-1", successor.root, disk).expectAll()
 }

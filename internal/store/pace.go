@@ -36,8 +36,9 @@ const (
 type pacer struct {
 	vfs.FS
 	clock  clock.Clock
-	behind atomic.Bool // runs are piling up
-	barred atomic.Bool // Pebble is opening or closing, and would wait for a compaction to finish: so it must fail
+	room   func() int64 // see roomLeft
+	behind atomic.Bool  // runs are piling up
+	barred atomic.Bool  // Pebble is opening or closing, and would wait for a compaction to finish: so it must fail
 }
 
 func (p *pacer) Unwrap() vfs.FS { return p.FS }
@@ -61,11 +62,18 @@ type pacedFile struct {
 	vfs.File
 	pacer  *pacer
 	rested time.Duration
+	credit int // how much more may be written before the room is checked again
 }
 
 func (f *pacedFile) Write(b []byte) (int, error) {
 	if f.pacer.barred.Load() {
 		return 0, errClosing
+	}
+	if f.credit -= len(b); f.credit < 0 {
+		if f.credit = leastFree / 8; f.pacer.room != nil && f.pacer.room() < leastFree+int64(len(b)) {
+			time.Sleep(measureEvery) // Pebble tries again at once
+			return 0, errStarved
+		}
 	}
 	if worked := f.pacer.clock.Monotonic() - f.rested; worked >= workSlice && !f.pacer.behind.Load() {
 		time.Sleep(min(compactionRestPerWork*worked, maxRest))
@@ -74,9 +82,12 @@ func (f *pacedFile) Write(b []byte) (int, error) {
 	return f.File.Write(b)
 }
 
-// crowdedOnDisk reports whether compactions are so far behind that a copy should
-// wait for them. If Pebble had to stall its writes, it would stall the log's too.
+// crowdedOnDisk reports whether compactions are so far behind, or the disk so full, that a copy
+// should wait. If Pebble had to stall its writes, it would stall the log's too.
 func (r *replica) crowdedOnDisk() bool {
+	if r.diskFull.Load() {
+		return true
+	}
 	if !r.pacer.behind.Load() || !r.users.TryRLock() {
 		return false
 	}

@@ -2,24 +2,119 @@ package store
 
 import (
 	"context"
+	"errors"
+	"math"
 	"sync/atomic"
 	"time"
 
 	"holdout/internal/clock"
+	"holdout/internal/cluster"
 	"holdout/internal/folder"
+	"holdout/internal/wire"
 )
 
-const measureEvery = time.Second
+// A disk that fills up costs writes, and nothing else. The store reports its room, and the leader
+// takes only deletions while every copy of some partition is cramped. Should the disk fill all the
+// same, the store stops writing to it before a write fails, and serves from its window.
 
-// diskUse tells the leader whether a store can take on the partitions of one that has failed.
+const (
+	measureEvery = time.Second / 2
+	// leastFree is what a flush of nothing may take, with the files that Pebble keeps about it.
+	leastFree = 1 << 20
+)
+
+var (
+	errNoRoom = errors.New("its disk is full, and so is its memory; it goes on when there is room")
+	// errStarved fails a compaction, which loses nothing, before it takes the room that a flush needs.
+	errStarved = errors.New("no room to compact")
+)
+
+// diskUse tells the leader whether a store can take more writes, or the partitions of one that has failed.
 type diskUse struct{ bytes, room atomic.Uint64 }
 
 // measureDisk has a goroutine of its own, so that a disk that hangs holds up no report.
 func (s *Server) measureDisk(ctx context.Context) {
 	for again := true; again; again = clock.Sleep(ctx, measureEvery) {
-		if r, err := s.serving(); err == nil {
-			s.diskUse.bytes.Store(r.tableBytes.Load() + uint64(r.settled.Stats().DiskBytes))
+		room := folder.Room(s.shelf.files, s.shelf.root)
+		r, err := s.serving()
+		if err == nil {
+			room -= r.window.bytes() + r.pendingBytes.Load()
 		}
-		s.diskUse.room.Store(uint64(max(0, folder.Room(s.shelf.files, s.shelf.root))))
+		s.diskUse.room.Store(uint64(max(0, room))) // first, or a store that has just started would look cramped
+		if err == nil {
+			s.diskUse.bytes.Store(r.diskBytes())
+		}
 	}
+}
+
+func (r *replica) diskBytes() uint64 {
+	return r.tableBytes.Load() + uint64(r.settled.Stats().DiskBytes)
+}
+
+// roomLeft is what the disk would have free if Pebble flushed now, less leastFree.
+func (r *replica) roomLeft() int64 {
+	usage, err := r.shelf.files.GetDiskUsage(r.shelf.root)
+	if err != nil {
+		return math.MaxInt64
+	}
+	return int64(min(usage.AvailBytes, math.MaxInt64)) - r.pendingBytes.Load() - leastFree
+}
+
+// urgency is what the room on the disk says about the next flush.
+type urgency int
+
+const (
+	flushInTime urgency = iota
+	flushNow            // while what Pebble holds in memory still fits
+	flushLate           // each adds a run, and there may be no room to compact those
+)
+
+// checkRoom also notes whether the disk is too full for any more to be written.
+func (r *replica) checkRoom() urgency {
+	room := r.roomLeft()
+	short := room < int64(wire.Report{Bytes: r.tableBytes.Load()}.Headroom()/2)
+	full := room < 0 || short && r.db.Metrics().Levels[0].Sublevels >= yieldAtRuns
+	if r.diskFull.Swap(full) != full {
+		r.log.Warn("the disk has filled up, or has room again", "full", full)
+	}
+	switch {
+	case room < 3*r.pendingBytes.Load():
+		return flushNow
+	case short:
+		return flushLate
+	}
+	return flushInTime
+}
+
+// outOfRoom reports whether the replica has had to stop following the log.
+func (r *replica) outOfRoom() bool { return r.diskFull.Load() && r.window.bytes() >= r.window.maxBytes }
+
+// reclaim gives a cramped disk back the space of what was deleted or has expired. Pebble would get
+// to that only in the course of further writes, which are refused.
+func (s *Server) reclaim(ctx context.Context) {
+	for clock.Sleep(ctx, s.tuning.flushEvery) {
+		r, err := s.serving()
+		if err != nil || !s.report().Cramped() || r.diskFull.Load() || !r.deleted.Swap(false) {
+			continue
+		}
+		for p := range cluster.AllPartitions().All() {
+			if !r.compact(ctx, wholeSpan(p)) {
+				break
+			}
+		}
+	}
+}
+
+// compact is for small spans, since it needs room for a second copy of one.
+func (r *replica) compact(ctx context.Context, s span) (done bool) {
+	if ctx.Err() != nil || r.diskFull.Load() || !r.users.TryRLock() {
+		return false
+	}
+	defer r.users.RUnlock()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	defer context.AfterFunc(r.closing, cancel)()
+	done = r.db.Compact(ctx, s.low, s.high, false) == nil // Pebble reports a failure in the background too
+	r.tableBytes.Store(uint64(r.db.Metrics().Total().TablesSize))
+	return done
 }

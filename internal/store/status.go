@@ -74,6 +74,8 @@ func (s *Server) Status() Status {
 	}
 	if problem == nil && s.stalled() {
 		problem = errStalled
+	} else if problem == nil && r.outOfRoom() {
+		problem = errNoRoom
 	}
 	if problem != nil {
 		if status.Problem = problem.Error(); status.HeldUp != "" {
@@ -106,7 +108,7 @@ func (s *Server) report() *wire.Report {
 	}
 	report.Arrival.Partitions = h.assigned.Without(h.held).Len()
 	if problem == nil {
-		report.Serving, report.Serves = !s.stalled() && !s.leaving.Load(), h.readable(applied.Index).Intersect(h.assigned)
+		report.Serving, report.Serves = !s.stalled() && !s.leaving.Load() && !r.outOfRoom(), h.readable(applied.Index).Intersect(h.assigned)
 		report.Full, report.Asked = s.full(), s.clock.Monotonic()-time.Duration(s.fetchedAt.Load()) < reportEvery
 		report.Cold = report.Serves.Without(*r.warmed.Load()).Len() > 0
 	}

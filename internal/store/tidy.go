@@ -80,6 +80,7 @@ func (r *replica) clear(partitions cluster.PartitionSet) error {
 	if err := r.commitLocked(b, true); err != nil {
 		return err
 	}
+	r.deleted.Store(true)
 	r.amend(func(h *holdings) { h.stale = h.stale.Without(partitions) })
 	return nil
 }

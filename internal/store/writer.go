@@ -5,6 +5,8 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"holdout/internal/clock"
+	"holdout/internal/engine"
 	"holdout/internal/voting"
 )
 
@@ -18,14 +20,23 @@ func (r *replica) writeLayers() {
 	ticker := time.NewTicker(writerTick)
 	defer ticker.Stop()
 	lastFlush := r.clock.Monotonic() - rand.N(r.tuning.flushEvery) // so that stores which start together do not flush in step
+	var nextCheck time.Duration
+	var flush urgency
 	for r.closing.Err() == nil && r.condemned() == nil {
 		now := r.clock.Monotonic()
+		if now >= nextCheck {
+			flush, nextCheck = r.checkRoom(), now+measureEvery/2
+		}
+		if r.diskFull.Load() {
+			clock.Sleep(r.closing, writerTick)
+			continue
+		}
 		wrote, err := r.writeOldest(now, false)
 		if err == nil && (r.unsealed.Load() || r.saved.Load() != r.holdings()) {
 			err = r.seal()
 		}
 		if err == nil {
-			lastFlush, err = r.flushIfDue(now, lastFlush)
+			lastFlush, err = r.flushIfDue(now, lastFlush, flush)
 		}
 		if err == nil {
 			err = r.renewHoldFilters()
@@ -35,6 +46,7 @@ func (r *replica) writeLayers() {
 		}
 		if wrote {
 			r.fitBlockCache()
+			nextCheck = now
 		} else {
 			select {
 			case <-ticker.C:
@@ -64,10 +76,11 @@ func (r *replica) writeOldest(now time.Duration, everything bool) (wrote bool, e
 		return false, nil
 	}
 	b := r.newBatch(len(l.data) + l.largeBytes + 16*len(l.versions))
-	arriving := r.holdings().arriving
+	arriving, deletes := r.holdings().arriving, false
 	outcome := r.divertSettled(b, l).outcome()
 	for _, v := range l.prefetching(len(outcome), func(i int) *version { return outcome[i] }) {
 		path, record := l.path(v), l.record(v)
+		deletes = deletes || kindOfPath(path) == scannedKind && engine.IsDeletion(keyOfPath(path), record.value)
 		if b.put(path, record); record.value == nil && arriving.Has(partitionOfPath(path)) {
 			b.scratch = appendGrave(b.scratch[:0], path)
 			b.set(b.scratch, nil)
@@ -76,6 +89,9 @@ func (r *replica) writeOldest(now time.Duration, everything bool) (wrote bool, e
 	b.set(markKey, l.last().append(nil))
 	if err := r.commitLayer(b, l.last().Index); err != nil {
 		return false, err
+	}
+	if deletes {
+		r.deleted.Store(true)
 	}
 	r.window.drop()
 	signal(r.room)

@@ -24,7 +24,7 @@ type moment struct {
 func (s *Sequencer) countUptime() {
 	last := s.lastWritable
 	s.lastWritable = moment{}
-	if !s.now.Writable || s.storesLag() || len(s.unreleased) > 0 && s.now.Now-s.unreleased[0].at > longestWait {
+	if !s.now.Writable || s.now.NoRoom != "" || s.storesLag() || len(s.unreleased) > 0 && s.now.Now-s.unreleased[0].at > longestWait {
 		return
 	}
 	s.lastWritable = moment{s.now.Now, s.now.Now - s.now.Unconfirmed, s.now.LogTime}

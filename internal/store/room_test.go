@@ -1,0 +1,94 @@
+package store
+
+import (
+	"crypto/rand"
+	"strings"
+	"sync/atomic"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+
+	"holdout/internal/engine"
+)
+
+// smallDisk has a capacity, of which the store's tables take their part.
+type smallDisk struct {
+	vfs.FS
+	dir      string
+	capacity atomic.Uint64
+	failing  atomic.Bool
+}
+
+func newSmallDisk(dir string, capacity uint64) *smallDisk {
+	d := &smallDisk{dir: dir}
+	d.capacity.Store(capacity)
+	d.FS = errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if d.failing.Load() && (op.Kind == errorfs.OpFileWrite || op.Kind == errorfs.OpFileWriteAt) {
+			return syscall.ENOSPC
+		}
+		return nil
+	}))
+	return d
+}
+
+func (d *smallDisk) GetDiskUsage(string) (vfs.DiskUsage, error) {
+	on, total := shelf{files: d.FS, root: d.dir}, d.capacity.Load()
+	return vfs.DiskUsage{TotalBytes: total, AvailBytes: total - min(total, on.size(on.current()))}, nil
+}
+
+func TestAStoreWhoseDiskIsFullServesOnAndResumes(t *testing.T) {
+	t.Parallel()
+	r, dir := newRig(t), t.TempDir()
+	disk := newSmallDisk(dir, 1<<30)
+	s := r.startOn("one/store-0", dir, disk)
+	s.awaitFlushed(r.churn(50))
+
+	disk.capacity.Store(0)
+	r.eventually("it knows", func() bool { return s.report().Cramped() && s.replica.Load().diskFull.Load() })
+	r.eventually("Pebble is at rest", func() bool {
+		m := s.replica.Load().db.Metrics()
+		return m.Flush.NumInProgress+m.Compact.NumInProgress == 0
+	})
+	disk.failing.Store(true)
+	r.churn(20)
+	time.Sleep(3 * r.tuning.flushEvery)
+	s.expectAll()
+	r.eventually("its memory is full too, and it says so", func() bool {
+		if s.Status().Applied.Index == r.last() {
+			r.churn(50)
+		}
+		return strings.Contains(s.Status().Problem, "disk is full")
+	})
+
+	disk.failing.Store(false)
+	disk.capacity.Store(1 << 30)
+	s.awaitFlushed(r.last())
+	s.expectAll()
+	r.eventually("it has room", func() bool { return !s.report().Cramped() })
+}
+
+func TestDeletionsGiveACrampedStoreItsRoomBack(t *testing.T) {
+	t.Parallel()
+	r, dir := newRig(t), t.TempDir()
+	disk := newSmallDisk(dir, 1<<30)
+	s := r.startOn("one/store-0", dir, disk)
+	var deletions []engine.Effect
+	for i := range 100 {
+		value := make([]byte, 30_000)
+		rand.Read(value)
+		r.add(engine.Effect{Key: key(engine.NamespaceKey, i), Value: value})
+		deletions = append(deletions, engine.Effect{Key: key(engine.NamespaceKey, i)})
+	}
+	s.awaitFlushed(r.last())
+	disk.capacity.Store(11 << 19) // too little for a second copy of them
+	r.eventually("it is cramped", func() bool { return s.report().Cramped() })
+	for range 2 * compactAtRuns { // the log's time goes on
+		s.await(r.add())
+		time.Sleep(r.tuning.flushEvery / 2)
+	}
+	r.add(deletions...)
+	r.eventually("it has room", func() bool { return !s.report().Cramped() })
+}

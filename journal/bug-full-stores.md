@@ -1,0 +1,19 @@
+# Every store stopped at once when the disks were full
+
+**How it showed.** In the case `full-stores`, writes were taken until all ten stores had stopped, and reads with them.
+
+**The cause.** The leader never looked at the room that the stores report.
+
+**The fix.** A store is *cramped* when its room, beyond the tenth that every disk keeps free, is less than twice its data or 1 GiB. While every serving copy of some partition is cramped, a command that would do more than delete gets UNAVAILABLE, with the reason. That time does not count towards `id_retention`. A cramped store compacts after deletions, so writes resume by themselves.
+
+A disk can fill all the same. A compaction then fails before it takes the room that a flush needs, and at last the store stops writing and serves from memory. A log leaves its site's stores their room, since they may share a disk.
+
+**The tests.** `TestWritesAreRefusedOnlyWhileNoCopyHasRoom`, `TestWithoutRoomCommandsMayOnlyReadAndDelete`, `TestAStoreWhoseDiskIsFullServesOnAndResumes`, `TestDeletionsGiveACrampedStoreItsRoomBack`.
+
+**The cost.** Writes stop with up to 3 GiB free on each store's disk, and a disk of under 2 GiB holds only 30% data. A log that grows for a store is full up to 2 GiB sooner. A write that does fail, as when something else fills the disk in the middle of a flush, still stops the process, and a store cannot start on a disk with no room at all.
+
+**What failed.** At first a store stopped writing as soon as a second copy of its data would not fit. A quick client overshot that, and then no deletion could reach the disk.
+
+## The attempt to break it
+
+None has been made yet.

@@ -1,0 +1,15 @@
+# Nobody would hand over the last copy
+
+**How it showed.** In the case `last-copy-stranded`, one site lost its log and the other a store. An intact store and an intact log had everything between them, and half of the partitions stayed unreadable.
+
+**The cause.** A store that its own log cannot feed refused to supply.
+
+**The fix.** It supplies, and the asker checks the position as ever. If it has begun a rebuild and the source is then lost, it supplies from the database that it set aside, and the partitions that have arrived. The database of a store that has left the cluster can be [given to its successor](../docs/runbooks.md#a-damaged-last-copy).
+
+**The tests.** `TestAStoreThatItsLogLeftBehindStillSupplies`, `TestTheDatabaseThatARebuildReplacesStillSupplies`, `TestADrainedStoresDatabaseCanBeGivenToItsSuccessor`.
+
+**The cost.** A rebuild that is held up keeps a second database open, with the least memory. A store that has found damage supplies nothing, not even its sound partitions.
+
+## The attempt to break it
+
+None has been made yet.

@@ -1,0 +1,19 @@
+# One bit in an old segment discarded the only log
+
+**How it showed.** In the case `old-segment-kills-last-site`, a bit changed in entries that the stores had flushed long before. The last site moved its whole log aside, and never served again. If a returning site had the entries read, the process first stopped.
+
+**The cause.** Any damage was taken for a lost vote or acknowledgement.
+
+**The fix.** Every record repeats the state and names the position that it follows. So the log opens behind the last damaged record, in any segment, if all that it loses was applied: that is what a trim could have done. A lost header's salt is worked out from the first record. No file is moved, so a good copy can be put back, and the ordinary trim removes them once the stores are past. A read that meets such damage has the log begin behind it, and stops nothing.
+
+Two siblings were mended with it. A record of the log, or a witness's slot, that passes its checksum and does not decode was taken for damage or an empty disk; now the process refuses to start. And four errors advised emptying a folder, which may hold the last copy; none does now.
+
+**The tests.** `TestDamageToAppliedEntriesCostsOnlyWhatATrimWould` flips, cuts and removes each segment. Also `TestAnyHistoryWithDamageIsRefusedOrRight`, `TestAReadThatFindsAnAppliedEntryDamagedStopsNothing`, `TestTheLastSiteOutlivesDamageToEntriesThatItsStoresHave`, and the seeds of `FuzzOpen` and `FuzzStateFile`.
+
+**The cost.** A site that is behind the damage is rebuilt, and cannot catch up from this log. Damage to the last record, or to an entry that was not yet applied, still has the log moved aside.
+
+**What was not done.** Skipping whole segments was tried first. It does nothing for a log whose only segment is the last, and gives up entries that a store may need.
+
+## The attempt to break it
+
+None has been made yet.

@@ -1,0 +1,17 @@
+# A store deleted the last copy
+
+**How it showed.** In the case `store-wipes-itself`, a store started without an empty marker file of Pebble's, opened as new, and deleted every table and file of ids. One bit in the MANIFEST did the same to the later tables.
+
+**The cause.** Pebble takes a bad record for the end of its MANIFEST, and deletes what it does not know. That is right after a crash, and nothing told a crash from damage.
+
+**The fix.** Missing markers are made again. Each flush leaves a receipt, `data/flushed`, before the log hears of it. A start first opens the database read-only, and one that falls short of its receipt stays untouched, unless the log reaches back to where it stands. Without a receipt, as after release 1.0.0, a MANIFEST that does not end well counts the same.
+
+The other places that remove data were read too. A database of another history than the log's is now kept as `lost-*`, where it was deleted after the rebuild. A forced recovery no longer deletes the previous database. That one is cleared away only when its successor has come as far, and of two the further is kept. A damaged store that no peer can supply is made again from its log, if that was never trimmed.
+
+**The tests.** `TestNoDamageToAFileOfTheLastCopyCostsAnother` removes, cuts and flips each kind of file. Also `TestWhatTheLogCanBringBackIsMadeAgain` and `TestADatabaseOfAnotherHistoryIsKeptForGood`.
+
+**The cost.** Two more syncs for each flush, off the path of writes, and a second reading of the MANIFEST at a start. Release 1.0.0 ignores the receipt. Damage to a table, a file of ids or the MANIFEST still takes the whole store out of service, until a peer, the log or a good copy of that file mends it.
+
+## The attempt to break it
+
+None has been made yet.
