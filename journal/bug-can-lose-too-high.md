@@ -7,9 +7,14 @@ that carried 3 KB/s and lost a fifth of its packets. Status said that a site cou
 And it took an entry point for served however little its link carried.
 
 **Fix.** A leader may make do with a link that works in part, but a promise may not. `Downfall` counts on no link that has lately lost over 3% of its probes,
-nor on one that is known not to carry a witness's answers or the entry point's requests. Seats and the lead are chosen as before.
+nor on one that is known to carry under 1 Mbit/s either way, or less than the entry point's requests. Seats and the lead are chosen as before.
 
-**Tests.** Three rows of `TestDownfall`, and a fourth in which one lost probe changes nothing. Seed 68 is as it was, and failed in none of 240 runs.
+In lasting seed 820194 a link of 20 KB/s carried a log of 11 KB/s, so it was never tried, and a burst then cost its voter. Above 1 Mbit/s a burst [no longer does](bug-flood-costs-copies.md).
+Below it, a link is now tried even while it is in use, and passes only with four times the need.
+
+**What was not enough.** The first fix counted on a slow link that was known to carry a witness's answers, or three times the log. Seeds 820194 and 9016878 still failed with it.
+
+**Tests.** Four rows of `TestDownfall`, and two in which one lost probe, or a limit with room, changes nothing; `TestATrickleWithLittleRoomForBurstsIsFoundOut`; and `TestSeedsThatOncePromisedTooMuch`. Seed 68 is as it was, and failed in none of 240 runs.
 
 **Cost.** After a link has stalled for half a second or more, "can lose" may be too low for up to 15 s, and `safe-to-stop` waits as long.
 

@@ -136,3 +136,12 @@ The store's two tests of racing reads have 300 s under the race detector, where 
 | `TestDamageIsFoundAndNeverGivesAWrongAnswer` | It accepted an archive that would not open for a damaged index. Now the patrol must blame the right kind of file, and every answer must be right once the index is made again |
 | `FuzzOpen`, `FuzzStateFile` | A whole record or slot that does not decode passed for damage or an empty disk. Now it must be refused as another format |
 | The drills `disks/last-log` and `disks/last-store` | They need damage that nobody can repair, and theirs now can be. The first flips every record, and the second has a log that is trimmed. The demands are the same |
+## With the fixes to availability
+
+| test | change, and why |
+|---|---|
+| The simulator's measure of demand | Stricter. It is now the larger of the clients' usual load and the real estimate, which is fed with what is served, floods included |
+| The simulator's leader | It goes by `Room` as the real one does, where it went by `Congested` |
+| `TestDemandIsWhatWasServedWhileNobodyWaited` | Two rows asserted that a flood raises the demand, which was the bug. They now assert that it does not, and three rows are new |
+| The mutant "a flood is slowed to the thinnest link of a voter" | It also takes out the window, which is a second guard of the same rule |
+| The mutants that take out the lag bound, and "writes are refused while the links are full" | They follow the new text and file of the same lines |

@@ -1,5 +1,7 @@
 # A flood must not cost a copy
 
+This is the rule of release 1.0.0. It was not enough, and [bug-flood-costs-copies](bug-flood-costs-copies.md) has the present one.
+
 ## The problem
 
 The [placement policy](one-policy.md) serves the demand first and keeps copies second, and the demand was what the gateways were offered. Two defects followed from the rules around it.

@@ -29,6 +29,8 @@ const (
 	lapse = 5 * time.Second
 	// leastBytes of data are worth a mark.
 	leastBytes = 1 << 10
+	// A burst of burstBytes may be waiting in buffers that the sender cannot see, so marks go on for burstWatch.
+	burstBytes, burstWatch = 16 << 10, 5 * Every
 	// idleEvery is how often an idle link is marked, for its round trip.
 	idleEvery = time.Second
 )
@@ -69,6 +71,7 @@ type link struct {
 	markedAt [32]time.Duration // by number, of the latest
 	trips    [2]time.Duration
 	unmarked uint64          // bytes of data since
+	watched  time.Duration   // until when, after a burst
 	usage    transport.Usage // of the data's lane, as of the last tick
 	use      float64         // the rate at which data is sent, smoothed
 	told     uint64          // the limit that the peer has been told of
@@ -117,7 +120,9 @@ func (m *Meter) Tick(needs map[cluster.Process]uint64) map[cluster.Process]Readi
 		l := m.linkTo(peer)
 		usage := m.net.Usage(peer, transport.Bulk)
 		sent, received := usage.Sent-min(l.usage.Sent, usage.Sent), usage.Received-min(l.usage.Received, usage.Received)
-		l.unmarked += sent
+		if l.unmarked += sent; sent >= burstBytes {
+			l.watched = now + burstWatch
+		}
 		l.usage, l.use = usage, l.use+(float64(sent)/Every.Seconds()-l.use)/4
 		if padding := l.startTrial(float64(need), troubled, now); padding > 0 || l.needsMark(now) {
 			m.mark(l, padding, now)
@@ -128,7 +133,7 @@ func (m *Meter) Tick(needs map[cluster.Process]uint64) map[cluster.Process]Readi
 }
 
 func (l *link) needsMark(now time.Duration) bool {
-	return l.unmarked >= leastBytes || l.trial.mark != 0 || l.queue.stands(now) || l.told != l.out.at(now) || now-*l.timeOf(l.number) >= idleEvery
+	return l.unmarked >= leastBytes || now < l.watched || l.trial.mark != 0 || l.queue.stands(now) || l.told != l.out.at(now) || now-*l.timeOf(l.number) >= idleEvery
 }
 
 func (l *link) timeOf(mark uint64) *time.Duration { return &l.markedAt[mark%uint64(len(l.markedAt))] }

@@ -146,6 +146,17 @@ func TestALimitIsFoundKeptAndLifted(t *testing.T) {
 	}
 }
 
+// Such a link carries the usual load, and "can lose" must yet not count on it.
+func TestATrickleWithLittleRoomForBurstsIsFoundOut(t *testing.T) {
+	b := newBench(t, 10_000)
+	b.need, b.capacity = 10_000, 25_000
+	b.run(3 * trialEvery)
+	b.expectLimit("in use")
+	b.capacity = 0
+	b.run(2 * trialEvery)
+	b.expectLimit("after it has recovered")
+}
+
 func TestOtherDelaysShowNoLimit(t *testing.T) {
 	for name, hinder := range map[string]func(*bench, bool){
 		"a long way":        func(b *bench, _ bool) { b.delay = 700 * time.Millisecond },

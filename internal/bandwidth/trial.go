@@ -3,6 +3,7 @@ package bandwidth
 import (
 	"time"
 
+	"holdout/internal/voting"
 	"holdout/internal/wire"
 )
 
@@ -19,6 +20,9 @@ const (
 	// A link is sound if padding crosses it at headroom times the need, or if it is used for inUse of that.
 	// A short trial can err by a quarter, so this is well above any margin that is asked of a link.
 	headroom, inUse = 1.6, 0.8
+	// A link under voting.Trickle is not waited for, so a burst costs its voter's seat. Such a
+	// link is sound only with burstRoom times the need, and being in use does not show that it has that.
+	burstRoom = 4
 )
 
 // trial loads a link that is not full, until that is either shown to be sound or shows its limit.
@@ -50,7 +54,7 @@ func (l *link) startTrial(need float64, troubled bool, now time.Duration) (paddi
 	}
 	*t = trial{due: now + trialEvery, need: need}
 	switch known := float64(l.out.at(now)); {
-	case l.use >= inUse*need:
+	case l.use >= inUse*need && l.use >= voting.Trickle:
 		l.out = limit{}
 		return 0
 	case known != 0:
@@ -77,7 +81,7 @@ func (l *link) continueTrial(r *wire.LinkReport, now time.Duration) (padding int
 	rate := float64(max(took.bytes, uint64(t.padding))) / took.length.Seconds()
 	switch overtook := t.began.Announced == 0; {
 	case lost || t.done:
-	case overtook || timed && rate >= headroom*t.need:
+	case overtook || timed && rate >= max(headroom*t.need, min(burstRoom*t.need, voting.Trickle)):
 		if overtook || !Full(uint64(rate), l.out.rate) {
 			l.out = limit{}
 		}

@@ -27,7 +27,7 @@ func (s *Server) handle(from cluster.Process, frame []byte) {
 	case *wire.Register:
 		s.onRequest(input{from, m, len(frame)})
 	case *wire.Fetched:
-		if r := s.reign.Load(); r != nil && !r.hedger.Answered(s.clock.Monotonic(), from, m.ID) {
+		if r := s.reign.Load(); r != nil && !s.relayed(m) && !r.hedger.Answered(s.clock.Monotonic(), from, m.ID) {
 			r.put(r.answers, input{from, m, len(frame)})
 		}
 	case *wire.Nominees:

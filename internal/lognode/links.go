@@ -41,10 +41,11 @@ func (s *Server) measureLinks() error {
 	if r := s.reign.Load(); r == nil {
 		s.demand.set(demand)
 	} else {
+		heldUp = s.voter.wasCongested.Swap(false) || heldUp
 		heldUp = heldUp || bandwidth.Full(limit, s.demand.log.Served()) // or clients that pace themselves would raise it to the limit
 		next.Demand = s.demand.add(r.releasedBytes.Swap(0), readings, heldUp, now)
 	}
-	if bandwidth.Full(limit, next.Demand.Log) {
+	if bandwidth.Full(limit, max(next.Demand.Log, s.demand.log.Served())) {
 		next.bottleneck = fmt.Sprintf("the links from %s to the other voters carry only %s", s.site, bandwidth.Text(limit))
 	}
 	s.links.Store(next)

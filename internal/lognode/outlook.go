@@ -104,6 +104,13 @@ func (a *audience) hears(now time.Duration, site voting.Host) bool {
 	return false
 }
 
+// deaf reports whether a gateway last said that it cannot hear a site.
+func (a *audience) deaf(gateway cluster.Process, site voting.Host) bool {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	return a.gateways[gateway].unheard.Has(site)
+}
+
 // listeners gives the gateways that are in touch with a site in both directions, and whether writes are held up at any gateway.
 func (a *audience) listeners(now time.Duration, site voting.Host) (gateways []cluster.Process, heldUp bool) {
 	a.mu.Lock()

@@ -61,7 +61,3 @@ func (s *Server) onConfirm(from cluster.Process, confirm *wire.Confirm) {
 		send(s.net, from, transport.Control, &wire.Attested{Attestation: a})
 	}
 }
-
-func (s *Server) sendFetch(to cluster.Process, f *wire.Fetch) {
-	send(s.net, to, transport.Reads.Or(f.Heavy), f)
-}

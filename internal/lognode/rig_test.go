@@ -5,6 +5,7 @@ import (
 	"log/slog"
 	"path/filepath"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -45,6 +46,7 @@ type rig struct {
 	gateway *transport.Network
 	inbox   chan wire.Message
 	reads   uint64
+	unheard atomic.Value // the site whose messages the gateway loses
 }
 
 func newRig(t testing.TB, logBytes int64, sites ...string) *rig {
@@ -59,6 +61,9 @@ func newRig(t testing.TB, logBytes int64, sites ...string) *rig {
 	check(witness.Format(r.config("nyc/witness")))
 	r.gateway = must(transport.Listen(process.Config{Layout: cluster.NewLive(r.cluster), Self: "nyc/gateway", Clock: clock.System(), Logger: slog.New(slog.DiscardHandler)}))
 	r.gateway.Serve(func(from cluster.Process, frame []byte) {
+		if r.unheard.Load() == from.Place() {
+			return
+		}
 		m := must(wire.Decode(frame))
 		if ask, ok := m.(*wire.AskTime); ok {
 			send(r.gateway, from, transport.Control, &wire.TellTime{AskTime: *ask, Wall: engine.TimeOf(time.Now())})

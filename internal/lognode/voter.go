@@ -41,6 +41,8 @@ type voter struct {
 	bulk   chan voting.Message
 	noRoom atomic.Bool // it has no vote, and its log is full of what no other site has
 
+	wasCongested atomic.Bool // since the demand was last measured
+
 	mu        sync.Mutex
 	node      *voting.Node
 	broken    bool // the core met a damaged log in the middle of a step
@@ -53,14 +55,14 @@ type voter struct {
 
 // progress is what the rest of the process needs to know of the core.
 type progress struct {
-	term      voting.Term
-	leading   bool
-	invites   voting.Term // the term that it leads or is about to, or zero
-	refusal   string      // why a proposal would be refused; empty if it would not
-	released  voting.Position
-	fullLogs  voting.HostSet // voters that have no room for more writes
-	congested bool           // the links to the voters have no room for more writes
-	yields    bool           // its clock stands still, and another site would lead
+	term     voting.Term
+	leading  bool
+	invites  voting.Term // the term that it leads or is about to, or zero
+	refusal  string      // why a proposal would be refused; empty if it would not
+	released voting.Position
+	fullLogs voting.HostSet // voters that have no room for more writes
+	room     voting.Room    // on the links to the voters
+	yields   bool           // its clock stands still, and another site would lead
 }
 
 // step runs f on the core, and sends on their way the messages and writes that result.
@@ -105,7 +107,10 @@ func (v *voter) survive() {
 func (v *voter) publish(now voting.Time) {
 	next := progress{invites: v.node.Candidacy(), released: v.node.Released(), fullLogs: v.node.FullLogs()}
 	if next.term, next.leading = v.node.Leading(); next.leading {
-		next.invites, next.congested = next.term, v.node.Congested()
+		next.invites, next.room = next.term, v.node.Room()
+		if next.room == voting.Congested {
+			v.wasCongested.Store(true)
+		}
 		next.yields = v.stillness.yields()
 		if err := v.node.Admit(now); err != nil {
 			next.refusal = err.Error()

@@ -26,7 +26,7 @@ func cut(s voting.Survey, a, b host) {
 // spoiled is two sites and one entry point, with something wrong on the link from the second site to that.
 func spoiled(spoil func(*voting.Link)) voting.Survey {
 	s := sound(2, 1)
-	s.Demand = voting.Demand{Log: 5000, Requests: 5000, Replies: 1000}
+	s.Demand = voting.Demand{Log: 5000, Requests: 500_000, Replies: 1000}
 	spoil(&s.Reach[2].Links[1])
 	return s
 }
@@ -77,7 +77,9 @@ func TestDownfall(t *testing.T) {
 		"a witness that missed one probe":    {spoiled(func(l *voting.Link) { l.Loss = 3 }), anyCopy, 2},
 		"a witness behind a lossy link":      {spoiled(func(l *voting.Link) { l.Loss = 12 }), anyCopy, 1},
 		"no room for a witness's answers":    {spoiled(func(l *voting.Link) { l.Capacity.In = 1000 }), anyCopy, 1},
-		"no room for the requests":           {spoiled(func(l *voting.Link) { l.Capacity.In = 3000 }), anyCopy, 1},
+		"no room for the requests":           {spoiled(func(l *voting.Link) { l.Capacity.In = 300_000 }), anyCopy, 1},
+		"a trickle that carries the load":    {spoiled(func(l *voting.Link) { l.Capacity.Out = 20_000 }), anyCopy, 1},
+		"a limit with room":                  {spoiled(func(l *voting.Link) { l.Capacity.Out = 200_000 }), anyCopy, 2},
 		"no leader":                          {voting.Survey{}, anyCopy, 0},
 	} {
 		if downfall := Downfall(test.Survey, test.covers); len(downfall) != test.losses {

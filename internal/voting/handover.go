@@ -30,11 +30,14 @@ func (n *Node) passLead() bool {
 		}
 	}
 	if n.waitsFor(n.others().where(func(h Host) bool { return n.links[h].disk > t.Lately })) {
-		l.awaitedDisk = n.awake // any successor would wait for it too, and so would the election
+		l.awaited = n.awake // any successor would wait for it too, and so would the election
+	}
+	if n.waitsFor(n.others().where(func(h Host) bool { return l.peers[h].crossing == n.awake })) {
+		l.awaited = n.awake // a successor would be sent the same command
 	}
 	// With no explanation for a stall that no drop has ended, the likeliest fault is its own.
-	stuck := min(l.timeline.age(n.released.Index, n.awake), n.awake-max(n.diskStalled, l.awaitedDisk))
-	unexplained := stuck > 2*t.Stall && n.linkBound() == 0
+	stuck := min(l.timeline.age(n.released.Index, n.awake), n.awake-max(n.diskStalled, l.awaited))
+	unexplained := stuck > 2*t.Stall && !n.waitsFor(n.burdened())
 	// Any explanation wears out, but only once a voter that is past the lag bound could have been dropped.
 	if stuck := max(stuck, n.diskWait()); (unexplained || stuck > t.LagBound+t.Lately) && n.members.quorum(n.hears().without(n.cfg.Host)) {
 		return n.giveWay("writes have been stalling for " + seconds(stuck))

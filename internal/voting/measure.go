@@ -1,9 +1,6 @@
 package voting
 
-import (
-	"cmp"
-	"time"
-)
+import "time"
 
 // Measurements are what a site's process knows and the core cannot see for itself.
 // The core times round trips, lost probes and syncs on its own.
@@ -22,7 +19,7 @@ type Measurements struct {
 type Capacity struct{ Out, In uint64 }
 
 // Demand is the bytes a second that small writes took when they were last served without waiting.
-// A flood does not raise it above what the links carry.
+// A flood does not raise it to what the links carry.
 type Demand struct {
 	Log      uint64 // from the leader to each other site
 	Requests uint64 // from the busiest entry point to the leader
@@ -39,61 +36,6 @@ func (n *Node) SetMeasurements(m Measurements) {
 
 // Demand is the latest that a leader has measured.
 func (n *Node) Demand() Demand { return n.measured.Demand }
-
-// queueTime is the longest that an admitted write should wait for a link.
-const queueTime = 250 * time.Millisecond
-
-// linkBound is the voters whose links have shown a limit, if no write can be released without one of them.
-// The links are then the cause of their lag, and the leader slows down for them instead of dropping them.
-func (n *Node) linkBound() HostSet {
-	if n.lead == nil || len(n.measured.Capacity) == 0 {
-		return 0
-	}
-	limited := (n.members.votingSites() & n.hears()).where(func(h Host) bool { return n.measured.Capacity[h].Out != 0 })
-	if !n.waitsFor(limited) {
-		return 0
-	}
-	return limited
-}
-
-// waitsFor reports that no write can be released without one of these sites.
-func (n *Node) waitsFor(sites HostSet) bool {
-	for half := range n.members.halves {
-		if half.Sites&sites != 0 && !mostOf(half.Sites, n.hears()&^sites) {
-			return true
-		}
-	}
-	return false
-}
-
-// LogLimit is the bytes a second that the thinnest link to a voter carries, if writes wait for such links, and otherwise zero.
-func (n *Node) LogLimit() (limit uint64) {
-	for h := range n.linkBound().All() {
-		rate := n.measured.Capacity[h].Out
-		limit = min(cmp.Or(limit, rate), rate)
-	}
-	return limit
-}
-
-// Congested reports that the links to most voters are full, or that they are the limit and the link to any voter that is
-// to stay is full. The leader's owner should then admit no writes. So no backlog forms, a flood leaves no voter behind,
-// a change of membership gets through, and a successor is current.
-func (n *Node) Congested() bool {
-	l, bound := n.lead, n.linkBound()
-	if bound == 0 {
-		return false
-	}
-	written := l.timeline.total()
-	for _, p := range n.pending {
-		written += p.bytes
-	}
-	full := bound.where(func(h Host) bool {
-		lacks := written - l.timeline.bytesUpTo(l.reached(h))
-		return float64(lacks) > float64(n.measured.Capacity[h].Out)*(n.links[h].roundTrip.value()+queueTime).Seconds()
-	})
-	staying := (n.members.Voters.Sites & l.verdict.fit).where(func(h Host) bool { return !l.counsel.unwanted[h].so })
-	return full&staying != 0 || n.waitsFor(full)
-}
 
 // syncTimes is how long a host's last two syncs took. A single stall is over once it ends, but a slow disk is not.
 type syncTimes struct{ last, before, ended time.Duration }

@@ -212,13 +212,14 @@ func (n *Node) write(w Write) {
 		p.bytes += uint64(len(e.GetData())) + 1
 	}
 	p.last = n.last.Index
+	n.noteWrite(p)
 	n.pending, n.writes = append(n.pending, p), append(n.writes, w)
 }
 
 func (n *Node) finishWrite() {
 	p := n.pending[0]
 	n.pending[0], n.pending = pendingWrite{}, n.pending[1:]
-	n.synced = p.state
+	n.synced, n.pendingBytes = p.state, n.pendingBytes-p.bytes
 	if n.lead != nil && p.state.Term == n.lead.term {
 		n.lead.timeline.add(p.last, p.bytes, n.awake)
 	}

@@ -46,11 +46,24 @@ func (t *timeline) age(i Index, now time.Duration) time.Duration {
 	return 0
 }
 
-func (t *timeline) bytesUpTo(i Index) uint64 {
-	if k := t.after(i); k > 0 {
-		return t.points[k-1].bytes
+func (t *timeline) bytesUpTo(i Index) uint64 { return t.bytesOfFirst(t.after(i)) }
+
+// bytesBefore is those that had been synced by some time.
+func (t *timeline) bytesBefore(at time.Duration) uint64 {
+	return t.bytesOfFirst(sort.Search(len(t.points), func(k int) bool { return t.points[k].at > at }))
+}
+
+func (t *timeline) bytesOfFirst(points int) uint64 {
+	if points > 0 {
+		return t.points[points-1].bytes
 	}
 	return t.before
+}
+
+// nextAfter is the size of the first write beyond i.
+func (t *timeline) nextAfter(i Index) uint64 {
+	k := t.after(i)
+	return t.bytesOfFirst(min(k+1, len(t.points))) - t.bytesOfFirst(k)
 }
 
 func (t *timeline) total() uint64 {

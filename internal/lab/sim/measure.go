@@ -3,6 +3,7 @@ package sim
 import (
 	"time"
 
+	"holdout/internal/bandwidth"
 	"holdout/internal/voting"
 )
 
@@ -48,8 +49,48 @@ func (s *site) measure(seen voting.Measurements) {
 			next.Demand.Requests += d.Requests / samples
 			next.Demand.Replies += d.Replies / samples
 		}
+		next.Demand.Log = max(next.Demand.Log, s.served.Rate())
 	}
 	s.w.after(measureEvery, func() { s.measure(next) })
+}
+
+// estimate is what a leader's process makes of the writes that it serves, a flood's among them.
+type estimate struct {
+	served     bandwidth.Demand
+	unreleased []lightWrite
+	heldUp     bool // since the last sample
+}
+
+type lightWrite struct {
+	index voting.Index
+	bytes int
+	at    time.Duration
+}
+
+const (
+	// heavyWrite is the size above which a gateway calls a write heavy.
+	heavyWrite = 64 << 10
+	// usualWait is how long a write may wait, beyond its round trips, before a gateway calls it held up.
+	usualWait = 150 * time.Millisecond
+)
+
+// estimateDemand keeps feeding the real estimate, as the log's process does.
+func (s *site) estimateDemand() {
+	if s.host.site != s {
+		return
+	}
+	if s.leads == 0 {
+		s.estimate = estimate{}
+	} else if !s.paused {
+		var bytes int
+		for ; len(s.unreleased) > 0 && s.unreleased[0].index <= s.released.Index; s.unreleased = s.unreleased[1:] {
+			bytes += s.unreleased[0].bytes
+		}
+		waits := len(s.unreleased) > 0 && s.w.now-s.unreleased[0].at > s.node.WriteFloor(0)+usualWait
+		s.served.Add(uint64(bytes), s.heldUp || waits || bandwidth.Full(s.node.LogLimit(), s.served.Served()), s.w.now)
+		s.heldUp = false
+	}
+	s.w.after(bandwidth.Every, s.estimateDemand)
 }
 
 // forEntries is the bytes a second that heartbeats and probes leave of a link, which is what a real meter sees arrive.
@@ -64,7 +105,7 @@ func forEntries(bitsPerSecond float64) uint64 {
 // gateways is the entry points whose gateway runs.
 func (c *clients) gateways() voting.HostSet { return allWitnesses &^ c.deadGateways }
 
-// demand is what the clients offer on average, of which every other request is a write. A flood is no part of it.
+// demand is what the clients offer on average, of which every other request is a write. A flood counts through estimateDemand.
 func (c *clients) demand() voting.Demand {
 	writes := float64(time.Second) / float64(2*c.pace)
 	if c.idle {

@@ -17,9 +17,10 @@ type site struct {
 	seating  seating // as last applied
 	waiting  []proposal
 	stopping bool
-	offered  []voting.Demand          // the latest samples
-	checked  voting.Index             // the judge has compared its log with the others up to here
-	heard    [hostSlots]time.Duration // when each host's latest message arrived, in true time
+	offered  []voting.Demand // the latest samples
+	estimate
+	checked voting.Index             // the judge has compared its log with the others up to here
+	heard   [hostSlots]time.Duration // when each host's latest message arrived, in true time
 }
 
 // A proposal is a client's write that is in the log and not yet answered.
@@ -34,6 +35,7 @@ func (h *host) startSite() {
 	h.site, h.process = s, node
 	h.stores.applied, h.stores.rebuiltAt = h.disk.stored, 0
 	s.measure(voting.Measurements{})
+	s.estimateDemand()
 	var tick func()
 	tick = func() {
 		if h.site != s {
@@ -129,12 +131,19 @@ func (s *site) serve(op *operation) {
 }
 
 func (s *site) propose(data []byte) (voting.Position, bool) {
-	if s.node.Admit(s.now()) != nil || s.node.FullLogs() != 0 || s.node.Congested() {
+	if s.node.Admit(s.now()) != nil || s.node.FullLogs() != 0 {
+		return voting.Position{}, false
+	}
+	if room := s.node.Room(); room == voting.Congested || room == voting.Crowded && len(data) > heavyWrite {
+		s.heldUp = true
 		return voting.Position{}, false
 	}
 	position, err := s.node.Propose(s.now(), s.leads, data)
 	if err == nil {
 		s.w.judge.checkAdmission(s, position)
+		if len(data) <= heavyWrite {
+			s.unreleased = append(s.unreleased, lightWrite{position.Index, len(data), s.w.now})
+		}
 	}
 	return position, err == nil
 }

@@ -22,6 +22,7 @@ const (
 	NeverGuesses = "promise 4"
 	Resumes      = "promise 5"
 	CanLose      = "can_lose is never wrong"
+	Floods       = "load costs no copy"
 	PaidOnce     = "an id is decided once"
 	Money        = "the money adds up"
 	Expiry       = "expiry is on time"

@@ -39,6 +39,10 @@ func TestWrongClocks(t *testing.T) {
 	sweep(t, Clocks, 1, map[string]int{"holds that expired": 1, "ids seen to be forgotten": 2})
 }
 
+func TestFloods(t *testing.T) {
+	sweep(t, Flooded, 1, map[string]int{"writes of a flood that were served": 2})
+}
+
 // These seeds gave wrong answers that no smaller test shows. A seed does not decide the
 // scheduler, and the second failed in only two runs of five.
 func TestSeedsThatOnceFailed(t *testing.T) {
@@ -57,7 +61,38 @@ func TestSeedsThatOnceFailed(t *testing.T) {
 	}
 }
 
+func TestWiderShapes(t *testing.T) { sweepFrom(t, WideSeeds+*first, Mixed, 1, nil) }
+
+func TestWiderShapesWithLastingFaults(t *testing.T) { sweepFrom(t, WideSeeds+*first, Lasting, 1, nil) }
+
+// In each of these, status counted on a thin link.
+func TestSeedsThatOncePromisedTooMuch(t *testing.T) { replay(t, Lasting, 820194, 2590133, 2595078) }
+
+func TestAScanOverEmptyPagesIsAnswered(t *testing.T) { replay(t, Mixed, 2595287) }
+
+func TestAnIdleLinkThatCannotCarryHeartbeatsIsFoundOut(t *testing.T) {
+	replay(t, Lasting, 831441, 2600067)
+}
+
+func replay(t *testing.T, plot Plot, seeds ...uint64) {
+	ServeSweep(t, plot)
+	t.Parallel()
+	if testing.Short() {
+		t.Skip("the race detector makes each schedule ten times dearer")
+	}
+	sweep := Sweep{Binary: os.Args[0], Test: t.Name(), Workers: *workers, Traces: *traces}
+	for o := range sweep.Run(t.Context(), slices.Values(seeds)) {
+		if o.Check != "" {
+			t.Error(o)
+		}
+	}
+}
+
 func sweep(t *testing.T, plot Plot, perCore int, mustHappen map[string]int) {
+	sweepFrom(t, *first, plot, perCore, mustHappen)
+}
+
+func sweepFrom(t *testing.T, first uint64, plot Plot, perCore int, mustHappen map[string]int) {
 	ServeSweep(t, plot)
 	t.Parallel() // or the cores would idle during each sweep's last schedules
 	schedules := *count
@@ -68,7 +103,7 @@ func sweep(t *testing.T, plot Plot, perCore int, mustHappen map[string]int) {
 	}
 	sweep := Sweep{Binary: os.Args[0], Test: t.Name(), Workers: *workers, Traces: *traces, KeepAll: *keep}
 	var tally Tally
-	for o := range sweep.Run(t.Context(), Seeds(*first, schedules)) {
+	for o := range sweep.Run(t.Context(), Seeds(first, schedules)) {
 		if tally.Add(o); o.Check != "" {
 			t.Error(o)
 		}

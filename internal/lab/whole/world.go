@@ -19,6 +19,7 @@ import (
 	"holdout/internal/lab/topology"
 	"holdout/internal/lab/whole/machine"
 	"holdout/internal/lab/whole/simnet"
+	"holdout/internal/voting"
 )
 
 // world is one run. One goroutine, which follows the schedule, owns all of it but the
@@ -105,6 +106,10 @@ func Run(plot Plot, seed uint64, out io.Writer, end func(Result)) {
 func (w *world) layOut() {
 	sites := someOf(w.dice, topology.Sites(), oneOf(w.dice, 2, 2, 2, 3, 3, 3, 4, 5))
 	entries := someOf(w.dice, topology.Entries(), oneOf(w.dice, 1, 2, 3, 3))
+	if w.seed >= WideSeeds {
+		sites = someOf(w.dice, append(topology.Sites(), "atl", "bos"), oneOf(w.dice, 1, 1, 2, 2, 2, 3, 3, 4, 6))
+		entries = someOf(w.dice, append(topology.Entries(), "mia", "pdx"), oneOf(w.dice, 1, 2, 4, 4, 5))
+	}
 	stores := oneOf(w.dice, 1, 2, 2)
 	c := cluster.Loopback(sites, entries, stores, 1000) // only names: no socket is opened
 	c.HashSecret = keyhash.Secret{w.dice.Uint64(), w.dice.Uint64()}
@@ -123,6 +128,9 @@ func (w *world) layOut() {
 	s.IDRetention = oneOf(w.dice, 12*time.Second, 20*time.Second)
 	s.CommandDeadline = oneOf(w.dice, 3*time.Second, 10*time.Second)
 	s.ScrubEvery = oneOf(w.dice, 0, 0, 0, 20*time.Second)
+	if w.seed >= WideSeeds {
+		w.widen(c)
+	}
 	if err := c.Validate(); err != nil {
 		w.fail(Crashed, "the layout is not valid: %v", err)
 	}
@@ -138,6 +146,31 @@ func (w *world) layOut() {
 		return paused + 100*time.Microsecond
 	})
 	w.tracef("schedule", "seed %d: %v, jitter %v, drift %v, settings %+v", w.seed, c.Processes(), jitter, w.drift, *s)
+}
+
+// WideSeeds is the first of the seeds whose clusters have unusual shapes and settings. The others keep their schedules.
+const WideSeeds = 1 << 40
+
+func (w *world) widen(c *cluster.Cluster) {
+	for i := range c.Sites {
+		if site := &c.Sites[i]; site.Copies == 1 && len(site.Stores) == 2 && w.oneIn(2) {
+			site.Stores = site.Stores[:1]
+			site.Deal()
+		}
+	}
+	if w.oneIn(2) {
+		for i := range c.Entries {
+			c.Entries[i].Host = voting.Host(1 + i)
+		}
+		for i := range c.Sites {
+			c.Sites[i].Host = voting.MaxHost - voting.Host(len(c.Sites)-1-i)
+		}
+	}
+	s := &c.Settings
+	s.ElectionTimeout = oneOf(w.dice, 180*time.Millisecond, s.ElectionTimeout, time.Second)
+	s.LagBound = oneOf(w.dice, voting.LeastLagBound, voting.LongestLagBound)
+	s.RebuildAfter = oneOf(w.dice, s.RebuildAfter, s.RebuildAfter, time.Millisecond)
+	s.ScrubEvery = oneOf(w.dice, s.ScrubEvery, s.ScrubEvery, time.Second)
 }
 
 func newEndpoint(n int) cluster.Endpoint {

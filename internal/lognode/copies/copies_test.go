@@ -89,6 +89,20 @@ func TestPartitionsWithoutACopyAreUncovered(t *testing.T) {
 	}
 }
 
+// This log has never heard its own store, so only the log itself can tell that ash's is behind.
+func TestAStoreThatCannotCatchUpIsNoCopy(t *testing.T) {
+	for behind, uncovered := range map[time.Duration]bool{time.Second: false, 4 * time.Second: false, 6 * time.Second: true, 50 * time.Second: true} {
+		table := newTable()
+		for now := time.Duration(0); now <= time.Minute; now += voting.TickEvery {
+			table.SetReleased(now, voting.Index(now.Milliseconds()))
+		}
+		routes := table.Routes(hear(table, nil, reports{"ash/store-0": at(voting.Index((time.Minute - behind).Milliseconds()))}), nil)
+		if routes.Uncovered.Has(0) != uncovered || uncovered && routes.StoreOf(0) != "chi/store-0" {
+			t.Errorf("with ash's store %v behind, partition 0 is at %s, and uncovered is %v", behind, routes.StoreOf(0), !uncovered)
+		}
+	}
+}
+
 func TestOwnCopyHasAHoleUnlessEveryStoreCanFollow(t *testing.T) {
 	cold, unflushed := at(50), at(55)
 	cold.Cold, unflushed.Flushed = true, 49

@@ -35,6 +35,7 @@ type Table struct {
 
 	ticked          voting.Time
 	longestDowntime time.Duration
+	releases        []release // see SetReleased
 }
 
 type store struct {

@@ -92,6 +92,14 @@ func TestWhatTheOperatorIsTold(t *testing.T) {
 			},
 			Degraded, []string{"b votes, but: a hole in its copy"},
 		},
+		"a dead store whose partitions have been rebuilt": {
+			func(a answers) {
+				delete(a.stores, "c/store-0")
+				delete(a.up, "c/store-0")
+				a.logs["a"].Outages = []planner.Outage{{Store: "c/store-0", Failed: true}}
+			},
+			Degraded, []string{"c/store-0 was down for too long"},
+		},
 		"a move": {
 			func(a answers) {
 				a.logs["a"].Moves = []planner.Move{{Store: "c/store-0", Coming: 100, Arrival: arrival}}

@@ -1,0 +1,192 @@
+package voting
+
+import (
+	"cmp"
+	"time"
+)
+
+// Invariant: load alone leaves no voter behind. Only the demand, which is what has been served
+// without waiting, may go on regardless of a slow voter, and cost it its seat. Whatever
+// comes on top of that is admitted as fast as every voter takes it, and no faster.
+
+const (
+	// queueTime is the longest that an admitted write should wait for a link whose limit is known.
+	queueTime = 250 * time.Millisecond
+	// freeBytes is what a voter may lack of a link that has proved nothing. It is queueTime of 2 Mbit/s.
+	freeBytes = 64 << 10
+	// oversize is more than an entry of small writes can have.
+	oversize = 640 << 10
+)
+
+// Trickle is the bytes a second, 1 Mbit/s, under which a link has failed, whatever the load. Its voter keeps its seat only while it keeps up.
+const Trickle = 125_000
+
+// WorthWaitingFor reports whether writes should rather be slowed to a link's limit than go on without its voter.
+// A link that carries two fifths of the demand may as well have met a load that grew, or a flood that kept just short
+// of waiting. Its copy is then kept, and the excess refused.
+func WorthWaitingFor(limit, demand uint64) bool { return limit >= max(Trickle, demand/5*2) }
+
+// limited is the voters in touch whose links show a limit.
+func (n *Node) limited() HostSet {
+	if n.lead == nil || len(n.measured.Capacity) == 0 {
+		return 0
+	}
+	return (n.members.votingSites() & n.hears()).where(func(h Host) bool { return n.measured.Capacity[h].Out != 0 })
+}
+
+// linkBound is those of the voters with limited links for which the leader slows down, instead of holding their lag against them.
+// That is all of them if no write can be released without one, and otherwise those that are worth it.
+func (n *Node) linkBound(limited HostSet) HostSet {
+	if limited == 0 || n.waitsFor(limited) {
+		return limited
+	}
+	return limited.where(n.deservesSeat)
+}
+
+// deservesSeat reports that neither the policy nor a known limit speaks against a voter.
+func (n *Node) deservesSeat(h Host) bool {
+	limit := n.measured.Capacity[h].Out
+	return !n.lead.counsel.unwanted[h].so && (limit == 0 || WorthWaitingFor(limit, n.measured.Demand.Log))
+}
+
+// waitsFor reports that no write can be released without one of these sites.
+func (n *Node) waitsFor(sites HostSet) bool {
+	for half := range n.members.halves {
+		if half.Sites&sites != 0 && !mostOf(half.Sites, n.hears()&^sites) {
+			return true
+		}
+	}
+	return false
+}
+
+// LogLimit is the bytes a second that the thinnest link to a voter carries, if writes wait for such links, and otherwise zero.
+func (n *Node) LogLimit() (limit uint64) {
+	for h := range n.linkBound(n.limited()).All() {
+		rate := n.measured.Capacity[h].Out
+		limit = min(cmp.Or(limit, rate), rate)
+	}
+	return limit
+}
+
+// Room is how much more the links to the voters can take.
+type Room uint8
+
+const (
+	// Ample is room for anything.
+	Ample Room = iota
+	// Crowded is room for small entries only, behind a large one that some voter has yet to take.
+	Crowded
+	// Congested is room for no write.
+	Congested
+)
+
+// Room is what a leader's owner must go by. So no backlog forms, a flood leaves no voter behind,
+// a change of membership gets through, and a successor is current.
+func (n *Node) Room() (room Room) {
+	l := n.lead
+	if l == nil {
+		return Ample
+	}
+	if n.linksFull() {
+		return Congested
+	}
+	written := n.written()
+	for h := range (n.members.Voters.Sites & l.verdict.fit).without(n.cfg.Host).All() {
+		lacks := written - l.timeline.bytesUpTo(l.reached(h))
+		if lacks <= freeBytes || !n.inTouch(h) || !n.deservesSeat(h) {
+			continue
+		}
+		switch window := n.window(h); {
+		case lacks <= window:
+		case l.reached(h) < l.large.index && lacks <= window+l.large.bytes:
+			room = Crowded
+		default:
+			return Congested
+		}
+	}
+	return room
+}
+
+// window is the bytes that a voter may lack, whether or not its link has shown a limit. Like TCP's, it doubles
+// with each round trip until a queue forms: it is what the voter has taken of the last second's writes. So that queue
+// is half a second long. But it is never less than the demand has written since the voter's oldest gap.
+func (n *Node) window(h Host) uint64 {
+	t, reached := &n.lead.timeline, n.lead.reached(h)
+	under := 2*queueTime + n.links[h].roundTrip.value()
+	has := t.bytesUpTo(reached)
+	taken := has - min(has, t.bytesBefore(n.awake-2*under))
+	return freeBytes + max(taken, n.demandIn(t.age(reached, n.awake)+under))
+}
+
+// demandIn is the most that the usual load writes in some time.
+func (n *Node) demandIn(d time.Duration) uint64 {
+	return uint64(1.25 * float64(n.measured.Demand.Log) * d.Seconds())
+}
+
+// written is the bytes of this term, synced or not.
+func (n *Node) written() uint64 { return n.lead.timeline.total() + n.pendingBytes }
+
+// noteWrite keeps count of what is on its way to the disk, and a leader's latest large write.
+func (n *Node) noteWrite(p pendingWrite) {
+	if n.pendingBytes += p.bytes; n.lead != nil && p.bytes > freeBytes {
+		n.lead.large = point{index: p.last, bytes: p.bytes}
+	}
+}
+
+// linksFull reports that the links to most voters are known to be full, or the link to any that writes wait for, and that is to stay.
+func (n *Node) linksFull() bool {
+	l, bound := n.lead, n.linkBound(n.limited())
+	if bound == 0 {
+		return false
+	}
+	written := n.written()
+	full := bound.where(func(h Host) bool {
+		lacks := written - l.timeline.bytesUpTo(l.reached(h))
+		return float64(lacks) > float64(n.measured.Capacity[h].Out)*(n.links[h].roundTrip.value()+queueTime).Seconds()
+	})
+	staying := (n.members.Voters.Sites & l.verdict.fit).where(func(h Host) bool { return !l.counsel.unwanted[h].so })
+	return full&staying != 0 || n.waitsFor(full)
+}
+
+// burdened is the voters in touch whose lag the load may explain. Their links show a limit or lately did, since one that is kept
+// just short of full shows none. Or, with a sound disk, they lack more than the demand has written: a busy machine's meter can be late.
+func (n *Node) burdened() HostSet {
+	l := n.lead
+	return (n.members.votingSites() & n.hears()).without(n.cfg.Host).where(func(h Host) bool {
+		p := l.peers[h]
+		lacks := l.timeline.total() - l.timeline.bytesUpTo(p.reached)
+		excess := lacks > freeBytes+n.demandIn(l.timeline.age(p.reached, n.awake)+2*queueTime)
+		return n.awake < p.limitUntil || excess && max(p.diskWait, n.links[h].disk) <= n.cfg.Timing.Lately
+	})
+}
+
+// noteLimits notes which links show a limit, and which of them are busy with an oversize entry.
+func (n *Node) noteLimits() {
+	l := n.lead
+	for h := range n.limited().All() {
+		p := l.peers[h]
+		p.limit, p.limitUntil = n.measured.Capacity[h].Out, n.awake+LongestLagBound
+	}
+	for h := range n.burdened().where(n.deservesSeat).All() {
+		// Its link may first have had a queue to clear, and the limit may be too high by a third.
+		p, next := l.peers[h], l.timeline.nextAfter(l.reached(h))
+		if next > oversize && n.awake < p.limitUntil && l.timeline.age(p.reached, n.awake).Seconds() < 1+1.5*float64(next)/float64(p.limit) {
+			p.crossing = n.awake
+		}
+	}
+}
+
+// needlessLag leaves out the time that an oversize entry needed to cross a site's link, which no leader could have spared it.
+// Promise 1 does not rest on that time: a released entry is timed from its release, with no allowance.
+func (n *Node) needlessLag(h Host) time.Duration { return n.lagSince(h, n.lead.peers[h].crossing) }
+
+// oldestCrossing is when the leader synced the oldest entry whose crossing it has lately allowed for, or else now.
+func (n *Node) oldestCrossing() time.Duration {
+	l, oldest := n.lead, n.awake
+	for h := range n.members.votingSites().All() {
+		if p := l.peers[h]; p.crossing != 0 && n.awake-p.crossing <= n.cfg.Timing.Lately {
+			oldest = min(oldest, n.awake-l.timeline.age(p.reached, n.awake))
+		}
+	}
+	return oldest
+}
