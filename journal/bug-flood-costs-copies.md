@@ -15,6 +15,7 @@ In the case flood-and-a-dip-cost-copies, links of 30 Mbit/s gave a third less du
 - A voter keeps its seat while its link carries two fifths of the demand and 1 Mbit/s.
 - Lag is excused, up to the lag bound, for 5 s after a limit showed, and while the site lacks more than the demand has written.
 - The time that an entry of over 640 KiB needs on a link does not count towards the lag bound, until that entry is released. Promise 1 is about what is released.
+  So an entry that is larger than any one value is released only once every voter has it that is worth waiting for.
 
 **Tests.** `TestFloods` runs the real servers in virtual time, at two to five sites. The stories `flood_and_a_dip`, `flood_on_unequal_links` and `oversize_write_costs_no_copy`, of which the last two have mutants.
 The voting simulator now feeds the real estimate of the demand with what it serves of a flood.

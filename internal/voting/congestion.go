@@ -16,6 +16,8 @@ const (
 	freeBytes = 64 << 10
 	// oversize is more than an entry of small writes can have.
 	oversize = 640 << 10
+	// huge is more than one value can have. It takes 2 Mbit/s nearly the whole lag bound.
+	huge = 1088 << 10
 )
 
 // Trickle is the bytes a second, 1 Mbit/s, under which a link has failed, whatever the load. Its voter keeps its seat only while it keeps up.
@@ -131,6 +133,27 @@ func (n *Node) noteWrite(p pendingWrite) {
 	if n.pendingBytes += p.bytes; n.lead != nil && p.bytes > freeBytes {
 		n.lead.large = point{index: p.last, bytes: p.bytes}
 	}
+	if n.lead != nil && p.bytes > huge && n.released.Index >= n.lead.huge.last {
+		n.lead.huge = span{p.alters, p.last}
+	}
+}
+
+type span struct{ first, last Index }
+
+// withhold keeps a huge write from its release until every voter has it that deserves its seat. The lag
+// bound runs from the release, so a majority on fast links would otherwise cost the others their seats.
+func (n *Node) withhold(durable Index) Index {
+	l := n.lead
+	if durable < l.huge.first || n.released.Index >= l.huge.last {
+		return durable
+	}
+	for h := range (n.members.Voters.Sites & l.verdict.fit & n.hears()).without(n.cfg.Host).All() {
+		if l.reached(h) < l.huge.last && n.deservesSeat(h) {
+			l.awaited = n.awake
+			return max(l.huge.first-1, n.released.Index)
+		}
+	}
+	return durable
 }
 
 // linksFull reports that the links to most voters are known to be full, or the link to any that writes wait for, and that is to stay.

@@ -29,7 +29,8 @@ func (w *world) playFlood() {
 	thin, values := "", 1 // the one site whose links are limited, or else all; and the values in a command
 	if w.oneIn(3) {
 		thin = oneOf(w.dice, w.layout.Sites...).Name
-	} else if size == 1<<20 {
+	}
+	if size == 1<<20 {
 		connections, values = 3, oneOf(w.dice, 1, 3)
 	}
 	limit := func(bytesPerSecond int) (heal func()) {

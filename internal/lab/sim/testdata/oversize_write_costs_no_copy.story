@@ -2,7 +2,8 @@
 # only be sent the same write, and nothing has been acknowledged that a voter lacks. So all wait for it.
 For every N of 2, 3 and 5:
 The cluster is down to N sites and three witnesses.
-The links from the sites to the sites carry 2 Mbit/s.
+Call one of the followers X.
+Either the links from the sites to the sites carry 2 Mbit/s, or the links from X to the sites carry 2 Mbit/s.
 1 s passes. We start counting.
 The leader takes 1 writes of 2,000,000 bytes, 1 a second.
 12 s pass.
