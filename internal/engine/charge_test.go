@@ -103,6 +103,40 @@ func TestTheArgumentsOfScriptsAreCharged(t *testing.T) {
 	newWorld(t).do(c)
 }
 
+// A command may be found that copies without asking. These do, since they have not passed Transaction.
+func TestATransactionThatRunsAwayIsStopped(t *testing.T) {
+	w := newWorld(t)
+	pad, del := mustParse(t, "SETRANGE k 1000000 v").body, mustParse(t, "DEL k").body
+	c := draft{code: opExec, values: slices.Repeat([][]byte{pad, del}, 300)}.pack()
+	if got := w.allocated(c); got > 3*MaxBytes || w.x.Size() > 0 {
+		t.Errorf("it has allocated %d MiB, and left %d bytes of effects", got>>20, w.x.Size())
+	}
+	payer, payee := strings.Repeat("p", MaxNameBytes), strings.Repeat("q", MaxNameBytes)
+	w.expect("OPEN "+payer+" 10000", "1")
+	w.expect("OPEN "+payee+" 0", "1")
+	longest := mustParse(t, "TRANSFER t"+strings.Repeat(" "+payer+" "+payee+" 1", MaxWeight-1))
+	if got := show(w.do(Transaction([]Command{longest, mustParse(t, "INCR n")}, nil))); got != "[1, 1]" {
+		t.Errorf("a legal one that copies 20 MB gives %.80s", got)
+	}
+}
+
+// CONFIG GET matches each of thousands of patterns with a few short names.
+func TestMatchReadsNoMoreOfAPatternThanTheNameCanUse(t *testing.T) {
+	pattern := []byte(strings.Repeat("?", MaxNameBytes))
+	if allocations := testing.AllocsPerRun(10, func() { Match(pattern, []byte("save")) }); allocations > 5 {
+		t.Errorf("%v allocations", allocations)
+	}
+}
+
+func TestACommandKeepsLittleMoreThanItsSize(t *testing.T) {
+	script, _ := Script([]byte("TIME"), nil, make([][]byte, 30000), false)
+	for _, c := range []Command{script, mustParse(t, "TRANSFER t"+strings.Repeat(" a b 1", MaxWeight))} {
+		if cap(c.body) > c.Size()*3/2 {
+			t.Errorf("one of %d bytes keeps %d", c.Size(), cap(c.body))
+		}
+	}
+}
+
 type panicking struct{}
 
 func (panicking) Run(r *ScriptRun) (Reply, bool) {

@@ -156,6 +156,16 @@ type meter struct {
 	short       bool // it has been denied a value, or a script has been stopped
 	scripts     bool // it has come to a script, and Total includes what those spend
 	work        int  // of its scripts
+	copied      int  // into records, of which each is kept until the command ends
+}
+
+// runaway reports a command that has copied more than any can have paid for, and so must stop. It is
+// asked between the parts of a transaction or a script, in case one of them copies without asking first.
+func (m *meter) runaway() bool {
+	if m.copied > MaxBytes {
+		m.short, m.Total = true, max(m.Total, m.copied)
+	}
+	return m.copied > MaxBytes
 }
 
 // valueOf gives an item's value if the command may have it. If not, the command goes on

@@ -4,7 +4,7 @@ import "math"
 
 // Match reports whether a name of up to MaxNameBytes fits a glob pattern as Redis
 // reads it: * ? [a-c] [^a] and \ to escape. No pattern is malformed.
-func Match(pattern, name []byte) bool { return parseGlob(pattern).matches(name) }
+func Match(pattern, name []byte) bool { return parseGlob(pattern, len(name)).matches(name) }
 
 // glob is a pattern that has been read once. A pattern may have a megabyte, and a
 // SCAN that walked it at each byte of each name could keep a gateway busy for hours.
@@ -20,10 +20,11 @@ type globStep struct {
 	takes     byteSet
 }
 
-func parseGlob(pattern []byte) *glob {
+// parseGlob reads as much of a pattern as matters for names of up to longest bytes.
+func parseGlob(pattern []byte, longest int) *glob {
 	g := &glob{fitsEmpty: len(pattern) == 0 || string(pattern) == "*"} // Redis lets no other pattern match it
 	// With one step more than the longest name, it matches nothing whatever follows.
-	for len(pattern) > 0 && len(g.steps) <= MaxNameBytes {
+	for len(pattern) > 0 && len(g.steps) <= longest {
 		if pattern[0] == '*' {
 			g.endsOpen, pattern = true, pattern[1:]
 			continue

@@ -45,6 +45,7 @@ func (m *machine) read(key []byte) []byte {
 
 // write stores a copy of head and tail, joined, under key.
 func (m *machine) write(key, head, tail []byte, due Time) {
+	m.meter.copied += len(key) + len(head) + len(tail)
 	m.changes.put(Effect{Key: m.arena.join(key, nil), Value: m.arena.join(head, tail), Due: due})
 }
 

@@ -2,6 +2,7 @@ package engine
 
 import (
 	"encoding/binary"
+	"math/bits"
 
 	"holdout/internal/codec"
 )
@@ -18,13 +19,20 @@ type draft struct {
 	values  [][]byte
 }
 
+// varintBytes is the length of n's encoding.
+func varintBytes(n uint64) int { return (bits.Len64(n|1) + 6) / 7 }
+
+// pack leaves little spare room, since a command that waits is counted by its Size.
 func (d draft) pack() Command {
-	size := 2 + 3*3 + binary.MaxVarintLen64*len(d.numbers)
+	size := 2 + 3*3
+	for _, n := range d.numbers {
+		size += varintBytes(uint64(n<<1 ^ n>>63))
+	}
 	for _, name := range d.names {
 		size += 3 + len(name)
 	}
 	for _, value := range d.values {
-		size += 4 + len(value)
+		size += varintBytes(uint64(len(value))) + len(value)
 	}
 	b := append(make([]byte, 0, size), byte(d.code), byte(d.flags))
 	b = codec.AppendUint(b, len(d.names))

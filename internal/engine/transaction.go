@@ -41,7 +41,7 @@ func (m *machine) exec(o operation) Reply {
 		}
 	}
 	replies := make([]Reply, o.values.left)
-	for i := range replies {
+	for i := 0; i < len(replies) && !m.meter.runaway(); i++ {
 		replies[i] = m.execute(Command{body: o.values.bytes()})
 	}
 	return Array(replies...)
