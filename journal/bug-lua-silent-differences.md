@@ -12,7 +12,7 @@ Only the leader runs a script, and only its effects are logged, so no copies can
 
 **Tests.** `TestAgainstRedis` (`scripts` and `corners`), `TestRandomLuaAgainstRedis/formats`, `TestAScriptSeesAllItsArguments`, `TestWhatIsLeftOutEndsTheScript`.
 
-**Cost.** A script that probes for a function that we lack, as in `if redis.set_repl then`, now fails. [The listed differences](../docs/scripts.md#the-language) remain.
+**Cost.** A script that probes for a function that we lack, as in `if redis.set_repl then`, now fails. [The listed differences](../docs/scripts.md#the-language) remain, among them a few errors of ours that a script can still catch.
 So does one that is glibc's fault: for `%#g` it prints 999999.5 as `1.e+06`, where C and we have `1.00000e+06`.
 
 ## The attempt to break it

@@ -15,7 +15,8 @@ import (
 
 const (
 	maxJSONDepth = 64
-	jsonByteWork = 32 // of a text that is decoded
+	cjsonDepth   = 1000 // beyond which Redis fails too
+	jsonByteWork = 32   // of a text that is decoded
 )
 
 func (s *sandbox) encodeJSON(L *lua.LState) int {
@@ -52,7 +53,7 @@ func (s *sandbox) toJSON(v lua.LValue, depth int) any {
 		return s.unicode(string(v))
 	case *lua.LTable:
 		if depth == 0 {
-			s.raise("Cannot serialise, excessive nesting")
+			s.refuse("Cannot serialise, excessive nesting")
 		}
 		return s.tableToJSON(v, depth-1)
 	}
@@ -113,7 +114,28 @@ func (s *sandbox) decodeJSON(L *lua.LState) int {
 	if err := decoder.Decode(&decoded); err != nil {
 		s.raise("%v", err)
 	}
-	return push(L, s.fromJSON(decoded, maxJSONDepth))
+	if depth := depthOf(decoded); depth > cjsonDepth {
+		s.raise("Found too many nested data structures")
+	} else if depth > maxJSONDepth {
+		s.refuse("JSON may nest %d deep", maxJSONDepth)
+	}
+	return push(L, s.fromJSON(decoded))
+}
+
+func depthOf(v any) (depth int) {
+	switch v := v.(type) {
+	case []any:
+		for _, element := range v {
+			depth = max(depth, depthOf(element))
+		}
+	case map[string]any:
+		for _, element := range v {
+			depth = max(depth, depthOf(element))
+		}
+	default:
+		return 0
+	}
+	return 1 + depth
 }
 
 // hasLoneSurrogate finds, in valid JSON, an escape that Go's decoder would silently replace.
@@ -133,10 +155,8 @@ func hasLoneSurrogate(text string) bool {
 	}
 }
 
-func (s *sandbox) fromJSON(v any, depth int) lua.LValue {
-	if s.spend(elementWork, 0); depth == 0 {
-		s.raise("Found too many nested data structures")
-	}
+func (s *sandbox) fromJSON(v any) lua.LValue {
+	s.spend(elementWork, 0)
 	switch v := v.(type) {
 	case bool:
 		return lua.LBool(v)
@@ -150,14 +170,14 @@ func (s *sandbox) fromJSON(v any, depth int) lua.LValue {
 	case []any:
 		t := s.newArray(len(v))
 		for _, element := range v {
-			t.Append(s.fromJSON(element, depth-1))
+			t.Append(s.fromJSON(element))
 		}
 		return t
 	case map[string]any:
 		s.spend(tableWork+2*fieldWork*len(v), 0)
 		t := s.stacks[0].CreateTable(0, len(v))
 		for _, name := range slices.Sorted(maps.Keys(v)) {
-			t.RawSetString(name, s.fromJSON(v[name], depth-1))
+			t.RawSetString(name, s.fromJSON(v[name]))
 		}
 		return t
 	}

@@ -51,7 +51,7 @@ func (m *matcher) search(offset int) (found span, ok bool) {
 // from gives the end of a match of the rest of the pattern at an offset.
 func (m *matcher) from(at int, rest string) int {
 	if m.depth++; m.depth > maxPatternDepth {
-		m.raise("pattern too complex")
+		m.refuse("pattern too complex")
 	}
 	for done := false; !done && at != noMatch && rest != ""; {
 		at, rest, done = m.item(at, rest)

@@ -79,7 +79,8 @@ func (s *sandbox) command(L *lua.LState) engine.Reply {
 			text = string(v)
 		case lua.LNumber:
 			if math.Abs(float64(v)) >= maxExact {
-				return engine.Error("ERR a number of 2^53 or more may have been rounded: pass it as a string")
+				s.doomed = true // see refuse
+				L.Error(s.wrap("err", "ERR a number of 2^53 or more may have been rounded: pass it as a string"), 0)
 			}
 			text = formatNumber(float64(v), 17)
 		default:

@@ -17,6 +17,7 @@ import (
 	"context"
 	"math/rand/v2"
 	"reflect"
+	"strings"
 
 	lua "github.com/yuin/gopher-lua"
 
@@ -182,7 +183,7 @@ func (s *sandbox) attempt(values []lua.LValue) (results []lua.LValue, failure lu
 		results = arguments(L, 1)
 		return 0
 	})
-	if s.doomed {
+	if text, _ := failure.(lua.LString); s.doomed || strings.HasSuffix(string(text), " stack overflow") { // Redis's calls go deeper
 		s.stacks[s.level-1].Error(failure, 0)
 	}
 	if failure != nil {

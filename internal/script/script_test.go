@@ -178,5 +178,7 @@ func TestWhatIsLeftOutEndsTheScript(t *testing.T) {
 	} {
 		w.expect(w.script(`pcall(function() `+source+` end) return 1`, "", ""), "-ERR user_script:1:")
 	}
+	w.expect(w.script(`redis.pcall('SET', 'k', 2^53) return 1`, "k", ""), "-ERR a number of 2^53")
+	w.expect(w.script(`local function f(n) return n > 0 and f(n - 1) end pcall(pcall, f, 200) return 1`, "", ""), "-ERR user_script:1: stack overflow")
 	w.expect(w.script(`return {math.nosuch == nil, (pcall(cjson.decode, '\200'))}`, "", ""), "[1 nil]")
 }

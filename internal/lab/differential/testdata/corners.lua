@@ -42,3 +42,7 @@ local t = {} t[-0] = 1 t[0] = 2 t[2^53] = 3 return {t[-0], t[2^53], #t}
 return #cjson.null
 return #redis
 return tostring(tonumber('nan(1)') ~= nil)
+return (pcall(cjson.decode, string.rep('[', 100) .. string.rep(']', 100)))
+local t = {} for i = 1, 100 do t = {t} end return (pcall(cjson.encode, t))
+local function f(n) if n == 0 then return 0 end return 1 + f(n - 1) end return {pcall(f, 200)}
+return (pcall(string.match, string.rep('a', 300), string.rep('a?', 300)))
