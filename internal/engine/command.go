@@ -214,7 +214,7 @@ func (r *Reply) depth() (levels int) {
 }
 
 func decodeConstant(data []byte) (Reply, bool) {
-	r, budget := codec.NewReader(data), len(data)
+	r, budget := codec.NewReader(data), min(len(data), maxConstantItems)
 	// Two levels are kept for the list of a batch and the list of a transaction.
 	reply := readReply(r, maxReplyDepth-1, &budget)
 	return reply, r.Finish() == nil
@@ -245,15 +245,16 @@ func ReadCommands(r *codec.Reader) []Command {
 	if count == 0 || r.Err() != nil {
 		return nil
 	}
-	commands, keys := make([]Command, count), 0
+	commands, keys, cost := make([]Command, count), 0, 0
 	for i := range commands {
 		if commands[i] = ReadCommand(r); r.Err() != nil {
 			return nil
 		}
-		commands[i].eachPart(func(o operation) { keys += o.keys.left })
-	}
-	if keys > maxBatchKeys {
-		r.Fail()
+		commands[i].eachPart(func(o operation) { keys, cost = keys+o.keys.left, cost+CommandCost+o.surcharge() })
+		if keys > maxBatchKeys || cost > maxBatchCost {
+			r.Fail()
+			return nil
+		}
 	}
 	return commands
 }

@@ -31,6 +31,7 @@ func TestABatchBeyondItsLimitsIsNotDecoded(t *testing.T) {
 	set := func(bytes int) Command {
 		return draft{code: opMSet, names: [][]byte{{'k'}}, values: [][]byte{make([]byte, bytes)}}.pack()
 	}
+	constant := func(items int) Command { return Constant(Array(make([]Reply, items)...)) }
 	for name, c := range map[string]struct {
 		command Command
 		count   int
@@ -38,6 +39,7 @@ func TestABatchBeyondItsLimitsIsNotDecoded(t *testing.T) {
 	}{
 		"the most commands": {get, MaxBatchCommands, true}, "more commands": {get, MaxBatchCommands + 1, false},
 		"many keys": {wide, 6, true}, "too many keys": {wide, 14, false},
+		"large constants": {constant(1 << 19), 2, true}, "too many of them": {constant(1 << 19), 4, false}, "too large a one": {constant(1<<20 + 1), 1, false},
 		"the longest value": {set(MaxValueBytes), 1, true}, "a longer value": {set(MaxValueBytes + 1), 1, false},
 	} {
 		b := codec.AppendUint(nil, c.count)

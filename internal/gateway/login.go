@@ -47,7 +47,8 @@ func (s *Server) seat(raw net.Conn) (net.Conn, login) {
 	if s.cfg.Keys == nil {
 		return raw, login{user: anyone}
 	}
-	return socket.Server(raw, s.cfg.Keys.Answering(tls.NoClientCert)), login{guest: s.lobby.Enter(raw)}
+	guest := s.lobby.Enter(raw)
+	return socket.Server(raw, guest.Greeting(s.cfg.Keys.Answering(tls.NoClientCert))), login{guest: guest}
 }
 
 // shakeHands reports whether the client can be talked to.

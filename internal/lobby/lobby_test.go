@@ -1,6 +1,7 @@
 package lobby
 
 import (
+	"crypto/tls"
 	"net"
 	"slices"
 	"sync/atomic"
@@ -22,11 +23,13 @@ func (c *conn) Close() error {
 	return nil
 }
 
+var fullSize = size{Seats, reserve, maxQueued}
+
 func isClosed(c conn) bool { return c.closed }
 
 func TestTheLongestWaitingStrangerMakesRoom(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		var l Lobby
+		l := Lobby{size: fullSize}
 		conns, began := make([]conn, Seats+2), time.Now()
 		guest := l.Enter(&conns[0])
 		guest.Leave()
@@ -45,7 +48,7 @@ func TestTheLongestWaitingStrangerMakesRoom(t *testing.T) {
 
 func TestOneHostCannotKeepAnotherWaiting(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		var l Lobby
+		l := Lobby{size: fullSize}
 		silent, began := make([]conn, 2*maxQueued), time.Now()
 		for i := range silent {
 			l.Enter(&silent[i])
@@ -74,7 +77,7 @@ func TestOneHostCannotKeepAnotherWaiting(t *testing.T) {
 
 func TestOneHostCannotFillTheQueueBehindTheLobby(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		var l Lobby
+		l := Lobby{size: fullSize}
 		var queued, ended atomic.Int64
 		served := make(chan struct{})
 		defer close(served)
@@ -98,4 +101,37 @@ func TestOneHostCannotFillTheQueueBehindTheLobby(t *testing.T) {
 		}
 		time.Sleep(time.Hour) // all have their seats
 	})
+}
+
+func TestStrangersGetOnlySoManyHandshakes(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		l, began := Lobby{size: fullSize}, time.Now()
+		config := &tls.Config{GetConfigForClient: func(*tls.ClientHelloInfo) (*tls.Config, error) { return nil, nil }}
+		visit := func(then func(*Guest)) {
+			for range 3*Seats + 1 {
+				g := l.Enter(new(conn))
+				g.Await()
+				then(g)
+				g.End()
+			}
+		}
+		visit(func(*Guest) {})
+		visit(func(g *Guest) { g.Greeting(config).GetConfigForClient(nil); g.Leave() })
+		if waited := time.Since(began); waited > 0 {
+			t.Errorf("those who said nothing, or logged in, waited %v", waited)
+		}
+		visit(func(g *Guest) { g.Greeting(config).GetConfigForClient(nil) })
+		if waited := time.Since(began); waited != 3*leastStay {
+			t.Errorf("three rooms full of handshakes took %v", waited)
+		}
+		time.Sleep(time.Hour)
+	})
+}
+
+func TestALobbyLeavesMostDescriptorsAlone(t *testing.T) {
+	for _, descriptors := range []int{1024, 8192, 1 << 20} {
+		if s := sizeFor(descriptors); s.seats+s.reserve+s.queued > descriptors/4 || min(s.seats, s.reserve, s.queued) < 64 {
+			t.Errorf("of %d descriptors it takes %+v", descriptors, s)
+		}
+	}
 }

@@ -9,30 +9,36 @@ import (
 	"holdout/internal/wire"
 )
 
+// elementBytes is the memory that a key or a value takes once it is decoded, though it be empty.
+const elementBytes = 24
+
 // handle runs on the goroutine of the connection that brought the frame, so a
 // request that must wait holds up only others of its kind from its sender.
 func (s *Server) handle(from cluster.Process, frame []byte) {
 	message, err := wire.Accept(from, s.self, frame)
 	if err != nil {
-		s.events.addf("bad message", "ignored a message from %s: %v", from, err)
+		if s.net.Refused() {
+			s.events.addf("bad message", "ignored a message from %s: %v", from, err)
+		}
 		return
 	}
 	switch m := message.(type) {
 	case *wire.Batch:
-		s.onRequest(input{from, sequencer.List(m), len(frame)})
+		listed := sequencer.List(m)
+		s.onRequest(input{from: from, message: listed, size: max(len(frame), listed.LeastSize())})
 	case *wire.LinkMark:
 		s.meter.Marked(from, m)
 	case *wire.LinkReport:
 		s.meter.Reported(from, m)
 	case *wire.Register:
-		s.onRequest(input{from, m, len(frame)})
+		s.onRequest(input{from: from, message: m, size: len(frame)})
 	case *wire.Fetched:
 		if r := s.reign.Load(); r != nil && !s.relayed(m) && !r.hedger.Answered(s.clock.Monotonic(), from, m.ID) {
-			r.put(r.answers, input{from, m, len(frame)})
+			r.put(r.answers, input{from: from, message: m, size: max(len(frame), elementBytes*(len(m.Values)+len(m.Keys)))})
 		}
 	case *wire.Nominees:
 		if r := s.reign.Load(); r != nil {
-			r.put(r.answers, input{from, m, len(frame)})
+			r.put(r.answers, input{from: from, message: m, size: max(len(frame), elementBytes*len(m.Keys))})
 		}
 	case *wire.Voting:
 		if s.layout.Current().VoterAt(m.Message.From.Host()) == from && s.superseded() == "" {

@@ -4,6 +4,7 @@ package socket
 
 import (
 	"net"
+	"net/netip"
 	"syscall"
 )
 
@@ -21,3 +22,6 @@ func WriteNow(fd int, b []byte) (int, error) {
 
 // Backlog is not known on this system.
 func Backlog(net.Listener) int { return 0 }
+
+// Shun does nothing on this system.
+func Shun(net.Listener, []netip.Addr) {}

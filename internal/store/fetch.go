@@ -40,6 +40,9 @@ func (s *Server) admit(f *wire.Fetch) {
 		return
 	}
 	r, err := s.serving()
+	if !s.wanted.charge(f) {
+		err = errOverloaded
+	}
 	if err != nil {
 		s.refuseFetch(f, err)
 		return

@@ -16,6 +16,8 @@ const (
 	// records. A single record is sent whatever its size: nobody can ask for less.
 	maxFetchedBytes = engine.MaxBytes + engine.MaxBytes/16
 	maxScanKeys     = 10_000
+	// With more keys, the names of their holds' accounts could make an answer too large for a frame.
+	maxKeysWithAccounts = 4096
 	// bytesPerRead of a large value take about as long as one read of a small one.
 	bytesPerRead = 32 << 10
 )
@@ -57,6 +59,9 @@ func (r *replica) read(f *wire.Fetch, onward func() error) (*wire.Fetched, error
 // addAccountsOfHolds adds those that this store has. That spares the leader a
 // second round trip, which matters when it has had to ask another site.
 func (v *view) addAccountsOfHolds(f *wire.Fetch, answer *wire.Fetched, onward func() error) error {
+	if len(f.Keys) > maxKeysWithAccounts {
+		return nil
+	}
 	for i, value := range answer.Values {
 		if !isID(f.Keys[i]) || !engine.Sound(f.Keys[i], value) {
 			continue

@@ -27,6 +27,8 @@ import (
 // frame to frame, so that a missing frame is noticed like a changed one.
 const (
 	frameHeadBytes = 8
+	// maxRequestBytes has room for a cursor with the longest key.
+	maxRequestBytes = 16 << 10
 	// writeStepBytes is little enough to pass the slowest link within a deadline.
 	writeStepBytes = 32 << 10
 )
@@ -78,13 +80,15 @@ func (s *stream) Read(b []byte) (int, error) {
 }
 
 // receive reads a frame, which is valid until the next.
-func (s *stream) receive() (*codec.Reader, error) {
+func (s *stream) receive() (*codec.Reader, error) { return s.receiveUpTo(transport.LargeFrameBytes) }
+
+func (s *stream) receiveUpTo(most uint32) (*codec.Reader, error) {
 	var head [frameHeadBytes]byte
 	if _, err := io.ReadFull(s, head[:]); err != nil {
 		return nil, err
 	}
 	size := binary.BigEndian.Uint32(head[:])
-	if size > transport.MaxFrameBytes {
+	if size > most {
 		return nil, fmt.Errorf("a frame claims %d bytes", size)
 	}
 	s.body.Reset() // it grows only as bytes arrive

@@ -20,6 +20,28 @@ var errUnwanted = errors.New("nobody waits for the answer")
 type wanted struct {
 	mu      sync.Mutex
 	fetches map[question]openFetch
+	bytes   map[cluster.Process]int // of each asker's fetches, until they are finished, wanted or not
+}
+
+// maxAskerBytes is several times what an honest gateway has under way. One whose key was stolen keeps to no window.
+const maxAskerBytes = 128 << 20
+
+func memoryOf(f *wire.Fetch) (bytes int) {
+	const perKey = 32 // its slice and its slot
+	for _, key := range f.Keys {
+		bytes += perKey + len(key)
+	}
+	return bytes + 4*len(f.Limits)
+}
+
+// charge counts a new fetch until it is finished, and reports whether its asker had room.
+func (w *wanted) charge(f *wire.Fetch) bool {
+	bytes := memoryOf(f)
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	before := w.bytes[f.ReplyTo]
+	w.bytes[f.ReplyTo] += bytes
+	return before < maxAskerBytes
 }
 
 type question struct {
@@ -38,7 +60,7 @@ func (w *wanted) add(f *wire.Fetch, until time.Duration) bool {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	if w.fetches == nil {
-		w.fetches = map[question]openFetch{}
+		w.fetches, w.bytes = map[question]openFetch{}, map[cluster.Process]int{}
 	}
 	q := question{f.ReplyTo, f.ID}
 	parts := w.fetches[q].parts
@@ -62,8 +84,12 @@ func (w *wanted) check(f *wire.Fetch, now time.Duration) error {
 
 // finish must come before the answer is sent, or a repeat that follows a lost answer could be ignored.
 func (w *wanted) finish(f *wire.Fetch) {
+	bytes := memoryOf(f)
 	w.mu.Lock()
 	defer w.mu.Unlock()
+	if w.bytes[f.ReplyTo] -= bytes; w.bytes[f.ReplyTo] <= 0 {
+		delete(w.bytes, f.ReplyTo)
+	}
 	q := question{f.ReplyTo, f.ID}
 	open := w.fetches[q]
 	if open.parts = slices.DeleteFunc(open.parts, func(part *wire.Fetch) bool { return part == f }); len(open.parts) > 0 {

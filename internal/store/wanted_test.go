@@ -1,9 +1,11 @@
 package store
 
 import (
+	"slices"
 	"testing"
 	"time"
 
+	"holdout/internal/cluster"
 	"holdout/internal/engine"
 	"holdout/internal/wire"
 )
@@ -47,5 +49,30 @@ func TestALongFetchStopsOnceItIsUnwanted(t *testing.T) {
 		if _, err := s.replica.Load().read(&f, func() error { return errUnwanted }); err != errUnwanted {
 			t.Errorf("namespace %c: %v", namespace, err)
 		}
+	}
+}
+
+func TestOneAskerCannotQueueWithoutLimit(t *testing.T) {
+	var w wanted
+	large := slices.Repeat([][]byte{make([]byte, engine.MaxNameBytes)}, engine.MaxWeight)
+	var queued []*wire.Fetch
+	offer := func(asker cluster.Process) bool {
+		f := &wire.Fetch{ID: uint64(len(queued)), ReplyTo: asker, Keys: large}
+		queued = append(queued, f)
+		return w.add(f, time.Hour) && w.charge(f)
+	}
+	for offer("nyc/gateway") {
+		if w.cancel("nyc/gateway", []uint64{uint64(len(queued) - 1)}); len(queued) > 20 { // it stays in its queue
+			t.Fatal("200 MB of keys were taken")
+		}
+	}
+	if !offer("den/gateway") {
+		t.Error("another gateway was refused")
+	}
+	for _, f := range queued {
+		w.finish(f)
+	}
+	if len(w.bytes) > 0 {
+		t.Errorf("still charged: %v", w.bytes)
 	}
 }

@@ -54,6 +54,7 @@ type frameReader struct {
 	maxBytes uint32
 	header   [headerBytes]byte
 	onPulse  func(active format.Version) error // may be nil
+	onFirst  func()                            // before the first frame is read; may be nil
 }
 
 // next returns the next frame, passing over pulses.
@@ -75,6 +76,10 @@ func (r *frameReader) next() ([]byte, error) {
 			continue
 		case length > r.maxBytes:
 			return nil, errBadFrame
+		}
+		if r.onFirst != nil {
+			r.onFirst()
+			r.onFirst = nil
 		}
 		frame, err := readGrowing(r.from, int(length))
 		if err != nil {

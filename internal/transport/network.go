@@ -92,7 +92,9 @@ type Network struct {
 	handler       Handler
 	serving       chan struct{} // closed once handler is set
 	streamHandler atomic.Pointer[func(cluster.Process, net.Conn)]
+	calls         calls
 	complaints    complaints
+	refusals      complaints
 	oversized     complaints   // apart, so that a stranger's cannot drown these
 	pulseDue      atomic.Value // a chan struct{}, closed at the next pulse
 
@@ -119,6 +121,7 @@ func listen(cfg process.Config, t timing) (*Network, error) {
 		layout: cfg.Layout, self: self, era: c.Era.Number, keys: cfg.Keys, clock: cfg.Clock, log: cfg.Logger, timing: t,
 		dial:    cfg.Dial,
 		kept:    map[cluster.Role][]Lane{},
+		calls:   calls{open: map[line][]*call{}},
 		serving: make(chan struct{}),
 	}
 	if !c.Has(self) {
@@ -146,15 +149,15 @@ func (n *Network) Serve(h Handler) {
 
 // Send queues a frame, and never blocks. The frame must not change afterwards,
 // but may be sent to others too. It reports false if the frame was not taken:
-// the queue is full, the frame passes MaxFrameBytes, the cluster has no such
+// the queue is full, the frame is too large (see calls.go), the cluster has no such
 // process, or the network is closed. True is no promise of delivery.
 func (n *Network) Send(to cluster.Process, lane Lane, frame []byte) bool {
 	p := n.peer(to)
 	if p == nil || n.ctx.Err() != nil {
 		return false
 	}
-	if len(frame) > MaxFrameBytes { // no resending will cure that
-		if n.oversized.due(n.clock.Monotonic()) {
+	if len(frame) > largestFrame(n.self, lane) { // no resending will cure that
+		if n.oversized.due(n.clock.Monotonic(), complainEvery) {
 			n.log.Error("a frame is too large to send, which is a bug", "to", to, "type", frame[0], "bytes", len(frame))
 		}
 		return false
@@ -220,18 +223,23 @@ type complaints struct {
 
 const complainEvery = 10 * time.Second
 
-func (c *complaints) due(now time.Duration) bool {
+func (c *complaints) due(now, every time.Duration) bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if now < c.next {
 		return false
 	}
-	c.next = now + complainEvery
+	c.next = now + every
 	return true
 }
 
+// Refused reports whether a frame that its handler would not have is worth a line in the log. A stolen key could fill the disk with those.
+func (n *Network) Refused() (worthLogging bool) {
+	return n.refusals.due(n.clock.Monotonic(), time.Second)
+}
+
 func (n *Network) complain(message string, args ...any) {
-	if n.complaints.due(n.clock.Monotonic()) {
+	if n.complaints.due(n.clock.Monotonic(), complainEvery) {
 		n.log.Warn(message, args...)
 	}
 }

@@ -11,6 +11,7 @@ import (
 	"holdout/internal/clock"
 	"holdout/internal/cluster"
 	"holdout/internal/keys"
+	"holdout/internal/lobby"
 	"holdout/internal/socket"
 )
 
@@ -60,11 +61,11 @@ func (n *Network) secureCall(raw net.Conn, to cluster.Process) (net.Conn, error)
 
 // secureAnswer does nothing for a process without keys. It takes any certificate or
 // none, so that admitProven can tell the caller what is wrong with it.
-func (n *Network) secureAnswer(raw net.Conn) (net.Conn, error) {
+func (n *Network) secureAnswer(raw net.Conn, guest *lobby.Guest) (net.Conn, error) {
 	if n.keys == nil {
 		return raw, nil
 	}
-	conn := socket.Server(raw, n.keys.Answering(tls.RequestClientCert))
+	conn := socket.Server(raw, guest.Greeting(n.keys.Answering(tls.RequestClientCert)))
 	err := conn.Handshake()
 	if _, plain := errors.AsType[tls.RecordHeaderError](err); plain {
 		return raw, errCallerHasNoKeys

@@ -125,7 +125,10 @@ func (n *Network) compareLayouts(conn net.Conn, with cluster.Process) error {
 	if err := conn.SetDeadline(time.Now().Add(n.timing.patient)); err != nil {
 		return err
 	}
-	frames := &frameReader{from: conn, maxBytes: maxLayoutBytes}
+	frames := &frameReader{from: conn, maxBytes: smallFrameBytes}
+	if wire.MaySendLayout(with) {
+		frames.maxBytes = maxLayoutBytes
+	}
 	for {
 		own := n.layout.Current()
 		theirs, err := swapVersions(conn, frames, own.Version)

@@ -15,8 +15,19 @@ func appendList[T any](b []byte, list []T, appendOne func([]byte, T) []byte) []b
 	return b
 }
 
+// maxListed bounds a list that a gateway or a store may send. An element may take one byte in a frame, and dozens in memory.
+const maxListed = 512 << 10
+
 func readList[T any](r *codec.Reader, readOne func(*codec.Reader) T) []T {
+	return readListOf(r, maxListed, readOne)
+}
+
+func readListOf[T any](r *codec.Reader, most int, readOne func(*codec.Reader) T) []T {
 	n := r.Count()
+	if n > most {
+		r.Fail()
+		return nil
+	}
 	if n == 0 {
 		return nil
 	}

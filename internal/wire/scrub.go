@@ -85,7 +85,7 @@ func (m *Digested) append(b []byte) []byte {
 
 func (m *Digested) read(r *codec.Reader) {
 	m.ID, m.Failure = r.Uint(), r.Text()
-	if m.Sums = readList(r, readSums); r.Len() > 0 {
+	if m.Sums = readListOf(r, cluster.Partitions, readSums); r.Len() > 0 {
 		m.Copied = readList(r, func(r *codec.Reader) voting.Index { return voting.Index(r.Uint()) })
 		if len(m.Copied) == 0 || len(m.Copied) != len(m.Sums) {
 			r.Fail()

@@ -83,11 +83,15 @@ func (d *doors) tryPeers(t *testing.T) {
 			return d.hasLogged(attack.to, refusal)
 		})
 	}
-	stream, err := thief.Dial(t.Context(), "chi/store-0")
-	must(t, err)
-	defer stream.Close()
-	io.Copy(io.Discard, stream)
-	must(t, d.hasLogged("chi/store-0", "may not copy"))
+	demotest.Await(t, "the refusal of a copy", func() error { // only one refusal a second is logged
+		stream, err := thief.Dial(t.Context(), "chi/store-0")
+		must(t, err)
+		defer stream.Close()
+		if copied, _ := io.Copy(io.Discard, stream); copied > 0 {
+			t.Fatalf("it was sent %d bytes", copied)
+		}
+		return d.hasLogged("chi/store-0", "may not copy")
+	})
 	if status := d.Status(); status.Term >= hugeTerm {
 		t.Errorf("the term is %d", status.Term)
 	}

@@ -1,6 +1,9 @@
 package sequencer
 
-import "holdout/internal/voting"
+import (
+	"holdout/internal/cluster"
+	"holdout/internal/voting"
+)
 
 // heavyWork is the jobs that go behind all others. They have queues, memory and a worker
 // at each store to themselves, so a light job never waits for their records. They share
@@ -16,6 +19,18 @@ type heavyWork struct {
 type slice struct {
 	index voting.Index
 	bytes int
+}
+
+// bytesOf is one gateway's part of queuedBytes.
+func (h *heavyWork) bytesOf(gateway cluster.Process) (bytes int) {
+	for _, q := range h.queues {
+		if q.from == gateway {
+			for _, j := range q.jobs {
+				bytes += requestOverhead + j.bytes
+			}
+		}
+	}
+	return bytes
 }
 
 // hasRoom forgets the slices that have been applied, and reports whether another may follow the rest.

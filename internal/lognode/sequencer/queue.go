@@ -65,6 +65,9 @@ func List(b *wire.Batch) *Listed {
 	return l
 }
 
+// LeastSize is what the batch counts for, however short its keys and commands are on the wire.
+func (l *Listed) LeastSize() int { return 16 * (len(l.numbers) + len(l.Commands)) }
+
 // Lookup makes a job the engine.View of its own records, which may be old.
 func (j *job) Lookup(key []byte) ([]byte, bool) { return j.fetched.Lookup(key) }
 
@@ -73,7 +76,7 @@ func (j *job) first() bool { return j.queue.jobs[0] == j }
 // enqueueBatch ignores a batch that is waiting already. One that has executed
 // is queued like any other: the engine knows it, and replays its replies.
 func (s *Sequencer) enqueueBatch(from cluster.Process, b *Listed, size int) {
-	if b.Heavy && s.heavy.queuedBytes >= s.limits.HeavyQueuedBytes {
+	if b.Heavy && (s.heavy.queuedBytes >= s.limits.HeavyQueuedBytes || s.heavy.bytesOf(from) >= s.limits.HeavyQueuedBytes/4) {
 		return // to hold it back would hold back light batches too; the gateway will send it again
 	}
 	q := s.queueOf(from, b.Stream, b.Heavy)

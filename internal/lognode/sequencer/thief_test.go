@@ -22,3 +22,16 @@ func TestAGatewayCannotAnswerOnAnothersStream(t *testing.T) {
 	forge(2) // it is still queued when the real one comes
 	s.want(s.do("INCR n"), 2)
 }
+
+func TestOneGatewayCannotFillTheHeavyQueue(t *testing.T) {
+	r := newRig(t, func(l *Limits) { l.HeavyQueuedBytes = 40 * requestOverhead })
+	s := r.register()
+	r.unleased = true
+	for number := range uint64(100) {
+		r.seq.Receive("den/gateway", List(&wire.Batch{Stream: 1, Number: number, Heavy: true}), 0)
+	}
+	b := s.sendHeavy("INCR n")
+	r.unleased = false
+	r.pass(TickEvery)
+	r.want(r.replyTo(b), 1)
+}
