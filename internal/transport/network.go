@@ -92,6 +92,7 @@ type Network struct {
 	handler       Handler
 	serving       chan struct{} // closed once handler is set
 	streamHandler atomic.Pointer[func(cluster.Process, net.Conn)]
+	offers        offers
 	calls         calls
 	complaints    complaints
 	refusals      complaints
@@ -132,6 +133,8 @@ func listen(cfg process.Config, t timing) (*Network, error) {
 		return nil, fmt.Errorf("%s cannot listen for its peers: %w", self, err)
 	}
 	n.ctx, n.stop = context.WithCancel(context.Background())
+	n.offers = offers{versions: map[cluster.Process]uint64{}, layouts: map[cluster.Process][]byte{}}
+	n.offers.window, n.offers.close = context.WithCancel(n.ctx)
 	n.pulseDue.Store(make(chan struct{}))
 	n.peers.Store(new(map[cluster.Process]*peer))
 	n.follow()
@@ -145,6 +148,10 @@ func listen(cfg process.Config, t timing) (*Network, error) {
 func (n *Network) Serve(h Handler) {
 	n.handler = h
 	close(n.serving)
+	n.spawn(func() {
+		clock.Sleep(n.ctx, n.timing.silence)
+		n.offers.close()
+	})
 }
 
 // Send queues a frame, and never blocks. The frame must not change afterwards,

@@ -138,6 +138,9 @@ func (n *Network) compareLayouts(conn net.Conn, with cluster.Process) error {
 				n.log.Warn("a peer says that a recovery was forced, of which this process has no word", "peer", with)
 			}
 		}
+		if err == nil {
+			n.offers.note(with, theirs, nil)
+		}
 		switch {
 		case err != nil || theirs == own.Version:
 			return err
@@ -148,7 +151,7 @@ func (n *Network) compareLayouts(conn net.Conn, with cluster.Process) error {
 		case own.Gone(with):
 			err = fmt.Errorf("%s has left the cluster, and yet claims layout %d", with, theirs)
 		default:
-			err = n.takeLayout(frames, with)
+			err = n.takeLayout(frames, with, theirs)
 		}
 		if err != nil {
 			return err
@@ -166,10 +169,15 @@ func swapVersions(w io.Writer, frames *frameReader, own uint64) (theirs uint64, 
 	return theirs, errors.Join(err, r.Finish())
 }
 
-func (n *Network) takeLayout(frames *frameReader, from cluster.Process) error {
+func (n *Network) takeLayout(frames *frameReader, from cluster.Process, version uint64) error {
 	encoded, err := frames.next()
 	if err != nil {
 		return err
+	}
+	n.offers.note(from, version, encoded)
+	n.awaitSecondOpinion(from, encoded)
+	if n.layout.Current().Gone(from) {
+		return fmt.Errorf("%s has left the cluster, and yet offers layout %d", from, version)
 	}
 	next, err := n.layout.Current().WithLayout(encoded)
 	if err == nil {

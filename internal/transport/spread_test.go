@@ -2,12 +2,15 @@ package transport
 
 import (
 	"errors"
+	"io"
 	"net"
 	"strings"
 	"testing"
 
 	"holdout/internal/cluster"
+	"holdout/internal/codec"
 	"holdout/internal/format"
+	"holdout/internal/lab/known"
 	"holdout/internal/lab/ports"
 )
 
@@ -106,4 +109,70 @@ func TestARestoredClusterStillCallsAnEarlierRelease(t *testing.T) {
 		t.Fatal(err)
 	}
 	conn.Close()
+}
+
+// missedRetirement starts a witness that was down while sea was retired, and has sea's key offer it a layout.
+// It reports whether that was taken. The other logs start only once the offer has come, or never.
+func missedRetirement(t *testing.T, othersAnswer bool) (taken bool) {
+	before := cluster.Loopback([]string{"ash", "chi", "sea"}, []string{"nyc"}, 1, ports.Reserve(t))
+	after, forged := before.Clone(), before.Clone()
+	after.Version, after.Sites, after.Retired = 7, after.Sites[:2], []cluster.Retired{{Name: "sea", Host: before.HostOf("sea")}}
+	forged.Version, forged.Sites = 7, forged.Sites[2:]
+	forged.Retired = []cluster.Retired{{Name: "ash", Host: before.HostOf("ash")}, {Name: "chi", Host: before.HostOf("chi")}}
+
+	starting := start
+	if othersAnswer {
+		starting = startSteady // which waits for them, however slow the machine
+	}
+	away, thief := starting(t, before, "nyc/witness"), start(t, forged, "sea/log")
+	offered := make(chan error, 1)
+	go func() { offered <- thief.compareWith(t.Context(), thief.peer(away.self)) }()
+	if othersAnswer {
+		await(t, "the offer", func() bool {
+			away.offers.mu.Lock()
+			defer away.offers.mu.Unlock()
+			return away.offers.layouts[thief.self] != nil || len(offered) > 0
+		})
+		startSpreading(t, after, ash)
+		startSpreading(t, after, chi)
+	}
+	<-offered
+	return !away.layout.Current().Agrees(&after.Layout) && away.layout.Current().Version > 0
+}
+
+func TestAProcessThatMissedARetirementAsksTheOtherLogs(t *testing.T) {
+	if missedRetirement(t, true) {
+		t.Error("it took the layout of a retired log")
+	}
+}
+
+func TestAProcessThatMissedARetirementAndReachesNoOtherLog(t *testing.T) {
+	var seen error
+	if missedRetirement(t, false) {
+		seen = errors.New("it took the layout of a retired log")
+	}
+	known.Bug(t, "retired-key-returns", "took the layout", seen)
+}
+
+func TestOnlyALogsKeyCanSendALayout(t *testing.T) {
+	before, _ := succession(t)
+	forged := before.Clone()
+	forged.Version = 99
+	to := start(t, before, "nyc/witness")
+	for _, from := range []cluster.Process{"nyc/gateway", "nyc/witness", "ash/store-0", ash} {
+		elsewhere := forged.Clone()
+		elsewhere.Entries[0].Witness.Peer = "127.0.0.1:0"
+		thief := start(t, elsewhere, from)
+		conn, err := thief.connect(t.Context(), to.peer(to.self), layoutLane)
+		must(t, err)
+		version := codec.AppendUint(nil, forged.Version)
+		for _, frame := range [][]byte{version, forged.EncodeLayout(), version} {
+			writeFrame(conn, frame) // it may have hung up
+		}
+		io.Copy(io.Discard, conn)
+		conn.Close()
+		if taken := to.layout.Current().Version == forged.Version; taken != (from == ash) {
+			t.Fatalf("from %s it was taken: %v", from, taken)
+		}
+	}
 }

@@ -5,7 +5,9 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
+	"net/http"
 	"os"
+	"path/filepath"
 	"strings"
 	"testing"
 
@@ -13,6 +15,7 @@ import (
 	"holdout/internal/cluster"
 	"holdout/internal/keys"
 	"holdout/internal/lab/demotest"
+	"holdout/internal/operator/setup"
 	"holdout/internal/process"
 	"holdout/internal/transport"
 	"holdout/internal/voting"
@@ -28,7 +31,7 @@ func (d *doors) intruder(t *testing.T, name cluster.Process, folder keys.Folder,
 			c.Sites[i].Stores[0].Peer = "127.0.0.1:0"
 		}
 	}
-	c.Entries[0].Gateways[0].Peer = "127.0.0.1:0"
+	c.Entries[0].Gateways[0].Peer, c.Entries[0].Witness.Peer = "127.0.0.1:0", "127.0.0.1:0"
 	cfg := process.Config{Layout: cluster.NewLive(c), Self: name, Clock: clock.System(), Logger: slog.New(slog.DiscardHandler)}
 	var err error
 	if folder != "" {
@@ -94,6 +97,50 @@ func (d *doors) tryPeers(t *testing.T) {
 	})
 	if status := d.Status(); status.Term >= hugeTerm {
 		t.Errorf("the term is %d", status.Term)
+	}
+}
+
+// tryStolenKeys tries what the table in docs/security.md says that a witness's key and a store's cannot do, and one of
+// another cluster. tryPeers has the gateway's.
+func (d *doors) tryStolenKeys(t *testing.T) {
+	const witness, store cluster.Process = "nyc/witness", "ash/store-0"
+	ours, log := d.Office().Keys, d.Process("chi/log").Admin
+	vote := func(from cluster.Process, body voting.Body) wire.Message {
+		return &wire.Voting{Message: voting.Message{From: voting.ID(d.cluster.HostOf(from.Place())), To: d.cluster.HostOf("chi"), Body: body}}
+	}
+	thieves := map[cluster.Process]*transport.Network{witness: d.intruder(t, witness, ours, witness), store: d.intruder(t, store, ours, store)}
+	for _, attack := range []struct {
+		from, to cluster.Process
+		message  wire.Message
+		refused  string
+	}{ // each at another process, since one logs only a refusal a second
+		{witness, "ash/log", &wire.Batch{}, "*wire.Batch"},
+		{witness, "dal/log", &wire.Read{}, "*wire.Read"},
+		{witness, "dal/store-0", &wire.Fetch{}, "*wire.Fetch"},
+		{witness, "chi/log", vote(witness, &voting.Heartbeat{}), "*voting.Heartbeat"},
+		{witness, "sjc/log", vote(witness, &voting.VoteRequest{}), "*voting.VoteRequest"},
+		{witness, "lax/gateway", &wire.Standing{Leading: true}, "*wire.Standing"},
+		{store, "sea/log", vote(store, &voting.VoteReply{}), "*wire.Voting"},
+		{store, "sjc/store-0", &wire.Apply{}, "*wire.Apply"},
+	} {
+		refusal := fmt.Sprintf("%s may not send %s", attack.from, attack.refused)
+		demotest.Await(t, refusal, func() error {
+			thieves[attack.from].Send(attack.to, transport.Control, wire.Encode(attack.message))
+			return d.hasLogged(attack.to, refusal)
+		})
+	}
+	for _, holder := range []cluster.Process{witness, store} {
+		if got := (visitor{certificate: ours.KeyFile(holder)}).knock(t, d.trust, http.MethodPost, log+"/operations/drain"); got != http.StatusForbidden {
+			t.Errorf("the key of %s got %d for an operation", holder, got)
+		}
+	}
+
+	// tryPeers tries a foreign key at the peers' door.
+	other, folder := d.cluster.Clone(), keys.Folder(filepath.Join(t.TempDir(), "keys"))
+	other.ID = "another"
+	must(t, setup.Office{Keys: folder}.Found(other))
+	if got := (visitor{certificate: folder.KeyFile("ash/log")}).knock(t, d.trust, http.MethodGet, log+"/status"); got != http.StatusUnauthorized {
+		t.Errorf("a log of another cluster got %d for the status", got)
 	}
 }
 

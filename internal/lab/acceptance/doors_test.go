@@ -50,6 +50,7 @@ func TestEveryDoor(t *testing.T) {
 	t.Run("admin", d.tryAdmin)
 	t.Run("commands", d.tryCommands)
 	t.Run("peers", d.tryPeers)
+	t.Run("stolen keys", d.tryStolenKeys)
 	t.Run("a store added later", func(t *testing.T) {
 		d.holdout(t, "store", "add", "sea", "--no-wait")
 		demotest.Await(t, "the demo to start the store", func() error {

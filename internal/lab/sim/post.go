@@ -124,6 +124,9 @@ func (w *world) post(m voting.Message) {
 		}
 	}
 	from, via, bytes := m.From.Host(), controlLane, 0
+	if h := w.hosts[from]; h.lie != nil {
+		m.Body = h.lie(h, m.To, m.Body)
+	}
 	if m.Bulk() {
 		via = bulkLane
 	}
@@ -146,6 +149,9 @@ func (h *host) receive(m voting.Message) {
 	h.input(func() {
 		if h.w.Messages {
 			h.w.tracef("    %s to %v: %s", placeNames[m.From.Host()], h, describeMessage(m))
+		}
+		if hb, ok := m.Body.(*voting.Heartbeat); ok {
+			h.markers[m.From.Host()] = hb.Marker
 		}
 		if h.site != nil {
 			h.site.heard[m.From.Host()] = h.w.now

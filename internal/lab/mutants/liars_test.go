@@ -1,0 +1,11 @@
+package mutants
+
+// These keep a witness whose key is stolen from stopping the cluster.
+var liarRules = []mutant{
+	without("a leader seldom makes way for a witness", "witness_that_outbids_stops_nothing", unexpected,
+		edit{"outbid.go", "!needed && d.strikes > 0", "!needed && false"}),
+	without("a witness that is not needed ends no candidacy", "witness_that_outbids_stops_nothing", unexpected,
+		edit{"election.go", "n.canWinWithout(from.Host(), r)", "false"}),
+	without("only a site can have lost entries", "witness_cannot_have_lost_entries", unexpected,
+		edit{"lease.go", "reply.Lost && n.cfg.Sites.Has(h)", "reply.Lost"}),
+}
