@@ -161,6 +161,15 @@ One entry for each bug that was found after release 1.0.0: how it showed, its ca
 
 | security | |
 |---|---|
+| [bug-stranger-flood](bug-stranger-flood.md) | one host with no login took a gateway's memory, and kept others out |
+| [bug-gateway-key-bricks](bug-gateway-key-bricks.md) | an entry too large for any frame |
+| [bug-admin-proof-outlives-cure](bug-admin-proof-outlives-cure.md) | an overheard login that a new authority did not void |
+| [bug-gateway-key-forges-acks](bug-gateway-key-forges-acks.md) | streams had no owners |
+| [bug-witness-key-exhausts-logs](bug-witness-key-exhausts-logs.md) | bounds on connections and bytes, by role |
+| [bug-witness-key-stops-writes](bug-witness-key-stops-writes.md) | a witness that outbids every leader |
+| [bug-retired-key-returns](bug-retired-key-returns.md) | a forged layout at a process that was away; partly open |
+| [bug-witness-key-forks](bug-witness-key-forks.md) | why three witnesses cannot outvote a liar; open |
+| [dependencies](dependencies.md) | what was checked for known flaws, and what could not be |
 
 | availability | |
 |---|---|

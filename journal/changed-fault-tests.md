@@ -145,3 +145,11 @@ The store's two tests of racing reads have 300 s under the race detector, where 
 | `TestDemandIsWhatWasServedWhileNobodyWaited` | Two rows asserted that a flood raises the demand, which was the bug. They now assert that it does not, and three rows are new |
 | The mutant "a flood is slowed to the thinnest link of a voter" | It also takes out the window, which is a second guard of the same rule |
 | The mutants that take out the lag bound, and "writes are refused while the links are full" | They follow the new text and file of the same lines |
+## With the fixes to security
+
+| test | change, and why |
+|---|---|
+| `TestEveryDoor`, its peers | Only one refusal a second is logged now, so it repeats the gateway's attempt to copy a store until that is logged. It now also fails if any byte is copied |
+| The lobby's tests | They name the full size, which now depends on the limit on descriptors. The demands are the same |
+| The sequencer's rig | It keeps only the replies to its own gateway, so that a test can have a second one |
+| `TestEveryFieldSurvivesTheRoundTrip` | It leaves out a batch's new `Sender`, which does not travel |

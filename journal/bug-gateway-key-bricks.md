@@ -1,0 +1,20 @@
+# One batch stopped the last site for good
+
+**How it showed.** In the case gateway-key-bricks, a gateway's key sent 260 GETs of a value of 1 MiB. The entry was committed, and could never be fed to a store, even after a restart.
+
+**The cause.** The engine bounded each command, and left the batch to the gateway. The transport dropped the oversized frame without a word.
+
+**The fix.** The leader bounds all that goes into an entry ([engine.go](../internal/engine/engine.go)).
+
+- Once a batch has put 48 MiB into the log, the rest of its commands get `UNAVAILABLE`.
+- A batch with too many commands, keys or items, or with a value of over 1 MiB, is not decoded.
+- Three slower ways to the same entry are closed too: a stream that never confirms and so piles up stops in its record, the dropping of all its replies at once, and a sweep of many such streams.
+- A frame that is too large to send is logged as an error.
+
+**The tests.** `TestNoBatchMakesAnEntryTooLargeToSend`, `TestABatchBeyondItsLimitsIsNotDecoded`, `TestAStreamThatConfirmsNothingStandsStill` and `TestASweepForgetsOnlySoManyRepliesAtOnce` in `engine`; `TestAFrameThatIsTooLargeIsNotDroppedInSilence` in `transport`. The case holds.
+
+**What it cost.** One more pass over each command when it is decoded, which was not measured. By its prices an honest gateway reaches none of the limits. An oversized entry that 1.0.0 has already committed is not cured.
+
+## The attempt to break it
+
+Not yet made.

@@ -1,0 +1,16 @@
+# One gateway's key answered another's clients
+
+**How it showed.** In the case gateway-key-forges-acks, a thief used up the next numbers of another gateway's stream with constants. A client was told 70 for a TRANSFER that never ran.
+
+**The cause.** A stream had no owner.
+
+**The fix.** A stream's record names the gateway that registered it, and any other is told that the stream is unknown. The leader also queues each gateway's batches apart, or a forged one would have kept out the real one of the same number.
+The owner is stored as a stop of chain zero, which 1.0.0 keeps and ignores, so it needs no new format. A stream that 1.0.0 registered goes to its first sender. If that is a thief, the real gateway starts another.
+
+**The tests.** `TestAGatewayCannotAnswerOnAnothersStream` in `lognode/sequencer`, and `TestAStreamOfRelease1GoesToItsFirstSender` in `engine`. The case holds.
+
+**What it cost.** Eleven bytes in the log for each batch. A leader that runs 1.0.0 does not check.
+
+## The attempt to break it
+
+Not yet made.

@@ -1,0 +1,24 @@
+# A retired log's key, at a process that missed the retirement
+
+**Partly open.**
+
+**How it showed.** In the case retired-key-returns, a gateway that was down while a site was retired took a forged layout from that site's log key. It was out of service even with the new cluster file.
+
+**The cause.** A process can judge a caller only by its own layout, and believed the first log that called.
+
+**The fix.** For its first 2 s, a process takes a layout only once a second log has offered the same bytes, or most of the other logs have said that they know of none later than its own
+([offers.go](../internal/transport/offers.go)). So if two logs answer in that time, it learns of the retirement first, and refuses the thief.
+
+**What is open.** A process that reaches fewer in that time still believes the thief, and until it learns of the retirement it takes that key's frames. It cannot insist on a second opinion. If four sites burn and are retired
+while a gateway is down, that gateway must take the layout of the one log that is left, and what it sees then is just what it sees when a thief calls during a cut. Only word from outside tells them apart:
+start the process with the new cluster file, or replace the authority. One that has taken a forged layout needs an empty folder.
+
+**The tests.** `TestAProcessThatMissedARetirementAsksTheOtherLogs`, and the expected failure `TestAProcessThatMissedARetirementAndReachesNoOtherLog`, in `transport`.
+
+**What it cost.** A process that starts with an old layout, and reaches only one of several logs, waits up to 2 s for the new one.
+
+**What did not work.** Comparing versions is not enough, since a thief can claim the true one. Nor is checking that a layout follows from the last, since a thief can retire the honest sites in it.
+
+## The attempt to break it
+
+Not yet made.

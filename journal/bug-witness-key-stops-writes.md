@@ -1,0 +1,16 @@
+# A witness that outbid every leader
+
+**How it showed.** In the case witness-key-stops-writes, a witness's key answered each heartbeat with a later term. With all five sites up, no write was acknowledged in 40 s.
+
+**The cause.** A leader or a candidate gave way to any host's later term. A leader also resigned if a witness said that it had lost entries, which only a site can.
+
+**The fix.** To ignore a witness is always safe, since it is then as good as silent ([outbid.go](../internal/voting/outbid.go)). A candidate ignores its later term while it can win without it.
+A leader gives way at once the first time, or if it has no lease without that witness. Otherwise it unseats the witness, and gives way again only after 30 s, which doubles up to 8 minutes. No rule of safety changes, so the Spin models do not.
+
+**The tests.** The stories `witness_that_outbids_stops_nothing` and `witness_cannot_have_lost_entries`, with three mutants.
+
+**What it cost.** An honest witness that is left in a later term twice within 12 minutes is without its seat for 30 s or more. A thief still forces an election now and then, as the table says.
+
+## The attempt to break it
+
+Not yet made.
