@@ -7,5 +7,5 @@ var liarRules = []mutant{
 	without("a witness that is not needed ends no candidacy", "witness_that_outbids_stops_nothing", unexpected,
 		edit{"election.go", "n.canWinWithout(from.Host(), r)", "false"}),
 	without("only a site can have lost entries", "witness_cannot_have_lost_entries", unexpected,
-		edit{"lease.go", "reply.Lost && n.cfg.Sites.Has(h)", "reply.Lost"}),
+		edit{"lease.go", "case n.cfg.Witnesses.Has(h): //", "case false: //"}),
 }
