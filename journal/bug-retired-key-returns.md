@@ -13,7 +13,7 @@
 while a gateway is down, that gateway must take the layout of the one log that is left, and what it sees then is just what it sees when a thief calls during a cut. Only word from outside tells them apart:
 start the process with the new cluster file, or replace the authority. One that has taken a forged layout needs an empty folder.
 
-**The tests.** `TestAProcessThatMissedARetirementAsksTheOtherLogs`, and the expected failure `TestAProcessThatMissedARetirementAndReachesNoOtherLog`, in `transport`.
+**The tests.** `TestAProcessThatMissedARetirementAsksTheOtherLogs`, and the expected failure `TestAProcessThatMissedARetirementAndReachesNoOtherLog`, in `transport`. The case holds.
 
 **What it cost.** A process that starts with an old layout, and reaches only one of several logs, waits up to 2 s for the new one.
 

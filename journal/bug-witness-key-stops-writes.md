@@ -7,7 +7,7 @@
 **The fix.** To ignore a witness is always safe, since it is then as good as silent ([outbid.go](../internal/voting/outbid.go)). A candidate ignores its later term while it can win without it.
 A leader gives way at once the first time, or if it has no lease without that witness. Otherwise it unseats the witness, and gives way again only after 30 s, which doubles up to 8 minutes. No rule of safety changes, so the Spin models do not.
 
-**The tests.** The stories `witness_that_outbids_stops_nothing` and `witness_cannot_have_lost_entries`, with three mutants.
+**The tests.** The stories `witness_that_outbids_stops_nothing`, `witness_that_outbids_ends_no_candidacy` and `witness_cannot_have_lost_entries`, with a mutant each. In the case, all 272 writes are now acknowledged, and the term rises by 4.
 
 **What it cost.** An honest witness that is left in a later term twice within 12 minutes is without its seat for 30 s or more. A thief still forces an election now and then, as the table says.
 By answering some sites and not others it can also make the lead move. An earlier form of this fix saw that happen about once a second, and no write waited over 0.4 s.

@@ -4,7 +4,7 @@ package mutants
 var liarRules = []mutant{
 	without("a leader seldom makes way for a witness", "witness_that_outbids_stops_nothing", unexpected,
 		edit{"outbid.go", "!needed && d.strikes > 0", "!needed && false"}),
-	without("a witness that is not needed ends no candidacy", "witness_that_outbids_stops_nothing", unexpected,
+	without("a witness that is not needed ends no candidacy", "witness_that_outbids_ends_no_candidacy", unexpected,
 		edit{"election.go", "n.canWinWithout(from.Host(), r)", "false"}),
 	without("only a site can have lost entries", "witness_cannot_have_lost_entries", unexpected,
 		edit{"lease.go", "case n.cfg.Witnesses.Has(h): //", "case false: //"}),
