@@ -18,8 +18,8 @@ const (
 	silence = 500 * time.Millisecond
 )
 
-// leader is the log that a gateway talks to; the zero value is nobody. The
-// choice affects only speed: a deposed leader can acknowledge nothing.
+// leader is the log that a gateway talks to; the zero value is nobody. A deposed
+// leader can acknowledge nothing, so among those that lack nothing the choice affects only speed.
 type leader struct {
 	log     cluster.Process
 	term    voting.Term
@@ -42,8 +42,10 @@ type standing struct {
 	wire.Standing
 	log   cluster.Process
 	host  voting.Host
-	until time.Duration           // when it is no longer believed
-	fell  [mostFallen]voting.Term // the last terms in which it went silent while it led
+	until time.Duration // when it is no longer believed
+	// proven means that it leads or is about to, and has shown in this term that it holds all that was answered.
+	proven bool
+	fell   [mostFallen]voting.Term // the last terms in which it went silent while it led
 }
 
 // of gives the standings of these sites' logs, with whatever was heard of them.
@@ -59,13 +61,15 @@ func (all standings) of(sites []cluster.Site) standings {
 	return next
 }
 
-func (all standings) hear(from cluster.Process, said wire.Standing, now time.Duration) {
+func (all standings) hear(from cluster.Process, said wire.Standing, answered voting.Position, now time.Duration) {
 	for i := range all {
 		if s := &all[i]; s.log == from {
 			if s.Leading && now >= s.until && s.fell[0] != s.Term {
 				copy(s.fell[1:], s.fell[:])
 				s.fell[0] = s.Term
 			}
+			unbroken := s.proven && s.Term == said.Term && now < s.until // no log restarts and wins within that time
+			s.proven = (said.Leading || said.Opening) && (unbroken || shows(said, answered))
 			s.Standing, s.until = said, now+silence
 		}
 	}
@@ -90,7 +94,7 @@ func (all standings) fallen(terms []voting.Term, now time.Duration) (fallen, inD
 func (all standings) leader(now time.Duration) leader {
 	var best leader
 	for _, s := range all {
-		if now < s.until && (s.Leading || s.Opening) && (!best.known() || s.Term > best.term || s.Term == best.term && s.Leading) {
+		if now < s.until && s.proven && (!best.known() || s.Term > best.term || s.Term == best.term && s.Leading) {
 			best = leader{s.log, s.Term, s.Refusal, s.Opening}
 		}
 	}
@@ -123,6 +127,8 @@ func (all standings) whyLeaderless(now time.Duration) string {
 		switch {
 		case now >= s.until:
 			silent = append(silent, s.log.Place())
+		case s.Leading && !s.proven:
+			return fmt.Sprintf("no safe leader; %s leads, but %s", s.log.Place(), whyBehind)
 		case s.Refusal != "" && (informed.log == "" || s.Term > informed.Term):
 			informed = s
 		}

@@ -234,7 +234,7 @@ func (r *relay) tick() {
 
 // greet asks every log for its standing, and tells it whether writes are held up.
 func (r *relay) greet(heldUp bool) {
-	hello := wire.Encode(&wire.Hello{HeldUp: heldUp, Unheard: r.standings.unheard(r.now)})
+	hello := wire.Encode(&wire.Hello{HeldUp: heldUp, Unheard: r.standings.unheard(r.now), Answered: r.answered.told()})
 	for _, s := range r.standings {
 		r.network.Send(s.log, transport.Control, hello)
 	}
@@ -243,7 +243,7 @@ func (r *relay) greet(heldUp bool) {
 func (r *relay) receive(from cluster.Process, message wire.Message) {
 	switch m := message.(type) {
 	case *wire.Standing:
-		r.standings.hear(from, *m, r.now)
+		r.standings.hear(from, *m, r.answered.told(), r.now)
 		if m.Leading && m.Roster.Changes >= r.roster.Changes {
 			if m.Roster != r.roster {
 				r.forgetFloors()
@@ -260,6 +260,7 @@ func (r *relay) receive(from cluster.Process, message wire.Message) {
 		r.stream.registered(m)
 		r.heavyStream.registered(m)
 	case *wire.Replies:
+		r.answered.note(m.Released)
 		r.stream.replied(m)
 		r.heavyStream.replied(m)
 	case *wire.Fetched:

@@ -350,11 +350,11 @@ func TestALeaderIsInDoubtUntilItStepsDownOrFallsSilent(t *testing.T) {
 			t.Errorf("at %v: %d have fallen and %d are in doubt, want %v", now, fallen, inDoubt, want)
 		}
 	}
-	all.hear("ash/log", wire.Standing{Term: 1, Leading: true}, 0)
-	all.hear("chi/log", wire.Standing{Term: 2, Leading: true}, silence/2)
+	all.hear("ash/log", wire.Standing{Term: 1, Leading: true}, voting.Position{}, 0)
+	all.hear("chi/log", wire.Standing{Term: 2, Leading: true}, voting.Position{}, silence/2)
 	check(silence/2, [2]int{0, 2})
 	check(silence, [2]int{1, 1})
-	all.hear("ash/log", wire.Standing{Term: 3}, silence)
-	all.hear("chi/log", wire.Standing{Term: 3}, silence)
+	all.hear("ash/log", wire.Standing{Term: 3}, voting.Position{}, silence)
+	all.hear("chi/log", wire.Standing{Term: 3}, voting.Position{}, silence)
 	check(2*silence, [2]int{1, 0})
 }

@@ -201,7 +201,7 @@ func (w *world) serve(self cluster.Process, message wire.Message) {
 		if hello.Echo != 0 {
 			lane = transport.Bulk.Or(hello.Heavy)
 		}
-		w.send(self, lane, &wire.Standing{Term: w.term, Leading: self == w.leader, Refusal: w.refusal, Echo: hello.Echo})
+		w.send(self, lane, &wire.Standing{Term: w.term, Leading: self == w.leader, Refusal: w.refusal, Echo: hello.Echo, Holds: w.holds(hello)})
 	}
 	if m, ok := message.(*wire.Confirm); ok {
 		a := voting.Attestation{Round: m.Round, From: voting.ID(w.layout.HostOf(self.Place())), Term: w.term}
@@ -228,11 +228,20 @@ func (w *world) serve(self cluster.Process, message wire.Message) {
 		w.history.add(w.executor.Finish())
 		w.idle = 0
 		if outcome != engine.Early && outcome != engine.Confirmed {
-			w.send(self, transport.Bulk.Or(m.Heavy), &wire.Replies{Stream: m.Stream, Number: m.Number, Replies: replies, Forgotten: outcome == engine.Forgotten})
+			w.send(self, transport.Bulk.Or(m.Heavy), &wire.Replies{Stream: m.Stream, Number: m.Number, Replies: replies, Forgotten: outcome == engine.Forgotten,
+				Released: voting.Position{Term: w.term, Index: w.history.last()}})
 		}
 	case *wire.Read:
 		w.fetch(m)
 	}
+}
+
+// holds takes every term for a part of the one history.
+func (w *world) holds(hello *wire.Hello) voting.Position {
+	if hello.Answered.Term == 0 {
+		return voting.Position{}
+	}
+	return voting.Position{Term: hello.Answered.Term, Index: w.history.last()}
 }
 
 func (w *world) present() engine.Time { return w.executor.Time() + engine.Time(w.idle) }

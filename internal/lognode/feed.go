@@ -69,8 +69,8 @@ func (f *feed) next(now voting.Time, released voting.Index) (*wire.Apply, error)
 		// A store that was just added has no use for the past. Told that it is
 		// gone, it begins where its peers are, and spares the log reading it all.
 		apply.Base = max(apply.Base, released)
-	} else if prev, known := f.logAt(f.sent.Index, released); f.heard && known {
-		apply.Prev = prev // if its term is not the store's, this is how the store finds out
+	} else if prev, known := f.logAt(f.sent.Index, released); f.heard && known && !f.contradicts(prev) {
+		apply.Prev = prev // if the store is of a history that a recovery gave up, this is how it finds out
 		if err := f.fill(now, apply, released); err != nil {
 			return nil, err
 		}
@@ -80,6 +80,12 @@ func (f *feed) next(now voting.Time, released voting.Index) (*wire.Apply, error)
 	}
 	f.spokeAt = now
 	return apply, nil
+}
+
+// contradicts reports that the store has applied another entry than the log's, in the log's own era. It may then have
+// the only copy of writes that the log has lost, so it is told nothing that would make it start over.
+func (f *feed) contradicts(prev voting.Position) bool {
+	return f.sent.Index != 0 && f.sent != prev && f.sent.Term.Era() == f.log.Last().Term.Era()
 }
 
 // logAt is the log's position at a store's index, if that is released and not trimmed.

@@ -113,8 +113,12 @@ func TestFeedKeepsToItsWindowAndResends(t *testing.T) {
 
 func TestStoreOfAnotherHistoryIsNotFed(t *testing.T) {
 	log, theirs := makeLog(t, genesis, "dddd"), voting.Position{Term: 3, Index: 3}
-	if apply := wantFed(t, newFeed(log, theirs), feedKeepAlive, 5); apply.Prev != position(3) {
-		t.Fatalf("it is told of %v, which does not show it the difference", apply.Prev)
+	if apply := wantFed(t, newFeed(log, theirs), feedKeepAlive, 5); apply.Prev != (voting.Position{}) {
+		t.Fatalf("it is told of %v, and would give up what may be the only copy of its writes", apply.Prev)
+	}
+	otherEra := voting.Position{Term: voting.Era{Number: 101}.FirstTerm() + 1, Index: 3}
+	if apply := wantFed(t, newFeed(log, otherEra), feedKeepAlive, 5); apply.Prev != position(3) {
+		t.Fatalf("a store of another era is told of %v, which does not show it the difference", apply.Prev)
 	}
 	if !diverged(log, 5, theirs) || diverged(log, 5, position(3)) || diverged(log, 2, theirs) {
 		t.Fatal("a store has diverged exactly if a released entry has another term")

@@ -56,7 +56,7 @@ func (s *Server) runFeed(ctx context.Context, store cluster.Process, decoded *de
 		if err != nil {
 			return err
 		}
-		if apply != nil {
+		if apply != nil && !s.outgrown(f.report.Applied) {
 			apply.Unwanted = voting.Index(s.unwanted.Load())
 			send(s.net, store, transport.Bulk, apply)
 			gap := s.layout.Current().FanOutGap(s.site)

@@ -126,8 +126,8 @@ func (a *applier) strand(why error) {
 }
 
 // agrees checks that a released position can be of the same history as ours.
-// It cannot if everyone who saw some write was rolled back, or an operator
-// forced a recovery. The log is the truth then.
+// It cannot if an operator has forced a recovery, and the log is the truth then.
+// Within one era a log shows no store such a position.
 func (a *applier) agrees(r *replica, theirs voting.Position) bool {
 	ours := r.applied().Position
 	if theirs.Index <= ours.Index && theirs.Term > ours.Term || theirs.Index >= ours.Index && theirs.Term < ours.Term {

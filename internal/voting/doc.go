@@ -16,6 +16,8 @@
 //	ticket.go      why a forgotten vote elects nobody, whatever the clocks do
 //	witness.go     the outside witness
 //	lastsite.go    why the last site keeps its last witness, on any disk
+//	evidence.go    why a log that lacks a committed entry never leads, however many disks are old
+//	terms.go       what it remembers for that of entries that have been trimmed
 //	node.go        a site's inputs and outputs
 //	replica.go     driving Raft and the disk
 //	links.go       who hears whom, and how quickly

@@ -69,6 +69,7 @@ func newTrio(t *testing.T) *trio {
 	for h := Host(1); h <= 3; h++ {
 		log := &memoryLog{base: genesis}
 		c.logs, c.nodes = append(c.logs, log), append(c.nodes, NewNode(trioConfig(h), log, Genesis(trioConfig(h)).State, 0))
+		c.nodes[h-1].SetCopy(Copy{Whole: true})
 	}
 	c.run(2 * time.Second)
 	if _, err := c.nodes[0].Propose(c.now, 2, []byte("x")); err != nil {

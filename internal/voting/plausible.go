@@ -14,7 +14,7 @@ const countLimit = 1 << 63
 func (m Message) plausible() bool {
 	switch b := m.Body.(type) {
 	case *Heartbeat:
-		return b.Term < countLimit && b.Marker.within(b.Term) && b.Promise <= promiseLimit
+		return b.Term < countLimit && b.Marker.within(b.Term) && b.Bulletin.Released.within(b.Term) && b.Promise <= promiseLimit
 	case *HeartbeatReply:
 		return b.Term < countLimit
 	case *VoteRequest:

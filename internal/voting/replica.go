@@ -183,6 +183,7 @@ func (n *Node) startWrite(m *pb.Message) {
 	if snapshot := m.GetSnapshot(); snapshot != nil {
 		at, members := fromRaftSnapshot(snapshot)
 		w.Reset, n.last, n.applied = at, at, at
+		n.terms = appliedTerms{since: at}
 		n.setMembers(members)
 		n.note(Rebuilding, "too far behind for the leader's log: starting over at %v", at)
 	}
@@ -248,6 +249,7 @@ func (n *Node) diskWait() time.Duration {
 // rest is for its owner to read from the log, up to the released position.
 func (n *Node) apply(m *pb.Message) {
 	for _, e := range m.GetEntries() {
+		n.terms.note(n.applied, positionOf(e))
 		n.applied = positionOf(e)
 		if e.GetType() == pb.EntryConfChangeV2 && n.applied.Index > n.members.Index { // else a recovery has overruled it
 			n.applyMembership(e)

@@ -18,7 +18,7 @@ func (v *voter) vouchForDisk(start uint64) error {
 		return errors.New("it has restarted since you looked, perhaps on another disk; look again")
 	}
 	if v.suspect {
-		v.suspect, v.vouched = false, true
+		v.suspect, v.vouched, v.onTrust = false, true, true
 		v.note(Cleared, "an operator vouched that the disk of %s is current", v.cfg.name(v.cfg.Host))
 	}
 	return nil

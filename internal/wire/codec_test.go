@@ -97,6 +97,20 @@ func TestAFrameOfTheWrongLengthIsRefused(t *testing.T) {
 
 // isEarlierForm reports whether got is m as format 5 has it, without its last field.
 func isEarlierForm(got, m Message) bool {
+	switch m := m.(type) {
+	case *Hello:
+		earlier := *m
+		earlier.Answered = voting.Position{}
+		return reflect.DeepEqual(got, &earlier)
+	case *Standing:
+		earlier := *m
+		earlier.Holds = voting.Position{}
+		return reflect.DeepEqual(got, &earlier)
+	case *Replies:
+		earlier := *m
+		earlier.Released = voting.Position{}
+		return reflect.DeepEqual(got, &earlier)
+	}
 	digested, ok := m.(*Digested)
 	return ok && len(digested.Copied) > 0 && reflect.DeepEqual(got, &Digested{ID: digested.ID, Failure: digested.Failure, Sums: digested.Sums})
 }

@@ -28,6 +28,8 @@ type Hello struct {
 	// Unheard is the sites whose logs have not answered it lately.
 	Unheard voting.HostSet
 	Heavy   bool // the probe is of the heavy stream, and travels on its lane
+	// Answered is the furthest position that the gateway has answered from in this era. Since format.Second.
+	Answered voting.Position
 }
 
 // Standing is a log's answer to Hello, and to a request that it cannot serve.
@@ -45,6 +47,8 @@ type Standing struct {
 	Floor time.Duration
 	// Bottleneck says which of a leader's links are full, if writes wait for any.
 	Bottleneck string
+	// Holds is the last entry that a leader's log has in the term that the gateway last gave as Answered. Since format.Second.
+	Holds voting.Position
 }
 
 // Roster is the last completed voting set. It decides nothing: gateways recall it
@@ -125,9 +129,10 @@ type Batch engine.Batch
 type Replies struct {
 	Stream    engine.StreamID
 	Number    uint64
-	Forgotten bool           // the stream is unknown: none of its batches will execute from now on
-	Replies   []engine.Reply // one for each command of the form of the batch that ran
-	Heavy     bool           // as the batch was
+	Forgotten bool            // the stream is unknown: none of its batches will execute from now on
+	Replies   []engine.Reply  // one for each command of the form of the batch that ran
+	Heavy     bool            // as the batch was
+	Released  voting.Position // at or after the batch's entry. Since format.Second
 }
 
 // Read asks the leader to vouch for a position and have Keys read there.

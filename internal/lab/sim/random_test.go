@@ -17,6 +17,7 @@ import (
 const (
 	usualSeeds     = 2000
 	operatorSeeds  = 500
+	oldDiskSeeds   = 300
 	clockSeeds     = 1000
 	lastingSeeds   = 500
 	badPolicySeeds = 300
@@ -30,6 +31,8 @@ const (
 func TestRandomSeeds(t *testing.T) { runSeeds(t, RunSeed, usualSeeds) }
 
 func TestRandomSeedsWithOperators(t *testing.T) { runSeeds(t, RunOperatorSeed, operatorSeeds) }
+
+func TestRandomSeedsWithOldDisks(t *testing.T) { runSeeds(t, RunOldDiskSeed, oldDiskSeeds) }
 
 func TestRandomSeedsWithWildClocks(t *testing.T) { runSeeds(t, RunClockSeed, clockSeeds) }
 

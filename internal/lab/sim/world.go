@@ -15,6 +15,7 @@ import (
 	"strings"
 	"time"
 
+	"holdout/internal/format"
 	"holdout/internal/placement"
 	"holdout/internal/voting"
 )
@@ -43,6 +44,7 @@ type world struct {
 	dice    *rand.Rand
 	net     network
 	timing  voting.Timing
+	format  format.Version
 	policy  voting.Policy
 	hosts   [hostSlots]*host
 	clients clients
@@ -68,7 +70,7 @@ type saying struct {
 
 // newWorld creates a cluster with every host still down.
 func newWorld(seed uint64, options Options) *world {
-	w := &world{Options: options, dice: rand.New(rand.NewPCG(seed, 0)), timing: voting.DefaultTiming(), policy: placement.Advise}
+	w := &world{Options: options, dice: rand.New(rand.NewPCG(seed, 0)), timing: voting.DefaultTiming(), format: format.Newest, policy: placement.Advise}
 	w.layouts = []layout{{listed: allHosts}}
 	w.net = network{agenda: &w.agenda, dice: w.dice}
 	w.net.heal(allHosts, allHosts)
@@ -95,7 +97,7 @@ func (w *world) config(h voting.Host) voting.Config {
 	l := w.layouts[w.knows[h]]
 	return voting.Config{
 		Host: h, Sites: allSites & l.listed, Witnesses: allWitnesses & l.listed, Retired: l.retired,
-		Names: hostNames, Timing: w.timing, Policy: func(s *voting.Survey) voting.Advice { return w.policy(s) }, Seed: w.dice.Uint64(),
+		Names: hostNames, Format: w.format, Timing: w.timing, Policy: func(s *voting.Survey) voting.Advice { return w.policy(s) }, Seed: w.dice.Uint64(),
 	}
 }
 

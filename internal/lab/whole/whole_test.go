@@ -43,6 +43,8 @@ func TestFloods(t *testing.T) {
 	sweep(t, Flooded, 1, map[string]int{"writes of a flood that were served": 2})
 }
 
+func TestOldDisksAtEveryLog(t *testing.T) { sweep(t, OldDisks, 3, nil) }
+
 // These seeds gave wrong answers that no smaller test shows. A seed does not decide the
 // scheduler, and the second failed in only two runs of five.
 func TestSeedsThatOnceFailed(t *testing.T) {

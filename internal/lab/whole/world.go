@@ -77,7 +77,8 @@ type snapshot struct {
 type Plot func(*world)
 
 // Mixed has faults of every kind, most of which are repaired. Lasting has a few that stay, and then losses of sites.
-var Mixed, Lasting Plot = (*world).play, (*world).playLasting
+// OldDisks has every log go back at once.
+var Mixed, Lasting, OldDisks Plot = (*world).play, (*world).playLasting, (*world).playOldDisks
 
 // Clocks has wrong clocks, and little else.
 var Clocks Plot = (*world).playClocks

@@ -1,0 +1,53 @@
+package gateway
+
+import (
+	"sync"
+
+	"holdout/internal/cluster"
+	"holdout/internal/format"
+	"holdout/internal/voting"
+	"holdout/internal/wire"
+)
+
+// Invariant: a gateway never answers from a leader that lacks what it has already answered from. That holds however
+// many logs have gone back to old disks. A new era restarts the server, and so begins with nothing answered.
+//
+// It follows a new leader only once that has shown it the entry. And it tells every log, so that one which lacks it does not lead.
+// Both need format.Second. Until then only reads have positions, and each is held to those before it.
+
+// answered is the furthest position that any relay has answered from.
+type answered struct {
+	layout *cluster.Live
+
+	mutex sync.Mutex
+	at    voting.Position
+}
+
+func (a *answered) note(at voting.Position) {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	if a.at.Before(at) {
+		a.at = at
+	}
+}
+
+func (a *answered) position() voting.Position {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	return a.at
+}
+
+// told is the position as logs are told of it, and must show it.
+func (a *answered) told() voting.Position {
+	if a.layout.Current().Format < format.Second {
+		return voting.Position{}
+	}
+	return a.position()
+}
+
+// shows reports whether a log's word proves that it holds a position.
+func shows(said wire.Standing, at voting.Position) bool {
+	return at == voting.Position{} || said.Holds.Term == at.Term && said.Holds.Index >= at.Index
+}
+
+const whyBehind = "lacks writes that this gateway has seen, and may be on an old disk"

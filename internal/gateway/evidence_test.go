@@ -1,0 +1,64 @@
+package gateway
+
+import (
+	"strings"
+	"testing"
+
+	"holdout/internal/voting"
+	"holdout/internal/wire"
+)
+
+func TestALeaderThatLacksWhatWasAnsweredIsNotFollowed(t *testing.T) {
+	all := standings{{log: "ash/log"}}
+	answered := voting.Position{Term: 3, Index: 50}
+	for name, test := range map[string]struct {
+		said     wire.Standing
+		followed bool
+	}{
+		"a successor":                 {wire.Standing{Term: 4, Opening: true, Holds: answered}, true},
+		"one that is further on":      {wire.Standing{Term: 5, Leading: true, Holds: voting.Position{Term: 3, Index: 51}}, true},
+		"one that lost the last":      {wire.Standing{Term: 6, Leading: true, Holds: voting.Position{Term: 3, Index: 49}}, false},
+		"one that never had the term": {wire.Standing{Term: 7, Leading: true}, false},
+		"the same term, led again":    {wire.Standing{Term: 3, Leading: true, Holds: voting.Position{Term: 3, Index: 20}}, false},
+	} {
+		all.hear("ash/log", wire.Standing{Term: 3, Leading: true, Holds: answered}, answered, 0)
+		all.hear("ash/log", test.said, answered, silence)
+		if all.leader(silence).known() != test.followed {
+			t.Errorf("%s: followed is not %v", name, test.followed)
+		}
+		if why := all.whyLeaderless(silence); !test.followed && !strings.Contains(why, whyBehind) {
+			t.Errorf("%s: the reason is %q", name, why)
+		}
+	}
+}
+
+func TestLogsAreToldWhatWasAnswered(t *testing.T) {
+	w := newWorld(t)
+	w.connect().send("SET k v").expect("OK")
+	var written voting.Position
+	w.do(func() { written = voting.Position{Term: w.term, Index: w.history.last()} })
+	w.await("a hello with the write's position", func() bool {
+		hellos := seen[*wire.Hello](w)
+		return !hellos[len(hellos)-1].Answered.Before(written)
+	})
+}
+
+// This needs no format.
+func TestAReadFromBeforeAnAnswerIsNotAnswered(t *testing.T) {
+	w := newWorld(t)
+	c := w.connect()
+	c.send("SET k v").expect("OK")
+	c.send("GET k").expect("v")
+	w.direct(func(p parcel) fate {
+		if m, ok := p.message.(*wire.Fetched); ok {
+			m.At = 1
+		}
+		return pass
+	})
+	other := w.connect().send("GET k")
+	w.await("the read to be tried again", func() bool { return w.counts().ReadRetries > 0 || w.waiting() == 0 && len(seen[*wire.Read](w)) > 1 })
+	w.passDeadline()
+	if got := other.read(); !strings.HasPrefix(got, "-UNAVAILABLE") {
+		t.Errorf("it was answered with %q", got)
+	}
+}

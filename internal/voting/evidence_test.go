@@ -1,0 +1,241 @@
+package voting
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"go.etcd.io/raft/v3"
+	pb "go.etcd.io/raft/v3/raftpb"
+
+	"holdout/internal/format"
+)
+
+// The simulator's judge ends a run as soon as there are two histories. These tests are about what happens then.
+
+// bench is site 1 on a disk that syncs at once.
+type bench struct {
+	*Node
+	entries []*pb.Entry // after genesis
+	now     Time
+	trimmed Index
+}
+
+func (b *bench) Base() Position {
+	if b.trimmed == 0 {
+		return genesis
+	}
+	return positionOf(b.entries[b.trimmed-2])
+}
+
+func (b *bench) Last() Position {
+	if len(b.entries) == 0 {
+		return genesis
+	}
+	return positionOf(b.entries[len(b.entries)-1])
+}
+
+func (b *bench) Term(i Index) (Term, error) {
+	switch {
+	case i < b.Base().Index:
+		return 0, raft.ErrCompacted
+	case i == genesis.Index:
+		return genesis.Term, nil
+	case i > b.Last().Index:
+		return 0, raft.ErrUnavailable
+	}
+	return Term(b.entries[i-2].GetTerm()), nil
+}
+
+func (b *bench) Entries(lo, hi Index, _ uint64) ([]*pb.Entry, error) {
+	return b.entries[lo-2 : hi-2], nil
+}
+
+// newBench has applied an entry of each of these terms, from index 2 on. It is a quorum by itself.
+func newBench(seed uint64, terms ...Term) *bench {
+	b := new(bench)
+	for i, term := range terms {
+		b.entries = append(b.entries, &pb.Entry{Term: new(uint64(term)), Index: new(uint64(i + 2))})
+	}
+	cfg := Config{Host: 1, Sites: Hosts(1, 2), Timing: DefaultTiming(), Format: format.Second, Seed: seed}
+	state := Genesis(cfg).State
+	state.Term, state.Commit, state.Applied = b.Last().Term, b.Last().Index, b.Last().Index
+	cfg.Witnesses = Hosts(3)
+	b.Node = NewNode(cfg, b, state, 0)
+	b.SetCopy(Copy{Whole: true})
+	return b
+}
+
+func (b *bench) run(d time.Duration) {
+	for end := b.now + d; b.now < end; b.now += TickEvery {
+		b.Tick(b.now)
+		out := b.Output()
+		for _, w := range out.Writes {
+			b.entries = append(b.entries, w.Entries...)
+			b.Synced(b.now, w.Seq)
+		}
+	}
+}
+
+func (b *bench) lead(t *testing.T) Term {
+	t.Helper()
+	if err := b.VouchForDisk(b.nonce); err != nil {
+		t.Fatal(err)
+	}
+	b.run(3 * time.Second)
+	term, leading := b.Leading()
+	if !leading {
+		t.Fatalf("it does not lead: %s", b.Status(b.now).Refusal)
+	}
+	return term
+}
+
+func (b *bench) receive(from Host, body Body) {
+	b.Receive(b.now, Message{From: firstID(from), To: 1, Body: body})
+}
+
+func (b *bench) leads() bool { return b.Node.lead != nil }
+
+func TestALeaderResignsOnWordOfAnEntryThatItLacks(t *testing.T) {
+	for name, tell := range map[string]func(*bench, Position){
+		"a store":   func(b *bench, at Position) { b.HearCommitted(b.now, "a store", at) },
+		"a site":    func(b *bench, at Position) { b.receive(2, &Probe{Applied: at}) },
+		"a witness": func(b *bench, at Position) { b.receive(3, &ProbeReply{Released: at}) },
+	} {
+		for _, lost := range []Position{{2, 4}, {2, 400}, {3, 400}} { // where it has another entry by now, and beyond its end
+			b := newBench(1, 2, 2)
+			b.lead(t)
+			if tell(b, lost); b.leads() {
+				t.Errorf("it leads on, though %s knows of %v", name, lost)
+			}
+			if b.run(time.Minute); b.leads() || !strings.Contains(b.Status(b.now).Refusal, "lacks acknowledged writes") {
+				t.Errorf("a minute after %s told of %v, its refusal is %q", name, lost, b.Status(b.now).Refusal)
+			}
+		}
+		b := newBench(1, 2, 2)
+		b.lead(t)
+		if tell(b, Position{2, 3}); !b.leads() {
+			t.Errorf("it resigns, though it has all that %s knows of", name)
+		}
+	}
+}
+
+func TestTheWordOfARivalHistoryLapses(t *testing.T) {
+	b := newBench(1, 2, 2, 2)
+	b.lead(t)
+	if b.receive(2, &Probe{Applied: Position{9, 3}}); b.leads() {
+		t.Fatal("it leads beside another history")
+	}
+	if b.run(rivalMemory + time.Second); !b.leads() {
+		t.Errorf("the rival is long gone, and it refuses with %q", b.Status(b.now).Refusal)
+	}
+}
+
+func TestThoseWhoHaveAgreedCannotStopALeader(t *testing.T) {
+	b := newBench(1, 2, 2)
+	b.lead(t)
+	b.receive(3, &ProbeReply{Released: Position{2, 3}})
+	b.HearCommitted(b.now, "a gateway", Position{2, 3})
+	b.HearCommitted(b.now, "a gateway", Position{2, 400})
+	if b.receive(3, &ProbeReply{Released: Position{2, 400}}); !b.leads() {
+		t.Error("it has resigned")
+	}
+}
+
+func TestACopyOfADiskLeadsAnotherTerm(t *testing.T) {
+	if first, second := newBench(1, 2).lead(t), newBench(2, 2).lead(t); first == second {
+		t.Errorf("both lead term %d, so their entries cannot be told apart", first)
+	}
+}
+
+func TestASiteWaitsForItsStoresBeforeItStands(t *testing.T) {
+	b := newBench(1, 2)
+	b.SetCopy(Copy{})
+	_ = b.VouchForDisk(b.nonce)
+	if b.run(evidencePatience - TickEvery); b.leads() {
+		t.Error("it leads before its stores could say how far they are")
+	}
+	if b.run(time.Second); !b.leads() {
+		t.Error("it waits for ever")
+	}
+}
+
+func TestAFollowerShunsALeaderThatLacksACommittedEntry(t *testing.T) {
+	for _, shown := range []Body{
+		&Heartbeat{Term: 9, Last: Position{9, 4}},
+		&Append{Term: 9, Seat: firstID(1), Prev: Position{9, 3}},
+		&Snapshot{Term: 9, Seat: firstID(1), At: Position{9, 3}, Members: founders(Config{Sites: Hosts(1, 2)})},
+	} {
+		b := newBench(1, 2, 2, 2)
+		b.vouched = true
+		b.receive(2, shown)
+		b.receive(2, &Heartbeat{Term: 9, Last: Position{9, 400}})
+		if b.term != 2 || len(b.Output().Messages) != 0 {
+			t.Errorf("after %T it has answered, or moved to term %d", shown, b.term)
+		}
+		if b.receive(2, &Heartbeat{Term: 10, Last: Position{10, 400}}); b.term != 10 {
+			t.Errorf("after %T it follows no later leader", shown)
+		}
+	}
+}
+
+func TestNoVoteGoesToALogThatLacksACommittedEntry(t *testing.T) {
+	request := &VoteRequest{Term: 10, Pre: true, Last: Position{9, 3}}
+	b := newBench(1, 2, 2, 2)
+	b.now = time.Minute
+	b.receive(2, request)
+	w := NewWitness(Config{Host: 3, Sites: Hosts(2)}, WitnessState{Self: firstID(3), Term: 2, Marker: Position{2, 4}, Bulletin: Bulletin{Released: Position{2, 4}}}, 0)
+	w.Receive(time.Minute, Message{From: firstID(2), To: 3, Body: request})
+	for _, m := range []Message{b.Output().Messages[0], w.Output().Messages[0]} {
+		if got := m.Body.(*VoteReply).Objection; got != LogBehind {
+			t.Errorf("host %d answers: %v", m.From.Host(), got)
+		}
+	}
+	w.Receive(time.Minute, Message{From: firstID(2), To: 3, Body: &Heartbeat{Term: 9, Last: request.Last}})
+	if len(w.Output().Messages) != 0 || w.Status().Term != 2 {
+		t.Error("the witness follows that log")
+	}
+}
+
+func TestWitnessesAreToldTheReleasedPositionOnlyInItsFormat(t *testing.T) {
+	for _, active := range []format.Version{format.First, format.Second} {
+		b := newBench(1, 2)
+		b.cfg.Format = active
+		b.lead(t)
+		if b.bulletin(3).Released != (Position{}) {
+			t.Error("it would replace evidence that it has not heard")
+		}
+		b.receive(3, &ProbeReply{})
+		if told := b.bulletin(3).Released != (Position{}); told != (active == format.Second) {
+			t.Errorf("in format %d, told is %v", active, told)
+		}
+	}
+}
+
+func TestATrimmedLogStillKnowsWhereItLeftAHistory(t *testing.T) {
+	b := newBench(1, 2, 2, 4, 4)
+	for term, want := range map[Term]Index{0: 0, 1: 1, 2: 3, 3: 0, 4: 5, 5: 0} {
+		if got := b.LastOf(term); got.Index != want {
+			t.Errorf("term %d ends at %v, and not at %d", term, got, want)
+		}
+	}
+	term := b.lead(t)
+	for range 5 {
+		if _, err := b.Propose(b.now, term, []byte("x")); err != nil {
+			t.Fatal(err)
+		}
+		b.run(TickEvery)
+	}
+	b.trimmed = 10
+	for term, want := range map[Term]Index{2: 4, 4: 5, 5: 0, term: b.Last().Index} { // of term 2 it knows only that it ended before the start
+		if got := b.LastOf(term); got.Index != want {
+			t.Errorf("after the trim, term %d ends at %v, and not at %d", term, got, want)
+		}
+	}
+	if b.HearCommitted(b.now, "a store", Position{2, 3}); !b.leads() {
+		t.Error("it resigns over an entry that it had")
+	}
+	if b.HearCommitted(b.now, "another store", Position{4, 7}); b.leads() {
+		t.Error("it leads on, though it has trimmed another entry than the store's")
+	}
+}

@@ -1,0 +1,64 @@
+package voting
+
+import "sort"
+
+// appliedTerms is where each term ended, among the entries applied since the start or the last snapshot. A log that has gone
+// back has restarted, so this tells where it left the true history, even once that part has been trimmed.
+type appliedTerms struct {
+	since Position
+	ends  []Position
+}
+
+// mostTerms bounds the memory that elections can cost.
+const mostTerms = 1 << 16
+
+func (t *appliedTerms) note(before, next Position) {
+	if next.Term == before.Term {
+		return
+	}
+	if t.ends = append(t.ends, before); len(t.ends) > mostTerms {
+		t.since, t.ends = t.ends[0], t.ends[1:]
+	}
+}
+
+// termApplied is the term of an applied entry, or, if that is not known exactly, the latest that it can be.
+func (n *Node) termApplied(i Index) (term Term, exact bool) {
+	t := &n.terms
+	if i < t.since.Index {
+		if at, ok := n.positionAt(i); ok {
+			return at.Term, true
+		}
+		if base := n.log.Base(); i < base.Index && !n.inDoubt(i) {
+			return min(base.Term, t.since.Term), false
+		}
+		return t.since.Term, false
+	}
+	if k := sort.Search(len(t.ends), func(k int) bool { return t.ends[k].Index >= i }); k < len(t.ends) {
+		return t.ends[k].Term, true
+	}
+	return n.applied.Term, true
+}
+
+// LastOf is the last entry that this log has of a term, or zero. If that is no longer known, it is the last that it can be.
+func (n *Node) LastOf(term Term) Position {
+	if term == 0 {
+		return Position{}
+	}
+	termAt := func(i Index) (Term, bool) {
+		if i <= n.applied.Index {
+			return n.termApplied(i)
+		}
+		if at, ok := n.positionAt(i); ok {
+			return at.Term, true
+		}
+		return term + 1, true // not synced, so it proves nothing yet
+	}
+	end := Index(sort.Search(int(n.last.Index), func(k int) bool {
+		next, exact := termAt(Index(k + 1))
+		return exact && next > term
+	}))
+	if found, exact := termAt(end); end == 0 || found != term && (exact || found < term) {
+		return Position{}
+	}
+	return Position{term, end}
+}
