@@ -104,6 +104,9 @@ One entry for each bug that was found after release 1.0.0: how it showed, its ca
 
 | old disks | |
 |---|---|
+| [old-disk-second-leader](bug-old-disk-second-leader.md) | a site that had been a quorum by itself believed its own disk |
+| [two-old-disks](bug-two-old-disks.md) | witnesses and gateways knew of lost writes, and were not asked |
+| [spliced-history](bug-spliced-history.md) | an old log led stores that were ahead of it, and money vanished |
 
 | the last copy | |
 |---|---|

@@ -153,3 +153,25 @@ The store's two tests of racing reads have 300 s under the race detector, where 
 | The lobby's tests | They name the full size, which now depends on the limit on descriptors. The demands are the same |
 | The sequencer's rig | It keeps only the replies to its own gateway, so that a test can have a second one |
 | `TestEveryFieldSurvivesTheRoundTrip` | It leaves out a batch's new `Sender`, which does not travel |
+## With the fixes for old disks
+
+The right outcome changed in two states: the last site now needs its last witness, and a site that is a quorum by itself needs an operator after a restart.
+
+| test | change, and why |
+|---|---|
+| All random schedules of the voting simulator, and the whole system | Stricter: a site that has been a quorum by itself is no longer spared from old disks, nor the last site's witnesses from empty ones in the former. An operator vouches for such a site when status asks, unless its disk was swapped. Only then is a refusal excused |
+| The voting simulator's format | It runs format 6, and format 5 in one seed of four |
+| `TestTrustMeansEveryEarlierQuorum...`, the whole system's `trusted`, the model's `Credible` | They had the core's waiver. `TestHostThatIsAQuorumAloneIsUnprotected` asserted the bug, and is now the removal `NO_DOUBT_WHEN_ALL_ANSWER` |
+| `TestEveryLastingFault` and its twin | The twin no longer lets the last site drop a sound witness. For the seven faults between that site and its last witness, five demand a refusal that names the witness and two demand service. All demand the same seats, and service once mended |
+| "The cluster is down to" one site and no witness | The last witness cannot go last. The witnesses go first, and the last site but one is stopped in good order |
+| `witnesses_die_one_by_one` | The last site must refuse without its last witness, and resume when that returns |
+| `witness_returns_on_an_empty_disk` | Beside the last site the new disk is seated at once, so the words differ. The limits are the same |
+| `drain_at_every_size` | A restarted leader that is a quorum by itself is vouched for if it asks |
+| `needed_site_is_rebuilding_its_copy` | The top-ranked of two is on an old disk there. It must now refuse, and resume in the same 5 s once vouched for |
+| `rule10_site_and_its_witness_forget_together` | It resumed though ash may have gone on alone. It must now refuse, until a recovery is forced |
+| Three mutants, of the last site's panel and of the founder's copy | They also put the waiver back, since a site that is a quorum by itself now refuses anyway |
+| The mutants of the stories in `coveredByEvidence` | The second line makes up for their rule, so they lose both. Each story must also pass without that line alone |
+| Three mutants of suspects and seated disks | The same rule is taken out of the new text |
+| `TestStoreOfAnotherHistoryIsNotFed` | It demanded that such a store be shown the difference, and so condemned. It demands the opposite within an era, and the same across eras |
+| `TestMessagesSurviveEncoding`, `TestAFrameOfTheWrongLengthIsRefused` | A message may end exactly where it did in format 5 |
+| The rigs of `FuzzReceive` and of the gateway's tests | The first says that its copies are whole, and the second's pretended leader sends the new fields |

@@ -1,0 +1,24 @@
+# Those who knew of lost writes were not asked
+
+**How it showed.** Two of three sites came back on snapshots. They elected a leader without an acknowledged transfer, while three witnesses and three gateways that had seen it were running.
+
+**Cause.** An election asks only those whose vote counts. Sites told each other only a position that is zero after a start, compared it by term alone, and forgot it on being elected. Followers and witnesses adopted any higher term.
+
+**Fix.** [Whoever knows of a committed position is heard](../docs/protocol.md#those-who-know-are-heard), and a log must contain it. A gateway follows a new leader only once that has shown it what the gateway has answered from.
+The word of witnesses and gateways is in new fields, and waits for format 6.
+
+**Attempts that failed.** `TestOldDisksAtEveryLog` broke the first version in two ways. A short history that had been left alone for some seconds had trimmed the place where it left the true one, so the core now remembers where each term ended.
+And with its stores away, a leader answered writes from its log alone. We also saw that old disks elect a leader in a term that has had one, so that both histories use the same positions. They now skip terms by chance.
+
+**Tests.** `TestOldDisksAtEveryLog`; the stories `two_old_disks_meet_the_witnesses`, `four_old_disks_meet_a_site_that_knows`, `wrong_word_meets_a_site_that_knows` and `witness_without_a_seat_is_heard`, with the mutants `evidenceRules`;
+and `evidence_test.go` in `voting`, `lognode` and `gateway`.
+
+**Cost.** A restart takes up to 3 s and not 1.2 s if no witness or not every store answers. Terms leap by up to 4,095 after a power cut. Five messages and a witness's state grow by a position.
+A stolen key of a witness, a gateway or a store can keep a log that restarts from leading.
+
+**What is left.** If nobody who knew is in touch, nobody can know. Three narrower gaps: a witness's word trails by a few tenths of a second; a log cannot check what it had trimmed before it last started;
+and the skipped terms meet a forgotten one about once in 4,096 tries for each such term.
+
+## The attempt to break it
+
+Not yet made.
