@@ -169,6 +169,7 @@ The right outcome changed in two states: the last site now needs its last witnes
 | `drain_at_every_size` | A restarted leader that is a quorum by itself is vouched for if it asks |
 | `needed_site_is_rebuilding_its_copy` | The top-ranked of two is on an old disk there. It must now refuse, and resume in the same 5 s once vouched for |
 | `rule10_site_and_its_witness_forget_together` | It resumed though ash may have gone on alone. It must now refuse, until a recovery is forced |
+| The outsider's story `witnesses` | When the top-ranked of two returns with no witness, it must refuse, and resume on the command that status names |
 | Three mutants, of the last site's panel and of the founder's copy | They also put the waiver back, since a site that is a quorum by itself now refuses anyway |
 | The mutants of the stories in `coveredByEvidence` | The second line makes up for their rule, so they lose both. Each story must also pass without that line alone |
 | Three mutants of suspects and seated disks | The same rule is taken out of the new text |

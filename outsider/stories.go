@@ -165,6 +165,12 @@ func witnesses(s *stage) {
 	}
 	s.inflict("kill %s", a)
 	s.expect(noQuorum, "the top-ranked of two, with no witness", outage)
+	s.startAll(a)
+	s.expect(noQuorum, "nobody can speak for its disk", outage)
+	now, _ := s.status()
+	if remedy := vouchRemedy.FindStringSubmatch(now.Reason + now.Remedy); s.check(vouched, remedy != nil, "status names no command: %s %s", now.Reason, now.Remedy) {
+		s.demand(vouched, "%s --yes", remedy[1])
+	}
 	s.startAll(append(slices.Clone(sites), entries...)...)
 }
 
