@@ -9,8 +9,9 @@
 - While its log is away, a store keeps in memory what follows the last position at which its site is whole. It can then go back there, also after SIGTERM.
 - If no client wrote between two positions, the stores that are behind move up. Each is given that order beforehand, and carries it out only in that era.
 - Otherwise it says how far apart they are, and goes on only with `--accept-torn`.
+- A hold and its payer may lie on either side of a gap, and ending that hold would panic. So each account is made to agree with its open holds, which for an expiry gives just what the log had. Such a state gets a position that no other disk can have.
 
-**Tests.** `TestTheLastSiteGoesOnFromItsStores` follows the runbook, under load and with an old log. Also `TestARecoveryGoesOnFromStoresThatNoLogLeadsUpTo`, `TestStoresWhoseLogDiesKeepAPositionInCommon`, `TestAStoreIsAlignedOnlyInTheEraThatItWasOrderedFor`.
+**Tests.** `TestTheLastSiteGoesOnFromItsStores` follows the runbook, under load and with an old log. Also `TestARecoveryGoesOnFromStoresThatNoLogLeadsUpTo`, `TestStoresWhoseLogDiesKeepAPositionInCommon`, `TestAStoreIsAlignedOnlyInTheEraThatItWasOrderedFor`, `TestAnAccountIsMadeToAgreeWithItsHoldsJustOnce`.
 
 **Cost.** Four new operations and two small files of orders; no format. The site's log and stores must run this release. A store whose log is silent for half a second asks its neighbours where they are.
 

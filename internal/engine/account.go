@@ -34,8 +34,11 @@ func decodeAccount(key, record []byte) account {
 
 func (m *machine) putAccount(key []byte, a account) {
 	var space [1 + 2*binary.MaxVarintLen64]byte
-	b := codec.AppendBool(space[:0], a.unlimited)
-	m.write(key, codec.AppendInt(codec.AppendInt(b, a.available), a.held), nil, 0)
+	m.write(key, a.append(space[:0]), nil, 0)
+}
+
+func (a account) append(b []byte) []byte {
+	return codec.AppendInt(codec.AppendInt(codec.AppendBool(b, a.unlimited), a.available), a.held)
 }
 
 func (a account) affords(amount int64) bool { return a.unlimited || a.available >= amount }

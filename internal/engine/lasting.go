@@ -1,10 +1,6 @@
 package engine
 
-import (
-	"math/big"
-
-	"holdout/internal/keyhash"
-)
+import "math/big"
 
 // Lapsed reports whether a record is a settled id that counts as absent at this uptime.
 // Copies drop those whenever they like, so it is the one way in which they differ.
@@ -74,15 +70,23 @@ func (t *Tally) Add(other *Tally) {
 	t.InHolds.Add(&t.InHolds, &other.InHolds)
 }
 
-// HoldBalance is a record's term in a sum that is zero if each account has as much held as
-// its open holds add up to, and hardly ever otherwise.
-func HoldBalance(secret keyhash.Secret, key, record []byte) uint64 {
+// HoldBalance is a record's part in the amount by which an account has more held than its open
+// holds add up to. At any one position of the log, that is zero for every account.
+func HoldBalance(key, record []byte) (account []byte, excess int64) {
 	switch {
 	case key[0] == NamespaceAccount:
-		return uint64(decodeAccount(key, record).held) * (secret.Hash(key) | 1)
+		return key, decodeAccount(key, record).held
 	case key[0] == NamespaceID && ForgetAt(record) == 0:
 		d := decodeDecision(key, record)
-		return uint64(-d.amount) * (secret.Hash(d.from) | 1)
+		return d.from, -d.amount
 	}
-	return 0
+	return nil, 0
+}
+
+// Rebalanced is the record of an account, which may have none, with an excess made available again. It moves no money
+// between accounts. It is for data that was put together from two positions, where ending a hold would otherwise panic.
+func Rebalanced(key, record []byte, excess int64) []byte {
+	a := decodeAccount(key, record)
+	a.available, a.held = a.available+excess, a.held-excess
+	return a.append(nil)
 }

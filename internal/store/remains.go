@@ -23,7 +23,7 @@ const (
 	// Survey changes nothing.
 	Survey operation.Operation[struct{}, Remains] = "remains"
 	// Audit sums up the engine.HoldBalance of some partitions. It changes nothing.
-	Audit operation.Operation[Share, uint64] = "audit"
+	Audit operation.Operation[Share, []Excess] = "audit"
 	// Align answers once the share is on the disk. It changes no data before the era begins.
 	Align operation.Operation[Alignment, struct{}] = "align"
 )
@@ -51,6 +51,14 @@ type Alignment struct {
 	Share
 	Era uint64
 	To  dump.Moment
+	// Excesses are of the share's accounts, over the holds of all the shares.
+	Excesses []Excess
+}
+
+// An Excess is how much more an account has held than some open holds add up to.
+type Excess struct {
+	Account []byte // its key
+	Amount  int64
 }
 
 func (s *Server) handleRecovery(mux *http.ServeMux) {
@@ -93,24 +101,32 @@ func (s *Server) remains() (Remains, error) {
 	return Remains{v.moment(layout.Format), partitions, max(floor.Index, v.holdings.highestSince(partitions)), layout.EncodeLayout()}, nil
 }
 
-func (s *Server) audit(ctx context.Context, share Share) (sum uint64, err error) {
+func (s *Server) audit(ctx context.Context, share Share) (excesses []Excess, err error) {
 	v, err := s.intact(share)
 	if err != nil {
-		return 0, err
+		return nil, err
 	}
 	defer v.close()
+	sums := map[string]int64{}
 	for p := range share.Partitions.All() {
 		for _, records := range []span{accountSpan(p), idSpan(p)} {
 			err := v.walk(records, func(path []byte, r record) bool {
-				sum += engine.HoldBalance(s.secret, keyOfPath(path), r.value)
+				if account, amount := engine.HoldBalance(keyOfPath(path), r.value); amount != 0 {
+					sums[string(account)] += amount
+				}
 				return ctx.Err() == nil
 			})
 			if err := errors.Join(err, ctx.Err(), v.replica.closing.Err()); err != nil {
-				return 0, err
+				return nil, err
 			}
 		}
 	}
-	return sum, nil
+	for account, amount := range sums {
+		if amount != 0 {
+			excesses = append(excesses, Excess{[]byte(account), amount})
+		}
+	}
+	return excesses, nil
 }
 
 // align leaves the window's later entries in memory, so they go when the server closes for the era.
@@ -143,7 +159,7 @@ func (s *Server) align(ctx context.Context, a Alignment) error {
 	return folder.WriteFileOn(s.shelf.files, s.shelf.files.PathJoin(s.shelf.root, alignmentFile), encoded)
 }
 
-// takeUpAlignment carries a store that is behind over to where its era begins, if that was ordered.
+// takeUpAlignment carries a store over to where its era begins, if that was ordered.
 // The order names its era and the store's index, so it is void once carried out, or if that era never begins.
 func (s *Server) takeUpAlignment() error {
 	encoded, err := folder.ReadFileOn(s.shelf.files, s.shelf.files.PathJoin(s.shelf.root, alignmentFile))
@@ -154,17 +170,35 @@ func (s *Server) takeUpAlignment() error {
 	}
 	var a Alignment
 	r, era := s.replica.Load(), s.layout.Current().Era
-	if json.Unmarshal(encoded, &a) != nil || r == nil || a.Era != era.Number || a.At != r.applied().Index || a.At >= a.To.Index {
+	if json.Unmarshal(encoded, &a) != nil || r == nil || a.Era != era.Number || a.At != r.applied().Index || r.applied().Position == era.End {
 		return nil
 	}
-	r.amend(func(h *holdings) { h.drop(h.fed().Without(a.Partitions), a.At) })
-	b := r.newBatch(0)
-	b.set(markKey, mark{era.End, a.To.Time, a.To.Skew, a.To.Uptime, a.To.Writes}.append(nil))
-	err = r.commit(b, true)
+	err = r.moveUp(a, era.End)
 	s.replica.Store(nil)
 	if err := errors.Join(err, r.close(err == nil)); err != nil {
 		return err
 	}
 	s.log.Warn("a forced recovery goes on from this store's data, as of a later position", "era", era.Number, "had", a.At, "position", era.End)
 	return s.openDatabase()
+}
+
+// moveUp writes an alignment in one batch. The replica must then be closed, since its window knows nothing of that.
+func (r *replica) moveUp(a Alignment, end voting.Position) error {
+	v, err := r.view(latest)
+	if err != nil {
+		return err
+	}
+	defer v.close()
+	b := r.newBatch(0)
+	for _, e := range a.Excesses {
+		path := appendPath(nil, e.Account, r.secret.Hash(e.Account))
+		old, err := v.stored(path)
+		if err != nil {
+			return errors.Join(err, b.pebble.Close())
+		}
+		b.put(path, record{value: engine.Rebalanced(e.Account, old.value, e.Amount)})
+	}
+	b.set(markKey, mark{end, a.To.Time, a.To.Skew, a.To.Uptime, a.To.Writes}.append(nil))
+	r.amend(func(h *holdings) { h.drop(h.fed().Without(a.Partitions), a.At) })
+	return r.commit(b, true)
 }

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"holdout/internal/dump"
+	"holdout/internal/engine"
 	"holdout/internal/voting"
 	"holdout/internal/wire"
 )
@@ -77,7 +78,7 @@ func TestAStoreIsAlignedOnlyInTheEraThatItWasOrderedFor(t *testing.T) {
 	r.add()
 	end := r.all()[r.last()]
 	to := dump.Moment{Term: end.Position.Term, Index: end.Position.Index, Time: end.Time, Uptime: end.Uptime, Writes: end.Writes}
-	if err := s.align(t.Context(), Alignment{Share{had, s.owned()}, 101, to}); err != nil {
+	if err := s.align(t.Context(), Alignment{Share{had, s.owned()}, 101, to, nil}); err != nil {
 		t.Fatal(err)
 	}
 	s = s.restartOn(s.crash())
@@ -90,6 +91,33 @@ func TestAStoreIsAlignedOnlyInTheEraThatItWasOrderedFor(t *testing.T) {
 		s = s.restartOn(left)
 		if status := s.Status(); status.Applied != end.Position || status.Writes != end.Writes || status.Missing != 0 {
 			t.Fatalf("in the era it starts as %+v", status)
+		}
+		left = s.crash()
+	}
+}
+
+// The hold has expired at another store, and this one has not heard.
+func TestAnAccountIsMadeToAgreeWithItsHoldsJustOnce(t *testing.T) {
+	t.Parallel()
+	r := newRig(t)
+	alice := key(engine.NamespaceAccount, 0)
+	at := r.add(engine.Effect{Key: alice, Value: engine.Rebalanced(alice, nil, -30)})
+	s := r.startSite("one")[0]
+	r.log("one").silent.Store(true)
+	share := Share{at, s.owned()}
+	excesses, err := s.audit(t.Context(), share)
+	if err != nil || len(excesses) != 1 || excesses[0].Amount != 30 {
+		t.Fatalf("it finds %v, %v", excesses, err)
+	}
+	if err := s.align(t.Context(), Alignment{share, 101, dump.Moment{Term: r.term, Index: at}, excesses}); err != nil {
+		t.Fatal(err)
+	}
+	left := s.crash()
+	r.cluster = r.cluster.InEra(voting.Era{Number: 101, Founder: 1, End: voting.Position{Index: at}}.Apart())
+	for range 2 {
+		s = s.restartOn(left)
+		if excesses, err := s.audit(t.Context(), share); err != nil || excesses != nil || s.Status().Applied != r.cluster.Era.End {
+			t.Fatalf("at %v it finds %v, %v", s.Status().Applied, excesses, err)
 		}
 		left = s.crash()
 	}

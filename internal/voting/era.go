@@ -132,6 +132,14 @@ func (e Era) SuccessorAt(founder ID, end Position) Era {
 	return Era{Number: NumberAfter(e.Number, eraEpoch, founder.Host()), Founder: founder, End: end, Kept: kept}
 }
 
+// Apart is the era with a term at its End that nobody has led. It is for a state that was put together
+// from two positions: no log or store that is really at End may then pass for a copy of it.
+func (e Era) Apart() Era {
+	e.End.Term = e.FirstTerm() - 1
+	e.Kept = []Stretch{{Term: e.End.Term, Index: e.End.Index}}
+	return e
+}
+
 // FoundOnStores is Found for an era from SuccessorAt. The log must be empty, and begins at the stores' position.
 func (e Era) FoundOnStores() Write {
 	return Write{Reset: e.End, State: e.foundersState()}

@@ -21,10 +21,14 @@ import (
 type wholeCopy struct {
 	site          string
 	shares        map[cluster.Process]store.Share
-	ahead, behind dump.Moment // the furthest of the stores, and the least far
-	end           dump.Moment // one of those two
-	torn          bool        // the writes between them would be in some partitions only
+	ahead, behind dump.Moment      // the furthest of the stores, and the least far
+	end           dump.Moment      // one of those two
+	torn          bool             // the writes between them would be in some partitions only
+	excesses      map[string]int64 // by account, of what is held over the open holds
 }
+
+// pieced reports whether there is a copy to go on from, and it was never the state at any position.
+func (c *wholeCopy) pieced() bool { return c != nil && (c.torn || len(c.excesses) > 0) }
 
 func positionOf(m dump.Moment) voting.Position { return voting.Position{Term: m.Term, Index: m.Index} }
 
@@ -71,16 +75,14 @@ func (r *Recovery) settle(ctx context.Context, c *wholeCopy, acceptTorn bool) er
 	if c.end = c.ahead; c.ahead == c.behind {
 		return nil
 	}
-	// Between two client writes only a hold's expiry spans partitions. Keys that a store has not swept, it will.
-	balanced, err := r.balanced(ctx, c)
 	writes := c.ahead.Writes - c.behind.Writes
 	switch {
-	case err != nil:
-		return err
 	case c.behind.Term > c.ahead.Term || c.behind.Writes > c.ahead.Writes:
 		return errors.New("but they are of different histories")
-	case balanced && writes == 0:
-		return nil
+	case writes == 0:
+		// Then only a hold's expiry can span them. Whichever half was applied, the account is made to agree
+		// with the hold, which expires again if it is still open. Keys that a store has not swept, it will.
+		return r.audit(ctx, c)
 	case !slices.ContainsFunc(slices.Collect(maps.Keys(c.shares)), func(p cluster.Process) bool { return r.stores[p].Floor > c.behind.Index }):
 		c.end = c.behind
 		for p, share := range c.shares {
@@ -88,27 +90,35 @@ func (r *Recovery) settle(ctx context.Context, c *wholeCopy, acceptTorn bool) er
 		}
 		return nil
 	}
-	apart := fmt.Sprintf("but they stand %d writes apart, from %s to %s, and can no longer go back to one position", writes, moment(uint64(c.behind.Time)), moment(uint64(c.ahead.Time)))
-	if !balanced {
-		return fmt.Errorf("%s. A hold was made or ended in between, so their accounts and their holds disagree, and cannot be served", apart)
-	}
 	if c.torn = true; !acceptTorn {
-		return fmt.Errorf("%s. With `--from %s --accept-torn`, it keeps all that they have, and each of those writes may be half applied", apart, c.site)
+		return fmt.Errorf("but they stand %d writes apart, from %s to %s, and can no longer go back to one position. "+
+			"With `--from %s --accept-torn`, it keeps all that they have, and each of those writes may be half applied",
+			writes, moment(uint64(c.behind.Time)), moment(uint64(c.ahead.Time)), c.site)
 	}
-	return nil
+	return r.audit(ctx, c)
 }
 
-// balanced reports whether each account has as much held as its open holds add up to.
-func (r *Recovery) balanced(ctx context.Context, c *wholeCopy) (bool, error) {
-	var sum uint64
+// audit finds the accounts that do not have as much held as their open holds add up to.
+func (r *Recovery) audit(ctx context.Context, c *wholeCopy) error {
+	const partitionsPerCall = 8 // an answer has room for some 80,000 accounts
+	c.excesses = map[string]int64{}
 	for p, share := range c.shares {
-		part, err := store.Audit.Call(ctx, r.client, p, share)
-		if err != nil {
-			return false, fmt.Errorf("but %s could not be read: %w", p, err)
+		for some := range slices.Chunk(slices.Collect(share.Partitions.All()), partitionsPerCall) {
+			part := store.Share{At: share.At}
+			for _, partition := range some {
+				part.Partitions.Add(partition)
+			}
+			excesses, err := store.Audit.Call(ctx, r.client, p, part)
+			if err != nil {
+				return fmt.Errorf("but %s could not be read: %w", p, err)
+			}
+			for _, e := range excesses {
+				c.excesses[string(e.Account)] += e.Amount
+			}
 		}
-		sum += part
 	}
-	return sum == 0, nil
+	maps.DeleteFunc(c.excesses, func(_ string, amount int64) bool { return amount == 0 })
+	return nil
 }
 
 // chooseStores has the recovery go on from a site's stores if they are further along than the
@@ -160,7 +170,13 @@ func (r *Recovery) alignStores(ctx context.Context) error {
 			err = fmt.Errorf("%s has changed since it was looked at", p)
 		}
 		if err == nil {
-			_, err = store.Align.Call(ctx, r.client, p, store.Alignment{Share: r.copy.shares[p], Era: r.era.Number, To: r.copy.end})
+			order := store.Alignment{Share: r.copy.shares[p], Era: r.era.Number, To: r.copy.end}
+			for account, amount := range r.copy.excesses {
+				if order.Partitions.Has(cluster.PartitionOf(r.layout.HashSecret, []byte(account))) {
+					order.Excesses = append(order.Excesses, store.Excess{Account: []byte(account), Amount: amount})
+				}
+			}
+			_, err = store.Align.Call(ctx, r.client, p, order)
 		}
 		return err, nil
 	})
@@ -184,6 +200,9 @@ func (r *Recovery) whatOfStores() (text string) {
 	}
 	writes := c.ahead.Writes - c.behind.Writes
 	text += fmt.Sprintf("The log of %s does not lead up to its stores, so it is set aside, and the cluster goes on from the stores.\n", c.site)
+	if len(c.excesses) > 0 {
+		text += fmt.Sprintf("In %d accounts, money moves between held and available, so that they agree with their open holds.\n", len(c.excesses))
+	}
 	switch {
 	case c.torn:
 		return text + fmt.Sprintf("THEY STAND %d WRITES APART. Each write from %s to %s MAY BE HALF APPLIED:\n"+

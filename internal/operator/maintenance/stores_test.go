@@ -30,15 +30,14 @@ func TestARecoveryGoesOnFromStoresThatNoLogLeadsUpTo(t *testing.T) {
 		end          voting.Index // zero if it must refuse
 		says         string
 	}{
-		"at one position":           {index: 200, floor: 200, writes: 150, end: 200, says: "Every write that they have is kept"},
-		"idle entries apart":        {index: 230, floor: 230, writes: 150, end: 230, says: "Every write that they have is kept"},
-		"writes apart, in reach":    {index: 230, floor: 190, writes: 157, end: 200, says: "the last 7 writes"},
-		"an expiry apart, in reach": {index: 230, floor: 190, writes: 150, tornHold: true, end: 200},
-		"an expiry apart":           {index: 230, floor: 230, writes: 150, tornHold: true, choice: Choice{AcceptTorn: true}, says: "holds disagree"},
-		"writes apart":              {index: 230, floor: 230, writes: 157, says: "7 writes apart"},
-		"writes apart, accepted":    {index: 230, floor: 230, writes: 157, choice: Choice{"chi", true}, end: 230, says: "HALF APPLIED"},
-		"their log is not started":  {index: 200, floor: 200, writes: 150, logDown: true, says: "start chi/log"},
-		"given up by name":          {index: 200, floor: 200, writes: 150, choice: Choice{Site: "ash"}, end: 100, says: "THE STORES OF chi HAVE A WHOLE COPY"},
+		"at one position":          {index: 200, floor: 200, writes: 150, end: 200, says: "Every write that they have is kept"},
+		"idle entries apart":       {index: 230, floor: 230, writes: 150, end: 230, says: "Every write that they have is kept"},
+		"writes apart, in reach":   {index: 230, floor: 190, writes: 157, end: 200, says: "the last 7 writes"},
+		"an expiry apart":          {index: 230, floor: 230, writes: 150, tornHold: true, end: 230, says: "In 1 accounts"},
+		"writes apart":             {index: 230, floor: 230, writes: 157, says: "7 writes apart"},
+		"writes apart, accepted":   {index: 230, floor: 230, writes: 157, choice: Choice{"chi", true}, end: 230, says: "HALF APPLIED"},
+		"their log is not started": {index: 200, floor: 200, writes: 150, logDown: true, says: "start chi/log"},
+		"given up by name":         {index: 200, floor: 200, writes: 150, choice: Choice{Site: "ash"}, end: 100, says: "THE STORES OF chi HAVE A WHOLE COPY"},
 	} {
 		t.Run(name, func(t *testing.T) {
 			f := newFakeClusterOf(t, 2)
@@ -61,6 +60,9 @@ func TestARecoveryGoesOnFromStoresThatNoLogLeadsUpTo(t *testing.T) {
 			}
 			if _, err := r.Force(t.Context()); err != nil {
 				t.Fatal(err)
+			}
+			if era := f.layouts["chi/log"].Current().Era; era.Keeps(r.era.End) == (c.tornHold || c.choice.AcceptTorn) {
+				t.Errorf("a store that is really at %v must be kept just if the state is that position's; the era is %+v", r.era.End, era)
 			}
 			orders := f.ordersSoFar()
 			before := orders[:max(0, slices.Index(orders, "chi/log found-on-stores"))]
