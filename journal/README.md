@@ -121,6 +121,7 @@ One entry for each bug that was found after release 1.0.0: how it showed, its ca
 
 | the operator's commands | |
 |---|---|
+| [hold-outlives-a-recovery](bug-hold-outlives-a-recovery.md) | after a recovery some holds never expired |
 | [fenced-voters-revive](bug-fenced-voters-revive.md) | an old disk made fenced voters a quorum again; **open** where nobody in reach knows |
 | [founder-copy](bug-founder-copy.md) | a copy of the founder's disk could found an era twice |
 | [recovery-with-stores-ahead](bug-recovery-with-stores-ahead.md) | intact stores were given up with their log, or out of reach |

@@ -2,6 +2,7 @@ package store
 
 import (
 	"bytes"
+	"errors"
 	"slices"
 	"sync"
 
@@ -49,7 +50,7 @@ func queueOf(path []byte, r record) queue {
 
 // dueIndex guards the index. An entry is stale once its record has another due
 // time. It may go as soon as a layer shows that: after a crash the log brings
-// the same layer again.
+// the same layer again. After a forced recovery it may not: see reindex.
 type dueIndex struct {
 	// mu keeps commits out of a slice of a pass, which could otherwise judge an entry stale
 	// and delete it just after it was written anew.
@@ -57,6 +58,34 @@ type dueIndex struct {
 	// cleanBefore is a key before which a queue is empty, or nil. Starting there spares
 	// each pass the Pebble tombstones that earlier passes left.
 	cleanBefore [queues][]byte
+}
+
+// reindex enters every record that has a due time again. It is for a store that enters an era,
+// before anything runs: entries may have gone for a layer that was lost, and that will never come again.
+func (r *replica) reindex() error {
+	v, err := r.view(latest)
+	if err != nil {
+		return err
+	}
+	defer v.close()
+	for p := range v.holdings.held.All() {
+		b, all, accounts := r.newBatch(0), partitionSpan(p), accountSpan(p) // which are never due
+		for _, s := range []span{{all.low, accounts.low}, {accounts.high, all.high}} {
+			err := v.walk(s, func(path []byte, found record) bool {
+				if found.due != 0 {
+					b.dues = append(b.dues, dueEntry{queueOf(path, found), found.due, bytes.Clone(path)})
+				}
+				return true
+			})
+			if err != nil {
+				return errors.Join(err, b.pebble.Close())
+			}
+		}
+		if err := r.commit(b, false); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // pass is one search for keys that are due. It deletes the stale entries that it meets.

@@ -13,6 +13,7 @@ func (s *Server) enterEra() error {
 		if at.Term.Era() < era.Number {
 			// Pieces from peers may be of later positions than the store's, which it will now never reach.
 			r.amend(func(h *holdings) { h.drop(h.fed().Without(h.readable(at.Index)), at.Index) })
+			return r.check(r.reindex())
 		}
 		return nil
 	}

@@ -1,10 +1,14 @@
 package store
 
 import (
+	"errors"
 	"strings"
 	"testing"
 
+	"github.com/cockroachdb/pebble/v2"
+
 	"holdout/internal/voting"
+	"holdout/internal/wire"
 )
 
 // recoverAt has the rig's layout begin an era that keeps the log up to a position.
@@ -56,4 +60,25 @@ func TestPiecesFromBeyondARecoveryAreDropped(t *testing.T) {
 		t.Errorf("it goes on with %v", h.fed())
 	}
 	r.run(again)
+}
+
+// The store had seen the hold expire, and cleared it from its index, but crashed before it had saved that entry.
+func TestAHoldWhoseExpiryARecoveryGaveUpComesDueAgain(t *testing.T) {
+	t.Parallel()
+	r := newRig(t)
+	hold := idEffect(1, timeAt(1), true)
+	at := r.add(hold)
+	s := r.start("one/store-0")
+	s.awaitFlushed(at)
+	db := s.replica.Load().db
+	if err := errors.Join(db.DeleteRange([]byte{dueTag}, []byte{dueTag + 1}, pebble.NoSync), db.Flush()); err != nil {
+		t.Fatal(err)
+	}
+	left := s.crash()
+	r.recoverAt(r.all()[at].Position)
+	var nominated [][]byte
+	s.restartOn(left).replica.Load().nominate(wire.Nominate{Partitions: s.owned(), Until: hold.Due, Limit: 10, Holds: true}, func(keys [][]byte) { nominated = keys })
+	if len(nominated) != 1 {
+		t.Errorf("it nominates %q", nominated)
+	}
 }

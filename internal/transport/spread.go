@@ -134,7 +134,7 @@ func (n *Network) compareLayouts(conn net.Conn, with cluster.Process) error {
 		theirs, err := swapVersions(conn, frames, own.Version)
 		if p := n.peer(with); p != nil && err == nil {
 			later := voting.Term(theirs).Era() > n.era
-			if p.laterEra.Store(later); later && !n.heardOfEra.Swap(true) {
+			if p.laterEra.Store(later); later && !n.heardOfEra.Swap(true) && with.Role() != cluster.RoleLog {
 				n.log.Warn("a peer says that a recovery was forced, of which this process has no word", "peer", with)
 			}
 		}
