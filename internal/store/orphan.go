@@ -29,22 +29,28 @@ func (s *Server) fedAt(r *replica, held voting.Index) {
 	}
 }
 
-// orphaned takes five of the log's keep-alives, which is well within the time that the window covers.
-func (s *Server) orphaned() bool {
-	return s.clock.Monotonic()-time.Duration(s.lastFed.Load()) >= s.tuning.keepVersions/4
-}
+// unfed is for how long the own log has not shown that.
+func (s *Server) unfed() time.Duration { return s.clock.Monotonic() - time.Duration(s.lastFed.Load()) }
 
+// keepCommonPosition acts after five of the log's keep-alives, which is well within the time that the window
+// covers. If a neighbour does not answer, the window stands still for it, but not for long: it is only memory.
 func (s *Server) keepCommonPosition(ctx context.Context) {
+	orphanedAfter, waitUntil := s.tuning.keepVersions/4, 5*s.tuning.keepVersions
 	for clock.Sleep(ctx, orphanEvery) {
 		r, err := s.serving()
-		if err != nil || !s.orphaned() || r.window.kept.Load() != 0 {
+		if err != nil {
 			continue
 		}
-		if floor, applied := r.window.reach(); floor.writes < applied.writes {
-			if common, ok := s.commonMark(ctx, r); ok && common.writes < applied.writes && s.orphaned() && r.window.keepAt(common.Index) {
-				s.log.Info("the log is away, and another store of this site is behind; keeping what follows in memory", "common", common.Position, "applied", applied.Position)
-			}
+		floor, applied := r.window.reach()
+		if s.unfed() < orphanedAfter || r.window.kept.Load() != 0 || floor.writes == applied.writes {
+			r.window.still.Store(false)
+			continue
 		}
+		common, known := s.commonMark(ctx, r)
+		if known && common.writes < applied.writes && s.unfed() >= orphanedAfter && r.window.keepAt(common.Index) {
+			s.log.Info("the log is away, and another store of this site is behind; keeping what follows in memory", "common", common.Position, "applied", applied.Position)
+		}
+		r.window.still.Store(!known && s.unfed() < waitUntil)
 	}
 }
 

@@ -141,6 +141,7 @@ func (s *Server) align(ctx context.Context, a Alignment) error {
 		return fmt.Errorf("position %v does not lead to index %d of term %d", v.at.Position, a.To.Index, a.To.Term)
 	}
 	r.window.keepAt(a.At)
+	r.window.still.Store(false)
 	for voting.Index(r.committed.Load()) < a.At && r.closing.Err() == nil && r.condemned() == nil && clock.Sleep(ctx, pollEvery) {
 	}
 	if err := errors.Join(r.condemned(), r.closing.Err(), ctx.Err()); err != nil {

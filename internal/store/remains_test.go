@@ -122,3 +122,17 @@ func TestAnAccountIsMadeToAgreeWithItsHoldsJustOnce(t *testing.T) {
 		left = s.crash()
 	}
 }
+
+func TestAStoreWhoseLogDiesWaitsAWhileForASilentNeighbour(t *testing.T) {
+	t.Parallel()
+	r := newRig(t)
+	r.tuning.keepVersions = defaultTuning.keepVersions
+	ahead, behind, common := r.apart()
+	files := behind.shelf.files
+	if err := behind.stop(); err != nil {
+		t.Fatal(err)
+	}
+	time.Sleep(r.tuning.keepVersions * 5 / 4)
+	behind.restartOn(files)
+	r.eventually("it keeps the common position", func() bool { return ahead.replica.Load().window.kept.Load() == uint64(common) })
+}

@@ -36,7 +36,8 @@ type window struct {
 	floor   mark
 	applied mark
 	// kept, unless zero, is an index that floor does not pass while there is room: see orphan.go.
-	kept atomic.Uint64
+	kept  atomic.Uint64
+	still atomic.Bool // no layer retires for its age
 }
 
 // keepAt reports false if the index is out of the window already.
@@ -50,7 +51,10 @@ func (w *window) keepAt(i voting.Index) bool {
 	return true
 }
 
-func (w *window) release() { w.kept.Store(0) }
+func (w *window) release() {
+	w.kept.Store(0)
+	w.still.Store(false)
+}
 
 // add applies the entry that follows applied, as far as it touches the partitions that are fed.
 func (w *window) add(now time.Duration, e *wire.Applied, fed cluster.PartitionSet) {
@@ -105,7 +109,7 @@ func (w *window) retire(now time.Duration, everything bool) *layer {
 		return nil
 	}
 	l := w.layers[0]
-	if !everything && now-l.born < w.keep && w.bytesLocked() < w.maxBytes*3/4 {
+	if !everything && (now-l.born < w.keep || w.still.Load()) && w.bytesLocked() < w.maxBytes*3/4 {
 		return nil
 	}
 	if kept := voting.Index(w.kept.Load()); kept != 0 && kept >= w.floor.Index && kept < l.last().Index && (everything || w.bytesLocked() < w.maxBytes) {
