@@ -173,6 +173,7 @@ One entry for each bug that was found after release 1.0.0: how it showed, its ca
 | [bug-witness-key-stops-writes](bug-witness-key-stops-writes.md) | a witness that outbids every leader |
 | [bug-retired-key-returns](bug-retired-key-returns.md) | a forged layout at a process that was away; partly open |
 | [bug-witness-key-forks](bug-witness-key-forks.md) | why three witnesses cannot outvote a liar; open |
+| [bug-stolen-key-keeps-restarts-out](bug-stolen-key-keeps-restarts-out.md) | what the defences against old disks give a thief; open |
 | [dependencies](dependencies.md) | what was checked for known flaws, and what could not be |
 
 | availability | |

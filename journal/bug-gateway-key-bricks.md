@@ -6,12 +6,12 @@
 
 **The fix.** The leader bounds all that goes into an entry ([engine.go](../internal/engine/engine.go)).
 
-- Once a batch has put 48 MiB into the log, the rest of its commands get `UNAVAILABLE`.
+- Once a batch has put 48 MiB into the log, or has done as much work that was undone, the rest of its commands get `UNAVAILABLE`.
 - A batch with too many commands, keys or items, or with a value of over 1 MiB, is not decoded.
 - Three slower ways to the same entry are closed too: a stream that never confirms and so piles up stops in its record, the dropping of all its replies at once, and a sweep of many such streams.
 - A frame that is too large to send is logged as an error.
 
-**The tests.** `TestNoBatchMakesAnEntryTooLargeToSend`, `TestABatchBeyondItsLimitsIsNotDecoded`, `TestAStreamThatConfirmsNothingStandsStill` and `TestASweepForgetsOnlySoManyRepliesAtOnce` in `engine`; `TestAFrameThatIsTooLargeIsNotDroppedInSilence` in `transport`. The case holds.
+**The tests.** `TestNoBatchMakesAnEntryTooLargeToSend`, `TestABatchBeyondItsLimitsIsNotDecoded`, `TestWorkThatIsUndoneCountsAgainstABatchToo`, `TestAStreamThatConfirmsNothingStandsStill` and `TestASweepForgetsOnlySoManyRepliesAtOnce` in `engine`; `TestAFrameThatIsTooLargeIsNotDroppedInSilence` in `transport`. The case holds.
 
 **What it cost.** One more pass over each command when it is decoded, which was not measured. By its prices an honest gateway reaches none of the limits. An oversized entry that 1.0.0 has already committed is not cured.
 

@@ -156,6 +156,7 @@ type meter struct {
 	short       bool // it has been denied a value, or a script has been stopped
 	scripts     bool // it has come to a script, and Total includes what those spend
 	work        int  // of its scripts
+	granted     int  // to its scripts, in work and bytes
 	copied      int  // into records, of which each is kept until the command ends
 }
 

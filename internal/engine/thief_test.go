@@ -112,3 +112,21 @@ func TestAStreamOfRelease1GoesToItsFirstSender(t *testing.T) {
 		}
 	}
 }
+
+// spinning stands for a script that uses all the work that it may.
+type spinning struct{ runs int }
+
+func (s *spinning) Run(r *ScriptRun) (Reply, bool) {
+	for s.runs++; r.Spend(1<<10, 0); {
+	}
+	return Nil(), true
+}
+
+func TestWorkThatIsUndoneCountsAgainstABatchToo(t *testing.T) {
+	w, scripts := newWorld(t), new(spinning)
+	w.x.Interpret(scripts)
+	w.runBatch(Batch{Stream: w.x.Register(), Number: 1, Commands: slices.Repeat([]Command{draft{code: opEval, values: [][]byte{[]byte("spin")}}.pack()}, MaxBatchCommands)})
+	if scripts.runs == 0 || scripts.runs > 64 {
+		t.Errorf("%d scripts ran, each for some 4 ms", scripts.runs)
+	}
+}

@@ -17,6 +17,7 @@ import (
 
 	"holdout/internal/clock"
 	"holdout/internal/cluster"
+	"holdout/internal/lab/known"
 	"holdout/internal/lab/ports"
 	"holdout/internal/process"
 	"holdout/internal/transport"
@@ -224,4 +225,30 @@ func TestACrashDuringASaveLeavesTheOldStateOrTheNew(t *testing.T) {
 		}
 		disk = disk.CrashClone(vfs.CrashCloneCfg{})
 	}
+}
+
+// A host that has just started cannot tell a liar from the only one who knows that its disk is old.
+func TestOneFalseWordKeepsARestartedWitnessOut(t *testing.T) {
+	c := newConfig(t)
+	if err := Format(c); err != nil {
+		t.Fatal(err)
+	}
+	claimed := c.Layout.Current().Clone()
+	claimed.Version = uint64(voting.Era{Number: voting.NumberAfter(0, time.Now(), 1)}.FirstTerm())
+	thief := must(transport.Listen(process.Config{Layout: cluster.NewLive(claimed), Self: "nyc/gateway", Clock: c.Clock, Logger: c.Logger}))
+	defer thief.Close()
+	thief.Serve(func(cluster.Process, []byte) {})
+	s := must(Open(c))
+	run(t, s)
+	for deadline := time.Now().Add(30 * time.Second); s.network.InLaterEra() == nil && time.Now().Before(deadline); {
+		time.Sleep(time.Millisecond)
+	}
+
+	ash := c.Layout.Current().HostOf("ash")
+	s.receive("ash/log", wire.Encode(&wire.Voting{Message: voting.Message{From: voting.ID(ash), To: hostOf(c), Body: &voting.Heartbeat{Term: 2}}}))
+	var seen error
+	if s.Status().Voting.Leader != ash {
+		seen = errors.New("the witness ignores the leader, on a gateway's word")
+	}
+	known.Bug(t, "stolen-key-keeps-restarts-out", "ignores the leader", seen)
 }

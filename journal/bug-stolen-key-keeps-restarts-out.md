@@ -1,0 +1,17 @@
+# One false word keeps a restarted host out
+
+**Open.** It came with the defences against old disks, and was found by reading them with a stolen key in mind.
+
+**How it shows.** A witness that has just started ignores the leader for as long as any peer claims to know of a forced recovery. So does a log, on a store's word.
+A log that has just started also believes any witness, gateway or store that names a committed entry which it lacks, and then does not lead until it has restarted again.
+A thief with one such key can say either. Hosts that were running before the lie are not affected, but with enough restarts, or after a power cut, writes stop. No answer is wrong.
+
+**The cause.** These words are heeded on purpose. When disks have gone back, a single process may be the only one that knows.
+
+**What was considered.** Asking for two who agree would stop a thief with one key. But a host that has just started sees the same in both cases: its own disk, peers that agree with it, and one voice against.
+To outvote that voice is to lose acknowledged writes when it is honest, which takes no thief. Refusing is the lesser harm. What could be narrowed was: a log stops heeding a process once that has named an entry of its own,
+and only a host that has not yet been cleared by a leader minds a claimed recovery.
+
+**The cure.** [Replace the authority](../docs/security.md#replacing-the-authority), and restart the hosts that are out. Status names whose word keeps a log out. Do not run `holdout recover` on one voice that you cannot account for.
+
+**The test.** `TestOneFalseWordKeepsARestartedWitnessOut` in `witness`, an expected failure. The two cases of a log are from the code alone.
