@@ -13,7 +13,7 @@
 
 **The tests.** `TestNoBatchMakesAnEntryTooLargeToSend`, `TestABatchBeyondItsLimitsIsNotDecoded`, `TestWorkThatIsUndoneCountsAgainstABatchToo`, `TestAStreamThatConfirmsNothingStandsStill` and `TestASweepForgetsOnlySoManyRepliesAtOnce` in `engine`; `TestAFrameThatIsTooLargeIsNotDroppedInSilence` in `transport`. The case holds.
 
-**What it cost.** One more pass over each command when it is decoded, which was not measured. By its prices an honest gateway reaches none of the limits. An oversized entry that 1.0.0 has already committed is not cured.
+**What it cost.** One more pass over each command when it is decoded, which was not measured. By its prices an honest gateway reaches none of the limits. Ten such batches at once still took the leader of five sites to 1.3 GB, and delayed a write by 3.7 s. An oversized entry that 1.0.0 has already committed is not cured.
 
 ## The attempt to break it
 

@@ -3,8 +3,9 @@
 **Open.** It came with the defences against old disks, and was found by reading them with a stolen key in mind.
 
 **How it shows.** A witness that has just started ignores the leader for as long as any peer claims to know of a forced recovery. So does a log, on a store's word.
-A log that has just started also believes any witness, gateway or store that names a committed entry which it lacks, and then does not lead until it has restarted again.
-A thief with one such key can say either. Hosts that were running before the lie are not affected, but with enough restarts, or after a power cut, writes stop. No answer is wrong.
+A log also believes a witness, gateway or store that names a committed entry which it lacks, and then does not lead until it has restarted. It does so until that process has once named an entry that it has.
+A thief with one such key can say either. Hosts that have heard the honest process since they started are not affected, as was seen with a gateway's key on a running demo.
+But with enough restarts, after a power cut, or with the key of a process that has been down since the logs started, writes stop. No answer is wrong.
 
 **The cause.** These words are heeded on purpose. When disks have gone back, a single process may be the only one that knows.
 
