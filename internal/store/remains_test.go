@@ -53,6 +53,9 @@ func TestStoresWhoseLogDiesKeepAPositionInCommon(t *testing.T) {
 	if remains, err := ahead.remains(); err != nil || remains.Floor != common || remains.At.Index != r.last() {
 		t.Fatalf("it has %d to %d, %v; want %d to %d", remains.Floor, remains.At.Index, err, common, r.last())
 	}
+	if err := ahead.align(t.Context(), Alignment{Share{common, ahead.owned()}, 101, dump.Moment{Term: r.term, Index: common}, nil}); err != nil {
+		t.Fatal(err)
+	}
 	ahead.expectStateAt(r.last())
 
 	// A stop leaves it there too. And once its log is back, it goes on as ever.

@@ -66,6 +66,22 @@ func TestWhatTheOperatorIsTold(t *testing.T) {
 			},
 			NotWritable, []string{"it was not formatted", "If it has run before, format nothing"},
 		},
+		"empty logs beside stores with data": {
+			func(a answers) {
+				for _, site := range everybody {
+					a.add(cluster.LogAt(site), &lognode.Status{Site: site})
+				}
+				a.stores["b/store-0"].Applied.Index = 90
+			},
+			NotWritable, []string{"The log of b is empty", "`holdout recover` goes on from the stores"},
+		},
+		"the last log begins after its store": {
+			func(a answers) {
+				a.logs["a"].Writable, a.logs["a"].Voters, a.logs["a"].Base, a.logs["a"].Voting.Last.Index = false, []string{"a"}, 100, 200
+				a.stores["a/store-0"].Applied.Index = 90
+			},
+			NotWritable, []string{"no longer reaches back to", "`holdout recover` goes on from the stores"},
+		},
 		"a client that wants too much": {
 			func(a answers) {
 				a.gateways["x/gateway"].CostlyClient = &gateway.CostlyClient{

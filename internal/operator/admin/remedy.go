@@ -31,6 +31,10 @@ func (a answers) remedy(s Status, view *lognode.Status) string {
 	if cut := s.cutLinks(); cut != nil {
 		steps = append(steps, "Mend the network: "+and(cut)+".")
 	}
+	if stranded := a.strandedStores(s); stranded != nil {
+		steps = append(steps, fmt.Sprintf("The last voter's log no longer reaches back to %s. Empty no store. If no other site can supply a copy, "+
+			"`holdout recover` goes on from the stores: see \"The last log is lost\" in docs/maintenance.md.", andProcesses(s.cluster, stranded)))
+	}
 	if outrun != nil {
 		steps = append(steps, fmt.Sprintf("The log of %s is empty, or older than its stores. Empty none of those. "+
 			"If its own disk cannot be put back and no other voter can return, `holdout recover` goes on from the stores.", and(outrun)))
@@ -63,6 +67,19 @@ func (a answers) outrunLogs(s Status) (sites []string) {
 		}
 	}
 	return sites
+}
+
+// strandedStores are those of the only voter that have data, but from before its log begins.
+func (a answers) strandedStores(s Status) (stores []cluster.Process) {
+	if len(s.Voters) != 1 || a.logs[s.Voters[0]] == nil {
+		return nil
+	}
+	for _, p := range s.cluster.Stores(s.Voters[0]) {
+		if own := a.stores[p]; own != nil && own.Applied.Index >= voting.Restored.Index && own.Applied.Index < a.logs[s.Voters[0]].Base {
+			stores = append(stores, p)
+		}
+	}
+	return stores
 }
 
 // needed lists the processes whose return could end a refusal. A site that was voted out cannot.
