@@ -53,10 +53,9 @@ func (w *world) lookAtClocks(passed time.Duration, writable bool) {
 	}
 	for _, log := range w.inRole(cluster.RoleLog) {
 		if log == w.leader || !writable && log.Up() {
-			wallsAre = wallsAre || w.halfInTouch(log, anyClock, func(n *node) bool { return n.Clock.IsWrong() })
-			fresh = fresh || w.halfInTouch(log, anyClock, func(n *node) bool { return n.seen.tiedAt == 0 || n.seen.tiedAt < k.servedAt || n.Clock.Rate() != 1 })
-			// A clock that has stopped has no vote.
-			if w.halfInTouch(log, func(n *node) bool { return n.Clock.Rate() > 0 }, func(n *node) bool { return n.Clock.Rate() < 1 }) {
+			wallsAre = wallsAre || w.halfInTouch(log, func(n *node) bool { return n.Clock.IsWrong() })
+			fresh = fresh || w.halfInTouch(log, func(n *node) bool { return n.seen.tiedAt == 0 || n.seen.tiedAt < k.servedAt || n.Clock.Rate() != 1 })
+			if w.halfInTouch(log, func(n *node) bool { return n.Clock.Rate() < 1 }) {
 				w.countIf("runs in which half the clocks in touch were slow", k.lateBefore.Swap(until) == 0)
 			}
 		}
@@ -77,12 +76,12 @@ func (w *world) lookAtClocks(passed time.Duration, writable bool) {
 	}
 }
 
-// halfInTouch reports whether half or more of the places that can tell a log the time have such a clock, among those that count.
-func (w *world) halfInTouch(log *node, counts, such func(*node) bool) bool {
+// halfInTouch reports whether half or more of the places that can tell a log the time have such a clock. One that has stopped has no vote.
+func (w *world) halfInTouch(log *node, such func(*node) bool) bool {
 	inTouch, counted, are := map[string]bool{}, map[string]bool{}, map[string]bool{}
 	for _, n := range w.nodes {
 		if w.inTouch(log, n) {
-			if inTouch[n.Name.Place()] = true; counts(n) {
+			if inTouch[n.Name.Place()] = true; n.Clock.Rate() > 0 {
 				counted[n.Name.Place()] = true
 				if such(n) {
 					are[n.Name.Place()] = true
@@ -97,8 +96,6 @@ func (w *world) inTouch(log, n *node) bool {
 	return n == log || n.Name.Role() != cluster.RoleStore && n.Up() && !n.frozen &&
 		w.network.Passes(string(n.Name), string(log.Name)) && w.network.Passes(string(log.Name), string(n.Name))
 }
-
-func anyClock(*node) bool { return true }
 
 // playClocks does to the leader's clock, and then to all, what once ended holds early or kept them open.
 // With an odd seed it first comes down to as few sites as still owe service.
