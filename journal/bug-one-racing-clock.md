@@ -13,7 +13,7 @@ From format 6 on a gateway dates its requests, since a leader that was frozen wi
 Ids age by no more than the slower of that stopwatch and the leader's clock, and never by a leap or a vacancy. So only most clocks running fast can make a retry pay twice.
 
 **Tests.** `TestWrongClocks` in the whole system, whose ids are kept for less than the racing clock gains: without the fix 8 of 8 schedules failed. In `logtime`, `TestOneWrongClockChangesNothing`,
-`TestAnyMinorityOfWrongClocksChangesNothing` and `TestALeaderThatStoodStillWithItsClockStampsNothingEarly`. `TestIdsAgeByTheSlowerClockAndTimersRunByTheFaster`.
+`TestAnyMinorityOfWrongClocksChangesNothing` and `TestALeaderThatStoodStillWithItsClockStampsNothingEarly`. `TestALinkThatAnswersInBurstsStillServes` is the healthy case. `TestIdsAgeByTheSlowerClockAndTimersRunByTheFaster`.
 
 **Cost.** A leader asks every 50 ms, not 200, and asks the witnesses too. While its clock is in doubt, or most answers are over 50 ms late, a write takes a round trip or two more. If half of the places
 are silent at a start or fall silent at once, commands wait up to a second.
