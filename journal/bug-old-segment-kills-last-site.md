@@ -10,9 +10,9 @@ Two siblings were mended with it. A record of the log, or a witness's slot, that
 
 **The tests.** `TestDamageToAppliedEntriesCostsOnlyWhatATrimWould` flips, cuts and removes each segment. Also `TestAnyHistoryWithDamageIsRefusedOrRight`, `TestAReadThatFindsAnAppliedEntryDamagedStopsNothing`, `TestTheLastSiteOutlivesDamageToEntriesThatItsStoresHave`, and the seeds of `FuzzOpen` and `FuzzStateFile`.
 
-**The cost.** A site that is behind the damage is rebuilt, and cannot catch up from this log. Damage to the last record, or to an entry that was not yet applied, still has the log moved aside.
+**The cost.** A site that is behind the damage is rebuilt, and cannot catch up from this log. If that is a store of the last site, an operator must [go on from the stores](../docs/runbooks.md#a-damaged-last-copy). Damage to the last record, or to an entry that was not yet applied, still has the log moved aside.
 
-**What was not done.** Skipping whole segments was tried first. It does nothing for a log whose only segment is the last, and gives up entries that a store may need.
+**What was not done.** Skipping whole segments was tried first. It does nothing for a log whose only segment is the last, and gives up entries that a store may need. And a log that went on writing to a damaged segment was lost to a second fault there, so it now begins a new one.
 
 ## The attempt to break it
 

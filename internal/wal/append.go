@@ -67,7 +67,7 @@ func (l *Log) appendGroup(writes []voting.Write, bytes int64) error {
 	}
 	changes := l.plan(writes)
 	if !l.tail.empty && l.tail.end+bytes > l.files.segmentBytes {
-		if err := l.rotate(); err != nil {
+		if err := l.rotate(l.keeper.takeSpare()); err != nil {
 			return err
 		}
 	}
@@ -169,12 +169,12 @@ func (t *tail) leaveReceipt() error {
 }
 
 // rotate begins the next segment.
-func (l *Log) rotate() error {
+func (l *Log) rotate(spare string) error {
 	old := l.tail
 	l.mu.RLock()
 	h := header{number: old.number + 1, prevEnd: old.end, last: l.index.last(), state: l.state}
 	l.mu.RUnlock()
-	if err := l.begin(h, l.keeper.takeSpare()); err != nil {
+	if err := l.begin(h, spare); err != nil {
 		return err
 	}
 	return old.file.Close()

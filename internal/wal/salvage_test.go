@@ -175,3 +175,16 @@ func TestAReadThatFindsAnAppliedEntryDamagedStopsNothing(t *testing.T) {
 		}
 	}
 }
+
+func TestDamageThatWasOutlivedDoesNotAddUp(t *testing.T) {
+	disk, w, l := applied(t)
+	for _, at := range []int{prefixBytes, sectorBytes + prefixBytes} { // the header, and the record that gave its salt
+		b := readSegment(t, disk, l.tail.number)
+		b[at] ^= 1
+		writeSegment(t, disk, l.tail.number, b)
+		outlives(t, fmt.Sprint("byte ", at), disk, w, w.last().Index)
+		for range 2 { // as outlives has
+			w = w.after(applying(w.last().Index + 1))
+		}
+	}
+}
