@@ -36,7 +36,11 @@ func newLastCopy(t *testing.T) *lastCopy {
 		s.awaitFlushed(l.trade(100, 100))
 		return s.Status().IDs.Runs > 0
 	})
-	s.awaitFlushed(l.churn(5))
+	if err := s.replica.Load().db.Compact(t.Context(), []byte{0}, []byte{255}, false); err != nil { // so that no later start has reason to
+		t.Fatal(err)
+	}
+	s.awaitFlushed(l.churn(1))
+	s.awaitFlushed(l.churn(1))
 	if err := s.stop(); err != nil {
 		t.Fatal(err)
 	}
@@ -134,6 +138,9 @@ func TestNoDamageToAFileOfTheLastCopyCostsAnother(t *testing.T) {
 			continue
 		}
 		for harm, content := range harms(c.files[name], places) {
+			if testing.Short() && (harm != "halved" || !essential) {
+				continue
+			}
 			what, disk := name+" "+harm, c.with(c.disk, name, content)
 			s := c.stopped.restartOn(disk)
 			serves := c.answers(s, what)

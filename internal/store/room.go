@@ -94,27 +94,34 @@ func (r *replica) outOfRoom() bool { return r.diskFull.Load() && r.window.bytes(
 func (s *Server) reclaim(ctx context.Context) {
 	for clock.Sleep(ctx, s.tuning.flushEvery) {
 		r, err := s.serving()
-		if err != nil || !s.report().Cramped() || r.diskFull.Load() || !r.deleted.Swap(false) {
-			continue
-		}
-		for p := range cluster.AllPartitions().All() {
-			if !r.compact(ctx, wholeSpan(p)) {
-				break
-			}
+		if err == nil && s.report().Cramped() && !r.diskFull.Load() && r.deleted.Swap(false) {
+			r.compact(ctx)
 		}
 	}
 }
 
-// compact is for small spans, since it needs room for a second copy of one.
-func (r *replica) compact(ctx context.Context, s span) (done bool) {
-	if ctx.Err() != nil || r.diskFull.Load() || !r.users.TryRLock() {
-		return false
+// compact goes partition by partition, since it needs room for a second copy of each step.
+// It gives up at an error, which Pebble reports in the background too.
+func (r *replica) compact(ctx context.Context) {
+	if !r.users.TryRLock() {
+		return
 	}
 	defer r.users.RUnlock()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	defer context.AfterFunc(r.closing, cancel)()
-	done = r.db.Compact(ctx, s.low, s.high, false) == nil // Pebble reports a failure in the background too
-	r.tableBytes.Store(uint64(r.db.Metrics().Total().TablesSize))
-	return done
+	flushed, err := r.db.AsyncFlush() // or the first steps might copy what has been deleted
+	if r.check(err) != nil {
+		return
+	}
+	select {
+	case <-flushed:
+	case <-ctx.Done():
+	}
+	for p := range cluster.AllPartitions().All() {
+		if s := wholeSpan(p); ctx.Err() != nil || r.db.Compact(ctx, s.low, s.high, false) != nil {
+			return
+		}
+		r.tableBytes.Store(uint64(r.db.Metrics().Total().TablesSize))
+	}
 }
