@@ -8,6 +8,7 @@ In the case flood-and-a-dip-cost-copies, links of 30 Mbit/s gave a third less du
 2. A link that is kept just short of full shows no limit, and its site's lag was then held against it.
 3. Until a limit showed, the leader took in up to 32 MiB. And it slowed down only for a majority's links.
 4. A single write that needs longer than the lag bound to cross counted as a stall.
+5. With a `log_limit`, a burst could fill a log that had never asked its stores to flush. Their 5 s of grace ran from each entry's release, and so were already over. Flood seeds 13 and 19 found this.
 
 **Fix.** One rule, in [congestion.go](../internal/voting/congestion.go): only the demand may leave a voter behind, and all that comes on top of it goes at the pace of the slowest voter.
 - Each voter has a window, which needs no meter. It begins at 64 KiB, and grows as fast as the voter takes entries.
@@ -16,6 +17,7 @@ In the case flood-and-a-dip-cost-copies, links of 30 Mbit/s gave a third less du
 - Lag is excused, up to the lag bound, for 5 s after a limit showed, and while the site lacks more than the demand has written.
 - The time that an entry of over 640 KiB needs on a link does not count towards the lag bound, until that entry is released. Promise 1 is about what is released.
   So an entry that is larger than any one value is released only once every voter has it that is worth waiting for.
+- A store's grace runs from when the log first wanted to trim.
 
 **Tests.** `TestFloods` runs the real servers in virtual time, at two to five sites. The stories `flood_and_a_dip`, `flood_on_unequal_links` and `oversize_write_costs_no_copy`, of which the last two have mutants.
 The voting simulator now feeds the real estimate of the demand with what it serves of a flood.

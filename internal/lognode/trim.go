@@ -37,7 +37,7 @@ type Room struct {
 }
 
 func (s *Server) runTrim(ctx context.Context) error {
-	var past [flushWithin / trimEvery]voting.Index // what could be trimmed at each of the last turns
+	var past [flushWithin / trimEvery]voting.Index // what the log wanted to trim at each of the last turns; stores flush only once they hear of that
 	turn := 0
 	return every(ctx, trimEvery, func() error {
 		trimmable := s.voter.trimmable()
@@ -45,7 +45,7 @@ func (s *Server) runTrim(ctx context.Context) error {
 			s.events.addf("damaged log", "the log goes on with what follows %v, and has lost no vote; suspect the disk: %v", s.log.Base(), damage)
 		}
 		s.trim(trimmable, past[turn])
-		past[turn], turn = trimmable, (turn+1)%len(past)
+		past[turn], turn = voting.Index(s.unwanted.Load()), (turn+1)%len(past)
 		if err := s.log.Err(); err != nil {
 			return diskError("use", err)
 		}

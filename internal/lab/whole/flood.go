@@ -11,7 +11,6 @@ import (
 	"time"
 
 	"holdout/internal/clock"
-	"holdout/internal/cluster"
 	"holdout/internal/lab/check"
 	"holdout/internal/lab/load"
 	"holdout/internal/lab/whole/simnet"
@@ -22,7 +21,6 @@ var Flooded Plot = (*world).playFlood
 
 // playFlood demands that no voter is dropped, no leader changes, and some of the flood is served.
 func (w *world) playFlood() {
-	w.reconfigure(func(s *cluster.Settings) { s.LogLimitBytes = 0 }) // the usual ones are smaller than one write of a flood
 	mbits := oneOf(w.dice, 2, 2, 5, 10, 30, 100)
 	size := oneOf(w.dice, 1000, 20_000, 60_000, 60_000, 256<<10, 1<<20)
 	connections := oneOf(w.dice, 3, 12, 40)
@@ -106,16 +104,5 @@ func (w *world) flood(connections, values, size int) (stop func() (served int64)
 		cancel()
 		clients.Wait()
 		return served.Load()
-	}
-}
-
-// reconfigure restarts every process with other settings.
-func (w *world) reconfigure(edit func(*cluster.Settings)) {
-	w.run(lookEvery)
-	w.layout = w.layout.Clone()
-	edit(&w.layout.Settings)
-	for _, n := range w.nodes {
-		n.Kill()
-		n.Start(w.layout)
 	}
 }

@@ -67,6 +67,9 @@ func TestWiderShapes(t *testing.T) { sweepFrom(t, WideSeeds+*first, Mixed, 1, ni
 
 func TestWiderShapesWithLastingFaults(t *testing.T) { sweepFrom(t, WideSeeds+*first, Lasting, 1, nil) }
 
+// In these a burst passed log_limit before the stores had been asked to flush.
+func TestABurstFillsNoLog(t *testing.T) { replay(t, Flooded, 13, 19) }
+
 // In each of these, status counted on a thin link.
 func TestSeedsThatOncePromisedTooMuch(t *testing.T) { replay(t, Lasting, 820194, 2590133, 2595078) }
 
