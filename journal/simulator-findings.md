@@ -172,6 +172,8 @@ The checks were at fault in these:
 Two sweeps of 100,000 plain seeds each ran on the same voting core, from 7,000,000 and from 9,500,000. The first had no failure, and the second had these three. None is fixed or excused.
 Each replays with `go test ./internal/lab/sim -v -run 'TestRandomSeeds$' -seed N`.
 
+The first was a real bug, which [is now fixed](bug-old-disk-second-leader.md); the story `old_disk_forks_an_unfinished_change` keeps it, since the seeds now take other courses.
+
 | seed | what happens | what we think, and have not proved |
 |---|---|---|
 | 9525168 | **Two entries are committed at one index.** sjc goes back to an old disk while the set changes to sjc and sea, with sjc as its own panel. Its acknowledgement is still on its way, and commits the change 19 ms later | This is the documented limit of an old disk at a site that is a quorum by itself, which the schedule did not see coming. The old leader had not released the entries that were lost |
