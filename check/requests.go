@@ -84,6 +84,9 @@ func (s *Story) limit(headroom int64, what, promises string, names ...string) fu
 			within := true
 			for ; within && !done.Load() && !s.ended.Load(); sleep(.01) {
 				if within = resident()-before <= headroom; !within {
+					if gw := slices.Index(entries, strings.TrimSuffix(name, "/gateway")); gw >= 0 {
+						s.mark(Mark{Kind: "gateway", Text: "kill", GWs: []int{gw}, To: s.rec.now() + sec})
+					}
 					syscall.Kill(pid, syscall.SIGKILL)
 				}
 			}
