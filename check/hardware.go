@@ -366,7 +366,7 @@ func upgrade(voters int) func(*Story) {
 			sleep(2)
 			p := s.process("den/witness")
 			text, _ := os.ReadFile(p.Log)
-			s.seen(!p.Running && strings.Contains(string(text), "unsupported format"), "D46", "after the raise, 1.0.0 did not refuse a witness's folder by name: %s", text[max(0, len(text)-250):])
+			s.seen(!p.Running && strings.Contains(string(text), "unsupported format"), "D46", "after the raise, 1.0.0 did not refuse by name to run a witness: %s", text[max(0, len(text)-250):])
 			install(holdout)
 		}
 		s.mend()
