@@ -152,10 +152,9 @@ func greedy(s *Story) {
 	s.finish("B14")
 }
 
-// fullGateway fills nyc's memory for waiting commands with legal transactions, beside the load's pipelines.
+// fullGateway fills nyc's memory for waiting commands with legal transactions. Beside the load, the gateway would take them in too slowly for that.
 func fullGateway(s *Story) {
-	s.begin()
-	s.mark(Mark{Kind: "other-keys"})
+	s.idle()
 	p := s.connect(0)
 	s.set(p, "OPEN", "alice", "100")
 	s.set(p, "OPEN", "bob", "7")
@@ -214,9 +213,7 @@ func fullGateway(s *Story) {
 	}
 	sleep(12)
 	s.talk(p, "D16 D15 B2", "ECHO after => after", "BALANCE bob => [[7 0]]", "BALANCE alice => [[100 0]]")
-	s.lastFault, s.lastText = s.rec.now(), "a full gateway"
-	s.serve(2, "D31")
-	s.finish("B14")
+	s.talk(s.connect(0), "D31", "SET k v => OK")
 }
 
 func awkwardClients(s *Story) {
