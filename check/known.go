@@ -12,7 +12,7 @@ var breaks = map[string]string{
 	"B2 B3 B13 B14": `old-disk-second-leader old-last-site-overrules-the-others last-site-old-disk last-site-no-witness-old-disk
 		top-of-two-old-disk last-witness-away-old-disk two-old-disks`,
 	"B13 B14 D17": "spliced-history old-log-condemns-its-stores",
-	"B3 B13 D43":  "false-fence fenced-voters-revive",
+	"B3 B13 D43":  "false-fence fenced-voters-revive founder-copy",
 	"B14": `old-segment-kills-last-site store-wipes-itself pebble-files last-copy-stranded mirror-left-behind recover-ignores-stores
 		last-log-lost recovery-with-stores-ahead failed-append failed-disk-rebuilds`,
 	"B14 D40":       "scrub-outvotes-the-right-copy",
@@ -21,7 +21,7 @@ var breaks = map[string]string{
 	"B15":           "damaged-index-stops-last-site",
 	"D2 D3 D24 D25": "one-racing-clock one-stepped-clock last-site-one-clock stopped-clock-expires-nothing step-back-expires-nothing",
 	"D24 D25":       "witnesses-not-asked hold-expires-early time-stays-ahead",
-	"D24":           "flood-delays-holds",
+	"D24":           "flood-delays-holds hold-outlives-a-recovery",
 	"D12":           "reads-hang-behind-a-cut holes-keep-a-cut-voter",
 	"D13":           "flood-costs-copies flood-and-a-dip-cost-copies",
 	"B2 D15 D16":    "info-shifts-replies",

@@ -2,7 +2,7 @@
 
 [The check](../check/README.md) judges what clients saw against [the list](../docs/promises.md). These are its runs.
 
-## At 79911d6, on quieter cores
+## At 79911d6
 
 All 42 stories, with seed 1, four at a time on 8 cores of a busy machine: 15 minutes, and 5.8 million requests. A second run, twelve at a time on 32 cores, took under 6 minutes, and gave 52 held, 13 BROKEN and 4 not checked.
 In it D22 held, and two more broke: D17 in `old-last-log`, where four accounts that were opened with 4,000 held 5,811, and D27 in `clock-steps`, where DBSIZE was too low.
@@ -92,3 +92,115 @@ A row that held speaks only for these stories. Other cases break some of those r
 - **With trial fixes** for old disks and for time, twelve stories were run once. The seven on old disks held, and so did `clock-steps` and `clock-stops`.
   `clock-races`, `clock-of-two` and `clock-of-last` were still broken, though far less often: keys and holds ended early or late, the first of each kind by 0.2 to 0.9 s, when one clock changed its rate.
 - **Not played:** an old disk from before a forced recovery (L7), disks that fill or lose what was not synced, and the peak load.
+
+## At 237c7ad, on starved cores
+
+The same 42 stories, unchanged, with seed 1, before any fix: that commit only names format 6. They ran three at a time on 4 cores, which they shared with up to four more clusters,
+on a machine whose load average reached 400. That took 31 minutes. A story wants 1.5 cores, so **this run says little about time**:
+
+- Thirteen stories could not be played to their end: `leaders-die`, `followers-die`, `random-fast`, `flap`, `drift`, `bad-link`, `power-cut`, `split`, `clock-of-two`, `clock-of-entry`, `recovery`, `recovery-behind` and `growth`. In five, the demo did not even start within a minute.
+- B8, D4, D6, D9, D31, D37 and D44 broke only by pauses, or by sites that were not taken back. They had held at 79911d6. Starvation is the likely cause, and that was not shown.
+- Every wrong answer is of a kind that was seen at 79911d6.
+- The table does not count known issues. The bugs that were open then break more rows than these.
+
+| | promise | verdict | evidence |
+|---|---|---|---|
+| B1 | acknowledged writes survive failures 15 s apart | held | 4 checks, in 3 of the stories |
+| B2 | linearizable | **BROKEN** | in old-last-one-witness, old-last-no-witness, old-higher-of-two, old-two-sites. In the first: `HOLD e0:g82:t24464 e0:g82:a0 e0:g82:a2 192 EX 1` -> 1424 (lax, 51.865 s to 52.136 s), and later `LOOKUP e0:g82:t24464` -> nil (lax, 54.746 s to 55.325 s) |
+| B3 | one leader | held | 613 checks, in 6 of the stories |
+| B4 | refusal when a majority vanishes | held | 1330 checks, in 2 of the stories |
+| B5 | writes resume in 10 s | held | 157 checks, in 15 of the stories |
+| B6 | writable down to one site | held | 18 checks, in 5 of the stories |
+| B7 | never two groups in charge | held | 923 checks, in 5 of the stories; only its effects are seen |
+| B8 | witnesses break ties | **BROKEN** | in split. In the first: after `sjc ash nyc / chi dal den lax`, no write through den for 18.1 s or more, from 33.255 s; status: not-writable [chi dal] no gateway is in touch with the leader, chi |
+| B9 | a laggard loses nothing | held | 26 checks, in 2 of the stories |
+| B10 | a flapping link | held | 4 checks, in 1 of the stories; not at 150,000 writes a second |
+| B11 | 500 ms of drift | not checked here | no story that was run came upon it |
+| B12 | faults never cost a right answer | **BROKEN** | in old-last-one-witness, old-last-no-witness, old-higher-of-two, old-two-sites. In the first: `HOLD e0:g82:t24464 e0:g82:a0 e0:g82:a2 192 EX 1` -> 1424 (lax, 51.865 s to 52.136 s), and later `LOOKUP e0:g82:t24464` -> nil (lax, 54.746 s to 55.325 s) |
+| B13 | an old or empty disk catches up first | **BROKEN** | in old-last-one-witness, old-last-no-witness, old-higher-of-two, old-two-sites. In the first: `HOLD e0:g82:t24464 e0:g82:a0 e0:g82:a2 192 EX 1` -> 1424 (lax, 51.865 s to 52.136 s), and later `LOOKUP e0:g82:t24464` -> nil (lax, 54.746 s to 55.325 s) |
+| B14 | confirmed data is never lost | **BROKEN** | in clock-races, clock-of-last, old-last-one-witness, old-last-no-witness, old-higher-of-two, old-two-sites. In the first: `HOLD e0:g186:t9506 e0:g186:a2 e0:g186:a0 201 EX 2` -> 685 (lax, 94.096 s to 94.734 s), and 0.4 s before its deadline `LOOKUP e0:g186:t9506` -> [state expired amount 201] (lax, 95.573 s to 95.690 s) |
+| B15 | no waiting for what can be rebuilt | held | 72 checks, in 4 of the stories |
+| B16 | real processes, one command | held | 35 checks, in 35 of the stories |
+| D1 | leases never overlap | not checked here | no story that was run came upon it |
+| D2 | wrong clocks never cost an answer | **BROKEN** | in clock-races, clock-of-last. In the first: `HOLD e0:g186:t9506 e0:g186:a2 e0:g186:a0 201 EX 2` -> 685 (lax, 94.096 s to 94.734 s), and 0.4 s before its deadline `LOOKUP e0:g186:t9506` -> [state expired amount 201] (lax, 95.573 s to 95.690 s) |
+| D3 | one wrong clock changes nothing | **BROKEN** | in clock-races, clock-of-last. In the first: `HOLD e0:g186:t9506 e0:g186:a2 e0:g186:a0 201 EX 2` -> 685 (lax, 94.096 s to 94.734 s), and 0.4 s before its deadline `LOOKUP e0:g186:t9506` -> [state expired amount 201] (lax, 95.573 s to 95.690 s) |
+| D4 | sites rejoin by themselves | **BROKEN** | in random-fast, flap, split. In the first: 90 s after `all mended`, the cluster was not back at 5 voters: {Health:degraded Writable:true CanLose:0 Leader:ash Term:40 Voters:[ash] Panel:[ash] Changes:14 Reason: Remedy:} |
+| D5 | no voter is over 5 s behind | held | 7 checks, in 1 of the stories; only its effects are seen |
+| D6 | one old disk at a time | **BROKEN** | in old-only-link. In the first: after `heal`, no write through nyc for 26.1 s or more, from 58.443 s; status: not-writable [ash chi dal] ash leads, but refuses writes: a new leader is taking over |
+| D7 | empty disks | held | 58 checks, in 3 of the stories |
+| D8 | the last log, old or empty, refuses | held | 1368 checks, in 2 of the stories |
+| D9 | writes resume after the repair | **BROKEN** | in old-only-link. In the first: after `heal`, no write through nyc for 26.1 s or more, from 58.443 s; status: not-writable [ash chi dal] ash leads, but refuses writes: a new leader is taking over |
+| D10 | dropped sites never take over | held | 863 checks, in 2 of the stories |
+| D11 | a flap costs one change | held | 1 checks, in 1 of the stories |
+| D12 | one bad link or store is routed around | held | 6 checks, in 1 of the stories |
+| D13 | a flood costs no voter | **BROKEN** | in flood. In the first: a flood of 256 KiB writes, on equal links of 30 Mbit/s, changed the voting set 1 times; [ash dal sea sjc] vote after it |
+| D14 | refusals give reason and remedy | held | 1834 checks, in 36 of the stories; not whether the remedy works |
+| D15 | linearizable across keys and gateways | **BROKEN** | in old-last-one-witness, old-last-no-witness, old-higher-of-two, old-two-sites. In the first: `HOLD e0:g82:t24464 e0:g82:a0 e0:g82:a2 192 EX 1` -> 1424 (lax, 51.865 s to 52.136 s), and later `LOOKUP e0:g82:t24464` -> nil (lax, 54.746 s to 55.325 s) |
+| D16 | pipelines keep order; replies match | held | 2757085 checks, in 35 of the stories; not with a gateway's memory full |
+| D17 | money is conserved | held | 354638 checks, in 34 of the stories |
+| D18 | an id is decided once | held | 44371 checks, in 34 of the stories |
+| D19 | refused means no effect | held | 5866 checks, in 25 of the stories |
+| D20 | UNKNOWN never lands after a later command | held | 1302 checks, in 23 of the stories |
+| D21 | a failover is a pause, and applies once | held | 137014 checks, in 34 of the stories |
+| D22 | every command is answered in 10 s | **BROKEN** | in flap, bad-link, clock-races, empty-at-five, old-at-last, flood. In the first: no answer within 10 s: `APPEND e0:p6368 0006967,` -> 304 (lax, 41.487 s to 53.430 s) |
+| D23 | a hold is settled once | held | 50289 checks, in 34 of the stories |
+| D24 | holds expire on time | **BROKEN** | in clock-races, clock-steps, clock-stops, clock-of-last, flood. In the first: `HOLD e0:g186:t9506 e0:g186:a2 e0:g186:a0 201 EX 2` -> 685 (lax, 94.096 s to 94.734 s), and 0.4 s before its deadline `LOOKUP e0:g186:t9506` -> [state expired amount 201] (lax, 95.573 s to 95.690 s) |
+| D25 | keys expire on time | **BROKEN** | in clock-races, clock-of-last. In the first: `SET e0:e9601 x PX 1245` -> OK (lax, 94.767 s to 95.503 s), and 0.2 s before its deadline `GET e0:e9601` -> nil (lax, 95.700 s to 95.806 s) |
+| D26 | MULTI and WATCH | held | 84082 checks, in 35 of the stories |
+| D27 | SCAN and DBSIZE | held | 7435 checks, in 34 of the stories; not keys that are renewed, nor mass deletes |
+| D28 | Redis's replies | held | 26 checks, in 1 of the stories; a sample of 26 |
+| D29 | size limits | held | 9 checks, in 1 of the stories; a sample |
+| D30 | closing and half-closing | held | 1532 checks, in 34 of the stories; the plain cases |
+| D31 | nobody waits for a flood | **BROKEN** | in flood. In the first: after `a flood of 20 KiB writes`, no write through lax for 10.3 s or more, from 36.735 s; status: degraded [ash chi dal sea sjc]  |
+| D32 | scripts are atomic | held | 13300 checks, in 34 of the stories |
+| D33 | scripts are confined | held | 7 checks, in 1 of the stories; a sample |
+| D34 | client libraries and locks | not checked here | it needs those libraries |
+| D35 | Sentinel names a live gateway | held | 1 checks, in 1 of the stories; one case |
+| D36 | SIGTERM of a gateway | held | 3260 checks, in 3 of the stories; not a client that is slow to read |
+| D37 | planned work gives no error | **BROKEN** | in maintenance. In the first: a client got an error, and not a pause: `APPEND e0:p8551 0009234,` -> UNKNOWN the write may or may not take effect: no safe leader; sjc says: no leader: sjc has the support of sjc,... (den, 54.150 s to 64.357 s) |
+| D38 | a backup is whole, at one position | held | 13138 checks, in 1 of the stories |
+| D39 | a restore keeps ids and holds | held | 12311 checks, in 1 of the stories |
+| D40 | the scrub repairs only by majority | not checked here | it needs a wrong copy with right checksums, which cannot be made from outside |
+| D41 | vouching loses nothing | not checked here | no story that was run came upon it |
+| D42 | forced recovery keeps what it says | held | 375 checks, in 1 of the stories |
+| D43 | old voters are fenced | not checked here | no story that was run came upon it |
+| D44 | the layout changes while it serves | **BROKEN** | in growth. In the first: 90 s after `start ash/log`, the cluster was not back at 5 voters: {Health:not-writable Writable:false CanLose:0 Leader:sea Term:34 Voters:[ash chi dal sea sjc] Panel:[den lax nyc] Changes:2 Reason:sea leads, but refuses writes: leadership is moving to dal Remedy:All that is needed runs. If this lasts more than a few seconds, see HoldoutNotWritable in the runbooks.} |
+| D45 | the hot spare | not checked here | no story that was run came upon it |
+| D46 | upgrades | not checked here | it needs a second release's binary |
+| D47 | status is true | held | 2989 checks, in 36 of the stories |
+| D48 | healthz and readyz | held | 22 checks, in 1 of the stories; not the metrics or alerts |
+| D49 | no crashes | held | 911 checks, in 42 of the stories; under these stories' requests only |
+| D50 | loopback only without keys | held | 22 checks, in 2 of the stories |
+| D51 | TLS, logins and roles | held | 134 checks, in 1 of the stories; client and admin doors |
+| D52 | what a stolen key is worth | not checked here | it needs the peers' wire format, which the documents do not give |
+| D53 | certificates are replaced without a break | held | 3 checks, in 1 of the stories; not the authority, nor floods of strangers |
+
+42 held, 18 BROKEN, 9 not checked here.
+
+## The added stories
+
+Eighteen stories were added, for the requests and faults behind bugs that the first runs had not seen. Each was tried with seed 1, on the same busy cores, while the fixes were being made.
+
+| story | at 79911d6 | later |
+|---|---|---|
+| `full-gateway` | **BROKEN**: replies one behind | held at c264a57 |
+| `greedy` | **BROKEN**: the scripts and GETEX passed their limits on memory; the MULTIs of COMMAND did not | held at c264a57 |
+| `awkward-clients` | **BROKEN**: a value ran as a command, `#ARGV` was short, and unanswered INCRs had run | held at c264a57 |
+| `behind-in-outage` | **BROKEN**: given-up transfers ran, and answers took 15 s | held at c264a57 |
+| `late-attempt` | **BROKEN**: paid twice | held at c264a57 |
+| `near-deadlines` | **BROKEN** in all four parts | held at c264a57 |
+| `empty-backup` | **BROKEN**: an empty backup was called complete | held at c264a57 |
+| `damaged-last` | **BROKEN**: the last site did not come back, so the second part was not reached | held at c264a57 |
+| `cut-at-two` | **BROKEN**: reads failed, and so did writes after `safe-to-stop` | the reads still failed at c264a57; held at cabb945 |
+| `full-disks` | held: processes stopped, which D49 allows, and nothing was lost | held at c264a57 and cabb945 |
+| `old-revives-unseen` | | **BROKEN** at f972b37 (B3, B13). It is [a known issue](bug-fenced-voters-revive.md) |
+| `old-revives-voter` | | held at c264a57 |
+| `old-after-recovery`, `last-witness` | | held at f972b37 |
+| `no-witness` | | held at f972b37, after `holdout vouch` |
+| `upgrade-at-five` | | held at c264a57 |
+| `upgrade-at-two`, `upgrade-at-one` | | held at f972b37 and cabb945 |
+
+Two first drafts could not set their scenes, and were replaced. Beside the load, `full-gateway` never filled the gateway, so it has none. And an old voter that was only paused heard of the recovery
+and gave up its data; `old-revives-*` now start it with the cluster file from before, and no longer ask for the status.
+
+`no-witness` accepts a wait for `holdout vouch`, if status names it. D9 promised that writes resume by themselves, but with no witness nothing can tell that disk from an old one.
