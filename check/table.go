@@ -116,12 +116,15 @@ func table(vs []*Verdict) int {
 		case checks == 0:
 			unchecked++
 			if verdict, evidence = "not checked here", "no story that was run came upon it"; strings.HasPrefix(p[2], "needs") {
-				evidence = "it " + p[2] + ". The project's own tests of it: " + ownTests[p[0]]
+				evidence = "it " + p[2]
 			}
 		default:
 			if held++; p[2] != "" {
 				evidence += "; " + p[2]
 			}
+		}
+		if tests := ownTests[p[0]]; tests != "" {
+			evidence += ". The project's own tests of it: " + tests
 		}
 		fmt.Printf("| %s | %s | %s | %s |\n", p[0], p[1], verdict, evidence)
 	}
