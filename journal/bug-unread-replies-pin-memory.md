@@ -6,7 +6,7 @@
 
 **The fix.** Such a reply is copied when it is made, if it is under half of its message. So it keeps at most twice what it is charged.
 
-**Tests.** `TestAReplyThatWaitsKeepsNoOtherRepliesInMemory`.
+**Tests.** `TestRepliesThatWaitDoNotKeepTheMessageThatBroughtThem`.
 
 **The cost.** One more copy of a reply of over 8 KiB that travels with larger ones.
 

@@ -4,9 +4,11 @@ import (
 	"errors"
 	"io"
 	"runtime"
+	"slices"
 	"strings"
 	"syscall"
 	"testing"
+	"weak"
 
 	"holdout/internal/wire"
 )
@@ -72,41 +74,43 @@ func TestAConnectionThatIsMerelyClosedIsReset(t *testing.T) {
 	c.expectReset()
 }
 
-func TestAReplyThatWaitsKeepsNoOtherRepliesInMemory(t *testing.T) {
-	const rounds, small = 100, 9000
-	w := newWorld(t, unmetered)
-	other, slow := w.connect(), w.connect()
-	other.send("SET small " + mebibyte[:small]).expect("OK")
-	var larger []string
-	for _, key := range strings.Fields("a b c d e f g h i j k l") {
-		other.send("SET " + key + " " + mebibyte[:2*small]).expect("OK")
-		larger = append(larger, "GET "+key)
-	}
-	slow.send("GET small").read()
-	for w.server.snapshot().UnsentBytes < 8<<20 { // its socket is full
-		slow.send("ECHO " + mebibyte)
-	}
-	heap := func() int {
-		w.do(func() { w.log = nil })
-		runtime.GC()
-		var stats runtime.MemStats
-		runtime.ReadMemStats(&stats)
-		return int(stats.HeapAlloc)
-	}
-	before, reads := heap(), w.server.shards.relays[0].reads
-	for range rounds {
-		w.awaitWaiting(0)
-		w.server.shards.each(func(*relay) { reads.commands += windowReads }) // so that all are fetched together
-		slow.send("GET small")
-		other.send(larger...)
-		w.awaitWaiting(1 + len(larger))
-		w.server.shards.each(func(*relay) { reads.commands -= windowReads })
-		for range larger {
-			other.read()
+func TestRepliesThatWaitDoNotKeepTheMessageThatBroughtThem(t *testing.T) {
+	const size = 9000
+	for path, first := range map[string]string{"the read path": "PING", "the stream": "SET z v"} {
+		w := newWorld(t, unmetered)
+		c, commands := w.connect(), []string{first}
+		for _, key := range strings.Fields("a b c d e f g h i j k l") {
+			c.send("SET " + key + " " + mebibyte[:size]).expect("OK")
+			commands = append(commands, "GET "+key)
 		}
-	}
-	w.awaitWaiting(0)
-	if grown := heap() - before; grown > 4*rounds*small {
-		t.Errorf("%d KiB of unread replies keep %d KiB", rounds*small>>10, grown>>10)
+		c.send("GET a").read()
+		var frames []weak.Pointer[byte]
+		w.direct(func(p parcel) fate {
+			frame := wire.Encode(p.message)
+			if len(frame) < 3*size {
+				return pass
+			}
+			frames = append(frames, weak.Make(&frame[0]))
+			w.server.shards.receive(p.peer, frame)
+			return drop
+		})
+		p := w.server.shards.relays[0].pipelines.all()[0]
+		w.await("a socket that takes nothing", func() bool { return p.sender.state.CompareAndSwap(idle, awaited) })
+		c.send(commands...)
+		w.await("the replies", func() bool { s := w.server.snapshot(); return s.Waiting == 0 && s.UnsentBytes > 12*size })
+		w.await("the messages of "+path+" to be let go", func() (free bool) {
+			runtime.GC()
+			w.do(func() {
+				free = len(frames) > 0 && !slices.ContainsFunc(frames, func(f weak.Pointer[byte]) bool { return f.Value() != nil })
+			})
+			return free
+		})
+		w.server.shards.each(func(r *relay) {
+			p.sender.state.Store(idle)
+			r.touch(p)
+		})
+		for range commands {
+			c.read()
+		}
 	}
 }
