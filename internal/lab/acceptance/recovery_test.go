@@ -135,10 +135,10 @@ func TestForcedRecoveryAndTheReturnOfTheOldVoters(t *testing.T) {
 		}
 		return nil
 	})
+	expect(t, d.Client("lax"), "BALANCE alice", [][]int{{93, 0}}) // just as the command warned
 	for _, site := range old {
 		faultEach(d, "heal "+site, "nyc", "den")
 	}
-	expect(t, d.Client("lax"), "BALANCE alice", [][]int{{93, 0}}) // just as the command warned
 	for _, entry := range []string{"nyc", "den"} {
 		client := d.Client(entry)
 		expect(t, client, "BALANCE alice bob", [][]int{{50, 0}, {50, 0}})
@@ -222,9 +222,16 @@ func TestAnOldDiskDoesNotReviveFencedVoters(t *testing.T) {
 	restoreFile()
 	killAtOnce(t, d, "sea", "nyc") // no log of the new era is left to tell anyone
 	faultEach(d, "cut den", "chi", "lax")
-	revived := func(patience time.Duration) error {
+	timesTold := func() int {
+		logged, _ := os.ReadFile(filepath.Join(d.Dir, "logs", "nyc-witness.log"))
+		return strings.Count(string(logged), "says that a recovery was forced")
+	}
+	revived := func(patience time.Duration, news int) error {
 		must(t, errors.Join(os.RemoveAll(dir), os.CopyFS(dir, os.DirFS(old))))
-		faultEach(d, "start", "nyc/witness", "chi", "lax")
+		before := timesTold()
+		d.Fault("start nyc/witness")
+		d.AwaitStatus("the witness to have asked den", func(admin.Status) bool { return timesTold() >= before+news })
+		faultEach(d, "start", "chi", "lax")
 		defer faultEach(d, "kill", "nyc/witness", "chi", "lax")
 		for began := time.Now(); time.Since(began) < patience; time.Sleep(50 * time.Millisecond) {
 			if logStatus(t, d, "chi").Writable {
@@ -233,11 +240,11 @@ func TestAnOldDiskDoesNotReviveFencedVoters(t *testing.T) {
 		}
 		return nil
 	}
-	if err := revived(6 * time.Second); err != nil {
+	if err := revived(6*time.Second, 1); err != nil {
 		t.Fatalf("%v, though the restored witness reaches den, which knows better", err)
 	}
 	d.Fault("cut den nyc")
-	known.Bug(t, "fenced-voters-revive", "takes writes", revived(time.Minute))
+	known.Bug(t, "fenced-voters-revive", "takes writes", revived(time.Minute, 0))
 }
 
 // The first founder dies before it has told anyone. It has the higher host number,
