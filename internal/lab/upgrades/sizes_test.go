@@ -90,7 +90,7 @@ func logsOf(t *testing.T, d *demotest.Demo, processes []cluster.Process) map[clu
 	return logs
 }
 
-// payments has a client at each entry point pay 1 again and again, by the safe retry, from an account of its own.
+// payments has a client at each entry point pay 1 again and again, by the safe retry, from an account of its own, and read it back.
 type payments struct {
 	t       *testing.T
 	d       *demotest.Demo
@@ -115,6 +115,12 @@ func startPaying(t *testing.T, d *demotest.Demo) *payments {
 					return
 				} else if decided {
 					paid.Store(n)
+					seen, err := client.Do(context.Background(), "BALANCE", entry).Result()
+					if err == nil && fmt.Sprint(seen) != fmt.Sprintf("[[%d 0]]", -n) {
+						t.Errorf("after payment %d, %s has %v", n, entry, seen)
+						return
+					}
+					client.Set(context.Background(), entry, n, 20*time.Millisecond) // so that something expires
 				}
 			}
 		})
