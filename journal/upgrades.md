@@ -62,3 +62,12 @@ before, and 82, 106 and 77 ms after. The machine was nearly full, so that exclud
 - The file that tunes glibc's allocator included `malloc.h`, which macOS lacks. Cross-compiling hid that, since it turns cgo off, and `go run` on a Mac does not. It was found by reading, so there may be more of its kind.
 - In a container that may open only 1,024 files, the demo never became ready, and printed errors about `accept` for ever. It now refuses to start, and says what to raise.
 - The dashboard's history could have come from a process that polls the cluster all the time. Each gateway keeps its own three minutes instead, which costs nothing between machines while nobody looks, and is lost with the gateway.
+
+## Noticing a field that is written too early
+
+Format 6 was the first real one after a release, and no test noticed a field of it that was written before the raise: the golden files only encode old values again,
+and the drill keeps four or five sites, where no witness is sent a marker. `TestALoadedClusterRollsForwardBackAndForwardAtEverySize` rolls release 1.0.0 forward, back and forward under payments,
+at five sites, two and one, and then raises the format. It fails on a wrong balance, on a stop, and on any line in which a process says that it could not read something.
+
+We took the test of the format out of three places in turn. It failed for the witness's bulletin. For the gateway's evidence it failed only once its load had reads too.
+For the ties of the stopwatches it passed, and there the test of the format is a second guard: a leader has nothing to tie before the answers are of format 6.
