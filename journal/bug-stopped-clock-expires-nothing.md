@@ -10,7 +10,7 @@ and by its own clock its lease never ended.
 **Fix.** The sequencer's timers run by the faster of the own clock and the log's stopwatch. A leader whose clock has not moved 100 ms in 50 ticks makes no entries for 7 s when another site stands, and so is replaced.
 It does not resign: that would be a rule of the voting core, whose safety must not rest on noticing a stopped clock.
 
-**Tests.** `TestWrongClocks` stops the leader's clock under load, at the last site and above it. `TestIdsAgeByTheSlowerClockAndTimersRunByTheFaster`, and `TestALeaderWhoseClockStandsStillYieldsOnlyToACandidateAndNotForLong`.
+**Tests.** `TestWrongClocks` stops the leader's clock under load, at the last site and above it. Without the silence, 4 of 28 schedules kept that leader for over 10 s. With it the longest took 4.3 s, after a split vote. `TestIdsAgeByTheSlowerClockAndTimersRunByTheFaster`, and `TestALeaderWhoseClockStandsStillYieldsOnlyToACandidateAndNotForLong`.
 
 **Cost.** None while clocks run. If a candidate can never win, writes pause for 7 s a minute.
 

@@ -1,11 +1,14 @@
 package whole
 
 import (
+	"context"
 	"slices"
 	"sync/atomic"
 	"time"
 
+	"holdout/internal/clock"
 	"holdout/internal/cluster"
+	"holdout/internal/lab/check"
 )
 
 const (
@@ -123,15 +126,27 @@ func (w *world) playClocks() {
 		w.demandService("the repair of the clocks")
 		w.run(2 * time.Second)
 	}
-	for _, rate := range []float64{10, 0} {
-		leader := w.leader
-		upset("the leader's clock races or stops", 9*time.Second, []*node{leader}, func(n *node) { n.Clock.SetRate(rate) })
-		if rate == 0 && w.leader == leader && w.members().Voters.Sites.Len() > 2 {
-			w.failWithStatus(Resumes, "%s still leads, though its clock has stood still for 9 s", leader.Name)
-		}
-		mend([]*node{leader})
-	}
 	leader := []*node{w.leader}
+	disperse := w.crowd()
+	w.run(500 * time.Millisecond)
+	struck := w.now()
+	upset("the leader's clock stops", 0, leader, func(n *node) { n.Clock.SetRate(0) })
+	if w.members().Voters.Sites.Len() > 1 {
+		w.calmSince.Store(int64(never))
+		replaced := w.await(check.ResumeWithin, func() bool { return w.leader != nil && w.leader != leader[0] && w.leader.seen.log.Writable })
+		if !replaced && w.members().Voters.Sites.Len() > 2 {
+			w.failWithStatus(Resumes, "%s has not been replaced, though its clock stands still", leader[0].Name)
+		}
+		w.tracef("schedule", "replaced: %v, after %v", replaced, w.now()-struck)
+		w.calmSince.Store(int64(w.now() + time.Second))
+	}
+	disperse()
+	w.run(8 * time.Second)
+	mend(leader)
+	leader = []*node{w.leader}
+	upset("the leader's clock races", 9*time.Second, leader, func(n *node) { n.Clock.SetRate(10) })
+	mend(leader)
+	leader = []*node{w.leader}
 	upset("the leader's clock leaps", 3*time.Second, leader, func(n *node) { n.Clock.Jump(14 * time.Second); n.Clock.SetWall(14 * time.Second) })
 	mend(leader)
 	for _, ahead := range []time.Duration{time.Hour, -time.Hour} {
@@ -145,4 +160,18 @@ func (w *world) playClocks() {
 	}
 	w.calmSince.Store(int64(never))
 	w.recoverAll("the last episode")
+}
+
+// crowd writes so steadily that entries leave no gap for an election.
+func (w *world) crowd() (disperse func()) {
+	ctx, disperse := context.WithCancel(context.Background())
+	for range 32 {
+		teller := w.newTeller(w.dialCrowd)
+		go func() {
+			for clock.Sleep(ctx, upTo(teller.dice, 20*time.Millisecond)) {
+				_, _ = teller.call("SET", "crowd", "v") // only its entry matters
+			}
+		}()
+	}
+	return disperse
 }

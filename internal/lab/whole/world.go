@@ -43,6 +43,7 @@ type world struct {
 	disturbed time.Duration
 	// calmSince is from when the cluster owes normal service, as far as that is known. Any goroutine may read it.
 	calmSince    atomic.Int64
+	dialCrowd    check.Dialer
 	auditing     bool    // the clients have stopped
 	disksLost    int     // emptied or rolled back
 	lostSeats    []*node // the hosts with a seat whose disks were emptied or rolled back in this storm
@@ -214,6 +215,7 @@ func (w *world) startClients() (stop func()) {
 	watcher, pipelines := w.newTeller(dialer("watcher")), w.newTeller(dialer("pipelines"))
 	clients.Go(func() { w.tickets.drawWatched(ctx, watcher) })
 	clients.Go(func() { sendPipelines(ctx, w.trace, pipelines) })
+	w.dialCrowd = dialer("crowd")
 	orders := w.tellerWith(rand.New(rand.NewPCG(w.seed, 1)), dialer("orders")) // dice of its own, so that each seed keeps its faults
 	clients.Go(func() { placeOrders(ctx, w.trace, orders) })
 	clients.Go(func() { w.ledger.run(ctx) })
