@@ -135,6 +135,7 @@ The store's two tests of racing reads have 300 s under the race detector, where 
 | `TestASiteWithTwoCopiesOutlivesAStore` | It demanded that the log leave the silent copy behind. Now it must keep it while it has room, and leave it when it has none |
 | `TestDamageIsFoundAndNeverGivesAWrongAnswer` | It accepted an archive that would not open for a damaged index. Now the patrol must blame the right kind of file, and every answer must be right once the index is made again |
 | `FuzzOpen`, `FuzzStateFile` | A whole record or slot that does not decode passed for damage or an empty disk. Now it must be refused as another format |
+| The drill `growth/two-copies` | It waits for the log to be trimmed past a dead copy, which now takes a lack of room. It sets `log_limit`. The faults and the demands are the same |
 | The drills `disks/last-log` and `disks/last-store` | They need damage that nobody can repair, and theirs now can be. The first flips every record, and the second has a log that is trimmed. The demands are the same |
 ## With the fixes to availability
 

@@ -81,7 +81,9 @@ func (s *Server) trim(trimmable, overdue voting.Index) {
 	wanted, forced := min(s.log.TrimPoint(usual), trimmable), min(s.log.TrimPoint(most), trimmable)
 	s.unwanted.Store(uint64(wanted))
 	needs := s.stores.needs(s.log.Base().Index)
-	if _, alive := s.stores.living()[needs.Useful.For]; alive && s.log.Room() > 0 {
+	living := s.stores.living()
+	_, useful := living[needs.Useful.For]
+	if _, needed := living[needs.Whole.For]; (useful || needed) && s.log.Room() > 0 {
 		forced = min(forced, overdue)
 	}
 	var room Room

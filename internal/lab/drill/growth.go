@@ -16,6 +16,9 @@ import (
 
 func shortLog(s *cluster.Settings) { s.LogBytes = 2 << 20 }
 
+// boundedLog has no room to keep much for a second copy that is down.
+func boundedLog(s *cluster.Settings) { s.LogBytes, s.LogLimitBytes = 2<<20, 6<<20 }
+
 func growth() Drill {
 	modest := func(s *cluster.Settings) { s.StoreMemoryBytes = 256 << 20 }
 	return Drill{"growth", "stores, sites and entry points come and go", []Variant{
@@ -24,7 +27,7 @@ func growth() Drill {
 		{Name: "sixteen", About: "every site grows to 16 stores; then the leader's site dies", Schedule: sixteen, Settings: modest},
 		{Name: "kills", About: "mid-move, kill the source, the destination, their log and the leader", Schedule: killsInAMove, Settings: shortLog},
 		{Name: "dead-store", About: "a store of the leader's site dies for good, and is replaced", Schedule: deadStore, Settings: shortLog},
-		{Name: "two-copies", About: "the last site has two copies, and loses one machine after another", Schedule: lastSiteLosesMachines, Settings: shortLog},
+		{Name: "two-copies", About: "the last site has two copies, and loses one machine after another", Schedule: lastSiteLosesMachines, Settings: boundedLog},
 		{Name: "chaos", About: "five minutes of random changes, each struck by a random fault", Schedule: reshapeUnderFire, Settings: modest},
 		{Name: "burnt", About: "a site and an entry point burn; new ones replace them, and end up alone", Schedule: burnt, Settings: shortLog},
 	}}
