@@ -12,8 +12,8 @@ In the case flood-and-a-dip-cost-copies, links of 30 Mbit/s gave a third less du
 
 **Fix.** One rule, in [congestion.go](../internal/voting/congestion.go): only the demand may leave a voter behind, and all that comes on top of it goes at the pace of the slowest voter.
 - Each voter has a window, which needs no meter. It begins at 64 KiB, and grows as fast as the voter takes entries.
-- The demand rises only to what was served with nobody waiting, now or in about the last day, or else to an eighth of what is served.
-- A voter keeps its seat while its link carries two fifths of the demand and 1 Mbit/s.
+- While the links are full, the demand rises no further than to 1 Mbit/s, an eighth of what is served, or its own peak of about the last day.
+- A voter keeps its seat while its link carries half of the demand and 1 Mbit/s.
 - Lag is excused, up to the lag bound, for 5 s after a limit showed, and while the site lacks more than the demand has written.
 - The time that an entry of over 640 KiB needs on a link does not count towards the lag bound, until that entry is released. Promise 1 is about what is released.
   So an entry that is larger than any one value is released only once every voter has it that is worth waiting for.
@@ -22,12 +22,13 @@ In the case flood-and-a-dip-cost-copies, links of 30 Mbit/s gave a third less du
 **Tests.** `TestFloods` runs the real servers in virtual time, at two to five sites. The stories `flood_and_a_dip`, `flood_on_unequal_links` and `oversize_write_costs_no_copy`, of which the last two have mutants.
 The voting simulator now feeds the real estimate of the demand with what it serves of a flood.
 
-**What was not enough.** With only the first two points, 4 of 200 floods still cost a copy or an election. Twelve connections can fill a link with so short a queue that nobody counts as waiting; hence the two fifths.
+**What was not enough.** With only the first two points, 4 of 200 floods still cost a copy or an election. Twelve connections can fill a link with so short a queue that nobody counts as waiting; hence the half.
 And a burst that fitted into the sender's buffers got one mark, so the meter saw no queue; it now goes on marking for half a second.
+Never letting the demand rise while writes waited, for whatever cause, left it near zero on a busy machine. The drills `laggard/leader` and `laggard/backbone` then kept links that really had failed.
 Slowing down for every link, however thin, would have let one site on 0.5 Mbit/s hold the whole cluster to that.
 
 **Cost.**
-- A load that grows beyond one voter's link is refused in part, where that voter used to be dropped. So is a load whose links lose up to three fifths. An operator who prefers throughput drains the site.
+- A load that grows beyond one voter's link is refused in part, where that voter used to be dropped. So is a load whose links lose up to half. An operator who prefers throughput drains the site.
 - A sudden load starts slowly, for a round trip for each doubling from 64 KiB.
 - If a voter stops taking entries during a flood, and goes on answering heartbeats with a sound disk, writes can wait for up to the lag bound.
 

@@ -142,6 +142,7 @@ The store's two tests of racing reads have 300 s under the race detector, where 
 | test | change, and why |
 |---|---|
 | The simulator's measure of demand | Stricter. It is now the larger of the clients' usual load and the real estimate, which is fed with what is served, floods included |
+| `laggard/backbone` | The load now runs for 4 s more, or 15 s in the long form, before the links are throttled. In the short form it had run for under 2 s, which cannot be told from a flood, and the copies were then kept in one run of two. The fault and the checks are the same |
 | The simulator's leader | It goes by `Room` as the real one does, where it went by `Congested` |
 | `TestDemandIsWhatWasServedWhileNobodyWaited` | Two rows asserted that a flood raises the demand, which was the bug. They now assert that it does not, and three rows are new |
 | The mutant "a flood is slowed to the thinnest link of a voter" | It also takes out the window, which is a second guard of the same rule |

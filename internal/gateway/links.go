@@ -34,7 +34,7 @@ func (s *shards) greet(now time.Duration) {
 
 	var thin string
 	link := s.meter.Tick(needs)[leader]
-	if s.demand.Add(link.Sent, heldUp, now); bandwidth.Full(link.Out, max(s.demand.Rate(), s.demand.Served())) {
+	if s.demand.Add(link.Sent, heldUp, heldUp && link.Out != 0, now); bandwidth.Full(link.Out, max(s.demand.Rate(), s.demand.Served())) {
 		thin = fmt.Sprintf("the link from %s to the leader, %s, carries only %s", s.self.Place(), leader.Place(), bandwidth.Text(link.Out))
 	}
 	s.each(func(r *relay) { r.noteBottleneck(thin) })

@@ -41,9 +41,9 @@ func (s *Server) measureLinks() error {
 	if r := s.reign.Load(); r == nil {
 		s.demand.set(demand)
 	} else {
-		heldUp = s.voter.wasCongested.Swap(false) || heldUp
-		heldUp = heldUp || bandwidth.Full(limit, s.demand.log.Served()) // or clients that pace themselves would raise it to the limit
-		next.Demand = s.demand.add(r.releasedBytes.Swap(0), readings, heldUp, now)
+		// A full link counts even if nobody waits, or clients that pace themselves would raise the demand to its limit.
+		byLinks := s.voter.wasCongested.Swap(false) || bandwidth.Full(limit, s.demand.log.Served())
+		next.Demand = s.demand.add(r.releasedBytes.Swap(0), readings, heldUp, byLinks, now)
 	}
 	if bandwidth.Full(limit, max(next.Demand.Log, s.demand.log.Served())) {
 		next.bottleneck = fmt.Sprintf("the links from %s to the other voters carry only %s", s.site, bandwidth.Text(limit))
@@ -108,18 +108,20 @@ func (d *demand) set(to voting.Demand) {
 }
 
 // add takes in the bytes that were released since the last call, and those that the busiest entry point sent and got.
-func (d *demand) add(released uint64, readings map[cluster.Process]bandwidth.Reading, heldUp bool, now time.Duration) voting.Demand {
+func (d *demand) add(released uint64, readings map[cluster.Process]bandwidth.Reading, heldUp, byLinks bool, now time.Duration) voting.Demand {
 	var requests, replies uint64
+	var entryFull bool
 	from, to := map[string]uint64{}, map[string]uint64{}
 	for peer, r := range readings {
 		if entry := peer.Place(); peer.Role() == cluster.RoleGateway {
 			from[entry], to[entry] = from[entry]+r.Received, to[entry]+r.Sent
 			requests, replies = max(requests, from[entry]), max(replies, to[entry])
+			entryFull = entryFull || heldUp && r.In+r.Out != 0
 		}
 	}
-	d.log.Add(released, heldUp, now)
-	d.requests.Add(requests, heldUp, now)
-	d.replies.Add(replies, heldUp, now)
+	d.log.Add(released, heldUp, byLinks, now)
+	d.requests.Add(requests, heldUp, byLinks || entryFull, now)
+	d.replies.Add(replies, heldUp, byLinks || entryFull, now)
 	return voting.Demand{Log: d.log.Rate(), Requests: d.requests.Rate(), Replies: d.replies.Rate()}
 }
 

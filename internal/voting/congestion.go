@@ -24,9 +24,9 @@ const (
 const Trickle = 125_000
 
 // WorthWaitingFor reports whether writes should rather be slowed to a link's limit than go on without its voter.
-// A link that carries two fifths of the demand may as well have met a load that grew, or a flood that kept just short
+// A link that carries half of the demand may as well have met a load that grew, or a flood that kept just short
 // of waiting. Its copy is then kept, and the excess refused.
-func WorthWaitingFor(limit, demand uint64) bool { return limit >= max(Trickle, demand/5*2) }
+func WorthWaitingFor(limit, demand uint64) bool { return limit >= max(Trickle, demand/2) }
 
 // limited is the voters in touch whose links show a limit.
 func (n *Node) limited() HostSet {

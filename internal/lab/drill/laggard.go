@@ -198,6 +198,7 @@ func throttledOvernight(s *Stage) {
 
 // thinBackbone is outside the fifth promise, but must not be a round of elections for ever.
 func thinBackbone(s *Stage) {
+	s.Wait(s.Pick(failureGap, 4*time.Second)) // until the load counts as demand, and not as a flood
 	s.throttleBackbone(0.333)
 	s.AwaitVoters(1)
 	s.MustServe("one site is left", s.Wait(s.Pick(time.Minute, 12*time.Second)))

@@ -87,7 +87,7 @@ func (s *site) estimateDemand() {
 			bytes += s.unreleased[0].bytes
 		}
 		waits := len(s.unreleased) > 0 && s.w.now-s.unreleased[0].at > s.node.WriteFloor(0)+usualWait
-		s.served.Add(uint64(bytes), s.heldUp || waits || bandwidth.Full(s.node.LogLimit(), s.served.Served()), s.w.now)
+		s.served.Add(uint64(bytes), waits, s.heldUp || bandwidth.Full(s.node.LogLimit(), s.served.Served()), s.w.now)
 		s.heldUp = false
 	}
 	s.w.after(bandwidth.Every, s.estimateDemand)
