@@ -12,7 +12,7 @@ In the case flood-and-a-dip-cost-copies, links of 30 Mbit/s gave a third less du
 
 **Fix.** One rule, in [congestion.go](../internal/voting/congestion.go): only the demand may leave a voter behind, and all that comes on top of it goes at the pace of the slowest voter.
 - Each voter has a window, which needs no meter. It begins at 64 KiB, and grows as fast as the voter takes entries.
-- While the links are full, the demand rises no further than to 1 Mbit/s, an eighth of what is served, or its own peak of about the last day.
+- While the links are full, the demand rises no further than to 0.5 Mbit/s, an eighth of what is served, or its own peak of about the last day.
 - A voter keeps its seat while its link carries half of the demand and 1 Mbit/s.
 - Lag is excused, up to the lag bound, for 5 s after a limit showed, and while the site lacks more than the demand has written.
 - The time that an entry of over 640 KiB needs on a link does not count towards the lag bound, until that entry is released. Promise 1 is about what is released.
@@ -25,6 +25,7 @@ The voting simulator now feeds the real estimate of the demand with what it serv
 **What was not enough.** With only the first two points, 4 of 200 floods still cost a copy or an election. Twelve connections can fill a link with so short a queue that nobody counts as waiting; hence the half.
 And a burst that fitted into the sender's buffers got one mark, so the meter saw no queue; it now goes on marking for half a second.
 Never letting the demand rise while writes waited, for whatever cause, left it near zero on a busy machine. The drills `laggard/leader` and `laggard/backbone` then kept links that really had failed.
+Letting it rise as soon as the links no longer looked full cost a voter on starved cores, where the meter reads low. They now count as full until nobody waits.
 Slowing down for every link, however thin, would have let one site on 0.5 Mbit/s hold the whole cluster to that.
 
 **Cost.**
