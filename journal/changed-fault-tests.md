@@ -124,6 +124,7 @@ The store's two tests of racing reads have 300 s under the race detector, where 
 |---|---|
 | The whole system's judge of expiry | Stricter. It gave up for the rest of a run once any clock had stopped or jumped. Now it then allows 0.2 s early, and none before. It excuses only lifetimes that began by the time half the running clocks in touch were slow, or wrong wall clocks had to measure an outage |
 | `TestClockStepsAddUpAndLast` | It saw the demo's steps by a key that they made expire early, which is the bug. It sees them in `TIME`, to a minute where it had half an hour. The faults are the same |
+| `TestBackupRestoreAndScrub` | It made a restored hold expire by a step of all clocks, which is the bug. The same step now falls into a power cut, which those clocks must measure. The same hold must expire, and the same other one stay open |
 | The unit tests of `logtime` | Rewritten with the package, on a bench with delays. Two stated old rules: that a lone leader believes a vacancy of up to 15 s, and that most clocks which jump ahead are believed, which holds only before format 6 |
 | `TestAWitnessCannotTalkTheLogsIntoAnotherEra`, `TestWhatAnEntryPointMaySend` | A witness is now asked the time, and may answer |
 | `TestNominationsAreChecked` | The stores' empty answers about holds are delivered before its write, which now waits for them. The stale nomination of the key still comes after |

@@ -123,7 +123,13 @@ func checkRestored(t *testing.T, d *demotest.Demo, acknowledged map[string]int64
 		t.Errorf("a key of 600 s has %v left: the log's time has gone back", left)
 	}
 
-	stepClocks(d, "45m")
+	// Setting the clocks moves no deadline, but an outage that no clock runs through is counted by them.
+	places := d.Cluster().Places()
+	killAtOnce(t, d, places...)
+	for _, place := range places {
+		d.Fault("clock", place, "--step=45m")
+	}
+	faultEach(d, "start", places...)
 	demotest.Await(t, "the hold to expire", func() error {
 		if got := fmt.Sprint(client.Do(t.Context(), "BALANCE", "alice").Val()); got != "[[65 5]]" {
 			return errors.New(got)
