@@ -3,9 +3,11 @@ package gateway
 import (
 	"bufio"
 	"crypto/tls"
+	"fmt"
 	"io"
 	"net"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -203,5 +205,77 @@ func TestADeadlineCountsWhileTheReaderWaits(t *testing.T) {
 			resume()
 			c.say("GET n").expect("nil")
 		}
+	})
+}
+
+// idleFor moves the clock in steps, none of which is taken for a freeze.
+func (w *world) idleFor(d time.Duration) {
+	for range 4 {
+		w.clock.jump(d / 4)
+		w.server.shards.vigil.check(w.clock.Monotonic())
+	}
+	w.await("a writable gateway", func() bool { return w.server.Status().Writable })
+}
+
+// holdBack stops the reader for a time, with more commands in its socket.
+func (d door) holdBack(c caller, more []string, held time.Duration) {
+	c.say("PING").expect("PONG")
+	var p *pipeline
+	d.server.shards.each(func(r *relay) { p = r.pipelines.all()[0] })
+	other := d.call()
+	fill := func(bytes int) {
+		d.server.shards.each(func(r *relay) {
+			p.held += bytes
+			r.touch(p)
+		})
+	}
+	fill(defaultLimits.heldEach)
+	c.say("PING")
+	for range 1 + cap(p.tray.changed) { // only a reader that waits takes one
+		p.tray.changed <- struct{}{}
+	}
+	c.say(more...)
+	other.say("PING").expect("PONG") // so the poller has seen those
+	d.idleFor(held)
+	fill(-defaultLimits.heldEach)
+	c.expect("PONG")
+}
+
+// What lies behind the wait is more than one read takes, and came long before the wait began.
+func TestAWaitInABulkLoadDoesNotCountTheTimeForWhichItWasHeldBack(t *testing.T) {
+	atEachDoor(t, func(t *testing.T, d door) {
+		const count = 1500
+		c := d.call()
+		d.holdBack(c, append([]string{"SCAN 0"}, slices.Repeat([]string{"INCR n"}, count)...), 2*d.server.shards.deadline)
+		c.expect("[0 []]")
+		for n := range count {
+			c.expect(fmt.Sprint(n + 1))
+		}
+	})
+}
+
+// Its client may have paid elsewhere meanwhile, without closing.
+func TestWhatWasHeldBackUntilItsIdMayBeForgottenNeverRuns(t *testing.T) {
+	atEachDoor(t, func(t *testing.T, d door) {
+		c := d.call()
+		d.holdBack(c, []string{"INCR n"}, d.retention())
+		c.expect("-UNAVAILABLE...")
+		c.say("INCR n").expect("1")
+	})
+}
+
+// Under TLS the handshake is input too, and the first command is not as old as that.
+func TestAConnectionMayIdleBeforeItsFirstCommand(t *testing.T) {
+	atEachDoor(t, func(t *testing.T, d door) {
+		c, first := caller{client: d.connect()}, "PING"
+		if c.conn = c.socket; d.tls != nil {
+			secured := tls.Client(c.socket, d.tls)
+			must(t, secured.Handshake())
+			c.conn, c.in, first = secured, bufio.NewReader(secured), "AUTH app "+testSecret
+		}
+		time.Sleep(2 * closedLate) // for the gateway to begin reading
+		d.idleFor(d.retention())
+		c.say(first, "INCR n").read()
+		c.expect("1")
 	})
 }

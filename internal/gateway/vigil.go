@@ -5,6 +5,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"holdout/internal/engine"
 	"holdout/internal/resp"
 )
 
@@ -32,7 +33,15 @@ type vigil struct {
 	freezes uint32
 	waking  int           // ticks to go
 	past    atomic.Uint32 // the freezes from which it has woken
+
+	// One instant by both clocks. Until they have been compared, the time of day at the gateway's start stands in for the log's.
+	logsTime engine.Time
+	ownTime  time.Duration
+	compared bool
 }
+
+// longestWait bounds how long a command may wait in a gateway that is awake, whatever holds it up.
+func longestWait(retention time.Duration) time.Duration { return max(retention/4*3, staleAfter) }
 
 // check must come before anything is sent. It gives the number of freezes so far.
 func (v *vigil) check(now time.Duration) uint32 {
@@ -43,11 +52,19 @@ func (v *vigil) check(now time.Duration) uint32 {
 	return v.freezes
 }
 
-// compare takes how much time has passed between two events, by the log's clock and by the gateway's.
-func (v *vigil) compare(logs, own time.Duration) {
+// compare takes the log's time at which any of the gateway's streams was registered, and the gateway's own.
+// If its clock is known to be wrong, that accounts for none of the time since the last comparison.
+func (v *vigil) compare(logs engine.Time, own time.Duration, wrong bool) {
 	v.mutex.Lock()
 	defer v.mutex.Unlock()
-	v.missed(logs - own)
+	if v.compared && logs <= v.logsTime {
+		return
+	}
+	if wrong {
+		v.ownTime = own
+	}
+	v.missed(time.Duration(logs-v.logsTime) - (own - v.ownTime))
+	v.logsTime, v.ownTime, v.compared = logs, own, true
 }
 
 func (v *vigil) missed(d time.Duration) {

@@ -1,9 +1,12 @@
 package gateway
 
 import (
+	"strings"
 	"testing"
 	"time"
 
+	"holdout/internal/cluster"
+	"holdout/internal/engine"
 	"holdout/internal/wire"
 )
 
@@ -57,4 +60,68 @@ func TestAShortFreezeCostsNoWrite(t *testing.T) {
 	w := newWorld(t)
 	w.clock.jump(w.retention() / 4)
 	w.connect().send("INCR n").expect("1")
+}
+
+// passUnnoticed moves the log's time on, and leaves the gateway's clock where it is.
+func (w *world) passUnnoticed(d time.Duration) {
+	w.do(func() {
+		w.executor.Advance(w.executor.Time() + engine.Time(d))
+		w.history.add(w.executor.Finish())
+		w.forgetStreams()
+	})
+}
+
+// The first heavy command gets a stream of its own, which has no older one that could have been forgotten.
+func TestAFirstHeavyCommandDoesNotOutliveAFrozenClock(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t)
+	c := w.connect()
+	w.passUnnoticed(w.retention())
+	c.send("SET k " + strings.Repeat("x", 2*heavyBytes)).expect("-UNAVAILABLE the gateway was frozen...")
+}
+
+// A clock that has run fast is ahead by more than it then misses.
+func TestAClockThatWasAheadHidesNoFreeze(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t)
+	w.clock.jump(w.retention())
+	w.awaitWoken()
+	c := w.connect()
+	c.send("INCR n").expect("1")
+	w.direct(every[*wire.Register](hold))
+	w.passUnnoticed(w.retention())
+	c.send("INCR n").expect("-UN...")
+	c.send("INCR n")
+	w.awaitWaiting(1)
+	w.release()
+	c.expect("-UNAVAILABLE the gateway was frozen...")
+}
+
+func TestTheLogsTimeShowsEachFreezeOnce(t *testing.T) {
+	const began, hour = engine.Time(1 << 60), engine.Time(time.Hour)
+	v := vigil{limit: time.Minute, logsTime: began}
+	for i, step := range []struct {
+		logs engine.Time
+		own  time.Duration
+		want uint32
+	}{
+		{began + hour, 0, 1}, // before its first stream
+		{began + hour, 0, 1}, // another shard's
+		{began, 0, 1},        // an answer that was held up
+		{began + 2*hour, time.Hour, 1},
+		{began + 3*hour, time.Hour, 2},
+	} {
+		if v.compare(step.logs, step.own, false); v.freezes != step.want {
+			t.Errorf("%d freezes after step %d, want %d", v.freezes, i, step.want)
+		}
+	}
+}
+
+// The gateway is awake, and its client has not closed, but may have paid elsewhere all the same.
+func TestNoCommandWaitsUntilItsIdMayBeForgotten(t *testing.T) {
+	const retention = 80 * time.Second
+	w := newWorldWith(t, 1, func(s *cluster.Settings) { s.IDRetention = retention }, func(*Server) {})
+	if w.server.shards.deadline >= retention {
+		t.Errorf("a command may wait for %v", w.server.shards.deadline)
+	}
 }
