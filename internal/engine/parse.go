@@ -110,8 +110,10 @@ func FitsArity(count, arity int) bool { return count == arity || arity < 0 && co
 
 // WrongArity is Redis's error for a command with too few or too many arguments.
 func WrongArity(name string) error {
-	return fmt.Errorf("ERR wrong number of arguments for '%s' command", name)
+	return fmt.Errorf(wrongArity+" for '%s' command", name)
 }
+
+const wrongArity = "ERR wrong number of arguments"
 
 func unknownCommand(args [][]byte) error {
 	const quoteBytes = 128

@@ -1,8 +1,11 @@
 package engine
 
 import (
+	"errors"
 	"testing"
 	"time"
+
+	"holdout/internal/lab/known"
 )
 
 // offer runs a batch of one INCR, leaves the entry open, and checks what came of it.
@@ -107,4 +110,18 @@ func TestAStreamIsForgottenBeforeAnyId(t *testing.T) {
 		w.sweep()
 		w.offer(id, 2, 0, Forgotten, "[]")
 	}
+}
+
+// A gateway that was frozen together with its clock has only its stream to go by.
+func TestAStreamIsForgottenBeforeAnyIdOfAVeryShortRetention(t *testing.T) {
+	w := newWorld(t)
+	w.x.idRetention = 10 * time.Second
+	id := w.x.Register()
+	w.wait(11 * time.Second)
+	w.sweep()
+	var seen error
+	if _, outcome := w.runBatch(Batch{Stream: id, Number: 1}); outcome == Ran {
+		seen = errors.New("the stream has outlived an id")
+	}
+	known.Bug(t, "late-attempt-pays-twice", "outlived an id", seen)
 }

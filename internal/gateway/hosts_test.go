@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"errors"
 	"fmt"
 	"io"
 	"slices"
@@ -9,6 +10,7 @@ import (
 	"time"
 
 	"holdout/internal/engine"
+	"holdout/internal/lab/known"
 	"holdout/internal/wire"
 )
 
@@ -129,6 +131,19 @@ func TestBesideACrowdAHostsHugeWritesAreSpacedOut(t *testing.T) {
 	if took := w.clock.Monotonic() - began; took < time.Second {
 		t.Errorf("two huge writes took %v", took)
 	}
+}
+
+// Each holds up the log, and so the clients of all other gateways, of which this one knows nothing.
+func TestAloneAtItsGatewayAHostsHugeWritesAreSpacedOut(t *testing.T) {
+	w := newWorld(t, unmetered)
+	w.connect().send("MSET" + strings.Repeat(" k "+mebibyte, 3)).expect("OK")
+	var seen error
+	w.server.shards.each(func(r *relay) {
+		if len(r.rests.until) == 0 {
+			seen = errors.New("the next huge write may follow at once")
+		}
+	})
+	known.Bug(t, "neighbour-latency", "may follow at once", seen)
 }
 
 func TestBesideACrowdAnOutsizedHostPaysForItsConnections(t *testing.T) {

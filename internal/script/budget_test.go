@@ -1,6 +1,7 @@
 package script
 
 import (
+	"cmp"
 	"fmt"
 	"runtime"
 	"sort"
@@ -104,11 +105,13 @@ var attacks = map[string]string{
 	"lacking":        forever("", "local f = math.nosuch"),
 	"error levels":   forever(deep, "pcall(deep, 120, function() error('', 1e9) end)"),
 	"bad command":    forever(long, "redis.pcall('NOSUCH', s, s)"),
+	"wrong arity":    forever(long, "redis.pcall('GET', s, s)"),
 	"refusals":       forever("", "redis.pcall('TRANSFER', 'k', 'a', 'b', 1)"),
 }
 
 func TestEveryAttackEndsAtTheBudgetWithLittleMemory(t *testing.T) {
-	const mostBytes = 48 << 20 // in all its attempts, and nearly all of it garbage at once
+	const mostBytes = 48 << 20                                                                      // in all its attempts, and nearly all of it garbage at once
+	sooner := map[string]string{"overflows": "registry overflow", "bad command": "unknown command"} // no pcall catches these
 	for name, source := range attacks {
 		w := newWorld(t)
 		c := w.script(source, "k a b", "")
@@ -116,7 +119,7 @@ func TestEveryAttackEndsAtTheBudgetWithLittleMemory(t *testing.T) {
 		runtime.ReadMemStats(&before)
 		reply := show(w.run(c))
 		runtime.ReadMemStats(&after)
-		if allocated := after.TotalAlloc - before.TotalAlloc; !strings.Contains(reply, "over its budget") || allocated > mostBytes {
+		if allocated := after.TotalAlloc - before.TotalAlloc; !strings.Contains(reply, cmp.Or(sooner[name], "over its budget")) || allocated > mostBytes {
 			t.Errorf("%s: %.100s, after allocating %d MiB", name, reply, allocated>>20)
 		}
 	}

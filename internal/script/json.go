@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"maps"
 	"math"
+	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -31,7 +32,7 @@ func (s *sandbox) encodeJSON(L *lua.LState) int {
 }
 
 // cjsonEscapes turns Go's choice of what to escape into cjson's.
-var cjsonEscapes = strings.NewReplacer(`\\`, `\\`, `\u2028`, "\u2028", `\u2029`, "\u2029", "\x7f", `\u007f`)
+var cjsonEscapes = strings.NewReplacer(`\\`, `\\`, `\u2028`, "\u2028", `\u2029`, "\u2029", "\x7f", `\u007f`, "/", `\/`)
 
 func (s *sandbox) checkOneArgument(L *lua.LState) {
 	if L.GetTop() != 1 {
@@ -105,7 +106,13 @@ func (s *sandbox) decodeJSON(L *lua.LState) int {
 	s.checkOneArgument(L)
 	text := s.stringAt(L, 1)
 	s.spend(fieldWork+jsonByteWork*len(text), 0)
-	if !json.Valid([]byte(text)) || hasLoneSurrogate(text) {
+	valid := json.Valid([]byte(text))
+	if !valid {
+		if s.spend(jsonByteWork*len(text), 0); json.Valid(withoutLiberties(text)) {
+			s.refuse("the text is not valid JSON, though Redis may take it")
+		}
+	}
+	if !valid || hasLoneSurrogate(text) {
 		s.raise("the text is not valid JSON")
 	}
 	decoder := json.NewDecoder(strings.NewReader(s.unicode(text)))
@@ -120,6 +127,38 @@ func (s *sandbox) decodeJSON(L *lua.LState) int {
 		s.refuse("JSON may nest %d deep", maxJSONDepth)
 	}
 	return push(L, s.fromJSON(decoded))
+}
+
+// cNumber matches at least all that C's strtod takes.
+var cNumber = regexp.MustCompile(`^(?i:[-+]?(?:0x[\da-f.]+(?:p[-+]?\d+)?|[\d.]+(?:e[-+]?\d+)?|inf(?:inity)?|nan(?:\(\w*\))?))$`)
+
+// withoutLiberties mends what only cjson takes for JSON: C's numbers, control characters in strings, and anything behind a NUL.
+func withoutLiberties(text string) []byte {
+	text = cString(text)
+	mended := make([]byte, 0, len(text))
+	for quoted := false; text != ""; {
+		n := 1
+		switch c := text[0]; {
+		case quoted && c == '\\':
+			n = min(2, len(text))
+		case c == '"':
+			quoted = !quoted
+		case quoted && c < ' ':
+			text = text[1:]
+			continue
+		case !quoted:
+			if n = strings.IndexAny(text, "\",:[]{} \t\r\n"); n < 0 {
+				n = len(text)
+			}
+			if n > 0 && cNumber.MatchString(text[:n]) {
+				mended, text = append(mended, '0'), text[n:]
+				continue
+			}
+			n = max(n, 1)
+		}
+		mended, text = append(mended, text[:n]...), text[n:]
+	}
+	return mended
 }
 
 func depthOf(v any) (depth int) {

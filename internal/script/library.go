@@ -64,6 +64,18 @@ func (s *sandbox) refuseIfLacking(L *lua.LState, library string) {
 
 func (s *sandbox) isLibrary(v lua.LValue) bool { return v.Type() == lua.LTUserData && v != s.null }
 
+// firstTable is the first argument of a built-in function.
+func (s *sandbox) firstTable(L *lua.LState) *lua.LTable {
+	s.refuseLibrary(L.Get(1))
+	return L.CheckTable(1)
+}
+
+func (s *sandbox) refuseLibrary(v lua.LValue) {
+	if s.isLibrary(v) {
+		s.refuse("a library cannot be used as a table")
+	}
+}
+
 func (s *sandbox) typeOf(v lua.LValue) string {
 	if s.isLibrary(v) {
 		return "table"
@@ -104,7 +116,7 @@ func (s *sandbox) readOnly(contents *lua.LTable) *lua.LTable {
 func (s *sandbox) baseLibrary() functions {
 	next, nextIndex := s.builtIn(s.next), s.builtIn(func(L *lua.LState) int {
 		i := lua.LNumber(s.intAt(L, 2) + 1)
-		if v := L.CheckTable(1).RawGet(i); v != lua.LNil {
+		if v := s.firstTable(L).RawGet(i); v != lua.LNil {
 			return push(L, i, v)
 		}
 		return 0
@@ -115,8 +127,8 @@ func (s *sandbox) baseLibrary() functions {
 		"pcall":    s.pcall,
 		"xpcall":   s.xpcall,
 		"next":     s.next,
-		"pairs":    func(L *lua.LState) int { return push(L, next, L.CheckTable(1), lua.LNil) },
-		"ipairs":   func(L *lua.LState) int { return push(L, nextIndex, L.CheckTable(1), lua.LNumber(0)) },
+		"pairs":    func(L *lua.LState) int { return push(L, next, s.firstTable(L), lua.LNil) },
+		"ipairs":   func(L *lua.LState) int { return push(L, nextIndex, s.firstTable(L), lua.LNumber(0)) },
 		"select":   s.selectValues,
 		"unpack":   s.unpack,
 		"tonumber": s.tonumber,
@@ -188,7 +200,7 @@ func call(L *lua.LState, f lua.LValue, args ...lua.LValue) lua.LValue {
 
 // next refuses a key that the table has never had, from which the library would go on anywhere.
 func (s *sandbox) next(L *lua.LState) int {
-	t, previous := L.CheckTable(1), L.Get(2)
+	t, previous := s.firstTable(L), L.Get(2)
 	if previous != lua.LNil && arrayIndex(previous) == 0 && t.RawGet(previous) == lua.LNil && !s.deleted[entry{t, previous}] {
 		s.weigh(previous)
 		s.raise("invalid key to 'next'")
@@ -230,7 +242,7 @@ func (s *sandbox) selectValues(L *lua.LState) int {
 }
 
 func (s *sandbox) unpack(L *lua.LState) int {
-	t := L.CheckTable(1)
+	t := s.firstTable(L)
 	all := s.elements(t, s.intAt(L, 2, 1), s.intAt(L, 3, s.length(t)))
 	L.SetTop(0)
 	push(L, all...)
@@ -286,12 +298,12 @@ func (s *sandbox) tostring(L *lua.LState) int {
 
 func (s *sandbox) tableLibrary() functions {
 	return functions{
-		"getn":   func(L *lua.LState) int { return push(L, lua.LNumber(s.length(L.CheckTable(1)))) },
+		"getn":   func(L *lua.LState) int { return push(L, lua.LNumber(s.length(s.firstTable(L)))) },
 		"insert": s.insert,
 		"remove": s.remove,
 		"sort":   s.sort,
 		"concat": func(L *lua.LState) int {
-			t, separator := L.CheckTable(1), ""
+			t, separator := s.firstTable(L), ""
 			if L.Get(2) != lua.LNil {
 				separator = s.stringAt(L, 2)
 			}
@@ -301,7 +313,7 @@ func (s *sandbox) tableLibrary() functions {
 }
 
 func (s *sandbox) insert(L *lua.LState) int {
-	t, value := L.CheckTable(1), L.CheckAny(max(L.GetTop(), 2))
+	t, value := s.firstTable(L), L.CheckAny(max(L.GetTop(), 2))
 	end := s.length(t) + 1
 	place := end
 	if L.GetTop() > 3 {
@@ -322,7 +334,7 @@ func (s *sandbox) insert(L *lua.LState) int {
 }
 
 func (s *sandbox) remove(L *lua.LState) int {
-	t := L.CheckTable(1)
+	t := s.firstTable(L)
 	last := s.length(t)
 	place := s.intAt(L, 2, last)
 	if place < 1 || place > last {

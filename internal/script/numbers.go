@@ -115,6 +115,9 @@ func (s *sandbox) toString(v lua.LValue) (string, bool) {
 	case lua.LNumber:
 		const luaDigits = 14
 		s.spend(2*callWork, 0)
+		if n := math.Abs(float64(v)); n >= 1e14 && n < maxExact && n == math.Trunc(n) { // an amount, perhaps
+			s.refuse("Redis would round %d to %d digits here: use string.format('%%d', n)", int64(v), luaDigits)
+		}
 		return formatNumber(float64(v), luaDigits), true
 	}
 	return "", false

@@ -91,6 +91,10 @@ func (s *sandbox) command(L *lua.LState) engine.Reply {
 	}
 	reply, _ := s.run.Call(args)
 	s.spend(0, 0) // it ends the script if the call ran short
+	if s.run.Unsupported {
+		s.doomed = true
+		L.Error(s.fromReply(reply), 0)
+	}
 	return reply
 }
 

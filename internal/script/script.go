@@ -148,7 +148,7 @@ func (s *sandbox) protect(f lua.LGFunction) (failure lua.LValue) {
 	if err.Type == lua.ApiErrorPanic {
 		s.doomed, s.stacks = true, s.stacks[:s.level]
 	} else if hasGrown(L) {
-		s.stacks[s.level] = s.newStack()
+		s.doomed, s.stacks[s.level] = true, s.newStack() // Redis's stack is longer
 		s.run.Spend(0, stackBytes)
 	}
 	return err.Object

@@ -1,10 +1,13 @@
 package script
 
 import (
+	"errors"
+	"fmt"
 	"strings"
 	"testing"
 
 	"holdout/internal/engine"
+	"holdout/internal/lab/known"
 )
 
 // The language itself is compared with Redis's in internal/lab/differential.
@@ -125,10 +128,10 @@ func TestNothingPassesFromOneRunToTheNext(t *testing.T) {
 
 func TestAStackThatOverflowedIsNoLargerForTheNextRun(t *testing.T) {
 	w := newWorld(t)
-	for range 50 {
-		w.expect(w.script(`for i = 1, 5 do pcall(unpack, {}, 1, 6000) end`, "", ""), "nil")
+	for range 250 {
+		w.expect(w.script(`pcall(unpack, {}, 1, 6000)`, "", ""), "-ERR registry overflow")
 	}
-	w.expect(w.script(`return (pcall(function() unpack({}, 1, 4200) end))`, "", ""), "nil")
+	w.expect(w.script(`return (pcall(function() unpack({}, 1, 4200) end))`, "", ""), "-ERR user_script:1: registry overflow")
 }
 
 // A connection that has sent no script lately must not need a second round trip for these.
@@ -181,4 +184,42 @@ func TestWhatIsLeftOutEndsTheScript(t *testing.T) {
 	w.expect(w.script(`redis.pcall('SET', 'k', 2^53) return 1`, "k", ""), "-ERR a number of 2^53")
 	w.expect(w.script(`local function f(n) return n > 0 and f(n - 1) end pcall(pcall, f, 200) return 1`, "", ""), "-ERR user_script:1: stack overflow")
 	w.expect(w.script(`return {math.nosuch == nil, (pcall(cjson.decode, '\200'))}`, "", ""), "[1 nil]")
+}
+
+func TestNoScriptCatchesAnErrorThatRedisWouldNotRaise(t *testing.T) {
+	w := newWorld(t)
+	for _, source := range []string{
+		`redis.pcall('GET', 'other')`, `redis.pcall('HGET', 'k', 'f')`, `redis.pcall('SETRANGE', 'k', 2^20, 'x')`, `redis.pcall('GET', ('k'):rep(2000))`,
+		`redis.pcall('INCRBYFLOAT', 'k', '1e50')`, `redis.call('SET', 'k', '1e50') redis.pcall('INCRBYFLOAT', 'k', 1)`,
+		`unpack({}, 1, 5000)`, `pairs(math)`, `return #redis`, `tostring(1e14)`, `return 'id' .. -100000000000001`, `cjson.encode({2^52})`,
+		`cjson.decode('0x10')`, `cjson.decode('{"a": [+1, 007, 1., -inf, NaN]}')`, `cjson.decode('"a\nb"')`, `cjson.decode('[1]\0x')`,
+	} {
+		w.expect(w.script(`redis.call('SET', 'k', 1) pcall(function() `+source+` end) return 1`, "k", ""), "-ERR")
+	}
+	w.do("GET k => nil")
+	// Redis raises these too.
+	for _, source := range []string{
+		`redis.call('GET')`, `redis.call()`, `redis.call('INCRBY', 'k', 'x')`, `redis.call('WATCH', 'k')`, `pairs(1)`,
+		`cjson.decode('')`, `cjson.decode('2027-01-05')`, `cjson.decode('[1,]')`, `cjson.decode('name')`, `cjson.decode('"\\')`,
+	} {
+		w.expect(w.script(`return {(pcall(function() `+source+` end)), 1}`, "k", ""), "[nil 1]")
+	}
+	w.expect(w.script(`return {99999999999999 .. '', string.format('%d', 2^52), cjson.encode('/')}`, "", ""), `["99999999999999" "4503599627370496" "\"\\/\""]`)
+}
+
+// The answers are those of Redis 7.0.15 on x86-64, with glibc.
+func TestWhatLuaLeavesOpenIsAsInRedis(t *testing.T) {
+	w := newWorld(t)
+	var seen error
+	for source, redis := range map[string]string{
+		`return (next({a = 1, b = 2, c = 3, d = 4}, 'a'))`: `"d"`,
+		`return cjson.encode({a = 1, b = 2, c = 3})`:       `"{\"a\":1,\"c\":3,\"b\":2}"`,
+		`return string.format('%.17g', 1.1 ^ 50)`:          `"117.39085287969579"`,
+		`return tostring(0 / 0)`:                           `"-nan"`,
+	} {
+		if got := show(w.run(w.script(source, "", ""))); got != redis && !strings.HasPrefix(got, "-ERR") {
+			seen = errors.Join(seen, fmt.Errorf("%s silently gives %s, and Redis %s", source, got, redis))
+		}
+	}
+	known.Bug(t, "lua-silent-differences", "silently gives", seen)
 }

@@ -12,7 +12,7 @@ type sorter struct {
 }
 
 func (s *sandbox) sort(L *lua.LState) int {
-	q := sorter{s, L, L.CheckTable(1), L.Get(2)}
+	q := sorter{s, L, s.firstTable(L), L.Get(2)}
 	if q.order != lua.LNil {
 		L.CheckFunction(2)
 	}

@@ -158,7 +158,16 @@ func (s *sandbox) formatArgument(L *lua.LState, arg int, modifiers, verb string)
 		return s.formatInteger(n, modifiers, verb[0])
 	}
 	if math.IsInf(n, 0) || math.IsNaN(n) {
-		return pad(formatNumber(n, 0), width)
+		text := formatNumber(n, 0)
+		if text[0] != '-' && strings.Contains(width, "+") {
+			text = "+" + text
+		} else if text[0] != '-' && strings.Contains(width, " ") {
+			text = " " + text
+		}
+		if verb == "E" || verb == "G" {
+			text = strings.ToUpper(text)
+		}
+		return pad(text, width)
 	}
 	if s.spend(4*stepWork*exponent(n), 0); !hasPrecision {
 		modifiers += ".6"

@@ -46,3 +46,14 @@ return (pcall(cjson.decode, string.rep('[', 100) .. string.rep(']', 100)))
 local t = {} for i = 1, 100 do t = {t} end return (pcall(cjson.encode, t))
 local function f(n) if n == 0 then return 0 end return 1 + f(n - 1) end return {pcall(f, 200)}
 return (pcall(string.match, string.rep('a', 300), string.rep('a?', 300)))
+return {pcall(redis.call, 'GET', 'corner:undeclared')}
+return {redis.pcall('HGET', 'corner:hash', 'f')}
+return {(pcall(unpack, {}, 1, 5000))}
+return {(pcall(pairs, math)), pcall(function() return #redis end)}
+return {tostring(1e14), 100000000000001 .. ''}
+return cjson.encode({100000000000001})
+return {pcall(cjson.decode, '0x10')}
+return {pcall(cjson.decode, '[+1, 007, 1., -.5]')}
+return {(pcall(cjson.decode, '[-inf, NaN, Infinity]'))}
+return {pcall(cjson.decode, '"a\nb"')}
+return {pcall(cjson.decode, '[1]\0x')}

@@ -150,3 +150,5 @@ redis.log(redis.LOG_DEBUG)
 return {'\255\\300\2555', [=[]]'\300']=], "'"} --[[ '\300' ]] -- '\300'
 return {[[']], '\256'}
 local t = {a = 1, b = 2, c = 3} local k = next(t) t[k] = nil return next(t, k) ~= nil
+return {cjson.encode({['a/b'] = '/\\/'}), string.format('%+f|% g|%6E|%-+6G|%05f', 1/0, 1/0, -1/0, 1/0, 1/0)}
+return {(pcall(cjson.decode, '2027-01-05')), (pcall(cjson.decode, 'name')), (pcall(redis.call, 'GET'))}
