@@ -12,10 +12,20 @@
 
 **Tests.** `TestAFrozenGatewayRunsNothingThatItFindsOnWaking`, `TestAGatewayWhoseClockWasFrozenTooLearnsItFromTheLog`, `TestAStreamIsForgottenBeforeAnyId`, and for the healthy case `TestAShortFreezeCostsNoWrite` and `TestLongSilenceCostsNoWrite`.
 
-**The cost.** After such a freeze a gateway refuses all commands for a second. A stream lives for 15.5 s at least, so the third rule needs an `id_retention` of 20 s. Bytes that a proxy holds carry no sign of their age, so no gateway can refuse them.
+**The cost.** After such a freeze a gateway refuses all commands for a second. A stream lives for 15.5 s at least, so the third rule needs an `id_retention` of 20 s. **Below that the bug is open:** `TestAStreamIsForgottenBeforeAnyIdOfAVeryShortRetention` is expected to fail. Bytes that a proxy holds carry no sign of their age, so no gateway can refuse them.
 
 **Attempts that failed.** Hanging up on whatever is read in the second after a freeze missed a frozen clock, a batch that had already left, and a second freeze within that second.
 
 ## The attempt to break it
 
-Not yet made.
+An independent review froze gateways of the demo together with their clocks, past an `id_retention` of 20 s, with clients that did not close. A TRANSFER and a small script were stopped. **A MULTI of 200 KB paid twice.** Reading found two more holes, and tests showed them.
+
+| hole | fix | test |
+|---|---|---|
+| A gateway's first heavy command gets a new stream, which had no older one to be compared with | All streams share one comparison. Before the first, the time of day at the gateway's start stands in for the log's time | `TestAFirstHeavyCommandDoesNotOutliveAFrozenClock`, `TestTheLogsTimeShowsEachFreezeOnce` |
+| A clock that had run fast hid as much of a freeze | A stream that is forgotten sooner than it could be shows the clock to be wrong, and all the time since the last comparison counts | `TestAClockThatWasAheadHidesNoFreeze` |
+| A gateway that was awake held a command without bound for a client that read no replies, or for a `command_deadline` above `id_retention` | No command waits for over three quarters of `id_retention`, or 15 s if that is more | `TestWhatWasHeldBackUntilItsIdMayBeForgottenNeverRuns`, `TestNoCommandWaitsUntilItsIdMayBeForgotten` |
+
+The last fix at first took a first command under TLS to be as old as its handshake: `TestAConnectionMayIdleBeforeItsFirstCommand`.
+A gateway whose time of day is behind the log's time by half of `id_retention` now refuses for a second as it starts.
+A clock that was *ahead* by that much and then frozen can still hide the freeze from a stream that is registered for the first time, or after a cut of over 15 s.

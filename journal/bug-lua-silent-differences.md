@@ -12,9 +12,15 @@ Only the leader runs a script, and only its effects are logged, so no copies can
 
 **Tests.** `TestAgainstRedis` (`scripts` and `corners`), `TestRandomLuaAgainstRedis/formats`, `TestAScriptSeesAllItsArguments`, `TestWhatIsLeftOutEndsTheScript`.
 
-**Cost.** A script that probes for a function that we lack, as in `if redis.set_repl then`, now fails. [The listed differences](../docs/scripts.md#the-language) remain, among them a few errors of ours that a script can still catch.
+**Cost.** A script that probes for a function that we lack, as in `if redis.set_repl then`, now fails. [The listed differences](../docs/scripts.md#the-language) remain.
 So does one that is glibc's fault: for `%#g` it prints 999999.5 as `1.e+06`, where C and we have `1.00000e+06`.
 
 ## The attempt to break it
 
-Not yet made.
+An independent review held the listed differences against the rule that a script computes what Redis would, or gets an error. These broke it, and now end the script:
+an undeclared name, a command that we lack, our limits on sizes and on INCRBYFLOAT, a full stack, a library used as a table, and JSON that only cjson takes, all of which `pcall` could catch; and making text of an integer of 15 digits or more.
+Redis's own text for that would round an amount, and a script that relied on our digits must now use `string.format`. `cjson.encode` escapes `/`, and `inf` follows C's flags.
+`TestNoScriptCatchesAnErrorThatRedisWouldNotRaise` and the comparison with Redis show them.
+
+**Open:** the order of `pairs` and of JSON's keys, the last digits of `^`, `exp` and `log`, the signs of zero and `nan`, and the words of errors. They come from the hash table, the C library and the processor of a given Redis.
+Matching them needs a port of those, which has not been tried, and refusing them would refuse every `pairs`. `TestWhatLuaLeavesOpenIsAsInRedis` is expected to fail.

@@ -148,6 +148,15 @@ The store's two tests of racing reads have 300 s under the race detector, where 
 | `TestDemandIsWhatWasServedWhileNobodyWaited` | Two rows asserted that a flood raises the demand, which was the bug. They now assert that it does not, and three rows are new |
 | The mutant "a flood is slowed to the thinnest link of a voter" | It also takes out the window, which is a second guard of the same rule |
 | The mutants that take out the lag bound, and "writes are refused while the links are full" | They follow the new text and file of the same lines |
+## With the fixes to replies, commands and scripts
+
+Checked by an independent review: the first fixes only added cases to existing tests, but for `TestStoppingInGoodOrder`, which now demands the exact formats in `holdout version`. That review itself changed these two, since `pcall` no longer catches a full stack or an unknown command.
+
+| test | change, and why |
+|---|---|
+| `TestAStackThatOverflowedIsNoLargerForTheNextRun` | Its 250 overflows are in as many runs, where they were in 50. It demands their error, also of the last, smaller one |
+| `TestEveryAttackEndsAtTheBudgetWithLittleMemory` | `overflows` and `bad command` must end at their first error, within the same memory. The new attack `wrong arity` repeats a failing call of long arguments until the budget ends |
+
 ## With the fixes to security
 
 | test | change, and why |
