@@ -18,12 +18,13 @@
 
 ## The attempt to break it
 
-An independent review froze gateways of the demo together with their clocks, past an `id_retention` of 20 s, with clients that did not close. A TRANSFER and a small script were stopped. **A MULTI of 200 KB paid twice.** Reading found two more holes, and tests showed them.
+An independent review froze gateways of the demo together with their clocks, past an `id_retention` of 20 s, with clients that did not close. A TRANSFER and a small script were stopped. **A MULTI of 200 KB paid twice.** Reading found three more holes, and tests showed them.
 
 | hole | fix | test |
 |---|---|---|
 | A gateway's first heavy command gets a new stream, which had no older one to be compared with | All streams share one comparison. Before the first, the time of day at the gateway's start stands in for the log's time | `TestAFirstHeavyCommandDoesNotOutliveAFrozenClock`, `TestTheLogsTimeShowsEachFreezeOnce` |
 | A clock that had run fast hid as much of a freeze | A stream that is forgotten sooner than it could be shows the clock to be wrong, and all the time since the last comparison counts | `TestAClockThatWasAheadHidesNoFreeze` |
+| A stream was forgotten only by a sweep, which can be far behind | A batch that finds its stream due sweeps it | `TestAStreamEndsOnTimeWithoutASweep` |
 | A gateway that was awake held a command without bound for a client that read no replies, or for a `command_deadline` above `id_retention` | No command waits for over three quarters of `id_retention`, or 15 s if that is more | `TestWhatWasHeldBackUntilItsIdMayBeForgottenNeverRuns`, `TestNoCommandWaitsUntilItsIdMayBeForgotten` |
 
 The last fix at first took a first command under TLS to be as old as its handshake: `TestAConnectionMayIdleBeforeItsFirstCommand`.

@@ -125,3 +125,15 @@ func TestAStreamIsForgottenBeforeAnyIdOfAVeryShortRetention(t *testing.T) {
 	}
 	known.Bug(t, "late-attempt-pays-twice", "outlived an id", seen)
 }
+
+// Sweeps can be far behind, as when millions of keys expire, and ids are forgotten without them.
+func TestAStreamEndsOnTimeWithoutASweep(t *testing.T) {
+	w := newWorld(t)
+	id := w.x.Register()
+	w.offer(id, 1, 0, Ran, "[1]")
+	w.wait(testRetention)
+	w.offer(id, 2, 0, Forgotten, "[]")
+	w.commit()
+	w.failOver()
+	w.offer(id, 1, 0, Forgotten, "[]")
+}
