@@ -21,6 +21,7 @@ are silent at a start or fall silent at once, commands wait up to a second.
 **What is left.** A clock that changes its rate is found out only by the next answers. Over 3,000 random stories on the bench, three passed the test's 150 ms, and the worst error was 180 ms.
 
 **What failed.** Bounding the leader's time by the others' credit alone left errors of 0.2 to 0.9 s, since readings were still extended by the leader's clock.
+A place that had restarted was at first placed by the leader's own clock. Seed 1869 of 2,000 showed that a leader that had been frozen then had a second vote, and lost 6 s (`TestANewcomerIsNotPlacedByAClockThatWasFrozen`).
 
 ## The attempt to break it
 
