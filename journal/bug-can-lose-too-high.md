@@ -16,6 +16,10 @@ Below it, a link is now tried even while it is in use, and passes only with four
 
 **Tests.** Four rows of `TestDownfall`, and two in which one lost probe, or a limit with room, changes nothing; `TestATrickleWithLittleRoomForBurstsIsFoundOut`; and `TestSeedsThatOncePromisedTooMuch`. Seed 68 is as it was, and failed in none of 240 runs.
 
+**Still open.** One of 600 fresh lasting schedules, seed 1405, found the status too high, and then passed ten replays. A link that lost 5% of its packets passed for sound when the word was given,
+and 22 s later cost a voter. The estimate of loss forgets a stall within about 15 s, as `TestALinkThatStallsNowAndThenNeverLooksSteady` shows.
+A memory of a minute or more, for the status alone, has not been tried. Sites tell each other only one figure for a link, and seats go by it too.
+
 **Cost.** After a link has stalled for half a second or more, "can lose" may be too low for up to 15 s, and `safe-to-stop` waits as long.
 
 ## The attempt to break it
