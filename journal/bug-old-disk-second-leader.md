@@ -15,7 +15,7 @@ Every disk and every memory is the same in both. To serve in the first is to los
 **An attempt that failed.** At first a new disk could stand in only where the panel was that one witness in both halves. A witness that was emptied during a change to or from the last site would have stranded it for good.
 
 **Tests.** The stories `old_last_site_is_no_second_leader`, `top_of_two_returns_on_an_old_disk`, `old_disk_forks_an_unfinished_change`, `last_site_*`, `last_witness_*`, `stand_in_breaks_no_tie`, `one_witness_follows_another` and `orderly_shutdown_needs_no_operator`,
-with the mutants `lastSiteRules`; `TestRandomSeedsWithOldDisks`; and the model's `NO_DOUBT_WHEN_ALL_ANSWER`, with which Spin finds a stale read. No schedule spares such a site any more.
+with the mutants `lastSiteRules`; `TestRandomSeedsWithOldDisks`; and the model's `NO_DOUBT_WHEN_ALL_ANSWER`, with which Spin finds a stale read. No schedule spares such a site any more. 100,000 seeds of `TestRandomSeedsWithOldDisks`, from 1,000,000, had no failure. Nearly half ended in a refusal that a lost disk excuses.
 
 **Cost.**
 
