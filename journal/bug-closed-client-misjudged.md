@@ -14,4 +14,4 @@
 
 ## The attempt to break it
 
-Not yet made.
+An independent review had clients close their side right behind 1 to 200,000 INCRs, some with a SCAN or a WATCH among them. It did so with TLS and without, on an idle gateway and beside 100 pipelining connections. All 168 got every reply, and none was refused. The case held again.

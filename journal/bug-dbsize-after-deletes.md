@@ -12,4 +12,4 @@
 
 ## The attempt to break it
 
-Not yet made.
+An independent review read the sample's bounds, and pipelined DBSIZE on 1,000 connections, which kept the gateway under 210 MiB. It ran no new case of deletions.

@@ -12,4 +12,4 @@
 
 ## The attempt to break it
 
-Not yet made.
+An independent review read how a failed script is undone, and found nothing. The case held again.

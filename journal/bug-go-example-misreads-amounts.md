@@ -14,4 +14,4 @@
 
 ## The attempt to break it
 
-Not yet made.
+An independent review read both examples' parsing, and found no spelling of an amount that is misread.

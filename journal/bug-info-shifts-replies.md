@@ -14,4 +14,4 @@
 
 ## The attempt to break it
 
-Not yet made.
+An independent review pipelined 16,000 commands on eight connections, most of them random and many malformed, with a marker behind every four. Each marker came in its place, and no connection was reset. The case held again, and the test fails without the check in `emit`.

@@ -14,4 +14,4 @@
 
 ## The attempt to break it
 
-Not yet made.
+An independent review read the change of buffers for lost input and for a repeated read, and found neither. The case held again, and the test fails without the fix.

@@ -14,4 +14,4 @@ And CONFIG GET made 40 bytes of garbage for each byte of a pattern, for each set
 
 ## The attempt to break it
 
-Not yet made.
+An independent review sent MULTIs of 60 ECHOs of 1 MiB on 100 connections, from one host and from two. The gateway peaked at 748 MiB.

@@ -12,4 +12,4 @@
 
 ## The attempt to break it
 
-Not yet made.
+An independent review read the rule in `reads.evaluate`, and found no outdated reply that gets out. It ran no new case.

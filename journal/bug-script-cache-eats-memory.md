@@ -12,4 +12,4 @@
 
 ## The attempt to break it
 
-Not yet made.
+An independent review read the trimming and the guard for `arg`, and found nothing. It ran no new attack on the cache.

@@ -12,4 +12,4 @@
 
 ## The attempt to break it
 
-Not yet made.
+An independent review read the charge and its place before the unpacking, and found nothing. It ran no new case.

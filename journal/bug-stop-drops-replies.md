@@ -14,4 +14,4 @@
 
 ## The attempt to break it
 
-Not yet made.
+An independent review read each way in which a connection ends, with TLS and without, and found no orderly close behind a lost reply. The case held again, and a test fails without the reset.
