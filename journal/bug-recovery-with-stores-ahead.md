@@ -15,8 +15,14 @@
 
 **Cost.** Four new operations and two small files of orders; no format. The site's log and stores must run this release. A store whose log is silent for half a second asks its neighbours where they are, and saves nothing more for up to 10 s while one does not answer.
 
-**What cannot be had.** If the stores crash when the log's disk is lost, each is left at its last flush, seconds apart. The entries in between were only in that log, so no one state is on any disk. To prevent that, each store would need a log of its own.
+**What is left.** If the stores crash when the log's disk is lost, each is left at its last flush, seconds apart. The entries in between were only in that log, so no one state is on any disk. To prevent that, each store would need a log of its own, or to keep checkpoints at positions that all share. Neither was tried.
 
 ## The attempt to break it
 
-Not yet made.
+An independent review followed the runbook with real processes, under transfers and holds that expire, and worked out every balance from the ids that survived. It lost the log twice in a row with two copies; with one mirror long stale;
+after and during a move, with the cluster file from before it; with running stores 4 and 5 writes apart; with 13 accounts across an expiry; in formats 5 and 6; with a power cut right after; and with the order failing, a power cut, and a second try.
+No balance was wrong, and the only writes lost were those that the command had counted.
+
+It found two faults. Stores that had been restored from different backups, or stood at one index with different counts of writes, could be put together. They are refused now: `TestStoresOfTwoHistoriesAreNotPutTogether`.
+And the warning of `--accept-torn` said too little: in a run with 5,152 writes in the gap, the total was off by 1,588, and writes in the gap were lost outright. It now says so.
+It cannot name the writes, since one whose id belongs to a store that is behind leaves no record of itself.

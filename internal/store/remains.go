@@ -37,6 +37,7 @@ type Remains struct {
 	Partitions cluster.PartitionSet
 	Floor      voting.Index // the lowest that it can still go back to
 	Layout     []byte       // encoded
+	Origin     string       // the backup that its data started from, if any
 }
 
 // A Share is some partitions as of an index that the store has applied.
@@ -98,7 +99,7 @@ func (s *Server) remains() (Remains, error) {
 	}
 	layout, partitions := s.layout.Current(), v.holdings.readable(v.at.Index)
 	floor, _ := v.replica.window.reach()
-	return Remains{v.moment(layout.Format), partitions, max(floor.Index, v.holdings.highestSince(partitions)), layout.EncodeLayout()}, nil
+	return Remains{v.moment(layout.Format), partitions, max(floor.Index, v.holdings.highestSince(partitions)), layout.EncodeLayout(), layout.RestoredFrom}, nil
 }
 
 func (s *Server) audit(ctx context.Context, share Share) (excesses []Excess, err error) {

@@ -72,13 +72,14 @@ func (r *Recovery) settle(ctx context.Context, c *wholeCopy, acceptTorn bool) er
 	if _, up := r.statuses[cluster.LogAt(c.site)]; !up {
 		return fmt.Errorf("start %s, on an empty folder if its disk is lost, and run this again", cluster.LogAt(c.site))
 	}
+	if !r.ofOneHistory(c) {
+		return errors.New("but they are of different histories, or were restored from different backups")
+	}
 	if c.end = c.ahead; c.ahead == c.behind {
 		return nil
 	}
 	writes := c.ahead.Writes - c.behind.Writes
 	switch {
-	case c.behind.Term > c.ahead.Term || c.behind.Writes > c.ahead.Writes:
-		return errors.New("but they are of different histories")
 	case writes == 0:
 		// Then only a hold's expiry can span them. Whichever half was applied, the account is made to agree
 		// with the hold, which expires again if it is still open. Keys that a store has not swept, it will.
@@ -92,10 +93,24 @@ func (r *Recovery) settle(ctx context.Context, c *wholeCopy, acceptTorn bool) er
 	}
 	if c.torn = true; !acceptTorn {
 		return fmt.Errorf("but they stand %d writes apart, from %s to %s, and can no longer go back to one position. "+
-			"With `--from %s --accept-torn`, it keeps all that they have, and each of those writes may be half applied",
+			"With `--from %s --accept-torn`, it keeps all that they have, and each of those writes may be lost or half applied",
 			writes, moment(uint64(c.behind.Time)), moment(uint64(c.ahead.Time)), c.site)
 	}
 	return r.audit(ctx, c)
+}
+
+// ofOneHistory reports whether each store of a copy could have come to where each later one is.
+// They are asked one by one, so nothing has compared their backups as their handshakes would.
+func (s *survivors) ofOneHistory(c *wholeCopy) bool {
+	for p := range c.shares {
+		for q := range c.shares {
+			a, b := s.stores[p], s.stores[q]
+			if a.Origin != b.Origin || a.At.Index <= b.At.Index && (a.At.Term > b.At.Term || a.At.Writes > b.At.Writes) {
+				return false
+			}
+		}
+	}
+	return true
 }
 
 // audit finds the accounts that do not have as much held as their open holds add up to.
@@ -205,9 +220,10 @@ func (r *Recovery) whatOfStores() (text string) {
 	}
 	switch {
 	case c.torn:
-		return text + fmt.Sprintf("THEY STAND %d WRITES APART. Each write from %s to %s MAY BE HALF APPLIED:\n"+
-			"money may have left one account and not reached the other, and an id may be forgotten though it moved money.\n"+
-			"Do not send those again. Set the accounts right from your own books.\n", writes, moment(uint64(c.behind.Time)), moment(uint64(c.ahead.Time)))
+		return text + fmt.Sprintf("THEY STAND %d WRITES APART. Each write from %s to %s MAY BE LOST OR HALF APPLIED:\n"+
+			"money may have left one account and not reached the other, or the reverse, so the total can be wrong and a balance negative.\n"+
+			"An id may be forgotten though it moved money, or known though it did not, and a settled hold may be open again.\n"+
+			"Do not send those again. Set the accounts right from your own books; `holdout backup` prints their total.\n", writes, moment(uint64(c.behind.Time)), moment(uint64(c.ahead.Time)))
 	case writes > 0:
 		return text + fmt.Sprintf("Only some of the stores have their part of the last %d writes. Those parts are dropped, and all else that they have is kept.\n", writes)
 	case c.ahead != c.behind:

@@ -73,6 +73,25 @@ func TestARecoveryGoesOnFromStoresThatNoLogLeadsUpTo(t *testing.T) {
 	}
 }
 
+func TestStoresOfTwoHistoriesAreNotPutTogether(t *testing.T) {
+	for name, spoil := range map[string]func(*store.Remains){
+		"another backup":            func(r *store.Remains) { r.Origin = "tuesday" },
+		"another backup, and later": func(r *store.Remains) { r.Origin, r.At.Index, r.At.Writes = "tuesday", 230, 157 },
+		"more writes at one index":  func(r *store.Remains) { r.At.Writes++ },
+		"fewer writes at one index": func(r *store.Remains) { r.At.Writes-- },
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newFakeClusterOf(t, 2)
+			f.storeAt(0, 200, 200, 150)
+			f.storeAt(1, 200, 200, 150)
+			f.change("chi/log", func(p *fakeProcess) { p.remains.Stores = nil })
+			f.change("chi/store-1", func(p *fakeProcess) { spoil(p.holds) })
+			_, err := planRecovery(t.Context(), f.Client, Choice{"chi", true})
+			wantError(t, err, "different histories")
+		})
+	}
+}
+
 // The log is only out of touch with its stores, and has more than they.
 func TestStoresAreNotPreferredToALogThatLeadsUpToThem(t *testing.T) {
 	f := newFakeClusterOf(t, 2)
