@@ -4,15 +4,26 @@
 
 **Cause.** A process heard of an era only from a log of that era. The restored witness voted even with the other witness, or its own gateway, in reach. And `recover` had promised more than one disk could keep.
 
-**Fix.** A witness now asks every peer for its era as it starts, as a log does. A suspect takes no part while a peer names a later one: any peer for a witness; for a log a store, a log or two witnesses. It asks again until they do not, so an abandoned recovery frees it. And [the verdict](bug-false-fence.md) no longer rests on one disk.
+**Fix.** A witness now asks every peer for its era as it starts, as a log does. A peer's word of a later era counts against a host that is a suspect, or that has not heard that peer agree with it since it started.
+Such a host takes no part, and a log that has heard the word counts no suspect's vote. On a gateway's word alone the logs still elect a leader, but it serves no client. All ask again, so an abandoned recovery frees them. And [the verdict](bug-false-fence.md) no longer rests on one disk.
 
-**Tests.** `TestAnOldDiskDoesNotReviveFencedVoters`, whose second half is expected to fail, and `TestARestartedLogStaysOutOfAnEraThatOthersHaveLeft`.
+**Tests.** `TestAnOldDiskDoesNotReviveFencedVoters`, whose second half is expected to fail; `TestARestartedLogStaysOutOfAnEraThatOthersHaveLeft`, `TestVotersThatHearOfARecoveryLateServeNobody` and `TestAStoreIsAskedForItsEraAtOnce`.
 
-**Cost.** A witness dials every process once. A stolen key can keep restarted witnesses out by claiming an era, for as long as the thief is connected; it cannot touch those that run. Old voters that restart after a recovery has begun, and reach those who know of it, need another recovery even if its founder is gone. A start does not wait for the answers, but grants no vote for over a second anyway.
+**Cost.** A log or a witness dials every process as it starts, and a silent one every 2 s. [A stolen key](bug-stolen-key-keeps-restarts-out.md) can keep out the hosts that restart. Old voters that restart after a recovery has begun, and reach those who know of it, need another recovery even if its founder is gone.
+A gateway that was down while a recovery was abandoned can stop service when it returns, until `holdout recover --abandon` is run again; if it dies first, the hosts that heard it must be restarted. Status names it.
+A start does not wait for the answers, but grants no vote for over a second anyway. After a cut heals, the answer can take 2 s.
 
 **Still open, and why.** In the case itself, the restored witness reaches nobody who knows. Compare a run with no recovery, in which the site and two witnesses lose power, and the third witness stays away. Every disk and every message is the same in both.
 The second must resume by itself, so the first does. We weighed making each restarted witness dispensable in the quorum. That stops the second run too, and still leaves a majority of sites that restart. Switching the old voters off, or giving each machine the new cluster file, closes it.
 
 ## The attempt to break it
 
-Not yet made.
+An independent review read the first form of the rule, and found four cases in which somebody who knew was in reach, and the old voters served all the same. All four are closed now.
+
+- A host that was cleared before the answer came was deaf to it for good.
+- Stores at other places were asked only after 10 s, when that had long happened.
+- A log believed neither one witness nor any gateway. Their keys could keep a restarted log from leading already, so that protected little.
+- A leader that had heard the news still counted the vote of a restored witness that had not.
+
+The argument for the rest holds, given that the second run must resume by itself: that is a choice, since asking an operator there would close the last site's case. No choice closes that of old voters who are a quorum among themselves, which needs no old disk.
+The word is not passed on: a leader that reaches nobody who knows is not stopped by a running witness or gateway that does.

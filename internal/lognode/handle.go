@@ -41,7 +41,7 @@ func (s *Server) handle(from cluster.Process, frame []byte) {
 			r.put(r.answers, input{from: from, message: m, size: max(len(frame), elementBytes*len(m.Keys))})
 		}
 	case *wire.Voting:
-		if s.layout.Current().VoterAt(m.Message.From.Host()) == from && s.superseded() == "" {
+		if s.layout.Current().VoterAt(m.Message.From.Host()) == from && s.heeds(from, m.Message) {
 			s.voter.receive(m.Message)
 		}
 	case *wire.Report:
@@ -71,7 +71,7 @@ func (s *Server) handle(from cluster.Process, frame []byte) {
 
 // onRequest waits until the reign has room. If there is no reign, it tells the gateway so.
 func (s *Server) onRequest(in input) {
-	if r := s.reign.Load(); r == nil || !r.put(r.requests, in) {
+	if r := s.reign.Load(); r == nil || s.superseded() != "" || !r.put(r.requests, in) {
 		s.tellStanding(in.from)
 	}
 }

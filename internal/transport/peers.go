@@ -20,6 +20,7 @@ type peer struct {
 	drop context.CancelFunc
 
 	laterEra atomic.Bool // as it last said
+	agreed   atomic.Bool // it has once named no later era than this process's
 }
 
 // peer gives nil for a process that the layout does not have.

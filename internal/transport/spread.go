@@ -83,11 +83,26 @@ func (n *Network) InLaterEra() (peers []cluster.Process) {
 	return peers
 }
 
+// Superseding lists the peers on whose word a host of this era must take no part. A suspect may be on a
+// disk from before their recovery. So may a host that was cleared before it could ask them: only a
+// peer that has agreed with it since it started shows otherwise, and that peer's key then cannot stop it.
+func (n *Network) Superseding(suspect func() bool) []cluster.Process {
+	peers := n.InLaterEra()
+	if peers == nil || suspect() {
+		return peers
+	}
+	return slices.DeleteFunc(peers, func(name cluster.Process) bool {
+		p := n.peer(name)
+		return p == nil || p.agreed.Load()
+	})
+}
+
 // awaitTurn leaves the first word with a store to its own log. Were all logs to
 // call all stores at once, each layout would cost hundreds of connections across
-// the continent. It reports false once the peer is dropped.
+// the continent. But a store that has not yet named its era is asked at once, since
+// it may be the only one that knows of a later. It reports false once the peer is dropped.
 func (n *Network) awaitTurn(p *peer) bool {
-	if p.name.Role() == cluster.RoleStore && p.name.Place() != n.self.Place() {
+	if p.name.Role() == cluster.RoleStore && p.name.Place() != n.self.Place() && p.agreed.Load() {
 		select {
 		case <-time.After(n.timing.patient):
 		case <-p.ctx.Done():
@@ -134,6 +149,7 @@ func (n *Network) compareLayouts(conn net.Conn, with cluster.Process) error {
 		theirs, err := swapVersions(conn, frames, own.Version)
 		if p := n.peer(with); p != nil && err == nil {
 			later := voting.Term(theirs).Era() > n.era
+			p.agreed.CompareAndSwap(false, !later)
 			if p.laterEra.Store(later); later && !n.heardOfEra.Swap(true) && with.Role() != cluster.RoleLog {
 				n.log.Warn("a peer says that a recovery was forced, of which this process has no word", "peer", with)
 			}

@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"context"
 	"errors"
 	"io"
 	"net"
@@ -12,6 +13,7 @@ import (
 	"holdout/internal/format"
 	"holdout/internal/lab/known"
 	"holdout/internal/lab/ports"
+	"holdout/internal/voting"
 )
 
 func startSpreading(t *testing.T, c *cluster.Cluster, self cluster.Process) *node {
@@ -175,4 +177,20 @@ func TestOnlyALogsKeyCanSendALayout(t *testing.T) {
 			t.Fatalf("from %s it was taken: %v", from, taken)
 		}
 	}
+}
+
+// Stores call only logs, so a witness hears of an era from one only by asking, and must do so before it votes.
+func TestAStoreIsAskedForItsEraAtOnce(t *testing.T) {
+	before := cluster.Loopback([]string{"ash"}, []string{"nyc"}, 1, ports.Reserve(t))
+	after := before.Clone()
+	after.Version = uint64(voting.Era{Number: 101}.FirstTerm())
+	start(t, after, "ash/store-0")
+	witness := start(t, before, "nyc/witness")
+	ctx, cancel := context.WithTimeout(t.Context(), witness.timing.patient/2)
+	defer cancel()
+	if !witness.awaitTurn(&peer{name: "ash/store-0", ctx: ctx}) {
+		t.Fatal("the witness waits before it asks")
+	}
+	witness.spawn(witness.spreadLayouts)
+	await(t, "the store's word to count against a cleared host", func() bool { return len(witness.Superseding(func() bool { return false })) == 1 })
 }
