@@ -12,4 +12,4 @@
 
 ## The attempt to break it
 
-Not yet made.
+An independent review read the verdicts, and found no false one. It said "are fenced" with three witnesses that had run on, and stopped saying so once they had restarted.

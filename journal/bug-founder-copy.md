@@ -12,4 +12,4 @@
 
 ## The attempt to break it
 
-Not yet made.
+An independent review read the order's way through a restart, and cut the power right after a recovery, which then went on with `holdout vouch`. It found nothing.

@@ -12,4 +12,4 @@
 
 ## The attempt to break it
 
-Not yet made.
+An independent review made ten recoveries from stores under holds of one second, and nothing stayed held after any.

@@ -12,4 +12,4 @@
 
 ## The attempt to break it
 
-Not yet made.
+An independent review compared the count with what clients had been told, in recoveries from stores. It was exact where running stores went back, and a true lower bound where they had crashed. Two histories were only read about, not run.

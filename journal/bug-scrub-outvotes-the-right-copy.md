@@ -12,4 +12,5 @@
 
 ## The attempt to break it
 
-Not yet made.
+An independent review read the rule, and found no way round it in format 6, where a copy that is made again loses its say again.
+In format 5 a wrong copy that was copied before this leader saw the dispute still has a vote. Only refusing every repair would prevent that, which leaves a wrong copy in service; `holdout finish-upgrade` closes it.

@@ -118,6 +118,8 @@ The store's two tests of racing reads have 300 s under the race detector, where 
 | `TestAFrameOfTheWrongLengthIsRefused` | A `Digested` cut just before its new last field is format 5's, and must decode as exactly that |
 | `TestForcedRecoveryFencesTheLastSite` | It waits for all three witnesses to be seated. With two, one old disk could undo the fence, and the command rightly no longer says "are fenced" |
 
+Checked by an independent review: each change was needed, and none is looser. The old voters are healed towards both witnesses before the checks that follow, and the founder must now also not lead unvouched.
+
 ## With the fixes to the log's time
 
 | test | change, and why |

@@ -17,7 +17,7 @@ type replica struct {
 // source, so it is evidence against another only if it is older than their difference: it was
 // never copied, or the two have agreed since it was. Only the goroutine of Run uses it.
 //
-// What a new leader does not know of earlier comparisons can make it refuse a repair, but not make one.
+// From format 6 on, what a new leader does not know of earlier comparisons can make it refuse a repair, but not make one.
 type lineage struct {
 	agreed map[agreement]voting.Index // the last index at which they did
 	// parties are the stores among which a difference that is still open was first seen.
