@@ -117,8 +117,9 @@ The store's two tests of racing reads have 300 s under the race detector, where 
 | `TestAFoundingIsFinishedAfterACrashAtAnyStep`, `TestAnInterruptedRecoveryCostsNoLaterWrite` | A founder that restarts with the order on its disk must now ask for an operator's word, and is given it. The rest is the same |
 | `TestAFrameOfTheWrongLengthIsRefused` | A `Digested` cut just before its new last field is format 5's, and must decode as exactly that |
 | `TestForcedRecoveryFencesTheLastSite` | It waits for all three witnesses to be seated. With two, one old disk could undo the fence, and the command rightly no longer says "are fenced" |
+| The outsider's story `finish` | It demanded that a founder which restarts before any witness is seated lead on the word of its own disk. It must now refuse, name `holdout vouch`, and resume on that. The later checks are the same |
 
-Checked by an independent review: each change was needed, and none is looser. The old voters are healed towards both witnesses before the checks that follow, and the founder must now also not lead unvouched.
+All but `finish` were checked by an independent review: each change was needed, and none is looser. The old voters are healed towards both witnesses before the checks that follow, and the founder must now also not lead unvouched.
 
 ## With the fixes to the log's time
 

@@ -84,13 +84,17 @@ func afterTheOrder(s *stage, founder string) {
 	outcome()
 }
 
-// finish starts the founder again.
+// finish starts the founder again. It has restarted as a quorum by itself, so only an operator can speak for its disk.
 func finish(s *stage, founder string) bool {
 	s.inflict("isolate %s", founder)
 	s.startAll(founder)
 	s.wait(2, 2)
 	s.refuse(recovered, "recover --abandon")
 	s.inflict("heal")
+	s.wait(5, 5)
+	s.check(recovered, !s.writesResume(), "%s takes writes on the word of its own disk", founder)
+	s.check(vouched, strings.Contains(s.headline(), "`holdout vouch "+founder+"`"), "status names no command: %s", s.headline())
+	s.demand(vouched, "vouch %s --yes", founder)
 	return false
 }
 
