@@ -13,4 +13,5 @@ The owner is stored as a stop of chain zero, which 1.0.0 keeps and ignores, so i
 
 ## The attempt to break it
 
-Not yet made.
+An independent review read how an owner passes through a failover and through a leader of 1.0.0, and found no hole. In [a roll forward, back and forward under load](bug-admin-proof-outlives-cure.md#the-attempt-to-break-it), no gateway lost its stream.
+The first test fails without the check.

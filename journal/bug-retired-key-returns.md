@@ -21,4 +21,13 @@ start the process with the new cluster file, or replace the authority. One that 
 
 ## The attempt to break it
 
-Not yet made.
+An independent review looked for a fix of the rest, and concludes that none exists while the last site must serve alone. Take a gateway that last heard of the cluster before some time, and two runs after it.
+
+1. All sites but S die, one by one, and are retired. The gateway reaches S alone, and must take its layout and its answers.
+2. S is retired instead, and a thief gets its key and its disk. The gateway reaches the thief alone, who runs S as in the first run.
+
+The gateway has the same files and hears the same in both. Had operators to sign layouts, the thief could not send one, but could still answer as the leader of the old layout, as S must be able to before anybody has retired the dead.
+Only a certificate's expiry, or word from outside, ends that.
+
+By the code, two more cases are open than the entry said. A process that was cut off during the retirement, and not restarted, asks for no second opinion. And the keys of two retired logs second each other.
+The test of the fix fails without it.

@@ -21,4 +21,11 @@ The case now has 0 of 51 logins fail, and the gateway stays under 240 MB. Under 
 
 ## The attempt to break it
 
-Not yet made.
+An independent review asked what the bounds do to an honest host, such as a balancer, that connects thousands of clients at once. They logged in over TLS, and tried again 10 ms after a failure. The cluster and the clients shared four busy cores.
+
+| clients | before the fix | after it |
+|---|---|---|
+| 3,000 | all in after 1.0 s | all in after 1.3 s, each at its first try |
+| 9,000 | 1,153 in after a minute | all in after 6.3 s, or 4.6 s with a timeout of 1 s |
+
+So the old code had the flood's bug with honest clients too. With 1,024 and 4,096 descriptors, both filled the gateway to its limit within 1.4 s. It found no hole. IPv6 was not tried.

@@ -25,4 +25,6 @@ With 40 unfinished frames of the largest size from each, the leader peaked at 47
 
 ## The attempt to break it
 
-Not yet made.
+An independent review compared what honest gateways, stores and witnesses send on each lane with these sizes, and found nothing that passes them. A read of 63 MiB, [the largest commands](bug-gateway-key-bricks.md#the-attempt-to-break-it),
+and backups and scrubs [beside 1.0.0](bug-admin-proof-outlives-cure.md#the-attempt-to-break-it) had no frame refused, and no operator's command met the limits of the admin address. It did not run a store's copy, the dashboard or Prometheus.
+The new tests of `transport` and `lobby` passed 24 and 5 times under the race detector, sharing one core.

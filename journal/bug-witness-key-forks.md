@@ -22,3 +22,7 @@ and a panel that has lost a witness would have the same flaw again. A panel of f
 **What an operator can do.** The panel breaks ties only between an even number of sites. Keep three or five voting, and [replace the authority](../docs/security.md#replacing-the-authority) when a witness's machine has been broken into.
 
 **The test.** `TestAWitnessThatAgreesWithBothSidesOfACut` in `lab/sim`, an expected failure. It first shows that an honest witness in the same place keeps the promises.
+
+## The attempt to break it
+
+An independent review went through the argument, and found no gap in it.

@@ -14,4 +14,9 @@ By answering some sites and not others it can also make the lead move. An earlie
 
 ## The attempt to break it
 
-Not yet made.
+An independent review had a witness in the simulator forge each field of its three answers in turn, in up to five ways, with two to five sites, and then killed the leader. In format 6, none of that stopped writes or broke a promise.
+
+**In format 5 it found a hole,** which came with the defences against old disks. A log believes a witness that names an entry which it lacks, until that witness has once named one that it has. In format 5 an honest witness names none.
+So a thief could stop all sites at any time, with no restart, and until they were restarted. Now a witness that has nothing to say counts as having agreed, but only in format 5, and only while every other site is heard and none knows better.
+`TestBeforeTheSecondFormatAWitnessThatTurnsLiarStopsNoLeader` fails without that. So does the story `witness_that_turns_liar_stops_nothing` when it is told in format 5; in format 6 it has a mutant.
+What is left belongs to [the open bug](bug-stolen-key-keeps-restarts-out.md).

@@ -168,6 +168,9 @@ Checked by an independent review: the first fixes only added cases to existing t
 | The lobby's tests | They name the full size, which now depends on the limit on descriptors. The demands are the same |
 | The sequencer's rig | It keeps only the replies to its own gateway, so that a test can have a second one |
 | `TestEveryFieldSurvivesTheRoundTrip` | It leaves out a batch's new `Sender`, which does not travel |
+
+Checked by an independent review: all four were needed, and are as strict. The first is stricter.
+
 ## With the fixes for old disks
 
 The right outcome changed in two states: the last site now needs its last witness, and a site that is a quorum by itself needs an operator after a restart.

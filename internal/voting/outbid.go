@@ -1,6 +1,10 @@
 package voting
 
-import "time"
+import (
+	"time"
+
+	"holdout/internal/format"
+)
 
 // A host that has seen a later term follows no leader of an earlier one, and only a new election wins it back.
 // Sites are trusted to say so. A witness's key is more easily stolen, and one that outbid every leader
@@ -30,4 +34,17 @@ func (n *Node) makesWayFor(h Host) bool {
 func (n *Node) canWinWithout(h Host, r *round) bool {
 	r.taken = r.taken.with(h)
 	return !n.cfg.Sites.Has(h) && n.members.trusts(n.hears()&^(r.taken|r.ahead), r.suspects)
+}
+
+// agreeTacitly lets a witness that names no entry count as one that has agreed: see hear. Before format.Second an
+// honest one names none, and a thief could else stop every site at any time. No evidence is lost, because all
+// other sites must be heard and know no better, and it is from them that the witness would learn of more.
+func (n *Node) agreeTacitly(h Host, released Position) {
+	if n.cfg.Format >= format.Second || released != (Position{}) || n.currentLeader() == 0 {
+		return
+	}
+	silent := n.cfg.Sites.without(n.cfg.Host).where(func(site Host) bool { return n.gossip(site) == nil })
+	if silent == 0 && !n.isBehind() {
+		n.agreed[n.cfg.name(h)] = true
+	}
 }

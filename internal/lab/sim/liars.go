@@ -26,6 +26,16 @@ func posingAsASite(_ *host, _ voting.Host, answer voting.Body) voting.Body {
 	return answer
 }
 
+// knowingBetter claims that an entry was released which no log has.
+func knowingBetter(_ *host, _ voting.Host, answer voting.Body) voting.Body {
+	if a, ok := answer.(*voting.ProbeReply); ok {
+		forged := *a
+		forged.Released = voting.Position{Term: 1 << 20, Index: 1 << 30}
+		return &forged
+	}
+	return answer
+}
+
 // agreeing follows every leader, records every marker, and votes for every candidate.
 func agreeing(h *host, to voting.Host, answer voting.Body) voting.Body {
 	switch a := answer.(type) {

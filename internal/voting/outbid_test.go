@@ -1,0 +1,48 @@
+package voting
+
+import (
+	"errors"
+	"testing"
+	"time"
+
+	"holdout/internal/format"
+	"holdout/internal/lab/known"
+)
+
+func TestBeforeTheSecondFormatAWitnessThatTurnsLiarStopsNoLeader(t *testing.T) {
+	for _, c := range []struct {
+		name   string
+		active format.Version
+		other  *Probe // what the other site says while the witness knows of nothing
+		heeded bool
+	}{
+		{"all sites agree", format.First, &Probe{Applied: Position{2, 3}}, false},
+		{"a site is silent, and may tell the witness more", format.First, nil, true},
+		{"the witness may have lost its disk", format.Second, &Probe{Applied: Position{2, 3}}, true},
+	} {
+		b := newBench(1, 2, 2)
+		b.cfg.Format = c.active
+		b.lead(t)
+		if c.other != nil {
+			b.receive(2, c.other)
+		}
+		b.receive(3, &ProbeReply{})
+		if b.receive(3, &ProbeReply{Released: Position{2, 400}}); b.leads() == c.heeded {
+			t.Errorf("%s: it leads on is %v", c.name, b.leads())
+		}
+	}
+}
+
+// The other site agrees with this log, and so does a store. But all three disks could be old.
+func TestOneFalseWordKeepsARestartedLogFromLeading(t *testing.T) {
+	b := newBench(1, 2, 2)
+	b.lead(t)
+	b.receive(2, &Probe{Applied: Position{2, 3}})
+	b.HearCommitted(b.now, "a store", Position{2, 3})
+	b.HearCommitted(b.now, "a thief", Position{2, 400})
+	var seen error
+	if b.run(time.Minute); !b.leads() {
+		seen = errors.New(b.Status(b.now).Refusal)
+	}
+	known.Bug(t, "stolen-key-keeps-restarts-out", "behind what a thief has seen", seen)
+}
