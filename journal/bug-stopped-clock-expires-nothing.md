@@ -18,4 +18,7 @@ It does not resign: that would be a rule of the voting core, whose safety must n
 
 ## The attempt to break it
 
-Not yet made.
+An independent review found that seed 1062462 of `TestSeedsThatOnceFailed` failed under the stricter judge. A site's clock stood still for 2 s, and it was then elected beside one entry point. Its clock still counted as one
+that had run through the vacancy, the tie went to the earlier time, and a key was read 1.5 s late. The seed and the judge are as they were. A clock that stands still while its process runs now keeps the log's time by the process's timers
+(`TestATieOutlastsAClockThatStoodStill`). In other runs of that seed the site led throughout, and outvoted the entry point on waking. So a log's own clock that has stood has no vote until the others have corrected it
+(`TestAClockThatStoodStillUnheardHasNoVoteUntilItIsCorrected`). If the timers stood too, nothing can tell: that is the limit about suspended machines.

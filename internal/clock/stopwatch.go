@@ -37,7 +37,8 @@ func (r Reading) LogTime() int64 {
 //
 // It follows the wall clock, whose rate is the one that is kept right, for as long as the monotonic clock
 // bears that out. Where both leap and the process's timers do not, it goes by the timers: after a
-// suspension of the machine it is then behind, which ends nothing early.
+// suspension of the machine it is then behind, which ends nothing early. Where both stand still
+// and the timers do not, it stands too, and so has no vote; but its tie keeps the log's time by the timers.
 type Stopwatch struct {
 	clock Clock
 
@@ -45,6 +46,7 @@ type Stopwatch struct {
 	last      Reading
 	monotonic time.Duration
 	timers    time.Time
+	stood     time.Duration // for how long since the tie, less what it has made up
 }
 
 // NewStopwatch begins a Run.
@@ -57,7 +59,7 @@ func (s *Stopwatch) Tie(run uint64, offset time.Duration, tied int64) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if run == s.last.Run {
-		s.last.Offset, s.last.Tied = offset, tied
+		s.last.Offset, s.last.Tied, s.stood = offset, tied, 0
 	}
 }
 
@@ -76,5 +78,10 @@ func (s *Stopwatch) Read() Reading {
 	}
 	s.last.Wall, s.last.Set = wall, s.last.Set+byWall-passed
 	s.monotonic, s.timers = monotonic, timers
-	return s.last
+	if passed == 0 || passed > byTimers {
+		s.stood = max(0, s.stood+byTimers-passed)
+	}
+	reading := s.last
+	reading.Offset += s.stood
+	return reading
 }

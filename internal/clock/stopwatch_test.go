@@ -33,3 +33,32 @@ func TestAStopwatchIgnoresWhatIsDoneToTheClock(t *testing.T) {
 		})
 	}
 }
+
+// A log reads its clock so often that no single reading shows a leap. Beside one other place, it lost the time for good.
+func TestATieOutlastsAClockThatStoodStill(t *testing.T) {
+	for _, stands := range []time.Duration{300 * time.Millisecond, 3 * time.Second} {
+		for _, catchesUp := range []bool{false, true} {
+			synctest.Test(t, func(t *testing.T) {
+				const step = 50 * time.Millisecond
+				c := &offsets{began: time.Now()}
+				s := NewStopwatch(c)
+				s.Tie(s.Read().Run, time.Hour, 1)
+				tied := s.Read()
+				for range stands / step {
+					time.Sleep(step)
+					c.wall, c.monotonic = c.wall-step, c.monotonic-step
+					s.Read()
+				}
+				if time.Sleep(step); catchesUp {
+					c.wall, c.monotonic = 0, 0
+				}
+				if passed := time.Duration(s.Read().LogTime() - tied.LogTime()); passed != stands+step {
+					t.Errorf("it stood for %v, and catches up: %v. The log's time has moved by %v", stands, catchesUp, passed)
+				}
+				if s.Tie(tied.Run, time.Minute, 2); s.Read().Offset != time.Minute {
+					t.Errorf("after a new tie, it reads %+v", s.Read())
+				}
+			})
+		}
+	}
+}
