@@ -26,5 +26,6 @@ With 40 unfinished frames of the largest size from each, the leader peaked at 47
 ## The attempt to break it
 
 An independent review compared what honest gateways, stores and witnesses send on each lane with these sizes, and found nothing that passes them. A read of 63 MiB, [the largest commands](bug-gateway-key-bricks.md#the-attempt-to-break-it),
-and backups and scrubs [beside 1.0.0](bug-admin-proof-outlives-cure.md#the-attempt-to-break-it) had no frame refused, and no operator's command met the limits of the admin address. It did not run a store's copy, the dashboard or Prometheus.
+and backups and scrubs [beside 1.0.0](bug-admin-proof-outlives-cure.md#the-attempt-to-break-it) had no frame refused, and no operator's command met the limits of the admin address.
+Over TLS, a new store copied its share of 60 values of 1 MiB. Fifty viewers on one monitor's login got all their pages and statuses. Only `/metrics` refused some, by its older limit of four at once.
 The new tests of `transport` and `lobby` passed 24 and 5 times under the race detector, sharing one core.
