@@ -6,13 +6,12 @@ import (
 	"holdout/internal/cluster"
 	"holdout/internal/format"
 	"holdout/internal/voting"
-	"holdout/internal/wire"
 )
 
 // Invariant: a gateway never answers from a leader that lacks what it has already answered from. That holds however
 // many logs have gone back to old disks. A new era restarts the server, and so begins with nothing answered.
 //
-// It follows a new leader only once that has shown it the entry. And it tells every log, so that one which lacks it does not lead.
+// It follows a leader only while that has shown it the entry, or wrote it. And it tells every log, so that one which lacks it does not lead.
 // Both need format.Second. Until then only reads have positions, and each is held to those before it.
 
 // answered is the furthest position that any relay has answered from.
@@ -46,8 +45,8 @@ func (a *answered) told() voting.Position {
 }
 
 // shows reports whether a log's word proves that it holds a position.
-func shows(said wire.Standing, at voting.Position) bool {
-	return at == voting.Position{} || said.Holds.Term == at.Term && said.Holds.Index >= at.Index
+func shows(holds, at voting.Position) bool {
+	return at == voting.Position{} || holds.Term == at.Term && holds.Index >= at.Index
 }
 
 const whyBehind = "lacks writes that this gateway has seen, and may be on an old disk"

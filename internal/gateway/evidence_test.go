@@ -62,3 +62,25 @@ func TestAReadFromBeforeAnAnswerIsNotAnswered(t *testing.T) {
 		t.Errorf("it was answered with %q", got)
 	}
 }
+
+// With two histories, a leader can fall behind what the gateway has answered without ever falling silent.
+func TestALeaderMustShowWhatIsAnsweredFromAnother(t *testing.T) {
+	before := voting.Position{Term: 3, Index: 50}
+	for name, test := range map[string]struct {
+		answered, holds voting.Position
+		followed        bool
+	}{
+		"nothing more, and a late word":       {before, voting.Position{}, true},
+		"its own writes, and a late word":     {voting.Position{Term: 5, Index: 60}, before, true},
+		"a late reply that it holds":          {voting.Position{Term: 3, Index: 55}, voting.Position{Term: 3, Index: 55}, true},
+		"a late reply that it lacks":          {voting.Position{Term: 3, Index: 55}, before, false},
+		"the writes of a rival of later term": {voting.Position{Term: 9, Index: 60}, voting.Position{}, false},
+	} {
+		all := standings{{log: "ash/log"}}
+		all.hear("ash/log", wire.Standing{Term: 5, Leading: true, Holds: before}, before, 0)
+		all.hear("ash/log", wire.Standing{Term: 5, Leading: true, Holds: test.holds}, test.answered, helloEvery)
+		if all.leader(helloEvery).known() != test.followed {
+			t.Errorf("after %s: followed is not %v", name, test.followed)
+		}
+	}
+}

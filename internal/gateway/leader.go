@@ -45,6 +45,7 @@ type standing struct {
 	until time.Duration // when it is no longer believed
 	// proven means that it leads or is about to, and has shown in this term that it holds all that was answered.
 	proven bool
+	shown  voting.Position         // the last Holds that was enough; a later word may have been overtaken
 	fell   [mostFallen]voting.Term // the last terms in which it went silent while it led
 }
 
@@ -69,7 +70,12 @@ func (all standings) hear(from cluster.Process, said wire.Standing, answered vot
 				s.fell[0] = s.Term
 			}
 			unbroken := s.proven && s.Term == said.Term && now < s.until // no log restarts and wins within that time
-			s.proven = (said.Leading || said.Opening) && (unbroken || shows(said, answered))
+			if shows(said.Holds, answered) {
+				s.shown = said.Holds
+			} else if !unbroken {
+				s.shown = voting.Position{}
+			}
+			s.proven = (said.Leading || said.Opening) && (shows(s.shown, answered) || unbroken && answered.Term == said.Term)
 			s.Standing, s.until = said, now+silence
 		}
 	}
