@@ -159,3 +159,22 @@ func TestALossIsNotDeniedByCountingAnotherHistorysWrites(t *testing.T) {
 		}
 	}
 }
+
+// Two old disks have elected a leader, whose term is the latest. Then the site returned that has what they lost.
+func TestARecoveryPassesOverALogThatLacksCommittedWrites(t *testing.T) {
+	f := newFakeCluster(t)
+	f.logEndsAt("ash", voting.Position{Term: 900, Index: 400}, 50)
+	f.logEndsAt("chi", voting.Position{Term: 900, Index: 400}, 50)
+	f.logEndsAt("sea", voting.Position{Term: 2, Index: 300}, 300)
+	for committed, want := range map[uint64]string{50: "recover from ash", 51: "recover from sea"} {
+		f.change("sea/log", func(p *fakeProcess) { p.remains.Committed = &voting.Tally{Writes: committed} })
+		if got := f.plan(t, "").Phrase(); got != want {
+			t.Errorf("sea knows %d writes to be committed, and the phrase is %q", committed, got)
+		}
+	}
+	f.logEndsAt("ash", voting.Position{Term: voting.Era{Number: 101}.FirstTerm() + 1, Index: 400}, 50)
+	f.change("sea/log", func(p *fakeProcess) { p.remains.Committed = &voting.Tally{Writes: 300} })
+	if got := f.plan(t, "").Phrase(); got != "recover from ash" {
+		t.Errorf("an earlier recovery gave up sea's writes, but the phrase is %q", got)
+	}
+}
