@@ -91,8 +91,12 @@ func (n *Node) planInsufficient(p *plan) {
 
 // withholdsSnapshot reports whether a site is to be voted out before its log is started
 // over, which cuts its stores off. That is so unless no change can commit without it.
+// It must also have been heard: its log may be the only one with entries that this one lacks.
 func (n *Node) withholdsSnapshot(h Host) bool {
 	l := n.lead
+	if n.gossip(h) == nil {
+		return true
+	}
 	if l == nil || !n.members.votingSites().Has(h) {
 		return false
 	}

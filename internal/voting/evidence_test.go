@@ -1,6 +1,8 @@
 package voting
 
 import (
+	"errors"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -9,6 +11,7 @@ import (
 	pb "go.etcd.io/raft/v3/raftpb"
 
 	"holdout/internal/format"
+	"holdout/internal/lab/known"
 )
 
 // The simulator's judge ends a run as soon as there are two histories. These tests are about what happens then.
@@ -238,4 +241,62 @@ func TestATrimmedLogStillKnowsWhereItLeftAHistory(t *testing.T) {
 	if b.HearCommitted(b.now, "another store", Position{4, 7}); b.leads() {
 		t.Error("it leads on, though it has trimmed another entry than the store's")
 	}
+}
+
+// outgrow leads a short history for long enough to trim the place where it left the true one, which had reached {2 5}.
+func (b *bench) outgrow(t *testing.T) Term {
+	t.Helper()
+	term := b.lead(t)
+	for range 8 {
+		if _, err := b.Propose(b.now, term, []byte("x")); err != nil {
+			t.Fatal(err)
+		}
+		b.run(TickEvery)
+	}
+	b.trimmed = 10
+	return term
+}
+
+// A site that returns may answer heartbeats before its first probe arrives. A snapshot would wipe out what it was about to tell of.
+func TestNoLogIsStartedOverBeforeItsSiteIsHeard(t *testing.T) {
+	b := newBench(1, 2)
+	term := b.outgrow(t)
+	getsSnapshot := func() bool {
+		b.receive(2, &HeartbeatReply{Term: term, For: term, Sent: b.now, Vouched: true})
+		return slices.ContainsFunc(b.Output().Messages, func(m Message) bool { _, so := m.Body.(*Snapshot); return so })
+	}
+	if getsSnapshot() {
+		t.Error("it is sent a snapshot, and has not said what it has applied")
+	}
+	b.run(b.cfg.Timing.Stall + TickEvery)
+	if b.receive(2, &Probe{Applied: Position{2, 2}}); !getsSnapshot() {
+		t.Error("it has agreed, and is sent no snapshot")
+	}
+}
+
+// The candidate may have joined the short history by a snapshot, and so be unable to tell.
+func TestASiteOfTheWrongHistoryElectsNoOther(t *testing.T) {
+	b := newBench(1, 2)
+	term := b.outgrow(t)
+	b.HearCommitted(b.now, "a store", Position{2, 5})
+	b.run(2 * time.Second)
+	b.receive(2, &VoteRequest{Term: term + 5, Pre: true, Last: b.Last()})
+	if got := b.Output().Messages[0].Body.(*VoteReply).Objection; got != LogBehind {
+		t.Errorf("to a log like its own it answers: %v", got)
+	}
+}
+
+func TestAShortHistoryThatWasTrimmedBeforeARestart(t *testing.T) {
+	b := newBench(1, 2)
+	b.outgrow(t)
+	state := b.synced
+	state.Commit, state.Applied = b.Last().Index, b.Last().Index
+	b.Node = NewNode(b.cfg, b, state, b.now)
+	b.SetCopy(Copy{Whole: true})
+	b.lead(t)
+	var seen error
+	if b.HearCommitted(b.now, "a store", Position{2, 5}); b.leads() {
+		seen = errors.New("it leads on, though a store has applied an entry that it never had")
+	}
+	known.Bug(t, "trimmed-fork-goes-unnoticed", "it leads on", seen)
 }
