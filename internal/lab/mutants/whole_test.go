@@ -39,7 +39,7 @@ var systemMutants = []systemMutant{
 	systemWithout("a write that has left the gateway is not refused for certain", whole.NeverGuesses, 26,
 		edit{"../gateway/deadline.go", "if r.write && r.sent {\n\t\tr.text", "if false {\n\t\tr.text"}),
 	systemWithout("a reply waits for other sites", whole.NeverGuesses, 23,
-		edit{"release.go", "durable := n.durable();", "durable := max(n.durable(), l.reached(n.cfg.Host));"}),
+		edit{"release.go", "n.withhold(n.durable())", "n.withhold(max(n.durable(), l.reached(n.cfg.Host)))"}),
 	systemWithout("a hedge keeps the slots of its keys", whole.Linearizable, 3,
 		edit{"../lognode/copies/routes.go", "part.Slots[i] = f.Slots[slot]", "part.Slots[i] = f.Slots[len(f.Slots)-1-int(slot)]"}),
 	systemWithout("a hedge is read at the position of its read", whole.Linearizable, 3,
