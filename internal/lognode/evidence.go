@@ -1,7 +1,13 @@
 package lognode
 
 import (
+	"context"
+	"encoding/json"
+	"path/filepath"
+	"slices"
+
 	"holdout/internal/cluster"
+	"holdout/internal/folder"
 	"holdout/internal/format"
 	"holdout/internal/voting"
 )
@@ -39,4 +45,38 @@ func (s *Server) outgrown(applied voting.Position) (so bool) {
 		s.voter.between(func() { so = s.voter.node.Contradicts(applied) })
 	}
 	return so
+}
+
+// termsFile keeps voting.Node.TermStarts, since format.Second. To lose it costs only that second line against old disks.
+const termsFile = "terms.json"
+
+type termStarts struct {
+	Disk   voting.ID // a log that is begun anew has none of them
+	Starts []voting.Position
+}
+
+func (s *Server) termsPath() string { return filepath.Join(s.folder.Path(), termsFile) }
+
+func (s *Server) recallTerms(disk voting.ID) {
+	var kept termStarts
+	if text, err := folder.ReadFileOn(s.folder.Files(), s.termsPath()); err == nil && json.Unmarshal(text, &kept) == nil && kept.Disk == disk {
+		s.voter.node.RecallTermStarts(kept.Starts)
+	}
+}
+
+// saveTerms tries again after a failure, as on a full disk.
+func (s *Server) saveTerms(ctx context.Context) error {
+	var saved []voting.Position
+	return every(ctx, trimEvery, func() error {
+		state, _ := s.log.State()
+		now := termStarts{Disk: state.Self}
+		s.voter.between(func() { now.Starts = s.voter.node.TermStarts() })
+		if slices.Equal(now.Starts, saved) || s.layout.Current().Format < format.Second {
+			return nil
+		}
+		if text, err := json.Marshal(now); err == nil && folder.WriteFileOn(s.folder.Files(), s.termsPath(), text) == nil {
+			saved = now.Starts
+		}
+		return nil
+	})
 }

@@ -1,6 +1,9 @@
 package lognode
 
 import (
+	"encoding/json"
+	"os"
+	"slices"
 	"strings"
 	"testing"
 
@@ -34,5 +37,30 @@ func TestAStoreThatIsAheadStopsItsLog(t *testing.T) {
 				return strings.Contains(log.Status().Refusal, "chi is behind what "+string(from)+" has seen")
 			})
 		})
+	}
+}
+
+func TestTheStartsOfTermsOutlastARestart(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 1<<20, "chi")
+	starts := func() (all []voting.Position) {
+		log := r.logs["chi/log"]
+		log.voter.between(func() { all = log.voter.node.TermStarts() })
+		return all
+	}
+	r.start(r.cluster.Processes()...)
+	stream := r.register(1)
+	r.write(stream, 1, "INCRBY n 7")
+	r.write(stream, 2, "INCRBY n 7")
+	before := starts()
+	r.await("they are saved", func() bool {
+		var kept termStarts
+		text, _ := os.ReadFile(r.logs["chi/log"].termsPath())
+		return json.Unmarshal(text, &kept) == nil && len(kept.Starts) >= len(before)
+	})
+	r.stop("chi/log")
+	r.start("chi/log")
+	if after := starts(); len(after) < len(before) || !slices.Equal(after[:len(before)], before) {
+		t.Errorf("they were %v, and are now %v", before, after)
 	}
 }

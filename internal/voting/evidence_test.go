@@ -286,17 +286,30 @@ func TestASiteOfTheWrongHistoryElectsNoOther(t *testing.T) {
 	}
 }
 
-func TestAShortHistoryThatWasTrimmedBeforeARestart(t *testing.T) {
-	b := newBench(1, 2)
-	b.outgrow(t)
-	state := b.synced
-	state.Commit, state.Applied = b.Last().Index, b.Last().Index
-	b.Node = NewNode(b.cfg, b, state, b.now)
-	b.SetCopy(Copy{Whole: true})
-	b.lead(t)
-	var seen error
-	if b.HearCommitted(b.now, "a store", Position{2, 5}); b.leads() {
-		seen = errors.New("it leads on, though a store has applied an entry that it never had")
+func TestAShortHistoryIsFoundOutAfterATrimAndARestart(t *testing.T) {
+	for at, right := range map[Position]bool{{2, 2}: true, {2, 5}: false} {
+		b := newBench(1, 2)
+		b.outgrow(t)
+		state, starts := b.synced, b.TermStarts()
+		state.Commit, state.Applied = b.Last().Index, b.Last().Index
+		b.Node = NewNode(b.cfg, b, state, b.now)
+		b.RecallTermStarts(append(starts, Position{9999, 2})) // the last is of a log that this one has replaced
+		b.SetCopy(Copy{Whole: true})
+		b.lead(t)
+		if b.HearCommitted(b.now, "a store", at); b.leads() != right {
+			t.Errorf("a store is at %v, and leading is not %v", at, right)
+		}
 	}
-	known.Bug(t, "trimmed-fork-goes-unnoticed", "it leads on", seen)
+}
+
+func TestASiteThatJoinedAShortHistoryByASnapshot(t *testing.T) {
+	b := newBench(1, 2)
+	b.vouched = true
+	b.receive(2, &Snapshot{Term: 9, Seat: firstID(1), At: Position{9, 400}, Members: b.members}) // term 9 began at index 3
+	b.HearCommitted(b.now, "a store", Position{2, 5})
+	var seen error
+	if b.applied.Index == 400 && !b.isBehind() {
+		seen = errors.New("it takes the store for one of its own history")
+	}
+	known.Bug(t, "snapshot-hides-a-fork", "its own history", seen)
 }

@@ -184,6 +184,7 @@ func (n *Node) startWrite(m *pb.Message) {
 		at, members := fromRaftSnapshot(snapshot)
 		w.Reset, n.last, n.applied = at, at, at
 		n.terms = appliedTerms{since: at}
+		n.noteStart(at)
 		n.setMembers(members)
 		n.note(Rebuilding, "too far behind for the leader's log: starting over at %v", at)
 	}
@@ -251,6 +252,7 @@ func (n *Node) apply(m *pb.Message) {
 	for _, e := range m.GetEntries() {
 		n.terms.note(n.applied, positionOf(e))
 		n.applied = positionOf(e)
+		n.noteStart(n.applied)
 		if e.GetType() == pb.EntryConfChangeV2 && n.applied.Index > n.members.Index { // else a recovery has overruled it
 			n.applyMembership(e)
 		}

@@ -1,6 +1,9 @@
 package voting
 
-import "sort"
+import (
+	"slices"
+	"sort"
+)
 
 // appliedTerms is where each term ended, among the entries applied since the start or the last snapshot. A log that has gone
 // back has restarted, so this tells where it left the true history, even once that part has been trimmed.
@@ -18,6 +21,32 @@ func (t *appliedTerms) note(before, next Position) {
 	}
 	if t.ends = append(t.ends, before); len(t.ends) > mostTerms {
 		t.since, t.ends = t.ends[0], t.ends[1:]
+	}
+}
+
+// mostStarts bounds TermStarts. The oldest go first.
+const mostStarts = 256
+
+// TermStarts is the earliest applied position that this site knows in each of the last terms. Its owner keeps them for the next start:
+// they rule out the positions of a history that this log has left, when the entries that would show it are long gone.
+func (n *Node) TermStarts() []Position { return slices.Clone(n.starts) }
+
+// RecallTermStarts takes those of an earlier start, as far as this log can have them.
+func (n *Node) RecallTermStarts(starts []Position) {
+	known := take(&n.starts)
+	for _, at := range starts {
+		if at.Index <= n.applied.Index && n.hasApplied(at) {
+			n.noteStart(at)
+		}
+	}
+	for _, at := range known {
+		n.noteStart(at)
+	}
+}
+
+func (n *Node) noteStart(at Position) {
+	if k := len(n.starts); at.Index != 0 && (k == 0 || n.starts[k-1].Term < at.Term) {
+		n.starts = append(n.starts[max(0, k+1-mostStarts):], at)
 	}
 }
 
