@@ -64,3 +64,24 @@ func TestTheStartsOfTermsOutlastARestart(t *testing.T) {
 		t.Errorf("they were %v, and are now %v", before, after)
 	}
 }
+
+// A short history may have grown longer than the true one. A recovery from it must not take the true one for a part of it.
+func TestARecoveryDoesNotKeepAStoreThatContradictsItsLog(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 1<<20, "chi")
+	r.start(r.cluster.Processes()...)
+	stream := r.register(1)
+	r.write(stream, 1, "INCRBY n 7")
+	r.write(stream, 2, "INCRBY n 7")
+	r.stop(append(r.cluster.Stores("chi"), "chi/log")...)
+	r.start("chi/log")
+	log := r.logs["chi/log"]
+	if genesis := (voting.Position{Term: 1, Index: 1}); !must(log.survey()).Era.Keeps(genesis) {
+		t.Error("with one history, it does not keep an earlier term")
+	}
+	other := voting.Position{Term: 1, Index: 2}
+	log.handle("chi/store-0", wire.Encode(&wire.Report{Applied: other}))
+	if era := must(log.survey()).Era; era.Keeps(other) || !era.Keeps(era.End) {
+		t.Errorf("it keeps %v", era.Kept)
+	}
+}

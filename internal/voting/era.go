@@ -29,7 +29,7 @@ type Stretch struct {
 	Term  Term  `toml:"term" json:"term"`
 	Index Index `toml:"index" json:"index"`
 	// Committed says that it was committed in its era, which has only one history
-	// up to there. So it stands for that era's other terms too.
+	// up to there. So it stands for that era's earlier terms too.
 	Committed bool `toml:"committed,omitempty" json:"committed,omitempty"`
 }
 
@@ -90,7 +90,7 @@ func (e Era) Validate() error {
 // has had nothing released that this era lacks.
 func (e Era) Keeps(p Position) bool {
 	return p.Index == 0 || p.Term.Era() == e.Number || slices.ContainsFunc(e.Kept, func(s Stretch) bool {
-		return p.Index <= s.Index && (p.Term == s.Term || s.Committed && p.Term.Era() == s.Term.Era())
+		return p.Index <= s.Index && (p.Term == s.Term || s.Committed && p.Term < s.Term && p.Term.Era() == s.Term.Era())
 	})
 }
 
@@ -123,6 +123,15 @@ func (e Era) Successor(log Log, state State) (Era, error) {
 		}
 	}
 	return next, nil
+}
+
+// BesideAnother is a successor of a log whose era has had two histories. Each stretch of that era stands only for its own term.
+func (e Era) BesideAnother() Era {
+	e.Kept = slices.Clone(e.Kept)
+	for i, s := range e.Kept {
+		e.Kept[i].Committed = s.Committed && s.Term.Era() != e.End.Term.Era()
+	}
+	return e
 }
 
 // SuccessorAt is the era that a disk of e would found on its site's stores, whose state is that

@@ -35,7 +35,7 @@ func TestWhatASuccessorKeeps(t *testing.T) {
 	}
 	for at, kept := range map[Position]bool{
 		{}: true, {2, 2}: true, {3, 4}: true, {5, 6}: true, {era.FirstTerm() + 1, 9}: true,
-		{5, 7}: false, {3, 5}: false, {4, 5}: false, {6, 6}: false,
+		{5, 7}: false, {3, 5}: false, {4, 5}: false, {6, 6}: false, {4, 2}: false, // the last is of old disks that elected a leader
 	} {
 		if era.Keeps(at) != kept {
 			t.Errorf("keeps %v: %v", at, !kept)
