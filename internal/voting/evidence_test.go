@@ -1,7 +1,6 @@
 package voting
 
 import (
-	"errors"
 	"slices"
 	"strings"
 	"testing"
@@ -11,7 +10,6 @@ import (
 	pb "go.etcd.io/raft/v3/raftpb"
 
 	"holdout/internal/format"
-	"holdout/internal/lab/known"
 )
 
 // The simulator's judge ends a run as soon as there are two histories. These tests are about what happens then.
@@ -302,14 +300,24 @@ func TestAShortHistoryIsFoundOutAfterATrimAndARestart(t *testing.T) {
 	}
 }
 
-func TestASiteThatJoinedAShortHistoryByASnapshot(t *testing.T) {
-	b := newBench(1, 2)
-	b.vouched = true
-	b.receive(2, &Snapshot{Term: 9, Seat: firstID(1), At: Position{9, 400}, Members: b.members}) // term 9 began at index 3
-	b.HearCommitted(b.now, "a store", Position{2, 5})
-	var seen error
-	if b.applied.Index == 400 && !b.isBehind() {
-		seen = errors.New("it takes the store for one of its own history")
+func TestASnapshotTellsWhereItsTermsBegan(t *testing.T) {
+	for _, active := range []format.Version{format.First, format.Second} {
+		leader, joiner := newBench(1, 2), newBench(2)
+		leader.cfg.Format, joiner.vouched = active, true
+		term := leader.outgrow(t)
+		leader.receive(2, &Probe{})
+		leader.receive(2, &HeartbeatReply{Term: term, For: term, Sent: leader.now, Vouched: true})
+		for _, m := range leader.Output().Messages {
+			if snapshot, ok := m.Body.(*Snapshot); ok {
+				snapshot.Seat = joiner.self
+				joiner.receive(2, snapshot)
+			}
+		}
+		if joiner.HearCommitted(0, "a store", Position{2, 2}); joiner.applied != leader.applied || joiner.isBehind() {
+			t.Fatalf("it has not joined: it is at %v", joiner.applied)
+		}
+		if joiner.HearCommitted(0, "another store", Position{2, 5}); joiner.isBehind() != (active == format.Second) {
+			t.Errorf("in format %d, it sees the other history: %v", active, joiner.isBehind())
+		}
 	}
-	known.Bug(t, "snapshot-hides-a-fork", "its own history", seen)
 }

@@ -26,7 +26,7 @@ func (m Message) plausible() bool {
 	case *Append:
 		return b.plausible()
 	case *Snapshot:
-		return b.Term < countLimit && b.At.Term != 0 && b.At.within(b.Term) && b.Members.Index <= b.At.Index && b.Members.wellFormed()
+		return b.Term < countLimit && b.At.Term != 0 && b.At.within(b.Term) && b.Members.Index <= b.At.Index && b.Members.wellFormed() && len(b.Starts) <= mostStarts
 	}
 	return true
 }

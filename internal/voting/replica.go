@@ -9,6 +9,8 @@ import (
 	"go.etcd.io/raft/v3"
 	pb "go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
+
+	"holdout/internal/format"
 )
 
 // Limits on what is on its way to one follower.
@@ -153,7 +155,11 @@ func (n *Node) relay(m *pb.Message) {
 	case pb.MsgSnap:
 		at, members := fromRaftSnapshot(m.GetSnapshot())
 		if !n.withholdsSnapshot(to.Host()) {
-			n.send(to.Host(), &Snapshot{Term: term, Seat: to, At: at, Members: members})
+			snapshot := &Snapshot{Term: term, Seat: to, At: at, Members: members}
+			if n.cfg.Format >= format.Second {
+				snapshot.Starts = n.TermStarts()
+			}
+			n.send(to.Host(), snapshot)
 		}
 		if n.lead != nil {
 			n.lead.peers[to.Host()].sentSnapshot(at.Index, n.awake+n.cfg.Timing.Stall)

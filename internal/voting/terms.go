@@ -1,6 +1,7 @@
 package voting
 
 import (
+	"cmp"
 	"slices"
 	"sort"
 )
@@ -31,15 +32,12 @@ const mostStarts = 256
 // they rule out the positions of a history that this log has left, when the entries that would show it are long gone.
 func (n *Node) TermStarts() []Position { return slices.Clone(n.starts) }
 
-// RecallTermStarts takes those of an earlier start, as far as this log can have them.
+// RecallTermStarts adds those of an earlier start, or of a snapshot's sender, as far as this log can have them.
 func (n *Node) RecallTermStarts(starts []Position) {
-	known := take(&n.starts)
-	for _, at := range starts {
-		if at.Index <= n.applied.Index && n.hasApplied(at) {
-			n.noteStart(at)
-		}
-	}
-	for _, at := range known {
+	all := slices.DeleteFunc(slices.Clone(starts), func(at Position) bool { return !n.hasApplied(at) })
+	all = append(all, take(&n.starts)...)
+	slices.SortFunc(all, func(a, b Position) int { return cmp.Or(cmp.Compare(a.Term, b.Term), cmp.Compare(a.Index, b.Index)) })
+	for _, at := range all {
 		n.noteStart(at)
 	}
 }
