@@ -85,3 +85,18 @@ func TestARecoveryDoesNotKeepAStoreThatContradictsItsLog(t *testing.T) {
 		t.Errorf("it keeps %v", era.Kept)
 	}
 }
+
+// After a crash, stores stand behind their log until it has a leader again.
+func TestASurveyCountsTheWritesThatOnlyTheLogKnowsToBeCommitted(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 1<<20, "chi")
+	r.start(r.cluster.Processes()...)
+	stream := r.register(1)
+	r.write(stream, 1, "INCRBY n 7")
+	r.write(stream, 2, "INCRBY n 7") // which takes the commit of the first to the disk
+	r.stop(append(r.cluster.Stores("chi"), "chi/log", "nyc/witness")...)
+	r.start("chi/log")
+	if got := must(r.logs["chi/log"].survey()).Committed; got.Writes == 0 {
+		t.Errorf("it knows of %+v", got)
+	}
+}
