@@ -16,9 +16,18 @@ and `evidence_test.go` in `voting`, `lognode` and `gateway`.
 **Cost.** A restart takes up to 3 s and not 1.2 s if no witness or not every store answers. Terms leap by up to 4,095 after a power cut. Five messages and a witness's state grow by a position.
 A stolen key of a witness, a gateway or a store can keep a log that restarts from leading.
 
-**What is left.** If nobody who knew is in touch, nobody can know. Three narrower gaps: a witness's word trails by a few tenths of a second; a log cannot check what it had trimmed before it last started;
+**What is left.** If nobody who knew is in touch, nobody can know. Three narrower gaps: a witness's word trails by a few tenths of a second; a log cannot check a trimmed position from before its last 256 terms, or in format 5 from before it last started;
 and the skipped terms meet a forgotten one about once in 4,096 tries for each such term.
 
 ## The attempt to break it
 
-Not yet made.
+An independent review read the rules for false evidence: from entries that were never committed, other eras, snapshots and trims. It found none that stops an intact cluster.
+It found five holes, each of which needs several old disks or a wrong word. Each has a test that failed first.
+
+| hole | fix | test |
+|---|---|---|
+| A returning site could be sent a snapshot before its first probe arrived, which wiped out the only true log | The leader waits for that probe. If probes are lost, a snapshot comes 1.2 s later | `TestNoLogIsStartedOverBeforeItsSiteIsHeard` |
+| A short history that had been trimmed and restarted, or joined by a snapshot, took the true one's positions for its own | A log keeps where its terms began, in a small file and in snapshots. That waits for format 6, and costs a sync after each election | `TestAShortHistoryIsFoundOutAfterATrimAndARestart`, `TestASnapshotTellsWhereItsTermsBegan`, `TestTheStartsOfTermsOutlastARestart` |
+| A site that knew its history to be wrong voted for another of it, which could not tell | It votes for nobody | `TestASiteOfTheWrongHistoryElectsNoOther` |
+| A gateway held a leader to its answers only at first, and trusted it on while it answered from another | It checks each word of that leader | `TestALeaderMustShowWhatIsAnsweredFromAnother` |
+| The refusal names `holdout recover`, which went on from the old disks | [Its own entry](bug-recover-picks-the-short-history.md) | |

@@ -194,3 +194,7 @@ The right outcome changed in two states: the last site now needs its last witnes
 | `TestStoreOfAnotherHistoryIsNotFed` | It demanded that such a store be shown the difference, and so condemned. It demands the opposite within an era, and the same across eras |
 | `TestMessagesSurviveEncoding`, `TestAFrameOfTheWrongLengthIsRefused` | A message may end exactly where it did in format 5 |
 | The rigs of `FuzzReceive` and of the gateway's tests | The first says that its copies are whole, and the second's pretended leader sends the new fields |
+
+These were checked by an independent review. One had slipped: `witnesses_die_one_by_one` began to time the pause 100 ms after the last witness's death, at every size. It is timed from the death again.
+The rest are as strict as the new outcomes allow. The three stories whose mutants put the waiver back pass with the waiver alone, so those mutants are still caught for their own rule.
+The review added a snapshot's new last field to `TestMessagesSurviveEncoding`, and made the mutant "a reply waits for other sites" follow the new text of its line.
