@@ -78,9 +78,9 @@ func (r *replica) noteFlush() error {
 
 // vouchFor lets the log hear of a flush. A half-made database has nothing that is worth a receipt.
 func (r *replica) vouchFor(d durableState) error {
-	receipt := d.mark.Index
+	receipt := d.mark.Position
 	if d.holdings.rebuilding {
-		receipt = 0
+		receipt = voting.Position{}
 	}
 	if err := r.shelf.writeReceipt(receipt); err != nil {
 		return err

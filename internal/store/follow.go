@@ -22,6 +22,7 @@ const (
 type applier struct {
 	*Server
 	base       voting.Index                      // as the log last told
+	shown      voting.Position                   // by the log, in answer to the last report
 	nextCopy   time.Duration                     // no attempt at a rebuild before this time
 	unsupplied int                               // attempts in a row that found no source for some partition
 	inService  bool                              // and so the previous database has been cleared away
@@ -87,7 +88,7 @@ func (a *applier) run(ctx context.Context) {
 // were any. Earlier ones are repeats, or come from a log that was rolled back
 // and is behind us. After a gap the log starts again from our next report.
 func (a *applier) follow(ctx context.Context, m *wire.Apply) (advanced bool) {
-	a.base = m.Base
+	a.base, a.shown = m.Base, m.Prev
 	r := a.replica.Load()
 	if r == nil || r.condemned() != nil {
 		return false

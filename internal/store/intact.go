@@ -22,7 +22,7 @@ import (
 // It then deletes every table that it does not know, and the archive every file of ids. That is right
 // after a crash, and ruin after damage. A receipt tells the two apart.
 //
-// Invariant: the log hears of a flush only once the receipt has its index. A database that falls
+// Invariant: the log hears of a flush only once the receipt has its position. A database that falls
 // short of its receipt is not opened for writing, unless the log can bring back all that it would lose.
 
 const (
@@ -31,31 +31,32 @@ const (
 	manifestMarker  = "marker.manifest."
 	formatMarker    = "marker.format-version."
 	pebbleFormat    = pebble.FormatValueSeparation
-	receiptTemplate = "%d %08x\n" // the index, and a checksum of its digits
+	receiptTemplate = "%d %d %08x\n" // the index, its term, and a checksum of their digits
 )
 
-func receiptFor(i voting.Index) []byte {
-	return fmt.Appendf(nil, receiptTemplate, i, crc32.ChecksumIEEE(fmt.Append(nil, uint64(i))))
+func receiptFor(at voting.Position) []byte {
+	index, term := uint64(at.Index), uint64(at.Term)
+	return fmt.Appendf(nil, receiptTemplate, index, term, crc32.ChecksumIEEE(fmt.Append(nil, index, term)))
 }
 
-func (s shelf) writeReceipt(i voting.Index) error {
-	return folder.WriteFileOn(s.files, s.files.PathJoin(s.current(), receiptFile), receiptFor(i))
+func (s shelf) writeReceipt(at voting.Position) error {
+	return folder.WriteFileOn(s.files, s.files.PathJoin(s.current(), receiptFile), receiptFor(at))
 }
 
 // receipt is how far the database in dir is known to have come. Release 1.0.0 wrote none.
-func (s shelf) receipt(dir string) (i voting.Index, ok bool) {
+func (s shelf) receipt(dir string) (at voting.Position, ok bool) {
 	text, _ := folder.ReadFileOn(s.files, s.files.PathJoin(dir, receiptFile))
-	if _, err := fmt.Sscanf(string(text), "%d", &i); err != nil || !bytes.Equal(text, receiptFor(i)) {
-		return 0, false
+	if _, err := fmt.Sscanf(string(text), "%d %d", &at.Index, &at.Term); err != nil || !bytes.Equal(text, receiptFor(at)) {
+		return voting.Position{}, false
 	}
-	return i, true
+	return at, true
 }
 
 // setBack is damage that has left a whole database, as of an earlier index.
-type setBack struct{ to voting.Index }
+type setBack struct{ to voting.Position }
 
 func (e setBack) Error() string {
-	return fmt.Sprintf("Pebble's MANIFEST is readable only as far as index %d", e.to)
+	return fmt.Sprintf("Pebble's MANIFEST is readable only as far as index %d", e.to.Index)
 }
 
 // inspect makes again those of Pebble's files that hold no data, and looks at the rest without changing them.
@@ -86,8 +87,8 @@ func (r *replica) inspect(options *pebble.Options) error {
 	if err = errors.Join(err, r.db.Close()); err != nil {
 		return err
 	}
-	if receipt, ok := r.shelf.receipt(dir); d.mark.Index < receipt || !ok && (d.holdings == nil || !r.shelf.endsWell(manifest)) {
-		return damaged(setBack{d.mark.Index})
+	if receipt, ok := r.shelf.receipt(dir); d.mark.Index < receipt.Index || !ok && (d.holdings == nil || !r.shelf.endsWell(manifest)) {
+		return damaged(setBack{d.mark.Position})
 	}
 	return nil
 }

@@ -203,6 +203,37 @@ func TestWhatTheLogCanBringBackIsMadeAgain(t *testing.T) {
 	s.expectAll()
 }
 
+// The log has gone back to an old disk, and only the damaged store knows of what came later.
+func TestADamagedStoreIsNotMadeAgainFromALogThatHasGoneBack(t *testing.T) {
+	t.Parallel()
+	r := newRig(t)
+	s := r.start("one/store-0")
+	early := r.churn(20)
+	s.awaitFlushed(early)
+	c := &lastCopy{ledger: &ledger{rig: r}, stopped: s, files: contents(s.shelf.files, s.shelf.current())}
+	manifest := c.named(manifestPrefix)
+	s.awaitFlushed(r.churn(20))
+	disk := s.crash()
+	c.files[c.named(".sst")] = []byte("no table")
+
+	for _, name := range []string{manifest, c.named(".sst")} {
+		s.log.end.Store(uint64(early))
+		s = s.restartOn(c.with(disk, name, c.files[name]))
+		r.eventually(name+": the log hears how far the store had come", func() bool {
+			report := s.report()
+			if report.Serving && report.Applied.Index < r.last() {
+				t.Fatalf("%s: it serves as of index %d, and had come to %d", name, report.Applied.Index, r.last())
+			}
+			return !report.Serving && report.Applied.Index == r.last()
+		})
+		time.Sleep(4 * pollEvery)
+		s.expectRefusal()
+		s.log.end.Store(uint64(latest))
+		s.expectAll()
+		s.stop()
+	}
+}
+
 func TestADamagedIndexIsMadeAgainWhileTheStoreRuns(t *testing.T) {
 	t.Parallel()
 	c := newLastCopy(t)

@@ -29,7 +29,7 @@ func (s shelf) previous() string { return s.files.PathJoin(s.root, "previous") }
 // for that beside a new copy. Of two, it keeps the one that had come further.
 func (s shelf) setAside() error {
 	current, _ := s.receipt(s.current())
-	if previous, _ := s.receipt(s.previous()); previous > current {
+	if previous, _ := s.receipt(s.previous()); previous.Index > current.Index {
 		return s.dropCurrent()
 	}
 	if err := s.dropPrevious(); err != nil {

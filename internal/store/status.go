@@ -93,6 +93,9 @@ func (s *Server) report() *wire.Report {
 	if r == nil || r.condemned() != nil {
 		report.Layout, report.Feed = s.assignment(r)
 		report.Arrival.Partitions = report.Feed.Len()
+		if at := s.reached.Load(); at != nil {
+			report.Applied = *at
+		}
 		return report
 	}
 	report.Needs = r.flushedIndex()
