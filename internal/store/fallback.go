@@ -9,18 +9,23 @@ import (
 // A store that is out of service may yet have the last copy of a partition, and the log of
 // whoever asks for it all that follows. So it supplies what it has: from a database that its own
 // log has left behind or, once its rebuild has no source, from the previous and the half-made one.
-// The asker checks the position, as with any source.
+// A damaged one supplies as sift.go says. The asker checks the position, as with any source.
 
 // lastResort gives the database from which a store that does not serve can meet a request, or nil.
 func (s *Server) lastResort(q request, r *replica, problem error) *replica {
+	old := s.fallback.Load()
 	switch {
-	case r == nil || r.condemned() != nil:
+	case r == nil:
 		return nil
-	case !errors.As(problem, new(stranded)) && (problem != errHalfMade || s.progress.trouble.Load() == nil):
+	case r.condemned() != nil:
+		if r.isDamaged() && r.sifted.Load() != nil {
+			return r
+		}
+		return nil
+	case !errors.As(problem, new(stranded)) && (problem != errHalfMade || s.progress.trouble.Load() == nil && old == nil):
 		return nil
 	}
-	old := s.fallback.Load()
-	if old == nil || old.condemned() != nil || old.applied().Index < q.since && r.served().Len() > 0 || q.pull && r.served().Has(q.partition) {
+	if old == nil || old.sifted.Load() == nil || old.applied().Index < q.since && r.served().Len() > 0 || q.pull && r.served().Has(q.partition) {
 		return r
 	}
 	return old
@@ -43,6 +48,7 @@ func (a *applier) openFallback() {
 		_ = old.close(false) // it has, or may have, writes that a recovery gave up
 		return
 	}
+	old.sift() // it may have been set aside for damage
 	a.fallback.Store(old)
 }
 

@@ -15,7 +15,6 @@ import (
 
 	"holdout/internal/cluster"
 	"holdout/internal/folder"
-	"holdout/internal/lab/known"
 	"holdout/internal/wire"
 )
 
@@ -320,39 +319,4 @@ func TestADrainedStoresDatabaseCanBeGivenToItsSuccessor(t *testing.T) {
 		t.Fatal(err)
 	}
 	r.startOn("two/store-1", successor.root, disk).expectAll()
-}
-
-// Every record is intact on one disk or the other, and both logs reach back to both.
-func TestTwoCopiesThatAreDamagedInDifferentPlacesMakeAWhole(t *testing.T) {
-	t.Parallel()
-	r := newRig(t)
-	r.tuning.patrolRest = time.Millisecond
-	r.cluster.Sites[1].Stores = r.cluster.Sites[1].Stores[:1]
-	r.cluster.Sites[1].Deal()
-	r.churn(200)
-	stores := slices.Concat(r.startSite("one"), r.startSite("two"))
-	var disks []*vfs.MemFS
-	for n, s := range stores {
-		s.awaitFlushed(r.last())
-		db := s.replica.Load()
-		if err := db.db.Compact(t.Context(), []byte{0}, []byte{255}, false); err != nil {
-			t.Fatal(err)
-		}
-		table := slices.MaxFunc(db.tables(), func(a, b table) int { return int(a.bytes) - int(b.bytes) })
-		disks = append(disks, s.crash())
-		rewrite(t, disks[n], disks[n].PathJoin(s.shelf.current(), table.name), func(b []byte) []byte { b[len(b)*(n+1)/4] ^= 1; return b })
-		r.trim(s.self.Place())
-	}
-	for n, s := range stores {
-		stores[n] = s.restartOn(disks[n])
-		stores[n].awaitProblem("damaged")
-	}
-	seen := errors.New("neither serves")
-	for end := time.Now().Add(2 * time.Second); seen != nil && time.Now().Before(end); time.Sleep(pollEvery) {
-		if stores[0].Status().Serving && stores[1].Status().Serving {
-			stores[0].expectAll()
-			seen = nil
-		}
-	}
-	known.Bug(t, "two-damaged-copies", "neither serves", seen)
 }

@@ -35,7 +35,7 @@ func (s shelf) setAside() error {
 	if err := s.dropPrevious(); err != nil {
 		return err
 	}
-	if err := s.rename(s.current(), s.previous()); err != nil {
+	if err := s.makePrevious(); err != nil {
 		return err
 	}
 	if usage, err := s.files.GetDiskUsage(s.root); err == nil && usage.AvailBytes < 2*s.size(s.previous()) {
@@ -43,6 +43,8 @@ func (s shelf) setAside() error {
 	}
 	return nil
 }
+
+func (s shelf) makePrevious() error { return s.rename(s.current(), s.previous()) }
 
 // keepForGood moves the database, and any previous one, to where only an operator deletes them.
 func (s shelf) keepForGood(now time.Time) (aside string, err error) {

@@ -48,7 +48,11 @@ func (m *mover) surveyIfDue(ctx context.Context, h *holdings, unsupplied cluster
 	m.surveyAt, m.surveyed = now, h.arriving
 	m.countOutrun(h, unsupplied)
 	since := h.highestSince(h.arriving)
-	for _, peer := range m.suppliers(h.arriving, failed) {
+	peers := m.suppliers(h.arriving, failed)
+	if h.rebuilding && m.fallback.Load() != nil {
+		peers = append(peers, m.self)
+	}
+	for _, peer := range peers {
 		if m.sources[peer] == nil {
 			m.sources[peer] = &source{answer: answer{peer: peer}}
 		}
@@ -126,7 +130,7 @@ func (m *mover) candidates(h *holdings, p cluster.Partition) []*source {
 
 // near reports whether a source is of the own site. Then nothing is at risk while a
 // partition comes, so it comes no faster than the rate for moves.
-func (m *mover) near(s *source) bool { return s.peer.Place() == m.self.Place() }
+func (m *mover) near(s *source) bool { return s.peer.Place() == m.self.Place() && s.peer != m.self }
 
 // freest picks the source whose site has the fewest pulls, or nil if all have
 // enough. Other sites must wait a moment for the own site's answers.

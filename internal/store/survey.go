@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"iter"
+	"net"
 	"slices"
 	"strings"
 
@@ -108,6 +109,14 @@ func (s *Server) ask(ctx context.Context, peer cluster.Process, index voting.Ind
 }
 
 func (s *Server) dial(ctx context.Context, peer cluster.Process) (*stream, error) {
+	if peer == s.self { // for its previous database
+		near, far := net.Pipe()
+		go func() {
+			defer far.Close()
+			s.supply(context.WithoutCancel(ctx), peer, far) // until the near end is closed
+		}()
+		return &stream{conn: near, patience: s.tuning.copyStall}, nil
+	}
 	ctx, cancel := context.WithTimeout(ctx, s.tuning.copyStall)
 	defer cancel()
 	conn, err := s.network.Dial(ctx, peer)

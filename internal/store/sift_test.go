@@ -1,0 +1,155 @@
+package store
+
+import (
+	"errors"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"holdout/internal/lab/known"
+)
+
+// lastTwo is the only two copies, at different positions, each with flipped bits in its largest file of some kind.
+// Every record is intact on one disk or the other, and each log reaches back only to the store that is behind.
+type lastTwo struct {
+	*ledger
+	stores []*running
+	disks  []*vfs.MemFS
+}
+
+func newLastTwo(t *testing.T, ids int, kinds ...string) *lastTwo {
+	c := &lastTwo{ledger: newLedger(t, ids, time.Hour)}
+	c.cluster.Settings.StoreMemoryBytes = minMemoryBytes
+	c.cluster.Sites[1].Stores = c.cluster.Sites[1].Stores[:1]
+	c.cluster.Sites[1].Deal()
+	c.churn(200)
+	c.stores = slices.Concat(c.startSite("one"), c.startSite("two"))
+	c.workUntil("any ids that will be damaged have an index", func() bool {
+		c.trade(50, 100)
+		c.stores[0].awaitFlushed(c.last())
+		c.stores[1].awaitFlushed(c.last())
+		return !slices.Contains(kinds, ".records") || c.stores[0].Status().IDs.Runs > 0 && c.stores[1].Status().IDs.Runs > 0
+	})
+	c.trim("one")
+	c.trim("two")
+	for n, s := range c.stores {
+		s.awaitFlushed(c.last())
+		if err := s.replica.Load().db.Compact(t.Context(), []byte{0}, []byte{255}, false); err != nil {
+			t.Fatal(err)
+		}
+		var largest string
+		var tables []string
+		for _, table := range s.replica.Load().tables() {
+			tables = append(tables, table.name)
+		}
+		disk := s.crash()
+		files := contents(disk, s.shelf.current())
+		for name, content := range files {
+			if strings.HasSuffix(name, kinds[n]) && (kinds[n] != ".sst" || slices.Contains(tables, name)) && len(content) > len(files[largest]) {
+				largest = name
+			}
+		}
+		rewrite(t, disk, disk.PathJoin(s.shelf.current(), largest), func(b []byte) []byte {
+			if kinds[n] == ".sst" {
+				b[len(b)*(n+1)/8] ^= 1
+				return b
+			}
+			for block := range 4 {
+				b[(8*n+block)<<12] ^= 1
+			}
+			return b
+		})
+		c.disks = append(c.disks, disk)
+		c.churn(10)
+	}
+	c.tuning.patrolRest = time.Millisecond
+	return c
+}
+
+// start has each store find its damage before it could be a source for the other.
+func (c *lastTwo) start(on func(*vfs.MemFS) vfs.FS) {
+	for n, s := range c.stores {
+		server := c.openOn(s.self, s.dir, on(c.disks[n]))
+		r := server.replica.Load()
+		for _, table := range r.tables() {
+			_ = r.check(r.verify(table.name))
+		}
+		if _ = r.check(r.settled.Patrol(func(int) bool { return true })); !r.isDamaged() {
+			c.Fatalf("%s is not damaged", s.self)
+		}
+		c.stores[n] = c.run(server)
+	}
+}
+
+func (c *lastTwo) expectWhole() {
+	for _, s := range c.stores {
+		s.expectAll()
+		c.expect(s)
+		c.eventually("the damaged database is cleared away", func() bool { return !s.shelf.hasPrevious() })
+	}
+}
+
+// snugDisk always has a little room, and never enough for a second copy.
+type snugDisk struct{ vfs.FS }
+
+func (d snugDisk) GetDiskUsage(dir string) (vfs.DiskUsage, error) {
+	if on := (shelf{files: d.FS, root: dir}); on.hasPrevious() && on.size(on.current()) == 0 {
+		return vfs.DiskUsage{TotalBytes: 1}, nil
+	}
+	return vfs.DiskUsage{}, vfs.ErrUnsupported
+}
+
+func TestTwoCopiesThatAreDamagedInDifferentPlacesMakeAWhole(t *testing.T) {
+	t.Parallel()
+	c := newLastTwo(t, 100, ".sst", ".sst")
+	c.start(func(disk *vfs.MemFS) vfs.FS { return disk })
+	c.expectWhole()
+}
+
+// The first to be rebuilt needs its own damaged database, and must not delete that to make room.
+func TestADamagedCopyThatItsRebuildNeedsIsKeptWhateverTheRoom(t *testing.T) {
+	t.Parallel()
+	c := newLastTwo(t, 100, ".sst", ".sst")
+	c.start(func(disk *vfs.MemFS) vfs.FS { return snugDisk{disk} })
+	c.expectWhole()
+}
+
+// A crash just after the damaged database was set aside leaves an empty one in its place.
+func TestDamagedCopiesThatWereSetAsideMakeAWhole(t *testing.T) {
+	t.Parallel()
+	c := newLastTwo(t, 100, ".sst", ".sst")
+	for n, s := range c.stores {
+		if err := (shelf{files: c.disks[n], root: s.dir}).makePrevious(); err != nil {
+			t.Fatal(err)
+		}
+		c.stores[n] = s.restartOn(c.disks[n])
+	}
+	c.expectWhole()
+}
+
+// A block of ids has records of many partitions, so two bad ones have some of those in common.
+func TestTwoCopiesThatAreDamagedInTheSamePartitionMakeAWhole(t *testing.T) {
+	t.Parallel()
+	c := newLastTwo(t, 40_000, ".records", ".records")
+	c.start(func(disk *vfs.MemFS) vfs.FS { return disk })
+	var sound []*sifted
+	for _, s := range c.stores {
+		r := s.replica.Load()
+		c.workUntil("it has been read through", func() bool { return r.sifted.Load() != nil })
+		sound = append(sound, r.sifted.Load())
+	}
+	if c.stores[0].owned().Without(sound[0].sound.Union(sound[1].sound)).Len() == 0 {
+		t.Fatal("no partition is damaged in both")
+	}
+	seen := errors.New("neither serves")
+	for end := time.Now().Add(time.Second); seen != nil && time.Now().Before(end); time.Sleep(pollEvery) {
+		if c.stores[0].Status().Serving || c.stores[1].Status().Serving {
+			c.expectWhole()
+			seen = nil
+		}
+	}
+	known.Bug(t, "two-damaged-copies", "neither serves", seen)
+}
