@@ -21,6 +21,8 @@ const (
 	measureEvery = time.Second / 2
 	// leastFree is what a flush of nothing may take, with the files that Pebble keeps about it.
 	leastFree = 1 << 20
+	// smallRoom is what a small store may use of the disk's reserve, if as much again stays free.
+	smallRoom = 256 << 20
 )
 
 var (
@@ -35,7 +37,7 @@ type diskUse struct{ bytes, room atomic.Uint64 }
 // measureDisk has a goroutine of its own, so that a disk that hangs holds up no report.
 func (s *Server) measureDisk(ctx context.Context) {
 	for again := true; again; again = clock.Sleep(ctx, measureEvery) {
-		room := folder.Room(s.shelf.files, s.shelf.root)
+		room := s.shelf.room()
 		r, err := s.serving()
 		if err == nil {
 			room -= r.window.bytes() + r.pendingBytes.Load()
@@ -43,8 +45,19 @@ func (s *Server) measureDisk(ctx context.Context) {
 		s.diskUse.room.Store(uint64(max(0, room))) // first, or a store that has just started would look cramped
 		if err == nil {
 			s.diskUse.bytes.Store(r.diskBytes())
+			s.shelf.keepBallast(r.diskBytes())
 		}
 	}
+}
+
+// room is folder.Room, but lets a small store break into the reserve. That is sized for a
+// disk that the cluster fills, and not for a few megabytes on one that is full of other things.
+func (s shelf) room() int64 {
+	room := folder.Room(s.files, s.root)
+	if usage, err := s.files.GetDiskUsage(s.root); err == nil && room < smallRoom {
+		return max(room, int64(min(usage.AvailBytes, 2*smallRoom))-smallRoom)
+	}
+	return room
 }
 
 func (r *replica) diskBytes() uint64 {

@@ -70,6 +70,82 @@ func TestAStoreWhoseDiskIsFullServesOnAndResumes(t *testing.T) {
 	r.eventually("it has room", func() bool { return !s.report().Cramped() })
 }
 
+// usedDisk is large, and nearly full of other things.
+type usedDisk struct {
+	vfs.FS
+	free atomic.Uint64
+}
+
+func (d *usedDisk) GetDiskUsage(string) (vfs.DiskUsage, error) {
+	return vfs.DiskUsage{TotalBytes: 500 << 30, AvailBytes: d.free.Load()}, nil
+}
+
+func TestASmallStoreTakesWritesOnALargeDiskThatOthersHaveNearlyFilled(t *testing.T) {
+	t.Parallel()
+	r, disk := newRig(t), &usedDisk{FS: vfs.NewMem()}
+	disk.free.Store(1 << 30)
+	s := r.startOn("one/store-0", t.TempDir(), disk)
+	s.awaitFlushed(r.churn(20))
+	r.eventually("it has measured its data", func() bool { return s.report().Bytes > 0 })
+	if report := s.report(); report.Cramped() {
+		t.Fatalf("it is cramped with %d bytes of data", report.Bytes)
+	}
+	disk.free.Store(smallRoom)
+	r.eventually("it is cramped", func() bool { return s.report().Cramped() })
+}
+
+// brimfulDisk fails every write for which there is no room.
+type brimfulDisk struct {
+	vfs.FS
+	on       shelf
+	capacity atomic.Uint64
+}
+
+func (d *brimfulDisk) used() uint64 {
+	_, ballast := d.on.ballast()
+	return d.on.size(d.on.current()) + ballast
+}
+
+func (d *brimfulDisk) GetDiskUsage(string) (vfs.DiskUsage, error) {
+	total := d.capacity.Load()
+	return vfs.DiskUsage{TotalBytes: total, AvailBytes: total - min(total, d.used())}, nil
+}
+
+func TestAStoreStartsOnADiskWithNoByteFree(t *testing.T) {
+	t.Parallel()
+	r, disk := newRig(t), &brimfulDisk{on: shelf{files: vfs.NewMem(), root: t.TempDir()}}
+	disk.capacity.Store(1 << 30)
+	disk.FS = errorfs.Wrap(disk.on.files, errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if (op.Kind == errorfs.OpFileWrite || op.Kind == errorfs.OpFileWriteAt) && disk.used() >= disk.capacity.Load() {
+			return syscall.ENOSPC
+		}
+		return nil
+	}))
+	hasBallast := func() bool { _, bytes := disk.on.ballast(); return bytes > 0 }
+	s := r.startOn("one/store-0", disk.on.root, disk)
+	s.awaitFlushed(r.churn(50))
+	r.eventually("it has ballast", hasBallast)
+	if err := s.stop(); err != nil {
+		t.Fatal(err)
+	}
+
+	r.trim("one")
+	r.churn(5)
+	for range 2 {
+		disk.capacity.Store(disk.used() - 16<<10) // or the removal of Pebble's OPTIONS would make room
+		s = s.restartOn(disk)
+		s.expectAll()
+		r.eventually("it keeps what is left for the next start", hasBallast)
+		if err := s.stop(); err != nil {
+			t.Fatal(err)
+		}
+	}
+	s = s.restartOn(disk)
+	disk.capacity.Store(1 << 30)
+	s.awaitFlushed(r.churn(5))
+	r.eventually("it has all its ballast again", func() bool { _, bytes := disk.on.ballast(); return bytes >= leastBallast*3/4 })
+}
+
 func TestDeletionsGiveACrampedStoreItsRoomBack(t *testing.T) {
 	t.Parallel()
 	r, dir := newRig(t), t.TempDir()
