@@ -92,6 +92,29 @@ func TestDamagedLogIsSetAsideAndTheSiteGetsANewID(t *testing.T) {
 	}
 }
 
+// A log without its oldest segment looks trimmed, but no trim takes an entry that was not applied.
+func TestALogThatHasLostItsOldestSegmentAndUnappliedEntriesIsSetAside(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 1<<20, "chi")
+	cfg := r.config("chi/log")
+	log := must(openLog(cfg))
+	state, _ := log.State()
+	for range 2 {
+		last := log.Last()
+		entry := &pb.Entry{Term: new(uint64(last.Term)), Index: new(uint64(last.Index + 1)), Data: make([]byte, 1<<20)}
+		check(log.Append([]voting.Write{{State: state, Entries: []*pb.Entry{entry}}}))
+	}
+	check(log.Close())
+	for _, segment := range must(filepath.Glob(filepath.Join(cfg.Dir, logFolder, "*.log")))[:2] {
+		check(os.Remove(segment))
+	}
+
+	r.start("chi/log")
+	if status := r.logs["chi/log"].Status(); status.Voting.Self == state.Self || !strings.Contains(status.Damage, asidePrefix) {
+		t.Errorf("it runs as %v, and says %q", status.Voting.Self, status.Damage)
+	}
+}
+
 func TestTheLastSiteOutlivesDamageToEntriesThatItsStoresHave(t *testing.T) {
 	t.Parallel()
 	r := newRig(t, 1<<20, "chi")

@@ -29,7 +29,16 @@ func votingConfig(cfg process.Config) voting.Config {
 }
 
 func openLog(cfg process.Config) (*wal.Log, error) {
-	return wal.Open(filepath.Join(cfg.Dir, logFolder), wal.Options{FS: cfg.Disk(), LogBytes: cfg.Layout.Current().Settings.LogBytes})
+	log, err := wal.Open(filepath.Join(cfg.Dir, logFolder), wal.Options{FS: cfg.Disk(), LogBytes: cfg.Layout.Current().Settings.LogBytes})
+	if err != nil {
+		return nil, err
+	}
+	// The loss of the oldest segments looks like a trim, but none takes an entry that was not applied.
+	if state, _ := log.State(); state.Applied < log.Base().Index {
+		err = fmt.Errorf("its oldest segments are missing: it begins after %v, and was applied up to %d: %w", log.Base(), state.Applied, wal.ErrDamaged)
+		return nil, errors.Join(err, log.Close())
+	}
+	return log, nil
 }
 
 // Format prepares the folder of a founding member of a new cluster. Never use
