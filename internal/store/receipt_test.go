@@ -1,0 +1,67 @@
+package store
+
+import (
+	"errors"
+	"math/rand/v2"
+	"sync"
+	"sync/atomic"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+
+	"holdout/internal/voting"
+)
+
+// The power fails before each sync, rename and removal of a store's first start, its flushes and a restart.
+func TestNoPowerCutLeavesADatabaseShortOfItsReceipt(t *testing.T) {
+	t.Parallel()
+	type cut struct {
+		disk *vfs.MemFS
+		told voting.Index
+	}
+	var (
+		mu     sync.Mutex
+		cuts   []cut
+		told   atomic.Uint64
+		random = rand.New(rand.NewPCG(1, 1))
+	)
+	r, dir, memory := newRig(t), t.TempDir(), vfs.NewCrashableMem()
+	r.cluster.Settings.StoreMemoryBytes = minMemoryBytes
+	disk := errorfs.Wrap(memory, errorfs.InjectorFunc(func(op errorfs.Op) error {
+		switch op.Kind {
+		case errorfs.OpFileSync, errorfs.OpFileSyncData, errorfs.OpRename, errorfs.OpRemove:
+			mu.Lock()
+			defer mu.Unlock()
+			before := voting.Index(told.Load())
+			for _, percent := range []int{0, 50, 50, 100} {
+				cuts = append(cuts, cut{memory.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: percent, RNG: random}), before})
+			}
+		}
+		return nil
+	}))
+	var env environment
+	for range 3 {
+		s := r.startOn("one/store-0", dir, disk)
+		for range 3 {
+			s.awaitFlushed(r.churn(5))
+			told.Store(uint64(r.last()))
+		}
+		if env = s.environment; s.stop() != nil {
+			t.Fatal("it did not stop")
+		}
+	}
+	t.Log(len(cuts))
+	for n, c := range cuts {
+		env.shelf.files = c.disk
+		db, err := openReplica(env, mark{}, holdingAll(0, r.cluster.PartitionsOf("one/store-0")))
+		if back := (setBack{}); errors.As(err, &back) && c.told == 0 && back.to.Index == 0 {
+			continue // it was never made, and is made again as any empty store is
+		} else if err != nil {
+			t.Fatalf("cut %d: %v", n, err)
+		}
+		if at := db.applied().Index; db.close(false) != nil || at < c.told {
+			t.Fatalf("cut %d: it is at %d, and had told of %d", n, at, c.told)
+		}
+	}
+}
