@@ -78,13 +78,21 @@ func payloadAt(segment []byte, salt uint64, offset int64) ([]byte, bool) {
 }
 
 // saltOf works out the salt from the record at offset, if there is a whole one.
+// Any seal fits some salt, so a later record or receipt must bear it out: under a wrong one, all those would be invisible.
 func saltOf(segment []byte, offset int64) (salt uint64, ok bool) {
 	if offset+prefixBytes > int64(len(segment)) {
 		return 0, false
 	}
 	salt = binary.LittleEndian.Uint64(segment[offset+8:]) ^ seal(segment[offset:], 0, offset)
-	payload, _ := payloadAt(segment, salt, offset)
-	return salt, len(payload) > 0
+	if payload, _ := payloadAt(segment, salt, offset); len(payload) == 0 {
+		return 0, false
+	}
+	for at := offset + sectorBytes; at < int64(len(segment)); at += sectorBytes {
+		if sealedAt(segment, salt, at) {
+			return salt, true
+		}
+	}
+	return 0, false
 }
 
 // header tells how the log stood when a segment was begun, so that the segments

@@ -150,6 +150,17 @@ func TestOldRecordsDoNotPassForTheEndOfTheLog(t *testing.T) {
 	}
 }
 
+// Any seal fits some salt. Under the wrong one the first record is whole, and all later ones are invisible.
+func TestADamagedSealGivesNoSalt(t *testing.T) {
+	disk, w, l := applied(t)
+	b := readSegment(t, disk, l.tail.number)
+	b[prefixBytes] ^= 1
+	b[sectorBytes+8] ^= 1
+	if writeSegment(t, disk, l.tail.number, b); !openDamaged(t, disk, w) {
+		t.Fatal("the log opened")
+	}
+}
+
 func TestAReadThatFindsAnAppliedEntryDamagedStopsNothing(t *testing.T) {
 	for what, damage := range map[string]func(vfs.FS){
 		"a flipped bit": func(fs vfs.FS) {
