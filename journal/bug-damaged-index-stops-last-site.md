@@ -12,4 +12,4 @@
 
 ## The attempt to break it
 
-None has been made yet.
+An independent review read the repair and its changed test, and found no hole.

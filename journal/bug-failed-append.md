@@ -12,4 +12,4 @@
 
 ## The attempt to break it
 
-None has been made yet.
+An independent review read the paths of a failed commit, and found no hole.

@@ -10,10 +10,14 @@ A disk can fill all the same. A compaction then fails before it takes the room t
 
 **The tests.** `TestWritesAreRefusedOnlyWhileNoCopyHasRoom`, `TestWithoutRoomCommandsMayOnlyReadAndDelete`, `TestAStoreWhoseDiskIsFullServesOnAndResumes`, `TestDeletionsGiveACrampedStoreItsRoomBack`.
 
-**The cost.** Writes stop with up to 3 GiB free on each store's disk, and a disk of under 2 GiB holds only 30% data. A log that grows for a store is full up to 2 GiB sooner. A write that does fail, as when something else fills the disk in the middle of a flush, still stops the process, and a store cannot start on a disk with no room at all.
+**The cost.** Writes stop with up to 3 GiB free on each store's disk, and a disk of under 2 GiB holds only 30% data. A log that grows for a store is full up to 2 GiB sooner. A write that does fail, as when something else fills the disk in the middle of a flush, still stops the process. So does a log whose disk something else has filled to the last byte.
 
 **What failed.** At first a store stopped writing as soon as a second copy of its data would not fit. A quick client overshot that, and then no deletion could reach the disk.
 
 ## The attempt to break it
 
-None has been made yet.
+An independent review filled the disks of all ten stores to the last byte from outside, killed the stores, and started them again, twice. None started, so reads stopped too. A store now keeps a file `ballast` of 128 KiB or more, deletes it to start on a full disk, and takes back what is left. Reads then went on throughout, and writes resumed with room. `TestAStoreStartsOnADiskWithNoByteFree` shows it.
+
+The same done to the logs' disks stopped four logs of five. They started again once there was room, with nothing lost.
+
+A store with a few kilobytes was also refused all writes on any disk of 20 GiB or more with under 2 GiB free, as a laptop's may be. A small store may now use 256 MiB of that reserve, while as much again stays free. `TestASmallStoreTakesWritesOnALargeDiskThatOthersHaveNearlyFilled` shows it.

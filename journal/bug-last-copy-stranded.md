@@ -8,8 +8,10 @@
 
 **The tests.** `TestAStoreThatItsLogLeftBehindStillSupplies`, `TestTheDatabaseThatARebuildReplacesStillSupplies`, `TestADrainedStoresDatabaseCanBeGivenToItsSuccessor`.
 
-**The cost.** A rebuild that is held up keeps a second database open, with the least memory. A store that has found damage supplies nothing, not even its sound partitions.
+**The cost.** A rebuild that is held up keeps a second database open, with the least memory.
 
 ## The attempt to break it
 
-None has been made yet.
+An independent review read every path by which such a database supplies, and found none that gives stale data or another history: the asker checks the index of each piece, and a database that a recovery gave up is not offered.
+
+It found two holes. A database that was set aside for damage offered all its partitions unread, and a peer that is short of room deletes its own on the strength of an offer. And after a crash between setting it aside and making the new one, it was never offered. Both are mended with [two damaged copies](bug-two-damaged-copies.md).

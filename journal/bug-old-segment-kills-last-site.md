@@ -16,4 +16,9 @@ Two siblings were mended with it. A record of the log, or a witness's slot, that
 
 ## The attempt to break it
 
-None has been made yet.
+An independent review ran 50,000 random histories of writes, trims and reused files, with up to eight kills each and up to three harms at each. It found two holes, and none once they were mended.
+
+- **A voter lost acknowledged entries and a vote.** Any seal fits some salt. With the header and the first seal of the last segment both damaged, the log worked out a wrong salt, saw no later record, and opened. A second seal must now bear the salt out. `TestADamagedSealGivesNoSalt` shows it.
+- **A panic at every start.** A log that has lost its oldest segments looks trimmed. If they held entries that were not yet applied, the voting core panicked. Such a log is now moved aside. `TestALogThatHasLostItsOldestSegmentAndUnappliedEntriesIsSetAside` shows it.
+
+Release 1.0.0 has no salvage. After a rollback it moves aside a log that still has a damaged segment; that was read, and not run.

@@ -1,11 +1,21 @@
-# Two damaged copies do not mend each other
+# Two damaged copies did not mend each other
 
-**This bug is open.**
+**Part of this bug is open:** a partition that is damaged in both copies.
 
-**How it shows.** The last two copies of some partitions each have a bad block, in different places, before either has been rebuilt. Both stores refuse, and so all writes are refused. Nothing is deleted, and no answer is wrong. A good copy of either file, a third site or a backup ends it.
+**How it showed.** The last two copies of some partitions each had a bad block, in different places, before either had been rebuilt. Both stores refused, and so all writes were refused. Nothing was deleted, and no answer was wrong.
 
-**The cause.** A store that finds damage leaves service whole, and supplies nothing.
+**The cause.** A store that found damage left service whole, and supplied nothing.
 
-**What a fix needs.** None has been built. A damaged store would read each partition through, and offer those that are sound. A rebuild would count its own sound partitions, and fetch them from the database that it sets aside. That mends tables only: a block of settled ids has records of many partitions, so those would need to be merged from both copies.
+**The fix.** A damaged store that nobody can supply reads each partition through, and offers those that are sound, as of its last flush. Its rebuild counts its own sound partitions, and fetches them from the database that it sets aside, which it then keeps however little room there is. Any database that was set aside is read through before it is offered. No format changes.
 
-**The test.** `TestTwoCopiesThatAreDamagedInDifferentPlacesMakeAWhole`, which is expected to fail.
+**The tests.** `TestTwoCopiesThatAreDamagedInDifferentPlacesMakeAWhole`, `TestADamagedCopyThatItsRebuildNeedsIsKeptWhateverTheRoom`, `TestDamagedCopiesThatWereSetAsideMakeAWhole`.
+
+**The cost.** The damaged database is read twice before the copy ends, and the disk needs room for a second one.
+
+**What is open.** The unit is a partition. In the tests a bad block of a table cost 3 of the 256, but a block of settled ids cost about 43, so two of those nearly always have some in common. Both stores then still refuse, until one gets a good copy of its file. `TestTwoCopiesThatAreDamagedInTheSamePartitionMakeAWhole` is expected to fail. To merge the readable ids of both is not enough: an id that is in both bad blocks would be forgotten, and could pay twice. The hashes in the index could prove that none is, but the stores' protocol cannot carry them, and that was not built.
+
+A database that does not open at all, as when a table is missing, supplies nothing either.
+
+## The attempt to break it
+
+None has been made yet.

@@ -141,6 +141,11 @@ All but `finish` were checked by an independent review: each change was needed, 
 | `FuzzOpen`, `FuzzStateFile` | A whole record or slot that does not decode passed for damage or an empty disk. Now it must be refused as another format |
 | The drill `growth/two-copies` | It waits for the log to be trimmed past a dead copy, which now takes a lack of room. It sets `log_limit`. The faults and the demands are the same |
 | The drills `disks/last-log` and `disks/last-store` | They need damage that nobody can repair, and theirs now can be. The first flips every record, and the second has a log that is trimmed. The demands are the same |
+| The store's fake log | Like the real one, it names its position to a store that is at its end |
+| `TestTwoCopiesThatAreDamagedInDifferentPlacesMakeAWhole` | It was expected to fail, and must now pass. It also checks ids, and has the copies at different positions |
+
+All but the last two rows were checked by an independent review: each change was needed, and each test is as strict as before.
+
 ## With the fixes to availability
 
 | test | change, and why |

@@ -51,7 +51,6 @@ func TestNoPowerCutLeavesADatabaseShortOfItsReceipt(t *testing.T) {
 			t.Fatal("it did not stop")
 		}
 	}
-	t.Log(len(cuts))
 	for n, c := range cuts {
 		env.shelf.files = c.disk
 		db, err := openReplica(env, mark{}, holdingAll(0, r.cluster.PartitionsOf("one/store-0")))
