@@ -17,7 +17,7 @@ and `evidence_test.go` in `voting`, `lognode` and `gateway`.
 A stolen key of a witness, a gateway or a store can keep a log that restarts from leading.
 
 **What is left.** If nobody who knew is in touch, nobody can know. Three narrower gaps: a witness's word trails by a few tenths of a second; a log cannot check a trimmed position from before its last 256 terms, or in format 5 from before it last started;
-and the skipped terms meet a forgotten one about once in 4,096 tries for each such term.
+and [the skipped terms meet a forgotten one](bug-two-histories-share-a-term.md) about once in 4,096 tries for each such term.
 
 ## The attempt to break it
 

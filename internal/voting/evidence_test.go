@@ -1,6 +1,7 @@
 package voting
 
 import (
+	"errors"
 	"slices"
 	"strings"
 	"testing"
@@ -10,6 +11,7 @@ import (
 	pb "go.etcd.io/raft/v3/raftpb"
 
 	"holdout/internal/format"
+	"holdout/internal/lab/known"
 )
 
 // The simulator's judge ends a run as soon as there are two histories. These tests are about what happens then.
@@ -320,4 +322,16 @@ func TestASnapshotTellsWhereItsTermsBegan(t *testing.T) {
 			t.Errorf("in format %d, it sees the other history: %v", active, joiner.isBehind())
 		}
 	}
+}
+
+// The two starts have the same dice, as about one pair in termLeap do.
+func TestACopyOfADiskThatDrawsTheSameTerm(t *testing.T) {
+	original, copied := newBench(1, 2), newBench(1, 2)
+	original.outgrow(t)
+	copied.outgrow(t)
+	var seen error
+	if copied.HearCommitted(copied.now, "a store", original.applied); copied.leads() {
+		seen = errors.New("it takes the other history's entry for its own")
+	}
+	known.Bug(t, "two-histories-share-a-term", "for its own", seen)
 }
