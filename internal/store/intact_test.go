@@ -233,6 +233,31 @@ func TestADamagedStoreIsNotMadeAgainFromALogThatHasGoneBack(t *testing.T) {
 	}
 }
 
+func TestADamagedStoreGoesBackToAnOutdatedPeerOnlyIfItsLogHasTheRest(t *testing.T) {
+	t.Parallel()
+	r := newRig(t)
+	early := r.churn(20)
+	r.startSite("two")
+	r.log("two").end.Store(uint64(early))
+	s := r.start("one/store-0")
+	s.awaitFlushed(r.churn(20))
+	c := &lastCopy{ledger: &ledger{rig: r}, stopped: s}
+	disk := s.crash()
+	c.files = contents(disk, s.shelf.current())
+	s.log.base.Store(uint64(early))
+	s.log.end.Store(uint64(early))
+
+	s = s.restartOn(c.with(disk, c.named(manifestPrefix), nil))
+	r.eventually("the log hears how far the store had come", func() bool {
+		if s.Status().Copies > 0 {
+			t.Fatal("it has given up its database for an older one")
+		}
+		return s.report().Applied.Index == r.last()
+	})
+	s.log.end.Store(uint64(latest))
+	s.expectAll()
+}
+
 func TestADamagedIndexIsMadeAgainWhileTheStoreRuns(t *testing.T) {
 	t.Parallel()
 	c := newLastCopy(t)

@@ -52,6 +52,9 @@ func TestNoPowerCutLeavesADatabaseShortOfItsReceipt(t *testing.T) {
 		}
 	}
 	for n, c := range cuts {
+		if testing.Short() && n%9 != 0 {
+			continue
+		}
 		env.shelf.files = c.disk
 		db, err := openReplica(env, mark{}, holdingAll(0, r.cluster.PartitionsOf("one/store-0")))
 		if back := (setBack{}); errors.As(err, &back) && c.told == 0 && back.to.Index == 0 {
