@@ -26,7 +26,7 @@ type Executor struct {
 // NewExecutor continues the log after the entry whose header is in last.
 // Ids will be remembered for idRetention of Uptime from when they settle.
 func NewExecutor(base View, last Entry, idRetention time.Duration, secret keyhash.Secret) *Executor {
-	return &Executor{machine: machine{base: base, format: max(last.Format, format.First), now: last.Time, skew: last.Skew, uptime: last.Uptime, idRetention: idRetention, secret: secret}, writes: last.Writes}
+	return &Executor{machine: machine{base: base, format: max(last.Format, format.First), now: last.Time, skew: last.Skew, uptime: last.Uptime, idRetention: Retention(idRetention), secret: secret}, writes: last.Writes}
 }
 
 // Interpret gives the executor what it needs before it can run a script.

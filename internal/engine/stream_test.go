@@ -1,11 +1,8 @@
 package engine
 
 import (
-	"errors"
 	"testing"
 	"time"
-
-	"holdout/internal/lab/known"
 )
 
 // offer runs a batch of one INCR, leaves the entry open, and checks what came of it.
@@ -114,16 +111,16 @@ func TestAStreamIsForgottenBeforeAnyId(t *testing.T) {
 
 // A gateway that was frozen together with its clock has only its stream to go by.
 func TestAStreamIsForgottenBeforeAnyIdOfAVeryShortRetention(t *testing.T) {
-	w := newWorld(t)
-	w.x.idRetention = 10 * time.Second
-	id := w.x.Register()
-	w.wait(11 * time.Second)
-	w.sweep()
-	var seen error
-	if _, outcome := w.runBatch(Batch{Stream: id, Number: 1}); outcome == Ran {
-		seen = errors.New("the stream has outlived an id")
+	for _, setting := range []time.Duration{time.Millisecond, 2 * time.Second, 5 * time.Second, 10 * time.Second, 19 * time.Second} {
+		w, retention := newWorld(t), Retention(setting)
+		w.x.idRetention = retention
+		id := w.x.Register()
+		w.wait(StreamSilence(retention))
+		w.x.idRetention = retention
+		w.offer(id, 1, 0, Ran, "[1]")
+		w.wait(retention * 9 / 10)
+		w.offer(id, 2, 0, Forgotten, "[]")
 	}
-	known.Bug(t, "late-attempt-pays-twice", "outlived an id", seen)
 }
 
 // Sweeps can be far behind, as when millions of keys expire, and ids are forgotten without them.

@@ -15,12 +15,15 @@ import (
 //
 // The gateway's own clock shows such a freeze, unless it was frozen too. Then the log's does: the stream is forgotten
 // sooner than any id (engine.StreamLife), so nothing runs before a new one is registered, and its id is the log's time.
+//
+// A clock that has run fast may be ahead by as much as it then misses. From format.Second the leader tells its time
+// several times a second, so a long gap in that counts as a freeze, whatever the gateway's clock says.
 
 // wakingTicks is how long a gateway may take to find all the input that came while it was frozen.
 // It counts ticks and not time, of which a second freeze could take all.
 const wakingTicks = 100
 
-const whyStale = "the gateway was frozen for half of id_retention or more, and cannot tell how old the command is"
+const whyStale = "the gateway was frozen or without a leader for half of id_retention or more, and cannot tell how old the command is"
 
 var refusalStale = resp.AppendError(nil, "UNAVAILABLE "+whyStale)
 
@@ -38,10 +41,11 @@ type vigil struct {
 	logsTime engine.Time
 	ownTime  time.Duration
 	compared bool
-}
 
-// longestWait bounds how long a command may wait in a gateway that is awake, whatever holds it up.
-func longestWait(retention time.Duration) time.Duration { return max(retention/4*3, staleAfter) }
+	// The latest of the log's time that the gateway has heard of, and when. It is zero until a leader tells its time unasked.
+	heard   engine.Time
+	heardAt time.Duration
+}
 
 // check must come before anything is sent. It gives the number of freezes so far.
 func (v *vigil) check(now time.Duration) uint32 {
@@ -57,6 +61,9 @@ func (v *vigil) check(now time.Duration) uint32 {
 func (v *vigil) compare(logs engine.Time, own time.Duration, wrong bool) {
 	v.mutex.Lock()
 	defer v.mutex.Unlock()
+	if v.heard != 0 {
+		v.follow(logs, own)
+	}
 	if v.compared && logs <= v.logsTime {
 		return
 	}
@@ -67,10 +74,28 @@ func (v *vigil) compare(logs engine.Time, own time.Duration, wrong bool) {
 	v.logsTime, v.ownTime, v.compared = logs, own, true
 }
 
-func (v *vigil) missed(d time.Duration) {
+// hear takes the log's time as a leader has told it, and the gateway's own.
+func (v *vigil) hear(logs engine.Time, own time.Duration) {
+	v.mutex.Lock()
+	defer v.mutex.Unlock()
+	v.follow(logs, own)
+}
+
+func (v *vigil) follow(logs engine.Time, own time.Duration) {
+	if logs <= v.heard {
+		return
+	}
+	if v.heard != 0 && v.missed(time.Duration(logs-v.heard)-min(own-v.heardAt, v.limit/2)) {
+		v.logsTime, v.ownTime, v.compared = logs, own, true // or the next stream would show the same freeze
+	}
+	v.heard, v.heardAt = logs, own
+}
+
+func (v *vigil) missed(d time.Duration) bool {
 	if d > v.limit {
 		v.freezes, v.waking = v.freezes+1, wakingTicks
 	}
+	return d > v.limit
 }
 
 func (v *vigil) tick(now time.Duration) {

@@ -1,12 +1,14 @@
 package gateway
 
 import (
+	"errors"
 	"strings"
 	"testing"
 	"time"
 
 	"holdout/internal/cluster"
 	"holdout/internal/engine"
+	"holdout/internal/lab/known"
 	"holdout/internal/wire"
 )
 
@@ -124,4 +126,95 @@ func TestNoCommandWaitsUntilItsIdMayBeForgotten(t *testing.T) {
 	if w.server.shards.deadline >= retention {
 		t.Errorf("a command may wait for %v", w.server.shards.deadline)
 	}
+}
+
+// tellTime has the leader tell the log's time, as it does all the time from format.Second.
+func (w *world) tellTime() {
+	var now engine.Time
+	w.do(func() { now = w.executor.Time() })
+	w.server.shards.receive("ash/log", wire.Encode(&wire.AskTime{Run: 1, Tied: now}))
+}
+
+// The heavy stream is new, so it cannot be forgotten, and the two clocks have come as far since the last was registered.
+func TestAClockThatWasAheadHidesNoFreezeFromANewStream(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t)
+	w.connect().send("INCR n").expect("1")
+	w.tellTime()
+	w.clock.jump(w.retention())
+	w.awaitWoken()
+	c := w.connect()
+	c.send("INCR n").expect("2")
+	w.passUnnoticed(w.retention())
+	c.send("SET k " + strings.Repeat("x", 2*heavyBytes)).expect("-UNAVAILABLE the gateway was frozen...")
+}
+
+func TestAGapInTheLeadersTimeIsOneFreeze(t *testing.T) {
+	const began, minute = engine.Time(1 << 60), engine.Time(time.Minute)
+	v := vigil{limit: 2 * time.Minute, logsTime: began}
+	for i, step := range []struct {
+		note func(engine.Time, time.Duration)
+		logs engine.Time
+		own  time.Duration
+		want uint32
+	}{
+		{v.hear, began, 0, 0},
+		{v.hear, began + 3*minute, 3 * time.Minute, 0}, // a shorter outage
+		{v.hear, began + 4*minute, 3 * time.Minute, 0}, // a clock that stands, in a gateway that runs
+		{v.hear, began, 3 * time.Minute, 0},            // a deposed leader
+		{v.hear, began + 8*minute, 7 * time.Minute, 1}, // as well a fast clock, and then a freeze
+		{v.hear, began + 20*minute, 7 * time.Minute, 2},
+		{func(logs engine.Time, own time.Duration) { v.compare(logs, own, true) }, began + 21*minute, 7 * time.Minute, 2},
+	} {
+		if step.note(step.logs, step.own); v.freezes != step.want {
+			t.Errorf("%d freezes after step %d, want %d", v.freezes, i, step.want)
+		}
+	}
+}
+
+// Its time of day was ahead by as much as it then missed, before it had heard any leader. All that it sees is as in a healthy start.
+func TestAGatewayThatStartsAheadAndIsFrozenAtOnce(t *testing.T) {
+	const began, retention = engine.Time(1 << 60), time.Hour
+	v := vigil{limit: retention / 2, logsTime: began + engine.Time(retention)}
+	v.hear(began+engine.Time(retention), 0)
+	v.compare(began+engine.Time(retention), 0, false)
+	var seen error
+	if v.freezes == 0 {
+		seen = errors.New("the freeze went unnoticed")
+	}
+	known.Bug(t, "late-attempt-pays-twice", "went unnoticed", seen)
+}
+
+// A stream is then forgotten within seconds.
+func TestUnderAShortRetentionSilenceCostsNoWrite(t *testing.T) {
+	const retention = 12 * time.Second
+	w := newWorldWith(t, 1, func(s *cluster.Settings) { s.IDRetention = retention }, func(*Server) {})
+	if s := w.server.shards; s.deadline+s.vigil.limit > retention {
+		t.Errorf("a command may wait for %v, and be frozen for %v", s.deadline, s.vigil.limit)
+	}
+	w.connect().send("INCR n").expect("1")
+	w.server.shards.each(func(r *relay) {
+		if r.stream.idleTime() > retention/4 {
+			t.Errorf("the stream is renewed every %v", r.stream.idleTime())
+		}
+		w.do(w.forgetStreams)
+		r.stream.renewed -= engine.StreamSilence(retention)
+	})
+	w.connect().send("INCR n").expect("2")
+}
+
+// As after an outage: the batch ran before it, and so its answer does not show that the stream still lives.
+func TestALateAnswerDoesNotRenewAStream(t *testing.T) {
+	w := newWorld(t)
+	c := w.connect()
+	c.send("INCR n").expect("1")
+	w.direct(every[*wire.Replies](hold))
+	c.send("INCR n")
+	w.await("the answer", func() bool { return len(seen[*wire.Replies](w)) >= 2 })
+	w.clock.jump(2 * engine.StreamLife)
+	c.expect("-UNKNOWN...")
+	w.do(w.forgetStreams)
+	w.release()
+	w.await("a writable gateway", func() bool { return w.server.Status().Writable })
+	c.send("INCR n").expect("3")
 }
