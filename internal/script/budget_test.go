@@ -105,6 +105,7 @@ var attacks = map[string]string{
 	"lacking":        forever("", "local f = math.nosuch"),
 	"error levels":   forever(deep, "pcall(deep, 120, function() error('', 1e9) end)"),
 	"bad command":    forever(long, "redis.pcall('NOSUCH', s, s)"),
+	"powers":         forever("local x = 1.1", "local y = x ^ x ^ x ^ x"),
 	"wrong arity":    forever(long, "redis.pcall('GET', s, s)"),
 	"refusals":       forever("", "redis.pcall('TRANSFER', 'k', 'a', 'b', 1)"),
 }

@@ -47,6 +47,9 @@ func (s *sandbox) toJSON(v lua.LValue, depth int) any {
 	case lua.LBool:
 		return bool(v)
 	case lua.LNumber:
+		if math.IsNaN(float64(v)) {
+			s.raise("Cannot serialise number: must not be NaN or Inf")
+		}
 		text, _ := s.toString(v)
 		return json.Number(text)
 	case lua.LString:

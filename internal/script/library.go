@@ -347,10 +347,11 @@ func (s *sandbox) remove(L *lua.LState) int {
 func (s *sandbox) mathLibrary() functions {
 	all := functions{"random": s.randomNumber}
 	number := func(L *lua.LState, n float64) int { return push(L, lua.LNumber(n)) }
-	for name, f := range map[string]func(float64) float64{
-		"abs": math.Abs, "ceil": math.Ceil, "floor": math.Floor, "sqrt": math.Sqrt, "exp": math.Exp, "log": math.Log, "log10": log10,
-	} {
+	for name, f := range map[string]func(float64) float64{"abs": math.Abs, "ceil": math.Ceil, "floor": math.Floor, "sqrt": math.Sqrt} {
 		all[name] = func(L *lua.LState) int { return number(L, f(s.numberAt(L, 1))) }
+	}
+	for name, f := range map[string]func(float64) float64{"exp": exp, "log": log, "log10": log10} {
+		all[name] = func(L *lua.LState) int { s.spend(powerWork, 0); return number(L, f(s.numberAt(L, 1))) }
 	}
 	for name, sign := range map[string]float64{"max": 1, "min": -1} {
 		all[name] = func(L *lua.LState) int {
@@ -364,7 +365,7 @@ func (s *sandbox) mathLibrary() functions {
 		}
 	}
 	maps.Copy(all, functions{
-		"pow": func(L *lua.LState) int { return number(L, math.Pow(s.numberAt(L, 1), s.numberAt(L, 2))) },
+		"pow": func(L *lua.LState) int { return number(L, s.power(s.numberAt(L, 1), s.numberAt(L, 2))) },
 		"fmod": func(L *lua.LState) int {
 			a, b := s.numberAt(L, 1), s.numberAt(L, 2)
 			s.spend(stepWork*(exponent(a)+exponent(b)), 0)
@@ -373,7 +374,7 @@ func (s *sandbox) mathLibrary() functions {
 		"modf": func(L *lua.LState) int {
 			whole, fraction := math.Modf(s.numberAt(L, 1))
 			if math.IsInf(whole, 0) {
-				fraction = 0
+				fraction = math.Copysign(0, whole)
 			}
 			return number(L, whole) + number(L, fraction)
 		},
@@ -385,13 +386,9 @@ func (s *sandbox) mathLibrary() functions {
 	return all
 }
 
-// log10 is exact for a power of ten. Go's makes 2.9999999999999996 of 1000.
-func log10(n float64) float64 {
-	log := math.Log10(n)
-	if whole := math.Round(log); math.Abs(whole) <= 308 && math.Pow10(int(whole)) == n {
-		return whole
-	}
-	return log
+func (s *sandbox) power(base, exponent float64) float64 {
+	s.spend(powerWork, 0)
+	return pow(base, exponent)
 }
 
 // exponent is the size of a number's binary exponent, which is what exact division and printing take time for.

@@ -28,12 +28,18 @@ func cString(text string) string {
 	return text
 }
 
+// readNaN marks a nan that was read from a text without a minus. The sign of any other is the processor's choice.
+const readNaN = 0x7ff8000000000002
+
 var notANumber = regexp.MustCompile(`^[-+]?[nN][aA][nN](\(\w{0,64}\))?$`)
 
 // parseNumber reads a number as Lua does, from a text without spaces around it.
 func parseNumber(text string) (float64, bool) {
 	if strings.ContainsAny(text, "nN") && notANumber.MatchString(text) {
-		return math.NaN(), true
+		if text[0] == '-' {
+			return math.NaN(), true
+		}
+		return math.Float64frombits(readNaN), true
 	}
 	if strings.ContainsRune(text, '_') {
 		return 0, false
@@ -71,11 +77,15 @@ func parseUnsigned(text string, base int) (uint64, bool) {
 }
 
 // formatNumber writes so many digits, but all those of an integer that is exact.
-func formatNumber(n float64, digits int) string {
+func (s *sandbox) formatNumber(n float64, digits int) string {
 	switch {
+	case math.Float64bits(n) == readNaN:
+		return "nan"
+	case math.IsNaN(n):
+		s.refuse("nan has no text here: Redis writes nan or -nan, as its processor has it")
 	case math.Abs(n) < maxExact && n == math.Trunc(n) && n != 0:
 		return strconv.FormatInt(int64(n), 10)
-	case math.IsInf(n, 0) || math.IsNaN(n):
+	case math.IsInf(n, 0):
 		return strings.ToLower(strings.TrimPrefix(strconv.FormatFloat(n, 'g', -1, 64), "+"))
 	}
 	return strconv.FormatFloat(n, 'g', digits, 64)
@@ -118,7 +128,7 @@ func (s *sandbox) toString(v lua.LValue) (string, bool) {
 		if n := math.Abs(float64(v)); n >= 1e14 && n < maxExact && n == math.Trunc(n) { // an amount, perhaps
 			s.refuse("Redis would round %d to %d digits here: use string.format('%%d', n)", int64(v), luaDigits)
 		}
-		return formatNumber(float64(v), luaDigits), true
+		return s.formatNumber(float64(v), luaDigits), true
 	}
 	return "", false
 }

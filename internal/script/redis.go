@@ -82,7 +82,7 @@ func (s *sandbox) command(L *lua.LState) engine.Reply {
 				s.doomed = true // see refuse
 				L.Error(s.wrap("err", "ERR a number of 2^53 or more may have been rounded: pass it as a string"), 0)
 			}
-			text = formatNumber(float64(v), 17)
+			text = s.formatNumber(float64(v), 17)
 		default:
 			return engine.Error("ERR Lua redis lib command arguments must be strings or integers")
 		}

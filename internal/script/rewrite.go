@@ -3,6 +3,7 @@ package script
 import (
 	"fmt"
 	"strconv"
+	"strings"
 
 	"github.com/yuin/gopher-lua/ast"
 )
@@ -178,11 +179,9 @@ func (r *rewriter) expr(expr ast.Expr) ast.Expr {
 		}
 		return guard(nameConcat, append(parts, r.expr(expr))...)
 	case *ast.ArithmeticOpExpr:
-		if e.Lhs, e.Rhs = r.number(e.Lhs), r.number(e.Rhs); e.Operator == "%" {
-			return guard(nameModulo, e.Lhs, e.Rhs)
-		}
+		return guard(nameOperator+e.Operator, r.expr(e.Lhs), r.expr(e.Rhs))
 	case *ast.UnaryMinusOpExpr:
-		e.Expr = r.number(e.Expr)
+		return guard(nameNegate, r.expr(e.Expr))
 	case *ast.UnaryNotOpExpr:
 		e.Expr = opaque(r.expr(e.Expr))
 	case *ast.UnaryLenOpExpr:
@@ -206,7 +205,7 @@ func (r *rewriter) literal(e *ast.NumberExpr) {
 	e.Value = strconv.FormatFloat(n, 'g', -1, 64)
 }
 
-// number rewrites an operand of arithmetic, which might be a string.
+// number rewrites a bound of a loop, which might be a string.
 func (r *rewriter) number(expr ast.Expr) ast.Expr {
 	if expr = r.expr(expr); isNumber(expr) {
 		return expr
@@ -221,9 +220,10 @@ func weighed(expr ast.Expr) ast.Expr {
 	return guard(nameWeigh, expr)
 }
 
+// isNumber reports an expression that gives a number without being a call.
 func isNumber(expr ast.Expr) bool {
 	switch expr.(type) {
-	case *ast.NumberExpr, *ast.ArithmeticOpExpr, *ast.UnaryMinusOpExpr, *ast.UnaryLenOpExpr:
+	case *ast.NumberExpr, *ast.UnaryLenOpExpr:
 		return true
 	}
 	return false
@@ -236,6 +236,9 @@ func isShort(expr ast.Expr) bool {
 		return true
 	case *ast.StringExpr:
 		return len(e.Value) <= shortBytes
+	case *ast.FuncCallExpr:
+		f, named := e.Func.(*ast.IdentExpr)
+		return named && strings.HasPrefix(f.Value, nameOperator)
 	}
 	return isNumber(expr)
 }

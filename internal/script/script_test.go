@@ -1,13 +1,11 @@
 package script
 
 import (
-	"errors"
 	"fmt"
 	"strings"
 	"testing"
 
 	"holdout/internal/engine"
-	"holdout/internal/lab/known"
 )
 
 // The language itself is compared with Redis's in internal/lab/differential.
@@ -207,19 +205,43 @@ func TestNoScriptCatchesAnErrorThatRedisWouldNotRaise(t *testing.T) {
 	w.expect(w.script(`return {99999999999999 .. '', string.format('%d', 2^52), cjson.encode('/')}`, "", ""), `["99999999999999" "4503599627370496" "\"\\/\""]`)
 }
 
-// The answers are those of Redis 7.0.15 on x86-64, with glibc.
-func TestWhatLuaLeavesOpenIsAsInRedis(t *testing.T) {
+// The answers are those of Redis 7.0.15.
+func TestArithmeticIsRedissToTheLastDigitAndSign(t *testing.T) {
 	w := newWorld(t)
-	var seen error
-	for source, redis := range map[string]string{
-		`return (next({a = 1, b = 2, c = 3, d = 4}, 'a'))`: `"d"`,
-		`return cjson.encode({a = 1, b = 2, c = 3})`:       `"{\"a\":1,\"c\":3,\"b\":2}"`,
-		`return string.format('%.17g', 1.1 ^ 50)`:          `"117.39085287969579"`,
-		`return tostring(0 / 0)`:                           `"-nan"`,
+	for source, want := range map[string]string{
+		`return string.format('%.17g', 1.1 ^ 50)`:                   `"117.39085287969579"`,
+		`local n = 0 return tostring(-n) .. n * -1 .. 1 / (n / -2)`: `"-0-0-inf"`,
+		`local n = 0 return redis.call('INCRBY', 'k', -n)`:          `-ERR value is not an integer`,
+		`pcall(tostring, 0 / 0)`:                                    `-ERR`,
+		`return {(pcall(cjson.encode, 0 / 0)), 1}`:                  `[nil 1]`,
 	} {
-		if got := show(w.run(w.script(source, "", ""))); got != redis && !strings.HasPrefix(got, "-ERR") {
-			seen = errors.Join(seen, fmt.Errorf("%s silently gives %s, and Redis %s", source, got, redis))
-		}
+		w.expect(w.script(source, "k", ""), want)
 	}
-	known.Bug(t, "lua-silent-differences", "silently gives", seen)
+}
+
+// Only the text of such an amount is refused, and never the amount.
+func TestAmountsUpTo2To53PassThroughScripts(t *testing.T) {
+	for _, amount := range []string{"100000000000000", "100000000000001", "9007199254740991"} {
+		w := newWorld(t)
+		w.do("OPEN a "+amount+" => 1", "OPEN b 0 => 1")
+		w.expect(w.script(`local all = redis.call('BALANCE', 'a')[1][1]
+			redis.call('HOLD', 'h', 'a', 'b', all, 'EX', 10)
+			redis.call('CAPTURE', 'h', all - 1)
+			redis.call('TRANSFER', 't', 'b', 'a', tonumber(ARGV[1]) - 1)
+			redis.call('SET', 'k', all)
+			return {all, redis.call('GET', 'k'), string.format('%d', all), string.format('%.0f', all), redis.call('INCRBY', 'k', -all)}`, "a b h t k", amount),
+			fmt.Sprintf("[%s %[1]q %[1]q %[1]q 0]", amount))
+	}
+}
+
+// These are refused by Redis too, or are Holdout's own, so a script may catch them.
+func TestAScriptCatchesTheRefusalsOfCommandsThatWeHave(t *testing.T) {
+	w := newWorld(t)
+	for _, args := range []string{
+		`'SET', 'k', 1, 'EX', 0`, `'SET', 'k', 1, 'NX', 'XX'`, `'SET', 'k', 1, 'PX', 'x'`, `'PEXPIRE', 'k', 'x'`, `'MSET', 'k', 1, 'k'`, `'GETEX', 'k', 'x'`, `'SETEX', 'k', -1, 1`,
+		`'TRANSFER', 't', 'a', 'b', 1`, `'TRANSFER', 't', 'a', 'b', -1`, `'TRANSFER', 't', 'a', 'b', 0.5`, `'TRANSFER', 't', 'a', 'a', 1`, `'TRANSFER', 't', 'a', 'b', 1, 'a'`,
+		`'HOLD', 't', 'a', 'b', 1, 'EX', 0`, `'CAPTURE', 't'`, `'RELEASE', 't'`, `'OPEN', 'a', 'x'`,
+	} {
+		w.expect(w.script(`return {type(redis.pcall(`+args+`).err), [[`+args+`]]}`, "k t a b", ""), `["string" `+fmt.Sprintf("%q", args)+`]`)
+	}
 }

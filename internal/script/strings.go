@@ -158,7 +158,7 @@ func (s *sandbox) formatArgument(L *lua.LState, arg int, modifiers, verb string)
 		return s.formatInteger(n, modifiers, verb[0])
 	}
 	if math.IsInf(n, 0) || math.IsNaN(n) {
-		text := formatNumber(n, 0)
+		text := s.formatNumber(n, 0)
 		if text[0] != '-' && strings.Contains(width, "+") {
 			text = "+" + text
 		} else if text[0] != '-' && strings.Contains(width, " ") {
