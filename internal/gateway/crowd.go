@@ -1,8 +1,13 @@
 package gateway
 
 import (
+	"net/netip"
 	"sync/atomic"
 	"time"
+
+	"github.com/cespare/xxhash/v2"
+
+	"holdout/internal/wire"
 )
 
 // The crowd is the clients that send one small command at a time, as application servers do. Their commands are free,
@@ -31,9 +36,21 @@ const (
 // census is what a relay knows of the crowd.
 type census struct {
 	company         company
-	others          bool // several hosts are connected, and some command was free
+	others          bool         // several hosts are connected, and some command was free
+	callers         wire.Callers // the hosts that sent free commands
+	elsewhere       wire.Callers // those at other gateways, as the leader says
 	nextAt          time.Duration
 	mostConnections atomic.Int64 // of a host that is not outsized, or zero for no limit
+}
+
+// callerAt takes three bytes of each Hello. Two hosts with one hash only count as one.
+func callerAt(host netip.Addr) wire.Callers {
+	return wire.Callers(xxhash.Sum64(host.AsSlice())>>43 | 2)
+}
+
+// hasOthersElsewhere reports that some other host uses another gateway.
+func (p *pipeline) hasOthersElsewhere() bool {
+	return p.relay.census.elsewhere.And(callerAt(p.host)) == wire.SeveralCallers
 }
 
 // joinCrowd counts a free command.
@@ -69,7 +86,11 @@ func (r *relay) takeCensus() {
 func (r *relay) countHosts() {
 	var largest, second int64
 	var hosts, unpaid, ofLargest int
-	r.pipelines.eachHost(func(h *holdings) {
+	r.census.callers = wire.NoCallers
+	r.pipelines.eachHost(func(host netip.Addr, h *holdings) {
+		if h.unpaid > 0 {
+			r.census.callers = r.census.callers.And(callerAt(host))
+		}
 		if count := h.connections.Load(); h.unpaid > 0 && count > largest {
 			largest, second, ofLargest = count, largest, h.unpaid
 		} else if h.unpaid > 0 {

@@ -16,6 +16,7 @@ import (
 //
 // A huge command is one piece of work, however slowly it was paid for: a write holds up the log while it
 // crosses the links. So beside other clients, a host's huge commands are spaced out, over all shards together.
+// The log is everybody's, so for a write the clients of other gateways count too.
 
 // heavyWindow bounds the prices of the heavy commands that one host has under way at one relay, unless it has only one.
 const heavyWindow = 5 * engine.MaxValueBytes / 2
@@ -61,7 +62,8 @@ func (c claim) takeTurn() bool {
 		return false
 	}
 	rest := min(restAfter(r), p.relay.deadline/2) // the next must have time to be answered
-	return rest == 0 || p.relay.census.company == nobody || p.relay.rests.begin(p.host, p.relay.now, rest)
+	alone := p.relay.census.company == nobody && !(r.write && p.hasOthersElsewhere())
+	return rest == 0 || alone || p.relay.rests.begin(p.host, p.relay.now, rest)
 }
 
 // underWay sums the prices of a connection's requests that are on their way.

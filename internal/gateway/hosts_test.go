@@ -1,16 +1,15 @@
 package gateway
 
 import (
-	"errors"
 	"fmt"
 	"io"
+	"net/netip"
 	"slices"
 	"strings"
 	"testing"
 	"time"
 
 	"holdout/internal/engine"
-	"holdout/internal/lab/known"
 	"holdout/internal/wire"
 )
 
@@ -133,17 +132,35 @@ func TestBesideACrowdAHostsHugeWritesAreSpacedOut(t *testing.T) {
 	}
 }
 
-// Each holds up the log, and so the clients of all other gateways, of which this one knows nothing.
+// Each holds up the log, and so the clients of all other gateways, of which the leader tells this one.
 func TestAloneAtItsGatewayAHostsHugeWritesAreSpacedOut(t *testing.T) {
-	w := newWorld(t, unmetered)
-	w.connect().send("MSET" + strings.Repeat(" k "+mebibyte, 3)).expect("OK")
-	var seen error
-	w.server.shards.each(func(r *relay) {
-		if len(r.rests.until) == 0 {
-			seen = errors.New("the next huge write may follow at once")
-		}
-	})
-	known.Bug(t, "neighbour-latency", "may follow at once", seen)
+	self, other := callerAt(netip.MustParseAddr("127.0.0.1")), callerAt(netip.MustParseAddr("127.0.0.2"))
+	for elsewhere, want := range map[wire.Callers]bool{wire.NoCallers: false, self: false, other: true, wire.SeveralCallers: true} {
+		w := newWorld(t, unmetered)
+		w.do(func() { w.callers = elsewhere })
+		w.await("the leader's word", func() (heard bool) {
+			w.server.shards.each(func(r *relay) { heard = r.census.elsewhere == elsewhere })
+			return heard
+		})
+		w.connect().send("MSET" + strings.Repeat(" k "+mebibyte[:512<<10], 3)).expect("OK")
+		w.server.shards.each(func(r *relay) {
+			if rests := len(r.rests.until) > 0; rests != want {
+				t.Errorf("beside the callers %d: a pause is %v", elsewhere, rests)
+			}
+		})
+	}
+}
+
+func TestTheLeaderIsToldWhichHostsCall(t *testing.T) {
+	w := newWorld(t)
+	for host, want := range []wire.Callers{callerAt(netip.MustParseAddr("127.0.0.1")), wire.SeveralCallers} {
+		first, last := w.connect(), w.connectFrom(byte(1+host))
+		w.await("a hello with the callers", func() bool {
+			first.send("SET k v").expect("OK")
+			last.send("GET k").expect("v")
+			return slices.ContainsFunc(seen[*wire.Hello](w), func(h *wire.Hello) bool { return h.Callers == want })
+		})
+	}
 }
 
 func TestBesideACrowdAnOutsizedHostPaysForItsConnections(t *testing.T) {

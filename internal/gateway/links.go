@@ -7,7 +7,9 @@ import (
 
 	"holdout/internal/bandwidth"
 	"holdout/internal/cluster"
+	"holdout/internal/format"
 	"holdout/internal/resp"
+	"holdout/internal/wire"
 )
 
 // heldUp reports that writes wait for longer than they should, here or in the cluster.
@@ -19,11 +21,15 @@ func (r *relay) heldUp() bool {
 // and tells the relays if the one to the leader is full.
 func (s *shards) greet(now time.Duration) {
 	var heldUp bool
-	s.each(func(r *relay) { heldUp = heldUp || r.heldUp() })
+	var callers wire.Callers
+	s.each(func(r *relay) { heldUp, callers = heldUp || r.heldUp(), callers.And(r.census.callers) })
+	if s.layout.Current().Format < format.Second {
+		callers = wire.NoCallers
+	}
 
 	needs, first := map[cluster.Process]uint64{}, s.relays[0]
 	first.lock()
-	first.greet(heldUp)
+	first.greet(heldUp, callers)
 	leader := first.leader.log
 	for _, standing := range first.standings {
 		if now < standing.until {

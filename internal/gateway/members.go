@@ -34,11 +34,11 @@ func (m *members) connectionsOf(host netip.Addr) int {
 	return 0
 }
 
-func (m *members) eachHost(visit func(*holdings)) {
+func (m *members) eachHost(visit func(netip.Addr, *holdings)) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	for _, h := range m.hosts {
-		visit(h)
+	for host, h := range m.hosts {
+		visit(host, h)
 	}
 }
 

@@ -233,10 +233,13 @@ func (r *relay) tick() {
 }
 
 // greet asks every log for its standing, and tells it whether writes are held up.
-func (r *relay) greet(heldUp bool) {
-	hello := wire.Encode(&wire.Hello{HeldUp: heldUp, Unheard: r.standings.unheard(r.now), Answered: r.answered.told()})
+func (r *relay) greet(heldUp bool, callers wire.Callers) {
+	hello := wire.Hello{HeldUp: heldUp, Unheard: r.standings.unheard(r.now), Answered: r.answered.told()}
 	for _, s := range r.standings {
-		r.network.Send(s.log, transport.Control, hello)
+		if hello.Callers = wire.NoCallers; s.log == r.leader.log {
+			hello.Callers = callers
+		}
+		r.network.Send(s.log, transport.Control, wire.Encode(&hello))
 	}
 }
 
@@ -253,6 +256,7 @@ func (r *relay) receive(from cluster.Process, message wire.Message) {
 		}
 		r.chooseLeader()
 		if from == r.leader.log {
+			r.census.elsewhere = m.Callers
 			r.stream.echoed(m.Echo)
 			r.heavyStream.echoed(m.Echo)
 		}

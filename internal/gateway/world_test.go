@@ -42,6 +42,7 @@ type world struct {
 	leader   cluster.Process
 	term     voting.Term
 	refusal  string
+	callers  wire.Callers  // at other gateways
 	idle     time.Duration // since the last entry
 	executor *engine.Executor
 	history  history
@@ -201,7 +202,7 @@ func (w *world) serve(self cluster.Process, message wire.Message) {
 		if hello.Echo != 0 {
 			lane = transport.Bulk.Or(hello.Heavy)
 		}
-		w.send(self, lane, &wire.Standing{Term: w.term, Leading: self == w.leader, Refusal: w.refusal, Echo: hello.Echo, Holds: w.holds(hello)})
+		w.send(self, lane, &wire.Standing{Term: w.term, Leading: self == w.leader, Refusal: w.refusal, Echo: hello.Echo, Holds: w.holds(hello), Callers: w.callers})
 	}
 	if m, ok := message.(*wire.Confirm); ok {
 		a := voting.Attestation{Round: m.Round, From: voting.ID(w.layout.HostOf(self.Place())), Term: w.term}

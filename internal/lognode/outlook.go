@@ -77,6 +77,7 @@ type audience struct {
 type hearing struct {
 	unheard voting.HostSet
 	heldUp  bool
+	callers wire.Callers
 	until   time.Duration // when the gateway is no longer taken to run
 }
 
@@ -89,7 +90,19 @@ func (a *audience) observe(now time.Duration, gateway cluster.Process, hello *wi
 	if a.gateways == nil {
 		a.gateways = map[cluster.Process]hearing{}
 	}
-	a.gateways[gateway] = hearing{hello.Unheard, hello.HeldUp, now + gatewaySilence}
+	a.gateways[gateway] = hearing{hello.Unheard, hello.HeldUp, hello.Callers, now + gatewaySilence}
+}
+
+// callersBeside gives the hosts that use the other gateways.
+func (a *audience) callersBeside(now time.Duration, asker cluster.Process) (all wire.Callers) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	for gateway, h := range a.gateways {
+		if gateway != asker && now < h.until {
+			all = all.And(h.callers)
+		}
+	}
+	return all
 }
 
 // hears reports whether some gateway is in touch with a site, in both directions.

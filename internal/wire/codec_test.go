@@ -95,15 +95,21 @@ func TestAFrameOfTheWrongLengthIsRefused(t *testing.T) {
 	}
 }
 
-// isEarlierForm reports whether got is m as format 5 has it, without its last field.
+// isEarlierForm reports whether got is m without the last fields, which are optional.
 func isEarlierForm(got, m Message) bool {
 	switch m := m.(type) {
 	case *Hello:
 		earlier := *m
+		if earlier.Callers = NoCallers; reflect.DeepEqual(got, &earlier) {
+			return true
+		}
 		earlier.Answered = voting.Position{}
 		return reflect.DeepEqual(got, &earlier)
 	case *Standing:
 		earlier := *m
+		if earlier.Callers = NoCallers; reflect.DeepEqual(got, &earlier) {
+			return true
+		}
 		earlier.Holds = voting.Position{}
 		return reflect.DeepEqual(got, &earlier)
 	case *Replies:

@@ -30,6 +30,24 @@ type Hello struct {
 	Heavy   bool // the probe is of the heavy stream, and travels on its lane
 	// Answered is the furthest position that the gateway has answered from in this era. Since format.Second.
 	Answered voting.Position
+	Callers  Callers // at this gateway, for its leader only. Since format.Second
+}
+
+// Callers tells which hosts have lately sent small commands: none, several, or the one whose address has this hash.
+type Callers uint64
+
+// The values of Callers that are no hash.
+const (
+	NoCallers Callers = iota
+	SeveralCallers
+)
+
+// And is the union of both.
+func (c Callers) And(other Callers) Callers {
+	if c == NoCallers || other == NoCallers || c == other {
+		return max(c, other)
+	}
+	return SeveralCallers
 }
 
 // Standing is a log's answer to Hello, and to a request that it cannot serve.
@@ -48,7 +66,8 @@ type Standing struct {
 	// Bottleneck says which of a leader's links are full, if writes wait for any.
 	Bottleneck string
 	// Holds is the last entry that a leader's log has in the term that the gateway last gave as Answered. Since format.Second.
-	Holds voting.Position
+	Holds   voting.Position
+	Callers Callers // at all other gateways. Since format.Second
 }
 
 // Roster is the last completed voting set. It decides nothing: gateways recall it

@@ -1,0 +1,23 @@
+package lognode
+
+import (
+	"testing"
+
+	"holdout/internal/cluster"
+	"holdout/internal/wire"
+)
+
+func TestAGatewayIsToldOfTheCallersAtTheOthers(t *testing.T) {
+	var a audience
+	a.observe(0, "nyc/gateway", &wire.Hello{Callers: 7})
+	a.observe(0, "den/gateway", &wire.Hello{Callers: 8})
+	a.observe(0, "lax/gateway", &wire.Hello{})
+	for asker, want := range map[cluster.Process]wire.Callers{"nyc/gateway": 8, "den/gateway": 7, "lax/gateway": wire.SeveralCallers} {
+		if got := a.callersBeside(0, asker); got != want {
+			t.Errorf("%s is told %d, want %d", asker, got, want)
+		}
+	}
+	if got := a.callersBeside(gatewaySilence, "lax/gateway"); got != wire.NoCallers {
+		t.Errorf("gateways that have gone silent have the callers %d", got)
+	}
+}
