@@ -164,8 +164,8 @@ One entry for each bug that was found after release 1.0.0: how it showed, its ca
 | [scan-misses-renewed-key](bug-scan-misses-renewed-key.md) | with large-read-sees-expired-key: reads that cannot go through the log guessed at expiry |
 | [dbsize-after-deletes](bug-dbsize-after-deletes.md) | tombstones filled the sample |
 | [scripts-with-many-arguments-stall](bug-scripts-with-many-arguments-stall.md) | an empty argument cost one byte |
-| [lua-silent-differences](bug-lua-silent-differences.md) | with argv-cut-short: long numbers, C's formats and strings, ties in a sort, and a short ARGV; partly open |
-| [neighbour-latency](bug-neighbour-latency.md) | one client's huge writes delay the others; open |
+| [lua-silent-differences](bug-lua-silent-differences.md) | with argv-cut-short: long numbers, C's formats and strings, ties in a sort, and a short ARGV |
+| [neighbour-latency](bug-neighbour-latency.md) | one client's huge writes delay the others; partly open |
 
 | security | |
 |---|---|

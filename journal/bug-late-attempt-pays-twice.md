@@ -12,7 +12,7 @@
 
 **Tests.** `TestAFrozenGatewayRunsNothingThatItFindsOnWaking`, `TestAGatewayWhoseClockWasFrozenTooLearnsItFromTheLog`, `TestAStreamIsForgottenBeforeAnyId`, and for the healthy case `TestAShortFreezeCostsNoWrite` and `TestLongSilenceCostsNoWrite`.
 
-**The cost.** After such a freeze a gateway refuses all commands for a second. A stream lives for 15.5 s at least, so the third rule needs an `id_retention` of 20 s. **Below that the bug is open:** `TestAStreamIsForgottenBeforeAnyIdOfAVeryShortRetention` is expected to fail. Bytes that a proxy holds carry no sign of their age, so no gateway can refuse them.
+**The cost.** After such a freeze a gateway refuses all commands for a second. Bytes that a proxy holds carry no sign of their age, so no gateway can refuse them.
 
 **Attempts that failed.** Hanging up on whatever is read in the second after a freeze missed a frozen clock, a batch that had already left, and a second freeze within that second.
 
@@ -29,4 +29,21 @@ An independent review froze gateways of the demo together with their clocks, pas
 
 The last fix at first took a first command under TLS to be as old as its handshake: `TestAConnectionMayIdleBeforeItsFirstCommand`.
 A gateway whose time of day is behind the log's time by half of `id_retention` now refuses for a second as it starts.
-A clock that was *ahead* by that much and then frozen can still hide the freeze from a stream that is registered for the first time, or after a cut of over 15 s.
+
+## Short retentions, and a clock that was ahead
+
+A second review took up what was left, and found one more hole.
+
+| hole | fix | test |
+|---|---|---|
+| A stream lived for 15.5 s at least, and so outlived the ids of a retention under 20 s | Below that, its life and its renewals shrink in proportion. A retention under 2 s counts as 2 s | `TestAStreamIsForgottenBeforeAnyIdOfAVeryShortRetention`, `TestUnderAShortRetentionSilenceCostsNoWrite` |
+| A wait of three quarters of `id_retention` and an unnoticed freeze of half of it add up to more | No command waits for over half | the second of those |
+| A clock that was ahead hid a freeze from a new heavy stream, or after a cut | *(format 6)* Leaders tell their time several times a second. Of a gap in that, the gateway's clock may explain a quarter of `id_retention` at most | `TestAClockThatWasAheadHidesNoFreezeFromANewStream`, `TestAGapInTheLeadersTimeIsOneFreeze` |
+| An answer that came after an outage passed for a sign that the stream lived. The next write got UNKNOWN for no reason | A stream's age counts from when its last answered batch was sent | `TestALateAnswerDoesNotRenewAStream` |
+
+**The cost.** After three quarters of `id_retention` without a leader, a gateway refuses for a second. A retention under twice `command_deadline` shortens the deadline.
+During an upgrade with a retention under 20 s, a gateway of 1.0.0 may renew its stream too seldom, and answer UNKNOWN to a write that follows a pause.
+
+**Still open.** A gateway whose time of day is ahead from its start, and that is frozen for about as long before it hears any leader, sees exactly what a healthy one does: `TestAGatewayThatStartsAheadAndIsFrozenAtOnce` is expected to fail.
+We tried counting every start as a freeze. That refuses the first commands of every healthy gateway, and failed all five of the gateway's tests that we ran with it, so we took it out.
+For the same reason a time of day that is *behind* by half of `id_retention` costs a second at the start: it looks just like a freeze. In format 5, a clock that has gained since the start can hide a freeze too.

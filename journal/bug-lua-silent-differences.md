@@ -22,5 +22,10 @@ an undeclared name, a command that we lack, our limits on sizes and on INCRBYFLO
 Redis's own text for that would round an amount, and a script that relied on our digits must now use `string.format`. `cjson.encode` escapes `/`, and `inf` follows C's flags.
 `TestNoScriptCatchesAnErrorThatRedisWouldNotRaise` and the comparison with Redis show them.
 
-**Open:** the order of `pairs` and of JSON's keys, the last digits of `^`, `exp` and `log`, the signs of zero and `nan`, and the words of errors. They come from the hash table, the C library and the processor of a given Redis.
-Matching them needs a port of those, which has not been tried, and refusing them would refuse every `pairs`. `TestWhatLuaLeavesOpenIsAsInRedis` is expected to fail.
+A second review passed amounts from 10^14 to 2^53 to and from the money commands (`TestAmountsUpTo2To53PassThroughScripts`), and caught 16 kinds of refusal (`TestAScriptCatchesTheRefusalsOfCommandsThatWeHave`). None was wrongly ended. It then took up the differences that were left:
+
+- **Powers.** Go's `pow` was off by many places, as in `1.1 ^ 50`. `^`, `exp` and `log` now work in double-double and round once, and `log10` has glibc's formula. In `TestPowersAgainstRedis`, 18 of 40,000 results differ, each by its last bit.
+  Redis itself does not fix that bit: started with `GLIBC_TUNABLES=glibc.cpu.hwcaps=-FMA,-AVX2,-FMA4`, the same server gave other results for `^`, `exp` and `log`. Each now costs 192 units of work.
+- **Signs.** The library's arithmetic made 0 of -0, so guards now do it all. The text of a computed `nan` ends the script. `TestArithmeticIsRedissToTheLastDigitAndSign` shows both.
+- **The order of keys** is unspecified in Lua, and Redis gives equal tables different orders: `TestRedisItselfTreatsEqualTablesDifferently`. For one script with string keys its order is repeatable, and ours is another. We did not port its hash table, nor the words of its errors.
+  [The guide](../docs/scripts.md#the-language) says that no script may rely on either.

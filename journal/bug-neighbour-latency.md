@@ -1,17 +1,24 @@
 # One client's huge writes delay the others
 
-**Open.**
+**Partly open.**
 
 **How it showed.** [The neighbour drill](neighbour-latency.md#what-is-left) missed its aim for the p99 beside 2 of 65 attacks, once by 188 ms. That aim is a figure of speed, and no promise.
 But the documents also say that no client can make the others wait for its work, and a write of 3 MiB stops the log for 70 to 95 ms. No answer is wrong, and no deadline is missed.
 
-**The cause.** A write is one entry. Huge ones are spaced out only beside other clients of the same gateway, since a gateway knows no others. The miss of 188 ms has not been traced.
+**The cause.** A write is one entry. Huge ones were spaced out only beside other clients of the same gateway, since a gateway knew no others. The miss of 188 ms has not been traced.
 
-**Why it is not fixed.** Spacing them out always would hold a bulk load on an idle cluster to one MULTI of 10,000 transfers in 4.5 s. To know when that is needed, gateways would have to hear of each other's clients from the leader.
-And that makes the wait rarer, not shorter: only cutting a write into several entries would remove it. Neither has been tried.
+**The fix** *(format 6)*. Each gateway tells its leader which hosts have lately sent small commands: none, one, or several. The leader passes on the union of the other gateways'.
+A host's huge writes are spaced out if any other host is among them. So a bulk load on an idle cluster keeps its speed.
 
-**Test.** `TestAloneAtItsGatewayAHostsHugeWritesAreSpacedOut`, which is expected to fail.
+**Tests.** `TestAloneAtItsGatewayAHostsHugeWritesAreSpacedOut`, `TestTheLeaderIsToldWhichHostsCall`, `TestAGatewayIsToldOfTheCallersAtTheOthers`. The drill has not been run with it.
+
+**The cost.** Up to three bytes in a Hello and its answer. While any other host uses the cluster, a host can send one MULTI of 10,000 transfers in 4.5 s through each gateway. Clients with one address count as one host, even if that is the loopback of different machines.
+
+**An attempt that failed.** Nine bytes in the Hellos to every log made lasting seed 2590133 fail: on its link of 1 KB/s, "can lose" was then [too high](bug-can-lose-too-high.md).
+
+**Still open.** The wait is rarer, and no shorter. Only cutting a write into several entries would remove it. Its values would have to be staged as records in every store, backup and scrub, which has not been tried.
+`TestAHugeWriteEntersTheLogInPieces` is expected to fail.
 
 ## The attempt to break it
 
-There is no fix to break.
+Not yet made.

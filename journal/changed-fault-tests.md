@@ -165,6 +165,16 @@ Checked by an independent review: the first fixes only added cases to existing t
 | `TestAStackThatOverflowedIsNoLargerForTheNextRun` | Its 250 overflows are in as many runs, where they were in 50. It demands their error, also of the last, smaller one |
 | `TestEveryAttackEndsAtTheBudgetWithLittleMemory` | `overflows` and `bad command` must end at their first error, within the same memory. The new attack `wrong arity` repeats a failing call of long arguments until the budget ends |
 
+Both were checked by a second independent review: the changes were needed, and are as strict. The first test still fails if a stack that has grown is kept. The two attacks can no longer repeat their errors, and keep their bound on memory.
+
+That review changed these. Nobody else has checked them yet.
+
+| test | change, and why |
+|---|---|
+| `TestAStreamIsForgottenBeforeAnyIdOfAVeryShortRetention`, `TestAloneAtItsGatewayAHostsHugeWritesAreSpacedOut` | They were expected failures, and must now pass. The second demands the pause only beside another host, and forbids it otherwise |
+| `TestWhatLuaLeavesOpenIsAsInRedis` | This expected failure is gone. Its cases of `^` and `nan` must now pass in `TestArithmeticIsRedissToTheLastDigitAndSign`. Its two cases of the order of keys are not fixed: [Lua leaves that open](bug-lua-silent-differences.md) |
+| `TestAFrameOfTheWrongLengthIsRefused` | A Hello or a Standing may also end before its new optional field, `Callers` |
+
 ## With the fixes to security
 
 | test | change, and why |

@@ -72,7 +72,7 @@ A host with very many connections opens about 2,000 a second. A client that is a
 - A write of 3 MiB stops the log for 70 to 95 ms on links of 500 Mbit/s. One in 5 s is about 1% of the time, so the p99 beside those is at its limit.
 - Lone small commands on thousands of connections are limited only by [overload control](../docs/overload.md). Beside 4,000 such connections the p99 was 50 and 71 ms over the floor in two runs on 32 cores, and up to 268 ms on 8.
 - Under about 700 transfers a second, a gateway's other clients are too few to slow a pipeline for. Beside a flood of SETs on 8 cores, such clients once waited 1.1 s. The flood's rate now grows slowly there too, but we have not repeated that run.
-- A gateway knows only its own clients. An attacker that has one to itself is held back by the delay alone, and its huge writes are not spaced out.
+- A gateway knows only its own clients. An attacker that has one to itself is held back by the delay alone. Its huge writes [are spaced out from format 6](bug-neighbour-latency.md).
 - Clients behind one address share one part, and an attacker with two addresses of the same size is not outsized if both send small commands.
 
 ## Earlier runs
