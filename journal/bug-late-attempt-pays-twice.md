@@ -41,6 +41,8 @@ A second review took up what was left, and found one more hole.
 | A clock that was ahead hid a freeze from a new heavy stream, or after a cut | *(format 6)* Leaders tell their time several times a second. Of a gap in that, the gateway's clock may explain a quarter of `id_retention` at most | `TestAClockThatWasAheadHidesNoFreezeFromANewStream`, `TestAGapInTheLeadersTimeIsOneFreeze` |
 | An answer that came after an outage passed for a sign that the stream lived. The next write got UNKNOWN for no reason | A stream's age counts from when its last answered batch was sent | `TestALateAnswerDoesNotRenewAStream` |
 
+On the demo, with a retention of 5 s, a gateway that was frozen with its clock paid twice before these fixes, and once with them.
+
 **The cost.** After three quarters of `id_retention` without a leader, a gateway refuses for a second. A retention under twice `command_deadline` shortens the deadline.
 During an upgrade with a retention under 20 s, a gateway of 1.0.0 may renew its stream too seldom, and answer UNKNOWN to a write that follows a pause.
 
