@@ -49,6 +49,7 @@ type voter struct {
 	progress  progress
 	changed   chan struct{} // closed when progress changes
 	stillness stillness
+	ticked    time.Time               // by the timers that make the ticks
 	first     voting.Position         // of the first proposal in the last term that had one
 	flowing   [voting.MaxHost + 1]int // for how many more ticks each host can expect another entry
 }
@@ -191,11 +192,18 @@ func (v *voter) tick(own voting.Copy, tally voting.Tally, measured voting.Measur
 			v.flowing[h] = max(0, v.flowing[h]-1)
 		}
 		v.stillness.tick(now)
+		v.node.CountTicks(v.skippedTicks())
 		v.node.SetCopy(own)
 		v.node.SetTally(tally)
 		v.node.SetMeasurements(measured)
 		v.node.Tick(now)
 	})
+}
+
+func (v *voter) skippedTicks() int {
+	since := min(time.Since(v.ticked), time.Minute)
+	v.ticked = time.Now()
+	return max(0, int(since/voting.TickEvery)-1)
 }
 
 // needs gives the demand and the limit on the log as the core knows them, and a round trip for each host that is in touch.

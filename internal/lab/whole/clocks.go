@@ -144,7 +144,11 @@ func (w *world) playClocks() {
 	w.run(8 * time.Second)
 	mend(leader)
 	leader = []*node{w.leader}
+	others := w.members().Voters.Sites &^ w.hostsOf(leader)
 	upset("the leader's clock races", 9*time.Second, leader, func(n *node) { n.Clock.SetRate(10) })
+	if others&^w.members().Voters.Sites != 0 {
+		w.failWithStatus(Resumes, "%s, whose clock races, has cost another site its seat", leader[0].Name)
+	}
 	mend(leader)
 	leader = []*node{w.leader}
 	upset("the leader's clock leaps", 3*time.Second, leader, func(n *node) { n.Clock.Jump(14 * time.Second); n.Clock.SetWall(14 * time.Second) })
