@@ -6,6 +6,7 @@ import (
 	"holdout/internal/cluster"
 	"holdout/internal/lognode/sequencer"
 	"holdout/internal/transport"
+	"holdout/internal/voting"
 	"holdout/internal/wire"
 )
 
@@ -42,6 +43,9 @@ func (s *Server) handle(from cluster.Process, frame []byte) {
 		}
 	case *wire.Voting:
 		if s.layout.Current().VoterAt(m.Message.From.Host()) == from && s.heeds(from, m.Message) {
+			if _, votes := m.Message.Body.(*voting.VoteReply); votes {
+				s.clocks.Expect(from)
+			}
 			s.voter.receive(m.Message)
 		}
 	case *wire.Report:

@@ -142,11 +142,32 @@ func (p *Pace) Ties() map[cluster.Process]wire.AskTime {
 
 func unread(s *source) bool { return s.steady == 0 }
 
+// onOneScale reports that the clocks which should have a word have spoken, that some of them run, and that
+// most have been corrected to the stopwatch. A few that were alone with this log may have taken it far ahead.
+func (p *Pace) onOneScale() bool {
+	c := p.clocks
+	for _, s := range c.others {
+		if c.tick < min(s.expected, p.began+patience) {
+			return false
+		}
+	}
+	for _, s := range c.places { // one that is further behind than its silence explains is corrected by its next answer
+		if !unread(s) && !s.stopped() && c.tick < p.began+patience && c.confirmed-s.time() > engine.Time(c.tick+1-s.round)*engine.Time(2*TickEvery) {
+			return false
+		}
+	}
+	shown := c.votes(c.own.time(), orElse(above, (*source).time))
+	return len(shown) > 0 && shown[(len(shown)-1)/2] >= c.confirmed-closeEnough
+}
+
 // measureVacancy ties the log's time to the stopwatch, and reports whether it could. The clocks that the
 // last leader tied to the log have run through the vacancy. Unless they are most, only the time of day can tell its length.
 func (p *Pace) measureVacancy(stopwatch, since engine.Time) bool {
 	c, last := p.clocks, p.now
 	if len(c.places) == 0 || c.reached == 0 || c.low == below || c.high == above || c.high > c.low+allowance && slices.ContainsFunc(c.places, unread) {
+		return false
+	}
+	if !p.onOneScale() {
 		return false
 	}
 	base := c.low - engine.Time(last.Skew)
