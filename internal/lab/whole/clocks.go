@@ -20,7 +20,7 @@ const (
 
 // timekeeping knows when the log's time may rightly have been wrong. Only what no design can avoid excuses it.
 type timekeeping struct {
-	// wallsWere means that half the wall clocks in touch are wrong, or were when the log's last entry was made.
+	// wallsWere means that half the wall clocks in touch are behind or most are ahead, or were so when the log's last entry was made.
 	wallsWere bool
 	servedAt  time.Duration
 	rightFor  time.Duration // a leader has served, and they have not been wrong
@@ -56,7 +56,9 @@ func (w *world) lookAtClocks(passed time.Duration, writable bool) {
 	}
 	for _, log := range w.inRole(cluster.RoleLog) {
 		if log == w.leader || !writable && log.Up() {
-			wallsAre = wallsAre || w.halfInTouch(log, func(n *node) bool { return n.Clock.IsWrong() })
+			// A tie goes to the earlier time, so half that are ahead excuse nothing.
+			mostAhead := !w.halfInTouch(log, func(n *node) bool { return n.Clock.Ahead() <= 0 }) && w.halfInTouch(log, func(n *node) bool { return n.Clock.Ahead() > 0 })
+			wallsAre = wallsAre || mostAhead || w.halfInTouch(log, func(n *node) bool { return n.Clock.Ahead() < 0 })
 			fresh = fresh || w.halfInTouch(log, func(n *node) bool { return n.seen.tiedAt == 0 || n.seen.tiedAt < k.servedAt || n.Clock.Rate() != 1 })
 			if w.halfInTouch(log, func(n *node) bool { return n.Clock.Rate() < 1 }) {
 				w.countIf("runs in which half the clocks in touch were slow", k.lateBefore.Swap(until) == 0)

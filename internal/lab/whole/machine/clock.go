@@ -47,8 +47,8 @@ func (c *Clock) change(f func()) {
 	f()
 }
 
-// IsWrong reports whether the time of day is not what it should be.
-func (c *Clock) IsWrong() bool { return !c.Wall().Equal(time.Now()) }
+// Ahead is by how much the time of day is later than it should be.
+func (c *Clock) Ahead() time.Duration { return time.Until(c.Wall()) }
 
 // Rate is what SetRate was last given.
 func (c *Clock) Rate() float64 {
