@@ -140,6 +140,7 @@ One entry for each bug that was found after release 1.0.0: how it showed, its ca
 | time | |
 |---|---|
 | [one-racing-clock](bug-one-racing-clock.md) | one clock that raced or was stepped ended holds early |
+| [racing-leader-drops-voters](bug-racing-leader-drops-voters.md) | a leader whose clock raced voted healthy sites out |
 | [stopped-clock-expires-nothing](bug-stopped-clock-expires-nothing.md) | a leader whose clock stood still released no hold, and kept the lead |
 | [time-stays-ahead](bug-time-stays-ahead.md) | setting most wall clocks moved every deadline, for good |
 | [flood-delays-holds](bug-flood-delays-holds.md) | full links stopped the release of holds |

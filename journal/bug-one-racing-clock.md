@@ -25,4 +25,12 @@ A place that had restarted was at first placed by the leader's own clock. Seed 1
 
 ## The attempt to break it
 
-Not yet made.
+An independent review added cuts, restarts and failovers to the bench, and found two holes. Both are fixed.
+
+- **Two wrong clocks of eight that were cut off together** moved the log's time by their whole error, if one of them was elected as the cut healed. Votes came back before the clocks were next asked, so the two were still most of those in touch.
+  A new leader now waits, for a second at most, for the clocks of voters that had been out of touch, and until those in touch are corrected to its stopwatch. An ordinary failover has no such voter.
+  `TestALogThatWasCutOffWithAnotherWrongClockWaitsForItsVoters`, `TestAVacancyIsNotMeasuredByClocksThatAreYetToBeCorrected`, and for the healthy case `TestAVoterThatNeverTellsTheTimeIsAwaitedForASecond`.
+- **If every clock in touch stood still at an election,** the log's time leapt by 57 years: the median of no votes was taken for an offset. `TestClocksThatAllStandStillMeasureNoVacancy`.
+
+Then 3,000 random stories with a minority of wrong clocks, at both formats, were judged to 250 ms. In one, with two racing clocks of five and two cuts, the log was 275 ms ahead. In eleven it fell behind, by up to 4 s, after a cut.
+Those that we read had left slow clocks as half of those in touch, which is [a limit](../docs/protocol.md#the-limits).

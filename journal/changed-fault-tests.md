@@ -131,6 +131,16 @@ All but `finish` were checked by an independent review: each change was needed, 
 | The unit tests of `logtime` | Rewritten with the package, on a bench with delays. Two stated old rules: that a lone leader believes a vacancy of up to 15 s, and that most clocks which jump ahead are believed, which holds only before format 6 |
 | `TestAWitnessCannotTalkTheLogsIntoAnotherEra`, `TestWhatAnEntryPointMaySend` | A witness is now asked the time, and may answer |
 | `TestNominationsAreChecked` | The stores' empty answers about holds are delivered before its write, which now waits for them. The stale nomination of the key still comes after |
+
+Checked by an independent review: the judge of expiry, `TestBackupRestoreAndScrub` and the tests of `logtime`. The judge's 0.2 s and its excuses apply where it used to stop judging, but for the first row below.
+Seed 1062462 failed under it, and [the system was fixed](bug-stopped-clock-expires-nothing.md#the-attempt-to-break-it). It is still more lenient in one way: while nobody admits writes,
+it looks at the clocks around every log, where it looked around the leader. The whole system runs only the newest format.
+
+| test | change, and why |
+|---|---|
+| The whole system's judge of expiry | Made strict again. Half the wall clocks being ahead had come to excuse lifetimes, which it never did. Now half must be behind, or most ahead |
+| `TestWrongClocks` | Stricter. The other sites must keep their seats while the leader's clock races |
+
 ## With the fixes for the last copy
 
 | test | change, and why |

@@ -1,0 +1,18 @@
+# A leader whose clock raced voted healthy sites out
+
+**How it showed.** The leader's clock ran ten times too fast for 9 s, and two voters or one were left. No answer was wrong, but one wrong clock cost the other sites' copies.
+
+**Cause.** It timed their silence, their lag and their links by its own clock, to which an answer within 60 ms took 600. A follower with such a clock reported its links as bad, and the leader could drop the site at their other end.
+
+**Fix.** The time by which others are judged (`Node.awake`) may run only twice as fast as the ticks, and links are not measured while the clock outruns them. A log tells the core of the ticks that a busy machine
+has skipped, so a clock that agrees with the process's timers is never held back. Leases still go by the clock itself. The site whose clock races can lose the lead and its own seat.
+
+**Tests.** The story `leader_whose_clock_races`, with a mutant for each half of the rule. `TestWrongClocks` now demands that the other sites keep their seats.
+
+**Cost.** None while the clock agrees with the timers.
+
+**What is left.** If a machine's timers race together with its clock, the voting core sees only that all its links have become slow, and acts as it would on those. We have no test of that.
+
+## The attempt to break it
+
+None but the author's: 336 tellings of the story, at rates from 2 to 1,000. 37 failed without the fix, 6 with its first half, and none with both.
