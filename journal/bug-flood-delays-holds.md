@@ -13,4 +13,4 @@ A sibling: after an outage or a full log, a waiting payment ran before the sweep
 
 ## The attempt to break it
 
-An independent review read the change, and ran no flood. The half second for which payments wait after an outage runs by the faster clock, so a leader whose clock races waits less, and a payment may then still get NOFUNDS.
+An independent review read the change, and ran no flood. The half second for which payments wait after an outage ran by the faster clock, so under a leader whose clock raced a payment still got NOFUNDS. It now runs by the log's time (`TestAClockThatRacesDoesNotEndTheWaitForOverdueHolds`).
