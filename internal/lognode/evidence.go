@@ -3,6 +3,7 @@ package lognode
 import (
 	"context"
 	"encoding/json"
+	"hash/crc32"
 	"path/filepath"
 	"slices"
 
@@ -53,15 +54,29 @@ const termsFile = "terms.json"
 type termStarts struct {
 	Disk   voting.ID // a log that is begun anew has none of them
 	Starts []voting.Position
+	Sum    uint32 // a damaged start would be evidence against the true history
+}
+
+func (t termStarts) sum() uint32 {
+	t.Sum = 0
+	text, _ := json.Marshal(t)
+	return crc32.ChecksumIEEE(text)
 }
 
 func (s *Server) termsPath() string { return filepath.Join(s.folder.Path(), termsFile) }
 
 func (s *Server) recallTerms(disk voting.ID) {
-	var kept termStarts
-	if text, err := folder.ReadFileOn(s.folder.Files(), s.termsPath()); err == nil && json.Unmarshal(text, &kept) == nil && kept.Disk == disk {
-		s.voter.node.RecallTermStarts(kept.Starts)
+	if text, err := folder.ReadFileOn(s.folder.Files(), s.termsPath()); err == nil {
+		s.voter.node.RecallTermStarts(startsIn(text, disk))
 	}
+}
+
+func startsIn(text []byte, disk voting.ID) []voting.Position {
+	var kept termStarts
+	if json.Unmarshal(text, &kept) != nil || kept.Disk != disk || kept.Sum != kept.sum() {
+		return nil
+	}
+	return kept.Starts
 }
 
 // saveTerms tries again after a failure, as on a full disk.
@@ -74,6 +89,7 @@ func (s *Server) saveTerms(ctx context.Context) error {
 		if slices.Equal(now.Starts, saved) || s.layout.Current().Format < format.Second {
 			return nil
 		}
+		now.Sum = now.sum()
 		if text, err := json.Marshal(now); err == nil && folder.WriteFileOn(s.folder.Files(), s.termsPath(), text) == nil {
 			saved = now.Starts
 		}

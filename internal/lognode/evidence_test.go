@@ -100,3 +100,19 @@ func TestASurveyCountsTheWritesThatOnlyTheLogKnowsToBeCommitted(t *testing.T) {
 		t.Errorf("it knows of %+v", got)
 	}
 }
+
+func TestADamagedStartOfATermIsNotBelieved(t *testing.T) {
+	kept := termStarts{Disk: 7, Starts: []voting.Position{{Term: 2, Index: 2}, {Term: 3, Index: 9000}}}
+	kept.Sum = kept.sum()
+	text := must(json.Marshal(kept))
+	if !slices.Equal(startsIn(text, 7), kept.Starts) || startsIn(text, 8) != nil {
+		t.Fatal("a sound file is not for its own disk alone")
+	}
+	for bit := range 8 * len(text) {
+		damaged := slices.Clone(text)
+		damaged[bit/8] ^= 1 << (bit % 8)
+		if got := startsIn(damaged, 7); got != nil && !slices.Equal(got, kept.Starts) {
+			t.Fatalf("it believes %s", damaged)
+		}
+	}
+}
