@@ -13,11 +13,11 @@ And with its stores away, a leader answered writes from its log alone. We also s
 **Tests.** `TestOldDisksAtEveryLog`; the stories `two_old_disks_meet_the_witnesses`, `four_old_disks_meet_a_site_that_knows`, `wrong_word_meets_a_site_that_knows` and `witness_without_a_seat_is_heard`, with the mutants `evidenceRules`;
 and `evidence_test.go` in `voting`, `lognode` and `gateway`.
 
-**Cost.** A restart takes up to 3 s and not 1.2 s if no witness or not every store answers. Terms leap by up to 4,095 after a power cut. Five messages and a witness's state grow by a position.
+**Cost.** A restart takes up to 3 s and not 1.2 s if no witness or not every store answers. Terms leap by up to about 400,000 after a power cut. Five messages and a witness's state grow by a position.
 A stolen key of a witness, a gateway or a store can keep a log that restarts from leading.
 
-**What is left.** If nobody who knew is in touch, nobody can know. Three narrower gaps: a witness's word trails by a few tenths of a second; a log cannot check a trimmed position from before its last 256 terms, or in format 5 from before it last started;
-and [the skipped terms meet a forgotten one](bug-two-histories-share-a-term.md) about once in 4,096 tries for each such term.
+**What is left.** If nobody who knew is in touch, nobody can know. Three narrower gaps: a witness's word trails by a few tenths of a second; a log cannot check a trimmed position [from before very many terms](bug-fork-is-forgotten.md), or in format 5 from before it last started;
+and [the skipped terms can meet a forgotten one](bug-two-histories-share-a-term.md).
 
 ## The attempt to break it
 
@@ -31,3 +31,8 @@ It found five holes, each of which needs several old disks or a wrong word. Each
 | A site that knew its history to be wrong voted for another of it, which could not tell | It votes for nobody | `TestASiteOfTheWrongHistoryElectsNoOther` |
 | A gateway held a leader to its answers only at first, and trusted it on while it answered from another | It checks each word of that leader | `TestALeaderMustShowWhatIsAnsweredFromAnother` |
 | The refusal names `holdout recover`, which went on from the old disks | [Its own entry](bug-recover-picks-the-short-history.md) | |
+
+A second review read those five fixes, and the rule that a witness which names nothing has agreed, for an intact cluster that would not come back. It found none.
+It found one hole: `terms.json` had no checksum, so a damaged digit would have been evidence against the true history, and spread with snapshots. Such a file is now ignored: `TestADamagedStartOfATermIsNotBelieved`.
+On real processes, the cases old-disk-second-leader and last-site-old-disk held on a cluster that 1.0.0 had made and that was still in format 5.
+A last site of 1.0.0 was rolled forward, back and forward. With one witness it needed `holdout vouch` at each step forward, and not at a later restart. With none it needed that at every start, which the guide now says. No increment was lost.

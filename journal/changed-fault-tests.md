@@ -223,3 +223,7 @@ The right outcome changed in two states: the last site now needs its last witnes
 These were checked by an independent review. One had slipped: `witnesses_die_one_by_one` began to time the pause 100 ms after the last witness's death, at every size. It is timed from the death again.
 The rest are as strict as the new outcomes allow. The three stories whose mutants put the waiver back pass with the waiver alone, so those mutants are still caught for their own rule.
 The review added a snapshot's new last field to `TestMessagesSurviveEncoding`, and made the mutant "a reply waits for other sites" follow the new text of its line.
+
+A second review checked the first one's four changes. Each was needed, and none is looser: the story times the pause from the death again, `TestWhatASuccessorKeeps` only gained a row that must not be kept,
+a snapshot must now carry its starts and may end early only where format 5 did, and the mutant makes the same edit inside the new call.
+It changed one test itself. In `TestAShortHistoryIsFoundOutAfterATrimAndARestart`, term 9999 stood for one later than the log's, which leaps now pass; it is the log's term plus one.

@@ -53,6 +53,14 @@ func (t Term) Era() uint64 {
 // InEra counts from the start of the term's era, which keeps it exact as a float.
 func (t Term) InEra() uint64 { return uint64(t) - t.Era()*eraTerms }
 
+// room is how many terms this one's era has.
+func (t Term) room() uint64 {
+	if t.Era() == 0 {
+		return firstNumber * eraTerms
+	}
+	return eraTerms
+}
+
 // Shown is the term as people and scripts see it: the era's number and four more digits,
 // which is below 2⁵³ and so exact in JSON. It rises as the terms do, since it would take
 // a million elections a second for one era to run into the next that is ordered.
@@ -62,7 +70,7 @@ func (t Term) Shown() uint64 { return t.Era()*10_000 + t.InEra() }
 // middle of the era, so a witness that lies cannot use up its terms, or leave it: a disk
 // with a term of another era never starts again.
 func (t Term) toward(later Term) Term {
-	return min(later, max(t+1, Term(t.Era()*eraTerms+eraTerms/2)))
+	return min(later, max(t+1, Term(t.Era()*eraTerms+t.room()/2)))
 }
 
 // FirstTerm is the term that the era's hosts start in. Nobody leads it.

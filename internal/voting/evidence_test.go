@@ -293,7 +293,7 @@ func TestAShortHistoryIsFoundOutAfterATrimAndARestart(t *testing.T) {
 		state, starts := b.synced, b.TermStarts()
 		state.Commit, state.Applied = b.Last().Index, b.Last().Index
 		b.Node = NewNode(b.cfg, b, state, b.now)
-		b.RecallTermStarts(append(starts, Position{9999, 2})) // the last is of a log that this one has replaced
+		b.RecallTermStarts(append(starts, Position{b.applied.Term + 1, 2})) // the last is of a log that this one has replaced
 		b.SetCopy(Copy{Whole: true})
 		b.lead(t)
 		if b.HearCommitted(b.now, "a store", at); b.leads() != right {
@@ -324,7 +324,7 @@ func TestASnapshotTellsWhereItsTermsBegan(t *testing.T) {
 	}
 }
 
-// The two starts have the same dice, as about one pair in termLeap do.
+// The two starts have the same dice, as about one pair in 400,000 do, or one in 4,096 after a recovery.
 func TestACopyOfADiskThatDrawsTheSameTerm(t *testing.T) {
 	original, copied := newBench(1, 2), newBench(1, 2)
 	original.outgrow(t)
@@ -334,4 +334,56 @@ func TestACopyOfADiskThatDrawsTheSameTerm(t *testing.T) {
 		seen = errors.New("it takes the other history's entry for its own")
 	}
 	known.Bug(t, "two-histories-share-a-term", "for its own", seen)
+}
+
+func TestALeapClearsTheTermsOfOrdinaryElections(t *testing.T) {
+	recovered := Era{Number: 5001}.FirstTerm()
+	for _, c := range []struct {
+		active format.Version
+		from   Term
+		width  Term
+	}{{format.First, 2, termLeap}, {format.Second, 2, firstNumber * termLeap}, {format.Second, eraTerms, firstNumber * termLeap}, {format.Second, recovered + 1, termLeap}} {
+		var longest Term
+		for seed := range uint64(40) {
+			b := newBench(seed, c.from)
+			b.cfg.Format = c.active
+			term := b.lead(t)
+			if longest = max(longest, term-c.from); term <= c.from+leastLeap || c.from.toward(term) != term {
+				t.Fatalf("in format %d it leads term %d after %d, and one answer takes another host to %d", c.active, term, c.from, c.from.toward(term))
+			}
+		}
+		if longest < c.width/2 || longest > leastLeap+c.width {
+			t.Errorf("in format %d the longest leap from term %d is %d, and should be near %d", c.active, c.from, longest, c.width)
+		}
+	}
+}
+
+// forkSeenAfter has a short history leave the true one at index 3, go through so many more terms, trim them all and restart.
+func forkSeenAfter(t *testing.T, count int, step Term) error {
+	t.Helper()
+	terms, starts := []Term{2}, []Position{{2, 2}}
+	for i := range count + 1 {
+		terms = append(terms, 3+leastLeap+Term(i)*step)
+		starts = append(starts, Position{terms[i+1], Index(i + 3)})
+	}
+	b := newBench(1, terms...)
+	b.trimmed = b.Last().Index
+	b.RecallTermStarts(starts)
+	if len(b.TermStarts()) > mostStarts || b.Contradicts(Position{2, 2}) {
+		t.Fatalf("it keeps %d starts, or denies an entry that it had", len(b.TermStarts()))
+	}
+	if !b.Contradicts(Position{2, 3}) {
+		return errors.New("it takes the other history's entry for its own")
+	}
+	return nil
+}
+
+func TestAShortHistoryIsFoundOutAfterManyElections(t *testing.T) {
+	if err := errors.Join(forkSeenAfter(t, 100_000, 1), forkSeenAfter(t, mostStarts-1, termLeap)); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestAShortHistoryIsFoundOutAfterHundredsOfPowerCuts(t *testing.T) {
+	known.Bug(t, "fork-is-forgotten", "for its own", forkSeenAfter(t, mostStarts, termLeap))
 }

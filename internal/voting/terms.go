@@ -25,7 +25,7 @@ func (t *appliedTerms) note(before, next Position) {
 	}
 }
 
-// mostStarts bounds TermStarts. The oldest go first.
+// mostStarts bounds TermStarts.
 const mostStarts = 256
 
 // TermStarts is the earliest applied position that this site knows in each of the last terms. Its owner keeps them for the next start:
@@ -44,8 +44,22 @@ func (n *Node) RecallTermStarts(starts []Position) {
 
 func (n *Node) noteStart(at Position) {
 	if k := len(n.starts); at.Index != 0 && (k == 0 || n.starts[k-1].Term < at.Term) {
-		n.starts = append(n.starts[max(0, k+1-mostStarts):], at)
+		if k == mostStarts {
+			i := leastTelling(n.starts[:k/2])
+			n.starts = slices.Delete(n.starts, i, i+1)
+		}
+		n.starts = append(n.starts, at)
 	}
+}
+
+// leastTelling picks the oldest start that is no leap, or else the oldest. A history can split off only by a leap: see skipTerms.
+func leastTelling(starts []Position) int {
+	for i := 1; i < len(starts); i++ {
+		if starts[i].Term-starts[i-1].Term < leastLeap {
+			return i
+		}
+	}
+	return 0
 }
 
 // termApplied is the term of an applied entry, or, if that is not known exactly, the latest that it can be.
