@@ -158,10 +158,13 @@ All but the last two rows were checked by an independent review: each change was
 
 ## With the fixes to availability
 
+Checked by an independent review. The simulator's changes and the demand's rows follow the new rule, and are no looser. The mutants take out the same rules. The wait in `laggard/backbone` had no reason in the long form,
+and in the short form it dropped a case, so the review took it out and wrote the row below. It also made the mutant "a leader is judged by the requests that can reach it" follow a changed line.
+
 | test | change, and why |
 |---|---|
 | The simulator's measure of demand | Stricter. It is now the larger of the clients' usual load and the real estimate, which is fed with what is served, floods included |
-| `laggard/backbone` | The load now runs for 4 s more, or 15 s in the long form, before the links are throttled. In the short form it had run for under 2 s, which cannot be told from a flood, and the copies were then kept in one run of two. The fault and the checks are the same |
+| `laggard/backbone` | The long form is as it always was. The short form struck 1.4 s after the load began, and demanded that four copies be given up. That cannot be told from a flood and a dip, in which the copies must now be kept, so the demand was wrong. It still strikes then, and demands service at every entry point and, which is new, an end of elections within 12 s. It then mends the links, waits until the load counts as demand, and makes the old fault with the old demands |
 | The simulator's leader | It goes by `Room` as the real one does, where it went by `Congested` |
 | `TestDemandIsWhatWasServedWhileNobodyWaited` | Two rows asserted that a flood raises the demand, which was the bug. They now assert that it does not, and three rows are new |
 | The mutant "a flood is slowed to the thinnest link of a voter" | It also takes out the window, which is a second guard of the same rule |

@@ -14,6 +14,8 @@ const (
 	farBehindWrites = 2_000_000
 	// trickleMbit carries heartbeats, and next to nothing of the log.
 	trickleMbit = 0.5
+	// backboneBitsPerWrite is about what a write takes in the log.
+	backboneBitsPerWrite = 1000
 	// justInside is a lag short of 1.7 s, from which on a voter must be catching up.
 	justInside = 1300 * time.Millisecond
 )
@@ -198,17 +200,36 @@ func throttledOvernight(s *Stage) {
 
 // thinBackbone is outside the fifth promise, but must not be a round of elections for ever.
 func thinBackbone(s *Stage) {
-	s.Wait(s.Pick(failureGap, 4*time.Second)) // until the load counts as demand, and not as a flood
+	if s.Short {
+		thinBackboneEarly(s)
+	}
 	s.throttleBackbone(0.333)
 	s.AwaitVoters(1)
 	s.MustServe("one site is left", s.Wait(s.Pick(time.Minute, 12*time.Second)))
 }
 
+// thinBackboneEarly strikes when the load is a second old, and may as well be a flood. So the copies
+// may be kept, but every entry point must be served, and the elections must end. It then mends the links.
+func thinBackboneEarly(s *Stage) {
+	const what, watch = "the links thin under a new load", 12 * time.Second
+	from := s.Now()
+	s.throttleBackbone(0.333)
+	s.Wait(watch)
+	term := s.AwaitWritable().Term
+	s.Wait(watch)
+	s.MustServe(what, s.Since(from))
+	s.Expect(s.AwaitWritable().Term == term, "elections go on %v after %s", watch, what)
+	s.Do("heal")
+	s.AwaitVoters(len(s.Demo.Cluster().Sites))
+	s.until("the load to count as demand", func() bool {
+		return float64(8*s.leaderStatus().Demand.Log) >= 0.75*s.options.Load.WriteRate*backboneBitsPerWrite
+	})
+}
+
 // throttleBackbone leaves every link between the voters a multiple of what the log takes.
 func (s *Stage) throttleBackbone(times float64) {
-	const bitsPerWrite = 1000
 	leader, followers := s.Roles()
-	sites, fault := append(followers, leader), fmt.Sprintf("throttle %%s %%s %g", times*s.options.Load.WriteRate*bitsPerWrite/1e6)
+	sites, fault := append(followers, leader), fmt.Sprintf("throttle %%s %%s %g", times*s.options.Load.WriteRate*backboneBitsPerWrite/1e6)
 	var faults []string
 	for n := range sites {
 		faults = append(faults, between(fault, sites[n:n+1], sites[:n])...)
