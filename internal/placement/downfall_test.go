@@ -55,6 +55,9 @@ func TestDownfall(t *testing.T) {
 			marginal.Reach[2].Links[i].Capacity = voting.Capacity{Out: 80, In: 80}
 		}
 	}
+	paused, resending := sound(2, 1), sound(2, 1)
+	paused.Reach[1].Links[0].Loss = voting.SlightLoss
+	resending.Reach[1].Links[0].Loss, resending.Reach[2].Links[0].Loss = voting.SlightLoss, voting.SlightLoss
 	riddled := sound(20, 3)
 	riddled.Holed = riddled.Sites &^ voting.Hosts(1, 2)
 	for name, test := range map[string]struct {
@@ -76,6 +79,8 @@ func TestDownfall(t *testing.T) {
 		"a link that may be kept":            {marginal, anyCopy, 2},
 		"a witness that missed one probe":    {spoiled(func(l *voting.Link) { l.Loss = 3 }), anyCopy, 2},
 		"a witness behind a lossy link":      {spoiled(func(l *voting.Link) { l.Loss = 12 }), anyCopy, 1},
+		"a site that pauses now and then":    {paused, anyCopy, 2},
+		"a link that keeps resending":        {resending, anyCopy, 1},
 		"no room for a witness's answers":    {spoiled(func(l *voting.Link) { l.Capacity.In = 1000 }), anyCopy, 1},
 		"no room for the requests":           {spoiled(func(l *voting.Link) { l.Capacity.In = 300_000 }), anyCopy, 1},
 		"a trickle that carries the load":    {spoiled(func(l *voting.Link) { l.Capacity.Out = 20_000 }), anyCopy, 1},

@@ -74,3 +74,44 @@ func (l *loss) add(missed int) {
 	l.mean = min(worstLoss, max(0, l.mean+(float64(missed)-l.mean)/lossSamples))
 	l.peak = max(l.mean, l.peak-0.005)
 }
+
+// resends counts the answers that came as late as a resent packet would, after one that came promptly. A link that loses
+// a twentieth of its packets seldom makes a probe late enough to count as lost, but does this every few seconds.
+type resends struct {
+	count float64
+	at    time.Duration
+	late  bool
+}
+
+const (
+	resendDelay = 170 * time.Millisecond // a little under TCP's least timeout
+	// One is forgotten in each resendMemory, so a host that pauses now and then never adds up to manyResends.
+	resendMemory             = 8 * time.Second
+	manyResends, mostResends = 3, 8
+)
+
+// add takes in how much later than the quickest an answer came.
+func (r *resends) add(delay, now time.Duration) {
+	r.count, r.at = max(0, r.count-float64(now-r.at)/float64(resendMemory)), now
+	if delay >= resendDelay && !r.late {
+		r.count = min(r.count+1, mostResends)
+	}
+	r.late = delay >= resendDelay || r.late && delay >= resendDelay/2
+}
+
+// SlightLoss is the percentage of one lost probe. It is the least that a site tells of a link that keeps resending.
+const SlightLoss = 100 / lossSamples
+
+// lossTo is the percentage of loss that this site tells of a link. If most of its links are late alike, the cause is no link.
+func (n *Node) lossTo(h Host) uint8 {
+	l := n.links[h]
+	percent := uint8(100 * l.loss.peak)
+	if l.resends.count < manyResends {
+		return percent
+	}
+	others := n.hears() & n.others().without(h)
+	if prompt := others.where(func(other Host) bool { return n.links[other].resends.count == 0 }); 2*prompt.Len() <= others.Len() {
+		return percent
+	}
+	return max(percent, SlightLoss)
+}
