@@ -18,10 +18,17 @@ Below it, a link is now tried even while it is in use, and passes only with four
 
 **Still open.** One of 600 fresh lasting schedules, seed 1405, found the status too high, and then passed ten replays. A link that lost 5% of its packets passed for sound when the word was given,
 and 22 s later cost a voter. The estimate of loss forgets a stall within about 15 s, as `TestALinkThatStallsNowAndThenNeverLooksSteady` shows.
-A memory of a minute or more, for the status alone, has not been tried. Sites tell each other only one figure for a link, and seats go by it too.
+The second fix below covers that seed. It does not cover a link that has only just begun to lose packets, one to an entry point, or one that stalls without other resends.
 
 **Cost.** After a link has stalled for half a second or more, "can lose" may be too low for up to 15 s, and `safe-to-stop` waits as long.
 
 ## The attempt to break it
 
-Not yet made.
+An independent review replayed seed 1405. It failed 1 of 24 times, and in 8 of them status counted on the lossy link, which had been so for 30 s.
+A longer memory alone has too little to remember: one resend takes 200 ms, and a probe counts as lost only after 300. It would also hold each short restart against a link for a minute. So it was not built.
+
+**Second fix.** A site now counts the answers that come as late as a resend, and forgets one every 8 s. If a link has three while most of its others have none, it tells of 3% loss there.
+Status counts on no link of which both ends say so. So a host that pauses, or a busy machine, is not taken for a link. No message changes, and seats go by far higher figures.
+Seed 1405 then counted on the link in 0 of 32 runs. The tests are `TestALinkThatKeepsResendingIsToldFromAHostThatPauses` and two rows of `TestDownfall`. "Can lose" may now stay too low for 40 s after such a link is mended.
+
+Waiting longer for a voter behind such a link was tried too, and was no help: two sites with 5% loss between them proposed 25 drops in 48 minutes without it, and 27 with it.

@@ -15,4 +15,5 @@ so its value is moved to the nearest end of the range, and every process and com
 
 ## The attempt to break it
 
-Not yet made.
+An independent review started a real cluster of release 1.0.0, one site and two entry points, with `lag_bound = "2m"`, and another with `"1s"`. The new `holdout status` warned before the roll.
+Every process was rolled, the format was raised, and every process was restarted twice on its unchanged file. The processes warned, and writes went on after each step. No document, test or benchmark of the project uses a value that is now refused.

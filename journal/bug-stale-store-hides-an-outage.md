@@ -13,4 +13,4 @@ That goes by the log's own position. To compare stores with each other would mis
 
 ## The attempt to break it
 
-Not yet made.
+An independent review read the change, and found no fault. It ran no variation.

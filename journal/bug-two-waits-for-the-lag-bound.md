@@ -12,4 +12,4 @@ The first two have mutants. None of the three changes a message, and we know of 
 
 ## The attempt to break it
 
-Not yet made.
+An independent review read the three changes, and found no fault. It failed leaders on thin links with their windows full, in the story `loss_with_a_full_window`, and writes resumed within 10 s in all 72 tellings.
