@@ -39,6 +39,7 @@ An independent review ran 64 fresh floods in virtual time. None cost a copy, but
 - **Seed 5027, fixed.** All links were alike. The policy asked of a link from another *site* that it have room for an entry point's requests, which were twenty times the log.
   The leader had been told those links' limits and its rivals had not, so they looked better. Such a link now needs room only for the log. `TestAFloodThatCompressesMovesNoLead` shows it, and the seed then passed 8 of 8.
 - **Seed 5025, left as it is.** Only the leader's links were thin, and it handed over in good order, in 65 ms. That is [the rule](floods-and-copies.md#the-rule) which `laggard/overnight` demands, though `TestFloods` calls it an election.
+  Of 96 more floods after the fix, only seed 6053 failed, in this same way.
 
 The window did not wedge. In 24 schedules of the real servers a site was killed or frozen in mid-flood, on links of 2 to 30 Mbit/s, and the longest pause at any gateway was 6.8 s.
 The story `loss_with_a_full_window` keeps that case, with stalled disks and a huge write too.
