@@ -10,7 +10,8 @@ Such a host takes no part, and a log that has heard the word counts no suspect's
 **Tests.** `TestAnOldDiskDoesNotReviveFencedVoters`, whose second half is expected to fail; `TestARestartedLogStaysOutOfAnEraThatOthersHaveLeft`, `TestVotersThatHearOfARecoveryLateServeNobody` and `TestAStoreIsAskedForItsEraAtOnce`.
 
 **Cost.** A log or a witness dials every process as it starts, and a silent one every 2 s. [A stolen key](bug-stolen-key-keeps-restarts-out.md) can keep out the hosts that restart. Old voters that restart after a recovery has begun, and reach those who know of it, need another recovery even if its founder is gone.
-A gateway that was down while a recovery was abandoned can stop service when it returns, until `holdout recover --abandon` is run again; if it dies first, the hosts that heard it must be restarted. Status names it.
+If every gateway that an unfinished recovery had fenced dies before it is abandoned, the hosts that heard one must be restarted. Status names it.
+A witness that was down while it was abandoned, or a host on a new disk, still heeds a gateway that was down too, until `holdout recover --abandon` is run again.
 A start does not wait for the answers, but grants no vote for over a second anyway. After a cut heals, the answer can take 2 s.
 
 **Still open, and why.** In the case itself, the restored witness reaches nobody who knows. Compare a run with no recovery, in which the site and two witnesses lose power, and the third witness stays away. Every disk and every message is the same in both.
@@ -27,3 +28,8 @@ An independent review read the first form of the rule, and found four cases in w
 
 The argument for the rest holds, given that the second run must resume by itself: that is a choice, since asking an operator there would close the last site's case. No choice closes that of old voters who are a quorum among themselves, which needs no old disk.
 The word is not passed on: a leader that reaches nobody who knows is not stopped by a running witness or gateway that does.
+
+A second review found that this form could stop an intact cluster. A gateway that was down during `--abandon` came back fenced, and every log that had restarted meanwhile served nobody. Running the command again needs every site, so with one dead it refused.
+Now, once every log has renounced the eras, the command tells the logs and the witnesses so. They keep that in the file `abandoned-era`, and heed no gateway's word of those eras; anybody else's still counts, as does a gateway's of a later one.
+The tests are `TestAGatewayThatMissedAnAbandonmentStopsNobody` and `TestARecoveryIsAbandonedOnlyOnceEveryLogHasRenouncedIt`. It needs no format: a host of 1.0.0 heeds no such word anyway, and delays the command by 3 s.
+That review read the cases of two recoveries and of a restore, and found nothing. Two parts of the rule now have mutants, in `TestTheLogsTestMissesEachRuleOfALaterEra`; it has no simulator or Spin.

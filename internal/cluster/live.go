@@ -15,10 +15,12 @@ import (
 // So nothing that a process has done rests on a layout that a restart forgets.
 // Retreat is the one exception, and only for the version.
 type Live struct {
-	shown atomic.Pointer[shown]
+	shown     atomic.Pointer[shown]
+	abandoned atomic.Uint64
 
-	adopting sync.Mutex // held while keeping, which readers never wait for
-	keep     func(*Cluster) error
+	adopting      sync.Mutex // held while keeping, which readers never wait for
+	keep          func(*Cluster) error
+	keepAbandoned func(era uint64) error
 }
 
 type shown struct {
@@ -93,6 +95,33 @@ func (c *Cluster) atLeast(v format.Version) *Cluster {
 	raised := *c
 	raised.Format = v
 	return &raised
+}
+
+// Abandoned is the latest era that every log has renounced, as far as this process was told.
+func (l *Live) Abandoned() uint64 { return l.abandoned.Load() }
+
+// Abandon records that no era after the present one, up to and including this, has begun or ever will.
+func (l *Live) Abandon(era uint64) error {
+	l.adopting.Lock()
+	defer l.adopting.Unlock()
+	if era <= l.Abandoned() {
+		return nil
+	}
+	if l.keepAbandoned != nil {
+		if err := l.keepAbandoned(era); err != nil {
+			return err
+		}
+	}
+	l.abandoned.Store(era)
+	return nil
+}
+
+// KeepAbandonedWith starts from the era that was kept, and has keep save each later one before it is shown.
+func (l *Live) KeepAbandonedWith(kept uint64, keep func(era uint64) error) {
+	l.adopting.Lock()
+	defer l.adopting.Unlock()
+	l.abandoned.Store(max(kept, l.Abandoned()))
+	l.keepAbandoned = keep
 }
 
 // Retreat goes back from an era that never began. It is only for a gateway, which

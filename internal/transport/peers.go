@@ -19,8 +19,8 @@ type peer struct {
 	ctx  context.Context // ends when it leaves the layout or moves, and with Close
 	drop context.CancelFunc
 
-	laterEra atomic.Bool // as it last said
-	agreed   atomic.Bool // it has once named no later era than this process's
+	laterEra atomic.Uint64 // the one that it last named, or zero if that was no later than this process's
+	agreed   atomic.Bool   // it has once named no later era than this process's
 }
 
 // peer gives nil for a process that the layout does not have.

@@ -55,7 +55,7 @@ func (n *Network) keepInformed(p *peer) {
 	for pause := n.timing.redial; n.awaitTurn(p); {
 		_, outdated := n.layout.Watch()
 		var retry <-chan time.Time
-		if n.compareWith(p.ctx, p) != nil || p.laterEra.Load() {
+		if n.compareWith(p.ctx, p) != nil || p.laterEra.Load() != 0 {
 			retry, outdated, pause = time.After(pause), nil, min(2*pause, n.timing.silence)
 		} else if pause = n.timing.redial; !spreads {
 			return
@@ -70,12 +70,13 @@ func (n *Network) keepInformed(p *peer) {
 
 // InLaterEra lists the peers that last said that they are in a later era than this process.
 // Only a log is believed about a layout, but anybody's word is a reason to doubt one's own disk.
+// It leaves out a gateway that is still fenced for a recovery which was abandoned while it was away.
 func (n *Network) InLaterEra() (peers []cluster.Process) {
 	if !n.heardOfEra.Load() {
 		return nil
 	}
 	for name, p := range *n.peers.Load() {
-		if p.laterEra.Load() {
+		if era := p.laterEra.Load(); era > n.layout.Abandoned() || era != 0 && name.Role() != cluster.RoleGateway {
 			peers = append(peers, name)
 		}
 	}
@@ -148,9 +149,13 @@ func (n *Network) compareLayouts(conn net.Conn, with cluster.Process) error {
 		own := n.layout.Current()
 		theirs, err := swapVersions(conn, frames, own.Version)
 		if p := n.peer(with); p != nil && err == nil {
-			later := voting.Term(theirs).Era() > n.era
+			era := voting.Term(theirs).Era()
+			later := era > n.era
+			if !later {
+				era = 0
+			}
 			p.agreed.CompareAndSwap(false, !later)
-			if p.laterEra.Store(later); later && !n.heardOfEra.Swap(true) && with.Role() != cluster.RoleLog {
+			if p.laterEra.Store(era); later && !n.heardOfEra.Swap(true) && with.Role() != cluster.RoleLog {
 				n.log.Warn("a peer says that a recovery was forced, of which this process has no word", "peer", with)
 			}
 		}

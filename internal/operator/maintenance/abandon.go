@@ -37,6 +37,10 @@ func AbandonRecovery(ctx context.Context, client *operation.Client) (freed []clu
 		return nil, fmt.Errorf("the gateways stay fenced, since %v may hold the order: start each, on an empty folder if its disk is gone for good, "+
 			"and see `holdout status`; or finish with `holdout recover`", doubtful)
 	}
+	// A gateway that is away now will return fenced. A host that misses this, or is of release 1.0.0, only stays as wary as it was.
+	operation.FromAll(append(s.running(cluster.RoleWitness), s.layout.Logs()...), func(host cluster.Process) (struct{}, error) {
+		return struct{}{}, insist(ctx, client, host, voidEras, veto.Through)
+	})
 	for i, gateway := range freed {
 		if err := insist(ctx, client, gateway, leaveEra, retreat{s.hearsay[gateway].Era, s.layout.EncodeLayout()}); err != nil {
 			return freed[:i], fmt.Errorf("%w; run this again once it answers", err)

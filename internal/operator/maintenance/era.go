@@ -17,6 +17,8 @@ const (
 	enterEra operation.Operation[[]byte, struct{}] = "enter-era"
 	// leaveEra takes a gateway back out of an era that no log will ever begin.
 	leaveEra operation.Operation[retreat, struct{}] = "leave-era"
+	// voidEras tells a host that every log has renounced the eras up to a number, so that no gateway's word of one stops it.
+	voidEras operation.Operation[uint64, struct{}] = "void-eras"
 )
 
 // hearsay is what one process's layout says. Only a log's is taken for the cluster's,
@@ -49,6 +51,7 @@ func HandleEras(mux *http.ServeMux, self cluster.Process, live *cluster.Live) {
 		}
 		return struct{}{}, err
 	})
+	voidEras.Handle(mux, func(_ context.Context, through uint64) (struct{}, error) { return struct{}{}, live.Abandon(through) })
 	if self.Role() == cluster.RoleGateway {
 		leaveEra.Handle(mux, func(_ context.Context, order retreat) (struct{}, error) {
 			back, err := live.Current().WithLayout(order.Layout)

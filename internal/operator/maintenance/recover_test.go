@@ -128,10 +128,21 @@ func TestARecoveryIsAbandonedOnlyOnceEveryLogHasRenouncedIt(t *testing.T) {
 	if wantError(t, err, "[sea/log] may hold the order"); f.eraOf("nyc/gateway") == 0 {
 		t.Fatal("the gateway was given back to the old voters all the same")
 	}
+	era, hosts := f.eraOf("nyc/gateway"), []cluster.Process{"ash/log", "chi/log", "sea/log", "den/witness", "nyc/witness"}
+	for _, host := range hosts {
+		if f.layouts[host].Abandoned() != 0 {
+			t.Errorf("%s was told that the era is void, though a log may begin it", host)
+		}
+	}
 	f.setDown(false, "sea/log")
 	freed, err := AbandonRecovery(t.Context(), f.Client)
 	if err != nil || !slices.Equal(freed, []cluster.Process{"nyc/gateway"}) || f.eraOf("nyc/gateway") != 0 {
 		t.Errorf("it freed %v, and the gateway is in era %d: %v", freed, f.eraOf("nyc/gateway"), err)
+	}
+	for _, host := range hosts {
+		if got := f.layouts[host].Abandoned(); got != era {
+			t.Errorf("%s takes era %d for abandoned, not %d", host, got, era)
+		}
 	}
 }
 
