@@ -129,6 +129,7 @@ One entry for each bug that was found after release 1.0.0: how it showed, its ca
 | [fenced-voters-revive](bug-fenced-voters-revive.md) | an old disk made fenced voters a quorum again; **open** where nobody in reach knows |
 | [founder-copy](bug-founder-copy.md) | a copy of the founder's disk could found an era twice |
 | [recovery-with-stores-ahead](bug-recovery-with-stores-ahead.md) | intact stores were given up with their log, or out of reach |
+| [torn-recovery](bug-torn-recovery.md) | `recover --accept-torn` can leave a transfer half applied; **open** |
 | [scrub-outvotes-the-right-copy](bug-scrub-outvotes-the-right-copy.md) | a copy of a wrong copy outvoted the right one |
 | [false-fence](bug-false-fence.md) | `recover` called the old voters fenced, and both sides paid |
 | [restore-mixes-backups](bug-restore-mixes-backups.md) | a cluster served a mixture of two backups |

@@ -15,7 +15,7 @@
 
 **Cost.** Four new operations and two small files of orders; no format. The site's log and stores must run this release. A store whose log is silent for half a second asks its neighbours where they are, and saves nothing more for up to 10 s while one does not answer.
 
-**What is left.** If the stores crash when the log's disk is lost, each is left at its last flush, seconds apart. The entries in between were only in that log, so no one state is on any disk. To prevent that, each store would need a log of its own, or to keep checkpoints at positions that all share. Neither was tried.
+**What is left.** If the stores crash when the log's disk is lost, each is left at its last flush, seconds apart. The entries in between were only in that log, so no one state is on any disk. To prevent that, each store would need a log of its own, or to keep checkpoints at positions that all share. Neither was tried, and [the bug is open](bug-torn-recovery.md).
 
 ## The attempt to break it
 

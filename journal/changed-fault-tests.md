@@ -120,6 +120,7 @@ The store's two tests of racing reads have 300 s under the race detector, where 
 | The outsider's story `finish` | It demanded that a founder which restarts before any witness is seated lead on the word of its own disk. It must now refuse, name `holdout vouch`, and resume on that. The later checks are the same |
 
 All but `finish` were checked by an independent review: each change was needed, and none is looser. The old voters are healed towards both witnesses before the checks that follow, and the founder must now also not lead unvouched.
+A second review read `finish`: the change was needed, and it is stricter. It adds a refusal and its words, and drops no check. What it no longer shows, a restarted founder that resumes unattended, is [the fix's cost](bug-founder-copy.md).
 
 ## With the fixes to the log's time
 
@@ -127,7 +128,7 @@ All but `finish` were checked by an independent review: each change was needed, 
 |---|---|
 | The whole system's judge of expiry | Stricter. It gave up for the rest of a run once any clock had stopped or jumped. Now it then allows 0.2 s early, and none before. It excuses only lifetimes that began by the time half the running clocks in touch were slow, or wrong wall clocks had to measure an outage |
 | `TestClockStepsAddUpAndLast` | It saw the demo's steps by a key that they made expire early, which is the bug. It sees them in `TIME`, to a minute where it had half an hour. The faults are the same |
-| `TestBackupRestoreAndScrub` | It made a restored hold expire by a step of all clocks, which is the bug. The same step now falls into a power cut, which those clocks must measure. The same hold must expire, and the same other one stay open |
+| `TestBackupRestoreAndScrub` | It made a restored hold expire by a step of all clocks, which is the bug. The same step now falls into a power cut, which those clocks must measure. The same hold must expire, and the same other one stay open. Checked by an independent review: needed, and as strict. The step and both checks are the same, and the restored cluster must now also survive the cut |
 | The unit tests of `logtime` | Rewritten with the package, on a bench with delays. Two stated old rules: that a lone leader believes a vacancy of up to 15 s, and that most clocks which jump ahead are believed, which holds only before format 6 |
 | `TestAWitnessCannotTalkTheLogsIntoAnotherEra`, `TestWhatAnEntryPointMaySend` | A witness is now asked the time, and may answer |
 | `TestNominationsAreChecked` | The stores' empty answers about holds are delivered before its write, which now waits for them. The stale nomination of the key still comes after |

@@ -1,11 +1,17 @@
 package store
 
 import (
+	"fmt"
+	"slices"
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"holdout/internal/codec"
 	"holdout/internal/dump"
 	"holdout/internal/engine"
+	"holdout/internal/lab/known"
 	"holdout/internal/voting"
 	"holdout/internal/wire"
 )
@@ -138,4 +144,62 @@ func TestAStoreWhoseLogDiesWaitsAWhileForASilentNeighbour(t *testing.T) {
 	time.Sleep(r.tuning.keepVersions * 5 / 4)
 	behind.restartOn(files)
 	r.eventually("it keeps the common position", func() bool { return ahead.replica.Load().window.kept.Load() == uint64(common) })
+}
+
+// The power fails, and the log's disk is lost, when only the payee's store has flushed a transfer.
+// The stores are then given the orders of `holdout recover --accept-torn`.
+func TestStoresThatCrashApartWithTheirLogKeepTheTotal(t *testing.T) {
+	t.Parallel()
+	r := newRig(t)
+	stores := r.startSite("two")
+	balance := func(s *running, available int64) engine.Effect {
+		keys := keysIn(s.owned())
+		account := keys[slices.IndexFunc(keys, func(key []byte) bool { return key[0] == engine.NamespaceAccount })]
+		return engine.Effect{Key: account, Value: codec.AppendInt(codec.AppendInt(codec.AppendBool(nil, false), available), int64(0))}
+	}
+	payer, payee := stores[0], stores[1]
+	opened := r.add(balance(payer, 100), balance(payee, 100))
+	transfer := []engine.Effect{balance(payer, 70), balance(payee, 130)}
+	payee.awaitFlushed(opened)
+	disks := []*vfs.MemFS{payer.crashAfterFlush()}
+	r.add(transfer...)
+	disks = append(disks, payee.crashAfterFlush())
+	r.log("two").silent.Store(true)
+
+	var remains [2]Remains
+	for i, s := range stores {
+		var err error
+		stores[i] = s.restartOn(disks[i])
+		if remains[i], err = stores[i].remains(); err != nil {
+			t.Fatal(err)
+		}
+	}
+	end := remains[1].At
+	if remains[1].Floor <= opened {
+		end = remains[0].At // the command would take the transfer back whole
+	}
+	for i, s := range stores {
+		if err := s.align(t.Context(), Alignment{Share{min(remains[i].At.Index, end.Index), s.owned()}, 101, end, nil}); err != nil {
+			t.Fatal(err)
+		}
+		disks[i] = s.crash()
+	}
+	r.cluster = r.cluster.InEra(voting.Era{Number: 101, Founder: 1, End: voting.Position{Index: end.Index}}.Apart())
+	var tally engine.Tally
+	for i, s := range stores {
+		v, err := s.restartOn(disks[i]).intact(Share{At: latest})
+		if err != nil {
+			t.Fatal(err)
+		}
+		value, err := v.stored(appendPath(nil, transfer[i].Key, v.replica.secret.Hash(transfer[i].Key)))
+		if v.close(); err != nil {
+			t.Fatal(err)
+		}
+		tally.Count(transfer[i].Key, value.value)
+	}
+	var seen error
+	if total := tally.Available.Int64(); total != 200 {
+		seen = fmt.Errorf("accounts that were opened with 200 have %d", total)
+	}
+	known.Bug(t, "torn-recovery", "have 230", seen)
 }
