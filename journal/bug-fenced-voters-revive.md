@@ -32,4 +32,5 @@ The word is not passed on: a leader that reaches nobody who knows is not stopped
 A second review found that this form could stop an intact cluster. A gateway that was down during `--abandon` came back fenced, and every log that had restarted meanwhile served nobody. Running the command again needs every site, so with one dead it refused.
 Now, once every log has renounced the eras, the command tells the logs and the witnesses so. They keep that in the file `abandoned-era`, and heed no gateway's word of those eras; anybody else's still counts, as does a gateway's of a later one.
 The tests are `TestAGatewayThatMissedAnAbandonmentStopsNobody` and `TestARecoveryIsAbandonedOnlyOnceEveryLogHasRenouncedIt`. It needs no format: a host of 1.0.0 heeds no such word anyway, and delays the command by 3 s.
+With real processes, a cluster that lost power after such an abandonment came back by itself, beside the fenced gateway.
 That review read the cases of two recoveries and of a restore, and found nothing. Two parts of the rule now have mutants, in `TestTheLogsTestMissesEachRuleOfALaterEra`; it has no simulator or Spin.

@@ -26,3 +26,4 @@ No balance was wrong, and the only writes lost were those that the command had c
 It found two faults. Stores that had been restored from different backups, or stood at one index with different counts of writes, could be put together. They are refused now: `TestStoresOfTwoHistoriesAreNotPutTogether`.
 And the warning of `--accept-torn` said too little: in a run with 5,152 writes in the gap, the total was off by 1,588, and writes in the gap were lost outright. It now says so.
 It cannot name the writes, since one whose id belongs to a store that is behind leaves no record of itself.
+A second review read the refusal of two histories, and found no fault.
