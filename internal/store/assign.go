@@ -81,7 +81,7 @@ func (s *Server) condemnPartition(ctx context.Context, p cluster.Partition, why 
 	if len(sources) > 0 {
 		peers = slices.DeleteFunc(peers, func(peer cluster.Process) bool { return !slices.Contains(sources, peer) })
 	}
-	if _, err := s.survey(ctx, peers, only(p), r.applied().Index); err != nil {
+	if _, _, err := s.survey(ctx, peers, only(p), r.applied().Index); err != nil {
 		return fmt.Errorf("partition %d is kept as it is: %w", p, err)
 	}
 	s.trusted[p].Store(&sources)

@@ -27,7 +27,11 @@ func (s shelf) previous() string { return s.files.PathJoin(s.root, "previous") }
 
 // setAside makes the current database the previous one, if the disk has room
 // for that beside a new copy. Of two, it keeps the one that had come further.
-func (s shelf) setAside() error {
+func (s shelf) setAside() error { return s.putAside(true) }
+
+func (s shelf) setAsideWhateverTheRoom() error { return s.putAside(false) }
+
+func (s shelf) putAside(makeRoom bool) error {
 	current, _ := s.receipt(s.current())
 	if previous, _ := s.receipt(s.previous()); previous.Index > current.Index {
 		return s.dropCurrent()
@@ -38,7 +42,7 @@ func (s shelf) setAside() error {
 	if err := s.makePrevious(); err != nil {
 		return err
 	}
-	if usage, err := s.files.GetDiskUsage(s.root); err == nil && usage.AvailBytes < 2*s.size(s.previous()) {
+	if usage, err := s.files.GetDiskUsage(s.root); makeRoom && err == nil && usage.AvailBytes < 2*s.size(s.previous()) {
 		return s.dropPrevious()
 	}
 	return nil

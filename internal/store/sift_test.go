@@ -153,3 +153,61 @@ func TestTwoCopiesThatAreDamagedInTheSamePartitionMakeAWhole(t *testing.T) {
 	}
 	known.Bug(t, "two-damaged-copies", "neither serves", seen)
 }
+
+// Damage outside the records leaves every partition sound, so each of the two can be made again from the other.
+// If both made room for that, nothing would be left. And a damaged source may never open again.
+func TestADamagedCopyIsNotDeletedOnTheOfferOfAnother(t *testing.T) {
+	t.Parallel()
+	r := newRig(t)
+	r.cluster.Sites[1].Stores = r.cluster.Sites[1].Stores[:1]
+	r.cluster.Sites[1].Deal()
+	r.churn(50)
+	var servers []*Server
+	for _, s := range slices.Concat(r.startSite("one"), r.startSite("two")) {
+		server := r.openOn(s.self, s.dir, snugDisk{s.crashAfterFlush()})
+		server.replica.Load().condemn(damaged("a block of the index of what is due"))
+		for range maxPartitionsSent { // so that no copy ends yet
+			server.sending <- struct{}{}
+		}
+		servers = append(servers, server)
+	}
+	r.trim("one")
+	r.trim("two")
+	stores := []*running{r.run(servers[0]), r.run(servers[1])}
+	r.eventually("a copy begins", func() bool { return stores[0].Status().Copies+stores[1].Status().Copies > 0 })
+	for _, s := range stores {
+		if s.Status().Copies > 0 && !s.shelf.hasPrevious() {
+			t.Fatalf("%s has deleted its database", s.self)
+		}
+	}
+	for _, s := range stores {
+		for range maxPartitionsSent {
+			<-s.sending
+		}
+	}
+	for _, s := range stores {
+		s.expectAll()
+		r.eventually("the damaged database is cleared away", func() bool { return !s.shelf.hasPrevious() })
+	}
+}
+
+func TestADamagedCopyMakesRoomForOneFromAStoreInService(t *testing.T) {
+	t.Parallel()
+	r := newRig(t)
+	r.churn(50)
+	sources := r.startSite("two")
+	for _, source := range sources {
+		source.awaitFlushed(r.last())
+		for range maxPartitionsSent { // so that the copy does not end
+			source.sending <- struct{}{}
+		}
+	}
+	s := r.startOn("one/store-0", t.TempDir(), snugDisk{vfs.NewMem()})
+	s.await(r.last())
+	r.trim("one")
+	s.replica.Load().condemn(damaged("a block"))
+	r.eventually("a copy begins", func() bool { return s.Status().Copies > 0 })
+	if s.shelf.hasPrevious() {
+		t.Fatal("it has kept a database for which there is no room")
+	}
+}

@@ -64,9 +64,10 @@ func (s *Server) askAll(ctx context.Context, peers []cluster.Process, atLeast vo
 }
 
 // survey asks peers at once, until they have offered all the wanted partitions from
-// an index on. It gives a mark that none of those offers is before.
-func (s *Server) survey(ctx context.Context, peers []cluster.Process, wanted cluster.PartitionSet, atLeast voting.Index) (mark, error) {
-	lowest := mark{Position: voting.Position{Index: latest}}
+// an index on. It gives a mark that none of those offers is before, and
+// whether it counted on a store that promises to keep nothing, as one that is out of service.
+func (s *Server) survey(ctx context.Context, peers []cluster.Process, wanted cluster.PartitionSet, atLeast voting.Index) (lowest mark, frail bool, err error) {
+	lowest = mark{Position: voting.Position{Index: latest}}
 	var refusals []string
 	for a := range s.askAll(ctx, peers, atLeast) {
 		if a.refusal != nil {
@@ -77,11 +78,12 @@ func (s *Server) survey(ctx context.Context, peers []cluster.Process, wanted clu
 		if (left != wanted || left.Len() == 0) && a.at.Index < lowest.Index {
 			lowest = a.at
 		}
+		frail = frail || left != wanted && a.durable.Len() == 0
 		if wanted = left; left.Len() == 0 {
-			return lowest, nil
+			return lowest, frail, nil
 		}
 	}
-	return mark{}, errUnsupplied(wanted, atLeast, refusals)
+	return mark{}, false, errUnsupplied(wanted, atLeast, refusals)
 }
 
 func errUnsupplied(partitions cluster.PartitionSet, atLeast voting.Index, refusals []string) error {
