@@ -22,3 +22,5 @@ An independent review ran 50,000 random histories of writes, trims and reused fi
 - **A panic at every start.** A log that has lost its oldest segments looks trimmed. If they held entries that were not yet applied, the voting core panicked. Such a log is now moved aside. `TestALogThatHasLostItsOldestSegmentAndUnappliedEntriesIsSetAside` shows it.
 
 Release 1.0.0 has no salvage. After a rollback it moves aside a log that still has a damaged segment; that was read, and not run.
+
+A second review read both mends, and found no hole. No intact log is moved aside by the second: both releases trim only up to the applied index that is synced.

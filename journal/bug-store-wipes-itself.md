@@ -19,3 +19,5 @@ An independent review cut the power before every sync, rename and removal of thr
 It found one way to lose writes. A damaged store was made again from its log though that had gone back to an old disk. It then served the old state, and the evidence of the later writes was gone. The receipt now names a position. The store reports it, as a sound one would, and is made again only once the log has answered with it. `TestADamagedStoreIsNotMadeAgainFromALogThatHasGoneBack` shows it. The same holds before it goes back to an outdated peer: `TestADamagedStoreGoesBackToAnOutdatedPeerOnlyIfItsLogHasTheRest`. A database of release 1.0.0 that is damaged before it has a receipt cannot be checked so.
 
 A damaged database whose receipt a forced recovery has given up is now kept as `lost-*`, as a sound one is.
+
+A second review read these changes beside the real log's feed, and found no hole. A log that has later entries names the position only each time it sends again, so the store may need several attempts.

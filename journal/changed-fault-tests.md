@@ -155,7 +155,11 @@ it looks at the clocks around every log, where it looked around the leader. The 
 | The store's fake log | Like the real one, it names its position to a store that is at its end |
 | `TestTwoCopiesThatAreDamagedInDifferentPlacesMakeAWhole` | It was expected to fail, and must now pass. It also checks ids, and has the copies at different positions |
 
-All but the last two rows were checked by an independent review: each change was needed, and each test is as strict as before.
+All were checked by an independent review, the last two rows by a second: each change was needed, and each test is as strict as before.
+The fake log now answers as the real feed does. The test of two copies is stricter, and fails without its fix. It no longer waits for the patrol, but has each store find its damage before it starts.
+
+That review changed one thing, which nobody else has checked. Once the engine kept ids for at least 2 s, two of the store's tests failed, and two more forgot their ids later than they meant to.
+The rig now dates its commands back by the difference, so that ids lapse exactly when they did. The tests themselves are the same.
 
 ## With the fixes to availability
 
