@@ -235,3 +235,8 @@ The review added a snapshot's new last field to `TestMessagesSurviveEncoding`, a
 A second review checked the first one's four changes. Each was needed, and none is looser: the story times the pause from the death again, `TestWhatASuccessorKeeps` only gained a row that must not be kept,
 a snapshot must now carry its starts and may end early only where format 5 did, and the mutant makes the same edit inside the new call.
 It changed one test itself. In `TestAShortHistoryIsFoundOutAfterATrimAndARestart`, term 9999 stood for one later than the log's, which leaps now pass; it is the log's term plus one.
+
+## The whole system's watchdog
+
+Lasting seed 15 failed on a busy machine with "virtual time stands still", though it ran on. Its only gateway is dead for a while, and nothing is traced for 12.5 virtual seconds. The watchdog counted only lines.
+It now also counts each of the first 30 virtual seconds after a line. Time that does stand still is caught after the same 20 s, and so is a run that stays silent beyond those seconds. No seed, fault or check has changed.

@@ -33,6 +33,8 @@ const (
 	// A schedule hangs if it writes no line while so many pauses of real time go by. They are
 	// counted and not timed, so that a machine that is short of CPU does not pass for a hang.
 	quietPauses, pause = 200, 100 * time.Millisecond
+	// While the only gateway is dead there is nothing to write. So each of the first seconds of virtual time after a line counts as one.
+	silentSeconds = 30
 )
 
 // ServeSweep begins the test that a Sweep names. If a Sweep has started this process, it runs
@@ -42,7 +44,7 @@ func ServeSweep(t *testing.T, plot Plot) {
 	if err != nil {
 		return
 	}
-	var quiet atomic.Int64
+	var quiet, silent atomic.Int64
 	go func() {
 		for quiet.Add(1) < quietPauses {
 			time.Sleep(pause)
@@ -52,9 +54,17 @@ func ServeSweep(t *testing.T, plot Plot) {
 	}()
 	out := writerFunc(func(line []byte) {
 		quiet.Store(0)
+		silent.Store(0)
 		os.Stdout.Write(line)
 	})
 	synctest.Test(t, func(*testing.T) {
+		go func() {
+			for range time.Tick(time.Second) {
+				if silent.Add(1) <= silentSeconds {
+					quiet.Store(0)
+				}
+			}
+		}()
 		Run(plot, seed, out, func(r Result) {
 			text, _ := json.Marshal(r) // plain data
 			fmt.Printf("%s%s\n", resultPrefix, text)
