@@ -49,3 +49,10 @@ During an upgrade with a retention under 20 s, a gateway of 1.0.0 may renew its 
 **Still open.** A gateway whose time of day is ahead from its start, and that is frozen for about as long before it hears any leader, sees exactly what a healthy one does: `TestAGatewayThatStartsAheadAndIsFrozenAtOnce` is expected to fail.
 We tried counting every start as a freeze. That refuses the first commands of every healthy gateway, and failed all five of the gateway's tests that we ran with it, so we took it out.
 For the same reason a time of day that is *behind* by half of `id_retention` costs a second at the start: it looks just like a freeze. In format 5, a clock that has gained since the start can hide a freeze too.
+
+## A third review
+
+It read the changes for short retentions, and found no way to a second payment. The outsider's story `operator` showed one fault: **a gateway called itself writable during the second in which it refuses everything.**
+That story restarts the demo with a retention of 5 s while the log's time is an hour ahead of the clocks. The demo reported itself ready, and the first commands got UNAVAILABLE.
+Status, readiness and the gateway's word to its siblings now give the refusal: `TestAGatewayIsNotWritableWhileItRefusesAfterAFreeze`.
+The second itself remains. It is the log's time that a starting gateway compares its clock with, so a right clock costs it too once the log's time is ahead of the time of day by half of `id_retention`.

@@ -122,6 +122,8 @@ func (r *relay) obstacle() string {
 		return fmt.Sprintf("the leader, %s, has not yet given this gateway a stream", site)
 	case r.stream.stalled():
 		return fmt.Sprintf("the leader, %s, is heard but does not answer writes", site)
+	case r.vigil.refusing():
+		return whyStale
 	}
 	return ""
 }

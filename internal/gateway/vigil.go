@@ -107,6 +107,13 @@ func (v *vigil) tick(now time.Duration) {
 	}
 }
 
+// refusing reports that the gateway has yet to wake from a freeze, so that even a new command is taken for an old one.
+func (v *vigil) refusing() bool {
+	v.mutex.Lock()
+	defer v.mutex.Unlock()
+	return v.past.Load() != v.freezes
+}
+
 // stale reports a request that may have come before the last freeze ended.
 func (r *relay) stale(asked *request) bool { return asked.freezes < r.freezes }
 

@@ -218,3 +218,24 @@ func TestALateAnswerDoesNotRenewAStream(t *testing.T) {
 	w.await("a writable gateway", func() bool { return w.server.Status().Writable })
 	c.send("INCR n").expect("3")
 }
+
+// A balancer, or an operator, sends clients to a gateway on its word.
+func TestAGatewayIsNotWritableWhileItRefusesAfterAFreeze(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t)
+	w.connect().send("INCR n").expect("1")
+	v := &w.server.shards.vigil
+	wakeIn := func(ticks int) {
+		v.mutex.Lock()
+		defer v.mutex.Unlock()
+		v.freezes, v.waking = 1, ticks
+	}
+	wakeIn(1 << 30)
+	w.connect().send("INCR n").expect("-UNAVAILABLE the gateway was frozen...")
+	if status := w.server.Status(); status.Writable || status.Reason != whyStale || w.server.Glance().Writable {
+		t.Errorf("while it refuses everything, it is writable: %v, because %q", status.Writable, status.Reason)
+	}
+	wakeIn(1)
+	w.await("a writable gateway", func() bool { return w.server.Status().Writable })
+	w.connect().send("INCR n").expect("2")
+}
