@@ -29,3 +29,5 @@ A second review passed amounts from 10^14 to 2^53 to and from the money commands
 - **Signs.** The library's arithmetic made 0 of -0, so guards now do it all. The text of a computed `nan` ends the script. `TestArithmeticIsRedissToTheLastDigitAndSign` shows both.
 - **The order of keys** is unspecified in Lua, and Redis gives equal tables different orders: `TestRedisItselfTreatsEqualTablesDifferently`. For one script with string keys its order is repeatable, and ours is another. We did not port its hash table, nor the words of its errors.
   [The guide](../docs/scripts.md#the-language) says that no script may rely on either.
+
+A third review ran 34 scripts of arithmetic, with calls and `...` as operands, strings, loops and -0 as a key. It checked every power of an integer below 3,000 that is under 2^53 against exact arithmetic, and 300,000 random powers roughly against Go's. It found nothing wrong. It did not ask Redis.

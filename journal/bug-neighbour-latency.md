@@ -21,4 +21,4 @@ A host's huge writes are spaced out if any other host is among them. So a bulk l
 
 ## The attempt to break it
 
-Not yet made.
+An independent review read the change. Neither a gateway nor a leader writes the new field before its own layout has format 6, and without it both messages are as before. The pause is at most half of the deadline, so one client's next huge write is delayed and not refused; several that one host sends at once can run out of time. It ran no variation.

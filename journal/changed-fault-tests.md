@@ -185,13 +185,16 @@ Checked by an independent review: the first fixes only added cases to existing t
 
 Both were checked by a second independent review: the changes were needed, and are as strict. The first test still fails if a stack that has grown is kept. The two attacks can no longer repeat their errors, and keep their bound on memory.
 
-That review changed these. Nobody else has checked them yet.
+That review changed these.
 
 | test | change, and why |
 |---|---|
 | `TestAStreamIsForgottenBeforeAnyIdOfAVeryShortRetention`, `TestAloneAtItsGatewayAHostsHugeWritesAreSpacedOut` | They were expected failures, and must now pass. The second demands the pause only beside another host, and forbids it otherwise |
 | `TestWhatLuaLeavesOpenIsAsInRedis` | This expected failure is gone. Its cases of `^` and `nan` must now pass in `TestArithmeticIsRedissToTheLastDigitAndSign`. Its two cases of the order of keys are not fixed: [Lua leaves that open](bug-lua-silent-differences.md) |
 | `TestAFrameOfTheWrongLengthIsRefused` | A Hello or a Standing may also end before its new optional field, `Callers` |
+
+These were checked by a third independent review, by reading. The test of streams is stricter, and that of frames as strict. The test of huge writes no longer demands a pause on an idle cluster, where it would protect nobody.
+The case of `nan` accepts `ERR`, as it did before. The two cases of the order of keys were dropped with no fix: the guide now lists that difference, and no test demands Redis's order.
 
 ## With the fixes to security
 
@@ -240,3 +243,12 @@ It changed one test itself. In `TestAShortHistoryIsFoundOutAfterATrimAndARestart
 
 Lasting seed 15 failed on a busy machine with "virtual time stands still", though it ran on. Its only gateway is dead for a while, and nothing is traced for 12.5 virtual seconds. The watchdog counted only lines.
 It now also counts each of the first 30 virtual seconds after a line. Time that does stand still is caught after the same 20 s, and so is a run that stays silent beyond those seconds. No seed, fault or check has changed.
+## Stories of the outsider that rested on the old behaviour
+
+**These still need a second reader.**
+
+| story | change, and why |
+|---|---|
+| `operator` | It demanded that a key of an hour expire once all clocks were stepped by 62 minutes, which [by design](../docs/protocol.md#the-logs-time) moves no deadline. It now demands that the key outlive that step. It then kills every place, steps the clocks as far again, and demands that the key be gone, after the same wait and after each restart of the demo |
+| `relay` | It readdressed the last voter's log, which is now refused. It demands the refusal, then adds a site, readdresses that same log, and retires the new site. The last witness and gateway are still readdressed at one site |
+| `retention` | Its outages outlast `id_retention`, after which [a gateway refuses for a second](bug-late-attempt-pays-twice.md). If the audit meets that very refusal, it asks once more, 2 s later. The ids must then have lasted that much longer |

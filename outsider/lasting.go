@@ -2,6 +2,7 @@ package main
 
 import (
 	"slices"
+	"strings"
 	"time"
 )
 
@@ -124,7 +125,12 @@ func retention(s *stage) {
 		}
 		c := s.auditor(&history{began: s.began})
 		defer c.hangUp()
-		must(c.answer(again))
+		err := c.answer(again)
+		if err != nil && strings.Contains(err.Error(), "cannot tell how old the command is") { // for a second after so long an outage
+			s.wait(2, 2)
+			err = c.answer(again)
+		}
+		must(err)
 		s.check(retained, len(paid) > 0, "nothing was paid before %s", what)
 		for i, o := range paid {
 			s.check(retained, again[i].Reply.String() == o.Reply.String(), "after %s: %v, but %v", what, o, again[i])

@@ -133,11 +133,26 @@ func linkFaults(s *stage) {
 	s.check(deadline, o.Reply.Kind == '-' && !o.Reply.definite() && o.Return-o.Call <= commandDeadline+schedulingSlack, "with no way back: %v", o)
 	s.inflict("heal")
 	s.check(demoWorks, s.timeWrite("nyc").Reply.definite(), "no write after heal")
-	s.exchange(demoWorks, "SET hour 1 EX 3600 => +OK")
-	for _, place := range slices.Concat(sites, entries) {
-		s.inflict("clock %s --step=31m", place)
-		s.inflict("clock %s --step=31m", place)
+	clockFaults(s)
+}
+
+// clockFaults sets all clocks over an hour ahead, twice. That moves no deadline, unless they count an outage that no clock ran through.
+func clockFaults(s *stage) {
+	places := slices.Concat(sites, entries)
+	setAhead := func() {
+		for _, place := range places {
+			s.inflict("clock %s --step=31m", place)
+			s.inflict("clock %s --step=31m", place)
+		}
 	}
+	s.exchange(demoWorks, "SET hour 1 EX 3600 => +OK")
+	setAhead()
+	s.await(5)
+	s.wait(1, 1)
+	s.exchange(wrongClock, `GET hour => "1"`)
+	s.killAtOnce(places...)
+	setAhead()
+	s.startAll(places...)
 	s.await(5)
 	s.wait(1, 1)
 	s.exchange(demoWorks, "GET hour => nil")

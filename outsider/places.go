@@ -109,12 +109,20 @@ func relay(s *stage) {
 		s.retireOntoAHole(holder, heir)
 		holder = heir
 	}
-	s.mark(window{gatewayDown, "den", s.now(), math.MaxInt64})
-	for _, process := range []string{holder + "/log", "den/witness", "den/gateway"} { // each the last of its kind
+	readdress := func(process string) {
 		s.demand(reshaped, "layout readdress %s --yes --no-wait", process)
 		s.wait(3, 3)
 		s.settle()
 	}
+	s.refuse(reshaped, "layout readdress %s/log --yes --no-wait", holder) // it would stop, and no other log could give the new file
+	s.demand(reshaped, "site add mem --yes")
+	s.await(2)
+	readdress(holder + "/log")
+	s.demand(reshaped, "site retire mem --yes")
+	s.await(1)
+	s.mark(window{gatewayDown, "den", s.now(), math.MaxInt64})
+	readdress("den/witness") // each the last of its kind
+	readdress("den/gateway")
 }
 
 // retireOntoAHole gives the order just after a store of the heir has hung, never to come back with its disk.
