@@ -22,3 +22,8 @@ An independent review found that seed 1062462 of `TestSeedsThatOnceFailed` faile
 that had run through the vacancy, the tie went to the earlier time, and a key was read 1.5 s late. The seed and the judge are as they were. A clock that stands still while its process runs now keeps the log's time by the process's timers
 (`TestATieOutlastsAClockThatStoodStill`). In other runs of that seed the site led throughout, and outvoted the entry point on waking. So a log's own clock that has stood has no vote until the others have corrected it
 (`TestAClockThatStoodStillUnheardHasNoVoteUntilItIsCorrected`). If the timers stood too, nothing can tell: that is the limit about suspended machines.
+
+A second review found that **a stopped clock kept its vote if it was a round trip of 50 ms or more from the leader.** An unchanged reading counted only if it had been asked for after the newest answer, and a leader asks every 50 ms,
+so none ever was. With one other place in touch the tie went to that clock, the log's time stood still, and no hold or key ended. A reading now counts if it was asked for after the last one that counted.
+`TestAStoppedClockHasNoVoteHoweverFarAwayItIs` fails without that. Finding such a clock out takes two round trips, for which deadlines can be late.
+On the bench, with two and three places, a log's own clock that had stood did not stop the log's time for good, whether the others had been silent or had stopped and run again.
