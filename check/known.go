@@ -18,6 +18,7 @@ var breaks = map[string]string{
 	"B14 D40":       "scrub-outvotes-the-right-copy",
 	"B1 D5":         "long-lag-bound-loses-a-write",
 	"B5":            "short-lag-bound-wedges long-election-timeout split-vote-across-a-slow-link two-waits-for-the-lag-bound",
+	"B5 D31":        "huge-write-on-a-thin-link",
 	"B15":           "damaged-index-stops-last-site",
 	"D2 D3 D24 D25": "one-racing-clock one-stepped-clock last-site-one-clock stopped-clock-expires-nothing step-back-expires-nothing",
 	"D24 D25":       "witnesses-not-asked hold-expires-early time-stays-ahead",

@@ -32,3 +32,5 @@ Status counts on no link of which both ends say so. So a host that pauses, or a 
 Seed 1405 then counted on the link in 0 of 32 runs. The tests are `TestALinkThatKeepsResendingIsToldFromAHostThatPauses` and two rows of `TestDownfall`. "Can lose" may now stay too low for 40 s after such a link is mended.
 
 Waiting longer for a voter behind such a link was tried too, and was no help: two sites with 5% loss between them proposed 25 drops in 48 minutes without it, and 27 with it.
+
+A second review read the second fix. It can only lower "can lose": the graph heeds it only where it is wary, and the loss that it tells of is that of one lost probe.

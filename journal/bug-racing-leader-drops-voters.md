@@ -15,4 +15,8 @@ has skipped, so a clock that agrees with the process's timers is never held back
 
 ## The attempt to break it
 
-None but the author's: 336 tellings of the story, at rates from 2 to 1,000. 37 failed without the fix, 6 with its first half, and none with both.
+The author's own: 336 tellings of the story, at rates from 2 to 1,000. 37 failed without the fix, 6 with its first half, and none with both.
+
+An independent review asked whether a voter that has really failed can now keep its seat, and found no way. Leases and promises go by the clock, which the change leaves alone. Each tick bears out twice its own length,
+and skipped ticks are made up, so `awake` is held back only below twice the timers' pace, or once 240 ms pass without a tick. A leader without ticks sends no heartbeats either. That much is from reading.
+The new story `racing_leader_still_drops_a_failed_voter` kills a voter or stalls its disk at rates of 3 to 1,000, and it is out within 10 s in all 12 tellings.

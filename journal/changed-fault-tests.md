@@ -142,6 +142,8 @@ it looks at the clocks around every log, where it looked around the leader. The 
 | The whole system's judge of expiry | Made strict again. Half the wall clocks being ahead had come to excuse lifetimes, which it never did. Now half must be behind, or most ahead |
 | `TestWrongClocks` | Stricter. The other sites must keep their seats while the leader's clock races |
 
+A second review read both: neither is looser. The judge's new condition holds only where the old one did, and `TestWrongClocks` only gained a demand. The two new mutants of the racing clock change no old one.
+
 ## With the fixes for the last copy
 
 | test | change, and why |
@@ -174,6 +176,10 @@ and in the short form it dropped a case, so the review took it out and wrote the
 | `TestDemandIsWhatWasServedWhileNobodyWaited` | Two rows asserted that a flood raises the demand, which was the bug. They now assert that it does not, and three rows are new |
 | The mutant "a flood is slowed to the thinnest link of a voter" | It also takes out the window, which is a second guard of the same rule |
 | The mutants that take out the lag bound, and "writes are refused while the links are full" | They follow the new text and file of the same lines |
+
+A second review read `laggard/backbone` and that mutant, and ran neither. The mutant takes out the same two conditions. The long form has its first timing, fault and demands.
+The short form keeps its fault and demands too, but makes them later. It no longer shows that copies are given up for a load of 1.4 s, which would now be a bug; at that moment it demands service and a steady term.
+
 ## With the fixes to replies, commands and scripts
 
 Checked by an independent review: the first fixes only added cases to existing tests, but for `TestStoppingInGoodOrder`, which now demands the exact formats in `holdout version`. That review itself changed these two, since `pcall` no longer catches a full stack or an unknown command.

@@ -1,0 +1,22 @@
+package sim
+
+import (
+	"testing"
+
+	"holdout/internal/lab/known"
+	"holdout/internal/lab/sim/prose"
+)
+
+// The largest write needs 16 s to reach one voter of five, and all wait for that. So they do if a site is lost meanwhile.
+func TestWritesResumeWhileAHugeOneCrossesAThinLink(t *testing.T) {
+	tell := func(bytes string) error {
+		return must(ParseStory(`The cluster is down to 5 sites and three witnesses. Call one of the followers X.
+			The links from X to the sites carry 2 Mbit/s. 1 s passes.
+			The leader takes 1 writes of `+bytes+` bytes, 1 a second.
+			Call the voters but X F. Call one of F Y. Y dies. 1 s passes. Within 9 s, writes resume.`)).Tell(&prose.Path{}, Options{})
+	}
+	if err := tell("1,000,000"); err != nil {
+		t.Fatalf("with a smaller write: %v", err)
+	}
+	known.Bug(t, "huge-write-on-a-thin-link", "it does not happen", tell("4,000,000"))
+}
