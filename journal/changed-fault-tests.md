@@ -258,3 +258,5 @@ It now also counts each of the first 30 virtual seconds after a line. Time that 
 | `operator` | It demanded that a key of an hour expire once all clocks were stepped by 62 minutes, which [by design](../docs/protocol.md#the-logs-time) moves no deadline. It now demands that the key outlive that step. It then kills every place, steps the clocks as far again, and demands that the key be gone, after the same wait and after each restart of the demo |
 | `relay` | It readdressed the last voter's log, which is now refused. It demands the refusal, then adds a site, readdresses that same log, and retires the new site. The last witness and gateway are still readdressed at one site |
 | `retention` | Its outages outlast `id_retention`, after which [a gateway refuses for a second](bug-late-attempt-pays-twice.md). If the audit meets that very refusal, it asks once more, 2 s later. The ids must then have lasted that much longer |
+| `forgery` | Its twins parted at a restart, after which terms now leap by chance. So the planted stores were known for another history, and were never fed or scrubbed. The twins now part before their first election. The demands on the scrub are the same |
+| `brimful` | It demanded that every store on a full disk end. One that finds its disk full before any write fails now [serves on](../docs/runbooks.md). So a store may also run, but only if the last thing that it logged about its disk is that it is full |

@@ -126,7 +126,7 @@ var diskTrouble = regexp.MustCompile(`no space left on device|input/output error
 // judgeStop demands that those processes of a site have ended, and that whatever has ended blamed the disk in its last line.
 func (s *stage) judgeStop(site, prefix string) {
 	for _, name := range s.processes(site, prefix) {
-		s.check(failStop, eventually(apart, func() bool { return !running(s.pid(name)) }), "%s runs on without a disk", name)
+		s.check(failStop, eventually(apart, func() bool { return !running(s.pid(name)) || s.saysFull(name) }), "%s runs on without a disk", name)
 	}
 	for _, p := range s.manifest().Processes {
 		if strings.HasPrefix(p.Name, site+"/") && !running(p.Pid) {
@@ -134,6 +134,17 @@ func (s *stage) judgeStop(site, prefix string) {
 			s.check(failStop, diskTrouble.MatchString(lastLine(string(text))), "%s ended with: %s", p.Name, lastLine(string(text)))
 		}
 	}
+}
+
+// saysFull reports a store that has found its disk full before any write failed. It may serve on from memory.
+func (s *stage) saysFull(name string) bool {
+	for _, p := range s.manifest().Processes {
+		if p.Name == name && strings.Contains(name, "/store-") {
+			text, _ := os.ReadFile(p.Log)
+			return strings.LastIndex(string(text), " full=true") > strings.LastIndex(string(text), " full=false")
+		}
+	}
+	return false
 }
 
 // brimful fills the disks of four sites in turn, with a restart on each. Then it fills the last one's, and gives room back.

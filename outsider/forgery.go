@@ -11,30 +11,31 @@ import (
 func forgery(s *stage) {
 	s.flags = []string{"--no-delay"}
 	must(s.start())
-	s.exchange(scrubbed, "OPEN a 100 | OPEN b 0 => :1 | :1")
-	s.demand(reshaped, "store copies sea 2 --yes")
+	must(s.stop(syscall.SIGTERM))
+	s.formatAnew() // terms leap at a restart, so only twins that part before their first election have the same
+	twin := s.dir + ".twin"
+	must(copyWhole(s.dir, twin))
+	pay := func(transfer exchange) {
+		must(s.start())
+		s.exchange(scrubbed, "OPEN a 100 | OPEN b 0 | "+transfer)
+		s.demand(reshaped, "store copies sea 2 --yes")
+		s.wait(4, 4)
+	}
+	pay("TRANSFER t a b 66 => :1 | :1 | :34")
+	for _, store := range s.processes("sea", "store") {
+		s.inflict("stop %s", store)
+	}
+	must(s.stop(syscall.SIGTERM))
+	must(os.Rename(s.dir, s.dir+".forged"))
+	must(os.Rename(twin, s.dir))
+	pay("TRANSFER t a b 10 => :1 | :1 | :90")
+	s.wait(15, 15) // for that term to outgrow the twin's
 	for _, site := range sites[:3] {
 		s.demand(staysOut, "drain %s --yes", site)
 		s.inflict("kill %s", site)
 	}
-	s.inflict("kill sea")
-	s.await(1) // with one voter, both twins have the same terms
-	twin := s.dir + ".twin"
-	must(s.stop(syscall.SIGTERM))
-	must(copyWhole(s.dir, twin))
-	must(s.start())
-	s.exchange(scrubbed, "TRANSFER t a b 66 => :34")
-	s.wait(2, 2)
-	must(s.stop(syscall.SIGTERM))
-	must(os.Rename(s.dir, s.dir+".forged"))
-	must(os.Rename(twin, s.dir))
-	must(s.start())
-	s.exchange(scrubbed, "TRANSFER t a b 10 => :90")
 	s.await(2)
 	s.wait(5, 5)
-	for _, site := range sites[:3] {
-		s.inflict("kill %s", site)
-	}
 	for _, store := range s.processes("sea", "store") {
 		s.inflict("kill %s", store)
 		must(os.RemoveAll(filepath.Join(s.dir, store)))
@@ -53,4 +54,15 @@ func forgery(s *stage) {
 		s.inflict("kill %s", site)
 	}
 	s.exchange(scrubbed, "BALANCE a b | TRANSFER t a b 10 => [[:90 :0] [:10 :0]] | :90")
+}
+
+// formatAnew takes a demo that has stopped back to before its first start.
+func (s *stage) formatAnew() {
+	for _, name := range s.processes("", "") {
+		s.empty(name)
+		if role := filepath.Base(name); role == "log" || role == "witness" {
+			_, err := s.holdout("format", name, "--cluster", filepath.Join(s.dir, "cluster.toml"), "--dir", filepath.Join(s.dir, name))
+			must(err)
+		}
+	}
 }
