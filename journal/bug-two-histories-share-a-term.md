@@ -17,3 +17,7 @@ If that one has leapt too, it is still chance. The first era has a hundred times
 It would have to go with every position that a store, a witness or a gateway keeps and tells, and so changes the log, the stores' files and most messages. That has not been built.
 
 **The test.** `TestACopyOfADiskThatDrawsTheSameTerm` in `voting`, an expected failure.
+
+## The attempt to break it
+
+A second reader read the longer leaps, the choice of which starts to forget and the checksum of `terms.json`, and found no hole: the wider draw waits for format 6, and a file that fails its sum only loses evidence. No variation was run.

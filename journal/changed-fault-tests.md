@@ -160,8 +160,11 @@ A second review read both: neither is looser. The judge's new condition holds on
 All were checked by an independent review, the last two rows by a second: each change was needed, and each test is as strict as before.
 The fake log now answers as the real feed does. The test of two copies is stricter, and fails without its fix. It no longer waits for the patrol, but has each store find its damage before it starts.
 
-That review changed one thing, which nobody else has checked. Once the engine kept ids for at least 2 s, two of the store's tests failed, and two more forgot their ids later than they meant to.
+That review changed one thing. Once the engine kept ids for at least 2 s, two of the store's tests failed, and two more forgot their ids later than they meant to.
 The rig now dates its commands back by the difference, so that ids lapse exactly when they did. The tests themselves are the same.
+A third reader checked that: the ids lapse at the same uptime, and no demand changed.
+
+The log's tests of salvage demanded that no file vanish, and so failed now and then under the race detector: a spare, which holds nothing, is sometimes made in the background, and every start removes it. Spares are now left out of that demand.
 
 ## With the fixes to availability
 

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math"
 	"math/rand/v2"
+	"strings"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -52,7 +53,7 @@ func outlives(t *testing.T, what string, fs vfs.FS, w twin, lost voting.Index) {
 		l.Close()
 	}
 	for _, name := range before {
-		if _, err := fs.Stat(fs.PathJoin(testDir, name)); err != nil {
+		if _, err := fs.Stat(fs.PathJoin(testDir, name)); err != nil && !strings.HasSuffix(name, spareSuffix) { // a spare holds nothing, and every start removes it
 			t.Fatalf("%s: %v", what, err)
 		}
 	}
