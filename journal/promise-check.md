@@ -204,3 +204,108 @@ Two first drafts could not set their scenes, and were replaced. Beside the load,
 and gave up its data; `old-revives-*` now start it with the cluster file from before, and no longer ask for the status.
 
 `no-witness` accepts a wait for `holdout vouch`, if status names it. D9 promised that writes resume by themselves, but with no witness nothing can tell that disk from an old one.
+
+## At 774733e, on starved cores
+
+All 60 stories, with the new seed 20270105, nine at a time on 32 cores: 16 minutes, and 3.1 million requests. **42 stories held, 15 were BROKEN, and in 3 the demo did not start.**
+Other work shared the cores. The load average was 250 to 980, and the clusters' threads waited 28 times as long for a core as they ran. So **this run too says little about time**.
+
+- **No story showed a wrong answer or a lost write, but for `old-revives-unseen`** (B3, B13), which is [a known issue](bug-fenced-voters-revive.md).
+- **Fourteen stories broke only by pauses, late answers, or sites that were not taken back.** Twelve of them ended early, so their later faults and the reading at the end were not played.
+  `laggard`, `random-fast` and `flap` were not played at all. The rows that held rest on the other stories.
+- Starvation fits those fourteen. Leaders lost their leases with no fault made, dials on loopback timed out, and status showed links that nobody had cut as cut, or with round trips of up to 5 s.
+  That is shown only for the three that were run again. It does not rule out a bug in the other eleven.
+- Status once showed term 1472 and then 1471, in `old-at-five`, while there was no leader and most links seemed cut. D47 says that the term only rises; the judge compares terms only while status says writable.
+
+| story | what broke | run again, with the same binary and seed |
+|---|---|---|
+| `maintenance` | D37: the last voter could not reach its witnesses; ended early | held, as the load average fell from 380 to 150 |
+| `frozen-leader` | D4: fifteen further terms, and the site not back in 90 s; ended early | held, likewise |
+| `clock-races` | D2, B5: no writes for 26 s. The leader was lost before the first fault | held, likewise |
+| `upgrade-at-two` | D22: three answers took 11.2 s, from 1.0.0, before any process was upgraded | no |
+| `random-spaced` | B5, B12, D4, D47: pauses, and a slow status | no |
+| `old-at-five`, `old-at-two` | D4, D47: ended before any old disk was used | stopped |
+| `empty-at-five` | B13, D7, D22, D47: no leader to take the emptied log back; ended early | stopped |
+| `empty-at-two` | D47; no leader, and ended before any disk was emptied | stopped |
+| `upgrade-at-five` | D46, D47: `safe-to-stop` never agreed, for want of a leader; ended early | no |
+| `full-disks` | D4, D9, D22: no leader; ended early | no |
+| `flood` | D4, D31: no leader; ended early | no |
+| `drift` | B5, B11, D4: a pause of 10.6 s, and later no leader; ended early | no |
+| `growth` | D44: no leader while a site was added; ended early | no |
+
+The four that say "stopped" ran beside the first run for two minutes, and were stopped without a verdict, since they starved it further. They overlapped the failures of the first three rows.
+The table is that of the first run alone, with the known issues of 774733e.
+
+| | promise | verdict | evidence |
+|---|---|---|---|
+| B1 | acknowledged writes survive failures 15 s apart | held | 12 checks, in 8 of the stories |
+| B2 | linearizable | **BROKEN** | in none of the stories, but by the known issues two-histories-share-a-term |
+| B3 | one leader | **BROKEN** | in old-revives-unseen. In the first: one witness went back to a disk from before a forced recovery, and the old voter acknowledged a write again (L7). Known issues: fenced-voters-revive, two-histories-share-a-term |
+| B4 | refusal when a majority vanishes | held | 2552 checks, in 7 of the stories |
+| B5 | writes resume in 10 s | **BROKEN** | in random-spaced, drift, clock-races. In the first: after `cut chi ash --one-way`, no write through nyc for 22.0 s or more, from 51.388 s; status: not-writable [ash dal sea sjc] no leader: ash has the support of ash, sjc, which is no quorum of the voting set ash, dal, sjc, sea; service resumes when enough of dal, sea, nyc, den, lax return (the recorder itself stalled for 548 ms then) |
+| B6 | writable down to one site | held | 47 checks, in 8 of the stories |
+| B7 | never two groups in charge | held | 1563 checks, in 6 of the stories; only its effects are seen |
+| B8 | witnesses break ties | held | 152 checks, in 8 of the stories |
+| B9 | a laggard loses nothing | held | 8 checks, in 1 of the stories |
+| B10 | a flapping link | not checked here | no story that was run came upon it |
+| B11 | 500 ms of drift | **BROKEN** | in drift. In the first: after `sea cut off with nyc, as its clock lost 500 ms`, no write through den for 10.6 s or more, from 59.062 s; status: not-writable [ash chi dal sea sjc] no leader: sjc has the support of dal, sjc, which is no quorum of the voting set ash, chi, dal, sjc, sea; service resumes when enough of ash, chi, sea return (the recorder itself stalled for 388 ms then) |
+| B12 | faults never cost a right answer | **BROKEN** | in random-spaced. In the first: after `start chi/log`, no write through nyc for 15.0 s or more, from 33.208 s; status: not-writable [ash dal sea sjc] no leader: ash has the support of ash, which is no quorum of the voting set ash, dal, sjc, sea; service resumes when enough of dal, sjc, sea, nyc, den, lax return (the recorder itself stalled for 549 ms then) |
+| B13 | an old or empty disk catches up first | **BROKEN** | in empty-at-five, old-revives-unseen. In the first: 90 s after `ash/log back on the empty disk`, the cluster was not back at 5 voters: {Health:not-writable Writable:false CanLose:0 Leader: Term:3586 Voters:[chi dal sea sjc] Panel:[den lax nyc] Changes:1 Reason:no leader: chi has the support of chi, which is no quorum of the voting set chi, dal, sjc, sea; service resumes when enough of dal, sjc, sea, nyc, den, lax return Remedy:Mend the network: ash.... Known issues: fenced-voters-revive, two-histories-share-a-term |
+| B14 | confirmed data is never lost | **BROKEN** | in none of the stories, but by the known issues two-histories-share-a-term, two-damaged-copies |
+| B15 | no waiting for what can be rebuilt | held | 12 checks, in 4 of the stories |
+| B16 | real processes, one command | held | 56 checks, in 56 of the stories |
+| D1 | leases never overlap | not checked here | no story that was run came upon it |
+| D2 | wrong clocks never cost an answer | **BROKEN** | in clock-races. In the first: after `clock ash --rate=3`, no write through nyc for 26.0 s or more, from 36.229 s; status: not-writable [ash chi dal sea sjc] sea leads, but refuses writes: the leader has no lease: sea has the support of dal, sea, which is no quorum of the voting set ash, chi, dal, sjc, sea; service resumes when enough of ash, chi, sjc retu... (the recorder itself stalled for 331 ms then) |
+| D3 | one wrong clock changes nothing | held | 6 checks, in 6 of the stories |
+| D4 | sites rejoin by themselves | **BROKEN** | in random-spaced, drift, frozen-leader, old-at-five, old-at-two, flood, full-disks. In the first: after `start chi/log`, no write through nyc for 15.0 s or more, from 33.208 s; status: not-writable [ash dal sea sjc] no leader: ash has the support of ash, which is no quorum of the voting set ash, dal, sjc, sea; service resumes when enough of dal, sjc, sea, nyc, den, lax return (the recorder itself stalled for 549 ms then) |
+| D5 | no voter is over 5 s behind | held | 7 checks, in 1 of the stories; only its effects are seen |
+| D6 | one old disk at a time | held | 448 checks, in 3 of the stories |
+| D7 | empty disks | **BROKEN** | in empty-at-five. In the first: 90 s after `ash/log back on the empty disk`, the cluster was not back at 5 voters: {Health:not-writable Writable:false CanLose:0 Leader: Term:3586 Voters:[chi dal sea sjc] Panel:[den lax nyc] Changes:1 Reason:no leader: chi has the support of chi, which is no quorum of the voting set chi, dal, sjc, sea; service resumes when enough of dal, sjc, sea, nyc, den, lax return Remedy:Mend the network: ash... |
+| D8 | the last log, old or empty, refuses | held | 1297 checks, in 2 of the stories |
+| D9 | writes resume after the repair | **BROKEN** | in full-disks. In the first: after `start ash/store-0`, no write through den for 21.9 s or more, from 36.722 s; status: not-writable [ash chi dal sea sjc] no leader: ash has the support of ash, which is no quorum of the voting set ash, chi, dal, sjc, sea; service resumes when enough of chi, dal, sjc, sea return (the recorder itself stalled for 525 ms then) |
+| D10 | dropped sites never take over | held | 848 checks, in 2 of the stories |
+| D11 | a flap costs one change | not checked here | no story that was run came upon it |
+| D12 | one bad link or store is routed around | held | 37 checks, in 4 of the stories |
+| D13 | a flood costs no voter | held | 4 checks, in 1 of the stories |
+| D14 | refusals give reason and remedy | held | 2049 checks, in 55 of the stories; not whether the remedy works |
+| D15 | linearizable across keys and gateways | held | 1330869 checks, in 54 of the stories |
+| D16 | pipelines keep order; replies match | held | 3771683 checks, in 53 of the stories |
+| D17 | money is conserved | held | 472763 checks, in 52 of the stories |
+| D18 | an id is decided once | **BROKEN** | in none of the stories, but by the known issues late-attempt-pays-twice |
+| D19 | refused means no effect | held | 9539 checks, in 38 of the stories |
+| D20 | UNKNOWN never lands after a later command | held | 1642 checks, in 35 of the stories |
+| D21 | a failover is a pause, and applies once | held | 319978 checks, in 52 of the stories |
+| D22 | every command is answered in 10 s | **BROKEN** | in empty-at-five, full-disks, upgrade-at-two. In the first: no answer within 10 s: `APPEND e0:p2895 0003317,` -> UNKNOWN the write may or may not take effect: no safe leader; dal says: no leader: dal has the support of dal,... (lax, 92.926 s to 104.049 s) |
+| D23 | a hold is settled once | held | 69558 checks, in 53 of the stories |
+| D24 | holds expire on time | held | 144260 checks, in 52 of the stories |
+| D25 | keys expire on time | held | 110804 checks, in 53 of the stories |
+| D26 | MULTI and WATCH | held | 111316 checks, in 52 of the stories |
+| D27 | SCAN and DBSIZE | held | 7892 checks, in 53 of the stories |
+| D28 | Redis's replies | held | 27 checks, in 2 of the stories; a sample of 26 |
+| D29 | size limits | held | 21 checks, in 3 of the stories; a sample |
+| D30 | closing and half-closing | **BROKEN** | in none of the stories, but by the known issues late-attempt-pays-twice |
+| D31 | nobody waits for a flood | **BROKEN** | in flood. In the first: after `a flood of 20 KiB writes`, no write through nyc for 39.3 s or more, from 29.338 s; status: not-writable [ash chi dal sea sjc] no leader: ash has the support of ash, which is no quorum of the voting set ash, chi, dal, sjc, sea; service resumes when enough of chi, dal, sjc, sea return (the recorder itself stalled for 692 ms then). Known issues: neighbour-latency |
+| D32 | scripts are atomic | held | 17502 checks, in 52 of the stories |
+| D33 | scripts are confined | held | 13 checks, in 2 of the stories; a sample |
+| D34 | client libraries and locks | not checked here | it needs those libraries. The project's own tests of it: `TestClients` in internal/lab/clients, and `TestSentinelClientsFindAnotherGateway` and `TestHAProxyFindsAnotherGateway` in internal/lab/acceptance |
+| D35 | Sentinel names a live gateway | held | 1 checks, in 1 of the stories; one case |
+| D36 | SIGTERM of a gateway | held | 3271 checks, in 5 of the stories |
+| D37 | planned work gives no error | **BROKEN** | in maintenance. In the first: after four drains, and one of the last voter: {Health:not-writable Writable:false CanLose:0 Leader: Term:10 Voters:[chi] Panel:[den lax nyc] Changes:4 Reason:no leader: chi has the support of chi, which is no quorum of the voting set chi; service resumes when enough of nyc, den, lax return; if the disk of nyc, den, lax is lost, start a witness of that name on an empty one Remedy:Mend the network: ... |
+| D38 | a backup is whole, at one position | held | 11599 checks, in 2 of the stories |
+| D39 | a restore keeps ids and holds | held | 9949 checks, in 1 of the stories |
+| D40 | the scrub repairs only by majority | not checked here | it needs a wrong copy with right checksums, which cannot be made from outside. The project's own tests of it: `TestOnlyAClearMinorityIsDiscarded` and `TestADisputeStaysOpenUntilAllItsPartiesAgree` in internal/lognode/scrub, and `TestBackupRestoreAndScrub` in internal/lab/acceptance |
+| D41 | vouching loses nothing | held | 10 checks, in 2 of the stories |
+| D42 | forced recovery keeps what it says | held | 23731 checks, in 6 of the stories |
+| D43 | old voters are fenced | **BROKEN** | in none of the stories, but by the known issues fenced-voters-revive |
+| D44 | the layout changes while it serves | **BROKEN** | in growth. In the first: `holdout site add atl --yes` failed: Layout 42: adding the site atl. 11:53:17 atl does not vote yet: 10.2 s behind 11:53:22 this needs a leader, and the cluster is NOT WRITABLE: no leader: chi has the support of chi, which is no quorum of the voting set ash, chi, dal, sjc, sea; service resumes when enough of ash, dal, sjc, sea return 11:53:28 this needs a leader, and the cluster is NOT WRITABLE: n... |
+| D45 | the hot spare | held | 4 checks, in 1 of the stories; not two copies in a site |
+| D46 | upgrades | **BROKEN** | in upgrade-at-five. In the first: `holdout safe-to-stop --wait 80s dal/log` failed: Waiting: writes would stop: no other voters could go on without dal Waiting: no leader takes writes just now Waiting: lax is out of touch; lax/gateway takes no writes yet; writes would stop: no other voters could go on without dal Waiting: writes would stop: no other voters could go on without dal Waiting: nyc/gateway takes no writes yet; den/gatew... |
+| D47 | status is true | **BROKEN** | in random-spaced, old-at-five, empty-at-five, old-at-two, empty-at-two, upgrade-at-five. In the first: status failed, or took 3.0 s, at 49.562 s:  (the recorder itself stalled for 375 ms then). Known issues: can-lose-too-high |
+| D48 | healthz and readyz | held | 22 checks, in 1 of the stories; not the metrics or alerts |
+| D49 | no crashes | held | 1304 checks, in 60 of the stories; under these stories' requests only |
+| D50 | loopback only without keys | held | 22 checks, in 2 of the stories |
+| D51 | TLS, logins and roles | held | 134 checks, in 1 of the stories; client and admin doors |
+| D52 | what a stolen key is worth | **BROKEN** | in none of the stories, but by the known issues witness-key-forks, stolen-key-keeps-restarts-out, retired-key-returns. The project's own tests of it: `TestACallerMustProveItsName`, `TestOnlyALogPassesOnALayout` and `TestARetiredKeyOpensNothing` in internal/transport, and `TestATrustedAuthorityOfAnotherClusterProvesNothing` in internal/keys |
+| D53 | certificates are replaced without a break | held | 3 checks, in 1 of the stories; not the authority, nor floods of strangers |
+
+43 held, 21 BROKEN, 5 not checked here.
