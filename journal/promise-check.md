@@ -211,7 +211,7 @@ All 60 stories, with the new seed 20270105, nine at a time on 32 cores: 16 minut
 Other work shared the cores. The load average was 250 to 980, and the clusters' threads waited 28 times as long for a core as they ran. So **this run too says little about time**.
 
 - **No story showed a wrong answer or a lost write, but for `old-revives-unseen`** (B3, B13), which is [a known issue](bug-fenced-voters-revive.md).
-- **Fourteen stories broke only by pauses, late answers, or sites that were not taken back.** Twelve of them ended early, so their later faults and the reading at the end were not played.
+- **Fourteen stories broke only by pauses, late answers, or sites that were not taken back.** Eleven of them ended early, so their later faults and the reading at the end were not played.
   `laggard`, `random-fast` and `flap` were not played at all. The rows that held rest on the other stories.
 - Starvation fits those fourteen. Leaders lost their leases with no fault made, dials on loopback timed out, and status showed links that nobody had cut as cut, or with round trips of up to 5 s.
   That is shown only for the three that were run again. It does not rule out a bug in the other eleven.
