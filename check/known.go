@@ -45,7 +45,7 @@ var breaks = map[string]string{
 	"B14 D42":       "torn-recovery",
 	"D42":           "recover-denies-loss recover-beside-a-leader",
 	"D44":           "readdress-last-log slowed-move-never-resumes",
-	"D47":           "can-lose-too-high healthy-with-dead-store status-goes-back",
+	"D47":           "can-lose-too-high healthy-with-dead-store status-goes-back status-term-falls",
 	"D14 D47":       "stale-store-hides-an-outage",
 	"D49":           "full-stores",
 	"D49 D53":       "stranger-flood",

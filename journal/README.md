@@ -193,4 +193,5 @@ One entry for each bug that was found after release 1.0.0: how it showed, its ca
 | [bug-huge-write-on-a-thin-link](bug-huge-write-on-a-thin-link.md) | open: all writes wait while a huge one crosses a voter's thin link |
 | [bug-reads-hang-behind-a-cut](bug-reads-hang-behind-a-cut.md) | reads failed behind a cut link, while writes worked |
 | [bug-stale-store-hides-an-outage](bug-stale-store-hides-an-outage.md) | a store that could never catch up passed for a copy, and hid the remedy |
+| [bug-status-term-falls](bug-status-term-falls.md) | open: without a leader, the term in status can fall |
 | [bug-healthy-with-dead-store](bug-healthy-with-dead-store.md) | status said HEALTHY while a store was dead |

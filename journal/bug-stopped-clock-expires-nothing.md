@@ -27,3 +27,4 @@ A second review found that **a stopped clock kept its vote if it was a round tri
 so none ever was. With one other place in touch the tie went to that clock, the log's time stood still, and no hold or key ended. A reading now counts if it was asked for after the last one that counted.
 `TestAStoppedClockHasNoVoteHoweverFarAwayItIs` fails without that. Finding such a clock out takes two round trips, for which deadlines can be late.
 On the bench, with two and three places, a log's own clock that had stood did not stop the log's time for good, whether the others had been silent or had stopped and run again.
+A third reader read that last change, and found no hole.

@@ -21,3 +21,4 @@ A database that does not open at all, as when a table is missing, supplies nothi
 An independent review damaged a database about 900 times, in one or two of its files: flipped bits, zeroed sectors, cut ends and misplaced blocks. 400 did not open. The rest supplied 107,000 partitions, each exactly as the undamaged database did, and none that it had not offered. That no other position or history can be supplied was read, and not run. The three tests fail without the fix.
 
 **It found one way to lose everything,** which the fix had made. Damage outside the records leaves every partition sound, so two damaged stores could each offer all that the other needed. If both were short of room and began their copies at once, both deleted their databases. We saw that with the two held at a barrier. A damaged database is now kept, whatever the room, if its copy counts on a store that is out of service. Such a copy may then wait for room. `TestADamagedCopyIsNotDeletedOnTheOfferOfAnother` shows it, and `TestADamagedCopyMakesRoomForOneFromAStoreInService` the usual case.
+A further reader read that rule, and found no hole in it. One case is left, by reading: a sound but outdated store on a tight disk still deletes its database on a damaged store's offer.

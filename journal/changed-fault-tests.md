@@ -252,9 +252,12 @@ It changed one test itself. In `TestAShortHistoryIsFoundOutAfterATrimAndARestart
 
 Lasting seed 15 failed on a busy machine with "virtual time stands still", though it ran on. Its only gateway is dead for a while, and nothing is traced for 12.5 virtual seconds. The watchdog counted only lines.
 It now also counts each of the first 30 virtual seconds after a line. Time that does stand still is caught after the same 20 s, and so is a run that stays silent beyond those seconds. No seed, fault or check has changed.
+A second reader agrees: the new ticker resets the watchdog only when virtual time moves.
+
 ## Stories of the outsider that rested on the old behaviour
 
-**These still need a second reader.**
+A second reader, who only read them, found `operator`, `relay` and `forgery` as strict as before. `retention` now excuses the one refusal that follows a long outage, by its words, and checks every id as before.
+`brimful` excuses a store that has logged that its disk is full and runs on, which is now the promised behaviour; any other process must still stop.
 
 | story | change, and why |
 |---|---|
