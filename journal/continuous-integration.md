@@ -63,3 +63,4 @@ Tests that run real servers still need a machine that does not stall for seconds
 for its silence and a store was rightly blamed for a late flush, and two tests of `lognode` failed for it. We left those tests as they are.
 
 On two cores the drills' package takes 440 s and the acceptance tests 335 s, of the 600 s that `go test` allows a package. More tests of whole clusters belong in packages of their own.
+With the tests of [the bugs since 1.0.0](README.md#bugs), the mutants take 567 s of two cores and the simulator 424 s. So the README's command now allows a package 30 minutes. No test's own limit has changed.
