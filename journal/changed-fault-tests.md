@@ -165,6 +165,8 @@ The rig now dates its commands back by the difference, so that ids lapse exactly
 A third reader checked that: the ids lapse at the same uptime, and no demand changed.
 
 The log's tests of salvage demanded that no file vanish, and so failed now and then under the race detector: a spare, which holds nothing, is sometimes made in the background, and every start removes it. Spares are now left out of that demand.
+An independent review read that change, and found it as strict about files that hold data. Only names that end in `.spare` are excused, and no start reads those: a spare gets a segment's name before any entry goes into it, and a segment becomes a spare only once it is trimmed.
+The names are listed before the first start, so a segment that salvage removed, or turned into a spare, still fails the test. The comparison of the entries is unchanged.
 
 ## With the fixes to availability
 

@@ -309,3 +309,89 @@ The table is that of the first run alone, with the known issues of 774733e.
 | D53 | certificates are replaced without a break | held | 3 checks, in 1 of the stories; not the authority, nor floods of strangers |
 
 43 held, 21 BROKEN, 5 not checked here.
+
+## At b9db724
+
+All 60 stories, each played once, with seed 1, fourteen at a time on 32 cores: 7 minutes, and 6.5 million requests. **59 stories held, one was BROKEN, and none was incomplete.**
+For the first two or three minutes the end of a CI run and one other test shared the machine. Once all fourteen were under way the load average was 185 to 285, also when the check ran alone.
+
+- **The BROKEN story is `old-revives-unseen`** (B3, B13): the old voter acknowledged a write after a forced recovery. That is a wrong answer, and [a known issue](bug-fenced-voters-revive.md). No other story showed a wrong answer or a lost write.
+- **Ten rows are BROKEN only because a known issue is listed against them:** B2, B5, B14, D18, D30, D31, D42, D43, D47 and D52. No story broke them. They are bugs all the same.
+- Where 10 s is promised, the longest wait for a write was 5.1 s, in `flood`, and the next 2.2 s, in `clock-races`.
+- Five stories ended in a refusal, which the judge accepts there, so nothing was read back at their end: `old-higher-of-two`, `old-last-one-witness`, `old-last-no-witness`, `old-last-log` and `old-last-and-witness`.
+- The judge caught 32 of 32 doctored records.
+- The seventeen stories that pauses broke or kept from starting at 774733e all held. That fits starvation, but the commit and the seed differ too, so this run does not replace that one.
+
+| | promise | verdict | evidence |
+|---|---|---|---|
+| B1 | acknowledged writes survive failures 15 s apart | held | 13 checks, in 9 of the stories |
+| B2 | linearizable | **BROKEN** | in none of the stories, but by the known issues two-histories-share-a-term, fork-is-forgotten |
+| B3 | one leader | **BROKEN** | in old-revives-unseen. In the first: one witness went back to a disk from before a forced recovery, and the old voter acknowledged a write again (L7). Known issues: fenced-voters-revive, two-histories-share-a-term, fork-is-forgotten |
+| B4 | refusal when a majority vanishes | held | 2336 checks, in 7 of the stories |
+| B5 | writes resume in 10 s | **BROKEN** | in none of the stories, but by the known issues huge-write-on-a-thin-link |
+| B6 | writable down to one site | held | 47 checks, in 8 of the stories |
+| B7 | never two groups in charge | held | 3138 checks, in 7 of the stories; only its effects are seen |
+| B8 | witnesses break ties | held | 166 checks, in 8 of the stories |
+| B9 | a laggard loses nothing | held | 26 checks, in 2 of the stories |
+| B10 | a flapping link | held | 14 checks, in 1 of the stories; not at 150,000 writes a second |
+| B11 | 500 ms of drift | held | 43 checks, in 1 of the stories |
+| B12 | faults never cost a right answer | held | 4729042 checks, in 56 of the stories |
+| B13 | an old or empty disk catches up first | **BROKEN** | in old-revives-unseen. In the first: one witness went back to a disk from before a forced recovery, and the old voter acknowledged a write again (L7). Known issues: fenced-voters-revive, two-histories-share-a-term, fork-is-forgotten |
+| B14 | confirmed data is never lost | **BROKEN** | in none of the stories, but by the known issues torn-recovery, two-histories-share-a-term, fork-is-forgotten, two-damaged-copies |
+| B15 | no waiting for what can be rebuilt | held | 81 checks, in 7 of the stories |
+| B16 | real processes, one command | held | 59 checks, in 59 of the stories |
+| D1 | leases never overlap | held | 1 checks, in 1 of the stories; sampled every 40 ms |
+| D2 | wrong clocks never cost an answer | held | 132 checks, in 7 of the stories |
+| D3 | one wrong clock changes nothing | held | 6 checks, in 6 of the stories |
+| D4 | sites rejoin by themselves | held | 65 checks, in 19 of the stories |
+| D5 | no voter is over 5 s behind | held | 7 checks, in 1 of the stories; only its effects are seen |
+| D6 | one old disk at a time | held | 446 checks, in 5 of the stories |
+| D7 | empty disks | held | 61 checks, in 4 of the stories |
+| D8 | the last log, old or empty, refuses | held | 1294 checks, in 2 of the stories |
+| D9 | writes resume after the repair | held | 106 checks, in 13 of the stories |
+| D10 | dropped sites never take over | held | 733 checks, in 2 of the stories |
+| D11 | a flap costs one change | held | 3 checks, in 1 of the stories |
+| D12 | one bad link or store is routed around | held | 40 checks, in 4 of the stories |
+| D13 | a flood costs no voter | held | 6 checks, in 1 of the stories |
+| D14 | refusals give reason and remedy | held | 724 checks, in 51 of the stories; not whether the remedy works |
+| D15 | linearizable across keys and gateways | held | 2973402 checks, in 57 of the stories |
+| D16 | pipelines keep order; replies match | held | 8136641 checks, in 56 of the stories |
+| D17 | money is conserved | held | 1089086 checks, in 55 of the stories |
+| D18 | an id is decided once | **BROKEN** | in none of the stories, but by the known issues late-attempt-pays-twice |
+| D19 | refused means no effect | held | 7634 checks, in 22 of the stories |
+| D20 | UNKNOWN never lands after a later command | held | 472 checks, in 20 of the stories |
+| D21 | a failover is a pause, and applies once | held | 614507 checks, in 55 of the stories |
+| D22 | every command is answered in 10 s | held | 6513166 checks, in 55 of the stories |
+| D23 | a hold is settled once | held | 132039 checks, in 56 of the stories |
+| D24 | holds expire on time | held | 257487 checks, in 55 of the stories |
+| D25 | keys expire on time | held | 225943 checks, in 56 of the stories |
+| D26 | MULTI and WATCH | held | 258651 checks, in 55 of the stories |
+| D27 | SCAN and DBSIZE | held | 11973 checks, in 56 of the stories |
+| D28 | Redis's replies | held | 27 checks, in 2 of the stories; a sample of 26 |
+| D29 | size limits | held | 21 checks, in 3 of the stories; a sample |
+| D30 | closing and half-closing | **BROKEN** | in none of the stories, but by the known issues late-attempt-pays-twice |
+| D31 | nobody waits for a flood | **BROKEN** | in none of the stories, but by the known issues neighbour-latency, huge-write-on-a-thin-link |
+| D32 | scripts are atomic | held | 40416 checks, in 55 of the stories |
+| D33 | scripts are confined | held | 13 checks, in 2 of the stories; a sample |
+| D34 | client libraries and locks | not checked here | it needs those libraries. The project's own tests of it: `TestClients` in internal/lab/clients, and `TestSentinelClientsFindAnotherGateway` and `TestHAProxyFindsAnotherGateway` in internal/lab/acceptance |
+| D35 | Sentinel names a live gateway | held | 1 checks, in 1 of the stories; one case |
+| D36 | SIGTERM of a gateway | held | 3194 checks, in 7 of the stories |
+| D37 | planned work gives no error | held | 45249 checks, in 2 of the stories; restarts at five sites only |
+| D38 | a backup is whole, at one position | held | 15508 checks, in 2 of the stories |
+| D39 | a restore keeps ids and holds | held | 13997 checks, in 1 of the stories |
+| D40 | the scrub repairs only by majority | not checked here | it needs a wrong copy with right checksums, which cannot be made from outside. The project's own tests of it: `TestOnlyAClearMinorityIsDiscarded` and `TestADisputeStaysOpenUntilAllItsPartiesAgree` in internal/lognode/scrub, and `TestBackupRestoreAndScrub` in internal/lab/acceptance |
+| D41 | vouching loses nothing | held | 10 checks, in 2 of the stories |
+| D42 | forced recovery keeps what it says | **BROKEN** | in none of the stories, but by the known issues torn-recovery |
+| D43 | old voters are fenced | **BROKEN** | in none of the stories, but by the known issues fenced-voters-revive |
+| D44 | the layout changes while it serves | held | 24 checks, in 2 of the stories |
+| D45 | the hot spare | held | 5 checks, in 1 of the stories; not two copies in a site |
+| D46 | upgrades | held | 183593 checks, in 3 of the stories; from 1.0.0 |
+| D47 | status is true | **BROKEN** | in none of the stories, but by the known issues can-lose-too-high, status-term-falls |
+| D48 | healthz and readyz | held | 22 checks, in 1 of the stories; not the metrics or alerts |
+| D49 | no crashes | held | 1304 checks, in 60 of the stories; under these stories' requests only |
+| D50 | loopback only without keys | held | 22 checks, in 2 of the stories |
+| D51 | TLS, logins and roles | held | 134 checks, in 1 of the stories; client and admin doors |
+| D52 | what a stolen key is worth | **BROKEN** | in none of the stories, but by the known issues witness-key-forks, stolen-key-keeps-restarts-out, retired-key-returns. The project's own tests of it: `TestACallerMustProveItsName`, `TestOnlyALogPassesOnALayout` and `TestARetiredKeyOpensNothing` in internal/transport, and `TestATrustedAuthorityOfAnotherClusterProvesNothing` in internal/keys |
+| D53 | certificates are replaced without a break | held | 3 checks, in 1 of the stories; not the authority, nor floods of strangers |
+
+55 held, 12 BROKEN, 2 not checked here.
