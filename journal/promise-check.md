@@ -395,3 +395,11 @@ For the first two or three minutes the end of a CI run and one other test shared
 | D53 | certificates are replaced without a break | held | 3 checks, in 1 of the stories; not the authority, nor floods of strangers |
 
 55 held, 12 BROKEN, 2 not checked here.
+
+## The cases that first showed the bugs
+
+All 81 were run at a74bd48, ten at a time and beside a run of CI: 79 held, the controls among them. At 79911d6, 72 were broken.
+
+- `witness-key-forks` is broken, and [is a known issue](bug-witness-key-forks.md).
+- `bad-neighbour` failed in one of its six parts, where others waited over a second while 1,500 values of 1 MiB expired, at a load average of 130 to 300. That part alone, on a calmer machine, had a worst wait of 0.10 s. The whole case has not been run on idle cores.
+- `fenced-voters-revive` and `retired-key-returns` hold as they are written, but each leaves [a known issue](../README.md#known-issues).
