@@ -22,6 +22,20 @@ The second fix below covers that seed. It does not cover a link that has only ju
 
 **Cost.** After a link has stalled for half a second or more, "can lose" may be too low for up to 15 s, and `safe-to-stop` waits as long.
 
+## A link that showed no limit passed for sound
+
+**How it showed.** Lasting seed 2590133 failed with 9 or 40 more bytes in each Hello, and passed with 0 or 20.
+
+**Cause.** On its link of 1 KB/s the Control lane had a queue of seconds. Padding then overtook its announcement, which the meter took for a sound link, and so forgot the limit.
+More generally, "no known limit" counted as "carries anything", and an idle cluster tried no link at all.
+
+**Fix.** A link is *proven* only by what it was seen to carry in the last 10 s, with a prompt answer: four times the need, or 1 Mbit/s. Every link of a log is tried for at least 2 KB/s.
+A site tells of an unproven link as if it lost 4% of its probes, which 1.0.0 reads too, and which costs no seat. `Downfall` counts on such a link for nothing, not even to serve a gateway.
+That alone broke seed 831441: status expected the leader to act on a limit, which then lapsed. So a limit under 1 Mbit/s stands while the Control lane is slow, and `Downfall` also plays a leader that misses it.
+The first seed passed 16 of 16 runs with 0, 9, 20 and 40 more bytes. The tests are `TestALinkTooThinForItsControlLaneIsNeverProven`, `TestAPlaceIsUnprovenUntilOneOfItsLinksIsProven` and two rows of `TestDownfall`.
+
+**Cost.** 2 KB of padding every 3 s on each idle link. A witness whose gateway has not been heard at all is still judged by its probes alone.
+
 ## The attempt to break it
 
 An independent review replayed seed 1405. It failed 1 of 24 times, and in 8 of them status counted on the lossy link, which had been so for 30 s.

@@ -8,6 +8,7 @@
 //
 // A link that carries what is needed of it proves itself, and costs a few small messages.
 // One that is idle is tried with padding, a little at first (trial.go).
+// To have shown no limit is not to be sound, so a link is proven only by what it was seen to carry.
 // What is needed of it is what has lately been served (demand.go).
 package bandwidth
 
@@ -19,6 +20,7 @@ import (
 	"holdout/internal/clock"
 	"holdout/internal/cluster"
 	"holdout/internal/transport"
+	"holdout/internal/voting"
 	"holdout/internal/wire"
 )
 
@@ -27,6 +29,8 @@ const (
 	Every = 100 * time.Millisecond
 	// lapse is how long a limit stands without being seen again. It is longer than trialEvery and a trial.
 	lapse = 5 * time.Second
+	// proofLasts is how long a link counts as proven. It allows for two trials that settle nothing.
+	proofLasts = 10 * time.Second
 	// leastBytes of data are worth a mark.
 	leastBytes = 1 << 10
 	// A burst of burstBytes may be waiting in buffers that the sender cannot see, so marks go on for burstWatch.
@@ -53,6 +57,8 @@ type Reading struct {
 	Sent, Received uint64
 	// RoundTrip is the shorter of the last two on the Control lane, or zero before there are two.
 	RoundTrip time.Duration
+	// Proven means that it has lately been seen to carry the need with room for bursts, or else voting.Trickle.
+	Proven bool
 }
 
 // Meter measures one process's links. It is safe for concurrent use.
@@ -78,6 +84,7 @@ type link struct {
 	queue    queue
 	trial    trial
 	out, in  limit
+	provenTo time.Duration // until when
 
 	arrived [len(lanes)]uint64 // the peer's last mark on each lane
 }
@@ -124,10 +131,15 @@ func (m *Meter) Tick(needs map[cluster.Process]uint64) map[cluster.Process]Readi
 			l.watched = now + burstWatch
 		}
 		l.usage, l.use = usage, l.use+(float64(sent)/Every.Seconds()-l.use)/4
+		if out := l.out.at(now); out == 0 && l.use >= voting.Trickle {
+			l.provenTo = now + proofLasts
+		} else if out != 0 && out < voting.Trickle && l.trips[1] > promptly { // no trial can see the limit again, nor lift it
+			l.out.until = now + lapse
+		}
 		if padding := l.startTrial(float64(need), troubled, now); padding > 0 || l.needsMark(now) {
 			m.mark(l, padding, now)
 		}
-		readings[peer] = Reading{Out: l.out.at(now), In: l.in.at(now), Sent: sent, Received: received, RoundTrip: min(l.trips[0], l.trips[1])}
+		readings[peer] = Reading{Out: l.out.at(now), In: l.in.at(now), Sent: sent, Received: received, RoundTrip: min(l.trips[0], l.trips[1]), Proven: now < l.provenTo}
 	}
 	return readings
 }
@@ -140,7 +152,7 @@ func (l *link) timeOf(mark uint64) *time.Duration { return &l.markedAt[mark%uint
 
 func (m *Meter) mark(l *link, padding int, now time.Duration) {
 	if l.number++; padding > 0 {
-		l.trial.send(l.number, padding)
+		l.trial.send(l.number, padding, now)
 	}
 	l.unmarked, l.told, *l.timeOf(l.number) = 0, l.out.at(now), now
 	m.net.Send(l.peer, transport.Control, wire.Encode(&wire.LinkMark{Number: l.number, Lane: uint8(transport.Control), Limit: l.told}))
@@ -187,7 +199,9 @@ func (m *Meter) Reported(from cluster.Process, report *wire.LinkReport) {
 		l.trips = [2]time.Duration{l.trips[1], now - *l.timeOf(report.Announced)}
 	}
 	if rate := l.queue.observe(report, now); rate != 0 {
-		l.out = limit{rate, now + lapse}
+		if l.out, l.provenTo = (limit{rate, now + lapse}), 0; rate >= voting.Trickle {
+			l.provenTo = now + proofLasts
+		}
 		l.trial.due, l.trial.done = now+trialEvery, true
 	}
 	if padding := l.continueTrial(report, now); padding > 0 {

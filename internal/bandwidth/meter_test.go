@@ -20,13 +20,15 @@ type bench struct {
 	now            time.Duration
 	near, far      *end
 	delay          time.Duration
-	capacity       int  // of the link, in bytes a second, or zero
-	readRate       int  // of the far end's handler, likewise
-	paused, closed bool // the far end; its lanes for data
+	backlog        time.Duration // of the Control lane
+	capacity       int           // of the link, in bytes a second, or zero
+	readRate       int           // of the far end's handler, likewise
+	paused, closed bool          // the far end; its lanes for data
 	offered, need  int
 
 	out, in uint64 // as last read at the near end, and at the far one
 	limited bool   // at any time in the last run
+	proven  bool   // likewise
 }
 
 type end struct {
@@ -62,7 +64,11 @@ func (e *end) Send(_ cluster.Process, lane transport.Lane, body []byte) bool {
 
 func (e *end) push(lane transport.Lane, body []byte, size int) {
 	e.usage[lane].Sent += uint64(size)
-	e.lanes[lane] = append(e.lanes[lane], frame{body, size, e.now + e.delay})
+	due := e.now + e.delay
+	if e == e.near && lane == transport.Control {
+		due += e.backlog
+	}
+	e.lanes[lane] = append(e.lanes[lane], frame{body, size, due})
 }
 
 func (e *end) Usage(_ cluster.Process, lane transport.Lane) transport.Usage { return e.usage[lane] }
@@ -95,13 +101,14 @@ func perStep(rate int) int {
 }
 
 func (b *bench) run(d time.Duration) {
-	b.limited = false
+	b.limited, b.proven = false, false
 	for end := b.now + d; b.now < end; b.now += step {
 		if b.offered > 0 {
 			b.near.push(transport.Bulk, nil, perStep(b.offered))
 		}
 		if b.now%Every == 0 {
-			b.out = b.near.meter.Tick(map[cluster.Process]uint64{"peer": uint64(b.need)})["peer"].Out
+			r := b.near.meter.Tick(map[cluster.Process]uint64{"peer": uint64(b.need)})["peer"]
+			b.out, b.proven = r.Out, b.proven || r.Proven
 			b.in = b.far.meter.Tick(map[cluster.Process]uint64{"peer": 0})["peer"].In
 			b.limited = b.limited || b.out != 0
 		}
@@ -155,6 +162,23 @@ func TestATrickleWithLittleRoomForBurstsIsFoundOut(t *testing.T) {
 	b.capacity = 0
 	b.run(2 * trialEvery)
 	b.expectLimit("after it has recovered")
+}
+
+// Padding then overtakes its announcement, as it may on a sound link.
+func TestALinkTooThinForItsControlLaneIsNeverProven(t *testing.T) {
+	b := newBench(t, 0)
+	b.need, b.capacity, b.backlog = LeastNeed, 1000, 3*time.Second
+	b.run(proofLasts)
+	if b.run(time.Minute); b.proven {
+		t.Error("it passed for sound")
+	}
+	b.capacity, b.backlog = 0, 0
+	b.run(2 * trialEvery)
+	for range 600 {
+		if b.run(Every); !b.proven {
+			t.Fatal("it is not proven once it has recovered")
+		}
+	}
 }
 
 func TestOtherDelaysShowNoLimit(t *testing.T) {

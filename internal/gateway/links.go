@@ -33,7 +33,7 @@ func (s *shards) greet(now time.Duration) {
 	leader := first.leader.log
 	for _, standing := range first.standings {
 		if now < standing.until {
-			needs[standing.log] = s.demand.Rate()
+			needs[standing.log] = max(s.demand.Rate(), bandwidth.LeastNeed)
 		}
 	}
 	first.unlock()

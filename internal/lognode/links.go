@@ -28,16 +28,17 @@ func (s *Server) measureLinks() error {
 	needs := map[cluster.Process]uint64{}
 	for _, site := range layout.Sites {
 		if _, ok := inTouch[site.Host]; ok && site.Name != s.site {
-			needs[cluster.LogAt(site.Name)] = demand.Log
+			needs[cluster.LogAt(site.Name)] = max(demand.Log, bandwidth.LeastNeed)
 		}
 	}
 	for _, gateway := range gateways {
-		if needs[gateway] = max(demand.Replies, min(demand.Log, leastEntryNeed)); last.strained { // to tell which end of those links is thin
-			needs[gateway] = demand.Log
+		if needs[gateway] = max(demand.Replies, bandwidth.LeastNeed); last.strained { // to tell which end of those links is thin
+			needs[gateway] = max(demand.Log, bandwidth.LeastNeed)
 		}
 	}
 	readings := s.meter.Tick(needs)
 	next := linkStateOf(layout, readings, demand.Log)
+	next.Unproven = unproven(layout, readings, last.Unproven)
 	if r := s.reign.Load(); r == nil {
 		s.demand.set(demand)
 	} else {
@@ -90,6 +91,20 @@ func linkStateOf(layout *cluster.Cluster, readings map[cluster.Process]bandwidth
 	return s
 }
 
+// unproven is the places to which no link is proven. One that is out of touch stays as it was, since
+// the gateway behind a thin link falls silent sooner than the witness beside it.
+func unproven(layout *cluster.Cluster, readings map[cluster.Process]bandwidth.Reading, before voting.HostSet) voting.HostSet {
+	var proven voting.HostSet
+	for peer, r := range readings {
+		if h := layout.HostOf(peer.Place()); h != 0 {
+			if before |= voting.Hosts(h); r.Proven {
+				proven |= voting.Hosts(h)
+			}
+		}
+	}
+	return before &^ proven
+}
+
 func (s *Server) describeLinks(status *Status) {
 	status.Demand, _, _ = s.voter.needs()
 	status.Capacity = map[string]voting.Capacity{}
@@ -124,7 +139,3 @@ func (d *demand) add(released uint64, readings map[cluster.Process]bandwidth.Rea
 	d.replies.Add(replies, heldUp, byLinks || entryFull, now)
 	return voting.Demand{Log: d.log.Rate(), Requests: d.requests.Rate(), Replies: d.replies.Rate()}
 }
-
-// leastEntryNeed is the bytes a second for which a busy cluster tries the links to entry points, however
-// little their clients send. They must carry the heartbeats of a witness, if this site comes to lead.
-const leastEntryNeed = 2 << 10

@@ -25,3 +25,12 @@ func TestReadingsAreSummedUpByPlace(t *testing.T) {
 		t.Error("the link to every site is too thin, and that goes unnoticed")
 	}
 }
+
+func TestAPlaceIsUnprovenUntilOneOfItsLinksIsProven(t *testing.T) {
+	c := cluster.Loopback([]string{"ash", "chi", "dal"}, []string{"nyc", "den", "lax"}, 1, 1000)
+	chi, nyc, den := c.HostOf("chi"), c.HostOf("nyc"), c.HostOf("den")
+	readings := map[cluster.Process]bandwidth.Reading{"chi/log": {}, "dal/log": {Proven: true}, "nyc/gateway": {}, "nyc/gateway-1": {Proven: true}}
+	if got := unproven(c, readings, voting.Hosts(nyc, den)); got != voting.Hosts(chi, den) {
+		t.Errorf("got %v", got)
+	}
+}

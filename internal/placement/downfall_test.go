@@ -58,6 +58,13 @@ func TestDownfall(t *testing.T) {
 	paused, resending := sound(2, 1), sound(2, 1)
 	paused.Reach[1].Links[0].Loss = voting.SlightLoss
 	resending.Reach[1].Links[0].Loss, resending.Reach[2].Links[0].Loss = voting.SlightLoss, voting.SlightLoss
+	// Site 2 has two sound witnesses, but their gateways are down.
+	unproven := sound(2, 3)
+	for site, reach := range unproven.Reach {
+		reach.Gateways = one(3)
+		unproven.Reach[site] = reach
+	}
+	unproven.Reach[2].Links[1].Loss = voting.DoubtfulLoss
 	riddled := sound(20, 3)
 	riddled.Holed = riddled.Sites &^ voting.Hosts(1, 2)
 	for name, test := range map[string]struct {
@@ -79,6 +86,8 @@ func TestDownfall(t *testing.T) {
 		"a link that may be kept":            {marginal, anyCopy, 2},
 		"a witness that missed one probe":    {spoiled(func(l *voting.Link) { l.Loss = 3 }), anyCopy, 2},
 		"a witness behind a lossy link":      {spoiled(func(l *voting.Link) { l.Loss = 12 }), anyCopy, 1},
+		"a link that is not proven":          {spoiled(func(l *voting.Link) { l.Loss = voting.DoubtfulLoss }), anyCopy, 1},
+		"no proven link to a gateway":        {unproven, anyCopy, 1},
 		"a site that pauses now and then":    {paused, anyCopy, 2},
 		"a link that keeps resending":        {resending, anyCopy, 1},
 		"no room for a witness's answers":    {spoiled(func(l *voting.Link) { l.Capacity.In = 1000 }), anyCopy, 1},

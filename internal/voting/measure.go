@@ -7,6 +7,8 @@ import "time"
 type Measurements struct {
 	// Capacity has the links to sites and entry points on which a limit has been seen.
 	Capacity map[Host]Capacity
+	// Unproven is the places whose links have not lately been seen to carry the load, with or without a known limit.
+	Unproven HostSet
 	// Gateways is the entry points at which a gateway is in touch with this site, both ways.
 	Gateways HostSet
 	// GatewayTrips is the round trip to the nearest of those gateways, where it is known.
@@ -101,6 +103,10 @@ func (r *resends) add(delay, now time.Duration) {
 
 // SlightLoss is the percentage of one lost probe. It is the least that a site tells of a link that keeps resending.
 const SlightLoss = 100 / lossSamples
+
+// DoubtfulLoss is the least that a site tells of a link on which no promise should count. It is far too little to cost
+// a seat or the lead, and every release reads it so.
+const DoubtfulLoss = SlightLoss + 1
 
 // lossTo is the percentage of loss that this site tells of a link. If most of its links are late alike, the cause is no link.
 func (n *Node) lossTo(h Host) uint8 {
