@@ -396,10 +396,27 @@ For the first two or three minutes the end of a CI run and one other test shared
 
 55 held, 12 BROKEN, 2 not checked here.
 
+## At e4f2d5f, with a fresh seed
+
+All 60 stories, each played once, with seed 77120, ten at a time on 32 cores: 11 minutes. Builds and other tests shared the machine, and the load average reached 295.
+**58 stories held, two were BROKEN, and none was incomplete.** 55 promises held, 12 were BROKEN and 2 not checked: each verdict is that of the table above.
+
+- **`old-revives-unseen`** broke as before, which is [a known issue](bug-fenced-voters-revive.md). No other story showed a wrong answer or a lost write.
+- **`growth`** broke D47, and the record shows that the fault is the story's. It kills ash/store-1, and later retires ash. It counts that store as dead until `holdout site retire ash` has returned, at 66.4 s.
+  The order was given at 64.2 s, and the two statuses that said HEALTHY, at 64.7 s and 65.9 s, list five voters without ash. So the dead store was of a site that had been retired. The story was not changed, and not played again.
+- Where 10 s is promised, the longest wait for a write was 5.5 s, in `recovery-behind`, and the next 4.8 s, in `flood`.
+- Five stories ended in a refusal, so nothing was read back at their end. The judge caught 32 of 32 doctored records.
+
+The one row whose evidence differs, but for its counts:
+
+| | promise | verdict | evidence |
+|---|---|---|---|
+| D47 | status is true | **BROKEN** | in growth. In the first: status said HEALTHY at 64.740 s, though a process had been dead for over 3 s. Known issues: can-lose-too-high, status-term-falls |
+
 ## The cases that first showed the bugs
 
 All 81 were run at a74bd48, ten at a time and beside a run of CI: 79 held, the controls among them. At 79911d6, 72 were broken.
 
 - `witness-key-forks` is broken, and [is a known issue](bug-witness-key-forks.md).
-- `bad-neighbour` failed in one of its six parts, where others waited over a second while 1,500 values of 1 MiB expired, at a load average of 130 to 300. That part alone, on a calmer machine, had a worst wait of 0.10 s. The whole case has not been run on idle cores.
+- `bad-neighbour` failed in one of its six parts, where others waited over a second while 1,500 values of 1 MiB expired, at a load average of 130 to 300. That part alone, on a calmer machine, had a worst wait of 0.10 s. On idle cores, at d139cf4, the whole case held, with a worst wait of 0.12 s.
 - `fenced-voters-revive` and `retired-key-returns` hold as they are written, but each leaves [a known issue](../README.md#known-issues).
