@@ -12,8 +12,7 @@ Only the leader runs a script, and only its effects are logged, so no copies can
 
 **Tests.** `TestAgainstRedis` (`scripts` and `corners`), `TestRandomLuaAgainstRedis/formats`, `TestAScriptSeesAllItsArguments`, `TestWhatIsLeftOutEndsTheScript`.
 
-**Cost.** A script that probes for a function that we lack, as in `if redis.set_repl then`, now fails. [The listed differences](../docs/scripts.md#the-language) remain.
-So does one that is glibc's fault: for `%#g` it prints 999999.5 as `1.e+06`, where C and we have `1.00000e+06`.
+**Cost.** A script that probes for a function that we lack, as in `if redis.set_repl then`, now fails.
 
 ## The attempt to break it
 
@@ -27,7 +26,23 @@ A second review passed amounts from 10^14 to 2^53 to and from the money commands
 - **Powers.** Go's `pow` was off by many places, as in `1.1 ^ 50`. `^`, `exp` and `log` now work in double-double and round once, and `log10` has glibc's formula. In `TestPowersAgainstRedis`, 18 of 40,000 results differ, each by its last bit.
   Redis itself does not fix that bit: started with `GLIBC_TUNABLES=glibc.cpu.hwcaps=-FMA,-AVX2,-FMA4`, the same server gave other results for `^`, `exp` and `log`. Each now costs 192 units of work.
 - **Signs.** The library's arithmetic made 0 of -0, so guards now do it all. The text of a computed `nan` ends the script. `TestArithmeticIsRedissToTheLastDigitAndSign` shows both.
-- **The order of keys** is unspecified in Lua, and Redis gives equal tables different orders: `TestRedisItselfTreatsEqualTablesDifferently`. For one script with string keys its order is repeatable, and ours is another. We did not port its hash table, nor the words of its errors.
-  [The guide](../docs/scripts.md#the-language) says that no script may rely on either.
+- **The order of keys** is unspecified in Lua, and Redis gives equal tables different orders: `TestRedisItselfTreatsEqualTablesDifferently`. For one script with string keys its order is repeatable, and ours was another. The guide then only said that no script may rely on that, or on the words of errors.
 
 A third review ran 34 scripts of arithmetic, with calls and `...` as operands, strings, loops and -0 as a key. It checked every power of an integer below 3,000 that is under 2^53 against exact arithmetic, and 300,000 random powers roughly against Go's. It found nothing wrong. It did not ask Redis.
+
+## What the manual leaves open
+
+A fourth review took that warning for no fix: a script that pays the first account of `pairs` paid another than in Redis, and a hash of its JSON was another.
+
+- **Tables** now keep, beside their values, where Lua 5.1 would have each key ([table.go](../internal/script/table.go)). `pairs`, `next`, `#`, `unpack` and cjson follow that. It rests on nothing but the script and its data.
+  Redis's own order varies for keys that are addresses, and when its collector has passed a deleted key. There we go by numbered addresses, and by no collection.
+- **Operands.** Lua reads a local variable after the call beside it, as in `t[n] = f()`, and we read it before.
+- **Errors' words.** A caught error that we word otherwise is a stand-in, and looking at its words ends the script ([errors.go](../internal/script/errors.go)). Porting the words would need Lua's own registers, from which it takes the names of variables.
+- **Some 200 corners by hand** found more: the errors of `redis.pcall` for no or too few arguments, and their second field; an error in a handler; levels of `error`; a constant `-0` beside a `0`; a stray semicolon, and an ambiguous call, which Redis refuses;
+  a library as the table of `gsub`; `sha1hex(nil)`; JSON with an index of 2^31; and glibc's `1.e+06` for `%#g` of 999999.5. Each is now as in Redis, or ends the script.
+
+**Tests.** `TestWhatLuaLeavesOpenIsAsInRedis`, `TestNoScriptReadsAnErrorThatRedisWouldWordOtherwise`, the corners, and the grammars `order` and `operands` of `TestRandomLuaAgainstRedis`. All fail without the fix. 8,000 programs of each grammar agreed with Redis.
+
+**Cost.** JSON that a script stores has its keys in another order than before, and during an upgrade in either. A script that returns or joins the text of a caught interpreter's error now fails. Constructors, new keys and `table.insert` cost somewhat more of the budget.
+
+**Two differences are meant,** and are [rules](../docs/scripts.md#the-rules): a script that fails is undone, and an integer of 2^53 or more reaches it as a string, where Redis would round it. [The last bit of a power](bug-last-bit-of-a-power.md) is open.

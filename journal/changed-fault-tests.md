@@ -268,3 +268,8 @@ A second reader, who only read them, found `operator`, `relay` and `forgery` as 
 | `retention` | Its outages outlast `id_retention`, after which [a gateway refuses for a second](bug-late-attempt-pays-twice.md). If the audit meets that very refusal, it asks once more, 2 s later. The ids must then have lasted that much longer |
 | `forgery` | Its twins parted at a restart, after which terms now leap by chance. So the planted stores were known for another history, and were never fed or scrubbed. The twins now part before their first election. The demands on the scrub are the same |
 | `brimful` | It demanded that every store on a full disk end. One that finds its disk full before any write fails now [serves on](../docs/runbooks.md). So a store may also run, but only if the last thing that it logged about its disk is that it is full |
+
+## Random Lua
+
+`TestRandomLuaAgainstRedis` has two more grammars, and gives every program three keys and five arguments, which those use. Its seed and its other grammars are as they were.
+It has always passed over a program that we refuse with the words "more than". That now includes one with both `0` and `-0` as constants; nine in ten must still be compared.

@@ -107,6 +107,12 @@ var attacks = map[string]string{
 	"bad command":    forever(long, "redis.pcall('NOSUCH', s, s)"),
 	"powers":         forever("local x = 1.1", "local y = x ^ x ^ x ^ x"),
 	"wrong arity":    forever(long, "redis.pcall('GET', s, s)"),
+	"collisions":     forever("local t, n = {}, 1", "n = n + 1 t[2^52 + n * 2^32 - n] = 1"),
+	"rehashing":      forever(array+" local n = 0", "n = n - 1 t[n] = 1 t[n] = nil"),
+	"placed nils":    forever("local t, n = {}, 0", "n = n - 1 t[n] = nil"),
+	"long misses":    forever(long, "t[s] = nil t[z] = 1"),
+	"constructors":   forever("", "local t = {"+strings.Repeat("nil,", 1000)+"}"),
+	"remove":         forever(array, "table.insert(t, table.remove(t, 1))"),
 	"refusals":       forever("", "redis.pcall('TRANSFER', 'k', 'a', 'b', 1)"),
 }
 

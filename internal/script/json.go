@@ -3,7 +3,6 @@ package script
 import (
 	"bytes"
 	"encoding/json"
-	"maps"
 	"math"
 	"regexp"
 	"slices"
@@ -22,17 +21,8 @@ const (
 
 func (s *sandbox) encodeJSON(L *lua.LState) int {
 	s.checkOneArgument(L)
-	var out bytes.Buffer
-	encoder := json.NewEncoder(&out)
-	encoder.SetEscapeHTML(false)
-	if err := encoder.Encode(s.toJSON(L.CheckAny(1), maxJSONDepth)); err != nil {
-		s.raise("%v", err)
-	}
-	return push(L, lua.LString(cjsonEscapes.Replace(string(bytes.TrimSpace(out.Bytes())))))
+	return push(L, lua.LString(s.appendJSON(nil, L.Get(1), maxJSONDepth)))
 }
-
-// cjsonEscapes turns Go's choice of what to escape into cjson's.
-var cjsonEscapes = strings.NewReplacer(`\\`, `\\`, `\u2028`, "\u2028", `\u2029`, "\u2029", "\x7f", `\u007f`, "/", `\/`)
 
 func (s *sandbox) checkOneArgument(L *lua.LState) {
 	if L.GetTop() != 1 {
@@ -40,31 +30,52 @@ func (s *sandbox) checkOneArgument(L *lua.LState) {
 	}
 }
 
-// toJSON charges for encoding a value, and gives it as Go's encoder wants it.
-func (s *sandbox) toJSON(v lua.LValue, depth int) any {
+func (s *sandbox) appendJSON(out []byte, v lua.LValue, depth int) []byte {
 	s.spend(2*elementWork, 0)
 	switch v := v.(type) {
 	case lua.LBool:
-		return bool(v)
+		return strconv.AppendBool(out, bool(v))
 	case lua.LNumber:
-		if math.IsNaN(float64(v)) {
-			s.raise("Cannot serialise number: must not be NaN or Inf")
-		}
-		text, _ := s.toString(v)
-		return json.Number(text)
+		return append(out, s.numberInJSON(v)...)
 	case lua.LString:
-		s.spend(4*len(v), 8*len(v)) // a byte may take six
-		return s.unicode(string(v))
+		return s.appendQuoted(out, string(v))
 	case *lua.LTable:
 		if depth == 0 {
 			s.refuse("Cannot serialise, excessive nesting")
 		}
-		return s.tableToJSON(v, depth-1)
+		if length := s.lengthInJSON(v); length > 0 {
+			return s.appendArray(out, v, length, depth-1)
+		}
+		return s.appendObject(out, v, depth-1)
 	}
-	if v != lua.LNil && v != s.null {
+	if s.refuseUnworded(v); v != lua.LNil && v != s.null {
 		s.raise("Cannot serialise %s: type not supported", v.Type())
 	}
-	return nil
+	return append(out, "null"...)
+}
+
+func (s *sandbox) numberInJSON(n lua.LNumber) string {
+	if math.IsNaN(float64(n)) || math.IsInf(float64(n), 0) {
+		s.raise("Cannot serialise number: must not be NaN or Inf")
+	}
+	text, _ := s.toString(n)
+	return text
+}
+
+func (s *sandbox) appendQuoted(out []byte, text string) []byte {
+	const escaped, letters, hex = "\"\\/\b\f\n\r\t", `"\/bfnrt`, "0123456789abcdef"
+	s.spend(4*len(text), 8*len(text)) // a byte may take six
+	out = append(out, '"')
+	for _, c := range []byte(s.unicode(text)) {
+		if i := strings.IndexByte(escaped, c); i >= 0 {
+			out = append(out, '\\', letters[i])
+		} else if c < ' ' || c == 0x7f {
+			out = append(out, '\\', 'u', '0', '0', hex[c>>4], hex[c&15])
+		} else {
+			out = append(out, c)
+		}
+	}
+	return append(out, '"')
 }
 
 // unicode refuses a text whose bytes Go's JSON would silently replace.
@@ -75,34 +86,48 @@ func (s *sandbox) unicode(text string) string {
 	return text
 }
 
-// tableToJSON makes an array of a table whose keys are all positive integers, and an object of any other.
-func (s *sandbox) tableToJSON(t *lua.LTable, depth int) any {
+// lengthInJSON is zero unless the keys of a table are all positive integers, which makes it an array.
+func (s *sandbox) lengthInJSON(t *lua.LTable) int {
 	const shortArray = 10 // a longer one must be half full, as in Redis
-	object, isArray, last := map[string]any{}, true, 0.0
-	for key, value := s.after(t, lua.LNil); key != lua.LNil; key, value = s.after(t, key) {
-		name, ok := s.toString(key)
-		if !ok {
-			s.raise("Cannot serialise %s: table key must be a number or string", key.Type())
-		}
+	items, last := 0, 0.0
+	for key, _ := s.after(t, lua.LNil); key != lua.LNil; key, _ = s.after(t, key) {
 		index, _ := key.(lua.LNumber)
-		isArray, last = isArray && index >= 1 && float64(index) == math.Floor(float64(index)), max(last, float64(index))
-		s.spend(fieldWork+4*len(name), 0)
-		if _, twice := object[name]; twice {
-			s.refuse("Cannot serialise a table that has the key %.64s both as a number and as a string", name)
+		if s.spend(callWork, 0); index < 1 || float64(index) != math.Floor(float64(index)) {
+			return 0
 		}
-		object[s.unicode(name)] = s.toJSON(value, depth)
+		items, last = items+1, max(last, float64(index))
 	}
-	if !isArray || last == 0 {
-		return object
-	}
-	if last > float64(max(shortArray, 2*len(object))) {
+	if last > math.MaxInt32 {
+		s.refuse("Cannot serialise table: an index is too large for an integer")
+	} else if last > float64(max(shortArray, 2*items)) {
 		s.raise("Cannot serialise table: excessively sparse array")
 	}
-	array := make([]any, int(last))
-	for i := range array {
-		array[i] = object[strconv.Itoa(i+1)]
+	return int(last)
+}
+
+func (s *sandbox) appendArray(out []byte, t *lua.LTable, length, depth int) []byte {
+	out = append(out, '[')
+	for i := 1; i <= length; i++ {
+		out = append(s.appendJSON(out, item(t, i), depth), ',')
 	}
-	return array
+	return append(out[:len(out)-1], ']')
+}
+
+func (s *sandbox) appendObject(out []byte, t *lua.LTable, depth int) []byte {
+	out = append(out, '{')
+	for key, value := s.after(t, lua.LNil); key != lua.LNil; key, value = s.after(t, key) {
+		name, ok := key.(lua.LString)
+		if n, isNumber := key.(lua.LNumber); isNumber {
+			if name = lua.LString(s.numberInJSON(n)); t.RawGet(name) != lua.LNil {
+				s.refuse("Cannot serialise a table that has the key %.64s both as a number and as a string", name)
+			}
+		} else if !ok {
+			s.raise("Cannot serialise %s: table key must be a number or string", key.Type())
+		}
+		s.spend(elementWork, 0)
+		out = append(s.appendJSON(append(s.appendQuoted(out, string(name)), ':'), value, depth), ',')
+	}
+	return append(bytes.TrimSuffix(out, []byte(",")), '}')
 }
 
 func (s *sandbox) decodeJSON(L *lua.LState) int {
@@ -118,18 +143,14 @@ func (s *sandbox) decodeJSON(L *lua.LState) int {
 	if !valid || hasLoneSurrogate(text) {
 		s.raise("the text is not valid JSON")
 	}
-	decoder := json.NewDecoder(strings.NewReader(s.unicode(text)))
-	decoder.UseNumber()
-	var decoded any
-	if err := decoder.Decode(&decoded); err != nil {
-		s.raise("%v", err)
-	}
-	if depth := depthOf(decoded); depth > cjsonDepth {
+	if depth := depthOf(text); depth > cjsonDepth {
 		s.raise("Found too many nested data structures")
 	} else if depth > maxJSONDepth {
 		s.refuse("JSON may nest %d deep", maxJSONDepth)
 	}
-	return push(L, s.fromJSON(decoded))
+	decoder := json.NewDecoder(strings.NewReader(s.unicode(text)))
+	decoder.UseNumber()
+	return push(L, s.fromJSON(decoder))
 }
 
 // cNumber matches at least all that C's strtod takes.
@@ -164,20 +185,23 @@ func withoutLiberties(text string) []byte {
 	return mended
 }
 
-func depthOf(v any) (depth int) {
-	switch v := v.(type) {
-	case []any:
-		for _, element := range v {
-			depth = max(depth, depthOf(element))
+// depthOf takes valid JSON.
+func depthOf(text string) (most int) {
+	depth, quoted := 0, false
+	for i := 0; i < len(text); i++ {
+		switch c := text[i]; {
+		case c == '\\':
+			i++
+		case c == '"':
+			quoted = !quoted
+		case !quoted && (c == '[' || c == '{'):
+			depth++
+			most = max(most, depth)
+		case !quoted && (c == ']' || c == '}'):
+			depth--
 		}
-	case map[string]any:
-		for _, element := range v {
-			depth = max(depth, depthOf(element))
-		}
-	default:
-		return 0
 	}
-	return 1 + depth
+	return most
 }
 
 // hasLoneSurrogate finds, in valid JSON, an escape that Go's decoder would silently replace.
@@ -197,9 +221,11 @@ func hasLoneSurrogate(text string) bool {
 	}
 }
 
-func (s *sandbox) fromJSON(v any) lua.LValue {
+// fromJSON takes the next value of valid JSON. It stores keys in the order of the text, on which their layout depends.
+func (s *sandbox) fromJSON(decoder *json.Decoder) lua.LValue {
 	s.spend(elementWork, 0)
-	switch v := v.(type) {
+	token, _ := decoder.Token()
+	switch v := token.(type) {
 	case bool:
 		return lua.LBool(v)
 	case string:
@@ -209,17 +235,17 @@ func (s *sandbox) fromJSON(v any) lua.LValue {
 			return lua.LNumber(n)
 		}
 		s.refuse("a number is too large")
-	case []any:
-		t := s.newArray(len(v))
-		for _, element := range v {
-			t.Append(s.fromJSON(element))
+	case json.Delim:
+		var all []lua.LValue
+		for decoder.More() {
+			all = append(all, s.fromJSON(decoder))
 		}
-		return t
-	case map[string]any:
-		s.spend(tableWork+2*fieldWork*len(v), 0)
-		t := s.stacks[0].CreateTable(0, len(v))
-		for _, name := range slices.Sorted(maps.Keys(v)) {
-			t.RawSetString(name, s.fromJSON(v[name]))
+		if decoder.Token(); v == '[' {
+			return s.listOf(len(all), func(i int) lua.LValue { return all[i] })
+		}
+		t := s.makeTable(0, 0)
+		for pair := range slices.Chunk(all, 2) {
+			s.store(t, pair[0], pair[1])
 		}
 		return t
 	}

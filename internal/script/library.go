@@ -6,6 +6,7 @@ import (
 	"maps"
 	"math"
 	"slices"
+	"strconv"
 	"strings"
 
 	lua "github.com/yuin/gopher-lua"
@@ -21,6 +22,7 @@ func newSandbox() *sandbox {
 		s.raise("Script attempted to access nonexistent global variable '%s'", L.Get(2))
 		return 0
 	}}, nil)
+	s.unworded = s.tableOf(functions{"__index": func(L *lua.LState) int { s.refuseUnworded(L.Get(1)); return 0 }}, nil)
 	s.env = newTable()
 	for name, guard := range s.guards() {
 		s.env.RawSetString(name, &lua.LFunction{IsG: true, GFunction: guard})
@@ -46,7 +48,7 @@ func newSandbox() *sandbox {
 
 // lacking is what the libraries of Redis 7.0 have, and ours do not. None of it may pass for nil.
 var lacking = map[string][]string{
-	"_G":     strings.Fields("_G _VERSION bit cmsgpack collectgarbage coroutine gcinfo getmetatable load loadstring rawequal rawget rawset setmetatable struct"),
+	"_G":     strings.Fields("__redis__err__handler _G _VERSION bit cmsgpack collectgarbage coroutine gcinfo getmetatable load loadstring rawequal rawget rawset setmetatable struct"),
 	"string": strings.Fields("dump gfind"),
 	"table":  strings.Fields("foreach foreachi maxn setn"),
 	"math":   strings.Fields("acos asin atan atan2 cos cosh deg frexp ldexp mod rad sin sinh tan tanh"),
@@ -62,7 +64,10 @@ func (s *sandbox) refuseIfLacking(L *lua.LState, library string) {
 	}
 }
 
-func (s *sandbox) isLibrary(v lua.LValue) bool { return v.Type() == lua.LTUserData && v != s.null }
+func (s *sandbox) isLibrary(v lua.LValue) bool {
+	_, isError := unwordedError(v)
+	return v.Type() == lua.LTUserData && v != s.null && !isError
+}
 
 // firstTable is the first argument of a built-in function.
 func (s *sandbox) firstTable(L *lua.LState) *lua.LTable {
@@ -79,6 +84,8 @@ func (s *sandbox) refuseLibrary(v lua.LValue) {
 func (s *sandbox) typeOf(v lua.LValue) string {
 	if s.isLibrary(v) {
 		return "table"
+	} else if _, ok := unwordedError(v); ok {
+		return "string"
 	}
 	return v.Type().String()
 }
@@ -140,7 +147,9 @@ func (s *sandbox) baseLibrary() functions {
 func (s *sandbox) assert(L *lua.LState) int {
 	if !lua.LVAsBool(L.CheckAny(1)) {
 		text := "assertion failed!"
-		if L.Get(2) != lua.LNil {
+		if _, again := unwordedError(L.Get(2)); again {
+			s.throw(L, L.Get(2))
+		} else if L.Get(2) != lua.LNil {
 			text = s.stringAt(L, 2)
 		}
 		s.spend(len(text)/shortBytes, 0)
@@ -150,22 +159,34 @@ func (s *sandbox) assert(L *lua.LState) int {
 }
 
 func (s *sandbox) error(L *lua.LState) int {
-	if level := s.intAt(L, 2, 1); level > 0 {
+	level := s.intAt(L, 2, 1)
+	if _, again := unwordedError(L.Get(1)); level > 0 && !again {
 		if text, ok := s.toString(L.Get(1)); ok {
 			s.fail(L, text, level)
 		}
 	}
-	L.Error(L.Get(1), 0)
+	s.throw(L, L.Get(1))
 	return 0
 }
 
 // fail raises a text, after the place in the script of the caller at a level, if that has one.
 func (s *sandbox) fail(L *lua.LState, text string, level int) {
 	s.spend(len(text)/2+min(level, maxCallDepth), 0)
-	if place := L.Where(level); strings.HasPrefix(place, chunkName) {
-		text = place + " " + text
+	line := lineAt(L, level)
+	if line > 0 {
+		text = fmt.Sprintf("%s:%d: %s", chunkName, line, text)
 	}
-	L.Error(lua.LString(text), 0)
+	// Redis sees no level for a tail call, and does see those beyond a pcall.
+	if lines := s.program.lines; level > 2 || level == 2 && (lineAt(L, 1) == 0 || lines.tailCalls[line]) || lines.spread[line] {
+		L.Error(lua.LString(text), 0)
+	}
+	s.throw(L, lua.LString(text))
+}
+
+// lineAt is where the caller at a level is, or zero if that is no function of the script's.
+func lineAt(L *lua.LState, level int) int {
+	line, _ := strconv.Atoi(strings.Trim(strings.TrimPrefix(L.Where(level), chunkName), ":"))
+	return line
 }
 
 // pcall gives the text of a command's error, as Redis's does.
@@ -175,19 +196,28 @@ func (s *sandbox) pcall(L *lua.LState) int {
 	if failure == nil {
 		return push(L, lua.LTrue) + push(L, results...)
 	}
-	if text, ok := field(failure, "err"); ok {
-		failure = text
+	if t, ok := failure.(*lua.LTable); ok {
+		if kind := s.typeOf(t.RawGetString("err")); kind == "string" || kind == "number" {
+			failure = t.RawGetString("err")
+		}
 	}
 	return push(L, lua.LFalse, failure)
 }
 
 func (s *sandbox) xpcall(L *lua.LState) int {
-	handler := L.CheckFunction(2)
+	handler := L.CheckAny(2)
+	if handler.Type() != lua.LTFunction {
+		s.refuse("bad argument #2 to 'xpcall' (function expected)")
+	}
 	results, failure := s.attempt([]lua.LValue{L.Get(1)})
 	if failure == nil {
 		return push(L, lua.LTrue) + push(L, results...)
 	}
-	return push(L, lua.LFalse, call(L, handler, failure))
+	if results, failure = s.attempt([]lua.LValue{handler, failure}); failure != nil {
+		s.doomed = true // Redis would call the handler again and again
+		L.Error(failure, 0)
+	}
+	return push(L, lua.LFalse, append(results, lua.LNil)[0])
 }
 
 // call gives the first result of a function of the script's.
@@ -198,37 +228,16 @@ func call(L *lua.LState, f lua.LValue, args ...lua.LValue) lua.LValue {
 	return L.Get(-1)
 }
 
-// next refuses a key that the table has never had, from which the library would go on anywhere.
 func (s *sandbox) next(L *lua.LState) int {
-	t, previous := s.firstTable(L), L.Get(2)
-	if previous != lua.LNil && arrayIndex(previous) == 0 && t.RawGet(previous) == lua.LNil && !s.deleted[entry{t, previous}] {
-		s.weigh(previous)
-		s.raise("invalid key to 'next'")
-	}
-	if key, value := s.after(t, previous); key != lua.LNil {
+	if key, value := s.after(s.firstTable(L), L.Get(2)); key != lua.LNil {
 		return push(L, key, value)
 	}
 	return push(L, lua.LNil)
 }
 
-// after gives the entry of a table that follows a key.
-func (s *sandbox) after(t *lua.LTable, previous lua.LValue) (key, value lua.LValue) {
-	s.skipHoles()
-	s.weigh(previous)
-	// If table.remove has made the array shorter than this, the library would skip the first of the other keys.
-	if index := arrayIndex(previous); index > 0 && t.RawGetInt(index) == lua.LNil {
-		if previous = lua.LNumber(min(index, s.length(t))); previous == lua.LNumber(0) {
-			previous = lua.LNil
-		}
-	}
-	key, value = t.Next(previous)
-	s.weigh(key)
-	return key, value
-}
-
 func (s *sandbox) selectValues(L *lua.LState) int {
 	count := L.GetTop() - 1
-	if L.Get(1) == lua.LString("#") {
+	if text, _ := L.Get(1).(lua.LString); strings.HasPrefix(string(text), "#") {
 		return push(L, lua.LNumber(count))
 	}
 	first := s.intAt(L, 1)
@@ -274,7 +283,17 @@ func (s *sandbox) tonumber(L *lua.LState) int {
 	return push(L, lua.LNil)
 }
 
-// tostring numbers the tables and functions of a run in place of their addresses, which differ as those would.
+// address numbers the tables and functions of a run in place of their addresses, which differ as those would.
+func (s *sandbox) address(v lua.LValue) int {
+	if s.spend(stepWork, 0); s.addresses[v] == 0 {
+		if s.spend(fieldWork, 0); s.addresses == nil {
+			s.addresses = map[lua.LValue]int{}
+		}
+		s.addresses[v] = len(s.addresses) + 1
+	}
+	return s.addresses[v]
+}
+
 func (s *sandbox) tostring(L *lua.LState) int {
 	v := L.CheckAny(1)
 	text, ok := s.toString(v)
@@ -285,13 +304,8 @@ func (s *sandbox) tostring(L *lua.LState) int {
 	case v == s.null:
 		text = "userdata: (nil)"
 	default:
-		if s.spend(fieldWork, 0); s.addresses == nil {
-			s.addresses = map[lua.LValue]int{}
-		}
-		if s.addresses[v] == 0 {
-			s.addresses[v] = len(s.addresses) + 1
-		}
-		text = fmt.Sprintf("%s: 0x%012x", s.typeOf(v), s.addresses[v])
+		s.spend(tableWork, 0)
+		text = fmt.Sprintf("%s: 0x%012x", s.typeOf(v), s.address(v))
 	}
 	return push(L, lua.LString(text))
 }
@@ -324,10 +338,9 @@ func (s *sandbox) insert(L *lua.LState) int {
 	if place < 1 {
 		s.refuse("bad argument #2 to 'insert' (a list begins at 1)")
 	}
-	if place < end {
-		s.spend(end-place, 0)
-		s.holes++ // until it is filled
-		t.Insert(place, lua.LNil)
+	s.spend(2*max(end-place, 0), 0)
+	for i := end; i > place; i-- {
+		s.move(t, i-1, i)
 	}
 	s.store(t, lua.LNumber(place), value)
 	return 0
@@ -340,8 +353,13 @@ func (s *sandbox) remove(L *lua.LState) int {
 	if place < 1 || place > last {
 		return 0
 	}
-	s.spend(last-place, 0)
-	return push(L, t.Remove(place))
+	s.spend(2*(last-place), 0)
+	removed := item(t, place)
+	for i := place; i < last; i++ {
+		s.move(t, i+1, i)
+	}
+	s.store(t, lua.LNumber(last), lua.LNil)
+	return push(L, removed)
 }
 
 func (s *sandbox) mathLibrary() functions {

@@ -130,6 +130,7 @@ func (s *sandbox) toString(v lua.LValue) (string, bool) {
 		}
 		return s.formatNumber(float64(v), luaDigits), true
 	}
+	s.refuseUnworded(v)
 	return "", false
 }
 

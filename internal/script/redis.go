@@ -25,13 +25,13 @@ func SHA1(source []byte) string {
 func (s *sandbox) redisLibrary() functions {
 	return functions{
 		"call": func(L *lua.LState) int {
-			reply := s.command(L)
-			if reply.Kind == engine.KindError {
-				L.Error(s.fromReply(reply), 0)
+			reply, failed := s.command(L)
+			if failed {
+				L.Error(reply, 0)
 			}
-			return push(L, s.fromReply(reply))
+			return push(L, reply)
 		},
-		"pcall":        func(L *lua.LState) int { return push(L, s.fromReply(s.command(L))) },
+		"pcall":        func(L *lua.LState) int { reply, _ := s.command(L); return push(L, reply) },
 		"status_reply": func(L *lua.LState) int { return push(L, s.wrap("ok", s.onlyText(L))) },
 		"error_reply": func(L *lua.LState) int {
 			text := s.onlyText(L)
@@ -46,7 +46,10 @@ func (s *sandbox) redisLibrary() functions {
 			if L.GetTop() != 1 {
 				s.raise("wrong number of arguments")
 			}
-			text := s.stringAt(L, 1)
+			text, ok := s.toString(L.Get(1))
+			if !ok {
+				s.refuse("bad argument #1 to 'sha1hex' (string expected)")
+			}
 			s.spend(fieldWork+len(text)/2, len(text))
 			return push(L, lua.LString(SHA1([]byte(text))))
 		},
@@ -70,7 +73,10 @@ func (s *sandbox) onlyText(L *lua.LState) string {
 }
 
 // command runs the one that the arguments spell.
-func (s *sandbox) command(L *lua.LState) engine.Reply {
+func (s *sandbox) command(L *lua.LState) (result lua.LValue, failed bool) {
+	if L.GetTop() == 0 {
+		return s.wrap("err", "ERR Please specify at least one argument for this redis lib call"), true
+	}
 	args := make([][]byte, L.GetTop())
 	for i := range args {
 		var text string
@@ -84,7 +90,8 @@ func (s *sandbox) command(L *lua.LState) engine.Reply {
 			}
 			text = s.formatNumber(float64(v), 17)
 		default:
-			return engine.Error("ERR Lua redis lib command arguments must be strings or integers")
+			s.refuseUnworded(v)
+			return s.wrap("err", "ERR Lua redis lib command arguments must be strings or integers"), true
 		}
 		s.spend(callWork, len(text))
 		args[i] = []byte(text)
@@ -95,33 +102,24 @@ func (s *sandbox) command(L *lua.LState) engine.Reply {
 		s.doomed = true
 		L.Error(s.fromReply(reply), 0)
 	}
-	return reply
-}
-
-func (s *sandbox) newArray(length int) *lua.LTable {
-	s.spend(tableWork+callWork*length, 0)
-	return s.stacks[0].CreateTable(length, 0)
+	return s.fromReply(reply), reply.Kind == engine.KindError
 }
 
 func (s *sandbox) arrayOf(texts [][]byte) *lua.LTable {
-	t := s.newArray(len(texts))
-	for i, text := range texts {
-		t.RawSetInt(i+1, lua.LString(text))
-	}
-	return t
+	return s.listOf(len(texts), func(i int) lua.LValue { return lua.LString(texts[i]) })
 }
 
 // wrap makes the table that stands for a status or an error.
 func (s *sandbox) wrap(name, text string) *lua.LTable {
-	s.spend(tableWork+fieldWork, 0)
-	t := s.stacks[0].CreateTable(0, 1)
-	t.RawSetString(name, lua.LString(text))
+	t := s.makeTable(0, 1)
+	s.store(t, lua.LString(name), lua.LString(text))
 	return t
 }
 
 // field undoes wrap.
-func field(v lua.LValue, name string) (text lua.LString, ok bool) {
+func (s *sandbox) field(v lua.LValue, name string) (text lua.LString, ok bool) {
 	if t, isTable := v.(*lua.LTable); isTable {
+		s.refuseUnworded(t.RawGetString(name))
 		text, ok = t.RawGetString(name).(lua.LString)
 	}
 	return text, ok
@@ -140,13 +138,11 @@ func (s *sandbox) fromReply(r engine.Reply) lua.LValue {
 	case engine.KindStatus:
 		return s.wrap("ok", string(r.Text))
 	case engine.KindError:
-		return s.wrap("err", string(r.Text))
-	case engine.KindArray, engine.KindMap:
-		t := s.newArray(len(r.Items))
-		for i, item := range r.Items {
-			t.RawSetInt(i+1, s.fromReply(item))
-		}
+		t := s.wrap("err", string(r.Text))
+		s.store(t, lua.LString("ignore_error_stats_update"), lua.LTrue) // Redis leaves that there for scripts to see
 		return t
+	case engine.KindArray, engine.KindMap:
+		return s.listOf(len(r.Items), func(i int) lua.LValue { return s.fromReply(r.Items[i]) })
 	}
 	return lua.LFalse
 }
@@ -161,11 +157,14 @@ func (s *sandbox) toReply(v lua.LValue, depth int) engine.Reply {
 		if kind != engine.KindBulk {
 			text = lua.LString(cString(string(text)))
 		}
+		if kind == engine.KindError {
+			text = lua.LString(strings.TrimRight(string(text), "\r\n"))
+		}
 		return engine.Reply{Kind: kind, Text: []byte(text)}
 	}
-	if line, ok := field(v, "err"); ok {
+	if line, ok := s.field(v, "err"); ok {
 		return text(engine.KindError, line)
-	} else if line, ok := field(v, "ok"); ok {
+	} else if line, ok := s.field(v, "ok"); ok {
 		return text(engine.KindStatus, line)
 	}
 	switch v := v.(type) {
@@ -181,13 +180,13 @@ func (s *sandbox) toReply(v lua.LValue, depth int) engine.Reply {
 			return engine.Integer(1)
 		}
 	case *lua.LUserData:
-		if s.isLibrary(v) {
+		if s.refuseUnworded(v); s.isLibrary(v) {
 			s.refuse("a library cannot be returned")
 		}
 	case *lua.LTable:
 		s.spend(callWork, 0)
 		for name, kind := range typedReplies {
-			if v.RawGetString(name).Type() == kind {
+			if s.typeOf(v.RawGetString(name)) == kind.String() {
 				s.refuse("the types of RESP3 (double, big_number, verbatim_string, map and set) cannot be returned")
 			}
 		}
@@ -207,7 +206,13 @@ func (s *sandbox) toReply(v lua.LValue, depth int) engine.Reply {
 // failureReply passes on the error of a command as it is, so that NOFUNDS is still NOFUNDS.
 func failureReply(failure lua.LValue) engine.Reply {
 	const shownBytes = 1 << 10
-	text, ok := field(failure, "err")
+	var text lua.LString
+	ok := false
+	if t, isTable := failure.(*lua.LTable); isTable {
+		text, ok = t.RawGetString("err").(lua.LString)
+	} else if words, unworded := unwordedError(failure); unworded {
+		failure = words
+	}
 	if !ok && lua.LVCanConvToString(failure) {
 		text = lua.LString(strings.TrimLeft(failure.String(), " "))
 	} else if !ok {

@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"regexp"
 	"slices"
-	"strconv"
 	"strings"
 
 	"github.com/yuin/gopher-lua/ast"
@@ -17,8 +16,8 @@ import (
 
 // assignment takes all values into temporary variables first, and then assigns them one by one.
 // The library writes a variable as soon as it can, so that after "a, b = b, a" both have the value of b.
-func assignment(s *ast.AssignStmt) ast.Stmt {
-	if _, toField := s.Lhs[0].(*ast.AttrGetExpr); len(s.Lhs) == 1 && len(s.Rhs) == 1 && (toField || isNumber(s.Rhs[0])) {
+func (r *rewriter) assignment(s *ast.AssignStmt, calls bool) ast.Stmt {
+	if _, toField := s.Lhs[0].(*ast.AttrGetExpr); len(s.Lhs) == 1 && len(s.Rhs) == 1 && (toField && !calls || !toField && isNumber(s.Rhs[0])) {
 		return assignOne(s.Lhs[0], s.Rhs[0])
 	}
 	const maxTargets = 50
@@ -32,12 +31,32 @@ func assignment(s *ast.AssignStmt) ast.Stmt {
 		return at(s, &ast.IdentExpr{Value: name})
 	}
 	block := []ast.Stmt{places, values}
+	var late []*ast.Expr // local variables in the targets, which Lua reads last unless it is to assign them
+	take := func(part *ast.Expr) {
+		places.Exprs = append(places.Exprs, single(*part))
+		*part = declare(places)
+	}
 	for _, target := range s.Lhs {
 		if field, ok := target.(*ast.AttrGetExpr); ok {
-			places.Exprs = append(places.Exprs, field.Object, field.Key)
-			field.Object, field.Key = declare(places), declare(places)
+			for _, part := range []*ast.Expr{&field.Object, &field.Key} {
+				if r.local(*part) == "" {
+					take(part)
+				} else {
+					late = append(late, part)
+				}
+			}
 		}
+		for _, part := range late {
+			if name := r.local(target); name != "" && r.local(*part) == name {
+				take(part)
+			}
+		}
+	}
+	for _, target := range s.Lhs {
 		block = slices.Insert(block, 2, assignOne(target, declare(values))) // Lua assigns from the right
+	}
+	if len(places.Names) == 0 {
+		block = block[1:]
 	}
 	return at(s, &ast.DoBlockStmt{Stmts: block})
 }
@@ -49,21 +68,30 @@ func assignOne(target, value ast.Expr) ast.Stmt {
 	return at(target, &ast.AssignStmt{Lhs: []ast.Expr{target}, Rhs: []ast.Expr{value}})
 }
 
-// recursiveLocals tells, for each "local" of a source that parses, whether "function" follows. The library's
-// tree is the same for "local function f" and for "local f = function", in which f is still the outer one.
-func recursiveLocals(source []byte) (recursive []bool) {
+// readTokens finds, in a source that parses, what the library's tree does not show. That is the same for
+// "local function f" and for "local f = function", in which f is still the outer one. And the library takes some sources that Lua does not.
+func (r *rewriter) readTokens(source []byte) {
 	scanner, lexer := parse.NewScanner(bytes.NewReader(source), chunkName), &parse.Lexer{}
-	for previous := 0; previous != parse.EOF; {
+	previous, inHeading, startOfBlock := ast.Token{}, false, true
+	for previous.Type != parse.EOF {
 		token, err := scanner.Scan(lexer)
 		if err != nil {
 			panic(err)
 		}
-		if previous == parse.TLocal {
-			recursive = append(recursive, token.Type == parse.TFunction)
+		newLine := token.Pos.Line != previous.Pos.Line
+		switch {
+		case previous.Type == parse.TLocal:
+			r.recursive = append(r.recursive, token.Type == parse.TFunction)
+		case token.Type == ';' && startOfBlock:
+			panic(fmt.Sprintf("line %d has a semicolon that ends no statement", token.Pos.Line))
+		case token.Type == '(' && newLine && !inHeading && !startOfBlock && slices.Contains([]int{parse.TIdent, parse.TString, ')', ']', '}'}, previous.Type):
+			panic(fmt.Sprintf("line %d is ambiguous: a call's bracket belongs on the line before, and a statement needs a semicolon before it", token.Pos.Line))
+		case previous.Type == parse.TIdent && (token.Type == parse.TString || token.Type == '{') && (newLine || strings.Contains(token.Str, "\n")):
+			r.lines.spread[previous.Pos.Line] = true
 		}
-		previous = token.Type
+		startOfBlock = inHeading && token.Type == ')' || slices.Contains([]int{';', parse.TDo, parse.TThen, parse.TElse, parse.TRepeat}, token.Type)
+		previous, inHeading = token, token.Type == parse.TFunction || inHeading && token.Type != ')'
 	}
-	return recursive
 }
 
 // opening finds the start of a comment, a long string or a quoted one. A quoted one is taken whole.
@@ -124,24 +152,6 @@ func (r *rewriter) closing(loop ast.Stmt) []ast.Stmt {
 	return []ast.Stmt{at(loop, &ast.DoBlockStmt{Stmts: []ast.Stmt{
 		at(loop, &ast.LocalAssignStmt{Names: []string{name}}), at(loop, &ast.FuncCallStmt{Expr: r.expr(capture)}), loop,
 	}})}
-}
-
-// shortList gives explicit keys to the fields of a constructor from the fiftieth on. The library stores
-// fifty at a time, and loses count if anything else follows exactly then.
-func shortList(table *ast.TableExpr) {
-	const batch = 50
-	index := 0
-	for i, field := range table.Fields {
-		if field.Key != nil {
-			continue
-		}
-		if index++; index >= batch && (i < len(table.Fields)-1 || index > batch) {
-			if i == len(table.Fields)-1 && manyValued(field.Value) {
-				panic(fmt.Sprintf("line %d: put brackets around a call that ends so long a constructor", field.Value.Line()))
-			}
-			field.Key = at(field.Value, &ast.NumberExpr{Value: strconv.Itoa(index)})
-		}
-	}
 }
 
 func manyValued(expr ast.Expr) bool {

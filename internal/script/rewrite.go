@@ -17,6 +17,11 @@ type rewriter struct {
 	closures, breaks int    // so far
 	recursive        []bool // of the local statements that are still to come
 	varargs          bool   // the present function has used "..."
+	lines            lines
+	known            map[ast.Expr]folded
+	calls            int      // so far
+	locals           []string // of the present function, that are in scope
+	zeros            [2]int   // how often the present function has the constants 0 and -0
 }
 
 func (r *rewriter) enter(node ast.PositionHolder) {
@@ -40,7 +45,16 @@ func (r *rewriter) name(name string) {
 	}
 }
 
-func (r *rewriter) block(statements []ast.Stmt) (rewritten []ast.Stmt) {
+// block has these local variables from its start.
+func (r *rewriter) block(statements []ast.Stmt, locals ...string) []ast.Stmt {
+	defer r.endScope(len(r.locals))
+	r.locals = append(r.locals, locals...)
+	return r.statements(statements)
+}
+
+func (r *rewriter) endScope(outer int) { r.locals = r.locals[:outer] }
+
+func (r *rewriter) statements(statements []ast.Stmt) (rewritten []ast.Stmt) {
 	for _, statement := range statements {
 		r.enter(statement)
 		closures, breaks := r.closures, r.breaks
@@ -57,10 +71,12 @@ func (r *rewriter) block(statements []ast.Stmt) (rewritten []ast.Stmt) {
 func (r *rewriter) statement(statement ast.Stmt) []ast.Stmt {
 	switch s := statement.(type) {
 	case *ast.AssignStmt:
+		calls := r.calls
 		r.exprs(s.Lhs)
 		r.exprs(s.Rhs)
-		return []ast.Stmt{assignment(s)}
+		return []ast.Stmt{r.assignment(s, r.calls > calls)}
 	case *ast.LocalAssignStmt:
+		defer func() { r.locals = append(r.locals, s.Names...) }()
 		recursive := r.recursive[0]
 		if r.recursive = r.recursive[1:]; recursive {
 			// The compiler lets a local function call itself only if it stands alone.
@@ -83,21 +99,25 @@ func (r *rewriter) statement(statement ast.Stmt) []ast.Stmt {
 	case *ast.WhileStmt:
 		s.Condition, s.Stmts = opaque(r.expr(s.Condition)), r.block(s.Stmts)
 	case *ast.RepeatStmt:
-		s.Stmts, s.Condition = r.block(s.Stmts), opaque(r.expr(s.Condition))
+		defer r.endScope(len(r.locals))
+		s.Stmts, s.Condition = r.statements(s.Stmts), opaque(r.expr(s.Condition))
 	case *ast.IfStmt:
 		s.Condition, s.Then, s.Else = opaque(r.expr(s.Condition)), r.block(s.Then), r.block(s.Else)
 	case *ast.NumberForStmt:
 		if s.Init, s.Limit = r.number(s.Init), r.number(s.Limit); s.Step != nil {
 			s.Step = r.number(s.Step)
 		}
-		s.Stmts = r.block(s.Stmts)
+		s.Stmts = r.block(s.Stmts, s.Name)
 	case *ast.GenericForStmt:
 		r.exprs(s.Exprs)
 		// Only from a call does the library fill the three values of the iterator up with nils.
-		s.Exprs, s.Stmts = []ast.Expr{guardAll(s.Exprs...)}, r.block(s.Stmts)
+		s.Exprs, s.Stmts = []ast.Expr{guardAll(s.Exprs...)}, r.block(s.Stmts, s.Names...)
 	case *ast.ReturnStmt:
 		r.exprs(s.Exprs)
 		if last := len(s.Exprs) - 1; last >= 0 && manyValued(s.Exprs[last]) {
+			if _, isCall := s.Exprs[last].(*ast.FuncCallExpr); isCall && last == 0 {
+				r.lines.tailCalls[s.Exprs[last].Line()] = true
+			}
 			s.Exprs[last] = guardAll(s.Exprs[last])
 		}
 	case *ast.BreakStmt:
@@ -111,14 +131,18 @@ func (r *rewriter) statement(statement ast.Stmt) []ast.Stmt {
 
 func (r *rewriter) function(f *ast.FunctionExpr) {
 	r.closures++
-	outer := r.varargs
-	r.varargs = false
-	f.Stmts = r.block(f.Stmts)
+	outer := *r
+	r.varargs, r.locals, r.zeros = false, nil, [2]int{}
+	if f.ParList.HasVargs {
+		r.locals = []string{"arg"}
+	}
+	f.Stmts = r.block(f.Stmts, f.ParList.Names...)
 	if f.ParList.HasVargs && !r.varargs { // each call then makes the table "arg" of Lua 5.0
 		charge := guard(nameArg, at(f, &ast.IdentExpr{Value: "arg"}))
 		f.Stmts = append([]ast.Stmt{at(f, &ast.FuncCallStmt{Expr: charge})}, f.Stmts...)
 	}
-	r.varargs = outer
+	r.checkZeros()
+	r.varargs, r.locals, r.zeros = outer.varargs, outer.locals, outer.zeros
 }
 
 func (r *rewriter) exprs(list []ast.Expr) {
@@ -130,6 +154,12 @@ func (r *rewriter) exprs(list []ast.Expr) {
 func (r *rewriter) expr(expr ast.Expr) ast.Expr {
 	r.enter(expr)
 	defer func() { r.depth-- }()
+	rewritten := r.guarded(expr)
+	r.fold(rewritten, expr)
+	return rewritten
+}
+
+func (r *rewriter) guarded(expr ast.Expr) ast.Expr {
 	switch e := expr.(type) {
 	case *ast.NilExpr, *ast.TrueExpr, *ast.FalseExpr:
 	case *ast.StringExpr:
@@ -145,18 +175,12 @@ func (r *rewriter) expr(expr ast.Expr) ast.Expr {
 	case *ast.AttrGetExpr:
 		e.Object, e.Key = r.expr(e.Object), weighed(r.expr(e.Key))
 	case *ast.TableExpr:
-		for _, field := range e.Fields {
-			if field.Key != nil {
-				field.Key, field.Value = guard(nameKey, r.expr(field.Key)), single(r.expr(field.Value))
-			} else {
-				field.Value = r.expr(field.Value)
-			}
-		}
-		shortList(e)
-		fields := at(e, &ast.NumberExpr{Value: strconv.Itoa(len(e.Fields))})
-		return guard(nameTable, e, fields)
+		return r.constructor(e)
 	case *ast.FuncCallExpr:
-		if e.Func != nil {
+		if _, named := e.Func.(*ast.IdentExpr); !named && (len(e.Args) == 0 || e.Args[0].Line() != e.Line()) {
+			r.lines.spread[e.Line()] = true
+		}
+		if r.calls++; e.Func != nil {
 			e.Func = r.expr(e.Func)
 		} else {
 			r.name(e.Method)
@@ -167,11 +191,13 @@ func (r *rewriter) expr(expr ast.Expr) ast.Expr {
 		r.function(e)
 		return guard(nameClosure, e)
 	case *ast.LogicalOpExpr:
-		e.Lhs, e.Rhs = opaque(r.expr(e.Lhs)), opaque(r.expr(e.Rhs))
-	case *ast.RelationalOpExpr:
-		if e.Lhs, e.Rhs = r.expr(e.Lhs), r.expr(e.Rhs); !isShort(e.Rhs) { // a comparison ends with the shorter
-			e.Lhs = weighed(e.Lhs)
+		left, right := r.expr(e.Lhs), r.expr(e.Rhs)
+		if f, known := r.known[left]; known && f.truth == (e.Operator == "and") && !manyValued(right) { // Lua leaves out the left side
+			return right
 		}
+		e.Lhs, e.Rhs = opaque(left), opaque(right)
+	case *ast.RelationalOpExpr:
+		r.comparison(e)
 	case *ast.StringConcatOpExpr:
 		var parts []ast.Expr
 		for more := true; more; e, more = expr.(*ast.StringConcatOpExpr) {
@@ -179,17 +205,73 @@ func (r *rewriter) expr(expr ast.Expr) ast.Expr {
 		}
 		return guard(nameConcat, append(parts, r.expr(expr))...)
 	case *ast.ArithmeticOpExpr:
-		return guard(nameOperator+e.Operator, r.expr(e.Lhs), r.expr(e.Rhs))
+		return single(callOf(nameOperator+e.Operator, r.pair(e.Lhs, e.Rhs)...))
 	case *ast.UnaryMinusOpExpr:
 		return guard(nameNegate, r.expr(e.Expr))
 	case *ast.UnaryNotOpExpr:
-		e.Expr = opaque(r.expr(e.Expr))
+		operand := r.expr(e.Expr)
+		if f, known := r.known[operand]; known {
+			r.known[e] = folded{truth: !f.truth}
+		}
+		e.Expr = opaque(operand)
 	case *ast.UnaryLenOpExpr:
-		e.Expr = guard(nameLength, r.expr(e.Expr))
+		return guard(nameLength, r.expr(e.Expr))
 	default:
 		panic(fmt.Sprintf("line %d is not Lua 5.1", e.Line()))
 	}
 	return expr
+}
+
+// constructor makes a chain of calls: see guardTable.
+func (r *rewriter) constructor(e *ast.TableExpr) ast.Expr {
+	const itemsPerCall = listBatch / 5 // each takes a register
+	first := at(e, &ast.FuncCallExpr{Func: at(e, &ast.IdentExpr{Value: nameTable}), AdjustRet: true})
+	if len(e.Fields) == 0 {
+		return first
+	}
+	last, items, keys, open := first, 0, 0, false
+	next := func(args ...ast.Expr) { last = at(e, &ast.FuncCallExpr{Func: last, Args: args, AdjustRet: true}) }
+	for i, field := range e.Fields {
+		if field.Key != nil {
+			next(append([]ast.Expr{at(e, &ast.TrueExpr{})}, r.pair(field.Key, field.Value)...)...)
+			keys, open = keys+1, false
+			continue
+		}
+		if !open || items%itemsPerCall == 0 {
+			next(at(e, &ast.FalseExpr{}))
+		}
+		value := r.expr(field.Value)
+		if i < len(e.Fields)-1 || !manyValued(value) {
+			value, items = single(value), items+1
+		}
+		last.Args, open = append(last.Args, value), true
+	}
+	first.Args = []ast.Expr{at(e, &ast.NumberExpr{Value: strconv.Itoa(items)}), at(e, &ast.NumberExpr{Value: strconv.Itoa(keys)})}
+	next()
+	return last
+}
+
+// comparison charges for the operands, and keeps the stand-in for an error from differing from its own words.
+func (r *rewriter) comparison(e *ast.RelationalOpExpr) {
+	left, right, late := r.operands(e.Lhs, e.Rhs)
+	if e.Lhs, e.Rhs = left, right; late {
+		e.Lhs, e.Rhs, e.Operator = right, left, strings.NewReplacer("<", ">", ">", "<").Replace(e.Operator)
+	}
+	ordered := e.Operator != "==" && e.Operator != "~="
+	switch {
+	case !isShort(e.Lhs) && !isShort(e.Rhs): // a comparison ends with the shorter
+		e.Lhs, e.Rhs = guard(nameWeigh, e.Lhs), guard(nameCompared, e.Rhs)
+	case mayMatchError(e.Lhs, ordered) && !isShort(e.Rhs):
+		e.Rhs = guard(nameCompared, e.Rhs)
+	case mayMatchError(e.Rhs, ordered) && !isShort(e.Lhs):
+		e.Lhs = guard(nameCompared, e.Lhs)
+	}
+}
+
+// mayMatchError reports a constant for which the words of an error could matter. All errors have a space.
+func mayMatchError(expr ast.Expr, ordered bool) bool {
+	text, ok := expr.(*ast.StringExpr)
+	return ok && (ordered || strings.Contains(text.Value, " "))
 }
 
 // literal spells a number so that the library reads it as Lua does, and 010 is not eight.
@@ -222,11 +304,8 @@ func weighed(expr ast.Expr) ast.Expr {
 
 // isNumber reports an expression that gives a number without being a call.
 func isNumber(expr ast.Expr) bool {
-	switch expr.(type) {
-	case *ast.NumberExpr, *ast.UnaryLenOpExpr:
-		return true
-	}
-	return false
+	_, ok := expr.(*ast.NumberExpr)
+	return ok
 }
 
 // isShort reports an expression that cannot be a long string.
@@ -258,8 +337,10 @@ func single(expr ast.Expr) ast.Expr {
 }
 
 // guardAll charges for all the values of a call, or of "...".
-func guardAll(values ...ast.Expr) ast.Expr {
-	return at(values[0], &ast.FuncCallExpr{Func: at(values[0], &ast.IdentExpr{Value: nameValues}), Args: values})
+func guardAll(values ...ast.Expr) ast.Expr { return callOf(nameValues, values...) }
+
+func callOf(name string, args ...ast.Expr) *ast.FuncCallExpr {
+	return at(args[0], &ast.FuncCallExpr{Func: at(args[0], &ast.IdentExpr{Value: name}), Args: args})
 }
 
 // at gives a new node the place of another, for the lines in errors.

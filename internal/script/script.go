@@ -71,6 +71,7 @@ type sandbox struct {
 	env, globals *lua.LTable // a script's environment holds the guards, and looks up all else in globals
 	strings      *lua.LTable // the metatable of strings
 	null         *lua.LUserData
+	unworded     *lua.LTable // the metatable of such errors
 	// A stack for each level of pcall. After an error the library detaches all closures
 	// on a stack from their variables, so those of the caller must be on another.
 	stacks []*lua.LState
@@ -80,14 +81,14 @@ type sandbox struct {
 
 type accounts struct {
 	run       *engine.ScriptRun
+	program   *Program
 	level     int                // stacks in use
 	step      int                // the work of an instruction
-	holes     int                // see skipHoles
 	captured  int                // see guardClosure
 	doomed    bool               // no pcall may catch its error
 	random    uint64             // see randomNumber
-	addresses map[lua.LValue]int // see tostring
-	deleted   map[entry]bool     // see next
+	addresses map[lua.LValue]int // see address
+	worded    lua.LValue         // see throw
 }
 
 // Done charges a step. The virtual machine calls it before each instruction, to see whether its context has ended.
@@ -112,7 +113,7 @@ func (s *sandbox) refuse(format string, args ...any) {
 }
 
 func (s *sandbox) execute(program *Program, run *engine.ScriptRun) (reply engine.Reply, failed bool) {
-	s.accounts = accounts{run: run, step: program.stepWork, random: rand.NewPCG(uint64(run.Now), 0).Uint64()}
+	s.accounts = accounts{run: run, program: program, step: program.stepWork, random: rand.NewPCG(uint64(run.Now), 0).Uint64()}
 	defer func() { s.accounts = accounts{} }()
 	failure := s.protect(func(L *lua.LState) int {
 		s.globals.RawSetString("KEYS", s.arrayOf(run.Keys))
@@ -188,6 +189,7 @@ func (s *sandbox) attempt(values []lua.LValue) (results []lua.LValue, failure lu
 	}
 	if failure != nil {
 		s.spend(failureWork, 0)
+		failure = s.caught(failure)
 	}
 	s.spend(stepWork*len(results), 0)
 	return results, failure

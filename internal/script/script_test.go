@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"holdout/internal/engine"
+	"holdout/internal/lab/known"
 )
 
 // The language itself is compared with Redis's in internal/lab/differential.
@@ -244,4 +245,44 @@ func TestAScriptCatchesTheRefusalsOfCommandsThatWeHave(t *testing.T) {
 	} {
 		w.expect(w.script(`return {type(redis.pcall(`+args+`).err), [[`+args+`]]}`, "k t a b", ""), `["string" `+fmt.Sprintf("%q", args)+`]`)
 	}
+}
+
+// The answers are those of Redis 7.0.15.
+func TestWhatLuaLeavesOpenIsAsInRedis(t *testing.T) {
+	w := newWorld(t)
+	for source, want := range map[string]string{
+		`for name in pairs({dave = 4, carol = 3, bob = 2, ann = 1}) do return name end`:                   `"ann"`,
+		`return cjson.encode({from = 'ann', to = 'bob', amount = 5})`:                                     `"{\"amount\":5,\"to\":\"bob\",\"from\":\"ann\"}"`,
+		`return cjson.encode(cjson.decode('{"a":1,"b":2,"c":3,"d":4}'))`:                                  `"{\"a\":1,\"d\":4,\"c\":3,\"b\":2}"`,
+		`local t = {1, 2, 3, 4} t[2], t[4] = nil, nil return {#t, #{[1] = 1, [3] = 3}}`:                   `[1 1]`,
+		`local n, t = 1, {} local function f() n = n + 1 return 10 end t[n] = f() return {t[2], n + f()}`: `[10 13]`,
+		`return redis.pcall('GET').err`:                                                                   `"ERR Wrong number of args calling Redis command from script"`,
+	} {
+		w.expect(w.script(source, "", ""), want)
+	}
+}
+
+func TestNoScriptReadsAnErrorThatRedisWouldWordOtherwise(t *testing.T) {
+	const catch = `redis.call('SET', 'k', 1) local ok, e = pcall(function() local t return t.x end) `
+	w := newWorld(t)
+	for _, use := range []string{
+		`e`, `{err = e}`, `redis.error_reply(e)`, `tostring(e)`, `'failed: ' .. e`, `e:find('local')`, `string.find(e, 'local')`, `#e`, `e == 'a b'`, `'a b' ~= e`, `e < 'z'`,
+		`e == ARGV[1]`, `ARGV[1] == e`, `{[e] = 1}`, `({})[e]`, `cjson.encode({e})`, `redis.pcall('SET', 'k', e)`, `table.concat({e})`, `table.sort({'a', e})`, `('a'):gsub('a', e)`,
+	} {
+		w.expect(w.script(catch+`local _, v = pcall(function() return `+use+` end) return v`, "k", "word"), "-ERR")
+	}
+	w.do("GET k => nil")
+	w.expect(w.script(catch+`error(e)`, "k", ""), "-ERR user_script:1: attempt to index")
+	w.expect(w.script(catch+`redis.log(redis.LOG_WARNING, e) return {type(e), e ~= nil, e ~= 'done', (pcall(assert, ok, e)), select(2, pcall(error, 'mine', 0))}`, "k", ""), `["string" 1 1 nil "mine"]`)
+}
+
+// Redis 7.0.15 gives this on glibc, with the processor's FMA instructions and without. The nearest number ends in 1.
+func TestAPowerThatLiesAlmostHalfwayBetweenTwoNumbers(t *testing.T) {
+	const redis = `"1.7796227006250003"`
+	w := newWorld(t)
+	var seen error
+	if got := show(w.run(w.script(`return string.format('%.17g', 1.155 ^ 4)`, "", ""))); got != redis && !strings.HasPrefix(got, "-ERR") {
+		seen = fmt.Errorf("got %s, and Redis %s", got, redis)
+	}
+	known.Bug(t, "last-bit-of-a-power", "1.7796227006250001", seen)
 }

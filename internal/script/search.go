@@ -50,6 +50,8 @@ func (s *sandbox) gmatch(L *lua.LState) int {
 
 func (s *sandbox) gsub(L *lua.LState) int {
 	m, count, copied := s.matcherOf(L), 0, 0
+	s.refuseUnworded(L.Get(3))
+	s.refuseLibrary(L.Get(3))
 	L.CheckTypes(3, lua.LTString, lua.LTNumber, lua.LTTable, lua.LTFunction)
 	var parts []lua.LValue
 	for offset, most := 0, s.intAt(L, 4, len(m.text)+1); count < most && (count == 0 || !m.anchored); count++ {

@@ -24,8 +24,8 @@ func (q sorter) at(i int) lua.LValue { return q.list.RawGet(lua.LNumber(i)) }
 
 func (q sorter) less(a, b lua.LValue) bool {
 	q.spend(callWork, 0)
-	q.weigh(a)
-	if q.order == lua.LNil {
+	if q.weigh(a); q.order == lua.LNil {
+		q.refuseUnworded(b)
 		return q.L.LessThan(a, b)
 	}
 	return lua.LVAsBool(call(q.L, q.order, a, b))

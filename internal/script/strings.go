@@ -172,7 +172,13 @@ func (s *sandbox) formatArgument(L *lua.LState, arg int, modifiers, verb string)
 	if s.spend(4*stepWork*exponent(n), 0); !hasPrecision {
 		modifiers += ".6"
 	}
-	return fmt.Sprintf("%"+modifiers+verb, n)
+	text := fmt.Sprintf("%"+modifiers+verb, n)
+	if _, power, _ := strings.Cut(strings.ToLower(text), "e+"); strings.EqualFold(verb, "g") && strings.Contains(width, "#") {
+		if digits, _ := strconv.Atoi(strings.TrimSpace(power)); digits > 1 && strings.HasSuffix(modifiers, "."+strconv.Itoa(digits)) && math.Abs(n) < math.Pow10(digits) {
+			s.refuse("bad argument to 'format' (C's libraries differ on how %s rounds this up)", "%#g")
+		}
+	}
+	return text
 }
 
 // formatInteger follows C's flags, from which Go's differ.

@@ -59,7 +59,7 @@ func TestPowersAgainstRedis(t *testing.T) {
 	}
 }
 
-// So no script may rely on the order of pairs, or of the keys in JSON, or on the length of a list with gaps.
+// So the order of pairs and of the keys in JSON, and the length of a list with gaps, follow from how a table was filled.
 func TestRedisItselfTreatsEqualTablesDifferently(t *testing.T) {
 	demotest.Require(t, "redis-server")
 	redis := dial(t, startRedis(t), 2)

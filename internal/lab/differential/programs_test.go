@@ -1,6 +1,7 @@
 package differential
 
 import (
+	"bytes"
 	"flag"
 	"fmt"
 	"math/rand/v2"
@@ -142,29 +143,63 @@ var tables = grammar{
 		"local last = #t for k in pairs(t) do log(0) if k == last and k > 0 then table.remove(t) end end", "for i = #t, 1, -1 do if t[i] == $v then table.remove(t, i) end end", "for i, v in ipairs(t) do if v == $v then table.remove(t, i) end end"},
 }
 
+// order draws tables of every shape, and shows all that depends on where Lua keeps their keys.
+var order = grammar{
+	"$program": {"local t local function show() local s = #t .. ':' for k in pairs(t) do s = s .. tostring(k) .. ',' end log(s) end " +
+		"local function arguments(...) return arg end try(function() t = $start show() $many $many $many end) try(function() return cjson.encode(t) end)"},
+	"$start": {"{}", "{ $fields }", "{ $fields , $fields , $fields , $fields }", "{ $fields , unpack({1, nil, 3}, 1, $d ) }", "{ $fields , " + strings.Repeat("1, nil, ", 24) + "$fields , $fields , id(1, 2) }",
+		"{ " + strings.Repeat("1, ", 17) + "$fields }", "arguments( $v , $v , $v )", "cjson.decode('[1,2,null]')", `cjson.decode('{"to":1,"from":2,"amount":3,"id":4,"to":5}')`,
+		"redis.status_reply('a')", "redis.error_reply('a')", "redis.pcall('MGET', unpack(KEYS))", "redis.pcall('INCRBY', KEYS[1], 'x')", "redis.pcall('GET')", "KEYS", "ARGV"},
+	"$fields": {"$field , $field , $field", "$field"},
+	"$field":  {"$v", "[ $key ] = $v", "[ $key ] = $v"},
+	"$many":   {"$change $change $change $change show()"},
+	"$d":      {"1", "2", "3", "4", "5", "6", "7", "8", "9"},
+	"$key":    {"$d", "$d * $d", "$d - 9", "$d / 4", "'k' .. $d", "'account:' .. $d .. $d", "string.rep('ab', 30 * $d ) .. $d", "'a'", "'amount'", "''", "true", "false", "100000", "cjson.null"},
+	"$v":      {"1", "2", "nil"},
+	"$change": {"t[ $key ] = $v", "t[ $key ] = $v", "t[ $key ] = 1", "t[#t + 1] = $v", "t[#t] = nil", "table.insert(t, $v )", "table.insert(t, $d , $v )", "log(table.remove(t))", "log(table.remove(t, $d ))",
+		"for i = $d * 2, 1, -1 do t[i] = $v end", "for i = 1, $d do t['k' .. i] = $v end", "for k, v in pairs(t) do if v == 1 then t[k] = nil end end", "t[ $key ], t[ $key ] = $v , $v", "log(pcall(next, t, $d ) and 1)"},
+}
+
+// operands draws statements in which a call changes a variable that is read beside it.
+var operands = grammar{
+	"$program": {"local up, t, other = 1, {1, 2, 3}, {4, 5, 6} try(function(a) local b, u = 2, t local function f() a, b, up, u = a % 3 + 1, b % 3 + 1, up % 3 + 1, u == t and other or t return a end " +
+		"$statement $statement $statement log(a, b, up, u == t) log(unpack(t, 1, 3)) log(unpack(other, 1, 3)) end, 3)"},
+	"$n":      {"a", "b", "up", "(a)", "(true and a)", "(not 1 or b)", "(up and a)"},
+	"$target": {"a", "b", "up", "u[a]", "u[up]", "t[b]", "u[f()]", "u[1]"},
+	"$small":  {"$n", "f()", "(f())", "( $number ) % 3 + 1", "u[f()]"},
+	"$number": {"$n", "f()", "$n + $number", "$n * ( $number )", "$number - $n", "u[ $small ]", "( $n $order $number and 1 or 2)", "#( $n .. $small )", "- $n + f()", "id( $n , f())", "next({[ $n ] = f()})", "({ $n , f()})[1]"},
+	"$order":  {"<", "<=", ">", ">=", "==", "~="},
+	"$statement": {"log( $number );", "$target = $small ;", "$target , $target = $small , $small ;", "$target , u, $target = $small , other, $small ;", "for b = 1, 1 do log(b + f()) end",
+		"do local up = 2 local function g() up = 3 return 1 end log(up + g()) end log(up + f());", "repeat local up = 1 until log(up + (function() up = 2 return 1 end)());", "(function() log( $number ) end)();"},
+}
+
 // TestRandomLuaAgainstRedis needs no cluster, so a long run is cheap: -programs 1000000.
 func TestRandomLuaAgainstRedis(t *testing.T) {
 	demotest.Require(t, "redis-server")
 	server := startRedis(t)
-	for name, gr := range map[string]grammar{"language": language, "library": library, "tables": tables, "formats": formats} {
+	for name, gr := range map[string]grammar{"language": language, "library": library, "tables": tables, "formats": formats, "order": order, "operands": operands} {
 		t.Run(name, func(t *testing.T) {
 			redis, g := dial(t, server, 2), &generator{Rand: rand.New(rand.NewPCG(3, 3))}
-			x := engine.NewExecutor(engine.Records{}, engine.Entry{}, time.Hour, keyhash.Secret{})
+			fetched := engine.Records{}
+			x := engine.NewExecutor(fetched, engine.Entry{}, time.Hour, keyhash.Secret{})
 			x.Interpret(script.NewInterpreter())
 			var differences []string
 			compared := 0
 			for i := range *programs {
 				body := gr.derive(g, "$program", 4+g.IntN(5))
 				source := prelude + body + " return table.concat(out, ' ')"
-				c, err := engine.Script([]byte(source), nil, nil, false)
+				c, err := engine.Script([]byte(source), bytes.Fields([]byte("a b c")), bytes.Fields([]byte("1 2 3 4 5")), false)
 				if err != nil {
 					continue
+				}
+				for _, key := range engine.Missing([]engine.Command{c}, x) {
+					fetched[string(key)] = nil
 				}
 				got := string(x.Run(c).Text)
 				if x.Finish(); strings.Contains(got, "more than") || strings.Contains(got, "over its budget") {
 					continue
 				}
-				if want := redis.do("EVAL", source, "0"); got != want.bulk {
+				if want := redis.do("EVAL", source, "3", "a", "b", "c", "1", "2", "3", "4", "5"); got != want.bulk {
 					differences = append(differences, fmt.Sprintf("%s\n got %q\nwant %v", body, got, want))
 				}
 				if compared++; i%1000 == 0 {

@@ -57,3 +57,23 @@ return {pcall(cjson.decode, '[+1, 007, 1., -.5]')}
 return {(pcall(cjson.decode, '[-inf, NaN, Infinity]'))}
 return {pcall(cjson.decode, '"a\nb"')}
 return {pcall(cjson.decode, '[1]\0x')}
+return {pcall(function() local t return t.x end)}
+return {pcall(cjson.decode, '{')}
+return {pcall(string.rep)}
+return cjson.encode({redis.pcall(), redis.pcall('GET'), redis.pcall('GET', {})})
+return cjson.encode({pcall(error, {err = 5})})
+return {pcall(xpcall, function() error('a') end, function() error('b', 0) end)}
+return {(pcall(xpcall, function() end, 5))}
+local function f() error('m', 2) end local function g() return f() end return {pcall(g)}
+local function f() error('m', 3) end return {pcall(f)}
+return {pcall(error, 'm', 2)}
+return {(pcall(redis.sha1hex, nil)), (pcall(select, '#x', 1))}
+return {(pcall(cjson.encode, {[2^40] = 1}))}
+return {(pcall(string.gsub, 'x', '.', math))}
+return {{err = 'a b\n'}}
+return tostring(0) .. tostring(-0)
+return tostring(0 * -1) .. tostring(1 - 1)
+return string.format('%#g', 999999.5)
+return string.format('%#.3g', 999.75)
+; return 1
+do ; end return 1
