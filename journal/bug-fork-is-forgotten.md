@@ -1,13 +1,26 @@
-# A short history forgets where it left the true one
+# A short history forgot where it left the true one
 
-**Open, and made rarer.** It is known from the design, and has not been seen on a running cluster.
+**How it showed.** Several old disks, or one that was wrongly vouched for, led for a long time while nobody who knew better was in touch. The log was trimmed, and restarted.
+When those returned, their position passed for one of its own past, and they were overwritten.
 
-**How it shows.** Several old disks, or one that was wrongly vouched for, lead for a long time while nobody who knows better is in touch. The log is trimmed, and restarts.
-When those return, their position passes for one of its own past, and they are overwritten.
+**Cause.** A log kept the starts of 256 terms, in a file that was written later than the log, and gave any older position the benefit of the doubt.
 
-**The cause.** [A log keeps the starts of 256 terms](bug-two-old-disks.md), and gives an older position the benefit of the doubt. Otherwise a store that has long been away would stop a sound cluster.
+**Fix** *(format 6)*. A log keeps its [lineage](../docs/protocol.md#what-a-position-proves): each term's mark, and its first and last index. That is part of its state, so it is written together with the entries and goes with each snapshot.
+Beyond 4,096 terms it drops those of ordinary elections from the older half, but never a leap of the present era. An era has at most 8,192 of those after a recovery, and about 4,000 before.
+A marked position that falls in a gap is **unprovable**. It is never taken for agreement, and it stops no leader: that store is neither fed nor started over, that site takes no snapshot, and that gateway follows no leader until it restarts.
+So nothing depends on the leaps, and an era that has run out of them is as safe.
 
-**What was done.** The oldest start used to go first, so 256 elections were enough. But a history splits off only by a leap of its term, so those starts now go last.
-It takes between 128 and 256 leaps, or over 100,000 ordinary elections. To keep every start would put a list without a bound into each snapshot. In format 5 none is kept across a restart.
+**Attempts that failed.** Dropping leaps last only put it off, to between 128 and 256 power cuts. To put the whole lineage in a segment's header was not built, since a damaged header is got past only if it fits one sector.
 
-**The tests.** `TestAShortHistoryIsFoundOutAfterManyElections` in `voting` fails without that. `TestAShortHistoryIsFoundOutAfterHundredsOfPowerCuts` is an expected failure.
+**Tests.** `TestAShortHistoryIsFoundOutAfterHundredsOfPowerCuts`, `TestAPositionThatCannotBeProvedIsNoAgreementAndStopsNobody` and `TestASnapshotMustShowWhatItReplaces` in `voting`; `lineage_test.go` in `wal`;
+and the story `returning_site_keeps_the_lineage`, in which the healthy case rejoins unattended.
+
+**Cost.** About 20 bytes in each record of the log, and 20 for each term in the first record of a segment and in a snapshot. `terms.json` and its sync are gone.
+A store or a log that was away for over 2,048 elections, or whose last term was in a damaged part of the others' logs, may have to be emptied by an operator.
+
+**What is left.** In format 5 nothing may be kept across a restart. So a position without a mark still has the benefit of the doubt, if it is from before the first term that the log has on record.
+To refuse those would keep out every store that was away during the upgrade.
+
+## The attempt to break it
+
+None yet.

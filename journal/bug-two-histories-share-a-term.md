@@ -1,23 +1,31 @@
-# Two histories can share a term
+# Two histories could share a term
 
-**Open, and made rarer.** It is known from the design, and has not been seen on a running cluster.
+**How it showed.** Several old disks, or one that was wrongly vouched for, elect a leader while nobody who knows better is in touch. Writes are then lost, which no design can prevent.
+Those who return should still stop that history. But if it had drawn the very term of their position, and had grown past it, their word passed for agreement, and their stores were built on.
 
-**How it shows.** Several old disks, or one that was wrongly vouched for, elect a leader while nobody who knows better is in touch. Writes are then lost, which no design can prevent.
-Those who return should still stop that history. But if it has drawn the very term of their position, and has grown past it, their word passes for agreement, and their stores are built on.
+**Cause.** A position was a term and an index, and said nothing of who wrote the entry. [Old disks skip terms by chance](bug-two-old-disks.md), but two draws can meet, and an era that has used a quarter of its terms skips none.
 
-**The cause.** A position is a term and an index, and says nothing of the entries. [Old disks skip terms by chance](bug-two-old-disks.md), and at first met a forgotten term about once in 4,096 tries for each such term.
+**Fix** *(format 6)*. Each leader draws a mark of 64 bits, which is [part of every position of its term](../docs/protocol.md#what-a-position-proves): in logs, stores, witnesses, gateways, and the record of a forced recovery.
+So every comparison of two positions compares histories. Raft compares only terms, so a log refuses entries or a snapshot from one that has another mark for a term that both have.
+A term that began in format 5 has no mark, and differs from every term that has one.
 
-**What was done.** A leap is now at least 1,024 terms. So it cannot meet a true history that has had only ordinary elections since the disks were copied, and fewer than that.
-If that one has leapt too, it is still chance. The first era has a hundred times the terms of any other, so in format 6 it draws from 409,600. In format 5 and after a forced recovery it draws from 4,096.
-`TestALeapClearsTheTermsOfOrdinaryElections` shows both.
+Two siblings were fixed with it:
 
-**Cost.** Terms in status are larger. None are skipped once an era has used a quarter of its terms, which takes some 4,000 power cuts in the first era and 2,700 in a later one.
+- A store that fetched a partition took pieces from any peer that had reached an index, whatever its history. A piece now names its position, and the partition is dropped unless the store applies that very entry.
+  In format 5 a peer is passed over only if its offer and the store's position rule each other out.
+- A store of another history showed as `receiving`, with no lag and no reason. It is now `ailing`, status gives the reason and the remedy, and its log logs them.
 
-**What would close it.** No draw can, since two copies of a disk may draw alike, and a later era has only 25 bits for its terms. A long random mark for each term, or a running checksum, would in practice.
-It would have to go with every position that a store, a witness or a gateway keeps and tells, and so changes the log, the stores' files and most messages. That has not been built.
+**Attempts that failed.** Wider leaps only made it rarer. With the mark repeated in each position of a heartbeat or a probe, one telling each of `site_on_thin_links_never_keeps_the_lead` and `loss_with_a_full_window` missed its time.
+They pass now that a message has it once, which shows how little room they have, and not that they have gained any.
 
-**The test.** `TestACopyOfADiskThatDrawsTheSameTerm` in `voting`, an expected failure.
+**Tests.** `TestACopyOfADiskThatDrawsTheSameTerm` and `lineage_test.go` in `voting`; `TestAPartitionFromAnotherHistoryIsNeverServed`, `TestAStoreOfAnotherHistoryIsNamedWithItsRemedy` and `TestAnotherLeaderOfTheSameTermIsNotFollowed`.
+The simulator's judge checks every log's marks, with the mutants `lineageRules`. Its runs end when a second history begins, so `twoHistoryRules` are caught by those tests. The Spin model has one old disk, and so no second history.
+
+**Cost.** Ten bytes in most messages between hosts, in each entry that a store is sent, and in a store's answers. A log that meets another leader's entries of one of its own terms refuses until it is restarted, even if its history is the true one.
+
+**What is left.** Two marks are the same once in 2⁶⁴. Two terms that both began in format 5 are told apart only by their leaps, since nothing may be written that 1.0.0 cannot read.
+A leader that is brought back with its memory, and not only its disk, goes on under its old mark.
 
 ## The attempt to break it
 
-A second reader read the longer leaps, the choice of which starts to forget and the checksum of `terms.json`, and found no hole: the wider draw waits for format 6, and a file that fails its sum only loses evidence. No variation was run.
+None yet.

@@ -16,8 +16,8 @@ and `evidence_test.go` in `voting`, `lognode` and `gateway`.
 **Cost.** A restart takes up to 3 s and not 1.2 s if no witness or not every store answers. Terms leap by up to about 400,000 after a power cut. Five messages and a witness's state grow by a position.
 A stolen key of a witness, a gateway or a store can keep a log that restarts from leading.
 
-**What is left.** If nobody who knew is in touch, nobody can know. Three narrower gaps: a witness's word trails by a few tenths of a second; a log cannot check a trimmed position [from before very many terms](bug-fork-is-forgotten.md), or in format 5 from before it last started;
-and [the skipped terms can meet a forgotten one](bug-two-histories-share-a-term.md).
+**What is left.** If nobody who knew is in touch, nobody can know. A witness's word trails by a few tenths of a second. Two more gaps have since been closed in format 6: [a forgotten fork](bug-fork-is-forgotten.md), whose fix replaced `terms.json`,
+and [a term that both histories have](bug-two-histories-share-a-term.md).
 
 ## The attempt to break it
 

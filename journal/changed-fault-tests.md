@@ -273,3 +273,18 @@ A second reader, who only read them, found `operator`, `relay` and `forgery` as 
 
 `TestRandomLuaAgainstRedis` has two more grammars, and gives every program three keys and five arguments, which those use. Its seed and its other grammars are as they were.
 It has always passed over a program that we refuse with the words "more than". That now includes one with both `0` and `-0` as constants; nine in ten must still be compared.
+## Marks and lineages
+
+These have had no second reader.
+
+| test | change, and why |
+|---|---|
+| `TestACopyOfADiskThatDrawsTheSameTerm` | It must pass. Both copies still draw the same term, which it now checks; each start of the bench has its own `MarkSeed`, as in the servers |
+| `TestAShortHistoryIsFoundOutAfterHundredsOfPowerCuts`, `…AfterManyElections` | They restart from a state with a lineage, since the list of starts is gone, with marks and without. The first must pass, and goes on to 8,193 leaps. The bound on what is kept holds only for ordinary elections: to keep all leaps is the fix |
+| `TestAShortHistoryIsFoundOutAfterATrimAndARestart`, `TestTheStartsOfTermsOutlastARestart` | They read the lineage in the log's state, and not `terms.json` |
+| `TestADamagedStartOfATermIsNotBelieved` | That file is gone. `TestDamageLeavesNothingFalseInTheLineage` in `wal` demands the same of the log |
+| `TestATrimmedLogStillKnowsWhereItLeftAHistory` | It demands the exact end of term 2, where it allowed a later one |
+| `TestMessagesSurviveEncoding` | An `Append` may end before its new last field, as other messages may |
+| The simulator's judge | It compares marks too, and has the new check "one lineage" |
+| The mutant "a log with lost entries is set aside" | The same edit, on the new text |
+| `forgery` | Its twins now differ in their marks, so the planted stores would be known, and never scrubbed. They part in format 5, which has none, and the format is raised before the stores are planted. The demands are the same |

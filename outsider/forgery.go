@@ -3,6 +3,7 @@ package main
 import (
 	"os"
 	"path/filepath"
+	"regexp"
 	"syscall"
 	"time"
 )
@@ -12,7 +13,12 @@ func forgery(s *stage) {
 	s.flags = []string{"--no-delay"}
 	must(s.start())
 	must(s.stop(syscall.SIGTERM))
-	s.formatAnew() // terms leap at a restart, so only twins that part before their first election have the same
+	// Terms leap at a restart, and have marks since format 6. So only twins that part before their first election, in format 5, have the same.
+	file := filepath.Join(s.dir, "cluster.toml")
+	text, err := os.ReadFile(file)
+	must(err)
+	must(os.WriteFile(file, regexp.MustCompile(`(?m)^format = \d+`).ReplaceAll(text, []byte("format = 5")), 0o644))
+	s.formatAnew()
 	twin := s.dir + ".twin"
 	must(copyWhole(s.dir, twin))
 	pay := func(transfer exchange) {
@@ -29,6 +35,7 @@ func forgery(s *stage) {
 	must(os.Rename(s.dir, s.dir+".forged"))
 	must(os.Rename(twin, s.dir))
 	pay("TRANSFER t a b 10 => :1 | :1 | :90")
+	s.demand(upgraded, "finish-upgrade --yes")
 	s.wait(15, 15) // for that term to outgrow the twin's
 	for _, site := range sites[:3] {
 		s.demand(staysOut, "drain %s --yes", site)

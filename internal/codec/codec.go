@@ -72,6 +72,26 @@ func (r *Reader) Byte() byte {
 	return v
 }
 
+// Skip reads past a prefix if that comes next, and reports whether it did.
+func (r *Reader) Skip(prefix string) bool {
+	so := len(r.rest) >= len(prefix) && string(r.rest[:len(prefix)]) == prefix
+	if so {
+		r.rest = r.rest[len(prefix):]
+	}
+	return so
+}
+
+// Uint64 reads eight raw bytes, the least first.
+func (r *Reader) Uint64() uint64 {
+	if len(r.rest) < 8 {
+		r.Fail()
+		return 0
+	}
+	v := binary.LittleEndian.Uint64(r.rest)
+	r.rest = r.rest[8:]
+	return v
+}
+
 // Bool reads a flag.
 func (r *Reader) Bool() bool { return r.Byte() != 0 }
 

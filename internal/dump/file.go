@@ -45,6 +45,7 @@ type Moment struct {
 	Format format.Version `json:"format"` // the active one, which no record is beyond
 	Term   voting.Term    `json:"term"`
 	Index  voting.Index   `json:"index"`
+	Mark   voting.Mark    `json:"mark,omitzero"`
 	Time   engine.Time    `json:"time"`           // the log's, in nanoseconds
 	Skew   engine.Skew    `json:"skew,omitempty"` // the time of day, less that
 	Uptime engine.Uptime  `json:"uptime"`         // in nanoseconds; ids go on ageing from here

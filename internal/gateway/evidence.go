@@ -46,7 +46,7 @@ func (a *answered) told() voting.Position {
 
 // shows reports whether a log's word proves that it holds a position.
 func shows(holds, at voting.Position) bool {
-	return at == voting.Position{} || holds.Term == at.Term && holds.Index >= at.Index
+	return at == voting.Position{} || holds.Term == at.Term && holds.Mark == at.Mark && holds.Index >= at.Index
 }
 
 const whyBehind = "lacks writes that this gateway has seen, and may be on an old disk"

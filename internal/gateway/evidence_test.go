@@ -4,6 +4,7 @@ import (
 	"strings"
 	"testing"
 
+	"holdout/internal/cluster"
 	"holdout/internal/voting"
 	"holdout/internal/wire"
 )
@@ -82,5 +83,17 @@ func TestALeaderMustShowWhatIsAnsweredFromAnother(t *testing.T) {
 		if all.leader(helloEvery).known() != test.followed {
 			t.Errorf("after %s: followed is not %v", name, test.followed)
 		}
+	}
+}
+
+func TestAnotherLeaderOfTheSameTermIsNotFollowed(t *testing.T) {
+	all := standings{}.of([]cluster.Site{{Name: "chi", Host: 1}})
+	other := wire.Standing{Term: 5, Leading: true, Holds: voting.Position{Term: 5, Index: 90, Mark: 8}}
+	all.hear("chi/log", other, voting.Position{}, 0)
+	if all.hear("chi/log", other, voting.Position{Term: 5, Index: 20, Mark: 8}, 1); !all.leader(1).known() {
+		t.Error("it does not follow the leader that it has answered from")
+	}
+	if all.hear("chi/log", other, voting.Position{Term: 5, Index: 20, Mark: 7}, 2); all.leader(2).known() {
+		t.Error("it follows the other")
 	}
 }

@@ -69,7 +69,10 @@ func (all standings) hear(from cluster.Process, said wire.Standing, answered vot
 				copy(s.fell[1:], s.fell[:])
 				s.fell[0] = s.Term
 			}
-			unbroken := s.proven && s.Term == said.Term && now < s.until // no log restarts and wins within that time
+			unbroken := s.proven && s.Term == said.Term && now < s.until              // no log restarts and wins within that time
+			if said.Holds.Term == answered.Term && said.Holds.Mark != answered.Mark { // that term has had two leaders
+				unbroken = false
+			}
 			if shows(said.Holds, answered) {
 				s.shown = said.Holds
 			} else if !unbroken {

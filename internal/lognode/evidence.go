@@ -2,13 +2,10 @@ package lognode
 
 import (
 	"context"
-	"encoding/json"
-	"hash/crc32"
-	"path/filepath"
-	"slices"
+	"fmt"
+	"time"
 
 	"holdout/internal/cluster"
-	"holdout/internal/folder"
 	"holdout/internal/format"
 	"holdout/internal/voting"
 )
@@ -39,59 +36,47 @@ func (s *Server) holdsFor(gateway cluster.Process) (at voting.Position) {
 	return at
 }
 
-// outgrown reports a store that the log has been trimmed past, and that has applied another entry than the log had there.
+// outgrown reports a store that the log has been trimmed past, and whose last entry is not known to have been the log's.
 // It must not be told to start over: see feed.contradicts.
 func (s *Server) outgrown(applied voting.Position) (so bool) {
 	if applied.Index != 0 && applied.Index < s.log.Base().Index {
-		s.voter.between(func() { so = s.voter.node.Contradicts(applied) })
+		s.voter.between(func() { so = s.voter.node.Contradicts(applied) || s.voter.node.CannotProve(applied) })
 	}
 	return so
 }
 
-// termsFile keeps voting.Node.TermStarts, since format.Second. To lose it costs only that second line against old disks.
-const termsFile = "terms.json"
-
-type termStarts struct {
-	Disk   voting.ID // a log that is begun anew has none of them
-	Starts []voting.Position
-	Sum    uint32 // a damaged start would be evidence against the true history
-}
-
-func (t termStarts) sum() uint32 {
-	t.Sum = 0
-	text, _ := json.Marshal(t)
-	return crc32.ChecksumIEEE(text)
-}
-
-func (s *Server) termsPath() string { return filepath.Join(s.folder.Path(), termsFile) }
-
-func (s *Server) recallTerms(disk voting.ID) {
-	if text, err := folder.ReadFileOn(s.folder.Files(), s.termsPath()); err == nil {
-		s.voter.node.RecallTermStarts(startsIn(text, disk))
+// whyForeign is why a store that has applied up to a position is neither fed nor started over, or empty.
+func (s *Server) whyForeign(applied voting.Position) (why string) {
+	if applied.Index == 0 {
+		return ""
 	}
-}
-
-func startsIn(text []byte, disk voting.ID) []voting.Position {
-	var kept termStarts
-	if json.Unmarshal(text, &kept) != nil || kept.Disk != disk || kept.Sum != kept.sum() {
-		return nil
-	}
-	return kept.Starts
-}
-
-// saveTerms tries again after a failure, as on a full disk.
-func (s *Server) saveTerms(ctx context.Context) error {
-	var saved []voting.Position
-	return every(ctx, trimEvery, func() error {
-		state, _ := s.log.State()
-		now := termStarts{Disk: state.Self}
-		s.voter.between(func() { now.Starts = s.voter.node.TermStarts() })
-		if slices.Equal(now.Starts, saved) || s.layout.Current().Format < format.Second {
-			return nil
+	s.voter.between(func() {
+		term, leading := s.voter.node.Leading()
+		beyond := leading && applied.Term <= term && applied.Term.Era() == term.Era() && s.voter.node.Last().Lacks(applied)
+		if beyond || s.voter.node.Contradicts(applied) {
+			why = "is of another history than the log at " + s.site + ", which does not have"
+		} else if s.voter.node.CannotProve(applied) {
+			why = "may be of another history than the log at " + s.site + ", which no longer knows"
 		}
-		now.Sum = now.sum()
-		if text, err := json.Marshal(now); err == nil && folder.WriteFileOn(s.folder.Files(), s.termsPath(), text) == nil {
-			saved = now.Starts
+	})
+	if why == "" {
+		return ""
+	}
+	return fmt.Sprintf("its data %s its last entry, %v, and so it is left as it is; if that log's history is the right one, stop the store, move its folder "+
+		"aside, start it empty, and restart any log that still refuses; if the store's is, that takes `holdout recover`", why, applied)
+}
+
+// tellOfForeignStores logs each change in that, for the stores of the own site.
+func (s *Server) tellOfForeignStores(ctx context.Context) error {
+	told := map[cluster.Process]bool{}
+	return every(ctx, time.Second, func() error {
+		for _, store := range s.layout.Current().Stores(s.site) {
+			report, _ := s.stores.last(store)
+			why := s.whyForeign(report.Applied)
+			if why != "" && !told[store] {
+				s.logger.Warn("not feeding a store", "store", store, "why", why)
+			}
+			told[store] = why != ""
 		}
 		return nil
 	})

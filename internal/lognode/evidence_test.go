@@ -1,11 +1,9 @@
 package lognode
 
 import (
-	"encoding/json"
-	"os"
-	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"holdout/internal/cluster"
 	"holdout/internal/voting"
@@ -43,25 +41,18 @@ func TestAStoreThatIsAheadStopsItsLog(t *testing.T) {
 func TestTheStartsOfTermsOutlastARestart(t *testing.T) {
 	t.Parallel()
 	r := newRig(t, 1<<20, "chi")
-	starts := func() (all []voting.Position) {
-		log := r.logs["chi/log"]
-		log.voter.between(func() { all = log.voter.node.TermStarts() })
-		return all
-	}
 	r.start(r.cluster.Processes()...)
 	stream := r.register(1)
 	r.write(stream, 1, "INCRBY n 7")
 	r.write(stream, 2, "INCRBY n 7")
-	before := starts()
-	r.await("they are saved", func() bool {
-		var kept termStarts
-		text, _ := os.ReadFile(r.logs["chi/log"].termsPath())
-		return json.Unmarshal(text, &kept) == nil && len(kept.Starts) >= len(before)
-	})
+	before := r.logs["chi/log"].Status().Voting.Last
 	r.stop("chi/log")
 	r.start("chi/log")
-	if after := starts(); len(after) < len(before) || !slices.Equal(after[:len(before)], before) {
-		t.Errorf("they were %v, and are now %v", before, after)
+	log := r.logs["chi/log"]
+	r.await("it leads again", func() bool { return log.Status().Voting.Released.Term > before.Term })
+	state, _ := log.log.State()
+	if len(state.Lineage) < 3 || before.Mark == 0 || state.Lineage.Marked(voting.Position{Term: before.Term, Index: before.Index}) != before {
+		t.Errorf("it was at %+v, and has kept %+v", before, state.Lineage)
 	}
 }
 
@@ -101,18 +92,26 @@ func TestASurveyCountsTheWritesThatOnlyTheLogKnowsToBeCommitted(t *testing.T) {
 	}
 }
 
-func TestADamagedStartOfATermIsNotBelieved(t *testing.T) {
-	kept := termStarts{Disk: 7, Starts: []voting.Position{{Term: 2, Index: 2}, {Term: 3, Index: 9000}}}
-	kept.Sum = kept.sum()
-	text := must(json.Marshal(kept))
-	if !slices.Equal(startsIn(text, 7), kept.Starts) || startsIn(text, 8) != nil {
-		t.Fatal("a sound file is not for its own disk alone")
+// The store's last entry has the term and the index of one of the log's, and was written by another leader.
+func TestAStoreOfAnotherHistoryIsNamedWithItsRemedy(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 1<<20, "chi")
+	r.start(r.cluster.Processes()...)
+	r.write(r.register(1), 1, "INCRBY n 7")
+	log, store := r.logs["chi/log"], cluster.Process("chi/store-0")
+	if why := log.Status().Sites["chi"].Stores[store].Foreign; why != "" {
+		t.Errorf("of its own store it says: %s", why)
 	}
-	for bit := range 8 * len(text) {
-		damaged := slices.Clone(text)
-		damaged[bit/8] ^= 1 << (bit % 8)
-		if got := startsIn(damaged, 7); got != nil && !slices.Equal(got, kept.Starts) {
-			t.Fatalf("it believes %s", damaged)
-		}
+	r.stop(store)
+	other := log.Status().Voting.Released
+	other.Mark++
+	r.await("it says why", func() bool {
+		log.handle(store, wire.Encode(&wire.Report{Applied: other, Serving: true}))
+		seen := log.Status().Sites["chi"].Stores[store]
+		return !seen.Serving && strings.Contains(seen.Foreign, "is of another history") && strings.Contains(seen.Foreign, "start it empty")
+	})
+	f := newFeed(log.log, other)
+	if apply := must(f.next(time.Minute, log.log.Last().Index)); apply.Prev != (voting.Position{}) || len(apply.Entries) > 0 {
+		t.Errorf("it is sent %+v", apply)
 	}
 }

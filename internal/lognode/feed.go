@@ -21,13 +21,19 @@ const (
 	feedKeepAlive = 100 * time.Millisecond
 )
 
+// markedLog is a log that can name its entries in full.
+type markedLog interface {
+	voting.Log
+	Marked(voting.Position) voting.Position
+}
+
 // feed decides what to send one store of the own site. It reads the log, and
 // does no other I/O.
 //
 // Invariant: a store is sent only released entries, and only right after a
-// position that it shares with the log, in term as well as index.
+// position that it shares with the log, in term and mark as well as index.
 type feed struct {
-	log     voting.Log
+	log     markedLog
 	decoded *decodedEntries
 
 	report     wire.Report
@@ -95,7 +101,7 @@ func (f *feed) logAt(i, released voting.Index) (voting.Position, bool) {
 	}
 	i = max(i, 1)
 	term, err := f.log.Term(i)
-	return voting.Position{Term: term, Index: i}, err == nil && i <= released
+	return f.log.Marked(voting.Position{Term: term, Index: i}), err == nil && i <= released
 }
 
 // fill adds to an Apply the entries that are due, if the window has room.
@@ -116,6 +122,7 @@ func (f *feed) fill(now voting.Time, apply *wire.Apply, released voting.Index) e
 		if err != nil {
 			return err
 		}
+		applied.Position = f.log.Marked(applied.Position)
 		apply.Entries = append(apply.Entries, applied)
 		f.sent = applied.Position
 	}

@@ -46,7 +46,7 @@ func makeLog(t *testing.T, base voting.Position, kinds string) *wal.Log {
 
 var genesis = voting.Position{Term: 1, Index: 1}
 
-func newFeed(log voting.Log, applied voting.Position) *feed {
+func newFeed(log markedLog, applied voting.Position) *feed {
 	f := &feed{log: log, decoded: &decodedEntries{secret: cluster.KnownSecret}}
 	f.observe(0, wire.Report{Applied: applied, Feed: cluster.AllPartitions()})
 	return f

@@ -24,7 +24,7 @@ const asidePrefix = logFolder + "-damaged-"
 
 func votingConfig(cfg process.Config) voting.Config {
 	core := cfg.Layout.Current().Voting()
-	core.Host, core.Seed = cfg.Layout.Current().HostOf(cfg.Self.Place()), rand.Uint64()
+	core.Host, core.Seed, core.MarkSeed = cfg.Layout.Current().HostOf(cfg.Self.Place()), rand.Uint64(), rand.Uint64()
 	return core
 }
 

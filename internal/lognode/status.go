@@ -66,6 +66,8 @@ type StoreStatus struct {
 	Applied voting.Index `json:"applied"`
 	Flushed voting.Index `json:"flushed"`
 	Writes  uint64       `json:"writes"`
+	// Foreign says why the log does not take its data for a copy, and what to do about that.
+	Foreign string `json:"foreign,omitempty"`
 }
 
 // confirmedStatus is the core's status, but a leader has a refusal unless a quorum
@@ -142,7 +144,7 @@ func (s *Server) siteStatus(layout *cluster.Cluster, name string, core voting.Si
 	}
 	for _, store := range layout.Stores(name) {
 		r, inTouch := s.stores.last(store)
-		site.Stores[store] = StoreStatus{inTouch, r.Serving, r.Applied.Index, r.Flushed, r.Writes}
+		site.Stores[store] = StoreStatus{inTouch, r.Serving, r.Applied.Index, r.Flushed, r.Writes, s.whyForeign(r.Applied)}
 	}
 	site.LagWrites = writes - min(writes, site.Writes)
 	return site

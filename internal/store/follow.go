@@ -131,7 +131,8 @@ func (a *applier) strand(why error) {
 // Within one era a log shows no store such a position.
 func (a *applier) agrees(r *replica, theirs voting.Position) bool {
 	ours := r.applied().Position
-	if theirs.Index <= ours.Index && theirs.Term > ours.Term || theirs.Index >= ours.Index && theirs.Term < ours.Term {
+	if theirs.Index <= ours.Index && theirs.Term > ours.Term || theirs.Index >= ours.Index && theirs.Term < ours.Term ||
+		theirs.Term == ours.Term && theirs.Mark != ours.Mark {
 		r.condemn(fmt.Errorf("%w: the store is at %v, and the log has %v", errDiverged, ours, theirs))
 		return false
 	}

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"log/slog"
 	"math"
+	"reflect"
 	"slices"
 	"testing"
 
@@ -148,7 +149,7 @@ func FuzzOwnRecords(f *testing.F) {
 		decodeRecord(data)
 		readMark(codec.NewReader(data))
 		in := codec.NewReader(data)
-		if h := readHoldings(in); in.Finish() == nil && *readHoldings(codec.NewReader(h.append(nil))) != *h {
+		if h := readHoldings(in); in.Finish() == nil && !reflect.DeepEqual(readHoldings(codec.NewReader(h.append(nil))), h) {
 			t.Fatalf("%+v did not survive a second trip", h)
 		}
 	})

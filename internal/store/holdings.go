@@ -29,6 +29,8 @@ type holdings struct {
 	since [cluster.Partitions]voting.Index
 	// tenure counts a partition's drops, to tell one stay from the next.
 	tenure [cluster.Partitions]uint32
+
+	crossings
 }
 
 // holdingAll is the holdings of a database that has all that a layout gives it.
@@ -61,6 +63,9 @@ func (h *holdings) highestSince(partitions cluster.PartitionSet) (highest voting
 }
 
 func (h *holdings) beginArrival(partitions cluster.PartitionSet, applied voting.Index) {
+	if h.arriving.Len() == 0 {
+		h.ends = nil
+	}
 	h.arriving = h.arriving.Union(partitions)
 	for p := range partitions.All() {
 		h.since[p] = applied
@@ -82,7 +87,7 @@ func (h *holdings) append(b []byte) []byte {
 	for p := range cluster.Partitions {
 		b = codec.AppendUint(codec.AppendUint(b, h.since[p]), h.tenure[p])
 	}
-	return b
+	return h.crossings.append(b)
 }
 
 func readHoldings(r *codec.Reader) *holdings {
@@ -91,6 +96,7 @@ func readHoldings(r *codec.Reader) *holdings {
 	for p := range cluster.Partitions {
 		h.since[p], h.tenure[p] = voting.Index(r.Uint()), uint32(r.Uint())
 	}
+	h.crossings = readCrossings(r)
 	return h
 }
 

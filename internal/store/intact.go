@@ -32,10 +32,15 @@ const (
 	formatMarker    = "marker.format-version."
 	pebbleFormat    = pebble.FormatValueSeparation
 	receiptTemplate = "%d %d %08x\n" // the index, its term, and a checksum of their digits
+	// markedReceiptTemplate adds the term's mark, which the checksum then covers.
+	markedReceiptTemplate = "%d %d %08x %016x\n"
 )
 
 func receiptFor(at voting.Position) []byte {
 	index, term := uint64(at.Index), uint64(at.Term)
+	if mark := uint64(at.Mark); mark != 0 {
+		return fmt.Appendf(nil, markedReceiptTemplate, index, term, crc32.ChecksumIEEE(fmt.Append(nil, index, term, mark)), mark)
+	}
 	return fmt.Appendf(nil, receiptTemplate, index, term, crc32.ChecksumIEEE(fmt.Append(nil, index, term)))
 }
 
@@ -46,7 +51,7 @@ func (s shelf) writeReceipt(at voting.Position) error {
 // receipt is how far the database in dir is known to have come. Release 1.0.0 wrote none.
 func (s shelf) receipt(dir string) (at voting.Position, ok bool) {
 	text, _ := folder.ReadFileOn(s.files, s.files.PathJoin(dir, receiptFile))
-	if _, err := fmt.Sscanf(string(text), "%d %d", &at.Index, &at.Term); err != nil || !bytes.Equal(text, receiptFor(at)) {
+	if n, _ := fmt.Sscanf(string(text), "%d %d %x %x", &at.Index, &at.Term, new(uint32), &at.Mark); n < 3 || !bytes.Equal(text, receiptFor(at)) {
 		return voting.Position{}, false
 	}
 	return at, true

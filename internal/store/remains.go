@@ -138,7 +138,7 @@ func (s *Server) align(ctx context.Context, a Alignment) error {
 	}
 	defer v.close()
 	r := v.replica
-	if a.At > a.To.Index || a.At == a.To.Index && v.at.Term != a.To.Term {
+	if a.At > a.To.Index || a.At == a.To.Index && (v.at.Term != a.To.Term || v.at.Mark != a.To.Mark) {
 		return fmt.Errorf("position %v does not lead to index %d of term %d", v.at.Position, a.To.Index, a.To.Term)
 	}
 	r.window.keepAt(a.At)

@@ -87,6 +87,9 @@ func (m *mover) countOutrun(h *holdings, unsupplied cluster.PartitionSet) {
 // It is not enough to stop reading, as the buffers on the way would go on filling.
 func (m *mover) hear(a answer) {
 	s := m.sources[a.peer]
+	if own := m.into.applied().Position; a.refusal == nil && a.at.Index != 0 && (own.RulesOut(a.at.Position) || a.at.RulesOut(own)) {
+		a.refusal = errOtherHistory
+	}
 	s.answer, s.asking = a, false
 	if a.refusal != nil || !a.busy || m.near(s) || a.at.time-m.into.applied().time <= maxLagForBusy {
 		return

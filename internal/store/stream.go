@@ -165,11 +165,22 @@ type pieceHead struct {
 	partition cluster.Partition
 	at        voting.Index // that the records were read at
 	next      cursor
+	term      voting.Term // of that index, since format.Second
+	mark      voting.Mark
+}
+
+// termFollows is a one in two bytes, with which no number is ever written.
+const termFollows = "\x81\x00"
+
+func (h pieceHead) position() voting.Position {
+	return voting.Position{Term: h.term, Index: h.at, Mark: h.mark}
 }
 
 func (h pieceHead) append(b []byte) []byte {
-	b = codec.AppendUint(append(codec.AppendBool(b, false), byte(h.partition)), h.at)
-	return h.next.append(b)
+	if b = append(codec.AppendBool(b, false), byte(h.partition)); h.term != 0 {
+		b = codec.AppendUint(voting.AppendMark(append(b, termFollows...), h.mark), h.term)
+	}
+	return h.next.append(codec.AppendUint(b, h.at))
 }
 
 func (s *stream) receivePiece() (pieceHead, *codec.Reader, error) {
@@ -177,6 +188,10 @@ func (s *stream) receivePiece() (pieceHead, *codec.Reader, error) {
 	if err != nil {
 		return pieceHead{}, nil, err
 	}
-	h := pieceHead{partition: cluster.Partition(r.Byte()), at: voting.Index(r.Uint()), next: readCursor(r)}
+	h := pieceHead{partition: cluster.Partition(r.Byte())}
+	if r.Skip(termFollows) {
+		h.mark, h.term = voting.ReadMark(r), voting.Term(r.Uint())
+	}
+	h.at, h.next = voting.Index(r.Uint()), readCursor(r)
 	return h, r, r.Err()
 }

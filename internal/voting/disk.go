@@ -12,6 +12,7 @@ type State struct {
 	Commit  Index
 	Applied Index      // at most Commit
 	Members Membership // as of Applied, or as a later recovery forced it
+	Lineage Lineage    // of the log as this write leaves it. Since format.Second
 }
 
 // Write is one change to a site's disk. Writes must reach it in order, and
@@ -31,6 +32,7 @@ type Write struct {
 // reported synced, and may show later ones. Its owner may trim it at any time,
 // up to Node.Trimmable.
 //
+// Its positions need have no marks: those are in State.Lineage.
 // Term and Entries follow raft.Storage, and return raft.ErrCompacted and
 // raft.ErrUnavailable as it does. An entry of type EntryNormal that has data
 // is one that was given to Node.Propose; all others are the core's own.

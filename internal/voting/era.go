@@ -28,6 +28,7 @@ type Era struct {
 type Stretch struct {
 	Term  Term  `toml:"term" json:"term"`
 	Index Index `toml:"index" json:"index"`
+	Mark  Mark  `toml:"mark,omitempty" json:"mark,omitzero"`
 	// Committed says that it was committed in its era, which has only one history
 	// up to there. So it stands for that era's earlier terms too.
 	Committed bool `toml:"committed,omitempty" json:"committed,omitempty"`
@@ -98,19 +99,19 @@ func (e Era) Validate() error {
 // has had nothing released that this era lacks.
 func (e Era) Keeps(p Position) bool {
 	return p.Index == 0 || p.Term.Era() == e.Number || slices.ContainsFunc(e.Kept, func(s Stretch) bool {
-		return p.Index <= s.Index && (p.Term == s.Term || s.Committed && p.Term < s.Term && p.Term.Era() == s.Term.Era())
+		return p.Index <= s.Index && (p.Term == s.Term && p.Mark == s.Mark || s.Committed && p.Term < s.Term && p.Term.Era() == s.Term.Era())
 	})
 }
 
 // continues reports whether the era's history is known to have the very entry at p.
 func (e Era) continues(p Position) bool {
-	return slices.ContainsFunc(e.Kept, func(s Stretch) bool { return p.Term == s.Term && p.Index <= s.Index })
+	return slices.ContainsFunc(e.Kept, func(s Stretch) bool { return p.Term == s.Term && p.Mark == s.Mark && p.Index <= s.Index })
 }
 
 // Successor is the era that a site of e would found on its log, with the lowest number
 // that it could have. It takes the whole log, since any entry there may have been acknowledged.
 func (e Era) Successor(log Log, state State) (Era, error) {
-	next := Era{Number: NumberAfter(e.Number, eraEpoch, state.Self.Host()), Founder: state.Self, End: log.Last(), Changes: state.Members.Changes + 1}
+	next := Era{Number: NumberAfter(e.Number, eraEpoch, state.Self.Host()), Founder: state.Self, End: state.Lineage.Marked(log.Last()), Changes: state.Members.Changes + 1}
 	if next.End.Index == 0 {
 		return Era{}, errors.New("its log is empty")
 	}
@@ -127,7 +128,7 @@ func (e Era) Successor(log Log, state State) (Era, error) {
 			next.Kept[newest].Index = i
 		} else {
 			// What a recovery has declared committed was not so in its own era.
-			next.Kept = append(next.Kept, Stretch{term, i, i == state.Commit && term.Era() == e.Number})
+			next.Kept = append(next.Kept, Stretch{term, i, state.Lineage.Marked(Position{Term: term}).Mark, i == state.Commit && term.Era() == e.Number})
 		}
 	}
 	return next, nil
@@ -145,25 +146,29 @@ func (e Era) BesideAnother() Era {
 // SuccessorAt is the era that a disk of e would found on its site's stores, whose state is that
 // at a released position. It vouches for no other history than the one that leads there.
 func (e Era) SuccessorAt(founder ID, end Position) Era {
-	kept := []Stretch{{end.Term, end.Index, end.Term.Era() == e.Number}}
+	kept := []Stretch{{end.Term, end.Index, end.Mark, end.Term.Era() == e.Number}}
 	return Era{Number: NumberAfter(e.Number, eraEpoch, founder.Host()), Founder: founder, End: end, Kept: kept}
 }
 
 // Apart is the era with a term at its End that nobody has led. It is for a state that was put together
 // from two positions: no log or store that is really at End may then pass for a copy of it.
 func (e Era) Apart() Era {
-	e.End.Term = e.FirstTerm() - 1
+	e.End.Term, e.End.Mark = e.FirstTerm()-1, 0
 	e.Kept = []Stretch{{Term: e.End.Term, Index: e.End.Index}}
 	return e
 }
 
 // FoundOnStores is Found for an era from SuccessorAt. The log must be empty, and begins at the stores' position.
 func (e Era) FoundOnStores() Write {
-	return Write{Reset: e.End, State: e.foundersState()}
+	var known Lineage
+	if e.End.Mark != 0 {
+		known = lineageAt(e.End)
+	}
+	return Write{Reset: e.End, State: e.foundersState(known)}
 }
 
-func (e Era) foundersState() State {
-	return State{Self: e.Founder, Term: e.FirstTerm(), Commit: e.End.Index, Applied: e.End.Index, Members: e.members()}
+func (e Era) foundersState(known Lineage) State {
+	return State{Self: e.Founder, Term: e.FirstTerm(), Commit: e.End.Index, Applied: e.End.Index, Members: e.members(), Lineage: known}
 }
 
 // members is the era's first membership: the founder alone, with its built-in
@@ -181,10 +186,10 @@ func (e Era) members() Membership {
 // from an operator's act, and never from hearing of the era: a copy of the
 // founder's disk from just before would found the same era a second time.
 func (e Era) Found(log Log, state State) (Write, error) {
-	if state.Self != e.Founder || log.Last() != e.End || state.Term >= e.FirstTerm() {
+	if state.Self != e.Founder || state.Lineage.Marked(log.Last()) != e.End || state.Term >= e.FirstTerm() {
 		return Write{}, fmt.Errorf("the log has changed since it was looked at: it ended at %v, and now at %v", e.End, log.Last())
 	}
-	return Write{State: e.foundersState()}, nil
+	return Write{State: e.foundersState(state.Lineage)}, nil
 }
 
 // Join is the write that brings any other log of an earlier era into this one,
@@ -192,8 +197,9 @@ func (e Era) Found(log Log, state State) (Write, error) {
 func (e Era) Join(log Log, state State) (w Write, ok bool) {
 	// The founder of an era that never got going has declared its whole log committed, and may have
 	// told those who joined it. A tail that this era lacks could then never be overwritten.
-	declared := state.Term.Era() != log.Last().Term.Era() && (state.Members.Voters.Sites.Has(state.Self.Host()) || !e.continues(log.Last()))
-	if state.Self == e.Founder || declared || !e.Keeps(log.Last()) {
+	last := state.Lineage.Marked(log.Last())
+	declared := state.Term.Era() != last.Term.Era() && (state.Members.Voters.Sites.Has(state.Self.Host()) || !e.continues(last))
+	if state.Self == e.Founder || declared || !e.Keeps(last) {
 		return Write{}, false
 	}
 	state.Term, state.Vote, state.Members = e.FirstTerm(), 0, e.members()

@@ -25,7 +25,9 @@ type termsLog struct {
 	terms []Term
 }
 
-func (l termsLog) Last() Position             { return Position{l.terms[len(l.terms)-1], Index(len(l.terms))} }
+func (l termsLog) Last() Position {
+	return Position{Term: l.terms[len(l.terms)-1], Index: Index(len(l.terms))}
+}
 func (l termsLog) Term(i Index) (Term, error) { return l.terms[i-1], nil }
 
 func TestWhatASuccessorKeeps(t *testing.T) {
@@ -34,8 +36,8 @@ func TestWhatASuccessorKeeps(t *testing.T) {
 		t.Fatal(err, era.Validate())
 	}
 	for at, kept := range map[Position]bool{
-		{}: true, {2, 2}: true, {3, 4}: true, {5, 6}: true, {era.FirstTerm() + 1, 9}: true,
-		{5, 7}: false, {3, 5}: false, {4, 5}: false, {6, 6}: false, {4, 2}: false, // the last is of old disks that elected a leader
+		{}: true, {Term: 2, Index: 2}: true, {Term: 3, Index: 4}: true, {Term: 5, Index: 6}: true, {Term: era.FirstTerm() + 1, Index: 9}: true,
+		{Term: 5, Index: 7}: false, {Term: 3, Index: 5}: false, {Term: 4, Index: 5}: false, {Term: 6, Index: 6}: false, {Term: 4, Index: 2}: false, // the last is of old disks that elected a leader
 	} {
 		if era.Keeps(at) != kept {
 			t.Errorf("keeps %v: %v", at, !kept)

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -11,7 +12,6 @@ import (
 	pb "go.etcd.io/raft/v3/raftpb"
 
 	"holdout/internal/format"
-	"holdout/internal/lab/known"
 )
 
 // The simulator's judge ends a run as soon as there are two histories. These tests are about what happens then.
@@ -54,13 +54,15 @@ func (b *bench) Entries(lo, hi Index, _ uint64) ([]*pb.Entry, error) {
 	return b.entries[lo-2 : hi-2], nil
 }
 
+var starts atomic.Uint64
+
 // newBench has applied an entry of each of these terms, from index 2 on. It is a quorum by itself.
 func newBench(seed uint64, terms ...Term) *bench {
 	b := new(bench)
 	for i, term := range terms {
 		b.entries = append(b.entries, &pb.Entry{Term: new(uint64(term)), Index: new(uint64(i + 2))})
 	}
-	cfg := Config{Host: 1, Sites: Hosts(1, 2), Timing: DefaultTiming(), Format: format.Second, Seed: seed}
+	cfg := Config{Host: 1, Sites: Hosts(1, 2), Timing: DefaultTiming(), Format: format.Second, Seed: seed, MarkSeed: starts.Add(1)}
 	state := Genesis(cfg).State
 	state.Term, state.Commit, state.Applied = b.Last().Term, b.Last().Index, b.Last().Index
 	cfg.Witnesses = Hosts(3)
@@ -105,7 +107,7 @@ func TestALeaderResignsOnWordOfAnEntryThatItLacks(t *testing.T) {
 		"a site":    func(b *bench, at Position) { b.receive(2, &Probe{Applied: at}) },
 		"a witness": func(b *bench, at Position) { b.receive(3, &ProbeReply{Released: at}) },
 	} {
-		for _, lost := range []Position{{2, 4}, {2, 400}, {3, 400}} { // where it has another entry by now, and beyond its end
+		for _, lost := range []Position{{Term: 2, Index: 4}, {Term: 2, Index: 400}, {Term: 3, Index: 400}} { // where it has another entry by now, and beyond its end
 			b := newBench(1, 2, 2)
 			b.lead(t)
 			if tell(b, lost); b.leads() {
@@ -117,7 +119,7 @@ func TestALeaderResignsOnWordOfAnEntryThatItLacks(t *testing.T) {
 		}
 		b := newBench(1, 2, 2)
 		b.lead(t)
-		if tell(b, Position{2, 3}); !b.leads() {
+		if tell(b, Position{Term: 2, Index: 3}); !b.leads() {
 			t.Errorf("it resigns, though it has all that %s knows of", name)
 		}
 	}
@@ -126,7 +128,7 @@ func TestALeaderResignsOnWordOfAnEntryThatItLacks(t *testing.T) {
 func TestTheWordOfARivalHistoryLapses(t *testing.T) {
 	b := newBench(1, 2, 2, 2)
 	b.lead(t)
-	if b.receive(2, &Probe{Applied: Position{9, 3}}); b.leads() {
+	if b.receive(2, &Probe{Applied: Position{Term: 9, Index: 3}}); b.leads() {
 		t.Fatal("it leads beside another history")
 	}
 	if b.run(rivalMemory + time.Second); !b.leads() {
@@ -137,10 +139,10 @@ func TestTheWordOfARivalHistoryLapses(t *testing.T) {
 func TestThoseWhoHaveAgreedCannotStopALeader(t *testing.T) {
 	b := newBench(1, 2, 2)
 	b.lead(t)
-	b.receive(3, &ProbeReply{Released: Position{2, 3}})
-	b.HearCommitted(b.now, "a gateway", Position{2, 3})
-	b.HearCommitted(b.now, "a gateway", Position{2, 400})
-	if b.receive(3, &ProbeReply{Released: Position{2, 400}}); !b.leads() {
+	b.receive(3, &ProbeReply{Released: Position{Term: 2, Index: 3}})
+	b.HearCommitted(b.now, "a gateway", Position{Term: 2, Index: 3})
+	b.HearCommitted(b.now, "a gateway", Position{Term: 2, Index: 400})
+	if b.receive(3, &ProbeReply{Released: Position{Term: 2, Index: 400}}); !b.leads() {
 		t.Error("it has resigned")
 	}
 }
@@ -165,29 +167,29 @@ func TestASiteWaitsForItsStoresBeforeItStands(t *testing.T) {
 
 func TestAFollowerShunsALeaderThatLacksACommittedEntry(t *testing.T) {
 	for _, shown := range []Body{
-		&Heartbeat{Term: 9, Last: Position{9, 4}},
-		&Append{Term: 9, Seat: firstID(1), Prev: Position{9, 3}},
-		&Snapshot{Term: 9, Seat: firstID(1), At: Position{9, 3}, Members: founders(Config{Sites: Hosts(1, 2)})},
+		&Heartbeat{Term: 9, Last: Position{Term: 9, Index: 4}},
+		&Append{Term: 9, Seat: firstID(1), Prev: Position{Term: 9, Index: 3}},
+		&Snapshot{Term: 9, Seat: firstID(1), At: Position{Term: 9, Index: 3}, Members: founders(Config{Sites: Hosts(1, 2)})},
 	} {
 		b := newBench(1, 2, 2, 2)
 		b.vouched = true
 		b.receive(2, shown)
-		b.receive(2, &Heartbeat{Term: 9, Last: Position{9, 400}})
+		b.receive(2, &Heartbeat{Term: 9, Last: Position{Term: 9, Index: 400}})
 		if b.term != 2 || len(b.Output().Messages) != 0 {
 			t.Errorf("after %T it has answered, or moved to term %d", shown, b.term)
 		}
-		if b.receive(2, &Heartbeat{Term: 10, Last: Position{10, 400}}); b.term != 10 {
+		if b.receive(2, &Heartbeat{Term: 10, Last: Position{Term: 10, Index: 400}}); b.term != 10 {
 			t.Errorf("after %T it follows no later leader", shown)
 		}
 	}
 }
 
 func TestNoVoteGoesToALogThatLacksACommittedEntry(t *testing.T) {
-	request := &VoteRequest{Term: 10, Pre: true, Last: Position{9, 3}}
+	request := &VoteRequest{Term: 10, Pre: true, Last: Position{Term: 9, Index: 3}}
 	b := newBench(1, 2, 2, 2)
 	b.now = time.Minute
 	b.receive(2, request)
-	w := NewWitness(Config{Host: 3, Sites: Hosts(2)}, WitnessState{Self: firstID(3), Term: 2, Marker: Position{2, 4}, Bulletin: Bulletin{Released: Position{2, 4}}}, 0)
+	w := NewWitness(Config{Host: 3, Sites: Hosts(2)}, WitnessState{Self: firstID(3), Term: 2, Marker: Position{Term: 2, Index: 4}, Bulletin: Bulletin{Released: Position{Term: 2, Index: 4}}}, 0)
 	w.Receive(time.Minute, Message{From: firstID(2), To: 3, Body: request})
 	for _, m := range []Message{b.Output().Messages[0], w.Output().Messages[0]} {
 		if got := m.Body.(*VoteReply).Objection; got != LogBehind {
@@ -230,15 +232,15 @@ func TestATrimmedLogStillKnowsWhereItLeftAHistory(t *testing.T) {
 		b.run(TickEvery)
 	}
 	b.trimmed = 10
-	for term, want := range map[Term]Index{2: 4, 4: 5, 5: 0, term: b.Last().Index} { // of term 2 it knows only that it ended before the start
+	for term, want := range map[Term]Index{2: 3, 3: 0, 4: 5, 5: 0, term: b.Last().Index} {
 		if got := b.LastOf(term); got.Index != want {
 			t.Errorf("after the trim, term %d ends at %v, and not at %d", term, got, want)
 		}
 	}
-	if b.HearCommitted(b.now, "a store", Position{2, 3}); !b.leads() {
+	if b.HearCommitted(b.now, "a store", Position{Term: 2, Index: 3}); !b.leads() {
 		t.Error("it resigns over an entry that it had")
 	}
-	if b.HearCommitted(b.now, "another store", Position{4, 7}); b.leads() {
+	if b.HearCommitted(b.now, "another store", Position{Term: 4, Index: 7}); b.leads() {
 		t.Error("it leads on, though it has trimmed another entry than the store's")
 	}
 }
@@ -269,7 +271,7 @@ func TestNoLogIsStartedOverBeforeItsSiteIsHeard(t *testing.T) {
 		t.Error("it is sent a snapshot, and has not said what it has applied")
 	}
 	b.run(b.cfg.Timing.Stall + TickEvery)
-	if b.receive(2, &Probe{Applied: Position{2, 2}}); !getsSnapshot() {
+	if b.receive(2, &Probe{Applied: Position{Term: 2, Index: 2}}); !getsSnapshot() {
 		t.Error("it has agreed, and is sent no snapshot")
 	}
 }
@@ -278,7 +280,7 @@ func TestNoLogIsStartedOverBeforeItsSiteIsHeard(t *testing.T) {
 func TestASiteOfTheWrongHistoryElectsNoOther(t *testing.T) {
 	b := newBench(1, 2)
 	term := b.outgrow(t)
-	b.HearCommitted(b.now, "a store", Position{2, 5})
+	b.HearCommitted(b.now, "a store", Position{Term: 2, Index: 5})
 	b.run(2 * time.Second)
 	b.receive(2, &VoteRequest{Term: term + 5, Pre: true, Last: b.Last()})
 	if got := b.Output().Messages[0].Body.(*VoteReply).Objection; got != LogBehind {
@@ -287,13 +289,12 @@ func TestASiteOfTheWrongHistoryElectsNoOther(t *testing.T) {
 }
 
 func TestAShortHistoryIsFoundOutAfterATrimAndARestart(t *testing.T) {
-	for at, right := range map[Position]bool{{2, 2}: true, {2, 5}: false} {
+	for at, right := range map[Position]bool{{Term: 2, Index: 2}: true, {Term: 2, Index: 5}: false} {
 		b := newBench(1, 2)
 		b.outgrow(t)
-		state, starts := b.synced, b.TermStarts()
+		state := b.synced
 		state.Commit, state.Applied = b.Last().Index, b.Last().Index
 		b.Node = NewNode(b.cfg, b, state, b.now)
-		b.RecallTermStarts(append(starts, Position{b.applied.Term + 1, 2})) // the last is of a log that this one has replaced
 		b.SetCopy(Copy{Whole: true})
 		b.lead(t)
 		if b.HearCommitted(b.now, "a store", at); b.leads() != right {
@@ -315,10 +316,10 @@ func TestASnapshotTellsWhereItsTermsBegan(t *testing.T) {
 				joiner.receive(2, snapshot)
 			}
 		}
-		if joiner.HearCommitted(0, "a store", Position{2, 2}); joiner.applied != leader.applied || joiner.isBehind() {
+		if joiner.HearCommitted(0, "a store", Position{Term: 2, Index: 2}); joiner.applied != leader.applied || joiner.isBehind() {
 			t.Fatalf("it has not joined: it is at %v", joiner.applied)
 		}
-		if joiner.HearCommitted(0, "another store", Position{2, 5}); joiner.isBehind() != (active == format.Second) {
+		if joiner.HearCommitted(0, "another store", Position{Term: 2, Index: 5}); joiner.isBehind() != (active == format.Second) {
 			t.Errorf("in format %d, it sees the other history: %v", active, joiner.isBehind())
 		}
 	}
@@ -329,11 +330,15 @@ func TestACopyOfADiskThatDrawsTheSameTerm(t *testing.T) {
 	original, copied := newBench(1, 2), newBench(1, 2)
 	original.outgrow(t)
 	copied.outgrow(t)
-	var seen error
-	if copied.HearCommitted(copied.now, "a store", original.applied); copied.leads() {
-		seen = errors.New("it takes the other history's entry for its own")
+	if original.term != copied.term || original.applied.Index != copied.applied.Index {
+		t.Fatalf("they are at %v and %v", original.applied, copied.applied)
 	}
-	known.Bug(t, "two-histories-share-a-term", "for its own", seen)
+	if copied.HearCommitted(copied.now, "its own store", copied.applied); !copied.leads() {
+		t.Fatal("it denies its own entry")
+	}
+	if copied.HearCommitted(copied.now, "a store", original.applied); copied.leads() {
+		t.Error("it takes the other history's entry for its own")
+	}
 }
 
 func TestALeapClearsTheTermsOfOrdinaryElections(t *testing.T) {
@@ -358,32 +363,54 @@ func TestALeapClearsTheTermsOfOrdinaryElections(t *testing.T) {
 	}
 }
 
-// forkSeenAfter has a short history leave the true one at index 3, go through so many more terms, trim them all and restart.
-func forkSeenAfter(t *testing.T, count int, step Term) error {
-	t.Helper()
-	terms, starts := []Term{2}, []Position{{2, 2}}
+// restartedAfter has a short history leave the true one at index 3, go through so many more terms, trim them all and restart.
+// Each term's mark is its number, unless marks is false.
+func restartedAfter(count int, step Term, marks bool) *bench {
+	terms, kept := []Term{2}, Lineage{{1, 0, 1, 1}, {2, 0, 2, 2}}
 	for i := range count + 1 {
-		terms = append(terms, 3+leastLeap+Term(i)*step)
-		starts = append(starts, Position{terms[i+1], Index(i + 3)})
+		span := Span{Term: 3 + leastLeap + Term(i)*step, First: Index(i + 3), Last: Index(i + 3)}
+		if marks {
+			span.Mark = Mark(span.Term)
+		}
+		if terms, kept = append(terms, span.Term), append(kept, span); i%1000 == 0 || i == count {
+			kept = kept.thinned(span.First)
+		}
 	}
 	b := newBench(1, terms...)
 	b.trimmed = b.Last().Index
-	b.RecallTermStarts(starts)
-	if len(b.TermStarts()) > mostStarts || b.Contradicts(Position{2, 2}) {
-		t.Fatalf("it keeps %d starts, or denies an entry that it had", len(b.TermStarts()))
+	state := b.synced
+	state.Lineage = kept
+	state, _ = DecodeState(state.Append(nil))
+	b.Node = NewNode(b.cfg, b, state, 0)
+	b.SetCopy(Copy{Whole: true})
+	return b
+}
+
+func forkSeenAfter(t *testing.T, count int, step Term) (err error) {
+	t.Helper()
+	for _, marks := range []bool{false, true} {
+		b := restartedAfter(count, step, marks)
+		if step < leastLeap && len(b.lineage) > mostSpans || !b.hasApplied(Position{Term: 2, Index: 2}) {
+			t.Fatalf("it keeps %d terms, or denies an entry that it had", len(b.lineage))
+		}
+		if !b.Contradicts(Position{Term: 2, Index: 3}) || !b.Contradicts(Position{Term: 2, Index: Index(count)}) {
+			err = errors.New("it takes the other history's entry for its own")
+		}
 	}
-	if !b.Contradicts(Position{2, 3}) {
-		return errors.New("it takes the other history's entry for its own")
-	}
-	return nil
+	return err
 }
 
 func TestAShortHistoryIsFoundOutAfterManyElections(t *testing.T) {
-	if err := errors.Join(forkSeenAfter(t, 100_000, 1), forkSeenAfter(t, mostStarts-1, termLeap)); err != nil {
+	if err := errors.Join(forkSeenAfter(t, 100_000, 1), forkSeenAfter(t, 255, termLeap)); err != nil {
 		t.Error(err)
 	}
 }
 
+// The last count is more leaps than a recovered era can have.
 func TestAShortHistoryIsFoundOutAfterHundredsOfPowerCuts(t *testing.T) {
-	known.Bug(t, "fork-is-forgotten", "for its own", forkSeenAfter(t, mostStarts, termLeap))
+	for _, count := range []int{256, mostSpans, eraTerms/4/leastLeap + 1} {
+		if err := forkSeenAfter(t, count, termLeap); err != nil {
+			t.Errorf("after %d: %v", count, err)
+		}
+	}
 }

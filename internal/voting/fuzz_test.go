@@ -21,15 +21,15 @@ func FuzzReceive(f *testing.F) {
 		return []*pb.Entry{{Term: new(uint64(term)), Type: kind.Enum(), Data: []byte(data)}}
 	}
 	bodies := []Body{
-		&Heartbeat{Term: term, Seat: firstID(2), Held: Position{term, 2}, Commit: far, Released: far, Marker: Position{term, far}},
-		&HeartbeatReply{Term: term, For: term, Sent: time.Second, Vouched: true, Marker: Position{term, far}, Copy: Copy{Whole: true, Cold: true, Applied: far}},
+		&Heartbeat{Term: term, Seat: firstID(2), Held: Position{Term: term, Index: 2}, Commit: far, Released: far, Marker: Position{Term: term, Index: far}},
+		&HeartbeatReply{Term: term, For: term, Sent: time.Second, Vouched: true, Marker: Position{Term: term, Index: far}, Copy: Copy{Whole: true, Cold: true, Applied: far}},
 		&HeartbeatReply{Term: term, For: term, Sent: 2 * time.Second, Lost: true},
-		&VoteRequest{Term: term + 1, Last: Position{term, far}, Resigned: term},
+		&VoteRequest{Term: term + 1, Last: Position{Term: term, Index: far}, Resigned: term},
 		&VoteReply{Term: term + 1}, &TakeOver{Term: term}, &ProbeReply{Sent: -1},
-		&Probe{Resigned: term, Applied: Position{term, 3}, Released: Position{term, far}, Reach: Reach{Hears: far, Gateways: far, Links: []Link{{To: MaxHost, RoundTrip: -1, Loss: 255}}}},
-		&Append{Term: term, Seat: firstID(2), Prev: Position{term, 3}, Entries: entry(pb.EntryNormal, "x"), Commit: far},
-		&AppendReply{Term: term, Index: 3, Reject: true, Hint: Position{far, far}},
-		&Snapshot{Term: term, Seat: firstID(2), At: Position{term, 9}, Members: founders(trioConfig(1))},
+		&Probe{Resigned: term, Applied: Position{Term: term, Index: 3}, Released: Position{Term: term, Index: far}, Reach: Reach{Hears: far, Gateways: far, Links: []Link{{To: MaxHost, RoundTrip: -1, Loss: 255}}}},
+		&Append{Term: term, Seat: firstID(2), Prev: Position{Term: term, Index: 3}, Entries: entry(pb.EntryNormal, "x"), Commit: far},
+		&AppendReply{Term: term, Index: 3, Reject: true, Hint: Position{Term: far, Index: far}},
+		&Snapshot{Term: term, Seat: firstID(2), At: Position{Term: term, Index: 9}, Members: founders(trioConfig(1))},
 	}
 	for n, body := range bodies {
 		f.Add(Message{From: firstID(3), Body: body}.Append(nil), Message{From: firstID(1), Body: bodies[(n+1)%len(bodies)]}.Append(nil))

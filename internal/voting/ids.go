@@ -17,10 +17,11 @@ type Index uint64
 // are never compared.
 type Time = time.Duration
 
-// Position names one log entry.
+// Position names one log entry, and by its mark the history that leads there.
 type Position struct {
 	Term  Term
 	Index Index
+	Mark  Mark `json:",omitzero" toml:",omitempty"`
 }
 
 // Before reports whether a log that ends at p is less up to date than one that ends at q.

@@ -26,9 +26,15 @@ func (m Message) plausible() bool {
 	case *Append:
 		return b.plausible()
 	case *Snapshot:
-		return b.Term < countLimit && b.At.Term != 0 && b.At.within(b.Term) && b.Members.Index <= b.At.Index && b.Members.wellFormed() && len(b.Starts) <= mostStarts
+		return b.Term < countLimit && b.At.Term != 0 && b.At.within(b.Term) && b.Members.Index <= b.At.Index && b.Members.wellFormed() && b.tellsItsLineage()
 	}
 	return true
+}
+
+func (m *Snapshot) tellsItsLineage() bool {
+	l := m.lineage()
+	last := l[len(l)-1]
+	return l.wellFormed() && m.At == Position{Term: last.Term, Index: last.Last, Mark: last.Mark}
 }
 
 func (p Position) within(term Term) bool { return p.Term <= term && p.Index < countLimit }

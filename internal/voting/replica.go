@@ -9,8 +9,6 @@ import (
 	"go.etcd.io/raft/v3"
 	pb "go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
-
-	"holdout/internal/format"
 )
 
 // Limits on what is on its way to one follower.
@@ -80,7 +78,7 @@ func raftSnapshot(at Position, members Membership) *pb.Snapshot {
 }
 
 func fromRaftSnapshot(s *pb.Snapshot) (Position, Membership) {
-	return Position{Term(s.GetMetadata().GetTerm()), Index(s.GetMetadata().GetIndex())}, mustMembership(s.GetData())
+	return Position{Term: Term(s.GetMetadata().GetTerm()), Index: Index(s.GetMetadata().GetIndex())}, mustMembership(s.GetData())
 }
 
 func mustMembership(b []byte) Membership {
@@ -91,13 +89,24 @@ func mustMembership(b []byte) Membership {
 	return m
 }
 
-func positionOf(e *pb.Entry) Position { return Position{Term(e.GetTerm()), Index(e.GetIndex())} }
+// positionOf lacks the mark, which no entry holds.
+func positionOf(e *pb.Entry) Position {
+	return Position{Term: Term(e.GetTerm()), Index: Index(e.GetIndex())}
+}
 
 // step gives Raft a message as if from the given voter. Raft's only error here
 // is an answer from one that has left the membership, which is rightly ignored.
 func (n *Node) step(kind pb.MessageType, from uint64, term Term, m *pb.Message) {
 	m.Type, m.From, m.To, m.Term = kind.Enum(), &from, new(uint64(n.self)), new(uint64(term))
 	_ = n.raft.Step(m)
+}
+
+// stepOffered is step for a message that may bring entries or a snapshot, whose marks Raft does not carry.
+func (n *Node) stepOffered(offered Body, kind pb.MessageType, leader ID, term Term, m *pb.Message) {
+	n.offered = offered
+	n.step(kind, uint64(leader), term, m)
+	n.drainRaft()
+	n.offered = nil
 }
 
 // adoptTerm moves to a later term, with no leader and no vote.
@@ -142,22 +151,22 @@ func (n *Node) relay(m *pb.Message) {
 	to, term := ID(m.GetTo()), Term(m.GetTerm())
 	switch m.GetType() {
 	case pb.MsgApp:
-		prev := Position{Term(m.GetLogTerm()), Index(m.GetIndex())}
+		prev := n.position(Term(m.GetLogTerm()), Index(m.GetIndex()))
 		entries := m.GetEntries()
 		if n.lead != nil && n.lead.peers[to.Host()].repeating {
 			entries = nil
 		}
-		app := &Append{Term: term, Seat: to, Prev: prev, Entries: entries, Commit: Index(m.GetCommit())}
+		app := &Append{Term: term, Seat: to, Prev: prev, Entries: entries, Commit: Index(m.GetCommit()), Openings: n.openings(prev, entries)}
 		n.outbox = append(n.outbox, Message{To: to.Host(), Body: app})
 	case pb.MsgAppResp:
-		hint := Position{Term(m.GetLogTerm()), Index(m.GetRejectHint())}
+		hint := Position{Term: Term(m.GetLogTerm()), Index: Index(m.GetRejectHint())}
 		n.send(to.Host(), &AppendReply{Term: term, Index: Index(m.GetIndex()), Reject: m.GetReject(), Hint: hint})
 	case pb.MsgSnap:
 		at, members := fromRaftSnapshot(m.GetSnapshot())
 		if !n.withholdsSnapshot(to.Host()) {
-			snapshot := &Snapshot{Term: term, Seat: to, At: at, Members: members}
-			if n.cfg.Format >= format.Second {
-				snapshot.Starts = n.TermStarts()
+			snapshot := &Snapshot{Term: term, Seat: to, At: n.lineage.Marked(at), Members: members}
+			if n.keepsLineage() {
+				snapshot.Lineage = n.lineage.upTo(at.Index)
 			}
 			n.send(to.Host(), snapshot)
 		}
@@ -188,9 +197,9 @@ func (n *Node) startWrite(m *pb.Message) {
 	w := Write{Entries: m.GetEntries()}
 	if snapshot := m.GetSnapshot(); snapshot != nil {
 		at, members := fromRaftSnapshot(snapshot)
+		n.lineage = n.lineage.Then(n.applied.Index, n.offered.(*Snapshot).lineage())
+		at = n.lineage.Marked(at)
 		w.Reset, n.last, n.applied = at, at, at
-		n.terms = appliedTerms{since: at}
-		n.noteStart(at)
 		n.setMembers(members)
 		n.note(Rebuilding, "too far behind for the leader's log: starting over at %v", at)
 	}
@@ -211,7 +220,11 @@ func (n *Node) write(w Write) {
 	w.State = State{Self: n.self, Term: n.term, Vote: n.vote, Commit: n.commit, Applied: n.applied.Index, Members: n.members}
 	p := pendingWrite{seq: w.Seq, started: n.awake, state: w.State, alters: n.last.Index + 1}
 	if len(w.Entries) > 0 {
-		p.alters, n.last = Index(w.Entries[0].GetIndex()), positionOf(w.Entries[len(w.Entries)-1])
+		n.extendLineage(w.Entries)
+		p.alters, n.last = Index(w.Entries[0].GetIndex()), n.lineage.Marked(positionOf(w.Entries[len(w.Entries)-1]))
+	}
+	if n.keepsLineage() {
+		w.State.Lineage, p.state.Lineage = n.lineage, n.lineage
 	}
 	if w.Reset != (Position{}) {
 		p.alters = 0
@@ -256,9 +269,7 @@ func (n *Node) diskWait() time.Duration {
 // rest is for its owner to read from the log, up to the released position.
 func (n *Node) apply(m *pb.Message) {
 	for _, e := range m.GetEntries() {
-		n.terms.note(n.applied, positionOf(e))
-		n.applied = positionOf(e)
-		n.noteStart(n.applied)
+		n.applied = n.lineage.Marked(positionOf(e))
 		if e.GetType() == pb.EntryConfChangeV2 && n.applied.Index > n.members.Index { // else a recovery has overruled it
 			n.applyMembership(e)
 		}
@@ -331,7 +342,7 @@ func (n *Node) positionAt(i Index) (Position, bool) {
 		return Position{}, false
 	}
 	term, err := n.log.Term(i)
-	return Position{term, i}, err == nil
+	return n.lineage.Marked(Position{Term: term, Index: i}), err == nil
 }
 
 func (n *Node) inDoubt(i Index) bool {

@@ -62,18 +62,21 @@ func (l *Log) appendGroup(writes []voting.Write, bytes int64) error {
 		return fmt.Errorf("one write of %d bytes passes the limit of %d", bytes, maxRecordBytes)
 	}
 	state := writes[len(writes)-1].State
-	if _, err := voting.DecodeState(state.Append(nil)); err != nil {
-		panic(fmt.Sprintf("wal: state %+v would not read back: %v", state, err))
-	}
 	changes := l.plan(writes)
 	if !l.tail.empty && l.tail.end+bytes > l.files.segmentBytes {
 		if err := l.rotate(l.keeper.takeSpare()); err != nil {
 			return err
 		}
 	}
-	t := l.tail
+	t, told := l.tail, state
+	if l.anchored && !slices.ContainsFunc(changes, func(c change) bool { return c.reset }) {
+		told.Lineage = state.Lineage.Since(l.state.Applied)
+	}
+	if _, err := voting.DecodeState(told.Append(nil)); err != nil {
+		panic(fmt.Sprintf("wal: state %+v would not read back: %v", told, err))
+	}
 	record := slices.Grow(t.buffer[:0], int(bytes)+pageBytes)[:prefixBytes]
-	record = codec.AppendUint(appendState(record, state), len(writes))
+	record = codec.AppendUint(appendState(record, told), len(writes))
 	for n, w := range writes {
 		record = appendChange(record, spot{segment: t.number, offset: uint32(t.end)}, &changes[n], w.Entries)
 	}
@@ -88,7 +91,7 @@ func (l *Log) appendGroup(writes []voting.Write, bytes int64) error {
 		l.index.apply(c)
 		l.cache.apply(c, writes[n].Entries)
 	}
-	l.state = &state
+	l.state, l.anchored = &state, len(state.Lineage) > 0
 	l.segments[len(l.segments)-1].bytes = t.end
 	return nil
 }
@@ -103,7 +106,7 @@ func (l *Log) plan(writes []voting.Write) []change {
 	for n, w := range writes {
 		c := &changes[n]
 		if c.reset = w.Reset != (voting.Position{}); c.reset {
-			last = w.Reset
+			last = voting.Position{Term: w.Reset.Term, Index: w.Reset.Index}
 		}
 		c.after = last
 		for k, e := range w.Entries {
@@ -130,7 +133,7 @@ func (l *Log) positionAfter(pending []voting.Write, i voting.Index) voting.Posit
 			if i != w.Reset.Index {
 				panic(fmt.Sprintf("wal: entry %d is not after the new base %v", i+1, w.Reset))
 			}
-			return w.Reset
+			return voting.Position{Term: w.Reset.Term, Index: i}
 		}
 	}
 	if !l.index.holds(i) {
@@ -174,6 +177,10 @@ func (l *Log) rotate(spare string) error {
 	l.mu.RLock()
 	h := header{number: old.number + 1, prevEnd: old.end, last: l.index.last(), state: l.state}
 	l.mu.RUnlock()
+	if h.state != nil { // a header must fit its sector: see scanHeader
+		h.state = new(*h.state)
+		h.state.Lineage = h.state.Lineage.Since(h.state.Applied)
+	}
 	if err := l.begin(h, spare); err != nil {
 		return err
 	}
@@ -200,6 +207,6 @@ func (l *Log) begin(h header, spare string) error {
 	l.tail = &tail{file: file, number: h.number, salt: h.salt, end: roundUp(int64(len(record)), sectorBytes), empty: true}
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	l.segments = append(l.segments, extent{h.number, l.tail.end})
+	l.segments, l.anchored = append(l.segments, extent{h.number, l.tail.end}), false
 	return nil
 }

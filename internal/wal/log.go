@@ -14,6 +14,9 @@
 // Every record repeats the whole state, and names the position that it follows. So damage
 // to entries that were applied costs what a trim would: the log then begins behind it.
 // Any other is ErrDamaged, since to drop it would take back a vote or an acknowledgement.
+//
+// The lineage can be long, so only the first record of a segment repeats it all. The others have it from
+// the entry that was applied before them, which no write replaces. Damage can leave a gap in it, but nothing false.
 package wal
 
 import (
@@ -70,6 +73,7 @@ type Log struct {
 	cache    cache
 	segments []extent // oldest first; the last is the tail
 	state    *voting.State
+	anchored bool // a record in the tail, written since Open, has the whole lineage
 	poison   error
 
 	damage     error        // that the log has outlived, until Shed has told of it

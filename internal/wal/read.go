@@ -22,14 +22,29 @@ const entryOverheadBytes = 16
 func (l *Log) Base() voting.Position {
 	l.mu.RLock()
 	defer l.mu.RUnlock()
-	return l.index.base
+	return l.marked(l.index.base)
 }
 
 // Last is the position of the last entry, or Base if there is none.
 func (l *Log) Last() voting.Position {
 	l.mu.RLock()
 	defer l.mu.RUnlock()
-	return l.index.last()
+	return l.marked(l.index.last())
+}
+
+// Marked gives a position of the log the mark of its term.
+func (l *Log) Marked(p voting.Position) voting.Position {
+	l.mu.RLock()
+	defer l.mu.RUnlock()
+	return l.marked(p)
+}
+
+// marked is needed since the index and the changes on disk have no marks.
+func (l *Log) marked(p voting.Position) voting.Position {
+	if l.state == nil {
+		return p
+	}
+	return l.state.Lineage.Marked(p)
 }
 
 // Term is the term of the entry at i, from Base to Last.

@@ -40,14 +40,14 @@ func (l *Log) TrimPoint(keepBytes int64) voting.Index {
 
 // Trim drops the oldest segments that hold no entry after upTo, which must be
 // one that no write will replace. It does not wait for the disk, so a crash may
-// bring some of the entries back.
+// bring some of the entries back. The last segment that has the whole lineage stays.
 func (l *Log) Trim(upTo voting.Index) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	for len(l.segments) > 1 {
 		oldest := l.segments[0].number
 		last := l.index.lastUpTo(oldest)
-		if last > upTo {
+		if last > upTo || len(l.segments) == 2 && !l.anchored && l.state != nil && len(l.state.Lineage) > 0 {
 			break
 		}
 		l.index.trim(last)

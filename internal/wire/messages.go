@@ -226,6 +226,7 @@ type Fetched struct {
 	TooLarge bool   // the values pass the size limit: ask for fewer
 	At       voting.Index
 	Term     voting.Term   // of the entry at At
+	Mark     voting.Mark   // of that term
 	Time     engine.Time   // the log's time at At
 	Skew     engine.Skew   // likewise
 	Uptime   engine.Uptime // likewise

@@ -34,7 +34,7 @@ func (j *judge) noteElection(s *site) {
 
 func (j *judge) noteWrite(s *site, write voting.Write) {
 	if i := slices.IndexFunc(write.Entries, changesSeating); i >= 0 && j.proposed.Before(positionOf(write.Entries[i])) {
-		j.proposed = positionOf(write.Entries[i])
+		j.proposed = write.State.Lineage.Marked(positionOf(write.Entries[i]))
 		j.steps++
 	}
 	if write.State.Applied <= j.seatedAt {

@@ -49,7 +49,7 @@ func (m *image) apply(w voting.Write) {
 
 func (m *image) trim(upTo voting.Index) {
 	if upTo > m.base.Index {
-		m.base, m.entries = positionOf(m.entry(upTo)), m.entries[upTo-m.base.Index:]
+		m.base, m.entries = m.state.Lineage.Marked(positionOf(m.entry(upTo))), m.entries[upTo-m.base.Index:]
 	}
 }
 
@@ -64,7 +64,7 @@ func (m *image) entry(i voting.Index) *pb.Entry {
 // holds reports whether the log has a committed entry, or has left it to the stores.
 func (m *image) holds(p voting.Position) bool {
 	term, err := m.Term(p.Index)
-	return p.Index < m.base.Index || err == nil && term == p.Term
+	return p.Index < m.base.Index || err == nil && m.state.Lineage.Marked(voting.Position{Term: term, Index: p.Index}) == p
 }
 
 // whole reports whether the stores and the log meet, so that no write is missing between them.
@@ -76,7 +76,7 @@ func (m *image) Last() voting.Position {
 	if len(m.entries) == 0 {
 		return m.base
 	}
-	return positionOf(m.entries[len(m.entries)-1])
+	return m.state.Lineage.Marked(positionOf(m.entries[len(m.entries)-1]))
 }
 
 func (m *image) Term(i voting.Index) (voting.Term, error) {

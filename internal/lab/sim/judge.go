@@ -6,6 +6,7 @@ import (
 
 	pb "go.etcd.io/raft/v3/raftpb"
 
+	"holdout/internal/format"
 	"holdout/internal/voting"
 )
 
@@ -19,6 +20,7 @@ const (
 	lagBounded   = "the lag bound"
 	oneLeader    = "one leader a term"
 	oneEntry     = "one entry an index"
+	oneLineage   = "one lineage"
 	keptOut      = "retired and drained hosts stay out"
 	progress     = "progress"
 	expected     = "the story"
@@ -42,6 +44,7 @@ type judge struct {
 
 	committed []fact // by index
 	leaders   map[voting.Term]voting.Host
+	marks     map[voting.Term]voting.Mark             // as the first disk with an entry of each term had them
 	marked    map[voting.Term][hostSlots]voting.Index // the highest marker of each term that each witness ever synced
 	// The highest terms in which a site was ever willing to take a write, and to answer.
 	leased, served voting.Term
@@ -75,7 +78,7 @@ type release struct {
 
 func newJudge(w *world) judge {
 	first := &w.hosts[listed(w.layout().listed)[0]].disk
-	j := judge{w: w, marked: map[voting.Term][hostSlots]voting.Index{}, leaders: map[voting.Term]voting.Host{}, tooLate: map[voting.Position]bool{}, due: first.base}
+	j := judge{w: w, marks: map[voting.Term]voting.Mark{}, marked: map[voting.Term][hostSlots]voting.Index{}, leaders: map[voting.Term]voting.Host{}, tooLate: map[voting.Position]bool{}, due: first.base}
 	j.committed = make([]fact, first.base.Index+1)
 	j.committed[first.base.Index].term = first.base.Term
 	j.seating, j.seatedAt = seatingOf(first.state.Members), first.base.Index
@@ -104,6 +107,28 @@ func (j *judge) checkSync(s *site, before voting.State, write voting.Write) {
 		s.checked = min(s.checked, positionOf(write.Entries[0]).Index-1)
 	}
 	j.checkCommitted(s, write.State.Commit)
+	if j.w.format >= format.Second && write.Reset != (voting.Position{}) || !slices.Equal(before.Lineage, write.State.Lineage) {
+		j.checkLineage(s, write.State)
+	}
+}
+
+// checkLineage demands what a log needs to tell another history from its own. A run ends as soon as there are two, so
+// the voting core's own tests show the use of it. Each term has a mark of its own, and the log knows every one of its era.
+func (j *judge) checkLineage(s *site, state voting.State) {
+	for _, span := range state.Lineage {
+		_, led := j.leaders[span.Term]
+		if mark, known := j.marks[span.Term]; known && mark != span.Mark || led && span.Mark == 0 {
+			j.w.fail(oneLineage, "%v has the mark %d for term %d, and the first to have it had %d", s.host, span.Mark, span.Term, mark)
+		}
+		j.marks[span.Term] = span.Mark
+	}
+	for i := min(int(state.Applied), len(j.committed)-1); i > 0 && j.committed[i].term != 0; i-- {
+		span, term := state.Lineage.Since(voting.Index(i)), j.committed[i].term
+		if len(span) == 0 || span[0].Term != term || span[0].First > voting.Index(i) {
+			j.w.fail(oneLineage, "%v does not know that entry %d is of term %d: it has %v", s.host, i, term, state.Lineage)
+		}
+		i = int(span[0].First)
+	}
 }
 
 // checkCommitted compares the entries that a site takes to be committed with
@@ -234,7 +259,7 @@ func (j *judge) checkRead(f fetched) {
 // tell the time may take what it likes: checkRelease still wants a quorum for it.
 func (j *judge) checkAdmission(s *site, at voting.Position) {
 	if s.leads < j.served {
-		j.tooLate[at] = true
+		j.tooLate[voting.Position{Term: at.Term, Index: at.Index}] = true
 		return
 	}
 	if !s.keepsTime() {

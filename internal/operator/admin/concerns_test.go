@@ -122,6 +122,13 @@ func TestWhatTheOperatorIsTold(t *testing.T) {
 			},
 			Healthy, []string{"receiving", "1m37s left"},
 		},
+		"a store of another history": {
+			func(a answers) {
+				a.logs["a"].Moves = []planner.Move{{Store: "c/store-0", Coming: 100}}
+				a.logs["c"].Sites["c"] = lognode.SiteStatus{Stores: map[cluster.Process]lognode.StoreStatus{"c/store-0": {Foreign: "its data is of another history; start it empty"}}}
+			},
+			Degraded, []string{"ailing", "c/store-0 does not serve: its data is of another history; start it empty"},
+		},
 		"a cut": {
 			func(a answers) {
 				delete(a.logs["b"].RoundTrips, "c")

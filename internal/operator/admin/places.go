@@ -114,7 +114,9 @@ func (a answers) store(name cluster.Process, laid cluster.Store, view *lognode.S
 	writes := view.Sites[name.Place()].Stores[name].Writes
 	if own := a.stores[name]; own != nil {
 		writes, store.State, store.Problem = own.Writes, StoreServing, own.Problem
-		switch {
+		switch foreign := a.foreign(name, view); {
+		case foreign != "":
+			writes, store.State, store.Problem, store.Copying = 0, StoreAiling, foreign, nil
 		case own.Rebuilding:
 			store.State = StoreRebuilding
 		case !own.Serving:
@@ -127,6 +129,16 @@ func (a answers) store(name cluster.Process, laid cluster.Store, view *lognode.S
 	}
 	store.LagWrites = view.Writes - min(view.Writes, writes)
 	return store
+}
+
+// foreign is why a store's data does not count, by its own log or else by the best informed. The store itself cannot know.
+func (a answers) foreign(name cluster.Process, view *lognode.Status) string {
+	for _, log := range []*lognode.Status{a.logs[name.Place()], view} {
+		if log != nil && log.Sites[name.Place()].Stores[name].Foreign != "" {
+			return log.Sites[name.Place()].Stores[name].Foreign
+		}
+	}
+	return ""
 }
 
 // ailmentsAt quotes processes on their own data. Others see only that they do not serve.

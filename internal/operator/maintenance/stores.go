@@ -30,7 +30,9 @@ type wholeCopy struct {
 // pieced reports whether there is a copy to go on from, and it was never the state at any position.
 func (c *wholeCopy) pieced() bool { return c != nil && (c.torn || len(c.excesses) > 0) }
 
-func positionOf(m dump.Moment) voting.Position { return voting.Position{Term: m.Term, Index: m.Index} }
+func positionOf(m dump.Moment) voting.Position {
+	return voting.Position{Term: m.Term, Index: m.Index, Mark: m.Mark}
+}
 
 func tallyOf(m dump.Moment) voting.Tally { return voting.Tally{Writes: m.Writes, Time: uint64(m.Time)} }
 

@@ -1,0 +1,44 @@
+package mutants
+
+import (
+	"os"
+	"os/exec"
+	"strings"
+	"testing"
+)
+
+var lineageRules = []mutant{
+	without("a leader draws a mark", "returning_site_keeps_the_lineage", twoLineages,
+		edit{"election.go", "n.drawFor(term)", ""}),
+	without("marks go with the entries", "returning_site_keeps_the_lineage", twoLineages,
+		edit{"replica.go", ", Openings: n.openings(prev, entries)", ""}),
+	without("a snapshot has the whole lineage", "returning_site_keeps_the_lineage", twoLineages,
+		edit{"replica.go", "n.lineage.upTo(at.Index)", "n.lineage.upTo(at.Index).Since(at.Index)"}),
+}
+
+// These rules matter only once there are two histories, where a run of the simulator ends. In place of a story, each has a test of the core.
+var twoHistoryRules = []mutant{
+	without("a mark does not follow from the draw of the term", "TestACopyOfADiskThatDrawsTheSameTerm", nothing,
+		edit{"lineage.go", "rand.NewPCG(n.cfg.MarkSeed,", "rand.NewPCG(0,"}),
+	without("entries are not put after another leader's of their term", "TestTheLogsOfTwoLeadersOfOneTermAreNotSpliced", nothing,
+		edit{"follower.go", " || n.lineage.splices(m)", ""}),
+	without("a snapshot shows what it replaces", "TestASnapshotMustShowWhatItReplaces", nothing,
+		edit{"follower.go", " || n.wouldLoseTo(m)", ""}),
+	without("no leap is forgotten", "TestAShortHistoryIsFoundOutAfterHundredsOfPowerCuts", nothing,
+		edit{"lineage.go", "(leaps || l.hasMarks() && l[k-1].Mark == 0)", "leaps && false"}),
+	without("what cannot be proved is no agreement", "TestAPositionThatCannotBeProvedIsNoAgreementAndStopsNobody", nothing,
+		edit{"lineage.go", "return unprovable", "return ownEntry"}),
+	without("a recovery keeps a term only with its mark", "TestARecoveryKeepsNothingOfAnotherLeaderOfItsLastTerm", nothing,
+		edit{"era.go", "p.Mark == s.Mark || s.Committed", "true || s.Committed"}),
+}
+
+func TestEachRuleAboutTwoHistoriesIsMissed(t *testing.T) {
+	binary := buildMutants(t, coreDir, twoHistoryRules)
+	for _, m := range twoHistoryRules {
+		run := exec.CommandContext(t.Context(), binary, "-test.run=^"+m.story+"$")
+		run.Env = append(os.Environ(), mutantVariable+"="+m.rule)
+		if out, _ := run.CombinedOutput(); !strings.Contains(string(out), "--- FAIL: "+m.story) {
+			t.Errorf("%s does not miss the rule that %s: %s", m.story, m.rule, out)
+		}
+	}
+}

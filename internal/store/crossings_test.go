@@ -1,0 +1,70 @@
+package store
+
+import (
+	"errors"
+	"fmt"
+	"reflect"
+	"testing"
+
+	"holdout/internal/cluster"
+	"holdout/internal/codec"
+	"holdout/internal/voting"
+)
+
+// A store fetches a partition from a peer that is ahead of it. Its own log then turns out to go another way.
+func TestAPartitionFromAnotherHistoryIsNeverServed(t *testing.T) {
+	for _, peersTerm := range []voting.Term{2, 3} {
+		t.Run(fmt.Sprint("the peer is in term ", peersTerm), func(t *testing.T) {
+			t.Parallel()
+			r := newRig(t)
+			other := *r
+			other.history = newHistory()
+			r.mark, other.mark = 5, 5
+			r.churn(10)
+			other.churn(10)
+			if other.term = peersTerm; peersTerm == 3 {
+				other.mark = 7
+			}
+			other.add()
+			other.churn(20)
+			peers, s := other.startSite("two"), r.startSite("one")[0]
+			p := cluster.PartitionOf(cluster.KnownSecret, universe[0])
+			if err := s.condemnPartition(t.Context(), p, errors.New("it is to come anew")); err != nil {
+				t.Fatal(err)
+			}
+			r.eventually("it has come", func() bool {
+				return s.replica.Load().durable.Load().tenure[p] > 0 && s.replica.Load().durable.Load().held.Has(p)
+			})
+			s = s.restartOn(s.crash())
+
+			r.term, r.mark = 3, 6
+			s.await(r.churn(30))
+			if s.replica.Load().served().Has(p) {
+				t.Fatal("it serves the other history's records")
+			}
+			for _, peer := range peers {
+				if err := peer.stop(); err != nil {
+					t.Fatal(err)
+				}
+			}
+			r.startSite("three")
+			r.eventually("it has the partition from its own history", func() bool { return s.replica.Load().served().Has(p) })
+			s.expectAll()
+		})
+	}
+}
+
+func TestAStoreKnowsTheTermsThatItHasCrossed(t *testing.T) {
+	c := crossings{ends: []voting.Position{{Term: 3, Index: 10}, {Term: 4, Index: 20, Mark: 8}}, awaited: []voting.Position{{Term: 6, Index: 40, Mark: 9}}}
+	if got := readCrossings(codec.NewReader(c.append(nil))); !reflect.DeepEqual(got, c) {
+		t.Errorf("it reads back as %+v", got)
+	}
+	for at, want := range map[voting.Position]bool{
+		{Term: 2, Index: 5}: true, {Term: 3, Index: 10}: true, {Term: 4, Index: 11, Mark: 8}: true, {Term: 6, Index: 30, Mark: 9}: true,
+		{Term: 3, Index: 11}: false, {Term: 4, Index: 11, Mark: 1}: false, {Term: 4, Index: 21, Mark: 8}: false, {Term: 6, Index: 30}: false,
+	} {
+		if c.had(at, voting.Position{Term: 6, Index: 30, Mark: 9}) != want {
+			t.Errorf("that it had %d@%d with mark %d is not %v", at.Index, at.Term, at.Mark, want)
+		}
+	}
+}

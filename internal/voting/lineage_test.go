@@ -1,0 +1,137 @@
+package voting
+
+import (
+	"slices"
+	"testing"
+
+	pb "go.etcd.io/raft/v3/raftpb"
+
+	"holdout/internal/format"
+)
+
+func entriesOf(term Term, first, last Index) (entries []*pb.Entry) {
+	for i := first; i <= last; i++ {
+		entries = append(entries, &pb.Entry{Term: new(uint64(term)), Index: new(uint64(i))})
+	}
+	return entries
+}
+
+// following has taken entries 3 and 4 of term 5 from a leader whose mark is 7, and knows of neither that it is committed.
+func following(t *testing.T) *bench {
+	t.Helper()
+	b := newBench(1, 2)
+	b.vouched = true
+	b.receive(2, &Append{Term: 5, Seat: b.self, Prev: Position{Term: 2, Index: 2}, Entries: entriesOf(5, 3, 4), Openings: []Position{{Term: 5, Index: 3, Mark: 7}}})
+	if b.run(TickEvery); b.last != (Position{Term: 5, Index: 4, Mark: 7}) {
+		t.Fatalf("its log ends at %#v", b.last)
+	}
+	return b
+}
+
+func TestTheLogsOfTwoLeadersOfOneTermAreNotSpliced(t *testing.T) {
+	for mark, same := range map[Mark]bool{7: true, 8: false, 0: false} {
+		at := Position{Term: 5, Index: 4, Mark: mark}
+		for name, body := range map[string]Body{
+			"entries after the term's": &Append{Term: 6, Seat: 1, Prev: at, Entries: entriesOf(5, 5, 5), Commit: 5},
+			"entries across its start": &Append{Term: 6, Seat: 1, Prev: Position{Term: 2, Index: 2}, Entries: entriesOf(5, 3, 5), Commit: 5,
+				Openings: []Position{{Term: 5, Index: 3, Mark: mark}}},
+			"a heartbeat": &Heartbeat{Term: 6, Seat: 1, Last: Position{Term: 6, Index: 9, Mark: 1}, Held: at, Commit: 4},
+			"a snapshot":  &Snapshot{Term: 6, Seat: 1, At: at, Members: following(t).members},
+			"a probe":     &Probe{Applied: at},
+		} {
+			b := following(t)
+			b.receive(2, body)
+			if b.run(TickEvery); b.applied.Index >= 4 != same {
+				t.Errorf("after %s with mark %d, it has applied %v", name, mark, b.applied)
+			}
+		}
+	}
+}
+
+func TestReplacedEntriesLeaveTheLineage(t *testing.T) {
+	b := following(t)
+	b.receive(2, &Append{Term: 6, Seat: b.self, Prev: Position{Term: 2, Index: 2}, Entries: slices.Concat(entriesOf(4, 3, 3), entriesOf(6, 4, 5)),
+		Openings: []Position{{Term: 4, Index: 3, Mark: 3}, {Term: 6, Index: 4, Mark: 9}}})
+	if got, want := b.Output().Writes[0].State.Lineage, (Lineage{{1, 0, 1, 1}, {2, 0, 2, 2}, {4, 3, 3, 3}, {6, 9, 4, 5}}); !slices.Equal(got, want) {
+		t.Errorf("it writes %v", got)
+	}
+}
+
+func TestNoMarkOrLineageIsWrittenBeforeItsFormat(t *testing.T) {
+	for _, active := range []format.Version{format.First, format.Second} {
+		b := newBench(1, 2)
+		b.cfg.Format = active
+		b.lead(t)
+		if want := active == format.Second; b.last.Mark != 0 != want || len(b.synced.Lineage) > 0 != want {
+			t.Errorf("in format %d it has the mark %d, and keeps %v", active, b.last.Mark, b.synced.Lineage)
+		}
+	}
+}
+
+// An era that has used a quarter of its terms leaps no more, so that old disks go on with the very next term.
+func TestHistoriesAreToldApartWhenAnEraHasRunOutOfLeaps(t *testing.T) {
+	late := Era{Number: 5001}.FirstTerm() + eraTerms/4
+	original, copied := newBench(1, late), newBench(2, late)
+	if original.outgrow(t) != late+1 || copied.outgrow(t) != late+1 {
+		t.Fatalf("they lead terms %d and %d", original.term, copied.term)
+	}
+	if copied.HearCommitted(copied.now, "a store", original.applied); copied.leads() {
+		t.Error("it takes the other history's entry for its own")
+	}
+}
+
+func TestARecoveryKeepsNothingOfAnotherLeaderOfItsLastTerm(t *testing.T) {
+	original, copied := newBench(1, 2), newBench(1, 2)
+	original.outgrow(t)
+	copied.outgrow(t)
+	era, err := Era{}.Successor(original, original.synced)
+	if err != nil || era.Validate() != nil || !era.Keeps(original.applied) || era.Keeps(copied.applied) {
+		t.Errorf("the era keeps %v: %v", era.Kept, err)
+	}
+	state := copied.synced
+	state.Self = firstID(2)
+	if _, ok := era.Join(copied, state); ok {
+		t.Error("the other log joins it")
+	}
+	if on := (Era{}).SuccessorAt(1, original.applied); on.Keeps(copied.applied) || on.FoundOnStores().State.Lineage.Marked(genesis) != genesis ||
+		on.FoundOnStores().State.Lineage.clashes(original.applied) {
+		t.Errorf("one from the stores keeps %v", on.Kept)
+	}
+}
+
+// The position is of a term that the log has had, and has thinned away.
+func TestAPositionThatCannotBeProvedIsNoAgreementAndStopsNobody(t *testing.T) {
+	b := restartedAfter(2*mostSpans, 1, true)
+	term := Term(3 + leastLeap + 100)
+	at := Position{Term: term, Index: 103, Mark: Mark(term)}
+	b.lead(t)
+	if agreed := b.HearCommitted(b.now, "a store", at); agreed || !b.CannotProve(at) || !b.leads() {
+		t.Errorf("agreed is %v, and leading %v", agreed, b.leads())
+	}
+	if got := b.LastOf(term); got != (Position{}) {
+		t.Errorf("it shows a gateway %v", got)
+	}
+	if !b.Contradicts(Position{Term: term, Index: 103}) {
+		t.Error("it takes a position without a mark for one of that term")
+	}
+}
+
+func TestASnapshotMustShowWhatItReplaces(t *testing.T) {
+	for name, c := range map[string]struct {
+		middle Lineage
+		taken  bool
+	}{
+		"it has the entry":     {Lineage{{5, 7, 3, 8}}, true},
+		"another leader's":     {Lineage{{5, 8, 3, 8}}, false},
+		"it left that term":    {Lineage{{5, 7, 3, 3}, {6, 1, 4, 8}}, false},
+		"it has forgotten why": {nil, false},
+	} {
+		b := following(t)
+		b.receive(2, &Probe{Applied: b.last})
+		at := Position{Term: 9, Index: 50, Mark: 4}
+		b.receive(2, &Snapshot{Term: 9, Seat: b.self, At: at, Members: b.members, Lineage: slices.Concat(Lineage{{2, 0, 2, 2}}, c.middle, Lineage{{9, 4, 9, 50}})})
+		if b.applied == at != c.taken {
+			t.Errorf("%s, and the log is at %v", name, b.applied)
+		}
+	}
+}
