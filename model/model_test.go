@@ -163,6 +163,12 @@ var sizes = []size{
 		needs: map[string]string{"NO_FENCE_IN_BOTH_HALVES": noStaleRead},
 	},
 	{
+		model: "fencing", name: "era_and_an_old_disk", defines: lastSite + " FORCED_RECOVERY",
+		needs: map[string]string{"NO_FEAR_OF_A_FENCE": noStaleRead},
+	},
+	{model: "fencing", name: "era_and_an_old_disk_during_a_change", defines: twoToOne + " FORCED_RECOVERY"},
+	largeFencing("era_and_an_old_disk_three_witnesses", "SITES=2 WITNESSES=3 TERMS=2 WRITES=0 FROM=A+B+W1+W2+W3 TO=A+W1+W2+W3 FORCED_RECOVERY"),
+	{
 		model: "fencing", name: "three_to_two", defines: "SITES=3 WITNESSES=1 TERMS=2 WRITES=0 FROM=A+B+C+W1 TO=A+B+W1", large: true,
 		needs: map[string]string{"NO_MEMBERSHIP_IN_ANSWER": noStaleRead},
 	},
@@ -241,9 +247,9 @@ func TestGoalsAreReached(t *testing.T) {
 	}
 }
 
-// This is a stated limit: a host that goes back to a disk from before an era has not heard of it.
+// This is a stated limit: if one host is the whole fence and goes back to a disk from before, nobody is left who has heard of the era.
 func TestOldDiskCanBreakTheFenceOfAnEra(t *testing.T) {
-	wantViolation(t, "fencing", lastSite+" FORCED_RECOVERY", noStaleRead)
+	wantViolation(t, "fencing", lastSite+" FORCED_RECOVERY FENCE_OF_ONE", noStaleRead)
 }
 
 func TestSearchCutShortIsNoProof(t *testing.T) {

@@ -68,8 +68,15 @@ inline answerLateRead() {
  * election: the hosts in z enter it, and never answer the others again. The operator
  * is told that the old voters are fenced if the others are no quorum of either half
  * of the membership that goes with the latest log or marker in z. Only that case is
- * searched, since nothing is promised in the other. */
+ * searched, since nothing is promised in the other. If disks may go back, a suspect is
+ * not counted on, and the fence must be more than one host of each half. */
 #define NEW_ERA (TERMS + 1)
+
+#if defined(HONEST_DISKS) || defined(FENCE_OF_ONE)
+#define Firm(half) true
+#else
+#define Firm(half) (size[(half) & z] > 1 && !(Has(z, victim) && SUSPECTED))
+#endif
 
 inline foundEra() {
 	at = 0;
@@ -81,7 +88,7 @@ inline foundEra() {
 #ifdef NO_FENCE_IN_BOTH_HALVES
 		passed = passed || Has(views, v) && !StageQuorum(v, set)
 #else
-		passed = passed || Has(views, v) && !Quorum(OldHalf(v), set) && !Quorum(NewHalf(v), set)
+		passed = passed || Has(views, v) && !Quorum(OldHalf(v), set) && !Quorum(NewHalf(v), set) && Firm(OldHalf(v)) && Firm(NewHalf(v))
 #endif
 	}
 	if

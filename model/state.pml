@@ -111,8 +111,16 @@ inline findLeaderViews(term) {
 #else
 #define Waived(half, ayes) false
 #endif
+/* The fence of a forced recovery need be no quorum, only enough to deny one. So the others
+ * must be a quorum without the suspect, unless all answer. The code waives this if every
+ * site answers, and so the searches without a recovery do not rely on it. */
+#if defined(FORCED_RECOVERY) && !defined(NO_FEAR_OF_A_FENCE)
+#define MayBeFenced(half, ayes) (Silent(half, ayes) != 0 && !Quorum(half, (ayes) & ~Just(victim)))
+#else
+#define MayBeFenced(half, ayes) false
+#endif
 #define Credible(half, ayes, wary) \
-	(!(wary) || !Has(ayes, victim) || Waived(half, ayes) || !Quorum(half, Silent(half, ayes) | Just(victim)))
+	(!(wary) || !Has(ayes, victim) || Waived(half, ayes) || !Quorum(half, Silent(half, ayes) | Just(victim)) && !MayBeFenced(half, ayes))
 
 inline test(stage, ayes, wary) {
 	passed = StageQuorum(stage, ayes);

@@ -68,3 +68,17 @@ func (n *Node) lastResort(p *plan) HostSet {
 	}
 	return 0
 }
+
+// unfenced is those who answer, and so are in no later era. If all sites do, that stands for everybody:
+// the founder of such an era would be among them, and be the one old disk.
+func (n *Node) unfenced(answered HostSet) HostSet {
+	if (n.cfg.Sites|n.members.Sites)&^answered == 0 {
+		return ^HostSet(0)
+	}
+	return answered
+}
+
+// trusts is the test for the answers to heartbeats.
+func (n *Node) trusts(yes, suspects HostSet) bool {
+	return n.members.trustsAmong(n.unfenced(yes), yes, suspects)
+}

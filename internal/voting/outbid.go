@@ -33,7 +33,7 @@ func (n *Node) makesWayFor(h Host) bool {
 // canWinWithout notes that a host has seen a later term than a round's, and reports whether to go on with that round.
 func (n *Node) canWinWithout(h Host, r *round) bool {
 	r.taken = r.taken.with(h)
-	return !n.cfg.Sites.Has(h) && n.members.trusts(n.hears()&^(r.taken|r.ahead), r.suspects)
+	return !n.cfg.Sites.Has(h) && n.couldWin(r)
 }
 
 // agreeTacitly lets a witness that names no entry count as one that has agreed: see hear. Before format.Second an

@@ -15,7 +15,6 @@ import (
 
 	"holdout/internal/cluster"
 	"holdout/internal/lab/demotest"
-	"holdout/internal/lab/known"
 	"holdout/internal/lab/topology"
 	"holdout/internal/lognode"
 	"holdout/internal/operation"
@@ -217,7 +216,7 @@ func TestAnOldDiskDoesNotReviveFencedVoters(t *testing.T) {
 	killAtOnce(t, d, "chi", "lax")
 	dir, old, restoreFile := d.Process("nyc/witness").Dir, t.TempDir(), keepClusterFile(t, d)
 	must(t, os.CopyFS(old, os.DirFS(dir)))
-	must(t, forceRecovery(t, d, "recover from sea", "MAY NOT STAY FENCED", "has begun at sea"))
+	must(t, forceRecovery(t, d, "recover from sea", "are fenced", "has begun at sea"))
 	expect(t, d.Client("den"), "SET k new", "OK")
 	restoreFile()
 	killAtOnce(t, d, "sea", "nyc") // no log of the new era is left to tell anyone
@@ -244,7 +243,9 @@ func TestAnOldDiskDoesNotReviveFencedVoters(t *testing.T) {
 		t.Fatalf("%v, though the restored witness reaches den, which knows better", err)
 	}
 	d.Fault("cut den nyc")
-	known.Bug(t, "fenced-voters-revive", "takes writes", revived(time.Minute, 0))
+	if err := revived(8*time.Second, 0); err != nil {
+		t.Fatalf("%v, though the restored witness is all that shows that den was never told", err)
+	}
 }
 
 // The first founder dies before it has told anyone. It has the higher host number,

@@ -1,10 +1,12 @@
 package maintenance
 
 import (
+	"cmp"
 	"strings"
 	"testing"
 
 	"holdout/internal/cluster"
+	"holdout/internal/format"
 	"holdout/internal/lognode"
 	"holdout/internal/voting"
 	"holdout/internal/witness"
@@ -36,18 +38,23 @@ func TestTheVotersAreCalledFencedOnlyIfNoOneDiskCanUndoThat(t *testing.T) {
 	for _, test := range []struct {
 		voters voting.Half
 		told   string // ? marks a suspect, and - an empty disk
-		want   string
+		want   string // in format 5, whose voters may be of release 1.0.0
+		since  string // if the verdict is another in later formats
 	}{
-		{all, "sea sjc dal ash", "are fenced"},
-		{all, "sea sjc dal", "MAY NOT STAY FENCED"},
-		{all, "sea sjc dal-", "MAY NOT BE FENCED"},
-		{all, "sea sjc dal?", "MAY NOT BE FENCED"},
-		{all, "sea sjc dal? ash", "MAY NOT STAY FENCED"},
-		{all, "sea sjc", "CANNOT BE FENCED"},
-		{last, "sea? nyc den lax", "are fenced"},
-		{last, "sea? nyc den", "MAY NOT STAY FENCED"},
-		{last, "sea? nyc den-", "MAY NOT BE FENCED"},
-		{voting.Half{}, "sea- nyc-", "CANNOT BE FENCED"},
+		{all, "sea sjc dal ash", "are fenced", ""},
+		{all, "sea sjc dal", "MAY NOT STAY FENCED", "are fenced"},
+		{all, "sea sjc dal-", "MAY NOT BE FENCED", ""},
+		{all, "sea sjc dal?", "MAY NOT BE FENCED", ""},
+		{all, "sea sjc dal? ash", "MAY NOT STAY FENCED", "are fenced"},
+		{all, "sea sjc", "CANNOT BE FENCED", ""},
+		{last, "sea? nyc den lax", "are fenced", ""},
+		{last, "sea? nyc den", "MAY NOT STAY FENCED", "are fenced"},
+		{last, "sea? nyc den-", "MAY NOT BE FENCED", ""},
+		{last, "sea? chi", "MAY NOT STAY FENCED", ""},
+		{last, "sea? chi nyc", "MAY NOT STAY FENCED", "are fenced"},
+		{voting.Seat(last.Sites, voting.Hosts(c.HostOf("nyc"))), "sea? nyc", "MAY NOT STAY FENCED", ""},
+		{voting.Seat(voting.Hosts(c.HostOf("sea")), c.Voting().Witnesses), "sea nyc", "MAY NOT STAY FENCED", ""},
+		{voting.Half{}, "sea- nyc-", "CANNOT BE FENCED", ""},
 	} {
 		s := &survivors{
 			layout: c, up: map[cluster.Process]*cluster.Cluster{}, logs: map[cluster.Process]lognode.Remains{},
@@ -64,9 +71,12 @@ func TestTheVotersAreCalledFencedOnlyIfNoOneDiskCanUndoThat(t *testing.T) {
 				s.logs[p], s.statuses[p] = lognode.Remains{Bulletin: bulletin}, lognode.Status{Voting: voting.Status{Suspect: suspect}}
 			}
 		}
-		text := (&Recovery{founder: "sea/log", survivors: s}).fence(s.up, "are")
-		if !strings.Contains(text, test.want) || !strings.Contains(text, " off") {
-			t.Errorf("with %s told, want %q, and it says:\n%s", test.told, test.want, text)
+		for active, want := range map[format.Version]string{format.First: test.want, format.Second: cmp.Or(test.since, test.want)} {
+			c.Format = active
+			text := (&Recovery{founder: "sea/log", survivors: s}).fence(s.up, "are")
+			if !strings.Contains(text, want) || !strings.Contains(text, " off") {
+				t.Errorf("in format %d, with %s told, want %q, and it says:\n%s", active, test.told, want, text)
+			}
 		}
 	}
 }
