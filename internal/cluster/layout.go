@@ -27,6 +27,8 @@ type Layout struct {
 	Retired  []Retired `toml:"retired,omitempty" json:"retired,omitempty"`
 	// Era is zero until a recovery is forced.
 	Era voting.Era `toml:"era,omitempty" json:"era,omitzero"`
+	// Order is an admin's name and Proof of OrderText, since format.Second. Only the layouts of an era that has begun have it.
+	Order string `toml:"order,omitempty" json:"order,omitempty"`
 }
 
 // Retired is a place that has left for good. Its name and number are never used again.
@@ -57,8 +59,13 @@ func (c *Cluster) Clone() *Cluster {
 // voters can have made, so theirs give way to it like any older ones.
 func (c *Cluster) InEra(era voting.Era) *Cluster {
 	next := c.Clone()
-	next.Era, next.Version = era, uint64(era.FirstTerm())
+	next.Era, next.Version, next.Order = era, uint64(era.FirstTerm()), ""
 	return next
+}
+
+// OrderText is what an admin signs to begin an era.
+func (c *Cluster) OrderText(era uint64) string {
+	return fmt.Sprintf("holdout recovery\x00%s\x00%s\x00%d", c.FullID(), c.RestoredFrom, era)
 }
 
 // fingerprint covers all that decides who holds data, who votes and who takes clients. It leaves out

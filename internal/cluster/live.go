@@ -68,7 +68,8 @@ func (l *Live) KeepWith(keep func(*Cluster) error) {
 func (l *Live) Adopt(next *Cluster) error {
 	l.adopting.Lock()
 	defer l.adopting.Unlock()
-	if next.Version <= l.Current().Version {
+	// A gateway is given an era's first layout twice: to fence it, and with the order once the era has begun.
+	if own := l.Current(); next.Version < own.Version || next.Version == own.Version && (own.Order != "" || next.Order == "") {
 		return nil
 	}
 	return l.show(next)

@@ -84,3 +84,11 @@ func ProvenUser(r *http.Request, ring *keys.Ring, c *cluster.Cluster, self clust
 	}
 	return user, true
 }
+
+// Order signs the order for an era, for cluster.Layout.
+func (a *Access) Order(c *cluster.Cluster) string {
+	if a == nil {
+		return "unsigned"
+	}
+	return a.login.Name + " " + a.login.Proof(c.OrderText(c.Era.Number))
+}

@@ -86,6 +86,7 @@ type Network struct {
 
 	peers      atomic.Pointer[map[cluster.Process]*peer] // replaced whole
 	heardOfEra atomic.Bool                               // some peer has had laterEra set
+	laterOrder atomic.Pointer[order]                     // the latest that it has seen, of a later era
 	following  sync.Mutex                                // orders changes to peers and kept
 	kept       map[cluster.Role][]Lane
 

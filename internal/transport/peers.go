@@ -21,6 +21,7 @@ type peer struct {
 
 	laterEra atomic.Uint64 // the one that it last named, or zero if that was no later than this process's
 	agreed   atomic.Bool   // it has once named no later era than this process's
+	showing  atomic.Bool   // see showOrder
 }
 
 // peer gives nil for a process that the layout does not have.

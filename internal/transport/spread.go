@@ -86,8 +86,11 @@ func (n *Network) InLaterEra() (peers []cluster.Process) {
 
 // Superseding lists the peers on whose word a host of this era must take no part. A suspect may be on a
 // disk from before their recovery. So may a host that was cleared before it could ask them: only a
-// peer that has agreed with it since it started shows otherwise, and that peer's key then cannot stop it.
+// peer that has agreed with it since it started shows otherwise, and that peer's key alone then cannot stop it.
 func (n *Network) Superseding(suspect func() bool) []cluster.Process {
+	if o := n.laterOrder.Load(); o != nil {
+		return []cluster.Process{o.from}
+	}
 	peers := n.InLaterEra()
 	if peers == nil || suspect() {
 		return peers
@@ -147,7 +150,10 @@ func (n *Network) compareLayouts(conn net.Conn, with cluster.Process) error {
 	}
 	for {
 		own := n.layout.Current()
-		theirs, err := swapVersions(conn, frames, own.Version)
+		theirs, shown, err := swapVersions(conn, frames, own.Version, n.orderToShow(own))
+		if shown.from = with; err == nil {
+			n.takeOrder(shown)
+		}
 		if p := n.peer(with); p != nil && err == nil {
 			era := voting.Term(theirs).Era()
 			later := era > n.era
@@ -180,14 +186,20 @@ func (n *Network) compareLayouts(conn net.Conn, with cluster.Process) error {
 	}
 }
 
-func swapVersions(w io.Writer, frames *frameReader, own uint64) (theirs uint64, err error) {
-	if err := writeFrame(w, codec.AppendUint(nil, own)); err != nil {
-		return 0, err
+func swapVersions(w io.Writer, frames *frameReader, own uint64, show order) (theirs uint64, shown order, err error) {
+	b := codec.AppendUint(nil, own)
+	if show.signed != "" {
+		b = codec.AppendBytes(codec.AppendUint(b, show.era), show.signed)
+	}
+	if err := writeFrame(w, b); err != nil {
+		return 0, shown, err
 	}
 	frame, err := frames.next()
 	r := codec.NewReader(frame)
-	theirs = r.Uint()
-	return theirs, errors.Join(err, r.Finish())
+	if theirs = r.Uint(); r.Len() > 0 {
+		shown = order{era: r.Uint(), signed: r.Text()}
+	}
+	return theirs, shown, errors.Join(err, r.Finish())
 }
 
 func (n *Network) takeLayout(frames *frameReader, from cluster.Process, version uint64) error {

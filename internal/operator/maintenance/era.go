@@ -46,7 +46,7 @@ func HandleEras(mux *http.ServeMux, self cluster.Process, live *cluster.Live) {
 		case err != nil:
 		case next.Era.Number < own.Era.Number:
 			err = fmt.Errorf("it is in era %d, which was ordered later", own.Era.Number)
-		case next.Era.Number > own.Era.Number:
+		case next.Era.Number > own.Era.Number, next.Order != "":
 			err = live.Adopt(next)
 		}
 		return struct{}{}, err

@@ -104,6 +104,23 @@ func TestEveryGatewayIsFencedBeforeTheFounderIsGivenItsOrder(t *testing.T) {
 	wantError(t, err, "cannot be undone")
 }
 
+func TestAGatewayHasTheOrderOnlyOnceTheEraHasBegun(t *testing.T) {
+	f := newFakeCluster(t)
+	f.interrupt(t)
+	if order := f.layouts["nyc/gateway"].Current().Order; order != "" {
+		t.Errorf("a recovery that can still be abandoned has left the order %q", order)
+	}
+	f.change("den/gateway", func(p *fakeProcess) { p.refuses = "" })
+	if _, err := f.plan(t, "sea").Force(t.Context()); err != nil {
+		t.Fatal(err)
+	}
+	for p, live := range f.layouts {
+		if live.Current().Order == "" {
+			t.Errorf("%s has no order to show", p)
+		}
+	}
+}
+
 // interrupt has a recovery from sea fence nyc's gateway, and fail at den's.
 func (f *fakeCluster) interrupt(t *testing.T) {
 	t.Helper()
