@@ -97,11 +97,20 @@ func (n *Node) takeAdvice() *handover {
 		}
 		calm := !l.kept && !n.seatsInFlux() && l.counsel.better[r.Host].lasted(n.links[r.Host].lead.wait(n.awake, n.cfg.Timing.Calm, longestWait), n.awake)
 		if calm || l.counsel.urgent[r.Host].lasted(urgentPatience, n.awake) {
+			if r.Outside && r.Urgent {
+				n.lured.strike(n.awake, n.cfg.Timing.Calm)
+			}
 			return &handover{to: r.Host, reason: r.Reason, started: n.awake}
 		}
 		break
 	}
 	return nil
+}
+
+// restless reports that this site has lately given up the lead more than once for the sake
+// of an entry point. A fault that follows the lead around is not cured by moving it, so such a move is urgent no more.
+func (n *Node) restless() bool {
+	return n.lured.wait(n.awake, n.cfg.Timing.Calm, longestWait) > n.cfg.Timing.Calm
 }
 
 // successors is the sites that could take over now, best first.

@@ -45,6 +45,8 @@ type Rival struct {
 	Host   Host
 	Reason string
 	Urgent bool // requests go unserved, or seats would be lost, until it does
+	// Outside says that its advantage lies only in its links to entry points, which a thief there can feign.
+	Outside bool
 }
 
 // Seat is the voting set that these sites and outside witnesses make.
@@ -152,7 +154,7 @@ func (n *Node) consult() {
 	c.Advice, c.given, c.members, c.eligible = n.advise(&s), n.awake, n.members.Index, s.Eligible
 	var better, urgent HostSet
 	for _, r := range c.Rivals {
-		if better = better.with(r.Host); r.Urgent {
+		if better = better.with(r.Host); r.Urgent && !(r.Outside && n.restless()) {
 			urgent = urgent.with(r.Host)
 		}
 	}

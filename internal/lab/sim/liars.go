@@ -36,6 +36,22 @@ func knowingBetter(_ *host, _ voting.Host, answer voting.Body) voting.Body {
 	return answer
 }
 
+// unmeasurable answers all but probes.
+func unmeasurable(_ *host, _ voting.Host, answer voting.Body) voting.Body {
+	if _, ok := answer.(*voting.ProbeReply); ok {
+		return nil
+	}
+	return answer
+}
+
+// snubbing answers the probes of all but the leader.
+func snubbing(h *host, to voting.Host, answer voting.Body) voting.Body {
+	if h.w.hosts[to].term() != 0 {
+		return unmeasurable(h, to, answer)
+	}
+	return answer
+}
+
 // agreeing follows every leader, records every marker, and votes for every candidate.
 func agreeing(h *host, to voting.Host, answer voting.Body) voting.Body {
 	switch a := answer.(type) {

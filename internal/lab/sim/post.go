@@ -125,7 +125,9 @@ func (w *world) post(m voting.Message) {
 	}
 	from, via, bytes := m.From.Host(), controlLane, 0
 	if h := w.hosts[from]; h.lie != nil {
-		m.Body = h.lie(h, m.To, m.Body)
+		if m.Body = h.lie(h, m.To, m.Body); m.Body == nil {
+			return
+		}
 	}
 	if m.Bulk() {
 		via = bulkLane
