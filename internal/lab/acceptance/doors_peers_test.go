@@ -1,6 +1,7 @@
 package acceptance
 
 import (
+	"crypto/tls"
 	"errors"
 	"fmt"
 	"io"
@@ -135,6 +136,24 @@ func (d *doors) tryStolenKeys(t *testing.T) {
 		}
 	}
 
+	demotest.Await(t, "the refusal of a witness's copy", func() error {
+		stream, err := thieves[witness].Dial(t.Context(), "sea/store-0")
+		must(t, err)
+		defer stream.Close()
+		if copied, _ := io.Copy(io.Discard, stream); copied > 0 {
+			t.Fatalf("it was sent %d bytes", copied)
+		}
+		return d.hasLogged("sea/store-0", "may not copy")
+	})
+	for _, holder := range []cluster.Process{"nyc/gateway", witness, store} {
+		for p, name := range map[cluster.Process]string{"chi/store-0": "export", "chi/log": "found", "den/witness": "vouch", "den/gateway": "enter-era"} {
+			if got := (visitor{certificate: ours.KeyFile(holder)}).knock(t, d.trust, http.MethodPost, d.Process(p).Admin+"/operations/"+name); got != http.StatusForbidden {
+				t.Errorf("the key of %s got %d for %s at %s", holder, got, name, p)
+			}
+		}
+		d.callWith(t, ours.KeyFile(holder)).pipeline("GET k", "-NOAUTH", "SET k thief", "-NOAUTH")
+	}
+
 	// tryPeers tries a foreign key at the peers' door.
 	other, folder := d.cluster.Clone(), keys.Folder(filepath.Join(t.TempDir(), "keys"))
 	other.ID = "another"
@@ -142,6 +161,18 @@ func (d *doors) tryStolenKeys(t *testing.T) {
 	if got := (visitor{certificate: folder.KeyFile("ash/log")}).knock(t, d.trust, http.MethodGet, log+"/status"); got != http.StatusUnauthorized {
 		t.Errorf("a log of another cluster got %d for the status", got)
 	}
+	d.callWith(t, folder.KeyFile("ash/log")).pipeline("GET k", "-NOAUTH")
+}
+
+// callWith offers a process's key at the clients' door.
+func (d *doors) callWith(t *testing.T, keyFile string) *caller {
+	pair, err := tls.LoadX509KeyPair(keyFile, keyFile)
+	must(t, err)
+	config := d.trust.ForClients()
+	config.GetClientCertificate = func(*tls.CertificateRequestInfo) (*tls.Certificate, error) { return &pair, nil }
+	conn, err := tls.Dial("tcp", d.cluster.Entries[0].Gateways[0].Client, config)
+	must(t, err)
+	return newCaller(t, conn)
 }
 
 func (d *doors) hasLogged(p cluster.Process, words string) error {

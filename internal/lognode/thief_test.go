@@ -1,0 +1,28 @@
+package lognode
+
+import (
+	"testing"
+
+	"holdout/internal/cluster"
+	"holdout/internal/voting"
+	"holdout/internal/wire"
+)
+
+// A witness's key may answer, but only as that witness. Every answer takes the way of this one.
+func TestAWitnessCannotAnswerForAnotherHost(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 64<<20, "ash", "chi", "dal")
+	r.start("ash/log")
+	s, chi := r.logs["ash/log"], r.cluster.HostOf("chi")
+	taken := func(from cluster.Process) bool {
+		answer := voting.Message{From: voting.ID(chi), To: r.cluster.HostOf("ash"), Body: &voting.ProbeReply{}}
+		s.handle(from, wire.Encode(&wire.Voting{Message: answer}))
+		_, inTouch := s.voter.surroundings()
+		_, heard := inTouch[chi]
+		return heard
+	}
+	if taken("nyc/witness") {
+		t.Error("a witness has answered for a site")
+	}
+	r.await("the site's own answer counts", func() bool { return taken("chi/log") })
+}
