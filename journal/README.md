@@ -126,7 +126,7 @@ One entry for each bug that was found after release 1.0.0: how it showed, its ca
 | the operator's commands | |
 |---|---|
 | [hold-outlives-a-recovery](bug-hold-outlives-a-recovery.md) | after a recovery some holds never expired |
-| [fenced-voters-revive](bug-fenced-voters-revive.md) | an old disk made fenced voters a quorum again; **open** where nobody in reach knows |
+| [fenced-voters-revive](bug-fenced-voters-revive.md) | an old disk made fenced voters a quorum again; **open**, with no fix possible, where that disk's host was the whole fence |
 | [founder-copy](bug-founder-copy.md) | a copy of the founder's disk could found an era twice |
 | [recovery-with-stores-ahead](bug-recovery-with-stores-ahead.md) | intact stores were given up with their log, or out of reach |
 | [torn-recovery](bug-torn-recovery.md) | `recover --accept-torn` can leave a transfer half applied; **open** |
@@ -180,6 +180,7 @@ One entry for each bug that was found after release 1.0.0: how it showed, its ca
 | [bug-witness-key-exhausts-logs](bug-witness-key-exhausts-logs.md) | bounds on connections and bytes, by role |
 | [bug-witness-key-stops-writes](bug-witness-key-stops-writes.md) | a witness that outbids every leader |
 | [bug-retired-key-returns](bug-retired-key-returns.md) | a forged layout at a process that was away; partly open |
+| [bug-witness-key-moves-the-lead](bug-witness-key-moves-the-lead.md) | a witness that makes every leader look badly placed |
 | [bug-witness-key-forks](bug-witness-key-forks.md) | why three witnesses cannot outvote a liar; open |
 | [bug-stolen-key-keeps-restarts-out](bug-stolen-key-keeps-restarts-out.md) | what the defences against old disks give a thief; open |
 | [dependencies](dependencies.md) | what was checked for known flaws, and what could not be |

@@ -8,7 +8,7 @@
 
 **Tests.** `TestTheVotersAreCalledFencedOnlyIfNoOneDiskCanUndoThat`.
 
-**Cost.** "Fenced" is said less often.
+**Cost.** "Fenced" is said less often. In format 6 it allows for the fact that a host on an old disk [is a suspect](bug-fenced-voters-revive.md).
 
 ## The attempt to break it
 

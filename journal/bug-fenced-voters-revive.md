@@ -7,15 +7,48 @@
 **Fix.** A witness now asks every peer for its era as it starts, as a log does. A peer's word of a later era counts against a host that is a suspect, or that has not heard that peer agree with it since it started.
 Such a host takes no part, and a log that has heard the word counts no suspect's vote. On a gateway's word alone the logs still elect a leader, but it serves no client. All ask again, so an abandoned recovery frees them. And [the verdict](bug-false-fence.md) no longer rests on one disk.
 
-**Tests.** `TestAnOldDiskDoesNotReviveFencedVoters`, whose second half is expected to fail; `TestARestartedLogStaysOutOfAnEraThatOthersHaveLeft`, `TestVotersThatHearOfARecoveryLateServeNobody` and `TestAStoreIsAskedForItsEraAtOnce`.
+**Tests.** `TestAnOldDiskDoesNotReviveFencedVoters`; `TestARestartedLogStaysOutOfAnEraThatOthersHaveLeft`, `TestVotersThatHearOfARecoveryLateServeNobody` and `TestAStoreIsAskedForItsEraAtOnce`.
 
 **Cost.** A log or a witness dials every process as it starts, and a silent one every 2 s. [A stolen key](bug-stolen-key-keeps-restarts-out.md) can keep out the hosts that restart. Old voters that restart after a recovery has begun, and reach those who know of it, need another recovery even if its founder is gone.
 If every gateway that an unfinished recovery had fenced dies before it is abandoned, the hosts that heard one must be restarted. Status names it.
 A witness that was down while it was abandoned, or a host on a new disk, still heeds a gateway that was down too, until `holdout recover --abandon` is run again.
 A start does not wait for the answers, but grants no vote for over a second anyway. After a cut heals, the answer can take 2 s.
 
-**Still open, and why.** In the case itself, the restored witness reaches nobody who knows. Compare a run with no recovery, in which the site and two witnesses lose power, and the third witness stays away. Every disk and every message is the same in both.
-The second must resume by itself, so the first does. We weighed making each restarted witness dispensable in the quorum. That stops the second run too, and still leaves a majority of sites that restart. Switching the old voters off, or giving each machine the new cluster file, closes it.
+## Where nobody who knows is in reach
+
+That left the case itself, in which the restored witness reaches only the old voter and the witness that was never told.
+
+**Cause.** The test for suspects asks that every earlier *quorum* be remembered by a second host. A fence need only deny a quorum. With two sites or more that is the same thing, since of any two sides exactly one is a quorum.
+The last site needs both itself and its panel, so there two witnesses are a fence and no quorum.
+
+**Fix.** A suspect counts only if the others are a quorum without it, or every host of the half answers, or every site does. The rule is in the one test that votes, leases and reads all pass, and needs no format.
+Take a fence of two or more hosts of the half, one of which goes back. The rest of it answer nothing, and there is no quorum without the fence, so the first two ways are shut. The third needs the founder to answer, so the old disk is the founder's.
+Then all other hosts of the fence remember, and only the founder's own vote can revive.
+
+The first form of the rule lacked the third way. In 12 of 3,000 random seeds one absent witness then stopped a cluster whose other hosts were all back. With it, those seeds pass unchanged.
+
+**The order is passed on** *(format 6)*. A host that runs did not stop on the word of a peer that had once agreed with it, for fear of a stolen key. Now the admin signs the order, and the era's layouts carry it.
+Whoever has it shows it to any caller of an earlier era, who stops, and shows it to all its own peers. Gateways get it only once the era has begun, so an abandoned recovery leaves none to replay. Without keys, nothing is checked.
+
+**Tests.** The second half of `TestAnOldDiskDoesNotReviveFencedVoters`; the stories `old_disk_opens_no_fence*` and `last_site_restarts_while_a_witness_is_away`, with three mutants; the twin of the test for suspects, which now tries every fence;
+and Spin's `era_and_an_old_disk`, which finds this very case with `NO_FEAR_OF_A_FENCE`. The model leaves out the third way, and neither it nor the simulator has the words of peers. For the order: `orders_test.go` in `transport`,
+`TestVotersThatHearOfARecoveryLateServeNobody` and `TestAGatewayHasTheOrderOnlyOnceTheEraHasBegun`.
+
+**Cost.** If the last site restarts, or a witness that it needs, while another seated witness and some site are away, it waits: for that witness on any disk, or for `holdout vouch`. Before, two witnesses of three were enough.
+That takes two failures that overlap, since a dead witness is unseated in 1.5 s, so promise 5 stands. A layout and the exchange of versions have one more field.
+
+## What is left, and why nothing can close it
+
+The old voters serve after a recovery only if no process that they reach has its order, or can say so to a host that restarts, and one of these holds. `holdout recover` names each beforehand.
+
+1. **The hosts that were never told are a quorum.** That needs no old disk. They see a cut, through which a quorum must serve.
+2. **One host of the last site's half was told, and goes back.** The usual case is a last site with one witness. Let that host restart instead, with no recovery, on the disk that it had when the copy was taken, while the others wait.
+   Every host of the half answers in both runs, with the same disks and the same messages; all who differ are out of reach in the first, and may be dead in the second. In the second every voter and witness is there and intact, so it must resume unattended. So does the first.
+3. **The last site was the founder, and goes back; one witness was told, and no other site; and all sites then answer.** That is a restart of the last site in which every host but one witness is there, and no one host may hold up all the others.
+4. **Several disks go back,** and then the same argument holds for them together.
+
+The only other way out is to refuse such a recovery. But an operator asks for one just when the others cannot be reached, and has to type a phrase after reading that they may not stay fenced.
+`TestAnOldDiskOfTheOnlyHostThatKnewOfARecovery` shows the second case, as an expected failure.
 
 ## The attempt to break it
 
@@ -26,12 +59,11 @@ An independent review read the first form of the rule, and found four cases in w
 - A log believed neither one witness nor any gateway. Their keys could keep a restarted log from leading already, so that protected little.
 - A leader that had heard the news still counted the vote of a restored witness that had not.
 
-The argument for the rest holds, given that the second run must resume by itself: that is a choice, since asking an operator there would close the last site's case. No choice closes that of old voters who are a quorum among themselves, which needs no old disk.
-The word is not passed on: a leader that reaches nobody who knows is not stopped by a running witness or gateway that does.
+It also found that to leave the case itself open was a choice, and that the word was not passed on. Both have been built since, and have yet to be attacked.
 
 A second review found that this form could stop an intact cluster. A gateway that was down during `--abandon` came back fenced, and every log that had restarted meanwhile served nobody. Running the command again needs every site, so with one dead it refused.
 Now, once every log has renounced the eras, the command tells the logs and the witnesses so. They keep that in the file `abandoned-era`, and heed no gateway's word of those eras; anybody else's still counts, as does a gateway's of a later one.
 The tests are `TestAGatewayThatMissedAnAbandonmentStopsNobody` and `TestARecoveryIsAbandonedOnlyOnceEveryLogHasRenouncedIt`. It needs no format: a host of 1.0.0 heeds no such word anyway, and delays the command by 3 s.
 With real processes, a cluster that lost power after such an abandonment came back by itself, beside the fenced gateway.
-That review read the cases of two recoveries and of a restore, and found nothing. Two parts of the rule now have mutants, in `TestTheLogsTestMissesEachRuleOfALaterEra`; it has no simulator or Spin.
+That review read the cases of two recoveries and of a restore, and found nothing. Two parts of the rule now have mutants, in `TestTheLogsTestMissesEachRuleOfALaterEra`.
 A third reader read the file `abandoned-era` and its use, and found no hole: only a gateway's word is ignored, only of eras that every log has renounced, and a file that cannot be read ignores nothing.

@@ -31,3 +31,6 @@ Only a certificate's expiry, or word from outside, ends that.
 
 By the code, two more cases are open than the entry said. A process that was cut off during the retirement, and not restarted, asks for no second opinion. And the keys of two retired logs second each other.
 The test of the fix fails without it.
+
+A second reading tried a signature by an admin on each retirement, as [the order for a recovery](bug-fenced-voters-revive.md) has. It does not help: the thief need show no retirement, only hide its own, and the two runs above are the same without one.
+The two further cases come down to those runs too, once the thief calls during the cut.

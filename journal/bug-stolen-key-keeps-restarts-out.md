@@ -14,6 +14,14 @@ And with enough restarts, after a power cut, or with the key of a process that h
 To outvote that voice is to lose acknowledged writes when it is honest, which takes no thief. Refusing is the lesser harm. What could be narrowed was: a log stops heeding a process once that has named an entry of its own,
 and a host that a leader has cleared minds a claimed recovery only from a process that it has never heard agree.
 
+**The attempt with signatures.** An admin now signs the order for a recovery, and every process can check that against its users. With that built, we let a host ignore word of an era that came without a good signature.
+That stops the thief's word of an era, and loses the defence: `TestARestartedHostHeedsAnOrderThatItCannotCheck` failed. There the admin's secret is reset after the recovery, as the cure for a break-in asks, and a restored witness ignores its own gateway.
+It goes the same way if the admin was added after the snapshot, if the recovery was ordered in format 5, or if a gateway was fenced and the command then interrupted. To heed just those words does not help, since a thief can send the same.
+So a signature now only makes a word count for more, and never for less.
+
+Signed positions were not built, since they fail in the same way. A word that cannot be checked must be heeded or ignored, whoever sends it. To ignore it is safe only if every honest word can be checked on every old disk,
+which takes one key for the cluster's whole life, from before its first write. A cluster of 1.0.0 has none, and every log would have to hold it, so it could not be replaced after a break-in there. For a new cluster that is not shown to be impossible.
+
 **The cure.** [Replace the authority](../docs/security.md#replacing-the-authority), and restart the hosts that are out. If the key was a store's, restart the gateways first: by the code, they remember a position that it has forged, and repeat it. Status names whose word keeps a log out. Do not run `holdout recover` on one voice that you cannot account for.
 
 **The tests.** `TestOneFalseWordKeepsARestartedWitnessOut` in `witness` and `TestOneFalseWordKeepsARestartedLogFromLeading` in `voting`, both expected failures. A log that is told of a recovery is from the code alone.

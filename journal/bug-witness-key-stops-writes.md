@@ -10,7 +10,7 @@ A leader gives way at once the first time, or if it has no lease without that wi
 **The tests.** The stories `witness_that_outbids_stops_nothing`, `witness_that_outbids_ends_no_candidacy` and `witness_cannot_have_lost_entries`, with a mutant each. In the case, all 272 writes are now acknowledged, and the term rises by 4.
 
 **What it cost.** An honest witness that is left in a later term twice within 12 minutes is without its seat for 30 s or more. A thief still forces an election now and then, as the table says.
-By answering some sites and not others it can also make the lead move. An earlier form of this fix saw that happen about once a second, and no write waited over 0.4 s.
+By answering some sites and not others it can also make the lead move. That [is damped](bug-witness-key-moves-the-lead.md).
 
 ## The attempt to break it
 

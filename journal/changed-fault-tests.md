@@ -250,6 +250,17 @@ A second review checked the first one's four changes. Each was needed, and none 
 a snapshot must now carry its starts and may end early only where format 5 did, and the mutant makes the same edit inside the new call.
 It changed one test itself. In `TestAShortHistoryIsFoundOutAfterATrimAndARestart`, term 9999 stood for one later than the log's, which leaps now pass; it is the log's term plus one.
 
+## With the fence around a last site
+
+| test | change, and why |
+|---|---|
+| `TestAnOldDiskDoesNotReviveFencedVoters` | Its second half was an expected failure, and now demands the refusal for 8 s. The verdict that it expects is "are fenced", which is now true |
+| `TestTrustMeansEveryEarlierQuorumIsRememberedByAnotherHost` | The twin also tries every fence of more than one host. It still demands the very same answer |
+| `TestTheVotersAreCalledFencedOnlyIfNoOneDiskCanUndoThat` | Its rows stand as they were for format 5. In format 6, three say "are fenced", since the host that goes back is a suspect, and does not count. Four rows are new |
+| `TestOldDiskCanBreakTheFenceOfAnEra` | It showed the limit with any fence, and now with a fence of one host. Larger ones are proved to hold |
+| `TestVotersThatHearOfARecoveryLateServeNobody` | It has a further last step |
+| three mutants of leases and suspects | Their text follows the new names of the functions |
+
 ## The whole system's watchdog
 
 Lasting seed 15 failed on a busy machine with "virtual time stands still", though it ran on. Its only gateway is dead for a while, and nothing is traced for 12.5 virtual seconds. The watchdog counted only lines.

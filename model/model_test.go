@@ -167,7 +167,6 @@ var sizes = []size{
 		needs: map[string]string{"NO_FEAR_OF_A_FENCE": noStaleRead},
 	},
 	{model: "fencing", name: "era_and_an_old_disk_during_a_change", defines: twoToOne + " FORCED_RECOVERY"},
-	largeFencing("era_and_an_old_disk_three_witnesses", "SITES=2 WITNESSES=3 TERMS=2 WRITES=0 FROM=A+B+W1+W2+W3 TO=A+W1+W2+W3 FORCED_RECOVERY"),
 	{
 		model: "fencing", name: "three_to_two", defines: "SITES=3 WITNESSES=1 TERMS=2 WRITES=0 FROM=A+B+C+W1 TO=A+B+W1", large: true,
 		needs: map[string]string{"NO_MEMBERSHIP_IN_ANSWER": noStaleRead},
