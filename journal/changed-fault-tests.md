@@ -259,6 +259,7 @@ It changed one test itself. In `TestAShortHistoryIsFoundOutAfterATrimAndARestart
 | `TestTheVotersAreCalledFencedOnlyIfNoOneDiskCanUndoThat` | Its rows stand as they were for format 5. In format 6, three say "are fenced", since the host that goes back is a suspect, and does not count. Four rows are new |
 | `TestOldDiskCanBreakTheFenceOfAnEra` | It showed the limit with any fence, and now with a fence of one host. Larger ones are proved to hold |
 | `TestVotersThatHearOfARecoveryLateServeNobody` | It has a further last step |
+| the mutant "a site and its built-in witness are one host" | With two sites or more the new rule repeats the one that it takes out, so it takes out both. It must be caught by promise 1, as before |
 | three mutants of leases and suspects | Their text follows the new names of the functions |
 
 ## The whole system's watchdog
