@@ -169,10 +169,11 @@ The checks were at fault in these:
 
 ## Open findings
 
-Two sweeps of 100,000 plain seeds each ran on the same voting core, from 7,000,000 and from 9,500,000. The first had no failure, and the second had these three. None is fixed or excused.
-Each replays with `go test ./internal/lab/sim -v -run 'TestRandomSeeds$' -seed N`.
+Two sweeps of 100,000 plain seeds each ran on the same voting core, from 7,000,000 and from 9,500,000. The first had no failure, and the second had these three.
+At the time, each replayed with `go test ./internal/lab/sim -v -run 'TestRandomSeeds$' -seed N`.
 
 The first was a real bug, which [is now fixed](bug-old-disk-second-leader.md); the story `old_disk_forks_an_unfinished_change` keeps it, since the seeds now take other courses.
+The third [is fixed too](bug-two-waits-for-the-lag-bound.md), and has a story. The second was not looked into again.
 
 | seed | what happens | what we think, and have not proved |
 |---|---|---|
