@@ -10,16 +10,20 @@ Beyond 4,096 terms it drops those of ordinary elections from the older half, but
 A marked position that falls in a gap is **unprovable**. It is never taken for agreement, and it stops no leader: that store is neither fed nor started over, that site takes no snapshot, and that gateway follows no leader until it restarts.
 So nothing depends on the leaps, and an era that has run out of them is as safe.
 
+A forced recovery forgot in the same way: it kept any position of an earlier term, so the log and stores of a history that its founder had never heard of were not set aside.
+The era now has the founder's last terms, and sets aside what those do not prove: `TestARecoveryKeepsNothingOfAHistoryThatItsFounderNeverHeardOf`.
+
 **Attempts that failed.** Dropping leaps last only put it off, to between 128 and 256 power cuts. To put the whole lineage in a segment's header was not built, since a damaged header is got past only if it fits one sector.
 
 **Tests.** `TestAShortHistoryIsFoundOutAfterHundredsOfPowerCuts`, `TestAPositionThatCannotBeProvedIsNoAgreementAndStopsNobody` and `TestASnapshotMustShowWhatItReplaces` in `voting`; `lineage_test.go` in `wal`;
 and the story `returning_site_keeps_the_lineage`, in which the healthy case rejoins unattended.
 
-**Cost.** About 20 bytes in each record of the log, and 20 for each term in the first record of a segment and in a snapshot. `terms.json` and its sync are gone.
+**Cost.** About 20 bytes in each record of the log, and 20 for each term in the first record of a segment and in a snapshot. A recovery adds 65 terms or more to the layout. `terms.json` and its sync are gone.
 A store or a log that was away for over 2,048 elections, or whose last term was in a damaged part of the others' logs, may have to be emptied by an operator.
 
 **What is left.** In format 5 nothing may be kept across a restart. So a position without a mark still has the benefit of the doubt, if it is from before the first term that the log has on record.
 To refuse those would keep out every store that was away during the upgrade.
+A recovery from a site's stores has no lineage to go by. A store of an earlier term is then refilled like any that is behind, and its old data is not kept.
 
 ## The attempt to break it
 

@@ -44,7 +44,7 @@ func (a *applier) openFallback() {
 		a.log.Warn("the previous database cannot be offered to peers", "why", err)
 		return
 	}
-	if at := old.applied(); !a.layout.Current().Era.Keeps(at.Position) || old.served() != old.holdings().held {
+	if at := old.applied(); !a.layout.Current().Era.Had(at.Position) || old.served() != old.holdings().held {
 		_ = old.close(false) // it has, or may have, writes that a recovery gave up
 		return
 	}

@@ -21,6 +21,8 @@ type Era struct {
 	End     Position  `toml:"end,inline" json:"end"`  // of that log
 	Kept    []Stretch `toml:"kept,inline" json:"kept"`
 	Changes uint64    `toml:"changes" json:"changes"` // of the voting set, with the forced one
+	// Lineage is the last terms of that log, if they have marks: see Had.
+	Lineage Lineage `toml:"lineage,inline,omitempty" json:"lineage,omitempty"`
 }
 
 // A Stretch is a part of the history before an era that the era goes on from:
@@ -89,7 +91,7 @@ func (e Era) Validate() error {
 	case e.Number == 0:
 	case e.Number < firstNumber || e.Number >= countLimit/eraTerms || h < 1 || h > MaxHost || e.Founder >= panelBit || e.Number%100 != uint64(h):
 		return fmt.Errorf("era %d cannot have been founded by disk %d", e.Number, e.Founder)
-	case e.End.Index == 0 || !e.End.within(e.FirstTerm()-1) || !e.Keeps(e.End):
+	case e.End.Index == 0 || !e.End.within(e.FirstTerm()-1) || !e.Keeps(e.End) || !e.Lineage.wellFormed():
 		return fmt.Errorf("era %d cannot go on from %v", e.Number, e.End)
 	}
 	return nil
@@ -103,6 +105,12 @@ func (e Era) Keeps(p Position) bool {
 	})
 }
 
+// Had is Keeps for a position that was committed. Keeps takes the era before to have had one history, and a
+// founder on an old disk may never have heard of the other. What its lineage does not prove is not kept.
+func (e Era) Had(committed Position) bool {
+	return e.Keeps(committed) && (len(e.Lineage) == 0 || committed.Index == 0 || committed.Term.Era() == e.Number || e.Lineage.judge(committed) == ownEntry)
+}
+
 // continues reports whether the era's history is known to have the very entry at p.
 func (e Era) continues(p Position) bool {
 	return slices.ContainsFunc(e.Kept, func(s Stretch) bool { return p.Term == s.Term && p.Mark == s.Mark && p.Index <= s.Index })
@@ -114,6 +122,9 @@ func (e Era) Successor(log Log, state State) (Era, error) {
 	next := Era{Number: NumberAfter(e.Number, eraEpoch, state.Self.Host()), Founder: state.Self, End: state.Lineage.Marked(log.Last()), Changes: state.Members.Changes + 1}
 	if next.End.Index == 0 {
 		return Era{}, errors.New("its log is empty")
+	}
+	if state.Lineage.hasMarks() {
+		next.Lineage = state.Lineage.upTo(next.End.Index).recent(log.Base().Index)
 	}
 	for _, s := range e.Kept {
 		s.Index = min(s.Index, state.Commit)
@@ -200,6 +211,9 @@ func (e Era) Join(log Log, state State) (w Write, ok bool) {
 	last := state.Lineage.Marked(log.Last())
 	declared := state.Term.Era() != last.Term.Era() && (state.Members.Voters.Sites.Has(state.Self.Host()) || !e.continues(last))
 	if state.Self == e.Founder || declared || !e.Keeps(last) {
+		return Write{}, false
+	}
+	if term, err := log.Term(state.Commit); err == nil && !e.Had(state.Lineage.Marked(Position{Term: term, Index: state.Commit})) {
 		return Write{}, false
 	}
 	state.Term, state.Vote, state.Members = e.FirstTerm(), 0, e.members()

@@ -184,6 +184,16 @@ func (l Lineage) thinned(base Index) Lineage {
 	return append(kept, l[old:]...)
 }
 
+// recentSpans is how many terms an Era names beside those in its founder's log. Whoever is further behind must be refilled anyway.
+const recentSpans = 64
+
+// recent is what an Era keeps of a lineage with marks. Where the marks began is needed to judge a position without one.
+func (l Lineage) recent(base Index) Lineage {
+	from := max(l.begunBy(base)-1-recentSpans, 0)
+	first := slices.IndexFunc(l, func(s Span) bool { return s.Mark != 0 })
+	return slices.Concat(l[min(max(first-1, 0), from):min(first+1, from)], l[from:])
+}
+
 // keepsLineage reports whether the lineage may be written and sent. A mark shows that some site has seen the format active.
 func (n *Node) keepsLineage() bool {
 	return n.cfg.Format >= format.Second || n.lineage.hasMarks() || len(n.synced.Lineage) > 0

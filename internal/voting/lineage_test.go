@@ -135,3 +135,36 @@ func TestASnapshotMustShowWhatItReplaces(t *testing.T) {
 		}
 	}
 }
+
+// Nobody who knew the true history, which had reached 5@2, was in touch when the operator recovered from the short one.
+func TestARecoveryKeepsNothingOfAHistoryThatItsFounderNeverHeardOf(t *testing.T) {
+	for _, terms := range []int{3, 3 * recentSpans} {
+		founder := restartedAfter(terms, 1, true)
+		era, err := Era{}.Successor(founder, founder.synced)
+		if err != nil || era.Validate() != nil || len(era.Lineage) > recentSpans+3 {
+			t.Fatalf("the era is %+v: %v", era, err)
+		}
+		if era.Had(Position{Term: 2, Index: 5}) || !era.Had(Position{Term: 2, Index: 2}) || !era.Had(founder.applied) {
+			t.Errorf("after %d terms it misjudges a store by %v", terms, era.Lineage)
+		}
+		for log, kept := range map[*bench]bool{newBench(2, 2, 2, 2, 2): false, newBench(2, 2): true} {
+			state := log.synced
+			state.Self = firstID(2)
+			if _, ok := era.Join(log, state); ok != kept {
+				t.Errorf("after %d terms, that a log at %v joins is %v", terms, log.applied, ok)
+			}
+		}
+	}
+}
+
+func TestAWitnessOfAnotherLeaderOfTheTermAcknowledgesNothing(t *testing.T) {
+	b := newBench(1, 2)
+	term := b.lead(t)
+	marker := b.last
+	for _, marker.Mark = range []Mark{marker.Mark + 1, marker.Mark} {
+		b.receive(3, &HeartbeatReply{Term: term, For: term, Sent: b.now, Vouched: true, Marker: marker})
+		if counts := b.Node.lead.peers[3].marker != 0; counts != (marker == b.last) {
+			t.Errorf("that the marker %#v counts is %v", marker, counts)
+		}
+	}
+}

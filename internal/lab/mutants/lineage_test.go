@@ -28,6 +28,10 @@ var twoHistoryRules = []mutant{
 		edit{"lineage.go", "(leaps || l.hasMarks() && l[k-1].Mark == 0)", "leaps && false"}),
 	without("what cannot be proved is no agreement", "TestAPositionThatCannotBeProvedIsNoAgreementAndStopsNobody", nothing,
 		edit{"lineage.go", "return unprovable", "return ownEntry"}),
+	without("a recovery keeps only what its founder's lineage proves", "TestARecoveryKeepsNothingOfAHistoryThatItsFounderNeverHeardOf", nothing,
+		edit{"era.go", "len(e.Lineage) == 0 ||", "true ||"}),
+	without("a marker counts only with the leader's mark", "TestAWitnessOfAnotherLeaderOfTheTermAcknowledgesNothing", nothing,
+		edit{"lease.go", "!n.lineage.clashes(reply.Marker) && ", ""}),
 	without("a recovery keeps a term only with its mark", "TestARecoveryKeepsNothingOfAnotherLeaderOfItsLastTerm", nothing,
 		edit{"era.go", "p.Mark == s.Mark || s.Committed", "true || s.Committed"}),
 }
