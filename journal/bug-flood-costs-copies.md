@@ -38,7 +38,7 @@ Slowing down for every link, however thin, would have let one site on 0.5 Mbit/s
 An independent review ran 64 fresh floods in virtual time. None cost a copy, but two moved the lead. Both had small values that compress well, on links of 2 Mbit/s, which just carried them.
 - **Seed 5027, fixed.** All links were alike. The policy asked of a link from another *site* that it have room for an entry point's requests, which were twenty times the log.
   The leader had been told those links' limits and its rivals had not, so they looked better. Such a link now needs room only for the log. `TestAFloodThatCompressesMovesNoLead` shows it, and the seed then passed 8 of 8.
-- **Seed 5025, left as it is.** Only the leader's links were thin, and it handed over in good order, in 65 ms. That is [the rule](floods-and-copies.md#the-rule) which `laggard/overnight` demands, though `TestFloods` calls it an election.
+- **Seed 5025, fixed later (below).** Only the leader's links were thin, and it handed over in good order, in 65 ms. That is [the rule](floods-and-copies.md#the-rule) which `laggard/overnight` demands, though `TestFloods` calls it an election.
   Of 96 more floods after the fix, only seed 6053 failed, in this same way.
 
 The window did not wedge. In 24 schedules of the real servers a site was killed or frozen in mid-flood, on links of 2 to 30 Mbit/s, and the longest pause at any gateway was 6.8 s.
@@ -46,5 +46,9 @@ The story `loss_with_a_full_window` keeps that case, with stalled disks and a hu
 Nor did it slow a healthy cluster. `holdout bench --pipeline --warmup 0s` at 150,000 writes a second, just after opening its accounts, had a p99 of 60 to 62 ms at nyc in three runs, on an idle machine of 32 cores. Before the change it had 60, 60 and 109.
 
 A cost that is missing above, from reading alone: all writes wait while one of over 1 MiB crosses the thinnest voter's link. For 4 MiB at 2 Mbit/s that is 17 s.
-A second review showed it in the simulator, and it is now [a known issue](bug-huge-write-on-a-thin-link.md). It read the fix for seed 5027, which only asks less of a link between sites, and found no hole.
-Seeds 5025 and 6053 break no promise, which is that a flood costs no voter. It did not replay them, and `TestFloods` still fails on them.
+A second review showed it in the simulator, and it has [its own entry](bug-huge-write-on-a-thin-link.md). It read the fix for seed 5027, which only asks less of a link between sites, and found no hole.
+Seeds 5025 and 6053 break no promise, which is that a flood costs no voter. It did not replay them.
+
+**Seeds 5025 and 6053.** The links just carried the flood, so it counted as demand, and the policy then preferred a leader with a quarter to spare. That rule is for a link that became thin at night.
+It now applies only to a link under 1 Mbit/s, or one that carries under four fifths of the highest demand of the last day. `TestAFloodMovesNoLead` replays both seeds, and `TestOnlyALinkThatHasShrunkMovesTheLead` has both sides of the rule.
+The cost: a load that grows to the limit of the leader's links is refused beyond that, though another site could carry more, until an operator moves the lead.

@@ -25,3 +25,20 @@ func TestAFloodThatCompressesMovesNoLead(t *testing.T) {
 		t.Errorf("the lead would move: %+v", rivals)
 	}
 }
+
+func TestOnlyALinkThatHasShrunkMovesTheLead(t *testing.T) {
+	for peak, moves := range map[uint64]bool{240_000: false, 700_000: true} {
+		s := sound(3, 3)
+		s.Leader, s.Demand.Log, s.PeakLog = 1, 240_000, peak
+		for site, reach := range s.Reach {
+			for i, l := range reach.Links {
+				if s.Sites.Has(l.To) && (site == s.Leader || l.To == s.Leader) {
+					reach.Links[i].Capacity = voting.Capacity{Out: 230_000, In: 230_000}
+				}
+			}
+		}
+		if rivals := Advise(&s).Rivals; (rivals != nil) != moves {
+			t.Errorf("after a peak of %d, the rivals are %+v", peak, rivals)
+		}
+	}
+}

@@ -15,6 +15,8 @@ type Measurements struct {
 	GatewayTrips map[Host]time.Duration
 	// Demand is known to a leader. While it is zero, the last leader's word stands.
 	Demand Demand
+	// PeakLog is the highest Demand.Log of about the last day, or zero if that is not known.
+	PeakLog uint64
 }
 
 // Capacity is what a link carries from this site and to it, in bytes a second. Zero is no known limit.

@@ -21,11 +21,12 @@ type Survey struct {
 	Cold       HostSet // sites whose stores are filling their caches
 	Suspects   HostSet
 
-	Reach  map[Host]Reach         // each site's latest word on its links
-	Disks  map[Host]time.Duration // how long each host's syncs take
-	Demand Demand
-	Noise  time.Duration   // how much queues add to round trips; a smaller difference means nothing
-	Names  map[Host]string `json:"-"`
+	Reach   map[Host]Reach         // each site's latest word on its links
+	Disks   map[Host]time.Duration // how long each host's syncs take
+	Demand  Demand
+	PeakLog uint64          // known to a leader: see Measurements
+	Noise   time.Duration   // how much queues add to round trips; a smaller difference means nothing
+	Names   map[Host]string `json:"-"`
 }
 
 // Named lists hosts by their names.
@@ -75,6 +76,7 @@ func (n *Node) Survey() Survey {
 	if !m.Joint() && (m.Voters.Sites&s.Fit).without(n.cfg.Host).where(func(h Host) bool { return l.peers[h].knows < m.Index }) != 0 {
 		s.Outgoing = l.left // a voter that has not heard of the change would still need it
 	}
+	s.PeakLog = n.measured.PeakLog
 	s.Suspects = s.Fit.where(func(h Host) bool { return l.peers[h].suspect })
 	s.Cold = n.cfg.Sites.where(func(h Host) bool { return l.peers[h].copy.Cold })
 	s.Holed = n.cfg.Sites.where(func(h Host) bool {
