@@ -300,3 +300,10 @@ These have had no second reader.
 | The simulator's judge | It compares marks too, and has the new check "one lineage" |
 | The mutant "a log with lost entries is set aside" | The same edit, on the new text. It also takes out the new check of the committed entry, which covers for that rule in its story |
 | `forgery` | Its twins now differ in their marks, so the planted stores would be known, and never scrubbed. They part in format 5, which has none, and the format is raised before the stores are planted. The demands are the same |
+## Huge writes on thin links
+
+| test | change, and why |
+|---|---|
+| `TestWritesResumeWhileAHugeOneCrossesAThinLink` | It was expected to fail, and must now pass. Its story is the same |
+| the mutant "the time that an oversize entry needs is held against nobody" | It follows the constant `Oversize`, which is now exported |
+| `TestFloods` | The function that limits the links has moved, to be shared. Its schedules and demands are the same |

@@ -16,17 +16,19 @@ import (
 // forgotten that entry's effects: the base must show them from then on.
 type Executor struct {
 	machine
-	wall    Time
-	writes  uint64
-	noRoom  string // see RefuseGrowth
-	scratch []byte // for encoding a batch's replies
-	report  func(fault any)
+	wall     Time
+	writes   uint64
+	finished uint64 // writes, as of the last entry
+	noRoom   string // see RefuseGrowth
+	bound    bound
+	scratch  []byte // for encoding a batch's replies
+	report   func(fault any)
 }
 
 // NewExecutor continues the log after the entry whose header is in last.
 // Ids will be remembered for idRetention of Uptime from when they settle.
 func NewExecutor(base View, last Entry, idRetention time.Duration, secret keyhash.Secret) *Executor {
-	return &Executor{machine: machine{base: base, format: max(last.Format, format.First), now: last.Time, skew: last.Skew, uptime: last.Uptime, idRetention: Retention(idRetention), secret: secret}, writes: last.Writes}
+	return &Executor{machine: machine{base: base, format: max(last.Format, format.First), now: last.Time, skew: last.Skew, uptime: last.Uptime, idRetention: Retention(idRetention), secret: secret}, writes: last.Writes, finished: last.Writes}
 }
 
 // Interpret gives the executor what it needs before it can run a script.
@@ -73,6 +75,21 @@ func (x *Executor) SetSkew(skew Skew) {
 // What counts is the effect, so a script may delete, and a repeated transfer gets its first answer.
 func (x *Executor) RefuseGrowth(why string) { x.noRoom = why }
 
+// bound is the most bytes for the unfinished entry, unless it has no reason.
+type bound struct {
+	bytes int
+	why   string
+}
+
+// Bound has each command refused for a reason that would take the unfinished entry past a size, until it is given none.
+func (x *Executor) Bound(bytes int, why string) { x.bound = bound{bytes, why} }
+
+// Discard undoes all that has run since the last Finish.
+func (x *Executor) Discard() {
+	x.changes.take()
+	x.writes = x.finished
+}
+
 // AddUptime counts a further stretch in which the cluster was writable.
 func (x *Executor) AddUptime(d time.Duration) { x.uptime += Uptime(d) }
 
@@ -96,6 +113,7 @@ func (x *Executor) Size() int { return x.changes.size }
 // Finish closes the entry, which may be empty, and begins the next. The effects are the caller's to keep.
 func (x *Executor) Finish() Entry {
 	x.stamp()
+	x.finished = x.writes
 	return Entry{Format: x.format, Time: x.now, Skew: x.skew, Uptime: x.uptime, Writes: x.writes, Effects: x.changes.take()}
 }
 
@@ -112,6 +130,13 @@ func (x *Executor) Run(c Command) Reply {
 	if x.noRoom != "" && !x.changes.onlyDeletionsSince(before) {
 		x.changes.rollBack(before)
 		return Error("UNAVAILABLE " + x.noRoom)
+	}
+	if x.bound.why != "" && reply.Kind != KindDeferred {
+		if x.changes.size+reply.Size() > x.bound.bytes {
+			x.changes.rollBack(before)
+			return Error("UNAVAILABLE " + x.bound.why)
+		}
+		x.bound.bytes -= reply.Size() // which will be recorded too
 	}
 	if !c.ReadOnly() && reply.Kind != KindDeferred {
 		x.writes++

@@ -3,10 +3,12 @@ package lognode
 import (
 	"cmp"
 	"fmt"
+	"math"
 	"time"
 
 	"holdout/internal/bandwidth"
 	"holdout/internal/cluster"
+	"holdout/internal/lognode/sequencer"
 	"holdout/internal/voting"
 )
 
@@ -46,6 +48,7 @@ func (s *Server) measureLinks() error {
 		byLinks := s.voter.wasCongested.Swap(false) || bandwidth.Full(limit, s.demand.log.Served())
 		next.Demand = s.demand.add(r.releasedBytes.Swap(0), readings, heldUp, byLinks, now)
 	}
+	next.PeakLog = s.demand.log.Peak()
 	if bandwidth.Full(limit, max(next.Demand.Log, s.demand.log.Served())) {
 		next.bottleneck = fmt.Sprintf("the links from %s to the other voters carry only %s", s.site, bandwidth.Text(limit))
 	}
@@ -103,6 +106,25 @@ func unproven(layout *cluster.Cluster, readings map[cluster.Process]bandwidth.Re
 		}
 	}
 	return before &^ proven
+}
+
+// clearance tries the links to the other voters for an entry of some size, which must cross each within the lag bound.
+func (s *Server) clearance(bytes int) sequencer.Clearance {
+	var followers voting.HostSet
+	s.voter.between(func() { followers = s.voter.node.Followers() })
+	layout := s.layout.Current()
+	within := layout.Settings.LagBound
+	c := sequencer.Clearance{Bytes: math.MaxInt}
+	for h := range followers.All() {
+		peer := layout.VoterAt(h)
+		rate, limited := s.meter.Try(peer, uint64(float64(bytes)/within.Seconds())+1)
+		most := max(int(float64(rate)*within.Seconds()), voting.Oversize)
+		if c.Final = c.Final || limited && most < bytes; most < c.Bytes {
+			c.Bytes, c.Why = most, fmt.Sprintf("overload: the link from %s to %s has not been seen to carry more than %d bytes within %v; split the command, or try again later",
+				s.site, peer.Place(), most, within)
+		}
+	}
+	return c
 }
 
 func (s *Server) describeLinks(status *Status) {

@@ -14,8 +14,9 @@ const (
 	queueTime = 250 * time.Millisecond
 	// freeBytes is what a voter may lack of a link that has proved nothing. It is queueTime of 2 Mbit/s.
 	freeBytes = 64 << 10
-	// oversize is more than an entry of small writes can have.
-	oversize = 640 << 10
+	// Oversize is more than an entry of small writes can have. A leader's owner proposes
+	// a larger one only if each of its Followers' links can carry that within the lag bound.
+	Oversize = 640 << 10
 	// huge is more than one value can have. It takes 2 Mbit/s nearly the whole lag bound.
 	huge = 1088 << 10
 )
@@ -27,6 +28,9 @@ const Trickle = 125_000
 // A link that carries half of the demand may as well have met a load that grew, or a flood that kept just short
 // of waiting. Its copy is then kept, and the excess refused.
 func WorthWaitingFor(limit, demand uint64) bool { return limit >= max(Trickle, demand/2) }
+
+// Followers is the other voting sites, present or outgoing, that are in touch.
+func (n *Node) Followers() HostSet { return (n.members.votingSites() & n.hears()).without(n.cfg.Host) }
 
 // limited is the voters in touch whose links show a limit.
 func (n *Node) limited() HostSet {
@@ -45,8 +49,11 @@ func (n *Node) linkBound(limited HostSet) HostSet {
 	return limited.where(n.deservesSeat)
 }
 
-// deservesSeat reports that neither the policy nor a known limit speaks against a voter.
+// deservesSeat reports that neither the policy, nor a known limit, nor a huge write speaks against a voter.
 func (n *Node) deservesSeat(h Host) bool {
+	if w := &n.lead.huge; w.givenUp && n.lead.reached(h) < w.last {
+		return false
+	}
 	limit := n.measured.Capacity[h].Out
 	return !n.lead.counsel.unwanted[h].so && (limit == 0 || WorthWaitingFor(limit, n.measured.Demand.Log))
 }
@@ -134,11 +141,29 @@ func (n *Node) noteWrite(p pendingWrite) {
 		n.lead.large = point{index: p.last, bytes: p.bytes}
 	}
 	if n.lead != nil && p.bytes > huge && n.released.Index >= n.lead.huge.last {
-		n.lead.huge = span{p.alters, p.last}
+		n.lead.huge = hugeWrite{first: p.alters, last: p.last, followers: n.Followers()}
 	}
 }
 
-type span struct{ first, last Index }
+// hugeWrite is a leader's latest: see withhold.
+type hugeWrite struct {
+	first, last Index
+	followers   HostSet // when it was written
+	loss        streak  // of one of those
+	givenUp     bool    // on those that lack it
+}
+
+// lossPatience is how long a huge write is still awaited once a site is lost, which promise 5 bounds. It was
+// proposed for links that carry it within the lag bound, so one that needs this long has since become thinner.
+const lossPatience = 3 * LongestLagBound / 2
+
+func (n *Node) noteHugeWrite() {
+	w := &n.lead.huge
+	w.loss.note(n.released.Index < w.last && w.followers&^n.hears() != 0, n.awake)
+	if w.loss.lasted(lossPatience, n.awake) && !n.waitsFor(n.Followers().where(func(h Host) bool { return n.lead.reached(h) < w.last })) {
+		w.givenUp = true
+	}
+}
 
 // withhold keeps a huge write from its release until every voter has it that deserves its seat. The lag
 // bound runs from the release, so a majority on fast links would otherwise cost the others their seats.
@@ -193,7 +218,7 @@ func (n *Node) noteLimits() {
 	for h := range n.burdened().where(n.deservesSeat).All() {
 		// Its link may first have had a queue to clear, and the limit may be too high by a third.
 		p, next := l.peers[h], l.timeline.nextAfter(l.reached(h))
-		if next > oversize && n.awake < p.limitUntil && l.timeline.age(p.reached, n.awake).Seconds() < 1+1.5*float64(next)/float64(p.limit) {
+		if next > Oversize && n.awake < p.limitUntil && l.timeline.age(p.reached, n.awake).Seconds() < 1+1.5*float64(next)/float64(p.limit) {
 			p.crossing = n.awake
 		}
 	}

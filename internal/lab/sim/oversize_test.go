@@ -3,11 +3,11 @@ package sim
 import (
 	"testing"
 
-	"holdout/internal/lab/known"
 	"holdout/internal/lab/sim/prose"
 )
 
-// The largest write needs 16 s to reach one voter of five, and all wait for that. So they do if a site is lost meanwhile.
+// The largest write needs 16 s to reach one voter of five, as if its links had become thin just after they were tried.
+// All wait for that, but not once a site is lost.
 func TestWritesResumeWhileAHugeOneCrossesAThinLink(t *testing.T) {
 	tell := func(bytes string) error {
 		return must(ParseStory(`The cluster is down to 5 sites and three witnesses. Call one of the followers X.
@@ -18,5 +18,7 @@ func TestWritesResumeWhileAHugeOneCrossesAThinLink(t *testing.T) {
 	if err := tell("1,000,000"); err != nil {
 		t.Fatalf("with a smaller write: %v", err)
 	}
-	known.Bug(t, "huge-write-on-a-thin-link", "it does not happen", tell("4,000,000"))
+	if err := tell("4,000,000"); err != nil {
+		t.Fatal(err)
+	}
 }

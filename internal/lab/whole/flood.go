@@ -13,7 +13,6 @@ import (
 	"holdout/internal/clock"
 	"holdout/internal/lab/check"
 	"holdout/internal/lab/load"
-	"holdout/internal/lab/whole/simnet"
 )
 
 // Flooded has no fault. The links between sites have ample room for the usual load, and one client sends more than they carry.
@@ -31,15 +30,7 @@ func (w *world) playFlood() {
 	if size == 1<<20 {
 		connections, values = 3, oneOf(w.dice, 1, 3)
 	}
-	limit := func(bytesPerSecond int) (heal func()) {
-		return w.network.Impose(simnet.Fault{BytesPerSecond: bytesPerSecond, Between: func(from, to string) bool {
-			from, to = placeOf(from), placeOf(to)
-			_, fromSite := w.layout.Site(from)
-			_, toSite := w.layout.Site(to)
-			return fromSite && toSite && from != to && (thin == "" || from == thin || to == thin)
-		}})
-	}
-	heal := limit(mbits * 1e6 / 8)
+	heal := w.limitSites(thin, mbits*1e6/8)
 	w.run(lookEvery)
 	w.demandService("its start")
 	w.demandHealth()
@@ -61,7 +52,7 @@ func (w *world) playFlood() {
 	length := min(7*time.Second, time.Duration(80/mbits+1)*time.Second) // to bound the bytes that are simulated
 	if watch(length); mbits > 2 && w.oneIn(2) {
 		w.tracef("schedule", "the links give a third less")
-		less := limit(mbits * 1e6 / 12)
+		less := w.limitSites(thin, mbits*1e6/12)
 		heal()
 		heal = less
 	}

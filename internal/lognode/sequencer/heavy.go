@@ -13,6 +13,7 @@ type heavyWork struct {
 	queues      []*queue // those that have jobs, in the order of their turns
 	queuedBytes int
 	underWay    []slice // proposed, and not yet applied by the stores
+	clear       func(bytes int) Clearance
 }
 
 // slice is the entry of one heavy job.
@@ -53,10 +54,9 @@ func (s *Sequencer) executeHeavy() bool {
 		q := h.queues[0]
 		h.queues = h.queues[1:]
 		j := q.jobs[0]
-		ran := j.awaited == 0 && (room || j.fetched == nil) && s.readyToRun(j) && room
+		ran := j.awaited == 0 && (room && !s.awaitsClearance(j) || !room && j.fetched == nil) && s.readyToRun(j) && room && s.runCleared(j)
 		if ran {
 			s.open.heavyBytes = requestOverhead + j.bytes + effectOverhead*len(j.fetched.Keys())
-			s.run(j)
 			s.dequeue(q)
 		}
 		if len(q.jobs) > 0 {

@@ -1,6 +1,7 @@
 package sequencer
 
 import (
+	"cmp"
 	"errors"
 	"maps"
 	"slices"
@@ -42,7 +43,8 @@ type rig struct {
 
 	unleased, refusing, frozen bool
 	congested                  bool
-	storesHaveAll              bool // so each sends the accounts of its holds along
+	clearance                  *Clearance // nil clears all
+	storesHaveAll              bool       // so each sends the accounts of its holds along
 
 	questions  []answer // to stores, not yet answered
 	replies    []*wire.Replies
@@ -73,9 +75,11 @@ func (r *rig) elect(last voting.Index) {
 	if last > 1 {
 		tail.Last = engine.Entry{Time: r.log[last-2].Time, Uptime: r.log[last-2].Uptime, Writes: r.log[last-2].Writes}
 	}
-	r.seq = New(Config{Limits: r.limits, IDRetention: time.Hour, FirstFetch: uint64(r.now), Tail: tail}, r, r.now)
+	r.seq = New(Config{Limits: r.limits, IDRetention: time.Hour, FirstFetch: uint64(r.now), Tail: tail, Clear: r.clear}, r, r.now)
 	r.now += time.Millisecond
 }
+
+func (r *rig) clear(bytes int) Clearance { return *cmp.Or(r.clearance, &Clearance{Bytes: bytes}) }
 
 func (r *rig) Propose(data []byte) (voting.Index, error) {
 	if r.refusing {
