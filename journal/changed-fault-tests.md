@@ -307,3 +307,7 @@ These have had no second reader.
 | `TestWritesResumeWhileAHugeOneCrossesAThinLink` | It was expected to fail, and must now pass. Its story is the same |
 | the mutant "the time that an oversize entry needs is held against nobody" | It follows the constant `Oversize`, which is now exported |
 | `TestFloods` | The function that limits the links has moved, to be shared. Its schedules and demands are the same |
+## The check's story `growth`
+
+It kills a store, and later retires every old site. It took the store for missed until the first `holdout site retire` had returned, so a status that rightly said HEALTHY just after that site had gone broke D47 ([the record](promise-check.md)).
+And if the store was of another site, it stopped missing it too early. It is now missed until its own site has been told to retire and status no longer lists that site. Nothing else has changed. In that form it [found a bug](bug-healthy-with-dead-store.md#the-attempt-to-break-it).
