@@ -192,6 +192,32 @@ func TestWhatTheOperatorIsTold(t *testing.T) {
 	}
 }
 
+func TestWhatIsLeavingIsMissedUntilItHasLeft(t *testing.T) {
+	for dead, leave := range map[cluster.Process]func(*cluster.Cluster){
+		"c/store-0": func(c *cluster.Cluster) { c.Sites[2].Retiring = true },
+		"x/witness": func(c *cluster.Cluster) { c.Entries[0].Retiring = true },
+		"y/gateway": func(c *cluster.Cluster) { c.Entries[1].Gateways[0].Leaving = true },
+	} {
+		c := cluster.Loopback(everybody, []string{"x", "y"}, 1, 1000)
+		a := healthy(c)
+		a.add("y/gateway", &gateway.Status{Writable: true, Leader: "a"})
+		a.add("y/witness", nil)
+		for _, log := range a.logs {
+			log.Panel, log.RoundTrips["y"] = []string{"x", "y"}, 1
+		}
+		if status := a.sumUp(c); status.Health != Healthy {
+			t.Fatalf("before anything leaves:\n%v", status)
+		}
+		leave(c)
+		delete(a.up, dead)
+		delete(a.stores, dead)
+		delete(a.gateways, dead)
+		if status := a.sumUp(c); status.Health != Degraded || !strings.Contains(status.String(), "`holdout layout follow`") {
+			t.Errorf("%s is dead, and has yet to leave:\n%v", dead, status)
+		}
+	}
+}
+
 func TestAWarningCountsTheCopiesThatWouldBeLeft(t *testing.T) {
 	c := cluster.Loopback(everybody, []string{"x"}, 1, 1000)
 	a := healthy(c)
