@@ -58,7 +58,8 @@ to finish, or with --abandon to go back, which it allows only if no log has the 
 	}
 	target.register(cmd)
 	cmd.Flags().StringVar(&choice.Site, "from", "", "the site to go on from (default: the one that is furthest along)")
-	cmd.Flags().BoolVar(&choice.AcceptTorn, "accept-torn", false, "go on from stores that stand some writes apart for good; each of those may be half applied")
+	cmd.Flags().Bool("accept-torn", false, "")
+	_ = cmd.Flags().MarkDeprecated("accept-torn", "and does nothing: a recovery never leaves a write half applied")
 	cmd.Flags().BoolVar(&dryRun, "dry-run", false, "only show what would happen")
 	cmd.Flags().BoolVar(&abandon, "abandon", false, "give up a recovery that was interrupted before it began")
 	cmd.MarkFlagsMutuallyExclusive("abandon", "dry-run")

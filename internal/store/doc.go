@@ -30,6 +30,7 @@
 //	getting a partition     survey, mover, sources, pull, delivery, progress
 //	giving one              supply, fallback, stream, milestones, throttle
 //	backups and the scrub   stroll, stride, export, restore, compare
+//	a forced recovery       orphan, remains, checkpoint, redo, rewind
 //	the disk                pebble, blocks, pace, fault, patrol, intact
 //	telling others          status, room
 //

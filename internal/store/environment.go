@@ -19,6 +19,8 @@ type environment struct {
 	clock  clock.Clock
 	log    *slog.Logger
 	stop   func(error) // ends the process
+	// sharesSite reports whether the store keeps its past: see checkpoint.go. It is nil for a database that follows no log.
+	sharesSite func() bool
 }
 
 func newEnvironment(config process.Config, on shelf, t tuning, stop func(error)) (environment, error) {

@@ -38,7 +38,7 @@ func (a *applier) openFallback() {
 	}
 	a.triedFallback = true
 	env := a.environment
-	env.shelf.back, env.budget = true, divide(minMemoryBytes)
+	env.shelf.back, env.sharesSite, env.budget = true, nil, divide(minMemoryBytes)
 	old, err := openReplica(env, mark{}, holdingAll(0, cluster.PartitionSet{}))
 	if err != nil {
 		a.log.Warn("the previous database cannot be offered to peers", "why", err)

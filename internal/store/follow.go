@@ -69,6 +69,7 @@ func (a *applier) run(ctx context.Context) {
 		case c := <-a.condemnations:
 			if r := a.replica.Load(); r != nil {
 				a.drop(r, only(c.partition), c.why)
+				r.past.spoilt.Store(true)
 			}
 			close(c.done)
 		case found := <-a.search.found:

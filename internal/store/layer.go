@@ -21,8 +21,9 @@ import (
 // bulk has no pointers, which keeps it out of the garbage collector's way.
 type layer struct {
 	born  time.Duration
-	marks []mark // one for each entry
-	data  []byte // paths and values
+	marks []mark               // one for each entry
+	fed   cluster.PartitionSet // by all of them
+	data  []byte               // paths and values
 	// large values are not copied, since that would be under the window's lock. In data, each has its number here.
 	large       [][]byte
 	largeBytes  int
@@ -63,6 +64,7 @@ const (
 func newLayer(now time.Duration, before *layer) *layer {
 	return &layer{
 		born:        now,
+		fed:         cluster.AllPartitions(),
 		data:        make([]byte, 0, len(before.data)*9/8),
 		versions:    make([]version, 0, len(before.versions)*9/8),
 		chains:      makeChains(len(before.versions)),
@@ -124,6 +126,7 @@ func (l *layer) add(e engine.Effect, hash uint64) {
 // part makes a layer of the entries from one index through another.
 func (l *layer) part(secret keyhash.Secret, from, through voting.Index) *layer {
 	part, versions := newLayer(l.born, &layer{}), l.versions
+	part.fed = l.fed
 	for _, m := range l.marks[from-l.first() : through-l.first()+1] {
 		for part.marks = append(part.marks, m); len(versions) > 0 && l.indexOf(&versions[0]) <= m.Index; versions = versions[1:] {
 			if v := &versions[0]; l.indexOf(v) == m.Index {

@@ -54,13 +54,17 @@ func (s *Server) keepCommonPosition(ctx context.Context) {
 	}
 }
 
+// neighbours lists the other stores of the own site.
+func (s *Server) neighbours() []cluster.Process {
+	return slices.DeleteFunc(s.layout.Current().Stores(s.self.Place()), func(p cluster.Process) bool { return p == s.self })
+}
+
 // commonMark is the highest at which the stores of the own site have every partition.
 func (s *Server) commonMark(ctx context.Context, r *replica) (mark, bool) {
 	ctx, cancel := context.WithTimeout(ctx, neighbourPatience)
 	defer cancel()
 	offers := []offer{s.offerOf(r)}
-	neighbours := slices.DeleteFunc(s.layout.Current().Stores(s.self.Place()), func(p cluster.Process) bool { return p == s.self })
-	for a := range s.askAll(ctx, neighbours, 0) {
+	for a := range s.askAll(ctx, s.neighbours(), 0) {
 		if a.refusal == nil {
 			offers = append(offers, a.offer)
 		}

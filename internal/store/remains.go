@@ -35,7 +35,8 @@ const alignmentFile = "alignment.json"
 type Remains struct {
 	At         dump.Moment
 	Partitions cluster.PartitionSet
-	Floor      voting.Index // the lowest that it can still go back to
+	Floor      voting.Index // the lowest that it can still go back to in memory
+	Past       []Reach      `json:",omitempty"` // where its checkpoints lead
 	Layout     []byte       // encoded
 	Origin     string       // the backup that its data started from, if any
 }
@@ -99,7 +100,11 @@ func (s *Server) remains() (Remains, error) {
 	}
 	layout, partitions := s.layout.Current(), v.holdings.readable(v.at.Index)
 	floor, _ := v.replica.window.reach()
-	return Remains{v.moment(layout.Format), partitions, max(floor.Index, v.holdings.highestSince(partitions)), layout.EncodeLayout(), layout.RestoredFrom}, nil
+	past := v.replica.past.reaches()
+	for i := range past {
+		past[i].Through.Format = layout.Format
+	}
+	return Remains{v.moment(layout.Format), partitions, max(floor.Index, v.holdings.highestSince(partitions)), past, layout.EncodeLayout(), layout.RestoredFrom}, nil
 }
 
 func (s *Server) audit(ctx context.Context, share Share) (excesses []Excess, err error) {
@@ -131,10 +136,18 @@ func (s *Server) audit(ctx context.Context, share Share) (excesses []Excess, err
 }
 
 // align leaves the window's later entries in memory, so they go when the server closes for the era.
+// A share that the window does not have is made from a checkpoint.
 func (s *Server) align(ctx context.Context, a Alignment) error {
 	v, err := s.intact(a.Share)
 	if err != nil {
-		return err
+		if v, err = s.intact(Share{At: latest}); err != nil {
+			return err
+		}
+		defer v.close()
+		ctx, cancel := context.WithCancel(ctx)
+		defer cancel()
+		defer context.AfterFunc(v.replica.closing, cancel)()
+		return s.rewind(ctx, v.replica, a)
 	}
 	defer v.close()
 	r := v.replica
@@ -191,6 +204,7 @@ func (r *replica) moveUp(a Alignment, end voting.Position) error {
 		return err
 	}
 	defer v.close()
+	r.tend(func() { r.past.drop(func(checkpoint) bool { return true }) }) // none leads to where it goes
 	b := r.newBatch(0)
 	for _, e := range a.Excesses {
 		path := appendPath(nil, e.Account, r.secret.Hash(e.Account))

@@ -1,7 +1,6 @@
 package store
 
 import (
-	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -11,7 +10,6 @@ import (
 	"holdout/internal/codec"
 	"holdout/internal/dump"
 	"holdout/internal/engine"
-	"holdout/internal/lab/known"
 	"holdout/internal/voting"
 	"holdout/internal/wire"
 )
@@ -147,7 +145,7 @@ func TestAStoreWhoseLogDiesWaitsAWhileForASilentNeighbour(t *testing.T) {
 }
 
 // The power fails, and the log's disk is lost, when only the payee's store has flushed a transfer.
-// The stores are then given the orders of `holdout recover --accept-torn`.
+// The stores are then given the orders of `holdout recover`.
 func TestStoresThatCrashApartWithTheirLogKeepTheTotal(t *testing.T) {
 	t.Parallel()
 	r := newRig(t)
@@ -166,28 +164,15 @@ func TestStoresThatCrashApartWithTheirLogKeepTheTotal(t *testing.T) {
 	disks = append(disks, payee.crashAfterFlush())
 	r.log("two").silent.Store(true)
 
-	var remains [2]Remains
 	for i, s := range stores {
-		var err error
 		stores[i] = s.restartOn(disks[i])
-		if remains[i], err = stores[i].remains(); err != nil {
-			t.Fatal(err)
-		}
 	}
-	end := remains[1].At
-	if remains[1].Floor <= opened {
-		end = remains[0].At // the command would take the transfer back whole
+	if end := r.recoverFrom(stores); end != opened {
+		t.Errorf("they go on from index %d, not %d", end, opened)
 	}
-	for i, s := range stores {
-		if err := s.align(t.Context(), Alignment{Share{min(remains[i].At.Index, end.Index), s.owned()}, 101, end, nil}); err != nil {
-			t.Fatal(err)
-		}
-		disks[i] = s.crash()
-	}
-	r.cluster = r.cluster.InEra(voting.Era{Number: 101, Founder: 1, End: voting.Position{Index: end.Index}}.Apart())
 	var tally engine.Tally
 	for i, s := range stores {
-		v, err := s.restartOn(disks[i]).intact(Share{At: latest})
+		v, err := s.intact(Share{At: latest})
 		if err != nil {
 			t.Fatal(err)
 		}
@@ -197,9 +182,7 @@ func TestStoresThatCrashApartWithTheirLogKeepTheTotal(t *testing.T) {
 		}
 		tally.Count(transfer[i].Key, value.value)
 	}
-	var seen error
 	if total := tally.Available.Int64(); total != 200 {
-		seen = fmt.Errorf("accounts that were opened with 200 have %d", total)
+		t.Errorf("accounts that were opened with 200 have %d", total)
 	}
-	known.Bug(t, "torn-recovery", "have 230", seen)
 }

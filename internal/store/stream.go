@@ -12,6 +12,7 @@ import (
 
 	"holdout/internal/cluster"
 	"holdout/internal/codec"
+	"holdout/internal/dump"
 	"holdout/internal/transport"
 	"holdout/internal/voting"
 )
@@ -143,11 +144,16 @@ type offer struct {
 	bytesEach  uint64               // roughly
 	archive    uint64               // as in a cursor
 	busy       bool                 // clients are waiting for its reads
+	reaches    []Reach              // of its disk, in format 6
 }
 
 func (o offer) encode() []byte {
 	b := o.durable.Append(o.partitions.Append(o.at.append(codec.AppendBool(nil, false))))
-	return codec.AppendBool(codec.AppendUint(codec.AppendUint(b, o.bytesEach), o.archive), o.busy)
+	b = codec.AppendBool(codec.AppendUint(codec.AppendUint(b, o.bytesEach), o.archive), o.busy)
+	for _, reach := range o.reaches {
+		b = reach.Partitions.Append(codec.AppendUint(codec.AppendUint(b, reach.From), reach.Through.Index))
+	}
+	return b
 }
 
 func (s *stream) receiveOffer() (offer, error) {
@@ -157,6 +163,9 @@ func (s *stream) receiveOffer() (offer, error) {
 	}
 	o := offer{at: readMark(r), partitions: cluster.ReadPartitionSet(r), durable: cluster.ReadPartitionSet(r)}
 	o.bytesEach, o.archive, o.busy = r.Uint(), r.Uint(), r.Bool()
+	for r.Len() > 0 {
+		o.reaches = append(o.reaches, Reach{voting.Index(r.Uint()), dump.Moment{Index: voting.Index(r.Uint())}, cluster.ReadPartitionSet(r)})
+	}
 	return o, r.Finish()
 }
 

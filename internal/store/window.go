@@ -76,7 +76,7 @@ func (w *window) add(now time.Duration, e *wire.Applied, fed cluster.PartitionSe
 		w.open, w.layers = next, append(w.layers[:len(w.layers):len(w.layers)], next)
 	}
 	l := w.open
-	l.marks = append(l.marks, w.applied)
+	l.marks, l.fed = append(l.marks, w.applied), l.fed.Intersect(fed)
 	prefetch := func(cached, others []uint64) { l.prefetchChains(cached); l.prefetchChains(others) }
 	for i, hash := range hashAhead(w.secret, len(e.Effects), keysOf(e.Effects), prefetch) {
 		if fed.Has(cluster.PartitionOfHash(hash)) {

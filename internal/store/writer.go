@@ -28,6 +28,7 @@ func (r *replica) writeLayers() {
 			flush, nextCheck = r.checkRoom(), now+measureEvery/2
 		}
 		if r.diskFull.Load() {
+			r.past.closeSegment() // so that its room can be had
 			clock.Sleep(r.closing, writerTick)
 			continue
 		}
@@ -74,6 +75,9 @@ func (r *replica) writeOldest(now time.Duration, everything bool) (wrote bool, e
 	l := r.window.retire(now, everything)
 	if l == nil {
 		return false, nil
+	}
+	if err := r.logRedo(l); err != nil {
+		return false, err
 	}
 	b := r.newBatch(len(l.data) + l.largeBytes + 16*len(l.versions))
 	arriving, deletes := r.holdings().arriving, false

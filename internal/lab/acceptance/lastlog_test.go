@@ -1,6 +1,7 @@
 package acceptance
 
 import (
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"os"
@@ -8,9 +9,16 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
+	"github.com/redis/go-redis/v9"
+
+	"holdout/internal/cluster"
 	"holdout/internal/lab/demotest"
+	"holdout/internal/operation"
 	"holdout/internal/operator/admin"
+	"holdout/internal/store"
+	"holdout/internal/voting"
 )
 
 // The last site's log is lost twice: under load, and then for an old copy of itself, with a restart
@@ -82,4 +90,92 @@ func TestTheLastSiteGoesOnFromItsStores(t *testing.T) {
 	followTheRunbook()
 	expect(t, client, "TRANSFER late alice bob 30", 70)
 	expect(t, client, "BALANCE alice bob", [][]int{{70, 0}, {30, 0}})
+}
+
+// The last site is killed under load, and its log's disk is gone. Its stores are left at their last
+// flushes, seconds apart. The operator does what "The last log is lost" says, and no more.
+func TestTheLastSiteIsKilledUnderLoadAndLosesItsLog(t *testing.T) {
+	t.Parallel()
+	d := demotest.Start(t, "--no-delay")
+	client := d.Client("nyc")
+	for n := range tellerAccounts {
+		expect(t, client, fmt.Sprintf("OPEN account-%d %d", n, openingBalance), 1)
+	}
+	for _, site := range []string{"sea", "sjc", "dal", "ash"} {
+		operate(t, d, "drain --yes "+site, "is drained")
+	}
+	faultEach(d, "kill", "sea", "sjc", "dal", "ash")
+
+	// One payer repeats each transfer until it is answered, so the log has them in their order.
+	transfer := func(n int64) (from, to int64) { return n % tellerAccounts, (n + 1 + n%7) % tellerAccounts }
+	var paid atomic.Int64
+	var stopped atomic.Bool
+	var paying sync.WaitGroup
+	defer stopped.Store(true)
+	paying.Go(func() {
+		for !stopped.Load() {
+			n := paid.Load()
+			if from, to := transfer(n); client.Do(t.Context(), "TRANSFER", n, fmt.Sprint("account-", from), fmt.Sprint("account-", to), 1+n%100).Err() == nil {
+				paid.Add(1)
+			}
+			time.Sleep(2 * time.Millisecond)
+		}
+	})
+	d.AwaitStatus("some load", func(admin.Status) bool { return paid.Load() > 50 })
+	stores := func() (statuses [2]store.Status) {
+		for i := range statuses {
+			demotest.Await(t, "a store's status", func() error {
+				return admin.Ask(t.Context(), operation.NewClient(d.Cluster()), cluster.StoreAt("chi", i), &statuses[i])
+			})
+		}
+		return statuses
+	}
+	safe := paid.Load()
+	var after voting.Index
+	d.AwaitStatus("the log to say how far that is", func(admin.Status) bool { after = logStatus(t, d, "chi").Voting.Last.Index; return after > 0 })
+	d.AwaitStatus("both stores to have flushed that, and one of them more", func(admin.Status) bool {
+		s := stores()
+		return min(s[0].Flushed, s[1].Flushed) >= after && s[0].Flushed != s[1].Flushed
+	})
+	killAtOnce(t, d, "chi")
+	stopped.Store(true)
+	client.Close()
+	paying.Wait()
+	must(t, os.RemoveAll(d.Process("chi/log").Dir))
+
+	d.Fault("start chi")
+	d.AwaitStatus("the remedy", func(s admin.Status) bool {
+		return strings.Contains(s.Remedy, "`holdout recover` goes on from the stores")
+	})
+	awaitStores(t, d, "chi")
+	left := stores()
+	words := []string{"goes on from the stores", "has begun at chi"}
+	if apart := max(left[0].Writes, left[1].Writes) - min(left[0].Writes, left[1].Writes); apart > 0 {
+		words = append(words, fmt.Sprintf("the last %d writes. Those are dropped whole", apart))
+	}
+	must(t, forceRecovery(t, d, "recover from chi", words...))
+	d.AwaitStatus("the gateway to open again", func(s admin.Status) bool { return s.Entries["nyc"].Writable })
+	client = d.Client("nyc")
+	expectMoneyConserved(t, client)
+
+	// The ids that are known are the first so many, and the balances are what just those have made them.
+	var kept int64
+	var moved [tellerAccounts]int64
+	for n := range paid.Load() + 1 {
+		err := client.Do(t.Context(), "LOOKUP", n).Err()
+		if errors.Is(err, redis.Nil) {
+			continue
+		} else if must(t, err); n != kept {
+			t.Fatalf("transfer %d is kept, and %d is not", n, kept)
+		}
+		from, to := transfer(n)
+		kept, moved[from], moved[to] = kept+1, moved[from]-1-n%100, moved[to]+1+n%100
+	}
+	if t.Logf("%d of %d transfers are kept; the stores had %d and %d writes", kept, paid.Load(), left[0].Writes, left[1].Writes); kept < safe {
+		t.Fatalf("both stores had flushed %d transfers", safe)
+	}
+	for n, amount := range moved {
+		expect(t, client, fmt.Sprint("BALANCE account-", n), [][]int64{{openingBalance + amount, 0}})
+	}
+	expect(t, client, "SET afterwards 1", "OK")
 }

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"time"
 
 	"holdout/internal/cluster"
 	"holdout/internal/dump"
@@ -20,15 +21,15 @@ import (
 // to lead up to them. They may stand at different positions, and a recovery needs one.
 type wholeCopy struct {
 	site          string
+	stores        []cluster.Process // all that may have a share
 	shares        map[cluster.Process]store.Share
 	ahead, behind dump.Moment      // the furthest of the stores, and the least far
-	end           dump.Moment      // one of those two
-	torn          bool             // the writes between them would be in some partitions only
+	end           dump.Moment      // that they all come to
 	excesses      map[string]int64 // by account, of what is held over the open holds
 }
 
 // pieced reports whether there is a copy to go on from, and it was never the state at any position.
-func (c *wholeCopy) pieced() bool { return c != nil && (c.torn || len(c.excesses) > 0) }
+func (c *wholeCopy) pieced() bool { return c != nil && len(c.excesses) > 0 }
 
 func positionOf(m dump.Moment) voting.Position {
 	return voting.Position{Term: m.Term, Index: m.Index, Mark: m.Mark}
@@ -44,7 +45,7 @@ func (s *survivors) wholeCopies() (all []*wholeCopy) {
 			return !ok || s.layout.Era.Number > remains.At.Term.Era() && !s.layout.Era.Keeps(positionOf(remains.At))
 		})
 		slices.SortStableFunc(stores, func(a, b cluster.Process) int { return cmp.Compare(s.stores[b].At.Index, s.stores[a].At.Index) })
-		c, lacking := &wholeCopy{site: site.Name, shares: map[cluster.Process]store.Share{}}, cluster.AllPartitions()
+		c, lacking := &wholeCopy{site: site.Name, stores: stores, shares: map[cluster.Process]store.Share{}}, cluster.AllPartitions()
 		for _, p := range stores {
 			remains := s.stores[p]
 			if share := remains.Partitions.Intersect(lacking); share.Len() > 0 {
@@ -70,35 +71,45 @@ func (s *survivors) outdoes(at dump.Moment, founder cluster.Process) bool {
 }
 
 // settle finds the one position that a copy can stand for, and gives up as little as it can.
-func (r *Recovery) settle(ctx context.Context, c *wholeCopy, acceptTorn bool) error {
+func (r *Recovery) settle(ctx context.Context, c *wholeCopy) error {
 	if _, up := r.statuses[cluster.LogAt(c.site)]; !up {
 		return fmt.Errorf("start %s, on an empty folder if its disk is lost, and run this again", cluster.LogAt(c.site))
 	}
 	if !r.ofOneHistory(c) {
-		return errors.New("but they are of different histories, or were restored from different backups")
+		return errTwoHistories
 	}
 	if c.end = c.ahead; c.ahead == c.behind {
 		return nil
 	}
-	writes := c.ahead.Writes - c.behind.Writes
-	switch {
-	case writes == 0:
+	common, shares := store.Common(r.reaches(c))
+	if c.ahead.Writes == c.behind.Writes {
 		// Then only a hold's expiry can span them. Whichever half was applied, the account is made to agree
 		// with the hold, which expires again if it is still open. Keys that a store has not swept, it will.
-		return r.audit(ctx, c)
-	case !slices.ContainsFunc(slices.Collect(maps.Keys(c.shares)), func(p cluster.Process) bool { return r.stores[p].Floor > c.behind.Index }):
-		c.end = c.behind
-		for p, share := range c.shares {
-			c.shares[p] = store.Share{At: c.end.Index, Partitions: share.Partitions}
+		if err := r.audit(ctx, c); err != nil || len(c.excesses) == 0 || shares == nil || common.Writes < c.ahead.Writes {
+			return err
 		}
-		return nil
 	}
-	if c.torn = true; !acceptTorn {
-		return fmt.Errorf("but they stand %d writes apart, from %s to %s, and can no longer go back to one position. "+
-			"With `--from %s --accept-torn`, it keeps all that they have, and each of those writes may be lost or half applied",
-			writes, moment(uint64(c.behind.Time)), moment(uint64(c.ahead.Time)), c.site)
+	if shares == nil || common.Index <= 1 { // the state after a log's first entry is empty
+		return fmt.Errorf("but they stand %d writes apart, from %s to %s, and cannot go back to one position, so any of those would be half applied. "+
+			"Start any store of %s that is down. Failing that, go on from another site, or restore a backup",
+			c.ahead.Writes-c.behind.Writes, moment(uint64(c.behind.Time)), moment(uint64(c.ahead.Time)), c.site)
 	}
-	return r.audit(ctx, c)
+	if c.end, c.shares, c.excesses = common, shares, nil; !r.ofOneHistory(c) {
+		return errTwoHistories
+	}
+	return nil
+}
+
+var errTwoHistories = errors.New("but they are of different histories, or were restored from different backups")
+
+// reaches says where each store can go back to, in memory or from a checkpoint.
+func (s *survivors) reaches(c *wholeCopy) map[cluster.Process][]store.Reach {
+	all := map[cluster.Process][]store.Reach{}
+	for _, p := range c.stores {
+		remains := s.stores[p]
+		all[p] = append([]store.Reach{{From: remains.Floor, Through: remains.At, Partitions: remains.Partitions}}, remains.Past...)
+	}
+	return all
 }
 
 // ofOneHistory reports whether each store of a copy could have come to where each later one is.
@@ -146,7 +157,7 @@ func (r *Recovery) chooseStores(ctx context.Context, o Choice) error {
 		if o.Site != "" && c.site != o.Site || !r.outdoes(c.ahead, r.founder) {
 			continue
 		}
-		if err := r.settle(ctx, c, o.AcceptTorn); err != nil {
+		if err := r.settle(ctx, c); err != nil {
 			refusal = errors.Join(refusal, fmt.Errorf("the stores of %s have every partition, and more than any log to go on from: %w. "+
 				"Empty none of them; if they stand at one position, `holdout backup FOLDER --leaderless --from %[1]s` saves them", c.site, err))
 		} else if refusal == nil || o.Site != "" {
@@ -173,12 +184,15 @@ func (s *survivors) storesLayout() *cluster.Cluster {
 	return newest
 }
 
+// alignPatience lets a store replay the most that it keeps of its redo log.
+const alignPatience = 30 * time.Minute
+
 // alignStores has each store put its share on its disk, and be ready to go on from the era's end.
 func (r *Recovery) alignStores(ctx context.Context) error {
 	if r.copy == nil {
 		return nil
 	}
-	ctx, cancel := context.WithTimeout(ctx, patience)
+	ctx, cancel := context.WithTimeout(ctx, alignPatience)
 	defer cancel()
 	var failure error
 	failures := operation.FromAll(slices.Collect(maps.Keys(r.copy.shares)), func(p cluster.Process) (error, error) {
@@ -215,19 +229,15 @@ func (r *Recovery) whatOfStores() (text string) {
 	if c == nil {
 		return text
 	}
-	writes := c.ahead.Writes - c.behind.Writes
+	writes := c.ahead.Writes - c.end.Writes
 	text += fmt.Sprintf("The log of %s does not lead up to its stores, so it is set aside, and the cluster goes on from the stores.\n", c.site)
 	if len(c.excesses) > 0 {
 		text += fmt.Sprintf("In %d accounts, money moves between held and available, so that they agree with their open holds.\n", len(c.excesses))
 	}
 	switch {
-	case c.torn:
-		return text + fmt.Sprintf("THEY STAND %d WRITES APART. Each write from %s to %s MAY BE LOST OR HALF APPLIED:\n"+
-			"money may have left one account and not reached the other, or the reverse, so the total can be wrong and a balance negative.\n"+
-			"An id may be forgotten though it moved money, or known though it did not, and a settled hold may be open again.\n"+
-			"Do not send those again. Set the accounts right from your own books; `holdout backup` prints their total.\n", writes, moment(uint64(c.behind.Time)), moment(uint64(c.ahead.Time)))
 	case writes > 0:
-		return text + fmt.Sprintf("Only some of the stores have their part of the last %d writes. Those parts are dropped, and all else that they have is kept.\n", writes)
+		return text + fmt.Sprintf("They go back to index %d, the last position that all of them can reach. Every write up to %s is kept, and no later one.\n"+
+			"Some of them have parts of the last %d writes. Those are dropped whole, with their ids.\n", c.end.Index, moment(uint64(c.end.Time)), writes)
 	case c.ahead != c.behind:
 		return text + "They stand at different positions, with no write in between. Every write that they have is kept.\n"
 	}

@@ -22,7 +22,8 @@ func (f *fakeCluster) storeAt(n int, index, floor voting.Index, writes uint64) {
 // Every log ends at 100, after 100 writes. The stores of chi have gone on, to 200 and beyond.
 func TestARecoveryGoesOnFromStoresThatNoLogLeadsUpTo(t *testing.T) {
 	for name, c := range map[string]struct {
-		index, floor voting.Index // of the second store; the first is at 200, after 150 writes
+		index, floor voting.Index    // of the second store; the first is at 200, after 150 writes
+		past         [2]voting.Index // its checkpoint, and how far that leads
 		writes       uint64
 		tornHold     bool
 		logDown      bool
@@ -35,7 +36,10 @@ func TestARecoveryGoesOnFromStoresThatNoLogLeadsUpTo(t *testing.T) {
 		"writes apart, in reach":   {index: 230, floor: 190, writes: 157, end: 200, says: "the last 7 writes"},
 		"an expiry apart":          {index: 230, floor: 230, writes: 150, tornHold: true, end: 230, says: "In 1 accounts"},
 		"writes apart":             {index: 230, floor: 230, writes: 157, says: "7 writes apart"},
-		"writes apart, accepted":   {index: 230, floor: 230, writes: 157, choice: Choice{"chi", true}, end: 230, says: "HALF APPLIED"},
+		"writes apart, by name":    {index: 230, floor: 230, writes: 157, choice: Choice{"chi"}, says: "cannot go back to one position"},
+		"crashed apart":            {index: 230, floor: 230, past: [2]voting.Index{120, 230}, writes: 157, end: 200, says: "the last 7 writes"},
+		"a checkpoint too late":    {index: 230, floor: 230, past: [2]voting.Index{201, 230}, writes: 157, says: "7 writes apart"},
+		"a redo log with a gap":    {index: 230, floor: 230, past: [2]voting.Index{120, 199}, writes: 157, says: "7 writes apart"},
 		"their log is not started": {index: 200, floor: 200, writes: 150, logDown: true, says: "start chi/log"},
 		"given up by name":         {index: 200, floor: 200, writes: 150, choice: Choice{Site: "ash"}, end: 100, says: "THE STORES OF chi HAVE A WHOLE COPY"},
 	} {
@@ -44,7 +48,10 @@ func TestARecoveryGoesOnFromStoresThatNoLogLeadsUpTo(t *testing.T) {
 			f.storeAt(0, 200, 200, 150)
 			f.storeAt(1, c.index, c.floor, c.writes)
 			f.change("chi/log", func(p *fakeProcess) { p.remains.Stores, p.down = nil, c.logDown })
-			f.change("chi/store-1", func(p *fakeProcess) { p.tornHold = c.tornHold })
+			f.change("chi/store-1", func(p *fakeProcess) {
+				p.tornHold = c.tornHold
+				p.holds.Past = []store.Reach{{From: c.past[0], Through: dump.Moment{Term: 2, Index: c.past[1]}, Partitions: p.holds.Partitions}}
+			})
 			r, err := planRecovery(t.Context(), f.Client, c.choice)
 			if f.wantNoOrders(t); c.end == 0 {
 				wantError(t, err, c.says)
@@ -61,7 +68,7 @@ func TestARecoveryGoesOnFromStoresThatNoLogLeadsUpTo(t *testing.T) {
 			if _, err := r.Force(t.Context()); err != nil {
 				t.Fatal(err)
 			}
-			if era := f.layouts["chi/log"].Current().Era; era.Keeps(r.era.End) == (c.tornHold || c.choice.AcceptTorn) {
+			if era := f.layouts["chi/log"].Current().Era; era.Keeps(r.era.End) == c.tornHold {
 				t.Errorf("a store that is really at %v must be kept just if the state is that position's; the era is %+v", r.era.End, era)
 			}
 			orders := f.ordersSoFar()
@@ -86,7 +93,7 @@ func TestStoresOfTwoHistoriesAreNotPutTogether(t *testing.T) {
 			f.storeAt(1, 200, 200, 150)
 			f.change("chi/log", func(p *fakeProcess) { p.remains.Stores = nil })
 			f.change("chi/store-1", func(p *fakeProcess) { spoil(p.holds) })
-			_, err := planRecovery(t.Context(), f.Client, Choice{"chi", true})
+			_, err := planRecovery(t.Context(), f.Client, Choice{"chi"})
 			wantError(t, err, "different histories")
 		})
 	}

@@ -1,0 +1,401 @@
+package store
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"holdout/internal/clock"
+	"holdout/internal/cluster"
+	"holdout/internal/codec"
+	"holdout/internal/dump"
+	"holdout/internal/folder"
+	"holdout/internal/store/ids"
+	"holdout/internal/voting"
+)
+
+// Each store flushes at its own pace, so a crash leaves a site's stores at different positions, and
+// only the log leads from those to one. In case the log's disk is lost too, a store keeps its recent
+// past: checkpoints, which are hard links to what a flush left, and a redo log of what followed.
+//
+// Invariant: a checkpoint goes only once the site's stores have said that their disks can all come
+// to one index, and a later checkpoint gives as much there. So there always is such an index. No store
+// waits for another, and none has to flush at a certain time.
+//
+// The exceptions bound the disk's use, and can make a recovery refuse but never err: maxCheckpoints,
+// maxOldRedoBytes, and a disk that stays cramped.
+
+const (
+	pastDir          = "past" // in the database's directory, so that it goes wherever that goes
+	checkpointPrefix = "checkpoint-"
+	labelFile        = "label" // written last, and removed first
+
+	// While a neighbour is down none can go. The older half then stays, for where that
+	// neighbour stands, and the newer half moves on, for when it has caught up.
+	maxCheckpoints = 8
+	// The older half keeps so much of the redo log.
+	maxOldRedoBytes, maxOldSegments = 1 << 30, 256
+
+	// A checkpoint is made after each flush if so much would be replayed, and otherwise after idleFlushes.
+	checkpointAtBytes = 16 << 20
+	idleFlushes       = 12
+	// crampedFlushes is how many times flushEvery a cramped disk waits for checkpoints to go in the usual way.
+	crampedFlushes = 3
+)
+
+// past is what a database keeps in order to go back.
+type past struct {
+	files vfs.FS
+	dir   string
+
+	tending sync.Mutex // held while checkpoints are made, used or removed
+	links   bool       // the file system has been seen to have hard links; under tending
+
+	mu          sync.Mutex
+	checkpoints []checkpoint // oldest first
+	segments    []*segment   // likewise; they do not overlap
+
+	writer  redoWriter
+	rotate  atomic.Bool // the open segment should end
+	starved atomic.Bool // the room is needed
+	spoilt  atomic.Bool // a partition has been found wrong, and so the checkpoints may be
+}
+
+type checkpoint struct {
+	at         mark
+	partitions cluster.PartitionSet // that are exact there
+}
+
+func (c checkpoint) name() string { return fmt.Sprintf("%s%020d", checkpointPrefix, c.at.Index) }
+
+func (p *past) path(names ...string) string {
+	return p.files.PathJoin(append([]string{p.dir}, names...)...)
+}
+
+func (p *past) makeDir() error {
+	if err := p.files.MkdirAll(p.dir, 0o755); err != nil {
+		return err
+	}
+	return folder.SyncDirOn(p.files, p.files.PathDir(p.dir))
+}
+
+func (r *replica) keepsPast() bool {
+	return r.sharesSite != nil && r.sharesSite() && !r.holdings().rebuilding && !r.past.starved.Load()
+}
+
+// loadPast takes up what is whole, as far as the last flush, and removes the rest. Nothing here
+// is needed to serve, so no fault in it keeps the database from opening.
+func (r *replica) loadPast(flushed mark) {
+	p := &r.past
+	p.files, p.dir, p.writer.written = r.shelf.files, r.shelf.files.PathJoin(r.shelf.current(), pastDir), flushed.Position
+	if r.sharesSite == nil {
+		return
+	}
+	names, _ := p.files.List(p.dir)
+	slices.Sort(names)
+	through := flushed.Index // what a crash has taken back, the next segment has again
+	for _, name := range slices.Backward(names) {
+		if strings.HasPrefix(name, segmentPrefix) {
+			if s := p.readSegment(name, through); s != nil {
+				p.segments, through = slices.Insert(p.segments, 0, s), s.after.Index
+				continue
+			}
+		} else if c, ok := p.readLabel(name); ok && c.at.Index <= flushed.Index {
+			p.checkpoints = slices.Insert(p.checkpoints, 0, c)
+			continue
+		}
+		p.remove(name)
+	}
+	if len(p.checkpoints) == 0 && r.keepsPast() {
+		r.makeCheckpoint()
+	}
+}
+
+func (p *past) readLabel(name string) (checkpoint, bool) {
+	label, _ := folder.ReadFileOn(p.files, p.path(name, labelFile))
+	in := codec.NewReader(checked(label))
+	c := checkpoint{readMark(in), cluster.ReadPartitionSet(in)}
+	return c, in.Finish() == nil && c.name() == name
+}
+
+// remove leaves to the next start what it cannot remove.
+func (p *past) remove(name string) {
+	if strings.HasPrefix(name, checkpointPrefix) && p.files.Remove(p.path(name, labelFile)) == nil {
+		_ = folder.SyncDirOn(p.files, p.path(name))
+	}
+	_ = p.files.RemoveAll(p.path(name))
+}
+
+// makeCheckpoint links what the last flush left, unless another flush comes in between.
+func (r *replica) makeCheckpoint() {
+	p := &r.past
+	d, err := r.readDurable()
+	if err != nil || d.holdings == nil || d.holdings.rebuilding || r.roomLeft() < 4*leastFree {
+		return
+	}
+	c := checkpoint{d.mark, d.holdings.readable(d.mark.Index).Intersect(r.holdings().heldIn(d.holdings))}
+	if all := p.list(); len(all) > 0 && all[len(all)-1].at.Index >= c.at.Index {
+		return
+	}
+	var after durableState
+	if err = r.link(p.path(c.name())); err == nil {
+		after, err = r.readDurable()
+	}
+	whole := err == nil && after.mark == d.mark && bytes.Equal(after.holdings.append(nil), d.holdings.append(nil)) && bytes.Equal(after.manifest, d.manifest)
+	if whole {
+		err = folder.WriteFileOn(p.files, p.path(c.name(), labelFile), withChecksum(c.partitions.Append(c.at.append(nil))))
+	}
+	if err != nil {
+		r.log.Warn("no checkpoint could be made; should the site crash and lose its log, its stores may be of no use", "why", err)
+	}
+	if err != nil || !whole {
+		p.remove(c.name())
+		return
+	}
+	p.rotate.Store(true)
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.checkpoints = append(p.checkpoints, c)
+}
+
+func (r *replica) link(dir string) (err error) {
+	defer recoverDiskFailure(&err)
+	p := &r.past
+	if err := p.makeDir(); err != nil {
+		return err
+	}
+	if !p.links { // or Pebble would copy the whole database
+		if err := p.files.Link(p.files.PathJoin(r.shelf.current(), "LOCK"), p.path("probe")); err != nil {
+			return err
+		}
+		p.remove("probe")
+		p.links = true
+	}
+	if err := r.db.Checkpoint(dir); err != nil {
+		return err
+	}
+	if err := ids.Link(p.files, r.shelf.current(), dir); err != nil {
+		return err
+	}
+	return folder.SyncDirOn(p.files, dir)
+}
+
+func (p *past) list() []checkpoint {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return slices.Clone(p.checkpoints)
+}
+
+// chain is the segments that lead on from a checkpoint without a gap.
+func (p *past) chain(c checkpoint) (chain []extent) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	at := c.at.Position
+	for _, s := range p.segments {
+		if s.last.Index <= at.Index {
+			continue
+		}
+		if s.after != at && (len(chain) > 0 || s.after.Index >= at.Index) {
+			break
+		}
+		chain, at = append(chain, s.extent), s.last.Position
+	}
+	return chain
+}
+
+// reachesOf says where a checkpoint leads. Partitions that were dropped on the way do not get as far.
+func (p *past) reachesOf(c checkpoint) (reaches []Reach) {
+	reach := Reach{c.at.Index, c.at.moment(0), c.partitions}
+	for _, s := range p.chain(c) {
+		if reach.Partitions.Without(s.fed).Len() > 0 {
+			reaches = append(reaches, reach)
+		}
+		reach.Through, reach.Partitions = s.last.moment(0), reach.Partitions.Intersect(s.fed)
+	}
+	return append(reaches, reach)
+}
+
+// partitionsAt is what a checkpoint can give as of an index.
+func (p *past) partitionsAt(c checkpoint, at voting.Index) cluster.PartitionSet {
+	for _, reach := range p.reachesOf(c) {
+		if reach.has(at) {
+			return reach.Partitions
+		}
+	}
+	return cluster.PartitionSet{}
+}
+
+func (p *past) reaches() (all []Reach) {
+	for _, c := range p.list() {
+		all = append(all, p.reachesOf(c)...)
+	}
+	return all
+}
+
+// durableReaches is those that a crash would leave, by their indexes alone.
+func (r *replica) durableReaches() []Reach {
+	flushed, reaches := r.flushedIndex(), r.past.reaches()
+	for i := range reaches {
+		reaches[i].Through = dump.Moment{Index: min(flushed, reaches[i].Through.Index)}
+	}
+	return reaches
+}
+
+// keepPast makes checkpoints, and drops those that the site has no more use for.
+func (s *Server) keepPast(ctx context.Context) {
+	every := s.tuning.flushEvery
+	madeAt := s.clock.Monotonic()
+	askedAt, roomyAt := madeAt, madeAt
+	for clock.Sleep(ctx, every/10) {
+		r, now := s.replica.Load(), s.clock.Monotonic()
+		if r == nil || r.condemned() != nil {
+			continue
+		}
+		// A store whose log is away gives up nothing for room: this may be the very time.
+		fed := s.unfed() < s.tuning.keepVersions || r.outOfRoom()
+		cramped := r.diskFull.Load() || s.report().Cramped()
+		if !cramped {
+			roomyAt = now
+			r.past.starved.Store(false)
+		} else if fed && now-roomyAt > crampedFlushes*every && !r.past.starved.Swap(true) {
+			s.log.Warn("giving up the checkpoints until the disk has room")
+		}
+		s.dropStages(r)
+		r.tend(func() {
+			if spoilt := r.past.spoilt.Swap(false); spoilt || fed && !r.keepsPast() {
+				r.past.drop(func(checkpoint) bool { return true })
+			}
+			if r.keepsPast() && r.checkpointIsDue(now-madeAt, cramped) {
+				madeAt = now
+				r.makeCheckpoint()
+			}
+			r.past.bound(r.flushedIndex())
+		})
+		if len(r.past.list()) > 1 && now-askedAt >= every/2 {
+			askedAt = now
+			if common, slowest, ok := s.siteReach(ctx, r); ok {
+				r.tend(func() { r.past.dropBefore(common, slowest) })
+			}
+		}
+	}
+}
+
+// tend does nothing while the replica closes, or a recovery is using its past.
+func (r *replica) tend(do func()) {
+	if !r.users.TryRLock() {
+		return
+	}
+	defer r.users.RUnlock()
+	if r.past.tending.TryLock() {
+		defer r.past.tending.Unlock()
+		do()
+	}
+}
+
+func (r *replica) checkpointIsDue(since time.Duration, cramped bool) bool {
+	all := r.past.list()
+	if since < r.tuning.flushEvery || len(all) == 0 {
+		return since >= r.tuning.flushEvery
+	}
+	newest, flushed := all[len(all)-1], r.flushedIndex()
+	var redoBytes int64
+	for _, s := range r.past.chain(newest) {
+		redoBytes += s.bytes
+	}
+	outdated := r.past.partitionsAt(newest, flushed) != r.durable.Load().readable(flushed) || newest.partitions != r.served()
+	return flushed > newest.at.Index && (outdated || cramped || redoBytes >= checkpointAtBytes || since >= idleFlushes*r.tuning.flushEvery)
+}
+
+// siteReach asks the neighbours for the highest index at which the site's disks have every partition.
+// It also gives how far the slowest of those that answer has come, which may be a second copy.
+func (s *Server) siteReach(ctx context.Context, r *replica) (common, slowest voting.Index, ok bool) {
+	ctx, cancel := context.WithTimeout(ctx, 4*neighbourPatience)
+	defer cancel()
+	all := map[cluster.Process][]Reach{s.self: r.durableReaches()}
+	slowest = latest
+	for a := range s.askAll(ctx, s.neighbours(), 0) {
+		if a.refusal == nil && len(a.reaches) > 0 {
+			all[a.peer], slowest = a.reaches, min(slowest, a.reaches[len(a.reaches)-1].Through.Index)
+		}
+	}
+	at, shares := Common(all)
+	return at.Index, slowest, shares != nil
+}
+
+// dropBefore drops each checkpoint that gives no more at the common index than a later one.
+// While there are few, that one must also be early enough for the slowest neighbour.
+func (p *past) dropBefore(common, slowest voting.Index) {
+	all := p.list()
+	if slowest = min(common, slowest); len(all) >= maxCheckpoints/2 {
+		slowest = common
+	}
+	p.drop(func(old checkpoint) bool {
+		gives := p.partitionsAt(old, common)
+		return slices.ContainsFunc(all, func(c checkpoint) bool {
+			return old.at.Index < c.at.Index && c.at.Index <= slowest && gives.Without(p.partitionsAt(c, common)).Len() == 0
+		})
+	})
+}
+
+func (p *past) drop(goes func(checkpoint) bool) {
+	for _, c := range p.list() {
+		if goes(c) {
+			p.forget(c)
+			p.remove(c.name())
+		}
+	}
+}
+
+func (p *past) forget(c checkpoint) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.checkpoints = slices.DeleteFunc(p.checkpoints, func(other checkpoint) bool { return other == c })
+}
+
+// bound keeps the checkpoints within their number, and removes the segments that none needs or may have.
+func (p *past) bound(flushed voting.Index) {
+	if all := p.list(); len(all) > maxCheckpoints {
+		p.drop(func(c checkpoint) bool { return c == all[maxCheckpoints/2] })
+	}
+	p.mu.Lock()
+	oldest, recent := flushed, flushed
+	if n := len(p.checkpoints); n > 0 {
+		oldest, recent = p.checkpoints[0].at.Index, p.checkpoints[max(0, n-maxCheckpoints/2)].at.Index
+	}
+	var gone []string
+	var oldBytes, old int64
+	p.segments = slices.DeleteFunc(p.segments, func(s *segment) bool {
+		if s.open || s.last.Index > recent {
+			return false
+		}
+		if s.last.Index > oldest && oldBytes < maxOldRedoBytes && old < maxOldSegments {
+			oldBytes, old = oldBytes+s.bytes, old+1
+			return false
+		}
+		gone = append(gone, segmentName(s.after.Index))
+		return true
+	})
+	p.mu.Unlock()
+	for _, name := range gone {
+		p.remove(name)
+	}
+}
+
+// recoverDiskFailure is deferred around calls of Pebble that panic if they cannot sync a directory.
+func recoverDiskFailure(err *error) {
+	if p := recover(); p != nil {
+		failure, _ := p.(error)
+		if !isDiskFailure(failure) {
+			panic(p)
+		}
+		*err = errors.Join(*err, failure)
+	}
+}

@@ -1,0 +1,228 @@
+package store
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"holdout/internal/cluster"
+	"holdout/internal/dump"
+	"holdout/internal/folder"
+	"holdout/internal/voting"
+	"holdout/internal/wire"
+)
+
+// A Reach is some partitions that a store can give, exactly, as of any index in a range.
+type Reach struct {
+	From       voting.Index
+	Through    dump.Moment
+	Partitions cluster.PartitionSet
+}
+
+func (r Reach) has(at voting.Index) bool { return r.From <= at && at <= r.Through.Index }
+
+// Common finds the latest moment at which some stores have every partition, each from one
+// of its reaches, and says which partitions each has then. The shares are nil if there is none.
+func Common(stores map[cluster.Process][]Reach) (at dump.Moment, shares map[cluster.Process]Share) {
+	var ends []dump.Moment
+	for _, p := range slices.Sorted(maps.Keys(stores)) {
+		for _, reach := range stores[p] {
+			ends = append(ends, reach.Through)
+		}
+	}
+	slices.SortStableFunc(ends, func(a, b dump.Moment) int { return cmp.Compare(b.Index, a.Index) })
+	for _, end := range slices.Compact(ends) {
+		if shares := sharesAt(stores, end.Index); shares != nil {
+			return end, shares
+		}
+	}
+	return dump.Moment{}, nil
+}
+
+// sharesAt takes from each store the reach that has most of what no other store has.
+func sharesAt(stores map[cluster.Process][]Reach, at voting.Index) map[cluster.Process]Share {
+	var once, twice, taken cluster.PartitionSet
+	for _, reaches := range stores {
+		var has cluster.PartitionSet
+		for _, reach := range reaches {
+			if reach.has(at) {
+				has = has.Union(reach.Partitions)
+			}
+		}
+		once, twice = once.Union(has), twice.Union(once.Intersect(has))
+	}
+	worth := func(set cluster.PartitionSet) int { return set.Without(twice).Len()*cluster.Partitions + set.Len() }
+	shares := map[cluster.Process]Share{}
+	for p, reaches := range stores {
+		for _, reach := range reaches {
+			if reach.has(at) && worth(reach.Partitions) > worth(shares[p].Partitions) {
+				shares[p] = Share{at, reach.Partitions}
+			}
+		}
+		taken = taken.Union(shares[p].Partitions)
+	}
+	if taken != cluster.AllPartitions() {
+		return nil
+	}
+	return shares
+}
+
+// A store goes back behind its window by making a second database, the stage, from a checkpoint and
+// the redo log. That takes the place of the first only when the era begins, and the first is kept.
+
+const (
+	stagePrefix = "stage-"
+	stageDraft  = stagePrefix + "draft"
+)
+
+func (s shelf) stage(era uint64) string {
+	return s.files.PathJoin(s.root, fmt.Sprint(stagePrefix, era))
+}
+
+// staging is when a stage was last made, or the store started, and how far the store was then.
+type staging struct {
+	at      time.Duration
+	applied voting.Index
+}
+
+// rewind makes the stage for an alignment. What it finds damaged it offers no more, so that the next plan does without.
+func (s *Server) rewind(ctx context.Context, r *replica, a Alignment) error {
+	p := &r.past
+	p.tending.Lock()
+	defer p.tending.Unlock()
+	if a.Era <= s.layout.Current().Era.Number {
+		return fmt.Errorf("era %d is no longer to come", a.Era)
+	}
+	if a.At != a.To.Index || len(a.Excesses) > 0 {
+		return fmt.Errorf("the store has gone on from index %d", a.At)
+	}
+	for _, c := range slices.Backward(p.list()) {
+		if has := p.partitionsAt(c, a.At); has.Len() == 0 || a.Partitions.Without(has).Len() > 0 {
+			continue
+		}
+		s.staged.Store(&staging{s.clock.Monotonic(), r.applied().Index})
+		draft := shelf{files: p.files, root: p.files.PathJoin(s.shelf.root, stageDraft)}
+		defer s.shelf.removeStage(draft.root) // or dropStages does
+		err := s.replayOn(ctx, draft, p, c, a)
+		if errors.Is(err, errDamaged) {
+			p.forget(c)
+		}
+		if err == nil {
+			err = s.shelf.removeStage(s.shelf.stage(a.Era))
+		}
+		if err == nil {
+			err = s.shelf.rename(draft.current(), s.shelf.stage(a.Era))
+		}
+		if err != nil {
+			return fmt.Errorf("going back to index %d from the checkpoint at %d: %w", a.At, c.at.Index, err)
+		}
+		return nil
+	}
+	return fmt.Errorf("the store cannot go back to index %d with those partitions", a.At)
+}
+
+func (s *Server) replayOn(ctx context.Context, draft shelf, p *past, c checkpoint, a Alignment) error {
+	if err := p.linkTo(c, draft); err != nil {
+		return classify(err)
+	}
+	env := s.environment
+	env.shelf, env.sharesSite, env.budget = draft, nil, divide(max(minMemoryBytes, 2*s.budget.window))
+	r, err := openReplica(env, mark{}, holdingAll(0, cluster.PartitionSet{}))
+	if err != nil {
+		return err
+	}
+	if exact := p.partitionsAt(c, a.At); r.applied() != c.at || exact.Without(r.served()).Len() > 0 {
+		err = damaged("the checkpoint is not what its label says")
+	} else {
+		r.amend(func(h *holdings) { h.drop(h.fed().Without(exact), c.at.Index) })
+	}
+	for _, next := range p.chain(c) {
+		if err != nil || r.applied().Index == a.At {
+			break
+		}
+		if err = p.replay(next, r.applied().Index, a.At, func(e *wire.Applied) error { return r.apply(ctx, e) }); errors.Is(err, errRedoDamaged) {
+			p.mu.Lock()
+			p.segments = slices.DeleteFunc(p.segments, func(s *segment) bool { return s.after == next.after })
+			p.mu.Unlock()
+		}
+	}
+	if at := r.applied(); err == nil && at.moment(a.To.Format) != a.To {
+		err = fmt.Errorf("it comes to %v after %d writes, and not to term %d after %d", at.Position, at.writes, a.To.Term, a.To.Writes)
+	}
+	if err = errors.Join(err, r.close(err == nil), r.condemned()); err == nil && r.diskFull.Load() {
+		return errors.New("the disk is full")
+	}
+	return err
+}
+
+// linkTo makes a checkpoint the database of an empty shelf. No file that they share is ever written again.
+func (p *past) linkTo(c checkpoint, to shelf) error {
+	if err := errors.Join(p.files.RemoveAll(to.root), p.files.MkdirAll(to.current(), 0o755)); err != nil {
+		return err
+	}
+	names, err := p.files.List(p.path(c.name()))
+	for _, name := range names {
+		if err == nil && name != labelFile {
+			err = p.files.Link(p.path(c.name(), name), p.files.PathJoin(to.current(), name))
+		}
+	}
+	return errors.Join(err, folder.SyncDirOn(p.files, to.current()))
+}
+
+// takeUpStage comes before the database is opened. After a crash it goes on where it stopped.
+func (s *Server) takeUpStage() error {
+	era := s.layout.Current().Era
+	if _, err := s.shelf.files.Stat(s.shelf.stage(era.Number)); err != nil {
+		if isDiskFailure(err) {
+			return diskFailed(err)
+		}
+		return nil
+	}
+	if _, err := s.shelf.files.Stat(s.shelf.current()); err == nil {
+		aside, err := s.shelf.keepForGood(s.clock.Wall())
+		if err != nil {
+			return diskFailed(err)
+		}
+		s.log.Warn("a forced recovery goes on from this store's data, as of an earlier position", "era", era.Number, "position", era.End, "moved_to", aside)
+	}
+	if err := s.shelf.rename(s.shelf.stage(era.Number), s.shelf.current()); err != nil {
+		return diskFailed(err)
+	}
+	return nil
+}
+
+// dropStages removes those of eras that never began, once the store has followed its log again for a while.
+func (s *Server) dropStages(r *replica) {
+	last, now := s.staged.Load(), staging{s.clock.Monotonic(), r.applied().Index}
+	if last == nil {
+		s.staged.CompareAndSwap(nil, &now)
+		return
+	}
+	if now.applied <= last.applied || now.at-last.at < idleFlushes*s.tuning.flushEvery {
+		return
+	}
+	r.tend(func() {
+		if !s.staged.CompareAndSwap(last, &staging{applied: latest}) {
+			return
+		}
+		names, _ := s.shelf.files.List(s.shelf.root)
+		for _, name := range withPrefix(names, stagePrefix) {
+			_ = s.shelf.removeStage(s.shelf.files.PathJoin(s.shelf.root, name)) // or at the next start
+		}
+	})
+}
+
+// removeStage renames first, so that a crash cannot leave part of one under the name of an era.
+func (s shelf) removeStage(dir string) error {
+	trash := s.files.PathJoin(s.root, stagePrefix+"trash")
+	if _, err := s.files.Stat(dir); err == nil && dir != trash {
+		if err := errors.Join(s.files.RemoveAll(trash), s.rename(dir, trash)); err != nil {
+			return err
+		}
+	}
+	return errors.Join(s.files.RemoveAll(trash), folder.SyncDirOn(s.files, s.root))
+}

@@ -1,0 +1,430 @@
+package store
+
+import (
+	"errors"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"holdout/internal/cluster"
+	"holdout/internal/dump"
+	"holdout/internal/engine"
+	"holdout/internal/folder"
+	"holdout/internal/format"
+	"holdout/internal/voting"
+	"holdout/internal/wire"
+)
+
+// plan is where `holdout recover` would have some stores go.
+func (r *rig) plan(stores []*running) (dump.Moment, map[cluster.Process]Share) {
+	r.Helper()
+	all := map[cluster.Process][]Reach{}
+	for _, s := range stores {
+		remains, err := s.remains()
+		if err != nil {
+			r.Fatal(err)
+		}
+		all[s.self] = append([]Reach{{remains.Floor, remains.At, remains.Partitions}}, remains.Past...)
+	}
+	return Common(all)
+}
+
+// recoverFrom gives the orders, cuts the power, and starts the stores in the new era.
+func (r *rig) recoverFrom(stores []*running) voting.Index {
+	r.Helper()
+	end, shares := r.plan(stores)
+	if shares == nil {
+		r.Fatal("the stores have no position in common")
+	}
+	var disks []*vfs.MemFS
+	for _, s := range stores {
+		if share, ok := shares[s.self]; ok {
+			if err := s.align(r.Context(), Alignment{share, 101, end, nil}); err != nil {
+				r.Fatal(err)
+			}
+		}
+		disks = append(disks, s.crash())
+	}
+	r.recoverAt(voting.Position{Term: end.Term, Index: end.Index})
+	r.restartLog(stores[0].self.Place())
+	for i, s := range stores {
+		stores[i] = s.restartOn(disks[i])
+	}
+	return end.Index
+}
+
+// restartLog puts a site's log in the cluster's present era, with nothing to feed.
+func (r *rig) restartLog(site string) {
+	r.log(site).network.Close()
+	delete(r.logs, site)
+	r.log(site).silent.Store(true)
+}
+
+// expectSiteAt checks every record that any store has, and that none is missing.
+func (l *ledger) expectSiteAt(stores []*running, at voting.Index) {
+	l.Helper()
+	state, lacking := l.stateAt(at), cluster.AllPartitions()
+	for _, s := range stores {
+		served := s.replica.Load().served()
+		keys := keysIn(served)
+		for _, key := range l.keys {
+			if served.Has(cluster.PartitionOf(cluster.KnownSecret, key)) {
+				keys = append(keys, key)
+			}
+		}
+		answer := s.fetch(wire.Fetch{Keys: keys})
+		if answer.Failure != "" || answer.At != at {
+			l.Fatalf("%s answers at index %d, not %d: %s", s.self, answer.At, at, answer.Failure)
+		}
+		for i, key := range keys {
+			got, want := answer.Values[i], state[string(key)]
+			if isID(key) {
+				got, want = counted(got, answer.Uptime), counted(want, answer.Uptime)
+			}
+			if string(got) != string(want) || (got == nil) != (want == nil) {
+				l.Fatalf("%s has %q as %x at index %d, want %x", s.self, key, got, at, want)
+			}
+		}
+		lacking = lacking.Without(served)
+	}
+	if lacking.Len() > 0 {
+		l.Fatalf("no store has the partitions %v", lacking)
+	}
+}
+
+// powerCut keeps some of what was not synced.
+func (s *running) powerCut() *vfs.MemFS {
+	left := vfs.Root(s.shelf.files).(*vfs.MemFS).CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 50, RNG: rand.New(rand.NewPCG(3, 4))})
+	s.crash()
+	return left
+}
+
+func (l *ledger) work(steps int) voting.Index {
+	for range steps {
+		l.trade(2, 10)
+		l.churn(1)
+		time.Sleep(10 * time.Millisecond)
+	}
+	return l.last()
+}
+
+// loseLog cuts each store's power while the others go on, and starts them again without their log.
+func (l *ledger) loseLog(stores []*running, steps func() int) {
+	var disks []*vfs.MemFS
+	for _, s := range stores {
+		disks = append(disks, s.powerCut())
+		l.work(steps())
+	}
+	stores[0].log.silent.Store(true)
+	time.Sleep(reportEvery) // for an Apply that is under way
+	for i, s := range stores {
+		stores[i] = s.restartOn(disks[i])
+	}
+}
+
+func TestStoresThatLosePowerAtAnyMomentComeToOneState(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(4) {
+		t.Run("", func(t *testing.T) {
+			t.Parallel()
+			l, dice := newLedger(t, 2000, 100*time.Millisecond), rand.New(rand.NewPCG(seed, 0))
+			l.tuning.linger = 20 * time.Millisecond
+			l.work(1)
+			stores := l.startSite("three")
+			for _, s := range stores {
+				s.awaitFlushed(l.last())
+			}
+			for range 2 {
+				l.work(dice.IntN(60))
+				i := dice.IntN(len(stores))
+				stores[i] = stores[i].restartOn(stores[i].powerCut())
+			}
+			if seed%2 == 0 { // the middle store gains partitions and loses others, until the power fails
+				for i, partitions := range []cluster.PartitionSet{partitionRange(0, 80), partitionRange(80, 165), partitionRange(165, 256)} {
+					l.place(stores[i].self, partitions)
+				}
+				l.place(stores[0].self, partitionRange(0, 80), stores...)
+			}
+			l.work(dice.IntN(60))
+			slowest := latest
+			for _, s := range stores {
+				slowest = min(slowest, s.Status().Flushed)
+			}
+			l.loseLog(stores, func() int { return dice.IntN(30) })
+			end := l.recoverFrom(stores)
+			if seed%2 == 1 && end < slowest {
+				t.Errorf("they go back to %d, though all had flushed %d", end, slowest)
+			}
+			l.expectSiteAt(stores, end)
+		})
+	}
+}
+
+// The old holder has dropped the partition and gone far on. The third store stands before the move.
+func TestStoresGoBackToBeforeAMove(t *testing.T) {
+	t.Parallel()
+	l := newLedger(t, 2000, time.Hour)
+	l.tuning.linger = 20 * time.Millisecond
+	before := l.work(5)
+	stores := l.startSite("three")
+	disks := []*vfs.MemFS{nil, nil, stores[2].crashAfterFlush()}
+	l.work(5)
+	l.place(stores[0].self, stores[0].owned().Without(partitionRange(0, 3)))
+	l.place(stores[1].self, stores[1].owned().Union(partitionRange(0, 3)), stores[:2]...)
+	stores[1].awaitPlaced()
+	stores[0].awaitPlaced()
+	l.work(30)
+	disks[0], disks[1] = stores[0].crashAfterFlush(), stores[1].crashAfterFlush()
+	l.log("three").silent.Store(true)
+	for i, s := range stores {
+		stores[i] = s.restartOn(disks[i])
+	}
+	if end := l.recoverFrom(stores); end != before {
+		t.Fatalf("they go on from %d, not %d", end, before)
+	}
+	l.expectSiteAt(stores, before)
+}
+
+func (s *running) checkpoints() []checkpoint { return s.replica.Load().past.list() }
+
+// workUntilCheckpoints goes on until a store has made so many more. It hastens them as the writes of a busy cluster would.
+func (l *ledger) workUntilCheckpoints(s *running, n int) {
+	for range n {
+		from, p := l.last(), &s.replica.Load().past
+		s.awaitFlushed(l.work(2))
+		l.eventually("there is another checkpoint", func() bool {
+			r := s.replica.Load()
+			r.tend(func() { r.makeCheckpoint(); p.bound(r.flushedIndex()) })
+			all := p.list()
+			return all[len(all)-1].at.Index > from
+		})
+	}
+}
+
+func TestAStoreThatIsDownForLongCostsBoundedRoomAndCanStillBeJoined(t *testing.T) {
+	t.Parallel()
+	for _, returns := range []bool{false, true} {
+		t.Run("", func(t *testing.T) {
+			t.Parallel()
+			l := newLedger(t, 2000, time.Hour)
+			stood := l.work(5)
+			stores := l.startSite("two")
+			disk := stores[1].crashAfterFlush()
+			l.workUntilCheckpoints(stores[0], maxCheckpoints+3)
+			p := &stores[0].replica.Load().past
+			l.eventually("they are within their number", func() bool {
+				names, _ := p.files.List(p.dir)
+				return len(withPrefix(names, checkpointPrefix)) <= maxCheckpoints
+			})
+			if !returns {
+				left := stores[0].crash()
+				l.log("two").silent.Store(true)
+				stores[0], stores[1] = stores[0].restartOn(left), stores[1].restartOn(disk)
+				if end := l.recoverFrom(stores); end != stood {
+					t.Fatalf("they go on from %d, not %d", end, stood)
+				}
+				l.expectSiteAt(stores, stood)
+				return
+			}
+			stores[1].restartOn(disk)
+			l.eventually("all but the last checkpoint, and the redo log before it, have gone", func() bool {
+				names, _ := p.files.List(p.dir)
+				return len(withPrefix(names, checkpointPrefix)) == 1 && len(withPrefix(names, segmentPrefix)) <= 2
+			})
+		})
+	}
+}
+
+func TestTheRedoLogOfOldCheckpointsIsBounded(t *testing.T) {
+	p := &past{files: vfs.NewMem()}
+	at := func(i int) mark { return mark{Position: voting.Position{Term: 2, Index: voting.Index(i)}} }
+	for i := range 100 {
+		p.checkpoints = append(p.checkpoints, checkpoint{at(i), cluster.AllPartitions()})
+		p.segments = append(p.segments, &segment{extent: extent{at(i).Position, at(i + 1), cluster.AllPartitions(), segmentBytes}})
+		p.bound(at(i + 1).Index)
+	}
+	reaches := p.reaches()
+	const old = maxOldRedoBytes / segmentBytes
+	if len(p.segments) != old+maxCheckpoints/2 || reaches[0].From != 0 || reaches[0].Through.Index != old || reaches[maxCheckpoints/2].Through.Index != 100 {
+		t.Fatalf("%d segments are left, and they reach %+v", len(p.segments), reaches)
+	}
+}
+
+// Whichever file of its past is damaged, a store serves, and goes back exactly or not at all.
+func TestADamagedPastIsNeverUsed(t *testing.T) {
+	t.Parallel()
+	l := newLedger(t, 500, time.Hour)
+	l.work(2)
+	stores := l.startSite("two")
+	l.workUntilCheckpoints(stores[0], 1)
+	stood := l.work(2)
+	behind := stores[1].crashAfterFlush()
+	l.work(2)
+	ahead, p := stores[0].crashAfterFlush(), &stores[0].replica.Load().past
+	l.log("two").silent.Store(true)
+	var victims []string
+	names, _ := ahead.List(p.dir)
+	for _, name := range names {
+		if strings.HasPrefix(name, segmentPrefix) {
+			victims = append(victims, p.path(name))
+			continue
+		}
+		inside, _ := ahead.List(p.path(name))
+		for _, file := range append(withPrefix(inside, manifestPrefix), withPrefix(inside, labelFile)...) {
+			victims = append(victims, p.path(name, file))
+		}
+	}
+	before, refused := l.cluster, 0
+	for _, victim := range victims {
+		disk := ahead.CrashClone(vfs.CrashCloneCfg{})
+		content, err := folder.ReadFileOn(disk, victim)
+		if len(content) == 0 {
+			continue
+		}
+		content[len(content)/3] ^= 1
+		if err := errors.Join(err, folder.WriteFileOn(disk, victim, content)); err != nil {
+			t.Fatal(err)
+		}
+		l.cluster = before
+		l.restartLog("two")
+		stores[0], stores[1] = stores[0].restartOn(disk), stores[1].restartOn(behind.CrashClone(vfs.CrashCloneCfg{}))
+		stores[0].expectStateAt(l.last())
+		end, shares := l.plan(stores)
+		for tries := 0; shares != nil && stores[0].align(t.Context(), Alignment{shares[stores[0].self], 101, end, nil}) != nil; tries++ {
+			if end, shares = l.plan(stores); tries > maxCheckpoints {
+				t.Fatalf("with %s damaged it plans again and again what it cannot do", victim)
+			}
+		}
+		if shares == nil || end.Index < stood {
+			refused++
+		}
+		if shares != nil && end.Index > genesis {
+			l.expectSiteAt(stores, l.recoverFrom(stores))
+		}
+		for _, s := range stores {
+			s.crash()
+			os.Remove(filepath.Join(s.dir, "layout.json")) // which has the era
+		}
+	}
+	if refused == 0 {
+		t.Errorf("no damage to %q mattered", victims)
+	}
+}
+
+// An order changes nothing before its era, and the database that it replaces is kept.
+func TestAStoreGoesBackOnlyInTheEraThatItWasOrderedFor(t *testing.T) {
+	t.Parallel()
+	l := newLedger(t, 500, time.Hour)
+	stood := l.work(2)
+	stores := l.startSite("two")
+	behind := stores[1].crashAfterFlush()
+	l.work(2)
+	ahead := stores[0].crashAfterFlush()
+	l.log("two").silent.Store(true)
+	s := stores[0].restartOn(ahead)
+	end, shares := l.plan([]*running{s, stores[1].restartOn(behind)})
+	other := end
+	other.Writes++
+	if s.align(t.Context(), Alignment{shares[s.self], 101, other, nil}) == nil {
+		t.Fatal("it goes back to a position of another history")
+	}
+	if err := s.align(t.Context(), Alignment{shares[s.self], 101, end, nil}); err != nil {
+		t.Fatal(err)
+	}
+	s = s.restartOn(s.crash())
+	s.expectStateAt(l.last())
+	left := s.crash()
+
+	halfway := left.CrashClone(vfs.CrashCloneCfg{}) // the power fails between the two renames
+	if _, err := (shelf{files: halfway, root: s.dir}).keepForGood(time.Unix(0, 0)); err != nil {
+		t.Fatal(err)
+	}
+	l.recoverAt(voting.Position{Term: end.Term, Index: end.Index})
+	l.restartLog("two")
+	for _, disk := range []*vfs.MemFS{left, halfway} {
+		for range 2 {
+			s = s.restartOn(disk)
+			s.expectStateAt(stood)
+			if names, _ := disk.List(s.dir); len(withPrefix(names, "lost-")) != 1 || len(withPrefix(names, stagePrefix)) != 0 {
+				t.Fatalf("its folder has %q", names)
+			}
+			disk = s.crash()
+		}
+	}
+}
+
+// A key that expired in what is given up is there again, and must expire again.
+func TestWhatIsDueAtTheCommonPositionIsDueAgain(t *testing.T) {
+	t.Parallel()
+	l := newLedger(t, 0, time.Hour)
+	stores := l.startSite("two")
+	key := keysIn(stores[0].owned())[0]
+	l.add(engine.Effect{Key: key, Value: []byte{}, Due: timeAt(3)})
+	behind := stores[1].crashAfterFlush()
+	l.add(engine.Effect{Key: key})
+	l.add()
+	ahead := stores[0].crashAfterFlush()
+	l.log("two").silent.Store(true)
+	stores[0], stores[1] = stores[0].restartOn(ahead), stores[1].restartOn(behind)
+	l.expectSiteAt(stores, l.recoverFrom(stores))
+	var due [][]byte
+	stores[0].replica.Load().nominate(wire.Nominate{Partitions: cluster.AllPartitions(), Until: timeAt(4), Limit: 10}, func(keys [][]byte) { due = append(due, keys...) })
+	if len(due) != 1 || string(due[0]) != string(key) {
+		t.Fatalf("%q is due, want %q", due, key)
+	}
+}
+
+func TestACrampedStoreGivesUpItsPastOnlyWhileItsLogFeedsIt(t *testing.T) {
+	t.Parallel()
+	r, dir := newRig(t), t.TempDir()
+	disk := newSmallDisk(dir, 1<<30)
+	s := r.startOn("two/store-0", dir, disk)
+	s.awaitFlushed(r.churn(50))
+	r.log("two").silent.Store(true)
+	r.eventually("it misses its log", func() bool { return s.unfed() > 10*r.tuning.keepVersions })
+	disk.capacity.Store(0)
+	r.eventually("it knows", func() bool { return s.replica.Load().diskFull.Load() })
+	if time.Sleep(2 * crampedFlushes * r.tuning.flushEvery); len(s.checkpoints()) == 0 {
+		t.Fatal("it has given up what a recovery may be about to need")
+	}
+	r.log("two").silent.Store(false)
+	p := &s.replica.Load().past
+	r.eventually("it has made room", func() bool { names, _ := disk.List(p.dir); return len(names) == 0 })
+	disk.capacity.Store(1 << 30)
+	r.eventually("it keeps its past again", func() bool {
+		if s.Status().Applied.Index == r.last() {
+			r.add()
+		}
+		reaches := p.reaches()
+		return len(reaches) > 0 && reaches[len(reaches)-1].Through.Index > reaches[len(reaches)-1].From
+	})
+	s.expectAll()
+}
+
+// Release 1.0.0 would refuse a longer offer, and never remove the files.
+func TestAStoreKeepsNoPastBeforeTheFormatIsRaised(t *testing.T) {
+	t.Parallel()
+	r := newRig(t)
+	r.cluster.Format = format.First
+	stores := r.startSite("two")
+	s := stores[0]
+	s.awaitFlushed(r.churn(20))
+	if _, err := s.shelf.files.Stat(s.replica.Load().past.dir); err == nil || stores[1].reachesOf(s) != nil {
+		t.Fatal("it keeps or offers a past")
+	}
+	r.cluster = r.cluster.Clone()
+	r.cluster.Version, r.cluster.Format = r.cluster.Version+1, format.Second
+	if err := s.layout.Adopt(r.cluster); err != nil {
+		t.Fatal(err)
+	}
+	r.eventually("it offers one", func() bool { return stores[1].reachesOf(s) != nil })
+}
+
+func (s *running) reachesOf(peer *running) []Reach {
+	return s.Server.ask(s.log.Context(), peer.self, 0).reaches
+}
