@@ -129,7 +129,7 @@ One entry for each bug that was found after release 1.0.0: how it showed, its ca
 | [fenced-voters-revive](bug-fenced-voters-revive.md) | an old disk made fenced voters a quorum again; **open**, with no fix possible, where that disk's host was the whole fence |
 | [founder-copy](bug-founder-copy.md) | a copy of the founder's disk could found an era twice |
 | [recovery-with-stores-ahead](bug-recovery-with-stores-ahead.md) | intact stores were given up with their log, or out of reach |
-| [torn-recovery](bug-torn-recovery.md) | `recover --accept-torn` can leave a transfer half applied; **open** |
+| [torn-recovery](bug-torn-recovery.md) | a recovery from stores that crashed apart left transfers half applied |
 | [scrub-outvotes-the-right-copy](bug-scrub-outvotes-the-right-copy.md) | a copy of a wrong copy outvoted the right one |
 | [false-fence](bug-false-fence.md) | `recover` called the old voters fenced, and both sides paid |
 | [restore-mixes-backups](bug-restore-mixes-backups.md) | a cluster served a mixture of two backups |

@@ -8,14 +8,14 @@
 
 - While its log is away, a store keeps in memory what follows the last position at which its site is whole. It can then go back there, also after SIGTERM.
 - If no client wrote between two positions, the stores that are behind move up. Each is given that order beforehand, and carries it out only in that era.
-- Otherwise it says how far apart they are, and goes on only with `--accept-torn`.
+- Otherwise they [go back from checkpoints](bug-torn-recovery.md), or it refuses. At first it went on with `--accept-torn`.
 - A hold and its payer may lie on either side of a gap, and ending that hold would panic. So each account is made to agree with its open holds, which for an expiry gives just what the log had. Such a state gets a position that no other disk can have.
 
 **Tests.** `TestTheLastSiteGoesOnFromItsStores` follows the runbook, under load and with an old log. Also `TestARecoveryGoesOnFromStoresThatNoLogLeadsUpTo`, `TestStoresWhoseLogDiesKeepAPositionInCommon`, `TestAStoreWhoseLogDiesWaitsAWhileForASilentNeighbour`, `TestAStoreIsAlignedOnlyInTheEraThatItWasOrderedFor`, `TestAnAccountIsMadeToAgreeWithItsHoldsJustOnce`.
 
 **Cost.** Four new operations and two small files of orders; no format. The site's log and stores must run this release. A store whose log is silent for half a second asks its neighbours where they are, and saves nothing more for up to 10 s while one does not answer.
 
-**What is left.** If the stores crash when the log's disk is lost, each is left at its last flush, seconds apart. The entries in between were only in that log, so no one state is on any disk. To prevent that, each store would need a log of its own, or to keep checkpoints at positions that all share. Neither was tried, and [the bug is open](bug-torn-recovery.md).
+**What was left.** Stores that crash when the log's disk is lost are left at their last flushes, seconds apart. That is [a bug of its own](bug-torn-recovery.md), fixed since.
 
 ## The attempt to break it
 

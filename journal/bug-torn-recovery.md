@@ -1,23 +1,37 @@
-# A recovery from stores that crashed apart can leave a transfer half applied
+# A recovery from stores that crashed apart left transfers half applied
 
-**Open.** It takes the last site, the loss of its log's disk, a crash of its stores at the same moment, and an operator's `--accept-torn`.
+**How it showed.** The last site lost its log's disk, and its stores crashed. [An independent review](bug-recovery-with-stores-ahead.md#the-attempt-to-break-it) recovered with `--accept-torn` from stores that stood 5,152 writes apart. The total of all accounts was off by 1,588.
 
-**How it showed.** [An independent review](bug-recovery-with-stores-ahead.md#the-attempt-to-break-it) recovered from stores that stood 5,152 writes apart. The total of all accounts was off by 1,588.
-The command had given the number and the times of those writes, but could say neither which they were nor by how much the total was off.
+**Cause.** Each store flushes at its own pace, and kept only the newest value of each record. What lay between two stores' flushes was only in the log.
 
-**Cause.** Each store flushes at its own pace, and keeps only the newest value of each record. What lay between two stores' flushes was only in the log.
+**Fix** *(format 6)*. A store keeps its recent past, and can make its state as of any index in it.
 
-**Test.** `TestStoresThatCrashApartWithTheirLogKeepTheTotal`, which is expected to fail. Only the payee's store has flushed a transfer of 30, and accounts that were opened with 200 end with 230.
+- A **checkpoint** is hard links to what some flush left, tables and ids. A **redo log** has the store's own part of each entry, synced before Pebble is given it.
+- Stores tell each other which partitions their disks can give over which ranges of indexes. A checkpoint goes only once there is an index at which the site has every partition, and a later checkpoint gives as much there. So the old holder of a partition that moves keeps it in its past for as long as that is needed.
+- `holdout recover` takes the latest such index, by the same function. A store that is beyond it makes a second database from a checkpoint and the redo log, and checks its term, time and count of writes against the order. Only then are the gateways fenced. The second takes the first's place when the era begins, and the first is kept in `lost-TIME`.
+- With no such index the command refuses. `--accept-torn` does nothing any more.
 
-**What was tried.** A store whose log falls silent [keeps what it needs to go back](bug-recovery-with-stores-ahead.md) to a position that its site shares. That removes the tear if the stores run on, or are stopped with SIGTERM. It is in memory, so a crash loses it.
-Accounts are also made to agree with their open holds, which mends an expiry but no transfer.
+It is in force at every site that has more than one store, since any site can be the last that is left, without notice.
+While a neighbour is down, a store keeps eight checkpoints: the oldest four with up to 1 GiB of redo log, for where that neighbour stands, and the newest four, for when it has caught up. A disk that stays too full for writes for 15 s gives all of them up, but not while its log is away.
 
-We then looked, by reading only, for a way to mend or measure the tear from what the disks have, and found none:
+**Weighed, and not built.**
 
-- The ids do not name the writes. One whose id belongs to the store that is behind leaves no record of itself, only a changed balance at the other. Whoever paid it, the disks are the same.
-- There is no total to compare with. `OPEN` creates money, and nothing keeps the sum of what was opened. A new account with 30 looks the same whether it was opened with that, or opened with nothing and paid in the gap.
+| design | why not |
+|---|---|
+| checkpoints at positions that all stores share | All would flush in step, which they take care not to. And it loses writes that every store has flushed since the last one |
+| undo records | A read before each write, at every site. The applier never reads |
+| no store flushes past what its neighbours have logged | One store that is down would stop the others' flushes, and in the end the site |
+| each store logs whole entries | It would lose least, but the traffic and the disk's work grow with the number of stores |
+| mending the tear afterwards | A write whose id belongs to the store that is behind leaves no record, and nothing keeps the sum of what `OPEN` created |
 
-**Untried.** Each store keeps a checkpoint of its tables and ids at positions that the log names, and drops one only once every store of its site has a later one. A recovery would go back to the newest that all have, and lose the later writes whole.
-That needs a change of protocol, a flush at an exact index, and room for the old files. A running total of what each partition's accounts have taken from each other's would only measure the tear.
+**Tests.** `TestTheLastSiteIsKilledUnderLoadAndLosesItsLog` follows the runbook with real processes, and works out every balance from the ids that are left. `TestStoresThatCrashApartWithTheirLogKeepTheTotal` was the expected failure.
+`TestStoresThatLosePowerAtAnyMomentComeToOneState` compares every key, account, hold and id with the log, through power cuts and moves. The rest of internal/store/rewind_test.go has a store that is down for long, damaged files, a full disk, an order whose era never begins, and format 5.
 
-**Until then** the command refuses without `--accept-torn`, and nothing is deleted. An older site or a backup loses more writes, but tears none.
+**Cost.** At the peak, with five sites of two stores and three runs each, the stores wrote 149 MB/s in all instead of 64. Their cores (6.8 to 7.1, against 6.6 to 7.5) and the p99 of a write at nyc (70 to 93 ms, against 75 to 264) were within the noise.
+Tables that a compaction has replaced stay for a few flushes, or about a minute if little is written. While a neighbour is down, that can come to a second copy of a store's tables. An offer between stores has one more field.
+
+**What is left.** Writes after the slowest store's last flush are lost, whole, as they were before. The command refuses in [a few cases](../docs/maintenance.md#the-last-log-is-lost), of which format 5 is one: release 1.0.0 would never remove the links after a roll-back.
+
+## The attempt to break it
+
+Nobody but its author has tried yet. That found one hole, by reading: a partition's old holder could hand it on after it had been given its order, to a store that then went back to before it had it. `TestAPartitionThatIsHandedOnDuringARecoveryIsNotLost` shows that it is closed.

@@ -311,3 +311,12 @@ These have had no second reader.
 
 It kills a store, and later retires every old site. It took the store for missed until the first `holdout site retire` had returned, so a status that rightly said HEALTHY just after that site had gone broke D47 ([the record](promise-check.md)).
 And if the store was of another site, it stopped missing it too early. It is now missed until its own site has been told to retire and status no longer lists that site. Nothing else has changed. In that form it [found a bug](bug-healthy-with-dead-store.md#the-attempt-to-break-it).
+## Stores that crashed apart
+
+These changed with [the fix](bug-torn-recovery.md), and have not had a second reader.
+
+| test | change, and why |
+|---|---|
+| `TestStoresThatCrashApartWithTheirLogKeepTheTotal` | It was an expected failure. The faults and the demand for a total of 200 are the same. It takes its orders from the function that the command uses, and now also demands the very position that both stores had flushed |
+| `TestARecoveryGoesOnFromStoresThatNoLogLeadsUpTo` | The case "writes apart, accepted" demanded a torn recovery. The same stores must now be refused, also by name. Three cases with checkpoints are new |
+| `TestStoresOfTwoHistoriesAreNotPutTogether` | It no longer passes `--accept-torn`, which is gone |

@@ -144,9 +144,6 @@ func (s *Server) align(ctx context.Context, a Alignment) error {
 			return err
 		}
 		defer v.close()
-		ctx, cancel := context.WithCancel(ctx)
-		defer cancel()
-		defer context.AfterFunc(v.replica.closing, cancel)()
 		return s.rewind(ctx, v.replica, a)
 	}
 	defer v.close()
@@ -166,6 +163,11 @@ func (s *Server) align(ctx context.Context, a Alignment) error {
 	}
 	if at := voting.Index(r.committed.Load()); at != a.At {
 		return fmt.Errorf("the store has gone on to index %d", at)
+	}
+	// A partition that is leaving may yet be dropped for a successor which is about to go back to before it had it.
+	_, assigned := s.assignment(r)
+	if _, ok := r.past.checkpointFor(a.Share); ok && a.Partitions.Without(assigned).Len() > 0 && a.At == a.To.Index && len(a.Excesses) == 0 {
+		return s.rewind(ctx, r, a)
 	}
 	encoded, err := json.Marshal(a)
 	if err != nil {

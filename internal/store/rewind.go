@@ -91,6 +91,9 @@ type staging struct {
 
 // rewind makes the stage for an alignment. What it finds damaged it offers no more, so that the next plan does without.
 func (s *Server) rewind(ctx context.Context, r *replica, a Alignment) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	defer context.AfterFunc(r.closing, cancel)()
 	p := &r.past
 	p.tending.Lock()
 	defer p.tending.Unlock()
@@ -100,29 +103,37 @@ func (s *Server) rewind(ctx context.Context, r *replica, a Alignment) error {
 	if a.At != a.To.Index || len(a.Excesses) > 0 {
 		return fmt.Errorf("the store has gone on from index %d", a.At)
 	}
-	for _, c := range slices.Backward(p.list()) {
-		if has := p.partitionsAt(c, a.At); has.Len() == 0 || a.Partitions.Without(has).Len() > 0 {
-			continue
-		}
-		s.staged.Store(&staging{s.clock.Monotonic(), r.applied().Index})
-		draft := shelf{files: p.files, root: p.files.PathJoin(s.shelf.root, stageDraft)}
-		defer s.shelf.removeStage(draft.root) // or dropStages does
-		err := s.replayOn(ctx, draft, p, c, a)
-		if errors.Is(err, errDamaged) {
-			p.forget(c)
-		}
-		if err == nil {
-			err = s.shelf.removeStage(s.shelf.stage(a.Era))
-		}
-		if err == nil {
-			err = s.shelf.rename(draft.current(), s.shelf.stage(a.Era))
-		}
-		if err != nil {
-			return fmt.Errorf("going back to index %d from the checkpoint at %d: %w", a.At, c.at.Index, err)
-		}
-		return nil
+	c, ok := p.checkpointFor(a.Share)
+	if !ok {
+		return fmt.Errorf("the store cannot go back to index %d with those partitions", a.At)
 	}
-	return fmt.Errorf("the store cannot go back to index %d with those partitions", a.At)
+	s.staged.Store(&staging{s.clock.Monotonic(), r.applied().Index})
+	draft := shelf{files: p.files, root: p.files.PathJoin(s.shelf.root, stageDraft)}
+	defer s.shelf.removeStage(draft.root) // or dropStages does
+	err := s.replayOn(ctx, draft, p, c, a)
+	if errors.Is(err, errDamaged) {
+		p.forget(c)
+	}
+	if err == nil {
+		err = s.shelf.removeStage(s.shelf.stage(a.Era))
+	}
+	if err == nil {
+		err = s.shelf.rename(draft.current(), s.shelf.stage(a.Era))
+	}
+	if err != nil {
+		return fmt.Errorf("going back to index %d from the checkpoint at %d: %w", a.At, c.at.Index, err)
+	}
+	return nil
+}
+
+// checkpointFor finds the newest that leads to a share.
+func (p *past) checkpointFor(share Share) (checkpoint, bool) {
+	for _, c := range slices.Backward(p.list()) {
+		if has := p.partitionsAt(c, share.At); has.Len() > 0 && share.Partitions.Without(has).Len() == 0 {
+			return c, true
+		}
+	}
+	return checkpoint{}, false
 }
 
 func (s *Server) replayOn(ctx context.Context, draft shelf, p *past, c checkpoint, a Alignment) error {
@@ -140,11 +151,12 @@ func (s *Server) replayOn(ctx context.Context, draft shelf, p *past, c checkpoin
 	} else {
 		r.amend(func(h *holdings) { h.drop(h.fed().Without(exact), c.at.Index) })
 	}
+	take := func(e *wire.Applied) error { return cmp.Or(ctx.Err(), r.apply(ctx, e)) }
 	for _, next := range p.chain(c) {
 		if err != nil || r.applied().Index == a.At {
 			break
 		}
-		if err = p.replay(next, r.applied().Index, a.At, func(e *wire.Applied) error { return r.apply(ctx, e) }); errors.Is(err, errRedoDamaged) {
+		if err = p.replay(next, r.applied().Index, a.At, take); errors.Is(err, errRedoDamaged) {
 			p.mu.Lock()
 			p.segments = slices.DeleteFunc(p.segments, func(s *segment) bool { return s.after == next.after })
 			p.mu.Unlock()

@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -70,14 +71,14 @@ func (l *ledger) expectSiteAt(stores []*running, at voting.Index) {
 	l.Helper()
 	state, lacking := l.stateAt(at), cluster.AllPartitions()
 	for _, s := range stores {
-		served := s.replica.Load().served()
-		keys := keysIn(served)
-		for _, key := range l.keys {
-			if served.Has(cluster.PartitionOf(cluster.KnownSecret, key)) {
-				keys = append(keys, key)
-			}
+		var served cluster.PartitionSet
+		var keys [][]byte
+		answer := &wire.Fetched{}
+		for served != s.replica.Load().served() { // it may drop what a successor has
+			served = s.replica.Load().served()
+			keys = slices.DeleteFunc(slices.Concat(universe, l.keys), func(key []byte) bool { return !served.Has(cluster.PartitionOf(cluster.KnownSecret, key)) })
+			answer = s.fetch(wire.Fetch{Keys: keys})
 		}
-		answer := s.fetch(wire.Fetch{Keys: keys})
 		if answer.Failure != "" || answer.At != at {
 			l.Fatalf("%s answers at index %d, not %d: %s", s.self, answer.At, at, answer.Failure)
 		}
@@ -188,6 +189,35 @@ func TestStoresGoBackToBeforeAMove(t *testing.T) {
 		t.Fatalf("they go on from %d, not %d", end, before)
 	}
 	l.expectSiteAt(stores, before)
+}
+
+// The old holder stands before the move, and hears of its successor only after it has been given its order.
+func TestAPartitionThatIsHandedOnDuringARecoveryIsNotLost(t *testing.T) {
+	t.Parallel()
+	l := newLedger(t, 500, time.Hour)
+	stood := l.work(2)
+	stores := l.startSite("two")
+	s, leaving := stores[0], partitionRange(0, 3)
+	for _, s := range stores {
+		s.awaitFlushed(stood)
+	}
+	l.log("two").silent.Store(true)
+	end, shares := l.plan(stores)
+	stores[1].crash()
+	l.place(s.self, s.owned().Without(leaving), s)
+	if err := s.align(t.Context(), Alignment{shares[s.self], 101, end, nil}); err != nil {
+		t.Fatal(err)
+	}
+	r := s.replica.Load()
+	r.amend(func(h *holdings) { h.drop(leaving, stood) })
+	if err := errors.Join(r.seal(), r.db.Flush()); err != nil {
+		t.Fatal(err)
+	}
+	disk := s.crash()
+	l.recoverAt(voting.Position{Term: end.Term, Index: end.Index})
+	if lost := leaving.Without(s.restartOn(disk).replica.Load().served()); lost.Len() > 0 {
+		t.Fatalf("the era begins without the partitions %v", lost)
+	}
 }
 
 func (s *running) checkpoints() []checkpoint { return s.replica.Load().past.list() }
