@@ -36,4 +36,6 @@ Then 3,000 random stories with a minority of wrong clocks, at both formats, were
 Those that we read had left slow clocks as half of those in touch, which is [a limit](../docs/protocol.md#the-limits).
 
 A second review read both fixes, and found no hole: the new waits end after a second, or with the next answers. It tried to bring the 275 ms back, in 16,000 random stories of five places with up to two racing clocks and with cuts, half of them with failovers too.
-Right clocks were always most of those that answered, and the log's time was never more than 180 ms ahead. The story of the 275 ms was not kept, so it is neither explained nor shown by a test.
+Right clocks were always most of those that answered, and the log's time was never more than 180 ms ahead. The story of the 275 ms was not kept, so it is not explained.
+
+A third review wrote an adversary, which did worse. [Its entry](bug-stale-answers-bear-out-a-slow-clock.md) has the fixes, and the true bound.

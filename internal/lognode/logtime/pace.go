@@ -83,7 +83,7 @@ func (p *Pace) Now(active format.Version) Moment {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	own, stopwatch := c.readOwn(), c.confirmed
-	sure := c.credible() && len(c.places) > 0 && own-allowance <= c.likely
+	sure := c.credible() && len(c.places) > 0 && own-allowance <= c.likely && c.own.steady >= c.owed
 	if sure {
 		stopwatch = max(stopwatch, own)
 	}

@@ -1,0 +1,103 @@
+package logtime
+
+import (
+	"flag"
+	"fmt"
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"holdout/internal/format"
+	"holdout/internal/wire"
+)
+
+var stories = flag.Uint64("stories", 20, "of each kind, in TestAnAdversaryEndsNothingEarlierThanTheBound")
+
+// earlyAtMost, and a round trip, is the bound that the documents give.
+const earlyAtMost = 200 * time.Millisecond
+
+// adversary has a minority of clocks, mostly with the leader's among them, change their rate or leap several
+// times a second. Now and then nobody is heard. A lifetime loses what the stamp was behind, and what its end is ahead.
+type adversary struct {
+	trip     time.Duration // the longest
+	lopsided bool          // nearly all of it is one way
+	churn    bool          // there are elections and restarts too, wrong clocks are set, and the format is raised
+}
+
+func (a adversary) attack(t *testing.T, seed uint64) *bench {
+	dice := rand.New(rand.NewPCG(seed, 1))
+	b := newBench(t, formats[seed%2], 3+dice.IntN(6))
+	upTo := func(most time.Duration) time.Duration { return time.Duration(1+dice.IntN(int(most/grain))) * grain }
+	for _, p := range b.places {
+		if p.out = a.trip / 2; seed%3 == 0 {
+			p.out = upTo(a.trip / 2)
+		}
+		if p.back = p.out; a.lopsided {
+			p.out = []time.Duration{grain, a.trip - grain}[seed/2%2]
+			p.back = a.trip - p.out
+		}
+	}
+	var wrong []*place
+	for _, i := range dice.Perm(len(b.places) - 1)[:(len(b.places)-1)/2] {
+		wrong = append(wrong, b.places[1+i])
+	}
+	if seed%5 != 0 {
+		wrong[0] = b.places[0]
+	}
+	b.run(time.Second+2*a.trip).lead(time.Second, 0).run(time.Second + 2*a.trip)
+	for step := range uint64(60) {
+		rate, leap := []float64{0, 0.1, 0.5, 0.9, 1, 1, 1, 1.1, 1.5, 3, 10, 1000}[dice.IntN(12)], dice.IntN(8) == 0
+		for _, p := range wrong {
+			if spared := dice.IntN(4) == 0; !spared && leap {
+				p.leap(upTo(400 * time.Millisecond))
+			} else if !spared {
+				p.rate = rate
+			}
+		}
+		silent := dice.IntN(4) == 0
+		for _, p := range b.places {
+			p.silent = silent
+		}
+		if a.churn {
+			switch p := b.places[1+dice.IntN(len(b.places)-1)]; dice.IntN(12) {
+			case 0, 1:
+				if b.pace.known {
+					b.failOver(upTo(2*time.Second), dice.IntN(2) == 0, func() {})
+				}
+			case 2:
+				p.reading = wire.Reading{Run: 1000 * (step + 1), Wall: p.reading.Wall}
+			case 3:
+				wrong[dice.IntN(len(wrong))].set(upTo(time.Minute) - 30*time.Second)
+			case 4:
+				if step > 30 {
+					b.active = format.Second
+				}
+			}
+		}
+		if b.run(upTo([]time.Duration{100 * time.Millisecond, 400 * time.Millisecond, 1500 * time.Millisecond}[dice.IntN(3)])); dice.IntN(4) == 0 {
+			for _, p := range b.places {
+				p.rate, p.silent = 1, false
+			}
+			b.run(2 * time.Second) // so that the own clock is trusted again
+		}
+	}
+	return b
+}
+
+func TestAnAdversaryEndsNothingEarlierThanTheBound(t *testing.T) {
+	for _, trip := range []time.Duration{10 * time.Millisecond, 70 * time.Millisecond, 300 * time.Millisecond} {
+		for _, a := range []adversary{{trip: trip}, {trip: trip, lopsided: true}, {trip: trip, churn: true}} {
+			t.Run(fmt.Sprint(trip, " lopsided=", a.lopsided, " churn=", a.churn), func(t *testing.T) {
+				t.Parallel()
+				var worst time.Duration
+				for seed := range *stories {
+					b := a.attack(t, seed)
+					if worst = max(worst, b.early); b.early > earlyAtMost+trip {
+						t.Errorf("seed %d: a lifetime ends %v early; the log's time was %v ahead, and a stamp %v behind", seed, b.early, b.ahead, b.behind)
+					}
+				}
+				t.Logf("at most %v early", worst)
+			})
+		}
+	}
+}

@@ -1,0 +1,37 @@
+# A slow clock took old answers for new ones
+
+**How it showed.** One random story had [once been 275 ms ahead](bug-one-racing-clock.md#the-attempt-to-break-it), so an independent review wrote an adversary for the bench. A minority of clocks change their rate
+or leap several times a second, and now and then nobody is heard. It measures what a lifetime can lose: what its stamp was behind, and what its end is ahead. **Holds ended up to 1.2 s early,** and 1.0 s on links of 70 ms.
+
+| cause | fix |
+|---|---|
+| Whether the last answers were recent was judged by the very clock that they were to bear out. To a slow one they stayed recent until their places were out of touch | The own clock must also keep up with the ticks since those answers. One that took over eight ticks bears out nothing |
+| After a silence, the wrong clocks and those yet to answer kept the median low, and so the leader's was not shown wrong | Most places must each bear it out |
+| A racing clock measured the way back as long, and so let itself run further ahead. That may have been the 275 ms | No trip counts for more than its ticks |
+| In format 5, a right clock that had gained on a slow leader's was taken to have been set, and was put back | It must also have gained on the ticks |
+| The rest were awaited after a silence only if all had dropped out of touch, and far ones drop out later | They are awaited after any silence of half a second |
+
+**Tests.** `TestAnAdversaryEndsNothingEarlierThanTheBound`, in both formats, also with lopsided links, elections, restarts and the raise. It fails without the fixes. `-stories` lengthens it.
+
+**Cost.** None on right clocks and links within the 300 ms that are required. Where most answers take over 0.4 s, or half the clocks are ahead of the leader's and gaining, commands wait for a further round trip.
+
+## The bound
+
+A leader stamps by its own clock while most places bear it out, and so at least one right clock does. That clock's answer was given one way ago, and arrived at most two ticks ago: the stamp is behind by at most 100 ms and the way back.
+The leader may run 100 ms past that answer and half its trip: the end is ahead by at most 100 ms, and by what half the trip is more than the way back. Together that is 0.2 s and less than a round trip.
+This leaves out the grain of the ticks, so the figures that we rely on are the adversary's. In 450 stories for each length of trip:
+
+| longest round trip | 10 ms | 70 ms | 300 ms |
+|---|---|---|---|
+| earliest end | 190 ms | 228 ms | 343 ms |
+
+**It cannot be zero unless commands wait.** Take a leader that answers a HOLD by its clock, without news from the others that was sent after the HOLD arrived. If its clock has stood since the last news, all that it sees is
+as if the HOLD had come that much earlier, and it must give the same deadline. So every command that sets a deadline, or meets one, would have to wait for a round trip to most places, and the commands behind it in its stream too,
+on right clocks as on wrong ones. That is what a leader in doubt does, and on the bench it is then never early. We have not made it the rule: it would at least double the latency of every payment beside a hold.
+
+**What is left.** The ticks come from the process's timers. If those slow down with the clock just as the answers stop, the leader is as one that was frozen: only the dates on requests show it, in format 6.
+A place whose answers pause for a second is out of touch, and on links near that length the wrong clocks can be left as most: with trips of up to 0.9 s, 3 stories of 300 went ahead, by up to 19 s.
+
+## The attempt to break it
+
+Only the author's: the adversary found the second, fourth and fifth rows after the first was fixed.
