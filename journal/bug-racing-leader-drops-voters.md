@@ -20,3 +20,7 @@ The author's own: 336 tellings of the story, at rates from 2 to 1,000. 37 failed
 An independent review asked whether a voter that has really failed can now keep its seat, and found no way. Leases and promises go by the clock, which the change leaves alone. Each tick bears out twice its own length,
 and skipped ticks are made up, so `awake` is held back only below twice the timers' pace, or once 240 ms pass without a tick. A leader without ticks sends no heartbeats either. That much is from reading.
 The new story `racing_leader_still_drops_a_failed_voter` kills a voter or stalls its disk at rates of 3 to 1,000, and it is out within 10 s in all 12 tellings.
+
+A second review read the other timers that run by one clock, and found one sibling. **A log timed the stores' silence by its clock alone.** At ten times the rate it saw no copy of any partition between two reports,
+and counted a store's downtime, which outlasts the fault, ten times too fast. That time is now held to twice the process's timers too: `TestALogWhoseClockRacesCountsDowntimeOnlyForDeadStores` fails without it.
+The rest cost only their own host's time. A store drops a partition only once another has it, a log is trimmed by positions, and streams and ids end by the log's time.
