@@ -28,7 +28,6 @@ An independent review froze gateways of the demo together with their clocks, pas
 | A gateway that was awake held a command without bound for a client that read no replies, or for a `command_deadline` above `id_retention` | No command waits for over three quarters of `id_retention`, or 15 s if that is more | `TestWhatWasHeldBackUntilItsIdMayBeForgottenNeverRuns`, `TestNoCommandWaitsUntilItsIdMayBeForgotten` |
 
 The last fix at first took a first command under TLS to be as old as its handshake: `TestAConnectionMayIdleBeforeItsFirstCommand`.
-A gateway whose time of day is behind the log's time by half of `id_retention` now refuses for a second as it starts.
 
 ## Short retentions, and a clock that was ahead
 
@@ -46,13 +45,25 @@ On the demo, with a retention of 5 s, a gateway that was frozen with its clock p
 **The cost.** After three quarters of `id_retention` without a leader, a gateway refuses for a second. A retention under twice `command_deadline` shortens the deadline.
 During an upgrade with a retention under 20 s, a gateway of 1.0.0 may renew its stream too seldom, and answer UNKNOWN to a write that follows a pause.
 
-**Still open.** A gateway whose time of day is ahead from its start, and that is frozen for about as long before it hears any leader, sees exactly what a healthy one does: `TestAGatewayThatStartsAheadAndIsFrozenAtOnce` is expected to fail.
-We tried counting every start as a freeze. That refuses the first commands of every healthy gateway, and failed all five of the gateway's tests that we ran with it, so we took it out.
-For the same reason a time of day that is *behind* by half of `id_retention` costs a second at the start: it looks just like a freeze. In format 5, a clock that has gained since the start can hide a freeze too.
+That left [two holes](#the-start-and-format-5), which are now closed.
 
 ## A third review
 
 It read the changes for short retentions, and found no way to a second payment. The outsider's story `operator` showed one fault: **a gateway called itself writable during the second in which it refuses everything.**
 That story restarts the demo with a retention of 5 s while the log's time is an hour ahead of the clocks. The demo reported itself ready, and the first commands got UNAVAILABLE.
 Status, readiness and the gateway's word to its siblings now give the refusal: `TestAGatewayIsNotWritableWhileItRefusesAfterAFreeze`.
-The second itself remains. It is the log's time that a starting gateway compares its clock with, so a right clock costs it too once the log's time is ahead of the time of day by half of `id_retention`.
+
+## The start, and format 5
+
+| hole | fix | test |
+|---|---|---|
+| A gateway whose time of day was ahead, and that was frozen before it had heard any leader, saw just what a healthy one does | It does not listen until it has heard the log's time. After 2 s it listens anyway, and then refuses what came before that first hearing | `TestAGatewayThatStartsAheadAndIsFrozenAtOnce`, `TestWhatCameBeforeTheFirstLeaderWasHeardNeverRuns`; healthy, `TestAGatewayThatStartsInAFailoverRefusesNoCommand` |
+| In format 5, a clock that had gained hid a freeze from the next stream | In that format the clock accounts for none of the time between two streams | `TestAClockThatHasGainedHidesNoFreezeBeforeTheSecondFormat` |
+| It also hid one from a new heavy stream | That sends nothing until the light stream has been answered after it was registered | the same |
+
+**The cost.** A gateway's port opens a round trip or two later, and up to 2 s later without a leader. A gateway that starts in a longer outage answers UNAVAILABLE to the commands that wait for its end, where it ran them.
+It goes on refusing until it has found no further connection or input for ten ticks, which is 0.1 s, or for a second at most (`TestWakingFromAStartLastsOnlyWhileInputIsFound`). Like the second after any freeze, that
+trusts a running gateway to reach its sockets in that many ticks. A first heavy command waits for one more round trip. In format 5, a cut that costs a gateway its stream may cost a second too.
+A gateway that hears a leader within its 2 s no longer refuses for a second if its time of day is behind the log's.
+
+**Attempts that failed.** Counting every start as a freeze, with the port open, refused the first commands of every healthy gateway. A port that stays shut for as long as there is no leader would tell clients nothing.

@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"context"
+	"net"
 	"time"
 
 	"holdout/internal/socket"
@@ -43,13 +44,13 @@ func (b *backlog) limit(queued int, timingOut bool) int {
 }
 
 // limitBacklog returns when ctx ends.
-func (s *Server) limitBacklog(ctx context.Context) {
+func (s *Server) limitBacklog(ctx context.Context, listener net.Listener) {
 	ticker := time.NewTicker(backlogEvery)
 	defer ticker.Stop()
 	for b := (backlog{}); ; {
 		timingOut := false
 		s.shards.each(func(r *relay) { timingOut = timingOut || r.now < r.timeouts.until })
-		socket.LimitBacklog(s.listener, b.limit(socket.Backlog(s.listener), timingOut))
+		socket.LimitBacklog(listener, b.limit(socket.Backlog(listener), timingOut))
 		select {
 		case <-ctx.Done():
 			return

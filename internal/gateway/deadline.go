@@ -124,6 +124,8 @@ func (r *relay) obstacle() string {
 		return fmt.Sprintf("the leader, %s, is heard but does not answer writes", site)
 	case r.vigil.refusing():
 		return whyStale
+	case !r.listening.Load():
+		return "the gateway is starting"
 	}
 	return ""
 }

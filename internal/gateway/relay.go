@@ -13,6 +13,7 @@ import (
 	"holdout/internal/process"
 	"holdout/internal/socket"
 	"holdout/internal/transport"
+	"holdout/internal/voting"
 	"holdout/internal/wire"
 )
 
@@ -46,6 +47,7 @@ type relay struct {
 	networkFloor time.Duration // likewise: the least since the floors were last forgotten for it
 	leader       leader
 	lastKnown    leader
+	lastLed      voting.Term // for the status
 	stream       *stream
 	reads        *reads
 	touched      []*pipeline // to advance before the mutex is let go
@@ -247,6 +249,9 @@ func (r *relay) receive(from cluster.Process, message wire.Message) {
 	switch m := message.(type) {
 	case *wire.Standing:
 		r.standings.hear(from, *m, r.answered.told(), r.now)
+		if m.Leading {
+			r.lastLed = max(r.lastLed, m.Term)
+		}
 		if m.Leading && m.Roster.Changes >= r.roster.Changes {
 			if m.Roster != r.roster {
 				r.forgetFloors()

@@ -15,8 +15,9 @@ type Status struct {
 	Reason   string      `json:"reason,omitempty"` // why not
 	Leader   string      `json:"leader"`           // the site that it hears leading, or ""
 	Term     voting.Term `json:"term"`
-	Era      uint64      `json:"era,omitempty"` // of its layout
-	Roster   wire.Roster `json:"roster"`        // as the last leader told it, even if that one is gone
+	LastLed  voting.Term `json:"last_led,omitempty"` // the latest term in which it has heard a leader
+	Era      uint64      `json:"era,omitempty"`      // of its layout
+	Roster   wire.Roster `json:"roster"`             // as the last leader told it, even if that one is gone
 
 	Connections  int    `json:"connections"`
 	Waiting      int    `json:"waiting"`       // commands read and not yet answered
@@ -100,6 +101,7 @@ func (s *Server) snapshot() Status {
 	var writes, reads recentWaits
 	s.shards.each(func(r *relay) {
 		status.Leader, status.Term, status.Roster = r.leader.log.Place(), r.leader.term, r.roster
+		status.LastLed = max(status.LastLed, r.lastLed)
 		status.Connections += r.pipelines.len()
 		status.Waiting += r.waiting
 		status.HeldBytes += int64(r.held)

@@ -17,13 +17,20 @@ import (
 // sooner than any id (engine.StreamLife), so nothing runs before a new one is registered, and its id is the log's time.
 //
 // A clock that has run fast may be ahead by as much as it then misses. From format.Second the leader tells its time
-// several times a second, so a long gap in that counts as a freeze, whatever the gateway's clock says.
+// several times a second, so a long gap in that counts as a freeze, whatever the gateway's clock says. Before that
+// format, the clock accounts for none of the time between two streams.
+//
+// Nothing can date what came before the gateway first heard the log's time. So its port stays shut until then.
+// If it has had to open sooner, to say that there is no leader, that first hearing counts as the end of a freeze.
 
 // wakingTicks is how long a gateway may take to find all the input that came while it was frozen.
 // It counts ticks and not time, of which a second freeze could take all.
 const wakingTicks = 100
 
-const whyStale = "the gateway was frozen or without a leader for half of id_retention or more, and cannot tell how old the command is"
+// quietTicks end the waking from a start early, if no more of that input is found in so many.
+const quietTicks = 10
+
+const whyStale = "the gateway was frozen or without a leader, since its start or for half of id_retention, and cannot tell how old the command is"
 
 var refusalStale = resp.AppendError(nil, "UNAVAILABLE "+whyStale)
 
@@ -36,6 +43,10 @@ type vigil struct {
 	freezes uint32
 	waking  int           // ticks to go
 	past    atomic.Uint32 // the freezes from which it has woken
+
+	shut  bool          // no client can have connected yet
+	dated chan struct{} // closed, if it is shut, once it has heard the log's time
+	quiet atomic.Int32  // ticks to go, while it wakes from nothing but its start
 
 	// One instant by both clocks. Until they have been compared, the time of day at the gateway's start stands in for the log's.
 	logsTime engine.Time
@@ -56,29 +67,60 @@ func (v *vigil) check(now time.Duration) uint32 {
 	return v.freezes
 }
 
-// compare takes the log's time at which any of the gateway's streams was registered, and the gateway's own.
+// open must come before the gateway listens.
+func (v *vigil) open() {
+	v.mutex.Lock()
+	defer v.mutex.Unlock()
+	v.shut = false
+}
+
+// begin takes the first of the log's time that the gateway hears.
+func (v *vigil) begin(logs engine.Time, own time.Duration) {
+	if v.compared {
+		return
+	}
+	if v.shut {
+		close(v.dated)
+	} else if !v.missed(time.Duration(logs-v.logsTime) - (own - v.ownTime)) {
+		if v.waking == 0 {
+			v.quiet.Store(quietTicks)
+		}
+		v.freezes, v.waking = v.freezes+1, wakingTicks
+	}
+	v.logsTime, v.ownTime, v.compared = logs, own, true
+}
+
+// compare takes the log's time at which any of the gateway's light streams was registered, and the gateway's own.
 // If its clock is known to be wrong, that accounts for none of the time since the last comparison.
 func (v *vigil) compare(logs engine.Time, own time.Duration, wrong bool) {
 	v.mutex.Lock()
 	defer v.mutex.Unlock()
-	if v.heard != 0 {
+	if v.begin(logs, own); v.heard != 0 {
 		v.follow(logs, own)
 	}
-	if v.compared && logs <= v.logsTime {
+	if logs <= v.logsTime {
 		return
 	}
 	if wrong {
 		v.ownTime = own
 	}
 	v.missed(time.Duration(logs-v.logsTime) - (own - v.ownTime))
-	v.logsTime, v.ownTime, v.compared = logs, own, true
+	v.logsTime, v.ownTime = logs, own
 }
 
 // hear takes the log's time as a leader has told it, and the gateway's own.
 func (v *vigil) hear(logs engine.Time, own time.Duration) {
 	v.mutex.Lock()
 	defer v.mutex.Unlock()
+	v.begin(logs, own)
 	v.follow(logs, own)
+}
+
+// told reports that a leader has told its time unasked.
+func (v *vigil) told() bool {
+	v.mutex.Lock()
+	defer v.mutex.Unlock()
+	return v.heard != 0
 }
 
 func (v *vigil) follow(logs engine.Time, own time.Duration) {
@@ -86,7 +128,7 @@ func (v *vigil) follow(logs engine.Time, own time.Duration) {
 		return
 	}
 	if v.heard != 0 && v.missed(time.Duration(logs-v.heard)-min(own-v.heardAt, v.limit/2)) {
-		v.logsTime, v.ownTime, v.compared = logs, own, true // or the next stream would show the same freeze
+		v.logsTime, v.ownTime = logs, own // or the next stream would show the same freeze
 	}
 	v.heard, v.heardAt = logs, own
 }
@@ -94,6 +136,7 @@ func (v *vigil) follow(logs engine.Time, own time.Duration) {
 func (v *vigil) missed(d time.Duration) bool {
 	if d > v.limit {
 		v.freezes, v.waking = v.freezes+1, wakingTicks
+		v.quiet.Store(0)
 	}
 	return d > v.limit
 }
@@ -102,9 +145,26 @@ func (v *vigil) tick(now time.Duration) {
 	v.check(now)
 	v.mutex.Lock()
 	defer v.mutex.Unlock()
+	if v.quiet.Load() > 0 && v.quiet.Add(-1) == 0 {
+		v.waking = 0
+	}
 	if v.waking = max(v.waking-1, 0); v.waking == 0 {
+		v.quiet.Store(0)
 		v.past.Store(v.freezes)
 	}
+}
+
+// found notes a connection, or input on one, and reports whether the gateway is waking from its start.
+func (v *vigil) found() bool {
+	if v.quiet.Load() == 0 {
+		return false
+	}
+	v.mutex.Lock()
+	defer v.mutex.Unlock()
+	if v.quiet.Load() > 0 {
+		v.quiet.Store(quietTicks)
+	}
+	return true
 }
 
 // refusing reports that the gateway has yet to wake from a freeze, so that even a new command is taken for an old one.

@@ -1,14 +1,13 @@
 package gateway
 
 import (
-	"errors"
+	"net"
 	"strings"
 	"testing"
 	"time"
 
 	"holdout/internal/cluster"
 	"holdout/internal/engine"
-	"holdout/internal/lab/known"
 	"holdout/internal/wire"
 )
 
@@ -151,7 +150,7 @@ func TestAClockThatWasAheadHidesNoFreezeFromANewStream(t *testing.T) {
 
 func TestAGapInTheLeadersTimeIsOneFreeze(t *testing.T) {
 	const began, minute = engine.Time(1 << 60), engine.Time(time.Minute)
-	v := vigil{limit: 2 * time.Minute, logsTime: began}
+	v := vigil{limit: 2 * time.Minute, shut: true, dated: make(chan struct{})}
 	for i, step := range []struct {
 		note func(engine.Time, time.Duration)
 		logs engine.Time
@@ -178,11 +177,92 @@ func TestAGatewayThatStartsAheadAndIsFrozenAtOnce(t *testing.T) {
 	v := vigil{limit: retention / 2, logsTime: began + engine.Time(retention)}
 	v.hear(began+engine.Time(retention), 0)
 	v.compare(began+engine.Time(retention), 0, false)
-	var seen error
 	if v.freezes == 0 {
-		seen = errors.New("the freeze went unnoticed")
+		t.Error("the freeze went unnoticed")
 	}
-	known.Bug(t, "late-attempt-pays-twice", "went unnoticed", seen)
+}
+
+func startLeaderless(t *testing.T, shutFor time.Duration) *world {
+	return startWorld(t, "", 1, func(*cluster.Settings) {}, func(*Server) {}, func(l *limits) { l.shutFor = shutFor })
+}
+
+func (w *world) elect() {
+	w.do(func() { w.leader = "ash/log" })
+	w.await("a writable gateway", func() bool { return w.server.Status().Writable })
+}
+
+// Such a freeze leaves no sign, so this start, which had none, must be treated alike.
+func TestWhatCameBeforeTheFirstLeaderWasHeardNeverRuns(t *testing.T) {
+	t.Parallel()
+	w := startLeaderless(t, 0)
+	w.await("an open port", w.server.shards.listening.Load)
+	idle, old := w.connect(), w.connect().send("INCR n")
+	idle.send("PING").expect("PONG")
+	w.awaitWaiting(1)
+	w.elect()
+	old.expect("-UNAVAILABLE the gateway was frozen...")
+	time.Sleep(closedLate)
+	idle.send("INCR n").expect("1")
+	old.send("INCR n").expect("2")
+	w.connect().send("INCR n").expect("3")
+}
+
+// Its time of day has no say, even if it is far behind the log's time.
+func TestAGatewayThatStartsInAFailoverRefusesNoCommand(t *testing.T) {
+	t.Parallel()
+	w := startLeaderless(t, testTimeout)
+	w.passUnnoticed(w.retention())
+	if early, err := net.Dial("tcp", w.address); err == nil {
+		early.Close()
+		t.Error("it listens before it can date a command")
+	}
+	w.elect()
+	w.connect().send("INCR n").expect("1")
+	if freezes := w.server.shards.vigil.past.Load(); freezes != 0 {
+		t.Errorf("it has counted %d freezes", freezes)
+	}
+}
+
+func TestWakingFromAStartLastsOnlyWhileInputIsFound(t *testing.T) {
+	for finding, want := range map[int]int{0: quietTicks, 30: 29 + quietTicks, 1000: wakingTicks} {
+		v, ticks := vigil{limit: time.Hour}, 0
+		for v.hear(1, 0); v.refusing(); ticks++ {
+			if ticks < finding {
+				v.found()
+			}
+			v.tick(0)
+		}
+		if ticks != want {
+			t.Errorf("with input found for %d ticks, it refused for %d, want %d", finding, ticks, want)
+		}
+	}
+}
+
+// No leader tells its time unasked. The clock gains in steps that each pass for a short freeze.
+func TestAClockThatHasGainedHidesNoFreezeBeforeTheSecondFormat(t *testing.T) {
+	for name, command := range map[string]string{"light": "INCR n", "heavy": "SET k " + strings.Repeat("x", 2*heavyBytes)} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			w := newWorld(t)
+			for range 4 {
+				w.clock.jump(w.retention() / 4)
+				w.connect().send("SET k 1").expect("OK")
+			}
+			c := w.connect()
+			if name == "light" { // it was cut off first, so that its stream was not lost sooner than it could be
+				w.direct(every[*wire.Batch](hold))
+				w.clock.jump(engine.StreamSilence(w.retention()))
+				c.send(command)
+				w.awaitWaiting(1)
+				w.passUnnoticed(w.retention())
+				w.release()
+			} else {
+				w.passUnnoticed(w.retention())
+				c.send(command)
+			}
+			c.expect("-UNAVAILABLE the gateway was frozen...")
+		})
+	}
 }
 
 // A stream is then forgotten within seconds.

@@ -125,12 +125,18 @@ func newShardedWorld(t *testing.T, shards int, adjust ...func(*limits)) *world {
 
 // newWorldWith lets a test change the settings, and then the server before it runs.
 func newWorldWith(t *testing.T, shards int, configure func(*cluster.Settings), prepare func(*Server), adjust ...func(*limits)) *world {
+	w := startWorld(t, "ash/log", shards, configure, prepare, adjust...)
+	w.await("a writable gateway", func() bool { return w.server.Status().Writable })
+	return w
+}
+
+func startWorld(t *testing.T, leader cluster.Process, shards int, configure func(*cluster.Settings), prepare func(*Server), adjust ...func(*limits)) *world {
 	c := cluster.Loopback([]string{"ash", "chi"}, []string{"nyc"}, testStores, ports.Reserve(t))
 	c.Settings.CommandDeadline = 2 * testTimeout
 	configure(&c.Settings)
 	w := &world{
 		t: t, layout: c, address: c.Entries[0].Gateways[0].Client, clock: &jumpingClock{Clock: clock.System()},
-		networks: map[cluster.Process]*transport.Network{}, leader: "ash/log", term: 1,
+		networks: map[cluster.Process]*transport.Network{}, leader: leader, term: 1,
 		history: history{versions: map[string][]version{}},
 	}
 	w.executor = engine.NewExecutor(&w.history, engine.Entry{Time: engine.TimeOf(time.Now())}, time.Hour, cluster.KnownSecret)
@@ -145,6 +151,7 @@ func newWorldWith(t *testing.T, shards int, configure func(*cluster.Settings), p
 		network.Serve(func(_ cluster.Process, frame []byte) { w.receive(p, frame) })
 	}
 	limits := defaultLimits
+	limits.shutFor = testTimeout
 	for _, change := range adjust {
 		change(&limits)
 	}
@@ -152,7 +159,6 @@ func newWorldWith(t *testing.T, shards int, configure func(*cluster.Settings), p
 	must(t, err)
 	prepare(server)
 	w.start(server)
-	w.await("a writable gateway", func() bool { return server.Status().Writable })
 	return w
 }
 
