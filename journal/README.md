@@ -142,6 +142,7 @@ One entry for each bug that was found after release 1.0.0: how it showed, its ca
 | time | |
 |---|---|
 | [one-racing-clock](bug-one-racing-clock.md) | one clock that raced or was stepped ended holds early |
+| [stale-answers-bear-out-a-slow-clock](bug-stale-answers-bear-out-a-slow-clock.md) | a leader whose clock slowed while nobody answered set deadlines a second early |
 | [racing-leader-drops-voters](bug-racing-leader-drops-voters.md) | a leader whose clock raced voted healthy sites out |
 | [stopped-clock-expires-nothing](bug-stopped-clock-expires-nothing.md) | a leader whose clock stood still released no hold, and kept the lead |
 | [time-stays-ahead](bug-time-stays-ahead.md) | setting most wall clocks moved every deadline, for good |
@@ -195,5 +196,5 @@ One entry for each bug that was found after release 1.0.0: how it showed, its ca
 | [bug-huge-write-on-a-thin-link](bug-huge-write-on-a-thin-link.md) | all writes waited while a huge one crossed a voter's thin link |
 | [bug-reads-hang-behind-a-cut](bug-reads-hang-behind-a-cut.md) | reads failed behind a cut link, while writes worked |
 | [bug-stale-store-hides-an-outage](bug-stale-store-hides-an-outage.md) | a store that could never catch up passed for a copy, and hid the remedy |
-| [bug-status-term-falls](bug-status-term-falls.md) | open: without a leader, the term in status can fall |
+| [bug-status-term-falls](bug-status-term-falls.md) | without a leader, status showed a candidate's term, which could fall; open where nobody who knows answers |
 | [bug-healthy-with-dead-store](bug-healthy-with-dead-store.md) | status said HEALTHY while a store was dead |

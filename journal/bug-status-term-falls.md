@@ -1,13 +1,23 @@
 # Without a leader, the term in status can fall
 
-**Open.**
+**Fixed as it was seen. A remainder is open,** and has no fix.
 
 **How it showed.** In the check's story `old-at-five`, on starved cores and with no leader, status showed term 1472, then 1471, then 1472. D47 says that the term only rises.
 The judge compares terms only while status says writable, so a reader of the record found it.
 
-**The cause.** Without a leader, status shows the highest term among the logs that answer in time. A term that only one log has reached is gone from status while that log is silent.
+**The cause.** Without a leader, status showed the highest term among the logs that answer in time. A term that only a candidate has reached is gone from status while that log is silent.
 
-**Why it is not fixed.** `holdout status` keeps nothing between two runs, and the logs that answer the second time are as they would be had the candidate never stood. So no rule that shows a candidate's term can keep it.
-Showing only the term of the last known leader would make it rarer, and would still fall when only a site that was away answers. That has not been tried. No answer to a client is wrong.
+**The fix.** It shows only a term that has had a leader, and so a quorum: the highest that any log's last entry, witness's marker or gateway recalls. The text says `the term is 7 or later`.
+A deposed leader is no longer named beside somebody who knows of its successor.
 
-**The test.** `TestTheTermDoesNotFallWhenACandidateStopsAnswering` in `operator/admin`, an expected failure.
+**Tests.** `TestTheTermDoesNotFallWhenACandidateStopsAnswering` and `TestTheTermDoesNotFallWhileAnybodyRecallsItsLeader`.
+
+**The cost.** The term no longer shows that elections are failing. The metric `holdout_log_term` does.
+
+**What is left.** `holdout status` keeps nothing between two runs. Let the first show term 8, and let only processes that never heard of it answer the second. They say just what they would had term 7 been the last,
+and then 7 is the only true number. So the second run gives 7, or no number. Scripts rely on a number, and a zero would seem to fall in every outage.
+`TestTheTermWhenOnlyThoseWhoMissedItsLeaderAnswer` is expected to fail. No answer to a client is wrong.
+
+## The attempt to break it
+
+None yet.

@@ -320,3 +320,29 @@ These changed with [the fix](bug-torn-recovery.md), and have not had a second re
 | `TestStoresThatCrashApartWithTheirLogKeepTheTotal` | It was an expected failure. The faults and the demand for a total of 200 are the same. It takes its orders from the function that the command uses, and now also demands the very position that both stores had flushed |
 | `TestARecoveryGoesOnFromStoresThatNoLogLeadsUpTo` | The case "writes apart, accepted" demanded a torn recovery. The same stores must now be refused, also by name. Three cases with checkpoints are new |
 | `TestStoresOfTwoHistoriesAreNotPutTogether` | It no longer passes `--accept-torn`, which is gone |
+## The tests of `logtime` in release 1.0.0, and three stories, read again
+
+An independent review set each of the six removed tests beside its successors. **Five had lost demands,** which are restored under the old names where they fit, in both formats. All pass.
+
+| removed test | verdict |
+|---|---|
+| `TestTheLogKeepsTrueTime` | Weaker. Half the clocks jumping, a log that is an hour ahead and an outage were judged only in format 6, and the working off of a small lead not at all. Restored, with its 250 ms. Its lone clock that jumps is now `TestALeaderThatHearsNobodyBelievesNoClock`: time stands, where it ran |
+| `TestAFastLeaderDoesNotRunAwayWithTheLog` | Weaker: no place fell silent beside a racing leader. Restored, with 150 ms where it allowed a second |
+| `TestALoneLeaderBelievesOnlyAPlausibleVacancy` | Its rule was the bug. The successor is stricter: no vacancy is believed, and no command runs |
+| `TestASlowLinkDoesNotHoldTheLogBack` | The log may now lag on a slow link while commands wait, so the successor demands that no stamp is early, which is what the old one was for. It had lost the delay of a minute: `TestAnswersThatTakeAMinuteStampNothingEarly` |
+| `TestCommandsWaitUntilALagIsExplained` | Weaker: four places where it had two, and no outage of a day. Restored. A leader that was a day ahead now has 3 s to stop making commands wait for a round trip, where it stopped at once |
+| `TestOnlyTimeThatPassesAtMostPlacesIsConfirmed` | Weaker: 150 ms too much was allowed, too little was not judged, and half the clocks never raced. Restored with its old limits |
+
+It also read the outsider's three stories that accept another outcome. Each is right, and the system needs no change.
+
+- `retention`: the refusal has no effect, and is the price of never paying twice, since a long outage looks just like a freeze behind a fast clock. Only that one refusal is excused, once, and every id is still compared.
+- `operator` accepts no more than before. It demands the opposite after a step, which is the fix, and the old outcome after a power cut.
+- `brimful`: a store that serves from memory loses nothing, since its log is trimmed only by what it has flushed. Each site is judged before its restart, so no line of an earlier run can excuse a store. A store that ends must still blame its disk.
+
+That review changed these, and nobody else has checked them.
+
+| test | change, and why |
+|---|---|
+| `TestAGatewayThatStartsAheadAndIsFrozenAtOnce` | It was an expected failure, and must now pass. The steps are the same |
+| `TestAGapInTheLeadersTimeIsOneFreeze`, and the gateway's rig | Their gateway has not yet opened its port when it first hears a leader. The steps and counts are the same |
+| `TestTheTermDoesNotFallWhenACandidateStopsAnswering` | It was an expected failure, and must now pass. Its logs have a last entry, so that it demands term 7 twice and cannot pass on zeros |

@@ -13,6 +13,7 @@ import (
 	"holdout/internal/lognode"
 	"holdout/internal/operation"
 	"holdout/internal/store"
+	"holdout/internal/voting"
 	"holdout/internal/witness"
 )
 
@@ -34,15 +35,17 @@ type answers struct {
 	stores   map[cluster.Process]*store.Status
 	gateways map[cluster.Process]*gateway.Status
 	running  map[cluster.Process]Running
-	keys     map[cluster.Process]*keys.Status // of those that have any
-	denials  map[cluster.Process]error        // by those that run, but would not answer this asker
-	ailments map[cluster.Process]string       // why a log or a store that is up has no data to serve
+	keys     map[cluster.Process]*keys.Status    // of those that have any
+	denials  map[cluster.Process]error           // by those that run, but would not answer this asker
+	ailments map[cluster.Process]string          // why a log or a store that is up has no data to serve
+	markers  map[cluster.Process]voting.Position // of the witnesses
 }
 
 func newAnswers() answers {
 	return answers{
 		up:       map[cluster.Process]bool{},
 		ailments: map[cluster.Process]string{},
+		markers:  map[cluster.Process]voting.Position{},
 		running:  map[cluster.Process]Running{},
 		keys:     map[cluster.Process]*keys.Status{},
 		denials:  map[cluster.Process]error{},
@@ -108,5 +111,7 @@ func (a answers) add(p cluster.Process, answer any) {
 		a.stores[p], a.ailments[p] = answer, answer.Problem
 	case *gateway.Status:
 		a.gateways[p] = answer
+	case *witness.Status:
+		a.markers[p] = answer.Voting.Marker
 	}
 }

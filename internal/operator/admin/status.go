@@ -31,7 +31,8 @@ type Status struct {
 	Concerns []Concern `json:"concerns"`
 
 	Leader string `json:"leader"` // empty if there is none
-	Term   uint64 `json:"term"`   // as voting.Term shows it, like Layout and the terms in History
+	// Term is the leader's, or else the last that is known to have had one. It is as voting.Term shows it, like Layout and the terms in History.
+	Term uint64 `json:"term"`
 	// Voters is the last committed voting set, as far as any process that answered knows.
 	Voters             []string               `json:"voters"`
 	Panel              []string               `json:"panel"`
@@ -68,7 +69,7 @@ func (a answers) sumUp(c *cluster.Cluster) Status {
 	a.correctOutdated(c, view)
 	s := Status{
 		Cluster: c.Name, Time: time.Now(), Downfall: []string{},
-		Term: view.Voting.Term.Shown(), Voters: sorted(view.Voters), Panel: sorted(view.Panel),
+		Term: a.lastLed().Shown(), Voters: sorted(view.Voters), Panel: sorted(view.Panel),
 		PanelVotes:       voting.PanelVotes(len(view.Voters)),
 		VotingSetChanges: view.Voting.Changes,
 		Writes:           view.Writes,
@@ -82,7 +83,7 @@ func (a answers) sumUp(c *cluster.Cluster) Status {
 		outlook:  view.Outlook, cluster: c,
 	}
 	if view.Voting.Leading {
-		s.Leader = view.Site
+		s.Leader, s.Term = view.Site, view.Voting.Term.Shown()
 	}
 	for i, site := range c.Sites {
 		s.Sites[site.Name] = a.site(c, site, i+1, view)
@@ -138,9 +139,29 @@ func (a answers) bestInformed(c *cluster.Cluster) *lognode.Status {
 	})
 }
 
+// lastLed is the latest term in which anybody who answers knows of a leader, and so one that a quorum has held.
+// A candidate's term may be known to nobody else, and would be gone from the status while that log is silent.
+func (a answers) lastLed() (term voting.Term) {
+	for _, log := range a.logs {
+		if term = max(term, log.Voting.Last.Term); log.Voting.Leading {
+			term = max(term, log.Voting.Term)
+		}
+	}
+	for _, marker := range a.markers {
+		term = max(term, marker.Term)
+	}
+	for _, gateway := range a.gateways {
+		term = max(term, gateway.LastLed)
+	}
+	return term
+}
+
 // correctOutdated covers the worst case, in which all who voted last are down and
 // only sites dropped earlier answer. The gateways recall what the last leader said.
 func (a answers) correctOutdated(c *cluster.Cluster, view *lognode.Status) {
+	if view.Voting.Leading && !view.Writable && view.Voting.Term < a.lastLed() {
+		view.Voting.Leading = false // it has been deposed
+	}
 	for _, gateway := range a.gateways {
 		last := gateway.Roster
 		if view.Writable || last.Voters == 0 || len(view.Voters) > 0 && last.Changes <= view.Voting.Changes {

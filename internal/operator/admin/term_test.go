@@ -2,26 +2,57 @@ package admin
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 
+	"holdout/internal/cluster"
+	"holdout/internal/gateway"
 	"holdout/internal/lab/known"
 	"holdout/internal/lognode"
 	"holdout/internal/operation"
 	"holdout/internal/voting"
+	"holdout/internal/witness"
 )
 
-func TestTheTermDoesNotFallWhenACandidateStopsAnswering(t *testing.T) {
-	termOf := func(logs ...lognode.Status) uint64 {
-		s := newScene(t)
-		for _, log := range logs {
-			s.logSays(log)
-		}
-		return Collect(t.Context(), operation.NewClient(s.Cluster)).Term
+type sayings map[cluster.Process]any
+
+func (said sayings) status(t *testing.T) Status {
+	s := newScene(t)
+	for p, status := range said {
+		s.says(p, status)
 	}
-	follower, candidate := lognode.Status{Site: "a", Voting: voting.Status{Term: 7}}, lognode.Status{Site: "b", Voting: voting.Status{Term: 8}}
+	return Collect(t.Context(), operation.NewClient(s.Cluster))
+}
+
+func logIn(site string, term, last voting.Term) lognode.Status {
+	return lognode.Status{Site: site, Voting: voting.Status{Term: term, Last: voting.Position{Term: last, Index: 1}}}
+}
+
+func TestTheTermDoesNotFallWhenACandidateStopsAnswering(t *testing.T) {
+	before := sayings{"a/log": logIn("a", 7, 7), "b/log": logIn("b", 8, 7)}.status(t)
+	if after := (sayings{"a/log": logIn("a", 7, 7)}).status(t); before.Term != 7 || after.Term != 7 || !strings.Contains(after.String(), "7 or later") {
+		t.Errorf("the term was %d, and then the status is:\n%v", before.Term, after)
+	}
+}
+
+func TestTheTermDoesNotFallWhileAnybodyRecallsItsLeader(t *testing.T) {
+	for p, recalls := range (sayings{
+		"b/log":     logIn("b", 8, 8),
+		"x/gateway": gateway.Status{LastLed: 8},
+		"x/witness": witness.Status{Voting: voting.WitnessStatus{Term: 9, Marker: voting.Position{Term: 8, Index: 1}}},
+	}) {
+		if status := (sayings{"a/log": deposed, p: recalls}).status(t); status.Term != 8 || status.Leader != "" {
+			t.Errorf("%s recalls term 8, and the status has %q leading term %d", p, status.Leader, status.Term)
+		}
+	}
+}
+
+// The second answer is just what it would be had term 8 never been.
+func TestTheTermWhenOnlyThoseWhoMissedItsLeaderAnswer(t *testing.T) {
 	var seen error
-	if before, after := termOf(follower, candidate), termOf(follower); after < before {
-		seen = fmt.Errorf("the term fell from %d to %d", before, after)
+	before, after := sayings{"a/log": logIn("a", 7, 7), "b/log": logIn("b", 8, 8)}.status(t), sayings{"a/log": logIn("a", 7, 7)}.status(t)
+	if after.Term < before.Term {
+		seen = fmt.Errorf("the term fell from %d to %d", before.Term, after.Term)
 	}
 	known.Bug(t, "status-term-falls", "fell from 8 to 7", seen)
 }

@@ -34,7 +34,7 @@ function masthead() {
   const leader = status.leader ? `${status.leader} leads` : "no leader";
   return h("header",
     h("img", { src: "/assets/icon.svg", alt: "" }), h("b", "Holdout"), h("span", status.cluster),
-    h("span.facts", status.term > 0 ? `${leader} · term ${status.term} · ${count(status.writes, "write")}` : leader),
+    h("span.facts", status.term > 0 ? `${leader} · term ${status.term}${status.leader ? "" : " or later"} · ${count(status.writes, "write")}` : leader),
     silentSince && h("p.silence", { role: "alert" },
       `No answer from this page's server since ${silentSince.toLocaleTimeString()}, so all below is out of date. Every log and gateway serves the same page.`));
 }
