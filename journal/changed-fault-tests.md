@@ -307,6 +307,7 @@ These have had no second reader.
 | `TestWritesResumeWhileAHugeOneCrossesAThinLink` | It was expected to fail, and must now pass. Its story is the same |
 | the mutant "the time that an oversize entry needs is held against nobody" | It follows the constant `Oversize`, which is now exported |
 | `TestFloods` | The function that limits the links has moved, to be shared. Its schedules and demands are the same |
+
 ## The check's story `growth`
 
 It kills a store, and later retires every old site. It took the store for missed until the first `holdout site retire` had returned, so a status that rightly said HEALTHY just after that site had gone broke D47 ([the record](promise-check.md)).
@@ -346,3 +347,5 @@ That review changed these, and nobody else has checked them.
 | `TestAGatewayThatStartsAheadAndIsFrozenAtOnce` | It was an expected failure, and must now pass. The steps are the same |
 | `TestAGapInTheLeadersTimeIsOneFreeze`, and the gateway's rig | Their gateway has not yet opened its port when it first hears a leader. The steps and counts are the same |
 | `TestTheTermDoesNotFallWhenACandidateStopsAnswering` | It was an expected failure, and must now pass. Its logs have a last entry, so that it demands term 7 twice and cannot pass on zeros |
+
+An independent review read the change: it excuses only a site that has been told to retire and is no longer listed, and is stricter for any other. It did not play the story again.

@@ -402,8 +402,8 @@ All 60 stories, each played once, with seed 77120, ten at a time on 32 cores: 11
 **58 stories held, two were BROKEN, and none was incomplete.** 55 promises held, 12 were BROKEN and 2 not checked: each verdict is that of the table above.
 
 - **`old-revives-unseen`** broke as before, which is [a known issue](bug-fenced-voters-revive.md). No other story showed a wrong answer or a lost write.
-- **`growth`** broke D47, and the record shows that the fault is the story's. It kills ash/store-1, and later retires ash. It counts that store as dead until `holdout site retire ash` has returned, at 66.4 s.
-  The order was given at 64.2 s, and the two statuses that said HEALTHY, at 64.7 s and 65.9 s, list five voters without ash. So the dead store was of a site that had been retired. The story was not changed, and not played again.
+- **`growth`** broke D47. It kills ash/store-1, and later retires ash. Status said HEALTHY at 64.7 s, when ash was retiring and had not yet left the layout: that was [a bug, now fixed](bug-healthy-with-dead-store.md#the-attempt-to-break-it).
+  It said so again at 65.9 s, when ash had left. That was right, and [the story was wrong](changed-fault-tests.md#the-checks-story-growth) to miss the store until the command returned.
 - Where 10 s is promised, the longest wait for a write was 5.5 s, in `recovery-behind`, and the next 4.8 s, in `flood`.
 - Five stories ended in a refusal, so nothing was read back at their end. The judge caught 32 of 32 doctored records.
 
