@@ -9,10 +9,12 @@ Those who return should still stop that history. But if it had drawn the very te
 So every comparison of two positions compares histories. Raft compares only terms, so a log refuses entries or a snapshot from one that has another mark for a term that both have.
 A term that began in format 5 has no mark, and differs from every term that has one.
 
-Two siblings were fixed with it:
+Three siblings were fixed with it:
 
 - A store that fetched a partition took pieces from any peer that had reached an index, whatever its history. A piece now names its position, and the partition is dropped unless the store applies that very entry.
   In format 5 a peer is passed over only if its offer and the store's position rule each other out.
+- A log could tell a store to start over before it had heard where that store was, or by the report of its last start. That was seen on real processes, with a store of a twin cluster.
+  A log now sends nothing to a store that it has not heard, and each `Apply` names the start that it is for: `TestAStoreDoesNotStartOverOnWhatWasMeantForAnEarlierStart`. Format 5 has no such field, so there it sends only while the store is in touch.
 - A store of another history showed as `receiving`, with no lag and no reason. It is now `ailing`, status gives the reason and the remedy, and its log logs them.
 
 **Attempts that failed.** Wider leaps only made it rarer. With the mark repeated in each position of a heartbeat or a probe, one telling each of `site_on_thin_links_never_keeps_the_lead` and `loss_with_a_full_window` missed its time.

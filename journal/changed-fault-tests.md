@@ -296,7 +296,7 @@ These have had no second reader.
 | `TestAShortHistoryIsFoundOutAfterATrimAndARestart`, `TestTheStartsOfTermsOutlastARestart` | They read the lineage in the log's state, and not `terms.json` |
 | `TestADamagedStartOfATermIsNotBelieved` | That file is gone. `TestDamageLeavesNothingFalseInTheLineage` in `wal` demands the same of the log |
 | `TestATrimmedLogStillKnowsWhereItLeftAHistory` | It demands the exact end of term 2, where it allowed a later one |
-| `TestMessagesSurviveEncoding` | An `Append` may end before its new last field, as other messages may |
+| `TestMessagesSurviveEncoding`, `TestAFrameOfTheWrongLengthIsRefused` | An `Append` or an `Apply` may end before its new last field, as other messages may |
 | The simulator's judge | It compares marks too, and has the new check "one lineage" |
 | The mutant "a log with lost entries is set aside" | The same edit, on the new text. It also takes out the new check of the committed entry, which covers for that rule in its story |
 | `forgery` | Its twins now differ in their marks, so the planted stores would be known, and never scrubbed. They part in format 5, which has none, and the format is raised before the stores are planted. The demands are the same |

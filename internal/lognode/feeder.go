@@ -8,6 +8,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"holdout/internal/cluster"
+	"holdout/internal/format"
 	"holdout/internal/transport"
 	"holdout/internal/voting"
 	"holdout/internal/wire"
@@ -48,7 +49,8 @@ func (s *Server) runFeed(ctx context.Context, store cluster.Process, decoded *de
 	defer ticker.Stop()
 	for ctx.Err() == nil {
 		now := s.clock.Monotonic()
-		if report, inTouch := s.stores.last(store); inTouch {
+		report, inTouch := s.stores.last(store)
+		if inTouch {
 			f.observe(now, report)
 		}
 		progress, changed := s.voter.watch()
@@ -56,7 +58,12 @@ func (s *Server) runFeed(ctx context.Context, store cluster.Process, decoded *de
 		if err != nil {
 			return err
 		}
-		if apply != nil && !s.outgrown(f.report.Applied) {
+		// An Apply can make a store start over, so none may reach one whose position the log has not judged.
+		addressed := f.heard && s.layout.Current().Format >= format.Second
+		if apply != nil && (inTouch || addressed) && !s.outgrown(f.report.Applied) {
+			if addressed {
+				apply.For = f.report.Start
+			}
 			apply.Unwanted = voting.Index(s.unwanted.Load())
 			send(s.net, store, transport.Bulk, apply)
 			gap := s.layout.Current().FanOutGap(s.site)

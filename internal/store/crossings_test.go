@@ -9,6 +9,7 @@ import (
 	"holdout/internal/cluster"
 	"holdout/internal/codec"
 	"holdout/internal/voting"
+	"holdout/internal/wire"
 )
 
 // A store fetches a partition from a peer that is ahead of it. Its own log then turns out to go another way.
@@ -67,4 +68,23 @@ func TestAStoreKnowsTheTermsThatItHasCrossed(t *testing.T) {
 			t.Errorf("that it had %d@%d with mark %d is not %v", at.Index, at.Term, at.Mark, want)
 		}
 	}
+}
+
+// The log has yet to hear that the store is back on another disk, which may have the only copy of writes that the log has lost.
+func TestAStoreDoesNotStartOverOnWhatWasMeantForAnEarlierStart(t *testing.T) {
+	r := newRig(t)
+	last := r.churn(10)
+	s := r.startSite("one")[0]
+	s.log.silent.Store(true)
+	s.send(&wire.Apply{For: s.start + 2, Prev: voting.Position{Term: r.term, Index: last + 5, Mark: 9}})
+	s.send(&wire.Apply{For: s.start + 2, Prev: voting.Position{Term: r.term + 1, Index: last}})
+	next := r.apply(last, r.churn(1))
+	next.For = s.start
+	s.send(next)
+	r.eventually("it takes what is meant for it", func() bool {
+		if err := s.replica.Load().condemned(); err != nil {
+			t.Fatal(err)
+		}
+		return s.Status().Applied.Index > last
+	})
 }

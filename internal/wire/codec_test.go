@@ -112,6 +112,10 @@ func isEarlierForm(got, m Message) bool {
 		}
 		earlier.Holds = voting.Position{}
 		return reflect.DeepEqual(got, &earlier)
+	case *Apply:
+		earlier := *m
+		earlier.For = 0
+		return reflect.DeepEqual(got, &earlier)
 	case *Replies:
 		earlier := *m
 		earlier.Released = voting.Position{}

@@ -249,6 +249,8 @@ type Apply struct {
 	Partitions cluster.PartitionSet
 	Prev       voting.Position
 	Entries    []Applied
+	// For is the Start of the report that the log goes by. Another start may be on another disk, which the log has not judged. Since format.Second.
+	For uint64
 }
 
 // Applied is one log entry as a store sees it.
