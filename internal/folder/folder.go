@@ -58,6 +58,8 @@ func (f *Folder) claim(want identity) error {
 		return fmt.Errorf("%s is damaged (%w); %s", identityFile, err, want.remedy())
 	case format.Check(got.Format) != nil:
 		return format.Check(got.Format)
+	case differInOneByte(got.Cluster, want.Cluster):
+		return fmt.Errorf("%w: %s names cluster %s, not %s, so it or the cluster file is damaged; check that file, and %s", ErrForeign, identityFile, got.Cluster, want.Cluster, want.remedy())
 	case got.Cluster != want.Cluster:
 		return fmt.Errorf("%w: it belongs to cluster %s, not %s; check the id and hash_secret in the cluster file, and the path", ErrForeign, got.Cluster, want.Cluster)
 	case got.Process != want.Process:
@@ -65,6 +67,17 @@ func (f *Folder) claim(want identity) error {
 	}
 	f.owner = got
 	return nil
+}
+
+// differInOneByte tells damage from the id of another cluster, which is random.
+func differInOneByte(a, b string) bool {
+	differences := 0
+	for i := range min(len(a), len(b)) {
+		if a[i] != b[i] {
+			differences++
+		}
+	}
+	return len(a) == len(b) && differences == 1
 }
 
 // remedy never advises emptying a folder, which may hold the last copy.

@@ -48,6 +48,7 @@ func TestWhatAFolderMayHold(t *testing.T) {
 		{"holiday.jpg", "", "holds holiday.jpg"},
 		{identityFile, `{"form`, "damaged"},
 		{identityFile, `{"format": 99, "cluster": "ours", "process": "chi/log"}`, "format 99"},
+		{identityFile, `{"format": 5, "cluster": "ourr", "process": "chi/log"}`, `keep all else and write {"format":5,"cluster":"ours"`},
 	} {
 		dir := t.TempDir()
 		if err := WriteFile(filepath.Join(dir, c.file), []byte(c.content)); err != nil {

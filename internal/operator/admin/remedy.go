@@ -38,6 +38,9 @@ func (a answers) remedy(s Status, view *lognode.Status) string {
 	if outrun != nil {
 		steps = append(steps, fmt.Sprintf("The log of %s is empty, or older than its stores. Empty none of those. "+
 			"If its own disk cannot be put back and no other voter can return, `holdout recover` goes on from the stores.", and(outrun)))
+	} else if len(s.Voters) == 1 && strings.Contains(view.Refusal, "`holdout recover`") {
+		steps = append(steps, fmt.Sprintf("The log of %s has lost its end. Empty nothing. If its newest disk, or a good copy of its last segment, cannot be put back, "+
+			"`holdout recover` goes on from what is left.", s.Voters[0]))
 	} else if m := view.Voting.Members; len(s.Vouchable) > 0 && (steps == nil || view.Voting.Doubted&(m.Voters.Loner()|m.Outgoing.Loner()) != 0) {
 		steps = append(steps, fmt.Sprintf("Only you can know that no disk was rolled back. If so, run `holdout vouch %s`.", strings.Join(s.Vouchable, " ")))
 	} else if len(s.Vouchable) > 0 {

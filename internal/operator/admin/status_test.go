@@ -85,6 +85,15 @@ func TestARefusalNamesTheVotersDamage(t *testing.T) {
 	s.expect("NOT WRITABLE: no leader; b/log: its log was damaged; c/store-0: its data is damaged", "", everybody, Voting, Voting, Down)
 }
 
+func TestALastLogThatHasLostItsEndIsToldOfRecover(t *testing.T) {
+	s := newScene(t)
+	s.logSays(lognode.Status{Site: "b", Voters: []string{"b"}, Refusal: "b is behind, and that takes `holdout recover`"})
+	status := s.expect("NOT WRITABLE: b is behind, and that takes `holdout recover`", "", []string{"b"}, Down, Voting, Down)
+	if !strings.Contains(status.Remedy, "The log of b has lost its end") {
+		t.Errorf("the remedy is: %s", status.Remedy)
+	}
+}
+
 func TestALeaderWithoutAGatewayIsNotWritable(t *testing.T) {
 	s := newScene(t)
 	s.logSays(lastSite)
