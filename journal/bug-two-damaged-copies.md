@@ -1,24 +1,43 @@
 # Two damaged copies did not mend each other
 
-**Part of this bug is open:** a partition that is damaged in both copies.
-
 **How it showed.** The last two copies of some partitions each had a bad block, in different places, before either had been rebuilt. Both stores refused, and so all writes were refused. Nothing was deleted, and no answer was wrong.
 
 **The cause.** A store that found damage left service whole, and supplied nothing.
 
-**The fix.** A damaged store that nobody can supply reads each partition through, and offers those that are sound, as of its last flush. Its rebuild counts its own sound partitions, and fetches them from the database that it sets aside, which it then keeps however little room there is. Any database that was set aside is read through before it is offered. No format changes.
+**The first fix: whole partitions.** A damaged store that nobody can supply reads each partition through, and offers those that are sound, as of its last flush. Its rebuild counts its own sound partitions, and fetches them from the database that it sets aside, which it then keeps however little room there is. Any database that was set aside is read through before it is offered.
+The tests are `TestTwoCopiesThatAreDamagedInDifferentPlacesMakeAWhole`, `TestADamagedCopyThatItsRebuildNeedsIsKeptWhateverTheRoom` and `TestDamagedCopiesThatWereSetAsideMakeAWhole`.
 
-**The tests.** `TestTwoCopiesThatAreDamagedInDifferentPlacesMakeAWhole`, `TestADamagedCopyThatItsRebuildNeedsIsKeptWhateverTheRoom`, `TestDamagedCopiesThatWereSetAsideMakeAWhole`.
+That was not enough. In the tests a bad block of a table cost 3 of the 256 partitions, but a block of settled ids cost about 43, so two of those nearly always had some in common.
 
-**The cost.** The damaged database is read twice before the copy ends, and the disk needs room for a second one.
+**The second fix: [patches](../internal/store/patch.go)** *(format 6)*. A partition that nobody offers is put together from the damaged copies.
 
-**What is open.** The unit is a partition. In the tests a bad block of a table cost 3 of the 256, but a block of settled ids cost about 43, so two of those nearly always have some in common. Both stores then still refuse, until one gets a good copy of its file. `TestTwoCopiesThatAreDamagedInTheSamePartitionMakeAWhole` is expected to fail. To merge the readable ids of both is not enough: an id that is in both bad blocks would be forgotten, and could pay twice. The hashes in the index could prove that none is, but the stores' protocol cannot carry them, and that was not built.
+- Records come in the order of their keys. Each copy goes on from where another met damage, so every stretch is read from some copy.
+- Of the settled ids, a copy sends those that it can read, and the 40-bit fingerprints of the rest, which its index has. The partition is finished only if no fingerprint is lost in all. Two ids with one fingerprint can cause a refusal, and never a loss.
+- The newest ids, up to a million, had an index only in memory, so a restart forgot what a bad block held. Their hashes now also go to the file `ids-tail.hashes`. Release 1.0.0 deletes that file, as it must.
+- The copies may stand at different positions. The new database follows the log from the lowest, and the log wins, as in any copy. So it takes a store whose log reaches back that far, and the other then copies from it.
+- A dry run comes first. If it fails, nothing is moved, and status names the partition.
 
-A database that does not open at all, as when a table is missing, supplies nothing either.
+A database that does not open, as when a file is missing or cut short, is now [opened for reading](../internal/store/wreck.go) and supplies what is intact, in either format. For that each flush repeats the store's holdings, which only the oldest table had.
+
+The tests are `TestTwoCopiesThatAreDamagedInTheSamePartitionMakeAWhole`, which was the expected failure, `TestCopiesThatAreDamagedInOnePartitionArePatchedTogether`, `TestWhatMayBeLostInBothCopiesIsNotPatchedOver` and `TestLossesHaveEveryKeyThatCannotBeRead`.
+With real processes, five pairs of harmed files at a last site were mended with no operator: `TestTheLastSitesTwoDamagedCopiesMakeAWhole`, with `-every-file`.
+
+**The cost.** The damaged database is read twice before the copy ends, and a patched partition twice more. The disk needs room for a second database. Each batch of settled ids takes one more write, of 8 bytes an id and not synced, and about 1 KiB more in Pebble's memory.
+
+**Where they still refuse,** because nothing shows that all is there:
+
+- The ranges of keys of two bad blocks overlap or touch. A block of a new, small table can span many partitions, and nobody knows which keys it had.
+- Both have lost ids, and one does not know which: its index is damaged too, or a power cut took the end of `ids-tail.hashes`, or the damage is from before the upgrade and among the newest ids.
+- One has lost its newest table, or its whole MANIFEST. Its position and the extent of its ids are then unknown, so it supplies nothing.
 
 ## The attempt to break it
 
-An independent review damaged a database about 900 times, in one or two of its files: flipped bits, zeroed sectors, cut ends and misplaced blocks. 400 did not open. The rest supplied 107,000 partitions, each exactly as the undamaged database did, and none that it had not offered. That no other position or history can be supplied was read, and not run. The three tests fail without the fix.
+An independent review of the first fix damaged a database about 900 times, in one or two of its files: flipped bits, zeroed sectors, cut ends and misplaced blocks. 400 did not open. The rest supplied 107,000 partitions, each exactly as the undamaged database did, and none that it had not offered. That no other position or history can be supplied was read, and not run. The three tests fail without the fix.
 
 **It found one way to lose everything,** which the fix had made. Damage outside the records leaves every partition sound, so two damaged stores could each offer all that the other needed. If both were short of room and began their copies at once, both deleted their databases. We saw that with the two held at a barrier. A damaged database is now kept, whatever the room, if its copy counts on a store that is out of service. Such a copy may then wait for room. `TestADamagedCopyIsNotDeletedOnTheOfferOfAnother` shows it, and `TestADamagedCopyMakesRoomForOneFromAStoreInService` the usual case.
-A further reader read that rule, and found no hole in it. One case is left, by reading: a sound but outdated store on a tight disk still deletes its database on a damaged store's offer.
+
+**A further reader found its sibling.** A sound but outdated store on a tight disk deleted its database on the offer of a damaged one, which might never open again. An offer now shows that it is of a damaged database, by giving no size, which needs no format.
+On such an offer no database is deleted; if a store has two, the lesser becomes `lost-TIME`. On that of a sound store that is only out of service, an outdated one still makes room, so that intact disks need no operator.
+`TestAnOutdatedCopyMakesRoomOnlyForOneThatIsSound` has both cases, and fails without the fix. `TestOfTwoDatabasesNeitherIsDeletedOnADoubtfulOffer` has the rest.
+
+Nobody else has attacked the patches yet.

@@ -349,3 +349,9 @@ That review changed these, and nobody else has checked them.
 | `TestTheTermDoesNotFallWhenACandidateStopsAnswering` | It was an expected failure, and must now pass. Its logs have a last entry, so that it demands term 7 twice and cannot pass on zeros |
 
 An independent review read the change: it excuses only a site that has been told to retire and is no longer listed, and is stricter for any other. It did not play the story again.
+## Two copies that are damaged in the same partition
+
+`TestTwoCopiesThatAreDamagedInTheSamePartitionMakeAWhole` was expected to fail, and must now pass. It still demands a partition that is damaged in both, and then every key and id from both stores.
+It had flipped four fixed blocks of ids in each copy. Copies fill their blocks differently, so those could share an id, and then the stores must refuse. It now picks, for the second copy, four blocks that share a partition with the first's, and no id.
+It writes a third more ids so that there are such blocks. It finds the common partition before the stores start, since they may have mended it by the time it looks, and it waits as long as other tests do, where it waited a second to see the bug.
+In package `ids`, `atRest` counts the files of an archive. It now leaves out the new `ids-tail.hashes`.

@@ -97,6 +97,10 @@ func appendCargo(b, key []byte, r record) []byte {
 	return codec.AppendBytes(codec.AppendInt(codec.AppendBytes(b, key), r.due), r.value)
 }
 
+func readCargo(piece *codec.Reader) (key []byte, r record) {
+	return piece.Bytes(), record{due: engine.Time(piece.Int()), value: piece.Bytes()}
+}
+
 func (c *cargo) add(key []byte, hash uint64, r record) {
 	if isSettled(key, r.value) {
 		c.settled = append(c.settled, ids.Record{Key: key, Value: r.value})
@@ -111,8 +115,7 @@ func (c *cargo) add(key []byte, hash uint64, r record) {
 func (c *cargo) read(piece *codec.Reader, secret keyhash.Secret, p cluster.Partition) error {
 	*c = cargo{changes: c.changes[:0], paths: c.paths[:0], settled: c.settled[:0], bytes: uint64(piece.Len())}
 	for piece.Len() > 0 {
-		key := piece.Bytes()
-		r := record{due: engine.Time(piece.Int()), value: piece.Bytes()}
+		key, r := readCargo(piece)
 		if piece.Err() != nil {
 			return fmt.Errorf("a piece of partition %d is malformed", p)
 		}

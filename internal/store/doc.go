@@ -27,8 +27,8 @@
 //	a read                  fetch, share, read, cached, view, holds, stall, ahead
 //	expiry                  nominate, due
 //	which partitions        holdings, assign, successor, tidy, rebuild, shelf
-//	getting a partition     survey, mover, sources, pull, delivery, progress
-//	giving one              supply, fallback, stream, milestones, throttle
+//	getting a partition     survey, mover, sources, pull, delivery, patch, progress
+//	giving one              supply, fallback, sift, wreck, stream, milestones, throttle
 //	backups and the scrub   stroll, stride, export, restore, compare
 //	a forced recovery       orphan, remains, checkpoint, redo, rewind
 //	the disk                pebble, blocks, pace, fault, patrol, intact

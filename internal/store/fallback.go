@@ -16,6 +16,9 @@ func (s *Server) lastResort(q request, r *replica, problem error) *replica {
 	old := s.fallback.Load()
 	switch {
 	case r == nil:
+		if old != nil && old.sifted.Load() != nil {
+			return old
+		}
 		return nil
 	case r.condemned() != nil:
 		if r.isDamaged() && r.sifted.Load() != nil {
@@ -25,23 +28,31 @@ func (s *Server) lastResort(q request, r *replica, problem error) *replica {
 	case !errors.As(problem, new(stranded)) && (problem != errHalfMade || s.progress.trouble.Load() == nil && old == nil):
 		return nil
 	}
-	if old == nil || old.sifted.Load() == nil || old.applied().Index < q.since && r.served().Len() > 0 || q.pull && r.served().Has(q.partition) {
+	if old == nil || old.sifted.Load() == nil || old.applied().Index < q.since && r.served().Len() > 0 || q.pull && q.patch == noPatch && r.served().Has(q.partition) {
 		return r
 	}
 	return old
 }
 
-// openFallback opens the previous database, once for each rebuild that is held up.
-func (a *applier) openFallback() {
-	if a.triedFallback || a.progress.trouble.Load() == nil || !a.shelf.hasPrevious() {
+// openFallback opens the previous database, once for each rebuild that is held up. If the current
+// one does not open, it takes whichever will be the previous one when a rebuild begins.
+func (a *applier) openFallback(current *replica) {
+	if a.triedFallback || a.progress.trouble.Load() == nil || current != nil && !a.shelf.hasPrevious() {
 		return
 	}
 	a.triedFallback = true
 	env := a.environment
-	env.shelf.back, env.sharesSite, env.budget = true, nil, divide(minMemoryBytes)
-	old, err := openReplica(env, mark{}, holdingAll(0, cluster.PartitionSet{}))
+	env.shelf.back, env.sharesSite, env.budget = current != nil || a.shelf.previousIsAhead(), nil, divide(minMemoryBytes)
+	var old *replica
+	err := errDamaged
+	if env.shelf.back {
+		old, err = openReplica(env, mark{}, holdingAll(0, cluster.PartitionSet{}))
+	}
+	if errors.Is(err, errDamaged) {
+		old, err = openWreck(env)
+	}
 	if err != nil {
-		a.log.Warn("the previous database cannot be offered to peers", "why", err)
+		a.log.Warn("a database that is out of service cannot be offered to peers", "why", err)
 		return
 	}
 	if at := old.applied(); !a.layout.Current().Era.Had(at.Position) || old.served() != old.holdings().held {

@@ -18,6 +18,7 @@ type mover struct {
 	*Server
 	into       *replica
 	sources    map[cluster.Process]*source
+	patcher    source // stands for the damaged copies together
 	pulls      map[cluster.Partition]*pull
 	deliveries map[cluster.Partition]stay
 	surveyAt   time.Duration        // of the last survey
@@ -43,6 +44,7 @@ func (s *Server) acquire(ctx context.Context) {
 				Server: s, into: r, answers: make(chan answer), ended: make(chan *pull),
 				sources: map[cluster.Process]*source{}, pulls: map[cluster.Partition]*pull{}, deliveries: map[cluster.Partition]stay{},
 			}
+			m.patcher.peer = s.self
 			m.run(ctx)
 		}
 	}
@@ -94,8 +96,11 @@ func (m *mover) step(ctx context.Context) error {
 		candidates := m.candidates(h, p)
 		if len(candidates) == 0 {
 			unsupplied.Add(p)
+			if copies := m.copiesToPatch(h, p); len(copies) > 1 && m.freest([]*source{&m.patcher}) != nil {
+				m.start(ctx, h, p, &m.patcher, copies)
+			}
 		} else if s := m.freest(candidates); s != nil {
-			m.start(ctx, h, p, s)
+			m.start(ctx, h, p, s, nil)
 		}
 	}
 	m.relieve(h)
@@ -125,9 +130,9 @@ func (m *mover) recall(h *holdings) error {
 	return nil
 }
 
-func (m *mover) start(ctx context.Context, h *holdings, partition cluster.Partition, s *source) {
+func (m *mover) start(ctx context.Context, h *holdings, partition cluster.Partition, s *source, copies []cluster.Process) {
 	p := &pull{
-		Server: m.Server, into: m.into, source: s, peer: s.peer, partition: partition, tenure: h.tenure[partition], since: h.since[partition],
+		Server: m.Server, into: m.into, source: s, peer: s.peer, copies: copies, partition: partition, tenure: h.tenure[partition], since: h.since[partition],
 		move: m.near(s), began: m.clock.Monotonic(), delivery: m.deliveries[partition].delivery,
 	}
 	if n := len(s.idle); n > 0 {
@@ -155,7 +160,9 @@ func (m *mover) finish(p *pull) {
 	}
 	s, now := p.source, m.clock.Monotonic()
 	if p.err == nil {
-		s.failures, s.bytesPerSecond, s.idle = 0, p.bytesPerSecond(now), append(s.idle, p.in)
+		if s.failures, s.bytesPerSecond = 0, p.bytesPerSecond(now); p.in != nil {
+			s.idle = append(s.idle, p.in)
+		}
 		m.trusted[p.partition].Store(nil)
 		return
 	}

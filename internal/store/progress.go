@@ -93,6 +93,9 @@ func (m *mover) explain(h *holdings, unsupplied cluster.PartitionSet) {
 		return
 	}
 	var refusals []string
+	if m.patcher.failures > 0 {
+		refusals = append(refusals, m.patcher.refusal.Error())
+	}
 	for _, s := range m.sources {
 		if s.asking && s.refusal == nil && s.at.Index == 0 {
 			return // its first answer is on its way

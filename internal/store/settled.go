@@ -29,7 +29,11 @@ func isSettled(key, value []byte) bool { return isID(key) && engine.ForgetAt(val
 func (r *replica) openSettled(manifest []byte) (err error) {
 	r.holdFilters.Store(&holdFilters{})
 	r.settled.opening = rand.Uint64() | 1
-	r.settled.Archive, err = ids.Open(ids.Options{
+	open := ids.Open
+	if r.wreck {
+		open = ids.OpenDamaged
+	}
+	r.settled.Archive, err = open(ids.Options{
 		Files: r.shelf.files, Dir: r.shelf.current(), Secret: r.secret, MemoryBytes: r.budget.ids - r.budget.ids/holdFilterShare,
 		Until:  func(value []byte) int64 { return int64(engine.ForgetAt(value)) },
 		Failed: func(err error) { _ = r.check(err) },

@@ -27,13 +27,8 @@ func (s shelf) previous() string { return s.files.PathJoin(s.root, "previous") }
 
 // setAside makes the current database the previous one, if the disk has room
 // for that beside a new copy. Of two, it keeps the one that had come further.
-func (s shelf) setAside() error { return s.putAside(true) }
-
-func (s shelf) setAsideWhateverTheRoom() error { return s.putAside(false) }
-
-func (s shelf) putAside(makeRoom bool) error {
-	current, _ := s.receipt(s.current())
-	if previous, _ := s.receipt(s.previous()); previous.Index > current.Index {
+func (s shelf) setAside() error {
+	if s.previousIsAhead() {
 		return s.dropCurrent()
 	}
 	if err := s.dropPrevious(); err != nil {
@@ -42,17 +37,43 @@ func (s shelf) putAside(makeRoom bool) error {
 	if err := s.makePrevious(); err != nil {
 		return err
 	}
-	if usage, err := s.files.GetDiskUsage(s.root); makeRoom && err == nil && usage.AvailBytes < 2*s.size(s.previous()) {
+	if usage, err := s.files.GetDiskUsage(s.root); err == nil && usage.AvailBytes < 2*s.size(s.previous()) {
 		return s.dropPrevious()
 	}
 	return nil
+}
+
+// setAsideWhateverTheRoom deletes no data. Of two databases, the one that had come less far is left to an operator.
+func (s shelf) setAsideWhateverTheRoom(now time.Time) error {
+	if s.previousIsAhead() {
+		if at, ok := s.receipt(s.current()); ok && at.Index <= genesis { // it is half-made or empty
+			return s.dropCurrent()
+		}
+		return s.rename(s.current(), s.lost(now))
+	}
+	if s.hasPrevious() {
+		if err := s.rename(s.previous(), s.lost(now)); err != nil {
+			return err
+		}
+	}
+	return s.makePrevious()
+}
+
+func (s shelf) previousIsAhead() bool {
+	current, _ := s.receipt(s.current())
+	previous, _ := s.receipt(s.previous())
+	return previous.Index > current.Index
+}
+
+func (s shelf) lost(now time.Time) string {
+	return s.files.PathJoin(s.root, "lost-"+now.UTC().Format("20060102T150405.000"))
 }
 
 func (s shelf) makePrevious() error { return s.rename(s.current(), s.previous()) }
 
 // keepForGood moves the database, and any previous one, to where only an operator deletes them.
 func (s shelf) keepForGood(now time.Time) (aside string, err error) {
-	aside = s.files.PathJoin(s.root, "lost-"+now.UTC().Format("20060102T150405.000"))
+	aside = s.lost(now)
 	if s.hasPrevious() {
 		if err := s.rename(s.previous(), aside+"-previous"); err != nil {
 			return "", err

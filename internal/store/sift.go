@@ -32,7 +32,7 @@ func (r *replica) sift() {
 			return
 		}
 		defer r.users.RUnlock()
-		d, err := r.readDurable()
+		d, err := r.readDurableOfDamaged()
 		if err != nil || d.holdings == nil {
 			return
 		}
@@ -67,10 +67,11 @@ func (r *replica) withholds(p cluster.Partition) error {
 func (a *applier) ownShare(old *replica, atLeast voting.Index) *sifted {
 	var own *sifted
 	switch fallback := a.fallback.Load(); {
-	case old == nil:
-	case old.worthless() && fallback != nil:
-		own = fallback.sifted.Load()
-	case !old.worthless() && old.isDamaged() && !a.shelf.hasPrevious():
+	case old == nil || old.worthless():
+		if fallback != nil {
+			own = fallback.sifted.Load()
+		}
+	case old.isDamaged() && !a.shelf.previousIsAhead():
 		if own = old.sifted.Load(); own != nil && old.holdings().held.Without(own.sound).Len() == 0 {
 			return nil
 		}

@@ -9,7 +9,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"holdout/internal/lab/known"
+	"holdout/internal/cluster"
+	"holdout/internal/voting"
 )
 
 // lastTwo is the only two copies, at different positions, each with flipped bits in its largest file of some kind.
@@ -31,10 +32,11 @@ func newLastTwo(t *testing.T, ids int, kinds ...string) *lastTwo {
 		c.trade(50, 100)
 		c.stores[0].awaitFlushed(c.last())
 		c.stores[1].awaitFlushed(c.last())
-		return !slices.Contains(kinds, ".records") || c.stores[0].Status().IDs.Runs > 0 && c.stores[1].Status().IDs.Runs > 0
+		return !slices.Contains(kinds, ".records") || c.stores[0].Status().IDs.Runs > 1 && c.stores[1].Status().IDs.Runs > 1
 	})
 	c.trim("one")
 	c.trim("two")
+	var lost []string
 	for n, s := range c.stores {
 		s.awaitFlushed(c.last())
 		if err := s.replica.Load().db.Compact(t.Context(), []byte{0}, []byte{255}, false); err != nil {
@@ -57,9 +59,7 @@ func newLastTwo(t *testing.T, ids int, kinds ...string) *lastTwo {
 				b[len(b)*(n+1)/8] ^= 1
 				return b
 			}
-			for block := range 4 {
-				b[(8*n+block)<<12] ^= 1
-			}
+			lost = spoilIDs(b[:len(b)/idBlockBytes*3/4*idBlockBytes], 4, beside(lost)) // which runs have, so it still opens
 			return b
 		})
 		c.disks = append(c.disks, disk)
@@ -73,12 +73,13 @@ func newLastTwo(t *testing.T, ids int, kinds ...string) *lastTwo {
 func (c *lastTwo) start(on func(*vfs.MemFS) vfs.FS) {
 	for n, s := range c.stores {
 		server := c.openOn(s.self, s.dir, on(c.disks[n]))
-		r := server.replica.Load()
-		for _, table := range r.tables() {
-			_ = r.check(r.verify(table.name))
-		}
-		if _ = r.check(r.settled.Patrol(func(int) bool { return true })); !r.isDamaged() {
-			c.Fatalf("%s is not damaged", s.self)
+		if r := server.replica.Load(); r != nil {
+			for _, table := range r.tables() {
+				_ = r.check(r.verify(table.name))
+			}
+			if _ = r.check(r.settled.Patrol(func(int) bool { return true })); !r.isDamaged() {
+				c.Fatalf("%s is not damaged", s.self)
+			}
 		}
 		c.stores[n] = c.run(server)
 	}
@@ -134,24 +135,25 @@ func TestDamagedCopiesThatWereSetAsideMakeAWhole(t *testing.T) {
 func TestTwoCopiesThatAreDamagedInTheSamePartitionMakeAWhole(t *testing.T) {
 	t.Parallel()
 	c := newLastTwo(t, 40_000, ".records", ".records")
-	c.start(func(disk *vfs.MemFS) vfs.FS { return disk })
-	var sound []*sifted
-	for _, s := range c.stores {
-		r := s.replica.Load()
-		c.workUntil("it has been read through", func() bool { return r.sifted.Load() != nil })
-		sound = append(sound, r.sifted.Load())
-	}
-	if c.stores[0].owned().Without(sound[0].sound.Union(sound[1].sound)).Len() == 0 {
-		t.Fatal("no partition is damaged in both")
-	}
-	seen := errors.New("neither serves")
-	for end := time.Now().Add(time.Second); seen != nil && time.Now().Before(end); time.Sleep(pollEvery) {
-		if c.stores[0].Status().Serving || c.stores[1].Status().Serving {
-			c.expectWhole()
-			seen = nil
+	both := cluster.AllPartitions()
+	for n, s := range c.stores {
+		env := s.environment
+		env.shelf.files = c.disks[n]
+		r, err := openReplica(env, mark{}, nil)
+		if err != nil {
+			t.Fatal(err)
+		}
+		both = where(both, func(p cluster.Partition) bool { return !r.readsThrough(p) })
+		if err := r.close(false); err != nil {
+			t.Fatal(err)
 		}
 	}
-	known.Bug(t, "two-damaged-copies", "neither serves", seen)
+	if both.Len() == 0 {
+		t.Fatal("no partition is damaged in both")
+	}
+	c.start(func(disk *vfs.MemFS) vfs.FS { return disk })
+	c.workUntil("one serves", func() bool { return c.stores[0].Status().Serving || c.stores[1].Status().Serving })
+	c.expectWhole()
 }
 
 // Damage outside the records leaves every partition sound, so each of the two can be made again from the other.
@@ -209,5 +211,63 @@ func TestADamagedCopyMakesRoomForOneFromAStoreInService(t *testing.T) {
 	r.eventually("a copy begins", func() bool { return s.Status().Copies > 0 })
 	if s.shelf.hasPrevious() {
 		t.Fatal("it has kept a database for which there is no room")
+	}
+}
+
+// The source is out of service either way. If it is damaged it may never open again, and the outdated copy is then all
+// that is left. If it is only stranded, every disk is intact, and the copy must not wait for room.
+func TestAnOutdatedCopyMakesRoomOnlyForOneThatIsSound(t *testing.T) {
+	t.Parallel()
+	for _, sourceIsDamaged := range []bool{true, false} {
+		r := newRig(t)
+		r.cluster.Sites[1].Stores = r.cluster.Sites[1].Stores[:1]
+		r.cluster.Sites[1].Deal()
+		r.churn(50)
+		s, source := r.startSite("one")[0], r.startSite("two")[0]
+		outdated := s.crashAfterFlush()
+		r.churn(10)
+		r.trim("one")
+		server := r.openOn(source.self, source.dir, source.crashAfterFlush())
+		if sourceIsDamaged {
+			server.replica.Load().condemn(damaged("a block of the index of what is due"))
+		}
+		r.churn(10)
+		r.trim("two")
+		for range maxPartitionsSent { // so that the copy does not end yet
+			server.sending <- struct{}{}
+		}
+		r.run(server)
+		r.eventually("the source is out of service", func() bool { return server.progress.trouble.Load() != nil })
+		s = s.restartOn(snugDisk{outdated})
+		r.eventually("a copy begins", func() bool { return s.Status().Copies > 0 })
+		if kept := s.shelf.hasPrevious(); kept != sourceIsDamaged {
+			t.Fatalf("the source is damaged: %v; the outdated database is kept: %v", sourceIsDamaged, kept)
+		}
+		for range maxPartitionsSent {
+			<-server.sending
+		}
+		s.expectAll()
+		r.eventually("the outdated database is cleared away", func() bool { return !s.shelf.hasPrevious() })
+	}
+}
+
+func TestOfTwoDatabasesNeitherIsDeletedOnADoubtfulOffer(t *testing.T) {
+	for _, ahead := range []string{"data", "previous"} {
+		s := shelf{files: vfs.NewMem(), root: "/"}
+		for _, on := range []shelf{s, {files: s.files, root: "/", back: true}} {
+			at := voting.Position{Index: 5, Term: 1}
+			if on.current() == "/"+ahead {
+				at.Index++
+			}
+			if err := errors.Join(s.files.MkdirAll(on.current(), 0o700), on.writeReceipt(at)); err != nil {
+				t.Fatal(err)
+			}
+		}
+		err := s.setAsideWhateverTheRoom(time.Time{})
+		further, _ := s.receipt(s.previous())
+		other, _ := s.receipt(s.lost(time.Time{}))
+		if err != nil || further.Index != 6 || other.Index != 5 {
+			t.Errorf("with %s ahead, it keeps %v and %v: %v", ahead, further, other, err)
+		}
 	}
 }

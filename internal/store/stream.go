@@ -110,15 +110,24 @@ type request struct {
 	partition cluster.Partition
 	move      bool // it is to share the source's rate for moves
 	cursor    cursor
+	patch     patchMode
 }
 
 func (q request) encode() []byte {
 	b := codec.AppendBool(codec.AppendUint(nil, q.since), q.pull)
-	return q.cursor.append(codec.AppendBool(append(b, byte(q.partition)), q.move))
+	if b = q.cursor.append(codec.AppendBool(append(b, byte(q.partition)), q.move)); q.patch != noPatch {
+		b = append(b, byte(q.patch))
+	}
+	return b
 }
 
 func decodeRequest(r *codec.Reader) (request, error) {
 	q := request{since: voting.Index(r.Uint()), pull: r.Bool(), partition: cluster.Partition(r.Byte()), move: r.Bool(), cursor: readCursor(r)}
+	if r.Len() > 0 {
+		if q.patch = patchMode(r.Byte()); q.patch != patchForReal && q.patch != patchDryRun {
+			r.Fail()
+		}
+	}
 	return q, r.Finish()
 }
 
@@ -141,10 +150,30 @@ type offer struct {
 	at         mark
 	partitions cluster.PartitionSet
 	durable    cluster.PartitionSet // those of them that it is to keep, and has on its disk
-	bytesEach  uint64               // roughly
+	bytesEach  uint64               // roughly; see footing for zero
 	archive    uint64               // as in a cursor
 	busy       bool                 // clients are waiting for its reads
 	reaches    []Reach              // of its disk, in format 6
+}
+
+// footing is how far an offer can be counted on. Of several, the highest counts.
+type footing int
+
+const (
+	firm    footing = iota
+	frail           // the store promises to keep nothing, as one that is out of service
+	unsound         // its database is damaged too, and may never open again
+)
+
+// footing needs no field of its own: only a damaged database tells no size.
+func (o offer) footing() footing {
+	switch {
+	case o.durable.Len() > 0:
+		return firm
+	case o.bytesEach > 0:
+		return frail
+	}
+	return unsound
 }
 
 func (o offer) encode() []byte {

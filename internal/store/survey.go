@@ -64,9 +64,8 @@ func (s *Server) askAll(ctx context.Context, peers []cluster.Process, atLeast vo
 }
 
 // survey asks peers at once, until they have offered all the wanted partitions from
-// an index on. It gives a mark that none of those offers is before, and
-// whether it counted on a store that promises to keep nothing, as one that is out of service.
-func (s *Server) survey(ctx context.Context, peers []cluster.Process, wanted cluster.PartitionSet, atLeast voting.Index) (lowest mark, frail bool, err error) {
+// an index on. It gives a mark that none of those offers is before, and the worst footing among them.
+func (s *Server) survey(ctx context.Context, peers []cluster.Process, wanted cluster.PartitionSet, atLeast voting.Index) (lowest mark, worst footing, err error) {
 	lowest = mark{Position: voting.Position{Index: latest}}
 	var refusals []string
 	for a := range s.askAll(ctx, peers, atLeast) {
@@ -78,12 +77,14 @@ func (s *Server) survey(ctx context.Context, peers []cluster.Process, wanted clu
 		if (left != wanted || left.Len() == 0) && a.at.Index < lowest.Index {
 			lowest = a.at
 		}
-		frail = frail || left != wanted && a.durable.Len() == 0
+		if left != wanted {
+			worst = max(worst, a.footing())
+		}
 		if wanted = left; left.Len() == 0 {
-			return lowest, frail, nil
+			return lowest, worst, nil
 		}
 	}
-	return mark{}, false, errUnsupplied(wanted, atLeast, refusals)
+	return mark{}, firm, errUnsupplied(wanted, atLeast, refusals)
 }
 
 func errUnsupplied(partitions cluster.PartitionSet, atLeast voting.Index, refusals []string) error {

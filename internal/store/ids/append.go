@@ -34,6 +34,7 @@ type appender struct {
 	salvage  extent   // the blocks still to be salvaged; those before them have been
 	blocks   []byte   // not yet written
 	hashes   []uint64 // of the block being filled
+	tail     tail
 }
 
 // Append adds those of the records that are live at now, for snapshots taken
@@ -67,7 +68,7 @@ func (a *Archive) Append(records []Record, now int64) error {
 		s.generations = slices.DeleteFunc(s.generations, func(g generation) bool { return g.first == w.open.first })
 		s.generations, s.end = append(s.generations, w.open), w.open.end
 	})
-	return nil
+	return a.writeTail()
 }
 
 // hashed is a record's hash, and its number in the caller's slice.
@@ -178,8 +179,10 @@ func (a *Archive) index(block uint64, hashes []uint64) error {
 			return err
 		}
 		t = a.head().table
+		a.appender.tail.end()
 	}
 	t.add(block, hashes)
+	a.appender.tail.add(block, hashes)
 	return nil
 }
 

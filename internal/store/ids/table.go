@@ -75,7 +75,10 @@ func (t *table) add(block uint64, hashes []uint64) {
 		t.counts[partitionOf(hash)]++
 	}
 	t.used.Add(uint64(len(hashes)))
+	t.addOffsets(block, hashes)
+}
 
+func (t *table) addOffsets(block uint64, hashes []uint64) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	for _, hash := range hashes {

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"maps"
 	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
@@ -170,6 +171,7 @@ func (p *pair) differences() error {
 func (a *Archive) atRest() bool {
 	s, durable := a.head(), *a.durable.Load()
 	names, _ := a.Files.List(a.Dir)
+	names = slices.DeleteFunc(names, func(name string) bool { return name == tailName })
 	_, merging := mergeable(s.runs, durable)
 	_, _, refitting := a.misfit(s.runs)
 	lapsed := len(s.generations) > 0 && s.generations[0].first < durable.first

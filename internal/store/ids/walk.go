@@ -17,26 +17,38 @@ func (s *Snapshot) Walk(p cluster.Partition, visit func(key, value []byte) bool)
 // archive stays open, a record that leaves a block goes to a later one, so a walk
 // may go on in a later snapshot from the block where it stopped.
 func (s *Snapshot) WalkBlocks(p cluster.Partition, first, end uint64, visit func(block uint64, key, value []byte) bool) error {
-	w := walk{snapshot: s, partition: int(p), within: extent{max(first, s.firsts[p]), end}, visit: visit, buffer: make([]byte, blockBytes)}
+	return s.newWalk(p, first, end, visit).all()
+}
+
+func (s *Snapshot) newWalk(p cluster.Partition, first, end uint64, visit func(block uint64, key, value []byte) bool) *walk {
+	return &walk{snapshot: s, partition: int(p), within: extent{max(first, s.firsts[p]), end}, visit: visit, buffer: make([]byte, blockBytes)}
+}
+
+func (w *walk) all() error {
+	s := w.snapshot
 	for _, r := range s.runs {
 		if !w.begin(r.extent) {
 			continue
 		}
-		c := cursor{run: r.runIndex, page: r.home(p.FirstHash())}
-		if err := c.each(w.note); err != nil {
+		if err := w.entries(r.runIndex, func(e entry) { w.want(e.offset()) }); err != nil {
 			return err
 		}
 		if err := w.read(); err != nil || w.stopped {
+			return err
+		}
+		if err := w.blameRun(r.runIndex); err != nil {
 			return err
 		}
 	}
 	if !w.begin(extent{s.table.first, max(s.table.first, s.end)}) {
 		return nil
 	}
-	for _, offset := range s.table.offsetsOf(p) {
+	for _, offset := range s.table.offsetsOf(cluster.Partition(w.partition)) {
 		w.want(uint64(offset))
 	}
-	return w.read()
+	err := w.read()
+	w.blameTail()
+	return err
 }
 
 // walk goes through one run at a time. That is in hash order, so a short stretch
@@ -49,9 +61,11 @@ type walk struct {
 	block     uint64 // being read
 	stopped   bool
 	buffer    []byte
+	losses    *Losses // nil if damage ends the walk
 
 	blocks extent
 	wanted []uint64 // a bit for each of blocks
+	bad    []uint64 // the numbers of some of those, rising
 }
 
 // begin reports whether any of the blocks are within the walk.
@@ -59,16 +73,19 @@ func (w *walk) begin(blocks extent) bool {
 	if max(blocks.first, w.within.first) >= min(blocks.end, w.within.end) {
 		return false
 	}
-	w.blocks, w.wanted = blocks, make([]uint64, blocks.blocks()/64+1)
+	w.blocks, w.wanted, w.bad = blocks, make([]uint64, blocks.blocks()/64+1), nil
 	return true
 }
 
-// note reports whether higher entries can be of the partition.
-func (w *walk) note(e entry) bool {
-	if partitionOf(uint64(e)) == w.partition {
-		w.want(e.offset())
-	}
-	return partitionOf(uint64(e)) <= w.partition
+// entries visits what a run has of the partition.
+func (w *walk) entries(r *runIndex, visit func(entry)) error {
+	c := cursor{run: r, page: r.home(cluster.Partition(w.partition).FirstHash())}
+	return c.each(func(e entry) bool {
+		if partitionOf(uint64(e)) == w.partition {
+			visit(e)
+		}
+		return partitionOf(uint64(e)) <= w.partition
+	})
 }
 
 func (w *walk) want(offset uint64) {
@@ -88,7 +105,9 @@ func (w *walk) read() error {
 		}
 		w.snapshot.announceBlocks(numbers)
 		for _, w.block = range numbers {
-			if err := w.snapshot.readBlock(w.block, w.buffer, w.filter); err != nil || w.stopped {
+			if err := w.snapshot.readBlock(w.block, w.buffer, w.filter); w.losses != nil && isDamage(err) {
+				w.bad = append(w.bad, w.block)
+			} else if err != nil || w.stopped {
 				return err
 			}
 		}

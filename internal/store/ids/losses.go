@@ -1,0 +1,147 @@
+package ids
+
+import (
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"holdout/internal/cluster"
+	"holdout/internal/codec"
+)
+
+// Losses is what a copy lacks of one partition. A key that it lacks has its fingerprint
+// here, so a key that no copy can read has it in the Common losses of all.
+type Losses struct {
+	Unknown      bool     // any key may be lost
+	fingerprints []uint64 // rising
+}
+
+// None reports whether nothing is lost.
+func (l Losses) None() bool { return !l.Unknown && len(l.fingerprints) == 0 }
+
+// MayHave reports whether a key with this hash may be lost.
+func (l Losses) MayHave(hash uint64) bool {
+	_, found := slices.BinarySearch(l.fingerprints, fingerprintOf(hash))
+	return found || l.Unknown
+}
+
+// Common is what may be lost in both.
+func (l Losses) Common(other Losses) Losses {
+	if l.Unknown {
+		return other
+	}
+	return Losses{fingerprints: slices.DeleteFunc(slices.Clone(l.fingerprints), func(f uint64) bool { return !other.MayHave(f) })}
+}
+
+// Append encodes the losses, to the end of a frame.
+func (l Losses) Append(b []byte) []byte {
+	b = codec.AppendBool(b, l.Unknown)
+	for _, f := range l.fingerprints {
+		b = codec.AppendUint(b, f>>offsetBits)
+	}
+	return b
+}
+
+// ReadLosses is the reverse of Append.
+func ReadLosses(r *codec.Reader) (Losses, error) {
+	l := Losses{Unknown: r.Bool()}
+	for r.Len() > 0 && r.Err() == nil {
+		l.fingerprints = append(l.fingerprints, r.Uint()<<offsetBits)
+	}
+	slices.Sort(l.fingerprints)
+	return l, r.Finish()
+}
+
+// WalkPastDamage is Walk, but it goes on behind a bad block, and says what those held.
+func (s *Snapshot) WalkPastDamage(p cluster.Partition, visit func(key, value []byte) bool) (Losses, error) {
+	w := s.newWalk(p, 0, s.end, func(_ uint64, key, value []byte) bool { return visit(key, value) })
+	w.losses = new(Losses)
+	if err := w.all(); isDamage(err) || w.stopped {
+		return Losses{Unknown: true}, nil // it is the index that is damaged
+	} else if err != nil {
+		return Losses{Unknown: true}, err
+	}
+	slices.Sort(w.losses.fingerprints)
+	return *w.losses, nil
+}
+
+// blameRun enters into the losses what a run says of the bad blocks.
+func (w *walk) blameRun(r *runIndex) error {
+	if len(w.bad) == 0 {
+		return nil
+	}
+	return w.entries(r, func(e entry) {
+		if _, bad := slices.BinarySearch(w.bad, r.first+e.offset()); bad {
+			w.losses.fingerprints = append(w.losses.fingerprints, e.fingerprint())
+		}
+	})
+}
+
+// blameTail does the same for the blocks of the table.
+func (w *walk) blameTail() {
+	if len(w.bad) == 0 {
+		return
+	}
+	listed := w.snapshot.archive.readTail()
+	for _, block := range w.bad {
+		w.losses.Unknown = w.losses.Unknown || listed[block] == nil
+		for _, hash := range listed[block] {
+			if partitionOf(hash) == w.partition {
+				w.losses.fingerprints = append(w.losses.fingerprints, fingerprintOf(hash))
+			}
+		}
+	}
+}
+
+// OpenDamaged opens an archive that Open refuses, and changes no file. It is good for walks alone.
+func OpenDamaged(o Options, manifest []byte) (*Archive, error) {
+	a, generations, live, err := newArchive(o, manifest)
+	if err != nil {
+		return nil, err
+	}
+	close(a.tended)
+	if err := a.loadDamaged(generations, live); err != nil {
+		a.Close()
+		return nil, err
+	}
+	return a, nil
+}
+
+func (a *Archive) loadDamaged(generations []generation, live extent) error {
+	for _, g := range generations {
+		name := generationName(g.first)
+		handle, err := a.Files.Open(a.path(name), vfs.RandomReadsOption)
+		if isDamage(err) {
+			handle = vfs.NewMemFile(nil) // so that each of its blocks is bad
+		} else if err != nil {
+			return err
+		}
+		g.file = newFile(handle, name, blockBytes)
+		a.change(func(s *Snapshot) { s.generations = append(s.generations, g) })
+	}
+	names, err := a.Files.List(a.Dir)
+	if err != nil {
+		return err
+	}
+	indexed, err := a.openRuns(names, live)
+	if err != nil {
+		return err
+	}
+	t, listed, buffer := newTable(indexed, minTableSlots), a.readTail(), make([]byte, blockBytes)
+	a.change(func(s *Snapshot) { s.table = t })
+	for number := indexed; number < live.end; number++ {
+		hashes, err := a.head().appendHashes(nil, number, buffer)
+		if err != nil && !isDamage(err) {
+			return err
+		} else if err != nil {
+			hashes = listed[number]
+		}
+		if err != nil && hashes == nil { // it may have held any partition
+			for p := range cluster.Partitions {
+				hashes = append(hashes, cluster.Partition(p).FirstHash())
+			}
+		}
+		t.addOffsets(number, hashes)
+	}
+	return nil
+}

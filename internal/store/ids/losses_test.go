@@ -1,0 +1,106 @@
+package ids
+
+import (
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"holdout/internal/cluster"
+	"holdout/internal/codec"
+	"holdout/internal/folder"
+)
+
+// Whatever befalls its files, and after crashes that gave the numbers of blocks new contents,
+// every key is either read or among the losses. Those are known unless the index or the tail is harmed too.
+func TestLossesHaveEveryKeyThatCannotBeRead(t *testing.T) {
+	t.Parallel()
+	random, disk := rand.New(rand.NewPCG(1, 2)), vfs.NewMem()
+	p := newPair(t, disk, tinyMemory)
+	p.fill(4, forever)
+	for range 2 {
+		sealed := p.twin.clone()
+		p.must(p.write(300, forever))
+		p.close()
+		sealed.keys += 1000 // so that other keys take their place
+		p = openPair(t, p.Options, sealed)
+		p.must(p.write(300, forever))
+	}
+	p.awaitRest()
+	p.close()
+	names, _ := disk.List("/")
+	slices.Sort(names)
+	var keys [cluster.Partitions][]string
+	for _, n := range slices.Sorted(maps.Keys(p.twin.values)) {
+		partition := cluster.PartitionOf(cluster.KnownSecret, keyOf(n))
+		keys[partition] = append(keys[partition], string(keyOf(n)))
+	}
+
+	lost := 0
+	for round := range 60 {
+		harmed, onlyRecords := vfs.NewMem(), true
+		for _, name := range names {
+			content, _ := folder.ReadFileOn(disk, name)
+			if isRecords := strings.HasSuffix(name, ".records"); random.IntN(2) == 0 && (isRecords || round%2 == 1) {
+				switch onlyRecords = onlyRecords && isRecords; random.IntN(4) {
+				case 0:
+					continue
+				case 1:
+					content = content[:random.IntN(len(content))]
+				default:
+					content[random.IntN(len(content))] ^= 1
+				}
+			}
+			p.must(folder.WriteFileOn(harmed, "/"+name, content))
+		}
+		o := options(t, harmed, tinyMemory)
+		o.Failed = func(error) {} // the making of filters may meet the damage
+		a, err := Open(o, p.twin.manifest)
+		if err != nil {
+			a, err = OpenDamaged(o, p.twin.manifest)
+		}
+		p.must(err)
+		for _, partition := range random.Perm(cluster.Partitions)[:32] {
+			read, s := map[string]bool{}, a.Snapshot()
+			losses, err := s.WalkPastDamage(cluster.Partition(partition), func(key, _ []byte) bool { read[string(key)] = true; return true })
+			s.Close()
+			p.must(err)
+			losses, err = ReadLosses(codec.NewReader(losses.Append(nil)))
+			if p.must(err); onlyRecords && losses.Unknown {
+				t.Fatalf("round %d: it does not know what it has lost", round)
+			}
+			for _, key := range keys[partition] {
+				if !read[key] && !losses.MayHave(cluster.KnownSecret.Hash([]byte(key))) {
+					t.Fatalf("round %d: %q is neither read nor lost", round, key)
+				}
+			}
+			lost += len(losses.fingerprints)
+		}
+		a.Close()
+	}
+	if lost == 0 {
+		t.Fatal("nothing was lost")
+	}
+}
+
+func TestCommonLosses(t *testing.T) {
+	of := func(fingerprints ...uint64) (l Losses) {
+		for _, f := range fingerprints {
+			l.fingerprints = append(l.fingerprints, f<<offsetBits)
+		}
+		return l
+	}
+	unknown := Losses{Unknown: true}
+	for _, c := range []struct{ a, b, want Losses }{
+		{of(1, 2), of(3), of()}, {of(1, 2), of(2, 3), of(2)}, {of(1), unknown, of(1)}, {of(), unknown, of()}, {unknown, unknown, unknown},
+	} {
+		for _, got := range []Losses{c.a.Common(c.b), c.b.Common(c.a)} {
+			if got.Unknown != c.want.Unknown || !slices.Equal(got.fingerprints, c.want.fingerprints) {
+				t.Errorf("%v and %v have %v in common", c.a, c.b, got)
+			}
+		}
+	}
+}

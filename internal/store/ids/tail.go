@@ -1,0 +1,92 @@
+package ids
+
+import (
+	"encoding/binary"
+	"errors"
+	"hash/crc32"
+	"io/fs"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"holdout/internal/folder"
+)
+
+// The table is made again from the blocks, so after a restart it could not tell what a bad one held.
+// A file therefore lists the hashes of each of its blocks: a number, a count, the hashes, and a checksum.
+// It is not synced as it grows, and only Losses come of it: what it lacks is unknown.
+//
+// Invariant: the file never speaks of an earlier use of a block's number. Open replaces it before any
+// is used again, and release 1.0.0 removes it, as it does any file of ids that it does not know.
+const (
+	tailName      = filePrefix + "tail.hashes"
+	tailHeadBytes = 8 + 2
+)
+
+// tail is the appender's end of that file.
+type tail struct {
+	file    vfs.File // nil if the file is to be replaced
+	pending []byte
+}
+
+func (t *tail) add(block uint64, hashes []uint64) {
+	start := len(t.pending)
+	t.pending = binary.LittleEndian.AppendUint16(binary.LittleEndian.AppendUint64(t.pending, block), uint16(len(hashes)))
+	for _, hash := range hashes {
+		t.pending = binary.LittleEndian.AppendUint64(t.pending, hash)
+	}
+	t.pending = binary.LittleEndian.AppendUint32(t.pending, crc32.Checksum(t.pending[start:], castagnoli))
+}
+
+// end lets go of the file, whose blocks a run has taken over.
+func (t *tail) end() {
+	if t.file != nil {
+		_ = t.file.Close() // nothing depends on its last writes
+	}
+	*t = tail{}
+}
+
+func (a *Archive) writeTail() (err error) {
+	t := &a.appender.tail
+	pending := t.pending
+	if t.pending = nil; t.file != nil {
+		return a.write(t.file, pending)
+	}
+	if len(pending) == 0 {
+		return a.removeTail()
+	}
+	if t.file, err = a.Files.Create(a.path(draftName(tailName)), vfs.WriteCategoryUnspecified); err != nil {
+		return err
+	}
+	if err := errors.Join(a.write(t.file, pending), t.file.Sync()); err != nil {
+		return err
+	}
+	return errors.Join(a.Files.Rename(a.path(draftName(tailName)), a.path(tailName)), a.syncDir())
+}
+
+func (a *Archive) removeTail() error {
+	a.appender.tail.end()
+	for _, name := range []string{draftName(tailName), tailName} {
+		if err := a.Files.Remove(a.path(name)); err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return err
+		}
+	}
+	return a.syncDir()
+}
+
+// readTail gives the hashes of those blocks that the file lists, as far as it is sound.
+func (a *Archive) readTail() map[uint64][]uint64 {
+	blocks := map[uint64][]uint64{}
+	rest, _ := folder.ReadFileOn(a.Files, a.path(tailName))
+	for len(rest) >= tailHeadBytes {
+		hashes := make([]uint64, binary.LittleEndian.Uint16(rest[8:]))
+		end := tailHeadBytes + 8*len(hashes)
+		if len(rest) < end+checksumBytes || binary.LittleEndian.Uint32(rest[end:]) != crc32.Checksum(rest[:end], castagnoli) {
+			break
+		}
+		for i := range hashes {
+			hashes[i] = binary.LittleEndian.Uint64(rest[tailHeadBytes+8*i:])
+		}
+		blocks[binary.LittleEndian.Uint64(rest)], rest = hashes, rest[end+checksumBytes:]
+	}
+	return blocks
+}

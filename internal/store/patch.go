@@ -1,0 +1,217 @@
+package store
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+
+	"holdout/internal/cluster"
+	"holdout/internal/codec"
+	"holdout/internal/format"
+	"holdout/internal/store/ids"
+	"holdout/internal/voting"
+)
+
+// A partition that is damaged in every copy is patched together from what each can still read.
+//
+// Its records come in path order, and each copy goes on from where another met damage. Its settled ids are
+// in no common order, so a copy sends all that it can read, and the fingerprints of the rest.
+//
+// Invariant: the partition is finished only if some copy has read each stretch of its paths, and no fingerprint
+// is among the losses of all. The copies may stand at different indexes, none before the one since which the
+// receiver follows the log: what it needs of them is older than that, and so was in each, unless it has lapsed.
+
+// patchMode is the part of a request that asks a damaged copy for what it has of the cursor's stage. It
+// needs format.Second. After the pieces comes one more, whose cursor is finished, with the losses for cargo.
+type patchMode uint8
+
+const (
+	noPatch patchMode = iota
+	patchForReal
+	patchDryRun // the pieces have no cargo
+)
+
+func (s *shipment) sendPatch() error {
+	losses, refusal := s.readPastDamage()
+	if refusal != nil {
+		return s.out.refuse(refusal)
+	}
+	if s.flush(); s.err != nil {
+		return s.err
+	}
+	return s.out.send(losses.Append(pieceHead{partition: s.partition, at: s.view.at.Index, next: cursor{stage: finished}}.append(nil)))
+}
+
+// readPastDamage keeps to one view, since a damaged database does not change.
+func (s *shipment) readPastDamage() (losses ids.Losses, err error) {
+	if !s.from.isDamaged() {
+		return losses, errors.New("it has no damaged copy")
+	}
+	v, err := s.openView()
+	if err != nil {
+		return losses, err
+	}
+	defer v.close()
+	if s.until = math.MaxInt64; s.cursor.stage == recordStage {
+		if err = s.sendRecords(); errors.Is(err, errDamaged) {
+			err = nil // the cursor tells how far it came
+		}
+		return losses, err
+	}
+	s.addUnarchivedIDs()
+	losses, err = v.settled.WalkPastDamage(s.partition, func(key, value []byte) bool { return s.add(key, record{value: value}) })
+	return losses, s.from.check(err)
+}
+
+// patchwork is one attempt to put a partition together.
+type patchwork struct {
+	*Server
+	request // its cursor moves with each piece
+	copies  []cluster.Process
+	// take gets the pieces, as one sound source would send them.
+	take func(head pieceHead, piece *codec.Reader) error
+
+	lacking ids.Losses
+	taken   error // why take wants no more
+}
+
+func (w *patchwork) run(ctx context.Context) error {
+	var refusals error
+	for turn, idle := 0, 0; w.cursor.stage == recordStage; turn++ {
+		if idle == len(w.copies) {
+			return errors.Join(fmt.Errorf("no copy that answers can read some records of partition %d", w.partition), refusals)
+		}
+		before := w.cursor
+		if refusals = errors.Join(refusals, w.ask(ctx, w.copies[turn%len(w.copies)])); w.taken != nil {
+			return w.taken
+		}
+		if idle++; w.cursor.stage != before.stage || !slices.Equal(w.cursor.path, before.path) {
+			idle = 0
+		}
+	}
+	w.cursor, w.lacking = cursor{stage: idStage}, ids.Losses{Unknown: true}
+	for _, peer := range w.copies {
+		if refusals = errors.Join(refusals, w.ask(ctx, peer)); w.taken != nil || w.lacking.None() {
+			return w.taken
+		}
+	}
+	return errors.Join(fmt.Errorf("some ids of partition %d may be lost in every copy that answers", w.partition), refusals)
+}
+
+// ask has one copy do what it can of the present stage.
+func (w *patchwork) ask(ctx context.Context, peer cluster.Process) error {
+	in, err := w.dial(ctx, peer)
+	if err != nil {
+		return err
+	}
+	defer in.conn.Close()
+	defer context.AfterFunc(ctx, func() { in.conn.Close() })()
+	stage := w.cursor.stage
+	for err = in.send(w.encode()); err == nil && w.taken == nil; {
+		var head pieceHead
+		var piece *codec.Reader
+		switch head, piece, err = in.receivePiece(); {
+		case err != nil:
+		case head.partition != w.partition || head.at < w.since:
+			err = fmt.Errorf("it sent partition %d at index %d", head.partition, head.at)
+		case head.next.stage == finished && stage == recordStage:
+			return nil
+		case head.next.stage == finished:
+			return w.hearLosses(head, piece)
+		case stage == recordStage:
+			w.cursor, w.taken = head.next, w.take(head, piece)
+		default:
+			if piece, err = w.stillLacking(piece); err == nil {
+				head.next = w.cursor
+				w.taken = w.take(head, piece)
+			}
+		}
+	}
+	if err != nil {
+		return fmt.Errorf("%s: %w", peer, err)
+	}
+	return nil
+}
+
+func (w *patchwork) hearLosses(head pieceHead, piece *codec.Reader) error {
+	losses, err := ids.ReadLosses(piece)
+	if err != nil {
+		return err
+	}
+	if w.lacking = w.lacking.Common(losses); w.lacking.None() {
+		w.taken = w.take(head, piece)
+	}
+	return nil
+}
+
+// stillLacking leaves out the ids that an earlier copy has sent, which would take room twice.
+func (w *patchwork) stillLacking(piece *codec.Reader) (*codec.Reader, error) {
+	var kept []byte
+	for piece.Len() > 0 && piece.Err() == nil {
+		if key, r := readCargo(piece); w.lacking.MayHave(w.secret.Hash(key)) {
+			kept = appendCargo(kept, key, r)
+		}
+	}
+	return codec.NewReader(kept), piece.Err()
+}
+
+// provePatch is a dry run. It comes before anything is set aside, and before each real one,
+// whose ids would otherwise pile up for as long as it fails.
+func (s *Server) provePatch(ctx context.Context, q request, copies []cluster.Process) error {
+	q.pull, q.patch = true, patchDryRun
+	return (&patchwork{Server: s, request: q, copies: copies, take: func(pieceHead, *codec.Reader) error { return nil }}).run(ctx)
+}
+
+func (s *Server) mayPatch() bool { return s.layout.Current().Format >= format.Second }
+
+// surveyForPatches is survey for when damaged copies have to complete each other. It counts the store's own, if there is one.
+func (a *applier) surveyForPatches(ctx context.Context, wanted cluster.PartitionSet, own *sifted, atLeast voting.Index) (lowest mark, err error) {
+	answers := slices.Collect(a.askAll(ctx, a.suppliers(wanted, true), atLeast))
+	if own != nil {
+		answers = append(answers, answer{peer: a.self, offer: offer{at: own.at, partitions: own.sound}})
+	}
+	lowest.Index = latest
+	var copies []cluster.Process
+	for _, o := range answers {
+		if o.refusal != nil {
+			continue
+		}
+		if wanted = wanted.Without(o.partitions); o.at.Index < lowest.Index {
+			lowest = o.at
+		}
+		if o.footing() == unsound {
+			copies = append(copies, o.peer)
+		}
+	}
+	if len(copies) < 2 {
+		return mark{}, errNothingToPatch
+	}
+	for p := range wanted.All() {
+		if err := a.provePatch(ctx, request{since: lowest.Index, partition: p}, copies); err != nil {
+			return mark{}, err
+		}
+	}
+	return lowest, nil
+}
+
+var errNothingToPatch = errors.New("there are no two damaged copies")
+
+// copiesToPatch lists the damaged copies from which to put together a partition that nobody offers, if that may be tried now.
+func (m *mover) copiesToPatch(h *holdings, p cluster.Partition) (copies []cluster.Process) {
+	if !h.rebuilding || !m.mayPatch() || m.clock.Monotonic() < m.patcher.restUntil {
+		return nil
+	}
+	for _, s := range m.sources {
+		switch {
+		case s.refusal != nil || s.at.Index < h.since[p]:
+		case s.partitions.Has(p):
+			return nil
+		case s.footing() == unsound:
+			copies = append(copies, s.peer)
+		}
+	}
+	slices.Sort(copies)
+	return copies
+}

@@ -1,0 +1,247 @@
+package store
+
+import (
+	"bytes"
+	"encoding/binary"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"holdout/internal/cluster"
+	"holdout/internal/engine"
+	"holdout/internal/format"
+	"holdout/internal/wire"
+)
+
+const idBlockBytes = 4096
+
+// idsIn lists the keys in a block of settled ids.
+func idsIn(block []byte) (keys []string) {
+	for block = block[:idBlockBytes-4]; len(block) > 0 && block[0] != 0; {
+		keyBytes, n := binary.Uvarint(block)
+		valueBytes, m := binary.Uvarint(block[n:])
+		keys, block = append(keys, string(block[n+m:][:keyBytes])), block[n+m+int(keyBytes+valueBytes):]
+	}
+	return keys
+}
+
+// spoilIDs flips a bit in the first few blocks that it likes, and lists the ids that they had.
+func spoilIDs(file []byte, count int, likes func(ids []string) bool) (lost []string) {
+	for block := range slices.Chunk(file, idBlockBytes) {
+		if ids := idsIn(block); count > 0 && likes(ids) {
+			block[0], lost, count = block[0]^1, append(lost, ids...), count-1
+		}
+	}
+	return lost
+}
+
+// beside likes the ids that include none of some others, but one of a partition of theirs.
+func beside(others []string) func([]string) bool {
+	var partitions cluster.PartitionSet
+	for _, id := range others {
+		partitions.Add(cluster.PartitionOf(cluster.KnownSecret, []byte(id)))
+	}
+	return func(ids []string) bool {
+		return len(others) == 0 || !slices.ContainsFunc(ids, func(id string) bool { return slices.Contains(others, id) }) &&
+			slices.ContainsFunc(ids, func(id string) bool { return partitions.Has(cluster.PartitionOf(cluster.KnownSecret, []byte(id))) })
+	}
+}
+
+// patchable is the last two copies, with a partition of many blocks, and ids that no run has yet. The
+// second is ahead by writes to all of that. Only the log of one site reaches back to the first.
+type patchable struct {
+	lastTwo
+	crowd  [][]byte // in path order
+	values [][]byte // that both have of those
+	files  [2]map[string][]byte
+	lost   []string // ids
+}
+
+func newPatchable(t *testing.T, reaching string, active format.Version) *patchable {
+	c := &patchable{lastTwo: lastTwo{ledger: newLedger(t, 3000, 1<<50)}}
+	c.cluster.Format = active
+	c.cluster.Sites[1].Stores = c.cluster.Sites[1].Stores[:1]
+	c.cluster.Sites[1].Deal()
+	var crowding []engine.Effect
+	for i := 0; len(c.crowd) < 100; i++ {
+		if k := key(engine.NamespaceAccount, 1e6+i); cluster.PartitionOf(cluster.KnownSecret, k) == 7 {
+			value := make([]byte, 1000)
+			for i := range value {
+				value[i] = byte(c.random.Uint32()) // so that a table has it as it is
+			}
+			c.crowd, c.values = append(c.crowd, k), append(c.values, value)
+			crowding = append(crowding, engine.Effect{Key: k, Value: value})
+		}
+	}
+	c.add(crowding...)
+	c.churn(20)
+	c.stores = slices.Concat(c.startSite("one"), c.startSite("two"))
+	for range 2 { // so that the ids of each partition are in several blocks
+		c.trade(10, 100)
+		c.stores[0].awaitFlushed(c.last())
+		c.stores[1].awaitFlushed(c.last())
+	}
+	for _, s := range c.stores { // so that a bad block covers only its own records
+		if err := s.replica.Load().db.Compact(t.Context(), []byte{0}, []byte{255}, false); err != nil {
+			t.Fatal(err)
+		}
+	}
+	c.trim(reaching)
+	for n, s := range c.stores {
+		s.awaitFlushed(c.last())
+		tables := s.replica.Load().tables()
+		disk := s.crash()
+		c.disks, c.files[n] = append(c.disks, disk), contents(disk, s.shelf.current())
+		maps.DeleteFunc(c.files[n], func(name string, _ []byte) bool {
+			return strings.HasSuffix(name, ".sst") && !slices.ContainsFunc(tables, func(t table) bool { return t.name == name })
+		})
+		if n == 0 {
+			c.add(engine.Effect{Key: c.crowd[1]}, engine.Effect{Key: c.crowd[30], Value: []byte("later")}, engine.Effect{Key: c.crowd[70]})
+			c.stores[1].await(c.trade(2, 250))
+			c.trim(map[string]string{"one": "two", "two": "one"}[reaching])
+		}
+	}
+	c.trade(2, 100)
+	return c
+}
+
+// harm changes a copy's first file of some kind that has the text.
+func (c *patchable) harm(n int, suffix string, text []byte, change func([]byte) []byte) {
+	for _, name := range slices.Sorted(maps.Keys(c.files[n])) {
+		if strings.HasSuffix(name, suffix) && bytes.Contains(c.files[n][name], text) {
+			rewrite(c.T, c.disks[n], c.disks[n].PathJoin(c.stores[n].shelf.current(), name), change)
+			return
+		}
+	}
+	c.Fatalf("no %s has the text", suffix)
+}
+
+func (c *patchable) spoilRecord(n, record int) {
+	text := c.values[record][400:500]
+	c.harm(n, ".sst", text, func(b []byte) []byte { b[bytes.Index(b, text)] ^= 1; return b })
+}
+
+func (c *patchable) spoilOtherIDs(n int) {
+	c.harm(n, ".records", nil, func(b []byte) []byte {
+		more := spoilIDs(b, 1, beside(c.lost))
+		if c.lost = append(c.lost, more...); more == nil {
+			c.Fatal("no block will do")
+		}
+		return b
+	})
+}
+
+func removed([]byte) []byte { return nil }
+
+func (c *patchable) expectWhole() {
+	c.lastTwo.expectWhole()
+	for _, s := range c.stores {
+		if err := c.mismatch(c.crowd, s.fetch(wire.Fetch{At: c.last(), Keys: c.crowd})); err != nil {
+			c.Fatalf("%s: %v", s.self, err)
+		}
+	}
+}
+
+// expectRefusal waits until the store that could be made again has given up several times.
+func (c *patchable) expectRefusal(why string) {
+	c.stores[0].awaitProblem(why)
+	for range 2 * maxUnsupplied {
+		last := c.stores[0].progress.trouble.Load()
+		c.eventually("it tries again", func() bool { return c.stores[0].progress.trouble.Load() != last })
+	}
+	for n, s := range c.stores {
+		if s.expectRefusal(); s.Status().Copies > 0 {
+			c.Fatalf("%s began a copy", s.self)
+		}
+		for name := range c.files[n] {
+			if strings.HasSuffix(name, ".records") && !s.has(s.shelf.files.PathJoin(s.shelf.current(), name)) {
+				c.Fatalf("%s has deleted %s", s.self, name)
+			}
+		}
+	}
+}
+
+func TestCopiesThatAreDamagedInOnePartitionArePatchedTogether(t *testing.T) {
+	t.Parallel()
+	for name, harm := range map[string]func(*patchable){
+		"records": func(c *patchable) {
+			c.spoilRecord(0, 20)
+			c.spoilRecord(1, 50)
+			c.spoilRecord(0, 80)
+		},
+		"ids that no run has": func(c *patchable) {
+			c.spoilOtherIDs(0)
+			c.spoilOtherIDs(1)
+		},
+		"records and ids": func(c *patchable) {
+			c.spoilRecord(1, 20)
+			c.spoilRecord(0, 50)
+			c.spoilOtherIDs(1)
+			c.spoilOtherIDs(0)
+		},
+		"a missing table and a missing file of ids": func(c *patchable) {
+			c.harm(0, ".records", nil, removed)
+			c.harm(1, ".sst", c.values[50], removed)
+		},
+		"a table and a file of ids that were cut short": func(c *patchable) {
+			c.harm(0, ".records", nil, func(b []byte) []byte { return b[:len(b)/2] })
+			c.harm(1, ".sst", c.values[50], func(b []byte) []byte { return b[:len(b)/2] })
+		},
+	} {
+		for _, reaching := range []string{"one", "two"} {
+			if testing.Short() && name != "records and ids" {
+				continue
+			}
+			t.Run(fmt.Sprint(name, ", by the log of ", reaching), func(t *testing.T) {
+				t.Parallel()
+				c := newPatchable(t, reaching, format.Second)
+				harm(c)
+				c.start(func(disk *vfs.MemFS) vfs.FS { return snugDisk{disk} })
+				c.expectWhole()
+			})
+		}
+	}
+}
+
+func TestWhatMayBeLostInBothCopiesIsNotPatchedOver(t *testing.T) {
+	t.Parallel()
+	const records, ids = "can read some records of partition", "may be lost in every copy"
+	for name, test := range map[string]struct {
+		harm    func(*patchable)
+		refusal string
+		active  format.Version
+	}{
+		"one record": {func(c *patchable) {
+			c.spoilRecord(0, 50)
+			c.spoilRecord(1, 50)
+		}, records, format.Second},
+		"one id": {func(c *patchable) {
+			c.spoilOtherIDs(0)
+			c.harm(1, ".records", []byte(c.lost[0]), func(b []byte) []byte {
+				spoilIDs(b, 1, func(ids []string) bool { return slices.Contains(ids, c.lost[0]) })
+				return b
+			})
+		}, ids, format.Second},
+		"ids of which nothing is known": {func(c *patchable) {
+			c.spoilOtherIDs(0)
+			c.spoilOtherIDs(1)
+			c.harm(1, ".hashes", nil, removed)
+		}, ids, format.Second},
+		"before the upgrade is finished": {func(c *patchable) {
+			c.spoilRecord(0, 20)
+			c.spoilRecord(1, 50)
+		}, "no other site can supply", format.First},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c := newPatchable(t, "one", test.active)
+			test.harm(c)
+			c.start(func(disk *vfs.MemFS) vfs.FS { return disk })
+			c.expectRefusal(test.refusal)
+		})
+	}
+}

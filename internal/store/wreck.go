@@ -1,0 +1,55 @@
+package store
+
+import (
+	"bytes"
+	"errors"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"holdout/internal/codec"
+)
+
+// openWreck opens a database that openReplica has refused, as when a file is missing or cut short. It is
+// condemned from the start, and nothing in it changes. A read fails where it needs what is gone.
+func openWreck(env environment) (*replica, error) {
+	r, err := openWith(env, true, func(r *replica) error {
+		d, err := r.readDurableOfDamaged()
+		if err != nil {
+			return err
+		}
+		r.window.floor, r.window.applied = d.mark, d.mark
+		r.amended.Store(d.holdings)
+		r.durable.Store(d.holdings)
+		return r.openSettled(d.manifest)
+	})
+	if err != nil {
+		return nil, err
+	}
+	r.fault.CompareAndSwap(nil, new(damaged("it does not open")))
+	close(r.written)
+	close(r.tidied)
+	return r, nil
+}
+
+// readDurableOfDamaged is readDurable. In a wreck all is durable, so it can use Get, which
+// stops at the newest table that has the key, where an iterator would need the older ones too.
+func (r *replica) readDurableOfDamaged() (d durableState, err error) {
+	if !r.wreck {
+		return r.readDurable()
+	}
+	read := func(key []byte, decode func(*codec.Reader)) error {
+		value, closer, err := r.db.Get(key)
+		if err != nil {
+			return err
+		}
+		in := codec.NewReader(value)
+		decode(in)
+		return errors.Join(in.Finish(), closer.Close())
+	}
+	if err = read(manifestKey, func(in *codec.Reader) { d.manifest = bytes.Clone(in.Rest()) }); errors.Is(err, pebble.ErrNotFound) {
+		err = nil // nothing was sealed yet
+	}
+	return d, errors.Join(err,
+		read(markKey, func(in *codec.Reader) { d.mark = readMark(in) }),
+		read(holdingsKey, func(in *codec.Reader) { d.holdings = readHoldings(in) }))
+}
