@@ -4,13 +4,14 @@
 
 **Cause.** Copies at two sites were taken to be independent, whatever their origin.
 
-**Fix.** A store says with each digest at which index it copied the partition, if it did. A copy counts against another only if it was never copied, or if this leader has seen the two agree since. The rest are left out of the vote, and the finding says so. In format 5, where stores do not say, only those count among which the difference was first seen.
+**Fix.** A store says with each digest at which index it copied the partition, if it did. A copy counts against another only if it was never copied, or if this leader has seen the two agree since. The rest are left out of the vote, and the finding says so. In format 5 a store says so only to a leader that asks, by the first bits of its request's id, which release 1.0.0 does not look at. A store of that release does not say, and has no vote.
 
 **Tests.** `TestACopyOfACopyIsNoSecondOpinion`, which also has repairs that must still be made; `TestACopySaysWhenItWasMade`.
 
-**Cost.** A new field of `Digested`, from format 6 on. Agreements live in the leader's memory. So where fewer than two sites have copies that were never refilled or moved, a difference that a new leader finds in its first pass waits for an operator. In format 5 a site that returns intact settles no open dispute either, and a change of leader forgets who came late.
+**Cost.** A new field of `Digested`. Agreements live in the leader's memory. So where fewer than two sites have copies that were never refilled or moved, a difference that a new leader finds in its first pass waits for an operator. While most stores still run 1.0.0, a wrong copy is reported, and its repair waits for their upgrade.
 
 ## The attempt to break it
 
 An independent review read the rule, and found no way round it in format 6, where a copy that is made again loses its say again.
-In format 5 a wrong copy that was copied before this leader saw the dispute still has a vote. Only refusing every repair would prevent that, which leaves a wrong copy in service; `holdout finish-upgrade` closes it.
+In format 5 stores did not say at all, and only those that joined an open dispute were left out. So a copy that was made before this leader saw the dispute still had a vote: in the test, "Ba-b" discarded the right copy.
+That is why a leader now asks. The test's stores answer as in format 5, and it fails with the old rule. A leader that itself still runs 1.0.0 judges as that release did.

@@ -355,3 +355,8 @@ An independent review read the change: it excuses only a site that has been told
 It had flipped four fixed blocks of ids in each copy. Copies fill their blocks differently, so those could share an id, and then the stores must refuse. It now picks, for the second copy, four blocks that share a partition with the first's, and no id.
 It writes a third more ids so that there are such blocks. It finds the common partition before the stores start, since they may have mended it by the time it looks, and it waits as long as other tests do, where it waited a second to see the bug.
 In package `ids`, `atRest` counts the files of an archive. It now leaves out the new `ids-tail.hashes`.
+
+## The scrub's fake stores
+
+By default they did not say when they had copied a partition, as in format 5, and got their repairs all the same. A store that does not say now [has no vote](bug-scrub-outvotes-the-right-copy.md). So they say it by default, but only to a leader that asks, as real ones do in format 5.
+No script or expectation has changed. `TestACopyOfACopyIsNoSecondOpinion` has one more case.

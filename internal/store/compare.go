@@ -69,7 +69,7 @@ func (s *Server) digest(ctx context.Context, m *wire.Digest) (*wire.Digested, er
 	}
 	defer v.close()
 	walk, scratch := v.stroll(ctx, m.RestPerWork), s.shelf.files.PathJoin(s.shelf.root, fmt.Sprintf("digest-%x", m.ID))
-	answer, tellOrigins := &wire.Digested{ID: m.ID}, s.layout.Current().Format >= format.Second
+	answer, tellOrigins := &wire.Digested{ID: m.ID}, m.AsksForCopied() || s.layout.Current().Format >= format.Second
 	for p := range m.Partitions.All() {
 		summer := digest.New(s.secret, v.at.uptime, s.shelf.files, scratch, walk.step)
 		var sums wire.Sums

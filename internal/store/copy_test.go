@@ -70,6 +70,10 @@ func TestACopySaysWhenItWasMade(t *testing.T) {
 			if err != nil || !slices.Equal(got.Copied, want) {
 				t.Errorf("in format %d, %s gave %+v, %v; want %v", active, store.self, got, err, want)
 			}
+			got, err = store.digest(t.Context(), &wire.Digest{ID: wire.DigestID(1), At: at, Partitions: only(slices.Collect(source.owned().All())[0])})
+			if err != nil || !slices.Equal(got.Copied, []voting.Index{copied}) {
+				t.Errorf("in format %d, %s gave %+v, %v to a leader that asks; want %v", active, store.self, got, err, copied)
+			}
 		}
 	}
 }

@@ -15,13 +15,23 @@ type Digest struct {
 	RestPerWork int // the store rests so many times as long as it works
 }
 
+// An ID that begins with these 32 bits shows that the asker can read Digested.Copied, whichever
+// format is active. Release 1.0.0 draws its IDs at random, and gives them no meaning.
+const readsCopied = 0x9c0b1ed6
+
+// DigestID makes an ID that asks for Copied.
+func DigestID(random uint32) uint64 { return readsCopied<<32 | uint64(random) }
+
+// AsksForCopied reports whether the ID is from DigestID.
+func (m *Digest) AsksForCopied() bool { return m.ID>>32 == readsCopied }
+
 // Digested answers a Digest, once the work has ended.
 type Digested struct {
 	ID      uint64
 	Failure string // if set, nothing else is
 	Sums    []Sums // one for each of the partitions, in their order
 	// Copied has, for each too, the index as of which it was copied from another store, or 0
-	// if it never was. It is sent from format 6 on.
+	// if it never was. Before format 6 it is sent only to a leader that asks.
 	Copied []voting.Index
 }
 

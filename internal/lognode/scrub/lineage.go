@@ -17,11 +17,9 @@ type replica struct {
 // source, so it is evidence against another only if it is older than their difference: it was
 // never copied, or the two have agreed since it was. Only the goroutine of Run uses it.
 //
-// From format 6 on, what a new leader does not know of earlier comparisons can make it refuse a repair, but not make one.
+// What a new leader does not know of earlier comparisons can make it refuse a repair, but not make one.
 type lineage struct {
 	agreed map[agreement]voting.Index // the last index at which they did
-	// parties are the stores among which a difference that is still open was first seen.
-	parties map[cluster.Partition][]cluster.Process
 }
 
 type agreement struct {
@@ -30,11 +28,10 @@ type agreement struct {
 }
 
 func newLineage() lineage {
-	return lineage{map[agreement]voting.Index{}, map[cluster.Partition][]cluster.Process{}}
+	return lineage{map[agreement]voting.Index{}}
 }
 
-// learn takes in a verdict, and whether the partition has an open finding after it.
-func (l lineage) learn(p cluster.Partition, v verdict, open bool) {
+func (l lineage) learn(p cluster.Partition, v verdict) {
 	for _, c := range v.camps {
 		for _, store := range c.stores {
 			for _, with := range c.stores {
@@ -42,18 +39,10 @@ func (l lineage) learn(p cluster.Partition, v verdict, open bool) {
 			}
 		}
 	}
-	if !open {
-		delete(l.parties, p)
-	} else if l.parties[p] == nil {
-		l.parties[p] = storesOf(v.camps)
-	}
 }
 
 // independent reports whether a copy cannot have been made after the accused departed from it.
 func (l lineage) independent(c *comparison, r replica, accused []cluster.Process) bool {
-	copied, told := c.copied[r]
-	if !told { // before format 6, all that is known is who has come since
-		return l.parties[r.partition] == nil || slices.Contains(l.parties[r.partition], r.store)
-	}
-	return !slices.ContainsFunc(accused, func(other cluster.Process) bool { return l.agreed[agreement{r, other}] < copied })
+	copied, told := c.copied[r] // a store of release 1.0.0 does not tell
+	return told && !slices.ContainsFunc(accused, func(other cluster.Process) bool { return l.agreed[agreement{r, other}] < copied })
 }

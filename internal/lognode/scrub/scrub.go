@@ -153,7 +153,8 @@ func (s *Scrubber) examine(ctx context.Context, partitions cluster.PartitionSet,
 		for _, store := range verdict.outvoted {
 			lost[store] = append(lost[store], wire.Loss{Partition: p, Majority: verdict.camps[0].stores})
 		}
-		s.lineage.learn(p, verdict, s.note(p, verdict))
+		s.note(p, verdict)
+		s.lineage.learn(p, verdict)
 	}
 	for store, losses := range lost {
 		s.world.Send(store, &wire.Outvoted{ID: second.id, Losses: losses}) // if it is lost, the next look finds the same

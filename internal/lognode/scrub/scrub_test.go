@@ -27,7 +27,7 @@ type fakeStores struct {
 	last     map[cluster.Process]uint64
 	told     []cluster.Process
 	deaf     int // to so many Outvoted
-	// copied is when each store copied its partitions. If it is nil they do not say, as in format 5.
+	// copied is when each store copied its partitions. If it is nil they do not say, as in release 1.0.0.
 	copied map[cluster.Process]voting.Index
 	writes voting.Index
 }
@@ -73,7 +73,7 @@ func (f *fakeStores) digest(store cluster.Process, m *wire.Digest) *wire.Digeste
 			return &wire.Digested{ID: m.ID, Failure: "it is behind"}
 		}
 		answer.Sums = append(answer.Sums, wire.Sums{wire.Accounts: {Count: 1, Hash: uint64(letter)}})
-		if f.copied != nil {
+		if f.copied != nil && m.AsksForCopied() { // as in format 5
 			answer.Copied = append(answer.Copied, f.copied[store])
 		}
 	}
@@ -82,7 +82,7 @@ func (f *fakeStores) digest(store cluster.Process, m *wire.Digest) *wire.Digeste
 
 // newStores takes words such as "ash=a". A site that comes twice has two copies.
 func newStores(words string, every time.Duration) *fakeStores {
-	f := &fakeStores{scripts: map[cluster.Process]string{}, last: map[cluster.Process]uint64{}}
+	f := &fakeStores{scripts: map[cluster.Process]string{}, last: map[cluster.Process]uint64{}, copied: map[cluster.Process]voting.Index{}}
 	for n, word := range strings.Fields(words) {
 		site, script, _ := strings.Cut(word, "=")
 		f.scripts[cluster.StoreAt(site, n)] = script
@@ -166,10 +166,11 @@ func TestACopyOfACopyIsNoSecondOpinion(t *testing.T) {
 	// Each step is one pass, with a letter for ash, chi, dal and sea. A capital is a copy that has just been made.
 	for _, c := range []struct {
 		steps, want string
-		format5     bool
+		oldStores   bool
 	}{
 		{steps: "-a-b Ba-b", want: "[]"},
-		{steps: "-a-b Ba-b", want: "[]", format5: true},
+		{steps: "-a-b Ba-b", want: "[]", oldStores: true},
+		{steps: "Ba-b", want: "[]", oldStores: true},
 		{steps: "Ba-b", want: "[]"}, // as a new leader finds it
 		{steps: "BaBb", want: "[]"},
 		{steps: "aa-a -a-a Ba-b", want: "[]"},       // what agreed was ash's earlier copy
@@ -182,14 +183,14 @@ func TestACopyOfACopyIsNoSecondOpinion(t *testing.T) {
 		{steps: "aa-B", want: "[sea/store-3]"},
 	} {
 		f := newStores("ash=a chi=a dal=a sea=a", 0)
-		if !c.format5 {
-			f.copied = map[cluster.Process]voting.Index{}
+		if c.oldStores {
+			f.copied = nil
 		}
 		for step := range strings.FieldsSeq(c.steps) {
 			f.writes += 10
 			for n, site := range []string{"ash", "chi", "dal", "sea"} {
 				store, letter := cluster.StoreAt(site, n), step[n:n+1]
-				if f.scripts[store] = strings.ToLower(letter); f.scripts[store] != letter && !c.format5 {
+				if f.scripts[store] = strings.ToLower(letter); f.scripts[store] != letter && !c.oldStores {
 					f.copied[store] = f.Released() - 1
 				}
 			}

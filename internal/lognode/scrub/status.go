@@ -151,17 +151,16 @@ func (s *Scrubber) unsettled() (set cluster.PartitionSet) {
 	return set
 }
 
-// note opens, changes or closes the finding of a partition, and reports whether one is open.
-func (s *Scrubber) note(p cluster.Partition, v verdict) (open bool) {
+// note opens, changes or closes the finding of a partition.
+func (s *Scrubber) note(p cluster.Partition, v verdict) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	old, wasOpen := s.open[p]
 	if len(v.camps) <= 1 {
 		if wasOpen && len(v.camps) == 1 && !v.missesAny(old.Stores) {
 			s.close(old)
-			return false
 		}
-		return wasOpen
+		return
 	}
 	f := Finding{Partition: p, State: Repairing, Stores: v.outvoted, Difference: v.difference(), Index: v.at, Since: time.Now()}
 	message := "a copy is wrong, and will be replaced: suspect its machine, or a bug"
@@ -175,7 +174,6 @@ func (s *Scrubber) note(p cluster.Partition, v verdict) (open bool) {
 		s.logger.Error(message, "partition", p, "index", v.at, "difference", f.Difference)
 	}
 	s.open[p] = f
-	return true
 }
 
 func (s *Scrubber) close(f Finding) {
