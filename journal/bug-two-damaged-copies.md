@@ -22,12 +22,14 @@ A database that does not open, as when a file is missing or cut short, is now [o
 The tests are `TestTwoCopiesThatAreDamagedInTheSamePartitionMakeAWhole`, which was the expected failure, `TestCopiesThatAreDamagedInOnePartitionArePatchedTogether`, `TestWhatMayBeLostInBothCopiesIsNotPatchedOver` and `TestLossesHaveEveryKeyThatCannotBeRead`.
 With real processes, five pairs of harmed files at a last site were mended with no operator: `TestTheLastSitesTwoDamagedCopiesMakeAWhole`, with `-every-file`.
 
-**The cost.** The damaged database is read twice before the copy ends, and a patched partition twice more. The disk needs room for a second database. Each batch of settled ids takes one more write, of 8 bytes an id and not synced, and about 1 KiB more in Pebble's memory.
+**The cost.** The damaged database is read twice before the copy ends, and a patched partition twice more. The disk needs room for a second database. Each batch of settled ids takes one more write, of 8 bytes an id, one more sync, which no client waits for, and about 1 KiB more in Pebble's memory. We did not measure that.
+
+**What failed.** At first `ids-tail.hashes` was not synced. After a power cut it then lacked just the blocks that it was needed for.
 
 **Where they still refuse,** because nothing shows that all is there:
 
 - The ranges of keys of two bad blocks overlap or touch. A block of a new, small table can span many partitions, and nobody knows which keys it had.
-- Both have lost ids, and one does not know which: its index is damaged too, or a power cut took the end of `ids-tail.hashes`, or the damage is from before the upgrade and among the newest ids.
+- Both have lost ids, and one does not know which: its index is damaged too, or so is `ids-tail.hashes`, or it crashed within a flush of writing a new index, or the damage is from before the upgrade and among the newest ids.
 - One has lost its newest table, or its whole MANIFEST. Its position and the extent of its ids are then unknown, so it supplies nothing.
 
 ## The attempt to break it

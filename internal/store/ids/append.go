@@ -147,7 +147,11 @@ func (w *appender) sync() error {
 	if !w.unsynced {
 		return nil
 	}
-	w.unsynced = false
+	if w.unsynced = false; w.tail.file != nil {
+		if err := w.tail.file.SyncData(); err != nil {
+			return err
+		}
+	}
 	return w.open.file.handle.SyncData()
 }
 

@@ -13,7 +13,7 @@ import (
 
 // The table is made again from the blocks, so after a restart it could not tell what a bad one held.
 // A file therefore lists the hashes of each of its blocks: a number, a count, the hashes, and a checksum.
-// It is not synced as it grows, and only Losses come of it: what it lacks is unknown.
+// It is synced with the blocks, but only Losses come of it: what it lacks is unknown.
 //
 // Invariant: the file never speaks of an earlier use of a block's number. Open replaces it before any
 // is used again, and release 1.0.0 removes it, as it does any file of ids that it does not know.
