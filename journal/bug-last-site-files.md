@@ -17,6 +17,6 @@ CI runs three cases. For all of them:
 The first full run, of 1,132 cases, gave no wrong answer and no deleted file, and 15 dead ends of two kinds.
 
 - **A flipped bit in the cluster's id in `identity.json`** (12 cases). The process said that the folder was another cluster's, and gave no way out. Ids are random, so one that differs in one character is now called damage, and the error gives the line to write. `TestWhatAFolderMayHold` has the case.
-- **A last segment that was removed or halved, with nothing in it that a store had flushed** (3 cases). The log rightly refused, and its reason named `holdout recover`. But the remedy under it was "All that is needed runs". It now says what to do: `TestALastLogThatHasLostItsEndIsToldOfRecover`.
+- **A last segment that was removed or halved, with nothing in it that a store had flushed** (3 cases). The log rightly refused, and its reason named `holdout recover`. But the remedy under it was "All that is needed runs". The same was said of a last site whose store is damaged, or whose folders are all empty. It now says what to do: `TestALastSiteThatRunsButHasLostSomethingIsToldWhatToDo`.
 
 Neither fix costs anything.

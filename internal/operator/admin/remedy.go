@@ -38,15 +38,22 @@ func (a answers) remedy(s Status, view *lognode.Status) string {
 	if outrun != nil {
 		steps = append(steps, fmt.Sprintf("The log of %s is empty, or older than its stores. Empty none of those. "+
 			"If its own disk cannot be put back and no other voter can return, `holdout recover` goes on from the stores.", and(outrun)))
-	} else if len(s.Voters) == 1 && strings.Contains(view.Refusal, "`holdout recover`") {
-		steps = append(steps, fmt.Sprintf("The log of %s has lost its end. Empty nothing. If its newest disk, or a good copy of its last segment, cannot be put back, "+
-			"`holdout recover` goes on from what is left.", s.Voters[0]))
+	} else if steps == nil && strings.Contains(view.Refusal, "`holdout recover`") {
+		steps = append(steps, fmt.Sprintf("The log of %s is on an old disk, or has lost its end. Empty nothing. If no voter has more, and its newest disk "+
+			"or a good copy of its last segment cannot be put back, `holdout recover` goes on from what is left.", view.Site))
+	} else if len(s.Voters) == 1 && a.logs[s.Voters[0]] != nil && a.logs[s.Voters[0]].Voting.Members.Sites == 0 {
+		steps = append(steps, fmt.Sprintf("The last voter, %s, runs with an empty log. Put its disks back if you can. "+
+			"If not, `holdout recover` shows what is left elsewhere; or restore a backup.", s.Voters[0]))
 	} else if m := view.Voting.Members; len(s.Vouchable) > 0 && (steps == nil || view.Voting.Doubted&(m.Voters.Loner()|m.Outgoing.Loner()) != 0) {
 		steps = append(steps, fmt.Sprintf("Only you can know that no disk was rolled back. If so, run `holdout vouch %s`.", strings.Join(s.Vouchable, " ")))
 	} else if len(s.Vouchable) > 0 {
 		steps = append(steps, fmt.Sprintf("If you know that no disk was rolled back, `holdout vouch %s` will do instead.", strings.Join(s.Vouchable, " ")))
 	} else if slices.ContainsFunc(s.Voters, func(site string) bool { return !s.Sites[site].LogUp }) {
 		steps = append(steps, "If voters are gone for good, see HoldoutNotWritable in the runbooks.")
+	}
+	if stuck := a.unsuppliedStores(s); steps == nil && stuck != nil {
+		steps = append(steps, fmt.Sprintf("No store that answers can supply %s. Empty nothing: bring back a site that has the data, "+
+			"or see \"A damaged last copy\" in the runbooks.", andProcesses(s.cluster, stuck)))
 	}
 	if steps == nil {
 		return "All that is needed runs. If this lasts more than a few seconds, see HoldoutNotWritable in the runbooks."
@@ -80,6 +87,18 @@ func (a answers) strandedStores(s Status) (stores []cluster.Process) {
 	for _, p := range s.cluster.Stores(s.Voters[0]) {
 		if own := a.stores[p]; own != nil && own.Applied.Index >= voting.Restored.Index && own.Applied.Index < a.logs[s.Voters[0]].Base {
 			stores = append(stores, p)
+		}
+	}
+	return stores
+}
+
+// unsuppliedStores are those of the voters that are out of service, and whose copy is held up.
+func (a answers) unsuppliedStores(s Status) (stores []cluster.Process) {
+	for _, site := range s.Voters {
+		for _, p := range s.cluster.Stores(site) {
+			if own := a.stores[p]; own != nil && !own.Serving && own.HeldUp != "" {
+				stores = append(stores, p)
+			}
 		}
 	}
 	return stores

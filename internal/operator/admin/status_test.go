@@ -85,12 +85,23 @@ func TestARefusalNamesTheVotersDamage(t *testing.T) {
 	s.expect("NOT WRITABLE: no leader; b/log: its log was damaged; c/store-0: its data is damaged", "", everybody, Voting, Voting, Down)
 }
 
-func TestALastLogThatHasLostItsEndIsToldOfRecover(t *testing.T) {
-	s := newScene(t)
-	s.logSays(lognode.Status{Site: "b", Voters: []string{"b"}, Refusal: "b is behind, and that takes `holdout recover`"})
-	status := s.expect("NOT WRITABLE: b is behind, and that takes `holdout recover`", "", []string{"b"}, Down, Voting, Down)
-	if !strings.Contains(status.Remedy, "The log of b has lost its end") {
-		t.Errorf("the remedy is: %s", status.Remedy)
+func TestALastSiteThatRunsButHasLostSomethingIsToldWhatToDo(t *testing.T) {
+	for want, lose := range map[string]func(*lognode.Status, *store.Status){
+		"The log of b is on an old disk, or has lost its end": func(l *lognode.Status, _ *store.Status) { l.Refusal = "that takes `holdout recover`" },
+		"The last voter, b, runs with an empty log":           func(l *lognode.Status, _ *store.Status) { l.Voting.Members.Sites = 0 },
+		"No store that answers can supply b/store-0":          func(_ *lognode.Status, s *store.Status) { s.HeldUp = "no other site can supply it" },
+		"All that is needed runs":                             func(*lognode.Status, *store.Status) {},
+	} {
+		t.Run(want, func(t *testing.T) {
+			s, log, own := newScene(t), lognode.Status{Site: "b", Voters: []string{"b"}}, store.Status{}
+			log.Voting.Members.Sites = 1
+			lose(&log, &own)
+			s.logSays(log)
+			s.says("b/store-0", own)
+			if remedy := s.expect("NOT WRITABLE", "", log.Voters, Down, Voting, Down).Remedy; !strings.HasPrefix(remedy, want) {
+				t.Errorf("the remedy is: %s", remedy)
+			}
+		})
 	}
 }
 
