@@ -47,7 +47,7 @@ var breaks = map[string]string{
 	"D44":           "readdress-last-log slowed-move-never-resumes",
 	"D47":           "can-lose-too-high healthy-with-dead-store status-goes-back status-term-falls",
 	"D14 D47":       "stale-store-hides-an-outage",
-	"D49":           "full-stores",
+	"D49":           "full-stores full-log-disk",
 	"D49 D53":       "stranger-flood",
 	"D51":           "monitor-exhausts-descriptors",
 	"D52": `witness-key-forks witness-key-stops-writes witness-key-exhausts-logs gateway-key-bricks gateway-key-forges-acks

@@ -1,13 +1,20 @@
 package lognode
 
 import (
+	"context"
+	"errors"
+	"fmt"
 	"strings"
+	"sync/atomic"
+	"syscall"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"holdout/internal/cluster"
 	"holdout/internal/engine"
+	"holdout/internal/lab/known"
 )
 
 func TestWritesAreRefusedOnlyWhileNoCopyHasRoom(t *testing.T) {
@@ -48,4 +55,57 @@ func TestWritesAreRefusedOnlyWhileNoCopyHasRoom(t *testing.T) {
 
 	chi.full.Store(false)
 	r.await("writes resume", func() bool { return do("SET c 1").Kind != engine.KindError })
+}
+
+// brimfulDisk can be filled to the last byte by another program. A file can then be overwritten, but cannot grow.
+type brimfulDisk struct {
+	crowdedDisk
+	refusals atomic.Int64
+}
+
+type brimfulFile struct {
+	vfs.File
+	disk *brimfulDisk
+}
+
+func (d *brimfulDisk) OpenReadWrite(name string, category vfs.DiskWriteCategory, options ...vfs.OpenOption) (vfs.File, error) {
+	file, err := d.FS.OpenReadWrite(name, category, options...)
+	return brimfulFile{file, d}, err
+}
+
+func (f brimfulFile) WriteAt(data []byte, at int64) (int, error) {
+	if info, err := f.Stat(); err == nil && f.disk.full.Load() && at+int64(len(data)) > info.Size() {
+		f.disk.refusals.Add(1)
+		return 0, syscall.ENOSPC
+	}
+	return f.File.WriteAt(data, at)
+}
+
+func TestReadsGoOnWhenAnotherProgramFillsTheLastLogsDisk(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 1<<30, "ash")
+	disk := &brimfulDisk{crowdedDisk: crowdedDisk{FS: vfs.Default}}
+	r.disks = map[cluster.Process]vfs.FS{"ash/log": disk}
+	r.logs["ash/log"] = must(Open(r.config("ash/log")))
+	ctx, stop := context.WithCancel(t.Context())
+	ended := make(chan error, 1)
+	go func() { ended <- r.logs["ash/log"].Run(ctx); close(ended) }()
+	defer func() { stop(); <-ended }()
+	r.start("ash/store-0", "ash/store-1", "nyc/witness")
+	r.write(r.register(1), 1, "MSET a 1 b 2")
+
+	disk.full.Store(true)
+	r.await("the log wants to grow", func() bool { return disk.refusals.Load() > 0 })
+	var seen error
+	select {
+	case err := <-ended:
+		if seen = fmt.Errorf("the log has stopped: %w", err); !errors.Is(err, syscall.ENOSPC) {
+			t.Fatal(seen)
+		}
+	case <-time.After(10 * time.Second):
+		if reply, _ := r.read("EXISTS a b"); reply.Int != 2 {
+			t.Fatalf("a read gave %+v", reply)
+		}
+	}
+	known.Bug(t, "full-log-disk", "the log has stopped", seen)
 }
