@@ -10,8 +10,7 @@ Such a host takes no part, and a log that has heard the word counts no suspect's
 **Tests.** `TestAnOldDiskDoesNotReviveFencedVoters`; `TestARestartedLogStaysOutOfAnEraThatOthersHaveLeft`, `TestVotersThatHearOfARecoveryLateServeNobody` and `TestAStoreIsAskedForItsEraAtOnce`.
 
 **Cost.** A log or a witness dials every process as it starts, and a silent one every 2 s. [A stolen key](bug-stolen-key-keeps-restarts-out.md) can keep out the hosts that restart. Old voters that restart after a recovery has begun, and reach those who know of it, need another recovery even if its founder is gone.
-If every gateway that an unfinished recovery had fenced dies before it is abandoned, the hosts that heard one must be restarted. Status names it.
-A witness that was down while it was abandoned, or a host on a new disk, still heeds a gateway that was down too, until `holdout recover --abandon` is run again.
+Until format 6 is active, a witness that was down while a recovery was abandoned, or a host on a new disk, heeds a gateway that was down too, until `holdout recover --abandon` is run again.
 A start does not wait for the answers, but grants no vote for over a second anyway. After a cut heals, the answer can take 2 s.
 
 ## Where nobody who knows is in reach
@@ -66,4 +65,8 @@ Now, once every log has renounced the eras, the command tells the logs and the w
 The tests are `TestAGatewayThatMissedAnAbandonmentStopsNobody` and `TestARecoveryIsAbandonedOnlyOnceEveryLogHasRenouncedIt`. It needs no format: a host of 1.0.0 heeds no such word anyway, and delays the command by 3 s.
 With real processes, a cluster that lost power after such an abandonment came back by itself, beside the fenced gateway.
 That review read the cases of two recoveries and of a restore, and found nothing. Two parts of the rule now have mutants, in `TestTheLogsTestMissesEachRuleOfALaterEra`.
+That left two ways to stay out of service. If every fenced gateway died first, `--abandon` saw nothing to abandon, and the hosts that had heard one needed a restart. It now asks the hosts what they have heard: `TestARecoveryIsAbandonedThoughEveryGatewayThatItFencedHasDied`.
+And a host that missed the abandonment heeded a gateway that had missed it too, until the command was run again, which needed every site. A log now passes the news on *(format 6)*: `TestHostsThatMissedAnAbandonmentLearnOfIt`.
+In either format the command needs only one log that knows, and a later recovery never gets the number of an abandoned one: `TestAGatewayThatMissedAnAbandonmentIsFreedThoughASiteHasDied`.
+
 A third reader read the file `abandoned-era` and its use, and found no hole: only a gateway's word is ignored, only of eras that every log has renounced, and a file that cannot be read ignores nothing.

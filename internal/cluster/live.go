@@ -17,6 +17,7 @@ import (
 type Live struct {
 	shown     atomic.Pointer[shown]
 	abandoned atomic.Uint64
+	fence     atomic.Uint64
 
 	adopting      sync.Mutex // held while keeping, which readers never wait for
 	keep          func(*Cluster) error
@@ -116,6 +117,16 @@ func (l *Live) Abandon(era uint64) error {
 	l.abandoned.Store(era)
 	return nil
 }
+
+// NoteFence records that a gateway has named a later era. It may be gone by the time that an operator asks.
+func (l *Live) NoteFence(era uint64) {
+	for known := l.Fence(); era > known && !l.fence.CompareAndSwap(known, era); {
+		known = l.Fence()
+	}
+}
+
+// Fence is the latest era that NoteFence was told of, since the process started.
+func (l *Live) Fence() uint64 { return l.fence.Load() }
 
 // KeepAbandonedWith starts from the era that was kept, and has keep save each later one before it is shown.
 func (l *Live) KeepAbandonedWith(kept uint64, keep func(era uint64) error) {

@@ -69,6 +69,6 @@ func FuzzFrames(f *testing.F) {
 				t.Fatalf("%x is a frame that was never sent", frame)
 			}
 		}
-		swapVersions(io.Discard, &frameReader{from: bytes.NewReader(b), maxBytes: maxLayoutBytes}, 1, order{})
+		swapVersions(io.Discard, &frameReader{from: bytes.NewReader(b), maxBytes: maxLayoutBytes}, 1, news{})
 	})
 }

@@ -188,7 +188,7 @@ func TestOnlyALogPassesOnALayout(t *testing.T) {
 		from := start(t, c, p)
 		conn, err := from.connect(t.Context(), from.peer(chi), layoutLane)
 		must(t, err)
-		_, _, err = swapVersions(conn, &frameReader{from: conn, maxBytes: maxLayoutBytes}, newer.Version, order{})
+		_, _, err = swapVersions(conn, &frameReader{from: conn, maxBytes: maxLayoutBytes}, newer.Version, news{})
 		must(t, err)
 		writeFrame(conn, newer.EncodeLayout()) // whatever the rules say
 		conn.Read(make([]byte, 1))             // its next version, or the end

@@ -11,6 +11,7 @@ import (
 
 	"holdout/internal/cluster"
 	"holdout/internal/codec"
+	"holdout/internal/format"
 	"holdout/internal/voting"
 	"holdout/internal/wire"
 )
@@ -150,15 +151,18 @@ func (n *Network) compareLayouts(conn net.Conn, with cluster.Process) error {
 	}
 	for {
 		own := n.layout.Current()
-		theirs, shown, err := swapVersions(conn, frames, own.Version, n.orderToShow(own))
+		theirs, shown, err := swapVersions(conn, frames, own.Version, n.newsToShow(own))
 		if shown.from = with; err == nil {
-			n.takeOrder(shown)
+			n.takeOrder(shown.order)
+			n.takeAbandoned(with, shown.abandoned)
 		}
 		if p := n.peer(with); p != nil && err == nil {
 			era := voting.Term(theirs).Era()
 			later := era > n.era
 			if !later {
 				era = 0
+			} else if with.Role() == cluster.RoleGateway {
+				n.layout.NoteFence(era)
 			}
 			p.agreed.CompareAndSwap(false, !later)
 			if p.laterEra.Store(era); later && !n.heardOfEra.Swap(true) && with.Role() != cluster.RoleLog {
@@ -186,10 +190,37 @@ func (n *Network) compareLayouts(conn net.Conn, with cluster.Process) error {
 	}
 }
 
-func swapVersions(w io.Writer, frames *frameReader, own uint64, show order) (theirs uint64, shown order, err error) {
+// news is what follows the version, since format.Second.
+type news struct {
+	order
+	abandoned uint64 // see cluster.Live.Abandoned
+}
+
+// newsToShow has a log pass on an abandonment, for the hosts that were away or have a new disk.
+func (n *Network) newsToShow(own *cluster.Cluster) news {
+	show := news{order: n.orderToShow(own)}
+	if era := n.layout.Abandoned(); era > own.Era.Number && own.Format >= format.Second && wire.MaySendLayout(n.self) {
+		show.abandoned = era
+	}
+	return show
+}
+
+// takeAbandoned believes whom it would believe about a layout.
+func (n *Network) takeAbandoned(from cluster.Process, era uint64) {
+	if era > n.era && wire.MaySendLayout(from) && n.layout.Current().Has(from) {
+		if err := n.layout.Abandon(era); err != nil {
+			n.complain("cannot note that a recovery was abandoned", "error", err)
+		}
+	}
+}
+
+func swapVersions(w io.Writer, frames *frameReader, own uint64, show news) (theirs uint64, shown news, err error) {
 	b := codec.AppendUint(nil, own)
-	if show.signed != "" {
+	if show.signed != "" || show.abandoned != 0 {
 		b = codec.AppendBytes(codec.AppendUint(b, show.era), show.signed)
+	}
+	if show.abandoned != 0 {
+		b = codec.AppendUint(b, show.abandoned)
 	}
 	if err := writeFrame(w, b); err != nil {
 		return 0, shown, err
@@ -197,7 +228,10 @@ func swapVersions(w io.Writer, frames *frameReader, own uint64, show order) (the
 	frame, err := frames.next()
 	r := codec.NewReader(frame)
 	if theirs = r.Uint(); r.Len() > 0 {
-		shown = order{era: r.Uint(), signed: r.Text()}
+		shown.order = order{era: r.Uint(), signed: r.Text()}
+	}
+	if r.Len() > 0 {
+		shown.abandoned = r.Uint()
 	}
 	return theirs, shown, errors.Join(err, r.Finish())
 }

@@ -27,15 +27,19 @@ func AbandonRecovery(ctx context.Context, client *operation.Client) (freed []clu
 			freed, veto.Through = append(freed, p), max(veto.Through, era)
 		}
 	}
-	if freed == nil {
+	for _, host := range append(s.running(cluster.RoleWitness), s.layout.Logs()...) { // they may heed a gateway that has died since
+		if heard := s.hearsay[host]; heard.Fence > max(heard.Abandoned, veto.After) {
+			veto.Through = max(veto.Through, heard.Fence)
+		}
+	}
+	if veto.Through == 0 {
 		return nil, errors.New("no gateway that answers waits for a recovery, so nothing was changed; one that has begun cannot be undone")
 	}
-	bound := operation.FromAll(s.layout.Logs(), func(log cluster.Process) (struct{}, error) {
-		return struct{}{}, insist(ctx, client, log, lognode.Renounce, veto)
-	})
-	if doubtful := slices.DeleteFunc(s.layout.Logs(), func(log cluster.Process) bool { _, ok := bound[log]; return ok }); len(doubtful) > 0 {
-		return nil, fmt.Errorf("the gateways stay fenced, since %v may hold the order: start each, on an empty folder if its disk is gone for good, "+
-			"and see `holdout status`; or finish with `holdout recover`", doubtful)
+	// Every log has renounced it before, if one was told so. A site that has died since need not be heard again.
+	if !slices.ContainsFunc(s.layout.Logs(), func(log cluster.Process) bool { return s.hearsay[log].Abandoned == veto.Through }) {
+		if err := renounce(ctx, client, s.layout.Logs(), veto); err != nil {
+			return nil, err
+		}
 	}
 	// A gateway that is away now will return fenced. A host that misses this, or is of release 1.0.0, only stays as wary as it was.
 	operation.FromAll(append(s.running(cluster.RoleWitness), s.layout.Logs()...), func(host cluster.Process) (struct{}, error) {
@@ -47,4 +51,15 @@ func AbandonRecovery(ctx context.Context, client *operation.Client) (freed []clu
 		}
 	}
 	return freed, nil
+}
+
+func renounce(ctx context.Context, client *operation.Client, logs []cluster.Process, veto lognode.Veto) error {
+	bound := operation.FromAll(logs, func(log cluster.Process) (struct{}, error) {
+		return struct{}{}, insist(ctx, client, log, lognode.Renounce, veto)
+	})
+	if doubtful := slices.DeleteFunc(logs, func(log cluster.Process) bool { _, ok := bound[log]; return ok }); len(doubtful) > 0 {
+		return fmt.Errorf("the gateways stay fenced, since %v may hold the order: start each, on an empty folder if its disk is gone for good, "+
+			"and see `holdout status`; or finish with `holdout recover`", doubtful)
+	}
+	return nil
 }

@@ -26,6 +26,8 @@ const (
 type hearsay struct {
 	Era      uint64
 	Gateways []cluster.Process
+	// As cluster.Live has them.
+	Fence, Abandoned uint64 `json:",omitempty"`
 }
 
 type retreat struct {
@@ -37,7 +39,7 @@ type retreat struct {
 func HandleEras(mux *http.ServeMux, self cluster.Process, live *cluster.Live) {
 	askHearsay.Handle(mux, func(context.Context, struct{}) (hearsay, error) {
 		own := live.Current()
-		return hearsay{Era: own.Era.Number, Gateways: own.AllGateways()}, nil
+		return hearsay{Era: own.Era.Number, Gateways: own.AllGateways(), Fence: live.Fence(), Abandoned: live.Abandoned()}, nil
 	})
 	enterEra.Handle(mux, func(_ context.Context, encoded []byte) (struct{}, error) {
 		own := live.Current()

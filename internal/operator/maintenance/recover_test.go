@@ -163,6 +163,46 @@ func TestARecoveryIsAbandonedOnlyOnceEveryLogHasRenouncedIt(t *testing.T) {
 	}
 }
 
+func TestAGatewayThatMissedAnAbandonmentIsFreedThoughASiteHasDied(t *testing.T) {
+	f := newFakeCluster(t)
+	f.interrupt(t)
+	fenced := f.layouts["nyc/gateway"].Current()
+	if _, err := AbandonRecovery(t.Context(), f.Client); err != nil {
+		t.Fatal(err)
+	}
+	if err := f.layouts["den/gateway"].Adopt(fenced); err != nil {
+		t.Fatal(err)
+	}
+	f.change("den/gateway", func(p *fakeProcess) { p.refuses = "" })
+	f.setDown(true, "sea/log")
+	if _, err := AbandonRecovery(t.Context(), f.Client); err != nil || f.eraOf("den/gateway") != 0 {
+		t.Fatalf("the gateway is in era %d: %v", f.eraOf("den/gateway"), err)
+	}
+
+	// That does not go for the next recovery, however soon it comes.
+	f.setDown(false, "sea/log")
+	f.interrupt(t)
+	f.setDown(true, "sea/log")
+	_, err := AbandonRecovery(t.Context(), f.Client)
+	wantError(t, err, "[sea/log] may hold the order")
+}
+
+func TestARecoveryIsAbandonedThoughEveryGatewayThatItFencedHasDied(t *testing.T) {
+	f := newFakeCluster(t)
+	f.interrupt(t)
+	era := f.eraOf("nyc/gateway")
+	f.layouts["ash/log"].NoteFence(era)
+	f.setDown(true, "nyc/gateway", "sea/log")
+	_, err := AbandonRecovery(t.Context(), f.Client)
+	wantError(t, err, "[sea/log] may hold the order")
+	f.setDown(false, "sea/log")
+	if _, err := AbandonRecovery(t.Context(), f.Client); err != nil || f.layouts["ash/log"].Abandoned() != era {
+		t.Fatalf("the log that heard of era %d takes %d for abandoned: %v", era, f.layouts["ash/log"].Abandoned(), err)
+	}
+	_, err = AbandonRecovery(t.Context(), f.Client)
+	wantError(t, err, "nothing was changed")
+}
+
 func TestNoRecoveryIsForcedWhileOnlyAFollowerHearsALeader(t *testing.T) {
 	f := newFakeCluster(t)
 	f.setDown(true, "ash/log", "chi/log", "den/gateway", "nyc/gateway")
