@@ -64,7 +64,7 @@ func TestNoHarmToOneFileOfTheLastSiteCostsMoreThanThatFile(t *testing.T) {
 			t.Run(name+"/"+harm, func(t *testing.T) {
 				t.Parallel()
 				s := newLastSite(t, shape)
-				for _, file := range slices.Concat(s.files("chi/*/*"), s.files("chi/*/*/*")) {
+				for _, file := range slices.Concat(s.files("chi/*/*"), s.files("chi/*/*/*"), s.files("chi/*/*/*/*"), s.files("chi/*/*/*/*/*")) {
 					s.try(t, file, harm)
 				}
 			})
