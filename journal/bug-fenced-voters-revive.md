@@ -27,18 +27,19 @@ Then all other hosts of the fence remember, and only the founder's own vote can 
 The first form of the rule lacked the third way. In 12 of 3,000 random seeds one absent witness then stopped a cluster whose other hosts were all back. With it, those seeds pass unchanged.
 
 **The order is passed on** *(format 6)*. A host that runs did not stop on the word of a peer that had once agreed with it, for fear of a stolen key. Now the admin signs the order, and the era's layouts carry it.
-Whoever has it shows it to any caller of an earlier era, who stops, and shows it to all its own peers. Gateways get it only once the era has begun, so an abandoned recovery leaves none to replay. Without keys, nothing is checked.
+Whoever has it shows it to its peers, and to any caller of an earlier era. Those stop, and show it to all their own. Gateways get it only once the era has begun, so an abandoned recovery leaves none to replay. Without keys, nothing is checked.
+At first a gateway showed it only to logs and callers. With real processes and keys, old voters then served on, though one of their entry points had a link to a gateway that knew.
 
 **Tests.** The second half of `TestAnOldDiskDoesNotReviveFencedVoters`; the stories `old_disk_opens_no_fence*` and `last_site_restarts_while_a_witness_is_away`, with three mutants; the twin of the test for suspects, which now tries every fence;
 and Spin's `era_and_an_old_disk`, which finds this very case with `NO_FEAR_OF_A_FENCE`. The model leaves out the third way, and neither it nor the simulator has the words of peers. For the order: `orders_test.go` in `transport`,
 `TestVotersThatHearOfARecoveryLateServeNobody` and `TestAGatewayHasTheOrderOnlyOnceTheEraHasBegun`.
 
 **Cost.** If the last site restarts, or a witness that it needs, while another seated witness and some site are away, it waits: for that witness on any disk, or for `holdout vouch`. Before, two witnesses of three were enough.
-That takes two failures that overlap, since a dead witness is unseated in 1.5 s, so promise 5 stands. A layout and the exchange of versions have one more field.
+That takes two failures that overlap, since a dead witness is unseated in 1.5 s, so promise 5 stands. A layout and the exchange of versions have one more field. After a recovery, a gateway or a store calls its peers as it starts, and a silent one every 2 s.
 
 ## What is left, and why nothing can close it
 
-The old voters serve after a recovery only if no process that they reach has its order, or can say so to a host that restarts, and one of these holds. `holdout recover` names each beforehand.
+The old voters serve after a recovery only if one of these holds, and in format 6 only while no process that they reach has an order that they can check. `holdout recover` warns of the first three.
 
 1. **The hosts that were never told are a quorum.** That needs no old disk. They see a cut, through which a quorum must serve.
 2. **One host of the last site's half was told, and goes back.** The usual case is a last site with one witness. Let that host restart instead, with no recovery, on the disk that it had when the copy was taken, while the others wait.

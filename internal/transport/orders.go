@@ -54,6 +54,16 @@ func (n *Network) takeOrder(o order) {
 // Outlived reports that this process has seen the order of a later era. That one has begun, and cannot be undone.
 func (n *Network) Outlived() bool { return n.laterOrder.Load() != nil }
 
+// announceOrder has a gateway or a store call those whom it otherwise would not, since it may be all that they can reach
+// of this era. Logs and witnesses call everybody anyway. Stores leave each other out, being many.
+func (n *Network) announceOrder(peers map[cluster.Process]*peer) {
+	for name, p := range peers {
+		if own := n.self.Role(); own == cluster.RoleGateway || own == cluster.RoleStore && name.Role() != cluster.RoleStore {
+			n.showOrder(p)
+		}
+	}
+}
+
 // showOrder calls a peer until it has been reached.
 func (n *Network) showOrder(p *peer) {
 	if p == nil || p.name == n.self || p.showing.Swap(true) {

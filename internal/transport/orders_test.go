@@ -62,6 +62,17 @@ func TestTheOrderForARecoveryIsPassedOnInTheOldEra(t *testing.T) {
 	await(t, "the news to reach the leader", startSecure(t, before, ash, office, ash).Outlived)
 }
 
+// Gateways have nothing to say to each other, and this one gets the order only after it was fenced.
+func TestAGatewayThatGetsTheOrderCallsEverybody(t *testing.T) {
+	t.Parallel()
+	before, after, office := recovered(t)
+	knower := startSecure(t, before.InEra(after.Era), "nyc/gateway", office, "nyc/gateway")
+	knower.spawn(knower.spreadLayouts)
+	other := startSecure(t, before, "den/gateway", office, "den/gateway")
+	must(t, knower.layout.Adopt(after))
+	await(t, "the news to reach the other gateway", other.Outlived)
+}
+
 func TestOnlyAnAdminCanOrderARecovery(t *testing.T) {
 	t.Parallel()
 	before, after, office := recovered(t)

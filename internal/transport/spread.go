@@ -29,8 +29,13 @@ const (
 // spreadLayouts keeps each peer informed for as long as the layout has it.
 func (n *Network) spreadLayouts() {
 	var old map[cluster.Process]*peer
-	n.layout.Follow(n.ctx, func(*cluster.Cluster) {
+	var shown bool
+	n.layout.Follow(n.ctx, func(c *cluster.Cluster) {
 		peers := n.follow()
+		if c.Order != "" && !shown {
+			shown = true
+			n.announceOrder(peers)
+		}
 		for name, p := range old {
 			if peers[name] != p {
 				n.seeOff(p)

@@ -21,7 +21,7 @@ func AbandonRecovery(ctx context.Context, client *operation.Client) (freed []clu
 	for _, p := range s.layout.Processes() {
 		switch era := s.hearsay[p].Era; {
 		case era <= veto.After:
-		case p.Role() != cluster.RoleGateway:
+		case p.Role() != cluster.RoleGateway || s.hearsay[p].Begun:
 			return nil, fmt.Errorf("the recovery has begun, as %s shows, and cannot be undone; start its site, or recover again from another", p)
 		default:
 			freed, veto.Through = append(freed, p), max(veto.Through, era)

@@ -26,6 +26,7 @@ const (
 type hearsay struct {
 	Era      uint64
 	Gateways []cluster.Process
+	Begun    bool `json:",omitempty"` // it has the era's order
 	// As cluster.Live has them.
 	Fence, Abandoned uint64 `json:",omitempty"`
 }
@@ -39,7 +40,7 @@ type retreat struct {
 func HandleEras(mux *http.ServeMux, self cluster.Process, live *cluster.Live) {
 	askHearsay.Handle(mux, func(context.Context, struct{}) (hearsay, error) {
 		own := live.Current()
-		return hearsay{Era: own.Era.Number, Gateways: own.AllGateways(), Fence: live.Fence(), Abandoned: live.Abandoned()}, nil
+		return hearsay{Era: own.Era.Number, Gateways: own.AllGateways(), Begun: own.Order != "", Fence: live.Fence(), Abandoned: live.Abandoned()}, nil
 	})
 	enterEra.Handle(mux, func(_ context.Context, encoded []byte) (struct{}, error) {
 		own := live.Current()

@@ -121,6 +121,19 @@ func TestAGatewayHasTheOrderOnlyOnceTheEraHasBegun(t *testing.T) {
 	}
 }
 
+// Whoever has seen the order stays out, so freeing that gateway would restore nothing.
+func TestARecoveryIsNotAbandonedOnceAGatewayHasItsOrder(t *testing.T) {
+	f := newFakeCluster(t)
+	f.interrupt(t)
+	begun := f.layouts["nyc/gateway"].Current().Clone()
+	begun.Order = "unsigned"
+	if err := f.layouts["nyc/gateway"].Adopt(begun); err != nil {
+		t.Fatal(err)
+	}
+	_, err := AbandonRecovery(t.Context(), f.Client)
+	wantError(t, err, "has begun, as nyc/gateway shows")
+}
+
 // interrupt has a recovery from sea fence nyc's gateway, and fail at den's.
 func (f *fakeCluster) interrupt(t *testing.T) {
 	t.Helper()
