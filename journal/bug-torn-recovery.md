@@ -8,7 +8,7 @@
 
 - A **checkpoint** is hard links to what some flush left, tables and ids. A **redo log** has the store's own part of each entry, synced before Pebble is given it.
 - Stores tell each other which partitions their disks can give over which ranges of indexes. A checkpoint goes only once there is an index at which the site has every partition, and a later checkpoint gives as much there. So the old holder of a partition that moves keeps it in its past for as long as that is needed.
-- `holdout recover` takes the latest such index, by the same function. A store that is beyond it makes a second database from a checkpoint and the redo log, and checks its term, time and count of writes against the order. Only then are the gateways fenced. The second takes the first's place when the era begins, and the first is kept in `lost-TIME`.
+- `holdout recover` takes the latest such index, by the same function. That is usually later than any flush, since the redo logs are. A store that is not there makes a second database from a checkpoint and the redo log, and checks its term, time and count of writes against the order. Only then are the gateways fenced. The second takes the first's place when the era begins, and the first is kept in `lost-TIME`.
 - With no such index the command refuses. `--accept-torn` does nothing any more.
 
 It is in force at every site that has more than one store, since any site can be the last that is left, without notice.
@@ -25,12 +25,12 @@ While a neighbour is down, a store keeps eight checkpoints: the oldest four with
 | mending the tear afterwards | A write whose id belongs to the store that is behind leaves no record, and nothing keeps the sum of what `OPEN` created |
 
 **Tests.** `TestTheLastSiteIsKilledUnderLoadAndLosesItsLog` follows the runbook with real processes, and works out every balance from the ids that are left. `TestStoresThatCrashApartWithTheirLogKeepTheTotal` was the expected failure.
-`TestStoresThatLosePowerAtAnyMomentComeToOneState` compares every key, account, hold and id with the log, through power cuts and moves. The rest of internal/store/rewind_test.go has a store that is down for long, damaged files, a full disk, an order whose era never begins, and format 5.
+`TestStoresThatLosePowerAtAnyMomentComeToOneState` compares every key, account, hold and id with the log, through power cuts and moves. `TestStoresGoForwardFromTheirLastFlush` keeps what only the redo logs have, unless an era gave it up. The rest of internal/store/rewind_test.go has a store that is down for long, damaged files, a full disk, an order whose era never begins, and format 5.
 
 **Cost.** At the peak, with five sites of two stores and three runs each, the stores wrote 149 MB/s in all instead of 64. Their cores (6.8 to 7.1, against 6.6 to 7.5) and the p99 of a write at nyc (70 to 93 ms, against 75 to 264) were within the noise.
 Tables that a compaction has replaced stay for a few flushes, or about a minute if little is written. While a neighbour is down, that can come to a second copy of a store's tables. An offer between stores has one more field.
 
-**What is left.** Writes after the slowest store's last flush are lost, whole, as they were before. The command refuses in [a few cases](../docs/maintenance.md#the-last-log-is-lost), of which format 5 is one: release 1.0.0 would never remove the links after a roll-back.
+**What is left.** The last two seconds or so of writes, which the stores had only in memory, are lost whole. A site with one store keeps no past, and goes on from its last flush as before. The command refuses in [a few cases](../docs/maintenance.md#the-last-log-is-lost), of which format 5 is one: release 1.0.0 would never remove the links after a roll-back.
 
 ## The attempt to break it
 

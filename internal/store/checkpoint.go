@@ -63,6 +63,9 @@ type past struct {
 	checkpoints []checkpoint // oldest first
 	segments    []*segment   // likewise; they do not overlap
 
+	// opened is where the database was opened, for as long as the segments may go on past that. See cutTail.
+	opened *mark
+
 	writer  redoWriter
 	rotate  atomic.Bool // the open segment should end
 	starved atomic.Bool // the room is needed
@@ -91,7 +94,7 @@ func (r *replica) keepsPast() bool {
 	return r.sharesSite != nil && r.sharesSite() && !r.holdings().rebuilding && !r.past.starved.Load()
 }
 
-// loadPast takes up what is whole, as far as the last flush, and removes the rest. Nothing here
+// loadPast takes up what is whole, and removes the rest. Nothing here
 // is needed to serve, so no fault in it keeps the database from opening.
 func (r *replica) loadPast(flushed mark) {
 	p := &r.past
@@ -101,10 +104,11 @@ func (r *replica) loadPast(flushed mark) {
 	}
 	names, _ := p.files.List(p.dir)
 	slices.Sort(names)
-	through := flushed.Index // what a crash has taken back, the next segment has again
+	through := latest
+	p.opened = &flushed
 	for _, name := range slices.Backward(names) {
 		if strings.HasPrefix(name, segmentPrefix) {
-			if s := p.readSegment(name, through); s != nil {
+			if s := p.readSegment(name, through); s != nil { // what a crash has taken back, the next has again
 				p.segments, through = slices.Insert(p.segments, 0, s), s.after.Index
 				continue
 			}
@@ -117,6 +121,27 @@ func (r *replica) loadPast(flushed mark) {
 	if len(p.checkpoints) == 0 && r.keepsPast() {
 		r.makeCheckpoint()
 	}
+}
+
+// cutTail gives up what the redo log had beyond the flush at which the database was opened. A recovery can go
+// forward into that. But once the store has gone on, or is in another era, it may be of another history.
+func (p *past) cutTail() {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.opened == nil {
+		return
+	}
+	p.segments = slices.DeleteFunc(p.segments, func(s *segment) bool {
+		if s.after.Index >= p.opened.Index {
+			p.remove(segmentName(s.after.Index))
+			return true
+		}
+		if s.last.Index > p.opened.Index {
+			s.last = *p.opened
+		}
+		return false
+	})
+	p.opened = nil
 }
 
 func (p *past) readLabel(name string) (checkpoint, bool) {
@@ -271,7 +296,7 @@ func (s *Server) keepPast(ctx context.Context) {
 		s.dropStages(r)
 		r.tend(func() {
 			if spoilt := r.past.spoilt.Swap(false); spoilt || fed && !r.keepsPast() {
-				r.past.drop(func(checkpoint) bool { return true })
+				r.past.dropAll()
 			}
 			if r.keepsPast() && r.checkpointIsDue(now-madeAt, cramped) {
 				madeAt = now
@@ -352,6 +377,11 @@ func (p *past) drop(goes func(checkpoint) bool) {
 			p.remove(c.name())
 		}
 	}
+}
+
+func (p *past) dropAll() {
+	p.drop(func(checkpoint) bool { return true })
+	p.bound(latest)
 }
 
 func (p *past) forget(c checkpoint) {

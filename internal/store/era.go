@@ -11,6 +11,7 @@ func (s *Server) enterEra() error {
 	era, at := s.layout.Current().Era, r.applied().Position
 	if at.Term.Era() <= era.Number && era.Had(at) {
 		if at.Term.Era() < era.Number {
+			r.past.cutTail()
 			// Pieces from peers may be of later positions than the store's, which it will now never reach.
 			r.amend(func(h *holdings) { h.drop(h.fed().Without(h.readable(at.Index)), at.Index) })
 			return r.check(r.reindex())

@@ -19,7 +19,7 @@ import (
 )
 
 // The redo log has the store's own part of each entry, synced before Pebble is given it. So it
-// leads from a checkpoint to any index up to the last flush. Only a forced recovery replays it:
+// leads from a checkpoint to any index up to the last flush, and beyond. Only a forced recovery replays it:
 // after a mere crash the site's log does that.
 //
 // A segment is a file of runs. A run is some consecutive entries, and no layer ends within one:
@@ -59,6 +59,7 @@ type redoWriter struct {
 func (r *replica) logRedo(l *layer) error {
 	w, after := &r.past.writer, r.past.writer.written
 	w.written = l.last().Position
+	r.past.cutTail()
 	keep := r.keepsPast() && r.roomLeft() > 4*l.usedBytes()
 	if w.file != nil && (!keep || r.past.rotate.Swap(false) || w.segment.fed != l.fed || w.segment.bytes >= segmentBytes) {
 		r.past.closeSegment()

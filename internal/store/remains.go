@@ -36,7 +36,7 @@ type Remains struct {
 	At         dump.Moment
 	Partitions cluster.PartitionSet
 	Floor      voting.Index // the lowest that it can still go back to in memory
-	Past       []Reach      `json:",omitempty"` // where its checkpoints lead
+	Past       []Reach      `json:",omitempty"` // where its checkpoints lead, which after a crash may be beyond At
 	Layout     []byte       // encoded
 	Origin     string       // the backup that its data started from, if any
 }
@@ -206,7 +206,7 @@ func (r *replica) moveUp(a Alignment, end voting.Position) error {
 		return err
 	}
 	defer v.close()
-	r.tend(func() { r.past.drop(func(checkpoint) bool { return true }) }) // none leads to where it goes
+	r.tend(r.past.dropAll) // none leads to where it goes
 	b := r.newBatch(0)
 	for _, e := range a.Excesses {
 		path := appendPath(nil, e.Account, r.secret.Hash(e.Account))

@@ -71,7 +71,7 @@ func sharesAt(stores map[cluster.Process][]Reach, at voting.Index) map[cluster.P
 	return shares
 }
 
-// A store goes back behind its window by making a second database, the stage, from a checkpoint and
+// A store goes back behind its window, or forward from its last flush, by making a second database, the stage, from a checkpoint and
 // the redo log. That takes the place of the first only when the era begins, and the first is kept.
 
 const (
@@ -199,7 +199,7 @@ func (s *Server) takeUpStage() error {
 		if err != nil {
 			return diskFailed(err)
 		}
-		s.log.Warn("a forced recovery goes on from this store's data, as of an earlier position", "era", era.Number, "position", era.End, "moved_to", aside)
+		s.log.Warn("a forced recovery goes on from this store's data, as of another position", "era", era.Number, "position", era.End, "moved_to", aside)
 	}
 	if err := s.shelf.rename(s.shelf.stage(era.Number), s.shelf.current()); err != nil {
 		return diskFailed(err)

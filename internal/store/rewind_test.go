@@ -166,6 +166,46 @@ func TestStoresThatLosePowerAtAnyMomentComeToOneState(t *testing.T) {
 	}
 }
 
+// Neither store has flushed the last entries, but both had them in their redo logs.
+func TestStoresGoForwardFromTheirLastFlush(t *testing.T) {
+	t.Parallel()
+	for _, givenUp := range []bool{false, true} {
+		t.Run("", func(t *testing.T) {
+			t.Parallel()
+			l := newLedger(t, 500, time.Hour)
+			flushed := l.work(2)
+			stores := l.startSite("two")
+			l.tuning.flushEvery = 1000 * time.Hour
+			for i, s := range stores {
+				stores[i] = s.restartOn(s.crashAfterFlush())
+			}
+			last := l.work(3)
+			var disks []*vfs.MemFS
+			for _, s := range stores {
+				l.eventually("Pebble has been given all", func() bool { return voting.Index(s.replica.Load().committed.Load()) == last })
+				disks = append(disks, s.crash())
+			}
+			if givenUp { // by a recovery from a log that had no more than the flush
+				l.recoverAt(l.all()[flushed].Position)
+			}
+			l.restartLog("two")
+			for i, s := range stores {
+				if stores[i] = s.restartOn(disks[i]); stores[i].Status().Applied.Index != flushed {
+					t.Fatalf("%s starts at %v, not at %d", s.self, stores[i].Status().Applied, flushed)
+				}
+			}
+			if !givenUp {
+				if end := l.recoverFrom(stores); end != last {
+					t.Fatalf("they go on from %d, not %d", end, last)
+				}
+				l.expectSiteAt(stores, last)
+			} else if end, _ := l.plan(stores); end.Index != flushed {
+				t.Fatalf("they offer index %d, though all after %d was given up", end.Index, flushed)
+			}
+		})
+	}
+}
+
 // The old holder has dropped the partition and gone far on. The third store stands before the move.
 func TestStoresGoBackToBeforeAMove(t *testing.T) {
 	t.Parallel()

@@ -149,8 +149,17 @@ func TestTheLastSiteIsKilledUnderLoadAndLosesItsLog(t *testing.T) {
 	})
 	awaitStores(t, d, "chi")
 	left := stores()
+	var reached [2]uint64 // writes, by each store's disk
+	for i := range reached {
+		remains, err := store.Survey.Call(t.Context(), operation.NewClient(d.Cluster()), cluster.StoreAt("chi", i), struct{}{})
+		must(t, err)
+		for _, reach := range remains.Past {
+			reached[i] = max(reached[i], reach.Through.Writes)
+		}
+	}
 	words := []string{"goes on from the stores", "has begun at chi"}
-	if apart := max(left[0].Writes, left[1].Writes) - min(left[0].Writes, left[1].Writes); apart > 0 {
+	common := min(reached[0], reached[1])
+	if apart := max(reached[0], reached[1]) - common; apart > 0 {
 		words = append(words, fmt.Sprintf("the last %d writes. Those are dropped whole", apart))
 	}
 	must(t, forceRecovery(t, d, "recover from chi", words...))
@@ -171,8 +180,8 @@ func TestTheLastSiteIsKilledUnderLoadAndLosesItsLog(t *testing.T) {
 		from, to := transfer(n)
 		kept, moved[from], moved[to] = kept+1, moved[from]-1-n%100, moved[to]+1+n%100
 	}
-	if t.Logf("%d of %d transfers are kept; the stores had %d and %d writes", kept, paid.Load(), left[0].Writes, left[1].Writes); kept < safe {
-		t.Fatalf("both stores had flushed %d transfers", safe)
+	if t.Logf("%d of %d transfers are kept; the stores had %d and %d writes", kept, paid.Load(), left[0].Writes, left[1].Writes); kept < safe || tellerAccounts+uint64(kept) != common {
+		t.Fatalf("both stores had flushed %d transfers, and reached %d writes", safe, common)
 	}
 	for n, amount := range moved {
 		expect(t, client, fmt.Sprint("BALANCE account-", n), [][]int64{{openingBalance + amount, 0}})

@@ -24,6 +24,7 @@ type wholeCopy struct {
 	stores        []cluster.Process // all that may have a share
 	shares        map[cluster.Process]store.Share
 	ahead, behind dump.Moment      // the furthest of the stores, and the least far
+	furthest      dump.Moment      // that any of them has a part of, if only in its redo log
 	end           dump.Moment      // that they all come to
 	excesses      map[string]int64 // by account, of what is held over the open holds
 }
@@ -53,6 +54,14 @@ func (s *survivors) wholeCopies() (all []*wholeCopy) {
 				c.ahead, c.behind = cmp.Or(c.ahead, remains.At), remains.At
 			}
 		}
+		c.furthest = c.ahead
+		for _, p := range stores {
+			for _, reach := range s.stores[p].Past {
+				if reach.Through.Index > c.furthest.Index {
+					c.furthest = reach.Through
+				}
+			}
+		}
 		own, up := s.logs[cluster.LogAt(site.Name)]
 		if usable := up && own.Era.Keeps(positionOf(c.ahead)) && copies.Reaches(c.behind.Index, own.Base); lacking.Len() == 0 && !usable {
 			all = append(all, c)
@@ -78,11 +87,11 @@ func (r *Recovery) settle(ctx context.Context, c *wholeCopy) error {
 	if !r.ofOneHistory(c) {
 		return errTwoHistories
 	}
-	if c.end = c.ahead; c.ahead == c.behind {
-		return nil
-	}
 	common, shares := store.Common(r.reaches(c))
-	if c.ahead.Writes == c.behind.Writes {
+	if c.end = c.ahead; c.ahead.Writes == c.behind.Writes && common.Writes <= c.ahead.Writes {
+		if c.ahead == c.behind {
+			return nil
+		}
 		// Then only a hold's expiry can span them. Whichever half was applied, the account is made to agree
 		// with the hold, which expires again if it is still open. Keys that a store has not swept, it will.
 		if err := r.audit(ctx, c); err != nil || len(c.excesses) == 0 || shares == nil || common.Writes < c.ahead.Writes {
@@ -154,7 +163,7 @@ func (r *Recovery) audit(ctx context.Context, c *wholeCopy) error {
 func (r *Recovery) chooseStores(ctx context.Context, o Choice) error {
 	var refusal error
 	for _, c := range r.wholeCopies() {
-		if o.Site != "" && c.site != o.Site || !r.outdoes(c.ahead, r.founder) {
+		if o.Site != "" && c.site != o.Site || !r.outdoes(c.furthest, r.founder) {
 			continue
 		}
 		if err := r.settle(ctx, c); err != nil {
@@ -229,15 +238,17 @@ func (r *Recovery) whatOfStores() (text string) {
 	if c == nil {
 		return text
 	}
-	writes := c.ahead.Writes - c.end.Writes
+	writes := c.furthest.Writes - c.end.Writes
 	text += fmt.Sprintf("The log of %s does not lead up to its stores, so it is set aside, and the cluster goes on from the stores.\n", c.site)
 	if len(c.excesses) > 0 {
 		text += fmt.Sprintf("In %d accounts, money moves between held and available, so that they agree with their open holds.\n", len(c.excesses))
 	}
 	switch {
 	case writes > 0:
-		return text + fmt.Sprintf("They go back to index %d, the last position that all of them can reach. Every write up to %s is kept, and no later one.\n"+
+		return text + fmt.Sprintf("They go to index %d, the last position that all of them can reach. Every write up to %s is kept, and no later one.\n"+
 			"Some of them have parts of the last %d writes. Those are dropped whole, with their ids.\n", c.end.Index, moment(uint64(c.end.Time)), writes)
+	case c.end.Writes > c.behind.Writes:
+		return text + fmt.Sprintf("They go forward to index %d from their redo logs. Every write that they have is kept.\n", c.end.Index)
 	case c.ahead != c.behind:
 		return text + "They stand at different positions, with no write in between. Every write that they have is kept.\n"
 	}

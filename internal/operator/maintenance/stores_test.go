@@ -80,6 +80,25 @@ func TestARecoveryGoesOnFromStoresThatNoLogLeadsUpTo(t *testing.T) {
 	}
 }
 
+// The stores had flushed up to 200. Their redo logs go further.
+func TestARecoveryKeepsWhatEveryRedoLogHas(t *testing.T) {
+	f := newFakeClusterOf(t, 2)
+	for n, end := range []dump.Moment{{Term: 2, Index: 240, Writes: 170}, {Term: 2, Index: 250, Writes: 174}} {
+		f.storeAt(n, 200, 200, 150)
+		f.change(cluster.StoreAt("chi", n), func(p *fakeProcess) {
+			p.holds.Past = []store.Reach{{From: 120, Through: end, Partitions: p.holds.Partitions}}
+		})
+	}
+	f.change("chi/log", func(p *fakeProcess) { p.remains.Stores = nil })
+	r, err := planRecovery(t.Context(), f.Client, Choice{})
+	if err != nil {
+		t.Fatal(err)
+	}
+	if text := r.Warning(); r.era.End.Index != 240 || !strings.Contains(text, "the last 4 writes") {
+		t.Fatalf("it would go on from %v, and says:\n%s", r.era.End, text)
+	}
+}
+
 func TestStoresOfTwoHistoriesAreNotPutTogether(t *testing.T) {
 	for name, spoil := range map[string]func(*store.Remains){
 		"another backup":            func(r *store.Remains) { r.Origin = "tuesday" },
