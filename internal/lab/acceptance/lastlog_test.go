@@ -108,7 +108,7 @@ func TestTheLastSiteIsKilledUnderLoadAndLosesItsLog(t *testing.T) {
 
 	// One payer repeats each transfer until it is answered, so the log has them in their order.
 	transfer := func(n int64) (from, to int64) { return n % tellerAccounts, (n + 1 + n%7) % tellerAccounts }
-	var paid atomic.Int64
+	var paid, repeats atomic.Int64 // a repeat may count as a write too
 	var stopped atomic.Bool
 	var paying sync.WaitGroup
 	defer stopped.Store(true)
@@ -117,6 +117,8 @@ func TestTheLastSiteIsKilledUnderLoadAndLosesItsLog(t *testing.T) {
 			n := paid.Load()
 			if from, to := transfer(n); client.Do(t.Context(), "TRANSFER", n, fmt.Sprint("account-", from), fmt.Sprint("account-", to), 1+n%100).Err() == nil {
 				paid.Add(1)
+			} else {
+				repeats.Add(1)
 			}
 			time.Sleep(2 * time.Millisecond)
 		}
@@ -168,7 +170,7 @@ func TestTheLastSiteIsKilledUnderLoadAndLosesItsLog(t *testing.T) {
 	expectMoneyConserved(t, client)
 
 	// The ids that are known are the first so many, and the balances are what just those have made them.
-	var kept int64
+	var kept, counted int64 = 0, int64(common) - tellerAccounts
 	var moved [tellerAccounts]int64
 	for n := range paid.Load() + 1 {
 		err := client.Do(t.Context(), "LOOKUP", n).Err()
@@ -180,7 +182,7 @@ func TestTheLastSiteIsKilledUnderLoadAndLosesItsLog(t *testing.T) {
 		from, to := transfer(n)
 		kept, moved[from], moved[to] = kept+1, moved[from]-1-n%100, moved[to]+1+n%100
 	}
-	if t.Logf("%d of %d transfers are kept; the stores had %d and %d writes", kept, paid.Load(), left[0].Writes, left[1].Writes); kept < safe || tellerAccounts+uint64(kept) != common {
+	if t.Logf("%d of %d transfers are kept; the stores had %d and %d writes", kept, paid.Load(), left[0].Writes, left[1].Writes); kept < safe || kept > counted || kept < counted-repeats.Load() {
 		t.Fatalf("both stores had flushed %d transfers, and reached %d writes", safe, common)
 	}
 	for n, amount := range moved {
