@@ -71,3 +71,7 @@ And a host that missed the abandonment heeded a gateway that had missed it too, 
 In either format the command needs only one log that knows, and a later recovery never gets the number of an abandoned one: `TestAGatewayThatMissedAnAbandonmentIsFreedThoughASiteHasDied`.
 
 A third reader read the file `abandoned-era` and its use, and found no hole: only a gateway's word is ignored, only of eras that every log has renounced, and a file that cannot be read ignores nothing.
+
+A later review attacked the record of abandoned eras, and found that **the next recovery could be numbered as one of them.** Once the gateways had gone back, nothing told `holdout recover` of the abandoned number. If that had come from a clock that was ahead, the new era was lower.
+A founder that had run since then refused it, with the gateways fenced. One that had restarted took it, and old voters would have passed over the gateways' word of it. The number now comes after every process's record.
+`TestARecoveryIsNumberedAfterOneThatWasAbandoned` fails without that.

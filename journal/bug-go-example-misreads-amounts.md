@@ -15,3 +15,5 @@
 ## The attempt to break it
 
 An independent review read both examples' parsing, and found no spelling of an amount that is misread.
+
+A later review let the Go example read octal again, and its test failed.

@@ -16,3 +16,5 @@ An independent review read the change, and found no fault. It ran no variation.
 
 The check's story `growth` later found a sibling: status overlooked whatever was on its way out of the layout, so it said HEALTHY while a retiring site had a dead store, and would have for as long as the retirement waited.
 A retiring site is now a loss until it has left, like a drained one, and so is a dead witness or gateway that has yet to leave. `TestWhatIsLeavingIsMissedUntilItHasLeft` fails without that.
+
+A later review took the rule out, and its test failed.

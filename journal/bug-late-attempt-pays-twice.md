@@ -67,3 +67,5 @@ trusts a running gateway to reach its sockets in that many ticks. A first heavy 
 A gateway that hears a leader within its 2 s no longer refuses for a second if its time of day is behind the log's.
 
 **Attempts that failed.** Counting every start as a freeze, with the port open, refused the first commands of every healthy gateway. A port that stays shut for as long as there is no leader would tell clients nothing.
+
+A later review attacked the word "writable" on the demo, with a retention of 4 s and four freezes of 2.2 to 5 s. Old and new connections asked for INFO and then wrote, some 4,000 times. No write was refused after a gateway had called itself writable, unless the freeze came between the two.

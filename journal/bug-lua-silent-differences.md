@@ -46,3 +46,5 @@ A fourth review took that warning for no fix: a script that pays the first accou
 **Cost.** JSON that a script stores has its keys in another order than before, and during an upgrade in either. A script that returns or joins the text of a caught interpreter's error now fails. Constructors, new keys and `table.insert` cost somewhat more of the budget.
 
 **Two differences are meant,** and are [rules](../docs/scripts.md#the-rules): a script that fails is undone, and an integer of 2^53 or more reaches it as a string, where Redis would round it. [The last bit of a power](bug-last-bit-of-a-power.md) is open.
+
+Seventeen of the earlier fixes were also taken out, one at a time. The tests missed a NUL in the pattern of `gmatch`, which now has a case, and the length of the library's arrays, on which `#ARGV` no longer rests.

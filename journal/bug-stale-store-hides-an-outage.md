@@ -14,3 +14,5 @@ That goes by the log's own position. To compare stores with each other would mis
 ## The attempt to break it
 
 An independent review read the change, and found no fault. It ran no variation.
+
+A later review took the rule out, and its test failed.

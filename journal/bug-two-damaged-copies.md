@@ -43,3 +43,6 @@ On such an offer no database is deleted; if a store has two, the lesser becomes 
 `TestAnOutdatedCopyMakesRoomOnlyForOneThatIsSound` has both cases, and fails without the fix. `TestOfTwoDatabasesNeitherIsDeletedOnADoubtfulOffer` has the rest.
 
 Nobody else has attacked the patches yet.
+
+A later review attacked the rule that a damaged database makes no room on the offer of a store that is out of service. Two such stores, both short of room, began their copies, and then lost power together three times at random moments, with new damage after the first two.
+In 10 of 10 runs both ended with all the data. That was before the patches, and it missed the sibling above.

@@ -31,3 +31,6 @@ A leader that is brought back with its memory, and not only its disk, goes on un
 ## The attempt to break it
 
 None yet.
+
+A later review checked the leaps by arithmetic, and ran nothing. No leap reaches the middle of its era, where a host would stop following it. They run out after some 4,000 in the first era, and 2,700 in a later one or in format 5.
+The term that status shows can fall at a recovery that is ordered by a clock from before 2026, since five leaps already pass the lowest era's. No answer to a client rests on that.

@@ -36,3 +36,6 @@ A second review read those five fixes, and the rule that a witness which names n
 It found one hole: `terms.json` had no checksum, so a damaged digit would have been evidence against the true history, and spread with snapshots. Such a file is now ignored: `TestADamagedStartOfATermIsNotBelieved`.
 On real processes, the cases old-disk-second-leader and last-site-old-disk held on a cluster that 1.0.0 had made and that was still in format 5.
 A last site of 1.0.0 was rolled forward, back and forward. With one witness it needed `holdout vouch` at each step forward, and not at a later restart. With none it needed that at every start, which the guide now says. No increment was lost.
+
+A later review was to attack that checksum, but the file had gone by then. It took out, one at a time, twelve rules by which gateways and logs weigh this evidence. Their own tests missed five, which now have one each:
+`TestLogsAreToldWhatWasOnlyRead`, `TestAGatewayIsNotWritableUnderALeaderThatLacksWhatItAnswered`, `TestALeaderShowsHowFarItHoldsTheTermThatAGatewayAnswered`, `TestAStoreThatIsAheadOfItsLeaderIsNoCopy` and `TestAStoreOfAnotherHistoryIsNotToldOfATrim`.

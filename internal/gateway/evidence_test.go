@@ -97,3 +97,38 @@ func TestAnotherLeaderOfTheSameTermIsNotFollowed(t *testing.T) {
 		t.Error("it follows the other")
 	}
 }
+
+func TestLogsAreToldWhatWasOnlyRead(t *testing.T) {
+	w := newWorld(t)
+	var read voting.Position
+	w.do(func() {
+		w.executor.Register() // at another gateway
+		w.history.add(w.executor.Finish())
+		read = voting.Position{Term: w.term, Index: w.history.last()}
+	})
+	w.connect().send("GET k").expect("nil")
+	if told := w.server.shards.relays[0].answered.told(); told.Before(read) {
+		t.Errorf("they are told of %v, after a read at %v", told, read)
+	}
+}
+
+func TestAGatewayIsNotWritableUnderALeaderThatLacksWhatItAnswered(t *testing.T) {
+	w := newWorld(t)
+	w.connect().send("SET k v").expect("OK")
+	w.do(func() {
+		w.leader, w.term = "chi/log", w.term+1
+		w.script = func(p parcel) fate {
+			if m, ok := p.message.(*wire.Standing); ok {
+				m.Holds.Index = 1
+			}
+			return pass
+		}
+	})
+	w.await("it to say so", func() bool {
+		status := w.server.Status()
+		if status.Term == 2 && status.Writable {
+			t.Fatal("it follows that leader")
+		}
+		return strings.Contains(status.Reason, whyBehind)
+	})
+}

@@ -2,10 +2,12 @@ package lognode
 
 import (
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"holdout/internal/cluster"
+	"holdout/internal/transport"
 	"holdout/internal/voting"
 	"holdout/internal/wire"
 )
@@ -114,4 +116,72 @@ func TestAStoreOfAnotherHistoryIsNamedWithItsRemedy(t *testing.T) {
 	if apply := must(f.next(time.Minute, log.log.Last().Index)); apply.Prev != (voting.Position{}) || len(apply.Entries) > 0 {
 		t.Errorf("it is sent %+v", apply)
 	}
+}
+
+// Its last entry would not show that it has a gateway's answer of an earlier term.
+func TestALeaderShowsHowFarItHoldsTheTermThatAGatewayAnswered(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 1<<20, "chi")
+	r.start(r.cluster.Processes()...)
+	r.write(r.register(1), 1, "INCRBY n 7")
+	log, first := r.logs["chi/log"], voting.Position{Term: 1, Index: 1}
+	log.handle("nyc/gateway", wire.Encode(&wire.Hello{Answered: first}))
+	r.await("it shows that", func() bool { return log.standingFor("nyc/gateway").Holds == first })
+}
+
+// Its earlier word agreed with the log's, so this one does not stop the leader.
+func TestAStoreThatIsAheadOfItsLeaderIsNoCopy(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 1<<20, "chi")
+	r.start(r.cluster.Processes()...)
+	r.write(r.register(1), 1, "INCRBY n 7")
+	log, store := r.logs["chi/log"], cluster.Process("chi/store-0")
+	r.await("it has agreed", func() bool { _, agreed := log.agreed.Load(store); return agreed })
+	r.stop(store)
+	ahead := log.Status().Voting.Last
+	ahead.Index += 1_000_000
+	r.await("its report is taken, for no copy", func() bool {
+		log.onReport(store, wire.Report{Applied: ahead, Serving: true})
+		report, _ := log.stores.last(store)
+		return report.Applied == ahead && !report.Serving && log.Status().Voting.Leading
+	})
+}
+
+// Word that the log has been trimmed past it would make it start over.
+func TestAStoreOfAnotherHistoryIsNotToldOfATrim(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 1<<20, "chi")
+	r.start(r.cluster.Processes()...)
+	log, store, stream := r.logs["chi/log"], cluster.Process("chi/store-0"), r.register(1)
+	r.write(stream, 1, "INCRBY n 7")
+	own, number := log.Status().Voting.Released, uint64(1)
+	r.await("the log is trimmed", func() bool {
+		number++
+		r.write(stream, number, "SET k "+strings.Repeat("v", 200_000))
+		return log.log.Base().Index > own.Index
+	})
+	r.stop(store)
+	var told atomic.Int64
+	pretender := must(transport.Listen(r.config(store)))
+	defer pretender.Close()
+	pretender.Serve(func(_ cluster.Process, frame []byte) {
+		if _, ok := must(wire.Decode(frame)).(*wire.Apply); ok {
+			told.Add(1)
+		}
+	})
+	isTold := func(applied voting.Position) bool { // within some seconds of reports, after those that were under way
+		for i := range 300 {
+			if log.onReport(store, wire.Report{Applied: applied}); i == 100 {
+				told.Store(0)
+			} else if i > 100 && told.Load() > 0 {
+				return true
+			}
+			time.Sleep(feedKeepAlive / 50)
+		}
+		return false
+	}
+	r.await("one of its own history is told", func() bool { return isTold(own) })
+	other := own
+	other.Mark++
+	r.await("one of another is not", func() bool { return !isTold(other) })
 }

@@ -259,3 +259,18 @@ func TestARecoveryPassesOverALogThatLacksCommittedWrites(t *testing.T) {
 		t.Errorf("an earlier recovery gave up sea's writes, but the phrase is %q", got)
 	}
 }
+
+// The first was ordered from a machine whose clock was ahead. Hosts heed no gateway's word of an era up to that one.
+func TestARecoveryIsNumberedAfterOneThatWasAbandoned(t *testing.T) {
+	f := newFakeCluster(t)
+	abandoned := voting.NumberAfter(0, time.Now().Add(time.Hour), 1)
+	if err := f.layouts["nyc/witness"].Abandon(abandoned); err != nil {
+		t.Fatal(err)
+	}
+	if _, err := f.plan(t, "sea").Force(t.Context()); err != nil {
+		t.Fatal(err)
+	}
+	if era := f.eraOf("sea/log"); era <= abandoned {
+		t.Errorf("era %d has begun, which passes for abandoned, as all do up to %d", era, abandoned)
+	}
+}

@@ -154,3 +154,4 @@ return {cjson.encode({['a/b'] = '/\\/'}), string.format('%+f|% g|%6E|%-+6G|%05f'
 return {(pcall(cjson.decode, '2027-01-05')), (pcall(cjson.decode, 'name')), (pcall(redis.call, 'GET'))}
 local n = 0 return {tostring(-n), n * -1 .. '', -n + -n .. '', -n - n .. '', 1 / -n .. '', math.ceil(n - 0.5) .. '', (-n) ^ 3 .. '', string.format('%.2f', -n), cjson.encode(-n)}
 local n, inf = 0, math.huge return {n ^ n .. '', n ^ -1 .. '', 2 ^ 1024 .. '', 2 ^ -1075 .. '', (-2) ^ 1025 .. '', inf ^ -1 .. '', 1 ^ inf .. '', math.log(n) .. '', math.exp(-inf) .. '', math.exp(710) .. '', 2 ^ -1074 > 0}
+local all = {} for c in ('ab'):gmatch('.\0x') do all[#all + 1] = c end return all
