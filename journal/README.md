@@ -158,6 +158,7 @@ One entry for each bug that was found after release 1.0.0: how it showed, its ca
 | [closed-client-misjudged](bug-closed-client-misjudged.md) | a payment ran after its client had given up |
 | [answered-past-deadline](bug-answered-past-deadline.md) | a payment was answered, and made, after its deadline |
 | [unread-replies-pin-memory](bug-unread-replies-pin-memory.md) | 51 MiB of unread replies kept 390 MiB |
+| [connections-eat-memory](bug-connections-eat-memory.md) | what each connection kept, and garbage, took a gateway to 4.6 GiB |
 | [late-attempt-pays-twice](bug-late-attempt-pays-twice.md) | a frozen gateway paid again after the id was forgotten |
 | [go-example-misreads-amounts](bug-go-example-misreads-amounts.md) | the Go example paid 64 for 0100 |
 

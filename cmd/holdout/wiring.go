@@ -34,6 +34,7 @@ func serve(ctx context.Context, p process.Config) error {
 		return runEras(ctx, p, store.Open)
 	case cluster.RoleGateway:
 		defer runtime.KeepAlive(ballast(128 << 20))
+		go gateway.LimitHeap(ctx)
 		return runEras(ctx, p, gateway.Open)
 	default:
 		return runEras(ctx, p, witness.Open)

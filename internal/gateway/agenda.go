@@ -9,6 +9,9 @@ import (
 // requests are answered in good time is looked at once in half a deadline, and an idle one never.
 type agenda []*pipeline
 
+// shrinkAfter this long, a pipeline that has fallen idle gives back the memory of its queue.
+const shrinkAfter = time.Second
+
 // appointment is a pipeline's place in its relay's agenda.
 type appointment struct {
 	listed bool
@@ -22,6 +25,9 @@ func (p *pipeline) makeAppointment() {
 	case p.tray.closed.Load() && !p.claims(), p.next < p.requests.tail && !p.mayFetch(): // room may come with time, or from other connections
 		p.lookAgainBy(r.now)
 	case p.requests.len() == 0:
+		if p.requests.oversized() && !p.ended {
+			p.lookAgainBy(r.now + shrinkAfter)
+		}
 	case p.client != present:
 		p.lookAgainBy(min(r.now-r.ageOf(p.requests.first())+lastChance, r.nextLook(p.requests.first())))
 	case !p.appointment.listed:

@@ -7,8 +7,9 @@ import "sync/atomic"
 
 // holdings is what one host has at one relay.
 type holdings struct {
-	connections atomic.Int64 // changed under the mutex of members
-	assembling  atomic.Int64 // see limits.assembling
+	connections      atomic.Int64 // changed under the mutex of members
+	assembling       atomic.Int64 // see limits.assembling
+	assemblingModest atomic.Int64
 
 	// The relay's mutex guards these.
 	held   int // the memory of its requests

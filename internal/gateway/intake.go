@@ -37,7 +37,7 @@ func (p *pipeline) submit(requests []request) (since time.Duration, heldBack boo
 	t, r := &p.tray, p.relay
 	left := t.left.Add(memoryOf(requests))
 	t.mutex.Lock()
-	if t.requests = append(t.requests, requests...); len(t.requests) == len(requests) {
+	if t.requests = appendRequests(t.requests, requests...); len(t.requests) == len(requests) {
 		for t.below = r.intake.top.Load(); !r.intake.top.CompareAndSwap(t.below, p); {
 			t.below = r.intake.top.Load()
 		}
@@ -59,6 +59,29 @@ func (p *pipeline) submit(requests []request) (since time.Duration, heldBack boo
 }
 
 func (t *tray) allowance() int64 { return leastLeftBytes + t.grown.Load() }
+
+// A connection keeps a list for keptRequests. Longer ones are borrowed, or each that has had a burst would keep hundreds of KiB.
+const keptRequests = 4
+
+var longLists sync.Pool // of *[]request
+
+func appendRequests(list []request, more ...request) []request {
+	if cap(list) <= keptRequests && len(list)+len(more) > keptRequests {
+		if long, ok := longLists.Get().(*[]request); ok {
+			list = append(*long, list...)
+		}
+	}
+	return append(list, more...)
+}
+
+func emptied(list []request) []request {
+	if clear(list); cap(list) <= keptRequests {
+		return list[:0]
+	}
+	long := list[:0]
+	longLists.Put(&long)
+	return nil
+}
 
 func memoryOf(requests []request) (bytes int64) {
 	for i := range requests {
@@ -82,8 +105,7 @@ func (r *relay) takeIn() {
 		t.mutex.Lock()
 		bytes := memoryOf(t.requests)
 		p.admitAll(t.requests)
-		clear(t.requests)
-		t.requests = t.requests[:0]
+		t.requests = emptied(t.requests)
 		t.mutex.Unlock()
 		p.advance()
 		if p.waitsForShare() {

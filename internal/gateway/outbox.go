@@ -83,6 +83,7 @@ func (o *outbox) take() (c chunk) {
 	if o.full.len() > 0 {
 		c = *o.full.first()
 		o.full.pop()
+		o.full.shrink()
 	} else if len(o.open) > 0 {
 		c.text, o.open, o.spare = o.open, o.spare, nil
 	}

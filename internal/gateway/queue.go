@@ -38,10 +38,14 @@ func (q *queue[T]) take(n int) []T {
 	return items
 }
 
+const leastRing = 16
+
+func (q *queue[T]) oversized() bool { return len(q.ring) > leastRing }
+
 // shrink gives back the memory that a burst left behind.
 func (q *queue[T]) shrink() {
 	size := len(q.ring)
-	for size > 16 && q.len() < size/8 {
+	for size > leastRing && q.len() < size/8 {
 		size /= 2
 	}
 	if size < len(q.ring) {

@@ -170,7 +170,7 @@ func (w *world) start(server *Server) {
 	w.t.Cleanup(func() {
 		cancel()
 		must(w.t, <-ended)
-		if s := server.Status(); s.Waiting != 0 || s.HeldBytes != 0 || s.UnsentBytes != 0 || server.assembling.Load() != 0 {
+		if s := server.Status(); s.Waiting != 0 || s.HeldBytes != 0 || s.UnsentBytes != 0 || server.assembling.Load() != 0 || server.assemblingModest.Load() != 0 {
 			w.t.Errorf("the accounts of memory do not balance: %+v, assembling %d", s, server.assembling.Load())
 		}
 	})

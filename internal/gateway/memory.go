@@ -1,0 +1,73 @@
+package gateway
+
+import (
+	"context"
+	"math"
+	"os"
+	"regexp"
+	"runtime/debug"
+	"runtime/metrics"
+	"strconv"
+	"strings"
+	"syscall"
+	"time"
+)
+
+// A gateway must fit a machine of 4 GiB, whatever its clients do. The limits of flow.go come to 2.3 GiB with their
+// reserves. The rest is for what each connection keeps besides, which is up to some 60 KiB, and for garbage.
+const (
+	leastHeapLimit                      = 3400 << 20
+	connectionsPerGiB, leastConnections = 5_000, 20_000
+)
+
+// LimitHeap has garbage collected in time, until ctx ends, unless GOMEMLIMIT says otherwise. Left
+// alone, Go lets as much gather as is in use. It is for a process that runs one gateway and no more.
+func LimitHeap(ctx context.Context) {
+	if os.Getenv("GOMEMLIMIT") != "" {
+		return
+	}
+	inUse := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/memory/classes/heap/stacks:bytes"}}
+	for tick := time.Tick(time.Second); ; {
+		metrics.Read(inUse)
+		debug.SetMemoryLimit(heapLimit(int64(inUse[0].Value.Uint64() + inUse[1].Value.Uint64())))
+		select {
+		case <-tick:
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
+// heapLimit rises with what is in use, as on a larger machine with more connections. Or the collector would never rest.
+func heapLimit(inUse int64) int64 { return max(leastHeapLimit, inUse+inUse/6) }
+
+// mostConnections leaves a third for the reserve: see fits.
+func mostConnections() int {
+	limit := syscall.Rlimit{Cur: 1024}
+	syscall.Getrlimit(syscall.RLIMIT_NOFILE, &limit) // on failure, the usual limit stands
+	return connectionsFor(int(min(limit.Cur, math.MaxInt32)), machineMemory()) / 3 * 2
+}
+
+// connectionsFor leaves the files that the gateway's own work needs. The memory is zero if it is not known.
+func connectionsFor(files, memoryBytes int) int {
+	const ownFiles = 512
+	most := max(files-ownFiles, files/2)
+	if memoryBytes > 0 {
+		most = min(most, max(leastConnections, memoryBytes>>20*connectionsPerGiB>>10))
+	}
+	return most
+}
+
+// machineMemory is that of a Linux machine, or of its container if that is less.
+func machineMemory() (bytes int) {
+	text, _ := os.ReadFile("/proc/meminfo")
+	if total := regexp.MustCompile(`MemTotal: *(\d+) kB`).FindSubmatch(text); total != nil {
+		bytes, _ = strconv.Atoi(string(total[1]))
+		bytes <<= 10
+	}
+	text, _ = os.ReadFile("/sys/fs/cgroup/memory.max")
+	if most, err := strconv.Atoi(strings.TrimSpace(string(text))); err == nil {
+		bytes = min(bytes, most)
+	}
+	return bytes
+}
