@@ -1,6 +1,9 @@
 package voting
 
-import "time"
+import (
+	"slices"
+	"time"
+)
 
 // Measurements are what a site's process knows and the core cannot see for itself.
 // The core times round trips, lost probes and syncs on its own.
@@ -89,6 +92,7 @@ type resends struct {
 
 const (
 	resendDelay = 170 * time.Millisecond // a little under TCP's least timeout
+	stall       = 600 * time.Millisecond // two of them in a row, which counts for all that are remembered
 	// One is forgotten in each resendMemory, so a host that pauses now and then never adds up to manyResends.
 	resendMemory             = 8 * time.Second
 	manyResends, mostResends = 3, 8
@@ -98,7 +102,9 @@ const (
 func (r *resends) add(delay, now time.Duration) {
 	r.count, r.at = max(0, r.count-float64(now-r.at)/float64(resendMemory)), now
 	if delay >= resendDelay && !r.late {
-		r.count = min(r.count+1, mostResends)
+		if r.count = min(r.count+1, mostResends); delay >= stall && delay <= outage {
+			r.count = mostResends
+		}
 	}
 	r.late = delay >= resendDelay || r.late && delay >= resendDelay/2
 }
@@ -121,5 +127,16 @@ func (n *Node) lossTo(h Host) uint8 {
 	if prompt := others.where(func(other Host) bool { return n.links[other].resends.count == 0 }); 2*prompt.Len() <= others.Len() {
 		return percent
 	}
+	if n.cfg.Witnesses.Has(h) && n.promptElsewhere(h) {
+		return max(percent, DoubtfulLoss)
+	}
 	return max(percent, SlightLoss)
+}
+
+// promptElsewhere reports that another site sees no loss to a witness, which so does not pause. It cannot tell of its own end, as a site does.
+func (n *Node) promptElsewhere(witness Host) bool {
+	return n.cfg.Sites.where(func(site Host) bool {
+		theirs := n.gossip(site)
+		return theirs != nil && theirs.Reach.Hears.Has(witness) && slices.ContainsFunc(theirs.Reach.Links, func(l Link) bool { return l.To == witness && l.Loss == 0 })
+	}) != 0
 }
