@@ -119,8 +119,9 @@ func (s *Server) clearance(bytes int) sequencer.Clearance {
 		peer := layout.VoterAt(h)
 		rate, limited := s.meter.Try(peer, uint64(float64(bytes)/within.Seconds())+1)
 		most := max(int(float64(rate)*within.Seconds()), voting.Oversize)
-		if c.Final = c.Final || limited && most < bytes; most < c.Bytes {
-			c.Bytes, c.Why = most, fmt.Sprintf("overload: the link from %s to %s has not been seen to carry more than %d bytes within %v; split the command, or try again later",
+		named := limited || !c.Final && most < c.Bytes // a link that is still being tried is not the reason
+		if c.Bytes, c.Final = min(c.Bytes, most), c.Final || limited; named {
+			c.Why = fmt.Sprintf("overload: the link from %s to %s has not been seen to carry more than %d bytes within %v; split the command, or try again later",
 				s.site, peer.Place(), most, within)
 		}
 	}
