@@ -17,10 +17,12 @@ Below it, a link is now tried even while it is in use, and passes only with four
 **Tests.** Four rows of `TestDownfall`, and two in which one lost probe, or a limit with room, changes nothing; `TestATrickleWithLittleRoomForBurstsIsFoundOut`; and `TestSeedsThatOncePromisedTooMuch`. Seed 68 is as it was, and failed in none of 240 runs.
 
 **Still open.** One of 600 fresh lasting schedules, seed 1405, found the status too high, and then passed ten replays. A link that lost 5% of its packets passed for sound when the word was given,
-and 22 s later cost a voter. The estimate of loss forgets a stall within about 15 s, as `TestALinkThatStallsNowAndThenNeverLooksSteady` shows.
-The second fix below covers that seed. It does not cover a link that has only just begun to lose packets, one to an entry point, or one that stalls without other resends.
+and 22 s later cost a voter. The estimate of loss forgets a stall within about 15 s.
+The second fix below covers that seed. A third counts one stall of 0.6 to 2 s for as many resends as are remembered, which is 40 s, and believes it of a link to a witness if another site sees no loss there.
+`TestALinkThatStallsNowAndThenNeverLooksSteady` shows both. What is left is links that are all late alike, as `TestLinksThatAllStallNowAndThenNeverLookSteady` shows, and a link that has shown nothing yet, which no status can foresee.
+To count the first against the links would hold every pause of a busy machine against them for 40 s, and with them `safe-to-stop`. That was not built.
 
-**Cost.** After a link has stalled for half a second or more, "can lose" may be too low for up to 15 s, and `safe-to-stop` waits as long.
+**Cost.** After a link has stalled for half a second or more, "can lose" may be too low for up to 40 s, and `safe-to-stop` waits as long.
 
 ## A link that showed no limit passed for sound
 

@@ -17,6 +17,8 @@ is released only once every voter that is worth waiting for has it. All later wr
 and thin ones must neither stop writes nor cost their voter. In 120 such schedules the longest pause was 6.3 s. The sequencer has `TestALargeEntryWaitsForItsClearanceAndRunsOnce` and `TestWhatIsNotClearedIsRefusedAndTheRestRuns`.
 The stories `loss_behind_a_huge_write` and `new_leader_sends_a_backlog_once` have mutants.
 
+With real processes, five sites and one on 2 Mbit/s, 4 MB were served in 0.8 s before the throttling, and refused in 1.1 s after it. 1 MB was still served.
+
 **What was not enough.** Taking a known limit as proof let 2 MB onto a link of 2 Mbit/s, whose first reading was 3.3. A limit now only refuses.
 
 **Cost.** A write of over 640 KiB that follows no other within a second runs twice, and waits for at least 128 KiB of padding to reach each voter. 4 MiB need 7 Mbit/s to every voter, and 17 with a lag bound of 2 s.

@@ -14,7 +14,7 @@ A host's huge writes are spaced out if any other host is among them. So a bulk l
 
 **The cost.** Up to three bytes in a Hello and its answer. While any other host uses the cluster, a host can send one MULTI of 10,000 transfers in 4.5 s through each gateway. Clients with one address count as one host, even if that is the loopback of different machines.
 
-**An attempt that failed.** Nine bytes in the Hellos to every log made lasting seed 2590133 fail: on its link of 1 KB/s, "can lose" was then [too high](bug-can-lose-too-high.md).
+**An attempt that failed.** Nine bytes in the Hellos to every log made lasting seed 2590133 fail: on its link of 1 KB/s, "can lose" was then [too high](bug-can-lose-too-high.md). That has since been fixed.
 
 **Still open.** The wait is rarer, and no shorter. Only cutting a write into several entries would remove it. Its values would have to be staged as records in every store, backup and scrub, which has not been tried.
 `TestAHugeWriteEntersTheLogInPieces` is expected to fail.

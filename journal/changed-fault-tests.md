@@ -300,12 +300,14 @@ These have had no second reader.
 | The simulator's judge | It compares marks too, and has the new check "one lineage" |
 | The mutant "a log with lost entries is set aside" | The same edit, on the new text. It also takes out the new check of the committed entry, which covers for that rule in its story |
 | `forgery` | Its twins now differ in their marks, so the planted stores would be known, and never scrubbed. They part in format 5, which has none, and the format is raised before the stores are planted. The demands are the same |
-## Huge writes on thin links
+## Thin and lossy links, and reshaping
 
 | test | change, and why |
 |---|---|
 | `TestWritesResumeWhileAHugeOneCrossesAThinLink` | It was expected to fail, and must now pass. Its story is the same |
 | the mutant "the time that an oversize entry needs is held against nobody" | It follows the constant `Oversize`, which is now exported |
+| `TestALinkThatStallsNowAndThenNeverLooksSteady` | It was expected to fail, and looked at one of the two estimates. It now gives a whole site the same stalls, and demands that it always tell of a loss on which `Downfall` does not count, to a site and to a witness. `TestLinksThatAllStallNowAndThenNeverLookSteady` is the expected failure for what is left |
+| the judge of the whole-system simulation | It demands no service of a gateway that has been retired, and gives the last audit longer if some may have been. Only the new schedules of `TestReshaping` and `TestReshapingLosses` retire any. In those, taking out one of the last two voters counts as a failure, so the next comes 15 s later |
 | `TestFloods` | The function that limits the links has moved, to be shared. Its schedules and demands are the same |
 
 ## The check's story `growth`
