@@ -61,6 +61,8 @@ Status, readiness and the gateway's word to its siblings now give the refusal: `
 | In format 5, a clock that had gained hid a freeze from the next stream | In that format the clock accounts for none of the time between two streams | `TestAClockThatHasGainedHidesNoFreezeBeforeTheSecondFormat` |
 | It also hid one from a new heavy stream | That sends nothing until the light stream has been answered after it was registered | the same |
 
+On the demo, with a retention of 8 s, a gateway started 25 s ahead behind a cut, and was frozen with its clock for as long. It paid twice before this, and once with it.
+
 **The cost.** A gateway's port opens a round trip or two later, and up to 2 s later without a leader. A gateway that starts in a longer outage answers UNAVAILABLE to the commands that wait for its end, where it ran them.
 It goes on refusing until it has found no further connection or input for ten ticks, which is 0.1 s, or for a second at most (`TestWakingFromAStartLastsOnlyWhileInputIsFound`). Like the second after any freeze, that
 trusts a running gateway to reach its sockets in that many ticks. A first heavy command waits for one more round trip. In format 5, a cut that costs a gateway its stream may cost a second too.

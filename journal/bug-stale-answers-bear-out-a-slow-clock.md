@@ -35,3 +35,9 @@ A place whose answers pause for a second is out of touch, and on links near that
 ## The attempt to break it
 
 Only the author's: the adversary found the second, fourth and fifth rows after the first was fixed.
+
+On the demo, a minority of clocks were then stopped, slowed, raced and stepped for 100 s, among cuts, restarts and handovers: at five sites, two and one, and in format 5 at five and two. Of about 500 keys in each run, none ended early or late.
+
+**Power cuts found a sibling.** A restored demo was killed, and started with three wall clocks of eight 2 h behind. The outage was not counted, and a hold lasted 3 s too long. On the bench, three that were ahead and returned first ended everything 2 h early.
+A new leader now waits, for 2 s at most, while those in touch differ about the time of day and the absent could outvote them. It also waits until a newcomer that is ahead has been set back, since that seems to agree until then.
+`TestADisputedOutageIsNotMeasuredByTheFirstToReturn` fails without either. If the rest stay away, most of those in touch are believed: nothing else can tell the length of the outage.

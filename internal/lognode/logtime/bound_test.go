@@ -101,3 +101,29 @@ func TestAnAdversaryEndsNothingEarlierThanTheBound(t *testing.T) {
 		}
 	}
 }
+
+// After a power cut the places return one by one, and those whose time of day is wrong may be the first.
+func TestADisputedOutageIsNotMeasuredByTheFirstToReturn(t *testing.T) {
+	for _, active := range formats {
+		for _, by := range []time.Duration{2 * time.Hour, -2 * time.Hour, 0} {
+			for _, restReturn := range []bool{true, false} {
+				b := newBench(t, active, 8)
+				for i, p := range b.places {
+					if p.silent = i >= 5; i < 3 {
+						p.leap(by)
+					}
+				}
+				b.run(2*time.Second).lead(time.Minute, 0).run(1500 * time.Millisecond)
+				for _, p := range b.places[5:] {
+					p.silent = !restReturn
+				}
+				if b.run(3 * time.Second); restReturn {
+					b.expectTrue(tolerance, fmt.Sprint("three clocks are ahead by ", by))
+				}
+				if b.longestWait == 0 && by != 0 || b.longestWait > 2200*time.Millisecond || by == 0 && b.longestWait > tolerance {
+					t.Errorf("format %d, three clocks ahead by %v: a command waited %v", active, by, b.longestWait)
+				}
+			}
+		}
+	}
+}

@@ -156,8 +156,28 @@ func (p *Pace) onOneScale() bool {
 			return false
 		}
 	}
+	for _, s := range c.places { // a newcomer that is ahead seems to agree about the time of day, until it is set back
+		if !unread(s) && s.setBack <= s.placed && c.tick < min(s.placed+patience, p.began+3*patience) && s.time() > c.confirmed+leastStep {
+			return false
+		}
+	}
 	shown := c.votes(c.own.time(), orElse(above, (*source).time))
 	return len(shown) > 0 && shown[(len(shown)-1)/2] >= c.confirmed-closeEnough
+}
+
+// disputed reports that the places in touch differ about the time of day, and that those which are not could outvote the winners.
+func (c *Clocks) disputed() bool {
+	others := map[string]bool{}
+	for p := range c.others {
+		others[p.Place()] = true
+	}
+	votes, agreeing := c.votes(skewOf(&c.own), orElse(c.low, skewOf)), 0
+	for _, skew := range votes {
+		if c.low-leastStep <= skew && skew <= c.low+leastStep {
+			agreeing++
+		}
+	}
+	return agreeing < len(votes) && len(c.places) < len(others) && 2*agreeing <= 1+len(others)
 }
 
 // measureVacancy ties the log's time to the stopwatch, and reports whether it could. The clocks that the
@@ -183,6 +203,9 @@ func (p *Pace) measureVacancy(stopwatch, since engine.Time) bool {
 	low, high := c.median(byTie(below)(&c.own), below, byTie(below)), c.median(byTie(above)(&c.own), above, byTie(above))
 	if low == below && slices.ContainsFunc(c.places, unread) && slices.ContainsFunc(c.places, func(s *source) bool { return s.tied != 0 }) {
 		return false // those yet to answer may make them most
+	}
+	if low == below && c.tick < p.began+2*patience && c.disputed() {
+		return false
 	}
 	if low > below && (base < low-closeEnough || base > high+closeEnough) {
 		base = low
