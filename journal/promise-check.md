@@ -420,3 +420,13 @@ All 81 were run at a74bd48, ten at a time and beside a run of CI: 79 held, the c
 - `witness-key-forks` is broken, and [is a known issue](bug-witness-key-forks.md).
 - `bad-neighbour` failed in one of its six parts, where others waited over a second while 1,500 values of 1 MiB expired, at a load average of 130 to 300. That part alone, on a calmer machine, had a worst wait of 0.10 s. On idle cores, at d139cf4, the whole case held, with a worst wait of 0.12 s.
 - `fenced-voters-revive` and `retired-key-returns` hold as they are written, but each leaves [a known issue](../README.md#known-issues).
+
+## Variations, from outside
+
+Made with real processes between e4f2d5f and cbc0729, under a load whose every answer is predictable. The scripts are not in the project.
+
+- **Random scenes** mixed kills, pauses, cuts, power cuts, moves, both releases, the raise, old and empty disks, damaged files and interrupted recoveries, at one to five sites, with and without TLS. None gave a wrong answer.
+  A few did not grow back to five voters in time. They ran on starved cores, and their status blamed late probes.
+- **In format 5, the case two-old-disks still loses its transfer,** since witnesses and gateways have no word there. So it does with all three voters on old disks, once the gateways restart.
+- **A false history's resignation sets off elections that do not end.** A site and a witness came back on old disks behind a cut, and led a later term than the true sites had. After both had been emptied, the four true sites held 78 elections in 67 s. It showed in three of six runs.
+- An index above 2^32 cannot be reached from outside, since a restore begins the log anew. The count of writes crossed it without harm. Two attacking clients at once were not tried.
