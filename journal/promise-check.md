@@ -426,7 +426,7 @@ All 81 were run at a74bd48, ten at a time and beside a run of CI: 79 held, the c
 Made with real processes between e4f2d5f and cbc0729, under a load whose every answer is predictable. The scripts are not in the project.
 
 - **Random scenes** mixed kills, pauses, cuts, power cuts, moves, both releases, the raise, old and empty disks, damaged files and interrupted recoveries, at one to five sites, with and without TLS. None gave a wrong answer.
-  A few did not grow back to five voters in time. They ran on starved cores, and their status blamed late probes.
+  Five of 42 did not grow back to five voters in time, on starved cores: status blamed late probes in four, and a log that did not answer in the fifth. In one of format 5, `holdout recover` refused stores that had crashed apart, as documented.
 - **In format 5, the case two-old-disks still loses its transfer,** since witnesses and gateways have no word there. So it does with all three voters on old disks, once the gateways restart.
 - **A false history's resignation sets off elections that do not end.** A site and a witness came back on old disks behind a cut, and led a later term than the true sites had. After both had been emptied, the four true sites held 78 elections in 67 s. It showed in three of six runs.
 - An index above 2^32 cannot be reached from outside, since a restore begins the log anew. The count of writes crossed it without harm. Two attacking clients at once were not tried.
