@@ -197,6 +197,7 @@ One entry for each bug that was found after release 1.0.0: how it showed, its ca
 | [bug-holes-keep-a-cut-voter](bug-holes-keep-a-cut-voter.md) | a cut between followers was not worked around while every site had a store down |
 | [bug-flood-costs-copies](bug-flood-costs-copies.md) | one client's flood took five voters to one |
 | [bug-huge-write-on-a-thin-link](bug-huge-write-on-a-thin-link.md) | all writes waited while a huge one crossed a voter's thin link |
+| [bug-split-votes-in-a-row](bug-split-votes-in-a-row.md) | two rivals at the ends of a slow link split the vote for 10 s |
 | [bug-reads-hang-behind-a-cut](bug-reads-hang-behind-a-cut.md) | reads failed behind a cut link, while writes worked |
 | [bug-stale-store-hides-an-outage](bug-stale-store-hides-an-outage.md) | a store that could never catch up passed for a copy, and hid the remedy |
 | [bug-status-term-falls](bug-status-term-falls.md) | without a leader, status showed a candidate's term, which could fall; open where nobody who knows answers |

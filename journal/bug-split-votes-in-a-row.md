@@ -1,0 +1,15 @@
+# Two rivals split the vote nine times in a row
+
+**How it showed.** In lasting seed 316 of the voting simulator, the leader of four sites died, and two of the others had round trips of 700 ms between them. Electing a successor took 10 s, which breaks promise 5.
+
+**Cause.** Each rival learnt of the split from the other's refusal, so at the same moment. The random wait that should break the tie is at most 300 ms, and a request needed 350 to arrive.
+
+**Fix.** From the third split on, a site also waits one round, 600 ms, for each voter with a lower number, up to four. The seed then had a leader after 3.6 s.
+
+**Tests.** That seed is among those of `TestRandomSeedsWithLastingFaults`, though a change to the core may take it elsewhere. `TestRivalsThatKeepSplittingTheVoteTakeTurns` has the rule.
+
+**Cost.** After three splits, the next candidacy may come up to 2.4 s later.
+
+## The attempt to break it
+
+None yet.
