@@ -21,3 +21,5 @@ The cost in speed was not measured.
 **What the limits do not show.** An unread reply can keep twice what it is charged. If nearly all did, beside everything else at once, the sum would pass 4 GiB. No attack has made them do so.
 
 ## The attempt to break it
+
+Nobody but its author has attacked it yet.

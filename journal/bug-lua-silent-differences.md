@@ -48,3 +48,5 @@ A fourth review took that warning for no fix: a script that pays the first accou
 **Two differences are meant,** and are [rules](../docs/scripts.md#the-rules): a script that fails is undone, and an integer of 2^53 or more reaches it as a string, where Redis would round it. [The last bit of a power](bug-last-bit-of-a-power.md) is open.
 
 Seventeen of the earlier fixes were also taken out, one at a time. The tests missed a NUL in the pattern of `gmatch`, which now has a case, and the length of the library's arrays, on which `#ARGV` no longer rests.
+
+280 larger tables were then compared with Redis's, with constructors of up to 400 fields and up to 600 random changes. All agreed. Nobody else has attacked the tables' layout yet.
