@@ -6,7 +6,7 @@ It does so for four sites: one that was stopped, one that was killed, one whose 
 
 Its operator does only what status, the errors and the runbooks say. A good copy of the file is put back only where the site has its data nowhere else, and `holdout recover` is run only for a segment of the log.
 Every answer on the way is checked. At the end each key and balance must be right, each transfer must give its first reply again, and a write must be taken.
-A recovery of a site that was killed may give up the last 20 transfers, which no store had flushed, and must keep the log's other segments.
+A recovery of a site that was killed may give up the last 20 transfers, which no store had flushed, and a log that is set aside must keep its other segments.
 
 CI runs three cases. For all of them:
 

@@ -29,7 +29,7 @@ import (
 	"holdout/internal/voting"
 )
 
-var everyFile = flag.Bool("every-file", false, "harm every file of the last site in every way, which takes about half an hour")
+var everyFile = flag.Bool("every-file", false, "harm every file of the last site in every way, which takes about a quarter of an hour")
 
 // harms give what is left of a file, or nil for nothing. They leave out the zeros at its end, which a segment of the log has ready.
 var harms = map[string]func(content []byte, used int) []byte{
@@ -428,9 +428,11 @@ func (o *siteOperator) recoverFromStores(status admin.Status) {
 		}
 		return nil
 	})
-	// A log that went on may rightly have trimmed some.
+	if whole || !strings.Contains(status.Remedy, "from the stores") {
+		return // the log went on, and may rightly have trimmed some
+	}
 	for _, segment := range slices.DeleteFunc(o.files("chi/log/wal/*.log"), func(name string) bool { return name == o.file }) {
-		if kept, _ := filepath.Glob(o.path("chi/log/wal-*/" + path.Base(segment))); kept == nil && !whole {
+		if kept, _ := filepath.Glob(o.path("chi/log/wal-*/" + path.Base(segment))); kept == nil {
 			o.t.Errorf("%s was intact, and is gone", segment)
 		}
 	}
