@@ -20,3 +20,18 @@ The first full run, of 1,132 cases, gave no wrong answer and no deleted file, an
 - **A last segment that was removed or halved, with nothing in it that a store had flushed** (3 cases). The log rightly refused, and its reason named `holdout recover`. But the remedy under it was "All that is needed runs". The same was said of a last site whose store is damaged, or whose folders are all empty. It now says what to do: `TestALastSiteThatRunsButHasLostSomethingIsToldWhatToDo`.
 
 Neither fix costs anything.
+
+## The second run
+
+With both fixes, and the stores' checkpoints among the files, there were 1,481 cases, which took ten minutes on four cores. None gave a wrong answer or a dead end, and each ended with every write.
+
+| the operator | cases | files |
+|---|---|---|
+| did nothing | 1,085 | all others, and every file of a store's `data` where the site had two copies or its whole log |
+| put back a good copy | 287 | a table, a file of ids or the MANIFEST of the only copy |
+| wrote the line that the error gave | 72 | `identity.json` |
+| ran `holdout recover` | 37 | one of the last segments of the log; in 27 the log first had to be kept from leading |
+
+Three of the last failed by a mistake of the test, which looked for the segments of a log that had gone on among those set aside. With that corrected, the 47 cases of removed and halved segments at those two sites were run again, and passed.
+
+It is one file at a time, harmed while the site is down, in format 6. That a store deletes nothing is shown only by its serving all once the one file is back.

@@ -20,6 +20,7 @@ That was not enough. In the tests a bad block of a table cost 3 of the 256 parti
 A database that does not open, as when a file is missing or cut short, is now [opened for reading](../internal/store/wreck.go) and supplies what is intact, in either format. For that each flush repeats the store's holdings, which only the oldest table had.
 
 The tests are `TestTwoCopiesThatAreDamagedInTheSamePartitionMakeAWhole`, which was the expected failure, `TestCopiesThatAreDamagedInOnePartitionArePatchedTogether`, `TestWhatMayBeLostInBothCopiesIsNotPatchedOver` and `TestLossesHaveEveryKeyThatCannotBeRead`.
+Without the comparison of fingerprints, the case of an id that is lost in both fails.
 With real processes, five pairs of harmed files at a last site were mended with no operator: `TestTheLastSitesTwoDamagedCopiesMakeAWhole`, with `-every-file`.
 
 **The cost.** The damaged database is read twice before the copy ends, and a patched partition twice more. The disk needs room for a second database. Each batch of settled ids takes one more write, of 8 bytes an id, one more sync, which no client waits for, and about 1 KiB more in Pebble's memory. We did not measure that.

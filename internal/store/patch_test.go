@@ -138,6 +138,7 @@ func (c *patchable) spoilOtherIDs(n int) {
 func removed([]byte) []byte { return nil }
 
 func (c *patchable) expectWhole() {
+	c.workUntil("both serve", func() bool { return c.stores[0].Status().Serving && c.stores[1].Status().Serving })
 	c.lastTwo.expectWhole()
 	for _, s := range c.stores {
 		if err := c.mismatch(c.crowd, s.fetch(wire.Fetch{At: c.last(), Keys: c.crowd})); err != nil {
