@@ -1,12 +1,15 @@
 package voting
 
 import (
+	"errors"
 	"slices"
 	"testing"
+	"time"
 
 	pb "go.etcd.io/raft/v3/raftpb"
 
 	"holdout/internal/format"
+	"holdout/internal/lab/known"
 )
 
 func entriesOf(term Term, first, last Index) (entries []*pb.Entry) {
@@ -167,4 +170,41 @@ func TestAWitnessOfAnotherLeaderOfTheTermAcknowledgesNothing(t *testing.T) {
 			t.Errorf("that the marker %#v counts is %v", marker, counts)
 		}
 	}
+}
+
+// Old disks have led a term far beyond the true history's, and resigned it.
+func TestAResignationInAnotherHistoryVoidsNoPromise(t *testing.T) {
+	b := following(t)
+	b.now = time.Minute
+	b.receive(2, &Probe{Resigned: 400_000})
+	b.receive(2, &Heartbeat{Term: 5, Last: b.last, Promise: time.Second})
+	if !b.promised(b.term+1, b.resigned) || b.currentLeader() != 2 {
+		t.Errorf("it takes term %d to be resigned, and the leader to be %d", b.resigned, b.currentLeader())
+	}
+	if b.receive(2, &Probe{Resigned: 5}); b.promised(b.term+1, b.resigned) {
+		t.Error("its own leader's resignation does not free it")
+	}
+}
+
+// The witness has no seat, and its marker is far beyond the log. In format.Second it would also have the released position.
+func TestAWitnessIsHeardBeforeTheFormatIsRaised(t *testing.T) {
+	b := newBench(1, 2)
+	b.cfg.Format = format.First
+	b.lead(t)
+	w := NewWitness(Config{Host: 3, Sites: Hosts(1, 2)}, WitnessState{Self: firstID(3), Term: 2, Marker: Position{Term: 2, Index: 400}}, 0)
+	for range 20 {
+		b.now += TickEvery
+		b.Tick(b.now)
+		for _, m := range b.Output().Messages {
+			w.Receive(b.now, m)
+		}
+		for _, m := range w.Output().Messages {
+			b.Receive(b.now, m)
+		}
+	}
+	var seen error
+	if b.leads() {
+		seen = errors.New("the log leads on without what the witness has seen")
+	}
+	known.Bug(t, "old-disks-before-the-raise", "leads on", seen)
 }

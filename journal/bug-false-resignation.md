@@ -1,0 +1,15 @@
+# A false history's resignation voided every promise
+
+**How it showed.** In an independent check, old disks led a term far beyond the true history's, and resigned it when the cut healed. They were then emptied. The true sites held 78 elections in 67 s, each against a leader that still had its lease.
+
+**Cause.** Sites passed on the highest term that was known to be resigned, and a promise for any term up to that counted for nothing.
+
+**Fix.** A site believes no resignation of a term that it has not reached. Probes repeat the news, so it learns of a true one once it is in that term.
+
+**Test.** `TestAResignationInAnotherHistoryVoidsNoPromise` in `voting`. The case on real processes has not been run again.
+
+**Cost.** A site that missed a whole term waits out its promise before it stands.
+
+## The attempt to break it
+
+None yet.
