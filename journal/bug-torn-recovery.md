@@ -36,5 +36,6 @@ Tables that a compaction has replaced stay for a few flushes, or about a minute 
 
 Nobody but its author has tried yet. With real processes and three stores, under transfers and holds, the last site was killed and its log removed three times in a row, once with a store down for 9 s before:
 at 20,000 writes a second, and at 3,000 with `copies = 2`. The total was right all six times. Each lost about two seconds, or all since that store went down where it had the only copy, and the command took 6 to 7 s.
+The total was also right after a crash while a store was being added, and after one while a store was being drained.
 
 Reading found one hole: a partition's old holder could hand it on after it had been given its order, to a store that then went back to before it had it. `TestAPartitionThatIsHandedOnDuringARecoveryIsNotLost` shows that it is closed.
