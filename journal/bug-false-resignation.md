@@ -6,7 +6,7 @@
 
 **Fix.** A site believes no resignation of a term that it has not reached. Probes repeat the news, so it learns of a true one once it is in that term.
 
-**Test.** `TestAResignationInAnotherHistoryVoidsNoPromise` in `voting`. The case on real processes has not been run again.
+**Test.** `TestAResignationInAnotherHistoryVoidsNoPromise` in `voting`. The case on real processes then held, in one run.
 
 **Cost.** A site that missed a whole term waits out its promise before it stands.
 
