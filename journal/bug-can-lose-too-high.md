@@ -34,7 +34,7 @@ More generally, "no known limit" counted as "carries anything", and an idle clus
 **Fix.** A link is *proven* only by what it was seen to carry in the last 10 s, with a prompt answer: four times the need, or 1 Mbit/s. Every link of a log is tried for at least 2 KB/s.
 A site tells of an unproven link as if it lost 4% of its probes, which 1.0.0 reads too, and which costs no seat. `Downfall` counts on such a link for nothing, not even to serve a gateway.
 That alone broke seed 831441: status expected the leader to act on a limit, which then lapsed. So a limit under 1 Mbit/s stands while the Control lane is slow, and `Downfall` also plays a leader that misses it.
-The first seed passed 16 of 16 runs with 0, 9, 20 and 40 more bytes. The tests are `TestALinkTooThinForItsControlLaneIsNeverProven`, `TestAPlaceIsUnprovenUntilOneOfItsLinksIsProven` and two rows of `TestDownfall`.
+The first seed passed 16 of 16 runs with 0, 9, 20 and 40 more bytes. Seeds 505, 949, 1168 and 3873 had failed beside a thin link to an entry point, and now pass too. The tests are `TestALinkTooThinForItsControlLaneIsNeverProven`, `TestAPlaceIsUnprovenUntilOneOfItsLinksIsProven` and two rows of `TestDownfall`.
 
 **Cost.** 2 KB of padding every 3 s on each idle link. A witness whose gateway has not been heard at all is still judged by its probes alone.
 
