@@ -16,3 +16,5 @@
 
 An independent review attacked one gateway from one host and then from two, on 100 to 3,000 connections that read nothing, for 9 s each: with SCAN, DBSIZE, COMMAND DOCS, small reads among large ones, tracked reads of 10,000 keys, MULTIs of 60 MiB, scripts that return 1 MiB, and long inline commands.
 The gateway peaked at 866 MiB and the logs at 668 MiB, and no process that was watched died. The case held again.
+
+A later review did break it, with a reply of many short items. That is [fixed](bug-connections-eat-memory.md#the-attempt-to-break-it), and an unrendered reply now keeps at most an eighth more than its charge.

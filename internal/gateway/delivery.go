@@ -36,7 +36,10 @@ func (p *pipeline) sendReplies() {
 	if s.chunk = p.out.take(); s.chunk.size() == 0 {
 		return
 	}
-	if s.owed = s.chunk.size(); s.owed <= lightChunkBytes {
+	buffer := s.chunk.bufferBytes()
+	p.out.bytes += buffer
+	r.unsent += buffer
+	if s.owed = s.chunk.size() + buffer; s.owed <= lightChunkBytes {
 		p.noteTaken()
 	}
 	if p.out.bytes > 0 || p.ended {

@@ -32,8 +32,8 @@ type tray struct {
 	changed chan struct{} // signalled when either may let the reader go on
 }
 
-// submit leaves copies of the requests, then waits until there is room for more.
-func (p *pipeline) submit(requests []request) (since time.Duration, heldBack bool) {
+// submit leaves copies of the requests.
+func (p *pipeline) submit(requests []request) {
 	t, r := &p.tray, p.relay
 	left := t.left.Add(memoryOf(requests))
 	t.mutex.Lock()
@@ -49,6 +49,11 @@ func (p *pipeline) submit(requests []request) (since time.Duration, heldBack boo
 	} else {
 		r.wake()
 	}
+}
+
+// awaitRoom returns once the reader may submit more.
+func (p *pipeline) awaitRoom() (since time.Duration, heldBack bool) {
+	t, r := &p.tray, p.relay
 	for t.left.Load() > t.allowance() || t.closed.Load() {
 		if !heldBack && t.closed.Load() {
 			since, heldBack = r.clock.Monotonic(), true

@@ -27,9 +27,10 @@ func LimitHeap(ctx context.Context) {
 		return
 	}
 	inUse := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/memory/classes/heap/stacks:bytes"}}
+	machine := int64(machineMemory())
 	for tick := time.Tick(time.Second); ; {
 		metrics.Read(inUse)
-		debug.SetMemoryLimit(heapLimit(int64(inUse[0].Value.Uint64() + inUse[1].Value.Uint64())))
+		debug.SetMemoryLimit(heapLimit(int64(inUse[0].Value.Uint64()+inUse[1].Value.Uint64()), machine))
 		select {
 		case <-tick:
 		case <-ctx.Done():
@@ -39,7 +40,14 @@ func LimitHeap(ctx context.Context) {
 }
 
 // heapLimit rises with what is in use, as on a larger machine with more connections. Or the collector would never rest.
-func heapLimit(inUse int64) int64 { return max(leastHeapLimit, inUse+inUse/6) }
+// But a collector that never rests is better than a gateway that is killed. The machine's memory is zero if it is not known.
+func heapLimit(inUse, machine int64) int64 {
+	limit := inUse + inUse/6
+	if machine > 0 {
+		limit = min(limit, machine-machine/16)
+	}
+	return max(leastHeapLimit, limit)
+}
 
 // mostConnections leaves a third for the reserve: see fits.
 func mostConnections() int {

@@ -6,6 +6,9 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"holdout/internal/engine"
+	"holdout/internal/wire"
 )
 
 func liveHeap() int {
@@ -76,7 +79,67 @@ func TestConnectionsAreLimitedByTheMachinesMemory(t *testing.T) {
 }
 
 func TestTheHeapsLimitLeavesRoomForWhatIsInUse(t *testing.T) {
-	if small, large := heapLimit(1<<30), heapLimit(8<<30); small > 3500<<20 || large < 9<<30 {
+	if small, large := heapLimit(1<<30, 0), heapLimit(8<<30, 16<<30); small > 3500<<20 || large < 9<<30 {
 		t.Errorf("the limits are %d and %d MiB", small>>20, large>>20)
 	}
+	if full := heapLimit(3700<<20, 4<<30); full >= 4<<30 {
+		t.Errorf("on a machine of 4 GiB the limit is %d MiB", full>>20)
+	}
+}
+
+func TestAConnectionThatIsHeldBackKeepsNoListFromItsLastBurst(t *testing.T) {
+	const connections, mostEach = 40, 88 << 10 // with the client's own side, and its commands that wait
+	w := newWorld(t, unmetered, func(l *limits) { l.heldEach = 5 * requestBytes })
+	w.connect().send("SET k v").expect("OK")
+	w.direct(every[*wire.Batch](hold))
+	before := liveHeap()
+	for range connections {
+		c := w.connect()
+		for range 3 {
+			c.write(strings.Repeat("PING\r\n", 1500))
+			c.expect(slices.Repeat([]string{"PONG"}, 1500)...)
+		}
+		held := w.server.Status().HeldBytes
+		c.write(strings.Repeat("INCR n\r\n", 5))
+		w.await("its commands", func() bool { return w.server.Status().HeldBytes > held })
+		c.write(strings.Repeat("INCR n\r\n", 5)) // in case its reader has yet to find that there is no room
+	}
+	each := mostEach + 1
+	for tries := 0; each > mostEach && tries < 40; tries++ {
+		time.Sleep(200 * time.Millisecond)
+		each = (liveHeap() - before) / connections
+	}
+	if each > mostEach {
+		t.Errorf("each keeps %d KiB", each>>10)
+	}
+}
+
+// A reply of many short items waits unrendered too, though its text is small.
+func TestAReplyThatWaitsKeepsLittleMoreThanItIsCharged(t *testing.T) {
+	for name, test := range map[string]struct{ message, items, each int }{
+		"short items": {1 << 20, 200, 1}, "half of its message": {200_000, 1, 100_000}, "half of a small one": {16_000, 1, 8_300},
+	} {
+		message, reply := make([]byte, test.message), engine.Array()
+		for range test.items {
+			reply.Items = append(reply.Items, engine.Bulk(message[:test.each]))
+		}
+		if kept := detached(reply, len(message)); &kept.Items[0].Text[0] == &message[0] {
+			t.Errorf("%s: it is charged %d bytes, and keeps %d", name, kept.Memory(), len(message))
+		}
+	}
+}
+
+func TestTheBufferOfAReplyThatIsBeingWrittenIsCharged(t *testing.T) {
+	const size = 60_000
+	w := newWorld(t, unmetered, func(l *limits) { l.unsentEach = 1 })
+	w.connect().send("SET k " + mebibyte[:size]).expect("OK")
+	w.connect().write(strings.Repeat("GET k\r\n", 500)) // more than its socket takes
+	w.await("a reply and its buffer to count", func() (counted bool) {
+		w.server.shards.each(func(r *relay) {
+			for _, p := range r.pipelines.all() {
+				counted = counted || p.sender.owed > 2*size
+			}
+		})
+		return counted
+	})
 }

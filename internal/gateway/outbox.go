@@ -35,12 +35,20 @@ func (c chunk) size() int {
 	return len(c.text)
 }
 
+// bufferBytes is what writing the chunk takes besides, for as long as its client lets it wait.
+func (c chunk) bufferBytes() int {
+	if c.large == nil {
+		return 0
+	}
+	return min(chunkBytes, c.large.size)
+}
+
 func (c chunk) writeTo(socket io.Writer) error {
 	if c.large == nil {
 		_, err := socket.Write(c.text)
 		return err
 	}
-	w := bufio.NewWriterSize(socket, min(chunkBytes, c.large.size))
+	w := bufio.NewWriterSize(socket, c.bufferBytes())
 	c.large.version.WriteReply(w, c.large.reply)
 	return w.Flush()
 }
