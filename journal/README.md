@@ -174,7 +174,7 @@ One entry for each bug that was found after release 1.0.0: how it showed, its ca
 | [dbsize-after-deletes](bug-dbsize-after-deletes.md) | tombstones filled the sample |
 | [scripts-with-many-arguments-stall](bug-scripts-with-many-arguments-stall.md) | an empty argument cost one byte |
 | [lua-silent-differences](bug-lua-silent-differences.md) | with argv-cut-short: long numbers, C's formats and strings, ties in a sort, and a short ARGV |
-| [last-bit-of-a-power](bug-last-bit-of-a-power.md) | open: a script's powers and logarithms can be the neighbour of Redis's |
+| [last-bit-of-a-power](bug-last-bit-of-a-power.md) | a script's powers and logarithms could be the neighbour of Redis's |
 | [neighbour-latency](bug-neighbour-latency.md) | one client's huge writes delay the others; partly open |
 
 | security | |

@@ -1,12 +1,21 @@
-# A script's power can be the neighbour of Redis's
+# A script's power could be the neighbour of Redis's
 
-**Open.** `1.155 ^ 4` is 1.7796227006250001 here, which is the nearest number to the true result, and 1.7796227006250003 in Redis 7.0.15. In `TestPowersAgainstRedis`, 18 of 40,000 results of `^`, `exp`, `log` and `log10` differ, each by its last bit.
+**How it showed.** `1.155 ^ 4` was 1.7796227006250001 here, which is the nearest number to the true result, and 1.7796227006250003 in Redis 7.0.15. In `TestPowersAgainstRedis`, 18 of 40,000 results of `^`, `exp`, `log` and `log10` differed, each by its last bit.
 
 **Cause.** Redis takes them from its C library, which is right to a little over half a place. So a result that lies almost halfway between two numbers can go to either.
+No function can equal every Redis: of 11,741 powers of 1.001 to 1.199, glibc missed the nearest number in 10 with the processor's FMA instructions and in 9 without, and only 6 were the same powers.
 
-**What was tried.** Go's own functions were off by many places, and were [replaced](bug-lua-silent-differences.md) by ones that round once. No function can equal every Redis:
-of 11,741 powers of 1.001 to 1.199, glibc missed the nearest number in 10 with the processor's FMA instructions and in 9 without, and only 6 were the same powers.
+**Fix.** [powers.go](../internal/script/powers.go) follows glibc's functions, rounding for rounding, in both forms. A script gets the result if the two agree. Otherwise it ends with `ERR`, which `pcall` cannot catch.
+The functions are Arm's, under the MIT licence, and the tables were read from glibc 2.36. Each form was compared with that library on 21 million arguments, among them zeros, infinities, subnormals and random bits, and none differed.
+A Redis with another C library, or on another kind of processor, was not tried, and may differ from one on x86-64.
 
-**What was not.** A port of glibc's tables would match one kind of machine. Ending the script whenever a result is close enough to halfway for glibc to miss would fail an estimated few in a hundred of all inexact powers, such as those of compound interest.
+**Tests.** `TestAPowerThatLiesAlmostHalfwayBetweenTwoNumbers`. `TestPowersAgainstRedis` now allows no difference, from a Redis with FMA or from one without.
 
-**Test.** `TestAPowerThatLiesAlmostHalfwayBetweenTwoNumbers` is expected to fail.
+**Cost.** Of a million random powers of 1 to 1.2, some 700 end their script, and of as many logarithms up to 300. Every power of an integer below 3,000 that is under 2^53 is exact, and ends none.
+
+**Attempts that failed.** Go's own functions were off by many places. [Ones that round once](bug-lua-silent-differences.md) gave the nearest number, which is not always Redis's.
+To end the script whenever a result is within glibc's error of halfway would fail about two in a hundred, and was not built.
+
+## The attempt to break it
+
+Nobody but its author has tried.

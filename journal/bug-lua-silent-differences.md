@@ -45,8 +45,11 @@ A fourth review took that warning for no fix: a script that pays the first accou
 
 **Cost.** JSON that a script stores has its keys in another order than before, and during an upgrade in either. A script that returns or joins the text of a caught interpreter's error now fails. Constructors, new keys and `table.insert` cost somewhat more of the budget.
 
-**Two differences are meant,** and are [rules](../docs/scripts.md#the-rules): a script that fails is undone, and an integer of 2^53 or more reaches it as a string, where Redis would round it. [The last bit of a power](bug-last-bit-of-a-power.md) is open.
+**Two differences are meant,** and are [rules](../docs/scripts.md#the-rules): a script that fails is undone, and an integer of 2^53 or more reaches it as a string, where Redis would round it. [The last bit of a power](bug-last-bit-of-a-power.md) was fixed later.
 
 Seventeen of the earlier fixes were also taken out, one at a time. The tests missed a NUL in the pattern of `gmatch`, which now has a case, and the length of the library's arrays, on which `#ARGV` no longer rests.
 
-280 larger tables were then compared with Redis's, with constructors of up to 400 fields and up to 600 random changes. All agreed. Nobody else has attacked the tables' layout yet.
+280 larger tables were then compared with Redis's, with constructors of up to 400 fields and up to 600 random changes. All agreed.
+
+A fifth review read the layout against Lua's, and ran 77 scripts by hand beside Redis: `arg`, keys at the edges of the array, changes during `pairs`, late operands, and a caught error passed to built-in functions. Each agreed, or ended with an error.
+It found no order that rests on Go's maps, no work that is not charged, and no way to a library's table. Only effects are logged, so old and new leaders cannot make copies differ. But a script that compares the text of JSON with one that 1.0.0 stored may find them unequal, which the changelog now says.

@@ -285,6 +285,11 @@ A second reader, who only read them, found `operator`, `relay` and `forgery` as 
 
 `TestRandomLuaAgainstRedis` has two more grammars, and gives every program three keys and five arguments, which those use. Its seed and its other grammars are as they were.
 It has always passed over a program that we refuse with the words "more than". That now includes one with both `0` and `-0` as constants; nine in ten must still be compared.
+
+Checked by an independent review: as strict as before. The keys and arguments go to both sides, and the old grammars do not use them. With the test's seed no program is passed over for its zeros, and 3 of 6,000 for the budget.
+
+`TestPowersAgainstRedis` allowed one result in 200 to be a neighbour of Redis's. It now allows none, asks two kinds of Redis, has three more formulas, and lets one in 400 be refused. `TestAPowerThatLiesAlmostHalfwayBetweenTwoNumbers` must pass, and no longer takes an error for `1.155 ^ 4`. These two have had no second reader.
+
 ## Marks and lineages
 
 These have had no second reader.

@@ -368,8 +368,11 @@ func (s *sandbox) mathLibrary() functions {
 	for name, f := range map[string]func(float64) float64{"abs": math.Abs, "ceil": math.Ceil, "floor": math.Floor, "sqrt": math.Sqrt} {
 		all[name] = func(L *lua.LState) int { return number(L, f(s.numberAt(L, 1))) }
 	}
-	for name, f := range map[string]func(float64) float64{"exp": exp, "log": log, "log10": log10} {
-		all[name] = func(L *lua.LState) int { s.spend(powerWork, 0); return number(L, f(s.numberAt(L, 1))) }
+	for name, f := range map[string]func(processor, float64) float64{"exp": processor.exp, "log": processor.log, "log10": processor.log10} {
+		all[name] = func(L *lua.LState) int {
+			n := s.numberAt(L, 1)
+			return number(L, s.certain(func(p processor) float64 { return f(p, n) }))
+		}
 	}
 	for name, sign := range map[string]float64{"max": 1, "min": -1} {
 		all[name] = func(L *lua.LState) int {
@@ -402,11 +405,6 @@ func (s *sandbox) mathLibrary() functions {
 		},
 	})
 	return all
-}
-
-func (s *sandbox) power(base, exponent float64) float64 {
-	s.spend(powerWork, 0)
-	return pow(base, exponent)
 }
 
 // exponent is the size of a number's binary exponent, which is what exact division and printing take time for.

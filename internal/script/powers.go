@@ -2,94 +2,123 @@ package script
 
 import "math"
 
-// C's pow, exp and log give the nearest number to the true result in all but rare cases, in which they depend on
-// the processor. Go's pow can be off by many places. So these work with twice the precision, and round once.
+// Redis takes pow, exp and log from its C library, whose result is now and then not the nearest number. These are glibc's
+// (since 2.28), rounding for rounding. That has two forms on x86-64, and where they differ a script gets neither result.
+//
+// Conversions to float64 keep the compiler from fusing the operations around them.
 
-// powerWork is for one of them.
+// powerWork is for one of them, in both forms.
 const powerWork = 192
 
-// wide is the sum of a number and one that is below its last place: a double-double.
-// Conversions to float64 keep the compiler from fusing the operations around them.
-type wide struct{ high, low float64 }
+// processor says whether a product and a sum are rounded once, as by the FMA instructions.
+type processor bool
 
-var ln2 = wide{0.6931471805599453, 2.3190468138462996e-17}
+const plain, fused processor = false, true
 
-func exactSum(a, b float64) wide {
-	sum := a + b
-	ofB := sum - a
-	return wide{sum, a - (sum - ofB) + (b - ofB)}
-}
-
-func (a wide) plus(b wide) wide {
-	sum := exactSum(a.high, b.high)
-	return exactSum(sum.high, sum.low+a.low+b.low)
-}
-
-func (a wide) times(b wide) wide {
-	product := float64(a.high * b.high)
-	return exactSum(product, math.FMA(a.high, b.high, -product)+a.high*b.low+a.low*b.high)
-}
-
-func (a wide) over(b wide) wide {
-	quotient := a.high / b.high
-	return exactSum(quotient, a.plus(b.times(wide{high: -quotient})).high/b.high)
-}
-
-// seriesTerms are enough for 2^-75, in either series.
-const seriesTerms = 18
-
-// inverses are those of the first integers.
-var inverses = func() (all [2*seriesTerms + 2]wide) {
-	for n := 1; n < len(all); n++ {
-		all[n] = wide{high: 1}.over(wide{high: float64(n)})
+// certain gives what f does on every processor.
+func (s *sandbox) certain(f func(processor) float64) float64 {
+	s.spend(powerWork, 0)
+	a, b := f(plain), f(fused)
+	if a != b && !math.IsNaN(a) {
+		s.refuse("a power or logarithm is %v or %v in Redis, as its processor has it", a, b)
 	}
-	return all
-}()
-
-// wideLog takes a finite number above zero, and sums the series of atanh.
-func wideLog(n float64) wide {
-	m, e := math.Frexp(n)
-	if m < math.Sqrt2/2 {
-		m, e = 2*m, e-1
-	}
-	z := wide{high: m - 1}.over(exactSum(m, 1))
-	square, sum := z.times(z), wide{}
-	for k := seriesTerms; k >= 0; k-- {
-		sum = sum.times(square).plus(inverses[2*k+1])
-	}
-	return sum.times(wide{2 * z.high, 2 * z.low}).plus(ln2.times(wide{high: float64(e)}))
+	return a
 }
 
-// beyondExp is far outside what exp makes a finite number above zero of.
-const beyondExp = 1000
-
-func wideExp(x wide) float64 {
-	e := math.Round(x.high / ln2.high)
-	rest, sum := x.plus(ln2.times(wide{high: -e})), wide{high: 1}
-	for k := seriesTerms; k >= 1; k-- {
-		sum = sum.times(rest).times(inverses[k]).plus(wide{high: 1})
-	}
-	return math.Ldexp(sum.high, int(e))
+func (s *sandbox) power(base, exponent float64) float64 {
+	return s.certain(func(p processor) float64 { return p.pow(base, exponent) })
 }
 
-func exp(n float64) float64 {
-	if !(math.Abs(n) < beyondExp) {
-		return math.Exp(n)
+// mulAdd is a*b + c.
+func (p processor) mulAdd(a, b, c float64) float64 {
+	if p == fused {
+		return math.FMA(a, b, c)
 	}
-	return wideExp(wide{high: n})
+	return float64(a*b) + c
 }
+
+const ln2High, ln2Low = 0x1.62e42fefa38p-1, 0x1.ef35793c7673p-45
 
 func isUsual(n float64) bool { return n > 0 && n <= math.MaxFloat64 }
 
-func log(n float64) float64 {
-	if !isUsual(n) {
-		return math.Log(n)
-	}
-	return wideLog(n).high
+// leading clears so many of a number's last bits.
+func leading(bits uint64, cleared int) float64 {
+	return math.Float64frombits(bits >> cleared << cleared)
 }
 
-// log10 is glibc's formula, which is exact for a power of ten.
-func log10(n float64) float64 {
+// reduce writes a usual number as z * 2^k, with z from the number of these bits to its double, and in interval i of a table.
+func reduce(n float64, from uint64) (z, k float64, i uint64) {
+	bits := math.Float64bits(n)
+	if n < 0x1p-1022 {
+		bits = math.Float64bits(n*0x1p52) - 52<<52
+	}
+	above := bits - from
+	return math.Float64frombits(bits - above>>52<<52), float64(int64(above) >> 52), above >> 45 % 128
+}
+
+func (p processor) exp(n float64) float64 { return p.expOfSum(n, 0) }
+
+func (p processor) expOfSum(n, tail float64) float64 {
+	const shift = 0x1.8p52 // rounds to an integer
+	if size := math.Abs(n); size < 0x1p-54 {
+		return 1
+	} else if !(size < 1024) {
+		return math.Exp(n)
+	}
+	k := p.mulAdd(0x1.71547652b82fep7, n, shift) - shift
+	r := p.mulAdd(k, -0x1.cf79abc9e3b3ap-47, p.mulAdd(k, -0x1.62e42fefap-8, n)) + tail
+	entry, c, r2 := expTable[int(k)&127], &expSeries, float64(r*r)
+	rest := p.mulAdd(float64(r2*r2), p.mulAdd(r, c[3], c[2]), p.mulAdd(r2, p.mulAdd(r, c[1], c[0]), entry.tail+r))
+	scaled := func(by int64) float64 { return math.Float64frombits(entry.bits + uint64(int64(k)<<45+by<<52)) }
+	switch {
+	case math.Abs(n) < 512:
+		return p.mulAdd(scaled(0), rest, scaled(0))
+	case n > 0:
+		return float64(0x1p1009 * p.mulAdd(scaled(-1009), rest, scaled(-1009)))
+	}
+	scale := scaled(1022)
+	product := float64(scale * rest)
+	y := scale + product
+	if y < 1 { // the result has fewer digits, and must not be rounded twice
+		high := 1 + y
+		y = high + (1 - high + y + (scale - y + product)) - 1
+	}
+	return float64(0x1p-1022 * y)
+}
+
+func (p processor) log(n float64) float64 {
+	if !isUsual(n) || n == 1 {
+		return math.Log(n)
+	} else if n >= 1-0x1p-4 && n < 1+0x1.09p-4 {
+		return p.logOfOnePlus(n - 1)
+	}
+	z, k, i := reduce(n, 0x3fe6000000000000)
+	entry, c := logTable[i], &logSeries
+	r := float64((z - entry.high - entry.low) * entry.inverse)
+	if p == fused {
+		r = math.FMA(z, entry.inverse, -1)
+	}
+	w, r2 := p.mulAdd(k, ln2High, entry.log), float64(r*r)
+	high := w + r
+	low := p.mulAdd(r2, c[0], p.mulAdd(k, ln2Low, w-high+r))
+	return p.mulAdd(float64(r*r2), p.mulAdd(r2, p.mulAdd(r, c[4], c[3]), p.mulAdd(r, c[2], c[1])), low) + high
+}
+
+func (p processor) logOfOnePlus(r float64) float64 {
+	c, r2 := &logSeriesNearOne, float64(r*r)
+	r3, sum := float64(r*r2), c[10]
+	for i := 7; i > 0; i -= 3 {
+		sum = p.mulAdd(r3, sum, p.mulAdd(r2, c[i+2], p.mulAdd(r, c[i+1], c[i])))
+	}
+	rHigh := p.mulAdd(-r, 0x1p27, p.mulAdd(r, 0x1p27, r))
+	square := float64(rHigh * rHigh)
+	high := p.mulAdd(square, c[0], r)
+	low := p.mulAdd(float64(c[0]*(r-rHigh)), rHigh+r, p.mulAdd(square, c[0], r-high))
+	return p.mulAdd(r3, sum, low) + high
+}
+
+// log10 is exact for a power of ten. Only its log has two forms.
+func (p processor) log10(n float64) float64 {
 	const high, low = 3.01029995663611771306e-01, 3.69423907715893078616e-13 // of log10(2)
 	if !isUsual(n) {
 		return math.Log(n)
@@ -98,13 +127,41 @@ func log10(n float64) float64 {
 	if e > 0 {
 		m, e = 2*m, e-1
 	}
-	return float64(float64(e)*low) + float64(math.Log10E*log(m)) + float64(float64(e)*high)
+	return float64(float64(e)*low) + float64(math.Log10E*p.log(m)) + float64(float64(e)*high)
 }
 
-func pow(base, exponent float64) float64 {
+func (p processor) pow(base, exponent float64) float64 {
 	rough, size := math.Pow(base, exponent), math.Abs(base)
-	if !isUsual(size) || math.IsNaN(rough) || !(math.Abs(exponent*math.Log(size)) < beyondExp) || size == 1 {
+	if !isUsual(size) || math.IsNaN(rough) || !(math.Abs(exponent) < 0x1p63) || size == 1 {
 		return rough
 	}
-	return math.Copysign(wideExp(wideLog(size).times(wide{high: exponent})), rough)
+	high, low := p.wideLog(size)
+	n := float64(exponent * high)
+	tail := math.FMA(exponent, low, math.FMA(exponent, high, -n))
+	if p == plain {
+		a, b := leading(math.Float64bits(exponent), 27), leading(math.Float64bits(high), 27)
+		n, tail = float64(a*b), float64((exponent-a)*b)+float64(exponent*(high-b+low))
+	}
+	return math.Copysign(p.expOfSum(n, tail), rough)
+}
+
+// wideLog gives a logarithm as a sum, of some 68 bits.
+func (p processor) wideLog(n float64) (high, low float64) {
+	z, k, i := reduce(n, 0x3fe6955500000000)
+	entry, c := powTable[i], &powSeries
+	r := math.FMA(z, entry.inverse, -1) // exact, as is the sum of its two parts below
+	t1, ar := p.mulAdd(k, ln2High, entry.log), float64(c[0]*r)
+	t2, ar2 := t1+r, float64(r*ar)
+	square, lost := ar2, math.FMA(ar, r, -ar2)
+	if p == plain {
+		zHigh := leading(math.Float64bits(z)+1<<31, 32)
+		rHigh, rLow := float64(zHigh*entry.inverse)-1, float64((z-zHigh)*entry.inverse)
+		arHigh := float64(c[0] * rHigh)
+		square, lost = float64(rHigh*arHigh), float64(rLow*(ar+arHigh))
+	}
+	high = t2 + square
+	series := p.mulAdd(ar2, p.mulAdd(ar2, p.mulAdd(r, c[6], c[5]), p.mulAdd(r, c[4], c[3])), p.mulAdd(r, c[2], c[1]))
+	low = p.mulAdd(float64(r*ar2), series, p.mulAdd(k, ln2Low, entry.tail)+(t1-t2+r)+lost+(t2-high+square))
+	sum := high + low
+	return sum, high - sum + low
 }

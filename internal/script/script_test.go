@@ -6,7 +6,6 @@ import (
 	"testing"
 
 	"holdout/internal/engine"
-	"holdout/internal/lab/known"
 )
 
 // The language itself is compared with Redis's in internal/lab/differential.
@@ -276,13 +275,11 @@ func TestNoScriptReadsAnErrorThatRedisWouldWordOtherwise(t *testing.T) {
 	w.expect(w.script(catch+`redis.log(redis.LOG_WARNING, e) return {type(e), e ~= nil, e ~= 'done', (pcall(assert, ok, e)), select(2, pcall(error, 'mine', 0))}`, "k", ""), `["string" 1 1 nil "mine"]`)
 }
 
-// Redis 7.0.15 gives this on glibc, with the processor's FMA instructions and without. The nearest number ends in 1.
+// The answers are those of Redis 7.0.15 on glibc, with the processor's FMA instructions and without.
 func TestAPowerThatLiesAlmostHalfwayBetweenTwoNumbers(t *testing.T) {
-	const redis = `"1.7796227006250003"`
 	w := newWorld(t)
-	var seen error
-	if got := show(w.run(w.script(`return string.format('%.17g', 1.155 ^ 4)`, "", ""))); got != redis && !strings.HasPrefix(got, "-ERR") {
-		seen = fmt.Errorf("got %s, and Redis %s", got, redis)
+	w.expect(w.script(`return string.format('%.17g', 1.155 ^ 4)`, "", ""), `"1.7796227006250003"`) // the nearest number ends in 1
+	for _, twoWays := range []string{"1.081 ^ 4", "math.pow(1.026, 11)", "10 ^ 126"} {
+		w.expect(w.script(`pcall(function() return `+twoWays+` end) return 1`, "", ""), "-ERR user_script:1: a power or logarithm")
 	}
-	known.Bug(t, "last-bit-of-a-power", "1.7796227006250001", seen)
 }

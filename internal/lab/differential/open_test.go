@@ -2,8 +2,6 @@ package differential
 
 import (
 	"fmt"
-	"math"
-	"strconv"
 	"strings"
 	"testing"
 	"time"
@@ -24,36 +22,36 @@ func runAlone(t *testing.T, source string) string {
 	return string(x.Run(c).Text)
 }
 
-// Where C's library does not give the nearest number, it gives a neighbour, and which one depends on the processor.
+// glibc's result can depend on the processor. A script gets the result of both kinds, or an error if they differ.
 func TestPowersAgainstRedis(t *testing.T) {
 	demotest.Require(t, "redis-server")
-	redis := dial(t, startRedis(t), 2)
-	for _, formula := range []string{"(1 + i / 7919) ^ (i % 361)", "(i / 13) ^ (i % 17 / 3 - 2)", "(-i) ^ (i % 4)", "(i * i) ^ 0.5", "2 ^ (i % 2000 - 1000)",
-		"math.exp(i / 71 - 30)", "math.log(i / 791)", "math.log(1 + i * 2^-52)", "math.log10(i / 791)", "math.log10(10 ^ (i % 23))"} {
+	usual := dial(t, startRedis(t), 2)
+	t.Setenv("GLIBC_TUNABLES", "glibc.cpu.hwcaps=-FMA,-AVX2,-FMA4")
+	withoutFMA := dial(t, startRedis(t), 2)
+	for _, formula := range []string{"(1 + i / 7919) ^ (i % 361)", "(i / 13) ^ (i % 17 / 3 - 2)", "(-i) ^ (i % 4)", "(i * i) ^ 0.5", "2 ^ (i % 2000 - 1000) / 0.5 ^ (1000 - i % 2000)",
+		"math.exp(i / 71 - 30)", "math.log(i / 791)", "math.log(1 + i * 2^-52)", "math.log10(i / 791)", "math.log10(10 ^ (i % 23))",
+		"math.exp(-700 - i / 88) * 2^1000", "math.exp(700 + i / 400) / 2^1000", "math.log(i * 5e-324)"} {
 		const count, each = 4000, 100
-		differ := 0
-		for first := 1; first <= count; first += each {
-			source := fmt.Sprintf("local t = {} for i = %d, %d do t[#t + 1] = string.format('%%.17g', %s) end return table.concat(t, ' ')", first, first+each-1, formula)
-			if strings.HasPrefix(formula, "2 ^") { // printing those is dear
-				source = strings.Replace(source, formula, formula+" / 0.5 ^ (1000 - i % 2000)", 1)
-			}
-			ours := runAlone(t, source)
-			got, want := strings.Fields(ours), strings.Fields(redis.do("EVAL", source, "0").bulk)
-			if len(got) != each || len(want) != each {
-				t.Fatalf("%s: %.200s", formula, ours)
-			}
-			for i := range got {
-				if got[i] == want[i] {
-					continue
+		refused := 0
+		var compare func(first, last int)
+		compare = func(first, last int) {
+			source := fmt.Sprintf("local t = {} for i = %d, %d do t[#t + 1] = string.format('%%.17g', %s) end return table.concat(t, ' ')", first, last, formula)
+			switch got := runAlone(t, source); {
+			case !strings.Contains(got, "as its processor has it"):
+				if a, b := usual.do("EVAL", source, "0").bulk, withoutFMA.do("EVAL", source, "0").bulk; got != a || got != b {
+					t.Fatalf("%s, from %d:\n got %s\nwant %s\n and %s", formula, first, got, a, b)
 				}
-				differ++
-				a, _ := strconv.ParseFloat(got[i], 64)
-				if b, _ := strconv.ParseFloat(want[i], 64); math.Nextafter(a, b) != b {
-					t.Fatalf("%s, for %d: %v, and Redis %v", formula, first+i, a, b)
-				}
+			case first == last:
+				refused++
+			default:
+				compare(first, (first+last)/2)
+				compare((first+last)/2+1, last)
 			}
 		}
-		if t.Logf("%s: %d of %d differ", formula, differ, count); differ > count/200 {
+		for first := 1; first <= count; first += each {
+			compare(first, first+each-1)
+		}
+		if t.Logf("%s: %d of %d are refused", formula, refused, count); refused > count/400 {
 			t.Fail()
 		}
 	}

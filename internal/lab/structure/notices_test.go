@@ -21,7 +21,7 @@ var licenceFile = regexp.MustCompile(`(?i)^(licen[cs]e|copying|notice|patents)([
 // licences gives, for each text, the files that have it. They are those of every
 // package that some build of the binary links, and of the folders above it in its module.
 func licences(t *testing.T) map[string][]string {
-	const line = `{{.Dir}}|{{if .Standard}}{{.Root}}|go{{else if not .Module.Main}}{{.Module.Dir}}|{{.Module.Path}}{{end}}`
+	const line = `{{.Dir}}|{{if .Standard}}{{.Root}}|go{{else}}{{.Module.Dir}}|{{.Module.Path}}{{end}}`
 	files, seen := map[string][]string{}, map[string]bool{}
 	for _, build := range []string{"linux amd64 1", "linux amd64 0", "linux arm64 0", "darwin amd64 0", "darwin arm64 0"} {
 		list, with := exec.Command("go", "list", "-C", root, "-deps", "-f", line, "./cmd/holdout"), strings.Fields(build)
@@ -32,11 +32,11 @@ func licences(t *testing.T) map[string][]string {
 		}
 		for text := range strings.Lines(string(output)) {
 			fields := strings.Split(strings.TrimSpace(text), "|")
-			if len(fields) < 3 {
-				continue
-			}
 			top, module := fields[1], fields[2]
 			for dir := fields[0]; len(dir) >= len(top) && !seen[dir]; dir = filepath.Dir(dir) {
+				if dir == top && module == "holdout" { // below that are the notices of what we have taken from others
+					break
+				}
 				seen[dir] = true
 				entries, _ := os.ReadDir(dir)
 				entries = slices.DeleteFunc(entries, func(e os.DirEntry) bool { return e.IsDir() || !licenceFile.MatchString(e.Name()) })
