@@ -13,6 +13,7 @@ import (
 	"holdout/internal/cluster"
 	"holdout/internal/dump"
 	"holdout/internal/engine"
+	"holdout/internal/store/ids"
 	"holdout/internal/wire"
 )
 
@@ -115,5 +116,36 @@ func TestALeavingStoreTellsItsLogAndStillAnswers(t *testing.T) {
 	keys := keysIn(s.owned())
 	if err := r.mismatch(keys, s.fetch(wire.Fetch{At: r.last(), Keys: keys})); err != nil {
 		t.Error(err)
+	}
+}
+
+// The archive has an id twice after a salvage, or if a move has brought it again.
+func TestABackupHasEachSettledIDOnce(t *testing.T) {
+	t.Parallel()
+	r := newRig(t)
+	want := len(r.settleIDs("twice", 5, 1))
+	s := r.startSite("one")[0]
+	s.awaitFlushed(r.last())
+	replica := s.replica.Load()
+	b := replica.newBatch(0)
+	for _, e := range r.all()[r.last()].Effects {
+		b.settled = append(b.settled, ids.Record{Key: e.Key, Value: e.Value})
+	}
+	if err := replica.commit(b, true); err != nil {
+		t.Fatal(err)
+	}
+	at, err := s.pinPosition(t.Context(), PinRequest{Backup: 1, At: r.last(), Partitions: cluster.AllPartitions()})
+	var tally engine.Tally
+	for p := range cluster.AllPartitions().All() {
+		var file closingBuffer
+		if err == nil {
+			err = s.export(t.Context(), Part{1, p}, &file)
+		}
+		if err == nil {
+			_, err = dump.Read(&file, cluster.KnownSecret, p, at, func(key, value []byte) error { tally.Count(key, value); return nil })
+		}
+	}
+	if err != nil || tally.SettledIDs != int64(want) {
+		t.Fatalf("it counts %d settled ids of %d: %v", tally.SettledIDs, want, err)
 	}
 }

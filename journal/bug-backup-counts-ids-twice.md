@@ -1,0 +1,13 @@
+# A backup after a move counted settled ids twice
+
+**How it showed.** Just after a move, `holdout backup` printed 39,137 settled ids where about 23,500 were expected. The next backup's count fitted, and the money was right in both.
+
+**Cause.** The archive of ids may have a record twice: for a while after a salvage has appended it again, and until it lapses if a move or a rebuild brought it twice. The export wrote both, and the tally counts what the files have.
+
+**Fix.** The export leaves out an id that it has sent already. The format is unchanged, so older backups still verify, with their old counts. `TestABackupHasEachSettledIDOnce` counted 120 of 100 before.
+
+**Cost.** A hash of each id, and some tens of megabytes at most while a partition is exported. To keep that bound it remembers only a partition's first 1,048,576 ids, so with more than 268 million in all the count can still be too high. A restore takes the repeats as before.
+
+## The attempt to break it
+
+None yet.
