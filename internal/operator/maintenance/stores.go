@@ -26,6 +26,7 @@ type wholeCopy struct {
 	ahead, behind dump.Moment      // the furthest of the stores, and the least far
 	furthest      dump.Moment      // that any of them has a part of, if only in its redo log
 	end           dump.Moment      // that they all come to
+	ledUpTo       bool             // its own log has all that they have applied, though not all of their redo logs
 	excesses      map[string]int64 // by account, of what is held over the open holds
 }
 
@@ -38,7 +39,7 @@ func positionOf(m dump.Moment) voting.Position {
 
 func tallyOf(m dump.Moment) voting.Tally { return voting.Tally{Writes: m.Writes, Time: uint64(m.Time)} }
 
-// wholeCopies lists the sites that have one, furthest first. It leaves out those whose own log can use it.
+// wholeCopies lists the sites that have one, furthest first. It leaves out those whose own log can use it, and has all of it.
 func (s *survivors) wholeCopies() (all []*wholeCopy) {
 	for _, site := range s.layout.Sites {
 		stores := slices.DeleteFunc(s.layout.Stores(site.Name), func(p cluster.Process) bool {
@@ -63,7 +64,8 @@ func (s *survivors) wholeCopies() (all []*wholeCopy) {
 			}
 		}
 		own, up := s.logs[cluster.LogAt(site.Name)]
-		if usable := up && own.Era.Keeps(positionOf(c.ahead)) && copies.Reaches(c.behind.Index, own.Base); lacking.Len() == 0 && !usable {
+		c.ledUpTo = up && own.Era.Keeps(positionOf(c.ahead)) && copies.Reaches(c.behind.Index, own.Base)
+		if lacking.Len() == 0 && !(c.ledUpTo && own.Era.Keeps(positionOf(c.furthest))) {
 			all = append(all, c)
 		}
 	}
@@ -162,18 +164,23 @@ func (r *Recovery) audit(ctx context.Context, c *wholeCopy) error {
 // log that was chosen, or none was. It does not pass over such a copy unless the operator names another site.
 func (r *Recovery) chooseStores(ctx context.Context, o Choice) error {
 	var refusal error
+	log, settled := r.founder, false
+	better := func(at dump.Moment) bool {
+		return r.outdoes(at, log) && (r.copy == nil || r.copy.end.Writes < at.Writes && positionOf(r.copy.end).Before(positionOf(at)))
+	}
 	for _, c := range r.wholeCopies() {
-		if o.Site != "" && c.site != o.Site || !r.outdoes(c.furthest, r.founder) {
+		if o.Site != "" && c.site != o.Site || !better(c.furthest) {
 			continue
 		}
-		if err := r.settle(ctx, c); err != nil {
+		switch err := r.settle(ctx, c); {
+		case err != nil && !settled && !c.ledUpTo:
 			refusal = errors.Join(refusal, fmt.Errorf("the stores of %s have every partition, and more than any log to go on from: %w. "+
 				"Empty none of them; if they stand at one position, `holdout backup FOLDER --leaderless --from %[1]s` saves them", c.site, err))
-		} else if refusal == nil || o.Site != "" {
-			if r.outdoes(c.end, r.founder) {
+		case err == nil && refusal == nil:
+			if better(c.end) { // how far they had flushed, by which they are sorted, does not tell
 				r.founder, r.copy = cluster.LogAt(c.site), c
 			}
-			return nil
+			settled = settled || !c.ledUpTo || r.copy != nil
 		}
 	}
 	if refusal != nil && r.founder != "" && r.founder.Place() != o.Site {

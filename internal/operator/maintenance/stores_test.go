@@ -99,6 +99,54 @@ func TestARecoveryKeepsWhatEveryRedoLogHas(t *testing.T) {
 	}
 }
 
+// The old log has all that the stores had flushed. It ends at 100, after 100 writes.
+func TestAnOldLogIsNotPreferredToWhatTheStoresRedoLogsHave(t *testing.T) {
+	for name, c := range map[string]struct {
+		from, through voting.Index // of the second store's past; the first one's is from 50 to 130
+		end           voting.Index
+	}{
+		"both have more":        {50, 120, 120},
+		"only one has more":     {50, 98, 100},
+		"no position in common": {20, 30, 100},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newFakeClusterOf(t, 2)
+			f.setDown(true, "ash/log", "sea/log")
+			f.storeAt(0, 95, 95, 95)
+			f.storeAt(1, 40, 40, 40)
+			f.pastOf("chi/store-0", 50, 130)
+			f.pastOf("chi/store-1", c.from, c.through)
+			if r := f.plan(t, ""); r.era.End.Index != c.end || (r.copy == nil) != (c.end == 100) {
+				t.Fatalf("it would go on from %v, and says:\n%s", r.era.End, r.Warning())
+			}
+		})
+	}
+}
+
+// pastOf has a store reach some indexes of term 2, each of which is one write.
+func (f *fakeCluster) pastOf(name cluster.Process, from, through voting.Index) {
+	f.change(name, func(p *fakeProcess) {
+		p.holds.Past = []store.Reach{{From: from, Through: dump.Moment{Term: 2, Index: through, Writes: uint64(through)}, Partitions: p.holds.Partitions}}
+	})
+}
+
+// The stores of chi had flushed more than those of ash, which have more in their redo logs.
+func TestOfTwoSitesStoresThoseThatComeFurtherAreChosen(t *testing.T) {
+	f := newFakeClusterOf(t, 2)
+	for site, at := range map[string][2]voting.Index{"chi": {200, 210}, "ash": {190, 260}} {
+		for _, name := range f.Cluster.Stores(site) {
+			f.change(name, func(p *fakeProcess) {
+				p.holds = &store.Remains{At: dump.Moment{Term: 2, Index: at[0], Writes: uint64(at[0])}, Floor: at[0], Partitions: f.Cluster.PartitionsOf(name)}
+			})
+			f.pastOf(name, 150, at[1])
+		}
+		f.change(cluster.LogAt(site), func(p *fakeProcess) { p.remains.Stores = nil })
+	}
+	if r := f.plan(t, ""); r.era.End.Index != 260 || r.Phrase() != "recover from ash" {
+		t.Fatalf("it would go on from %v, and says:\n%s", r.era.End, r.Warning())
+	}
+}
+
 func TestStoresOfTwoHistoriesAreNotPutTogether(t *testing.T) {
 	for name, spoil := range map[string]func(*store.Remains){
 		"another backup":            func(r *store.Remains) { r.Origin = "tuesday" },
