@@ -219,6 +219,13 @@ func (p *past) list() []checkpoint {
 	return slices.Clone(p.checkpoints)
 }
 
+// count is of the checkpoints and the segments.
+func (p *past) count() int {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return len(p.checkpoints) + len(p.segments)
+}
+
 // chain is the segments that lead on from a checkpoint without a gap.
 func (p *past) chain(c checkpoint) (chain []extent) {
 	p.mu.Lock()
@@ -295,6 +302,7 @@ func (s *Server) keepPast(ctx context.Context) {
 		}
 		s.dropStages(r)
 		r.tend(func() {
+			had := r.past.count()
 			if spoilt := r.past.spoilt.Swap(false); spoilt || fed && !r.keepsPast() {
 				r.past.dropAll()
 			}
@@ -302,7 +310,9 @@ func (s *Server) keepPast(ctx context.Context) {
 				madeAt = now
 				r.makeCheckpoint()
 			}
-			r.past.bound(r.flushedIndex())
+			if r.past.bound(r.flushedIndex()); r.past.starved.Load() && r.past.count() < had {
+				r.deleted.Store(true) // reclaim may have given up for want of the room that is now free
+			}
 		})
 		if len(r.past.list()) > 1 && now-askedAt >= every/2 {
 			askedAt = now

@@ -169,25 +169,33 @@ func (s *Server) align(ctx context.Context, a Alignment) error {
 	if _, ok := r.past.checkpointFor(a.Share); ok && a.Partitions.Without(assigned).Len() > 0 && a.At == a.To.Index && len(a.Excesses) == 0 {
 		return s.rewind(ctx, r, a)
 	}
+	r.past.tending.Lock()
+	defer r.past.tending.Unlock()
 	encoded, err := json.Marshal(a)
-	if err != nil {
+	if err := errors.Join(err, s.shelf.removeOrder(a)); err != nil {
 		return err
 	}
 	return folder.WriteFileOn(s.shelf.files, s.shelf.files.PathJoin(s.shelf.root, alignmentFile), encoded)
 }
 
-// takeUpAlignment carries a store over to where its era begins, if that was ordered.
-// The order names its era and the store's index, so it is void once carried out, or if that era never begins.
+// alignment is the last order that needed no stage. It is zero if there is none that can be read.
+func (s shelf) alignment() (a Alignment, err error) {
+	encoded, err := folder.ReadFileOn(s.files, s.files.PathJoin(s.root, alignmentFile))
+	if errors.Is(err, fs.ErrNotExist) || err == nil && json.Unmarshal(encoded, &a) != nil {
+		return Alignment{}, nil
+	}
+	return a, err
+}
+
+// takeUpAlignment carries a store over to where its era begins, if that was ordered. The order names its
+// era, that era's end and the store's index, so it is void once carried out, or if that era never begins.
 func (s *Server) takeUpAlignment() error {
-	encoded, err := folder.ReadFileOn(s.shelf.files, s.shelf.files.PathJoin(s.shelf.root, alignmentFile))
-	if errors.Is(err, fs.ErrNotExist) {
-		return nil
-	} else if err != nil {
+	a, err := s.shelf.alignment()
+	if err != nil {
 		return diskFailed(err)
 	}
-	var a Alignment
 	r, era := s.replica.Load(), s.layout.Current().Era
-	if json.Unmarshal(encoded, &a) != nil || r == nil || a.Era != era.Number || a.At != r.applied().Index || r.applied().Position == era.End {
+	if a.Era == 0 || r == nil || a.Era != era.Number || a.To.Index != era.End.Index || a.At != r.applied().Index || r.applied().Position == era.End {
 		return nil
 	}
 	err = r.moveUp(a, era.End)

@@ -9,6 +9,7 @@ import (
 	"slices"
 	"time"
 
+	"holdout/internal/clock"
 	"holdout/internal/cluster"
 	"holdout/internal/dump"
 	"holdout/internal/folder"
@@ -79,8 +80,21 @@ const (
 	stageDraft  = stagePrefix + "draft"
 )
 
-func (s shelf) stage(era uint64) string {
-	return s.files.PathJoin(s.root, fmt.Sprint(stagePrefix, era))
+// stage is named for the era's end too. An attempt that was given up may have had the same number as one
+// that ends elsewhere: both were made within a second, or by a clock that is behind the last era.
+func (s shelf) stage(era uint64, end voting.Index) string {
+	return s.files.PathJoin(s.root, fmt.Sprint(stagePrefix, era, "-", end))
+}
+
+// removeOrder takes back an earlier order for the same era and end, whose share may be another.
+// Those for other eras stay, since a log may yet turn out to have taken one.
+func (s shelf) removeOrder(a Alignment) error {
+	if earlier, err := s.alignment(); err == nil && earlier.Era == a.Era {
+		if err := s.files.Remove(s.files.PathJoin(s.root, alignmentFile)); err != nil {
+			return err
+		}
+	}
+	return s.removeStage(s.stage(a.Era, a.To.Index))
 }
 
 // staging is when a stage was last made, or the store started, and how far the store was then.
@@ -115,10 +129,10 @@ func (s *Server) rewind(ctx context.Context, r *replica, a Alignment) error {
 		p.forget(c)
 	}
 	if err == nil {
-		err = s.shelf.removeStage(s.shelf.stage(a.Era))
+		err = s.shelf.removeOrder(a)
 	}
 	if err == nil {
-		err = s.shelf.rename(draft.current(), s.shelf.stage(a.Era))
+		err = s.shelf.rename(draft.current(), s.shelf.stage(a.Era, a.At))
 	}
 	if err != nil {
 		return fmt.Errorf("going back to index %d from the checkpoint at %d: %w", a.At, c.at.Index, err)
@@ -148,9 +162,16 @@ func (s *Server) replayOn(ctx context.Context, draft shelf, p *past, c checkpoin
 	}
 	if exact := p.partitionsAt(c, a.At); r.applied() != c.at || exact.Without(r.served()).Len() > 0 {
 		err = damaged("the checkpoint is not what its label says")
-	} else {
+	} else if err = r.verifyAllBut(ctx, s.shelf.current()); err == nil {
 		r.amend(func(h *holdings) { h.drop(h.fed().Without(exact), c.at.Index) })
 	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	go func() { // or apply would wait for room
+		for clock.Sleep(ctx, pollEvery) && !r.diskFull.Load() {
+		}
+		cancel()
+	}()
 	take := func(e *wire.Applied) error { return cmp.Or(ctx.Err(), r.apply(ctx, e)) }
 	for _, next := range p.chain(c) {
 		if err != nil || r.applied().Index == a.At {
@@ -165,10 +186,30 @@ func (s *Server) replayOn(ctx context.Context, draft shelf, p *past, c checkpoin
 	if at := r.applied(); err == nil && at.moment(a.To.Format) != a.To {
 		err = fmt.Errorf("it comes to %v after %d writes, and not to term %d after %d", at.Position, at.writes, a.To.Term, a.To.Writes)
 	}
-	if err = errors.Join(err, r.close(err == nil), r.condemned()); err == nil && r.diskFull.Load() {
-		return errors.New("the disk is full")
+	if err = errors.Join(err, r.close(err == nil), r.condemned()); r.diskFull.Load() {
+		return errors.Join(errors.New("the disk is full"), err)
 	}
 	return err
+}
+
+// verifyAllBut reads the tables and ids that only a checkpoint has kept, and so no patrol has read since.
+// Those that it shares with the database in use are no worse for the change, and may take hours.
+func (r *replica) verifyAllBut(ctx context.Context, inUse string) error {
+	unread := func(name string) bool {
+		_, err := r.shelf.files.Stat(r.shelf.files.PathJoin(inUse, name))
+		return err != nil && holdsData(name)
+	}
+	for _, t := range r.tables() {
+		if ctx.Err() == nil && unread(t.name) {
+			if err := r.verify(t.name); err != nil {
+				return classify(err)
+			}
+		}
+	}
+	if err := r.settled.PatrolSome(unread, func(int) bool { return ctx.Err() == nil }); err != nil {
+		return classify(err)
+	}
+	return ctx.Err()
 }
 
 // linkTo makes a checkpoint the database of an empty shelf. No file that they share is ever written again.
@@ -188,7 +229,7 @@ func (p *past) linkTo(c checkpoint, to shelf) error {
 // takeUpStage comes before the database is opened. After a crash it goes on where it stopped.
 func (s *Server) takeUpStage() error {
 	era := s.layout.Current().Era
-	if _, err := s.shelf.files.Stat(s.shelf.stage(era.Number)); err != nil {
+	if _, err := s.shelf.files.Stat(s.shelf.stage(era.Number, era.End.Index)); err != nil {
 		if isDiskFailure(err) {
 			return diskFailed(err)
 		}
@@ -201,7 +242,7 @@ func (s *Server) takeUpStage() error {
 		}
 		s.log.Warn("a forced recovery goes on from this store's data, as of another position", "era", era.Number, "position", era.End, "moved_to", aside)
 	}
-	if err := s.shelf.rename(s.shelf.stage(era.Number), s.shelf.current()); err != nil {
+	if err := s.shelf.rename(s.shelf.stage(era.Number, era.End.Index), s.shelf.current()); err != nil {
 		return diskFailed(err)
 	}
 	return nil

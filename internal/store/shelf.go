@@ -37,7 +37,7 @@ func (s shelf) setAside() error {
 	if err := s.makePrevious(); err != nil {
 		return err
 	}
-	if usage, err := s.files.GetDiskUsage(s.root); err == nil && usage.AvailBytes < 2*s.size(s.previous()) {
+	if s.lacksRoomForCopy() {
 		return s.dropPrevious()
 	}
 	return nil
@@ -69,7 +69,18 @@ func (s shelf) lost(now time.Time) string {
 	return s.files.PathJoin(s.root, "lost-"+now.UTC().Format("20060102T150405.000"))
 }
 
-func (s shelf) makePrevious() error { return s.rename(s.current(), s.previous()) }
+// makePrevious gives up the database's past if the new copy may need its room. No recovery looks at that of a previous one.
+func (s shelf) makePrevious() error {
+	if err := s.rename(s.current(), s.previous()); err != nil || !s.lacksRoomForCopy() {
+		return err
+	}
+	return s.files.RemoveAll(s.files.PathJoin(s.previous(), pastDir))
+}
+
+func (s shelf) lacksRoomForCopy() bool {
+	usage, err := s.files.GetDiskUsage(s.root)
+	return err == nil && usage.AvailBytes < 2*s.size(s.previous())
+}
 
 // keepForGood moves the database, and any previous one, to where only an operator deletes them.
 func (s shelf) keepForGood(now time.Time) (aside string, err error) {

@@ -27,8 +27,10 @@ func (r *replica) writeLayers() {
 		if now >= nextCheck {
 			flush, nextCheck = r.checkRoom(), now+measureEvery/2
 		}
-		if r.diskFull.Load() {
+		if r.diskFull.Load() || r.past.starved.Load() {
 			r.past.closeSegment() // so that its room can be had
+		}
+		if r.diskFull.Load() {
 			clock.Sleep(r.closing, writerTick)
 			continue
 		}

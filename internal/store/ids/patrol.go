@@ -8,12 +8,20 @@ const patrolStepBytes = 1 << 20
 // with the bytes read, and stops if that returns false. It pins nothing, so it
 // may take hours, and the archive may be closed meanwhile.
 func (a *Archive) Patrol(rest func(bytes int) bool) error {
+	return a.PatrolSome(func(string) bool { return true }, rest)
+}
+
+// PatrolSome is Patrol for the files that are wanted.
+func (a *Archive) PatrolSome(wanted func(name string) bool, rest func(bytes int) bool) error {
 	s := a.head()
 	if s == nil {
 		return nil
 	}
 	buffer := make([]byte, patrolStepBytes)
 	for _, f := range s.files() {
+		if !wanted(f.name) {
+			continue
+		}
 		for unit := int64(0); unit < f.units; unit += patrolStepBytes / f.unitBytes {
 			step := buffer[:min(patrolStepBytes, (f.units-unit)*f.unitBytes)]
 			err := a.verify(f.file, unit, step)

@@ -1,0 +1,304 @@
+package store
+
+import (
+	"crypto/rand"
+	"errors"
+	"os"
+	"path/filepath"
+	"strings"
+	"sync/atomic"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"holdout/internal/dump"
+	"holdout/internal/engine"
+	"holdout/internal/folder"
+	"holdout/internal/lab/known"
+	"holdout/internal/voting"
+	"holdout/internal/wire"
+)
+
+// crashedApart has the stores of site two start again without their log, the second one before the last entries.
+func (l *ledger) crashedApart() []*running {
+	l.work(2)
+	stores := l.startSite("two")
+	behind := stores[1].crashAfterFlush()
+	l.work(2)
+	ahead := stores[0].crashAfterFlush()
+	l.log("two").silent.Store(true)
+	return []*running{stores[0].restartOn(ahead), stores[1].restartOn(behind)}
+}
+
+func (l *ledger) momentAt(at voting.Index) dump.Moment {
+	e := l.all()[at]
+	return dump.Moment{Term: e.Position.Term, Index: at, Time: e.Time, Uptime: e.Uptime, Writes: e.Writes}
+}
+
+// Two attempts get one number if they are made within a second, or by a clock that is behind the last era.
+func TestAnOrderIsVoidIfAnEraOfItsNumberEndsElsewhere(t *testing.T) {
+	t.Parallel()
+	for _, staged := range []bool{true, false} {
+		t.Run("", func(t *testing.T) {
+			t.Parallel()
+			l := newLedger(t, 500, time.Hour)
+			stores := l.crashedApart()
+			s, had := stores[0], l.last()
+			end, shares := l.plan(stores)
+			order := Alignment{shares[s.self], 101, end, nil}
+			if !staged {
+				order = Alignment{Share{had, s.owned()}, 101, l.momentAt(l.add()), nil}
+			}
+			if err := s.align(t.Context(), order); err != nil {
+				t.Fatal(err)
+			}
+			disk := s.crash()
+			last := l.work(2)
+			l.recoverAt(l.all()[last].Position) // the second goes on from a log that has all
+			l.restartLog("two")
+			if s = s.restartOn(disk); s.Status().Applied.Index != had {
+				t.Fatalf("it had index %d, and starts at %v", had, s.Status().Applied)
+			}
+			s.expectStateAt(had)
+		})
+	}
+}
+
+// A table that a compaction has replaced, or a file of ids that have lapsed, is read by no patrol.
+func TestAFileThatOnlyACheckpointHasIsReadBeforeTheDataMakesWayForIt(t *testing.T) {
+	t.Parallel()
+	for _, suffix := range []string{".sst", ".records"} {
+		t.Run(suffix, func(t *testing.T) {
+			t.Parallel()
+			l := newLedger(t, 5000, time.Hour)
+			var effects []engine.Effect
+			for i := range 200 {
+				effects = append(effects, engine.Effect{Key: key(engine.NamespaceKey, 1e6+i), Value: []byte(strings.Repeat(rand.Text(), 100))})
+			}
+			l.add(effects...)
+			l.trade(5, 400)
+			stores := l.startSite("two")
+			s, r := stores[0], stores[0].replica.Load()
+			l.workUntilCheckpoints(s, 1)
+			l.log("two").silent.Store(true)
+			r.past.tending.Lock()
+			defer r.past.tending.Unlock()
+			all := r.past.list()
+			c, files := all[len(all)-1], s.shelf.files
+
+			var victim string
+			var content []byte
+			names, _ := files.List(r.past.path(c.name()))
+			for _, name := range names {
+				if b, _ := folder.ReadFileOn(files, r.past.path(c.name(), name)); strings.HasSuffix(name, suffix) && len(b) > len(content) {
+					victim, content = name, b
+				}
+			}
+			content[len(content)/3] ^= 1
+			if err := folder.WriteFileOn(files, r.past.path(c.name(), victim), content); err != nil {
+				t.Fatal(err)
+			}
+			since := &Server{environment: s.environment}
+			since.shelf.root = files.PathJoin(s.dir, "since") // whose database no longer has the file
+			draft := shelf{files: files, root: files.PathJoin(s.dir, stageDraft)}
+			order := Alignment{Share{c.at.Index, c.partitions}, 101, c.at.moment(0), nil}
+			if err := since.replayOn(t.Context(), draft, &r.past, c, order); !errors.Is(err, errDamaged) {
+				t.Fatalf("with %s damaged, going back gives %v", victim, err)
+			}
+		})
+	}
+}
+
+// linkedDisk has a capacity, of which a store's database takes its part with its past. A file counts once for all its links.
+type linkedDisk struct {
+	vfs.FS
+	root     string
+	capacity atomic.Uint64
+}
+
+func (d *linkedDisk) used() (sum uint64) {
+	sizes := map[string]int64{}
+	var walk func(dir string)
+	walk = func(dir string) {
+		names, _ := d.List(dir)
+		for _, name := range names {
+			if info, err := d.Stat(d.PathJoin(dir, name)); err == nil && info.IsDir() {
+				walk(d.PathJoin(dir, name))
+			} else if err == nil && dir != d.root {
+				sizes[name] = info.Size()
+			}
+		}
+	}
+	walk(d.root)
+	for _, size := range sizes {
+		sum += uint64(size)
+	}
+	return sum
+}
+
+func (d *linkedDisk) GetDiskUsage(string) (vfs.DiskUsage, error) {
+	total := d.capacity.Load()
+	return vfs.DiskUsage{TotalBytes: total, AvailBytes: total - min(total, d.used())}, nil
+}
+
+// The redo log has taken the room that the first compaction needed.
+func TestDeletionsGiveAStoreItsRoomBackOnceItsPastHasGone(t *testing.T) {
+	t.Parallel()
+	r := newRig(t)
+	r.tuning.flushEvery = 400 * time.Millisecond
+	disk := &linkedDisk{FS: vfs.NewMem(), root: t.TempDir()}
+	disk.capacity.Store(1 << 30)
+	s := r.startOn("two/store-0", disk.root, disk)
+	var deletions []engine.Effect
+	for i := range 300 {
+		value := make([]byte, 30_000)
+		rand.Read(value)
+		r.add(engine.Effect{Key: key(engine.NamespaceKey, i), Value: value})
+		if i%10 > 0 {
+			deletions = append(deletions, engine.Effect{Key: key(engine.NamespaceKey, i)})
+		}
+	}
+	s.awaitFlushed(r.last())
+	r.eventually("it has measured its data", func() bool { return s.report().Bytes > 3<<20 })
+	s.awaitFlushed(r.add(deletions...))
+	disk.capacity.Store(disk.used() + 3*leastFree/2)
+	r.eventually("it has given up its past, or compacted", func() bool { return s.replica.Load().past.count() == 0 || s.report().Bytes < 3<<20 })
+	r.eventually("it has room", func() bool { return !s.report().Cramped() })
+}
+
+func TestThePastOfADatabaseThatIsSetAsideMakesRoomForTheCopy(t *testing.T) {
+	disk := &linkedDisk{FS: vfs.NewMem(), root: "store"}
+	s := shelf{files: disk, root: disk.root}
+	for _, setAside := range []func() error{s.setAside, func() error { return s.setAsideWhateverTheRoom(time.Unix(0, 0)) }} {
+		err := errors.Join(disk.RemoveAll(s.root), disk.MkdirAll("store/data/past", 0o755),
+			folder.WriteFileOn(disk, "store/data/1.sst", make([]byte, 100)), folder.WriteFileOn(disk, "store/data/past/redo-1", make([]byte, 900)))
+		disk.capacity.Store(1050)
+		if err := errors.Join(err, setAside()); err != nil || disk.used() != 100 {
+			t.Errorf("%d bytes are kept, where the database has 100: %v", disk.used(), err)
+		}
+	}
+}
+
+func TestGoingBackOnAFullDiskFailsAtOnceAndCanBeTriedAgain(t *testing.T) {
+	t.Parallel()
+	l := newLedger(t, 0, time.Hour)
+	l.cluster.Settings.StoreMemoryBytes = minMemoryBytes
+	disk := &draftDisk{FS: vfs.NewMem()}
+	s := l.startOn("two/store-0", t.TempDir(), disk)
+	r := s.replica.Load()
+	r.past.tending.Lock() // so that the first checkpoint is the only one
+	value := make([]byte, 100_000)
+	for range 2 * s.budget.window / int64(len(value)) {
+		l.add(engine.Effect{Key: keysIn(s.owned())[0], Value: value})
+	}
+	s.awaitFlushed(l.last())
+	c := r.past.list()[0]
+	defer r.past.tending.Unlock()
+	draft := shelf{files: disk, root: disk.PathJoin(s.dir, stageDraft)}
+	order := Alignment{Share{l.last(), s.owned()}, 101, r.applied().moment(0), nil}
+	for _, full := range []bool{true, false} {
+		disk.full.Store(full)
+		done := make(chan error, 1)
+		go func() { done <- s.replayOn(t.Context(), draft, &r.past, c, order) }()
+		l.workUntil("it has ended", func() bool { return len(done) > 0 })
+		if err := <-done; full != (err != nil) || errors.Is(err, errDamaged) {
+			t.Fatalf("it gives %v", err)
+		}
+	}
+}
+
+// draftDisk can be full for a stage alone.
+type draftDisk struct {
+	vfs.FS
+	full atomic.Bool
+}
+
+func (d *draftDisk) GetDiskUsage(path string) (vfs.DiskUsage, error) {
+	if d.full.Load() && strings.HasSuffix(path, stageDraft) {
+		return vfs.DiskUsage{TotalBytes: 1 << 40}, nil
+	}
+	return vfs.DiskUsage{TotalBytes: 1 << 40, AvailBytes: 1 << 39}, nil
+}
+
+// A stage shares files with the database that it replaces, and a copy of the folder need not keep the links.
+func TestOnARealDiskNeitherAStageNorTheDataChangesTheOthersFiles(t *testing.T) {
+	t.Parallel()
+	for _, copied := range []bool{false, true} {
+		t.Run("", func(t *testing.T) {
+			t.Parallel()
+			l := newLedger(t, 2000, time.Hour)
+			l.work(3)
+			stores := []*running{l.startOn("two/store-0", t.TempDir(), vfs.Default), l.start("two/store-1")}
+			stores[0].await(l.last())
+			l.workUntilCheckpoints(stores[0], 1)
+			stood := l.work(2)
+			behind := stores[1].crashAfterFlush()
+			l.workUntilCheckpoints(stores[0], 1)
+			s, dir := stores[0], stores[0].dir
+			l.log("two").silent.Store(true)
+			err := s.stop()
+			if copied {
+				dir = t.TempDir()
+				err = errors.Join(err, os.CopyFS(dir, os.DirFS(s.dir)))
+			}
+			if err != nil {
+				t.Fatal(err)
+			}
+			s = l.startOn(s.self, dir, vfs.Default)
+			end, shares := l.plan([]*running{s, stores[1].restartOn(behind)})
+			for range 2 {
+				if err := s.align(t.Context(), Alignment{shares[s.self], 101, end, nil}); err != nil || end.Index != stood {
+					t.Fatalf("going back to %d, where the other stood at %d: %v", end.Index, stood, err)
+				}
+			}
+			expect := func(at voting.Index) {
+				t.Helper()
+				s.expectStateAt(at)
+				if err := errors.Join(l.differs(s, wire.Fetch{At: at, Exact: true}), s.stop()); err != nil {
+					t.Fatal(err)
+				}
+			}
+			expect(l.last())
+			before := l.cluster
+			l.recoverAt(voting.Position{Term: end.Term, Index: end.Index})
+			l.restartLog("two")
+			s = l.startOn(s.self, dir, vfs.Default)
+			expect(stood)
+
+			lost, _ := filepath.Glob(filepath.Join(dir, "lost-*"))
+			l.cluster = before
+			os.Remove(filepath.Join(dir, "layout.json")) // which has the era
+			if err := errors.Join(os.RemoveAll(filepath.Join(dir, "data")), os.Rename(lost[0], filepath.Join(dir, "data"))); err != nil {
+				t.Fatal(err)
+			}
+			l.restartLog("two")
+			s = l.startOn(s.self, dir, vfs.Default)
+			expect(l.last())
+		})
+	}
+}
+
+type linklessDisk struct{ vfs.FS }
+
+func (linklessDisk) Link(string, string) error { return syscall.EPERM }
+
+// A disk without hard links stands for every way in which a store can be without its past.
+func TestStoresThatCrashApartWithNoPastCanBeRecovered(t *testing.T) {
+	t.Parallel()
+	l := newLedger(t, 500, time.Hour)
+	l.work(2)
+	stores := []*running{l.startOn("two/store-0", t.TempDir(), linklessDisk{vfs.NewMem()}), l.start("two/store-1")}
+	behind := stores[1].crashAfterFlush()
+	stores[0].awaitFlushed(l.work(2))
+	l.log("two").silent.Store(true)
+	if err := stores[0].stop(); err != nil {
+		t.Fatal(err)
+	}
+	var seen error
+	if _, shares := l.plan([]*running{stores[0].restartOn(stores[0].shelf.files), stores[1].restartOn(behind)}); shares == nil {
+		seen = errors.New("two intact stores have no position in common")
+	}
+	known.Bug(t, "no-common-position", "no position in common", seen)
+}
