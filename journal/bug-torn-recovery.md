@@ -34,8 +34,23 @@ Tables that a compaction has replaced stay for a few flushes, or about a minute 
 
 ## The attempt to break it
 
-Nobody but its author has tried yet. With real processes and three stores, under transfers and holds, the last site was killed and its log removed three times in a row, once with a store down for 9 s before:
+Its author tried first. With real processes and three stores, under transfers and holds, the last site was killed and its log removed three times in a row, once with a store down for 9 s before:
 at 20,000 writes a second, and at 3,000 with `copies = 2`. The total was right all six times. Each lost about two seconds, or all since that store went down where it had the only copy, and the command took 6 to 7 s.
 The total was also right after a crash while a store was being added, and after one while a store was being drained.
 
 Reading found one hole: a partition's old holder could hand it on after it had been given its order, to a store that then went back to before it had it. `TestAPartitionThatIsHandedOnDuringARecoveryIsNotLost` shows that it is closed.
+
+An independent review then read the code, and found six holes. Each test failed before its fix.
+
+| hole | fix | test |
+|---|---|---|
+| An order was known by its era's number alone. Two attempts get one number within a second, or from a clock that is behind the last era. After an attempt that was given up, a store at index 13 began the next one's era at 20 **without the entries between**, or went back to 7 | an order also names where its era ends, and replaces an earlier one | `TestAnOrderIsVoidIfAnEraOfItsNumberEndsElsewhere` |
+| An old log that had all that the stores had flushed was preferred to them, though their redo logs had later writes, which the new era then removed. Of two sites' stores it took those that had flushed more | the command compares what each can reach | `TestAnOldLogIsNotPreferredToWhatTheStoresRedoLogsHave`, `TestOfTwoSitesStoresThoseThatComeFurtherAreChosen` |
+| A damaged table that only a checkpoint had took the place of sound data | such files are read first. Those that the database in use shares are not, since that could take hours | `TestAFileThatOnlyACheckpointHasIsReadBeforeTheDataMakesWayForIt`, whose case for ids passed before: opening reads the newest of those |
+| Deletions did not free a full disk. The compaction gave up for want of the room that the past held, and was not tried again once that had gone. The open segment stayed until the next entry | both are put right | `TestDeletionsGiveAStoreItsRoomBackOnceItsPastHasGone` |
+| A database that was set aside for a rebuild kept its past. On a tight disk that cost the whole database, or the room for the copy | the past goes first, if room is short | `TestThePastOfADatabaseThatIsSetAsideMakesRoomForTheCopy` |
+| On a full disk the replay waited for room until the command gave up, after 30 minutes | it fails at once, and says why | `TestGoingBackOnAFullDiskFailsAtOnceAndCanBeTriedAgain` |
+
+The second was also run with real processes, after its fix: a transfer that only the redo logs had was kept.
+No file that a checkpoint shares is rewritten: ids are only appended, past the manifest. `TestOnARealDiskNeitherAStageNorTheDataChangesTheOthersFiles` checks the data, the stage and `lost-TIME` on a real disk, also in a copy that has lost its links.
+An error of the disk in `data/past`, other than a full one, stops the store as it would anywhere else. The refusals that are left are [a known issue](bug-no-common-position.md).

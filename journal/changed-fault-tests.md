@@ -321,13 +321,15 @@ It kills a store, and later retires every old site. It took the store for missed
 And if the store was of another site, it stopped missing it too early. It is now missed until its own site has been told to retire and status no longer lists that site. Nothing else has changed. In that form it [found a bug](bug-healthy-with-dead-store.md#the-attempt-to-break-it).
 ## Stores that crashed apart
 
-These changed with [the fix](bug-torn-recovery.md), and have not had a second reader.
+These changed with [the fix](bug-torn-recovery.md). The first three were checked by an independent review, and are as strict as before. The first now orders what the command would, and the refusal that took the place of "accepted" is [a known issue](bug-no-common-position.md).
 
 | test | change, and why |
 |---|---|
 | `TestStoresThatCrashApartWithTheirLogKeepTheTotal` | It was an expected failure. The faults and the demand for a total of 200 are the same. It takes its orders from the function that the command uses, and now also demands the very position that both stores had flushed |
 | `TestARecoveryGoesOnFromStoresThatNoLogLeadsUpTo` | The case "writes apart, accepted" demanded a torn recovery. The same stores must now be refused, also by name. Three cases with checkpoints are new |
 | `TestStoresOfTwoHistoriesAreNotPutTogether` | It no longer passes `--accept-torn`, which is gone |
+| `TestTheLastSiteIsKilledUnderLoadAndLosesItsLog` | Changed by that review. It waited to see two stores at different flushes, which two that flush in step may never show, and they could be level again at the kill: with the fix off they were, and only its bookkeeping failed. One store is now killed first, and the other once it has flushed more. Its demands are the same |
+
 ## The tests of `logtime` in release 1.0.0, and three stories, read again
 
 An independent review set each of the six removed tests beside its successors. **Five had lost demands,** which are restored under the old names where they fit, in both formats. All pass.

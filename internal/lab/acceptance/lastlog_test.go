@@ -92,8 +92,8 @@ func TestTheLastSiteGoesOnFromItsStores(t *testing.T) {
 	expect(t, client, "BALANCE alice bob", [][]int{{70, 0}, {30, 0}})
 }
 
-// The last site is killed under load, and its log's disk is gone. Its stores are left at their last
-// flushes, seconds apart. The operator does what "The last log is lost" says, and no more.
+// The last site is killed under load, one store first, and its log's disk is gone. Its stores are left
+// seconds apart. The operator does what "The last log is lost" says, and no more.
 func TestTheLastSiteIsKilledUnderLoadAndLosesItsLog(t *testing.T) {
 	t.Parallel()
 	d := demotest.Start(t, "--no-delay")
@@ -124,22 +124,20 @@ func TestTheLastSiteIsKilledUnderLoadAndLosesItsLog(t *testing.T) {
 		}
 	})
 	d.AwaitStatus("some load", func(admin.Status) bool { return paid.Load() > 50 })
-	stores := func() (statuses [2]store.Status) {
-		for i := range statuses {
-			demotest.Await(t, "a store's status", func() error {
-				return admin.Ask(t.Context(), operation.NewClient(d.Cluster()), cluster.StoreAt("chi", i), &statuses[i])
-			})
-		}
-		return statuses
+	storeStatus := func(i int) (status store.Status) {
+		demotest.Await(t, "a store's status", func() error {
+			return admin.Ask(t.Context(), operation.NewClient(d.Cluster()), cluster.StoreAt("chi", i), &status)
+		})
+		return status
 	}
 	safe := paid.Load()
 	var after voting.Index
 	d.AwaitStatus("the log to say how far that is", func(admin.Status) bool { after = logStatus(t, d, "chi").Voting.Last.Index; return after > 0 })
-	d.AwaitStatus("both stores to have flushed that, and one of them more", func(admin.Status) bool {
-		s := stores()
-		return min(s[0].Flushed, s[1].Flushed) >= after && s[0].Flushed != s[1].Flushed
-	})
-	killAtOnce(t, d, "chi")
+	d.AwaitStatus("a store to have flushed that", func(admin.Status) bool { return storeStatus(1).Flushed >= after })
+	d.Fault("kill chi/store-1") // with its last seconds in memory, which the other then puts on its disk
+	after = max(after, storeStatus(0).Applied.Index)
+	d.AwaitStatus("the other to have flushed more", func(admin.Status) bool { return storeStatus(0).Flushed >= after })
+	faultEach(d, "kill", "chi/store-0", "chi/log")
 	stopped.Store(true)
 	client.Close()
 	paying.Wait()
@@ -150,7 +148,7 @@ func TestTheLastSiteIsKilledUnderLoadAndLosesItsLog(t *testing.T) {
 		return strings.Contains(s.Remedy, "`holdout recover` goes on from the stores")
 	})
 	awaitStores(t, d, "chi")
-	left := stores()
+	left := [2]store.Status{storeStatus(0), storeStatus(1)}
 	var reached [2]uint64 // writes, by each store's disk
 	for i := range reached {
 		remains, err := store.Survey.Call(t.Context(), operation.NewClient(d.Cluster()), cluster.StoreAt("chi", i), struct{}{})
