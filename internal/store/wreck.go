@@ -3,8 +3,10 @@ package store
 import (
 	"bytes"
 	"errors"
+	"strings"
 
 	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"holdout/internal/codec"
 )
@@ -29,6 +31,31 @@ func openWreck(env environment) (*replica, error) {
 	close(r.written)
 	close(r.tidied)
 	return r, nil
+}
+
+// openPebbleOfWreck lets Pebble refuse first, for the names of the tables that have not the size in
+// its MANIFEST. Such a file may be another table, whose checksums hold, so none of it may be read.
+func (r *replica) openPebbleOfWreck(options *pebble.Options) (err error) {
+	options.ReadOnly, options.DisableTableStats = true, true
+	if r.db, err = pebble.Open(r.shelf.current(), options); err == nil || isDiskFailure(err) {
+		return err
+	}
+	options.FS, options.DisableConsistencyCheck = withoutTables{options.FS, err.Error()}, true
+	r.db, err = pebble.Open(r.shelf.current(), options)
+	return err
+}
+
+// withoutTables opens no table that a complaint names.
+type withoutTables struct {
+	vfs.FS
+	complaint string
+}
+
+func (w withoutTables) Open(path string, options ...vfs.OpenOption) (vfs.File, error) {
+	if name := w.PathBase(path); strings.HasSuffix(name, ".sst") && strings.Contains(w.complaint, name) {
+		return nil, damaged(name + " has not the size that it was written with")
+	}
+	return w.FS.Open(path, options...)
 }
 
 // readDurableOfDamaged is readDurable. In a wreck all is durable, so it can use Get, which

@@ -1,0 +1,180 @@
+package store
+
+import (
+	"bytes"
+	"errors"
+	"flag"
+	"fmt"
+	"log/slog"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"holdout/internal/cluster"
+	"holdout/internal/folder"
+	"holdout/internal/voting"
+)
+
+var wrecks = flag.Int("wrecks", 40, "how many damaged databases to compare with their history")
+
+// harmAtRandom spoils one of some files, and says how. Those that it puts in the wrong place are of another size.
+func harmAtRandom(random *rand.Rand, files map[string][]byte) string {
+	kind := []string{".sst", ".sst", ".sst", ".records", ".index", ".hashes", manifestPrefix, receiptFile}[random.IntN(8)]
+	names := slices.DeleteFunc(slices.Sorted(maps.Keys(files)), func(name string) bool {
+		return !strings.Contains(name, kind) || len(files[name]) == 0
+	})
+	if len(names) == 0 {
+		return "nothing"
+	}
+	name, other := names[random.IntN(len(names))], names[random.IntN(len(names))]
+	b := bytes.Clone(files[name])
+	at := random.IntN(len(b))
+	switch how := random.IntN(6); {
+	case how == 0:
+		delete(files, name)
+		return name + " removed"
+	case how == 1:
+		files[name] = b[:at]
+		return fmt.Sprint(name, " cut at ", at)
+	case how == 2:
+		clear(b[at&^511 : min(len(b), at&^511+512)])
+		files[name] = b
+		return fmt.Sprint(name, " zeroed at ", at)
+	case how == 3 && kind == ".sst" && len(files[other]) != len(b):
+		files[name] = files[other]
+		return name + " replaced by " + other
+	}
+	b[at] ^= 1 << random.IntN(8)
+	files[name] = b
+	return fmt.Sprint(name, " flipped at ", at)
+}
+
+// diskWith has nothing but some files of a database.
+func diskWith(t *testing.T, dir string, files map[string][]byte) *vfs.MemFS {
+	disk := vfs.NewCrashableMem()
+	err := disk.MkdirAll(dir, 0o700)
+	for name, content := range files {
+		if name != pastDir {
+			err = errors.Join(err, folder.WriteFileOn(disk, disk.PathJoin(dir, name), content))
+		}
+	}
+	for ; dir != "/"; dir = disk.PathDir(dir) {
+		err = errors.Join(err, folder.SyncDirOn(disk, disk.PathDir(dir)))
+	}
+	if err != nil {
+		t.Fatal(err)
+	}
+	return disk
+}
+
+// exactRecords is the records of each partition at an index, in path order.
+type exactRecords [cluster.Partitions][]change
+
+func (h *history) exactAt(at voting.Index) *exactRecords {
+	exact := new(exactRecords)
+	for key, value := range h.stateAt(at) {
+		if hash := cluster.KnownSecret.Hash([]byte(key)); value != nil {
+			p := cluster.PartitionOfHash(hash)
+			exact[p] = append(exact[p], change{appendPath(nil, []byte(key), hash), record{value: value}})
+		}
+	}
+	for _, records := range exact {
+		slices.SortFunc(records, func(a, b change) int { return bytes.Compare(a.path, b.path) })
+	}
+	return exact
+}
+
+// misreads says how what a patch would take from a view differs from the records that its partition had.
+func misreads(v *view, p cluster.Partition, all []change) error {
+	settled := map[string][]byte{}
+	losses, err := v.settled.WalkPastDamage(p, func(key, value []byte) bool { settled[string(key)] = bytes.Clone(value); return true })
+	if err != nil {
+		return err
+	}
+	var want []change
+	for _, c := range all {
+		key := keyOfPath(c.path)
+		if got, read := settled[string(key)]; !isSettled(key, c.value) {
+			want = append(want, c)
+		} else if delete(settled, string(key)); read && !bytes.Equal(got, c.value) || !read && !losses.MayHave(cluster.KnownSecret.Hash(key)) {
+			return fmt.Errorf("the id %q is %x, and not among the losses", key, got)
+		}
+	}
+	if len(settled) > 0 {
+		return fmt.Errorf("it has %d ids too many", len(settled))
+	}
+	for rest := partitionSpan(p); ; {
+		var wrong error
+		err := v.walk(rest, func(path []byte, r record) bool {
+			if len(want) == 0 || !bytes.Equal(path, want[0].path) || !bytes.Equal(r.value, want[0].value) {
+				wrong = fmt.Errorf("%q is stale, was deleted, or comes after a gap", keyOfPath(path))
+				return false
+			}
+			want = want[1:]
+			return true
+		})
+		switch {
+		case wrong != nil || len(want) == 0:
+			return wrong
+		case err == nil:
+			return fmt.Errorf("%q is missing", keyOfPath(want[0].path))
+		}
+		rest.low, want = append(bytes.Clone(want[0].path), 0), want[1:] // another copy has that one
+	}
+}
+
+// The tables hide each other's records, with newer values and with deletions.
+func TestADamagedDatabaseReadsExactlyOrNotAtAll(t *testing.T) {
+	t.Parallel()
+	l := newLedger(t, 3000, 1<<50)
+	s := l.start("one/store-0")
+	for round := range 5 {
+		l.trade(5, 100)
+		if s.awaitFlushed(l.churn(10)); round == 1 {
+			if err := s.replica.Load().db.Compact(t.Context(), []byte{0}, []byte{255}, false); err != nil {
+				t.Fatal(err)
+			}
+		}
+	}
+	sound, exact := contents(s.crash(), s.shelf.current()), map[voting.Index]*exactRecords{}
+	env, refused := s.environment, 0
+	env.log, env.stop = slog.New(slog.DiscardHandler), func(err error) { t.Error(err) }
+	for seed := range *wrecks {
+		random, files := rand.New(rand.NewPCG(uint64(seed), 0)), maps.Clone(sound)
+		var harmed []string
+		for range 1 + random.IntN(3) {
+			harmed = append(harmed, harmAtRandom(random, files))
+		}
+		env.shelf.files = diskWith(t, s.shelf.current(), files)
+		r, err := openReplica(env, mark{}, holdingAll(0, cluster.PartitionSet{}))
+		if err != nil {
+			if r, err = openWreck(env); err != nil {
+				continue
+			}
+			refused++
+		}
+		v, err := r.view(latest)
+		if err != nil {
+			t.Fatal(harmed, err)
+		}
+		if exact[v.at.Index] == nil {
+			exact[v.at.Index] = l.exactAt(v.at.Index)
+		}
+		for _, p := range random.Perm(cluster.Partitions)[:16] {
+			if p := cluster.Partition(p); err == nil && v.has(p) {
+				err = misreads(v, p, exact[v.at.Index][p])
+			}
+		}
+		v.close()
+		if err = errors.Join(err, r.close(false)); err != nil {
+			t.Errorf("seed %d, with %q, at index %d: %v", seed, harmed, v.at.Index, err)
+		}
+	}
+	if t.Logf("%d of %d were read as wrecks", refused, *wrecks); refused == 0 {
+		t.Error("none was")
+	}
+}
