@@ -85,6 +85,9 @@ func NumberAfter(latest uint64, ordered time.Time, h Host) uint64 {
 	return max(latest/100+1, uint64(max(0, ordered.Sub(eraEpoch)/time.Second)))*100 + uint64(h)
 }
 
+// LeavesNumbers reports whether many more recoveries can be numbered after an era.
+func LeavesNumbers(era uint64) bool { return era < countLimit/eraTerms-100*24*60*60 }
+
 // Validate reports an era that no recovery could have made.
 func (e Era) Validate() error {
 	switch h := e.Founder.Host(); {

@@ -9,12 +9,15 @@ import (
 	"holdout/internal/cluster"
 	"holdout/internal/lognode"
 	"holdout/internal/operation"
+	"holdout/internal/voting"
 )
 
 // AbandonRecovery gives the old voters back the gateways that an interrupted recovery
 // had fenced, and lists those. It takes nobody's word for it that this is safe: any
 // log that is silent might hold the order, and would set aside all that is written
 // from now on whenever it was next started.
+//
+// Every later recovery is numbered after what is abandoned, so a gateway's word must not use up the numbers.
 func AbandonRecovery(ctx context.Context, client *operation.Client) (freed []cluster.Process, err error) {
 	s, client := survey(ctx, client)
 	veto := lognode.Veto{After: s.layout.Era.Number}
@@ -23,12 +26,14 @@ func AbandonRecovery(ctx context.Context, client *operation.Client) (freed []clu
 		case era <= veto.After:
 		case p.Role() != cluster.RoleGateway || s.hearsay[p].Begun:
 			return nil, fmt.Errorf("the recovery has begun, as %s shows, and cannot be undone; start its site, or recover again from another", p)
+		case !voting.LeavesNumbers(era):
+			return nil, fmt.Errorf("%s names era %d, which no recovery has had: stop it, and suspect that its key was stolen", p, era)
 		default:
 			freed, veto.Through = append(freed, p), max(veto.Through, era)
 		}
 	}
 	for _, host := range append(s.running(cluster.RoleWitness), s.layout.Logs()...) { // they may heed a gateway that has died since
-		if heard := s.hearsay[host]; heard.Fence > max(heard.Abandoned, veto.After) {
+		if heard := s.hearsay[host]; heard.Fence > max(heard.Abandoned, veto.After) && voting.LeavesNumbers(heard.Fence) {
 			veto.Through = max(veto.Through, heard.Fence)
 		}
 	}

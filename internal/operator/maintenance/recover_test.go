@@ -216,6 +216,17 @@ func TestARecoveryIsAbandonedThoughEveryGatewayThatItFencedHasDied(t *testing.T)
 	wantError(t, err, "nothing was changed")
 }
 
+// A gateway's key is enough to name any era, and what is abandoned is kept for good.
+func TestAFalseEraThatIsAbandonedDoesNotBarEveryRecovery(t *testing.T) {
+	f := newFakeCluster(t)
+	f.layouts["ash/log"].NoteFence((^voting.Term(0)).Era())
+	_, _ = AbandonRecovery(t.Context(), f.Client)
+	f.interrupt(t)
+	if _, err := AbandonRecovery(t.Context(), f.Client); err != nil || f.eraOf("nyc/gateway") != 0 {
+		t.Fatalf("the gateway is in era %d: %v", f.eraOf("nyc/gateway"), err)
+	}
+}
+
 func TestNoRecoveryIsForcedWhileOnlyAFollowerHearsALeader(t *testing.T) {
 	f := newFakeCluster(t)
 	f.setDown(true, "ash/log", "chi/log", "den/gateway", "nyc/gateway")
