@@ -123,7 +123,7 @@ One entry for each bug that was found after release 1.0.0: how it showed, its ca
 | [damaged-index-stops-last-site](bug-damaged-index-stops-last-site.md) | damage to what can be made again stopped the last site |
 | [full-stores](bug-full-stores.md) | every store stopped at once when the disks were full |
 | [full-log-disk](bug-full-log-disk.md) | **open:** a log stops, and reads with it, if another program fills its disk |
-| [two-damaged-copies](bug-two-damaged-copies.md) | two damaged copies did not mend each other, and an outdated one was deleted for a damaged one |
+| [two-damaged-copies](bug-two-damaged-copies.md) | two damaged copies did not mend each other, and an outdated one was deleted for a damaged one. **Open** where they cannot show that nothing is lost |
 | [last-site-files](bug-last-site-files.md) | the sweep of a last site's files, and the two dead ends that it found |
 | [slowed-move-never-resumes](bug-slowed-move-never-resumes.md) | a move that was slowed never resumed |
 

@@ -15,3 +15,5 @@
 An independent review read the rule, and found no way round it in format 6, where a copy that is made again loses its say again.
 In format 5 stores did not say at all, and only those that joined an open dispute were left out. So a copy that was made before this leader saw the dispute still had a vote: in the test, "Ba-b" discarded the right copy.
 That is why a leader now asks. The test's stores answer as in format 5, and it fails with the old rule. A leader that itself still runs 1.0.0 judges as that release did.
+
+A second review read that change, and found no hole. A leader of 1.0.0 draws an id that asks once in four billion requests, and one that was rolled back may get a late answer to its successor; either only misses a digest.

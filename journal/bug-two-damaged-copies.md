@@ -27,11 +27,12 @@ With real processes, five pairs of harmed files at a last site were mended with 
 
 **What failed.** At first `ids-tail.hashes` was not synced. After a power cut it then lacked just the blocks that it was needed for.
 
-**Where they still refuse,** because nothing shows that all is there:
+**Open: where they still refuse,** although everything may be intact in one or the other, because nothing shows that it is.
+`TestCopiesThatHaveEverythingBetweenThemButCannotShowIt` is the expected failure, with a case of each. No fix was built for any of them.
 
-- The ranges of keys of two bad blocks overlap or touch. A block of a new, small table can span many partitions, and nobody knows which keys it had.
-- Both have lost ids, and one does not know which: its index is damaged too, or so is `ids-tail.hashes`, or it crashed within a flush of writing a new index, or the damage is from before the upgrade and among the newest ids.
-- One has lost its newest table, or its whole MANIFEST. Its position and the extent of its ids are then unknown, so it supplies nothing.
+- The ranges of keys of two bad blocks overlap or touch. A block of a new, small table can span many partitions, and nobody knows which keys it had. A fix would have to know which entries of the log each table covers, and merge table by table.
+- Both have lost ids, and one does not know which: its index is damaged too, or so is `ids-tail.hashes`, or it crashed within a flush of writing a new index, or the damage is from before the upgrade and among the newest ids. That it can read an id with each fingerprint that the other has lost would be no proof: that may be another id, or an earlier use of the same.
+- One has lost its newest table, or its whole MANIFEST. Its position and the extent of its ids are then unknown, so it supplies nothing. A bad record in the MANIFEST is nearly as bad: it then stands at an earlier index, which the log may not reach, and whose tables may be gone. A fix would have to make a MANIFEST from the tables, and tell the live ones from those that a compaction had replaced.
 
 ## The attempt to break it
 
@@ -43,7 +44,16 @@ An independent review of the first fix damaged a database about 900 times, in on
 On such an offer no database is deleted; if a store has two, the lesser becomes `lost-TIME`. On that of a sound store that is only out of service, an outdated one still makes room, so that intact disks need no operator.
 `TestAnOutdatedCopyMakesRoomOnlyForOneThatIsSound` has both cases, and fails without the fix. `TestOfTwoDatabasesNeitherIsDeletedOnADoubtfulOffer` has the rest.
 
-Nobody else has attacked the patches yet.
+**An independent review attacked the patches, and found one wrong answer.** A database that did not open was read with Pebble's check of the tables' sizes turned off. If a table's file held another table, as after the wrong file was put back, its checksums held, and what it read for a peer was stale or incomplete: in 112 of 1,500 random cases.
+Such a table now counts as missing. `TestADamagedDatabaseReadsExactlyOrNotAtAll` harms up to three files of a database whose tables hide each other's records, and compares what can still be read with the log. It fails without the fix, and passed with `-wrecks 3000`.
+
+That review also harmed both of two copies at random, 400 times: at equal and different positions, compacted or not, with ids that lapse and are used again. In all but 2 of the 185 that began a copy, the receiver, its source or both lost power three times on the way; in those two, less often.
+204 pairs came back with every key and id exact. 196 refused, and none of those had begun a copy. We did not count how many of those still had all the data.
+In 60 more pairs, records and ids had to be patched. In 45 of those the power failed up to five times between two pieces of a patch, with writes and deletions meanwhile. All 60 came back exact. Neither of these two programs was kept.
+
+`ids-tail.hashes` held with the power cut before each write, with block numbers used again, and with no room for it at a start. That 1.0.0 removes it before it uses a number again, and that a checkpoint's link to it can do no harm, was read and not run.
+
+Checksums do not name the store. So another store's file of ids, or a table of just the right size, would be believed, by a sound store too. The runbook now says whose file to put back.
 
 A later review attacked the rule that a damaged database makes no room on the offer of a store that is out of service. Two such stores, both short of room, began their copies, and then lost power together three times at random moments, with new damage after the first two.
 In 10 of 10 runs both ended with all the data. That was before the patches, and it missed the sibling above.

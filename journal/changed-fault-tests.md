@@ -365,7 +365,22 @@ It had flipped four fixed blocks of ids in each copy. Copies fill their blocks d
 It writes a third more ids so that there are such blocks. It finds the common partition before the stores start, since they may have mended it by the time it looks, and it waits as long as other tests do, where it waited a second to see the bug.
 In package `ids`, `atRest` counts the files of an archive. It now leaves out the new `ids-tail.hashes`.
 
+Checked by an independent review. Both changes were needed, and neither is weaker: the refusal over a shared id has its own case in `TestWhatMayBeLostInBothCopiesIsNotPatchedOver`, and `atRest` still counts any other file, a draft of that one included.
+
 ## The scrub's fake stores
 
 By default they did not say when they had copied a partition, as in format 5, and got their repairs all the same. A store that does not say now [has no vote](bug-scrub-outvotes-the-right-copy.md). So they say it by default, but only to a leader that asks, as real ones do in format 5.
 No script or expectation has changed. `TestACopyOfACopyIsNoSecondOpinion` has one more case.
+
+Checked by an independent review. It was needed, and is stricter: every repair in those tests now also depends on the leader's asking.
+
+## The stores' rig on busy cores
+
+Under the race detector, with a third of a core, four tests of damaged copies failed. The faults, the work and every comparison are as they were. These changes have had no second reader.
+
+| change | why |
+|---|---|
+| Under the race detector every wait gets the 300 s that `workUntil` gave to some. Without it the limit is still 30 s | The limit only tells a hang from work. Two rebuilds took 7 s on two cores, and 76 s there, and ended right |
+| `fetch` repeats its question under the same id, twice a second, as a leader does | It had asked anew every 3 s, and ignored the earlier answer. A store gives up a fetch whose asker is silent for 3 s, so one that took longer could never succeed |
+
+With both, those tests passed twice on a third of a core. `patchable` overwrites a record with 1,000 random bytes, where it wrote "later", so that a test can find them in a table.

@@ -2,7 +2,9 @@ package store
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -14,6 +16,7 @@ import (
 	"holdout/internal/cluster"
 	"holdout/internal/engine"
 	"holdout/internal/format"
+	"holdout/internal/lab/known"
 	"holdout/internal/wire"
 )
 
@@ -100,7 +103,7 @@ func newPatchable(t *testing.T, reaching string, active format.Version) *patchab
 			return strings.HasSuffix(name, ".sst") && !slices.ContainsFunc(tables, func(t table) bool { return t.name == name })
 		})
 		if n == 0 {
-			c.add(engine.Effect{Key: c.crowd[1]}, engine.Effect{Key: c.crowd[30], Value: []byte("later")}, engine.Effect{Key: c.crowd[70]})
+			c.add(engine.Effect{Key: c.crowd[1]}, engine.Effect{Key: c.crowd[30], Value: c.later()}, engine.Effect{Key: c.crowd[70]})
 			c.stores[1].await(c.trade(2, 250))
 			c.trim(map[string]string{"one": "two", "two": "one"}[reaching])
 		}
@@ -120,8 +123,17 @@ func (c *patchable) harm(n int, suffix string, text []byte, change func([]byte) 
 	c.Fatalf("no %s has the text", suffix)
 }
 
-func (c *patchable) spoilRecord(n, record int) {
-	text := c.values[record][400:500]
+// later is the value that only the second copy has, in a table of its own.
+func (c *patchable) later() []byte {
+	value := bytes.Clone(c.values[30])
+	slices.Reverse(value)
+	return value
+}
+
+func (c *patchable) spoilRecord(n, record int) { c.spoilValue(n, c.values[record]) }
+
+func (c *patchable) spoilValue(n int, value []byte) {
+	text := value[400:500]
 	c.harm(n, ".sst", text, func(b []byte) []byte { b[bytes.Index(b, text)] ^= 1; return b })
 }
 
@@ -138,7 +150,6 @@ func (c *patchable) spoilOtherIDs(n int) {
 func removed([]byte) []byte { return nil }
 
 func (c *patchable) expectWhole() {
-	c.workUntil("both serve", func() bool { return c.stores[0].Status().Serving && c.stores[1].Status().Serving })
 	c.lastTwo.expectWhole()
 	for _, s := range c.stores {
 		if err := c.mismatch(c.crowd, s.fetch(wire.Fetch{At: c.last(), Keys: c.crowd})); err != nil {
@@ -245,4 +256,62 @@ func TestWhatMayBeLostInBothCopiesIsNotPatchedOver(t *testing.T) {
 			c.expectRefusal(test.refusal)
 		})
 	}
+}
+
+// Every record and every id is intact on one disk or the other, but the stores cannot show that.
+func TestCopiesThatHaveEverythingBetweenThemButCannotShowIt(t *testing.T) {
+	t.Parallel()
+	for name, harm := range map[string]func(*patchable){
+		"an old table, and a new one over the same keys": func(c *patchable) {
+			c.spoilRecord(0, 30)
+			c.spoilValue(1, c.later())
+		},
+		"other ids, and the list of one's hashes": func(c *patchable) {
+			c.spoilOtherIDs(0)
+			c.spoilOtherIDs(1)
+			c.harm(1, ".hashes", nil, removed)
+		},
+		"a table, and the MANIFEST": func(c *patchable) {
+			c.spoilRecord(0, 20)
+			for name := range c.files[1] {
+				if strings.HasPrefix(name, manifestPrefix) {
+					c.harm(1, name, nil, func(b []byte) []byte { return b[:10] })
+				}
+			}
+		},
+	} {
+		if testing.Short() && name != "a table, and the MANIFEST" {
+			continue
+		}
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c := newPatchable(t, "one", format.Second)
+			harm(c)
+			c.start(func(disk *vfs.MemFS) vfs.FS { return disk })
+			s, attempts, last := c.stores[0], 0, new(error)
+			c.eventually("a copy begins, or is given up many times", func() bool {
+				if trouble := s.progress.trouble.Load(); trouble != last && c.haveReadThrough() {
+					attempts, last = attempts+1, trouble
+				}
+				return attempts > maxUnsupplied || s.Status().Copies > 0
+			})
+			seen := errors.New("neither serves")
+			if s.Status().Copies > 0 {
+				c.expectWhole()
+				seen = nil
+			} else {
+				s.expectRefusal()
+				c.stores[1].expectRefusal()
+			}
+			known.Bug(t, "two-damaged-copies", "neither serves", seen)
+		})
+	}
+}
+
+// haveReadThrough reports whether every copy that opens at all has found out what it can offer.
+func (c *patchable) haveReadThrough() bool {
+	return !slices.ContainsFunc(c.stores, func(s *running) bool {
+		r := cmp.Or(s.replica.Load(), s.fallback.Load())
+		return s.progress.trouble.Load() == nil || r != nil && r.sifted.Load() == nil
+	})
 }

@@ -143,7 +143,11 @@ func TestADamagedDatabaseReadsExactlyOrNotAtAll(t *testing.T) {
 	sound, exact := contents(s.crash(), s.shelf.current()), map[voting.Index]*exactRecords{}
 	env, refused := s.environment, 0
 	env.log, env.stop = slog.New(slog.DiscardHandler), func(err error) { t.Error(err) }
-	for seed := range *wrecks {
+	count := *wrecks
+	if testing.Short() {
+		count /= 4
+	}
+	for seed := range count {
 		random, files := rand.New(rand.NewPCG(uint64(seed), 0)), maps.Clone(sound)
 		var harmed []string
 		for range 1 + random.IntN(3) {
@@ -174,7 +178,7 @@ func TestADamagedDatabaseReadsExactlyOrNotAtAll(t *testing.T) {
 			t.Errorf("seed %d, with %q, at index %d: %v", seed, harmed, v.at.Index, err)
 		}
 	}
-	if t.Logf("%d of %d were read as wrecks", refused, *wrecks); refused == 0 {
+	if t.Logf("%d of %d were read as wrecks", refused, count); refused == 0 {
 		t.Error("none was")
 	}
 }
