@@ -5,7 +5,7 @@
 **How it shows.** A witness that has just started ignores the leader for as long as any peer claims to know of a forced recovery. So does a log, on a store's or a witness's word; on a gateway's it serves no client.
 A log also believes a witness, gateway or store that names a committed entry which it lacks, and then does not lead until it has restarted. It does so until that process has once named an entry that it has.
 A thief with one such key can say either. Hosts that have heard the honest process since they started are not affected, as was seen with a gateway's key on a running demo.
-In format 5 an honest gateway names no entry, so a gateway's key can stop every log at any time, and a witness's any log that has not heard all sites at once since it started.
+A gateway or witness of release 1.0.0 names no entry, so such a gateway's key can stop every log at any time, and such a witness's any log that has not heard all sites at once since it started.
 And with enough restarts, after a power cut, or with the key of a process that has been down since the logs started, writes stop. No answer is wrong.
 
 **The cause.** These words are heeded on purpose. When disks have gone back, a single process may be the only one that knows.

@@ -384,3 +384,8 @@ Under the race detector, with a third of a core, four tests of damaged copies fa
 | `fetch` repeats its question under the same id, twice a second, as a leader does | It had asked anew every 3 s, and ignored the earlier answer. A store gives up a fetch whose asker is silent for 3 s, so one that took longer could never succeed |
 
 With both, those tests passed twice on a third of a core. `patchable` overwrites a record with 1,000 random bytes, where it wrote "later", so that a test can find them in a table.
+## Evidence in format 5
+
+[Witnesses are now heard in format 5](bug-two-old-disks.md). `TestWitnessesAreToldTheReleasedPositionOnlyInItsFormat` demanded the opposite, and is now `TestWitnessesAreToldTheReleasedPositionInEachFormat`.
+What it guarded, that release 1.0.0 is sent nothing that it cannot read, is now tested in `transport`, `wire` and `witness`. `TestALoadedClusterRollsForwardBackAndForwardAtEverySize` is unchanged.
+A quarter of the voting simulator's schedules run in format 5, to show that one old disk is withstood without that evidence. So that they still do, the simulator takes it out of their messages, as for witnesses of 1.0.0.

@@ -6,13 +6,14 @@ import (
 	"holdout/internal/cluster"
 	"holdout/internal/format"
 	"holdout/internal/voting"
+	"holdout/internal/wire"
 )
 
 // Invariant: a gateway never answers from a leader that lacks what it has already answered from. That holds however
 // many logs have gone back to old disks. A new era restarts the server, and so begins with nothing answered.
 //
 // It follows a leader only while that has shown it the entry, or wrote it. And it tells every log, so that one which lacks it does not lead.
-// Both need format.Second. Until then only reads have positions, and each is held to those before it.
+// A log of release 1.0.0 hears and shows nothing, and gives positions only to reads. Each read is held to all before it.
 
 // answered is the furthest position that any relay has answered from.
 type answered struct {
@@ -36,9 +37,9 @@ func (a *answered) position() voting.Position {
 	return a.at
 }
 
-// told is the position as logs are told of it, and must show it.
-func (a *answered) told() voting.Position {
-	if a.layout.Current().Format < format.Second {
+// dueFrom is the position that a log's word must show. That is none for release 1.0.0, which cannot.
+func (a *answered) dueFrom(said *wire.Standing) voting.Position {
+	if said.Holds == (voting.Position{}) && a.layout.Current().Format < format.Second {
 		return voting.Position{}
 	}
 	return a.position()

@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"holdout/internal/cluster"
+	"holdout/internal/format"
 	"holdout/internal/voting"
 	"holdout/internal/wire"
 )
@@ -107,7 +108,7 @@ func TestLogsAreToldWhatWasOnlyRead(t *testing.T) {
 		read = voting.Position{Term: w.term, Index: w.history.last()}
 	})
 	w.connect().send("GET k").expect("nil")
-	if told := w.server.shards.relays[0].answered.told(); told.Before(read) {
+	if told := w.server.shards.relays[0].answered.position(); told.Before(read) {
 		t.Errorf("they are told of %v, after a read at %v", told, read)
 	}
 }
@@ -131,4 +132,20 @@ func TestAGatewayIsNotWritableUnderALeaderThatLacksWhatItAnswered(t *testing.T) 
 		}
 		return strings.Contains(status.Reason, whyBehind)
 	})
+}
+
+func TestOnlyALeaderOfTheFirstReleaseNeedShowNothing(t *testing.T) {
+	for _, test := range []struct {
+		active   format.Version
+		holds    voting.Position
+		followed bool
+	}{{format.First, voting.Position{}, true}, {format.First, wire.HoldsNone, false}, {format.Second, voting.Position{}, false}} {
+		var c cluster.Cluster
+		c.Format = test.active
+		a := answered{layout: cluster.NewLive(&c), at: voting.Position{Term: 3, Index: 50}}
+		all, said := standings{{log: "ash/log"}}, wire.Standing{Term: 4, Leading: true, Holds: test.holds}
+		if all.hear("ash/log", said, a.dueFrom(&said), 0); all.leader(0).known() != test.followed {
+			t.Errorf("in format %d, with %v: followed is not %v", test.active, test.holds, test.followed)
+		}
+	}
 }

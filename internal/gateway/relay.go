@@ -236,19 +236,19 @@ func (r *relay) tick() {
 
 // greet asks every log for its standing, and tells it whether writes are held up.
 func (r *relay) greet(heldUp bool, callers wire.Callers) {
-	hello := wire.Hello{HeldUp: heldUp, Unheard: r.standings.unheard(r.now), Answered: r.answered.told()}
+	hello := wire.Hello{HeldUp: heldUp, Unheard: r.standings.unheard(r.now), Answered: r.answered.position()}
 	for _, s := range r.standings {
 		if hello.Callers = wire.NoCallers; s.log == r.leader.log {
 			hello.Callers = callers
 		}
-		r.network.Send(s.log, transport.Control, wire.Encode(&hello))
+		r.network.SendWithTail(s.log, transport.Control, wire.Encode(&hello), wire.Tail(&hello))
 	}
 }
 
 func (r *relay) receive(from cluster.Process, message wire.Message) {
 	switch m := message.(type) {
 	case *wire.Standing:
-		r.standings.hear(from, *m, r.answered.told(), r.now)
+		r.standings.hear(from, *m, r.answered.dueFrom(m), r.now)
 		if m.Leading {
 			r.lastLed = max(r.lastLed, m.Term)
 		}

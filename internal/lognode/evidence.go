@@ -8,6 +8,7 @@ import (
 	"holdout/internal/cluster"
 	"holdout/internal/format"
 	"holdout/internal/voting"
+	"holdout/internal/wire"
 )
 
 // Stores and gateways have seen released entries, and so can tell that a log has gone back. The voting
@@ -28,11 +29,12 @@ func (s *Server) hearReleased(from cluster.Process, at voting.Position) {
 
 // holdsFor is wire.Standing.Holds.
 func (s *Server) holdsFor(gateway cluster.Process) (at voting.Position) {
-	term, known := s.answered.Load(gateway)
-	if !known || s.layout.Current().Format < format.Second {
-		return voting.Position{}
+	if term, known := s.answered.Load(gateway); known {
+		s.voter.between(func() { at = s.voter.node.LastOf(term.(voting.Term)) })
 	}
-	s.voter.between(func() { at = s.voter.node.LastOf(term.(voting.Term)) })
+	if at == (voting.Position{}) && s.layout.Current().Format < format.Second {
+		return wire.HoldsNone
+	}
 	return at
 }
 

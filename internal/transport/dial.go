@@ -12,8 +12,14 @@ import (
 	"holdout/internal/format"
 )
 
+// admitted is a connection that the peer has welcomed.
+type admitted struct {
+	net.Conn
+	readsTails bool // see SendWithTail
+}
+
 // connect makes one attempt to reach a peer and be admitted.
-func (n *Network) connect(ctx context.Context, p *peer, lane Lane) (net.Conn, error) {
+func (n *Network) connect(ctx context.Context, p *peer, lane Lane) (*admitted, error) {
 	c := n.layout.Current()
 	if c.RestoredFrom == "" {
 		return n.connectAs(ctx, c.FullID(), p, lane)
@@ -26,7 +32,7 @@ func (n *Network) connect(ctx context.Context, p *peer, lane Lane) (net.Conn, er
 	return conn, err
 }
 
-func (n *Network) connectAs(ctx context.Context, clusterID string, p *peer, lane Lane) (net.Conn, error) {
+func (n *Network) connectAs(ctx context.Context, clusterID string, p *peer, lane Lane) (*admitted, error) {
 	c, to, target := n.layout.Current(), p.name, p.address
 	firstHop := target
 	proxy := c.Proxy(n.self.Place())
@@ -45,8 +51,9 @@ func (n *Network) connectAs(ctx context.Context, clusterID string, p *peer, lane
 	if err == nil {
 		conn, err = n.secureCall(raw, to)
 	}
+	var readsTails bool
 	if err == nil {
-		err = introduce(conn, hello{c.Format, format.Newest, clusterID, n.self, to, lane, n.era})
+		readsTails, err = introduce(conn, hello{c.Format, format.Newest, clusterID, n.self, to, lane, n.era})
 	}
 	if !keep() {
 		err = ctx.Err()
@@ -55,7 +62,7 @@ func (n *Network) connectAs(ctx context.Context, clusterID string, p *peer, lane
 		conn.Close()
 		return nil, fmt.Errorf("reaching %s at %s: %w", to, target, err)
 	}
-	return conn, nil
+	return &admitted{conn, readsTails}, nil
 }
 
 // tunnel asks an HTTP proxy to join conn to target. Buffering the answer loses

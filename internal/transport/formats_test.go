@@ -26,7 +26,8 @@ func callAs(t *testing.T, c *cluster.Cluster, active, newest format.Version, lan
 	must(t, err)
 	t.Cleanup(func() { conn.Close() })
 	must(t, conn.SetDeadline(time.Now().Add(30*time.Second)))
-	return conn, introduce(conn, hello{active, newest, c.FullID(), ash, chi, lane, 0})
+	_, err = introduce(conn, hello{active, newest, c.FullID(), ash, chi, lane, 0})
+	return conn, err
 }
 
 func TestTheFormatIsKeptBeforeAnyFrameThatIsSentInIt(t *testing.T) {
@@ -100,5 +101,47 @@ func TestAStreamCarriesOneFormat(t *testing.T) {
 	}
 	if _, err := from.Dial(t.Context(), chi); !errors.Is(err, ErrRefused) {
 		t.Errorf("a caller that had not heard of the raise got %v", err)
+	}
+}
+
+// The peer is rolled back, and has been heard from on the later release.
+func TestATailGoesOnlyOnAConnectionThatALaterReleaseHasWelcomed(t *testing.T) {
+	c, _ := newCluster(t)
+	c.Format = format.First
+	from, to := startSteady(t, c, ash), startSteady(t, c, chi)
+	awaitDelivery(t, to, from, "hello")
+	from.SendWithTail(chi, Control, []byte("head+tail"), len("+tail"))
+	await(t, "the frame", func() bool { return len(to.received()) == 1 })
+	if got := string(to.received()[0]); got != "head+tail" {
+		t.Errorf("the later release got %q", got)
+	}
+
+	to.Close()
+	old, err := net.Listen("tcp", c.Endpoint(chi).Peer)
+	must(t, err)
+	defer old.Close()
+	got := make(chan []byte, 1)
+	go func() {
+		for conn, err := old.Accept(); err == nil; conn, err = old.Accept() {
+			go func() {
+				defer conn.Close()
+				greeting, _ := readGreeting(conn)
+				if h, _ := decodeHello(greeting); h.lane == Control && writeGreeting(conn, nil) == nil {
+					if frame, err := (&frameReader{from: conn, maxBytes: 100}).next(); err == nil {
+						select {
+						case got <- frame:
+						default:
+						}
+					}
+				}
+			}()
+		}
+	}()
+	await(t, "a frame at the earlier release", func() bool {
+		from.SendWithTail(chi, Control, []byte("head+tail"), len("+tail"))
+		return len(got) > 0
+	})
+	if frame := string(<-got); frame != "head" {
+		t.Errorf("the earlier release got %q", frame)
 	}
 }

@@ -66,7 +66,20 @@ func writeGreeting(w io.Writer, body []byte) error {
 	return err
 }
 
-func readGreeting(r io.Reader) ([]byte, error) {
+// welcome admits a caller to a lane. In format.First a pulse before it says that this binary reads tails: see SendWithTail.
+func (n *Network) welcome(w io.Writer) error {
+	b := []byte(magic)
+	if n.layout.Current().Format < format.Second {
+		b = append(b, pulse(format.First)...)
+	}
+	_, err := w.Write(appendHeaderOf(b, nil))
+	return err
+}
+
+func readGreeting(r io.Reader) ([]byte, error) { return readGreetingAfter(r, nil) }
+
+// readGreetingAfter also tells of pulses, which every release passes over here.
+func readGreetingAfter(r io.Reader, onPulse func(format.Version) error) ([]byte, error) {
 	var got [len(magic)]byte
 	if _, err := io.ReadFull(r, got[:]); err != nil {
 		return nil, err
@@ -74,19 +87,19 @@ func readGreeting(r io.Reader) ([]byte, error) {
 	if string(got[:]) != magic {
 		return nil, errForeign
 	}
-	return (&frameReader{from: r, maxBytes: maxGreetingBytes}).next()
+	return (&frameReader{from: r, maxBytes: maxGreetingBytes, onPulse: onPulse}).next()
 }
 
 // introduce is the dialler's half of the handshake.
-func introduce(conn io.ReadWriter, h hello) error {
+func introduce(conn io.ReadWriter, h hello) (readsTails bool, err error) {
 	if err := writeGreeting(conn, h.encode()); err != nil {
-		return err
+		return false, err
 	}
-	refusal, err := readGreeting(conn)
+	refusal, err := readGreetingAfter(conn, func(format.Version) error { readsTails = true; return nil })
 	if err == nil && len(refusal) > 0 {
-		return fmt.Errorf("%w: %s", ErrRefused, refusal)
+		return false, fmt.Errorf("%w: %s", ErrRefused, refusal)
 	}
-	return err
+	return readsTails, err
 }
 
 // admit decodes a hello, or gives the reason to refuse it.

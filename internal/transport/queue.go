@@ -27,6 +27,7 @@ type queue struct {
 
 type queued struct {
 	frame []byte
+	tail  int // see SendWithTail
 	since time.Duration
 }
 
@@ -34,7 +35,7 @@ func newQueue(limitBytes int) *queue {
 	return &queue{limitBytes: limitBytes, filled: make(chan struct{}, 1)}
 }
 
-func (q *queue) push(frame []byte, now time.Duration) bool {
+func (q *queue) push(frame []byte, tail int, now time.Duration) bool {
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	if q.bytes >= q.limitBytes {
@@ -46,14 +47,14 @@ func (q *queue) push(frame []byte, now time.Duration) bool {
 		default:
 		}
 	}
-	q.frames = append(q.frames, queued{frame, now})
+	q.frames = append(q.frames, queued{frame, tail, now})
 	q.bytes += len(frame) + frameOverheadBytes
 	q.taken.Add(uint64(len(frame)))
 	return true
 }
 
 // take moves about a buffer's worth of the oldest frames to batch.
-func (q *queue) take(batch [][]byte) [][]byte {
+func (q *queue) take(batch []queued) []queued {
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	for until := q.bytes - bufferBytes; len(q.frames) > 0 && q.bytes > until; {
@@ -72,14 +73,14 @@ func (q *queue) expire(before time.Duration) bool {
 	return len(q.frames) > 0
 }
 
-func (q *queue) pop() []byte {
-	frame := q.frames[0].frame
+func (q *queue) pop() queued {
+	first := q.frames[0]
 	q.frames[0] = queued{}
 	if len(q.frames) == 1 {
 		q.frames = q.frames[:0] // a queue that keeps up reuses one slot
 	} else {
 		q.frames = q.frames[1:]
 	}
-	q.bytes -= len(frame) + frameOverheadBytes
-	return frame
+	q.bytes -= len(first.frame) + frameOverheadBytes
+	return first
 }

@@ -109,12 +109,12 @@ func (n *Network) endOnceDistrusted(ctx context.Context, conn net.Conn, who keys
 
 // renewal yields a connection to take the place of conn, once conn's keys have been
 // replaced. Until then conn carries on, so new keys that do not work cost nothing yet.
-func (s *sender) renewal(ctx context.Context, conn net.Conn) <-chan net.Conn {
+func (s *sender) renewal(ctx context.Context, conn net.Conn) <-chan *admitted {
 	old, ok := conn.(*secured)
 	if !ok {
 		return nil
 	}
-	n, fresh := s.network, make(chan net.Conn)
+	n, fresh := s.network, make(chan *admitted)
 	n.spawn(func() {
 		select {
 		case <-old.outdated:

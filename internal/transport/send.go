@@ -4,7 +4,6 @@ import (
 	"bufio"
 	"context"
 	"errors"
-	"net"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -59,7 +58,7 @@ func (s *sender) awaitNeed() bool {
 
 // attempt is the outcome of one try at connecting.
 type attempt struct {
-	conn    net.Conn
+	conn    *admitted
 	err     error
 	patient bool
 }
@@ -69,7 +68,7 @@ type attempt struct {
 // An attempt made during a cut may hang long after the heal, as TCP backs off.
 // So attempts overlap: a run of hasty ones notices a heal soon, and
 // one patient one at a time gets through a link that is merely slow.
-func (s *sender) establish() net.Conn {
+func (s *sender) establish() *admitted {
 	n := s.network
 	ctx, cancel := context.WithCancel(s.peer.ctx)
 	defer cancel()
@@ -151,8 +150,8 @@ func (s *sender) reportReached() {
 // pump writes frames until the connection fails or falls silent. Writes have no
 // deadline: while the receiver pulses, a blocked write is back-pressure.
 // If the connection is renewed, it returns the next.
-func (s *sender) pump(conn net.Conn) net.Conn {
-	n := s.network
+func (s *sender) pump(to *admitted) *admitted {
+	n, conn := s.network, to.Conn
 	ctx, hangUp := context.WithCancel(s.peer.ctx)
 	defer hangUp()
 	context.AfterFunc(ctx, func() { conn.Close() })
@@ -165,7 +164,7 @@ func (s *sender) pump(conn net.Conn) net.Conn {
 	// A bufio.Writer keeps its first error, so not every write needs checking.
 	w := bufio.NewWriterSize(socket.Writer(conn), bufferBytes)
 	header := make([]byte, 0, headerBytes)
-	var batch [][]byte
+	var batch []queued
 	var told format.Version
 	for ctx.Err() == nil {
 		if batch = s.queue.take(batch[:0]); len(batch) > 0 {
@@ -173,7 +172,11 @@ func (s *sender) pump(conn net.Conn) net.Conn {
 				told = active
 				w.Write(pulse(told))
 			}
-			for _, frame := range batch {
+			for _, q := range batch {
+				frame := q.frame
+				if told < format.Second && !to.readsTails {
+					frame = frame[:len(frame)-q.tail]
+				}
 				w.Write(appendHeaderOf(header, frame))
 				if _, err := w.Write(frame); err != nil {
 					return nil

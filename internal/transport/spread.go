@@ -137,7 +137,7 @@ func (n *Network) compareWith(ctx context.Context, p *peer) error {
 		return err
 	}
 	context.AfterFunc(ctx, func() { conn.Close() })
-	return n.compareLayouts(conn, p.name)
+	return n.compareLayouts(conn.Conn, p.name)
 }
 
 // compareLayouts is the same at both ends. Each names its version, and the one

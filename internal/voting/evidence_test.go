@@ -202,7 +202,7 @@ func TestNoVoteGoesToALogThatLacksACommittedEntry(t *testing.T) {
 	}
 }
 
-func TestWitnessesAreToldTheReleasedPositionOnlyInItsFormat(t *testing.T) {
+func TestWitnessesAreToldTheReleasedPositionInEachFormat(t *testing.T) {
 	for _, active := range []format.Version{format.First, format.Second} {
 		b := newBench(1, 2)
 		b.cfg.Format = active
@@ -211,8 +211,8 @@ func TestWitnessesAreToldTheReleasedPositionOnlyInItsFormat(t *testing.T) {
 			t.Error("it would replace evidence that it has not heard")
 		}
 		b.receive(3, &ProbeReply{})
-		if told := b.bulletin(3).Released != (Position{}); told != (active == format.Second) {
-			t.Errorf("in format %d, told is %v", active, told)
+		if b.bulletin(3).Released == (Position{}) {
+			t.Errorf("in format %d, it is not told", active)
 		}
 	}
 }

@@ -93,10 +93,12 @@ func (s *slots) write(b []byte, offset int64) error {
 
 func (s *slots) close() error { return s.file.Close() }
 
-// A slot is a checksum of all the rest, the generation, the state and zeros.
+// A slot is a checksum of all the rest, the generation, the state, its released position and zeros.
+// That position stands apart, where release 1.0.0 does not look, so that it need not wait for a format.
 func encodeSlot(generation uint64, state voting.WitnessState) []byte {
-	slot := make([]byte, slotBytes)
-	copy(slot[crc32.Size:], codec.AppendBytes(codec.AppendUint(nil, generation), state.Append(nil)))
+	slot, released := make([]byte, slotBytes), state.Bulletin.Released
+	state.Bulletin.Released = voting.Position{}
+	copy(slot[crc32.Size:], voting.AppendPosition(codec.AppendBytes(codec.AppendUint(nil, generation), state.Append(nil)), released))
 	binary.LittleEndian.PutUint32(slot, crc32.Checksum(slot[crc32.Size:], castagnoli))
 	return slot
 }
@@ -105,5 +107,8 @@ func decodeSlot(slot []byte) (generation uint64, state voting.WitnessState, ok b
 	r := codec.NewReader(slot[crc32.Size:])
 	generation = r.Uint()
 	state, err := voting.DecodeWitnessState(r.Bytes())
+	if released := voting.ReadPosition(r); released != (voting.Position{}) {
+		state.Bulletin.Released = released
+	}
 	return generation, state, err == nil && r.Err() == nil
 }

@@ -1,8 +1,10 @@
 package witness
 
 import (
+	"bytes"
 	"context"
 	"errors"
+	"hash/crc32"
 	"log/slog"
 	"math/rand/v2"
 	"os"
@@ -17,6 +19,7 @@ import (
 
 	"holdout/internal/clock"
 	"holdout/internal/cluster"
+	"holdout/internal/codec"
 	"holdout/internal/lab/known"
 	"holdout/internal/lab/ports"
 	"holdout/internal/process"
@@ -251,4 +254,18 @@ func TestOneFalseWordKeepsARestartedWitnessOut(t *testing.T) {
 		seen = errors.New("the witness ignores the leader, on a gateway's word")
 	}
 	known.Bug(t, "stolen-key-keeps-restarts-out", "ignores the leader", seen)
+}
+
+func TestEvidenceIsKeptWhereTheFirstReleaseDoesNotLook(t *testing.T) {
+	bare := voting.WitnessState{Self: 1, Term: 2, Marker: voting.Position{Term: 2, Index: 9}}
+	state := bare
+	state.Bulletin.Released = voting.Position{Term: 2, Index: 7}
+	slot := encodeSlot(3, state)
+	if _, got, ok := decodeSlot(slot); !ok || got != state {
+		t.Errorf("it is read back as %+v", got)
+	}
+	r := codec.NewReader(slot[crc32.Size:])
+	if r.Uint(); !bytes.Equal(r.Bytes(), bare.Append(nil)) {
+		t.Error("release 1.0.0 could not read the state")
+	}
 }

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 
+	"holdout/internal/format"
 	"holdout/internal/voting"
 )
 
@@ -129,6 +130,9 @@ func (w *world) post(m voting.Message) {
 			return
 		}
 	}
+	if w.format < format.Second {
+		m.Body = withoutEvidence(m.Body)
+	}
 	if m.Bulk() {
 		via = bulkLane
 	}
@@ -178,4 +182,17 @@ func describeWrite(w voting.Write) string {
 		text += fmt.Sprintf(", entries %v to %v", positionOf(w.Entries[0]), positionOf(w.Entries[n-1]))
 	}
 	return text
+}
+
+// withoutEvidence is a message as a witness of release 1.0.0 gets or sends it. That is the worst case of format.First.
+func withoutEvidence(body voting.Body) voting.Body {
+	switch b := body.(type) {
+	case *voting.Heartbeat:
+		bare := *b
+		bare.Bulletin.Released = voting.Position{}
+		return &bare
+	case *voting.ProbeReply:
+		return &voting.ProbeReply{Sent: b.Sent, Disk: b.Disk}
+	}
+	return body
 }
