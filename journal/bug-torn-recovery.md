@@ -4,7 +4,7 @@
 
 **Cause.** Each store flushes at its own pace, and kept only the newest value of each record. What lay between two stores' flushes was only in the log.
 
-**Fix** *(format 6)*. A store keeps its recent past, and can make its state as of any index in it.
+**Fix.** A store keeps its recent past, and can make its state as of any index in it.
 
 - A **checkpoint** is hard links to what some flush left, tables and ids. A **redo log** has the store's own part of each entry, synced before Pebble is given it.
 - Stores tell each other which partitions their disks can give over which ranges of indexes. A checkpoint goes only once there is an index at which the site has every partition, and a later checkpoint gives as much there. So the old holder of a partition that moves keeps it in its past for as long as that is needed.
@@ -30,7 +30,11 @@ While a neighbour is down, a store keeps eight checkpoints: the oldest four with
 **Cost.** At the peak, with five sites of two stores and three runs each, the stores wrote 149 MB/s in all instead of 64. Their cores (6.8 to 7.1, against 6.6 to 7.5) and the p99 of a write at nyc (70 to 93 ms, against 75 to 264) were within the noise.
 Tables that a compaction has replaced stay for a few flushes, or about a minute if little is written. While a neighbour is down, that can come to a second copy of a store's tables. An offer between stores has one more field.
 
-**What is left.** The last two seconds or so of writes, which the stores had only in memory, are lost whole. A site with one store keeps no past, and goes on from its last flush as before. The command refuses in [a few cases](../docs/maintenance.md#the-last-log-is-lost), of which format 5 is one: release 1.0.0 would never remove the links after a roll-back.
+**What is left.** The last two seconds or so of writes, which the stores had only in memory, are lost whole. A site with one store keeps no past, and goes on from its last flush as before. The command refuses in [a few cases](../docs/maintenance.md#the-last-log-is-lost).
+
+**Before the upgrade is finished.** The fix at first waited for format 6, and an independent review met the refusal there. It now begins with the new binary. A store asks for its neighbours' ranges by a flag that 1.0.0 does not heed, and is told them only then.
+`TestStoresThatCrashApartComeToOneStateBeforeAnUpgradeIsFinished` and `TestNoPastIsOfferedToTheFirstRelease` show that. The price is a step in a roll-back: 1.0.0 never removes the links, so [the operator does](../docs/upgrades.md#upgrading).
+To drop them at every orderly stop was weighed, but stores that are stopped one after another also stand apart. A neighbour that still runs 1.0.0 counts as one that is down.
 
 ## The attempt to break it
 

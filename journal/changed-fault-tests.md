@@ -389,3 +389,7 @@ With both, those tests passed twice on a third of a core. `patchable` overwrites
 [Witnesses are now heard in format 5](bug-two-old-disks.md). `TestWitnessesAreToldTheReleasedPositionOnlyInItsFormat` demanded the opposite, and is now `TestWitnessesAreToldTheReleasedPositionInEachFormat`.
 What it guarded, that release 1.0.0 is sent nothing that it cannot read, is now tested in `transport`, `wire` and `witness`. `TestALoadedClusterRollsForwardBackAndForwardAtEverySize` is unchanged.
 A quarter of the voting simulator's schedules run in format 5, to show that one old disk is withstood without that evidence. So that they still do, the simulator takes it out of their messages, as for witnesses of 1.0.0.
+
+## A store's past in format 5
+
+`TestAStoreKeepsNoPastBeforeTheFormatIsRaised` demanded what made [a recovery refuse](bug-torn-recovery.md) in format 5. Its other half, that release 1.0.0 gets no longer offer, is now `TestNoPastIsOfferedToTheFirstRelease`.

@@ -476,23 +476,40 @@ func TestACrampedStoreGivesUpItsPastOnlyWhileItsLogFeedsIt(t *testing.T) {
 	s.expectAll()
 }
 
-// Release 1.0.0 would refuse a longer offer, and never remove the files.
-func TestAStoreKeepsNoPastBeforeTheFormatIsRaised(t *testing.T) {
+func TestStoresThatCrashApartComeToOneStateBeforeAnUpgradeIsFinished(t *testing.T) {
+	t.Parallel()
+	l := newLedger(t, 2000, 100*time.Millisecond)
+	l.cluster.Format = format.First
+	l.work(1)
+	stores := l.startSite("three")
+	for _, s := range stores {
+		s.awaitFlushed(l.last())
+		l.eventually("it offers a past", func() bool { return stores[0].reachesOf(s) != nil })
+	}
+	l.work(30)
+	l.loseLog(stores, func() int { return 30 })
+	l.expectSiteAt(stores, l.recoverFrom(stores))
+}
+
+// Release 1.0.0 would refuse a longer offer.
+func TestNoPastIsOfferedToTheFirstRelease(t *testing.T) {
 	t.Parallel()
 	r := newRig(t)
 	r.cluster.Format = format.First
 	stores := r.startSite("two")
-	s := stores[0]
-	s.awaitFlushed(r.churn(20))
-	if _, err := s.shelf.files.Stat(s.replica.Load().past.dir); err == nil || stores[1].reachesOf(s) != nil {
-		t.Fatal("it keeps or offers a past")
-	}
-	r.cluster = r.cluster.Clone()
-	r.cluster.Version, r.cluster.Format = r.cluster.Version+1, format.Second
-	if err := s.layout.Adopt(r.cluster); err != nil {
+	stores[0].awaitFlushed(r.churn(20))
+	r.eventually("it offers a past", func() bool { return stores[1].reachesOf(stores[0]) != nil })
+	in, err := stores[1].dial(r.Context(), stores[0].self)
+	if err != nil {
 		t.Fatal(err)
 	}
-	r.eventually("it offers one", func() bool { return stores[1].reachesOf(s) != nil })
+	defer in.conn.Close()
+	if err := in.send(request{}.encode()); err != nil {
+		t.Fatal(err)
+	}
+	if o, err := in.receiveOffer(); err != nil || o.reaches != nil {
+		t.Errorf("the offer has %v, %v", o.reaches, err)
+	}
 }
 
 func (s *running) reachesOf(peer *running) []Reach {

@@ -121,6 +121,11 @@ func (q request) encode() []byte {
 	return b
 }
 
+// askForOffer says that the asker can read reaches, by a flag that release 1.0.0 sets and heeds only in a pull.
+func askForOffer(since voting.Index) request { return request{since: since, move: true} }
+
+func (q request) readsReaches() bool { return !q.pull && q.move }
+
 func decodeRequest(r *codec.Reader) (request, error) {
 	q := request{since: voting.Index(r.Uint()), pull: r.Bool(), partition: cluster.Partition(r.Byte()), move: r.Bool(), cursor: readCursor(r)}
 	if r.Len() > 0 {
@@ -153,7 +158,7 @@ type offer struct {
 	bytesEach  uint64               // roughly; see footing for zero
 	archive    uint64               // as in a cursor
 	busy       bool                 // clients are waiting for its reads
-	reaches    []Reach              // of its disk, in format 6
+	reaches    []Reach              // of its disk; see askForOffer
 }
 
 // footing is how far an offer can be counted on. Of several, the highest counts.

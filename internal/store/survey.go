@@ -105,7 +105,7 @@ func (s *Server) ask(ctx context.Context, peer cluster.Process, index voting.Ind
 	}
 	defer in.conn.Close()
 	defer context.AfterFunc(ctx, func() { in.conn.Close() })()
-	if a.refusal = in.send(request{since: index}.encode()); a.refusal == nil {
+	if a.refusal = in.send(askForOffer(index).encode()); a.refusal == nil {
 		a.offer, a.refusal = in.receiveOffer()
 	}
 	return a
