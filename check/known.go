@@ -46,7 +46,7 @@ var breaks = map[string]string{
 	"D42":           "recover-denies-loss recover-beside-a-leader",
 	"D44":           "readdress-last-log slowed-move-never-resumes",
 	"D47":           "can-lose-too-high healthy-with-dead-store status-goes-back status-term-falls",
-	"D14 D47":       "stale-store-hides-an-outage",
+	"D14 D47":       "stale-store-hides-an-outage two-histories-no-remedy",
 	"D49":           "full-stores full-log-disk",
 	"D49 D53":       "stranger-flood",
 	"D51":           "monitor-exhausts-descriptors",

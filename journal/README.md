@@ -105,6 +105,7 @@ One entry for each bug that was found after release 1.0.0: how it showed, its ca
 | old disks | |
 |---|---|
 | [old-disk-second-leader](bug-old-disk-second-leader.md) | a site that had been a quorum by itself believed its own disk |
+| [two-histories-no-remedy](bug-two-histories-no-remedy.md) | where two histories met, status did not name the side to stop |
 | [two-old-disks](bug-two-old-disks.md) | witnesses and gateways knew of lost writes, and were not asked |
 | [recover-picks-the-short-history](bug-recover-picks-the-short-history.md) | after old disks had led, a forced recovery went on from them, and showed no loss |
 | [two-histories-share-a-term](bug-two-histories-share-a-term.md) | by a small chance, old disks led a term again, and the evidence could not tell |

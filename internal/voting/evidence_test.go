@@ -131,6 +131,9 @@ func TestTheWordOfARivalHistoryLapses(t *testing.T) {
 	if b.receive(2, &Probe{Applied: Position{Term: 9, Index: 3}}); b.leads() {
 		t.Fatal("it leads beside another history")
 	}
+	if got := b.Status(b.now).Opponents; len(got) != 1 || got[0] != (Opponent{b.cfg.name(2), true}) {
+		t.Errorf("its opponents are %v", got)
+	}
 	if b.run(rivalMemory + time.Second); !b.leads() {
 		t.Errorf("the rival is long gone, and it refuses with %q", b.Status(b.now).Refusal)
 	}

@@ -98,6 +98,9 @@ func (a answers) sumUp(c *cluster.Cluster) Status {
 		s.Reason = strings.Join(append([]string{a.whyNotWritable(view)}, a.ailmentsAt(c, s.Voters...)...), "; ")
 		s.Vouchable = a.vouchable(c)
 		s.Remedy = a.remedy(s, view)
+		if split, ok := a.split(s); ok {
+			s.Reason, s.Remedy, s.Vouchable = split.reason(), split.remedy(), nil
+		}
 	}
 	s.CertificatesExpire = a.firstExpiry()
 	s.Concerns = append(s.concerns(), a.keyConcerns(c, s.Time)...)

@@ -144,3 +144,26 @@ func TestPausedProcessesAndStrangersAreDown(t *testing.T) {
 	scene{t, &other}.logSays(lastSite)
 	s.expect("NOT WRITABLE: no site answers", "", nil, Down, Down, Down)
 }
+
+func TestWhereTwoHistoriesMeetStatusNamesTheSideToStop(t *testing.T) {
+	type opponents = []voting.Opponent
+	for name, test := range map[string]struct {
+		ofA, ofC opponents
+		remedy   string
+	}{
+		"both sides say so":      {opponents{{Name: "c", Later: true}, {Name: "c/store-0", Later: true}}, opponents{{Name: "a"}, {Name: "b"}}, "and then stop c."},
+		"only the later one can": {nil, opponents{{Name: "a"}, {Name: "b"}}, "and then stop c."},
+		"they share a term":      {opponents{{Name: "c"}}, opponents{{Name: "a"}, {Name: "b"}}, "Find out which side"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newScene(t)
+			for site, others := range map[string]opponents{"a": test.ofA, "b": nil, "c": test.ofC} {
+				s.logSays(lognode.Status{Site: site, Voters: everybody, Voting: voting.Status{Opponents: others}})
+			}
+			status := Collect(t.Context(), operation.NewClient(s.Cluster))
+			if !strings.Contains(status.Reason, "two histories") || !strings.Contains(status.Reason, "that of a and b") || !strings.Contains(status.Remedy, test.remedy) {
+				t.Errorf("it says:\n%v", status)
+			}
+		})
+	}
+}
