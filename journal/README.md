@@ -109,7 +109,7 @@ One entry for each bug that was found after release 1.0.0: how it showed, its ca
 | [two-old-disks](bug-two-old-disks.md) | witnesses and gateways knew of lost writes, and were not asked |
 | [recover-picks-the-short-history](bug-recover-picks-the-short-history.md) | after old disks had led, a forced recovery went on from them, and showed no loss |
 | [two-histories-share-a-term](bug-two-histories-share-a-term.md) | by a small chance, old disks led a term again, and the evidence could not tell |
-| [old-disks-before-the-raise](bug-old-disks-before-the-raise.md) | open: in format 5, witnesses and gateways cannot stop several old disks |
+| [old-disks-before-the-raise](bug-old-disks-before-the-raise.md) | in format 5, witnesses and gateways could not stop several old disks; open for what they learned from release 1.0.0 |
 | [false-resignation](bug-false-resignation.md) | the resignation of a false history's leader voided every promise in the true one |
 | [fork-is-forgotten](bug-fork-is-forgotten.md) | after hundreds of power cuts, a short history no longer knew where it left the true one |
 | [spliced-history](bug-spliced-history.md) | an old log led stores that were ahead of it, and money vanished |

@@ -1,16 +1,24 @@
-# Before the raise, witnesses and gateways are not heard
+# Before the raise, witnesses and gateways were not heard
 
-**Open in format 5, and closed by `holdout finish-upgrade`.** An independent check saw it on real processes, with the case two-old-disks on a cluster that 1.0.0 had made.
+**Fixed between processes of the new release. Open for what was learned from 1.0.0.**
 
-**How it shows.** Several voters come back on old disks at once, and no site or store that knows better is in touch. They lead without acknowledged writes, though witnesses and gateways that saw those are running.
+**How it showed.** An independent check ran the case two-old-disks on the new binary, with a cluster that 1.0.0 had made and that was still in format 5. The transfer was lost, through the very gateway that had acknowledged it, and with three witnesses running.
 
-**Cause.** [The word of a witness or a gateway](bug-two-old-disks.md) is a position in fields that 1.0.0 cannot read. In format 5 the reply to a write has no position, so a gateway can hold a leader only to its reads.
-A witness keeps only its marker, which may be ahead of what was committed, so to heed it could stop a sound cluster.
+**Cause.** [The word of a witness or a gateway](bug-two-old-disks.md) is a position in fields that 1.0.0 cannot read, and so waited for format 6.
 
-**What was done.** Nothing was built. Untried: a gateway could follow each acknowledged write with a read, for its position; and a witness's count of released writes, which is in format 5, could be compared with the log's.
+**Fix.** The fields now go in format 5 too, as the tails of their messages. A receiver puts a pulse before its welcome, which 1.0.0 passes over, and a sender leaves the tails off on a connection without one.
+To go by the peer's last hello was weighed and not built: it may be rolled back while a frame waits. A witness keeps its position after its state, in the same slot, where 1.0.0 does not look.
+A leader that lacks a gateway's term says so with `wire.HoldsNone`, since silence now means 1.0.0. The case then held, also with the entry points late, and so did three old disks with the gateways, or the whole entry points, restarted.
 
-**The test.** `TestAWitnessIsHeardBeforeTheFormatIsRaised` in `voting`, an expected failure.
+**Tests.** `TestOldDisksAtEveryLogBeforeAnUpgradeIsFinished`, `TestATailGoesOnlyOnAConnectionThatALaterReleaseHasWelcomed`, `TestWithoutItsTailAMessageIsOfTheFirstFormat`,
+`TestEvidenceIsKeptWhereTheFirstReleaseDoesNotLook` and `TestOnlyALeaderOfTheFirstReleaseNeedShowNothing`.
+
+**Cost.** Those of two-old-disks now begin with the new binary: a longer restart if no witness answers, and a position in five messages. In format 5 a welcome is 12 bytes longer.
+
+**What is left.** A process that runs 1.0.0 neither tells nor hears a position, and a witness that is rolled back forgets its own. A leader on 1.0.0 gives none with a write's reply or a marker.
+So a witness may have only its marker, which can be ahead of what was committed: to heed it could stop a sound cluster. `TestAWitnessIsHeardBeforeTheFormatIsRaised` in `voting` shows that, as an expected failure.
+Not built, for a leader on 1.0.0: a gateway could follow each write with a read, for its position; and a witness's count of released writes could be compared with the log's. Either helps only if the restored logs run the new release.
 
 ## The attempt to break it
 
-There is no fix to break.
+Nobody but its author has tried yet.

@@ -5,13 +5,7 @@
 **Cause.** An election asks only those whose vote counts. Sites told each other only a position that is zero after a start, compared it by term alone, and forgot it on being elected. Followers and witnesses adopted any higher term.
 
 **Fix.** [Whoever knows of a committed position is heard](../docs/protocol.md#those-who-know-are-heard), and a log must contain it. A gateway follows a new leader only once that has shown it what the gateway has answered from.
-The word of witnesses and gateways is in new fields, which at first waited for format 6.
-
-**Before the upgrade is finished.** So an independent review lost the same transfer on a cluster that ran the new release in format 5, through the very gateway that had acknowledged it. The fields now go in format 5 too, as the tails of their messages.
-A receiver puts a pulse before its welcome, which 1.0.0 passes over, and a sender leaves the tails off on a connection without one. To go by the peer's last hello was weighed and not built: it may be rolled back while a frame waits.
-A witness keeps its position after its state, in the same slot. Release 1.0.0 reads the state, and wipes the position at its next saves. A leader that lacks a gateway's term says so with `wire.HoldsNone`, since silence now means 1.0.0.
-The tests are `TestOldDisksAtEveryLogBeforeAnUpgradeIsFinished`, `TestATailGoesOnlyOnAConnectionThatALaterReleaseHasWelcomed`, `TestWithoutItsTailAMessageIsOfTheFirstFormat`,
-`TestEvidenceIsKeptWhereTheFirstReleaseDoesNotLook` and `TestOnlyALeaderOfTheFirstReleaseNeedShowNothing`. The costs below now begin with the new binary. Nobody else has tried to break this yet.
+The word of witnesses and gateways is in new fields, which [at first waited for format 6](bug-old-disks-before-the-raise.md).
 
 **Attempts that failed.** `TestOldDisksAtEveryLog` broke the first version in two ways. A short history that had been left alone for some seconds had trimmed the place where it left the true one, so the core now remembers where each term ended.
 And with its stores away, a leader answered writes from its log alone. We also saw that old disks elect a leader in a term that has had one, so that both histories use the same positions. They now skip terms by chance.

@@ -186,7 +186,7 @@ func TestAResignationInAnotherHistoryVoidsNoPromise(t *testing.T) {
 	}
 }
 
-// The witness has no seat, and its marker is far beyond the log. In format.Second it would also have the released position.
+// The witness has no seat, and its marker is far beyond the log. Release 1.0.0 wrote its state, which so has no released position.
 func TestAWitnessIsHeardBeforeTheFormatIsRaised(t *testing.T) {
 	b := newBench(1, 2)
 	b.cfg.Format = format.First
