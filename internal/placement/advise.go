@@ -94,7 +94,8 @@ func prefer(a, b bool) int {
 // challenge gives the reason why a is clearly better than the present arrangement, if it is.
 func (g *graph) challenge(a, present arrangement) voting.Rival {
 	r, name := voting.Rival{Host: a.leader, Urgent: true}, g.name(a.leader)
-	r.Outside = present.viable && a.whole == present.whole && g.reach(a.leader, g.Sites) <= g.reach(present.leader, g.Sites)
+	oneEntry := present.served > 0 && a.served-present.served <= 2 // more than that, no one thief can feign
+	r.Outside = present.viable && oneEntry && a.whole == present.whole && g.reach(a.leader, g.Sites) <= g.reach(present.leader, g.Sites)
 	switch gain := present.wait - a.wait; {
 	case !a.viable || g.compare(a, present) < 0:
 	case !g.quick.Has(present.leader):

@@ -95,7 +95,7 @@ func (n *Node) takeAdvice() *handover {
 		if !n.couldLead(r.Host) {
 			continue
 		}
-		calm := !l.kept && !n.seatsInFlux() && l.counsel.better[r.Host].lasted(n.links[r.Host].lead.wait(n.awake, n.cfg.Timing.Calm, longestWait), n.awake)
+		calm := (!l.kept || r.Urgent) && !n.seatsInFlux() && l.counsel.better[r.Host].lasted(n.links[r.Host].lead.wait(n.awake, n.cfg.Timing.Calm, longestWait), n.awake)
 		if calm || l.counsel.urgent[r.Host].lasted(urgentPatience, n.awake) {
 			if r.Outside && r.Urgent {
 				n.lured.strike(n.awake, n.cfg.Timing.Calm)

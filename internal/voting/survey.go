@@ -46,7 +46,7 @@ type Rival struct {
 	Host   Host
 	Reason string
 	Urgent bool // requests go unserved, or seats would be lost, until it does
-	// Outside says that its advantage lies only in its links to entry points, which a thief there can feign.
+	// Outside says that its advantage lies only in its links to entry points, and is no more than a thief at one can feign.
 	Outside bool
 }
 
