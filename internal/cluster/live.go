@@ -18,6 +18,7 @@ type Live struct {
 	shown     atomic.Pointer[shown]
 	abandoned atomic.Uint64
 	fence     atomic.Uint64
+	ordered   atomic.Uint64
 
 	adopting      sync.Mutex // held while keeping, which readers never wait for
 	keep          func(*Cluster) error
@@ -119,9 +120,17 @@ func (l *Live) Abandon(era uint64) error {
 }
 
 // NoteFence records that a gateway has named a later era. It may be gone by the time that an operator asks.
-func (l *Live) NoteFence(era uint64) {
-	for known := l.Fence(); era > known && !l.fence.CompareAndSwap(known, era); {
-		known = l.Fence()
+func (l *Live) NoteFence(era uint64) { raise(&l.fence, era) }
+
+// NoteOrder records that a peer has shown the order of a later era. The order lives on in those who saw it, though that peer may be gone.
+func (l *Live) NoteOrder(era uint64) { raise(&l.ordered, era) }
+
+// Ordered is the latest era that NoteOrder was told of, since the process started.
+func (l *Live) Ordered() uint64 { return l.ordered.Load() }
+
+func raise(highest *atomic.Uint64, to uint64) {
+	for known := highest.Load(); to > known && !highest.CompareAndSwap(known, to); {
+		known = highest.Load()
 	}
 }
 

@@ -43,6 +43,7 @@ func (n *Network) takeOrder(o order) {
 	if n.keys != nil && n.keys.Users().CheckProof(name, n.layout.Current().OrderText(o.era), proof).Role != users.Admin {
 		return
 	}
+	n.layout.NoteOrder(o.era)
 	if n.laterOrder.CompareAndSwap(known, &o) {
 		n.log.Warn("a peer has shown the order for a forced recovery", "peer", o.from, "era", o.era)
 		for _, p := range *n.peers.Load() {

@@ -59,7 +59,11 @@ func TestTheOrderForARecoveryIsPassedOnInTheOldEra(t *testing.T) {
 	before, after, office := recovered(t)
 	knower, between := startSecure(t, after, "nyc/witness", office, "nyc/witness"), startSecure(t, before, "den/gateway", office, "den/gateway")
 	agreeWith(t, between, knower)
-	await(t, "the news to reach the leader", startSecure(t, before, ash, office, ash).Outlived)
+	leader := startSecure(t, before, ash, office, ash)
+	await(t, "the news to reach the leader", leader.Outlived)
+	if era := leader.layout.Ordered(); era != after.Era.Number {
+		t.Errorf("the leader would tell an operator of era %d, and has seen the order of era %d", era, after.Era.Number)
+	}
 }
 
 // Gateways have nothing to say to each other, and this one gets the order only after it was fenced.

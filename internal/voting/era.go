@@ -65,9 +65,13 @@ func (t Term) room() uint64 {
 }
 
 // Shown is the term as people and scripts see it: the era's number and four more digits,
-// which is below 2⁵³ and so exact in JSON. It rises as the terms do, since it would take
-// a million elections a second for one era to run into the next that is ordered.
+// which is below 2⁵³ and so exact in JSON. It rises as the terms do, since a recovery
+// is numbered after the ShownEra of every term that a survivor knows of.
 func (t Term) Shown() uint64 { return t.Era()*10_000 + t.InEra() }
+
+// ShownEra is the era's number as Shown has it: that of Era, or a higher one if the terms have carried into it.
+// Terms leap, and a clock that is behind numbers an era just after the last. So the next is numbered after this.
+func (t Term) ShownEra() uint64 { return t.Shown() / 10_000 }
 
 // toward is how far one answer can move a host from t to a later term. Leaps end at the
 // middle of the era, so a witness that lies cannot use up its terms, or leave it: a disk

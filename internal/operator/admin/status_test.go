@@ -90,7 +90,10 @@ func TestALastSiteThatRunsButHasLostSomethingIsToldWhatToDo(t *testing.T) {
 		"The log of b is on an old disk, or has lost its end": func(l *lognode.Status, _ *store.Status) { l.Refusal = "that takes `holdout recover`" },
 		"The last voter, b, runs with an empty log":           func(l *lognode.Status, _ *store.Status) { l.Voting.Members.Sites = 0 },
 		"No store that answers can supply b/store-0":          func(_ *lognode.Status, s *store.Status) { s.HeldUp = "no other site can supply it" },
-		"All that is needed runs":                             func(*lognode.Status, *store.Status) {},
+		"A forced recovery has shut the old voters out": func(l *lognode.Status, _ *store.Status) {
+			l.Refusal = lognode.MissedRecovery + "; run `holdout recover`"
+		},
+		"All that is needed runs": func(*lognode.Status, *store.Status) {},
 	} {
 		t.Run(want, func(t *testing.T) {
 			s, log, own := newScene(t), lognode.Status{Site: "b", Voters: []string{"b"}}, store.Status{}

@@ -23,6 +23,8 @@ func AbandonRecovery(ctx context.Context, client *operation.Client) (freed []clu
 	veto := lognode.Veto{After: s.layout.Era.Number}
 	for _, p := range s.layout.Processes() {
 		switch era := s.hearsay[p].Era; {
+		case s.hearsay[p].Ordered > veto.After:
+			return nil, fmt.Errorf("the recovery has begun, as the order that %s has seen shows, and cannot be undone; start its site, or recover again from another", p)
 		case era <= veto.After:
 		case p.Role() != cluster.RoleGateway || s.hearsay[p].Begun:
 			return nil, fmt.Errorf("the recovery has begun, as %s shows, and cannot be undone; start its site, or recover again from another", p)

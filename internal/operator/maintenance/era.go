@@ -28,7 +28,7 @@ type hearsay struct {
 	Gateways []cluster.Process
 	Begun    bool `json:",omitempty"` // it has the era's order
 	// As cluster.Live has them.
-	Fence, Abandoned uint64 `json:",omitempty"`
+	Fence, Abandoned, Ordered uint64 `json:",omitempty"`
 }
 
 type retreat struct {
@@ -40,7 +40,7 @@ type retreat struct {
 func HandleEras(mux *http.ServeMux, self cluster.Process, live *cluster.Live) {
 	askHearsay.Handle(mux, func(context.Context, struct{}) (hearsay, error) {
 		own := live.Current()
-		return hearsay{Era: own.Era.Number, Gateways: own.AllGateways(), Begun: own.Order != "", Fence: live.Fence(), Abandoned: live.Abandoned()}, nil
+		return hearsay{Era: own.Era.Number, Gateways: own.AllGateways(), Begun: own.Order != "", Fence: live.Fence(), Abandoned: live.Abandoned(), Ordered: live.Ordered()}, nil
 	})
 	enterEra.Handle(mux, func(_ context.Context, encoded []byte) (struct{}, error) {
 		own := live.Current()

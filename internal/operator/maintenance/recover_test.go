@@ -285,3 +285,34 @@ func TestARecoveryIsNumberedAfterOneThatWasAbandoned(t *testing.T) {
 		t.Errorf("era %d has begun, which passes for abandoned, as all do up to %d", era, abandoned)
 	}
 }
+
+// The first was ordered from a machine whose clock was ahead. All who were in its era are gone, but one had shown the order.
+func TestAnOrderThatIsOnlyRememberedIsOutrankedAndNotAbandoned(t *testing.T) {
+	f := newFakeCluster(t)
+	ordered := voting.NumberAfter(0, time.Now().Add(time.Hour), 1)
+	f.layouts["nyc/witness"].NoteFence(ordered)
+	f.layouts["nyc/witness"].NoteOrder(ordered)
+	if _, err := AbandonRecovery(t.Context(), f.Client); err == nil || !strings.Contains(err.Error(), "recover again") {
+		t.Errorf("the order stops the old voters whatever is abandoned, but the answer is: %v", err)
+	}
+	f.layouts["nyc/witness"].NoteOrder(ordered + 10_000) // of which nothing else tells
+	if _, err := f.plan(t, "sea").Force(t.Context()); err != nil {
+		t.Fatal(err)
+	}
+	if era := f.eraOf("sea/log"); era <= ordered+10_000 {
+		t.Errorf("era %d has begun, which the order of era %d stops", era, ordered+10_000)
+	}
+}
+
+// The clock is behind the present era, whose terms have leapt some times.
+func TestTheShownTermRisesAtARecoveryWhateverTheClock(t *testing.T) {
+	f := newFakeCluster(t)
+	term := voting.Era{Number: voting.NumberAfter(0, time.Now().Add(time.Hour), 1)}.FirstTerm() + 3_000_000
+	f.change("nyc/witness", func(p *fakeProcess) { p.marker.Term = term })
+	if _, err := f.plan(t, "sea").Force(t.Context()); err != nil {
+		t.Fatal(err)
+	}
+	if first := f.layouts["sea/log"].Current().Era.FirstTerm(); first.Shown() <= term.Shown() {
+		t.Errorf("the term that is shown falls from %d to %d", term.Shown(), first.Shown())
+	}
+}
