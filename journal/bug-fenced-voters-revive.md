@@ -20,7 +20,7 @@ That left the case itself, in which the restored witness reaches only the old vo
 **Cause.** The test for suspects asks that every earlier *quorum* be remembered by a second host. A fence need only deny a quorum. With two sites or more that is the same thing, since of any two sides exactly one is a quorum.
 The last site needs both itself and its panel, so there two witnesses are a fence and no quorum.
 
-**Fix.** A suspect counts only if the others are a quorum without it, or every host of the half answers, or every site does. The rule is in the one test that votes, leases and reads all pass, and needs no format.
+**Fix.** A suspect counts only if the others are a quorum without it, or every host of the half answers, or every site does and no place has been retired. The rule is in the one test that votes, leases and reads all pass, and needs no format.
 Take a fence of two or more hosts of the half, one of which goes back. The rest of it answer nothing, and there is no quorum without the fence, so the first two ways are shut. The third needs the founder to answer, so the old disk is the founder's.
 Then all other hosts of the fence remember, and only the founder's own vote can revive.
 
@@ -34,7 +34,7 @@ At first a gateway showed it only to logs and callers. With real processes and k
 and Spin's `era_and_an_old_disk`, which finds this very case with `NO_FEAR_OF_A_FENCE`. The model leaves out the third way, and neither it nor the simulator has the words of peers. For the order: `orders_test.go` in `transport`,
 `TestVotersThatHearOfARecoveryLateServeNobody` and `TestAGatewayHasTheOrderOnlyOnceTheEraHasBegun`.
 
-**Cost.** If the last site restarts, or a witness that it needs, while another seated witness and some site are away, it waits: for that witness on any disk, or for `holdout vouch`. Before, two witnesses of three were enough.
+**Cost.** If the last site restarts, or a witness that it needs, while another seated witness is away, and so is some site, or a place has been retired, it waits: for that witness on any disk, or for `holdout vouch`. Before, two witnesses of three were enough.
 That takes two failures that overlap, since a dead witness is unseated in 1.5 s, so promise 5 stands. A layout and the exchange of versions have one more field. After a recovery, a gateway or a store calls its peers as it starts, and a silent one every 2 s.
 
 ## What is left, and why nothing can close it
@@ -42,7 +42,7 @@ That takes two failures that overlap, since a dead witness is unseated in 1.5 s,
 The old voters serve after a recovery only if one of these holds, and in format 6 only while no process that they reach has an order that they can check. `holdout recover` warns of the first three.
 
 1. **The hosts that were never told are a quorum.** That needs no old disk. They see a cut, through which a quorum must serve.
-2. **One host of the last site's half was told, and goes back.** The usual case is a last site with one witness. Let that host restart instead, with no recovery, on the disk that it had when the copy was taken, while the others wait.
+2. **One host of the last site's half was told, and goes back.** The usual case is a last site with one witness, for which an empty disk does the same. Let that host restart instead, with no recovery, on the disk that it had when the copy was taken, while the others wait.
    Every host of the half answers in both runs, with the same disks and the same messages; all who differ are out of reach in the first, and may be dead in the second. In the second every voter and witness is there and intact, so it must resume unattended. So does the first.
 3. **The last site was the founder, and goes back; one witness was told, and no other site; and all sites then answer.** That is a restart of the last site in which every host but one witness is there, and no one host may hold up all the others.
 4. **Several disks go back,** and then the same argument holds for them together.
@@ -59,7 +59,7 @@ An independent review read the first form of the rule, and found four cases in w
 - A log believed neither one witness nor any gateway. Their keys could keep a restarted log from leading already, so that protected little.
 - A leader that had heard the news still counted the vote of a restored witness that had not.
 
-It also found that to leave the case itself open was a choice, and that the word was not passed on. Both have been built since, and have yet to be attacked.
+It also found that to leave the case itself open was a choice, and that the word was not passed on. Both have been built since: see the last section.
 
 A second review found that this form could stop an intact cluster. A gateway that was down during `--abandon` came back fenced, and every log that had restarted meanwhile served nobody. Running the command again needs every site, so with one dead it refused.
 Now, once every log has renounced the eras, the command tells the logs and the witnesses so. They keep that in the file `abandoned-era`, and heed no gateway's word of those eras; anybody else's still counts, as does a gateway's of a later one.
@@ -76,3 +76,19 @@ A third reader read the file `abandoned-era` and its use, and found no hole: onl
 A later review attacked the record of abandoned eras, and found that **the next recovery could be numbered as one of them.** Once the gateways had gone back, nothing told `holdout recover` of the abandoned number. If that had come from a clock that was ahead, the new era was lower.
 A founder that had run since then refused it, with the gateways fenced. One that had restarted took it, and old voters would have passed over the gateways' word of it. The number now comes after every process's record.
 `TestARecoveryIsNumberedAfterOneThatWasAbandoned` fails without that.
+
+### The rule for the last site's half, and the order
+
+An independent review read both, and tried them in the simulator and with real processes. It found three holes, which are closed.
+
+- **A founder that the old voters had retired.** Chi had retired the four dead sites, so "every site answers" was true of chi alone. Sea had never heard of that, and a recovery from it told nyc and den, with the verdict "are fenced".
+  Nyc went back to a snapshot, and with real processes the same 100 were paid on both sides. The third way is now shut once any place has left for good: the story `old_disk_opens_no_fence_of_a_retired_site`, with a mutant.
+  The layout does not say whether such a place was a site, so a retired entry point counts too. The cost is that such a cluster waits for the absent witness, or for `holdout vouch`, even when all its sites are back.
+- **An order that only lives on in memory** (by reading). Once all who were in its era had gone, `holdout recover` knew nothing of it. If its clock had been ahead, each new era was lower, and was stopped by the hosts that passed the order on.
+  And `--abandon` reported success, and freed nobody. Processes now name the order that they have seen, so the one outranks it and the other refuses: `TestAnOrderThatIsOnlyRememberedIsOutrankedAndNotAbandoned`.
+- **An untrue remedy.** Hosts that have the order ignore each other, and status said "Mend the network". It now names the recovery: a case of `TestALastSiteThatRunsButHasLostSomethingIsToldWhatToDo`.
+
+These held. In the simulator: an empty disk in the place of the old one, and a restart of all hosts at every size, with two or three witnesses, one of them dead for 3 or 15 s.
+With real processes and no keys: old voters that had been vouched for stopped on an order at second hand, and a second recovery brought them back with the founder dead.
+By reading: an order is no use in another cluster or a restored one, which has a new id; a replay in its own era or a later one is ignored; and no login signs a text that the other side chooses.
+It accepted the proof of what is left. A recovery that is interrupted just after the founder has begun leaves the gateways without the order until the next layout, so they stop only the hosts that restart.

@@ -33,4 +33,5 @@ A leader that is brought back with its memory, and not only its disk, goes on un
 None yet.
 
 A later review checked the leaps by arithmetic, and ran nothing. No leap reaches the middle of its era, where a host would stop following it. They run out after some 4,000 in the first era, and 2,700 in a later one or in format 5.
-The term that status shows can fall at a recovery that is ordered by a clock from before 2026, since five leaps already pass the lowest era's. No answer to a client rests on that.
+The term that status shows could fall at a recovery that was ordered by a clock from before 2026, or from before the last recovery, since five leaps pass the next era's lowest.
+A recovery is now numbered after the terms, as they are shown, of all surviving logs and witnesses: `TestTheShownTermRisesAtARecoveryWhateverTheClock`.

@@ -262,6 +262,8 @@ It changed one test itself. In `TestAShortHistoryIsFoundOutAfterATrimAndARestart
 | the mutant "a site and its built-in witness are one host" | With two sites or more the new rule repeats the one that it takes out, so it takes out both. It must be caught by promise 1, as before |
 | three mutants of leases and suspects | Their text follows the new names of the functions |
 
+These were checked by an independent review, by reading: each change was needed, and none is looser. The three verdicts that became "are fenced" were untrue of a founder that the old voters had retired, [which is fixed](bug-fenced-voters-revive.md#the-attempt-to-break-it).
+
 ## The whole system's watchdog
 
 Lasting seed 15 failed on a busy machine with "virtual time stands still", though it ran on. Its only gateway is dead for a while, and nothing is traced for 12.5 virtual seconds. The watchdog counted only lines.
