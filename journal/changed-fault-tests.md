@@ -270,6 +270,8 @@ Lasting seed 15 failed on a busy machine with "virtual time stands still", thoug
 It now also counts each of the first 30 virtual seconds after a line. Time that does stand still is caught after the same 20 s, and so is a run that stays silent beyond those seconds. No seed, fault or check has changed.
 A second reader agrees: the new ticker resets the watchdog only when virtual time moves.
 
+Under the race detector, at a load average of 175, it fired once more: in the first virtual second of a schedule with eleven places, with one goroutine runnable and none at a mutex. That start alone takes over a second of CPU. The ticker now has steps of 10 ms. The 20 s and the 30 virtual seconds are as before.
+
 ## Stories of the outsider that rested on the old behaviour
 
 A second reader, who only read them, found `operator`, `relay` and `forgery` as strict as before. `retention` now excuses the one refusal that follows a long outage, by its words, and checks every id as before.

@@ -33,8 +33,9 @@ const (
 	// A schedule hangs if it writes no line while so many pauses of real time go by. They are
 	// counted and not timed, so that a machine that is short of CPU does not pass for a hang.
 	quietPauses, pause = 200, 100 * time.Millisecond
-	// While the only gateway is dead there is nothing to write. So each of the first seconds of virtual time after a line counts as one.
-	silentSeconds = 30
+	// While the only gateway is dead there is nothing to write. So each step in the first seconds of virtual time after a line counts as one.
+	// The steps are short, since the second in which all processes start and dial each other takes seconds of CPU.
+	silence, step = 30 * time.Second, 10 * time.Millisecond
 )
 
 // ServeSweep begins the test that a Sweep names. If a Sweep has started this process, it runs
@@ -59,8 +60,8 @@ func ServeSweep(t *testing.T, plot Plot) {
 	})
 	synctest.Test(t, func(*testing.T) {
 		go func() {
-			for range time.Tick(time.Second) {
-				if silent.Add(1) <= silentSeconds {
+			for range time.Tick(step) {
+				if silent.Add(1) <= int64(silence/step) {
 					quiet.Store(0)
 				}
 			}
