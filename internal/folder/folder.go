@@ -104,7 +104,7 @@ func (f *Folder) claimEmpty(id identity) error {
 	}
 	for _, name := range names {
 		// A fresh file system has lost+found, and a crash in here leaves the draft.
-		if name != "lost+found" && name != identityFile+draftSuffix {
+		if name != "lost+found" && name != identityFile+draftSuffix && name != hintFile && name != hintFile+draftSuffix {
 			return fmt.Errorf("%w: it holds %s but no %s; check the path, and %s", ErrForeign, name, identityFile, id.remedy())
 		}
 	}

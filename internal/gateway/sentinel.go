@@ -134,5 +134,5 @@ func (s *Server) health() siblings.Health {
 	r := s.shards.relays[0]
 	r.lock()
 	defer r.unlock()
-	return siblings.Health{Accepting: !r.stopping(), HungUp: r.stopping(), Writable: r.obstacle() == "", WritableFor: r.now - r.unwritableAt}
+	return siblings.Health{Accepting: r.listening.Load() && !r.stopping(), HungUp: r.stopping(), Writable: r.obstacle() == "", WritableFor: r.now - r.unwritableAt}
 }

@@ -11,9 +11,10 @@ import (
 // Status is what a gateway knows of itself and of the leader.
 type Status struct {
 	Entry    string      `json:"entry"`
-	Writable bool        `json:"writable"`         // a write could be acknowledged through this gateway now
-	Reason   string      `json:"reason,omitempty"` // why not
-	Leader   string      `json:"leader"`           // the site that it hears leading, or ""
+	Writable bool        `json:"writable"`           // a write could be acknowledged through this gateway now
+	Reason   string      `json:"reason,omitempty"`   // why not
+	Starting bool        `json:"starting,omitempty"` // its port for clients is not open yet
+	Leader   string      `json:"leader"`             // the site that it hears leading, or ""
 	Term     voting.Term `json:"term"`
 	LastLed  voting.Term `json:"last_led,omitempty"` // the latest term in which it has heard a leader
 	Era      uint64      `json:"era,omitempty"`      // of its layout
@@ -98,6 +99,7 @@ func (s *Server) Glance() Status {
 // snapshot is the part of the status that needs nobody's answer.
 func (s *Server) snapshot() Status {
 	status := Status{Entry: s.cfg.Self.Place(), Era: s.cfg.Layout.Current().Era.Number, FailedLogins: s.failedLogins.Load()}
+	status.Starting = !s.shards.listening.Load()
 	var writes, reads recentWaits
 	s.shards.each(func(r *relay) {
 		status.Leader, status.Term, status.Roster = r.leader.log.Place(), r.leader.term, r.roster

@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"context"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -20,8 +21,9 @@ import (
 // several times a second, so a long gap in that counts as a freeze, whatever the gateway's clock says. Before that
 // format, the clock accounts for none of the time between two streams.
 //
-// Nothing can date what came before the gateway first heard the log's time. So its port stays shut until then.
-// If it has had to open sooner, to say that there is no leader, that first hearing counts as the end of a freeze.
+// What came before the gateway first heard the log's time is no older than a time that it heard in an earlier run, and kept.
+// Without a recent one, nothing can date it. So the port then stays shut until that first hearing.
+// If it has had to open sooner, to say that there is no leader, the hearing counts as the end of a freeze.
 
 // wakingTicks is how long a gateway may take to find all the input that came while it was frozen.
 // It counts ticks and not time, of which a second freeze could take all.
@@ -45,7 +47,8 @@ type vigil struct {
 	past    atomic.Uint32 // the freezes from which it has woken
 
 	shut  bool          // no client can have connected yet
-	dated chan struct{} // closed, if it is shut, once it has heard the log's time
+	dated chan struct{} // closed, if there is one, once it has heard the log's time
+	kept  engine.Time   // the log's time as an earlier run heard it, or zero
 	quiet atomic.Int32  // ticks to go, while it wakes from nothing but its start
 
 	// One instant by both clocks. Until they have been compared, the time of day at the gateway's start stands in for the log's.
@@ -74,14 +77,50 @@ func (v *vigil) open() {
 	v.shut = false
 }
 
+func (v *vigil) keptWithin(d time.Duration, of engine.Time) bool {
+	return v.kept != 0 && time.Duration(of-v.kept).Abs() <= d
+}
+
+// latest is the last of the log's time that the gateway has heard. It must have heard some.
+func (v *vigil) latest() engine.Time {
+	v.mutex.Lock()
+	defer v.mutex.Unlock()
+	return max(v.logsTime, v.heard)
+}
+
+// keepTime keeps the log's time for the next run, until ctx ends. A failure costs only that run's first commands.
+func (s *Server) keepTime(ctx context.Context) {
+	v := &s.shards.vigil
+	select {
+	case <-v.dated:
+	case <-ctx.Done():
+		return
+	}
+	for kept := v.kept; ; {
+		if logs := v.latest(); logs != kept {
+			if err := s.folder.KeepHint(uint64(logs)); err != nil {
+				s.cfg.Logger.Warn("cannot keep the log's time for the next start", "error", err)
+			} else {
+				kept = logs
+			}
+		}
+		select {
+		case <-time.After(min(v.limit/8, time.Minute)):
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
 // begin takes the first of the log's time that the gateway hears.
 func (v *vigil) begin(logs engine.Time, own time.Duration) {
 	if v.compared {
 		return
 	}
-	if v.shut {
+	if v.dated != nil {
 		close(v.dated)
-	} else if !v.missed(time.Duration(logs-v.logsTime) - (own - v.ownTime)) {
+	}
+	if !v.shut && !v.keptWithin(v.limit, logs) && !v.missed(time.Duration(logs-v.logsTime)-(own-v.ownTime)) {
 		if v.waking == 0 {
 			v.quiet.Store(quietTicks)
 		}

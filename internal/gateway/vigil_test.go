@@ -223,6 +223,64 @@ func TestAGatewayThatStartsInAFailoverRefusesNoCommand(t *testing.T) {
 	}
 }
 
+// restartLeaderless starts another gateway on the same folder, once the first has let go of it.
+func (w *world) restartLeaderless() {
+	w.await("the log's time to be kept", func() bool { return w.server.folder.Hint() != 0 })
+	w.stop()
+	w.do(func() { w.leader = "" })
+	var next *Server
+	w.await("the folder", func() bool {
+		next, _ = open(w.server.cfg, 1, w.server.limits)
+		return next != nil
+	})
+	w.start(next)
+	w.await("an open port", next.shards.listening.Load)
+}
+
+// As when the whole cluster restarts, and the gateway is the first to return.
+func TestARestartedGatewayListensAtOnceAndRidesOutTheOutage(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, func(l *limits) { l.shutFor = 2 * testTimeout })
+	w.restartLeaderless()
+	c := w.connect().send("INCR n")
+	w.awaitWaiting(1)
+	w.elect()
+	c.expect("1")
+}
+
+// Its time of day says that what it has kept is recent, as it would if it was ahead and then frozen.
+func TestAKeptTimeThatIsOldDatesNoCommand(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t)
+	w.restartLeaderless()
+	c := w.connect().send("INCR n")
+	w.awaitWaiting(1)
+	w.passUnnoticed(w.retention())
+	w.elect()
+	c.expect("-UNAVAILABLE the gateway was frozen...")
+}
+
+func TestOnlyAKeptTimeCloseToTheFirstHeardSparesTheRefusal(t *testing.T) {
+	const first, limit = engine.Time(1 << 60), time.Hour
+	for age, want := range map[time.Duration]uint32{0: 0, limit: 0, limit + 1: 1, -time.Second: 0, -2 * limit: 1} {
+		v := vigil{limit: limit, logsTime: first, kept: first - engine.Time(age)}
+		if v.hear(first, 0); v.freezes != want {
+			t.Errorf("%d freezes with a kept time that is %v old, want %d", v.freezes, age, want)
+		}
+	}
+}
+
+func TestAGatewayThatDoesNotListenYetSaysSo(t *testing.T) {
+	t.Parallel()
+	w := startLeaderless(t, testTimeout)
+	if !w.server.Status().Starting || w.server.health().Accepting {
+		t.Error("its port is shut, and a script or a Sentinel would send clients there")
+	}
+	if w.elect(); w.server.Status().Starting || !w.server.health().Accepting {
+		t.Error("it serves, and says that it does not")
+	}
+}
+
 func TestWakingFromAStartLastsOnlyWhileInputIsFound(t *testing.T) {
 	for finding, want := range map[int]int{0: quietTicks, 30: 29 + quietTicks, 1000: wakingTicks} {
 		v, ticks := vigil{limit: time.Hour}, 0

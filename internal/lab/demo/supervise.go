@@ -210,7 +210,7 @@ func (d *Demo) start(target string) error {
 	defer cancel()
 	var failures []error
 	for p, c := range started {
-		for c.running() && ctx.Err() == nil && admin.Ask(ctx, d.Operator(), p, new(struct{})) != nil {
+		for c.running() && ctx.Err() == nil && !d.listens(ctx, p) {
 			time.Sleep(pollEvery)
 		}
 		if !c.running() && !c.dismissed.Load() {
@@ -218,4 +218,10 @@ func (d *Demo) start(target string) error {
 		}
 	}
 	return errors.Join(failures...)
+}
+
+// listens reports that a process has opened its ports. A gateway may open that for clients after the others.
+func (d *Demo) listens(ctx context.Context, p cluster.Process) bool {
+	var status struct{ Starting bool }
+	return admin.Ask(ctx, d.Operator(), p, &status) == nil && !status.Starting
 }
