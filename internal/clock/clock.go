@@ -20,3 +20,7 @@ func System() Clock { return system{} }
 type system struct{}
 
 func (system) Wall() time.Time { return time.Now() }
+
+// HearsayLife is for how long, by its timers, a process tells operators of a leader that it no longer hears.
+// Its clock ends that much sooner, unless it stands still. The word would then bar a recovery for good.
+const HearsayLife = 3 * time.Second

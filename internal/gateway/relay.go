@@ -48,6 +48,7 @@ type relay struct {
 	leader       leader
 	lastKnown    leader
 	lastLed      voting.Term // for the status
+	ledAt        time.Time   // likewise: when a log last said that it leads or is about to, by the timers
 	stream       *stream
 	reads        *reads
 	touched      []*pipeline // to advance before the mutex is let go
@@ -249,6 +250,9 @@ func (r *relay) receive(from cluster.Process, message wire.Message) {
 	switch m := message.(type) {
 	case *wire.Standing:
 		r.standings.hear(from, *m, r.answered.dueFrom(m), r.now)
+		if m.Leading || m.Opening {
+			r.ledAt = time.Now()
+		}
 		if m.Leading {
 			r.lastLed = max(r.lastLed, m.Term)
 		}

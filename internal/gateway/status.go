@@ -3,7 +3,9 @@ package gateway
 import (
 	"cmp"
 	"reflect"
+	"time"
 
+	"holdout/internal/clock"
 	"holdout/internal/voting"
 	"holdout/internal/wire"
 )
@@ -103,6 +105,9 @@ func (s *Server) snapshot() Status {
 	var writes, reads recentWaits
 	s.shards.each(func(r *relay) {
 		status.Leader, status.Term, status.Roster = r.leader.log.Place(), r.leader.term, r.roster
+		if time.Since(r.ledAt) > clock.HearsayLife {
+			status.Leader = ""
+		}
 		status.LastLed = max(status.LastLed, r.lastLed)
 		status.Connections += r.pipelines.len()
 		status.Waiting += r.waiting

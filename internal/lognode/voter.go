@@ -50,6 +50,7 @@ type voter struct {
 	changed   chan struct{} // closed when progress changes
 	stillness stillness
 	ticked    time.Time               // by the timers that make the ticks
+	beaten    time.Time               // likewise: when the last heartbeat came
 	first     voting.Position         // of the first proposal in the last term that had one
 	flowing   [voting.MaxHost + 1]int // for how many more ticks each host can expect another entry
 }
@@ -182,6 +183,9 @@ func (v *voter) receive(m voting.Message) {
 		if _, stands := m.Body.(*voting.VoteRequest); stands {
 			v.stillness.noteCandidate()
 		}
+		if _, beats := m.Body.(*voting.Heartbeat); beats {
+			v.beaten = time.Now()
+		}
 		v.node.Receive(now, m)
 	})
 }
@@ -257,7 +261,11 @@ func (v *voter) trimmable() (upTo voting.Index) {
 }
 
 func (v *voter) status() (s voting.Status) {
-	v.step(func(now voting.Time) { s = v.node.Status(now) })
+	v.step(func(now voting.Time) {
+		if s = v.node.Status(now); s.Leader != 0 && !s.Leading && time.Since(v.beaten) > clock.HearsayLife {
+			s.Leader, s.Refusal = 0, "no leader is heard, and this log's clock stands still or crawls; set it right"
+		}
+	})
 	return s
 }
 

@@ -6,12 +6,14 @@ import (
 	"fmt"
 	"net"
 	"os"
+	"slices"
 	"strings"
 	"syscall"
 	"testing"
 	"time"
 
 	"holdout/internal/cluster"
+	"holdout/internal/lab/demo"
 	"holdout/internal/lab/demotest"
 	"holdout/internal/lab/topology"
 	"holdout/internal/operator/admin"
@@ -79,6 +81,40 @@ func TestProcessFaults(t *testing.T) {
 		"set-on-fire sea":     "no fault",
 	} {
 		expectRefusal(t, words, append([]string{"fault", "--dir", d.Dir}, strings.Fields(fault)...)...)
+	}
+}
+
+// On an empty folder and without a leader, a gateway opens that port 2 s after its others.
+func TestStartReturnsOnceAGatewayListensForClients(t *testing.T) {
+	t.Parallel()
+	d := demotest.Start(t, "--no-delay", "--stores", "1")
+	d.Fault("kill lax/gateway")
+	d.Fault("isolate lax")
+	must(t, os.RemoveAll(d.Process("lax/gateway").Dir))
+	d.Fault("start lax/gateway")
+	conn, err := net.Dial("tcp", d.Manifest().Gateways["lax"])
+	must(t, err)
+	conn.Close()
+}
+
+// A forced recovery is refused while anybody names a leader.
+func TestAProcessWhoseClockStandsStillNamesNoDeadLeader(t *testing.T) {
+	t.Parallel()
+	d := demotest.Start(t, "--no-delay", "--stores", "1")
+	leader := d.AwaitStatus("a leader", func(s admin.Status) bool { return s.Writable }).Leader
+	others := slices.DeleteFunc(topology.Sites(), func(site string) bool { return site == leader })
+	d.Fault("clock den --step=-2h")
+	d.Fault("clock", others[0], "--step=-2h")
+	faultEach(d, "kill", append(others[1:], leader)...)
+	for _, p := range []cluster.Process{"den/gateway", cluster.LogAt(others[0])} {
+		demotest.Await(t, string(p)+" to name no other site as leader", func() error {
+			var status struct{ Leader string }
+			err := admin.Ask(t.Context(), demo.OperatorOf(d.Dir, d.Cluster()), p, &status)
+			if status.Leader != "" && status.Leader != others[0] {
+				return fmt.Errorf("it names %s", status.Leader)
+			}
+			return err
+		})
 	}
 }
 
