@@ -53,6 +53,7 @@ type server[Status any] interface {
 
 // runEras opens the server anew after each forced recovery.
 func runEras[Status any, Server server[Status]](ctx context.Context, p process.Config, open func(process.Config) (Server, error)) error {
+	p.Stopwatch = p.Timekeeper()
 	for {
 		err := runOneEra(ctx, p, open)
 		if !errors.Is(err, process.ErrNewEra) {

@@ -285,6 +285,26 @@ func TestTheLaterOfTwoRecoveriesPrevails(t *testing.T) {
 	}
 }
 
+// Three clocks of eight are set ahead, and those are most of the survivors'.
+func TestARecoveryIsMeasuredByTheClocksThatRanThroughIt(t *testing.T) {
+	t.Parallel()
+	d := demotest.Start(t, "--no-delay", "--stores", "1")
+	d.AwaitVoters(topology.Sites()...)
+	expect(t, d.Client("nyc"), "SET k v EX 3600", "OK")
+	d.AwaitStatus("sea to have the write", func(s admin.Status) bool { return s.Writes == 1 && s.Sites["sea"].LagWrites == 0 })
+	awaitStores(t, d, "sea")
+	killAtOnce(t, d, "ash", "chi", "dal")
+	for _, place := range []string{"sjc", "sea", "nyc"} {
+		d.Fault("clock", place, "--step=2h")
+	}
+	d.AwaitStatus("no leader", func(s admin.Status) bool { return s.Leader == "" })
+	cmd := demotest.Command(t, "recover", "--from", "sea", "--dir", d.Dir)
+	cmd.Stdin = strings.NewReader("recover from sea\n")
+	must(t, demotest.Spawn(t, cmd).Wait())
+	d.AwaitStatus("den to take writes", func(s admin.Status) bool { return s.Entries["den"].Writable })
+	expect(t, d.Client("den"), "GET k", "v")
+}
+
 // spoil makes the next write of a file in the log's folder fail, until it is mended.
 func spoil(t *testing.T, d *demotest.Demo, log cluster.Process, file string) (mend func()) {
 	draft := filepath.Join(d.Process(log).Dir, file+".tmp")
