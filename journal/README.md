@@ -150,6 +150,8 @@ One entry for each bug that was found after release 1.0.0: how it showed, its ca
 |---|---|
 | [one-racing-clock](bug-one-racing-clock.md) | one clock that raced or was stepped ended holds early |
 | [stale-answers-bear-out-a-slow-clock](bug-stale-answers-bear-out-a-slow-clock.md) | a leader whose clock slowed while nobody answered set deadlines a second early |
+| [wrong-clocks-left-alone](bug-wrong-clocks-left-alone.md) | a few wrong clocks are believed once the rest are out of touch |
+| [recovery-forgets-the-stopwatches](bug-recovery-forgets-the-stopwatches.md) | clocks that were set ahead ended every hold at a recovery, and one that stood still barred it |
 | [racing-leader-drops-voters](bug-racing-leader-drops-voters.md) | a leader whose clock raced voted healthy sites out |
 | [stopped-clock-expires-nothing](bug-stopped-clock-expires-nothing.md) | a leader whose clock stood still released no hold, and kept the lead |
 | [time-stays-ahead](bug-time-stays-ahead.md) | setting most wall clocks moved every deadline, for good |

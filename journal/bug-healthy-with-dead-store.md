@@ -18,3 +18,4 @@ The check's story `growth` later found a sibling: status overlooked whatever was
 A retiring site is now a loss until it has left, like a drained one, and so is a dead witness or gateway that has yet to leave. `TestWhatIsLeavingIsMissedUntilItHasLeft` fails without that.
 
 A later review took the rule out, and its test failed.
+An independent review read that change beside the steps of a retirement, and found no state that stays DEGRADED once a place has left, nor a dead process that passes for HEALTHY. It ran no variation.

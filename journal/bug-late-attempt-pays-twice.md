@@ -71,3 +71,16 @@ A gateway that hears a leader within its 2 s no longer refuses for a second if i
 **Attempts that failed.** Counting every start as a freeze, with the port open, refused the first commands of every healthy gateway. A port that stays shut for as long as there is no leader would tell clients nothing.
 
 A later review attacked the word "writable" on the demo, with a retention of 4 s and four freezes of 2.2 to 5 s. Old and new connections asked for INFO and then wrote, some 4,000 times. No write was refused after a gateway had called itself writable, unless the freeze came between the two.
+
+## The shut port broke restarts
+
+An independent review restarted gateways of the demo. **After `holdout fault start` had returned, five connections of six were refused.** And in a restart of the whole cluster, a command that waited for the first leader got UNAVAILABLE, where a pause is promised.
+By reading, a gateway also told its siblings that it took clients while its port was shut.
+
+A gateway now keeps the log's time in its folder, once a minute. No command of its next run can be older than that time. So if the first time that it then hears is within half of `id_retention` of it, nothing is refused, whatever its own clock did.
+It listens at once if its time of day suggests so. The file is only a hint: one that is old, damaged or missing costs what is told above, and nothing else. `fault start` waits for the port, and the word to siblings is true.
+
+**Tests.** `TestARestartedGatewayListensAtOnceAndRidesOutTheOutage`, `TestStartReturnsOnceAGatewayListensForClients`, `TestAGatewayThatDoesNotListenYetSaysSo`; and that an old time dates nothing, `TestAKeptTimeThatIsOldDatesNoCommand`.
+On the demo, all six connections were then served, and the whole restart was a pause. A gateway that was also emptied still refused the command that waited.
+
+**The cost.** A small synced write a minute. In format 5 a gateway hears the log's time only when it registers a stream, so what it keeps may be too old to help.

@@ -24,3 +24,4 @@ The new story `racing_leader_still_drops_a_failed_voter` kills a voter or stalls
 A second review read the other timers that run by one clock, and found one sibling. **A log timed the stores' silence by its clock alone.** At ten times the rate it saw no copy of any partition between two reports,
 and counted a store's downtime, which outlasts the fault, ten times too fast. That time is now held to twice the process's timers too: `TestALogWhoseClockRacesCountsDowntimeOnlyForDeadStores` fails without it.
 The rest cost only their own host's time. A store drops a partition only once another has it, a log is trimmed by positions, and streams and ids end by the log's time.
+A third review read that change, and found no fault. It ran no variation.

@@ -41,3 +41,12 @@ On the demo, a minority of clocks were then stopped, slowed, raced and stepped f
 **Power cuts found a sibling.** A restored demo was killed, and started with three wall clocks of eight 2 h behind. The outage was not counted, and a hold lasted 3 s too long. On the bench, three that were ahead and returned first ended everything 2 h early.
 A new leader now waits, for 2 s at most, while those in touch differ about the time of day and the absent could outvote them. It also waits until a newcomer that is ahead has been set back, since that seems to agree until then.
 `TestADisputedOutageIsNotMeasuredByTheFirstToReturn` fails without either. If the rest stay away, most of those in touch are believed: nothing else can tell the length of the outage.
+
+An independent review raised the format on the demo while three clocks, the leader's among them, were 2 h ahead, 2 h behind, ten times too fast, or at three tenths. Of five holds in each run, none was seen to end early.
+[Forced recoveries](bug-recovery-forgets-the-stopwatches.md) showed two bugs.
+
+It then tried to end the 0.2 s, which stays a known issue: `TestALeadersClockThatHasJustGoneWrongEndsNothingEarly` loses 125 ms, and is expected to fail.
+
+- **A leader that is never sure of its clock** was built, and run on the bench. The adversary then ended nothing early, in all of its 180 stories. But on right clocks, with round trips of at most 70 ms, commands waited up to 100 ms before they ran. We did not keep it.
+- **Expiry that lags by the bound** was not built. Every key would outlive its deadline by over 0.2 s, on right clocks too, which is a wrong answer of its own. Holds have a second of grace, but a lag would take a third of that from a burst of expiries,
+  and let a CAPTURE succeed after the deadline.

@@ -353,7 +353,7 @@ It also read the outsider's three stories that accept another outcome. Each is r
 - `operator` accepts no more than before. It demands the opposite after a step, which is the fix, and the old outcome after a power cut.
 - `brimful`: a store that serves from memory loses nothing, since its log is trimmed only by what it has flushed. Each site is judged before its restart, so no line of an earlier run can excuse a store. A store that ends must still blame its disk.
 
-That review changed these, and nobody else has checked them.
+That review changed these. They were checked by an independent review, and each is as strict as before. But the rig's wait for a writable gateway had hidden that [a shut port broke restarts](bug-late-attempt-pays-twice.md#the-shut-port-broke-restarts).
 
 | test | change, and why |
 |---|---|
