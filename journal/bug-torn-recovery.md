@@ -44,7 +44,7 @@ The total was also right after a crash while a store was being added, and after 
 
 Reading found one hole: a partition's old holder could hand it on after it had been given its order, to a store that then went back to before it had it. `TestAPartitionThatIsHandedOnDuringARecoveryIsNotLost` shows that it is closed.
 
-An independent review then read the code, and found six holes. Each test failed before its fix.
+An independent review then read the code, and found seven holes. Each test failed before its fix.
 
 | hole | fix | test |
 |---|---|---|
@@ -54,7 +54,9 @@ An independent review then read the code, and found six holes. Each test failed 
 | Deletions did not free a full disk. The compaction gave up for want of the room that the past held, and was not tried again once that had gone. The open segment stayed until the next entry | both are put right | `TestDeletionsGiveAStoreItsRoomBackOnceItsPastHasGone` |
 | A database that was set aside for a rebuild kept its past. On a tight disk that cost the whole database, or the room for the copy | the past goes first, if room is short | `TestThePastOfADatabaseThatIsSetAsideMakesRoomForTheCopy` |
 | On a full disk the replay waited for room until the command gave up, after 30 minutes | it fails at once, and says why | `TestGoingBackOnAFullDiskFailsAtOnceAndCanBeTriedAgain` |
+| A store could hand a partition on between the plan and the era, to a successor that was about to go back. The author's fix needs one checkpoint with the whole share, which a store that has just gained others lacks. It showed as a refused order, in one of 24 runs of the test of power cuts under the race detector | a store hands nothing on while its log is away | `TestAStoreHandsNothingOnWhileItsLogIsAway` |
 
-The second was also run with real processes, after its fix: a transfer that only the redo logs had was kept.
+In 96 random scenes with power cuts, moves, partitions in two copies, repairs by the scrub and an order that was interrupted, 82 came to exactly a state of the log. The other 14 were refused, each with a repair among its last two faults.
+The second hole was also run with real processes, after its fix: a transfer that only the redo logs had was kept.
 No file that a checkpoint shares is rewritten: ids are only appended, past the manifest. `TestOnARealDiskNeitherAStageNorTheDataChangesTheOthersFiles` checks the data, the stage and `lost-TIME` on a real disk, also in a copy that has lost its links.
 An error of the disk in `data/past`, other than a full one, stops the store as it would anywhere else. The refusals that are left are [a known issue](bug-no-common-position.md).

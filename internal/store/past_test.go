@@ -302,3 +302,23 @@ func TestStoresThatCrashApartWithNoPastCanBeRecovered(t *testing.T) {
 	}
 	known.Bug(t, "no-common-position", "no position in common", seen)
 }
+
+// A recovery may count on the old holder, and take the successor back to before it had the partition.
+func TestAStoreHandsNothingOnWhileItsLogIsAway(t *testing.T) {
+	t.Parallel()
+	l := newLedger(t, 500, time.Hour)
+	l.tuning.linger = time.Hour // or until it restarts
+	l.work(2)
+	stores, leaving := l.startSite("two"), partitionRange(0, 3)
+	l.place(stores[0].self, stores[0].owned().Without(leaving))
+	l.place(stores[1].self, stores[1].owned().Union(leaving), stores...)
+	stores[1].awaitPlaced()
+	disk := stores[0].crashAfterFlush()
+	l.restartLog("two")
+	s := stores[0].restartOn(disk)
+	if time.Sleep(time.Second); leaving.Without(s.replica.Load().served()).Len() > 0 {
+		t.Fatal("it has dropped what a recovery may be about to need")
+	}
+	l.log("two").silent.Store(false)
+	s.awaitPlaced()
+}

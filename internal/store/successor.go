@@ -55,8 +55,10 @@ func (a *applier) seekSuccessors(ctx context.Context, r *replica) {
 }
 
 // handOn drops what a search has found a successor for, unless a layout has given it back meanwhile.
+// It waits for the own log: while that is away, a recovery may take the successor back to before it had the partition.
 func (a *applier) handOn(found succession) {
-	if r := a.replica.Load(); r != nil && r.condemned() == nil {
+	fed := a.lastFed.Load() != 0 && a.unfed() < a.tuning.keepVersions
+	if r := a.replica.Load(); fed && r != nil && r.condemned() == nil {
 		a.obey(r)
 		a.drop(r, found.safe.Intersect(a.lingered(r, found.askedAt)), "the layout has taken them away, and another store has them")
 	}
