@@ -203,7 +203,7 @@ One entry for each bug that was found after release 1.0.0: how it showed, its ca
 | [bug-two-waits-for-the-lag-bound](bug-two-waits-for-the-lag-bound.md) | three ways to pause writes for over 10 s after one loss |
 | [bug-holes-keep-a-cut-voter](bug-holes-keep-a-cut-voter.md) | a cut between followers was not worked around while every site had a store down |
 | [bug-flood-costs-copies](bug-flood-costs-copies.md) | one client's flood took five voters to one |
-| [bug-huge-write-on-a-thin-link](bug-huge-write-on-a-thin-link.md) | all writes waited while a huge one crossed a voter's thin link |
+| [bug-huge-write-on-a-thin-link](bug-huge-write-on-a-thin-link.md) | all writes waited while a huge one crossed a voter's thin link; open where the leader's own links thin under it, at three sites |
 | [bug-split-votes-in-a-row](bug-split-votes-in-a-row.md) | two rivals at the ends of a slow link split the vote for 10 s |
 | [bug-reads-hang-behind-a-cut](bug-reads-hang-behind-a-cut.md) | reads failed behind a cut link, while writes worked |
 | [bug-stale-store-hides-an-outage](bug-stale-store-hides-an-outage.md) | a store that could never catch up passed for a copy, and hid the remedy |

@@ -50,3 +50,6 @@ Seed 1405 then counted on the link in 0 of 32 runs. The tests are `TestALinkThat
 Waiting longer for a voter behind such a link was tried too, and was no help: two sites with 5% loss between them proposed 25 drops in 48 minutes without it, and 27 with it.
 
 A second review read the second fix. It can only lower "can lose": the graph heeds it only where it is wary, and the loss that it tells of is that of one lost probe.
+
+A third review looked for a "can lose" that stays too low. With real processes it was right on an idle cluster, 14 s after each of four losses, and within 9 s of the sites' return. In a roll from 1.0.0 it was back within 5 s of each of seven restarts.
+By reading, one case lasts: an entry point whose only gateway dies while its link is unproven is not counted on until a gateway is back there.

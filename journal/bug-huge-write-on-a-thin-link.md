@@ -1,5 +1,7 @@
 # One huge write stopped all writes while it crossed a thin link
 
+**Partly open.**
+
 **How it showed.** An independent review worked it out from the code, and a second showed it in the voting simulator. One voter of five has links of 2 Mbit/s, the leader takes one write of 4 MB, and another site dies.
 Writes had not resumed 10 s later, which breaks promise 5. No answer was wrong.
 
@@ -23,10 +25,22 @@ With real processes, five sites and one on 2 Mbit/s, 4 MB were served in 0.8 s b
 
 **Cost.** A write of over 640 KiB that follows no other within a second runs twice, and waits for at least 128 KiB of padding to reach each voter. 4 MiB need 7 Mbit/s to every voter, and 17 with a lag bound of 2 s.
 
-**What is left.** Both take a second failure within seconds.
-- A link that becomes thin while the write is crossing, or in the second before, still holds all writes until it has crossed, if no site is lost or no majority is left without that voter.
-- If the leader dies while a released write of up to 1 MiB is crossing, its successor starts again, and may have to drop that voter. One of the 120 schedules did, with a log of under 1 MB.
+**What is left.**
+- Still open: a leader that has given way (below) cannot take back what it has sent. Its links are full until that has crossed, and of three sites they are needed if its successor is lost.
+  `TestWritesResumeWhileAnAbandonedHugeOneFillsTheLinks` is expected to fail. Closing those connections might cure it, and has not been tried. The lead may also return to it meanwhile, which cost a second pause of 6.2 s with real processes.
+- A link that thins, and a loss within 10 s that leaves no majority without its voter, are two failures within seconds. Writes wait until the huge one has crossed.
+- If the leader dies while a write is crossing, its successor starts again, and may have to drop that voter for promise 1. One of the 120 schedules did, with a log of under 1 MB.
 
 ## The attempt to break it
 
-None yet.
+An independent review **broke promise 5 with failures 15 s apart.** A link thinned to 1.1 Mbit/s just as 4 MB set out, and all writes waited for it, since no site was lost. When one was, at three or four sites, that voter was needed, or the links were the leader's own.
+
+**Second fix.** A huge write is awaited for 10 s at most, which is twice what its links were tried for. The voters that lack it then lose their seats. If they are needed, the leader gives way to one that lacks it, and that one tries its own links.
+The stories `link_thins_behind_a_huge_write` and `leaders_links_thin_behind_a_huge_write` have mutants. With real processes, and a follower's or the leader's links cut from 12 to 1.1 Mbit/s under 4 MB, writes paused for 10.1 and 10.7 s.
+The cost is a copy, or an election, where there was a longer pause.
+
+These held:
+- **Running twice,** by reading. A discarded entry takes its ids' decisions, its stream's record and its answers with it, and a refusal undoes its command. With real processes, a script that writes 1 MB and counts ran once in each of eight calls.
+- **Promise 1 after the 7.5 s.** In the simulator, three sites of five died 15 s apart, the first while 4 MB crossed a link of 1.1, 2 or 4 Mbit/s.
+- **Healthy clusters.** On a busy machine, 24 writes of 1 to 4 MB were all served within a second: at five sites down to one, just after each election, and after the sites' return. In virtual time, none of 64 writes of 4 MB was refused on links of 16 Mbit/s.
+- **Beside 1.0.0.** So were 21 more, under a new leader, while three sites were rolled one process at a time.

@@ -319,6 +319,13 @@ These have had no second reader.
 | the judge of the whole-system simulation | It demands no service of a gateway that has been retired, and gives the last audit longer if some may have been. Only the new schedules of `TestReshaping` and `TestReshapingLosses` retire any. In those, taking out one of the last two voters counts as a failure, so the next comes 15 s later |
 | `TestFloods` | The function that limits the links has moved, to be shared. Its schedules and demands are the same |
 
+These were checked by an independent review.
+
+- `TestALinkThatStallsNowAndThenNeverLooksSteady` asks 3% of a link between sites where it asked 4, but `Downfall` counts on no link of which both ends tell 3, and a stall delays the probes of both. What it no longer covers is the new expected failure. Together they are as strict.
+- The judge is the same for all older schedules, which retire nothing. It does not yet demand service of a gateway that was added.
+  The retirement rule is right, by reading: a change to one voter cannot be withdrawn, and that voter cannot serve without its only store. `TestReshaping` still strikes during such a change. The seed that failed was not recorded, and so not replayed.
+- The new plot `HugeWrite` excused the thin voter's seat whenever the leader was the site lost. That was too wide: it now does so only if the write was not refused. Nobody else has checked this.
+
 ## The check's story `growth`
 
 It kills a store, and later retires every old site. It took the store for missed until the first `holdout site retire` had returned, so a status that rightly said HEALTHY just after that site had gone broke D47 ([the record](promise-check.md)).

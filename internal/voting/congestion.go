@@ -141,26 +141,36 @@ func (n *Node) noteWrite(p pendingWrite) {
 		n.lead.large = point{index: p.last, bytes: p.bytes}
 	}
 	if n.lead != nil && p.bytes > huge && n.released.Index >= n.lead.huge.last {
-		n.lead.huge = hugeWrite{first: p.alters, last: p.last, followers: n.Followers()}
+		n.lead.huge = hugeWrite{first: p.alters, last: p.last, at: n.awake, followers: n.Followers()}
 	}
 }
 
 // hugeWrite is a leader's latest: see withhold.
 type hugeWrite struct {
 	first, last Index
-	followers   HostSet // when it was written
-	loss        streak  // of one of those
-	givenUp     bool    // on those that lack it
+	at          time.Duration // when it was written
+	followers   HostSet       // as of then
+	loss        streak        // of one of those
+	givenUp     bool          // on those that lack it
 }
 
-// lossPatience is how long a huge write is still awaited once a site is lost, which promise 5 bounds. It was
-// proposed for links that carry it within the lag bound, so one that needs this long has since become thinner.
-const lossPatience = 3 * LongestLagBound / 2
+// A huge write was proposed for links that carry it within the lag bound, so one that needs much longer has since failed.
+const (
+	// hugePatience is how long it is awaited. Then the voters that lack it go, or the leader if those are needed, before the next failure.
+	hugePatience = 2 * LongestLagBound
+	// lossPatience is how long it is still awaited once a site is lost, which promise 5 bounds.
+	lossPatience = 3 * LongestLagBound / 2
+)
+
+func (n *Node) hugeWriteIsLate() bool {
+	return n.released.Index < n.lead.huge.last && n.awake-n.lead.huge.at >= hugePatience
+}
 
 func (n *Node) noteHugeWrite() {
 	w := &n.lead.huge
 	w.loss.note(n.released.Index < w.last && w.followers&^n.hears() != 0, n.awake)
-	if w.loss.lasted(lossPatience, n.awake) && !n.waitsFor(n.Followers().where(func(h Host) bool { return n.lead.reached(h) < w.last })) {
+	late := n.hugeWriteIsLate() || w.loss.lasted(lossPatience, n.awake)
+	if late && !n.waitsFor(n.Followers().where(func(h Host) bool { return n.lead.reached(h) < w.last })) {
 		w.givenUp = true
 	}
 }

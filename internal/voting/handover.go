@@ -33,6 +33,9 @@ func (n *Node) passLead() bool {
 		l.awaited = n.awake // any successor would wait for it too, and so would the election
 	}
 	if n.waitsFor(n.others().where(func(h Host) bool { return l.peers[h].crossing == n.awake })) {
+		if n.hugeWriteIsLate() && n.members.quorum(n.hears().without(n.cfg.Host)) { // a successor lacks it, and tries its own links first
+			return n.giveWay("a huge write has been crossing its links for " + seconds(n.awake-l.huge.at))
+		}
 		l.awaited = n.awake // a successor would be sent the same command
 	}
 	// With no explanation for a stall that no drop has ended, the likeliest fault is its own.

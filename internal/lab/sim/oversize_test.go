@@ -3,6 +3,7 @@ package sim
 import (
 	"testing"
 
+	"holdout/internal/lab/known"
 	"holdout/internal/lab/sim/prose"
 )
 
@@ -21,4 +22,13 @@ func TestWritesResumeWhileAHugeOneCrossesAThinLink(t *testing.T) {
 	if err := tell("4,000,000"); err != nil {
 		t.Fatal(err)
 	}
+}
+
+// A leader that has given way cannot take back what it has sent. Of three sites, its links are needed after the next loss.
+func TestWritesResumeWhileAnAbandonedHugeOneFillsTheLinks(t *testing.T) {
+	story := must(ParseStory(`The cluster is down to 3 sites and three witnesses. Call the leader X.
+		The links from X to the sites carry 1.1 Mbit/s. 1 s passes.
+		The leader takes 1 writes of 4,000,000 bytes, 1 a second.
+		14 s pass. The leader dies. 1 s passes. Within 9 s, writes resume.`))
+	known.Bug(t, "huge-write-on-a-thin-link", `"Within 9 s, writes resume": it does not happen`, story.Tell(&prose.Path{}, Options{}))
 }
