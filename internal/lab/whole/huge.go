@@ -68,11 +68,13 @@ func (w *world) playHugeWrite() {
 	w.run(time.Second)
 	sent, done := w.now(), write("thin:")
 	w.run(delay)
-	led := w.leader != nil && w.leader.Name.Place() == lost // its successor may have trimmed a released write that is still crossing
+	led := w.leader != nil && w.leader.Name.Place() == lost
 	w.inflict((*world).kill, w.at(lost))
-	if w.await(spacing, func() bool { return !led && !w.members().Voters.Sites.Has(w.layout.HostOf(thin)) }) {
-		w.failWithStatus(Floods, "%s has cost a copy", what)
-	}
+	var unseated bool
+	w.await(spacing, func() bool {
+		unseated = unseated || !w.members().Voters.Sites.Has(w.layout.HostOf(thin))
+		return false
+	})
 	for i := range w.gateways {
 		pause := w.tickets.longestPause(i, sent, w.now())
 		if w.notePause(pause); pause > check.ResumeWithin {
@@ -80,6 +82,11 @@ func (w *world) playHugeWrite() {
 		}
 	}
 	err := outcome(done)
+	// A successor sends a write that was still crossing from its start again, which can pass the lag bound of promise 1.
+	if unseated && (!led || check.NoEffect(err)) {
+		w.failWithStatus(Floods, "%s has cost a copy", what)
+	}
+	w.countIf("voters lost with the leader", unseated)
 	w.countIf("huge writes that were served", err == nil)
 	if w.countIf("huge writes that were refused", check.NoEffect(err)); check.NoEffect(err) {
 		exists := make(chan error, 1)
