@@ -208,4 +208,5 @@ One entry for each bug that was found after release 1.0.0: how it showed, its ca
 | [bug-reads-hang-behind-a-cut](bug-reads-hang-behind-a-cut.md) | reads failed behind a cut link, while writes worked |
 | [bug-stale-store-hides-an-outage](bug-stale-store-hides-an-outage.md) | a store that could never catch up passed for a copy, and hid the remedy |
 | [bug-status-term-falls](bug-status-term-falls.md) | without a leader, status showed a candidate's term, which could fall; open where nobody who knows answers |
+| [dead-site-called-slow](bug-dead-site-called-slow.md) | the history called a dead site too slow |
 | [bug-healthy-with-dead-store](bug-healthy-with-dead-store.md) | status said HEALTHY while a store was dead |
