@@ -49,7 +49,8 @@ func (n *Node) passLead() bool {
 	for _, r := range l.counsel.Rivals {
 		theirs := n.gossip(r.Host)
 		if l.counsel.urgent[r.Host].lasted(urgentPatience, n.awake) && stuck > t.Lately && max(l.marker, l.first) <= n.released.Index &&
-			n.inTouch(r.Host) && theirs != nil && n.members.quorum(theirs.Reach.Hears.without(n.cfg.Host)) {
+			n.inTouch(r.Host) && theirs != nil && n.members.quorum(theirs.Reach.Hears.without(n.cfg.Host)) && !n.letsRivalCatchUp() {
+			n.gaveWayTil = n.awake + t.LagBound
 			return n.giveWay(r.Reason + "; no successor can catch up with it")
 		}
 	}
@@ -61,6 +62,12 @@ func (n *Node) passLead() bool {
 func (n *Node) awaitsRival() bool {
 	c := &n.lead.counsel
 	return c.contested.so && !c.contested.lasted(urgentPatience+n.cfg.Timing.Lately+2*consultEvery, n.awake)
+}
+
+// letsRivalCatchUp reports that this site has just resigned for a rival's sake, and has the lead back, as the rival's log was the shorter.
+// Each new write would keep it so, and two badly placed sites would take turns for ever. So it takes none while it awaits that rival.
+func (n *Node) letsRivalCatchUp() bool {
+	return n.awake < n.gaveWayTil && (n.lead.counsel.given == 0 || n.awaitsRival())
 }
 
 // giveWay leaves it to an election. Its log is the longest, so it must not stand before the others have survived a split vote.
