@@ -165,24 +165,24 @@ func (e Era) BesideAnother() Era {
 // at a released position. It vouches for no other history than the one that leads there.
 func (e Era) SuccessorAt(founder ID, end Position) Era {
 	kept := []Stretch{{end.Term, end.Index, end.Mark, end.Term.Era() == e.Number}}
-	return Era{Number: NumberAfter(e.Number, eraEpoch, founder.Host()), Founder: founder, End: end, Kept: kept}
+	next := Era{Number: NumberAfter(e.Number, eraEpoch, founder.Host()), Founder: founder, End: end, Kept: kept}
+	if end.Mark != 0 { // stores prove no earlier term, so whoever is in one sets its data aside
+		next.Lineage = lineageAt(end)
+	}
+	return next
 }
 
 // Apart is the era with a term at its End that nobody has led. It is for a state that was put together
 // from two positions: no log or store that is really at End may then pass for a copy of it.
 func (e Era) Apart() Era {
-	e.End.Term, e.End.Mark = e.FirstTerm()-1, 0
+	e.End.Term, e.End.Mark, e.Lineage = e.FirstTerm()-1, 0, nil
 	e.Kept = []Stretch{{Term: e.End.Term, Index: e.End.Index}}
 	return e
 }
 
 // FoundOnStores is Found for an era from SuccessorAt. The log must be empty, and begins at the stores' position.
 func (e Era) FoundOnStores() Write {
-	var known Lineage
-	if e.End.Mark != 0 {
-		known = lineageAt(e.End)
-	}
-	return Write{Reset: e.End, State: e.foundersState(known)}
+	return Write{Reset: e.End, State: e.foundersState(e.Lineage)}
 }
 
 func (e Era) foundersState(known Lineage) State {

@@ -208,3 +208,36 @@ func TestAWitnessIsHeardBeforeTheFormatIsRaised(t *testing.T) {
 	}
 	known.Bug(t, "old-disks-before-the-raise", "leads on", seen)
 }
+
+// A store of an earlier term may be of a history that the founder's stores had left, and the only copy of its writes.
+func TestARecoveryFromStoresVouchesForNoEarlierTerm(t *testing.T) {
+	era := Era{}.SuccessorAt(1, Position{Term: 5000, Index: 90, Mark: 7})
+	if era.Had(Position{Term: 2, Index: 50, Mark: 3}) {
+		t.Error("that store is refilled, and its data is not kept")
+	}
+	if pieced := era.Apart(); era.Validate() != nil || !era.Had(era.End) || !era.Had(Position{Term: 5000, Index: 80, Mark: 7}) || !pieced.Had(pieced.End) {
+		t.Errorf("the era sets aside its own stores: %+v", era)
+	}
+}
+
+// The site is intact, and has all of its term that the leader had. It is away while the others hold thousands of elections.
+func TestASiteThatWasAwayForThousandsOfElections(t *testing.T) {
+	rejoin := func(elections int) error {
+		b := following(t)
+		b.receive(2, &Append{Term: 6, Seat: b.self, Prev: b.last, Entries: entriesOf(6, 5, 5), Openings: []Position{{Term: 6, Index: 5, Mark: 6}}, Commit: 5})
+		b.run(TickEvery)
+		theirs := slices.Clone(b.lineage)
+		for k := 1; k < elections; k++ {
+			theirs = append(theirs, Span{Term(6 + k), Mark(6 + k), Index(5 + k), Index(5 + k)}).thinned(Index(5 + k))
+		}
+		at := theirs.Marked(Position{Term: Term(5 + elections), Index: Index(4 + elections)})
+		if b.receive(2, &Snapshot{Term: at.Term, Seat: b.self, At: at, Members: b.members, Lineage: theirs}); b.applied != at {
+			return errors.New("it refuses the snapshot")
+		}
+		return nil
+	}
+	if err := rejoin(mostSpans / 2); err != nil {
+		t.Fatal(err)
+	}
+	known.Bug(t, "away-for-thousands-of-elections", "refuses the snapshot", rejoin(mostSpans))
+}

@@ -90,7 +90,9 @@ func (r *Recovery) settle(ctx context.Context, c *wholeCopy) error {
 		return errTwoHistories
 	}
 	common, shares := store.Common(r.reaches(c))
-	if c.end = c.ahead; c.ahead.Writes == c.behind.Writes && common.Writes <= c.ahead.Writes {
+	// Across terms, equal counts of writes do not show one history. Going back to one position does, as each store must come to it.
+	meet := c.ahead.Term != c.behind.Term && shares != nil && common.Index > 1 && common.Writes == c.ahead.Writes
+	if c.end = c.ahead; !meet && c.ahead.Writes == c.behind.Writes && common.Writes <= c.ahead.Writes {
 		if c.ahead == c.behind {
 			return nil
 		}
@@ -129,7 +131,7 @@ func (s *survivors) ofOneHistory(c *wholeCopy) bool {
 	for p := range c.shares {
 		for q := range c.shares {
 			a, b := s.stores[p], s.stores[q]
-			if a.Origin != b.Origin || a.At.Index <= b.At.Index && (a.At.Term > b.At.Term || a.At.Writes > b.At.Writes) {
+			if a.Origin != b.Origin || positionOf(a.At).RulesOut(positionOf(b.At)) || a.At.Index <= b.At.Index && (a.At.Term > b.At.Term || a.At.Writes > b.At.Writes) {
 				return false
 			}
 		}

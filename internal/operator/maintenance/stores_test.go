@@ -1,6 +1,7 @@
 package maintenance
 
 import (
+	"fmt"
 	"slices"
 	"strings"
 	"testing"
@@ -153,6 +154,7 @@ func TestStoresOfTwoHistoriesAreNotPutTogether(t *testing.T) {
 		"another backup, and later": func(r *store.Remains) { r.Origin, r.At.Index, r.At.Writes = "tuesday", 230, 157 },
 		"more writes at one index":  func(r *store.Remains) { r.At.Writes++ },
 		"fewer writes at one index": func(r *store.Remains) { r.At.Writes-- },
+		"another leader, and later": func(r *store.Remains) { r.At.Mark, r.At.Index, r.Floor = 7, 230, 230 },
 	} {
 		t.Run(name, func(t *testing.T) {
 			f := newFakeClusterOf(t, 2)
@@ -175,4 +177,32 @@ func TestStoresAreNotPreferredToALogThatLeadsUpToThem(t *testing.T) {
 	f.change("chi/log", func(p *fakeProcess) { p.remains.Stores = nil })
 	_, err := planRecovery(t.Context(), f.Client, Choice{})
 	wantError(t, err, "no store in touch with chi")
+}
+
+// The second store may have left the first one's history, and taken as many writes of its own. Only going back can show that.
+func TestStoresOfTwoTermsGoBackToOnePosition(t *testing.T) {
+	for floor, end := range map[voting.Index]voting.Index{190: 200, 230: 230} { // one that cannot go back is still of use
+		t.Run(fmt.Sprint(floor), func(t *testing.T) {
+			f := newFakeClusterOf(t, 2)
+			f.storeAt(0, 200, 200, 150)
+			f.storeAt(1, 230, floor, 150)
+			f.change("chi/log", func(p *fakeProcess) { p.remains.Stores = nil })
+			f.change("chi/store-1", func(p *fakeProcess) { p.holds.At.Term = 5000 })
+			r, err := planRecovery(t.Context(), f.Client, Choice{"chi"})
+			if err != nil {
+				t.Fatal(err)
+			}
+			if r.era.End.Index != end {
+				t.Errorf("with a window from %d, it would go on from %v", floor, r.era.End)
+			}
+		})
+	}
+}
+
+func TestFewerWritesOfAnotherLeaderOfTheTermAreLost(t *testing.T) {
+	end := voting.Position{Term: 2, Index: 200, Mark: 7}
+	other := trace{at: voting.Position{Term: 2, Index: 190, Mark: 8}, Bulletin: voting.Bulletin{Tally: voting.Tally{Writes: 140}}}
+	if !lacks(voting.Era{}.SuccessorAt(1, end), voting.Tally{Writes: 150}, other) {
+		t.Error("they pass for the first of the era's own")
+	}
 }
