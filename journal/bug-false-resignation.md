@@ -12,4 +12,5 @@
 
 ## The attempt to break it
 
-None yet.
+An independent review only read it. A leader's own followers are in its term, so no handover is slowed.
+A site that has adopted the false term still believes its resignation, which can cut short one lease of the true history as the two meet. Later terms are above it, so that does not repeat.

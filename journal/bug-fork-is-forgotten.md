@@ -19,12 +19,13 @@ The era now has the founder's last terms, and sets aside what those do not prove
 and the story `returning_site_keeps_the_lineage`, in which the healthy case rejoins unattended.
 
 **Cost.** About 20 bytes in each record of the log, and 20 for each term in the first record of a segment and in a snapshot. A recovery adds 65 terms or more to the layout. `terms.json` and its sync are gone.
-A store or a log that was away for over 2,048 elections, or whose last term was in a damaged part of the others' logs, may have to be emptied by an operator.
+A store or a log that was away for over 2,048 elections, or whose last term was in a damaged part of the others' logs, may have to be emptied by an operator: [that is open](bug-away-for-thousands-of-elections.md).
 
 **What is left.** In format 5 nothing may be kept across a restart. So a position without a mark still has the benefit of the doubt, if it is from before the first term that the log has on record.
 To refuse those would keep out every store that was away during the upgrade.
-A recovery from a site's stores has no lineage to go by. A store of an earlier term is then refilled like any that is behind, and its old data is not kept.
+A recovery from a site's stores knows only their last term. A store of an earlier term without a mark is refilled like any that is behind, and its old data is not kept.
 
 ## The attempt to break it
 
-None yet.
+An independent review read how the lineage goes through overwritten entries, snapshots, trims, salvage and a raise of the format in mid-term, and found no false mismatch. It ran no new case for those.
+A recovery from stores kept no data of a store in an earlier term. It now sets aside any such store or log that has a mark, at the cost of the room for it: `TestARecoveryFromStoresVouchesForNoEarlierTerm`.

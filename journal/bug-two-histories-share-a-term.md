@@ -18,7 +18,7 @@ Three siblings were fixed with it:
 - A store of another history showed as `receiving`, with no lag and no reason. It is now `ailing`, status gives the reason and the remedy, and its log logs them.
 
 **Attempts that failed.** Wider leaps only made it rarer. With the mark repeated in each position of a heartbeat or a probe, one telling each of `site_on_thin_links_never_keeps_the_lead` and `loss_with_a_full_window` missed its time.
-They pass now that a message has it once, which shows how little room they have, and not that they have gained any.
+They pass now that a message has it once. The first had shown [a real bug](bug-thin-sites-take-turns.md), and [another](bug-stall-behind-a-huge-write.md) was found near the second.
 
 **Tests.** `TestACopyOfADiskThatDrawsTheSameTerm` and `lineage_test.go` in `voting`; `TestAPartitionFromAnotherHistoryIsNeverServed`, `TestAStoreOfAnotherHistoryIsNamedWithItsRemedy` and `TestAnotherLeaderOfTheSameTermIsNotFollowed`.
 The simulator's judge checks every log's marks, with the mutants `lineageRules`. Its runs end when a second history begins, so `twoHistoryRules` are caught by those tests. The Spin model has one old disk, and so no second history.
@@ -30,7 +30,13 @@ A leader that is brought back with its memory, and not only its disk, goes on un
 
 ## The attempt to break it
 
-None yet.
+An independent review looked for comparisons that leave the mark out, and found three in `holdout recover`. Each is fixed, and has a test that failed before:
+
+- Stores of one site at different indexes were put together if they had taken as many writes, though they had different marks for one term: `TestStoresOfTwoHistoriesAreNotPutTogether`.
+- So were stores of different terms, which is how two histories usually look. They now go back to one position, which each must come to: `TestStoresOfTwoTermsGoBackToOnePosition`. Stores that cannot go back still have the benefit of the doubt.
+- No loss was shown for another leader's writes in the founder's last term, if they were fewer: `TestFewerWritesOfAnotherLeaderOfTheTermAreLost`.
+
+By reading, a crash after a mark is drawn is harmless, since a term is never stood for twice. The simulator still has no run that goes on with two histories.
 
 A later review checked the leaps by arithmetic, and ran nothing. No leap reaches the middle of its era, where a host would stop following it. They run out after some 4,000 in the first era, and 2,700 in a later one or in format 5.
 The term that status shows could fall at a recovery that was ordered by a clock from before 2026, or from before the last recovery, since five leaps pass the next era's lowest.

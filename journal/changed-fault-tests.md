@@ -296,7 +296,7 @@ Checked by an independent review: as strict as before. The keys and arguments go
 
 ## Marks and lineages
 
-These have had no second reader.
+Checked by an independent review, which read the changes: each was needed, and demands as much as before. `forgery` now tries the scrub only on twins without marks, since marks give the others away earlier.
 
 | test | change, and why |
 |---|---|
