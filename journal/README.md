@@ -207,7 +207,7 @@ One entry for each bug that was found after release 1.0.0: how it showed, its ca
 | [bug-huge-write-on-a-thin-link](bug-huge-write-on-a-thin-link.md) | all writes waited while a huge one crossed a voter's thin link; open where the leader's own links thin under it, at three sites |
 | [bug-split-votes-in-a-row](bug-split-votes-in-a-row.md) | two rivals at the ends of a slow link split the vote for 10 s |
 | [bug-thin-sites-take-turns](bug-thin-sites-take-turns.md) | two sites on thin links passed the lead back and forth, and dropped the sound one |
-| [bug-stall-behind-a-huge-write](bug-stall-behind-a-huge-write.md) | open: a leader's stalled disk and a huge write on thin links pause writes for 12 s |
+| [bug-stall-behind-a-huge-write](bug-stall-behind-a-huge-write.md) | open: a leader's stalled disk and a huge write on thin links pause writes for up to 27 s; they could stop for good |
 | [bug-reads-hang-behind-a-cut](bug-reads-hang-behind-a-cut.md) | reads failed behind a cut link, while writes worked |
 | [bug-stale-store-hides-an-outage](bug-stale-store-hides-an-outage.md) | a store that could never catch up passed for a copy, and hid the remedy |
 | [bug-status-term-falls](bug-status-term-falls.md) | without a leader, status showed a candidate's term, which could fall; open where nobody who knows answers |

@@ -42,7 +42,8 @@ func (n *Node) passLead() bool {
 	stuck := min(l.timeline.age(n.released.Index, n.awake), n.awake-max(n.diskStalled, l.awaited))
 	unexplained := stuck > 2*t.Stall && !n.waitsFor(n.burdened())
 	// Any explanation wears out, but only once a voter that is past the lag bound could have been dropped.
-	if stuck := max(stuck, n.diskWait()); (unexplained || stuck > t.LagBound+t.Lately) && n.members.quorum(n.hears().without(n.cfg.Host)) {
+	if stuck := max(stuck, n.diskWait()); (unexplained || stuck > t.LagBound+t.Lately && !n.persists(stuck)) && n.members.quorum(n.hears().without(n.cfg.Host)) {
+		n.stalls.note(n.released.Index)
 		return n.giveWay("writes have been stalling for " + seconds(stuck))
 	}
 	// A leader that has yet to release anything may only be waiting to drop somebody, as its successor would.
@@ -55,6 +56,27 @@ func (n *Node) passLead() bool {
 		}
 	}
 	return n.awaitsRival()
+}
+
+// stalls counts the times in a row that a site has resigned over a stall, with nothing released in between.
+type stalls struct {
+	released Index
+	count    int
+}
+
+func (s *stalls) note(released Index) {
+	if s.released != released {
+		*s = stalls{released: released}
+	}
+	s.count++
+}
+
+// persists reports that a change of leader has not ended this stall, so that this one waits twice as long as it last did.
+// An entry may take longer to cross than a leader waits, and each new one must send it from its start.
+func (n *Node) persists(stuck time.Duration) bool {
+	const mostDoublings = 4
+	t := n.cfg.Timing
+	return n.stalls.released == n.released.Index && n.diskWait() <= t.Lately && stuck <= (t.LagBound+t.Lately)<<min(n.stalls.count, mostDoublings)
 }
 
 // awaitsRival reports that the lead may be about to move. Until that is known the leader does nothing

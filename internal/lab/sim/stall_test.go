@@ -20,7 +20,7 @@ func TestALeadersDiskStallsWhileAHugeWriteCrossesThinLinks(t *testing.T) {
 		}
 		return all
 	}
-	if err := tell("4 s"); err != nil {
+	if err := tell("30 s"); err != nil {
 		t.Fatal(err)
 	}
 	known.Bug(t, "stall-behind-a-huge-write", "it does not happen", tell("1 s"))
