@@ -15,12 +15,10 @@ With 17,500 connections over TLS, from six hosts, the same attack then peaked at
 
 **Tests.** `TestAConnectionKeepsLittleOutsideTheSharedLimits`, of which all four cases fail without the fix; `TestAHostThatStallsInModestCommandsKeepsNoOtherOut`, `TestConnectionsAreLimitedByTheMachinesMemory`, `TestTheHeapsLimitLeavesRoomForWhatIsInUse`.
 
-**Cost.** A gateway on 4 GiB turns away the connection after 20,000, or after two thirds of that from one host. When the second limit is full, a command or MULTI of over 4 KiB gets UNAVAILABLE, and an inline command of that size closes its connection.
+**Cost.** A gateway on 4 GiB turns away the connection after 20,000, or after 15,000 from one host. When the second limit is full, a command or MULTI of over 4 KiB gets UNAVAILABLE, and an inline command of that size closes its connection.
 The cost in speed was not measured.
 
 ## The attempt to break it
-
-Nobody but its author has attacked it yet.
 
 An independent review read what a connection can still keep, and found four holes. Each is fixed, with a test that fails without the fix.
 
@@ -36,4 +34,13 @@ They cost one more copy of most replies of over 8 KiB that share a message.
 **The sum.** The limits come to 2,368 MiB with their reserves. Unread replies can keep about a third more than their charge, as room in their buffers, which is 340 MiB. 20,000 connections of 60 KiB are 1,172. That is 3.8 GiB if all are full at once.
 It is arithmetic: no attack has filled them all. It leaves out the kernel's buffers for sockets, and the spare places in a queue of requests, which shrinks only once seven eighths are empty.
 
-The cap on connections leaves room for the 9,000 that [the guide's gateways](../docs/capacity.md#the-peak-from-ordinary-clients) carried. Behind a balancer, which is one host, a gateway of 4 GiB takes 13,332. That is a little under the 13,500 that it would have if one of three died, and [the guide](../docs/gateways.md#a-tcp-balancer) now gives the number.
+**The cap broke the guide's layout.** [Its gateways](../docs/capacity.md#the-peak-from-ordinary-clients) carry 9,000 connections each, and so 13,500 once one of three has died. A balancer is one host, and got 13,332 on 4 GiB.
+One host may now have three quarters of what the memory allows, 15,000. The total is still 20,000, so the sum above stands, and the reserve for other hosts falls from 6,666 to 5,000.
+The tests are `TestTwoGatewaysTakeAllOfABalancersConnectionsAtThePeak` and `TestTheReserveOfConnectionsEndsWithTheMachinesMemory`. Each fails without its part of the fix.
+
+**A second review** read those four fixes, and found no hole. The buffer's charge is part of what the sender owes, which only its writer gives back, whether the write succeeds or fails, and a connection ends only after that.
+A chunk with a buffer is never light, so its writer always calls back. Every test of a whole gateway in the package checks at its stop that the accounts are zero.
+
+It also ran an attack for 100 s, with 19,000 connections over TLS from eight hosts. Of them 600 read no replies (of 7 KB to 1 MB, and of 200 short items), 40 sent MULTIs of 12 MB, 160 sent large writes, and the rest left a MULTI of 48 KB open.
+**The gateway's resident memory peaked at 3.17 GiB,** and it took a write at the end. It closed no connection for unread replies, so that limit was not passed. It lost the leader three times, on four cores that it shared with the cluster and the attacker.
+The kernel had up to 1.4 GiB more in the buffers of all the machine's sockets. Linux limits those by the machine's memory (`tcp_mem`), and this one had 125 GiB. No machine of 4 GiB was tried.

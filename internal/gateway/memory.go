@@ -49,11 +49,22 @@ func heapLimit(inUse, machine int64) int64 {
 	return max(leastHeapLimit, limit)
 }
 
-// mostConnections leaves a third for the reserve: see fits.
-func mostConnections() int {
+// connectionLimits are what one host may have, and all together. The rest is the reserve: see fits.
+type connectionLimits struct{ ofOneHost, inAll int }
+
+var machineConnections = connectionLimitsFor(openFiles(), machineMemory())
+
+// connectionLimitsFor keeps a third of the files in reserve, but only a quarter of the memory: a balancer
+// is one host, and at the peak of docs/capacity.md it has 13,500 connections to each gateway that is left.
+func connectionLimitsFor(files, memoryBytes int) connectionLimits {
+	all := connectionsFor(files, memoryBytes)
+	return connectionLimits{min(connectionsFor(files, 0)/3*2, all/4*3), all}
+}
+
+func openFiles() int {
 	limit := syscall.Rlimit{Cur: 1024}
 	syscall.Getrlimit(syscall.RLIMIT_NOFILE, &limit) // on failure, the usual limit stands
-	return connectionsFor(int(min(limit.Cur, math.MaxInt32)), machineMemory()) / 3 * 2
+	return int(min(limit.Cur, math.MaxInt32))
 }
 
 // connectionsFor leaves the files that the gateway's own work needs. The memory is zero if it is not known.

@@ -78,6 +78,26 @@ func TestConnectionsAreLimitedByTheMachinesMemory(t *testing.T) {
 	}
 }
 
+// The guide has three gateways of 4 GiB for 27,000 connections, with one to spare. The kernel keeps some of that memory.
+func TestTwoGatewaysTakeAllOfABalancersConnectionsAtThePeak(t *testing.T) {
+	if l := connectionLimitsFor(1<<20, 3800<<20); 2*l.ofOneHost < 27_000 || l.inAll > 20_000 || l.inAll-l.ofOneHost < 5_000 {
+		t.Errorf("the limits are %+v", l)
+	}
+}
+
+func TestTheReserveOfConnectionsEndsWithTheMachinesMemory(t *testing.T) {
+	const ofOneHost, inAll = 24, 32
+	w := newWorld(t, func(l *limits) { l.connections, l.allConnections = ofOneHost, inAll })
+	for range ofOneHost {
+		w.connect().send("PING").expect("PONG")
+	}
+	w.connect().expect("-ERR max number of clients reached")
+	for host := range byte(inAll - ofOneHost) {
+		w.connectFrom(2 + host).send("PING").expect("PONG")
+	}
+	w.connectFrom(100).expect("-ERR max number of clients reached")
+}
+
 func TestTheHeapsLimitLeavesRoomForWhatIsInUse(t *testing.T) {
 	if small, large := heapLimit(1<<30, 0), heapLimit(8<<30, 16<<30); small > 3500<<20 || large < 9<<30 {
 		t.Errorf("the limits are %d and %d MiB", small>>20, large>>20)
