@@ -18,4 +18,10 @@ To end the script whenever a result is within glibc's error of halfway would fai
 
 ## The attempt to break it
 
-Nobody but its author has tried.
+An independent review found no wrong result.
+
+- Of 4,185 powers and logarithms of special values (zeros, infinities, `nan`, subnormals, the edges of overflow, 2^53 and 2^63), 4,173 were Redis's. The other 12 were inexact, and ended in `ERR`.
+- None of 2.2 million exact powers was refused, among them all those of 2, and those of 10 up to 10^22. `TestAnExactPowerIsNeverRefused` keeps a part of them. Of all powers of ten, only `10 ^ 126` is refused.
+- Compiled for arm64, the functions have a fused instruction only where they call `math.FMA`. They were not run there. With `GOAMD64=v3`, where Go fuses too, eight million results had the same checksum as without.
+
+`TestPowersAgainstRedis` demanded the last bit of any machine's Redis, though we follow only glibc 2.36 on x86-64. Elsewhere it now allows a neighbour for one result in 200, as it did before the fix.

@@ -271,6 +271,7 @@ It now also counts each of the first 30 virtual seconds after a line. Time that 
 A second reader agrees: the new ticker resets the watchdog only when virtual time moves.
 
 Under the race detector, at a load average of 175, it fired once more: in the first virtual second of a schedule with eleven places, with one goroutine runnable and none at a mutex. That start alone takes over a second of CPU. The ticker now has steps of 10 ms. The 20 s and the 30 virtual seconds are as before.
+Checked by an independent review, which only read it: as strict for what it is meant to catch. The ticker cannot fire while virtual time stands still, and it touches nothing of the cluster's. A run that only crawls, at under a virtual second in 20 s, is now left to the timeout of `go test`.
 
 ## Stories of the outsider that rested on the old behaviour
 
@@ -292,7 +293,11 @@ It has always passed over a program that we refuse with the words "more than". T
 
 Checked by an independent review: as strict as before. The keys and arguments go to both sides, and the old grammars do not use them. With the test's seed no program is passed over for its zeros, and 3 of 6,000 for the budget.
 
-`TestPowersAgainstRedis` allowed one result in 200 to be a neighbour of Redis's. It now allows none, asks two kinds of Redis, has three more formulas, and lets one in 400 be refused. `TestAPowerThatLiesAlmostHalfwayBetweenTwoNumbers` must pass, and no longer takes an error for `1.155 ^ 4`. These two have had no second reader.
+`TestPowersAgainstRedis` allowed one result in 200 to be a neighbour of Redis's. It now allows none, asks two kinds of Redis, has three more formulas, and lets one in 400 be refused. `TestAPowerThatLiesAlmostHalfwayBetweenTwoNumbers` must pass, and no longer takes an error for `1.155 ^ 4`.
+
+Checked by an independent review: both are stricter than before, and both changes were needed. The count of refusals does not depend on the machine, but Redis's last bit does.
+So that review made `TestPowersAgainstRedis` demand it only with glibc 2.36 on x86-64, and keep its old limit of one neighbour in 200 elsewhere. Both branches pass on x86-64. That last change has had no second reader.
+The four tests that came with [the gateway's charges](bug-connections-eat-memory.md#the-attempt-to-break-it) were read too: three are new, and `TestTheHeapsLimitLeavesRoomForWhatIsInUse` keeps its limits and has one more.
 
 ## Marks and lineages
 

@@ -2,6 +2,7 @@ package script
 
 import (
 	"fmt"
+	"math"
 	"strings"
 	"testing"
 
@@ -273,6 +274,27 @@ func TestNoScriptReadsAnErrorThatRedisWouldWordOtherwise(t *testing.T) {
 	w.do("GET k => nil")
 	w.expect(w.script(catch+`error(e)`, "k", ""), "-ERR user_script:1: attempt to index")
 	w.expect(w.script(catch+`redis.log(redis.LOG_WARNING, e) return {type(e), e ~= nil, e ~= 'done', (pcall(assert, ok, e)), select(2, pcall(error, 'mine', 0))}`, "k", ""), `["string" 1 1 nil "mine"]`)
+}
+
+func TestAnExactPowerIsNeverRefused(t *testing.T) {
+	check := func(base, exponent, want float64) {
+		if a, b := plain.pow(base, exponent), fused.pow(base, exponent); a != want || b != want {
+			t.Fatalf("%v ^ %v is %v or %v", base, exponent, a, b)
+		}
+	}
+	for base := 2.0; base < 3000; base++ {
+		for exponent, want := 0.0, 1.0; want < 1<<53; exponent, want = exponent+1, want*base {
+			check(base, exponent, want)
+		}
+		check(base*base, 0.5, base)
+		check(-base, 3, -base*base*base)
+	}
+	for e := -1074; e < 1024; e++ {
+		check(2, float64(e), math.Ldexp(1, e))
+	}
+	for e := range 23 {
+		check(10, float64(e), math.Pow10(e))
+	}
 }
 
 // The answers are those of Redis 7.0.15 on glibc, with the processor's FMA instructions and without.

@@ -2,6 +2,11 @@ package differential
 
 import (
 	"fmt"
+	"math"
+	"os/exec"
+	"runtime"
+	"slices"
+	"strconv"
 	"strings"
 	"testing"
 	"time"
@@ -23,8 +28,12 @@ func runAlone(t *testing.T, source string) string {
 }
 
 // glibc's result can depend on the processor. A script gets the result of both kinds, or an error if they differ.
+// A Redis with another C library, or on another kind of processor, may give a neighbour for one result in 200.
 func TestPowersAgainstRedis(t *testing.T) {
 	demotest.Require(t, "redis-server")
+	library, _ := exec.Command("getconf", "GNU_LIBC_VERSION").Output()
+	followed := runtime.GOARCH == "amd64" && string(library) == "glibc 2.36\n"
+	t.Logf("Redis has the C library that we follow: %v", followed)
 	usual := dial(t, startRedis(t), 2)
 	t.Setenv("GLIBC_TUNABLES", "glibc.cpu.hwcaps=-FMA,-AVX2,-FMA4")
 	withoutFMA := dial(t, startRedis(t), 2)
@@ -32,13 +41,24 @@ func TestPowersAgainstRedis(t *testing.T) {
 		"math.exp(i / 71 - 30)", "math.log(i / 791)", "math.log(1 + i * 2^-52)", "math.log10(i / 791)", "math.log10(10 ^ (i % 23))",
 		"math.exp(-700 - i / 88) * 2^1000", "math.exp(700 + i / 400) / 2^1000", "math.log(i * 5e-324)"} {
 		const count, each = 4000, 100
-		refused := 0
+		refused, neighbours := 0, 0
+		agree := func(got, want string) bool {
+			return got == want || !followed && slices.EqualFunc(strings.Fields(got), strings.Fields(want), func(got, want string) bool {
+				if got == want {
+					return true
+				}
+				neighbours++
+				a, _ := strconv.ParseFloat(got, 64)
+				b, _ := strconv.ParseFloat(want, 64)
+				return a != b && math.Nextafter(a, b) == b && neighbours <= 2*count/200 // for both servers
+			})
+		}
 		var compare func(first, last int)
 		compare = func(first, last int) {
 			source := fmt.Sprintf("local t = {} for i = %d, %d do t[#t + 1] = string.format('%%.17g', %s) end return table.concat(t, ' ')", first, last, formula)
 			switch got := runAlone(t, source); {
 			case !strings.Contains(got, "as its processor has it"):
-				if a, b := usual.do("EVAL", source, "0").bulk, withoutFMA.do("EVAL", source, "0").bulk; got != a || got != b {
+				if a, b := usual.do("EVAL", source, "0").bulk, withoutFMA.do("EVAL", source, "0").bulk; !agree(got, a) || !agree(got, b) {
 					t.Fatalf("%s, from %d:\n got %s\nwant %s\n and %s", formula, first, got, a, b)
 				}
 			case first == last:
