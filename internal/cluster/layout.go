@@ -74,7 +74,7 @@ func (l *Layout) fingerprint() string {
 	var b strings.Builder
 	fmt.Fprintln(&b, l.Version, l.Retired)
 	if l.Era.Number != 0 {
-		fmt.Fprintln(&b, l.Era)
+		b.WriteString(eraText(l.Era))
 	}
 	for _, site := range l.Sites {
 		fmt.Fprintln(&b, site.Name, site.Host, site.Retiring)
@@ -89,6 +89,21 @@ func (l *Layout) fingerprint() string {
 		}
 	}
 	return fmt.Sprintf("%016x", xxhash.Sum64String(b.String()))
+}
+
+// eraText is an era's part of a fingerprint. Cluster files outlive releases, so
+// the first line is as release 1.0.0 printed its struct, and what is newer adds nothing while it is zero.
+func eraText(e voting.Era) string {
+	var kept []string
+	marks := []voting.Mark{e.End.Mark}
+	for _, s := range e.Kept {
+		kept, marks = append(kept, fmt.Sprintf("{%d %d %t}", s.Term, s.Index, s.Committed)), append(marks, s.Mark)
+	}
+	text := fmt.Sprintf("{%d %d %d@%d %v %d}\n", e.Number, e.Founder, e.End.Index, e.End.Term, kept, e.Changes)
+	if len(e.Lineage) > 0 || slices.Max(marks) != 0 {
+		text += fmt.Sprintln(marks, e.Lineage)
+	}
+	return text
 }
 
 // Agrees reports whether two layouts have the same version, places and placement.

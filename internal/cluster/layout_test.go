@@ -5,8 +5,11 @@ import (
 	"encoding/json"
 	"errors"
 	"reflect"
+	"slices"
 	"strings"
 	"testing"
+
+	"holdout/internal/voting"
 )
 
 // reshaped is a cluster with a history: a store and a place have left, and a move is under way.
@@ -49,6 +52,24 @@ func TestAFileCarriesALayoutButCannotForgeOne(t *testing.T) {
 	}
 	if _, err := Parse(bytes.ReplaceAll(text, []byte("127.0.0.1"), []byte("10.0.0.1"))); err != nil {
 		t.Errorf("with other addresses: %v", err)
+	}
+}
+
+func TestAFileOfTheFirstReleaseIsReadAfterAForcedRecovery(t *testing.T) {
+	c, err := Load("testdata/recovered.toml")
+	if err != nil {
+		t.Fatal(err)
+	}
+	for name, edit := range map[string]func(*voting.Era){
+		"the end's mark":   func(e *voting.Era) { e.End.Mark = 7 },
+		"a stretch's mark": func(e *voting.Era) { e.Kept[1].Mark = 7 },
+		"a lineage":        func(e *voting.Era) { e.Lineage = voting.Lineage{{Term: 10, First: 1, Last: 9}} },
+	} {
+		other := c.Layout
+		other.Era.Kept = slices.Clone(c.Era.Kept)
+		if edit(&other.Era); c.Agrees(&other) {
+			t.Errorf("the fingerprint leaves out %s", name)
+		}
 	}
 }
 
