@@ -62,11 +62,33 @@ func (w *world) shrinkForOldDisks(noWitness bool) {
 		victims = append(victims, w.at(site.Name))
 	}
 	for _, lost := range victims {
+		if len(w.layout.Sites) == 1 && w.isLastSeatedWitness(lost[0]) {
+			w.demandPauseWithout(lost)
+			continue
+		}
 		w.inflict((*world).cutPower, lost)
 		w.await(spacing, func() bool { return !slices.ContainsFunc(lost, w.seated) })
 		w.run(time.Second)
 		w.demandService("a loss")
 	}
+}
+
+func (w *world) isLastSeatedWitness(n *node) bool {
+	return slices.Equal(w.where(func(n *node) bool { return n.Name.Role() == cluster.RoleWitness && w.seated(n) }), []*node{n})
+}
+
+// demandPauseWithout takes away the last witness of a lone site. That must pause, and go on by itself once the witness is back.
+func (w *world) demandPauseWithout(witness []*node) {
+	away, since := w.inflict((*world).cutPower, witness), w.now()
+	w.run(recoverWithin)
+	for i, name := range w.layout.AllGateways() {
+		if w.tickets.lastSent(i) > since {
+			w.failWithStatus(Durable, "%s acknowledged a write, though the last site's last witness was away", name)
+		}
+	}
+	w.count("pauses for the last site's last witness", 1)
+	w.repair(away)
+	w.demandService("the loss of the last witness")
 }
 
 func imagesOf(nodes []*node) (images []machine.Image) {
