@@ -400,12 +400,24 @@ Under the race detector, with a third of a core, four tests of damaged copies fa
 | `fetch` repeats its question under the same id, twice a second, as a leader does | It had asked anew every 3 s, and ignored the earlier answer. A store gives up a fetch whose asker is silent for 3 s, so one that took longer could never succeed |
 
 With both, those tests passed twice on a third of a core. `patchable` overwrites a record with 1,000 random bytes, where it wrote "later", so that a test can find them in a table.
+
 ## Evidence in format 5
 
 [Witnesses are now heard in format 5](bug-two-old-disks.md). `TestWitnessesAreToldTheReleasedPositionOnlyInItsFormat` demanded the opposite, and is now `TestWitnessesAreToldTheReleasedPositionInEachFormat`.
 What it guarded, that release 1.0.0 is sent nothing that it cannot read, is now tested in `transport`, `wire` and `witness`. `TestALoadedClusterRollsForwardBackAndForwardAtEverySize` is unchanged.
 A quarter of the voting simulator's schedules run in format 5, to show that one old disk is withstood without that evidence. So that they still do, the simulator takes it out of their messages, as for witnesses of 1.0.0.
 
+Checked by an independent review. The inversion was needed, and the test still demands that no unheard evidence is replaced. The simulator's witnesses get what they got before.
+It does not mix witnesses with and without the evidence; only real processes have done that.
+
 ## A store's past in format 5
 
 `TestAStoreKeepsNoPastBeforeTheFormatIsRaised` demanded what made [a recovery refuse](bug-torn-recovery.md) in format 5. Its other half, that release 1.0.0 gets no longer offer, is now `TestNoPastIsOfferedToTheFirstRelease`.
+
+Checked by an independent review. It was needed, and the test of the offer is as strict. But the old test had also kept a roll-back from leaving a past behind, and [that was a bug](bug-stale-past.md), which has its own test now.
+
+## Old disks at every log, with one site
+
+`TestOldDisksAtEveryLog` may first take away every witness, and demanded service after each. In a cluster of one site the last witness keeps its seat, and the site must pause without it, as the README says.
+So the seeds 2199023255606, 2199023255608 and 2199023255614 failed on a right refusal. For that one witness the plot now demands that nothing is acknowledged in 30 s, brings it back, demands service, and goes on.
+Every other schedule is as it was, and the 30 from seed 2199023255600 pass. This change has had no second reader.

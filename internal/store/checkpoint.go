@@ -118,9 +118,26 @@ func (r *replica) loadPast(flushed mark) {
 		}
 		p.remove(name)
 	}
+	// Release 1.0.0 leaves the past as it is, through any number of writes, repairs and forced recoveries.
+	if p.count() > 0 && r.mayRollBack() && !p.passesThrough(flushed.Position) {
+		r.log.Info("dropping checkpoints that do not lead up to the data, as after a run of release 1.0.0")
+		p.dropAll()
+		_ = folder.SyncDirOn(p.files, p.dir)
+	}
 	if len(p.checkpoints) == 0 && r.keepsPast() {
 		r.makeCheckpoint()
 	}
+}
+
+// passesThrough reports whether a flush was made beside this past: each ends where a run of the redo log does.
+func (p *past) passesThrough(flushed voting.Position) bool {
+	for _, s := range p.segments {
+		if s.after.Index < flushed.Index && flushed.Index <= s.last.Index {
+			head := p.readSegment(segmentName(s.after.Index), flushed.Index)
+			return head != nil && head.last.Position == flushed
+		}
+	}
+	return slices.ContainsFunc(p.checkpoints, func(c checkpoint) bool { return c.at.Position == flushed })
 }
 
 // cutTail gives up what the redo log had beyond the flush at which the database was opened. A recovery can go

@@ -491,6 +491,53 @@ func TestStoresThatCrashApartComeToOneStateBeforeAnUpgradeIsFinished(t *testing.
 	l.expectSiteAt(stores, l.recoverFrom(stores))
 }
 
+// The log is lost after a roll-back, and the new release is installed to recover. It must not go back to the roll-back.
+func TestAPastThatTheFirstReleaseLeftBehindIsDropped(t *testing.T) {
+	t.Parallel()
+	l := newLedger(t, 2000, 100*time.Millisecond)
+	l.cluster.Format = format.First
+	l.work(1)
+	stores := l.startSite("two")
+	for _, s := range stores {
+		s.awaitFlushed(l.last())
+		l.eventually("it offers a past", func() bool { return stores[0].reachesOf(s) != nil })
+	}
+	// That release keeps no past, and does not touch the one that it finds.
+	swapPast := func(s *running, leaves, comes string) *vfs.MemFS {
+		dir, disk := s.replica.Load().past.dir, s.crash()
+		if err := disk.MkdirAll(disk.PathJoin(s.dir, comes), 0o755); err != nil {
+			t.Fatal(err)
+		}
+		if err := errors.Join(disk.Rename(dir, disk.PathJoin(s.dir, leaves)), disk.Rename(disk.PathJoin(s.dir, comes), dir)); err != nil {
+			t.Fatal(err)
+		}
+		return disk
+	}
+	for i, s := range stores {
+		stores[i] = s.restartOn(swapPast(s, "left", "none"))
+	}
+	var disks []*vfs.MemFS
+	since := l.work(5)
+	for _, s := range stores {
+		s.awaitFlushed(l.last())
+		disks = append(disks, swapPast(s, "never", "left"))
+		l.work(5)
+	}
+	stores[0].log.silent.Store(true)
+	time.Sleep(reportEvery) // for an Apply that is under way
+	for i, s := range stores {
+		stores[i] = s.restartOn(disks[i])
+	}
+	if end, shares := l.plan(stores); shares != nil && end.Index < since {
+		t.Errorf("a recovery goes back to index %d, though every store has flushed %d", end.Index, since)
+	}
+	for _, s := range stores {
+		if all := s.replica.Load().past.list(); len(all) != 1 || all[0].at.Index < since {
+			t.Errorf("%s has the checkpoints %v, and not one of its present data", s.self, all)
+		}
+	}
+}
+
 // Release 1.0.0 would refuse a longer offer.
 func TestNoPastIsOfferedToTheFirstRelease(t *testing.T) {
 	t.Parallel()
