@@ -6,8 +6,9 @@
 
 **Fix.** The export leaves out an id that it has sent already. The format is unchanged, so older backups still verify, with their old counts. `TestABackupHasEachSettledIDOnce` counted 120 of 100 before.
 
-**Cost.** A hash of each id, and some tens of megabytes at most while a partition is exported. To keep that bound it remembers only a partition's first 1,048,576 ids, so with more than 268 million in all the count can still be too high. A restore takes the repeats as before.
+**Cost.** A hash of each id, and some tens of megabytes at most while a partition is exported. To keep that bound it remembers only a partition's first 1,048,576 ids, so a larger one can still have repeats. A restore takes the repeats as before.
 
 ## The attempt to break it
 
-None yet.
+An independent review read it. No id can be left out that is not in the file already: the fingerprint is 128 bits of SHA-256 over the key's length, the key and the value, and the set is new for each file and each attempt.
+The printed count could still be false, for a large partition or a backup by release 1.0.0. Above 1,048,576 ids in all, or before format 6, the command now says "at most" (`TestABackupsCountOfIDsIsCalledABoundUnlessItIsExact`).

@@ -65,13 +65,17 @@ func verifyCommand() *cobra.Command {
 
 func describeBackup(out io.Writer, b *dump.Backup, verdict string) {
 	t := &b.Tally
+	ids := fmt.Sprint(t.SettledIDs)
+	if b.MayRepeatIDs() {
+		ids = "at most " + ids
+	}
 	fmt.Fprintf(out, `The backup in %s %s.
   id        %s
   of        cluster %s at position %d, %s, after %d writes
-  records   %d accounts, %d open holds, %d settled ids and %d keys, in %.1f MiB
+  records   %d accounts, %d open holds, %s settled ids and %d keys, in %.1f MiB
   money     %v available and %v held
 `, b.Dir, verdict, b.ID, b.Cluster, b.At.Index, time.Unix(0, int64(b.At.Time.OfDay(b.At.Skew))).UTC().Format(time.RFC3339), b.At.Writes,
-		t.Accounts, t.OpenHolds, t.SettledIDs, t.Keys, float64(b.Bytes())/(1<<20), &t.Available, &t.Held)
+		t.Accounts, t.OpenHolds, ids, t.Keys, float64(b.Bytes())/(1<<20), &t.Available, &t.Held)
 	warnOfLack(out, b)
 }
 

@@ -55,6 +55,15 @@ func (m *Manifest) Seed(c *cluster.Cluster) {
 	c.RestoredFrom, c.HashSecret, c.Format = m.ID, m.HashSecret, m.Format
 }
 
+// DistinctIDs is how many settled ids a partition's file can have, and still have each only once.
+const DistinctIDs = 1 << 20
+
+// MayRepeatIDs reports whether the tally of settled ids is only an upper bound. The tally
+// does not say how they are spread over the files, and release 1.0.0 left out no repeats.
+func (m *Manifest) MayRepeatIDs() bool {
+	return m.Tally.SettledIDs > DistinctIDs || m.Tally.SettledIDs > 1 && m.Format < format.Second
+}
+
 // Bytes is the size of all the files.
 func (m *Manifest) Bytes() (sum int64) {
 	for _, f := range m.Files {
