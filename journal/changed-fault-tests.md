@@ -344,7 +344,7 @@ These changed with [the fix](bug-torn-recovery.md). The first three were checked
 | `TestStoresThatCrashApartWithTheirLogKeepTheTotal` | It was an expected failure. The faults and the demand for a total of 200 are the same. It takes its orders from the function that the command uses, and now also demands the very position that both stores had flushed |
 | `TestARecoveryGoesOnFromStoresThatNoLogLeadsUpTo` | The case "writes apart, accepted" demanded a torn recovery. The same stores must now be refused, also by name. Three cases with checkpoints are new |
 | `TestStoresOfTwoHistoriesAreNotPutTogether` | It no longer passes `--accept-torn`, which is gone |
-| `TestTheLastSiteIsKilledUnderLoadAndLosesItsLog` | Changed by that review. It waited to see two stores at different flushes, which two that flush in step may never show, and they could be level again at the kill: with the fix off they were, and only its bookkeeping failed. One store is now killed first, and the other once it has flushed more. Its demands are the same, and with the fix off it now fails at the refusal of stores 307 writes apart |
+| `TestTheLastSiteIsKilledUnderLoadAndLosesItsLog` | Changed by that review. It waited to see two stores at different flushes, which two that flush in step may never show, and they could be level again at the kill: with the fix off they were, and only its bookkeeping failed. One store is now killed first, and the other once it has flushed more. Its demands are the same, and with the fix off it now fails at the refusal of stores 307 writes apart. Checked by a second independent review: as strict, since every demand stands and the stores end further apart. It no longer kills the whole site at one instant |
 
 ## The tests of `logtime` in release 1.0.0, and three stories, read again
 

@@ -25,6 +25,7 @@ type wholeCopy struct {
 	shares        map[cluster.Process]store.Share
 	ahead, behind dump.Moment      // the furthest of the stores, and the least far
 	furthest      dump.Moment      // that any of them has a part of, if only in its redo log
+	common        dump.Moment      // the last that they can all reach, if there is any
 	end           dump.Moment      // that they all come to
 	ledUpTo       bool             // its own log has all that they have applied, though not all of their redo logs
 	excesses      map[string]int64 // by account, of what is held over the open holds
@@ -56,6 +57,7 @@ func (s *survivors) wholeCopies() (all []*wholeCopy) {
 			}
 		}
 		c.furthest = c.ahead
+		c.common, _ = store.Common(s.reaches(c))
 		for _, p := range stores {
 			for _, reach := range s.stores[p].Past {
 				if reach.Through.Index > c.furthest.Index {
@@ -175,9 +177,10 @@ func (r *Recovery) chooseStores(ctx context.Context, o Choice) error {
 			continue
 		}
 		switch err := r.settle(ctx, c); {
-		case err != nil && !settled && !c.ledUpTo:
+		case err != nil && !c.ledUpTo && (!settled || better(c.common)):
 			refusal = errors.Join(refusal, fmt.Errorf("the stores of %s have every partition, and more than any log to go on from: %w. "+
 				"Empty none of them; if they stand at one position, `holdout backup FOLDER --leaderless --from %[1]s` saves them", c.site, err))
+		case c.ledUpTo && log == "" && !r.outdoes(c.end, cluster.LogAt(c.site)): // that log has as much, once they are in touch
 		case err == nil && refusal == nil:
 			if better(c.end) { // how far they had flushed, by which they are sorted, does not tell
 				r.founder, r.copy = cluster.LogAt(c.site), c
@@ -237,10 +240,16 @@ func (r *Recovery) alignStores(ctx context.Context) error {
 
 // whatOfStores says what becomes of the copies that no log leads up to.
 func (r *Recovery) whatOfStores() (text string) {
+	givenUp := func(at dump.Moment) bool {
+		return lacks(r.era, r.kept(), trace{at: positionOf(at), Bulletin: voting.Bulletin{Tally: tallyOf(at)}})
+	}
 	for _, c := range r.wholeCopies() {
-		if (r.copy == nil || c.site != r.copy.site) && lacks(r.era, r.kept(), trace{at: positionOf(c.ahead), Bulletin: voting.Bulletin{Tally: tallyOf(c.ahead)}}) {
+		if (r.copy == nil || c.site != r.copy.site) && (givenUp(c.ahead) || givenUp(c.common)) {
 			text += fmt.Sprintf("THE STORES OF %s HAVE A WHOLE COPY WITH WRITES THAT THIS GIVES UP. To keep those, run `holdout recover --from %[1]s` instead,\n"+
 				"or first `holdout backup FOLDER --leaderless --from %[1]s`.\n", c.site)
+			if c.common.Writes > c.ahead.Writes {
+				text += "Such a backup would lack the last writes, which only their redo logs have.\n"
+			}
 		}
 	}
 	c := r.copy

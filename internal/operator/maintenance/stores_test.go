@@ -131,9 +131,8 @@ func (f *fakeCluster) pastOf(name cluster.Process, from, through voting.Index) {
 	})
 }
 
-// The stores of chi had flushed more than those of ash, which have more in their redo logs.
-func TestOfTwoSitesStoresThoseThatComeFurtherAreChosen(t *testing.T) {
-	f := newFakeClusterOf(t, 2)
+// redoLogsAhead has the stores of chi flush more than those of ash, which have more in their redo logs.
+func (f *fakeCluster) redoLogsAhead() {
 	for site, at := range map[string][2]voting.Index{"chi": {200, 210}, "ash": {190, 260}} {
 		for _, name := range f.Cluster.Stores(site) {
 			f.change(name, func(p *fakeProcess) {
@@ -143,6 +142,11 @@ func TestOfTwoSitesStoresThoseThatComeFurtherAreChosen(t *testing.T) {
 		}
 		f.change(cluster.LogAt(site), func(p *fakeProcess) { p.remains.Stores = nil })
 	}
+}
+
+func TestOfTwoSitesStoresThoseThatComeFurtherAreChosen(t *testing.T) {
+	f := newFakeClusterOf(t, 2)
+	f.redoLogsAhead()
 	if r := f.plan(t, ""); r.era.End.Index != 260 || r.Phrase() != "recover from ash" {
 		t.Fatalf("it would go on from %v, and says:\n%s", r.era.End, r.Warning())
 	}
@@ -204,5 +208,38 @@ func TestFewerWritesOfAnotherLeaderOfTheTermAreLost(t *testing.T) {
 	other := trace{at: voting.Position{Term: 2, Index: 190, Mark: 8}, Bulletin: voting.Bulletin{Tally: voting.Tally{Writes: 140}}}
 	if !lacks(voting.Era{}.SuccessorAt(1, end), voting.Tally{Writes: 150}, other) {
 		t.Error("they pass for the first of the era's own")
+	}
+}
+
+// The stores of ash have flushed less than those of chi, but come further by their redo logs.
+func TestStoresThatComeFurtherAreNotPassedOverInSilence(t *testing.T) {
+	f := newFakeClusterOf(t, 2)
+	f.redoLogsAhead()
+	f.setDown(true, "ash/log")
+	_, err := planRecovery(t.Context(), f.Client, Choice{})
+	wantError(t, err, "start ash/log")
+	if r := f.plan(t, "chi"); r.era.End.Index != 210 || !strings.Contains(r.Warning(), "THE STORES OF ash HAVE A WHOLE COPY") {
+		t.Errorf("it would go on from %v, and says:\n%s", r.era.End, r.Warning())
+	}
+	f.pastOf("ash/store-1", 150, 205)
+	if r := f.plan(t, ""); r.era.End.Index != 210 {
+		t.Errorf("only one store of ash comes further, and it would go on from %v", r.era.End)
+	}
+}
+
+// The log ends at 100, and has not heard from its stores yet. Only one of them has more.
+func TestALogIsNotSetAsideForStoresThatComeLessFar(t *testing.T) {
+	f := newFakeClusterOf(t, 2)
+	f.setDown(true, "ash/log", "sea/log")
+	f.storeAt(0, 95, 95, 95)
+	f.storeAt(1, 40, 40, 40)
+	f.pastOf("chi/store-0", 50, 130)
+	f.pastOf("chi/store-1", 30, 98)
+	f.change("chi/log", func(p *fakeProcess) { p.remains.Stores = nil })
+	_, err := planRecovery(t.Context(), f.Client, Choice{})
+	wantError(t, err, "no store in touch with chi")
+	f.pastOf("chi/store-1", 30, 120)
+	if r := f.plan(t, ""); r.era.End.Index != 120 {
+		t.Errorf("both have more, and it would go on from %v", r.era.End)
 	}
 }
