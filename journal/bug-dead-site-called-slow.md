@@ -8,4 +8,4 @@
 
 ## The attempt to break it
 
-None yet.
+An independent review read it. Both branches drop the site, so no decision changes.

@@ -81,6 +81,10 @@ A gateway now keeps the log's time in its folder, once a minute. No command of i
 It listens at once if its time of day suggests so. The file is only a hint: one that is old, damaged or missing costs what is told above, and nothing else. `fault start` waits for the port, and the word to siblings is true.
 
 **Tests.** `TestARestartedGatewayListensAtOnceAndRidesOutTheOutage`, `TestStartReturnsOnceAGatewayListensForClients`, `TestAGatewayThatDoesNotListenYetSaysSo`; and that an old time dates nothing, `TestAKeptTimeThatIsOldDatesNoCommand`.
-On the demo, all six connections were then served, and the whole restart was a pause. A gateway that was also emptied still refused the command that waited.
+On the demo, all six connections were then served, and the whole restart was a pause. A gateway that was also emptied still refused the command that waited, which [is open](bug-empty-gateway-refuses.md).
 
 **The cost.** A small synced write a minute. In format 5 a gateway hears the log's time only when it registers a stream, so what it keeps may be too old to help.
+
+Another review attacked the kept time, by reading. One from an old disk is only earlier, and so stricter. Another cluster's fails its checksum, and a restore makes a new cluster. The gateway's own clock decides only when the port opens.
+A write that fails is logged and tried again. Release 1.0.0 looks at other files only in a folder that has no `identity.json`.
+One weakness is left, which we have not reproduced: a time kept before a forced recovery is believed after it. That could hide a freeze only if the new era's time is far behind the old one's, and the gateway is frozen with its clock before its first leader.

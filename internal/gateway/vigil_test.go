@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"errors"
 	"net"
 	"strings"
 	"testing"
@@ -8,6 +9,7 @@ import (
 
 	"holdout/internal/cluster"
 	"holdout/internal/engine"
+	"holdout/internal/lab/known"
 	"holdout/internal/wire"
 )
 
@@ -205,6 +207,21 @@ func TestWhatCameBeforeTheFirstLeaderWasHeardNeverRuns(t *testing.T) {
 	idle.send("INCR n").expect("1")
 	old.send("INCR n").expect("2")
 	w.connect().send("INCR n").expect("3")
+}
+
+// Clients are promised a pause, and not an error.
+func TestAGatewayOnAnEmptyFolderRidesOutTheOutage(t *testing.T) {
+	t.Parallel()
+	w := startLeaderless(t, 0)
+	w.await("an open port", w.server.shards.listening.Load)
+	c := w.connect().send("INCR n")
+	w.awaitWaiting(1)
+	w.elect()
+	var seen error
+	if reply := c.read(); reply != "1" {
+		seen = errors.New(reply)
+	}
+	known.Bug(t, "empty-gateway-refuses", "UNAVAILABLE the gateway was frozen or without a leader", seen)
 }
 
 // Its time of day has no say, even if it is far behind the log's time.
