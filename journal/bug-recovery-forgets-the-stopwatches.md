@@ -9,8 +9,12 @@ An independent review killed three sites of the demo, put some survivors' clocks
 
 **Cost.** None.
 
-**What is left.** A site whose clock stands still is as good as dead, and so cannot lead the era that it founds: `recover` then says that writes are still refused. Set its clock right first, or recover from another site.
-
 ## The attempt to break it
 
-None yet.
+A second review read both fixes. Only the words of status depend on the 3 s, and a leader's heartbeats reach each site every 60 ms whatever the settings. It found no way for a stopwatch from an earlier era to end anything early.
+
+It took up what had been left. **A site whose clock stands still cannot lead, yet `recover` would found an era there,** even by its own choice among equal logs. The old voters were then fenced, and writes still refused.
+A log now says in its status that its clock has stood for a second. `recover` prefers an equal log whose clock runs, and otherwise refuses with the remedy, before it changes anything.
+`TestNoEraIsFoundedWhereTheClockStandsStill` fails without that, and `TestARecoveryBesideAClockThatStandsStill` shows that writes resume from another site.
+
+A clock that stops after the plan has been shown is not noticed. `recover` then says that writes are still refused.

@@ -39,6 +39,8 @@ type Status struct {
 	Downfall []string `json:"downfall,omitempty"`
 	Outlook  Outlook  `json:"outlook,omitzero"`
 
+	ClockStill bool `json:"clock_still,omitempty"` // its monotonic clock has stood for a second, so it can win no election
+
 	Hedges uint64       `json:"hedges,omitempty"` // fetches that a leader has sent to second copies in its term
 	Scrub  scrub.Status `json:"scrub,omitzero"`   // only a leader has it
 }
@@ -131,6 +133,7 @@ func (s *Server) describe(core voting.Status) Status {
 	for _, site := range layout.Sites {
 		status.Sites[site.Name] = s.siteStatus(layout, site.Name, core.Sites[site.Host], status.Writes)
 	}
+	s.voter.between(func() { status.ClockStill = s.voter.stillness.still() })
 	s.lookAround(&status)
 	s.describeLinks(&status)
 	return status

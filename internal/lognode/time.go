@@ -135,8 +135,10 @@ func (s *stillness) tick(now voting.Time) {
 	}
 }
 
+func (s *stillness) still() bool { return s.ticks >= stillTicks }
+
 func (s *stillness) noteCandidate() {
-	if s.ticks >= stillTicks && (s.yielded == 0 || s.ticks-s.yielded >= betweenYields) {
+	if s.still() && (s.yielded == 0 || s.ticks-s.yielded >= betweenYields) {
 		s.yielded = s.ticks
 	}
 }

@@ -305,6 +305,32 @@ func TestARecoveryIsMeasuredByTheClocksThatRanThroughIt(t *testing.T) {
 	expect(t, d.Client("den"), "GET k", "v")
 }
 
+// A site whose clock stands still could not lead the era that it founds. It says so, and does not hinder another.
+func TestARecoveryBesideAClockThatStandsStill(t *testing.T) {
+	t.Parallel()
+	d := demotest.Start(t, "--no-delay", "--stores", "1")
+	d.AwaitVoters(topology.Sites()...)
+	expect(t, d.Client("nyc"), "SET k v", "OK")
+	d.AwaitStatus("sea and sjc to have the write", func(s admin.Status) bool {
+		return s.Writes == 1 && s.Sites["sea"].LagWrites == 0 && s.Sites["sjc"].LagWrites == 0
+	})
+	killAtOnce(t, d, "ash", "chi", "dal")
+	d.AwaitStatus("no leader", func(s admin.Status) bool { return s.Leader == "" })
+	d.Fault("clock sjc --step=-2h")
+	demotest.Await(t, "sjc to notice", func() error {
+		if !logStatus(t, d, "sjc").ClockStill {
+			return errors.New("it says that its clock runs")
+		}
+		return nil
+	})
+	awaitStores(t, d, "sea")
+	cmd := demotest.Command(t, "recover", "--from", "sea", "--dir", d.Dir)
+	cmd.Stdin = strings.NewReader("recover from sea\n")
+	must(t, demotest.Spawn(t, cmd).Wait())
+	d.AwaitStatus("den to take writes", func(s admin.Status) bool { return s.Entries["den"].Writable })
+	expect(t, d.Client("den"), "GET k", "v")
+}
+
 // spoil makes the next write of a file in the log's folder fail, until it is mended.
 func spoil(t *testing.T, d *demotest.Demo, log cluster.Process, file string) (mend func()) {
 	draft := filepath.Join(d.Process(log).Dir, file+".tmp")

@@ -48,6 +48,25 @@ func TestARecoveryGoesOnFromTheFurthestLogThatHasItsData(t *testing.T) {
 	f.wantNoOrders(t)
 }
 
+func TestNoEraIsFoundedWhereTheClockStandsStill(t *testing.T) {
+	f := newFakeCluster(t)
+	f.change("ash/log", func(p *fakeProcess) { p.still = true })
+	if got := f.plan(t, "").Phrase(); got != "recover from chi" {
+		t.Errorf("chi has all that ash has, and could lead, but the phrase is %q", got)
+	}
+	_, err := planRecovery(t.Context(), f.Client, Choice{Site: "ash"})
+	wantError(t, err, "the clock of ash stands still")
+
+	f.logEndsAt("ash", voting.Position{Term: 3, Index: 300}, 300) // only the operator may give those up
+	_, err = planRecovery(t.Context(), f.Client, Choice{})
+	wantError(t, err, "the clock of ash stands still")
+	f.change("ash/log", func(p *fakeProcess) { p.still = false })
+	if got := f.plan(t, "").Phrase(); got != "recover from ash" {
+		t.Errorf("its clock runs again, but the phrase is %q", got)
+	}
+	f.wantNoOrders(t)
+}
+
 func TestTheWarningCountsWritesThatOnlyAWitnessHeardOf(t *testing.T) {
 	f := newFakeCluster(t)
 	f.setDown(true, "ash/log", "chi/log")
