@@ -61,12 +61,13 @@ The second hole was also run with real processes, after its fix: a transfer that
 No file that a checkpoint shares is rewritten: ids are only appended, past the manifest. `TestOnARealDiskNeitherAStageNorTheDataChangesTheOthersFiles` checks the data, the stage and `lost-TIME` on a real disk, also in a copy that has lost its links.
 An error of the disk in `data/past`, other than a full one, stops the store as it would anywhere else. The refusals that are left are [a known issue](bug-no-common-position.md).
 
-A second review read those fixes, and found two more holes in the command's choice. Each test failed before its fix.
+A second review read those fixes, and found three more holes in the command's choice. Each test failed before its fix.
 
 | hole | fix | test |
 |---|---|---|
 | **Lost writes.** A site's stores that came further only by their redo logs were passed over without a word, if their log was not started and another site's stores could be used. `--from` gave no warning of them either | it refuses until that log is started or another site is named, and then warns | `TestStoresThatComeFurtherAreNotPassedOverInSilence` |
 | **Lost writes.** A log that had not yet heard from its stores was set aside for them if one redo log had more, though together they came less far | it refuses, as it does without that redo log | `TestALogIsNotSetAsideForStoresThatComeLessFar` |
+| **Lost writes.** Such a log was also passed over for an older site's, or for its own stores, if that other log was usable | it refuses until they are in touch, or a site is named | `TestALogThatHasYetToHearItsStoresIsNotPassedOver` |
 
 By reading alone: an old log that has no leader releases nothing, so it does not make its stores cut their redo logs. A move waits for the log only until that feeds the store again, and a store that is out of room handed nothing on before either.
 The past of a database that is set aside may have an older, sound copy of a damaged block, and goes if room is short. No code reads it there.

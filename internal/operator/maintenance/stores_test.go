@@ -243,3 +243,21 @@ func TestALogIsNotSetAsideForStoresThatComeLessFar(t *testing.T) {
 		t.Errorf("both have more, and it would go on from %v", r.era.End)
 	}
 }
+
+// The log of chi has just started. Its stores run, and it leads up to them.
+func TestALogThatHasYetToHearItsStoresIsNotPassedOver(t *testing.T) {
+	f := newFakeClusterOf(t, 2)
+	f.logEndsAt("chi", voting.Position{Term: 2, Index: 120}, 120)
+	f.storeAt(0, 110, 110, 110)
+	f.storeAt(1, 110, 110, 110)
+	f.change("chi/log", func(p *fakeProcess) { p.remains.Stores = nil })
+	_, err := planRecovery(t.Context(), f.Client, Choice{})
+	wantError(t, err, "has yet to hear from its stores")
+	if r := f.plan(t, "ash"); r.era.End.Index != 100 {
+		t.Errorf("by name, it would go on from %v", r.era.End)
+	}
+	f.logEndsAt("chi", voting.Position{Term: 2, Index: 120}, 120)
+	if r := f.plan(t, ""); r.era.End.Index != 120 {
+		t.Errorf("once they are in touch, it would go on from %v", r.era.End)
+	}
+}
