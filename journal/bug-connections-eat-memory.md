@@ -43,4 +43,5 @@ A chunk with a buffer is never light, so its writer always calls back. Every tes
 
 It also ran an attack for 100 s, with 19,000 connections over TLS from eight hosts. Of them 600 read no replies (of 7 KB to 1 MB, and of 200 short items), 40 sent MULTIs of 12 MB, 160 sent large writes, and the rest left a MULTI of 48 KB open.
 **The gateway's resident memory peaked at 3.17 GiB,** and it took a write at the end. It closed no connection for unread replies, so that limit was not passed. It lost the leader three times, on four cores that it shared with the cluster and the attacker.
-The kernel had up to 1.4 GiB more in the buffers of all the machine's sockets. Linux limits those by the machine's memory (`tcp_mem`), and this one had 125 GiB. No machine of 4 GiB was tried.
+A second run of 170 s had 900 that did not read, mostly of larger replies. That did fill the limit: the gateway closed 291 connections, **peaked at 3.15 GiB,** kept its leader, and took a write at the end.
+The kernel had up to 2.6 GiB more in the buffers of all the machine's sockets. Linux limits those by the machine's memory (`tcp_mem`), and this one had 125 GiB. No machine of 4 GiB was tried.
