@@ -92,3 +92,17 @@ These held. In the simulator: an empty disk in the place of the old one, and a r
 With real processes and no keys: old voters that had been vouched for stopped on an order at second hand, and a second recovery brought them back with the founder dead.
 By reading: an order is no use in another cluster or a restored one, which has a new id; a replay in its own era or a later one is ignored; and no login signs a text that the other side chooses.
 It accepted the proof of what is left. A recovery that is interrupted just after the founder has begun leaves the gateways without the order until the next layout, so they stop only the hosts that restart.
+
+### Those three fixes, and format 5
+
+A further independent review found no wrong answer, and one remedy that said too little.
+
+- **The cost of a retirement is for good,** whether a site or an entry point left, and whether or not the layout still lists it. It arises only while a witness that has a seat is away.
+  With real processes, a last site that had a retired one was back in a second after it and all entry points were killed. With den's witness away it waited, though all sites answered; status said "Start den/witness" and offered `holdout vouch chi`; and den's return ended it in a second.
+  The stories are `last_site_restarts_after_a_retirement` and `after_a_retirement_the_last_site_names_the_absent_witness`. In the simulator, two to four voters with a retired site came back from a power cut, also without one witness.
+- **The case itself held on a cluster that 1.0.0 had made,** still in format 5: the old voter took no write. With the code from before the rule, the same run paid twice. In that format `holdout recover` says "MAY NOT STAY FENCED" all the same, since the old voters may run 1.0.0.
+- **The new remedy left out `--abandon`.** It also shows when the gateways of a recovery that never began have died, and it then named only a second recovery, which can lose writes. `TestTheRemedyForARecoveryThatMayNeverHaveBegunNamesAbandoning` fails without the fix.
+- By reading, a false word of an order can block `--abandon` no more than a false word of an era could before, and the refusal names the process.
+
+One doubt comes from reading alone, and was not tried. The third way also takes the last site to know of every site. After an earlier recovery it may not, if the lost voters had added one and no survivor had heard of that.
+A second recovery from that site, and then an old disk, would be like the case of the retired founder.

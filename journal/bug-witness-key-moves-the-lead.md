@@ -19,3 +19,7 @@ An independent review repeated real cuts in the simulator, and found two costs t
 
 - The third move was damped even if the leader was cut off from *all* entry points, so that nobody was served meanwhile. One thief cannot feign more than one entry point, so that is always urgent: `leader_that_no_client_reaches_always_gives_way`.
 - A damped move counted as one for speed, so a lead that an operator had asked to keep did not move for up to 2 minutes: `kept_lead_gives_way_to_a_repeated_cut`.
+
+A second review tried the liar again, with only two gateways left, with only the liar's own, and with only another. The damper held at 2, 3 and 5 sites, and a kept lead with no fault stayed for a minute.
+Each site has its own count, so five sites settle later: twice in those 18 runs the lead moved 4 times in the minute that the story allows 3 for, with or without the exception for several entry points.
+By reading, a thief with the key of the only *gateway* is no longer damped, but he can refuse every client anyway.

@@ -25,7 +25,7 @@ func (a answers) remedy(s Status, view *lognode.Status) string {
 	if slices.ContainsFunc(slices.Collect(maps.Values(a.gateways)), a.awaitsRecovery) {
 		steps = append(steps, "A forced recovery is unfinished, or its site is down: start that, run `holdout recover` again, or give it up with `holdout recover --abandon`.")
 	} else if strings.Contains(view.Refusal, lognode.MissedRecovery) { // such hosts ignore each other, which looks like a cut
-		return "A forced recovery has shut the old voters out. Start a site that has heard of it, or run `holdout recover` again."
+		return "A forced recovery has shut the old voters out. Start a site that has heard of it, or run `holdout recover` again, with --abandon if it never began."
 	}
 	if silent := slices.DeleteFunc(s.needed(view), func(p cluster.Process) bool { return a.up[p] }); len(silent) > 0 {
 		steps = append(steps, "Start "+andProcesses(s.cluster, silent)+".")

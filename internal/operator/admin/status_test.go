@@ -108,6 +108,15 @@ func TestALastSiteThatRunsButHasLostSomethingIsToldWhatToDo(t *testing.T) {
 	}
 }
 
+// The gateways that an interrupted recovery had fenced have died. To recover again could lose writes, and to abandon it loses none.
+func TestTheRemedyForARecoveryThatMayNeverHaveBegunNamesAbandoning(t *testing.T) {
+	s, log := newScene(t), lognode.Status{Site: "b", Voters: []string{"b"}, Refusal: lognode.MissedRecovery}
+	s.logSays(log)
+	if remedy := s.expect("NOT WRITABLE", "", log.Voters, Down, Voting, Down).Remedy; !strings.Contains(remedy, "--abandon") {
+		t.Errorf("the remedy is: %s", remedy)
+	}
+}
+
 func TestALeaderWithoutAGatewayIsNotWritable(t *testing.T) {
 	s := newScene(t)
 	s.logSays(lastSite)
