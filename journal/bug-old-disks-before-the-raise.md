@@ -21,4 +21,9 @@ Not built, for a leader on 1.0.0: a gateway could follow each write with a read,
 
 ## The attempt to break it
 
-Nobody but its author has tried yet.
+An independent review found no hole in this fix. It read every sender of the five messages: each that can have a tail goes through `SendWithTail`, none is relayed, and nothing follows the tail in format 5.
+A witness's position stays true however old it is, and counts only in its own era.
+
+With real processes under load, three voters on the new release went back to old disks while all entry points ran 1.0.0 but one witness, and then but one gateway. Each time they refused, and served once the newest disks were back.
+A cluster was also rolled forward and back by kills, and had an election, a move, a rebuild and a forced recovery on 1.0.0. It was rolled forward, raised and restarted, with no wrong answer.
+So was one with TLS that was recovered on the new release before it went back. Backups of each release were restored by the other, and those clusters rolled both ways. The first attempt met [another bug](bug-recovered-file-is-refused.md).

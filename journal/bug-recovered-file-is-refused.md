@@ -7,7 +7,7 @@ The new release said the same of a file with 1.0.0's fingerprint. So a cluster t
 
 **Fix.** The text is spelt out as 1.0.0 printed it. Marks and a lineage add a line only if there are any, which takes format 6.
 
-**Test.** `TestAFileOfTheFirstReleaseIsReadAfterAForcedRecovery`. The binary of 1.0.0 was seen to accept its file.
+**Test.** `TestAFileOfTheFirstReleaseIsReadAfterAForcedRecovery`. The binary of 1.0.0 was seen to accept its file, and the review's case then held.
 
 **Cost.** None. We searched for other checksums over a printed struct, and found none.
 

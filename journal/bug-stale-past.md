@@ -9,7 +9,7 @@ Such a past also knows nothing of a repair or a forced recovery under 1.0.0, so 
 **Fix.** Each flush ends where a run of the redo log does. Until format 6 is active, a store that opens at any other position drops its past, and makes a checkpoint of what it has.
 The command then refuses such stores, as [the guide](../docs/maintenance.md#the-last-log-is-lost) says of those that crashed on 1.0.0.
 
-**Test.** `TestAPastThatTheFirstReleaseLeftBehindIsDropped`. With the rule forced on in the other tests of `rewind_test.go`, no crash or power cut cost a store its past.
+**Test.** `TestAPastThatTheFirstReleaseLeftBehindIsDropped`. With the rule forced on in the other tests of `rewind_test.go`, no crash or power cut cost a store its past. The review's case was then refused, with real processes.
 
 **Cost.** In format 5, a redo log whose end is damaged, or was left out for want of room, costs the older checkpoints too.
 

@@ -59,6 +59,7 @@ An independent review then read the code, and found seven holes. Each test faile
 In 96 random scenes with power cuts, moves, partitions in two copies, repairs by the scrub and an order that was interrupted, 82 came to exactly a state of the log. The other 14 were refused, each with a repair among its last two faults.
 The second hole was also run with real processes, after its fix: a transfer that only the redo logs had was kept.
 No file that a checkpoint shares is rewritten: ids are only appended, past the manifest. `TestOnARealDiskNeitherAStageNorTheDataChangesTheOthersFiles` checks the data, the stage and `lost-TIME` on a real disk, also in a copy that has lost its links.
+A review of roll-backs found that [a past which 1.0.0 had left behind was taken up again](bug-stale-past.md). Through an election, a move and a rebuild, that release changed no file in `data/past`.
 An error of the disk in `data/past`, other than a full one, stops the store as it would anywhere else. The refusals that are left are [a known issue](bug-no-common-position.md).
 
 A second review read those fixes, and found three more holes in the command's choice. Each test failed before its fix.

@@ -12,4 +12,4 @@
 
 ## The attempt to break it
 
-Nobody but its author has tried yet.
+An independent review read it, and ran nothing. The side with the later terms need not be the false one, since the true one leaps terms too after a power cut. Status says "most likely", has the operator make sure, and keeps the stopped side's folders, so that was left.
