@@ -87,4 +87,5 @@ On the demo, all six connections were then served, and the whole restart was a p
 
 Another review attacked the kept time, by reading. One from an old disk is only earlier, and so stricter. Another cluster's fails its checksum, and a restore makes a new cluster. The gateway's own clock decides only when the port opens.
 A write that fails is logged and tried again. Release 1.0.0 looks at other files only in a folder that has no `identity.json`.
-One weakness is left, which we have not reproduced: a time kept before a forced recovery is believed after it. That could hide a freeze only if the new era's time is far behind the old one's, and the gateway is frozen with its clock before its first leader.
+It found one weakness: a time kept before a forced recovery was believed after it. That could hide a freeze if the new era's time is far behind the old one's, and the gateway is frozen with its clock before its first leader. No second payment was reproduced.
+The kept time now counts only in its own era: `TestATimeKeptBeforeARecoveryDatesNoCommand`. So after a recovery a gateway starts as on an empty folder, and `holdout recover` waits up to 2 s more for the gateways that run.

@@ -22,6 +22,7 @@ import (
 // format, the clock accounts for none of the time between two streams.
 //
 // What came before the gateway first heard the log's time is no older than a time that it heard in an earlier run, and kept.
+// That must be of the same era, since a recovery may take the log's time back.
 // Without a recent one, nothing can date it. So the port then stays shut until that first hearing.
 // If it has had to open sooner, to say that there is no leader, the hearing counts as the end of a freeze.
 
@@ -98,7 +99,7 @@ func (s *Server) keepTime(ctx context.Context) {
 	}
 	for kept := v.kept; ; {
 		if logs := v.latest(); logs != kept {
-			if err := s.folder.KeepHint(uint64(logs)); err != nil {
+			if err := s.folder.KeepHint(s.era, uint64(logs)); err != nil {
 				s.cfg.Logger.Warn("cannot keep the log's time for the next start", "error", err)
 			} else {
 				kept = logs

@@ -10,6 +10,7 @@ import (
 	"holdout/internal/cluster"
 	"holdout/internal/engine"
 	"holdout/internal/lab/known"
+	"holdout/internal/voting"
 	"holdout/internal/wire"
 )
 
@@ -242,7 +243,7 @@ func TestAGatewayThatStartsInAFailoverRefusesNoCommand(t *testing.T) {
 
 // restartLeaderless starts another gateway on the same folder, once the first has let go of it.
 func (w *world) restartLeaderless() {
-	w.await("the log's time to be kept", func() bool { return w.server.folder.Hint() != 0 })
+	w.await("the log's time to be kept", func() bool { return w.server.folder.Hint(w.server.era) != 0 })
 	w.stop()
 	w.do(func() { w.leader = "" })
 	var next *Server
@@ -275,6 +276,27 @@ func TestAKeptTimeThatIsOldDatesNoCommand(t *testing.T) {
 	w.passUnnoticed(w.retention())
 	w.elect()
 	c.expect("-UNAVAILABLE the gateway was frozen...")
+}
+
+// A recovery may have taken the log's time back by as much as a freeze then lasts.
+func TestATimeKeptBeforeARecoveryDatesNoCommand(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t)
+	w.await("the log's time to be kept", func() bool { return w.server.folder.Hint(w.server.era) != 0 })
+	w.stop()
+	layout := w.server.cfg.Layout.Current()
+	founder := layout.Sites[0].Host
+	cfg := w.server.cfg
+	cfg.Layout = cluster.NewLive(layout.InEra(voting.Era{Number: voting.NumberAfter(0, time.Time{}, founder), Founder: voting.ID(founder)}))
+	var next *Server
+	w.await("the folder", func() bool {
+		next, _ = open(cfg, 1, w.server.limits)
+		return next != nil
+	})
+	if next.shards.vigil.kept != 0 {
+		t.Error("it would date commands by the old era's time")
+	}
+	w.start(next)
 }
 
 func TestOnlyAKeptTimeCloseToTheFirstHeardSparesTheRefusal(t *testing.T) {
