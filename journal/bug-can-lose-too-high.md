@@ -53,3 +53,8 @@ A second review read the second fix. It can only lower "can lose": the graph hee
 
 A third review looked for a "can lose" that stays too low. With real processes it was right on an idle cluster, 14 s after each of four losses, and within 9 s of the sites' return. In a roll from 1.0.0 it was back within 5 s of each of seven restarts.
 By reading, one case lasts: an entry point whose only gateway dies while its link is unproven is not counted on until a gateway is back there.
+
+A fourth review **found that the third fix took pauses for links.** Two sites that had each paused once both told of loss between them. With real processes and two pauses of 0.9 s, "can lose" was 2 for 37 s; before that fix it was 4 again after 6 s.
+A stall now counts for 40 s only if both ends ran meanwhile. A site knows of its own pause, sees another's as a gap in the times of its probes, and takes a witness to have paused unless another site saw no loss there. It was then 4 again after 8 s.
+The test is `TestAStallIsHeldAgainstALinkOnlyIfBothEndsRan`. The cost is that a link's stall within a second of a pause counts as one resend.
+After the start, after each of four kills and after a restart, "can lose" was right as soon as before links had to be proven, within half a second either way.

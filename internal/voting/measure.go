@@ -88,11 +88,13 @@ type resends struct {
 	count float64
 	at    time.Duration
 	late  bool
+	stall time.Duration // when one ended that has yet to be judged, or zero
 }
 
 const (
 	resendDelay = 170 * time.Millisecond // a little under TCP's least timeout
-	stall       = 600 * time.Millisecond // two of them in a row, which counts for all that are remembered
+	stall       = 600 * time.Millisecond // two of them in a row, which counts for all that are remembered, unless a host paused
+	stallNews   = time.Second            // how long before or after its end that may become known
 	// One is forgotten in each resendMemory, so a host that pauses now and then never adds up to manyResends.
 	resendMemory             = 8 * time.Second
 	manyResends, mostResends = 3, 8
@@ -103,10 +105,25 @@ func (r *resends) add(delay, now time.Duration) {
 	r.count, r.at = max(0, r.count-float64(now-r.at)/float64(resendMemory)), now
 	if delay >= resendDelay && !r.late {
 		if r.count = min(r.count+1, mostResends); delay >= stall && delay <= outage {
-			r.count = mostResends
+			r.stall = now
 		}
 	}
 	r.late = delay >= resendDelay || r.late && delay >= resendDelay/2
+}
+
+// judgeStall holds a stall against a link only if both ends ran meanwhile. A site that paused shows a gap
+// in the times of its probes, which a link only delays. A witness that paused is late for every site.
+func (n *Node) judgeStall(h Host) {
+	l := n.links[h]
+	ended := l.resends.stall
+	if ended == 0 || n.awake < ended+stallNews {
+		return
+	}
+	l.resends.stall = 0
+	if woke := max(n.woke, l.woke); woke != 0 && woke >= ended-stallNews || n.cfg.Witnesses.Has(h) && !n.promptElsewhere(h) {
+		return
+	}
+	l.resends.count = mostResends
 }
 
 // SlightLoss is the percentage of one lost probe. It is the least that a site tells of a link that keeps resending.

@@ -83,3 +83,47 @@ func TestALinkThatKeepsResendingIsToldFromAHostThatPauses(t *testing.T) {
 		}
 	}
 }
+
+// Or else two sites that had each paused once would both tell of loss between them, and lower "can lose" for 40 s.
+func TestAStallIsHeldAgainstALinkOnlyIfBothEndsRan(t *testing.T) {
+	const length, trip = time.Second, 30 * time.Millisecond
+	for name, test := range map[string]struct {
+		of, pauses Host
+		want       uint8
+	}{
+		"the link to a site":    {2, 0, SlightLoss},
+		"the link to a witness": {4, 0, DoubtfulLoss},
+		"this site":             {2, 1, 0},
+		"the other site":        {2, 2, 0},
+		"the witness":           {4, 4, 0},
+	} {
+		n := &Node{links: [MaxHost + 1]*link{2: newLink(0), 3: newLink(0), 4: newLink(0)}}
+		n.cfg = Config{Host: 1, Sites: Hosts(1, 2, 3), Witnesses: Hosts(4), Timing: DefaultTiming()}
+		run := func(length time.Duration, silent Host, lossElsewhere uint8) {
+			for range length / probeEvery {
+				n.now, n.awake, n.unticked = n.now+probeEvery, n.awake+probeEvery, 0
+				n.onProbe(3, &Probe{Sent: n.now, Reach: Reach{Hears: Hosts(4), Links: []Link{{To: 4, Loss: lossElsewhere}}}})
+				if silent != 2 || test.pauses != 2 {
+					n.onProbe(2, &Probe{Sent: n.now})
+				}
+				for h := range n.others().without(silent).All() {
+					n.heard(h, n.now-trip)
+				}
+			}
+		}
+		run(5*time.Second, 0, 0)
+		sent := n.now
+		if test.pauses == 1 {
+			n.advance(n.now + length)
+		} else {
+			run(length, test.of, 0)
+		}
+		n.heard(test.of, sent)
+		if test.pauses == 4 {
+			run(5*time.Second, 0, SlightLoss)
+		}
+		if run(15*time.Second, 0, 0); n.lossTo(test.of) != test.want {
+			t.Errorf("after a stall of %s, the loss is %d%%, not %d%%", name, n.lossTo(test.of), test.want)
+		}
+	}
+}
