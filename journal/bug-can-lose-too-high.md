@@ -58,3 +58,4 @@ A fourth review **found that the third fix took pauses for links.** Two sites th
 A stall now counts for 40 s only if both ends ran meanwhile. A site knows of its own pause, sees another's as a gap in the times of its probes, and takes a witness to have paused unless another site saw no loss there. It was then 4 again after 8 s.
 The test is `TestAStallIsHeldAgainstALinkOnlyIfBothEndsRan`. The cost is that a link's stall within a second of a pause counts as one resend.
 After the start, after each of four kills and after a restart, "can lose" was right as soon as before links had to be proven, within half a second either way.
+On a machine so busy that probes come 300 ms late, it is too low with and without these fixes, since those probes count as lost. `TestStatus` failed once on such a machine.

@@ -44,3 +44,7 @@ These held:
 - **Promise 1 after the 7.5 s.** In the simulator, three sites of five died 15 s apart, the first while 4 MB crossed a link of 1.1, 2 or 4 Mbit/s.
 - **Healthy clusters.** On a busy machine, 24 writes of 1 to 4 MB were all served within a second: at five sites down to one, just after each election, and after the sites' return. In virtual time, none of 64 writes of 4 MB was refused on links of 16 Mbit/s.
 - **Beside 1.0.0.** So were 21 more, under a new leader, while three sites were rolled one process at a time.
+
+A second review tried to make the 10 s cost a copy or an election on steady links, with real processes, and could not. Of 28 writes of 4 MB, none cost a seat, and the slowest took 6.1 s.
+All were served with the demo's delays (1.1 s), with round trips of 200 and 400 ms (2.7 s), and with every link at 7 to 10 Mbit/s. Beside a stream of 100 KB writes, one voter's link of 7.5 Mbit/s had four of six refused, and one of 5.5 all six.
+The demo's links have no slow start, so real TCP over long round trips is still untried.

@@ -329,7 +329,7 @@ These were checked by an independent review.
 - `TestALinkThatStallsNowAndThenNeverLooksSteady` asks 3% of a link between sites where it asked 4, but `Downfall` counts on no link of which both ends tell 3, and a stall delays the probes of both. What it no longer covers is the new expected failure. Together they are as strict.
 - The judge is the same for all older schedules, which retire nothing. It does not yet demand service of a gateway that was added.
   The retirement rule is right, by reading: a change to one voter cannot be withdrawn, and that voter cannot serve without its only store. `TestReshaping` still strikes during such a change. The seed that failed was not recorded, and so not replayed.
-- The new plot `HugeWrite` excused the thin voter's seat whenever the leader was the site lost. That was too wide: it now does so only if the write was not refused. Nobody else has checked this.
+- The new plot `HugeWrite` excused the thin voter's seat whenever the leader was the site lost. That was too wide: it now does so only if the write was not refused. A second independent review checked this, by reading: it fails wherever it failed before, and waits as long. It still excuses a seat that is lost with the leader after the write had crossed.
 
 ## The check's story `growth`
 
