@@ -104,5 +104,6 @@ A further independent review found no wrong answer, and one remedy that said too
 - **The new remedy left out `--abandon`.** It also shows when the gateways of a recovery that never began have died, and it then named only a second recovery, which can lose writes. `TestTheRemedyForARecoveryThatMayNeverHaveBegunNamesAbandoning` fails without the fix.
 - By reading, a false word of an order can block `--abandon` no more than a false word of an era could before, and the refusal names the process.
 
-One doubt comes from reading alone, and was not tried. The third way also takes the last site to know of every site. After an earlier recovery it may not, if the lost voters had added one and no survivor had heard of that.
-A second recovery from that site, and then an old disk, would be like the case of the retired founder.
+One more hole was found by reading alone. The third way also takes the last site to know of every site. After an earlier recovery it may not, if the lost voters had added one and no survivor had heard of that.
+A second recovery from that site, and then an old disk, would be like the case of the retired founder. So the third way now holds only in the first era, at the same cost as after a retirement.
+`TestAfterARecoveryNobodyKnowsThatAllSitesAnswer` fails without that. The scene itself has not been played, and the simulator cannot add a site behind a survivor's back.

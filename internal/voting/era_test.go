@@ -78,3 +78,14 @@ func TestShownTermsRiseAndFitAFloat(t *testing.T) {
 		t.Error("a cluster that was never recovered does not show its own terms")
 	}
 }
+
+// The lost voters may have added a site that no survivor has heard of, and that site can found the next era.
+func TestAfterARecoveryNobodyKnowsThatAllSitesAnswer(t *testing.T) {
+	b, sites := newBench(1, 2), Hosts(1, 2)
+	if !b.unfenced(sites).Has(3) {
+		t.Error("in the first era all sites answer, and a silent witness is feared")
+	}
+	if b.term = (Era{Number: NumberAfter(0, time.Time{}, 1)}).FirstTerm(); b.unfenced(sites).Has(3) {
+		t.Error("in a later era, a silent witness is taken to know of no recovery")
+	}
+}

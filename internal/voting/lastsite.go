@@ -71,10 +71,11 @@ func (n *Node) lastResort(p *plan) HostSet {
 
 // unfenced is those who answer, and so are in no later era. If all sites do, that stands for everybody:
 // the founder of such an era would be among them, and be the one old disk. Not so once a host has
-// left for good: it may be a site that never heard of that, and can still found one.
+// left for good: it may be a site that never heard of that, and can still found one. Nor after a recovery,
+// which may have lost the news of a site that was added.
 func (n *Node) unfenced(answered HostSet) HostSet {
 	left := (n.cfg.Retired | n.members.Retired) &^ (n.cfg.Sites | n.cfg.Witnesses)
-	if left == 0 && (n.cfg.Sites|n.members.Sites)&^answered == 0 {
+	if left == 0 && n.term.Era() == 0 && (n.cfg.Sites|n.members.Sites)&^answered == 0 {
 		return ^HostSet(0)
 	}
 	return answered
