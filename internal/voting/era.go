@@ -89,8 +89,12 @@ func NumberAfter(latest uint64, ordered time.Time, h Host) uint64 {
 	return max(latest/100+1, uint64(max(0, ordered.Sub(eraEpoch)/time.Second)))*100 + uint64(h)
 }
 
-// LeavesNumbers reports whether many more recoveries can be numbered after an era.
-func LeavesNumbers(era uint64) bool { return era < countLimit/eraTerms-100*24*60*60 }
+// LeavesNumbers reports whether many more recoveries can be numbered after an era,
+// or nearly as many as after a known one, which holds for any recovery that was numbered just after that.
+func LeavesNumbers(era, known uint64) bool {
+	const reserve, step = 100 * 24 * 60 * 60, 10_000 // ShownEra carries by less than a step
+	return era < countLimit/eraTerms-reserve || era <= known+step
+}
 
 // Validate reports an era that no recovery could have made.
 func (e Era) Validate() error {

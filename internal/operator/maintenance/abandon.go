@@ -21,6 +21,10 @@ import (
 func AbandonRecovery(ctx context.Context, client *operation.Client) (freed []cluster.Process, err error) {
 	s, client := survey(ctx, client)
 	veto := lognode.Veto{After: s.layout.Era.Number}
+	known := veto.After // which a false era, abandoned earlier, may have carried close to the end
+	for _, log := range s.layout.Logs() {
+		known = max(known, s.hearsay[log].Abandoned)
+	}
 	for _, p := range s.layout.Processes() {
 		switch era := s.hearsay[p].Era; {
 		case s.hearsay[p].Ordered > veto.After:
@@ -28,14 +32,14 @@ func AbandonRecovery(ctx context.Context, client *operation.Client) (freed []clu
 		case era <= veto.After:
 		case p.Role() != cluster.RoleGateway || s.hearsay[p].Begun:
 			return nil, fmt.Errorf("the recovery has begun, as %s shows, and cannot be undone; start its site, or recover again from another", p)
-		case !voting.LeavesNumbers(era):
+		case !voting.LeavesNumbers(era, known):
 			return nil, fmt.Errorf("%s names era %d, which no recovery has had: stop it, and suspect that its key was stolen", p, era)
 		default:
 			freed, veto.Through = append(freed, p), max(veto.Through, era)
 		}
 	}
 	for _, host := range append(s.running(cluster.RoleWitness), s.layout.Logs()...) { // they may heed a gateway that has died since
-		if heard := s.hearsay[host]; heard.Fence > max(heard.Abandoned, veto.After) && voting.LeavesNumbers(heard.Fence) {
+		if heard := s.hearsay[host]; heard.Fence > max(heard.Abandoned, veto.After) && voting.LeavesNumbers(heard.Fence, known) {
 			veto.Through = max(veto.Through, heard.Fence)
 		}
 	}

@@ -2,6 +2,7 @@ package maintenance
 
 import (
 	"slices"
+	"sort"
 	"strings"
 	"testing"
 	"time"
@@ -243,6 +244,19 @@ func TestAFalseEraThatIsAbandonedDoesNotBarEveryRecovery(t *testing.T) {
 	f.interrupt(t)
 	if _, err := AbandonRecovery(t.Context(), f.Client); err != nil || f.eraOf("nyc/gateway") != 0 {
 		t.Fatalf("the gateway is in era %d: %v", f.eraOf("nyc/gateway"), err)
+	}
+}
+
+// Every true recovery is then numbered among those that are kept in reserve.
+func TestTheHighestEraThatCanBeAbandonedLeavesLaterOnesAbandonable(t *testing.T) {
+	f := newFakeCluster(t)
+	highest := sort.Search(1<<50, func(era int) bool { return !voting.LeavesNumbers(uint64(era), 0) }) - 1
+	f.layouts["ash/log"].NoteFence(uint64(highest))
+	for range 3 {
+		if _, err := AbandonRecovery(t.Context(), f.Client); err != nil || f.eraOf("nyc/gateway") != 0 {
+			t.Fatalf("the gateway is in era %d: %v", f.eraOf("nyc/gateway"), err)
+		}
+		f.interrupt(t)
 	}
 }
 
