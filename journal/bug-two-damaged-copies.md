@@ -53,7 +53,8 @@ In 60 more pairs, records and ids had to be patched. In 45 of those the power fa
 
 `ids-tail.hashes` held with the power cut before each write, with block numbers used again, and with no room for it at a start. That 1.0.0 removes it before it uses a number again, and that a checkpoint's link to it can do no harm, was read and not run.
 
-Checksums do not name the store. So another store's file of ids, or a table of just the right size, would be believed, by a sound store too. The runbook now says whose file to put back.
+It also found that [checksums did not name the store](bug-wrong-file-put-back.md).
+A second reader compared the check of the tables' sizes with Pebble's source. Its complaint lists every table of the wrong size, not only the first, and a name that matches by mistake only refuses more. A table of the right size is still believed.
 
 A later review attacked the rule that a damaged database makes no room on the offer of a store that is out of service. Two such stores, both short of room, began their copies, and then lost power together three times at random moments, with new damage after the first two.
 In 10 of 10 runs both ended with all the data. That was before the patches, and it missed the sibling above.

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"holdout/internal/clock"
+	"holdout/internal/format"
 	"holdout/internal/keyhash"
 	"holdout/internal/process"
 )
@@ -23,6 +24,7 @@ type environment struct {
 	sharesSite func() bool
 	// mayRollBack reports whether release 1.0.0 can still run on the folder. It is set with sharesSite.
 	mayRollBack func() bool
+	salted      func() bool // see ids.Options
 }
 
 func newEnvironment(config process.Config, on shelf, t tuning, stop func(error)) (environment, error) {
@@ -30,7 +32,8 @@ func newEnvironment(config process.Config, on shelf, t tuning, stop func(error))
 	if memoryBytes < minMemoryBytes {
 		return environment{}, fmt.Errorf("store_memory must be at least %d MiB", minMemoryBytes>>20)
 	}
-	return environment{shelf: on, secret: config.Layout.Current().HashSecret, budget: divide(memoryBytes), tuning: t, clock: config.Clock, log: config.Logger, stop: stop}, nil
+	salted := func() bool { return config.Layout.Current().Format >= format.Second }
+	return environment{salted: salted, shelf: on, secret: config.Layout.Current().HashSecret, budget: divide(memoryBytes), tuning: t, clock: config.Clock, log: config.Logger, stop: stop}, nil
 }
 
 // tuning holds the times that tests shorten or lengthen.

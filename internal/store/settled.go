@@ -37,6 +37,7 @@ func (r *replica) openSettled(manifest []byte) (err error) {
 		Files: r.shelf.files, Dir: r.shelf.current(), Secret: r.secret, MemoryBytes: r.budget.ids - r.budget.ids/holdFilterShare,
 		Until:  func(value []byte) int64 { return int64(engine.ForgetAt(value)) },
 		Failed: func(err error) { _ = r.check(err) },
+		Salted: r.salted,
 	}, manifest)
 	return err
 }

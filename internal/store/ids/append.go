@@ -2,6 +2,8 @@ package ids
 
 import (
 	"fmt"
+	"math"
+	"math/rand/v2"
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -117,7 +119,7 @@ func (w *appender) fillBlock(records []Record, order []hashed) []hashed {
 	}
 	clear(w.blocks[len(w.blocks) : start+blockBytes])
 	w.blocks = w.blocks[:start+blockBytes]
-	sign(w.open.file.name, int64(w.open.blocks()), w.blocks[start:])
+	sign(w.open.file.name, w.open.salt, int64(w.open.blocks()), w.blocks[start:])
 	w.open.end++
 	return order
 }
@@ -139,8 +141,22 @@ func (a *Archive) roll() error {
 	if err != nil {
 		return err
 	}
-	w.open, w.born = generation{extent: extent{end, end}, file: newFile(handle, name, blockBytes)}, w.now
+	var s salt
+	if a.Salted != nil && a.Salted() {
+		s = 1 + rand.N[salt](math.MaxUint32)
+	}
+	w.open, w.born = generation{extent: extent{end, end}, salt: s, file: newFile(handle, name, blockBytes, s)}, w.now
 	return a.syncDir()
+}
+
+// saltOf is for the appender, whose newest blocks no snapshot has yet. It is zero for a block that has lapsed.
+func (a *Archive) saltOf(block uint64) salt {
+	if open := &a.appender.open; open.file != nil && block >= open.first {
+		return open.salt
+	} else if g := a.head().generationOf(block); g != nil {
+		return g.salt
+	}
+	return 0
 }
 
 func (w *appender) sync() error {
@@ -186,14 +202,14 @@ func (a *Archive) index(block uint64, hashes []uint64) error {
 		a.appender.tail.end()
 	}
 	t.add(block, hashes)
-	a.appender.tail.add(block, hashes)
+	a.appender.tail.add(block, a.saltOf(block), hashes)
 	return nil
 }
 
 func (a *Archive) spill(t *table, blocks extent) error {
 	sorted := t.sorted()
 	defer sorted.free()
-	shape := runShape{extent: blocks, counts: t.counts}
+	shape := runShape{extent: blocks, salt: a.saltOf(blocks.end - 1), counts: t.counts}
 	w, err := a.createRun(shape, a.filterForSpill(uint64(len(sorted.words))))
 	if err != nil {
 		return err

@@ -191,7 +191,7 @@ func FuzzFiles(f *testing.F) {
 	f.Fuzz(func(t *testing.T, manifest, records, entries, summary []byte) {
 		files, block := vfs.NewMem(), make([]byte, blockBytes)
 		copy(block, records)
-		sign(generationName(0), 0, block)
+		sign(generationName(0), 0, 0, block)
 		replace(files, generationName(0), block)
 
 		name, pages := runName(extent{0, 1}), make([]byte, (1+summaryPages)*pageBytes)
@@ -200,7 +200,7 @@ func FuzzFiles(f *testing.F) {
 		for i, words := range []int{len(entries) / 8, pageWords, pageWords, summaryWords - 2*pageWords} {
 			p := pages[i*pageBytes:][:pageBytes]
 			copy(p[8*pageWords:], []byte{byte(words), 0, byte(min(i, summaryPage)), 0})
-			sign(name, int64(i), p)
+			sign(name, 0, int64(i), p)
 		}
 		replace(files, name, pages)
 

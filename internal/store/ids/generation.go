@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"math"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -54,6 +55,7 @@ func visitRecords(block []byte, visit func(key, value []byte) bool) bool {
 type generation struct {
 	extent
 	until int64 // when the last of its records lapses
+	salt  salt
 	file  *file
 }
 
@@ -65,13 +67,13 @@ func (a *Archive) openGeneration(g generation) error {
 	if err != nil {
 		return err
 	}
-	g.file = newFile(handle, name, blockBytes)
+	g.file = newFile(handle, name, blockBytes, g.salt)
 	a.change(func(s *Snapshot) { s.generations = append(s.generations, g) })
 	return g.file.read(int64(g.blocks()-1), make([]byte, blockBytes)) // it may have been cut short
 }
 
 // encodeManifest lists each partition's first block, and then consecutive
-// generations, the last of which stops at end.
+// generations, the last of which stops at end. A zero and a salt precede each that has one.
 func encodeManifest(firsts *firstBlocks, generations []generation, end uint64) (b []byte) {
 	for _, first := range firsts {
 		b = codec.AppendUint(b, first+1) // dropped takes one byte this way
@@ -82,6 +84,9 @@ func encodeManifest(firsts *firstBlocks, generations []generation, end uint64) (
 	}
 	b = codec.AppendUint(b, first)
 	for _, g := range generations {
+		if g.salt != 0 {
+			b = codec.AppendUint(append(b, 0), uint64(g.salt))
+		}
 		b = codec.AppendInt(codec.AppendUint(b, g.blocks()), g.until)
 	}
 	return b
@@ -100,11 +105,15 @@ func decodeManifest(manifest []byte) (firsts firstBlocks, generations []generati
 	}
 	live.first = r.Uint()
 	for live.end = live.first; r.Len() > 0; {
-		blocks, until := r.Uint(), r.Int()
-		if blocks == 0 || blocks > maxBlock || live.end > maxBlock {
+		blocks, s := r.Uint(), uint64(0)
+		if blocks == 0 {
+			s, blocks = r.Uint(), r.Uint()
+		}
+		until := r.Int()
+		if blocks == 0 || s > math.MaxUint32 || blocks > maxBlock || live.end > maxBlock {
 			r.Fail()
 		}
-		generations = append(generations, generation{extent: extent{live.end, live.end + blocks}, until: until})
+		generations = append(generations, generation{extent: extent{live.end, live.end + blocks}, until: until, salt: salt(s)})
 		live.end += blocks
 	}
 	if r.Finish() != nil || live.end > maxBlock {

@@ -82,7 +82,7 @@ func (w *walk) blameTail() {
 	if len(w.bad) == 0 {
 		return
 	}
-	listed := w.snapshot.archive.readTail()
+	listed := w.snapshot.readTail()
 	for _, block := range w.bad {
 		w.losses.Unknown = w.losses.Unknown || listed[block] == nil
 		for _, hash := range listed[block] {
@@ -116,7 +116,7 @@ func (a *Archive) loadDamaged(generations []generation, live extent) error {
 		} else if err != nil {
 			return err
 		}
-		g.file = newFile(handle, name, blockBytes)
+		g.file = newFile(handle, name, blockBytes, g.salt)
 		a.change(func(s *Snapshot) { s.generations = append(s.generations, g) })
 	}
 	names, err := a.Files.List(a.Dir)
@@ -127,7 +127,7 @@ func (a *Archive) loadDamaged(generations []generation, live extent) error {
 	if err != nil {
 		return err
 	}
-	t, listed, buffer := newTable(indexed, minTableSlots), a.readTail(), make([]byte, blockBytes)
+	t, listed, buffer := newTable(indexed, minTableSlots), a.head().readTail(), make([]byte, blockBytes)
 	a.change(func(s *Snapshot) { s.table = t })
 	for number := indexed; number < live.end; number++ {
 		hashes, err := a.head().appendHashes(nil, number, buffer)

@@ -43,7 +43,7 @@ func (a *Archive) verify(f *file, unit int64, buffer []byte) error {
 		return f.blame(err)
 	}
 	defer handle.Close()
-	return newFile(handle, f.name, f.unitBytes).read(unit, buffer)
+	return newFile(handle, f.name, f.unitBytes, f.salt).read(unit, buffer)
 }
 
 func (a *Archive) uses(name string) bool {

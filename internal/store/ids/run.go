@@ -44,6 +44,7 @@ func (p page) word(i int) uint64 { return binary.LittleEndian.Uint64(p[8*i:]) }
 type runShape struct {
 	extent
 	tier   uint64
+	salt   salt
 	counts [cluster.Partitions]uint64
 }
 
@@ -163,13 +164,13 @@ func chainOfRuns(names []string, live extent) (chain []extent) {
 	return chain
 }
 
-func (a *Archive) openRun(e extent) (run, error) {
+func (a *Archive) openRun(e extent, s salt) (run, error) {
 	name := runName(e)
 	handle, err := a.Files.Open(a.path(name), vfs.RandomReadsOption)
 	if err != nil {
 		return run{}, err
 	}
-	f := newFile(handle, name, pageBytes)
+	f := newFile(handle, name, pageBytes, s)
 	r, err := readSummary(f, e)
 	if err != nil {
 		f.free()
@@ -202,7 +203,7 @@ func readSummary(f *file, e extent) (*runIndex, error) {
 	if slices.Max(words) > uint64(pages)*pageWords {
 		return nil, malformed
 	}
-	r := newRunIndex(runShape{extent: e, tier: words[0], counts: [cluster.Partitions]uint64(words[1:])})
+	r := newRunIndex(runShape{extent: e, tier: words[0], salt: f.salt, counts: [cluster.Partitions]uint64(words[1:])})
 	r.pages, r.file = pages, f
 	return r, nil
 }

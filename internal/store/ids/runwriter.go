@@ -62,7 +62,7 @@ func (w *runWriter) endPage(kind uint16) {
 	clear(p[8*w.words:])
 	binary.LittleEndian.PutUint16(p[8*pageWords:], uint16(w.words))
 	binary.LittleEndian.PutUint16(p[8*pageWords+2:], kind)
-	sign(w.name, w.run.pages, p)
+	sign(w.name, w.run.salt, w.run.pages, p)
 	w.words = 0
 	if w.run.pages++; w.run.pages%chunkPages == 0 && w.err == nil {
 		w.err = w.archive.write(w.out, w.chunk)
@@ -97,5 +97,5 @@ func (w *runWriter) install() (run, error) {
 	if err := errors.Join(a.Files.Rename(a.path(draftName(w.name)), a.path(w.name)), a.syncDir()); err != nil {
 		return run{}, err
 	}
-	return a.openRun(w.run.extent)
+	return a.openRun(w.run.extent, w.run.salt)
 }

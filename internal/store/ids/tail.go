@@ -28,13 +28,13 @@ type tail struct {
 	pending []byte
 }
 
-func (t *tail) add(block uint64, hashes []uint64) {
+func (t *tail) add(block uint64, s salt, hashes []uint64) {
 	start := len(t.pending)
 	t.pending = binary.LittleEndian.AppendUint16(binary.LittleEndian.AppendUint64(t.pending, block), uint16(len(hashes)))
 	for _, hash := range hashes {
 		t.pending = binary.LittleEndian.AppendUint64(t.pending, hash)
 	}
-	t.pending = binary.LittleEndian.AppendUint32(t.pending, crc32.Checksum(t.pending[start:], castagnoli))
+	t.pending = binary.LittleEndian.AppendUint32(t.pending, crc32.Update(uint32(s), castagnoli, t.pending[start:]))
 }
 
 // end lets go of the file, whose blocks a run has taken over.
@@ -73,20 +73,27 @@ func (a *Archive) removeTail() error {
 	return a.syncDir()
 }
 
-// readTail gives the hashes of those blocks that the file lists, as far as it is sound.
-func (a *Archive) readTail() map[uint64][]uint64 {
-	blocks := map[uint64][]uint64{}
+// readTail gives the hashes of those of its blocks that the file lists, as far as it is sound.
+func (s *Snapshot) readTail() map[uint64][]uint64 {
+	a, blocks := s.archive, map[uint64][]uint64{}
 	rest, _ := folder.ReadFileOn(a.Files, a.path(tailName))
 	for len(rest) >= tailHeadBytes {
 		hashes := make([]uint64, binary.LittleEndian.Uint16(rest[8:]))
 		end := tailHeadBytes + 8*len(hashes)
-		if len(rest) < end+checksumBytes || binary.LittleEndian.Uint32(rest[end:]) != crc32.Checksum(rest[:end], castagnoli) {
+		if len(rest) < end+checksumBytes {
 			break
 		}
-		for i := range hashes {
-			hashes[i] = binary.LittleEndian.Uint64(rest[tailHeadBytes+8*i:])
+		block := binary.LittleEndian.Uint64(rest)
+		if g := s.generationOf(block); g != nil {
+			if binary.LittleEndian.Uint32(rest[end:]) != crc32.Update(uint32(g.salt), castagnoli, rest[:end]) {
+				break
+			}
+			for i := range hashes {
+				hashes[i] = binary.LittleEndian.Uint64(rest[tailHeadBytes+8*i:])
+			}
+			blocks[block] = hashes
 		}
-		blocks[binary.LittleEndian.Uint64(rest)], rest = hashes, rest[end+checksumBytes:]
+		rest = rest[end+checksumBytes:]
 	}
 	return blocks
 }

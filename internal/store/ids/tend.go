@@ -111,7 +111,7 @@ func mergeable(runs []run, durable extent) (from int, found bool) {
 
 func (a *Archive) merge(runs []run, from int) error {
 	parts := runs[from : from+fanIn]
-	shape := runShape{extent: extent{parts[0].first, parts[fanIn-1].end}, tier: parts[0].tier + 1}
+	shape := runShape{extent: extent{parts[0].first, parts[fanIn-1].end}, tier: parts[0].tier + 1, salt: parts[fanIn-1].salt}
 	var names []string
 	var entries uint64
 	for _, r := range parts {

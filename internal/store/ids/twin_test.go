@@ -26,8 +26,14 @@ func untilOf(value []byte) int64 {
 	return int64(binary.BigEndian.Uint64(value))
 }
 
+// mostly has generations with and without a salt side by side, in every test.
+func mostly() func() bool {
+	asked := 0
+	return func() bool { asked++; return asked%3 != 1 }
+}
+
 func options(t testing.TB, files vfs.FS, memory int64) Options {
-	return Options{Secret: cluster.KnownSecret, Files: files, Dir: "/", MemoryBytes: memory, Until: untilOf, Failed: func(err error) { t.Error(err) }}
+	return Options{Secret: cluster.KnownSecret, Files: files, Dir: "/", MemoryBytes: memory, Until: untilOf, Failed: func(err error) { t.Error(err) }, Salted: mostly()}
 }
 
 // twin is an archive written the obvious way. Keys are numbered.
