@@ -392,14 +392,21 @@ Checked by an independent review. It was needed, and is stricter: every repair i
 
 ## The stores' rig on busy cores
 
-Under the race detector, with a third of a core, four tests of damaged copies failed. The faults, the work and every comparison are as they were. These changes have had no second reader.
+Under the race detector, with a third of a core, four tests of damaged copies failed. The faults, the work and every comparison are as they were. Two things were changed, and an independent review has undone the first.
 
 | change | why |
 |---|---|
-| Under the race detector every wait gets the 300 s that `workUntil` gave to some. Without it the limit is still 30 s | The limit only tells a hang from work. Two rebuilds took 7 s on two cores, and 76 s there, and ended right |
+| **Undone:** under the race detector every wait gets the 300 s that `workUntil` gave to some. Without it the limit is still 30 s | The limit only tells a hang from work. Two rebuilds took 7 s on two cores, and 76 s there, and ended right |
 | `fetch` repeats its question under the same id, twice a second, as a leader does | It had asked anew every 3 s, and ignored the earlier answer. A store gives up a fetch whose asker is silent for 3 s, so one that took longer could never succeed |
 
 With both, those tests passed twice on a third of a core. `patchable` overwrites a record with 1,000 random bytes, where it wrote "later", so that a test can find them in a table.
+
+**The review's verdict.** The first change raised the limit of every old test tenfold because some had failed, and was not needed. The limits are back as they were: 30 s, and `workUntil` for the same waits as before.
+With those, the whole package passed under `-race -short` on two cores, and the tests of damaged copies on one core, two at a time. A third of a core was not tried again.
+The old `fetch` was wrong, since it fell silent where a leader does not. The new one has the same 30 s in all, and takes the first answer, be it a refusal. It is as strict.
+
+Under `-short`, two new tests of patches now run one case each, where they ran two and four. CI also runs all of them, without `-short`.
+The tests of package `ids` now give two in three generations [a salt](bug-wrong-file-put-back.md), and `FuzzFiles` signs with none. No step or expectation has changed.
 
 ## Evidence in format 5
 

@@ -117,7 +117,7 @@ func TestCachedReadsAreExactWhileEntriesAreApplied(t *testing.T) {
 			}
 		})
 	}
-	r.eventually("enough reads were answered", func() bool {
+	r.workUntil("enough reads were answered", func() bool {
 		s.send(r.apply(r.last(), r.churnSmall(2)))
 		s.await(r.last())
 		return done()

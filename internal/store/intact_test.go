@@ -30,7 +30,7 @@ func newLastCopy(t *testing.T) *lastCopy {
 	l := newLedger(t, 40_000, time.Hour)
 	l.cluster.Settings.StoreMemoryBytes = minMemoryBytes
 	s := l.start("one/store-0")
-	l.eventually("the ids have an index", func() bool {
+	l.workUntil("the ids have an index", func() bool {
 		l.churn(5)
 		s.awaitFlushed(l.trade(100, 100))
 		return s.Status().IDs.Runs > 0

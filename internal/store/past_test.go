@@ -202,7 +202,7 @@ func TestGoingBackOnAFullDiskFailsAtOnceAndCanBeTriedAgain(t *testing.T) {
 		disk.full.Store(full)
 		done := make(chan error, 1)
 		go func() { done <- s.replayOn(t.Context(), draft, &r.past, c, order) }()
-		l.eventually("it has ended", func() bool { return len(done) > 0 })
+		l.workUntil("it has ended", func() bool { return len(done) > 0 })
 		if err := <-done; full != (err != nil) || errors.Is(err, errDamaged) {
 			t.Fatalf("it gives %v", err)
 		}

@@ -150,6 +150,7 @@ func (c *patchable) spoilOtherIDs(n int) {
 func removed([]byte) []byte { return nil }
 
 func (c *patchable) expectWhole() {
+	c.workUntil("both serve", func() bool { return c.stores[0].Status().Serving && c.stores[1].Status().Serving })
 	c.lastTwo.expectWhole()
 	for _, s := range c.stores {
 		if err := c.mismatch(c.crowd, s.fetch(wire.Fetch{At: c.last(), Keys: c.crowd})); err != nil {
@@ -205,7 +206,7 @@ func TestCopiesThatAreDamagedInOnePartitionArePatchedTogether(t *testing.T) {
 		},
 	} {
 		for _, reaching := range []string{"one", "two"} {
-			if testing.Short() && name != "records and ids" {
+			if testing.Short() && (name != "records and ids" || reaching != "one") {
 				continue
 			}
 			t.Run(fmt.Sprint(name, ", by the log of ", reaching), func(t *testing.T) {
@@ -248,6 +249,9 @@ func TestWhatMayBeLostInBothCopiesIsNotPatchedOver(t *testing.T) {
 			c.spoilRecord(1, 50)
 		}, "no other site can supply", format.First},
 	} {
+		if testing.Short() && name != "one id" {
+			continue
+		}
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			c := newPatchable(t, "one", test.active)

@@ -96,7 +96,7 @@ func TestReadsAreExactOrFailWhileTheWindowMoves(t *testing.T) {
 			}
 		})
 	}
-	r.eventually("enough reads were tried", func() bool {
+	r.workUntil("enough reads were tried", func() bool {
 		s.send(r.apply(r.last(), r.churn(2)))
 		s.await(r.last())
 		if w := &s.replica.Load().window; w.bytes() > w.maxBytes*3/2 {

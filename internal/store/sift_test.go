@@ -28,7 +28,7 @@ func newLastTwo(t *testing.T, ids int, kinds ...string) *lastTwo {
 	c.cluster.Sites[1].Deal()
 	c.churn(200)
 	c.stores = slices.Concat(c.startSite("one"), c.startSite("two"))
-	c.eventually("any ids that will be damaged have an index", func() bool {
+	c.workUntil("any ids that will be damaged have an index", func() bool {
 		c.trade(50, 100)
 		c.stores[0].awaitFlushed(c.last())
 		c.stores[1].awaitFlushed(c.last())
@@ -152,7 +152,7 @@ func TestTwoCopiesThatAreDamagedInTheSamePartitionMakeAWhole(t *testing.T) {
 		t.Fatal("no partition is damaged in both")
 	}
 	c.start(func(disk *vfs.MemFS) vfs.FS { return disk })
-	c.eventually("one serves", func() bool { return c.stores[0].Status().Serving || c.stores[1].Status().Serving })
+	c.workUntil("one serves", func() bool { return c.stores[0].Status().Serving || c.stores[1].Status().Serving })
 	c.expectWhole()
 }
 
