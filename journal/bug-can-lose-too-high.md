@@ -59,3 +59,5 @@ A stall now counts for 40 s only if both ends ran meanwhile. A site knows of its
 The test is `TestAStallIsHeldAgainstALinkOnlyIfBothEndsRan`. The cost is that a link's stall within a second of a pause counts as one resend.
 After the start, after each of four kills and after a restart, "can lose" was right as soon as before links had to be proven, within half a second either way.
 On a machine so busy that probes come 300 ms late, it is too low with and without these fixes, since those probes count as lost. `TestStatus` failed once on such a machine.
+
+A fifth review only read that fix. It bears on no answer. Lost probes leave the same gap as a pause, so a stall that also loses 0.6 s of them counts as one resend, beside that loss.

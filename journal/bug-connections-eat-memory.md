@@ -45,3 +45,5 @@ It also ran an attack for 100 s, with 19,000 connections over TLS from eight hos
 **The gateway's resident memory peaked at 3.17 GiB,** and it took a write at the end. It closed no connection for unread replies, so that limit was not passed. It lost the leader three times, on four cores that it shared with the cluster and the attacker.
 A second run of 170 s had 900 that did not read, mostly of larger replies. That did fill the limit: the gateway closed 291 connections, **peaked at 3.15 GiB,** kept its leader, and took a write at the end.
 The kernel had up to 2.6 GiB more in the buffers of all the machine's sockets. Linux limits those by the machine's memory (`tcp_mem`), and this one had 125 GiB. No machine of 4 GiB was tried.
+
+A third review read the change to three quarters, and found no hole: the total is checked by itself at each accept, and a limit on open files keeps its third in reserve.

@@ -108,3 +108,5 @@ A further independent review found no wrong answer, and one remedy that said too
 One more hole was found by reading alone. The third way also takes the last site to know of every site. After an earlier recovery it may not, if the lost voters had added one and no survivor had heard of that.
 A second recovery from that site, and then an old disk, would be like the case of the retired founder. So the third way now holds only in the first era, at the same cost as after a retirement.
 `TestAfterARecoveryNobodyKnowsThatAllSitesAnswer` fails without that, and so does the story `after_a_recovery_the_last_site_waits_for_an_absent_witness`, by a mutant. The scene itself has not been played, and the simulator cannot add a site behind a survivor's back.
+
+Another review read that change: it can only make a last site wait. With real processes, one site was recovered with one and with two of the three witnesses dead, and served at once with no `holdout vouch`.

@@ -89,3 +89,5 @@ Another review attacked the kept time, by reading. One from an old disk is only 
 A write that fails is logged and tried again. Release 1.0.0 looks at other files only in a folder that has no `identity.json`.
 It found one weakness: a time kept before a forced recovery was believed after it. That could hide a freeze if the new era's time is far behind the old one's, and the gateway is frozen with its clock before its first leader. No second payment was reproduced.
 The kept time now counts only in its own era: `TestATimeKeptBeforeARecoveryDatesNoCommand`. So after a recovery a gateway starts as on an empty folder, and `holdout recover` waits up to 2 s more for the gateways that run.
+
+A further review tried that with real processes, in four recoveries: with two sites left, and with one site and three, two or one of the entry points. As soon as `holdout recover` had returned, it sent a write and a read to each gateway that was left, one after another. All were served at the first try.

@@ -18,3 +18,5 @@ A log now says in its status that its clock has stood for a second. `recover` pr
 `TestNoEraIsFoundedWhereTheClockStandsStill` fails without that, and `TestARecoveryBesideAClockThatStandsStill` shows that writes resume from another site.
 
 A clock that stops after the plan has been shown is not noticed. `recover` then says that writes are still refused.
+
+A third review read that refusal, and found no hole: a still clock breaks only a tie, so no log with more writes is passed over for it.

@@ -6,15 +6,15 @@ The new release was installed to recover. `holdout recover` went back to the mom
 **Cause.** Release 1.0.0 leaves [a store's past](bug-torn-recovery.md) as it finds it, and the new release took that up again. It was the only position that the stores had in common.
 Such a past also knows nothing of a repair or a forced recovery under 1.0.0, so it could bring back what those had taken out. That was read, and not run.
 
-**Fix.** Each flush ends where a run of the redo log does. Until format 6 is active, a store that opens at any other position drops its past, and makes a checkpoint of what it has.
+**Fix.** Each flush ends where a run of the redo log does. A store that opens at any other position, in a term that began before format 6, drops its past, and makes a checkpoint of what it has.
 The command then refuses such stores, as [the guide](../docs/maintenance.md#the-last-log-is-lost) says of those that crashed on 1.0.0.
 
 **Test.** `TestAPastThatTheFirstReleaseLeftBehindIsDropped`. With the rule forced on in the other tests of `rewind_test.go`, no crash or power cut cost a store its past. The review's case was then refused, with real processes.
 
-**Cost.** In format 5, a redo log whose end is damaged, or was left out for want of room, costs the older checkpoints too.
-
-**What is left.** A store that missed the raise on 1.0.0, and is then started with a cluster file of format 6, may keep such a past until the site has a later position in common, which takes some seconds.
+**Cost.** Until the first election in format 6, a redo log whose end is damaged, or was left out for want of room, costs the older checkpoints too.
 
 ## The attempt to break it
 
-Nobody but its author has tried yet.
+The first fix went by the active format. So a store that had missed the raise on 1.0.0, and was then started with a cluster file of format 6, kept its stale past.
+An independent review showed that in `TestAPastThatTheFirstReleaseLeftBehindIsDroppedAfterTheRaise`, where a recovery went back to index 4 though both stores had flushed 19.
+The rule now goes by the data: it holds unless the last flush has a mark, which 1.0.0 never writes. That change was not run with the binary of 1.0.0, and has had no second reader.

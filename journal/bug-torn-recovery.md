@@ -72,3 +72,5 @@ A second review read those fixes, and found three more holes in the command's ch
 
 By reading alone: an old log that has no leader releases nothing, so it does not make its stores cut their redo logs. A move waits for the log only until that feeds the store again, and a store that is out of room handed nothing on before either.
 The past of a database that is set aside may have an older, sound copy of a damaged block, and goes if room is short. No code reads it there.
+
+A third review read the three fixes in that table, and found no hole. Each new refusal comes before anything is changed, and names a way on.

@@ -296,7 +296,7 @@ Checked by an independent review: as strict as before. The keys and arguments go
 `TestPowersAgainstRedis` allowed one result in 200 to be a neighbour of Redis's. It now allows none, asks two kinds of Redis, has three more formulas, and lets one in 400 be refused. `TestAPowerThatLiesAlmostHalfwayBetweenTwoNumbers` must pass, and no longer takes an error for `1.155 ^ 4`.
 
 Checked by an independent review: both are stricter than before, and both changes were needed. The count of refusals does not depend on the machine, but Redis's last bit does.
-So that review made `TestPowersAgainstRedis` demand it only with glibc 2.36 on x86-64, and keep its old limit of one neighbour in 200 elsewhere. Both branches pass on x86-64. That last change has had no second reader.
+So that review made `TestPowersAgainstRedis` demand it only with glibc 2.36 on x86-64, and keep its old limit of one neighbour in 200 elsewhere. Both branches pass on x86-64. A second review read that last change: with that glibc it is as strict as before, and elsewhere it allows what the old test did, a neighbour and no more, counted over both servers.
 The four tests that came with [the gateway's charges](bug-connections-eat-memory.md#the-attempt-to-break-it) were read too: three are new, and `TestTheHeapsLimitLeavesRoomForWhatIsInUse` keeps its limits and has one more.
 
 ## Marks and lineages
@@ -335,6 +335,9 @@ These were checked by an independent review.
 
 It kills a store, and later retires every old site. It took the store for missed until the first `holdout site retire` had returned, so a status that rightly said HEALTHY just after that site had gone broke D47 ([the record](promise-check.md)).
 And if the store was of another site, it stopped missing it too early. It is now missed until its own site has been told to retire and status no longer lists that site. Nothing else has changed. In that form it [found a bug](bug-healthy-with-dead-store.md#the-attempt-to-break-it).
+
+An independent review read the change: it excuses only a site that has been told to retire and is no longer listed, and is stricter for any other. It did not play the story again.
+
 ## Stores that crashed apart
 
 These changed with [the fix](bug-torn-recovery.md). The first three were checked by an independent review, and are as strict as before. The first now orders what the command would, and the refusal that took the place of "accepted" is [a known issue](bug-no-common-position.md).
@@ -373,7 +376,6 @@ That review changed these. They were checked by an independent review, and each 
 | `TestAGapInTheLeadersTimeIsOneFreeze`, and the gateway's rig | Their gateway has not yet opened its port when it first hears a leader. The steps and counts are the same |
 | `TestTheTermDoesNotFallWhenACandidateStopsAnswering` | It was an expected failure, and must now pass. Its logs have a last entry, so that it demands term 7 twice and cannot pass on zeros |
 
-An independent review read the change: it excuses only a site that has been told to retire and is no longer listed, and is stricter for any other. It did not play the story again.
 ## Two copies that are damaged in the same partition
 
 `TestTwoCopiesThatAreDamagedInTheSamePartitionMakeAWhole` was expected to fail, and must now pass. It still demands a partition that is damaged in both, and then every key and id from both stores.
@@ -427,4 +429,7 @@ Checked by an independent review. It was needed, and the test of the offer is as
 
 `TestOldDisksAtEveryLog` may first take away every witness, and demanded service after each. In a cluster of one site the last witness keeps its seat, and the site must pause without it, as the README says.
 So the seeds 2199023255606, 2199023255608 and 2199023255614 failed on a right refusal. For that one witness the plot now demands that nothing is acknowledged in 30 s, brings it back, demands service, and goes on.
-Every other schedule is as it was, and the 30 from seed 2199023255600 pass. This change has had no second reader.
+Every other schedule is as it was, and the 30 from seed 2199023255600 pass.
+
+Checked by an independent review, which only read it. The old demand contradicted the README, and the new one is as strict: it is made only of a cluster of one site and its last seated witness, and demands both the pause and the return.
+That witness is then up for the rest of the plot, so these schedules do not try old disks at a lone site without any witness.

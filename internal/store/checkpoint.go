@@ -119,7 +119,8 @@ func (r *replica) loadPast(flushed mark) {
 		p.remove(name)
 	}
 	// Release 1.0.0 leaves the past as it is, through any number of writes, repairs and forced recoveries.
-	if p.count() > 0 && r.mayRollBack() && !p.passesThrough(flushed.Position) {
+	// Only a mark rules out that it ran last. The active format does not, since the store may have missed the raise.
+	if p.count() > 0 && flushed.Mark == 0 && !p.passesThrough(flushed.Position) {
 		r.log.Info("dropping checkpoints that do not lead up to the data, as after a run of release 1.0.0")
 		p.dropAll()
 		_ = folder.SyncDirOn(p.files, p.dir)

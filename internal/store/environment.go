@@ -22,9 +22,7 @@ type environment struct {
 	stop   func(error) // ends the process
 	// sharesSite reports whether the store keeps its past: see checkpoint.go. It is nil for a database that follows no log.
 	sharesSite func() bool
-	// mayRollBack reports whether release 1.0.0 can still run on the folder. It is set with sharesSite.
-	mayRollBack func() bool
-	salted      func() bool // see ids.Options
+	salted     func() bool // see ids.Options
 }
 
 func newEnvironment(config process.Config, on shelf, t tuning, stop func(error)) (environment, error) {

@@ -493,6 +493,15 @@ func TestStoresThatCrashApartComeToOneStateBeforeAnUpgradeIsFinished(t *testing.
 
 // The log is lost after a roll-back, and the new release is installed to recover. It must not go back to the roll-back.
 func TestAPastThatTheFirstReleaseLeftBehindIsDropped(t *testing.T) {
+	dropsStalePast(t, format.First)
+}
+
+// The stores missed the raise, and their first start on the new release is with a cluster file that has it.
+func TestAPastThatTheFirstReleaseLeftBehindIsDroppedAfterTheRaise(t *testing.T) {
+	dropsStalePast(t, format.Second)
+}
+
+func dropsStalePast(t *testing.T, atLastStart format.Version) {
 	t.Parallel()
 	l := newLedger(t, 2000, 100*time.Millisecond)
 	l.cluster.Format = format.First
@@ -525,6 +534,9 @@ func TestAPastThatTheFirstReleaseLeftBehindIsDropped(t *testing.T) {
 	}
 	stores[0].log.silent.Store(true)
 	time.Sleep(reportEvery) // for an Apply that is under way
+	raised := *l.cluster
+	raised.Format, raised.Version = atLastStart, raised.Version+1
+	l.cluster = &raised
 	for i, s := range stores {
 		stores[i] = s.restartOn(disks[i])
 	}
