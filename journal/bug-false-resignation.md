@@ -13,4 +13,8 @@
 ## The attempt to break it
 
 An independent review only read it. A leader's own followers are in its term, so no handover is slowed.
-A site that has adopted the false term still believes its resignation, which can cut short one lease of the true history as the two meet. Later terms are above it, so that does not repeat.
+A site that has adopted the false term still believes its resignation, and names it when it asks for votes.
+
+A second review showed that sites and witnesses then voted in spite of their promise, so that two leases could overlap: `TestACandidateFromAnotherHistorysTermCutsNoLeaseShort`, which has a mutant.
+Now a voter too believes no resignation of a term that it has not reached. That only keeps more promises, so the Spin model is unchanged. A voter that missed a whole term waits out its promise.
+By reading, a host with a running promise now reaches the false term only by following its leader. Both histories then have a leader already.

@@ -14,3 +14,9 @@ On twenty links from 2.00 to 2.19 Mbit/s, writes then resume within 27 s. Nothin
 **Cost.** A leader that is itself at fault, and is elected again, keeps the lead longer.
 
 **Test.** `TestALeadersDiskStallsWhileAHugeWriteCrossesThinLinks` in `sim` is expected to fail. It first demands that writes resume within 39 s, which fails without the fix.
+The story `successors_outwait_a_huge_write` has the fix's mutant.
+
+## The attempt to break it
+
+An independent review asked, by reading, whether a stalled leader can now hold on for longer. One whose disk is stalled, or that has no explanation for the stall, resigns as soon as before.
+Any other waits longer only if it has resigned over this very stall, stood back, won again, and waited its usual time once more. The others have then had their chance to lead.

@@ -15,4 +15,4 @@ The two badly placed sites led in turn for 10 s, and then dropped the sound one.
 
 ## The attempt to break it
 
-None yet.
+An independent review only read it. The refusal of writes ends a lag bound after the resignation at the latest, and the new rule touches no vote, lease or release.

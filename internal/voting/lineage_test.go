@@ -186,6 +186,24 @@ func TestAResignationInAnotherHistoryVoidsNoPromise(t *testing.T) {
 	}
 }
 
+// The candidate has met the other history, and believes its resignation. The voters still hold up the lease of term 5.
+func TestACandidateFromAnotherHistorysTermCutsNoLeaseShort(t *testing.T) {
+	for resigned, voted := range map[Term]bool{400_000: false, 5: true} {
+		b := following(t)
+		b.now = time.Minute
+		w := NewWitness(Config{Host: 3, Sites: Hosts(1, 2)}, WitnessState{Self: firstID(3)}, 0)
+		hb := &Heartbeat{Term: 5, Last: b.last, Promise: time.Second}
+		req := &VoteRequest{Term: resigned + 1, Last: b.last, Resigned: resigned}
+		for _, body := range []Body{hb, req} {
+			b.receive(2, body)
+			w.Receive(b.now, Message{From: firstID(2), To: 3, Body: body})
+		}
+		if (b.term == req.Term) != voted || (w.state.Term == req.Term) != voted {
+			t.Errorf("told that term %d is resigned, the site is in term %d and the witness in %d", resigned, b.term, w.state.Term)
+		}
+	}
+}
+
 // The witness has no seat, and its marker is far beyond the log. Release 1.0.0 wrote its state, which so has no released position.
 func TestAWitnessIsHeardBeforeTheFormatIsRaised(t *testing.T) {
 	b := newBench(1, 2)

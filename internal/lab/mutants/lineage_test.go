@@ -32,6 +32,8 @@ var twoHistoryRules = []mutant{
 		edit{"era.go", "len(e.Lineage) == 0 ||", "true ||"}),
 	without("a marker counts only with the leader's mark", "TestAWitnessOfAnotherLeaderOfTheTermAcknowledgesNothing", nothing,
 		edit{"lease.go", "!n.lineage.clashes(reply.Marker) && ", ""}),
+	without("a voter believes no resignation of a term that it has not reached", "TestACandidateFromAnotherHistorysTermCutsNoLeaseShort", nothing,
+		edit{"voter.go", "if resigned > term {", "if false {"}),
 	without("a recovery keeps a term only with its mark", "TestARecoveryKeepsNothingOfAnotherLeaderOfItsLastTerm", nothing,
 		edit{"era.go", "p.Mark == s.Mark || s.Committed", "true || s.Committed"}),
 }
