@@ -33,8 +33,11 @@ A leader that is brought back with its memory, and not only its disk, goes on un
 An independent review looked for comparisons that leave the mark out, and found three in `holdout recover`. Each is fixed, and has a test that failed before:
 
 - Stores of one site at different indexes were put together if they had taken as many writes, though they had different marks for one term: `TestStoresOfTwoHistoriesAreNotPutTogether`.
-- So were stores of different terms, which is how two histories usually look. They now go back to one position, which each must come to: `TestStoresOfTwoTermsGoBackToOnePosition`. Stores that cannot go back still have the benefit of the doubt.
+- So were stores of different terms, which is how two histories usually look. They now go back to one position, which each must come to: `TestStoresOfTwoTermsGoBackToOnePosition`. Those that cannot go back are [taken only on the operator's word](bug-stores-taken-on-trust.md).
 - No loss was shown for another leader's writes in the founder's last term, if they were fewer: `TestFewerWritesOfAnotherLeaderOfTheTermAreLost`.
+
+A second review read those fixes. An era that is founded on stores names their last term in the layout only if that term has a mark, so nothing new is written in format 5. A store is moved to the era's end before it is judged by that.
+The case `upgrade-at-the-last-site` held.
 
 By reading, a crash after a mark is drawn is harmless, since a term is never stood for twice. The simulator still has no run that goes on with two histories.
 

@@ -28,6 +28,7 @@ type wholeCopy struct {
 	common        dump.Moment      // the last that they can all reach, if there is any
 	end           dump.Moment      // that they all come to
 	ledUpTo       bool             // its own log has all that they have applied, though not all of their redo logs
+	unproven      bool             // they are of different terms, and nothing shows that they are of one history
 	excesses      map[string]int64 // by account, of what is held over the open holds
 }
 
@@ -84,7 +85,8 @@ func (s *survivors) outdoes(at dump.Moment, founder cluster.Process) bool {
 }
 
 // settle finds the one position that a copy can stand for, and gives up as little as it can.
-func (r *Recovery) settle(ctx context.Context, c *wholeCopy) error {
+// Only a copy that the operator has named may be unproven.
+func (r *Recovery) settle(ctx context.Context, c *wholeCopy, named bool) error {
 	if _, up := r.statuses[cluster.LogAt(c.site)]; !up {
 		return fmt.Errorf("start %s, on an empty folder if its disk is lost, and run this again", cluster.LogAt(c.site))
 	}
@@ -97,6 +99,9 @@ func (r *Recovery) settle(ctx context.Context, c *wholeCopy) error {
 	if c.end = c.ahead; !meet && c.ahead.Writes == c.behind.Writes && common.Writes <= c.ahead.Writes {
 		if c.ahead == c.behind {
 			return nil
+		}
+		if c.unproven = c.ahead.Term != c.behind.Term && c.ahead.Writes > 0; c.unproven && !named {
+			return fmt.Errorf("but %s. If none was, add `--from %s`", unprovenText, c.site)
 		}
 		// Then only a hold's expiry can span them. Whichever half was applied, the account is made to agree
 		// with the hold, which expires again if it is still open. Keys that a store has not swept, it will.
@@ -114,6 +119,9 @@ func (r *Recovery) settle(ctx context.Context, c *wholeCopy) error {
 	}
 	return nil
 }
+
+const unprovenText = "they stand in different terms, and cannot go back to show that they share a history. " +
+	"If a leader was ever elected on old disks, their last writes may differ, and would be half applied"
 
 var errTwoHistories = errors.New("but they are of different histories, or were restored from different backups")
 
@@ -176,7 +184,7 @@ func (r *Recovery) chooseStores(ctx context.Context, o Choice) error {
 		if o.Site != "" && c.site != o.Site || !better(c.furthest) {
 			continue
 		}
-		switch err := r.settle(ctx, c); {
+		switch err := r.settle(ctx, c, o.Site != ""); {
 		case err != nil && !c.ledUpTo && (!settled || better(c.common)):
 			refusal = errors.Join(refusal, fmt.Errorf("the stores of %s have every partition, and more than any log to go on from: %w. "+
 				"Empty none of them; if they stand at one position, `holdout backup FOLDER --leaderless --from %[1]s` saves them", c.site, err))
@@ -258,6 +266,9 @@ func (r *Recovery) whatOfStores() (text string) {
 	}
 	writes := c.furthest.Writes - c.end.Writes
 	text += fmt.Sprintf("The log of %s does not lead up to its stores, so it is set aside, and the cluster goes on from the stores.\n", c.site)
+	if c.unproven {
+		text += "THESE STORES ARE TAKEN ON YOUR WORD: " + unprovenText + ".\n"
+	}
 	if len(c.excesses) > 0 {
 		text += fmt.Sprintf("In %d accounts, money moves between held and available, so that they agree with their open holds.\n", len(c.excesses))
 	}

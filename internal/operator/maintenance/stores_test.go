@@ -1,6 +1,7 @@
 package maintenance
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -8,6 +9,7 @@ import (
 
 	"holdout/internal/cluster"
 	"holdout/internal/dump"
+	"holdout/internal/lab/known"
 	"holdout/internal/store"
 	"holdout/internal/voting"
 )
@@ -201,6 +203,25 @@ func TestStoresOfTwoTermsGoBackToOnePosition(t *testing.T) {
 			}
 		})
 	}
+}
+
+// The histories parted after 140 writes, and each has taken ten more. Neither store can go back.
+func TestStoresOfTwoHistoriesThatCannotGoBack(t *testing.T) {
+	f := newFakeClusterOf(t, 2)
+	f.storeAt(0, 200, 200, 150)
+	f.storeAt(1, 230, 230, 150)
+	f.change("chi/log", func(p *fakeProcess) { p.remains.Stores = nil })
+	f.change("chi/store-1", func(p *fakeProcess) { p.holds.At.Term = 5000 })
+	_, err := planRecovery(t.Context(), f.Client, Choice{})
+	wantError(t, err, "add `--from chi`")
+
+	var seen error
+	if r, err := planRecovery(t.Context(), f.Client, Choice{"chi"}); err == nil {
+		if seen = errors.New("they are put together"); !strings.Contains(r.Warning(), "TAKEN ON YOUR WORD") {
+			t.Errorf("it says only:\n%s", r.Warning())
+		}
+	}
+	known.Bug(t, "stores-taken-on-trust", "put together", seen)
 }
 
 func TestFewerWritesOfAnotherLeaderOfTheTermAreLost(t *testing.T) {
