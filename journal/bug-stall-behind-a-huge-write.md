@@ -19,4 +19,4 @@ The story `successors_outwait_a_huge_write` has the fix's mutant.
 ## The attempt to break it
 
 An independent review asked, by reading, whether a stalled leader can now hold on for longer. One whose disk is stalled, or that has no explanation for the stall, resigns as soon as before.
-Any other waits longer only if it has resigned over this very stall, stood back, won again, and waited its usual time once more. The others have then had their chance to lead.
+Any other waits longer only if it has resigned over this very stall, stood back, won again, and waited its usual time once more. The others have then had their chance to lead, and with the default timers over 10 s have passed already.
