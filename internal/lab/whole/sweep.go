@@ -17,6 +17,7 @@ import (
 	"strings"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -38,6 +39,31 @@ const (
 	silence, step = 30 * time.Second, 10 * time.Millisecond
 )
 
+// awaitHang returns once quiet, which progress resets, has counted quietPauses in which the process was idle, or
+// has spun for most of that time. One that works, but is short of CPU, gets the CPU that it would have had.
+// wait lets one pause go by, and gives the CPU time used so far.
+func awaitHang(quiet *atomic.Int64, wait func() time.Duration) {
+	const idle, spun = quietPauses * pause / 200, quietPauses * pause * 3 / 4
+	var began, checked time.Duration
+	for {
+		switch used, n := wait(), quiet.Add(1); {
+		case n == 1:
+			began, checked = used, used
+		case n%quietPauses != 0:
+		case used-checked < idle || used-began >= spun:
+			return
+		default:
+			checked = used
+		}
+	}
+}
+
+func cpuTime() time.Duration {
+	var usage syscall.Rusage
+	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage) // without it, every silence is a hang
+	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
+}
+
 // ServeSweep begins the test that a Sweep names. If a Sweep has started this process, it runs
 // one schedule and exits. Otherwise it does nothing.
 func ServeSweep(t *testing.T, plot Plot) {
@@ -47,9 +73,7 @@ func ServeSweep(t *testing.T, plot Plot) {
 	}
 	var quiet, silent atomic.Int64
 	go func() {
-		for quiet.Add(1) < quietPauses {
-			time.Sleep(pause)
-		}
+		awaitHang(&quiet, func() time.Duration { time.Sleep(pause); return cpuTime() })
 		debug.SetTraceback("all")
 		panic("virtual time stands still: some goroutine below spins, or waits for a sync.Mutex whose holder is asleep")
 	}()
