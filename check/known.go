@@ -55,7 +55,7 @@ var breaks = map[string]string{
 	"D49 D53":       "stranger-flood",
 	"D51":           "monitor-exhausts-descriptors",
 	"D52": `witness-key-forks witness-key-stops-writes witness-key-exhausts-logs gateway-key-bricks gateway-key-forges-acks
-		retired-key-returns admin-proof-outlives-cure stolen-key-keeps-restarts-out`,
+		retired-key-returns admin-proof-outlives-cure stolen-key-keeps-restarts-out false-era-bars-abandoning`,
 }
 
 // openBugs reads the README's known issues, and gives the bugs that break each promise. Those that are not in the list above are under "".

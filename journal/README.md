@@ -200,6 +200,7 @@ One entry for each bug that was found after release 1.0.0: how it showed, its ca
 | [bug-witness-key-moves-the-lead](bug-witness-key-moves-the-lead.md) | a witness that makes every leader look badly placed |
 | [bug-witness-key-forks](bug-witness-key-forks.md) | why three witnesses cannot outvote a liar; open |
 | [bug-stolen-key-keeps-restarts-out](bug-stolen-key-keeps-restarts-out.md) | what the defences against old disks give a thief; open |
+| [false-era-bars-abandoning](bug-false-era-bars-abandoning.md) | **open:** a recovery that was numbered after a false era cannot be abandoned |
 | [dependencies](dependencies.md) | what was checked for known flaws, and what could not be |
 
 | availability | |

@@ -26,4 +26,9 @@ An older copy of the right file is shorter than the manifest says, and was alway
 
 Neither comes of a crash, or of a whole disk that is old. Somebody has to put a single wrong file in a store's folder.
 
-**The attempt to break it.** Nobody but its author has tried.
+**The attempt to break it.** An independent review looked for a healthy store that calls its ids damaged, and found none.
+
+- **Run:** the tests of package `ids` under `-short` with a salt in every generation, crashes included, and the store's tests of its past and of going back.
+  Also 12 archives with the raise between two appends, each taken six times through a checkpoint's links, other writes on both sides of it, and a new start, half the time with the index deleted. Each read and patrolled clean, and each checkpoint kept its runs and its list of hashes.
+- **Only read:** a salvage, a patch, a rebuild, a move and a restore carry records, which get the salt of the generation that takes them. A salt that no manifest has goes with its file, as a stray.
+  A folder names format 6 before its store can draw a salt, and the format never falls. So release 1.0.0 refuses the folder before it meets a salted file.

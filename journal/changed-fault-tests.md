@@ -413,6 +413,9 @@ The old `fetch` was wrong, since it fell silent where a leader does not. The new
 Under `-short`, two new tests of patches now run one case each, where they ran two and four. CI also runs all of them, without `-short`.
 The tests of package `ids` now give two in three generations [a salt](bug-wrong-file-put-back.md), and `FuzzFiles` signs with none. No step or expectation has changed.
 
+Checked by an independent review. The rig's limits are those of before, and no older wait has become a `workUntil`. CI runs every case of the two tests of patches, though only one of each under the race detector.
+In package `ids` the first generation has no salt, so a test with only one never meets a salt. The package also passed `-short` with a salt in every generation. It is as strict.
+
 ## Evidence in format 5
 
 [Witnesses are now heard in format 5](bug-two-old-disks.md). `TestWitnessesAreToldTheReleasedPositionOnlyInItsFormat` demanded the opposite, and is now `TestWitnessesAreToldTheReleasedPositionInEachFormat`.

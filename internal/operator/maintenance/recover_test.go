@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"holdout/internal/cluster"
+	"holdout/internal/lab/known"
 	"holdout/internal/voting"
 )
 
@@ -258,6 +259,19 @@ func TestTheHighestEraThatCanBeAbandonedLeavesLaterOnesAbandonable(t *testing.T)
 		}
 		f.interrupt(t)
 	}
+}
+
+// A recovery is numbered after any era that a gateway names, and no log knows of that one.
+func TestARecoveryThatWasNumberedAfterAFalseEraCanBeAbandoned(t *testing.T) {
+	f := newFakeCluster(t)
+	tooHigh := sort.Search(1<<50, func(era int) bool { return !voting.LeavesNumbers(uint64(era), 0) })
+	gateway := f.layouts["nyc/gateway"]
+	if err := gateway.Adopt(gateway.Current().InEra(voting.Era{Number: uint64(tooHigh)})); err != nil {
+		t.Fatal(err)
+	}
+	f.interrupt(t) // after which the gateway names only the true recovery's era
+	_, err := AbandonRecovery(t.Context(), f.Client)
+	known.Bug(t, "false-era-bars-abandoning", "which no recovery has had", err)
 }
 
 func TestNoRecoveryIsForcedWhileOnlyAFollowerHearsALeader(t *testing.T) {
