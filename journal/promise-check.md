@@ -427,6 +427,23 @@ Made with real processes between e4f2d5f and cbc0729, under a load whose every a
 
 - **Random scenes** mixed kills, pauses, cuts, power cuts, moves, both releases, the raise, old and empty disks, damaged files and interrupted recoveries, at one to five sites, with and without TLS. None gave a wrong answer.
   Five of 42 did not grow back to five voters in time, on starved cores: status blamed late probes in four, and a log that did not answer in the fifth. In one of format 5, `holdout recover` refused stores that had crashed apart, as documented.
-- **In format 5, the case two-old-disks still loses its transfer,** since witnesses and gateways have no word there. So it does with all three voters on old disks, once the gateways restart.
-- **A false history's resignation sets off elections that do not end.** A site and a witness came back on old disks behind a cut, and led a later term than the true sites had. After both had been emptied, the four true sites held 78 elections in 67 s. It showed in three of six runs.
+- **In format 5, the case two-old-disks lost its transfer** ([since fixed](bug-old-disks-before-the-raise.md)), since witnesses and gateways have no word there. So it does with all three voters on old disks, once the gateways restart.
+- **A false history's resignation set off elections that did not end** ([since fixed](bug-false-resignation.md)). A site and a witness came back on old disks behind a cut, and led a later term than the true sites had. After both had been emptied, the four true sites held 78 elections in 67 s. It showed in three of six runs.
 - An index above 2^32 cannot be reached from outside, since a restore begins the log anew. The count of writes crossed it without harm. Two attacking clients at once were not tried.
+
+At a3d43c6, again ten at a time and beside a run of CI, 78 held, one was broken, and two did not run.
+
+- `gateway-key-forges-acks` could not read the stores' answers, which had a term's mark before their records. The mark now follows those, and the case holds.
+- `monitor-exhausts-descriptors` failed in its own script, for a reason that was not kept. Run again on the same binary, it held.
+- `bad-neighbour` failed in the same part as before, at a load average of 150 to 260.
+- `witness-key-forks` printed "held", which is no fix. Its liar reads heartbeats at fixed offsets, and probably misreads those that have a mark. The bug is open, and its expected failure still fails.
+
+## Sweeps
+
+| schedules | at | result |
+|---|---|---|
+| 100,000 plain seeds | d139cf4, and again at 0cac6de | none failed |
+| 2,000 mixed schedules of the whole system | d139cf4 | none failed |
+| 5,000 lasting ones | d139cf4 | four had ["can lose" too high](bug-can-lose-too-high.md). They are fixed, and pinned |
+| 600 mixed and 600 lasting ones | 0cac6de | none failed |
+| 30,000 seeds with old disks | 0cac6de | none failed; 14,328 ended in a refusal that the judge allows |
