@@ -271,10 +271,14 @@ It now also counts each of the first 30 virtual seconds after a line. Time that 
 A second reader agrees: the new ticker resets the watchdog only when virtual time moves.
 
 Under the race detector, at a load average of 175, it fired once more: in the first virtual second of a schedule with eleven places, with one goroutine runnable and none at a mutex. That start alone takes over a second of CPU. The ticker now has steps of 10 ms. The 20 s and the 30 virtual seconds are as before.
+Checked by an independent review, which only read it: as strict for what it is meant to catch. The ticker cannot fire while virtual time stands still, and it touches nothing of the cluster's. A run that only crawls, at under a virtual second in 20 s, is now left to the timeout of `go test`.
 
 It then fired on a process that had a twentieth of a core, while ten stores warmed their caches in one virtual instant. Counting pauses does not allow for that, so the watchdog now looks at the CPU that the process has used.
 One that is blocked, or spins on a core of its own, is still caught after 20 s. One that works on less is caught once it has used 15 s. `TestTheWatchdogTellsAHangFromAWantOfCPU` shows each.
-Checked by an independent review, which only read it: as strict for what it is meant to catch. The ticker cannot fire while virtual time stands still, and it touches nothing of the cluster's. A run that only crawls, at under a virtual second in 20 s, is now left to the timeout of `go test`.
+
+Checked by an independent review: as strict for what it is meant to catch. No seed, fault or check has changed, and every lasting silence still fails the schedule.
+In real processes, one that waited for a mutex whose holder slept was caught after 20.1 s, and one that spun after 20.7 s. The first had used 29 ms of CPU, where under 100 ms counts as idle. That was not tried under the race detector.
+Two limits remain. A hang that gets under about a hundredth of a core, but is not idle, meets the 30 minutes of `go test` first, and fails without its stacks. And a sound run that gets under 100 ms in 20 s still passes for a hang.
 
 ## Stories of the outsider that rested on the old behaviour
 
