@@ -413,6 +413,92 @@ The one row whose evidence differs, but for its counts:
 |---|---|---|---|
 | D47 | status is true | **BROKEN** | in growth. In the first: status said HEALTHY at 64.740 s, though a process had been dead for over 3 s. Known issues: can-lose-too-high, status-term-falls |
 
+## At 667def8
+
+All 60 stories, each played once, with seed 1, fourteen at a time on 32 cores: 7 minutes, and 6.4 million requests. **All 60 held, and none was incomplete.** No story showed a wrong answer or a lost write.
+It began after a run of CI had ended. Once all fourteen were under way the load average was 175 to 340.
+
+- **Seventeen rows are BROKEN, each only because a known issue is listed against it.** They are bugs all the same. At b9db724 there were twelve: D30 has left them, and D3, D4, D21, D24, D25 and D49 have joined them.
+- `old-revives-unseen`, which broke at b9db724 and at e4f2d5f, held: the old voter refused. The story has not changed since. [What is left of that bug](bug-fenced-voters-revive.md) is still a known issue.
+- `growth` held. It is the only story that [has changed](changed-fault-tests.md#the-checks-story-growth) since e4f2d5f.
+- Where 10 s is promised, the longest wait for a write was 6.3 s, in `flood`, and the next 3.1 s, in `clock-steps`.
+- The flood's own clients give up after a second. They saw 180 writes of 20 KiB acknowledged, and one of 256 KiB. The story demands service only for the others.
+- The same five stories as at b9db724 ended in a refusal, so nothing was read back at their end. The judge caught 32 of 32 doctored records.
+
+| | promise | verdict | evidence |
+|---|---|---|---|
+| B1 | acknowledged writes survive failures 15 s apart | held | 13 checks, in 9 of the stories |
+| B2 | linearizable | **BROKEN** | in none of the stories, but by the known issues old-disks-before-the-raise, wrong-file-put-back |
+| B3 | one leader | **BROKEN** | in none of the stories, but by the known issues fenced-voters-revive, old-disks-before-the-raise |
+| B4 | refusal when a majority vanishes | held | 2294 checks, in 7 of the stories |
+| B5 | writes resume in 10 s | **BROKEN** | in none of the stories, but by the known issues huge-write-on-a-thin-link, stall-behind-a-huge-write |
+| B6 | writable down to one site | held | 47 checks, in 8 of the stories |
+| B7 | never two groups in charge | held | 2842 checks, in 7 of the stories; only its effects are seen |
+| B8 | witnesses break ties | held | 142 checks, in 8 of the stories |
+| B9 | a laggard loses nothing | held | 26 checks, in 2 of the stories |
+| B10 | a flapping link | held | 14 checks, in 1 of the stories; not at 150,000 writes a second |
+| B11 | 500 ms of drift | held | 49 checks, in 1 of the stories |
+| B12 | faults never cost a right answer | held | 4628983 checks, in 56 of the stories |
+| B13 | an old or empty disk catches up first | **BROKEN** | in none of the stories, but by the known issues fenced-voters-revive, old-disks-before-the-raise |
+| B14 | confirmed data is never lost | **BROKEN** | in none of the stories, but by the known issues old-disks-before-the-raise, no-common-position, stores-taken-on-trust, two-damaged-copies, wrong-file-put-back |
+| B15 | no waiting for what can be rebuilt | held | 81 checks, in 7 of the stories |
+| B16 | real processes, one command | held | 59 checks, in 59 of the stories |
+| D1 | leases never overlap | held | 1 checks, in 1 of the stories; sampled every 40 ms |
+| D2 | wrong clocks never cost an answer | held | 157 checks, in 7 of the stories |
+| D3 | one wrong clock changes nothing | **BROKEN** | in none of the stories, but by the known issues stale-answers-bear-out-a-slow-clock, wrong-clocks-left-alone |
+| D4 | sites rejoin by themselves | **BROKEN** | in none of the stories, but by the known issues away-for-thousands-of-elections |
+| D5 | no voter is over 5 s behind | held | 7 checks, in 1 of the stories; only its effects are seen |
+| D6 | one old disk at a time | held | 458 checks, in 5 of the stories |
+| D7 | empty disks | held | 61 checks, in 4 of the stories |
+| D8 | the last log, old or empty, refuses | held | 1208 checks, in 2 of the stories |
+| D9 | writes resume after the repair | held | 106 checks, in 13 of the stories |
+| D10 | dropped sites never take over | held | 695 checks, in 2 of the stories |
+| D11 | a flap costs one change | held | 3 checks, in 1 of the stories |
+| D12 | one bad link or store is routed around | held | 40 checks, in 4 of the stories |
+| D13 | a flood costs no voter | held | 6 checks, in 1 of the stories |
+| D14 | refusals give reason and remedy | held | 709 checks, in 48 of the stories; not whether the remedy works |
+| D15 | linearizable across keys and gateways | held | 2909550 checks, in 57 of the stories |
+| D16 | pipelines keep order; replies match | held | 7990599 checks, in 56 of the stories |
+| D17 | money is conserved | held | 1064172 checks, in 55 of the stories |
+| D18 | an id is decided once | **BROKEN** | in none of the stories, but by the known issues wrong-file-put-back |
+| D19 | refused means no effect | held | 8795 checks, in 22 of the stories |
+| D20 | UNKNOWN never lands after a later command | held | 513 checks, in 20 of the stories |
+| D21 | a failover is a pause, and applies once | **BROKEN** | in none of the stories, but by the known issues empty-gateway-refuses |
+| D22 | every command is answered in 10 s | held | 6395980 checks, in 55 of the stories |
+| D23 | a hold is settled once | held | 130220 checks, in 56 of the stories |
+| D24 | holds expire on time | **BROKEN** | in none of the stories, but by the known issues stale-answers-bear-out-a-slow-clock, wrong-clocks-left-alone |
+| D25 | keys expire on time | **BROKEN** | in none of the stories, but by the known issues stale-answers-bear-out-a-slow-clock, wrong-clocks-left-alone |
+| D26 | MULTI and WATCH | held | 253086 checks, in 55 of the stories |
+| D27 | SCAN and DBSIZE | held | 12044 checks, in 56 of the stories |
+| D28 | Redis's replies | held | 27 checks, in 2 of the stories; a sample of 26 |
+| D29 | size limits | held | 21 checks, in 3 of the stories; a sample |
+| D30 | closing and half-closing | held | 3973 checks, in 50 of the stories; not with TLS |
+| D31 | nobody waits for a flood | **BROKEN** | in none of the stories, but by the known issues neighbour-latency, huge-write-on-a-thin-link, stall-behind-a-huge-write |
+| D32 | scripts are atomic | held | 40016 checks, in 55 of the stories |
+| D33 | scripts are confined | held | 13 checks, in 2 of the stories; a sample |
+| D34 | client libraries and locks | not checked here | it needs those libraries. The project's own tests of it: `TestClients` in internal/lab/clients, and `TestSentinelClientsFindAnotherGateway` and `TestHAProxyFindsAnotherGateway` in internal/lab/acceptance |
+| D35 | Sentinel names a live gateway | held | 1 checks, in 1 of the stories; one case |
+| D36 | SIGTERM of a gateway | held | 3077 checks, in 7 of the stories |
+| D37 | planned work gives no error | held | 47152 checks, in 2 of the stories; restarts at five sites only |
+| D38 | a backup is whole, at one position | held | 12914 checks, in 2 of the stories |
+| D39 | a restore keeps ids and holds | held | 11256 checks, in 1 of the stories |
+| D40 | the scrub repairs only by majority | not checked here | it needs a wrong copy with right checksums, which cannot be made from outside. The project's own tests of it: `TestOnlyAClearMinorityIsDiscarded` and `TestADisputeStaysOpenUntilAllItsPartiesAgree` in internal/lognode/scrub, and `TestBackupRestoreAndScrub` in internal/lab/acceptance |
+| D41 | vouching loses nothing | held | 10 checks, in 2 of the stories |
+| D42 | forced recovery keeps what it says | **BROKEN** | in none of the stories, but by the known issues stores-taken-on-trust |
+| D43 | old voters are fenced | **BROKEN** | in none of the stories, but by the known issues fenced-voters-revive |
+| D44 | the layout changes while it serves | held | 24 checks, in 2 of the stories |
+| D45 | the hot spare | held | 5 checks, in 1 of the stories; not two copies in a site |
+| D46 | upgrades | held | 178027 checks, in 3 of the stories; from 1.0.0 |
+| D47 | status is true | **BROKEN** | in none of the stories, but by the known issues can-lose-too-high, status-term-falls |
+| D48 | healthz and readyz | held | 22 checks, in 1 of the stories; not the metrics or alerts |
+| D49 | no crashes | **BROKEN** | in none of the stories, but by the known issues full-log-disk |
+| D50 | loopback only without keys | held | 22 checks, in 2 of the stories |
+| D51 | TLS, logins and roles | held | 134 checks, in 1 of the stories; client and admin doors |
+| D52 | what a stolen key is worth | **BROKEN** | in none of the stories, but by the known issues witness-key-forks, stolen-key-keeps-restarts-out, false-era-bars-abandoning, retired-key-returns. The project's own tests of it: `TestACallerMustProveItsName`, `TestOnlyALogPassesOnALayout` and `TestARetiredKeyOpensNothing` in internal/transport, and `TestATrustedAuthorityOfAnotherClusterProvesNothing` in internal/keys |
+| D53 | certificates are replaced without a break | held | 3 checks, in 1 of the stories; not the authority, nor floods of strangers |
+
+50 held, 17 BROKEN, 2 not checked here.
+
 ## The cases that first showed the bugs
 
 All 81 were run at a74bd48, ten at a time and beside a run of CI: 79 held, the controls among them. At 79911d6, 72 were broken.
