@@ -499,6 +499,16 @@ It began after a run of CI had ended. Once all fourteen were under way the load 
 
 50 held, 17 BROKEN, 2 not checked here.
 
+## At 667def8, with a fresh seed
+
+All 60 stories again, each played once, with seed 90417, fourteen at a time on 32 cores: 7 minutes, and 6.4 million requests, at a load average of 160 to 320. **All 60 held, and none was incomplete.**
+50 promises held, 17 were BROKEN and 2 not checked. No row differs from the table above, but for its counts.
+
+- Where 10 s is promised, the longest wait for a write was 5.2 s, in `flood`, and the next 2.1 s, in `old-at-two`. The judge caught 32 of 32 doctored records.
+- Six stories ended in a refusal, so nothing was read back at their end: the same five, and `old-two-sites`, which had served with seed 1.
+- There ash and dal went back to old disks just after chi, the third voter, was cut off. For the 32 s from the repair to the story's end, status said "chi is behind what ash, dal has seen".
+  Transfers were acknowledged up to 60 ms after the cut, so chi probably lacked some, and then only a refusal is right. The logs were not kept, so that is not proved. The remedy in status began "All that is needed runs", which is no help in that case.
+
 ## The cases that first showed the bugs
 
 All 81 were run at a74bd48, ten at a time and beside a run of CI: 79 held, the controls among them. At 79911d6, 72 were broken.
