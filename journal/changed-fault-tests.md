@@ -443,3 +443,8 @@ Every other schedule is as it was, and the 30 from seed 2199023255600 pass.
 
 Checked by an independent review, which only read it. The old demand contradicted the README, and the new one is as strict: it is made only of a cluster of one site and its last seated witness, and demands both the pause and the return.
 That witness is then up for the rest of the plot, so these schedules do not try old disks at a lone site without any witness.
+
+## `TestAStoreHandsNothingOnWhileItsLogIsAway`
+
+It failed now and then under the race detector. It lets a partition linger for an hour, and counts on a restart to end that. But if the crash comes before the new layout is on the store's disk, the hour begins again, and the test waits in vain.
+The restarted store now lingers for a millisecond, so only its log's absence can keep the partition. The demands and the limits are the same. Of 24 processes on eight cores, six did not finish six runs in 20 s; with the change all did, given 30 s.

@@ -315,6 +315,7 @@ func TestAStoreHandsNothingOnWhileItsLogIsAway(t *testing.T) {
 	stores[1].awaitPlaced()
 	disk := stores[0].crashAfterFlush()
 	l.restartLog("two")
+	l.tuning.linger = time.Millisecond // the new layout may not have reached its disk, and it would then linger afresh
 	s := stores[0].restartOn(disk)
 	if time.Sleep(time.Second); leaving.Without(s.replica.Load().served()).Len() > 0 {
 		t.Fatal("it has dropped what a recovery may be about to need")
