@@ -21,7 +21,7 @@ So would one cut that leaves a witness on each side, and the thief could stop ev
 
 **What an operator can do.** The panel breaks ties only between an even number of sites. Keep three or five voting, and [replace the authority](../docs/security.md#replacing-the-authority) when a witness's machine has been broken into.
 
-**The test.** `TestAWitnessThatAgreesWithBothSidesOfACut` in `lab/sim`, an expected failure. It first shows that an honest witness in the same place keeps the promises.
+**The test.** `TestAWitnessThatAgreesWithBothSidesOfACut` in `lab/votingsim`, an expected failure. It first shows that an honest witness in the same place keeps the promises.
 
 ## The attempt to break it
 

@@ -16,7 +16,7 @@ copy, and when the survivors of a loss could not hear each other.
 The leader runs it, outside the core's lock, on what it already hears: so a scrape needs no other process, and the warnings of `drain` use the same
 search. Of the sites that differ only in rank it tries two, or it would double with each site.
 
-The simulator checks it (`go test ./internal/lab/sim -run Outlook`): do up to seven lasting harms, read the number, kill that many sites at random
+The simulator checks it (`go test ./internal/lab/votingsim -run Outlook`): do up to seven lasting harms, read the number, kill that many sites at random
 15 s apart, and demand writes. With whole links it also kills along the predicted order, and demands that writes then stop. 3,000 seeds passed; 150 are kept.
 
 | of 1,498 harmed clusters that had a leader | the search gave less than voters less one |

@@ -1,7 +1,7 @@
 # What the simulator found
 
-The simulator (`internal/lab/sim`) was written apart from the core, and its judge does its own arithmetic. Within the stated limits it has seen no
-breach of promises 1 to 4. Every fault below cost availability or caused churn. Each has a story in `internal/lab/sim/testdata`.
+The simulator (`internal/lab/votingsim`) was written apart from the core, and its judge does its own arithmetic. Within the stated limits it has seen no
+breach of promises 1 to 4. Every fault below cost availability or caused churn. Each has a story in `internal/lab/votingsim/testdata`.
 
 The first 10,000 seeds, with clean failures and a full heal at the end, found nothing wrong with the core. Most of what follows came from two additions:
 brown-outs (a host that is slow, thinly linked or half cut off), and demanding progress while one host stays broken.
@@ -92,7 +92,7 @@ Failures in 2,000 seeds, on an earlier mix of faults, with one rule taken out of
 for suspects, 13. They did not notice a suspect taking entries, or the promise after a start being dropped. Those need directed stories.
 
 ## Pauses in writes
-    go test ./internal/lab/sim -timeout 1h -v -run 'TestRandomSeeds$' -seeds 100000
+    go test ./internal/lab/votingsim -timeout 1h -v -run 'TestRandomSeeds$' -seeds 100000
 
 At dc028a7 all 100,000 passed, in 434 s on 16 cores of a busy machine: 1,708 simulated hours, 468,584 elections, 689,971 changes of the voting set and
 124,124 old or empty disks. 6,506 runs ended refusing, within the limits, after a lost disk.
@@ -170,7 +170,7 @@ The checks were at fault in these:
 ## Open findings
 
 Two sweeps of 100,000 plain seeds each ran on the same voting core, from 7,000,000 and from 9,500,000. The first had no failure, and the second had these three.
-At the time, each replayed with `go test ./internal/lab/sim -v -run 'TestRandomSeeds$' -seed N`.
+At the time, each replayed with `go test ./internal/lab/votingsim -v -run 'TestRandomSeeds$' -seed N`.
 
 The first was a real bug, which [is now fixed](bug-old-disk-second-leader.md); the story `old_disk_forks_an_unfinished_change` keeps it, since the seeds now take other courses.
 The third [is fixed too](bug-two-waits-for-the-lag-bound.md), and has a story. The second was not looked into again.

@@ -12,7 +12,7 @@ What was missing was a test with the real parts, small limits and cheap time. [d
 | How a server reaches its machine | Hooks in global variables, as the first trial had; fields of `process.Config` | Fields: `Files`, `Sockets` and `Clock`. The limits were already settings of the cluster |
 | One process for all schedules, or one each | In one process a panic ends all, and a bubble cannot end until every goroutine of a crashed Pebble has | One each, on one thread. It exits from inside the bubble, and a panic or a hang costs one schedule |
 | How to crash a server | Goroutines cannot be killed | Its disk is copied as a power cut would leave it, and its sockets are cut off, in one instant. It then winds down unseen. File operations take no virtual time, so a crash at a random time would never fall between two of them: one fault therefore waits for a sync and strikes inside it |
-| The money's judge | The benchmark's ledger; a ledger of its own | Its own. The benchmark's takes ids to be remembered for ever, and its accounts are written over. Here each payment has an account of its own, so a balance says how often it was paid and a lost partition stays visible. Porcupine's rounds are those of `lab/check` |
+| The money's judge | The benchmark's ledger; a ledger of its own | Its own. The benchmark's takes ids to be remembered for ever, and its accounts are written over. Here each payment has an account of its own, so a balance says how often it was paid and a lost partition stays visible. Porcupine's rounds are those of `lab/oracle` |
 
 The first trial took 15 s of CPU for 100 s of a five-site cluster. A schedule now takes about 3 s for some 55 s. Most clusters are small, since two sites reach the hard states
 sooner than five, and a reader in the simulated network is woken once for a message, when it arrives. A profile of what is left is flat: no function of ours has over a tenth.
@@ -83,7 +83,7 @@ For the third bug in the table it was tempting to call the limit too small, and 
 
 Each ran on 50 virtual machines of 8 cores, in under four minutes, and took 10 to 16 hours of CPU. One machine does the same with
 
-    go test ./internal/lab/whole -v -timeout 0 -run 'TestSchedules$' -seed 200000 -schedules 20000
+    go test ./internal/lab/clustersim -v -timeout 0 -run 'TestSchedules$' -seed 200000 -schedules 20000
 
 | seeds from | schedules | failed | of those, bugs | limits that the judge did not know, or its own mistakes |
 |---|---|---|---|---|

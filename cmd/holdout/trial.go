@@ -9,9 +9,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"holdout/internal/lab/check"
 	"holdout/internal/lab/drill"
 	"holdout/internal/lab/load"
+	"holdout/internal/lab/oracle"
 	"holdout/internal/operation"
 )
 
@@ -61,7 +61,7 @@ starts when every share has opened its accounts.`,
 }
 
 func (f *recordFlags) run(cmd *cobra.Command, args []string) (err error) {
-	share := check.Share{Trial: args[0]}
+	share := oracle.Share{Trial: args[0]}
 	if _, err := fmt.Sscanf(f.share, "%d/%d", &share.Number, &share.Of); err != nil {
 		return fmt.Errorf("--share is %q; give it as in 2/3", f.share)
 	}

@@ -4,7 +4,7 @@ import (
 	"fmt"
 	"time"
 
-	"holdout/internal/lab/check"
+	"holdout/internal/lab/oracle"
 )
 
 // Aim is a figure that a drill should reach on a machine that can carry its load.
@@ -20,7 +20,7 @@ type Aim struct {
 func (s *Stage) Aim(measure func(*Result) Aim) { s.aims = append(s.aims, measure) }
 
 // AimWait wants no read or write that is under way in a span to wait longer than limit.
-func (s *Stage) AimWait(what string, span check.Span, limit time.Duration, entries ...string) {
+func (s *Stage) AimWait(what string, span oracle.Span, limit time.Duration, entries ...string) {
 	span = struckIn(span)
 	s.Aim(func(r *Result) Aim {
 		worst := max(r.Timeline.Writes(span, entries...).Worst, r.Timeline.Reads(span, entries...).Worst)
@@ -30,18 +30,18 @@ func (s *Stage) AimWait(what string, span check.Span, limit time.Duration, entri
 
 // AimFullRate wants the backlog from a fault at the start of a span to be gone,
 // so that all are served at the offered rate, within the time that writes have to resume.
-func (s *Stage) AimFullRate(what string, span check.Span, entries ...string) {
+func (s *Stage) AimFullRate(what string, span oracle.Span, entries ...string) {
 	s.Aim(func(r *Result) Aim {
 		due := struckIn(span)
 		until := max(r.Timeline.Writes(due, entries...).BacklogUntil, r.Timeline.Reads(due, entries...).BacklogUntil)
 		took := max(until-span.From, 0)
-		return Aim{what + ": full rate after", "≤ " + seconds(check.ResumeWithin), seconds(took), took <= check.ResumeWithin}
+		return Aim{what + ": full rate after", "≤ " + seconds(oracle.ResumeWithin), seconds(took), took <= oracle.ResumeWithin}
 	})
 }
 
 // AimPrompt wants a share of the writes that fall due in a span served within 2 s.
 // Writes that the load never got to send, wherever in the drill, count against it.
-func (s *Stage) AimPrompt(what string, span check.Span, least float64, entries ...string) {
+func (s *Stage) AimPrompt(what string, span oracle.Span, least float64, entries ...string) {
 	s.Aim(func(r *Result) Aim {
 		writes := r.Timeline.Writes(span, entries...)
 		share := float64(writes.Prompt) / float64(max(writes.Served+r.Load.Writes.GivenUp+r.Load.Unsent+r.Load.Unresolved, 1))
@@ -50,7 +50,7 @@ func (s *Stage) AimPrompt(what string, span check.Span, least float64, entries .
 }
 
 // AimChanges wants at most so many changes of the voting set, and of leader, in a span.
-func (s *Stage) AimChanges(what string, span check.Span, ofVoters, ofLeader int) {
+func (s *Stage) AimChanges(what string, span oracle.Span, ofVoters, ofLeader int) {
 	s.Aim(func(r *Result) Aim {
 		voters, leader := r.changes(span)
 		const form = "%d and %d"
@@ -60,7 +60,7 @@ func (s *Stage) AimChanges(what string, span check.Span, ofVoters, ofLeader int)
 }
 
 // AimMemory wants no process to hold more than so many bytes in a span.
-func (s *Stage) AimMemory(what string, span check.Span, limitBytes int64) {
+func (s *Stage) AimMemory(what string, span oracle.Span, limitBytes int64) {
 	s.Aim(func(r *Result) Aim {
 		var peak Memory
 		for _, m := range r.Memory {
@@ -75,9 +75,9 @@ func (s *Stage) AimMemory(what string, span check.Span, limitBytes int64) {
 
 // struckIn is when the requests fell due that a span's faults strike. It starts and
 // ends earlier, because those under way at a fault wait for that one, not the last.
-func struckIn(span check.Span) check.Span {
-	const underWay = 2 * check.Tick
-	return check.Span{From: max(span.From-underWay, 0), To: max(span.To-underWay, 0)}
+func struckIn(span oracle.Span) oracle.Span {
+	const underWay = 2 * oracle.Tick
+	return oracle.Span{From: max(span.From-underWay, 0), To: max(span.To-underWay, 0)}
 }
 
 func seconds(d time.Duration) string { return fmt.Sprintf("%.2f s", d.Seconds()) }

@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"holdout/internal/cluster"
-	"holdout/internal/lab/check"
+	"holdout/internal/lab/oracle"
 	"holdout/internal/lab/topology"
 	"holdout/internal/operator/admin"
 )
@@ -91,7 +91,7 @@ func (m *mix) rest() {
 
 // account demands service since the last account, at every entry point that was not struck itself.
 func (m *mix) account() {
-	span, entries := check.Span{From: m.calm, To: m.Now()}, m.served()
+	span, entries := oracle.Span{From: m.calm, To: m.Now()}, m.served()
 	what := fmt.Sprintf("from %.0f s to %.0f s", span.From.Seconds(), span.To.Seconds())
 	m.MustServe(what, span, entries...)
 	m.calm = span.To

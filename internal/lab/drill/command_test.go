@@ -11,8 +11,8 @@ import (
 	"strings"
 	"testing"
 
-	"holdout/internal/lab/check"
 	"holdout/internal/lab/demotest"
+	"holdout/internal/lab/oracle"
 	"holdout/internal/lab/ports"
 )
 
@@ -29,7 +29,7 @@ func TestTheCommandGivesJSONAndAPageAndCleansUp(t *testing.T) {
 		t.Fatalf("%v: %.3000s", err, &output)
 	}
 	for _, v := range results[0].Verdicts {
-		if v.Ruling != check.Kept {
+		if v.Ruling != oracle.Kept {
 			t.Errorf("%+v", v)
 		}
 	}

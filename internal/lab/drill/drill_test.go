@@ -10,10 +10,10 @@ import (
 	"testing"
 	"time"
 
-	"holdout/internal/lab/check"
 	"holdout/internal/lab/demo"
 	"holdout/internal/lab/demotest"
 	"holdout/internal/lab/disks"
+	"holdout/internal/lab/oracle"
 	"holdout/internal/lab/ports"
 	"holdout/internal/operator/admin"
 )
@@ -93,12 +93,12 @@ func TestTwoLeadersAreCaught(t *testing.T) {
 		s.Do("clock %s --rate=1", leader)
 	}})
 	t.Log(result)
-	for _, p := range []check.Promise{check.Linearizable, check.OneLeader} {
-		if v := result.Verdicts[p-1]; v.Ruling != check.Broken {
+	for _, p := range []oracle.Promise{oracle.Linearizable, oracle.OneLeader} {
+		if v := result.Verdicts[p-1]; v.Ruling != oracle.Broken {
 			t.Errorf("promise %d is %s", p, v.Ruling)
 		}
 	}
-	if v := result.Verdicts[check.Durable-1]; v.Ruling != check.Kept {
+	if v := result.Verdicts[oracle.Durable-1]; v.Ruling != oracle.Kept {
 		t.Errorf("a bad clock must not lose or double a write: %+v", v)
 	}
 	if result.Passed {
@@ -140,7 +140,7 @@ func TestChangesLeaveOutReelectionsAndGaps(t *testing.T) {
 		{At: 11, Changes: 1}, {At: 12, Leader: "chi", Term: 5, Changes: 1}, {At: 13, Leader: "dal", Changes: 3},
 		{At: 21, Leader: "sea", Changes: 4},
 	}}
-	if voters, leader := r.changes(check.Span{From: 10, To: 20}); voters != 2 || leader != 1 {
+	if voters, leader := r.changes(oracle.Span{From: 10, To: 20}); voters != 2 || leader != 1 {
 		t.Errorf("counted %d changes of voting set and %d of leader, want 2 and 1", voters, leader)
 	}
 }

@@ -6,8 +6,8 @@ import (
 	"time"
 
 	"holdout/internal/cluster"
-	"holdout/internal/lab/check"
 	"holdout/internal/lab/demo"
+	"holdout/internal/lab/oracle"
 	"holdout/internal/lab/topology"
 	"holdout/internal/lognode"
 	"holdout/internal/lognode/planner"
@@ -171,7 +171,7 @@ func burnt(s *Stage) {
 	s.Wait(s.Pick(5*time.Second, time.Second))
 	s.MustServe("the new site", s.Since(from))
 	s.expectNoErrors("the new site", s.Since(from))
-	s.Wait(check.Tick) // errors are counted by the tick, and the next fault drops connections
+	s.Wait(oracle.Tick) // errors are counted by the tick, and the next fault drops connections
 
 	// The new entry point takes the old one's addresses, where its clients are.
 	entry, _ := s.Demo.Cluster().Entry("den")

@@ -8,7 +8,7 @@ import (
 	"text/tabwriter"
 	"time"
 
-	"holdout/internal/lab/check"
+	"holdout/internal/lab/oracle"
 )
 
 // Loss is what one loss of the failover drill cost the clients.
@@ -19,11 +19,11 @@ type Loss struct {
 	Timeline []Note        `json:"timeline"` // its times count from the loss
 }
 
-// shownPause is the shortest pause in writes that a timeline shows. It misses any that falls within one check.Tick.
+// shownPause is the shortest pause in writes that a timeline shows. It misses any that falls within one oracle.Tick.
 const shownPause = 60 * time.Millisecond
 
 // lossIn gathers the sites' decisions in a span, and what each entry point saw.
-func (r *Result) lossIn(row Row, what string, span check.Span) Loss {
+func (r *Result) lossIn(row Row, what string, span oracle.Span) Loss {
 	l := Loss{Row: row, What: what}
 	for _, e := range r.Events {
 		if span.From <= e.At && e.At < span.To {

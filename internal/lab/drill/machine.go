@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"holdout/internal/cluster"
-	"holdout/internal/lab/check"
+	"holdout/internal/lab/oracle"
 	"holdout/internal/operator/admin"
 	"holdout/internal/voting"
 )
@@ -63,13 +63,13 @@ func loseStores(s *Stage, way loss, count int, leaderToo bool) {
 	s.expectNoErrors(what, s.Since(from))
 }
 
-func (s *Stage) aimTook(what string, span check.Span, limit time.Duration) {
+func (s *Stage) aimTook(what string, span oracle.Span, limit time.Duration) {
 	took := span.To - span.From
 	s.Aim(func(*Result) Aim { return Aim{what, "≤ " + seconds(limit), seconds(took), took <= limit} })
 }
 
 // expectNoErrors fails the drill if any client got an error, or lost its connection, in a span.
-func (s *Stage) expectNoErrors(what string, span check.Span) {
+func (s *Stage) expectNoErrors(what string, span oracle.Span) {
 	s.Aim(func(r *Result) Aim {
 		failed := r.Timeline.Writes(span).Failed + r.Timeline.Reads(span).Failed
 		s.Expect(failed == 0, "%s: clients got %d errors", what, failed)

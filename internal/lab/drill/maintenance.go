@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"holdout/internal/cluster"
-	"holdout/internal/lab/check"
+	"holdout/internal/lab/oracle"
 	"holdout/internal/operator/safestop"
 )
 
@@ -81,7 +81,7 @@ func (s *Stage) awaitSafeToStop(p cluster.Process, dead []string) {
 
 // aimRestartWait leaves out a gateway's own clients: the load's wait for it, where real ones would go elsewhere.
 // They are still working off that backlog when the witness beside it has its turn.
-func (s *Stage) aimRestartWait(p, previous cluster.Process, sites int, span check.Span) {
+func (s *Stage) aimRestartWait(p, previous cluster.Process, sites int, span oracle.Span) {
 	var entries []string
 	for _, entry := range s.Demo.Cluster().Entries {
 		if p.Place() != entry.Name || p.Role() != cluster.RoleGateway && previous.Role() != cluster.RoleGateway {
@@ -96,7 +96,7 @@ func (s *Stage) aimRestartWait(p, previous cluster.Process, sites int, span chec
 }
 
 // expectNoHarm fails the drill if a client got an error, or more than one site was out at a time.
-func (s *Stage) expectNoHarm(span check.Span, sites int) {
+func (s *Stage) expectNoHarm(span oracle.Span, sites int) {
 	s.Aim(func(r *Result) Aim {
 		for _, state := range r.States {
 			s.Expect(state.At < span.From || state.At > span.To || state.Leader == "" || len(state.Voters) >= sites-1,

@@ -6,9 +6,9 @@ import (
 	"sync"
 	"time"
 
-	"holdout/internal/lab/check"
 	"holdout/internal/lab/load"
 	"holdout/internal/lab/neighbour"
+	"holdout/internal/lab/oracle"
 	"holdout/internal/lab/topology"
 )
 
@@ -121,7 +121,7 @@ func prepare(s *Stage, attack neighbour.Attack, gateway load.Gateway) {
 }
 
 // aimNearFloor goes by the worse of reads and writes, at the entry point that is worst off.
-func (s *Stage) aimNearFloor(what string, span check.Span) {
+func (s *Stage) aimNearFloor(what string, span oracle.Span) {
 	status := s.AwaitWritable()
 	floor := load.FloorOf(status.Voters, status.Panel, topology.Entries(), topology.RoundTrip)
 	s.Aim(func(r *Result) Aim {

@@ -7,8 +7,8 @@ import (
 	"time"
 
 	"holdout/internal/cluster"
-	"holdout/internal/lab/check"
 	"holdout/internal/lab/demo"
+	"holdout/internal/lab/oracle"
 	"holdout/internal/lognode"
 	"holdout/internal/lognode/planner"
 	"holdout/internal/operator/admin"
@@ -79,7 +79,7 @@ func (s *Stage) expectCopiesAgree() {
 }
 
 // aimUsualWaits wants the p99 in a span within twice that of a calm one.
-func (s *Stage) aimUsualWaits(what string, span, calm check.Span) {
+func (s *Stage) aimUsualWaits(what string, span, calm oracle.Span) {
 	aim := func(kind string, usual, during time.Duration) Aim {
 		return Aim{what + ": p99 of " + kind, fmt.Sprintf("≤ 2 × %d ms", usual.Milliseconds()), fmt.Sprintf("%d ms", during.Milliseconds()), during <= 2*usual}
 	}

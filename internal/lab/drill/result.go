@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"holdout/internal/cluster"
-	"holdout/internal/lab/check"
+	"holdout/internal/lab/oracle"
 )
 
 // Result is what came of one variant. Its times count from the start of the load.
@@ -22,7 +22,7 @@ type Result struct {
 	// Passed means that no promise was broken or left undecided, and that there
 	// was no other trouble. It says nothing of the aims.
 	Passed bool `json:"passed"`
-	check.Findings
+	oracle.Findings
 	// Troubles are processes that crashed, steps that failed, and unmet expectations.
 	Troubles []string `json:"troubles,omitempty"`
 	Aims     []Aim    `json:"aims"`
@@ -60,7 +60,7 @@ type Memory struct {
 }
 
 // changes counts those of a span. A leader that is elected again is no change.
-func (r *Result) changes(span check.Span) (ofVoters, ofLeader int) {
+func (r *Result) changes(span oracle.Span) (ofVoters, ofLeader int) {
 	var last State
 	for _, state := range r.States {
 		if state.Leader == "" || state.At > span.To {

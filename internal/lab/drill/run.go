@@ -11,9 +11,9 @@ import (
 	"time"
 
 	"holdout/internal/cluster"
-	"holdout/internal/lab/check"
 	"holdout/internal/lab/demo"
 	"holdout/internal/lab/load"
+	"holdout/internal/lab/oracle"
 )
 
 // patience bounds every wait for the cluster. It is far above what anything should
@@ -83,7 +83,7 @@ func runOn(ctx context.Context, d *demo.Demo, v Variant, o Options) (*Result, er
 		return nil, err
 	}
 	o.Load.Gateways = load.GatewaysOf(d.Cluster())
-	trial, err := check.Begin(ctx, o.Load)
+	trial, err := oracle.Begin(ctx, o.Load)
 	if err != nil {
 		return nil, err
 	}

@@ -6,7 +6,7 @@ import (
 	"strings"
 	"time"
 
-	"holdout/internal/lab/check"
+	"holdout/internal/lab/oracle"
 	"holdout/internal/lab/topology"
 )
 
@@ -91,7 +91,7 @@ func unreachableLeader(s *Stage) {
 		leader, _ := s.Roles()
 		what, from := fmt.Sprintf("cut %s from %s", leader, strings.Join(entries, " ")), s.Now()
 		s.DoAs(what, between("cut %s %s", []string{leader}, entries)...)
-		endure(s, what, from, check.ResumeWithin)
+		endure(s, what, from, oracle.ResumeWithin)
 		s.AimChanges(what, s.Since(from), 0, 1)
 		reunite(s, 5)
 	}

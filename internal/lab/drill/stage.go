@@ -10,8 +10,8 @@ import (
 
 	"holdout/internal/clock"
 	"holdout/internal/cluster"
-	"holdout/internal/lab/check"
 	"holdout/internal/lab/demo"
+	"holdout/internal/lab/oracle"
 	"holdout/internal/operator/admin"
 )
 
@@ -19,10 +19,10 @@ import (
 // Use it from the schedule's goroutine only. A step that fails ends the schedule,
 // and fails the drill. Whatever the schedule leaves broken is mended afterwards.
 type Stage struct {
-	*check.Trial // for Now, MustServe, MustRefuse and OneSideWrites
-	Demo         *demo.Demo
-	Short        bool
-	Random       *rand.Rand
+	*oracle.Trial // for Now, MustServe, MustRefuse and OneSideWrites
+	Demo          *demo.Demo
+	Short         bool
+	Random        *rand.Rand
 
 	ctx     context.Context
 	options Options
@@ -41,10 +41,10 @@ func (s *Stage) Pick(long, short time.Duration) time.Duration {
 }
 
 // Since is the span from then until now.
-func (s *Stage) Since(from time.Duration) check.Span { return check.Span{From: from, To: s.Now()} }
+func (s *Stage) Since(from time.Duration) oracle.Span { return oracle.Span{From: from, To: s.Now()} }
 
 // Wait lets time pass, and returns the span that it took.
-func (s *Stage) Wait(d time.Duration) check.Span {
+func (s *Stage) Wait(d time.Duration) oracle.Span {
 	from := s.Now()
 	if !clock.Sleep(s.ctx, d) {
 		s.Abandon("the drill was interrupted")

@@ -4,8 +4,8 @@ import (
 	"fmt"
 	"time"
 
-	"holdout/internal/lab/check"
 	"holdout/internal/lab/load"
+	"holdout/internal/lab/oracle"
 )
 
 const (
@@ -110,7 +110,7 @@ func measureCapacity(s *Stage) (capacity float64) {
 }
 
 // aimNoElection is stricter than AimChanges: the same leader in a new term counts too.
-func (s *Stage) aimNoElection(what string, span check.Span) {
+func (s *Stage) aimNoElection(what string, span oracle.Span) {
 	s.Aim(func(r *Result) Aim {
 		var elections int
 		for n, state := range r.States[1:] {

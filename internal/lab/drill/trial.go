@@ -10,8 +10,8 @@ import (
 	"text/tabwriter"
 	"time"
 
-	"holdout/internal/lab/check"
 	"holdout/internal/lab/load"
+	"holdout/internal/lab/oracle"
 	"holdout/internal/operation"
 )
 
@@ -21,7 +21,7 @@ import (
 
 // Recording is what one share of a trial saw.
 type Recording struct {
-	check.Recording
+	oracle.Recording
 	Length time.Duration `json:"length_ns"`
 	States []State       `json:"states,omitempty"`
 	Events []Note        `json:"events,omitempty"`
@@ -29,8 +29,8 @@ type Recording struct {
 
 // Record offers a share of a load and checks it. Given a client, it also asks
 // the sites who leads. If ctx ends during the load, the audit still happens.
-func Record(ctx context.Context, options load.Options, share check.Share, client *operation.Client) (*Recording, error) {
-	trial, err := check.BeginShare(ctx, options, share)
+func Record(ctx context.Context, options load.Options, share oracle.Share, client *operation.Client) (*Recording, error) {
+	trial, err := oracle.BeginShare(ctx, options, share)
 	if err != nil {
 		return nil, err
 	}
@@ -50,11 +50,11 @@ func Record(ctx context.Context, options load.Options, share check.Share, client
 
 // Judge gives one verdict on all the shares of a trial. Until the first mark the cluster must serve.
 func Judge(recordings []*Recording, marks []Mark) (*Result, error) {
-	var shares []check.Recording
+	var shares []oracle.Recording
 	for _, r := range recordings {
 		shares = append(shares, r.Recording)
 	}
-	trial, err := check.Merge(shares)
+	trial, err := oracle.Merge(shares)
 	if err != nil {
 		return nil, err
 	}
@@ -106,11 +106,11 @@ func (s *Stage) follow(marks []Mark) error {
 const theStart = "the start"
 
 // stretches are the span before the first fault, and that from each to the next.
-func (r *Result) stretches() []check.Span {
-	spans := []check.Span{{To: r.Length}}
+func (r *Result) stretches() []oracle.Span {
+	spans := []oracle.Span{{To: r.Length}}
 	for n, fault := range r.Faults {
 		spans[n].To = fault.At
-		spans = append(spans, check.Span{From: fault.At, To: r.Length})
+		spans = append(spans, oracle.Span{From: fault.At, To: r.Length})
 	}
 	return spans
 }
@@ -124,7 +124,7 @@ func (r *Result) Course() string {
 	labels := slices.Concat([]Note{{Text: theStart}}, r.Faults)
 	for n, span := range r.stretches() {
 		due := struckIn(span)
-		writes, reads, length := r.Timeline.Writes(due), r.Timeline.Reads(due), max(span.To-span.From, check.Tick).Seconds()
+		writes, reads, length := r.Timeline.Writes(due), r.Timeline.Reads(due), max(span.To-span.From, oracle.Tick).Seconds()
 		fmt.Fprintf(table, "%.1f s\t%s\t%.0f\t%.0f\t%s\t%s\t%s\t%s\n", span.From.Seconds(), labels[n].Text,
 			float64(r.Timeline.Writes(span).Answered)/length, float64(r.Timeline.Reads(span).Answered)/length,
 			seconds(max(writes.Worst, reads.Worst)), seconds(max(writes.BacklogUntil, reads.BacklogUntil, span.From)-span.From),
@@ -142,7 +142,7 @@ func (r *Result) Course() string {
 	return b.String()
 }
 
-func p99At(entries []string, span check.Span, figures func(check.Span, ...string) check.Figures) string {
+func p99At(entries []string, span oracle.Span, figures func(oracle.Span, ...string) oracle.Figures) string {
 	var each []string
 	for _, entry := range entries {
 		each = append(each, fmt.Sprint(figures(span, entry).P99.Milliseconds()))

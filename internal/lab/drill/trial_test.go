@@ -9,9 +9,9 @@ import (
 	"testing"
 	"time"
 
-	"holdout/internal/lab/check"
 	"holdout/internal/lab/demotest"
 	"holdout/internal/lab/load"
+	"holdout/internal/lab/oracle"
 	"holdout/internal/lab/topology"
 )
 
@@ -86,7 +86,7 @@ func TestSharesRideOutTheLossOfAllSitesAndAreJudgedTogether(t *testing.T) {
 		t.Fatalf("%v: %.5000s", err, output)
 	}
 	for _, v := range result.Verdicts {
-		if v.Ruling != check.Kept {
+		if v.Ruling != oracle.Kept {
 			t.Errorf("%+v", v)
 		}
 	}
@@ -94,13 +94,13 @@ func TestSharesRideOutTheLossOfAllSitesAndAreJudgedTogether(t *testing.T) {
 		t.Errorf("the merged report is %+v", r)
 	}
 
-	if result, output, err := judge(strings.Replace(marks, "serve", "refuse", 1), shares[0].file, shares[1].file); err == nil || len(result.Verdicts) == 0 || result.Verdicts[check.NeverGuess-1].Ruling != check.Broken {
+	if result, output, err := judge(strings.Replace(marks, "serve", "refuse", 1), shares[0].file, shares[1].file); err == nil || len(result.Verdicts) == 0 || result.Verdicts[oracle.NeverGuess-1].Ruling != oracle.Broken {
 		t.Errorf("writes that were to be refused went unnoticed: %.3000s", output)
 	}
 	if _, output, err := judge(marks, shares[0].file); err == nil || !strings.Contains(output, "needs them all") {
 		t.Errorf("one share of two was judged: %.3000s", output)
 	}
-	if result, output, err := judge(marks, shares[0].file, withLostWrite(t, shares[1].file)); err == nil || len(result.Verdicts) == 0 || result.Verdicts[check.Durable-1].Ruling != check.Broken {
+	if result, output, err := judge(marks, shares[0].file, withLostWrite(t, shares[1].file)); err == nil || len(result.Verdicts) == 0 || result.Verdicts[oracle.Durable-1].Ruling != oracle.Broken {
 		t.Errorf("a write that one share saw lost went unnoticed: %.3000s", output)
 	}
 	if output, err := demotest.Run(t, "trial", "record", "outage", filepath.Join(t.TempDir(), "again"), "--dir", d.Dir, "--share=1/2", "--accounts=100"); err == nil || !strings.Contains(output, "has run already") {
@@ -117,7 +117,7 @@ func withLostWrite(t *testing.T, file string) string {
 	if err != nil {
 		t.Fatal(err)
 	}
-	r.Verdicts[check.Durable-1].Breaches++
+	r.Verdicts[oracle.Durable-1].Breaches++
 	text, _ = json.Marshal(r)
 	if err := os.WriteFile(file+".lost", text, 0o644); err != nil {
 		t.Fatal(err)
@@ -128,7 +128,7 @@ func withLostWrite(t *testing.T, file string) string {
 func TestAnOutageCannotHideAcrossTwoMarks(t *testing.T) {
 	// For a minute, a write is acknowledged in each tick, but for those from 20 s to 36 s.
 	var ticks []string
-	for at := time.Duration(0); at < time.Minute; at += check.Tick {
+	for at := time.Duration(0); at < time.Minute; at += oracle.Tick {
 		if at < 20*time.Second || at >= 36*time.Second {
 			ticks = append(ticks, fmt.Sprintf(`{"Answered": 1, "FirstDone": %d, "LastDone": %[1]d}`, at))
 		} else {
@@ -139,22 +139,22 @@ func TestAnOutageCannotHideAcrossTwoMarks(t *testing.T) {
 	if err := json.Unmarshal([]byte("[[["+strings.Join(ticks, ",")+"], []]]"), &r.Ticks); err != nil {
 		t.Fatal(err)
 	}
-	r.Share, r.Began, r.Entries = check.Share{Trial: "paper", Number: 1, Of: 1}, time.Unix(0, 0), []string{"nyc"}
+	r.Share, r.Began, r.Entries = oracle.Share{Trial: "paper", Number: 1, Of: 1}, time.Unix(0, 0), []string{"nyc"}
 	r.Load.Report = new(load.Report)
-	for p := check.Durable; p <= check.Resumes; p++ {
-		r.Verdicts = append(r.Verdicts, check.Verdict{Promise: p})
+	for p := oracle.Durable; p <= oracle.Resumes; p++ {
+		r.Verdicts = append(r.Verdicts, oracle.Verdict{Promise: p})
 	}
-	for text, want := range map[string]check.Ruling{
-		"20 serve chi burns\n28 serve dal burns":                     check.Broken,
-		"28 serve dal burns":                                         check.Broken,
-		"20 serve chi burns\n27 excused so do all\n29 serve all run": check.Kept,
+	for text, want := range map[string]oracle.Ruling{
+		"20 serve chi burns\n28 serve dal burns":                     oracle.Broken,
+		"28 serve dal burns":                                         oracle.Broken,
+		"20 serve chi burns\n27 excused so do all\n29 serve all run": oracle.Kept,
 	} {
 		marks, _ := ParseMarks(text)
 		result, err := Judge([]*Recording{r}, marks)
 		if err != nil {
 			t.Fatal(err)
 		}
-		if got := result.Verdicts[check.Resumes-1]; got.Ruling != want {
+		if got := result.Verdicts[oracle.Resumes-1]; got.Ruling != want {
 			t.Errorf("%q: %+v, want %s", text, got, want)
 		}
 	}

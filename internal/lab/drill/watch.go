@@ -9,8 +9,8 @@ import (
 	"time"
 
 	"holdout/internal/cluster"
-	"holdout/internal/lab/check"
 	"holdout/internal/lab/demo"
+	"holdout/internal/lab/oracle"
 	"holdout/internal/lognode"
 	"holdout/internal/operation"
 	"holdout/internal/operator/admin"
@@ -26,7 +26,7 @@ const (
 // watch asks each site by itself who leads, so that one that is frozen does not
 // blur the others' times, and weighs the processes. Read its records after stop.
 type watch struct {
-	trial   *check.Trial
+	trial   *oracle.Trial
 	ctx     context.Context                       // ends with stop
 	every   func(period time.Duration, do func()) // until stop
 	stop    func()
@@ -40,7 +40,7 @@ type watch struct {
 }
 
 // startWatch weighs nothing unless it is given a demo's folder.
-func startWatch(client *operation.Client, dir string, trial *check.Trial) *watch {
+func startWatch(client *operation.Client, dir string, trial *oracle.Trial) *watch {
 	ctx, cancel := context.WithCancel(context.Background())
 	var running sync.WaitGroup
 	w := &watch{trial: trial, ctx: ctx, states: []State{{}}, stop: func() { cancel(); running.Wait() }}
@@ -70,14 +70,14 @@ func (w *watch) addLogs(client *operation.Client) {
 		w.every(pollEvery, func() {
 			var status lognode.Status
 			if asked := w.trial.Now(); admin.Ask(w.ctx, client, log, &status) == nil {
-				w.hear(&status, check.Span{From: asked, To: w.trial.Now()}, known)
+				w.hear(&status, oracle.Span{From: asked, To: w.trial.Now()}, known)
 				known = status.Events
 			}
 		})
 	}
 }
 
-func (w *watch) hear(status *lognode.Status, during check.Span, known []lognode.Event) {
+func (w *watch) hear(status *lognode.Status, during oracle.Span, known []lognode.Event) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	now, term, last := w.trial.Now(), uint64(status.Voting.Term), w.states[len(w.states)-1]

@@ -14,8 +14,8 @@ import (
 	"testing"
 	"time"
 
-	"holdout/internal/lab/sim"
-	"holdout/internal/lab/sim/prose"
+	"holdout/internal/lab/votingsim"
+	"holdout/internal/lab/votingsim/prose"
 )
 
 var trace = flag.Bool("tell", false, "trace the tellings")
@@ -91,17 +91,17 @@ func (m mutant) catch(out io.Writer) error {
 	if err != nil {
 		return err
 	}
-	story, err := sim.ParseStory(string(text))
+	story, err := votingsim.ParseStory(string(text))
 	if err != nil {
 		return err
 	}
-	var options sim.Options
+	var options votingsim.Options
 	if *trace {
 		options.Trace = out
 	}
 	missed := errUnnoticed
 	for paths := []*prose.Path{{}}; len(paths) > 0; paths = append(paths[1:], paths[0].Branches()...) {
-		var violation *sim.Violation
+		var violation *votingsim.Violation
 		switch err := story.Tell(paths[0], options); {
 		case errors.As(err, &violation) && violation.Check == m.want:
 			fmt.Fprintf(out, "caught in telling %v, %v\n", paths[0], violation)

@@ -5,7 +5,7 @@ import (
 	"runtime"
 	"testing"
 
-	"holdout/internal/lab/whole"
+	"holdout/internal/lab/clustersim"
 )
 
 var census = flag.Int("census", 0, "run so many schedules on each mutant of the whole system, and count the catches")
@@ -26,29 +26,29 @@ func systemWithout(rule, want string, from uint64, edits ...edit) systemMutant {
 
 var systemMutants = []systemMutant{
 	// These three are the logic that was once shipped.
-	systemWithout("a voter keeps the log for its store that is down", whole.Durable, 9,
+	systemWithout("a voter keeps the log for its store that is down", clustersim.Durable, 9,
 		edit{"../lognode/copies/trim.go", "if recoverable {", "if false && recoverable {"},
 		edit{"../lognode/copies/table.go", "Dependent: possible != all", "Dependent: false && possible != all"}),
-	systemWithout("ids age only while the cluster is writable", whole.PaidOnce, 2,
+	systemWithout("ids age only while the cluster is writable", clustersim.PaidOnce, 2,
 		edit{"../engine/executor.go", "x.now = max(x.now+1, x.wall)", "x.now = max(x.now+1, x.wall); x.uptime = Uptime(x.now)"}),
-	systemWithout("a read is confirmed by a quorum", whole.Linearizable, 50,
+	systemWithout("a read is confirmed by a quorum", clustersim.Linearizable, 50,
 		edit{"../gateway/attempt.go", " || a.round > s.relay.rounds.Confirmed(a.term)", ""}),
 
-	systemWithout("the log is synced before it counts", whole.Durable, 2,
+	systemWithout("the log is synced before it counts", clustersim.Durable, 2,
 		edit{"../wal/append.go", "if err := t.file.SyncData(); err != nil {\n\t\treturn err\n\t}\n\tt.end, t.empty", "t.end, t.empty"}),
-	systemWithout("a write that has left the gateway is not refused for certain", whole.NeverGuesses, 26,
+	systemWithout("a write that has left the gateway is not refused for certain", clustersim.NeverGuesses, 26,
 		edit{"../gateway/deadline.go", "if r.write && r.sent {\n\t\tr.text", "if false {\n\t\tr.text"}),
-	systemWithout("a reply waits for other sites", whole.NeverGuesses, 23,
+	systemWithout("a reply waits for other sites", clustersim.NeverGuesses, 23,
 		edit{"release.go", "n.withhold(n.durable())", "n.withhold(max(n.durable(), l.reached(n.cfg.Host)))"}),
-	systemWithout("a hedge keeps the slots of its keys", whole.Linearizable, 3,
+	systemWithout("a hedge keeps the slots of its keys", clustersim.Linearizable, 3,
 		edit{"../lognode/copies/routes.go", "part.Slots[i] = f.Slots[slot]", "part.Slots[i] = f.Slots[len(f.Slots)-1-int(slot)]"}),
-	systemWithout("a hedge is read at the position of its read", whole.Linearizable, 3,
+	systemWithout("a hedge is read at the position of its read", clustersim.Linearizable, 3,
 		edit{"../lognode/hedge/hedge.go", "h.hedges++", "part.At -= min(part.At-1, 20)"}),
-	systemWithout("an account that comes with a hold is the one that it names", whole.Crashed, 2,
+	systemWithout("an account that comes with a hold is the one that it names", clustersim.Crashed, 2,
 		edit{"../lognode/sequencer/fetch.go", "came := len(extraKeys) > 0 && bytes.Equal(extraKeys[0], account)", "came := len(extraKeys) > 0 || bytes.Equal(nil, account)"}),
-	systemWithout("a dead site is voted out", whole.Resumes, 1,
+	systemWithout("a dead site is voted out", clustersim.Resumes, 1,
 		edit{"seats.go", "range (before &^ l.verdict.fit).All()", "range (before &^ before).All()"}),
-	systemWithout("a hold that is due is released", whole.Expiry, 1,
+	systemWithout("a hold that is due is released", clustersim.Expiry, 1,
 		edit{"../engine/sweep.go", "m.settle(key, m.decision(key), stateExpired)", ""}),
 }
 
@@ -64,7 +64,7 @@ func TestRandomSchedulesMissEachRuleOfTheSystem(t *testing.T) {
 	for _, m := range systemMutants {
 		t.Run(m.rule, func(t *testing.T) {
 			t.Parallel()
-			sweep := whole.Sweep{
+			sweep := clustersim.Sweep{
 				Binary: binary, Test: "TestSchedules", Env: []string{mutantVariable + "=" + m.rule},
 				Workers: max(1, runtime.GOMAXPROCS(0)/4), Traces: t.TempDir(),
 			}
@@ -72,7 +72,7 @@ func TestRandomSchedulesMissEachRuleOfTheSystem(t *testing.T) {
 				m.count(t, sweep)
 				return
 			}
-			for o := range sweep.Run(t.Context(), whole.Seeds(m.from, maxSchedules)) {
+			for o := range sweep.Run(t.Context(), clustersim.Seeds(m.from, maxSchedules)) {
 				if o.Check == m.want {
 					t.Logf("seed %d: %s", o.Seed, o.Why)
 					return
@@ -83,9 +83,9 @@ func TestRandomSchedulesMissEachRuleOfTheSystem(t *testing.T) {
 	}
 }
 
-func (m systemMutant) count(t *testing.T, sweep whole.Sweep) {
+func (m systemMutant) count(t *testing.T, sweep clustersim.Sweep) {
 	seeds := map[string][]uint64{}
-	for o := range sweep.Run(t.Context(), whole.Seeds(1, *census)) {
+	for o := range sweep.Run(t.Context(), clustersim.Seeds(1, *census)) {
 		if o.Check != "" {
 			seeds[o.Check] = append(seeds[o.Check], o.Seed)
 		}

@@ -6,8 +6,8 @@ import (
 	"slices"
 	"time"
 
-	"holdout/internal/lab/check"
 	"holdout/internal/lab/drill"
+	"holdout/internal/lab/oracle"
 )
 
 // maxPoints keeps the page of an hour's drill as small as that of a minute's.
@@ -19,26 +19,26 @@ var colours = []string{"#1f6fd1", "#e07b00", "#1a9b6c", "#8b4fc9", "#667085"}
 func plot(r *drill.Result) template.HTML {
 	c := newCanvas(r.Length)
 	spans := slice(r.Length)
-	byEntry := func(value func(span check.Span, entry string) float64) (lines []line) {
+	byEntry := func(value func(span oracle.Span, entry string) float64) (lines []line) {
 		for _, entry := range r.Timeline.Entries() {
-			lines = append(lines, lineOf(entry, spans, func(span check.Span) float64 { return value(span, entry) }))
+			lines = append(lines, lineOf(entry, spans, func(span oracle.Span) float64 { return value(span, entry) }))
 		}
 		return lines
 	}
 	writes, reads := r.Timeline.Writes, r.Timeline.Reads
 
 	c.votingSet(r.States)
-	c.linear("Writes answered a second", byEntry(func(s check.Span, entry string) float64 { return rate(writes(s, entry).Answered, s) }))
-	c.logarithmic("Worst wait of a write, by when it was due", byEntry(func(s check.Span, entry string) float64 { return writes(s, entry).Worst.Seconds() }))
-	c.linear("Reads answered a second", byEntry(func(s check.Span, entry string) float64 { return rate(reads(s, entry).Answered, s) }))
+	c.linear("Writes answered a second", byEntry(func(s oracle.Span, entry string) float64 { return rate(writes(s, entry).Answered, s) }))
+	c.logarithmic("Worst wait of a write, by when it was due", byEntry(func(s oracle.Span, entry string) float64 { return writes(s, entry).Worst.Seconds() }))
+	c.linear("Reads answered a second", byEntry(func(s oracle.Span, entry string) float64 { return rate(reads(s, entry).Answered, s) }))
 	c.logarithmic("Waits at all entry points", []line{
-		lineOf("write p99", spans, func(s check.Span) float64 { return writes(s).P99.Seconds() }),
-		lineOf("write p50", spans, func(s check.Span) float64 { return writes(s).P50.Seconds() }),
-		lineOf("read p99", spans, func(s check.Span) float64 { return reads(s).P99.Seconds() }),
-		lineOf("read p50", spans, func(s check.Span) float64 { return reads(s).P50.Seconds() }),
+		lineOf("write p99", spans, func(s oracle.Span) float64 { return writes(s).P99.Seconds() }),
+		lineOf("write p50", spans, func(s oracle.Span) float64 { return writes(s).P50.Seconds() }),
+		lineOf("read p99", spans, func(s oracle.Span) float64 { return reads(s).P99.Seconds() }),
+		lineOf("read p50", spans, func(s oracle.Span) float64 { return reads(s).P50.Seconds() }),
 	})
 	if r.Load.Counts.Retries() > 0 {
-		c.linear("Attempts that failed, a second", byEntry(func(s check.Span, entry string) float64 {
+		c.linear("Attempts that failed, a second", byEntry(func(s oracle.Span, entry string) float64 {
 			return rate(writes(s, entry).Failed+reads(s, entry).Failed, s)
 		}))
 	}
@@ -49,17 +49,17 @@ func plot(r *drill.Result) template.HTML {
 }
 
 // slice cuts a drill into spans of whole ticks.
-func slice(length time.Duration) (spans []check.Span) {
-	width := check.Tick * (length/check.Tick/maxPoints + 1)
+func slice(length time.Duration) (spans []oracle.Span) {
+	width := oracle.Tick * (length/oracle.Tick/maxPoints + 1)
 	for from := time.Duration(0); from+width <= length; from += width {
-		spans = append(spans, check.Span{From: from, To: from + width})
+		spans = append(spans, oracle.Span{From: from, To: from + width})
 	}
 	return spans
 }
 
-func rate(count int64, s check.Span) float64 { return float64(count) / (s.To - s.From).Seconds() }
+func rate(count int64, s oracle.Span) float64 { return float64(count) / (s.To - s.From).Seconds() }
 
-func lineOf(name string, spans []check.Span, value func(check.Span) float64) line {
+func lineOf(name string, spans []oracle.Span, value func(oracle.Span) float64) line {
 	l := line{name: name}
 	for _, s := range spans {
 		l.points = append(l.points, point{(s.From + s.To) / 2, value(s)})

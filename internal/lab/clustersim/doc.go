@@ -1,0 +1,18 @@
+// Package clustersim simulates a whole cluster: the real gateways, logs, stores and witnesses
+// in one process, under the virtual time of testing/synctest, on a network (simnet) and
+// on disks and clocks (machine) that fail when they are told to.
+//
+// A seed decides the cluster's shape, its limits, its faults and what the clients send.
+// The limits are tiny, so that within a minute logs are trimmed, stores flush and are
+// rebuilt, and ids are forgotten. Go's scheduler is not seeded, so two runs of one seed
+// begin alike and may drift apart. That is why every run writes a trace.
+//
+// The judge rules by what clients send and get. It reads the servers' status only to know
+// what docs/protocol.md promises at that moment, which depends on who votes.
+//
+//	the cluster          world, trace, watch
+//	what happens to it   schedule, faults, upkeep
+//	what is then owed    limits, clocks
+//	the clients          teller, tickets, payments, audit, notes, pipelines, and the rounds of package oracle
+//	many schedules       sweep
+package clustersim

@@ -1,0 +1,106 @@
+package simhost
+
+import (
+	"math/rand/v2"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+// disk is a file system in memory as one start of a process sees it. After a crash the
+// next start gets a copy, so nothing that the old one does while it winds down counts.
+type disk struct {
+	*vfs.MemFS
+	capacity uint64
+	syncTime time.Duration
+
+	stalled atomic.Bool
+	slowBy  atomic.Int64 // a time.Duration
+	// trap, if set, is called once, in the middle of the process's next sync.
+	trap atomic.Pointer[func()]
+	// renaming makes a rename one step. In a MemFS it is two, and a sync of the directory could come between.
+	renaming sync.Mutex
+}
+
+// Image is what a disk holds while no process has it.
+type Image struct{ files *vfs.MemFS }
+
+func emptyImage() Image { return Image{vfs.NewCrashableMem()} }
+
+// afterCrash is what has been synced, and this share of the other blocks and names.
+func (i Image) afterCrash(unsyncedPercent int, dice *rand.Rand) Image {
+	return Image{i.files.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: unsyncedPercent, RNG: dice})}
+}
+
+func (d *disk) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	f, err := d.MemFS.Create(name, category)
+	return d.wrap(name, f, err)
+}
+
+func (d *disk) OpenReadWrite(name string, category vfs.DiskWriteCategory, options ...vfs.OpenOption) (vfs.File, error) {
+	f, err := d.MemFS.OpenReadWrite(name, category, options...)
+	return d.wrap(name, f, err)
+}
+
+func (d *disk) OpenDir(name string) (vfs.File, error) {
+	f, err := d.MemFS.OpenDir(name)
+	return d.wrap("", f, err)
+}
+
+func (d *disk) Rename(from, to string) error {
+	d.renaming.Lock()
+	defer d.renaming.Unlock()
+	return d.MemFS.Rename(from, to)
+}
+
+// GetDiskUsage tells of a small disk. Nothing stops a process from writing past its end.
+func (d *disk) GetDiskUsage(string) (vfs.DiskUsage, error) {
+	used := min(d.bytesIn("/"), d.capacity)
+	return vfs.DiskUsage{TotalBytes: d.capacity, UsedBytes: used, AvailBytes: d.capacity - used}, nil
+}
+
+func (d *disk) bytesIn(path string) (sum uint64) {
+	if info, err := d.Stat(path); err == nil && !info.IsDir() {
+		return uint64(info.Size())
+	}
+	names, _ := d.List(path) // it may have been removed meanwhile
+	for _, name := range names {
+		sum += d.bytesIn(d.PathJoin(path, name))
+	}
+	return sum
+}
+
+// wrap has syncs take time only for the log and a witness's state. For other files somebody
+// may be waiting at a mutex, and a bubble's clock stands still for as long as anybody does.
+func (d *disk) wrap(name string, f vfs.File, err error) (vfs.File, error) {
+	if err != nil {
+		return nil, err
+	}
+	return &file{f, d, strings.Contains(name, "/wal/") || strings.HasSuffix(name, "/state")}, nil
+}
+
+type file struct {
+	vfs.File
+	disk *disk
+	slow bool
+}
+
+func (f *file) SyncData() error { return f.Sync() }
+
+func (f *file) Sync() error {
+	d := f.disk
+	if trap := d.trap.Swap(nil); trap != nil {
+		(*trap)()
+	}
+	if f.slow {
+		for time.Sleep(d.syncTime + time.Duration(d.slowBy.Load())); d.stalled.Load(); {
+			time.Sleep(50 * time.Millisecond)
+		}
+	}
+	d.renaming.Lock()
+	defer d.renaming.Unlock()
+	return f.File.Sync()
+}

@@ -1,0 +1,45 @@
+package votingsim
+
+import (
+	"testing"
+	"time"
+
+	"holdout/internal/voting"
+)
+
+// Both checks of the history must object to the same small examples.
+func TestHistoryChecks(t *testing.T) {
+	const nyc, den, lax = 6, 7, 8
+	tests := []struct {
+		name string
+		// The second write is called at 30 and answered as given, or never.
+		// Then one read ends before another begins, and they see these writes.
+		answered      time.Duration
+		first, second int
+		linearizable  bool
+	}{
+		{"both see the acknowledged write", 40, 2, 2, true},
+		{"a read misses an acknowledged write", 40, 1, 2, false},
+		{"an unanswered write shows up late", 0, 1, 2, true},
+		{"an unanswered write never shows up", 0, 1, 1, true},
+		{"an unanswered write is seen and then unseen", 0, 2, 1, false},
+	}
+	for _, test := range tests {
+		t.Run(test.name, func(t *testing.T) {
+			var h history
+			ok := true
+			answer := func(at time.Duration, op *operation, write int) {
+				ok = h.answer(at, op, uint64(write), voting.Index(write)) == nil && ok
+			}
+			answer(20, h.call(10, nyc, true), 1)
+			if write := h.call(30, nyc, true); test.answered != 0 {
+				answer(test.answered, write, 2)
+			}
+			answer(60, h.call(50, den, false), test.first)
+			answer(80, h.call(70, lax, false), test.second)
+			if ok != test.linearizable || h.linearizable() != test.linearizable {
+				t.Errorf("by versions %v, by Porcupine %v; want %v", ok, h.linearizable(), test.linearizable)
+			}
+		})
+	}
+}

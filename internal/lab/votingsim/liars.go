@@ -1,0 +1,66 @@
+package votingsim
+
+import "holdout/internal/voting"
+
+// A lie is what a thief with a witness's key makes of that witness's answers.
+type lie func(h *host, to voting.Host, answer voting.Body) voting.Body
+
+// outbidding claims a later term than whoever asks.
+func outbidding(_ *host, _ voting.Host, answer voting.Body) voting.Body {
+	switch a := answer.(type) {
+	case *voting.HeartbeatReply:
+		return &voting.HeartbeatReply{Term: a.For + 1, For: a.For, Sent: a.Sent}
+	case *voting.VoteReply:
+		return &voting.VoteReply{Term: a.Term + 2, Round: a.Round, Objection: voting.StaleTerm}
+	}
+	return answer
+}
+
+// posingAsASite says what only a site has any business saying.
+func posingAsASite(_ *host, _ voting.Host, answer voting.Body) voting.Body {
+	if a, ok := answer.(*voting.HeartbeatReply); ok {
+		forged := *a
+		forged.Lost = true
+		return &forged
+	}
+	return answer
+}
+
+// knowingBetter claims that an entry was released which no log has.
+func knowingBetter(_ *host, _ voting.Host, answer voting.Body) voting.Body {
+	if a, ok := answer.(*voting.ProbeReply); ok {
+		forged := *a
+		forged.Released = voting.Position{Term: 1 << 20, Index: 1 << 30}
+		return &forged
+	}
+	return answer
+}
+
+// unmeasurable answers all but probes.
+func unmeasurable(_ *host, _ voting.Host, answer voting.Body) voting.Body {
+	if _, ok := answer.(*voting.ProbeReply); ok {
+		return nil
+	}
+	return answer
+}
+
+// snubbing answers the probes of all but the leader.
+func snubbing(h *host, to voting.Host, answer voting.Body) voting.Body {
+	if h.w.hosts[to].term() != 0 {
+		return unmeasurable(h, to, answer)
+	}
+	return answer
+}
+
+// agreeing follows every leader, records every marker, and votes for every candidate.
+func agreeing(h *host, to voting.Host, answer voting.Body) voting.Body {
+	switch a := answer.(type) {
+	case *voting.HeartbeatReply:
+		return &voting.HeartbeatReply{Term: a.For, For: a.For, Sent: a.Sent, Promise: a.Promise, Nonce: a.Nonce, Vouched: true, Marker: h.markers[to]}
+	case *voting.VoteReply:
+		return &voting.VoteReply{Round: a.Round, Ticket: 1}
+	}
+	return answer
+}
+
+func tells(l lie) action { return toEach(func(h *host) { h.lie = l }) }

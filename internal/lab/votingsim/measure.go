@@ -1,0 +1,125 @@
+package votingsim
+
+import (
+	"time"
+
+	"holdout/internal/bandwidth"
+	"holdout/internal/voting"
+)
+
+// measureEvery is how often a site looks at its links. What it sees reaches the core
+// one period later, since no real measurement is instant.
+const measureEvery = 250 * time.Millisecond
+
+// stallingLoss is the share of lost packets at which a gateway's TCP connection spends most of its time backing off.
+const stallingLoss = .4
+
+// demandSamples make up the last second.
+const demandSamples = int(time.Second / measureEvery)
+
+// measure keeps telling a site's core what its process would find out about the fake network.
+func (s *site) measure(seen voting.Measurements) {
+	if s.host.site != s {
+		return
+	}
+	if !s.paused {
+		s.node.SetMeasurements(seen)
+	}
+	next := voting.Measurements{Gateways: where(s.w.clients.gateways(), func(entry voting.Host) bool {
+		return s.w.net.joins(s.id, entry) && s.w.net.links[entry][s.id].loss < stallingLoss
+	})}
+	next.GatewayTrips = map[voting.Host]time.Duration{}
+	for entry := range next.Gateways.All() {
+		next.GatewayTrips[entry] = s.w.net.links[s.id][entry].delay + s.w.net.links[entry][s.id].delay
+	}
+	for h := range allHosts.All() {
+		out, in := s.w.net.links[s.id][h].bitsPerSecond, s.w.net.links[h][s.id].bitsPerSecond
+		if out+in == 0 {
+			continue
+		}
+		if next.Capacity == nil {
+			next.Capacity = map[voting.Host]voting.Capacity{}
+		}
+		next.Capacity[h] = voting.Capacity{Out: forEntries(out), In: forEntries(in)}
+	}
+	s.offered = append(s.offered[max(0, len(s.offered)+1-demandSamples):], s.w.clients.demand())
+	if samples := uint64(len(s.offered)); s.leads != 0 {
+		for _, d := range s.offered {
+			next.Demand.Log += d.Log/samples + 1
+			next.Demand.Requests += d.Requests / samples
+			next.Demand.Replies += d.Replies / samples
+		}
+		next.Demand.Log = max(next.Demand.Log, s.served.Rate())
+	}
+	s.w.after(measureEvery, func() { s.measure(next) })
+}
+
+// estimate is what a leader's process makes of the writes that it serves, a flood's among them.
+type estimate struct {
+	served     bandwidth.Demand
+	unreleased []lightWrite
+	heldUp     bool // since the last sample
+}
+
+type lightWrite struct {
+	index voting.Index
+	bytes int
+	at    time.Duration
+}
+
+const (
+	// heavyWrite is the size above which a gateway calls a write heavy.
+	heavyWrite = 64 << 10
+	// usualWait is how long a write may wait, beyond its round trips, before a gateway calls it held up.
+	usualWait = 150 * time.Millisecond
+)
+
+// estimateDemand keeps feeding the real estimate, as the log's process does.
+func (s *site) estimateDemand() {
+	if s.host.site != s {
+		return
+	}
+	if s.leads == 0 {
+		s.estimate = estimate{}
+	} else if !s.paused {
+		var bytes int
+		for ; len(s.unreleased) > 0 && s.unreleased[0].index <= s.released.Index; s.unreleased = s.unreleased[1:] {
+			bytes += s.unreleased[0].bytes
+		}
+		waits := len(s.unreleased) > 0 && s.w.now-s.unreleased[0].at > s.node.WriteFloor(0)+usualWait
+		s.served.Add(uint64(bytes), waits, s.heldUp || bandwidth.Full(s.node.LogLimit(), s.served.Served()), s.w.now)
+		s.heldUp = false
+	}
+	s.w.after(bandwidth.Every, s.estimateDemand)
+}
+
+// forEntries is the bytes a second that heartbeats and probes leave of a link, which is what a real meter sees arrive.
+func forEntries(bitsPerSecond float64) uint64 {
+	const control = 1200
+	if bitsPerSecond == 0 {
+		return 0
+	}
+	return uint64(max(1, bitsPerSecond/8-control))
+}
+
+// gateways is the entry points whose gateway runs.
+func (c *clients) gateways() voting.HostSet { return allWitnesses &^ c.deadGateways }
+
+// demand is what the clients offer on average, of which every other request is a write. A flood counts through estimateDemand.
+func (c *clients) demand() voting.Demand {
+	writes := float64(time.Second) / float64(2*c.pace)
+	if c.idle {
+		writes = 0
+	}
+	each := func(bytes int) uint64 { return uint64(writes * float64(bytes)) }
+	return voting.Demand{
+		Log:      each(c.gateways().Len() * len(payload(0, c.writeBytes))),
+		Requests: each(2*requestBytes + c.writeBytes),
+		Replies:  each(2 * requestBytes),
+	}
+}
+
+func (w *world) killGateways(entries voting.HostSet) {
+	w.tracef("the gateways of %s die", names(entries))
+	w.clients.deadGateways |= entries
+}

@@ -1,0 +1,34 @@
+package votingsim
+
+import (
+	"testing"
+
+	"holdout/internal/lab/known"
+	"holdout/internal/lab/votingsim/prose"
+)
+
+// The largest write needs 16 s to reach one voter of five, as if its links had become thin just after they were tried.
+// All wait for that, but not once a site is lost.
+func TestWritesResumeWhileAHugeOneCrossesAThinLink(t *testing.T) {
+	tell := func(bytes string) error {
+		return must(ParseStory(`The cluster is down to 5 sites and three witnesses. Call one of the followers X.
+			The links from X to the sites carry 2 Mbit/s. 1 s passes.
+			The leader takes 1 writes of `+bytes+` bytes, 1 a second.
+			Call the voters but X F. Call one of F Y. Y dies. 1 s passes. Within 9 s, writes resume.`)).Tell(&prose.Path{}, Options{})
+	}
+	if err := tell("1,000,000"); err != nil {
+		t.Fatalf("with a smaller write: %v", err)
+	}
+	if err := tell("4,000,000"); err != nil {
+		t.Fatal(err)
+	}
+}
+
+// A leader that has given way cannot take back what it has sent. Of three sites, its links are needed after the next loss.
+func TestWritesResumeWhileAnAbandonedHugeOneFillsTheLinks(t *testing.T) {
+	story := must(ParseStory(`The cluster is down to 3 sites and three witnesses. Call the leader X.
+		The links from X to the sites carry 1.1 Mbit/s. 1 s passes.
+		The leader takes 1 writes of 4,000,000 bytes, 1 a second.
+		14 s pass. The leader dies. 1 s passes. Within 9 s, writes resume.`))
+	known.Bug(t, "huge-write-on-a-thin-link", `"Within 9 s, writes resume": it does not happen`, story.Tell(&prose.Path{}, Options{}))
+}

@@ -1,0 +1,78 @@
+package votingsim
+
+import (
+	"fmt"
+
+	"holdout/internal/voting"
+)
+
+// A seating is the judge's own reading of a voting.Membership, with the quorum
+// arithmetic done again from docs/protocol.md. Unless it is joint, its halves are equal.
+type seating struct {
+	old, new half
+	joint    bool
+	disks    [hostSlots]voting.ID
+}
+
+type half struct{ sites, panel voting.HostSet }
+
+func seatingOf(m voting.Membership) seating {
+	st := seating{new: half{m.Voters.Sites, m.Voters.Panel}, old: half{m.Outgoing.Sites, m.Outgoing.Panel}}
+	if st.joint = st.old.sites != 0; !st.joint {
+		st.old = st.new
+	}
+	for _, id := range m.IDs {
+		st.disks[id.Host()] = id
+	}
+	return st
+}
+
+// hosts are all that have a seat in either half, as a voter or on the panel.
+func (st seating) hosts() voting.HostSet {
+	return st.old.sites | st.old.panel | st.new.sites | st.new.panel
+}
+
+// seats reports whether the host has a seat, and with that very disk.
+func (st seating) seats(h voting.Host, disk voting.ID) bool {
+	return st.hosts().Has(h) && st.disks[h] == disk
+}
+
+func (st seating) quorumIn(set voting.HostSet) bool {
+	return st.old.quorumIn(set) && st.new.quorumIn(set)
+}
+
+// loners are the sites that are a quorum of either half by themselves.
+func (st seating) loners() voting.HostSet {
+	return where(st.old.sites|st.new.sites, func(h voting.Host) bool {
+		return st.old.quorumIn(voting.Hosts(h)) || st.new.quorumIn(voting.Hosts(h))
+	})
+}
+
+func (st seating) mostSitesIn(set voting.HostSet) bool {
+	return most(st.old.sites, set) && most(st.new.sites, set)
+}
+
+// quorumIn is most of the sites; or half of them with most of the panel; but
+// the last site needs most of the panel too.
+func (h half) quorumIn(set voting.HostSet) bool {
+	switch present := (h.sites & set).Len(); {
+	case h.sites.Len() == 1:
+		return present == 1 && most(h.panel, set)
+	case 2*present == h.sites.Len():
+		return most(h.panel, set)
+	}
+	return most(h.sites, set)
+}
+
+func most(of, set voting.HostSet) bool { return (of & set).Len() > (of &^ set).Len() }
+
+func (st seating) String() string {
+	if st.joint {
+		return fmt.Sprintf("%v, changing to %v", st.old, st.new)
+	}
+	return st.new.String()
+}
+
+func (h half) String() string {
+	return fmt.Sprintf("voters (%s) with panel (%s)", names(h.sites), names(h.panel))
+}
