@@ -87,5 +87,5 @@ func openBugs() map[string][]string {
 var ownTests = map[string]string{
 	"D34": "`TestClients` in internal/lab/clients, and `TestSentinelClientsFindAnotherGateway` and `TestHAProxyFindsAnotherGateway` in internal/lab/acceptance",
 	"D40": "`TestOnlyAClearMinorityIsDiscarded` and `TestADisputeStaysOpenUntilAllItsPartiesAgree` in internal/lognode/scrub, and `TestBackupRestoreAndScrub` in internal/lab/acceptance",
-	"D52": "`TestACallerMustProveItsName`, `TestOnlyALogPassesOnALayout` and `TestARetiredKeyOpensNothing` in internal/transport, and `TestATrustedAuthorityOfAnotherClusterProvesNothing` in internal/keys",
+	"D52": "`TestACallerMustProveItsName`, `TestOnlyALogPassesOnALayout` and `TestARetiredKeyOpensNothing` in internal/net/transport, and `TestATrustedAuthorityOfAnotherClusterProvesNothing` in internal/auth/certs",
 }

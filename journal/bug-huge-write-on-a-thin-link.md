@@ -10,7 +10,7 @@ is released only once every voter that is worth waiting for has it. All later wr
 
 **Fix.**
 1. No entry of over 640 KiB enters the log unless the link to each voter in touch has, within the last second, been seen to carry it within the lag bound ([clearance.go](../internal/lognode/sequencer/clearance.go)).
-   Only running a command tells its size, so the leader discards the entry, tries the links with padding ([burst.go](../internal/bandwidth/burst.go)), and runs the batch again. Light writes go on meanwhile.
+   Only running a command tells its size, so the leader discards the entry, tries the links with padding ([burst.go](../internal/net/bandwidth/burst.go)), and runs the batch again. Light writes go on meanwhile.
    A command that does not fit is refused, with the link's name: at once if that has shown its limit, and otherwise after 2.5 s. No message changes.
 2. A link can become thin just after it was tried. If a site is then lost, the write is awaited for only 7.5 s more, and the voter that lacks it loses its seat, if the others are a majority.
 3. The new schedules found a sibling. A new leader sent a voter's backlog twice, since the refusal of its first probe came after it had skipped the probing. With 1 MB at 2 Mbit/s, writes paused for 9.9 s. That refusal is now ignored.

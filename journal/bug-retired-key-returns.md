@@ -7,7 +7,7 @@
 **The cause.** A process can judge a caller only by its own layout, and believed the first log that called.
 
 **The fix.** For its first 2 s, a process takes a layout only once a second log has offered the same bytes, or most of the other logs have said that they know of none later than its own
-([offers.go](../internal/transport/offers.go)). So if two logs answer in that time, it learns of the retirement first, and refuses the thief.
+([offers.go](../internal/net/transport/offers.go)). So if two logs answer in that time, it learns of the retirement first, and refuses the thief.
 
 **What is open.** A process that reaches fewer in that time still believes the thief, and until it learns of the retirement it takes that key's frames. It cannot insist on a second opinion. If four sites burn and are retired
 while a gateway is down, that gateway must take the layout of the one log that is left, and what it sees then is just what it sees when a thief calls during a cut. Only word from outside tells them apart:

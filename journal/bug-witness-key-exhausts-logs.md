@@ -8,7 +8,7 @@
 
 | who | bound |
 |---|---|
-| any process, on each lane | 16 connections, and one of them in the middle of a frame ([calls.go](../internal/transport/calls.go)) |
+| any process, on each lane | 16 connections, and one of them in the middle of a frame ([calls.go](../internal/net/transport/calls.go)) |
 | a witness's frames | 16 KiB |
 | a gateway's and a store's | 16 KiB, 8 MiB or 80 MiB, by lane. Their lists are bounded before they are decoded |
 | a gateway at the leader | one large batch on each lane in the inbox, and a quarter of the heavy queue |

@@ -16,7 +16,7 @@ and tell a crash's torn tail from damage.
 We do use Pebble's `vfs`, for its crash clones and injected errors.
 
 ## Pre-written files
-`go test -run xxx -bench Sync -benchtime 1500x ./internal/wal`, three runs, ext4 on a virtual disk, load average 2.
+`go test -run xxx -bench Sync -benchtime 1500x ./internal/storage/wal`, three runs, ext4 on a virtual disk, load average 2.
 One write and one fdatasync, in µs; the ranges are over the runs.
 
 | file | 4 KiB p50 | 4 KiB p99 | 64 KiB p50 | 64 KiB p99 |

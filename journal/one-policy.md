@@ -11,7 +11,7 @@ The simulator had hidden all this, because it repaired each brown-out before the
 
 ## What we chose
 
-[`placement.Advise`](../internal/placement/advise.go) scores an arrangement by the demand that it serves, the further losses that it survives, and latency. [The protocol](../docs/protocol.md#who-leads-and-who-votes) has the rules. These were the decisions.
+[`placement.Advise`](../internal/voting/policy/advise.go) scores an arrangement by the demand that it serves, the further losses that it survives, and latency. [The protocol](../docs/protocol.md#who-leads-and-who-votes) has the rules. These were the decisions.
 
 **The core does not import the policy.** It is handed a function, and treats the answer as advice. That let us test the claim that no answer can break a promise: `RunBadPolicySeed` runs chaos under random advice.
 The rules that keep promise 1 stayed in the core (silence, the lag bound, full logs), and so did the drop of a dead peer, so a failover waits for no advice.

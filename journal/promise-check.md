@@ -305,7 +305,7 @@ The table is that of the first run alone, with the known issues of 774733e.
 | D49 | no crashes | held | 1304 checks, in 60 of the stories; under these stories' requests only |
 | D50 | loopback only without keys | held | 22 checks, in 2 of the stories |
 | D51 | TLS, logins and roles | held | 134 checks, in 1 of the stories; client and admin doors |
-| D52 | what a stolen key is worth | **BROKEN** | in none of the stories, but by the known issues witness-key-forks, stolen-key-keeps-restarts-out, retired-key-returns. The project's own tests of it: `TestACallerMustProveItsName`, `TestOnlyALogPassesOnALayout` and `TestARetiredKeyOpensNothing` in internal/transport, and `TestATrustedAuthorityOfAnotherClusterProvesNothing` in internal/keys |
+| D52 | what a stolen key is worth | **BROKEN** | in none of the stories, but by the known issues witness-key-forks, stolen-key-keeps-restarts-out, retired-key-returns. The project's own tests of it: `TestACallerMustProveItsName`, `TestOnlyALogPassesOnALayout` and `TestARetiredKeyOpensNothing` in internal/net/transport, and `TestATrustedAuthorityOfAnotherClusterProvesNothing` in internal/auth/certs |
 | D53 | certificates are replaced without a break | held | 3 checks, in 1 of the stories; not the authority, nor floods of strangers |
 
 43 held, 21 BROKEN, 5 not checked here.
@@ -391,7 +391,7 @@ For the first two or three minutes the end of a CI run and one other test shared
 | D49 | no crashes | held | 1304 checks, in 60 of the stories; under these stories' requests only |
 | D50 | loopback only without keys | held | 22 checks, in 2 of the stories |
 | D51 | TLS, logins and roles | held | 134 checks, in 1 of the stories; client and admin doors |
-| D52 | what a stolen key is worth | **BROKEN** | in none of the stories, but by the known issues witness-key-forks, stolen-key-keeps-restarts-out, retired-key-returns. The project's own tests of it: `TestACallerMustProveItsName`, `TestOnlyALogPassesOnALayout` and `TestARetiredKeyOpensNothing` in internal/transport, and `TestATrustedAuthorityOfAnotherClusterProvesNothing` in internal/keys |
+| D52 | what a stolen key is worth | **BROKEN** | in none of the stories, but by the known issues witness-key-forks, stolen-key-keeps-restarts-out, retired-key-returns. The project's own tests of it: `TestACallerMustProveItsName`, `TestOnlyALogPassesOnALayout` and `TestARetiredKeyOpensNothing` in internal/net/transport, and `TestATrustedAuthorityOfAnotherClusterProvesNothing` in internal/auth/certs |
 | D53 | certificates are replaced without a break | held | 3 checks, in 1 of the stories; not the authority, nor floods of strangers |
 
 55 held, 12 BROKEN, 2 not checked here.
@@ -494,7 +494,7 @@ It began after a run of CI had ended. Once all fourteen were under way the load 
 | D49 | no crashes | **BROKEN** | in none of the stories, but by the known issues full-log-disk |
 | D50 | loopback only without keys | held | 22 checks, in 2 of the stories |
 | D51 | TLS, logins and roles | held | 134 checks, in 1 of the stories; client and admin doors |
-| D52 | what a stolen key is worth | **BROKEN** | in none of the stories, but by the known issues witness-key-forks, stolen-key-keeps-restarts-out, false-era-bars-abandoning, retired-key-returns. The project's own tests of it: `TestACallerMustProveItsName`, `TestOnlyALogPassesOnALayout` and `TestARetiredKeyOpensNothing` in internal/transport, and `TestATrustedAuthorityOfAnotherClusterProvesNothing` in internal/keys |
+| D52 | what a stolen key is worth | **BROKEN** | in none of the stories, but by the known issues witness-key-forks, stolen-key-keeps-restarts-out, false-era-bars-abandoning, retired-key-returns. The project's own tests of it: `TestACallerMustProveItsName`, `TestOnlyALogPassesOnALayout` and `TestARetiredKeyOpensNothing` in internal/net/transport, and `TestATrustedAuthorityOfAnotherClusterProvesNothing` in internal/auth/certs |
 | D53 | certificates are replaced without a break | held | 3 checks, in 1 of the stories; not the authority, nor floods of strangers |
 
 50 held, 17 BROKEN, 2 not checked here.

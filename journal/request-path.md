@@ -15,7 +15,7 @@ The changes in this table went in together (8efc7d7), so only their sum was meas
 | A gateway gathers for longer after a large batch than after a small one, and so does the leader after an entry. | An entry costs five syncs and some twenty messages, however small. The first command after a pause still leaves at once. |
 | An append without entries is left out while entries flow. | Raft sends one for every commit, and each is answered. It is dropped outside the voting core, which already allows for loss. |
 | Followers feed their stores every 10 ms; reports to other sites, and hellos, are rarer; pulses leave together. | Usually nobody waits for them. A read that falls back on another site's store waits up to 10 ms more, or 40 when idle. |
-| Socket calls and the clock bypass Go's scheduler ([socket](../internal/socket/socket.go)). | An ordinary call wakes the runtime's monitor thread. The clock is still `CLOCK_BOOTTIME`. |
+| Socket calls and the clock bypass Go's scheduler ([socket](../internal/net/socket/socket.go)). | An ordinary call wakes the runtime's monitor thread. The clock is still `CLOCK_BOOTTIME`. |
 | The log drops a segment from the page cache before writing records to it. | Bulk writes leave large folios, and each small record dirtied a whole one. `write_bytes` fell from about 4,000 MB/s to 35. |
 | Logs and gateways hold an untouched ballast. | They keep little and pass on much. It costs up to 256 and 128 MiB of garbage. |
 

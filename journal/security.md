@@ -4,7 +4,7 @@
 
 ## Secrets without a slow hash
 A password that a person chose needs a slow hash, and anyone who can connect can make a gateway compute it. One wrong guess costs
-(`go test ./internal/users -bench .`, on a busy Xeon):
+(`go test ./internal/auth/users -bench .`, on a busy Xeon):
 
 | | CPU for one guess |
 |---|---|
@@ -61,7 +61,7 @@ CPU, from three 10 s profiles of each kind (`PROFILE=dir`), in cores:
 | a follower's log | 0.18 | 0.19 | +2% | 5% |
 
 The links carried 1 to 2% more. Go's TLS as it comes, with ordinary system calls beneath it and small first records, took the three gateways to 0.9 cores
-in each of four runs, against 0.7 to 0.8 with [internal/socket](../internal/socket/tls.go) beneath it and full records, and 0.7 without TLS.
+in each of four runs, against 0.7 to 0.8 with [internal/net/socket](../internal/net/socket/tls.go) beneath it and full records, and 0.7 without TLS.
 To repeat that, have `beneath` return its argument, and drop `DynamicRecordSizingDisabled`. We did not gather several records into one system call:
 the time in system calls was about the same with TLS as without.
 

@@ -11,7 +11,7 @@ copy, and when the survivors of a loss could not hear each other.
 - *A formula with corrections.* Witnesses alone give one: a site fewer if none is seated. Holes do not, since two holed sites can make a
   whole copy between them, and are voted out only while two whole ones stay. Nor do cuts.
 - *A search.* Try every order of losses, with the core's own quorum and panel arithmetic, and assume the worst wherever the protocol has a choice.
-  Chosen ([outlook.go](../internal/placement/downfall.go)). It also gives the order that would stop writes, which tells the operator what to mend.
+  Chosen ([outlook.go](../internal/voting/policy/downfall.go)). It also gives the order that would stop writes, which tells the operator what to mend.
 
 The leader runs it, outside the core's lock, on what it already hears: so a scrape needs no other process, and the warnings of `drain` use the same
 search. Of the sites that differ only in rank it tries two, or it would double with each site.

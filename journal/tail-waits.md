@@ -33,7 +33,7 @@ slower syncs (0.8 ms against 0.5). So they stay. `sync` before measuring.
 
 ## Waiting for a core
 Shared, in 1.5 s at a tenth: our threads waited over 3 ms for a core 573 times, with 11 cores idle on average. Linux had woken them on a busy core, where they wait out
-the other's slice. With [slices of 100 µs](../internal/punctual/turns_linux.go) it was 99 times.
+the other's slice. With [slices of 100 µs](../internal/sched/turns_linux.go) it was 99 times.
 
 | write p99, run by run | a tenth, quiet | a tenth, shared | the peak, quiet | cores at a tenth, quiet |
 |---|---|---|---|---|

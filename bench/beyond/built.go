@@ -11,9 +11,9 @@ import (
 
 	"holdout/internal/clock"
 	"holdout/internal/cluster"
-	"holdout/internal/dump"
 	"holdout/internal/engine"
 	"holdout/internal/process"
+	"holdout/internal/storage/backupfile"
 	"holdout/internal/store"
 )
 
@@ -38,7 +38,7 @@ func (s *site) build(ctx context.Context, o options) error {
 	config := process.Config{
 		Layout: cluster.NewLive(s.cluster), Self: theStore, Dir: s.folder(theStore), Clock: clock.System(), Logger: slog.Default(),
 	}
-	return store.Build(ctx, config, dump.Moment{Time: engine.TimeOf(time.Now())}, func(visit dump.Visitor) error {
+	return store.Build(ctx, config, backupfile.Moment{Time: engine.TimeOf(time.Now())}, func(visit backupfile.Visitor) error {
 		key, record := []byte{engine.NamespaceID}, []byte(nil)
 		for n := range o.ids {
 			if n%idsPerBeat == 0 {

@@ -18,7 +18,7 @@ import (
 	"holdout/internal/clock"
 	"holdout/internal/cluster"
 	"holdout/internal/lab/spawn"
-	"holdout/internal/operation"
+	"holdout/internal/net/adminrpc"
 	"holdout/internal/operator/admin"
 	"holdout/internal/store"
 )
@@ -119,7 +119,7 @@ func (s *site) chill() error {
 
 // storeStatus is zero if the store does not answer.
 func (s *site) storeStatus(ctx context.Context) (status store.Status) {
-	_ = admin.Ask(ctx, operation.NewClient(s.cluster), theStore, &status)
+	_ = admin.Ask(ctx, adminrpc.NewClient(s.cluster), theStore, &status)
 	return status
 }
 

@@ -18,9 +18,9 @@ import (
 	"sync"
 	"time"
 
-	"holdout/internal/punctual"
+	"holdout/internal/net/socket"
 	"holdout/internal/resp"
-	"holdout/internal/socket"
+	"holdout/internal/sched"
 )
 
 var (
@@ -33,7 +33,7 @@ var (
 
 func main() {
 	flag.Parse()
-	punctual.TakeShortTurns() // as a gateway does
+	sched.TakeShortTurns() // as a gateway does
 	listener, err := net.Listen("tcp", *address)
 	for err == nil {
 		var conn net.Conn

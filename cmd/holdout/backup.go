@@ -7,8 +7,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"holdout/internal/dump"
 	"holdout/internal/operator/backup"
+	"holdout/internal/storage/backupfile"
 )
 
 func backupCommand() *cobra.Command {
@@ -51,7 +51,7 @@ func verifyCommand() *cobra.Command {
 		Short: "Read a whole backup, and check its checksums, records and sums",
 		Args:  cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
-			b, err := dump.Open(args[0])
+			b, err := backupfile.Open(args[0])
 			if err == nil {
 				err = b.Verify(cmd.Context())
 			}
@@ -63,7 +63,7 @@ func verifyCommand() *cobra.Command {
 	}
 }
 
-func describeBackup(out io.Writer, b *dump.Backup, verdict string) {
+func describeBackup(out io.Writer, b *backupfile.Backup, verdict string) {
 	t := &b.Tally
 	ids := fmt.Sprint(t.SettledIDs)
 	if b.MayRepeatIDs() {
@@ -79,7 +79,7 @@ func describeBackup(out io.Writer, b *dump.Backup, verdict string) {
 	warnOfLack(out, b)
 }
 
-func warnOfLack(out io.Writer, b *dump.Backup) {
+func warnOfLack(out io.Writer, b *backupfile.Backup) {
 	if b.MayLackWrites {
 		fmt.Fprintln(out, "No leader vouched for this backup: IT MAY LACK ACKNOWLEDGED WRITES from after its position.")
 	}

@@ -4,8 +4,8 @@ import (
 	"strings"
 	"testing"
 
-	"holdout/internal/dump"
 	"holdout/internal/format"
+	"holdout/internal/storage/backupfile"
 )
 
 func TestABackupsCountOfIDsIsCalledABoundUnlessItIsExact(t *testing.T) {
@@ -14,11 +14,11 @@ func TestABackupsCountOfIDsIsCalledABoundUnlessItIsExact(t *testing.T) {
 		ids    int64
 		says   string
 	}{
-		{format.Second, dump.DistinctIDs, "holds, 1048576 settled ids"},
-		{format.Second, dump.DistinctIDs + 1, "holds, at most 1048577 settled ids"},
+		{format.Second, backupfile.DistinctIDs, "holds, 1048576 settled ids"},
+		{format.Second, backupfile.DistinctIDs + 1, "holds, at most 1048577 settled ids"},
 		{format.Second - 1, 120, "holds, at most 120 settled ids"},
 	} {
-		var b dump.Backup
+		var b backupfile.Backup
 		var out strings.Builder
 		b.Format, b.Tally.SettledIDs = c.format, c.ids
 		if describeBackup(&out, &b, "is sound"); !strings.Contains(out.String(), c.says) {

@@ -7,8 +7,8 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"holdout/internal/auth/certs"
 	"holdout/internal/cluster"
-	"holdout/internal/keys"
 	"holdout/internal/operator/setup"
 )
 
@@ -61,7 +61,7 @@ one that it replaces, and for each --host. Clients and browsers check these.`,
 	target.registerFiles(cmd)
 	cmd.Flags().BoolVar(&all, "all", false, "renew every certificate in the keys folder")
 	cmd.Flags().StringSliceVar(&hosts, "host", nil, "a further name or address by which the process is reached")
-	cmd.Flags().IntVar(&days, "days", int(keys.DefaultLife.Hours()/24), "how long the certificate lasts")
+	cmd.Flags().IntVar(&days, "days", int(certs.DefaultLife.Hours()/24), "how long the certificate lasts")
 	return cmd
 }
 

@@ -11,7 +11,7 @@ import (
 	"holdout/internal/cluster"
 	"holdout/internal/lab/demo"
 	"holdout/internal/lognode/planner"
-	"holdout/internal/operation"
+	"holdout/internal/net/adminrpc"
 	"holdout/internal/operator/admin"
 	"holdout/internal/operator/reshape"
 )
@@ -20,7 +20,7 @@ import (
 type changer struct {
 	consentFlags
 	cmd    *cobra.Command
-	client *operation.Client
+	client *adminrpc.Client
 	spare  *demo.Spare // nil unless it is a demo
 }
 

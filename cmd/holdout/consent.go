@@ -9,7 +9,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"holdout/internal/operation"
+	"holdout/internal/net/adminrpc"
 	"holdout/internal/operator/admin"
 )
 
@@ -21,7 +21,7 @@ func (f *consentFlags) register(cmd *cobra.Command) {
 }
 
 // confirmWithout asks before a place is taken out of service, if that costs redundancy.
-func (f *consentFlags) confirmWithout(cmd *cobra.Command, client *operation.Client, place string) error {
+func (f *consentFlags) confirmWithout(cmd *cobra.Command, client *adminrpc.Client, place string) error {
 	warning := admin.Collect(cmd.Context(), client).Without(place)
 	if warning == "" {
 		return nil

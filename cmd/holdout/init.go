@@ -6,9 +6,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"holdout/internal/dump"
-	"holdout/internal/keys"
+	"holdout/internal/auth/certs"
 	"holdout/internal/operator/setup"
+	"holdout/internal/storage/backupfile"
 )
 
 const initReport = `Cluster %[1]s has %[2]d processes. In %[3]s:
@@ -38,7 +38,7 @@ Without --site, it makes the keys for the cluster.toml that is in DIR already.`,
 		Args: cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
 			if backup != "" {
-				b, err := dump.Open(backup)
+				b, err := backupfile.Open(backup)
 				if err != nil {
 					return err
 				}
@@ -49,7 +49,7 @@ Without --site, it makes the keys for the cluster.toml that is in DIR already.`,
 			if err != nil {
 				return err
 			}
-			if err := (setup.Office{Keys: keys.Beside(clusterFile)}).Found(c); err != nil {
+			if err := (setup.Office{Keys: certs.Beside(clusterFile)}).Found(c); err != nil {
 				return err
 			}
 			_, err = fmt.Fprintf(cmd.OutOrStdout(), initReport, c.Name, len(c.Processes()), args[0])

@@ -9,10 +9,10 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"holdout/internal/keys"
+	"holdout/internal/auth/certs"
+	"holdout/internal/auth/users"
 	"holdout/internal/lab/load"
 	"holdout/internal/operator/setup"
-	"holdout/internal/users"
 )
 
 // keysFlag says where a cluster's keys are, if it has any.
@@ -23,11 +23,11 @@ func (f *keysFlag) register(cmd *cobra.Command) {
 }
 
 // find reports false for a cluster without keys. The cluster file may be "".
-func (f *keysFlag) find(clusterFile string) (keys.Folder, bool) {
+func (f *keysFlag) find(clusterFile string) (certs.Folder, bool) {
 	if f.keysDir != "" || clusterFile == "" {
-		return keys.Folder(f.keysDir), f.keysDir != ""
+		return certs.Folder(f.keysDir), f.keysDir != ""
 	}
-	beside := keys.Beside(clusterFile)
+	beside := certs.Beside(clusterFile)
 	return beside, beside.Exists()
 }
 
@@ -45,7 +45,7 @@ func (f *loginFlags) register(cmd *cobra.Command) {
 }
 
 // credentials gives no Trust for a cluster without keys.
-func (f *loginFlags) credentials(clusterFile string) (keys.Trust, users.Login, error) {
+func (f *loginFlags) credentials(clusterFile string) (certs.Trust, users.Login, error) {
 	folder, secure := f.find(clusterFile)
 	if !secure {
 		return nil, users.Login{}, nil

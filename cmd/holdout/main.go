@@ -15,11 +15,11 @@ import (
 	"github.com/spf13/cobra"
 
 	"holdout/internal/format"
-	"holdout/internal/punctual"
+	"holdout/internal/sched"
 )
 
 func main() {
-	punctual.TakeShortTurns()
+	sched.TakeShortTurns()
 	ctx, stop := signal.NotifyContext(context.Background(), syscall.SIGINT, syscall.SIGTERM)
 	context.AfterFunc(ctx, stop) // a second signal ends the program at once
 	if err := rootCommand().ExecuteContext(ctx); err != nil {

@@ -6,7 +6,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"holdout/internal/dump"
+	"holdout/internal/storage/backupfile"
 	"holdout/internal/store"
 )
 
@@ -29,7 +29,7 @@ were left empty copy from the others.`,
 			if err != nil {
 				return err
 			}
-			b, err := dump.Open(from)
+			b, err := backupfile.Open(from)
 			if err != nil {
 				return err
 			}

@@ -7,7 +7,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"holdout/internal/keys"
+	"holdout/internal/auth/certs"
 	"holdout/internal/lab/demo"
 	"holdout/internal/process"
 )
@@ -52,11 +52,11 @@ the process listens only on loopback.`,
 	return cmd
 }
 
-func openKeys(folder keys.Folder, p process.Config) (*keys.Ring, error) {
+func openKeys(folder certs.Folder, p process.Config) (*certs.Ring, error) {
 	if p.Insecure {
 		return nil, fmt.Errorf("--insecure, but there are keys in %s; do without one or the other", folder)
 	}
-	ring, err := keys.Open(folder, p.Layout.Current().ID, p.Self)
+	ring, err := certs.Open(folder, p.Layout.Current().ID, p.Self)
 	if errors.Is(err, fs.ErrNotExist) {
 		err = fmt.Errorf("%w; copy it here, and for a new process make it first with `holdout cert issue %s`", err, p.Self)
 	}

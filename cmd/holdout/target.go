@@ -9,7 +9,7 @@ import (
 
 	"holdout/internal/cluster"
 	"holdout/internal/lab/demo"
-	"holdout/internal/operation"
+	"holdout/internal/net/adminrpc"
 	"holdout/internal/operator/reshape"
 	"holdout/internal/operator/setup"
 )
@@ -38,7 +38,7 @@ func (f *targetFlags) registerCluster(cmd *cobra.Command) {
 }
 
 // client has the current layout, even if the cluster file is old.
-func (f *targetFlags) client() (*operation.Client, error) {
+func (f *targetFlags) client() (*adminrpc.Client, error) {
 	c, err := f.load()
 	if err != nil {
 		return nil, err
@@ -50,9 +50,9 @@ func (f *targetFlags) client() (*operation.Client, error) {
 	if err != nil {
 		return nil, err
 	}
-	client := operation.NewClient(c)
+	client := adminrpc.NewClient(c)
 	if trust != nil {
-		client.Access = operation.AsUser(trust, c.ID, login)
+		client.Access = adminrpc.AsUser(trust, c.ID, login)
 	}
 	return reshape.Refresh(context.Background(), client)
 }

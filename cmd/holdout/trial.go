@@ -12,7 +12,7 @@ import (
 	"holdout/internal/lab/drill"
 	"holdout/internal/lab/load"
 	"holdout/internal/lab/oracle"
-	"holdout/internal/operation"
+	"holdout/internal/net/adminrpc"
 )
 
 func trialCommand() *cobra.Command {
@@ -65,7 +65,7 @@ func (f *recordFlags) run(cmd *cobra.Command, args []string) (err error) {
 	if _, err := fmt.Sscanf(f.share, "%d/%d", &share.Number, &share.Of); err != nil {
 		return fmt.Errorf("--share is %q; give it as in 2/3", f.share)
 	}
-	var client *operation.Client
+	var client *adminrpc.Client
 	clusterFile := ""
 	if f.options.Gateways = load.NamedGateways(f.addresses); len(f.addresses) == 0 {
 		if client, err = f.target.client(); err != nil {

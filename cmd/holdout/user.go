@@ -5,8 +5,8 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"holdout/internal/auth/users"
 	"holdout/internal/operator/setup"
-	"holdout/internal/users"
 )
 
 func userCommand() *cobra.Command {

@@ -11,7 +11,7 @@ import (
 	"holdout/internal/cluster"
 	"holdout/internal/gateway"
 	"holdout/internal/lognode"
-	"holdout/internal/operation"
+	"holdout/internal/net/adminrpc"
 	"holdout/internal/operator/admin"
 	"holdout/internal/operator/admin/dashboard"
 	"holdout/internal/operator/admin/metrics"
@@ -123,7 +123,7 @@ func viewsOf(ctx context.Context, p process.Config, server any, status func() an
 			dashboard.Remember(ctx, mux, gateway.Glance)
 		}
 		if role := p.Self.Role(); role == cluster.RoleLog || role == cluster.RoleGateway {
-			dashboard.Handle(mux, dashboard.Options{Client: func() *operation.Client { return operation.ClientOf(p) }})
+			dashboard.Handle(mux, dashboard.Options{Client: func() *adminrpc.Client { return adminrpc.ClientOf(p) }})
 		}
 	}
 }

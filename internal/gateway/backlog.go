@@ -5,7 +5,7 @@ import (
 	"net"
 	"time"
 
-	"holdout/internal/socket"
+	"holdout/internal/net/socket"
 )
 
 // The backlog is the connections that the kernel has opened and the gateway has not yet accepted. Their

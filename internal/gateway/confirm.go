@@ -1,6 +1,6 @@
 package gateway
 
-import "holdout/internal/confirm"
+import "holdout/internal/readquorum"
 
 // Invariant: nothing that the stores say reaches a client until a round, sent
 // after the read arrived, has confirmed the term of the leader that named the position.
@@ -38,5 +38,5 @@ func (s *reads) wantsAnotherRound(a *attempt) bool {
 	if leader.opening && now > s.askedAt { // a round that finds it still a candidate confirms nothing
 		return true
 	}
-	return a.last != nil && now >= s.askedAt+confirm.AskAgain && leader.known()
+	return a.last != nil && now >= s.askedAt+readquorum.AskAgain && leader.known()
 }

@@ -6,7 +6,7 @@ import (
 	"testing"
 	"time"
 
-	"holdout/internal/socket"
+	"holdout/internal/net/socket"
 )
 
 // The client is slow to read, and sends more after a long pause: as a pipelining

@@ -5,9 +5,9 @@ import (
 	"fmt"
 	"time"
 
-	"holdout/internal/bandwidth"
 	"holdout/internal/cluster"
 	"holdout/internal/format"
+	"holdout/internal/net/bandwidth"
 	"holdout/internal/resp"
 	"holdout/internal/wire"
 )

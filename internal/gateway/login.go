@@ -5,11 +5,11 @@ import (
 	"errors"
 	"net"
 
+	"holdout/internal/auth/users"
 	"holdout/internal/engine"
-	"holdout/internal/lobby"
+	"holdout/internal/net/preauth"
+	"holdout/internal/net/socket"
 	"holdout/internal/resp"
-	"holdout/internal/socket"
-	"holdout/internal/users"
 )
 
 // What a client may do before it has logged in. With the seats of the lobby, these
@@ -30,8 +30,8 @@ const (
 // login is who a session's client is.
 type login struct {
 	user  users.User
-	list  *users.List  // in which user was last found
-	guest *lobby.Guest // nil if the gateway has no keys
+	list  *users.List    // in which user was last found
+	guest *preauth.Guest // nil if the gateway has no keys
 
 	commands int // given as a stranger
 	failures int // of logins

@@ -7,8 +7,8 @@ import (
 	"slices"
 	"sync"
 
-	"holdout/internal/lobby"
-	"holdout/internal/socket"
+	"holdout/internal/net/preauth"
+	"holdout/internal/net/socket"
 )
 
 // members is a relay's pipelines. It has a lock of its own, so that
@@ -50,7 +50,7 @@ func (m *members) all() []*pipeline {
 }
 
 func (r *relay) attach(conn net.Conn) *pipeline {
-	p := &pipeline{relay: r, socket: conn, host: lobby.HostOf(conn), freezes: r.vigil.past.Load(), sender: sender{output: socket.Writer(conn)}}
+	p := &pipeline{relay: r, socket: conn, host: preauth.HostOf(conn), freezes: r.vigil.past.Load(), sender: sender{output: socket.Writer(conn)}}
 	p.readerWake.L, p.tray.changed = locker{r}, make(chan struct{}, 1)
 	r.pipelines.mutex.Lock()
 	defer r.pipelines.mutex.Unlock()

@@ -10,9 +10,9 @@ import (
 	"time"
 
 	"holdout/internal/cluster"
+	"holdout/internal/net/socket"
+	"holdout/internal/net/transport"
 	"holdout/internal/process"
-	"holdout/internal/socket"
-	"holdout/internal/transport"
 	"holdout/internal/voting"
 	"holdout/internal/wire"
 )

@@ -7,9 +7,9 @@ import (
 	"strings"
 	"sync"
 
+	"holdout/internal/auth/users"
 	"holdout/internal/engine"
 	"holdout/internal/script"
-	"holdout/internal/users"
 )
 
 // scripts are those that this gateway's clients have sent lately, by their SHA-1. EVALSHA is

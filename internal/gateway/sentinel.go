@@ -13,7 +13,7 @@ import (
 	"holdout/internal/cluster"
 	"holdout/internal/engine"
 	"holdout/internal/gateway/siblings"
-	"holdout/internal/operation"
+	"holdout/internal/net/adminrpc"
 )
 
 // Every gateway also answers as a Redis Sentinel, so that an unmodified client finds another
@@ -110,7 +110,7 @@ const healthPath = "/sibling"
 
 // Views adds, to the admin address, what the other gateways of the entry point ask.
 func (s *Server) Views(mux *http.ServeMux) {
-	mux.HandleFunc("GET "+healthPath, func(w http.ResponseWriter, _ *http.Request) { operation.WriteJSON(w, s.health()) })
+	mux.HandleFunc("GET "+healthPath, func(w http.ResponseWriter, _ *http.Request) { adminrpc.WriteJSON(w, s.health()) })
 }
 
 // healthOf asks on the admin address, where the machine of a dead process refuses the connection at once.
@@ -118,7 +118,7 @@ func (s *Server) healthOf(ctx context.Context, gateway cluster.Process) (health 
 	if gateway == s.cfg.Self {
 		return s.health()
 	}
-	client := operation.ClientOf(s.cfg)
+	client := adminrpc.ClientOf(s.cfg)
 	if !client.Cluster.Has(gateway) {
 		return siblings.Health{HungUp: true}
 	}

@@ -9,7 +9,7 @@ import (
 
 	"holdout/internal/cluster"
 	"holdout/internal/gateway/siblings"
-	"holdout/internal/operation"
+	"holdout/internal/net/adminrpc"
 )
 
 func TestALoneGatewayNamesItself(t *testing.T) {
@@ -50,12 +50,12 @@ func TestASubscriberHearsWhenItsGatewayChanges(t *testing.T) {
 		must(t, err)
 		t.Cleanup(func() { listener.Close() })
 		name := layout.Entries[0].AddGateway(cluster.Endpoint{Peer: "10.0.0.7:1", Admin: listener.Addr().String()}, "0.0.0.0:6379")
-		go http.Serve(listener, operation.Identify(layout, name, http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+		go http.Serve(listener, adminrpc.Identify(layout, name, http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
 			if dead.Load() {
 				asked.Add(1)
 				panic(http.ErrAbortHandler)
 			}
-			operation.WriteJSON(w, siblings.Health{Writable: true, Accepting: true})
+			adminrpc.WriteJSON(w, siblings.Health{Writable: true, Accepting: true})
 		})))
 	}
 	must(t, w.server.cfg.Layout.Adopt(layout))

@@ -4,7 +4,7 @@ import (
 	"sync"
 	"time"
 
-	"holdout/internal/socket"
+	"holdout/internal/net/socket"
 )
 
 // goodbyeBytes is the size of the record with which TLS 1.3 ends its input. Every command takes more.

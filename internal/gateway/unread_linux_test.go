@@ -12,10 +12,10 @@ import (
 	"testing"
 	"time"
 
+	"holdout/internal/auth/certs"
+	"holdout/internal/auth/users"
 	"holdout/internal/cluster"
 	"holdout/internal/engine"
-	"holdout/internal/keys"
-	"holdout/internal/users"
 	"holdout/internal/wire"
 )
 
@@ -39,16 +39,16 @@ func atEachDoor(t *testing.T, test func(*testing.T, door)) {
 	t.Run("TLS", func(t *testing.T) {
 		var d door
 		d.world = newWorldWith(t, 1, func(*cluster.Settings) {}, func(s *Server) { // for its clients only
-			folder, id := keys.Folder(t.TempDir()), s.cfg.Layout.Current().ID
-			authority, err := keys.CreateAuthority(filepath.Join(t.TempDir(), "authority"), id)
+			folder, id := certs.Folder(t.TempDir()), s.cfg.Layout.Current().ID
+			authority, err := certs.CreateAuthority(filepath.Join(t.TempDir(), "authority"), id)
 			must(t, err)
 			must(t, authority.Issue(folder, testGateway, []string{"127.0.0.1"}, time.Hour))
-			trust := keys.Trust{authority.Certificate()}
+			trust := certs.Trust{authority.Certificate()}
 			must(t, folder.SaveAuthorities(trust))
 			list, err := new(users.List).With(users.Login{Name: "app", Secret: testSecret}, users.ReadWrite)
 			must(t, err)
 			must(t, folder.SaveUsers(list))
-			s.cfg.Keys, err = keys.Open(folder, id, testGateway)
+			s.cfg.Keys, err = certs.Open(folder, id, testGateway)
 			must(t, err)
 			d.tls = trust.ForClients()
 			d.tls.ServerName = "127.0.0.1"

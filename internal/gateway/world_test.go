@@ -13,9 +13,9 @@ import (
 	"holdout/internal/cluster"
 	"holdout/internal/engine"
 	"holdout/internal/lab/ports"
+	"holdout/internal/net/transport"
 	"holdout/internal/process"
 	"holdout/internal/script"
-	"holdout/internal/transport"
 	"holdout/internal/voting"
 	"holdout/internal/wire"
 )

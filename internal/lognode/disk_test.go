@@ -17,9 +17,9 @@ import (
 	"holdout/internal/clock"
 	"holdout/internal/cluster"
 	"holdout/internal/engine"
-	"holdout/internal/transport"
+	"holdout/internal/net/transport"
+	"holdout/internal/storage/wal"
 	"holdout/internal/voting"
-	"holdout/internal/wal"
 )
 
 func TestStalledDiskQueuesABoundedAmount(t *testing.T) {

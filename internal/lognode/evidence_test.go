@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"holdout/internal/cluster"
-	"holdout/internal/transport"
+	"holdout/internal/net/transport"
 	"holdout/internal/voting"
 	"holdout/internal/wire"
 )

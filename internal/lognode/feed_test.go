@@ -10,8 +10,8 @@ import (
 
 	"holdout/internal/cluster"
 	"holdout/internal/engine"
+	"holdout/internal/storage/wal"
 	"holdout/internal/voting"
-	"holdout/internal/wal"
 	"holdout/internal/wire"
 )
 

@@ -9,7 +9,7 @@ import (
 
 	"holdout/internal/cluster"
 	"holdout/internal/format"
-	"holdout/internal/transport"
+	"holdout/internal/net/transport"
 	"holdout/internal/voting"
 	"holdout/internal/wire"
 )

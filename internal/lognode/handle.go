@@ -5,7 +5,7 @@ import (
 
 	"holdout/internal/cluster"
 	"holdout/internal/lognode/sequencer"
-	"holdout/internal/transport"
+	"holdout/internal/net/transport"
 	"holdout/internal/voting"
 	"holdout/internal/wire"
 )

@@ -6,8 +6,8 @@ import (
 	"time"
 
 	"holdout/internal/cluster"
-	"holdout/internal/lognode/history"
-	"holdout/internal/transport"
+	"holdout/internal/lognode/elections"
+	"holdout/internal/net/transport"
 	"holdout/internal/voting"
 	"holdout/internal/wire"
 )
@@ -76,7 +76,7 @@ func (s *Server) onRecall(from cluster.Process, m *wire.Recall) {
 }
 
 // History lists all the milestones that this log knows, oldest first.
-func (s *Server) History() []Milestone { return s.milestones(history.Kept) }
+func (s *Server) History() []Milestone { return s.milestones(elections.Kept) }
 
 func (s *Server) milestones(n int) []Milestone {
 	list := []Milestone{}

@@ -6,9 +6,9 @@ import (
 	"math"
 	"time"
 
-	"holdout/internal/bandwidth"
 	"holdout/internal/cluster"
 	"holdout/internal/lognode/sequencer"
+	"holdout/internal/net/bandwidth"
 	"holdout/internal/voting"
 )
 

@@ -4,8 +4,8 @@ import (
 	"maps"
 	"testing"
 
-	"holdout/internal/bandwidth"
 	"holdout/internal/cluster"
+	"holdout/internal/net/bandwidth"
 	"holdout/internal/voting"
 )
 

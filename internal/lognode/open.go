@@ -9,11 +9,11 @@ import (
 	"strings"
 
 	"holdout/internal/cluster"
-	"holdout/internal/folder"
+	"holdout/internal/net/transport"
 	"holdout/internal/process"
-	"holdout/internal/transport"
+	"holdout/internal/storage/datadir"
+	"holdout/internal/storage/wal"
 	"holdout/internal/voting"
-	"holdout/internal/wal"
 )
 
 // logFolder is where the log lives, within the process's folder.
@@ -137,5 +137,5 @@ func setAside(cfg process.Config, prefix string) (string, error) {
 	if err := cfg.Disk().Rename(filepath.Join(cfg.Dir, logFolder), aside); err != nil {
 		return "", err
 	}
-	return aside, folder.SyncDirOn(cfg.Disk(), cfg.Dir)
+	return aside, datadir.SyncDirOn(cfg.Disk(), cfg.Dir)
 }

@@ -7,8 +7,8 @@ import (
 
 	"holdout/internal/cluster"
 	"holdout/internal/engine"
-	"holdout/internal/placement"
 	"holdout/internal/voting"
+	"holdout/internal/voting/policy"
 	"holdout/internal/wire"
 )
 
@@ -18,9 +18,9 @@ type Outlook struct {
 	Copies map[voting.Host]cluster.PartitionSet `json:"copies"` // what each site could serve now
 }
 
-// Downfall is the shortest series of losses that could stop writes: see placement.Downfall.
+// Downfall is the shortest series of losses that could stop writes: see policy.Downfall.
 func (o Outlook) Downfall() []voting.Host {
-	return placement.Downfall(o.Voting, func(sites voting.HostSet) bool {
+	return policy.Downfall(o.Voting, func(sites voting.HostSet) bool {
 		missing := cluster.AllPartitions()
 		for h := range sites.All() {
 			missing = missing.Without(o.Copies[h])
@@ -31,7 +31,7 @@ func (o Outlook) Downfall() []voting.Host {
 
 // Without is the outlook once a host has been taken out of service in good order.
 func (o Outlook) Without(h voting.Host) Outlook {
-	return Outlook{placement.Without(o.Voting, h), o.Copies}
+	return Outlook{policy.Without(o.Voting, h), o.Copies}
 }
 
 // CanLose is how many more sites a leader can lose, whichever they are, one at a time.

@@ -8,8 +8,8 @@ import (
 
 	pb "go.etcd.io/raft/v3/raftpb"
 
+	"holdout/internal/storage/wal"
 	"holdout/internal/voting"
-	"holdout/internal/wal"
 )
 
 const (

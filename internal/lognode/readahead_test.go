@@ -8,8 +8,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	pb "go.etcd.io/raft/v3/raftpb"
 
+	"holdout/internal/storage/wal"
 	"holdout/internal/voting"
-	"holdout/internal/wal"
 )
 
 func TestTheCoreNeverReadsAppliedEntriesFromTheDisk(t *testing.T) {

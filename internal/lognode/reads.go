@@ -7,7 +7,7 @@ import (
 
 	"holdout/internal/cluster"
 	"holdout/internal/lognode/logtime"
-	"holdout/internal/transport"
+	"holdout/internal/net/transport"
 	"holdout/internal/wire"
 )
 

@@ -5,7 +5,7 @@ import (
 	"sync"
 
 	"holdout/internal/cluster"
-	"holdout/internal/transport"
+	"holdout/internal/net/transport"
 	"holdout/internal/wire"
 )
 

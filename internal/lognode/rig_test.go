@@ -15,9 +15,9 @@ import (
 	"holdout/internal/cluster"
 	"holdout/internal/engine"
 	"holdout/internal/lab/ports"
+	"holdout/internal/net/transport"
 	"holdout/internal/process"
 	"holdout/internal/store"
-	"holdout/internal/transport"
 	"holdout/internal/wire"
 	"holdout/internal/witness"
 )

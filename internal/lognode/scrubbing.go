@@ -7,14 +7,14 @@ import (
 
 	"holdout/internal/cluster"
 	"holdout/internal/lognode/scrub"
-	"holdout/internal/operation"
-	"holdout/internal/transport"
+	"holdout/internal/net/adminrpc"
+	"holdout/internal/net/transport"
 	"holdout/internal/voting"
 	"holdout/internal/wire"
 )
 
 // Scrub has the leader compare all copies now. Status.Scrub shows what comes of it.
-const Scrub operation.Operation[struct{}, ScrubOrder] = "scrub"
+const Scrub adminrpc.Operation[struct{}, ScrubOrder] = "scrub"
 
 // ScrubOrder names the pass that was ordered. It is lost if the term ends first.
 type ScrubOrder struct {

@@ -9,7 +9,7 @@ import (
 	"holdout/internal/format"
 	"holdout/internal/lognode/logtime"
 	"holdout/internal/lognode/sequencer"
-	"holdout/internal/transport"
+	"holdout/internal/net/transport"
 	"holdout/internal/voting"
 	"holdout/internal/wire"
 )

@@ -9,7 +9,7 @@ import (
 
 	"holdout/internal/clock"
 	"holdout/internal/cluster"
-	"holdout/internal/transport"
+	"holdout/internal/net/transport"
 	"holdout/internal/voting"
 	"holdout/internal/wire"
 )

@@ -2,7 +2,7 @@ package store
 
 import (
 	"holdout/internal/cluster"
-	"holdout/internal/transport"
+	"holdout/internal/net/transport"
 	"holdout/internal/wire"
 )
 

@@ -3,7 +3,7 @@ package store
 import (
 	"crypto/rand"
 
-	"holdout/internal/folder"
+	"holdout/internal/storage/datadir"
 )
 
 // A store must write a little to start: Pebble's MANIFEST and OPTIONS, and the receipt. So it keeps
@@ -41,13 +41,13 @@ func (s shelf) keepBallast(dataBytes uint64) {
 	}
 	noise := make([]byte, want) // which no file system can compress
 	rand.Read(noise)
-	_ = folder.WriteFileOn(s.files, path, noise)
+	_ = datadir.WriteFileOn(s.files, path, noise)
 }
 
 func (s shelf) dropBallastIfFull() {
 	path, have := s.ballast()
 	if usage, err := s.files.GetDiskUsage(s.root); err == nil && usage.AvailBytes < have {
 		_ = s.files.Remove(path)
-		_ = folder.SyncDirOn(s.files, s.root) // some free the space only then
+		_ = datadir.SyncDirOn(s.files, s.root) // some free the space only then
 	}
 }

@@ -16,8 +16,8 @@ import (
 	"holdout/internal/clock"
 	"holdout/internal/cluster"
 	"holdout/internal/codec"
-	"holdout/internal/dump"
-	"holdout/internal/folder"
+	"holdout/internal/storage/backupfile"
+	"holdout/internal/storage/datadir"
 	"holdout/internal/store/ids"
 	"holdout/internal/voting"
 )
@@ -87,7 +87,7 @@ func (p *past) makeDir() error {
 	if err := p.files.MkdirAll(p.dir, 0o755); err != nil {
 		return err
 	}
-	return folder.SyncDirOn(p.files, p.files.PathDir(p.dir))
+	return datadir.SyncDirOn(p.files, p.files.PathDir(p.dir))
 }
 
 func (r *replica) keepsPast() bool {
@@ -123,7 +123,7 @@ func (r *replica) loadPast(flushed mark) {
 	if p.count() > 0 && flushed.Mark == 0 && !p.passesThrough(flushed.Position) {
 		r.log.Info("dropping checkpoints that do not lead up to the data, as after a run of release 1.0.0")
 		p.dropAll()
-		_ = folder.SyncDirOn(p.files, p.dir)
+		_ = datadir.SyncDirOn(p.files, p.dir)
 	}
 	if len(p.checkpoints) == 0 && r.keepsPast() {
 		r.makeCheckpoint()
@@ -163,7 +163,7 @@ func (p *past) cutTail() {
 }
 
 func (p *past) readLabel(name string) (checkpoint, bool) {
-	label, _ := folder.ReadFileOn(p.files, p.path(name, labelFile))
+	label, _ := datadir.ReadFileOn(p.files, p.path(name, labelFile))
 	in := codec.NewReader(checked(label))
 	c := checkpoint{readMark(in), cluster.ReadPartitionSet(in)}
 	return c, in.Finish() == nil && c.name() == name
@@ -172,7 +172,7 @@ func (p *past) readLabel(name string) (checkpoint, bool) {
 // remove leaves to the next start what it cannot remove.
 func (p *past) remove(name string) {
 	if strings.HasPrefix(name, checkpointPrefix) && p.files.Remove(p.path(name, labelFile)) == nil {
-		_ = folder.SyncDirOn(p.files, p.path(name))
+		_ = datadir.SyncDirOn(p.files, p.path(name))
 	}
 	_ = p.files.RemoveAll(p.path(name))
 }
@@ -194,7 +194,7 @@ func (r *replica) makeCheckpoint() {
 	}
 	whole := err == nil && after.mark == d.mark && bytes.Equal(after.holdings.append(nil), d.holdings.append(nil)) && bytes.Equal(after.manifest, d.manifest)
 	if whole {
-		err = folder.WriteFileOn(p.files, p.path(c.name(), labelFile), withChecksum(c.partitions.Append(c.at.append(nil))))
+		err = datadir.WriteFileOn(p.files, p.path(c.name(), labelFile), withChecksum(c.partitions.Append(c.at.append(nil))))
 	}
 	if err != nil {
 		r.log.Warn("no checkpoint could be made; should the site crash and lose its log, its stores may be of no use", "why", err)
@@ -228,7 +228,7 @@ func (r *replica) link(dir string) (err error) {
 	if err := ids.Link(p.files, r.shelf.current(), dir); err != nil {
 		return err
 	}
-	return folder.SyncDirOn(p.files, dir)
+	return datadir.SyncDirOn(p.files, dir)
 }
 
 func (p *past) list() []checkpoint {
@@ -294,7 +294,7 @@ func (p *past) reaches() (all []Reach) {
 func (r *replica) durableReaches() []Reach {
 	flushed, reaches := r.flushedIndex(), r.past.reaches()
 	for i := range reaches {
-		reaches[i].Through = dump.Moment{Index: min(flushed, reaches[i].Through.Index)}
+		reaches[i].Through = backupfile.Moment{Index: min(flushed, reaches[i].Through.Index)}
 	}
 	return reaches
 }

@@ -9,8 +9,8 @@ import (
 
 	"holdout/internal/cluster"
 	"holdout/internal/format"
+	"holdout/internal/net/transport"
 	"holdout/internal/store/digest"
-	"holdout/internal/transport"
 	"holdout/internal/wire"
 )
 

@@ -8,7 +8,7 @@ import (
 	"sync"
 	"time"
 
-	"holdout/internal/transport"
+	"holdout/internal/net/transport"
 	"holdout/internal/wire"
 )
 

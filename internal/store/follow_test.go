@@ -14,8 +14,8 @@ import (
 
 	"holdout/internal/clock"
 	"holdout/internal/cluster"
-	"holdout/internal/dump"
 	"holdout/internal/process"
+	"holdout/internal/storage/backupfile"
 	"holdout/internal/voting"
 	"holdout/internal/wire"
 )
@@ -191,7 +191,7 @@ func TestARestoreRefusesTooLittleMemory(t *testing.T) {
 	r := newRig(t)
 	r.cluster.RestoredFrom, r.cluster.Settings.StoreMemoryBytes = "backup", 512<<10
 	config := process.Config{Layout: cluster.NewLive(r.cluster), Self: "one/store-0", Dir: t.TempDir(), Clock: clock.System(), Logger: r.logger("one/store-0")}
-	if err := Restore(t.Context(), config, &dump.Backup{Manifest: dump.Manifest{Format: r.cluster.Format, HashSecret: cluster.KnownSecret, ID: "backup", ClusterID: "another"}}); err == nil || !strings.Contains(err.Error(), "store_memory") {
+	if err := Restore(t.Context(), config, &backupfile.Backup{Manifest: backupfile.Manifest{Format: r.cluster.Format, HashSecret: cluster.KnownSecret, ID: "backup", ClusterID: "another"}}); err == nil || !strings.Contains(err.Error(), "store_memory") {
 		t.Error(err)
 	}
 }

@@ -14,7 +14,7 @@ import (
 	pebblerecord "github.com/cockroachdb/pebble/v2/record"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"holdout/internal/folder"
+	"holdout/internal/storage/datadir"
 	"holdout/internal/voting"
 )
 
@@ -45,12 +45,12 @@ func receiptFor(at voting.Position) []byte {
 }
 
 func (s shelf) writeReceipt(at voting.Position) error {
-	return folder.WriteFileOn(s.files, s.files.PathJoin(s.current(), receiptFile), receiptFor(at))
+	return datadir.WriteFileOn(s.files, s.files.PathJoin(s.current(), receiptFile), receiptFor(at))
 }
 
 // receipt is how far the database in dir is known to have come. Release 1.0.0 wrote none.
 func (s shelf) receipt(dir string) (at voting.Position, ok bool) {
-	text, _ := folder.ReadFileOn(s.files, s.files.PathJoin(dir, receiptFile))
+	text, _ := datadir.ReadFileOn(s.files, s.files.PathJoin(dir, receiptFile))
 	if n, _ := fmt.Sscanf(string(text), "%d %d %x %x", &at.Index, &at.Term, new(uint32), &at.Mark); n < 3 || !bytes.Equal(text, receiptFor(at)) {
 		return voting.Position{}, false
 	}
@@ -125,7 +125,7 @@ func (s shelf) restoreMarkers(names []string) (manifest string, err error) {
 	for _, name := range missing {
 		marker, err := s.files.Create(s.files.PathJoin(s.current(), name), vfs.WriteCategoryUnspecified)
 		if err == nil {
-			err = errors.Join(marker.Close(), folder.SyncDirOn(s.files, s.current()))
+			err = errors.Join(marker.Close(), datadir.SyncDirOn(s.files, s.current()))
 		}
 		if err != nil {
 			return "", err
@@ -136,7 +136,7 @@ func (s shelf) restoreMarkers(names []string) (manifest string, err error) {
 
 // endsWell reports whether every record of a MANIFEST is whole.
 func (s shelf) endsWell(manifest string) bool {
-	content, err := folder.ReadFileOn(s.files, s.files.PathJoin(s.current(), manifest))
+	content, err := datadir.ReadFileOn(s.files, s.files.PathJoin(s.current(), manifest))
 	for records := pebblerecord.NewReader(bytes.NewReader(content), 0); err == nil; {
 		var next io.Reader
 		if next, err = records.Next(); err == nil {

@@ -14,7 +14,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"holdout/internal/cluster"
-	"holdout/internal/folder"
+	"holdout/internal/storage/datadir"
 	"holdout/internal/wire"
 )
 
@@ -52,7 +52,7 @@ func contents(disk vfs.FS, dir string) map[string][]byte {
 	files := map[string][]byte{}
 	names, _ := disk.List(dir)
 	for _, name := range names {
-		files[name], _ = folder.ReadFileOn(disk, disk.PathJoin(dir, name))
+		files[name], _ = datadir.ReadFileOn(disk, disk.PathJoin(dir, name))
 	}
 	return files
 }
@@ -62,7 +62,7 @@ func (c *lastCopy) with(disk *vfs.MemFS, name string, content []byte) *vfs.MemFS
 	disk = disk.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 100, RNG: rand.New(rand.NewPCG(1, 1))})
 	path := disk.PathJoin(c.stopped.shelf.current(), name)
 	if _ = disk.Remove(path); content != nil {
-		if err := folder.WriteFileOn(disk, path, content); err != nil {
+		if err := datadir.WriteFileOn(disk, path, content); err != nil {
 			c.Fatal(err)
 		}
 	}

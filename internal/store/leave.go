@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"holdout/internal/clock"
-	"holdout/internal/transport"
+	"holdout/internal/net/transport"
 	"holdout/internal/wire"
 )
 

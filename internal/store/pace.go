@@ -8,7 +8,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"holdout/internal/clock"
-	"holdout/internal/folder"
+	"holdout/internal/storage/datadir"
 )
 
 const (
@@ -47,7 +47,7 @@ func (p *pacer) Create(name string, category vfs.DiskWriteCategory) (vfs.File, e
 	// Pebble creates a manifest and then a marker that names it, and syncs their directory once.
 	// A power cut before that may keep only the marker, and the database would never open again.
 	if strings.HasPrefix(p.PathBase(name), "marker.") {
-		if err := folder.SyncDirOn(p.FS, p.PathDir(name)); err != nil {
+		if err := datadir.SyncDirOn(p.FS, p.PathDir(name)); err != nil {
 			return nil, err
 		}
 	}

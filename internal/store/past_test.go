@@ -13,10 +13,10 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"holdout/internal/dump"
 	"holdout/internal/engine"
-	"holdout/internal/folder"
 	"holdout/internal/lab/known"
+	"holdout/internal/storage/backupfile"
+	"holdout/internal/storage/datadir"
 	"holdout/internal/voting"
 	"holdout/internal/wire"
 )
@@ -32,9 +32,9 @@ func (l *ledger) crashedApart() []*running {
 	return []*running{stores[0].restartOn(ahead), stores[1].restartOn(behind)}
 }
 
-func (l *ledger) momentAt(at voting.Index) dump.Moment {
+func (l *ledger) momentAt(at voting.Index) backupfile.Moment {
 	e := l.all()[at]
-	return dump.Moment{Term: e.Position.Term, Index: at, Time: e.Time, Uptime: e.Uptime, Writes: e.Writes}
+	return backupfile.Moment{Term: e.Position.Term, Index: at, Time: e.Time, Uptime: e.Uptime, Writes: e.Writes}
 }
 
 // Two attempts get one number if they are made within a second, or by a clock that is behind the last era.
@@ -92,12 +92,12 @@ func TestAFileThatOnlyACheckpointHasIsReadBeforeTheDataMakesWayForIt(t *testing.
 			var content []byte
 			names, _ := files.List(r.past.path(c.name()))
 			for _, name := range names {
-				if b, _ := folder.ReadFileOn(files, r.past.path(c.name(), name)); strings.HasSuffix(name, suffix) && len(b) > len(content) {
+				if b, _ := datadir.ReadFileOn(files, r.past.path(c.name(), name)); strings.HasSuffix(name, suffix) && len(b) > len(content) {
 					victim, content = name, b
 				}
 			}
 			content[len(content)/3] ^= 1
-			if err := folder.WriteFileOn(files, r.past.path(c.name(), victim), content); err != nil {
+			if err := datadir.WriteFileOn(files, r.past.path(c.name(), victim), content); err != nil {
 				t.Fatal(err)
 			}
 			since := &Server{environment: s.environment}
@@ -173,7 +173,7 @@ func TestThePastOfADatabaseThatIsSetAsideMakesRoomForTheCopy(t *testing.T) {
 	s := shelf{files: disk, root: disk.root}
 	for _, setAside := range []func() error{s.setAside, func() error { return s.setAsideWhateverTheRoom(time.Unix(0, 0)) }} {
 		err := errors.Join(disk.RemoveAll(s.root), disk.MkdirAll("store/data/past", 0o755),
-			folder.WriteFileOn(disk, "store/data/1.sst", make([]byte, 100)), folder.WriteFileOn(disk, "store/data/past/redo-1", make([]byte, 900)))
+			datadir.WriteFileOn(disk, "store/data/1.sst", make([]byte, 100)), datadir.WriteFileOn(disk, "store/data/past/redo-1", make([]byte, 900)))
 		disk.capacity.Store(1050)
 		if err := errors.Join(err, setAside()); err != nil || disk.used() != 100 {
 			t.Errorf("%d bytes are kept, where the database has 100: %v", disk.used(), err)

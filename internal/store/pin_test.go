@@ -11,8 +11,8 @@ import (
 	"time"
 
 	"holdout/internal/cluster"
-	"holdout/internal/dump"
 	"holdout/internal/engine"
+	"holdout/internal/storage/backupfile"
 	"holdout/internal/store/ids"
 	"holdout/internal/wire"
 )
@@ -56,7 +56,7 @@ func TestAPinOutlastsTheWindowAndLetsTheStoreStop(t *testing.T) {
 	for p := range cluster.AllPartitions().All() {
 		var file closingBuffer
 		if err = s.export(t.Context(), Part{1, p}, &file); err == nil {
-			_, err = dump.Read(&file, cluster.KnownSecret, p, at, func(key, _ []byte) error { got[string(key)] = true; return nil })
+			_, err = backupfile.Read(&file, cluster.KnownSecret, p, at, func(key, _ []byte) error { got[string(key)] = true; return nil })
 		}
 		if err != nil {
 			t.Fatal(err)
@@ -142,7 +142,7 @@ func TestABackupHasEachSettledIDOnce(t *testing.T) {
 			err = s.export(t.Context(), Part{1, p}, &file)
 		}
 		if err == nil {
-			_, err = dump.Read(&file, cluster.KnownSecret, p, at, func(key, value []byte) error { tally.Count(key, value); return nil })
+			_, err = backupfile.Read(&file, cluster.KnownSecret, p, at, func(key, value []byte) error { tally.Count(key, value); return nil })
 		}
 	}
 	if err != nil || tally.SettledIDs != int64(want) {

@@ -13,7 +13,7 @@ import (
 	"holdout/internal/cluster"
 	"holdout/internal/codec"
 	"holdout/internal/engine"
-	"holdout/internal/folder"
+	"holdout/internal/storage/datadir"
 	"holdout/internal/voting"
 	"holdout/internal/wire"
 )
@@ -133,7 +133,7 @@ func (p *past) createSegment(after voting.Position, fed cluster.PartitionSet) er
 		return err
 	}
 	p.writer.file, p.writer.segment = file, &segment{extent{after: after, fed: fed}, true}
-	return folder.SyncDirOn(p.files, p.dir)
+	return datadir.SyncDirOn(p.files, p.dir)
 }
 
 func (p *past) closeSegment() {

@@ -10,10 +10,10 @@ import (
 
 	"holdout/internal/clock"
 	"holdout/internal/cluster"
-	"holdout/internal/dump"
 	"holdout/internal/engine"
-	"holdout/internal/folder"
-	"holdout/internal/operation"
+	"holdout/internal/net/adminrpc"
+	"holdout/internal/storage/backupfile"
+	"holdout/internal/storage/datadir"
 	"holdout/internal/voting"
 )
 
@@ -21,11 +21,11 @@ import (
 // each has, and gives each its part in one position, before the site's log begins the era there.
 const (
 	// Survey changes nothing.
-	Survey operation.Operation[struct{}, Remains] = "remains"
+	Survey adminrpc.Operation[struct{}, Remains] = "remains"
 	// Audit sums up the engine.HoldBalance of some partitions. It changes nothing.
-	Audit operation.Operation[Share, []Excess] = "audit"
+	Audit adminrpc.Operation[Share, []Excess] = "audit"
 	// Align answers once the share is on the disk. It changes no data before the era begins.
-	Align operation.Operation[Alignment, struct{}] = "align"
+	Align adminrpc.Operation[Alignment, struct{}] = "align"
 )
 
 // alignmentFile is an Alignment that waits for its era.
@@ -33,7 +33,7 @@ const alignmentFile = "alignment.json"
 
 // Remains is what a store has, whether or not its log can carry on from there.
 type Remains struct {
-	At         dump.Moment
+	At         backupfile.Moment
 	Partitions cluster.PartitionSet
 	Floor      voting.Index // the lowest that it can still go back to in memory
 	Past       []Reach      `json:",omitempty"` // where its checkpoints lead, which after a crash may be beyond At
@@ -52,7 +52,7 @@ type Share struct {
 type Alignment struct {
 	Share
 	Era uint64
-	To  dump.Moment
+	To  backupfile.Moment
 	// Excesses are of the share's accounts, over the holds of all the shares.
 	Excesses []Excess
 }
@@ -175,12 +175,12 @@ func (s *Server) align(ctx context.Context, a Alignment) error {
 	if err := errors.Join(err, s.shelf.removeOrder(a)); err != nil {
 		return err
 	}
-	return folder.WriteFileOn(s.shelf.files, s.shelf.files.PathJoin(s.shelf.root, alignmentFile), encoded)
+	return datadir.WriteFileOn(s.shelf.files, s.shelf.files.PathJoin(s.shelf.root, alignmentFile), encoded)
 }
 
 // alignment is the last order that needed no stage. It is zero if there is none that can be read.
 func (s shelf) alignment() (a Alignment, err error) {
-	encoded, err := folder.ReadFileOn(s.files, s.files.PathJoin(s.root, alignmentFile))
+	encoded, err := datadir.ReadFileOn(s.files, s.files.PathJoin(s.root, alignmentFile))
 	if errors.Is(err, fs.ErrNotExist) || err == nil && json.Unmarshal(encoded, &a) != nil {
 		return Alignment{}, nil
 	}

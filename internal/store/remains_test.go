@@ -8,8 +8,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"holdout/internal/codec"
-	"holdout/internal/dump"
 	"holdout/internal/engine"
+	"holdout/internal/storage/backupfile"
 	"holdout/internal/voting"
 	"holdout/internal/wire"
 )
@@ -57,7 +57,7 @@ func TestStoresWhoseLogDiesKeepAPositionInCommon(t *testing.T) {
 	if remains, err := ahead.remains(); err != nil || remains.Floor != common || remains.At.Index != r.last() {
 		t.Fatalf("it has %d to %d, %v; want %d to %d", remains.Floor, remains.At.Index, err, common, r.last())
 	}
-	if err := ahead.align(t.Context(), Alignment{Share{common, ahead.owned()}, 101, dump.Moment{Term: r.term, Index: common}, nil}); err != nil {
+	if err := ahead.align(t.Context(), Alignment{Share{common, ahead.owned()}, 101, backupfile.Moment{Term: r.term, Index: common}, nil}); err != nil {
 		t.Fatal(err)
 	}
 	ahead.expectStateAt(r.last())
@@ -84,7 +84,7 @@ func TestAStoreIsAlignedOnlyInTheEraThatItWasOrderedFor(t *testing.T) {
 	r.log("one").silent.Store(true)
 	r.add()
 	end := r.all()[r.last()]
-	to := dump.Moment{Term: end.Position.Term, Index: end.Position.Index, Time: end.Time, Uptime: end.Uptime, Writes: end.Writes}
+	to := backupfile.Moment{Term: end.Position.Term, Index: end.Position.Index, Time: end.Time, Uptime: end.Uptime, Writes: end.Writes}
 	if err := s.align(t.Context(), Alignment{Share{had, s.owned()}, 101, to, nil}); err != nil {
 		t.Fatal(err)
 	}
@@ -116,7 +116,7 @@ func TestAnAccountIsMadeToAgreeWithItsHoldsJustOnce(t *testing.T) {
 	if err != nil || len(excesses) != 1 || excesses[0].Amount != 30 {
 		t.Fatalf("it finds %v, %v", excesses, err)
 	}
-	if err := s.align(t.Context(), Alignment{share, 101, dump.Moment{Term: r.term, Index: at}, excesses}); err != nil {
+	if err := s.align(t.Context(), Alignment{share, 101, backupfile.Moment{Term: r.term, Index: at}, excesses}); err != nil {
 		t.Fatal(err)
 	}
 	left := s.crash()

@@ -11,9 +11,9 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"holdout/internal/cluster"
-	"holdout/internal/dump"
 	"holdout/internal/engine"
 	"holdout/internal/process"
+	"holdout/internal/storage/backupfile"
 	"holdout/internal/voting"
 )
 
@@ -23,11 +23,11 @@ const restoreBatchBytes = 1 << 20
 // Restore gives a store of a new cluster its partitions of a backup, as the state
 // at voting.Restored. The time there is the backup's, and the first leader goes
 // on from it.
-func Restore(ctx context.Context, config process.Config, b *dump.Backup) error {
+func Restore(ctx context.Context, config process.Config, b *backupfile.Backup) error {
 	if err := mayRestore(config.Layout.Current(), b); err != nil {
 		return err
 	}
-	return Build(ctx, config, b.At, func(visit dump.Visitor) error {
+	return Build(ctx, config, b.At, func(visit backupfile.Visitor) error {
 		for p := range config.Layout.Current().PartitionsOf(config.Self).All() {
 			if err := b.Walk(ctx, p, visit); err != nil {
 				return err
@@ -38,11 +38,11 @@ func Restore(ctx context.Context, config process.Config, b *dump.Backup) error {
 }
 
 // Records visits all that a new store is to have.
-type Records func(dump.Visitor) error
+type Records func(backupfile.Visitor) error
 
 // Build is Restore from any source. The database is built aside and then renamed,
 // so that no failure of the source and no crash can leave part of one in its place.
-func Build(ctx context.Context, config process.Config, at dump.Moment, records Records) error {
+func Build(ctx context.Context, config process.Config, at backupfile.Moment, records Records) error {
 	dir, err := config.OpenFolder(cluster.RoleStore)
 	if err != nil {
 		return err
@@ -62,7 +62,7 @@ func Build(ctx context.Context, config process.Config, at dump.Moment, records R
 	return errors.Join(err, files.RemoveAll(aside.root))
 }
 
-func mayRestore(c *cluster.Cluster, b *dump.Backup) error {
+func mayRestore(c *cluster.Cluster, b *backupfile.Backup) error {
 	switch {
 	case c.ID == b.ClusterID:
 		return errors.New("the backup is of this very cluster; a restore makes a new one, which needs another id, so that no disk or process of the old one can join it")
@@ -78,7 +78,7 @@ func mayRestore(c *cluster.Cluster, b *dump.Backup) error {
 	return nil
 }
 
-func buildAside(ctx context.Context, config process.Config, on shelf, at dump.Moment, records Records) error {
+func buildAside(ctx context.Context, config process.Config, on shelf, at backupfile.Moment, records Records) error {
 	c, ended := config.Layout.Current(), make(chan error, 1)
 	end := func(err error) {
 		select {
@@ -94,7 +94,7 @@ func buildAside(ctx context.Context, config process.Config, on shelf, at dump.Mo
 	return <-ended
 }
 
-func restoreInto(ctx context.Context, env environment, h *holdings, at dump.Moment, records Records) error {
+func restoreInto(ctx context.Context, env environment, h *holdings, at backupfile.Moment, records Records) error {
 	r, err := openReplica(env, mark{voting.Restored, at.Time, at.Skew, at.Uptime, at.Writes}, h)
 	if err != nil {
 		return err

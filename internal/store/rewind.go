@@ -11,8 +11,8 @@ import (
 
 	"holdout/internal/clock"
 	"holdout/internal/cluster"
-	"holdout/internal/dump"
-	"holdout/internal/folder"
+	"holdout/internal/storage/backupfile"
+	"holdout/internal/storage/datadir"
 	"holdout/internal/voting"
 	"holdout/internal/wire"
 )
@@ -20,7 +20,7 @@ import (
 // A Reach is some partitions that a store can give, exactly, as of any index in a range.
 type Reach struct {
 	From       voting.Index
-	Through    dump.Moment
+	Through    backupfile.Moment
 	Partitions cluster.PartitionSet
 }
 
@@ -28,20 +28,20 @@ func (r Reach) has(at voting.Index) bool { return r.From <= at && at <= r.Throug
 
 // Common finds the latest moment at which some stores have every partition, each from one
 // of its reaches, and says which partitions each has then. The shares are nil if there is none.
-func Common(stores map[cluster.Process][]Reach) (at dump.Moment, shares map[cluster.Process]Share) {
-	var ends []dump.Moment
+func Common(stores map[cluster.Process][]Reach) (at backupfile.Moment, shares map[cluster.Process]Share) {
+	var ends []backupfile.Moment
 	for _, p := range slices.Sorted(maps.Keys(stores)) {
 		for _, reach := range stores[p] {
 			ends = append(ends, reach.Through)
 		}
 	}
-	slices.SortStableFunc(ends, func(a, b dump.Moment) int { return cmp.Compare(b.Index, a.Index) })
+	slices.SortStableFunc(ends, func(a, b backupfile.Moment) int { return cmp.Compare(b.Index, a.Index) })
 	for _, end := range slices.Compact(ends) {
 		if shares := sharesAt(stores, end.Index); shares != nil {
 			return end, shares
 		}
 	}
-	return dump.Moment{}, nil
+	return backupfile.Moment{}, nil
 }
 
 // sharesAt takes from each store the reach that has most of what no other store has.
@@ -223,7 +223,7 @@ func (p *past) linkTo(c checkpoint, to shelf) error {
 			err = p.files.Link(p.path(c.name(), name), p.files.PathJoin(to.current(), name))
 		}
 	}
-	return errors.Join(err, folder.SyncDirOn(p.files, to.current()))
+	return errors.Join(err, datadir.SyncDirOn(p.files, to.current()))
 }
 
 // takeUpStage comes before the database is opened. After a crash it goes on where it stopped.
@@ -277,5 +277,5 @@ func (s shelf) removeStage(dir string) error {
 			return err
 		}
 	}
-	return errors.Join(s.files.RemoveAll(trash), folder.SyncDirOn(s.files, s.root))
+	return errors.Join(s.files.RemoveAll(trash), datadir.SyncDirOn(s.files, s.root))
 }

@@ -13,16 +13,16 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"holdout/internal/cluster"
-	"holdout/internal/dump"
 	"holdout/internal/engine"
-	"holdout/internal/folder"
 	"holdout/internal/format"
+	"holdout/internal/storage/backupfile"
+	"holdout/internal/storage/datadir"
 	"holdout/internal/voting"
 	"holdout/internal/wire"
 )
 
 // plan is where `holdout recover` would have some stores go.
-func (r *rig) plan(stores []*running) (dump.Moment, map[cluster.Process]Share) {
+func (r *rig) plan(stores []*running) (backupfile.Moment, map[cluster.Process]Share) {
 	r.Helper()
 	all := map[cluster.Process][]Reach{}
 	for _, s := range stores {
@@ -352,12 +352,12 @@ func TestADamagedPastIsNeverUsed(t *testing.T) {
 	before, refused := l.cluster, 0
 	for _, victim := range victims {
 		disk := ahead.CrashClone(vfs.CrashCloneCfg{})
-		content, err := folder.ReadFileOn(disk, victim)
+		content, err := datadir.ReadFileOn(disk, victim)
 		if len(content) == 0 {
 			continue
 		}
 		content[len(content)/3] ^= 1
-		if err := errors.Join(err, folder.WriteFileOn(disk, victim, content)); err != nil {
+		if err := errors.Join(err, datadir.WriteFileOn(disk, victim, content)); err != nil {
 			t.Fatal(err)
 		}
 		l.cluster = before

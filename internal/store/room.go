@@ -9,7 +9,7 @@ import (
 
 	"holdout/internal/clock"
 	"holdout/internal/cluster"
-	"holdout/internal/folder"
+	"holdout/internal/storage/datadir"
 	"holdout/internal/wire"
 )
 
@@ -50,10 +50,10 @@ func (s *Server) measureDisk(ctx context.Context) {
 	}
 }
 
-// room is folder.Room, but lets a small store break into the reserve. That is sized for a
+// room is datadir.Room, but lets a small store break into the reserve. That is sized for a
 // disk that the cluster fills, and not for a few megabytes on one that is full of other things.
 func (s shelf) room() int64 {
-	room := folder.Room(s.files, s.root)
+	room := datadir.Room(s.files, s.root)
 	if usage, err := s.files.GetDiskUsage(s.root); err == nil && room < smallRoom {
 		return max(room, int64(min(usage.AvailBytes, 2*smallRoom))-smallRoom)
 	}

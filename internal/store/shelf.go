@@ -5,7 +5,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"holdout/internal/folder"
+	"holdout/internal/storage/datadir"
 )
 
 // shelf is the directories in a store's folder: the database in use, and the
@@ -126,7 +126,7 @@ func (s shelf) rename(from, to string) error {
 	if err := s.files.Rename(from, to); err != nil {
 		return err
 	}
-	return folder.SyncDirOn(s.files, s.root)
+	return datadir.SyncDirOn(s.files, s.root)
 }
 
 // size adds up the files of a directory, as far as they can be seen.

@@ -8,10 +8,10 @@ import (
 
 	"holdout/internal/clock"
 	"holdout/internal/cluster"
-	"holdout/internal/dump"
 	"holdout/internal/engine"
 	"holdout/internal/format"
 	"holdout/internal/process"
+	"holdout/internal/storage/backupfile"
 	"holdout/internal/wire"
 )
 
@@ -19,9 +19,9 @@ import (
 func TestABackupKeepsTheSkew(t *testing.T) {
 	const self = cluster.Process("one/store-0")
 	r, dir := newRig(t), t.TempDir()
-	at := dump.Moment{Format: format.Second, Time: 1 << 60, Skew: engine.Skew(time.Hour), Uptime: 7}
+	at := backupfile.Moment{Format: format.Second, Time: 1 << 60, Skew: engine.Skew(time.Hour), Uptime: 7}
 	config := process.Config{Layout: cluster.NewLive(r.cluster), Self: self, Dir: dir, Clock: clock.System(), Logger: r.logger(self)}
-	if err := Build(t.Context(), config, at, func(dump.Visitor) error { return nil }); err != nil {
+	if err := Build(t.Context(), config, at, func(backupfile.Visitor) error { return nil }); err != nil {
 		t.Fatal(err)
 	}
 	s := r.startOn(self, dir, vfs.Default)

@@ -6,8 +6,8 @@ import (
 	"time"
 
 	"holdout/internal/cluster"
+	"holdout/internal/net/transport"
 	"holdout/internal/store/ids"
-	"holdout/internal/transport"
 	"holdout/internal/voting"
 	"holdout/internal/wire"
 )

@@ -15,7 +15,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"holdout/internal/cluster"
-	"holdout/internal/folder"
+	"holdout/internal/storage/datadir"
 	"holdout/internal/voting"
 )
 
@@ -59,11 +59,11 @@ func diskWith(t *testing.T, dir string, files map[string][]byte) *vfs.MemFS {
 	err := disk.MkdirAll(dir, 0o700)
 	for name, content := range files {
 		if name != pastDir {
-			err = errors.Join(err, folder.WriteFileOn(disk, disk.PathJoin(dir, name), content))
+			err = errors.Join(err, datadir.WriteFileOn(disk, disk.PathJoin(dir, name), content))
 		}
 	}
 	for ; dir != "/"; dir = disk.PathDir(dir) {
-		err = errors.Join(err, folder.SyncDirOn(disk, disk.PathDir(dir)))
+		err = errors.Join(err, datadir.SyncDirOn(disk, disk.PathDir(dir)))
 	}
 	if err != nil {
 		t.Fatal(err)

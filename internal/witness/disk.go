@@ -8,14 +8,14 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"holdout/internal/cluster"
-	"holdout/internal/folder"
 	"holdout/internal/process"
+	"holdout/internal/storage/datadir"
 	"holdout/internal/voting"
 )
 
 // disk is a locked folder, and what it held when it was opened.
 type disk struct {
-	folder *folder.Folder
+	folder *datadir.Folder
 	slots  *slots
 	state  voting.WitnessState
 	found  bool

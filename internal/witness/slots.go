@@ -10,8 +10,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"holdout/internal/codec"
-	"holdout/internal/folder"
 	"holdout/internal/format"
+	"holdout/internal/storage/datadir"
 	"holdout/internal/voting"
 )
 
@@ -44,7 +44,7 @@ func openSlots(fs vfs.FS, dir string) (s *slots, state voting.WitnessState, foun
 	}
 	s = &slots{file: file}
 	if state, found, err = s.load(); err == nil {
-		err = folder.SyncDirOn(fs, dir)
+		err = datadir.SyncDirOn(fs, dir)
 	}
 	if err != nil {
 		return nil, state, false, errors.Join(err, file.Close())

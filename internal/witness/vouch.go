@@ -4,11 +4,11 @@ import (
 	"context"
 	"net/http"
 
-	"holdout/internal/operation"
+	"holdout/internal/net/adminrpc"
 )
 
 // Vouch takes the Start of the status that the operator judged by.
-const Vouch operation.Operation[uint64, struct{}] = "vouch"
+const Vouch adminrpc.Operation[uint64, struct{}] = "vouch"
 
 // Operations adds what an operator can ask of a witness.
 func (s *Server) Operations(mux *http.ServeMux) {

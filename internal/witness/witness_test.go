@@ -22,8 +22,8 @@ import (
 	"holdout/internal/codec"
 	"holdout/internal/lab/known"
 	"holdout/internal/lab/ports"
+	"holdout/internal/net/transport"
 	"holdout/internal/process"
-	"holdout/internal/transport"
 	"holdout/internal/voting"
 	"holdout/internal/wire"
 )

@@ -15,7 +15,7 @@ import (
 	"testing"
 
 	"holdout/internal/lab/demotest"
-	"holdout/internal/operation"
+	"holdout/internal/net/adminrpc"
 )
 
 const (
@@ -62,7 +62,7 @@ func TestEveryAlertHasARunbook(t *testing.T) {
 type scrape map[string]string
 
 // scrapeAll asks every process as Prometheus would, and has each value stand for five hours.
-func scrapeAll(t *testing.T, client *operation.Client) scrape {
+func scrapeAll(t *testing.T, client *adminrpc.Client) scrape {
 	t.Helper()
 	all := scrape{}
 	for _, p := range client.Cluster.Processes() {
@@ -85,7 +85,7 @@ func scrapeAll(t *testing.T, client *operation.Client) scrape {
 }
 
 // awaitScrape waits until each pattern matches some series, and all of those have the value.
-func awaitScrape(t *testing.T, client *operation.Client, value string, patterns ...string) (s scrape) {
+func awaitScrape(t *testing.T, client *adminrpc.Client, value string, patterns ...string) (s scrape) {
 	t.Helper()
 	demotest.Await(t, "the metrics to settle", func() error {
 		s = scrapeAll(t, client)

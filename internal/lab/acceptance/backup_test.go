@@ -17,9 +17,9 @@ import (
 	"github.com/redis/go-redis/v9"
 
 	"holdout/internal/cluster"
-	"holdout/internal/dump"
 	"holdout/internal/lab/demotest"
 	"holdout/internal/operator/admin"
+	"holdout/internal/storage/backupfile"
 )
 
 // One story, since each part needs what the one before has made.
@@ -80,7 +80,7 @@ func expectError(t *testing.T, client *redis.Client, command, code string) {
 }
 
 func refuseDamage(t *testing.T, d *demotest.Demo, dir string) {
-	b, err := dump.Open(dir)
+	b, err := backupfile.Open(dir)
 	must(t, err)
 	path := b.Path(cluster.PartitionOf(b.HashSecret, []byte("aalice")))
 	whole, err := os.ReadFile(path)

@@ -12,7 +12,7 @@ import (
 	"time"
 
 	"holdout/internal/lab/demotest"
-	"holdout/internal/lobby"
+	"holdout/internal/net/preauth"
 )
 
 // caller is a bare connection to a gateway.
@@ -111,7 +111,7 @@ func (d *doors) tryStrangers(t *testing.T) {
 	oldest := d.call(t).pipeline("GET k", "-NOAUTH")
 	endings := map[string]chan error{}
 	for _, address := range d.cluster.Addresses("nyc/gateway") {
-		ended := make(chan error, lobby.Seats+1)
+		ended := make(chan error, preauth.Seats+1)
 		endings[address] = ended
 		for range cap(ended) {
 			conn, err := net.Dial("tcp", address)

@@ -12,20 +12,20 @@ import (
 	"strings"
 	"testing"
 
+	"holdout/internal/auth/certs"
 	"holdout/internal/clock"
 	"holdout/internal/cluster"
-	"holdout/internal/keys"
 	"holdout/internal/lab/demotest"
+	"holdout/internal/net/transport"
 	"holdout/internal/operator/setup"
 	"holdout/internal/process"
-	"holdout/internal/transport"
 	"holdout/internal/voting"
 	"holdout/internal/wire"
 )
 
 // intruder is a transport that calls itself name, and shows the key of holder.
 // Without a folder it has no keys.
-func (d *doors) intruder(t *testing.T, name cluster.Process, folder keys.Folder, holder cluster.Process) *transport.Network {
+func (d *doors) intruder(t *testing.T, name cluster.Process, folder certs.Folder, holder cluster.Process) *transport.Network {
 	c := d.cluster.Clone()
 	for i := range c.Sites {
 		if c.Sites[i].Name == name.Place() {
@@ -36,7 +36,7 @@ func (d *doors) intruder(t *testing.T, name cluster.Process, folder keys.Folder,
 	cfg := process.Config{Layout: cluster.NewLive(c), Self: name, Clock: clock.System(), Logger: slog.New(slog.DiscardHandler)}
 	var err error
 	if folder != "" {
-		cfg.Keys, err = keys.Open(folder, c.ID, holder)
+		cfg.Keys, err = certs.Open(folder, c.ID, holder)
 		must(t, err)
 	}
 	network, err := transport.Listen(cfg)
@@ -62,7 +62,7 @@ func (d *doors) tryPeers(t *testing.T) {
 		"a foreign key":     d.intruder(t, store, d.foreign.Keys, store),
 		"the gateway's key": d.intruder(t, store, ours, gateway),
 	} {
-		if err := copyAs(network); !errors.Is(err, transport.ErrRefused) && !errors.Is(err, keys.ErrStranger) {
+		if err := copyAs(network); !errors.Is(err, transport.ErrRefused) && !errors.Is(err, certs.ErrStranger) {
 			t.Errorf("posing as a store with %s: %v", what, err)
 		}
 	}
@@ -155,7 +155,7 @@ func (d *doors) tryStolenKeys(t *testing.T) {
 	}
 
 	// tryPeers tries a foreign key at the peers' door.
-	other, folder := d.cluster.Clone(), keys.Folder(filepath.Join(t.TempDir(), "keys"))
+	other, folder := d.cluster.Clone(), certs.Folder(filepath.Join(t.TempDir(), "keys"))
 	other.ID = "another"
 	must(t, setup.Office{Keys: folder}.Found(other))
 	if got := (visitor{certificate: folder.KeyFile("ash/log")}).knock(t, d.trust, http.MethodGet, log+"/status"); got != http.StatusUnauthorized {

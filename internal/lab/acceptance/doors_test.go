@@ -12,20 +12,20 @@ import (
 	"strings"
 	"testing"
 
+	"holdout/internal/auth/certs"
+	"holdout/internal/auth/users"
 	"holdout/internal/cluster"
-	"holdout/internal/keys"
 	"holdout/internal/lab/demo"
 	"holdout/internal/lab/demotest"
-	"holdout/internal/operation"
+	"holdout/internal/net/adminrpc"
 	"holdout/internal/operator/setup"
-	"holdout/internal/users"
 )
 
 // doors is a secure demo with a user of each role, named after it.
 type doors struct {
 	*demotest.Demo
 	cluster *cluster.Cluster
-	trust   keys.Trust
+	trust   certs.Trust
 	foreign setup.Office // the same names and cluster id, from another authority
 }
 
@@ -34,7 +34,7 @@ type doors struct {
 func TestEveryDoor(t *testing.T) {
 	t.Parallel()
 	d := &doors{Demo: demotest.Start(t, "--secure", "--no-delay", "--stores", "1")}
-	d.cluster, d.foreign = d.Cluster(), setup.Office{Keys: keys.Folder(filepath.Join(t.TempDir(), "keys"))}
+	d.cluster, d.foreign = d.Cluster(), setup.Office{Keys: certs.Folder(filepath.Join(t.TempDir(), "keys"))}
 	must(t, d.foreign.Found(d.cluster))
 	var err error
 	d.trust, err = d.Office().Keys.Authorities()
@@ -97,7 +97,7 @@ type visitor struct {
 	header      http.Header
 }
 
-func (v visitor) knock(t *testing.T, trust keys.Trust, method, url string) int {
+func (v visitor) knock(t *testing.T, trust certs.Trust, method, url string) int {
 	t.Helper()
 	request, err := http.NewRequestWithContext(t.Context(), method, url, strings.NewReader("{"))
 	must(t, err)
@@ -124,7 +124,7 @@ func (d *doors) tryAdmin(t *testing.T) {
 	log, dashboard, admin := d.Process("chi/log").Admin, d.Manifest().Dashboard, d.Login("admin")
 	overheard, err := http.NewRequest(http.MethodGet, log, nil)
 	must(t, err)
-	operation.AsUser(d.trust, d.cluster.ID, admin).Sign(overheard, d.cluster, "nyc/gateway")
+	adminrpc.AsUser(d.trust, d.cluster.ID, admin).Sign(overheard, d.cluster, "nyc/gateway")
 
 	const ok, noLogin, forbidden = http.StatusOK, http.StatusUnauthorized, http.StatusForbidden
 	for name, c := range map[string]struct {
@@ -199,7 +199,7 @@ func TestWithoutKeysOnlyLoopbackAndItsOwnNameWillDo(t *testing.T) {
 	}
 
 	demotest.Background(t, append(serve(&entry.Gateways[0].Peer), "--insecure")...)
-	demotest.Await(t, "the gateway", func() error { return operation.NewClient(c).Get(t.Context(), "nyc/gateway", "/status", new(any)) })
+	demotest.Await(t, "the gateway", func() error { return adminrpc.NewClient(c).Get(t.Context(), "nyc/gateway", "/status", new(any)) })
 	url := "http://" + entry.Gateways[0].Admin
 	for header, want := range map[[2]string]int{
 		{"Host", "localhost:1"}:          http.StatusOK,

@@ -23,7 +23,7 @@ import (
 	"holdout/internal/lab/demotest"
 	"holdout/internal/lab/ports"
 	"holdout/internal/lognode"
-	"holdout/internal/operation"
+	"holdout/internal/net/adminrpc"
 	"holdout/internal/operator/admin"
 	"holdout/internal/store"
 	"holdout/internal/voting"
@@ -201,16 +201,16 @@ func (s *lastSite) stop(signal syscall.Signal, processes ...cluster.Process) {
 }
 
 func (s *lastSite) status() admin.Status {
-	return admin.Collect(s.t.Context(), operation.NewClient(s.cluster))
+	return admin.Collect(s.t.Context(), adminrpc.NewClient(s.cluster))
 }
 
 func (s *lastSite) logStatus() (status lognode.Status) {
-	admin.Ask(s.t.Context(), operation.NewClient(s.cluster), "chi/log", &status)
+	admin.Ask(s.t.Context(), adminrpc.NewClient(s.cluster), "chi/log", &status)
 	return status
 }
 
 func (s *lastSite) storeStatus(p cluster.Process) (status store.Status) {
-	admin.Ask(s.t.Context(), operation.NewClient(s.cluster), p, &status)
+	admin.Ask(s.t.Context(), adminrpc.NewClient(s.cluster), p, &status)
 	return status
 }
 

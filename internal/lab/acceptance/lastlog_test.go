@@ -15,7 +15,7 @@ import (
 
 	"holdout/internal/cluster"
 	"holdout/internal/lab/demotest"
-	"holdout/internal/operation"
+	"holdout/internal/net/adminrpc"
 	"holdout/internal/operator/admin"
 	"holdout/internal/store"
 	"holdout/internal/voting"
@@ -126,7 +126,7 @@ func TestTheLastSiteIsKilledUnderLoadAndLosesItsLog(t *testing.T) {
 	d.AwaitStatus("some load", func(admin.Status) bool { return paid.Load() > 50 })
 	storeStatus := func(i int) (status store.Status) {
 		demotest.Await(t, "a store's status", func() error {
-			return admin.Ask(t.Context(), operation.NewClient(d.Cluster()), cluster.StoreAt("chi", i), &status)
+			return admin.Ask(t.Context(), adminrpc.NewClient(d.Cluster()), cluster.StoreAt("chi", i), &status)
 		})
 		return status
 	}
@@ -151,7 +151,7 @@ func TestTheLastSiteIsKilledUnderLoadAndLosesItsLog(t *testing.T) {
 	left := [2]store.Status{storeStatus(0), storeStatus(1)}
 	var reached [2]uint64 // writes, by each store's disk
 	for i := range reached {
-		remains, err := store.Survey.Call(t.Context(), operation.NewClient(d.Cluster()), cluster.StoreAt("chi", i), struct{}{})
+		remains, err := store.Survey.Call(t.Context(), adminrpc.NewClient(d.Cluster()), cluster.StoreAt("chi", i), struct{}{})
 		must(t, err)
 		for _, reach := range remains.Past {
 			reached[i] = max(reached[i], reach.Through.Writes)

@@ -17,11 +17,11 @@ import (
 	"holdout/internal/lab/demo"
 	"holdout/internal/lab/demotest"
 	"holdout/internal/lognode"
-	"holdout/internal/operation"
+	"holdout/internal/net/adminrpc"
 	"holdout/internal/operator/admin"
 )
 
-func awaitHeadline(t *testing.T, client *operation.Client, headline string) (status admin.Status) {
+func awaitHeadline(t *testing.T, client *adminrpc.Client, headline string) (status admin.Status) {
 	t.Helper()
 	demotest.Await(t, headline, func() error {
 		if status = admin.Collect(t.Context(), client); !strings.HasPrefix(status.Headline(), headline) {
@@ -32,7 +32,7 @@ func awaitHeadline(t *testing.T, client *operation.Client, headline string) (sta
 	return status
 }
 
-func probe(t *testing.T, client *operation.Client, p cluster.Process, path string) error {
+func probe(t *testing.T, client *adminrpc.Client, p cluster.Process, path string) error {
 	body, err := client.Do(t.Context(), p, http.MethodGet, path, nil)
 	if err == nil {
 		body.Close()
@@ -118,7 +118,7 @@ func TestMetricsAlertsAndProbes(t *testing.T) {
 func TestHistoryOutlivesThoseWhoMadeIt(t *testing.T) {
 	t.Parallel()
 	d := demotest.Start(t, "--no-delay", "--stores", "1")
-	client := operation.NewClient(d.Cluster())
+	client := adminrpc.NewClient(d.Cluster())
 	awaitAccount := func(site string, texts ...string) {
 		t.Helper()
 		demotest.Await(t, site+"'s own history", func() error {

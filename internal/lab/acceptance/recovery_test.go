@@ -17,7 +17,7 @@ import (
 	"holdout/internal/lab/demotest"
 	"holdout/internal/lab/topology"
 	"holdout/internal/lognode"
-	"holdout/internal/operation"
+	"holdout/internal/net/adminrpc"
 	"holdout/internal/operator/admin"
 )
 
@@ -53,7 +53,7 @@ func killAtOnce(t *testing.T, d *demotest.Demo, sites ...string) {
 }
 
 func logStatus(t *testing.T, d *demotest.Demo, site string) (status lognode.Status) {
-	admin.Ask(t.Context(), operation.NewClient(d.Cluster()), cluster.LogAt(site), &status)
+	admin.Ask(t.Context(), adminrpc.NewClient(d.Cluster()), cluster.LogAt(site), &status)
 	return status
 }
 
@@ -107,7 +107,7 @@ func TestForcedRecoveryAndTheReturnOfTheOldVoters(t *testing.T) {
 		var witness struct {
 			Voting struct{ Bulletin struct{ Writes int } }
 		}
-		if err := admin.Ask(t.Context(), operation.NewClient(d.Cluster()), "den/witness", &witness); witness.Voting.Bulletin.Writes != 9 {
+		if err := admin.Ask(t.Context(), adminrpc.NewClient(d.Cluster()), "den/witness", &witness); witness.Voting.Bulletin.Writes != 9 {
 			return fmt.Errorf("%+v, %v", witness, err)
 		}
 		return nil

@@ -13,9 +13,9 @@ import (
 	"testing"
 
 	"holdout/internal/cluster"
-	"holdout/internal/dump"
 	"holdout/internal/lab/demotest"
 	"holdout/internal/lognode/scrub"
+	"holdout/internal/storage/backupfile"
 )
 
 // checkScrub needs a demo that was restored from the backup. It gives one site a
@@ -100,8 +100,8 @@ func checkScrub(t *testing.T, d *demotest.Demo, backup string) {
 }
 
 // forge copies a backup with a wrong balance, a missing id, an extra id and an extra key, under valid checksums.
-func forge(t *testing.T, dir string) (forged *dump.Backup, planted cluster.PartitionSet) {
-	original, err := dump.Open(dir)
+func forge(t *testing.T, dir string) (forged *backupfile.Backup, planted cluster.PartitionSet) {
+	original, err := backupfile.Open(dir)
 	must(t, err)
 	records := map[string][]byte{}
 	for p := range cluster.AllPartitions().All() {
@@ -118,17 +118,17 @@ func forge(t *testing.T, dir string) (forged *dump.Backup, planted cluster.Parti
 		planted.Add(cluster.PartitionOf(original.HashSecret, []byte(key)))
 	}
 
-	forged = &dump.Backup{Dir: t.TempDir(), Manifest: dump.Manifest{HashSecret: original.HashSecret, At: original.At}}
+	forged = &backupfile.Backup{Dir: t.TempDir(), Manifest: backupfile.Manifest{HashSecret: original.HashSecret, At: original.At}}
 	for p := range cluster.AllPartitions().All() {
 		var file bytes.Buffer
-		w := dump.NewWriter(&file, p, forged.At)
+		w := backupfile.NewWriter(&file, p, forged.At)
 		for key, value := range records {
 			if value != nil && cluster.PartitionOf(original.HashSecret, []byte(key)) == p {
 				must(t, w.Add([]byte(key), value))
 			}
 		}
 		must(t, errors.Join(w.Finish(), os.WriteFile(forged.Path(p), file.Bytes(), 0o600)))
-		forged.Files[p], err = dump.Read(&file, forged.HashSecret, p, forged.At, func(key, value []byte) error { forged.Tally.Count(key, value); return nil })
+		forged.Files[p], err = backupfile.Read(&file, forged.HashSecret, p, forged.At, func(key, value []byte) error { forged.Tally.Count(key, value); return nil })
 		must(t, err)
 	}
 	must(t, forged.Seal())

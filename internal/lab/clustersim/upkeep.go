@@ -11,7 +11,7 @@ import (
 	"holdout/internal/cluster"
 	"holdout/internal/lognode"
 	"holdout/internal/lognode/planner"
-	"holdout/internal/operation"
+	"holdout/internal/net/adminrpc"
 	"holdout/internal/voting"
 	"holdout/internal/witness"
 )
@@ -66,7 +66,7 @@ func (w *world) vouchForLoners() {
 	}
 }
 
-func ask[Request, Response any](w *world, n *node, op operation.Operation[Request, Response], request Request) {
+func ask[Request, Response any](w *world, n *node, op adminrpc.Operation[Request, Response], request Request) {
 	text, _ := json.Marshal(request) // plain data
 	w.tracef("schedule", "UPKEEP: asking %s for %s %s", n.Name, op, text)
 	server := n.Operations()

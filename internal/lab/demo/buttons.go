@@ -4,7 +4,7 @@ import (
 	"embed"
 	"net/http"
 
-	"holdout/internal/operation"
+	"holdout/internal/net/adminrpc"
 	"holdout/internal/operator/admin"
 	"holdout/internal/operator/admin/dashboard"
 )
@@ -18,10 +18,10 @@ func (d *Demo) dashboard() *http.ServeMux {
 	dashboard.Handle(mux, dashboard.Options{Client: d.Operator, Script: "/controls/controls.js", Style: "/controls/controls.css"})
 	mux.Handle("GET /controls/", http.FileServerFS(controls))
 	mux.HandleFunc("GET /status", func(w http.ResponseWriter, r *http.Request) {
-		operation.WriteJSON(w, admin.Collect(r.Context(), d.Operator()))
+		adminrpc.WriteJSON(w, admin.Collect(r.Context(), d.Operator()))
 	})
 	mux.HandleFunc("GET /demo", func(w http.ResponseWriter, _ *http.Request) {
-		operation.WriteJSON(w, struct {
+		adminrpc.WriteJSON(w, struct {
 			Cluster string       `json:"cluster"` // for clusterHeader
 			Load    trafficState `json:"load"`
 		}{d.Cluster().ID, d.traffic.current()})

@@ -14,9 +14,9 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"holdout/internal/cluster"
-	"holdout/internal/dump"
-	"holdout/internal/folder"
 	"holdout/internal/format"
+	"holdout/internal/storage/backupfile"
+	"holdout/internal/storage/datadir"
 )
 
 // prepareCluster leaves a cluster file in the folder that has this run's ports.
@@ -75,7 +75,7 @@ func (d *Demo) create() error {
 	}
 	c.HashSecret, c.Format = cluster.NewHashSecret(), build.Newest
 	if d.options.Restore != "" {
-		backup, err := dump.Open(d.options.Restore)
+		backup, err := backupfile.Open(d.options.Restore)
 		if err != nil {
 			return err
 		}
@@ -104,7 +104,7 @@ func (d *Demo) create() error {
 	if err := os.Rename(d.path(draftFile), d.path(clusterFile)); err != nil {
 		return err
 	}
-	return folder.SyncDir(d.options.Dir)
+	return datadir.SyncDir(d.options.Dir)
 }
 
 // BuildOf asks a holdout executable what it is.
@@ -139,7 +139,7 @@ func (d *Demo) writeCluster(name string, c *cluster.Cluster) error {
 		return err
 	}
 	const header = "# Written by `holdout demo` at each start and each change of layout. Edit only the settings.\n"
-	return folder.WriteFile(d.path(name), append([]byte(header), text...))
+	return datadir.WriteFile(d.path(name), append([]byte(header), text...))
 }
 
 // prepare runs a command on the folder of a process of the new cluster.

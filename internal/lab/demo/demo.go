@@ -28,15 +28,15 @@ import (
 	"syscall"
 	"time"
 
+	"holdout/internal/auth/certs"
 	"holdout/internal/cluster"
-	"holdout/internal/folder"
-	"holdout/internal/keys"
 	"holdout/internal/lab/disks"
 	"holdout/internal/lab/links"
 	"holdout/internal/lab/skew"
 	"holdout/internal/lab/topology"
-	"holdout/internal/operation"
+	"holdout/internal/net/adminrpc"
 	"holdout/internal/operator/admin"
+	"holdout/internal/storage/datadir"
 )
 
 // What a demo uses unless told otherwise.
@@ -72,7 +72,7 @@ type Options struct {
 type Demo struct {
 	options Options
 	cluster atomic.Pointer[cluster.Cluster] // changes under mu, once each of its processes has a child
-	keys    *keys.Ring                      // the dashboard's; nil unless Secure
+	keys    *certs.Ring                     // the dashboard's; nil unless Secure
 	notices *log.Logger
 	links   *links.Network
 
@@ -139,7 +139,7 @@ func (o *Options) complete() (err error) {
 func (d *Demo) Cluster() *cluster.Cluster { return d.cluster.Load() }
 
 // Operator reaches the admin addresses of the demo's processes.
-func (d *Demo) Operator() *operation.Client { return OperatorOf(d.options.Dir, d.Cluster()) }
+func (d *Demo) Operator() *adminrpc.Client { return OperatorOf(d.options.Dir, d.Cluster()) }
 
 // Close ends every process and frees the ports and the folder. The data stays.
 func (d *Demo) Close() {
@@ -161,8 +161,8 @@ func checkFileLimit() error {
 }
 
 func (d *Demo) claimDir() error {
-	lock, err := folder.Lock(d.options.Dir)
-	if errors.Is(err, folder.ErrInUse) {
+	lock, err := datadir.Lock(d.options.Dir)
+	if errors.Is(err, datadir.ErrInUse) {
 		return fmt.Errorf("folder %s is in use by another demo; stop that one, or give another --dir", d.options.Dir)
 	}
 	if err != nil {

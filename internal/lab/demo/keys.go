@@ -6,10 +6,10 @@ import (
 	"log/slog"
 	"os"
 
+	"holdout/internal/auth/certs"
 	"holdout/internal/cluster"
-	"holdout/internal/keys"
 	"holdout/internal/lab/load"
-	"holdout/internal/operation"
+	"holdout/internal/net/adminrpc"
 	"holdout/internal/operator/setup"
 	"holdout/internal/process"
 )
@@ -18,7 +18,7 @@ import (
 // so that key opens nothing.
 const dashboardIdentity cluster.Process = "dashboard/gateway"
 
-func (d *Demo) office() setup.Office { return setup.Office{Keys: keys.Beside(d.path(clusterFile))} }
+func (d *Demo) office() setup.Office { return setup.Office{Keys: certs.Beside(d.path(clusterFile))} }
 
 // prepareKeys makes the keys of a secure demo, unless it has them.
 func (d *Demo) prepareKeys() (err error) {
@@ -33,10 +33,10 @@ func (d *Demo) prepareKeys() (err error) {
 			return err
 		}
 	}
-	if err := office.Issue(d.Cluster(), []cluster.Process{dashboardIdentity}, []string{"127.0.0.1", "localhost"}, keys.DefaultLife); err != nil {
+	if err := office.Issue(d.Cluster(), []cluster.Process{dashboardIdentity}, []string{"127.0.0.1", "localhost"}, certs.DefaultLife); err != nil {
 		return err
 	}
-	if d.keys, err = keys.Open(office.Keys, d.Cluster().ID, dashboardIdentity); err != nil {
+	if d.keys, err = certs.Open(office.Keys, d.Cluster().ID, dashboardIdentity); err != nil {
 		return err
 	}
 	ctx, stop := context.WithCancel(context.Background())
@@ -50,7 +50,7 @@ func (d *Demo) issueIfNew(c *cluster.Cluster, p cluster.Process) error {
 	if _, err := os.Stat(d.office().Keys.KeyFile(p)); d.keys == nil || err == nil {
 		return nil
 	}
-	return d.office().Issue(c, []cluster.Process{p}, nil, keys.DefaultLife)
+	return d.office().Issue(c, []cluster.Process{p}, nil, certs.DefaultLife)
 }
 
 func (d *Demo) asProcess() process.Config {
@@ -66,17 +66,17 @@ func (d *Demo) url(address string) string {
 
 // OperatorOf reaches the processes of the demo in dir, as its first admin if it has
 // keys. Should those be unreadable, each request says that it needs a login.
-func OperatorOf(dir string, c *cluster.Cluster) *operation.Client {
-	client := operation.NewClient(c)
+func OperatorOf(dir string, c *cluster.Cluster) *adminrpc.Client {
+	client := adminrpc.NewClient(c)
 	if trust, access := firstAdmin(dir); access != nil {
-		client.Access = operation.AsUser(trust, c.ID, access.Login)
+		client.Access = adminrpc.AsUser(trust, c.ID, access.Login)
 	}
 	return client
 }
 
 // firstAdmin gives nothing for a demo without keys.
-func firstAdmin(dir string) (keys.Trust, *load.Access) {
-	office := setup.Office{Keys: keys.Beside(ClusterFile(dir))}
+func firstAdmin(dir string) (certs.Trust, *load.Access) {
+	office := setup.Office{Keys: certs.Beside(ClusterFile(dir))}
 	trust, err := office.Keys.Authorities()
 	if err != nil {
 		return nil, nil

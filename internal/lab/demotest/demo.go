@@ -17,13 +17,13 @@ import (
 
 	"github.com/redis/go-redis/v9"
 
+	"holdout/internal/auth/certs"
+	"holdout/internal/auth/users"
 	"holdout/internal/cluster"
-	"holdout/internal/keys"
 	"holdout/internal/lab/demo"
 	"holdout/internal/lab/ports"
 	"holdout/internal/operator/admin"
 	"holdout/internal/operator/setup"
-	"holdout/internal/users"
 )
 
 // Demo is a `holdout demo` that belongs to one test.
@@ -194,7 +194,9 @@ func (d *Demo) ClientAt(address string) *redis.Client {
 }
 
 // Office holds the keys of a demo that was started with --secure.
-func (d *Demo) Office() setup.Office { return setup.Office{Keys: keys.Beside(demo.ClusterFile(d.Dir))} }
+func (d *Demo) Office() setup.Office {
+	return setup.Office{Keys: certs.Beside(demo.ClusterFile(d.Dir))}
+}
 
 // Login reads the secret of one of a secure demo's users.
 func (d *Demo) Login(user string) users.Login {

@@ -77,7 +77,7 @@ func TestShortFormsKeepThePromises(t *testing.T) {
 
 // trustingLeases builds servers that take every round for confirmed.
 func trustingLeases(t testing.TB) string {
-	return demotest.Mutant(t, "internal/confirm/rounds.go", "	return r.confirmed\n", "	return r.next\n")
+	return demotest.Mutant(t, "internal/readquorum/rounds.go", "	return r.confirmed\n", "	return r.next\n")
 }
 
 // A leader whose clock is stopped never sees its lease end. Among servers that

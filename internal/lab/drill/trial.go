@@ -12,7 +12,7 @@ import (
 
 	"holdout/internal/lab/load"
 	"holdout/internal/lab/oracle"
-	"holdout/internal/operation"
+	"holdout/internal/net/adminrpc"
 )
 
 // A trial is a drill on a cluster that is not ours to break. Each of several
@@ -29,7 +29,7 @@ type Recording struct {
 
 // Record offers a share of a load and checks it. Given a client, it also asks
 // the sites who leads. If ctx ends during the load, the audit still happens.
-func Record(ctx context.Context, options load.Options, share oracle.Share, client *operation.Client) (*Recording, error) {
+func Record(ctx context.Context, options load.Options, share oracle.Share, client *adminrpc.Client) (*Recording, error) {
 	trial, err := oracle.BeginShare(ctx, options, share)
 	if err != nil {
 		return nil, err

@@ -12,7 +12,7 @@ import (
 	"holdout/internal/lab/demo"
 	"holdout/internal/lab/oracle"
 	"holdout/internal/lognode"
-	"holdout/internal/operation"
+	"holdout/internal/net/adminrpc"
 	"holdout/internal/operator/admin"
 )
 
@@ -40,7 +40,7 @@ type watch struct {
 }
 
 // startWatch weighs nothing unless it is given a demo's folder.
-func startWatch(client *operation.Client, dir string, trial *oracle.Trial) *watch {
+func startWatch(client *adminrpc.Client, dir string, trial *oracle.Trial) *watch {
 	ctx, cancel := context.WithCancel(context.Background())
 	var running sync.WaitGroup
 	w := &watch{trial: trial, ctx: ctx, states: []State{{}}, stop: func() { cancel(); running.Wait() }}
@@ -60,7 +60,7 @@ func startWatch(client *operation.Client, dir string, trial *oracle.Trial) *watc
 }
 
 // addLogs watches those of a layout that are not watched yet.
-func (w *watch) addLogs(client *operation.Client) {
+func (w *watch) addLogs(client *adminrpc.Client) {
 	for _, log := range client.Cluster.Logs() {
 		if slices.Contains(w.watched, log) {
 			continue

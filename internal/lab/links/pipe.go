@@ -7,8 +7,8 @@ import (
 	"sync"
 	"time"
 
-	"holdout/internal/punctual"
-	"holdout/internal/socket"
+	"holdout/internal/net/socket"
+	"holdout/internal/sched"
 )
 
 const (
@@ -114,7 +114,7 @@ func (p *pipe) put(ctx context.Context, next piece) error {
 // on the end of the stream.
 func (p *pipe) deliver(ctx context.Context, dst *net.TCPConn) error {
 	defer close(p.finished)
-	var a punctual.Alarm
+	var a sched.Alarm
 	defer a.Close()
 	var pending []piece
 	out := socket.Writer(dst)

@@ -13,7 +13,7 @@ import (
 	"sync"
 	"time"
 
-	"holdout/internal/socket"
+	"holdout/internal/net/socket"
 )
 
 const (

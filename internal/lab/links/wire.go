@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"holdout/internal/clock"
-	"holdout/internal/punctual"
+	"holdout/internal/sched"
 )
 
 // turnLength is how long one connection may fill a throttled wire before the
@@ -115,7 +115,7 @@ func (w *wire) book(length time.Duration) time.Time {
 // awaitArrival blocks until something sent at the given time reaches the far end.
 // What a cut catches in flight waits there until the cut ends. The result is a
 // time such that everything sent up to it has arrived as well.
-func (w *wire) awaitArrival(ctx context.Context, a *punctual.Alarm, sent time.Time) (time.Time, error) {
+func (w *wire) awaitArrival(ctx context.Context, a *sched.Alarm, sent time.Time) (time.Time, error) {
 	const recheck = 50 * time.Millisecond // so that a shortened delay takes effect soon
 	for {
 		c, err := w.awaitOpen(ctx)
@@ -133,7 +133,7 @@ func (w *wire) awaitArrival(ctx context.Context, a *punctual.Alarm, sent time.Ti
 
 // cross blocks while a signal with no bytes, sent now, travels along the wire.
 func (w *wire) cross(ctx context.Context) error {
-	var a punctual.Alarm
+	var a sched.Alarm
 	defer a.Close()
 	if _, err := w.awaitOpen(ctx); err != nil {
 		return err

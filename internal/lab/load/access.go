@@ -10,9 +10,9 @@ import (
 	"strings"
 	"time"
 
-	"holdout/internal/keys"
-	"holdout/internal/socket"
-	"holdout/internal/users"
+	"holdout/internal/auth/certs"
+	"holdout/internal/auth/users"
+	"holdout/internal/net/socket"
 )
 
 // errLogin is final: trying again would not help.
@@ -35,7 +35,7 @@ func (g Gateway) From(server int) Gateway {
 
 // Access is how to get into a gateway that has keys.
 type Access struct {
-	Keys  keys.Folder // read at each dial, since a run may outlast an authority
+	Keys  certs.Folder // read at each dial, since a run may outlast an authority
 	Login users.Login
 }
 

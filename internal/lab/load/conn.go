@@ -13,7 +13,7 @@ import (
 	"strings"
 	"time"
 
-	"holdout/internal/socket"
+	"holdout/internal/net/socket"
 )
 
 const (

@@ -8,7 +8,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"holdout/internal/socket"
+	"holdout/internal/net/socket"
 )
 
 // link is a pool's connection. It is opened like any other, and then taken from

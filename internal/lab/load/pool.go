@@ -15,7 +15,7 @@ import (
 	"time"
 
 	"holdout/internal/clock"
-	"holdout/internal/punctual"
+	"holdout/internal/sched"
 )
 
 const (
@@ -63,7 +63,7 @@ type pool struct {
 	weight float64 // its part of the run's connections, while the load is even
 
 	inputs   *inputs
-	alarm    punctual.Alarm
+	alarm    sched.Alarm
 	slots    map[int]*slot // that are connected, by descriptor
 	free     []use         // the longest first
 	underWay []use         // the oldest first

@@ -11,7 +11,7 @@ import (
 // So a test of the log's own must miss these rules, and want is what it then says.
 var eraRules = []mutant{
 	without("a host that was cleared before it could ask heeds a later era", "", "the old voters serve, or do not say why not",
-		edit{"../transport/spread.go", "p == nil || p.agreed.Load()", "p == nil || true"}),
+		edit{"../net/transport/spread.go", "p == nil || p.agreed.Load()", "p == nil || true"}),
 	without("a log that has heard of a later era counts no restored witness", "", "suspect = true: heeded = true",
 		edit{"../lognode/era.go", "if m.FromSuspect() && (", "if false && ("}),
 }

@@ -87,7 +87,7 @@ var errUnnoticed = errors.New("every telling passes")
 
 // catch tells the story in one way after another, until the wanted check fails.
 func (m mutant) catch(out io.Writer) error {
-	text, err := os.ReadFile(filepath.Join("../sim/testdata", m.story+".story"))
+	text, err := os.ReadFile(filepath.Join("../votingsim/testdata", m.story+".story"))
 	if err != nil {
 		return err
 	}

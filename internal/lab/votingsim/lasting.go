@@ -5,8 +5,8 @@ import (
 	"math/rand/v2"
 	"time"
 
-	"holdout/internal/placement"
 	"holdout/internal/voting"
+	"holdout/internal/voting/policy"
 )
 
 // A lastingFault is one that nobody mends.
@@ -58,7 +58,7 @@ func (w *world) downfall() []voting.Host {
 	if w.serving() == 0 {
 		return nil
 	}
-	return placement.Downfall(w.hosts[listed(w.serving())[0]].site.node.Survey(), w.covers)
+	return policy.Downfall(w.hosts[listed(w.serving())[0]].site.node.Survey(), w.covers)
 }
 
 // covers reports whether some sites have every partition between them. All dead stores had the same ones.
@@ -127,6 +127,6 @@ func RunBadPolicySeed(seed uint64, options Options) (Outcome, error) {
 			return advice
 		}
 		s.looseChaos(repairs)
-		s.policy = placement.Advise
+		s.policy = policy.Advise
 	})
 }

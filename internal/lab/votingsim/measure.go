@@ -3,7 +3,7 @@ package votingsim
 import (
 	"time"
 
-	"holdout/internal/bandwidth"
+	"holdout/internal/net/bandwidth"
 	"holdout/internal/voting"
 )
 

@@ -4,8 +4,8 @@ import (
 	"fmt"
 	"testing"
 
-	"holdout/internal/placement"
 	"holdout/internal/voting"
+	"holdout/internal/voting/policy"
 )
 
 // A leader says how many more sites can be lost. Here that many are lost.
@@ -34,7 +34,7 @@ func (w *world) tryOutlook(cuts bool) {
 		return
 	}
 	covers := func(sites voting.HostSet) bool { return sites&^w.holed() != 0 }
-	downfall := placement.Downfall(w.hosts[listed(w.serving())[0]].site.node.Survey(), covers)
+	downfall := policy.Downfall(w.hosts[listed(w.serving())[0]].site.node.Survey(), covers)
 	w.tracef("the downfall is %v", downfall)
 	exact := !cuts && w.oneIn(2)
 	for i, victim := range downfall {

@@ -8,7 +8,7 @@ import (
 	"holdout/internal/voting"
 )
 
-// This file is a brute-force twin of package placement. It shares no code with that, sees the
+// This file is a brute-force twin of package policy. It shares no code with that, sees the
 // true state of every link and disk, and tries every leader, voting set and panel.
 
 // tooSlow is the round trip or sync from which on the twin does not count on a link or a disk.

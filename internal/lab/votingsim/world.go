@@ -16,8 +16,8 @@ import (
 	"time"
 
 	"holdout/internal/format"
-	"holdout/internal/placement"
 	"holdout/internal/voting"
+	"holdout/internal/voting/policy"
 )
 
 // Options say how closely a run is watched. They never change what happens in it.
@@ -70,7 +70,7 @@ type saying struct {
 
 // newWorld creates a cluster with every host still down.
 func newWorld(seed uint64, options Options) *world {
-	w := &world{Options: options, dice: rand.New(rand.NewPCG(seed, 0)), timing: voting.DefaultTiming(), format: format.Newest, policy: placement.Advise}
+	w := &world{Options: options, dice: rand.New(rand.NewPCG(seed, 0)), timing: voting.DefaultTiming(), format: format.Newest, policy: policy.Advise}
 	w.layouts = []layout{{listed: allHosts}}
 	w.net = network{agenda: &w.agenda, dice: w.dice}
 	w.net.heal(allHosts, allHosts)

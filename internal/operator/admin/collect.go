@@ -7,11 +7,11 @@ import (
 	"sync"
 	"time"
 
+	"holdout/internal/auth/certs"
 	"holdout/internal/cluster"
 	"holdout/internal/gateway"
-	"holdout/internal/keys"
 	"holdout/internal/lognode"
-	"holdout/internal/operation"
+	"holdout/internal/net/adminrpc"
 	"holdout/internal/store"
 	"holdout/internal/voting"
 	"holdout/internal/witness"
@@ -22,7 +22,7 @@ import (
 const askTimeout = time.Second
 
 // Ask decodes the status of one process into answer.
-func Ask(ctx context.Context, client *operation.Client, p cluster.Process, answer any) error {
+func Ask(ctx context.Context, client *adminrpc.Client, p cluster.Process, answer any) error {
 	ctx, cancel := context.WithTimeout(ctx, askTimeout)
 	defer cancel()
 	return client.Get(ctx, p, "/status", answer)
@@ -35,7 +35,7 @@ type answers struct {
 	stores   map[cluster.Process]*store.Status
 	gateways map[cluster.Process]*gateway.Status
 	running  map[cluster.Process]Running
-	keys     map[cluster.Process]*keys.Status    // of those that have any
+	keys     map[cluster.Process]*certs.Status   // of those that have any
 	denials  map[cluster.Process]error           // by those that run, but would not answer this asker
 	ailments map[cluster.Process]string          // why a log or a store that is up has no data to serve
 	markers  map[cluster.Process]voting.Position // of the witnesses
@@ -47,7 +47,7 @@ func newAnswers() answers {
 		ailments: map[cluster.Process]string{},
 		markers:  map[cluster.Process]voting.Position{},
 		running:  map[cluster.Process]Running{},
-		keys:     map[cluster.Process]*keys.Status{},
+		keys:     map[cluster.Process]*certs.Status{},
 		denials:  map[cluster.Process]error{},
 		logs:     map[string]*lognode.Status{},
 		stores:   map[cluster.Process]*store.Status{},
@@ -57,7 +57,7 @@ func newAnswers() answers {
 
 // Collect asks every process and sums up. It cannot fail, and takes a second at
 // most: a process that does not answer is part of the result.
-func Collect(ctx context.Context, client *operation.Client) Status {
+func Collect(ctx context.Context, client *adminrpc.Client) Status {
 	c := client.Cluster
 	heard := newAnswers()
 	var mu sync.Mutex
@@ -70,7 +70,7 @@ func Collect(ctx context.Context, client *operation.Client) Status {
 			if err == nil {
 				heard.add(p, answer)
 				heard.running[p], heard.keys[p] = shared.Running, shared.Keys
-			} else if errors.Is(err, operation.ErrDenied) {
+			} else if errors.Is(err, adminrpc.ErrDenied) {
 				heard.denials[p] = err
 			}
 		})
@@ -79,7 +79,7 @@ func Collect(ctx context.Context, client *operation.Client) Status {
 	return heard.sumUp(c)
 }
 
-func askStatus(ctx context.Context, client *operation.Client, p cluster.Process) (answer any, shared common, err error) {
+func askStatus(ctx context.Context, client *adminrpc.Client, p cluster.Process) (answer any, shared common, err error) {
 	var text json.RawMessage
 	if err := Ask(ctx, client, p, &text); err != nil {
 		return nil, shared, err

@@ -5,15 +5,15 @@ import (
 	"testing"
 	"time"
 
+	"holdout/internal/auth/certs"
 	"holdout/internal/cluster"
 	"holdout/internal/gateway"
-	"holdout/internal/keys"
 	"holdout/internal/lognode"
 	"holdout/internal/lognode/planner"
 	"holdout/internal/lognode/scrub"
-	"holdout/internal/placement"
 	"holdout/internal/store"
 	"holdout/internal/voting"
+	"holdout/internal/voting/policy"
 	"holdout/internal/wire"
 )
 
@@ -22,7 +22,7 @@ func healthy(c *cluster.Cluster) answers {
 	a := newAnswers()
 	hosts := voting.Hosts(c.HostOf("a"), c.HostOf("b"), c.HostOf("c"))
 	outlook := lognode.Outlook{
-		Voting: placement.Sound(hosts, voting.Hosts(c.HostOf("x"))),
+		Voting: policy.Sound(hosts, voting.Hosts(c.HostOf("x"))),
 		Copies: map[voting.Host]cluster.PartitionSet{},
 	}
 	whole := lognode.SiteStatus{InTouch: true, Whole: true}
@@ -176,7 +176,7 @@ func TestWhatTheOperatorIsTold(t *testing.T) {
 		},
 		"old keys": {
 			func(a answers) {
-				a.keys["x/witness"] = &keys.Status{Expires: time.Now().Add(time.Hour), Problem: "half a file"}
+				a.keys["x/witness"] = &certs.Status{Expires: time.Now().Add(time.Hour), Problem: "half a file"}
 			},
 			Healthy, []string{"HoldoutCertificateExpiring", "at x/witness", "HoldoutKeysRejected", "half a file"},
 		},

@@ -9,7 +9,7 @@ import (
 
 	"holdout/internal/cluster"
 	"holdout/internal/lognode"
-	"holdout/internal/operation"
+	"holdout/internal/net/adminrpc"
 	"holdout/internal/voting"
 )
 
@@ -17,14 +17,14 @@ const historyPath = "/history"
 
 // HandleHistory has a log's admin address give all its milestones.
 func HandleHistory(mux *http.ServeMux, history func() []lognode.Milestone) {
-	mux.HandleFunc("GET "+historyPath, func(w http.ResponseWriter, _ *http.Request) { operation.WriteJSON(w, history()) })
+	mux.HandleFunc("GET "+historyPath, func(w http.ResponseWriter, _ *http.Request) { adminrpc.WriteJSON(w, history()) })
 }
 
 // History lists all the milestones that the logs in reach have kept, oldest first.
-func History(ctx context.Context, client *operation.Client) []lognode.Milestone {
+func History(ctx context.Context, client *adminrpc.Client) []lognode.Milestone {
 	ctx, cancel := context.WithTimeout(ctx, askTimeout)
 	defer cancel()
-	histories := operation.FromAll(client.Cluster.Logs(), func(log cluster.Process) (history []lognode.Milestone, err error) {
+	histories := adminrpc.FromAll(client.Cluster.Logs(), func(log cluster.Process) (history []lognode.Milestone, err error) {
 		err = client.Get(ctx, log, historyPath, &history)
 		return history, err
 	})
@@ -60,7 +60,7 @@ func shown(milestones []lognode.Milestone) []lognode.Milestone {
 }
 
 // CollectWithHistory is Collect, with the whole history.
-func CollectWithHistory(ctx context.Context, client *operation.Client) Status {
+func CollectWithHistory(ctx context.Context, client *adminrpc.Client) Status {
 	whole := make(chan []lognode.Milestone, 1)
 	go func() { whole <- History(ctx, client) }()
 	status := Collect(ctx, client)

@@ -7,7 +7,7 @@ import (
 
 	"holdout/internal/cluster"
 	"holdout/internal/lognode"
-	"holdout/internal/operation"
+	"holdout/internal/net/adminrpc"
 )
 
 const (
@@ -18,7 +18,7 @@ const (
 
 // Leader finds the log that leads, as a quorum has just confirmed. It may lose the lead at any
 // moment, so the operation that it is then given must check for itself.
-func Leader(ctx context.Context, client *operation.Client) (cluster.Process, error) {
+func Leader(ctx context.Context, client *adminrpc.Client) (cluster.Process, error) {
 	patience, cancel := context.WithTimeout(ctx, leaderPatience)
 	defer cancel()
 	for {
@@ -37,7 +37,7 @@ func Leader(ctx context.Context, client *operation.Client) (cluster.Process, err
 }
 
 // AskLeader finds the leader, and gives the status that it has a moment later.
-func AskLeader(ctx context.Context, client *operation.Client) (leader cluster.Process, status lognode.Status, err error) {
+func AskLeader(ctx context.Context, client *adminrpc.Client) (leader cluster.Process, status lognode.Status, err error) {
 	if leader, err = Leader(ctx, client); err == nil {
 		err = Ask(ctx, client, leader, &status)
 	}
@@ -45,7 +45,7 @@ func AskLeader(ctx context.Context, client *operation.Client) (leader cluster.Pr
 }
 
 // firstToClaimLead does not wait for logs that hang, once the leader has answered.
-func firstToClaimLead(ctx context.Context, client *operation.Client) cluster.Process {
+func firstToClaimLead(ctx context.Context, client *adminrpc.Client) cluster.Process {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	logs := client.Cluster.Logs()

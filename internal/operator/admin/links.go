@@ -4,8 +4,8 @@ import (
 	"fmt"
 	"strings"
 
-	"holdout/internal/bandwidth"
 	"holdout/internal/cluster"
+	"holdout/internal/net/bandwidth"
 )
 
 // LinkState is what the probes of the voting protocol find of a link.

@@ -7,8 +7,8 @@ import (
 	"testing/synctest"
 	"time"
 
-	"holdout/internal/lobby"
-	"holdout/internal/users"
+	"holdout/internal/auth/users"
+	"holdout/internal/net/preauth"
 )
 
 // crowd is a listener at which connections never run out.
@@ -56,7 +56,7 @@ func TestALoginKeepsOnlySoManyConnections(t *testing.T) {
 				g.request(thief)
 				defer g.Close()
 			}
-			if c.open > 1+most+lobby.Seats || other.Conn.(*crowdConn).closed {
+			if c.open > 1+most+preauth.Seats || other.Conn.(*crowdConn).closed {
 				t.Errorf("a login of role %s keeps %d connections, or has pushed out another's", role, c.open)
 			}
 			t.Cleanup(func() {

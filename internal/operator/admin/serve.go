@@ -10,9 +10,9 @@ import (
 	"net/http"
 	"net/http/pprof"
 
+	"holdout/internal/auth/certs"
 	"holdout/internal/format"
-	"holdout/internal/keys"
-	"holdout/internal/operation"
+	"holdout/internal/net/adminrpc"
 	"holdout/internal/process"
 )
 
@@ -20,26 +20,26 @@ import (
 // get what views adds; only an admin what operations adds, and Go's profiles.
 func Serve(cfg process.Config, views, operations func(*http.ServeMux)) (stop func(), err error) {
 	mux, restricted := http.NewServeMux(), http.NewServeMux()
-	mux.HandleFunc("GET "+operation.KeysPath, func(w http.ResponseWriter, _ *http.Request) { operation.WriteJSON(w, cfg.Keys.Status()) })
+	mux.HandleFunc("GET "+adminrpc.KeysPath, func(w http.ResponseWriter, _ *http.Request) { adminrpc.WriteJSON(w, cfg.Keys.Status()) })
 	views(mux)
 	HandleProfiles(restricted)
 	operations(restricted)
 	c := cfg.Layout.Current()
-	return ServeHTTP(cfg, c.Endpoint(cfg.Self).Admin, operation.Identify(c, cfg.Self, Guard(cfg, mux, restricted)))
+	return ServeHTTP(cfg, c.Endpoint(cfg.Self).Admin, adminrpc.Identify(c, cfg.Self, Guard(cfg, mux, restricted)))
 }
 
 // StatusView serves the result of status as JSON at /status, and judges it at /healthz and /readyz.
 func StatusView(cfg process.Config, status func() any) func(*http.ServeMux) {
 	return func(mux *http.ServeMux) {
-		mux.HandleFunc("GET /status", func(w http.ResponseWriter, _ *http.Request) { operation.WriteJSON(w, withCommon(status(), cfg)) })
+		mux.HandleFunc("GET /status", func(w http.ResponseWriter, _ *http.Request) { adminrpc.WriteJSON(w, withCommon(status(), cfg)) })
 		handleProbes(mux, status)
 	}
 }
 
 // common is the part of a status that every process has.
 type common struct {
-	Running Running      `json:"running"`
-	Keys    *keys.Status `json:"keys,omitempty"`
+	Running Running       `json:"running"`
+	Keys    *certs.Status `json:"keys,omitempty"`
 }
 
 // withCommon adds those fields to a server's status, which spares a collection a second handshake.

@@ -11,7 +11,7 @@ import (
 	"holdout/internal/gateway"
 	"holdout/internal/lab/ports"
 	"holdout/internal/lognode"
-	"holdout/internal/operation"
+	"holdout/internal/net/adminrpc"
 	"holdout/internal/process"
 	"holdout/internal/store"
 	"holdout/internal/voting"
@@ -42,7 +42,7 @@ func (s scene) logSays(log lognode.Status) { s.says(cluster.LogAt(log.Site), log
 
 func (s scene) expect(headline, leader string, voters []string, states ...SiteState) Status {
 	s.t.Helper()
-	status := Collect(s.t.Context(), operation.NewClient(s.Cluster))
+	status := Collect(s.t.Context(), adminrpc.NewClient(s.Cluster))
 	got := []SiteState{status.Sites["a"].State, status.Sites["b"].State, status.Sites["c"].State}
 	if !strings.HasPrefix(status.String(), headline) || status.Leader != leader || !slices.Equal(status.Voters, voters) || !slices.Equal(got, states) {
 		s.t.Errorf("want %q, leader %q, voters %v, states %v; got:\n%v", headline, leader, voters, states, status)
@@ -172,7 +172,7 @@ func TestWhereTwoHistoriesMeetStatusNamesTheSideToStop(t *testing.T) {
 			for site, others := range map[string]opponents{"a": test.ofA, "b": nil, "c": test.ofC} {
 				s.logSays(lognode.Status{Site: site, Voters: everybody, Voting: voting.Status{Opponents: others}})
 			}
-			status := Collect(t.Context(), operation.NewClient(s.Cluster))
+			status := Collect(t.Context(), adminrpc.NewClient(s.Cluster))
 			if !strings.Contains(status.Reason, "two histories") || !strings.Contains(status.Reason, "that of a and b") || !strings.Contains(status.Remedy, test.remedy) {
 				t.Errorf("it says:\n%v", status)
 			}

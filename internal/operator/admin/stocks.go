@@ -4,19 +4,19 @@ import (
 	"context"
 
 	"holdout/internal/cluster"
-	"holdout/internal/operation"
+	"holdout/internal/net/adminrpc"
 	"holdout/internal/store"
 )
 
 // Stocks asks all stores which partitions they serve. Those that are silent or out of service are left out.
-func Stocks(ctx context.Context, client *operation.Client) map[cluster.Process]store.Stock {
+func Stocks(ctx context.Context, client *adminrpc.Client) map[cluster.Process]store.Stock {
 	ctx, cancel := context.WithTimeout(ctx, askTimeout)
 	defer cancel()
 	var stores []cluster.Process
 	for _, site := range client.Cluster.Sites {
 		stores = append(stores, client.Cluster.Stores(site.Name)...)
 	}
-	return operation.FromAll(stores, func(p cluster.Process) (store.Stock, error) {
+	return adminrpc.FromAll(stores, func(p cluster.Process) (store.Stock, error) {
 		return store.Inventory.Call(ctx, client, p, struct{}{})
 	})
 }

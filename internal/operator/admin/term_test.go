@@ -9,7 +9,7 @@ import (
 	"holdout/internal/gateway"
 	"holdout/internal/lab/known"
 	"holdout/internal/lognode"
-	"holdout/internal/operation"
+	"holdout/internal/net/adminrpc"
 	"holdout/internal/voting"
 	"holdout/internal/witness"
 )
@@ -21,7 +21,7 @@ func (said sayings) status(t *testing.T) Status {
 	for p, status := range said {
 		s.says(p, status)
 	}
-	return Collect(t.Context(), operation.NewClient(s.Cluster))
+	return Collect(t.Context(), adminrpc.NewClient(s.Cluster))
 }
 
 func logIn(site string, term, last voting.Term) lognode.Status {

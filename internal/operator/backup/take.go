@@ -1,4 +1,4 @@
-// Package backup takes a backup of a running cluster. Package dump is its format,
+// Package backup takes a backup of a running cluster. Package backupfile is its format,
 // and store.Restore fills a new cluster from it.
 //
 // Invariant: all partitions are read at one position, which the leader had released
@@ -20,10 +20,10 @@ import (
 
 	"holdout/internal/clock"
 	"holdout/internal/cluster"
-	"holdout/internal/dump"
 	"holdout/internal/engine"
-	"holdout/internal/folder"
-	"holdout/internal/operation"
+	"holdout/internal/net/adminrpc"
+	"holdout/internal/storage/backupfile"
+	"holdout/internal/storage/datadir"
 	"holdout/internal/store"
 )
 
@@ -54,13 +54,13 @@ type taking struct {
 	files  atomic.Int64
 
 	mu     sync.Mutex
-	backup *dump.Backup
+	backup *backupfile.Backup
 }
 
 // Take returns once the backup is on the disk, synced. Every record has been
 // checked on its way there. After a failure the folder has no manifest.
-func Take(ctx context.Context, client *operation.Client, o Options) (*dump.Backup, error) {
-	dir, err := folder.Lock(o.Dir)
+func Take(ctx context.Context, client *adminrpc.Client, o Options) (*backupfile.Backup, error) {
+	dir, err := datadir.Lock(o.Dir)
 	if err != nil {
 		return nil, err
 	}
@@ -73,7 +73,7 @@ func Take(ctx context.Context, client *operation.Client, o Options) (*dump.Backu
 		return nil, err
 	}
 	fmt.Fprintf(o.Log, "Reading position %d from the stores of %s.\n", from.at.Index, from.site)
-	t := &taking{Options: o, source: from, backup: &dump.Backup{Dir: o.Dir}}
+	t := &taking{Options: o, source: from, backup: &backupfile.Backup{Dir: o.Dir}}
 	t.backup.Cluster, t.backup.ClusterID, t.backup.At = client.Cluster.Name, client.Cluster.ID, from.at
 	t.backup.HashSecret, t.backup.MayLackWrites = client.Cluster.HashSecret, !from.current
 	if err := t.fetchAll(ctx); err != nil {
@@ -123,7 +123,7 @@ func (t *taking) persist(ctx context.Context, name cluster.Process, p cluster.Pa
 	var firstFailure time.Time
 	for {
 		err := t.fetch(ctx, name, p, pace)
-		if _, ourDisk := errors.AsType[*os.PathError](err); err == nil || ourDisk || errors.Is(err, operation.ErrRefused) || ctx.Err() != nil {
+		if _, ourDisk := errors.AsType[*os.PathError](err); err == nil || ourDisk || errors.Is(err, adminrpc.ErrRefused) || ctx.Err() != nil {
 			return err
 		}
 		if firstFailure.IsZero() {
@@ -148,7 +148,7 @@ func (t *taking) fetch(ctx context.Context, name cluster.Process, p cluster.Part
 	}
 	defer file.Close()
 	var tally engine.Tally
-	found, err := dump.Read(io.TeeReader(pace.reader(ctx, body), file), t.backup.HashSecret, p, t.source.at, func(key, value []byte) error {
+	found, err := backupfile.Read(io.TeeReader(pace.reader(ctx, body), file), t.backup.HashSecret, p, t.source.at, func(key, value []byte) error {
 		tally.Count(key, value)
 		return nil
 	})

@@ -13,10 +13,10 @@ import (
 	"time"
 
 	"holdout/internal/cluster"
-	"holdout/internal/dump"
 	"holdout/internal/format"
 	"holdout/internal/lognode"
-	"holdout/internal/operation"
+	"holdout/internal/net/adminrpc"
+	"holdout/internal/storage/backupfile"
 	"holdout/internal/store"
 	"holdout/internal/voting"
 )
@@ -28,7 +28,7 @@ const (
 
 // pretence is three sites of two empty stores. ash leads, and dal is the further along of the others.
 type pretence struct {
-	client *operation.Client
+	client *adminrpc.Client
 	// trouble is asked before each pin and export.
 	trouble func(p cluster.Process, doing string) error
 
@@ -44,9 +44,9 @@ var errCut = errors.New("the connection breaks")
 
 func pretend(t *testing.T, trouble func(cluster.Process, string) error) *pretence {
 	c := cluster.Loopback([]string{"ash", "chi", "dal"}, []string{"nyc"}, 2, 1)
-	f := &pretence{client: operation.NewClient(c), trouble: trouble, pinned: map[cluster.Process]voting.Index{}, read: map[string]bool{}}
+	f := &pretence{client: adminrpc.NewClient(c), trouble: trouble, pinned: map[cluster.Process]voting.Index{}, read: map[string]bool{}}
 	listen := func(p cluster.Process, mux *http.ServeMux) string {
-		server := httptest.NewServer(operation.Identify(c, p, mux))
+		server := httptest.NewServer(adminrpc.Identify(c, p, mux))
 		t.Cleanup(server.Close)
 		return server.Listener.Addr().String()
 	}
@@ -54,7 +54,7 @@ func pretend(t *testing.T, trouble func(cluster.Process, string) error) *pretenc
 	leader.HandleFunc("/status", func(w http.ResponseWriter, _ *http.Request) {
 		f.mu.Lock()
 		defer f.mu.Unlock()
-		operation.WriteJSON(w, lognode.Status{Voting: voting.Status{Leading: !f.leaderless, Released: voting.Position{Term: term, Index: released}}})
+		adminrpc.WriteJSON(w, lognode.Status{Voting: voting.Status{Leading: !f.leaderless, Released: voting.Position{Term: term, Index: released}}})
 	})
 	c.Sites[0].Log.Admin = listen("ash/log", leader)
 	for i, applied := range []voting.Index{released, released - 20, released - 10} {
@@ -65,11 +65,11 @@ func pretend(t *testing.T, trouble func(cluster.Process, string) error) *pretenc
 	return f
 }
 
-func (f *pretence) moment(p cluster.Process) dump.Moment {
+func (f *pretence) moment(p cluster.Process) backupfile.Moment {
 	if p.Place() == f.astray {
-		return dump.Moment{Format: format.First, Term: term - 1, Index: f.pinned[p]}
+		return backupfile.Moment{Format: format.First, Term: term - 1, Index: f.pinned[p]}
 	}
-	return dump.Moment{Format: format.First, Term: term, Index: f.pinned[p]}
+	return backupfile.Moment{Format: format.First, Term: term, Index: f.pinned[p]}
 }
 
 func (f *pretence) store(p cluster.Process, stock store.Stock) *http.ServeMux {
@@ -82,7 +82,7 @@ func (f *pretence) store(p cluster.Process, stock store.Stock) *http.ServeMux {
 		}
 		return stock, nil
 	})
-	store.Pin.Handle(mux, func(_ context.Context, h store.PinRequest) (dump.Moment, error) {
+	store.Pin.Handle(mux, func(_ context.Context, h store.PinRequest) (backupfile.Moment, error) {
 		f.mu.Lock()
 		defer f.mu.Unlock()
 		f.pinned[p] = h.At
@@ -104,7 +104,7 @@ func (f *pretence) store(p cluster.Process, stock store.Stock) *http.ServeMux {
 		} else if err != nil {
 			return err
 		}
-		return dump.NewWriter(to, part.Partition, f.moment(p)).Finish()
+		return backupfile.NewWriter(to, part.Partition, f.moment(p)).Finish()
 	})
 	return mux
 }
@@ -134,7 +134,7 @@ func TestTakeChoosesASiteAndRidesOutTrouble(t *testing.T) {
 			})
 			dir := t.TempDir()
 			_, err := Take(t.Context(), f.client, Options{Dir: dir, Log: io.Discard})
-			b, unopened := dump.Open(dir)
+			b, unopened := backupfile.Open(dir)
 			f.mu.Lock()
 			defer f.mu.Unlock()
 			if len(f.pinned) > 0 {
@@ -191,7 +191,7 @@ func TestALeaderlessBackupSaysWhetherItMayLackWrites(t *testing.T) {
 			f.mu.Unlock()
 			dir := t.TempDir()
 			_, err := Take(t.Context(), f.client, Options{Dir: dir, Site: "chi", Leaderless: true, Log: io.Discard})
-			b, unopened := dump.Open(dir)
+			b, unopened := backupfile.Open(dir)
 			if err := errors.Join(err, unopened); err != nil {
 				t.Fatal(err)
 			}

@@ -8,7 +8,7 @@ import (
 
 	"holdout/internal/cluster"
 	"holdout/internal/lognode"
-	"holdout/internal/operation"
+	"holdout/internal/net/adminrpc"
 	"holdout/internal/voting"
 )
 
@@ -18,7 +18,7 @@ import (
 // from now on whenever it was next started.
 //
 // Every later recovery is numbered after what is abandoned, so a gateway's word must not use up the numbers.
-func AbandonRecovery(ctx context.Context, client *operation.Client) (freed []cluster.Process, err error) {
+func AbandonRecovery(ctx context.Context, client *adminrpc.Client) (freed []cluster.Process, err error) {
 	s, client := survey(ctx, client)
 	veto := lognode.Veto{After: s.layout.Era.Number}
 	known := veto.After // which a false era, abandoned earlier, may have carried close to the end
@@ -53,7 +53,7 @@ func AbandonRecovery(ctx context.Context, client *operation.Client) (freed []clu
 		}
 	}
 	// A gateway that is away now will return fenced. A host that misses this, or is of release 1.0.0, only stays as wary as it was.
-	operation.FromAll(append(s.running(cluster.RoleWitness), s.layout.Logs()...), func(host cluster.Process) (struct{}, error) {
+	adminrpc.FromAll(append(s.running(cluster.RoleWitness), s.layout.Logs()...), func(host cluster.Process) (struct{}, error) {
 		return struct{}{}, insist(ctx, client, host, voidEras, veto.Through)
 	})
 	for i, gateway := range freed {
@@ -64,8 +64,8 @@ func AbandonRecovery(ctx context.Context, client *operation.Client) (freed []clu
 	return freed, nil
 }
 
-func renounce(ctx context.Context, client *operation.Client, logs []cluster.Process, veto lognode.Veto) error {
-	bound := operation.FromAll(logs, func(log cluster.Process) (struct{}, error) {
+func renounce(ctx context.Context, client *adminrpc.Client, logs []cluster.Process, veto lognode.Veto) error {
+	bound := adminrpc.FromAll(logs, func(log cluster.Process) (struct{}, error) {
 		return struct{}{}, insist(ctx, client, log, lognode.Renounce, veto)
 	})
 	if doubtful := slices.DeleteFunc(logs, func(log cluster.Process) bool { _, ok := bound[log]; return ok }); len(doubtful) > 0 {

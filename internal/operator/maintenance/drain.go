@@ -6,13 +6,13 @@ import (
 	"fmt"
 
 	"holdout/internal/lognode"
-	"holdout/internal/operation"
+	"holdout/internal/net/adminrpc"
 	"holdout/internal/voting"
 )
 
 // Drain returns once a site neither leads nor votes, and every voter has that on
 // its disk. Before then a voter that restarted could still wait for the site.
-func Drain(ctx context.Context, client *operation.Client, site string) error {
+func Drain(ctx context.Context, client *adminrpc.Client, site string) error {
 	return ask(ctx, client, lognode.Drain, site, func(s voting.Status, h voting.Host) (taken bool, err error) {
 		switch {
 		case !s.Members.Drained.Has(h) || s.Voters.Has(h):
@@ -25,7 +25,7 @@ func Drain(ctx context.Context, client *operation.Client, site string) error {
 }
 
 // Undrain lets a site vote again, as soon as it is healthy and current.
-func Undrain(ctx context.Context, client *operation.Client, site string) error {
+func Undrain(ctx context.Context, client *adminrpc.Client, site string) error {
 	return ask(ctx, client, lognode.Undrain, site, func(s voting.Status, h voting.Host) (taken bool, err error) {
 		if s.Members.Drained.Has(h) {
 			return false, errors.New("the leader cannot change the membership just now; see `holdout status`")
@@ -37,7 +37,7 @@ func Undrain(ctx context.Context, client *operation.Client, site string) error {
 // ask puts a request about a site to each leader until one has taken it into the
 // membership, and waits until pending has no complaint. If it is refused at
 // the outset, nothing has changed, and that is the answer.
-func ask(ctx context.Context, client *operation.Client, op operation.Operation[voting.Host, struct{}], site string,
+func ask(ctx context.Context, client *adminrpc.Client, op adminrpc.Operation[voting.Host, struct{}], site string,
 	pending func(voting.Status, voting.Host) (taken bool, err error)) error {
 	host, err := hostOfSite(client.Cluster, site)
 	if err != nil {

@@ -6,19 +6,19 @@ import (
 	"net/http"
 
 	"holdout/internal/cluster"
-	"holdout/internal/operation"
+	"holdout/internal/net/adminrpc"
 )
 
 const (
 	// askHearsay changes nothing.
-	askHearsay operation.Operation[struct{}, hearsay] = "hearsay"
+	askHearsay adminrpc.Operation[struct{}, hearsay] = "hearsay"
 	// enterEra gives a process the encoded layout of a forced recovery, without waiting
 	// for a log to. It answers once the process has that on disk, and shuns the old era.
-	enterEra operation.Operation[[]byte, struct{}] = "enter-era"
+	enterEra adminrpc.Operation[[]byte, struct{}] = "enter-era"
 	// leaveEra takes a gateway back out of an era that no log will ever begin.
-	leaveEra operation.Operation[retreat, struct{}] = "leave-era"
+	leaveEra adminrpc.Operation[retreat, struct{}] = "leave-era"
 	// voidEras tells a host that every log has renounced the eras up to a number, so that no gateway's word of one stops it.
-	voidEras operation.Operation[uint64, struct{}] = "void-eras"
+	voidEras adminrpc.Operation[uint64, struct{}] = "void-eras"
 )
 
 // hearsay is what one process's layout says. Only a log's is taken for the cluster's,
@@ -67,7 +67,7 @@ func HandleEras(mux *http.ServeMux, self cluster.Process, live *cluster.Live) {
 }
 
 // insist repeats an order for a while, since the answer may be cut short as the process opens its server anew.
-func insist[Request any](ctx context.Context, client *operation.Client, p cluster.Process, op operation.Operation[Request, struct{}], request Request) error {
+func insist[Request any](ctx context.Context, client *adminrpc.Client, p cluster.Process, op adminrpc.Operation[Request, struct{}], request Request) error {
 	return keepTrying(ctx, hiccup, func(ctx context.Context) error {
 		ctx, cancel := context.WithTimeout(ctx, surveyTimeout)
 		defer cancel()

@@ -6,14 +6,14 @@ import (
 
 	"holdout/internal/cluster"
 	"holdout/internal/lognode"
-	"holdout/internal/operation"
+	"holdout/internal/net/adminrpc"
 	"holdout/internal/operator/admin"
 	"holdout/internal/voting"
 )
 
 // HandOver moves the lead to a site, or if that is "" to the best placed other
 // voter, and has it stay there although another site might be faster.
-func HandOver(ctx context.Context, client *operation.Client, site string) (newLeader string, err error) {
+func HandOver(ctx context.Context, client *adminrpc.Client, site string) (newLeader string, err error) {
 	var host voting.Host
 	if site != "" {
 		if host, err = hostOfSite(client.Cluster, site); err != nil {
@@ -46,6 +46,6 @@ func HandOver(ctx context.Context, client *operation.Client, site string) (newLe
 }
 
 // FreeLead lets the lead move to wherever writes are fastest again.
-func FreeLead(ctx context.Context, client *operation.Client) error {
+func FreeLead(ctx context.Context, client *adminrpc.Client) error {
 	return keepTrying(ctx, hiccup, func(ctx context.Context) error { return tellLeader(ctx, client, lognode.KeepLead, false) })
 }

@@ -11,7 +11,7 @@ import (
 
 	"holdout/internal/clock"
 	"holdout/internal/cluster"
-	"holdout/internal/operation"
+	"holdout/internal/net/adminrpc"
 	"holdout/internal/operator/admin"
 	"holdout/internal/voting"
 )
@@ -40,7 +40,7 @@ func keepTrying(ctx context.Context, limit time.Duration, try func(context.Conte
 	}
 }
 
-func tellLeader[Request any](ctx context.Context, client *operation.Client, op operation.Operation[Request, struct{}], request Request) error {
+func tellLeader[Request any](ctx context.Context, client *adminrpc.Client, op adminrpc.Operation[Request, struct{}], request Request) error {
 	leader, err := admin.Leader(ctx, client)
 	if err == nil {
 		_, err = op.Call(ctx, client, leader, request)
@@ -48,7 +48,7 @@ func tellLeader[Request any](ctx context.Context, client *operation.Client, op o
 	return err
 }
 
-func leadersView(ctx context.Context, client *operation.Client) (voting.Status, error) {
+func leadersView(ctx context.Context, client *adminrpc.Client) (voting.Status, error) {
 	leader, status, err := admin.AskLeader(ctx, client)
 	if err == nil && !status.Voting.Leading {
 		err = fmt.Errorf("%s has just lost the lead", leader.Place())
@@ -69,8 +69,8 @@ func hostOfSite(c *cluster.Cluster, name string) (voting.Host, error) {
 }
 
 // askAll gives the status of each process that answers.
-func askAll[Status any](ctx context.Context, client *operation.Client, processes []cluster.Process) map[cluster.Process]Status {
-	return operation.FromAll(processes, func(p cluster.Process) (status Status, err error) {
+func askAll[Status any](ctx context.Context, client *adminrpc.Client, processes []cluster.Process) map[cluster.Process]Status {
+	return adminrpc.FromAll(processes, func(p cluster.Process) (status Status, err error) {
 		err = admin.Ask(ctx, client, p, &status)
 		return status, err
 	})

@@ -9,12 +9,12 @@ import (
 	"holdout/internal/cluster"
 	"holdout/internal/lognode"
 	"holdout/internal/lognode/scrub"
-	"holdout/internal/operation"
+	"holdout/internal/net/adminrpc"
 	"holdout/internal/operator/admin"
 )
 
 // Scrub orders a pass if asked to, and again from each new leader, and waits for its end.
-func Scrub(ctx context.Context, client *operation.Client, order bool, progress io.Writer) (scrub.Status, error) {
+func Scrub(ctx context.Context, client *adminrpc.Client, order bool, progress io.Writer) (scrub.Status, error) {
 	const pollEvery, reportEvery = 200 * time.Millisecond, 10 * time.Second
 	var leader cluster.Process
 	var ordered lognode.ScrubOrder
@@ -44,7 +44,7 @@ func Scrub(ctx context.Context, client *operation.Client, order bool, progress i
 	}
 }
 
-func orderScrub(ctx context.Context, client *operation.Client, leader cluster.Process) (lognode.ScrubOrder, error) {
+func orderScrub(ctx context.Context, client *adminrpc.Client, leader cluster.Process) (lognode.ScrubOrder, error) {
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
 	return lognode.Scrub.Call(ctx, client, leader, struct{}{})

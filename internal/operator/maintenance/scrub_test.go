@@ -10,7 +10,7 @@ import (
 	"holdout/internal/cluster"
 	"holdout/internal/lognode"
 	"holdout/internal/lognode/scrub"
-	"holdout/internal/operation"
+	"holdout/internal/net/adminrpc"
 	"holdout/internal/voting"
 )
 
@@ -23,13 +23,13 @@ func TestOnlyALeaderIsBelievedAboutTheScrub(t *testing.T) {
 		if asked.Add(1) == 2 {
 			status = lognode.Status{}
 		}
-		operation.WriteJSON(w, status)
+		adminrpc.WriteJSON(w, status)
 	})
-	server := httptest.NewServer(operation.Identify(c, "ash/log", mux))
+	server := httptest.NewServer(adminrpc.Identify(c, "ash/log", mux))
 	defer server.Close()
 	c.Sites[0].Log.Admin = server.Listener.Addr().String()
 
-	if status, err := Scrub(t.Context(), operation.NewClient(c), false, io.Discard); err != nil || status.Disputed != 1 {
+	if status, err := Scrub(t.Context(), adminrpc.NewClient(c), false, io.Discard); err != nil || status.Disputed != 1 {
 		t.Errorf("the dispute was overlooked: %+v, %v", status, err)
 	}
 }

@@ -10,9 +10,9 @@ import (
 	"time"
 
 	"holdout/internal/cluster"
-	"holdout/internal/dump"
 	"holdout/internal/lognode/copies"
-	"holdout/internal/operation"
+	"holdout/internal/net/adminrpc"
+	"holdout/internal/storage/backupfile"
 	"holdout/internal/store"
 	"holdout/internal/voting"
 )
@@ -23,23 +23,25 @@ type wholeCopy struct {
 	site          string
 	stores        []cluster.Process // all that may have a share
 	shares        map[cluster.Process]store.Share
-	ahead, behind dump.Moment      // the furthest of the stores, and the least far
-	furthest      dump.Moment      // that any of them has a part of, if only in its redo log
-	common        dump.Moment      // the last that they can all reach, if there is any
-	end           dump.Moment      // that they all come to
-	ledUpTo       bool             // its own log has all that they have applied, though not all of their redo logs
-	unproven      bool             // they are of different terms, and nothing shows that they are of one history
-	excesses      map[string]int64 // by account, of what is held over the open holds
+	ahead, behind backupfile.Moment // the furthest of the stores, and the least far
+	furthest      backupfile.Moment // that any of them has a part of, if only in its redo log
+	common        backupfile.Moment // the last that they can all reach, if there is any
+	end           backupfile.Moment // that they all come to
+	ledUpTo       bool              // its own log has all that they have applied, though not all of their redo logs
+	unproven      bool              // they are of different terms, and nothing shows that they are of one history
+	excesses      map[string]int64  // by account, of what is held over the open holds
 }
 
 // pieced reports whether there is a copy to go on from, and it was never the state at any position.
 func (c *wholeCopy) pieced() bool { return c != nil && len(c.excesses) > 0 }
 
-func positionOf(m dump.Moment) voting.Position {
+func positionOf(m backupfile.Moment) voting.Position {
 	return voting.Position{Term: m.Term, Index: m.Index, Mark: m.Mark}
 }
 
-func tallyOf(m dump.Moment) voting.Tally { return voting.Tally{Writes: m.Writes, Time: uint64(m.Time)} }
+func tallyOf(m backupfile.Moment) voting.Tally {
+	return voting.Tally{Writes: m.Writes, Time: uint64(m.Time)}
+}
 
 // wholeCopies lists the sites that have one, furthest first. It leaves out those whose own log can use it, and has all of it.
 func (s *survivors) wholeCopies() (all []*wholeCopy) {
@@ -79,7 +81,7 @@ func (s *survivors) wholeCopies() (all []*wholeCopy) {
 }
 
 // outdoes reports whether a store may have writes that a recovery from a log would give up.
-func (s *survivors) outdoes(at dump.Moment, founder cluster.Process) bool {
+func (s *survivors) outdoes(at backupfile.Moment, founder cluster.Process) bool {
 	log, ok := s.logs[founder]
 	return !ok || at.Term.Era() >= log.Era.End.Term.Era() && lacks(log.Era, log.Bulletin.Tally, trace{at: positionOf(at), Bulletin: voting.Bulletin{Tally: tallyOf(at)}})
 }
@@ -177,7 +179,7 @@ func (r *Recovery) audit(ctx context.Context, c *wholeCopy) error {
 func (r *Recovery) chooseStores(ctx context.Context, o Choice) error {
 	var refusal error
 	log, settled := r.founder, false
-	better := func(at dump.Moment) bool {
+	better := func(at backupfile.Moment) bool {
 		return r.outdoes(at, log) && (r.copy == nil || r.copy.end.Writes < at.Writes && positionOf(r.copy.end).Before(positionOf(at)))
 	}
 	for _, c := range r.wholeCopies() {
@@ -224,7 +226,7 @@ func (r *Recovery) alignStores(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, alignPatience)
 	defer cancel()
 	var failure error
-	failures := operation.FromAll(slices.Collect(maps.Keys(r.copy.shares)), func(p cluster.Process) (error, error) {
+	failures := adminrpc.FromAll(slices.Collect(maps.Keys(r.copy.shares)), func(p cluster.Process) (error, error) {
 		now, err := store.Survey.Call(ctx, r.client, p, struct{}{})
 		if err == nil && now.At != r.stores[p].At {
 			err = fmt.Errorf("%s has changed since it was looked at", p)
@@ -248,7 +250,7 @@ func (r *Recovery) alignStores(ctx context.Context) error {
 
 // whatOfStores says what becomes of the copies that no log leads up to.
 func (r *Recovery) whatOfStores() (text string) {
-	givenUp := func(at dump.Moment) bool {
+	givenUp := func(at backupfile.Moment) bool {
 		return lacks(r.era, r.kept(), trace{at: positionOf(at), Bulletin: voting.Bulletin{Tally: tallyOf(at)}})
 	}
 	for _, c := range r.wholeCopies() {

@@ -8,8 +8,8 @@ import (
 	"testing"
 
 	"holdout/internal/cluster"
-	"holdout/internal/dump"
 	"holdout/internal/lab/known"
+	"holdout/internal/storage/backupfile"
 	"holdout/internal/store"
 	"holdout/internal/voting"
 )
@@ -18,7 +18,7 @@ import (
 func (f *fakeCluster) storeAt(n int, index, floor voting.Index, writes uint64) {
 	p := cluster.StoreAt("chi", n)
 	f.change(p, func(fake *fakeProcess) {
-		fake.holds = &store.Remains{At: dump.Moment{Term: 2, Index: index, Writes: writes}, Floor: floor, Partitions: f.Cluster.PartitionsOf(p)}
+		fake.holds = &store.Remains{At: backupfile.Moment{Term: 2, Index: index, Writes: writes}, Floor: floor, Partitions: f.Cluster.PartitionsOf(p)}
 	})
 }
 
@@ -53,7 +53,7 @@ func TestARecoveryGoesOnFromStoresThatNoLogLeadsUpTo(t *testing.T) {
 			f.change("chi/log", func(p *fakeProcess) { p.remains.Stores, p.down = nil, c.logDown })
 			f.change("chi/store-1", func(p *fakeProcess) {
 				p.tornHold = c.tornHold
-				p.holds.Past = []store.Reach{{From: c.past[0], Through: dump.Moment{Term: 2, Index: c.past[1]}, Partitions: p.holds.Partitions}}
+				p.holds.Past = []store.Reach{{From: c.past[0], Through: backupfile.Moment{Term: 2, Index: c.past[1]}, Partitions: p.holds.Partitions}}
 			})
 			r, err := planRecovery(t.Context(), f.Client, c.choice)
 			if f.wantNoOrders(t); c.end == 0 {
@@ -86,7 +86,7 @@ func TestARecoveryGoesOnFromStoresThatNoLogLeadsUpTo(t *testing.T) {
 // The stores had flushed up to 200. Their redo logs go further.
 func TestARecoveryKeepsWhatEveryRedoLogHas(t *testing.T) {
 	f := newFakeClusterOf(t, 2)
-	for n, end := range []dump.Moment{{Term: 2, Index: 240, Writes: 170}, {Term: 2, Index: 250, Writes: 174}} {
+	for n, end := range []backupfile.Moment{{Term: 2, Index: 240, Writes: 170}, {Term: 2, Index: 250, Writes: 174}} {
 		f.storeAt(n, 200, 200, 150)
 		f.change(cluster.StoreAt("chi", n), func(p *fakeProcess) {
 			p.holds.Past = []store.Reach{{From: 120, Through: end, Partitions: p.holds.Partitions}}
@@ -129,7 +129,7 @@ func TestAnOldLogIsNotPreferredToWhatTheStoresRedoLogsHave(t *testing.T) {
 // pastOf has a store reach some indexes of term 2, each of which is one write.
 func (f *fakeCluster) pastOf(name cluster.Process, from, through voting.Index) {
 	f.change(name, func(p *fakeProcess) {
-		p.holds.Past = []store.Reach{{From: from, Through: dump.Moment{Term: 2, Index: through, Writes: uint64(through)}, Partitions: p.holds.Partitions}}
+		p.holds.Past = []store.Reach{{From: from, Through: backupfile.Moment{Term: 2, Index: through, Writes: uint64(through)}, Partitions: p.holds.Partitions}}
 	})
 }
 
@@ -138,7 +138,7 @@ func (f *fakeCluster) redoLogsAhead() {
 	for site, at := range map[string][2]voting.Index{"chi": {200, 210}, "ash": {190, 260}} {
 		for _, name := range f.Cluster.Stores(site) {
 			f.change(name, func(p *fakeProcess) {
-				p.holds = &store.Remains{At: dump.Moment{Term: 2, Index: at[0], Writes: uint64(at[0])}, Floor: at[0], Partitions: f.Cluster.PartitionsOf(name)}
+				p.holds = &store.Remains{At: backupfile.Moment{Term: 2, Index: at[0], Writes: uint64(at[0])}, Floor: at[0], Partitions: f.Cluster.PartitionsOf(name)}
 			})
 			f.pastOf(name, 150, at[1])
 		}

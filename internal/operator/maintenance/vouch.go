@@ -8,7 +8,7 @@ import (
 
 	"holdout/internal/cluster"
 	"holdout/internal/lognode"
-	"holdout/internal/operation"
+	"holdout/internal/net/adminrpc"
 	"holdout/internal/operator/admin"
 	"holdout/internal/voting"
 	"holdout/internal/witness"
@@ -25,7 +25,7 @@ type suspect struct {
 
 // FindDoubt looks at the logs and witnesses of some places. It refuses unless an
 // operator's word is what the cluster is waiting for.
-func FindDoubt(ctx context.Context, client *operation.Client, places []string) (Doubt, error) {
+func FindDoubt(ctx context.Context, client *adminrpc.Client, places []string) (Doubt, error) {
 	var doubt Doubt
 	c, doubted := client.Cluster, doubtedBy(ctx, client)
 	for _, place := range places {
@@ -46,14 +46,14 @@ func FindDoubt(ctx context.Context, client *operation.Client, places []string) (
 }
 
 // doubtedBy is the suspects that keep some site from being elected.
-func doubtedBy(ctx context.Context, client *operation.Client) (doubted voting.HostSet) {
+func doubtedBy(ctx context.Context, client *adminrpc.Client) (doubted voting.HostSet) {
 	for _, status := range askAll[lognode.Status](ctx, client, client.Cluster.Logs()) {
 		doubted |= status.Voting.Doubted
 	}
 	return doubted
 }
 
-func lookAt(ctx context.Context, client *operation.Client, p cluster.Process) (suspect, error) {
+func lookAt(ctx context.Context, client *adminrpc.Client, p cluster.Process) (suspect, error) {
 	if p.Role() == cluster.RoleLog {
 		var status lognode.Status
 		err := admin.Ask(ctx, client, p, &status)
@@ -80,7 +80,7 @@ site may lead beside this one. Bringing back the absent hosts needs no such word
 }
 
 // Vouch gives the operator's word, and returns the status once writes have resumed.
-func (d Doubt) Vouch(ctx context.Context, client *operation.Client) (admin.Status, error) {
+func (d Doubt) Vouch(ctx context.Context, client *adminrpc.Client) (admin.Status, error) {
 	for _, s := range d {
 		op := witness.Vouch
 		if s.process.Role() == cluster.RoleLog {
@@ -93,7 +93,7 @@ func (d Doubt) Vouch(ctx context.Context, client *operation.Client) (admin.Statu
 	return awaitWrites(ctx, client)
 }
 
-func awaitWrites(ctx context.Context, client *operation.Client) (status admin.Status, err error) {
+func awaitWrites(ctx context.Context, client *adminrpc.Client) (status admin.Status, err error) {
 	err = keepTrying(ctx, patience, func(ctx context.Context) error {
 		if status = admin.Collect(ctx, client); !status.Writable {
 			return errors.New("that is done, but writes are still refused: " + status.Reason)

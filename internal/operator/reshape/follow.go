@@ -13,7 +13,7 @@ import (
 	"holdout/internal/gateway"
 	"holdout/internal/lognode"
 	"holdout/internal/lognode/planner"
-	"holdout/internal/operation"
+	"holdout/internal/net/adminrpc"
 	"holdout/internal/operator/admin"
 )
 
@@ -24,7 +24,7 @@ const (
 
 // Follow prints what is left of a change that was made, until nothing is. The
 // zero Change stands for all the moves and retirements under way.
-func Follow(ctx context.Context, client *operation.Client, change planner.Change, out io.Writer) error {
+func Follow(ctx context.Context, client *adminrpc.Client, change planner.Change, out io.Writer) error {
 	var printed string
 	var printedAt time.Time
 	for ; ctx.Err() == nil; time.Sleep(askEvery) {
@@ -49,7 +49,7 @@ func Follow(ctx context.Context, client *operation.Client, change planner.Change
 }
 
 // survey lists what is left to happen, in words, and gives the leader's version of the layout.
-func survey(ctx context.Context, client *operation.Client, change planner.Change) (left []string, version uint64, err error) {
+func survey(ctx context.Context, client *adminrpc.Client, change planner.Change) (left []string, version uint64, err error) {
 	leader, status, err := admin.AskLeader(ctx, client)
 	if err != nil {
 		return nil, 0, err
@@ -117,7 +117,7 @@ func awaited(c *cluster.Cluster, change planner.Change) []cluster.Process {
 	return nil
 }
 
-func ready(ctx context.Context, client *operation.Client, p cluster.Process) bool {
+func ready(ctx context.Context, client *adminrpc.Client, p cluster.Process) bool {
 	if p.Role() != cluster.RoleGateway {
 		return admin.Ask(ctx, client, p, new(struct{})) == nil
 	}

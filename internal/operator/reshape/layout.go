@@ -17,7 +17,7 @@ import (
 
 	"holdout/internal/cluster"
 	"holdout/internal/format"
-	"holdout/internal/operation"
+	"holdout/internal/net/adminrpc"
 	"holdout/internal/wire"
 )
 
@@ -38,7 +38,7 @@ func HandleLayout(mux *http.ServeMux, live *cluster.Live) {
 		if c := live.Current(); c.Version > known {
 			encoded = c.EncodeLayout()
 		}
-		operation.WriteJSON(w, encoded)
+		adminrpc.WriteJSON(w, encoded)
 	})
 }
 
@@ -46,7 +46,7 @@ func HandleLayout(mux *http.ServeMux, live *cluster.Live) {
 // cluster file will do, while one of its logs is still there. It fails only
 // if that layout is of a format that this binary lacks, or if none answers and one
 // denies the login, which would look like a dead cluster.
-func Refresh(ctx context.Context, client *operation.Client) (refreshed *operation.Client, denial error) {
+func Refresh(ctx context.Context, client *adminrpc.Client) (refreshed *adminrpc.Client, denial error) {
 	ctx, cancel := context.WithTimeout(ctx, firstPatience)
 	defer cancel()
 	newest, processes, heard := client.Cluster, client.Cluster.Processes(), false
@@ -68,7 +68,7 @@ func Refresh(ctx context.Context, client *operation.Client) (refreshed *operatio
 		if a.newer != nil && a.newer.Version > newest.Version {
 			newest = a.newer
 		}
-		if errors.Is(a.err, operation.ErrDenied) && !heard {
+		if errors.Is(a.err, adminrpc.ErrDenied) && !heard {
 			denial = a.err
 		}
 	}
@@ -77,10 +77,10 @@ func Refresh(ctx context.Context, client *operation.Client) (refreshed *operatio
 
 // Current is the newest layout of the logs that answer. Unlike Refresh it waits
 // for slow ones, and never falls back on the client's own, which may be of an old file.
-func Current(ctx context.Context, client *operation.Client) (*cluster.Cluster, error) {
+func Current(ctx context.Context, client *adminrpc.Client) (*cluster.Cluster, error) {
 	ctx, cancel := context.WithTimeout(ctx, currentPatience)
 	defer cancel()
-	layouts := operation.FromAll(client.Cluster.Logs(), func(log cluster.Process) (*cluster.Cluster, error) { return LayoutAt(ctx, client, log) })
+	layouts := adminrpc.FromAll(client.Cluster.Logs(), func(log cluster.Process) (*cluster.Cluster, error) { return LayoutAt(ctx, client, log) })
 	if len(layouts) == 0 {
 		return nil, errors.New("no log answers, so the current layout is not known; see `holdout status`")
 	}
@@ -88,7 +88,7 @@ func Current(ctx context.Context, client *operation.Client) (*cluster.Cluster, e
 }
 
 // LayoutAt gives the newer of the client's layout and one process's.
-func LayoutAt(ctx context.Context, client *operation.Client, p cluster.Process) (*cluster.Cluster, error) {
+func LayoutAt(ctx context.Context, client *adminrpc.Client, p cluster.Process) (*cluster.Cluster, error) {
 	a := askLayout(ctx, client, p)
 	return cmp.Or(a.newer, client.Cluster), a.err
 }
@@ -99,7 +99,7 @@ type answer struct {
 	err     error
 }
 
-func askLayout(ctx context.Context, client *operation.Client, p cluster.Process) (a answer) {
+func askLayout(ctx context.Context, client *adminrpc.Client, p cluster.Process) (a answer) {
 	var encoded []byte
 	a.err = client.Get(ctx, p, layoutPath+"?known="+strconv.FormatUint(client.Cluster.Version, 10), &encoded)
 	if a.fromLog = wire.MaySendLayout(p); a.fromLog && a.err == nil && encoded != nil {

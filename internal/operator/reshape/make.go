@@ -11,7 +11,7 @@ import (
 	"holdout/internal/cluster"
 	"holdout/internal/lognode"
 	"holdout/internal/lognode/planner"
-	"holdout/internal/operation"
+	"holdout/internal/net/adminrpc"
 	"holdout/internal/operator/admin"
 )
 
@@ -22,7 +22,7 @@ const changePatience = 15 * time.Second
 // Like a gateway, it rides out a change of leader, and orders again if it could not
 // learn the outcome. That cannot make a change twice: each says what the layout is to
 // become, and no two processes can have one address, nor two places one name.
-func Make(ctx context.Context, client *operation.Client, change planner.Change) (*operation.Client, error) {
+func Make(ctx context.Context, client *adminrpc.Client, change planner.Change) (*adminrpc.Client, error) {
 	var doubt string // why an earlier order may have taken effect
 	for began := time.Now(); ; time.Sleep(askEvery) {
 		changed, err := order(ctx, client, change)
@@ -43,7 +43,7 @@ func Make(ctx context.Context, client *operation.Client, change planner.Change) 
 }
 
 // order fails only if this order is sure to have changed nothing.
-func order(ctx context.Context, client *operation.Client, change planner.Change) (lognode.Changed, error) {
+func order(ctx context.Context, client *adminrpc.Client, change planner.Change) (lognode.Changed, error) {
 	leader, err := admin.Leader(ctx, client)
 	if err != nil {
 		return lognode.Changed{}, err
@@ -51,14 +51,14 @@ func order(ctx context.Context, client *operation.Client, change planner.Change)
 	ctx, cancel := context.WithTimeout(ctx, changePatience)
 	defer cancel()
 	changed, err := lognode.ChangeLayout.Call(ctx, client, leader, change)
-	if err != nil && !errors.Is(err, operation.ErrRefused) && !errors.Is(err, operation.ErrDenied) {
+	if err != nil && !errors.Is(err, adminrpc.ErrRefused) && !errors.Is(err, adminrpc.ErrDenied) {
 		return lognode.Changed{Unsure: fmt.Sprintf("the leader did not answer (%v)", err)}, nil
 	}
 	return changed, err
 }
 
 // settleDoubt looks for the change in the layout, since a repeat is refused if the first order took effect.
-func settleDoubt(ctx context.Context, client *operation.Client, change planner.Change, doubt string, last error) (*operation.Client, error) {
+func settleDoubt(ctx context.Context, client *adminrpc.Client, change planner.Change, doubt string, last error) (*adminrpc.Client, error) {
 	if current, err := Current(ctx, client); err == nil && isIn(current, change) {
 		return client.For(current), nil
 	}

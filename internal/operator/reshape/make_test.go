@@ -12,7 +12,7 @@ import (
 	"holdout/internal/cluster"
 	"holdout/internal/lognode"
 	"holdout/internal/lognode/planner"
-	"holdout/internal/operation"
+	"holdout/internal/net/adminrpc"
 	"holdout/internal/voting"
 )
 
@@ -20,15 +20,15 @@ import (
 type mishap func(enact func() (lognode.Changed, error)) (lognode.Changed, error)
 
 // pretendLeader gives a client of a cluster whose leader, ash, is all that runs.
-func pretendLeader(t *testing.T, first mishap) (*operation.Client, *cluster.Live) {
+func pretendLeader(t *testing.T, first mishap) (*adminrpc.Client, *cluster.Live) {
 	c, mux := cluster.Loopback([]string{"ash", "chi"}, []string{"nyc", "den"}, 2, 1), http.NewServeMux()
-	server := httptest.NewServer(operation.Identify(c, "ash/log", mux))
+	server := httptest.NewServer(adminrpc.Identify(c, "ash/log", mux))
 	t.Cleanup(server.Close)
 	c.Sites[0].Log.Admin = server.Listener.Addr().String()
 	live := cluster.NewLive(c)
 	HandleLayout(mux, live)
 	mux.HandleFunc("/status", func(w http.ResponseWriter, _ *http.Request) {
-		operation.WriteJSON(w, lognode.Status{Voting: voting.Status{Leading: true}})
+		adminrpc.WriteJSON(w, lognode.Status{Voting: voting.Status{Leading: true}})
 	})
 	var orders atomic.Int32
 	lognode.ChangeLayout.Handle(mux, func(_ context.Context, change planner.Change) (lognode.Changed, error) {
@@ -44,7 +44,7 @@ func pretendLeader(t *testing.T, first mishap) (*operation.Client, *cluster.Live
 		}
 		return enact()
 	})
-	return operation.NewClient(c), live
+	return adminrpc.NewClient(c), live
 }
 
 func TestAChangeIsMadeOnceAcrossAChangeOfLeader(t *testing.T) {

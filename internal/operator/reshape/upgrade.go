@@ -6,13 +6,13 @@ import (
 
 	"holdout/internal/format"
 	"holdout/internal/lognode/planner"
-	"holdout/internal/operation"
+	"holdout/internal/net/adminrpc"
 	"holdout/internal/operator/admin"
 )
 
 // RaiseFormat makes a format the active one. It looks at the processes once more,
 // since the operator may have taken a while to agree.
-func RaiseFormat(ctx context.Context, client *operation.Client, to format.Version, ignored []string) error {
+func RaiseFormat(ctx context.Context, client *adminrpc.Client, to format.Version, ignored []string) error {
 	if next, err := admin.Collect(ctx, client).Software.Next(ignored); err != nil {
 		return fmt.Errorf("nothing was changed: %w", err)
 	} else if next != to {

@@ -11,10 +11,10 @@ import (
 	"holdout/internal/cluster"
 	"holdout/internal/gateway"
 	"holdout/internal/lognode"
-	"holdout/internal/operation"
-	"holdout/internal/placement"
+	"holdout/internal/net/adminrpc"
 	"holdout/internal/store"
 	"holdout/internal/voting"
+	"holdout/internal/voting/policy"
 	"holdout/internal/witness"
 )
 
@@ -42,7 +42,7 @@ func settled(voters int) (scene, *lognode.Status) {
 		sites |= voting.Hosts(site.Host)
 		lead.Outlook.Copies[site.Host] = cluster.AllPartitions()
 	}
-	lead.Outlook.Voting = placement.Sound(sites, c.Voting().Witnesses)
+	lead.Outlook.Voting = policy.Sound(sites, c.Voting().Witnesses)
 	return s, lead
 }
 
@@ -54,7 +54,7 @@ func TestEachReasonToWait(t *testing.T) {
 	// The panel is ash and two witnesses, of which chi reaches only one.
 	cutOff := func(s scene, l *lognode.Status) {
 		chi, den := s.cluster.HostOf("chi"), s.cluster.HostOf("den")
-		l.Outlook.Voting = placement.Sound(l.Outlook.Voting.Voters.Sites, voting.Hosts(den, s.cluster.HostOf("nyc")))
+		l.Outlook.Voting = policy.Sound(l.Outlook.Voting.Voters.Sites, voting.Hosts(den, s.cluster.HostOf("nyc")))
 		reach := l.Outlook.Voting.Reach[chi]
 		reach.Hears, reach.Gateways = reach.Hears&^voting.Hosts(den), reach.Gateways&^voting.Hosts(den)
 		reach.Links = slices.DeleteFunc(reach.Links, func(l voting.Link) bool { return l.To == den })
@@ -114,16 +114,16 @@ func TestCheckFollowsTheLead(t *testing.T) {
 		mux := http.NewServeMux()
 		mux.HandleFunc("/status", func(w http.ResponseWriter, _ *http.Request) {
 			if site.Name == "ash" && askedAsh.Add(1) == 1 || site.Name == "chi" && askedAsh.Load() > 1 {
-				operation.WriteJSON(w, lead)
+				adminrpc.WriteJSON(w, lead)
 			} else {
-				operation.WriteJSON(w, lognode.Status{})
+				adminrpc.WriteJSON(w, lognode.Status{})
 			}
 		})
-		server := httptest.NewServer(operation.Identify(s.cluster, cluster.LogAt(site.Name), mux))
+		server := httptest.NewServer(adminrpc.Identify(s.cluster, cluster.LogAt(site.Name), mux))
 		defer server.Close()
 		s.cluster.Sites[i].Log.Admin = server.Listener.Addr().String()
 	}
-	err := Check(t.Context(), operation.NewClient(s.cluster), "den/gateway", nil)
+	err := Check(t.Context(), adminrpc.NewClient(s.cluster), "den/gateway", nil)
 	if err == nil || !strings.Contains(err.Error(), "lax/gateway does not answer") {
 		t.Errorf("got %v, want the reasons that hold under the new leader", err)
 	}

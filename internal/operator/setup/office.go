@@ -16,10 +16,10 @@ import (
 	"strings"
 	"time"
 
+	"holdout/internal/auth/certs"
+	"holdout/internal/auth/users"
 	"holdout/internal/cluster"
-	"holdout/internal/folder"
-	"holdout/internal/keys"
-	"holdout/internal/users"
+	"holdout/internal/storage/datadir"
 )
 
 // FirstAdmin is the user that a new cluster has.
@@ -31,7 +31,7 @@ const FirstAdmin = "admin"
 //	authority.pem        signs certificates
 //	next-authority.pem   will, while the authority is being replaced
 //	USER.secret          what that user logs in with
-type Office struct{ Keys keys.Folder }
+type Office struct{ Keys certs.Folder }
 
 // Private is the folder that no server needs.
 func (o Office) Private() string { return filepath.Join(string(o.Keys), "..", "private") }
@@ -51,14 +51,14 @@ func (o Office) Found(c *cluster.Cluster) error {
 	if err := os.MkdirAll(o.Private(), 0o700); err != nil {
 		return err
 	}
-	authority, err := keys.CreateAuthority(o.authorityFile(), c.ID)
+	authority, err := certs.CreateAuthority(o.authorityFile(), c.ID)
 	if err != nil {
 		return err
 	}
-	if err := o.Keys.SaveAuthorities(keys.Trust{authority.Certificate()}); err != nil {
+	if err := o.Keys.SaveAuthorities(certs.Trust{authority.Certificate()}); err != nil {
 		return err
 	}
-	if err := o.Issue(c, c.Processes(), nil, keys.DefaultLife); err != nil {
+	if err := o.Issue(c, c.Processes(), nil, certs.DefaultLife); err != nil {
 		return err
 	}
 	return o.grant(new(users.List), FirstAdmin, users.Admin)
@@ -93,8 +93,8 @@ func hostsOf(c *cluster.Cluster, p cluster.Process) (hosts []string) {
 	return hosts
 }
 
-func (o Office) authority() (*keys.Authority, error) {
-	authority, err := keys.LoadAuthority(o.authorityFile())
+func (o Office) authority() (*certs.Authority, error) {
+	authority, err := certs.LoadAuthority(o.authorityFile())
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, fmt.Errorf("there is no %s: run this on the folder that `holdout init` wrote", o.authorityFile())
 	}
@@ -147,7 +147,7 @@ func (o Office) changeUsers(change func(*users.List) error) error {
 	if _, err := os.Stat(o.Private()); err != nil {
 		return fmt.Errorf("%w: run this on the folder that `holdout init` wrote", err)
 	}
-	lock, err := folder.Lock(o.Private())
+	lock, err := datadir.Lock(o.Private())
 	if err != nil {
 		return err
 	}
@@ -165,7 +165,7 @@ func (o Office) grant(list *users.List, name string, role users.Role) error {
 	if err != nil {
 		return err
 	}
-	if err := folder.WriteSecret(o.SecretFile(name), []byte(login.Secret+"\n")); err != nil {
+	if err := datadir.WriteSecret(o.SecretFile(name), []byte(login.Secret+"\n")); err != nil {
 		return err
 	}
 	return o.Keys.SaveUsers(list)

@@ -13,9 +13,9 @@ import (
 	"strings"
 
 	"holdout/internal/cluster"
-	"holdout/internal/dump"
-	"holdout/internal/folder"
 	"holdout/internal/format"
+	"holdout/internal/storage/backupfile"
+	"holdout/internal/storage/datadir"
 	"holdout/internal/voting"
 )
 
@@ -34,7 +34,7 @@ type Plan struct {
 	// one for clients from ClientPort on.
 	FirstPort, ClientPort int
 	// Backup is what to start from, or nil.
-	Backup *dump.Backup
+	Backup *backupfile.Backup
 }
 
 // Cluster describes the planned cluster, with a new id and the default settings.
@@ -100,7 +100,7 @@ func ClusterToFound(path string, plan Plan) (*cluster.Cluster, error) {
 	if err != nil {
 		return nil, err
 	}
-	return c, folder.WriteFile(path, text)
+	return c, datadir.WriteFile(path, text)
 }
 
 // parsePlace refuses a host with a port, since the ports are dealt out here.

@@ -8,9 +8,9 @@ import (
 	"path/filepath"
 	"slices"
 
+	"holdout/internal/auth/certs"
 	"holdout/internal/cluster"
-	"holdout/internal/folder"
-	"holdout/internal/keys"
+	"holdout/internal/storage/datadir"
 )
 
 // The authority is replaced in three steps, so that at each moment every process
@@ -29,9 +29,9 @@ func (o Office) AddAuthority(c *cluster.Cluster) error {
 	if _, err := o.authority(); err != nil {
 		return err
 	}
-	next, err := keys.LoadAuthority(o.nextAuthorityFile())
+	next, err := certs.LoadAuthority(o.nextAuthorityFile())
 	if errors.Is(err, fs.ErrNotExist) {
-		next, err = keys.CreateSuccessor(o.nextAuthorityFile(), c.ID)
+		next, err = certs.CreateSuccessor(o.nextAuthorityFile(), c.ID)
 	}
 	if err != nil || trust.Has(next.Certificate()) {
 		return err
@@ -46,7 +46,7 @@ func (o Office) SwitchAuthority(c *cluster.Cluster) error {
 	if err != nil {
 		return err
 	}
-	next, err := keys.LoadAuthority(o.nextAuthorityFile())
+	next, err := certs.LoadAuthority(o.nextAuthorityFile())
 	switch {
 	case errors.Is(err, fs.ErrNotExist) && len(trust) > 1: // it was interrupted after the rename
 	case errors.Is(err, fs.ErrNotExist), err == nil && !trust.Has(next.Certificate()):
@@ -54,11 +54,11 @@ func (o Office) SwitchAuthority(c *cluster.Cluster) error {
 	case err != nil:
 		return err
 	default:
-		if err := errors.Join(os.Rename(o.nextAuthorityFile(), o.authorityFile()), folder.SyncDir(o.Private())); err != nil {
+		if err := errors.Join(os.Rename(o.nextAuthorityFile(), o.authorityFile()), datadir.SyncDir(o.Private())); err != nil {
 			return err
 		}
 	}
-	return o.Issue(c, o.Keys.Processes(), nil, keys.DefaultLife)
+	return o.Issue(c, o.Keys.Processes(), nil, certs.DefaultLife)
 }
 
 // DropAuthorities leaves only the one that signs to be trusted.
@@ -75,11 +75,11 @@ func (o Office) DropAuthorities() error {
 			return fmt.Errorf("%s is not from the new authority; run `holdout authority switch` again", o.Keys.KeyFile(p))
 		}
 	}
-	return o.Keys.SaveAuthorities(keys.Trust{authority.Certificate()})
+	return o.Keys.SaveAuthorities(certs.Trust{authority.Certificate()})
 }
 
 // lacks names the office's files that a process has yet to take up.
-func (o Office) lacks(p cluster.Process, has *keys.Status) (files []string, err error) {
+func (o Office) lacks(p cluster.Process, has *certs.Status) (files []string, err error) {
 	trust, err := o.Keys.Authorities()
 	if err != nil {
 		return nil, err
@@ -91,10 +91,10 @@ func (o Office) lacks(p cluster.Process, has *keys.Status) (files []string, err 
 	if !slices.Equal(has.Trusts, trust.Fingerprints()) {
 		files = append(files, filepath.Base(o.Keys.AuthorityFile()))
 	}
-	if certificate, err := o.Keys.Certificate(p); err != nil || has.Certificate != keys.Fingerprint(certificate.Raw) {
+	if certificate, err := o.Keys.Certificate(p); err != nil || has.Certificate != certs.Fingerprint(certificate.Raw) {
 		files = append(files, string(p)+".pem")
 	}
-	if has.Users != keys.Fingerprint(list.Marshal()) {
+	if has.Users != certs.Fingerprint(list.Marshal()) {
 		files = append(files, filepath.Base(o.Keys.UsersFile()))
 	}
 	return files, nil

@@ -9,9 +9,9 @@ import (
 	"strings"
 	"testing"
 
+	"holdout/internal/auth/certs"
+	"holdout/internal/auth/users"
 	"holdout/internal/cluster"
-	"holdout/internal/keys"
-	"holdout/internal/users"
 )
 
 func must(t *testing.T, err error) {
@@ -35,7 +35,7 @@ func plan(sites ...string) Plan {
 func founded(t *testing.T) (Office, *cluster.Cluster) {
 	c, err := plan("ash=a").Cluster()
 	must(t, err)
-	o := Office{Keys: keys.Folder(filepath.Join(t.TempDir(), "keys"))}
+	o := Office{Keys: certs.Folder(filepath.Join(t.TempDir(), "keys"))}
 	must(t, o.Found(c))
 	return o, c
 }
@@ -74,7 +74,7 @@ func TestOnlyTheListOfAuthoritiesIsPublic(t *testing.T) {
 		t.Errorf("%v in:\n%s", err, text)
 	}
 	refused(t, o.Found(c), "exists")
-	refused(t, o.Issue(c, []cluster.Process{"../log"}, nil, keys.DefaultLife), "cannot name")
+	refused(t, o.Issue(c, []cluster.Process{"../log"}, nil, certs.DefaultLife), "cannot name")
 	refused(t, o.AddUser("../ann", users.Admin), "cannot name")
 }
 
@@ -95,13 +95,13 @@ func TestTheStepsOfANewAuthorityKeepTheirOrderAndCanBeRepeated(t *testing.T) {
 	must(t, errors.Join(o.AddAuthority(c), o.AddAuthority(c)))
 	refused(t, o.DropAuthorities(), "switch` first")
 	must(t, o.SwitchAuthority(c))
-	must(t, old.Issue(o.Keys, "ash/log", nil, keys.DefaultLife)) // as if the switch had stopped short of it
+	must(t, old.Issue(o.Keys, "ash/log", nil, certs.DefaultLife)) // as if the switch had stopped short of it
 	refused(t, o.DropAuthorities(), "switch` again")
 	must(t, errors.Join(o.SwitchAuthority(c), o.DropAuthorities(), o.DropAuthorities()))
 	for _, p := range c.Processes() {
-		ring, err := keys.Open(o.Keys, c.ID, p)
+		ring, err := certs.Open(o.Keys, c.ID, p)
 		must(t, err)
-		if s := ring.Status(); len(s.Trusts) != 1 || s.Issuer == keys.Fingerprint(old.Certificate().Raw) {
+		if s := ring.Status(); len(s.Trusts) != 1 || s.Issuer == certs.Fingerprint(old.Certificate().Raw) {
 			t.Errorf("%s has %+v", p, s)
 		}
 	}

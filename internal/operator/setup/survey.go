@@ -10,9 +10,9 @@ import (
 	"text/tabwriter"
 	"time"
 
+	"holdout/internal/auth/certs"
 	"holdout/internal/cluster"
-	"holdout/internal/keys"
-	"holdout/internal/operation"
+	"holdout/internal/net/adminrpc"
 )
 
 const surveyTimeout = 3 * time.Second
@@ -20,15 +20,15 @@ const surveyTimeout = 3 * time.Second
 // Holder is what one process says of its keys.
 type Holder struct {
 	Process cluster.Process
-	Keys    *keys.Status // nil if it gave no answer
-	Trouble string       // why it is not known to have what the office has
+	Keys    *certs.Status // nil if it gave no answer
+	Trouble string        // why it is not known to have what the office has
 }
 
 // Survey is every process's Holder.
 type Survey []Holder
 
 // Survey asks every process which keys it is using.
-func (o Office) Survey(ctx context.Context, client *operation.Client) Survey {
+func (o Office) Survey(ctx context.Context, client *adminrpc.Client) Survey {
 	ctx, cancel := context.WithTimeout(ctx, surveyTimeout)
 	defer cancel()
 	processes := client.Cluster.Processes()
@@ -46,8 +46,8 @@ func (o Office) Survey(ctx context.Context, client *operation.Client) Survey {
 	return survey
 }
 
-func (o Office) ask(ctx context.Context, client *operation.Client, h *Holder) error {
-	if err := client.Get(ctx, h.Process, operation.KeysPath, &h.Keys); err != nil {
+func (o Office) ask(ctx context.Context, client *adminrpc.Client, h *Holder) error {
+	if err := client.Get(ctx, h.Process, adminrpc.KeysPath, &h.Keys); err != nil {
 		return err
 	}
 	if h.Keys == nil {

@@ -11,7 +11,7 @@ import (
 
 	"holdout/internal/cluster"
 	"holdout/internal/codec"
-	"holdout/internal/folder"
+	"holdout/internal/storage/datadir"
 )
 
 // Whatever befalls its files, and after crashes that gave the numbers of blocks new contents,
@@ -43,7 +43,7 @@ func TestLossesHaveEveryKeyThatCannotBeRead(t *testing.T) {
 	for round := range 60 {
 		harmed, onlyRecords := vfs.NewMem(), true
 		for _, name := range names {
-			content, _ := folder.ReadFileOn(disk, name)
+			content, _ := datadir.ReadFileOn(disk, name)
 			if isRecords := strings.HasSuffix(name, ".records"); random.IntN(2) == 0 && (isRecords || round%2 == 1) {
 				switch onlyRecords = onlyRecords && isRecords; random.IntN(4) {
 				case 0:
@@ -54,7 +54,7 @@ func TestLossesHaveEveryKeyThatCannotBeRead(t *testing.T) {
 					content[random.IntN(len(content))] ^= 1
 				}
 			}
-			p.must(folder.WriteFileOn(harmed, "/"+name, content))
+			p.must(datadir.WriteFileOn(harmed, "/"+name, content))
 		}
 		o := options(t, harmed, tinyMemory)
 		o.Failed = func(error) {} // the making of filters may meet the damage

@@ -8,7 +8,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"holdout/internal/folder"
+	"holdout/internal/storage/datadir"
 )
 
 // The table is made again from the blocks, so after a restart it could not tell what a bad one held.
@@ -76,7 +76,7 @@ func (a *Archive) removeTail() error {
 // readTail gives the hashes of those of its blocks that the file lists, as far as it is sound.
 func (s *Snapshot) readTail() map[uint64][]uint64 {
 	a, blocks := s.archive, map[uint64][]uint64{}
-	rest, _ := folder.ReadFileOn(a.Files, a.path(tailName))
+	rest, _ := datadir.ReadFileOn(a.Files, a.path(tailName))
 	for len(rest) >= tailHeadBytes {
 		hashes := make([]uint64, binary.LittleEndian.Uint16(rest[8:]))
 		end := tailHeadBytes + 8*len(hashes)

@@ -13,7 +13,7 @@ import (
 	"time"
 
 	"holdout/internal/cluster"
-	"holdout/internal/operation"
+	"holdout/internal/net/adminrpc"
 	"holdout/internal/operator/admin"
 )
 
@@ -35,7 +35,7 @@ var (
 // Options say what a dashboard shows.
 type Options struct {
 	// Client reaches the cluster as it is laid out at the time of the call.
-	Client func() *operation.Client
+	Client func() *adminrpc.Client
 	// Script and Style are the paths of an extension, if there is one: see extend in assets/page.js.
 	Script, Style string
 }
@@ -56,17 +56,17 @@ func Handle(mux *http.ServeMux, options Options) {
 	})
 	mux.HandleFunc("GET /cluster", func(w http.ResponseWriter, _ *http.Request) {
 		s := status()
-		operation.WriteJSON(w, struct {
+		adminrpc.WriteJSON(w, struct {
 			Headline    string `json:"headline"`
 			Explanation string `json:"explanation"`
 			Upkeep      string `json:"upkeep"`
 			admin.Status
 		}{s.Headline(), s.Explanation(), s.Upkeep(), s})
 	})
-	mux.HandleFunc("GET /cluster/history", func(w http.ResponseWriter, _ *http.Request) { operation.WriteJSON(w, history()) })
-	mux.HandleFunc("GET /cluster/recent", func(w http.ResponseWriter, _ *http.Request) { operation.WriteJSON(w, traffic()) })
+	mux.HandleFunc("GET /cluster/history", func(w http.ResponseWriter, _ *http.Request) { adminrpc.WriteJSON(w, history()) })
+	mux.HandleFunc("GET /cluster/recent", func(w http.ResponseWriter, _ *http.Request) { adminrpc.WriteJSON(w, traffic()) })
 	mux.HandleFunc("GET /cluster/targets", func(w http.ResponseWriter, _ *http.Request) {
-		operation.WriteJSON(w, targets(options.Client().Cluster))
+		adminrpc.WriteJSON(w, targets(options.Client().Cluster))
 	})
 }
 

@@ -9,7 +9,7 @@ import (
 
 	"holdout/internal/cluster"
 	"holdout/internal/gateway"
-	"holdout/internal/operation"
+	"holdout/internal/net/adminrpc"
 	"holdout/internal/operator/admin"
 )
 
@@ -51,7 +51,7 @@ func Remember(ctx context.Context, mux *http.ServeMux, glance func() gateway.Sta
 		for i := range aged {
 			aged[i].Age = time.Since(aged[i].taken)
 		}
-		operation.WriteJSON(w, aged)
+		adminrpc.WriteJSON(w, aged)
 	})
 }
 
@@ -62,10 +62,10 @@ type point struct {
 	Entries    map[string]admin.Traffic `json:"entries"`
 }
 
-func recent(ctx context.Context, client *operation.Client) []point {
+func recent(ctx context.Context, client *adminrpc.Client) []point {
 	ctx, cancel := context.WithTimeout(ctx, time.Second)
 	defer cancel()
-	return merge(operation.FromAll(client.Cluster.AllGateways(), func(p cluster.Process) (samples []sample, err error) {
+	return merge(adminrpc.FromAll(client.Cluster.AllGateways(), func(p cluster.Process) (samples []sample, err error) {
 		err = client.Get(ctx, p, recentPath, &samples)
 		return samples, err
 	}))

@@ -1,0 +1,117 @@
+package adminrpc
+
+import (
+	"bytes"
+	"context"
+	"crypto/tls"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+
+	"holdout/internal/auth/certs"
+	"holdout/internal/cluster"
+	"holdout/internal/process"
+)
+
+// Client reaches the admin addresses of a cluster.
+type Client struct {
+	Cluster *cluster.Cluster
+	Access  *Access // nil for a cluster without keys
+}
+
+// NewClient is for a cluster without keys.
+func NewClient(c *cluster.Cluster) *Client { return &Client{Cluster: c} }
+
+// ClientOf is for one process to look at the others, as its layout has them now. It may not act on them.
+func ClientOf(cfg process.Config) *Client {
+	c := NewClient(cfg.Layout.Current())
+	if cfg.Keys != nil {
+		c.Access = &Access{calling: cfg.Keys.Calling}
+	}
+	return c
+}
+
+// For gives a client with the same access, for another layout of the cluster.
+func (c *Client) For(layout *cluster.Cluster) *Client {
+	return &Client{Cluster: layout, Access: c.Access}
+}
+
+// Do sends one request, and returns the body of a successful answer.
+func (c *Client) Do(ctx context.Context, p cluster.Process, method, path string, body io.Reader) (io.ReadCloser, error) {
+	response, err := c.exchange(ctx, p, method, path, body)
+	if err != nil {
+		return nil, err
+	}
+	return response.Body, nil
+}
+
+// ErrRefused marks the error of a process that was reached, and said no.
+var ErrRefused = errors.New("refused")
+
+type refusal struct {
+	by  cluster.Process
+	why string
+}
+
+func (r refusal) Error() string { return fmt.Sprintf("%s: %s", r.by, r.why) }
+
+func (r refusal) Unwrap() error { return ErrRefused }
+
+func (c *Client) exchange(ctx context.Context, p cluster.Process, method, path string, body io.Reader) (*http.Response, error) {
+	address := c.Cluster.Endpoint(p).Admin
+	request, err := http.NewRequestWithContext(ctx, method, "http://"+address+path, body)
+	if err != nil {
+		return nil, err
+	}
+	request.Header.Set(identityHeader, identity(c.Cluster, p))
+	// This ignores HTTP_PROXY, and keeps no connection to a process that may die.
+	direct := &http.Transport{DisableKeepAlives: true, TLSClientConfig: c.Access.Sign(request, c.Cluster, p)}
+	response, err := direct.RoundTrip(request)
+	if _, plain := errors.AsType[tls.RecordHeaderError](err); plain || errors.Is(err, certs.ErrStranger) {
+		return nil, fmt.Errorf("%w: %s at %s does not have this cluster's keys: %w", ErrDenied, p, address, err)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", p, err)
+	}
+	if err := c.checkAnswer(p, response); err != nil {
+		response.Body.Close()
+		return nil, err
+	}
+	return response, nil
+}
+
+// checkAnswer lets pass only a success that is from p.
+func (c *Client) checkAnswer(p cluster.Process, response *http.Response) error {
+	if response.Header.Get(identityHeader) != identity(c.Cluster, p) {
+		// Go's TLS server answers a plain request itself, with a sentence about HTTPS.
+		if reason, _ := io.ReadAll(io.LimitReader(response.Body, 1<<10)); bytes.Contains(reason, []byte("HTTPS")) {
+			return fmt.Errorf("%w: %s needs TLS and a login; give --keys", ErrDenied, p)
+		}
+		return fmt.Errorf("what answers on %s is not %s of this cluster", c.Cluster.Endpoint(p).Admin, p)
+	}
+	if response.StatusCode == http.StatusOK {
+		return nil
+	}
+	reason, _ := io.ReadAll(io.LimitReader(response.Body, maxBodyBytes))
+	if response.StatusCode == http.StatusUnauthorized || response.StatusCode == http.StatusForbidden {
+		return fmt.Errorf("%w by %s: %s", ErrDenied, p, bytes.TrimSpace(reason))
+	}
+	return refusal{p, string(bytes.TrimSpace(reason))}
+}
+
+// Get decodes the JSON at a path into answer.
+func (c *Client) Get(ctx context.Context, p cluster.Process, path string, answer any) error {
+	body, err := c.Do(ctx, p, http.MethodGet, path, nil)
+	if err != nil {
+		return err
+	}
+	return readJSON(body, answer)
+}
+
+// readJSON also closes the body.
+func readJSON(body io.ReadCloser, answer any) error {
+	defer body.Close()
+	return json.NewDecoder(io.LimitReader(body, maxBodyBytes)).Decode(answer)
+}

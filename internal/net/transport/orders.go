@@ -1,0 +1,83 @@
+package transport
+
+import (
+	"strings"
+
+	"holdout/internal/auth/users"
+	"holdout/internal/clock"
+	"holdout/internal/cluster"
+	"holdout/internal/format"
+)
+
+// A host that runs does not stop on a peer's mere word of a later era, since that peer's key may be stolen.
+// But the order for a recovery that has begun is signed by an admin, and nobody can make that up. So it
+// counts from anybody, at any time, and whoever has seen it passes it on, though it is in the old era itself.
+//
+// Invariant: a process that has seen the order of a later era shows it to every peer that it can reach.
+
+// An order is a cluster.Layout's Order, with its era.
+type order struct {
+	era    uint64
+	signed string
+	from   cluster.Process // that showed it, unless it is this process's own
+}
+
+// orderToShow is the latest order that this process has. Release 1.0.0 could not read one.
+func (n *Network) orderToShow(own *cluster.Cluster) order {
+	if own.Format < format.Second {
+		return order{}
+	}
+	if later := n.laterOrder.Load(); later != nil && (later.era > own.Era.Number || own.Order == "") {
+		return *later
+	}
+	return order{era: own.Era.Number, signed: own.Order}
+}
+
+// takeOrder keeps the order of a later era, if it is genuine. Without keys anybody may give one.
+func (n *Network) takeOrder(o order) {
+	known := n.laterOrder.Load()
+	if o.era <= n.era || o.signed == "" || known != nil && o.era <= known.era {
+		return
+	}
+	name, proof, _ := strings.Cut(o.signed, " ")
+	if n.keys != nil && n.keys.Users().CheckProof(name, n.layout.Current().OrderText(o.era), proof).Role != users.Admin {
+		return
+	}
+	n.layout.NoteOrder(o.era)
+	if n.laterOrder.CompareAndSwap(known, &o) {
+		n.log.Warn("a peer has shown the order for a forced recovery", "peer", o.from, "era", o.era)
+		for _, p := range *n.peers.Load() {
+			n.showOrder(p)
+		}
+	}
+}
+
+// Outlived reports that this process has seen the order of a later era. That one has begun, and cannot be undone.
+func (n *Network) Outlived() bool { return n.laterOrder.Load() != nil }
+
+// announceOrder has a gateway or a store call those whom it otherwise would not, since it may be all that they can reach
+// of this era. Logs and witnesses call everybody anyway. Stores leave each other out, being many.
+func (n *Network) announceOrder(peers map[cluster.Process]*peer) {
+	for name, p := range peers {
+		if own := n.self.Role(); own == cluster.RoleGateway || own == cluster.RoleStore && name.Role() != cluster.RoleStore {
+			n.showOrder(p)
+		}
+	}
+}
+
+// showOrder calls a peer until it has been reached.
+func (n *Network) showOrder(p *peer) {
+	if p == nil || p.name == n.self || p.showing.Swap(true) {
+		return
+	}
+	n.spawn(func() {
+		defer p.showing.Store(false)
+		for pause, shown := n.timing.redial, false; !shown; pause = min(2*pause, n.timing.silence) {
+			before := n.laterOrder.Load()
+			if shown = n.compareWith(p.ctx, p) == nil; !clock.Sleep(p.ctx, pause) {
+				return
+			}
+			shown = shown && before == n.laterOrder.Load()
+		}
+	})
+}

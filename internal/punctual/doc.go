@@ -1,3 +1,0 @@
-// Package punctual gets a goroutine running when it is due. A write crosses some
-// twenty threads, so a millisecond lost now and then at each of them is its p99.
-package punctual

@@ -1,0 +1,161 @@
+// Package readquorum asks the voters whether the leader is still the leader, so
+// that no read or status depends on anybody's clock. The rule is voting.ReadQuorum; this
+// package sends its rounds.
+//
+// One round serves all the reads that arrived before it was sent, and so does
+// any later round, which makes up for a lost one. Every host that may count is
+// asked, so the quickest quorum decides, and the death of any one host costs no
+// timeout. Without reads, nothing is sent.
+package readquorum
+
+import (
+	"math/rand/v2"
+	"sync"
+	"time"
+
+	"holdout/internal/cluster"
+	"holdout/internal/net/transport"
+	"holdout/internal/voting"
+	"holdout/internal/wire"
+)
+
+const (
+	// gap is the least time between two rounds. It bounds their cost at any load,
+	// and adds half as much to the mean latency of a read that waits for one.
+	gap = 2 * time.Millisecond
+	// AskAgain is how often a caller that waits for a round should start another.
+	AskAgain = 50 * time.Millisecond
+	// statusPatience is less than the second for which an operator's tools wait.
+	statusPatience = 750 * time.Millisecond
+)
+
+// Sender is a transport.Network.
+type Sender interface {
+	Send(to cluster.Process, lane transport.Lane, frame []byte) bool
+}
+
+// Rounds is safe for concurrent use, and calls nothing but its Sender. It paces
+// itself by real time, so a clock that stands still cannot hold a round back.
+type Rounds struct {
+	network Sender
+	layout  *cluster.Live
+
+	mutex     sync.Mutex
+	quorum    voting.ReadQuorum
+	first     uint64 // random, so that an answer to an earlier start fits no round
+	next      uint64
+	sentAt    time.Time
+	scheduled bool           // a timer will send the next round
+	electors  voting.HostSet // as last heard; they decide only which witnesses are asked
+	term      voting.Term    // the one that callers last asked about
+	confirmed uint64         // the latest round that confirms it
+	advanced  chan struct{}  // nil unless somebody waits; closed when confirmed moves
+}
+
+// New sends nothing yet.
+func New(network Sender, layout *cluster.Live) *Rounds {
+	first := rand.Uint64()>>1 + 1
+	return &Rounds{network: network, layout: layout, first: first, next: first}
+}
+
+// Next names a round that had not been sent when it was called, and sees to it that it is.
+func (r *Rounds) Next(term voting.Term) (round uint64) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if term != r.term {
+		r.term, r.confirmed = term, 0
+	}
+	round = r.next
+	switch wait := gap - time.Since(r.sentAt); {
+	case r.scheduled:
+	case wait <= 0:
+		r.send()
+	default:
+		r.scheduled = true
+		time.AfterFunc(wait, func() {
+			r.mutex.Lock()
+			defer r.mutex.Unlock()
+			r.scheduled = false
+			r.send()
+		})
+	}
+	return round
+}
+
+// send asks every log, since any may lead or vote by now, and the witnesses only while the panel votes.
+func (r *Rounds) send() {
+	frame, layout := wire.Encode(&wire.Confirm{Round: r.next}), r.layout.Current()
+	r.next, r.sentAt = r.next+1, time.Now()
+	for i := range layout.Sites {
+		r.network.Send(cluster.LogAt(layout.Sites[i].Name), transport.Control, frame)
+	}
+	for i := range layout.Entries {
+		if entry := &layout.Entries[i]; r.electors.Has(entry.Host) {
+			r.network.Send(cluster.WitnessAt(entry.Name), transport.Control, frame)
+		}
+	}
+}
+
+// Receive takes a host's answer, and reports whether it confirms a further round.
+func (r *Rounds) Receive(from cluster.Process, m *wire.Attested) (advanced bool) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if m.Round < r.first || m.Round >= r.next || r.layout.Current().VoterAt(m.From.Host()) != from {
+		return false
+	}
+	r.quorum.Add(m.Attestation)
+	if m.Members != nil && m.Term == r.term {
+		r.electors = r.quorum.Electors(r.term)
+	}
+	round := r.quorum.Confirmed(r.term)
+	if round <= r.confirmed {
+		return false
+	}
+	r.confirmed = round
+	if r.advanced != nil {
+		close(r.advanced)
+		r.advanced = nil
+	}
+	return true
+}
+
+// Confirmed is the latest round that confirms term, or zero. No later term had
+// a leader when that round, or any before it, was sent.
+func (r *Rounds) Confirmed(term voting.Term) (round uint64) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if term != r.term {
+		return 0
+	}
+	return r.confirmed
+}
+
+// Await confirms term with a new round, for a status that must not take the
+// leader's word. It gives up after statusPatience, or once wanted reports false.
+func (r *Rounds) Await(term voting.Term, wanted func() bool) (confirmed bool) {
+	round, again := r.Next(term), time.NewTicker(AskAgain)
+	defer again.Stop()
+	for began := time.Now(); ; {
+		advanced := r.watch()
+		if r.Confirmed(term) >= round {
+			return true
+		}
+		select {
+		case <-advanced:
+		case <-again.C:
+			if !wanted() || time.Since(began) >= statusPatience {
+				return false
+			}
+			r.Next(term)
+		}
+	}
+}
+
+func (r *Rounds) watch() <-chan struct{} {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if r.advanced == nil {
+		r.advanced = make(chan struct{})
+	}
+	return r.advanced
+}

@@ -1,0 +1,15 @@
+package sched
+
+import "time"
+
+// Alarm is only Go's own timer, since on macOS that waits in nanoseconds.
+type Alarm struct{}
+
+// Sleep blocks for d.
+func (*Alarm) Sleep(d time.Duration) { time.Sleep(d) }
+
+// Close has nothing to give back.
+func (*Alarm) Close() {}
+
+// TakeShortTurns has no counterpart on macOS.
+func TakeShortTurns() {}

@@ -1,0 +1,48 @@
+package sched
+
+import (
+	"os"
+	"runtime"
+	"strconv"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+const (
+	// turn is the shortest slice that Linux grants.
+	turn = 100 * time.Microsecond
+	// minCores leaves out a machine that has no idle cores to miss. There, long turns make for large batches.
+	minCores = 8
+)
+
+// TakeShortTurns asks Linux to run this process's threads in short slices. It
+// often wakes a thread on a core that is busy, though others are idle, and the
+// thread then waits out the other's slice: 3 ms, rounded up to a tick. One whose
+// own slice is shorter goes first. Its share of the processor stays the same.
+//
+// This needs no privilege. It is only a request, which kernels before 6.12 ignore.
+func TakeShortTurns() {
+	if runtime.NumCPU() < minCores {
+		return
+	}
+	// A thread inherits the slice, so only one made during a pass can be missed by it.
+	for asked, again := map[string]bool{}, true; again; {
+		threads, _ := os.ReadDir("/proc/self/task")
+		again = false
+		for _, thread := range threads {
+			if id, err := strconv.Atoi(thread.Name()); err == nil && !asked[thread.Name()] {
+				asked[thread.Name()], again = true, true
+				shorten(id)
+			}
+		}
+	}
+}
+
+// shorten leaves alone a thread that an operator has given another policy.
+func shorten(thread int) {
+	if attr, err := unix.SchedGetAttr(thread, 0); err == nil && attr.Policy == unix.SCHED_NORMAL {
+		attr.Runtime = uint64(turn)
+		_ = unix.SchedSetAttr(thread, attr, 0)
+	}
+}

@@ -1,0 +1,123 @@
+// Package datadir guards the directory in which a process keeps its state.
+//
+// Invariant: a folder is used by one running process at a time, and only ever by
+// the process and cluster that first used it. A voter that took up another's
+// disk would cast that one's votes a second time.
+package datadir
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"path/filepath"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"holdout/internal/cluster"
+	"holdout/internal/format"
+)
+
+const identityFile = "identity.json"
+
+// ErrForeign means that a folder holds something other than this process's state.
+var ErrForeign = errors.New("not this process's folder")
+
+// identity says whose folder it is, and the latest format that anything in it may have.
+type identity struct {
+	Format  format.Version  `json:"format"`
+	Cluster string          `json:"cluster"`
+	Process cluster.Process `json:"process"`
+}
+
+// Open locks the folder of process p, after creating it if need be. An empty
+// folder becomes p's; any other must be p's already.
+func Open(files vfs.FS, dir, clusterID string, p cluster.Process) (*Folder, error) {
+	f, err := lockOn(files, dir)
+	if err != nil {
+		return nil, err
+	}
+	if err := f.claim(identity{Format: format.First, Cluster: clusterID, Process: p}); err != nil {
+		f.Close()
+		return nil, fmt.Errorf("folder %s: %w", dir, err)
+	}
+	return f, nil
+}
+
+func (f *Folder) claim(want identity) error {
+	text, err := ReadFileOn(f.files, filepath.Join(f.path, identityFile))
+	if errors.Is(err, fs.ErrNotExist) {
+		return f.claimEmpty(want)
+	}
+	if err != nil {
+		return err
+	}
+	var got identity
+	switch err := json.Unmarshal(text, &got); {
+	case err != nil:
+		return fmt.Errorf("%s is damaged (%w); %s", identityFile, err, want.remedy())
+	case format.Check(got.Format) != nil:
+		return format.Check(got.Format)
+	case differInOneByte(got.Cluster, want.Cluster):
+		return fmt.Errorf("%w: %s names cluster %s, not %s, so it or the cluster file is damaged; check that file, and %s", ErrForeign, identityFile, got.Cluster, want.Cluster, want.remedy())
+	case got.Cluster != want.Cluster:
+		return fmt.Errorf("%w: it belongs to cluster %s, not %s; check the id and hash_secret in the cluster file, and the path", ErrForeign, got.Cluster, want.Cluster)
+	case got.Process != want.Process:
+		return fmt.Errorf("%w: it belongs to %s, not %s; check the path", ErrForeign, got.Process, want.Process)
+	}
+	f.owner = got
+	return nil
+}
+
+// differInOneByte tells damage from the id of another cluster, which is random.
+func differInOneByte(a, b string) bool {
+	differences := 0
+	for i := range min(len(a), len(b)) {
+		if a[i] != b[i] {
+			differences++
+		}
+	}
+	return len(a) == len(b) && differences == 1
+}
+
+// remedy never advises emptying a folder, which may hold the last copy.
+func (id identity) remedy() string {
+	text, _ := json.Marshal(id) // never fails
+	return fmt.Sprintf("if the folder is certainly this process's, keep all else and write %s to %s", text, identityFile)
+}
+
+// Format is the latest that anything in the folder may have.
+func (f *Folder) Format() format.Version { return f.owner.Format }
+
+// Raise has every binary that lacks a format refuse the folder from now on.
+func (f *Folder) Raise(v format.Version) error {
+	if v <= f.owner.Format {
+		return nil
+	}
+	return f.sign(identity{v, f.owner.Cluster, f.owner.Process})
+}
+
+func (f *Folder) claimEmpty(id identity) error {
+	names, err := f.files.List(f.path)
+	if err != nil {
+		return err
+	}
+	for _, name := range names {
+		// A fresh file system has lost+found, and a crash in here leaves the draft.
+		if name != "lost+found" && name != identityFile+draftSuffix && name != hintFile && name != hintFile+draftSuffix {
+			return fmt.Errorf("%w: it holds %s but no %s; check the path, and %s", ErrForeign, name, identityFile, id.remedy())
+		}
+	}
+	return f.sign(id)
+}
+
+func (f *Folder) sign(id identity) error {
+	text, err := json.Marshal(id)
+	if err == nil {
+		err = WriteFileOn(f.files, filepath.Join(f.path, identityFile), append(text, '\n'))
+	}
+	if err == nil {
+		f.owner = id
+	}
+	return err
+}

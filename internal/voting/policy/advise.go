@@ -1,0 +1,222 @@
+// Package policy chooses an arrangement: which site leads, which sites vote, and which
+// witnesses are on the panel. It is one pure function of a survey of links, disks and demand.
+//
+// An arrangement is scored by the demand that it serves, then by the further losses that it
+// survives, and then by latency. The same function, played through every order of losses,
+// says how many more sites can be lost.
+//
+// Nothing here is needed for safety: see voting.Policy.
+package policy
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"time"
+
+	"holdout/internal/voting"
+)
+
+// An arrangement is the best that one leader could make.
+type arrangement struct {
+	leader host
+	seated hosts // the voting sites and the outside witnesses
+
+	viable bool  // the present voting set could elect it, and keep it
+	served int   // see graph.served
+	fatal  hosts // those whose loss would stop writes
+	reach  int   // see graph.reach
+	whole  bool
+	wait   time.Duration // of a write, as a mean over the entry points
+}
+
+// worthMoving is the least gain in a write's wait that pays for a handover.
+const worthMoving = 3 * time.Millisecond
+
+// Advise is the cluster's voting.Policy.
+func Advise(s *voting.Survey) voting.Advice {
+	g := newGraph(s, 1)
+	var advice voting.Advice
+	var present arrangement
+	if s.Leader != 0 {
+		present = g.arrange(s.Leader, s.Voters, s.Eligible&s.Fit)
+		advice.Without, advice.Spare = g.whyLeftOut(present), g.spare(present.seated&(s.Voters.Sites|s.Voters.Panel))
+	}
+	// A host that fails the leader over a bad link may do well under another.
+	hopeful := s.Eligible & (s.Fit | ^g.feeds[s.Leader])
+	var options []arrangement
+	for h := range (s.Contenders & hopeful &^ one(s.Leader)).All() {
+		if _, reported := s.Reach[h]; reported {
+			options = append(options, g.arrange(h, s.Voters, hopeful))
+		}
+	}
+	slices.SortStableFunc(options, func(a, b arrangement) int { return cmp.Or(g.compare(b, a), cmp.Compare(a.wait, b.wait)) })
+	for _, a := range options {
+		advice.Ranking = append(advice.Ranking, a.leader)
+		if s.Leader == 0 {
+			continue
+		}
+		if g.compareLinks(a, present) < 0 {
+			advice.Worse |= one(a.leader)
+		}
+		if rival := g.challenge(a, present); rival.Reason != "" {
+			advice.Rivals = append(advice.Rivals, rival)
+		}
+	}
+	return advice
+}
+
+// compare is positive if a is the better, leaving latency aside.
+func (g *graph) compare(a, b arrangement) int {
+	return cmp.Or(g.compareLinks(a, b), prefer(a.whole, b.whole))
+}
+
+// compareLinks leaves the copies aside too. The stores behind a thin link fall behind, at whichever end the fault is.
+func (g *graph) compareLinks(a, b arrangement) int {
+	return cmp.Or(prefer(a.viable, b.viable), a.served-b.served, g.safer(a.fatal, b.fatal), a.reach-b.reach)
+}
+
+// safer is positive if a has fewer sites than b, or as many and fewer witnesses.
+func (g *graph) safer(a, b hosts) int {
+	return cmp.Or((b&g.Sites).Len()-(a&g.Sites).Len(), b.Len()-a.Len())
+}
+
+func prefer(a, b bool) int {
+	switch {
+	case a == b:
+		return 0
+	case a:
+		return 1
+	}
+	return -1
+}
+
+// challenge gives the reason why a is clearly better than the present arrangement, if it is.
+func (g *graph) challenge(a, present arrangement) voting.Rival {
+	r, name := voting.Rival{Host: a.leader, Urgent: true}, g.name(a.leader)
+	oneEntry := present.served > 0 && a.served-present.served <= 2 // more than that, no one thief can feign
+	r.Outside = present.viable && oneEntry && a.whole == present.whole && g.reach(a.leader, g.Sites) <= g.reach(present.leader, g.Sites)
+	switch gain := present.wait - a.wait; {
+	case !a.viable || g.compare(a, present) < 0:
+	case !g.quick.Has(present.leader):
+		r.Reason = g.flaw(a.leader, present.leader)
+	case !present.viable:
+		r.Reason = "its links to a quorum are too slow or lossy"
+	case a.served > present.served:
+		r.Reason = name + " can serve more of the entry points' requests"
+	case g.safer(a.fatal, present.fatal) > 0:
+		r.Reason = fmt.Sprintf("losing %s would stop writes, and %s can do better", g.Named(present.fatal), name)
+	case a.reach > present.reach:
+		r.Reason = fmt.Sprintf("its links to %s are cut, slow or thin, and those of %s are sound", g.Named(g.feeds[a.leader]&^g.feeds[present.leader]|g.ample[a.leader]&^g.ample[present.leader]), name)
+		r.Urgent = (g.Voters.Sites|g.Voters.Panel)&^present.seated != 0
+	case a.whole != present.whole:
+		r.Reason = "its copy has a hole"
+	case !g.Cold.Has(a.leader) && gain >= max(worthMoving, present.wait/20, g.Noise):
+		r.Reason, r.Urgent = fmt.Sprintf("writes wait %d ms less at %s", gain.Milliseconds(), name), false
+	}
+	return r
+}
+
+// whyLeftOut advises no change if the leader has no quorum to count on: the fault may be anywhere.
+func (g *graph) whyLeftOut(a arrangement) map[host]string {
+	without := map[host]string{}
+	for h := range (g.Eligible &^ a.seated).All() {
+		switch {
+		case !a.viable && (g.Voters.Sites|g.Voters.Panel).Has(h) || !g.Fit.Has(h):
+		case !g.usable(a.leader).Has(h):
+			without[h] = g.flaw(a.leader, h)
+		default:
+			without[h] = fmt.Sprintf("its links are not all sound, so that with it the loss of %s would stop writes", g.Named(g.fatalLosses(a.seated|one(h))))
+		}
+	}
+	return without
+}
+
+// spare is the sites with a hole that can go without making any loss fatal. Most of a copy may still be a vote that counts.
+func (g *graph) spare(seated hosts) hosts {
+	return where(seated&g.Holed, func(h host) bool { return g.safer(g.fatalLosses(seated&^one(h)), g.fatalLosses(seated)) >= 0 })
+}
+
+// mostDoubtful bounds the search for seats, which doubles with each host that has a bad link.
+const mostDoubtful = 8
+
+// arrange finds the seats with the fewest fatal losses, and then the most copies, among those that
+// serve all the demand that can reach the leader. So no voter's link may be too thin for the log.
+func (g *graph) arrange(leader host, now voting.Half, eligible hosts) arrangement {
+	all := eligible&g.usable(leader) | one(leader)
+	a := arrangement{
+		leader: leader, seated: all, fatal: g.fatalLosses(all),
+		viable: g.quick.Has(leader) && now.Elects(g.joined[leader]&g.quick, 0),
+		served: g.served[leader], reach: g.reach(leader, ^hosts(0)), whole: !g.Holed.Has(leader),
+	}
+	if a.fatal != 0 {
+		doubtful, had := g.doubtful(leader, all), now.Sites|now.Panel
+		for out := doubtful; out != 0; out = (out - 1) & doubtful {
+			seated := all &^ out
+			if whole := g.Sites &^ g.Holed; seated&whole == 0 && all&whole != 0 {
+				continue
+			}
+			more := func(group hosts) int { return (seated & group).Len() - (a.seated & group).Len() }
+			if fatal := g.fatalLosses(seated); cmp.Or(g.safer(fatal, a.fatal), more(g.Sites&^g.Holed), more(g.Sites), more(all), more(had), prefer(seated < a.seated, false)) > 0 {
+				a.seated, a.fatal = seated, fatal
+			}
+		}
+	}
+	a.wait = g.wait(leader, a.seated&g.Sites)
+	return a
+}
+
+// doubtful is those of the hosts that are at either end of a bad link among them, or that no client can reach.
+func (g *graph) doubtful(leader host, all hosts) (doubtful hosts) {
+	for site := range (all & g.Sites).All() {
+		if bad := all &^ g.usable(site); bad != 0 || g.stranded(site) {
+			doubtful |= bad | one(site)
+		}
+	}
+	for doubtful &^= one(leader); doubtful.Len() > mostDoubtful; {
+		doubtful &= doubtful - 1
+	}
+	return doubtful
+}
+
+// fatalLosses is the seated hosts without any one of which no leader could serve.
+func (g *graph) fatalLosses(seated hosts) hosts {
+	seats := voting.Seat(seated&g.Sites, seated&^g.Sites)
+	fatal, known := g.fatal[seats]
+	if !known {
+		fatal = where(seats.Sites|seats.Panel, func(victim host) bool {
+			sure := g.sureToElect(seated&^one(victim), func(yes hosts) bool { return seats.Elects(yes, 0) })
+			return where(sure, g.stranded) == sure
+		})
+		g.fatal[seats] = fatal
+	}
+	return fatal
+}
+
+// sureToElect is a group of the living voters of which the one with the longest log can win, and commit.
+//
+// That some site reaches a quorum is not enough: one that does not may have a longer log, and refuse its vote.
+// So each site that cannot win is struck off, with its vote, until all that remain can.
+func (g *graph) sureToElect(alive hosts, elects func(yes hosts) bool) hosts {
+	for alive &= g.quick; ; {
+		hopeless := where(alive&g.Sites, func(site host) bool { return !elects(g.usable(site) & alive) })
+		if hopeless == 0 {
+			return alive & g.Sites
+		}
+		alive &^= hopeless
+	}
+}
+
+// wait is the floor under a write: the mean round trip to the entry points, and one to the nearest majority of voters.
+func (g *graph) wait(leader host, voters hosts) (wait time.Duration) {
+	entries := g.Reach[leader].Hears &^ g.Sites
+	for h := range entries.All() {
+		wait += g.link(leader, h).RoundTrip / time.Duration(entries.Len())
+	}
+	trips := make([]time.Duration, 0, voters.Len())
+	for h := range voters.All() {
+		trips = append(trips, g.link(leader, h).RoundTrip)
+	}
+	slices.Sort(trips)
+	return wait + trips[len(trips)/2]
+}

@@ -1,0 +1,191 @@
+package policy
+
+import (
+	"fmt"
+	"time"
+
+	"holdout/internal/voting"
+)
+
+type (
+	host  = voting.Host
+	hosts = voting.HostSet
+)
+
+const (
+	// slowest is the longest round trip or sync that an election or a lease can count on.
+	slowest = 500 * time.Millisecond
+	// lossiest is the highest percentage of probes that a link may lose, and be counted on.
+	lossiest = 20
+	// steadiestLink is the highest percentage that Downfall counts on: one probe of the last thirty. The estimate of a link
+	// that loses a fifth of its packets wavers down to a third of that, and a few percent can stall it for a second.
+	steadiestLink = voting.DoubtfulLoss - 1
+	// heartbeats is the bytes a second that a witness is sent once it has a seat. Until then, a thinner link looks quick.
+	heartbeats = 1500
+	// headroom is the margin by which a link must carry the log for a site to get a seat, as against keeping one.
+	// Downfall asks it of every limit, since whatever is near one may be judged on its other side a moment later.
+	headroom = 1.25
+	// tolerance is the share of the demand that a link must carry to serve it in full. A link that is full carries
+	// about all of the demand, and either figure may err. A voter keeps its seat with less: see voting.WorthWaitingFor.
+	tolerance = 0.9
+)
+
+// graph is a survey, reduced to which links and disks are good enough for what.
+type graph struct {
+	*voting.Survey
+	quick  hosts                     // whose disks sync in time
+	joined [voting.MaxHost + 1]hosts // by site: whom it can exchange votes and heartbeats with, and itself
+	feeds  [voting.MaxHost + 1]hosts // by site: those of them to which its link also carries the log
+	ample  [voting.MaxHost + 1]hosts // by site: those of them whose link also has headroom, both ways
+	served [voting.MaxHost + 1]int   // by site: 2 for each entry point that it could serve in full, and 1 for each in part
+	// entries is the entry points with a gateway that some site hears.
+	entries hosts
+	fatal   map[voting.Half]hosts // remembers fatalLosses
+}
+
+// newGraph counts only on what is better than the limits by a factor of margin.
+//
+// With a margin above one it is for a promise, and not for a choice. A leader makes do with a link that works
+// in part, but a promise counts on none that is unproven or loses probes, or is known to be a trickle in either direction, or to carry only some requests.
+func newGraph(s *voting.Survey, margin float64) *graph {
+	wary := margin > 1
+	g := &graph{Survey: s, quick: ^hosts(0), fatal: map[voting.Half]hosts{}}
+	for h, latency := range s.Disks {
+		if latency > time.Duration(float64(slowest)/margin) {
+			g.quick &^= one(h)
+		}
+	}
+	for site, reach := range s.Reach {
+		g.entries |= reach.Gateways
+		g.joined[site], g.feeds[site], g.ample[site] = one(site), one(site), one(site)
+		for _, l := range reach.Links {
+			l, answers := g.bothEnds(site, l), reach.Hears.Has(l.To)
+			if margin < 1 && l.Loss >= voting.DoubtfulLoss { // the limit of such a link shows only at times
+				l.Capacity = voting.Capacity{}
+			}
+			timely := g.timely(site, l, margin) && (g.Sites.Has(l.To) || carries(l.Capacity.Out, heartbeats, 1))
+			trickles := wary && !(carries(l.Capacity.Out, voting.Trickle, 1) && carries(l.Capacity.In, voting.Trickle, 1))
+			// A host that pauses looks lossy from the other end only, and a link that resends from both.
+			lossy := l.Loss > steadiestLink || min(l.Loss, g.link(l.To, site).Loss) >= voting.SlightLoss
+			if wary && lossy || trickles {
+				continue
+			}
+			if answers && timely {
+				g.joined[site] |= one(l.To)
+				kept := !wary && g.Voters.Sites.Has(l.To) && voting.WorthWaitingFor(l.Capacity.Out, s.Demand.Log)
+				if kept || carries(l.Capacity.Out, s.Demand.Log, g.marginFor(l.To, margin)) {
+					g.feeds[site] |= one(l.To)
+				}
+				inward := s.Demand.Requests
+				if g.Sites.Has(l.To) { // requests can be many times the log, and no site sends them
+					inward = min(inward, s.Demand.Log)
+					l.Capacity = voting.Capacity{Out: g.ifShrunk(l.Capacity.Out), In: g.ifShrunk(l.Capacity.In)}
+				}
+				if carries(l.Capacity.Out, s.Demand.Log, headroom) && carries(l.Capacity.In, inward, headroom) {
+					g.ample[site] |= one(l.To)
+				}
+			}
+			if reach.Gateways.Has(l.To) && (!wary || carries(l.Capacity.In, s.Demand.Requests, tolerance)) {
+				g.served[site]++
+				if timely && carries(l.Capacity.In, s.Demand.Requests, tolerance) && carries(l.Capacity.Out, s.Demand.Replies, tolerance) {
+					g.served[site]++
+				}
+			}
+		}
+	}
+	return g
+}
+
+// ifShrunk is a limit between sites, or none if the cluster has never served clearly more. It is then the load that has
+// grown to meet the link, and not the link that has failed. Load alone moves no lead: its excess is refused.
+func (g *graph) ifShrunk(limit uint64) uint64 {
+	if g.PeakLog != 0 && limit >= voting.Trickle && carries(limit, max(g.PeakLog, g.Demand.Log), 1/headroom) {
+		return 0
+	}
+	return limit
+}
+
+// timely asks headroom of the links between a site without a seat and the other followers, as Downfall does.
+// So taking a site back never lowers what the status says can be lost, and a link near a limit does not flap.
+func (g *graph) timely(site host, l voting.Link, margin float64) bool {
+	if ends := one(site) | one(l.To); ends&g.Sites&^g.Voters.Sites != 0 && !ends.Has(g.Leader) {
+		margin = headroom
+	}
+	return l.RoundTrip <= time.Duration(float64(slowest)/margin) && l.Loss <= uint8(lossiest/margin)
+}
+
+// marginFor is the multiple of the log's rate that a link must carry to feed a host.
+func (g *graph) marginFor(h host, margin float64) float64 {
+	if g.Sites.Has(h) && !g.Voters.Sites.Has(h) {
+		return headroom
+	}
+	return margin * tolerance
+}
+
+// reach counts the hosts that a site could feed, and twice those that it has headroom for. The more it feeds, the sooner
+// it can take any site back. And the demand is only what was served, so clients may want more than a full link carries.
+func (g *graph) reach(site host, among hosts) int {
+	return (g.feeds[site] & among).Len() + (g.ample[site] & among).Len()
+}
+
+// bothEnds gives a link the lower of the capacities that its two ends have seen.
+func (g *graph) bothEnds(site host, l voting.Link) voting.Link {
+	if in := g.link(l.To, site).Capacity.In; in != 0 && carries(l.Capacity.Out, in, 1) {
+		l.Capacity.Out = in
+	}
+	return l
+}
+
+// link is what a site says of its link to a host.
+func (g *graph) link(site, to host) voting.Link {
+	for _, l := range g.Reach[site].Links {
+		if l.To == to {
+			return l
+		}
+	}
+	return voting.Link{To: to}
+}
+
+func carries(capacity, demand uint64, margin float64) bool {
+	return capacity == 0 || float64(capacity) >= margin*float64(demand)
+}
+
+// usable is the hosts that could have a seat under a leader. A witness is not sent the log.
+func (g *graph) usable(leader host) hosts {
+	return (g.feeds[leader]&g.Sites | g.joined[leader]&^g.Sites) & g.quick
+}
+
+// stranded reports that no client could reach a site if it led.
+func (g *graph) stranded(site host) bool { return g.entries != 0 && g.served[site] == 0 }
+
+// flaw says why a host is not usable under a leader.
+func (g *graph) flaw(leader, h host) string {
+	l := g.bothEnds(leader, g.link(leader, h))
+	from := g.name(leader)
+	switch {
+	case !g.quick.Has(h):
+		return fmt.Sprintf("its disk takes %.1f s to sync", g.Disks[h].Seconds())
+	case !g.Reach[leader].Hears.Has(h):
+		return "it is out of touch with " + from
+	case l.RoundTrip > slowest:
+		return fmt.Sprintf("round trips from %s take %d ms", from, l.RoundTrip.Milliseconds())
+	case l.Loss > lossiest:
+		return fmt.Sprintf("over %d%% of probes from %s are lost or late", lossiest, from)
+	}
+	return fmt.Sprintf("its link from %s carries %.3g Mbit/s, and the log takes %.3g", from, mbits(l.Capacity.Out), mbits(g.Demand.Log))
+}
+
+func mbits(bytes uint64) float64 { return float64(bytes) * 8 / 1e6 }
+
+func (g *graph) name(h host) string { return g.Named(one(h)) }
+
+func one(h host) hosts { return voting.Hosts(h) }
+
+func where(set hosts, keep func(host) bool) (kept hosts) {
+	for h := range set.All() {
+		if keep(h) {
+			kept |= one(h)
+		}
+	}
+	return kept
+}
