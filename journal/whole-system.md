@@ -31,7 +31,7 @@ A watchdog outside the bubble now turns such a hang into a failure with all the 
 On the code as it was before the fix, 4 of the first 120 schedules lost data for good, all with a store down at one of two sites. Only two were the known case, in which the other
 site is then destroyed. In the other two no site was destroyed at all: the other site came back with its log rolled back, and its log was started over past what its stores held.
 
-The [mutants](../internal/lab/mutants/whole_test.go) keep this shown. No story is written for them; each must be found by random schedules. Of 300 schedules:
+The [mutants](../internal/lab/mutants/cluster_test.go) keep this shown. No story is written for them; each must be found by random schedules. Of 300 schedules:
 
 | without this rule | caught by | as |
 |---|---|---|

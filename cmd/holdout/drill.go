@@ -39,7 +39,7 @@ NAME is all, a drill, or one of its variants, as in afternoon/mixed:
 		Example: `  holdout drill afternoon/mixed
   holdout drill flap --short --json
   holdout drill all --parallel 3
-  holdout drill upgrade --from 1.0.0`,
+  holdout drill upgrade --from 1.1.0`,
 		Args: cobra.MinimumNArgs(1),
 		RunE: f.run,
 	}

@@ -14,7 +14,13 @@ type Message interface {
 	read(r *codec.Reader)
 }
 
-// tag is the first byte of a frame. The numbers travel: add only at the end.
+// extended is a Message that has gained fields since format.Second. They stand in front of its tag.
+// A sender leaves each of them zero until the format that added it is active.
+type extended interface {
+	fields(f *codec.Fields)
+}
+
+// tag is the byte that tells a frame's type. The numbers travel: add only at the end.
 type tag uint8
 
 const (
@@ -103,19 +109,31 @@ func (*AskTime) tag() tag    { return tagAskTime }
 func (*TellTime) tag() tag   { return tagTellTime }
 
 // Encode makes the frame of a message.
-func Encode(m Message) []byte { return m.append(append(make([]byte, 0, 128), byte(m.tag()))) }
+func Encode(m Message) []byte {
+	b := make([]byte, 0, 128)
+	if e, ok := m.(extended); ok {
+		b = codec.AppendFields(b, e.fields)
+	}
+	return m.append(append(b, byte(m.tag())))
+}
 
 // Decode reads a frame. Byte slices in the message alias it, and an empty list
 // comes back as nil. A value that was nil, for an absent key, stays nil, and an
 // empty one stays empty.
 func Decode(frame []byte) (Message, error) {
 	r := codec.NewReader(frame)
+	fields := r.FieldBlock()
 	t := int(r.Byte())
 	if t >= len(blanks) || blanks[t] == nil {
 		return nil, fmt.Errorf("message of unknown type %d: do all processes run the same version?", t)
 	}
 	m := blanks[t]()
 	m.read(r)
+	if len(fields) > 0 {
+		if e, ok := m.(extended); !ok || codec.DecodeFields(fields, e.fields) != nil {
+			r.Fail()
+		}
+	}
 	if err := r.Finish(); err != nil {
 		return nil, fmt.Errorf("message %T: %w", m, err)
 	}
