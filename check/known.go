@@ -10,9 +10,10 @@ import (
 // What each bug breaks while it is open, by the NAME of its journal/bug-NAME.md. The README's known issues say which are.
 var breaks = map[string]string{
 	"B2 B3 B13 B14": `old-disk-second-leader old-last-site-overrules-the-others last-site-old-disk last-site-no-witness-old-disk
-		top-of-two-old-disk last-witness-away-old-disk two-old-disks two-histories-share-a-term fork-is-forgotten old-disks-before-the-raise`,
-	"B13 B14 D17": "spliced-history old-log-condemns-its-stores",
-	"B3 B13 D43":  "false-fence fenced-voters-revive founder-copy",
+		top-of-two-old-disk last-witness-away-old-disk two-old-disks two-histories-share-a-term fork-is-forgotten old-disks-before-the-raise restored-with-its-memory`,
+	"B13 B14 D17":      "spliced-history old-log-condemns-its-stores",
+	"B3 B13 D43":       "false-fence founder-copy",
+	"B3 B7 B13 D6 D43": "fenced-voters-revive",
 	"B14": `old-segment-kills-last-site store-wipes-itself pebble-files last-copy-stranded mirror-left-behind recover-ignores-stores
 		last-log-lost recovery-with-stores-ahead failed-append failed-disk-rebuilds two-damaged-copies no-common-position`,
 	"B2 B14 D18":    "wrong-file-put-back",
@@ -22,8 +23,8 @@ var breaks = map[string]string{
 	"B5 D31":        "huge-write-on-a-thin-link stall-behind-a-huge-write",
 	"B15":           "damaged-index-stops-last-site",
 	"D2 D3 D24 D25": "one-racing-clock one-stepped-clock last-site-one-clock stopped-clock-expires-nothing step-back-expires-nothing",
-	"D3 D24 D25":    "stale-answers-bear-out-a-slow-clock wrong-clocks-left-alone",
-	"D24 D25":       "witnesses-not-asked hold-expires-early time-stays-ahead",
+	"D3 D24 D25":    "stale-answers-bear-out-a-slow-clock wrong-clocks-left-alone clocks-that-differ pttl-reads-high",
+	"D24 D25":       "witnesses-not-asked hold-expires-early time-stays-ahead old-ties-ignored",
 	"D24":           "flood-delays-holds hold-outlives-a-recovery",
 	"D4":            "away-for-thousands-of-elections",
 	"D12":           "reads-hang-behind-a-cut holes-keep-a-cut-voter",
@@ -34,19 +35,21 @@ var breaks = map[string]string{
 	"D17":           "go-example-misreads-amounts",
 	"D18 D30":       "late-attempt-pays-twice",
 	"D21":           "empty-gateway-refuses",
+	"B2 D16 D21":    "withdrawn-batch-runs-twice",
 	"D22":           "answered-past-deadline",
 	"D25":           "large-read-sees-expired-key",
 	"D27":           "scan-misses-renewed-key dbsize-after-deletes",
 	"D29 D33":       "argv-cut-short",
 	"D30":           "closed-client-misjudged",
 	"D31":           "scripts-with-many-arguments-stall neighbour-latency",
-	"D31 D49":       "getex-kills-leaders multi-of-constants-kills-gateway script-cache-eats-memory unread-replies-pin-memory",
+	"D31 D49":       "getex-kills-leaders multi-of-constants-kills-gateway script-cache-eats-memory unread-replies-pin-memory waiting-replies-eat-memory",
 	"D32":           "lua-silent-differences",
 	"D36":           "stop-drops-replies",
 	"D37":           "safe-to-stop-stops-writes",
 	"D38":           "empty-backup leaderless-backup",
 	"D39":           "restore-mixes-backups",
-	"B14 D42":       "torn-recovery stale-past stores-taken-on-trust",
+	"B14 D42":       "torn-recovery stale-past",
+	"B14 D17 D42":   "stores-taken-on-trust",
 	"D42":           "recover-denies-loss recover-beside-a-leader",
 	"D44":           "readdress-last-log slowed-move-never-resumes",
 	"D47":           "can-lose-too-high healthy-with-dead-store status-goes-back status-term-falls",
@@ -55,7 +58,8 @@ var breaks = map[string]string{
 	"D49 D53":       "stranger-flood",
 	"D51":           "monitor-exhausts-descriptors",
 	"D52": `witness-key-forks witness-key-stops-writes witness-key-exhausts-logs gateway-key-bricks gateway-key-forges-acks
-		retired-key-returns admin-proof-outlives-cure stolen-key-keeps-restarts-out false-era-bars-abandoning`,
+		retired-key-returns admin-proof-outlives-cure stolen-key-keeps-restarts-out false-era-bars-abandoning store-key-sends-a-layout
+		store-key-stops-a-gateway gateway-key-moves-the-lead`,
 }
 
 // openBugs reads the README's known issues, and gives the bugs that break each promise. Those that are not in the list above are under "".

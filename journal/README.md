@@ -109,10 +109,13 @@ One entry for each bug that was found after release 1.0.0: how it showed, its ca
 | [two-old-disks](bug-two-old-disks.md) | witnesses and gateways knew of lost writes, and were not asked |
 | [recover-picks-the-short-history](bug-recover-picks-the-short-history.md) | after old disks had led, a forced recovery went on from them, and showed no loss |
 | [two-histories-share-a-term](bug-two-histories-share-a-term.md) | by a small chance, old disks led a term again, and the evidence could not tell |
-| [old-disks-before-the-raise](bug-old-disks-before-the-raise.md) | in format 5, witnesses and gateways could not stop several old disks; open for what they learned from release 1.0.0 |
+| [old-disks-before-the-raise](bug-old-disks-before-the-raise.md) | in format 5, witnesses and gateways could not stop several old disks; open for processes that still run release 1.0.0 |
+| [restored-with-its-memory](bug-restored-with-its-memory.md) | a leader from a snapshot of a running machine led on, though its witnesses knew better; open where one place alone knows, or it outgrows what it lost |
+| [third-voter-has-no-remedy](bug-third-voter-has-no-remedy.md) | a lasting refusal over old disks said that all that was needed ran |
+| [vouching-comes-unannounced](bug-vouching-comes-unannounced.md) | `entry retire` and `recover` did not say that a restart would need `holdout vouch` |
 | [false-resignation](bug-false-resignation.md) | the resignation of a false history's leader voided every promise in the true one |
 | [fork-is-forgotten](bug-fork-is-forgotten.md) | after hundreds of power cuts, a short history no longer knew where it left the true one |
-| [away-for-thousands-of-elections](bug-away-for-thousands-of-elections.md) | open: a log cannot prove a position of over 2,048 elections ago, and that host must be emptied |
+| [away-for-thousands-of-elections](bug-away-for-thousands-of-elections.md) | a log could not prove a position of over 2,048 elections ago, and that host had to be emptied |
 | [spliced-history](bug-spliced-history.md) | an old log led stores that were ahead of it, and money vanished |
 
 | the last copy | |
@@ -124,9 +127,9 @@ One entry for each bug that was found after release 1.0.0: how it showed, its ca
 | [failed-append](bug-failed-append.md) | a failed write ruined an intact store |
 | [damaged-index-stops-last-site](bug-damaged-index-stops-last-site.md) | damage to what can be made again stopped the last site |
 | [full-stores](bug-full-stores.md) | every store stopped at once when the disks were full |
-| [full-log-disk](bug-full-log-disk.md) | **open:** a log stops, and reads with it, if another program fills its disk |
+| [full-log-disk](bug-full-log-disk.md) | a log stopped, and reads with it, if another program filled its disk |
 | [two-damaged-copies](bug-two-damaged-copies.md) | two damaged copies did not mend each other, and an outdated one was deleted for a damaged one. **Open** where they cannot show that nothing is lost |
-| [wrong-file-put-back](bug-wrong-file-put-back.md) | another store's file of ids was believed. **Open** for ids from before the raise, and for a table of the same size |
+| [wrong-file-put-back](bug-wrong-file-put-back.md) | another process's file of the same name was believed. **Open** where release 1.0.0 ran last |
 | [last-site-files](bug-last-site-files.md) | the sweep of a last site's files, and the two dead ends that it found |
 | [slowed-move-never-resumes](bug-slowed-move-never-resumes.md) | a move that was slowed never resumed |
 
@@ -139,8 +142,8 @@ One entry for each bug that was found after release 1.0.0: how it showed, its ca
 | [torn-recovery](bug-torn-recovery.md) | a recovery from stores that crashed apart left transfers half applied |
 | [stale-past](bug-stale-past.md) | after a roll-back, a recovery went back to the day of the roll-back |
 | [recovered-file-is-refused](bug-recovered-file-is-refused.md) | a cluster file from after a forced recovery was refused by the other release |
-| [stores-taken-on-trust](bug-stores-taken-on-trust.md) | stores of different terms that could not go back were taken for one history; **open** if the operator names their site |
-| [no-common-position](bug-no-common-position.md) | intact stores that share no position cannot be recovered from; **open** |
+| [stores-taken-on-trust](bug-stores-taken-on-trust.md) | stores of different terms that could not go back were taken for one history. **Open** on a mistaken `--one-history` |
+| [no-common-position](bug-no-common-position.md) | intact stores that shared no position could not be recovered from. **Open** where a full disk has had to go on without a neighbour |
 | [backup-counts-ids-twice](bug-backup-counts-ids-twice.md) | a backup after a move counted settled ids twice |
 | [scrub-outvotes-the-right-copy](bug-scrub-outvotes-the-right-copy.md) | a copy of a wrong copy outvoted the right one |
 | [false-fence](bug-false-fence.md) | `recover` called the old voters fenced, and both sides paid |
@@ -156,10 +159,13 @@ One entry for each bug that was found after release 1.0.0: how it showed, its ca
 | [one-racing-clock](bug-one-racing-clock.md) | one clock that raced or was stepped ended holds early |
 | [stale-answers-bear-out-a-slow-clock](bug-stale-answers-bear-out-a-slow-clock.md) | a leader whose clock slowed while nobody answered set deadlines a second early |
 | [wrong-clocks-left-alone](bug-wrong-clocks-left-alone.md) | a few wrong clocks are believed once the rest are out of touch |
+| [clocks-that-differ](bug-clocks-that-differ.md) | a few wrong clocks choose among others that are set differently, and end a lifetime a little early |
+| [pttl-reads-high](bug-pttl-reads-high.md) | PTTL promised a lock's holder time that had passed already |
 | [recovery-forgets-the-stopwatches](bug-recovery-forgets-the-stopwatches.md) | clocks that were set ahead ended every hold at a recovery, and one that stood still barred it |
 | [racing-leader-drops-voters](bug-racing-leader-drops-voters.md) | a leader whose clock raced voted healthy sites out |
 | [stopped-clock-expires-nothing](bug-stopped-clock-expires-nothing.md) | a leader whose clock stood still released no hold, and kept the lead |
 | [time-stays-ahead](bug-time-stays-ahead.md) | setting most wall clocks moved every deadline, for good |
+| [old-ties-ignored](bug-old-ties-ignored.md) | clocks that were set during an election could end every hold, if the last leader had been cut off from most |
 | [flood-delays-holds](bug-flood-delays-holds.md) | full links stopped the release of holds |
 
 | replies | |
@@ -172,7 +178,9 @@ One entry for each bug that was found after release 1.0.0: how it showed, its ca
 | [unread-replies-pin-memory](bug-unread-replies-pin-memory.md) | 51 MiB of unread replies kept 390 MiB |
 | [connections-eat-memory](bug-connections-eat-memory.md) | what each connection kept, and garbage, took a gateway to 4.6 GiB |
 | [late-attempt-pays-twice](bug-late-attempt-pays-twice.md) | a frozen gateway paid again after the id was forgotten |
-| [empty-gateway-refuses](bug-empty-gateway-refuses.md) | open: a gateway that starts on an empty folder in an outage refuses what waits for its end |
+| [empty-gateway-refuses](bug-empty-gateway-refuses.md) | partly open: a gateway that starts on an empty folder, and can reach nobody who knows the time, refuses what waits |
+| [withdrawn-batch-runs-twice](bug-withdrawn-batch-runs-twice.md) | after two leaders had died, a pipelined write could run twice |
+| [waiting-replies-eat-memory](bug-waiting-replies-eat-memory.md) | replies behind an unanswered command passed the limit on memory |
 | [go-example-misreads-amounts](bug-go-example-misreads-amounts.md) | the Go example paid 64 for 0100 |
 
 | commands and scripts | |
@@ -200,7 +208,11 @@ One entry for each bug that was found after release 1.0.0: how it showed, its ca
 | [bug-witness-key-moves-the-lead](bug-witness-key-moves-the-lead.md) | a witness that makes every leader look badly placed |
 | [bug-witness-key-forks](bug-witness-key-forks.md) | why three witnesses cannot outvote a liar; open |
 | [bug-stolen-key-keeps-restarts-out](bug-stolen-key-keeps-restarts-out.md) | what the defences against old disks give a thief; open |
-| [false-era-bars-abandoning](bug-false-era-bars-abandoning.md) | **open:** a recovery that was numbered after a false era cannot be abandoned |
+| [false-era-bars-abandoning](bug-false-era-bars-abandoning.md) | a recovery that was numbered after a false era could not be abandoned |
+| [store-key-sends-a-layout](bug-store-key-sends-a-layout.md) | a forced recovery handed out a layout that one store had made up |
+| [store-key-stops-a-gateway](bug-store-key-stops-a-gateway.md) | one false position of a store stops a gateway until it restarts; open |
+| [gateway-key-moves-the-lead](bug-gateway-key-moves-the-lead.md) | a gateway can feign a cut link to each leader; open |
+| [stolen-keys](stolen-keys.md) | an independent attack on the table of stolen keys, and whether the cases still reach their aim |
 | [dependencies](dependencies.md) | what was checked for known flaws, and what could not be |
 
 | availability | |
@@ -210,12 +222,14 @@ One entry for each bug that was found after release 1.0.0: how it showed, its ca
 | [bug-two-waits-for-the-lag-bound](bug-two-waits-for-the-lag-bound.md) | three ways to pause writes for over 10 s after one loss |
 | [bug-holes-keep-a-cut-voter](bug-holes-keep-a-cut-voter.md) | a cut between followers was not worked around while every site had a store down |
 | [bug-flood-costs-copies](bug-flood-costs-copies.md) | one client's flood took five voters to one |
-| [bug-huge-write-on-a-thin-link](bug-huge-write-on-a-thin-link.md) | all writes waited while a huge one crossed a voter's thin link; open where the leader's own links thin under it, at three sites |
+| [bug-huge-write-on-a-thin-link](bug-huge-write-on-a-thin-link.md) | all writes waited while a huge one crossed a voter's thin link, or an earlier leader's, or its successor's; partly open |
 | [bug-split-votes-in-a-row](bug-split-votes-in-a-row.md) | two rivals at the ends of a slow link split the vote for 10 s |
 | [bug-thin-sites-take-turns](bug-thin-sites-take-turns.md) | two sites on thin links passed the lead back and forth, and dropped the sound one |
-| [bug-stall-behind-a-huge-write](bug-stall-behind-a-huge-write.md) | open: a leader's stalled disk and a huge write on thin links pause writes for up to 27 s; they could stop for good |
+| [bug-stall-behind-a-huge-write](bug-stall-behind-a-huge-write.md) | a leader's stalled disk and a huge write on thin links paused writes for up to 27 s, or for good |
 | [bug-reads-hang-behind-a-cut](bug-reads-hang-behind-a-cut.md) | reads failed behind a cut link, while writes worked |
 | [bug-stale-store-hides-an-outage](bug-stale-store-hides-an-outage.md) | a store that could never catch up passed for a copy, and hid the remedy |
 | [bug-status-term-falls](bug-status-term-falls.md) | without a leader, status showed a candidate's term, which could fall; open where nobody who knows answers |
 | [dead-site-called-slow](bug-dead-site-called-slow.md) | the history called a dead site too slow |
 | [bug-healthy-with-dead-store](bug-healthy-with-dead-store.md) | status said HEALTHY while a store was dead |
+| [bug-demo-restarts-too-soon](bug-demo-restarts-too-soon.md) | a demo that was killed and started at once came up without some processes |
+| [bug-writer-waits-for-the-manifest](bug-writer-waits-for-the-manifest.md) | one slow sync stopped a store's writer, though its memtables had room |

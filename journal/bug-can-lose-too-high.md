@@ -16,11 +16,10 @@ Below it, a link is now tried even while it is in use, and passes only with four
 
 **Tests.** Four rows of `TestDownfall`, and two in which one lost probe, or a limit with room, changes nothing; `TestATrickleWithLittleRoomForBurstsIsFoundOut`; and `TestSeedsThatOncePromisedTooMuch`. Seed 68 is as it was, and failed in none of 240 runs.
 
-**Still open.** One of 600 fresh lasting schedules, seed 1405, found the status too high, and then passed ten replays. A link that lost 5% of its packets passed for sound when the word was given,
+**Links that lose little.** One of 600 fresh lasting schedules, seed 1405, found the status too high, and then passed ten replays. A link that lost 5% of its packets passed for sound when the word was given,
 and 22 s later cost a voter. The estimate of loss forgets a stall within about 15 s.
 The second fix below covers that seed. A third counts one stall of 0.6 to 2 s for as many resends as are remembered, which is 40 s, and believes it of a link to a witness if another site sees no loss there.
-`TestALinkThatStallsNowAndThenNeverLooksSteady` shows both. What is left is links that are all late alike, as `TestLinksThatAllStallNowAndThenNeverLookSteady` shows, and a link that has shown nothing yet, which no status can foresee.
-To count the first against the links would hold every pause of a busy machine against them for 40 s, and with them `safe-to-stop`. That was not built.
+`TestALinkThatStallsNowAndThenNeverLooksSteady` shows both.
 
 **Cost.** After a link has stalled for half a second or more, "can lose" may be too low for up to 40 s, and `safe-to-stop` waits as long.
 
@@ -36,7 +35,37 @@ A site tells of an unproven link as if it lost 4% of its probes, which 1.0.0 rea
 That alone broke seed 831441: status expected the leader to act on a limit, which then lapsed. So a limit under 1 Mbit/s stands while the Control lane is slow, and `Downfall` also plays a leader that misses it.
 The first seed passed 16 of 16 runs with 0, 9, 20 and 40 more bytes. Seeds 505, 949, 1168 and 3873 had failed beside a thin link to an entry point, and now pass too. The tests are `TestALinkTooThinForItsControlLaneIsNeverProven`, `TestAPlaceIsUnprovenUntilOneOfItsLinksIsProven` and two rows of `TestDownfall`.
 
-**Cost.** 2 KB of padding every 3 s on each idle link. A witness whose gateway has not been heard at all is still judged by its probes alone.
+**Cost.** 2 KB of padding every 3 s on each idle link.
+
+## Links that were all late alike
+
+**Cause.** A site told of resends on a link only if most of its other links had none, since a busy machine makes them all late.
+
+**Fix.** A busy machine holds up the site itself too. So that excuse now counts only for a site whose tick has been 10 ms late within the last 64 s. At any other, three resends or one stall are held against a link whatever the rest do.
+That goes for a link to a witness too, so one that keeps pausing is not counted on. `TestLinksThatAllStallNowAndThenNeverLookSteady` passes, and `TestALinkThatKeepsResendingIsToldFromAHostThatPauses` has rows for both kinds of machine.
+
+**What was not enough.** At first each late answer was excused only by a pause in the 8 s before it. On starved cores "can lose" then stayed at 0 for over a minute, longer than before the fix.
+It then took a pause of 80 ms to show a busy machine. At a load average of 300, three stories of [the check](promise-check.md) waited in vain for "can lose 4", and had held before this fix.
+One log there told of rounds of 171 to 283 ms, and of pauses of only 24 to 60 ms. So a slight one now counts: `TestASlightlyLateTickShowsABusyMachine`. The records do not prove that this was the cause.
+
+**Cost.** If all links stall at once for 0.6 to 2 s, "can lose" is too low for 40 s, and `safe-to-stop` waits as long.
+
+## An entry point without a gateway
+
+**Cause.** Only gateways answered a trial. If an entry point's last one died while its link was unproven, nothing could prove it, and "can lose" stayed low. If it was proven, it stayed so whatever became of it.
+
+**Fix.** A log that hears no gateway at an entry point tries the link to its witness, which now answers. That can prove a link, or after 5 s put it in doubt, and sets no limit. A witness of 1.0.0 ignores it, so before format 6 only a link that is already in doubt is tried.
+`TestCanLoseIsNotTooLow` fails without it.
+
+**Cost.** A witness's key may send a log one more message, with which it can make its own link look sound or doubtful, as it could by its probes.
+
+## What cannot be fixed
+
+Take a link that stalls once in some time T, and a sound one. Until the first stall, every message arrives at the same moment on both, so any status says the same of both. A fresh cluster on sound links must say 4, so it says 4 on the other too.
+A longer memory only moves the question to a longer T, and holds a mended link's past against it for as long. `TestALinkThatStallsSeldomNeverLooksSteady` is expected to fail.
+
+Two cases are left by choice, since a pause leaves the same late answers as a stall. One is lateness on most links of a site that has itself lately been held up. The other is a rare stall of all links to one witness, which is also what its restart looks like.
+To blame the links there would have a busy machine say "can lose 0", and each step of an upgrade wait 40 s.
 
 ## The attempt to break it
 
@@ -52,12 +81,15 @@ Waiting longer for a voter behind such a link was tried too, and was no help: tw
 A second review read the second fix. It can only lower "can lose": the graph heeds it only where it is wary, and the loss that it tells of is that of one lost probe.
 
 A third review looked for a "can lose" that stays too low. With real processes it was right on an idle cluster, 14 s after each of four losses, and within 9 s of the sites' return. In a roll from 1.0.0 it was back within 5 s of each of seven restarts.
-By reading, one case lasts: an entry point whose only gateway dies while its link is unproven is not counted on until a gateway is back there.
+By reading, one case lasts: an entry point whose only gateway dies while its link is unproven is not counted on until a gateway is back there. That is fixed above.
 
 A fourth review **found that the third fix took pauses for links.** Two sites that had each paused once both told of loss between them. With real processes and two pauses of 0.9 s, "can lose" was 2 for 37 s; before that fix it was 4 again after 6 s.
 A stall now counts for 40 s only if both ends ran meanwhile. A site knows of its own pause, sees another's as a gap in the times of its probes, and takes a witness to have paused unless another site saw no loss there. It was then 4 again after 8 s.
 The test is `TestAStallIsHeldAgainstALinkOnlyIfBothEndsRan`. The cost is that a link's stall within a second of a pause counts as one resend.
 After the start, after each of four kills and after a restart, "can lose" was right as soon as before links had to be proven, within half a second either way.
-On a machine so busy that probes come 300 ms late, it is too low with and without these fixes, since those probes count as lost. `TestStatus` failed once on such a machine.
+On a machine so busy that probes come 300 ms late, it is too low with and without these fixes, since those probes count as lost. `TestStatus` failed once on such a machine, and [was wrong to](changed-fault-tests.md#teststatus).
 
 A fifth review only read that fix. It bears on no answer. Lost probes leave the same gap as a pause, so a stall that also loses 0.6 s of them counts as one resend, beside that loss.
+
+A sixth review asked whether the rule for links that are all late lowers "can lose" on a busy machine. Two demos under load shared four cores with four busy loops, one with that rule and one without. Both said 4 in each of 41 readings.
+When all links then stalled for 1 s, it said 0 for about 42 s with the rule, and 10 s without, which is the cost above. The tests that wait for the full figure allow 90 s. Three of them passed three times each, as did the outsider's `lasting3` once, and seed 68 twelve times.

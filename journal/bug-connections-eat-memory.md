@@ -47,3 +47,7 @@ A second run of 170 s had 900 that did not read, mostly of larger replies. That 
 The kernel had up to 2.6 GiB more in the buffers of all the machine's sockets. Linux limits those by the machine's memory (`tcp_mem`), and this one had 125 GiB. No machine of 4 GiB was tried.
 
 A third review read the change to three quarters, and found no hole: the total is checked by itself at each accept, and a limit on open files keeps its third in reserve.
+
+**A fourth review measured it,** with a gateway that was built to take its machine for one of 4 GiB. Of 19,000 connections over TLS, 900 read no replies, 40 sent MULTIs of 10 MiB and 4,000 left one of 48 KB open.
+Then all logs were frozen, and the rest sent reads, and behind them commands with large replies. **It peaked at 3,290 MiB,** and took a write at the end. Other such runs, of 3,000 to 13,000 connections, peaked at up to 3,419 MiB, and at 3,296 with the next fix.
+The heap's limit never rose near 15/16 of the machine, so that rule still rests on its unit test. The kernel's buffers were not counted. The review found [one more hole](bug-waiting-replies-eat-memory.md), which is fixed.

@@ -44,6 +44,8 @@ The old voters serve after a recovery only if one of these holds, and in format 
 1. **The hosts that were never told are a quorum.** That needs no old disk. They see a cut, through which a quorum must serve.
 2. **One host of the last site's half was told, and goes back.** The usual case is a last site with one witness, for which an empty disk does the same. Let that host restart instead, with no recovery, on the disk that it had when the copy was taken, while the others wait.
    Every host of the half answers in both runs, with the same disks and the same messages; all who differ are out of reach in the first, and may be dead in the second. In the second every voter and witness is there and intact, so it must resume unattended. So does the first.
+   For an empty disk, the second run is a witness that has lost its own. That cluster is not intact, so refusing it would be possible. But the README promises that an empty witness will do, and the story `last_witness_returns_on_an_empty_disk` demands it.
+   Refusing would stop every last site whose only witness loses a disk, and would leave the old disk as it is.
 3. **The last site was the founder, and goes back; one witness was told, and no other site; and all sites then answer.** That is a restart of the last site in which every host but one witness is there, and no one host may hold up all the others.
 4. **Several disks go back,** and then the same argument holds for them together.
 
@@ -67,11 +69,11 @@ The tests are `TestAGatewayThatMissedAnAbandonmentStopsNobody` and `TestARecover
 With real processes, a cluster that lost power after such an abandonment came back by itself, beside the fenced gateway.
 That review read the cases of two recoveries and of a restore, and found nothing. Two parts of the rule now have mutants, in `TestTheLogsTestMissesEachRuleOfALaterEra`.
 That left two ways to stay out of service. If every fenced gateway died first, `--abandon` saw nothing to abandon, and the hosts that had heard one needed a restart. It now asks the hosts what they have heard: `TestARecoveryIsAbandonedThoughEveryGatewayThatItFencedHasDied`.
-And a host that missed the abandonment heeded a gateway that had missed it too, until the command was run again, which needed every site. A log now passes the news on *(format 6)*: `TestHostsThatMissedAnAbandonmentLearnOfIt`.
+And a host that missed the abandonment heeded a gateway that had missed it too, until the command was run again, which needed every site. A log now passes the news on *(format 6)*: `TestHostsThatMissedAnAbandonmentLearnOfIt`, which fails without that.
 In either format the command needs only one log that knows, and a later recovery never gets the number of an abandoned one: `TestAGatewayThatMissedAnAbandonmentIsFreedThoughASiteHasDied`.
 An independent review found that this had made a new bug. A stolen gateway key could name the highest era. `--abandon` then recorded it for good, and no recovery could ever be numbered after it. An era that leaves no numbers is now not abandoned: `TestAFalseEraThatIsAbandonedDoesNotBarEveryRecovery`, which fails without that.
 A second reader had the thief name the highest era that could still be abandoned. Every true recovery was then numbered above that limit, so none could be abandoned again, and an honest gateway was called stolen. An era just after one that the logs know is now always accepted: `TestTheHighestEraThatCanBeAbandonedLeavesLaterOnesAbandonable`, which fails without that.
-A review of that fix found no harm in it, but [a sibling, which is open](bug-false-era-bars-abandoning.md): the thief names a still higher era to the recovery itself.
+A review of that fix found no harm in it, but [a sibling, since fixed](bug-false-era-bars-abandoning.md): the thief names a still higher era to the recovery itself.
 
 A third reader read the file `abandoned-era` and its use, and found no hole: only a gateway's word is ignored, only of eras that every log has renounced, and a file that cannot be read ignores nothing.
 
@@ -87,7 +89,7 @@ An independent review read both, and tried them in the simulator and with real p
   Nyc went back to a snapshot, and with real processes the same 100 were paid on both sides. The third way is now shut once any place has left for good: the story `old_disk_opens_no_fence_of_a_retired_site`, with a mutant.
   The layout does not say whether such a place was a site, so a retired entry point counts too. The cost is that such a cluster waits for the absent witness, or for `holdout vouch`, even when all its sites are back.
 - **An order that only lives on in memory** (by reading). Once all who were in its era had gone, `holdout recover` knew nothing of it. If its clock had been ahead, each new era was lower, and was stopped by the hosts that passed the order on.
-  And `--abandon` reported success, and freed nobody. Processes now name the order that they have seen, so the one outranks it and the other refuses: `TestAnOrderThatIsOnlyRememberedIsOutrankedAndNotAbandoned`.
+  And `--abandon` reported success, and freed nobody. Processes now name the order that they have seen, so the one outranks it and the other refuses: `TestAnOrderThatIsOnlyRememberedIsOutrankedAndNotAbandoned`, each half of which fails without its fix.
 - **An untrue remedy.** Hosts that have the order ignore each other, and status said "Mend the network". It now names the recovery: a case of `TestALastSiteThatRunsButHasLostSomethingIsToldWhatToDo`.
 
 These held. In the simulator: an empty disk in the place of the old one, and a restart of all hosts at every size, with two or three witnesses, one of them dead for 3 or 15 s.

@@ -14,6 +14,14 @@ A disk can fill all the same. A compaction then fails before it takes the room t
 
 **What failed.** At first a store stopped writing as soon as a second copy of its data would not fit. A quick client overshot that, and then no deletion could reach the disk.
 
+A compaction that was to free the room of deleted keys was tried only once. It is now tried four times: `TestACompactionThatFoundNoRoomIsTriedAgain`.
+We met that while looking for why `TestDeletionsGiveACrampedStoreItsRoomBack` timed out under the race detector, but it timed out afterwards too.
+
+An independent review ran eight of it at once on two cores, and found two causes. One was in [the tests' fake log](changed-fault-tests.md). The other was a real stall.
+With twelve runs Pebble begins a compaction of its own, and retries it at once if it has no room. One that the store had asked for then never got its turn. But a cramped store flushed its deletions only before it asked for the next, so they stayed in memory, and freed nothing, until something else forced a flush.
+The writer now flushes deletions itself. It waits twice as long for each run past twelve, since 24 on a cramped disk stop it. So after a long trickle of deletions that free too little, a large one can take a while to make room.
+`TestDeletionsAreFlushedWhileACompactionWaitsForRoom` fails without that. Both tests then passed 24 runs under the race detector, in six processes on two cores.
+
 ## The attempt to break it
 
 An independent review filled the disks of all ten stores to the last byte from outside, killed the stores, and started them again, twice. None started, so reads stopped too. A store now keeps a file `ballast` of 128 KiB or more, deletes it to start on a full disk, and takes back what is left. Reads then went on throughout, and writes resumed with room. `TestAStoreStartsOnADiskWithNoByteFree` shows it.

@@ -21,3 +21,5 @@ A fault that exhausts memory outside records would still cost two leaders for ea
 ## The attempt to break it
 
 An independent review read the undoing of a panic and the refusal's place in its batch, and found no reply that could be false. [Eight attacks on memory](bug-unread-replies-pin-memory.md#the-attempt-to-break-it), from one host and from two, killed no log.
+
+A later review found what that reading had missed: the changed batch [could run a write twice](bug-withdrawn-batch-runs-twice.md). That is fixed.

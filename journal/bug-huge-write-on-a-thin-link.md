@@ -1,7 +1,5 @@
 # One huge write stopped all writes while it crossed a thin link
 
-**Partly open.**
-
 **How it showed.** An independent review worked it out from the code, and a second showed it in the voting simulator. One voter of five has links of 2 Mbit/s, the leader takes one write of 4 MB, and another site dies.
 Writes had not resumed 10 s later, which breaks promise 5. No answer was wrong.
 
@@ -26,10 +24,41 @@ With real processes, five sites and one on 2 Mbit/s, 4 MB were served in 0.8 s b
 **Cost.** A write of over 640 KiB that follows no other within a second runs twice, and waits for at least 128 KiB of padding to reach each voter. 4 MiB need 7 Mbit/s to every voter, and 17 with a lag bound of 2 s.
 
 **What is left.**
-- Still open: a leader that has given way (below) cannot take back what it has sent. Its links are full until that has crossed, and of three sites they are needed if its successor is lost.
-  `TestWritesResumeWhileAnAbandonedHugeOneFillsTheLinks` is expected to fail. Closing those connections might cure it, and has not been tried. The lead may also return to it meanwhile, which cost a second pause of 6.2 s with real processes.
-- A link that thins, and a loss within 10 s that leaves no majority without its voter, are two failures within seconds. Writes wait until the huge one has crossed.
+- A link that thins, and a loss within 10 s that leaves no majority without its voter, are two failures within seconds. Writes wait until the huge one has crossed. That is [still open](#what-is-still-open).
 - If the leader dies while a write is crossing, its successor starts again, and may have to drop that voter for promise 1. One of the 120 schedules did, with a log of under 1 MB.
+
+## An abandoned write kept the links full
+
+**How it showed.** A leader that had given way (below) could not take back what it had sent. Of three sites its links are needed if its successor is lost, and 4 MB fill 1.1 Mbit/s for 29 s.
+
+**Fix.** A site that stops leading resets its Bulk connection to each site that it has sent an oversize entry, and that has yet to sync it. That empties the transport's queue and the kernel's. To Raft it is a loss of messages.
+The simulator loses what has not wholly left, and charges three round trips for the new connection.
+
+**Tests.** `TestWritesResumeWhileAnAbandonedHugeOneFillsTheLinks` demands what it did, and passes. The story `leader_takes_back_a_huge_write` has the mutant.
+`TestResetTakesBackWhatHasYetToCross` and `TestAbortLeavesTheKernelNothingToSend` use real TCP.
+
+**Cost.** A new connection, and whatever else was on the old one is sent again. A handover just behind a huge write can become an ordinary election.
+
+## A successor's links had not been tried
+
+**How it showed.** Found while attacking that fix. Of three sites, one follower has the write when the leader dies, so only it can be elected, and it must send the write to the other. With 1.2 to 2.8 Mbit/s between those two,
+writes paused for over 12 s in all four such schedules of the real servers.
+
+**Fix.** For an entry of over 1.1 MB the leader has each follower try its links to the others ([onward.go](../internal/lognode/onward.go)). A limit that would take over 5 s refuses the write, by that link's name.
+A follower that shows neither that nor the rate delays the write by 2.5 s, and does not refuse it, or a busy machine would. A follower that runs release 1.0.0 is not asked, but the others try their links to it.
+
+**Tests.** `TestAHugeWriteThatASuccessorCouldNotPassOnIsRefused`: in 40 schedules the longest pause was 0.9 s. `TestHugeWrites` still demands that sound links serve at the first try, and the sequencer has `TestAFollowerThatSaysNothingOfItsLinksOnlyDelaysALargeEntry`.
+
+**Cost.** Two new messages. Such a write waits two or three round trips more, for 128 KiB of padding on each link between followers, and 4 MiB need 7 Mbit/s there too.
+
+## What is still open
+
+Of three sites, the link to one follower thins to 1.1 Mbit/s just after its trial, 4 MB set out, and the other follower dies. Writes resume only when the entry has crossed, after about 29 s.
+`TestWritesResumeWhenALinkThinsUnderAHugeOneAndASiteIsLost` is expected to fail. At five sites, with every link thinned and a loss 0.1 s into the write, they resumed within 12 s. No answer is wrong.
+
+Each cure above was built, and none reaches this. The trial is over before the link thins. The voter that lacks the entry cannot be dropped, since it is needed. And the leader cannot take the entry back for good: the dead follower may have
+synced it, so the two survivors must elect the one that has it. We have no proof that no fix exists. An entry that [entered the log in pieces](bug-neighbour-latency.md) could be abandoned half way, and that was not built.
+A link between followers that was thin all along has the same effect, if its sender runs 1.0.0 or its trial shows nothing within 2.5 s.
 
 ## The attempt to break it
 
@@ -48,3 +77,16 @@ These held:
 A second review tried to make the 10 s cost a copy or an election on steady links, with real processes, and could not. Of 28 writes of 4 MB, none cost a seat, and the slowest took 6.1 s.
 All were served with the demo's delays (1.1 s), with round trips of 200 and 400 ms (2.7 s), and with every link at 7 to 10 Mbit/s. Beside a stream of 100 KB writes, one voter's link of 7.5 Mbit/s had four of six refused, and one of 5.5 all six.
 The demo's links have no slow start, so real TCP over long round trips is still untried.
+
+A third review attacked the taking back and the followers' trial, and found two holes.
+
+- **The followers' trial waited for format 6,** and need not. In format 5 the real servers paused for 15 s. The leader now asks each follower whose connection was welcomed by a later release than 1.0.0. One that is rolled back just then ignores the question.
+  `TestAHugeWriteThatASuccessorCouldNotPassOnIsRefused` has a seed in format 5.
+  A later review read release 1.0.0 for that case. A question or an answer that was queued before a rollback can reach it. It logs a bad message, keeps the connection, and changes nothing. No old message and no file gains a field.
+- **A silent follower could have a write refused on sound links.** What the leader's own links have shown lapses each second, until they are tried again. If the wait of 2.5 s ended just then, the write was refused.
+  It now waits up to 1.25 s more for that trial. The test is `TestAWaitForASilentFollowerDoesNotEndBetweenTwoTrials`.
+
+These held:
+- **A reset loses nothing that was counted,** by reading. Only appends, snapshots and the meter's marks use that lane between logs. A copy counts once its follower has synced it and said so, on another lane, and the old leader's log is left as it is.
+- **Real processes,** on a busy machine, with writes of 4,192,000 bytes: once with TLS, and once in format 5 beside a follower of 1.0.0. All 18 were served within 2.9 s: on sound links, with a one-way cut between followers, and with a follower paused.
+  With 2 Mbit/s between two followers, all four were refused by that link's name. No term changed, and no process logged a message that it could not read.

@@ -22,3 +22,11 @@ A host's huge writes are spaced out if any other host is among them. So a bulk l
 ## The attempt to break it
 
 An independent review read the change. Neither a gateway nor a leader writes the new field before its own layout has format 6, and without it both messages are as before. The pause is at most half of the deadline, so one client's next huge write is delayed and not refused; several that one host sends at once can run out of time. It ran no variation.
+
+## Many large values that expire at once
+
+The case `bad-neighbour` twice failed on a loaded machine, in the part in which 1,500 values of 1 MiB expire together. That was very probably its own limit of 200 s, which it reports as a wait of over a second.
+On starved cores light commands are delayed, so the budget of large writes stays near its least, 4 MiB/s, and writing those values alone takes over 300 s. Two runs there had not finished writing them after 198 s. The output of the two failures was not kept.
+
+The expiry was then timed by itself, at a load average of 170 to 190, with 988 such values written through three gateways. The others' worst wait was 0.20 s just before it, and 0.24 s during it. No hold was over 0.10 s late.
+The whole part, on calmer cores, had a worst wait of 0.11 s. Nothing was changed.

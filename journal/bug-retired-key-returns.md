@@ -34,3 +34,6 @@ The test of the fix fails without it.
 
 A second reading tried a signature by an admin on each retirement, as [the order for a recovery](bug-fenced-voters-revive.md) has. It does not help: the thief need show no retirement, only hide its own, and the two runs above are the same without one.
 The two further cases come down to those runs too, once the thief calls during the cut.
+
+A third reading asked whether the gateway could insist on a witness's word instead, or go without service in the first run. It cannot: the last site serves when every witness is dead, and its gateway must come back from a restart by itself.
+That run needs no retirement at all. A copy of the case with the other logs killed shows the bug, so the case still reaches it.

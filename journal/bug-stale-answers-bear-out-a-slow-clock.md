@@ -15,22 +15,29 @@ or leap several times a second, and now and then nobody is heard. It measures wh
 
 **Cost.** None on right clocks and links within the 300 ms that are required. Where most answers take over 0.4 s, or half the clocks are ahead of the leader's and gaining, commands wait for a further round trip.
 
-## The bound
+## Why they must wait
 
-A leader stamps by its own clock while most places bear it out, and so at least one right clock does. That clock's answer was given one way ago, and arrived at most two ticks ago: the stamp is behind by at most 100 ms and the way back.
-The leader may run 100 ms past that answer and half its trip: the end is ahead by at most 100 ms, and by what half the trip is more than the way back. Together that is 0.2 s and less than a round trip.
-This leaves out the grain of the ticks, so the figures that we rely on are the adversary's. In 450 stories for each length of trip:
+Those fixes left 0.2 s and a round trip: 228 ms was seen on links of 70 ms. The leader stamped by its own clock while the last answers bore it out, and learned that it had gone wrong only from the next.
 
-| longest round trip | 10 ms | 70 ms | 300 ms |
-|---|---|---|---|
-| earliest end | 190 ms | 228 ms | 343 ms |
+Take a leader that answers a HOLD without news from the others that was sent after the HOLD arrived. If its clock has stood since the last news, all that it sees is as if the HOLD had come that much earlier, and it must give the same deadline.
 
-**It cannot be zero unless commands wait.** Take a leader that answers a HOLD by its clock, without news from the others that was sent after the HOLD arrived. If its clock has stood since the last news, all that it sees is
-as if the HOLD had come that much earlier, and it must give the same deadline. So every command that sets a deadline, or meets one, would have to wait for a round trip to most places, and the commands behind it in its stream too,
-on right clocks as on wrong ones. That is what a leader in doubt does, and on the bench it is then never early. We have not made it the rule: it would at least double the latency of every payment beside a hold.
+**The fix** takes the own clock out of every lifetime. It needs no format.
 
-**What is left.** The ticks come from the process's timers. If those slow down with the clock just as the answers stop, the leader is as one that was frozen: only the dates on requests show it, in format 6.
-A place whose answers pause for a second is out of touch, and on links near that length the wrong clocks can be left as most: with trips of up to 0.9 s, 3 stories of 300 went ahead, by up to 19 s.
+- The log's time is only what most places have shown, so no end comes early.
+- A batch that sets a deadline, tells the time or has a script waits until that time has reached a round that was sent after it, so no stamp is behind. Meanwhile the leader asks every 4 ms (but not over links that lag by 0.2 s), and all that wait share those rounds. Other gateways' batches pass it.
+- Any other batch runs at once, unless one of its keys or holds has a deadline between the log's time and the own clock's. Then it waits until the log's time has passed that, so nothing is late on right clocks. Reads did so already.
+- Ids and streams still age by the own clock, within the old bound. They have slack for that.
+
+**Tests.** `TestALeadersClockThatHasJustGoneWrongEndsNothingEarly` lost 125 ms, and the adversary now allows no loss at all. `TestOnlyATimedBatchAndItsStreamWaitForARound`, `TestACommandThatMeetsAnUnconfirmedDeadlineWaits`,
+`TestAStreamIsForgottenByThePresent` and `TestACommandWithADeadlineWaitsOneRoundTrip` show the parts. The whole-system judge no longer allows 0.2 s.
+
+**Cost.** On the demo, HOLD and SET with EX went from 43 ms to about 69, and a lone TRANSFER stayed at 44. A gateway's writes run in order, so where a fifth of payments are holds, nearly all wait: at the pipelined peak the rate was carried, but
+a write's median went from 50 ms to 78, and its p99 from 61 to 97. **That misses the target of floor + 25 ms.** [The figures](../docs/performance.md#the-wait-for-the-time). The log's time is up to 50 ms and a way back behind, so holds are released that much later.
+
+**Cheaper cures that do not hold.** They were reasoned about, and not built.
+
+- *Stamp at once, check during the commit, and hold the stopwatch back if the stamp was behind.* A delay on a link looks the same, so each would make all open lifetimes longer for good. And a leader may die between the commit and the check.
+- *Release holds a fixed time late.* No fixed time covers a leader whose machine was paused together with its timers. A gateway's date on the request shows that, but it is one more clock, and may be of the same minority.
 
 ## The attempt to break it
 
@@ -45,8 +52,10 @@ A new leader now waits, for 2 s at most, while those in touch differ about the t
 An independent review raised the format on the demo while three clocks, the leader's among them, were 2 h ahead, 2 h behind, ten times too fast, or at three tenths. Of five holds in each run, none was seen to end early.
 [Forced recoveries](bug-recovery-forgets-the-stopwatches.md) showed two bugs.
 
-It then tried to end the 0.2 s, which stays a known issue: `TestALeadersClockThatHasJustGoneWrongEndsNothingEarly` loses 125 ms, and is expected to fail.
+**The wait** was attacked by another independent review, which found that [PTTL told more than was left](bug-pttl-reads-high.md). Otherwise:
 
-- **A leader that is never sure of its clock** was built, and run on the bench. The adversary then ended nothing early, in all of its 180 stories. But on right clocks, with round trips of at most 70 ms, commands waited up to 100 ms before they ran. We did not keep it.
-- **Expiry that lags by the bound** was not built. Every key would outlive its deadline by over 0.2 s, on right clocks too, which is a wrong answer of its own. Holds have a second of grace, but a lag would take a third of that from a burst of expiries,
-  and let a CAPTURE succeed after the deadline.
+- On the demo, twelve clients set keys and watched them end through every gateway, by EXISTS, STRLEN, TTL, SET XX and a script. A minority of clocks, the leader's among them, raced, crawled and were stepped: in format 6 at five sites, two and one,
+  in format 5 at five, two and one, and with new sites among entry points on 1.0.0. No key ended early or late.
+- In one run of format 5 the faults had left four of the five clocks in touch wrongly set. Keys then ended up to 0.9 s early and 0.5 s late, which is [the limit before the raise](../docs/protocol.md#the-logs-time). With only two of the five, none did.
+- Beside four clients that only ask TIME, PTTL or an empty script, an INCR at the same gateway took 71 to 81 ms instead of 44. At another gateway it took 46 or 47 instead of 45.
+- 150 mixed schedules and 150 with wrong clocks passed with no tolerance. SCAN and WATCH near a deadline, the order within a stream and retries were otherwise only read.

@@ -11,6 +11,8 @@ The command then refuses such stores, as [the guide](../docs/maintenance.md#the-
 
 **Test.** `TestAPastThatTheFirstReleaseLeftBehindIsDropped`. With the rule forced on in the other tests of `rewind_test.go`, no crash or power cut cost a store its past. The review's case was then refused, with real processes.
 
+`deploy/roll` now also removes the past when it installs 1.0.0, where its links kept old tables on the disk for good: `TestARollBackRemovesTheStoresPast`.
+
 **Cost.** Until the first election in format 6, a redo log whose end is damaged, or was left out for want of room, costs the older checkpoints too.
 
 ## The attempt to break it

@@ -22,7 +22,12 @@ So a signature now only makes a word count for more, and never for less.
 Signed positions were not built, since they fail in the same way. A word that cannot be checked must be heeded or ignored, whoever sends it. To ignore it is safe only if every honest word can be checked on every old disk,
 which takes one key for the cluster's whole life, from before its first write. A cluster of 1.0.0 has none, and every log would have to hold it, so it could not be replaced after a break-in there. For a new cluster that is not shown to be impossible.
 
-**The cure.** [Replace the authority](../docs/security.md#replacing-the-authority), and restart the hosts that are out. If the key was a store's, restart the gateways first: by the code, they remember a position that it has forged, and repeat it. Status names whose word keeps a log out. Do not run `holdout recover` on one voice that you cannot account for.
+**The attempt to outvote one voice.** We let a log ignore a lone word once it had heard every other site. `TestAStoreThatIsAheadStopsItsLog` failed: a last site led on, though its own store or its gateway knew of later writes.
+
+**The cure.** [Replace the authority, and restart the logs and witnesses](../docs/security.md#a-false-word). That loses nothing if the word was true and its process still knows it, since that says it again.
+Status used to advise only `holdout recover` here, which is what a thief would want. If writes have stopped on one voice that is no log's, it now names that process and this cure.
+`TestTheCureThatStatusNamesForAFalseWordLosesNothing` plays it with real processes, against a thief who goes on lying, in about 16 s from start to end. At first a log that merely lagged hid the cure, since the honest peers ahead of it counted as voices. That test failed now and then for it. Only a word that no log bears out counts now.
+While writes go on, status does not name the voice: a log that catches up hears such words all the time.
 
 **The tests.** `TestOneFalseWordKeepsARestartedWitnessOut` in `witness` and `TestOneFalseWordKeepsARestartedLogFromLeading` in `voting`, both expected failures. A log that is told of a recovery is from the code alone.
 
@@ -33,3 +38,8 @@ It left the gateways, which do know of positions from their reads, and tell of t
 
 The argument above holds only for words that anybody can make up, so this is not shown to be incurable. If leaders signed each position that they release, a thief could only repeat true ones. That was not built.
 It needs a signature or a link of a hash chain in every reply and every store's mark. And a word would have to be ignored if its signer's authority has been replaced since, or if it has no signature, like all that was written before. Each such word may be the only one that tells of lost writes.
+
+A second review tried to complete the proof, and got half of it. For a host on a disk that release 1.0.0 wrote, no fix exists: that release left nothing with its stores, witnesses or gateways that a thief there could not make up,
+so the honest word and the false one are the same bytes. For later disks a fix does exist in principle. Logs would sign each released position and each fence, and every replaced authority would stay trusted for such words alone.
+Only a thief who had once had a log's key could then lie. It was not built: the signature would have to survive every way in which a store comes by a position, such as a copy, a rewind, a salvage or a restore,
+and wherever one dropped it, a true word would be ignored and writes lost. This bug loses none.

@@ -15,6 +15,12 @@ can count the vacancy by them. A skew of zero adds no byte, and deadlines are st
 **Cost.** `TIME` can go back. A batch or a read is 9 bytes longer. A leap of both of a machine's clocks that its process's timers did not see is not counted. That is what makes the demo's steps harmless, and it is also what
 a suspended machine sees: if half of them are suspended together, as a laptop with the demo is, lifetimes end late by that long.
 
+## Before the raise
+
+In format 5 the bug is as it was. Release 1.0.0 reads an entry's one time both as the time of day and as the measure of lifetimes, and it may still lead, or be rolled back to.
+A leader that kept that time from following the clocks would give wrong answers to `TIME` and `EXPIREAT` instead, and the next leader on 1.0.0 would make the leap all the same.
+`TestSettingEveryClockEndsNothingEarlyBeforeTheRaise` is expected to fail.
+
 ## The attempt to break it
 
 An independent review read every place that carries the skew: entries, stores, reads, backups, restores and a recovery from the stores. It found none that drops it. No test had shown that the deadlines of release 1.0.0 last.

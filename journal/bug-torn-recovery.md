@@ -12,7 +12,7 @@
 - With no such index the command refuses. `--accept-torn` does nothing any more.
 
 It is in force at every site that has more than one store, since any site can be the last that is left, without notice.
-While a neighbour is down, a store keeps eight checkpoints: the oldest four with up to 1 GiB of redo log, for where that neighbour stands, and the newest four, for when it has caught up. A disk that stays too full for writes for 15 s gives all of them up, but not while its log is away.
+While a neighbour is down, a store keeps eight checkpoints: the oldest four with up to 1 GiB of redo log, for where that neighbour stands, and the newest four, for when it has caught up. A disk that stays too full for writes for 15 s gives all of them up, but not while its log is away, and [keeps in step](bug-no-common-position.md) instead.
 
 **Weighed, and not built.**
 
@@ -33,7 +33,7 @@ Tables that a compaction has replaced stay for a few flushes, or about a minute 
 **What is left.** The last two seconds or so of writes, which the stores had only in memory, are lost whole. A site with one store keeps no past, and goes on from its last flush as before. The command refuses in [a few cases](../docs/maintenance.md#the-last-log-is-lost).
 
 **Before the upgrade is finished.** The fix at first waited for format 6, and an independent review met the refusal there. It now begins with the new binary. A store asks for its neighbours' ranges by a flag that 1.0.0 does not heed, and is told them only then.
-`TestStoresThatCrashApartComeToOneStateBeforeAnUpgradeIsFinished` and `TestNoPastIsOfferedToTheFirstRelease` show that. The price is a step in a roll-back: 1.0.0 never removes the links, so [the operator does](../docs/upgrades.md#upgrading).
+`TestStoresThatCrashApartComeToOneStateBeforeAnUpgradeIsFinished` and `TestNoPastIsOfferedToTheFirstRelease` show that. The price is a step in a roll-back: 1.0.0 never removes the links, so [`deploy/roll` does](../docs/upgrades.md#upgrading).
 To drop them at every orderly stop was weighed, but stores that are stopped one after another also stand apart. A neighbour that still runs 1.0.0 counts as one that is down.
 
 ## The attempt to break it

@@ -27,12 +27,19 @@ With real processes, five pairs of harmed files at a last site were mended with 
 
 **What failed.** At first `ids-tail.hashes` was not synced. After a power cut it then lacked just the blocks that it was needed for.
 
-**Open: where they still refuse,** although everything may be intact in one or the other, because nothing shows that it is.
-`TestCopiesThatHaveEverythingBetweenThemButCannotShowIt` is the expected failure, with a case of each. No fix was built for any of them.
+**The third fix: [ids that stand in](../internal/store/standin.go)** *(format 6)*. Both have lost ids, and one does not know which: its index is damaged too, or so is `ids-tail.hashes`, or it crashed within a flush of writing a new index, or the damage is from before the upgrade.
+If that copy is no further on than the other, each id that it can read, and that has not lapsed at the other's position, must be in the other too. So if it has as many such ids of each fingerprint as the other has lost, beside those that the other can read, they are the same.
+The test is the case "ids, and the list of hashes of the copy that is behind", and "one id, which the copy that is behind cannot tell" must still refuse. It costs two more readings of the partition's ids.
 
-- The ranges of keys of two bad blocks overlap or touch. A block of a new, small table can span many partitions, and nobody knows which keys it had. A fix would have to know which entries of the log each table covers, and merge table by table.
-- Both have lost ids, and one does not know which: its index is damaged too, or so is `ids-tail.hashes`, or it crashed within a flush of writing a new index, or the damage is from before the upgrade and among the newest ids. That it can read an id with each fingerprint that the other has lost would be no proof: that may be another id, or an earlier use of the same.
-- One has lost its newest table, or its whole MANIFEST. Its position and the extent of its ids are then unknown, so it supplies nothing. A bad record in the MANIFEST is nearly as bad: it then stands at an earlier index, which the log may not reach, and whose tables may be gone. A fix would have to make a MANIFEST from the tables, and tell the live ones from those that a compaction had replaced.
+**Open: where they still refuse,** although everything may be intact in one or the other, because their files do not show that it is.
+`TestCopiesThatHaveEverythingBetweenThemButCannotShowIt` is the expected failure, with a case of each. In each, two histories leave the same readable bytes in both stores, and call for different answers.
+
+- **The ranges of keys of two bad blocks overlap.** Copy A has lost an old block, and B a block of a newer table. For a key of A's block, B's older table has a value. Either B's bad block had a later one, or it did not, and nothing that can be read differs. Had that write come after A's position, the log would bring it; had it come before, it is in both bad blocks, and gone. A table does not say which entries it covers.
+  We worked out how to tell by Pebble's sequence numbers and the marks in other tables, and did not build it: a compaction zeroes those numbers, and can take a flush's mark down while its records stay above, so an old table would pass for a new one.
+- **The copy that cannot tell its losses is the one that is further on.** It can read an id with the fingerprint that the other has lost. Either that is the lost id, or it is a new one, and the lost id was in both bad blocks. A record does not say when it was settled. That is unlikely, but a retry of the lost id would pay twice.
+- **One has lost its newest table, or its MANIFEST,** or a record of that. A table in its folder has a key that lay in the other's bad block. Either the table is live, or a compaction had replaced it, and dropped the key together with its deletion, and the file was still to be removed. Only the MANIFEST told which, and whether a table is missing.
+
+That proves only that no rule can mend such stores from their own files. The log between their positions would settle some of the second case, and more could be recorded beforehand: the entries of each table, a second MANIFEST. Neither was built. Each would mend some pairs of faults, and leave those that hit the new record too.
 
 ## The attempt to break it
 
@@ -58,3 +65,7 @@ A second reader compared the check of the tables' sizes with Pebble's source. It
 
 A later review attacked the rule that a damaged database makes no room on the offer of a store that is out of service. Two such stores, both short of room, began their copies, and then lost power together three times at random moments, with new damage after the first two.
 In 10 of 10 runs both ended with all the data. That was before the patches, and it missed the sibling above.
+
+A second reader went through the third fix, and found no way for it to forget an id. Its test fails without it, and the two cases that must refuse fail without the count of fingerprints.
+**It found one hole, by reading.** Ids that stand in are written under the position of the copy that lost them, so the history of the copy that they came from was checked only if that had answered before. Of three damaged copies, one of another history that answered late could have given an id its other outcome.
+Only a copy whose own pieces were taken now stands in. `TestOnlyACopyWhosePiecesWereTakenStandsIn` shows that rule; the wrong answer itself was never staged.

@@ -21,25 +21,30 @@ Three siblings were fixed with it:
 They pass now that a message has it once. The first had shown [a real bug](bug-thin-sites-take-turns.md), and [another](bug-stall-behind-a-huge-write.md) was found near the second.
 
 **Tests.** `TestACopyOfADiskThatDrawsTheSameTerm` and `lineage_test.go` in `voting`; `TestAPartitionFromAnotherHistoryIsNeverServed`, `TestAStoreOfAnotherHistoryIsNamedWithItsRemedy` and `TestAnotherLeaderOfTheSameTermIsNotFollowed`.
-The simulator's judge checks every log's marks, with the mutants `lineageRules`. Its runs end when a second history begins, so `twoHistoryRules` are caught by those tests. The Spin model has one old disk, and so no second history.
+The simulator's judge checks every log's marks, with the mutants `lineageRules`. Its stories end when a second history begins, so `twoHistoryRules` are caught by those tests. `TestTwoHistories` goes on with both, and Spin's `marks.pml` has any number.
 
 **Cost.** Ten bytes in most messages between hosts, in each entry that a store is sent, and in a store's answers. A log that meets another leader's entries of one of its own terms refuses until it is restarted, even if its history is the true one.
 
 **What is left.** Two marks are the same once in 2⁶⁴. Two terms that both began in format 5 are told apart only by their leaps, since nothing may be written that 1.0.0 cannot read.
-A leader that is brought back with its memory, and not only its disk, goes on under its old mark.
+A leader that is brought back with its memory, and not only its disk, goes on under its old mark: [that has its own entry](bug-restored-with-its-memory.md).
 
 ## The attempt to break it
 
 An independent review looked for comparisons that leave the mark out, and found three in `holdout recover`. Each is fixed, and has a test that failed before:
 
 - Stores of one site at different indexes were put together if they had taken as many writes, though they had different marks for one term: `TestStoresOfTwoHistoriesAreNotPutTogether`.
-- So were stores of different terms, which is how two histories usually look. They now go back to one position, which each must come to: `TestStoresOfTwoTermsGoBackToOnePosition`. Those that cannot go back are [taken only on the operator's word](bug-stores-taken-on-trust.md).
+- So were stores of different terms, which is how two histories usually look. They now go back to one position, which each must come to: `TestStoresOfTwoTermsGoBackToOnePosition`. Those that cannot go back are [compared by their last writes](bug-stores-taken-on-trust.md).
 - No loss was shown for another leader's writes in the founder's last term, if they were fewer: `TestFewerWritesOfAnotherLeaderOfTheTermAreLost`.
 
 A second review read those fixes. An era that is founded on stores names their last term in the layout only if that term has a mark, so nothing new is written in format 5. A store is moved to the era's end before it is judged by that.
 The case `upgrade-at-the-last-site` held.
 
-By reading, a crash after a mark is drawn is harmless, since a term is never stood for twice. The simulator still has no run that goes on with two histories.
+By reading, a crash after a mark is drawn is harmless, since a term is never stood for twice.
+
+The simulator's runs with two histories came later, and found a bug. A false leader's first heartbeat moved the markers of witnesses that knew better, just before it heard them and resigned. Once it was stopped, they refused the true history's last site.
+A leader now gives a witness no marker until that has answered a probe: `TestAWitnessIsGivenNoMarkerBeforeItIsHeard`. That can put off a returning witness's first marker by 0.2 s. Then 2,000 seeds passed.
+
+A further reading found no hole in the mark's new place in a store's answer, in the rule that no voter believes a resignation of a term that it has not reached, or in a store's dropping a past that has no mark.
 
 A later review checked the leaps by arithmetic, and ran nothing. No leap reaches the middle of its era, where a host would stop following it. They run out after some 4,000 in the first era, and 2,700 in a later one or in format 5.
 The term that status shows could fall at a recovery that was ordered by a clock from before 2026, or from before the last recovery, since five leaps pass the next era's lowest.

@@ -1,6 +1,6 @@
 # A witness that lies to both of two sites
 
-**Open. No quorum of three witnesses can cure it.**
+**Open. No rule for quorums can cure it.**
 
 **How it showed.** In the case witness-key-forks, two sites were left, and a cut left each with one honest witness. A thief with the third witness's key said yes to both.
 Each dropped the other, the same 100 were paid twice, and one payment was gone after the cut had healed.
@@ -28,3 +28,14 @@ So would one cut that leaves a witness on each side, and the thief could stop ev
 An independent review went through the argument, and found no gap in it.
 A second reading attacked its premises. The five promises do not demand steps 1 and 2, since those are two deaths at once, so a panel that must be unanimous would keep them, and would stop the liar.
 But it breaks no tie in any cut that parts the witnesses, and a witness that falls silent just as a site dies would stop writes until an operator forces a recovery. That trades a loss that takes a thief for one that does not, so it was not built.
+
+A third reading built that panel, since a cost in availability is no reason to keep a wrong answer. The test above then no longer showed the bug, so the argument had a gap. But the bug was still there, and this closes the gap with failures that come one at a time:
+
+1. Cut off a, and 15 s later b. The sites cannot tell that from their deaths, and must go on with x alone.
+2. By promise 5, B must now outlive A, and A must outlive B. Each has only x to ask.
+3. Cut A from B, and let x answer each as it would if the other had died.
+
+`TestAWitnessThatAgreesWithBothSidesOnceTheOthersAreCutOff` first shows both halves of step 2, and then the fork. It forks with the unanimous panel too. That panel also failed 16 stories, among them `split_down_the_middle`, and was dropped:
+it asks the thief for two more cuts, and stops clusters that have no thief.
+
+The case itself has printed "held" since heartbeats have marks, which [it cannot read](stolen-keys.md#do-the-cases-still-reach-their-aim).

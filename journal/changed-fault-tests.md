@@ -449,3 +449,159 @@ That witness is then up for the rest of the plot, so these schedules do not try 
 It failed now and then under the race detector. It lets a partition linger for an hour, and counts on a restart to end that. But if the crash comes before the new layout is on the store's disk, the hour begins again, and the test waits in vain.
 The restarted store now lingers for a millisecond, so only its log's absence can keep the partition. The demands and the limits are the same. Of 24 processes on eight cores, six did not finish six runs in 20 s; with the change all did, given 30 s.
 A second reader, who only read it, agrees that the test was wrong, and finds it as strict. It still fails without its fix.
+
+## A lineage that keeps every term
+
+`TestASiteThatWasAwayForThousandsOfElections` was an expected failure that thinned a lineage by hand. It now holds 5,000 elections at a real node that trims its log, demands the same of the snapshot, and also that a store and a gateway are taken back.
+The tests of a forgotten fork no longer demand that the lineage is bounded, and the test of an unprovable position cuts its gap by hand. The mutant "no leap is forgotten" edited code that is gone, and is now "no term is forgotten".
+Checked by an independent review: as strict. The bound that they no longer demand was the bug.
+## The tests of stores that are an election apart
+
+`TestStoresOfTwoHistoriesThatCannotGoBack` was an expected failure. It has the same stores, and now demands the refusal with `--from` too.
+`TestStoresOfTwoTermsGoBackToOnePosition` demanded that a store which cannot go back is used on `--from` alone, which was [the bug](bug-stores-taken-on-trust.md). Its faked stores now name the same last write, as real ones do. It demands the same ends.
+Both were checked by an independent review: needed, and as strict. The first's old demand, on an operator's word, is back as the expected failure `TestAMistakenWordJoinsNoTwoHistories`.
+
+
+## `TestARecoveryThatWasNumberedAfterAFalseEraCanBeAbandoned`
+
+It was an expected failure, in which the recovery went ahead on the gateway's false era, and then could not be abandoned. [The fix](bug-false-era-bars-abandoning.md) refuses that era before anything is fenced, so the scene cannot be set as it was.
+With the same era, the test now demands a refusal that names the gateway and gives no order, and that the recovery goes on once it is stopped. It demands the abandonment itself for the highest era that is still followed, and tries a witness and a store too.
+Checked by an independent review, which read it: the change was needed, and it is as strict. The old false era can no longer leave a gateway fenced, and the abandonment is demanded at the worst era that still can.
+
+## The tests of a full log disk, and of stores with no past
+
+`TestReadsGoOnWhenAnotherProgramFillsTheLastLogsDisk` and `TestStoresThatCrashApartWithNoPastCanBeRecovered` were expected failures. They have the same faults and demands, and now fail where they reported the bug.
+The stand-in for `ssh` now moves `/var/lib` into the machine's folder too, since `deploy/roll` removes a folder there.
+Checked by an independent review: both are as strict as before, and the stand-in only gains a path.
+
+## The stores' fake log
+
+It repeats an Apply when a store reports no progress, and rested for 20 ms from before it made one. Under the race detector a large one takes longer than that, so reports queued up faster than they were read, and a test never heard of a flush that had long been made.
+That was one cause of the timeouts of `TestDeletionsGiveACrampedStoreItsRoomBack`; [the other](bug-full-stores.md) was the store's. The rest now begins once the Apply is sent. No limit, workload or demand has changed.
+The helpers `recoverFrom` and `recoverAt` now carry a position's mark into the era, as a real recovery does.
+Checked by an independent review, which read them: both are as strict. A new Apply is still sent at once, and a repeat still comes for as long as the store reports. The mark is zero in every test that sets none, and otherwise is one more thing that must match.
+
+## Two tests that order a store to align
+
+`TestStoresWhoseLogDiesKeepAPositionInCommon` and `TestAnAccountIsMadeToAgreeWithItsHoldsJustOnce` wrote their orders by hand, without a time. A store now refuses an order whose time is not its entry's, so they name that, as a real recovery does. Their demands are the same.
+Checked by an independent review, which read them: as strict.
+
+## `TestStatus`
+
+It read the headline once, just after the drop, and demanded "can lose 3". On a starved machine probes come late, and status must then promise less: the test failed on a right answer.
+It now reads the text and the dashboard until each has that very headline, and fails at once on "can lose 4". That the figure is right as soon as the drop shows, and 2 s after a start, is now demanded in virtual time, by `TestCanLoseIsNotTooLow`.
+
+Checked by an independent review. It was needed, since the old demand was of a moment at which a lower figure is right. The headline is demanded word for word, and one that is too high still fails at once. Its wait of 90 s outlasts the 40 s for which a stall is remembered.
+
+## Huge writes, and links that are all late
+
+- `TestWritesResumeWhileAnAbandonedHugeOneFillsTheLinks`, `TestALeadersDiskStallsWhileAHugeWriteCrossesThinLinks` and `TestLinksThatAllStallNowAndThenNeverLookSteady` were expected failures, and now must pass with the same stories. The second no longer first asks for 39 s, which its 10 s imply.
+- The simulator's network can reset a bulk lane, as the transport now does.
+- `successors_outwait_a_huge_write` is unchanged, but [the early resignation](bug-stall-behind-a-huge-write.md) now carries it without the doubled patience. That rule's mutant has moved to `two_successors_outwait_a_huge_write`.
+- The row "all links, often" of `TestALinkThatKeepsResendingIsToldFromAHostThatPauses` demanded no loss of a site that never paused, which was [the bug](bug-can-lose-too-high.md). The row "a busy machine" demands it of one that does.
+- `TestWhatAnEntryPointMaySend` lets a witness send a `LinkReport`.
+- The mutants of the early resignation, and of staying when every log is full, match new source text, and are caught by the same stories.
+
+Checked by an independent review, but for the last line, which is its own. All were needed.
+- The three former expected failures demand what they did.
+- The simulator's reset loses what the real one must, and charges for the new connection. The real one may lose a little more, as any broken connection does.
+- The old story still runs, and the moved mutant was seen to be caught by the new one.
+- The reversed row demands more, and the row "a busy machine" keeps its old demand.
+- The list of what a witness may send is still exact. A gateway beside it could always send that message, and a witness's sets no limit that seats or the lead go by.
+
+Another independent review checked the two mutants with new source text. The change was needed: one's old text is gone, and the other's now occurs twice.
+Each takes out the same rule as before, and no other. Their stories and demands are unchanged, and both were seen to be caught.
+
+## The log's time is only what is confirmed
+
+The bench of `logtime` now has two kinds of command. Its old demands on what is ahead, what is behind and who waits are made of the leader's estimate of the present, which is what the log's time used to be. Lifetimes are measured by the log's time, from commands that wait for it.
+The adversary allowed 0.2 s and a round trip, and now nothing. It also asks between ticks in half of its stories, and has links of 0.9 s. `TestALeadersClockThatHasJustGoneWrongEndsNothingEarly` was an expected failure, and keeps its story.
+`TestAWildAnswerChangesNothing` names the last round by its number, which is no longer the tick. The whole-system judge allowed a lifetime to end 0.2 s early once a clock had erred, and now allows nothing.
+
+Checked by an independent review. The changes were needed, and none is looser than before. The adversary, and the tests of the two waits, fail when their parts of the fix are taken out.
+But two tests let a lifetime end early without a mark. `TestClocksThatDifferEndNothingEarly` keeps its stories and its bound, has three more, and is now [an expected failure](bug-clocks-that-differ.md).
+The bench's `expectTrue` allowed twice its tolerance, and now allows nothing, but in two cases: one clock of two stops, which is no minority, and one that is now marked as that bug.
+
+Another independent review checked those changes by reading: none is looser. The clock of two that stops is excused exactly what it was. The marked case [is fixed](bug-clocks-that-differ.md), so
+`TestADisputedOutageIsNotMeasuredByTheFirstToReturn` has lost its mark and its excuse, and allows no early end.
+
+## What a leader on 1.0.0 left a witness
+
+`TestAWitnessIsHeardBeforeTheFormatIsRaised` was an expected failure, whose witness had a marker and no count of writes. Release 1.0.0 always gives the count, and [a marker alone must stop nobody](bug-old-disks-before-the-raise.md#what-is-left-and-why-nothing-can-close-it).
+The witness now has a count, and the test demands both: the leader resigns if it lacks those writes, and leads on if not. The old demand, on a marker alone, is kept as the expected failure `TestAWitnessThatRunsTheFirstReleaseIsHeard`.
+One edit of `noEvidence` follows its line into `bearsOn`. The simulator's judge can be dismissed, which only the new `TestTwoHistories` does.
+Witnesses that have agreed are now heard together, which makes up for the marker in `marker_refuses_a_stale_site`. So that story is in `coveredByEvidence`: its two mutants lose the evidence too, and a third shows that the marker alone is enough.
+Checked by an independent review: as strict. Only `TestTwoHistories` dismisses the judge, and the old demand on a marker alone still runs.
+
+## `TestAGatewayOnAnEmptyFolderRidesOutTheOutage`, and two tests of package wire
+
+The first was expected to fail, and now must pass. Its logs tell the gateway the time of their last entry before the command is sent, as real ones now do. Its old body, in which nobody tells it, is unchanged, and still expected to fail, as `TestAGatewayThatHasBeenToldNoTimeRidesOutTheOutage`.
+`TestWhatAnEntryPointMaySend` allows two more routes: a gateway may ask a witness for the time, and be answered. `TestAFrameOfTheWrongLengthIsRefused` takes a Standing without its new last field for an earlier form. [The reason](bug-empty-gateway-refuses.md).
+Checked by an independent review, which read them: all three are as strict. The old body is kept word for word, the two routes carry only a time, and a frame that is cut inside the new field must still be refused.
+
+## The tests of a wrong file that is put back
+
+`TestAnotherStoresTableOfTheSameSizeIsNotBelieved` was an expected failure. It has the same tables, and now demands a refusal of the wreck too.
+`TestAnotherStoresIDsFromBeforeTheRaiseAreNotBelieved` was one in package `ids`, and [the fix](bug-wrong-file-put-back.md) lies under that package. It now runs a whole store in format 5.
+Its old case is one of eight in `TestAFileOfTheSameNameIsNotTakenForOneFromBeforeTheRaise`, with the same demand, on the file system that a store gives its archive.
+The witness's `FuzzStateFile` now expects a refusal of a slot that has another's stamp.
+All three were checked by an independent review: needed, and as strict.
+That review then moved `TestAnotherWitnesssStateIsRefused` to format 5, with the same demands. In format 6 its two states of 1.0.0 now count as an empty disk, which `TestAStateWithoutAStampIsNotBelievedAfterTheRaise` demands.
+That move was checked by an independent review: needed, but it left no demand that another cluster's stamped state is refused in format 6. The test now has that too.
+
+
+## The outsider: a deadline that is read back, and its drives
+
+**The judge of the script workload** demanded that PEXPIRETIME give exactly what PXAT had, and `scripts5` failed on that. The story sets all clocks ahead by eleven minutes, in four steps, and the demo's last restart sets them back.
+Since format 6 [that moves no deadline](bug-time-stays-ahead.md), so the time of day at which a key will expire does move. In that run every answer was right: they differed from each other by just those steps, to the millisecond.
+To give the old number, the cluster would have to name a time at which the key does not expire, or let a setting of the clocks end keys early again.
+
+The judge (`timeofday.go`) now follows what the story does to each clock. Faults, workload and seeds are unchanged.
+
+- If most clocks agree and were not moved, it demands the exact value, as before. That is all that the other stories ever meet. It also does if no fault came in between, or in the 3 s before.
+- Otherwise the value must be off by what most clocks were moved, give or take their spread and 0.2 s. The old exact value is then **wrong**.
+- After the restart that sets the clocks back, it may be later by the time from the stop to the read. That bounds the outage, which [nothing can measure](../docs/protocol.md#the-logs-time).
+
+`TestADeadlineReadsBackOffOnlyByWhatMostClocksWereMoved` shows the judge right and wrong answers. No drift was found with right clocks or a minority of wrong ones, and `TestTheSkewRestsWhileMostClocksAreRight` now demands that to the nanosecond.
+With seed 3 the new judge found [a real bug](bug-old-ties-ignored.md).
+Checked by an independent review, which read it and ran its test: the change was needed, and it is as strict as before while most clocks agree and are unmoved. Otherwise it is not as strict as it could be. Any earlier PXAT of the episode may explain a value, even one that was replaced or took no effect.
+Two reads of one deadline need not agree within the band, and after the restart the band grows for as long as the audit takes. Each can hide only an error of up to the clocks' own movement, and 0.2 s. While half of the clocks have a wrong rate, any value passes. The namespace was read too: it changes no fault and no demand.
+
+**The stories on drives** now run in a mount namespace of their own, with the same faults and demands. In `seizure` a failed drive still failed after it was mounted again. The kernel's log shows that it had never been let go:
+no unmount and no recovery, and all eight drives were released together, over a minute after the story. A mount namespace that another program makes meanwhile does just that, as a trial with one drive showed.
+
+## `TestRepliesThatWaitBehindACommandStayWithinTheLimit`
+
+It waited for each client to be read, or for the whole reserve to be used up. [One host can no longer do that](bug-waiting-replies-eat-memory.md#the-attempt-to-break-it), so it now waits until that client's own reader is held back.
+The bound and the other demands are the same. Each case now also runs with a host for each connection, which tries the limit on all.
+
+Checked by an independent review: as strict, and the change was needed. All four cases fail if no reader is held back, and the two with many hosts fail if only the limit on all is taken out. It passed ten times under `-race`.
+
+## `TestALogThatCannotLeadTellsANewGatewayTheTime`
+
+One line was added. The log that stands for a later era is also given the time of the last entry, [which is now needed](bug-empty-gateway-refuses.md#the-attempt-to-break-it). Without it, that part would pass whatever the era.
+Checked by an independent review, which read it: as strict.
+
+## The scripted successor of a leader that comes back with its memory
+
+A site that disowns entries is [now a suspect](bug-restored-with-its-memory.md#the-attempt-to-break-it), and takes none until a leader vouches for it. So the successor in `disown_test.go` now does that first, as a real one does. The demands are the same.
+The mutant "a leader that has forgotten entries takes its last ones again" makes the same edit, where that condition has moved to.
+Checked by an independent review, which read it: as strict.
+
+## `TestMetricsAlertsAndProbes`
+
+It waited for a status that said "can lose 4", scraped the metrics some seconds later, and tried the alerts on that instant as if it lasted for hours. On a busy machine the figure was 0 in that scrape, so `HoldoutNoSiteToSpare` fired.
+The figure [must fall while links are late](bug-can-lose-too-high.md). Now the scrape itself must have every process up and "can lose" at 4, and the degraded one must have it at 2. That is more than before, when any value above 0 passed. The alerts that must and must not fire are the same.
+Checked by an independent review, which read it: as strict.
+
+With all links between sites delayed by 400 ms for 3 s before the scrape, the old test fails in the same way and the new one passes.
+
+## The setups that drain down to chi
+
+`TestAnOldDiskDoesNotReviveFencedVoters`, `TestForcedRecoveryFencesTheLastSite`, `TestTheLastSiteGoesOnFromItsStores` and `TestTheLastSiteIsKilledUnderLoadAndLosesItsLog` drained the other sites as soon as the demo took writes.
+On a starved machine chi had been dropped for lagging, so the drain of ash, the last voter, was rightly refused. `drainOnto` now waits before each drain until chi votes with a whole copy. Each drain is still run once and must succeed, and all that follows is the same.
+
+With chi paused until it is dropped and for 8 s more, the first of them fails in the same way with the old setup, and passes with the new one.
+
+`TestDrainAndHandOver` likewise waits before each drain until all sites that are not drained vote. What it demands right after each drain is the same. It and the tests of the examples now wait for a status that names a leader, where they took the name from one status, which may have none.
+Checked by an independent review, which read them: only setups wait, and each demand is as it was. A voter that is dropped and returns between two drains would now pass unseen, where it could fail a drain before.

@@ -11,7 +11,7 @@ go run ./outsider -binary ./holdout -only rush,squall,ebb,surge,stampede -parall
 ```
 
 It runs five demos at a time unless told otherwise. Give each three or four cores: starved ones fail the verdicts that have a time in them. They use ports
-from 10000 on, which must be outside the kernel's ephemeral range. The stories add up to about three and a half hours. Three of them mount disks, and so need root.
+from 10000 on, which must be outside the kernel's ephemeral range. The stories add up to about three and a half hours. Three of them mount disks, and so need root, and `unshare`.
 
 [The third check](#the-third-check) has the latest verdicts. The sections before it describe the first two.
 

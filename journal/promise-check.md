@@ -509,6 +509,270 @@ All 60 stories again, each played once, with seed 90417, fourteen at a time on 3
 - There ash and dal went back to old disks just after chi, the third voter, was cut off. For the 32 s from the repair to the story's end, status said "chi is behind what ash, dal has seen".
   Transfers were acknowledged up to 60 ms after the cut, so chi probably lacked some, and then only a refusal is right. The logs were not kept, so that is not proved. The remedy in status began "All that is needed runs", which is no help in that case.
 
+## At 5d72934, with a fresh seed, on starved cores
+
+All 60 stories, each played once, with seed 31337, three at a time on 4 cores: 38 minutes, and 4.7 million requests. **53 held, six were BROKEN on time alone, and `selftest` was incomplete.** No story showed a wrong answer or a lost write.
+Three stories alone fill those cores, and other work ran on them too, at first a further cluster. None was played again.
+
+- The six ended at a wait for "five voters, and can lose 4" that lasted 90 s, so their later faults were not made, and nothing was read back. Their rows below are B10, B13, D4, D6 and D46. D1 was never reached.
+- In `old-at-five`, `flood` and `upgrade-at-five` all five voted and status was HEALTHY, but it said "can lose 0". In `full-disks` chi had caught up, and was kept out because "over 20% of probes from sea are lost or late".
+- `drift` was degraded before its first fault. Later its leaders measured up to 919 ms for a round of answers, and gave way to each other for their slow links. `flap` ran beside it, went 15 s without a write, and did not get its fifth voter back.
+- That fits starvation, and all six held twice at 667def8. But only a run on quiet cores can show it.
+- In `selftest` the judge caught 31 of 32 doctored records, and missed a hold that expires late. It excuses lateness across any pause of over 0.3 s, and the probes show two such pauses within that hold's doctored lateness. So on a starved machine the check says little about late holds.
+
+| | promise | verdict | evidence |
+|---|---|---|---|
+| B1 | acknowledged writes survive failures 15 s apart | held | 13 checks, in 9 of the stories |
+| B2 | linearizable | **BROKEN** | in none of the stories, but by the known issues old-disks-before-the-raise, wrong-file-put-back |
+| B3 | one leader | **BROKEN** | in none of the stories, but by the known issues fenced-voters-revive, old-disks-before-the-raise |
+| B4 | refusal when a majority vanishes | held | 2400 checks, in 7 of the stories |
+| B5 | writes resume in 10 s | held | 208 checks, in 24 of the stories |
+| B6 | writable down to one site | held | 47 checks, in 8 of the stories |
+| B7 | never two groups in charge | held | 1679 checks, in 7 of the stories; only its effects are seen |
+| B8 | witnesses break ties | held | 135 checks, in 8 of the stories |
+| B9 | a laggard loses nothing | held | 26 checks, in 2 of the stories |
+| B10 | a flapping link | **BROKEN** | in flap. In the first: after `flap dal ash 3s`, no write through nyc for 15.0 s or more, from 30.814 s; status: not-writable [ash chi sea sjc] no gateway is in touch with the leader, ash |
+| B11 | 500 ms of drift | held | 14 checks, in 1 of the stories |
+| B12 | faults never cost a right answer | held | 3369747 checks, in 56 of the stories |
+| B13 | an old or empty disk catches up first | **BROKEN** | in old-at-five. In the first: 90 s after `ash/store-0 back on the old disk`, the cluster was not back at 5 voters: {Health:healthy Writable:true CanLose:0 Leader:sjc Term:99273 Voters:[ash chi dal sea sjc] Panel:[den lax nyc] Changes:2 Reason: Remedy: Sites:map[ash:{} chi:{} dal:{} sea:{} sjc:{}]}. Known issues: fenced-voters-revive, old-disks-before-the-raise |
+| B14 | confirmed data is never lost | **BROKEN** | in none of the stories, but by the known issues old-disks-before-the-raise, no-common-position, two-damaged-copies, wrong-file-put-back |
+| B15 | no waiting for what can be rebuilt | held | 69 checks, in 7 of the stories |
+| B16 | real processes, one command | held | 59 checks, in 59 of the stories |
+| D1 | leases never overlap | not checked here | no story that was run came upon it |
+| D2 | wrong clocks never cost an answer | held | 122 checks, in 7 of the stories |
+| D3 | one wrong clock changes nothing | **BROKEN** | in none of the stories, but by the known issues stale-answers-bear-out-a-slow-clock, wrong-clocks-left-alone |
+| D4 | sites rejoin by themselves | **BROKEN** | in flap, drift, flood, full-disks, upgrade-at-five. In the first: 90 s after `heal`, the cluster was not back at 5 voters: {Health:degraded Writable:true CanLose:0 Leader:sjc Term:24 Voters:[ash chi sea sjc] Panel:[den lax nyc] Changes:1 Reason: Remedy: Sites:map[ash:{} chi:{} dal:{} sea:{} sjc:{}]} |
+| D5 | no voter is over 5 s behind | held | 7 checks, in 1 of the stories; only its effects are seen |
+| D6 | one old disk at a time | **BROKEN** | in old-at-five. In the first: 90 s after `ash/store-0 back on the old disk`, the cluster was not back at 5 voters: {Health:healthy Writable:true CanLose:0 Leader:sjc Term:99273 Voters:[ash chi dal sea sjc] Panel:[den lax nyc] Changes:2 Reason: Remedy: Sites:map[ash:{} chi:{} dal:{} sea:{} sjc:{}]} |
+| D7 | empty disks | held | 61 checks, in 4 of the stories |
+| D8 | the last log, old or empty, refuses | held | 1263 checks, in 2 of the stories |
+| D9 | writes resume after the repair | held | 100 checks, in 13 of the stories |
+| D10 | dropped sites never take over | held | 831 checks, in 2 of the stories |
+| D11 | a flap costs one change | held | 1 checks, in 1 of the stories |
+| D12 | one bad link or store is routed around | held | 40 checks, in 4 of the stories |
+| D13 | a flood costs no voter | held | 4 checks, in 1 of the stories |
+| D14 | refusals give reason and remedy | held | 1208 checks, in 53 of the stories; not whether the remedy works |
+| D15 | linearizable across keys and gateways | held | 2123390 checks, in 57 of the stories |
+| D16 | pipelines keep order; replies match | held | 5833438 checks, in 56 of the stories |
+| D17 | money is conserved | held | 768078 checks, in 55 of the stories |
+| D18 | an id is decided once | **BROKEN** | in none of the stories, but by the known issues wrong-file-put-back |
+| D19 | refused means no effect | held | 3854 checks, in 30 of the stories |
+| D20 | UNKNOWN never lands after a later command | held | 644 checks, in 28 of the stories |
+| D21 | a failover is a pause, and applies once | **BROKEN** | in none of the stories, but by the known issues empty-gateway-refuses |
+| D22 | every command is answered in 10 s | held | 4680769 checks, in 55 of the stories |
+| D23 | a hold is settled once | held | 104121 checks, in 56 of the stories |
+| D24 | holds expire on time | **BROKEN** | in none of the stories, but by the known issues stale-answers-bear-out-a-slow-clock, wrong-clocks-left-alone |
+| D25 | keys expire on time | **BROKEN** | in none of the stories, but by the known issues stale-answers-bear-out-a-slow-clock, wrong-clocks-left-alone |
+| D26 | MULTI and WATCH | held | 180568 checks, in 55 of the stories |
+| D27 | SCAN and DBSIZE | held | 12987 checks, in 56 of the stories |
+| D28 | Redis's replies | held | 27 checks, in 2 of the stories; a sample of 26 |
+| D29 | size limits | held | 21 checks, in 3 of the stories; a sample |
+| D30 | closing and half-closing | held | 3077 checks, in 49 of the stories; not with TLS |
+| D31 | nobody waits for a flood | **BROKEN** | in none of the stories, but by the known issues neighbour-latency |
+| D32 | scripts are atomic | held | 29538 checks, in 55 of the stories |
+| D33 | scripts are confined | held | 13 checks, in 2 of the stories; a sample |
+| D34 | client libraries and locks | not checked here | it needs those libraries. The project's own tests of it: `TestClients` in internal/lab/clients, and `TestSentinelClientsFindAnotherGateway` and `TestHAProxyFindsAnotherGateway` in internal/lab/acceptance |
+| D35 | Sentinel names a live gateway | held | 1 checks, in 1 of the stories; one case |
+| D36 | SIGTERM of a gateway | held | 3534 checks, in 6 of the stories |
+| D37 | planned work gives no error | held | 50388 checks, in 2 of the stories; restarts at five sites only |
+| D38 | a backup is whole, at one position | held | 16022 checks, in 2 of the stories |
+| D39 | a restore keeps ids and holds | held | 14795 checks, in 1 of the stories |
+| D40 | the scrub repairs only by majority | not checked here | it needs a wrong copy with right checksums, which cannot be made from outside. The project's own tests of it: `TestOnlyAClearMinorityIsDiscarded` and `TestADisputeStaysOpenUntilAllItsPartiesAgree` in internal/lognode/scrub, and `TestBackupRestoreAndScrub` in internal/lab/acceptance |
+| D41 | vouching loses nothing | held | 10 checks, in 2 of the stories |
+| D42 | forced recovery keeps what it says | held | 33268 checks, in 6 of the stories |
+| D43 | old voters are fenced | **BROKEN** | in none of the stories, but by the known issues fenced-voters-revive |
+| D44 | the layout changes while it serves | held | 24 checks, in 2 of the stories |
+| D45 | the hot spare | held | 5 checks, in 1 of the stories; not two copies in a site |
+| D46 | upgrades | **BROKEN** | in upgrade-at-five. In the first: 90 s after `all mended`, the cluster was not back at 5 voters: {Health:healthy Writable:true CanLose:0 Leader:sjc Term:25 Voters:[ash chi dal sea sjc] Panel:[den lax nyc] Changes:23 Reason: Remedy: Sites:map[ash:{} chi:{} dal:{} sea:{} sjc:{}]} |
+| D47 | status is true | **BROKEN** | in none of the stories, but by the known issues can-lose-too-high, status-term-falls |
+| D48 | healthz and readyz | held | 22 checks, in 1 of the stories; not the metrics or alerts |
+| D49 | no crashes | held | 1304 checks, in 60 of the stories; under these stories' requests only |
+| D50 | loopback only without keys | held | 22 checks, in 2 of the stories |
+| D51 | TLS, logins and roles | held | 134 checks, in 1 of the stories; client and admin doors |
+| D52 | what a stolen key is worth | **BROKEN** | in none of the stories, but by the known issues witness-key-forks, stolen-key-keeps-restarts-out, retired-key-returns. The project's own tests of it: `TestACallerMustProveItsName`, `TestOnlyALogPassesOnALayout` and `TestARetiredKeyOpensNothing` in internal/transport, and `TestATrustedAuthorityOfAnotherClusterProvesNothing` in internal/keys |
+| D53 | certificates are replaced without a break | held | 3 checks, in 1 of the stories; not the authority, nor floods of strangers |
+
+49 held, 17 BROKEN, 3 not checked here.
+
+## At 5b95143, with a fresh seed
+
+All 60 stories, each played once, with seed 58201, fourteen at a time on 32 cores: 7 minutes, and 6.2 million requests. **57 held, and three were BROKEN.** No story showed a wrong answer or a lost write.
+A sweep of the simulator was suspended (SIGSTOP) from just after the run's start until its end, though other tests did run for the first four minutes. The load average was 210 to 330 once all were under way. None was played again.
+
+- **The three broke at a wait for "five voters, and can lose 4".** In each, all five voted within 30 s of the fault and the cluster was writable, but the figure stayed too low. That is no known issue.
+
+  | story | the wait | "can lose" once all five voted |
+  |---|---|---|
+  | `full-disks` (D4) | 90 s after chi/store-0 had room again | 0 or 1 |
+  | `empty-at-five` (B13, D7) | 90 s after nyc/witness was emptied; it had its seat back in about 5 s | 0 to 3 |
+  | `growth` (D45) | 80 s after chi/store-1 died; chi was whole, and voted again | 0 to 3 |
+
+- The first two ended there, so their later faults were not made, and nothing was read back. That leaves out a full log, all disks full, and an empty entry point and whole site at five sites. `growth` went on to its end.
+- **The likely cause is probes that came late on the busy machine, and that was not shown.** The three ran together, at the highest load. In each the figure had fallen below 4 before any fault, and it wavered afterwards, as it did in stories that held.
+  But all three held twice at 667def8, at a like load average, and [the rules for late links](bug-can-lose-too-high.md#links-that-were-all-late-alike) have become stricter since. Status does not say which link it doubts, so the records cannot tell the two apart.
+- Where 10 s is promised, the longest wait for a write was 7.1 s, in `flood`, and the next 3.1 s, in `clock-steps`. The flood's own clients saw 134 writes of 20 KiB acknowledged, and five of 256 KiB.
+- The same five stories as at b9db724 ended in a refusal, so nothing was read back at their end. The judge caught 32 of 32 doctored records.
+- **Seventeen rows are BROKEN only because a known issue is listed against them.** All twenty known issues were in [the list](../check/known.go), but two lacked promises: fenced-voters-revive also breaks B7 and D6, and stores-taken-on-trust D17.
+  The table was printed from the same verdicts with those added. Without them it had 49 held and 18 BROKEN. The known issue time-stays-ahead was added just after that commit. It is listed against D24 and D25, so no verdict changes.
+
+| | promise | verdict | evidence |
+|---|---|---|---|
+| B1 | acknowledged writes survive failures 15 s apart | held | 13 checks, in 9 of the stories |
+| B2 | linearizable | **BROKEN** | in none of the stories, but by the known issues old-disks-before-the-raise, restored-with-its-memory, wrong-file-put-back |
+| B3 | one leader | **BROKEN** | in none of the stories, but by the known issues fenced-voters-revive, old-disks-before-the-raise, restored-with-its-memory |
+| B4 | refusal when a majority vanishes | held | 2414 checks, in 7 of the stories |
+| B5 | writes resume in 10 s | **BROKEN** | in none of the stories, but by the known issues huge-write-on-a-thin-link |
+| B6 | writable down to one site | held | 47 checks, in 8 of the stories |
+| B7 | never two groups in charge | **BROKEN** | in none of the stories, but by the known issues fenced-voters-revive |
+| B8 | witnesses break ties | held | 143 checks, in 8 of the stories |
+| B9 | a laggard loses nothing | held | 26 checks, in 2 of the stories |
+| B10 | a flapping link | held | 14 checks, in 1 of the stories; not at 150,000 writes a second |
+| B11 | 500 ms of drift | held | 49 checks, in 1 of the stories |
+| B12 | faults never cost a right answer | held | 4458378 checks, in 56 of the stories |
+| B13 | an old or empty disk catches up first | **BROKEN** | in empty-at-five. In the first: 90 s after `nyc/witness back on the empty disk`, the cluster was not back at 5 voters: {Health:healthy Writable:true CanLose:3 Leader:dal Term:57070 Voters:[ash chi dal sea sjc] Panel:[den lax nyc] Changes:4 Reason: Remedy: Sites:map[ash:{} chi:{} dal:{} sea:{} sjc:{}]}. Known issues: fenced-voters-revive, old-disks-before-the-raise, restored-with-its-memory |
+| B14 | confirmed data is never lost | **BROKEN** | in none of the stories, but by the known issues old-disks-before-the-raise, restored-with-its-memory, no-common-position, two-damaged-copies, wrong-file-put-back, stores-taken-on-trust |
+| B15 | no waiting for what can be rebuilt | held | 72 checks, in 7 of the stories |
+| B16 | real processes, one command | held | 59 checks, in 59 of the stories |
+| D1 | leases never overlap | held | 1 checks, in 1 of the stories; sampled every 40 ms |
+| D2 | wrong clocks never cost an answer | held | 136 checks, in 7 of the stories |
+| D3 | one wrong clock changes nothing | **BROKEN** | in none of the stories, but by the known issues wrong-clocks-left-alone, clocks-that-differ |
+| D4 | sites rejoin by themselves | **BROKEN** | in full-disks. In the first: 90 s after `start chi/store-0`, the cluster was not back at 5 voters: {Health:healthy Writable:true CanLose:0 Leader:sjc Term:374563 Voters:[ash chi dal sea sjc] Panel:[den lax nyc] Changes:2 Reason: Remedy: Sites:map[ash:{} chi:{} dal:{} sea:{} sjc:{}]} |
+| D5 | no voter is over 5 s behind | held | 7 checks, in 1 of the stories; only its effects are seen |
+| D6 | one old disk at a time | **BROKEN** | in none of the stories, but by the known issues fenced-voters-revive |
+| D7 | empty disks | **BROKEN** | in empty-at-five. In the first: 90 s after `nyc/witness back on the empty disk`, the cluster was not back at 5 voters: {Health:healthy Writable:true CanLose:3 Leader:dal Term:57070 Voters:[ash chi dal sea sjc] Panel:[den lax nyc] Changes:4 Reason: Remedy: Sites:map[ash:{} chi:{} dal:{} sea:{} sjc:{}]} |
+| D8 | the last log, old or empty, refuses | held | 1211 checks, in 2 of the stories |
+| D9 | writes resume after the repair | held | 97 checks, in 13 of the stories |
+| D10 | dropped sites never take over | held | 716 checks, in 2 of the stories |
+| D11 | a flap costs one change | held | 3 checks, in 1 of the stories |
+| D12 | one bad link or store is routed around | held | 37 checks, in 4 of the stories |
+| D13 | a flood costs no voter | held | 6 checks, in 1 of the stories |
+| D14 | refusals give reason and remedy | held | 701 checks, in 44 of the stories; not whether the remedy works |
+| D15 | linearizable across keys and gateways | held | 2805371 checks, in 57 of the stories |
+| D16 | pipelines keep order; replies match | held | 7742353 checks, in 56 of the stories |
+| D17 | money is conserved | **BROKEN** | in none of the stories, but by the known issues stores-taken-on-trust |
+| D18 | an id is decided once | **BROKEN** | in none of the stories, but by the known issues wrong-file-put-back |
+| D19 | refused means no effect | held | 2798 checks, in 20 of the stories |
+| D20 | UNKNOWN never lands after a later command | held | 527 checks, in 21 of the stories |
+| D21 | a failover is a pause, and applies once | **BROKEN** | in none of the stories, but by the known issues empty-gateway-refuses |
+| D22 | every command is answered in 10 s | held | 6205395 checks, in 55 of the stories |
+| D23 | a hold is settled once | held | 130005 checks, in 56 of the stories |
+| D24 | holds expire on time | **BROKEN** | in none of the stories, but by the known issues wrong-clocks-left-alone, clocks-that-differ, old-ties-ignored |
+| D25 | keys expire on time | **BROKEN** | in none of the stories, but by the known issues wrong-clocks-left-alone, clocks-that-differ, old-ties-ignored |
+| D26 | MULTI and WATCH | held | 241346 checks, in 55 of the stories |
+| D27 | SCAN and DBSIZE | held | 12632 checks, in 56 of the stories |
+| D28 | Redis's replies | held | 27 checks, in 2 of the stories; a sample of 26 |
+| D29 | size limits | held | 21 checks, in 3 of the stories; a sample |
+| D30 | closing and half-closing | held | 3952 checks, in 50 of the stories; not with TLS |
+| D31 | nobody waits for a flood | **BROKEN** | in none of the stories, but by the known issues neighbour-latency, huge-write-on-a-thin-link |
+| D32 | scripts are atomic | held | 36792 checks, in 55 of the stories |
+| D33 | scripts are confined | held | 13 checks, in 2 of the stories; a sample |
+| D34 | client libraries and locks | not checked here | it needs those libraries. The project's own tests of it: `TestClients` in internal/lab/clients, and `TestSentinelClientsFindAnotherGateway` and `TestHAProxyFindsAnotherGateway` in internal/lab/acceptance |
+| D35 | Sentinel names a live gateway | held | 1 checks, in 1 of the stories; one case |
+| D36 | SIGTERM of a gateway | held | 3693 checks, in 7 of the stories |
+| D37 | planned work gives no error | held | 41612 checks, in 2 of the stories; restarts at five sites only |
+| D38 | a backup is whole, at one position | held | 13302 checks, in 2 of the stories |
+| D39 | a restore keeps ids and holds | held | 12167 checks, in 1 of the stories |
+| D40 | the scrub repairs only by majority | not checked here | it needs a wrong copy with right checksums, which cannot be made from outside. The project's own tests of it: `TestOnlyAClearMinorityIsDiscarded` and `TestADisputeStaysOpenUntilAllItsPartiesAgree` in internal/lognode/scrub, and `TestBackupRestoreAndScrub` in internal/lab/acceptance |
+| D41 | vouching loses nothing | held | 10 checks, in 2 of the stories |
+| D42 | forced recovery keeps what it says | **BROKEN** | in none of the stories, but by the known issues stores-taken-on-trust |
+| D43 | old voters are fenced | **BROKEN** | in none of the stories, but by the known issues fenced-voters-revive |
+| D44 | the layout changes while it serves | held | 24 checks, in 2 of the stories |
+| D45 | the hot spare | **BROKEN** | in growth. In the first: 80 s after a store's death, with rebuild_after = 8s: {Health:degraded Writable:true CanLose:3 Leader:dal Term:162078 Voters:[ash chi dal sea sjc] Panel:[den lax nyc] Changes:4 Reason: Remedy: Sites:map[ash:{} chi:{} dal:{} sea:{} sjc:{}]} |
+| D46 | upgrades | held | 172167 checks, in 3 of the stories; from 1.0.0 |
+| D47 | status is true | **BROKEN** | in none of the stories, but by the known issues can-lose-too-high, status-term-falls |
+| D48 | healthz and readyz | held | 22 checks, in 1 of the stories; not the metrics or alerts |
+| D49 | no crashes | held | 1304 checks, in 60 of the stories; under these stories' requests only |
+| D50 | loopback only without keys | held | 22 checks, in 2 of the stories |
+| D51 | TLS, logins and roles | held | 134 checks, in 1 of the stories; client and admin doors |
+| D52 | what a stolen key is worth | **BROKEN** | in none of the stories, but by the known issues witness-key-forks, stolen-key-keeps-restarts-out, store-key-stops-a-gateway, gateway-key-moves-the-lead, retired-key-returns. The project's own tests of it: `TestACallerMustProveItsName`, `TestOnlyALogPassesOnALayout` and `TestARetiredKeyOpensNothing` in internal/transport, and `TestATrustedAuthorityOfAnotherClusterProvesNothing` in internal/keys |
+| D53 | certificates are replaced without a break | held | 3 checks, in 1 of the stories; not the authority, nor floods of strangers |
+
+46 held, 21 BROKEN, 2 not checked here.
+
+## At 458bfbe, with the same seed
+
+The whole check again, after [a change to how late links are judged](bug-can-lose-too-high.md). All 60 stories, each played once, with seed 58201, fourteen at a time on 32 cores: 6.1 million requests. **All 60 held.**
+Nothing else ran, but for a short build and vet at the lowest priority near the start. The load average reached 344. None was played again.
+
+- `full-disks`, `empty-at-five` and `growth`, which had waited in vain for "can lose 4" at 5b95143, held. That is one run, and the other tests that shared the start of that one were absent.
+- Where 10 s is promised, the longest wait for a write was 4.9 s, in `flood`, and the next 3.0 s, in `clock-stops`.
+- 5 stories ended in a refusal, so nothing was read back at their end. The judge caught 32 of 32 doctored records.
+- **18 rows are BROKEN only because a known issue is listed against them.**
+
+| | promise | verdict | evidence |
+|---|---|---|---|
+| B1 | acknowledged writes survive failures 15 s apart | held | 13 checks, in 9 of the stories |
+| B2 | linearizable | **BROKEN** | in none of the stories, but by the known issues old-disks-before-the-raise, restored-with-its-memory, wrong-file-put-back |
+| B3 | one leader | **BROKEN** | in none of the stories, but by the known issues fenced-voters-revive, old-disks-before-the-raise, restored-with-its-memory |
+| B4 | refusal when a majority vanishes | held | 2231 checks, in 7 of the stories |
+| B5 | writes resume in 10 s | **BROKEN** | in none of the stories, but by the known issues huge-write-on-a-thin-link |
+| B6 | writable down to one site | held | 47 checks, in 8 of the stories |
+| B7 | never two groups in charge | **BROKEN** | in none of the stories, but by the known issues fenced-voters-revive |
+| B8 | witnesses break ties | held | 160 checks, in 8 of the stories |
+| B9 | a laggard loses nothing | held | 26 checks, in 2 of the stories |
+| B10 | a flapping link | held | 14 checks, in 1 of the stories; not at 150,000 writes a second |
+| B11 | 500 ms of drift | held | 62 checks, in 1 of the stories |
+| B12 | faults never cost a right answer | held | 4365760 checks, in 56 of the stories |
+| B13 | an old or empty disk catches up first | **BROKEN** | in none of the stories, but by the known issues fenced-voters-revive, old-disks-before-the-raise, restored-with-its-memory |
+| B14 | confirmed data is never lost | **BROKEN** | in none of the stories, but by the known issues old-disks-before-the-raise, restored-with-its-memory, no-common-position, two-damaged-copies, wrong-file-put-back, stores-taken-on-trust |
+| B15 | no waiting for what can be rebuilt | held | 81 checks, in 7 of the stories |
+| B16 | real processes, one command | held | 59 checks, in 59 of the stories |
+| D1 | leases never overlap | held | 1 checks, in 1 of the stories; sampled every 40 ms |
+| D2 | wrong clocks never cost an answer | held | 108 checks, in 7 of the stories |
+| D3 | one wrong clock changes nothing | **BROKEN** | in none of the stories, but by the known issues wrong-clocks-left-alone, clocks-that-differ |
+| D4 | sites rejoin by themselves | held | 65 checks, in 19 of the stories |
+| D5 | no voter is over 5 s behind | held | 7 checks, in 1 of the stories; only its effects are seen |
+| D6 | one old disk at a time | **BROKEN** | in none of the stories, but by the known issues fenced-voters-revive |
+| D7 | empty disks | held | 61 checks, in 4 of the stories |
+| D8 | the last log, old or empty, refuses | held | 1182 checks, in 2 of the stories |
+| D9 | writes resume after the repair | held | 106 checks, in 13 of the stories |
+| D10 | dropped sites never take over | held | 633 checks, in 2 of the stories |
+| D11 | a flap costs one change | held | 3 checks, in 1 of the stories |
+| D12 | one bad link or store is routed around | held | 40 checks, in 4 of the stories |
+| D13 | a flood costs no voter | held | 6 checks, in 1 of the stories |
+| D14 | refusals give reason and remedy | held | 687 checks, in 50 of the stories; not whether the remedy works |
+| D15 | linearizable across keys and gateways | held | 2743326 checks, in 57 of the stories |
+| D16 | pipelines keep order; replies match | held | 7585947 checks, in 56 of the stories |
+| D17 | money is conserved | **BROKEN** | in none of the stories, but by the known issues stores-taken-on-trust |
+| D18 | an id is decided once | **BROKEN** | in none of the stories, but by the known issues wrong-file-put-back |
+| D19 | refused means no effect | held | 7835 checks, in 21 of the stories |
+| D20 | UNKNOWN never lands after a later command | held | 534 checks, in 20 of the stories |
+| D21 | a failover is a pause, and applies once | **BROKEN** | in none of the stories, but by the known issues empty-gateway-refuses |
+| D22 | every command is answered in 10 s | held | 6084534 checks, in 55 of the stories |
+| D23 | a hold is settled once | held | 125727 checks, in 56 of the stories |
+| D24 | holds expire on time | **BROKEN** | in none of the stories, but by the known issues wrong-clocks-left-alone, clocks-that-differ, old-ties-ignored, time-stays-ahead |
+| D25 | keys expire on time | **BROKEN** | in none of the stories, but by the known issues wrong-clocks-left-alone, clocks-that-differ, old-ties-ignored, time-stays-ahead |
+| D26 | MULTI and WATCH | held | 236569 checks, in 55 of the stories |
+| D27 | SCAN and DBSIZE | held | 11954 checks, in 56 of the stories |
+| D28 | Redis's replies | held | 27 checks, in 2 of the stories; a sample of 26 |
+| D29 | size limits | held | 21 checks, in 3 of the stories; a sample |
+| D30 | closing and half-closing | held | 3920 checks, in 50 of the stories; not with TLS |
+| D31 | nobody waits for a flood | **BROKEN** | in none of the stories, but by the known issues neighbour-latency, huge-write-on-a-thin-link |
+| D32 | scripts are atomic | held | 36222 checks, in 55 of the stories |
+| D33 | scripts are confined | held | 13 checks, in 2 of the stories; a sample |
+| D34 | client libraries and locks | not checked here | it needs those libraries. The project's own tests of it: `TestClients` in internal/lab/clients, and `TestSentinelClientsFindAnotherGateway` and `TestHAProxyFindsAnotherGateway` in internal/lab/acceptance |
+| D35 | Sentinel names a live gateway | held | 1 checks, in 1 of the stories; one case |
+| D36 | SIGTERM of a gateway | held | 2720 checks, in 7 of the stories |
+| D37 | planned work gives no error | held | 39593 checks, in 2 of the stories; restarts at five sites only |
+| D38 | a backup is whole, at one position | held | 14955 checks, in 2 of the stories |
+| D39 | a restore keeps ids and holds | held | 13780 checks, in 1 of the stories |
+| D40 | the scrub repairs only by majority | not checked here | it needs a wrong copy with right checksums, which cannot be made from outside. The project's own tests of it: `TestOnlyAClearMinorityIsDiscarded` and `TestADisputeStaysOpenUntilAllItsPartiesAgree` in internal/lognode/scrub, and `TestBackupRestoreAndScrub` in internal/lab/acceptance |
+| D41 | vouching loses nothing | held | 10 checks, in 2 of the stories |
+| D42 | forced recovery keeps what it says | **BROKEN** | in none of the stories, but by the known issues stores-taken-on-trust |
+| D43 | old voters are fenced | **BROKEN** | in none of the stories, but by the known issues fenced-voters-revive |
+| D44 | the layout changes while it serves | held | 24 checks, in 2 of the stories |
+| D45 | the hot spare | held | 5 checks, in 1 of the stories; not two copies in a site |
+| D46 | upgrades | held | 171403 checks, in 3 of the stories; from 1.0.0 |
+| D47 | status is true | **BROKEN** | in none of the stories, but by the known issues can-lose-too-high, status-term-falls |
+| D48 | healthz and readyz | held | 22 checks, in 1 of the stories; not the metrics or alerts |
+| D49 | no crashes | held | 1304 checks, in 60 of the stories; under these stories' requests only |
+| D50 | loopback only without keys | held | 22 checks, in 2 of the stories |
+| D51 | TLS, logins and roles | held | 134 checks, in 1 of the stories; client and admin doors |
+| D52 | what a stolen key is worth | **BROKEN** | in none of the stories, but by the known issues witness-key-forks, stolen-key-keeps-restarts-out, store-key-stops-a-gateway, gateway-key-moves-the-lead, retired-key-returns. The project's own tests of it: `TestACallerMustProveItsName`, `TestOnlyALogPassesOnALayout` and `TestARetiredKeyOpensNothing` in internal/transport, and `TestATrustedAuthorityOfAnotherClusterProvesNothing` in internal/keys |
+| D53 | certificates are replaced without a break | held | 3 checks, in 1 of the stories; not the authority, nor floods of strangers |
+
+49 held, 18 BROKEN, 2 not checked here.
+
 ## The cases that first showed the bugs
 
 All 81 were run at a74bd48, ten at a time and beside a run of CI: 79 held, the controls among them. At 79911d6, 72 were broken.
@@ -525,14 +789,31 @@ Made with real processes between e4f2d5f and cbc0729, under a load whose every a
   Five of 42 did not grow back to five voters in time, on starved cores: status blamed late probes in four, and a log that did not answer in the fifth. In one of format 5, `holdout recover` refused stores that had crashed apart, as documented.
 - **In format 5, the case two-old-disks lost its transfer** ([since fixed](bug-old-disks-before-the-raise.md)), since witnesses and gateways have no word there. So it does with all three voters on old disks, once the gateways restart.
 - **A false history's resignation set off elections that did not end** ([since fixed](bug-false-resignation.md)). A site and a witness came back on old disks behind a cut, and led a later term than the true sites had. After both had been emptied, the four true sites held 78 elections in 67 s. It showed in three of six runs.
-- An index above 2^32 cannot be reached from outside, since a restore begins the log anew. The count of writes crossed it without harm. Two attacking clients at once were not tried.
+- An index above 2^32 cannot be reached from outside, since a restore begins the log anew. The count of writes crossed it without harm.
 
 At a3d43c6, again ten at a time and beside a run of CI, 78 held, one was broken, and two did not run.
 
 - `gateway-key-forges-acks` could not read the stores' answers, which had a term's mark before their records. The mark now follows those, and the case holds.
 - `monitor-exhausts-descriptors` failed in its own script, for a reason that was not kept. Run again on the same binary, it held.
-- `bad-neighbour` failed in the same part as before, at a load average of 150 to 260.
+- `bad-neighbour` failed in the same part as before, at a load average of 150 to 260. That was [very probably its own time limit](bug-neighbour-latency.md#many-large-values-that-expire-at-once).
 - `witness-key-forks` printed "held", which is no fix. Its liar reads heartbeats at fixed offsets, and probably misreads those that have a mark. The bug is open, and its expected failure still fails.
+
+At 458bfbe, ten at a time and beside a run of CI, 80 held and one was broken.
+
+- `bad-neighbour` failed in the same part again, at a load average of about 170.
+- `witness-key-forks` again printed "held". Its liar does misread marks, and a copy that reads them pays twice. The bug is open.
+
+## More variations, from outside
+
+Twenty-one runs between 5d72934 and b4790ce, under the same predictable load, which is light. None gave a wrong answer or a crash, and only forced recoveries lost writes. The scripts are not in the project.
+
+- **Changes of the layout at one to three sites,** struck by kills, cuts and power cuts, with TLS and in format 5 too. Among them, a site and an entry point slept while every other place that they knew was retired, once across a recovery. All came back.
+- **Three copies of a founder's log, taken during the recovery,** two with the order still in them, came back after writes. Each asked for `holdout vouch`, and once the witnesses ran, said that it lacked acknowledged writes.
+- **The documents' procedures:** two histories, with a power cut while they met; and going back to what was set aside, which restored every write.
+- **A leader whose clock stood still** lost the lead within about 2 s, at five, three and two sites. With one site a year ahead and one entry point a year behind, a hold and a key outlived power cuts and a recovery.
+- **Two greedy clients at once,** in five pairs of huge writes, huge reads, endless scripts, long MULTIs, SCANs and unread replies, for 10 s each. The others' transfers paused for at most 0.83 s, and there was no election. The greedy clients' own replies were not examined.
+- **Five runs needed `holdout vouch` although everything ran and the logs' disks were intact.** In each, no witness had a seat when the last site or the top-ranked of two restarted, which is [a limit](../docs/protocol.md#the-limits).
+  In three, all witnesses had been killed first. In one, the only witness that ran had been retired. In one, a founder was killed within a second of its recovery, before it had seated the witnesses, which ran.
 
 ## Sweeps
 
@@ -543,3 +824,7 @@ At a3d43c6, again ten at a time and beside a run of CI, 78 held, one was broken,
 | 5,000 lasting ones | d139cf4 | four had ["can lose" too high](bug-can-lose-too-high.md). They are fixed, and pinned |
 | 600 mixed and 600 lasting ones | 0cac6de | none failed |
 | 30,000 seeds with old disks | 0cac6de | none failed; 14,328 ended in a refusal that the judge allows |
+| 30,000 plain seeds, 400 mixed schedules and 600 lasting ones | 2a551ca | none failed |
+| 100,000 plain seeds | 74adf80 | none failed |
+| 100,000 seeds with old disks | 74adf80 | none failed; 47,800 ended in a refusal that the judge allows |
+| all 75 stories of the outsider, at its default load | 5d72934 | 73 held. `scripts5` and `seizure` failed [by faults of its own](changed-fault-tests.md#the-outsider-a-deadline-that-is-read-back-and-its-drives), and the mended judge then found [a bug](bug-old-ties-ignored.md) |

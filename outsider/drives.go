@@ -1,7 +1,9 @@
 package main
 
 import (
+	"fmt"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"regexp"
 	"slices"
@@ -23,6 +25,28 @@ const (
 	// withoutFlush has shutDown write neither data nor journal, as in a power cut.
 	withoutFlush = 2
 )
+
+// driveStories are those that are played onDrives.
+var driveStories = []string{"brimful", "seizure", "blackout"}
+
+// keepMountsPrivate starts this program afresh in a mount namespace of its own. Otherwise any program that
+// makes a namespace meanwhile gets a copy of the drives' mounts, and a failed drive is still the failed one when it is mounted again.
+func keepMountsPrivate() {
+	const marker = "OUTSIDER_MOUNTS_ARE_PRIVATE"
+	if os.Geteuid() != 0 || os.Getenv(marker) != "" {
+		return
+	}
+	self, err := os.Executable()
+	if err == nil {
+		os.Setenv(marker, "1")
+		var unshare string
+		if unshare, err = exec.LookPath("unshare"); err == nil {
+			err = syscall.Exec(unshare, append([]string{unshare, "--mount", self}, os.Args[1:]...), os.Environ())
+		}
+	}
+	fmt.Fprintln(os.Stderr, "the stories on drives need a mount namespace:", err)
+	os.Exit(2)
+}
 
 func onDrives(faults func(*stage)) func(*stage) {
 	return func(s *stage) {

@@ -65,8 +65,10 @@ type history struct {
 	Windows     []window
 	ClocksMoved bool
 
-	mu    sync.Mutex
-	began time.Time
+	mu     sync.Mutex
+	began  time.Time
+	clocks map[string]wallClock // by place
+	faults []fault
 }
 
 func (h *history) now() time.Duration { return time.Since(h.began) }

@@ -126,6 +126,9 @@ func main() {
 	chosen := slices.DeleteFunc(slices.Clone(stories), func(s story) bool {
 		return *only != "" && !slices.Contains(strings.Split(*only, ","), s.name)
 	})
+	if slices.ContainsFunc(chosen, func(s story) bool { return slices.Contains(driveStories, s.name) }) {
+		keepMountsPrivate()
+	}
 	root, err := os.MkdirTemp(*keep, "outsider-")
 	if err == nil {
 		root, err = filepath.Abs(root) // as demo.json has it

@@ -34,6 +34,7 @@ return last --`
 const (
 	longSpin    = "SPIN 20000"   // within the budget, but more than a gateway pays for at first, so the script is undone and sent again
 	endlessSpin = "SPIN 1000000" // beyond the budget
+	farDeadline = "9000000000000"
 )
 
 // withScripts adds these clients to a story, and those of withRetries.
@@ -116,7 +117,7 @@ func randomRewrite(r *rand.Rand, g string) command {
 	line := func() string {
 		keys := pick(r, [2]string{"$:x", "$:y"}, [2]string{"$:x", "$:y"}, [2]string{"$:y", "$:x"})
 		return strings.NewReplacer("K", keys[0], "J", keys[1]).Replace(pick(r, "APPEND K 2", "SETRANGE K 1 3", "GETRANGE K 1 -1",
-			"RENAME K J", "RENAMENX K J", "COPY K J", "COPY K J REPLACE", "GETEX K PXAT 9000000000000", "GETEX K PERSIST", "INCRBYFLOAT $:n 1"))
+			"RENAME K J", "RENAMENX K J", "COPY K J", "COPY K J REPLACE", "GETEX K PXAT "+farDeadline, "GETEX K PERSIST", "INCRBYFLOAT $:n 1"))
 	}
 	if r.IntN(3) == 0 {
 		return script(r, g, line(), line())
@@ -131,8 +132,8 @@ func viewScript(g, role string) op {
 
 func auditScript(g string, _ []op) []op { return []op{viewScript(g, audit)} }
 
-func judgeScript(v *verdict, _ *history, g string, ops []op) {
-	result := linearize(ops)
+func judgeScript(v *verdict, h *history, g string, ops []op) {
+	result := linearize(h.asGiven(ops))
 	v.check(scripted, result == porcupine.Ok, "Porcupine says %s of %s: %s", result, g, func() string {
 		return list(ops, func(o op) string {
 			if c := o.Commands[0]; c[0] == "EVAL" {

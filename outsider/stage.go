@@ -62,6 +62,7 @@ func (s *stage) inflict(format string, args ...any) {
 	if err := s.fault(words); err != nil && !s.hasLeft(target) {
 		must(err)
 	}
+	s.noteFault(words, began, s.now())
 	mark(gatewayStops, began, s.now(), "stop")
 	mark(gatewayKilled, s.now(), s.now(), "kill", "stop")
 	for i, w := range s.Windows {
@@ -117,7 +118,8 @@ func (s *stage) killAtOnce(targets ...string) {
 
 // atOnce runs a fault for each of the targets, side by side.
 func (s *stage) atOnce(format string, targets []string) {
-	results := make(chan error, len(targets))
+	results, began := make(chan error, len(targets)), s.now()
+	defer func() { s.noteFault(format, began, s.now()) }()
 	for _, target := range targets {
 		go func() { results <- s.fault(fmt.Sprintf(format, target)) }()
 	}

@@ -58,6 +58,7 @@ to finish, or with --abandon to go back, which it allows only if no log has the 
 	}
 	target.register(cmd)
 	cmd.Flags().StringVar(&choice.Site, "from", "", "the site to go on from (default: the one that is furthest along)")
+	cmd.Flags().BoolVar(&choice.OneHistory, "one-history", false, "your word that no leader was elected on old disks, for stores that cannot show it; only if the command asks for it")
 	cmd.Flags().Bool("accept-torn", false, "")
 	_ = cmd.Flags().MarkDeprecated("accept-torn", "and does nothing: a recovery never leaves a write half applied")
 	cmd.Flags().BoolVar(&dryRun, "dry-run", false, "only show what would happen")

@@ -61,6 +61,9 @@ func (x *Executor) contained(c Command) (reply Reply) {
 // a nanosecond a command while it stands still.
 func (x *Executor) Advance(wall Time) { x.wall = wall }
 
+// Estimate tells the present, which may be ahead of the log's time. Ids age as it does, and so streams do too.
+func (x *Executor) Estimate(present Time) { x.estimate = present }
+
 // Activate lets commands write the records of a format from now on.
 func (x *Executor) Activate(v format.Version) { x.format = max(x.format, v) }
 
@@ -149,6 +152,7 @@ func (x *Executor) Run(c Command) Reply {
 //
 // The reply is outdated if it rests on a key that is alive in the view, and whose deadline has passed by
 // the present. That key may have expired, or been given more time by a write that the view does not show yet.
+// It is also outdated if it tells a time to live that is shorter by the present.
 func Evaluate(c Command, view View, now Time, skew Skew, uptime Uptime, present Time) (reply Reply, outdated bool) {
 	if !c.ReadOnly() {
 		panic(fmt.Sprintf("engine: evaluating a write, opcode %d", c.body[0]))

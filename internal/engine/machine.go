@@ -18,6 +18,7 @@ type machine struct {
 	uptime      Uptime
 	present     Time // of a read, if that is later: see Evaluate
 	outdated    bool
+	estimate    Time // see Executor.Estimate
 	idRetention time.Duration
 	secret      keyhash.Secret
 	interpreter Interpreter

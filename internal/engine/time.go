@@ -88,6 +88,61 @@ func shifted(ms, by int64) int64 {
 	return max(1, ms+by)
 }
 
+// Timing tells what a batch has to do with the time. If it is timed, some command sets a deadline, tells the
+// time, or is a script, which may do either. Otherwise its answers depend only on the deadlines under these keys.
+func (b Batch) Timing() (timed bool, mayMeet [][]byte) {
+	for _, c := range b.Commands {
+		c.eachPart(func(o operation) {
+			switch o.code {
+			case opTransfer, opOpen, opBalance, opLookup, opMSet:
+				return
+			case opExpire, opTTL, opPTTL, opTime, opEval:
+				timed = true
+			case opHold:
+				o.numbers.number() // the amount
+				timed = timed || o.numbers.number() != 0
+				return
+			case opGetEx:
+				timed = timed || o.numbers.number() != 0
+			case opSet, opSetEx:
+				if timed = timed || o.numbers.number() != 0; !o.flags.has(setReads) {
+					return
+				}
+			}
+			for o.keys.left > 0 && !timed {
+				mayMeet = append(mayMeet, o.keys.bytes())
+			}
+		})
+		if timed {
+			return true, nil
+		}
+	}
+	return false, mayMeet
+}
+
+// MeetsDeadline reports whether one of the keys has a deadline that the log's time has not passed, and the present has.
+// A command on that key must wait: to call it expired could be early, and to call it alive could be late.
+func (x *Executor) MeetsDeadline(keys [][]byte, present Time) bool {
+	now := max(x.now, x.wall)
+	if present <= now {
+		return false
+	}
+	for _, key := range keys {
+		var d deadline
+		switch record, _ := x.view(key); {
+		case record == nil:
+		case key[0] == NamespaceKey:
+			d = decodeItem(key, record).deadline
+		case key[0] == NamespaceID && state(record[0]) == stateHeld:
+			d = decodeDecision(key, record).deadline
+		}
+		if d.passed(present) && !d.passed(now) {
+			return true
+		}
+	}
+	return false
+}
+
 // reply answers TIME: seconds and microseconds.
 func (t Time) reply() Reply {
 	decimal := func(n Time) Reply { return Bulk(strconv.AppendInt(nil, int64(n), 10)) }

@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"cmp"
 	"sync"
 
 	"holdout/internal/cluster"
@@ -13,7 +14,7 @@ import (
 // many logs have gone back to old disks. A new era restarts the server, and so begins with nothing answered.
 //
 // It follows a leader only while that has shown it the entry, or wrote it. And it tells every log, so that one which lacks it does not lead.
-// A log of release 1.0.0 hears and shows nothing, and gives positions only to reads. Each read is held to all before it.
+// A log of release 1.0.0 hears and shows nothing: see sounding.go. Each read is held to all before it.
 
 // answered is the furthest position that any relay has answered from.
 type answered struct {
@@ -21,13 +22,14 @@ type answered struct {
 
 	mutex sync.Mutex
 	at    voting.Position
+	fork  voting.Term // the first in which a leader of release 1.0.0 was found to lack that, or zero
 }
 
 func (a *answered) note(at voting.Position) {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	if a.at.Before(at) {
-		a.at = at
+		a.at, a.fork = at, 0
 	}
 }
 
@@ -37,9 +39,27 @@ func (a *answered) position() voting.Position {
 	return a.at
 }
 
+func (a *answered) noteFork(term voting.Term) {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	a.fork = min(cmp.Or(a.fork, term), term)
+}
+
+// forkedBy reports that a leader of this term may be of the history that was found short. That grows, and then no sounding shows it.
+func (a *answered) forkedBy(term voting.Term) bool {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	return a.fork != 0 && term >= a.fork
+}
+
+// ofFirstRelease goes by a position that any later release gives.
+func (a *answered) ofFirstRelease(given voting.Position) bool {
+	return given == voting.Position{} && a.layout.Current().Format < format.Second
+}
+
 // dueFrom is the position that a log's word must show. That is none for release 1.0.0, which cannot.
 func (a *answered) dueFrom(said *wire.Standing) voting.Position {
-	if said.Holds == (voting.Position{}) && a.layout.Current().Format < format.Second {
+	if a.ofFirstRelease(said.Holds) {
 		return voting.Position{}
 	}
 	return a.position()
@@ -50,4 +70,7 @@ func shows(holds, at voting.Position) bool {
 	return at == voting.Position{} || holds.Term == at.Term && holds.Mark == at.Mark && holds.Index >= at.Index
 }
 
-const whyBehind = "lacks writes that this gateway has seen, and may be on an old disk"
+// Unproven is in the reason of a gateway that follows no leader for want of proof.
+const Unproven = "writes that this gateway has seen"
+
+const whyBehind = "lacks " + Unproven + ", and may be on an old disk"

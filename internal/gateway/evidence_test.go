@@ -1,11 +1,13 @@
 package gateway
 
 import (
+	"errors"
 	"strings"
 	"testing"
 
 	"holdout/internal/cluster"
 	"holdout/internal/format"
+	"holdout/internal/lab/known"
 	"holdout/internal/voting"
 	"holdout/internal/wire"
 )
@@ -148,4 +150,62 @@ func TestOnlyALeaderOfTheFirstReleaseNeedShowNothing(t *testing.T) {
 			t.Errorf("in format %d, with %v: followed is not %v", test.active, test.holds, test.followed)
 		}
 	}
+}
+
+// The store lies once, and is then honest. No log has lost anything.
+func TestAGatewayOutlivesAStoresFalsePosition(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t)
+	w.direct(func(p parcel) fate {
+		if m, ok := p.message.(*wire.Fetched); ok {
+			m.At += 1 << 40
+		}
+		return pass
+	})
+	w.connect().send("GET k").expect("nil")
+	w.do(func() { w.script, w.leader, w.term = nil, "chi/log", w.term+1 })
+	var refusal error
+	w.await("the next leader to be judged", func() (judged bool) {
+		w.server.shards.each(func(r *relay) {
+			if why := r.obstacle(); strings.Contains(why, "chi leads, but") {
+				refusal = errors.New(why)
+			}
+			judged = refusal != nil || r.leader.log == "chi/log"
+		})
+		return judged
+	})
+	known.Bug(t, "store-key-stops-a-gateway", whyBehind, refusal)
+}
+
+// The gateway hears just what it does in the test above, but here the store is honest, and the next leader is on an old disk.
+// So whatever lets it outlive that lie must still pass this.
+func TestWhatWasOnlyReadDoesNotVanishUnderALeaderThatAQuorumBearsOut(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t)
+	fall := func() { w.leader, w.term = "chi/log", 2 }
+	w.do(func() {
+		read := w.history.last() + 1<<20 // after writes at other gateways
+		w.script = func(p parcel) fate {
+			switch m := p.message.(type) {
+			case *wire.Fetched:
+				m.At = read
+			case *wire.Hello:
+				if m.Answered.Index == read { // the leader falls before it can show that
+					fall()
+				}
+			}
+			return pass
+		}
+	})
+	w.connect().send("GET k").expect("nil")
+	w.do(fall)
+	w.await("the next leader to be refused", func() (refused bool) {
+		w.server.shards.each(func(r *relay) {
+			if refused = strings.Contains(r.obstacle(), "chi leads, but"); r.leader.log == "chi/log" {
+				t.Error("it follows a leader that lacks what a client has read")
+				refused = true
+			}
+		})
+		return refused
+	})
 }

@@ -87,3 +87,24 @@ func TestDBSIZEIsExactAmongDeletedKeys(t *testing.T) {
 	})
 	c.send("DBSIZE").expect("1055")
 }
+
+// The position of a read is older than the read. A holder of a lock goes by its time to live, so that must not count from there.
+func TestATimeToLiveCountsFromTheReadsArrival(t *testing.T) {
+	w := newWorld(t)
+	c := w.connect()
+	ask := func(idle time.Duration, lines ...string) *client {
+		c.send("SET lasting v", "SET lock mine PX 5000").expect("OK", "OK")
+		w.do(func() { w.idle = idle })
+		return c.send(lines...)
+	}
+	ask(150*time.Millisecond, "PTTL lock").expect("4850")
+	ask(3*time.Second, "TTL lock").expect("2")
+	ask(150*time.Millisecond, "MULTI", "PTTL lock", "EXEC").expect("OK", "QUEUED", "[4850]")
+
+	ask(150 * time.Millisecond)
+	logged := commandsIn(seen[*wire.Batch](w))
+	c.send("TTL lock", "PTTL lasting", "PTTL none").expect("5", "-1", "-2")
+	if commandsIn(seen[*wire.Batch](w)) != logged {
+		t.Error("a read went through the stream, though its answer is the same at the present")
+	}
+}

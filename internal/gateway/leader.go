@@ -47,6 +47,16 @@ type standing struct {
 	proven bool
 	shown  voting.Position         // the last Holds that was enough; a later word may have been overtaken
 	fell   [mostFallen]voting.Term // the last terms in which it went silent while it led
+
+	unsounded bool   // it runs release 1.0.0, and has yet to pass a sounding
+	soundFrom uint64 // the first of those that was sent since it last fell silent or changed its term
+}
+
+func (all standings) find(log cluster.Process) *standing {
+	if i := slices.IndexFunc(all, func(s standing) bool { return s.log == log }); i >= 0 {
+		return &all[i]
+	}
+	return nil
 }
 
 // of gives the standings of these sites' logs, with whatever was heard of them.
@@ -103,7 +113,7 @@ func (all standings) fallen(terms []voting.Term, now time.Duration) (fallen, inD
 func (all standings) leader(now time.Duration) leader {
 	var best leader
 	for _, s := range all {
-		if now < s.until && s.proven && (!best.known() || s.Term > best.term || s.Term == best.term && s.Leading) {
+		if now < s.until && s.proven && !s.unsounded && (!best.known() || s.Term > best.term || s.Term == best.term && s.Leading) {
 			best = leader{s.log, s.Term, s.Refusal, s.Opening}
 		}
 	}
@@ -138,6 +148,9 @@ func (all standings) whyLeaderless(now time.Duration) string {
 			silent = append(silent, s.log.Place())
 		case s.Leading && !s.proven:
 			return fmt.Sprintf("no safe leader; %s leads, but %s", s.log.Place(), whyBehind)
+		case s.Leading && s.unsounded && s.Refusal == "":
+			return fmt.Sprintf("no safe leader; %s leads on release 1.0.0, and has not shown that it has the %s; "+
+				"if that lasts, it may be on an old disk: install the new release there, which can tell", s.log.Place(), Unproven)
 		case s.Refusal != "" && (informed.log == "" || s.Term > informed.Term):
 			informed = s
 		}

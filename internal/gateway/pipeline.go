@@ -49,6 +49,7 @@ type pipeline struct {
 	progressed  time.Duration // when a request was last answered, or came to an empty queue
 
 	held    int // memory of the requests
+	spare   int // and of the empty places in their queue
 	fetched int // memory of their replies, until rendered
 	out     outbox
 	replies uint64 // put there so far
@@ -94,6 +95,8 @@ func (p *pipeline) advance() {
 	p.queueAt(p.stoppedAt)
 	p.sendReplies()
 	p.tray.setClosed(!p.ended && !p.hasRoom())
+	p.noteSpare()
+	p.noteOverdraft()
 	p.makeAppointment()
 	p.readerWake.Signal()
 }

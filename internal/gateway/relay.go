@@ -34,6 +34,7 @@ type relay struct {
 	pipelines            members
 	work                 chan struct{} // there may be something to flush
 	woken                atomic.Bool   // work has been signalled since the last flush
+	exhausted            atomic.Bool   // see noteExhaustion
 	intake               intake
 	poller               *socket.Poller // of its clients' connections
 	arrivals, handshakes *quota
@@ -51,6 +52,7 @@ type relay struct {
 	ledAt        time.Time   // likewise: when a log last said that it leads or is about to, by the timers
 	stream       *stream
 	reads        *reads
+	soundings    *soundings
 	touched      []*pipeline // to advance before the mutex is let go
 	ready        []*pipeline // to write to once it is
 	agenda       agenda
@@ -73,6 +75,7 @@ type relay struct {
 
 	waiting int // commands unanswered
 	held    int // their memory
+	spare   int // that of the empty places in their queues
 	unsent  int // the memory of replies that clients have not taken
 	counts  Counts
 
@@ -94,7 +97,7 @@ func newRelay(shared *common, cfg process.Config, l limits) *relay {
 	}
 	r.stream, r.reads = newStream(r, false), newReads(r, false)
 	r.writeGate, r.readGate = newGate(r, r.stream, &r.stream.window), newGate(r, r.reads, &r.reads.window)
-	r.sharers = sharers{}
+	r.sharers, r.soundings = sharers{}, newSoundings(r)
 	r.heavyStream, r.heavyReads = newStream(r, true), newReads(r, true)
 	for kind := range r.budgets {
 		r.budgets[kind] = budget{rates: &r.limits.rates[kind], rate: max(r.limits.rates[kind].least, r.limits.rates[kind].usual)}
@@ -137,6 +140,7 @@ func (r *relay) unlock() {
 	}
 	clear(r.touched)
 	r.touched = r.touched[:0]
+	r.noteExhaustion()
 	if len(r.ready) == 0 {
 		r.mutex.Unlock()
 		return
@@ -220,6 +224,7 @@ func (r *relay) tick() {
 	for _, path := range r.paths() {
 		path.tick()
 	}
+	r.soundings.tick()
 	r.writeGate.tick()
 	r.readGate.tick()
 	r.tickJoining()
@@ -249,6 +254,7 @@ func (r *relay) greet(heldUp bool, callers wire.Callers) {
 func (r *relay) receive(from cluster.Process, message wire.Message) {
 	switch m := message.(type) {
 	case *wire.Standing:
+		r.soundings.hear(from, m)
 		r.standings.hear(from, *m, r.answered.dueFrom(m), r.now)
 		if m.Leading || m.Opening {
 			r.ledAt = time.Now()
@@ -273,10 +279,14 @@ func (r *relay) receive(from cluster.Process, message wire.Message) {
 		r.stream.registered(m)
 		r.heavyStream.registered(m)
 	case *wire.Replies:
+		if r.soundings.holds(from, m) {
+			return
+		}
 		r.answered.note(m.Released)
 		r.stream.replied(m)
 		r.heavyStream.replied(m)
 	case *wire.Fetched:
+		r.soundings.fetched(m)
 		r.reads.fetched(m)
 		r.heavyReads.fetched(m)
 	case *wire.Attested:
@@ -296,6 +306,7 @@ func (r *relay) chooseLeader() {
 	r.leader = r.standings.leader(r.now)
 	if r.leader.log != before.log || r.leader.term != before.term {
 		r.stream.since = r.now
+		r.soundings.forget()
 	}
 	switch {
 	case r.leader == before:

@@ -358,3 +358,56 @@ func TestALeaderIsInDoubtUntilItStepsDownOrFallsSilent(t *testing.T) {
 	all.hear("chi/log", wire.Standing{Term: 3}, voting.Position{}, silence)
 	check(2*silence, [2]int{1, 0})
 }
+
+// The INCR follows a deferred command, so the gateway takes it back and sends it anew. Its first copy is in the batch
+// that is changed for the third leader, and must not run.
+func TestWhatWasTakenBackDoesNotRunWhenALeaderIsSpared(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, unmetered)
+	long := mebibyte[:4*loneGuess]
+	w.connect().send("SET long " + long).expect("OK")
+	var dead cluster.Process
+	var first uint64 // the batch with the command that is deferred
+	large := false   // this leader has been sent the large command
+	w.direct(func(p parcel) fate {
+		switch m := p.message.(type) {
+		case *wire.Batch:
+			if first == 0 && len(m.Commands) > 0 {
+				first = m.Number
+			} else if first != 0 && m.Number > first && w.term <= mostFallen {
+				large = large || p.peer == w.leader && slices.ContainsFunc(m.Commands, func(c engine.Command) bool { return c.Size() > ordinaryBytes })
+				return drop
+			}
+		case *wire.Replies:
+			if m.Number == first && !large {
+				return hold
+			}
+		}
+		if p.peer == dead {
+			return drop
+		}
+		return pass
+	})
+	awaitLarge := func() {
+		w.await("the leader to have the large command", func() (has bool) {
+			w.do(func() { has = large })
+			return has
+		})
+	}
+	c := w.connect().send("GETDEL long")
+	w.awaitHeld(1)
+	c.send("INCR n", "SET k "+mebibyte[:2*ordinaryBytes])
+	awaitLarge()
+	w.do(func() { w.held[0].deliver() })
+	w.await("the deferral", func() bool { return w.server.snapshot().Counts.Deferred > 0 })
+	for _, next := range []cluster.Process{"chi/log", "ash/log"} {
+		awaitLarge()
+		w.do(func() { dead = w.leader })
+		w.await("the silence to be noticed", func() bool { return w.server.Status().Leader == "" })
+		w.do(func() { w.leader, w.term, dead, large = next, w.term+1, "", false })
+	}
+	c.read() // each large command may have been withdrawn
+	c.expect("1")
+	c.read()
+	c.send("GET n").expect("1")
+}

@@ -6,8 +6,12 @@ import (
 	"sync/atomic"
 	"time"
 
+	"holdout/internal/cluster"
 	"holdout/internal/engine"
+	"holdout/internal/format"
 	"holdout/internal/resp"
+	"holdout/internal/transport"
+	"holdout/internal/wire"
 )
 
 // A gateway that has been frozen cannot tell the age of what it finds in its sockets. The client may have paid through
@@ -23,8 +27,9 @@ import (
 //
 // What came before the gateway first heard the log's time is no older than a time that it heard in an earlier run, and kept.
 // That must be of the same era, since a recovery may take the log's time back.
+// A time that a log or two witnesses recall does as well, but only for what comes after the gateway was told of it.
 // Without a recent one, nothing can date it. So the port then stays shut until that first hearing.
-// If it has had to open sooner, to say that there is no leader, the hearing counts as the end of a freeze.
+// If it has had to open sooner, to say that there is no leader, the hearing counts as the end of a freeze, and so does being told.
 
 // wakingTicks is how long a gateway may take to find all the input that came while it was frozen.
 // It counts ticks and not time, of which a second freeze could take all.
@@ -49,8 +54,12 @@ type vigil struct {
 
 	shut  bool          // no client can have connected yet
 	dated chan struct{} // closed, if there is one, once it has heard the log's time
-	kept  engine.Time   // the log's time as an earlier run heard it, or zero
+	kept  engine.Time   // the log's time before any command that may still run came, or zero
 	quiet atomic.Int32  // ticks to go, while it wakes from nothing but its start
+
+	// The witness that recalls the latest time, which counts only as far as another bears it out: its key may be stolen.
+	witness   cluster.Process
+	witnessed engine.Time
 
 	// One instant by both clocks. Until they have been compared, the time of day at the gateway's start stands in for the log's.
 	logsTime engine.Time
@@ -78,6 +87,13 @@ func (v *vigil) open() {
 	v.shut = false
 }
 
+// keptNear reports a kept time that is recent by the time of day. That is a guess, which begin does not rely on.
+func (v *vigil) keptNear(day engine.Time) bool {
+	v.mutex.Lock()
+	defer v.mutex.Unlock()
+	return v.keptWithin(v.limit/2, day)
+}
+
 func (v *vigil) keptWithin(d time.Duration, of engine.Time) bool {
 	return v.kept != 0 && time.Duration(of-v.kept).Abs() <= d
 }
@@ -97,7 +113,7 @@ func (s *Server) keepTime(ctx context.Context) {
 	case <-ctx.Done():
 		return
 	}
-	for kept := v.kept; ; {
+	for kept := engine.Time(0); ; {
 		if logs := v.latest(); logs != kept {
 			if err := s.folder.KeepHint(s.era, uint64(logs)); err != nil {
 				s.cfg.Logger.Warn("cannot keep the log's time for the next start", "error", err)
@@ -121,13 +137,61 @@ func (v *vigil) begin(logs engine.Time, own time.Duration) {
 	if v.dated != nil {
 		close(v.dated)
 	}
-	if !v.shut && !v.keptWithin(v.limit, logs) && !v.missed(time.Duration(logs-v.logsTime)-(own-v.ownTime)) {
+	if !v.shut && !v.keptWithin(v.limit, logs) {
+		v.refuseUndated(logs, own)
+	}
+	v.logsTime, v.ownTime, v.compared = logs, own, true
+}
+
+// refuseUndated has all refused that has come since the start.
+func (v *vigil) refuseUndated(logs engine.Time, own time.Duration) {
+	if !v.missed(time.Duration(logs-v.logsTime) - (own - v.ownTime)) {
 		if v.waking == 0 {
 			v.quiet.Store(quietTicks)
 		}
 		v.freezes, v.waking = v.freezes+1, wakingTicks
 	}
-	v.logsTime, v.ownTime, v.compared = logs, own, true
+}
+
+// recall takes a time that the log has reached, as a log or a witness recalls it. It matters only until a leader is heard.
+func (v *vigil) recall(from cluster.Process, past engine.Time, own time.Duration) {
+	v.mutex.Lock()
+	defer v.mutex.Unlock()
+	if from.Role() == cluster.RoleWitness {
+		other, said := v.witness, v.witnessed
+		if past > said {
+			v.witness, v.witnessed = from, past
+		}
+		if past = min(past, said); from == other {
+			return
+		}
+	}
+	switch {
+	case v.compared || past <= v.kept:
+	case v.shut:
+		v.kept = past
+	case !v.keptWithin(v.limit, past): // what has come so far would be refused at the first hearing in any case
+		v.refuseUndated(past, own)
+		v.kept = past
+	}
+}
+
+// undated reports that the gateway has yet to hear a leader's time.
+func (v *vigil) undated() bool {
+	v.mutex.Lock()
+	defer v.mutex.Unlock()
+	return !v.compared
+}
+
+// askWitnesses is for an outage in which no log is in touch. Before format.Second no witness is told the log's time.
+func (s *shards) askWitnesses() {
+	if layout := s.layout.Current(); layout.Format >= format.Second && s.vigil.undated() {
+		for _, p := range layout.Processes() {
+			if p.Role() == cluster.RoleWitness {
+				s.network.Send(p, transport.Control, wire.Encode(&wire.AskTime{}))
+			}
+		}
+	}
 }
 
 // compare takes the log's time at which any of the gateway's light streams was registered, and the gateway's own.

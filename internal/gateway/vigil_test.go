@@ -210,8 +210,67 @@ func TestWhatCameBeforeTheFirstLeaderWasHeardNeverRuns(t *testing.T) {
 	w.connect().send("INCR n").expect("3")
 }
 
+// recallTime has the logs tell the time of their last entry, and returns once the gateway can date commands by it.
+func (w *world) recallTime() {
+	var past engine.Time
+	w.do(func() { w.past = w.executor.Time(); past = w.past })
+	v := &w.server.shards.vigil
+	w.await("the gateway to be told", func() bool { return v.keptNear(past) && !v.refusing() })
+}
+
 // Clients are promised a pause, and not an error.
 func TestAGatewayOnAnEmptyFolderRidesOutTheOutage(t *testing.T) {
+	t.Parallel()
+	w := startLeaderless(t, 0)
+	w.await("an open port", w.server.shards.listening.Load)
+	w.recallTime()
+	c := w.connect().send("INCR n")
+	w.awaitWaiting(1)
+	w.elect()
+	c.expect("1")
+}
+
+// The gateway may have been frozen between the command and the word of the logs, or between that and the leader's.
+func TestARecalledTimeHidesNoFreeze(t *testing.T) {
+	for name, before := range map[string]bool{"before it": true, "after it": false} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			w := startLeaderless(t, 0)
+			w.await("an open port", w.server.shards.listening.Load)
+			if !before {
+				w.recallTime()
+			}
+			c := w.connect().send("INCR n")
+			w.awaitWaiting(1)
+			if before {
+				w.recallTime() // whose time of day was ahead, so that it sees no more than this
+			} else {
+				w.passUnnoticed(w.retention())
+				w.do(func() { w.past = w.executor.Time() })
+			}
+			w.elect()
+			c.expect("-UNAVAILABLE the gateway was frozen...")
+		})
+	}
+}
+
+func TestOneWitnessDatesNoCommand(t *testing.T) {
+	v := vigil{limit: time.Hour, shut: true}
+	for i, step := range []struct {
+		from       cluster.Process
+		past, want engine.Time
+	}{
+		{"nyc/witness", 900, 0}, {"nyc/witness", 900, 0}, {"nyc/witness", 950, 0}, {"nyc/witness", 800, 0}, {"lax/witness", 0, 0},
+		{"den/witness", 100, 100}, {"nyc/witness", 999, 100}, {"lax/witness", 120, 120}, {"ash/log", 110, 120}, {"ash/log", 130, 130},
+	} {
+		if v.recall(step.from, step.past, 0); v.kept != step.want || v.freezes != 0 {
+			t.Errorf("after step %d it dates commands by %d, want %d, and has counted %d freezes", i, v.kept, step.want, v.freezes)
+		}
+	}
+}
+
+// No log, and no two witnesses, tell it anything before the command comes.
+func TestAGatewayThatHasBeenToldNoTimeRidesOutTheOutage(t *testing.T) {
 	t.Parallel()
 	w := startLeaderless(t, 0)
 	w.await("an open port", w.server.shards.listening.Load)

@@ -43,6 +43,7 @@ type world struct {
 	term     voting.Term
 	refusal  string
 	callers  wire.Callers  // at other gateways
+	past     engine.Time   // that the logs recall
 	idle     time.Duration // since the last entry
 	executor *engine.Executor
 	history  history
@@ -173,6 +174,11 @@ func (w *world) start(server *Server) {
 		if s := server.Status(); s.Waiting != 0 || s.HeldBytes != 0 || s.UnsentBytes != 0 || server.assembling.Load() != 0 || server.assemblingModest.Load() != 0 {
 			w.t.Errorf("the accounts of memory do not balance: %+v, assembling %d", s, server.assembling.Load())
 		}
+		server.shards.each(func(r *relay) {
+			if r.spare != 0 {
+				w.t.Errorf("%d bytes of empty places are still counted", r.spare)
+			}
+		})
 	})
 }
 
@@ -208,7 +214,7 @@ func (w *world) serve(self cluster.Process, message wire.Message) {
 		if hello.Echo != 0 {
 			lane = transport.Bulk.Or(hello.Heavy)
 		}
-		w.send(self, lane, &wire.Standing{Term: w.term, Leading: self == w.leader, Refusal: w.refusal, Echo: hello.Echo, Holds: w.holds(hello), Callers: w.callers})
+		w.send(self, lane, &wire.Standing{Term: w.term, Leading: self == w.leader, Refusal: w.refusal, Echo: hello.Echo, Holds: w.holds(hello), Callers: w.callers, Past: w.past})
 	}
 	if m, ok := message.(*wire.Confirm); ok {
 		a := voting.Attestation{Round: m.Round, From: voting.ID(w.layout.HostOf(self.Place())), Term: w.term}

@@ -31,6 +31,10 @@ func (s *Server) handle(from cluster.Process, frame []byte) {
 		s.meter.Marked(from, m)
 	case *wire.LinkReport:
 		s.meter.Reported(from, m)
+	case *wire.TryLinks:
+		s.onTryLinks(from, m)
+	case *wire.LinksTried:
+		s.onward.note(from, m, s.clock.Monotonic())
 	case *wire.Register:
 		s.onRequest(input{from: from, message: m, size: len(frame)})
 	case *wire.Fetched:
@@ -46,6 +50,7 @@ func (s *Server) handle(from cluster.Process, frame []byte) {
 			if _, votes := m.Message.Body.(*voting.VoteReply); votes {
 				s.clocks.Expect(from)
 			}
+			s.hearTrace(m.Message)
 			s.voter.receive(m.Message)
 		}
 	case *wire.Report:
@@ -63,7 +68,7 @@ func (s *Server) handle(from cluster.Process, frame []byte) {
 	case *wire.AskTime:
 		s.tellTime(from, m)
 	case *wire.TellTime:
-		s.clocks.Observe(from, m)
+		s.onTellTime(from, m)
 	case *wire.Digested:
 		s.scrubber.Receive(from, m)
 	case *wire.Recall:

@@ -41,6 +41,9 @@ type Status struct {
 
 	ClockStill bool `json:"clock_still,omitempty"` // its monotonic clock has stood for a second, so it can win no election
 
+	// KeptOutBy is the processes on whose mere word of a recovery it takes no part.
+	KeptOutBy []cluster.Process `json:"kept_out_by,omitempty"`
+
 	Hedges uint64       `json:"hedges,omitempty"` // fetches that a leader has sent to second copies in its term
 	Scrub  scrub.Status `json:"scrub,omitzero"`   // only a leader has it
 }
@@ -102,7 +105,8 @@ func (s *Server) Unconfirmed() Status { return s.describe(s.voter.status()) }
 
 func (s *Server) describe(core voting.Status) Status {
 	layout, standing := s.layout.Current(), s.standing()
-	refusal := cmp.Or(core.Refusal, standing.Refusal, whyCramped(s.stores.routes.Load()))
+	progress, _ := s.voter.watch()
+	refusal := cmp.Or(core.Refusal, standing.Refusal, s.whyCramped(progress))
 	if why := s.superseded(); why != "" && core.Refusal != "" {
 		refusal = why + "; " + refusal
 	}
@@ -134,6 +138,7 @@ func (s *Server) describe(core voting.Status) Status {
 		status.Sites[site.Name] = s.siteStatus(layout, site.Name, core.Sites[site.Host], status.Writes)
 	}
 	s.voter.between(func() { status.ClockStill = s.voter.stillness.still() })
+	status.KeptOutBy = s.net.Hearsay(core.Suspect)
 	s.lookAround(&status)
 	s.describeLinks(&status)
 	return status

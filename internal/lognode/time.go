@@ -38,6 +38,45 @@ func (s *Server) askTime() error {
 	return nil
 }
 
+// hurryTime asks for the time again and again while a command waits for that. One round
+// is seldom enough: the nearest places answer it before the time that the farther ones tell.
+// It goes on for a tick, so that each place's answer is followed closely by a question: only that shows a clock to be a little ahead.
+func (r *reign) hurryTime(seq *sequencer.Sequencer) {
+	s := r.server
+	if r.awaitsTime(seq) {
+		r.hurries = int(logtime.TickEvery / logtime.HurryEvery)
+	}
+	if r.hurried != nil || r.hurries == 0 {
+		return
+	}
+	sent, peers := s.clocks.Hurry()
+	for _, peer := range peers {
+		send(s.net, peer, transport.Control, &wire.AskTime{Sent: sent})
+	}
+	r.hurried, r.hurries = time.After(logtime.HurryEvery), r.hurries-1
+}
+
+func (r *reign) awaitsTime(seq *sequencer.Sequencer) bool {
+	return seq.AwaitsTime() || len(r.waiting.requests) > 0 && !seq.Full()
+}
+
+// timeTold is nil, and so never ready, unless a command waits for the time.
+func (r *reign) timeTold(seq *sequencer.Sequencer) chan struct{} {
+	if !r.awaitsTime(seq) {
+		return nil
+	}
+	return r.server.timeTold
+}
+
+func (s *Server) onTellTime(from cluster.Process, m *wire.TellTime) {
+	if s.clocks.Observe(from, m) {
+		select {
+		case s.timeTold <- struct{}{}:
+		default:
+		}
+	}
+}
+
 func (s *Server) tellTime(to cluster.Process, ask *wire.AskTime) {
 	s.stopwatch.Tie(ask.Run, ask.Offset, int64(ask.Tied))
 	send(s.net, to, transport.Control, ask.Answer(wire.Reading(s.stopwatch.Read()), s.layout.Current().Format))
@@ -51,7 +90,8 @@ func (r *reign) now() logtime.Moment {
 	return logtime.Moment{}
 }
 
-// waiting holds requests back until the log's time is as late as their arrival, in their order.
+// waiting holds a timed batch back until the log's time is as late as its arrival, and any other request until the present is.
+// Each stream keeps its order, and waits for no other.
 type waiting struct {
 	requests []waitingRequest
 	bytes    int
@@ -81,13 +121,27 @@ func (w *waiting) release(seq *sequencer.Sequencer, clocks *logtime.Clocks, now 
 		}
 		in.arrival = clocks.Arrive(in.from, made, now)
 	}
-	n := 0
-	for ; n < len(w.requests) && now.Covers(w.requests[n].arrival) && !seq.Full(); n++ {
-		in := w.requests[n]
+	var held []engine.StreamID
+	w.requests = slices.DeleteFunc(w.requests, func(in waitingRequest) bool {
+		batch, _ := in.message.(*sequencer.Listed)
+		if batch != nil && slices.Contains(held, batch.Stream) {
+			return false
+		}
+		confirmed := now.Confirms(in.arrival)
+		if seq.Full() || !now.Covers(in.arrival) || batch != nil && batch.Timed && !confirmed {
+			if batch != nil {
+				held = append(held, batch.Stream)
+			}
+			return false
+		}
+		if batch != nil && !confirmed {
+			batch.Present = now.Present
+		}
 		seq.Receive(in.from, in.message, in.size)
 		w.bytes -= in.size + entryOverhead
-	}
-	w.requests, w.numbered = slices.Delete(w.requests, 0, n), w.numbered-n
+		return true
+	})
+	w.numbered = len(w.requests)
 }
 
 // timers is the sequencer's clock. It runs by the faster of the own clock and the log's

@@ -18,6 +18,8 @@ const (
 	// flushWithin is how long a store that keeps up may take to have an entry on its disk, once
 	// the log waits for that. It keeps the last two seconds in memory, whatever the log's limit.
 	flushWithin = 5 * time.Second
+	// hearOthersTurns is how long a leader whose disk is full waits before it makes way. The others' may be full too.
+	hearOthersTurns = int(time.Second / trimEvery)
 )
 
 // Room says how a log stands with its disk.
@@ -31,6 +33,11 @@ type Room struct {
 	Spare bool `json:"spare,omitempty"`
 	// Full means that there is no room left, and that nothing may be trimmed to make some.
 	Full bool `json:"full,omitempty"`
+	// DiskFull means that the disk has no byte left, so that the log goes round in what it has, or waits.
+	DiskFull bool `json:"disk_full,omitempty"`
+	// spent means that little of that is left, which is kept for elections.
+	spent     bool
+	turnsFull int // trims in a row that have found the disk full
 
 	keptSince voting.Time
 	keptFrom  int64 // the log's size then
@@ -78,7 +85,7 @@ func (s *Server) limits() (usual, most int64) {
 // burst of writes, or a short pause, would have sites voted out one after another where nothing has failed.
 func (s *Server) trim(trimmable, overdue voting.Index) {
 	usual, most := s.limits()
-	wanted, forced := min(s.log.TrimPoint(usual), trimmable), min(s.log.TrimPoint(most), trimmable)
+	wanted, forced := min(max(s.log.TrimPoint(usual), s.log.ReservePoint()), trimmable), min(s.log.TrimPoint(most), trimmable)
 	s.unwanted.Store(uint64(wanted))
 	needs := s.stores.needs(s.log.Base().Index)
 	living := s.stores.living()
@@ -86,7 +93,7 @@ func (s *Server) trim(trimmable, overdue voting.Index) {
 	if _, needed := living[needs.Whole.For]; (useful || needed) && s.log.Room() > 0 {
 		forced = min(forced, overdue)
 	}
-	var room Room
+	room := Room{DiskFull: s.log.DiskFull(), spent: s.log.Spent()}
 	s.voter.between(func() { // so that no seat is won between the question and the trim
 		unseated := s.voter.node.Unseated()
 		upTo, heldBy := needs.Trim(wanted, forced, unseated)
@@ -106,6 +113,9 @@ func (s *Server) noteRoom(room Room, usual, most int64) {
 	if report, inTouch := s.stores.last(room.KeptFor); inTouch && report.Serving && !room.Full && bytes < usual*3/2 {
 		room.KeptFor = ""
 	}
+	if room.DiskFull {
+		room.turnsFull = old.turnsFull + 1
+	}
 	room.keptSince, room.keptFrom = now, bytes
 	if room.KeptFor != "" && old.KeptFor != "" && bytes >= old.keptFrom {
 		room.keptSince, room.keptFrom = old.keptSince, old.keptFrom
@@ -114,18 +124,46 @@ func (s *Server) noteRoom(room Room, usual, most int64) {
 		room.SecondsLeft = (now - room.keptSince).Seconds() * float64(room.Bytes) / float64(grown)
 	}
 	s.room.Store(&room)
+	if room.DiskFull && !old.DiskFull {
+		s.events.add("log full", "the log's disk is full; it goes on in the room that it has, or waits for more")
+	}
 	if room.Full && !old.Full {
 		s.events.addf("log full", "the log has no more room, and %s needs its oldest entries", room.KeptFor)
 	}
 }
 
+// onlyDiskIsFull reports that no other voter can take over, and that the own log is full for its disk, not its
+// limit. It then goes round in its reserves, where there is room for deletions.
+func (s *Server) onlyDiskIsFull(p progress) bool {
+	room := s.room.Load()
+	return p.allFull && room.DiskFull && !room.Full
+}
+
+// mustNotGrow reports that commands have to wait until some voter has room, or has made way.
+func (s *Server) mustNotGrow(p progress) bool {
+	return (p.fullLogs != 0 || s.room.Load().DiskFull) && !s.onlyDiskIsFull(p)
+}
+
+// isSpent reports that a leader must append nothing, not even the time. Its disk would stall, it would resign,
+// and no election could be written down. Reads go on instead, for which it needs one entry of its own.
+func (s *Server) isSpent(term voting.Term) bool {
+	return (s.room.Load().spent || s.log.Waiting()) && s.voter.hasProposedIn(term)
+}
+
+func (s *Server) whyDiskFull() string {
+	return "the disk of " + string(s.self) + " is full; writes resume when there is room on it"
+}
+
 // whyFull is the leader's refusal while some voters' logs are full.
 func (s *Server) whyFull(hosts voting.HostSet) string {
+	if room := s.room.Load(); room.DiskFull && !room.Full {
+		return s.whyDiskFull()
+	}
 	sites := placesOf(s.layout.Current(), hosts)
 	store := "a store at " + strings.Join(sites, " and ")
 	if room := s.room.Load(); room.Full {
 		store = string(room.KeptFor)
 	}
 	return fmt.Sprintf("the log is full: %s needs its oldest entries, and a voter never gives those up; "+
-		"bring back that store or another site, or make room for the log", store)
+		"bring back that store or another site, or make room for the log on its disk", store)
 }

@@ -63,6 +63,7 @@ type progress struct {
 	refusal  string      // why a proposal would be refused; empty if it would not
 	released voting.Position
 	fullLogs voting.HostSet // voters that have no room for more writes
+	allFull  bool           // that is all of them
 	room     voting.Room    // on the links to the voters
 	yields   bool           // its clock stands still, and another site would lead
 }
@@ -81,6 +82,9 @@ func (v *voter) step(f func(now voting.Time)) {
 	v.disk.add(out.Writes)
 	for _, m := range out.Messages {
 		v.dispatch(m)
+	}
+	for h := range out.Withdrawn.All() {
+		v.withdraw(h)
 	}
 	for _, e := range out.Events {
 		v.events.addDecision(e)
@@ -113,6 +117,7 @@ func (v *voter) publish(now voting.Time) {
 		if next.room == voting.Congested {
 			v.wasCongested.Store(true)
 		}
+		next.allFull = v.node.AllLogsFull()
 		next.yields = v.stillness.yields()
 		if err := v.node.Admit(now); err != nil {
 			next.refusal = err.Error()
@@ -147,6 +152,15 @@ func (v *voter) dispatch(m voting.Message) {
 	}
 }
 
+// withdraw follows the messages that wait to be encoded, as one without a body.
+func (v *voter) withdraw(to voting.Host) {
+	select {
+	case v.bulk <- voting.Message{To: to}:
+	default:
+		v.net.Reset(v.layout.Current().VoterAt(to), transport.Bulk)
+	}
+}
+
 // needless picks out an Append without entries that closely follows one with
 // some. Raft sends one for every commit, and each is answered, which would double
 // the traffic of replication. The next entry tells the same, and finds out a loss
@@ -165,7 +179,11 @@ func (v *voter) sendBulk(ctx context.Context) error {
 	for {
 		select {
 		case m := <-v.bulk:
-			send(v.net, v.layout.Current().VoterAt(m.To), transport.Bulk, &wire.Voting{Message: m})
+			if to := v.layout.Current().VoterAt(m.To); m.Body == nil {
+				v.net.Reset(to, transport.Bulk)
+			} else {
+				send(v.net, to, transport.Bulk, &wire.Voting{Message: m})
+			}
 		case <-ctx.Done():
 			return nil
 		}
@@ -228,6 +246,12 @@ func (v *voter) propose(term voting.Term, data []byte) (at voting.Position, err 
 		return err
 	})
 	return at, err
+}
+
+func (v *voter) hasProposedIn(term voting.Term) bool {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	return v.first.Term == term
 }
 
 // vouchForRead names a position at which a read that arrived before this call may be

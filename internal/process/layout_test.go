@@ -75,3 +75,36 @@ func TestAFolderKeepsTheBackupThatItWasMadeFor(t *testing.T) {
 		}
 	}
 }
+
+func TestAnotherProcesssAbandonedEraIsIgnored(t *testing.T) {
+	// start gives the era that was kept, and then abandons one.
+	start := func(id string, self cluster.Process, dir string, era uint64) uint64 {
+		c := cluster.Loopback([]string{"ash"}, []string{"nyc"}, 2, 7000)
+		c.ID = id
+		cfg := Config{Layout: cluster.NewLive(c), Self: self, Dir: dir, Logger: slog.New(slog.DiscardHandler)}
+		f, err := cfg.OpenFolder(cluster.RoleStore)
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer f.Close()
+		kept := cfg.Layout.Abandoned()
+		if err := cfg.Layout.Abandon(era); err != nil {
+			t.Fatal(err)
+		}
+		return kept
+	}
+	dir := t.TempDir()
+	if start("ours", "ash/store-0", dir, 7); start("ours", "ash/store-0", dir, 0) != 7 {
+		t.Fatal("it has forgotten its own")
+	}
+	for id, other := range map[string]cluster.Process{"ours": "ash/store-1", "theirs": "ash/store-0"} {
+		theirs := t.TempDir()
+		start(id, other, theirs, 9)
+		if err := os.Rename(filepath.Join(theirs, abandonedFile), filepath.Join(dir, abandonedFile)); err != nil {
+			t.Fatal(err)
+		}
+		if got := start("ours", "ash/store-0", dir, 0); got != 0 {
+			t.Errorf("it takes era %d from %s of %s", got, other, id)
+		}
+	}
+}

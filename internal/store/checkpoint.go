@@ -2,6 +2,7 @@ package store
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -20,6 +21,7 @@ import (
 	"holdout/internal/folder"
 	"holdout/internal/store/ids"
 	"holdout/internal/voting"
+	"holdout/internal/wire"
 )
 
 // Each store flushes at its own pace, so a crash leaves a site's stores at different positions, and
@@ -30,8 +32,11 @@ import (
 // to one index, and a later checkpoint gives as much there. So there always is such an index. No store
 // waits for another, and none has to flush at a certain time.
 //
-// The exceptions bound the disk's use, and can make a recovery refuse but never err: maxCheckpoints,
-// maxOldRedoBytes, and a disk that stays cramped.
+// The disk's use is bounded by maxCheckpoints and maxOldRedoBytes, which drop what lies between the oldest and the
+// newest. So agreement takes two steps. A store that finds such an index pledges to keep all that it has up to
+// there, whatever the bounds; and only an index that all have pledged lets anything older go.
+//
+// A disk that stays cramped gives up its checkpoints, and keeps the invariant in another way: see lockstep.go.
 
 const (
 	pastDir          = "past" // in the database's directory, so that it goes wherever that goes
@@ -55,21 +60,25 @@ const (
 type past struct {
 	files vfs.FS
 	dir   string
+	stamp uint32 // begins the checksum of each run, so that no other store's is replayed
 
-	tending sync.Mutex // held while checkpoints are made, used or removed
-	links   bool       // the file system has been seen to have hard links; under tending
+	tending          sync.Mutex // held while checkpoints are made, used or removed
+	probed, linkless bool       // see probeLinks; under tending
 
 	mu          sync.Mutex
 	checkpoints []checkpoint // oldest first
 	segments    []*segment   // likewise; they do not overlap
+	pledged     voting.Index // neighbours may count on all that leads up to here
 
-	// opened is where the database was opened, for as long as the segments may go on past that. See cutTail.
+	// opened is where the database was opened, or as far as confirmTail has come since, for as long as
+	// the segments may go on past that. See cutTail.
 	opened *mark
 
-	writer  redoWriter
-	rotate  atomic.Bool // the open segment should end
-	starved atomic.Bool // the room is needed
-	spoilt  atomic.Bool // a partition has been found wrong, and so the checkpoints may be
+	writer   redoWriter
+	rotate   atomic.Bool // the open segment should end
+	starved  atomic.Bool // the room is needed
+	needless atomic.Bool // the store is in step with its neighbours, or waits for them no longer
+	spoilt   atomic.Bool // a partition has been found wrong, and so the checkpoints may be
 }
 
 type checkpoint struct {
@@ -90,8 +99,18 @@ func (p *past) makeDir() error {
 	return folder.SyncDirOn(p.files, p.files.PathDir(p.dir))
 }
 
-func (r *replica) keepsPast() bool {
-	return r.sharesSite != nil && r.sharesSite() && !r.holdings().rebuilding && !r.past.starved.Load()
+func (r *replica) keepsRedo() bool {
+	return r.sharesSite != nil && r.sharesSite() && !r.holdings().rebuilding
+}
+
+func (r *replica) keepsPast() bool { return r.keepsRedo() && !r.past.starved.Load() }
+
+func (r *replica) hasRoomForCheckpoint() bool {
+	need := int64(4 * leastFree)
+	if r.roomLeft() >= need && r.probeLinks() == nil && r.past.linkless {
+		need += int64(r.diskBytes() + 2*wire.Report{Bytes: r.diskBytes()}.Headroom())
+	}
+	return r.roomLeft() >= need
 }
 
 // loadPast takes up what is whole, and removes the rest. Nothing here
@@ -99,13 +118,14 @@ func (r *replica) keepsPast() bool {
 func (r *replica) loadPast(flushed mark) {
 	p := &r.past
 	p.files, p.dir, p.writer.written = r.shelf.files, r.shelf.files.PathJoin(r.shelf.current(), pastDir), flushed.Position
+	p.stamp = r.stamp
 	if r.sharesSite == nil {
 		return
 	}
 	names, _ := p.files.List(p.dir)
 	slices.Sort(names)
 	through := latest
-	p.opened = &flushed
+	p.opened, p.pledged = &flushed, flushed.Index // it may have pledged that much before it stopped
 	for _, name := range slices.Backward(names) {
 		if strings.HasPrefix(name, segmentPrefix) {
 			if s := p.readSegment(name, through); s != nil { // what a crash has taken back, the next has again
@@ -120,12 +140,12 @@ func (r *replica) loadPast(flushed mark) {
 	}
 	// Release 1.0.0 leaves the past as it is, through any number of writes, repairs and forced recoveries.
 	// Only a mark rules out that it ran last. The active format does not, since the store may have missed the raise.
-	if p.count() > 0 && flushed.Mark == 0 && !p.passesThrough(flushed.Position) {
-		r.log.Info("dropping checkpoints that do not lead up to the data, as after a run of release 1.0.0")
+	if p.count() > 0 && flushed.Mark == 0 && !p.passesThrough(flushed.Position) || p.contradicts(flushed.Position) {
+		r.log.Info("dropping checkpoints that do not lead up to the data, as after a run of release 1.0.0 or a forced recovery on a full disk")
 		p.dropAll()
 		_ = folder.SyncDirOn(p.files, p.dir)
 	}
-	if len(p.checkpoints) == 0 && r.keepsPast() {
+	if len(p.checkpoints) == 0 && r.keepsPast() && r.probeLinks() == nil && (!p.linkless || r.diskBytes() <= copyAtOpenBytes) {
 		r.makeCheckpoint()
 	}
 }
@@ -133,6 +153,9 @@ func (r *replica) loadPast(flushed mark) {
 // passesThrough reports whether a flush was made beside this past: each ends where a run of the redo log does.
 func (p *past) passesThrough(flushed voting.Position) bool {
 	for _, s := range p.segments {
+		if s.after == flushed {
+			return true
+		}
 		if s.after.Index < flushed.Index && flushed.Index <= s.last.Index {
 			head := p.readSegment(segmentName(s.after.Index), flushed.Index)
 			return head != nil && head.last.Position == flushed
@@ -141,8 +164,22 @@ func (p *past) passesThrough(flushed voting.Position) bool {
 	return slices.ContainsFunc(p.checkpoints, func(c checkpoint) bool { return c.at.Position == flushed })
 }
 
+// contradicts reports whether the redo log has another entry at the index of a flush. cutTail
+// shortens no file, so what it gave up is back after a restart if there was no room for a later segment.
+func (p *past) contradicts(flushed voting.Position) (other bool) {
+	for _, s := range p.segments {
+		if s.after.Index < flushed.Index && flushed.Index <= s.last.Index {
+			_ = p.replay(s.extent, flushed.Index-1, flushed.Index, func(e *wire.Applied) error { // no replay gets past damage
+				other = e.Position != flushed
+				return nil
+			})
+		}
+	}
+	return other
+}
+
 // cutTail gives up what the redo log had beyond the flush at which the database was opened. A recovery can go
-// forward into that. But once the store has gone on, or is in another era, it may be of another history.
+// forward into that. But once the store has gone on to an entry that it lacks, or is in another era, it may be of another history.
 func (p *past) cutTail() {
 	p.mu.Lock()
 	defer p.mu.Unlock()
@@ -181,7 +218,7 @@ func (p *past) remove(name string) {
 func (r *replica) makeCheckpoint() {
 	p := &r.past
 	d, err := r.readDurable()
-	if err != nil || d.holdings == nil || d.holdings.rebuilding || r.roomLeft() < 4*leastFree {
+	if err != nil || d.holdings == nil || d.holdings.rebuilding || !r.hasRoomForCheckpoint() {
 		return
 	}
 	c := checkpoint{d.mark, d.holdings.readable(d.mark.Index).Intersect(r.holdings().heldIn(d.holdings))}
@@ -189,11 +226,16 @@ func (r *replica) makeCheckpoint() {
 		return
 	}
 	var after durableState
-	if err = r.link(p.path(c.name())); err == nil {
+	copies := &copier{FS: p.files}
+	defer copies.close()
+	if err = r.link(p.path(c.name()), copies); err == nil {
 		after, err = r.readDurable()
 	}
 	whole := err == nil && after.mark == d.mark && bytes.Equal(after.holdings.append(nil), d.holdings.append(nil)) && bytes.Equal(after.manifest, d.manifest)
-	if whole {
+	if whole && p.linkless {
+		err = errors.Join(copies.copyAll(cmp.Or(r.closing, context.Background())), folder.SyncDirOn(p.files, p.path(c.name())))
+	}
+	if whole && err == nil {
 		err = folder.WriteFileOn(p.files, p.path(c.name(), labelFile), withChecksum(c.partitions.Append(c.at.append(nil))))
 	}
 	if err != nil {
@@ -209,23 +251,22 @@ func (r *replica) makeCheckpoint() {
 	p.checkpoints = append(p.checkpoints, c)
 }
 
-func (r *replica) link(dir string) (err error) {
+func (r *replica) link(dir string, copies *copier) (err error) {
 	defer recoverDiskFailure(&err)
 	p := &r.past
-	if err := p.makeDir(); err != nil {
+	if err := errors.Join(p.makeDir(), r.probeLinks()); err != nil {
 		return err
 	}
-	if !p.links { // or Pebble would copy the whole database
-		if err := p.files.Link(p.files.PathJoin(r.shelf.current(), "LOCK"), p.path("probe")); err != nil {
-			return err
-		}
-		p.remove("probe")
-		p.links = true
+	files := p.files
+	if p.linkless {
+		files = copies
+		r.pacer.copier.Store(copies)
+		defer r.pacer.copier.Store(nil)
 	}
 	if err := r.db.Checkpoint(dir); err != nil {
 		return err
 	}
-	if err := ids.Link(p.files, r.shelf.current(), dir); err != nil {
+	if err := ids.Link(files, r.shelf.current(), dir); err != nil {
 		return err
 	}
 	return folder.SyncDirOn(p.files, dir)
@@ -290,13 +331,30 @@ func (p *past) reaches() (all []Reach) {
 	return all
 }
 
-// durableReaches is those that a crash would leave, by their indexes alone.
-func (r *replica) durableReaches() []Reach {
-	flushed, reaches := r.flushedIndex(), r.past.reaches()
-	for i := range reaches {
-		reaches[i].Through = dump.Moment{Index: min(flushed, reaches[i].Through.Index)}
+// durableReaches is those that a crash would leave, by their indexes alone, and how far they are pledged.
+func (r *replica) durableReaches() (reaches []Reach, pledged voting.Index) {
+	flushed := r.flushedIndex()
+	if r.past.starved.Load() { // it never stands earlier again, so the neighbours need keep nothing older
+		return []Reach{{flushed, dump.Moment{Index: flushed}, r.durable.Load().readable(flushed)}}, latest
 	}
-	return reaches
+	pledged = r.past.pledge(0) // first, so that no bound takes what is read next
+	return upTo(r.past.reaches(), flushed), pledged
+}
+
+func upTo(reaches []Reach, last voting.Index) (cut []Reach) {
+	for _, reach := range reaches {
+		if reach.Through = (dump.Moment{Index: min(last, reach.Through.Index)}); reach.From <= last {
+			cut = append(cut, reach)
+		}
+	}
+	return cut
+}
+
+func (p *past) pledge(atLeast voting.Index) voting.Index {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.pledged = max(p.pledged, atLeast)
+	return p.pledged
 }
 
 // keepPast makes checkpoints, and drops those that the site has no more use for.
@@ -310,19 +368,22 @@ func (s *Server) keepPast(ctx context.Context) {
 			continue
 		}
 		// A store whose log is away gives up nothing for room: this may be the very time.
-		fed := s.unfed() < s.tuning.keepVersions || r.outOfRoom()
-		cramped := r.diskFull.Load() || s.report().Cramped()
+		fed, cramped := s.isFed(r), r.diskFull.Load() || s.report().Cramped()
 		if !cramped {
 			roomyAt = now
-			r.past.starved.Store(false)
-		} else if fed && now-roomyAt > crampedFlushes*every && !r.past.starved.Swap(true) {
-			s.log.Warn("giving up the checkpoints until the disk has room")
 		}
 		s.dropStages(r)
 		r.tend(func() {
 			had := r.past.count()
-			if spoilt := r.past.spoilt.Swap(false); spoilt || fed && !r.keepsPast() {
+			if bare := r.keepsRedo() && len(r.past.list()) == 0 && !r.hasRoomForCheckpoint(); !r.keepsRedo() || !cramped && !bare {
+				r.past.starved.Store(false)
+			} else if fed && (bare || now-roomyAt > crampedFlushes*every) && !r.past.starved.Swap(true) {
+				s.log.Warn("keeping in step with the neighbours, instead of keeping checkpoints, until the disk has room")
+			}
+			if spoilt := r.past.spoilt.Swap(false); spoilt || fed && !r.keepsRedo() {
 				r.past.dropAll()
+			} else if fed && r.past.starved.Load() && r.past.needless.Load() {
+				r.past.drop(func(checkpoint) bool { return true })
 			}
 			if r.keepsPast() && r.checkpointIsDue(now-madeAt, cramped) {
 				madeAt = now
@@ -332,7 +393,7 @@ func (s *Server) keepPast(ctx context.Context) {
 				r.deleted.Store(true) // reclaim may have given up for want of the room that is now free
 			}
 		})
-		if len(r.past.list()) > 1 && now-askedAt >= every/2 {
+		if r.keepsPast() && now-askedAt >= every/2 {
 			askedAt = now
 			if common, slowest, ok := s.siteReach(ctx, r); ok {
 				r.tend(func() { r.past.dropBefore(common, slowest) })
@@ -364,22 +425,29 @@ func (r *replica) checkpointIsDue(since time.Duration, cramped bool) bool {
 		redoBytes += s.bytes
 	}
 	outdated := r.past.partitionsAt(newest, flushed) != r.durable.Load().readable(flushed) || newest.partitions != r.served()
+	if r.past.linkless {
+		return flushed > newest.at.Index && (outdated || redoBytes >= max(checkpointAtBytes, int64(r.diskBytes())))
+	}
 	return flushed > newest.at.Index && (outdated || cramped || redoBytes >= checkpointAtBytes || since >= idleFlushes*r.tuning.flushEvery)
 }
 
-// siteReach asks the neighbours for the highest index at which the site's disks have every partition.
-// It also gives how far the slowest of those that answer has come, which may be a second copy.
+// siteReach asks the neighbours for the highest index at which the site's disks have every partition, and pledges
+// that. It gives the highest that all have pledged. It also gives how far the slowest of those that answer has come, which may be a second copy.
 func (s *Server) siteReach(ctx context.Context, r *replica) (common, slowest voting.Index, ok bool) {
 	ctx, cancel := context.WithTimeout(ctx, 4*neighbourPatience)
 	defer cancel()
-	all := map[cluster.Process][]Reach{s.self: r.durableReaches()}
+	all, pledged := map[cluster.Process][]Reach{}, map[cluster.Process][]Reach{}
 	slowest = latest
 	for a := range s.askAll(ctx, s.neighbours(), 0) {
 		if a.refusal == nil && len(a.reaches) > 0 {
 			all[a.peer], slowest = a.reaches, min(slowest, a.reaches[len(a.reaches)-1].Through.Index)
+			pledged[a.peer] = upTo(a.reaches, a.pledged)
 		}
 	}
-	at, shares := Common(all)
+	all[s.self], _ = r.durableReaches()
+	at, _ := Common(all)
+	pledged[s.self] = upTo(all[s.self], r.past.pledge(at.Index))
+	at, shares := Common(pledged)
 	return at.Index, slowest, shares != nil
 }
 
@@ -420,8 +488,12 @@ func (p *past) forget(c checkpoint) {
 
 // bound keeps the checkpoints within their number, and removes the segments that none needs or may have.
 func (p *past) bound(flushed voting.Index) {
-	if all := p.list(); len(all) > maxCheckpoints {
-		p.drop(func(c checkpoint) bool { return c == all[maxCheckpoints/2] })
+	all, pledged, older := p.list(), p.pledge(0), maxCheckpoints/2
+	for older < len(all) && all[older].at.Index <= pledged {
+		older++
+	}
+	if len(all) > older+maxCheckpoints/2 {
+		p.drop(func(c checkpoint) bool { return c == all[older] })
 	}
 	p.mu.Lock()
 	oldest, recent := flushed, flushed
@@ -431,7 +503,7 @@ func (p *past) bound(flushed voting.Index) {
 	var gone []string
 	var oldBytes, old int64
 	p.segments = slices.DeleteFunc(p.segments, func(s *segment) bool {
-		if s.open || s.last.Index > recent {
+		if s.open || s.last.Index > recent || s.last.Index > oldest && s.after.Index < pledged {
 			return false
 		}
 		if s.last.Index > oldest && oldBytes < maxOldRedoBytes && old < maxOldSegments {

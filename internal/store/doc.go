@@ -30,8 +30,8 @@
 //	getting a partition     survey, mover, sources, pull, delivery, patch, progress
 //	giving one              supply, fallback, sift, wreck, stream, milestones, throttle
 //	backups and the scrub   stroll, stride, export, restore, compare
-//	a forced recovery       orphan, remains, checkpoint, redo, rewind
-//	the disk                pebble, blocks, pace, fault, patrol, intact
+//	a forced recovery       orphan, remains, lastwrite, checkpoint, redo, rewind
+//	the disk                pebble, blocks, pace, fault, patrol, intact, own
 //	telling others          status, room
 //
 // # Who changes what

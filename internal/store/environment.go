@@ -15,6 +15,7 @@ import (
 type environment struct {
 	shelf  shelf
 	secret keyhash.Secret
+	stamp  uint32 // see process.Config.Stamp
 	budget budget
 	tuning tuning
 	clock  clock.Clock
@@ -31,7 +32,7 @@ func newEnvironment(config process.Config, on shelf, t tuning, stop func(error))
 		return environment{}, fmt.Errorf("store_memory must be at least %d MiB", minMemoryBytes>>20)
 	}
 	salted := func() bool { return config.Layout.Current().Format >= format.Second }
-	return environment{salted: salted, shelf: on, secret: config.Layout.Current().HashSecret, budget: divide(memoryBytes), tuning: t, clock: config.Clock, log: config.Logger, stop: stop}, nil
+	return environment{salted: salted, stamp: config.Stamp(), shelf: on, secret: config.Layout.Current().HashSecret, budget: divide(memoryBytes), tuning: t, clock: config.Clock, log: config.Logger, stop: stop}, nil
 }
 
 // tuning holds the times that tests shorten or lengthen.
@@ -45,6 +46,7 @@ type tuning struct {
 	copyRetry    time.Duration // the pause after an attempt at a copy has failed
 	linger       time.Duration // how long a partition is still answered for, once the layout has taken it away
 	patrolRest   time.Duration // the pause before each check of all tables
+	waitInStep   time.Duration // how long a cramped store waits for a neighbour; zero for crampedFlushes
 }
 
 var defaultTuning = tuning{

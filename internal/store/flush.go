@@ -13,9 +13,10 @@ import (
 
 // durableState is what a crash would leave: Pebble has no log, so only what it has flushed.
 type durableState struct {
-	mark     mark
-	holdings *holdings // nil in a new database
-	manifest []byte    // of the archive
+	mark      mark
+	lastWrite lastWrite
+	holdings  *holdings // nil in a new database
+	manifest  []byte    // of the archive
 }
 
 func (r *replica) readDurable() (d durableState, err error) {
@@ -36,6 +37,7 @@ func (r *replica) readDurable() (d durableState, err error) {
 		!read(holdingsKey, func(in *codec.Reader) { d.holdings = readHoldings(in) }) && err == nil {
 		err = damaged("the holdings are gone")
 	}
+	read(lastWriteKey, func(in *codec.Reader) { d.lastWrite = readLastWrite(in) })
 	read(manifestKey, func(in *codec.Reader) { d.manifest = bytes.Clone(in.Rest()) })
 	return d, errors.Join(err, it.Close())
 }
@@ -48,16 +50,22 @@ func (r *replica) flushIfDue(now, last time.Duration, u urgency) (time.Duration,
 	if r.flushEnded.Swap(false) {
 		r.pendingBytes.Store(0)
 		err := r.noteFlush()
-		m := r.db.Metrics()
-		r.pacer.behind.Store(m.Levels[0].Sublevels >= hurryAtRuns)
-		r.tableBytes.Store(uint64(m.Total().TablesSize))
+		signal(r.tablesChanged)
 		return now, err
 	}
-	if u == flushLate && !r.hurry.Load() || u != flushNow && now-last < r.flushInterval() || !r.unflushed.Swap(false) {
+	if u == flushLate && !r.hurry.Load() && !r.deletionsAreDue(now-last) || u != flushNow && now-last < r.flushInterval() || !r.unflushed.Swap(false) {
 		return last, nil
 	}
+	r.freeing = false
 	_, err := r.db.AsyncFlush()
 	return now, err
+}
+
+// deletionsAreDue reports whether deletions have waited long enough for a flush. That cannot be left to reclaim, which
+// waits for as long as Pebble retries a compaction of its own that has no room, and will have none without them.
+// The wait doubles with each run that cannot be compacted, since too many stop the writer.
+func (r *replica) deletionsAreDue(since time.Duration) bool {
+	return r.freeing && since >= r.flushInterval()<<min(max(int(r.runs.Load())-compactAtRuns, 0), yieldAtRuns-compactAtRuns)
 }
 
 // noteFlush reads what a crash would leave, and lets the archive delete what that leaves out.

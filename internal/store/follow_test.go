@@ -118,6 +118,36 @@ func TestNothingIsReportedFlushedBeforeItIsSynced(t *testing.T) {
 	}
 }
 
+func TestTheWriterDoesNotWaitForTheManifest(t *testing.T) {
+	r := newRig(t)
+	r.tuning.flushEvery = time.Hour
+	var stalled atomic.Bool
+	blocked, release := make(chan struct{}, 1), make(chan struct{})
+	defer close(release)
+	s := r.startOn("one/store-0", t.TempDir(), errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if stalled.Load() && isSync(op) && strings.Contains(op.Path, "MANIFEST") {
+			signal(blocked)
+			<-release
+		}
+		return nil
+	})))
+	replica := s.replica.Load()
+	writeLayer := func() {
+		last := r.churn(1)
+		r.eventually("Pebble has the layer", func() bool { return replica.committed.Load() == uint64(last) })
+	}
+	writeLayer()
+	stalled.Store(true)
+	if _, err := replica.db.AsyncFlush(); err != nil {
+		t.Fatal(err)
+	}
+	<-blocked
+	writeLayer()
+	replica.flushEnded.Store(true) // as if the flush before had not been noted yet
+	writeLayer()
+	writeLayer()
+}
+
 func isSync(op errorfs.Op) bool {
 	return op.Kind == errorfs.OpFileSync || op.Kind == errorfs.OpFileSyncData
 }

@@ -77,7 +77,8 @@ func (r *replica) inspect(options *pebble.Options) error {
 		}
 	}
 	if !slices.ContainsFunc(names, holdsData) {
-		return nil
+		r.owner, err = r.sums.Claim(0)
+		return err
 	}
 	manifest, err := r.shelf.restoreMarkers(names)
 	if err != nil {
@@ -89,7 +90,7 @@ func (r *replica) inspect(options *pebble.Options) error {
 		return err
 	}
 	d, err := r.readDurable()
-	if err = errors.Join(err, r.db.Close()); err != nil {
+	if err = errors.Join(r.checkFiles(), err, r.db.Close()); err != nil {
 		return err
 	}
 	if receipt, ok := r.shelf.receipt(dir); d.mark.Index < receipt.Index || !ok && (d.holdings == nil || !r.shelf.endsWell(manifest)) {

@@ -47,7 +47,7 @@ func (s *Server) keepCommonPosition(ctx context.Context) {
 			continue
 		}
 		common, known := s.commonMark(ctx, r)
-		if known && common.writes < applied.writes && s.unfed() >= orphanedAfter && r.window.keepAt(common.Index) {
+		if known && common.writes < applied.writes && s.unfed() >= orphanedAfter && r.window.keepAtUnlessKept(common.Index) {
 			s.log.Info("the log is away, and another store of this site is behind; keeping what follows in memory", "common", common.Position, "applied", applied.Position)
 		}
 		r.window.still.Store(!known && s.unfed() < waitUntil)

@@ -36,9 +36,17 @@ const (
 type pacer struct {
 	vfs.FS
 	clock  clock.Clock
-	room   func() int64 // see roomLeft
-	behind atomic.Bool  // runs are piling up
-	barred atomic.Bool  // Pebble is opening or closing, and would wait for a compaction to finish: so it must fail
+	room   func() int64           // see roomLeft
+	behind atomic.Bool            // runs are piling up
+	barred atomic.Bool            // Pebble is opening or closing, and would wait for a compaction to finish: so it must fail
+	copier atomic.Pointer[copier] // while a checkpoint is made without hard links
+}
+
+func (p *pacer) Link(from, to string) error {
+	if c := p.copier.Load(); c != nil {
+		return c.Link(from, to)
+	}
+	return p.FS.Link(from, to)
 }
 
 func (p *pacer) Unwrap() vfs.FS { return p.FS }

@@ -16,7 +16,6 @@ import (
 	"holdout/internal/dump"
 	"holdout/internal/engine"
 	"holdout/internal/folder"
-	"holdout/internal/lab/known"
 	"holdout/internal/voting"
 	"holdout/internal/wire"
 )
@@ -282,9 +281,10 @@ func TestOnARealDiskNeitherAStageNorTheDataChangesTheOthersFiles(t *testing.T) {
 
 type linklessDisk struct{ vfs.FS }
 
+func (d linklessDisk) Unwrap() vfs.FS { return d.FS }
+
 func (linklessDisk) Link(string, string) error { return syscall.EPERM }
 
-// A disk without hard links stands for every way in which a store can be without its past.
 func TestStoresThatCrashApartWithNoPastCanBeRecovered(t *testing.T) {
 	t.Parallel()
 	l := newLedger(t, 500, time.Hour)
@@ -296,11 +296,9 @@ func TestStoresThatCrashApartWithNoPastCanBeRecovered(t *testing.T) {
 	if err := stores[0].stop(); err != nil {
 		t.Fatal(err)
 	}
-	var seen error
 	if _, shares := l.plan([]*running{stores[0].restartOn(stores[0].shelf.files), stores[1].restartOn(behind)}); shares == nil {
-		seen = errors.New("two intact stores have no position in common")
+		t.Fatal("two intact stores have no position in common")
 	}
-	known.Bug(t, "no-common-position", "no position in common", seen)
 }
 
 // A recovery may count on the old holder, and take the successor back to before it had the partition.

@@ -9,6 +9,7 @@ import (
 
 	"holdout/internal/cluster"
 	"holdout/internal/codec"
+	"holdout/internal/engine"
 	"holdout/internal/format"
 	"holdout/internal/store/ids"
 	"holdout/internal/voting"
@@ -24,7 +25,7 @@ import (
 // receiver follows the log: what it needs of them is older than that, and so was in each, unless it has lapsed.
 
 // patchMode is the part of a request that asks a damaged copy for what it has of the cursor's stage. It
-// needs format.Second. After the pieces comes one more, whose cursor is finished, with the losses for cargo.
+// needs format.Second. After the pieces comes one more, whose cursor is finished, with the uptime and the losses for cargo.
 type patchMode uint8
 
 const (
@@ -41,7 +42,9 @@ func (s *shipment) sendPatch() error {
 	if s.flush(); s.err != nil {
 		return s.err
 	}
-	return s.out.send(losses.Append(pieceHead{partition: s.partition, at: s.view.at.Index, next: cursor{stage: finished}}.append(nil)))
+	at := s.view.at
+	head := pieceHead{partition: s.partition, at: at.Index, term: at.Term, mark: at.Mark, next: cursor{stage: finished}}
+	return s.out.send(losses.Append(codec.AppendInt(head.append(nil), at.uptime)))
 }
 
 // readPastDamage keeps to one view, since a damaged database does not change.
@@ -74,7 +77,10 @@ type patchwork struct {
 	take func(head pieceHead, piece *codec.Reader) error
 
 	lacking ids.Losses
-	taken   error // why take wants no more
+	losers  []loser
+	heard   []cluster.Process // take has had a piece of each, and so checks their history
+	unknown bool              // some copy cannot tell its losses
+	taken   error             // why take wants no more
 }
 
 func (w *patchwork) run(ctx context.Context) error {
@@ -96,6 +102,13 @@ func (w *patchwork) run(ctx context.Context) error {
 		if refusals = errors.Join(refusals, w.ask(ctx, peer)); w.taken != nil || w.lacking.None() {
 			return w.taken
 		}
+	}
+	for i := 0; w.unknown && i < len(w.losers); i++ {
+		done, err := w.standIn(ctx, w.losers[i])
+		if done {
+			return err
+		}
+		refusals = errors.Join(refusals, err)
 	}
 	return errors.Join(fmt.Errorf("some ids of partition %d may be lost in every copy that answers", w.partition), refusals)
 }
@@ -119,7 +132,7 @@ func (w *patchwork) ask(ctx context.Context, peer cluster.Process) error {
 		case head.next.stage == finished && stage == recordStage:
 			return nil
 		case head.next.stage == finished:
-			return w.hearLosses(head, piece)
+			return w.hearLosses(peer, head, piece)
 		case stage == recordStage:
 			w.cursor, w.taken = head.next, w.take(head, piece)
 		default:
@@ -135,10 +148,15 @@ func (w *patchwork) ask(ctx context.Context, peer cluster.Process) error {
 	return nil
 }
 
-func (w *patchwork) hearLosses(head pieceHead, piece *codec.Reader) error {
+func (w *patchwork) hearLosses(peer cluster.Process, head pieceHead, piece *codec.Reader) error {
+	uptime := engine.Uptime(piece.Int())
 	losses, err := ids.ReadLosses(piece)
 	if err != nil {
 		return err
+	}
+	w.heard = append(w.heard, peer)
+	if w.unknown = w.unknown || losses.Unknown; !losses.Unknown {
+		w.losers = append(w.losers, loser{peer, head, uptime, losses})
 	}
 	if w.lacking = w.lacking.Common(losses); w.lacking.None() {
 		w.taken = w.take(head, piece)

@@ -14,6 +14,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"holdout/internal/cluster"
+	"holdout/internal/codec"
 	"holdout/internal/engine"
 	"holdout/internal/format"
 	"holdout/internal/lab/known"
@@ -196,6 +197,11 @@ func TestCopiesThatAreDamagedInOnePartitionArePatchedTogether(t *testing.T) {
 			c.spoilOtherIDs(1)
 			c.spoilOtherIDs(0)
 		},
+		"ids, and the list of hashes of the copy that is behind": func(c *patchable) {
+			c.spoilOtherIDs(0)
+			c.spoilOtherIDs(1)
+			c.harm(0, ".hashes", nil, removed)
+		},
 		"a missing table and a missing file of ids": func(c *patchable) {
 			c.harm(0, ".records", nil, removed)
 			c.harm(1, ".sst", c.values[50], removed)
@@ -239,6 +245,14 @@ func TestWhatMayBeLostInBothCopiesIsNotPatchedOver(t *testing.T) {
 				return b
 			})
 		}, ids, format.Second},
+		"one id, which the copy that is behind cannot tell": {func(c *patchable) {
+			c.spoilOtherIDs(0)
+			c.harm(1, ".records", []byte(c.lost[0]), func(b []byte) []byte {
+				spoilIDs(b, 1, func(ids []string) bool { return slices.Contains(ids, c.lost[0]) })
+				return b
+			})
+			c.harm(0, ".hashes", nil, removed)
+		}, ids, format.Second},
 		"ids of which nothing is known": {func(c *patchable) {
 			c.spoilOtherIDs(0)
 			c.spoilOtherIDs(1)
@@ -259,6 +273,32 @@ func TestWhatMayBeLostInBothCopiesIsNotPatchedOver(t *testing.T) {
 			c.start(func(disk *vfs.MemFS) vfs.FS { return disk })
 			c.expectRefusal(test.refusal)
 		})
+	}
+}
+
+// An id of another history may have had another outcome. Only a copy's own pieces are checked for that.
+func TestOnlyACopyWhosePiecesWereTakenStandsIn(t *testing.T) {
+	t.Parallel()
+	c := newPatchable(t, "one", format.Second)
+	c.spoilOtherIDs(0)
+	c.spoilOtherIDs(1)
+	c.harm(0, ".hashes", nil, removed)
+	c.spoilRecord(0, 50) // in both, so that they stay as they are
+	c.spoilRecord(1, 50)
+	c.start(func(disk *vfs.MemFS) vfs.FS { return disk })
+	var w *patchwork
+	c.workUntil("one stands in for the other", func() bool {
+		id := c.lost[c.random.IntN(len(c.lost))]
+		w = &patchwork{
+			Server: c.stores[0].Server, copies: []cluster.Process{c.stores[0].self, c.stores[1].self},
+			request: request{pull: true, patch: patchDryRun, partition: cluster.PartitionOf(cluster.KnownSecret, []byte(id))},
+			take:    func(pieceHead, *codec.Reader) error { return nil },
+		}
+		return w.run(t.Context()) == nil && !w.lacking.None()
+	})
+	w.heard = []cluster.Process{w.losers[0].peer}
+	if done, _ := w.standIn(t.Context(), w.losers[0]); done {
+		t.Fatal("a copy stands in whose history nobody has checked")
 	}
 }
 

@@ -13,7 +13,7 @@ import (
 // The keys in Pebble:
 //
 //	'd' queue due path           the index of what is due; no value
-//	'm' name                     the mark, the holdings, and the manifest of the settled ids
+//	'm' name                     the mark, the last write, the holdings, the manifest of the settled ids, and the number of the list of sums
 //	'r' partition 0 hash key     a client key's record, in hash order for SCAN
 //	'r' partition 1 key          any other record, but for those of settled ids
 //	'r' partition 2 kind ...     while the partition arrives, the gravestone of a path
@@ -36,9 +36,11 @@ const (
 )
 
 var (
-	markKey     = []byte("mmark")
-	holdingsKey = []byte("mholdings")
-	manifestKey = []byte("mids")
+	markKey      = []byte("mmark")
+	holdingsKey  = []byte("mholdings")
+	manifestKey  = []byte("mids")
+	ownerKey     = []byte("mowner")
+	lastWriteKey = []byte("mwrite")
 )
 
 func isClientKey(key []byte) bool { return len(key) > 0 && key[0] == engine.NamespaceKey }

@@ -49,7 +49,7 @@ func (r *replica) tables() (tables []table) {
 		return nil
 	}
 	for _, info := range slices.Concat(levels...) {
-		tables = append(tables, table{info.BackingSSTNum.String() + ".sst", info.Size})
+		tables = append(tables, table{nameOfTable(info), info.Size})
 	}
 	return tables
 }
@@ -61,19 +61,9 @@ func (r *replica) verify(name string) error {
 		return nil // the name may be another database's by now
 	}
 	defer r.users.RUnlock()
-	file, err := r.shelf.files.Open(r.shelf.files.PathJoin(r.shelf.current(), name))
+	err := r.readTable(r.sums, name, (*sstable.Reader).ValidateBlockChecksums)
 	if errors.Is(err, fs.ErrNotExist) && !slices.ContainsFunc(r.tables(), func(t table) bool { return t.name == name }) {
 		return nil
-	} else if err != nil {
-		return err
 	}
-	readable, err := sstable.NewSimpleReadable(file)
-	if err != nil {
-		return errors.Join(err, file.Close())
-	}
-	reader, err := sstable.NewReader(context.Background(), readable, r.tableOptions)
-	if err != nil {
-		return errors.Join(err, readable.Close())
-	}
-	return errors.Join(reader.ValidateBlockChecksums(), reader.Close())
+	return err
 }

@@ -22,7 +22,7 @@ import (
 // leads from a checkpoint to any index up to the last flush, and beyond. Only a forced recovery replays it:
 // after a mere crash the site's log does that.
 //
-// A segment is a file of runs. A run is some consecutive entries, and no layer ends within one:
+// A segment is a file of runs. A run is some consecutive entries, and no layer ends within one, but see confirmTail:
 //
 //	length of the head, head, checksum of the head, entries
 const (
@@ -58,9 +58,17 @@ type redoWriter struct {
 // logRedo comes before a layer is committed. Short of room it leaves a gap, which no replay crosses.
 func (r *replica) logRedo(l *layer) error {
 	w, after := &r.past.writer, r.past.writer.written
+	if l.last().Index <= after.Index { // see logAhead
+		return nil
+	}
 	w.written = l.last().Position
+	if n := r.past.confirmTail(l); n == len(l.marks) {
+		return nil
+	} else if n > 0 {
+		after, l = l.marks[n-1].Position, l.part(r.secret, l.marks[n].Index, l.last().Index)
+	}
 	r.past.cutTail()
-	keep := r.keepsPast() && r.roomLeft() > 4*l.usedBytes()
+	keep := r.keepsRedo() && r.hasRoomToLog(l)
 	if w.file != nil && (!keep || r.past.rotate.Swap(false) || w.segment.fed != l.fed || w.segment.bytes >= segmentBytes) {
 		r.past.closeSegment()
 	}
@@ -69,6 +77,9 @@ func (r *replica) logRedo(l *layer) error {
 	}
 	err := r.past.append(after, l)
 	if err == nil {
+		if r.past.starved.Load() {
+			r.pendingBytes.Add(l.usedBytes()) // so that a flush comes, and frees it, before the disk is full
+		}
 		return nil
 	}
 	r.past.closeSegment()
@@ -78,6 +89,47 @@ func (r *replica) logRedo(l *layer) error {
 	r.log.Warn("the redo log has a gap", "after", after, "why", err)
 	return nil
 }
+
+// confirmTail counts the first entries of a layer that the redo log has had since before the database was opened, and
+// moves opened past them. They are not written anew, since a neighbour that keeps in step may count on what follows them.
+// Only a mark shows that they are of the same history.
+func (p *past) confirmTail(l *layer) (n int) {
+	p.mu.Lock()
+	opened := p.opened
+	p.mu.Unlock()
+	if opened == nil || opened.Index+1 != l.first() {
+		return 0
+	}
+	for _, s := range p.chain(checkpoint{at: *opened}) {
+		if n == len(l.marks) || p.sync(s) != nil || p.replay(s, opened.Index+voting.Index(n), l.last().Index, func(e *wire.Applied) error {
+			if e.Position.Mark == 0 || e.Position != l.marks[n].Position {
+				return errOtherHistory
+			}
+			n++
+			return nil
+		}) != nil {
+			break
+		}
+	}
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if n == 0 || p.opened != opened {
+		return 0
+	}
+	p.opened = new(l.marks[n-1])
+	return n
+}
+
+// sync is for a segment whose writer may have been killed before it had done so.
+func (p *past) sync(s extent) error {
+	file, err := p.files.Open(p.path(segmentName(s.after.Index)))
+	if err != nil {
+		return err
+	}
+	return errors.Join(file.Sync(), file.Close())
+}
+
+func (r *replica) hasRoomToLog(l *layer) bool { return r.roomLeft() > 4*l.usedBytes() }
 
 func (p *past) append(after voting.Position, l *layer) (err error) {
 	w := &p.writer
@@ -100,7 +152,7 @@ func (p *past) append(after voting.Position, l *layer) (err error) {
 		if versions = versions[n:]; len(w.body) < runBytes && i < len(l.marks)-1 {
 			continue
 		}
-		head := encodeHead(extent{after, m, l.fed, int64(len(w.body))}, crc32.Checksum(w.body, castagnoli))
+		head := encodeHead(extent{after, m, l.fed, int64(len(w.body))}, crc32.Update(p.stamp, castagnoli, w.body))
 		written, after = written+len(head)+len(w.body), m.Position
 		if _, err = w.file.Write(head); err == nil {
 			_, err = w.file.Write(w.body)
@@ -226,13 +278,13 @@ func (p *past) replay(s extent, after, through voting.Index, take func(*wire.App
 		return fmt.Errorf("%w: %w", errRedoDamaged, err)
 	}
 	defer file.Close()
-	runs, _ := readRuns(file, s.last.Index)
+	runs, _ := readRuns(file, latest) // it may have been cut within a run
 	for _, run := range runs {
 		if run.last.Index <= after {
 			continue
 		}
 		body := make([]byte, run.bytes) // anew, since a layer keeps large values as it gets them
-		if n, _ := file.ReadAt(body, run.offset); n < len(body) || crc32.Checksum(body, castagnoli) != run.checksum {
+		if n, _ := file.ReadAt(body, run.offset); n < len(body) || crc32.Update(p.stamp, castagnoli, body) != run.checksum {
 			return errRedoDamaged
 		}
 		for in := codec.NewReader(body); in.Len() > 0; {

@@ -39,6 +39,7 @@ type Remains struct {
 	Past       []Reach      `json:",omitempty"` // where its checkpoints lead, which after a crash may be beyond At
 	Layout     []byte       // encoded
 	Origin     string       // the backup that its data started from, if any
+	LastWrite  dump.Moment  `json:",omitzero"` // the last entry up to At that had a write, if the store knows it
 }
 
 // A Share is some partitions as of an index that the store has applied.
@@ -104,7 +105,11 @@ func (s *Server) remains() (Remains, error) {
 	for i := range past {
 		past[i].Through.Format = layout.Format
 	}
-	return Remains{v.moment(layout.Format), partitions, max(floor.Index, v.holdings.highestSince(partitions)), past, layout.EncodeLayout(), layout.RestoredFrom}, nil
+	var wrote dump.Moment
+	if w := v.replica.lastWriteAt(v.at); w.known() {
+		wrote = mark(w).moment(0)
+	}
+	return Remains{v.moment(layout.Format), partitions, max(floor.Index, v.holdings.highestSince(partitions)), past, layout.EncodeLayout(), layout.RestoredFrom, wrote}, nil
 }
 
 func (s *Server) audit(ctx context.Context, share Share) (excesses []Excess, err error) {
@@ -148,10 +153,12 @@ func (s *Server) align(ctx context.Context, a Alignment) error {
 	}
 	defer v.close()
 	r := v.replica
-	if a.At > a.To.Index || a.At == a.To.Index && (v.at.Term != a.To.Term || v.at.Mark != a.To.Mark) {
+	// The time tells two leaders of a term that has no mark.
+	if a.At > a.To.Index || a.At == a.To.Index && (v.at.Term != a.To.Term || v.at.Mark != a.To.Mark || v.at.time != a.To.Time) {
 		return fmt.Errorf("position %v does not lead to index %d of term %d", v.at.Position, a.To.Index, a.To.Term)
 	}
 	r.window.keepAt(a.At)
+	r.window.ordered.Store(uint64(a.At))
 	r.window.still.Store(false)
 	for voting.Index(r.committed.Load()) < a.At && r.closing.Err() == nil && r.condemned() == nil && clock.Sleep(ctx, pollEvery) {
 	}
@@ -171,18 +178,24 @@ func (s *Server) align(ctx context.Context, a Alignment) error {
 	}
 	r.past.tending.Lock()
 	defer r.past.tending.Unlock()
-	encoded, err := json.Marshal(a)
+	encoded, err := json.Marshal(keptAlignment{a, s.stamp})
 	if err := errors.Join(err, s.shelf.removeOrder(a)); err != nil {
 		return err
 	}
 	return folder.WriteFileOn(s.shelf.files, s.shelf.files.PathJoin(s.shelf.root, alignmentFile), encoded)
 }
 
+// keptAlignment names its store: a neighbour's is for the same era and may be for the same index.
+type keptAlignment struct {
+	Alignment
+	Stamp uint32
+}
+
 // alignment is the last order that needed no stage. It is zero if there is none that can be read.
-func (s shelf) alignment() (a Alignment, err error) {
+func (s shelf) alignment() (a keptAlignment, err error) {
 	encoded, err := folder.ReadFileOn(s.files, s.files.PathJoin(s.root, alignmentFile))
 	if errors.Is(err, fs.ErrNotExist) || err == nil && json.Unmarshal(encoded, &a) != nil {
-		return Alignment{}, nil
+		return keptAlignment{}, nil
 	}
 	return a, err
 }
@@ -195,10 +208,10 @@ func (s *Server) takeUpAlignment() error {
 		return diskFailed(err)
 	}
 	r, era := s.replica.Load(), s.layout.Current().Era
-	if a.Era == 0 || r == nil || a.Era != era.Number || a.To.Index != era.End.Index || a.At != r.applied().Index || r.applied().Position == era.End {
+	if a.Era == 0 || a.Stamp != s.stamp || r == nil || a.Era != era.Number || a.To.Index != era.End.Index || a.At != r.applied().Index || r.applied().Position == era.End {
 		return nil
 	}
-	err = r.moveUp(a, era.End)
+	err = r.moveUp(a.Alignment, era.End)
 	s.replica.Store(nil)
 	if err := errors.Join(err, r.close(err == nil)); err != nil {
 		return err

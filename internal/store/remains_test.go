@@ -57,7 +57,7 @@ func TestStoresWhoseLogDiesKeepAPositionInCommon(t *testing.T) {
 	if remains, err := ahead.remains(); err != nil || remains.Floor != common || remains.At.Index != r.last() {
 		t.Fatalf("it has %d to %d, %v; want %d to %d", remains.Floor, remains.At.Index, err, common, r.last())
 	}
-	if err := ahead.align(t.Context(), Alignment{Share{common, ahead.owned()}, 101, dump.Moment{Term: r.term, Index: common}, nil}); err != nil {
+	if err := ahead.align(t.Context(), Alignment{Share{common, ahead.owned()}, 101, dump.Moment{Term: r.term, Index: common, Time: timeAt(common)}, nil}); err != nil {
 		t.Fatal(err)
 	}
 	ahead.expectStateAt(r.last())
@@ -116,7 +116,7 @@ func TestAnAccountIsMadeToAgreeWithItsHoldsJustOnce(t *testing.T) {
 	if err != nil || len(excesses) != 1 || excesses[0].Amount != 30 {
 		t.Fatalf("it finds %v, %v", excesses, err)
 	}
-	if err := s.align(t.Context(), Alignment{share, 101, dump.Moment{Term: r.term, Index: at}, excesses}); err != nil {
+	if err := s.align(t.Context(), Alignment{share, 101, dump.Moment{Term: r.term, Index: at, Time: timeAt(at)}, excesses}); err != nil {
 		t.Fatal(err)
 	}
 	left := s.crash()
@@ -184,5 +184,16 @@ func TestStoresThatCrashApartWithTheirLogKeepTheTotal(t *testing.T) {
 	}
 	if total := tally.Available.Int64(); total != 200 {
 		t.Errorf("accounts that were opened with 200 have %d", total)
+	}
+}
+
+// The neighbours' answers were on their way when the order came. Kept at their index, the store would never reach the order's.
+func TestALateCommonPositionDoesNotOverruleAnOrder(t *testing.T) {
+	var w window
+	if !w.keepAt(9) || w.keepAtUnlessKept(5) || w.kept.Load() != 9 {
+		t.Errorf("it keeps index %d", w.kept.Load())
+	}
+	if w.release(); !w.keepAtUnlessKept(5) {
+		t.Error("without an order it keeps nothing")
 	}
 }

@@ -121,6 +121,9 @@ func (s *Server) rewind(ctx context.Context, r *replica, a Alignment) error {
 	if !ok {
 		return fmt.Errorf("the store cannot go back to index %d with those partitions", a.At)
 	}
+	if err := r.probeLinks(); err != nil {
+		return err
+	}
 	s.staged.Store(&staging{s.clock.Monotonic(), r.applied().Index})
 	draft := shelf{files: p.files, root: p.files.PathJoin(s.shelf.root, stageDraft)}
 	defer s.shelf.removeStage(draft.root) // or dropStages does
@@ -151,7 +154,7 @@ func (p *past) checkpointFor(share Share) (checkpoint, bool) {
 }
 
 func (s *Server) replayOn(ctx context.Context, draft shelf, p *past, c checkpoint, a Alignment) error {
-	if err := p.linkTo(c, draft); err != nil {
+	if err := p.linkTo(ctx, c, draft); err != nil {
 		return classify(err)
 	}
 	env := s.environment
@@ -162,7 +165,7 @@ func (s *Server) replayOn(ctx context.Context, draft shelf, p *past, c checkpoin
 	}
 	if exact := p.partitionsAt(c, a.At); r.applied() != c.at || exact.Without(r.served()).Len() > 0 {
 		err = damaged("the checkpoint is not what its label says")
-	} else if err = r.verifyAllBut(ctx, s.shelf.current()); err == nil {
+	} else if err = r.verifyAllBut(ctx, s.shelf.current(), !p.linkless); err == nil {
 		r.amend(func(h *holdings) { h.drop(h.fed().Without(exact), c.at.Index) })
 	}
 	ctx, cancel := context.WithCancel(ctx)
@@ -194,10 +197,10 @@ func (s *Server) replayOn(ctx context.Context, draft shelf, p *past, c checkpoin
 
 // verifyAllBut reads the tables and ids that only a checkpoint has kept, and so no patrol has read since.
 // Those that it shares with the database in use are no worse for the change, and may take hours.
-func (r *replica) verifyAllBut(ctx context.Context, inUse string) error {
+func (r *replica) verifyAllBut(ctx context.Context, inUse string, shares bool) error {
 	unread := func(name string) bool {
 		_, err := r.shelf.files.Stat(r.shelf.files.PathJoin(inUse, name))
-		return err != nil && holdsData(name)
+		return (err != nil || !shares) && holdsData(name)
 	}
 	for _, t := range r.tables() {
 		if ctx.Err() == nil && unread(t.name) {
@@ -213,17 +216,22 @@ func (r *replica) verifyAllBut(ctx context.Context, inUse string) error {
 }
 
 // linkTo makes a checkpoint the database of an empty shelf. No file that they share is ever written again.
-func (p *past) linkTo(c checkpoint, to shelf) error {
+func (p *past) linkTo(ctx context.Context, c checkpoint, to shelf) error {
 	if err := errors.Join(p.files.RemoveAll(to.root), p.files.MkdirAll(to.current(), 0o755)); err != nil {
 		return err
+	}
+	files, copies := p.files, &copier{FS: p.files}
+	defer copies.close()
+	if p.linkless {
+		files = copies
 	}
 	names, err := p.files.List(p.path(c.name()))
 	for _, name := range names {
 		if err == nil && name != labelFile {
-			err = p.files.Link(p.path(c.name(), name), p.files.PathJoin(to.current(), name))
+			err = files.Link(p.path(c.name(), name), p.files.PathJoin(to.current(), name))
 		}
 	}
-	return errors.Join(err, folder.SyncDirOn(p.files, to.current()))
+	return errors.Join(err, copies.copyAll(ctx), folder.SyncDirOn(p.files, to.current()))
 }
 
 // takeUpStage comes before the database is opened. After a crash it goes on where it stopped.

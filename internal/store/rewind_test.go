@@ -51,7 +51,7 @@ func (r *rig) recoverFrom(stores []*running) voting.Index {
 		}
 		disks = append(disks, s.crash())
 	}
-	r.recoverAt(voting.Position{Term: end.Term, Index: end.Index})
+	r.recoverAt(voting.Position{Term: end.Term, Index: end.Index, Mark: end.Mark})
 	r.restartLog(stores[0].self.Place())
 	for i, s := range stores {
 		stores[i] = s.restartOn(disks[i])

@@ -103,21 +103,31 @@ func (r *replica) checkRoom() urgency {
 func (r *replica) outOfRoom() bool { return r.diskFull.Load() && r.window.bytes() >= r.window.maxBytes }
 
 // reclaim gives a cramped disk back the space of what was deleted or has expired. Pebble would get
-// to that only in the course of further writes, which are refused.
+// to that only in the course of further writes, which are refused. It tries a few times, since the
+// remains of a compaction that has just failed may hold the room for a moment.
 func (s *Server) reclaim(ctx context.Context) {
-	for clock.Sleep(ctx, s.tuning.flushEvery) {
+	const maxTries = 4
+	for tries := 0; clock.Sleep(ctx, s.tuning.flushEvery); {
 		r, err := s.serving()
-		if err == nil && s.report().Cramped() && !r.diskFull.Load() && r.deleted.Swap(false) {
-			r.compact(ctx)
+		if err != nil || !s.report().Cramped() || r.diskFull.Load() {
+			continue
+		}
+		if r.deleted.Swap(false) {
+			tries = maxTries
+		}
+		if tries > 0 {
+			if tries--; r.compact(ctx) {
+				tries = 0
+			}
 		}
 	}
 }
 
 // compact goes partition by partition, since it needs room for a second copy of each step.
 // It gives up at an error, which Pebble reports in the background too.
-func (r *replica) compact(ctx context.Context) {
+func (r *replica) compact(ctx context.Context) (done bool) {
 	if !r.users.TryRLock() {
-		return
+		return false
 	}
 	defer r.users.RUnlock()
 	ctx, cancel := context.WithCancel(ctx)
@@ -125,7 +135,7 @@ func (r *replica) compact(ctx context.Context) {
 	defer context.AfterFunc(r.closing, cancel)()
 	flushed, err := r.db.AsyncFlush() // or the first steps might copy what has been deleted
 	if r.check(err) != nil {
-		return
+		return false
 	}
 	select {
 	case <-flushed:
@@ -133,8 +143,9 @@ func (r *replica) compact(ctx context.Context) {
 	}
 	for p := range cluster.AllPartitions().All() {
 		if s := wholeSpan(p); ctx.Err() != nil || r.db.Compact(ctx, s.low, s.high, false) != nil {
-			return
+			return false
 		}
 		r.tableBytes.Store(uint64(r.db.Metrics().Total().TablesSize))
 	}
+	return true
 }

@@ -121,7 +121,7 @@ func (q request) encode() []byte {
 	return b
 }
 
-// askForOffer says that the asker can read reaches, by a flag that release 1.0.0 sets and heeds only in a pull.
+// askForOffer says that the asker can read a last write and reaches, by a flag that release 1.0.0 sets and heeds only in a pull.
 func askForOffer(since voting.Index) request { return request{since: since, move: true} }
 
 func (q request) readsReaches() bool { return !q.pull && q.move }
@@ -158,7 +158,10 @@ type offer struct {
 	bytesEach  uint64               // roughly; see footing for zero
 	archive    uint64               // as in a cursor
 	busy       bool                 // clients are waiting for its reads
-	reaches    []Reach              // of its disk; see askForOffer
+	lastWrite  lastWrite            // see askForOffer, which goes for the rest too
+	pledged    voting.Index         // see past
+	logged     voting.Index         // see loggedThrough
+	reaches    []Reach              // of its disk
 }
 
 // footing is how far an offer can be counted on. Of several, the highest counts.
@@ -184,6 +187,9 @@ func (o offer) footing() footing {
 func (o offer) encode() []byte {
 	b := o.durable.Append(o.partitions.Append(o.at.append(codec.AppendBool(nil, false))))
 	b = codec.AppendBool(codec.AppendUint(codec.AppendUint(b, o.bytesEach), o.archive), o.busy)
+	if o.lastWrite.known() || o.logged != 0 || len(o.reaches) > 0 {
+		b = codec.AppendUint(codec.AppendUint(mark(o.lastWrite).append(b), o.pledged), o.logged)
+	}
 	for _, reach := range o.reaches {
 		b = reach.Partitions.Append(codec.AppendUint(codec.AppendUint(b, reach.From), reach.Through.Index))
 	}
@@ -197,6 +203,9 @@ func (s *stream) receiveOffer() (offer, error) {
 	}
 	o := offer{at: readMark(r), partitions: cluster.ReadPartitionSet(r), durable: cluster.ReadPartitionSet(r)}
 	o.bytesEach, o.archive, o.busy = r.Uint(), r.Uint(), r.Bool()
+	if r.Len() > 0 {
+		o.lastWrite, o.pledged, o.logged = readLastWrite(r), voting.Index(r.Uint()), voting.Index(r.Uint())
+	}
 	for r.Len() > 0 {
 		o.reaches = append(o.reaches, Reach{voting.Index(r.Uint()), dump.Moment{Index: voting.Index(r.Uint())}, cluster.ReadPartitionSet(r)})
 	}

@@ -30,14 +30,18 @@ type window struct {
 	maxBytes int64
 	keep     time.Duration
 
-	mu      sync.RWMutex
-	layers  []*layer // oldest first; replaced, never changed in place
-	open    *layer   // the last of layers while it still grows, or nil
-	floor   mark
-	applied mark
+	mu        sync.RWMutex
+	layers    []*layer // oldest first; replaced, never changed in place
+	open      *layer   // the last of layers while it still grows, or nil
+	floor     mark
+	applied   mark
+	lastWrite lastWrite // at applied
 	// kept, unless zero, is an index that floor does not pass while there is room: see orphan.go.
 	kept  atomic.Uint64
 	still atomic.Bool // no layer retires for its age
+	// limit, unless nil, is an index that floor passes only as far as a recovery has ordered: see lockstep.go.
+	limit   atomic.Pointer[voting.Index]
+	ordered atomic.Uint64
 }
 
 // keepAt reports false if the index is out of the window already.
@@ -49,6 +53,13 @@ func (w *window) keepAt(i voting.Index) bool {
 	}
 	w.kept.Store(uint64(i))
 	return true
+}
+
+// keepAtUnlessKept never overrules the order of a recovery, which may have come since the caller looked.
+func (w *window) keepAtUnlessKept(i voting.Index) bool {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return i >= w.floor.Index && w.kept.CompareAndSwap(0, uint64(i))
 }
 
 func (w *window) release() {
@@ -68,6 +79,7 @@ func (w *window) add(now time.Duration, e *wire.Applied, fed cluster.PartitionSe
 		w.applied.skew = e.Skew
 	}
 	w.applied = mark{e.Position, max(w.applied.time, e.Time), w.applied.skew, max(w.applied.uptime, e.Uptime), max(w.applied.writes, e.Writes)}
+	w.lastWrite = w.lastWrite.after(w.applied)
 
 	if next == nil && w.open == nil { // it was retired just now
 		next = newLayer(now, &layer{})
@@ -122,11 +134,25 @@ func (w *window) retire(now time.Duration, everything bool) *layer {
 		w.layers = append([]*layer{l.part(w.secret, l.first(), kept), l.part(w.secret, kept+1, l.last().Index)}, w.layers[1:]...)
 		l = w.layers[0]
 	}
+	if limit := w.limit.Load(); limit != nil && l.last().Index > max(*limit, voting.Index(w.ordered.Load())) {
+		return nil
+	}
 	if l == w.open {
 		w.open = nil
 	}
 	w.floor = l.last()
 	return l
+}
+
+// closed gives the layers that grow no more, after closing one that has had its time.
+func (w *window) closed(now time.Duration, everything bool) []*layer {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if w.open != nil && !everything && now-w.open.born < w.keep/layersPerWindow {
+		return w.layers[:len(w.layers)-1]
+	}
+	w.open = nil
+	return w.layers
 }
 
 // drop forgets the retired layer, once Pebble has it.

@@ -3,6 +3,7 @@ package store
 import (
 	"bytes"
 	"errors"
+	"regexp"
 	"strings"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -16,7 +17,7 @@ import (
 func openWreck(env environment) (*replica, error) {
 	r, err := openWith(env, true, func(r *replica) error {
 		d, err := r.readDurableOfDamaged()
-		if err != nil {
+		if err = errors.Join(err, r.checkFiles()); err != nil {
 			return err
 		}
 		r.window.floor, r.window.applied = d.mark, d.mark
@@ -56,6 +57,17 @@ func (w withoutTables) Open(path string, options ...vfs.OpenOption) (vfs.File, e
 		return nil, damaged(name + " has not the size that it was written with")
 	}
 	return w.FS.Open(path, options...)
+}
+
+var missingTable = regexp.MustCompile(`file (\d+) \(type sstable\) unknown`)
+
+// List adds the tables that are missing, or Pebble would not say which others it has.
+func (w withoutTables) List(dir string) ([]string, error) {
+	names, err := w.FS.List(dir)
+	for _, missing := range missingTable.FindAllStringSubmatch(w.complaint, -1) {
+		names = append(names, missing[1]+".sst")
+	}
+	return names, err
 }
 
 // readDurableOfDamaged is readDurable. In a wreck all is durable, so it can use Get, which

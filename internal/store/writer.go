@@ -3,6 +3,7 @@ package store
 import (
 	"errors"
 	"math/rand/v2"
+	"sync"
 	"time"
 
 	"holdout/internal/clock"
@@ -17,6 +18,11 @@ const writerTick = 25 * time.Millisecond
 // Pebble flushes batches in order, so a crash leaves the state of one position.
 func (r *replica) writeLayers() {
 	defer close(r.written)
+	var gauging sync.WaitGroup
+	defer gauging.Wait()
+	ended := make(chan struct{})
+	defer close(ended)
+	gauging.Go(func() { r.gauge(ended) })
 	ticker := time.NewTicker(writerTick)
 	defer ticker.Stop()
 	lastFlush := r.clock.Monotonic() - rand.N(r.tuning.flushEvery) // so that stores which start together do not flush in step
@@ -27,7 +33,7 @@ func (r *replica) writeLayers() {
 		if now >= nextCheck {
 			flush, nextCheck = r.checkRoom(), now+measureEvery/2
 		}
-		if r.diskFull.Load() || r.past.starved.Load() {
+		if w := &r.past.writer; r.diskFull.Load() || r.past.starved.Load() && w.file != nil && w.segment.after.Index < r.flushedIndex() {
 			r.past.closeSegment() // so that its room can be had
 		}
 		if r.diskFull.Load() {
@@ -48,7 +54,7 @@ func (r *replica) writeLayers() {
 			return
 		}
 		if wrote {
-			r.fitBlockCache()
+			signal(r.memtablesChanged)
 			nextCheck = now
 		} else {
 			select {
@@ -60,7 +66,25 @@ func (r *replica) writeLayers() {
 	}
 }
 
-// save writes and flushes the whole window, once the writer has ended.
+// gauge reads Pebble's metrics for the writer, which must not wait for them: they take
+// the manifest's lock, and every flush and compaction holds that until the disk has synced.
+func (r *replica) gauge(ended <-chan struct{}) {
+	for {
+		select {
+		case <-r.memtablesChanged:
+			r.fitBlockCache()
+		case <-r.tablesChanged:
+			m := r.db.Metrics()
+			r.runs.Store(m.Levels[0].Sublevels)
+			r.pacer.behind.Store(m.Levels[0].Sublevels >= hurryAtRuns)
+			r.tableBytes.Store(uint64(m.Total().TablesSize))
+		case <-ended:
+			return
+		}
+	}
+}
+
+// save writes and flushes the whole window, or as much as its limit lets it, once the writer has ended.
 func (r *replica) save() error {
 	for {
 		wrote, err := r.writeOldest(0, true)
@@ -74,6 +98,11 @@ func (r *replica) save() error {
 }
 
 func (r *replica) writeOldest(now time.Duration, everything bool) (wrote bool, err error) {
+	if r.window.limit.Load() != nil {
+		if err := r.logAhead(now, everything); err != nil {
+			return false, err
+		}
+	}
 	l := r.window.retire(now, everything)
 	if l == nil {
 		return false, nil
@@ -93,10 +122,15 @@ func (r *replica) writeOldest(now time.Duration, everything bool) (wrote bool, e
 		}
 	}
 	b.set(markKey, l.last().append(nil))
+	for _, m := range l.marks {
+		r.lastCommitted = r.lastCommitted.after(m)
+	}
+	b.setLastWrite(r.lastCommitted)
 	if err := r.commitLayer(b, l.last().Index); err != nil {
 		return false, err
 	}
 	if deletes {
+		r.freeing = true
 		r.deleted.Store(true)
 	}
 	r.window.drop()

@@ -115,6 +115,9 @@ func TestATailGoesOnlyOnAConnectionThatALaterReleaseHasWelcomed(t *testing.T) {
 	if got := string(to.received()[0]); got != "head+tail" {
 		t.Errorf("the later release got %q", got)
 	}
+	if !from.Upgraded(chi) {
+		t.Error("the later release is taken for the earlier")
+	}
 
 	to.Close()
 	old, err := net.Listen("tcp", c.Endpoint(chi).Peer)
@@ -143,5 +146,8 @@ func TestATailGoesOnlyOnAConnectionThatALaterReleaseHasWelcomed(t *testing.T) {
 	})
 	if frame := string(<-got); frame != "head" {
 		t.Errorf("the earlier release got %q", frame)
+	}
+	if from.Upgraded(chi) {
+		t.Error("the earlier release is taken for a later one")
 	}
 }

@@ -17,6 +17,7 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
+	"math"
 	"net"
 	"sync"
 	"sync/atomic"
@@ -24,6 +25,7 @@ import (
 
 	"holdout/internal/clock"
 	"holdout/internal/cluster"
+	"holdout/internal/format"
 	"holdout/internal/keys"
 	"holdout/internal/process"
 )
@@ -180,6 +182,32 @@ func (n *Network) SendWithTail(to cluster.Process, lane Lane, frame []byte, tail
 	s := &p.out[lane]
 	s.start()
 	return s.queue.push(frame, tail, n.clock.Monotonic())
+}
+
+// Upgraded reports whether a peer runs a later release than 1.0.0. Until format.Second is active that is only
+// as of the last connection, so it will not do for a message that must never reach the earlier release.
+func (n *Network) Upgraded(to cluster.Process) bool {
+	if n.layout.Current().Format >= format.Second {
+		return true
+	}
+	p := n.peer(to)
+	if p == nil {
+		return false
+	}
+	conn := p.out[Control].current.Load()
+	return conn != nil && conn.readsTails
+}
+
+// Reset drops all frames of a lane that have yet to cross to a peer, so that later ones need not wait for them.
+// It never blocks. As with any broken connection, frames that are sent just after it may be lost too.
+func (n *Network) Reset(to cluster.Process, lane Lane) {
+	if p := n.peer(to); p != nil {
+		s := &p.out[lane]
+		s.queue.expire(math.MaxInt64)
+		if conn := s.current.Swap(nil); conn != nil {
+			n.spawn(conn.abort)
+		}
+	}
 }
 
 // Dial opens a raw stream to the peer's HandleStreams. The context bounds only

@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"io"
 	"slices"
 	"testing"
 
@@ -90,6 +91,25 @@ func TestOnlyAnAdminCanOrderARecovery(t *testing.T) {
 		agreeWith(t, leader, startSecure(t, claimed, "nyc/witness", office, "nyc/witness"))
 		if peers := leader.Superseding(cleared); len(peers) > 0 || len(leader.InLaterEra()) != 1 {
 			t.Errorf("a thief with the order %q stops a log that runs, or was not heard: %v", forged, peers)
+		}
+	}
+}
+
+// A host that takes an era for abandoned heeds no gateway that was fenced for it.
+func TestOnlyALogsKeyCanSayThatARecoveryWasAbandoned(t *testing.T) {
+	t.Parallel()
+	before, _, office := recovered(t)
+	to := startSecure(t, before, "den/witness", office, "den/witness")
+	for _, from := range []cluster.Process{"nyc/gateway", "nyc/witness", "ash/store-0", ash} {
+		thief := startSecure(t, before, from, office, from)
+		conn, err := thief.connect(t.Context(), thief.peer(to.self), layoutLane)
+		must(t, err)
+		_, _, err = swapVersions(conn, &frameReader{from: conn, maxBytes: smallFrameBytes}, before.Version, news{abandoned: 101})
+		must(t, err)
+		io.Copy(io.Discard, conn)
+		conn.Close()
+		if taken := to.layout.Abandoned() == 101; taken != (from == ash) {
+			t.Fatalf("from %s it was taken: %v", from, taken)
 		}
 	}
 }

@@ -107,6 +107,14 @@ func (n *Network) Superseding(suspect func() bool) []cluster.Process {
 	})
 }
 
+// Hearsay is Superseding, unless an order has proved them right.
+func (n *Network) Hearsay(suspect bool) []cluster.Process {
+	if n.Outlived() {
+		return nil
+	}
+	return n.Superseding(func() bool { return suspect })
+}
+
 // awaitTurn leaves the first word with a store to its own log. Were all logs to
 // call all stores at once, each layout would cost hundreds of connections across
 // the continent. But a store that has not yet named its era is asked at once, since

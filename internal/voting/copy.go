@@ -59,6 +59,9 @@ func (n *Node) FullLogs() HostSet {
 	return n.members.votingSites().where(func(h Host) bool { return n.copyOf(h).LogFull })
 }
 
+// AllLogsFull reports that no voter's log can take over from one that is full.
+func (n *Node) AllLogsFull() bool { return n.lead != nil && n.FullLogs() == n.members.votingSites() }
+
 func (n *Node) copyOf(h Host) Copy {
 	if h == n.cfg.Host {
 		return n.copy

@@ -17,6 +17,8 @@
 //	witness.go     the outside witness
 //	lastsite.go    why the last site keeps its last witness, on any disk
 //	evidence.go    why a log that lacks a committed entry never leads, however many disks are old
+//	hearsay.go     the same, for what release 1.0.0 told a witness, and for a site that comes back with its memory
+//	disown.go      the entries that such a site adds before it finds out
 //	terms.go       what it remembers for that of entries that have been trimmed
 //	node.go        a site's inputs and outputs
 //	replica.go     driving Raft and the disk

@@ -89,11 +89,26 @@ func NumberAfter(latest uint64, ordered time.Time, h Host) uint64 {
 	return max(latest/100+1, uint64(max(0, ordered.Sub(eraEpoch)/time.Second)))*100 + uint64(h)
 }
 
+const (
+	// lastOrdinary keeps a day's numbers in reserve.
+	lastOrdinary = countLimit/eraTerms - 100*24*60*60 - 1
+	// numberStep is more than twice what ShownEra can carry by.
+	numberStep = 10_000
+)
+
 // LeavesNumbers reports whether many more recoveries can be numbered after an era,
 // or nearly as many as after a known one, which holds for any recovery that was numbered just after that.
 func LeavesNumbers(era, known uint64) bool {
-	const reserve, step = 100 * 24 * 60 * 60, 10_000 // ShownEra carries by less than a step
-	return era < countLimit/eraTerms-reserve || era <= known+step
+	return era <= lastOrdinary || era <= known+numberStep
+}
+
+// MayFollow reports whether a recovery may be numbered after an era that only somebody's word stands for.
+//
+// Invariant: the number that it then gets LeavesNumbers. The bound lies halfway between the clock and the
+// last numbers. It must rise, or a thief could name it, and no second recovery could follow the first.
+func MayFollow(era, known uint64, now time.Time) bool {
+	const last = lastOrdinary - numberStep
+	return era <= (min(NumberAfter(0, now, 0), last)+last)/2 || era <= known+numberStep/2
 }
 
 // Validate reports an era that no recovery could have made.

@@ -133,7 +133,8 @@ const SlightLoss = 100 / lossSamples
 // a seat or the lead, and every release reads it so.
 const DoubtfulLoss = SlightLoss + 1
 
-// lossTo is the percentage of loss that this site tells of a link. If most of its links are late alike, the cause is no link.
+// lossTo is the percentage of loss that this site tells of a link. If most of its links are late alike,
+// the cause may be a busy machine. But only a site that has itself been held up has that excuse.
 func (n *Node) lossTo(h Host) uint8 {
 	l := n.links[h]
 	percent := uint8(100 * l.loss.peak)
@@ -141,13 +142,24 @@ func (n *Node) lossTo(h Host) uint8 {
 		return percent
 	}
 	others := n.hears() & n.others().without(h)
-	if prompt := others.where(func(other Host) bool { return n.links[other].resends.count == 0 }); 2*prompt.Len() <= others.Len() {
+	prompt := others.where(func(other Host) bool { return n.links[other].resends.count == 0 })
+	if 2*prompt.Len() <= others.Len() && !n.runsSmoothly() {
 		return percent
 	}
-	if n.cfg.Witnesses.Has(h) && n.promptElsewhere(h) {
+	// A witness cannot tell of its own end. One that keeps pausing is no more to be counted on than its links.
+	if n.cfg.Witnesses.Has(h) && (n.runsSmoothly() || n.promptElsewhere(h)) {
 		return max(percent, DoubtfulLoss)
 	}
 	return max(percent, SlightLoss)
+}
+
+// falter is a gap between ticks that shows a busy machine. It is slight, since a log's
+// ticks get their turn on a core far sooner than its messages do.
+const falter = 3 * TickEvery / 2
+
+// runsSmoothly reports that this site has not been held up for as long as any resend is remembered.
+func (n *Node) runsSmoothly() bool {
+	return n.faltered == 0 || n.awake-n.faltered > mostResends*resendMemory
 }
 
 // promptElsewhere reports that another site sees no loss to a witness, which so does not pause. It cannot tell of its own end, as a site does.

@@ -9,8 +9,10 @@ import (
 )
 
 // stalling gives the least loss that site 1 tells of a host after a first stall, if some links stall every 30 s. Host 4 is a witness.
-func stalling(links HostSet, of Host) (least uint8) {
-	const every, stall, trip = 30 * time.Second, 1800 * time.Millisecond, 30 * time.Millisecond
+func stalling(links HostSet, of Host) uint8 { return stallingEvery(30*time.Second, links, of) }
+
+func stallingEvery(every time.Duration, links HostSet, of Host) (least uint8) {
+	const stall, trip = 1800 * time.Millisecond, 30 * time.Millisecond
 	n := &Node{links: [MaxHost + 1]*link{2: newLink(0), 3: newLink(0), 4: newLink(0)}}
 	n.cfg, least = Config{Host: 1, Sites: Hosts(1, 2, 3), Witnesses: Hosts(4), Timing: DefaultTiming()}, 100
 	answered := [MaxHost + 1]Time{}
@@ -41,10 +43,19 @@ func TestALinkThatStallsNowAndThenNeverLooksSteady(t *testing.T) {
 	}
 }
 
-// That is just what a busy machine looks like.
+// That looks like a busy machine, but that this site itself is never held up.
 func TestLinksThatAllStallNowAndThenNeverLookSteady(t *testing.T) {
+	for h, want := range map[Host]uint8{2: SlightLoss, 4: DoubtfulLoss} {
+		if got := stalling(Hosts(2, 3, 4), h); got < want {
+			t.Errorf("between its stalls, the link to host %d seems to lose %d%%", h, got)
+		}
+	}
+}
+
+// Each stall comes when the last is forgotten. Until it does, all that a site sees is what a sound link would show it.
+func TestALinkThatStallsSeldomNeverLooksSteady(t *testing.T) {
 	var seen error
-	if got := stalling(Hosts(2, 3, 4), 2); got < SlightLoss {
+	if got := stallingEvery(2*time.Minute, Hosts(2), 2); got < SlightLoss {
 		seen = fmt.Errorf("it looks steady, with %d%% lost", got)
 	}
 	known.Bug(t, "can-lose-too-high", "it looks steady", seen)
@@ -54,17 +65,25 @@ func TestALinkThatKeepsResendingIsToldFromAHostThatPauses(t *testing.T) {
 	for name, test := range map[string]struct {
 		late  HostSet
 		every time.Duration
+		busy  bool // this site is held up as often
 		want  uint8
 	}{
-		"one link, often":  {Hosts(2), 2 * time.Second, SlightLoss},
-		"one link, seldom": {Hosts(2), 10 * time.Second, 0},
-		"all links, often": {Hosts(2, 3, 4), 2 * time.Second, 0},
+		"one link, often":            {Hosts(2), 2 * time.Second, false, SlightLoss},
+		"one link, seldom":           {Hosts(2), 10 * time.Second, false, 0},
+		"all links, often":           {Hosts(2, 3, 4), 2 * time.Second, false, SlightLoss},
+		"one link of a busy machine": {Hosts(2), 2 * time.Second, true, SlightLoss},
+		"a busy machine":             {Hosts(2, 3, 4), 2 * time.Second, true, 0},
 	} {
 		n := &Node{links: [MaxHost + 1]*link{2: newLink(0), 3: newLink(0), 4: newLink(0)}}
 		n.cfg = Config{Host: 1, Sites: Hosts(1, 2, 3, 4), Timing: DefaultTiming()}
 		run := func(length time.Duration, late HostSet) {
 			for range length / probeEvery {
-				n.now, n.awake = n.now+probeEvery, n.awake+probeEvery
+				if test.busy && late != 0 && (n.awake+probeEvery)%test.every == 0 {
+					n.cfg.Timing.Heartbeat, n.unticked = probeEvery, 0 // so that all of the pause counts
+					n.advance(n.now + probeEvery)
+				} else {
+					n.now, n.awake = n.now+probeEvery, n.awake+probeEvery
+				}
 				for h := range n.others().All() {
 					trip := 30 * time.Millisecond
 					if late.Has(h) && n.awake%test.every == 0 {
@@ -124,6 +143,17 @@ func TestAStallIsHeldAgainstALinkOnlyIfBothEndsRan(t *testing.T) {
 		}
 		if run(15*time.Second, 0, 0); n.lossTo(test.of) != test.want {
 			t.Errorf("after a stall of %s, the loss is %d%%, not %d%%", name, n.lossTo(test.of), test.want)
+		}
+	}
+}
+
+// On a crowded machine a log's ticks are only a little late, while all its messages are very late.
+func TestASlightlyLateTickShowsABusyMachine(t *testing.T) {
+	for late, smooth := range map[time.Duration]bool{0: true, 5 * time.Millisecond: true, 15 * time.Millisecond: false} {
+		n := new(Node)
+		n.cfg.Timing = DefaultTiming()
+		if n.advance(TickEvery + late); n.runsSmoothly() != smooth {
+			t.Errorf("after a tick that is %v late, that it runs smoothly is %v", late, !smooth)
 		}
 	}
 }

@@ -18,10 +18,14 @@ type tail struct {
 	number segmentNumber
 	salt   uint64
 	end    int64           // where the next record goes
+	size   int64           // of the file
 	empty  bool            // nothing follows the header yet
 	buffer []byte          // reused between records
 	page   [pageBytes]byte // likewise, between receipts
 }
+
+// spanBytes is about the most that one term of a lineage takes.
+const spanBytes = 32
 
 // Append makes the writes durable, in order and each whole or not at all. They
 // share one sync, unless they outgrow a segment. The entries must not change
@@ -32,7 +36,7 @@ func (l *Log) Append(writes []voting.Write) error {
 	}
 	for len(writes) > 0 {
 		n, bytes := nextGroup(writes, l.files.segmentBytes)
-		if err := l.appendGroup(writes[:n], bytes); err != nil {
+		if err := l.appendWhereItFits(writes[:n], bytes); err != nil {
 			return l.fail(fmt.Errorf("writing the log in %s: %w", l.files.dir, err))
 		}
 		writes = writes[n:]
@@ -63,7 +67,8 @@ func (l *Log) appendGroup(writes []voting.Write, bytes int64) error {
 	}
 	state := writes[len(writes)-1].State
 	changes := l.plan(writes)
-	if !l.tail.empty && l.tail.end+bytes > l.files.segmentBytes {
+	// A segment that its lineage filled would have every record begin another.
+	if !l.tail.empty && l.tail.end+bytes > max(l.files.segmentBytes, 2*spanBytes*int64(len(state.Lineage))) {
 		if err := l.rotate(l.keeper.takeSpare()); err != nil {
 			return err
 		}
@@ -80,7 +85,7 @@ func (l *Log) appendGroup(writes []voting.Write, bytes int64) error {
 	for n, w := range writes {
 		record = appendChange(record, spot{segment: t.number, offset: uint32(t.end)}, &changes[n], w.Entries)
 	}
-	if err := t.write(record); err != nil {
+	if err := l.write(record); err != nil {
 		return err
 	}
 	l.keeper.wantSpare(2*t.end - l.files.segmentBytes/2) // from a quarter of the tail on, and whole at three
@@ -143,7 +148,8 @@ func (l *Log) positionAfter(pending []voting.Write, i voting.Index) voting.Posit
 }
 
 // write syncs one record at the end of the tail.
-func (t *tail) write(record []byte) error {
+func (l *Log) write(record []byte) error {
+	t := l.tail
 	finishRecord(record, t.salt, t.end)
 	end := t.end + int64(len(record))
 	// Filling the last page spares the kernel from reading it first.
@@ -151,24 +157,29 @@ func (t *tail) write(record []byte) error {
 	if cap(record) <= maxSegmentBytes {
 		t.buffer = record
 	}
-	if _, err := t.file.WriteAt(record, t.end); err != nil {
+	if err := t.grow(roundUp(roundUp(end, sectorBytes)+prefixBytes, pageBytes)); err != nil {
+		return err
+	}
+	if err := l.writeAt(record, t.end); err != nil {
 		return err
 	}
 	if err := t.file.SyncData(); err != nil {
 		return err
 	}
 	t.end, t.empty = roundUp(end, sectorBytes), false
-	return t.leaveReceipt()
+	return l.leaveReceipt()
 }
 
 // leaveReceipt shows that the last record was synced, by beginning the next. It is
 // not synced itself, so it costs no trip to the disk: it outlives the process, and
 // the machine once the kernel has written it back. The next record replaces it.
-func (t *tail) leaveReceipt() error {
+func (l *Log) leaveReceipt() error {
+	t := l.tail
 	receipt := t.page[:roundUp(t.end+prefixBytes, pageBytes)-t.end]
 	sealReceipt(receipt, t.salt, t.end)
-	_, err := t.file.WriteAt(receipt, t.end)
-	return err
+	t.size = max(t.size, t.end+int64(len(receipt)))
+	l.full.ahead.Store(t.size - t.end)
+	return l.writeAt(receipt, t.end)
 }
 
 // rotate begins the next segment.
@@ -181,7 +192,11 @@ func (l *Log) rotate(spare string) error {
 		h.state = new(*h.state)
 		h.state.Lineage = h.state.Lineage.Since(h.state.Applied)
 	}
-	if err := l.begin(h, spare); err != nil {
+	err := l.begin(h, spare)
+	if isReserve(spare) {
+		l.keeper.used(spare, err == nil)
+	}
+	if err != nil {
 		return err
 	}
 	return old.file.Close()
@@ -192,19 +207,23 @@ func (l *Log) rotate(spare string) error {
 func (l *Log) begin(h header, spare string) error {
 	var salt [8]byte
 	rand.Read(salt[:]) // never fails
-	h.salt = binary.LittleEndian.Uint64(salt[:])
+	h.salt, h.stamp = binary.LittleEndian.Uint64(salt[:]), l.files.stamp
 	record := h.record()
 	if err := l.files.overwrite(spare, record, 0); err != nil {
-		return err
+		return fmt.Errorf("%w: %w", errUngrown, err)
 	}
 	if err := l.files.rename(spare, h.number.fileName()); err != nil {
+		return err
+	}
+	size, err := l.files.size(h.number)
+	if err != nil {
 		return err
 	}
 	file, err := l.files.openToWrite(h.number.fileName())
 	if err != nil {
 		return err
 	}
-	l.tail = &tail{file: file, number: h.number, salt: h.salt, end: roundUp(int64(len(record)), sectorBytes), empty: true}
+	l.tail = &tail{file: file, number: h.number, salt: h.salt, size: size, end: roundUp(int64(len(record)), sectorBytes), empty: true}
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.segments, l.anchored = append(l.segments, extent{h.number, l.tail.end}), false

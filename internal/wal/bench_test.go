@@ -2,6 +2,7 @@ package wal
 
 import (
 	"fmt"
+	"math"
 	"os"
 	"path/filepath"
 	"slices"
@@ -40,12 +41,12 @@ func BenchmarkSync(b *testing.B) {
 				if err != nil {
 					b.Fatal(err)
 				}
-				t, record := &tail{file: file}, make([]byte, size)
+				l, record := &Log{tail: &tail{file: file, size: math.MaxInt64}}, make([]byte, size)
 				waits := make([]time.Duration, b.N)
 				b.ResetTimer()
 				for n := range waits {
 					began := time.Now()
-					if err := t.write(record); err != nil {
+					if err := l.write(record); err != nil {
 						b.Fatal(err)
 					}
 					waits[n] = time.Since(began)

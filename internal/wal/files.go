@@ -39,12 +39,14 @@ func undecodable(s segmentNumber, offset int64) error {
 type files struct {
 	fs           vfs.FS
 	dir          string
+	stamp        uint32
+	takeover     takeover
 	segmentBytes int64
 }
 
 func (f *files) path(name string) string { return f.fs.PathJoin(f.dir, name) }
 
-// prepare creates the directory, removes spares, and lists the segments in order.
+// prepare creates the directory, removes spares but the reserves, and lists the segments in order.
 func (f *files) prepare() ([]segmentNumber, error) {
 	if err := f.fs.MkdirAll(f.dir, 0o700); err != nil {
 		return nil, err
@@ -55,7 +57,10 @@ func (f *files) prepare() ([]segmentNumber, error) {
 	}
 	var numbers []segmentNumber
 	for _, name := range names {
-		if strings.HasSuffix(name, spareSuffix) {
+		if f.noteTakeover(name) {
+			continue
+		}
+		if strings.HasSuffix(name, spareSuffix) && !isReserve(name) {
 			if err := f.fs.Remove(f.path(name)); err != nil {
 				return nil, err
 			}

@@ -27,6 +27,7 @@ import (
 // file held before, nor a value chosen by a client, can pass for one.
 const (
 	magic       = "holdout log %d" // with the format in which the framing last changed; entries name their own
+	stamped     = " of %x"         // follows the magic in its text, where release 1.0.0 does not look
 	prefixBytes = 16
 	sectorBytes = 512
 	pageBytes   = 4096
@@ -100,6 +101,7 @@ func saltOf(segment []byte, offset int64) (salt uint64, ok bool) {
 type header struct {
 	number  segmentNumber
 	salt    uint64
+	stamp   uint32
 	prevEnd int64
 	last    voting.Position
 	state   *voting.State // nil before the first write
@@ -109,7 +111,11 @@ type header struct {
 const headerSalt = 0
 
 func (h header) record() []byte {
-	b := codec.AppendBytes(make([]byte, prefixBytes), fmt.Sprintf(magic, format.First))
+	text := fmt.Sprintf(magic, format.First)
+	if h.stamp != 0 {
+		text += fmt.Sprintf(stamped, h.stamp)
+	}
+	b := codec.AppendBytes(make([]byte, prefixBytes), text)
 	b = codec.AppendUint(b, h.number)
 	b = codec.AppendUint(b, h.salt)
 	b = codec.AppendInt(b, h.prevEnd)
@@ -124,12 +130,13 @@ func (h header) record() []byte {
 func decodeHeader(payload []byte) (header, error) {
 	r := codec.NewReader(payload)
 	var version format.Version
-	if _, err := fmt.Sscanf(r.Text(), magic, &version); err != nil {
+	var stamp uint32
+	if n, _ := fmt.Sscanf(r.Text(), magic+stamped, &version, &stamp); n == 0 {
 		r.Fail()
 	} else if err := format.Check(version); err != nil {
 		return header{}, err
 	}
-	h := header{number: segmentNumber(r.Uint()), salt: r.Uint(), prevEnd: r.Int(), last: voting.ReadPosition(r)}
+	h := header{stamp: stamp, number: segmentNumber(r.Uint()), salt: r.Uint(), prevEnd: r.Int(), last: voting.ReadPosition(r)}
 	if r.Bool() {
 		h.state = readState(r)
 	}

@@ -35,13 +35,19 @@ type keeper struct {
 	mu       sync.Mutex
 	retired  []segmentNumber
 	spares   []string
+	reserves []reserve
 	wanted   int64 // how much of a new spare should be written by now
 	filled   int64 // how much is
 	stopping bool
 }
 
-func startKeeper(f *files, fail func(error) error) *keeper {
+func startKeeper(f *files, reserves bool, fail func(error) error) *keeper {
 	k := &keeper{files: f, wake: make(chan struct{}, 1), done: make(chan struct{})}
+	if reserves {
+		k.reserves = make([]reserve, maxReserves)
+		k.findReserves()
+		k.nudge()
+	}
 	go func() {
 		defer close(k.done)
 		if err := k.run(); err != nil {
@@ -73,7 +79,7 @@ func (k *keeper) wantSpare(bytes int64) {
 	k.mu.Lock()
 	k.wanted = min(bytes, k.files.segmentBytes)
 	k.mu.Unlock()
-	if _, step := k.nextStep(); step > 0 {
+	if _, step := k.nextStep(); step > 0 || k.lacksReserve() {
 		k.nudge()
 	}
 }
@@ -111,20 +117,27 @@ func (k *keeper) run() error {
 		if stopping {
 			break
 		}
-		if err := k.fill(); err != nil {
+		if err := errors.Join(k.fillReserves(), k.fill()); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-// dispose keeps a segment of the usual size as a spare, if there is room.
+// dispose keeps a segment of the usual size as a spare, if there is room. A reserve that is lacking comes first.
 func (k *keeper) dispose(s segmentNumber) error {
 	size, err := k.files.size(s)
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil
 	} else if err != nil {
 		return err
+	}
+	if n, _ := k.wantedReserve(); n >= 0 && size >= k.reserveBytes() && size <= k.files.segmentBytes {
+		if err := k.files.rename(s.fileName(), reserveName(n)); err != nil {
+			return err
+		}
+		k.noteReserve(n, size)
+		return nil
 	}
 	k.mu.Lock()
 	room := len(k.spares) < maxSpares-1 || len(k.spares) < maxSpares && k.filled == 0

@@ -44,6 +44,10 @@ type Options struct {
 	LogBytes int64
 	// CacheBytes bounds the recent entries kept in memory.
 	CacheBytes int64
+	// Reserve has it set room aside for when the disk is full: see room.go.
+	Reserve bool
+	// Stamp goes into each new segment. Another log's is damage: see stamp.go.
+	Stamp uint32
 }
 
 const (
@@ -67,6 +71,7 @@ type Log struct {
 	files  *files
 	tail   *tail // the writer's own
 	keeper *keeper
+	full   fullness
 
 	mu       sync.RWMutex // never held across I/O
 	index    index
@@ -92,13 +97,14 @@ type extent struct {
 // The caller must keep other processes out of dir.
 func Open(dir string, o Options) (*Log, error) {
 	l := &Log{
-		files: &files{fs: cmp.Or(o.FS, vfs.Default), dir: dir, segmentBytes: o.segmentBytes()},
+		files: &files{fs: cmp.Or(o.FS, vfs.Default), dir: dir, stamp: o.Stamp, segmentBytes: o.segmentBytes()},
 		cache: cache{limitBytes: cmp.Or(o.CacheBytes, defaultCacheBytes)},
 	}
 	if err := l.recover(); err != nil {
 		return nil, fmt.Errorf("opening the log in %s: %w", dir, err)
 	}
-	l.keeper = startKeeper(l.files, l.fail)
+	l.files.takeOver(l.tail)
+	l.keeper = startKeeper(l.files, o.Reserve, l.fail)
 	return l, nil
 }
 

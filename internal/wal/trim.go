@@ -1,12 +1,14 @@
 package wal
 
 import (
+	"slices"
+
 	"holdout/internal/folder"
 	"holdout/internal/voting"
 )
 
 // Bytes is the size of the log. The disk also holds the unused end of the tail,
-// and up to two spare segments.
+// up to two spare segments, and the reserves.
 func (l *Log) Bytes() int64 {
 	l.mu.RLock()
 	defer l.mu.RUnlock()
@@ -47,7 +49,9 @@ func (l *Log) Trim(upTo voting.Index) {
 	for len(l.segments) > 1 {
 		oldest := l.segments[0].number
 		last := l.index.lastUpTo(oldest)
-		if last > upTo || len(l.segments) == 2 && !l.anchored && l.state != nil && len(l.state.Lineage) > 0 {
+		// On a full disk a segment can end before it has a record, so that several empty ones follow each other.
+		alone := !slices.ContainsFunc(l.segments[1:len(l.segments)-1], func(s extent) bool { return s.bytes > sectorBytes })
+		if last > upTo || alone && !l.anchored && l.state != nil && len(l.state.Lineage) > 0 {
 			break
 		}
 		l.index.trim(last)

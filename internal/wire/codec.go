@@ -44,6 +44,8 @@ const (
 	tagLinkReport
 	tagAskTime
 	tagTellTime
+	tagTryLinks
+	tagLinksTried
 )
 
 var blanks = [...]func() Message{
@@ -73,6 +75,8 @@ var blanks = [...]func() Message{
 	tagLinkReport: func() Message { return new(LinkReport) },
 	tagAskTime:    func() Message { return new(AskTime) },
 	tagTellTime:   func() Message { return new(TellTime) },
+	tagTryLinks:   func() Message { return new(TryLinks) },
+	tagLinksTried: func() Message { return new(LinksTried) },
 }
 
 func (*Voting) tag() tag     { return tagVoting }
@@ -101,6 +105,8 @@ func (*Attested) tag() tag   { return tagAttested }
 func (*LinkReport) tag() tag { return tagLinkReport }
 func (*AskTime) tag() tag    { return tagAskTime }
 func (*TellTime) tag() tag   { return tagTellTime }
+func (*TryLinks) tag() tag   { return tagTryLinks }
+func (*LinksTried) tag() tag { return tagLinksTried }
 
 // Encode makes the frame of a message.
 func Encode(m Message) []byte { return m.append(append(make([]byte, 0, 128), byte(m.tag()))) }

@@ -107,6 +107,9 @@ func isEarlierForm(got, m Message) bool {
 		return reflect.DeepEqual(got, &earlier)
 	case *Standing:
 		earlier := *m
+		if earlier.Past = 0; reflect.DeepEqual(got, &earlier) {
+			return true
+		}
 		if earlier.Callers = NoCallers; reflect.DeepEqual(got, &earlier) {
 			return true
 		}

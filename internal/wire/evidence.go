@@ -11,11 +11,12 @@ var HoldsNone = voting.Position{Index: 1}
 // Tail is how many bytes at the end of a message are such evidence. It is of no meaning once format.Second is active.
 func Tail(m Message) int {
 	var at voting.Position
+	var room [48]byte
 	switch m := m.(type) {
 	case *Hello:
 		at = m.Answered
 	case *Standing:
-		at = m.Holds
+		return len(appendGreeting(room[:0], m.Holds, NoCallers, m.Past))
 	case *Replies:
 		at = m.Released
 	case *Voting:
@@ -23,9 +24,8 @@ func Tail(m Message) int {
 		case *voting.Heartbeat:
 			at = body.Bulletin.Released
 		case *voting.ProbeReply:
-			at = body.Released
+			return len(body.AppendEvidence(nil))
 		}
 	}
-	var room [32]byte
 	return len(voting.AppendLastPosition(room[:0], at))
 }

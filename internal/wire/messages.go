@@ -68,6 +68,8 @@ type Standing struct {
 	// Holds is the last entry that a leader's log has in the term that the gateway last gave as Answered. See Tail.
 	Holds   voting.Position
 	Callers Callers // at all other gateways. Since format.Second
+	// Past is the time of some committed entry of this era, for a gateway that has answered from none yet. See Tail.
+	Past engine.Time
 }
 
 // Roster is the last completed voting set. It decides nothing: gateways recall it
@@ -98,7 +100,17 @@ type LaneReport struct {
 	Handling    bool // the reporter was not waiting for more
 }
 
+// TryLinks has a follower try its links to the other followers for some bytes a second. Release 1.0.0 is not asked.
+type TryLinks struct{ Rate uint64 }
+
+// LinksTried answers a TryLinks at once, with what is known so far.
+type LinksTried struct {
+	Rate    uint64 // that all have been seen to carry, up to what was asked
+	Limited string // the site whose link has shown that to be its limit, if any
+}
+
 // AskTime asks a log, a gateway or a witness for the time: see package logtime.
+// From format.Second on, a gateway that has just started asks the witnesses too. It is told only Tied, and only that of this era.
 type AskTime struct {
 	Sent time.Duration // names the question; only the asker knows how
 	// From format.Second on, a leader ties the stopwatch of this Run to the log's time: see Reading.

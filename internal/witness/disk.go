@@ -4,14 +4,20 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"os"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"holdout/internal/cluster"
 	"holdout/internal/folder"
+	"holdout/internal/format"
 	"holdout/internal/process"
 	"holdout/internal/voting"
 )
+
+// stampedFile says that the state has been stamped since release 1.0.0 could last have written it. A state
+// without a stamp is then an old one or another cluster's, and the disk is as good as empty.
+const stampedFile = "state-stamped"
 
 // disk is a locked folder, and what it held when it was opened.
 type disk struct {
@@ -23,11 +29,33 @@ type disk struct {
 
 func openDisk(c process.Config, fs vfs.FS) (d *disk, err error) {
 	d = new(disk)
-	if d.folder, err = c.OpenFolder(cluster.RoleWitness); err != nil {
+	voidNote := func(f *folder.Folder) error { // before the raise hides that 1.0.0 may have run here
+		if f.Format() >= format.Second {
+			return nil
+		}
+		if err := fs.Remove(fs.PathJoin(f.Path(), stampedFile)); err != nil && !errors.Is(err, os.ErrNotExist) {
+			return err
+		}
+		return folder.SyncDirOn(fs, f.Path())
+	}
+	if d.folder, err = c.OpenFolder(cluster.RoleWitness, voidNote); err != nil {
 		return nil, err
 	}
-	if d.slots, d.state, d.found, err = openSlots(fs, d.folder.Path()); err != nil {
+	note := fs.PathJoin(d.folder.Path(), stampedFile)
+	_, unnoted := fs.Stat(note)
+	if d.slots, d.state, d.found, err = openSlots(fs, d.folder.Path(), c.Stamp(), unnoted == nil); err != nil {
 		return nil, errors.Join(err, d.folder.Close())
+	}
+	if d.found && d.state.Self.Host() != hostOf(c) { // release 1.0.0 left no stamp
+		return nil, errors.Join(errForeignState, d.close())
+	}
+	for n := 0; n < slotCount && d.found && d.slots.unstamped; n++ {
+		if err := d.slots.save(d.state); err != nil {
+			return nil, errors.Join(err, d.close())
+		}
+	}
+	if unnoted != nil {
+		_ = folder.WriteFileOn(fs, note, nil) // on a full disk, at a later start
 	}
 	return d, nil
 }

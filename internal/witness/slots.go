@@ -22,6 +22,8 @@ const (
 	slotCount = 2
 )
 
+var errForeignState = errors.New("the file `" + stateFile + "` is another witness's; put back this one's own, or remove it to start as a replacement disk")
+
 var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 
 // slots keeps the state in one file of two checksummed slots, written in turn.
@@ -33,17 +35,19 @@ var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 // is a host on an old disk, which the voting rules withstand.
 type slots struct {
 	file       vfs.File
+	stamp      uint32 // see process.Config.Stamp
+	unstamped  bool   // a slot was found as release 1.0.0 writes them
 	generation uint64 // of the newer slot. It may wrap, so compare by difference.
 }
 
-// openSlots returns the newest readable state, if there is one.
-func openSlots(fs vfs.FS, dir string) (s *slots, state voting.WitnessState, found bool, err error) {
+// openSlots returns the newest readable state, if there is one. If all that this witness wrote is stamped, a slot that is not counts as none.
+func openSlots(fs vfs.FS, dir string, stamp uint32, allStamped bool) (s *slots, state voting.WitnessState, found bool, err error) {
 	file, err := fs.OpenReadWrite(fs.PathJoin(dir, stateFile), vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return nil, state, false, err
 	}
-	s = &slots{file: file}
-	if state, found, err = s.load(); err == nil {
+	s = &slots{file: file, stamp: stamp}
+	if state, found, err = s.load(allStamped); err == nil {
 		err = folder.SyncDirOn(fs, dir)
 	}
 	if err != nil {
@@ -54,7 +58,7 @@ func openSlots(fs vfs.FS, dir string) (s *slots, state voting.WitnessState, foun
 
 // load also writes back what it read. That gives a new file its blocks, and
 // makes sure of a save that a killed process left with the kernel alone.
-func (s *slots) load() (newest voting.WitnessState, found bool, err error) {
+func (s *slots) load(allStamped bool) (newest voting.WitnessState, found bool, err error) {
 	content := make([]byte, slotCount*slotBytes)
 	if _, err := s.file.ReadAt(content, 0); err != nil && !errors.Is(err, io.EOF) {
 		return newest, false, err
@@ -64,10 +68,18 @@ func (s *slots) load() (newest voting.WitnessState, found bool, err error) {
 		if binary.LittleEndian.Uint32(slot) != crc32.Checksum(slot[crc32.Size:], castagnoli) {
 			continue
 		}
-		generation, state, ok := decodeSlot(slot)
+		generation, state, stamp, ok := decodeSlot(slot)
 		if !ok { // it is what was written, so it is neither a tear nor an empty disk
 			return newest, false, fmt.Errorf("the witness's state is whole, but of an %w; run the release that wrote it", format.ErrUnsupported)
 		}
+		if stamp != 0 && stamp != s.stamp {
+			return newest, false, errForeignState
+		}
+		if stamp == 0 && allStamped {
+			clear(slot)
+			continue
+		}
+		s.unstamped = s.unstamped || stamp == 0
 		if int(generation%slotCount) == n && (!found || int64(generation-s.generation) > 0) {
 			s.generation, newest, found = generation, state, true
 		}
@@ -77,7 +89,7 @@ func (s *slots) load() (newest voting.WitnessState, found bool, err error) {
 
 func (s *slots) save(state voting.WitnessState) error {
 	s.generation++
-	return s.write(encodeSlot(s.generation, state), int64(s.generation%slotCount*slotBytes))
+	return s.write(encodeSlot(s.generation, state, s.stamp), int64(s.generation%slotCount*slotBytes))
 }
 
 func (s *slots) write(b []byte, offset int64) error {
@@ -93,22 +105,24 @@ func (s *slots) write(b []byte, offset int64) error {
 
 func (s *slots) close() error { return s.file.Close() }
 
-// A slot is a checksum of all the rest, the generation, the state, its released position and zeros.
-// That position stands apart, where release 1.0.0 does not look, so that it need not wait for a format.
-func encodeSlot(generation uint64, state voting.WitnessState) []byte {
+// A slot is a checksum of all the rest, the generation, the state, its released position, the stamp and zeros.
+// Those two stand apart, where release 1.0.0 does not look, so that they need not wait for a format.
+func encodeSlot(generation uint64, state voting.WitnessState, stamp uint32) []byte {
 	slot, released := make([]byte, slotBytes), state.Bulletin.Released
 	state.Bulletin.Released = voting.Position{}
-	copy(slot[crc32.Size:], voting.AppendPosition(codec.AppendBytes(codec.AppendUint(nil, generation), state.Append(nil)), released))
+	b := codec.AppendBytes(codec.AppendUint(nil, generation), state.Append(nil))
+	copy(slot[crc32.Size:], codec.AppendUint(voting.AppendPosition(b, released), stamp))
 	binary.LittleEndian.PutUint32(slot, crc32.Checksum(slot[crc32.Size:], castagnoli))
 	return slot
 }
 
-func decodeSlot(slot []byte) (generation uint64, state voting.WitnessState, ok bool) {
+func decodeSlot(slot []byte) (generation uint64, state voting.WitnessState, stamp uint32, ok bool) {
 	r := codec.NewReader(slot[crc32.Size:])
 	generation = r.Uint()
 	state, err := voting.DecodeWitnessState(r.Bytes())
 	if released := voting.ReadPosition(r); released != (voting.Position{}) {
 		state.Bulletin.Released = released
 	}
-	return generation, state, err == nil && r.Err() == nil
+	stamp = uint32(r.Uint())
+	return generation, state, stamp, err == nil && r.Err() == nil
 }

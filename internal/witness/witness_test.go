@@ -9,6 +9,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -20,6 +21,7 @@ import (
 	"holdout/internal/clock"
 	"holdout/internal/cluster"
 	"holdout/internal/codec"
+	"holdout/internal/format"
 	"holdout/internal/lab/known"
 	"holdout/internal/lab/ports"
 	"holdout/internal/process"
@@ -211,7 +213,7 @@ func TestACrashDuringASaveLeavesTheOldStateOrTheNew(t *testing.T) {
 	disk := vfs.NewCrashableMem()
 	var saved, tried voting.WitnessState
 	for life := range 300 {
-		s, state, _, err := openSlots(disk, "/")
+		s, state, _, err := openSlots(disk, "/", 7, false)
 		if err != nil || state != saved && state != tried {
 			t.Fatalf("life %d found %+v after saving %+v; error %v", life, state, saved, err)
 		}
@@ -252,6 +254,9 @@ func TestOneFalseWordKeepsARestartedWitnessOut(t *testing.T) {
 	var seen error
 	if s.Status().Voting.Leader != ash {
 		seen = errors.New("the witness ignores the leader, on a gateway's word")
+		if by := s.Status().KeptOutBy; len(by) != 1 || by[0] != "nyc/gateway" {
+			t.Errorf("it says that it is kept out by %v", by)
+		}
 	}
 	known.Bug(t, "stolen-key-keeps-restarts-out", "ignores the leader", seen)
 }
@@ -260,12 +265,64 @@ func TestEvidenceIsKeptWhereTheFirstReleaseDoesNotLook(t *testing.T) {
 	bare := voting.WitnessState{Self: 1, Term: 2, Marker: voting.Position{Term: 2, Index: 9}}
 	state := bare
 	state.Bulletin.Released = voting.Position{Term: 2, Index: 7}
-	slot := encodeSlot(3, state)
-	if _, got, ok := decodeSlot(slot); !ok || got != state {
+	slot := encodeSlot(3, state, 7)
+	if _, got, _, ok := decodeSlot(slot); !ok || got != state {
 		t.Errorf("it is read back as %+v", got)
 	}
 	r := codec.NewReader(slot[crc32.Size:])
 	if r.Uint(); !bytes.Equal(r.Bytes(), bare.Append(nil)) {
 		t.Error("release 1.0.0 could not read the state")
+	}
+}
+
+// Its stopwatch outlives a forced recovery, and so may be tied to another era's time.
+func TestAGatewayIsToldOnlyTheTimeThatALeaderOfThisEraGave(t *testing.T) {
+	c := newConfig(t)
+	c.Stopwatch = clock.NewStopwatch(c.Clock)
+	run := c.Stopwatch.Read().Run
+	c.Stopwatch.Tie(run, 0, 50)
+	s := &Server{config: c, stopwatch: c.Timekeeper()}
+	if told := s.timeFor("nyc/gateway", &wire.AskTime{Run: run, Tied: 900}).Tied; told != 0 || s.stopwatch.Read().Tied != 50 {
+		t.Errorf("it tells %d, and its stopwatch is tied to %d", told, s.stopwatch.Read().Tied)
+	}
+	s.timeFor("ash/log", &wire.AskTime{Run: run, Tied: 70})
+	s.timeFor("chi/log", &wire.AskTime{}) // which does not lead
+	answer := wire.Encode(new(wire.AskTime).Answer(s.timeFor("nyc/gateway", &wire.AskTime{}), c.Layout.Current().Format))
+	if told := must(wire.Accept(c.Self, "nyc/gateway", answer)).(*wire.TellTime).Tied; told != 70 {
+		t.Errorf("it tells %d", told)
+	}
+}
+
+func TestAnotherWitnesssStateIsRefused(t *testing.T) {
+	stateOf := func(c process.Config) []byte {
+		if err := Format(c); err != nil {
+			t.Fatal(err)
+		}
+		return must(os.ReadFile(filepath.Join(c.Dir, stateFile)))
+	}
+	c, other := newConfig(t), newConfig(t)
+	other.Layout.Current().ID = "another"
+	c.Layout.Current().Format = format.First // after the raise, a state without a stamp counts as none
+	unstamped := func(h voting.Host) []byte { return encodeSlot(2, voting.WitnessGenesis(h), 0) }
+	for name, state := range map[string][]byte{"its own": stateOf(c), "its own by 1.0.0": unstamped(hostOf(c)), "another cluster's": stateOf(other), "a neighbour's by 1.0.0": unstamped(hostOf(c) + 1)} {
+		if err := os.WriteFile(filepath.Join(c.Dir, stateFile), state, 0o600); err != nil {
+			t.Fatal(err)
+		}
+		d, err := openDisk(c, c.Disk())
+		if err == nil {
+			d.close()
+		}
+		if own := strings.HasPrefix(name, "its own"); own && (err != nil || !d.found) || !own && !errors.Is(err, errForeignState) {
+			t.Errorf("%s: %v", name, err)
+		}
+	}
+	raised, stranger := newConfig(t), newConfig(t)
+	stranger.Layout.Current().ID = "another"
+	stateOf(raised)
+	if err := os.WriteFile(filepath.Join(raised.Dir, stateFile), stateOf(stranger), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	if _, err := openDisk(raised, raised.Disk()); !errors.Is(err, errForeignState) {
+		t.Errorf("another cluster's, after the raise: %v", err)
 	}
 }

@@ -2,6 +2,7 @@ package acceptance
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"os"
 	"os/exec"
@@ -89,6 +90,25 @@ func TestSystemdTakesTheUnits(t *testing.T) {
 		// An unknown setting is only a warning, which names the unit.
 		if output, err := exec.Command("systemd-analyze", "verify", instance).CombinedOutput(); err != nil || strings.Contains(string(output), name+"@") {
 			t.Errorf("%s: %v\n%s", name, err, output)
+		}
+	}
+}
+
+// Release 1.0.0 would keep a store's past for good. Any later one needs it.
+func TestARollBackRemovesTheStoresPast(t *testing.T) {
+	t.Parallel()
+	for version, stays := range map[string]bool{"holdout 1.0.0, format 5, go": false, "holdout 1.1.0, formats 5 to 6, go": true} {
+		home, machines := t.TempDir(), t.TempDir()
+		data := filepath.Join(machines, "host/var/lib/holdout/store-0/data")
+		must(t, errors.Join(os.MkdirAll(filepath.Join(data, "past/checkpoint-1"), 0o755), os.MkdirAll(filepath.Join(machines, "host/usr/local/bin"), 0o755),
+			os.WriteFile(filepath.Join(home, "machines"), []byte("host ash log store-0\n"), 0o644),
+			os.WriteFile(filepath.Join(home, "binary"), []byte("#!/bin/sh\necho "+version+"\n"), 0o644)))
+		runGuide(t, "holdout() { :; }; systemctl() { :; }; export -f holdout systemctl; "+inRepository(t, "deploy/roll")+" . binary", home, machines)
+		if _, err := os.Stat(filepath.Join(data, "past")); (err == nil) != stays {
+			t.Errorf("after a roll to %s: %v", version, err)
+		}
+		if _, err := os.Stat(data); err != nil {
+			t.Error(err)
 		}
 	}
 }

@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"holdout/internal/cluster"
+	"holdout/internal/folder"
 	"holdout/internal/operator/admin"
 )
 
@@ -29,6 +30,29 @@ const (
 	// takes longer is running all the same, only slow to read its disk.
 	startPatience = 10 * time.Second
 )
+
+// awaitFolders lets the processes of a demo that was killed end: they outlive it by a moment, with their folders and ports.
+// A folder that stays in use is left for its process to report.
+func (d *Demo) awaitFolders() error {
+	deadline := time.Now().Add(startPatience)
+	for _, p := range d.Cluster().Processes() {
+		for locked(d.DataDir(p)) && time.Now().Before(deadline) {
+			time.Sleep(pollEvery)
+		}
+	}
+	return nil
+}
+
+func locked(dir string) bool {
+	if _, err := os.Stat(dir); err != nil { // to lock it would create it
+		return false
+	}
+	lock, err := folder.Lock(dir)
+	if err == nil {
+		lock.Close()
+	}
+	return errors.Is(err, folder.ErrInUse)
+}
 
 func (d *Demo) startChildren() error {
 	if err := d.equip(d.Cluster()); err != nil {

@@ -28,6 +28,7 @@ func TestAgainstRedis(t *testing.T) {
 	demotest.Require(t, "redis-server", "redis-cli", "redis-benchmark")
 	s := servers{redis: startRedis(t), gateways: startHoldout(t)}
 	t.Run("scan", func(t *testing.T) { compareScans(t, s) })
+	t.Run("cases", func(t *testing.T) { compareCases(t, s) })
 	t.Run("scripts", func(t *testing.T) { compareScripts(t, s) })
 	t.Run("corners", func(t *testing.T) { compareCorners(t, s) })
 	t.Run("patterns", func(t *testing.T) { comparePatterns(t, s) })

@@ -26,6 +26,7 @@ type clients struct {
 	idle         bool
 	writeBytes   int
 	deadGateways voting.HostSet
+	snubbing     voting.HostSet // their gateways claim not to hear whichever site leads
 	readers      [hostSlots]reader
 
 	// newestCall is when the most recently sent of the acknowledged writes was sent.

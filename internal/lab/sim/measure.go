@@ -28,6 +28,9 @@ func (s *site) measure(seen voting.Measurements) {
 	next := voting.Measurements{Gateways: where(s.w.clients.gateways(), func(entry voting.Host) bool {
 		return s.w.net.joins(s.id, entry) && s.w.net.links[entry][s.id].loss < stallingLoss
 	})}
+	if s.leads != 0 {
+		next.Gateways &^= s.w.clients.snubbing
+	}
 	next.GatewayTrips = map[voting.Host]time.Duration{}
 	for entry := range next.Gateways.All() {
 		next.GatewayTrips[entry] = s.w.net.links[s.id][entry].delay + s.w.net.links[entry][s.id].delay

@@ -11,12 +11,8 @@ import (
 	"holdout/internal/lab/check"
 )
 
-const (
-	// clockTolerance is how early a lifetime may end once some clock has erred: see docs/protocol.md. Until then it is none.
-	clockTolerance = 200 * time.Millisecond
-	// learnWithin covers the time in which a leader learns of a change, and the grain of the looks.
-	learnWithin = 2 * time.Second
-)
+// learnWithin covers the time in which a leader learns of a change, and the grain of the looks.
+const learnWithin = 2 * time.Second
 
 // timekeeping knows when the log's time may rightly have been wrong. Only what no design can avoid excuses it.
 type timekeeping struct {
@@ -27,16 +23,12 @@ type timekeeping struct {
 
 	// Any goroutine may read these. A lifetime that began before one of the times may end late, or early.
 	lateBefore, earlyBefore atomic.Int64
-	erred                   atomic.Bool
 }
 
 // mayEndEarly is by how much a lifetime that began at some time may end early.
 func (k *timekeeping) mayEndEarly(began time.Duration) time.Duration {
-	switch {
-	case began < time.Duration(k.earlyBefore.Load()):
+	if began < time.Duration(k.earlyBefore.Load()) {
 		return never
-	case k.erred.Load():
-		return clockTolerance
 	}
 	return 0
 }
@@ -75,9 +67,6 @@ func (w *world) lookAtClocks(passed time.Duration, writable bool) {
 		// Half the clocks have not run through the vacancy, so only the time of day can tell its length.
 		w.countIf("runs in which wrong wall clocks may have measured an outage", k.earlyBefore.Swap(until) == 0)
 		k.lateBefore.Store(until)
-	}
-	if w.clocksErred || wallsAre {
-		k.erred.Store(true)
 	}
 }
 

@@ -102,6 +102,51 @@ func (w *world) playHugeWrite() {
 	w.recoverAll(what)
 }
 
+// HugeWriteInherited has the leader die while a huge write has reached only one follower, whose links to the others are thin.
+var HugeWriteInherited Plot = (*world).playHugeWriteInherited
+
+func (w *world) playHugeWriteInherited() {
+	w.run(lookEvery)
+	w.demandService("its start")
+	w.demandHealth()
+	w.run(12 * time.Second) // the lead may yet move for speed
+	w.calmSince.Store(int64(never))
+
+	leader := w.leader.Name.Place()
+	near := oneOf(w.dice, slices.DeleteFunc(w.livingSites(), func(site string) bool { return site == leader })...)
+	limit := func(from, not string, bytesPerSecond int) func() {
+		return w.network.Impose(simnet.Fault{BytesPerSecond: bytesPerSecond, Between: func(a, b string) bool {
+			_, toSite := w.layout.Site(placeOf(b))
+			return placeOf(a) == from && toSite && placeOf(b) != from && placeOf(b) != not
+		}})
+	}
+	healLeaders, healNears := limit(leader, near, 1_000_000), limit(near, leader, oneOf(w.dice, 150_000, 250_000, 350_000))
+	w.run(spacing)
+
+	host := w.network.Attach(w.gateways[0].Entry + "/huge")
+	client := check.NewClient(w.gateways[0], func(g load.Gateway) (net.Conn, error) { return host.Dial(context.Background(), g.Address) })
+	value, done := strings.Repeat("x", 1_000_000), make(chan error, 1)
+	go func() {
+		_, err := client.Call("MSET", "huge:0", value, "huge:1", value, "huge:2", value, "huge:3", value)
+		done <- err
+	}()
+	w.run(3500 * time.Millisecond)
+	struck := w.now()
+	w.inflict((*world).kill, w.at(leader))
+	w.run(spacing)
+	for i := range w.gateways {
+		pause := w.tickets.longestPause(i, struck, w.now())
+		if w.notePause(pause); pause > check.ResumeWithin {
+			w.failWithStatus(Resumes, "after the loss of %s under a huge write that only %s had, gateway %d went %.1f s without a write", leader, near, i, pause.Seconds())
+		}
+	}
+	w.await(time.Minute, func() bool { return len(done) > 0 })
+	w.countIf("huge writes that were refused", check.NoEffect(<-done))
+	healLeaders()
+	healNears()
+	w.recoverAll("the loss of " + leader)
+}
+
 // limitSites limits the links between one site and the others, or with no name, between all.
 func (w *world) limitSites(thin string, bytesPerSecond int) (heal func()) {
 	return w.network.Impose(simnet.Fault{BytesPerSecond: bytesPerSecond, Between: func(from, to string) bool {

@@ -1,6 +1,7 @@
 package logtime
 
 import (
+	"errors"
 	"flag"
 	"fmt"
 	"math/rand/v2"
@@ -14,9 +15,6 @@ import (
 
 var stories = flag.Uint64("stories", 20, "of each kind, in TestAnAdversaryEndsNothingEarlierThanTheBound")
 
-// earlyAtMost, and a round trip, is the bound that the documents give.
-const earlyAtMost = 200 * time.Millisecond
-
 // adversary has a minority of clocks, mostly with the leader's among them, change their rate or leap several
 // times a second. Now and then nobody is heard. A lifetime loses what the stamp was behind, and what its end is ahead.
 type adversary struct {
@@ -28,6 +26,7 @@ type adversary struct {
 func (a adversary) attack(t *testing.T, seed uint64) *bench {
 	dice := rand.New(rand.NewPCG(seed, 1))
 	b := newBench(t, formats[seed%2], 3+dice.IntN(6))
+	b.hurry = []time.Duration{0, 0, 3 * grain, 7 * grain}[seed/4%4]
 	upTo := func(most time.Duration) time.Duration { return time.Duration(1+dice.IntN(int(most/grain))) * grain }
 	for _, p := range b.places {
 		if p.out = a.trip / 2; seed%3 == 0 {
@@ -86,15 +85,15 @@ func (a adversary) attack(t *testing.T, seed uint64) *bench {
 }
 
 func TestAnAdversaryEndsNothingEarlierThanTheBound(t *testing.T) {
-	for _, trip := range []time.Duration{10 * time.Millisecond, 70 * time.Millisecond, 300 * time.Millisecond} {
+	for _, trip := range []time.Duration{10 * time.Millisecond, 70 * time.Millisecond, 300 * time.Millisecond, 900 * time.Millisecond} {
 		for _, a := range []adversary{{trip: trip}, {trip: trip, lopsided: true}, {trip: trip, churn: true}} {
 			t.Run(fmt.Sprint(trip, " lopsided=", a.lopsided, " churn=", a.churn), func(t *testing.T) {
 				t.Parallel()
 				var worst time.Duration
 				for seed := range *stories {
 					b := a.attack(t, seed)
-					if worst = max(worst, b.early); b.early > earlyAtMost+trip {
-						t.Errorf("seed %d: a lifetime ends %v early; the log's time was %v ahead, and a stamp %v behind", seed, b.early, b.ahead, b.behind)
+					if worst = max(worst, b.early); b.early > 0 {
+						t.Errorf("seed %d: a lifetime ends %v early; the present was %v ahead, and %v behind", seed, b.early, b.ahead, b.behind)
 					}
 				}
 				t.Logf("at most %v early", worst)
@@ -129,6 +128,28 @@ func TestADisputedOutageIsNotMeasuredByTheFirstToReturn(t *testing.T) {
 	}
 }
 
+// Before the raise the log's time follows the time of day, which rises with each step by which the latecomers are set back.
+func TestNoLifetimeBeginsWhileLatecomersAreSetBack(t *testing.T) {
+	for _, by := range []time.Duration{-2 * time.Hour, -time.Second} {
+		for after := time.Duration(0); after < 1800*time.Millisecond; after += 13 * grain {
+			b := newBench(t, format.First, 8)
+			for i, p := range b.places {
+				if p.silent = i >= 5; i < 3 {
+					p.leap(by)
+				}
+			}
+			b.run(2*time.Second).lead(time.Minute, 0).run(after)
+			for _, p := range b.places {
+				p.silent = false
+			}
+			b.run(3*time.Second).expectTrue(tolerance, fmt.Sprint("three are ahead by ", by, ", and the rest return after ", after))
+			if b.longestWait > after+time.Second {
+				t.Errorf("the rest return after %v, and a command waited %v", after, b.longestWait)
+			}
+		}
+	}
+}
+
 // The leader's clock stands at the start of a lifetime, and races at its end. All others are right, and answer.
 func TestALeadersClockThatHasJustGoneWrongEndsNothingEarly(t *testing.T) {
 	b := newBench(t, format.Second, 8).run(time.Second).lead(time.Second, 0).run(2 * time.Second)
@@ -136,13 +157,190 @@ func TestALeadersClockThatHasJustGoneWrongEndsNothingEarly(t *testing.T) {
 		b.places[0].rate = rate
 		b.run(time.Second)
 	}
+	if b.early > 0 || len(b.timed) > int(tolerance/grain) {
+		t.Errorf("a lifetime ends %v early, and %d commands wait", b.early, len(b.timed))
+	}
+}
+
+// Nobody is heard for a while. The far places' last answers hide most of that, and their next ones come long after those of the near.
+func TestAPlaceThatAnswersLateIsNotAbsent(t *testing.T) {
+	for _, active := range formats {
+		for _, trip := range []time.Duration{900 * time.Millisecond, 2 * time.Second, 3500 * time.Millisecond, 20 * time.Second} {
+			for _, silence := range []time.Duration{0, 1200 * time.Millisecond, 3 * time.Second} {
+				b := newBench(t, active, 8).run(time.Second).lead(time.Second, 0).run(time.Second)
+				for _, p := range b.places[3:] {
+					p.out, p.back = trip/2, trip/2
+				}
+				b.run(time.Second + 2*trip)
+				for _, p := range b.places {
+					p.silent = true
+				}
+				b.run(silence)
+				for i, p := range b.places {
+					if p.silent = false; i < 3 {
+						p.rate = 10
+					}
+				}
+				if b.run(2 * trip); b.early > 0 {
+					t.Errorf("format %d, trips of %v, a silence of %v: a lifetime ends %v early", active, trip, silence, b.early)
+				}
+				for _, p := range b.places[3:] {
+					p.silent = true
+				}
+				for _, p := range b.places {
+					p.rate = 1
+				}
+				if b.run(trip + 5500*time.Millisecond); len(b.timed) > int(tolerance/grain) {
+					t.Errorf("format %d, trips of %v: the far places have died, and %d commands still wait for them", active, trip, len(b.timed))
+				}
+			}
+		}
+	}
+}
+
+// Two clocks race, and the log hears nobody as it takes the lead. The far one is the last to drop out of touch.
+func TestTheLastToFallSilentAreNotMost(t *testing.T) {
+	for vacancy := time.Duration(0); vacancy < 1500*time.Millisecond; vacancy += TickEvery {
+		b := newBench(t, format.Second, 8)
+		b.places[1].out, b.places[1].back = 150*time.Millisecond, 150*time.Millisecond
+		b.run(time.Second).lead(time.Second, 0).run(time.Second)
+		b.places[0].rate, b.places[1].rate = 1000, 1000
+		b.run(time.Second).failOver(vacancy, false, func() {
+			for _, p := range b.places {
+				p.silent = true
+			}
+			b.places[0].rate, b.places[1].rate = 3, 3
+		})
+		if b.run(2 * time.Second); b.early > 0 {
+			t.Errorf("after a vacancy of %v, a lifetime ends %v early", vacancy, b.early)
+		}
+	}
+}
+
+// The leader's clock runs right again, but lacks what it lost. Just as it is corrected, all but a bare majority race.
+func TestTheOwnClockIsNotSetByThoseThatAreAhead(t *testing.T) {
+	for _, active := range formats {
+		for phase := range 2 * TickEvery / grain {
+			b := newBench(t, active, 3).run(time.Second).lead(time.Second, 0).run(time.Second + phase*grain)
+			b.places[0].leap(-time.Second)
+			b.places[1].rate = 1000
+			if b.run(2 * time.Second); b.ahead > tolerance {
+				t.Errorf("format %d, phase %d: the present was %v ahead", active, phase, b.ahead)
+			}
+		}
+	}
+}
+
+// clocksDiffer sets all clocks wrongly, and then has a minority run wrong. Those choose which
+// of the others is the median, at the start of a lifetime and at its end. way is the longest way back.
+func clocksDiffer(t *testing.T, seed uint64) (early, way time.Duration) {
+	dice := rand.New(rand.NewPCG(seed, 7))
+	b := newBench(t, format.Second, 3+dice.IntN(6))
+	b.hurry = grain
+	for _, p := range b.places {
+		p.out = time.Duration(1+dice.IntN(30)) * grain
+		p.back, way = p.out, max(way, p.out)
+		p.leap(time.Duration(dice.IntN(1000)-500) * time.Millisecond)
+	}
+	b.run(3*time.Second).lead(5*time.Second, 0).run(2 * time.Second)
+	wrong := dice.Perm(len(b.places))[:(len(b.places)-1)/2]
+	for range 16 {
+		rate := []float64{0, 0.5, 1, 3, 10}[dice.IntN(5)]
+		for _, i := range wrong {
+			b.places[i].rate = rate
+		}
+		b.run(time.Duration(1+dice.IntN(100)) * grain)
+	}
+	return b.early, way
+}
+
+// No lifetime should end early at all. While that is a known bug, it must not grow past the way back.
+func TestClocksThatDifferEndNothingEarly(t *testing.T) {
+	seeds := []uint64{44, 86, 91} // the worst of the first 150
+	for seed := range *stories {
+		seeds = append(seeds, seed)
+	}
 	var seen error
-	if b.early > earlyAtMost+70*time.Millisecond {
-		t.Errorf("a lifetime ends %v early, which is beyond the bound", b.early)
-	} else if b.early > 0 {
+	for _, seed := range seeds {
+		if early, way := clocksDiffer(t, seed); early > way {
+			t.Errorf("seed %d: a lifetime ends %v early, and the way back takes %v", seed, early, way)
+		} else if early > 0 {
+			seen = errors.Join(seen, fmt.Errorf("seed %d: a lifetime ends %v early", seed, early))
+		}
+	}
+	known.Bug(t, "clocks-that-differ", "early", seen)
+}
+
+// A far clock is ahead by less than its way back, and is away as a lifetime begins. It returns by a fast link, and two others race.
+func TestAClockThatWasAwayEndsNothingEarly(t *testing.T) {
+	b := newBench(t, format.Second, 5)
+	for _, p := range b.places {
+		p.out, p.back = grain, grain
+	}
+	far := b.places[2]
+	b.hurry, far.out, far.back = grain, 30*grain, 30*grain
+	far.leap(120 * time.Millisecond)
+	b.run(2*time.Second).lead(time.Second, 0).run(2 * time.Second)
+	far.silent = true
+	b.run(2 * time.Second)
+	far.silent, far.out, far.back = false, grain, grain
+	b.places[3].rate, b.places[4].rate = 3, 3
+	var seen error
+	if b.run(2 * time.Second); b.early > 0 {
 		seen = fmt.Errorf("a lifetime ends %v early", b.early)
 	}
-	known.Bug(t, "stale-answers-bear-out-a-slow-clock", "early", seen)
+	known.Bug(t, "clocks-that-differ", "early", seen)
+}
+
+// One clock after another gains less than a round trip. Each then runs right again for seconds.
+func TestClocksThatAreWrongInTurnEndNothingEarly(t *testing.T) {
+	b := newBench(t, format.Second, 3)
+	for _, p := range b.places {
+		p.out, p.back = 7*grain, 7*grain
+	}
+	b.hurry = grain
+	b.run(time.Second).lead(time.Second, 0).run(time.Second)
+	for turn := range 24 {
+		b.places[turn%len(b.places)].leap(40 * time.Millisecond)
+		b.run(time.Second)
+	}
+	var seen error
+	if b.early > 0 {
+		seen = fmt.Errorf("a lifetime ends %v early", b.early)
+	}
+	known.Bug(t, "wrong-clocks-left-alone", "early", seen)
+}
+
+// This story ended a lifetime 16 minutes early while a silence was told only by when the answers arrived.
+func TestLateAnswersHideNoSilence(t *testing.T) {
+	if b := (adversary{trip: 900 * time.Millisecond}).attack(t, 63); b.early > 0 {
+		t.Errorf("a lifetime ends %v early", b.early)
+	}
+}
+
+func TestASlowOrSilentPlaceIsNotHurried(t *testing.T) {
+	b := newBench(t, format.Second, 4).run(time.Second).lead(time.Second, 0).run(time.Second)
+	b.places[2].back, b.places[3].silent = 300*time.Millisecond, true
+	if _, peers := b.run(500 * time.Millisecond).clocks.Hurry(); len(peers) != 1 || peers[0] != b.places[1].name {
+		t.Errorf("these are asked between the ticks: %v", peers)
+	}
+}
+
+func TestACommandWithADeadlineWaitsOneRoundTrip(t *testing.T) {
+	for _, active := range formats {
+		for _, places := range []int{2, 4, 8} {
+			b := newBench(t, active, places)
+			for _, p := range b.places {
+				p.out, p.back = 2*grain, 2*grain
+			}
+			b.hurry = grain
+			b.run(time.Second).lead(time.Second, 0).run(time.Second)
+			b.longestWait, b.longestTimedWait = 0, 0
+			if b.run(time.Second).expectTrue(0, "all are right"); b.longestTimedWait > 4*grain || b.longestWait > 0 {
+				t.Errorf("format %d, %d places: it waited %v, and one without a deadline %v", active, places, b.longestTimedWait, b.longestWait)
+			}
+		}
+	}
 }
 
 // Three clocks of eight gain a tenth, and the other five are cut off. The leader sees just what it would had those died, and the rest run right.

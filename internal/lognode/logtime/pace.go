@@ -22,7 +22,7 @@ const (
 // Pace is the log's time during one leadership. It is safe for concurrent use.
 type Pace struct {
 	clocks *Clocks // whose lock guards the rest
-	began  int64   // a round that was sent after the log's last entry
+	began  int64   // a tick after the log's last entry
 	known  bool
 	base   engine.Time // the log's time, less the stopwatch
 	now    Moment
@@ -30,14 +30,17 @@ type Pace struct {
 
 // Moment is what a leader knows of the time.
 type Moment struct {
-	Time engine.Time // never falls
+	Time engine.Time // most places have confirmed it; it never falls
 	Skew engine.Skew
+	// Present is no earlier, and never falls. It rests on the own clock, so nothing may expire by it.
+	Present engine.Time
 	// Latest is the most that the time may be, or zero if nothing bounds it.
 	Latest engine.Time
 	// Passed is how much most places' clocks have seen pass in this leadership. It has no leaps of the time of day.
 	Passed time.Duration
-	// Sure means that Time is the present. Otherwise it is only as late as the sending of round Reached.
-	Sure    bool
+	// Sure means that the others bear out Present.
+	Sure bool
+	// Reached is the last round that was sent no later than Time.
 	Reached int64
 
 	stopwatch engine.Time
@@ -56,11 +59,14 @@ func (c *Clocks) Arrive(from cluster.Process, made engine.Time, now Moment) Arri
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	s := c.others[from]
-	return Arrival{c.tick + 1, made > now.Time+allowance && s != nil && c.tick-s.setBack >= patience}
+	return Arrival{c.asked + 1, made > now.Present+allowance && s != nil && c.tick-s.setBack >= patience}
 }
 
-// Covers reports whether Time may be stamped on a command.
-func (m Moment) Covers(a Arrival) bool { return m.Sure && !a.outran || a.round <= m.Reached }
+// Confirms reports whether Time is as late as an arrival, so that a deadline may be counted from it.
+func (m Moment) Confirms(a Arrival) bool { return a.round <= m.Reached }
+
+// Covers reports whether Present is as late as an arrival, so that a command which sets no deadline may run.
+func (m Moment) Covers(a Arrival) bool { return m.Sure && !a.outran || m.Confirms(a) }
 
 // PresentFor is no earlier than the arrival of a read, or zero if that must wait.
 func (m Moment) PresentFor(a Arrival) engine.Time {
@@ -74,7 +80,7 @@ func (m Moment) PresentFor(a Arrival) engine.Time {
 func (c *Clocks) Resume(last engine.Entry) *Pace {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	return &Pace{clocks: c, began: c.tick + 1, now: Moment{Time: last.Time, Skew: last.Skew}}
+	return &Pace{clocks: c, began: c.tick + 1, now: Moment{Time: last.Time, Present: last.Time, Skew: last.Skew}}
 }
 
 // Now reads the log's time.
@@ -88,8 +94,8 @@ func (p *Pace) Now(active format.Version) Moment {
 		stopwatch = max(stopwatch, own)
 	}
 	// By the ticks, the most that has passed since the stopwatch was last known to be as late as the present.
-	since := engine.Time(c.tick+1-c.reached) * engine.Time(TickEvery)
-	if !p.known && !p.measureVacancy(stopwatch, since) {
+	since := engine.Time(c.tick+1-c.reachedAt) * engine.Time(TickEvery)
+	if !p.known && (active < format.Second && p.placing() || !p.measureVacancy(stopwatch, since)) {
 		return *m
 	}
 	if active >= format.Second {
@@ -102,14 +108,14 @@ func (p *Pace) Now(active format.Version) Moment {
 		p.base = c.high
 	}
 	m.Passed, m.stopwatch = m.Passed+time.Duration(max(0, stopwatch-m.stopwatch)), max(m.stopwatch, stopwatch)
-	m.Time, m.Sure, m.Reached = max(m.Time, stopwatch+p.base), sure, c.reached
+	m.Time, m.Present, m.Sure, m.Reached = max(m.Time, c.confirmed+p.base), max(m.Present, stopwatch+p.base), sure, c.reached
 	switch {
 	case sure:
-		m.Latest = m.Time
+		m.Latest = m.Present
 	case len(c.places) == 0:
 		m.Latest = 0
 	default:
-		m.Latest = max(m.Time, max(own, stopwatch+since)+p.base)
+		m.Latest = max(m.Present, max(own, stopwatch+since)+p.base)
 	}
 	return *m
 }
@@ -152,7 +158,7 @@ func (p *Pace) onOneScale() bool {
 		}
 	}
 	for _, s := range c.places { // one that is further behind than its silence explains is corrected by its next answer
-		if !unread(s) && !s.stopped() && c.tick < p.began+patience && c.confirmed-s.time() > engine.Time(c.tick+1-s.round)*engine.Time(2*TickEvery) {
+		if !unread(s) && !s.stopped() && c.tick < p.began+patience && c.confirmed-s.time() > engine.Time(c.tick+1-s.asked)*engine.Time(2*TickEvery) {
 			return false
 		}
 	}
@@ -163,6 +169,15 @@ func (p *Pace) onOneScale() bool {
 	}
 	shown := c.votes(c.own.time(), orElse(above, (*source).time))
 	return len(shown) > 0 && shown[(len(shown)-1)/2] >= c.confirmed-closeEnough
+}
+
+// placing reports that a newcomer is still being set back. Each step raises the time of day, and
+// before format.Second the log's time with it, which would shorten a lifetime that had begun.
+func (p *Pace) placing() bool {
+	c := p.clocks
+	return c.tick < p.began+3*patience && slices.ContainsFunc(c.places, func(s *source) bool {
+		return c.tick < s.placed+patience && s.setBack >= s.placed && c.tick < s.setBack+freshFor
+	})
 }
 
 // disputed reports that the places in touch differ about the time of day, and that those which are not could outvote the winners.
@@ -187,20 +202,23 @@ func (p *Pace) measureVacancy(stopwatch, since engine.Time) bool {
 	if len(c.places) == 0 || c.reached == 0 || c.low == below || c.high == above || c.high > c.low+allowance && slices.ContainsFunc(c.places, unread) {
 		return false
 	}
-	if !p.onOneScale() {
+	if len(c.places) < c.counted || !p.onOneScale() { // in a silence they drop out one by one, and the last are not most
 		return false
 	}
 	base := c.low - engine.Time(last.Skew)
 	// What is not tied could say anything. Where that leaves the time of day among the clocks' words, it is the more exact.
-	byTie := func(unknown engine.Time) func(*source) engine.Time {
-		return func(s *source) engine.Time {
-			if s.tied == 0 || s.tied < last.Time-tieLife {
+	byTies := func(notBefore, unknown engine.Time) []engine.Time {
+		of := func(s *source) engine.Time {
+			if s.tied == 0 || s.tied < notBefore {
 				return unknown
 			}
 			return s.tie - s.offset
 		}
+		return c.votes(of(&c.own), orElse(unknown, of))
 	}
-	low, high := c.median(byTie(below)(&c.own), below, byTie(below)), c.median(byTie(above)(&c.own), above, byTie(above))
+	least, most := byTies(last.Time-tieLife, below), byTies(last.Time-tieLife, above) // not empty, since some clocks run
+	median := (len(least) - 1) / 2
+	low, high := least[median], most[median]
 	if low == below && slices.ContainsFunc(c.places, unread) && slices.ContainsFunc(c.places, func(s *source) bool { return s.tied != 0 }) {
 		return false // those yet to answer may make them most
 	}
@@ -210,8 +228,13 @@ func (p *Pace) measureVacancy(stopwatch, since engine.Time) bool {
 	if low > below && (base < low-closeEnough || base > high+closeEnough) {
 		base = low
 	}
+	// Clocks that were cut off from the last leader ran through the vacancy too. Their ties are old, so they may only shorten it.
+	// That takes more than half: what is lost here, a later leader may count, and so end early what began in between.
+	if old := byTies(below, below)[median]; low == below && old > below && base > byTies(below, above)[len(most)/2]+closeEnough {
+		base = old
+	}
 	if stopwatch+base < last.Time { // the clocks are behind the log, unless this is old news of them
-		if c.reached < p.began {
+		if c.reachedAt < p.began {
 			return false
 		}
 		base = max(base, last.Time-stopwatch-since)

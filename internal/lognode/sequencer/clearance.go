@@ -17,7 +17,11 @@ type Clearance struct {
 	Bytes int    // of the largest entry that may enter the log
 	Why   string // no larger one may
 	Final bool   // waiting will not raise it
+	// Pending means that waiting may yet lower it. If the wait runs out first, it stands.
+	Pending bool
 }
+
+func (c Clearance) covers(bytes int) bool { return bytes <= c.Bytes && !c.Pending }
 
 // clearancePatience is how long a job waits for the links to prove themselves.
 const clearancePatience = 2500 * time.Millisecond
@@ -26,7 +30,8 @@ const clearancePatience = 2500 * time.Millisecond
 type large struct {
 	bytes        int // of that entry
 	since, asked voting.Time
-	Clearance    // as last asked
+	shown        voting.Time // when the leader's own links last sufficed, or zero
+	Clearance                // as last asked
 }
 
 // awaitsClearance counts only an unbroken wait, since the links are tried only while somebody asks.
@@ -35,11 +40,16 @@ func (s *Sequencer) awaitsClearance(j *job) bool {
 	if l == nil {
 		return false
 	}
-	if l.Bytes >= l.bytes || now-l.asked > clearancePatience/5 {
+	if l.covers(l.bytes) || now-l.asked > clearancePatience/5 {
 		l.since = now
 	}
 	l.Clearance, l.asked = s.heavy.clear(l.bytes), now
-	return l.Bytes < l.bytes && !l.Final && now-l.since < clearancePatience
+	if l.Bytes >= l.bytes {
+		l.shown = now
+	}
+	// A trial stands for a second, and a Pending wait outlasts it. It must not end in a refusal just while one is repeated.
+	repeating := l.Bytes < l.bytes && l.shown != 0 && now-l.shown < clearancePatience/2
+	return !l.covers(l.bytes) && !l.Final && (now-l.since < clearancePatience || repeating)
 }
 
 // runCleared runs a heavy job into the open entry, which is empty, and reports false if it has undone that.
@@ -50,7 +60,7 @@ func (s *Sequencer) runCleared(j *job) bool {
 	}
 	s.run(j)
 	bytes := s.executor.Size()
-	if j.large != nil || bytes <= voting.Oversize || s.heavy.clear == nil || bytes <= s.heavy.clear(bytes).Bytes {
+	if j.large != nil || bytes <= voting.Oversize || s.heavy.clear == nil || s.heavy.clear(bytes).covers(bytes) {
 		return true
 	}
 	s.executor.Discard()

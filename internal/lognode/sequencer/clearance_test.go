@@ -46,3 +46,33 @@ func TestWhatIsNotClearedIsRefusedAndTheRestRuns(t *testing.T) {
 		r.want(light.do("INCR n"), 2)
 	}
 }
+
+func TestAFollowerThatSaysNothingOfItsLinksOnlyDelaysALargeEntry(t *testing.T) {
+	r := newRig(t)
+	light, heavy := r.register(), r.register()
+	r.clearance = &Clearance{Bytes: 4 << 20, Pending: true}
+	b := heavy.sendHeavy("SETRANGE big 1000000 x")
+	r.pass(clearancePatience / 2)
+	r.want(light.do("EXISTS big"), 0)
+	r.pass(clearancePatience/2 + TickEvery)
+	r.want(r.replyTo(b), 1_000_001)
+}
+
+// What the leader's own links have shown lapses each second, for as long as it takes to try them again.
+func TestAWaitForASilentFollowerDoesNotEndBetweenTwoTrials(t *testing.T) {
+	for again, want := range map[bool]int64{true: 1, false: 0} {
+		r := newRig(t)
+		light, heavy := r.register(), r.register()
+		shown, lapsed := &Clearance{Bytes: 4 << 20, Pending: true}, &Clearance{Bytes: voting.Oversize, Why: "thin", Pending: true}
+		r.clearance = shown
+		b := heavy.sendHeavy("SETRANGE big 1000000 x", "EXISTS big")
+		r.pass(clearancePatience - 100*time.Millisecond)
+		r.clearance = lapsed
+		if r.pass(200 * time.Millisecond); again {
+			r.clearance = shown
+		}
+		r.pass(clearancePatience / 2)
+		r.want(r.replyTo(b), want)
+		r.want(light.do("EXISTS big"), want)
+	}
+}

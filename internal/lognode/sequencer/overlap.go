@@ -3,6 +3,7 @@ package sequencer
 import (
 	"slices"
 
+	"holdout/internal/engine"
 	"holdout/internal/voting"
 )
 
@@ -18,7 +19,7 @@ import (
 func (s *Sequencer) overlap() bool {
 	bytes := 0
 	for _, q := range s.queues {
-		bytes += q.claim(s.overlay.floor)
+		bytes += q.claim(s.overlay.floor, s.now.LogTime)
 	}
 	if bytes <= s.limits.OverlapBytes {
 		return false
@@ -42,10 +43,10 @@ func (s *Sequencer) overlap() bool {
 }
 
 // claim marks the jobs that may run next without a fetch, and gives their size.
-func (q *queue) claim(floor voting.Index) (bytes int) {
+func (q *queue) claim(floor voting.Index, now engine.Time) (bytes int) {
 	q.claimed, q.ran = 0, 0
 	for _, j := range q.jobs {
-		if !j.prepared || j.asOf < floor {
+		if !j.prepared || j.asOf < floor || j.metAt != 0 && j.metAt == now {
 			break
 		}
 		q.claimed, bytes = q.claimed+1, bytes+j.bytes
@@ -63,6 +64,10 @@ func (s *Sequencer) runClaimed() {
 		j := q.jobs[q.ran]
 		if s.show(j); len(j.needs(s.executor)) > 0 {
 			q.claimed = -1
+			continue
+		}
+		if s.meetsDeadline(j) {
+			q.claimed = q.ran
 			continue
 		}
 		s.run(j)

@@ -30,11 +30,20 @@ func (s *Sequencer) prefetchFirst(jobs *[]*job) {
 	}
 }
 
-// readyToRun reports whether the executor now sees all that j needs, as it is at the end of the log.
-// If not, the rest has been asked for.
+// readyToRun reports whether the executor now sees all that j needs, as it is at the end of the log, and the
+// log's time is late enough. Any records that it lacks have been asked for.
 func (s *Sequencer) readyToRun(j *job) bool {
 	s.show(j)
-	return s.askForMissing(j, s.executor)
+	return s.askForMissing(j, s.executor) && !s.meetsDeadline(j)
+}
+
+// meetsDeadline is for a job whose records are shown.
+func (s *Sequencer) meetsDeadline(j *job) bool {
+	meets := s.executor.MeetsDeadline(j.mayMeet, j.present)
+	if meets {
+		s.awaitsTime, j.metAt = true, s.now.LogTime
+	}
+	return meets
 }
 
 // show makes j's records the executor's view, and brings them up to date.

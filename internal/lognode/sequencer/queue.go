@@ -34,6 +34,9 @@ type job struct {
 	listed   *Listed  // until its first round
 	nominees [][]byte // of a sweep
 	bytes    int
+	mayMeet  [][]byte    // keys whose deadlines its answers depend on
+	present  engine.Time // as in Listed
+	metAt    engine.Time // the log's time at which it last had to wait for one of those
 
 	fetched      *engine.Table // nil before the first round
 	asOf         voting.Index  // each fetched record is as of this position or later
@@ -51,6 +54,12 @@ type job struct {
 // Listed is a Batch with the part of its first round that needs no state.
 type Listed struct {
 	*wire.Batch
+	// Timed means that it must not be handed over before the log's time is as late as its arrival.
+	Timed bool
+	// Present is no earlier than its arrival. It is for the caller to set, unless the log's time is that late.
+	Present engine.Time
+
+	mayMeet  [][]byte
 	named    *engine.Table // wants its stream's key, and those that its commands name
 	numbers  []uint32      // all that named has
 	indirect engine.Batch
@@ -59,6 +68,7 @@ type Listed struct {
 // List may run on any goroutine, and so spares the sequencer's a third of its work.
 func List(b *wire.Batch) *Listed {
 	l := &Listed{Batch: b, named: engine.Batch(*b).Named(), indirect: engine.Batch(*b).Indirect()}
+	l.Timed, l.mayMeet = engine.Batch(*b).Timing()
 	l.numbers = make([]uint32, len(l.named.Keys()))
 	for number := range l.numbers {
 		l.numbers[number] = uint32(number)
@@ -87,7 +97,7 @@ func (s *Sequencer) enqueueBatch(from cluster.Process, b *Listed, size int) {
 	if !waiting {
 		b.Sender = engine.OwnerOf(string(from))
 		b.indirect.Sender = b.Sender
-		s.enqueue(at, &job{queue: q, from: from, batch: engine.Batch(*b.Batch), listed: b, bytes: size})
+		s.enqueue(at, &job{queue: q, from: from, batch: engine.Batch(*b.Batch), listed: b, bytes: size, mayMeet: b.mayMeet, present: b.Present})
 	}
 }
 

@@ -33,6 +33,7 @@ type rig struct {
 
 	now             voting.Time
 	wallOffset      engine.Time
+	ahead           engine.Time    // the present, of the log's time
 	active, stamped format.Version // stamped is that of the last entry
 	log             []wire.Applied // entry i is log[i-2]: 1 is the genesis
 	released        voting.Index
@@ -128,7 +129,7 @@ func (r *rig) conditions() Conditions {
 		}
 	}
 	return Conditions{
-		Now: r.now, LogTime: epoch + engine.Time(r.now) + r.wallOffset, Format: r.active, Routes: r.table.Routes(r.now, nil),
+		Now: r.now, LogTime: epoch + engine.Time(r.now) + r.wallOffset, Present: epoch + engine.Time(r.now) + r.wallOffset + r.ahead, Format: r.active, Routes: r.table.Routes(r.now, nil),
 		Released: r.released, Admitted: !r.unleased, Frozen: r.frozen, Congested: r.congested, Writable: !r.unleased && !r.frozen,
 	}
 }

@@ -27,8 +27,8 @@ func (s *Sequencer) countUptime() {
 	if !s.now.Writable || s.now.NoRoom != "" || s.storesLag() || len(s.unreleased) > 0 && s.now.Now-s.unreleased[0].at > longestWait {
 		return
 	}
-	s.lastWritable = moment{s.now.Now, s.now.Now - s.now.Unconfirmed, s.now.LogTime}
-	byOwn, byLog := s.now.Now-last.own, time.Duration(s.now.LogTime-last.log)
+	s.lastWritable = moment{s.now.Now, s.now.Now - s.now.Unconfirmed, max(s.now.LogTime, s.now.Present)}
+	byOwn, byLog := s.now.Now-last.own, time.Duration(s.lastWritable.log-last.log)
 	if last != (moment{}) && max(byOwn, byLog) <= longestWait {
 		s.executor.AddUptime(min(s.lastWritable.confirmed-last.confirmed, byLog))
 	}

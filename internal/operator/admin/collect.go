@@ -35,10 +35,11 @@ type answers struct {
 	stores   map[cluster.Process]*store.Status
 	gateways map[cluster.Process]*gateway.Status
 	running  map[cluster.Process]Running
-	keys     map[cluster.Process]*keys.Status    // of those that have any
-	denials  map[cluster.Process]error           // by those that run, but would not answer this asker
-	ailments map[cluster.Process]string          // why a log or a store that is up has no data to serve
-	markers  map[cluster.Process]voting.Position // of the witnesses
+	keys     map[cluster.Process]*keys.Status      // of those that have any
+	denials  map[cluster.Process]error             // by those that run, but would not answer this asker
+	ailments map[cluster.Process]string            // why a log or a store that is up has no data to serve
+	markers  map[cluster.Process]voting.Position   // of the witnesses
+	keptOut  map[cluster.Process][]cluster.Process // the logs and witnesses that are, and on whose word of a recovery
 }
 
 func newAnswers() answers {
@@ -46,6 +47,7 @@ func newAnswers() answers {
 		up:       map[cluster.Process]bool{},
 		ailments: map[cluster.Process]string{},
 		markers:  map[cluster.Process]voting.Position{},
+		keptOut:  map[cluster.Process][]cluster.Process{},
 		running:  map[cluster.Process]Running{},
 		keys:     map[cluster.Process]*keys.Status{},
 		denials:  map[cluster.Process]error{},
@@ -106,12 +108,12 @@ func (a answers) add(p cluster.Process, answer any) {
 	a.up[p] = true
 	switch answer := answer.(type) {
 	case *lognode.Status:
-		a.logs[p.Place()], a.ailments[p] = answer, answer.Damage
+		a.logs[p.Place()], a.ailments[p], a.keptOut[p] = answer, answer.Damage, answer.KeptOutBy
 	case *store.Status:
 		a.stores[p], a.ailments[p] = answer, answer.Problem
 	case *gateway.Status:
 		a.gateways[p] = answer
 	case *witness.Status:
-		a.markers[p] = answer.Voting.Marker
+		a.markers[p], a.keptOut[p] = answer.Voting.Marker, answer.KeptOutBy
 	}
 }

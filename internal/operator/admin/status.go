@@ -51,6 +51,7 @@ type Status struct {
 	CertificatesExpire time.Time              `json:"certificates_expire,omitzero"` // the first of them
 
 	outlook lognode.Outlook
+	loners  voting.HostSet // of either half, while a change is under way
 	cluster *cluster.Cluster
 }
 
@@ -81,6 +82,7 @@ func (a answers) sumUp(c *cluster.Cluster) Status {
 		Layout:           voting.Term(c.Version).Shown(), LeadKept: view.Voting.Kept, Scrub: view.Scrub,
 		Software: a.software(c),
 		outlook:  view.Outlook, cluster: c,
+		loners: view.Voting.Members.Voters.Loner() | view.Voting.Members.Outgoing.Loner(),
 	}
 	if view.Voting.Leading {
 		s.Leader, s.Term = view.Site, view.Voting.Term.Shown()
@@ -101,6 +103,7 @@ func (a answers) sumUp(c *cluster.Cluster) Status {
 		if split, ok := a.split(s); ok {
 			s.Reason, s.Remedy, s.Vouchable = split.reason(), split.remedy(), nil
 		}
+		s.Remedy += a.cureForOneVoice(c)
 	}
 	s.CertificatesExpire = a.firstExpiry()
 	s.Concerns = append(s.concerns(), a.keyConcerns(c, s.Time)...)

@@ -9,6 +9,7 @@ import (
 
 	"holdout/internal/cluster"
 	"holdout/internal/gateway"
+	"holdout/internal/keys"
 	"holdout/internal/lab/ports"
 	"holdout/internal/lognode"
 	"holdout/internal/operation"
@@ -16,6 +17,7 @@ import (
 	"holdout/internal/store"
 	"holdout/internal/voting"
 	"holdout/internal/wire"
+	"holdout/internal/witness"
 )
 
 // scene is a cluster of sites a, b and c and entry point x, whose processes say
@@ -93,7 +95,8 @@ func TestALastSiteThatRunsButHasLostSomethingIsToldWhatToDo(t *testing.T) {
 		"A forced recovery has shut the old voters out": func(l *lognode.Status, _ *store.Status) {
 			l.Refusal = lognode.MissedRecovery + "; run `holdout recover`"
 		},
-		"All that is needed runs": func(*lognode.Status, *store.Status) {},
+		"Make room on the disk of b/log": func(l *lognode.Status, _ *store.Status) { l.Room.DiskFull = true },
+		"All that is needed runs":        func(*lognode.Status, *store.Status) {},
 	} {
 		t.Run(want, func(t *testing.T) {
 			s, log, own := newScene(t), lognode.Status{Site: "b", Voters: []string{"b"}}, store.Status{}
@@ -175,6 +178,64 @@ func TestWhereTwoHistoriesMeetStatusNamesTheSideToStop(t *testing.T) {
 			status := Collect(t.Context(), operation.NewClient(s.Cluster))
 			if !strings.Contains(status.Reason, "two histories") || !strings.Contains(status.Reason, "that of a and b") || !strings.Contains(status.Remedy, test.remedy) {
 				t.Errorf("it says:\n%v", status)
+			}
+		})
+	}
+}
+
+// The log of a lags, and is behind honest voices in every case.
+func TestTheCureForAStolenKeyIsNamedOnlyForOneVoiceThatIsNoLog(t *testing.T) {
+	type words = map[string]voting.Position
+	end, beyond := voting.Position{Term: 2, Index: 9}, voting.Position{Term: 2, Index: 400}
+	for name, c := range map[string]struct {
+		ahead    words
+		recovery []cluster.Process
+		keyless  bool
+		named    string
+	}{
+		"a gateway":              {ahead: words{"x/gateway": beyond}, named: "x/gateway"},
+		"a witness":              {ahead: words{"x": beyond}, named: "x/witness"},
+		"a store, of a recovery": {recovery: []cluster.Process{"c/store-0"}, named: "c/store-0"},
+		"two":                    {ahead: words{"x/gateway": beyond}, recovery: []cluster.Process{"c/store-0"}},
+		"a log":                  {ahead: words{"c": beyond}},
+		"nobody":                 {},
+		"no keys":                {ahead: words{"x/gateway": beyond}, keyless: true},
+	} {
+		a := newAnswers()
+		a.add("a/log", &lognode.Status{Voting: voting.Status{Last: voting.Position{Term: 2, Index: 5}, Ahead: words{"b": end, "b/store-0": end}}})
+		a.add("b/log", &lognode.Status{Voting: voting.Status{Last: end, Ahead: c.ahead}})
+		a.add("x/witness", &witness.Status{KeptOutBy: c.recovery})
+		if !c.keyless {
+			a.keys["b/log"] = new(keys.Status)
+		}
+		cure := a.cureForOneVoice(cluster.Loopback(everybody, []string{"x"}, 1, 1))
+		if (cure == "") != (c.named == "") || cure != "" && !strings.Contains(cure, "only "+c.named+" says") {
+			t.Errorf("%s: %q", name, cure)
+		}
+	}
+}
+
+// The best informed log need not be one that knows why. Here b is intact, and has lost an election to those who do.
+func TestEveryLastingRefusalOverOldDisksNamesItsRemedy(t *testing.T) {
+	for name, test := range map[string]struct {
+		behind, reason, remedy string
+	}{
+		"the longest log is behind": {"abc", "", "Every voter's log runs, and even the longest, at b, lacks"},
+		"it can still be elected":   {"ac", "", "All that is needed runs"},
+		"only a gateway knows":      {"", "b leads, but lacks " + gateway.Unproven, "The leader has not shown"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newScene(t)
+			for site, end := range map[string]voting.Index{"a": 10, "b": 20, "c": 10} {
+				log := lognode.Status{Site: site, Voters: everybody, Refusal: "no leader", RoundTrips: map[string]float64{"a": 1, "b": 1, "c": 1}}
+				log.Voting = voting.Status{Last: voting.Position{Term: 2, Index: end}, Behind: strings.Contains(test.behind, site), Members: voting.Membership{Sites: 1}}
+				s.logSays(log)
+				s.says(cluster.StoreAt(site, 0), store.Status{})
+			}
+			s.says("x/gateway", gateway.Status{Reason: test.reason})
+			remedy := s.expect("NOT WRITABLE", "", everybody, Voting, Voting, Voting).Remedy
+			if !strings.HasPrefix(remedy, test.remedy) || strings.Contains(remedy, "`holdout recover`") == strings.HasPrefix(remedy, "All") {
+				t.Errorf("the remedy is: %s", remedy)
 			}
 		})
 	}

@@ -21,10 +21,7 @@ import (
 func AbandonRecovery(ctx context.Context, client *operation.Client) (freed []cluster.Process, err error) {
 	s, client := survey(ctx, client)
 	veto := lognode.Veto{After: s.layout.Era.Number}
-	known := veto.After // which a false era, abandoned earlier, may have carried close to the end
-	for _, log := range s.layout.Logs() {
-		known = max(known, s.hearsay[log].Abandoned)
-	}
+	known := max(veto.After, s.knownEra())
 	for _, p := range s.layout.Processes() {
 		switch era := s.hearsay[p].Era; {
 		case s.hearsay[p].Ordered > veto.After:

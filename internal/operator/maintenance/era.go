@@ -2,6 +2,7 @@ package maintenance
 
 import (
 	"context"
+	"crypto/sha256"
 	"fmt"
 	"net/http"
 
@@ -29,7 +30,10 @@ type hearsay struct {
 	Begun    bool `json:",omitempty"` // it has the era's order
 	// As cluster.Live has them.
 	Fence, Abandoned, Ordered uint64 `json:",omitempty"`
+	Layout                    string `json:",omitempty"` // its digest
 }
+
+func digestOf(c *cluster.Cluster) string { return fmt.Sprintf("%x", sha256.Sum256(c.EncodeLayout())) }
 
 type retreat struct {
 	From   uint64 // the era
@@ -40,7 +44,10 @@ type retreat struct {
 func HandleEras(mux *http.ServeMux, self cluster.Process, live *cluster.Live) {
 	askHearsay.Handle(mux, func(context.Context, struct{}) (hearsay, error) {
 		own := live.Current()
-		return hearsay{Era: own.Era.Number, Gateways: own.AllGateways(), Begun: own.Order != "", Fence: live.Fence(), Abandoned: live.Abandoned(), Ordered: live.Ordered()}, nil
+		return hearsay{
+			Era: own.Era.Number, Gateways: own.AllGateways(), Begun: own.Order != "",
+			Fence: live.Fence(), Abandoned: live.Abandoned(), Ordered: live.Ordered(), Layout: digestOf(own),
+		}, nil
 	})
 	enterEra.Handle(mux, func(_ context.Context, encoded []byte) (struct{}, error) {
 		own := live.Current()

@@ -28,7 +28,7 @@ type wholeCopy struct {
 	common        dump.Moment      // the last that they can all reach, if there is any
 	end           dump.Moment      // that they all come to
 	ledUpTo       bool             // its own log has all that they have applied, though not all of their redo logs
-	unproven      bool             // they are of different terms, and nothing shows that they are of one history
+	unproven      bool             // they may be of different leaders, and nothing shows that they are of one history
 	excesses      map[string]int64 // by account, of what is held over the open holds
 }
 
@@ -85,8 +85,7 @@ func (s *survivors) outdoes(at dump.Moment, founder cluster.Process) bool {
 }
 
 // settle finds the one position that a copy can stand for, and gives up as little as it can.
-// Only a copy that the operator has named may be unproven.
-func (r *Recovery) settle(ctx context.Context, c *wholeCopy, named bool) error {
+func (r *Recovery) settle(ctx context.Context, c *wholeCopy, o Choice) error {
 	if _, up := r.statuses[cluster.LogAt(c.site)]; !up {
 		return fmt.Errorf("start %s, on an empty folder if its disk is lost, and run this again", cluster.LogAt(c.site))
 	}
@@ -94,14 +93,29 @@ func (r *Recovery) settle(ctx context.Context, c *wholeCopy, named bool) error {
 		return errTwoHistories
 	}
 	common, shares := store.Common(r.reaches(c))
-	// Across terms, equal counts of writes do not show one history. Going back to one position does, as each store must come to it.
-	meet := c.ahead.Term != c.behind.Term && shares != nil && common.Index > 1 && common.Writes == c.ahead.Writes
-	if c.end = c.ahead; !meet && c.ahead.Writes == c.behind.Writes && common.Writes <= c.ahead.Writes {
+	canGoBack := shares != nil && common.Index > 1 // the state after a log's first entry is empty
+	// Going back to one position shows one history, as each store must come to it.
+	meet := !underOneLeader(c.ahead, c.behind) && canGoBack && common.Writes == c.ahead.Writes
+	level := !meet && c.ahead.Writes == c.behind.Writes && common.Writes <= c.ahead.Writes
+	if same, differ := r.compareWrites(c); level && !same {
+		switch {
+		case !differ && o.OneHistory:
+			c.unproven = true
+		case canGoBack && o.Site != "":
+			level = false
+		case differ && canGoBack:
+			return fmt.Errorf("%w. To go back to before their last writes, add `--from %s`", errTwoHistories, c.site)
+		case differ:
+			return errTwoHistories
+		case canGoBack:
+			return fmt.Errorf("but %s. To go back to before those, add `--from %s`. To keep them, if you know that none was, add `--one-history` too", unprovenText, c.site)
+		default:
+			return fmt.Errorf("but %s. Start any other store that is left, which may show it. Failing that, and only if you know that none was, add `--from %s --one-history`", unprovenText, c.site)
+		}
+	}
+	if c.end = c.ahead; level {
 		if c.ahead == c.behind {
 			return nil
-		}
-		if c.unproven = c.ahead.Term != c.behind.Term && c.ahead.Writes > 0; c.unproven && !named {
-			return fmt.Errorf("but %s. If none was, add `--from %s`", unprovenText, c.site)
 		}
 		// Then only a hold's expiry can span them. Whichever half was applied, the account is made to agree
 		// with the hold, which expires again if it is still open. Keys that a store has not swept, it will.
@@ -109,7 +123,7 @@ func (r *Recovery) settle(ctx context.Context, c *wholeCopy, named bool) error {
 			return err
 		}
 	}
-	if shares == nil || common.Index <= 1 { // the state after a log's first entry is empty
+	if !canGoBack {
 		return fmt.Errorf("but they stand %d writes apart, from %s to %s, and cannot go back to one position, so any of those would be half applied. "+
 			"Start any store of %s that is down. Failing that, go on from another site, or restore a backup",
 			c.ahead.Writes-c.behind.Writes, moment(uint64(c.behind.Time)), moment(uint64(c.ahead.Time)), c.site)
@@ -120,7 +134,35 @@ func (r *Recovery) settle(ctx context.Context, c *wholeCopy, named bool) error {
 	return nil
 }
 
-const unprovenText = "they stand in different terms, and cannot go back to show that they share a history. " +
+// compareWrites says whether the stores of a copy, if they have as many writes, are shown to have the same or other ones.
+// Equal counts show that only under one leader, any of whose stores can therefore tell its last write for the others.
+func (s *survivors) compareWrites(c *wholeCopy) (same, differ bool) {
+	lastWrites, unknown, oneLeader := map[dump.Moment]bool{}, false, true
+	for p := range c.shares {
+		at, last := s.stores[p].At, s.stores[p].LastWrite
+		for _, other := range s.stores {
+			if underOneLeader(other.At, at) && other.At.Writes == at.Writes && other.Origin == s.stores[p].Origin {
+				last = cmp.Or(last, other.LastWrite)
+			}
+		}
+		oneLeader = oneLeader && underOneLeader(at, c.ahead)
+		if unknown = unknown || last.Index == 0; last.Index != 0 {
+			lastWrites[last] = true
+		}
+	}
+	differ = len(lastWrites) > 1
+	return !differ && (!unknown || oneLeader || c.ahead.Writes == 0), differ
+}
+
+// underOneLeader reports whether two moments are shown to be of one leader's term. Release 1.0.0 gave a term no mark, and on
+// old disks it elected another leader in the very same one. But that leader's history has been down for longer, by the age of those disks.
+func underOneLeader(a, b dump.Moment) bool {
+	const jitter = 500 * time.Millisecond
+	downtime := func(m dump.Moment) time.Duration { return time.Duration(m.Time) - time.Duration(m.Uptime) }
+	return a.Term == b.Term && a.Mark == b.Mark && (a.Mark != 0 || (downtime(a)-downtime(b)).Abs() < jitter)
+}
+
+const unprovenText = "they may have followed different leaders, and not all of them know their last write, as after a run of release 1.0.0. " +
 	"If a leader was ever elected on old disks, their last writes may differ, and would be half applied"
 
 var errTwoHistories = errors.New("but they are of different histories, or were restored from different backups")
@@ -141,7 +183,7 @@ func (s *survivors) ofOneHistory(c *wholeCopy) bool {
 	for p := range c.shares {
 		for q := range c.shares {
 			a, b := s.stores[p], s.stores[q]
-			if a.Origin != b.Origin || positionOf(a.At).RulesOut(positionOf(b.At)) || a.At.Index <= b.At.Index && (a.At.Term > b.At.Term || a.At.Writes > b.At.Writes) {
+			if a.Origin != b.Origin || positionOf(a.At).RulesOut(positionOf(b.At)) || a.At.Index <= b.At.Index && (a.At.Term > b.At.Term || a.At.Writes > b.At.Writes || a.At.Time > b.At.Time) {
 				return false
 			}
 		}
@@ -184,7 +226,7 @@ func (r *Recovery) chooseStores(ctx context.Context, o Choice) error {
 		if o.Site != "" && c.site != o.Site || !better(c.furthest) {
 			continue
 		}
-		switch err := r.settle(ctx, c, o.Site != ""); {
+		switch err := r.settle(ctx, c, o); {
 		case err != nil && !c.ledUpTo && (!settled || better(c.common)):
 			refusal = errors.Join(refusal, fmt.Errorf("the stores of %s have every partition, and more than any log to go on from: %w. "+
 				"Empty none of them; if they stand at one position, `holdout backup FOLDER --leaderless --from %[1]s` saves them", c.site, err))
@@ -203,14 +245,28 @@ func (r *Recovery) chooseStores(ctx context.Context, o Choice) error {
 }
 
 // storesLayout is the newest that a store has, if no log has it. A log on an empty disk knows only its cluster file.
-func (s *survivors) storesLayout() *cluster.Cluster {
-	newest := s.layout
-	for _, remains := range s.stores {
-		if theirs, err := s.layout.WithLayout(remains.Layout); err == nil && theirs.Version > newest.Version {
-			newest = theirs
+// Once the operator has named a site, a store elsewhere counts only if it is seconded.
+func (s *survivors) storesLayout(site string) (newest *cluster.Cluster, from cluster.Process) {
+	newest = s.layout
+	for _, p := range s.layout.Processes() {
+		theirs, err := s.layout.WithLayout(s.stores[p].Layout)
+		if err == nil && theirs.Version > newest.Version && (site == "" || p.Place() == site || s.seconded(theirs, p)) {
+			newest, from = theirs, p
 		}
 	}
-	return newest
+	return newest, from
+}
+
+// seconded reports that a second process has the very layout that a store tells of. The recovery hands
+// that layout to everybody in an admin's name, so one stolen key must not be enough to make it up.
+func (s *survivors) seconded(layout *cluster.Cluster, from cluster.Process) bool {
+	digest := digestOf(layout)
+	for p, said := range s.hearsay {
+		if p != from && said.Layout == digest {
+			return true
+		}
+	}
+	return false
 }
 
 // alignPatience lets a store replay the most that it keeps of its redo log.
@@ -266,6 +322,9 @@ func (r *Recovery) whatOfStores() (text string) {
 	}
 	writes := c.furthest.Writes - c.end.Writes
 	text += fmt.Sprintf("The log of %s does not lead up to its stores, so it is set aside, and the cluster goes on from the stores.\n", c.site)
+	if r.layoutFrom != "" {
+		text += fmt.Sprintf("No log has the layout, so it is taken from %s. Its places are %v.\n", r.layoutFrom, r.layout.Places())
+	}
 	if c.unproven {
 		text += "THESE STORES ARE TAKEN ON YOUR WORD: " + unprovenText + ".\n"
 	}
@@ -278,6 +337,8 @@ func (r *Recovery) whatOfStores() (text string) {
 			"Some of them have parts of the last %d writes. Those are dropped whole, with their ids.\n", c.end.Index, moment(uint64(c.end.Time)), writes)
 	case c.end.Writes > c.behind.Writes:
 		return text + fmt.Sprintf("They go forward to index %d from their redo logs. Every write that they have is kept.\n", c.end.Index)
+	case c.unproven:
+		return text + "Nothing has checked that word. If it is mistaken, BALANCES WILL BE WRONG, and no error will say so.\n"
 	case c.ahead != c.behind:
 		return text + "They stand at different positions, with no write in between. Every write that they have is kept.\n"
 	}

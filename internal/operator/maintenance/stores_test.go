@@ -6,9 +6,11 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"holdout/internal/cluster"
 	"holdout/internal/dump"
+	"holdout/internal/engine"
 	"holdout/internal/lab/known"
 	"holdout/internal/store"
 	"holdout/internal/voting"
@@ -39,7 +41,7 @@ func TestARecoveryGoesOnFromStoresThatNoLogLeadsUpTo(t *testing.T) {
 		"writes apart, in reach":   {index: 230, floor: 190, writes: 157, end: 200, says: "the last 7 writes"},
 		"an expiry apart":          {index: 230, floor: 230, writes: 150, tornHold: true, end: 230, says: "In 1 accounts"},
 		"writes apart":             {index: 230, floor: 230, writes: 157, says: "7 writes apart"},
-		"writes apart, by name":    {index: 230, floor: 230, writes: 157, choice: Choice{"chi"}, says: "cannot go back to one position"},
+		"writes apart, by name":    {index: 230, floor: 230, writes: 157, choice: Choice{Site: "chi"}, says: "cannot go back to one position"},
 		"crashed apart":            {index: 230, floor: 230, past: [2]voting.Index{120, 230}, writes: 157, end: 200, says: "the last 7 writes"},
 		"a checkpoint too late":    {index: 230, floor: 230, past: [2]voting.Index{201, 230}, writes: 157, says: "7 writes apart"},
 		"a redo log with a gap":    {index: 230, floor: 230, past: [2]voting.Index{120, 199}, writes: 157, says: "7 writes apart"},
@@ -168,7 +170,7 @@ func TestStoresOfTwoHistoriesAreNotPutTogether(t *testing.T) {
 			f.storeAt(1, 200, 200, 150)
 			f.change("chi/log", func(p *fakeProcess) { p.remains.Stores = nil })
 			f.change("chi/store-1", func(p *fakeProcess) { spoil(p.holds) })
-			_, err := planRecovery(t.Context(), f.Client, Choice{"chi"})
+			_, err := planRecovery(t.Context(), f.Client, Choice{Site: "chi"})
 			wantError(t, err, "different histories")
 		})
 	}
@@ -194,7 +196,9 @@ func TestStoresOfTwoTermsGoBackToOnePosition(t *testing.T) {
 			f.storeAt(1, 230, floor, 150)
 			f.change("chi/log", func(p *fakeProcess) { p.remains.Stores = nil })
 			f.change("chi/store-1", func(p *fakeProcess) { p.holds.At.Term = 5000 })
-			r, err := planRecovery(t.Context(), f.Client, Choice{"chi"})
+			f.lastWriteOf("chi/store-0", 2, 180)
+			f.lastWriteOf("chi/store-1", 2, 180)
+			r, err := planRecovery(t.Context(), f.Client, Choice{Site: "chi"})
 			if err != nil {
 				t.Fatal(err)
 			}
@@ -205,23 +209,117 @@ func TestStoresOfTwoTermsGoBackToOnePosition(t *testing.T) {
 	}
 }
 
-// The histories parted after 140 writes, and each has taken ten more. Neither store can go back.
-func TestStoresOfTwoHistoriesThatCannotGoBack(t *testing.T) {
+// lastWriteOf has a store know where its last write was.
+func (f *fakeCluster) lastWriteOf(name cluster.Process, term voting.Term, index voting.Index) {
+	f.change(name, func(p *fakeProcess) {
+		p.holds.LastWrite = dump.Moment{Term: term, Index: index, Writes: p.holds.At.Writes}
+	})
+}
+
+// anElectionApart has the stores of chi stand in two terms, after 150 writes each. Neither can go back.
+func anElectionApart(t *testing.T) *fakeCluster {
 	f := newFakeClusterOf(t, 2)
 	f.storeAt(0, 200, 200, 150)
 	f.storeAt(1, 230, 230, 150)
 	f.change("chi/log", func(p *fakeProcess) { p.remains.Stores = nil })
 	f.change("chi/store-1", func(p *fakeProcess) { p.holds.At.Term = 5000 })
-	_, err := planRecovery(t.Context(), f.Client, Choice{})
-	wantError(t, err, "add `--from chi`")
+	return f
+}
 
+// The histories parted after 140 writes, and each has taken ten more.
+func TestStoresOfTwoHistoriesThatCannotGoBack(t *testing.T) {
+	f := anElectionApart(t)
+	refuses := func(says string, choices ...Choice) {
+		t.Helper()
+		for _, choice := range append(choices, Choice{}, Choice{Site: "chi"}) {
+			_, err := planRecovery(t.Context(), f.Client, choice)
+			wantError(t, err, says)
+		}
+	}
+	refuses("--from chi --one-history")
+	f.lastWriteOf("chi/store-0", 2, 190)
+	refuses("--from chi --one-history")
+	f.lastWriteOf("chi/store-1", 5000, 220)
+	refuses("different histories", Choice{"chi", true})
+
+	// Before format.Second, two leaders may have had one term.
+	f.change("chi/store-1", func(p *fakeProcess) { p.holds.At.Term = 2 })
+	f.lastWriteOf("chi/store-1", 2, 220)
+	refuses("different histories", Choice{"chi", true})
+}
+
+// Release 1.0.0 elects its leaders in consecutive terms, so a history on old disks soon has a term of the true one.
+func TestStoresOfTwoLeadersOfOneTermAreNotPutTogether(t *testing.T) {
+	for name, c := range map[string]struct {
+		index          voting.Index // of the second store; the first is at 200
+		later, running time.Duration
+		refusal        string
+	}{
+		"idle entries apart":      {230, 3 * time.Second, 2990 * time.Millisecond, ""},
+		"on old disks":            {230, 9 * time.Second, 3 * time.Second, "--from chi --one-history"},
+		"at one index, two times": {200, time.Millisecond, time.Millisecond, "different histories"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := anElectionApart(t)
+			f.storeAt(1, c.index, c.index, 150)
+			f.change("chi/store-1", func(p *fakeProcess) {
+				p.holds.At.Time, p.holds.At.Uptime = engine.Time(c.later), engine.Uptime(c.running)
+			})
+			for range 2 { // and the one that knows its last write cannot tell it for the other
+				_, err := planRecovery(t.Context(), f.Client, Choice{Site: "chi"})
+				if c.refusal != "" {
+					wantError(t, err, c.refusal)
+				} else if err != nil {
+					t.Fatal(err)
+				}
+				f.lastWriteOf("chi/store-0", 2, 190)
+			}
+		})
+	}
+}
+
+// The histories parted while release 1.0.0 ran, and the operator does not know of it.
+func TestAMistakenWordJoinsNoTwoHistories(t *testing.T) {
 	var seen error
-	if r, err := planRecovery(t.Context(), f.Client, Choice{"chi"}); err == nil {
-		if seen = errors.New("they are put together"); !strings.Contains(r.Warning(), "TAKEN ON YOUR WORD") {
+	if r, err := planRecovery(t.Context(), anElectionApart(t).Client, Choice{Site: "chi", OneHistory: true}); err == nil {
+		if seen = errors.New("they are put together"); !strings.Contains(r.Warning(), "TAKEN ON YOUR WORD") || !strings.Contains(r.Warning(), "WILL BE WRONG") {
 			t.Errorf("it says only:\n%s", r.Warning())
 		}
 	}
 	known.Bug(t, "stores-taken-on-trust", "put together", seen)
+}
+
+func TestStoresAnElectionApartComeBackIntoService(t *testing.T) {
+	for name, c := range map[string]struct {
+		prepare func(*fakeCluster)
+		choice  Choice
+		end     voting.Index
+		says    string
+	}{
+		"both know their last write": {func(f *fakeCluster) { f.lastWriteOf("chi/store-1", 2, 190) }, Choice{}, 230, "Every write that they have is kept"},
+		"another site's store knows it": {func(f *fakeCluster) {
+			f.change("ash/store-0", func(p *fakeProcess) { p.holds = &store.Remains{At: dump.Moment{Term: 5000, Index: 210, Writes: 150}} })
+			f.lastWriteOf("ash/store-0", 2, 190)
+		}, Choice{}, 230, "Every write that they have is kept"},
+		"they go back": {func(f *fakeCluster) {
+			f.pastOf("chi/store-0", 100, 145)
+			f.pastOf("chi/store-1", 100, 140)
+		}, Choice{Site: "chi"}, 140, "the last 10 writes"},
+		"the operator knows": {func(*fakeCluster) {}, Choice{"chi", true}, 230, "TAKEN ON YOUR WORD"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := anElectionApart(t)
+			f.lastWriteOf("chi/store-0", 2, 190)
+			c.prepare(f)
+			r, err := planRecovery(t.Context(), f.Client, c.choice)
+			if err != nil {
+				t.Fatal(err)
+			}
+			if text := r.Warning(); r.era.End.Index != c.end || !strings.Contains(text, c.says) || r.copy.unproven != c.choice.OneHistory {
+				t.Fatalf("it would go on from %v, and says:\n%s", r.era.End, text)
+			}
+		})
+	}
 }
 
 func TestFewerWritesOfAnotherLeaderOfTheTermAreLost(t *testing.T) {

@@ -25,6 +25,16 @@ func (l Losses) MayHave(hash uint64) bool {
 	return found || l.Unknown
 }
 
+// Are reports whether the keys with these hashes have just the fingerprints that are lost, each as often.
+func (l Losses) Are(hashes []uint64) bool {
+	fingerprints := make([]uint64, len(hashes))
+	for i, hash := range hashes {
+		fingerprints[i] = fingerprintOf(hash)
+	}
+	slices.Sort(fingerprints)
+	return !l.Unknown && slices.Equal(fingerprints, l.fingerprints)
+}
+
 // Common is what may be lost in both.
 func (l Losses) Common(other Losses) Losses {
 	if l.Unknown {

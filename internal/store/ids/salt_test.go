@@ -10,7 +10,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"holdout/internal/cluster"
-	"holdout/internal/lab/known"
+	"holdout/internal/store/sums"
 )
 
 // namesakes is a closed archive, and the files of another, which have the same names and other ids.
@@ -19,6 +19,10 @@ func namesakes(t *testing.T, salted, takenBack bool) (*pair, vfs.FS) {
 	o := options(t, vfs.NewCrashableMem(), tinyMemory)
 	o.Salted = func() bool { return salted }
 	write := func(firstKey int) *pair {
+		o := o
+		if !salted {
+			o.Files = listing(o.Files)
+		}
 		p := openPair(t, o, twin{values: map[int][]byte{}, keys: firstKey, now: 1})
 		var records []Record
 		for ; len(records) < 5000; p.twin.keys++ {
@@ -27,6 +31,10 @@ func namesakes(t *testing.T, salted, takenBack bool) (*pair, vfs.FS) {
 		}
 		p.must(p.Append(records, 1))
 		p.must(p.write(0, forever))
+		if list, ok := o.Files.(*sums.FS); ok {
+			p.must(list.Adopt(nil))
+			defer func() { p.Files = list.FS }()
+		}
 		p.close()
 		return p
 	}
@@ -36,6 +44,12 @@ func namesakes(t *testing.T, salted, takenBack bool) (*pair, vfs.FS) {
 		o.Files = vfs.NewMem()
 	}
 	return write(10_000), other
+}
+
+// listing is how a store reaches its files.
+func listing(files vfs.FS) vfs.FS {
+	return sums.Open(files, "/", func(name string) bool { return MayLackSalt(name, false) },
+		func(name string, bytes int64) bool { return SoundWithoutSalt(files, "/", name, bytes) })
 }
 
 func (p *pair) takeFrom(other vfs.FS, kinds string) {
@@ -76,13 +90,21 @@ func (p *pair) forgotten(partition cluster.Partition) error {
 	return nil
 }
 
-func TestAFileOfTheSameNameIsNotTakenForTheArchivesOwn(t *testing.T) {
+func TestAFileOfTheSameNameIsNotTakenForTheArchivesOwn(t *testing.T) { refusesNamesakes(t, true) }
+
+func TestAFileOfTheSameNameIsNotTakenForOneFromBeforeTheRaise(t *testing.T) {
+	refusesNamesakes(t, false)
+}
+
+func refusesNamesakes(t *testing.T, salted bool) {
 	t.Parallel()
 	for _, takenBack := range []bool{false, true} {
 		for _, kinds := range []string{".records", ".index", ".records .hashes", ".records .index .hashes"} {
 			t.Run(fmt.Sprint(kinds, ", taken back by a crash: ", takenBack), func(t *testing.T) {
-				p, other := namesakes(t, true, takenBack)
-				p.takeFrom(other, kinds)
+				p, other := namesakes(t, salted, takenBack)
+				if p.takeFrom(other, kinds); !salted {
+					p.Files = listing(p.Files)
+				}
 				p.must(errors.Join(p.forgotten(7), p.forgotten(cluster.Partitions-1)))                    // in a run, and in the newest blocks
 				if err := p.reopened(); errors.Is(err, errWrong) || (err == nil) != (kinds == ".index") { // which is made again
 					t.Fatalf("reading it all: %v", err)
@@ -113,15 +135,4 @@ func TestRunsOverGenerationsOfManySaltsOpenAgain(t *testing.T) {
 			t.Fatalf("block %d is not listed", block)
 		}
 	}
-}
-
-func TestAnotherStoresIDsFromBeforeTheRaiseAreNotBelieved(t *testing.T) {
-	t.Parallel()
-	p, other := namesakes(t, false, false)
-	p.takeFrom(other, ".records")
-	err := p.reopened()
-	if !errors.Is(err, errWrong) {
-		err = nil
-	}
-	known.Bug(t, "wrong-file-put-back", errWrong.Error(), err)
 }
