@@ -38,7 +38,7 @@ func (s *site) build(ctx context.Context, o options) error {
 	config := process.Config{
 		Layout: cluster.NewLive(s.cluster), Self: theStore, Dir: s.folder(theStore), Clock: clock.System(), Logger: slog.Default(),
 	}
-	return store.Build(ctx, config, backupfile.Moment{Time: engine.TimeOf(time.Now())}, func(visit backupfile.Visitor) error {
+	return store.Build(ctx, config, backupfile.Moment{Times: engine.Times{Time: engine.TimeOf(time.Now())}}, func(visit backupfile.Visitor) error {
 		key, record := []byte{engine.NamespaceID}, []byte(nil)
 		for n := range o.ids {
 			if n%idsPerBeat == 0 {

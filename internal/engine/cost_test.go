@@ -71,7 +71,7 @@ func TestOnlyCommandsThatPayForValuesNeedThem(t *testing.T) {
 	} {
 		c := mustParse(t, line)
 		run := func(c Command, record []byte) string {
-			x := NewExecutor(Records{"kk": record}, Entry{Time: w.x.Time()}, testRetention, w.x.secret)
+			x := NewExecutor(Records{"kk": record}, Entry{Times: Times{Time: w.x.Time()}}, testRetention, w.x.secret)
 			return fmt.Sprint(show(x.Run(c)), x.Finish().Effects)
 		}
 		given, abridged := Abridge(key, whole, int(Named([]Command{c}).Limit(0)))
@@ -80,7 +80,7 @@ func TestOnlyCommandsThatPayForValuesNeedThem(t *testing.T) {
 		}
 		if c = c.Limited(999); c.Cost().Values > 0 {
 			given, _ = Abridge(key, whole, int(Named([]Command{c}).Limit(0)))
-			x := NewExecutor(Records{"kk": given}, Entry{Time: w.x.Time()}, testRetention, w.x.secret)
+			x := NewExecutor(Records{"kk": given}, Entry{Times: Times{Time: w.x.Time()}}, testRetention, w.x.secret)
 			reply := x.Run(c)
 			if want := (Need{1000, 1000 * c.Cost().Values}); reply.Kind != KindDeferred || reply.Need() != want || x.Size() > 0 {
 				t.Errorf("%s beyond its limit gives %+v, with %d bytes of effects", line, reply, x.Size())

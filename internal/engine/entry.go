@@ -19,9 +19,7 @@ type Effect struct {
 // that it was computed on.
 type Entry struct {
 	Format  format.Version // the active one when it was finished
-	Time    Time           // not before any stamp in it, and before every later stamp
-	Skew    Skew           // as of its end
-	Uptime  Uptime         // never less than in an earlier entry
+	Times                  // as of its end
 	Writes  uint64         // client writes executed since the cluster was made
 	Effects []Effect       // at most one for a key
 }
@@ -35,7 +33,7 @@ func (e Effect) Size() int { return effectOverhead + len(e.Key) + len(e.Value) }
 // Append appends the encoding of e.
 func (e Entry) Append(b []byte) []byte {
 	b = codec.AppendUint(b, max(e.Format, format.First))
-	b = AppendTimes(b, e.Time, e.Skew, e.Uptime)
+	b = AppendTimes(b, e.Times)
 	b = codec.AppendUint(b, e.Writes)
 	return AppendEffects(b, e.Effects)
 }
@@ -64,7 +62,7 @@ func readHeader(r *codec.Reader) (Entry, error) {
 		return Entry{}, err
 	}
 	e := Entry{Format: version}
-	e.Time, e.Skew, e.Uptime = ReadTimes(r)
+	e.Times = ReadTimes(r)
 	e.Writes = r.Uint()
 	if err := r.Err(); err != nil {
 		return Entry{}, fmt.Errorf("log entry: %w", err)

@@ -114,7 +114,7 @@ func (x *Executor) Size() int { return x.changes.size }
 func (x *Executor) Finish() Entry {
 	x.stamp()
 	x.finished = x.writes
-	return Entry{Format: x.format, Time: x.now, Skew: x.skew, Uptime: x.uptime, Writes: x.writes, Effects: x.changes.take()}
+	return Entry{Format: x.format, Times: Times{Time: x.now, Skew: x.skew, Uptime: x.uptime}, Writes: x.writes, Effects: x.changes.take()}
 }
 
 // Run runs one command, such as a Sweep, whole or not at all.
@@ -145,16 +145,16 @@ func (x *Executor) Run(c Command) Reply {
 }
 
 // Evaluate answers a read-only command from a view of one position, whose entry
-// has this time, skew and uptime. Missing must list nothing for it.
+// has these times. Missing must list nothing for it.
 //
 // The reply is outdated if it rests on a key that is alive in the view, and whose deadline has passed by
 // the present. That key may have expired, or been given more time by a write that the view does not show yet.
-func Evaluate(c Command, view View, now Time, skew Skew, uptime Uptime, present Time) (reply Reply, outdated bool) {
+func Evaluate(c Command, view View, at Times, present Time) (reply Reply, outdated bool) {
 	if !c.ReadOnly() {
 		panic(fmt.Sprintf("engine: evaluating a write, opcode %d", c.body[0]))
 	}
 	m := evaluators.Get().(*machine)
-	*m = machine{base: view, now: now, skew: skew, uptime: uptime, present: present}
+	*m = machine{base: view, now: at.Time, skew: at.Skew, uptime: at.Uptime, present: present}
 	reply = m.metered(c, MaxBytes)
 	outdated = m.outdated
 	*m = machine{}

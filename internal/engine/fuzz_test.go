@@ -91,7 +91,7 @@ func TestTheLeaderRefusesForgedCommands(t *testing.T) {
 }
 
 func FuzzDecodeEntry(f *testing.F) {
-	entry := Entry{format.First, testEpoch, 0, 3, 7, []Effect{{[]byte("ka"), []byte("v"), 5}, {[]byte("kb"), nil, 0}, {[]byte("kc"), []byte{}, 0}}}
+	entry := Entry{format.First, Times{Time: testEpoch, Skew: 0, Uptime: 3}, 7, []Effect{{[]byte("ka"), []byte("v"), 5}, {[]byte("kb"), nil, 0}, {[]byte("kc"), []byte{}, 0}}}
 	if decoded, _ := DecodeEntry(entry.Append(nil)); !reflect.DeepEqual(decoded, entry) {
 		f.Fatalf("got %v, want %v", decoded, entry)
 	}

@@ -4,8 +4,6 @@ import (
 	"math"
 	"strconv"
 	"time"
-
-	"holdout/internal/codec"
 )
 
 // Time is the log's time, in nanoseconds: a stopwatch, which began at the Unix time. Each executed command has a
@@ -33,27 +31,6 @@ type Skew time.Duration
 func (t Time) OfDay(skew Skew) Time { return t + Time(skew) }
 
 func (s Skew) millis() int64 { return time.Duration(s).Milliseconds() }
-
-// skewFollows stands in the place of an Uptime, which is never negative.
-const skewFollows = math.MinInt64
-
-// AppendTimes encodes the clocks of a position in the log. A skew of zero adds no byte.
-func AppendTimes(b []byte, t Time, skew Skew, uptime Uptime) []byte {
-	if b = codec.AppendInt(b, t); skew != 0 {
-		b = codec.AppendInt(codec.AppendInt(b, int64(skewFollows)), skew)
-	}
-	return codec.AppendInt(b, uptime)
-}
-
-// ReadTimes decodes what AppendTimes wrote.
-func ReadTimes(r *codec.Reader) (t Time, skew Skew, uptime Uptime) {
-	if t, uptime = Time(r.Int()), Uptime(r.Int()); uptime == skewFollows {
-		if skew, uptime = Skew(r.Int()), Uptime(r.Int()); skew == 0 || uptime == skewFollows {
-			r.Fail()
-		}
-	}
-	return t, skew, uptime
-}
 
 // Uptime is for how long the cluster has been writable, in all, as of some point
 // in the log. Settled ids age by it and not by Time: a client cannot repeat a

@@ -40,7 +40,7 @@ func TestTheSkewConvertsOnlyTimesOfDay(t *testing.T) {
 }
 
 func TestNoSkewAddsNoByte(t *testing.T) {
-	if got, want := AppendTimes(nil, 5, 0, 7), codec.AppendInt(codec.AppendInt(nil, Time(5)), Uptime(7)); !bytes.Equal(got, want) {
+	if got, want := AppendTimes(nil, Times{Time: 5, Uptime: 7}), codec.AppendInt(codec.AppendInt(nil, Time(5)), Uptime(7)); !bytes.Equal(got, want) {
 		t.Errorf("got %x, want %x", got, want)
 	}
 }

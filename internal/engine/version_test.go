@@ -8,7 +8,7 @@ import (
 )
 
 func TestAnEntryOfAnotherVersionIsRefusedAsSuch(t *testing.T) {
-	data := Entry{Time: 1}.Append(nil)
+	data := Entry{Times: Times{Time: 1}}.Append(nil)
 	data[0] = byte(format.Newest + 1)
 	if _, err := DecodeEntry(data); !errors.Is(err, format.ErrUnsupported) {
 		t.Errorf("got %v", err)

@@ -37,7 +37,7 @@ func newWorld(t testing.TB) *world {
 // failOver starts a new leader, which loses the unfinished entry.
 func (w *world) failOver() {
 	clear(w.fetched)
-	w.x = NewExecutor(w.fetched, Entry{Time: w.last.Time, Uptime: w.last.Uptime, Writes: w.last.Writes}, testRetention, keyhash.Secret{1, 2})
+	w.x = NewExecutor(w.fetched, Entry{Times: Times{Time: w.last.Time, Uptime: w.last.Uptime}, Writes: w.last.Writes}, testRetention, keyhash.Secret{1, 2})
 	w.x.Advance(w.wall)
 	w.x.Interpret(lineByLine{})
 }
@@ -110,7 +110,7 @@ func (w *world) do(c Command) Reply {
 		return w.execute(c)
 	}
 	w.fetch(func() [][]byte { return Missing([]Command{c}, w.fetched) })
-	reply, _ := Evaluate(c, w.fetched, w.last.Time, w.last.Skew, w.last.Uptime, w.last.Time)
+	reply, _ := Evaluate(c, w.fetched, w.last.Times, w.last.Time)
 	return reply
 }
 

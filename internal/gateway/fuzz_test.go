@@ -49,7 +49,7 @@ func FuzzPeer(f *testing.F) {
 		&wire.Replies{Replies: []engine.Reply{engine.Array()}},
 		&wire.Replies{Forgotten: true},
 		&wire.Replies{},
-		&wire.Fetched{Slots: []uint32{0}, Values: [][]byte{{0xff, 1}}, Time: -1},
+		&wire.Fetched{Slots: []uint32{0}, Values: [][]byte{{0xff, 1}}, Times: engine.Times{Time: -1}},
 		&wire.Fetched{Keys: [][]byte{nil, {engine.NamespaceKey}}, Values: [][]byte{{}, nil}},
 		&wire.Fetched{Slots: []uint32{math.MaxUint32}, Values: [][]byte{nil}, At: math.MaxUint64},
 		&wire.Fetched{TooLarge: true},

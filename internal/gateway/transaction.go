@@ -110,7 +110,7 @@ func (s *session) exec(args [][]byte) {
 	}
 	command := engine.Transaction(t.commands, watches)
 	if len(watches) == 0 && command.Weight() == 0 && command.ReadOnly() {
-		reply, _ := engine.Evaluate(command, engine.Records(nil), 0, 0, 0, 0) // PINGs and the like
+		reply, _ := engine.Evaluate(command, engine.Records(nil), engine.Times{}, 0) // PINGs and the like
 		s.reply(reply)
 		return
 	}

@@ -139,7 +139,7 @@ func startWorld(t *testing.T, leader cluster.Process, shards int, configure func
 		networks: map[cluster.Process]*transport.Network{}, leader: leader, term: 1,
 		history: history{versions: map[string][]version{}},
 	}
-	w.executor = engine.NewExecutor(&w.history, engine.Entry{Time: engine.TimeOf(time.Now())}, time.Hour, cluster.KnownSecret)
+	w.executor = engine.NewExecutor(&w.history, engine.Entry{Times: engine.Times{Time: engine.TimeOf(time.Now())}}, time.Hour, cluster.KnownSecret)
 	w.executor.Interpret(script.NewInterpreter())
 	w.history.add(w.executor.Finish())
 	quiet := slog.New(slog.DiscardHandler)

@@ -25,7 +25,7 @@ func TestOnlyOldEntriesArePacedAndNeverBelowTheLoadThatWroteThem(t *testing.T) {
 	} {
 		waiting := []voting.Write{{}} // of state alone
 		for i := range time.Duration(writes - 1) {
-			e := engine.Entry{Time: now + engine.Time(i*c.apart-c.age), Effects: []engine.Effect{{Key: make([]byte, bytes)}}}
+			e := engine.Entry{Times: engine.Times{Time: now + engine.Time(i*c.apart-c.age)}, Effects: []engine.Effect{{Key: make([]byte, bytes)}}}
 			waiting = append(waiting, voting.Write{Entries: []*pb.Entry{{Data: e.Append(nil)}}})
 		}
 		if n, pace := catchUpStep(waiting, now); n != c.taken || pace < c.least || pace > c.most {

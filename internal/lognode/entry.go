@@ -28,7 +28,7 @@ func decodeEntry(e *pb.Entry) (wire.Applied, error) {
 	if err != nil {
 		return wire.Applied{}, fmt.Errorf("log entry %v passes its checksum but cannot be decoded: %w", at, err)
 	}
-	return wire.Applied{Position: at, Time: entry.Time, Skew: entry.Skew, Uptime: entry.Uptime, Writes: entry.Writes, Effects: entry.Effects}, nil
+	return wire.Applied{Position: at, Times: entry.Times, Writes: entry.Writes, Effects: entry.Effects}, nil
 }
 
 // timeOf is the time of day at which an entry was made, or zero for one of the voting core's own.

@@ -30,7 +30,7 @@ func makeLog(t *testing.T, base voting.Position, kinds string) *wal.Log {
 		index := uint64(base.Index) + 1 + uint64(i)
 		e := &pb.Entry{Term: new(uint64(2)), Index: &index}
 		if kind == 'd' {
-			entry := engine.Entry{Time: engine.Time(index), Writes: index}
+			entry := engine.Entry{Times: engine.Times{Time: engine.Time(index)}, Writes: index}
 			for k := range 20 {
 				entry.Effects = append(entry.Effects, engine.Effect{Key: fmt.Append(nil, "k", k), Value: []byte("v")})
 			}
@@ -135,7 +135,7 @@ func TestStoreOutsideTheLogHearsOnlyTheBase(t *testing.T) {
 }
 
 func TestNewLeaderReadsBackWhatTheStoresLack(t *testing.T) {
-	store := wire.Report{Applied: position(10), Time: 9, Writes: 9}
+	store := wire.Report{Applied: position(10), Times: engine.Times{Time: 9}, Writes: 9}
 	for _, test := range []struct {
 		name     string
 		base     voting.Position

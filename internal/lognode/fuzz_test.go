@@ -22,7 +22,7 @@ func FuzzPeer(f *testing.F) {
 		&wire.Read{Keys: [][]byte{nil, {0xff}}},
 		&wire.Read{Scan: &wire.Scan{From: math.MaxUint64, Limit: -1}},
 		&wire.Hello{Echo: 1},
-		&wire.Report{Applied: voting.Position{Term: 9, Index: math.MaxUint64}, Time: -1, Flushed: math.MaxUint64, Serving: true},
+		&wire.Report{Applied: voting.Position{Term: 9, Index: math.MaxUint64}, Times: engine.Times{Time: -1}, Flushed: math.MaxUint64, Serving: true},
 		&wire.Fetched{At: math.MaxUint64, Slots: []uint32{9}, Values: [][]byte{{1}, nil}},
 		&wire.Nominees{Keys: [][]byte{nil, {engine.NamespaceKey}, {engine.NamespaceAccount, 'a'}}},
 		&wire.Voting{Message: voting.Message{From: 2, To: 1, Body: &voting.Heartbeat{Term: math.MaxUint64}}},

@@ -219,6 +219,6 @@ func (r *rig) read(line string) (engine.Reply, engine.Time) {
 		}
 		return len(records) == len(keys)
 	})
-	reply, _ := engine.Evaluate(command, records, first.Time, first.Skew, first.Uptime, first.Present)
+	reply, _ := engine.Evaluate(command, records, first.Times, first.Present)
 	return reply, first.Time
 }

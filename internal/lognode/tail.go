@@ -37,14 +37,14 @@ func readTail(log voting.Log, last voting.Position, applied voting.Index, furthe
 			return sequencer.Tail{}, false, err
 		}
 		if !timed && e.Time != 0 {
-			tail.Last, timed = engine.Entry{Time: e.Time, Skew: e.Skew, Uptime: e.Uptime, Writes: e.Writes}, true
+			tail.Last, timed = engine.Entry{Times: e.Times, Writes: e.Writes}, true
 		}
 		tail.Entries = append(tail.Entries, e)
 		bytes += entryOverhead + len(entries[0].Data)
 	}
 	slices.Reverse(tail.Entries)
 	if !timed { // the last entry with a time is trimmed, or there never was one
-		tail.Last = engine.Entry{Time: furthest.Time, Skew: furthest.Skew, Uptime: furthest.Uptime, Writes: furthest.Writes}
+		tail.Last = engine.Entry{Times: furthest.Times, Writes: furthest.Writes}
 		timed = copies.Reaches(furthest.Applied.Index, tail.Floor)
 	}
 	return tail, timed, nil

@@ -22,7 +22,7 @@ type world struct {
 
 func newWorld(t testing.TB) *world {
 	w := &world{t: t, stored: engine.Records{}, fetched: engine.Records{}}
-	w.x = engine.NewExecutor(w.fetched, engine.Entry{Time: engine.Time(1_800_000_000 * time.Second)}, time.Hour, keyhash.Secret{1, 2})
+	w.x = engine.NewExecutor(w.fetched, engine.Entry{Times: engine.Times{Time: engine.Time(1_800_000_000 * time.Second)}}, time.Hour, keyhash.Secret{1, 2})
 	w.x.Interpret(NewInterpreter())
 	return w
 }

@@ -49,7 +49,7 @@ func account(i int) []byte {
 // accounts, and a fifth of the credits go to ten merchants.
 func applyTransfers(b *testing.B, r *replica) {
 	index := r.applied().Index + 1
-	e := wire.Applied{Position: voting.Position{Term: 1, Index: index}, Time: timeAt(index), Uptime: uptimeAt(index)}
+	e := wire.Applied{Position: voting.Position{Term: 1, Index: index}, Times: engine.Times{Time: timeAt(index), Uptime: uptimeAt(index)}}
 	for i := range transfersPerEntry {
 		payee := rand.IntN(benchAccounts)
 		if i%5 == 0 {

@@ -135,7 +135,7 @@ func (r *replica) nominate(ask wire.Nominate, emit func(keys [][]byte)) {
 // many seconds of the log's time, and most holds in them have come due.
 func (r *replica) sweep(holds bool) (more bool) {
 	for _, q := range queuesOf(holds) {
-		ask := wire.Nominate{Partitions: cluster.AllPartitions(), Until: min(max(r.applied().time, 0), never-1)}
+		ask := wire.Nominate{Partitions: cluster.AllPartitions(), Until: min(max(r.applied().Time, 0), never-1)}
 		p := &pass{Nominate: ask, replica: r, emit: func([][]byte) {}, seen: map[string]bool{}}
 		more = p.searchIndex(q, nil, sweepLookahead) != nil && p.deleted > 0 || more
 	}

@@ -25,7 +25,7 @@ func FuzzPeer(f *testing.F) {
 	all := cluster.PartitionSet{math.MaxUint64, math.MaxUint64, math.MaxUint64, math.MaxUint64}
 	next := func(effects ...engine.Effect) *wire.Apply {
 		return &wire.Apply{Base: genesis, Partitions: all, Prev: voting.Position{Term: 2, Index: genesis + entries}, Entries: []wire.Applied{
-			{Position: voting.Position{Term: 2, Index: genesis + entries + 1}, Time: -1, Effects: effects},
+			{Position: voting.Position{Term: 2, Index: genesis + entries + 1}, Times: engine.Times{Time: -1}, Effects: effects},
 		}}
 	}
 	seeds := []wire.Message{
@@ -144,7 +144,7 @@ func openOnly(t testing.TB, files vfs.FS) (*replica, error) {
 // FuzzFiles cannot reach them, as Pebble's checksums come first.
 func FuzzOwnRecords(f *testing.F) {
 	f.Add(holdingAll(3, cluster.AllPartitions()).append(nil))
-	f.Add(mark{time: -1, writes: 1}.append(nil))
+	f.Add(mark{Times: engine.Times{Time: -1}, writes: 1}.append(nil))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		decodeRecord(data)
 		readMark(codec.NewReader(data))

@@ -40,7 +40,7 @@ func (h *history) add(effects ...engine.Effect) voting.Index {
 	defer h.mu.Unlock()
 	i := voting.Index(len(h.entries))
 	h.entries = append(h.entries, wire.Applied{
-		Position: voting.Position{Term: h.term, Index: i, Mark: h.mark}, Time: timeAt(i), Uptime: uptimeAt(i), Writes: 10 * uint64(i), Effects: effects,
+		Position: voting.Position{Term: h.term, Index: i, Mark: h.mark}, Times: engine.Times{Time: timeAt(i), Uptime: uptimeAt(i)}, Writes: 10 * uint64(i), Effects: effects,
 	})
 	return i
 }

@@ -34,7 +34,7 @@ func (l *ledger) crashedApart() []*running {
 
 func (l *ledger) momentAt(at voting.Index) backupfile.Moment {
 	e := l.all()[at]
-	return backupfile.Moment{Term: e.Position.Term, Index: at, Time: e.Time, Uptime: e.Uptime, Writes: e.Writes}
+	return backupfile.Moment{Term: e.Position.Term, Index: at, Times: engine.Times{Time: e.Time, Uptime: e.Uptime}, Writes: e.Writes}
 }
 
 // Two attempts get one number if they are made within a second, or by a clock that is behind the last era.

@@ -139,20 +139,18 @@ func splitDueKey(key []byte) (due engine.Time, path []byte) {
 // mark says how far into the log some state is.
 type mark struct {
 	voting.Position
-	time   engine.Time
-	skew   engine.Skew
-	uptime engine.Uptime
+	engine.Times
 	writes uint64
 }
 
 func (m mark) append(b []byte) []byte {
-	b = engine.AppendTimes(voting.AppendPosition(b, m.Position), m.time, m.skew, m.uptime)
+	b = engine.AppendTimes(voting.AppendPosition(b, m.Position), m.Times)
 	return codec.AppendUint(b, m.writes)
 }
 
 func readMark(r *codec.Reader) mark {
 	m := mark{Position: voting.ReadPosition(r)}
-	m.time, m.skew, m.uptime = engine.ReadTimes(r)
+	m.Times = engine.ReadTimes(r)
 	m.writes = r.Uint()
 	return m
 }

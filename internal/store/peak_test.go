@@ -115,7 +115,7 @@ func (p *peak) write(accounts int, draw func() int) {
 		p.effects = append(p.effects, engine.Effect{Key: key, Value: p.space[start:]})
 	}
 	index := p.replica.applied().Index + 1
-	e := wire.Applied{Position: voting.Position{Term: 1, Index: index}, Time: timeAt(index), Uptime: uptimeAt(index), Effects: p.effects}
+	e := wire.Applied{Position: voting.Position{Term: 1, Index: index}, Times: engine.Times{Time: timeAt(index), Uptime: uptimeAt(index)}, Effects: p.effects}
 	if err := p.replica.apply(context.Background(), &e); err != nil {
 		p.Fatal(err)
 	}

@@ -42,7 +42,7 @@ func (r *replica) read(f *wire.Fetch, onward func() error) (*wire.Fetched, error
 		return nil, errBehind(v.at.Index, f.At)
 	}
 
-	answer := &wire.Fetched{ID: f.ID, At: v.at.Index, Term: v.at.Term, Mark: v.at.Mark, Time: v.at.time, Skew: v.at.skew, Uptime: v.at.uptime, Present: f.Present}
+	answer := &wire.Fetched{ID: f.ID, At: v.at.Index, Term: v.at.Term, Mark: v.at.Mark, Times: v.at.Times, Present: f.Present}
 	if f.Scan != nil {
 		return answer, v.scan(f, answer)
 	}

@@ -255,7 +255,7 @@ func (p *past) replay(s extent, after, through voting.Index, take func(*wire.App
 
 func readEntry(in *codec.Reader) *wire.Applied {
 	m := readMark(in)
-	e := &wire.Applied{Position: m.Position, Time: m.time, Skew: m.skew, Uptime: m.uptime, Writes: m.writes, Effects: make([]engine.Effect, in.Count())}
+	e := &wire.Applied{Position: m.Position, Times: m.Times, Writes: m.writes, Effects: make([]engine.Effect, in.Count())}
 	for i := range e.Effects {
 		gone := in.Bool()
 		if e.Effects[i] = (engine.Effect{Key: in.Bytes(), Due: engine.Time(in.Int()), Value: in.Bytes()}); gone {

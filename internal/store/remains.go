@@ -224,7 +224,7 @@ func (r *replica) moveUp(a Alignment, end voting.Position) error {
 		}
 		b.put(path, record{value: engine.Rebalanced(e.Account, old.value, e.Amount)})
 	}
-	b.set(markKey, mark{end, a.To.Time, a.To.Skew, a.To.Uptime, a.To.Writes}.append(nil))
+	b.set(markKey, mark{end, a.To.Times, a.To.Writes}.append(nil))
 	r.amend(func(h *holdings) { h.drop(h.fed().Without(a.Partitions), a.At) })
 	return r.commit(b, true)
 }

@@ -84,7 +84,7 @@ func TestAStoreIsAlignedOnlyInTheEraThatItWasOrderedFor(t *testing.T) {
 	r.log("one").silent.Store(true)
 	r.add()
 	end := r.all()[r.last()]
-	to := backupfile.Moment{Term: end.Position.Term, Index: end.Position.Index, Time: end.Time, Uptime: end.Uptime, Writes: end.Writes}
+	to := backupfile.Moment{Term: end.Position.Term, Index: end.Position.Index, Times: engine.Times{Time: end.Time, Uptime: end.Uptime}, Writes: end.Writes}
 	if err := s.align(t.Context(), Alignment{Share{had, s.owned()}, 101, to, nil}); err != nil {
 		t.Fatal(err)
 	}

@@ -95,7 +95,7 @@ func buildAside(ctx context.Context, config process.Config, on shelf, at backupf
 }
 
 func restoreInto(ctx context.Context, env environment, h *holdings, at backupfile.Moment, records Records) error {
-	r, err := openReplica(env, mark{voting.Restored, at.Time, at.Skew, at.Uptime, at.Writes}, h)
+	r, err := openReplica(env, mark{voting.Restored, at.Times, at.Writes}, h)
 	if err != nil {
 		return err
 	}

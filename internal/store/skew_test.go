@@ -19,7 +19,7 @@ import (
 func TestABackupKeepsTheSkew(t *testing.T) {
 	const self = cluster.Process("one/store-0")
 	r, dir := newRig(t), t.TempDir()
-	at := backupfile.Moment{Format: format.Second, Time: 1 << 60, Skew: engine.Skew(time.Hour), Uptime: 7}
+	at := backupfile.Moment{Format: format.Second, Times: engine.Times{Time: 1 << 60, Skew: engine.Skew(time.Hour), Uptime: 7}}
 	config := process.Config{Layout: cluster.NewLive(r.cluster), Self: self, Dir: dir, Clock: clock.System(), Logger: r.logger(self)}
 	if err := Build(t.Context(), config, at, func(backupfile.Visitor) error { return nil }); err != nil {
 		t.Fatal(err)

@@ -91,7 +91,7 @@ func (m *mover) hear(a answer) {
 		a.refusal = errOtherHistory
 	}
 	s.answer, s.asking = a, false
-	if a.refusal != nil || !a.busy || m.near(s) || a.at.time-m.into.applied().time <= maxLagForBusy {
+	if a.refusal != nil || !a.busy || m.near(s) || a.at.Time-m.into.applied().Time <= maxLagForBusy {
 		return
 	}
 	s.refusal = errLogFirst

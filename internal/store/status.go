@@ -100,7 +100,7 @@ func (s *Server) report() *wire.Report {
 	}
 	report.Needs = r.flushedIndex()
 	h, applied := r.holdings(), r.applied()
-	report.Applied, report.Time, report.Skew, report.Uptime, report.Writes = applied.Position, applied.time, applied.skew, applied.uptime, applied.writes
+	report.Applied, report.Times, report.Writes = applied.Position, applied.Times, applied.writes
 	report.Layout, report.Feed = h.layout, h.fed().Union(h.assigned)
 	if durable := r.durable.Load(); !durable.rebuilding {
 		report.Flushed = report.Needs

@@ -64,10 +64,12 @@ func (w *window) add(now time.Duration, e *wire.Applied, fed cluster.PartitionSe
 	if e.Position.Index != w.applied.Index+1 {
 		panic(fmt.Sprintf("store: entry %v does not follow %v", e.Position, w.applied.Position))
 	}
-	if e.Time != 0 {
-		w.applied.skew = e.Skew
+	times := w.applied.Times
+	if e.Time != 0 { // an entry of the voting core has no times
+		times = e.Times
 	}
-	w.applied = mark{e.Position, max(w.applied.time, e.Time), w.applied.skew, max(w.applied.uptime, e.Uptime), max(w.applied.writes, e.Writes)}
+	times.Time, times.Uptime = max(w.applied.Time, e.Time), max(w.applied.Uptime, e.Uptime)
+	w.applied = mark{e.Position, times, max(w.applied.writes, e.Writes)}
 
 	if next == nil && w.open == nil { // it was retired just now
 		next = newLayer(now, &layer{})

@@ -221,18 +221,16 @@ type Cancel struct {
 
 // Fetched answers a Fetch. A leader that cannot route a Read sends a Failure too.
 type Fetched struct {
-	ID       uint64
-	Failure  string // if set, nothing else is: ask again
-	TooLarge bool   // the values pass the size limit: ask for fewer
-	At       voting.Index
-	Term     voting.Term   // of the entry at At
-	Mark     voting.Mark   // of that term
-	Time     engine.Time   // the log's time at At
-	Skew     engine.Skew   // likewise
-	Uptime   engine.Uptime // likewise
-	Present  engine.Time   // as in the Fetch
-	Slots    []uint32
-	Values   [][]byte // nil for an absent key
+	ID           uint64
+	Failure      string // if set, nothing else is: ask again
+	TooLarge     bool   // the values pass the size limit: ask for fewer
+	At           voting.Index
+	Term         voting.Term // of the entry at At
+	Mark         voting.Mark // of that term
+	engine.Times             // at At
+	Present      engine.Time // as in the Fetch
+	Slots        []uint32
+	Values       [][]byte // nil for an absent key
 	// Keys are those of the last so many Values, which were not asked for by name. They are
 	// what a Scan found or, unless the Fetch was Exact, accounts of the open holds among the rest.
 	Keys [][]byte
@@ -255,29 +253,25 @@ type Apply struct {
 
 // Applied is one log entry as a store sees it.
 type Applied struct {
-	Position voting.Position
-	Time     engine.Time   // zero for an entry of the voting core: time stands still
-	Skew     engine.Skew   // likewise zero
-	Uptime   engine.Uptime // likewise zero
-	Writes   uint64        // likewise zero
-	Effects  []engine.Effect
+	Position     voting.Position
+	engine.Times        // zero for an entry of the voting core: time stands still
+	Writes       uint64 // likewise zero
+	Effects      []engine.Effect
 }
 
 // Report tells how far a store is. It goes to every log now and then, and to
 // the store's own log after each Apply that moved it on.
 type Report struct {
-	Start   uint64          // names this start of the store
-	Applied voting.Position // the next Apply should follow this
-	Time    engine.Time     // of Applied
-	Skew    engine.Skew     // of Applied
-	Uptime  engine.Uptime   // of Applied
-	Writes  uint64          // of Applied
-	Flushed voting.Index    // what a restart would keep; zero for a store that is damaged or rebuilding
-	Needs   voting.Index    // the log should hold what follows: Flushed, even of a store that is rebuilding
-	Serving bool            // false while it rebuilds, or its disk hangs
-	Cold    bool            // it has yet to fill its cache with some of what it serves
-	Full    bool            // reads have been queueing for its workers without a break
-	Asked   bool            // it has lately answered a fetch, so reads may be waiting for what it is fed
+	Start        uint64          // names this start of the store
+	Applied      voting.Position // the next Apply should follow this
+	engine.Times                 // of Applied
+	Writes       uint64          // of Applied
+	Flushed      voting.Index    // what a restart would keep; zero for a store that is damaged or rebuilding
+	Needs        voting.Index    // the log should hold what follows: Flushed, even of a store that is rebuilding
+	Serving      bool            // false while it rebuilds, or its disk hangs
+	Cold         bool            // it has yet to fill its cache with some of what it serves
+	Full         bool            // reads have been queueing for its workers without a break
+	Asked        bool            // it has lately answered a fetch, so reads may be waiting for what it is fed
 
 	Layout  uint64               // the version that the sets below obey
 	Feed    cluster.PartitionSet // Applies must carry these: all that it holds, is to hold, or has yet to drop

@@ -21,7 +21,7 @@ func newTable() *Table {
 // at is the report of a serving store, in a log that has one entry a millisecond.
 func at(index voting.Index) wire.Report {
 	return wire.Report{
-		Applied: voting.Position{Term: 2, Index: index}, Time: engine.Time(index) * engine.Time(time.Millisecond),
+		Applied: voting.Position{Term: 2, Index: index}, Times: engine.Times{Time: engine.Time(index) * engine.Time(time.Millisecond)},
 		Flushed: index, Needs: index, Serving: true,
 	}
 }

@@ -210,7 +210,7 @@ func TestNothingIsLeftToAStoreThatIsNotSound(t *testing.T) {
 		w := newWorld(t, 2, 2)
 		w.change(Change{Copies: 1})
 		for _, store := range w.current().Stores("chi") {
-			w.reports[store] = wire.Report{Layout: 1, Serving: true, Time: 2 * currentWithin, Serves: cluster.AllPartitions(), Durable: cluster.AllPartitions()}
+			w.reports[store] = wire.Report{Layout: 1, Serving: true, Times: engine.Times{Time: 2 * currentWithin}, Serves: cluster.AllPartitions(), Durable: cluster.AllPartitions()}
 		}
 		r := w.reports["chi/store-1"]
 		spoil(&r)
@@ -257,7 +257,7 @@ func TestAPlaceLeavesOnceItHasNoVoteAndNoOnlyCopy(t *testing.T) {
 	if err != nil || c.Voting().Retired != voting.Hosts(1) {
 		t.Fatal(c, err)
 	}
-	whole := wire.Report{Layout: 1, Serving: true, Time: engine.Time(1), Serves: cluster.AllPartitions(), Durable: cluster.AllPartitions()}
+	whole := wire.Report{Layout: 1, Serving: true, Times: engine.Times{Time: engine.Time(1)}, Serves: cluster.AllPartitions(), Durable: cluster.AllPartitions()}
 	for name, facts := range map[string]Facts{
 		"it votes":             {Reports: map[cluster.Process]wire.Report{"chi/store-0": whole}},
 		"it has the only copy": {Reports: map[cluster.Process]wire.Report{"ash/store-0": whole}, Gone: voting.Hosts(1)},

@@ -15,7 +15,7 @@ import (
 	"holdout/internal/format"
 )
 
-var moment = Moment{Format: format.First, Term: 3, Index: 70, Time: engine.Time(time.Hour), Uptime: engine.Uptime(time.Minute)}
+var moment = Moment{Format: format.First, Term: 3, Index: 70, Times: engine.Times{Time: engine.Time(time.Hour), Uptime: engine.Uptime(time.Minute)}}
 
 func must(t testing.TB, err error) {
 	t.Helper()
@@ -31,7 +31,7 @@ func (f fetched) Lookup(key []byte) ([]byte, bool) { return f[string(key)], true
 
 // records are what the engine makes of some commands.
 func records(t testing.TB) []engine.Effect {
-	x := engine.NewExecutor(fetched{}, engine.Entry{Time: moment.Time, Uptime: moment.Uptime}, time.Hour, cluster.KnownSecret)
+	x := engine.NewExecutor(fetched{}, engine.Entry{Times: engine.Times{Time: moment.Time, Uptime: moment.Uptime}}, time.Hour, cluster.KnownSecret)
 	for _, line := range []string{"OPEN a 100", "OPEN b 5", "TRANSFER t a b 10", "HOLD h a b 7", "SET k v"} {
 		command, err := engine.Parse(bytes.Fields([]byte(line)))
 		must(t, err)

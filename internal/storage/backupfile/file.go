@@ -42,20 +42,18 @@ const (
 
 // Moment is the one position in the log that a backup shows.
 type Moment struct {
-	Format format.Version `json:"format"` // the active one, which no record is beyond
-	Term   voting.Term    `json:"term"`
-	Index  voting.Index   `json:"index"`
-	Mark   voting.Mark    `json:"mark,omitzero"`
-	Time   engine.Time    `json:"time"`           // the log's, in nanoseconds
-	Skew   engine.Skew    `json:"skew,omitempty"` // the time of day, less that
-	Uptime engine.Uptime  `json:"uptime"`         // in nanoseconds; ids go on ageing from here
-	Writes uint64         `json:"writes"`         // client writes up to here
+	Format       format.Version `json:"format"` // the active one, which no record is beyond
+	Term         voting.Term    `json:"term"`
+	Index        voting.Index   `json:"index"`
+	Mark         voting.Mark    `json:"mark,omitzero"`
+	engine.Times                // a restored cluster goes on from these
+	Writes       uint64         `json:"writes"` // client writes up to here
 }
 
 func head(p cluster.Partition, at Moment) []byte {
 	b := append(codec.AppendUint(nil, at.Format), byte(p))
 	b = codec.AppendUint(codec.AppendUint(b, at.Term), at.Index)
-	return engine.AppendTimes(b, at.Time, at.Skew, at.Uptime)
+	return engine.AppendTimes(b, at.Times)
 }
 
 // Writer makes the file of one partition.

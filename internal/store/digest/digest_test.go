@@ -24,7 +24,7 @@ const now = engine.Uptime(10 * time.Hour)
 
 // settle makes ids that are remembered for an hour from a time.
 func settle(t testing.TB, prefix string, count int, at engine.Uptime) []engine.Effect {
-	x := engine.NewExecutor(fetched{}, engine.Entry{Uptime: at}, time.Hour, cluster.KnownSecret)
+	x := engine.NewExecutor(fetched{}, engine.Entry{Times: engine.Times{Uptime: at}}, time.Hour, cluster.KnownSecret)
 	for i := range count {
 		command, err := engine.Parse(bytes.Fields(fmt.Appendf(nil, "RELEASE %s%d", prefix, i)))
 		if err != nil {

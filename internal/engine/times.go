@@ -1,0 +1,42 @@
+package engine
+
+import (
+	"math"
+
+	"holdout/internal/codec"
+)
+
+// Times holds the readings of the log's clocks at one position. Every entry carries them, and they travel
+// with whatever describes the state at that position: a store's mark, its answers and a backup.
+// The JSON names are those of a backup's manifest.
+type Times struct {
+	Time   Time   `json:"time"`           // not before any stamp up to the position, and before every later stamp
+	Skew   Skew   `json:"skew,omitempty"` // the time of day, less Time
+	Uptime Uptime `json:"uptime"`         // never less than at an earlier position
+}
+
+// fields lists what was added after format.Second.
+func (t *Times) fields(*codec.Fields) {}
+
+// skewFollows stands in the place of an Uptime, which is never negative.
+const skewFollows = math.MinInt64
+
+// AppendTimes appends the encoding of t, which a varint or nothing must follow. A skew of zero adds no byte.
+func AppendTimes(b []byte, t Times) []byte {
+	if b = codec.AppendInt(b, t.Time); t.Skew != 0 {
+		b = codec.AppendInt(codec.AppendInt(b, int64(skewFollows)), t.Skew)
+	}
+	return codec.AppendFields(codec.AppendInt(b, t.Uptime), t.fields)
+}
+
+// ReadTimes decodes what AppendTimes wrote.
+func ReadTimes(r *codec.Reader) Times {
+	t := Times{Time: Time(r.Int()), Uptime: Uptime(r.Int())}
+	if t.Uptime == skewFollows {
+		if t.Skew, t.Uptime = Skew(r.Int()), Uptime(r.Int()); t.Skew == 0 || t.Uptime == skewFollows {
+			r.Fail()
+		}
+	}
+	r.Fields(t.fields)
+	return t
+}
