@@ -10,6 +10,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"holdout/internal/format"
+	"holdout/internal/storage/blockio"
 	"holdout/internal/storage/datadir"
 )
 
@@ -81,7 +82,7 @@ func (f *files) overwrite(name string, b []byte, offset int64) error {
 	if _, err = file.WriteAt(b, offset); err == nil {
 		err = file.SyncData()
 	}
-	uncache(file)
+	blockio.Uncache(file)
 	return errors.Join(err, file.Close())
 }
 

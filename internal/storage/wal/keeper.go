@@ -6,6 +6,8 @@ import (
 	"io/fs"
 	"sync"
 	"syscall"
+
+	"holdout/internal/storage/blockio"
 )
 
 const (
@@ -136,7 +138,7 @@ func (k *keeper) dispose(s segmentNumber) error {
 	if err != nil {
 		return err
 	}
-	uncache(file) // here, so that the writer need not
+	blockio.Uncache(file) // here, so that the writer need not
 	if err := file.Close(); err != nil {
 		return err
 	}
