@@ -83,7 +83,7 @@ func (s *stream) listOriginals() {
 		if b.listed = s.relay.now-b.sentAt >= joinableAfter; !b.listed {
 			continue
 		}
-		for i, c := range b.commands {
+		for i, c := range b.message.Commands {
 			if t := &b.tickets[i]; t.alone && c.Idempotent() != nil {
 				t.original = s.relay.originals.add(c.Idempotent())
 			}
