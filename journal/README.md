@@ -137,6 +137,7 @@ One entry for each bug that was found after release 1.0.0: how it showed, its ca
 | [founder-copy](bug-founder-copy.md) | a copy of the founder's disk could found an era twice |
 | [recovery-with-stores-ahead](bug-recovery-with-stores-ahead.md) | intact stores were given up with their log, or out of reach |
 | [torn-recovery](bug-torn-recovery.md) | a recovery from stores that crashed apart left transfers half applied |
+| [torn-redo-tail](bug-torn-redo-tail.md) | one torn write to a redo log made a recovery give up the whole segment |
 | [stale-past](bug-stale-past.md) | after a roll-back, a recovery went back to the day of the roll-back |
 | [recovered-file-is-refused](bug-recovered-file-is-refused.md) | a cluster file from after a forced recovery was refused by the other release |
 | [stores-taken-on-trust](bug-stores-taken-on-trust.md) | stores of different terms that could not go back were taken for one history; **open** if the operator names their site |

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"hash/crc32"
 	"io"
+	"slices"
 	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -176,6 +177,13 @@ type run struct {
 	checksum uint32
 }
 
+// readBody returns the run's entries, in buffer if that is large enough, and reports whether they are whole.
+func (r run) readBody(file vfs.File, buffer []byte) (body []byte, whole bool) {
+	body = slices.Grow(buffer[:0], int(r.bytes))[:r.bytes]
+	n, _ := file.ReadAt(body, r.offset)
+	return body, n == len(body) && crc32.Checksum(body, castagnoli) == r.checksum
+}
+
 // readRuns reads the heads of a segment up to an index, or as far as they are whole.
 func readRuns(file vfs.File, through voting.Index) (runs []run, err error) {
 	info, err := file.Stat()
@@ -210,11 +218,48 @@ func (p *past) readSegment(name string, through voting.Index) *segment {
 	}
 	defer file.Close()
 	runs, _ := readRuns(file, through)
+	if p.opened != nil {
+		runs = withoutBadTail(file, runs, p.opened.Position)
+	}
 	if len(runs) == 0 || name != segmentName(runs[0].after.Index) {
 		return nil
 	}
 	end := runs[len(runs)-1]
 	return &segment{extent: extent{runs[0].after, end.last, end.fed, end.offset + end.bytes}}
+}
+
+// withoutBadTail keeps the runs beyond the last flush only as far as they are whole and lead on from it.
+//
+// A power cut can leave the head of a run without all of its entries. The runs up to the flush were synced, so they
+// are not read here. Every flush ends where a run does, so a run that passes over the flush is left from a tail
+// that cutTail gave up, and may be of another history.
+func withoutBadTail(file vfs.File, runs []run, flushed voting.Position) []run {
+	var buffer []byte
+	for i, run := range runs {
+		if run.last.Index <= flushed.Index {
+			continue
+		}
+		var whole bool
+		if buffer, whole = run.readBody(file, buffer); !whole || run.after.Index <= flushed.Index && run.after != flushed {
+			return runs[:i]
+		}
+	}
+	return runs
+}
+
+// endSegmentAt stops offering what a segment has after the last entry that could be replayed.
+func (p *past) endSegmentAt(damaged extent, last mark) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	i := slices.IndexFunc(p.segments, func(s *segment) bool { return s.after == damaged.after })
+	if i < 0 {
+		return
+	}
+	if p.segments[i].open {
+		p.rotate.Store(true)
+	}
+	damaged.last = last
+	p.segments[i] = &segment{extent: damaged} // a new one, because the writer may still extend the old
 }
 
 var errRedoDamaged = errors.New("its redo log is damaged")
@@ -231,8 +276,8 @@ func (p *past) replay(s extent, after, through voting.Index, take func(*wire.App
 		if run.last.Index <= after {
 			continue
 		}
-		body := make([]byte, run.bytes) // anew, since a layer keeps large values as it gets them
-		if n, _ := file.ReadAt(body, run.offset); n < len(body) || crc32.Checksum(body, castagnoli) != run.checksum {
+		body, whole := run.readBody(file, nil) // into a new buffer, since a layer keeps large values as it gets them
+		if !whole {
 			return errRedoDamaged
 		}
 		for in := codec.NewReader(body); in.Len() > 0; {

@@ -178,9 +178,7 @@ func (s *Server) replayOn(ctx context.Context, draft shelf, p *past, c checkpoin
 			break
 		}
 		if err = p.replay(next, r.applied().Index, a.At, take); errors.Is(err, errRedoDamaged) {
-			p.mu.Lock()
-			p.segments = slices.DeleteFunc(p.segments, func(s *segment) bool { return s.after == next.after })
-			p.mu.Unlock()
+			p.endSegmentAt(next, r.applied())
 		}
 	}
 	if at := r.applied(); err == nil && at.moment(a.To.Format) != a.To {

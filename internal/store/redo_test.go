@@ -1,0 +1,107 @@
+package store
+
+import (
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"holdout/internal/storage/datadir"
+	"holdout/internal/voting"
+)
+
+// startWithoutFlushes starts a site's stores on disks that have the whole history. They flush nothing more.
+func (l *ledger) startWithoutFlushes(site string) []*running {
+	stores := l.startSite(site)
+	l.tuning.flushEvery = 1000 * time.Hour
+	for i, s := range stores {
+		stores[i] = s.restartOn(s.crashAfterFlush())
+	}
+	return stores
+}
+
+// workUntilLogged adds entries, and waits until the stores have synced them in their redo logs. A run then ends with the last.
+func (l *ledger) workUntilLogged(stores []*running) voting.Index {
+	last := l.work(2)
+	for _, s := range stores {
+		l.eventually("Pebble has been given all", func() bool { return voting.Index(s.replica.Load().committed.Load()) == last })
+	}
+	return last
+}
+
+// tearRunAfter zeroes the second half of the run that follows an index, and leaves its head and its length.
+func (s *running) tearRunAfter(disk vfs.FS, index voting.Index) {
+	p := &s.replica.Load().past
+	path := p.path(segmentName(p.segments[len(p.segments)-1].after.Index))
+	file, err := disk.Open(path)
+	if err != nil {
+		s.log.Fatal(err)
+	}
+	defer file.Close()
+	runs, _ := readRuns(file, latest)
+	content, _ := datadir.ReadFileOn(disk, path)
+	for _, run := range runs {
+		if run.after.Index == index {
+			clear(content[run.offset+run.bytes/2 : run.offset+run.bytes])
+			if err := datadir.WriteFileOn(disk, path, content); err != nil {
+				s.log.Fatal(err)
+			}
+			return
+		}
+	}
+	s.log.Fatalf("no run follows index %d", index)
+}
+
+func TestATornTailOfTheRedoLogCostsOnlyItself(t *testing.T) {
+	t.Parallel()
+	l := newLedger(t, 500, time.Hour)
+	l.work(2)
+	stores := l.startWithoutFlushes("two")
+	whole := l.workUntilLogged(stores)
+	l.workUntilLogged(stores)
+	torn, sound := stores[0].crash(), stores[1].crash()
+	stores[0].tearRunAfter(torn, whole)
+	l.restartLog("two")
+	stores[0], stores[1] = stores[0].restartOn(torn), stores[1].restartOn(sound)
+	if end := l.recoverFrom(stores); end != whole {
+		t.Fatalf("they go on from index %d, though both have all up to %d", end, whole)
+	}
+	l.expectSiteAt(stores, whole)
+}
+
+// The damage comes after the start, so only the replay finds it.
+func TestDamageThatAReplayFindsCostsNothingBeforeIt(t *testing.T) {
+	t.Parallel()
+	l := newLedger(t, 500, time.Hour)
+	l.work(2)
+	stores := l.startWithoutFlushes("two")
+	whole := l.workUntilLogged(stores)
+	l.workUntilLogged(stores)
+	disks := []*vfs.MemFS{stores[0].crash(), stores[1].crash()}
+	l.restartLog("two")
+	stores[0], stores[1] = stores[0].restartOn(disks[0]), stores[1].restartOn(disks[1])
+	stores[0].tearRunAfter(disks[0], whole)
+	end, shares := l.plan(stores)
+	if stores[0].align(t.Context(), Alignment{Share: shares[stores[0].self], Era: 101, To: end}) == nil {
+		t.Fatal("it has replayed a damaged run")
+	}
+	if end := l.recoverFrom(stores); end != whole {
+		t.Fatalf("they go on from index %d, though both have all up to %d", end, whole)
+	}
+	l.expectSiteAt(stores, whole)
+}
+
+// A tail that was given up stays in its file, and only the next segment shows where it was cut. A full disk leaves none.
+func TestATailThatWasGivenUpIsNotOfferedAgain(t *testing.T) {
+	t.Parallel()
+	l := newLedger(t, 500, time.Hour)
+	flushed := l.work(2)
+	stores := l.startWithoutFlushes("two")
+	l.workUntilLogged(stores)
+	old, disk := &stores[0].replica.Load().past, stores[0].crash()
+	elsewhere := mark{Position: voting.Position{Term: l.all()[flushed+1].Position.Term + 1, Index: flushed + 1}}
+	p := &past{files: disk, dir: old.dir, opened: &elsewhere}
+	if s := p.readSegment(segmentName(flushed), latest); s != nil && s.last.Index > elsewhere.Index {
+		t.Fatalf("a store that has flushed %v offers to go forward to %v", elsewhere.Position, s.last.Position)
+	}
+}
