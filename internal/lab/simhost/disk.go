@@ -8,12 +8,14 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"holdout/internal/lab/simdisk"
 )
 
 // disk is a file system in memory as one start of a process sees it. After a crash the
 // next start gets a copy, so nothing that the old one does while it winds down counts.
 type disk struct {
-	*vfs.MemFS
+	*simdisk.FS
 	capacity uint64
 	syncTime time.Duration
 
@@ -26,34 +28,34 @@ type disk struct {
 }
 
 // Image is what a disk holds while no process has it.
-type Image struct{ files *vfs.MemFS }
+type Image struct{ files *simdisk.FS }
 
-func emptyImage() Image { return Image{vfs.NewCrashableMem()} }
+func emptyImage() Image { return Image{simdisk.New()} }
 
 // afterCrash is what has been synced, and this share of the other blocks and names.
 func (i Image) afterCrash(unsyncedPercent int, dice *rand.Rand) Image {
-	return Image{i.files.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: unsyncedPercent, RNG: dice})}
+	return Image{simdisk.Wrap(i.files.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: unsyncedPercent, RNG: dice}))}
 }
 
 func (d *disk) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
-	f, err := d.MemFS.Create(name, category)
+	f, err := d.FS.Create(name, category)
 	return d.wrap(name, f, err)
 }
 
 func (d *disk) OpenReadWrite(name string, category vfs.DiskWriteCategory, options ...vfs.OpenOption) (vfs.File, error) {
-	f, err := d.MemFS.OpenReadWrite(name, category, options...)
+	f, err := d.FS.OpenReadWrite(name, category, options...)
 	return d.wrap(name, f, err)
 }
 
 func (d *disk) OpenDir(name string) (vfs.File, error) {
-	f, err := d.MemFS.OpenDir(name)
+	f, err := d.FS.OpenDir(name)
 	return d.wrap("", f, err)
 }
 
 func (d *disk) Rename(from, to string) error {
 	d.renaming.Lock()
 	defer d.renaming.Unlock()
-	return d.MemFS.Rename(from, to)
+	return d.FS.Rename(from, to)
 }
 
 // GetDiskUsage tells of a small disk. Nothing stops a process from writing past its end.

@@ -76,7 +76,7 @@ func (m *Machine) Format(layout *cluster.Cluster) error {
 
 func (m *Machine) prepare(layout *cluster.Cluster) *start {
 	s := &start{host: m.Network.Attach(string(m.Name)), ended: make(chan struct{})}
-	s.disk = &disk{MemFS: m.image.files, capacity: m.DiskBytes, syncTime: m.SyncTime}
+	s.disk = &disk{FS: m.image.files, capacity: m.DiskBytes, syncTime: m.SyncTime}
 	s.config = process.Config{
 		Layout: cluster.NewLive(layout), Self: m.Name, Dir: dir,
 		Clock: m.Clock, Logger: m.Log(&s.over), Files: s.disk, Sockets: s.host,
