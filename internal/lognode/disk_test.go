@@ -17,6 +17,7 @@ import (
 	"holdout/internal/clock"
 	"holdout/internal/cluster"
 	"holdout/internal/engine"
+	"holdout/internal/lab/simtest"
 	"holdout/internal/net/transport"
 	"holdout/internal/storage/wal"
 	"holdout/internal/voting"
@@ -48,7 +49,10 @@ func TestStalledDiskQueuesABoundedAmount(t *testing.T) {
 }
 
 func TestFailingDiskStopsTheProcess(t *testing.T) {
-	t.Parallel()
+	simtest.Run(t, testFailingDiskStopsTheProcess)
+}
+
+func testFailingDiskStopsTheProcess(t *testing.T) {
 	cfg := newRig(t, 1<<20, "chi").config("chi/log")
 	var failing atomic.Bool
 	disk := errorfs.Wrap(vfs.Default, errorfs.InjectorFunc(func(errorfs.Op) error {
@@ -69,7 +73,10 @@ func TestFailingDiskStopsTheProcess(t *testing.T) {
 }
 
 func TestDamagedLogIsSetAsideAndTheSiteGetsANewID(t *testing.T) {
-	t.Parallel()
+	simtest.Run(t, testDamagedLogIsSetAsideAndTheSiteGetsANewID)
+}
+
+func testDamagedLogIsSetAsideAndTheSiteGetsANewID(t *testing.T) {
 	r := newRig(t, 1<<20, "chi")
 	cfg := r.config("chi/log")
 	if Format(cfg) == nil {
@@ -94,7 +101,10 @@ func TestDamagedLogIsSetAsideAndTheSiteGetsANewID(t *testing.T) {
 
 // A log without its oldest segment looks trimmed, but no trim takes an entry that was not applied.
 func TestALogThatHasLostItsOldestSegmentAndUnappliedEntriesIsSetAside(t *testing.T) {
-	t.Parallel()
+	simtest.Run(t, testALogThatHasLostItsOldestSegmentAndUnappliedEntriesIsSetAside)
+}
+
+func testALogThatHasLostItsOldestSegmentAndUnappliedEntriesIsSetAside(t *testing.T) {
 	r := newRig(t, 1<<20, "chi")
 	cfg := r.config("chi/log")
 	log := must(openLog(cfg))
@@ -116,7 +126,10 @@ func TestALogThatHasLostItsOldestSegmentAndUnappliedEntriesIsSetAside(t *testing
 }
 
 func TestTheLastSiteOutlivesDamageToEntriesThatItsStoresHave(t *testing.T) {
-	t.Parallel()
+	simtest.Run(t, testTheLastSiteOutlivesDamageToEntriesThatItsStoresHave)
+}
+
+func testTheLastSiteOutlivesDamageToEntriesThatItsStoresHave(t *testing.T) {
 	r := newRig(t, 1<<20, "chi")
 	r.start(r.cluster.Processes()...)
 	stream, batches := r.register(1), uint64(0)

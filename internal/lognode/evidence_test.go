@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"holdout/internal/cluster"
+	"holdout/internal/lab/simtest"
 	"holdout/internal/net/transport"
 	"holdout/internal/voting"
 	"holdout/internal/wire"
@@ -18,8 +19,7 @@ func TestAStoreThatIsAheadStopsItsLog(t *testing.T) {
 		"chi/store-0": func(at voting.Position) wire.Message { return &wire.Report{Applied: at} },
 		"nyc/gateway": func(at voting.Position) wire.Message { return &wire.Hello{Answered: at} },
 	} {
-		t.Run(string(from.Role()), func(t *testing.T) {
-			t.Parallel()
+		t.Run(string(from.Role()), simtest.Subtest(func(t *testing.T) {
 			r := newRig(t, 1<<20, "chi")
 			r.start(r.cluster.Processes()...)
 			r.write(r.register(1), 1, "INCRBY n 7")
@@ -36,12 +36,15 @@ func TestAStoreThatIsAheadStopsItsLog(t *testing.T) {
 			r.await("it says why", func() bool {
 				return strings.Contains(log.Status().Refusal, "chi is behind what "+string(from)+" has seen")
 			})
-		})
+		}))
 	}
 }
 
 func TestTheStartsOfTermsOutlastARestart(t *testing.T) {
-	t.Parallel()
+	simtest.Run(t, testTheStartsOfTermsOutlastARestart)
+}
+
+func testTheStartsOfTermsOutlastARestart(t *testing.T) {
 	r := newRig(t, 1<<20, "chi")
 	r.start(r.cluster.Processes()...)
 	stream := r.register(1)
@@ -60,7 +63,10 @@ func TestTheStartsOfTermsOutlastARestart(t *testing.T) {
 
 // A short history may have grown longer than the true one. A recovery from it must not take the true one for a part of it.
 func TestARecoveryDoesNotKeepAStoreThatContradictsItsLog(t *testing.T) {
-	t.Parallel()
+	simtest.Run(t, testARecoveryDoesNotKeepAStoreThatContradictsItsLog)
+}
+
+func testARecoveryDoesNotKeepAStoreThatContradictsItsLog(t *testing.T) {
 	r := newRig(t, 1<<20, "chi")
 	r.start(r.cluster.Processes()...)
 	stream := r.register(1)
@@ -81,7 +87,10 @@ func TestARecoveryDoesNotKeepAStoreThatContradictsItsLog(t *testing.T) {
 
 // After a crash, stores stand behind their log until it has a leader again.
 func TestASurveyCountsTheWritesThatOnlyTheLogKnowsToBeCommitted(t *testing.T) {
-	t.Parallel()
+	simtest.Run(t, testASurveyCountsTheWritesThatOnlyTheLogKnowsToBeCommitted)
+}
+
+func testASurveyCountsTheWritesThatOnlyTheLogKnowsToBeCommitted(t *testing.T) {
 	r := newRig(t, 1<<20, "chi")
 	r.start(r.cluster.Processes()...)
 	stream := r.register(1)
@@ -96,7 +105,10 @@ func TestASurveyCountsTheWritesThatOnlyTheLogKnowsToBeCommitted(t *testing.T) {
 
 // The store's last entry has the term and the index of one of the log's, and was written by another leader.
 func TestAStoreOfAnotherHistoryIsNamedWithItsRemedy(t *testing.T) {
-	t.Parallel()
+	simtest.Run(t, testAStoreOfAnotherHistoryIsNamedWithItsRemedy)
+}
+
+func testAStoreOfAnotherHistoryIsNamedWithItsRemedy(t *testing.T) {
 	r := newRig(t, 1<<20, "chi")
 	r.start(r.cluster.Processes()...)
 	r.write(r.register(1), 1, "INCRBY n 7")
@@ -120,7 +132,10 @@ func TestAStoreOfAnotherHistoryIsNamedWithItsRemedy(t *testing.T) {
 
 // Its last entry would not show that it has a gateway's answer of an earlier term.
 func TestALeaderShowsHowFarItHoldsTheTermThatAGatewayAnswered(t *testing.T) {
-	t.Parallel()
+	simtest.Run(t, testALeaderShowsHowFarItHoldsTheTermThatAGatewayAnswered)
+}
+
+func testALeaderShowsHowFarItHoldsTheTermThatAGatewayAnswered(t *testing.T) {
 	r := newRig(t, 1<<20, "chi")
 	r.start(r.cluster.Processes()...)
 	r.write(r.register(1), 1, "INCRBY n 7")
@@ -131,7 +146,10 @@ func TestALeaderShowsHowFarItHoldsTheTermThatAGatewayAnswered(t *testing.T) {
 
 // Its earlier word agreed with the log's, so this one does not stop the leader.
 func TestAStoreThatIsAheadOfItsLeaderIsNoCopy(t *testing.T) {
-	t.Parallel()
+	simtest.Run(t, testAStoreThatIsAheadOfItsLeaderIsNoCopy)
+}
+
+func testAStoreThatIsAheadOfItsLeaderIsNoCopy(t *testing.T) {
 	r := newRig(t, 1<<20, "chi")
 	r.start(r.cluster.Processes()...)
 	r.write(r.register(1), 1, "INCRBY n 7")
@@ -149,7 +167,10 @@ func TestAStoreThatIsAheadOfItsLeaderIsNoCopy(t *testing.T) {
 
 // Word that the log has been trimmed past it would make it start over.
 func TestAStoreOfAnotherHistoryIsNotToldOfATrim(t *testing.T) {
-	t.Parallel()
+	simtest.Run(t, testAStoreOfAnotherHistoryIsNotToldOfATrim)
+}
+
+func testAStoreOfAnotherHistoryIsNotToldOfATrim(t *testing.T) {
 	r := newRig(t, 1<<20, "chi")
 	r.start(r.cluster.Processes()...)
 	log, store, stream := r.logs["chi/log"], cluster.Process("chi/store-0"), r.register(1)

@@ -3,12 +3,12 @@ package lognode
 import (
 	"context"
 	"log/slog"
-	"net"
 	"os"
 	"path/filepath"
 	"strings"
 	"testing"
 
+	"holdout/internal/lab/simtest"
 	"holdout/internal/process"
 )
 
@@ -21,12 +21,15 @@ func loggedTo(cfg *process.Config) *strings.Builder {
 
 // What a start has done to the disk is not done again, so the next start would not tell of it.
 func TestAStartThatFailsStillTellsWhatItDidToTheDisk(t *testing.T) {
-	t.Parallel()
+	simtest.Run(t, testAStartThatFailsStillTellsWhatItDidToTheDisk)
+}
+
+func testAStartThatFailsStillTellsWhatItDidToTheDisk(t *testing.T) {
 	r := newRig(t, 1<<20, "chi")
 	cfg := r.config("chi/log")
 	logged := loggedTo(&cfg)
 	check(os.RemoveAll(filepath.Join(cfg.Dir, logFolder)))
-	squatter := must(net.Listen("tcp", r.cluster.Endpoint(cfg.Self).Peer))
+	squatter := must(cfg.Listen(r.cluster.Endpoint(cfg.Self).Peer))
 	defer squatter.Close()
 
 	if _, err := Open(cfg); err == nil {
@@ -38,7 +41,10 @@ func TestAStartThatFailsStillTellsWhatItDidToTheDisk(t *testing.T) {
 }
 
 func TestTheLastEventsBeforeAStopAreLogged(t *testing.T) {
-	t.Parallel()
+	simtest.Run(t, testTheLastEventsBeforeAStopAreLogged)
+}
+
+func testTheLastEventsBeforeAStopAreLogged(t *testing.T) {
 	cfg := newRig(t, 1<<20, "chi").config("chi/log")
 	logged := loggedTo(&cfg)
 	log := must(Open(cfg))
@@ -55,7 +61,10 @@ func TestTheLastEventsBeforeAStopAreLogged(t *testing.T) {
 }
 
 func TestDamageIsExplainedWhateverTheFolderIsCalled(t *testing.T) {
-	t.Parallel()
+	simtest.Run(t, testDamageIsExplainedWhateverTheFolderIsCalled)
+}
+
+func testDamageIsExplainedWhateverTheFolderIsCalled(t *testing.T) {
 	r := newRig(t, 1<<20, "chi")
 	cfg := r.config("chi/log")
 	cfg.Dir = filepath.Join(r.dir, "disk[1]")

@@ -8,6 +8,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	pb "go.etcd.io/raft/v3/raftpb"
 
+	"holdout/internal/lab/simtest"
 	"holdout/internal/storage/wal"
 	"holdout/internal/voting"
 )
@@ -56,7 +57,10 @@ func TestTheCoreNeverReadsAppliedEntriesFromTheDisk(t *testing.T) {
 }
 
 func TestASiteCatchesUpFromTheLeadersDisk(t *testing.T) {
-	t.Parallel()
+	simtest.Run(t, testASiteCatchesUpFromTheLeadersDisk)
+}
+
+func testASiteCatchesUpFromTheLeadersDisk(t *testing.T) {
 	r := newRig(t, 1<<30, "ash", "chi", "dal")
 	r.start(r.cluster.Processes()...)
 	stream := r.register(1)

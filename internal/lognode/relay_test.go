@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"holdout/internal/engine"
+	"holdout/internal/lab/simtest"
 	"holdout/internal/net/transport"
 	"holdout/internal/voting"
 	"holdout/internal/wire"
@@ -13,6 +14,10 @@ import (
 
 // Half of the keys are only at ash, which the gateway cannot hear.
 func TestReadsAreServedBehindACut(t *testing.T) {
+	simtest.Run(t, testReadsAreServedBehindACut)
+}
+
+func testReadsAreServedBehindACut(t *testing.T) {
 	r := newRig(t, 1<<20, "ash", "chi")
 	r.start(r.cluster.Processes()...)
 	set, get := "MSET", "EXISTS"

@@ -2,7 +2,6 @@ package lognode
 
 import (
 	"context"
-	"log/slog"
 	"path/filepath"
 	"strings"
 	"sync/atomic"
@@ -11,10 +10,9 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"holdout/internal/clock"
 	"holdout/internal/cluster"
 	"holdout/internal/engine"
-	"holdout/internal/lab/ports"
+	"holdout/internal/lab/simtest"
 	"holdout/internal/net/transport"
 	"holdout/internal/process"
 	"holdout/internal/store"
@@ -36,8 +34,10 @@ func must[T any](value T, err error) T {
 }
 
 // rig runs real logs, stores and a witness in one process. The test plays the gateway.
+// Under simtest.Run its clock is virtual and its sockets are in memory.
 type rig struct {
 	t       testing.TB
+	env     *simtest.Env
 	cluster *cluster.Cluster
 	dir     string
 	logs    map[cluster.Process]*Server
@@ -50,8 +50,9 @@ type rig struct {
 }
 
 func newRig(t testing.TB, logBytes int64, sites ...string) *rig {
+	env := simtest.NewEnv(t)
 	r := &rig{
-		t: t, cluster: cluster.Loopback(sites, []string{"nyc"}, 2, ports.Reserve(t)), dir: t.TempDir(),
+		t: t, env: env, cluster: cluster.Loopback(sites, []string{"nyc"}, 2, env.FirstPort), dir: t.TempDir(),
 		logs: map[cluster.Process]*Server{}, stops: map[cluster.Process]func(){}, inbox: make(chan wire.Message, 4096),
 	}
 	r.cluster.Settings.LogBytes = logBytes
@@ -59,7 +60,7 @@ func newRig(t testing.TB, logBytes int64, sites ...string) *rig {
 		check(Format(r.config(log)))
 	}
 	check(witness.Format(r.config("nyc/witness")))
-	r.gateway = must(transport.Listen(process.Config{Layout: cluster.NewLive(r.cluster), Self: "nyc/gateway", Clock: clock.System(), Logger: slog.New(slog.DiscardHandler)}))
+	r.gateway = must(transport.Listen(env.Config(r.cluster, "nyc/gateway")))
 	r.gateway.Serve(func(from cluster.Process, frame []byte) {
 		if r.unheard.Load() == from.Place() {
 			return
@@ -84,7 +85,9 @@ func newRig(t testing.TB, logBytes int64, sites ...string) *rig {
 }
 
 func (r *rig) config(p cluster.Process) process.Config {
-	return process.Config{Layout: cluster.NewLive(r.cluster), Self: p, Dir: filepath.Join(r.dir, string(p)), Files: r.disks[p], Clock: clock.System(), Logger: slog.New(slog.DiscardHandler)}
+	config := r.env.Config(r.cluster, p)
+	config.Dir, config.Files = filepath.Join(r.dir, string(p)), r.disks[p]
+	return config
 }
 
 func (r *rig) start(processes ...cluster.Process) {

@@ -15,10 +15,14 @@ import (
 	"holdout/internal/cluster"
 	"holdout/internal/engine"
 	"holdout/internal/lab/known"
+	"holdout/internal/lab/simtest"
 )
 
 func TestWritesAreRefusedOnlyWhileNoCopyHasRoom(t *testing.T) {
-	t.Parallel()
+	simtest.Run(t, testWritesAreRefusedOnlyWhileNoCopyHasRoom)
+}
+
+func testWritesAreRefusedOnlyWhileNoCopyHasRoom(t *testing.T) {
 	r := newRig(t, 1<<20, "ash", "chi")
 	ash, chi := &crowdedDisk{FS: vfs.Default}, &crowdedDisk{FS: vfs.Default}
 	r.disks = map[cluster.Process]vfs.FS{"ash/store-0": ash, "chi/store-0": chi}
@@ -82,7 +86,10 @@ func (f brimfulFile) WriteAt(data []byte, at int64) (int, error) {
 }
 
 func TestReadsGoOnWhenAnotherProgramFillsTheLastLogsDisk(t *testing.T) {
-	t.Parallel()
+	simtest.Run(t, testReadsGoOnWhenAnotherProgramFillsTheLastLogsDisk)
+}
+
+func testReadsGoOnWhenAnotherProgramFillsTheLastLogsDisk(t *testing.T) {
 	r := newRig(t, 1<<30, "ash")
 	disk := &brimfulDisk{crowdedDisk: crowdedDisk{FS: vfs.Default}}
 	r.disks = map[cluster.Process]vfs.FS{"ash/log": disk}

@@ -8,6 +8,7 @@ import (
 
 	"holdout/internal/cluster"
 	"holdout/internal/engine"
+	"holdout/internal/lab/simtest"
 	"holdout/internal/lognode/copies"
 	"holdout/internal/voting"
 	"holdout/internal/wire"
@@ -16,7 +17,10 @@ import (
 var filler = "SET filler " + strings.Repeat("x", 100<<10)
 
 func TestRepeatIsAnsweredAfterTrimCopyAndFailover(t *testing.T) {
-	t.Parallel()
+	simtest.Run(t, testRepeatIsAnsweredAfterTrimCopyAndFailover)
+}
+
+func testRepeatIsAnsweredAfterTrimCopyAndFailover(t *testing.T) {
 	r := newRig(t, 64<<10, "ash", "chi", "dal")
 	r.cluster.Settings.LogLimitBytes = 128 << 10
 	r.start(r.cluster.Processes()...)
@@ -56,7 +60,10 @@ func TestRepeatIsAnsweredAfterTrimCopyAndFailover(t *testing.T) {
 }
 
 func TestLogRefusesWritesRatherThanTrimTheLastCopy(t *testing.T) {
-	t.Parallel()
+	simtest.Run(t, testLogRefusesWritesRatherThanTrimTheLastCopy)
+}
+
+func testLogRefusesWritesRatherThanTrimTheLastCopy(t *testing.T) {
 	r := newRig(t, 32<<10, "chi")
 	r.cluster.Settings.LogLimitBytes = 64 << 10
 	r.start(r.cluster.Processes()...)
@@ -77,7 +84,10 @@ func TestLogRefusesWritesRatherThanTrimTheLastCopy(t *testing.T) {
 
 // A store keeps its last two seconds in memory, however small the limit is.
 func TestAStoreThatKeepsUpNeverFillsTheLog(t *testing.T) {
-	t.Parallel()
+	simtest.Run(t, testAStoreThatKeepsUpNeverFillsTheLog)
+}
+
+func testAStoreThatKeepsUpNeverFillsTheLog(t *testing.T) {
 	r := newRig(t, 32<<10, "chi")
 	r.cluster.Settings.LogLimitBytes = 64 << 10
 	r.start(r.cluster.Processes()...)
@@ -92,6 +102,7 @@ func TestAStoreThatKeepsUpNeverFillsTheLog(t *testing.T) {
 	}
 }
 
+// It runs on the real clock, because it spins to catch a moment that takes no virtual time.
 func TestNewLeaderVouchesOnlyAtItsOwnTime(t *testing.T) {
 	t.Parallel()
 	r := newRig(t, 1<<20, "chi")

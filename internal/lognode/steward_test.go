@@ -5,12 +5,16 @@ import (
 	"testing"
 
 	"holdout/internal/cluster"
+	"holdout/internal/lab/simtest"
 	"holdout/internal/lognode/planner"
 	"holdout/internal/lognode/sequencer"
 )
 
 func TestNewLeaderFindsAReleasedLayoutThatNeverSpread(t *testing.T) {
-	t.Parallel()
+	simtest.Run(t, testNewLeaderFindsAReleasedLayoutThatNeverSpread)
+}
+
+func testNewLeaderFindsAReleasedLayoutThatNeverSpread(t *testing.T) {
 	r := newRig(t, 1<<30, "ash", "chi", "dal")
 	r.start(r.cluster.Processes()...)
 	r.register(1)
@@ -45,7 +49,10 @@ func TestNewLeaderFindsAReleasedLayoutThatNeverSpread(t *testing.T) {
 }
 
 func TestTheLastVotersLogIsNotReaddressed(t *testing.T) {
-	t.Parallel()
+	simtest.Run(t, testTheLastVotersLogIsNotReaddressed)
+}
+
+func testTheLastVotersLogIsNotReaddressed(t *testing.T) {
 	r := newRig(t, 1<<30, "ash")
 	r.start(r.cluster.Processes()...)
 	r.register(1)

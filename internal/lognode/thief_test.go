@@ -4,13 +4,17 @@ import (
 	"testing"
 
 	"holdout/internal/cluster"
+	"holdout/internal/lab/simtest"
 	"holdout/internal/voting"
 	"holdout/internal/wire"
 )
 
 // A witness's key may answer, but only as that witness. Every answer takes the way of this one.
 func TestAWitnessCannotAnswerForAnotherHost(t *testing.T) {
-	t.Parallel()
+	simtest.Run(t, testAWitnessCannotAnswerForAnotherHost)
+}
+
+func testAWitnessCannotAnswerForAnotherHost(t *testing.T) {
 	r := newRig(t, 64<<20, "ash", "chi", "dal")
 	r.start("ash/log")
 	s, chi := r.logs["ash/log"], r.cluster.HostOf("chi")

@@ -11,6 +11,7 @@ import (
 
 	"holdout/internal/cluster"
 	"holdout/internal/engine"
+	"holdout/internal/lab/simtest"
 	"holdout/internal/voting"
 )
 
@@ -36,7 +37,6 @@ type pair struct {
 }
 
 func newPair(t *testing.T) *pair {
-	t.Parallel()
 	p := &pair{rig: newRig(t, 256<<10, "ash", "chi"), ashDisk: &crowdedDisk{FS: vfs.Default}}
 	p.disks = map[cluster.Process]vfs.FS{"ash/log": p.ashDisk}
 	p.start(p.cluster.Processes()...)
@@ -93,6 +93,10 @@ func (p *pair) expectKept(flushed voting.Index) {
 }
 
 func TestTheLastOfTwoSitesHasEveryWriteAfterAStoreWasDown(t *testing.T) {
+	simtest.Run(t, testTheLastOfTwoSitesHasEveryWriteAfterAStoreWasDown)
+}
+
+func testTheLastOfTwoSitesHasEveryWriteAfterAStoreWasDown(t *testing.T) {
 	p := newPair(t)
 	p.expectKept(p.loseStore())
 	p.await("ash votes", p.ashVotes)
@@ -100,6 +104,10 @@ func TestTheLastOfTwoSitesHasEveryWriteAfterAStoreWasDown(t *testing.T) {
 }
 
 func TestALogThatRestartsKeepsAllForAStoreThatItHasNotHeard(t *testing.T) {
+	simtest.Run(t, testALogThatRestartsKeepsAllForAStoreThatItHasNotHeard)
+}
+
+func testALogThatRestartsKeepsAllForAStoreThatItHasNotHeard(t *testing.T) {
 	p := newPair(t)
 	flushed := p.loseStore()
 	p.stop("ash/log")
@@ -109,6 +117,10 @@ func TestALogThatRestartsKeepsAllForAStoreThatItHasNotHeard(t *testing.T) {
 }
 
 func TestASiteIsVotedOutBeforeItsLogLeavesAStoreBehind(t *testing.T) {
+	simtest.Run(t, testASiteIsVotedOutBeforeItsLogLeavesAStoreBehind)
+}
+
+func testASiteIsVotedOutBeforeItsLogLeavesAStoreBehind(t *testing.T) {
 	p := newPair(t)
 	flushed := p.loseStore()
 	p.ashDisk.full.Store(true)
@@ -128,6 +140,10 @@ func TestASiteIsVotedOutBeforeItsLogLeavesAStoreBehind(t *testing.T) {
 }
 
 func TestAStoreOnAnEmptyDiskCostsItsSiteTheVote(t *testing.T) {
+	simtest.Run(t, testAStoreOnAnEmptyDiskCostsItsSiteTheVote)
+}
+
+func testAStoreOnAnEmptyDiskCostsItsSiteTheVote(t *testing.T) {
 	p := newPair(t)
 	p.loseStore()
 	check(os.RemoveAll(p.config("ash/store-0").Dir))

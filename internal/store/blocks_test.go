@@ -4,11 +4,15 @@ import (
 	"testing"
 
 	"holdout/internal/engine"
+	"holdout/internal/lab/simtest"
 	"holdout/internal/wire"
 )
 
 func TestLongViewsLeaveRoomForBlocks(t *testing.T) {
-	t.Parallel()
+	simtest.Run(t, testLongViewsLeaveRoomForBlocks)
+}
+
+func testLongViewsLeaveRoomForBlocks(t *testing.T) {
 	r := newRig(t)
 	s := r.start("one/store-0")
 	db := s.replica.Load()
@@ -32,7 +36,10 @@ func TestLongViewsLeaveRoomForBlocks(t *testing.T) {
 
 // Each compaction rewrites all the accounts, so one for every flush would be a third of a store's work.
 func TestDeletionsBringNoCompactionForward(t *testing.T) {
-	t.Parallel()
+	simtest.Run(t, testDeletionsBringNoCompactionForward)
+}
+
+func testDeletionsBringNoCompactionForward(t *testing.T) {
 	r := newRig(t)
 	s := r.start("one/store-0")
 	for range compactAtRuns / 2 {

@@ -11,6 +11,7 @@ import (
 
 	"holdout/internal/cluster"
 	"holdout/internal/engine"
+	"holdout/internal/lab/simtest"
 	"holdout/internal/voting"
 	"holdout/internal/wire"
 )
@@ -58,6 +59,10 @@ func (s *running) mostlyCached() bool {
 }
 
 func TestTheCacheIsWarmBeforeAnyRead(t *testing.T) {
+	simtest.Run(t, testTheCacheIsWarmBeforeAnyRead)
+}
+
+func testTheCacheIsWarmBeforeAnyRead(t *testing.T) {
 	r := newRig(t)
 	r.churnSmall(200)
 	s := r.startSite("one")[0]
@@ -78,6 +83,10 @@ func TestTheCacheIsWarmBeforeAnyRead(t *testing.T) {
 
 // The lead waits for this, so it must be neither early nor never.
 func TestAStoreReportsItselfColdUntilItsCacheIsFilled(t *testing.T) {
+	simtest.Run(t, testAStoreReportsItselfColdUntilItsCacheIsFilled)
+}
+
+func testAStoreReportsItselfColdUntilItsCacheIsFilled(t *testing.T) {
 	r := newRig(t)
 	r.churnSmall(200)
 	s := r.startSite("one")[0]
@@ -97,6 +106,10 @@ func TestAStoreReportsItselfColdUntilItsCacheIsFilled(t *testing.T) {
 
 // The store starts cold, so the warming and the readers' offers race the applier.
 func TestCachedReadsAreExactWhileEntriesAreApplied(t *testing.T) {
+	simtest.Run(t, testCachedReadsAreExactWhileEntriesAreApplied)
+}
+
+func testCachedReadsAreExactWhileEntriesAreApplied(t *testing.T) {
 	r := newRig(t)
 	r.churnSmall(100)
 	s := r.startSite("one")[0]
@@ -126,6 +139,10 @@ func TestCachedReadsAreExactWhileEntriesAreApplied(t *testing.T) {
 }
 
 func TestWarmingDoesNotBringBackAKeyDeletedMeanwhile(t *testing.T) {
+	simtest.Run(t, testWarmingDoesNotBringBackAKeyDeletedMeanwhile)
+}
+
+func testWarmingDoesNotBringBackAKeyDeletedMeanwhile(t *testing.T) {
 	r := newRig(t)
 	s, gone := r.start("one/store-0"), universe[0]
 	s.await(r.add(engine.Effect{Key: gone, Value: []byte("old")}))

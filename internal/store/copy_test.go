@@ -10,6 +10,7 @@ import (
 	"holdout/internal/cluster"
 	"holdout/internal/engine"
 	"holdout/internal/format"
+	"holdout/internal/lab/simtest"
 	"holdout/internal/voting"
 	"holdout/internal/wire"
 )
@@ -31,6 +32,10 @@ func (s *running) has(dir string) bool {
 }
 
 func TestAnEmptyStoreCopiesFromSitesWithOtherNumbersOfStores(t *testing.T) {
+	simtest.Run(t, testAnEmptyStoreCopiesFromSitesWithOtherNumbersOfStores)
+}
+
+func testAnEmptyStoreCopiesFromSitesWithOtherNumbersOfStores(t *testing.T) {
 	r := newRig(t)
 	hold := idEffect(1, timeAt(5000), true)
 	r.add(hold)
@@ -50,6 +55,10 @@ func TestAnEmptyStoreCopiesFromSitesWithOtherNumbersOfStores(t *testing.T) {
 }
 
 func TestACopySaysWhenItWasMade(t *testing.T) {
+	simtest.Run(t, testACopySaysWhenItWasMade)
+}
+
+func testACopySaysWhenItWasMade(t *testing.T) {
 	r := newRig(t)
 	r.cluster.Format = format.First
 	r.churn(20)
@@ -79,6 +88,7 @@ func TestACopySaysWhenItWasMade(t *testing.T) {
 }
 
 // The log keeps only what the store says it needs, and writes never stop.
+// It runs on the real clock, because a round of a copy must end while the source is at work.
 func TestACopyInManyRoundsLetsTheLogBeTrimmed(t *testing.T) {
 	r := newRig(t)
 	r.tuning.copyRound = 2 * time.Millisecond
@@ -110,6 +120,10 @@ func TestACopyInManyRoundsLetsTheLogBeTrimmed(t *testing.T) {
 }
 
 func TestPartitionsCopiedAtDifferentPositionsAreNotServedUntilTheyAgree(t *testing.T) {
+	simtest.Run(t, testPartitionsCopiedAtDifferentPositionsAreNotServedUntilTheyAgree)
+}
+
+func testPartitionsCopiedAtDifferentPositionsAreNotServedUntilTheyAgree(t *testing.T) {
 	r := newRig(t)
 	r.tuning.keepVersions = time.Hour
 	r.churn(50)
@@ -140,6 +154,7 @@ func TestPartitionsCopiedAtDifferentPositionsAreNotServedUntilTheyAgree(t *testi
 	}
 }
 
+// It runs on the real clock, because a round of a copy must end while the source is at work.
 func TestACopyDoesNotPassASourceThatStandsStill(t *testing.T) {
 	r := newRig(t)
 	r.tuning.copyRound = 5 * time.Millisecond
@@ -155,6 +170,10 @@ func TestACopyDoesNotPassASourceThatStandsStill(t *testing.T) {
 }
 
 func TestACopyBeginsAgainIfOnlyOlderSourcesAreLeft(t *testing.T) {
+	simtest.Run(t, testACopyBeginsAgainIfOnlyOlderSourcesAreLeft)
+}
+
+func testACopyBeginsAgainIfOnlyOlderSourcesAreLeft(t *testing.T) {
 	r := newRig(t)
 	r.tuning.fetchWait = time.Millisecond
 	m := r.meddle(midWay, func([]byte) verdict { return swallow })
@@ -178,6 +197,10 @@ func TestACopyBeginsAgainIfOnlyOlderSourcesAreLeft(t *testing.T) {
 }
 
 func TestOldDataStaysUntilEveryPartitionIsToBeHad(t *testing.T) {
+	simtest.Run(t, testOldDataStaysUntilEveryPartitionIsToBeHad)
+}
+
+func testOldDataStaysUntilEveryPartitionIsToBeHad(t *testing.T) {
 	r := newRig(t)
 	r.tuning.fetchWait = 10 * time.Millisecond
 	old := r.churn(20)
@@ -204,13 +227,14 @@ func TestOldDataStaysUntilEveryPartitionIsToBeHad(t *testing.T) {
 }
 
 func TestASourceThatFailsMidWayIsReplaced(t *testing.T) {
+	t.Parallel()
 	faults := map[string]func([]byte) verdict{
 		"dies":        func([]byte) verdict { return hangUp },
 		"is cut":      func([]byte) verdict { return swallow },
 		"flips a bit": func(data []byte) verdict { flipDigit(data); return forward },
 	}
 	for name, fault := range faults {
-		t.Run(name, func(t *testing.T) {
+		t.Run(name, simtest.Subtest(func(t *testing.T) {
 			r := newRig(t)
 			r.tuning.copyStall = 500 * time.Millisecond
 			m := r.meddle(midWay, fault)
@@ -222,7 +246,7 @@ func TestASourceThatFailsMidWayIsReplaced(t *testing.T) {
 			r.churn(100) // deletes some of what was half copied
 			r.startSite("three")
 			s.expectAll()
-		})
+		}))
 	}
 }
 
@@ -236,6 +260,10 @@ func flipDigit(data []byte) {
 // A partition breaks off half way. Its keys are then deleted, and the mark moves
 // past that entry while the partition is missing: no replay will remove them.
 func TestWhatABrokenTransferLeftDoesNotComeBack(t *testing.T) {
+	simtest.Run(t, testWhatABrokenTransferLeftDoesNotComeBack)
+}
+
+func testWhatABrokenTransferLeftDoesNotComeBack(t *testing.T) {
 	r := newRig(t)
 	m := r.meddle(2*pieceBytes, func([]byte) verdict { return hangUp })
 	var firsts cluster.PartitionSet // of each source
@@ -264,6 +292,10 @@ func TestWhatABrokenTransferLeftDoesNotComeBack(t *testing.T) {
 }
 
 func TestACopyGoesOnAfterACrash(t *testing.T) {
+	simtest.Run(t, testACopyGoesOnAfterACrash)
+}
+
+func testACopyGoesOnAfterACrash(t *testing.T) {
 	r := newRig(t)
 	r.tuning.copyStall, r.tuning.copyRetry = 500*time.Millisecond, time.Hour
 	m := r.meddle(midWay, func([]byte) verdict { return hangUp })
@@ -301,8 +333,9 @@ func TestACopyGoesOnAfterACrash(t *testing.T) {
 }
 
 func TestAStoreWithAnotherHistoryIsReplaced(t *testing.T) {
+	t.Parallel()
 	for name, entries := range map[string]int{"the log is longer": 30, "the log is shorter": 5} {
-		t.Run(name, func(t *testing.T) {
+		t.Run(name, simtest.Subtest(func(t *testing.T) {
 			r := newRig(t)
 			fork := r.churn(10)
 			r.churn(20)
@@ -323,6 +356,6 @@ func TestAStoreWithAnotherHistoryIsReplaced(t *testing.T) {
 			s.log.silent.Store(false)
 			r.startSite("two")
 			s.expectAll()
-		})
+		}))
 	}
 }

@@ -7,6 +7,7 @@ import (
 
 	"holdout/internal/cluster"
 	"holdout/internal/engine"
+	"holdout/internal/lab/simtest"
 	"holdout/internal/wire"
 )
 
@@ -22,6 +23,10 @@ func setTo(t *testing.T, name string, valueBytes int) engine.Effect {
 }
 
 func TestALargeValueIsNeitherSentNorReadForItsLength(t *testing.T) {
+	simtest.Run(t, testALargeValueIsNeitherSentNorReadForItsLength)
+}
+
+func testALargeValueIsNeitherSentNorReadForItsLength(t *testing.T) {
 	for _, name := range []string{"short", strings.Repeat("long", engine.MaxNameBytes/4)} {
 		r := newRig(t)
 		e := setTo(t, name, engine.MaxValueBytes)
@@ -48,6 +53,10 @@ func TestALargeValueIsNeitherSentNorReadForItsLength(t *testing.T) {
 }
 
 func TestHoldsAreNominatedInSlicesPastAnyNumberOfStaleOnes(t *testing.T) {
+	simtest.Run(t, testHoldsAreNominatedInSlicesPastAnyNumberOfStaleOnes)
+}
+
+func testHoldsAreNominatedInSlicesPastAnyNumberOfStaleOnes(t *testing.T) {
 	r := newRig(t)
 	s := r.start("one/store-0")
 	const stale, due = 10 * sliceEntries, 3 * sliceEntries

@@ -8,15 +8,16 @@ import (
 
 	"holdout/internal/cluster"
 	"holdout/internal/codec"
+	"holdout/internal/lab/simtest"
 	"holdout/internal/voting"
 	"holdout/internal/wire"
 )
 
 // A store fetches a partition from a peer that is ahead of it. Its own log then turns out to go another way.
 func TestAPartitionFromAnotherHistoryIsNeverServed(t *testing.T) {
+	t.Parallel()
 	for _, peersTerm := range []voting.Term{2, 3} {
-		t.Run(fmt.Sprint("the peer is in term ", peersTerm), func(t *testing.T) {
-			t.Parallel()
+		t.Run(fmt.Sprint("the peer is in term ", peersTerm), simtest.Subtest(func(t *testing.T) {
 			r := newRig(t)
 			other := *r
 			other.history = newHistory()
@@ -51,7 +52,7 @@ func TestAPartitionFromAnotherHistoryIsNeverServed(t *testing.T) {
 			r.startSite("three")
 			r.eventually("it has the partition from its own history", func() bool { return s.replica.Load().served().Has(p) })
 			s.expectAll()
-		})
+		}))
 	}
 }
 
@@ -72,6 +73,10 @@ func TestAStoreKnowsTheTermsThatItHasCrossed(t *testing.T) {
 
 // The log has yet to hear that the store is back on another disk, which may have the only copy of writes that the log has lost.
 func TestAStoreDoesNotStartOverOnWhatWasMeantForAnEarlierStart(t *testing.T) {
+	simtest.Run(t, testAStoreDoesNotStartOverOnWhatWasMeantForAnEarlierStart)
+}
+
+func testAStoreDoesNotStartOverOnWhatWasMeantForAnEarlierStart(t *testing.T) {
 	r := newRig(t)
 	last := r.churn(10)
 	s := r.startSite("one")[0]

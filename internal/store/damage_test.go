@@ -7,9 +7,12 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"holdout/internal/lab/simtest"
 )
 
 func TestDamageIsNeverServedAndIsRepaired(t *testing.T) {
+	t.Parallel()
 	damages := map[string]struct {
 		file   string
 		change func([]byte) []byte
@@ -20,7 +23,7 @@ func TestDamageIsNeverServedAndIsRepaired(t *testing.T) {
 		"a missing manifest":       {"MANIFEST", func([]byte) []byte { return nil }},
 	}
 	for name, damage := range damages {
-		t.Run(name, func(t *testing.T) {
+		t.Run(name, simtest.Subtest(func(t *testing.T) {
 			r := newRig(t)
 			r.churn(200)
 			s := r.start("one/store-0")
@@ -41,7 +44,7 @@ func TestDamageIsNeverServedAndIsRepaired(t *testing.T) {
 			}
 			r.startSite("two")
 			s.expectAll()
-		})
+		}))
 	}
 }
 
@@ -63,6 +66,7 @@ func rewrite(t *testing.T, files vfs.FS, path string, change func([]byte) []byte
 	files.Rename(path+".new", path)
 }
 
+// It runs on the real clock, so that a table can be deleted while the patrol reads it.
 func TestDamageThatNobodyReadsIsFound(t *testing.T) {
 	for name, change := range map[string]func([]byte) []byte{
 		"a flipped bit":   func(b []byte) []byte { b[len(b)/3] ^= 1; return b },

@@ -10,6 +10,7 @@ import (
 
 	"holdout/internal/cluster"
 	"holdout/internal/engine"
+	"holdout/internal/lab/simtest"
 	"holdout/internal/wire"
 )
 
@@ -79,8 +80,9 @@ func (s *running) indexEntries() (n int) {
 }
 
 func TestNomineesAreWhatIsDueNow(t *testing.T) {
+	t.Parallel()
 	for name, keep := range map[string]time.Duration{"in the window": time.Hour, "in the index": 0} {
-		t.Run(name, func(t *testing.T) {
+		t.Run(name, simtest.Subtest(func(t *testing.T) {
 			r := newRig(t)
 			r.tuning.keepVersions = keep
 			s := r.start("one/store-0")
@@ -108,11 +110,15 @@ func TestNomineesAreWhatIsDueNow(t *testing.T) {
 
 			write(item) // due before the time that the search has got to
 			s.expectNominees(800, item)
-		})
+		}))
 	}
 }
 
 func TestAFloodStarvesNeitherHoldsNorEachOther(t *testing.T) {
+	simtest.Run(t, testAFloodStarvesNeitherHoldsNorEachOther)
+}
+
+func testAFloodStarvesNeitherHoldsNorEachOther(t *testing.T) {
 	r := newRig(t)
 	s := r.start("one/store-0")
 	var flood []engine.Effect
@@ -133,6 +139,10 @@ func TestAFloodStarvesNeitherHoldsNorEachOther(t *testing.T) {
 }
 
 func TestStaleEntriesGoThoughNobodyAsks(t *testing.T) {
+	simtest.Run(t, testStaleEntriesGoThoughNobodyAsks)
+}
+
+func testStaleEntriesGoThoughNobodyAsks(t *testing.T) {
 	r := newRig(t)
 	s := r.start("one/store-0")
 	const n = 16*sliceEntries + 10

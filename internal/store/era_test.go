@@ -7,6 +7,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
+	"holdout/internal/lab/simtest"
 	"holdout/internal/voting"
 	"holdout/internal/wire"
 )
@@ -18,7 +19,10 @@ func (r *rig) recoverAt(end voting.Position) {
 }
 
 func TestAStoreAheadOfARecoveryIsSetAsideBeforeItAnswers(t *testing.T) {
-	t.Parallel()
+	simtest.Run(t, testAStoreAheadOfARecoveryIsSetAsideBeforeItAnswers)
+}
+
+func testAStoreAheadOfARecoveryIsSetAsideBeforeItAnswers(t *testing.T) {
 	r := newRig(t)
 	r.churn(20)
 	s := r.start("one/store-0")
@@ -45,7 +49,10 @@ func TestAStoreAheadOfARecoveryIsSetAsideBeforeItAnswers(t *testing.T) {
 }
 
 func TestPiecesFromBeyondARecoveryAreDropped(t *testing.T) {
-	t.Parallel()
+	simtest.Run(t, testPiecesFromBeyondARecoveryAreDropped)
+}
+
+func testPiecesFromBeyondARecoveryAreDropped(t *testing.T) {
 	r := newRig(t)
 	last := r.churn(20)
 	s := r.start("one/store-0")
@@ -64,7 +71,10 @@ func TestPiecesFromBeyondARecoveryAreDropped(t *testing.T) {
 
 // The store had seen the hold expire, and cleared it from its index, but crashed before it had saved that entry.
 func TestAHoldWhoseExpiryARecoveryGaveUpComesDueAgain(t *testing.T) {
-	t.Parallel()
+	simtest.Run(t, testAHoldWhoseExpiryARecoveryGaveUpComesDueAgain)
+}
+
+func testAHoldWhoseExpiryARecoveryGaveUpComesDueAgain(t *testing.T) {
 	r := newRig(t)
 	hold := idEffect(1, timeAt(1), true)
 	at := r.add(hold)

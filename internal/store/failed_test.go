@@ -10,6 +10,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"holdout/internal/lab/simtest"
 	"holdout/internal/store/ids"
 )
 
@@ -43,6 +44,7 @@ func (f *brieflyFile) Write(data []byte) (int, error) {
 }
 
 // The writer must not go on with the archive, and have Pebble flush a manifest that vouches for the torn blocks.
+// It runs on the real clock, because its disk sleeps while the writer waits for a mutex.
 func TestAFailedAppendDuringAMoveDamagesNothing(t *testing.T) {
 	for try := range 4 { // it takes a flush that is due just then
 		t.Run("", func(t *testing.T) {
@@ -75,6 +77,7 @@ func TestAFailedAppendDuringAMoveDamagesNothing(t *testing.T) {
 	}
 }
 
+// It runs on the real clock, because its disk sleeps while the writer waits for a mutex.
 func TestNoCommitFollowsOneThatFailed(t *testing.T) {
 	r := newRig(t)
 	disk := &briefly{FS: vfs.NewMem(), anyWriter: true}
@@ -92,6 +95,10 @@ func TestNoCommitFollowsOneThatFailed(t *testing.T) {
 // Server.fail marks the replica as condemned, and only then wakes Run, which stops the applier. An applier that gets a turn
 // in between must not take the mark for damage. Here Run is left out, so that it always gets one.
 func TestAFailedDiskBeginsNoRebuild(t *testing.T) {
+	simtest.Run(t, testAFailedDiskBeginsNoRebuild)
+}
+
+func testAFailedDiskBeginsNoRebuild(t *testing.T) {
 	r := newRig(t)
 	r.churn(50)
 	r.startSite("two")

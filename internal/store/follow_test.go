@@ -12,15 +12,18 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
-	"holdout/internal/clock"
 	"holdout/internal/cluster"
-	"holdout/internal/process"
+	"holdout/internal/lab/simtest"
 	"holdout/internal/storage/backupfile"
 	"holdout/internal/voting"
 	"holdout/internal/wire"
 )
 
 func TestRepeatsAndGapsChangeNothing(t *testing.T) {
+	simtest.Run(t, testRepeatsAndGapsChangeNothing)
+}
+
+func testRepeatsAndGapsChangeNothing(t *testing.T) {
 	r := newRig(t)
 	r.log("one").silent.Store(true)
 	s := r.start("one/store-0")
@@ -36,6 +39,10 @@ func TestRepeatsAndGapsChangeNothing(t *testing.T) {
 }
 
 func TestTimeStandsStillAtAnEntryOfTheVotingCore(t *testing.T) {
+	simtest.Run(t, testTimeStandsStillAtAnEntryOfTheVotingCore)
+}
+
+func testTimeStandsStillAtAnEntryOfTheVotingCore(t *testing.T) {
 	r := newRig(t)
 	last := r.churn(3)
 	r.entries = append(r.entries, wire.Applied{Position: voting.Position{Term: 3, Index: last + 1}})
@@ -47,6 +54,10 @@ func TestTimeStandsStillAtAnEntryOfTheVotingCore(t *testing.T) {
 }
 
 func TestAStoreAheadOfItsRolledBackLogGoesOnServing(t *testing.T) {
+	simtest.Run(t, testAStoreAheadOfItsRolledBackLogGoesOnServing)
+}
+
+func testAStoreAheadOfItsRolledBackLogGoesOnServing(t *testing.T) {
 	r := newRig(t)
 	r.churn(10)
 	r.term++
@@ -63,6 +74,7 @@ func TestAStoreAheadOfItsRolledBackLogGoesOnServing(t *testing.T) {
 	}
 }
 
+// It runs on the real clock, so that the power can fail in the middle of a write or a flush.
 func TestACrashLeavesOnePositionAndAllThatWasReportedFlushed(t *testing.T) {
 	r := newRig(t)
 	s, random := r.start("one/store-0"), rand.New(rand.NewPCG(3, 4))
@@ -74,7 +86,7 @@ func TestACrashLeavesOnePositionAndAllThatWasReportedFlushed(t *testing.T) {
 		}
 		s.log.silent.Store(true)
 		flushed := s.report().Flushed
-		left := s.shelf.files.(*vfs.MemFS).CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: round % 2 * 50, RNG: random})
+		left := s.memoryDisk().CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: round % 2 * 50, RNG: random})
 		s.crash()
 
 		s = s.restartOn(left)
@@ -91,6 +103,10 @@ func TestACrashLeavesOnePositionAndAllThatWasReportedFlushed(t *testing.T) {
 }
 
 func TestNothingIsReportedFlushedBeforeItIsSynced(t *testing.T) {
+	simtest.Run(t, testNothingIsReportedFlushedBeforeItIsSynced)
+}
+
+func testNothingIsReportedFlushedBeforeItIsSynced(t *testing.T) {
 	r := newRig(t)
 	var stalled atomic.Bool
 	blocked, release := make(chan struct{}, 1), make(chan struct{})
@@ -123,6 +139,10 @@ func isSync(op errorfs.Op) bool {
 }
 
 func TestAStopSavesEverything(t *testing.T) {
+	simtest.Run(t, testAStopSavesEverything)
+}
+
+func testAStopSavesEverything(t *testing.T) {
 	r := newRig(t)
 	r.tuning.keepVersions = time.Hour
 	s := r.start("one/store-0")
@@ -131,9 +151,10 @@ func TestAStopSavesEverything(t *testing.T) {
 	if err := s.stop(); err != nil {
 		t.Fatal(err)
 	}
-	s.restartOn(s.shelf.files.(*vfs.MemFS).CrashClone(vfs.CrashCloneCfg{})).expectAll()
+	s.restartOn(s.memoryDisk().CrashClone(vfs.CrashCloneCfg{})).expectAll()
 }
 
+// It runs on the real clock, because Pebble retries a failed flush without a pause.
 func TestAFailingDiskStopsTheProcess(t *testing.T) {
 	faults := map[string]func(errorfs.Op) bool{
 		"writing a table":      func(op errorfs.Op) bool { return op.Kind == errorfs.OpFileWrite && strings.HasSuffix(op.Path, ".sst") },
@@ -166,12 +187,16 @@ func TestAFailingDiskStopsTheProcess(t *testing.T) {
 }
 
 func TestOpenRefuses(t *testing.T) {
+	simtest.Run(t, testOpenRefuses)
+}
+
+func testOpenRefuses(t *testing.T) {
 	r := newRig(t)
 	s := r.start("two/store-0")
 	if err := s.stop(); err != nil {
 		t.Fatal(err)
 	}
-	config := process.Config{Layout: cluster.NewLive(r.cluster), Self: s.self, Dir: s.dir, Clock: clock.System(), Logger: r.logger(s.self)}
+	config := r.config(s.self, s.dir)
 
 	unreadable := errorfs.Wrap(s.shelf.files, errorfs.InjectorFunc(func(errorfs.Op) error { return syscall.EIO }))
 	if _, err := open(config, unreadable, r.tuning); !errors.Is(err, syscall.EIO) {
@@ -188,9 +213,13 @@ func TestOpenRefuses(t *testing.T) {
 }
 
 func TestARestoreRefusesTooLittleMemory(t *testing.T) {
+	simtest.Run(t, testARestoreRefusesTooLittleMemory)
+}
+
+func testARestoreRefusesTooLittleMemory(t *testing.T) {
 	r := newRig(t)
 	r.cluster.RestoredFrom, r.cluster.Settings.StoreMemoryBytes = "backup", 512<<10
-	config := process.Config{Layout: cluster.NewLive(r.cluster), Self: "one/store-0", Dir: t.TempDir(), Clock: clock.System(), Logger: r.logger("one/store-0")}
+	config := r.config("one/store-0", t.TempDir())
 	if err := Restore(t.Context(), config, &backupfile.Backup{Manifest: backupfile.Manifest{Format: r.cluster.Format, HashSecret: cluster.KnownSecret, ID: "backup", ClusterID: "another"}}); err == nil || !strings.Contains(err.Error(), "store_memory") {
 		t.Error(err)
 	}

@@ -10,10 +10,10 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"holdout/internal/clock"
 	"holdout/internal/cluster"
 	"holdout/internal/codec"
 	"holdout/internal/engine"
+	"holdout/internal/lab/simtest"
 	"holdout/internal/voting"
 	"holdout/internal/wire"
 )
@@ -136,7 +136,7 @@ func openOnly(t testing.TB, files vfs.FS) (*replica, error) {
 	return openReplica(environment{
 		secret: cluster.KnownSecret,
 		shelf:  shelf{files: files, root: "/"}, budget: divide(minMemoryBytes), tuning: defaultTuning,
-		clock: clock.System(), log: slog.New(slog.DiscardHandler), stop: func(err error) { t.Error(err) },
+		clock: simtest.Clock(), log: slog.New(slog.DiscardHandler), stop: func(err error) { t.Error(err) },
 	}, mark{}, holdingAll(0, owned))
 }
 

@@ -14,6 +14,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"holdout/internal/cluster"
+	"holdout/internal/lab/simtest"
 	"holdout/internal/storage/datadir"
 	"holdout/internal/wire"
 )
@@ -43,7 +44,7 @@ func newLastCopy(t *testing.T) *lastCopy {
 	if err := s.stop(); err != nil {
 		t.Fatal(err)
 	}
-	disk := s.shelf.files.(*vfs.MemFS)
+	disk := s.memoryDisk().MemFS
 	l.tuning.patrolRest = time.Millisecond
 	return &lastCopy{l, s, disk, contents(disk, s.shelf.current())}
 }
@@ -124,7 +125,10 @@ func harms(whole []byte, places int) map[string][]byte {
 // Each file is removed, cut short and flipped, where the log has nothing that the store had flushed. The store answers rightly, as it
 // must if the file held no data of its own. Or it refuses, deletes no data, and is whole again once the file is put back.
 func TestNoDamageToAFileOfTheLastCopyCostsAnother(t *testing.T) {
-	t.Parallel()
+	simtest.Run(t, testNoDamageToAFileOfTheLastCopyCostsAnother)
+}
+
+func testNoDamageToAFileOfTheLastCopyCostsAnother(t *testing.T) {
 	c := newLastCopy(t)
 	c.trim("one")
 	for _, name := range slices.Sorted(maps.Keys(c.files)) {
@@ -181,7 +185,10 @@ func TestNoDamageToAFileOfTheLastCopyCostsAnother(t *testing.T) {
 }
 
 func TestWhatTheLogCanBringBackIsMadeAgain(t *testing.T) {
-	t.Parallel()
+	simtest.Run(t, testWhatTheLogCanBringBackIsMadeAgain)
+}
+
+func testWhatTheLogCanBringBackIsMadeAgain(t *testing.T) {
 	r := newRig(t)
 	s := r.start("one/store-0")
 	early := r.churn(20)
@@ -204,7 +211,10 @@ func TestWhatTheLogCanBringBackIsMadeAgain(t *testing.T) {
 
 // The log has gone back to an old disk, and only the damaged store knows of what came later.
 func TestADamagedStoreIsNotMadeAgainFromALogThatHasGoneBack(t *testing.T) {
-	t.Parallel()
+	simtest.Run(t, testADamagedStoreIsNotMadeAgainFromALogThatHasGoneBack)
+}
+
+func testADamagedStoreIsNotMadeAgainFromALogThatHasGoneBack(t *testing.T) {
 	r := newRig(t)
 	s := r.start("one/store-0")
 	early := r.churn(20)
@@ -234,7 +244,10 @@ func TestADamagedStoreIsNotMadeAgainFromALogThatHasGoneBack(t *testing.T) {
 }
 
 func TestADamagedStoreGoesBackToAnOutdatedPeerOnlyIfItsLogHasTheRest(t *testing.T) {
-	t.Parallel()
+	simtest.Run(t, testADamagedStoreGoesBackToAnOutdatedPeerOnlyIfItsLogHasTheRest)
+}
+
+func testADamagedStoreGoesBackToAnOutdatedPeerOnlyIfItsLogHasTheRest(t *testing.T) {
 	r := newRig(t)
 	early := r.churn(20)
 	r.startSite("two")
@@ -259,7 +272,10 @@ func TestADamagedStoreGoesBackToAnOutdatedPeerOnlyIfItsLogHasTheRest(t *testing.
 }
 
 func TestADamagedIndexIsMadeAgainWhileTheStoreRuns(t *testing.T) {
-	t.Parallel()
+	simtest.Run(t, testADamagedIndexIsMadeAgainWhileTheStoreRuns)
+}
+
+func testADamagedIndexIsMadeAgainWhileTheStoreRuns(t *testing.T) {
 	c := newLastCopy(t)
 	c.trim("one")
 	s := c.stopped.restartOn(c.disk)
@@ -270,7 +286,10 @@ func TestADamagedIndexIsMadeAgainWhileTheStoreRuns(t *testing.T) {
 }
 
 func TestAStoreThatItsLogLeftBehindStillSupplies(t *testing.T) {
-	t.Parallel()
+	simtest.Run(t, testAStoreThatItsLogLeftBehindStillSupplies)
+}
+
+func testAStoreThatItsLogLeftBehindStillSupplies(t *testing.T) {
 	r := newRig(t)
 	r.churn(100)
 	s := r.start("one/store-0")
@@ -288,7 +307,10 @@ func TestAStoreThatItsLogLeftBehindStillSupplies(t *testing.T) {
 
 // The only source of a rebuild loses its disk midway. What the store had before, and the source's log, make a whole.
 func TestTheDatabaseThatARebuildReplacesStillSupplies(t *testing.T) {
-	t.Parallel()
+	simtest.Run(t, testTheDatabaseThatARebuildReplacesStillSupplies)
+}
+
+func testTheDatabaseThatARebuildReplacesStillSupplies(t *testing.T) {
 	r := newRig(t)
 	r.tuning.copyStall = time.Second
 	link := r.meddle(midWay/2, func([]byte) verdict { return swallow })
@@ -313,7 +335,10 @@ func TestTheDatabaseThatARebuildReplacesStillSupplies(t *testing.T) {
 }
 
 func TestADatabaseOfAnotherHistoryIsKeptForGood(t *testing.T) {
-	t.Parallel()
+	simtest.Run(t, testADatabaseOfAnotherHistoryIsKeptForGood)
+}
+
+func testADatabaseOfAnotherHistoryIsKeptForGood(t *testing.T) {
 	r := newRig(t)
 	r.churn(50)
 	s := r.start("one/store-0")
@@ -329,7 +354,10 @@ func TestADatabaseOfAnotherHistoryIsKeptForGood(t *testing.T) {
 
 // A store that was drained while it was down has left the cluster, but its database can stand in for its successor's.
 func TestADrainedStoresDatabaseCanBeGivenToItsSuccessor(t *testing.T) {
-	t.Parallel()
+	simtest.Run(t, testADrainedStoresDatabaseCanBeGivenToItsSuccessor)
+}
+
+func testADrainedStoresDatabaseCanBeGivenToItsSuccessor(t *testing.T) {
 	r := newRig(t)
 	r.churn(50)
 	drained := r.start("two/store-0")

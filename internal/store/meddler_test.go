@@ -2,6 +2,8 @@ package store
 
 import (
 	"bufio"
+	"context"
+	"fmt"
 	"io"
 	"net"
 	"net/http"
@@ -9,6 +11,8 @@ import (
 	"sync/atomic"
 
 	"holdout/internal/cluster"
+	"holdout/internal/lab/ports"
+	"holdout/internal/process"
 )
 
 // midWay is more bytes than any stream but a copy carries, and a fraction of a copy.
@@ -33,7 +37,8 @@ const (
 )
 
 func (r *rig) meddle(after int, fault func(data []byte) verdict) *meddler {
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	host := r.env.Config(r.cluster, "one/proxy")
+	listener, err := host.Listen(fmt.Sprint("127.0.0.1:", r.env.FirstPort+ports.Count-1))
 	if err != nil {
 		r.Fatal(err)
 	}
@@ -49,20 +54,20 @@ func (r *rig) meddle(after int, fault func(data []byte) verdict) *meddler {
 			if err != nil {
 				return
 			}
-			go m.relay(client)
+			go m.relay(r.Context(), host, client)
 		}
 	}()
 	return m
 }
 
-func (m *meddler) relay(client net.Conn) {
+func (m *meddler) relay(ctx context.Context, host process.Sockets, client net.Conn) {
 	defer client.Close()
 	fromClient := bufio.NewReader(client)
 	request, err := http.ReadRequest(fromClient)
 	if err != nil {
 		return
 	}
-	server, err := net.Dial("tcp", request.Host)
+	server, err := host.Dial(ctx, request.Host)
 	if err != nil {
 		return
 	}

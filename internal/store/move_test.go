@@ -12,6 +12,7 @@ import (
 
 	"holdout/internal/cluster"
 	"holdout/internal/engine"
+	"holdout/internal/lab/simtest"
 	"holdout/internal/store/ids"
 	"holdout/internal/wire"
 )
@@ -49,7 +50,10 @@ func (s *running) awaitPlaced() {
 }
 
 func TestAMoveIsThrottledShowsProgressAndGoesOnAfterACrash(t *testing.T) {
-	t.Parallel()
+	simtest.Run(t, testAMoveIsThrottledShowsProgressAndGoesOnAfterACrash)
+}
+
+func testAMoveIsThrottledShowsProgressAndGoesOnAfterACrash(t *testing.T) {
 	l := newLedger(t, 0, time.Hour)
 	const rate, moved = 400_000, cluster.Partition(0)
 	l.cluster.MoveRate = rate
@@ -99,7 +103,10 @@ func TestAMoveIsThrottledShowsProgressAndGoesOnAfterACrash(t *testing.T) {
 }
 
 func TestARecordMovesThoughItTakesLongerThanASilentSourceIsWaitedFor(t *testing.T) {
-	t.Parallel()
+	simtest.Run(t, testARecordMovesThoughItTakesLongerThanASilentSourceIsWaitedFor)
+}
+
+func testARecordMovesThoughItTakesLongerThanASilentSourceIsWaitedFor(t *testing.T) {
 	r := newRig(t)
 	const moved = cluster.Partition(0)
 	r.cluster.MoveRate, r.tuning.copyStall = engine.MaxValueBytes, 700*time.Millisecond
@@ -112,7 +119,10 @@ func TestARecordMovesThoughItTakesLongerThanASilentSourceIsWaitedFor(t *testing.
 }
 
 func TestAFeedThatLacksAPartitionIsNotTaken(t *testing.T) {
-	t.Parallel()
+	simtest.Run(t, testAFeedThatLacksAPartitionIsNotTaken)
+}
+
+func testAFeedThatLacksAPartitionIsNotTaken(t *testing.T) {
 	r := newRig(t)
 	r.churn(5)
 	stores := r.startSite("two")
@@ -127,7 +137,10 @@ func TestAFeedThatLacksAPartitionIsNotTaken(t *testing.T) {
 }
 
 func TestADroppedPartitionLingersIsThenRefusedAndFreesTheDisk(t *testing.T) {
-	t.Parallel()
+	simtest.Run(t, testADroppedPartitionLingersIsThenRefusedAndFreesTheDisk)
+}
+
+func testADroppedPartitionLingersIsThenRefusedAndFreesTheDisk(t *testing.T) {
 	l := newLedger(t, 12_000, time.Hour)
 	l.tuning.linger = time.Hour
 	l.churn(200)
@@ -160,7 +173,10 @@ func TestADroppedPartitionLingersIsThenRefusedAndFreesTheDisk(t *testing.T) {
 }
 
 func TestAnOlderLayoutTakesNothingAway(t *testing.T) {
-	t.Parallel()
+	simtest.Run(t, testAnOlderLayoutTakesNothingAway)
+}
+
+func testAnOlderLayoutTakesNothingAway(t *testing.T) {
 	r := newRig(t)
 	r.tuning.linger = 0
 	r.churn(20)
@@ -181,7 +197,10 @@ func TestAnOlderLayoutTakesNothingAway(t *testing.T) {
 }
 
 func TestAStoreWithNoPartitionsJoinsBehindATrimmedLog(t *testing.T) {
-	t.Parallel()
+	simtest.Run(t, testAStoreWithNoPartitionsJoinsBehindATrimmedLog)
+}
+
+func testAStoreWithNoPartitionsJoinsBehindATrimmedLog(t *testing.T) {
 	r := newRig(t)
 	r.churn(50)
 	r.place("two/store-0", cluster.AllPartitions())
@@ -196,7 +215,10 @@ func TestAStoreWithNoPartitionsJoinsBehindATrimmedLog(t *testing.T) {
 }
 
 func TestACondemnedPartitionIsFetchedAfreshFromTheNamedPeer(t *testing.T) {
-	t.Parallel()
+	simtest.Run(t, testACondemnedPartitionIsFetchedAfreshFromTheNamedPeer)
+}
+
+func testACondemnedPartitionIsFetchedAfreshFromTheNamedPeer(t *testing.T) {
 	l := newLedger(t, 3000, time.Hour)
 	l.tuning.fetchWait = 10 * time.Millisecond
 	l.churnSmall(100)
@@ -242,7 +264,10 @@ func TestACondemnedPartitionIsFetchedAfreshFromTheNamedPeer(t *testing.T) {
 }
 
 func TestARebuildUsesEveryPeerAndLeavesASlowOneBehind(t *testing.T) {
-	t.Parallel()
+	simtest.Run(t, testARebuildUsesEveryPeerAndLeavesASlowOneBehind)
+}
+
+func testARebuildUsesEveryPeerAndLeavesASlowOneBehind(t *testing.T) {
 	r := newRig(t)
 	r.tuning.copyRound, r.tuning.copyStall = 500*time.Millisecond, time.Hour
 	m := r.meddle(10_000, func([]byte) verdict { return swallow })
@@ -260,7 +285,10 @@ func TestARebuildUsesEveryPeerAndLeavesASlowOneBehind(t *testing.T) {
 
 // The source's records are from before some entries that the receiver has long applied.
 func TestALatePieceUndoesNothingThatTheLogHasDone(t *testing.T) {
-	t.Parallel()
+	simtest.Run(t, testALatePieceUndoesNothingThatTheLogHasDone)
+}
+
+func testALatePieceUndoesNothingThatTheLogHasDone(t *testing.T) {
 	l := newLedger(t, 3000, time.Hour)
 	l.churn(50)
 	l.trade(10, 200)
@@ -280,7 +308,10 @@ func TestALatePieceUndoesNothingThatTheLogHasDone(t *testing.T) {
 // A source leaves out the ids that came after the receiver began to follow the log.
 // Those that it has itself copied since then are not among them.
 func TestASourceThatHasJustGotAPartitionSendsAllItsIDs(t *testing.T) {
-	t.Parallel()
+	simtest.Run(t, testASourceThatHasJustGotAPartitionSendsAllItsIDs)
+}
+
+func testASourceThatHasJustGotAPartitionSendsAllItsIDs(t *testing.T) {
 	l := newLedger(t, 3000, time.Hour)
 	l.trade(10, 200)
 	moved := partitionRange(0, 16)
@@ -299,7 +330,10 @@ func TestASourceThatHasJustGotAPartitionSendsAllItsIDs(t *testing.T) {
 }
 
 func TestACopyFromTheLeadersSiteMakesWayForTheLog(t *testing.T) {
-	t.Parallel()
+	simtest.Run(t, testACopyFromTheLeadersSiteMakesWayForTheLog)
+}
+
+func testACopyFromTheLeadersSiteMakesWayForTheLog(t *testing.T) {
 	r := newRig(t)
 	r.tuning.copyRound, r.cluster.MoveRate = 100*time.Millisecond, 1000 // a busy source keeps to that rate
 	r.log("two").end.Store(uint64(r.churn(20)))

@@ -103,7 +103,7 @@ func (s *shuffle) crash(i int) {
 	if halfWay(report) {
 		s.midWay++
 	}
-	left := store.shelf.files.(*vfs.MemFS).CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: s.dice.IntN(2) * 50, RNG: s.dice})
+	left := store.memoryDisk().CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: s.dice.IntN(2) * 50, RNG: s.dice})
 	store.stop()
 	server := s.openOn(store.self, store.dir, left)
 	for p := range report.Durable.Intersect(store.owned()).Intersect(partitionRange(0, shuffled)).All() {
@@ -137,6 +137,7 @@ func (s *shuffle) expectDues(store *running) {
 	}
 }
 
+// It runs on the real clock, so that reads and crashes can come in the middle of a write or a flush.
 func TestMovesAreExactAtEveryPositionAndAfterEveryCrash(t *testing.T) {
 	t.Parallel()
 	for seed := range *moveSeeds {

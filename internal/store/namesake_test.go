@@ -13,12 +13,16 @@ import (
 	"holdout/internal/cluster"
 	"holdout/internal/engine"
 	"holdout/internal/lab/known"
+	"holdout/internal/lab/simtest"
 	"holdout/internal/wire"
 )
 
 // The stores of a site have other partitions, in files of the same names.
 func TestAnotherStoresFileOfIDsIsDamage(t *testing.T) {
-	t.Parallel()
+	simtest.Run(t, testAnotherStoresFileOfIDsIsDamage)
+}
+
+func testAnotherStoresFileOfIDsIsDamage(t *testing.T) {
 	l := newLedger(t, 200, time.Hour)
 	l.trade(1, 200)
 	stores := l.startSite("two")

@@ -10,12 +10,17 @@ import (
 	"time"
 
 	"holdout/internal/clock"
+	"holdout/internal/lab/simtest"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 )
 
 func TestACompactionThatIsCalledOffDoesNoHarm(t *testing.T) {
+	simtest.Run(t, testACompactionThatIsCalledOffDoesNoHarm)
+}
+
+func testACompactionThatIsCalledOffDoesNoHarm(t *testing.T) {
 	r := newRig(t)
 	s := r.start("one/store-0")
 	for range 3 {

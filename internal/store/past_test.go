@@ -15,6 +15,7 @@ import (
 
 	"holdout/internal/engine"
 	"holdout/internal/lab/known"
+	"holdout/internal/lab/simtest"
 	"holdout/internal/storage/backupfile"
 	"holdout/internal/storage/datadir"
 	"holdout/internal/voting"
@@ -41,8 +42,7 @@ func (l *ledger) momentAt(at voting.Index) backupfile.Moment {
 func TestAnOrderIsVoidIfAnEraOfItsNumberEndsElsewhere(t *testing.T) {
 	t.Parallel()
 	for _, staged := range []bool{true, false} {
-		t.Run("", func(t *testing.T) {
-			t.Parallel()
+		t.Run("", simtest.Subtest(func(t *testing.T) {
 			l := newLedger(t, 500, time.Hour)
 			stores := l.crashedApart()
 			s, had := stores[0], l.last()
@@ -62,7 +62,7 @@ func TestAnOrderIsVoidIfAnEraOfItsNumberEndsElsewhere(t *testing.T) {
 				t.Fatalf("it had index %d, and starts at %v", had, s.Status().Applied)
 			}
 			s.expectStateAt(had)
-		})
+		}))
 	}
 }
 
@@ -70,8 +70,7 @@ func TestAnOrderIsVoidIfAnEraOfItsNumberEndsElsewhere(t *testing.T) {
 func TestAFileThatOnlyACheckpointHasIsReadBeforeTheDataMakesWayForIt(t *testing.T) {
 	t.Parallel()
 	for _, suffix := range []string{".sst", ".records"} {
-		t.Run(suffix, func(t *testing.T) {
-			t.Parallel()
+		t.Run(suffix, simtest.Subtest(func(t *testing.T) {
 			l := newLedger(t, 5000, time.Hour)
 			var effects []engine.Effect
 			for i := range 200 {
@@ -107,7 +106,7 @@ func TestAFileThatOnlyACheckpointHasIsReadBeforeTheDataMakesWayForIt(t *testing.
 			if err := since.replayOn(t.Context(), draft, &r.past, c, order); !errors.Is(err, errDamaged) {
 				t.Fatalf("with %s damaged, going back gives %v", victim, err)
 			}
-		})
+		}))
 	}
 }
 
@@ -145,7 +144,10 @@ func (d *linkedDisk) GetDiskUsage(string) (vfs.DiskUsage, error) {
 
 // The redo log has taken the room that the first compaction needed.
 func TestDeletionsGiveAStoreItsRoomBackOnceItsPastHasGone(t *testing.T) {
-	t.Parallel()
+	simtest.Run(t, testDeletionsGiveAStoreItsRoomBackOnceItsPastHasGone)
+}
+
+func testDeletionsGiveAStoreItsRoomBackOnceItsPastHasGone(t *testing.T) {
 	r := newRig(t)
 	r.tuning.flushEvery = 400 * time.Millisecond
 	disk := &linkedDisk{FS: vfs.NewMem(), root: t.TempDir()}
@@ -182,7 +184,10 @@ func TestThePastOfADatabaseThatIsSetAsideMakesRoomForTheCopy(t *testing.T) {
 }
 
 func TestGoingBackOnAFullDiskFailsAtOnceAndCanBeTriedAgain(t *testing.T) {
-	t.Parallel()
+	simtest.Run(t, testGoingBackOnAFullDiskFailsAtOnceAndCanBeTriedAgain)
+}
+
+func testGoingBackOnAFullDiskFailsAtOnceAndCanBeTriedAgain(t *testing.T) {
 	l := newLedger(t, 0, time.Hour)
 	l.cluster.Settings.StoreMemoryBytes = minMemoryBytes
 	disk := &draftDisk{FS: vfs.NewMem()}
@@ -226,8 +231,7 @@ func (d *draftDisk) GetDiskUsage(path string) (vfs.DiskUsage, error) {
 func TestOnARealDiskNeitherAStageNorTheDataChangesTheOthersFiles(t *testing.T) {
 	t.Parallel()
 	for _, copied := range []bool{false, true} {
-		t.Run("", func(t *testing.T) {
-			t.Parallel()
+		t.Run("", simtest.Subtest(func(t *testing.T) {
 			l := newLedger(t, 2000, time.Hour)
 			l.work(3)
 			stores := []*running{l.startOn("two/store-0", t.TempDir(), vfs.Default), l.start("two/store-1")}
@@ -276,7 +280,7 @@ func TestOnARealDiskNeitherAStageNorTheDataChangesTheOthersFiles(t *testing.T) {
 			l.restartLog("two")
 			s = l.startOn(s.self, dir, vfs.Default)
 			expect(l.last())
-		})
+		}))
 	}
 }
 
@@ -286,7 +290,10 @@ func (linklessDisk) Link(string, string) error { return syscall.EPERM }
 
 // A disk without hard links stands for every way in which a store can be without its past.
 func TestStoresThatCrashApartWithNoPastCanBeRecovered(t *testing.T) {
-	t.Parallel()
+	simtest.Run(t, testStoresThatCrashApartWithNoPastCanBeRecovered)
+}
+
+func testStoresThatCrashApartWithNoPastCanBeRecovered(t *testing.T) {
 	l := newLedger(t, 500, time.Hour)
 	l.work(2)
 	stores := []*running{l.startOn("two/store-0", t.TempDir(), linklessDisk{vfs.NewMem()}), l.start("two/store-1")}
@@ -305,7 +312,10 @@ func TestStoresThatCrashApartWithNoPastCanBeRecovered(t *testing.T) {
 
 // A recovery may count on the old holder, and take the successor back to before it had the partition.
 func TestAStoreHandsNothingOnWhileItsLogIsAway(t *testing.T) {
-	t.Parallel()
+	simtest.Run(t, testAStoreHandsNothingOnWhileItsLogIsAway)
+}
+
+func testAStoreHandsNothingOnWhileItsLogIsAway(t *testing.T) {
 	l := newLedger(t, 500, time.Hour)
 	l.tuning.linger = time.Hour // or until it restarts
 	l.work(2)

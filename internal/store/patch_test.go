@@ -17,6 +17,7 @@ import (
 	"holdout/internal/engine"
 	"holdout/internal/format"
 	"holdout/internal/lab/known"
+	"holdout/internal/lab/simtest"
 	"holdout/internal/wire"
 )
 
@@ -209,13 +210,12 @@ func TestCopiesThatAreDamagedInOnePartitionArePatchedTogether(t *testing.T) {
 			if testing.Short() && (name != "records and ids" || reaching != "one") {
 				continue
 			}
-			t.Run(fmt.Sprint(name, ", by the log of ", reaching), func(t *testing.T) {
-				t.Parallel()
+			t.Run(fmt.Sprint(name, ", by the log of ", reaching), simtest.Subtest(func(t *testing.T) {
 				c := newPatchable(t, reaching, format.Second)
 				harm(c)
 				c.start(func(disk *vfs.MemFS) vfs.FS { return snugDisk{disk} })
 				c.expectWhole()
-			})
+			}))
 		}
 	}
 }
@@ -252,13 +252,12 @@ func TestWhatMayBeLostInBothCopiesIsNotPatchedOver(t *testing.T) {
 		if testing.Short() && name != "one id" {
 			continue
 		}
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
+		t.Run(name, simtest.Subtest(func(t *testing.T) {
 			c := newPatchable(t, "one", test.active)
 			test.harm(c)
 			c.start(func(disk *vfs.MemFS) vfs.FS { return disk })
 			c.expectRefusal(test.refusal)
-		})
+		}))
 	}
 }
 
@@ -287,8 +286,7 @@ func TestCopiesThatHaveEverythingBetweenThemButCannotShowIt(t *testing.T) {
 		if testing.Short() && name != "a table, and the MANIFEST" {
 			continue
 		}
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
+		t.Run(name, simtest.Subtest(func(t *testing.T) {
 			c := newPatchable(t, "one", format.Second)
 			harm(c)
 			c.start(func(disk *vfs.MemFS) vfs.FS { return disk })
@@ -308,7 +306,7 @@ func TestCopiesThatHaveEverythingBetweenThemButCannotShowIt(t *testing.T) {
 				c.stores[1].expectRefusal()
 			}
 			known.Bug(t, "two-damaged-copies", "neither serves", seen)
-		})
+		}))
 	}
 }
 

@@ -12,6 +12,7 @@ import (
 
 	"holdout/internal/cluster"
 	"holdout/internal/engine"
+	"holdout/internal/lab/simtest"
 	"holdout/internal/storage/backupfile"
 	"holdout/internal/store/ids"
 	"holdout/internal/wire"
@@ -35,7 +36,10 @@ type closingBuffer struct{ bytes.Buffer }
 func (*closingBuffer) Close() error { return nil }
 
 func TestAPinOutlastsTheWindowAndLetsTheStoreStop(t *testing.T) {
-	t.Parallel()
+	simtest.Run(t, testAPinOutlastsTheWindowAndLetsTheStoreStop)
+}
+
+func testAPinOutlastsTheWindowAndLetsTheStoreStop(t *testing.T) {
 	r := newRig(t)
 	want := r.settleIDs("before", 30, 1)
 	s := r.startSite("one")[0]
@@ -76,7 +80,10 @@ func TestAPinOutlastsTheWindowAndLetsTheStoreStop(t *testing.T) {
 }
 
 func TestCopiesOfDifferentPastsHaveOneDigest(t *testing.T) {
-	t.Parallel()
+	simtest.Run(t, testCopiesOfDifferentPastsHaveOneDigest)
+}
+
+func testCopiesOfDifferentPastsHaveOneDigest(t *testing.T) {
 	r := newRig(t)
 	r.settleIDs("kept", 30, 1)
 	r.settleIDs("lapsing", 10, engine.Uptime(-time.Hour)) // in the history's first second
@@ -104,7 +111,10 @@ func TestCopiesOfDifferentPastsHaveOneDigest(t *testing.T) {
 }
 
 func TestALeavingStoreTellsItsLogAndStillAnswers(t *testing.T) {
-	t.Parallel()
+	simtest.Run(t, testALeavingStoreTellsItsLogAndStillAnswers)
+}
+
+func testALeavingStoreTellsItsLogAndStillAnswers(t *testing.T) {
 	r := newRig(t)
 	r.churn(10)
 	s := r.startSite("one")[0]
@@ -121,7 +131,10 @@ func TestALeavingStoreTellsItsLogAndStillAnswers(t *testing.T) {
 
 // The archive has an id twice after a salvage, or if a move has brought it again.
 func TestABackupHasEachSettledIDOnce(t *testing.T) {
-	t.Parallel()
+	simtest.Run(t, testABackupHasEachSettledIDOnce)
+}
+
+func testABackupHasEachSettledIDOnce(t *testing.T) {
 	r := newRig(t)
 	want := len(r.settleIDs("twice", 5, 1))
 	s := r.startSite("one")[0]

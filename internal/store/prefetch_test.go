@@ -8,10 +8,15 @@ import (
 
 	"holdout/internal/cluster"
 	"holdout/internal/engine"
+	"holdout/internal/lab/simtest"
 	"holdout/internal/wire"
 )
 
 func TestAPrefetchedHoldComesWithTheAccountsThatTheStoreHas(t *testing.T) {
+	simtest.Run(t, testAPrefetchedHoldComesWithTheAccountsThatTheStoreHas)
+}
+
+func testAPrefetchedHoldComesWithTheAccountsThatTheStoreHas(t *testing.T) {
 	r := newRig(t)
 	s := r.start("two/store-0")
 	pick := func(namespace byte, here bool) []byte {

@@ -7,11 +7,16 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"holdout/internal/lab/simtest"
 	"holdout/internal/wire"
 )
 
 // Every write waits for a prefetch, so a flood of reads must not stand before one.
 func TestAPrefetchPassesAFullQueueOfReads(t *testing.T) {
+	simtest.Run(t, testAPrefetchPassesAFullQueueOfReads)
+}
+
+func testAPrefetchPassesAFullQueueOfReads(t *testing.T) {
 	r := newRig(t)
 	s := r.openOn("one/store-0", r.TempDir(), vfs.NewCrashableMem())
 	for range maxQueuedFetches {
@@ -26,6 +31,10 @@ func TestAPrefetchPassesAFullQueueOfReads(t *testing.T) {
 }
 
 func TestReadsKeepAThirdOfAStoreThatPrefetchesWouldFill(t *testing.T) {
+	simtest.Run(t, testReadsKeepAThirdOfAStoreThatPrefetchesWouldFill)
+}
+
+func testReadsKeepAThirdOfAStoreThatPrefetchesWouldFill(t *testing.T) {
 	r := newRig(t)
 	s := r.openOn("one/store-0", r.TempDir(), vfs.NewCrashableMem())
 	for _, readCost := range []time.Duration{100 * time.Microsecond, 10 * time.Millisecond} {
@@ -55,6 +64,10 @@ func TestReadsKeepAThirdOfAStoreThatPrefetchesWouldFill(t *testing.T) {
 }
 
 func TestAStoreIsFullOnlyWhileReadsQueueWithoutABreak(t *testing.T) {
+	simtest.Run(t, testAStoreIsFullOnlyWhileReadsQueueWithoutABreak)
+}
+
+func testAStoreIsFullOnlyWhileReadsQueueWithoutABreak(t *testing.T) {
 	r := newRig(t)
 	s := r.openOn("one/store-0", r.TempDir(), vfs.NewCrashableMem())
 	read := func() { s.admit(&wire.Fetch{ID: rand.Uint64(), Exact: true, ReplyTo: "two/log"}) }

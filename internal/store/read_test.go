@@ -13,11 +13,16 @@ import (
 
 	"holdout/internal/cluster"
 	"holdout/internal/engine"
+	"holdout/internal/lab/simtest"
 	"holdout/internal/voting"
 	"holdout/internal/wire"
 )
 
 func TestAnExactReadGetsOldVersions(t *testing.T) {
+	simtest.Run(t, testAnExactReadGetsOldVersions)
+}
+
+func testAnExactReadGetsOldVersions(t *testing.T) {
 	r := newRig(t)
 	r.tuning.keepVersions = time.Hour
 	s := r.start("one/store-0")
@@ -32,6 +37,10 @@ func TestAnExactReadGetsOldVersions(t *testing.T) {
 }
 
 func TestAReadWaitsForAStoreThatIsBehind(t *testing.T) {
+	simtest.Run(t, testAReadWaitsForAStoreThatIsBehind)
+}
+
+func testAReadWaitsForAStoreThatIsBehind(t *testing.T) {
 	r := newRig(t)
 	r.tuning.fetchWait, r.tuning.keepVersions = time.Hour, time.Hour
 	s := r.start("one/store-0")
@@ -50,6 +59,10 @@ func TestAReadWaitsForAStoreThatIsBehind(t *testing.T) {
 }
 
 func TestReadsThatCannotBeAnsweredFail(t *testing.T) {
+	simtest.Run(t, testReadsThatCannotBeAnsweredFail)
+}
+
+func testReadsThatCannotBeAnsweredFail(t *testing.T) {
 	r := newRig(t)
 	r.tuning.fetchWait = 20 * time.Millisecond
 	s := r.start("two/store-0")
@@ -73,6 +86,7 @@ func TestReadsThatCannotBeAnsweredFail(t *testing.T) {
 
 // The window is far too small for this load, so layers move to Pebble under the
 // readers' feet. An answer may fail then, but never shows another position.
+// It runs on the real clock, so that reads overlap the work of the writer.
 func TestReadsAreExactOrFailWhileTheWindowMoves(t *testing.T) {
 	r := newRig(t)
 	r.cluster.Settings.StoreMemoryBytes = minMemoryBytes
@@ -108,6 +122,10 @@ func TestReadsAreExactOrFailWhileTheWindowMoves(t *testing.T) {
 }
 
 func TestValuesOverTheLimit(t *testing.T) {
+	simtest.Run(t, testValuesOverTheLimit)
+}
+
+func testValuesOverTheLimit(t *testing.T) {
 	r := newRig(t)
 	s := r.start("one/store-0")
 	s.await(r.add(engine.Effect{Key: universe[0], Value: make([]byte, engine.MaxValueBytes)}))
@@ -117,6 +135,10 @@ func TestValuesOverTheLimit(t *testing.T) {
 }
 
 func TestScanListsClientKeysInHashOrder(t *testing.T) {
+	simtest.Run(t, testScanListsClientKeysInHashOrder)
+}
+
+func testScanListsClientKeysInHashOrder(t *testing.T) {
 	r := newRig(t)
 	r.churn(100)
 	stores := r.startSite("two")

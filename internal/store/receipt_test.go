@@ -10,12 +10,17 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
+	"holdout/internal/lab/simdisk"
+	"holdout/internal/lab/simtest"
 	"holdout/internal/voting"
 )
 
 // The power fails before each sync, rename and removal of a store's first start, its flushes and a restart.
 func TestNoPowerCutLeavesADatabaseShortOfItsReceipt(t *testing.T) {
-	t.Parallel()
+	simtest.Run(t, testNoPowerCutLeavesADatabaseShortOfItsReceipt)
+}
+
+func testNoPowerCutLeavesADatabaseShortOfItsReceipt(t *testing.T) {
 	type cut struct {
 		disk *vfs.MemFS
 		told voting.Index
@@ -26,7 +31,7 @@ func TestNoPowerCutLeavesADatabaseShortOfItsReceipt(t *testing.T) {
 		told   atomic.Uint64
 		random = rand.New(rand.NewPCG(1, 1))
 	)
-	r, dir, memory := newRig(t), t.TempDir(), vfs.NewCrashableMem()
+	r, dir, memory := newRig(t), t.TempDir(), simdisk.New()
 	r.cluster.Settings.StoreMemoryBytes = minMemoryBytes
 	disk := errorfs.Wrap(memory, errorfs.InjectorFunc(func(op errorfs.Op) error {
 		switch op.Kind {

@@ -9,6 +9,7 @@ import (
 
 	"holdout/internal/codec"
 	"holdout/internal/engine"
+	"holdout/internal/lab/simtest"
 	"holdout/internal/storage/backupfile"
 	"holdout/internal/voting"
 	"holdout/internal/wire"
@@ -47,7 +48,10 @@ func (s *running) expectStateAt(at voting.Index) {
 }
 
 func TestStoresWhoseLogDiesKeepAPositionInCommon(t *testing.T) {
-	t.Parallel()
+	simtest.Run(t, testStoresWhoseLogDiesKeepAPositionInCommon)
+}
+
+func testStoresWhoseLogDiesKeepAPositionInCommon(t *testing.T) {
 	r := newRig(t)
 	r.tuning.keepVersions = defaultTuning.keepVersions
 	ahead, behind, common := r.apart()
@@ -77,7 +81,10 @@ func TestStoresWhoseLogDiesKeepAPositionInCommon(t *testing.T) {
 }
 
 func TestAStoreIsAlignedOnlyInTheEraThatItWasOrderedFor(t *testing.T) {
-	t.Parallel()
+	simtest.Run(t, testAStoreIsAlignedOnlyInTheEraThatItWasOrderedFor)
+}
+
+func testAStoreIsAlignedOnlyInTheEraThatItWasOrderedFor(t *testing.T) {
 	r := newRig(t)
 	had := r.churn(20)
 	s := r.startSite("one")[0]
@@ -105,7 +112,10 @@ func TestAStoreIsAlignedOnlyInTheEraThatItWasOrderedFor(t *testing.T) {
 
 // The hold has expired at another store, and this one has not heard.
 func TestAnAccountIsMadeToAgreeWithItsHoldsJustOnce(t *testing.T) {
-	t.Parallel()
+	simtest.Run(t, testAnAccountIsMadeToAgreeWithItsHoldsJustOnce)
+}
+
+func testAnAccountIsMadeToAgreeWithItsHoldsJustOnce(t *testing.T) {
 	r := newRig(t)
 	alice := key(engine.NamespaceAccount, 0)
 	at := r.add(engine.Effect{Key: alice, Value: engine.Rebalanced(alice, nil, -30)})
@@ -131,7 +141,10 @@ func TestAnAccountIsMadeToAgreeWithItsHoldsJustOnce(t *testing.T) {
 }
 
 func TestAStoreWhoseLogDiesWaitsAWhileForASilentNeighbour(t *testing.T) {
-	t.Parallel()
+	simtest.Run(t, testAStoreWhoseLogDiesWaitsAWhileForASilentNeighbour)
+}
+
+func testAStoreWhoseLogDiesWaitsAWhileForASilentNeighbour(t *testing.T) {
 	r := newRig(t)
 	r.tuning.keepVersions = defaultTuning.keepVersions
 	ahead, behind, common := r.apart()
@@ -147,7 +160,10 @@ func TestAStoreWhoseLogDiesWaitsAWhileForASilentNeighbour(t *testing.T) {
 // The power fails, and the log's disk is lost, when only the payee's store has flushed a transfer.
 // The stores are then given the orders of `holdout recover`.
 func TestStoresThatCrashApartWithTheirLogKeepTheTotal(t *testing.T) {
-	t.Parallel()
+	simtest.Run(t, testStoresThatCrashApartWithTheirLogKeepTheTotal)
+}
+
+func testStoresThatCrashApartWithTheirLogKeepTheTotal(t *testing.T) {
 	r := newRig(t)
 	stores := r.startSite("two")
 	balance := func(s *running, available int64) engine.Effect {

@@ -15,6 +15,7 @@ import (
 	"holdout/internal/cluster"
 	"holdout/internal/engine"
 	"holdout/internal/format"
+	"holdout/internal/lab/simtest"
 	"holdout/internal/storage/backupfile"
 	"holdout/internal/storage/datadir"
 	"holdout/internal/voting"
@@ -100,7 +101,7 @@ func (l *ledger) expectSiteAt(stores []*running, at voting.Index) {
 
 // powerCut keeps some of what was not synced.
 func (s *running) powerCut() *vfs.MemFS {
-	left := vfs.Root(s.shelf.files).(*vfs.MemFS).CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 50, RNG: rand.New(rand.NewPCG(3, 4))})
+	left := s.memoryDisk().CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 50, RNG: rand.New(rand.NewPCG(3, 4))})
 	s.crash()
 	return left
 }
@@ -128,6 +129,7 @@ func (l *ledger) loseLog(stores []*running, steps func() int) {
 	}
 }
 
+// It runs on the real clock, so that the power can fail in the middle of a write or a flush.
 func TestStoresThatLosePowerAtAnyMomentComeToOneState(t *testing.T) {
 	t.Parallel()
 	for seed := range uint64(4) {
@@ -170,8 +172,7 @@ func TestStoresThatLosePowerAtAnyMomentComeToOneState(t *testing.T) {
 func TestStoresGoForwardFromTheirLastFlush(t *testing.T) {
 	t.Parallel()
 	for _, givenUp := range []bool{false, true} {
-		t.Run("", func(t *testing.T) {
-			t.Parallel()
+		t.Run("", simtest.Subtest(func(t *testing.T) {
 			l := newLedger(t, 500, time.Hour)
 			flushed := l.work(2)
 			stores := l.startSite("two")
@@ -202,13 +203,16 @@ func TestStoresGoForwardFromTheirLastFlush(t *testing.T) {
 			} else if end, _ := l.plan(stores); end.Index != flushed {
 				t.Fatalf("they offer index %d, though all after %d was given up", end.Index, flushed)
 			}
-		})
+		}))
 	}
 }
 
 // The old holder has dropped the partition and gone far on. The third store stands before the move.
 func TestStoresGoBackToBeforeAMove(t *testing.T) {
-	t.Parallel()
+	simtest.Run(t, testStoresGoBackToBeforeAMove)
+}
+
+func testStoresGoBackToBeforeAMove(t *testing.T) {
 	l := newLedger(t, 2000, time.Hour)
 	l.tuning.linger = 20 * time.Millisecond
 	before := l.work(5)
@@ -233,7 +237,10 @@ func TestStoresGoBackToBeforeAMove(t *testing.T) {
 
 // The old holder stands before the move, and hears of its successor only after it has been given its order.
 func TestAPartitionThatIsHandedOnDuringARecoveryIsNotLost(t *testing.T) {
-	t.Parallel()
+	simtest.Run(t, testAPartitionThatIsHandedOnDuringARecoveryIsNotLost)
+}
+
+func testAPartitionThatIsHandedOnDuringARecoveryIsNotLost(t *testing.T) {
 	l := newLedger(t, 500, time.Hour)
 	stood := l.work(2)
 	stores := l.startSite("two")
@@ -279,8 +286,7 @@ func (l *ledger) workUntilCheckpoints(s *running, n int) {
 func TestAStoreThatIsDownForLongCostsBoundedRoomAndCanStillBeJoined(t *testing.T) {
 	t.Parallel()
 	for _, returns := range []bool{false, true} {
-		t.Run("", func(t *testing.T) {
-			t.Parallel()
+		t.Run("", simtest.Subtest(func(t *testing.T) {
 			l := newLedger(t, 2000, time.Hour)
 			stood := l.work(5)
 			stores := l.startSite("two")
@@ -306,7 +312,7 @@ func TestAStoreThatIsDownForLongCostsBoundedRoomAndCanStillBeJoined(t *testing.T
 				names, _ := p.files.List(p.dir)
 				return len(withPrefix(names, checkpointPrefix)) == 1 && len(withPrefix(names, segmentPrefix)) <= 2
 			})
-		})
+		}))
 	}
 }
 
@@ -327,7 +333,10 @@ func TestTheRedoLogOfOldCheckpointsIsBounded(t *testing.T) {
 
 // Whichever file of its past is damaged, a store serves, and goes back exactly or not at all.
 func TestADamagedPastIsNeverUsed(t *testing.T) {
-	t.Parallel()
+	simtest.Run(t, testADamagedPastIsNeverUsed)
+}
+
+func testADamagedPastIsNeverUsed(t *testing.T) {
 	l := newLedger(t, 500, time.Hour)
 	l.work(2)
 	stores := l.startSite("two")
@@ -388,7 +397,10 @@ func TestADamagedPastIsNeverUsed(t *testing.T) {
 
 // An order changes nothing before its era, and the database that it replaces is kept.
 func TestAStoreGoesBackOnlyInTheEraThatItWasOrderedFor(t *testing.T) {
-	t.Parallel()
+	simtest.Run(t, testAStoreGoesBackOnlyInTheEraThatItWasOrderedFor)
+}
+
+func testAStoreGoesBackOnlyInTheEraThatItWasOrderedFor(t *testing.T) {
 	l := newLedger(t, 500, time.Hour)
 	stood := l.work(2)
 	stores := l.startSite("two")
@@ -430,7 +442,10 @@ func TestAStoreGoesBackOnlyInTheEraThatItWasOrderedFor(t *testing.T) {
 
 // A key that expired in what is given up is there again, and must expire again.
 func TestWhatIsDueAtTheCommonPositionIsDueAgain(t *testing.T) {
-	t.Parallel()
+	simtest.Run(t, testWhatIsDueAtTheCommonPositionIsDueAgain)
+}
+
+func testWhatIsDueAtTheCommonPositionIsDueAgain(t *testing.T) {
 	l := newLedger(t, 0, time.Hour)
 	stores := l.startSite("two")
 	key := keysIn(stores[0].owned())[0]
@@ -450,7 +465,10 @@ func TestWhatIsDueAtTheCommonPositionIsDueAgain(t *testing.T) {
 }
 
 func TestACrampedStoreGivesUpItsPastOnlyWhileItsLogFeedsIt(t *testing.T) {
-	t.Parallel()
+	simtest.Run(t, testACrampedStoreGivesUpItsPastOnlyWhileItsLogFeedsIt)
+}
+
+func testACrampedStoreGivesUpItsPastOnlyWhileItsLogFeedsIt(t *testing.T) {
 	r, dir := newRig(t), t.TempDir()
 	disk := newSmallDisk(dir, 1<<30)
 	s := r.startOn("two/store-0", dir, disk)
@@ -476,6 +494,7 @@ func TestACrampedStoreGivesUpItsPastOnlyWhileItsLogFeedsIt(t *testing.T) {
 	s.expectAll()
 }
 
+// It runs on the real clock, so that the power can fail in the middle of a write or a flush.
 func TestStoresThatCrashApartComeToOneStateBeforeAnUpgradeIsFinished(t *testing.T) {
 	t.Parallel()
 	l := newLedger(t, 2000, 100*time.Millisecond)
@@ -502,7 +521,6 @@ func TestAPastThatTheFirstReleaseLeftBehindIsDroppedAfterTheRaise(t *testing.T) 
 }
 
 func dropsStalePast(t *testing.T, atLastStart format.Version) {
-	t.Parallel()
 	l := newLedger(t, 2000, 100*time.Millisecond)
 	l.cluster.Format = format.First
 	l.work(1)
@@ -552,7 +570,10 @@ func dropsStalePast(t *testing.T, atLastStart format.Version) {
 
 // Release 1.0.0 would refuse a longer offer.
 func TestNoPastIsOfferedToTheFirstRelease(t *testing.T) {
-	t.Parallel()
+	simtest.Run(t, testNoPastIsOfferedToTheFirstRelease)
+}
+
+func testNoPastIsOfferedToTheFirstRelease(t *testing.T) {
 	r := newRig(t)
 	r.cluster.Format = format.First
 	stores := r.startSite("two")

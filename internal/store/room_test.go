@@ -12,6 +12,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"holdout/internal/engine"
+	"holdout/internal/lab/simtest"
 )
 
 // smallDisk has a capacity, of which the store's tables take their part.
@@ -40,7 +41,10 @@ func (d *smallDisk) GetDiskUsage(string) (vfs.DiskUsage, error) {
 }
 
 func TestAStoreWhoseDiskIsFullServesOnAndResumes(t *testing.T) {
-	t.Parallel()
+	simtest.Run(t, testAStoreWhoseDiskIsFullServesOnAndResumes)
+}
+
+func testAStoreWhoseDiskIsFullServesOnAndResumes(t *testing.T) {
 	r, dir := newRig(t), t.TempDir()
 	disk := newSmallDisk(dir, 1<<30)
 	s := r.startOn("one/store-0", dir, disk)
@@ -81,7 +85,10 @@ func (d *usedDisk) GetDiskUsage(string) (vfs.DiskUsage, error) {
 }
 
 func TestASmallStoreTakesWritesOnALargeDiskThatOthersHaveNearlyFilled(t *testing.T) {
-	t.Parallel()
+	simtest.Run(t, testASmallStoreTakesWritesOnALargeDiskThatOthersHaveNearlyFilled)
+}
+
+func testASmallStoreTakesWritesOnALargeDiskThatOthersHaveNearlyFilled(t *testing.T) {
 	r, disk := newRig(t), &usedDisk{FS: vfs.NewMem()}
 	disk.free.Store(1 << 30)
 	s := r.startOn("one/store-0", t.TempDir(), disk)
@@ -112,7 +119,10 @@ func (d *brimfulDisk) GetDiskUsage(string) (vfs.DiskUsage, error) {
 }
 
 func TestAStoreStartsOnADiskWithNoByteFree(t *testing.T) {
-	t.Parallel()
+	simtest.Run(t, testAStoreStartsOnADiskWithNoByteFree)
+}
+
+func testAStoreStartsOnADiskWithNoByteFree(t *testing.T) {
 	r, disk := newRig(t), &brimfulDisk{on: shelf{files: vfs.NewMem(), root: t.TempDir()}}
 	disk.capacity.Store(1 << 30)
 	disk.FS = errorfs.Wrap(disk.on.files, errorfs.InjectorFunc(func(op errorfs.Op) error {
@@ -147,7 +157,10 @@ func TestAStoreStartsOnADiskWithNoByteFree(t *testing.T) {
 }
 
 func TestDeletionsGiveACrampedStoreItsRoomBack(t *testing.T) {
-	t.Parallel()
+	simtest.Run(t, testDeletionsGiveACrampedStoreItsRoomBack)
+}
+
+func testDeletionsGiveACrampedStoreItsRoomBack(t *testing.T) {
 	r, dir := newRig(t), t.TempDir()
 	disk := newSmallDisk(dir, 1<<30)
 	s := r.startOn("one/store-0", dir, disk)

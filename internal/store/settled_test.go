@@ -13,6 +13,7 @@ import (
 
 	"holdout/internal/cluster"
 	"holdout/internal/engine"
+	"holdout/internal/lab/simtest"
 	"holdout/internal/voting"
 	"holdout/internal/wire"
 )
@@ -105,6 +106,7 @@ func (s *running) idsInPebble() (n int) {
 }
 
 // Ids are held, settled, forgotten and used again, in the window and on disk.
+// It runs on the real clock, so that reads and crashes can come in the middle of a write or a flush.
 func TestIDsAreExactAtEveryPositionAndAfterEveryCrash(t *testing.T) {
 	l := newLedger(t, 4000, time.Millisecond) // forgotten at the log's next full second
 	s, exact := l.start("one/store-0"), 0
@@ -139,6 +141,10 @@ func TestIDsAreExactAtEveryPositionAndAfterEveryCrash(t *testing.T) {
 
 // The window holds entries past the id's retention when the id leaves it.
 func TestAnIDIsKeptForThePositionsThatCanStillBeRead(t *testing.T) {
+	simtest.Run(t, testAnIDIsKeptForThePositionsThatCanStillBeRead)
+}
+
+func testAnIDIsKeptForThePositionsThatCanStillBeRead(t *testing.T) {
 	l := newLedger(t, 1, time.Millisecond)
 	r := l.openOn("one/store-0", t.TempDir(), vfs.NewMem())
 	defer l.run(r)
@@ -164,6 +170,10 @@ func TestAnIDIsKeptForThePositionsThatCanStillBeRead(t *testing.T) {
 }
 
 func TestOnlyOpenHoldsAreInPebbleAndForgottenIDsLeaveTheDisk(t *testing.T) {
+	simtest.Run(t, testOnlyOpenHoldsAreInPebbleAndForgottenIDsLeaveTheDisk)
+}
+
+func testOnlyOpenHoldsAreInPebbleAndForgottenIDsLeaveTheDisk(t *testing.T) {
 	l := newLedger(t, 2000, time.Second)
 	s := l.start("one/store-0")
 	for range 3 {
@@ -187,6 +197,10 @@ func TestOnlyOpenHoldsAreInPebbleAndForgottenIDsLeaveTheDisk(t *testing.T) {
 }
 
 func TestTheFilterOfHoldsIsRenewedAndMissesNone(t *testing.T) {
+	simtest.Run(t, testTheFilterOfHoldsIsRenewedAndMissesNone)
+}
+
+func testTheFilterOfHoldsIsRenewedAndMissesNone(t *testing.T) {
 	l := newLedger(t, 0, time.Hour)
 	for i := 0; len(l.keys) < 4*minHoldCapacity; i++ {
 		if key := key(engine.NamespaceID, i); cluster.PartitionOf(cluster.KnownSecret, key) == 0 {
@@ -213,6 +227,7 @@ func TestTheFilterOfHoldsIsRenewedAndMissesNone(t *testing.T) {
 	}
 }
 
+// It runs on the real clock, because a round of a copy must end while the source is at work.
 func TestIDsAreCopiedBetweenSitesWithOtherNumbersOfStores(t *testing.T) {
 	l := newLedger(t, 60_000, time.Hour) // enough for runs on disk
 	l.cluster.Settings.StoreMemoryBytes = minMemoryBytes
@@ -242,6 +257,10 @@ func TestIDsAreCopiedBetweenSitesWithOtherNumbersOfStores(t *testing.T) {
 
 // A source that is ahead breaks off, and one that is behind supplies the rest.
 func TestIDsFromABrokenTransferAreNotReadBeforeTheirTime(t *testing.T) {
+	simtest.Run(t, testIDsFromABrokenTransferAreNotReadBeforeTheirTime)
+}
+
+func testIDsFromABrokenTransferAreNotReadBeforeTheirTime(t *testing.T) {
 	l := newLedger(t, 0, time.Hour)
 	l.tuning.fetchWait = time.Millisecond
 	l.tuning.copyStall = time.Second
@@ -277,6 +296,7 @@ func TestIDsFromABrokenTransferAreNotReadBeforeTheirTime(t *testing.T) {
 }
 
 func TestDamagedIDsAreFoundAndRepaired(t *testing.T) {
+	t.Parallel()
 	flip := func(b []byte) []byte { b[len(b)/3] ^= 1; return b }
 	damage := func(s *running, files vfs.FS, change func([]byte) []byte) {
 		names, _ := files.List(s.shelf.current())
@@ -291,7 +311,7 @@ func TestDamagedIDsAreFoundAndRepaired(t *testing.T) {
 			return s.restartOn(left)
 		},
 	} {
-		t.Run(name, func(t *testing.T) {
+		t.Run(name, simtest.Subtest(func(t *testing.T) {
 			l := newLedger(t, 2000, time.Hour)
 			l.tuning.patrolRest = time.Millisecond
 			s := l.start("one/store-0")
@@ -300,6 +320,6 @@ func TestDamagedIDsAreFoundAndRepaired(t *testing.T) {
 			s.awaitProblem("damaged")
 			l.startSite("two")
 			l.expect(s)
-		})
+		}))
 	}
 }

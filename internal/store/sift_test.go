@@ -10,6 +10,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"holdout/internal/cluster"
+	"holdout/internal/lab/simtest"
 	"holdout/internal/voting"
 )
 
@@ -104,7 +105,10 @@ func (d snugDisk) GetDiskUsage(dir string) (vfs.DiskUsage, error) {
 }
 
 func TestTwoCopiesThatAreDamagedInDifferentPlacesMakeAWhole(t *testing.T) {
-	t.Parallel()
+	simtest.Run(t, testTwoCopiesThatAreDamagedInDifferentPlacesMakeAWhole)
+}
+
+func testTwoCopiesThatAreDamagedInDifferentPlacesMakeAWhole(t *testing.T) {
 	c := newLastTwo(t, 100, ".sst", ".sst")
 	c.start(func(disk *vfs.MemFS) vfs.FS { return disk })
 	c.expectWhole()
@@ -112,7 +116,10 @@ func TestTwoCopiesThatAreDamagedInDifferentPlacesMakeAWhole(t *testing.T) {
 
 // The first to be rebuilt needs its own damaged database, and must not delete that to make room.
 func TestADamagedCopyThatItsRebuildNeedsIsKeptWhateverTheRoom(t *testing.T) {
-	t.Parallel()
+	simtest.Run(t, testADamagedCopyThatItsRebuildNeedsIsKeptWhateverTheRoom)
+}
+
+func testADamagedCopyThatItsRebuildNeedsIsKeptWhateverTheRoom(t *testing.T) {
 	c := newLastTwo(t, 100, ".sst", ".sst")
 	c.start(func(disk *vfs.MemFS) vfs.FS { return snugDisk{disk} })
 	c.expectWhole()
@@ -120,7 +127,10 @@ func TestADamagedCopyThatItsRebuildNeedsIsKeptWhateverTheRoom(t *testing.T) {
 
 // A crash just after the damaged database was set aside leaves an empty one in its place.
 func TestDamagedCopiesThatWereSetAsideMakeAWhole(t *testing.T) {
-	t.Parallel()
+	simtest.Run(t, testDamagedCopiesThatWereSetAsideMakeAWhole)
+}
+
+func testDamagedCopiesThatWereSetAsideMakeAWhole(t *testing.T) {
 	c := newLastTwo(t, 100, ".sst", ".sst")
 	for n, s := range c.stores {
 		if err := (shelf{files: c.disks[n], root: s.dir}).makePrevious(); err != nil {
@@ -133,7 +143,10 @@ func TestDamagedCopiesThatWereSetAsideMakeAWhole(t *testing.T) {
 
 // A block of ids has records of many partitions, so two bad ones have some of those in common.
 func TestTwoCopiesThatAreDamagedInTheSamePartitionMakeAWhole(t *testing.T) {
-	t.Parallel()
+	simtest.Run(t, testTwoCopiesThatAreDamagedInTheSamePartitionMakeAWhole)
+}
+
+func testTwoCopiesThatAreDamagedInTheSamePartitionMakeAWhole(t *testing.T) {
 	c := newLastTwo(t, 40_000, ".records", ".records")
 	both := cluster.AllPartitions()
 	for n, s := range c.stores {
@@ -159,7 +172,10 @@ func TestTwoCopiesThatAreDamagedInTheSamePartitionMakeAWhole(t *testing.T) {
 // Damage outside the records leaves every partition sound, so each of the two can be made again from the other.
 // If both made room for that, nothing would be left. And a damaged source may never open again.
 func TestADamagedCopyIsNotDeletedOnTheOfferOfAnother(t *testing.T) {
-	t.Parallel()
+	simtest.Run(t, testADamagedCopyIsNotDeletedOnTheOfferOfAnother)
+}
+
+func testADamagedCopyIsNotDeletedOnTheOfferOfAnother(t *testing.T) {
 	r := newRig(t)
 	r.cluster.Sites[1].Stores = r.cluster.Sites[1].Stores[:1]
 	r.cluster.Sites[1].Deal()
@@ -194,7 +210,10 @@ func TestADamagedCopyIsNotDeletedOnTheOfferOfAnother(t *testing.T) {
 }
 
 func TestADamagedCopyMakesRoomForOneFromAStoreInService(t *testing.T) {
-	t.Parallel()
+	simtest.Run(t, testADamagedCopyMakesRoomForOneFromAStoreInService)
+}
+
+func testADamagedCopyMakesRoomForOneFromAStoreInService(t *testing.T) {
 	r := newRig(t)
 	r.churn(50)
 	sources := r.startSite("two")
@@ -217,7 +236,10 @@ func TestADamagedCopyMakesRoomForOneFromAStoreInService(t *testing.T) {
 // The source is out of service either way. If it is damaged it may never open again, and the outdated copy is then all
 // that is left. If it is only stranded, every disk is intact, and the copy must not wait for room.
 func TestAnOutdatedCopyMakesRoomOnlyForOneThatIsSound(t *testing.T) {
-	t.Parallel()
+	simtest.Run(t, testAnOutdatedCopyMakesRoomOnlyForOneThatIsSound)
+}
+
+func testAnOutdatedCopyMakesRoomOnlyForOneThatIsSound(t *testing.T) {
 	for _, sourceIsDamaged := range []bool{true, false} {
 		r := newRig(t)
 		r.cluster.Sites[1].Stores = r.cluster.Sites[1].Stores[:1]

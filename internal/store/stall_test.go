@@ -10,10 +10,15 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"holdout/internal/engine"
+	"holdout/internal/lab/simtest"
 	"holdout/internal/wire"
 )
 
 func TestAStoreWhoseReadsHangSaysThatItIsNotServing(t *testing.T) {
+	simtest.Run(t, testAStoreWhoseReadsHangSaysThatItIsNotServing)
+}
+
+func testAStoreWhoseReadsHangSaysThatItIsNotServing(t *testing.T) {
 	r := newRig(t)
 	r.churn(50)
 	s := r.start("one/store-0")

@@ -7,6 +7,7 @@ import (
 
 	"holdout/internal/cluster"
 	"holdout/internal/engine"
+	"holdout/internal/lab/simtest"
 )
 
 // The planner took the partitions from one store on the other's word, and the other
@@ -14,8 +15,7 @@ import (
 func TestTheLastCopyOutlivesALayoutThatTakesItAway(t *testing.T) {
 	t.Parallel()
 	for _, trimmed := range []bool{false, true} {
-		t.Run(fmt.Sprint("the log is trimmed: ", trimmed), func(t *testing.T) {
-			t.Parallel()
+		t.Run(fmt.Sprint("the log is trimmed: ", trimmed), simtest.Subtest(func(t *testing.T) {
 			r := newRig(t)
 			r.tuning.linger = 0
 			r.churn(50)
@@ -35,13 +35,16 @@ func TestTheLastCopyOutlivesALayoutThatTakesItAway(t *testing.T) {
 			to.awaitPlaced()
 			to.expectAll()
 			from.awaitPlaced()
-		})
+		}))
 	}
 }
 
 // Every store is told to swap what it holds with another at once, as by a hand-made layout.
 func TestALayoutThatSkipsTheMovesLosesNothing(t *testing.T) {
-	t.Parallel()
+	simtest.Run(t, testALayoutThatSkipsTheMovesLosesNothing)
+}
+
+func testALayoutThatSkipsTheMovesLosesNothing(t *testing.T) {
 	r := newRig(t)
 	r.tuning.linger = 0
 	r.churn(50)
@@ -57,7 +60,10 @@ func TestALayoutThatSkipsTheMovesLosesNothing(t *testing.T) {
 
 // With the log standing still, no layer comes to seal the ids of a pull that broke off.
 func TestAResumedPullVouchesOnlyForIDsThatAreOnTheDisk(t *testing.T) {
-	t.Parallel()
+	simtest.Run(t, testAResumedPullVouchesOnlyForIDsThatAreOnTheDisk)
+}
+
+func testAResumedPullVouchesOnlyForIDsThatAreOnTheDisk(t *testing.T) {
 	l := newLedger(t, 0, time.Hour)
 	const moved = cluster.Partition(0)
 	for i := 0; len(l.keys) < 8*pieceBytes/1000; i++ {

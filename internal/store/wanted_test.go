@@ -7,10 +7,15 @@ import (
 
 	"holdout/internal/cluster"
 	"holdout/internal/engine"
+	"holdout/internal/lab/simtest"
 	"holdout/internal/wire"
 )
 
 func TestARepeatedFetchIsDoneOnceAndACancelledOneNever(t *testing.T) {
+	simtest.Run(t, testARepeatedFetchIsDoneOnceAndACancelledOneNever)
+}
+
+func testARepeatedFetchIsDoneOnceAndACancelledOneNever(t *testing.T) {
 	r := newRig(t)
 	r.tuning.fetchWait = time.Hour
 	s := r.start("one/store-0")
@@ -38,6 +43,10 @@ func TestARepeatedFetchIsDoneOnceAndACancelledOneNever(t *testing.T) {
 }
 
 func TestALongFetchStopsOnceItIsUnwanted(t *testing.T) {
+	simtest.Run(t, testALongFetchStopsOnceItIsUnwanted)
+}
+
+func testALongFetchStopsOnceItIsUnwanted(t *testing.T) {
 	r := newRig(t)
 	s := r.start("one/store-0")
 	s.await(r.churn(1))

@@ -15,6 +15,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"holdout/internal/cluster"
+	"holdout/internal/lab/simtest"
 	"holdout/internal/storage/datadir"
 	"holdout/internal/voting"
 )
@@ -129,7 +130,10 @@ func misreads(v *view, p cluster.Partition, all []change) error {
 
 // The tables hide each other's records, with newer values and with deletions.
 func TestADamagedDatabaseReadsExactlyOrNotAtAll(t *testing.T) {
-	t.Parallel()
+	simtest.Run(t, testADamagedDatabaseReadsExactlyOrNotAtAll)
+}
+
+func testADamagedDatabaseReadsExactlyOrNotAtAll(t *testing.T) {
 	l := newLedger(t, 3000, 1<<50)
 	s := l.start("one/store-0")
 	for round := range 5 {
