@@ -127,7 +127,7 @@ func (c Command) Chained(chain uint64) Command {
 	return c
 }
 
-// Need is what a deferred command would have read. It is zero for one that only followed another.
+// Need is what a deferred command would have read. It is zero for one that only followed another, or that waits for overdue holds.
 type Need struct{ Longest, Total int }
 
 const longestBits = 21 // hold MaxValueBytes
@@ -182,9 +182,13 @@ func (m *meter) valueOf(it item) (value []byte, ok bool) {
 // metered runs a command whole or not at all. What it reads, writes and returns may
 // come to most bytes. Past that, a read is deferred if it could be evaluated elsewhere.
 func (m *machine) metered(c Command, most int) Reply {
-	m.meter = meter{limit: c.valueLimit(), most: most}
+	m.meter, m.awaitsSweep = meter{limit: c.valueLimit(), most: most}, false
 	before := m.changes.save()
 	reply := m.execute(c)
+	if m.awaitsSweep {
+		m.changes.rollBack(before)
+		return deferForSweep(c)
+	}
 	need := m.meter.Need
 	need.Total = max(need.Total, reply.Size()+m.changes.size-before.size)
 	if !m.meter.short && need.Total <= most {

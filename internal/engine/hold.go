@@ -32,7 +32,7 @@ func (m *machine) hold(o operation, arguments fingerprint) Reply {
 		d.state = stateNoAccount
 	case m.read(to) == nil:
 		d.state, d.result = stateNoAccount, 1
-	case !payer.affords(amount):
+	case !m.canPay(payer, amount):
 		d.state = stateNoFunds
 	case !payer.reserve(amount):
 		return replyMoneyOverflow

@@ -24,6 +24,9 @@ type machine struct {
 	changes     changes
 	arena       arena
 	meter       meter
+
+	holdsOverdue bool // see Executor.SetHoldsOverdue
+	awaitsSweep  bool // the running command depends on such a hold, and will be undone
 }
 
 func (m *machine) view(key []byte) ([]byte, bool) {

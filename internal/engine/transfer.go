@@ -35,7 +35,7 @@ func (m *machine) post(accounts, amounts list) (outcome state, result int64) {
 		switch {
 		case !payer.exists || !payee.exists:
 			return stateNoAccount, 0
-		case !payer.affords(amount):
+		case !m.canPay(payer, amount):
 			return stateNoFunds, place
 		case !payer.debit(amount) || !payee.credit(amount):
 			return stateUnknown, 0

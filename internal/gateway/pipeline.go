@@ -35,7 +35,7 @@ type pipeline struct {
 	epoch    uint32         // counts rewinds
 
 	stream      *stream // that its tickets are in
-	chain       uint64  // of those, or zero if none can be deferred: see engine.Command.Chained
+	chain       uint64  // of those, since any may be deferred: see engine.Command.Chained
 	streamed    int     // unresolved tickets in the stream
 	writes      int     // those of them that write
 	streamUntil uint64  // until the requests before this one are answered, all go in the stream
@@ -153,11 +153,8 @@ func (p *pipeline) sendInStream(r *request) bool {
 		return false
 	}
 	if p.streamed == 0 {
-		p.stream, p.chain = s, 0
-	}
-	if p.chain == 0 && (r.cost.Values > 0 || !r.write) {
 		s.chains++
-		p.chain = s.chains
+		p.stream, p.chain = s, s.chains
 	}
 	r.command = r.command.Chained(p.chain)
 	s.waiting.push(p.ticket(r))

@@ -3,6 +3,7 @@ package store
 import (
 	"bytes"
 	"errors"
+	"math"
 	"slices"
 	"sync"
 
@@ -97,6 +98,10 @@ type pass struct {
 	keys    [][]byte        // those not yet emitted
 	bytes   int             // theirs
 	deleted int
+	failed  bool // an error has cut it short
+
+	onlyIDs  bool        // it passes over all other records
+	earliest engine.Time // the due time of what it has found, if any
 }
 
 func queuesOf(holds bool) []queue {
@@ -107,11 +112,12 @@ func queuesOf(holds bool) []queue {
 }
 
 // nominate gives emit the keys that are due, a slice at a time. It acts on any error.
-func (r *replica) nominate(ask wire.Nominate, emit func(keys [][]byte)) {
+// If it was asked for holds, it returns the time through which it has left out none, or zero if it cannot tell.
+func (r *replica) nominate(ask wire.Nominate, emit func(keys [][]byte)) (through engine.Time) {
 	ask.Until, ask.Limit = min(max(ask.Until, 0), never-1), min(ask.Limit, maxNominees)
 	before, err := r.view(latest) // a layer that is written during the search may reach the index behind it
 	if err != nil {
-		return
+		return 0
 	}
 	defer before.close()
 	p := &pass{Nominate: ask, replica: r, emit: emit, seen: map[string]bool{}}
@@ -120,12 +126,36 @@ func (r *replica) nominate(ask wire.Nominate, emit func(keys [][]byte)) {
 		if q == keyQueue {
 			upTo /= 2 // the last queue gets its share
 		}
-		for from := p.searchIndex(q, nil, upTo); from != nil; {
-			from = p.searchIndex(q, from, upTo)
-		}
+		p.searchWholeIndex(q, upTo)
 		p.searchLayers(before, q, upTo)
 	}
 	p.flush()
+	if !ask.Holds || p.failed || len(p.seen) >= p.Limit || before.at.Index < ask.At {
+		return 0
+	}
+	through = r.noLargeHoldThrough(ask, before)
+	now, applied := r.holdings(), r.applied().Index
+	for partition := range ask.Partitions.All() {
+		if !before.has(partition) || !now.has(partition, applied) {
+			return 0
+		}
+	}
+	return through
+}
+
+// noLargeHoldThrough looks for the holds that are not engine.Urgent, and so are nominated with the rest.
+// It gives the latest time, up to ask.Until, by which none of them is due.
+func (r *replica) noLargeHoldThrough(ask wire.Nominate, before *view) engine.Time {
+	p := &pass{Nominate: ask, replica: r, emit: func([][]byte) {}, seen: map[string]bool{}, onlyIDs: true}
+	p.searchWholeIndex(restQueue, 1) // the index is in the order of due times, and the layers are not
+	p.searchLayers(before, restQueue, math.MaxInt)
+	switch {
+	case p.failed:
+		return 0
+	case len(p.seen) > 0:
+		return p.earliest - 1
+	}
+	return ask.Until
 }
 
 // sweep deletes a slice of the stale entries that have come due, and reports whether more may
@@ -142,6 +172,13 @@ func (r *replica) sweep(holds bool) (more bool) {
 	return more
 }
 
+// searchWholeIndex goes through a queue until the pass has found upTo keys in all.
+func (p *pass) searchWholeIndex(q queue, upTo int) {
+	for from := p.searchIndex(q, nil, upTo); from != nil; {
+		from = p.searchIndex(q, from, upTo)
+	}
+}
+
 // searchIndex goes through one slice of a queue, and returns where the next begins, or nil.
 func (p *pass) searchIndex(q queue, from []byte, upTo int) (next []byte) {
 	r := p.replica
@@ -149,6 +186,7 @@ func (p *pass) searchIndex(q queue, from []byte, upTo int) (next []byte) {
 	defer r.due.mu.Unlock()
 	v, err := r.view(latest)
 	if err != nil {
+		p.failed = true
 		return nil
 	}
 	defer v.close()
@@ -165,6 +203,7 @@ func (p *pass) searchIndex(q queue, from []byte, upTo int) (next []byte) {
 	}
 	firstLeft, next, err := p.searchSlice(v, q, rest, upTo)
 	if r.check(err) != nil {
+		p.failed = true
 		return nil
 	}
 	if bytes.Equal(from, *cleanBefore) {
@@ -281,8 +320,11 @@ func (p *pass) searchLayers(view *view, q queue, upTo int) {
 
 func (p *pass) add(path []byte, r record) {
 	key := keyOfPath(path)
-	if !p.Partitions.Has(partitionOfPath(path)) || p.seen[string(key)] {
+	if !p.Partitions.Has(partitionOfPath(path)) || p.seen[string(key)] || p.onlyIDs && !isID(key) {
 		return
+	}
+	if len(p.seen) == 0 || r.due < p.earliest {
+		p.earliest = r.due
 	}
 	p.seen[string(key)] = true
 	p.keys, p.bytes = append(p.keys, bytes.Clone(key)), p.bytes+len(key)

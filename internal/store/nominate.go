@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"holdout/internal/cluster"
+	"holdout/internal/engine"
 	"holdout/internal/net/transport"
 	"holdout/internal/wire"
 )
@@ -50,13 +51,25 @@ func (s *Server) tendDueIndex(ctx context.Context, holds bool) {
 
 // answerNomination sends each slice as it is found, so that the leader works while the search goes on.
 func (s *Server) answerNomination(n nomination) {
-	send := func(keys [][]byte, more bool) {
-		s.network.Send(n.from, transport.Reads.Or(!n.Holds), wire.Encode(&wire.Nominees{Keys: keys, Holds: n.Holds, More: more}))
+	send := func(m wire.Nominees) {
+		m.ID, m.Holds = n.ID, n.Holds
+		s.network.Send(n.from, transport.Reads.Or(!n.Holds), wire.Encode(&m))
 	}
+	var total uint64
+	var through engine.Time
 	if r, err := s.serving(); err == nil {
 		ask := *n.Nominate
 		ask.Partitions = ask.Partitions.Intersect(r.served())
-		r.nominate(ask, func(keys [][]byte) { send(keys, true) })
+		through = r.nominate(ask, func(keys [][]byte) {
+			total += uint64(len(keys))
+			send(wire.Nominees{Keys: keys, More: true})
+		})
+		if ask.Partitions != n.Partitions {
+			through = 0
+		}
 	}
-	send(nil, false)
+	if n.ID == 0 { // the leader may run release 1.1.0, which cannot read these
+		total, through = 0, 0
+	}
+	send(wire.Nominees{Total: total, Through: through})
 }

@@ -313,6 +313,10 @@ type Nominate struct {
 	Until      engine.Time
 	Limit      int
 	Holds      bool // it asks for those that are engine.Urgent, or else for all the others
+
+	// From format.Third on, a question for holds has an ID, and its answer then says how much it proves.
+	ID uint64
+	At voting.Index // a store that has not applied this entry proves nothing
 }
 
 // Nominees is a slice of the answer to Nominate. The leader checks each again before it acts.
@@ -320,4 +324,9 @@ type Nominees struct {
 	Keys  [][]byte
 	Holds bool // as asked
 	More  bool // another slice follows
+
+	// The rest is set only if the question had an ID, and Total and Through only in the last slice.
+	ID      uint64
+	Total   uint64      // of the keys in all slices
+	Through engine.Time // they include every open hold that is due by then; zero if the store cannot tell
 }

@@ -21,17 +21,18 @@ type overlay struct {
 }
 
 type layer struct {
-	index      voting.Index
-	proposedAt voting.Time
-	effects    int
-	bytes      int
+	index        voting.Index
+	proposedAt   voting.Time
+	stampedAfter engine.Time // none of its commands ran earlier
+	effects      int
+	bytes        int
 }
 
-func (o *overlay) add(index voting.Index, now voting.Time, effects []engine.Effect) {
+func (o *overlay) add(index voting.Index, now voting.Time, stampedAfter engine.Time, effects []engine.Effect) {
 	if len(effects) == 0 {
 		return
 	}
-	l := layer{index: index, proposedAt: now, effects: len(effects)}
+	l := layer{index: index, proposedAt: now, stampedAfter: stampedAfter, effects: len(effects)}
 	o.values.pushAll(effects)
 	for _, e := range effects {
 		l.bytes += effectOverhead + len(e.Key) + len(e.Value)

@@ -135,6 +135,9 @@ var replyTooMuchToFetch = engine.Error("UNAVAILABLE overload: too many large val
 func cutDown(j *job, view engine.View) {
 	lacking := func(c engine.Command) bool { return len(engine.Missing([]engine.Command{c}, view)) > 0 }
 	j.nominees = slices.DeleteFunc(j.nominees, func(key []byte) bool { return lacking(engine.Sweep([][]byte{key})) })
+	if w := j.queue.sweep; w != nil {
+		w.proof.through = 0
+	}
 	j.narrow = nil
 	refusal := replyTooMuchToFetch
 	if len(j.batch.Commands) == 1 {

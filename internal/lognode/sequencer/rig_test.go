@@ -168,13 +168,7 @@ func (r *rig) stateAt(index voting.Index) map[string]engine.Effect {
 func (r *rig) answerTo(q answer, at voting.Index) answer {
 	state := r.stateAt(at)
 	if n, ok := q.message.(*wire.Nominate); ok {
-		nominees := &wire.Nominees{Holds: n.Holds}
-		for _, key := range slices.Sorted(maps.Keys(state)) {
-			if e := state[key]; e.Due != 0 && e.Due <= n.Until && engine.Urgent(e) == n.Holds && n.Partitions.Has(cluster.PartitionOf(cluster.KnownSecret, e.Key)) {
-				nominees.Keys = append(nominees.Keys, e.Key)
-			}
-		}
-		return answer{q.to, nominees}
+		return answer{q.to, nomineesIn(state, n)}
 	}
 	f := q.message.(*wire.Fetch)
 	fetched, bytes := &wire.Fetched{ID: f.ID, At: at}, 0
@@ -193,6 +187,24 @@ func (r *rig) answerTo(q answer, at voting.Index) answer {
 		fetched = &wire.Fetched{ID: f.ID, TooLarge: true}
 	}
 	return answer{q.to, fetched}
+}
+
+// nomineesIn answers in one slice.
+func nomineesIn(state map[string]engine.Effect, n *wire.Nominate) *wire.Nominees {
+	nominees, through := &wire.Nominees{Holds: n.Holds}, n.Until
+	for _, key := range slices.Sorted(maps.Keys(state)) {
+		switch e := state[key]; {
+		case e.Due == 0 || e.Due > n.Until || !n.Partitions.Has(cluster.PartitionOf(cluster.KnownSecret, e.Key)):
+		case engine.Urgent(e) == n.Holds:
+			nominees.Keys = append(nominees.Keys, e.Key)
+		case e.Key[0] == engine.NamespaceID:
+			through = min(through, e.Due-1)
+		}
+	}
+	if n.ID != 0 {
+		nominees.ID, nominees.Total, nominees.Through = n.ID, uint64(len(nominees.Keys)), through
+	}
+	return nominees
 }
 
 // takeAnswers has the live stores answer now, and leaves the delivery to the caller.

@@ -1,0 +1,42 @@
+package engine
+
+import "time"
+
+// An account's record says how much it has held, but not until when. So after an outage, and while the sweep
+// is behind, a payer may seem to lack money that has long been free. NOFUNDS would spend the id for good.
+//
+// Invariant: while any hold may be overdue, no command takes effect whose outcome a release could change.
+// The whole command is undone, be it a MULTI or a script, and its gateway sends it again.
+
+// ShortestHold is the least lifetime of a hold that expires.
+const ShortestHold = time.Second
+
+var replyHoldsOverdue = Error("UNAVAILABLE the payer has money in holds that may have expired, and those are still being released; send it again")
+
+// SetHoldsOverdue tells whether some hold may still be open that should have been released by now.
+func (x *Executor) SetHoldsOverdue(maybe bool) { x.holdsOverdue = maybe }
+
+// canPay reports whether a payer has an amount available. Every refusal for lack of funds must be decided here.
+func (m *machine) canPay(payer account, amount int64) bool {
+	if payer.affords(amount) {
+		return true
+	}
+	released := payer
+	released.available += payer.held
+	if released.affords(amount) {
+		m.dependOnHolds()
+	}
+	return false
+}
+
+// dependOnHolds notes that the running command might do something else if some hold were released.
+func (m *machine) dependOnHolds() { m.awaitsSweep = m.holdsOverdue }
+
+// deferForSweep answers a command that was undone for that reason. A gateway of release 1.1.0 sends
+// payments outside any chain, where later commands would overtake a deferred one, so those are refused.
+func deferForSweep(c Command) Reply {
+	if c.chain == 0 {
+		return replyHoldsOverdue
+	}
+	return Need{}.reply()
+}

@@ -1,0 +1,108 @@
+package sequencer
+
+import (
+	"slices"
+	"time"
+
+	"holdout/internal/cluster"
+	"holdout/internal/engine"
+	"holdout/internal/format"
+	"holdout/internal/wire"
+)
+
+// sweepAllowance is how far the sweep may be behind before a hold counts as overdue.
+const sweepAllowance = 500 * time.Millisecond
+
+// watermark is the log's time through which every hold that was due is known to have ended.
+//
+// Invariant: it moves only on proof, which is a store's whole answer to a question, with every nominee
+// in the log. So no outage, lost message or backlog has to be noticed: each just leaves it behind.
+type watermark struct {
+	byPartition [cluster.Partitions]engine.Time
+	lowest      engine.Time
+}
+
+// proof is what a sweep of holds will have shown, once its last question is answered and its nominees have run.
+type proof struct {
+	question   uint64 // zero before format.Third, when an answer cannot say which question it is for, nor that it is whole
+	partitions cluster.PartitionSet
+	through    engine.Time // zero if it shows nothing
+	received   int         // nominees
+	answered   bool
+}
+
+// watchForOverdueHolds tells the executor. Payments may wait meanwhile, so the stores are asked without waiting for a tick.
+func (s *Sequencer) watchForOverdueHolds() {
+	s.raiseWatermark()
+	maybe := s.holdsMayBeOverdue()
+	if s.executor.SetHoldsOverdue(maybe); maybe {
+		s.nominate(true)
+	}
+}
+
+// holdsMayBeOverdue is also true in a new term, until every store has answered.
+func (s *Sequencer) holdsMayBeOverdue() bool {
+	return s.swept.lowest < s.holdsDueBy()-engine.Time(sweepAllowance)
+}
+
+// holdsDueBy is the latest due time of a hold that may be released now.
+func (s *Sequencer) holdsDueBy() engine.Time { return max(s.executor.Time(), s.now.LogTime) }
+
+// demandProof completes a question for holds.
+func (s *Sequencer) demandProof(ask *wire.Nominate) proof {
+	routes := s.now.Routes
+	if s.now.Format >= format.Third {
+		s.lastQuestion++
+		ask.ID, ask.At = s.lastQuestion, routes.Applied
+	}
+	return proof{question: ask.ID, partitions: ask.Partitions.Without(routes.Uncovered), through: min(ask.Until, s.storesKnowHoldsThrough())}
+}
+
+// storesKnowHoldsThrough is a time by which no hold is due that the stores have yet to apply.
+func (s *Sequencer) storesKnowHoldsThrough() engine.Time {
+	applied := s.now.Routes.Applied
+	if applied < s.overlay.floor {
+		return 0
+	}
+	madeAfter := s.now.LogTime
+	if oldest := s.overlay.firstAfter(applied); oldest != nil {
+		madeAfter = oldest.stampedAfter
+	} else if !s.open.empty() {
+		madeAfter = s.lastEntryTime
+	}
+	return madeAfter + engine.Time(engine.ShortestHold)
+}
+
+// take counts a slice of an answer. The last one tells whether any was lost.
+func (p *proof) take(m *wire.Nominees, kept int) {
+	if m.ID != p.question {
+		return
+	}
+	p.received += kept
+	if m.More {
+		return
+	}
+	p.answered = true
+	switch {
+	case p.question != 0 && uint64(p.received) != m.Total:
+		p.through = 0
+	case p.question != 0:
+		p.through = min(p.through, m.Through)
+	}
+}
+
+// raiseWatermark takes in the proofs that have become complete.
+func (s *Sequencer) raiseWatermark() {
+	for _, w := range s.sweeps {
+		if !w.proof.answered || w.busy() {
+			continue
+		}
+		if w.nominees < s.limits.Nominees { // or else the store may have had more
+			for p := range w.proof.partitions.All() {
+				s.swept.byPartition[p] = max(s.swept.byPartition[p], w.proof.through)
+			}
+			s.swept.lowest = slices.Min(s.swept.byPartition[:])
+		}
+		w.proof = proof{}
+	}
+}

@@ -1,0 +1,193 @@
+package sequencer
+
+import (
+	"bytes"
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"holdout/internal/engine"
+	"holdout/internal/format"
+	"holdout/internal/wire"
+)
+
+// afterAnOutage has alice hold all her 100 for a second, and elects a leader 15 s later.
+func afterAnOutage(t *testing.T, active format.Version, id string) *stream {
+	r := newRig(t)
+	r.active = active
+	s := r.register()
+	s.do("OPEN alice 100", "OPEN bob 0", "OPEN carol 100", "HOLD "+id+" alice bob 100 EX 1")
+	s.now += 15 * time.Second
+	s.elect(s.last())
+	return s
+}
+
+// meddler stands between the stores and the leader, and returns what arrives in place of an answer about holds.
+type meddler func(answer) []answer
+
+func intact(a answer) []answer { return []answer{a} }
+
+func lost(answer) []answer { return nil }
+
+// settleThrough is settle with a meddler.
+func (r *rig) settleThrough(meddle meddler) {
+	for again := true; again; again = len(r.questions) > 0 || r.applied < r.last() {
+		for _, a := range r.takeAnswers() {
+			if m, ok := a.message.(*wire.Nominees); ok && m.Holds {
+				r.deliver(meddle(a)...)
+			} else {
+				r.deliver(a)
+			}
+		}
+		r.release()
+		r.apply()
+	}
+}
+
+// try sends a command in a chain of its own, as a gateway does.
+func (s *stream) try(line string, meddle meddler) engine.Reply {
+	s.t.Helper()
+	b := s.batch(line)
+	b.Confirmed, b.Commands[0] = b.Number-1, b.Commands[0].Chained(b.Number)
+	s.send(b)
+	s.settleThrough(meddle)
+	return s.replyTo(b)
+}
+
+// insist sends a command again at each tick while it is deferred, and gives up after a time.
+func (s *stream) insist(line string, patience time.Duration, meddle meddler) engine.Reply {
+	s.t.Helper()
+	reply := s.try(line, meddle)
+	for end := s.now + patience; reply.Kind == engine.KindDeferred && s.now < end; reply = s.try(line, meddle) {
+		s.tick()
+		s.settleThrough(meddle)
+	}
+	return reply
+}
+
+func (r *rig) wantDeferred(got engine.Reply) {
+	r.t.Helper()
+	if got.Kind != engine.KindDeferred {
+		r.t.Fatalf("the reply is %d %q, though a hold is overdue", got.Int, got.Text)
+	}
+}
+
+func (r *rig) wantNoFunds(got engine.Reply) {
+	r.t.Helper()
+	if !bytes.HasPrefix(got.Text, []byte("NOFUNDS")) {
+		r.t.Fatalf("the reply is %+v, want NOFUNDS", got)
+	}
+}
+
+const payment = "TRANSFER t alice bob 100"
+
+func TestAPaymentAfterAnOutageWaitsForTheHoldsThatRanOutInIt(t *testing.T) {
+	for _, active := range []format.Version{format.Second, format.Third} {
+		s := afterAnOutage(t, active, "h")
+		s.want(s.insist(payment, TickEvery, intact), 0)
+	}
+}
+
+func TestASweepThatIsStuckStopsOnlyWhatDependsOnHeldMoney(t *testing.T) {
+	for _, active := range []format.Version{format.Second, format.Third} {
+		s := afterAnOutage(t, active, "h")
+		s.want(s.try("TRANSFER other carol bob 1", lost), 99)
+		s.wantNoFunds(s.try("TRANSFER poor carol bob 100", lost))
+		s.wantNoFunds(s.try("TRANSFER hopeless alice bob 101", lost))
+		s.wantDeferred(s.insist(payment, 5*time.Second, lost))
+		s.want(s.insist(payment, nominatePatience, intact), 0)
+	}
+}
+
+func TestAClockThatRacesDoesNotEndTheWaitForOverdueHolds(t *testing.T) {
+	s := afterAnOutage(t, format.Third, "h")
+	for range 10 {
+		s.wantDeferred(s.try(payment, lost))
+		const gained = 100 * time.Millisecond
+		s.now, s.wallOffset = s.now+gained, s.wallOffset-engine.Time(gained)
+		s.tick()
+	}
+	s.want(s.insist(payment, nominatePatience, intact), 0)
+}
+
+func TestOnlyAWholeAnswerToTheLastQuestionProvesThatNoHoldIsOverdue(t *testing.T) {
+	for name, spoil := range map[string]func(*wire.Nominees){
+		"the store cannot tell":        func(m *wire.Nominees) { m.Total, m.Through = 0, 0 },
+		"a slice is lost":              func(*wire.Nominees) {},
+		"it answers an older question": func(m *wire.Nominees) { m.Total, m.ID = 0, m.ID-1 },
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := afterAnOutage(t, format.Third, "h")
+			s.wantDeferred(s.insist(payment, 2*time.Second, func(a answer) []answer {
+				m := a.message.(*wire.Nominees)
+				m.Keys = nil
+				spoil(m)
+				return intact(a)
+			}))
+			s.want(s.insist(payment, nominatePatience, intact), 0)
+		})
+	}
+}
+
+// After a power cut the stores go back to their last flush, and answer while they catch up.
+func TestStoresThatLackAHoldDoNotProveThatItHasEnded(t *testing.T) {
+	for _, active := range []format.Version{format.Second, format.Third} {
+		s := afterAnOutage(t, active, "h")
+		s.applied = 1
+		s.elect(s.last())
+		s.tick()
+		s.fetch()
+		s.want(s.insist(payment, time.Second, intact), 0)
+	}
+}
+
+func TestAPaymentWaitsForAWholeBacklogOfHolds(t *testing.T) {
+	const holds = 200
+	for _, active := range []format.Version{format.Second, format.Third} {
+		r := newRig(t, func(l *Limits) { l.Nominees, l.HoldsPerSecond = 8, 100 })
+		r.active = active
+		s := r.register()
+		lines := []string{fmt.Sprint("OPEN alice ", holds), "OPEN bob 0"}
+		for i := range holds {
+			lines = append(lines, fmt.Sprintf("HOLD h%d alice bob 1 EX 1", i))
+		}
+		s.do(lines...)
+		s.now += 15 * time.Second
+		s.want(s.insist(fmt.Sprint("TRANSFER t alice bob ", holds), 5*time.Second, intact), 0)
+	}
+}
+
+func TestAPaymentWaitsForAHoldWithLongNames(t *testing.T) {
+	s := afterAnOutage(t, format.Third, strings.Repeat("h", 1000))
+	for range 20 {
+		s.tick()
+		s.questions = slices.DeleteFunc(s.questions, func(q answer) bool { n, is := q.message.(*wire.Nominate); return is && !n.Holds })
+		s.wantDeferred(s.try(payment, intact))
+	}
+	s.want(s.insist(payment, time.Second, intact), 0)
+}
+
+func TestMoneyThatIsRightlyHeldIsRefusedAtOnce(t *testing.T) {
+	for _, active := range []format.Version{format.Second, format.Third} {
+		s := afterAnOutage(t, active, "h")
+		s.do("HOLD long carol bob 100 EX 60")
+		for i := range 100 {
+			s.pass(TickEvery)
+			s.wantNoFunds(s.try(fmt.Sprintf("TRANSFER t%d carol bob 1", i), intact))
+		}
+	}
+}
+
+func TestNoQuestionHasAnIDBeforeTheThirdFormat(t *testing.T) {
+	s := afterAnOutage(t, format.Second, "h")
+	if s.tick(); len(s.questions) == 0 {
+		t.Fatal("no store was asked")
+	}
+	for _, q := range s.questions {
+		if n := q.message.(*wire.Nominate); n.ID != 0 || n.At != 0 {
+			t.Errorf("release 1.1.0 could not read %+v", n)
+		}
+	}
+}
