@@ -204,17 +204,6 @@ func (r *Recovery) chooseStores(ctx context.Context, o Choice) error {
 	return refusal
 }
 
-// storesLayout is the newest that a store has, if no log has it. A log on an empty disk knows only its cluster file.
-func (s *survivors) storesLayout() *cluster.Cluster {
-	newest := s.layout
-	for _, remains := range s.stores {
-		if theirs, err := s.layout.WithLayout(remains.Layout); err == nil && theirs.Version > newest.Version {
-			newest = theirs
-		}
-	}
-	return newest
-}
-
 // alignPatience lets a store replay the most that it keeps of its redo log.
 const alignPatience = 30 * time.Minute
 

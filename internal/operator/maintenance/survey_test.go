@@ -1,0 +1,58 @@
+package maintenance
+
+import (
+	"errors"
+	"strings"
+	"testing"
+
+	"holdout/internal/voting"
+)
+
+// chi has lost only its log, and its store has 50 writes that no log has.
+func newClusterWithAStoreAhead(t *testing.T) *fakeCluster {
+	f := newFakeCluster(t)
+	f.storeAt(0, 200, 200, 150)
+	f.change("chi/log", func(p *fakeProcess) { p.remains.Stores = nil })
+	return f
+}
+
+func TestALogThatFallsSilentHidesNoOtherSurvivor(t *testing.T) {
+	f := newClusterWithAStoreAhead(t)
+	f.change("nyc/witness", func(p *fakeProcess) { p.marker, p.bulletin.Writes = voting.Position{Term: 2, Index: 210}, 153 })
+	f.change("sea/log", func(p *fakeProcess) { p.hangsOn, p.thenDies = "survey", true })
+	r := f.plan(t, "")
+	if text := r.Warning(); r.era.End.Index != 200 || !strings.Contains(text, "AT LEAST 3 WRITES") || !strings.Contains(text, "not counted: [sea/log]") {
+		t.Errorf("it would go on from %v, and says:\n%s", r.era.End, text)
+	}
+}
+
+func TestAStoreThatHangsIsNotPassedOver(t *testing.T) {
+	f := newClusterWithAStoreAhead(t)
+	f.change("chi/store-0", func(p *fakeProcess) { p.hangsOn = "remains" })
+	_, err := planRecovery(t.Context(), f.Client, Choice{})
+	wantError(t, err, "chi/store-0 runs, but does not say what it has")
+
+	f.setDown(true, "chi/store-0")
+	if r := f.plan(t, ""); r.era.End.Index != 100 {
+		t.Errorf("once that store is stopped, it would go on from %v", r.era.End)
+	}
+}
+
+// The store of chi has moved to another machine. Neither the operator's file nor any log knows where.
+func TestAStoreThatTheClusterFileDoesNotListIsFound(t *testing.T) {
+	f := newClusterWithAStoreAhead(t)
+	current := f.Cluster.Clone()
+	current.Version++
+	if err := errors.Join(f.layouts["chi/store-0"].Adopt(current), f.layouts["nyc/witness"].Adopt(current)); err != nil {
+		t.Fatal(err)
+	}
+	old := f.Cluster.Clone()
+	old.Sites[1].Stores[0].Admin = old.Sites[0].Log.Admin // where another process answers now
+	r, err := planRecovery(t.Context(), f.For(old), Choice{})
+	if err != nil {
+		t.Fatal(err)
+	}
+	if r.era.End.Index != 200 || r.layout.Version != current.Version {
+		t.Errorf("it would go on from %v in layout %d, and says:\n%s", r.era.End, r.layout.Version, r.Warning())
+	}
+}
