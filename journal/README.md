@@ -140,7 +140,7 @@ One entry for each bug that was found after release 1.0.0: how it showed, its ca
 | [torn-redo-tail](bug-torn-redo-tail.md) | one torn write to a redo log made a recovery give up the whole segment |
 | [stale-past](bug-stale-past.md) | after a roll-back, a recovery went back to the day of the roll-back |
 | [recovered-file-is-refused](bug-recovered-file-is-refused.md) | a cluster file from after a forced recovery was refused by the other release |
-| [stores-taken-on-trust](bug-stores-taken-on-trust.md) | stores of different terms that could not go back were taken for one history; **open** if the operator names their site |
+| [stores-taken-on-trust](bug-stores-taken-on-trust.md) | stores of different terms that could not go back were taken for one history |
 | [no-common-position](bug-no-common-position.md) | intact stores that share no position cannot be recovered from; **open** |
 | [backup-counts-ids-twice](bug-backup-counts-ids-twice.md) | a backup after a move counted settled ids twice |
 | [scrub-outvotes-the-right-copy](bug-scrub-outvotes-the-right-copy.md) | a copy of a wrong copy outvoted the right one |

@@ -1,6 +1,6 @@
 # `holdout recover` passed over intact stores
 
-Fixed. There were three ways in which the command missed a survivor that had acknowledged writes, and went on from an older site without a word.
+Fixed. There were three ways in which the command missed a survivor that had acknowledged writes, and went on from an older site.
 
 ## One silent log hid all the others
 

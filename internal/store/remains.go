@@ -35,10 +35,11 @@ const alignmentFile = "alignment.json"
 type Remains struct {
 	At         backupfile.Moment
 	Partitions cluster.PartitionSet
-	Floor      voting.Index // the lowest that it can still go back to in memory
-	Past       []Reach      `json:",omitempty"` // where its checkpoints lead, which after a crash may be beyond At
-	Layout     []byte       // encoded
-	Origin     string       // the backup that its data started from, if any
+	Floor      voting.Index      // the lowest that it can still go back to in memory
+	Past       []Reach           `json:",omitempty"` // where its checkpoints lead, which after a crash may be beyond At
+	Layout     []byte            // encoded
+	Origin     string            // the backup that its data started from, if any
+	Lineage    []voting.Position `json:",omitempty"` // where its earlier terms ended, as far as it knows
 }
 
 // A Share is some partitions as of an index that the store has applied.
@@ -104,7 +105,7 @@ func (s *Server) remains() (Remains, error) {
 	for i := range past {
 		past[i].Through.Format = layout.Format
 	}
-	return Remains{v.moment(layout.Format), partitions, max(floor.Index, v.holdings.highestSince(partitions)), past, layout.EncodeLayout(), layout.RestoredFrom}, nil
+	return Remains{v.moment(layout.Format), partitions, max(floor.Index, v.holdings.highestSince(partitions)), past, layout.EncodeLayout(), layout.RestoredFrom, v.lineage()}, nil
 }
 
 func (s *Server) audit(ctx context.Context, share Share) (excesses []Excess, err error) {

@@ -74,6 +74,7 @@ func (r *replica) save() error {
 }
 
 func (r *replica) writeOldest(now time.Duration, everything bool) (wrote bool, err error) {
+	before, _ := r.window.reach()
 	l := r.window.retire(now, everything)
 	if l == nil {
 		return false, nil
@@ -93,6 +94,7 @@ func (r *replica) writeOldest(now time.Duration, everything bool) (wrote bool, e
 		}
 	}
 	b.set(markKey, l.last().append(nil))
+	b.extendLineage(before.Position, l)
 	if err := r.commitLayer(b, l.last().Index); err != nil {
 		return false, err
 	}

@@ -28,7 +28,6 @@ type wholeCopy struct {
 	common        backupfile.Moment // the last that they can all reach, if there is any
 	end           backupfile.Moment // that they all come to
 	ledUpTo       bool              // its own log has all that they have applied, though not all of their redo logs
-	unproven      bool              // they are of different terms, and nothing shows that they are of one history
 	excesses      map[string]int64  // by account, of what is held over the open holds
 }
 
@@ -87,23 +86,24 @@ func (s *survivors) outdoes(at backupfile.Moment, founder cluster.Process) bool 
 }
 
 // settle finds the one position that a copy can stand for, and gives up as little as it can.
-// Only a copy that the operator has named may be unproven.
-func (r *Recovery) settle(ctx context.Context, c *wholeCopy, named bool) error {
+// Stores are joined only on proof of one history: by a lineage, or by all coming to the same entry, which each checks when it is aligned.
+func (r *Recovery) settle(ctx context.Context, c *wholeCopy) error {
 	if _, up := r.statuses[cluster.LogAt(c.site)]; !up {
 		return fmt.Errorf("start %s, on an empty folder if its disk is lost, and run this again", cluster.LogAt(c.site))
 	}
-	if !r.ofOneHistory(c) {
+	if !r.mayBeOneHistory(c) {
 		return errTwoHistories
 	}
 	common, shares := store.Common(r.reaches(c))
-	// Across terms, equal counts of writes do not show one history. Going back to one position does, as each store must come to it.
-	meet := c.ahead.Term != c.behind.Term && shares != nil && common.Index > 1 && common.Writes == c.ahead.Writes
-	if c.end = c.ahead; !meet && c.ahead.Writes == c.behind.Writes && common.Writes <= c.ahead.Writes {
+	canGoBack := shares != nil && common.Index > 1 // the state after a log's first entry is empty
+	level := c.ahead.Writes == c.behind.Writes && common.Writes <= c.ahead.Writes
+	proven := r.provenOneHistory(c)
+	if level && !proven && !canGoBack {
+		return errUnproven
+	}
+	if c.end = c.ahead; level && proven {
 		if c.ahead == c.behind {
 			return nil
-		}
-		if c.unproven = c.ahead.Term != c.behind.Term && c.ahead.Writes > 0; c.unproven && !named {
-			return fmt.Errorf("but %s. If none was, add `--from %s`", unprovenText, c.site)
 		}
 		// Then only a hold's expiry can span them. Whichever half was applied, the account is made to agree
 		// with the hold, which expires again if it is still open. Keys that a store has not swept, it will.
@@ -111,19 +111,20 @@ func (r *Recovery) settle(ctx context.Context, c *wholeCopy, named bool) error {
 			return err
 		}
 	}
-	if shares == nil || common.Index <= 1 { // the state after a log's first entry is empty
+	if !canGoBack {
 		return fmt.Errorf("but they stand %d writes apart, from %s to %s, and cannot go back to one position, so any of those would be half applied. "+
 			"Start any store of %s that is down. Failing that, go on from another site, or restore a backup",
 			c.ahead.Writes-c.behind.Writes, moment(uint64(c.behind.Time)), moment(uint64(c.ahead.Time)), c.site)
 	}
-	if c.end, c.shares, c.excesses = common, shares, nil; !r.ofOneHistory(c) {
+	if c.end, c.shares, c.excesses = common, shares, nil; !r.mayBeOneHistory(c) {
 		return errTwoHistories
 	}
 	return nil
 }
 
-const unprovenText = "they stand in different terms, and cannot go back to show that they share a history. " +
-	"If a leader was ever elected on old disks, their last writes may differ, and would be half applied"
+var errUnproven = errors.New("but they stand in different terms, and nothing proves that they share one history, so their last writes could be half applied. " +
+	"Start every other store that is left, since any may have the proof. If one of them is on an old disk, put its newest back. " +
+	"Failing that, go on from another site, or restore a backup")
 
 var errTwoHistories = errors.New("but they are of different histories, or were restored from different backups")
 
@@ -137,15 +138,25 @@ func (s *survivors) reaches(c *wholeCopy) map[cluster.Process][]store.Reach {
 	return all
 }
 
-// ofOneHistory reports whether each store of a copy could have come to where each later one is.
+// mayBeOneHistory reports whether each store of a copy could have come to where each later one is.
 // They are asked one by one, so nothing has compared their backups as their handshakes would.
-func (s *survivors) ofOneHistory(c *wholeCopy) bool {
+func (s *survivors) mayBeOneHistory(c *wholeCopy) bool {
 	for p := range c.shares {
 		for q := range c.shares {
 			a, b := s.stores[p], s.stores[q]
 			if a.Origin != b.Origin || positionOf(a.At).RulesOut(positionOf(b.At)) || a.At.Index <= b.At.Index && (a.At.Term > b.At.Term || a.At.Writes > b.At.Writes) {
 				return false
 			}
+		}
+	}
+	return true
+}
+
+// provenOneHistory reports whether each store of a copy is known to stand on the way to the furthest one.
+func (s *survivors) provenOneHistory(c *wholeCopy) bool {
+	for p := range c.shares {
+		if c.ahead.Writes > 0 && !store.ProvesOneHistory(s.stores, s.stores[p].At, c.ahead) {
+			return false
 		}
 	}
 	return true
@@ -186,7 +197,7 @@ func (r *Recovery) chooseStores(ctx context.Context, o Choice) error {
 		if o.Site != "" && c.site != o.Site || !better(c.furthest) {
 			continue
 		}
-		switch err := r.settle(ctx, c, o.Site != ""); {
+		switch err := r.settle(ctx, c); {
 		case err != nil && !c.ledUpTo && (!settled || better(c.common)):
 			refusal = errors.Join(refusal, fmt.Errorf("the stores of %s have every partition, and more than any log to go on from: %w. "+
 				"Empty none of them; if they stand at one position, `holdout backup FOLDER --leaderless --from %[1]s` saves them", c.site, err))
@@ -257,9 +268,6 @@ func (r *Recovery) whatOfStores() (text string) {
 	}
 	writes := c.furthest.Writes - c.end.Writes
 	text += fmt.Sprintf("The log of %s does not lead up to its stores, so it is set aside, and the cluster goes on from the stores.\n", c.site)
-	if c.unproven {
-		text += "THESE STORES ARE TAKEN ON YOUR WORD: " + unprovenText + ".\n"
-	}
 	if len(c.excesses) > 0 {
 		text += fmt.Sprintf("In %d accounts, money moves between held and available, so that they agree with their open holds.\n", len(c.excesses))
 	}

@@ -1,14 +1,12 @@
 package maintenance
 
 import (
-	"errors"
 	"fmt"
 	"slices"
 	"strings"
 	"testing"
 
 	"holdout/internal/cluster"
-	"holdout/internal/lab/known"
 	"holdout/internal/storage/backupfile"
 	"holdout/internal/store"
 	"holdout/internal/voting"
@@ -185,7 +183,7 @@ func TestStoresAreNotPreferredToALogThatLeadsUpToThem(t *testing.T) {
 	wantError(t, err, "no store in touch with chi")
 }
 
-// The second store may have left the first one's history, and taken as many writes of its own. Only going back can show that.
+// The second store may have left the first one's history, and taken as many writes of its own. Going back shows that, and so does its lineage.
 func TestStoresOfTwoTermsGoBackToOnePosition(t *testing.T) {
 	for floor, end := range map[voting.Index]voting.Index{190: 200, 230: 230} { // one that cannot go back is still of use
 		t.Run(fmt.Sprint(floor), func(t *testing.T) {
@@ -194,6 +192,9 @@ func TestStoresOfTwoTermsGoBackToOnePosition(t *testing.T) {
 			f.storeAt(1, 230, floor, 150)
 			f.change("chi/log", func(p *fakeProcess) { p.remains.Stores = nil })
 			f.change("chi/store-1", func(p *fakeProcess) { p.holds.At.Term = 5000 })
+			if floor > 200 {
+				f.lineageOf("chi/store-1", voting.Position{Term: 2, Index: 210})
+			}
 			r, err := planRecovery(t.Context(), f.Client, Choice{"chi"})
 			if err != nil {
 				t.Fatal(err)
@@ -212,16 +213,34 @@ func TestStoresOfTwoHistoriesThatCannotGoBack(t *testing.T) {
 	f.storeAt(1, 230, 230, 150)
 	f.change("chi/log", func(p *fakeProcess) { p.remains.Stores = nil })
 	f.change("chi/store-1", func(p *fakeProcess) { p.holds.At.Term = 5000 })
-	_, err := planRecovery(t.Context(), f.Client, Choice{})
-	wantError(t, err, "add `--from chi`")
-
-	var seen error
-	if r, err := planRecovery(t.Context(), f.Client, Choice{"chi"}); err == nil {
-		if seen = errors.New("they are put together"); !strings.Contains(r.Warning(), "TAKEN ON YOUR WORD") {
-			t.Errorf("it says only:\n%s", r.Warning())
+	for _, lineage := range [][]voting.Position{nil, {{Term: 2, Index: 190}}, {{Term: 2, Index: 210, Mark: 7}}} {
+		f.lineageOf("chi/store-1", lineage...)
+		for _, choice := range []Choice{{}, {"chi"}} {
+			_, err := planRecovery(t.Context(), f.Client, choice)
+			if wantError(t, err, "nothing proves that they share one history"); strings.Contains(err.Error(), "add `--from chi`") {
+				t.Errorf("it advises what would join them: %v", err)
+			}
 		}
 	}
-	known.Bug(t, "stores-taken-on-trust", "put together", seen)
+}
+
+func (f *fakeCluster) lineageOf(name cluster.Process, ends ...voting.Position) {
+	f.change(name, func(p *fakeProcess) { p.holds.Lineage = ends })
+}
+
+// The second store was rebuilt in its present term, so it has no lineage.
+func TestAStoreOfAnotherSiteCanProveOneHistory(t *testing.T) {
+	f := newFakeClusterOf(t, 2)
+	f.storeAt(0, 200, 200, 150)
+	f.storeAt(1, 230, 230, 150)
+	f.change("chi/log", func(p *fakeProcess) { p.remains.Stores = nil })
+	f.change("chi/store-1", func(p *fakeProcess) { p.holds.At.Term = 5000 })
+	f.change("ash/store-0", func(p *fakeProcess) {
+		p.holds = &store.Remains{At: backupfile.Moment{Term: 5000, Index: 235, Writes: 150}, Lineage: []voting.Position{{Term: 2, Index: 210}}}
+	})
+	if r := f.plan(t, ""); r.era.End.Index != 230 {
+		t.Errorf("it would go on from %v", r.era.End)
+	}
 }
 
 func TestFewerWritesOfAnotherLeaderOfTheTermAreLost(t *testing.T) {

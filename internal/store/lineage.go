@@ -1,0 +1,98 @@
+package store
+
+import (
+	"encoding/binary"
+	"slices"
+
+	"holdout/internal/cluster"
+	"holdout/internal/codec"
+	"holdout/internal/storage/backupfile"
+	"holdout/internal/voting"
+)
+
+// A store's lineage is the last position that it applied in each term before its current one.
+//
+// Two stores can have equal counts of writes and yet different writes, if old disks once elected a leader.
+// A log tells those apart while it feeds them. Once the log is lost, only their lineages can prove that
+// one store has passed through the position at which the other stands.
+//
+// The end of a term is written in the same batch as the first mark after it, and never changed, so what is
+// on the disk is true of the data beside it, in a checkpoint too. A lineage may have gaps: it begins anew
+// at a rebuild, and release 1.1.0 neither reads nor adds to it. A gap only means that less can be proved.
+
+// termEndPrefix is followed by the position's index, in big-endian order.
+const termEndPrefix = "mterm"
+
+// reportedTerms bounds the lineage in a survey's answer.
+const reportedTerms = 4096
+
+// termEnds lists the terms that end as a store goes from one position through some marks.
+func termEnds(from voting.Position, marks []mark) (ends []voting.Position) {
+	for _, m := range marks {
+		if m.Index <= from.Index {
+			continue
+		}
+		if m.Term != from.Term && from.Index > 0 {
+			ends = append(ends, from)
+		}
+		from = m.Position
+	}
+	return ends
+}
+
+// extendLineage records the terms that end as the store goes from a position through the layer that follows it.
+func (b *batch) extendLineage(from voting.Position, l *layer) {
+	if from.Term == l.last().Term {
+		return
+	}
+	for _, end := range termEnds(from, l.marks) {
+		b.set(binary.BigEndian.AppendUint64([]byte(termEndPrefix), uint64(end.Index)), voting.AppendPosition(nil, end))
+	}
+}
+
+// lineage lists the latest terms first. It leaves out what cannot be read, since the store may be needed all the same.
+func (v *view) lineage() []voting.Position {
+	var ends []voting.Position
+	if v.disk.SeekGE(markKey) && slices.Equal(v.disk.Key(), markKey) {
+		ends = termEnds(readMark(codec.NewReader(v.disk.Value())).Position, v.recentMarks())
+		slices.Reverse(ends)
+	}
+	v.disk.SetBounds([]byte(termEndPrefix), []byte(termEndPrefix+"\xff"))
+	defer v.disk.SetBounds(nil, nil)
+	for ok := v.disk.Last(); ok && len(ends) < reportedTerms; ok = v.disk.Prev() {
+		in := codec.NewReader(v.disk.Value())
+		if end := voting.ReadPosition(in); in.Finish() == nil {
+			ends = append(ends, end)
+		}
+	}
+	return ends
+}
+
+// recentMarks lists the entries that the view has in memory, oldest first.
+func (v *view) recentMarks() (marks []mark) {
+	v.replica.window.mu.RLock()
+	defer v.replica.window.mu.RUnlock()
+	for _, l := range v.layers {
+		marks = append(marks, l.marks...)
+	}
+	return slices.DeleteFunc(marks, func(m mark) bool { return m.Index > v.at.Index })
+}
+
+// passed reports whether the store is known to have applied the entry at a moment.
+// A term with its mark names one leader, and a leader writes each index once.
+func (r Remains) passed(m backupfile.Moment) bool {
+	reaches := func(end voting.Position) bool {
+		return end.Term == m.Term && end.Mark == m.Mark && end.Index >= m.Index
+	}
+	return reaches(voting.Position{Term: r.At.Term, Index: r.At.Index, Mark: r.At.Mark}) || slices.ContainsFunc(r.Lineage, reaches)
+}
+
+// ProvesOneHistory reports whether any one of the surveyed stores, at whichever site, has passed through both moments.
+func ProvesOneHistory(surveyed map[cluster.Process]Remains, a, b backupfile.Moment) bool {
+	for _, r := range surveyed {
+		if r.passed(a) && r.passed(b) {
+			return true
+		}
+	}
+	return false
+}

@@ -1,0 +1,48 @@
+package store
+
+import (
+	"testing"
+
+	"holdout/internal/cluster"
+	"holdout/internal/voting"
+)
+
+// beginTerm has another leader write the entries that follow.
+func (h *history) beginTerm(term voting.Term, mark voting.Mark) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	h.term, h.mark = term, mark
+}
+
+func TestAStoreProvesJustThePositionsThatItHasPassed(t *testing.T) {
+	t.Parallel()
+	r := newRig(t)
+	r.beginTerm(3, 7)
+	first := r.churn(5)
+	r.beginTerm(900, 8)
+	second := r.churn(2)
+	r.beginTerm(5000, 9)
+	r.churn(2)
+	expectProofs := func(s *running, when string) {
+		remains, err := s.remains()
+		if err != nil {
+			t.Fatal(err)
+		}
+		for at, want := range map[voting.Position]bool{
+			{Term: 3, Mark: 7, Index: first - 1}:     true,
+			{Term: 3, Mark: 7, Index: first}:         true,
+			{Term: 900, Mark: 8, Index: second}:      true,
+			{Term: 5000, Mark: 9, Index: second + 1}: true,
+			{Term: 3, Mark: 7, Index: first + 1}:     false, // which old disks had forgotten when they elected the next leader
+			{Term: 900, Mark: 6, Index: second}:      false,
+			{Term: 800, Mark: 8, Index: second}:      false,
+		} {
+			if got := ProvesOneHistory(map[cluster.Process]Remains{s.self: remains}, mark{Position: at}.moment(0), remains.At); got != want {
+				t.Errorf("%s, the proof for %+v is %v; the lineage is %v", when, at, got, remains.Lineage)
+			}
+		}
+	}
+	s := r.startSite("one")[0]
+	expectProofs(s, "at first")
+	expectProofs(s.restartOn(s.crashAfterFlush()), "after a crash")
+}
