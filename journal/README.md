@@ -149,6 +149,7 @@ One entry for each bug that was found after release 1.0.0: how it showed, its ca
 | [leaderless-backup](bug-leaderless-backup.md) | a stale or empty backup was called complete |
 | [recover-denies-loss](bug-recover-denies-loss.md) | `recover` denied a loss that witnesses knew of |
 | [recover-beside-a-leader](bug-recover-beside-a-leader.md) | `recover` went ahead in a healthy cluster |
+| [recover-names-wrong-time](bug-recover-names-wrong-time.md) | after clocks had been corrected, `recover` named a time that was later than the writes that it gave up |
 | [recover-overlooks-survivors](bug-recover-overlooks-survivors.md) | one silent log, a hung disk or an old cluster file made `recover` pass over intact stores |
 | [safe-to-stop-stops-writes](bug-safe-to-stop-stops-writes.md) | `safe-to-stop` said yes, and writes stopped |
 | [readdress-last-log](bug-readdress-last-log.md) | moving the last log left no file to start it with |

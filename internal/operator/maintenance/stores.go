@@ -39,7 +39,7 @@ func positionOf(m backupfile.Moment) voting.Position {
 }
 
 func tallyOf(m backupfile.Moment) voting.Tally {
-	return voting.Tally{Writes: m.Writes, Time: uint64(m.Time)}
+	return voting.Tally{Writes: m.Writes, Time: uint64(m.Time), Skew: int64(m.Skew)}
 }
 
 // wholeCopies lists the sites that have one, furthest first. It leaves out those whose own log can use it, and has all of it.
@@ -114,7 +114,7 @@ func (r *Recovery) settle(ctx context.Context, c *wholeCopy) error {
 	if !canGoBack {
 		return fmt.Errorf("but they stand %d writes apart, from %s to %s, and cannot go back to one position, so any of those would be half applied. "+
 			"Start any store of %s that is down. Failing that, go on from another site, or restore a backup",
-			c.ahead.Writes-c.behind.Writes, moment(uint64(c.behind.Time)), moment(uint64(c.ahead.Time)), c.site)
+			c.ahead.Writes-c.behind.Writes, timeOfDay(tallyOf(c.behind)), timeOfDay(tallyOf(c.ahead)), c.site)
 	}
 	if c.end, c.shares, c.excesses = common, shares, nil; !r.mayBeOneHistory(c) {
 		return errTwoHistories
@@ -274,7 +274,7 @@ func (r *Recovery) whatOfStores() (text string) {
 	switch {
 	case writes > 0:
 		return text + fmt.Sprintf("They go to index %d, the last position that all of them can reach. Every write up to %s is kept, and no later one.\n"+
-			"Some of them have parts of the last %d writes. Those are dropped whole, with their ids.\n", c.end.Index, moment(uint64(c.end.Time)), writes)
+			"Some of them have parts of the last %d writes. Those are dropped whole, with their ids.\n", c.end.Index, r.cutoff(tallyOf(c.end)), writes)
 	case c.end.Writes > c.behind.Writes:
 		return text + fmt.Sprintf("They go forward to index %d from their redo logs. Every write that they have is kept.\n", c.end.Index)
 	case c.ahead != c.behind:

@@ -1,0 +1,58 @@
+package maintenance
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"holdout/internal/cluster"
+	"holdout/internal/engine"
+	"holdout/internal/format"
+	"holdout/internal/lognode"
+	"holdout/internal/storage/backupfile"
+	"holdout/internal/store"
+	"holdout/internal/voting"
+	"holdout/internal/witness"
+)
+
+// sea has all up to a minute ago, and the witness has heard of ten more seconds. The log's stopwatch is off.
+func TestTheTimeOfTheLossIsATimeOfDayAndNeverTooLate(t *testing.T) {
+	const hour = int64(time.Hour)
+	parted := time.Now().Add(-time.Minute)
+	for name, c := range map[string]struct {
+		format              format.Version
+		stopwatch           int64 // ahead of the true time
+		log, store, witness int64 // the skew that each tells
+		slack               time.Duration
+	}{
+		"clocks were set back before":            {format: format.Third, stopwatch: hour, log: -hour, store: -hour, witness: -hour},
+		"clocks were set forward before":         {format: format.Third, stopwatch: -hour, log: hour, store: hour, witness: hour},
+		"clocks were set back afterwards":        {format: format.Third, stopwatch: hour, witness: -hour},
+		"clocks went wrong afterwards":           {format: format.Third, witness: hour},
+		"only the store tells a skew":            {format: format.Second, stopwatch: hour, store: -hour},
+		"the witness is not told the skew":       {format: format.Second, stopwatch: -hour, log: hour, store: hour},
+		"only this machine has the correct time": {format: format.Third, stopwatch: hour, slack: 10 * time.Minute},
+	} {
+		layout := cluster.Loopback([]string{"ash", "sea"}, []string{"nyc"}, 1, 1)
+		layout.Format = c.format
+		at, end := parted.UnixNano()+c.stopwatch, voting.Position{Term: 2, Index: 100}
+		era := voting.Era{}.SuccessorAt(2, end)
+		r := &Recovery{founder: "sea/log", era: era, survivors: &survivors{
+			layout: layout,
+			logs:   map[cluster.Process]lognode.Remains{"sea/log": {Era: era, Bulletin: voting.Bulletin{Tally: voting.Tally{Writes: 5, Time: uint64(at), Skew: c.log}}}},
+			stores: map[cluster.Process]store.Remains{"sea/store-0": {
+				At: backupfile.Moment{Term: 2, Index: 100, Writes: 5, Times: engine.Times{Time: engine.Time(at), Skew: engine.Skew(c.store)}},
+			}},
+			witnesses: map[cluster.Process]witness.Status{"nyc/witness": {Voting: voting.WitnessStatus{
+				Marker:   voting.Position{Term: 2, Index: 200},
+				Bulletin: voting.Bulletin{Tally: voting.Tally{Writes: 6, Time: uint64(at + int64(10*time.Second)), Skew: c.witness}},
+			}}},
+		}}
+		_, rest, _ := strings.Cut(r.Warning(), "acknowledged after ")
+		text, _, _ := strings.Cut(rest, " UTC")
+		shown, err := time.Parse(time.DateTime, text)
+		if late := shown.Sub(parted); err != nil || late > c.slack || late < -time.Second {
+			t.Errorf("%s: it names %q, which is %v after the last write that is kept (%v)", name, text, late, err)
+		}
+	}
+}
