@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"holdout/internal/cluster"
+	"holdout/internal/lab/simtest"
 	"holdout/internal/voting"
 )
 
@@ -15,7 +16,10 @@ func (h *history) beginTerm(term voting.Term, mark voting.Mark) {
 }
 
 func TestAStoreProvesJustThePositionsThatItHasPassed(t *testing.T) {
-	t.Parallel()
+	simtest.Run(t, testAStoreProvesJustThePositionsThatItHasPassed)
+}
+
+func testAStoreProvesJustThePositionsThatItHasPassed(t *testing.T) {
 	r := newRig(t)
 	r.beginTerm(3, 7)
 	first := r.churn(5)
