@@ -108,11 +108,13 @@ One entry for each bug that was found after release 1.0.0: how it showed, its ca
 | [two-histories-no-remedy](bug-two-histories-no-remedy.md) | where two histories met, status did not name the side to stop |
 | [two-old-disks](bug-two-old-disks.md) | witnesses and gateways knew of lost writes, and were not asked |
 | [recover-picks-the-short-history](bug-recover-picks-the-short-history.md) | after old disks had led, a forced recovery went on from them, and showed no loss |
+| [restored-with-its-memory](bug-restored-with-its-memory.md) | a leader that resumed from a snapshot of a running machine went on leading; what can be caught, and why the rest is a limit |
+| [third-voter-has-no-remedy](bug-third-voter-has-no-remedy.md) | status named no way out when every voter lacked committed entries |
 | [two-histories-share-a-term](bug-two-histories-share-a-term.md) | by a small chance, old disks led a term again, and the evidence could not tell |
 | [old-disks-before-the-raise](bug-old-disks-before-the-raise.md) | in format 5, witnesses and gateways could not stop several old disks; open for what they learned from release 1.0.0 |
 | [false-resignation](bug-false-resignation.md) | the resignation of a false history's leader voided every promise in the true one |
 | [fork-is-forgotten](bug-fork-is-forgotten.md) | after hundreds of power cuts, a short history no longer knew where it left the true one |
-| [away-for-thousands-of-elections](bug-away-for-thousands-of-elections.md) | open: a log cannot prove a position of over 2,048 elections ago, and that host must be emptied |
+| [away-for-thousands-of-elections](bug-away-for-thousands-of-elections.md) | a host that had missed thousands of elections could not rejoin by itself |
 | [spliced-history](bug-spliced-history.md) | an old log led stores that were ahead of it, and money vanished |
 
 | the last copy | |
@@ -218,9 +220,11 @@ One entry for each bug that was found after release 1.0.0: how it showed, its ca
 | [bug-huge-write-on-a-thin-link](bug-huge-write-on-a-thin-link.md) | all writes waited while a huge one crossed a voter's thin link; open where the leader's own links thin under it, at three sites |
 | [bug-split-votes-in-a-row](bug-split-votes-in-a-row.md) | two rivals at the ends of a slow link split the vote for 10 s |
 | [bug-thin-sites-take-turns](bug-thin-sites-take-turns.md) | two sites on thin links passed the lead back and forth, and dropped the sound one |
-| [bug-stall-behind-a-huge-write](bug-stall-behind-a-huge-write.md) | open: a leader's stalled disk and a huge write on thin links pause writes for up to 27 s; they could stop for good |
+| [bug-stall-behind-a-huge-write](bug-stall-behind-a-huge-write.md) | a leader's disk stalled while a huge write crossed slow links, and writes paused for up to 27 s |
 | [bug-reads-hang-behind-a-cut](bug-reads-hang-behind-a-cut.md) | reads failed behind a cut link, while writes worked |
 | [bug-stale-store-hides-an-outage](bug-stale-store-hides-an-outage.md) | a store that could never catch up passed for a copy, and hid the remedy |
+| [demo-restarts-too-soon](bug-demo-restarts-too-soon.md) | a demo that was started just after a kill came up without some processes |
+| [flapping-link](bug-flapping-link.md) | "can lose" counted on a link that failed every few seconds |
 | [bug-status-term-falls](bug-status-term-falls.md) | without a leader, status showed a candidate's term, which could fall; open where nobody who knows answers |
 | [dead-site-called-slow](bug-dead-site-called-slow.md) | the history called a dead site too slow |
 | [bug-healthy-with-dead-store](bug-healthy-with-dead-store.md) | status said HEALTHY while a store was dead |

@@ -1,13 +1,20 @@
-# A host that missed thousands of elections does not come back by itself
+# A host that missed thousands of elections did not come back by itself
 
-**Open.** Nothing is lost, and no answer is wrong.
+**How it showed.** It was the cost of [a lineage that was bounded](bug-fork-is-forgotten.md). An independent review held it against the promise that intact disks come back unattended.
 
-**How it showed.** It is the cost of [a lineage that is bounded](bug-fork-is-forgotten.md). An independent review held it against the promise that intact disks come back unattended.
+**Cause.** At 4,096 terms a log dropped the older half of its ordinary elections. It then could not prove that a position there was its own, and overwrote nobody who was at one.
 
-**Cause.** At 4,096 terms a log drops the older half of its ordinary elections. It then cannot prove that a position there was its own, and overwrites nobody who is at one.
-So that log takes no snapshot, and that store is not fed, until an operator moves its folder aside. A gateway that last answered a client that long ago follows no leader until it restarts.
-Damage to the newest records of a log that hold its whole lineage can leave such a gap too, with no need for many elections.
+**Fix** *(format 6)*. A log keeps every term. A segment may grow to twice its lineage, so that a long one is not written again with every record.
 
-**Attempts.** None was built. To keep every term would let each snapshot and each segment grow by 20 bytes an election, for ever. A log or a store could move its own folder aside, but no message can yet ask for that.
+**Weighed, and not built.** To keep terms only while some host may be at one grows just the same while a site is dead, and fails a host on an old disk. A laggard that sets its own folder aside needs a new message, and a full copy.
 
-**Test.** `TestASiteThatWasAwayForThousandsOfElections` in `voting` is expected to fail. It also demands that the site rejoins after 2,048.
+**Tests.** `TestASiteThatWasAwayForThousandsOfElections` in `voting`, with a mutant, and `TestALineageLongerThanASegmentIsNotWrittenWithEveryRecord` in `wal`.
+
+**Cost.** About 20 bytes for each term that had a leader, for good, in each segment and each snapshot, and 32 in memory. By arithmetic, an election every minute for a year comes to 10 MB,
+and a snapshot outgrows the largest frame after some 13 million. Only a cluster that is restored from a backup begins afresh.
+
+**What is left.** A log whose own disk is damaged in every record that has its whole lineage forgets older terms. It overwrites nobody who is at one, and status gives the remedy.
+
+## The attempt to break it
+
+An independent review read where a lineage is written, sent and read back, and found no limit but the frame's, above. Only a segment's first record and a snapshot carry all of it. It ran no new case.

@@ -6,7 +6,7 @@ When those returned, their position passed for one of its own past, and they wer
 **Cause.** A log kept the starts of 256 terms, in a file that was written later than the log, and gave any older position the benefit of the doubt.
 
 **Fix** *(format 6)*. A log keeps its [lineage](../docs/protocol.md#what-a-position-proves): each term's mark, and its first and last index. That is part of its state, so it is written together with the entries and goes with each snapshot.
-Beyond 4,096 terms it drops those of ordinary elections from the older half, but never a leap of the present era. An era has at most 8,192 of those after a recovery, and about 4,000 before.
+At first it dropped older terms beyond 4,096; [now it keeps them all](bug-away-for-thousands-of-elections.md), and only damage leaves a gap.
 A marked position that falls in a gap is **unprovable**. It is never taken for agreement, and it stops no leader: that store is neither fed nor started over, that site takes no snapshot, and that gateway follows no leader until it restarts.
 So nothing depends on the leaps, and an era that has run out of them is as safe.
 
@@ -19,7 +19,7 @@ The era now has the founder's last terms, and sets aside what those do not prove
 and the story `returning_site_keeps_the_lineage`, in which the healthy case rejoins unattended.
 
 **Cost.** About 20 bytes in each record of the log, and 20 for each term in the first record of a segment and in a snapshot. A recovery adds 65 terms or more to the layout. `terms.json` and its sync are gone.
-A store or a log that was away for over 2,048 elections, or whose last term was in a damaged part of the others' logs, may have to be emptied by an operator: [that is open](bug-away-for-thousands-of-elections.md).
+A store or a log whose last term was in a damaged part of the others' logs may have to be emptied by an operator.
 
 **What is left.** In format 5 nothing may be kept across a restart. So a position without a mark still has the benefit of the doubt, if it is from before the first term that the log has on record.
 To refuse those would keep out every store that was away during the upgrade.

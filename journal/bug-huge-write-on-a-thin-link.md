@@ -26,10 +26,32 @@ With real processes, five sites and one on 2 Mbit/s, 4 MB were served in 0.8 s b
 **Cost.** A write of over 640 KiB that follows no other within a second runs twice, and waits for at least 128 KiB of padding to reach each voter. 4 MiB need 7 Mbit/s to every voter, and 17 with a lag bound of 2 s.
 
 **What is left.**
-- Still open: a leader that has given way (below) cannot take back what it has sent. Its links are full until that has crossed, and of three sites they are needed if its successor is lost.
-  `TestWritesResumeWhileAnAbandonedHugeOneFillsTheLinks` is expected to fail. Closing those connections might cure it, and has not been tried. The lead may also return to it meanwhile, which cost a second pause of 6.2 s with real processes.
 - A link that thins, and a loss within 10 s that leaves no majority without its voter, are two failures within seconds. Writes wait until the huge one has crossed.
 - If the leader dies while a write is crossing, its successor starts again, and may have to drop that voter for promise 1. One of the 120 schedules did, with a log of under 1 MB.
+
+## An abandoned write kept the links full
+
+**How it showed.** A leader that had given way (below) could not take back what it had sent. Of three sites its links are needed if its successor is lost, and 4 MB fill 1.1 Mbit/s for 29 s.
+
+**Fix.** A site that stops leading resets its Bulk connection to each site that it has sent an oversize entry, and that has yet to sync it. That empties the transport's queue and the kernel's. To Raft it is a loss of messages.
+The simulator loses what has not wholly left, and charges three round trips for the new connection.
+
+**Tests.** `TestWritesResumeWhileAnAbandonedHugeOneFillsTheLinks` demands what it did, and passes. The story `leader_takes_back_a_huge_write` has the mutant.
+`TestResetTakesBackWhatHasYetToCross` and `TestAbortLeavesTheKernelNothingToSend` use real TCP.
+
+**Cost.** A new connection, and whatever else was on the old one is sent again. A handover just behind a huge write can become an ordinary election.
+
+## What is still open
+
+Of three sites, the link to one follower thins to 1.1 Mbit/s just after its trial, 4 MB set out, and the other follower dies. Writes resume only when the entry has crossed, after about 29 s.
+`TestWritesResumeWhenALinkThinsUnderAHugeOneAndASiteIsLost` is expected to fail. At five sites, with every link thinned and a loss 0.1 s into the write, they resumed within 12 s. No answer is wrong.
+
+Each cure above was built, and none reaches this. The trial is over before the link thins. The voter that lacks the entry cannot be dropped, since it is needed. And the leader cannot take the entry back for good: the dead follower may have
+synced it, so the two survivors must elect the one that has it. We have no proof that no fix exists. An entry that [entered the log in pieces](bug-neighbour-latency.md) could be abandoned half way, and that was not built.
+
+A slow link between two followers has the same effect. Of three sites, one follower has the write when the leader dies, so only it can be elected, and it must send the write to the other.
+With 1.2 to 2.8 Mbit/s between those two, writes paused for over 12 s in all four such schedules of the real servers. Commit cd3299e has each follower test its links to the others before such a write,
+which brought the longest pause in 40 schedules down to 0.9 s. We did not keep that. It takes two new messages and two or three more round trips, and a write that enters the log in pieces would cure both cases.
 
 ## The attempt to break it
 

@@ -26,6 +26,7 @@ const (
 	fenced      = "oldLeaderIsFenced"
 	oneLog      = "commitsFormOneLog"
 	noStaleRead = "lateReadIsRefused"
+	proves      = "positionProvesAllBefore"
 
 	ticks = " PROMISE=3 DRIFT=1"
 
@@ -66,6 +67,17 @@ var sizes = []size{
 	{model: "membership", name: "three_and_three", defines: "SITES=3 WITNESSES=3 TERMS=2 CHANGES=1 WRITES=0", large: true},
 	{model: "membership", name: "four_sites_two_terms", defines: "SITES=4 WITNESSES=1 TERMS=2 CHANGES=1 WRITES=0", large: true},
 	{model: "membership", name: "five_sites", defines: "SITES=5 WITNESSES=1 TERMS=1 CHANGES=1 WRITES=0", large: true},
+
+	{
+		model: "marks", name: "two_histories", defines: "LOGS=3 LENGTH=3 TERMS=2 LEADERS=3",
+		needs: map[string]string{
+			"NO_MARK_DRAWN":               proves,
+			"NO_MARK_OF_THE_ENTRY_BEFORE": proves,
+			"NO_MARKS_OF_THE_ENTRIES":     proves,
+			"NO_MEMORY_LOST":              proves,
+		},
+		reaches: []string{"SHARE_A_TERM_AND_AN_INDEX"},
+	},
 
 	{
 		model: "lease", name: "two_to_one", defines: "SITES=2 WITNESSES=1 TERMS=3 FROM=A+B+W1 TO=A+W1" + ticks,

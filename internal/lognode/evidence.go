@@ -17,12 +17,13 @@ import (
 // hearReleased passes on a position that a store has applied or a gateway has answered from.
 // Invariant: that comes before anything else is made of the message.
 func (s *Server) hearReleased(from cluster.Process, at voting.Position) {
-	if _, agreed := s.agreed.Load(from); agreed || at.Index == 0 {
+	beyond := at.Index > s.log.Last().Index
+	if wasBeyond, agreed := s.agreed.Load(from); !beyond && (wasBeyond == false || !agreed && at.Index == 0) {
 		return
 	}
 	s.voter.step(func(now voting.Time) {
 		if s.voter.node.HearCommitted(now, string(from), at) {
-			s.agreed.Store(from, true)
+			s.agreed.Store(from, beyond)
 		}
 	})
 }

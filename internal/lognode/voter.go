@@ -82,6 +82,9 @@ func (v *voter) step(f func(now voting.Time)) {
 	for _, m := range out.Messages {
 		v.dispatch(m)
 	}
+	for h := range out.Withdrawn.All() {
+		v.withdraw(h)
+	}
 	for _, e := range out.Events {
 		v.events.addDecision(e)
 	}
@@ -147,6 +150,15 @@ func (v *voter) dispatch(m voting.Message) {
 	}
 }
 
+// withdraw follows the messages that wait to be encoded, as one without a body.
+func (v *voter) withdraw(to voting.Host) {
+	select {
+	case v.bulk <- voting.Message{To: to}:
+	default:
+		v.net.Reset(v.layout.Current().VoterAt(to), transport.Bulk)
+	}
+}
+
 // needless picks out an Append without entries that closely follows one with
 // some. Raft sends one for every commit, and each is answered, which would double
 // the traffic of replication. The next entry tells the same, and finds out a loss
@@ -165,7 +177,11 @@ func (v *voter) sendBulk(ctx context.Context) error {
 	for {
 		select {
 		case m := <-v.bulk:
-			send(v.net, v.layout.Current().VoterAt(m.To), transport.Bulk, &wire.Voting{Message: m})
+			if to := v.layout.Current().VoterAt(m.To); m.Body == nil {
+				v.net.Reset(to, transport.Bulk)
+			} else {
+				send(v.net, to, transport.Bulk, &wire.Voting{Message: m})
+			}
 		case <-ctx.Done():
 			return nil
 		}

@@ -3,6 +3,8 @@ package voting
 import (
 	"cmp"
 	"time"
+
+	pb "go.etcd.io/raft/v3/raftpb"
 )
 
 // Invariant: load alone leaves no voter behind. Only the demand, which is what has been served
@@ -145,6 +147,20 @@ func (n *Node) noteWrite(p pendingWrite) {
 	}
 }
 
+// noteOversize is told of all entries that a site is sent, of this term or an earlier one.
+func (n *Node) noteOversize(to Host, entries []*pb.Entry) {
+	for _, e := range entries {
+		if n.lead != nil && len(e.GetData()) > Oversize {
+			n.lead.peers[to].oversize = Index(e.GetIndex())
+		}
+	}
+}
+
+// awaitingOversize is the sites that have been sent an oversize entry, and have yet to sync it.
+func (n *Node) awaitingOversize() HostSet {
+	return n.others().where(func(h Host) bool { return n.lead.reached(h) < n.lead.peers[h].oversize })
+}
+
 // hugeWrite is a leader's latest: see withhold.
 type hugeWrite struct {
 	first, last Index
@@ -214,8 +230,13 @@ func (n *Node) burdened() HostSet {
 		p := l.peers[h]
 		lacks := l.timeline.total() - l.timeline.bytesUpTo(p.reached)
 		excess := lacks > freeBytes+n.demandIn(l.timeline.age(p.reached, n.awake)+2*queueTime)
-		return n.awake < p.limitUntil || excess && max(p.diskWait, n.links[h].disk) <= n.cfg.Timing.Lately
+		return n.awake < p.limitUntil || excess && n.syncsPromptly(h)
 	})
+}
+
+// syncsPromptly reports that a follower tells of no slow or stalled disk.
+func (n *Node) syncsPromptly(h Host) bool {
+	return max(n.lead.peers[h].diskWait, n.links[h].disk) <= n.cfg.Timing.Lately
 }
 
 // noteLimits notes which links show a limit, and which of them are busy with an oversize entry.

@@ -17,7 +17,10 @@
 //	witness.go     the outside witness
 //	lastsite.go    why the last site keeps its last witness, on any disk
 //	evidence.go    why a log that lacks a committed entry never leads, however many disks are old
-//	terms.go       what it remembers for that of entries that have been trimmed
+//	dissent.go     the same, for a site that is restored with its memory
+//	disown.go      the entries that such a site adds before it finds out
+//	lineage.go     the terms of a log, by which it tells its own history from another
+//	congestion.go  slowing writes to what the voters' links carry
 //	node.go        a site's inputs and outputs
 //	replica.go     driving Raft and the disk
 //	links.go       who hears whom, and how quickly

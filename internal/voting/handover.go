@@ -38,6 +38,13 @@ func (n *Node) passLead() bool {
 		}
 		l.awaited = n.awake // a successor would be sent the same command
 	}
+	// No successor can get ahead of a stalled disk while such an entry crosses. One that has it by then must
+	// send it again, which takes up to the lag bound, and promise 5 has no room for two of those.
+	// A follower that waits for its own disk is no reason: a successor would wait for that too.
+	underWay := (n.awaitingOversize() & n.Followers()).where(n.syncsPromptly)
+	if n.diskWait() > 2*t.Stall && underWay != 0 && n.members.quorum(n.hears().without(n.cfg.Host)) {
+		return n.giveWay("its disk has stalled for " + seconds(n.diskWait()) + ", behind a huge write")
+	}
 	// With no explanation for a stall that no drop has ended, the likeliest fault is its own.
 	stuck := min(l.timeline.age(n.released.Index, n.awake), n.awake-max(n.diskStalled, l.awaited))
 	unexplained := stuck > 2*t.Stall && !n.waitsFor(n.burdened())

@@ -40,7 +40,8 @@ type Span struct {
 }
 
 // A Lineage is the terms of a log, oldest first, with those that it has trimmed. The last span runs to the log's end,
-// whatever its Last. There may be gaps, but only before the log's base. A Lineage is shared, and never changed in place.
+// whatever its Last. No term is ever dropped, since a host that is away may be at any. Damage or a recovery can leave
+// gaps, but only before the log's base. A Lineage is shared, and never changed in place.
 type Lineage []Span
 
 func lineageAt(p Position) Lineage { return Lineage{{p.Term, p.Mark, p.Index, p.Index}} }
@@ -163,27 +164,6 @@ func (l Lineage) judge(p Position) finding {
 // clashes reports that the log has had entries of a position's term from another leader.
 func (l Lineage) clashes(p Position) bool { return l.Marked(p) != p }
 
-// mostSpans is how long a lineage grows before it is thinned. That takes about 100 KB.
-const mostSpans = 1 << 12
-
-// thinned drops what it can of the older half, up to the log's base: other eras, and terms of ordinary elections.
-// It keeps each leap, since that is where old disks leave a history, and skipTerms bounds those.
-// Beside marks, it also keeps all that could be needed to judge a position without one.
-func (l Lineage) thinned(base Index) Lineage {
-	if len(l) < mostSpans {
-		return l
-	}
-	old, era := min(len(l)-mostSpans/2, max(l.begunBy(base)-1, 0)), l[len(l)-1].Term.Era()
-	var kept Lineage
-	for k, s := range l[:old] {
-		leaps := k == 0 || s.Term-l[k-1].Term >= leastLeap || l[k+1].Term-s.Term >= leastLeap
-		if s.Term.Era() == era && (leaps || l.hasMarks() && l[k-1].Mark == 0) {
-			kept = append(kept, s)
-		}
-	}
-	return append(kept, l[old:]...)
-}
-
 // recentSpans is how many terms an Era names beside those in its founder's log. Whoever is further behind must be refilled anyway.
 const recentSpans = 64
 
@@ -266,7 +246,7 @@ func (n *Node) extendLineage(entries []*pb.Entry) {
 			l = append(l, lineageAt(n.position(at.Term, at.Index))...)
 		}
 	}
-	n.lineage = l.thinned(n.log.Base().Index)
+	n.lineage = l
 }
 
 // lineage is all that a Snapshot tells of its history.

@@ -102,9 +102,10 @@ func TestARecoveryKeepsNothingOfAnotherLeaderOfItsLastTerm(t *testing.T) {
 	}
 }
 
-// The position is of a term that the log has had, and has thinned away.
+// The position is of a term that the log has had, and has lost to damage.
 func TestAPositionThatCannotBeProvedIsNoAgreementAndStopsNobody(t *testing.T) {
-	b := restartedAfter(2*mostSpans, 1, true)
+	b := restartedAfter(8192, 1, true)
+	b.lineage = slices.Delete(slices.Clone(b.lineage), 3, 4096)
 	term := Term(3 + leastLeap + 100)
 	at := Position{Term: term, Index: 103, Mark: Mark(term)}
 	b.lead(t)
@@ -238,24 +239,26 @@ func TestARecoveryFromStoresVouchesForNoEarlierTerm(t *testing.T) {
 	}
 }
 
-// The site is intact, and has all of its term that the leader had. It is away while the others hold thousands of elections.
+// The site is intact, and has all of its term that the leader had. It is away while the others hold thousands of
+// elections, and trim their logs.
 func TestASiteThatWasAwayForThousandsOfElections(t *testing.T) {
-	rejoin := func(elections int) error {
-		b := following(t)
-		b.receive(2, &Append{Term: 6, Seat: b.self, Prev: b.last, Entries: entriesOf(6, 5, 5), Openings: []Position{{Term: 6, Index: 5, Mark: 6}}, Commit: 5})
+	away, stayed := following(t), following(t)
+	elect := func(b *bench) {
+		at := Position{Term: b.term + 1, Index: b.last.Index + 1, Mark: Mark(b.term + 1)}
+		b.receive(2, &Append{Term: at.Term, Seat: b.self, Prev: b.last, Entries: entriesOf(at.Term, at.Index, at.Index), Openings: []Position{at}, Commit: at.Index})
 		b.run(TickEvery)
-		theirs := slices.Clone(b.lineage)
-		for k := 1; k < elections; k++ {
-			theirs = append(theirs, Span{Term(6 + k), Mark(6 + k), Index(5 + k), Index(5 + k)}).thinned(Index(5 + k))
-		}
-		at := theirs.Marked(Position{Term: Term(5 + elections), Index: Index(4 + elections)})
-		if b.receive(2, &Snapshot{Term: at.Term, Seat: b.self, At: at, Members: b.members, Lineage: theirs}); b.applied != at {
-			return errors.New("it refuses the snapshot")
-		}
-		return nil
 	}
-	if err := rejoin(mostSpans / 2); err != nil {
-		t.Fatal(err)
+	elect(away)
+	for range 5000 {
+		elect(stayed)
+		stayed.trimmed = stayed.applied.Index - 1
 	}
-	known.Bug(t, "away-for-thousands-of-elections", "refuses the snapshot", rejoin(mostSpans))
+	left, at := away.applied, stayed.applied
+	if !stayed.HearCommitted(stayed.now, "a store", left) || stayed.CannotProve(left) || stayed.LastOf(left.Term) != left {
+		t.Errorf("a store or a gateway at %v is not taken back", left)
+	}
+	away.receive(2, &Snapshot{Term: at.Term, Seat: away.self, At: at, Members: away.members, Lineage: stayed.lineage.upTo(at.Index)})
+	if at.Index < 5000 || away.applied != at {
+		t.Errorf("it refuses the snapshot at %v", at)
+	}
 }

@@ -44,5 +44,5 @@ func TestOneFalseWordKeepsARestartedLogFromLeading(t *testing.T) {
 	if b.run(time.Minute); !b.leads() {
 		seen = errors.New(b.Status(b.now).Refusal)
 	}
-	known.Bug(t, "stolen-key-keeps-restarts-out", "behind what a thief has seen", seen)
+	known.Limit(t, "stolen-key-keeps-restarts-out", "behind what a thief has seen", seen)
 }

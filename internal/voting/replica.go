@@ -66,7 +66,14 @@ func (s storage) Term(i uint64) (uint64, error) {
 }
 
 func (s storage) FirstIndex() (uint64, error) { return uint64(s.n.log.Base().Index) + 1, nil }
-func (s storage) LastIndex() (uint64, error)  { return uint64(s.n.log.Last().Index), nil }
+
+func (s storage) LastIndex() (uint64, error) {
+	if s.n.disowned != 0 {
+		return uint64(s.n.disowned) - 1, nil
+	}
+	return uint64(s.n.log.Last().Index), nil
+}
+
 func (s storage) Snapshot() (*pb.Snapshot, error) {
 	return raftSnapshot(s.n.applied, s.n.members), nil
 }
@@ -156,6 +163,7 @@ func (n *Node) relay(m *pb.Message) {
 		if n.lead != nil && n.lead.peers[to.Host()].repeating {
 			entries = nil
 		}
+		n.noteOversize(to.Host(), entries)
 		app := &Append{Term: term, Seat: to, Prev: prev, Entries: entries, Commit: Index(m.GetCommit()), Openings: n.openings(prev, entries)}
 		n.outbox = append(n.outbox, Message{To: to.Host(), Body: app})
 	case pb.MsgAppResp:
@@ -222,12 +230,15 @@ func (n *Node) write(w Write) {
 	if len(w.Entries) > 0 {
 		n.extendLineage(w.Entries)
 		p.alters, n.last = Index(w.Entries[0].GetIndex()), n.lineage.Marked(positionOf(w.Entries[len(w.Entries)-1]))
+		if n.disowned = 0; n.lead != nil && n.lead.term == n.term {
+			n.wrote = n.last
+		}
 	}
 	if n.keepsLineage() {
 		w.State.Lineage, p.state.Lineage = n.lineage, n.lineage
 	}
 	if w.Reset != (Position{}) {
-		p.alters = 0
+		p.alters, n.disowned = 0, 0
 	}
 	for _, e := range w.Entries {
 		p.bytes += uint64(len(e.GetData())) + 1
@@ -338,7 +349,7 @@ func (n *Node) setMembers(members Membership) {
 
 // positionAt looks up a synced entry that no pending write can alter.
 func (n *Node) positionAt(i Index) (Position, bool) {
-	if n.inDoubt(i) {
+	if n.inDoubt(i) || n.disowns(i) {
 		return Position{}, false
 	}
 	term, err := n.log.Term(i)

@@ -253,7 +253,7 @@ func TestOneFalseWordKeepsARestartedWitnessOut(t *testing.T) {
 	if s.Status().Voting.Leader != ash {
 		seen = errors.New("the witness ignores the leader, on a gateway's word")
 	}
-	known.Bug(t, "stolen-key-keeps-restarts-out", "ignores the leader", seen)
+	known.Limit(t, "stolen-key-keeps-restarts-out", "ignores the leader", seen)
 }
 
 func TestEvidenceIsKeptWhereTheFirstReleaseDoesNotLook(t *testing.T) {

@@ -84,12 +84,13 @@ func scrapeAll(t *testing.T, client *adminrpc.Client) scrape {
 	return all
 }
 
-// awaitScrape waits until each pattern matches some series, and all of those have the value.
-func awaitScrape(t *testing.T, client *adminrpc.Client, value string, patterns ...string) (s scrape) {
+// awaitScrape gives a scrape in which each pattern matches some series, and all of those have its value.
+// The alerts are tried on one instant made to last for hours, so what a status said before it counts for nothing.
+func awaitScrape(t *testing.T, client *adminrpc.Client, want map[string]string) (s scrape) {
 	t.Helper()
 	demotest.Await(t, "the metrics to settle", func() error {
 		s = scrapeAll(t, client)
-		for _, pattern := range patterns {
+		for pattern, value := range want {
 			matching := findAll("(?m)("+pattern+".*)", s.series())
 			if len(matching) == 0 || slices.ContainsFunc(matching, func(series string) bool { return s[series] != steady(value) }) {
 				return fmt.Errorf("%s should all be %s, of %v", pattern, value, matching)

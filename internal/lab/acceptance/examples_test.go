@@ -88,7 +88,7 @@ func payThroughFailures(t *testing.T, command ...string) {
 	if loseReply.Load() {
 		t.Error("no reply was lost")
 	}
-	d.Fault("kill", d.Status().Leader)
+	d.Fault("kill", awaitLeader(d))
 	pay("p3 alice bob 10", "p3 posted 9007199254741063\n")
 	d.Fault("kill den/gateway")
 	pay("p4 alice bob 10", "p4 posted 9007199254741053\n")

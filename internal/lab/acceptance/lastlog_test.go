@@ -30,9 +30,7 @@ func TestTheLastSiteGoesOnFromItsStores(t *testing.T) {
 	for n := range tellerAccounts {
 		expect(t, client, fmt.Sprintf("OPEN account-%d %d", n, openingBalance), 1)
 	}
-	for _, site := range []string{"sea", "sjc", "dal", "ash"} {
-		operate(t, d, "drain --yes "+site, "is drained")
-	}
+	drainOnto(t, d, "chi", "sea", "sjc", "dal", "ash")
 	faultEach(d, "kill", "sea", "sjc", "dal", "ash")
 	expect(t, client, "SET only-at chi", "OK")
 	dir := d.Process("chi/log").Dir
@@ -72,7 +70,7 @@ func TestTheLastSiteGoesOnFromItsStores(t *testing.T) {
 	d.AwaitVoters("ash", "chi")
 	mustRun(t, "scrub", "--dir", d.Dir)
 
-	operate(t, d, "drain --yes ash", "is drained")
+	drainOnto(t, d, "chi", "ash")
 	d.Fault("kill ash")
 	d.Fault("pause chi/log")
 	old := t.TempDir()
@@ -101,9 +99,7 @@ func TestTheLastSiteIsKilledUnderLoadAndLosesItsLog(t *testing.T) {
 	for n := range tellerAccounts {
 		expect(t, client, fmt.Sprintf("OPEN account-%d %d", n, openingBalance), 1)
 	}
-	for _, site := range []string{"sea", "sjc", "dal", "ash"} {
-		operate(t, d, "drain --yes "+site, "is drained")
-	}
+	drainOnto(t, d, "chi", "sea", "sjc", "dal", "ash")
 	faultEach(d, "kill", "sea", "sjc", "dal", "ash")
 
 	// One payer repeats each transfer until it is answered, so the log has them in their order.

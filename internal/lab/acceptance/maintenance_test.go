@@ -19,6 +19,23 @@ func operate(t *testing.T, d *demotest.Demo, command, words string) {
 	}
 }
 
+// awaitLeader names the leader, of which one status may know none on a busy machine.
+func awaitLeader(d *demotest.Demo) string {
+	return d.AwaitStatus("a leader", func(s admin.Status) bool { return s.Leader != "" }).Leader
+}
+
+// drainOnto drains sites in turn, each once the site that stays can carry the cluster. A busy
+// machine may have cost that one its vote, and a drain is then rightly refused. None is tried twice.
+func drainOnto(t *testing.T, d *demotest.Demo, stays string, sites ...string) {
+	t.Helper()
+	for _, site := range sites {
+		d.AwaitStatus(stays+" to vote, with a whole copy", func(s admin.Status) bool {
+			return s.Writable && s.Sites[stays].State == admin.Voting && s.Sites[stays].Whole
+		})
+		operate(t, d, "drain --yes "+site, "is drained")
+	}
+}
+
 func TestDrainAndHandOver(t *testing.T) {
 	t.Parallel()
 	d := demotest.Start(t, "--stores", "1")
@@ -32,14 +49,16 @@ func TestDrainAndHandOver(t *testing.T) {
 	expectRefusal(t, "no site", "drain", "paris", "--dir", d.Dir)
 	expectRefusal(t, "nothing waits for your word", "vouch", "sea", "--yes", "--dir", d.Dir)
 	for voters := 5; voters > 1; voters-- {
-		leader := d.Status().Leader
+		leader := d.AwaitStatus("every site that is not drained to vote", func(s admin.Status) bool {
+			return s.Writable && len(s.Voters) == voters
+		}).Leader
 		operate(t, d, "drain --yes "+leader, "Without "+leader)
 		if s := d.Status(); len(s.Voters) != voters-1 || slices.Contains(s.Voters, leader) {
 			t.Fatalf("%s was drained, and yet:\n%v", leader, s)
 		}
 		traffic.goOn(2)
 	}
-	last := d.Status().Leader
+	last := awaitLeader(d)
 	expectRefusal(t, "no voter but", "drain", last, "--yes", "--dir", d.Dir)
 	expectRefusal(t, "cannot lead", "handover", "sea", "--dir", d.Dir)
 

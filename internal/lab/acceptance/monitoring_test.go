@@ -78,7 +78,12 @@ func TestMetricsAlertsAndProbes(t *testing.T) {
 			t.Errorf("%s should serve the page, but not the demo's buttons", p)
 		}
 	}
-	healthy := awaitScrape(t, client, "1", `^holdout_(link_up|gateway_writable|store_serving|witness_seated)`, `^holdout_site_voting`)
+	healthy := awaitScrape(t, client, map[string]string{
+		`^up`: "1",
+		`^holdout_(link_up|gateway_writable|store_serving|witness_seated)`: "1",
+		`^holdout_site_voting`:            "1",
+		`^holdout_cluster_can_lose_sites`: "4",
+	})
 
 	d.Fault("kill sea")
 	awaitHeadline(t, client, "DEGRADED: writable, 4 of 5 sites voting, can lose 3 more")
@@ -88,7 +93,11 @@ func TestMetricsAlertsAndProbes(t *testing.T) {
 	}
 	// With no witness, the top-ranked of the last two cannot be spared.
 	awaitHeadline(t, client, "DEGRADED: writable, 4 of 5 sites voting, can lose 2 more")
-	degraded := awaitScrape(t, client, "1", `^holdout_(link_up.*peer="(ash|chi|dal|sjc)"|gateway_writable|store_serving)`, `^holdout_site_voting.*site="ash"`)
+	degraded := awaitScrape(t, client, map[string]string{
+		`^holdout_(link_up.*peer="(ash|chi|dal|sjc)"|gateway_writable|store_serving)`: "1",
+		`^holdout_site_voting.*site="ash"`:                                            "1",
+		`^holdout_cluster_can_lose_sites`:                                             "2",
+	})
 
 	for _, site := range []string{"ash", "chi", "dal"} {
 		d.Fault("kill", site)
@@ -105,7 +114,7 @@ func TestMetricsAlertsAndProbes(t *testing.T) {
 			return nil
 		})
 	}
-	dead := awaitScrape(t, client, "0", `^holdout_gateway_writable`)
+	dead := awaitScrape(t, client, map[string]string{`^holdout_gateway_writable`: "0"})
 	d.Stop(syscall.SIGTERM)
 
 	checkRules(t, healthy)

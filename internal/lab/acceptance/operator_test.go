@@ -11,10 +11,12 @@ import (
 	"strings"
 	"syscall"
 	"testing"
+	"time"
 
 	"holdout/internal/lab/demotest"
 	"holdout/internal/lab/topology"
 	"holdout/internal/operator/admin"
+	"holdout/internal/storage/datadir"
 )
 
 // expectFields reads JSON without our structs, as a script does. Paths are dotted.
@@ -66,12 +68,22 @@ func TestStatus(t *testing.T) {
 		"sites.sea.state": `"down"`, "sites.sea.lag_writes": `7`, "sites.dal.state": `"voting"`, "sites.dal.lag_writes": `0`,
 	})
 	const headline = "DEGRADED: writable, 4 of 5 sites voting, can lose 3 more"
-	if text := status("--cluster", filepath.Join(d.Dir, "cluster.toml")); !strings.HasPrefix(text, headline) {
-		t.Errorf("the text does not lead with %q:\n%s", headline, text)
+	// Status must promise less while a busy machine makes probes late, and never more. That it
+	// otherwise says 3 at once is demanded in virtual time, by TestCanLoseIsNotTooLow.
+	awaitHeadlineIn := func(what string, read func() string, has func(text, headline string) bool) {
+		demotest.Await(t, what+" to have the headline", func() error {
+			text := read()
+			if strings.Contains(text, "can lose 4") {
+				t.Fatalf("%s promises too much:\n%s", what, text)
+			}
+			if !has(text, headline) {
+				return fmt.Errorf("it lacks %q:\n%s", headline, text)
+			}
+			return nil
+		})
 	}
-	if page := get(t, d.Manifest().Dashboard); !strings.Contains(page, headline) {
-		t.Errorf("the dashboard lacks %q:\n%s", headline, page)
-	}
+	awaitHeadlineIn("the text", func() string { return status("--cluster", filepath.Join(d.Dir, "cluster.toml")) }, strings.HasPrefix)
+	awaitHeadlineIn("the dashboard", func() string { return get(t, d.Manifest().Dashboard) }, strings.Contains)
 	if profile := get(t, d.Process("chi/log").Admin+"/debug/pprof/goroutine?debug=1"); !strings.Contains(profile, "lognode") {
 		t.Errorf("no profile of the log: %s", profile)
 	}
@@ -173,5 +185,20 @@ func TestAnInterruptedCreationStartsOver(t *testing.T) {
 	d.Start("--no-delay", "--stores", "1")
 	if status := d.Status(); status.Sites["ash"].State != admin.Voting {
 		t.Errorf("ash is no founder:\n%v", status)
+	}
+}
+
+// The processes of a demo that was killed outlive it by a moment, and hold their folders until they have ended.
+func TestADemoWaitsForTheProcessesOfTheLastOneToEnd(t *testing.T) {
+	t.Parallel()
+	d := demotest.Start(t, "--no-delay", "--stores", "1")
+	ashLog := d.Process("ash/log").Dir
+	d.Stop(syscall.SIGTERM)
+	straggler, err := datadir.Lock(ashLog)
+	must(t, err)
+	time.AfterFunc(2*time.Second, func() { straggler.Close() })
+	d.Start("--no-delay")
+	if printed := d.Output(); strings.Contains(printed, "in use") {
+		t.Errorf("the demo printed:\n%s", printed)
 	}
 }

@@ -168,9 +168,7 @@ func TestForcedRecoveryFencesTheLastSite(t *testing.T) {
 	t.Parallel()
 	d := demotest.Start(t, "--no-delay", "--stores", "1")
 	expect(t, d.Client("nyc"), "SET k kept", "OK")
-	for _, site := range []string{"sea", "sjc", "dal", "ash"} {
-		operate(t, d, "drain --yes "+site, "is drained")
-	}
+	drainOnto(t, d, "chi", "sea", "sjc", "dal", "ash")
 	faultEach(d, "kill", "sjc", "dal", "ash")
 	d.AwaitStatus("sea to have the write", func(s admin.Status) bool { return s.Writes == 1 && s.Sites["sea"].LagWrites == 0 })
 	d.AwaitStatus("a full panel, of which no one disk can undo a fence", func(s admin.Status) bool { return slices.Equal(s.Panel, []string{"den", "lax", "nyc"}) })
@@ -207,9 +205,7 @@ func TestForcedRecoveryFencesTheLastSite(t *testing.T) {
 func TestAnOldDiskDoesNotReviveFencedVoters(t *testing.T) {
 	t.Parallel()
 	d := demotest.Start(t, "--no-delay", "--stores", "1")
-	for _, site := range []string{"sea", "sjc", "dal", "ash"} {
-		operate(t, d, "drain --yes "+site, "is drained")
-	}
+	drainOnto(t, d, "chi", "sea", "sjc", "dal", "ash")
 	faultEach(d, "kill", "sjc", "dal", "ash")
 	d.AwaitStatus("a full panel", func(s admin.Status) bool { return slices.Equal(s.Panel, []string{"den", "lax", "nyc"}) })
 	awaitStores(t, d, "sea")

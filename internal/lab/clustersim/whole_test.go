@@ -93,6 +93,8 @@ func TestSeedsThatOncePromisedTooMuch(t *testing.T) {
 	replay(t, Lasting, 820194, 2590133, 2595078, 505, 949, 1168, 3873)
 }
 
+func TestCanLoseIsNotTooLow(t *testing.T) { replay(t, Margin, 3, 8) }
+
 func TestAScanOverEmptyPagesIsAnswered(t *testing.T) { replay(t, Mixed, 2595287) }
 
 func TestAnIdleLinkThatCannotCarryHeartbeatsIsFoundOut(t *testing.T) {

@@ -105,7 +105,7 @@ func Start(options Options) (*Demo, error) {
 		disks:    map[cluster.Process]*disks.Disk{},
 		children: map[cluster.Process]*child{},
 	}
-	for _, step := range []func() error{checkFileLimit, d.claimDir, d.prepareCluster, d.prepareKeys, d.startLinks, d.startChildren, d.startFollowing, d.startControl} {
+	for _, step := range []func() error{checkFileLimit, d.claimDir, d.prepareCluster, d.awaitFolders, d.prepareKeys, d.startLinks, d.startChildren, d.startFollowing, d.startControl} {
 		if err := step(); err != nil {
 			d.Close()
 			return nil, err

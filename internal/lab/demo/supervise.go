@@ -14,6 +14,7 @@ import (
 
 	"holdout/internal/cluster"
 	"holdout/internal/operator/admin"
+	"holdout/internal/storage/datadir"
 )
 
 // ClockFlag is the flag of `holdout serve` that names the clock file to follow.
@@ -29,6 +30,29 @@ const (
 	// takes longer is running all the same, only slow to read its disk.
 	startPatience = 10 * time.Second
 )
+
+// awaitFolders lets the processes of a demo that was killed end: they outlive it by a moment, with their folders and ports.
+// A folder that stays in use is left for its process to report.
+func (d *Demo) awaitFolders() error {
+	deadline := time.Now().Add(startPatience)
+	for _, p := range d.Cluster().Processes() {
+		for locked(d.DataDir(p)) && time.Now().Before(deadline) {
+			time.Sleep(pollEvery)
+		}
+	}
+	return nil
+}
+
+func locked(dir string) bool {
+	if _, err := os.Stat(dir); err != nil { // to lock it would create it
+		return false
+	}
+	lock, err := datadir.Lock(dir)
+	if err == nil {
+		lock.Close()
+	}
+	return errors.Is(err, datadir.ErrInUse)
+}
 
 func (d *Demo) startChildren() error {
 	if err := d.equip(d.Cluster()); err != nil {

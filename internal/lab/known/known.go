@@ -1,7 +1,7 @@
-// Package known marks a test as showing a bug that is still open.
+// Package known marks a test as showing a bug that is still open, or a stated limit of the fault model.
 //
-// Such a test really runs. It passes while the bug shows in the stated way, and fails
-// once it does not, so that neither the mark nor the README's known issues outlive the bug.
+// Such a test really runs. It passes while the failure shows in the stated way, and fails
+// once it does not, so that neither the mark nor the documents outlive what they describe.
 package known
 
 import (
@@ -14,12 +14,23 @@ import (
 // which fails for another reason is not excused.
 func Bug(t testing.TB, name, symptom string, seen error) {
 	t.Helper()
+	expectFailure(t, "the known bug "+name, symptom, seen)
+}
+
+// Limit is Bug for a fault that the README's limits put outside the fault model, such as a stolen key.
+func Limit(t testing.TB, name, symptom string, seen error) {
+	t.Helper()
+	expectFailure(t, "the stated limit "+name, symptom, seen)
+}
+
+func expectFailure(t testing.TB, what, symptom string, seen error) {
+	t.Helper()
 	switch {
 	case seen == nil:
-		t.Errorf("the known bug %s did not show. If it is fixed, make this an ordinary test, and take it out of the README's known issues", name)
+		t.Errorf("%s did not show. If it is gone, make this an ordinary test, and take it out of the documents", what)
 	case symptom == "" || !strings.Contains(seen.Error(), symptom):
-		t.Errorf("the known bug %s shows as %q, but this is something else: %v", name, symptom, seen)
+		t.Errorf("%s shows as %q, but this is something else: %v", what, symptom, seen)
 	default:
-		t.Logf("expected failure, for the known bug %s: %v", name, seen)
+		t.Logf("expected failure, for %s: %v", what, seen)
 	}
 }

@@ -16,7 +16,7 @@ var lineageRules = []mutant{
 		edit{"replica.go", "n.lineage.upTo(at.Index)", "n.lineage.upTo(at.Index).Since(at.Index)"}),
 }
 
-// These rules matter only once there are two histories, where a run of the simulator ends. In place of a story, each has a test of the core.
+// These rules matter only once there are two histories, where a story ends. In place of a story, each has a test of the core.
 var twoHistoryRules = []mutant{
 	without("a mark does not follow from the draw of the term", "TestACopyOfADiskThatDrawsTheSameTerm", nothing,
 		edit{"lineage.go", "rand.NewPCG(n.cfg.MarkSeed,", "rand.NewPCG(0,"}),
@@ -24,8 +24,8 @@ var twoHistoryRules = []mutant{
 		edit{"follower.go", " || n.lineage.splices(m)", ""}),
 	without("a snapshot shows what it replaces", "TestASnapshotMustShowWhatItReplaces", nothing,
 		edit{"follower.go", " || n.wouldLoseTo(m)", ""}),
-	without("no leap is forgotten", "TestAShortHistoryIsFoundOutAfterHundredsOfPowerCuts", nothing,
-		edit{"lineage.go", "(leaps || l.hasMarks() && l[k-1].Mark == 0)", "leaps && false"}),
+	without("no term is forgotten", "TestASiteThatWasAwayForThousandsOfElections", nothing,
+		edit{"lineage.go", "n.lineage = l\n", "n.lineage = l[max(0, len(l)-4096):]\n"}),
 	without("what cannot be proved is no agreement", "TestAPositionThatCannotBeProvedIsNoAgreementAndStopsNobody", nothing,
 		edit{"lineage.go", "return unprovable", "return ownEntry"}),
 	without("a recovery keeps only what its founder's lineage proves", "TestARecoveryKeepsNothingOfAHistoryThatItsFounderNeverHeardOf", nothing,
@@ -34,6 +34,20 @@ var twoHistoryRules = []mutant{
 		edit{"lease.go", "!n.lineage.clashes(reply.Marker) && ", ""}),
 	without("a voter believes no resignation of a term that it has not reached", "TestACandidateFromAnotherHistorysTermCutsNoLeaseShort", nothing,
 		edit{"voter.go", "if resigned > term {", "if false {"}),
+	without("a witness is given no marker before it is heard", "TestAWitnessIsGivenNoMarkerBeforeItIsHeard", nothing,
+		edit{"lease.go", " && n.links[h].told", ""}),
+	without("witnesses that have agreed are heard together", "TestALeaderThatComesBackWithItsMemoryHeedsItsWitnesses", nothing,
+		edit{"links.go", "n.noteDissent(said)", ""}),
+	without("a marker beyond the leader's log gives no lease", "TestAMarkerBeyondTheLeadersOwnLogGivesNoLease", nothing,
+		edit{"lease.go", "reply.Marker.Index > n.last.Index", "false"}),
+	without("a leader that has forgotten entries takes its last ones again", "TestALeaderThatComesBackWithItsMemoryTakesItsLastEntriesAgain", nothing,
+		edit{"follower.go", "n.outwrittenBy(m)", "false"}),
+	without("a site that disowns entries is a suspect", "TestASiteThatDisownsEntriesIsASuspectUntilItHasCaughtUp", nothing,
+		edit{"disown.go", "= true, false, n.rand", "= false, true, n.rand"}),
+	without("a candidate's log shows what a leader has forgotten", "TestAVoteNamesNoEntryThatACandidateShowsToBeInDoubt", nothing,
+		edit{"election.go", "n.outwritten(req.Last)", "false"}),
+	without("a former leader commits its last entries only on a leader's word", "TestAFormerLeaderCommitsNoneOfItsLastEntriesOnAFollowersWord", nothing,
+		edit{"election.go", "if n.last == n.wrote {", "if false {"}),
 	without("a recovery keeps a term only with its mark", "TestARecoveryKeepsNothingOfAnotherLeaderOfItsLastTerm", nothing,
 		edit{"era.go", "p.Mark == s.Mark || s.Committed", "true || s.Committed"}),
 }

@@ -33,6 +33,9 @@ func (j *judge) noteElection(s *site) {
 }
 
 func (j *judge) noteWrite(s *site, write voting.Write) {
+	if j.dismissed {
+		return
+	}
 	if i := slices.IndexFunc(write.Entries, changesSeating); i >= 0 && j.proposed.Before(positionOf(write.Entries[i])) {
 		j.proposed = write.State.Lineage.Marked(positionOf(write.Entries[i]))
 		j.steps++

@@ -41,6 +41,8 @@ const (
 // each host and when.
 type judge struct {
 	w *world
+	// dismissed is set only by the runs that go on with two histories, which have a judge of their own.
+	dismissed bool
 
 	committed []fact // by index
 	leaders   map[voting.Term]voting.Host
@@ -87,6 +89,9 @@ func newJudge(w *world) judge {
 }
 
 func (j *judge) checkElection(h *host, term voting.Term) {
+	if j.dismissed {
+		return
+	}
 	if other, taken := j.leaders[term]; taken {
 		j.w.fail(oneLeader, "%v is elected in term %d, as %s was", h, term, placeNames[other])
 	}
@@ -99,6 +104,9 @@ func (j *judge) checkElection(h *host, term voting.Term) {
 
 // checkSync runs when a write has reached a site's disk.
 func (j *judge) checkSync(s *site, before voting.State, write voting.Write) {
+	if j.dismissed {
+		return
+	}
 	j.noteSync(before, write)
 	if last := s.disk.Last(); write.State.Commit > last.Index {
 		j.w.fail(oneEntry, "%v's disk says %d is committed, but its log ends at %v", s.host, write.State.Commit, last)
@@ -112,7 +120,7 @@ func (j *judge) checkSync(s *site, before voting.State, write voting.Write) {
 	}
 }
 
-// checkLineage demands what a log needs to tell another history from its own. A run ends as soon as there are two, so
+// checkLineage demands what a log needs to tell another history from its own. TestTwoHistories and
 // the voting core's own tests show the use of it. Each term has a mark of its own, and the log knows every one of its era.
 func (j *judge) checkLineage(s *site, state voting.State) {
 	for _, span := range state.Lineage {
@@ -149,6 +157,9 @@ func (j *judge) checkCommitted(s *site, upTo voting.Index) {
 // committed. No disk may say so yet, and none ever will if the leader then loses its own. So the
 // judge counts for itself: a quorum must have synced the entry, or a marker that covers it.
 func (j *judge) checkSnapshot(s *site, at voting.Position) {
+	if j.dismissed {
+		return
+	}
 	if int(at.Index) >= len(j.committed) {
 		recorded := where(allHosts, func(h voting.Host) bool {
 			return j.w.hosts[h].hasSynced(at) || j.marked[at.Term][h] >= at.Index
@@ -181,6 +192,9 @@ func (j *judge) checkEntry(h *host, e *pb.Entry) {
 // release an entry needs it synced on most sites of each half of a seating that it
 // held meanwhile.
 func (j *judge) checkRelease(s *site, p voting.Position, seatings []seating) {
+	if j.dismissed {
+		return
+	}
 	if p.Index < s.released.Index || !s.disk.holds(p) {
 		j.w.fail(durable, "%v releases %v after %v, with a log that ends at %v", s.host, p, s.released, s.disk.Last())
 	}
@@ -220,6 +234,9 @@ func (s *site) hasLease() bool { return s.serves() || s.node.Admit(s.now()) == n
 // Leases may overlap after a clock has jumped, stopped or run wild. What holds
 // even then is in checkEntry and checkRead: the old leader's acts come to nothing.
 func (j *judge) checkLease(s *site) {
+	if j.dismissed {
+		return
+	}
 	if s.released.Term == s.leads {
 		j.served = max(j.served, s.leads)
 	}
@@ -258,6 +275,9 @@ func (j *judge) checkRead(f fetched) {
 // checkAdmission runs when a leader has taken a client's write. One that cannot
 // tell the time may take what it likes: checkRelease still wants a quorum for it.
 func (j *judge) checkAdmission(s *site, at voting.Position) {
+	if j.dismissed {
+		return
+	}
 	if s.leads < j.served {
 		j.tooLate[voting.Position{Term: at.Term, Index: at.Index}] = true
 		return

@@ -16,5 +16,5 @@ func TestAWitnessThatAgreesWithBothSidesOfACut(t *testing.T) {
 	if err := tell("Nothing happens"); err != nil {
 		t.Fatalf("with an honest witness: %v", err)
 	}
-	known.Bug(t, "witness-key-forks", "promise 3", tell("Nyc agrees with everybody"))
+	known.Limit(t, "witness-key-forks", "promise 3", tell("Nyc agrees with everybody"))
 }

@@ -47,6 +47,8 @@ type link struct {
 	drained [lanes]time.Duration
 	// arrival is that of each lane's latest message, which keeps it in order.
 	arrival [lanes]time.Duration
+	// resets is the times at which the bulk lane's connection was reset.
+	resets []time.Duration
 }
 
 type network struct {
@@ -67,7 +69,11 @@ func (n *network) send(from, to voting.Host, via lane, bytes int, deliver func()
 	if !ok || n.happens(n.weather.loss) || n.happens(l.loss) {
 		return
 	}
+	resets, leaves := len(l.resets), n.agenda.now+queued
 	arrive := func() {
+		if via == bulkLane && len(l.resets) > resets && l.resets[resets] < leaves {
+			return
+		}
 		if l.cut {
 			l.hold(deliver)
 		} else {
@@ -78,6 +84,15 @@ func (n *network) send(from, to voting.Host, via lane, bytes int, deliver func()
 	if n.happens(n.weather.duplicate) {
 		n.agenda.after(queued+l.delay+upTo(n.dice, time.Second), arrive)
 	}
+}
+
+// reset does to the bulk lane what transport.Network.Reset does. What has not wholly left is lost, and what
+// follows waits for a new connection: a round trip each for TCP, TLS and the hello.
+func (n *network) reset(from, to voting.Host) {
+	l, now := &n.links[from][to], n.agenda.now
+	l.resets = append(l.resets, now)
+	l.drained[bulkLane] = max(now, l.drained[controlLane]) + 3*(l.delay+n.links[to][from].delay)
+	l.arrival[bulkLane] = l.drained[bulkLane] + l.delay
 }
 
 func (n *network) transit(l *link, via lane, queued time.Duration) time.Duration {
@@ -135,7 +150,7 @@ func (n *network) cut(from, to voting.HostSet, holds bool) {
 func (n *network) heal(from, to voting.HostSet) {
 	n.eachLink(from, to, func(a, b voting.Host, l *link) {
 		held := l.held
-		*l = link{delay: usualRoundTrip(a, b) / 2}
+		*l = link{delay: usualRoundTrip(a, b) / 2, resets: l.resets}
 		for _, deliver := range held {
 			n.agenda.after(l.delay, deliver)
 		}

@@ -24,11 +24,23 @@ func TestWritesResumeWhileAHugeOneCrossesAThinLink(t *testing.T) {
 	}
 }
 
-// A leader that has given way cannot take back what it has sent. Of three sites, its links are needed after the next loss.
+// A leader that has given way takes back what it has sent. Of three sites, its links are needed after the next loss.
 func TestWritesResumeWhileAnAbandonedHugeOneFillsTheLinks(t *testing.T) {
 	story := must(ParseStory(`The cluster is down to 3 sites and three witnesses. Call the leader X.
 		The links from X to the sites carry 1.1 Mbit/s. 1 s passes.
 		The leader takes 1 writes of 4,000,000 bytes, 1 a second.
 		14 s pass. The leader dies. 1 s passes. Within 9 s, writes resume.`))
+	if err := story.Tell(&prose.Path{}, Options{}); err != nil {
+		t.Fatal(err)
+	}
+}
+
+// The link was sound when it was tried. Once Y is lost nothing is released without it, and the write needs 29 s to cross.
+func TestWritesResumeWhenALinkThinsUnderAHugeOneAndASiteIsLost(t *testing.T) {
+	story := must(ParseStory(`The cluster is down to 3 sites and three witnesses.
+		Call the leader X. Call one of the followers Y. Call the followers but Y F.
+		The links from X to F carry 1.1 Mbit/s.
+		The leader takes 1 writes of 4,000,000 bytes, 1 a second.
+		1 s passes. Y dies. 1 s passes. Within 9 s, writes resume.`))
 	known.Bug(t, "huge-write-on-a-thin-link", `"Within 9 s, writes resume": it does not happen`, story.Tell(&prose.Path{}, Options{}))
 }

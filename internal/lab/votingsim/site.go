@@ -73,6 +73,9 @@ func (s *site) trim() {
 func (s *site) output() {
 	out := s.node.Output()
 	s.emit(out.Messages, out.Events)
+	for to := range out.Withdrawn.All() {
+		s.w.net.reset(s.id, to)
+	}
 	seatings := []seating{s.seating}
 	for _, write := range out.Writes {
 		s.persist(write)

@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"testing"
 
-	"holdout/internal/lab/known"
 	"holdout/internal/lab/votingsim/prose"
 )
 
@@ -20,8 +19,7 @@ func TestALeadersDiskStallsWhileAHugeWriteCrossesThinLinks(t *testing.T) {
 		}
 		return all
 	}
-	if err := tell("30 s"); err != nil {
+	if err := tell("1 s"); err != nil {
 		t.Fatal(err)
 	}
-	known.Bug(t, "stall-behind-a-huge-write", "it does not happen", tell("1 s"))
 }

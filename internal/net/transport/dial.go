@@ -15,7 +15,16 @@ import (
 // admitted is a connection that the peer has welcomed.
 type admitted struct {
 	net.Conn
-	readsTails bool // see SendWithTail
+	raw        net.Conn // under TLS
+	readsTails bool     // see SendWithTail
+}
+
+// abort closes at once. A plain close would leave the kernel sending all that it has taken, which can be megabytes.
+func (a *admitted) abort() {
+	if tcp, ok := a.raw.(interface{ SetLinger(int) error }); ok {
+		_ = tcp.SetLinger(0) // fails only if it is closed already
+	}
+	a.raw.Close()
 }
 
 // connect makes one attempt to reach a peer and be admitted.
@@ -62,7 +71,7 @@ func (n *Network) connectAs(ctx context.Context, clusterID string, p *peer, lane
 		conn.Close()
 		return nil, fmt.Errorf("reaching %s at %s: %w", to, target, err)
 	}
-	return &admitted{conn, readsTails}, nil
+	return &admitted{conn, raw, readsTails}, nil
 }
 
 // tunnel asks an HTTP proxy to join conn to target. Buffering the answer loses

@@ -17,6 +17,7 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
+	"math"
 	"net"
 	"sync"
 	"sync/atomic"
@@ -180,6 +181,18 @@ func (n *Network) SendWithTail(to cluster.Process, lane Lane, frame []byte, tail
 	s := &p.out[lane]
 	s.start()
 	return s.queue.push(frame, tail, n.clock.Monotonic())
+}
+
+// Reset drops all frames of a lane that have yet to cross to a peer, so that later ones need not wait for them.
+// It never blocks. As with any broken connection, frames that are sent just after it may be lost too.
+func (n *Network) Reset(to cluster.Process, lane Lane) {
+	if p := n.peer(to); p != nil {
+		s := &p.out[lane]
+		s.queue.expire(math.MaxInt64)
+		if conn := s.current.Swap(nil); conn != nil {
+			n.spawn(conn.abort)
+		}
+	}
 }
 
 // Dial opens a raw stream to the peer's HandleStreams. The context bounds only

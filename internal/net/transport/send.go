@@ -22,8 +22,9 @@ type sender struct {
 	queue   *queue
 	started sync.Once
 	kept    atomic.Bool
-	gap     atomic.Int64 // see Network.Gather
-	pace    time.Time    // no attempt starts before this
+	current atomic.Pointer[admitted] // set before it takes a frame
+	gap     atomic.Int64             // see Network.Gather
+	pace    time.Time                // no attempt starts before this
 }
 
 func (s *sender) start() { s.started.Do(func() { s.network.spawn(s.run) }) }
@@ -152,6 +153,7 @@ func (s *sender) reportReached() {
 // If the connection is renewed, it returns the next.
 func (s *sender) pump(to *admitted) *admitted {
 	n, conn := s.network, to.Conn
+	s.current.Store(to)
 	ctx, hangUp := context.WithCancel(s.peer.ctx)
 	defer hangUp()
 	context.AfterFunc(ctx, func() { conn.Close() })

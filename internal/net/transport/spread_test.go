@@ -153,7 +153,7 @@ func TestAProcessThatMissedARetirementAndReachesNoOtherLog(t *testing.T) {
 	if missedRetirement(t, false) {
 		seen = errors.New("it took the layout of a retired log")
 	}
-	known.Bug(t, "retired-key-returns", "took the layout", seen)
+	known.Limit(t, "retired-key-returns", "took the layout", seen)
 }
 
 func TestOnlyALogsKeyCanSendALayout(t *testing.T) {

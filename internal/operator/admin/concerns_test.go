@@ -229,3 +229,18 @@ func TestAWarningCountsTheCopiesThatWouldBeLeft(t *testing.T) {
 		t.Errorf("with a hole at b: %s", warning)
 	}
 }
+
+func TestRetiringTheLastWitnessSaysThatRestartsWillNeedVouching(t *testing.T) {
+	c := cluster.Loopback(everybody, []string{"x", "y"}, 1, 1000)
+	for voters, want := range map[int]string{1: "`holdout vouch a`", 2: "`holdout vouch`", 3: "`holdout vouch`"} {
+		a := healthy(c)
+		a.logs["a"].Voters = everybody[:voters]
+		if warning := a.sumUp(c).Without("x"); !strings.Contains(warning, "every restart") || !strings.Contains(warning, want) {
+			t.Errorf("with %d voters: %s", voters, warning)
+		}
+		a.add("y/witness", nil)
+		if warning := a.sumUp(c).Without("x"); strings.Contains(warning, "vouch") {
+			t.Errorf("with %d voters and another witness: %s", voters, warning)
+		}
+	}
+}

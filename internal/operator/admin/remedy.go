@@ -7,6 +7,7 @@ import (
 	"strings"
 
 	"holdout/internal/cluster"
+	"holdout/internal/gateway"
 	"holdout/internal/lognode"
 	"holdout/internal/voting"
 )
@@ -40,6 +41,9 @@ func (a answers) remedy(s Status, view *lognode.Status) string {
 	if outrun != nil {
 		steps = append(steps, fmt.Sprintf("The log of %s is empty, or older than its stores. Empty none of those. "+
 			"If its own disk cannot be put back and no other voter can return, `holdout recover` goes on from the stores.", and(outrun)))
+	} else if best := a.bestVoter(s); best != nil && best.Voting.Behind && best.Voting.Members.Sites != 0 && len(s.Vouchable) == 0 {
+		steps = append(steps, fmt.Sprintf("Every voter's log runs, and even the longest, at %s, lacks what others have seen: old disks, or a log that has lost its end. "+
+			"Empty nothing. If the newest disks, or a good copy of the last segment, cannot be put back, `holdout recover` goes on from what is left.", best.Site))
 	} else if steps == nil && strings.Contains(view.Refusal, "`holdout recover`") {
 		steps = append(steps, fmt.Sprintf("The log of %s is on an old disk, or has lost its end. Empty nothing. If no voter has more, and its newest disk "+
 			"or a good copy of its last segment cannot be put back, `holdout recover` goes on from what is left.", view.Site))
@@ -57,10 +61,28 @@ func (a answers) remedy(s Status, view *lognode.Status) string {
 		steps = append(steps, fmt.Sprintf("No store that answers can supply %s. Empty nothing: bring back a site that has the data, "+
 			"or see \"A damaged last copy\" in the runbooks.", andProcesses(s.cluster, stuck)))
 	}
+	if steps == nil && slices.ContainsFunc(slices.Collect(maps.Values(a.gateways)), func(g *gateway.Status) bool { return strings.Contains(g.Reason, gateway.LeaderIsBehind) }) {
+		steps = append(steps, "The leader has not shown that it has what a gateway has answered, and may be on an old disk. Restart no gateway, since it would forget that. "+
+			"Put the voters' newest disks back. If those disks are gone, `holdout recover` goes on from what is left.")
+	}
 	if steps == nil {
 		return "All that is needed runs. If this lasts more than a few seconds, see HoldoutNotWritable in the runbooks."
 	}
 	return strings.Join(steps, " ")
+}
+
+// bestVoter is the voter whose log goes furthest, if every voter's answers and none leads. No other could be elected in its place.
+func (a answers) bestVoter(s Status) (best *lognode.Status) {
+	for _, site := range s.Voters {
+		log := a.logs[site]
+		if log == nil || log.Voting.Leading {
+			return nil
+		}
+		if best == nil || best.Voting.Last.Before(log.Voting.Last) || best.Voting.Last == log.Voting.Last && !log.Voting.Behind {
+			best = log
+		}
+	}
+	return best
 }
 
 // allLogsBlank reports whether every log runs undamaged, and yet no process knows of any voter.

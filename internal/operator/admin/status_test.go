@@ -179,3 +179,29 @@ func TestWhereTwoHistoriesMeetStatusNamesTheSideToStop(t *testing.T) {
 		})
 	}
 }
+
+// The best informed log need not be one that knows why. Here b is intact, and has lost an election to those who do.
+func TestEveryLastingRefusalOverOldDisksNamesItsRemedy(t *testing.T) {
+	for name, test := range map[string]struct {
+		behind, reason, remedy string
+	}{
+		"the longest log is behind": {"abc", "", "Every voter's log runs, and even the longest, at b, lacks"},
+		"it can still be elected":   {"ac", "", "All that is needed runs"},
+		"only a gateway knows":      {"", "b leads, but lacks " + gateway.LeaderIsBehind, "The leader has not shown"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newScene(t)
+			for site, end := range map[string]voting.Index{"a": 10, "b": 20, "c": 10} {
+				log := lognode.Status{Site: site, Voters: everybody, Refusal: "no leader", RoundTrips: map[string]float64{"a": 1, "b": 1, "c": 1}}
+				log.Voting = voting.Status{Last: voting.Position{Term: 2, Index: end}, Behind: strings.Contains(test.behind, site), Members: voting.Membership{Sites: 1}}
+				s.logSays(log)
+				s.says(cluster.StoreAt(site, 0), store.Status{})
+			}
+			s.says("x/gateway", gateway.Status{Reason: test.reason})
+			remedy := s.expect("NOT WRITABLE", "", everybody, Voting, Voting, Voting).Remedy
+			if !strings.HasPrefix(remedy, test.remedy) || strings.Contains(remedy, "`holdout recover`") == strings.HasPrefix(remedy, "All") {
+				t.Errorf("the remedy is: %s", remedy)
+			}
+		})
+	}
+}

@@ -46,10 +46,13 @@ func (s Status) withoutWitness(entry string) string {
 			left++
 		}
 	}
-	switch left {
-	case 0:
-		return fmt.Sprintf("Without %s, no witness is up. Of the last two sites, only the top-ranked could go on alone.", entry)
-	case 1:
+	switch {
+	case left == 0 && len(s.Voters) == 1:
+		return fmt.Sprintf("Without %s, no witness is up to speak for the disk of %s. After every restart of its log, writes will wait for `holdout vouch %[2]s`.", entry, s.Voters[0])
+	case left == 0:
+		return fmt.Sprintf("Without %s, no witness is up. Of the last two sites, only the top-ranked could go on alone. "+
+			"After every restart of its log, or of a last site's, writes would wait for `holdout vouch`.", entry)
+	case left == 1:
 		return fmt.Sprintf("Without %s, one witness is up. A last site that came back on an old disk would go unnoticed.", entry)
 	}
 	return fmt.Sprintf("Without %s, %d witnesses are up to break ties.", entry, left)

@@ -271,7 +271,7 @@ func TestARecoveryThatWasNumberedAfterAFalseEraCanBeAbandoned(t *testing.T) {
 	}
 	f.interrupt(t) // after which the gateway names only the true recovery's era
 	_, err := AbandonRecovery(t.Context(), f.Client)
-	known.Bug(t, "false-era-bars-abandoning", "which no recovery has had", err)
+	known.Limit(t, "false-era-bars-abandoning", "which no recovery has had", err)
 }
 
 func TestNoRecoveryIsForcedWhileOnlyAFollowerHearsALeader(t *testing.T) {
