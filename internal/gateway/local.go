@@ -16,7 +16,7 @@ const redisVersion = "7.0.0"
 type localCommand struct {
 	name  string
 	arity int // with the name; -n for at least n
-	// It has one of these. In a MULTI, reply is called at once and what it returns is queued.
+	// It has one of these. In a MULTI, what reply returns is queued: see rehearse.
 	reply func(s *session, args [][]byte) engine.Reply
 	act   func(s *session, args [][]byte)
 }

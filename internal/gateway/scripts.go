@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"strconv"
@@ -37,13 +38,16 @@ func (s *scripts) find(sha string) (program *script.Program) {
 	return program
 }
 
+// knownScripts is the gateway's cache, unless the open MULTI has flushed that.
+func (s *session) knownScripts() *scripts { return cmp.Or(s.transaction.scripts, &s.server.scripts) }
+
 // load compiles a script unless it is known, so that its mistakes never cost the leader anything.
 func (s *session) load(source []byte) (sha string, err error) {
 	if len(source) > engine.MaxScriptBytes {
 		return "", engine.ErrLongScript
 	}
 	sha = script.SHA1(source)
-	if known := s.server.scripts.find(sha); known != nil {
+	if known := s.knownScripts().find(sha); known != nil {
 		if known.Source != string(source) { // SHA-1 has collisions, and one client must not choose what another runs
 			return "", errors.New("ERR another script has the same SHA-1")
 		}
@@ -53,10 +57,14 @@ func (s *session) load(source []byte) (sha string, err error) {
 		return "", errManyScripts
 	}
 	program, err := script.Compile(source)
-	if err == nil {
-		s.server.scripts.change(func(c *script.Cache) { c.Put(sha, program) })
+	if err != nil {
+		return sha, err
 	}
-	return sha, err
+	s.knownScripts().change(func(c *script.Cache) { c.Put(sha, program) })
+	if s.transaction.scripts != nil { // this cache is the connection's own, so it pays for the memory
+		s.transaction.size += script.CompileCost(source)
+	}
+	return sha, nil
 }
 
 // eval handles EVAL and EVALSHA, with or without _RO.
@@ -85,7 +93,7 @@ func (s *session) prepareScript(bySHA bool, args [][]byte) (source []byte, keys 
 		_, err = s.load(args[1])
 		return args[1], keys, err
 	}
-	program := s.server.scripts.find(lower(args[1]))
+	program := s.knownScripts().find(lower(args[1]))
 	if program == nil {
 		return nil, 0, errNoScript
 	}
@@ -105,11 +113,14 @@ func (s *session) script(args [][]byte) engine.Reply {
 	case verb == "exists" && len(args) > 2:
 		found := make([]engine.Reply, len(args)-2)
 		for i, sha := range args[2:] {
-			found[i] = engine.Boolean(s.server.scripts.find(lower(sha)) != nil)
+			found[i] = engine.Boolean(s.knownScripts().find(lower(sha)) != nil)
 		}
 		return engine.Array(found...)
 	case verb == "flush" && s.user.Role < users.ReadWrite:
 		return engine.Error(errReadOnly)
+	case verb == "flush" && len(args) <= 3 && s.transaction.open:
+		s.transaction.scripts = new(scripts)
+		return engine.OK
 	case verb == "flush" && len(args) <= 3:
 		s.server.scripts.change(func(c *script.Cache) { *c = script.Cache{} })
 		return engine.OK

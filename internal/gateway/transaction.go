@@ -6,6 +6,7 @@ import (
 
 	"holdout/internal/engine"
 	"holdout/internal/resp"
+	"holdout/internal/script"
 )
 
 // itemBytes is what a queued command or a watched key costs beyond its text.
@@ -19,6 +20,10 @@ type transaction struct {
 	commands []engine.Command
 	weight   int
 	size     int
+
+	// What the gateway's own commands have changed, which takes effect only if EXEC runs them.
+	settings *clientSettings
+	scripts  *scripts // the cache since a SCRIPT FLUSH
 
 	watches   []*watch
 	watched   map[string]struct{}
@@ -39,7 +44,7 @@ func (t *transaction) memory() int {
 
 func (t *transaction) doom() {
 	if t.open {
-		t.doomed, t.commands, t.size = true, nil, 0
+		t.doomed, t.commands, t.scripts, t.size = true, nil, nil, 0
 	}
 }
 
@@ -78,6 +83,30 @@ func (s *session) enqueue(command engine.Command) {
 	}
 }
 
+// rehearse gives the reply of one of the gateway's own commands in a MULTI, and keeps its effects in the transaction.
+func (s *session) rehearse(local *localCommand, args [][]byte) engine.Reply {
+	t, outside := &s.transaction, s.clientSettings
+	if t.settings != nil {
+		s.clientSettings = *t.settings
+	}
+	reply := local.reply(s, args)
+	if t.settings != nil || s.clientSettings != outside {
+		t.settings = new(s.clientSettings)
+	}
+	s.clientSettings = outside
+	return reply
+}
+
+// keepRehearsed gives effect to the gateway's own commands of a transaction that has run.
+func (s *session) keepRehearsed(t *transaction) {
+	if t.settings != nil {
+		s.clientSettings = *t.settings
+	}
+	if t.scripts != nil {
+		s.server.scripts.change(func(c *script.Cache) { *c = t.scripts.cache })
+	}
+}
+
 func (s *session) discard([][]byte) {
 	if !s.transaction.open {
 		s.reply(engine.Error("ERR DISCARD without MULTI"))
@@ -112,9 +141,21 @@ func (s *session) exec(args [][]byte) {
 	if len(watches) == 0 && command.Weight() == 0 && command.ReadOnly() {
 		reply, _ := engine.Evaluate(command, engine.Records(nil), engine.Times{}, 0) // PINGs and the like
 		s.reply(reply)
+		s.keepRehearsed(&t)
 		return
 	}
-	s.forward(command, nil)
+	if t.settings == nil && t.scripts == nil {
+		s.forward(command, nil)
+		return
+	}
+	ran, number, version := false, s.connection.count, s.version
+	s.forward(command, func(out []byte, reply engine.Reply) []byte {
+		ran = reply.Kind == engine.KindArray
+		return version.AppendReply(out, reply)
+	})
+	if s.connection.await(number); ran {
+		s.keepRehearsed(&t)
+	}
 }
 
 // awaitWatches reports false if a WATCH failed.
