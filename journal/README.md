@@ -187,6 +187,7 @@ One entry for each bug that was found after release 1.0.0: how it showed, its ca
 | [getex-kills-leaders](bug-getex-kills-leaders.md) | a MULTI of GETEX copied gigabytes, at each leader in turn |
 | [multi-of-constants-kills-gateway](bug-multi-of-constants-kills-gateway.md) | local replies in a MULTI were counted at a tenth of their memory |
 | [script-cache-eats-memory](bug-script-cache-eats-memory.md) | the compiler's spare room was cached, and the table `arg` was free |
+| [unsafe-examples](bug-unsafe-examples.md) | a script that was not safe to retry, a cluster file with an old format, and clients that retried ERR |
 | [expired-hold-comes-back](bug-expired-hold-comes-back.md) | a script's failure undid the expiry that it had reported |
 | [scan-misses-renewed-key](bug-scan-misses-renewed-key.md) | with large-read-sees-expired-key: reads that cannot go through the log guessed at expiry |
 | [dbsize-after-deletes](bug-dbsize-after-deletes.md) | tombstones filled the sample |

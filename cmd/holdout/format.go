@@ -6,6 +6,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"holdout/internal/cluster"
+	"holdout/internal/format"
 	"holdout/internal/lognode"
 	"holdout/internal/process"
 	"holdout/internal/witness"
@@ -37,6 +38,11 @@ without its memory. Just serve on the empty folder.`,
 func formatFolder(p process.Config) error {
 	if p.Layout.Current().Version > 0 {
 		return fmt.Errorf("this cluster has run already, and only founders are formatted; just serve %s on an empty folder", p.Self)
+	}
+	if p.Layout.Current().FormatUnstated { // the other processes learn the format from their first peer
+		if err := p.Layout.Raise(format.Newest); err != nil {
+			return err
+		}
 	}
 	switch p.Self.Role() {
 	case cluster.RoleLog:

@@ -26,6 +26,10 @@ const gateways = process.argv.slice(2).map(connect);
 // a broken connection and a failed login say nothing of earlier attempts.
 const refused = (error) => /^(NOFUNDS|NOACCOUNT|IDCONFLICT)\b/.test(error.message);
 
+// A command that is at fault itself, such as a payment to the payer, so that sending it again cannot
+// help. A gateway also says ERR when it turns away a connection or a login, and another may not.
+const invalid = (error) => /^ERR (?!max number of clients|this gateway|AUTH)/.test(error.message);
+
 // The cluster's id_retention in seconds, less an hour for wrong clocks and slow requests.
 const retryWindow = 23 * 3600;
 const tooOld = new Error("the cluster may have forgotten the id, so sending it again could pay twice");
@@ -38,7 +42,7 @@ async function transfer(id, from, to, amount, since) {
     try {
       return BigInt(await gateways[0].call("TRANSFER", id, from, to, amount));
     } catch (error) {
-      if (refused(error)) throw error;
+      if (refused(error) || invalid(error)) throw error;
       if (error.message === "Command timed out") gateways[0].disconnect(true); // or the attempt could run much later
       if (Date.now() > deadline) throw new Error(`the outcome of ${id} is unknown; send it again with SINCE ${since}`, { cause: error });
       gateways.push(gateways.shift());
@@ -53,8 +57,10 @@ for await (const line of createInterface({ input: process.stdin })) {
   try {
     console.log(`${id} posted ${await transfer(id, from, to, amount, since)}`);
   } catch (error) {
-    if (!refused(error) && error !== tooOld) throw error;
-    console.log(`${id} ${error === tooOld ? "unresolved" : "refused"} ${error.message}`);
+    if (refused(error)) console.log(`${id} refused ${error.message}`);
+    else if (invalid(error)) console.log(`${id} invalid ${error.message}`);
+    else if (error === tooOld) console.log(`${id} unresolved ${error.message}`);
+    else throw error;
   }
 }
 for (const gateway of gateways) gateway.disconnect();

@@ -39,8 +39,10 @@ func Load(path string) (*Cluster, error) {
 // error: a misspelt setting would otherwise silently keep its default.
 func Parse(text []byte) (*Cluster, error) {
 	f := file{Settings: DefaultSettings().text()}
-	f.Format = format.First
 	err := toml.NewDecoder(bytes.NewReader(text)).DisallowUnknownFields().Decode(&f)
+	if f.Format == 0 { // a cluster may be running on this file, and its data directories know their format
+		f.Format, f.FormatUnstated = format.First, true
+	}
 	if err := cmp.Or(format.Check(f.Format), withLines(err)); err != nil { // a later format may have fields of its own
 		return nil, err
 	}

@@ -94,6 +94,7 @@ func payThroughFailures(t *testing.T, command ...string) {
 	pay("p4 alice bob 10", "p4 posted 9007199254741053\n")
 	pay("p1 alice bob 10", "p1 posted 9007199254741083\n")
 	pay(fmt.Sprint("p0 alice bob 10 ", time.Now().Add(-24*time.Hour).Unix()), "p0 unresolved")
+	pay("p5 bob bob 1", "p5 invalid ERR")
 	pay("p5 bob alice 41", "p5 refused NOFUNDS")
 	input.Close()
 	must(t, example.Wait())
