@@ -53,6 +53,8 @@ func authorityStep(name, short string, needsAll bool, step func(setup.Office, *c
 		return cmd
 	}
 	target.register(cmd)
+	// Forcing lets a change of authority go on while a machine is down; there is no gain to measure. It is off because that
+	// machine is then shut out. Turn it on if the machine is lost, or the old key is stolen. See journal/security.md.
 	cmd.Flags().BoolVar(&force, "force", false, "go on though some processes lack the last step; they are shut out until they get their files")
 	return cmd
 }

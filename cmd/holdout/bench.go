@@ -108,7 +108,11 @@ func addClientFlags(cmd *cobra.Command, c *load.Clients) {
 	flags.DurationVar(&c.Backoff, "backoff", c.Backoff, "pause before the first retry, which doubles five times; 0 retries at once")
 	flags.StringVar((*string)(&c.Retry), "retry", string(c.Retry), "where a retry goes: to the same gateway, to any of its entry point, or anywhere (`same|entry|anywhere`)")
 	flags.DurationVar(&c.GiveUp, "give-up", c.GiveUp, "drop a request that is this late, unless it may have taken effect (default: never)")
+	// Mixing exercises reads that queue behind a write of their connection; its cost was not measured. It is off so that
+	// a read's latency is its own. Turn it on to imitate clients that share connections. See journal/load-generator.md.
 	flags.BoolVar(&c.Mixed, "mixed", c.Mixed, "send reads and writes on the same connections")
+	// Pipelines spare a gateway most of the 31 µs that a single request costs, so that one machine can carry the peak. It is
+	// off because they hide timeouts and retry storms. Turn it on to measure the cluster behind the gateways. See journal/load-generator.md.
 	flags.BoolVar(&c.Pipeline, "pipeline", c.Pipeline, "use a few deep pipelines without a timeout, instead of pools")
 }
 

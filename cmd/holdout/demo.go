@@ -37,7 +37,11 @@ data that it finds in its folder, and runs until it is interrupted.`,
 	flags.IntVar(&options.Stores, "stores", 0, fmt.Sprintf("stores a site (default %d, or as the folder's data has)", demo.DefaultStores))
 	flags.IntVar(&options.Copies, "copies", 0, "how many of a site's stores hold each partition: 1 or 2 (default 1, or as the folder's data has)")
 	flags.IntVar(&options.Gateways, "gateways", 0, "gateways at each entry point (default 1, or as the folder's data has)")
+	// Without delays a write saves round trips of 6 to 66 ms each. It is off because the demo should show what
+	// distance costs. Turn it on for tests that do not depend on timing. See journal/link-simulator.md.
 	flags.BoolVar(&options.NoDelay, "no-delay", false, "leave out the delays between places")
+	// This makes the demo behave as production does, for about one core in 22 at the peak. It is off so that a plain
+	// redis-cli works, and the demo listens only on loopback. Turn it on to try logins or TLS. See journal/security.md.
 	flags.BoolVar(&options.Secure, "secure", false, "use TLS and logins everywhere, as a real cluster does")
 	flags.StringVar(&options.Restore, "restore", "", "start a new demo from the backup in this folder")
 	flags.StringVar(&options.Binary, "binary", "", "the holdout executable that runs the servers; replace it to rehearse an upgrade (default: this one)")

@@ -45,6 +45,8 @@ NAME is all, a drill, or one of its variants, as in afternoon/mixed:
 	}
 	flags := cmd.Flags()
 	flags.SortFlags = false
+	// The short form takes less time, by an amount that differs with the drill and was not recorded. It is off because it
+	// tries less. Turn it on in automated tests. See journal/continuous-integration.md.
 	flags.BoolVar(&f.options.Short, "short", false, "run the short form")
 	flags.Uint64Var(&f.options.Seed, "seed", 0, "decides the schedule's choices (default: a new one)")
 	flags.Float64Var(&f.options.Load.WriteRate, "writes", f.options.Load.WriteRate, "writes a second, in all")
@@ -52,6 +54,7 @@ NAME is all, a drill, or one of its variants, as in afternoon/mixed:
 	flags.IntVar(&f.options.Load.Accounts, "accounts", f.options.Load.Accounts, "number of accounts")
 	flags.DurationVar(&f.options.Load.Timeout, "timeout", f.options.Load.Timeout, "how long a client waits before it sends again")
 	flags.DurationVar(&f.options.Load.Backoff, "backoff", f.options.Load.Backoff, "pause before the first retry; 0 retries at once")
+	// As for `holdout bench`: see addClientFlags.
 	flags.BoolVar(&f.options.Load.Pipeline, "pipeline", false, "use a few deep pipelines without a timeout, instead of pools")
 	flags.StringVar(&f.options.From, "from", "", "what the upgrade drill starts from: a binary, or else a release or commit to build from the git checkout here (default: this binary)")
 	flags.StringVar(&f.page, "page", "drill.html", "where to write the page")

@@ -15,7 +15,9 @@ type Site struct {
 	Host     voting.Host `toml:"host" json:"host"`
 	Proxy    string      `toml:"proxy,omitempty" json:"proxy,omitempty"`
 	Retiring bool        `toml:"retiring,omitempty" json:"retiring,omitempty"` // it is to be voted out, and then leave the layout
-	// Copies is how many of its stores should hold each partition.
+	// Copies is how many of its stores should hold each partition. With 2, a store can die without costing the site
+	// its vote, or the last site its writes. The default is 1, because 2 doubles the stores and other sites already stand in.
+	// Use 2 at a site that may have to serve alone. See journal/moving-partitions.md.
 	Copies int `toml:"copies,omitempty" json:"copies"`
 	// NextStore is above the number of every store that the site has ever had.
 	NextStore int      `toml:"next_store,omitempty" json:"next_store"`
