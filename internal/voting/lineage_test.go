@@ -225,7 +225,7 @@ func TestAWitnessIsHeardBeforeTheFormatIsRaised(t *testing.T) {
 	if b.leads() {
 		seen = errors.New("the log leads on without what the witness has seen")
 	}
-	known.Bug(t, "old-disks-before-the-raise", "leads on", seen)
+	known.Limit(t, "old-disks-before-the-raise", "leads on", seen)
 }
 
 // A store of an earlier term may be of a history that the founder's stores had left, and the only copy of its writes.

@@ -17,7 +17,7 @@ func Bug(t testing.TB, name, symptom string, seen error) {
 	expectFailure(t, "the known bug "+name, symptom, seen)
 }
 
-// Limit is Bug for a fault that the README's limits put outside the fault model, such as a stolen key.
+// Limit is Bug for a fault that the documents put outside the fault model, such as a stolen key.
 func Limit(t testing.TB, name, symptom string, seen error) {
 	t.Helper()
 	expectFailure(t, "the stated limit "+name, symptom, seen)
