@@ -172,7 +172,7 @@ func (b *budget) grant(c *sizeClass) {
 			c.saved -= float64(first.bytes)
 		}
 		if !lapsed || first.ofDebt { // a reader waits for either
-			first.pipeline.granted(first)
+			first.pipeline.granted(first, b)
 		}
 	}
 	b.tokens, c.saved = b.tokens+min(c.saved, b.burst), 0

@@ -35,7 +35,7 @@ func (p *pipeline) expire() {
 	}
 }
 
-// ageOf is how long ago a request arrived.
+// ageOf is how much of its deadline a request has used. That leaves out the time for which its connection was held back.
 func (r *relay) ageOf(asked *request) time.Duration { return r.now - (asked.deadline - r.deadline) }
 
 func (r *relay) late(asked *request) bool { return r.dueOf(asked) <= r.now }

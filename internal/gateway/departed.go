@@ -50,8 +50,8 @@ func presenceAfter(err error, pause time.Duration) presence {
 
 // depart sends off nothing more for a client that has gone, and frees its connection soon.
 func (p *pipeline) depart(to presence) {
-	if p.client == present && to != present && p.requests.len() > 0 && !p.outsized() {
-		p.relay.timeouts.note(p.relay.ageOf(p.requests.first()), p.relay.now)
+	if p.client == present && to != present && p.requests.len() > 0 {
+		p.noteClose(p.relay.now - p.requests.first().came)
 	}
 	if to == gone { // what it has left, in the socket or the parser, is of use to nobody
 		p.reset.Store(true)

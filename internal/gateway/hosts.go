@@ -1,6 +1,10 @@
 package gateway
 
-import "sync/atomic"
+import (
+	"sync/atomic"
+
+	"holdout/internal/gateway/admission"
+)
 
 // Whatever a connection gets, a client can have thousands of times over. So what
 // clients share is shared by host: the gates, the budgets, and the limits here.
@@ -15,6 +19,7 @@ type holdings struct {
 	held   int // the memory of its requests
 	heavy  int // the prices of its heavy commands under way
 	unpaid int // those of its free commands, since the last census
+	closes admission.Closes
 }
 
 // fits reports whether a total is within a limit, given the part of it that the asking host would have.

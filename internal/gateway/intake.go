@@ -28,6 +28,7 @@ type tray struct {
 
 	left    atomic.Int64  // the memory of those that are not yet admitted
 	grown   atomic.Int64  // by how much the allowance exceeds its least
+	unread  atomic.Int64  // the bytes of input behind those requests, as far as the reader knows
 	closed  atomic.Bool   // the pipeline had no room when it last advanced
 	changed chan struct{} // signalled when either may let the reader go on
 }

@@ -14,7 +14,7 @@ import (
 
 // heldUp reports that writes wait for longer than they should, here or in the cluster.
 func (r *relay) heldUp() bool {
-	return r.writeGate.turns.Len() > 0 || r.stream.waited() > r.stream.window.floor+writeDelayTarget
+	return !r.writeGate.queue.Empty() || r.stream.waited() > r.stream.window.floor+writeDelayTarget
 }
 
 // greet tells all logs whether writes are held up, tries the links to them against the demand,

@@ -4,6 +4,7 @@ import (
 	"strings"
 	"testing"
 
+	"holdout/internal/gateway/admission"
 	"holdout/internal/wire"
 )
 
@@ -14,7 +15,7 @@ func TestTheExcessOverAThinLinkIsRefusedAtOnceAndSaysWhy(t *testing.T) {
 		f.standings = standings{{log: f.leader.log, Standing: wire.Standing{Bottleneck: bottleneck}}}
 		f.noteBottleneck("")
 		clients := f.connect(1, 3*maxQueued/2, 1)
-		f.run(overloadAfter - tickEvery)
+		f.run(admission.Interval - tickEvery)
 		return sumOf(clients).refused, string(f.writeGate.refusal())
 	}
 	if refused, _ := refusedSoon(""); refused > 0 {

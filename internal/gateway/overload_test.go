@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"holdout/internal/engine"
+	"holdout/internal/gateway/admission"
 	"holdout/internal/wire"
 )
 
@@ -19,6 +20,7 @@ type flood struct {
 	capacity int
 	underWay queue[flight]
 	clients  []*floodClient
+	others   func() // runs once a millisecond, for clients of other kinds
 }
 
 type flight struct {
@@ -29,6 +31,7 @@ type flight struct {
 type floodClient struct {
 	*pipeline
 	depth           int
+	command         func() engine.Command // the next, if it is not an INCR
 	served, refused int
 	longest         time.Duration // of those served
 	sentAt          queue[time.Duration]
@@ -40,7 +43,7 @@ func newFlood(t *testing.T, capacity int) *flood {
 	if testing.Short() {
 		t.Skip("it has one goroutine, and is slow under the race detector")
 	}
-	r := &relay{common: &common{deadline: 10 * time.Second, originals: new(originals)}, limits: defaultLimits, now: time.Hour, stopBy: 2 * time.Hour, leader: leader{log: "ash/log"}}
+	r := &relay{common: &common{deadline: 10 * time.Second, originals: new(originals), payments: new(admission.Payments)}, limits: defaultLimits, now: time.Hour, stopBy: 2 * time.Hour, leader: leader{log: "ash/log"}}
 	r.stream, r.reads = newStream(r, false), newReads(r, false)
 	r.stream.open, r.writeGate = true, newGate(r, r.stream, &r.stream.window)
 	r.budgets[ordinaryWrites] = budget{rates: &rates{burst: 1e12}, rate: 1e12}
@@ -86,7 +89,11 @@ func (f *flood) run(length time.Duration) {
 		for n := range f.clients {
 			f.clients[(first+n)%len(f.clients)].goOn()
 		}
+		if f.others != nil {
+			f.others()
+		}
 		f.writeGate.serve()
+		f.budgets[ordinaryWrites].serve(f.now)
 		for ; s.waiting.len() > 0; s.waiting.pop() {
 			f.underWay.push(flight{*s.waiting.first(), f.now})
 			s.commands++
@@ -110,10 +117,16 @@ func (c *floodClient) goOn() {
 	if c.sentAt.len() == c.depth {
 		return
 	}
+	var requests []request
 	for c.sentAt.len() < c.depth {
 		c.sentAt.push(c.relay.now)
-		c.admit(&request{command: increment, write: true, deadline: c.relay.now + c.relay.deadline})
+		command := increment
+		if c.command != nil {
+			command = c.command()
+		}
+		requests = append(requests, request{command: command, write: true, came: c.relay.now, deadline: c.relay.now + c.relay.deadline})
 	}
+	c.admitAll(requests)
 	c.advance()
 }
 
@@ -127,7 +140,8 @@ func sumOf(clients []*floodClient) (sum floodClient) {
 func TestUnderOverloadWhatIsAdmittedIsAnsweredQuicklyAndNoHostStarvesAnother(t *testing.T) {
 	const capacity, length = 5, 10 * time.Second
 	f := newFlood(t, capacity)
-	pool, pipelines, light := f.connect(1, 3000, 1), f.connect(2, 2*crowd, 1000), f.connect(3, 1, 1)
+	pool, pipelines, light := f.connect(1, 3000, 1), f.connect(2, 2*admission.Crowd, 1000), f.connect(3, 1, 1)
+	repeatPayments(pipelines)
 	f.run(20 * time.Second)
 	f.run(length)
 	all, most := sumOf(f.clients), capacity*int(length.Milliseconds())
@@ -135,10 +149,10 @@ func TestUnderOverloadWhatIsAdmittedIsAnsweredQuicklyAndNoHostStarvesAnother(t *
 		t.Errorf("%d were served, of %d that could be", all.served, most)
 	}
 	quickly := floodFloor + writeDelayTarget + 2*tickEvery
-	if s := sumOf(pool); s.longest > quickly+maxWait || s.served < most/3 || s.refused == 0 || s.refused > 3000*int(length/maxWait) {
+	if s := sumOf(pool); s.longest > quickly+admission.ShortWait || s.served < most/3 || s.refused == 0 || s.refused > 3000*int(length/admission.ShortWait) {
 		t.Errorf("the pool had %d served, within %v, and %d refused", s.served, s.longest, s.refused)
 	}
-	if s := sumOf(pipelines); s.served < most/3 || s.refused == 0 || s.longest > quickly+2*pipelinedWait {
+	if s := sumOf(pipelines); s.served < most/3 || s.refused == 0 || s.longest > quickly+2*admission.LongWait {
 		t.Errorf("the pipelines had %d served, within %v, and %d refused", s.served, s.longest, s.refused)
 	}
 	if s := sumOf(light); s.refused > 0 || s.served == 0 || s.longest > quickly {
@@ -352,8 +366,8 @@ func TestFloorsDoNotPushEachOtherUp(t *testing.T) {
 	const perSecond, floor = 8000, 20 * time.Millisecond
 	f := newFlood(t, 0)
 	f.readGate = newGate(f.relay, f.reads, &f.reads.window)
-	f.writeGate.turns.PushBack(nil)
-	f.readGate.turns.PushBack(nil)
+	f.writeGate.queue.Add(nil, admission.Host{}, admission.Single)
+	f.readGate.queue.Add(nil, admission.Host{}, admission.Single)
 	latency := floor
 	for end := f.now + time.Minute; f.now < end; f.now += tickEvery {
 		f.stream.window.observe(1, latency, f.now)

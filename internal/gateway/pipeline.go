@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"holdout/internal/engine"
+	"holdout/internal/gateway/admission"
 	"holdout/internal/voting"
 )
 
@@ -68,7 +69,10 @@ type pipeline struct {
 	client    presence
 	freezes   uint32      // that were over when it was accepted
 	reset     atomic.Bool // client is gone; for the reader
-	place     place
+	profile   admission.Profile
+	wait      wait
+	place     admission.Place[*pipeline]
+	meteredAt *gate // of the path whose ordinary budget it last claimed, or nil if that was a large one
 	stoppedAt *gate // during advance: where the next request has to queue
 	turnAt    *gate // and where it may pass, with so many commands
 	turn      int
@@ -91,9 +95,11 @@ func (p *pipeline) advance() {
 			break
 		}
 	}
-	p.queueAt(p.stoppedAt)
+	p.noteWait()
 	p.sendReplies()
-	p.tray.setClosed(!p.ended && !p.hasRoom())
+	full := !p.ended && !p.hasRoom()
+	p.tray.setClosed(full)
+	p.profile.HoldBack(full, p.requests.len(), p.relay.now)
 	p.makeAppointment()
 	p.readerWake.Signal()
 }
@@ -275,6 +281,7 @@ func (p *pipeline) settle() {
 // answer emits the first request's reply, and is done with it.
 func (p *pipeline) answer(r *request) {
 	p.emit(r)
+	p.noteAnswer(r)
 	if p.requests.head < p.next {
 		p.fly(r.price, -1)
 	}

@@ -80,16 +80,16 @@ func (p *pipeline) quote(r *request) {
 
 // pay reports whether the next request may leave. If not, the pipeline is advanced when it may.
 func (p *pipeline) pay(r *request, streamed bool) bool {
-	kind := ordinaryReads
+	kind, g := ordinaryReads, p.relay.readGate
 	if streamed {
-		kind = ordinaryWrites
+		kind, g = ordinaryWrites, p.relay.writeGate
 	}
 	if p.pipelines = p.pipelines || p.requests.len() > 1; r.price.free && !p.pipelines {
 		p.joinCrowd(kind, r.price.bytes)
 	}
 	if !r.price.free {
-		if r.price.bytes > ordinaryBytes {
-			kind++
+		if p.meteredAt = g; r.price.bytes > ordinaryBytes {
+			kind, p.meteredAt = kind+1, nil
 		}
 		if owed := r.price.bytes - p.credit; owed > 0 {
 			r.claiming, r.claimedAt = !p.relay.budgets[kind].take(claim{ticket: p.ticket(r), bytes: owed}, p.relay.now), p.relay.now
@@ -106,8 +106,8 @@ func (p *pipeline) pay(r *request, streamed bool) bool {
 	return true
 }
 
-// granted ends the wait for a claim.
-func (p *pipeline) granted(c claim) {
+// granted ends the wait for a claim. A command that is refused now costs the budget nothing, so a stale line clears at once.
+func (p *pipeline) granted(c claim, from *budget) {
 	if c.ofDebt {
 		p.waitedFor(c.bytes, p.debt.at, nil)
 		p.debt.claiming, p.debt.at = false, p.relay.now
@@ -115,8 +115,11 @@ func (p *pipeline) granted(c claim) {
 	} else {
 		r := c.request()
 		p.waitedFor(c.bytes, r.claimedAt, r)
-		r.claiming = false
-		p.credit += c.bytes
+		if r.claiming = false; p.wait.forBudget && c.number == p.next && r.text == nil && p.wait.gate.shed(p, r, p.wait.class) {
+			from.refund(c.bytes)
+		} else {
+			p.credit += c.bytes
+		}
 	}
 	p.advance()
 }
@@ -130,6 +133,10 @@ type debt struct {
 
 // forgivenBytes of a debt, and as much again each second, are never claimed.
 const forgivenBytes = 32 << 10
+
+// oweForRefusal charges for a command that waited too long, or a flood could have them refused as fast as it can send.
+// The charge is a small part of the command's price, because a backlog ends only if refusals outrun the retries.
+func (p *pipeline) oweForRefusal(r *request) { p.owe(r.cost.Fixed / 16) }
 
 func (p *pipeline) owe(bytes int) {
 	d, now := &p.debt, p.relay.now

@@ -283,8 +283,8 @@ func (r *relay) receive(from cluster.Process, message wire.Message) {
 		r.reads.confirmed()
 		r.heavyReads.confirmed()
 	}
-	waiting := r.writeGate.turns.Len() + r.readGate.turns.Len() + r.stream.waiting.len() + r.reads.waiting.len()
-	if waiting+r.heavyStream.waiting.len()+r.heavyReads.waiting.len() > 0 ||
+	waiting := r.stream.waiting.len() + r.reads.waiting.len() + r.heavyStream.waiting.len() + r.heavyReads.waiting.len()
+	if waiting > 0 || !r.writeGate.queue.Empty() || !r.readGate.queue.Empty() ||
 		r.stream.again < r.stream.sent.tail || r.heavyStream.again < r.heavyStream.sent.tail {
 		r.wake()
 	}

@@ -1,14 +1,16 @@
 package gateway
 
-import "time"
+import (
+	"time"
+
+	"holdout/internal/gateway/admission"
+)
 
 const (
 	// Clients count as timing out once manyTimeouts of them have done so within timeoutPeriod, at one relay.
 	manyTimeouts, timeoutPeriod = 100, 100 * time.Millisecond
 	// timeoutMemory is how long that counts after the last sign of it.
 	timeoutMemory = time.Second
-	// leastTimeout is below any that a client across a network can have.
-	leastTimeout = 50 * time.Millisecond
 )
 
 // timeouts notices when clients give up in large numbers, and learns how long they wait.
@@ -20,9 +22,9 @@ type timeouts struct {
 	length time.Duration // smoothed
 }
 
-// note takes in a client that has closed its connection after waiting so long.
+// note takes in a client that has given up after waiting so long.
 func (t *timeouts) note(waited, now time.Duration) {
-	if waited < leastTimeout {
+	if waited < admission.LeastTimeout {
 		return
 	}
 	if now-t.period > timeoutPeriod {
@@ -34,11 +36,17 @@ func (t *timeouts) note(waited, now time.Duration) {
 	}
 }
 
-// delayTarget scales a path's usual target down, so that what is admitted is answered before the clients time out.
-func (t *timeouts) delayTarget(usual, floor, now time.Duration) time.Duration {
-	if now >= t.until {
-		return usual
+// prolong keeps what has been learnt. Clients that are refused in time no longer time out, but would as soon as the delays grew again.
+func (t *timeouts) prolong(now time.Duration) {
+	if now < t.until {
+		t.until = now + timeoutMemory
 	}
-	scale := float64(t.length-floor) / 2 / float64(writeDelayTarget)
-	return time.Duration(float64(usual) * min(max(scale, 0.125), 1))
+}
+
+// scale is the part of the usual delays that may remain, if what is admitted is to be answered before the clients time out.
+func (t *timeouts) scale(floor, now time.Duration) float64 {
+	if now >= t.until {
+		return 1
+	}
+	return min(max(float64(t.length-floor)/2/float64(writeDelayTarget), 0.125), 1)
 }

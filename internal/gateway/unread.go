@@ -10,6 +10,10 @@ import (
 // goodbyeBytes is the size of the record with which TLS 1.3 ends its input. Every command takes more.
 const goodbyeBytes = 24
 
+// Input counts as one arrival if it comes within finestArrival, or within 1/arrivalPrecision of the age of the oldest unread
+// input. So a wait is overstated by about 3% at most, and an hour's backlog has some 400 arrivals.
+const finestArrival, arrivalPrecision = time.Millisecond, 32
+
 // unread keeps the times of a connection's input, as it comes and not as it is read. The reader may be waiting
 // for an answer, for room or for its turn, and a command's deadline and its client's close count all the same.
 type unread struct {
@@ -17,14 +21,12 @@ type unread struct {
 	secured bool              // by TLS
 
 	mutex     sync.Mutex
-	seen      uint64    // bytes that have come
-	commandAt time.Time // when the last of them were seen, but for a goodbye
-	taken     uint64    // bytes that have been read
-	takenCame time.Duration
-	// What lies between taken and seen. The second takes in all that comes while the first is unread.
-	older, newer arrival
-	ended        bool
-	client       presence // as its end showed
+	seen      uint64         // bytes that have come
+	commandAt time.Time      // when the last of them were seen, but for a goodbye
+	taken     uint64         // bytes that have been read
+	pending   queue[arrival] // what lies between taken and seen
+	ended     bool
+	client    presence // as its end showed
 }
 
 // arrival is the input up to some byte, and when the first of it came.
@@ -70,24 +72,62 @@ func (u *unread) see(bytes uint64, now time.Duration) {
 	if !u.secured || bytes-u.seen > goodbyeBytes {
 		u.commandAt = time.Now()
 	}
-	switch u.seen = bytes; {
-	case u.older.upTo <= u.taken:
-		u.older = arrival{bytes, now}
-	case u.newer.upTo <= u.older.upTo:
-		u.newer = arrival{bytes, now}
-	default:
-		u.newer.upTo = bytes
-	}
-}
-
-// take follows a read, and tells when what it gave had come. TLS may give what it took from the socket earlier.
-func (u *unread) take(taken uint64, now time.Duration) (came time.Duration) {
-	u.mutex.Lock()
-	defer u.mutex.Unlock()
-	if u.see(taken, now); taken > u.taken {
-		if u.taken, u.takenCame = taken, u.older.at; u.older.upTo <= taken {
-			u.older = u.newer
+	u.seen = bytes
+	if q := &u.pending; q.len() > 0 {
+		if last := q.at(q.tail - 1); now-last.at < max(finestArrival, (now-q.first().at)/arrivalPrecision) {
+			last.upTo = bytes
+			return
 		}
 	}
-	return u.takenCame
+	u.pending.push(arrival{bytes, now})
 }
+
+// take follows a read, and notes when what it gave had come. TLS may give what it took from the socket earlier.
+func (u *unread) take(taken uint64, now time.Duration, dates *inputDates) {
+	u.mutex.Lock()
+	defer u.mutex.Unlock()
+	u.see(taken, now)
+	if dates.seen = u.seen; taken <= u.taken {
+		return
+	}
+	*dates = inputDates{arrivals: dates.arrivals[:0], given: u.taken, taken: taken, seen: u.seen}
+	u.taken = taken
+	for q, covered := &u.pending, false; !covered; {
+		first := *q.first()
+		if dates.arrivals, covered = append(dates.arrivals, first), first.upTo >= taken; first.upTo <= taken {
+			q.pop()
+		}
+	}
+	u.pending.shrink()
+}
+
+// inputDates is the reader's own copy of the arrivals of its last read from the socket. One
+// read of a backlog can cover a second of arrivals, so each command is dated by its position.
+type inputDates struct {
+	arrivals    []arrival
+	next        int    // the arrival of the last command
+	given       uint64 // about the position in the socket's input up to which the parser has been given bytes
+	taken, seen uint64 // as in unread
+}
+
+// oldest is when the first byte of the read came.
+func (d *inputDates) oldest(otherwise time.Duration) time.Duration {
+	if len(d.arrivals) == 0 {
+		return otherwise
+	}
+	return d.arrivals[0].at
+}
+
+// ofCommand is when the command that has just been parsed was complete, given how many bytes the parser has left.
+func (d *inputDates) ofCommand(left int, otherwise time.Duration) time.Duration {
+	if len(d.arrivals) == 0 {
+		return otherwise
+	}
+	for d.next+1 < len(d.arrivals) && d.arrivals[d.next].upTo+uint64(left) < d.given {
+		d.next++
+	}
+	return d.arrivals[d.next].at
+}
+
+// inSocket is how many bytes the read left behind.
+func (d *inputDates) inSocket() int { return int(d.seen - d.taken) }

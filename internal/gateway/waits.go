@@ -15,7 +15,7 @@ var WaitBounds = [...]time.Duration{
 	1000 * ms, 1500 * ms, 2000 * ms, 3000 * ms, 5000 * ms, 10000 * ms,
 }
 
-// Waits counts commands by their time from the socket to their reply.
+// Waits counts commands by their time from reaching the socket to their reply, with any time for which they lay unread.
 type Waits struct {
 	Buckets [len(WaitBounds) + 1]uint64 `json:"buckets"`
 	Seconds float64                     `json:"seconds"` // the sum
@@ -117,5 +117,5 @@ func (r *relay) timeAnswer(answered *request) {
 	if answered.write {
 		meter = &r.writeWaits
 	}
-	meter.observe(r.ageOf(answered))
+	meter.observe(r.now - answered.came)
 }

@@ -117,7 +117,7 @@ func (s *stream) tickWindow() {
 func (s *reads) tickWindow() {
 	least := max(s.relay.limits.leastWindow, s.relay.stream.commands/4)
 	w, writes, now := &s.window, s.relay.writeGate, s.relay.now
-	if w.tick(s.queued(), least, writes.presses(), now); writes.presses() && now < writes.overloadUntil {
+	if w.tick(s.queued(), least, writes.presses(), now); writes.presses() && writes.controller.Standing(now) {
 		if now < s.yieldUntil {
 			w.size = float64(least)
 		} else if w.delayed >= periodsInVain {

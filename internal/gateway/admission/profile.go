@@ -1,0 +1,190 @@
+package admission
+
+import "time"
+
+const (
+	// DeepPipeline is how many unanswered commands make a connection a pipeline.
+	DeepPipeline = 8
+	// samplePeriod is how often a connection's depth is sampled. A shorter break does not end its backlog.
+	samplePeriod = 100 * time.Millisecond
+	// A connection's usual depth is known once nothing of it has had to wait for steadyAfter.
+	// It is Paced once it has outgrowFactor times that depth, which a client with a fixed window cannot reach.
+	steadyAfter, outgrowFactor = 2 * time.Second, 3
+	// usualSamples is about how many samples the usual depth is the mean of.
+	usualSamples = 20
+	// Its commands must also have trickled in: the first batchBytes of them took longer than batchTime to come.
+	// Otherwise it is a pooled connection that has been borrowed for one large batch.
+	batchBytes, batchTime = 48 << 10, 10 * time.Millisecond
+
+	// Each sampled retry adds retryWeight to a connection's score, and each other sampled payment takes one off.
+	// So the score rises only if over a fifth of the payments are retries, and a few duplicates in a bulk load do not count.
+	retryWeight, leastScore, retryingScore, mostScore = 4, -16, 8, 32
+	// The retries must then go on for retryingAfter, with no break of retryBreak, so a repeated stretch of a load does not count either.
+	retryingAfter, retryBreak = time.Second, 2 * time.Second
+	// retryMemory is how long a client counts as one that gives up, after the last sign of it.
+	retryMemory = 5 * time.Second
+	// manyCloses, each in a samplePeriod of its own, are timeouts. A program that is killed closes all its connections at once.
+	manyCloses = 4
+)
+
+// Profile infers a connection's Class. The zero value is a new connection.
+//
+// A full socket looks the same whether a bulk load or a retry storm has filled it. So
+// a pipeline is Bulk, and is never refused, until it does something that a bulk load cannot do.
+type Profile struct {
+	run
+
+	usual    float32 // its depth while nothing waits
+	peak     int32   // in the present sample
+	sampleTo time.Duration
+	steadyAt time.Duration // when usual will be known
+	samples  uint8
+	outgrown bool
+
+	score                 int8
+	retrying              bool
+	retryingUntil         time.Duration // the first arrival from then on ends it
+	firstRetry, lastRetry time.Duration // of the latest series with a high score
+}
+
+// run is what a connection has done since its client last had all its replies.
+type run struct {
+	began     time.Duration
+	bytes     int
+	pipelined bool // it has been deep, or held back
+	trickled  bool
+
+	heldBack          bool          // the gateway is not reading its socket
+	heldSince, heldTo time.Duration // the latest stretch of that, with samplePeriod added at its end
+}
+
+// Arrival describes a connection just after some of its commands have been read.
+type Arrival struct {
+	Came       time.Duration // when the last of them reached the socket
+	Bytes      int           // their size
+	Idle       bool          // its client had been sent all earlier replies before these commands came
+	Waiting    bool          // some of its commands cannot be sent off yet, or much of its input is unread
+	Unanswered int           // commands that have been read, with these
+	Unread     int           // about how many more are in its socket
+}
+
+// Class is the connection's as things stand.
+func (p *Profile) Class() Class {
+	switch {
+	case !p.pipelined:
+		return Single
+	case p.retrying:
+		return Retrying
+	case p.outgrown && p.trickled:
+		return Paced
+	}
+	return Bulk
+}
+
+// Arrive takes note of commands that have been read.
+func (p *Profile) Arrive(a Arrival, now time.Duration) {
+	if a.Idle {
+		p.run = run{began: a.Came}
+	}
+	p.trickled = p.trickled || p.bytes < batchBytes && a.Came-p.began > batchTime
+	p.bytes += a.Bytes
+	depth, behind := a.Unanswered+a.Unread, a.Waiting || p.backlogged(now)
+	p.pipelined = p.pipelined || depth >= DeepPipeline
+	if p.retrying && behind && p.score >= retryingScore { // the next retries may lie unread behind its backlog
+		p.retryingUntil = now + retryMemory
+	}
+	p.retrying = now < p.retryingUntil
+	switch {
+	case !behind:
+		p.outgrown = false
+		p.sample(depth, now)
+	case !p.steady():
+		p.samples, p.usual, p.peak = 0, 0, 0
+	case float32(depth) > outgrowFactor*p.usual:
+		p.outgrown = true
+	}
+}
+
+func (p *Profile) steady() bool { return p.samples > 0 && p.sampleTo > p.steadyAt }
+
+// sample follows the usual depth only slowly once it is known, because the depth grows for a while before anything waits.
+func (p *Profile) sample(depth int, now time.Duration) {
+	if p.peak = max(p.peak, int32(depth)); now < p.sampleTo {
+		return
+	}
+	if p.samples == 0 {
+		p.steadyAt = now + steadyAfter
+	}
+	if peak := float32(p.peak); !p.steady() {
+		p.samples++
+		p.usual += (peak - p.usual) / float32(p.samples)
+	} else {
+		p.usual += (min(peak, 2*p.usual) - p.usual) / usualSamples
+	}
+	p.peak, p.sampleTo = 0, now+samplePeriod
+}
+
+// HoldBack tells whether the gateway has stopped reading the connection, and how many of its commands are unanswered.
+func (p *Profile) HoldBack(held bool, unanswered int, now time.Duration) {
+	if !held && !p.heldBack {
+		return
+	}
+	if !p.backlogged(now) {
+		p.heldSince = now
+	}
+	p.heldBack, p.heldTo = held, now+samplePeriod
+	p.pipelined = p.pipelined || unanswered > 1 // a pipeline of large commands is held back before it is deep
+}
+
+func (p *Profile) backlogged(now time.Duration) bool { return p.heldBack || now < p.heldTo }
+
+// SentAfter is the earliest that the client can have sent a command that came at the given time. While the
+// connection is held back, its commands may wait on the client's machine, where the gateway cannot see them.
+func (p *Profile) SentAfter(came, now time.Duration) time.Duration {
+	if p.backlogged(now) {
+		return min(came, p.heldSince)
+	}
+	return came
+}
+
+// Note takes what Payments has found out about one of the connection's. It reports whether that shows a timeout.
+func (p *Profile) Note(seen Sighting, now time.Duration) (timedOut bool) {
+	// Once its commands are refused, a client repeats them after their replies, and no longer before.
+	if seen == First || seen == AfterReply && !p.retrying {
+		p.score = max(p.score-1, leastScore)
+		return false
+	}
+	if p.score = min(p.score+retryWeight, mostScore); p.score < retryingScore {
+		return false
+	}
+	if p.lastRetry == 0 || now-p.lastRetry > retryBreak {
+		p.firstRetry = now
+	}
+	if p.lastRetry = now; p.retrying || now-p.firstRetry >= retryingAfter {
+		p.retrying, p.retryingUntil = true, now+retryMemory
+	}
+	return p.retrying && seen == BeforeReply
+}
+
+// Closes notices a host whose pipelines time out and reconnect. Each of its connections is too short-lived to show that by itself.
+type Closes struct {
+	count int
+	last  time.Duration
+}
+
+// Note counts a pipeline that its client closed while commands were waiting.
+func (c *Closes) Note(now time.Duration) {
+	if now-c.last > retryMemory {
+		c.count = 0
+	}
+	if now-c.last >= samplePeriod {
+		c.count, c.last = c.count+1, now
+	}
+}
+
+// Inherit takes a new connection for the successor of those that its host has been closing, if there are any.
+func (p *Profile) Inherit(host Closes, now time.Duration) {
+	if host.count >= manyCloses && now < host.last+retryMemory {
+		p.retrying, p.retryingUntil = true, host.last+retryMemory
+	}
+}

@@ -1,0 +1,249 @@
+package gateway
+
+import (
+	"bytes"
+	"fmt"
+	"net"
+	"net/netip"
+	"strconv"
+	"testing"
+	"time"
+
+	"holdout/internal/engine"
+	"holdout/internal/gateway/admission"
+)
+
+func payment(id int) engine.Command {
+	command, _ := engine.Parse([][]byte{[]byte("TRANSFER"), []byte(strconv.Itoa(1e9 + id)), []byte("a"), []byte("b"), []byte("1")})
+	return command
+}
+
+// repeatPayments has clients send each payment again before they have its reply, as they would after a timeout.
+func repeatPayments(clients []*floodClient) {
+	for i, c := range clients {
+		sent := 0
+		c.command = func() engine.Command {
+			sent++
+			return payment(i*c.depth + sent%(c.depth*9/10))
+		}
+	}
+}
+
+// A simulated socket holds socketCommands of wireBytes each. What does not fit waits in the client, unseen by the gateway.
+const socketCommands, wireBytes = 1000, 110
+
+// modelSocket is a connection of a flood whose commands pass through a socket, and are read only while the pipeline has room.
+type modelSocket struct {
+	*pipeline
+	unsent, unread, unanswered queue[modelAttempt]
+}
+
+type modelAttempt struct {
+	payment int
+	at      time.Duration // when it was sent, or came to the socket
+}
+
+func (f *flood) dial(host byte) *modelSocket {
+	near, _ := net.Pipe()
+	return &modelSocket{pipeline: &pipeline{relay: f.relay, socket: near, host: netip.AddrFrom4([4]byte{10, 0, 0, host}), holdings: new(holdings)}}
+}
+
+func (f *flood) dialMany(host byte, count int) (sockets []*modelSocket) {
+	shared := new(holdings)
+	shared.connections.Store(int64(count))
+	for range count {
+		s := f.dial(host)
+		s.holdings, sockets = shared, append(sockets, s)
+	}
+	return sockets
+}
+
+// step delivers the replies, and reads what the gateway will take.
+func (s *modelSocket) step(replied func(payment int, paid bool)) {
+	for s.sender.state.Swap(idle) != idle {
+		for reply := range bytes.Lines(s.sender.chunk.text) {
+			replied(s.unanswered.first().payment, reply[0] != '-')
+			s.unanswered.pop()
+		}
+		s.noteTaken()
+		s.sendReplies()
+	}
+	for now := s.relay.now; ; {
+		for ; s.unsent.len() > 0 && s.unread.len() < socketCommands; s.unsent.pop() {
+			s.unread.push(modelAttempt{s.unsent.first().payment, now})
+		}
+		if s.unread.len() == 0 || s.tray.closed.Load() {
+			return
+		}
+		var requests []request
+		for _, a := range s.unread.take(min(s.unread.len(), 32)) {
+			command := payment(a.payment)
+			s.unanswered.push(a)
+			requests = append(requests, request{
+				command: command, write: true, cost: command.Cost(), bytes: wireBytes - framingBytes, came: a.at, deadline: now + s.relay.deadline,
+			})
+		}
+		s.tray.unread.Store(int64(s.unread.len() * wireBytes))
+		s.admitAll(requests)
+		s.advance()
+	}
+}
+
+// limitedFlood answers so many payments a millisecond. Connections wait for the window, or else for the budget.
+func limitedFlood(t *testing.T, capacity int, byBudget bool) *flood {
+	f := newFlood(t, capacity)
+	f.costly = new(costlyClients)
+	f.budgets[ownWork] = budget{rates: &rates{burst: 1e12}, rate: 1e12}
+	if byBudget {
+		f.capacity *= 100
+		f.budgets[ordinaryWrites] = budget{rates: &rates{burst: 1e12}, rate: float64(1000 * capacity * payment(0).Cost().Fixed)}
+	}
+	f.connect(200, 1, 1)
+	return f
+}
+
+// service pays at a rate of its own over shared connections, keeps them on a timeout, and tries again on the next.
+type service struct {
+	sockets  []*modelSocket
+	timeout  time.Duration
+	attempts int
+	rate     int // new payments a millisecond
+
+	payments []servicePayment
+	timers   queue[modelAttempt]
+	turn     int
+}
+
+type servicePayment struct {
+	due    time.Duration
+	tries  int
+	paid   bool
+	onTime bool
+}
+
+func (s *service) step() {
+	now := s.sockets[0].relay.now
+	send := func(id int) {
+		s.payments[id].tries++
+		s.timers.push(modelAttempt{id, now})
+		s.sockets[s.turn%len(s.sockets)].unsent.push(modelAttempt{id, now})
+	}
+	s.turn++
+	for range s.rate {
+		s.payments = append(s.payments, servicePayment{due: now})
+		send(len(s.payments) - 1)
+	}
+	for ; s.timers.len() > 0 && now-s.timers.first().at >= s.timeout; s.timers.pop() {
+		if id := s.timers.first().payment; !s.payments[id].paid && s.payments[id].tries < s.attempts {
+			send(id)
+		}
+	}
+	for _, socket := range s.sockets {
+		socket.step(func(id int, paid bool) {
+			if p := &s.payments[id]; paid && !p.paid {
+				p.paid, p.onTime = true, now-p.due <= s.timeout
+			}
+		})
+	}
+}
+
+// late runs on for a while, and counts the payments of that time that were not paid within the timeout.
+func (s *service) late(f *flood) (count int) {
+	first := len(s.payments)
+	f.run(2 * time.Second)
+	last := len(s.payments)
+	f.run(s.timeout)
+	for _, p := range s.payments[first:last] {
+		if !p.onTime {
+			count++
+		}
+	}
+	return count
+}
+
+func TestPaymentsAreOnTimeAgainSoonAfterABurstOrAnOutage(t *testing.T) {
+	const capacity = 8
+	troubles := map[string]func(*flood, *service){
+		"burst": func(f *flood, s *service) {
+			s.rate *= 8
+			f.run(5 * time.Second)
+			s.rate /= 8
+		},
+		"outage": func(f *flood, _ *service) {
+			was := f.capacity
+			f.capacity = 0
+			f.run(30 * time.Second)
+			f.capacity = was
+		},
+	}
+	for _, client := range []struct {
+		connections, attempts int
+		timeout               time.Duration
+	}{{64, 4, time.Second}, {1, 4, time.Second}, {4, 8, 250 * time.Millisecond}, {16, 1, time.Second}, {400, 4, 500 * time.Millisecond}} {
+		for name, trouble := range troubles {
+			for _, byBudget := range []bool{false, true} {
+				t.Run(fmt.Sprintf("%s/%v/budget=%v", name, client, byBudget), func(t *testing.T) {
+					t.Parallel()
+					f := limitedFlood(t, capacity, byBudget)
+					s := &service{sockets: f.dialMany(1, client.connections), timeout: client.timeout, attempts: client.attempts, rate: capacity / 2}
+					f.others = s.step
+					if f.run(3 * time.Second); s.late(f) > 0 || f.counts.Overloaded > 0 {
+						t.Fatal("the usual load is too much")
+					}
+					trouble(f, s)
+					f.run(10 * time.Second)
+					if late := s.late(f); late > 0 {
+						t.Errorf("10 s later, %d of %d payments are late", late, 2000*s.rate)
+					}
+				})
+			}
+		}
+	}
+}
+
+// loader sends new payments as fast as it may, with at most window of them unanswered on each connection.
+type loader struct {
+	sockets             []*modelSocket
+	window              int
+	sent, paid, refused int
+}
+
+func (l *loader) step() {
+	for _, s := range l.sockets {
+		for s.unsent.len() < socketCommands && s.unsent.len()+s.unread.len()+s.unanswered.len() < l.window {
+			id := -l.sent
+			if l.sent++; l.sent%50 == 0 { // its file has a few duplicates
+				id += 1000
+			}
+			s.unsent.push(modelAttempt{payment: id - 2000})
+		}
+		s.step(func(_ int, paid bool) {
+			if paid {
+				l.paid++
+			} else {
+				l.refused++
+			}
+		})
+	}
+}
+
+func TestABulkLoadOnManyConnectionsIsNotRefusedEvenBesideAStormFromItsHost(t *testing.T) {
+	const capacity, length = 8, 20 * time.Second
+	for _, window := range []int{1000, 1 << 30} {
+		for _, byBudget := range []bool{false, true} {
+			f := limitedFlood(t, capacity, byBudget)
+			sockets := f.dialMany(1, 8*admission.Crowd)
+			bulk := &loader{sockets: sockets[:len(sockets)/2], window: window}
+			storm := &service{sockets: sockets[len(sockets)/2:], timeout: time.Second, attempts: 4, rate: 2 * capacity}
+			f.others = func() {
+				bulk.step()
+				storm.step()
+			}
+			f.run(length)
+			if most := capacity * int(length.Milliseconds()); bulk.refused > 0 || bulk.paid < most/3 || f.counts.Overloaded == 0 {
+				t.Errorf("window %d, budget %v: the load had %d of %d paid and %d refused, and all had %d refused",
+					window, byBudget, bulk.paid, most, bulk.refused, f.counts.Overloaded)
+			}
+		}
+	}
+}
