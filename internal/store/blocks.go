@@ -1,6 +1,10 @@
 package store
 
-import "github.com/cockroachdb/pebble/v2"
+import (
+	"sync/atomic"
+
+	"github.com/cockroachdb/pebble/v2"
+)
 
 // blockCache is Pebble's cache, with a floor under the room for blocks.
 //
@@ -13,6 +17,8 @@ type blockCache struct {
 	budget   int64
 	heldBack int64
 	release  func()
+	// fitsWanted counts the calls of fitBlockCache that are yet to be served. One goroutine runs while it is above zero.
+	fitsWanted atomic.Int64
 }
 
 const (
@@ -36,7 +42,18 @@ func (c *blockCache) fit(memtableBytes int64) {
 	}
 }
 
+// fitBlockCache works in the background, because Metrics waits for any flush or compaction
+// that is syncing the MANIFEST, and the writer must not. Only the writer may call it.
 func (r *replica) fitBlockCache() {
-	m := r.db.Metrics().MemTable
-	r.blocks.fit(int64(m.Size + m.ZombieSize))
+	if r.blocks.fitsWanted.Add(1) > 1 {
+		return
+	}
+	r.users.RLock() // keeps Pebble open; close asks for this lock only after the writer has ended
+	go func() {
+		defer r.users.RUnlock()
+		for wanted := int64(1); wanted > 0; wanted = r.blocks.fitsWanted.Add(-wanted) {
+			m := r.db.Metrics().MemTable
+			r.blocks.fit(int64(m.Size + m.ZombieSize))
+		}
+	}()
 }
