@@ -82,11 +82,8 @@ func testTheCacheIsWarmBeforeAnyRead(t *testing.T) {
 }
 
 // The lead waits for this, so it must be neither early nor never.
+// It runs on the real clock, because it spins to catch the first report that is not cold.
 func TestAStoreReportsItselfColdUntilItsCacheIsFilled(t *testing.T) {
-	simtest.Run(t, testAStoreReportsItselfColdUntilItsCacheIsFilled)
-}
-
-func testAStoreReportsItselfColdUntilItsCacheIsFilled(t *testing.T) {
 	r := newRig(t)
 	r.churnSmall(200)
 	s := r.startSite("one")[0]
@@ -105,11 +102,8 @@ func testAStoreReportsItselfColdUntilItsCacheIsFilled(t *testing.T) {
 }
 
 // The store starts cold, so the warming and the readers' offers race the applier.
+// It runs on the real clock, since in virtual time they would take turns.
 func TestCachedReadsAreExactWhileEntriesAreApplied(t *testing.T) {
-	simtest.Run(t, testCachedReadsAreExactWhileEntriesAreApplied)
-}
-
-func testCachedReadsAreExactWhileEntriesAreApplied(t *testing.T) {
 	r := newRig(t)
 	r.churnSmall(100)
 	s := r.startSite("one")[0]

@@ -169,11 +169,8 @@ func TestACopyDoesNotPassASourceThatStandsStill(t *testing.T) {
 	}
 }
 
+// It runs on the real clock, so that the writer applies deletions while the copy is under way.
 func TestACopyBeginsAgainIfOnlyOlderSourcesAreLeft(t *testing.T) {
-	simtest.Run(t, testACopyBeginsAgainIfOnlyOlderSourcesAreLeft)
-}
-
-func testACopyBeginsAgainIfOnlyOlderSourcesAreLeft(t *testing.T) {
 	r := newRig(t)
 	r.tuning.fetchWait = time.Millisecond
 	m := r.meddle(midWay, func([]byte) verdict { return swallow })
@@ -291,11 +288,8 @@ func testWhatABrokenTransferLeftDoesNotComeBack(t *testing.T) {
 	s.expectAll()
 }
 
+// It runs on the real clock, so that the writer applies deletions while the copy is under way.
 func TestACopyGoesOnAfterACrash(t *testing.T) {
-	simtest.Run(t, testACopyGoesOnAfterACrash)
-}
-
-func testACopyGoesOnAfterACrash(t *testing.T) {
 	r := newRig(t)
 	r.tuning.copyStall, r.tuning.copyRetry = 500*time.Millisecond, time.Hour
 	m := r.meddle(midWay, func([]byte) verdict { return hangUp })

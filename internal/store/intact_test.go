@@ -124,11 +124,9 @@ func harms(whole []byte, places int) map[string][]byte {
 
 // Each file is removed, cut short and flipped, where the log has nothing that the store had flushed. The store answers rightly, as it
 // must if the file held no data of its own. Or it refuses, deletes no data, and is whole again once the file is put back.
+// It runs on the real clock, so that reads race the patrol to the damage.
 func TestNoDamageToAFileOfTheLastCopyCostsAnother(t *testing.T) {
-	simtest.Run(t, testNoDamageToAFileOfTheLastCopyCostsAnother)
-}
-
-func testNoDamageToAFileOfTheLastCopyCostsAnother(t *testing.T) {
+	t.Parallel()
 	c := newLastCopy(t)
 	c.trim("one")
 	for _, name := range slices.Sorted(maps.Keys(c.files)) {
@@ -243,11 +241,9 @@ func testADamagedStoreIsNotMadeAgainFromALogThatHasGoneBack(t *testing.T) {
 	}
 }
 
+// It runs on the real clock, so that the writer applies deletions while the copy is under way.
 func TestADamagedStoreGoesBackToAnOutdatedPeerOnlyIfItsLogHasTheRest(t *testing.T) {
-	simtest.Run(t, testADamagedStoreGoesBackToAnOutdatedPeerOnlyIfItsLogHasTheRest)
-}
-
-func testADamagedStoreGoesBackToAnOutdatedPeerOnlyIfItsLogHasTheRest(t *testing.T) {
+	t.Parallel()
 	r := newRig(t)
 	early := r.churn(20)
 	r.startSite("two")
@@ -285,11 +281,9 @@ func testADamagedIndexIsMadeAgainWhileTheStoreRuns(t *testing.T) {
 	c.expect(s)
 }
 
+// It runs on the real clock, so that the writer applies deletions while the copy is under way.
 func TestAStoreThatItsLogLeftBehindStillSupplies(t *testing.T) {
-	simtest.Run(t, testAStoreThatItsLogLeftBehindStillSupplies)
-}
-
-func testAStoreThatItsLogLeftBehindStillSupplies(t *testing.T) {
+	t.Parallel()
 	r := newRig(t)
 	r.churn(100)
 	s := r.start("one/store-0")
@@ -306,11 +300,9 @@ func testAStoreThatItsLogLeftBehindStillSupplies(t *testing.T) {
 }
 
 // The only source of a rebuild loses its disk midway. What the store had before, and the source's log, make a whole.
+// It runs on the real clock, so that the writer applies deletions while the copy is under way.
 func TestTheDatabaseThatARebuildReplacesStillSupplies(t *testing.T) {
-	simtest.Run(t, testTheDatabaseThatARebuildReplacesStillSupplies)
-}
-
-func testTheDatabaseThatARebuildReplacesStillSupplies(t *testing.T) {
+	t.Parallel()
 	r := newRig(t)
 	r.tuning.copyStall = time.Second
 	link := r.meddle(midWay/2, func([]byte) verdict { return swallow })

@@ -235,11 +235,9 @@ func testADamagedCopyMakesRoomForOneFromAStoreInService(t *testing.T) {
 
 // The source is out of service either way. If it is damaged it may never open again, and the outdated copy is then all
 // that is left. If it is only stranded, every disk is intact, and the copy must not wait for room.
+// It runs on the real clock, so that the writer applies deletions while the copy is under way.
 func TestAnOutdatedCopyMakesRoomOnlyForOneThatIsSound(t *testing.T) {
-	simtest.Run(t, testAnOutdatedCopyMakesRoomOnlyForOneThatIsSound)
-}
-
-func testAnOutdatedCopyMakesRoomOnlyForOneThatIsSound(t *testing.T) {
+	t.Parallel()
 	for _, sourceIsDamaged := range []bool{true, false} {
 		r := newRig(t)
 		r.cluster.Sites[1].Stores = r.cluster.Sites[1].Stores[:1]
