@@ -7,6 +7,7 @@ import (
 
 	"holdout/internal/cluster"
 	"holdout/internal/engine"
+	"holdout/internal/lab/simtest"
 	"holdout/internal/wire"
 )
 
@@ -32,7 +33,7 @@ func (s *running) lastSlice(ask wire.Nominate) *wire.Nominees {
 
 func TestAStoreClaimsToHaveNamedEveryHoldOnlyIfItHas(t *testing.T) {
 	for name, keep := range map[string]time.Duration{"in the window": time.Hour, "in the index": 0} {
-		t.Run(name, func(t *testing.T) {
+		t.Run(name, simtest.Subtest(func(t *testing.T) {
 			r := newRig(t)
 			r.tuning.keepVersions = keep
 			s := r.start("one/store-0")
@@ -60,11 +61,15 @@ func TestAStoreClaimsToHaveNamedEveryHoldOnlyIfItHas(t *testing.T) {
 					t.Errorf("%s: it names %d holds through %d, want %d through %d", c.what, got.Total, got.Through, c.total, c.through)
 				}
 			}
-		})
+		}))
 	}
 }
 
 func TestAStoreProvesNothingIfItLacksAPartition(t *testing.T) {
+	simtest.Run(t, testAStoreProvesNothingIfItLacksAPartition)
+}
+
+func testAStoreProvesNothingIfItLacksAPartition(t *testing.T) {
 	s := newRig(t).start("two/store-0")
 	for partitions, want := range map[cluster.PartitionSet]engine.Time{s.owned(): 250, cluster.AllPartitions(): 0} {
 		if got := s.lastSlice(wire.Nominate{Partitions: partitions, Until: 250, Limit: 100, Holds: true, ID: 7}); got.Through != want {
