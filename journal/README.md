@@ -167,6 +167,7 @@ One entry for each bug that was found after release 1.0.0: how it showed, its ca
 | [stopped-clock-expires-nothing](bug-stopped-clock-expires-nothing.md) | a leader whose clock stood still released no hold, and kept the lead |
 | [time-stays-ahead](bug-time-stays-ahead.md) | setting most wall clocks moved every deadline, for good |
 | [flood-delays-holds](bug-flood-delays-holds.md) | full links stopped the release of holds |
+| [pttl-reads-high](bug-pttl-reads-high.md) | PTTL was too high by a whole outage |
 | [nofunds-for-free-money](bug-nofunds-for-free-money.md) | after an outage, a payment was refused for good for money whose hold had expired |
 
 | replies | |

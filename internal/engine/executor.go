@@ -149,6 +149,7 @@ func (x *Executor) Run(c Command) Reply {
 //
 // The reply is outdated if it rests on a key that is alive in the view, and whose deadline has passed by
 // the present. That key may have expired, or been given more time by a write that the view does not show yet.
+// A time to live is also outdated if the position is much older than the present.
 func Evaluate(c Command, view View, at Times, present Time) (reply Reply, outdated bool) {
 	if !c.ReadOnly() {
 		panic(fmt.Sprintf("engine: evaluating a write, opcode %d", c.body[0]))
