@@ -140,6 +140,14 @@ func (p *Pace) Ties() map[cluster.Process]wire.AskTime {
 	return ties
 }
 
+// baseByTie is the log's time less the stopwatch, according to this clock's tie, if that is recent enough.
+func (s *source) baseByTie(notBefore, otherwise engine.Time) engine.Time {
+	if s.tied == 0 || s.tied < notBefore {
+		return otherwise
+	}
+	return s.tie - s.offset
+}
+
 func unread(s *source) bool { return s.steady == 0 }
 
 // onOneScale reports that the clocks which should have a word have spoken, that some of them run, and that
@@ -187,20 +195,18 @@ func (p *Pace) measureVacancy(stopwatch, since engine.Time) bool {
 	if len(c.places) == 0 || c.reached == 0 || c.low == below || c.high == above || c.high > c.low+allowance && slices.ContainsFunc(c.places, unread) {
 		return false
 	}
-	if !p.onOneScale() {
+	if len(c.places) < c.counted || !p.onOneScale() { // in a silence they drop out one by one, and the last are not most
 		return false
 	}
 	base := c.low - engine.Time(last.Skew)
 	// What is not tied could say anything. Where that leaves the time of day among the clocks' words, it is the more exact.
-	byTie := func(unknown engine.Time) func(*source) engine.Time {
-		return func(s *source) engine.Time {
-			if s.tied == 0 || s.tied < last.Time-tieLife {
-				return unknown
-			}
-			return s.tie - s.offset
-		}
+	byTies := func(notBefore, unknown engine.Time) []engine.Time {
+		of := func(s *source) engine.Time { return s.baseByTie(notBefore, unknown) }
+		return c.votes(of(&c.own), orElse(unknown, of))
 	}
-	low, high := c.median(byTie(below)(&c.own), below, byTie(below)), c.median(byTie(above)(&c.own), above, byTie(above))
+	least, most := byTies(last.Time-tieLife, below), byTies(last.Time-tieLife, above) // not empty, since some clocks run
+	median := (len(least) - 1) / 2
+	low, high := least[median], most[median]
 	if low == below && slices.ContainsFunc(c.places, unread) && slices.ContainsFunc(c.places, func(s *source) bool { return s.tied != 0 }) {
 		return false // those yet to answer may make them most
 	}
@@ -209,6 +215,11 @@ func (p *Pace) measureVacancy(stopwatch, since engine.Time) bool {
 	}
 	if low > below && (base < low-closeEnough || base > high+closeEnough) {
 		base = low
+	}
+	// Clocks that were cut off from the last leader ran through the vacancy too. Their ties are old, so they may only shorten it.
+	// That takes more than half: a later leader may count what is lost here, and so end early what began in between.
+	if old := byTies(below, below)[median]; low == below && old > below && base > byTies(below, above)[len(most)/2]+closeEnough {
+		base = old
 	}
 	if stopwatch+base < last.Time { // the clocks are behind the log, unless this is old news of them
 		if c.reached < p.began {
