@@ -28,7 +28,7 @@ type Executor struct {
 // NewExecutor continues the log after the entry whose header is in last.
 // Ids will be remembered for idRetention of Uptime from when they settle.
 func NewExecutor(base View, last Entry, idRetention time.Duration, secret keyhash.Secret) *Executor {
-	return &Executor{machine: machine{base: base, format: max(last.Format, format.First), now: last.Time, skew: last.Skew, uptime: last.Uptime, idRetention: Retention(idRetention), secret: secret}, writes: last.Writes, finished: last.Writes}
+	return &Executor{machine: machine{base: base, format: max(last.Format, format.First), now: last.Time, skew: last.Skew, uptime: last.Uptime, holdLag: last.HoldLag, idRetention: Retention(idRetention), secret: secret}, writes: last.Writes, finished: last.Writes}
 }
 
 // Interpret gives the executor what it needs before it can run a script.
@@ -114,7 +114,7 @@ func (x *Executor) Size() int { return x.changes.size }
 func (x *Executor) Finish() Entry {
 	x.stamp()
 	x.finished = x.writes
-	return Entry{Format: x.format, Times: Times{Time: x.now, Skew: x.skew, Uptime: x.uptime}, Writes: x.writes, Effects: x.changes.take()}
+	return Entry{Format: x.format, Times: Times{Time: x.now, Skew: x.skew, Uptime: x.uptime, HoldLag: x.holdLag}, Writes: x.writes, Effects: x.changes.take()}
 }
 
 // Run runs one command, such as a Sweep, whole or not at all.

@@ -1,6 +1,11 @@
 package engine
 
-import "fmt"
+import (
+	"fmt"
+	"time"
+
+	"holdout/internal/format"
+)
 
 var (
 	replyNoHold       = Error("NOHOLD the id is not a hold that was granted")
@@ -8,6 +13,22 @@ var (
 )
 
 func replySettled(s state) Reply { return Error("SETTLED the hold is already " + stateNames[s]) }
+
+// SetHoldClock tells the clock by which holds begin and end, which is lag behind the log's time.
+// Their deadlines and due times are on that clock, so each is delayed only by the lag that is added while it is open.
+// A hold runs out a margin after its deadline. Before format.Third no entry can carry a lag.
+func (x *Executor) SetHoldClock(lag, margin time.Duration) {
+	if x.holdMargin = margin; x.format >= format.Third {
+		x.holdLag = max(x.holdLag, lag)
+	}
+}
+
+func (m *machine) holdTime() Time { return m.now - Time(m.holdLag) }
+
+// ranOut reports whether an id is an open hold that must now expire. Nothing else decides that.
+func (m *machine) ranOut(d decision) bool {
+	return d.state == stateHeld && d.deadline.passed(m.holdTime()-Time(m.holdMargin))
+}
 
 // hold sets the amount aside. The payee must exist, but is not touched before a capture.
 func (m *machine) hold(o operation, arguments fingerprint) Reply {
@@ -23,7 +44,7 @@ func (m *machine) hold(o operation, arguments fingerprint) Reply {
 	}
 	if ms != 0 {
 		var ok bool
-		if d.deadline, ok = deadlineAfter(m.now, ms); !ok {
+		if d.deadline, ok = deadlineAfter(m.holdTime(), ms); !ok {
 			return invalidExpiry("hold")
 		}
 	}
@@ -44,11 +65,11 @@ func (m *machine) hold(o operation, arguments fingerprint) Reply {
 	return d.outcome(accounts)
 }
 
-// currentHold reads an id, first expiring it if it is a hold past its deadline
-// that no sweep has reached. So a late capture never succeeds.
+// currentHold reads an id, first expiring it if it is a hold that has run out
+// and that no sweep has reached. So a late capture never succeeds.
 func (m *machine) currentHold(id []byte) decision {
 	d := m.decision(id)
-	if d.state == stateHeld && d.deadline.passed(m.now) {
+	if m.ranOut(d) {
 		return m.settle(id, d, stateExpired)
 	}
 	return d

@@ -25,6 +25,8 @@ type machine struct {
 	arena       arena
 	meter       meter
 
+	holdLag, holdMargin time.Duration // see Executor.SetHoldClock
+
 	holdsOverdue bool // see Executor.SetHoldsOverdue
 	awaitsSweep  bool // the running command depends on such a hold, and will be undone
 }

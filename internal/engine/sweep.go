@@ -29,12 +29,17 @@ func (m *machine) sweep(keys list) Reply {
 		if m.changes.size-before > maxSweepLogBytes && len(key) > 0 && key[0] == NamespaceStream {
 			continue // each takes its unconfirmed replies along. It will be nominated again.
 		}
-		if due := DueOf(key, m.read(key)); due != 0 && due <= m.now {
+		if m.isDue(key) {
 			m.actOnDue(key)
 			swept++
 		}
 	}
 	return Integer(swept)
+}
+
+func (m *machine) isDue(key []byte) bool {
+	due := DueOf(key, m.read(key))
+	return due != 0 && due <= m.now && (key[0] != NamespaceID || m.ranOut(m.decision(key)))
 }
 
 // actOnDue moves a record that is due on to its next stage, which may be its end.

@@ -37,8 +37,8 @@ func (s Skew) millis() int64 { return time.Duration(s).Milliseconds() }
 // command during an outage, so an outage must not use up its chance to.
 type Uptime time.Duration
 
-// deadline is the last millisecond of the log's time in which a key or a hold is alive; zero
-// means none. Redis accepts lifetimes that do not fit in a Time, hence the unit.
+// deadline is the last millisecond in which a key is alive by the log's time, or a hold by the clock of the holds.
+// Zero means none. Redis accepts lifetimes that do not fit in a Time, hence the unit.
 type deadline int64
 
 // deadlineAfter is ms milliseconds after now, unless that overflows.

@@ -2,6 +2,7 @@ package engine
 
 import (
 	"math"
+	"time"
 
 	"holdout/internal/codec"
 )
@@ -13,10 +14,14 @@ type Times struct {
 	Time   Time   `json:"time"`           // not before any stamp up to the position, and before every later stamp
 	Skew   Skew   `json:"skew,omitempty"` // the time of day, less Time
 	Uptime Uptime `json:"uptime"`         // never less than at an earlier position
+	// HoldLag is how far the clock of the holds is behind Time. It never falls. See Executor.SetHoldClock.
+	HoldLag time.Duration `json:"hold_lag,omitempty"`
 }
 
 // fields lists what was added after format.Second.
-func (t *Times) fields(*codec.Fields) {}
+func (t *Times) fields(f *codec.Fields) {
+	codec.IntField(f, 8, &t.HoldLag)
+}
 
 // skewFollows stands in the place of an Uptime, which is never negative.
 const skewFollows = math.MinInt64

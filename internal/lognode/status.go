@@ -40,6 +40,8 @@ type Status struct {
 	Outlook  Outlook  `json:"outlook,omitzero"`
 
 	ClockStill bool `json:"clock_still,omitempty"` // its monotonic clock has stood for a second, so it can win no election
+	// HoldsSlowed means that a leader hears too few clocks to trust them, and so lets holds run a tenth longer.
+	HoldsSlowed bool `json:"holds_slowed,omitempty"`
 
 	Hedges uint64       `json:"hedges,omitempty"` // fetches that a leader has sent to second copies in its term
 	Scrub  scrub.Status `json:"scrub,omitzero"`   // only a leader has it
@@ -129,6 +131,7 @@ func (s *Server) describe(core voting.Status) Status {
 	if r := s.reign.Load(); r != nil {
 		status.Writes = max(status.Writes, r.releasedWrites.Load())
 		status.Scrub, status.Hedges = s.scrubber.Status(), r.hedger.Hedges()
+		status.HoldsSlowed = r.now().HoldsSlowed
 	}
 	for _, site := range layout.Sites {
 		status.Sites[site.Name] = s.siteStatus(layout, site.Name, core.Sites[site.Host], status.Writes)

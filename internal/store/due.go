@@ -100,6 +100,7 @@ type pass struct {
 	deleted int
 	failed  bool // an error has cut it short
 
+	holdLag  engine.Time // how far Until is ahead of the clock of the holds
 	onlyIDs  bool        // it passes over all other records
 	earliest engine.Time // the due time of what it has found, if any
 }
@@ -121,6 +122,9 @@ func (r *replica) nominate(ask wire.Nominate, emit func(keys [][]byte)) (through
 	}
 	defer before.close()
 	p := &pass{Nominate: ask, replica: r, emit: emit, seen: map[string]bool{}}
+	if !ask.Holds {
+		p.holdLag = engine.Time(before.at.HoldLag)
+	}
 	for _, q := range queuesOf(ask.Holds) {
 		upTo := p.Limit
 		if q == keyQueue {
@@ -320,7 +324,7 @@ func (p *pass) searchLayers(view *view, q queue, upTo int) {
 
 func (p *pass) add(path []byte, r record) {
 	key := keyOfPath(path)
-	if !p.Partitions.Has(partitionOfPath(path)) || p.seen[string(key)] || p.onlyIDs && !isID(key) {
+	if !p.Partitions.Has(partitionOfPath(path)) || p.seen[string(key)] || p.onlyIDs && !isID(key) || isID(key) && r.due > p.Until-p.holdLag {
 		return
 	}
 	if len(p.seen) == 0 || r.due < p.earliest {

@@ -82,7 +82,7 @@ func (l *ledger) noteExpiry(p *payment) {
 	if p.expired != 0 {
 		return
 	}
-	if age := l.w.now() - p.firstSent; age < holdLife-l.w.timekeeping.mayEndEarly(p.firstSent) {
+	if age := l.w.now() - p.firstSent; age < holdLife && !l.w.timekeeping.unmeasurable(p.firstSent) {
 		l.w.fail(Expiry, "the hold %s is gone after %v of its %v", p.id, age, holdLife)
 	}
 	p.expired = l.w.now()

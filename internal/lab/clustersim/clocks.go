@@ -12,7 +12,7 @@ import (
 )
 
 const (
-	// clockTolerance is how early a lifetime may end once some clock has erred: see docs/protocol.md. Until then it is none.
+	// clockTolerance is how early a key may end once some clock has erred: see docs/protocol.md. Until then it is none.
 	clockTolerance = 200 * time.Millisecond
 	// learnWithin covers the time in which a leader learns of a change, and the grain of the looks.
 	learnWithin = 2 * time.Second
@@ -30,15 +30,20 @@ type timekeeping struct {
 	erred                   atomic.Bool
 }
 
-// mayEndEarly is by how much a lifetime that began at some time may end early.
+// mayEndEarly is by how much a key that began at some time may end early.
 func (k *timekeeping) mayEndEarly(began time.Duration) time.Duration {
 	switch {
-	case began < time.Duration(k.earlyBefore.Load()):
+	case k.unmeasurable(began):
 		return never
 	case k.erred.Load():
 		return clockTolerance
 	}
 	return 0
+}
+
+// unmeasurable reports that wrong wall clocks may have measured an outage since some time. Nothing else excuses an early hold.
+func (k *timekeeping) unmeasurable(since time.Duration) bool {
+	return since < time.Duration(k.earlyBefore.Load())
 }
 
 func (k *timekeeping) mayEndLate(began time.Duration) bool {

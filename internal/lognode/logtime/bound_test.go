@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"holdout/internal/format"
-	"holdout/internal/lab/known"
 	"holdout/internal/wire"
 )
 
@@ -96,6 +95,7 @@ func TestAnAdversaryEndsNothingEarlierThanTheBound(t *testing.T) {
 					if worst = max(worst, b.early); b.early > earlyAtMost+trip {
 						t.Errorf("seed %d: a lifetime ends %v early; the log's time was %v ahead, and a stamp %v behind", seed, b.early, b.ahead, b.behind)
 					}
+					b.expectNoHoldEarly(fmt.Sprint("seed ", seed))
 				}
 				t.Logf("at most %v early", worst)
 			})
@@ -130,32 +130,25 @@ func TestADisputedOutageIsNotMeasuredByTheFirstToReturn(t *testing.T) {
 }
 
 // The leader's clock stands at the start of a lifetime, and races at its end. All others are right, and answer.
-func TestALeadersClockThatHasJustGoneWrongEndsNothingEarly(t *testing.T) {
+func TestALeadersClockThatHasJustGoneWrongEndsNoHoldEarly(t *testing.T) {
 	b := newBench(t, format.Second, 8).run(time.Second).lead(time.Second, 0).run(2 * time.Second)
 	for _, rate := range []float64{0, 1, 1, 1, 1, 3} {
 		b.places[0].rate = rate
 		b.run(time.Second)
 	}
-	var seen error
 	if b.early > earlyAtMost+70*time.Millisecond {
-		t.Errorf("a lifetime ends %v early, which is beyond the bound", b.early)
-	} else if b.early > 0 {
-		seen = fmt.Errorf("a lifetime ends %v early", b.early)
+		t.Errorf("a key ends %v early, which is beyond the bound", b.early)
 	}
-	known.Bug(t, "stale-answers-bear-out-a-slow-clock", "early", seen)
+	b.expectNoHoldEarly("the leader's clock stood, and then raced")
 }
 
 // Three clocks of eight gain a tenth, and the other five are cut off. The leader sees just what it would had those died, and the rest run right.
-func TestWrongClocksThatAreLeftAloneEndNothingEarly(t *testing.T) {
-	b := newBench(t, format.Second, 8).run(time.Second).lead(time.Second, 0).run(2 * time.Second)
+func TestWrongClocksThatAreLeftAloneEndNoHoldEarly(t *testing.T) {
+	b := newBench(t, format.Third, 8).run(time.Second).lead(time.Second, 0).run(2 * time.Second)
 	for i, p := range b.places {
 		if p.silent = i >= 3; !p.silent {
 			p.rate = 1.1
 		}
 	}
-	var seen error
-	if b.run(time.Minute); b.early > time.Second {
-		seen = fmt.Errorf("a lifetime ends %v early", b.early)
-	}
-	known.Bug(t, "wrong-clocks-left-alone", "early", seen)
+	b.run(time.Minute).expectNoHoldEarly("three fast clocks are left alone")
 }

@@ -26,6 +26,8 @@ type Pace struct {
 	known  bool
 	base   engine.Time // the log's time, less the stopwatch
 	now    Moment
+
+	unproven engine.Time // of the clocks, as last added to the HoldLag
 }
 
 // Moment is what a leader knows of the time.
@@ -40,7 +42,14 @@ type Moment struct {
 	Sure    bool
 	Reached int64
 
-	stopwatch engine.Time
+	// HoldLag is how much of Time may not have passed, in all leaderships together. It never falls, and is zero before format.Third.
+	HoldLag time.Duration
+	// HoldsSlowed means that HoldLag is growing, because most places are out of touch.
+	HoldsSlowed bool
+	// HoldMargin is for how long a hold must outlive its deadline. Time less HoldLag and HoldMargin never falls.
+	HoldMargin time.Duration
+
+	stopwatch, holdsDueBy engine.Time
 }
 
 // Arrival is what is known of when a request came.
@@ -74,7 +83,9 @@ func (m Moment) PresentFor(a Arrival) engine.Time {
 func (c *Clocks) Resume(last engine.Entry) *Pace {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	return &Pace{clocks: c, began: c.tick + 1, now: Moment{Time: last.Time, Skew: last.Skew}}
+	p := &Pace{clocks: c, began: c.tick + 1, now: Moment{Time: last.Time, Skew: last.Skew, HoldLag: last.HoldLag, holdsDueBy: below}}
+	p.now.setHoldMargin(widestMargin)
+	return p
 }
 
 // Now reads the log's time.
@@ -89,7 +100,7 @@ func (p *Pace) Now(active format.Version) Moment {
 	}
 	// By the ticks, the most that has passed since the stopwatch was last known to be as late as the present.
 	since := engine.Time(c.tick+1-c.reached) * engine.Time(TickEvery)
-	if !p.known && !p.measureVacancy(stopwatch, since) {
+	if !p.known && !p.measureVacancy(active, stopwatch, since) {
 		return *m
 	}
 	if active >= format.Second {
@@ -103,6 +114,7 @@ func (p *Pace) Now(active format.Version) Moment {
 	}
 	m.Passed, m.stopwatch = m.Passed+time.Duration(max(0, stopwatch-m.stopwatch)), max(m.stopwatch, stopwatch)
 	m.Time, m.Sure, m.Reached = max(m.Time, stopwatch+p.base), sure, c.reached
+	p.paceHolds(active)
 	switch {
 	case sure:
 		m.Latest = m.Time
@@ -175,22 +187,18 @@ func (p *Pace) onOneScale() bool {
 
 // disputed reports that the places in touch differ about the time of day, and that those which are not could outvote the winners.
 func (c *Clocks) disputed() bool {
-	others := map[string]bool{}
-	for p := range c.others {
-		others[p.Place()] = true
-	}
 	votes, agreeing := c.votes(skewOf(&c.own), orElse(c.low, skewOf)), 0
 	for _, skew := range votes {
 		if c.low-leastStep <= skew && skew <= c.low+leastStep {
 			agreeing++
 		}
 	}
-	return agreeing < len(votes) && len(c.places) < len(others) && 2*agreeing <= 1+len(others)
+	return agreeing < len(votes) && 1+len(c.places) < c.allPlaces && 2*agreeing <= c.allPlaces
 }
 
 // measureVacancy ties the log's time to the stopwatch, and reports whether it could. The clocks that the
 // last leader tied to the log have run through the vacancy. Unless they are most, only the time of day can tell its length.
-func (p *Pace) measureVacancy(stopwatch, since engine.Time) bool {
+func (p *Pace) measureVacancy(active format.Version, stopwatch, since engine.Time) bool {
 	c, last := p.clocks, p.now
 	if len(c.places) == 0 || c.reached == 0 || c.low == below || c.high == above || c.high > c.low+allowance && slices.ContainsFunc(c.places, unread) {
 		return false
@@ -227,6 +235,14 @@ func (p *Pace) measureVacancy(stopwatch, since engine.Time) bool {
 		}
 		base = max(base, last.Time-stopwatch-since)
 	}
+	if active >= format.Third && last.Time != 0 {
+		unproven := p.unprovenOfVacancy(base, stopwatch+base-last.Time, byTies(below, below)[median] > below)
+		if unproven > allowance && c.tooFew() && c.tick < p.began+freshFor {
+			return false // the answers of other places may be on their way
+		}
+		p.now.HoldLag += time.Duration(unproven)
+	}
+	p.unproven = c.unproven
 	p.known, p.base, p.now.stopwatch = true, base, stopwatch
 	return true
 }

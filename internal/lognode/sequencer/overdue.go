@@ -11,9 +11,10 @@ import (
 )
 
 // sweepAllowance is how far the sweep may be behind before a hold counts as overdue.
+// With the widest margin, that is the second within which an expired hold must be released.
 const sweepAllowance = 500 * time.Millisecond
 
-// watermark is the log's time through which every hold that was due is known to have ended.
+// watermark is the time, on the clock of the holds, through which every hold that was due is known to have ended.
 //
 // Invariant: it moves only on proof, which is a store's whole answer to a question, with every nominee
 // in the log. So no outage, lost message or backlog has to be noticed: each just leaves it behind.
@@ -46,7 +47,9 @@ func (s *Sequencer) holdsMayBeOverdue() bool {
 }
 
 // holdsDueBy is the latest due time of a hold that may be released now.
-func (s *Sequencer) holdsDueBy() engine.Time { return max(s.executor.Time(), s.now.LogTime) }
+func (s *Sequencer) holdsDueBy() engine.Time {
+	return max(s.executor.Time(), s.now.LogTime) - engine.Time(s.now.HoldLag+s.now.HoldMargin)
+}
 
 // demandProof completes a question for holds.
 func (s *Sequencer) demandProof(ask *wire.Nominate) proof {

@@ -49,6 +49,8 @@ type Status struct {
 	Scrub              scrub.Status           `json:"scrub"`
 	Software           Software               `json:"software"`
 	CertificatesExpire time.Time              `json:"certificates_expire,omitzero"` // the first of them
+	// HoldsSlowed means that most places are out of touch, so that holds expire up to a tenth late.
+	HoldsSlowed bool `json:"holds_slowed,omitempty"`
 
 	outlook lognode.Outlook
 	cluster *cluster.Cluster
@@ -79,8 +81,8 @@ func (a answers) sumUp(c *cluster.Cluster) Status {
 		History:          a.history(),
 		Events:           append([]lognode.Event{}, view.Events...),
 		Layout:           voting.Term(c.Version).Shown(), LeadKept: view.Voting.Kept, Scrub: view.Scrub,
-		Software: a.software(c),
-		outlook:  view.Outlook, cluster: c,
+		Software: a.software(c), HoldsSlowed: view.HoldsSlowed,
+		outlook: view.Outlook, cluster: c,
 	}
 	if view.Voting.Leading {
 		s.Leader, s.Term = view.Site, view.Voting.Term.Shown()

@@ -1,0 +1,58 @@
+package logtime
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"holdout/internal/format"
+)
+
+// All clocks are set wrongly, and then a minority run wrong. Those choose which
+// of the others is the median, at the start of a lifetime and at its end.
+func TestClocksThatDifferEndNoHoldEarly(t *testing.T) {
+	seeds := []uint64{44, 86, 91} // these once failed
+	for seed := range *stories {
+		seeds = append(seeds, seed)
+	}
+	var worst time.Duration
+	for _, seed := range seeds {
+		dice := rand.New(rand.NewPCG(seed, 7))
+		b := newBench(t, format.Third, 3+dice.IntN(6))
+		for _, p := range b.places {
+			p.out = time.Duration(1+dice.IntN(30)) * grain
+			p.back = p.out
+			p.leap(time.Duration(dice.IntN(1000)-500) * time.Millisecond)
+		}
+		b.run(3*time.Second).lead(5*time.Second, 0).run(2 * time.Second)
+		wrong := dice.Perm(len(b.places))[:(len(b.places)-1)/2]
+		for range 16 {
+			rate := []float64{0, 0.5, 1, 3, 10}[dice.IntN(5)]
+			for _, i := range wrong {
+				b.places[i].rate = rate
+			}
+			b.run(time.Duration(1+dice.IntN(100)) * grain)
+		}
+		b.expectNoHoldEarly(fmt.Sprint("seed ", seed))
+		worst = max(worst, b.early)
+	}
+	t.Logf("a key ends at most %v early", worst)
+}
+
+// A far clock is ahead by less than its way back, and is away as a lifetime begins. It returns by a fast link, and two others race.
+func TestAClockThatWasAwayEndsNoHoldEarly(t *testing.T) {
+	b := newBench(t, format.Third, 5)
+	for _, p := range b.places {
+		p.out, p.back = grain, grain
+	}
+	far := b.places[2]
+	far.out, far.back = 30*grain, 30*grain
+	far.leap(120 * time.Millisecond)
+	b.run(2*time.Second).lead(time.Second, 0).run(2 * time.Second)
+	far.silent = true
+	b.run(2 * time.Second)
+	far.silent, far.out, far.back = false, grain, grain
+	b.places[3].rate, b.places[4].rate = 3, 3
+	b.run(2 * time.Second).expectNoHoldEarly("the far clock has returned")
+}
