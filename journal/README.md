@@ -160,8 +160,9 @@ One entry for each bug that was found after release 1.0.0: how it showed, its ca
 | time | |
 |---|---|
 | [one-racing-clock](bug-one-racing-clock.md) | one clock that raced or was stepped ended holds early |
-| [stale-answers-bear-out-a-slow-clock](bug-stale-answers-bear-out-a-slow-clock.md) | a leader whose clock slowed while nobody answered set deadlines a second early |
-| [wrong-clocks-left-alone](bug-wrong-clocks-left-alone.md) | a few wrong clocks are believed once the rest are out of touch |
+| [stale-answers-bear-out-a-slow-clock](bug-stale-answers-bear-out-a-slow-clock.md) | a leader whose clock slowed while nobody answered set deadlines a second early; why holds get a margin, and commands do not wait for the time |
+| [wrong-clocks-left-alone](bug-wrong-clocks-left-alone.md) | a few wrong clocks ended holds early once the rest were out of touch; holds now have a clock of their own |
+| [old-ties-ignored](bug-old-ties-ignored.md) | clocks that were set during an election could end every hold |
 | [recovery-forgets-the-stopwatches](bug-recovery-forgets-the-stopwatches.md) | clocks that were set ahead ended every hold at a recovery, and one that stood still barred it |
 | [racing-leader-drops-voters](bug-racing-leader-drops-voters.md) | a leader whose clock raced voted healthy sites out |
 | [stopped-clock-expires-nothing](bug-stopped-clock-expires-nothing.md) | a leader whose clock stood still released no hold, and kept the lead |

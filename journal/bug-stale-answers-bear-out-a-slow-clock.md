@@ -30,7 +30,7 @@ as if the HOLD had come that much earlier, and it must give the same deadline. S
 on right clocks as on wrong ones. That is what a leader in doubt does, and on the bench it is then never early. We have not made it the rule: it would at least double the latency of every payment beside a hold.
 
 **What is left.** The ticks come from the process's timers. If those slow down with the clock just as the answers stop, the leader is as one that was frozen: only the dates on requests show it, in format 6.
-A place whose answers pause for a second is out of touch, and on links near that length the wrong clocks can be left as most: with trips of up to 0.9 s, 3 stories of 300 went ahead, by up to 19 s.
+A place whose answers pause for a second is out of touch, and on links near that length the wrong clocks can be left as most: with trips of up to 0.9 s, 3 stories of 300 went ahead, by up to 19 s. [That was fixed later](bug-wrong-clocks-left-alone.md#three-ways-in-which-a-minority-became-most).
 
 ## The attempt to break it
 
@@ -45,8 +45,34 @@ A new leader now waits, for 2 s at most, while those in touch differ about the t
 An independent review raised the format on the demo while three clocks, the leader's among them, were 2 h ahead, 2 h behind, ten times too fast, or at three tenths. Of five holds in each run, none was seen to end early.
 [Forced recoveries](bug-recovery-forgets-the-stopwatches.md) showed two bugs.
 
-It then tried to end the 0.2 s, which stays a known issue: `TestALeadersClockThatHasJustGoneWrongEndsNothingEarly` loses 125 ms, and is expected to fail.
+It then tried to end the 0.2 s, with a story in which a lifetime lost 125 ms.
 
 - **A leader that is never sure of its clock** was built, and run on the bench. The adversary then ended nothing early, in all of its 180 stories. But on right clocks, with round trips of at most 70 ms, commands waited up to 100 ms before they ran. We did not keep it.
 - **Expiry that lags by the bound** was not built. Every key would outlive its deadline by over 0.2 s, on right clocks too, which is a wrong answer of its own. Holds have a second of grace, but a lag would take a third of that from a burst of expiries,
   and let a CAPTURE succeed after the deadline.
+
+## The margin for holds
+
+We later built both cures.
+
+| | each command with a deadline waits for the time (commit cd3299e) | **holds are released after a margin** |
+|---|---|---|
+| holds that end early, against the adversary | none | none, in 1,350 stories |
+| keys that end early, likewise | none | by up to 343 ms, as before |
+| all clocks set wrongly by up to 0.5 s, and a minority running wrong | 8 stories of 150 ended a lifetime early, by up to 113 ms | no hold in 150 stories; keys by up to 390 ms |
+| a lone HOLD on the demo | 43 ms became about 69 | no command waits |
+| writes at the pipelined peak | the median rose from 50 ms to 78, and the p99 from 61 to 97 | no command waits |
+| the release of a hold | up to 50 ms and a one-way trip later | 250 to 300 ms later on links like the demo's, and 500 ms at most |
+
+The wait lost. A gateway's writes run in order, so where a fifth of payments are holds nearly all writes waited, on right clocks too, and the peak missed its target for latency.
+
+The margin is the bound above: 0.2 s and a round trip to most places. The trip is counted in ticks, since the leader's clock is the one in doubt. The margin stops at 500 ms, which covers the longest links that the cluster allows.
+It applies to CAPTURE as to the sweep, or a capture could be refused early. So a CAPTURE just after the deadline now succeeds. It needs no new format.
+
+**Keys get no margin.** A key must not be read after its deadline, so a margin would trade a rare early end on wrong clocks for a late one on right clocks, every time. The bound stays a stated limit for keys.
+
+**Other attempts in commit cd3299e,** against the wrongly set clocks of the third row, also lost. Waiting for every place in touch let any one racing or distant clock stretch the wait to 330 ms.
+Setting each clock back to the stamp of a round needed no wait, but with 5 ms of jitter the log's time lost 0.9 s a minute.
+
+**Tests.** `TestALeadersClockThatHasJustGoneWrongEndsNoHoldEarly` and `TestClocksThatDifferEndNoHoldEarly`. The adversary and the whole-system judge now allow a hold no early end.
+The figures are from `go test ./internal/lognode/logtime -stories 150 -v`.

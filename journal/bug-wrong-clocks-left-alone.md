@@ -40,7 +40,8 @@ With exactly half, one slow clock delays holds by up to a tenth, or by up to the
 
 - The first version still lost all 2 h when the leader's own clock was among the three. A right clock that has just returned is placed by its time of day, so it seems to agree until it has been corrected. The correction that it is still due now counts too.
 - Charging at most an eleventh of each step never caught up, because a slow clock is corrected in bursts. With five in touch, a hold ended 0.5 ms early despite the margin. Up to 200 ms of unused allowance now carries over.
-- The log starts with that allowance. Without it, clocks that were 350 ms ahead, which is too little for a new leader to wait on, ended a hold 50 ms early.
+- Three clocks of five that were only 350 ms ahead after a power cut ended a hold 50 ms early. We guessed that the allowance was too small at the start, and raising it changed nothing.
+  A trace showed that the three absent places held the median down for a second, and that the time leapt when they dropped out. A new leader now waits while such a leap is pending.
 
 ## Three ways in which a minority became most
 

@@ -182,7 +182,12 @@ func (p *Pace) onOneScale() bool {
 		}
 	}
 	shown := c.votes(c.own.time(), orElse(above, (*source).time))
-	return len(shown) > 0 && shown[(len(shown)-1)/2] >= c.confirmed-closeEnough
+	if len(shown) == 0 {
+		return false
+	}
+	// Places that have never answered hold the stopwatch back, and it would leap when they drop out.
+	lead := shown[(len(shown)-1)/2] - c.confirmed
+	return lead >= -closeEnough && (lead <= allowance || !slices.ContainsFunc(c.places, unread))
 }
 
 // disputed reports that the places in touch differ about the time of day, and that those which are not could outvote the winners.
