@@ -28,3 +28,5 @@ so the example clients stop there.
 **A hole, found later.** "Never faster than real time" was untrue. In whole-system seed 1062462 only two places were in touch. The leader's clocks were 10 s behind and ran three times too fast. The earlier of two
 clocks sets the log's time, so both of the clocks that we compared were the leader's. An id was forgotten after 8 s instead of 12, and a retry paid twice. Uptime now also counts only time that has passed
 at more than half of the places in touch, whatever they show (`logtime.Clocks.Confirm`). A racing leader can gain 0.4 s at most. If most places' clocks race together, ids are still forgotten early.
+
+**A change of the setting** did not reach ids that had settled: see [bug-longer-retention-pays-twice](bug-longer-retention-pays-twice.md).

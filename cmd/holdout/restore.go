@@ -37,6 +37,10 @@ were left empty copy from the others.`,
 				return errors.Join(err, fmt.Errorf("nothing was restored into %s", p.Dir))
 			}
 			_, err = fmt.Fprintf(cmd.OutOrStdout(), "%s is restored from backup %s.\n", p.Self, b.ID)
+			if b.At.IDRetention == 0 {
+				fmt.Fprintf(cmd.OutOrStdout(), "A backup of format %d does not record id_retention. The cluster file has %v: raise that if the old cluster had more.\n",
+					b.Format, p.Layout.Current().Settings.IDRetention)
+			}
 			warnOfLack(cmd.OutOrStdout(), b)
 			return err
 		},

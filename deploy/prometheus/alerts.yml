@@ -155,6 +155,12 @@ groups:
         labels: {severity: warning}
         annotations: {summary: "An upgrade of {{ $labels.cluster }} is neither finished nor undone."}
 
+      - alert: HoldoutRetentionDiffers
+        expr: max by (cluster) (max_over_time(holdout_cluster_id_retention_differing_processes[1m])) > 0
+        for: 4h
+        labels: {severity: warning}
+        annotations: {summary: "The cluster files of {{ $labels.cluster }} differ from the id_retention in force."}
+
   - name: holdout-keys
     rules:
       - alert: HoldoutCertificateExpiring

@@ -48,7 +48,7 @@ type decision struct {
 	state     state
 	arguments fingerprint
 	result    int64 // the balance that was answered or, of a refusal, the account at fault: see refusal
-	forgetAt  int64 // in seconds of Uptime; zero while held
+	forgetAt  int64 // see ForgetAt; in seconds, and zero while held
 
 	// Of a granted hold.
 	amount   int64
@@ -101,7 +101,7 @@ func (d decision) due() Time {
 	return 0
 }
 
-// ForgetAt is, for the record of a settled id, the first Uptime at which it counts
+// ForgetAt is, for the record of a settled id, the first Times.Horizon at which it counts
 // as absent, and zero for any other record of an id. Until then no effect touches
 // the id. From then on a store may drop the record whenever it likes: no effect
 // deletes it, and no answer depends on whether it is still there.
@@ -118,20 +118,16 @@ func ForgetAt(record []byte) Uptime {
 // decision reads an id, which is unknown again once its retention has passed.
 func (m *machine) decision(key []byte) decision {
 	d := decodeDecision(key, m.read(key))
-	if d.state != stateHeld && Uptime(d.forgetAt)*Uptime(time.Second) <= m.uptime {
+	if d.state != stateHeld && Uptime(d.forgetAt)*Uptime(time.Second) <= m.horizon {
 		return decision{}
 	}
 	return d
 }
 
-// longestRetention is as good as for ever, and keeps an Uptime from overflowing.
-const longestRetention = 100 * 365 * 24 * time.Hour
-
 // decide records an id. Unless it is now held, its retention starts.
 func (m *machine) decide(key []byte, d decision) {
 	if d.state != stateHeld {
-		end := time.Duration(m.uptime) + min(m.idRetention, longestRetention)
-		d.forgetAt = int64(end/time.Second) + 1
+		d.forgetAt = m.forgetAt()
 	}
 	var space [16 * binary.MaxVarintLen64]byte
 	m.write(key, d.append(space[:0]), nil, d.due())

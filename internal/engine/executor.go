@@ -26,9 +26,12 @@ type Executor struct {
 }
 
 // NewExecutor continues the log after the entry whose header is in last.
-// Ids will be remembered for idRetention of Uptime from when they settle.
+// Ids will be remembered for at least idRetention of Uptime from when they settle.
 func NewExecutor(base View, last Entry, idRetention time.Duration, secret keyhash.Secret) *Executor {
-	return &Executor{machine: machine{base: base, format: max(last.Format, format.First), now: last.Time, skew: last.Skew, uptime: last.Uptime, holdLag: last.HoldLag, idRetention: Retention(idRetention), secret: secret}, writes: last.Writes, finished: last.Writes}
+	x := &Executor{machine: machine{base: base, ownRetention: Retention(idRetention), secret: secret}, writes: last.Writes, finished: last.Writes}
+	x.setTimes(last.Times)
+	x.Activate(max(last.Format, format.First))
+	return x
 }
 
 // Interpret gives the executor what it needs before it can run a script.
@@ -62,7 +65,10 @@ func (x *Executor) contained(c Command) (reply Reply) {
 func (x *Executor) Advance(wall Time) { x.wall = wall }
 
 // Activate lets commands write the records of a format from now on.
-func (x *Executor) Activate(v format.Version) { x.format = max(x.format, v) }
+func (x *Executor) Activate(v format.Version) {
+	x.format = max(x.format, v)
+	x.RaiseRetention(x.ownRetention)
+}
 
 // SetSkew tells how far the time of day is from the log's time. Before format.Second no entry can carry that.
 func (x *Executor) SetSkew(skew Skew) {
@@ -90,9 +96,6 @@ func (x *Executor) Discard() {
 	x.writes = x.finished
 }
 
-// AddUptime counts a further stretch in which the cluster was writable.
-func (x *Executor) AddUptime(d time.Duration) { x.uptime += Uptime(d) }
-
 // Time is the latest stamp.
 func (x *Executor) Time() Time { return x.now }
 
@@ -114,7 +117,7 @@ func (x *Executor) Size() int { return x.changes.size }
 func (x *Executor) Finish() Entry {
 	x.stamp()
 	x.finished = x.writes
-	return Entry{Format: x.format, Times: Times{Time: x.now, Skew: x.skew, Uptime: x.uptime, HoldLag: x.holdLag}, Writes: x.writes, Effects: x.changes.take()}
+	return Entry{Format: x.format, Times: x.times(), Writes: x.writes, Effects: x.changes.take()}
 }
 
 // Run runs one command, such as a Sweep, whole or not at all.
@@ -155,7 +158,8 @@ func Evaluate(c Command, view View, at Times, present Time) (reply Reply, outdat
 		panic(fmt.Sprintf("engine: evaluating a write, opcode %d", c.body[0]))
 	}
 	m := evaluators.Get().(*machine)
-	*m = machine{base: view, now: at.Time, skew: at.Skew, uptime: at.Uptime, present: present}
+	*m = machine{base: view, present: present}
+	m.setTimes(at)
 	reply = m.metered(c, MaxBytes)
 	outdated = m.outdated
 	*m = machine{}

@@ -2,27 +2,27 @@ package engine
 
 import "math/big"
 
-// Lapsed reports whether a record is a settled id that counts as absent at this uptime.
+// Lapsed reports whether a record is a settled id that counts as absent at this Times.Horizon.
 // Copies drop those whenever they like, so it is the one way in which they differ.
-func Lapsed(key, record []byte, uptime Uptime) bool {
+func Lapsed(key, record []byte, horizon Uptime) bool {
 	if len(key) == 0 || key[0] != NamespaceID {
 		return false
 	}
 	forgetAt := ForgetAt(record)
-	return forgetAt != 0 && forgetAt <= uptime
+	return forgetAt != 0 && forgetAt <= horizon
 }
 
-// Lasting reports whether a sound record is clients' data at now, and so would mean
+// Lasting reports whether a sound record is clients' data at a position, and so would mean
 // something in another cluster. Tombstones serve only WATCHes, and streams only
 // gateways, none of which outlive their cluster.
-func Lasting(key, record []byte, now Time, uptime Uptime) bool {
+func Lasting(key, record []byte, at Times) bool {
 	switch key[0] {
 	case NamespaceAccount:
 		return true
 	case NamespaceID:
-		return !Lapsed(key, record, uptime)
+		return !Lapsed(key, record, at.Horizon())
 	case NamespaceKey:
-		return decodeItem(key, record).at(now).live
+		return decodeItem(key, record).at(at.Time).live
 	}
 	return false
 }

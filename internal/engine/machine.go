@@ -11,19 +11,21 @@ import (
 
 // machine is what a command sees while it runs.
 type machine struct {
-	base        View
-	format      format.Version // the active one; no record of a later format may be written
-	now         Time           // the command's stamp
-	skew        Skew
-	uptime      Uptime
-	present     Time // of a read, if that is later: see Evaluate
-	outdated    bool
-	idRetention time.Duration
-	secret      keyhash.Secret
-	interpreter Interpreter
-	changes     changes
-	arena       arena
-	meter       meter
+	base         View
+	format       format.Version // the active one; no record of a later format may be written
+	now          Time           // the command's stamp
+	skew         Skew
+	uptime       Uptime
+	horizon      Uptime // see Times.Horizon
+	present      Time   // of a read, if that is later: see Evaluate
+	outdated     bool
+	retention    time.Duration // the log's; zero before format.Third
+	ownRetention time.Duration // by this process's cluster file
+	secret       keyhash.Secret
+	interpreter  Interpreter
+	changes      changes
+	arena        arena
+	meter        meter
 
 	holdLag, holdMargin time.Duration // see Executor.SetHoldClock
 

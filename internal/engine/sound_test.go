@@ -27,7 +27,7 @@ func FuzzSoundRecord(f *testing.F) {
 		if record == nil || !Sound(key, record) {
 			return
 		}
-		if Lasting(key, record, testEpoch, 0) {
+		if Lasting(key, record, Times{Time: testEpoch}) {
 			new(Tally).Count(key, record)
 		}
 		Scan{}.Reply(0, [][]byte{key}, [][]byte{record}, testEpoch)

@@ -97,11 +97,11 @@ func TestOnlyAnIdleStreamIsForgotten(t *testing.T) {
 func TestAStreamIsForgottenBeforeAnyId(t *testing.T) {
 	for _, retention := range []time.Duration{20 * time.Second, time.Minute, time.Hour, 24 * time.Hour} {
 		w := newWorld(t)
-		w.x.idRetention = retention
+		w.x.ownRetention = retention
 		id := w.x.Register()
 		w.wait(15 * time.Second)
 		w.sweep()
-		w.x.idRetention = retention
+		w.x.ownRetention = retention
 		w.offer(id, 1, 0, Ran, "[1]")
 		w.wait(retention * 9 / 10)
 		w.sweep()
@@ -113,10 +113,10 @@ func TestAStreamIsForgottenBeforeAnyId(t *testing.T) {
 func TestAStreamIsForgottenBeforeAnyIdOfAVeryShortRetention(t *testing.T) {
 	for _, setting := range []time.Duration{time.Millisecond, 2 * time.Second, 5 * time.Second, 10 * time.Second, 19 * time.Second} {
 		w, retention := newWorld(t), Retention(setting)
-		w.x.idRetention = retention
+		w.x.ownRetention = retention
 		id := w.x.Register()
 		w.wait(StreamSilence(retention))
-		w.x.idRetention = retention
+		w.x.ownRetention = retention
 		w.offer(id, 1, 0, Ran, "[1]")
 		w.wait(retention * 9 / 10)
 		w.offer(id, 2, 0, Forgotten, "[]")

@@ -7,20 +7,42 @@ import (
 	"holdout/internal/codec"
 )
 
-// Times holds the readings of the log's clocks at one position. Every entry carries them, and they travel
-// with whatever describes the state at that position: a store's mark, its answers and a backup.
+// Times holds the readings of the log's clocks at one position, and the rules by which records age.
+// Every entry carries them, and they travel with whatever describes the state at that position: a store's mark, its answers and a backup.
 // The JSON names are those of a backup's manifest.
 type Times struct {
 	Time   Time   `json:"time"`           // not before any stamp up to the position, and before every later stamp
 	Skew   Skew   `json:"skew,omitempty"` // the time of day, less Time
 	Uptime Uptime `json:"uptime"`         // never less than at an earlier position
+
+	// The rest is zero before format.Third.
+
+	IDRetention time.Duration `json:"id_retention,omitempty"` // the one in force
+	IDWindow    time.Duration `json:"id_window,omitempty"`    // how far back ids are remembered; after a raise it grows to IDRetention
 	// HoldLag is how far the clock of the holds is behind Time. It never falls. See Executor.SetHoldClock.
 	HoldLag time.Duration `json:"hold_lag,omitempty"`
 }
 
 // fields lists what was added after format.Second.
 func (t *Times) fields(f *codec.Fields) {
+	codec.IntField(f, 1, &t.IDRetention)
+	codec.IntField(f, 2, &t.IDWindow)
 	codec.IntField(f, 8, &t.HoldLag)
+}
+
+// setTimes puts the machine at a position of the log.
+func (m *machine) setTimes(t Times) {
+	m.now, m.skew, m.uptime = t.Time, t.Skew, t.Uptime
+	m.retention, m.horizon = t.IDRetention, t.Horizon()
+	m.holdLag = t.HoldLag
+}
+
+func (m *machine) times() Times {
+	return Times{
+		Time: m.now, Skew: m.skew, Uptime: m.uptime,
+		IDRetention: m.retention, IDWindow: time.Duration(m.uptime - m.horizon),
+		HoldLag: m.holdLag,
+	}
 }
 
 // skewFollows stands in the place of an Uptime, which is never negative.

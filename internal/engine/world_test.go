@@ -37,7 +37,7 @@ func newWorld(t testing.TB) *world {
 // failOver starts a new leader, which loses the unfinished entry.
 func (w *world) failOver() {
 	clear(w.fetched)
-	w.x = NewExecutor(w.fetched, Entry{Times: Times{Time: w.last.Time, Uptime: w.last.Uptime}, Writes: w.last.Writes}, testRetention, keyhash.Secret{1, 2})
+	w.x = NewExecutor(w.fetched, Entry{Times: w.last.Times, Writes: w.last.Writes}, testRetention, keyhash.Secret{1, 2})
 	w.x.Advance(w.wall)
 	w.x.Interpret(lineByLine{})
 }
@@ -144,7 +144,7 @@ func (w *world) sweep() Reply {
 
 func (w *world) dropForgotten() (dropped int) {
 	for key, e := range w.stored {
-		if at := ForgetAt(e.Value); key[0] == NamespaceID && at != 0 && at <= w.last.Uptime {
+		if at := ForgetAt(e.Value); key[0] == NamespaceID && at != 0 && at <= w.last.Horizon() {
 			delete(w.stored, key)
 			dropped++
 		}

@@ -238,6 +238,7 @@ func (r *relay) tick() {
 // greet asks every log for its standing, and tells it whether writes are held up.
 func (r *relay) greet(heldUp bool, callers wire.Callers) {
 	hello := wire.Hello{HeldUp: heldUp, Unheard: r.standings.unheard(r.now), Answered: r.answered.position()}
+	hello.RetentionSetting = r.answered.layout.Current().RetentionToReport()
 	for _, s := range r.standings {
 		if hello.Callers = wire.NoCallers; s.log == r.leader.log {
 			hello.Callers = callers

@@ -39,6 +39,8 @@ type Status struct {
 	Downfall []string `json:"downfall,omitempty"`
 	Outlook  Outlook  `json:"outlook,omitzero"`
 
+	IDRetention RetentionStatus `json:"id_retention,omitzero"`
+
 	ClockStill bool `json:"clock_still,omitempty"` // its monotonic clock has stood for a second, so it can win no election
 	// HoldsSlowed means that a leader hears too few clocks to trust them, and so lets holds run a tenth longer.
 	HoldsSlowed bool `json:"holds_slowed,omitempty"`
@@ -137,6 +139,7 @@ func (s *Server) describe(core voting.Status) Status {
 		status.Sites[site.Name] = s.siteStatus(layout, site.Name, core.Sites[site.Host], status.Writes)
 	}
 	s.voter.between(func() { status.ClockStill = s.voter.stillness.still() })
+	status.IDRetention = s.retentionStatus(layout)
 	s.lookAround(&status)
 	s.describeLinks(&status)
 	return status

@@ -71,7 +71,7 @@ func (s *Server) digest(ctx context.Context, m *wire.Digest) (*wire.Digested, er
 	walk, scratch := v.stroll(ctx, m.RestPerWork), s.shelf.files.PathJoin(s.shelf.root, fmt.Sprintf("digest-%x", m.ID))
 	answer, tellOrigins := &wire.Digested{ID: m.ID}, m.AsksForCopied() || s.layout.Current().Format >= format.Second
 	for p := range m.Partitions.All() {
-		summer := digest.New(s.secret, v.at.Uptime, s.shelf.files, scratch, walk.step)
+		summer := digest.New(s.secret, v.at.Horizon(), s.shelf.files, scratch, walk.step)
 		var sums wire.Sums
 		if err = walk.through(p, func(key []byte, r record) error { return summer.Add(key, r.value, r.due) }); err == nil {
 			sums, err = summer.Sum()

@@ -74,6 +74,8 @@ func mayRestore(c *cluster.Cluster, b *backupfile.Backup) error {
 		return errors.New("copy hash_secret from the backup's manifest.json to the cluster file, on every machine, before any log is formatted")
 	case c.Format != b.Format:
 		return fmt.Errorf("put format = %d, the backup's, in the cluster file, on every machine, before any log is formatted", b.Format)
+	case engine.Retention(c.Settings.IDRetention) < b.At.IDRetention:
+		return fmt.Errorf("put id_retention = %q, the backup's, in the cluster file, on every machine: with %v the cluster would forget ids that clients may still retry", b.At.IDRetention, c.Settings.IDRetention)
 	}
 	return nil
 }

@@ -83,7 +83,7 @@ func (s *idSearch) add(key []byte, hash uint64, slot, keys int) {
 // small to count towards the size of an answer.
 func (v *view) findSettled(s idSearch, values [][]byte, onward func() error) error {
 	for some := range slices.Chunk(s.queries, readsPerStep) {
-		if err := v.settled.Find(some, int64(v.at.Uptime)); err != nil {
+		if err := v.settled.Find(some, int64(v.at.Horizon())); err != nil {
 			return v.replica.check(err)
 		}
 		if len(some) == readsPerStep {

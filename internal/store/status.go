@@ -88,7 +88,7 @@ func (s *Server) Status() Status {
 // report tells the logs how far the store is. A store with nothing to go on
 // needs everything, so that its log stands still until a copy has begun.
 func (s *Server) report() *wire.Report {
-	report := &wire.Report{Start: s.start, Bytes: s.diskUse.bytes.Load(), Room: s.diskUse.room.Load()}
+	report := &wire.Report{Start: s.start, Bytes: s.diskUse.bytes.Load(), Room: s.diskUse.room.Load(), RetentionSetting: s.layout.Current().RetentionToReport()}
 	r, problem := s.serving()
 	if r == nil || r.condemned() != nil {
 		report.Layout, report.Feed = s.assignment(r)

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"holdout/internal/cluster"
+	"holdout/internal/codec"
 	"holdout/internal/engine"
 	"holdout/internal/format"
 	"holdout/internal/voting"
@@ -31,7 +32,11 @@ type Hello struct {
 	// Answered is the furthest position that the gateway has answered from in this era. See Tail.
 	Answered voting.Position
 	Callers  Callers // at this gateway, for its leader only. Since format.Second
+	// RetentionSetting is id_retention in the gateway's cluster file. Since format.Third.
+	RetentionSetting time.Duration
 }
+
+func (m *Hello) fields(f *codec.Fields) { codec.IntField(f, 1, &m.RetentionSetting) }
 
 // Callers tells which hosts have lately sent small commands: none, several, or the one whose address has this hash.
 type Callers uint64
@@ -280,7 +285,11 @@ type Report struct {
 	Arrival Arrival
 
 	Bytes, Room uint64 // what its data takes on its disk, and how much more would fit
+
+	RetentionSetting time.Duration // id_retention in the store's cluster file. Since format.Third
 }
+
+func (m *Report) fields(f *codec.Fields) { codec.IntField(f, 1, &m.RetentionSetting) }
 
 // Headroom is the room that the store needs for what is on its way to its disk, and to compact.
 func (r Report) Headroom() uint64 { return min(2*r.Bytes, 1<<30) }

@@ -33,3 +33,17 @@ func (s *Sequencer) countUptime() {
 		s.executor.AddUptime(min(s.lastWritable.confirmed-last.confirmed, byLog))
 	}
 }
+
+// RetentionSettings is what a leader has heard of id_retention.
+type RetentionSettings struct {
+	Longest  time.Duration
+	Complete bool // every process that has a say has been heard
+}
+
+// adjustRetention raises the log's retention on the word of any process, and lowers it only on the word of all.
+func (s *Sequencer) adjustRetention() {
+	s.executor.RaiseRetention(s.now.Retention.Longest)
+	if s.now.Retention.Complete {
+		s.executor.LowerRetention(s.now.Retention.Longest)
+	}
+}

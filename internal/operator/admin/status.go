@@ -52,6 +52,8 @@ type Status struct {
 	// HoldsSlowed means that most places are out of touch, so that holds expire up to a tenth late.
 	HoldsSlowed bool `json:"holds_slowed,omitempty"`
 
+	IDRetention lognode.RetentionStatus `json:"id_retention,omitzero"`
+
 	outlook lognode.Outlook
 	cluster *cluster.Cluster
 }
@@ -104,6 +106,7 @@ func (a answers) sumUp(c *cluster.Cluster) Status {
 			s.Reason, s.Remedy, s.Vouchable = split.reason(), split.remedy(), nil
 		}
 	}
+	s.IDRetention = view.IDRetention
 	s.CertificatesExpire = a.firstExpiry()
 	s.Concerns = append(s.concerns(), a.keyConcerns(c, s.Time)...)
 	s.Health = s.health()

@@ -1,6 +1,7 @@
 package backupfile
 
 import (
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"encoding/hex"
@@ -53,6 +54,7 @@ func (b *Backup) Path(p cluster.Partition) string {
 // It keeps the backup's format, so that the release which wrote that can run it too.
 func (m *Manifest) Seed(c *cluster.Cluster) {
 	c.RestoredFrom, c.HashSecret, c.Format = m.ID, m.HashSecret, m.Format
+	c.Settings.IDRetention = cmp.Or(m.At.IDRetention, c.Settings.IDRetention)
 }
 
 // DistinctIDs is how many settled ids a partition's file can have, and still have each only once.

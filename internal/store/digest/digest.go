@@ -18,21 +18,21 @@ import (
 // Summer makes the digest of one partition, in bounded memory.
 type Summer struct {
 	secret  keyhash.Secret
-	uptime  engine.Uptime
+	horizon engine.Uptime
 	sums    wire.Sums
 	settled distinct
 	scratch []byte
 }
 
-// New begins a digest as of a position with this uptime. A large partition needs a file at
+// New begins a digest as of a position with this horizon. A large partition needs a file at
 // path, of eight bytes an id. Between small steps Sum calls goOn, which may rest.
-func New(secret keyhash.Secret, uptime engine.Uptime, files vfs.FS, path string, goOn func() error) *Summer {
-	return &Summer{secret: secret, uptime: uptime, settled: distinct{files: files, path: path, goOn: goOn, runHashes: defaultRunHashes}}
+func New(secret keyhash.Secret, horizon engine.Uptime, files vfs.FS, path string, goOn func() error) *Summer {
+	return &Summer{secret: secret, horizon: horizon, settled: distinct{files: files, path: path, goOn: goOn, runHashes: defaultRunHashes}}
 }
 
 // Add takes a record, which need not be sound.
 func (s *Summer) Add(key, value []byte, due engine.Time) error {
-	if engine.Lapsed(key, value, s.uptime) {
+	if engine.Lapsed(key, value, s.horizon) {
 		return nil
 	}
 	s.scratch = append(codec.AppendInt(codec.AppendBytes(s.scratch[:0], key), due), value...)

@@ -1,0 +1,94 @@
+package engine
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"holdout/internal/format"
+)
+
+// newBank is a world in a format, in which the account a has 100 and b has nothing.
+func newBank(t testing.TB, v format.Version) *world {
+	w := newWorld(t)
+	w.x.Activate(v)
+	w.expect("OPEN a 100", "1")
+	w.expect("OPEN b 0", "1")
+	return w
+}
+
+func TestALongerRetentionCoversIDsThatHaveSettledAlready(t *testing.T) {
+	for _, settledIn := range []format.Version{format.Second, format.Third} {
+		w := newBank(t, settledIn)
+		w.expect("TRANSFER forgotten a b 1", "99")
+		w.wait(testRetention + time.Second)
+		w.expect("TRANSFER t a b 30", "69")
+		w.wait(testRetention - time.Minute)
+
+		w.x.Activate(format.Third)
+		w.x.RaiseRetention(3 * testRetention)
+		w.commit()
+		w.expect("LOOKUP forgotten", "nil") // its record is still stored
+		w.failOver()                        // to a leader whose file has the old setting
+		w.x.Activate(format.Third)
+		w.wait(2*testRetention + time.Minute)
+		w.dropForgotten()
+		w.expect("TRANSFER t a b 30", "69")
+
+		if settledIn < format.Third { // its record tells only the end of its first retention
+			w.wait(testRetention)
+		}
+		w.wait(time.Second)
+		w.expect("LOOKUP t", "nil")
+	}
+}
+
+// No record is dropped here, so an id that the horizon gave back would show.
+func TestAnIDIsKeptForTheRetentionInForceAndNeverComesBack(t *testing.T) {
+	w, dice := newBank(t, format.Third), rand.New(rand.NewPCG(1, 2))
+	settled, forgotten := map[string]Uptime{}, map[string]bool{}
+	for step := range 200 {
+		id := fmt.Sprint("id", step)
+		w.expect("RELEASE "+id, "0")
+		settled[id] = w.last.Uptime
+		retention := time.Duration(1+dice.IntN(5)) * testRetention
+		w.x.RaiseRetention(retention)
+		w.x.LowerRetention(retention)
+		w.wait(time.Duration(dice.IntN(20)) * time.Hour)
+		for id, at := range settled {
+			forgotten[id] = forgotten[id] || time.Duration(w.last.Uptime-at) > retention
+			if got := show(w.do(mustParse(t, "LOOKUP "+id))); (got == "nil") != forgotten[id] {
+				t.Fatalf("at step %d, %s reads %s at the age of %v, under a retention of %v", step, id, got, time.Duration(w.last.Uptime-at), retention)
+			}
+		}
+	}
+}
+
+func TestNoEntryCarriesTheRetentionBeforeItsFormat(t *testing.T) {
+	w := newBank(t, format.Second)
+	w.x.RaiseRetention(2 * testRetention)
+	w.x.LowerRetention(2 * testRetention)
+	if w.wait(time.Hour); w.last.Times != (Times{Time: w.last.Time, Uptime: Uptime(time.Hour)}) {
+		t.Errorf("an entry of format %d has %+v", w.last.Format, w.last.Times)
+	}
+}
+
+// A batch that is held up on its way must not outlive the ids of its payments.
+func TestAShorterRetentionShortensTheLifeOfAStream(t *testing.T) {
+	w := newBank(t, format.Third)
+	b := Batch{Stream: w.x.Register()}
+	run := func() Outcome {
+		b.Number++
+		w.fetch(func() [][]byte { return MissingForBatch(b, w.x) })
+		_, outcome := w.x.RunBatch(b)
+		return outcome
+	}
+	w.x.ownRetention = time.Minute
+	if outcome := run(); outcome != Ran {
+		t.Fatalf("the first batch has outcome %d", outcome)
+	}
+	if w.wait(time.Minute); run() != Forgotten {
+		t.Error("a batch ran after its stream had been silent for the whole retention")
+	}
+}

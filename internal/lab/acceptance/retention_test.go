@@ -1,0 +1,68 @@
+package acceptance
+
+import (
+	"os"
+	"path/filepath"
+	"slices"
+	"syscall"
+	"testing"
+	"time"
+
+	"holdout/internal/lab/demotest"
+	"holdout/internal/operator/admin"
+)
+
+// setRetention edits the demo's cluster file, which each process reads at its next start.
+func setRetention(t *testing.T, d *demotest.Demo, retention time.Duration) (file string) {
+	c := d.Cluster().Clone()
+	c.Settings.IDRetention = retention
+	text, err := c.Marshal()
+	must(t, err)
+	file = filepath.Join(d.Dir, "cluster.toml")
+	must(t, os.WriteFile(file, text, 0o600))
+	return file
+}
+
+func warnsOf(s admin.Status, runbook string) bool {
+	return slices.ContainsFunc(s.Concerns, func(c admin.Concern) bool { return c.Runbook == runbook })
+}
+
+func awaitRetention(d *demotest.Demo, inForce time.Duration, filesDiffer bool) {
+	d.AwaitStatus("a retention of "+inForce.String(), func(s admin.Status) bool {
+		return s.Entries["nyc"].Writable && s.IDRetention.Seconds == inForce.Seconds() && warnsOf(s, "HoldoutRetentionDiffers") == filesDiffer
+	})
+}
+
+func TestTheRetentionRisesOnOneFileFallsOnAllAndOutlivesARestore(t *testing.T) {
+	t.Parallel()
+	const short, long = 10 * time.Second, 72 * time.Hour
+	d := demotest.Start(t, "--no-delay", "--stores=1")
+	d.Stop(syscall.SIGTERM)
+	setRetention(t, d, short)
+	d.Start("--no-delay")
+	awaitRetention(d, short, false)
+	client := d.Client("nyc")
+	expect(t, client, "OPEN alice 100", 1)
+	expect(t, client, "OPEN bob 0", 1)
+	expect(t, client, "TRANSFER paid alice bob 30", 70)
+
+	// Only one gateway gets the longer setting, and the next leader never hears from it.
+	setRetention(t, d, long)
+	d.Fault("kill", "den/gateway")
+	d.Fault("start", "den/gateway")
+	awaitRetention(d, long, true)
+	d.Fault("kill", "den/gateway")
+	operate(t, d, "handover", "leads")
+	time.Sleep(short + 3*time.Second)
+	awaitRetention(d, long, true)
+	expect(t, client, "TRANSFER paid alice bob 30", 70)
+	mustRun(t, "scrub", "--dir", d.Dir)
+
+	backup := filepath.Join(t.TempDir(), "backup")
+	mustRun(t, "backup", backup, "--dir", d.Dir)
+	d.Stop(syscall.SIGTERM)
+	restored := demotest.Start(t, "--no-delay", "--stores=1", "--restore", backup)
+	awaitRetention(restored, long, false)
+	expect(t, restored.Client("nyc"), "TRANSFER paid alice bob 30", 70)
+	expectRefusal(t, `id_retention = "72h0m0s"`, "restore", "ash/store-0", "--from", backup, "--cluster", setRetention(t, restored, 24*time.Hour), "--dir", t.TempDir())
+}

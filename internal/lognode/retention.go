@@ -1,0 +1,89 @@
+package lognode
+
+import (
+	"slices"
+	"sync"
+	"time"
+
+	"holdout/internal/cluster"
+	"holdout/internal/engine"
+	"holdout/internal/lognode/sequencer"
+)
+
+// retentionPoll collects id_retention from the cluster files of the stores and gateways, during one reign.
+//
+// Forgetting an id cannot be undone, so one outdated or mistyped file must not shorten the retention. And a gateway
+// lets a command wait for a part of its own setting, so the cluster must keep ids for at least that long.
+// The longest setting therefore counts, and the retention falls only once every one of them has been heard.
+type retentionPoll struct {
+	mu       sync.Mutex
+	settings map[cluster.Process]time.Duration
+	result   sequencer.RetentionSettings
+	resultOf *cluster.Cluster // nil if result is out of date
+}
+
+// hearRetention takes a process's setting, which is zero until that process knows of format.Third.
+func (s *Server) hearRetention(from cluster.Process, setting time.Duration) {
+	if r := s.reign.Load(); r != nil && setting > 0 {
+		r.retentions.hear(from, setting)
+	}
+}
+
+func (p *retentionPoll) hear(from cluster.Process, setting time.Duration) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.settings == nil {
+		p.settings = map[cluster.Process]time.Duration{}
+	}
+	if p.settings[from] != setting {
+		p.settings[from], p.resultOf = setting, nil
+	}
+}
+
+// polled lists the processes that tell the leader their setting.
+func polled(c *cluster.Cluster) []cluster.Process {
+	return slices.DeleteFunc(c.Processes(), func(p cluster.Process) bool {
+		return p.Role() != cluster.RoleStore && p.Role() != cluster.RoleGateway
+	})
+}
+
+func (p *retentionPoll) count(c *cluster.Cluster) sequencer.RetentionSettings {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.resultOf != c {
+		p.result, p.resultOf = sequencer.RetentionSettings{Complete: true}, c
+		for _, process := range polled(c) {
+			setting, heard := p.settings[process]
+			p.result.Longest, p.result.Complete = max(p.result.Longest, setting), p.result.Complete && heard
+		}
+	}
+	return p.result
+}
+
+// RetentionStatus tells how long ids are remembered. It is zero before format.Third.
+type RetentionStatus struct {
+	Seconds float64 `json:"seconds"` // in force
+	// Differing has the setting, in seconds, of each process whose cluster file says something else. Only a leader has it.
+	Differing map[cluster.Process]float64 `json:"differing,omitempty"`
+}
+
+func (s *Server) retentionStatus(c *cluster.Cluster) RetentionStatus {
+	inForce := s.stores.furthest().IDRetention
+	status, r := RetentionStatus{Seconds: inForce.Seconds()}, s.reign.Load()
+	if r == nil || inForce == 0 {
+		return status
+	}
+	status.Differing = map[cluster.Process]float64{}
+	compare := func(process cluster.Process, setting time.Duration) {
+		if setting != 0 && engine.Retention(setting) != inForce {
+			status.Differing[process] = setting.Seconds()
+		}
+	}
+	compare(s.self, c.Settings.IDRetention)
+	r.retentions.mu.Lock()
+	defer r.retentions.mu.Unlock()
+	for _, process := range polled(c) {
+		compare(process, r.retentions.settings[process])
+	}
+	return status
+}
