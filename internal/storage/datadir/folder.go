@@ -6,19 +6,27 @@
 package datadir
 
 import (
+	"bytes"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"io/fs"
 	"path/filepath"
+	"slices"
+	"strings"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"holdout/internal/cluster"
 	"holdout/internal/format"
+	"holdout/internal/storage/blockio"
 )
 
-const identityFile = "identity.json"
+const (
+	identityFile = "identity.json"
+	// spareIdentityFile is a copy, which counts only when the disk cannot read the original.
+	spareIdentityFile = "identity.spare"
+)
 
 // ErrForeign means that a folder holds something other than this process's state.
 var ErrForeign = errors.New("not this process's folder")
@@ -49,7 +57,14 @@ func (f *Folder) claim(want identity) error {
 	if errors.Is(err, fs.ErrNotExist) {
 		return f.claimEmpty(want)
 	}
-	if err != nil {
+	spare, spareErr := ReadFileOn(f.files, filepath.Join(f.path, spareIdentityFile))
+	lost := blockio.Unreadable(err)
+	switch {
+	case lost && spareErr == nil:
+		text = spare
+	case lost:
+		return fmt.Errorf("%s is damaged (%w); %s", identityFile, err, want.remedy())
+	case err != nil:
 		return err
 	}
 	var got identity
@@ -65,8 +80,18 @@ func (f *Folder) claim(want identity) error {
 	case got.Process != want.Process:
 		return fmt.Errorf("%w: it belongs to %s, not %s; check the path", ErrForeign, got.Process, want.Process)
 	}
-	f.owner = got
+	if f.owner = got; lost {
+		return f.sign(got)
+	}
+	if !bytes.Equal(text, spare) {
+		f.keepSpare(text)
+	}
 	return nil
+}
+
+// keepSpare leaves a failure to the next start, because a process must start on a full disk.
+func (f *Folder) keepSpare(text []byte) {
+	_ = WriteFileOn(f.files, filepath.Join(f.path, spareIdentityFile), text)
 }
 
 // differInOneByte tells damage from the id of another cluster, which is random.
@@ -104,7 +129,7 @@ func (f *Folder) claimEmpty(id identity) error {
 	}
 	for _, name := range names {
 		// A fresh file system has lost+found, and a crash in here leaves the draft.
-		if name != "lost+found" && name != identityFile+draftSuffix && name != hintFile && name != hintFile+draftSuffix {
+		if !slices.Contains([]string{"lost+found", identityFile, spareIdentityFile, hintFile}, strings.TrimSuffix(name, draftSuffix)) {
 			return fmt.Errorf("%w: it holds %s but no %s; check the path, and %s", ErrForeign, name, identityFile, id.remedy())
 		}
 	}
@@ -118,6 +143,7 @@ func (f *Folder) sign(id identity) error {
 	}
 	if err == nil {
 		f.owner = id
+		f.keepSpare(append(text, '\n'))
 	}
 	return err
 }
