@@ -46,7 +46,6 @@ func (r *replica) flushedIndex() voting.Index { return voting.Index(r.flushed.Lo
 // last is too long ago. It returns the time of the last.
 func (r *replica) flushIfDue(now, last time.Duration, u urgency) (time.Duration, error) {
 	if r.flushEnded.Swap(false) {
-		r.pendingBytes.Store(0)
 		err := r.noteFlush()
 		m := r.db.Metrics()
 		r.pacer.behind.Store(m.Levels[0].Sublevels >= hurryAtRuns)

@@ -15,6 +15,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"holdout/internal/storage/datadir"
+	"holdout/internal/store/damage"
 	"holdout/internal/voting"
 )
 
@@ -51,6 +52,10 @@ func (s shelf) writeReceipt(at voting.Position) error {
 // receipt is how far the database in dir is known to have come. Release 1.0.0 wrote none.
 func (s shelf) receipt(dir string) (at voting.Position, ok bool) {
 	text, _ := datadir.ReadFileOn(s.files, s.files.PathJoin(dir, receiptFile))
+	return parseReceipt(text)
+}
+
+func parseReceipt(text []byte) (at voting.Position, ok bool) {
 	if n, _ := fmt.Sscanf(string(text), "%d %d %x %x", &at.Index, &at.Term, new(uint32), &at.Mark); n < 3 || !bytes.Equal(text, receiptFor(at)) {
 		return voting.Position{}, false
 	}
@@ -83,16 +88,52 @@ func (r *replica) inspect(options *pebble.Options) error {
 	if err != nil {
 		return err
 	}
-	options = options.Clone()
-	options.ReadOnly = true
-	if r.db, err = pebble.Open(dir, options); err != nil {
-		return err
+	if err := r.openForReading(options); err != nil {
+		// Pebble does not call all that it meets in a damaged MANIFEST corruption.
+		return errors.Join(err, r.checkManifest(manifest))
 	}
-	d, err := r.readDurable()
+	var d durableState
+	if err = r.checkTables(); err == nil {
+		d, err = r.readDurable()
+	}
 	if err = errors.Join(err, r.db.Close()); err != nil {
 		return err
 	}
-	if receipt, ok := r.shelf.receipt(dir); d.mark.Index < receipt.Index || !ok && (d.holdings == nil || !r.shelf.endsWell(manifest)) {
+	return r.checkAgainstReceipt(d, manifest)
+}
+
+// openForReading opens no table yet. The caller checks their sizes.
+func (r *replica) openForReading(options *pebble.Options) (err error) {
+	options = options.Clone()
+	options.ReadOnly, options.DisableTableStats, options.DisableConsistencyCheck = true, true, true
+	r.db, err = pebble.Open(r.shelf.current(), options)
+	return err
+}
+
+func (r *replica) checkTables() error {
+	for _, t := range r.tablesOfManifest() {
+		if err := r.checkSize(t); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// checkAgainstReceipt refuses a database that may have been further on. Without a receipt, only a whole MANIFEST rules that out.
+func (r *replica) checkAgainstReceipt(d durableState, manifest string) error {
+	text, err := datadir.ReadFileOn(r.files, r.files.PathJoin(r.shelf.current(), receiptFile))
+	if err != nil && !damage.Is(err) {
+		return err
+	}
+	receipt, ok := parseReceipt(text)
+	short := d.mark.Index < receipt.Index
+	if !ok {
+		if err = r.checkManifest(manifest); err != nil && !errors.Is(err, errDamaged) {
+			return err
+		}
+		short = err != nil || d.holdings == nil
+	}
+	if short {
 		return damaged(setBack{d.mark.Position})
 	}
 	return nil
@@ -134,14 +175,23 @@ func (s shelf) restoreMarkers(names []string) (manifest string, err error) {
 	return manifest, nil
 }
 
-// endsWell reports whether every record of a MANIFEST is whole.
-func (s shelf) endsWell(manifest string) bool {
-	content, err := datadir.ReadFileOn(s.files, s.files.PathJoin(s.current(), manifest))
+// checkManifest gives errDamaged if there is no MANIFEST, or one of its records is not whole.
+func (r *replica) checkManifest(name string) error {
+	if name == "" {
+		return damaged("Pebble's MANIFEST is gone")
+	}
+	content, err := datadir.ReadFileOn(r.files, r.files.PathJoin(r.shelf.current(), name))
+	if err != nil {
+		return err
+	}
 	for records := pebblerecord.NewReader(bytes.NewReader(content), 0); err == nil; {
 		var next io.Reader
 		if next, err = records.Next(); err == nil {
 			_, err = io.Copy(io.Discard, next)
 		}
 	}
-	return err == io.EOF
+	if err != io.EOF {
+		return damage.Errorf("%s: %w", name, err)
+	}
+	return nil
 }

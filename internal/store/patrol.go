@@ -34,11 +34,6 @@ func (s *Server) patrol(ctx context.Context) {
 	}
 }
 
-type table struct {
-	name  string
-	bytes uint64
-}
-
 func (r *replica) tables() (tables []table) {
 	if !r.users.TryRLock() {
 		return nil
@@ -61,19 +56,9 @@ func (r *replica) verify(name string) error {
 		return nil // the name may be another database's by now
 	}
 	defer r.users.RUnlock()
-	file, err := r.shelf.files.Open(r.shelf.files.PathJoin(r.shelf.current(), name))
+	err := r.readTable(name, (*sstable.Reader).ValidateBlockChecksums)
 	if errors.Is(err, fs.ErrNotExist) && !slices.ContainsFunc(r.tables(), func(t table) bool { return t.name == name }) {
 		return nil
-	} else if err != nil {
-		return err
 	}
-	readable, err := sstable.NewSimpleReadable(file)
-	if err != nil {
-		return errors.Join(err, file.Close())
-	}
-	reader, err := sstable.NewReader(context.Background(), readable, r.tableOptions)
-	if err != nil {
-		return errors.Join(err, readable.Close())
-	}
-	return errors.Join(reader.ValidateBlockChecksums(), reader.Close())
+	return err
 }

@@ -13,6 +13,7 @@ import (
 	"holdout/internal/engine"
 	"holdout/internal/net/adminrpc"
 	"holdout/internal/storage/backupfile"
+	"holdout/internal/storage/blockio"
 	"holdout/internal/storage/datadir"
 	"holdout/internal/voting"
 )
@@ -182,7 +183,7 @@ func (s *Server) align(ctx context.Context, a Alignment) error {
 // alignment is the last order that needed no stage. It is zero if there is none that can be read.
 func (s shelf) alignment() (a Alignment, err error) {
 	encoded, err := datadir.ReadFileOn(s.files, s.files.PathJoin(s.root, alignmentFile))
-	if errors.Is(err, fs.ErrNotExist) || err == nil && json.Unmarshal(encoded, &a) != nil {
+	if errors.Is(err, fs.ErrNotExist) || blockio.Unreadable(err) || err == nil && json.Unmarshal(encoded, &a) != nil {
 		return Alignment{}, nil
 	}
 	return a, err

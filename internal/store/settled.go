@@ -34,7 +34,7 @@ func (r *replica) openSettled(manifest []byte) (err error) {
 		open = ids.OpenDamaged
 	}
 	r.settled.Archive, err = open(ids.Options{
-		Files: r.shelf.files, Dir: r.shelf.current(), Secret: r.secret, MemoryBytes: r.budget.ids - r.budget.ids/holdFilterShare,
+		Files: r.files, Dir: r.shelf.current(), Secret: r.secret, MemoryBytes: r.budget.ids - r.budget.ids/holdFilterShare,
 		Until:  func(value []byte) int64 { return int64(engine.ForgetAt(value)) },
 		Failed: func(err error) { _ = r.check(err) },
 		Salted: r.salted,

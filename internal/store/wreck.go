@@ -3,12 +3,12 @@ package store
 import (
 	"bytes"
 	"errors"
-	"strings"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"holdout/internal/codec"
+	"holdout/internal/store/damage"
 )
 
 // openWreck opens a database that openReplica has refused, as when a file is missing or cut short. It is
@@ -33,27 +33,33 @@ func openWreck(env environment) (*replica, error) {
 	return r, nil
 }
 
-// openPebbleOfWreck lets Pebble refuse first, for the names of the tables that have not the size in
-// its MANIFEST. Such a file may be another table, whose checksums hold, so none of it may be read.
-func (r *replica) openPebbleOfWreck(options *pebble.Options) (err error) {
-	options.ReadOnly, options.DisableTableStats = true, true
-	if r.db, err = pebble.Open(r.shelf.current(), options); err == nil || isDiskFailure(err) {
+// openPebbleOfWreck does without the tables that have not the size in the MANIFEST.
+// Such a file may be another table, whose checksums hold, so none of it may be read.
+func (r *replica) openPebbleOfWreck(options *pebble.Options) error {
+	refused := map[string]error{}
+	options.FS = withoutTables{options.FS, refused}
+	if err := r.openForReading(options); err != nil {
 		return err
 	}
-	options.FS, options.DisableConsistencyCheck = withoutTables{options.FS, err.Error()}, true
-	r.db, err = pebble.Open(r.shelf.current(), options)
-	return err
+	for _, t := range r.tablesOfManifest() {
+		if err := r.checkSize(t); damage.Is(err) {
+			refused[t.name] = err
+		} else if err != nil {
+			return errors.Join(err, r.db.Close())
+		}
+	}
+	return nil
 }
 
-// withoutTables opens no table that a complaint names.
+// withoutTables refuses to open some tables, each for its own reason.
 type withoutTables struct {
 	vfs.FS
-	complaint string
+	refused map[string]error
 }
 
 func (w withoutTables) Open(path string, options ...vfs.OpenOption) (vfs.File, error) {
-	if name := w.PathBase(path); strings.HasSuffix(name, ".sst") && strings.Contains(w.complaint, name) {
-		return nil, damaged(name + " has not the size that it was written with")
+	if why := w.refused[w.PathBase(path)]; why != nil {
+		return nil, why
 	}
 	return w.FS.Open(path, options...)
 }

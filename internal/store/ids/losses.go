@@ -7,6 +7,7 @@ import (
 
 	"holdout/internal/cluster"
 	"holdout/internal/codec"
+	"holdout/internal/store/damage"
 )
 
 // Losses is what a copy lacks of one partition. A key that it lacks has its fingerprint
@@ -56,7 +57,7 @@ func ReadLosses(r *codec.Reader) (Losses, error) {
 func (s *Snapshot) WalkPastDamage(p cluster.Partition, visit func(key, value []byte) bool) (Losses, error) {
 	w := s.newWalk(p, 0, s.end, func(_ uint64, key, value []byte) bool { return visit(key, value) })
 	w.losses = new(Losses)
-	if err := w.all(); isDamage(err) || w.stopped {
+	if err := w.all(); damage.Is(err) || w.stopped {
 		return Losses{Unknown: true}, nil // it is the index that is damaged
 	} else if err != nil {
 		return Losses{Unknown: true}, err
@@ -111,7 +112,7 @@ func (a *Archive) loadDamaged(generations []generation, live extent) error {
 	for _, g := range generations {
 		name := generationName(g.first)
 		handle, err := a.Files.Open(a.path(name), vfs.RandomReadsOption)
-		if isDamage(err) {
+		if damage.Is(err) {
 			handle = vfs.NewMemFile(nil) // so that each of its blocks is bad
 		} else if err != nil {
 			return err
@@ -131,7 +132,7 @@ func (a *Archive) loadDamaged(generations []generation, live extent) error {
 	a.change(func(s *Snapshot) { s.table = t })
 	for number := indexed; number < live.end; number++ {
 		hashes, err := a.head().appendHashes(nil, number, buffer)
-		if err != nil && !isDamage(err) {
+		if err != nil && !damage.Is(err) {
 			return err
 		} else if err != nil {
 			hashes = listed[number]

@@ -9,6 +9,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"holdout/internal/cluster"
+	"holdout/internal/store/damage"
 )
 
 // A run is a file of pages with entries in rising order, and then a summary.
@@ -183,7 +184,7 @@ func readSummary(f *file, e extent) (*runIndex, error) {
 	if err != nil {
 		return nil, err
 	}
-	malformed := fmt.Errorf("%s does not end in a summary", f.name)
+	malformed := damage.Errorf("%s does not end in a summary", f.name)
 	pages, buffer := info.Size()/pageBytes-summaryPages, make([]byte, summaryPages*pageBytes)
 	if pages < 0 {
 		return nil, malformed

@@ -1,9 +1,10 @@
 package ids
 
 import (
-	"fmt"
 	"slices"
 	"sort"
+
+	"holdout/internal/store/damage"
 )
 
 // Snapshot is an archive at one moment. It pins memory and files until it is closed.
@@ -118,7 +119,7 @@ func (s *Snapshot) readBlock(number uint64, buffer []byte, visit func(key, value
 		return err
 	}
 	if !visitRecords(buffer, visit) {
-		return fmt.Errorf("block %d of %s is malformed", number-g.first, g.file.name)
+		return damage.Errorf("block %d of %s is malformed", number-g.first, g.file.name)
 	}
 	return nil
 }

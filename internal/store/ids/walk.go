@@ -4,6 +4,7 @@ import (
 	"math/bits"
 
 	"holdout/internal/cluster"
+	"holdout/internal/store/damage"
 )
 
 // Walk visits the records of a partition, oldest first, until visit returns
@@ -105,7 +106,7 @@ func (w *walk) read() error {
 		}
 		w.snapshot.announceBlocks(numbers)
 		for _, w.block = range numbers {
-			if err := w.snapshot.readBlock(w.block, w.buffer, w.filter); w.losses != nil && isDamage(err) {
+			if err := w.snapshot.readBlock(w.block, w.buffer, w.filter); w.losses != nil && damage.Is(err) {
 				w.bad = append(w.bad, w.block)
 			} else if err != nil || w.stopped {
 				return err

@@ -1,0 +1,194 @@
+package store
+
+import (
+	"errors"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+
+	"holdout/internal/store/ids"
+)
+
+// badSector fails the reads of one file, until that file is replaced or removed, or its directory is moved away.
+type badSector struct {
+	path  string
+	errno syscall.Errno
+	// headOnly spares the reads that do not begin at the file's first byte.
+	headOnly bool
+	gone     atomic.Bool
+	hits     atomic.Int64
+}
+
+func (b *badSector) on(disk vfs.FS) vfs.FS {
+	return errorfs.Wrap(disk, errorfs.InjectorFunc(func(op errorfs.Op) error {
+		switch op.Kind {
+		case errorfs.OpRemove, errorfs.OpRename:
+			if strings.HasPrefix(b.path, strings.TrimSuffix(op.Path, ".tmp")) {
+				b.gone.Store(true)
+			}
+		case errorfs.OpFileRead, errorfs.OpFileReadAt:
+			if op.Path == b.path && !b.gone.Load() && (op.Offset == 0 || !b.headOnly) {
+				b.hits.Add(1)
+				return b.errno
+			}
+		}
+		return nil
+	}))
+}
+
+func (c *lastCopy) pathOf(name string) string { return c.stopped.shelf.current() + "/" + name }
+
+func TestAnUnreadableFileIsRepairedFromAPeer(t *testing.T) {
+	t.Parallel()
+	for _, kind := range []string{".sst", manifestPrefix, ".records"} {
+		for _, errno := range []syscall.Errno{syscall.EIO, syscall.EBADMSG} {
+			t.Run(kind+" "+errno.Error(), func(t *testing.T) {
+				l := newLedger(t, 200, time.Hour)
+				l.tuning.patrolRest = 10 * time.Millisecond
+				l.trade(3, 200)
+				s := l.start("one/store-0")
+				disk := s.crashAfterFlush()
+				l.trim("one")
+				c := &lastCopy{ledger: l, stopped: s, files: contents(disk, s.shelf.current())}
+				s = s.restartOn((&badSector{path: c.pathOf(c.named(kind)), errno: errno, headOnly: true}).on(disk))
+				s.awaitProblem("damaged")
+				s.expectRefusal()
+				l.startSite("two")
+				l.expect(s)
+			})
+		}
+	}
+}
+
+func TestTheLastCopyGetsOverAnUnreadableFile(t *testing.T) {
+	t.Parallel()
+	c := newLastCopy(t)
+	c.trim("one")
+	for _, name := range []string{c.named(".index"), receiptFile} { // which hold no data of their own
+		sector := &badSector{path: c.pathOf(name), errno: syscall.EIO}
+		s := c.stopped.restartOn(sector.on(c.with(c.disk, name, c.files[name])))
+		if !c.answers(s, name) || s.stop() != nil || sector.hits.Load() == 0 || !sector.gone.Load() {
+			t.Fatalf("%s was read %d times, and not made again: %s", name, sector.hits.Load(), s.Status().Problem)
+		}
+	}
+	for _, name := range []string{c.firstTable(), c.named(manifestPrefix), c.named(".records")} { // as when a network disk is away
+		sector := &badSector{path: c.pathOf(name), errno: syscall.EIO, headOnly: true}
+		s := c.stopped.restartOn(sector.on(c.with(c.disk, name, c.files[name])))
+		s.awaitProblem(name + " cannot be read")
+		sector.gone.Store(true)
+		c.expect(s)
+		if err := s.stop(); err != nil || s.Status().Copies > 0 {
+			t.Fatalf("%s: %v, after %d copies", name, err, s.Status().Copies)
+		}
+	}
+}
+
+func TestAReadThatFailsForAnotherReasonCondemnsNothing(t *testing.T) {
+	t.Parallel()
+	l := newLedger(t, 200, time.Hour)
+	l.trade(3, 200)
+	s := l.start("one/store-0")
+	c := &lastCopy{ledger: l, stopped: s, files: contents(s.crashAfterFlush(), s.shelf.current())}
+	for _, kind := range []string{".sst", manifestPrefix, ".records", receiptFile} {
+		for _, cause := range []error{syscall.ENOMEM, errors.New("something new")} {
+			disk := errorfs.Wrap(diskWith(t, "/data", c.files), errorfs.InjectorFunc(func(op errorfs.Op) error {
+				if (op.Kind == errorfs.OpFileRead || op.Kind == errorfs.OpFileReadAt) && strings.Contains(op.Path, kind) {
+					return cause
+				}
+				return nil
+			}))
+			r, err := openOnly(t, disk)
+			if err == nil {
+				_ = r.close(false)
+			}
+			if !errors.Is(err, cause) || errors.Is(err, errDamaged) {
+				t.Errorf("%v from %s: the start gave %v", cause, kind, err)
+			}
+		}
+	}
+}
+
+// Every site applies the same entries, so all would meet a mistake of the program at once.
+func TestAnErrorOfUnknownCauseStopsTheStoreAndLeavesItsFiles(t *testing.T) {
+	t.Parallel()
+	r := newRig(t)
+	r.churn(50)
+	r.startSite("two")
+	s := r.start("one/store-0")
+	s.awaitFlushed(r.last())
+	r.trim("one")
+	db := s.replica.Load()
+	b := db.newBatch(0)
+	b.settled = []ids.Record{{Key: make([]byte, 5000)}}
+	if err := db.check(db.commit(b, true)); err == nil || errors.Is(err, errDamaged) {
+		t.Fatalf("an id that is too large gave %v", err)
+	}
+	if err := <-s.ended; err == nil || !strings.Contains(err.Error(), "unknown cause") {
+		t.Fatalf("it ended with %v", err)
+	}
+	s = s.restartOn(s.shelf.files)
+	if s.expectAll(); s.Status().Copies > 0 {
+		t.Error("it has replaced its database")
+	}
+}
+
+type withoutStatfs struct{ vfs.FS }
+
+func (withoutStatfs) GetDiskUsage(string) (vfs.DiskUsage, error) {
+	return vfs.DiskUsage{}, syscall.ENOSYS
+}
+
+func TestAFileSystemThatCannotTellItsRoomStopsNothing(t *testing.T) {
+	t.Parallel()
+	r := newRig(t)
+	s := r.startOn("one/store-0", t.TempDir(), withoutStatfs{vfs.NewMem()})
+	for range 3 {
+		s.awaitFlushed(r.churn(20))
+	}
+	s.expectAll()
+}
+
+func TestWhatArrivesDuringAFlushStillNeedsRoom(t *testing.T) {
+	t.Parallel()
+	var holding atomic.Bool
+	begun, letGo := make(chan struct{}), make(chan struct{})
+	r, err := openOnly(t, errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if op.Kind == errorfs.OpCreate && strings.HasSuffix(op.Path, ".sst") && holding.Swap(false) {
+			close(begun)
+			<-letGo
+		}
+		return nil
+	})))
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer r.close(false)
+	r.cancel() // so that the test alone asks for flushes
+	<-r.written
+	write := func(name string, bytes int) {
+		b := r.newBatch(0)
+		if b.set([]byte(name), slices.Repeat([]byte{1}, bytes)); r.writeBatch(b) != nil {
+			t.Fatal("a write failed")
+		}
+	}
+	write("before", 50_000)
+	holding.Store(true)
+	flushed, _ := r.db.AsyncFlush()
+	<-begun
+	write("during", 10_000)
+	close(letGo)
+	<-flushed
+	if _, err := r.flushIfDue(0, 0, flushLate); err != nil || r.pendingBytes.Load()/1000 != 10 {
+		t.Errorf("%d bytes count as pending: %v", r.pendingBytes.Load(), err)
+	}
+	write("larger than a memtable", int(r.budget.memtable))
+	if err := r.db.Flush(); err != nil || r.pendingBytes.Load() != 0 {
+		t.Errorf("%d bytes count as pending after the last flush: %v", r.pendingBytes.Load(), err)
+	}
+}
