@@ -129,7 +129,8 @@ One entry for each bug that was found after release 1.0.0: how it showed, its ca
 | [full-stores](bug-full-stores.md) | every store stopped at once when the disks were full |
 | [full-log-disk](bug-full-log-disk.md) | **open:** a log stops, and reads with it, if another program fills its disk |
 | [two-damaged-copies](bug-two-damaged-copies.md) | two damaged copies did not mend each other, and an outdated one was deleted for a damaged one. **Open** where they cannot show that nothing is lost |
-| [wrong-file-put-back](bug-wrong-file-put-back.md) | another store's file of ids was believed. **Open** for ids from before the raise, and for a table of the same size |
+| [wrong-file-put-back](bug-wrong-file-put-back.md) | another store's table or file of ids was believed |
+| [unreadable-store-file](bug-unreadable-store-file.md) | a bad sector kept a store from starting, and any unexplained error was taken for damage |
 | [last-site-files](bug-last-site-files.md) | the sweep of a last site's files, and the two dead ends that it found |
 | [slowed-move-never-resumes](bug-slowed-move-never-resumes.md) | a move that was slowed never resumed |
 

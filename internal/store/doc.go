@@ -31,7 +31,7 @@
 //	giving one              supply, fallback, sift, wreck, stream, milestones, throttle
 //	backups and the scrub   stroll, stride, export, restore, compare
 //	a forced recovery       orphan, remains, lineage, checkpoint, redo, rewind
-//	the disk                pebble, blocks, pace, fault, patrol, intact
+//	the disk                pebble, blocks, pace, pending, fault, patrol, intact, tables
 //	telling others          status, room
 //
 // # Who changes what

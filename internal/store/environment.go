@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"holdout/internal/clock"
-	"holdout/internal/format"
 	"holdout/internal/keyhash"
 	"holdout/internal/process"
 )
@@ -22,7 +21,6 @@ type environment struct {
 	stop   func(error) // ends the process
 	// sharesSite reports whether the store keeps its past: see checkpoint.go. It is nil for a database that follows no log.
 	sharesSite func() bool
-	salted     func() bool // see ids.Options
 }
 
 func newEnvironment(config process.Config, on shelf, t tuning, stop func(error)) (environment, error) {
@@ -30,8 +28,7 @@ func newEnvironment(config process.Config, on shelf, t tuning, stop func(error))
 	if memoryBytes < minMemoryBytes {
 		return environment{}, fmt.Errorf("store_memory must be at least %d MiB", minMemoryBytes>>20)
 	}
-	salted := func() bool { return config.Layout.Current().Format >= format.Second }
-	return environment{salted: salted, shelf: on, secret: config.Layout.Current().HashSecret, budget: divide(memoryBytes), tuning: t, clock: config.Clock, log: config.Logger, stop: stop}, nil
+	return environment{shelf: on, secret: config.Layout.Current().HashSecret, budget: divide(memoryBytes), tuning: t, clock: config.Clock, log: config.Logger, stop: stop}, nil
 }
 
 // tuning holds the times that tests shorten or lengthen.

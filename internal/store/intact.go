@@ -93,30 +93,26 @@ func (r *replica) inspect(options *pebble.Options) error {
 		return errors.Join(err, r.checkManifest(manifest))
 	}
 	var d durableState
-	if err = r.checkTables(); err == nil {
+	tables := r.tablesOfManifest()
+	if err = cmp.Or(eachTable(tables, r.compareWithManifest)...); err == nil {
 		d, err = r.readDurable()
 	}
 	if err = errors.Join(err, r.db.Close()); err != nil {
 		return err
 	}
-	return r.checkAgainstReceipt(d, manifest)
+	if err := r.checkAgainstReceipt(d, manifest); err != nil {
+		return err
+	}
+	r.adoptTables(tables)
+	return nil
 }
 
-// openForReading opens no table yet. The caller checks their sizes.
+// openForReading opens no table yet. The caller compares them with the MANIFEST.
 func (r *replica) openForReading(options *pebble.Options) (err error) {
 	options = options.Clone()
 	options.ReadOnly, options.DisableTableStats, options.DisableConsistencyCheck = true, true, true
 	r.db, err = pebble.Open(r.shelf.current(), options)
 	return err
-}
-
-func (r *replica) checkTables() error {
-	for _, t := range r.tablesOfManifest() {
-		if err := r.checkSize(t); err != nil {
-			return err
-		}
-	}
-	return nil
 }
 
 // checkAgainstReceipt refuses a database that may have been further on. Without a receipt, only a whole MANIFEST rules that out.

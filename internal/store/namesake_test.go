@@ -1,8 +1,6 @@
 package store
 
 import (
-	"bytes"
-	"errors"
 	"fmt"
 	"strings"
 	"testing"
@@ -10,20 +8,22 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"holdout/internal/cluster"
-	"holdout/internal/engine"
-	"holdout/internal/lab/known"
+	"holdout/internal/format"
 	"holdout/internal/lab/simtest"
 	"holdout/internal/wire"
 )
 
 // The stores of a site have other partitions, in files of the same names.
 func TestAnotherStoresFileOfIDsIsDamage(t *testing.T) {
-	simtest.Run(t, testAnotherStoresFileOfIDsIsDamage)
+	t.Parallel()
+	for active := format.First; active <= format.Newest; active++ {
+		t.Run(fmt.Sprint("format ", active), simtest.Subtest(func(t *testing.T) { testAnotherStoresFileOfIDsIsDamage(t, active) }))
+	}
 }
 
-func testAnotherStoresFileOfIDsIsDamage(t *testing.T) {
+func testAnotherStoresFileOfIDsIsDamage(t *testing.T, active format.Version) {
 	l := newLedger(t, 200, time.Hour)
+	l.cluster.Format = active
 	l.trade(1, 200)
 	stores := l.startSite("two")
 	disks := []*vfs.MemFS{stores[0].crashAfterFlush(), stores[1].crashAfterFlush()}
@@ -44,45 +44,4 @@ func testAnotherStoresFileOfIDsIsDamage(t *testing.T) {
 	disk := s.crash()
 	rewrite(t, disk, disk.PathJoin(s.shelf.current(), name), func([]byte) []byte { return files[n] })
 	l.expect(s.restartOn(disk))
-}
-
-// Pebble's MANIFEST knows a table by its number and its size alone.
-func TestAnotherStoresTableOfTheSameSizeIsNotBelieved(t *testing.T) {
-	t.Parallel()
-	account := key(engine.NamespaceAccount, 1)
-	path := appendPath(nil, account, cluster.KnownSecret.Hash(account))
-	must := func(err error) {
-		if t.Helper(); err != nil {
-			t.Fatal(err)
-		}
-	}
-	write := func(balance string) (disk *vfs.MemFS, newest string) {
-		disk = vfs.NewMem()
-		r, err := openOnly(t, disk)
-		must(err)
-		b := r.newBatch(0)
-		b.put(path, record{value: []byte(balance)})
-		must(errors.Join(r.commit(b, true), r.db.Flush()))
-		for _, table := range r.tables() {
-			newest = max(newest, table.name)
-		}
-		must(r.close(false))
-		return disk, newest
-	}
-	disk, name := write("balance 100")
-	other, otherName := write("balance 900")
-	dir := shelf{files: disk, root: "/"}.current()
-	rewrite(t, disk, disk.PathJoin(dir, name), func([]byte) []byte { return contents(other, dir)[otherName] })
-
-	var seen error
-	if r, err := openOnly(t, disk); err == nil {
-		defer r.close(false)
-		if value, closer, err := r.db.Get(path); err == nil {
-			defer closer.Close()
-			if r.verify(name) == nil && bytes.Contains(value, []byte("balance 900")) {
-				seen = fmt.Errorf("it reads the other's record, %q", value)
-			}
-		}
-	}
-	known.Bug(t, "wrong-file-put-back", "the other's record", seen)
 }

@@ -6,6 +6,7 @@ import (
 
 	"holdout/internal/engine"
 	"holdout/internal/store/ids"
+	"holdout/internal/store/tablelist"
 )
 
 // settledIDs keeps the records of settled ids, which never change and are most
@@ -37,7 +38,7 @@ func (r *replica) openSettled(manifest []byte) (err error) {
 		Files: r.files, Dir: r.shelf.current(), Secret: r.secret, MemoryBytes: r.budget.ids - r.budget.ids/holdFilterShare,
 		Until:  func(value []byte) int64 { return int64(engine.ForgetAt(value)) },
 		Failed: func(err error) { _ = r.check(err) },
-		Salted: r.salted,
+		Keep:   tablelist.FileName,
 	}, manifest)
 	return err
 }

@@ -115,10 +115,10 @@ func (r *replica) clearDues(p cluster.Partition) error {
 	return b.Commit(pebble.NoSync)
 }
 
-// salvage does a step towards freeing the disk of dropped ids, and says how many bytes it read.
+// salvage does a step towards freeing the disk of dropped ids, or towards giving old ones a salt, and says how many bytes it read.
 func (r *replica) salvage() (int, error) {
 	r.committing.Lock()
-	wasteful := r.settled.Wasteful()
+	wasteful := r.settled.Wasteful() || r.settled.RewriteUnsalted(r.roomLeft)
 	r.committing.Unlock()
 	if !wasteful {
 		return 0, nil

@@ -12,6 +12,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
+	"holdout/internal/lab/simtest"
 	"holdout/internal/store/ids"
 )
 
@@ -48,7 +49,7 @@ func TestAnUnreadableFileIsRepairedFromAPeer(t *testing.T) {
 	t.Parallel()
 	for _, kind := range []string{".sst", manifestPrefix, ".records"} {
 		for _, errno := range []syscall.Errno{syscall.EIO, syscall.EBADMSG} {
-			t.Run(kind+" "+errno.Error(), func(t *testing.T) {
+			t.Run(kind+" "+errno.Error(), simtest.Subtest(func(t *testing.T) {
 				l := newLedger(t, 200, time.Hour)
 				l.tuning.patrolRest = 10 * time.Millisecond
 				l.trade(3, 200)
@@ -61,7 +62,7 @@ func TestAnUnreadableFileIsRepairedFromAPeer(t *testing.T) {
 				s.expectRefusal()
 				l.startSite("two")
 				l.expect(s)
-			})
+			}))
 		}
 	}
 }
@@ -90,7 +91,10 @@ func TestTheLastCopyGetsOverAnUnreadableFile(t *testing.T) {
 }
 
 func TestAReadThatFailsForAnotherReasonCondemnsNothing(t *testing.T) {
-	t.Parallel()
+	simtest.Run(t, testAReadThatFailsForAnotherReasonCondemnsNothing)
+}
+
+func testAReadThatFailsForAnotherReasonCondemnsNothing(t *testing.T) {
 	l := newLedger(t, 200, time.Hour)
 	l.trade(3, 200)
 	s := l.start("one/store-0")
@@ -116,7 +120,10 @@ func TestAReadThatFailsForAnotherReasonCondemnsNothing(t *testing.T) {
 
 // Every site applies the same entries, so all would meet a mistake of the program at once.
 func TestAnErrorOfUnknownCauseStopsTheStoreAndLeavesItsFiles(t *testing.T) {
-	t.Parallel()
+	simtest.Run(t, testAnErrorOfUnknownCauseStopsTheStoreAndLeavesItsFiles)
+}
+
+func testAnErrorOfUnknownCauseStopsTheStoreAndLeavesItsFiles(t *testing.T) {
 	r := newRig(t)
 	r.churn(50)
 	r.startSite("two")
@@ -145,7 +152,10 @@ func (withoutStatfs) GetDiskUsage(string) (vfs.DiskUsage, error) {
 }
 
 func TestAFileSystemThatCannotTellItsRoomStopsNothing(t *testing.T) {
-	t.Parallel()
+	simtest.Run(t, testAFileSystemThatCannotTellItsRoomStopsNothing)
+}
+
+func testAFileSystemThatCannotTellItsRoomStopsNothing(t *testing.T) {
 	r := newRig(t)
 	s := r.startOn("one/store-0", t.TempDir(), withoutStatfs{vfs.NewMem()})
 	for range 3 {

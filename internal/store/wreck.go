@@ -33,7 +33,7 @@ func openWreck(env environment) (*replica, error) {
 	return r, nil
 }
 
-// openPebbleOfWreck does without the tables that have not the size in the MANIFEST.
+// openPebbleOfWreck does without the tables that are not what the MANIFEST describes.
 // Such a file may be another table, whose checksums hold, so none of it may be read.
 func (r *replica) openPebbleOfWreck(options *pebble.Options) error {
 	refused := map[string]error{}
@@ -41,12 +41,12 @@ func (r *replica) openPebbleOfWreck(options *pebble.Options) error {
 	if err := r.openForReading(options); err != nil {
 		return err
 	}
-	for _, t := range r.tablesOfManifest() {
-		if err := r.checkSize(t); damage.Is(err) {
-			refused[t.name] = err
-		} else if err != nil {
+	tables := r.tablesOfManifest()
+	for i, err := range eachTable(tables, r.compareWithManifest) {
+		if errors.Is(err, errOtherBounds) || err != nil && !damage.Is(err) { // a wrong MANIFEST would hide records that the tables have
 			return errors.Join(err, r.db.Close())
 		}
+		refused[tables[i].name] = err
 	}
 	return nil
 }

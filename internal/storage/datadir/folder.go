@@ -25,7 +25,7 @@ import (
 const (
 	identityFile = "identity.json"
 	// spareIdentityFile is a copy, which counts only when the disk cannot read the original.
-	spareIdentityFile = "identity.spare"
+	spareIdentityFile = "identity.copy"
 )
 
 // ErrForeign means that a folder holds something other than this process's state.

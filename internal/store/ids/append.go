@@ -142,7 +142,7 @@ func (a *Archive) roll() error {
 		return err
 	}
 	var s salt
-	if a.Salted != nil && a.Salted() {
+	if a.salted == nil || a.salted() {
 		s = 1 + rand.N[salt](math.MaxUint32)
 	}
 	w.open, w.born = generation{extent: extent{end, end}, salt: s, file: newFile(handle, name, blockBytes, s)}, w.now

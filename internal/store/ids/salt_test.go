@@ -10,14 +10,13 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"holdout/internal/cluster"
-	"holdout/internal/lab/known"
 )
 
 // namesakes is a closed archive, and the files of another, which have the same names and other ids.
 // The other is another store's, or else what a crash took back from this one.
 func namesakes(t *testing.T, salted, takenBack bool) (*pair, vfs.FS) {
 	o := options(t, vfs.NewCrashableMem(), tinyMemory)
-	o.Salted = func() bool { return salted }
+	o.salted = func() bool { return salted }
 	write := func(firstKey int) *pair {
 		p := openPair(t, o, twin{values: map[int][]byte{}, keys: firstKey, now: 1})
 		var records []Record
@@ -118,10 +117,23 @@ func TestRunsOverGenerationsOfManySaltsOpenAgain(t *testing.T) {
 func TestAnotherStoresIDsFromBeforeTheRaiseAreNotBelieved(t *testing.T) {
 	t.Parallel()
 	p, other := namesakes(t, false, false)
-	p.takeFrom(other, ".records")
-	err := p.reopened()
-	if !errors.Is(err, errWrong) {
-		err = nil
+	p.salted = nil
+	p.must(p.reopened())
+	if p.RewriteUnsalted(func() int64 { return blockBytes }) {
+		t.Fatal("it begins a rewrite that the disk has no room for")
 	}
-	known.Bug(t, "wrong-file-put-back", errWrong.Error(), err)
+	for p.Wasteful() || p.RewriteUnsalted(func() int64 { return 1 << 30 }) {
+		records, _, done, err := p.Salvage()
+		p.must(errors.Join(err, p.Append(records, p.twin.now)))
+		done()
+		p.seal()
+	}
+	p.awaitRest()
+	p.must(p.differences())
+	p.close()
+	theirs, _ := other.List("/")
+	for _, name := range theirs {
+		replace(p.Files, name, readAll(other, name))
+	}
+	p.must(p.reopened())
 }

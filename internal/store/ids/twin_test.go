@@ -33,7 +33,7 @@ func mostly() func() bool {
 }
 
 func options(t testing.TB, files vfs.FS, memory int64) Options {
-	return Options{Secret: cluster.KnownSecret, Files: files, Dir: "/", MemoryBytes: memory, Until: untilOf, Failed: func(err error) { t.Error(err) }, Salted: mostly()}
+	return Options{Secret: cluster.KnownSecret, Files: files, Dir: "/", MemoryBytes: memory, Until: untilOf, Failed: func(err error) { t.Error(err) }, salted: mostly()}
 }
 
 // twin is an archive written the obvious way. Keys are numbered.

@@ -1,0 +1,190 @@
+package store
+
+import (
+	"bytes"
+	"errors"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+
+	"holdout/internal/cluster"
+	"holdout/internal/engine"
+	"holdout/internal/store/tablelist"
+)
+
+// namesake is a closed database, whose files have the same names and sizes as another's.
+type namesake struct {
+	*testing.T
+	env    environment
+	files  map[string][]byte
+	newest string // of its tables, which has the account
+	path   []byte // of the account
+}
+
+// newNamesake surrounds the account with so many bytes on each side, which are the same in every namesake.
+func newNamesake(t *testing.T, account int, balance string, padding int) namesake {
+	k := key(engine.NamespaceAccount, account)
+	n, disk := namesake{T: t, path: appendPath(nil, k, cluster.KnownSecret.Hash(k))}, vfs.NewMem()
+	r, err := openOnly(t, disk)
+	n.must(err)
+	b, noise := r.newBatch(0), rand.NewChaCha8([32]byte{})
+	b.put(n.path, record{value: []byte(balance)})
+	for i := range padding >> 10 {
+		value := make([]byte, 1<<10)
+		noise.Read(value)
+		b.set([]byte{recordTag - 1, byte(i)}, value)
+		b.set([]byte{recordTag + 1, byte(i)}, value)
+	}
+	n.must(errors.Join(r.commit(b, true), r.db.Flush()))
+	for _, table := range r.tables() {
+		n.newest = max(n.newest, table.name)
+	}
+	n.must(errors.Join(r.initialize(mark{}, r.holdings()), r.close(true))) // so that a wreck can do without that table
+	n.env, n.files = r.environment, contents(disk, "/data")
+	return n
+}
+
+func (n namesake) must(err error) {
+	if n.Helper(); err != nil {
+		n.Fatal(err)
+	}
+}
+
+// with gives the database with other contents in one file, or without that file.
+func (n namesake) with(name string, content []byte) namesake {
+	if n.Helper(); content != nil && strings.HasSuffix(name, ".sst") && len(content) != len(n.files[name]) {
+		n.Fatal("the tables differ in size, which was always noticed")
+	}
+	n.files = maps.Clone(n.files)
+	if n.files[name] = content; content == nil {
+		delete(n.files, name)
+	}
+	return n
+}
+
+// started gives the database after a start.
+func (n namesake) started() namesake {
+	disk := diskWith(n.T, "/data", n.files)
+	r, err := openOnly(n, disk)
+	n.must(err)
+	n.must(r.close(false))
+	n.files = contents(disk, "/data")
+	return n
+}
+
+// reads gives the account's record as the database has it, or else as its wreck would give it to a peer.
+func (n namesake) reads() string {
+	n.env.shelf.files = diskWith(n.T, "/data", n.files)
+	r, err := openReplica(n.env, mark{}, holdingAll(0, cluster.PartitionSet{}))
+	if errors.Is(err, errDamaged) {
+		r, err = openWreck(n.env)
+	}
+	if errors.Is(err, errDamaged) {
+		return "refused"
+	}
+	n.must(err)
+	defer r.close(false)
+	value, closer, err := r.db.Get(n.path)
+	if errors.Is(err, pebble.ErrNotFound) {
+		return "absent"
+	} else if errors.Is(r.check(err), errDamaged) {
+		return "refused"
+	}
+	n.must(err)
+	defer closer.Close()
+	return string(value[1:])
+}
+
+func (n namesake) expect(what, want string) {
+	n.Helper()
+	if got := n.reads(); got != want {
+		n.Errorf("with %s, the account is %q, not %q", what, got, want)
+	}
+}
+
+// Pebble's MANIFEST knows a table by its number and its size alone.
+func TestAnotherStoresTableOfTheSameSizeIsNotBelieved(t *testing.T) {
+	t.Parallel()
+	for _, padding := range []int{0, 100 << 10} { // with which only the nonce tells the ends apart
+		own, other := newNamesake(t, 1, "balance 100", padding), newNamesake(t, 1, "balance 900", padding)
+		theirs := other.files[other.newest]
+		own.expect("its own files", "balance 100")
+		own.with(own.newest, theirs).expect("the other's table", "refused")
+
+		upgraded := own.with(tablelist.FileName, nil).started() // an earlier release leaves no list
+		upgraded.expect("tables that were not listed", "balance 100")
+		upgraded.with(own.newest, theirs).expect("the other's table for one that was not listed", "refused")
+	}
+}
+
+// The other's MANIFEST says that no table has the account.
+func TestAnotherStoresManifestIsNotBelieved(t *testing.T) {
+	t.Parallel()
+	own, other := newNamesake(t, 1, "balance 100", 0), newNamesake(t, 2, "balance 900", 0)
+	mixed := own
+	for _, name := range withPrefix(slices.Collect(maps.Keys(own.files)), manifestPrefix) {
+		mixed = mixed.with(name, other.files[name])
+	}
+	mixed.expect("the other's MANIFEST", "refused")
+	own.with(own.newest, other.files[other.newest]).with(tablelist.FileName, nil).expect("a table of other keys, and no list", "refused")
+}
+
+func TestAWrongListOfTablesCostsNoData(t *testing.T) {
+	t.Parallel()
+	own, other := newNamesake(t, 1, "balance 100", 0), newNamesake(t, 1, "balance 900", 0)
+	own.with(tablelist.FileName, other.files[tablelist.FileName]).expect("the other's list", "refused")
+	for at := range own.files[tablelist.FileName] {
+		flipped := bytes.Clone(own.files[tablelist.FileName])
+		flipped[at] ^= 1
+		own.with(tablelist.FileName, flipped).expect("a damaged list", "balance 100")
+	}
+}
+
+func TestATableWithABadBlockAtOneEndIsStillTheStoresOwn(t *testing.T) {
+	t.Parallel()
+	own := newNamesake(t, 1, "balance 100", 100<<10)
+	good := own.files[own.newest]
+	flipped := bytes.Clone(good)
+	flipped[10<<10] ^= 1
+	own.with(own.newest, flipped).expect("a bad block that does not have it", "balance 100")
+	own.with(own.newest, flipped).with(tablelist.FileName, nil).started().with(own.newest, good).
+		expect("a good copy of a table that was damaged when it was first seen", "balance 100")
+}
+
+func TestAStartReadsOnlyTheNewestTables(t *testing.T) {
+	t.Parallel()
+	var opened atomic.Int64
+	disk := errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if op.Kind == errorfs.OpOpen && strings.HasSuffix(op.Path, ".sst") {
+			opened.Add(1)
+		}
+		return nil
+	}))
+	r, err := openOnly(t, disk)
+	if err != nil {
+		t.Fatal(err)
+	}
+	r.pacer.barred.Store(true)
+	for range 3 * newestTablesCompared {
+		err = errors.Join(err, r.initialize(mark{}, r.holdings()))
+	}
+	if err := errors.Join(err, r.close(false)); err != nil {
+		t.Fatal(err)
+	}
+	opened.Store(0)
+	r.wreck = true // so that Pebble itself opens none
+	if err := r.openPebble(); err != nil {
+		t.Fatal(err)
+	}
+	defer r.db.Close()
+	if tables := len(r.tablesOfManifest()); tables < 3*newestTablesCompared || opened.Load() != newestTablesCompared {
+		t.Errorf("it opened %d of %d tables", opened.Load(), tables)
+	}
+}
