@@ -21,13 +21,12 @@ var refusalQueue = resp.AppendError(nil, "UNAVAILABLE overload: commands come fa
 // Its controller is the one place that refuses a command for having waited. That counts the
 // whole wait, from the socket on, and whether it is for the window or for the path's budget.
 type gate struct {
-	relay       *relay
-	path        gated
-	window      *window
-	usualTarget time.Duration // of the window
-	queue       admission.Queue[*pipeline]
-	controller  admission.Controller
-	bottleneck  []byte // the refusal while a link is known to be full
+	relay      *relay
+	path       gated
+	window     *window
+	queue      admission.Queue[*pipeline]
+	controller admission.Controller
+	bottleneck []byte // the refusal while a link is known to be full
 }
 
 // gated is what a gate needs to know of its path.
@@ -44,7 +43,7 @@ type wait struct {
 }
 
 func newGate(r *relay, path gated, w *window) *gate {
-	return &gate{relay: r, path: path, window: w, usualTarget: w.target}
+	return &gate{relay: r, path: path, window: w}
 }
 
 func (g *gate) hasRoom() bool { return g.path.serving() && g.path.queued() < g.window.limit() }
@@ -159,11 +158,20 @@ func (p *pipeline) waited() time.Duration {
 	return p.relay.now - p.requests.at(p.next).came
 }
 
+// tickGates gives both windows the log's time, which is the same at all gateways.
+func (r *relay) tickGates() {
+	logTime := time.Duration(r.logTime())
+	for _, g := range [...]*gate{r.writeGate, r.readGate} {
+		g.window.testFloor(logTime)
+		g.tick()
+	}
+}
+
 // tick brings the controller up to date, and advances the connections whose commands it would refuse.
 func (g *gate) tick() {
 	now := g.relay.now
 	scale := g.relay.timeouts.scale(g.window.floor, now)
-	g.window.target = time.Duration(float64(g.usualTarget) * scale)
+	g.window.haste = 1 - scale
 	g.controller.Tick(admission.Path{
 		Stopped: !g.path.serving() || g.window.still(now), MovedAt: g.window.moved, Saturated: g.bottleneck != nil, Haste: 1 - scale,
 	}, now)

@@ -235,8 +235,11 @@ func (r *relay) adjustBudgets() {
 // noteNetworkFloor tells a longer path from a queue, which the latencies of commands cannot.
 // Without it, writes would be held back until the old floors had been forgotten.
 func (r *relay) noteNetworkFloor(floor time.Duration) {
+	if floor == 0 {
+		return
+	}
+	r.stream.window.network, r.reads.window.network = floor, floor
 	switch {
-	case floor == 0:
 	case floor < r.networkFloor || r.networkFloor == 0:
 		r.networkFloor = floor
 	case floor > r.networkFloor+writeDelayTarget:

@@ -220,8 +220,7 @@ func (r *relay) tick() {
 	for _, path := range r.paths() {
 		path.tick()
 	}
-	r.writeGate.tick()
-	r.readGate.tick()
+	r.tickGates()
 	r.tickJoining()
 	if r.now >= r.adjustAt {
 		r.adjustAt = r.now + adjustEvery

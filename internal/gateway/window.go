@@ -1,6 +1,9 @@
 package gateway
 
-import "time"
+import (
+	"math"
+	"time"
+)
 
 const (
 	// Both paths share links, stores and cores. Reads tolerate less delay there, so they make way for writes.
@@ -15,6 +18,14 @@ const (
 	rateEvery = 250 * time.Millisecond
 	// stillAfter is how much longer than its floor a path must go without an answer to be out of service.
 	stillAfter = 200 * time.Millisecond
+	// usualOverhead is how much of a latency beyond the network's is believed to be work, and not a queue, without proof.
+	usualOverhead = 20 * time.Millisecond
+	// A window that has shrunk by futileFactor, while the latency stayed within a quarter of what it was, has not caused that latency.
+	futileFactor = 4
+	// hasteFutileFor is how long a window then keeps to its usual target, whatever its clients' timeouts.
+	hasteFutileFor = 5 * time.Second
+	// A raised floor is put to the test every drainEvery, for drainPeriods, unless that would leave it fewer than periodsBetweenDrains: see testFloor.
+	drainEvery, drainPeriods, periodsBetweenDrains = 5 * time.Second, 3, 6
 )
 
 // window is how many commands a path may have under way. It is as large as it can be
@@ -28,6 +39,19 @@ type window struct {
 	size   float64       // zero for no limit but the ceiling
 	spare  bool          // it could still shrink
 	floor  time.Duration // the latency without a queue; zero if unknown
+	haste  float64       // the part of the target that the clients' timeouts do not leave
+
+	// The floor is the lowest latency that has been seen, but no more than the network's and the overhead together.
+	// The lowest alone would not do: after a change of leader under load, every answer may have stood in a queue.
+	lowest, network, overhead time.Duration
+
+	shrunkFrom       int           // what was under way when the window began to shrink steadily, or zero
+	shrunkAt         time.Duration // the latency then
+	hasteFutileUntil time.Duration
+
+	drainRound time.Duration // the cluster's time, in units of drainEvery
+	draining   int           // periods to go
+	adjusted   int           // periods since then
 
 	began    time.Duration // the period
 	shortest time.Duration // in it, or zero
@@ -56,6 +80,9 @@ func (w *window) limit() int {
 	if w.size == 0 {
 		return w.ceiling()
 	}
+	if w.draining > 0 {
+		return min(int(w.size), w.ceiling()) / futileFactor
+	}
 	return min(int(w.size), w.ceiling())
 }
 
@@ -70,25 +97,90 @@ func (w *window) tick(underWay, least int, otherPresses bool, now time.Duration)
 	if w.shortest == 0 || now-w.began < max(minPeriod, w.shortest) {
 		return
 	}
+	if w.draining > 0 {
+		was := w.floor
+		if w.findFloor(); w.floor < was {
+			w.size *= float64(w.floor+w.target) / float64(was+w.target)
+		}
+		w.draining--
+	} else {
+		w.adjust(least, otherPresses, now)
+		w.adjusted++
+	}
+	w.began, w.shortest, w.peak = now, 0, underWay
+}
+
+// adjust ends a period.
+func (w *window) adjust(least int, otherPresses bool, now time.Duration) {
 	if w.delayed++; w.shortest <= w.floor+w.target/2 {
 		w.delayed = 0
 	}
 	if w.inVain++; w.peak > least+least/4 || otherPresses || w.shortest <= w.floor+w.target {
 		w.inVain = 0
 	}
-	if w.floor == 0 || w.shortest < w.floor {
-		w.floor = w.shortest
-	} else if w.inVain >= periodsInVain { // by no more than it takes to open the window, or floors would push each other up
-		w.floor = w.shortest - w.target/2
+	if w.floor != 0 && w.inVain >= periodsInVain {
+		w.raiseFloor(w.target / 2)
 	}
-	size, factor := w.limit(), float64(w.floor+w.target)/float64(w.shortest)
+	w.findFloor()
+	before := w.size
+	w.resize(least, now)
+	if otherPresses || w.size > before*0.99 || (w.shortest-w.shrunkAt).Abs() > w.shrunkAt/4 {
+		w.shrunkFrom, w.shrunkAt = w.peak, w.shortest
+	} else if w.peak <= w.shrunkFrom/futileFactor {
+		w.undoShrinking(now)
+	}
+	w.spare = w.size > float64(least)
+}
+
+func (w *window) findFloor() {
+	if w.lowest == 0 || w.shortest < w.lowest {
+		w.lowest, w.overhead = w.shortest, min(w.overhead, w.shortest-w.network)
+	}
+	if w.floor = w.lowest; w.network > 0 {
+		w.floor = min(w.floor, w.network+max(w.overhead, usualOverhead))
+	}
+}
+
+// raiseFloor accepts the present latency, and leaves the window room to add so much to it.
+func (w *window) raiseFloor(room time.Duration) {
+	w.lowest = w.shortest - w.target + room
+	w.floor, w.overhead = w.lowest, w.lowest-w.network
+}
+
+// resize goes half of the way to the size that would meet the target. The latency shows
+// a change only a period later, so a window that went all the way would swing for ever.
+func (w *window) resize(least int, now time.Duration) {
+	target := float64(w.target)
+	if now >= w.hasteFutileUntil {
+		target *= 1 - w.haste
+	}
+	size, factor := w.limit(), math.Sqrt((float64(w.floor)+target)/float64(w.shortest))
 	if factor < 1 {
 		size = min(size, w.peak)
 	}
-	// The constant part lets the windows of all shards and gateways tend to one size.
-	w.size = max(float64(size)*min(max(factor, 0.5), 2)+float64(least)/8, float64(least))
-	w.spare = w.size > float64(least)
-	w.began, w.shortest, w.peak = now, 0, underWay
+	// This part favours the smaller windows, so those of all shards and gateways tend to one size.
+	growth := math.Sqrt(float64(max(size, least)*least)) / 16
+	w.size = max(float64(size)*min(max(factor, 0.5), 2)+growth, float64(least))
+}
+
+// undoShrinking is for a delay that is not this window's doing: the way has become longer, or other
+// gateways keep a longer queue than this one aims at. Shrinking further would only starve its own clients.
+func (w *window) undoShrinking(now time.Duration) {
+	w.size, w.hasteFutileUntil = float64(w.shrunkFrom), now+hasteFutileFor
+	// A small excess gets no room, or the floors of different gateways would push each other up.
+	if excess := w.shortest - w.floor - w.target; excess > 0 {
+		w.raiseFloor(min(max(excess-usualOverhead, 0), w.target/2))
+	}
+}
+
+// testFloor drains a full window now and then, if its floor was raised. Otherwise, when the cause of the delay fades slowly,
+// the window fills the difference with a queue and never sees a lower latency. All gateways drain together, since they share that queue.
+func (w *window) testFloor(clusterTime time.Duration) {
+	round := clusterTime / drainEvery
+	if round != w.drainRound && w.adjusted >= periodsBetweenDrains && w.overhead > usualOverhead && w.peak >= w.limit()*3/4 {
+		w.draining, w.adjusted, w.shrunkFrom = drainPeriods, 0, 0
+	}
+	w.drainRound = round
 }
 
 // measureRate leaves outages out. They say nothing of what the path carries, and a rate
@@ -106,7 +198,7 @@ func (w *window) measureRate(now time.Duration) {
 func (w *window) still(now time.Duration) bool { return now-w.moved > w.floor+stillAfter }
 
 // forgetFloor is for when the shortest latency may have changed.
-func (w *window) forgetFloor() { w.floor, w.shortest = 0, 0 }
+func (w *window) forgetFloor() { w.floor, w.lowest, w.shortest = 0, 0, 0 }
 
 func (s *stream) tickWindow() {
 	s.window.tick(s.queued(), s.relay.limits.leastWindow, s.relay.readGate.presses(), s.relay.now)

@@ -1,0 +1,116 @@
+package gateway
+
+import (
+	"slices"
+	"testing"
+	"time"
+)
+
+// leaderModel is one queue that the windows of many shards share. Each of them wants three times its share of the capacity.
+type leaderModel struct {
+	windows  [12]window
+	underWay [12]int
+	capacity int // commands a millisecond
+	floor    time.Duration
+
+	now     time.Duration
+	batches []modelBatch
+	credit  int
+}
+
+type modelBatch struct {
+	shard, commands int
+	sentAt          time.Duration
+}
+
+const modelNetwork, modelFloor, modelCapacity = 40 * time.Millisecond, 45 * time.Millisecond, 150
+
+func newLeaderModel() *leaderModel {
+	m := &leaderModel{capacity: modelCapacity, floor: modelFloor}
+	for i := range m.windows {
+		m.windows[i] = window{target: writeDelayTarget, network: modelNetwork}
+	}
+	m.run(3*time.Second, 5)
+	m.overload(7 * time.Second)
+	return m
+}
+
+func (m *leaderModel) overload(length time.Duration) (worst time.Duration, answered [12]int) {
+	return m.run(length, 40)
+}
+
+func (m *leaderModel) run(length time.Duration, wanted int) (worst time.Duration, answered [12]int) {
+	for end := m.now + length; m.now < end; {
+		m.now += time.Millisecond
+		m.credit = min(m.credit+m.capacity, 2*modelCapacity)
+		for ; len(m.batches) > 0 && m.now-m.batches[0].sentAt >= m.floor && m.credit > 0; m.batches = m.batches[1:] {
+			b := m.batches[0]
+			m.credit -= b.commands
+			m.underWay[b.shard] -= b.commands
+			answered[b.shard] += b.commands
+			worst = max(worst, m.now-b.sentAt)
+			m.windows[b.shard].observe(b.commands, m.now-b.sentAt, m.now)
+		}
+		for i := range m.windows {
+			w := &m.windows[i]
+			if m.now%(10*time.Millisecond) == 0 {
+				w.testFloor(m.now)
+				w.tick(m.underWay[i], 32, false, m.now)
+			}
+			if n := min(wanted, w.limit()-m.underWay[i]); n > 0 {
+				m.batches = append(m.batches, modelBatch{i, n, m.now})
+				m.underWay[i] += n
+			}
+		}
+	}
+	return worst, answered
+}
+
+func (m *leaderModel) forgetFloors(shards int) {
+	for i := range shards {
+		m.windows[i].forgetFloor()
+	}
+}
+
+func TestWindowsThatShareALeaderKeepItsQueueShortAndStarveNoShard(t *testing.T) {
+	for name, trouble := range map[string]func(*leaderModel){
+		"none": func(*leaderModel) {},
+		"the voters change three times": func(m *leaderModel) {
+			for range 3 {
+				m.forgetFloors(len(m.windows))
+				m.overload(4 * time.Second)
+			}
+		},
+		"most gateways restart": func(m *leaderModel) { m.forgetFloors(len(m.windows) - 2) },
+		"a new leader starts cold": func(m *leaderModel) {
+			m.capacity = 10
+			m.overload(time.Second / 2)
+			for m.forgetFloors(len(m.windows)); m.capacity < modelCapacity; m.capacity += 5 {
+				m.overload(time.Second / 5)
+			}
+		},
+		"a stall fades slowly": func(m *leaderModel) {
+			m.floor += 450 * time.Millisecond
+			for m.overload(7 * time.Second); m.floor > modelFloor; m.floor -= 10 * time.Millisecond {
+				m.overload(time.Second / 10)
+			}
+		},
+		"one shard's clients time out":             func(m *leaderModel) { m.windows[0].haste = 2.0 / 3 },
+		"writes slow down by just over the target": func(m *leaderModel) { m.floor += writeDelayTarget * 11 / 10 },
+		"writes slow down by much":                 func(m *leaderModel) { m.floor += 2 * writeDelayTarget },
+		"the capacity falls to a tenth":            func(m *leaderModel) { m.capacity /= 10 },
+	} {
+		t.Run(name, func(t *testing.T) {
+			const measured = 10 * time.Second
+			m := newLeaderModel()
+			trouble(m)
+			m.overload(20 * time.Second)
+			worst, answered := m.overload(measured)
+			share := m.capacity * int(measured.Milliseconds()) / len(answered)
+			least := slices.Min(answered[:])
+			if t.Logf("the worst latency is %v over the floor, and the least share %d%%", worst-m.floor, 100*least/share); worst > m.floor+2*writeDelayTarget || least < share/3 {
+				t.Fail()
+			}
+		})
+	}
+}
