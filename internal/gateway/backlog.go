@@ -49,7 +49,7 @@ func (s *Server) limitBacklog(ctx context.Context, listener net.Listener) {
 	defer ticker.Stop()
 	for b := (backlog{}); ; {
 		timingOut := false
-		s.shards.each(func(r *relay) { timingOut = timingOut || r.now < r.timeouts.until })
+		s.shards.each(func(r *relay) { timingOut = timingOut || r.timeouts.Frequent(r.now) })
 		socket.LimitBacklog(listener, b.limit(socket.Backlog(listener), timingOut))
 		select {
 		case <-ctx.Done():

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"holdout/internal/gateway/admission"
 	"holdout/internal/wire"
 )
 
@@ -101,9 +102,9 @@ func TestASlowQuorumIsNotTakenForAQueue(t *testing.T) {
 		return done
 	}
 	w.await("the records", fetched)
-	w.clock.jump(readDelayTarget + minPatience/2)
+	w.clock.jump(admission.ReadDelayTarget + minPatience/2)
 	w.server.shards.each(func(r *relay) {
-		if waited := r.reads.waited(); waited > readDelayTarget && r.reads.attempts.first().last != nil {
+		if waited := r.reads.waited(); waited > admission.ReadDelayTarget && r.reads.attempts.first().last != nil {
 			t.Errorf("the stores are blamed for %v", waited)
 		}
 	})

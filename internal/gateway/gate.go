@@ -10,6 +10,8 @@ import (
 const (
 	// freshFor is the wait up to which a flow is served in the order of arrival.
 	freshFor = 20 * time.Millisecond
+	// yieldFor is how long reads keep to their least window, once both paths are found to be overloaded.
+	yieldFor = 3 * time.Second
 	// turnCommands is how many commands a flow sends off in its turn.
 	turnCommands = 4
 )
@@ -23,7 +25,7 @@ var refusalQueue = resp.AppendError(nil, "UNAVAILABLE overload: commands come fa
 type gate struct {
 	relay      *relay
 	path       gated
-	window     *window
+	window     *admission.Window
 	queue      admission.Queue[*pipeline]
 	controller admission.Controller
 	bottleneck []byte // the refusal while a link is known to be full
@@ -42,11 +44,11 @@ type wait struct {
 	forBudget bool // of the gate's path; otherwise it is in the gate's queue
 }
 
-func newGate(r *relay, path gated, w *window) *gate {
+func newGate(r *relay, path gated, w *admission.Window) *gate {
 	return &gate{relay: r, path: path, window: w}
 }
 
-func (g *gate) hasRoom() bool { return g.path.serving() && g.path.queued() < g.window.limit() }
+func (g *gate) hasRoom() bool { return g.path.serving() && g.path.queued() < g.window.Limit() }
 
 // pass reports whether the next request may go on. If not, it has been refused, or p is to queue.
 func (g *gate) pass(p *pipeline, r *request) bool {
@@ -70,7 +72,7 @@ func (g *gate) shed(p *pipeline, r *request, class admission.Class) bool {
 		return false
 	}
 	if class == admission.Retrying {
-		g.relay.timeouts.prolong(g.relay.now)
+		g.relay.timeouts.Prolong(g.relay.now)
 	}
 	g.relay.counts.Overloaded++
 	g.relay.noteFailure(r, "it is overloaded")
@@ -88,7 +90,7 @@ func (g *gate) refusal() []byte {
 }
 
 // presses reports that the path would send more if it could, and has more than the least under way.
-func (g *gate) presses() bool { return !g.queue.Empty() && g.window.spare }
+func (g *gate) presses() bool { return !g.queue.Empty() && g.window.CanShrink() }
 
 // noteWait ends an advance. It tells the gates what the pipeline now waits for.
 func (p *pipeline) noteWait() {
@@ -162,7 +164,7 @@ func (p *pipeline) waited() time.Duration {
 func (r *relay) tickGates() {
 	logTime := time.Duration(r.logTime())
 	for _, g := range [...]*gate{r.writeGate, r.readGate} {
-		g.window.testFloor(logTime)
+		g.window.ProbeFloor(logTime)
 		g.tick()
 	}
 }
@@ -170,10 +172,10 @@ func (r *relay) tickGates() {
 // tick brings the controller up to date, and advances the connections whose commands it would refuse.
 func (g *gate) tick() {
 	now := g.relay.now
-	scale := g.relay.timeouts.scale(g.window.floor, now)
-	g.window.haste = 1 - scale
+	haste := g.relay.timeouts.Haste(g.window.Floor(), now)
+	g.window.SetHaste(haste)
 	g.controller.Tick(admission.Path{
-		Stopped: !g.path.serving() || g.window.still(now), MovedAt: g.window.moved, Saturated: g.bottleneck != nil, Haste: 1 - scale,
+		Stopped: !g.path.serving() || g.window.Still(now), MovedAt: g.window.MovedAt(), Saturated: g.bottleneck != nil, Haste: haste,
 	}, now)
 	for flow := range g.queue.Flows() {
 		limit, limited := g.controller.Limit(flow.Class(), now)
@@ -186,6 +188,24 @@ func (g *gate) tick() {
 			} else if flow.Class() == admission.Single { // these are in the order of their commands
 				break
 			}
+		}
+	}
+}
+
+func (s *stream) tickWindow() {
+	s.window.Tick(s.queued(), s.relay.limits.leastWindow, s.relay.readGate.presses(), s.relay.now)
+}
+
+// tickWindow has reads make way for writes, but not so far that they starve. A link that is shared
+// evenly between connections would give them half, so it is not left to their lower target alone.
+func (s *reads) tickWindow() {
+	least := max(s.relay.limits.leastWindow, s.relay.stream.commands/4)
+	w, writes, now := &s.window, s.relay.writeGate, s.relay.now
+	if w.Tick(s.queued(), least, writes.presses(), now); writes.presses() && writes.controller.Standing(now) {
+		if now < s.yieldUntil {
+			w.SetSize(least)
+		} else if w.Queueing() {
+			s.yieldUntil = now + yieldFor
 		}
 	}
 }

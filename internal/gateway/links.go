@@ -7,6 +7,7 @@ import (
 
 	"holdout/internal/cluster"
 	"holdout/internal/format"
+	"holdout/internal/gateway/admission"
 	"holdout/internal/net/bandwidth"
 	"holdout/internal/resp"
 	"holdout/internal/wire"
@@ -14,7 +15,7 @@ import (
 
 // heldUp reports that writes wait for longer than they should, here or in the cluster.
 func (r *relay) heldUp() bool {
-	return !r.writeGate.queue.Empty() || r.stream.waited() > r.stream.window.floor+writeDelayTarget
+	return !r.writeGate.queue.Empty() || r.stream.waited() > r.stream.window.Floor()+admission.WriteDelayTarget
 }
 
 // greet tells all logs whether writes are held up, tries the links to them against the demand,

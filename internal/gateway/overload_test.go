@@ -71,12 +71,12 @@ func (f *flood) run(length time.Duration) {
 			t := *f.underWay.first()
 			f.underWay.pop()
 			s.commands--
-			s.window.observe(1, f.now-t.sentAt, f.now)
+			s.window.Observe(1, f.now-t.sentAt, f.now)
 			t.resolve()
 			t.pipeline.complete(t.request(), engine.Reply{Kind: engine.KindInteger})
 		}
 		if f.now%tickEvery == 0 {
-			s.window.tick(s.queued(), f.limits.leastWindow, false, f.now)
+			s.window.Tick(s.queued(), f.limits.leastWindow, false, f.now)
 			f.writeGate.tick()
 		}
 		for i := 0; i < len(f.touched); i++ {
@@ -148,7 +148,7 @@ func TestUnderOverloadWhatIsAdmittedIsAnsweredQuicklyAndNoHostStarvesAnother(t *
 	if all.served < most*95/100 {
 		t.Errorf("%d were served, of %d that could be", all.served, most)
 	}
-	quickly := floodFloor + writeDelayTarget + 2*tickEvery
+	quickly := floodFloor + admission.WriteDelayTarget + 2*tickEvery
 	if s := sumOf(pool); s.longest > quickly+admission.ShortWait || s.served < most/3 || s.refused == 0 || s.refused > 3000*int(length/admission.ShortWait) {
 		t.Errorf("the pool had %d served, within %v, and %d refused", s.served, s.longest, s.refused)
 	}
@@ -166,7 +166,7 @@ func TestABulkLoadIsSlowedAndNotRefused(t *testing.T) {
 	if f.run(20 * time.Second); sumOf(f.clients).refused > 0 {
 		t.Errorf("%d were refused", sumOf(f.clients).refused)
 	}
-	if f.run(5 * time.Second); light[0].longest > 2*(floodFloor+writeDelayTarget) || sumOf(bulk).served < 20_000 {
+	if f.run(5 * time.Second); light[0].longest > 2*(floodFloor+admission.WriteDelayTarget) || sumOf(bulk).served < 20_000 {
 		t.Errorf("beside a bulk load of which %d were served, a client of the same host waited %v", sumOf(bulk).served, light[0].longest)
 	}
 }
@@ -193,39 +193,6 @@ func TestNothingIsRefusedForAnOutageOrASlowStartAfterIt(t *testing.T) {
 		if refusedIn(3*time.Second, 2) == 0 {
 			t.Error("a queue that stays too long is never taken for overload")
 		}
-	}
-}
-
-func TestTheWindowOpensAgainWhenTheWayHasOnlyBecomeLonger(t *testing.T) {
-	const wanted, least = 5000, 128
-	w, now := window{target: readDelayTarget}, time.Duration(0)
-	for _, latency := range []time.Duration{20 * time.Millisecond, 200 * time.Millisecond} {
-		for end := now + 10*time.Second; now < end; now += tickEvery {
-			underWay := min(wanted, w.limit())
-			w.observe(underWay*int(tickEvery)/int(latency), latency, now)
-			w.tick(underWay, least, false, now)
-		}
-		if w.limit() < wanted {
-			t.Errorf("with a latency of %v whatever the load, the window is %d", latency, w.limit())
-		}
-	}
-}
-
-func TestReadsMakeWayForWritesInAQueueThatTheyShare(t *testing.T) {
-	const perSecond, floor, least, writesWanted = 100_000, 20 * time.Millisecond, 128, 80_000
-	reads, writes := window{target: readDelayTarget, floor: floor}, window{target: writeDelayTarget, floor: floor}
-	latency, writeRate := floor, 0.0
-	for now := time.Duration(0); now < 20*time.Second; now += tickEvery {
-		reading, writing := reads.limit(), min(int(writesWanted*latency.Seconds()), writes.limit())
-		latency += (max(floor, time.Duration(reading+writing)*time.Second/perSecond) - latency) / 4
-		for w, underWay := range map[*window]int{&reads: reading, &writes: writing} {
-			w.observe(underWay*int(tickEvery)/int(latency), latency, now)
-			w.tick(underWay, least, w == &writes, now)
-		}
-		writeRate = float64(writing) / latency.Seconds()
-	}
-	if writeRate < 0.99*writesWanted || latency > floor+writeDelayTarget {
-		t.Errorf("beside a flood of reads, %.0f writes a second get through, in %v", writeRate, latency)
 	}
 }
 
@@ -332,14 +299,14 @@ func TestWhatIsAdmittedIsAnsweredInTimeForClientsThatTimeOut(t *testing.T) {
 	const timeout = 100 * time.Millisecond
 	f := newFlood(t, 5)
 	f.connect(1, 3000, 1)
-	for range 10 * time.Second / timeoutPeriod {
-		for range 2 * manyTimeouts {
-			f.timeouts.note(timeout, f.now)
+	for range 10 * time.Second / admission.TimeoutPeriod {
+		for range 2 * admission.ManyTimeouts {
+			f.timeouts.Note(timeout, f.now)
 		}
-		f.run(timeoutPeriod)
+		f.run(admission.TimeoutPeriod)
 	}
 	if latency := f.now - f.underWay.first().sentAt; latency >= timeout || sumOf(f.clients).served < 5*95 {
-		t.Errorf("%d were served in the last %v, after %v in the cluster", sumOf(f.clients).served, timeoutPeriod, latency)
+		t.Errorf("%d were served in the last %v, after %v in the cluster", sumOf(f.clients).served, admission.TimeoutPeriod, latency)
 	}
 }
 
@@ -370,14 +337,14 @@ func TestFloorsDoNotPushEachOtherUp(t *testing.T) {
 	f.readGate.queue.Add(nil, admission.Host{}, admission.Single)
 	latency := floor
 	for end := f.now + time.Minute; f.now < end; f.now += tickEvery {
-		f.stream.window.observe(1, latency, f.now)
-		f.reads.window.observe(1, latency, f.now)
-		f.stream.commands, f.reads.commands = f.stream.window.limit(), f.reads.window.limit()
+		f.stream.window.Observe(1, latency, f.now)
+		f.reads.window.Observe(1, latency, f.now)
+		f.stream.commands, f.reads.commands = f.stream.window.Limit(), f.reads.window.Limit()
 		f.stream.tickWindow()
 		f.reads.tickWindow()
 		latency += (max(floor, time.Duration(f.stream.commands+f.reads.commands)*time.Second/perSecond) - latency) / 8
 	}
-	if latency > floor+2*writeDelayTarget || f.stream.commands < 3*f.reads.commands {
+	if latency > floor+2*admission.WriteDelayTarget || f.stream.commands < 3*f.reads.commands {
 		t.Errorf("%d writes and %d reads are under way, for %v", f.stream.commands, f.reads.commands, latency)
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"holdout/internal/engine"
+	"holdout/internal/gateway/admission"
 )
 
 // What a request is charged (see engine.Cost), and what follows from that:
@@ -238,11 +239,12 @@ func (r *relay) noteNetworkFloor(floor time.Duration) {
 	if floor == 0 {
 		return
 	}
-	r.stream.window.network, r.reads.window.network = floor, floor
+	r.stream.window.SetNetworkFloor(floor)
+	r.reads.window.SetNetworkFloor(floor) // a read needs no more round trips than a write
 	switch {
 	case floor < r.networkFloor || r.networkFloor == 0:
 		r.networkFloor = floor
-	case floor > r.networkFloor+writeDelayTarget:
+	case floor > r.networkFloor+admission.WriteDelayTarget:
 		r.networkFloor = floor
 		r.forgetFloors()
 	}
@@ -254,6 +256,6 @@ func (r *relay) forgetFloors() {
 	for kind := range r.budgets {
 		r.budgets[kind].harmful = 0
 	}
-	r.stream.window.forgetFloor()
-	r.reads.window.forgetFloor()
+	r.stream.window.ForgetFloor()
+	r.reads.window.ForgetFloor()
 }

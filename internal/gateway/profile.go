@@ -47,7 +47,7 @@ func (p *pipeline) notePayment(r *request) {
 	seen, gap := p.relay.payments.See(hash, r.came, p.profile.SentAfter(r.came, now), now)
 	if p.profile.Note(seen, now) && !p.outsized() {
 		for range p.relay.payments.SampleEvery() {
-			p.relay.timeouts.note(gap, now)
+			p.relay.timeouts.Note(gap, now)
 		}
 	}
 }
@@ -64,7 +64,7 @@ func (p *pipeline) noteClose(waited time.Duration) {
 		p.holdings.closes.Note(p.relay.now)
 	}
 	if !p.outsized() {
-		p.relay.timeouts.note(waited, p.relay.now)
+		p.relay.timeouts.Note(waited, p.relay.now)
 	}
 }
 

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"holdout/internal/cluster"
+	"holdout/internal/gateway/admission"
 	"holdout/internal/net/socket"
 	"holdout/internal/net/transport"
 	"holdout/internal/process"
@@ -59,7 +60,7 @@ type relay struct {
 	tickedAt     time.Duration
 
 	writeGate, readGate *gate
-	timeouts            timeouts
+	timeouts            admission.Timeouts
 	joining             joining
 	sharers             sharers
 

@@ -1,6 +1,7 @@
 // Package admission decides which waiting commands a gateway sends next, and which it refuses.
 //
-// A [Queue] gives client hosts equal turns. A [Controller] watches how long commands wait, wherever in the
+// A [Window] limits what is under way, so that the excess waits at the gateway and not in the cluster.
+// A [Queue] gives client hosts equal turns at it. A [Controller] watches how long commands wait, wherever in the
 // gateway or its sockets they do so, and refuses those that have waited too long once the queue no longer drains.
 // How long is too long depends on the connection's [Class], which its [Profile] infers from how the client behaves.
 //

@@ -1,4 +1,4 @@
-package gateway
+package admission
 
 import (
 	"slices"
@@ -8,7 +8,7 @@ import (
 
 // leaderModel is one queue that the windows of many shards share. Each of them wants three times its share of the capacity.
 type leaderModel struct {
-	windows  [12]window
+	windows  [12]Window
 	underWay [12]int
 	capacity int // commands a millisecond
 	floor    time.Duration
@@ -28,7 +28,7 @@ const modelNetwork, modelFloor, modelCapacity = 40 * time.Millisecond, 45 * time
 func newLeaderModel() *leaderModel {
 	m := &leaderModel{capacity: modelCapacity, floor: modelFloor}
 	for i := range m.windows {
-		m.windows[i] = window{target: writeDelayTarget, network: modelNetwork}
+		m.windows[i] = Window{target: WriteDelayTarget, network: modelNetwork}
 	}
 	m.run(3*time.Second, 5)
 	m.overload(7 * time.Second)
@@ -49,15 +49,15 @@ func (m *leaderModel) run(length time.Duration, wanted int) (worst time.Duration
 			m.underWay[b.shard] -= b.commands
 			answered[b.shard] += b.commands
 			worst = max(worst, m.now-b.sentAt)
-			m.windows[b.shard].observe(b.commands, m.now-b.sentAt, m.now)
+			m.windows[b.shard].Observe(b.commands, m.now-b.sentAt, m.now)
 		}
 		for i := range m.windows {
 			w := &m.windows[i]
 			if m.now%(10*time.Millisecond) == 0 {
-				w.testFloor(m.now)
-				w.tick(m.underWay[i], 32, false, m.now)
+				w.ProbeFloor(m.now)
+				w.Tick(m.underWay[i], 32, false, m.now)
 			}
-			if n := min(wanted, w.limit()-m.underWay[i]); n > 0 {
+			if n := min(wanted, w.Limit()-m.underWay[i]); n > 0 {
 				m.batches = append(m.batches, modelBatch{i, n, m.now})
 				m.underWay[i] += n
 			}
@@ -68,7 +68,7 @@ func (m *leaderModel) run(length time.Duration, wanted int) (worst time.Duration
 
 func (m *leaderModel) forgetFloors(shards int) {
 	for i := range shards {
-		m.windows[i].forgetFloor()
+		m.windows[i].ForgetFloor()
 	}
 }
 
@@ -96,8 +96,8 @@ func TestWindowsThatShareALeaderKeepItsQueueShortAndStarveNoShard(t *testing.T) 
 			}
 		},
 		"one shard's clients time out":             func(m *leaderModel) { m.windows[0].haste = 2.0 / 3 },
-		"writes slow down by just over the target": func(m *leaderModel) { m.floor += writeDelayTarget * 11 / 10 },
-		"writes slow down by much":                 func(m *leaderModel) { m.floor += 2 * writeDelayTarget },
+		"writes slow down by just over the target": func(m *leaderModel) { m.floor += WriteDelayTarget * 11 / 10 },
+		"writes slow down by much":                 func(m *leaderModel) { m.floor += 2 * WriteDelayTarget },
 		"the capacity falls to a tenth":            func(m *leaderModel) { m.capacity /= 10 },
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -108,7 +108,7 @@ func TestWindowsThatShareALeaderKeepItsQueueShortAndStarveNoShard(t *testing.T) 
 			worst, answered := m.overload(measured)
 			share := m.capacity * int(measured.Milliseconds()) / len(answered)
 			least := slices.Min(answered[:])
-			if t.Logf("the worst latency is %v over the floor, and the least share %d%%", worst-m.floor, 100*least/share); worst > m.floor+2*writeDelayTarget || least < share/3 {
+			if t.Logf("the worst latency is %v over the floor, and the least share %d%%", worst-m.floor, 100*least/share); worst > m.floor+2*WriteDelayTarget || least < share/3 {
 				t.Fail()
 			}
 		})

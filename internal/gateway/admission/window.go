@@ -1,4 +1,4 @@
-package gateway
+package admission
 
 import (
 	"math"
@@ -9,13 +9,13 @@ const (
 	// Both paths share links, stores and cores. Reads tolerate less delay there, so they make way for writes.
 	// Both are above what busy cores, or the loss of a site, add to a latency: a smaller window would not help against those.
 	// They come down while clients are timing out.
-	readDelayTarget, writeDelayTarget = 100 * time.Millisecond, 150 * time.Millisecond
+	ReadDelayTarget, WriteDelayTarget = 100 * time.Millisecond, 150 * time.Millisecond
+	// The ceiling of a window lies between these.
+	leastCeiling, mostCeiling = 8 << 10, 64 << 10
 	// minPeriod is the shortest time between two changes of a window.
 	minPeriod     = 50 * time.Millisecond
 	periodsInVain = 2
-	// yieldFor is how long reads keep to their least window, once both paths are found to be overloaded.
-	yieldFor  = 3 * time.Second
-	rateEvery = 250 * time.Millisecond
+	rateEvery     = 250 * time.Millisecond
 	// stillAfter is how much longer than its floor a path must go without an answer to be out of service.
 	stillAfter = 200 * time.Millisecond
 	// usualOverhead is how much of a latency beyond the network's is believed to be work, and not a queue, without proof.
@@ -24,17 +24,17 @@ const (
 	futileFactor = 4
 	// hasteFutileFor is how long a window then keeps to its usual target, whatever its clients' timeouts.
 	hasteFutileFor = 5 * time.Second
-	// A raised floor is put to the test every drainEvery, for drainPeriods, unless that would leave it fewer than periodsBetweenDrains: see testFloor.
+	// A raised floor is put to the test every drainEvery, for drainPeriods, unless that would leave it fewer than periodsBetweenDrains: see ProbeFloor.
 	drainEvery, drainPeriods, periodsBetweenDrains = 5 * time.Second, 3, 6
 )
 
-// window is how many commands a path may have under way. It is as large as it can be
+// Window is how many commands a path may have under way. It is as large as it can be
 // without a standing queue in the cluster, so that what the gateway admits is answered
 // quickly, and the rest waits here, where it can still be dropped or refused with certainty.
 //
 // It goes by the shortest latency of each period. A pause delays some answers, but
 // only a standing queue delays them all.
-type window struct {
+type Window struct {
 	target time.Duration // of that queue
 	size   float64       // zero for no limit but the ceiling
 	spare  bool          // it could still shrink
@@ -65,31 +65,59 @@ type window struct {
 	rate     float64 // answers a second, smoothed
 }
 
-// observe takes in the answers to so many commands. Their latency is zero if it is not known.
-func (w *window) observe(commands int, latency, now time.Duration) {
+// NewWindow gives one that aims at a standing queue of the target's length.
+func NewWindow(target time.Duration) Window { return Window{target: target} }
+
+// Floor is the latency without a queue, or zero if that is not known.
+func (w *Window) Floor() time.Duration { return w.floor }
+
+// Rate is the answers a second.
+func (w *Window) Rate() float64 { return w.rate }
+
+// CanShrink reports that the window is larger than its least.
+func (w *Window) CanShrink() bool { return w.spare }
+
+// Queueing reports that the cluster has had a standing queue for some periods.
+func (w *Window) Queueing() bool { return w.delayed >= periodsInVain }
+
+// MovedAt is when the path last had an answer, or nothing to wait for.
+func (w *Window) MovedAt() time.Duration { return w.moved }
+
+// SetSize overrules the window until its next period ends.
+func (w *Window) SetSize(commands int) { w.size = float64(commands) }
+
+// SetNetworkFloor tells what the network alone adds to a write.
+func (w *Window) SetNetworkFloor(floor time.Duration) { w.network = floor }
+
+// SetHaste lowers the target by a part of it: see [Timeouts.Haste].
+func (w *Window) SetHaste(haste float64) { w.haste = haste }
+
+// Observe takes in the answers to so many commands. Their latency is zero if it is not known.
+func (w *Window) Observe(commands int, latency, now time.Duration) {
 	w.answered, w.moved = w.answered+commands, now
 	if latency > 0 && (w.shortest == 0 || latency < w.shortest) {
 		w.shortest = latency
 	}
 }
 
-// ceiling is what is answered in a second. It bounds what is sent to a leader that has just died.
-func (w *window) ceiling() int { return min(max(int(w.rate), maxQueued), windowReads) }
+// Ceiling is what is answered in a second. It bounds what is sent to a leader that has just died.
+func (w *Window) Ceiling() int { return min(max(int(w.rate), leastCeiling), mostCeiling) }
 
-func (w *window) limit() int {
+// Limit is how many commands may be under way now.
+func (w *Window) Limit() int {
 	if w.size == 0 {
-		return w.ceiling()
+		return w.Ceiling()
 	}
 	if w.draining > 0 {
-		return min(int(w.size), w.ceiling()) / futileFactor
+		return min(int(w.size), w.Ceiling()) / futileFactor
 	}
-	return min(int(w.size), w.ceiling())
+	return min(int(w.size), w.Ceiling())
 }
 
-// tick keeps the window from going under least, which is too little to be the cause of a queue.
+// Tick keeps the window from going under least, which is too little to be the cause of a queue.
 // If the latency stays high even so, it is the way that has become longer, unless the
 // gateway's other path is pressing on it.
-func (w *window) tick(underWay, least int, otherPresses bool, now time.Duration) {
+func (w *Window) Tick(underWay, least int, otherPresses bool, now time.Duration) {
 	if w.peak = max(w.peak, underWay); underWay == 0 {
 		w.moved = now
 	}
@@ -111,7 +139,7 @@ func (w *window) tick(underWay, least int, otherPresses bool, now time.Duration)
 }
 
 // adjust ends a period.
-func (w *window) adjust(least int, otherPresses bool, now time.Duration) {
+func (w *Window) adjust(least int, otherPresses bool, now time.Duration) {
 	if w.delayed++; w.shortest <= w.floor+w.target/2 {
 		w.delayed = 0
 	}
@@ -132,7 +160,7 @@ func (w *window) adjust(least int, otherPresses bool, now time.Duration) {
 	w.spare = w.size > float64(least)
 }
 
-func (w *window) findFloor() {
+func (w *Window) findFloor() {
 	if w.lowest == 0 || w.shortest < w.lowest {
 		w.lowest, w.overhead = w.shortest, min(w.overhead, w.shortest-w.network)
 	}
@@ -142,19 +170,19 @@ func (w *window) findFloor() {
 }
 
 // raiseFloor accepts the present latency, and leaves the window room to add so much to it.
-func (w *window) raiseFloor(room time.Duration) {
+func (w *Window) raiseFloor(room time.Duration) {
 	w.lowest = w.shortest - w.target + room
 	w.floor, w.overhead = w.lowest, w.lowest-w.network
 }
 
 // resize goes half of the way to the size that would meet the target. The latency shows
 // a change only a period later, so a window that went all the way would swing for ever.
-func (w *window) resize(least int, now time.Duration) {
+func (w *Window) resize(least int, now time.Duration) {
 	target := float64(w.target)
 	if now >= w.hasteFutileUntil {
 		target *= 1 - w.haste
 	}
-	size, factor := w.limit(), math.Sqrt((float64(w.floor)+target)/float64(w.shortest))
+	size, factor := w.Limit(), math.Sqrt((float64(w.floor)+target)/float64(w.shortest))
 	if factor < 1 {
 		size = min(size, w.peak)
 	}
@@ -165,7 +193,7 @@ func (w *window) resize(least int, now time.Duration) {
 
 // undoShrinking is for a delay that is not this window's doing: the way has become longer, or other
 // gateways keep a longer queue than this one aims at. Shrinking further would only starve its own clients.
-func (w *window) undoShrinking(now time.Duration) {
+func (w *Window) undoShrinking(now time.Duration) {
 	w.size, w.hasteFutileUntil = float64(w.shrunkFrom), now+hasteFutileFor
 	// A small excess gets no room, or the floors of different gateways would push each other up.
 	if excess := w.shortest - w.floor - w.target; excess > 0 {
@@ -173,11 +201,11 @@ func (w *window) undoShrinking(now time.Duration) {
 	}
 }
 
-// testFloor drains a full window now and then, if its floor was raised. Otherwise, when the cause of the delay fades slowly,
+// ProbeFloor drains a full window now and then, if its floor was raised. Otherwise, when the cause of the delay fades slowly,
 // the window fills the difference with a queue and never sees a lower latency. All gateways drain together, since they share that queue.
-func (w *window) testFloor(clusterTime time.Duration) {
+func (w *Window) ProbeFloor(clusterTime time.Duration) {
 	round := clusterTime / drainEvery
-	if round != w.drainRound && w.adjusted >= periodsBetweenDrains && w.overhead > usualOverhead && w.peak >= w.limit()*3/4 {
+	if round != w.drainRound && w.adjusted >= periodsBetweenDrains && w.overhead > usualOverhead && w.peak >= w.Limit()*3/4 {
 		w.draining, w.adjusted, w.shrunkFrom = drainPeriods, 0, 0
 	}
 	w.drainRound = round
@@ -185,8 +213,8 @@ func (w *window) testFloor(clusterTime time.Duration) {
 
 // measureRate leaves outages out. They say nothing of what the path carries, and a rate
 // that fell meanwhile would make the window smallest just when it has a backlog to carry.
-func (w *window) measureRate(now time.Duration) {
-	if w.still(now) {
+func (w *Window) measureRate(now time.Duration) {
+	if w.Still(now) {
 		w.answered, w.rateAt = 0, now
 	} else if passed := w.moved - w.rateAt; passed >= rateEvery {
 		w.rate += (float64(w.answered)/passed.Seconds() - w.rate) / 2
@@ -194,26 +222,8 @@ func (w *window) measureRate(now time.Duration) {
 	}
 }
 
-// still reports a path that has stopped answering.
-func (w *window) still(now time.Duration) bool { return now-w.moved > w.floor+stillAfter }
+// Still reports a path that has stopped answering.
+func (w *Window) Still(now time.Duration) bool { return now-w.moved > w.floor+stillAfter }
 
-// forgetFloor is for when the shortest latency may have changed.
-func (w *window) forgetFloor() { w.floor, w.lowest, w.shortest = 0, 0, 0 }
-
-func (s *stream) tickWindow() {
-	s.window.tick(s.queued(), s.relay.limits.leastWindow, s.relay.readGate.presses(), s.relay.now)
-}
-
-// tickWindow has reads make way for writes, but not so far that they starve. A link that is shared
-// evenly between connections would give them half, so it is not left to their lower target alone.
-func (s *reads) tickWindow() {
-	least := max(s.relay.limits.leastWindow, s.relay.stream.commands/4)
-	w, writes, now := &s.window, s.relay.writeGate, s.relay.now
-	if w.tick(s.queued(), least, writes.presses(), now); writes.presses() && writes.controller.Standing(now) {
-		if now < s.yieldUntil {
-			w.size = float64(least)
-		} else if w.delayed >= periodsInVain {
-			s.yieldUntil = now + yieldFor
-		}
-	}
-}
+// ForgetFloor is for when the shortest latency may have changed.
+func (w *Window) ForgetFloor() { w.floor, w.lowest, w.shortest = 0, 0, 0 }
