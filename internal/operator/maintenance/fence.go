@@ -1,0 +1,95 @@
+package maintenance
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"strings"
+
+	"holdout/internal/cluster"
+	"holdout/internal/format"
+	"holdout/internal/voting"
+)
+
+// fence says what the old voters could still do, if only the told processes shun them.
+//
+// They are called fenced only if that holds whichever one disk goes back afterwards. And a host
+// that is empty, or may be on an old disk now, may have forgotten a change that let them do without it.
+func (r *Recovery) fence(told map[cluster.Process]*cluster.Cluster, verb string) string {
+	last := lastKnown(r.traces(r.founder))
+	voters := last.Voters.Sites | last.Outgoing.Sites
+	if voters == 0 {
+		return "No survivor knows who the last voters were, so they CANNOT BE FENCED.\n" +
+			"Whatever they acknowledge will be lost too. Make sure that they are off."
+	}
+	var loose, unsure, frail voting.HostSet
+	for h := range last.Electors().All() {
+		if voter := r.layout.VoterAt(h); told[voter] == nil {
+			loose |= voting.Hosts(h)
+		} else if !r.remembers(voter) {
+			unsure |= voting.Hosts(h)
+		}
+	}
+	for h := range (last.Electors() &^ loose).All() {
+		// Voters of release 1.0.0 do not fear a fence. Nor do any that hear all sites, as they may if the founder alone was told.
+		heedless := r.layout.Format < format.Second || r.layout.VoterAt(h) == r.founder && !r.anotherLogIn(told)
+		if last.CouldRevive(loose|unsure, h) || heedless && last.CouldGoOn(loose|unsure|voting.Hosts(h)) {
+			frail |= voting.Hosts(h)
+		}
+	}
+	gateways := slices.DeleteFunc(r.gateways(), func(gateway cluster.Process) bool { return told[gateway] != nil })
+	who := fmt.Sprintf("The last voters that any survivor knows of (%s)", strings.Join(r.places(voters), ", "))
+	switch {
+	case last.CouldGoOn(loose):
+	case last.CouldGoOn(loose | unsure):
+		return fmt.Sprintf("%s MAY NOT BE FENCED: that rests on %s, whose disks may be empty or old.\n"+
+			"They may have gone on without those, and whatever they acknowledge will be lost too. Make sure that they are off.",
+			who, strings.Join(r.places(unsure), ", "))
+	case frail != 0:
+		return fmt.Sprintf("%s MAY NOT STAY FENCED: they are a quorum again if one of %s is, or goes, back on an old disk.\n"+
+			"Whatever they acknowledge then will be lost too. Make sure that they are off.",
+			who, strings.Join(r.places(frail), ", "))
+	default:
+		return fmt.Sprintf("%s %s fenced: they are no quorum without the witnesses and sites that answer,\n"+
+			"even if one of those goes back to an old disk. Switch them off all the same.", who, verb)
+	}
+	text := fmt.Sprintf("%s CANNOT BE FENCED: %s are out of reach, and a quorum by themselves.\n", who, strings.Join(r.places(loose), ", "))
+	if len(gateways) == 0 {
+		text += fmt.Sprintf("Every gateway that a survivor knows of (%s) answers, and will shun them.\n", entriesOf(r.gateways()))
+	} else {
+		text += fmt.Sprintf("If they run, they can take writes through the gateway at %s until they hear from a recovered site.\n", entriesOf(gateways))
+	}
+	// A quorum can change the layout, so no survey can rule this out.
+	return text + "They can serve any gateway that was added without a survivor hearing of it.\n" +
+		"Whatever they acknowledge will be lost too. Make sure that they are off."
+}
+
+func (r *Recovery) anotherLogIn(told map[cluster.Process]*cluster.Cluster) bool {
+	return slices.ContainsFunc(r.layout.Logs(), func(log cluster.Process) bool { return log != r.founder && told[log] != nil })
+}
+
+// remembers reports whether a log or a witness is known to have all that it ever agreed to.
+func (s *survivors) remembers(voter cluster.Process) bool {
+	if w, ok := s.witnesses[voter]; ok {
+		return !w.Voting.Suspect && w.Voting.Bulletin.Voters.Sites != 0
+	}
+	status, ok := s.statuses[voter]
+	return ok && !status.Voting.Suspect && s.logs[voter].Bulletin.Voters.Sites != 0
+}
+
+func (r *Recovery) places(hosts voting.HostSet) (names []string) {
+	for h := range hosts.All() {
+		names = append(names, cmp.Or(r.layout.VoterAt(h).Place(), fmt.Sprint("host ", h)))
+	}
+	return names
+}
+
+func entriesOf(gateways []cluster.Process) string {
+	var entries []string
+	for _, gateway := range gateways {
+		if !slices.Contains(entries, gateway.Place()) {
+			entries = append(entries, gateway.Place())
+		}
+	}
+	return strings.Join(entries, ", ")
+}
