@@ -137,7 +137,7 @@ One entry for each bug that was found after release 1.0.0: how it showed, its ca
 | the operator's commands | |
 |---|---|
 | [hold-outlives-a-recovery](bug-hold-outlives-a-recovery.md) | after a recovery some holds never expired |
-| [fenced-voters-revive](bug-fenced-voters-revive.md) | an old disk made fenced voters a quorum again; **open**, with no fix possible, where that disk's host was the whole fence |
+| [fenced-voters-revive](bug-fenced-voters-revive.md) | an old disk made fenced voters a quorum again |
 | [founder-copy](bug-founder-copy.md) | a copy of the founder's disk could found an era twice |
 | [recovery-with-stores-ahead](bug-recovery-with-stores-ahead.md) | intact stores were given up with their log, or out of reach |
 | [torn-recovery](bug-torn-recovery.md) | a recovery from stores that crashed apart left transfers half applied |
@@ -153,6 +153,7 @@ One entry for each bug that was found after release 1.0.0: how it showed, its ca
 | [leaderless-backup](bug-leaderless-backup.md) | a stale or empty backup was called complete |
 | [recover-denies-loss](bug-recover-denies-loss.md) | `recover` denied a loss that witnesses knew of |
 | [recover-beside-a-leader](bug-recover-beside-a-leader.md) | `recover` went ahead in a healthy cluster |
+| [recovery-without-a-fence](bug-recovery-without-a-fence.md) | `recover` only warned of voters that it could not fence, and both sides paid; **open** for some scripts |
 | [recover-names-wrong-time](bug-recover-names-wrong-time.md) | after clocks had been corrected, `recover` named a time that was later than the writes that it gave up |
 | [recover-overlooks-survivors](bug-recover-overlooks-survivors.md) | one silent log, a hung disk or an old cluster file made `recover` pass over intact stores |
 | [safe-to-stop-stops-writes](bug-safe-to-stop-stops-writes.md) | `safe-to-stop` said yes, and writes stopped |

@@ -47,8 +47,8 @@ The old voters serve after a recovery only if one of these holds, and in format 
 3. **The last site was the founder, and goes back; one witness was told, and no other site; and all sites then answer.** That is a restart of the last site in which every host but one witness is there, and no one host may hold up all the others.
 4. **Several disks go back,** and then the same argument holds for them together.
 
-The only other way out is to refuse such a recovery. But an operator asks for one just when the others cannot be reached, and has to type a phrase after reading that they may not stay fenced.
-`TestAnOldDiskOfTheOnlyHostThatKnewOfARecovery` shows the second case, as an expected failure.
+The only other way out is to refuse such a recovery. Release 1.1.0 only warned, since an operator asks for one just when the others cannot be reached. [The command now refuses](bug-recovery-without-a-fence.md).
+`TestAnOldDiskOfTheOnlyWitnessLooksLikeARestart` shows why the voting rules cannot close the second case.
 
 ## The attempt to break it
 

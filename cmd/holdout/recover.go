@@ -1,9 +1,13 @@
 package main
 
 import (
+	"errors"
 	"fmt"
+	"io"
+	"os"
 
 	"github.com/spf13/cobra"
+	"golang.org/x/sys/unix"
 
 	"holdout/internal/operator/maintenance"
 )
@@ -11,6 +15,7 @@ import (
 func recoverCommand() *cobra.Command {
 	var target targetFlags
 	var choice maintenance.Choice
+	var destroyed []string
 	var dryRun, abandon bool
 	cmd := &cobra.Command{
 		Use:   "recover",
@@ -21,6 +26,9 @@ lost and whether the old voters can be fenced, and then asks. There is no --yes.
 
 Start every process that is left before you run it. The old voters can come back
 afterwards, but only to be refilled: what they hold is moved aside.
+
+If the old voters cannot be fenced, they could take writes beside the recovered cluster.
+The command then refuses, until --destroyed names each place that could bring them back.
 
 If a site's log is empty, old or damaged and its stores are whole, it goes on from the stores.
 
@@ -43,8 +51,16 @@ to finish, or with --abandon to go back, which it allows only if no log has the 
 			if err != nil {
 				return err
 			}
-			if _, err := fmt.Fprintln(cmd.OutOrStdout(), recovery.Warning()); err != nil || dryRun {
+			if _, err := fmt.Fprintln(cmd.OutOrStdout(), recovery.Warning()); err != nil {
 				return err
+			}
+			refusal := recovery.RefuseIfUnfenced(destroyed, !dryRun && !isTerminal(cmd.InOrStdin()))
+			if dryRun && errors.Is(refusal, maintenance.ErrUnfenced) {
+				_, err := fmt.Fprintf(cmd.OutOrStdout(), "\nBefore you go on: %v.\n", refusal)
+				return err
+			}
+			if refusal != nil || dryRun {
+				return refusal
 			}
 			if err := askToType(cmd, recovery.Phrase()); err != nil {
 				return err
@@ -58,11 +74,22 @@ to finish, or with --abandon to go back, which it allows only if no log has the 
 	}
 	target.register(cmd)
 	cmd.Flags().StringVar(&choice.Site, "from", "", "the site to go on from (default: the one that is furthest along)")
+	cmd.Flags().StringSliceVar(&destroyed, "destroyed", nil, "the `places` that will never run again on their old disks, if the old voters cannot be fenced")
 	cmd.Flags().Bool("accept-torn", false, "")
 	_ = cmd.Flags().MarkDeprecated("accept-torn", "and does nothing: a recovery never leaves a write half applied")
 	cmd.Flags().BoolVar(&dryRun, "dry-run", false, "only show what would happen")
 	cmd.Flags().BoolVar(&abandon, "abandon", false, "give up a recovery that was interrupted before it began")
 	cmd.MarkFlagsMutuallyExclusive("abandon", "dry-run")
 	cmd.MarkFlagsMutuallyExclusive("abandon", "from")
+	cmd.MarkFlagsMutuallyExclusive("abandon", "destroyed")
 	return cmd
+}
+
+func isTerminal(in io.Reader) bool {
+	file, ok := in.(*os.File)
+	if !ok {
+		return false
+	}
+	_, err := unix.IoctlGetWinsize(int(file.Fd()), unix.TIOCGWINSZ)
+	return err == nil
 }

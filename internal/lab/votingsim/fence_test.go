@@ -3,14 +3,15 @@ package votingsim
 import (
 	"testing"
 
-	"holdout/internal/lab/known"
 	"holdout/internal/lab/votingsim/prose"
 )
 
-// A forced recovery has told the last witness, which is as good as dead to the old era from then on.
-// Its return on a disk from before is just what a restart would be, after which writes must resume.
-func TestAnOldDiskOfTheOnlyHostThatKnewOfARecovery(t *testing.T) {
+// The only witness's return on an old disk is just what a restart would be, after which writes must resume.
+// So that witness alone cannot fence the last site, and `holdout recover` refuses to rely on it.
+func TestAnOldDiskOfTheOnlyWitnessLooksLikeARestart(t *testing.T) {
 	err := must(ParseStory(`The cluster is down to chi and nyc. The disk of nyc is backed up.
-		Nyc dies. 2 s pass. Nyc returns on the backup. For 10 s, nothing is answered.`)).Tell(&prose.Path{}, Options{})
-	known.Bug(t, "fenced-voters-revive", "nothing is answered", err)
+		Nyc dies. 2 s pass. Nyc returns on the backup. Writes resume as promised.`)).Tell(&prose.Path{}, Options{})
+	if err != nil {
+		t.Error(err)
+	}
 }

@@ -11,49 +11,67 @@ import (
 	"holdout/internal/voting"
 )
 
+// A fenceCheck says whether the last voters can still be a quorum, if only some processes shun them.
+type fenceCheck struct {
+	last   voting.Bulletin // the last voting set that any survivor knows of
+	voters voting.HostSet  // its sites; none if no survivor knows
+	loose  voting.HostSet  // its hosts that are not told of the recovery
+	unsure voting.HostSet  // those that are told, but may have forgotten a change that let the voters do without them
+	frail  voting.HostSet  // those that would make the voters a quorum again by going back to an old disk
+}
+
+// mayGoOn reports whether the voters may be a quorum now, with no further fault.
+func (f fenceCheck) mayGoOn() bool { return f.voters == 0 || f.last.CouldGoOn(f.loose|f.unsure) }
+
+// holds reports whether they are no quorum, whichever one disk goes back afterwards.
+func (f fenceCheck) holds() bool { return !f.mayGoOn() && f.frail == 0 }
+
+// checkFence takes it that the told processes shun the old voters, and that the destroyed hosts never run again.
+func (r *Recovery) checkFence(told map[cluster.Process]*cluster.Cluster, destroyed voting.HostSet) fenceCheck {
+	last := lastKnown(r.traces(r.founder)).Bulletin
+	f := fenceCheck{last: last, voters: last.Voters.Sites | last.Outgoing.Sites}
+	hosts := last.Electors() &^ destroyed
+	for h := range hosts.All() {
+		if voter := r.layout.VoterAt(h); told[voter] == nil {
+			f.loose |= voting.Hosts(h)
+		} else if !r.remembers(voter) {
+			f.unsure |= voting.Hosts(h)
+		}
+	}
+	for h := range (hosts &^ f.loose).All() {
+		// Voters of release 1.0.0 do not fear a fence. Nor do any that hear all sites, as they may if the founder alone was told.
+		heedless := r.layout.Format < format.Second || r.layout.VoterAt(h) == r.founder && !r.anotherLogIn(told)
+		if last.CouldRevive(f.loose|f.unsure, h) || heedless && last.CouldGoOn(f.loose|f.unsure|voting.Hosts(h)) {
+			f.frail |= voting.Hosts(h)
+		}
+	}
+	return f
+}
+
 // fence says what the old voters could still do, if only the told processes shun them.
-//
-// They are called fenced only if that holds whichever one disk goes back afterwards. And a host
-// that is empty, or may be on an old disk now, may have forgotten a change that let them do without it.
 func (r *Recovery) fence(told map[cluster.Process]*cluster.Cluster, verb string) string {
-	last := lastKnown(r.traces(r.founder))
-	voters := last.Voters.Sites | last.Outgoing.Sites
-	if voters == 0 {
+	f := r.checkFence(told, 0)
+	if f.voters == 0 {
 		return "No survivor knows who the last voters were, so they CANNOT BE FENCED.\n" +
 			"Whatever they acknowledge will be lost too. Make sure that they are off."
 	}
-	var loose, unsure, frail voting.HostSet
-	for h := range last.Electors().All() {
-		if voter := r.layout.VoterAt(h); told[voter] == nil {
-			loose |= voting.Hosts(h)
-		} else if !r.remembers(voter) {
-			unsure |= voting.Hosts(h)
-		}
-	}
-	for h := range (last.Electors() &^ loose).All() {
-		// Voters of release 1.0.0 do not fear a fence. Nor do any that hear all sites, as they may if the founder alone was told.
-		heedless := r.layout.Format < format.Second || r.layout.VoterAt(h) == r.founder && !r.anotherLogIn(told)
-		if last.CouldRevive(loose|unsure, h) || heedless && last.CouldGoOn(loose|unsure|voting.Hosts(h)) {
-			frail |= voting.Hosts(h)
-		}
-	}
 	gateways := slices.DeleteFunc(r.gateways(), func(gateway cluster.Process) bool { return told[gateway] != nil })
-	who := fmt.Sprintf("The last voters that any survivor knows of (%s)", strings.Join(r.places(voters), ", "))
+	who := fmt.Sprintf("The last voters that any survivor knows of (%s)", strings.Join(r.places(f.voters), ", "))
 	switch {
-	case last.CouldGoOn(loose):
-	case last.CouldGoOn(loose | unsure):
+	case f.last.CouldGoOn(f.loose):
+	case f.mayGoOn():
 		return fmt.Sprintf("%s MAY NOT BE FENCED: that rests on %s, whose disks may be empty or old.\n"+
 			"They may have gone on without those, and whatever they acknowledge will be lost too. Make sure that they are off.",
-			who, strings.Join(r.places(unsure), ", "))
-	case frail != 0:
+			who, strings.Join(r.places(f.unsure), ", "))
+	case f.frail != 0:
 		return fmt.Sprintf("%s MAY NOT STAY FENCED: they are a quorum again if one of %s is, or goes, back on an old disk.\n"+
 			"Whatever they acknowledge then will be lost too. Make sure that they are off.",
-			who, strings.Join(r.places(frail), ", "))
+			who, strings.Join(r.places(f.frail), ", "))
 	default:
 		return fmt.Sprintf("%s %s fenced: they are no quorum without the witnesses and sites that answer,\n"+
 			"even if one of those goes back to an old disk. Switch them off all the same.", who, verb)
 	}
-	text := fmt.Sprintf("%s CANNOT BE FENCED: %s are out of reach, and a quorum by themselves.\n", who, strings.Join(r.places(loose), ", "))
+	text := fmt.Sprintf("%s CANNOT BE FENCED: %s are out of reach, and a quorum by themselves.\n", who, strings.Join(r.places(f.loose), ", "))
 	if len(gateways) == 0 {
 		text += fmt.Sprintf("Every gateway that a survivor knows of (%s) answers, and will shun them.\n", entriesOf(r.gateways()))
 	} else {

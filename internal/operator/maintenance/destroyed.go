@@ -1,0 +1,59 @@
+package maintenance
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+
+	"holdout/internal/cluster"
+	"holdout/internal/voting"
+)
+
+// ErrUnfenced marks the refusal of a recovery after which two histories could both take writes.
+var ErrUnfenced = errors.New("the old voters are not safely fenced, so the same money could be paid on both sides")
+
+// RefuseIfUnfenced must pass before Force. It fails unless the old voters are fenced, or the operator has
+// named as destroyed each place that could bring them back. scripted says that no person will type the phrase.
+func (r *Recovery) RefuseIfUnfenced(destroyed []string, scripted bool) error {
+	for _, name := range destroyed {
+		if !slices.Contains(r.layout.Places(), name) {
+			return fmt.Errorf("--destroyed names %q, but the places are %v", name, r.layout.Places())
+		}
+	}
+	needed := r.places(r.mustBeDestroyed())
+	unnamed := slices.DeleteFunc(slices.Clone(needed), func(name string) bool { return slices.Contains(destroyed, name) })
+	if len(unnamed) == 0 || scripted && len(destroyed) == 0 && r.excusesOldScript() {
+		return nil
+	}
+	return fmt.Errorf("%w. Nothing was changed. Start the log or witness of %s. If you cannot, make sure that each never runs again on its old disks, and add `--destroyed %s`",
+		ErrUnfenced, strings.Join(unnamed, ", "), strings.Join(needed, ","))
+}
+
+// excusesOldScript lets a script that follows the documents of release 1.1.0 go on with only a warning.
+// The news of the recovery must then outlast the loss of the founder and of any one more disk.
+// This is a known issue: see journal/bug-recovery-without-a-fence.md.
+func (r *Recovery) excusesOldScript() bool {
+	const founderAndTwoOthers = 3
+	return len(r.logs)+len(r.witnesses) >= founderAndTwoOthers
+}
+
+// mustBeDestroyed lists the hosts that do not answer, and with which the old voters could be a quorum again.
+func (r *Recovery) mustBeDestroyed() (hosts voting.HostSet) {
+	f := r.checkFence(r.up, 0)
+	if f.holds() {
+		return 0
+	}
+	for _, site := range r.layout.Sites {
+		// Voters that may have gone on may also have taken back any other site.
+		if r.up[cluster.LogAt(site.Name)] == nil && (f.mayGoOn() || f.voters.Has(site.Host)) {
+			hosts |= voting.Hosts(site.Host)
+		}
+	}
+	// An old voter that answers could still go back to an old disk, and lead with the witnesses that were not told.
+	others := f.voters &^ f.loose &^ voting.Hosts(r.layout.HostOf(r.founder.Place()))
+	if rest := r.checkFence(r.up, hosts); others != 0 && !rest.holds() {
+		hosts |= rest.loose & r.layout.Voting().Witnesses
+	}
+	return hosts
+}

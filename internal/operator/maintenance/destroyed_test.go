@@ -1,0 +1,67 @@
+package maintenance
+
+import (
+	"errors"
+	"strings"
+	"testing"
+
+	"holdout/internal/lab/known"
+	"holdout/internal/voting"
+)
+
+// planAfterLoss plans to go on from sea. Every survivor knows the last voting set, and the lost places do not answer.
+func planAfterLoss(t *testing.T, sites, witnesses, lost string) *Recovery {
+	f := newFakeCluster(t)
+	hosts := func(names string) (set voting.HostSet) {
+		for name := range strings.FieldsSeq(names) {
+			set |= voting.Hosts(f.Cluster.HostOf(name))
+		}
+		return set
+	}
+	last := voting.Seat(hosts(sites), hosts(witnesses))
+	for _, p := range f.Cluster.Processes() {
+		f.change(p, func(fake *fakeProcess) {
+			fake.remains.Bulletin.Voters, fake.bulletin.Voters, fake.down = last, last, strings.Contains(lost, p.Place())
+		})
+	}
+	return f.plan(t, "sea")
+}
+
+func TestARecoveryIsRefusedUnlessTheVotersAreFencedOrDestroyed(t *testing.T) {
+	for name, c := range map[string]struct{ sites, witnesses, lost, needed string }{
+		"two witnesses fence the last site":       {"ash", "den nyc", "ash", ""},
+		"the fence rests on one witness's disk":   {"ash", "nyc", "ash chi den", "ash"},
+		"the lost sites are a quorum":             {"ash chi sea", "den nyc", "ash chi", "ash,chi"},
+		"the last site may have taken back chi":   {"ash", "nyc", "ash chi nyc", "ash,chi"},
+		"the fence rests on the last site's disk": {"ash", "nyc", "chi den nyc", "nyc"},
+		"the last site is itself the founder":     {"sea", "nyc", "ash chi den", ""},
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := planAfterLoss(t, c.sites, c.witnesses, c.lost)
+			needed := strings.FieldsFunc(c.needed, func(r rune) bool { return r == ',' })
+			if err := r.RefuseIfUnfenced(needed, false); err != nil {
+				t.Errorf("with %v destroyed: %v", needed, err)
+			}
+			for n := range needed {
+				wantError(t, r.RefuseIfUnfenced(needed[:n], false), "`--destroyed "+c.needed+"`")
+			}
+			wantError(t, r.RefuseIfUnfenced(append(needed, "hsa"), false), `names "hsa"`)
+		})
+	}
+}
+
+// If nyc went back to a snapshot, ash would take that for a restart, and lead again.
+func TestAnOldDiskOfTheOnlyHostThatKnewOfARecovery(t *testing.T) {
+	r := planAfterLoss(t, "ash", "nyc", "ash chi den")
+	wantError(t, r.RefuseIfUnfenced(nil, true), "`--destroyed ash`")
+}
+
+func TestAScriptMustNameTheVotersThatCannotBeFenced(t *testing.T) {
+	r := planAfterLoss(t, "ash chi sea", "den nyc", "ash chi")
+	wantError(t, r.RefuseIfUnfenced([]string{"ash"}, true), "`--destroyed ash,chi`")
+	var seen error
+	if r.RefuseIfUnfenced(nil, true) == nil {
+		seen = errors.New("it goes ahead")
+	}
+	known.Bug(t, "recovery-without-a-fence", "goes ahead", seen)
+}
