@@ -30,7 +30,7 @@
 //	getting a partition     survey, mover, sources, pull, delivery, patch, progress
 //	giving one              supply, fallback, sift, wreck, stream, milestones, throttle
 //	backups and the scrub   stroll, stride, export, restore, compare
-//	a forced recovery       orphan, remains, lineage, checkpoint, redo, rewind
+//	a forced recovery       orphan, remains, lineage, audit, checkpoint, redo, rewind
 //	the disk                pebble, blocks, pace, pending, fault, patrol, intact, tables
 //	telling others          status, room
 //

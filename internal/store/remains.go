@@ -23,10 +23,8 @@ import (
 const (
 	// Survey changes nothing.
 	Survey adminrpc.Operation[struct{}, Remains] = "remains"
-	// Audit sums up the engine.HoldBalance of some partitions. It changes nothing.
-	Audit adminrpc.Operation[Share, []Excess] = "audit"
 	// Align answers once the share is on the disk. It changes no data before the era begins.
-	Align adminrpc.Operation[Alignment, struct{}] = "align"
+	Align adminrpc.BulkOperation[Alignment, struct{}] = "align"
 )
 
 // alignmentFile is an Alignment that waits for its era.
@@ -67,7 +65,7 @@ type Excess struct {
 
 func (s *Server) handleRecovery(mux *http.ServeMux) {
 	Survey.Handle(mux, func(context.Context, struct{}) (Remains, error) { return s.remains() })
-	Audit.Handle(mux, s.audit)
+	s.handleAudits(mux)
 	Align.Handle(mux, func(ctx context.Context, a Alignment) (struct{}, error) { return struct{}{}, s.align(ctx, a) })
 }
 
@@ -107,34 +105,6 @@ func (s *Server) remains() (Remains, error) {
 		past[i].Through.Format = layout.Format
 	}
 	return Remains{v.moment(layout.Format), partitions, max(floor.Index, v.holdings.highestSince(partitions)), past, layout.EncodeLayout(), layout.RestoredFrom, v.lineage()}, nil
-}
-
-func (s *Server) audit(ctx context.Context, share Share) (excesses []Excess, err error) {
-	v, err := s.intact(share)
-	if err != nil {
-		return nil, err
-	}
-	defer v.close()
-	sums := map[string]int64{}
-	for p := range share.Partitions.All() {
-		for _, records := range []span{accountSpan(p), idSpan(p)} {
-			err := v.walk(records, func(path []byte, r record) bool {
-				if account, amount := engine.HoldBalance(keyOfPath(path), r.value); amount != 0 {
-					sums[string(account)] += amount
-				}
-				return ctx.Err() == nil
-			})
-			if err := errors.Join(err, ctx.Err(), v.replica.closing.Err()); err != nil {
-				return nil, err
-			}
-		}
-	}
-	for account, amount := range sums {
-		if amount != 0 {
-			excesses = append(excesses, Excess{[]byte(account), amount})
-		}
-	}
-	return excesses, nil
 }
 
 // align leaves the window's later entries in memory, so they go when the server closes for the era.

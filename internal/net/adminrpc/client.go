@@ -50,6 +50,9 @@ func (c *Client) Do(ctx context.Context, p cluster.Process, method, path string,
 // ErrRefused marks the error of a process that was reached, and said no.
 var ErrRefused = errors.New("refused")
 
+// ErrUnknownOperation marks the refusal of a process whose release lacks the operation.
+var ErrUnknownOperation = errors.New("unknown operation")
+
 type refusal struct {
 	by  cluster.Process
 	why string
@@ -98,7 +101,11 @@ func (c *Client) checkAnswer(p cluster.Process, response *http.Response) error {
 	if response.StatusCode == http.StatusUnauthorized || response.StatusCode == http.StatusForbidden {
 		return fmt.Errorf("%w by %s: %s", ErrDenied, p, bytes.TrimSpace(reason))
 	}
-	return refusal{p, string(bytes.TrimSpace(reason))}
+	refused := refusal{p, string(bytes.TrimSpace(reason))}
+	if response.StatusCode == http.StatusNotFound || response.StatusCode == http.StatusMethodNotAllowed {
+		return fmt.Errorf("%w (%w)", refused, ErrUnknownOperation)
+	}
+	return refused
 }
 
 // Get decodes the JSON at a path into answer.
@@ -107,11 +114,16 @@ func (c *Client) Get(ctx context.Context, p cluster.Process, path string, answer
 	if err != nil {
 		return err
 	}
-	return readJSON(body, answer)
+	return readJSON(body, maxBodyBytes, answer)
 }
 
 // readJSON also closes the body.
-func readJSON(body io.ReadCloser, answer any) error {
+func readJSON(body io.ReadCloser, limit int64, answer any) error {
 	defer body.Close()
-	return json.NewDecoder(io.LimitReader(body, maxBodyBytes)).Decode(answer)
+	limited := &io.LimitedReader{R: body, N: limit}
+	err := json.NewDecoder(limited).Decode(answer)
+	if err != nil && limited.N == 0 {
+		return fmt.Errorf("the answer is longer than %d MiB", limit>>20)
+	}
+	return err
 }

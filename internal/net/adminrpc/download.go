@@ -26,7 +26,7 @@ const (
 
 // Handle makes send answer the operation. Closing its writer, from any goroutine, fails a write that is stuck.
 func (op Download[Request]) Handle(mux *http.ServeMux, send func(context.Context, Request, io.WriteCloser) error) {
-	handle(mux, string(op), func(w http.ResponseWriter, r *http.Request, request Request) {
+	handle(mux, string(op), maxBodyBytes, func(w http.ResponseWriter, r *http.Request, request Request) {
 		w.Header().Set("Content-Type", "application/octet-stream")
 		w.Header().Set("Trailer", failureTrailer)
 		to := &sender{to: w}

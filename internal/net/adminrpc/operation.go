@@ -15,17 +15,32 @@ import (
 	"holdout/internal/cluster"
 )
 
-const maxBodyBytes = 4 << 20
+const (
+	maxBodyBytes = 4 << 20
+	maxBulkBytes = 1 << 30
+)
 
 // Operation names one thing that an operator can have a process do.
 type Operation[Request, Response any] string
+
+// BulkOperation is an Operation whose request or answer may have up to maxBulkBytes.
+type BulkOperation[Request, Response any] string
 
 func pathOf(name string) string { return "/operations/" + name }
 
 // Handle makes do answer the operation. Its error reaches the operator as it is,
 // so it should say what to do next.
 func (op Operation[Request, Response]) Handle(mux *http.ServeMux, do func(context.Context, Request) (Response, error)) {
-	handle(mux, string(op), func(w http.ResponseWriter, r *http.Request, request Request) {
+	handleJSON(mux, string(op), maxBodyBytes, do)
+}
+
+// Handle is like Operation.Handle.
+func (op BulkOperation[Request, Response]) Handle(mux *http.ServeMux, do func(context.Context, Request) (Response, error)) {
+	handleJSON(mux, string(op), maxBulkBytes, do)
+}
+
+func handleJSON[Request, Response any](mux *http.ServeMux, name string, limit int64, do func(context.Context, Request) (Response, error)) {
+	handle(mux, name, limit, func(w http.ResponseWriter, r *http.Request, request Request) {
 		response, err := do(r.Context(), request)
 		if err != nil {
 			http.Error(w, err.Error(), http.StatusConflict)
@@ -35,10 +50,10 @@ func (op Operation[Request, Response]) Handle(mux *http.ServeMux, do func(contex
 	})
 }
 
-func handle[Request any](mux *http.ServeMux, name string, answer func(http.ResponseWriter, *http.Request, Request)) {
+func handle[Request any](mux *http.ServeMux, name string, limit int64, answer func(http.ResponseWriter, *http.Request, Request)) {
 	mux.HandleFunc("POST "+pathOf(name), func(w http.ResponseWriter, r *http.Request) {
 		var request Request
-		decoder := json.NewDecoder(http.MaxBytesReader(w, r.Body, maxBodyBytes))
+		decoder := json.NewDecoder(http.MaxBytesReader(w, r.Body, limit))
 		decoder.DisallowUnknownFields()
 		if err := decoder.Decode(&request); err != nil {
 			http.Error(w, err.Error(), http.StatusBadRequest)
@@ -50,10 +65,19 @@ func handle[Request any](mux *http.ServeMux, name string, answer func(http.Respo
 
 // Call has one process do the operation, and waits for as long as ctx allows.
 func (op Operation[Request, Response]) Call(ctx context.Context, c *Client, p cluster.Process, request Request) (Response, error) {
+	return call[Response](ctx, c, p, string(op), maxBodyBytes, request)
+}
+
+// Call is like Operation.Call.
+func (op BulkOperation[Request, Response]) Call(ctx context.Context, c *Client, p cluster.Process, request Request) (Response, error) {
+	return call[Response](ctx, c, p, string(op), maxBulkBytes, request)
+}
+
+func call[Response any](ctx context.Context, c *Client, p cluster.Process, name string, limit int64, request any) (Response, error) {
 	var response Response
-	answer, err := c.post(ctx, p, string(op), request)
+	answer, err := c.post(ctx, p, name, request)
 	if err == nil {
-		err = readJSON(answer.Body, &response)
+		err = readJSON(answer.Body, limit, &response)
 	}
 	return response, err
 }

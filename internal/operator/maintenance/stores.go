@@ -12,6 +12,7 @@ import (
 	"holdout/internal/cluster"
 	"holdout/internal/lognode/copies"
 	"holdout/internal/net/adminrpc"
+	"holdout/internal/operator/holdaudit"
 	"holdout/internal/storage/backupfile"
 	"holdout/internal/store"
 	"holdout/internal/voting"
@@ -163,25 +164,10 @@ func (s *survivors) provenOneHistory(c *wholeCopy) bool {
 }
 
 // audit finds the accounts that do not have as much held as their open holds add up to.
-func (r *Recovery) audit(ctx context.Context, c *wholeCopy) error {
-	const partitionsPerCall = 8 // an answer has room for some 80,000 accounts
-	c.excesses = map[string]int64{}
-	for p, share := range c.shares {
-		for some := range slices.Chunk(slices.Collect(share.Partitions.All()), partitionsPerCall) {
-			part := store.Share{At: share.At}
-			for _, partition := range some {
-				part.Partitions.Add(partition)
-			}
-			excesses, err := store.Audit.Call(ctx, r.client, p, part)
-			if err != nil {
-				return fmt.Errorf("but %s could not be read: %w", p, err)
-			}
-			for _, e := range excesses {
-				c.excesses[string(e.Account)] += e.Amount
-			}
-		}
+func (r *Recovery) audit(ctx context.Context, c *wholeCopy) (err error) {
+	if c.excesses, err = holdaudit.Excesses(ctx, r.client, c.shares); err != nil {
+		return fmt.Errorf("but %w", err)
 	}
-	maps.DeleteFunc(c.excesses, func(_ string, amount int64) bool { return amount == 0 })
 	return nil
 }
 
@@ -200,7 +186,7 @@ func (r *Recovery) chooseStores(ctx context.Context, o Choice) error {
 		switch err := r.settle(ctx, c); {
 		case err != nil && !c.ledUpTo && (!settled || better(c.common)):
 			refusal = errors.Join(refusal, fmt.Errorf("the stores of %s have every partition, and more than any log to go on from: %w. "+
-				"Empty none of them; if they stand at one position, `holdout backup FOLDER --leaderless --from %[1]s` saves them", c.site, err))
+				"Empty none of them; if they have the same writes, `holdout backup FOLDER --leaderless --from %[1]s` saves them", c.site, err))
 		case c.ledUpTo && log == "" && !r.outdoes(c.end, cluster.LogAt(c.site)): // that log has as much, once they are in touch
 		case err == nil && refusal == nil:
 			if better(c.end) { // how far they had flushed, by which they are sorted, does not tell

@@ -1,0 +1,89 @@
+// Package holdaudit compares accounts with their open holds, across stores that stand at different positions.
+// A forced recovery and a leaderless backup need that, since a hold's expiry may lie between two such stores.
+package holdaudit
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
+
+	"holdout/internal/cluster"
+	"holdout/internal/net/adminrpc"
+	"holdout/internal/store"
+	"holdout/internal/store/holdsums"
+)
+
+const (
+	// passBytes bounds what all stores together list at a time. For each such pass they read all their accounts and holds.
+	passBytes = 128 << 20
+	// storesAtOnce bounds the number of answers in memory.
+	storesAtOnce = 4
+)
+
+// Excesses returns, for each account that disagrees, how much more it has held than its open holds add up to.
+// Its memory grows with the number of those accounts, and not with the number of holds.
+func Excesses(ctx context.Context, client *adminrpc.Client, shares map[cluster.Process]store.Share) (holdsums.Totals, error) {
+	request := store.HoldsRequest{Salt: holdsums.Salt(rand.Uint64())}
+	sums := holdsums.NewTable(request.Salt)
+	if err := gather(ctx, client, shares, store.SumHolds, request, sums.Merge); errors.Is(err, adminrpc.ErrUnknownOperation) {
+		return listAll(ctx, client, shares)
+	} else if err != nil {
+		return nil, err
+	}
+	excesses := holdsums.Totals{}
+	for request.Buckets = range sums.Unbalanced(passBytes) {
+		if err := gather(ctx, client, shares, store.ListHolds, request, excesses.Merge); err != nil {
+			return nil, err
+		}
+	}
+	return excesses, nil
+}
+
+// gather asks each store about its share, and merges the answers one at a time.
+func gather(ctx context.Context, client *adminrpc.Client, shares map[cluster.Process]store.Share,
+	op adminrpc.BulkOperation[store.HoldsRequest, []byte], request store.HoldsRequest, merge func([]byte) error) error {
+	asking, ctx := errgroup.WithContext(ctx)
+	asking.SetLimit(storesAtOnce)
+	var merging sync.Mutex
+	for p, share := range shares {
+		own := request
+		own.Share = share
+		asking.Go(func() error {
+			answer, err := op.Call(ctx, client, p, own)
+			if err != nil {
+				return errUnread(p, err)
+			}
+			merging.Lock()
+			defer merging.Unlock()
+			return merge(answer)
+		})
+	}
+	return asking.Wait()
+}
+
+// listAll is for stores of release 1.1.0, which can only list every account. Its memory grows with the number of holds.
+func listAll(ctx context.Context, client *adminrpc.Client, shares map[cluster.Process]store.Share) (holdsums.Totals, error) {
+	excesses := holdsums.Totals{}
+	for p, share := range shares {
+		for partition := range share.Partitions.All() {
+			part := store.Share{At: share.At}
+			part.Partitions.Add(partition)
+			listed, err := store.Audit.Call(ctx, client, p, part)
+			if err != nil {
+				return nil, errUnread(p, err)
+			}
+			for _, e := range listed {
+				excesses.Add(e.Account, e.Amount)
+			}
+		}
+	}
+	return excesses, nil
+}
+
+func errUnread(p cluster.Process, why error) error {
+	return fmt.Errorf("%s could not be read: %w", p, why)
+}
