@@ -8,6 +8,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"holdout/internal/operator/backup"
+	"holdout/internal/operator/reshape"
 	"holdout/internal/storage/backupfile"
 )
 
@@ -26,6 +27,9 @@ was acknowledged before it began. It is not encrypted.`,
 			client, err := target.client()
 			if err != nil {
 				return err
+			}
+			if options.Leaderless { // there may be no log to tell the layout
+				client = client.For(reshape.StoresLayout(cmd.Context(), client))
 			}
 			options.Dir, options.BytesPerSecond, options.Log = args[0], int64(rate)<<20, cmd.OutOrStdout()
 			b, err := backup.Take(cmd.Context(), client, options)

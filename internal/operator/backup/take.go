@@ -60,6 +60,9 @@ type taking struct {
 // Take returns once the backup is on the disk, synced. Every record has been
 // checked on its way there. After a failure the folder has no manifest.
 func Take(ctx context.Context, client *adminrpc.Client, o Options) (*backupfile.Backup, error) {
+	if err := backupfile.CheckPath(o.Dir); err != nil {
+		return nil, err
+	}
 	dir, err := datadir.Lock(o.Dir)
 	if err != nil {
 		return nil, err
@@ -147,8 +150,10 @@ func (t *taking) fetch(ctx context.Context, name cluster.Process, p cluster.Part
 		return err
 	}
 	defer file.Close()
+	restated := t.source.restated(pace.reader(ctx, body), name, p)
+	defer restated.Close()
 	var tally engine.Tally
-	found, err := backupfile.Read(io.TeeReader(pace.reader(ctx, body), file), t.backup.HashSecret, p, t.source.at, func(key, value []byte) error {
+	found, err := backupfile.Read(io.TeeReader(restated, file), t.backup.HashSecret, p, t.source.at, func(key, value []byte) error {
 		tally.Count(key, value)
 		return nil
 	})

@@ -113,6 +113,9 @@ func balanced(t *engine.Tally) error {
 
 // Open reads and checks a backup's manifest, and none of its files.
 func Open(dir string) (*Backup, error) {
+	if err := CheckPath(dir); err != nil {
+		return nil, err
+	}
 	path := filepath.Join(dir, manifestName)
 	text, err := os.ReadFile(path)
 	if errors.Is(err, fs.ErrNotExist) {

@@ -1,0 +1,85 @@
+package backup
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"maps"
+	"slices"
+
+	"holdout/internal/cluster"
+	"holdout/internal/engine"
+	"holdout/internal/operator/holdaudit"
+	"holdout/internal/storage/backupfile"
+	"holdout/internal/store"
+	"holdout/internal/voting"
+)
+
+// pinApart pins stores that stand at different positions, with no log to bring them to one.
+//
+// If no write lies between them, each is read where it stands, and restated as of the furthest position, just
+// as a forced recovery would join them. Otherwise they must all still reach back to the one that is least far.
+func (s *source) pinApart(ctx context.Context) error {
+	stores, err := callShares(ctx, s, store.Survey, func(cluster.Process) struct{} { return struct{}{} })
+	if err != nil {
+		return err
+	}
+	sorted := slices.SortedFunc(maps.Values(stores), func(a, b store.Remains) int { return cmp.Compare(a.At.Index, b.At.Index) })
+	behind, ahead := sorted[0], sorted[len(sorted)-1]
+	joinable, shares := true, map[cluster.Process]store.Share{}
+	for name, r := range stores {
+		if r.Origin != ahead.Origin {
+			return errors.New("they were restored from different backups")
+		}
+		joinable = joinable && r.At.Writes == ahead.At.Writes && store.ProvesOneHistory(stores, r.At, ahead.At)
+		shares[name] = store.Share{At: r.At.Index, Partitions: s.shares[name]}
+	}
+	if !joinable {
+		if err := s.pinAt(ctx, behind.At.Index); err != nil {
+			return fmt.Errorf("they may have different writes, and cannot go back to index %d in memory; `holdout recover --dry-run` shows whether their disks can: %w", behind.At.Index, err)
+		}
+		return nil
+	}
+	excesses, err := holdaudit.Excesses(ctx, s.client, shares) // before the pins, which could lapse meanwhile
+	if err != nil {
+		return err
+	}
+	if err := s.pinEach(ctx, func(name cluster.Process) voting.Index { return shares[name].At }); err != nil {
+		return err
+	}
+	for name, r := range stores {
+		if s.pinned[name] != r.At {
+			return fmt.Errorf("%s has changed since it was looked at", name)
+		}
+	}
+	s.at, s.excesses = ahead.At, excesses
+	return nil
+}
+
+// restated turns the file that a store exports into one as of the backup's position. It leaves out what has
+// lapsed by then, and makes each account agree with its open holds. Closing the reader ends the work.
+func (s *source) restated(exported io.Reader, name cluster.Process, p cluster.Partition) io.ReadCloser {
+	if s.pinned[name] == s.at && len(s.excesses) == 0 {
+		return io.NopCloser(exported)
+	}
+	reader, writer := io.Pipe()
+	go func() {
+		file := backupfile.NewWriter(writer, p, s.at)
+		_, err := backupfile.Read(exported, s.client.Cluster.HashSecret, p, s.pinned[name], func(key, value []byte) error {
+			if excess, ok := s.excesses[string(key)]; ok {
+				value = engine.Rebalanced(key, value, excess)
+			}
+			if !engine.Lasting(key, value, s.at.Time, s.at.Uptime) {
+				return nil
+			}
+			return file.Add(key, value)
+		})
+		if err == nil {
+			err = file.Finish()
+		}
+		writer.CloseWithError(err)
+	}()
+	return reader
+}
