@@ -71,7 +71,7 @@ func (s *source) restated(exported io.Reader, name cluster.Process, p cluster.Pa
 			if excess, ok := s.excesses[string(key)]; ok {
 				value = engine.Rebalanced(key, value, excess)
 			}
-			if !engine.Lasting(key, value, s.at.Time, s.at.Uptime) {
+			if !engine.Lasting(key, value, s.at.Times) {
 				return nil
 			}
 			return file.Add(key, value)
