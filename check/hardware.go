@@ -180,7 +180,7 @@ func damagedLast(s *Story) {
 		s.abandon("the log has only %d segments", len(segments))
 	}
 	text, _ := os.ReadFile(segments[0])
-	text[530] ^= 1
+	text[4096+18] ^= 1 // in the first record after the header
 	os.WriteFile(segments[0], text, 0o600)
 	s.fault("start chi/log")
 	s.lastText = "one bit changed in the oldest segment of the last log"

@@ -114,7 +114,7 @@ func (s *Stage) flip(p cluster.Process) error {
 
 // firstRecordByte lies in the first record after a segment's header. A byte drawn at
 // random would often be padding, which nothing reads.
-const firstRecordByte = 512 + 20
+const firstRecordByte = 4096 + 20
 
 // failing makes a disk give errors. Its process must stop, and say why.
 func failing(state disks.State, errno error) damage {

@@ -14,13 +14,14 @@ import (
 
 // tail is the segment being written.
 type tail struct {
-	file   vfs.File
-	number segmentNumber
-	salt   uint64
-	end    int64           // where the next record goes
-	empty  bool            // nothing follows the header yet
-	buffer []byte          // reused between records
-	page   [pageBytes]byte // likewise, between receipts
+	file    vfs.File
+	number  segmentNumber
+	salt    uint64
+	end     int64            // where the next record goes
+	retired bool             // it must not be written, so the next record begins another segment
+	empty   bool             // nothing follows the header yet
+	buffer  []byte           // reused between records
+	block   [blockBytes]byte // likewise, between receipts
 }
 
 // Append makes the writes durable, in order and each whole or not at all. They
@@ -43,7 +44,7 @@ func (l *Log) Append(writes []voting.Write) error {
 // nextGroup counts the leading writes that fit in limitBytes, but at least one,
 // and estimates the size of their record.
 func nextGroup(writes []voting.Write, limitBytes int64) (n int, bytes int64) {
-	bytes = 2 * sectorBytes // the state, and the receipt
+	bytes = sectorBytes // the state
 	for n, w := range writes {
 		with := bytes + entryOverheadBytes
 		for _, e := range w.Entries {
@@ -63,7 +64,7 @@ func (l *Log) appendGroup(writes []voting.Write, bytes int64) error {
 	}
 	state := writes[len(writes)-1].State
 	changes := l.plan(writes)
-	if !l.tail.empty && l.tail.end+bytes > l.files.segmentBytes {
+	if l.tail.retired || !l.tail.empty && l.tail.end+roundUp(bytes, blockBytes)+blockBytes > l.tailLimit(state) { // with its receipt
 		if err := l.rotate(l.keeper.takeSpare()); err != nil {
 			return err
 		}
@@ -75,12 +76,12 @@ func (l *Log) appendGroup(writes []voting.Write, bytes int64) error {
 	if _, err := voting.DecodeState(told.Append(nil)); err != nil {
 		panic(fmt.Sprintf("wal: state %+v would not read back: %v", told, err))
 	}
-	record := slices.Grow(t.buffer[:0], int(bytes)+pageBytes)[:prefixBytes]
-	record = codec.AppendUint(appendState(record, told), len(writes))
+	record := slices.Grow(t.buffer[:0], int(bytes)+blockBytes)[:prefixBytes]
+	record = codec.AppendUint(appendState(record, told), len(writes)+paddingChanges)
 	for n, w := range writes {
 		record = appendChange(record, spot{segment: t.number, offset: uint32(t.end)}, &changes[n], w.Entries)
 	}
-	if err := t.write(record); err != nil {
+	if err := t.write(appendPadding(record, changes[len(changes)-1].last())); err != nil {
 		return err
 	}
 	l.keeper.wantSpare(2*t.end - l.files.segmentBytes/2) // from a quarter of the tail on, and whole at three
@@ -92,8 +93,15 @@ func (l *Log) appendGroup(writes []voting.Write, bytes int64) error {
 		l.cache.apply(c, writes[n].Entries)
 	}
 	l.state, l.anchored = &state, len(state.Lineage) > 0
-	l.segments[len(l.segments)-1].bytes = t.end
+	l.segments[len(l.segments)-1] = extent{number: t.number, bytes: t.end}
 	return nil
+}
+
+// tailLimit is the size at which a segment ends. The first record of a segment repeats the whole
+// lineage, so if that could fill a segment, every record would begin another.
+func (l *Log) tailLimit(state voting.State) int64 {
+	const spanBytes = 32 // about the most that one term of a lineage takes
+	return max(l.files.segmentBytes, 2*spanBytes*int64(len(state.Lineage)))
 }
 
 // plan finds the position that each write follows. Recording it lets recovery
@@ -146,8 +154,8 @@ func (l *Log) positionAfter(pending []voting.Write, i voting.Index) voting.Posit
 func (t *tail) write(record []byte) error {
 	finishRecord(record, t.salt, t.end)
 	end := t.end + int64(len(record))
-	// Filling the last page spares the kernel from reading it first.
-	record = append(record, make([]byte, roundUp(end, pageBytes)-end)...)
+	// Filling the last block spares the kernel from reading it first.
+	record = append(record, make([]byte, roundUp(end, blockBytes)-end)...)
 	if cap(record) <= maxSegmentBytes {
 		t.buffer = record
 	}
@@ -163,11 +171,10 @@ func (t *tail) write(record []byte) error {
 
 // leaveReceipt shows that the last record was synced, by beginning the next. It is
 // not synced itself, so it costs no trip to the disk: it outlives the process, and
-// the machine once the kernel has written it back. The next record replaces it.
+// the machine once the kernel has written it back. It has a block to itself, which the next record takes over.
 func (t *tail) leaveReceipt() error {
-	receipt := t.page[:roundUp(t.end+prefixBytes, pageBytes)-t.end]
-	sealReceipt(receipt, t.salt, t.end)
-	_, err := t.file.WriteAt(receipt, t.end)
+	sealReceipt(t.block[:], t.salt, t.end)
+	_, err := t.file.WriteAt(t.block[:], t.end)
 	return err
 }
 
@@ -177,7 +184,7 @@ func (l *Log) rotate(spare string) error {
 	l.mu.RLock()
 	h := header{number: old.number + 1, prevEnd: old.end, last: l.index.last(), state: l.state}
 	l.mu.RUnlock()
-	if h.state != nil { // a header must fit its sector: see scanHeader
+	if h.state != nil { // a header must fit its block: see scanHeader
 		h.state = new(*h.state)
 		h.state.Lineage = h.state.Lineage.Since(h.state.Applied)
 	}
@@ -207,6 +214,6 @@ func (l *Log) begin(h header, spare string) error {
 	l.tail = &tail{file: file, number: h.number, salt: h.salt, end: roundUp(int64(len(record)), sectorBytes), empty: true}
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	l.segments, l.anchored = append(l.segments, extent{h.number, l.tail.end}), false
+	l.segments, l.anchored = append(l.segments, extent{number: h.number, bytes: l.tail.end, empty: true}), false
 	return nil
 }

@@ -90,12 +90,12 @@ func TestLostDataIsRefused(t *testing.T) {
 	tail := segments[len(segments)-1].number
 	for name, damage := range map[string]func(vfs.FS){
 		"a missing segment":     func(fs vfs.FS) { fs.Remove(fs.PathJoin(testDir, segmentNumber(2).fileName())) },
-		"a segment cut short":   func(fs vfs.FS) { writeSegment(t, fs, 2, readSegment(t, fs, 2)[:3*sectorBytes]) },
+		"a segment cut short":   func(fs vfs.FS) { writeSegment(t, fs, 2, readSegment(t, fs, 2)[:firstRecord+2*sectorBytes]) },
 		"a segment overwritten": func(fs vfs.FS) { writeSegment(t, fs, 2, readSegment(t, fs, 1)) },
 		"an empty tail":         func(fs vfs.FS) { writeSegment(t, fs, tail, nil) },
 		"a hole in the tail": func(fs vfs.FS) {
 			b := readSegment(t, fs, tail)
-			clear(b[sectorBytes:pageBytes])
+			clear(b[firstRecord:][:blockBytes])
 			writeSegment(t, fs, tail, b)
 		},
 	} {
@@ -125,7 +125,7 @@ func TestALostVoteAtTheEndOfASegmentIsNeverTakenBack(t *testing.T) {
 	}
 
 	b := readSegment(t, killed, 2)
-	b[sectorBytes+prefixBytes] ^= 1
+	b[firstRecord+prefixBytes] ^= 1
 	if writeSegment(t, killed, 2, b); !openDamaged(t, killed, w) {
 		t.Fatal("the log opened without its last vote")
 	}
@@ -139,7 +139,7 @@ func TestATearInAnyOrderOfSectorsIsDropped(t *testing.T) {
 	// A client's value that holds a record of this very segment must not pass for one.
 	forged := single(2, 6*sectorBytes)
 	for at := 0; at < 6*sectorBytes; at += prefixBytes + 1 {
-		copy(forged.Entries[0].Data[at:], readSegment(t, disk, 1)[sectorBytes:][:prefixBytes])
+		copy(forged.Entries[0].Data[at:], readSegment(t, disk, 1)[firstRecord:][:prefixBytes])
 	}
 	mustAppend(t, l, forged)
 	sectors := (l.tail.end - start) / sectorBytes
@@ -182,7 +182,7 @@ func TestDamageFoundByAReadPoisonsTheLog(t *testing.T) {
 	disk, _, _ := written(t)
 	l := mustOpen(t, small(disk))
 	b := readSegment(t, disk, 1)
-	b[sectorBytes+300] ^= 1
+	b[firstRecord+300] ^= 1
 	writeSegment(t, disk, 1, b)
 	if _, err := l.Entries(1, 5, math.MaxUint64); !errors.Is(err, ErrDamaged) {
 		t.Fatalf("the read gave %v", err)
@@ -199,10 +199,10 @@ func FuzzOpen(f *testing.F) {
 	segment := readSegment(f, disk, 1)
 	head, _ := payloadAt(segment, headerSalt, 0)
 	h, _ := decodeHeader(head)
-	group, _ := payloadAt(segment, h.salt, sectorBytes)
+	group, _ := payloadAt(segment, h.salt, firstRecord)
 	f.Add(head, group, []byte{})
 	f.Add([]byte("\rholdout log 7"), group, []byte{})
-	f.Add(head, group[:20], segment[:2*sectorBytes])
+	f.Add(head, group[:20], segment[:firstRecord+sectorBytes])
 	f.Fuzz(func(t *testing.T, head, group, loose []byte) {
 		h, ofHeader := decodeHeader(head)
 		b := sealed(nil, head, headerSalt)

@@ -86,6 +86,14 @@ func (f *files) overwrite(name string, b []byte, offset int64) error {
 	return errors.Join(err, file.Close())
 }
 
+func (f *files) syncBeforeReading(s segmentNumber) error {
+	file, err := f.openToWrite(s.fileName())
+	if err != nil {
+		return err
+	}
+	return errors.Join(blockio.SyncBeforeReading(file), file.Close())
+}
+
 func (f *files) rename(from, to string) error {
 	if err := f.fs.Rename(f.path(from), f.path(to)); err != nil {
 		return err

@@ -4,11 +4,13 @@ import (
 	"encoding/binary"
 	"fmt"
 	"hash/crc32"
+	"strings"
 
 	pb "go.etcd.io/raft/v3/raftpb"
 
 	"holdout/internal/codec"
 	"holdout/internal/format"
+	"holdout/internal/storage/blockio"
 	"holdout/internal/voting"
 )
 
@@ -22,6 +24,11 @@ import (
 //
 // The first record's payload is the header, and every other's is a group.
 //
+// Each record is padded so that the next one starts on a block of its own, because a torn write can
+// ruin its whole block. The padding lies inside the record, in forms that every release reads: spaces
+// after the header's magic, and in a group an entry that the group itself drops again.
+// Releases up to 1.1.0 did not pad, so a reader must look for records on every sector.
+//
 // The seal binds a record to its offset and to the segment's random salt. That
 // makes it safe to look for records behind a bad one: neither what a reused
 // file held before, nor a value chosen by a client, can pass for one.
@@ -29,7 +36,7 @@ const (
 	magic       = "holdout log %d" // with the format in which the framing last changed; entries name their own
 	prefixBytes = 16
 	sectorBytes = 512
-	pageBytes   = 4096
+	blockBytes  = blockio.BlockBytes
 	// maxRecordBytes keeps every offset within 32 bits.
 	maxRecordBytes = 1 << 31
 )
@@ -108,8 +115,20 @@ type header struct {
 // headerSalt seals the header, which cannot use the salt that it holds.
 const headerSalt = 0
 
-func (h header) record() []byte {
-	b := codec.AppendBytes(make([]byte, prefixBytes), fmt.Sprintf(magic, format.First))
+// paddingFor is how many bytes to add to a record, so that it ends in the last sector of a block.
+// It leaves half of that sector for the encoding of the padding.
+func paddingFor(record []byte) int {
+	if gap := int(roundUp(int64(len(record)), blockBytes)) - len(record); gap >= sectorBytes {
+		return gap - sectorBytes/2
+	}
+	return 0
+}
+
+func (h header) record() []byte { return h.paddedRecord(paddingFor(h.paddedRecord(0))) }
+
+func (h header) paddedRecord(padding int) []byte {
+	text := fmt.Sprintf(magic, format.First)
+	b := codec.AppendBytes(make([]byte, prefixBytes), text+strings.Repeat(" ", padding))
 	b = codec.AppendUint(b, h.number)
 	b = codec.AppendUint(b, h.salt)
 	b = codec.AppendInt(b, h.prevEnd)
@@ -145,6 +164,14 @@ type change struct {
 	entries []located
 }
 
+// last is the position at which the change leaves the log.
+func (c change) last() voting.Position {
+	if len(c.entries) == 0 {
+		return c.after
+	}
+	return voting.Position{Term: c.entries[len(c.entries)-1].term, Index: c.after.Index + voting.Index(len(c.entries))}
+}
+
 // located is an entry without its content.
 type located struct {
 	term voting.Term
@@ -159,11 +186,30 @@ func appendChange(record []byte, start spot, c *change, entries []*pb.Entry) []b
 	record = codec.AppendUint(record, len(entries))
 	for _, e := range entries {
 		from := len(record)
-		record = codec.AppendUint(record, e.GetTerm())
-		record = append(record, byte(e.GetType()))
-		record = codec.AppendBytes(record, e.GetData())
+		record = appendEntry(record, e.GetTerm(), e.GetType(), e.GetData())
 		c.entries = append(c.entries, located{voting.Term(e.GetTerm()), start.within(record, from, len(record))})
 	}
+	return record
+}
+
+// paddingChanges is the number of changes that appendPadding adds to a group.
+const paddingChanges = 2
+
+// appendPadding ends a group that has left the log at last. It adds an entry of zeros, and drops it again.
+func appendPadding(record []byte, last voting.Position) []byte {
+	follow := func(entries int) {
+		record = codec.AppendUint(voting.AppendPosition(codec.AppendBool(record, false), last), entries)
+	}
+	pad := func(bytes int) {
+		follow(1)
+		record = appendEntry(record, uint64(last.Term), pb.EntryNormal, zeros[:bytes])
+		follow(0)
+	}
+	unpadded := len(record)
+	pad(0) // to measure it, since the two changes may themselves reach into the next block
+	bytes := paddingFor(record)
+	record = record[:unpadded]
+	pad(bytes)
 	return record
 }
 
@@ -181,6 +227,10 @@ func decodeGroup(payload []byte, start spot, changes []change) ([]change, *votin
 		changes = append(changes, c)
 	}
 	return changes, state, r.Finish()
+}
+
+func appendEntry(b []byte, term uint64, kind pb.EntryType, data []byte) []byte {
+	return codec.AppendBytes(append(codec.AppendUint(b, term), byte(kind)), data)
 }
 
 func readEntry(r *codec.Reader) (term uint64, kind pb.EntryType, data []byte) {

@@ -49,6 +49,24 @@ func TestTheLineageOutlastsTrimsAndPowerCuts(t *testing.T) {
 	}
 }
 
+// A start may begin a segment, and the process may be killed before it writes a record there.
+func TestTheLineageOutlastsSegmentsThatStayEmpty(t *testing.T) {
+	disk := vfs.NewCrashableMem()
+	l := mustOpen(t, small(disk))
+	var want voting.Lineage
+	elections(t, l, 1, 20, func(all voting.Lineage) { want = all })
+	for range 2 {
+		if err := l.rotate(freshSpare); err != nil {
+			t.Fatal(err)
+		}
+	}
+	l.Trim(20)
+	l.keeper.stop()
+	if state, _ := mustOpen(t, small(crash(disk, 0, nil))).State(); !slices.Equal(state.Lineage, want) {
+		t.Fatalf("it has %d of its %d terms", len(state.Lineage), len(want))
+	}
+}
+
 // A false span would be evidence against the true history, and an entry without its mark would spread as another leader's.
 func TestDamageLeavesNothingFalseInTheLineage(t *testing.T) {
 	disk := vfs.NewCrashableMem()
@@ -86,5 +104,22 @@ func TestDamageLeavesNothingFalseInTheLineage(t *testing.T) {
 	}
 	if opened < 50 {
 		t.Errorf("it outlived only %d of them", opened)
+	}
+}
+
+func TestALineageLongerThanASegmentIsNotWrittenWithEveryRecord(t *testing.T) {
+	l := mustOpen(t, small(vfs.NewMem()))
+	state, _ := l.State()
+	const terms = 5000
+	for i := range voting.Index(terms) {
+		state.Lineage = append(state.Lineage, voting.Span{Term: voting.Term(i + 1), Mark: 7, First: i + 1, Last: i + 1})
+	}
+	state.Applied = terms
+	mustAppend(t, l, voting.Write{Reset: voting.Position{Term: terms, Index: terms}, State: state})
+	for i := range voting.Index(20) {
+		mustAppend(t, l, voting.Write{Entries: []*pb.Entry{entry(terms, terms+1+i, 10)}, State: state})
+	}
+	if len(l.segments) > 2 {
+		t.Errorf("it has begun %d segments", len(l.segments))
 	}
 }

@@ -5,6 +5,8 @@
 // next is begun. Nothing is changed in place: replacing a suffix, or the whole
 // log, is one more record.
 //
+// Invariant: no 4 KiB block is written while it holds a synced record, not even on opening.
+//
 // Invariant: only the very last record can be torn by a crash. So a bad record
 // with anything valid after it, a record or a segment, was once synced, and is
 // damage. The last record is followed by a receipt once it is synced, so
@@ -57,7 +59,7 @@ func (o Options) segmentBytes() int64 {
 	if o.LogBytes == 0 {
 		return maxSegmentBytes
 	}
-	return roundUp(min(max(o.LogBytes/segmentsPerLog, minSegmentBytes), maxSegmentBytes), pageBytes)
+	return roundUp(min(max(o.LogBytes/segmentsPerLog, minSegmentBytes), maxSegmentBytes), blockBytes)
 }
 
 // Log implements voting.Log. Append and Close belong to one goroutine; any
@@ -86,6 +88,7 @@ var _ voting.Log = (*Log)(nil)
 type extent struct {
 	number segmentNumber
 	bytes  int64
+	empty  bool // it has no record after its header
 }
 
 // Open reads and checks the whole log in dir, which it creates if need be.

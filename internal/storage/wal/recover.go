@@ -22,8 +22,7 @@ type scanned struct {
 	changes  []change
 	latest   *voting.State
 	lineage  voting.Lineage // as far back as this segment tells
-	// Its last whole record, which may be the header.
-	lastStart, lastBytes, end int64
+	end      int64          // of its last whole record, which may be the header
 }
 
 // recover rebuilds the index from the segments, and readies the tail.
@@ -34,6 +33,9 @@ func (l *Log) recover() error {
 	}
 	if len(numbers) == 0 {
 		return l.begin(header{number: 1}, freshSpare)
+	}
+	if err := l.files.syncBeforeReading(numbers[len(numbers)-1]); err != nil {
+		return err
 	}
 	var last scanned
 	var buffers [scanners][]byte
@@ -62,10 +64,7 @@ func (l *Log) recover() error {
 	if l.state != nil && l.index.holds(l.state.Lineage.Unbroken()) { // no entry may lack its mark
 		l.index.trim(l.state.Lineage.Unbroken())
 	}
-	if err := l.resume(last); err != nil || last.damage == nil {
-		return err
-	}
-	return l.rotate(freshSpare) // the end of the log must not depend on a damaged file
+	return l.resume(last)
 }
 
 func (f *files) scan(number segmentNumber, buffer *[]byte) (scanned, error) {
@@ -131,8 +130,11 @@ func scanHeader(number segmentNumber, segment []byte) (scanned, error) {
 		return s, nil
 	}
 	s := scanned{header: header{number: number}, headless: true, endLost: true, damage: damaged(number, "its header is unreadable, or another segment's")}
-	if salt, ok := saltOf(segment, sectorBytes); ok && !whole {
-		s.salt, s.end = salt, sectorBytes
+	for _, firstRecord := range []int64{sectorBytes, blockBytes} { // without padding, and with it
+		if salt, ok := saltOf(segment, firstRecord); ok && !whole {
+			s.salt, s.end = salt, firstRecord
+			break
+		}
 	}
 	return s, nil
 }
@@ -145,8 +147,7 @@ func appliedIn(s *voting.State) voting.Index {
 }
 
 func (s *scanned) endsWith(start int64, payload []byte) {
-	s.lastStart, s.lastBytes = start, prefixBytes+int64(len(payload))
-	s.end = roundUp(s.lastStart+s.lastBytes, sectorBytes)
+	s.end = roundUp(start+prefixBytes+int64(len(payload)), sectorBytes)
 }
 
 // replay adds a segment to the index. A damaged one stays among the segments, though it may
@@ -179,7 +180,7 @@ func (l *Log) replay(s *scanned, prev scanned) error {
 		}
 		x.apply(c)
 	}
-	l.segments = append(l.segments, extent{s.number, s.end})
+	l.segments = append(l.segments, extent{number: s.number, bytes: s.end, empty: len(s.changes) == 0})
 	if s.latest != nil {
 		if l.state != nil {
 			s.lineage = l.state.Lineage.Then(l.state.Applied, s.lineage)
@@ -190,23 +191,22 @@ func (l *Log) replay(s *scanned, prev scanned) error {
 	return nil
 }
 
-// resume makes the last segment the tail. It writes the last record again,
-// because only the kernel may have it: its process was killed before the sync,
-// or the sync failed and the kernel now takes the pages for clean. It also wipes
-// the start of any torn record, so that no later tear can complete that.
+// resume makes the last segment the tail. It begins another if that one is damaged, or if its
+// last record was not padded, and so shares a block with the place of the next.
 func (l *Log) resume(s scanned) error {
-	name := s.number.fileName()
-	again := make([]byte, s.end+sectorBytes-s.lastStart)
-	if err := l.files.readAt(s.number, again[:s.lastBytes], s.lastStart); err != nil {
-		return err
-	}
-	if err := l.files.overwrite(name, again, s.lastStart); err != nil {
-		return err
-	}
-	file, err := l.files.openToWrite(name)
+	file, err := l.files.openToWrite(s.number.fileName())
 	if err != nil {
 		return err
 	}
-	l.tail = &tail{file: file, number: s.number, salt: s.salt, end: s.end, empty: len(s.changes) == 0}
-	return l.tail.leaveReceipt()
+	t := &tail{file: file, number: s.number, salt: s.salt, end: s.end, empty: len(s.changes) == 0}
+	l.tail, t.retired = t, s.damage != nil || s.end%blockBytes != 0
+	if t.retired {
+		err = l.rotate(freshSpare)
+	} else if err = t.leaveReceipt(); err == nil {
+		err = file.SyncData() // the receipt wipes the start of any torn record, so that no later tear can complete that
+	}
+	if err != nil {
+		return errors.Join(err, l.tail.file.Close())
+	}
+	return nil
 }

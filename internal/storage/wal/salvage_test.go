@@ -156,7 +156,7 @@ func TestADamagedSealGivesNoSalt(t *testing.T) {
 	disk, w, l := applied(t)
 	b := readSegment(t, disk, l.tail.number)
 	b[prefixBytes] ^= 1
-	b[sectorBytes+8] ^= 1
+	b[firstRecord+8] ^= 1
 	if writeSegment(t, disk, l.tail.number, b); !openDamaged(t, disk, w) {
 		t.Fatal("the log opened")
 	}
@@ -166,7 +166,7 @@ func TestAReadThatFindsAnAppliedEntryDamagedStopsNothing(t *testing.T) {
 	for what, damage := range map[string]func(vfs.FS){
 		"a flipped bit": func(fs vfs.FS) {
 			b := readSegment(t, fs, 1)
-			b[sectorBytes+300] ^= 1
+			b[firstRecord+300] ^= 1
 			writeSegment(t, fs, 1, b)
 		},
 		"a missing file": func(fs vfs.FS) { fs.Remove(fs.PathJoin(testDir, segmentNumber(1).fileName())) },
@@ -190,7 +190,7 @@ func TestAReadThatFindsAnAppliedEntryDamagedStopsNothing(t *testing.T) {
 
 func TestDamageThatWasOutlivedDoesNotAddUp(t *testing.T) {
 	disk, w, l := applied(t)
-	for _, at := range []int{prefixBytes, sectorBytes + prefixBytes} { // the header, and the record that gave its salt
+	for _, at := range []int{prefixBytes, firstRecord + prefixBytes} { // the header, and the record that gave its salt
 		b := readSegment(t, disk, l.tail.number)
 		b[at] ^= 1
 		writeSegment(t, disk, l.tail.number, b)

@@ -1,6 +1,8 @@
 package wal
 
 import (
+	"slices"
+
 	"holdout/internal/storage/datadir"
 	"holdout/internal/voting"
 )
@@ -47,7 +49,8 @@ func (l *Log) Trim(upTo voting.Index) {
 	for len(l.segments) > 1 {
 		oldest := l.segments[0].number
 		last := l.index.lastUpTo(oldest)
-		if last > upTo || len(l.segments) == 2 && !l.anchored && l.state != nil && len(l.state.Lineage) > 0 {
+		restIsEmpty := !slices.ContainsFunc(l.segments[1:len(l.segments)-1], func(s extent) bool { return !s.empty })
+		if last > upTo || restIsEmpty && !l.anchored && l.state != nil && len(l.state.Lineage) > 0 {
 			break
 		}
 		l.index.trim(last)

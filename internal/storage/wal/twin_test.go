@@ -19,6 +19,9 @@ import (
 
 const testDir = "/log"
 
+// firstRecord is where the first record after a header starts.
+const firstRecord = blockBytes
+
 // small gives the smallest segments, and a cache of a few entries.
 func small(fs vfs.FS) Options { return Options{FS: fs, LogBytes: 1, CacheBytes: 6 << 10} }
 
