@@ -116,14 +116,12 @@ func (f *files) size(s segmentNumber) (int64, error) {
 	return info.Size(), nil
 }
 
-func (f *files) readAt(s segmentNumber, b []byte, offset int64) error {
+// readAt puts zeros in place of the blocks that the disk has lost, and lists them: see blockio.ReadAt.
+func (f *files) readAt(s segmentNumber, b []byte, offset int64) (unreadable []int64, err error) {
 	file, err := f.fs.Open(f.path(s.fileName()))
 	if err != nil {
-		return err
+		return nil, err
 	}
-	n, err := file.ReadAt(b, offset)
-	if n == len(b) {
-		err = nil
-	}
-	return errors.Join(err, file.Close())
+	unreadable, err = blockio.ReadAt(file, b, offset)
+	return unreadable, errors.Join(err, file.Close())
 }

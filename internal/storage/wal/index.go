@@ -1,6 +1,7 @@
 package wal
 
 import (
+	"slices"
 	"sort"
 
 	"holdout/internal/voting"
@@ -18,6 +19,12 @@ type spot struct {
 // within is the spot of b[from:to], if b lies at p.
 func (p spot) within(b []byte, from, to int) spot {
 	return spot{p.segment, p.offset + uint32(from), uint32(to - from), checksum(b[from:to])}
+}
+
+// overlaps reports whether p reaches into one of some blocks, whose offsets are in rising order.
+func (p spot) overlaps(blocks []int64) bool {
+	n, _ := slices.BinarySearch(blocks, int64(p.offset-p.offset%blockBytes))
+	return n < len(blocks) && blocks[n] < int64(p.offset+p.bytes)
 }
 
 // index locates the entries that count. Replaced ones stay on disk, unindexed.

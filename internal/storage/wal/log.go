@@ -13,6 +13,9 @@
 // its damage shows too, unless a power cut took the receipt. Only then does damage
 // pass for a tear; the voting core covers that by suspecting every disk at every start.
 //
+// A block that the disk cannot read counts as one with wrong bytes. Any other error of a read is no
+// evidence of damage: it is passed on, and the files stay as they are.
+//
 // Every record repeats the whole state, and names the position that it follows. So damage
 // to entries that were applied costs what a trim would: the log then begins behind it.
 // Any other is ErrDamaged, since to drop it would take back a vote or an acknowledgement.

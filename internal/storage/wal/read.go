@@ -152,11 +152,17 @@ func (l *Log) readCold(lo voting.Index, spots []spot) (entries []*pb.Entry, bad 
 			n++
 		}
 		span := make([]byte, spots[n-1].offset+spots[n-1].bytes-first.offset)
-		err := l.files.readAt(first.segment, span, int64(first.offset))
+		unreadable, err := l.files.readAt(first.segment, span, int64(first.offset))
 		if errors.Is(err, io.EOF) || errors.Is(err, fs.ErrNotExist) {
 			return nil, lo + voting.Index(len(entries)+n-1), damaged(first.segment, "it is missing or cut short")
 		} else if err != nil {
 			return nil, 0, fmt.Errorf("reading the log: %w", err)
+		}
+		for k, p := range slices.Backward(spots[:n]) { // the last, so that one Shed gets past them all
+			if p.overlaps(unreadable) {
+				i := lo + voting.Index(len(entries)+k)
+				return nil, i, damaged(p.segment, "the disk cannot read entry %d, at byte %d", i, p.offset)
+			}
 		}
 		for _, p := range spots[:n] {
 			i := uint64(lo) + uint64(len(entries))

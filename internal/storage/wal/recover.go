@@ -2,6 +2,7 @@ package wal
 
 import (
 	"cmp"
+	"encoding/binary"
 	"errors"
 	"slices"
 	"sync"
@@ -16,13 +17,14 @@ const scanners = 4
 // scanned is what one segment holds, without the entries' content.
 type scanned struct {
 	header
-	headless bool  // of the header, only the number and perhaps the salt are known
-	damage   error // the first that was met
-	endLost  bool  // no whole record follows the last damage
-	changes  []change
-	latest   *voting.State
-	lineage  voting.Lineage // as far back as this segment tells
-	end      int64          // of its last whole record, which may be the header
+	headless  bool  // of the header, only the number and perhaps the salt are known
+	damage    error // the first that was met
+	endLost   bool  // no whole record follows the last damage
+	changes   []change
+	latest    *voting.State
+	lineage   voting.Lineage // as far back as this segment tells
+	end       int64          // of its last whole record, which may be the header
+	alignment int64          // of the records that may follow that one
 }
 
 // recover rebuilds the index from the segments, and readies the tail.
@@ -73,10 +75,31 @@ func (f *files) scan(number segmentNumber, buffer *[]byte) (scanned, error) {
 		return scanned{}, err
 	}
 	*buffer = slices.Grow((*buffer)[:0], int(size))[:size]
-	if err := f.readAt(number, *buffer, 0); err != nil {
+	unreadable, err := f.readAt(number, *buffer, 0)
+	if err != nil {
 		return scanned{}, err
 	}
-	return scanSegment(number, *buffer)
+	s, err := scanSegment(number, *buffer)
+	if err == nil && len(unreadable) > 0 {
+		s.damage = damaged(number, "the disk cannot read %d of its blocks, the first at byte %d", len(unreadable), unreadable[0])
+		s.endLost = s.endLost || s.mayHideRecords(*buffer, unreadable)
+	}
+	return s, err
+}
+
+// mayHideRecords reports whether synced records may lie in the unreadable blocks behind the last whole record.
+// A power cut can leave the blocks of a torn record unreadable. That counts as a tear, like any other,
+// only if every place where a later record or a receipt could start can be read, and has none.
+func (s *scanned) mayHideRecords(segment []byte, unreadable []int64) bool {
+	tornBytes := int64(prefixBytes)
+	if sealedAt(segment, s.salt, s.end) {
+		length := binary.LittleEndian.Uint32(segment[s.end:])
+		if length == 0 {
+			return false // this is the receipt, which the next record would have replaced
+		}
+		tornBytes += int64(length)
+	}
+	return unreadable[len(unreadable)-1]+blockBytes > roundUp(s.end+tornBytes, s.alignment)
 }
 
 // scanSegment reads every whole record. One that is not whole is a tear if none was begun after it.
@@ -148,6 +171,10 @@ func appliedIn(s *voting.State) voting.Index {
 
 func (s *scanned) endsWith(start int64, payload []byte) {
 	s.end = roundUp(start+prefixBytes+int64(len(payload)), sectorBytes)
+	// Behind a record without padding, one block may hold several more.
+	if s.alignment = sectorBytes; start%blockBytes == 0 && s.end%blockBytes == 0 {
+		s.alignment = blockBytes
+	}
 }
 
 // replay adds a segment to the index. A damaged one stays among the segments, though it may
