@@ -29,9 +29,12 @@ func votingConfig(cfg process.Config) voting.Config {
 }
 
 func openLog(cfg process.Config) (*wal.Log, error) {
-	log, err := wal.Open(filepath.Join(cfg.Dir, logFolder), wal.Options{FS: cfg.Disk(), LogBytes: cfg.Layout.Current().Settings.LogBytes})
+	log, err := wal.Open(filepath.Join(cfg.Dir, logFolder), wal.Options{FS: cfg.Disk(), Stamp: cfg.Stamp(), LogBytes: cfg.Layout.Current().Settings.LogBytes})
 	if err != nil {
 		return nil, err
+	}
+	if state, used := log.State(); used && state.Self.Host() != votingConfig(cfg).Host { // release 1.1.0 wrote no stamps
+		return nil, errors.Join(fmt.Errorf("its last segment is another site's: %w", wal.ErrDamaged), log.Close())
 	}
 	// The loss of the oldest segments looks like a trim, but none takes an entry that was not applied.
 	if state, _ := log.State(); state.Applied < log.Base().Index {

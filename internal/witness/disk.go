@@ -8,6 +8,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"holdout/internal/cluster"
+	"holdout/internal/format"
 	"holdout/internal/process"
 	"holdout/internal/storage/datadir"
 	"holdout/internal/voting"
@@ -23,13 +24,42 @@ type disk struct {
 
 func openDisk(c process.Config, fs vfs.FS) (d *disk, err error) {
 	d = new(disk)
-	if d.folder, err = c.OpenFolder(cluster.RoleWitness); err != nil {
+	d.folder, err = c.OpenFolder(cluster.RoleWitness, func(folder *datadir.Folder) (err error) {
+		if d.slots, d.state, d.found, err = openSlots(fs, folder.Path(), c.Stamp()); err != nil {
+			return err
+		}
+		return d.stamp(c, folder.Format())
+	})
+	if err != nil {
+		if d.slots != nil {
+			err = errors.Join(err, d.slots.close())
+		}
 		return nil, err
 	}
-	if d.slots, d.state, d.found, err = openSlots(fs, d.folder.Path()); err != nil {
-		return nil, errors.Join(err, d.folder.Close())
+	if len(d.slots.unreadable) > 0 {
+		c.Logger.Warn("a part of the state could not be read, and was written anew; suspect the disk", "dir", c.Dir, "offsets", d.slots.unreadable)
 	}
 	return d, nil
+}
+
+// stamp rewrites a state that an earlier release has left, with the stamp in both slots.
+//
+// Invariant: this happens before the folder is raised to format.Third, which those releases refuse.
+// So in a folder of that format, a state without a stamp has come from elsewhere.
+func (d *disk) stamp(c process.Config, folderFormat format.Version) error {
+	if !d.found || !d.slots.unstamped {
+		return nil
+	}
+	// A cluster file that is older than this witness does not know its host.
+	if host := hostOf(c); folderFormat >= format.Third || host != 0 && d.state.Self.Host() != host {
+		return errForeignState
+	}
+	for range slotCount {
+		if err := d.slots.save(d.state); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // prepare leaves a state on the disk that the witness may start from.

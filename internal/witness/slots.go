@@ -11,16 +11,19 @@ import (
 
 	"holdout/internal/codec"
 	"holdout/internal/format"
+	"holdout/internal/storage/blockio"
 	"holdout/internal/storage/datadir"
 	"holdout/internal/voting"
 )
 
 const (
 	stateFile = "state"
-	// slotBytes is a page, so that writing one slot cannot tear the other.
-	slotBytes = 4096
+	// slotBytes is a block, so that writing one slot cannot tear the other.
+	slotBytes = blockio.BlockBytes
 	slotCount = 2
 )
+
+var errForeignState = errors.New("the file `" + stateFile + "` is another witness's; put back this one's own, or remove it to start as a replacement disk")
 
 var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 
@@ -29,20 +32,23 @@ var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 // crash in the middle leaves the save before it. At the last site every write
 // of every client waits for this, which is why it is not a rename.
 //
-// Damage to the newer slot looks like a tear, and gives the state before. That
-// is a host on an old disk, which the voting rules withstand.
+// A newer slot that is damaged or unreadable looks like a tear, and gives the state before.
+// That is a host on an old disk, which the voting rules withstand.
 type slots struct {
 	file       vfs.File
-	generation uint64 // of the newer slot. It may wrap, so compare by difference.
+	stamp      uint32  // see process.Config.Stamp
+	unstamped  bool    // a slot was found without one, as release 1.1.0 writes them
+	unreadable []int64 // the offsets of the slots that the disk could not read
+	generation uint64  // of the newer slot. It may wrap, so compare by difference.
 }
 
 // openSlots returns the newest readable state, if there is one.
-func openSlots(fs vfs.FS, dir string) (s *slots, state voting.WitnessState, found bool, err error) {
+func openSlots(fs vfs.FS, dir string, stamp uint32) (s *slots, state voting.WitnessState, found bool, err error) {
 	file, err := fs.OpenReadWrite(fs.PathJoin(dir, stateFile), vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return nil, state, false, err
 	}
-	s = &slots{file: file}
+	s = &slots{file: file, stamp: stamp}
 	if state, found, err = s.load(); err == nil {
 		err = datadir.SyncDirOn(fs, dir)
 	}
@@ -52,32 +58,46 @@ func openSlots(fs vfs.FS, dir string) (s *slots, state voting.WitnessState, foun
 	return s, state, found, nil
 }
 
-// load also writes back what it read. That gives a new file its blocks, and
-// makes sure of a save that a killed process left with the kernel alone.
+// load fills each slot that holds no state with zeros. That gives a new file its blocks, and has
+// the drive replace a bad sector. It never writes a slot that holds one, since a power cut could ruin it.
 func (s *slots) load() (newest voting.WitnessState, found bool, err error) {
-	content := make([]byte, slotCount*slotBytes)
-	if _, err := s.file.ReadAt(content, 0); err != nil && !errors.Is(err, io.EOF) {
+	if err := blockio.SyncBeforeReading(s.file); err != nil {
 		return newest, false, err
 	}
+	content := make([]byte, slotCount*slotBytes)
+	if s.unreadable, err = blockio.ReadAt(s.file, content, 0); err != nil && !errors.Is(err, io.EOF) {
+		return newest, false, err
+	}
+	var vacant []int64
 	for n := range slotCount {
 		slot := content[n*slotBytes:][:slotBytes]
 		if binary.LittleEndian.Uint32(slot) != crc32.Checksum(slot[crc32.Size:], castagnoli) {
+			vacant = append(vacant, int64(n*slotBytes))
 			continue
 		}
-		generation, state, ok := decodeSlot(slot)
+		generation, state, stamp, ok := decodeSlot(slot)
 		if !ok { // it is what was written, so it is neither a tear nor an empty disk
 			return newest, false, fmt.Errorf("the witness's state is whole, but of an %w; run the release that wrote it", format.ErrUnsupported)
 		}
+		if stamp != 0 && stamp != s.stamp {
+			return newest, false, errForeignState
+		}
+		s.unstamped = s.unstamped || stamp == 0
 		if int(generation%slotCount) == n && (!found || int64(generation-s.generation) > 0) {
 			s.generation, newest, found = generation, state, true
 		}
 	}
-	return newest, found, s.write(content, 0)
+	for _, offset := range vacant {
+		if err := s.write(make([]byte, slotBytes), offset); err != nil {
+			return newest, false, err
+		}
+	}
+	return newest, found, nil
 }
 
 func (s *slots) save(state voting.WitnessState) error {
 	s.generation++
-	return s.write(encodeSlot(s.generation, state), int64(s.generation%slotCount*slotBytes))
+	return s.write(encodeSlot(s.generation, state, s.stamp), int64(s.generation%slotCount*slotBytes))
 }
 
 func (s *slots) write(b []byte, offset int64) error {
@@ -93,22 +113,24 @@ func (s *slots) write(b []byte, offset int64) error {
 
 func (s *slots) close() error { return s.file.Close() }
 
-// A slot is a checksum of all the rest, the generation, the state, its released position and zeros.
-// That position stands apart, where release 1.0.0 does not look, so that it need not wait for a format.
-func encodeSlot(generation uint64, state voting.WitnessState) []byte {
+// A slot is a checksum of all the rest, the generation, the state, its released position, the stamp and zeros.
+// The position and the stamp stand where earlier releases do not look, so that they need not wait for a format.
+func encodeSlot(generation uint64, state voting.WitnessState, stamp uint32) []byte {
 	slot, released := make([]byte, slotBytes), state.Bulletin.Released
 	state.Bulletin.Released = voting.Position{}
-	copy(slot[crc32.Size:], voting.AppendPosition(codec.AppendBytes(codec.AppendUint(nil, generation), state.Append(nil)), released))
+	b := codec.AppendBytes(codec.AppendUint(nil, generation), state.Append(nil))
+	copy(slot[crc32.Size:], codec.AppendUint(voting.AppendPosition(b, released), stamp))
 	binary.LittleEndian.PutUint32(slot, crc32.Checksum(slot[crc32.Size:], castagnoli))
 	return slot
 }
 
-func decodeSlot(slot []byte) (generation uint64, state voting.WitnessState, ok bool) {
+func decodeSlot(slot []byte) (generation uint64, state voting.WitnessState, stamp uint32, ok bool) {
 	r := codec.NewReader(slot[crc32.Size:])
 	generation = r.Uint()
 	state, err := voting.DecodeWitnessState(r.Bytes())
 	if released := voting.ReadPosition(r); released != (voting.Position{}) {
 		state.Bulletin.Released = released
 	}
-	return generation, state, err == nil && r.Err() == nil
+	stamp = uint32(r.Uint())
+	return generation, state, stamp, err == nil && r.Err() == nil
 }

@@ -211,7 +211,7 @@ func TestACrashDuringASaveLeavesTheOldStateOrTheNew(t *testing.T) {
 	disk := vfs.NewCrashableMem()
 	var saved, tried voting.WitnessState
 	for life := range 300 {
-		s, state, _, err := openSlots(disk, "/")
+		s, state, _, err := openSlots(disk, "/", 0)
 		if err != nil || state != saved && state != tried {
 			t.Fatalf("life %d found %+v after saving %+v; error %v", life, state, saved, err)
 		}
@@ -260,8 +260,8 @@ func TestEvidenceIsKeptWhereTheFirstReleaseDoesNotLook(t *testing.T) {
 	bare := voting.WitnessState{Self: 1, Term: 2, Marker: voting.Position{Term: 2, Index: 9}}
 	state := bare
 	state.Bulletin.Released = voting.Position{Term: 2, Index: 7}
-	slot := encodeSlot(3, state)
-	if _, got, ok := decodeSlot(slot); !ok || got != state {
+	slot := encodeSlot(3, state, 0)
+	if _, got, _, ok := decodeSlot(slot); !ok || got != state {
 		t.Errorf("it is read back as %+v", got)
 	}
 	r := codec.NewReader(slot[crc32.Size:])

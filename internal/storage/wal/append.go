@@ -199,12 +199,15 @@ func (l *Log) rotate(spare string) error {
 func (l *Log) begin(h header, spare string) error {
 	var salt [8]byte
 	rand.Read(salt[:]) // never fails
-	h.salt = binary.LittleEndian.Uint64(salt[:])
+	h.salt, h.stamp = binary.LittleEndian.Uint64(salt[:]), l.files.stamp
 	record := h.record()
 	if err := l.files.overwrite(spare, record, 0); err != nil {
 		return err
 	}
 	if err := l.files.rename(spare, h.number.fileName()); err != nil {
+		return err
+	}
+	if err := l.files.noteStamped(h.number); err != nil {
 		return err
 	}
 	file, err := l.files.openToWrite(h.number.fileName())

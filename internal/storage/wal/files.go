@@ -41,6 +41,8 @@ type files struct {
 	fs           vfs.FS
 	dir          string
 	segmentBytes int64
+	stamp        uint32
+	stampedFrom  segmentNumber // zero until a segment is known to be stamped
 }
 
 func (f *files) path(name string) string { return f.fs.PathJoin(f.dir, name) }
@@ -56,6 +58,9 @@ func (f *files) prepare() ([]segmentNumber, error) {
 	}
 	var numbers []segmentNumber
 	for _, name := range names {
+		if f.readStampedFrom(name) {
+			continue
+		}
 		if strings.HasSuffix(name, spareSuffix) {
 			if err := f.fs.Remove(f.path(name)); err != nil {
 				return nil, err

@@ -17,7 +17,7 @@ import (
 // A segment is a row of records, each starting on a sector of its own:
 //
 //	record  = length u32, checksum of the payload u32, seal u64, payload
-//	header  = magic, number, salt, end of the segment before, last position, state
+//	header  = magic and stamp, number, salt, end of the segment before, last position, state
 //	group   = state, count, change...
 //	change  = is it a reset, the position it follows, count, entry...
 //	entry   = term, type, data
@@ -34,6 +34,7 @@ import (
 // file held before, nor a value chosen by a client, can pass for one.
 const (
 	magic       = "holdout log %d" // with the format in which the framing last changed; entries name their own
+	stampText   = " of %x"         // follows the magic, where earlier releases do not look
 	prefixBytes = 16
 	sectorBytes = 512
 	blockBytes  = blockio.BlockBytes
@@ -107,6 +108,7 @@ func saltOf(segment []byte, offset int64) (salt uint64, ok bool) {
 type header struct {
 	number  segmentNumber
 	salt    uint64
+	stamp   uint32
 	prevEnd int64
 	last    voting.Position
 	state   *voting.State // nil before the first write
@@ -128,6 +130,9 @@ func (h header) record() []byte { return h.paddedRecord(paddingFor(h.paddedRecor
 
 func (h header) paddedRecord(padding int) []byte {
 	text := fmt.Sprintf(magic, format.First)
+	if h.stamp != 0 {
+		text += fmt.Sprintf(stampText, h.stamp)
+	}
 	b := codec.AppendBytes(make([]byte, prefixBytes), text+strings.Repeat(" ", padding))
 	b = codec.AppendUint(b, h.number)
 	b = codec.AppendUint(b, h.salt)
@@ -143,12 +148,13 @@ func (h header) paddedRecord(padding int) []byte {
 func decodeHeader(payload []byte) (header, error) {
 	r := codec.NewReader(payload)
 	var version format.Version
-	if _, err := fmt.Sscanf(r.Text(), magic, &version); err != nil {
+	var stamp uint32
+	if n, _ := fmt.Sscanf(r.Text(), magic+stampText, &version, &stamp); n == 0 {
 		r.Fail()
 	} else if err := format.Check(version); err != nil {
 		return header{}, err
 	}
-	h := header{number: segmentNumber(r.Uint()), salt: r.Uint(), prevEnd: r.Int(), last: voting.ReadPosition(r)}
+	h := header{stamp: stamp, number: segmentNumber(r.Uint()), salt: r.Uint(), prevEnd: r.Int(), last: voting.ReadPosition(r)}
 	if r.Bool() {
 		h.state = readState(r)
 	}

@@ -49,6 +49,8 @@ type Options struct {
 	LogBytes int64
 	// CacheBytes bounds the recent entries kept in memory.
 	CacheBytes int64
+	// Stamp names the log's owner in each new segment. Unless it is zero, another owner's segment is damage.
+	Stamp uint32
 }
 
 const (
@@ -98,7 +100,7 @@ type extent struct {
 // The caller must keep other processes out of dir.
 func Open(dir string, o Options) (*Log, error) {
 	l := &Log{
-		files: &files{fs: cmp.Or(o.FS, vfs.Default), dir: dir, segmentBytes: o.segmentBytes()},
+		files: &files{fs: cmp.Or(o.FS, vfs.Default), dir: dir, stamp: o.Stamp, segmentBytes: o.segmentBytes()},
 		cache: cache{limitBytes: cmp.Or(o.CacheBytes, defaultCacheBytes)},
 	}
 	if err := l.recover(); err != nil {

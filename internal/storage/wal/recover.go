@@ -80,6 +80,9 @@ func (f *files) scan(number segmentNumber, buffer *[]byte) (scanned, error) {
 		return scanned{}, err
 	}
 	s, err := scanSegment(number, *buffer)
+	if err == nil && !s.headless && f.isForeign(s.header) {
+		return headless(number, "it is another log's"), nil
+	}
 	if err == nil && len(unreadable) > 0 {
 		s.damage = damaged(number, "the disk cannot read %d of its blocks, the first at byte %d", len(unreadable), unreadable[0])
 		s.endLost = s.endLost || s.mayHideRecords(*buffer, unreadable)
@@ -152,7 +155,7 @@ func scanHeader(number segmentNumber, segment []byte) (scanned, error) {
 		s.endsWith(0, payload)
 		return s, nil
 	}
-	s := scanned{header: header{number: number}, headless: true, endLost: true, damage: damaged(number, "its header is unreadable, or another segment's")}
+	s := headless(number, "its header is unreadable, or another segment's")
 	for _, firstRecord := range []int64{sectorBytes, blockBytes} { // without padding, and with it
 		if salt, ok := saltOf(segment, firstRecord); ok && !whole {
 			s.salt, s.end = salt, firstRecord
@@ -160,6 +163,10 @@ func scanHeader(number segmentNumber, segment []byte) (scanned, error) {
 		}
 	}
 	return s, nil
+}
+
+func headless(number segmentNumber, why string) scanned {
+	return scanned{header: header{number: number}, headless: true, endLost: true, damage: damaged(number, "%s", why)}
 }
 
 func appliedIn(s *voting.State) voting.Index {
@@ -218,15 +225,15 @@ func (l *Log) replay(s *scanned, prev scanned) error {
 	return nil
 }
 
-// resume makes the last segment the tail. It begins another if that one is damaged, or if its
-// last record was not padded, and so shares a block with the place of the next.
+// resume makes the last segment the tail. It begins another if that one is damaged, if it may lack
+// a stamp, or if its last record was not padded, and so shares a block with the place of the next.
 func (l *Log) resume(s scanned) error {
 	file, err := l.files.openToWrite(s.number.fileName())
 	if err != nil {
 		return err
 	}
 	t := &tail{file: file, number: s.number, salt: s.salt, end: s.end, empty: len(s.changes) == 0}
-	l.tail, t.retired = t, s.damage != nil || s.end%blockBytes != 0
+	l.tail, t.retired = t, s.damage != nil || s.end%blockBytes != 0 || l.files.stamp != 0 && l.files.stampedFrom == 0
 	if t.retired {
 		err = l.rotate(freshSpare)
 	} else if err = t.leaveReceipt(); err == nil {
