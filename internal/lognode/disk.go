@@ -55,6 +55,19 @@ func (q *diskQueue) full() bool {
 	return q.unsynced > maxUnsyncedBytes
 }
 
+// writeLog puts the core's writes on the disk. If that is full, it waits for room.
+func (s *Server) writeLog(ctx context.Context) error {
+	return s.voter.disk.run(ctx, func(writes []voting.Write) error { return s.log.AppendOrWait(ctx, writes) }, s.voter.synced)
+}
+
+// whyDiskFull is empty unless the log is waiting for room.
+func (s *Server) whyDiskFull() string {
+	if !s.log.WaitsForRoom() {
+		return ""
+	}
+	return "the disk of " + string(s.self) + " is full; it goes on by itself when there is room"
+}
+
 // run writes until ctx ends or the disk fails. There is no retry: after a
 // failed sync, nobody knows what the file holds.
 func (q *diskQueue) run(ctx context.Context, write func([]voting.Write) error, synced func(seq uint64)) error {

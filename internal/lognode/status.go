@@ -106,7 +106,7 @@ func (s *Server) Unconfirmed() Status { return s.describe(s.voter.status()) }
 
 func (s *Server) describe(core voting.Status) Status {
 	layout, standing := s.layout.Current(), s.standing()
-	refusal := cmp.Or(core.Refusal, standing.Refusal, whyCramped(s.stores.routes.Load()))
+	refusal := cmp.Or(s.whyDiskFull(), core.Refusal, standing.Refusal, whyCramped(s.stores.routes.Load()))
 	if why := s.superseded(); why != "" && core.Refusal != "" {
 		refusal = why + "; " + refusal
 	}

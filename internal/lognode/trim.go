@@ -31,6 +31,8 @@ type Room struct {
 	Spare bool `json:"spare,omitempty"`
 	// Full means that there is no room left, and that nothing may be trimmed to make some.
 	Full bool `json:"full,omitempty"`
+	// DiskFull means that the disk has no byte left, so that the log waits for room.
+	DiskFull bool `json:"disk_full,omitempty"`
 
 	keptSince voting.Time
 	keptFrom  int64 // the log's size then
@@ -102,7 +104,9 @@ func (s *Server) trim(trimmable, overdue voting.Index) {
 // its next flush, which is no news.
 func (s *Server) noteRoom(room Room, usual, most int64) {
 	old, now, bytes := s.room.Load(), s.clock.Monotonic(), s.log.Bytes()
-	room.Bytes = max(0, most-bytes)
+	if room.DiskFull = s.log.WaitsForRoom(); !room.DiskFull {
+		room.Bytes = max(0, most-bytes)
+	}
 	if report, inTouch := s.stores.last(room.KeptFor); inTouch && report.Serving && !room.Full && bytes < usual*3/2 {
 		room.KeptFor = ""
 	}
@@ -114,6 +118,9 @@ func (s *Server) noteRoom(room Room, usual, most int64) {
 		room.SecondsLeft = (now - room.keptSince).Seconds() * float64(room.Bytes) / float64(grown)
 	}
 	s.room.Store(&room)
+	if room.DiskFull && !old.DiskFull {
+		s.events.add("log full", "the log's disk is full, so it waits for room")
+	}
 	if room.Full && !old.Full {
 		s.events.addf("log full", "the log has no more room, and %s needs its oldest entries", room.KeptFor)
 	}

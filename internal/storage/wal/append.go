@@ -3,6 +3,7 @@ package wal
 import (
 	"crypto/rand"
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"slices"
 
@@ -194,6 +195,9 @@ func (l *Log) rotate(spare string) error {
 	return old.file.Close()
 }
 
+// errNotBegun marks a failure that has left the log as it was.
+var errNotBegun = errors.New("cannot begin a segment")
+
 // begin turns a spare file, which need not exist, into the tail. It gets its
 // name only after its header is synced, so a segment's header is never torn.
 func (l *Log) begin(h header, spare string) error {
@@ -201,16 +205,16 @@ func (l *Log) begin(h header, spare string) error {
 	rand.Read(salt[:]) // never fails
 	h.salt, h.stamp = binary.LittleEndian.Uint64(salt[:]), l.files.stamp
 	record := h.record()
-	if err := l.files.overwrite(spare, record, 0); err != nil {
+	if err := l.files.retryWhileFull(len(record), func() error { return l.files.overwrite(spare, record, 0) }); err != nil {
+		return fmt.Errorf("%w: %w", errNotBegun, err)
+	}
+	if err := l.files.retryWhileFull(0, func() error { return l.files.rename(spare, h.number.fileName()) }); err != nil {
 		return err
 	}
-	if err := l.files.rename(spare, h.number.fileName()); err != nil {
+	if err := l.files.noteStamped(h.number); err != nil && !isFull(err) { // or else with the next segment
 		return err
 	}
-	if err := l.files.noteStamped(h.number); err != nil {
-		return err
-	}
-	file, err := l.files.openToWrite(h.number.fileName())
+	file, err := l.files.openTail(h.number)
 	if err != nil {
 		return err
 	}

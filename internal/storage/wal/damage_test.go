@@ -17,7 +17,7 @@ import (
 // written is the disk of a closed log of several segments, and its twin.
 func written(t testing.TB) (*vfs.MemFS, twin, []extent) {
 	disk := vfs.NewCrashableMem()
-	l := mustOpen(t, small(disk))
+	l := mustOpen(t, roomy(disk))
 	var w twin
 	for i := voting.Index(1); i <= 40; i++ {
 		mustAppend(t, l, single(i, 900))

@@ -41,6 +41,7 @@ type files struct {
 	fs           vfs.FS
 	dir          string
 	segmentBytes int64
+	full         fullDisk
 	stamp        uint32
 	stampedFrom  segmentNumber // zero until a segment is known to be stamped
 }

@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"io/fs"
 	"sync"
-	"syscall"
 
 	"holdout/internal/storage/blockio"
 )
@@ -120,7 +119,7 @@ func (k *keeper) run() error {
 	return nil
 }
 
-// dispose keeps a segment of the usual size as a spare, if there is room.
+// dispose keeps a segment of the usual size as a spare, unless there are enough, or the writer waits for its room.
 func (k *keeper) dispose(s segmentNumber) error {
 	size, err := k.files.size(s)
 	if errors.Is(err, fs.ErrNotExist) {
@@ -131,7 +130,7 @@ func (k *keeper) dispose(s segmentNumber) error {
 	k.mu.Lock()
 	room := len(k.spares) < maxSpares-1 || len(k.spares) < maxSpares && k.filled == 0
 	k.mu.Unlock()
-	if !room || size > k.files.segmentBytes || size < k.files.segmentBytes*7/8 {
+	if !room || k.files.full.waiting.Load() || size > k.files.segmentBytes || size < k.files.segmentBytes*7/8 {
 		return k.files.remove(s.fileName())
 	}
 	file, err := k.files.fs.Open(k.files.path(s.fileName()))
@@ -143,7 +142,9 @@ func (k *keeper) dispose(s segmentNumber) error {
 		return err
 	}
 	name := k.newName()
-	if err := k.files.rename(s.fileName(), name); err != nil {
+	if err := k.files.rename(s.fileName(), name); isFull(err) {
+		return k.files.remove(s.fileName())
+	} else if err != nil {
 		return err
 	}
 	k.add(name)
@@ -158,7 +159,7 @@ func (k *keeper) fill() error {
 		if k.filling == "" {
 			k.filling = k.newName()
 		}
-		if err := k.files.overwrite(k.filling, zeros[:step], at); errors.Is(err, syscall.ENOSPC) {
+		if err := k.files.overwrite(k.filling, zeros[:step], at); isFull(err) {
 			return nil
 		} else if err != nil {
 			return err

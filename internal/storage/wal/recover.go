@@ -228,15 +228,21 @@ func (l *Log) replay(s *scanned, prev scanned) error {
 // resume makes the last segment the tail. It begins another if that one is damaged, if it may lack
 // a stamp, or if its last record was not padded, and so shares a block with the place of the next.
 func (l *Log) resume(s scanned) error {
-	file, err := l.files.openToWrite(s.number.fileName())
+	file, err := l.files.openTail(s.number)
 	if err != nil {
 		return err
 	}
 	t := &tail{file: file, number: s.number, salt: s.salt, end: s.end, empty: len(s.changes) == 0}
 	l.tail, t.retired = t, s.damage != nil || s.end%blockBytes != 0 || l.files.stamp != 0 && l.files.stampedFrom == 0
+	// On a full disk the log opens all the same, and its first write waits for room.
 	if t.retired {
-		err = l.rotate(freshSpare)
-	} else if err = t.leaveReceipt(); err == nil {
+		if err = l.rotate(freshSpare); errors.Is(err, errNotBegun) && isFull(err) {
+			return nil
+		}
+	} else if err = t.leaveReceipt(); isFull(err) {
+		t.retired = true
+		return nil
+	} else if err == nil {
 		err = file.SyncData() // the receipt wipes the start of any torn record, so that no later tear can complete that
 	}
 	if err != nil {

@@ -25,7 +25,7 @@ func applying(i voting.Index) voting.Write {
 // applied is like written, but all its entries but the last were applied. It also says where each lies.
 func applied(t *testing.T) (*vfs.MemFS, twin, *Log) {
 	disk := vfs.NewCrashableMem()
-	l := mustOpen(t, small(disk))
+	l := mustOpen(t, roomy(disk))
 	var w twin
 	for i := voting.Index(1); i <= 40; i++ {
 		mustAppend(t, l, applying(i))

@@ -25,6 +25,13 @@ const firstRecord = blockBytes
 // small gives the smallest segments, and a cache of a few entries.
 func small(fs vfs.FS) Options { return Options{FS: fs, LogBytes: 1, CacheBytes: 6 << 10} }
 
+// roomy gives segments of 14 records, if each takes one block.
+func roomy(fs vfs.FS) Options {
+	o := small(fs)
+	o.LogBytes = segmentsPerLog * 16 * blockBytes
+	return o
+}
+
 func mustOpen(t testing.TB, o Options) *Log {
 	t.Helper()
 	l, err := Open(testDir, o)
