@@ -2,8 +2,7 @@ package lognode
 
 import (
 	"context"
-	"errors"
-	"fmt"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"syscall"
@@ -14,7 +13,6 @@ import (
 
 	"holdout/internal/cluster"
 	"holdout/internal/engine"
-	"holdout/internal/lab/known"
 	"holdout/internal/lab/simtest"
 )
 
@@ -103,16 +101,65 @@ func testReadsGoOnWhenAnotherProgramFillsTheLastLogsDisk(t *testing.T) {
 
 	disk.full.Store(true)
 	r.await("the log wants to grow", func() bool { return disk.refusals.Load() > 0 })
-	var seen error
 	select {
 	case err := <-ended:
-		if seen = fmt.Errorf("the log has stopped: %w", err); !errors.Is(err, syscall.ENOSPC) {
-			t.Fatal(seen)
-		}
+		t.Fatalf("the log has stopped: %v", err)
 	case <-time.After(10 * time.Second):
 		if reply, _ := r.read("EXISTS a b"); reply.Int != 2 {
 			t.Fatalf("a read gave %+v", reply)
 		}
 	}
-	known.Bug(t, "full-log-disk", "the log has stopped", seen)
+}
+
+func TestLogsOnFullDisksGoOnOnceThereIsRoom(t *testing.T) {
+	t.Parallel()
+	for name, test := range map[string]struct {
+		sites      []string
+		onlyLeader bool
+	}{
+		"the last site":       {[]string{"ash"}, false},
+		"all of three sites":  {[]string{"ash", "chi", "dal"}, false},
+		"the leader of three": {[]string{"ash", "chi", "dal"}, true},
+	} {
+		t.Run(name, simtest.Subtest(func(t *testing.T) {
+			r := newRig(t, 1<<30, test.sites...)
+			r.disks = map[cluster.Process]vfs.FS{}
+			for _, site := range test.sites {
+				r.disks[cluster.LogAt(site)] = &brimfulDisk{crowdedDisk: crowdedDisk{FS: vfs.Default}}
+			}
+			fill := func(full bool, sites ...string) {
+				for _, site := range sites {
+					r.disks[cluster.LogAt(site)].(*brimfulDisk).full.Store(full)
+				}
+			}
+			defer fill(false, test.sites...)
+			r.start(r.cluster.Processes()...)
+			stream := r.register(1)
+			r.write(stream, 1, "INCR n")
+			anyStatus := func(holds func(Status) bool) func() bool {
+				return func() bool {
+					return slices.ContainsFunc(test.sites, func(site string) bool { return holds(r.logs[cluster.LogAt(site)].Status()) })
+				}
+			}
+			var leader string
+			r.await("all sites vote", anyStatus(func(s Status) bool { leader = s.Leader; return s.Writable && len(s.Voters) == len(test.sites) }))
+
+			if test.onlyLeader {
+				fill(true, leader)
+				r.await("the others take writes", anyStatus(func(s Status) bool { return s.Writable && !slices.Contains(s.Voters, leader) }))
+			} else {
+				fill(true, test.sites...)
+				time.Sleep(20 * time.Second)
+			}
+			if status := r.logs[cluster.LogAt(leader)].Status(); !status.Room.DiskFull || !strings.Contains(status.Refusal, leader+"/log is full") {
+				t.Errorf("its room is %+v, and it says %q", status.Room, status.Refusal)
+			}
+
+			fill(false, test.sites...)
+			r.await("all sites vote again", anyStatus(func(s Status) bool { return s.Writable && len(s.Voters) == len(test.sites) }))
+			if reply := r.write(stream, 2, "INCR n"); reply.Int != 2 {
+				t.Fatalf("the second increment gave %+v", reply)
+			}
+		}))
+	}
 }

@@ -34,8 +34,15 @@ type Room struct {
 	// DiskFull means that the disk has no byte left, so that the log waits for room.
 	DiskFull bool `json:"disk_full,omitempty"`
 
-	keptSince voting.Time
-	keptFrom  int64 // the log's size then
+	keptSince   voting.Time
+	keptFrom    int64 // the log's size then
+	diskFullFor time.Duration
+}
+
+// takesNoMore tells the voting core that the site should be voted out, or hand the lead on. A leader whose
+// disk is full first waits to hear from the others: if their disks are full too, it must stay, so that reads go on.
+func (r *Room) takesNoMore(leading bool) bool {
+	return r.Full || r.DiskFull && (!leading || r.diskFullFor > time.Second)
 }
 
 func (s *Server) runTrim(ctx context.Context) error {
@@ -104,7 +111,9 @@ func (s *Server) trim(trimmable, overdue voting.Index) {
 // its next flush, which is no news.
 func (s *Server) noteRoom(room Room, usual, most int64) {
 	old, now, bytes := s.room.Load(), s.clock.Monotonic(), s.log.Bytes()
-	if room.DiskFull = s.log.WaitsForRoom(); !room.DiskFull {
+	if room.DiskFull = s.log.WaitsForRoom(); room.DiskFull {
+		room.diskFullFor = old.diskFullFor + trimEvery
+	} else {
 		room.Bytes = max(0, most-bytes)
 	}
 	if report, inTouch := s.stores.last(room.KeptFor); inTouch && report.Serving && !room.Full && bytes < usual*3/2 {
@@ -128,11 +137,10 @@ func (s *Server) noteRoom(room Room, usual, most int64) {
 
 // whyFull is the leader's refusal while some voters' logs are full.
 func (s *Server) whyFull(hosts voting.HostSet) string {
-	sites := placesOf(s.layout.Current(), hosts)
-	store := "a store at " + strings.Join(sites, " and ")
+	culprit := "its disk at " + strings.Join(placesOf(s.layout.Current(), hosts), " and ") + " has no room, or a store there"
 	if room := s.room.Load(); room.Full {
-		store = string(room.KeptFor)
+		culprit = string(room.KeptFor)
 	}
 	return fmt.Sprintf("the log is full: %s needs its oldest entries, and a voter never gives those up; "+
-		"bring back that store or another site, or make room for the log", store)
+		"bring back that store or another site, or make room for the log", culprit)
 }
