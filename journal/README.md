@@ -127,7 +127,10 @@ One entry for each bug that was found after release 1.0.0: how it showed, its ca
 | [failed-append](bug-failed-append.md) | a failed write ruined an intact store |
 | [damaged-index-stops-last-site](bug-damaged-index-stops-last-site.md) | damage to what can be made again stopped the last site |
 | [full-stores](bug-full-stores.md) | every store stopped at once when the disks were full |
-| [full-log-disk](bug-full-log-disk.md) | **open:** a log stops, and reads with it, if another program fills its disk |
+| [full-log-disk](bug-full-log-disk.md) | a log stopped, and reads with it, if another program filled its disk |
+| [torn-block](bug-torn-block.md) | one torn 4 KiB block took seven synced entries from the log |
+| [unreadable-log-sector](bug-unreadable-log-sector.md) | a bad sector stopped a log or a witness at every start |
+| [another-voters-file](bug-another-voters-file.md) | another log's segment, or another witness's state, was believed |
 | [two-damaged-copies](bug-two-damaged-copies.md) | two damaged copies did not mend each other, and an outdated one was deleted for a damaged one. **Open** where they cannot show that nothing is lost |
 | [wrong-file-put-back](bug-wrong-file-put-back.md) | another store's table or file of ids was believed |
 | [unreadable-store-file](bug-unreadable-store-file.md) | a bad sector kept a store from starting, and any unexplained error was taken for damage |

@@ -150,6 +150,9 @@ func TestLogsOnFullDisksGoOnOnceThereIsRoom(t *testing.T) {
 			} else {
 				fill(true, test.sites...)
 				time.Sleep(20 * time.Second)
+				if reply, _ := r.read("EXISTS n"); reply.Int != 1 {
+					t.Errorf("a read gave %+v", reply)
+				}
 			}
 			if status := r.logs[cluster.LogAt(leader)].Status(); !status.Room.DiskFull || !strings.Contains(status.Refusal, leader+"/log is full") {
 				t.Errorf("its room is %+v, and it says %q", status.Room, status.Refusal)

@@ -59,6 +59,10 @@ func (n *Node) FullLogs() HostSet {
 	return n.members.votingSites().where(func(h Host) bool { return n.copyOf(h).LogFull })
 }
 
+// allLogsFull reports that no voter has room. Their disks may then be unable to record an
+// election, so a leader whose disk has stalled does not resign: it can still serve reads.
+func (n *Node) allLogsFull() bool { return n.FullLogs() == n.members.votingSites() }
+
 func (n *Node) copyOf(h Host) Copy {
 	if h == n.cfg.Host {
 		return n.copy

@@ -42,14 +42,14 @@ func (n *Node) passLead() bool {
 	// send it again, which takes up to the lag bound, and promise 5 has no room for two of those.
 	// A follower that waits for its own disk is no reason: a successor would wait for that too.
 	underWay := (n.awaitingOversize() & n.Followers()).where(n.syncsPromptly)
-	if n.diskWait() > 2*t.Stall && underWay != 0 && n.members.quorum(n.hears().without(n.cfg.Host)) {
+	if n.diskWait() > 2*t.Stall && underWay != 0 && !n.allLogsFull() && n.members.quorum(n.hears().without(n.cfg.Host)) {
 		return n.giveWay("its disk has stalled for " + seconds(n.diskWait()) + ", behind a huge write")
 	}
 	// With no explanation for a stall that no drop has ended, the likeliest fault is its own.
 	stuck := min(l.timeline.age(n.released.Index, n.awake), n.awake-max(n.diskStalled, l.awaited))
 	unexplained := stuck > 2*t.Stall && !n.waitsFor(n.burdened())
 	// Any explanation wears out, but only once a voter that is past the lag bound could have been dropped.
-	if stuck := max(stuck, n.diskWait()); (unexplained || stuck > t.LagBound+t.Lately && !n.persists(stuck)) && n.members.quorum(n.hears().without(n.cfg.Host)) {
+	if stuck := max(stuck, n.diskWait()); (unexplained || stuck > t.LagBound+t.Lately && !n.persists(stuck)) && !n.allLogsFull() && n.members.quorum(n.hears().without(n.cfg.Host)) {
 		n.stalls.note(n.released.Index)
 		return n.giveWay("writes have been stalling for " + seconds(stuck))
 	}
