@@ -209,6 +209,7 @@ One entry for each bug that was found after release 1.0.0: how it showed, its ca
 
 | security | |
 |---|---|
+| [readable-by-every-user](bug-readable-by-every-user.md) | any local user could read a store's files and `hash_secret`, and status showed a client's key |
 | [bug-stranger-flood](bug-stranger-flood.md) | one host with no login took a gateway's memory, and kept others out |
 | [bug-gateway-key-bricks](bug-gateway-key-bricks.md) | an entry too large for any frame |
 | [bug-admin-proof-outlives-cure](bug-admin-proof-outlives-cure.md) | an overheard login that a new authority did not void |

@@ -2,6 +2,7 @@ package main
 
 import (
 	"fmt"
+	"os"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -9,6 +10,7 @@ import (
 	"holdout/internal/cluster"
 	"holdout/internal/lognode/planner"
 	"holdout/internal/operator/reshape"
+	"holdout/internal/storage/datadir"
 )
 
 func layoutCommand() *cobra.Command {
@@ -32,6 +34,7 @@ no log answers, since the file that was given may be old.`,
 			}
 			text, err := current.Marshal()
 			if err == nil {
+				closeRedirectedOutput()
 				_, err = cmd.OutOrStdout().Write(text)
 			}
 			return err
@@ -40,6 +43,14 @@ no log answers, since the file that was given may be old.`,
 	target.register(cmd)
 	cmd.AddCommand(followCommand(), readdressCommand())
 	return cmd
+}
+
+// closeRedirectedOutput keeps hash_secret from other users when the shell has created the file, with its own umask.
+// A file that belongs to somebody else is theirs to protect.
+func closeRedirectedOutput() {
+	if info, err := os.Stdout.Stat(); err == nil && datadir.OpenToAll(info) {
+		_ = os.Stdout.Chmod(0o600)
+	}
 }
 
 func followCommand() *cobra.Command {

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"log/slog"
 	"os"
+	"syscall"
 
 	"github.com/spf13/cobra"
 
@@ -11,6 +12,7 @@ import (
 	"holdout/internal/cluster"
 	"holdout/internal/lab/skew"
 	"holdout/internal/process"
+	"holdout/internal/storage/datadir"
 )
 
 // processFlags say which process of which cluster a command is, and where it keeps its state.
@@ -43,6 +45,10 @@ func (f *processFlags) process(name string) (process.Config, error) {
 	slog.SetDefault(p.Logger) // for libraries
 	for _, amendment := range c.Amendments {
 		p.Logger.Warn("settings: " + amendment)
+	}
+	syscall.Umask(0o077) // Pebble's file system, which every server writes through, takes no mode for a file
+	if err := datadir.MakePrivate(f.clusterFile); err != nil {
+		p.Logger.Warn("every user of this machine can read hash_secret in the cluster file; let only this process's user or group read it", "error", err)
 	}
 	if f.clockFile != "" {
 		p.Clock, err = skew.Follow(f.clockFile)

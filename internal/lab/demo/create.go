@@ -139,7 +139,7 @@ func (d *Demo) writeCluster(name string, c *cluster.Cluster) error {
 		return err
 	}
 	const header = "# Written by `holdout demo` at each start and each change of layout. Edit only the settings.\n"
-	return datadir.WriteFile(d.path(name), append([]byte(header), text...))
+	return datadir.WriteSecret(d.path(name), append([]byte(header), text...))
 }
 
 // prepare runs a command on the folder of a process of the new cluster.

@@ -172,7 +172,7 @@ func (d *Demo) claimDir() error {
 	if err := os.Remove(d.path(manifestFile)); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
-	return errors.Join(os.MkdirAll(d.path(logsDir), 0o755), os.MkdirAll(d.path(clocksDir), 0o755))
+	return errors.Join(os.MkdirAll(d.path(logsDir), 0o700), datadir.MakePrivate(d.path(logsDir)), os.MkdirAll(d.path(clocksDir), 0o755))
 }
 
 // equip gives a clock to each place and a disk to each process that lacks one.

@@ -95,12 +95,12 @@ func ClusterToFound(path string, plan Plan) (*cluster.Cluster, error) {
 	}
 	text, err := c.Marshal()
 	if err == nil {
-		err = os.MkdirAll(filepath.Dir(path), 0o755)
+		err = os.MkdirAll(filepath.Dir(path), 0o700)
 	}
 	if err != nil {
 		return nil, err
 	}
-	return c, datadir.WriteFile(path, text)
+	return c, datadir.WriteSecret(path, text)
 }
 
 // parsePlace refuses a host with a port, since the ports are dealt out here.

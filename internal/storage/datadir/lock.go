@@ -19,13 +19,13 @@ type Folder struct {
 	owner identity // unless it was only locked
 }
 
-// Lock creates dir if need be and locks it, whatever it holds. The lock is on
+// Lock creates dir if need be, for its owner alone, and locks it, whatever it holds. The lock is on
 // the directory itself: there is no lock file to delete by mistake, and the
 // kernel lets go when the holder dies.
 func Lock(dir string) (*Folder, error) { return lockOn(vfs.Default, dir) }
 
 func lockOn(files vfs.FS, dir string) (*Folder, error) {
-	if err := makeDirs(files, dir); err != nil {
+	if err := makeDirs(files, dir, 0o700); err != nil {
 		return nil, err
 	}
 	opened, err := files.OpenDir(dir)

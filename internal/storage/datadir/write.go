@@ -77,17 +77,17 @@ func SyncDirOn(files vfs.FS, dir string) error {
 }
 
 // makeDirs is os.MkdirAll, but durable: a synced file is still lost in a power
-// cut if the directory that holds it is.
-func makeDirs(files vfs.FS, dir string) error {
+// cut if the directory that holds it is. Only the last directory gets the mode.
+func makeDirs(files vfs.FS, dir string, mode fs.FileMode) error {
 	dir = filepath.Clean(dir)
 	if _, err := files.Stat(dir); !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
 	parent := filepath.Dir(dir)
-	if err := makeDirs(files, parent); err != nil {
+	if err := makeDirs(files, parent, 0o755); err != nil {
 		return err
 	}
-	if err := files.MkdirAll(dir, 0o755); err != nil {
+	if err := files.MkdirAll(dir, mode); err != nil {
 		return err
 	}
 	return SyncDirOn(files, parent)
