@@ -124,6 +124,15 @@ func (m *machine) decision(key []byte) decision {
 	return d
 }
 
+var replyEmptyID = Error("ERR the id is empty")
+
+// lacksID reports whether a command's id, which is its first key, is empty. Some client libraries send a missing value so,
+// and all such payments would pass for repeats of the first. One that an earlier release accepted works until it is forgotten.
+func (m *machine) lacksID(keys list) bool {
+	id := keys.bytes()
+	return len(id) == 1 && m.decision(id).state == stateUnknown // the one byte is its namespace
+}
+
 // decide records an id. Unless it is now held, its retention starts.
 func (m *machine) decide(key []byte, d decision) {
 	if d.state != stateHeld {
@@ -188,6 +197,8 @@ func (d decision) describe() Reply {
 		field("reason", "NOFUNDS")
 	case stateNoAccount:
 		field("reason", "NOACCOUNT")
+	case stateVoided:
+		field("hold", "none")
 	case stateCaptured:
 		field("captured", strconv.FormatInt(d.captured, 10))
 	case stateHeld:

@@ -67,7 +67,11 @@ func mustBeWhole(r *codec.Reader, key, value []byte) {
 }
 
 func (m *machine) execute(c Command) Reply {
-	switch o := c.unpack(); o.code {
+	o := c.unpack()
+	if o.code.namespace(0) == NamespaceID && m.lacksID(o.keys) {
+		return replyEmptyID
+	}
+	switch o.code {
 	case opConstant:
 		reply, _ := decodeConstant(o.values.bytes())
 		return reply
