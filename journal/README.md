@@ -188,6 +188,7 @@ One entry for each bug that was found after release 1.0.0: how it showed, its ca
 | [unread-replies-pin-memory](bug-unread-replies-pin-memory.md) | 51 MiB of unread replies kept 390 MiB |
 | [connections-eat-memory](bug-connections-eat-memory.md) | what each connection kept, and garbage, took a gateway to 4.6 GiB |
 | [late-attempt-pays-twice](bug-late-attempt-pays-twice.md) | a frozen gateway paid again after the id was forgotten |
+| [watch-ignores-account](bug-watch-ignores-account.md) | EXEC ran although a watched account had changed |
 | [empty-id](bug-empty-id.md) | payments without an id passed for repeats of the first |
 | [longer-retention-pays-twice](bug-longer-retention-pays-twice.md) | a raise of `id_retention` did not cover the ids that had settled, and a restore reset it |
 | [withdrawn-batch-runs-twice](bug-withdrawn-batch-runs-twice.md) | after two leaders had died, a pipelined write could run twice |

@@ -122,3 +122,29 @@ func BoolField(f *Fields, tag byte, v *bool) { ValueField(f, tag, v, AppendBool,
 func TextField[T ~string](f *Fields, tag byte, v *T) {
 	ValueField(f, tag, v, func(b []byte, text T) []byte { return append(b, text...) }, func(r *Reader) T { return T(r.Rest()) })
 }
+
+// AppendSoleUintField appends what AppendFields would for a list of one UintField.
+// It allocates nothing, and is for records that every payment writes.
+func AppendSoleUintField(b []byte, tag byte, v uint64) []byte {
+	if v == 0 {
+		return b
+	}
+	b = append(append(b, fieldsFollow...), tag, 0)
+	start := len(b)
+	b = AppendUint(b, v)
+	b[start-1] = byte(len(b) - start)
+	return append(b, 0)
+}
+
+// SoleUintField reads what AppendSoleUintField wrote.
+func (r *Reader) SoleUintField(tag byte) uint64 {
+	if !r.Skip(fieldsFollow) {
+		return 0
+	}
+	found, length, start := r.Byte(), r.Byte(), r.Len()
+	v := r.Uint()
+	if found != tag || start-r.Len() != int(length) || v == 0 || r.Byte() != 0 {
+		r.Fail()
+	}
+	return v
+}

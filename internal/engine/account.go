@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 
 	"holdout/internal/codec"
+	"holdout/internal/format"
 )
 
 // account is the record of an account.
@@ -12,11 +13,17 @@ import (
 // is judged against that sum, not against available alone. So there is always
 // room to return a hold, and a release or an expiry cannot fail.
 type account struct {
-	exists    bool
-	unlimited bool
+	accountKind
 	available int64
 	held      int64
+	version   uint64 // counts its changes since format.Third, for WATCH
 }
+
+// accountKind keeps an account at four fields, which is the most that the compiler holds in registers.
+type accountKind struct{ exists, unlimited bool }
+
+// versionTag is that of the record's only tagged field.
+const versionTag = 1
 
 var replyMoneyOverflow = Error("ERR a balance would overflow")
 
@@ -27,18 +34,22 @@ func decodeAccount(key, record []byte) account {
 		return account{}
 	}
 	r := codec.NewReader(record)
-	a := account{exists: true, unlimited: r.Bool(), available: r.Int(), held: r.Int()}
+	a := account{accountKind: accountKind{exists: true, unlimited: r.Bool()}, available: r.Int(), held: r.Int(), version: r.SoleUintField(versionTag)}
 	mustBeWhole(r, key, record)
 	return a
 }
 
 func (m *machine) putAccount(key []byte, a account) {
-	var space [1 + 2*binary.MaxVarintLen64]byte
+	if a.exists && m.format >= format.Third {
+		a.version++
+	}
+	var space [4 * binary.MaxVarintLen64]byte
 	m.write(key, a.append(space[:0]), nil, 0)
 }
 
 func (a account) append(b []byte) []byte {
-	return codec.AppendInt(codec.AppendInt(codec.AppendBool(b, a.unlimited), a.available), a.held)
+	b = codec.AppendInt(codec.AppendInt(codec.AppendBool(b, a.unlimited), a.available), a.held)
+	return codec.AppendSoleUintField(b, versionTag, a.version)
 }
 
 func (a account) affords(amount int64) bool { return a.unlimited || a.available >= amount }
@@ -65,7 +76,7 @@ func (m *machine) open(key []byte, balance int64, unlimited bool) Reply {
 	if m.read(key) != nil {
 		return Integer(0)
 	}
-	m.putAccount(key, account{unlimited: unlimited, available: balance})
+	m.putAccount(key, account{accountKind: accountKind{unlimited: unlimited}, available: balance})
 	return Integer(1)
 }
 

@@ -43,7 +43,7 @@ const (
 	opRelease
 	opLookup
 	opWatch
-	opExec // keys: those watched; numbers: since when; values: the commands
+	opExec // keys: those watched; numbers: since when and, with flagAccounts, Watch.Account; values: the commands
 	opSweep
 	opSetEx       // as opSet, but for the name in its errors
 	opGetEx       // numbers: milliseconds, or 0 to persist; values: none, or the error to give if the key exists
@@ -75,6 +75,7 @@ const (
 const (
 	flagUnlimited flags = 1 // of OPEN
 	flagReadOnly  flags = 1 // of a transaction or a script
+	flagAccounts  flags = 2 // of a WATCH or a transaction, since format.Third: see WatchingAccounts
 )
 
 // has reports whether any of some is set.

@@ -28,7 +28,11 @@ type Cost struct {
 func (c Command) Cost() Cost {
 	cost := Cost{Fixed: c.Size()}
 	c.eachPart(func(o operation) {
-		cost.Fixed += CommandCost*(1+max(o.keys.left-usualKeys, 0)) + keyCost*o.keys.left + o.surcharge()
+		keys := o.keys.left
+		if o.watchesAccounts() {
+			keys *= 2
+		}
+		cost.Fixed += CommandCost*(1+max(keys-usualKeys, 0)) + keyCost*keys + o.surcharge()
 		cost.Values += o.valuesRead()
 	})
 	return cost

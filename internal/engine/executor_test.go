@@ -7,6 +7,7 @@ import (
 	"strings"
 	"testing"
 
+	"holdout/internal/format"
 	"holdout/internal/keyhash"
 )
 
@@ -28,7 +29,7 @@ func TestEffectsOnOneKeyCoalesce(t *testing.T) {
 func TestAWatchSeesAChangeLaterInTheSameEntry(t *testing.T) {
 	w := newWorld(t)
 	w.execute(mustParse(t, "SET k 1"))
-	watches := []Watch{{[]byte("k"), Time(w.execute(mustParse(t, "WATCH k")).Int)}}
+	watches := []Watch{{Key: []byte("k"), Since: Time(w.execute(mustParse(t, "WATCH k")).Int)}}
 	exec := Transaction([]Command{mustParse(t, "INCR k")}, watches)
 	for _, want := range []string{"[2]", "aborted"} {
 		if got := show(w.execute(exec)); got != want {
@@ -162,6 +163,7 @@ func BenchmarkTransfer(b *testing.B) {
 	w.expect("OPEN a 1000000000", "1")
 	view := accountsOnly{Records{}, w.stored["aa"].Value}
 	x := NewExecutor(view, w.last, testRetention, keyhash.Secret{1, 2})
+	x.Activate(format.Newest)
 	batch := Batch{Stream: x.Register()}
 	for i := range benchmarkBatch {
 		c, _ := Parse(transferArgs(i))

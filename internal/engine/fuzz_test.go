@@ -55,7 +55,8 @@ func FuzzReadCommand(f *testing.F) {
 		f.Add(c.body)
 		script, _ := Script([]byte(line), words("k a b h"), nil, false)
 		f.Add(script.body)
-		f.Add(Transaction([]Command{c, c}, []Watch{{[]byte("k"), 2 * testEpoch}}).body)
+		f.Add(Transaction([]Command{c, c}, []Watch{{Key: []byte("k"), Since: 2 * testEpoch}}).body)
+		f.Add(Transaction([]Command{c}, []Watch{{Key: []byte("k"), Since: 2 * testEpoch, Account: 1}}).body)
 	}
 	f.Fuzz(func(t *testing.T, body []byte) {
 		r := codec.NewReader(codec.AppendBytes(nil, body))

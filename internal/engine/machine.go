@@ -113,10 +113,7 @@ func (m *machine) execute(c Command) Reply {
 	case opLookup:
 		return m.decision(o.keys.bytes()).describe()
 	case opWatch:
-		if m.present > m.now { // a key that has expired meanwhile must not count as changed after the WATCH
-			m.countLive(o.keys)
-		}
-		return Integer(int64(m.now))
+		return m.watch(o)
 	case opExec:
 		return m.exec(o)
 	case opGetEx:

@@ -115,6 +115,9 @@ func (s *shortfall) command(c Command) {
 		if record != nil && o.code.followsHolds() {
 			s.accountsOfHold(o.code, key, record)
 		}
+		if o.watchesAccounts() {
+			s.need(accountKeyOf(key))
+		}
 	}
 	for o.code == opExec && o.values.left > 0 {
 		s.command(Command{body: o.values.bytes()})

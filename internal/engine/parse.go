@@ -87,7 +87,7 @@ func Specs() []Spec { return slices.Clone(specs) }
 // text is the reply. Redis finds all other mistakes only when the command runs,
 // so those give a Constant command whose reply is the error.
 //
-// WATCH gives a read whose reply is an integer: the Since of its keys.
+// WATCH gives a read whose reply is for WatchOf.
 func Parse(args [][]byte) (Command, error) {
 	if len(args) == 0 {
 		return Command{}, errors.New("ERR empty command")

@@ -100,7 +100,7 @@ func (s *session) command(args [][]byte) string {
 	case is(args[0], "watch"):
 		since := Time(s.do(c).Int)
 		for _, key := range args[1:] {
-			s.watches = append(s.watches, Watch{key, since})
+			s.watches = append(s.watches, Watch{Key: key, Since: since})
 		}
 		return "OK"
 	}

@@ -66,6 +66,9 @@ func (o operation) wellShaped() bool {
 	case opHold:
 		return shape == [3]int{3, 2, 0}
 	case opExec:
+		if o.watchesAccounts() {
+			return 2*keys == numbers
+		}
 		return keys == numbers
 	}
 	return false

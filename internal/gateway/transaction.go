@@ -5,6 +5,7 @@ import (
 	"errors"
 
 	"holdout/internal/engine"
+	"holdout/internal/format"
 	"holdout/internal/resp"
 	"holdout/internal/script"
 )
@@ -34,8 +35,9 @@ type transaction struct {
 
 // watch is one WATCH command.
 type watch struct {
-	keys  [][]byte
-	since engine.Time // set with the reply; zero if that was an error
+	seen     []engine.Watch // of the names that were not watched already; until the reply, each has only its Key
+	places   []int          // of those among the command's names
+	answered bool           // and not with an error
 }
 
 func (t *transaction) memory() int {
@@ -164,18 +166,17 @@ func (s *session) awaitWatches(t *transaction) (watches []engine.Watch, ok bool)
 		s.connection.await(t.lastWatch)
 	}
 	for _, w := range t.watches {
-		if w.since == 0 {
+		if !w.answered {
 			return nil, false
 		}
-		for _, key := range w.keys {
-			watches = append(watches, engine.Watch{Key: key, Since: w.since})
-		}
+		watches = append(watches, w.seen...)
 	}
 	return watches, !t.unsure
 }
 
 // watch reads the log's time at the WATCH's own place in the pipeline. EXEC
-// then fails if a key was changed at any later time, whatever its value.
+// then fails if a key was changed at any later time, whatever its value. From
+// format.Third on, it also fails if the account of that name was changed.
 func (s *session) watch(args [][]byte) {
 	t := &s.transaction
 	if t.open {
@@ -194,15 +195,27 @@ func (s *session) watch(args [][]byte) {
 		s.reject(err.Error())
 		return
 	}
+	if s.server.cfg.Layout.Current().Format >= format.Third {
+		command = command.WatchingAccounts()
+	}
 	w := t.addWatch(args[1:])
 	t.lastWatch = s.connection.count
 	s.forward(command, func(out []byte, reply engine.Reply) []byte {
 		if reply.Kind == engine.KindError {
 			return resp.AppendError(out, string(reply.Text))
 		}
-		w.since = engine.Time(reply.Int)
+		w.take(reply)
 		return append(out, textOK...)
 	})
+}
+
+// take notes what the reply to the WATCH says of each name.
+func (w *watch) take(reply engine.Reply) {
+	for i, place := range w.places {
+		if w.seen[i], w.answered = engine.WatchOf(reply, place, w.seen[i].Key); !w.answered {
+			return
+		}
+	}
 }
 
 // addWatch leaves out keys that are watched already, since an earlier time.
@@ -211,14 +224,14 @@ func (t *transaction) addWatch(keys [][]byte) *watch {
 		t.watched = map[string]struct{}{}
 	}
 	w := &watch{}
-	for _, key := range keys {
+	for place, key := range keys {
 		if _, ok := t.watched[string(key)]; !ok {
 			t.watched[string(key)] = struct{}{}
 			t.watchSize += 2 * len(key)
-			w.keys = append(w.keys, bytes.Clone(key))
+			w.seen, w.places = append(w.seen, engine.Watch{Key: bytes.Clone(key)}), append(w.places, place)
 		}
 	}
-	if len(w.keys) > 0 {
+	if len(w.seen) > 0 {
 		t.watches = append(t.watches, w)
 	}
 	return w
