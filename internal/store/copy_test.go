@@ -223,15 +223,15 @@ func testOldDataStaysUntilEveryPartitionIsToBeHad(t *testing.T) {
 	r.eventually("the old data is gone", func() bool { return !s.has(s.shelf.previous()) })
 }
 
+// It runs on the real clock, because only a real socket fails a write once its peer has hung up.
 func TestASourceThatFailsMidWayIsReplaced(t *testing.T) {
-	t.Parallel()
 	faults := map[string]func([]byte) verdict{
 		"dies":        func([]byte) verdict { return hangUp },
 		"is cut":      func([]byte) verdict { return swallow },
 		"flips a bit": func(data []byte) verdict { flipDigit(data); return forward },
 	}
 	for name, fault := range faults {
-		t.Run(name, simtest.Subtest(func(t *testing.T) {
+		t.Run(name, func(t *testing.T) {
 			r := newRig(t)
 			r.tuning.copyStall = 500 * time.Millisecond
 			m := r.meddle(midWay, fault)
@@ -243,7 +243,7 @@ func TestASourceThatFailsMidWayIsReplaced(t *testing.T) {
 			r.churn(100) // deletes some of what was half copied
 			r.startSite("three")
 			s.expectAll()
-		}))
+		})
 	}
 }
 
@@ -256,11 +256,8 @@ func flipDigit(data []byte) {
 
 // A partition breaks off half way. Its keys are then deleted, and the mark moves
 // past that entry while the partition is missing: no replay will remove them.
+// It runs on the real clock, because only a real socket fails a write once its peer has hung up.
 func TestWhatABrokenTransferLeftDoesNotComeBack(t *testing.T) {
-	simtest.Run(t, testWhatABrokenTransferLeftDoesNotComeBack)
-}
-
-func testWhatABrokenTransferLeftDoesNotComeBack(t *testing.T) {
 	r := newRig(t)
 	m := r.meddle(2*pieceBytes, func([]byte) verdict { return hangUp })
 	var firsts cluster.PartitionSet // of each source

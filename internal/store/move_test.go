@@ -136,11 +136,9 @@ func testAFeedThatLacksAPartitionIsNotTaken(t *testing.T) {
 	s.expectAll()
 }
 
+// It runs on the real clock, so that partitions are dropped while their filters of holds are being renewed.
 func TestADroppedPartitionLingersIsThenRefusedAndFreesTheDisk(t *testing.T) {
-	simtest.Run(t, testADroppedPartitionLingersIsThenRefusedAndFreesTheDisk)
-}
-
-func testADroppedPartitionLingersIsThenRefusedAndFreesTheDisk(t *testing.T) {
+	t.Parallel()
 	l := newLedger(t, 12_000, time.Hour)
 	l.tuning.linger = time.Hour
 	l.churn(200)

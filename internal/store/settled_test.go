@@ -256,11 +256,8 @@ func TestIDsAreCopiedBetweenSitesWithOtherNumbersOfStores(t *testing.T) {
 }
 
 // A source that is ahead breaks off, and one that is behind supplies the rest.
+// It runs on the real clock, because only a real socket fails a write once its peer has hung up.
 func TestIDsFromABrokenTransferAreNotReadBeforeTheirTime(t *testing.T) {
-	simtest.Run(t, testIDsFromABrokenTransferAreNotReadBeforeTheirTime)
-}
-
-func testIDsFromABrokenTransferAreNotReadBeforeTheirTime(t *testing.T) {
 	l := newLedger(t, 0, time.Hour)
 	l.tuning.fetchWait = time.Millisecond
 	l.tuning.copyStall = time.Second

@@ -126,11 +126,9 @@ func testADamagedCopyThatItsRebuildNeedsIsKeptWhateverTheRoom(t *testing.T) {
 }
 
 // A crash just after the damaged database was set aside leaves an empty one in its place.
+// It runs on the real clock, so that the two rebuilds overlap.
 func TestDamagedCopiesThatWereSetAsideMakeAWhole(t *testing.T) {
-	simtest.Run(t, testDamagedCopiesThatWereSetAsideMakeAWhole)
-}
-
-func testDamagedCopiesThatWereSetAsideMakeAWhole(t *testing.T) {
+	t.Parallel()
 	c := newLastTwo(t, 100, ".sst", ".sst")
 	for n, s := range c.stores {
 		if err := (shelf{files: c.disks[n], root: s.dir}).makePrevious(); err != nil {

@@ -7,10 +7,11 @@
 //
 // and a subtest as t.Run(name, simtest.Subtest(func(t *testing.T) { ... })).
 //
-// Three kinds of test must stay on the real clock, as journal/virtual-time.md explains:
+// Four kinds of test must stay on the real clock, as journal/virtual-time.md explains:
 //   - One that sleeps in order to interrupt some work would wake only when that work is done.
 //   - One that limits how long a computation takes would always pass.
 //   - One that spins, or sleeps while another goroutine waits for its sync.Mutex, would hang.
+//   - One that needs a write to a socket to block, or to fail after the peer hung up, would not see that.
 package simtest
 
 import (
