@@ -1,6 +1,7 @@
 package main
 
 import (
+	"errors"
 	"fmt"
 	"io"
 	"time"
@@ -24,6 +25,9 @@ folder on this machine. The cluster goes on serving. The backup has every write 
 was acknowledged before it began. It is not encrypted.`,
 		Args: cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
+			if options.Disputed && options.Site == "" {
+				return errors.New("--disputed needs --from, to say whose copy to take")
+			}
 			client, err := target.client()
 			if err != nil {
 				return err
@@ -45,6 +49,7 @@ was acknowledged before it began. It is not encrypted.`,
 	cmd.Flags().StringVar(&options.Site, "from", "", "the site to read (default: a current one that does not lead)")
 	cmd.Flags().Uint32Var(&rate, "rate", 50, "MiB a second to read from each store; 0 for no limit")
 	cmd.Flags().BoolVar(&options.Leaderless, "leaderless", false, "take a site's copy as it is, though it may lack acknowledged writes")
+	cmd.Flags().BoolVar(&options.Disputed, "disputed", false, "with --from, take that site's copy though the scrub has found that it may be wrong")
 	cmd.AddCommand(verifyCommand())
 	return cmd
 }

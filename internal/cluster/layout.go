@@ -29,6 +29,8 @@ type Layout struct {
 	Era voting.Era `toml:"era,omitempty" json:"era,omitzero"`
 	// Order is an admin's name and Proof of OrderText, since format.Second. Only the layouts of an era that has begun have it.
 	Order string `toml:"order,omitempty" json:"order,omitempty"`
+	// Disputed is the partitions that are refused because their copies disagree: see Ruling.
+	Disputed PartitionSet `toml:"disputed,omitzero" json:"disputed,omitzero"`
 }
 
 // Retired is a place that has left for good. Its name and number are never used again.
@@ -87,6 +89,10 @@ func (l *Layout) fingerprint() string {
 		for _, gateway := range entry.Gateways {
 			fmt.Fprintln(&b, gateway.Number, gateway.Leaving)
 		}
+	}
+	for p := range l.Ruled().All() {
+		r := l.RulingOn(p)
+		fmt.Fprintln(&b, p, r.Disputed, r.Suspects, r.Trusted)
 	}
 	return fmt.Sprintf("%016x", xxhash.Sum64String(b.String()))
 }

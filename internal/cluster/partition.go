@@ -58,6 +58,11 @@ func (s *PartitionSet) Remove(p Partition) { s[p/64] &^= 1 << (p % 64) }
 // Has reports whether p is in the set.
 func (s PartitionSet) Has(p Partition) bool { return s[p/64]>>(p%64)&1 == 1 }
 
+// KeysIn gives the test of whether a key lies in one of the set's partitions.
+func (s PartitionSet) KeysIn(secret keyhash.Secret) func(key []byte) bool {
+	return func(key []byte) bool { return s.Has(PartitionOf(secret, key)) }
+}
+
 // Len is the size of the set.
 func (s PartitionSet) Len() int {
 	n := 0

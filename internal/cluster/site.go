@@ -39,6 +39,9 @@ type Store struct {
 	Draining bool `toml:"draining,omitempty" json:"draining,omitempty"`
 	// Failed means that it was down for too long. It is to give up all its partitions, but gets a share again if it returns.
 	Failed bool `toml:"failed,omitempty" json:"failed,omitempty"`
+	// Suspect and Trusted are the partitions whose Ruling names it as such.
+	Suspect PartitionSet `toml:"suspect,omitzero" json:"suspect,omitzero"`
+	Trusted PartitionSet `toml:"trusted,omitzero" json:"trusted,omitzero"`
 }
 
 // Emptying reports whether the store is to hold nothing.

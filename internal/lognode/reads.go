@@ -26,12 +26,16 @@ func (s *Server) onRead(from cluster.Process, read *wire.Read) {
 		}
 		present := now.PresentFor(arrival)
 		if err == nil && at.Term == read.Term && present != 0 {
+			routes := s.stores.routes.Load()
+			if routes.Refuses(read) {
+				return // the gateway asks again without those commands, once it has the layout that says so
+			}
 			whole := &wire.Fetch{
 				ID: read.ID, ReplyTo: from, At: at.Index, Exact: true, Present: present,
 				Keys: read.Keys, Scan: read.Scan, Abridge: true, Limits: read.Limits, Heavy: read.Heavy,
 			}
 			now := s.clock.Monotonic()
-			for store, part := range s.stores.routes.Load().ForRead(rand.Float64()).Divide(whole) {
+			for store, part := range routes.ForRead(rand.Float64()).Divide(whole) {
 				r.hedger.Fetch(now, store, part)
 			}
 			return

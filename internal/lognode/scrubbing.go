@@ -6,6 +6,8 @@ import (
 	"net/http"
 
 	"holdout/internal/cluster"
+	"holdout/internal/format"
+	"holdout/internal/lognode/planner"
 	"holdout/internal/lognode/scrub"
 	"holdout/internal/net/adminrpc"
 	"holdout/internal/net/transport"
@@ -56,3 +58,34 @@ func (w scrubWorld) Copies() map[cluster.Process]scrub.Copy {
 }
 
 func (w scrubWorld) Send(to cluster.Process, m wire.Message) { send(w.net, to, transport.Reads, m) }
+
+func (w scrubWorld) Rulings() map[cluster.Partition]cluster.Ruling {
+	c, rulings := w.layout.Current(), map[cluster.Partition]cluster.Ruling{}
+	for p := range c.Ruled().All() {
+		rulings[p] = c.RulingOn(p)
+	}
+	return rulings
+}
+
+// Record does nothing before format.Third, because release 1.1.0 would drop the rulings from a layout.
+func (w scrubWorld) Record(ctx context.Context, revisions []cluster.Revision) error {
+	if w.layout.Current().Format < format.Third {
+		return nil
+	}
+	r := w.reign.Load()
+	if r == nil {
+		return errDeposed
+	}
+	asked := request{planner.Change{Revisions: revisions}, make(chan outcome, 1)}
+	select {
+	case r.changes <- asked:
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+	select {
+	case o := <-asked.outcome:
+		return o.err
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}

@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -166,7 +167,8 @@ type tellers struct {
 	replies sync.Map // by command
 }
 
-func startTellers(t *testing.T, client *redis.Client, prefix string) *tellers {
+// startTellers fails the test on any error that does not begin with one of those allowed.
+func startTellers(t *testing.T, client *redis.Client, prefix string, allowed ...string) *tellers {
 	all := &tellers{t: t}
 	t.Cleanup(all.stop)
 	for teller := range 8 {
@@ -176,7 +178,9 @@ func startTellers(t *testing.T, client *redis.Client, prefix string) *tellers {
 				args := []any{[]string{"TRANSFER", "TRANSFER", "HOLD"}[n%3], fmt.Sprint(prefix, teller, "-", n),
 					fmt.Sprint("account-", from), fmt.Sprint("account-", (from+1+rand.IntN(tellerAccounts-1))%tellerAccounts), 1 + rand.IntN(99)}
 				reply, err := client.Do(t.Context(), args...).Int64()
-				if err != nil {
+				if err != nil && slices.ContainsFunc(allowed, func(text string) bool { return strings.HasPrefix(err.Error(), text) }) {
+					continue
+				} else if err != nil {
 					t.Errorf("%v: %v", args, err)
 					return
 				}

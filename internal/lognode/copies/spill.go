@@ -68,7 +68,7 @@ func (t *Table) spillFrom(usual *Routes, before spill, now voting.Time) spill {
 func (t *Table) routesWithin(site []*store, now voting.Time, furthest engine.Time) *Routes {
 	r, missing := &Routes{secret: t.secret}, cluster.AllPartitions()
 	for _, s := range serving(now, site) {
-		staying := s.report.Serves.Intersect(s.layout.Goal()).Intersect(missing)
+		staying := s.report.Serves.Intersect(s.layout.Goal()).Intersect(missing).Without(s.layout.Suspect)
 		if s.report.Full || s.quiet(now) || s.report.Time+engine.Time(now-s.heardAt)+spillLag < furthest || staying.Len() == 0 {
 			continue
 		}

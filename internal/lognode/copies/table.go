@@ -33,6 +33,8 @@ type Table struct {
 	sites  map[string][]*store
 	byName map[cluster.Process]*store
 
+	disputed cluster.PartitionSet // by the layout
+
 	ticked          voting.Time
 	longestDowntime time.Duration
 	releases        []release // see SetReleased
@@ -102,7 +104,7 @@ func (t *Table) Follow(c *cluster.Cluster) {
 		return
 	}
 	old := t.byName
-	t.longestDowntime = c.Settings.RebuildAfter
+	t.longestDowntime, t.disputed = c.Settings.RebuildAfter, c.Disputed
 	t.all, t.sites, t.byName = nil, map[string][]*store{}, map[cluster.Process]*store{}
 	for _, site := range c.Sites {
 		for _, layout := range site.Stores {

@@ -38,12 +38,18 @@ type Change struct {
 	// Readdress gives a process the Addresses, in the order of Cluster.Addresses.
 	Readdress cluster.Process `json:"readdress,omitempty"`
 	Addresses []string        `json:"addresses,omitempty"`
+
+	// Trust names the site or store whose copy is right, of those partitions in TrustFor that are still disputed.
+	Trust    string               `json:"trust,omitempty"`
+	TrustFor cluster.PartitionSet `json:"trust_for,omitzero"`
+	// Revisions come from the leader's own scrub, and never from an operator.
+	Revisions []cluster.Revision `json:"-"`
 }
 
 // Apply gives the layout after the change and says what it does, or says why it cannot be made.
 func (ch Change) Apply(c *cluster.Cluster) (next *cluster.Cluster, what string, err error) {
 	e := &edit{Change: ch, draft: draft{next: c.Clone()}}
-	for _, part := range []func() error{e.changeStores, e.changeGateways, e.setMoveRate, e.raiseFormat, e.addSite, e.addEntry, e.retire, e.readdress} {
+	for _, part := range []func() error{e.changeStores, e.changeGateways, e.setMoveRate, e.raiseFormat, e.addSite, e.addEntry, e.retire, e.readdress, e.trust, e.reviseRulings} {
 		if err := part(); err != nil {
 			return nil, "", err
 		}

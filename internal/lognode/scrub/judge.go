@@ -39,12 +39,14 @@ func (c *comparison) camps(p cluster.Partition) (camps []camp) {
 type verdict struct {
 	at       voting.Index
 	camps    []camp
-	outvoted []cluster.Process // empty unless the first camp is a majority
+	outvoted []cluster.Process // empty unless the first camp is a majority, or trusted
+	majority bool              // the first camp is one
+	trusted  bool              // the first camp has a copy that a ruling trusts, and no other camp has
 	echoes   []cluster.Process // those of the first camp that may be mere copies of the rest of it
 	unheard  []cluster.Process // they should have a copy, and gave no digest
 }
 
-func (c *comparison) judge(p cluster.Partition, l lineage) verdict {
+func (c *comparison) judge(p cluster.Partition, l lineage, ruling cluster.Ruling) verdict {
 	v, asked := verdict{at: c.at, camps: c.camps(p)}, 0
 	for store, has := range c.copies {
 		if has.Serves.Has(p) {
@@ -54,19 +56,29 @@ func (c *comparison) judge(p cluster.Partition, l lineage) verdict {
 			v.unheard = append(v.unheard, store)
 		}
 	}
-	if len(v.camps) <= 1 {
+	if len(v.camps) == 0 || v.hearsOnlyLosers(ruling) {
 		return v
 	}
+	isTrusted := func(c camp) bool {
+		return slices.ContainsFunc(c.stores, func(s cluster.Process) bool { return slices.Contains(ruling.Trusted, s) })
+	}
+	if i := slices.IndexFunc(v.camps, isTrusted); i >= 0 && !slices.ContainsFunc(v.camps[i+1:], isTrusted) {
+		v.camps[0], v.camps[i] = v.camps[i], v.camps[0]
+		v.trusted, v.outvoted = true, storesOf(v.camps[1:])
+		return v
+	}
+	// A party to a dispute keeps its vote while it is out of service, or stopping it would decide the dispute.
+	absent := slices.DeleteFunc(v.unheardOf(ruling.Suspects), func(s cluster.Process) bool { return c.copies[s].Serves.Has(p) })
 	var opinions camp
 	accused := storesOf(v.camps[1:])
 	for _, store := range v.camps[0].stores {
-		if l.independent(c, replica{p, store}, accused) {
+		if l.independent(c, replica{p, store}, slices.Concat(accused, absent)) {
 			opinions.stores = append(opinions.stores, store)
 		} else {
 			v.echoes = append(v.echoes, store)
 		}
 	}
-	if 2*len(opinions.stores) > asked-len(v.echoes) && opinions.spansSites() {
+	if v.majority = 2*len(opinions.stores) > asked+len(absent)-len(v.echoes) && opinions.spansSites(); v.majority {
 		v.outvoted = accused
 	}
 	return v

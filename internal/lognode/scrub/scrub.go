@@ -9,15 +9,19 @@
 // of the copies in service agreed with each other against it, and those were at two
 // sites or more. Two copies at one site may have been made from each other. And a
 // copy that may have been made after the difference arose has no say: see lineage.
+// Without such a majority the partition is refused, until an operator chooses a copy.
+// Either decision is a ruling in the layout, which later comparisons go by: see ruling.go.
 package scrub
 
 import (
 	"context"
 	"log/slog"
+	"maps"
 	"math/rand/v2"
 	"sync"
 	"time"
 
+	"holdout/internal/clock"
 	"holdout/internal/cluster"
 	"holdout/internal/voting"
 	"holdout/internal/wire"
@@ -46,6 +50,10 @@ type World interface {
 	Copies() map[cluster.Process]Copy
 	// Send may lose the message.
 	Send(to cluster.Process, m wire.Message)
+	// Rulings gives those that the layout has.
+	Rulings() map[cluster.Partition]cluster.Ruling
+	// Record returns once the layout has all of the revisions. After an error it may have all or none.
+	Record(ctx context.Context, revisions []cluster.Revision) error
 }
 
 // Copy is what one store has.
@@ -96,20 +104,46 @@ func (s *Scrubber) Order() uint64 {
 
 // Run works until ctx ends, which it should when the leadership does.
 func (s *Scrubber) Run(ctx context.Context) {
-	due, recheck := s.after(min(s.every, firstPassAfter)), firstRecheck
+	var following sync.WaitGroup
+	defer following.Wait()
+	following.Go(func() { // apart from the comparisons, of which one can take hours
+		for clock.Sleep(ctx, firstRecheck) {
+			s.followService(ctx)
+		}
+	})
+	due, ticker := s.after(min(s.every, firstPassAfter)), time.NewTicker(firstRecheck)
+	defer ticker.Stop()
+	var again rechecks
 	for ctx.Err() == nil {
 		select {
 		case <-due:
 		case <-s.orders:
-		case <-time.After(recheck):
-			s.examine(ctx, s.unsettled(), backgroundRest)
-			recheck = min(2*recheck, lastRecheck)
+		case <-ticker.C:
+			s.recheck(ctx, &again)
 			continue
 		case <-ctx.Done():
 			return
 		}
 		s.pass(ctx)
-		due, recheck = s.after(s.every), firstRecheck
+		due, again = s.after(s.every), rechecks{}
+	}
+}
+
+// rechecks paces the looks at the open findings.
+type rechecks struct {
+	seen          map[replica]State // the copies in service at the last look
+	pause, waited time.Duration
+}
+
+// recheck is called every firstRecheck. It looks at once if a copy has come or gone, or an operator has decided.
+func (s *Scrubber) recheck(ctx context.Context, r *rechecks) {
+	partitions, inService := s.unsettled()
+	if !maps.Equal(inService, r.seen) {
+		*r = rechecks{seen: inService}
+	}
+	if r.waited += firstRecheck; r.waited >= r.pause && partitions.Len() > 0 {
+		s.examine(ctx, partitions, backgroundRest)
+		r.waited, r.pause = 0, min(max(2*r.pause, firstRecheck), lastRecheck)
 	}
 }
 
@@ -144,17 +178,27 @@ func (s *Scrubber) examine(ctx context.Context, partitions cluster.PartitionSet,
 	if ctx.Err() != nil {
 		return first
 	}
-	lost := map[cluster.Process][]wire.Loss{}
+	lost, verdicts, rulings := map[cluster.Process][]wire.Loss{}, map[cluster.Partition]verdict{}, s.world.Rulings()
+	var revisions []cluster.Revision
 	for p := range partitions.All() {
-		verdict := first.judge(p, s.lineage)
+		verdict := first.judge(p, s.lineage, rulings[p])
 		if second.partitions.Has(p) {
-			verdict = second.judge(p, s.lineage).confirming(verdict)
+			verdict = second.judge(p, s.lineage, rulings[p]).confirming(verdict)
 		}
 		for _, store := range verdict.outvoted {
 			lost[store] = append(lost[store], wire.Loss{Partition: p, Majority: verdict.camps[0].stores})
 		}
-		s.note(p, verdict)
+		if next := verdict.ruling(rulings[p]); !next.Equal(rulings[p]) {
+			revisions = append(revisions, cluster.Revision{Partition: p, From: rulings[p], To: next})
+		}
+		verdicts[p] = verdict
 		s.lineage.learn(p, verdict)
+	}
+	if !s.record(ctx, revisions) {
+		clear(lost) // an operator may have decided otherwise meanwhile
+	}
+	for p := range partitions.All() {
+		s.note(p, verdicts[p], verdicts[p].ruling(rulings[p]))
 	}
 	for store, losses := range lost {
 		s.world.Send(store, &wire.Outvoted{ID: second.id, Losses: losses}) // if it is lost, the next look finds the same

@@ -30,6 +30,8 @@ type fakeStores struct {
 	// copied is when each store copied its partitions. If it is nil they do not say, as in release 1.0.0.
 	copied map[cluster.Process]voting.Index
 	writes voting.Index
+	// rulings is the layout's. If it is nil none are recorded, as before format 7.
+	rulings map[cluster.Partition]cluster.Ruling
 }
 
 func (f *fakeStores) Released() voting.Index { return 9 + f.writes }

@@ -46,7 +46,7 @@ type State string
 // The first two are open.
 const (
 	Repairing State = "repairing" // a minority has been told to copy the partition anew
-	Disputed  State = "disputed"  // there is no majority, and nothing is done
+	Disputed  State = "disputed"  // no copy in service is known to be right, so the partition is refused
 	Repaired  State = "repaired"  // the minority agrees now
 	Resolved  State = "resolved"  // the parties to a dispute agree now
 )
@@ -69,6 +69,7 @@ func (f Finding) String() string {
 func (s *Scrubber) Status() Status {
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	s.recall()
 	status := s.status
 	status.Current.Skipped, status.Findings = maps.Clone(status.Current.Skipped), nil
 	for _, p := range slices.Sorted(maps.Keys(s.open)) {
@@ -105,7 +106,7 @@ func (s *Scrubber) count(c *comparison) {
 	defer s.mu.Unlock()
 	pass := &s.status.Current
 	for p := range c.partitions.All() {
-		v := c.judge(p, s.lineage)
+		v := c.judge(p, s.lineage, cluster.Ruling{})
 		pass.Partitions++
 		pass.Copies += len(c.sums[p])
 		if len(c.sums[p]) < 2 {
@@ -138,34 +139,45 @@ func (s *Scrubber) end() {
 	s.status.Current, s.interrupt = Pass{}, nil
 }
 
-// unsettled is the open findings that are worth another look: not those whose copy is still to come.
-func (s *Scrubber) unsettled() (set cluster.PartitionSet) {
-	copies := s.world.Copies()
+// unsettled gives the open findings that are worth another look, which a repair is not while all of
+// its suspects are out of service. It also gives the copies of those partitions that are in service.
+func (s *Scrubber) unsettled() (set cluster.PartitionSet, inService map[replica]State) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	if s.recall(); len(s.open) == 0 {
+		return set, nil
+	}
+	copies, inService := s.world.Copies(), map[replica]State{}
 	for p, f := range s.open {
-		if !slices.ContainsFunc(f.Stores, func(store cluster.Process) bool { return copies[store].Placed.Without(copies[store].Serves).Has(p) }) {
-			set.Add(p)
+		present := func(store cluster.Process) bool { return copies[store].Serves.Has(p) || !copies[store].Placed.Has(p) }
+		if f.State == Repairing && len(f.Stores) > 0 && !slices.ContainsFunc(f.Stores, present) {
+			continue
+		}
+		set.Add(p)
+		for store, has := range copies {
+			if has.Serves.Has(p) {
+				inService[replica{p, store}] = f.State
+			}
 		}
 	}
-	return set
+	return set, inService
 }
 
 // note opens, changes or closes the finding of a partition.
-func (s *Scrubber) note(p cluster.Partition, v verdict) {
+func (s *Scrubber) note(p cluster.Partition, v verdict, ruling cluster.Ruling) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	old, wasOpen := s.open[p]
 	if len(v.camps) <= 1 {
-		if wasOpen && len(v.camps) == 1 && !v.missesAny(old.Stores) {
+		if wasOpen && len(v.camps) == 1 && !v.missesAny(old.Stores) && ruling.Equal(cluster.Ruling{}) {
 			s.close(old)
 		}
 		return
 	}
-	f := Finding{Partition: p, State: Repairing, Stores: v.outvoted, Difference: v.difference(), Index: v.at, Since: time.Now()}
+	f := Finding{Partition: p, State: Repairing, Stores: ruling.Suspects, Difference: v.difference(), Index: v.at, Since: time.Now()}
 	message := "a copy is wrong, and will be replaced: suspect its machine, or a bug"
-	if len(v.outvoted) == 0 {
-		f.State, f.Stores = Disputed, storesOf(v.camps)
+	if ruling.Disputed {
+		f.State = Disputed
 		message = "COPIES DISAGREE AND NO MAJORITY SAYS WHICH IS RIGHT; nothing is repaired: see docs/maintenance.md"
 	}
 	if f.State == old.State && slices.Equal(f.Stores, old.Stores) {

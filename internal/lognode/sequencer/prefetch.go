@@ -50,6 +50,7 @@ func (s *Sequencer) askForMissing(j *job, view engine.View) (complete bool) {
 	if j.fetched == nil || j.asOf < s.overlay.floor { // the overlay no longer tells what changed since
 		s.startOver(j)
 	}
+	j.refused = j.refused.Union(s.now.Routes.Refused)
 	numbers := s.missing(j, view)
 	if len(numbers) > 0 && j.fetchedBytes > s.limits.FetchedBytes {
 		cutDown(j, view)

@@ -46,6 +46,8 @@ type job struct {
 	large        *large        // if it has made too large an entry, which was discarded
 	prepared     bool          // it had all its records when that was last checked
 	done         bool          // it has left its queue
+
+	refused cluster.PartitionSet // see refuseDisputed
 }
 
 // Listed is a Batch with the part of its first round that needs no state.

@@ -22,7 +22,8 @@ func (list *concerns) addScrub(status scrub.Status, now time.Time) {
 		}
 	}
 	if disputed != nil {
-		list.loss("HoldoutCopiesDisagree", "COPIES DISAGREE, and no majority says which is right. The first of %d: %v.", len(disputed), disputed[0])
+		list.loss("HoldoutCopiesDisagree", "COPIES DISAGREE, and no majority says which is right. The first of %d: %v. "+
+			"Bring back more sites, or choose a copy with `holdout scrub --trust SITE`.", len(disputed), disputed[0])
 	}
 	if outvoted != nil {
 		list.notice("HoldoutCopyWasWrong", "The scrub has outvoted a wrong copy; suspect its machine. The first of %d: %v.", len(outvoted), outvoted[0])

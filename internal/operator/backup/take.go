@@ -43,7 +43,10 @@ type Options struct {
 	BytesPerSecond int64
 	// Leaderless takes what the site has, though nobody vouches that it is current.
 	Leaderless bool
-	Log        io.Writer
+	// Disputed takes the copy of Site even where the scrub has found that it may be wrong. It is off
+	// by default, since such a backup is only evidence for settling the dispute: see journal/bug-disputed-partition-is-served.md.
+	Disputed bool
+	Log      io.Writer
 }
 
 // taking is a backup under way.

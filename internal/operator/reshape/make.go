@@ -92,6 +92,7 @@ func isIn(c *cluster.Cluster, change planner.Change) bool {
 	retiree := c.HostOf(change.Retire)
 	return (change.Copies == 0 || hasSite && site.Copies == change.Copies) &&
 		c.Format >= change.Format &&
+		c.Disputed.Intersect(change.TrustFor).Len() == 0 &&
 		(change.MoveRate == 0 || c.MoveRate == change.MoveRate) &&
 		(change.AddSite == nil || listens(cluster.LogAt(change.AddSite.Name), change.AddSite.Log)) &&
 		(change.AddEntry == nil || listens(cluster.WitnessAt(change.AddEntry.Name), change.AddEntry.Witness)) &&

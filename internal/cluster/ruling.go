@@ -1,0 +1,91 @@
+package cluster
+
+import (
+	"iter"
+	"slices"
+)
+
+// Ruling is what the layout records of a partition whose copies were found to differ.
+// It is in the layout so that every process knows it, and no election or restart forgets it.
+// Layouts have rulings since format.Third.
+type Ruling struct {
+	// Disputed means that no copy in service is known to be right, so the partition is refused.
+	Disputed bool
+	// Suspects have a copy that is wrong, or may be. Nothing is read, copied or backed up from it.
+	Suspects []Process
+	// Trusted have the copy that a majority or an operator has chosen. It is empty until one has.
+	Trusted []Process
+}
+
+// Equal compares two rulings whose lists are sorted.
+func (r Ruling) Equal(other Ruling) bool {
+	return r.Disputed == other.Disputed && slices.Equal(r.Suspects, other.Suspects) && slices.Equal(r.Trusted, other.Trusted)
+}
+
+// Revision replaces a partition's ruling, unless that has changed since the scrub read it.
+type Revision struct {
+	Partition Partition
+	From, To  Ruling
+}
+
+// AllStores visits the stores of all sites.
+func (l *Layout) AllStores() iter.Seq2[Process, *Store] {
+	return func(yield func(Process, *Store) bool) {
+		for _, site := range l.Sites {
+			for i := range site.Stores {
+				if !yield(StoreAt(site.Name, site.Stores[i].Number), &site.Stores[i]) {
+					return
+				}
+			}
+		}
+	}
+}
+
+// Ruled is the partitions that have a ruling.
+func (l *Layout) Ruled() PartitionSet {
+	ruled := l.Disputed
+	for _, site := range l.Sites {
+		for _, store := range site.Stores {
+			ruled = ruled.Union(store.Suspect).Union(store.Trusted)
+		}
+	}
+	return ruled
+}
+
+// RulingOn gives a partition's ruling with its lists sorted, or the zero one.
+func (l *Layout) RulingOn(p Partition) Ruling {
+	r := Ruling{Disputed: l.Disputed.Has(p)}
+	for name, store := range l.AllStores() {
+		if store.Suspect.Has(p) {
+			r.Suspects = append(r.Suspects, name)
+		}
+		if store.Trusted.Has(p) {
+			r.Trusted = append(r.Trusted, name)
+		}
+	}
+	slices.Sort(r.Suspects)
+	slices.Sort(r.Trusted)
+	return r
+}
+
+// SetRuling changes a layout that is not shared yet.
+func (l *Layout) SetRuling(p Partition, r Ruling) {
+	put := func(set *PartitionSet, in bool) {
+		if set.Remove(p); in {
+			set.Add(p)
+		}
+	}
+	put(&l.Disputed, r.Disputed)
+	for name, store := range l.AllStores() {
+		put(&store.Suspect, slices.Contains(r.Suspects, name))
+		put(&store.Trusted, slices.Contains(r.Trusted, name))
+	}
+}
+
+// Withheld is the partitions that a store must give neither to another store nor to a backup.
+func (c *Cluster) Withheld(name Process) PartitionSet {
+	if store, ok := c.Store(name); ok {
+		return c.Disputed.Union(store.Suspect)
+	}
+	return c.Disputed
+}

@@ -1,0 +1,65 @@
+package planner
+
+import (
+	"errors"
+	"fmt"
+
+	"holdout/internal/cluster"
+)
+
+func (e *edit) reviseRulings() error {
+	var refused, served cluster.PartitionSet
+	for _, r := range e.Revisions {
+		if !e.next.RulingOn(r.Partition).Equal(r.From) {
+			return fmt.Errorf("the ruling on partition %d changed meanwhile", r.Partition)
+		}
+		if e.next.SetRuling(r.Partition, r.To); r.To.Disputed {
+			refused.Add(r.Partition)
+		} else {
+			served.Add(r.Partition)
+		}
+	}
+	if refused.Len() > 0 {
+		e.did("partitions %v are refused, because their copies disagree", refused)
+	}
+	if repairing := served.Intersect(e.next.Ruled()); repairing.Len() > 0 {
+		e.did("partitions %v are served from their trusted copies", repairing)
+	}
+	if agreed := served.Without(e.next.Ruled()); agreed.Len() > 0 {
+		e.did("the copies of partitions %v agree again", agreed)
+	}
+	return nil
+}
+
+// trust settles the disputes in which a site or a store has a copy. Every other copy becomes
+// suspect, even one that is away, until the scrub has seen it agree or has had it replaced.
+func (e *edit) trust() error {
+	if e.Trust == "" {
+		return nil
+	}
+	disputed := e.next.Disputed.Intersect(e.TrustFor)
+	if disputed.Len() == 0 {
+		return errors.New("no partition is disputed")
+	}
+	var settled cluster.PartitionSet
+	for p := range disputed.All() {
+		var r cluster.Ruling
+		for name, store := range e.next.AllStores() {
+			// Only a party can be chosen: another store may have no copy at all.
+			if store.Suspect.Has(p) && (string(name) == e.Trust || name.Place() == e.Trust) {
+				r.Trusted = append(r.Trusted, name)
+			} else if store.Suspect.Has(p) || store.Partitions.Has(p) {
+				r.Suspects = append(r.Suspects, name)
+			}
+		}
+		if r.Trusted != nil {
+			e.next.SetRuling(p, r)
+			settled.Add(p)
+		}
+	}
+	if settled.Len() == 0 {
+		return fmt.Errorf("%q is no site or store with a disputed copy; `holdout scrub --last` names those", e.Trust)
+	}
+	e.did("an operator trusts the copy at %s of partitions %v", e.Trust, settled)
+	return nil
+}
