@@ -24,6 +24,7 @@ const (
 // so a slow disk would hold up heartbeats and cost the lease. Old entries, which
 // it reads only to send to a site that is behind, therefore come from memory or
 // not at all: Raft then sends none, and asks again after the next heartbeat.
+// Raft does not promise that, so TestRaftWaitsForEntriesThatAreWithheld checks it of each version.
 //
 // Invariant: a stretch holds only applied entries, which never change.
 type readAhead struct {
