@@ -2,6 +2,7 @@ package sequencer
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 	"time"
 
@@ -30,7 +31,7 @@ func TestNoCommandOrExpiryUsesADisputedPartition(t *testing.T) {
 		if !engine.Urgent(s.stateAt(s.last())["ih"]) {
 			t.Errorf("with %s disputed, the hold has expired", key)
 		}
-		if reply := s.do("TRANSFER t alice bob 1"); !refused(reply) && reply.Kind != engine.KindDeferred {
+		if reply := s.do("TRANSFER t alice bob 1"); !strings.HasPrefix(string(reply.Text), "UNAVAILABLE") {
 			t.Errorf("with %s disputed, a payment of money that should be free gave %+v", key, reply)
 		}
 
