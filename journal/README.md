@@ -87,6 +87,7 @@ Begin with [voting-core](voting-core.md) and [leader](leader.md). In [id-storage
 | [load-generator](load-generator.md) | offering the peak, and checking every answer |
 | [checker](checker.md) | judging a cluster from outside without keeping its history |
 | [continuous-integration](continuous-integration.md) | a test that hung because a thread ended, and which tests may share the cores |
+| [virtual-time](virtual-time.md) | the tests of the store and the log in virtual time, and which of them it would have weakened |
 
 | what the tests and readers found | |
 |---|---|
@@ -238,6 +239,7 @@ One entry for each bug that was found after release 1.0.0: how it showed, its ca
 | [bug-thin-sites-take-turns](bug-thin-sites-take-turns.md) | two sites on thin links passed the lead back and forth, and dropped the sound one |
 | [bug-stall-behind-a-huge-write](bug-stall-behind-a-huge-write.md) | a leader's disk stalled while a huge write crossed slow links, and writes paused for up to 27 s |
 | [bug-reads-hang-behind-a-cut](bug-reads-hang-behind-a-cut.md) | reads failed behind a cut link, while writes worked |
+| [writer-waits-for-the-manifest](bug-writer-waits-for-the-manifest.md) | a store's writer stood still while Pebble synced its MANIFEST |
 | [bug-stale-store-hides-an-outage](bug-stale-store-hides-an-outage.md) | a store that could never catch up passed for a copy, and hid the remedy |
 | [demo-restarts-too-soon](bug-demo-restarts-too-soon.md) | a demo that was started just after a kill came up without some processes |
 | [flapping-link](bug-flapping-link.md) | "can lose" counted on a link that failed every few seconds |
