@@ -26,11 +26,12 @@ type tray struct {
 	requests []request
 	below    *pipeline // in the intake
 
-	left    atomic.Int64  // the memory of those that are not yet admitted
-	grown   atomic.Int64  // by how much the allowance exceeds its least
-	unread  atomic.Int64  // the bytes of input behind those requests, as far as the reader knows
-	closed  atomic.Bool   // the pipeline had no room when it last advanced
-	changed chan struct{} // signalled when either may let the reader go on
+	left       atomic.Int64  // the memory of those that are not yet admitted
+	grown      atomic.Int64  // by how much the allowance exceeds its least
+	unread     atomic.Int64  // the bytes of input behind those requests, as far as the reader knows
+	unreadCame atomic.Int64  // when the last of those came
+	closed     atomic.Bool   // the pipeline had no room when it last advanced
+	changed    chan struct{} // signalled when either may let the reader go on
 }
 
 // submit leaves copies of the requests.

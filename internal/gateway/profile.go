@@ -25,12 +25,14 @@ func (p *pipeline) noteArrival(requests []request) {
 	}
 	unread, size := int(p.tray.unread.Load()), last.bytes+framingBytes // the last stands for all
 	p.profile.Arrive(admission.Arrival{
-		Came:       last.came,
-		Bytes:      size * len(requests),
-		Idle:       p.requests.len() == 0 && requests[0].came >= p.progressed,
-		Waiting:    p.next < p.requests.tail || unread > muchUnread,
-		Unanswered: p.requests.len() + len(requests),
-		Unread:     unread / size,
+		Came:         last.came,
+		Commands:     len(requests),
+		CommandBytes: size,
+		UnreadCame:   time.Duration(p.tray.unreadCame.Load()),
+		Idle:         p.requests.len() == 0 && requests[0].came >= p.progressed,
+		Waiting:      p.next < p.requests.tail || unread > muchUnread,
+		Unanswered:   p.requests.len() + len(requests),
+		Unread:       unread / size,
 	}, now)
 }
 

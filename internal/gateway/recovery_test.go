@@ -179,7 +179,7 @@ func TestPaymentsAreOnTimeAgainSoonAfterABurstOrAnOutage(t *testing.T) {
 	for _, client := range []struct {
 		connections, attempts int
 		timeout               time.Duration
-	}{{64, 4, time.Second}, {1, 4, time.Second}, {4, 8, 250 * time.Millisecond}, {16, 1, time.Second}, {400, 4, 500 * time.Millisecond}} {
+	}{{64, 4, time.Second}, {1, 4, time.Second}, {4, 8, 250 * time.Millisecond}, {16, 1, time.Second}, {400, 4, 500 * time.Millisecond}, {1000, 4, time.Second}} {
 		for name, trouble := range troubles {
 			for _, byBudget := range []bool{false, true} {
 				t.Run(fmt.Sprintf("%s/%v/budget=%v", name, client, byBudget), func(t *testing.T) {

@@ -98,6 +98,9 @@ func (u *unread) take(taken uint64, now time.Duration, dates *inputDates) {
 			q.pop()
 		}
 	}
+	if q := &u.pending; q.len() > 0 {
+		dates.newest = q.at(q.tail - 1).at
+	}
 	u.pending.shrink()
 }
 
@@ -105,9 +108,10 @@ func (u *unread) take(taken uint64, now time.Duration, dates *inputDates) {
 // read of a backlog can cover a second of arrivals, so each command is dated by its position.
 type inputDates struct {
 	arrivals    []arrival
-	next        int    // the arrival of the last command
-	given       uint64 // about the position in the socket's input up to which the parser has been given bytes
-	taken, seen uint64 // as in unread
+	next        int           // the arrival of the last command
+	given       uint64        // about the position in the socket's input up to which the parser has been given bytes
+	taken, seen uint64        // as in unread
+	newest      time.Duration // when the last of the input that the read left behind came, or zero
 }
 
 // oldest is when the first byte of the read came.

@@ -21,8 +21,8 @@ const (
 	retryWeight, leastScore, retryingScore, mostScore = 4, -16, 8, 32
 	// The retries must then go on for retryingAfter, with no break of retryBreak, so a repeated stretch of a load does not count either.
 	retryingAfter, retryBreak = time.Second, 2 * time.Second
-	// retryMemory is how long a client counts as one that gives up, after the last sign of it.
-	retryMemory = 5 * time.Second
+	// memory is how long a connection stays Paced or Retrying after the last sign of it.
+	memory = 5 * time.Second
 	// manyCloses, each in a samplePeriod of its own, are timeouts. A program that is killed closes all its connections at once.
 	manyCloses = 4
 )
@@ -34,12 +34,13 @@ const (
 type Profile struct {
 	run
 
-	usual    float32 // its depth while nothing waits
-	peak     int32   // in the present sample
-	sampleTo time.Duration
-	steadyAt time.Duration // when usual will be known
-	samples  uint8
-	outgrown bool
+	usual      float32 // its depth while nothing waits
+	peak       int32   // in the present sample
+	sampleTo   time.Duration
+	steadyAt   time.Duration // when usual will be known
+	samples    uint8
+	paced      bool
+	pacedUntil time.Duration // the first arrival from then on ends it
 
 	score                 int8
 	retrying              bool
@@ -60,12 +61,14 @@ type run struct {
 
 // Arrival describes a connection just after some of its commands have been read.
 type Arrival struct {
-	Came       time.Duration // when the last of them reached the socket
-	Bytes      int           // their size
-	Idle       bool          // its client had been sent all earlier replies before these commands came
-	Waiting    bool          // some of its commands cannot be sent off yet, or much of its input is unread
-	Unanswered int           // commands that have been read, with these
-	Unread     int           // about how many more are in its socket
+	Commands     int
+	CommandBytes int           // about the size of each
+	Came         time.Duration // when the last of them reached the socket
+	Unanswered   int           // commands that have been read, with these
+	Unread       int           // about how many more are in the socket
+	UnreadCame   time.Duration // when the last of those came, or zero
+	Idle         bool          // its client had been sent all earlier replies before these commands came
+	Waiting      bool          // some of its commands cannot be sent off yet, or much of its input is unread
 }
 
 // Class is the connection's as things stand.
@@ -75,7 +78,7 @@ func (p *Profile) Class() Class {
 		return Single
 	case p.retrying:
 		return Retrying
-	case p.outgrown && p.trickled:
+	case p.paced:
 		return Paced
 	}
 	return Bulk
@@ -86,23 +89,24 @@ func (p *Profile) Arrive(a Arrival, now time.Duration) {
 	if a.Idle {
 		p.run = run{began: a.Came}
 	}
-	p.trickled = p.trickled || p.bytes < batchBytes && a.Came-p.began > batchTime
-	p.bytes += a.Bytes
+	p.trickled = p.trickled || p.bytes < batchBytes && a.Came-p.began > batchTime ||
+		p.bytes+a.Unread*a.CommandBytes < batchBytes && a.UnreadCame-p.began > batchTime
+	p.bytes += a.Commands * a.CommandBytes
 	depth, behind := a.Unanswered+a.Unread, a.Waiting || p.backlogged(now)
 	p.pipelined = p.pipelined || depth >= DeepPipeline
 	if p.retrying && behind && p.score >= retryingScore { // the next retries may lie unread behind its backlog
-		p.retryingUntil = now + retryMemory
+		p.retryingUntil = now + memory
 	}
 	p.retrying = now < p.retryingUntil
 	switch {
 	case !behind:
-		p.outgrown = false
 		p.sample(depth, now)
 	case !p.steady():
 		p.samples, p.usual, p.peak = 0, 0, 0
-	case float32(depth) > outgrowFactor*p.usual:
-		p.outgrown = true
+	case p.trickled && float32(depth) > outgrowFactor*p.usual:
+		p.pacedUntil = now + memory
 	}
+	p.paced = now < p.pacedUntil
 }
 
 func (p *Profile) steady() bool { return p.samples > 0 && p.sampleTo > p.steadyAt }
@@ -161,7 +165,7 @@ func (p *Profile) Note(seen Sighting, now time.Duration) (timedOut bool) {
 		p.firstRetry = now
 	}
 	if p.lastRetry = now; p.retrying || now-p.firstRetry >= retryingAfter {
-		p.retrying, p.retryingUntil = true, now+retryMemory
+		p.retrying, p.retryingUntil = true, now+memory
 	}
 	return p.retrying && seen == BeforeReply
 }
@@ -174,7 +178,7 @@ type Closes struct {
 
 // Note counts a pipeline that its client closed while commands were waiting.
 func (c *Closes) Note(now time.Duration) {
-	if now-c.last > retryMemory {
+	if now-c.last > memory {
 		c.count = 0
 	}
 	if now-c.last >= samplePeriod {
@@ -184,7 +188,7 @@ func (c *Closes) Note(now time.Duration) {
 
 // Inherit takes a new connection for the successor of those that its host has been closing, if there are any.
 func (p *Profile) Inherit(host Closes, now time.Duration) {
-	if host.count >= manyCloses && now < host.last+retryMemory {
-		p.retrying, p.retryingUntil = true, host.last+retryMemory
+	if host.count >= manyCloses && now < host.last+memory {
+		p.retrying, p.retryingUntil = true, host.last+memory
 	}
 }

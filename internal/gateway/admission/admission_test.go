@@ -1,0 +1,209 @@
+package admission
+
+import (
+	"slices"
+	"testing"
+	"time"
+)
+
+const ms = time.Millisecond
+
+// clocked is a Controller with a clock.
+type clocked struct {
+	Controller
+	now time.Duration
+}
+
+func (c *clocked) enter(class Class, connections int) {
+	for range connections {
+		c.Enter(class, c.now)
+	}
+}
+
+func (c *clocked) run(length time.Duration, path Path) {
+	for end := c.now + length; c.now < end; {
+		c.now += tickEvery
+		path.MovedAt = c.now
+		c.Tick(path, c.now)
+	}
+}
+
+func TestOnlyAStandingCrowdIsRefusedAndABulkLoadNever(t *testing.T) {
+	for _, test := range []struct {
+		class         Class
+		connections   int
+		stood, waited time.Duration
+		refused       bool
+	}{
+		{Single, Crowd, Interval, ShortWait + ms, true},
+		{Single, Crowd, Interval, ShortWait, false},
+		{Single, Crowd, Interval - tickEvery, time.Minute, false},
+		{Single, Crowd - 1, time.Minute, time.Minute, false},
+		{Metered, Crowd, Interval, LongWait + ms, true},
+		{Paced, Crowd, Interval, LongWait + ms, true},
+		{Paced, Crowd, Interval, LongWait, false},
+		{Paced, Crowd - 1, time.Minute, time.Minute, false},
+		{Retrying, 1, tickEvery, ShortWait + ms, true},
+		{Bulk, 1000, time.Minute, time.Minute, false},
+	} {
+		c := clocked{now: time.Hour}
+		c.enter(Bulk, 100) // whose queue is no reason to refuse others
+		c.run(time.Minute, Path{})
+		c.enter(test.class, test.connections)
+		if c.run(test.stood, Path{}); c.Refuses(test.class, test.waited, c.now) != test.refused {
+			t.Errorf("%+v does not hold", test)
+		}
+	}
+}
+
+func TestTheBacklogOfAnOutageIsRefusedOnlyToClientsThatHaveGivenUp(t *testing.T) {
+	c := clocked{now: time.Hour}
+	expect := func(when string, want ...Class) {
+		t.Helper()
+		for class := range classes {
+			if refused := c.Refuses(class, time.Second, c.now); refused != slices.Contains(want, class) {
+				t.Errorf("%s, refusing class %d is %v", when, class, refused)
+			}
+		}
+	}
+	c.run(time.Second, Path{})
+	for class := range classes {
+		c.enter(class, Crowd)
+	}
+	c.run(3*time.Second, Path{Stopped: true})
+	expect("in the outage")
+	c.run(maxGrace-tickEvery, Path{})
+	expect("after it", Retrying)
+	c.run(2*tickEvery, Path{})
+	expect("after the grace", Single, Metered, Paced, Retrying)
+}
+
+func TestAHostHasOneTurnHoweverManyConnections(t *testing.T) {
+	var q Queue[string]
+	for _, name := range []string{"a1", "a2", "a3"} {
+		q.Add(name, Host{1}, Single)
+	}
+	other := q.Add("b", Host{2}, Single)
+	q.Add("load", Host{1}, Bulk)
+	var turns []string
+	for n := range 7 {
+		if n == 5 {
+			q.Remove(other)
+		}
+		turns = append(turns, q.Next().Newest())
+	}
+	if want := []string{"a3", "b", "load", "a3", "b", "load", "a3"}; !slices.Equal(turns, want) {
+		t.Errorf("the turns went to %v", turns)
+	}
+}
+
+// sender drives a Profile.
+type sender struct {
+	Profile
+	now        time.Duration
+	unanswered int
+}
+
+// send has so many commands come, so many times, each after a pause. Unless they must wait, the earlier ones are answered by then.
+func (s *sender) send(times int, pause time.Duration, commands int, wait bool) {
+	for range times {
+		if s.now += pause; !wait {
+			s.unanswered = 0
+		}
+		s.Arrive(Arrival{
+			Commands: commands, CommandBytes: 100, Came: s.now, Unanswered: s.unanswered + commands, Idle: s.unanswered == 0, Waiting: s.unanswered > 0,
+		}, s.now)
+		s.unanswered += commands
+	}
+}
+
+// pay sends payments for a time, one a millisecond, of which so many in a hundred are seen in the given way.
+func (s *sender) pay(length time.Duration, percent int, seen Sighting) {
+	for n := range int(length / ms) {
+		if s.send(1, ms, 1, true); n*percent%100 < percent {
+			s.Note(seen, s.now)
+		} else {
+			s.Note(First, s.now)
+		}
+	}
+}
+
+func TestAPipelineIsABulkLoadUntilItDoesWhatABulkLoadCannot(t *testing.T) {
+	keepUp := func(s *sender) {
+		s.send(60, 50*ms, 10, false)
+		s.unanswered = 0
+	}
+	closes := func(s *sender, pause time.Duration) {
+		var host Closes
+		for range 20 {
+			s.now += pause
+			host.Note(s.now)
+		}
+		s.Inherit(host, s.now)
+		s.send(1, ms, 100, true)
+	}
+	for name, test := range map[string]struct {
+		behave func(*sender)
+		want   Class
+	}{
+		"one command at a time":               {func(s *sender) { s.send(100, 50*ms, 1, false) }, Single},
+		"one command after a batch":           {func(s *sender) { s.send(1, ms, 1000, true); s.send(1, ms, 1, false) }, Single},
+		"two large commands, held back":       {func(s *sender) { s.send(1, ms, 2, true); s.HoldBack(true, 2, s.now) }, Bulk},
+		"behind from its start":               {func(s *sender) { s.send(1000, 20*ms, 10, true) }, Bulk},
+		"borrowed for one large batch":        {func(s *sender) { keepUp(s); s.send(8, 0, 100, true); s.send(100, 50*ms, 100, true) }, Bulk},
+		"sends on at its own pace":            {func(s *sender) { keepUp(s); s.send(10, 50*ms, 10, true) }, Paced},
+		"has caught up again":                 {func(s *sender) { keepUp(s); s.send(10, 50*ms, 10, true); keepUp(s); keepUp(s) }, Bulk},
+		"retries before the reply":            {func(s *sender) { s.pay(1100*ms, 50, BeforeReply) }, Retrying},
+		"has a few duplicates":                {func(s *sender) { s.pay(time.Minute, 10, BeforeReply) }, Bulk},
+		"has one repeated stretch":            {func(s *sender) { s.pay(900*ms, 100, BeforeReply) }, Bulk},
+		"repeats what failed in an outage":    {func(s *sender) { s.pay(time.Minute, 100, AfterReply) }, Bulk},
+		"goes on retrying what is refused":    {func(s *sender) { s.pay(2*time.Second, 50, BeforeReply); s.pay(time.Minute, 50, AfterReply) }, Retrying},
+		"has stopped retrying":                {func(s *sender) { s.pay(2*time.Second, 50, BeforeReply); s.pay(6*time.Second, 0, First) }, Bulk},
+		"replaces connections that timed out": {func(s *sender) { closes(s, 30*ms) }, Retrying},
+		"follows a load that was killed":      {func(s *sender) { closes(s, ms) }, Bulk},
+	} {
+		s := sender{now: time.Hour}
+		if test.behave(&s); s.Class() != test.want {
+			t.Errorf("%s: the class is %d, not %d", name, s.Class(), test.want)
+		}
+	}
+}
+
+func TestARepeatIsARetryOnlyIfItsClientCannotHaveHadTheReply(t *testing.T) {
+	const hash, first, answered = 1 << 40, time.Hour, time.Hour + 500*ms
+	for _, test := range []struct {
+		came, sentAfter time.Duration // after the first attempt
+		failed          bool
+		want            Sighting
+	}{
+		{10 * ms, 10 * ms, false, First},
+		{250 * ms, 250 * ms, false, BeforeReply},
+		{250 * ms, 250 * ms, true, BeforeReply},
+		{time.Second, time.Second, false, AfterReply},
+		{time.Second, 0, false, BeforeReply},
+		{time.Second, 0, true, AfterReply},
+		{time.Minute, 0, false, First},
+	} {
+		all := new(Payments)
+		all.See(hash, first, first, first)
+		all.Answer(hash, first, test.failed, answered)
+		if got, _ := all.See(hash, first+test.came, first+test.sentAfter, first+time.Minute); got != test.want {
+			t.Errorf("%+v: it is seen as %d", test, got)
+		}
+	}
+}
+
+func TestTheSampleOfPaymentsFollowsTheirRate(t *testing.T) {
+	all, now, hash := new(Payments), time.Hour, uint64(0)
+	for _, test := range []struct{ perSecond, every uint64 }{{10_000, 1}, {100_000, 8}, {1_000_000, 16}, {1000, 1}} {
+		for range test.perSecond {
+			now += time.Second / time.Duration(test.perSecond)
+			if hash++; all.Sampled(hash) {
+				all.See(hash, now, now, now)
+			}
+		}
+		if every := all.SampleEvery(); every != test.every {
+			t.Errorf("of %d a second, one in %d is tracked", test.perSecond, every)
+		}
+	}
+}
