@@ -37,7 +37,7 @@ func (r *Reader) inline(line []byte) error {
 }
 
 func cutWord(line []byte) (word, rest []byte, err error) {
-	end := bytes.IndexAny(line, blanks+`"'`)
+	end := bytes.IndexAny(line, " \t\r\"'") // as in Redis, the other blanks do not end a word
 	if end < 0 {
 		return line, nil, nil
 	}
