@@ -14,6 +14,7 @@ type holdings struct {
 	connections      atomic.Int64 // changed under the mutex of members
 	assembling       atomic.Int64 // see limits.assembling
 	assemblingModest atomic.Int64
+	overdrawn        atomic.Bool // see noteOverdraft
 
 	// The relay's mutex guards these.
 	held   int // the memory of its requests

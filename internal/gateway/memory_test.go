@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"io"
 	"runtime"
 	"slices"
 	"strings"
@@ -162,4 +163,109 @@ func TestTheBufferOfAReplyThatIsBeingWrittenIsCharged(t *testing.T) {
 		})
 		return counted
 	})
+}
+
+// Neither kind can be refused in its turn, and each waits behind the command before it.
+func TestRepliesThatWaitBehindACommandStayWithinTheLimit(t *testing.T) {
+	const limit, connections = 200 << 10, 20
+	for name, test := range map[string]struct {
+		command string
+		times   int
+		hosts   int
+	}{
+		"the gateway's own": {"ECHO " + mebibyte[:20_000], 3, 1}, "the gateway's own, to many hosts": {"ECHO " + mebibyte[:20_000], 3, connections},
+		"refusals": {"GET " + mebibyte[:1000], 60, 1}, "refusals, to many hosts": {"GET " + mebibyte[:1000], 60, connections},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			w := newWorld(t, unmetered, func(l *limits) { l.heldInAll = limit })
+			w.direct(every[*wire.Batch](hold))
+			var clients []*client
+			for i := range connections {
+				clients = append(clients, w.connectFrom(byte(1+i%test.hosts)).send("SET k v"))
+			}
+			w.awaitWaiting(connections)
+			relay := w.server.shards.relays[0]
+			exhausted := relay.exhausted.Load
+			for _, c := range clients {
+				c.send(slices.Repeat([]string{test.command}, test.times)...)
+				w.await("them to be read", func() bool {
+					relay.lock()
+					defer relay.unlock()
+					return slices.ContainsFunc(relay.pipelines.all(), func(p *pipeline) bool {
+						return p.socket.RemoteAddr().String() == c.socket.LocalAddr().String() && (p.oneAtATime() || p.requests.len() == 1+test.times)
+					})
+				})
+			}
+			time.Sleep(300 * time.Millisecond) // for any that should not be
+			if held := w.server.Status().HeldBytes; held > 2*limit+limit/4 {
+				t.Errorf("it holds %d KiB, with a limit of %d", held>>10, limit>>10)
+			}
+			w.release()
+			for _, c := range clients {
+				c.expect("OK")
+				for range test.times {
+					c.read()
+				}
+			}
+			w.await("room", func() bool { return !exhausted() })
+			clients[0].send("INCR n", "ECHO a", "INCR n").expect("1", "a", "2")
+		})
+	}
+}
+
+func TestTheEmptyPlacesOfAQueueCountAsItsMemory(t *testing.T) {
+	r := &relay{limits: limits{heldInAll: 100 * requestBytes}}
+	p := &pipeline{relay: r}
+	check := func(when string, want bool) {
+		t.Helper()
+		p.noteSpare()
+		if r.noteExhaustion(); r.exhausted.Load() != want {
+			t.Errorf("%s, %d bytes count", when, r.spare)
+		}
+	}
+	p.requests.resize(1024)
+	p.requests.push(request{})
+	check("after a burst", true)
+	p.requests.shrink()
+	check("once it has shrunk", false)
+	p.requests.resize(1024)
+	p.requests.pop()
+	p.ended = true
+	check("after its end", false)
+}
+
+// The reserve is for hosts that hold little, so one host's replies must not take it.
+func TestOneHostsWaitingRepliesKeepNoOtherHostOut(t *testing.T) {
+	t.Parallel()
+	const limit, connections, times = 8 << 20, 3, 25
+	echoed := mebibyte[:200_000]
+	w := newWorld(t, unmetered, func(l *limits) { l.heldInAll = limit })
+	w.direct(every[*wire.Batch](hold))
+	var greedy []*client
+	for range connections {
+		greedy = append(greedy, w.connectFrom(2).send("SET k v"))
+	}
+	w.awaitWaiting(connections)
+	for _, c := range greedy {
+		go io.WriteString(c.socket, frames(slices.Repeat([]string{"ECHO " + echoed}, times)...))
+	}
+	w.await("the limit to be passed", func() bool { return w.server.Status().HeldBytes > limit })
+	time.Sleep(300 * time.Millisecond) // for any that should not be read
+	other := w.connect().send("INCR n", "INCR n")
+	w.await("its commands to be sent or refused", func() bool {
+		sent := slices.ContainsFunc(seen[*wire.Batch](w), func(b *wire.Batch) bool {
+			return slices.ContainsFunc(b.Commands, func(c engine.Command) bool { return string(c.FirstName()) == "n" })
+		})
+		return sent || w.counts().Overloaded > 0
+	})
+	w.release()
+	other.expect("1", "2")
+	for _, c := range greedy {
+		c.expect("OK")
+		for range times {
+			c.expect(echoed)
+		}
+	}
+	greedy[0].send("INCR n", "ECHO a", "INCR n").expect("3", "a", "4")
 }

@@ -50,6 +50,7 @@ type pipeline struct {
 	progressed  time.Duration // when a request was last answered, or came to an empty queue
 
 	held    int // memory of the requests
+	spare   int // and of the empty places in their queue
 	fetched int // memory of their replies, until rendered
 	out     outbox
 	replies uint64 // put there so far
@@ -100,6 +101,8 @@ func (p *pipeline) advance() {
 	full := !p.ended && !p.hasRoom()
 	p.tray.setClosed(full)
 	p.profile.HoldBack(full, p.requests.len(), p.relay.now)
+	p.noteSpare()
+	p.noteOverdraft()
 	p.makeAppointment()
 	p.readerWake.Signal()
 }

@@ -35,6 +35,7 @@ type relay struct {
 	pipelines            members
 	work                 chan struct{} // there may be something to flush
 	woken                atomic.Bool   // work has been signalled since the last flush
+	exhausted            atomic.Bool   // see noteExhaustion
 	intake               intake
 	poller               *socket.Poller // of its clients' connections
 	arrivals, handshakes *quota
@@ -74,6 +75,7 @@ type relay struct {
 
 	waiting int // commands unanswered
 	held    int // their memory
+	spare   int // that of the empty places in their queues
 	unsent  int // the memory of replies that clients have not taken
 	counts  Counts
 
@@ -138,6 +140,7 @@ func (r *relay) unlock() {
 	}
 	clear(r.touched)
 	r.touched = r.touched[:0]
+	r.noteExhaustion()
 	if len(r.ready) == 0 {
 		r.mutex.Unlock()
 		return
