@@ -178,7 +178,7 @@ func (p *pipeline) waitsForShare() bool {
 	if p.next >= p.requests.tail {
 		return false
 	}
-	slowed := p.stoppedAt != nil && p.relay.now-p.progressed < stuckAfter
+	slowed := p.stoppedAt != nil && !p.stuck()
 	return p.requests.at(p.next).claiming || slowed || !p.mayFetch()
 }
 

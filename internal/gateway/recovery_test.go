@@ -3,6 +3,7 @@ package gateway
 import (
 	"bytes"
 	"fmt"
+	"math"
 	"net"
 	"net/netip"
 	"strconv"
@@ -92,7 +93,7 @@ func (s *modelSocket) step(replied func(payment int, paid bool)) {
 // limitedFlood answers so many payments a millisecond. Connections wait for the window, or else for the budget.
 func limitedFlood(t *testing.T, capacity int, byBudget bool) *flood {
 	f := newFlood(t, capacity)
-	f.costly = new(costlyClients)
+	f.costly, f.stopBy = new(costlyClients), math.MaxInt64 // a relay that is stopping holds no connection back
 	f.budgets[ownWork] = budget{rates: &rates{burst: 1e12}, rate: 1e12}
 	if byBudget {
 		f.capacity *= 100
@@ -245,5 +246,19 @@ func TestABulkLoadOnManyConnectionsIsNotRefusedEvenBesideAStormFromItsHost(t *te
 					window, byBudget, bulk.paid, most, bulk.refused, f.counts.Overloaded)
 			}
 		}
+	}
+}
+
+// In an outage the gateway reads on, so that commands meet their deadline. A bulk load would then fill its memory within a second.
+func TestABulkLoadRidesOutAFailover(t *testing.T) {
+	f := limitedFlood(t, 8, false)
+	bulk := &loader{sockets: f.dialMany(1, 2*admission.Crowd), window: 1 << 30}
+	f.others = bulk.step
+	f.run(2 * time.Second)
+	f.capacity = 0
+	f.run(2 * time.Second)
+	f.capacity = 8
+	if f.run(2 * time.Second); f.counts.Overloaded > 0 || f.waiting > f.capacity*int(f.deadline.Milliseconds())/2 {
+		t.Errorf("%d commands were refused, and the deadlines of %d are running", f.counts.Overloaded, f.waiting)
 	}
 }
