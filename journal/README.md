@@ -155,6 +155,7 @@ One entry for each bug that was found after release 1.0.0: how it showed, its ca
 | [scrub-outvotes-the-right-copy](bug-scrub-outvotes-the-right-copy.md) | a copy of a wrong copy outvoted the right one |
 | [false-fence](bug-false-fence.md) | `recover` called the old voters fenced, and both sides paid |
 | [restore-mixes-backups](bug-restore-mixes-backups.md) | a cluster served a mixture of two backups |
+| [restore-expires-captured-holds](bug-restore-expires-captured-holds.md) | a CAPTURE that a restore or a recovery gave up could not be sent again |
 | [leaderless-backup](bug-leaderless-backup.md) | a stale or empty backup was called complete |
 | [recover-denies-loss](bug-recover-denies-loss.md) | `recover` denied a loss that witnesses knew of |
 | [recover-beside-a-leader](bug-recover-beside-a-leader.md) | `recover` went ahead in a healthy cluster |

@@ -114,6 +114,7 @@ func revival(s *stage) {
 	s.flags = []string{"--restore", b.folder}
 	must(s.start())
 	s.flags = nil
+	s.demand(backedUp, "resume-expiry")
 	kept := s.readCut(transfers)
 	kept.judge(s.verdict, backedUp, b.from, b.to)
 	s.endure(func(s *stage) {
@@ -150,5 +151,6 @@ func (s *stage) restoreLater(folder string, seconds float64, settings string) {
 	s.flags = []string{"--restore", folder}
 	must(s.start())
 	s.flags = nil
+	s.demand(backedUp, "resume-expiry")
 	must(s.configure(settings))
 }

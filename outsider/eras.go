@@ -87,6 +87,7 @@ func twice(s *stage) {
 	s.wait(3, 3)
 	_, outcome := s.confirm("recover", asked)
 	s.check(recovered, outcome() == nil, "the second recovery failed")
+	s.demand(recovered, "resume-expiry")
 	s.endure(func(s *stage) {
 		s.startAll(sites...)
 		s.leaveOnly(recovered, order[4], kept)

@@ -31,6 +31,7 @@ func halfway(interrupt func(s *stage, founder string), wayOut func(s *stage, fou
 		s.refuse(recovered, "recover --abandon")
 		whole := wayOut(s, founder)
 		s.check(recovered, eventually(apart, s.writesResume), "no write after the way out: %s", s.headline())
+		s.demand(recovered, "resume-expiry")
 		kept := s.readCut(transfers)
 		lost := kept.judge(s.verdict, recovered, 0, s.now())
 		s.check(recovered, whole == (lost == 0), "%d acknowledged transfers were lost", lost)

@@ -214,6 +214,7 @@ func (s *stage) forceRecovery(transfers []op, flags string) (string, cut) {
 		s.check(recovered, outcome() == nil, "the second try failed too")
 	}
 	s.check(recovered, eventually(time.Minute, s.writesResume), "no write after the recovery: %s", s.headline())
+	s.demand(recovered, "resume-expiry")
 	kept := s.readCut(transfers)
 	instant, err := time.Parse(time.DateTime, after[1])
 	must(err)

@@ -69,6 +69,9 @@ to finish, or with --abandon to go back, which it allows only if no log has the 
 			if report != "" {
 				fmt.Fprintf(cmd.OutOrStdout(), "\n%s\n", report)
 			}
+			if err == nil {
+				explainExpiry(cmd.OutOrStdout(), client.Cluster.Format)
+			}
 			return err
 		},
 	}

@@ -19,7 +19,9 @@ func restoreCommand() *cobra.Command {
 		Long: `Fill a store of a new cluster from a backup. The cluster may have any sites and
 stores, but its file must name the backup before any log is formatted. Restore every
 store of at least one site, then format and serve as for any new cluster. Stores that
-were left empty copy from the others.`,
+were left empty copy from the others.
+
+No hold expires in the new cluster until you run holdout resume-expiry.`,
 		Example: `  holdout init second --restore monday --site ash=10.0.1.1 --site chi=10.0.2.1 --entry nyc=10.0.6.1
   holdout restore ash/store-0 --from monday --cluster second/cluster.toml --dir /var/lib/holdout/store-0
   holdout demo --dir rehearsal --restore monday`,
@@ -42,6 +44,7 @@ were left empty copy from the others.`,
 					b.Format, p.Layout.Current().Settings.IDRetention)
 			}
 			warnOfLack(cmd.OutOrStdout(), b)
+			explainExpiry(cmd.OutOrStdout(), p.Layout.Current().Format)
 			return err
 		},
 	}

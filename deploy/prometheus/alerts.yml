@@ -161,6 +161,12 @@ groups:
         labels: {severity: warning}
         annotations: {summary: "The cluster files of {{ $labels.cluster }} differ from the id_retention in force."}
 
+      - alert: HoldoutExpiryPaused
+        expr: max by (cluster) (max_over_time(holdout_cluster_expiry_paused[1m])) == 1
+        for: 15m
+        labels: {severity: warning}
+        annotations: {summary: "No hold expires in {{ $labels.cluster }} until an operator runs holdout resume-expiry."}
+
   - name: holdout-keys
     rules:
       - alert: HoldoutCertificateExpiring

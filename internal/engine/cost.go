@@ -191,7 +191,7 @@ func (m *machine) metered(c Command, most int) Reply {
 	reply := m.execute(c)
 	if m.awaitsSweep {
 		m.changes.rollBack(before)
-		return deferForSweep(c)
+		return m.deferForSweep(c)
 	}
 	need := m.meter.Need
 	need.Total = max(need.Total, reply.Size()+m.changes.size-before.size)

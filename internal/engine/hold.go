@@ -27,7 +27,7 @@ func (m *machine) holdTime() Time { return m.now - Time(m.holdLag) }
 
 // ranOut reports whether an id is an open hold that must now expire. Nothing else decides that.
 func (m *machine) ranOut(d decision) bool {
-	return d.state == stateHeld && d.deadline.passed(m.holdTime()-Time(m.holdMargin))
+	return d.state == stateHeld && !m.expiryPaused && d.deadline.passed(m.holdTime()-Time(m.holdMargin))
 }
 
 // hold sets the amount aside. The payee must exist, but is not touched before a capture.

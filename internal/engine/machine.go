@@ -29,6 +29,9 @@ type machine struct {
 
 	holdLag, holdMargin time.Duration // see Executor.SetHoldClock
 
+	expiryPaused bool // see Times.ExpiryPaused
+	era          uint64
+
 	holdsOverdue bool // see Executor.SetHoldsOverdue
 	awaitsSweep  bool // the running command depends on such a hold, and will be undone
 }

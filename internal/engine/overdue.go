@@ -34,7 +34,11 @@ func (m *machine) dependOnHolds() { m.awaitsSweep = m.holdsOverdue }
 
 // deferForSweep answers a command that was undone for that reason. A gateway of release 1.1.0 sends
 // payments outside any chain, where later commands would overtake a deferred one, so those are refused.
-func deferForSweep(c Command) Reply {
+// While expiry is paused there is no sweep to wait for.
+func (m *machine) deferForSweep(c Command) Reply {
+	if m.expiryPaused {
+		return replyExpiryPaused
+	}
 	if c.chain == 0 {
 		return replyHoldsOverdue
 	}

@@ -19,6 +19,9 @@ type Times struct {
 
 	IDRetention time.Duration `json:"id_retention,omitempty"` // the one in force
 	IDWindow    time.Duration `json:"id_window,omitempty"`    // how far back ids are remembered; after a raise it grows to IDRetention
+	// ExpiryPaused keeps every hold open, from a restore or a forced recovery until an operator ends that.
+	ExpiryPaused bool   `json:"expiry_paused,omitempty"`
+	Era          uint64 `json:"era,omitempty"` // see Executor.EnterEra
 	// HoldLag is how far the clock of the holds is behind Time. It never falls. See Executor.SetHoldClock.
 	HoldLag time.Duration `json:"hold_lag,omitempty"`
 }
@@ -27,6 +30,8 @@ type Times struct {
 func (t *Times) fields(f *codec.Fields) {
 	codec.IntField(f, 1, &t.IDRetention)
 	codec.IntField(f, 2, &t.IDWindow)
+	codec.BoolField(f, 3, &t.ExpiryPaused)
+	codec.UintField(f, 4, &t.Era)
 	codec.IntField(f, 8, &t.HoldLag)
 }
 
@@ -34,15 +39,19 @@ func (t *Times) fields(f *codec.Fields) {
 func (m *machine) setTimes(t Times) {
 	m.now, m.skew, m.uptime = t.Time, t.Skew, t.Uptime
 	m.retention, m.horizon = t.IDRetention, t.Horizon()
-	m.holdLag = t.HoldLag
+	m.holdLag, m.expiryPaused, m.era = t.HoldLag, t.ExpiryPaused, t.Era
 }
 
 func (m *machine) times() Times {
-	return Times{
+	t := Times{
 		Time: m.now, Skew: m.skew, Uptime: m.uptime,
 		IDRetention: m.retention, IDWindow: time.Duration(m.uptime - m.horizon),
-		HoldLag: m.holdLag,
+		HoldLag: m.holdLag, ExpiryPaused: m.expiryPaused,
 	}
+	if m.recordsEra() {
+		t.Era = m.era
+	}
+	return t
 }
 
 // skewFollows stands in the place of an Uptime, which is never negative.

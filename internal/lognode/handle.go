@@ -91,4 +91,5 @@ func (s *Server) Operations(mux *http.ServeMux) {
 	s.handleScrub(mux)
 	ChangeLayout.Handle(mux, s.changeLayout)
 	s.handleRecovery(mux)
+	ResumeExpiry.Handle(mux, s.resumeExpiry)
 }

@@ -60,26 +60,24 @@ func (p *retentionPoll) count(c *cluster.Cluster) sequencer.RetentionSettings {
 	return p.result
 }
 
-// RetentionStatus tells how long ids are remembered. It is zero before format.Third.
+// RetentionStatus tells how long ids are remembered. Only a leader has it, and only from format.Third on.
 type RetentionStatus struct {
 	Seconds float64 `json:"seconds"` // in force
-	// Differing has the setting, in seconds, of each process whose cluster file says something else. Only a leader has it.
+	// Differing has the setting, in seconds, of each process whose cluster file says something else.
 	Differing map[cluster.Process]float64 `json:"differing,omitempty"`
 }
 
-func (s *Server) retentionStatus(c *cluster.Cluster) RetentionStatus {
-	inForce := s.stores.furthest().IDRetention
-	status, r := RetentionStatus{Seconds: inForce.Seconds()}, s.reign.Load()
-	if r == nil || inForce == 0 {
-		return status
+func (r *reign) retentionStatus(c *cluster.Cluster, inForce time.Duration) RetentionStatus {
+	if inForce == 0 {
+		return RetentionStatus{}
 	}
-	status.Differing = map[cluster.Process]float64{}
+	status := RetentionStatus{Seconds: inForce.Seconds(), Differing: map[cluster.Process]float64{}}
 	compare := func(process cluster.Process, setting time.Duration) {
 		if setting != 0 && engine.Retention(setting) != inForce {
 			status.Differing[process] = setting.Seconds()
 		}
 	}
-	compare(s.self, c.Settings.IDRetention)
+	compare(r.server.self, c.Settings.IDRetention)
 	r.retentions.mu.Lock()
 	defer r.retentions.mu.Unlock()
 	for _, process := range polled(c) {

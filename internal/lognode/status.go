@@ -39,7 +39,8 @@ type Status struct {
 	Downfall []string `json:"downfall,omitempty"`
 	Outlook  Outlook  `json:"outlook,omitzero"`
 
-	IDRetention RetentionStatus `json:"id_retention,omitzero"`
+	IDRetention  RetentionStatus `json:"id_retention,omitzero"`
+	ExpiryPaused bool            `json:"expiry_paused,omitempty"` // only a leader has it
 
 	ClockStill bool `json:"clock_still,omitempty"` // its monotonic clock has stood for a second, so it can win no election
 	// HoldsSlowed means that a leader hears too few clocks to trust them, and so lets holds run a tenth longer.
@@ -133,13 +134,13 @@ func (s *Server) describe(core voting.Status) Status {
 	if r := s.reign.Load(); r != nil {
 		status.Writes = max(status.Writes, r.releasedWrites.Load())
 		status.Scrub, status.Hedges = s.scrubber.Status(), r.hedger.Hedges()
+		r.describeRules(&status, layout)
 		status.HoldsSlowed = r.now().HoldsSlowed
 	}
 	for _, site := range layout.Sites {
 		status.Sites[site.Name] = s.siteStatus(layout, site.Name, core.Sites[site.Host], status.Writes)
 	}
 	s.voter.between(func() { status.ClockStill = s.voter.stillness.still() })
-	status.IDRetention = s.retentionStatus(layout)
 	s.lookAround(&status)
 	s.describeLinks(&status)
 	return status

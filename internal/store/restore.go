@@ -12,6 +12,7 @@ import (
 
 	"holdout/internal/cluster"
 	"holdout/internal/engine"
+	"holdout/internal/format"
 	"holdout/internal/process"
 	"holdout/internal/storage/backupfile"
 	"holdout/internal/voting"
@@ -22,12 +23,16 @@ const restoreBatchBytes = 1 << 20
 
 // Restore gives a store of a new cluster its partitions of a backup, as the state
 // at voting.Restored. The time there is the backup's, and the first leader goes
-// on from it.
+// on from it, with the expiry of holds paused.
 func Restore(ctx context.Context, config process.Config, b *backupfile.Backup) error {
 	if err := mayRestore(config.Layout.Current(), b); err != nil {
 		return err
 	}
-	return Build(ctx, config, b.At, func(visit backupfile.Visitor) error {
+	at := b.At
+	if config.Layout.Current().Format >= format.Third {
+		at.Times = at.Restored()
+	}
+	return Build(ctx, config, at, func(visit backupfile.Visitor) error {
 		for p := range config.Layout.Current().PartitionsOf(config.Self).All() {
 			if err := b.Walk(ctx, p, visit); err != nil {
 				return err
@@ -72,8 +77,8 @@ func mayRestore(c *cluster.Cluster, b *backupfile.Backup) error {
 		return fmt.Errorf("the cluster file is for backup %s, and this is backup %s", c.RestoredFrom, b.ID)
 	case c.HashSecret != b.HashSecret:
 		return errors.New("copy hash_secret from the backup's manifest.json to the cluster file, on every machine, before any log is formatted")
-	case c.Format != b.Format:
-		return fmt.Errorf("put format = %d, the backup's, in the cluster file, on every machine, before any log is formatted", b.Format)
+	case c.Format < b.Format:
+		return fmt.Errorf("put format = %d, the backup's, or a later one in the cluster file, on every machine, before any log is formatted", b.Format)
 	case engine.Retention(c.Settings.IDRetention) < b.At.IDRetention:
 		return fmt.Errorf("put id_retention = %q, the backup's, in the cluster file, on every machine: with %v the cluster would forget ids that clients may still retry", b.At.IDRetention, c.Settings.IDRetention)
 	}

@@ -185,6 +185,7 @@ var provocations = map[string]struct {
 	"HoldoutReleaseTooOld":       {`^holdout_format_newest.*sea`, steady("1"), 2},
 	"HoldoutUpgradeUnfinished":   {`^holdout_format_newest.*sea`, steady("99"), 250},
 	"HoldoutRetentionDiffers":    {`^holdout_cluster_id_retention_differing_processes`, steady("1"), 250},
+	"HoldoutExpiryPaused":        {`^holdout_cluster_expiry_paused`, steady("1"), 20},
 	"HoldoutCertificateExpiring": {`^holdout_certificate_expiry_timestamp_seconds.*sea`, steady("86400"), 1},
 	"HoldoutKeysRejected":        {`^holdout_keys_rejected.*sea`, steady("1"), 6},
 	"HoldoutLoginsFailing":       {`^holdout_gateway_failed_logins_total.*nyc`, "0+60x30", 20},

@@ -58,6 +58,7 @@ func TestBackupRestoreAndScrub(t *testing.T) {
 	restored := demotest.New(t)
 	refuseDamage(t, restored, dir)
 	restored.Start("--no-delay", "--stores", "3", "--restore", dir)
+	mustRun(t, "resume-expiry", "--dir", restored.Dir)
 	checkRestored(t, restored, acknowledged)
 	checkScrub(t, restored, dir)
 }

@@ -30,6 +30,9 @@ func Run(ctx context.Context, options Options, out io.Writer) error {
 	}
 	if err == nil {
 		fmt.Fprintf(out, "Holdout is writable, after %.1f s.\n", time.Since(began).Seconds())
+		if d.options.Restore != "" {
+			fmt.Fprintf(out, "After a restore, no hold expires until you run `holdout resume-expiry --dir %s`.\n", d.options.Dir)
+		}
 		d.printWelcome(out, manifest)
 	}
 	<-ctx.Done()

@@ -115,7 +115,7 @@ func TestTheFoldersAndTheBackupOfEachFormatAreRead(t *testing.T) {
 		holdout(t, "backup", "verify", backup)
 		restored := demotest.Start(t, "--no-delay", "--stores=1", "--restore", backup)
 		ask(t, restored, questions)
-		if got := fmt.Sprint(status.Software.Format, restored.Status().Software.Format); got != fmt.Sprint(v, v) {
+		if got := fmt.Sprint(status.Software.Format, restored.Status().Software.Format); got != fmt.Sprint(v, format.Newest) {
 			t.Errorf("the cluster and the restored one have the formats %s", got)
 		}
 	})

@@ -10,6 +10,7 @@ import (
 
 	"holdout/internal/format"
 	"holdout/internal/lab/demotest"
+	"holdout/internal/operator/admin"
 )
 
 // The release set these deadlines by the time of day, and they are now read by a stopwatch.
@@ -29,7 +30,16 @@ func TestOpenHoldsKeepTheirDeadlinesThroughAnUpgradeAndABackupOfTheRelease(t *te
 
 	d.Start("--no-delay")
 	raiseAndOutlast(t, d, deadline)
-	raiseAndOutlast(t, demotest.Start(t, "--no-delay", "--stores=1", "--restore", backup), deadline)
+
+	restoredByOld := demotest.Start(t, "--no-delay", "--stores=1", "--restore", backup, "--binary", old)
+	restoredByOld.Stop(syscall.SIGTERM)
+	restoredByOld.Start("--no-delay")
+	raiseAndOutlast(t, restoredByOld, deadline)
+
+	restored := demotest.Start(t, "--no-delay", "--stores=1", "--restore", backup)
+	restored.AwaitStatus("expiry to be paused", func(s admin.Status) bool { return s.ExpiryPaused })
+	says(t, demotest.Binary(t), true, "", "resume-expiry", "--dir", restored.Dir)
+	raiseAndOutlast(t, restored, deadline)
 }
 
 func raiseAndOutlast(t *testing.T, d *demotest.Demo, deadline time.Time) {

@@ -53,6 +53,8 @@ type Status struct {
 	HoldsSlowed bool `json:"holds_slowed,omitempty"`
 
 	IDRetention lognode.RetentionStatus `json:"id_retention,omitzero"`
+	// ExpiryPaused means that no hold expires until `holdout resume-expiry`.
+	ExpiryPaused bool `json:"expiry_paused,omitempty"`
 
 	outlook lognode.Outlook
 	cluster *cluster.Cluster
@@ -106,7 +108,7 @@ func (a answers) sumUp(c *cluster.Cluster) Status {
 			s.Reason, s.Remedy, s.Vouchable = split.reason(), split.remedy(), nil
 		}
 	}
-	s.IDRetention = view.IDRetention
+	s.IDRetention, s.ExpiryPaused = view.IDRetention, view.ExpiryPaused
 	s.CertificatesExpire = a.firstExpiry()
 	s.Concerns = append(s.concerns(), a.keyConcerns(c, s.Time)...)
 	s.Health = s.health()

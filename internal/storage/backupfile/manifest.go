@@ -51,9 +51,9 @@ func (b *Backup) Path(p cluster.Partition) string {
 }
 
 // Seed makes a new cluster one that starts from this backup.
-// It keeps the backup's format, so that the release which wrote that can run it too.
+// The cluster keeps its own format if that is later, since an older one cannot pause the expiry of holds.
 func (m *Manifest) Seed(c *cluster.Cluster) {
-	c.RestoredFrom, c.HashSecret, c.Format = m.ID, m.HashSecret, m.Format
+	c.RestoredFrom, c.HashSecret, c.Format = m.ID, m.HashSecret, max(c.Format, m.Format)
 	c.Settings.IDRetention = cmp.Or(m.At.IDRetention, c.Settings.IDRetention)
 }
 

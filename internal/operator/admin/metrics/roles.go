@@ -50,6 +50,7 @@ func (s sink) leader(layout *cluster.Cluster, log *lognode.Status) {
 	s.gauge("log_hedged_fetches", "Fetches that it has sent to a second copy in this term, because a store of its site was late.", float64(log.Hedges))
 	s.gauge("cluster_id_retention_seconds", "How long settled ids are remembered, or 0 before format 7.", log.IDRetention.Seconds)
 	s.gauge("cluster_id_retention_differing_processes", "Processes whose cluster file has another id_retention.", float64(len(log.IDRetention.Differing)))
+	s.flag("cluster_expiry_paused", "Whether no hold expires, after a restore or a forced recovery.", log.ExpiryPaused)
 	s.scrub(log)
 	coming := 0
 	for _, move := range log.Moves {

@@ -1,0 +1,30 @@
+package engine
+
+// A restore or a forced recovery gives up acknowledged writes, which their clients must send again. By then the deadline
+// of a hold that was captured in time has often passed. If the hold expired, its CAPTURE could never be repeated.
+//
+// Invariant: after either, no hold expires until an operator resumes expiry. Keys expire as usual.
+
+var replyExpiryPaused = Error("UNAVAILABLE this depends on money in holds that may be past their deadlines, and none is released until an operator runs `holdout resume-expiry`")
+
+// Restored gives the times at which a new cluster starts from a backup that has these. It needs format.Third.
+func (t Times) Restored() Times {
+	t.ExpiryPaused, t.Era = true, 0
+	return t
+}
+
+// EnterEra tells a new executor the number of forced recoveries so far. If the log's
+// last entry is of an earlier era, expiry is paused. Before format.Third no entry can tell.
+func (x *Executor) EnterEra(era uint64) {
+	x.expiryPaused = x.expiryPaused || x.recordsEra() && x.era != era
+	x.era = era
+}
+
+// recordsEra goes by the retention, which every entry has from format.Third on: a new leader may not know the last entry's format.
+func (m *machine) recordsEra() bool { return m.retention != 0 }
+
+// ExpiryPaused reports whether holds outlive their deadlines.
+func (x *Executor) ExpiryPaused() bool { return x.expiryPaused }
+
+// ResumeExpiry lets holds expire again, by their original deadlines.
+func (x *Executor) ResumeExpiry() { x.expiryPaused = false }

@@ -1,0 +1,45 @@
+package lognode
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"holdout/internal/cluster"
+	"holdout/internal/engine"
+	"holdout/internal/net/adminrpc"
+)
+
+// ResumeExpiry has the leader end the pause that follows a restore or a forced recovery.
+// It answers whether that has been released, and may be called until it has.
+const ResumeExpiry adminrpc.Operation[struct{}, bool] = "resume-expiry"
+
+func (s *Server) resumeExpiry(context.Context, struct{}) (resumed bool, err error) {
+	r := s.reign.Load()
+	if r == nil || r.rules.Load() == nil {
+		return false, errors.New("the lead is moving")
+	}
+	if !r.resumeExpiry.Swap(true) && r.rules.Load().expiryPaused {
+		s.events.addf("expiry", "an operator has resumed the expiry of holds")
+	}
+	return !r.rules.Load().expiryPaused, nil
+}
+
+// ageingRules is what the last released entry says of when ids are forgotten and holds expire.
+type ageingRules struct {
+	idRetention  time.Duration
+	expiryPaused bool
+}
+
+func (r *reign) publishRules(released engine.Times) {
+	rules := ageingRules{released.IDRetention, released.ExpiryPaused}
+	if shown := r.rules.Load(); released.Time != 0 && (shown == nil || *shown != rules) {
+		r.rules.Store(new(rules))
+	}
+}
+
+func (r *reign) describeRules(status *Status, c *cluster.Cluster) {
+	if rules := r.rules.Load(); rules != nil {
+		status.ExpiryPaused, status.IDRetention = rules.expiryPaused, r.retentionStatus(c, rules.idRetention)
+	}
+}
