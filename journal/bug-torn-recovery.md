@@ -11,7 +11,7 @@
 - `holdout recover` takes the latest such index, by the same function. That is usually later than any flush, since the redo logs are. A store that is not there makes a second database from a checkpoint and the redo log, and checks its term, time and count of writes against the order. Only then are the gateways fenced. The second takes the first's place when the era begins, and the first is kept in `lost-TIME`.
 - With no such index the command refuses. `--accept-torn` does nothing any more.
 
-It is in force at every site that has more than one store, since any site can be the last that is left, without notice.
+It is in force at every site, since any site can be the last that is left, without notice.
 While a neighbour is down, a store keeps eight checkpoints: the oldest four with up to 1 GiB of redo log, for where that neighbour stands, and the newest four, for when it has caught up. A disk that stays too full for writes for 15 s gives all of them up, but not while its log is away.
 
 **Weighed, and not built.**
@@ -30,7 +30,7 @@ While a neighbour is down, a store keeps eight checkpoints: the oldest four with
 **Cost.** At the peak, with five sites of two stores and three runs each, the stores wrote 149 MB/s in all instead of 64. Their cores (6.8 to 7.1, against 6.6 to 7.5) and the p99 of a write at nyc (70 to 93 ms, against 75 to 264) were within the noise.
 Tables that a compaction has replaced stay for a few flushes, or about a minute if little is written. While a neighbour is down, that can come to a second copy of a store's tables. An offer between stores has one more field.
 
-**What is left.** The last two seconds or so of writes, which the stores had only in memory, are lost whole. A site with one store keeps no past, and goes on from its last flush as before. The command refuses in [a few cases](../docs/maintenance.md#the-last-log-is-lost).
+**What is left.** The last two seconds or so of writes, which the stores had only in memory, are lost whole. A site with one store kept no past at first, [which lost up to 30 s](bug-one-store-has-no-redo-log.md). The command refuses in [a few cases](../docs/maintenance.md#the-last-log-is-lost).
 
 **Before the upgrade is finished.** The fix at first waited for format 6, and an independent review met the refusal there. It now begins with the new binary. A store asks for its neighbours' ranges by a flag that 1.0.0 does not heed, and is told them only then.
 `TestStoresThatCrashApartComeToOneStateBeforeAnUpgradeIsFinished` and `TestNoPastIsOfferedToTheFirstRelease` show that. The price is a step in a roll-back: 1.0.0 never removes the links, so [the operator does](../docs/upgrades.md#upgrading).

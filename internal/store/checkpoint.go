@@ -25,6 +25,7 @@ import (
 // Each store flushes at its own pace, so a crash leaves a site's stores at different positions, and
 // only the log leads from those to one. In case the log's disk is lost too, a store keeps its recent
 // past: checkpoints, which are hard links to what a flush left, and a redo log of what followed.
+// A site's only store does so too, because its last flush may be 30 s old, and its redo log only 2 to 3 s.
 //
 // Invariant: a checkpoint goes only once the site's stores have said that their disks can all come
 // to one index, and a later checkpoint gives as much there. So there always is such an index. No store
@@ -91,7 +92,7 @@ func (p *past) makeDir() error {
 }
 
 func (r *replica) keepsPast() bool {
-	return r.sharesSite != nil && r.sharesSite() && !r.holdings().rebuilding && !r.past.starved.Load()
+	return r.followsLog && !r.holdings().rebuilding && !r.past.starved.Load()
 }
 
 // loadPast takes up what is whole, and removes the rest. Nothing here
@@ -99,7 +100,7 @@ func (r *replica) keepsPast() bool {
 func (r *replica) loadPast(flushed mark) {
 	p := &r.past
 	p.files, p.dir, p.writer.written = r.shelf.files, r.shelf.files.PathJoin(r.shelf.current(), pastDir), flushed.Position
-	if r.sharesSite == nil {
+	if !r.followsLog {
 		return
 	}
 	names, _ := p.files.List(p.dir)

@@ -19,8 +19,8 @@ type environment struct {
 	clock  clock.Clock
 	log    *slog.Logger
 	stop   func(error) // ends the process
-	// sharesSite reports whether the store keeps its past: see checkpoint.go. It is nil for a database that follows no log.
-	sharesSite func() bool
+	// followsLog is set for the database in use, which alone keeps its past: see checkpoint.go.
+	followsLog bool
 }
 
 func newEnvironment(config process.Config, on shelf, t tuning, stop func(error)) (environment, error) {

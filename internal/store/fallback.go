@@ -42,7 +42,7 @@ func (a *applier) openFallback(current *replica) {
 	}
 	a.triedFallback = true
 	env := a.environment
-	env.shelf.back, env.sharesSite, env.budget = current != nil || a.shelf.previousIsAhead(), nil, divide(minMemoryBytes)
+	env.shelf.back, env.followsLog, env.budget = current != nil || a.shelf.previousIsAhead(), false, divide(minMemoryBytes)
 	var old *replica
 	err := errDamaged
 	if env.shelf.back {

@@ -6,6 +6,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"holdout/internal/lab/simtest"
 	"holdout/internal/storage/datadir"
 	"holdout/internal/voting"
 )
@@ -53,7 +54,10 @@ func (s *running) tearRunAfter(disk vfs.FS, index voting.Index) {
 }
 
 func TestATornTailOfTheRedoLogCostsOnlyItself(t *testing.T) {
-	t.Parallel()
+	simtest.Run(t, testATornTailOfTheRedoLogCostsOnlyItself)
+}
+
+func testATornTailOfTheRedoLogCostsOnlyItself(t *testing.T) {
 	l := newLedger(t, 500, time.Hour)
 	l.work(2)
 	stores := l.startWithoutFlushes("two")
@@ -71,7 +75,10 @@ func TestATornTailOfTheRedoLogCostsOnlyItself(t *testing.T) {
 
 // The damage comes after the start, so only the replay finds it.
 func TestDamageThatAReplayFindsCostsNothingBeforeIt(t *testing.T) {
-	t.Parallel()
+	simtest.Run(t, testDamageThatAReplayFindsCostsNothingBeforeIt)
+}
+
+func testDamageThatAReplayFindsCostsNothingBeforeIt(t *testing.T) {
 	l := newLedger(t, 500, time.Hour)
 	l.work(2)
 	stores := l.startWithoutFlushes("two")
@@ -93,7 +100,10 @@ func TestDamageThatAReplayFindsCostsNothingBeforeIt(t *testing.T) {
 
 // A tail that was given up stays in its file, and only the next segment shows where it was cut. A full disk leaves none.
 func TestATailThatWasGivenUpIsNotOfferedAgain(t *testing.T) {
-	t.Parallel()
+	simtest.Run(t, testATailThatWasGivenUpIsNotOfferedAgain)
+}
+
+func testATailThatWasGivenUpIsNotOfferedAgain(t *testing.T) {
 	l := newLedger(t, 500, time.Hour)
 	flushed := l.work(2)
 	stores := l.startWithoutFlushes("two")
@@ -103,5 +113,22 @@ func TestATailThatWasGivenUpIsNotOfferedAgain(t *testing.T) {
 	p := &past{files: disk, dir: old.dir, opened: &elsewhere}
 	if s := p.readSegment(segmentName(flushed), latest); s != nil && s.last.Index > elsewhere.Index {
 		t.Fatalf("a store that has flushed %v offers to go forward to %v", elsewhere.Position, s.last.Position)
+	}
+}
+
+func TestASiteOfAnyShapeKeepsWhatItsStoresHadLoggedButNotFlushed(t *testing.T) {
+	t.Parallel()
+	for _, site := range []string{"one", "two", "three"} {
+		t.Run(site, simtest.Subtest(func(t *testing.T) {
+			l := newLedger(t, 500, time.Hour)
+			flushed := l.work(2)
+			stores := l.startWithoutFlushes(site)
+			logged := l.workUntilLogged(stores)
+			l.loseLog(stores, func() int { return 0 })
+			if end := l.recoverFrom(stores); end != logged {
+				t.Fatalf("they go on from index %d; they had flushed %d, and logged %d", end, flushed, logged)
+			}
+			l.expectSiteAt(stores, logged)
+		}))
 	}
 }

@@ -155,7 +155,7 @@ func (s *Server) replayOn(ctx context.Context, draft shelf, p *past, c checkpoin
 		return classify(err)
 	}
 	env := s.environment
-	env.shelf, env.sharesSite, env.budget = draft, nil, divide(max(minMemoryBytes, 2*s.budget.window))
+	env.shelf, env.followsLog, env.budget = draft, false, divide(max(minMemoryBytes, 2*s.budget.window))
 	r, err := openReplica(env, mark{}, holdingAll(0, cluster.PartitionSet{}))
 	if err != nil {
 		return err
