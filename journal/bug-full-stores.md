@@ -14,6 +14,12 @@ A disk can fill all the same. A compaction then fails before it takes the room t
 
 **What failed.** At first a store stopped writing as soon as a second copy of its data would not fit. A quick client overshot that, and then no deletion could reach the disk.
 
+**Two stalls that were found later,** when `TestDeletionsGiveACrampedStoreItsRoomBack` timed out under the race detector. Their fixes were first written in commit cd3299e.
+
+- The compaction that frees the room of deleted keys was tried only once. It is now tried again, after a pause that doubles. `TestACompactionThatFoundNoRoomIsTriedAgain` shows that. This was our first guess at the cause, and the test still timed out afterwards.
+- With twelve runs Pebble begins a compaction of its own, and retries it at once if it has no room, so the one that the store had asked for never got its turn. The store flushed its deletions only before it asked for the next, so they stayed in memory and freed nothing.
+  The writer now flushes deletions itself. It waits twice as long for each run past twelve, and never adds the 24th, which would stop it. So after a long trickle of deletions that free too little, a large one can take long to make room, or need a larger disk. `TestDeletionsAreFlushedWhileACompactionWaitsForRoom` is the test.
+
 ## The attempt to break it
 
 An independent review filled the disks of all ten stores to the last byte from outside, killed the stores, and started them again, twice. None started, so reads stopped too. A store now keeps a file `ballast` of 128 KiB or more, deletes it to start on a full disk, and takes back what is left. Reads then went on throughout, and writes resumed with room. `TestAStoreStartsOnADiskWithNoByteFree` shows it.

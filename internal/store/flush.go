@@ -52,11 +52,25 @@ func (r *replica) flushIfDue(now, last time.Duration, u urgency) (time.Duration,
 		r.tableBytes.Store(uint64(m.Total().TablesSize))
 		return now, err
 	}
-	if u == flushLate && !r.hurry.Load() || u != flushNow && now-last < r.flushInterval() || !r.unflushed.Swap(false) {
+	if u == flushLate && !r.hurry.Load() && !r.deletionsAreDue(now-last) || u != flushNow && now-last < r.flushInterval() || !r.unflushed.Swap(false) {
 		return last, nil
 	}
+	r.deletionsUnflushed = false
 	_, err := r.db.AsyncFlush()
 	return now, err
+}
+
+// deletionsAreDue reports whether deletions have waited long enough for a flush on a disk that is short of room.
+//
+// That flush cannot be left to reclaim. It waits for as long as Pebble retries a compaction of its own, which
+// has no room until it sees the deletions. Each flush adds a run, and yieldAtRuns of those stop the writer.
+// So the wait doubles with each run that could not be compacted, and the last run is never added.
+func (r *replica) deletionsAreDue(sinceFlush time.Duration) bool {
+	if !r.deletionsUnflushed || sinceFlush < r.flushInterval() {
+		return false
+	}
+	runs := r.db.Metrics().Levels[0].Sublevels
+	return runs+1 < yieldAtRuns && sinceFlush >= r.flushInterval()<<max(0, runs-compactAtRuns)
 }
 
 // noteFlush reads what a crash would leave, and lets the archive delete what that leaves out.

@@ -104,20 +104,32 @@ func (r *replica) outOfRoom() bool { return r.diskFull.Load() && r.window.bytes(
 
 // reclaim gives a cramped disk back the space of what was deleted or has expired. Pebble would get
 // to that only in the course of further writes, which are refused.
+// After a failure it tries again, ever less often, since the room may have been taken only for a moment.
 func (s *Server) reclaim(ctx context.Context) {
+	var pause, failedAt time.Duration // the pause is zero unless the last attempt failed
 	for clock.Sleep(ctx, s.tuning.flushEvery) {
 		r, err := s.serving()
-		if err == nil && s.report().Cramped() && !r.diskFull.Load() && r.deleted.Swap(false) {
-			r.compact(ctx)
+		if err != nil || !s.report().Cramped() || r.diskFull.Load() {
+			continue
+		}
+		if r.deleted.Swap(false) {
+			pause = 0
+		} else if pause == 0 || s.clock.Monotonic()-failedAt < pause {
+			continue
+		}
+		if r.compact(ctx) {
+			pause = 0
+		} else {
+			pause, failedAt = max(2*pause, s.tuning.flushEvery), s.clock.Monotonic()
 		}
 	}
 }
 
 // compact goes partition by partition, since it needs room for a second copy of each step.
 // It gives up at an error, which Pebble reports in the background too.
-func (r *replica) compact(ctx context.Context) {
+func (r *replica) compact(ctx context.Context) (finished bool) {
 	if !r.users.TryRLock() {
-		return
+		return false
 	}
 	defer r.users.RUnlock()
 	ctx, cancel := context.WithCancel(ctx)
@@ -125,7 +137,7 @@ func (r *replica) compact(ctx context.Context) {
 	defer context.AfterFunc(r.closing, cancel)()
 	flushed, err := r.db.AsyncFlush() // or the first steps might copy what has been deleted
 	if r.check(err) != nil {
-		return
+		return false
 	}
 	select {
 	case <-flushed:
@@ -133,8 +145,9 @@ func (r *replica) compact(ctx context.Context) {
 	}
 	for p := range cluster.AllPartitions().All() {
 		if s := wholeSpan(p); ctx.Err() != nil || r.db.Compact(ctx, s.low, s.high, false) != nil {
-			return
+			return false
 		}
 		r.tableBytes.Store(uint64(r.db.Metrics().Total().TablesSize))
 	}
+	return true
 }

@@ -99,6 +99,7 @@ func (r *replica) writeOldest(now time.Duration, everything bool) (wrote bool, e
 		return false, err
 	}
 	if deletes {
+		r.deletionsUnflushed = true
 		r.deleted.Store(true)
 	}
 	r.window.drop()
