@@ -32,7 +32,7 @@ import (
 // waits for another, and none has to flush at a certain time.
 //
 // The exceptions bound the disk's use, and can make a recovery refuse but never err: maxCheckpoints,
-// maxOldRedoBytes, and a disk that stays cramped.
+// maxOldRedoBytes, and a disk whose room is needed, as reserve.go says.
 
 const (
 	pastDir          = "past" // in the database's directory, so that it goes wherever that goes
@@ -48,8 +48,6 @@ const (
 	// A checkpoint is made after each flush if so much would be replayed, and otherwise after idleFlushes.
 	checkpointAtBytes = 16 << 20
 	idleFlushes       = 12
-	// crampedFlushes is how many times flushEvery a cramped disk waits for checkpoints to go in the usual way.
-	crampedFlushes = 3
 )
 
 // past is what a database keeps in order to go back.
@@ -58,7 +56,6 @@ type past struct {
 	dir   string
 
 	tending sync.Mutex // held while checkpoints are made, used or removed
-	links   bool       // the file system has been seen to have hard links; under tending
 
 	mu          sync.Mutex
 	checkpoints []checkpoint // oldest first
@@ -216,13 +213,6 @@ func (r *replica) link(dir string) (err error) {
 	if err := p.makeDir(); err != nil {
 		return err
 	}
-	if !p.links { // or Pebble would copy the whole database
-		if err := p.files.Link(p.files.PathJoin(r.shelf.current(), "LOCK"), p.path("probe")); err != nil {
-			return err
-		}
-		p.remove("probe")
-		p.links = true
-	}
 	if err := r.db.Checkpoint(dir); err != nil {
 		return err
 	}
@@ -304,7 +294,7 @@ func (r *replica) durableReaches() []Reach {
 func (s *Server) keepPast(ctx context.Context) {
 	every := s.tuning.flushEvery
 	madeAt := s.clock.Monotonic()
-	askedAt, roomyAt := madeAt, madeAt
+	askedAt, reserve := madeAt, reserveWatch{ampleAt: madeAt, movingAt: madeAt}
 	for clock.Sleep(ctx, every/10) {
 		r, now := s.replica.Load(), s.clock.Monotonic()
 		if r == nil || r.condemned() != nil {
@@ -313,10 +303,10 @@ func (s *Server) keepPast(ctx context.Context) {
 		// A store whose log is away gives up nothing for room: this may be the very time.
 		fed := s.unfed() < s.tuning.keepVersions || r.outOfRoom()
 		cramped := r.diskFull.Load() || s.report().Cramped()
-		if !cramped {
-			roomyAt = now
+		mustGo := s.pastMustGo(&reserve, r, cramped)
+		if !cramped || !mustGo && !r.isShort(r.roomLeft()) {
 			r.past.starved.Store(false)
-		} else if fed && now-roomyAt > crampedFlushes*every && !r.past.starved.Swap(true) {
+		} else if fed && mustGo && !r.past.starved.Swap(true) {
 			s.log.Warn("giving up the checkpoints until the disk has room")
 		}
 		s.dropStages(r)

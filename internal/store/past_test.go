@@ -7,14 +7,12 @@ import (
 	"path/filepath"
 	"strings"
 	"sync/atomic"
-	"syscall"
 	"testing"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"holdout/internal/engine"
-	"holdout/internal/lab/known"
 	"holdout/internal/lab/simtest"
 	"holdout/internal/storage/backupfile"
 	"holdout/internal/storage/datadir"
@@ -282,32 +280,6 @@ func TestOnARealDiskNeitherAStageNorTheDataChangesTheOthersFiles(t *testing.T) {
 			expect(l.last())
 		}))
 	}
-}
-
-type linklessDisk struct{ vfs.FS }
-
-func (linklessDisk) Link(string, string) error { return syscall.EPERM }
-
-// A disk without hard links stands for every way in which a store can be without its past.
-func TestStoresThatCrashApartWithNoPastCanBeRecovered(t *testing.T) {
-	simtest.Run(t, testStoresThatCrashApartWithNoPastCanBeRecovered)
-}
-
-func testStoresThatCrashApartWithNoPastCanBeRecovered(t *testing.T) {
-	l := newLedger(t, 500, time.Hour)
-	l.work(2)
-	stores := []*running{l.startOn("two/store-0", t.TempDir(), linklessDisk{vfs.NewMem()}), l.start("two/store-1")}
-	behind := stores[1].crashAfterFlush()
-	stores[0].awaitFlushed(l.work(2))
-	l.log("two").silent.Store(true)
-	if err := stores[0].stop(); err != nil {
-		t.Fatal(err)
-	}
-	var seen error
-	if _, shares := l.plan([]*running{stores[0].restartOn(stores[0].shelf.files), stores[1].restartOn(behind)}); shares == nil {
-		seen = errors.New("two intact stores have no position in common")
-	}
-	known.Bug(t, "no-common-position", "no position in common", seen)
 }
 
 // A recovery may count on the old holder, and take the successor back to before it had the partition.

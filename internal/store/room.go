@@ -73,6 +73,11 @@ func (r *replica) roomLeft() int64 {
 	return int64(min(usage.AvailBytes, math.MaxInt64)) - r.pendingBytes.Load() - leastFree
 }
 
+// isShort reports whether a result of roomLeft may be too little for compactions.
+func (r *replica) isShort(room int64) bool {
+	return room < int64(wire.Report{Bytes: r.tableBytes.Load()}.Headroom()/2)
+}
+
 // urgency is what the room on the disk says about the next flush.
 type urgency int
 
@@ -85,15 +90,19 @@ const (
 // checkRoom also notes whether the disk is too full for any more to be written.
 func (r *replica) checkRoom() urgency {
 	room := r.roomLeft()
-	short := room < int64(wire.Report{Bytes: r.tableBytes.Load()}.Headroom()/2)
-	full := room < 0 || short && r.db.Metrics().Levels[0].Sublevels >= yieldAtRuns
+	short := r.isShort(room)
+	var runs int32 // counted only on a disk that is short of room: see gauge
+	if short {
+		runs = r.db.Metrics().Levels[0].Sublevels
+	}
+	full := room < 0 || runs >= yieldAtRuns
 	if r.diskFull.Swap(full) != full {
 		r.log.Warn("the disk has filled up, or has room again", "full", full)
 	}
 	switch {
 	case room < 3*r.pendingBytes.Load():
 		return flushNow
-	case short:
+	case runs >= compactAtRuns/2: // the first few flushes start no compaction, and let the checkpoints move on
 		return flushLate
 	}
 	return flushInTime
@@ -143,7 +152,9 @@ func (r *replica) compact(ctx context.Context) (finished bool) {
 	case <-flushed:
 	case <-ctx.Done():
 	}
+	pastMovesOn := true
 	for p := range cluster.AllPartitions().All() {
+		pastMovesOn = pastMovesOn && r.awaitSmallerPast(ctx)
 		if s := wholeSpan(p); ctx.Err() != nil || r.db.Compact(ctx, s.low, s.high, false) != nil {
 			return false
 		}

@@ -1,0 +1,165 @@
+package store
+
+import (
+	"crypto/rand"
+	"errors"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"holdout/internal/engine"
+	"holdout/internal/lab/known"
+	"holdout/internal/lab/simdisk"
+	"holdout/internal/lab/simtest"
+)
+
+type linklessDisk struct{ vfs.FS }
+
+func (linklessDisk) Link(string, string) error { return syscall.EPERM }
+
+func TestAStoreRefusesAFileSystemWithoutHardLinks(t *testing.T) {
+	simtest.Run(t, testAStoreRefusesAFileSystemWithoutHardLinks)
+}
+
+func testAStoreRefusesAFileSystemWithoutHardLinks(t *testing.T) {
+	r := newRig(t)
+	r.churn(20)
+	s := r.start("two/store-0")
+	disk := s.crashAfterFlush()
+	server, err := open(r.config(s.self, s.dir), linklessDisk{disk}, r.tuning)
+	if err == nil {
+		r.run(server)
+	}
+	if !errors.Is(err, errNoHardLinks) {
+		t.Fatalf("opening gives %v", err)
+	}
+	r.log("two").silent.Store(true)
+	s.restartOn(disk).expectAll() // the refusal has left the data alone
+}
+
+// siteOnSmallDisks is two stores, each on a disk that counts its past, with some 15 MB of keys each.
+type siteOnSmallDisks struct {
+	*ledger
+	stores    []*running
+	disks     []*linkedDisk
+	deletions []engine.Effect // of all those keys
+}
+
+// newSiteOnSmallDisks leaves each disk so many bytes free.
+func newSiteOnSmallDisks(t *testing.T, free uint64) *siteOnSmallDisks {
+	c := &siteOnSmallDisks{ledger: newLedger(t, 500, time.Hour)}
+	for _, p := range c.cluster.Stores("two") {
+		disk := &linkedDisk{FS: simdisk.New(), root: t.TempDir()}
+		disk.capacity.Store(1 << 30)
+		c.stores, c.disks = append(c.stores, c.startOn(p, disk.root, disk)), append(c.disks, disk)
+	}
+	for i := range 1000 {
+		value := make([]byte, 30_000)
+		rand.Read(value)
+		c.deletions = append(c.deletions, engine.Effect{Key: key(engine.NamespaceKey, 1e6+i)})
+		c.add(engine.Effect{Key: c.deletions[i].Key, Value: value})
+	}
+	c.idle(3 * idleFlushes)
+	for i, s := range c.stores {
+		c.disks[i].capacity.Store(c.disks[i].used() + free)
+		c.eventually("it is cramped", func() bool { return s.report().Cramped() })
+	}
+	return c
+}
+
+// idle lets the log's time go on for so many flushes.
+func (c *siteOnSmallDisks) idle(flushes int) {
+	for range 2 * flushes {
+		c.add()
+		time.Sleep(c.tuning.flushEvery / 2)
+	}
+}
+
+func (c *siteOnSmallDisks) cutPower(i int) *vfs.MemFS {
+	left := c.disks[i].FS.(*simdisk.FS).CrashClone(vfs.CrashCloneCfg{})
+	if err := c.stores[i].stop(); err != nil {
+		c.Fatal(err)
+	}
+	return left
+}
+
+// crashApart cuts one store's power, has the other delete some keys and go on for so many flushes,
+// and then starts both again without their log.
+func (c *siteOnSmallDisks) crashApart(deletions []engine.Effect, flushes int) {
+	behind := c.cutPower(1)
+	c.add(deletions...)
+	c.idle(flushes)
+	ahead := c.cutPower(0)
+	c.restartLog("two")
+	c.stores[0], c.stores[1] = c.stores[0].restartOn(ahead), c.stores[1].restartOn(behind)
+}
+
+// crampedRoom is too little for writes, which need twice the data free, and enough for compactions.
+const crampedRoom = 28 << 20
+
+func TestCrampedStoresThatCrashApartComeToOneState(t *testing.T) {
+	t.Parallel()
+	for name, apart := range map[string]struct{ deletions, flushes int }{
+		"a few flushes, with deletions": {300, crampedFlushes},
+		"a long time, with none":        {0, 2 * stuckFlushes},
+	} {
+		t.Run(name, simtest.Subtest(func(t *testing.T) {
+			c := newSiteOnSmallDisks(t, crampedRoom)
+			stood := c.work(2)
+			c.idle(2 * stuckFlushes)
+			c.crashApart(c.deletions[:apart.deletions], apart.flushes)
+			end := c.recoverFrom(c.stores)
+			if end < stood {
+				t.Fatalf("they go back to index %d, though both had flushed %d", end, stood)
+			}
+			c.expectSiteAt(c.stores, end)
+		}))
+	}
+}
+
+func TestDeletionsMakeRoomWhileThePastIsKept(t *testing.T) {
+	simtest.Run(t, testDeletionsMakeRoomWhileThePastIsKept)
+}
+
+func testDeletionsMakeRoomWhileThePastIsKept(t *testing.T) {
+	c := newSiteOnSmallDisks(t, crampedRoom)
+	c.idle(2 * crampedFlushes)
+	c.add(c.deletions[:500]...)
+	c.eventually("both have room", func() bool {
+		c.idle(1)
+		for _, s := range c.stores {
+			if _, _, ok := s.siteReach(t.Context(), s.replica.Load()); !ok {
+				t.Fatal("a crash now would leave the stores no position in common")
+			}
+		}
+		return !c.stores[0].report().Cramped() && !c.stores[1].report().Cramped()
+	})
+}
+
+func TestDeletionsMakeRoomBesideANeighbourThatIsDown(t *testing.T) {
+	simtest.Run(t, testDeletionsMakeRoomBesideANeighbourThatIsDown)
+}
+
+func testDeletionsMakeRoomBesideANeighbourThatIsDown(t *testing.T) {
+	c := newSiteOnSmallDisks(t, crampedRoom)
+	c.cutPower(1)
+	c.add(c.deletions[:300]...)
+	c.eventually("it has room", func() bool { c.idle(1); return !c.stores[0].report().Cramped() })
+}
+
+// The disk cannot both free the deleted records and keep them for the neighbour's position.
+func TestAStoreThatNeededTheRoomOfItsPastCanBeRecovered(t *testing.T) {
+	simtest.Run(t, testAStoreThatNeededTheRoomOfItsPastCanBeRecovered)
+}
+
+func testAStoreThatNeededTheRoomOfItsPastCanBeRecovered(t *testing.T) {
+	c := newSiteOnSmallDisks(t, crampedRoom)
+	c.crashApart(c.deletions[:300], 2*stuckFlushes)
+	var seen error
+	if _, shares := c.plan(c.stores); shares == nil {
+		seen = errors.New("two intact stores have no position in common")
+	}
+	known.Bug(t, "no-common-position", "no position in common", seen)
+}
