@@ -27,7 +27,28 @@ With real processes, five pairs of harmed files at a last site were mended with 
 
 **What failed.** At first `ids-tail.hashes` was not synced. After a power cut it then lacked just the blocks that it was needed for.
 
-**Open: where they still refuse,** although everything may be intact in one or the other, because nothing shows that it is.
+**The third fix: [reconstruction from a checkpoint](../internal/store/reconstruct.go).** With real processes, one of a last site's two copies lost its newest table, which held no client's data, and the other had a wrong bit. Neither served, because the first no longer knew its position.
+Yet its own folder had everything: a checkpoint has a MANIFEST of its own and its own links to the tables, and the redo log has all that followed.
+
+A damaged store that no peer can supply now opens its newest checkpoint beside the database, verifies every table and file of ids, and replays the redo log up to its receipt. Only then does the result take the place of the damaged database, and the store is where a crash would have left it.
+That needs no second copy and no format, and since [every store keeps a redo log](bug-one-store-has-no-redo-log.md), it works at a site of any shape.
+
+| choice | why |
+|---|---|
+| It replays the redo log, and not the site's log | The site's log may have been trimmed past the checkpoint, or be lost |
+| Peers are asked first | A copy from a peer also replaces the older files of a disk that has begun to fail |
+| It runs in the background | It reads the whole database, and a peer may come back meanwhile |
+| The checkpoints and the redo log move to the new database | A forced recovery may be about to need them |
+
+Commit cd3299e has another approach, for ids alone: a copy that cannot tell its losses may stand in for another by counting fingerprints. We left it out. It does nothing for a missing table, it mends one rare pair of faults, and a mistake in it would pay twice.
+
+The tests are `TestTheOnlyCopyIsReconstructedFromItsCheckpoint`, `TestNothingIsReconstructedFromAPastThatIsDamagedToo` and `TestAReconstructionSurvivesAPowerCutAtEveryStep`.
+The store's other tests put the reconstruction off. They damage a file by replacing it, which leaves the checkpoint's link intact, so they would no longer reach the repairs that they are about.
+A bad block in a shared file costs one reading of the database in vain for each checkpoint. We did not measure a large store.
+
+**What failed.** Closing a database writes no receipt. The first version therefore took each finished reconstruction for an incomplete one, and began again for ever.
+
+**Open: where they still refuse,** if the checkpoints of both are damaged too, although everything may be intact in one or the other, because nothing shows that it is.
 `TestCopiesThatHaveEverythingBetweenThemButCannotShowIt` is the expected failure, with a case of each. No fix was built for any of them.
 
 - The ranges of keys of two bad blocks overlap or touch. A block of a new, small table can span many partitions, and nobody knows which keys it had. A fix would have to know which entries of the log each table covers, and merge table by table.

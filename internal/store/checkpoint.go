@@ -100,6 +100,24 @@ func (r *replica) loadPast(flushed mark) {
 	if !r.followsLog {
 		return
 	}
+	for _, name := range p.scan(flushed) {
+		p.remove(name)
+	}
+	// Release 1.0.0 leaves the past as it is, through any number of writes, repairs and forced recoveries.
+	// Only a mark rules out that it ran last. The active format does not, since the store may have missed the raise.
+	if _, leadsUp := p.markOfFlush(flushed.Position); p.count() > 0 && flushed.Mark == 0 && !leadsUp {
+		r.log.Info("dropping checkpoints that do not lead up to the data, as after a run of release 1.0.0")
+		p.dropAll()
+		_ = datadir.SyncDirOn(p.files, p.dir)
+	}
+	if len(p.checkpoints) == 0 && r.keepsPast() {
+		r.makeCheckpoint()
+	}
+}
+
+// scan takes up the checkpoints and segments of a database that has flushed up to a mark.
+// It changes no file, and names those that are of no use.
+func (p *past) scan(flushed mark) (useless []string) {
 	names, _ := p.files.List(p.dir)
 	slices.Sort(names)
 	through := latest
@@ -114,29 +132,27 @@ func (r *replica) loadPast(flushed mark) {
 			p.checkpoints = slices.Insert(p.checkpoints, 0, c)
 			continue
 		}
-		p.remove(name)
+		useless = append(useless, name)
 	}
-	// Release 1.0.0 leaves the past as it is, through any number of writes, repairs and forced recoveries.
-	// Only a mark rules out that it ran last. The active format does not, since the store may have missed the raise.
-	if p.count() > 0 && flushed.Mark == 0 && !p.passesThrough(flushed.Position) {
-		r.log.Info("dropping checkpoints that do not lead up to the data, as after a run of release 1.0.0")
-		p.dropAll()
-		_ = datadir.SyncDirOn(p.files, p.dir)
-	}
-	if len(p.checkpoints) == 0 && r.keepsPast() {
-		r.makeCheckpoint()
-	}
+	return useless
 }
 
-// passesThrough reports whether a flush was made beside this past: each ends where a run of the redo log does.
-func (p *past) passesThrough(flushed voting.Position) bool {
+// markOfFlush finds a flush that was made beside this past: each ends where a run of the redo log does.
+func (p *past) markOfFlush(flushed voting.Position) (m mark, found bool) {
 	for _, s := range p.segments {
 		if s.after.Index < flushed.Index && flushed.Index <= s.last.Index {
-			head := p.readSegment(segmentName(s.after.Index), flushed.Index)
-			return head != nil && head.last.Position == flushed
+			if head := p.readSegment(segmentName(s.after.Index), flushed.Index); head != nil {
+				m = head.last
+			}
+			return m, m.Position == flushed
 		}
 	}
-	return slices.ContainsFunc(p.checkpoints, func(c checkpoint) bool { return c.at.Position == flushed })
+	for _, c := range p.checkpoints {
+		if c.at.Position == flushed {
+			return c.at, true
+		}
+	}
+	return mark{}, false
 }
 
 // cutTail gives up what the redo log had beyond the flush at which the database was opened. A recovery can go
@@ -307,7 +323,7 @@ func (s *Server) keepPast(ctx context.Context) {
 		if !cramped || !mustGo && !r.isShort(r.roomLeft()) {
 			r.past.starved.Store(false)
 		} else if fed && mustGo && !r.past.starved.Swap(true) {
-			s.log.Warn("giving up the checkpoints until the disk has room")
+			s.log.Warn("giving up the checkpoints until the disk has room", "their_bytes", r.pastBytes(), "free_bytes", r.roomLeft(), "data_bytes", r.diskBytes())
 		}
 		s.dropStages(r)
 		r.tend(func() {

@@ -26,11 +26,11 @@
 //	a write                 follow, window, layer, writer, settled, batch, flush
 //	a read                  fetch, share, read, cached, view, holds, stall, ahead
 //	expiry                  nominate, due
-//	which partitions        holdings, assign, successor, tidy, rebuild, shelf
+//	which partitions        holdings, assign, successor, tidy, rebuild, reconstruct, shelf
 //	getting a partition     survey, mover, sources, pull, delivery, patch, progress
 //	giving one              supply, fallback, sift, wreck, stream, milestones, throttle
 //	backups and the scrub   stroll, stride, export, restore, compare
-//	a forced recovery       orphan, remains, lineage, audit, checkpoint, redo, rewind
+//	a forced recovery       orphan, remains, lineage, audit, checkpoint, redo, rewind, reserve, links
 //	the disk                pebble, blocks, pace, pending, fault, patrol, intact, tables
 //	telling others          status, room
 //

@@ -42,6 +42,8 @@ type tuning struct {
 	copyRetry    time.Duration // the pause after an attempt at a copy has failed
 	linger       time.Duration // how long a partition is still answered for, once the layout has taken it away
 	patrolRest   time.Duration // the pause before each check of all tables
+
+	reconstructAfter time.Duration // how long a damaged store that no peer can supply waits before it tries its checkpoints
 }
 
 var defaultTuning = tuning{
@@ -54,4 +56,6 @@ var defaultTuning = tuning{
 	copyRetry:    500 * time.Millisecond,
 	linger:       2 * time.Second,
 	patrolRest:   time.Minute,
+
+	reconstructAfter: time.Second,
 }

@@ -29,7 +29,8 @@ type applier struct {
 	dropAt     [cluster.Partitions]time.Duration // at the earliest, of those that the layout has taken away
 	search     successorSearch
 
-	triedFallback bool
+	triedFallback  bool
+	reconstruction *reconstruction // nil unless one has begun for the present database
 }
 
 func newApplier(s *Server) *applier {
@@ -57,6 +58,7 @@ func (s *Server) queueApply(ctx context.Context, m *wire.Apply) {
 
 func (a *applier) run(ctx context.Context) {
 	defer func() { _ = a.closeFallback() }() // nothing in it has changed
+	defer a.abandonReconstruction()
 	ticker := time.NewTicker(pollEvery)
 	defer ticker.Stop()
 	for {

@@ -122,7 +122,7 @@ func (s *Server) rewind(ctx context.Context, r *replica, a Alignment) error {
 		return fmt.Errorf("the store cannot go back to index %d with those partitions", a.At)
 	}
 	s.staged.Store(&staging{s.clock.Monotonic(), r.applied().Index})
-	draft := shelf{files: p.files, root: p.files.PathJoin(s.shelf.root, stageDraft)}
+	draft := s.shelf.subfolder(stageDraft)
 	defer s.shelf.removeStage(draft.root) // or dropStages does
 	err := s.replayOn(ctx, draft, p, c, a)
 	if errors.Is(err, errDamaged) {
@@ -150,7 +150,17 @@ func (p *past) checkpointFor(share Share) (checkpoint, bool) {
 	return checkpoint{}, false
 }
 
+// replayOn makes a database from a checkpoint and the redo log. It verifies the tables and ids that only the checkpoint
+// has kept, which no patrol reads. Those that it shares with the database in use are no worse for the change, and may take hours.
 func (s *Server) replayOn(ctx context.Context, draft shelf, p *past, c checkpoint, a Alignment) error {
+	return s.verifyAndReplay(ctx, draft, p, c, a, func(name string) bool {
+		_, err := p.files.Stat(p.files.PathJoin(s.shelf.current(), name))
+		return err != nil && holdsData(name)
+	})
+}
+
+// verifyAndReplay first reads through those of the checkpoint's files that are suspect.
+func (s *Server) verifyAndReplay(ctx context.Context, draft shelf, p *past, c checkpoint, a Alignment, suspect func(name string) bool) error {
 	if err := p.linkTo(c, draft); err != nil {
 		return classify(err)
 	}
@@ -162,7 +172,7 @@ func (s *Server) replayOn(ctx context.Context, draft shelf, p *past, c checkpoin
 	}
 	if exact := p.partitionsAt(c, a.At); r.applied() != c.at || exact.Without(r.served()).Len() > 0 {
 		err = damaged("the checkpoint is not what its label says")
-	} else if err = r.verifyAllBut(ctx, s.shelf.current()); err == nil {
+	} else if err = r.verifyFiles(ctx, suspect); err == nil {
 		r.amend(func(h *holdings) { h.drop(h.fed().Without(exact), c.at.Index) })
 	}
 	ctx, cancel := context.WithCancel(ctx)
@@ -190,21 +200,16 @@ func (s *Server) replayOn(ctx context.Context, draft shelf, p *past, c checkpoin
 	return err
 }
 
-// verifyAllBut reads the tables and ids that only a checkpoint has kept, and so no patrol has read since.
-// Those that it shares with the database in use are no worse for the change, and may take hours.
-func (r *replica) verifyAllBut(ctx context.Context, inUse string) error {
-	unread := func(name string) bool {
-		_, err := r.shelf.files.Stat(r.shelf.files.PathJoin(inUse, name))
-		return err != nil && holdsData(name)
-	}
+// verifyFiles reads some of the tables and files of ids to their ends.
+func (r *replica) verifyFiles(ctx context.Context, suspect func(name string) bool) error {
 	for _, t := range r.tables() {
-		if ctx.Err() == nil && unread(t.name) {
+		if ctx.Err() == nil && suspect(t.name) {
 			if err := r.verify(t.name); err != nil {
 				return classify(err)
 			}
 		}
 	}
-	if err := r.settled.PatrolSome(unread, func(int) bool { return ctx.Err() == nil }); err != nil {
+	if err := r.settled.PatrolSome(suspect, func(int) bool { return ctx.Err() == nil }); err != nil {
 		return classify(err)
 	}
 	return ctx.Err()

@@ -91,7 +91,7 @@ const (
 func (r *replica) checkRoom() urgency {
 	room := r.roomLeft()
 	short := r.isShort(room)
-	var runs int32 // counted only on a disk that is short of room: see gauge
+	var runs int32 // counted only when it matters, because Metrics waits for any sync of the MANIFEST
 	if short {
 		runs = r.db.Metrics().Levels[0].Sublevels
 	}
