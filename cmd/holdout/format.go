@@ -6,7 +6,6 @@ import (
 	"github.com/spf13/cobra"
 
 	"holdout/internal/cluster"
-	"holdout/internal/format"
 	"holdout/internal/lognode"
 	"holdout/internal/process"
 	"holdout/internal/witness"
@@ -24,7 +23,7 @@ Never format a disk that replaces a lost one: it would claim the lost disk's vot
 without its memory. Just serve on the empty folder.`,
 		Args: cobra.ExactArgs(1),
 		RunE: func(_ *cobra.Command, args []string) error {
-			p, err := flags.process(args[0])
+			p, err := flags.processFrom(cluster.LoadNew, args[0]) // the other processes learn the format from their first peer
 			if err != nil {
 				return err
 			}
@@ -38,11 +37,6 @@ without its memory. Just serve on the empty folder.`,
 func formatFolder(p process.Config) error {
 	if p.Layout.Current().Version > 0 {
 		return fmt.Errorf("this cluster has run already, and only founders are formatted; just serve %s on an empty folder", p.Self)
-	}
-	if p.Layout.Current().FormatUnstated { // the other processes learn the format from their first peer
-		if err := p.Layout.Raise(format.Newest); err != nil {
-			return err
-		}
 	}
 	switch p.Self.Role() {
 	case cluster.RoleLog:

@@ -30,7 +30,11 @@ func (f *processFlags) register(cmd *cobra.Command) {
 }
 
 func (f *processFlags) process(name string) (process.Config, error) {
-	c, err := cluster.Load(f.clusterFile)
+	return f.processFrom(cluster.Load, name)
+}
+
+func (f *processFlags) processFrom(load func(path string) (*cluster.Cluster, error), name string) (process.Config, error) {
+	c, err := load(f.clusterFile)
 	if err != nil {
 		return process.Config{}, err
 	}

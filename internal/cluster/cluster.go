@@ -18,8 +18,6 @@ type Cluster struct {
 	Settings Settings `toml:"-"` // the file spells these with units: see settingsText
 	// Amendments says which of the file's settings are not used as they stand. Whoever loads a file should tell the operator.
 	Amendments []string `toml:"-" json:"-"`
-	// FormatUnstated says that the file names no format. A cluster that is created from it gets the newest.
-	FormatUnstated bool `toml:"-" json:"-"`
 }
 
 // FullID is carried by folders and connections, so that a disk or a peer of another cluster is refused.

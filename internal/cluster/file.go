@@ -22,13 +22,19 @@ type file struct {
 	Settings settingsText `toml:"settings"`
 }
 
-// Load reads and checks a cluster file.
-func Load(path string) (*Cluster, error) {
+// Load reads and checks a cluster file. One that names no format raises none:
+// a cluster may be running on it, and its data directories know their format.
+func Load(path string) (*Cluster, error) { return load(path, format.First) }
+
+// LoadNew is Load for a cluster that is being created, which gets the newest format unless the file names one.
+func LoadNew(path string) (*Cluster, error) { return load(path, format.Newest) }
+
+func load(path string, unlessStated format.Version) (*Cluster, error) {
 	text, err := os.ReadFile(path)
 	if err != nil {
 		return nil, fmt.Errorf("cluster file: %w", err)
 	}
-	c, err := Parse(text)
+	c, err := parse(text, unlessStated)
 	if err != nil {
 		return nil, fmt.Errorf("cluster file %s: %w", path, err)
 	}
@@ -37,12 +43,12 @@ func Load(path string) (*Cluster, error) {
 
 // Parse reads and checks the text of a cluster file. An unknown field is an
 // error: a misspelt setting would otherwise silently keep its default.
-func Parse(text []byte) (*Cluster, error) {
+func Parse(text []byte) (*Cluster, error) { return parse(text, format.First) }
+
+func parse(text []byte, unlessStated format.Version) (*Cluster, error) {
 	f := file{Settings: DefaultSettings().text()}
+	f.Format = unlessStated
 	err := toml.NewDecoder(bytes.NewReader(text)).DisallowUnknownFields().Decode(&f)
-	if f.Format == 0 { // a cluster may be running on this file, and its data directories know their format
-		f.Format, f.FormatUnstated = format.First, true
-	}
 	if err := cmp.Or(format.Check(f.Format), withLines(err)); err != nil { // a later format may have fields of its own
 		return nil, err
 	}
