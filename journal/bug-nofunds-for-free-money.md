@@ -31,6 +31,10 @@ While the watermark is over 500 ms behind, a command is undone and deferred if a
 A script is also deferred if it reads the balance of an account with held money, since it may refuse the payment on its own. Every other command runs at once, including a NOFUNDS that no release could change.
 The old guard is gone, so these no longer wait for the sweep after an outage.
 
+**Under load.** One site with two stores restarted its log after 400,000 holds had expired, on four cores of a busy machine. Then 300 clients each spent such money, by TRANSFER, MULTI or a script, while another made unrelated transfers.
+Release 1.1.0 gave all 300 NOFUNDS. With the fix all 300 were paid, each once, within 1.7 s, and the unrelated transfers took 12 ms at the median and 95 ms at worst.
+We feared that their attempts would slow the sweep, but with only 3 clients it took 1.9 s. In a run that shared those cores with two demos, it took 8.4 s, and the worst unrelated transfer 449 ms.
+
 **Cost.** Each attempt of a deferred command is a round trip and a few bytes of log. If the sweep is still behind at the command's deadline, the client gets UNAVAILABLE, and the id is unspent.
 Every streamed command now carries a chain number, which adds up to 4 bytes between gateway and leader, and none to the log.
 

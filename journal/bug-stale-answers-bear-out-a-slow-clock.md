@@ -69,6 +69,10 @@ The wait lost. A gateway's writes run in order, so where a fifth of payments are
 The margin is the bound above: 0.2 s and a round trip to most places. The trip is counted in ticks, since the leader's clock is the one in doubt. The margin stops at 500 ms, which covers the longest links that the cluster allows.
 It applies to CAPTURE as to the sweep, or a capture could be refused early. So a CAPTURE just after the deadline now succeeds. It needs no new format.
 
+On one site with real processes, eight holds were released 35 to 117 ms after their deadline by release 1.1.0. With the margin, 24 holds in three runs took 269 to 376 ms.
+So the margin takes a quarter of the second that a burst of expiries has. We could not measure what that leaves: on four shared cores, `holdout drill neighbour/expiries` was overloaded before any attack.
+Its latest hold was 3.95 s late with the margin and 4.76 s without beside a burst of holds, and 1.25 s against 0.64 s beside a burst of keys.
+
 **Keys get no margin.** A key must not be read after its deadline, so a margin would trade a rare early end on wrong clocks for a late one on right clocks, every time. The bound stays a stated limit for keys.
 
 **Other attempts in commit cd3299e,** against the wrongly set clocks of the third row, also lost. Waiting for every place in touch let any one racing or distant clock stretch the wait to 330 ms.

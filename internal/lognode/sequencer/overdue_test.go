@@ -191,3 +191,15 @@ func TestNoQuestionHasAnIDBeforeTheThirdFormat(t *testing.T) {
 		}
 	}
 }
+
+func TestTheSweepGoesByTheClockOfTheHolds(t *testing.T) {
+	r := newRig(t)
+	r.active, r.holdMargin = format.Third, 500*time.Millisecond
+	s := r.register()
+	s.do("OPEN alice 100", "OPEN bob 0", "HOLD h alice bob 100 EX 60")
+	s.now, s.holdLag = s.now+time.Minute, 5*time.Second
+	s.pass(s.holdLag + s.holdMargin - TickEvery)
+	s.wantNoFunds(s.try("TRANSFER early alice bob 100", intact))
+	s.pass(nominateEvery + 2*TickEvery)
+	s.want(s.try(payment, intact), 0)
+}

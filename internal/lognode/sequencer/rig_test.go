@@ -41,6 +41,8 @@ type rig struct {
 	deadSite        string
 	storeLimit      int // the bytes of values above which a store says TooLarge
 
+	holdLag, holdMargin time.Duration
+
 	unleased, refusing, frozen bool
 	congested                  bool
 	clearance                  *Clearance // nil clears all
@@ -130,6 +132,7 @@ func (r *rig) conditions() Conditions {
 	return Conditions{
 		Now: r.now, LogTime: epoch + engine.Time(r.now) + r.wallOffset, Format: r.active, Routes: r.table.Routes(r.now, nil),
 		Released: r.released, Admitted: !r.unleased, Frozen: r.frozen, Congested: r.congested, Writable: !r.unleased && !r.frozen,
+		HoldLag: r.holdLag, HoldMargin: r.holdMargin,
 	}
 }
 
