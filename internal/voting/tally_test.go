@@ -1,0 +1,30 @@
+package voting
+
+import (
+	"testing"
+	"time"
+)
+
+func TestAWitnessKeepsTheSkewOfItsTally(t *testing.T) {
+	state := WitnessState{Self: 1, Bulletin: Bulletin{Tally: Tally{Writes: 127, Time: 9, Skew: -3}, Released: Position{Term: 2, Index: 5}}}
+	if got, err := DecodeWitnessState(state.Append(nil)); err != nil || got != state {
+		t.Errorf("%+v is read back as %+v: %v", state, got, err)
+	}
+}
+
+// A leader takes its tally from its stores, so it has none once they have all stopped.
+func TestAWitnessDoesNotForgetWritesThatItHasCounted(t *testing.T) {
+	c := newTrio(t)
+	counted := Tally{Writes: 7, Time: 9}
+	for _, tally := range []Tally{counted, {}} {
+		c.nodes[0].SetTally(tally)
+		before := c.witness.Status().Marker
+		if _, err := c.nodes[0].Propose(c.now, 2, []byte("x")); err != nil {
+			t.Fatal(err)
+		}
+		c.run(time.Second)
+		if got := c.witness.Status(); got.Marker == before || got.Bulletin.Tally != counted {
+			t.Errorf("told %+v, it has %+v, and went from %v to %v", tally, got.Bulletin.Tally, before, got.Marker)
+		}
+	}
+}
