@@ -39,6 +39,7 @@ type Remains struct {
 	Layout     []byte            // encoded
 	Origin     string            // the backup that its data started from, if any
 	Lineage    []voting.Position `json:",omitempty"` // where its earlier terms ended, as far as it knows
+	TableBytes uint64            `json:",omitempty"`
 }
 
 // A Share is some partitions as of an index that the store has applied.
@@ -104,7 +105,7 @@ func (s *Server) remains() (Remains, error) {
 	for i := range past {
 		past[i].Through.Format = layout.Format
 	}
-	return Remains{v.moment(layout.Format), partitions, max(floor.Index, v.holdings.highestSince(partitions)), past, layout.EncodeLayout(), layout.RestoredFrom, v.lineage()}, nil
+	return Remains{v.moment(layout.Format), partitions, max(floor.Index, v.holdings.highestSince(partitions)), past, layout.EncodeLayout(), layout.RestoredFrom, v.lineage(), v.replica.tableBytes.Load()}, nil
 }
 
 // align leaves the window's later entries in memory, so they go when the server closes for the era.

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"strings"
+	"time"
 
 	"holdout/internal/cluster"
 	"holdout/internal/lognode"
@@ -90,11 +91,11 @@ func (d Doubt) Vouch(ctx context.Context, client *adminrpc.Client) (admin.Status
 			return admin.Status{}, err
 		}
 	}
-	return awaitWrites(ctx, client)
+	return awaitWrites(ctx, client, patience)
 }
 
-func awaitWrites(ctx context.Context, client *adminrpc.Client) (status admin.Status, err error) {
-	err = keepTrying(ctx, patience, func(ctx context.Context) error {
+func awaitWrites(ctx context.Context, client *adminrpc.Client, limit time.Duration) (status admin.Status, err error) {
+	err = keepTrying(ctx, limit, func(ctx context.Context) error {
 		if status = admin.Collect(ctx, client); !status.Writable {
 			return errors.New("that is done, but writes are still refused: " + status.Reason)
 		}
