@@ -27,6 +27,24 @@ Each store hashes its accounts and holds into 2²⁰ buckets ([holdsums](../inte
 A leaderless backup now joins stores by the same proof and the same comparison as a recovery. It reads each store where it stands, and rewrites each file on the way, so the stores change nothing.
 For stores of release 1.1.0 the commands fall back on the old list, one partition at a time.
 
+## Measurements
+
+All processes shared four cores of a busy AMD EPYC machine. In the first two rows, one site with two stores had 20 million accounts with one open hold each; the stores were stopped 2 s apart, and the log was deleted.
+In the last two, 600,000 holds expired between the stops of a site's two stores, which left 300,797 accounts that disagreed.
+
+| open holds | command | time | the command's peak memory |
+|---|---|---|---|
+| 20 million | `holdout recover` | 37 s, and 16 and 18 s with `--dry-run` | 131 MiB |
+| 20 million | `holdout backup FOLDER --leaderless --rate 0` | 41 and 47 s | 119 MiB |
+| 600,000 | `holdout recover` | 8 s | 131 MiB |
+| 600,000 | `holdout backup FOLDER --leaderless` | 13 s | 86 MiB |
+
+During the plan and the backup with 20 million holds, each store grew from about 700 MiB to at most 915 MiB, with a `store_memory` of 1 GiB. Each backup had all of the money.
+
+The first runs at that size found two more faults. [The witness had forgotten its count of writes](bug-recover-denies-loss.md#a-witness-forgot-its-count).
+And the command ended in an error although the recovery had worked, because the stores took 16 s to enter the new era, and it waited for 15. Our guess was a compaction that held up Pebble's start. A stack dump showed that each store was reading all of its records, to index their deadlines again.
+The command now waits one more second for every 5 MiB of the largest store.
+
 **What is left.** The accounts that disagree are kept in memory, and one store's order may have 1 GiB, which is about 20 million of them.
 
 **Tests.** `TestJustTheAccountsThatDisagreeAreFoundWithinTheMemory`, `TestOnlyABulkOperationCarriesLongBodies`, and with real processes `TestStoresThatStandAnExpiryApartAreBackedUpAndRecovered`.
