@@ -24,7 +24,17 @@ import (
 // forceRecovery types an answer to `holdout recover`, which must print all the given words.
 func forceRecovery(t *testing.T, d *demotest.Demo, typed string, words ...string) error {
 	t.Helper()
-	cmd := demotest.Command(t, "recover", "--dir", d.Dir)
+	return forceRecoveryWithout(t, d, "", typed, words...)
+}
+
+// forceRecoveryWithout is forceRecovery by an operator who names some places as destroyed.
+func forceRecoveryWithout(t *testing.T, d *demotest.Demo, destroyed, typed string, words ...string) error {
+	t.Helper()
+	args := []string{"recover", "--dir", d.Dir}
+	if destroyed != "" {
+		args = append(args, "--destroyed", destroyed)
+	}
+	cmd := demotest.Command(t, args...)
 	cmd.Stdin = strings.NewReader(typed + "\n")
 	recovery := demotest.Spawn(t, cmd)
 	err := recovery.Wait()
@@ -246,6 +256,7 @@ func TestAnOldDiskDoesNotReviveFencedVoters(t *testing.T) {
 
 // The first founder dies before it has told anyone. It has the higher host number,
 // and must not overrule the second recovery when it is switched on again.
+// Each operator is wrong to call the other founder destroyed.
 func TestTheLaterOfTwoRecoveriesPrevails(t *testing.T) {
 	t.Parallel()
 	d := demotest.Start(t, "--no-delay", "--stores", "1")
@@ -256,13 +267,13 @@ func TestTheLaterOfTwoRecoveriesPrevails(t *testing.T) {
 	killAtOnce(t, d, others...)
 	d.Fault("start nyc")
 	d.AwaitStatus("sea to lose the lead, if it had it", func(s admin.Status) bool { return s.Leader == "" })
-	must(t, forceRecovery(t, d, "recover from sea", "has begun at sea"))
+	must(t, forceRecoveryWithout(t, d, "ash,chi,dal,sjc", "recover from sea", "has begun at sea"))
 	restoreFile()
 	killAtOnce(t, d, "sea", "nyc")
 
 	faultEach(d, "start", "chi", "den")
 	awaitStores(t, d, "chi")
-	must(t, forceRecovery(t, d, "recover from chi", "has begun at chi"))
+	must(t, forceRecoveryWithout(t, d, "ash,dal,sjc,sea", "recover from chi", "has begun at chi"))
 	expect(t, d.Client("den"), "SET k second", "OK")
 	faultEach(d, "start", "sea", "nyc")
 	d.AwaitVoters("chi", "sea")

@@ -72,16 +72,11 @@ func TestStoresThatStandAnExpiryApartAreBackedUpAndRecovered(t *testing.T) {
 		t.Fatalf("the backup should have all the money, and some of the brief holds, but: %s", output)
 	}
 
-	recovery := demotest.Command(t, "recover", "--destroyed", "ash,dal,sjc", "--dir", d.Dir)
-	recovery.Stdin = strings.NewReader("recover from chi\n")
-	if refused := demotest.Spawn(t, recovery); refused.Wait() == nil || !strings.Contains(refused.Output(), "Start the log or witness of sea.") {
-		t.Fatalf("sea was not named as destroyed, and it says: %s", refused.Output())
+	if forceRecoveryWithout(t, d, "ash,dal,sjc", "recover from chi", "Start the log or witness of sea.") == nil {
+		t.Fatal("it went ahead, though sea was not named as destroyed")
 	}
-	recovery = demotest.Command(t, "recover", "--destroyed", "ash,dal,sjc,sea", "--dir", d.Dir)
-	recovery.Stdin = strings.NewReader("recover from chi\n")
-	if forced := demotest.Spawn(t, recovery); forced.Wait() != nil || !strings.Contains(forced.Output(), "money moves between held and available") {
-		t.Fatalf("the recovery says: %s", forced.Output())
-	}
+	must(t, forceRecoveryWithout(t, d, "ash,dal,sjc,sea", "recover from chi", "money moves between held and available"))
+	mustRun(t, "resume-expiry", "--dir", d.Dir)
 	client = d.Client("nyc")
 	awaitExpiry()
 }
