@@ -135,9 +135,10 @@ func startWithForgedSite(t *testing.T, victim string) (*demotest.Demo, cluster.P
 }
 
 func scanEverything(t *testing.T, client *redis.Client) (keys []string, err error) {
-	all := client.Scan(t.Context(), 0, "", 100).Iterator()
-	for all.Next(t.Context()) {
-		keys = append(keys, all.Val())
+	for cursor := uint64(0); ; {
+		page, next, err := client.Scan(t.Context(), cursor, "", 100).Result()
+		if keys, cursor = append(keys, page...), next; err != nil || cursor == 0 {
+			return keys, err
+		}
 	}
-	return keys, all.Err()
 }
