@@ -49,6 +49,8 @@ A table with a bad block at one end must still open, so that a peer can have its
 **What failed.** The first version read a new table's ends back from the disk. `TestAStoreWhoseReadsHangSaysThatItIsNotServing` showed that flushes then hang with the disk's reads. The ends are now kept as they are written.
 
 **Cost.** Each flush or compaction writes the list, at about 35 bytes a table, with one more sync. Opening a table reads 32 KiB more. A start reads eight tables' ends, however many there are, and the first start after an upgrade reads the ends of all.
+A database of 5,158 tables was opened after its files had been dropped from the page cache. That is about as many as 500 GB would have, but these had 64 KiB each.
+Three starts took 95 to 115 ms with the list, and 101 to 106 ms before the change. The first start, which lists every table, took 1.4 s against 0.2 s.
 
 ### Older ids
 

@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 
@@ -16,6 +17,7 @@ import (
 
 	"holdout/internal/cluster"
 	"holdout/internal/engine"
+	"holdout/internal/lab/simdisk"
 	"holdout/internal/store/tablelist"
 )
 
@@ -49,6 +51,21 @@ func newNamesake(t *testing.T, account int, balance string, padding int) namesak
 	n.must(errors.Join(r.initialize(mark{}, r.holdings()), r.close(true))) // so that a wreck can do without that table
 	n.env, n.files = r.environment, contents(disk, "/data")
 	return n
+}
+
+// namesakes gives two databases whose tables all have the same sizes. That can take
+// another try, because the nonce is compressed with the other properties.
+func namesakes(t *testing.T, otherAccount, padding int) (own, other namesake) {
+	for range 100 {
+		own, other = newNamesake(t, 1, "balance 100", padding), newNamesake(t, otherAccount, "balance 900", padding)
+		if !slices.ContainsFunc(slices.Collect(maps.Keys(own.files)), func(name string) bool {
+			return strings.HasSuffix(name, ".sst") && len(own.files[name]) != len(other.files[name])
+		}) {
+			return own, other
+		}
+	}
+	t.Fatal("the tables always differ in size")
+	return own, other
 }
 
 func (n namesake) must(err error) {
@@ -113,7 +130,7 @@ func (n namesake) expect(what, want string) {
 func TestAnotherStoresTableOfTheSameSizeIsNotBelieved(t *testing.T) {
 	t.Parallel()
 	for _, padding := range []int{0, 100 << 10} { // with which only the nonce tells the ends apart
-		own, other := newNamesake(t, 1, "balance 100", padding), newNamesake(t, 1, "balance 900", padding)
+		own, other := namesakes(t, 1, padding)
 		theirs := other.files[other.newest]
 		own.expect("its own files", "balance 100")
 		own.with(own.newest, theirs).expect("the other's table", "refused")
@@ -127,7 +144,7 @@ func TestAnotherStoresTableOfTheSameSizeIsNotBelieved(t *testing.T) {
 // The other's MANIFEST says that no table has the account.
 func TestAnotherStoresManifestIsNotBelieved(t *testing.T) {
 	t.Parallel()
-	own, other := newNamesake(t, 1, "balance 100", 0), newNamesake(t, 2, "balance 900", 0)
+	own, other := namesakes(t, 2, 0)
 	mixed := own
 	for _, name := range withPrefix(slices.Collect(maps.Keys(own.files)), manifestPrefix) {
 		mixed = mixed.with(name, other.files[name])
@@ -138,7 +155,7 @@ func TestAnotherStoresManifestIsNotBelieved(t *testing.T) {
 
 func TestAWrongListOfTablesCostsNoData(t *testing.T) {
 	t.Parallel()
-	own, other := newNamesake(t, 1, "balance 100", 0), newNamesake(t, 1, "balance 900", 0)
+	own, other := namesakes(t, 1, 0)
 	own.with(tablelist.FileName, other.files[tablelist.FileName]).expect("the other's list", "refused")
 	for at := range own.files[tablelist.FileName] {
 		flipped := bytes.Clone(own.files[tablelist.FileName])
@@ -186,5 +203,55 @@ func TestAStartReadsOnlyTheNewestTables(t *testing.T) {
 	defer r.db.Close()
 	if tables := len(r.tablesOfManifest()); tables < 3*newestTablesCompared || opened.Load() != newestTablesCompared {
 		t.Errorf("it opened %d of %d tables", opened.Load(), tables)
+	}
+}
+
+// A table that the list lacked would be taken on trust, and one that it described wrongly would condemn a healthy store.
+func TestEveryTableIsListedWheneverThePowerFails(t *testing.T) {
+	t.Parallel()
+	var mu sync.Mutex
+	var cuts []*vfs.MemFS
+	disk := simdisk.New()
+	r, err := openOnly(t, errorfs.Wrap(disk, errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if isSync(op) {
+			mu.Lock()
+			defer mu.Unlock()
+			cuts = append(cuts, disk.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 50, RNG: rand.New(rand.NewPCG(uint64(len(cuts)), 0))}))
+		}
+		return nil
+	})))
+	n := namesake{T: t}
+	n.must(err)
+	for round := range byte(12) {
+		b := r.newBatch(0)
+		b.set([]byte{recordTag, round, plainKind}, []byte{0})
+		if round%3 == 1 { // a deleted range sets one bound of the table, or both
+			n.must(errors.Join(b.pebble.DeleteRange([]byte{dueTag}, []byte{dueTag, 9}, nil), b.pebble.DeleteRange([]byte{recordTag, round - round%2}, []byte{recordTag, 99}, nil)))
+		}
+		if n.must(errors.Join(r.commit(b, true), r.db.Flush())); round%4 == 3 {
+			n.must(r.db.Compact(t.Context(), []byte{0}, []byte{255}, false))
+		}
+	}
+	n.must(r.close(false))
+	checked := 0
+	for i, left := range cuts {
+		env := r.environment
+		env.shelf.files = left
+		if wreck, err := openWreck(env); err == nil { // which lists nothing, and needs a first flush
+			for _, table := range wreck.tablesOfManifest() {
+				if checked++; !wreck.files.Has(table.name) || wreck.verify(table.name) != nil {
+					t.Errorf("after sync %d, %s is not listed as it is", i, table.name)
+				}
+			}
+			n.must(wreck.close(false))
+			again, err := openOnly(t, left)
+			n.must(err)
+			n.must(again.close(false))
+		} else if checked > 20 {
+			t.Errorf("after sync %d: %v", i, err)
+		}
+	}
+	if checked < 100 {
+		t.Errorf("only %d tables were checked", checked)
 	}
 }
