@@ -95,21 +95,6 @@ func (c Command) carried() (size int) {
 	return size
 }
 
-// FirstName is a key, account or id by which a person might know the command, or nil.
-// It is the first key whose value the command reads, if there is one.
-func (c Command) FirstName() (name []byte) {
-	settled := false
-	c.eachPart(func(o operation) {
-		if o.keys.left > 0 && !settled && (name == nil || o.readsValues()) {
-			if o.code == opTransfer || o.code == opHold {
-				o.keys.bytes() // the payer says more than the id
-			}
-			name, settled = o.keys.bytes()[1:], o.readsValues()
-		}
-	})
-	return name
-}
-
 // Limited is c with a limit on the length of each stored value that it reads.
 func (c Command) Limited(valueBytes int) Command {
 	c.limit = uint32(min(max(valueBytes, shortValueBytes), MaxValueBytes))

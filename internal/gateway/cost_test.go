@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"encoding/json"
 	"fmt"
 	"io"
 	"math/rand/v2"
@@ -133,7 +134,10 @@ func TestAClientWaitsForItsOwnShareAndIsNamed(t *testing.T) {
 	greedy.write(strings.Repeat(frames("SET bulk "+mebibyte[:50_000]), 100))
 	other.send("SET k "+mebibyte[:3000], "INCR n").expect("OK", "1")
 	w.await("status to name it", func() bool { return w.server.snapshot().CostlyClient != nil })
-	if c := w.server.snapshot().CostlyClient; c.Name != "loader" || c.Key != "bulk" || c.Address != greedy.socket.LocalAddr().String() {
+	if status, _ := json.Marshal(w.server.snapshot()); strings.Contains(string(status), "bulk") {
+		t.Errorf("status shows the client's key: %s", status)
+	}
+	if c := w.server.snapshot().CostlyClient; c.Name != "loader" || c.Address != greedy.socket.LocalAddr().String() {
 		t.Errorf("status names %+v", c)
 	}
 	if sent := commandsIn(seen[*wire.Batch](w)); sent > 50 {

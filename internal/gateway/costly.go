@@ -10,10 +10,10 @@ import (
 // CostlyClient is the client that has had most out of a gateway's budgets
 // lately, among those that had to wait for them. Its connections count as one
 // as far as they come from one host, and have the same user and name.
+// It names no key or account, because users who may read no data can see status.
 type CostlyClient struct {
 	Client
 	Address        string `json:"address"`          // of the connection that waited last
-	Key            string `json:"key"`              // the beginning of a key or account in the command that waited last
 	BytesPerSecond int64  `json:"bytes_per_second"` // what it has been charged
 }
 
@@ -30,7 +30,7 @@ const (
 	reportWait = 50 * time.Millisecond
 	// maxCostlyClients bounds what clients with ever new names can make a gateway remember.
 	maxCostlyClients = 1024
-	shownKeyBytes    = 64
+	shownNameBytes   = 64
 )
 
 // costlyClients has a lock of its own, which is taken after the relay's.
@@ -52,8 +52,8 @@ type tab struct {
 	waited time.Duration
 }
 
-// waitedFor notes the end of a wait for a budget. r is nil if it was for a debt.
-func (p *pipeline) waitedFor(bytes int, since time.Duration, r *request) {
+// waitedFor notes the end of a wait for a budget.
+func (p *pipeline) waitedFor(bytes int, since time.Duration) {
 	now := p.relay.now
 	p.spent += bytes
 	if p.heldFor += now - since; p.heldFor < reportWait {
@@ -63,10 +63,6 @@ func (p *pipeline) waitedFor(bytes int, since time.Duration, r *request) {
 	report.Address = p.socket.RemoteAddr().String()
 	if client := p.identity.Load(); client != nil {
 		report.Client = *client
-	}
-	if r != nil && r.scan == nil {
-		key := r.command.FirstName()
-		report.Key = string(key[:min(len(key), shownKeyBytes)])
 	}
 	p.relay.costly.add(now, report)
 	p.spent, p.heldFor = 0, 0
@@ -118,7 +114,7 @@ func (c *costlyClients) worst(now time.Duration) (worst *CostlyClient) {
 
 // introduce tells the pipeline who its client is, if that has changed.
 func (s *session) introduce() {
-	if now := (Client{s.user.Name, s.name[:min(len(s.name), shownKeyBytes)]}); now != s.introduced {
+	if now := (Client{s.user.Name, s.name[:min(len(s.name), shownNameBytes)]}); now != s.introduced {
 		s.introduced = now
 		s.connection.pipeline.identity.Store(new(now))
 	}

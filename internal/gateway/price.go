@@ -110,12 +110,12 @@ func (p *pipeline) pay(r *request, streamed bool) bool {
 // granted ends the wait for a claim. A command that is refused now costs the budget nothing, so a stale line clears at once.
 func (p *pipeline) granted(c claim, from *budget) {
 	if c.ofDebt {
-		p.waitedFor(c.bytes, p.debt.at, nil)
+		p.waitedFor(c.bytes, p.debt.at)
 		p.debt.claiming, p.debt.at = false, p.relay.now
 		p.owe(0)
 	} else {
 		r := c.request()
-		p.waitedFor(c.bytes, r.claimedAt, r)
+		p.waitedFor(c.bytes, r.claimedAt)
 		if r.claiming = false; p.wait.forBudget && c.number == p.next && r.text == nil && p.wait.gate.shed(p, r, p.wait.class) {
 			from.refund(c.bytes)
 		} else {

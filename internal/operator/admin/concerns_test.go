@@ -85,10 +85,10 @@ func TestWhatTheOperatorIsTold(t *testing.T) {
 		"a client that wants too much": {
 			func(a answers) {
 				a.gateways["x/gateway"].CostlyClient = &gateway.CostlyClient{
-					Client: gateway.Client{User: "batch", Name: "loader"}, Address: "10.0.0.7:4242", Key: "big\n", BytesPerSecond: 8 << 20,
+					Client: gateway.Client{User: "batch", Name: "loader\n"}, Address: "10.0.0.7:4242", BytesPerSecond: 8 << 20,
 				}
 			},
-			Healthy, []string{"HoldoutClientHeldBack", `"loader"`, "10.0.0.7:4242", `"big\n"`},
+			Healthy, []string{"HoldoutClientHeldBack", `"loader\n"`, "10.0.0.7:4242"},
 		},
 		"a rebuild": {
 			func(a answers) { a.add("b/store-0", &store.Status{Rebuilding: true, Arrival: arrival}) },
