@@ -43,4 +43,4 @@ A backup of format 6 has none, and `restore` says so.
 
 **Cost.** 21 bytes in each entry, and in each answer and report of a store, at a retention of 24 h. Nothing is added to an id.
 
-**Tests.** `TestALongerRetentionCoversIDsThatHaveSettledAlready`, `TestAnIDIsKeptForTheRetentionInForceAndNeverComesBack`, and on real processes `TestTheRetentionRisesOnOneFileFallsOnAllAndOutlivesARestore`.
+**Tests.** `TestALongerRetentionCoversIDsThatHaveSettledAlready`, `TestAnIDIsKeptForTheRetentionInForceAndNeverComesBack`, `TestStoresKeepIDsByTheHorizonAndNotByTheUptime`, and on real processes `TestTheRetentionRisesOnOneFileFallsOnAllAndOutlivesARestore`.
