@@ -9,11 +9,15 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"holdout/internal/engine"
+	"holdout/internal/lab/simtest"
 )
 
 // Pebble retries its own compaction at once, so one that reclaim has asked for does not get its turn.
 func TestDeletionsAreFlushedWhileACompactionWaitsForRoom(t *testing.T) {
-	t.Parallel()
+	simtest.Run(t, testDeletionsAreFlushedWhileACompactionWaitsForRoom)
+}
+
+func testDeletionsAreFlushedWhileACompactionWaitsForRoom(t *testing.T) {
 	r, dir := newRig(t), t.TempDir()
 	disk := newSmallDisk(dir, 1<<30)
 	s := r.startOn("one/store-0", dir, disk)
@@ -44,7 +48,10 @@ func TestDeletionsAreFlushedWhileACompactionWaitsForRoom(t *testing.T) {
 }
 
 func TestACompactionThatFoundNoRoomIsTriedAgain(t *testing.T) {
-	t.Parallel()
+	simtest.Run(t, testACompactionThatFoundNoRoomIsTriedAgain)
+}
+
+func testACompactionThatFoundNoRoomIsTriedAgain(t *testing.T) {
 	r, dir := newRig(t), t.TempDir()
 	disk := &hiccupDisk{smallDisk: newSmallDisk(dir, 1<<30)}
 	s := r.startOn("one/store-0", dir, disk)
@@ -62,7 +69,8 @@ func TestACompactionThatFoundNoRoomIsTriedAgain(t *testing.T) {
 	r.eventually("it has measured its data", func() bool { return s.report().Bytes > 2<<20 })
 	disk.armed.Store(true)
 	disk.capacity.Store(8 << 20)
-	r.workUntil("it has compacted", func() bool { return !disk.armed.Load() && s.report().Bytes < 1<<20 })
+	// It must not take until the store gives up its past, which starts a compaction too.
+	r.within(stuckFlushes/2*r.tuning.flushEvery+measureEvery, "it has compacted", func() bool { return !disk.armed.Load() && s.report().Bytes < 1<<20 })
 }
 
 // hiccupDisk has no room for one compaction.

@@ -144,6 +144,7 @@ func TestDeletionsMakeRoomBesideANeighbourThatIsDown(t *testing.T) {
 
 func testDeletionsMakeRoomBesideANeighbourThatIsDown(t *testing.T) {
 	c := newSiteOnSmallDisks(t, crampedRoom)
+	c.idle(stuckFlushes)
 	c.cutPower(1)
 	c.add(c.deletions[:300]...)
 	c.eventually("it has room", func() bool { c.idle(1); return !c.stores[0].report().Cramped() })
