@@ -12,3 +12,20 @@ But the redo log also lets a recovery go forward from the last flush. A site wit
 We took the last. It also removes a special case, and the files are those that release 1.1.0 writes at larger sites, so it needs no format.
 
 **The test.** `TestASiteOfAnyShapeKeepsWhatItsStoresHadLoggedButNotFlushed` cuts the power at sites of one, two and three stores, and compares every record. Before the fix, the first went on from its flush.
+With real processes and 200 MB of data, we killed such a site 15 s after a flush and removed its log. Release 1.1.0 lost 16.7 s of writes, and the fix lost 1.9 s.
+
+## The cost
+
+Such a store writes 2.3 times as much to its disk: about 120 more bytes for each write of a client. These are the commits before and after, alternately, with all five sites and the load on three cores of a shared machine. No answer was wrong.
+
+    STORES=1 bench/measure --pipeline --accounts 200000 --writes 15000 --reads 15000 --duration 25s
+    STORES=1 bench/measure --pipeline --accounts 50000 --writes 2000 --reads 2000 --duration 12s
+
+| run by run | writes a second | before | after |
+|---|---|---|---|
+| MB/s that the five stores write | 15,000 | 7; 7; 7 | 16; 16; 16 |
+| cores that they use | 15,000 | 0.7; 0.7; 0.6 | 0.7; 0.7; 0.7 |
+| write p99 at nyc, in ms | 15,000 | 294; 260; 181 | 389; 251; 278 |
+| write p99 at nyc, in ms | 2,000 | 203; 114; 131 | 117; 112; 116 |
+
+At 15,000 the cores were saturated. The p99 was worse in two pairs of three there, and better in all three at 2,000, so these runs settle nothing about latency. We did not measure the peak.

@@ -21,3 +21,12 @@ The same bug made `TestStoresThatLosePowerAtAnyMomentComeToOneState` fail now an
 Verifying only the last run is not enough, because one sync covers several runs and a disk may keep any of their blocks.
 
 **The cost.** A start after a crash reads the redo log since the last flush once, which is at most 30 s of the store's writes. We did not measure it. The files are unchanged, so no format is needed.
+
+**The test that failed now and then,** unchanged, with 8 to 24 copies at once on three cores:
+
+| | runs that finished | failed with "its redo log is damaged" | failed otherwise |
+|---|---|---|---|
+| before | 423 | 3 | 0 |
+| after | 1,575 | 0 | 0 |
+
+At the old rate, about 11 of the 1,575 would have failed. With 24 copies at once, some runs on both sides (25 after the fix) passed the 40 s that we gave each, because the copies queue for blocks of ports. With 10 or fewer, none did.
