@@ -175,14 +175,17 @@ func (w *Window) raiseFloor(room time.Duration) {
 	w.floor, w.overhead = w.lowest, w.lowest-w.network
 }
 
-// resize goes half of the way to the size that would meet the target. The latency shows
+// resize moves towards the size that would meet the target. Once there is a queue, it goes half of the way: the latency shows
 // a change only a period later, so a window that went all the way would swing for ever.
 func (w *Window) resize(least int, now time.Duration) {
 	target := float64(w.target)
 	if now >= w.hasteFutileUntil {
 		target *= 1 - w.haste
 	}
-	size, factor := w.Limit(), math.Sqrt((float64(w.floor)+target)/float64(w.shortest))
+	size, factor := w.Limit(), (float64(w.floor)+target)/float64(w.shortest)
+	if float64(w.shortest-w.floor) > target/2 {
+		factor = math.Sqrt(factor)
+	}
 	if factor < 1 {
 		size = min(size, w.peak)
 	}
