@@ -449,3 +449,8 @@ That witness is then up for the rest of the plot, so these schedules do not try 
 It failed now and then under the race detector. It lets a partition linger for an hour, and counts on a restart to end that. But if the crash comes before the new layout is on the store's disk, the hour begins again, and the test waits in vain.
 The restarted store now lingers for a millisecond, so only its log's absence can keep the partition. The demands and the limits are the same. Of 24 processes on eight cores, six did not finish six runs in 20 s; with the change all did, given 30 s.
 A second reader, who only read it, agrees that the test was wrong, and finds it as strict. It still fails without its fix.
+
+## `TestUnderOverloadWhatIsAdmittedIsAnsweredQuicklyAndNoHostStarvesAnother`
+
+It demanded that sixteen pipelines with a fixed window be refused. Those are a patient bulk load, which [must now be slowed and not refused](bug-overload-never-ends.md).
+Its pipelines now send payments that they repeat before the reply. Its limits, times and numbers of connections are the same. The patient pipelines have a test of their own, which demands no refusal.

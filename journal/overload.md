@@ -87,3 +87,57 @@ With TLS, 40 million accounts and twelve gateways, a write's p99 was 143 to 206 
 ## Spilling reads
 The store says when it is full, and the leader picks another site for a whole read, at random, with a share that rises while any of its stores is full. Moving partitions instead would have sent the writes' fetches on the detour too.
 It is tested against a model of stores with a fixed capacity. We have not measured it on real stores, because in no run here were they the limit.
+
+## Results before the delay controller
+
+These runs were made before [admission was rebuilt](bug-overload-never-ends.md) and [the windows were steadied](bug-windows-starve-a-gateway.md).
+
+The clients retry without a pause, every answer is checked, and each figure is from one run. *Calm* means a p99 within 50 ms of the floor, for reads and writes, in every quarter second for 2 s.
+Where clients give up, they do so after 2 s, and never on a write that may have taken effect.
+
+### The whole peak, on separate machines
+
+Sixteen virtual machines with AMD EPYC cores, the demo's round trips and 2.7 million accounts. The first leader's log had 8 cores, and its stores 4 each. The site that took over had one machine of 8, and the others one of 4.
+Nine machines of 8 cores each ran one gateway and a ninth of the load, which kept them a little over half busy. Together they carried at most 1.5 million requests a second.
+
+    holdout bench --gateway den=127.0.0.1:6379 --prefix s1: --accounts 300000 --writes 16666 --reads 66666 \
+        --connections 12000 --day 0 --backoff 0 --timeout 250ms
+
+A site was lost by freezing its processes. Times count from when writes resumed, or from the end of the burst. Misses are in bold.
+
+| trouble | what came of it | aim |
+|---|---|---|
+| the leader's site dies; timeout 1 s | Writes paused for 0.3 s, and the worst latency was 0.77 s. Seven gateways were calm within 1.1 s, and **two were not in 9 s**. | calm in 3 s |
+| the same; 250 ms | Eight were calm within 2.1 s, and **one was not in 9 s**. The worst latency was 1.2 s. | |
+| the same; 100 ms | Three were calm within 2.5 s. **The six at nyc and lax were not calm within 6 s**, since writes there went on timing out. Five of those caught up, and **one stayed 2 s behind with its writes** for the 10 s that the run went on. | |
+| the same with TLS; 250 ms | **Calm after 2.9 to 5.4 s.** The worst latency was 2.0 s. | |
+| the same with TLS; 100 ms | Three were calm after **3.3 to 6.5 s**, and **six not in 15 s**. Five of those caught up, and **one fell 10 s behind**. | |
+| no service for 30 s; 500 ms, giving up | All were calm after 4.1 to 5.3 s. | calm in 10 s |
+| three times the peak for 10 s; the same clients | All were calm after 3.5 to 5.5 s. | calm in 10 s |
+| three times the capacity for 20 s; 1 s, giving up | 1.5 million a second were answered, as many as at half that load, and 99% of them within floor + 92 ms of their attempt. On a second set of machines it was 1.35 million, and floor + 207 ms. There was no election. The pools were the limit, so nothing was refused. | 90%, and floor + 250 ms |
+
+Every payment that was sent was answered, but the clients that fell 10 s behind still had 66,000 requests to send when their run ended. All but the second run at three times the capacity were made before the backlog was [last changed](overload.md#the-storm-that-did-not-end).
+Three things cause the misses of the failovers:
+
+- **The new leader's site was too small.** From about four seconds after the failover, its writes' p99 lay around the bar at every gateway, while reads were 10 to 20 ms over their floor. So most gateways that were calm did not stay so.
+- **A timeout of 100 ms is under the p99 of a write.** With the new leader, the floor is 74 ms at nyc and 70 at lax. The gateway that stayed behind was on a host that took most of a core away.
+- **With TLS, a pool loses all its connections in the outage**, and a gateway of 8 cores makes about 2,400 new ones a second beside its work. A timeout that outlasts a failover avoids this.
+
+### One gateway that is short of cores
+
+The demo ran on four cores of a machine, and den's gateway with its clients on the other four, which 55,000 requests a second on 14,000 connections kept two thirds busy or more. The timeout was 100 ms, and the leader's site was cut off.
+The gateway from before [the rounds](rounds.md) and the present one ran alternately, three times each, under the same generator.
+
+| | answered a second, over the 14 s | timeouts | worst latency | calm after writes resumed |
+|---|---|---|---|---|
+| before | 12,000 to 21,000 | 317,000 to 357,000 | 17 to 19 s, and growing | never |
+| now | 54,000 to 55,000 | 20,000 to 42,000 | 0.7 to 3.0 s | after 1.3 s, after 2.0 s, and **once not in 10 s** |
+
+### One machine of 32 cores
+
+    bench/overload steady:600000:2s flap:214000:500ms
+
+With five sites, the machine carries 299,000 requests a second of ordinary clients. [That limit](rounds.md#why-one-machine-stopped-at-270000) comes from the 17,500 connections that one process may open there, and not from the cores.
+Offered twice as much, it answered 99% of those within floor + 54 ms of their attempt, with no election, and no gateway passed 240 MiB.
+
+When the leader's links flapped every 3 s under 214,000 a second, the lead moved once, and every payment was answered within 0.43 s. At the whole peak on separate machines it was 1.1 s, and the aim is 99% in 2 s. Those two runs were made before the gateway worked in rounds.
