@@ -49,8 +49,8 @@ So there is one delay controller, but the window and the budgets still have sepa
 
 After all sites were frozen for 30 s, the latency was usual again in 7 s. The figures in the docs are from later runs, which shared their cores with other clusters.
 
-**One of seven runs at 70 Mbit/s failed,** with under 95% on time 25 to 30 s after the burst, and its output was not kept. A second cluster had been started on the same cores just before those seconds.
-The other six were at their usual latency within 6 s of the burst; two of them were cut short after that by a limit on disk space, and one had a second cluster started on purpose and kept 99.3% on time.
+**One of six runs at 70 Mbit/s failed,** with under 95% on time 25 to 30 s after the burst, and its output was not kept. A second cluster had been started on the same cores just before those seconds.
+The other five were at their usual latency within 6 s of the burst; two of them were cut short after that by a limit on disk space, and one had a second cluster started on purpose and kept 99.3% on time.
 The likely cause is in the client, which drops what it cannot buffer when it stalls for over 50 ms. That cost another run 2.4% while the gateway refused nothing and answered in 49 ms. It is not proven.
 
 ## Wrong guesses
