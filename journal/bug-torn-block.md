@@ -46,3 +46,7 @@ Nothing more crosses the network, and there are no more syncs for each record.
 
 `TestNoBlockWithASyncedRecordIsWrittenAgain` watches every write through 20 starts, beginning with a log as 1.1.0 writes it. `TestAStartRewritesTheUnreadableSlotsAndNoOthers` does the same for the witness.
 The older tests of damage aimed at a first record at byte 512, and now aim at byte 4,096. Their logs have segments of 64 KiB, so that each still holds 14 records.
+
+The padding also weakened the simulation of the whole cluster, which we had not foreseen. Its logs of 64 KiB had held 128 syncs, and now held 16.
+Its short run still passed, but the mutant without the rule "a voter keeps the log for its store that is down" survived a search of 330 s on three cores.
+Those logs are now eight times as large, so they hold as many syncs as before, and the 41st schedule catches that mutant. It used to be about one in forty.

@@ -127,7 +127,7 @@ func (w *world) layOut() {
 		site.Deal()
 	}
 	s := &c.Settings
-	s.LogBytes = oneOf[int64](w.dice, 64<<10, 64<<10, 128<<10, 512<<10)
+	s.LogBytes = oneOf[int64](w.dice, 512<<10, 512<<10, 1<<20, 4<<20) // from 128 to 1,024 syncs of one block
 	s.LogLimitBytes = s.LogBytes * oneOf[int64](w.dice, 0, 0, 2, 4)
 	s.RebuildAfter = oneOf(w.dice, s.RebuildAfter, s.RebuildAfter, 3*time.Second, 12*time.Second)
 	s.StoreMemoryBytes = 8 << 20
