@@ -78,3 +78,11 @@ One lock around the outermost wrapper of the disk would have been simpler, but a
 
 After these changes nothing failed in 4 runs of `store`, 9 of `lognode`, one of each with `-race -short`, 6 more of the store's virtual tests with `-short`, and 8 of the test that used to hang, under the race detector.
 Most of those runs shared their three cores with two others.
+
+## The race detector crashed in virtual time
+
+One later run of `lognode` under `-race` died inside ThreadSanitizer. Its output was not kept, so the cause is inferred from Go's source and from [a report of the same symptom](https://go.dev/issue/78156).
+Go runs the timers of a virtual clock in one context of the detector. A timer that is already due is run by whichever goroutine reads its channel, so two threads can use that context at once.
+
+Going back to the real clock under the detector would have brought back the timeouts that virtual time had removed. One thread for the whole package would have taken over ten minutes for `store`.
+So under the detector each test in virtual time now runs in a process of its own, on one thread, as the cluster's schedules always have. On 17 cores, `lognode` then takes 18 s and `store` 114 s.

@@ -27,6 +27,10 @@ const windDown = time.Minute
 // Run runs body in virtual time, in parallel with other tests. The body must not call t.Parallel or t.Run.
 func Run(t *testing.T, body func(*testing.T)) {
 	t.Parallel()
+	if needsOwnProcess() {
+		runInOwnProcess(t)
+		return
+	}
 	synctest.Test(t, func(t *testing.T) {
 		t.Cleanup(func() { time.Sleep(windDown) })
 		body(t)
