@@ -64,3 +64,9 @@ for its silence and a store was rightly blamed for a late flush, and two tests o
 
 On two cores the drills' package takes 440 s and the acceptance tests 335 s, of the 600 s that `go test` allows a package. More tests of whole clusters belong in packages of their own.
 With the tests of [the bugs since 1.0.0](README.md#bugs), the mutants take 567 s of two cores and the simulator 424 s. So the README's command now allows a package 30 minutes. No test's own limit has changed.
+
+## Sweeps that each took every core
+
+Each sweep of the simulated cluster ran one schedule for every core, and the sweeps ran side by side, so there were several times as many processes as cores.
+On 20 cores they passed 44 GiB within half a minute, and were still growing. A schedule takes 0.25 to 0.7 GB, and 1 to 2.6 GB under the race detector. In release 1.1.0 it was up to 0.4 and 1.9 GB.
+We first suspected Spin, whose searches may take 0.9 GB each. The sweeps of one process now share the cores, and a third as many schedules run at once under the detector. The same seeds are run as before.

@@ -11,6 +11,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"regexp"
+	"runtime"
 	"runtime/debug"
 	"slices"
 	"strconv"
@@ -155,7 +156,12 @@ func (s Sweep) Run(ctx context.Context, seeds iter.Seq[uint64]) iter.Seq[Outcome
 
 var firstComplaint = regexp.MustCompile(`(?m)^(panic:|fatal error:|WARNING: DATA RACE).*`)
 
+// cores is shared by all sweeps of a process. A schedule takes about 0.7 GB, and 2.5 GB under the race detector.
+var cores = make(chan struct{}, runtime.GOMAXPROCS(0))
+
 func (s Sweep) runOne(ctx context.Context, seed uint64) (o Outcome) {
+	cores <- struct{}{}
+	defer func() { <-cores }()
 	var trace bytes.Buffer
 	child := exec.CommandContext(ctx, s.Binary, "-test.run=^"+s.Test+"$")
 	child.Env = slices.Concat(os.Environ(), s.Env, []string{fmt.Sprint(seedVariable, "=", seed), "GOMAXPROCS=1", "GOGC=400", "GORACE=halt_on_error=1"})
