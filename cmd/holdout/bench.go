@@ -114,6 +114,7 @@ func addClientFlags(cmd *cobra.Command, c *load.Clients) {
 	// Pipelines spare a gateway most of the 31 µs that a single request costs, so that one machine can carry the peak. It is
 	// off because they hide timeouts and retry storms. Turn it on to measure the cluster behind the gateways. See journal/load-generator.md.
 	flags.BoolVar(&c.Pipeline, "pipeline", c.Pipeline, "use a few deep pipelines without a timeout, instead of pools")
+	flags.BoolVar(&c.Multiplex, "multiplex", c.Multiplex, "with --pipeline: send a request again after --timeout, and keep its connection")
 }
 
 // benchCluster loads every gateway of the layout. Only a demo knows the round trips, and so the floor.

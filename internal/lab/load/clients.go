@@ -27,6 +27,11 @@ type Clients struct {
 	// Pipeline is the other profile: a few connections with thousands of requests
 	// under way on each, which have no timeout and wait for the gateway's deadline.
 	Pipeline bool `json:"pipeline"`
+	// Multiplex gives those pipelines the Timeout, as in a library that shares one connection among many callers:
+	// a request that times out is sent again, while the connection stays open and the gateway still has the first attempt.
+	// It is off by default because most libraries use pools. Turn it on for clients that retry at rates which
+	// pools cannot offer from one machine. See journal/bug-returning-sites-overload.md.
+	Multiplex bool `json:"multiplex,omitempty"`
 }
 
 // Retry says where a request is sent again.
@@ -50,6 +55,8 @@ func (c *Clients) validate() error {
 		return errors.New("the backoff, the time to give up and the number of connections cannot be negative")
 	case c.Timeout < minTimeout || c.Timeout > replyTimeout:
 		return fmt.Errorf("the timeout must be from %v to %v", minTimeout, replyTimeout)
+	case c.Multiplex && !c.Pipeline:
+		return errors.New("only clients that pipeline can multiplex")
 	case c.Retry != SameGateway && c.Retry != SameEntry && c.Retry != Anywhere:
 		return fmt.Errorf("retries cannot go to %q; choose %s, %s or %s", c.Retry, SameGateway, SameEntry, Anywhere)
 	}

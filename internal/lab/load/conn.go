@@ -20,6 +20,8 @@ const (
 	dialTimeout = 2 * time.Second
 	// replyTimeout is longer than a gateway's default deadline, by which it must answer.
 	replyTimeout = 15 * time.Second
+	// lookEvery is how late a pipeline may notice that a request has timed out.
+	lookEvery = 20 * time.Millisecond
 )
 
 // conn is a lean client of the Redis protocol, version 2. A general one would
@@ -31,6 +33,8 @@ type conn struct {
 	replies *bufio.Reader
 	arrival time.Time // of the bytes being read
 	keep    func() bool
+	// whileWaiting, unless nil, is called before each read of the socket, and every lookEvery while one waits.
+	whileWaiting func()
 }
 
 // dial makes a connection that ends with ctx.
@@ -52,7 +56,19 @@ func (c *conn) close() {
 
 // Read is for c.replies. It is called only while a reply is owed.
 func (c *conn) Read(b []byte) (int, error) {
-	if err := c.socket.SetReadDeadline(time.Now().Add(replyTimeout)); err != nil {
+	if c.whileWaiting == nil {
+		return c.readWithin(b, replyTimeout)
+	}
+	for began := time.Now(); ; {
+		c.whileWaiting()
+		if n, err := c.readWithin(b, lookEvery); n > 0 || !errors.Is(err, os.ErrDeadlineExceeded) || time.Since(began) >= replyTimeout {
+			return n, err
+		}
+	}
+}
+
+func (c *conn) readWithin(b []byte, limit time.Duration) (int, error) {
+	if err := c.socket.SetReadDeadline(time.Now().Add(limit)); err != nil {
 		return 0, err
 	}
 	n, err := c.input.Read(b)

@@ -48,6 +48,11 @@ type conversation struct {
 	sent     chan *[]Request // in the order of their replies
 	underWay atomic.Int64
 	room     chan struct{} // signalled when underWay falls
+
+	// The rest is the receiver's alone.
+	owed      []*[]Request // the batches taken from sent whose replies have not all come
+	answered  int          // requests of the first of those
+	abandoned int          // how many of those batches, from the first, have timed out
 }
 
 // converse returns when ctx has ended or the connection has failed.
@@ -98,9 +103,13 @@ func (v *conversation) send(ctx context.Context) {
 
 func (v *conversation) receive(stopSending func()) {
 	run, broken := v.source.run, false
-	for batch := range v.sent {
-		for n := range *batch {
-			r := &(*batch)[n]
+	if run.Multiplex {
+		v.conn.whileWaiting = v.abandonOverdue
+	}
+	for v.awaitBatch() {
+		batch := v.owed[0]
+		for v.answered = 0; v.answered < len(*batch); v.answered++ {
+			r := &(*batch)[v.answered]
 			if broken {
 				r.Outcome, r.Text, r.Done = Lost, "", run.now()
 			} else if broken = !v.receiveOne(r); broken {
@@ -111,13 +120,48 @@ func (v *conversation) receive(stopSending func()) {
 				// or a request that keeps failing would starve those behind it.
 				stopSending()
 			}
-			r.source.attempted(r)
+			if v.abandoned == 0 {
+				r.source.attempted(r)
+			}
 		}
+		v.owed, v.abandoned = v.owed[1:], max(v.abandoned-1, 0)
 		v.underWay.Add(-int64(len(*batch)))
 		batches.Put(batch)
 		select {
 		case v.room <- struct{}{}:
 		default:
+		}
+	}
+}
+
+// awaitBatch waits until some reply is owed. It reports false once none ever will be.
+func (v *conversation) awaitBatch() bool {
+	if len(v.owed) == 0 {
+		if batch, open := <-v.sent; open {
+			v.owed = append(v.owed, batch)
+		}
+	}
+	return len(v.owed) > 0
+}
+
+// abandonOverdue hands back each request that has timed out, to be sent again. It keeps its
+// place in the pipeline, because the gateway will still answer it, and that reply is thrown away.
+func (v *conversation) abandonOverdue() {
+	for len(v.sent) > 0 {
+		v.owed = append(v.owed, <-v.sent)
+	}
+	run := v.source.run
+	for now := run.now(); v.abandoned < len(v.owed); v.abandoned++ {
+		unanswered := *v.owed[v.abandoned]
+		if v.abandoned == 0 {
+			unanswered = unanswered[v.answered:]
+		}
+		if now-unanswered[len(unanswered)-1].Sent < run.Timeout {
+			return
+		}
+		for _, r := range unanswered {
+			r.Outcome, r.Text, r.Done = TimedOut, "", now
+			r.source.attempted(&r)
 		}
 	}
 }
