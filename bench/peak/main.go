@@ -28,7 +28,7 @@ func main() {
 	o.Pipeline, o.Multiplex, o.Day, o.Warmup = true, true, 0, warmup
 	flag.StringVar(&c.binary, "holdout", "./holdout", "the binary that runs the demo and its servers, of any release from 1.1.0 on")
 	flag.IntVar(&c.basePort, "base-port", 7000, "the first of the demo's ports")
-	flag.StringVar(&c.logSize, "log-size", "512MiB", "how much log a site keeps; less than is written while one site is alone")
+	flag.StringVar(&c.logSize, "log-size", "256MiB", "how much log a site keeps; less than is written while one site is alone")
 	flag.IntVar(&o.Accounts, "accounts", 40_000_000, "number of accounts")
 	flag.Float64Var(&o.WriteRate, "writes", 150_000, "writes a second")
 	flag.Float64Var(&o.ReadRate, "reads", 600_000, "reads a second")
@@ -37,6 +37,7 @@ func main() {
 	flag.DurationVar(&s.calm, "calm", 20*time.Second, "how long to run before the first loss")
 	flag.DurationVar(&s.lossGap, "loss-gap", 8*time.Second, "the time between two losses")
 	flag.DurationVar(&s.alone, "alone", 25*time.Second, "how long the last site is alone")
+	flag.DurationVar(&s.returnGap, "return-gap", 0, "the time between two returns")
 	flag.DurationVar(&s.returnLimit, "return-limit", 150*time.Second, "how long to wait for all five sites to vote again")
 	flag.DurationVar(&s.afterwards, "afterwards", 20*time.Second, "how long to run after the final loss")
 	slice := flag.Duration("slice", time.Hour, "print a row for each stretch of this length in a phase")

@@ -19,7 +19,7 @@ const (
 
 // scenario is the schedule of faults, and what was sampled while it ran.
 type scenario struct {
-	calm, lossGap, alone, returnLimit, afterwards time.Duration
+	calm, lossGap, alone, returnGap, returnLimit, afterwards time.Duration
 
 	cluster *cluster
 	began   time.Time
@@ -34,10 +34,10 @@ type sample struct {
 }
 
 func (s *scenario) longest() time.Duration {
-	return s.calm + sites*s.lossGap + s.alone + s.returnLimit + s.afterwards
+	return s.calm + sites*(s.lossGap+s.returnGap) + s.alone + s.returnLimit + s.afterwards
 }
 
-// play kills the leader's site four times, brings all four back at once, and kills the leader's site again.
+// play kills the leader's site four times, brings all four back, and kills the leader's site again.
 func (s *scenario) play(ctx context.Context) error {
 	s.roles.Store(new(roles))
 	go s.followRoles(ctx)
@@ -70,6 +70,7 @@ func (s *scenario) play(ctx context.Context) error {
 		if err := s.cluster.fault("start", site); err != nil {
 			return err
 		}
+		pass("return", s.returnGap, allVote)
 	}
 	pass("return", s.returnLimit, allVote)
 	failure := s.cluster.checkCopies(lost)
