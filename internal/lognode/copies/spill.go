@@ -64,12 +64,13 @@ func (t *Table) spillFrom(usual *Routes, before spill, now voting.Time) spill {
 	return s
 }
 
-// routesWithin gives the routes to one site's stores, or nil unless they are all there, current and not full.
+// routesWithin gives the routes to one site's stores, or nil unless they are all there, current, warm and not full.
+// A read costs a cold store thirty times as much, and every reply behind it on its connection waits as long.
 func (t *Table) routesWithin(site []*store, now voting.Time, furthest engine.Time) *Routes {
 	r, missing := &Routes{secret: t.secret}, cluster.AllPartitions()
 	for _, s := range serving(now, site) {
 		staying := s.report.Serves.Intersect(s.layout.Goal()).Intersect(missing).Without(s.layout.Suspect)
-		if s.report.Full || s.quiet(now) || s.report.Time+engine.Time(now-s.heardAt)+spillLag < furthest || staying.Len() == 0 {
+		if s.report.Full || s.report.Cold || s.quiet(now) || s.report.Time+engine.Time(now-s.heardAt)+spillLag < furthest || staying.Len() == 0 {
 			continue
 		}
 		for p := range staying.All() {
