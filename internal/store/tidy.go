@@ -36,9 +36,14 @@ func (r *replica) tidy() {
 				return
 			}
 		}
-		if cold := h.readable(r.applied().Index).Without(warm); cold.Len() > 0 && !h.rebuilding {
-			r.warm(cold, h.held.Len(), warmers, warmersRest)
-			warm, warmers, warmersRest = warm.Union(cold), 1, 1 // what arrives later must not take the cores from the readers
+		// A rebuild warms each partition as it arrives. The site votes as soon as the last
+		// has, and may have to lead at once, so the cache must not be empty then.
+		if cold := h.readable(r.applied().Index).Without(warm); cold.Len() > 0 {
+			r.warm(cold, h.held.Union(h.assigned).Len(), warmers, warmersRest)
+			warm = warm.Union(cold)
+		}
+		if warm.Len() > 0 && !h.rebuilding {
+			warmers, warmersRest = 1, 1 // what arrives later must not take the cores from the readers
 		}
 		r.warmed.Store(new(warm))
 		read, err := r.salvage()
