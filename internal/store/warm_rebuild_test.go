@@ -1,0 +1,61 @@
+package store
+
+import (
+	"testing"
+
+	"holdout/internal/cluster"
+	"holdout/internal/lab/simtest"
+)
+
+func TestARebuildFillsTheCacheAsPartitionsArrive(t *testing.T) {
+	simtest.Run(t, testARebuildFillsTheCacheAsPartitionsArrive)
+}
+
+// One source has no room for another stream, so the rebuild stops part of the way through.
+func testARebuildFillsTheCacheAsPartitionsArrive(t *testing.T) {
+	r := newRig(t)
+	r.churnSmall(200)
+	sources := r.startSite("two")
+	for _, s := range sources {
+		s.await(r.last())
+	}
+	full := sources[1]
+	for range cap(full.sending) {
+		full.sending <- struct{}{}
+	}
+	r.log("one").base.Store(uint64(r.last()))
+	copied := r.start("one/store-0")
+	early := copied.owned().Without(full.owned())
+	if early.Len() == 0 || early == copied.owned() {
+		t.Fatalf("the store needs only one source for %v", copied.owned())
+	}
+	r.eventually("the partitions that have arrived are warm", func() bool {
+		replica := copied.replica.Load()
+		return replica != nil && replica.holdings().rebuilding && *replica.warmed.Load() == early
+	})
+
+	// The log must keep those records current while the rest is awaited.
+	last := r.churnSmall(50)
+	r.eventually("the store has followed the log", func() bool { return copied.replica.Load().applied().Index == last })
+	v, err := copied.replica.Load().view(last)
+	if err != nil {
+		t.Fatal(err)
+	}
+	state, keys, known := r.stateAt(last), keysIn(early), 0
+	for _, key := range keys {
+		if value, ok := v.cached(new([]byte), key, cluster.KnownSecret.Hash(key)); ok {
+			if known++; string(value) != string(state[string(key)]) {
+				t.Errorf("%q is cached as %q, want %q", key, value, state[string(key)])
+			}
+		}
+	}
+	if v.close(); known <= len(keys)*9/10 {
+		t.Errorf("only %d of %d keys are cached", known, len(keys))
+	}
+
+	for range cap(full.sending) {
+		<-full.sending
+	}
+	copied.awaitCached()
+	copied.expectAll()
+}
