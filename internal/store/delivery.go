@@ -196,7 +196,9 @@ func (r *replica) putUntouched(b *batch, changes []change) error {
 // reaches moves an iterator on to a key, and reports whether that is there. An
 // iterator that fails stays invalid, and tells when it is closed.
 func reaches(it *pebble.Iterator, key []byte) bool {
-	if it.Valid() && bytes.Compare(it.Key(), key) < 0 {
+	// The piece has nearly every key that the iterator has, so one step is nearly
+	// always enough. A seek would cost a search in each of Pebble's runs.
+	if it.Valid() && bytes.Compare(it.Key(), key) < 0 && it.Next() && bytes.Compare(it.Key(), key) < 0 {
 		it.SeekGE(key)
 	}
 	return it.Valid() && bytes.Equal(it.Key(), key)
