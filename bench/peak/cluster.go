@@ -102,7 +102,6 @@ func (c *cluster) fault(verb, site string) error {
 // roles is the part of `holdout status --json` that the scenario needs.
 type roles struct {
 	Leader string
-	Term   uint64
 	Voters []string
 }
 

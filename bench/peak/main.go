@@ -36,7 +36,7 @@ func main() {
 	flag.DurationVar(&o.Timeout, "timeout", o.Timeout, "how long a client waits before it sends again")
 	flag.DurationVar(&s.calm, "calm", 20*time.Second, "how long to run before the first loss")
 	flag.DurationVar(&s.lossGap, "loss-gap", 8*time.Second, "the time between two losses")
-	flag.DurationVar(&s.alone, "alone", 25*time.Second, "how long the last site is alone")
+	flag.DurationVar(&s.alone, "alone", 20*time.Second, "how long the last site is alone")
 	flag.DurationVar(&s.returnGap, "return-gap", 0, "the time between two returns")
 	flag.DurationVar(&s.returnLimit, "return-limit", 150*time.Second, "how long to wait for all five sites to vote again")
 	flag.DurationVar(&s.afterwards, "afterwards", 20*time.Second, "how long to run after the final loss")

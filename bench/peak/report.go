@@ -13,13 +13,13 @@ import (
 // pauseLimit is the longest that a gateway may go without finishing a write.
 const pauseLimit = 10 * time.Second
 
-// printPhases prints a row for each phase, or for each slice of one. A row has its seconds; the leader, term and
-// number of voters at its end; the writes and reads that fell due in it and waited over 2 s; the writes' p99 in ms over the floor at the
-// worst entry point; the cores of each kind of process; and the MB a second that the servers wrote to the disk.
+// printPhases prints a row for each phase, or for each slice of one. A row has its seconds; the leader and the
+// number of voters at its end; the writes and reads that fell due in it and waited over 2 s; the writes' p99 in ms over
+// the floor at the worst entry point; the cores of each kind of process; and the MB a second that the servers wrote to disk.
 func printPhases(samples []sample, a answers, slice time.Duration) {
 	table := tabwriter.NewWriter(os.Stdout, 0, 0, 1, ' ', 0)
 	defer table.Flush()
-	fmt.Fprintln(table, "phase\ts\tleader\tlateW\tlateR\tp99+\tlog\tstore\tgw\tlab\tMB/s")
+	fmt.Fprintln(table, "phase\ts\tleader\tvoters\tlate-writes\tlate-reads\tp99+\tlog\tstore\tgw\tlab\tMB/s")
 	for from, to := 0, 0; from < len(samples); from = to {
 		used := usage{}
 		for ; to < len(samples) && samples[to].phase == samples[from].phase && time.Duration(to-from)*time.Second < max(slice, time.Second); to++ {
@@ -29,7 +29,7 @@ func printPhases(samples []sample, a answers, slice time.Duration) {
 		}
 		last, seconds := samples[to-1], float64(to-from)
 		lateWrites, lateReads, p99 := a.sumUp(from, to, last.roles.Voters)
-		fmt.Fprintf(table, "%s\t%d\t%s%d/%d\t%d\t%d\t%.0f\t", last.phase, to-from, last.roles.Leader, last.roles.Term%100, len(last.roles.Voters), lateWrites, lateReads, p99)
+		fmt.Fprintf(table, "%s\t%d\t%s\t%d\t%d\t%d\t%.0f\t", last.phase, to-from, last.roles.Leader, len(last.roles.Voters), lateWrites, lateReads, p99)
 		for _, kind := range []string{"log", "store", "gateway", "lab"} {
 			fmt.Fprintf(table, "%.1f\t", used[kind].cpuSeconds/seconds)
 		}
