@@ -12,7 +12,7 @@ var breaks = map[string]string{
 	"B2 B3 B13 B14": `old-disk-second-leader old-last-site-overrules-the-others last-site-old-disk last-site-no-witness-old-disk
 		top-of-two-old-disk last-witness-away-old-disk two-old-disks two-histories-share-a-term fork-is-forgotten old-disks-before-the-raise`,
 	"B13 B14 D17": "spliced-history old-log-condemns-its-stores",
-	"B3 B13 D43":  "false-fence fenced-voters-revive founder-copy",
+	"B3 B13 D43":  "false-fence fenced-voters-revive founder-copy recovery-without-a-fence",
 	"B14": `old-segment-kills-last-site store-wipes-itself pebble-files last-copy-stranded mirror-left-behind recover-ignores-stores
 		last-log-lost recovery-with-stores-ahead failed-append failed-disk-rebuilds two-damaged-copies no-common-position`,
 	"B2 B14 D18":    "wrong-file-put-back",

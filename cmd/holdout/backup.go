@@ -48,6 +48,8 @@ was acknowledged before it began. It is not encrypted.`,
 	target.register(cmd)
 	cmd.Flags().StringVar(&options.Site, "from", "", "the site to read (default: a current one that does not lead)")
 	cmd.Flags().Uint32Var(&rate, "rate", 50, "MiB a second to read from each store; 0 for no limit")
+	// This saves data when no leader can be elected; there is no gain to measure. It is off because such a backup may lack
+	// acknowledged writes. Turn it on before a forced recovery. See journal/bug-leaderless-backup.md.
 	cmd.Flags().BoolVar(&options.Leaderless, "leaderless", false, "take a site's copy as it is, though it may lack acknowledged writes")
 	cmd.Flags().BoolVar(&options.Disputed, "disputed", false, "with --from, take that site's copy though the scrub has found that it may be wrong")
 	cmd.AddCommand(verifyCommand())
