@@ -31,3 +31,6 @@ The general block of tagged fields allocates, so `codec.AppendSoleUintField` wri
 An account that has been paid from or to also takes 6 bytes more in a store's cache, which we have not measured.
 
 **Tests.** `TestExecFailsExactlyIfAWatchedAccountHasChanged`, and on real processes `TestWatchGuardsAnAccountAcrossGatewaysAndLeaders`.
+
+**What an independent test found.** A gateway that was cut off during `holdout finish-upgrade` still sent the old form of WATCH afterwards, and the EXEC then ran despite a change.
+The gateway has heard of the new format by the time of the EXEC, which now returns nil if any of its watches has the old form. The contract allows such a rare nil.

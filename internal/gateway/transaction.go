@@ -166,7 +166,8 @@ func (s *session) awaitWatches(t *transaction) (watches []engine.Watch, ok bool)
 		s.connection.await(t.lastWatch)
 	}
 	for _, w := range t.watches {
-		if !w.answered {
+		// A WATCH that was read before this gateway heard of format.Third may have been sent after the raise.
+		if !w.answered || w.seen[0].Account == 0 && s.server.cfg.Layout.Current().Format >= format.Third {
 			return nil, false
 		}
 		watches = append(watches, w.seen...)

@@ -3,6 +3,9 @@ package gateway
 import (
 	"testing"
 
+	"holdout/internal/cluster"
+	"holdout/internal/format"
+	"holdout/internal/lab/ports"
 	"holdout/internal/script"
 )
 
@@ -31,4 +34,16 @@ func TestTheGatewaysOwnCommandsTakeEffectOnlyIfEXECRunsThem(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestEXECFailsIfItsWATCHWasReadBeforeTheGatewayKnewToWatchAccounts(t *testing.T) {
+	layout := cluster.Loopback([]string{"ash", "chi"}, []string{"nyc"}, testStores, ports.Reserve(t))
+	layout.Format, layout.Settings.CommandDeadline = format.Second, 2*testTimeout
+	w := startWorldOf(t, layout, "ash/log", 1, func(*Server) {})
+	w.await("a writable gateway", func() bool { return w.server.Status().Writable })
+	c := w.connect()
+	c.send("WATCH ann", "MULTI", "SET k v", "EXEC", "WATCH ann").expect("OK", "OK", "QUEUED", "[OK]", "OK")
+	must(t, w.server.cfg.Layout.Raise(format.Third))
+	c.send("OPEN ann 5", "MULTI", "SET k v", "EXEC").expect("1", "OK", "QUEUED", "nil")
+	c.send("WATCH ann", "MULTI", "SET k v", "EXEC").expect("OK", "OK", "QUEUED", "[OK]")
 }

@@ -134,6 +134,10 @@ func startWorld(t *testing.T, leader cluster.Process, shards int, configure func
 	c := cluster.Loopback([]string{"ash", "chi"}, []string{"nyc"}, testStores, ports.Reserve(t))
 	c.Settings.CommandDeadline = 2 * testTimeout
 	configure(&c.Settings)
+	return startWorldOf(t, c, leader, shards, prepare, adjust...)
+}
+
+func startWorldOf(t *testing.T, c *cluster.Cluster, leader cluster.Process, shards int, prepare func(*Server), adjust ...func(*limits)) *world {
 	w := &world{
 		t: t, layout: c, address: c.Entries[0].Gateways[0].Client, clock: &jumpingClock{Clock: clock.System()},
 		networks: map[cluster.Process]*transport.Network{}, leader: leader, term: 1,
