@@ -31,3 +31,12 @@ A lost EXPIRE or PERSIST cannot: that key is gone, as it was before this change.
 
 **Tests.** `TestACaptureThatARestoreGaveUpCanBeSentAgain` and `TestACaptureThatARecoveryGaveUpCanBeSentAgain` on real processes, and `pause_test.go` in the engine.
 The earlier tests and stories that restore or recover now run `holdout resume-expiry` afterwards, as an operator must.
+
+## What an independent test found
+
+Both faults needed only the runbook's own steps.
+
+- **A replayed payment was refused for good.** Ann had paid Bob with the money of an expired hold, and Bob had paid a shop. In the replay Ann's payment got UNAVAILABLE, so Bob lacked the money, and he had none held.
+  His payment got NOFUNDS, which release 1.1.0 would have paid. We had looked only at the payer's own holds. Now no NOFUNDS is final while expiry is paused and any hold is overdue. So declines are UNAVAILABLE until the operator resumes expiry.
+- **A script that captured a hold and read the payer's balance could never be replayed.** Reading a balance with held money counted as depending on the sweep, so the script was refused during the pause, and its hold was gone after it.
+  During the pause a script now sees the balances that BALANCE shows.

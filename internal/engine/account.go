@@ -88,7 +88,8 @@ func (m *machine) balance(keys list) Reply {
 			pair := all[n+2*i:][:2:2]
 			pair[0], pair[1] = Integer(a.available), Integer(a.held)
 			all[i] = Array(pair...)
-			if a.held > 0 && m.meter.scripts { // a script may refuse a payment on its own
+			// A script may refuse a payment on its own. But one that captures a hold must be able to run before expiry is resumed.
+			if a.held > 0 && m.meter.scripts && !m.expiryPaused {
 				m.dependOnHolds()
 			}
 		}

@@ -23,7 +23,8 @@ func (m *machine) canPay(payer account, amount int64) bool {
 	}
 	released := payer
 	released.available += payer.held
-	if released.affords(amount) {
+	// While expiry is paused, clients are replaying payments, and this payer may lack just what another could not yet pay it.
+	if released.affords(amount) || m.expiryPaused {
 		m.dependOnHolds()
 	}
 	return false

@@ -5,7 +5,7 @@ package engine
 //
 // Invariant: after either, no hold expires until an operator resumes expiry. Keys expire as usual.
 
-var replyExpiryPaused = Error("UNAVAILABLE this depends on money in holds that may be past their deadlines, and none is released until an operator runs `holdout resume-expiry`")
+var replyExpiryPaused = Error("UNAVAILABLE this may depend on money in holds that may be past their deadlines, and none is released until an operator runs `holdout resume-expiry`")
 
 // Restored gives the times at which a new cluster starts from a backup that has these. It needs format.Third.
 func (t Times) Restored() Times {

@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"strings"
 	"testing"
 	"time"
 
@@ -44,4 +45,35 @@ func TestAnUpgradeLongAfterARecoveryPausesNothing(t *testing.T) {
 			t.Fatalf("an entry of format %d has %+v", active, e.Times)
 		}
 	}
+}
+
+func TestAReplayDuringThePauseSpendsNoIDAndCanCaptureByScript(t *testing.T) {
+	w := newBank(t, format.Third)
+	w.expect("OPEN shop 0", "1")
+	w.expect("HOLD abandoned a shop 60 EX 1", "40")
+	w.expect("HOLD captured a shop 40 EX 1", "0")
+	w.failOver()
+	w.x.EnterEra(1)
+	w.x.Activate(format.Third)
+	w.wait(time.Minute)
+	w.x.SetHoldsOverdue(true)
+
+	payments := []string{"TRANSFER first a b 60", "TRANSFER second b shop 60"}
+	for _, payment := range payments {
+		if reply := w.do(mustParse(t, payment)); !strings.HasPrefix(string(reply.Text), "UNAVAILABLE") {
+			t.Errorf("%s got %s", payment, show(reply))
+		}
+	}
+	capture, err := Script([]byte("CAPTURE captured\nBALANCE a"), words("captured a"), nil, false)
+	if reply := w.do(capture); err != nil || reply.Kind == KindError {
+		t.Errorf("the script got %s, %v", show(reply), err)
+	}
+
+	w.x.ResumeExpiry()
+	w.sweep()
+	w.x.SetHoldsOverdue(false)
+	for _, payment := range payments {
+		w.expect(payment, "0")
+	}
+	w.expect("BALANCE shop", "[[100, 0]]")
 }
