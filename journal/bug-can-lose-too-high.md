@@ -38,6 +38,16 @@ The first seed passed 16 of 16 runs with 0, 9, 20 and 40 more bytes. Seeds 505, 
 
 **Cost.** 2 KB of padding every 3 s on each idle link. A witness whose gateway has not been heard at all is still judged by its probes alone.
 
+## An entry point without a gateway
+
+**Cause.** Only gateways answered a trial of a link. If an entry point's last gateway died while its link was unproven, nothing could prove it, and "can lose" stayed too low. If it was proven, it stayed so whatever became of it.
+
+**Fix** *(format 7)*. A log that hears no gateway at an entry point tries the link to its witness. That can prove a link, or after 5 s put it in doubt, and sets no limit.
+We first left this fix of commit cd3299e out, and took its test, `TestCanLoseIsNotTooLow`, which then failed with both seeds.
+
+**Not taken from that commit.** It also held lateness on all of a site's links against those links, unless the site's own ticks had been late. That made `TestLinksThatAllStallNowAndThenNeverLookSteady` pass,
+but one stall of 1 s on all links then kept "can lose" at 0 for 42 s instead of 10. The figure is already too low on a busy machine, for a reason that is not yet known.
+
 ## The attempt to break it
 
 An independent review replayed seed 1405. It failed 1 of 24 times, and in 8 of them status counted on the lossy link, which had been so for 30 s.

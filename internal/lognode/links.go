@@ -3,10 +3,13 @@ package lognode
 import (
 	"cmp"
 	"fmt"
+	"maps"
 	"math"
+	"slices"
 	"time"
 
 	"holdout/internal/cluster"
+	"holdout/internal/format"
 	"holdout/internal/lognode/sequencer"
 	"holdout/internal/net/bandwidth"
 	"holdout/internal/voting"
@@ -19,6 +22,8 @@ type linkState struct {
 	strained bool
 	// bottleneck says so if this site leads, and writes wait for its links to the other voters.
 	bottleneck string
+	// standIns says since when each witness has been tried in the place of its gateways.
+	standIns map[cluster.Process]time.Duration
 }
 
 // measureLinks runs at every site, since any may have to lead.
@@ -38,9 +43,17 @@ func (s *Server) measureLinks() error {
 			needs[gateway] = max(demand.Log, bandwidth.LeastNeed)
 		}
 	}
+	since := map[cluster.Process]time.Duration{}
+	for _, witness := range standIns(layout, gateways, inTouch) {
+		needs[witness], since[witness] = bandwidth.LeastNeed, cmp.Or(last.standIns[witness], now)
+	}
 	readings := s.meter.Tick(needs)
+	// A gateway that falls silent for a moment casts no doubt on its link.
+	maps.DeleteFunc(readings, func(peer cluster.Process, r bandwidth.Reading) bool {
+		return since[peer] != 0 && now-since[peer] < standInPatience && !r.Proven
+	})
 	next := linkStateOf(layout, readings, demand.Log)
-	next.Unproven = unproven(layout, readings, last.Unproven)
+	next.Unproven, next.standIns = unproven(layout, readings, last.Unproven), since
 	if r := s.reign.Load(); r == nil {
 		s.demand.set(demand)
 	} else {
@@ -56,13 +69,29 @@ func (s *Server) measureLinks() error {
 	return nil
 }
 
+// standInPatience is how long such a witness has to prove its link, before that is doubted.
+const standInPatience = 5 * time.Second
+
+// standIns is the witnesses in touch whose entry points have no gateway in touch. Their links are tried instead, but only
+// to prove them. A witness answers such a trial only from format.Third on.
+func standIns(layout *cluster.Cluster, gateways []cluster.Process, inTouch map[voting.Host]time.Duration) (witnesses []cluster.Process) {
+	for h := range inTouch {
+		voter := layout.VoterAt(h)
+		served := slices.ContainsFunc(gateways, func(g cluster.Process) bool { return g.Place() == voter.Place() })
+		if voter.Role() == cluster.RoleWitness && !served && layout.Format >= format.Third {
+			witnesses = append(witnesses, voter)
+		}
+	}
+	return witnesses
+}
+
 // linkStateOf sums up by place. An entry point's link has a limit only if each of its gateways has met one.
 func linkStateOf(layout *cluster.Cluster, readings map[cluster.Process]bandwidth.Reading, log uint64) *linkState {
 	s := &linkState{Measurements: voting.Measurements{Capacity: map[voting.Host]voting.Capacity{}, GatewayTrips: map[voting.Host]time.Duration{}}}
 	var sites, slow, freeOut, freeIn voting.HostSet
 	for peer, r := range readings {
 		h := layout.HostOf(peer.Place())
-		if h == 0 {
+		if h == 0 || peer.Role() == cluster.RoleWitness { // see standIns
 			continue
 		}
 		if peer.Role() == cluster.RoleGateway {
