@@ -63,6 +63,8 @@ func newSiteOnSmallDisks(t *testing.T, free uint64) *siteOnSmallDisks {
 	}
 	c.idle(3 * idleFlushes)
 	for i, s := range c.stores {
+		// Until then the redo log has a second copy of the keys, whose room would come free later.
+		c.eventually("its disk holds little more than its keys", func() bool { c.idle(1); return c.disks[i].used() < 16<<20 })
 		c.disks[i].capacity.Store(c.disks[i].used() + free)
 		c.eventually("it is cramped", func() bool { return s.report().Cramped() })
 	}
