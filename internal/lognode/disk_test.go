@@ -19,6 +19,7 @@ import (
 	"holdout/internal/engine"
 	"holdout/internal/lab/simtest"
 	"holdout/internal/net/transport"
+	"holdout/internal/storage/blockio"
 	"holdout/internal/storage/wal"
 	"holdout/internal/voting"
 )
@@ -134,9 +135,13 @@ func testTheLastSiteOutlivesDamageToEntriesThatItsStoresHave(t *testing.T) {
 	r.start(r.cluster.Processes()...)
 	stream, batches := r.register(1), uint64(0)
 	do := func(line string) engine.Reply { batches++; return r.write(stream, batches, line) }
+	const firstRecord = blockio.BlockBytes // after the segment's header
 	for round, harm := range []func(path string, content []byte) error{
-		func(path string, content []byte) error { content[530] ^= 1; return os.WriteFile(path, content, 0o600) },
-		func(path string, content []byte) error { return os.WriteFile(path, content[:600], 0o600) },
+		func(path string, content []byte) error {
+			content[firstRecord+18] ^= 1
+			return os.WriteFile(path, content, 0o600)
+		},
+		func(path string, content []byte) error { return os.WriteFile(path, content[:firstRecord+88], 0o600) },
 		func(path string, _ []byte) error { return os.Remove(path) },
 	} {
 		do("INCR n")

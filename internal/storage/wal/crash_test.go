@@ -69,6 +69,10 @@ func crash(fs *vfs.MemFS, percent int, random *rand.Rand) *vfs.MemFS {
 }
 
 func TestCrashBeforeEveryDiskOperation(t *testing.T) {
+	forEachSegmentSize(t, testCrashBeforeEveryDiskOperation)
+}
+
+func testCrashBeforeEveryDiskOperation(t *testing.T, sized func(vfs.FS) Options) {
 	for seed := range uint64(3) {
 		s, disk, crashes := newStory(seed), vfs.NewCrashableMem(), 0
 		random := rand.New(rand.NewPCG(seed, 1))
@@ -86,7 +90,7 @@ func TestCrashBeforeEveryDiskOperation(t *testing.T) {
 			}
 			return nil
 		}))
-		l := mustOpen(t, small(fs))
+		l := mustOpen(t, sized(fs))
 		for range 50 {
 			if err := s.step(l); err != nil {
 				t.Fatal(err)
@@ -104,12 +108,16 @@ func TestCrashBeforeEveryDiskOperation(t *testing.T) {
 // Each life of the log ends in an I/O error, and the next starts on what a
 // crash then leaves, or on the same disk as after a restart.
 func TestFailuresPoisonAndTheNextStartCarriesOn(t *testing.T) {
+	forEachSegmentSize(t, testFailuresPoisonAndTheNextStartCarriesOn)
+}
+
+func testFailuresPoisonAndTheNextStartCarriesOn(t *testing.T, sized func(vfs.FS) Options) {
 	for seed := range uint64(10) {
 		s, disk := newStory(seed), vfs.NewCrashableMem()
 		for life := range 25 {
 			var fuse atomic.Int64
 			fuse.Store(1 + s.random.Int64N(60))
-			l, err := Open(testDir, small(errorfs.Wrap(disk, errorfs.InjectorFunc(func(op errorfs.Op) error {
+			l, err := Open(testDir, sized(errorfs.Wrap(disk, errorfs.InjectorFunc(func(op errorfs.Op) error {
 				if op.Kind != errorfs.OpFileClose && fuse.Add(-1) == 0 {
 					return errorfs.ErrInjected
 				}

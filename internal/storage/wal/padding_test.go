@@ -1,6 +1,7 @@
 package wal
 
 import (
+	"fmt"
 	"slices"
 	"strings"
 	"sync"
@@ -76,5 +77,24 @@ func TestAnUnpaddedSegmentIsStillReadWithoutItsHeader(t *testing.T) {
 	l := mustOpen(t, small(disk))
 	if err, damage := w.differs(l, 0), l.Shed(0); err != nil || damage == nil || !strings.Contains(damage.Error(), "header") {
 		t.Fatalf("%v; it tells of %v", err, damage)
+	}
+}
+
+// Upgraded logs keep such segments until they are trimmed. The last record is spared, since nothing tells damage to it from a tear.
+func TestDamageToAnUnpaddedSegmentCostsOnlyWhatATrimWould(t *testing.T) {
+	const entries = 8
+	for lost := range voting.Index(entries) {
+		_, _, from := unpadded(t, max(lost, 1)-1)
+		_, _, to := unpadded(t, lost)
+		if lost == 0 { // the header
+			from = 0
+		}
+		for at := from; at < to; at += 61 {
+			disk, w, _ := unpadded(t, entries)
+			b := readSegment(t, disk, 1)
+			b[at] ^= 1 << (at % 8)
+			writeSegment(t, disk, 1, b)
+			outlives(t, fmt.Sprint("byte ", at), disk, w, lost)
+		}
 	}
 }

@@ -94,10 +94,14 @@ func TestDamageToAppliedEntriesCostsOnlyWhatATrimWould(t *testing.T) {
 
 // Replaced entries and resets lie among the lost records here.
 func TestAnyHistoryWithDamageIsRefusedOrRight(t *testing.T) {
+	forEachSegmentSize(t, testAnyHistoryWithDamageIsRefusedOrRight)
+}
+
+func testAnyHistoryWithDamageIsRefusedOrRight(t *testing.T, sized func(vfs.FS) Options) {
 	opened := 0
 	for seed := range uint64(150) {
 		random, disk := rand.New(rand.NewPCG(seed, 1)), vfs.NewCrashableMem()
-		l := mustOpen(t, small(disk))
+		l := mustOpen(t, sized(disk))
 		var w twin
 		for range 40 {
 			write := w.randomWrite(random)
@@ -109,7 +113,7 @@ func TestAnyHistoryWithDamageIsRefusedOrRight(t *testing.T) {
 		for range 3 {
 			s := l.segments[random.IntN(len(l.segments))]
 			b := readSegment(t, disk, s.number)
-			if at := random.Int64N(s.bytes/sectorBytes) * sectorBytes; s.number < l.tail.number || at < s.bytes-sectorBytes {
+			if at := drawWrittenSector(random, b[:s.bytes]); s.number < l.tail.number || at < s.bytes-sectorBytes {
 				clear(b[at:min(at+sectorBytes, int64(len(b)))])
 			}
 			writeSegment(t, disk, s.number, b)
@@ -128,6 +132,16 @@ func TestAnyHistoryWithDamageIsRefusedOrRight(t *testing.T) {
 	if opened < 50 {
 		t.Fatalf("only %d opened", opened)
 	}
+}
+
+// drawWrittenSector gives the offset of a sector that is not all zeros, if there is one. To zero a record's padding would damage nothing.
+func drawWrittenSector(random *rand.Rand, segment []byte) int64 {
+	for _, n := range random.Perm(len(segment) / sectorBytes) {
+		if !bytes.Equal(segment[n*sectorBytes:][:sectorBytes], zeros[:sectorBytes]) {
+			return int64(n * sectorBytes)
+		}
+	}
+	return 0
 }
 
 func TestAGoodCopyOfADamagedSegmentCanBePutBack(t *testing.T) {
