@@ -17,6 +17,7 @@ import (
 
 	"holdout/internal/cluster"
 	"holdout/internal/engine"
+	"holdout/internal/lab/known"
 	"holdout/internal/lab/simdisk"
 	"holdout/internal/store/tablelist"
 )
@@ -139,6 +140,17 @@ func TestAnotherStoresTableOfTheSameSizeIsNotBelieved(t *testing.T) {
 		upgraded.expect("tables that were not listed", "balance 100")
 		upgraded.with(own.newest, theirs).expect("the other's table for one that was not listed", "refused")
 	}
+}
+
+// An earlier release leaves no list, so the first start has nothing to compare the table with.
+func TestATableThatWasExchangedBeforeTheUpgradeIsNotBelieved(t *testing.T) {
+	t.Parallel()
+	own, other := namesakes(t, 1, 0)
+	var seen error
+	if own.with(tablelist.FileName, nil).with(own.newest, other.files[other.newest]).reads() == "balance 900" {
+		seen = errors.New("it reads the other's record")
+	}
+	known.Limit(t, "wrong-file-put-back", "the other's record", seen)
 }
 
 // The other's MANIFEST says that no table has the account.

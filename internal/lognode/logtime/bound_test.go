@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"holdout/internal/format"
+	"holdout/internal/lab/known"
 	"holdout/internal/wire"
 )
 
@@ -129,26 +130,58 @@ func TestADisputedOutageIsNotMeasuredByTheFirstToReturn(t *testing.T) {
 	}
 }
 
+// endsEarly is the failure of a lifetime that ends early by more than is allowed.
+func endsEarly(what string, early, allowed time.Duration) error {
+	if early > allowed {
+		return fmt.Errorf("%s ends %v early", what, early)
+	}
+	return nil
+}
+
 // The leader's clock stands at the start of a lifetime, and races at its end. All others are right, and answer.
-func TestALeadersClockThatHasJustGoneWrongEndsNoHoldEarly(t *testing.T) {
+func afterTheLeadersClockWentWrong(t *testing.T) *bench {
 	b := newBench(t, format.Second, 8).run(time.Second).lead(time.Second, 0).run(2 * time.Second)
 	for _, rate := range []float64{0, 1, 1, 1, 1, 3} {
 		b.places[0].rate = rate
 		b.run(time.Second)
 	}
+	return b
+}
+
+func TestALeadersClockThatHasJustGoneWrongEndsNoHoldEarly(t *testing.T) {
+	afterTheLeadersClockWentWrong(t).expectNoHoldEarly("the leader's clock stood, and then raced")
+}
+
+func TestALeadersClockThatHasJustGoneWrongEndsNoKeyEarly(t *testing.T) {
+	b := afterTheLeadersClockWentWrong(t)
 	if b.early > earlyAtMost+70*time.Millisecond {
 		t.Errorf("a key ends %v early, which is beyond the bound", b.early)
 	}
-	b.expectNoHoldEarly("the leader's clock stood, and then raced")
+	known.Limit(t, "stale-answers-bear-out-a-slow-clock", "early", endsEarly("a key", b.early, 0))
 }
 
 // Three clocks of eight gain a tenth, and the other five are cut off. The leader sees just what it would had those died, and the rest run right.
-func TestWrongClocksThatAreLeftAloneEndNoHoldEarly(t *testing.T) {
-	b := newBench(t, format.Third, 8).run(time.Second).lead(time.Second, 0).run(2 * time.Second)
+func afterWrongClocksWereLeftAlone(t *testing.T, active format.Version) *bench {
+	b := newBench(t, active, 8).run(time.Second).lead(time.Second, 0).run(2 * time.Second)
 	for i, p := range b.places {
 		if p.silent = i >= 3; !p.silent {
 			p.rate = 1.1
 		}
 	}
-	b.run(time.Minute).expectNoHoldEarly("three fast clocks are left alone")
+	return b.run(time.Minute)
+}
+
+func TestWrongClocksThatAreLeftAloneEndNoHoldEarly(t *testing.T) {
+	afterWrongClocksWereLeftAlone(t, format.Third).expectNoHoldEarly("three fast clocks are left alone")
+}
+
+func TestWrongClocksThatAreLeftAloneEndNoKeyEarly(t *testing.T) {
+	b := afterWrongClocksWereLeftAlone(t, format.Third)
+	known.Limit(t, "wrong-clocks-left-alone", "early", endsEarly("a key", b.early, time.Second))
+}
+
+// Entries of format 6 cannot carry the lag of the holds' clock.
+func TestWrongClocksThatAreLeftAloneEndNoHoldEarlyBeforeTheRaise(t *testing.T) {
+	b := afterWrongClocksWereLeftAlone(t, format.Second)
+	known.Limit(t, "wrong-clocks-left-alone", "early", endsEarly("a hold", b.holdEarly, time.Second))
 }

@@ -10,6 +10,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"holdout/internal/cluster"
+	"holdout/internal/lab/known"
 )
 
 // namesakes is a closed archive, and the files of another, which have the same names and other ids.
@@ -136,4 +137,16 @@ func TestAnotherStoresIDsFromBeforeTheRaiseAreNotBelieved(t *testing.T) {
 		replace(p.Files, name, readAll(other, name))
 	}
 	p.must(p.reopened())
+}
+
+func TestAnotherStoresIDsAreNotBelievedBeforeTheyAreRewritten(t *testing.T) {
+	t.Parallel()
+	p, other := namesakes(t, false, false)
+	p.takeFrom(other, ".records")
+	p.salted = nil
+	err := p.reopened()
+	if !errors.Is(err, errWrong) {
+		err = nil
+	}
+	known.Limit(t, "wrong-file-put-back", errWrong.Error(), err)
 }
