@@ -138,10 +138,17 @@ func sumOf(clients []*floodClient) (sum floodClient) {
 }
 
 func TestUnderOverloadWhatIsAdmittedIsAnsweredQuicklyAndNoHostStarvesAnother(t *testing.T) {
+	t.Run("pipelines that repeat their payments", func(t *testing.T) { checkSharesUnderOverload(t, true) })
+	t.Run("patient pipelines", func(t *testing.T) { checkSharesUnderOverload(t, false) })
+}
+
+func checkSharesUnderOverload(t *testing.T, repeating bool) {
 	const capacity, length = 5, 10 * time.Second
 	f := newFlood(t, capacity)
 	pool, pipelines, light := f.connect(1, 3000, 1), f.connect(2, 2*admission.Crowd, 1000), f.connect(3, 1, 1)
-	repeatPayments(pipelines)
+	if repeating {
+		repeatPayments(pipelines)
+	}
 	f.run(20 * time.Second)
 	f.run(length)
 	all, most := sumOf(f.clients), capacity*int(length.Milliseconds())
@@ -152,7 +159,7 @@ func TestUnderOverloadWhatIsAdmittedIsAnsweredQuicklyAndNoHostStarvesAnother(t *
 	if s := sumOf(pool); s.longest > quickly+admission.ShortWait || s.served < most/3 || s.refused == 0 || s.refused > 3000*int(length/admission.ShortWait) {
 		t.Errorf("the pool had %d served, within %v, and %d refused", s.served, s.longest, s.refused)
 	}
-	if s := sumOf(pipelines); s.served < most/3 || s.refused == 0 || s.longest > quickly+2*admission.LongWait {
+	if s := sumOf(pipelines); s.served < most/3 || (s.refused > 0) != repeating || repeating && s.longest > quickly+2*admission.LongWait {
 		t.Errorf("the pipelines had %d served, within %v, and %d refused", s.served, s.longest, s.refused)
 	}
 	if s := sumOf(light); s.refused > 0 || s.served == 0 || s.longest > quickly {

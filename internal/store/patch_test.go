@@ -258,6 +258,14 @@ func TestWhatMayBeLostInBothCopiesIsNotPatchedOver(t *testing.T) {
 			c.start(func(disk *vfs.MemFS) vfs.FS { return disk })
 			c.expectRefusal(test.refusal)
 		}))
+		// The rig turns reconstruction off, which a real store cannot do. These harms spare the checkpoints.
+		t.Run(name+", but a checkpoint has it", simtest.Subtest(func(t *testing.T) {
+			c := newPatchable(t, "one", test.active)
+			c.tuning.reconstructAfter = defaultTuning.reconstructAfter
+			test.harm(c)
+			c.start(func(disk *vfs.MemFS) vfs.FS { return disk })
+			c.expectWhole()
+		}))
 	}
 }
 

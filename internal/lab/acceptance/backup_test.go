@@ -7,7 +7,6 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
-	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -168,8 +167,13 @@ type tellers struct {
 	replies sync.Map // by command
 }
 
-// startTellers fails the test on any error that does not begin with one of those allowed.
-func startTellers(t *testing.T, client *redis.Client, prefix string, allowed ...string) *tellers {
+// startTellers fails the test on any error.
+func startTellers(t *testing.T, client *redis.Client, prefix string) *tellers {
+	return startTellersExcusing(t, client, prefix, func([]any, error) bool { return false })
+}
+
+// startTellersExcusing fails the test on any error that is not excused for its command.
+func startTellersExcusing(t *testing.T, client *redis.Client, prefix string, excused func(args []any, err error) bool) *tellers {
 	all := &tellers{t: t}
 	t.Cleanup(all.stop)
 	for teller := range 8 {
@@ -179,7 +183,7 @@ func startTellers(t *testing.T, client *redis.Client, prefix string, allowed ...
 				args := []any{[]string{"TRANSFER", "TRANSFER", "HOLD"}[n%3], fmt.Sprint(prefix, teller, "-", n),
 					fmt.Sprint("account-", from), fmt.Sprint("account-", (from+1+rand.IntN(tellerAccounts-1))%tellerAccounts), 1 + rand.IntN(99)}
 				reply, err := client.Do(t.Context(), args...).Int64()
-				if err != nil && slices.ContainsFunc(allowed, func(text string) bool { return strings.HasPrefix(err.Error(), text) }) {
+				if err != nil && excused(args, err) {
 					continue
 				} else if err != nil {
 					t.Errorf("%v: %v", args, err)

@@ -14,11 +14,24 @@ import (
 	"github.com/redis/go-redis/v9"
 
 	"holdout/internal/cluster"
+	"holdout/internal/engine"
 	"holdout/internal/lab/demotest"
 	"holdout/internal/operator/admin"
 )
 
 const disputedRefusal = "UNAVAILABLE the copies of this data disagree"
+
+// refusalsIn excuses that refusal only for a payment whose id, payer or payee lies in one of the partitions.
+func refusalsIn(d *demotest.Demo, disputed cluster.PartitionSet) func(args []any, err error) bool {
+	secret := d.Cluster().HashSecret
+	isDisputed := func(namespace byte, name any) bool {
+		return disputed.Has(cluster.PartitionOf(secret, fmt.Append([]byte{namespace}, name)))
+	}
+	return func(args []any, err error) bool {
+		return strings.HasPrefix(err.Error(), disputedRefusal) &&
+			(isDisputed(engine.NamespaceID, args[1]) || isDisputed(engine.NamespaceAccount, args[2]) || isDisputed(engine.NamespaceAccount, args[3]))
+	}
+}
 
 // Two sites are left, under load, and sea has a forged copy of a few partitions.
 func TestADisputedPartitionIsRefusedUntilAnOperatorChooses(t *testing.T) {
@@ -32,7 +45,7 @@ func TestADisputedPartitionIsRefusedUntilAnOperatorChooses(t *testing.T) {
 			}
 		}
 	}
-	tellers := startTellers(t, client, "after", disputedRefusal)
+	tellers := startTellersExcusing(t, client, "after", refusalsIn(d, planted))
 	expectRefusal(t, "holdout scrub --trust", "scrub", "--dir", d.Dir)
 
 	isRefused := func() {
@@ -74,7 +87,7 @@ func TestADisputedPartitionIsRefusedUntilAnOperatorChooses(t *testing.T) {
 
 	mustRun(t, "backup", filepath.Join(t.TempDir(), "evidence"), "--dir", d.Dir, "--from", "sea", "--disputed")
 	expectRefusal(t, "no site or store with a disputed copy", "scrub", "--dir", d.Dir, "--trust", "ash", "--yes")
-	tellers = startTellers(t, client, "after-more", disputedRefusal)
+	tellers = startTellersExcusing(t, client, "after-more", refusalsIn(d, planted))
 	mustRun(t, "scrub", "--dir", d.Dir, "--trust", "chi", "--yes")
 	demotest.Await(t, "the partitions to be served", func() error { return client.Do(t.Context(), "BALANCE", "account-idle").Err() })
 	isRight := func() {

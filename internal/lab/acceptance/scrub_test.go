@@ -22,8 +22,8 @@ import (
 // forged copy of that, which the site's log then brings up to date as any other.
 func checkScrub(t *testing.T, d *demotest.Demo, backup string) {
 	client := d.Client("nyc")
-	tellers := startTellers(t, client, "after", disputedRefusal)
 	forged, planted := forge(t, backup)
+	tellers := startTellersExcusing(t, client, "after", refusalsIn(d, planted))
 	c := d.Cluster()
 	c.RestoredFrom = forged.ID
 	text, err := c.Marshal()

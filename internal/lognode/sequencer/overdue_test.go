@@ -90,6 +90,22 @@ func TestAPaymentAfterAnOutageWaitsForTheHoldsThatRanOutInIt(t *testing.T) {
 	}
 }
 
+// A gateway of release 1.1.0 sends payments outside any chain, so they cannot be deferred.
+func TestAnUnchainedPaymentAfterAnOutageCanBeSentAgain(t *testing.T) {
+	for _, active := range []format.Version{format.First, format.Second} {
+		s := afterAnOutage(t, active, "h")
+		b := s.send(s.batch(payment))
+		s.settleThrough(lost)
+		if reply := s.replyTo(b); !bytes.HasPrefix(reply.Text, []byte("UNAVAILABLE")) {
+			t.Fatalf("the reply is %d %q, though a hold is overdue", reply.Int, reply.Text)
+		}
+		s.pass(nominatePatience + TickEvery)
+		b = s.send(s.batch(payment))
+		s.settle()
+		s.want(s.replyTo(b), 0)
+	}
+}
+
 func TestASweepThatIsStuckStopsOnlyWhatDependsOnHeldMoney(t *testing.T) {
 	for _, active := range []format.Version{format.Second, format.Third} {
 		s := afterAnOutage(t, active, "h")
@@ -102,14 +118,16 @@ func TestASweepThatIsStuckStopsOnlyWhatDependsOnHeldMoney(t *testing.T) {
 }
 
 func TestAClockThatRacesDoesNotEndTheWaitForOverdueHolds(t *testing.T) {
-	s := afterAnOutage(t, format.Third, "h")
-	for range 10 {
-		s.wantDeferred(s.try(payment, lost))
-		const gained = 100 * time.Millisecond
-		s.now, s.wallOffset = s.now+gained, s.wallOffset-engine.Time(gained)
-		s.tick()
+	for _, active := range []format.Version{format.Second, format.Third} {
+		s := afterAnOutage(t, active, "h")
+		for range 10 {
+			s.wantDeferred(s.try(payment, lost))
+			const gained = 100 * time.Millisecond
+			s.now, s.wallOffset = s.now+gained, s.wallOffset-engine.Time(gained)
+			s.tick()
+		}
+		s.want(s.insist(payment, nominatePatience, intact), 0)
 	}
-	s.want(s.insist(payment, nominatePatience, intact), 0)
 }
 
 func TestOnlyAWholeAnswerToTheLastQuestionProvesThatNoHoldIsOverdue(t *testing.T) {
