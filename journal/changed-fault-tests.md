@@ -454,3 +454,72 @@ A second reader, who only read it, agrees that the test was wrong, and finds it 
 
 It demanded that sixteen pipelines with a fixed window be refused. Those are a patient bulk load, which [must now be slowed and not refused](bug-overload-never-ends.md).
 Its pipelines now send payments that they repeat before the reply. Its limits, times and numbers of connections are the same. The patient pipelines have a test of their own, which demands no refusal.
+
+## The third reading, since release 1.1.0
+
+An independent review read every change to an existing test, judge, mutant, drill or story since commit 5d72934, and compared the lists of test names.
+Three names were gone. Two tests of the log's time had been renamed, and `TestStoresThatCrashApartWithNoPastCanBeRecovered` had been replaced.
+Each row says whether the review only read the test or also ran it.
+
+### Made strict again
+
+The first three rows are tests that nobody had edited. [The padding of the log's records](bug-torn-block.md) weakened them, so a diff of the tests could not show it.
+
+| test | what had slipped, and what it does now | checked by |
+|---|---|---|
+| `TestTheLastSiteOutlivesDamageToEntriesThatItsStoresHave` | It damaged bytes 530 and 600, which had become part of the header. It damages the first record again | running |
+| `TestAnyHistoryWithDamageIsRefusedOrRight` | It zeroed random sectors, and most of a small record's sectors are now zeros already. It draws only among the others | running |
+| That test, `TestCrashBeforeEveryDiskOperation` and `TestFailuresPoisonAndTheNextStartCarriesOn` | Their segments held at most two records. They now also run with segments of up to 14 | running |
+| The log's tests of flipped bits | They rightly moved to the padded layout, but an upgraded log still has unpadded segments. `TestDamageToAnUnpaddedSegmentCostsOnlyWhatATrimWould` covers those | running |
+| The two tests of wrong clocks in `logtime` | They had been expected failures for any lifetime, and became passing tests of holds. Keys still end early in both cases, and in the second so do holds before format 7. Three tests show that under `known.Limit`, and the README now states the last case too | running |
+| `TestAnotherStoresIDsFromBeforeTheRaiseAreNotBelieved`, and its sibling for tables | They exchange files only after this release has rewritten or listed them. An earlier exchange still gives wrong answers, though the known issue had been removed. Two tests show that under `known.Limit`, and the README states the limit | running |
+| `TestUnderOverloadWhatIsAdmittedIsAnsweredQuicklyAndNoHostStarvesAnother` | The change above was needed, but it dropped the case of a pool beside patient pipelines. That workload runs again with its old limits for the pool and the light client. Those pipelines must get their share and no refusal, so their latency has no limit | running |
+| The sequencer's tests of overdue holds | They had come to send only chained payments, and the racing clock ran only in format 7. It runs in format 6 too, and the unchained payment has a test again | running |
+| The scrub in `TestBackupRestoreAndScrub` | Its load had come to excuse the refusal over a dispute for any payment. It does so only if the id, payer or payee lies in a forged partition | running |
+| The store's tests of damage | The rig turns reconstruction off, which a real store cannot. With it on, only three cases of `TestWhatMayBeLostInBothCopiesIsNotPatchedOver` changed: the stores answered where they had refused. Each case now also runs with it on, and demands every record from both stores | running the package with it on |
+
+### Weaker than before
+
+| test | what it no longer shows, and why | checked by |
+|---|---|---|
+| `TestAPaymentAfterAnOutageWaitsForTheHoldsThatRanOutInIt` | Its old form fails. A payment that is sent as a gateway of 1.1.0 sends it now gets UNAVAILABLE while holds may be overdue, where it used to wait. That is [the fix's cost](bug-nofunds-for-free-money.md) during an upgrade. Its other half demanded an answer despite a stuck sweep, and that answer was the wrong NOFUNDS | running |
+| `TestStatus` | Real processes need not say "can lose 3" at once, since a busy machine rightly lowers it. They must never say 4, and `TestCanLoseIsNotTooLow` demands the prompt figure in virtual time, though only from the leader | reading |
+| `drainOnto`, `awaitLeader` and the wait in `TestDrainAndHandOver` | A voter or leader that is lost for a moment between two steps no longer fails them. No drain is tried twice, and every check after a drain is the same | reading |
+| The two mutants of `marker_refuses_a_stale_site` | They now also take out the evidence of witnesses, which covers for the marker. A third mutant shows that the marker alone is enough | reading |
+| The pinned seeds of `clustersim` | Their logs are eight times as large, to hold as many syncs as before. No seed was changed, but a seed may no longer lead to the case for which it was pinned. That was not checked | reading |
+
+### As strict as before, or stricter
+
+| tests | verdict | checked by |
+|---|---|---|
+| The tests of `store` and `lognode` [in virtual time](virtual-time.md) | No assertion, limit, workload or seed changed. See the planted faults below | reading and running |
+| The former expected failures for a full log disk, a stall behind a huge write, an abandoned huge write, and stores of two histories | The steps and limits are the same, and they must now pass | reading |
+| `TestASiteThatWasAwayForThousandsOfElections` | It holds more elections, on a real lineage. The known issue had also named a lineage that was lost to damage. That case remains, with a row in [the protocol](../docs/protocol.md#what-a-position-proves) and `TestAPositionThatCannotBeProvedIsNoAgreementAndStopsNobody` | reading |
+| `TestAnOldDiskOfTheOnlyWitnessLooksLikeARestart` | It demands what the old test showed as a failure. The recovery that made this unsafe is now refused, its one exception is a known issue, and the limits still have the row | reading |
+| `TestStoresThatCrashApartWithNoPastCanBeRecovered` | A store now refuses its disk without hard links, which has a test. The known issue stays, with an expected failure on a full disk | reading |
+| The stories that gained `resume-expiry` or `--destroyed` | Each adds only the operator's new step, and fails if that step fails | reading |
+| The check's upgrade stories | They start from 1.1.0, the only supported start, with the same faults and checks. The golden files still cover the data of 1.0.0 | reading |
+| The mutant of a stall that resigning has not ended | It has a new story, and the old story is still told | reading |
+| The judge of expiry in `clustersim`, and `awaitScrape` | Both are stricter. A hold may no longer end 0.2 s early, and the alerts are tried on a scrape that meets more conditions | reading |
+| The judge of `votingsim` | It can be dismissed, but only the new runs with two histories do that | reading |
+| The gateway's tests of its windows | They moved to package `admission` with the same limits | reading |
+
+**Planted faults.** Twelve faults were planted one at a time, and only tests that had moved to virtual time were run against them. Eleven were caught.
+
+| fault | tests that failed |
+|---|---|
+| A store saves nothing from its window when it stops | 10 |
+| It writes no redo log | 4 |
+| It follows another history; it takes a feed that lacks a partition; it does a repeated fetch twice | 1 each |
+| It applies an entry after a gap | the store's own check panicked |
+| It does not throttle a copy | 2 |
+| It patches over lost ids | 4 |
+| A log ignores what stores and gateways have seen | 3 |
+| A log trims what a voter's dead store needs | 1 |
+| A log trims regardless of its stores | 5 |
+| A store does not hurry its flush for a log that wants to trim | none |
+
+The last is no loss from the move: before it, the three tests of `lognode` with the smallest logs also passed with that fault, on the real clock. The rule lacks a test.
+
+**One new test was wrong.** The set-up in `reserve_test.go` failed in 5 of 35 runs. It sized each disk after a fixed time, when the first redo segment sometimes still held 14 MB, so the store was never short of room.
+It now waits until that segment has gone, and passed 40 of 40 runs. The free room and the checks are the same. The review made this change and the restorations above, and nobody else has read them.
