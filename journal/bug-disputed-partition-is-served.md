@@ -37,6 +37,19 @@ A new leader does not know which rebuilt copies were once seen to agree, so even
 
 A wrong copy is still served until the scrub finds it. If a leader dies between releasing a ruling and spreading it, its successor learns of it from the log in its first moments, and may serve the partition until then.
 
+## What a test with real processes found afterwards
+
+**Trusting a site could make money.** The two copies of the last site disagreed, and the operator ran `holdout scrub --trust ash`, as the scrub advised.
+Both copies became trusted, so the wrong one was served until the next comparison, and accounts that had held 100 held 190 for good. We had assumed that a site speaks with one voice.
+
+| option | outcome |
+|---|---|
+| Trust the site's first store | That picks the wrong copy half of the time |
+| Record in the ruling which parties agree | It would save the operator one command when they do, but it changes the layout, and the record can be out of date |
+| **Refuse a site that has two parties, and ask for a store** | Chosen, and the only one built. An operator now always trusts exactly one copy |
+
+The refusal also covers a site whose winning copy is away and whose losing copy is in service, where the site's name would have meant the loser. `TestAnOperatorTrustsExactlyOneCopy` has both cases.
+
 ## Tests
 
 `TestADisputedPartitionIsRefusedUntilAnOperatorChooses` runs real processes under load, with a forged copy at one of two sites. It kills every process, brings back an empty site, trusts the right copy, and ends with only the repaired site.

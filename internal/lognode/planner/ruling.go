@@ -33,6 +33,9 @@ func (e *edit) reviseRulings() error {
 
 // trust settles the disputes in which a site or a store has a copy. Every other copy becomes
 // suspect, even one that is away, until the scrub has seen it agree or has had it replaced.
+//
+// Invariant: exactly one copy is trusted. A ruling does not say which parties agree with
+// each other, so two of one site may be the very copies that differ, and both would be served.
 func (e *edit) trust() error {
 	if e.Trust == "" {
 		return nil
@@ -44,13 +47,22 @@ func (e *edit) trust() error {
 	var settled cluster.PartitionSet
 	for p := range disputed.All() {
 		var r cluster.Ruling
+		var meant []cluster.Process
 		for name, store := range e.next.AllStores() {
+			named := string(name) == e.Trust || name.Place() == e.Trust
+			if named && (store.Suspect.Has(p) || store.Trusted.Has(p)) {
+				meant = append(meant, name)
+			}
 			// Only a party can be chosen: another store may have no copy at all.
-			if store.Suspect.Has(p) && (string(name) == e.Trust || name.Place() == e.Trust) {
+			if store.Suspect.Has(p) && named {
 				r.Trusted = append(r.Trusted, name)
 			} else if store.Suspect.Has(p) || store.Partitions.Has(p) {
 				r.Suspects = append(r.Suspects, name)
 			}
+		}
+		if r.Trusted != nil && len(meant) > 1 {
+			return fmt.Errorf("%s has partition %d on %v, and those copies may differ from each other; "+
+				"choose one with `holdout scrub --trust STORE`, after `holdout scrub --last` has shown how they differ", e.Trust, p, meant)
 		}
 		if r.Trusted != nil {
 			e.next.SetRuling(p, r)
