@@ -50,6 +50,9 @@ Both copies became trusted, so the wrong one was served until the next compariso
 
 The refusal also covers a site whose winning copy is away and whose losing copy is in service, where the site's name would have meant the loser. `TestAnOperatorTrustsExactlyOneCopy` has both cases.
 
+**A WATCH stalled other clients.** A WATCH also reads the account of each name, which `Touches` did not count. So the gateway sent the read on, and the leader ignored it along with the other clients' reads that shared the request, for 10 s.
+An EXEC likewise compared a watched account with a disputed copy. `TestACommandTouchesEveryRecordThatIsFetchedForIt` now compares `Touches` with the list of keys that are fetched.
+
 ## Tests
 
 `TestADisputedPartitionIsRefusedUntilAnOperatorChooses` runs real processes under load, with a forged copy at one of two sites. It kills every process, brings back an empty site, trusts the right copy, and ends with only the repaired site.

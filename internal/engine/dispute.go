@@ -17,7 +17,8 @@ func (c Command) Touches(disputed func(key []byte) bool, view View) (touches boo
 			if len(key) == 0 || key[0] == NamespaceStream {
 				continue
 			}
-			if touches = disputed(key); !touches && view != nil && o.code.followsHolds() {
+			touches = disputed(key) || o.watchesAccounts() && disputed(accountKeyOf(key))
+			if !touches && view != nil && o.code.followsHolds() {
 				record, _ := view.Lookup(key)
 				touches = slices.ContainsFunc(AccountsOfHold(key, record), disputed)
 			}

@@ -1,0 +1,29 @@
+package engine
+
+import (
+	"bytes"
+	"testing"
+)
+
+// The leader drops a whole read that asks for one disputed record, so Touches must know every key that is fetched.
+func TestACommandTouchesEveryRecordThatIsFetchedForIt(t *testing.T) {
+	watches := []Watch{{Key: []byte("a"), Since: 1, Account: 1}}
+	commands := map[string]Command{
+		"a WATCH of accounts":       mustParse(t, "WATCH a b").WatchingAccounts(),
+		"a watched EXEC of a read":  Transaction([]Command{mustParse(t, "GET k")}, watches),
+		"a watched EXEC of a write": Transaction([]Command{mustParse(t, "INCR k")}, watches),
+	}
+	for _, line := range []string{"WATCH a", "MGET a b", "BALANCE a b", "TRANSFER t a b 1", "HOLD h a b 1", "CAPTURE h"} {
+		commands[line] = mustParse(t, line)
+	}
+	for name, c := range commands {
+		for _, fetched := range Named([]Command{c}).Keys() {
+			if !c.Touches(func(key []byte) bool { return bytes.Equal(key, fetched) }, nil) {
+				t.Errorf("%s fetches %q without touching it", name, fetched)
+			}
+		}
+		if c.Touches(func(key []byte) bool { return string(key[1:]) == "other" }, nil) {
+			t.Errorf("%s touches a record that it does not name", name)
+		}
+	}
+}
