@@ -53,6 +53,9 @@ The refusal also covers a site whose winning copy is away and whose losing copy 
 **A WATCH stalled other clients.** A WATCH also reads the account of each name, which `Touches` did not count. So the gateway sent the read on, and the leader ignored it along with the other clients' reads that shared the request, for 10 s.
 An EXEC likewise compared a watched account with a disputed copy. `TestACommandTouchesEveryRecordThatIsFetchedForIt` now compares `Touches` with the list of keys that are fetched.
 
+**A payment waited for a sweep that could not come.** A payment that only held money could cover is deferred until the overdue holds are released, which cannot be shown during a dispute. It got UNKNOWN after 10 s, and now gets UNAVAILABLE at once.
+Our test had missed it by sending the payment outside a chain, as a gateway of 1.1.0 does. `TestAPaymentDoesNotWaitForASweepThatADisputeHoldsUp` sends it in one.
+
 ## Tests
 
 `TestADisputedPartitionIsRefusedUntilAnOperatorChooses` runs real processes under load, with a forged copy at one of two sites. It kills every process, brings back an empty site, trusts the right copy, and ends with only the repaired site.

@@ -5,6 +5,11 @@ import "slices"
 // ReplyDisputed refuses a command that needs a partition of which no copy is known to be right.
 var ReplyDisputed = Error("UNAVAILABLE the copies of this data disagree, and an operator must choose one: see `holdout status`")
 
+var replySweepDisputed = Error("UNAVAILABLE this depends on money in holds that may have expired, and some cannot be released while the copies of a partition disagree: see `holdout status`")
+
+// SetSweepDisputed tells whether some partition is refused, so that its holds cannot be released.
+func (x *Executor) SetSweepDisputed(disputed bool) { x.sweepDisputed = disputed }
+
 // Touches reports whether a command may read or write a record that is disputed. If there is a view, that
 // includes the accounts of the holds that the command names; Missing must then have listed nothing for it.
 //

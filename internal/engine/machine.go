@@ -34,6 +34,8 @@ type machine struct {
 
 	holdsOverdue bool // see Executor.SetHoldsOverdue
 	awaitsSweep  bool // the running command depends on such a hold, and will be undone
+
+	sweepDisputed bool // see Executor.SetSweepDisputed
 }
 
 func (m *machine) view(key []byte) ([]byte, bool) {

@@ -35,10 +35,13 @@ func (m *machine) dependOnHolds() { m.awaitsSweep = m.holdsOverdue }
 
 // deferForSweep answers a command that was undone for that reason. A gateway of release 1.1.0 sends
 // payments outside any chain, where later commands would overtake a deferred one, so those are refused.
-// While expiry is paused there is no sweep to wait for.
+// While expiry is paused or a partition is disputed, there is no sweep to wait for.
 func (m *machine) deferForSweep(c Command) Reply {
 	if m.expiryPaused {
 		return replyExpiryPaused
+	}
+	if m.sweepDisputed {
+		return replySweepDisputed
 	}
 	if c.chain == 0 {
 		return replyHoldsOverdue
