@@ -48,6 +48,15 @@ A bad block in a shared file costs one reading of the database in vain for each 
 
 **What failed.** Closing a database writes no receipt. The first version therefore took each finished reconstruction for an incomplete one, and began again for ever.
 
+**A new checkpoint could take in the damage.** A test with real processes deleted a file of ids under a running store, which read on through its open file. The next checkpoint linked what the folder listed and was labelled whole, and the older checkpoint, with the last link to those ids, was dropped.
+Our tests had harmed only stopped stores. A replaced table and an emptied MANIFEST did the same, while a missing table did not, because Pebble fails to link it.
+
+A checkpoint now [passes the checks of a start](../internal/store/checkpoint_verify.go) before it gets its label. It is opened for reading, and must be at the position of the flush. Each table that the previous checkpoint does not share is compared with the MANIFEST and the list of tables, and the last block of each file of ids is read.
+If that fails, the older checkpoint stays, and the store at once verifies those of its own files that this does not share, so that it is mended before the redo log grows long. Only that second look can take the store out of service, because a mistake in the first would strike all sites together.
+
+We considered two other designs and built neither. Checking only that the names exist misses a replaced file, and reading every file whole would read the database twice a minute. We did not measure the check on a large store.
+A file that is replaced by a copy of itself with a bad block still passes, like any bad block. `TestAFileThatIsLostWhileTheStoreRunsDoesNotCostTheIntactCheckpoint` has seven cases, of which six failed before, and `TestACheckpointThatFindsAFileMissingHasTheStoreMendedAtOnce` covers the second look.
+
 **Open: where they still refuse,** if the checkpoints of both are damaged too, although everything may be intact in one or the other, because nothing shows that it is.
 `TestCopiesThatHaveEverythingBetweenThemButCannotShowIt` is the expected failure, with a case of each. No fix was built for any of them.
 

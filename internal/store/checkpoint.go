@@ -18,6 +18,7 @@ import (
 	"holdout/internal/codec"
 	"holdout/internal/storage/backupfile"
 	"holdout/internal/storage/datadir"
+	"holdout/internal/store/damage"
 	"holdout/internal/store/ids"
 	"holdout/internal/voting"
 )
@@ -208,13 +209,18 @@ func (r *replica) makeCheckpoint() {
 	}
 	whole := err == nil && after.mark == d.mark && bytes.Equal(after.holdings.append(nil), d.holdings.append(nil)) && bytes.Equal(after.manifest, d.manifest)
 	if whole {
+		err = r.verifyCheckpoint(c)
+	}
+	if whole && err == nil {
 		err = datadir.WriteFileOn(p.files, p.path(c.name(), labelFile), withChecksum(c.partitions.Append(c.at.append(nil))))
 	}
 	if err != nil {
 		r.log.Warn("no checkpoint could be made; should the site crash and lose its log, its stores may be of no use", "why", err)
 	}
 	if err != nil || !whole {
-		p.remove(c.name())
+		if p.remove(c.name()); damage.Is(err) {
+			r.patrolUnlinkedFiles()
+		}
 		return
 	}
 	p.rotate.Store(true)

@@ -76,10 +76,8 @@ func (r *replica) inspect(options *pebble.Options) error {
 	if isDiskFailure(err) {
 		return err
 	}
-	for _, name := range withPrefix(names, "OPTIONS-") { // Pebble writes a new one, but will not open if the old is damaged
-		if err := files.Remove(files.PathJoin(dir, name)); err != nil {
-			return err
-		}
+	if err := r.shelf.removeOptions(names); err != nil {
+		return err
 	}
 	if !slices.ContainsFunc(names, holdsData) {
 		return nil
@@ -104,6 +102,16 @@ func (r *replica) inspect(options *pebble.Options) error {
 		return err
 	}
 	r.adoptTables(tables)
+	return nil
+}
+
+// removeOptions removes Pebble's record of its options. It writes a new one, but will not open if the old is damaged.
+func (s shelf) removeOptions(names []string) error {
+	for _, name := range withPrefix(names, "OPTIONS-") {
+		if err := s.files.Remove(s.files.PathJoin(s.current(), name)); err != nil {
+			return err
+		}
+	}
 	return nil
 }
 

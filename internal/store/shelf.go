@@ -14,9 +14,14 @@ type shelf struct {
 	files vfs.FS
 	root  string
 	back  bool // this is the view of a replica that is opened on the previous one
+
+	checkpoint string // or the view of one that is opened, only for reading, on the checkpoint in this directory
 }
 
 func (s shelf) current() string {
+	if s.checkpoint != "" {
+		return s.checkpoint
+	}
 	if s.back {
 		return s.previous()
 	}

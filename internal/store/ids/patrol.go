@@ -1,6 +1,10 @@
 package ids
 
-import "slices"
+import (
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
 
 const patrolStepBytes = 1 << 20
 
@@ -49,4 +53,21 @@ func (a *Archive) verify(f *file, unit int64, buffer []byte) error {
 func (a *Archive) uses(name string) bool {
 	s := a.head()
 	return s != nil && slices.ContainsFunc(s.files(), func(f usedFile) bool { return f.name == name })
+}
+
+// CheckFiles gives damage if Open would refuse a directory because a file of records
+// is missing, cut short or another one. It reads one block of each, and changes nothing.
+func CheckFiles(files vfs.FS, dir string, manifest []byte) error {
+	a, generations, _, err := newArchive(Options{Files: files, Dir: dir}, manifest)
+	if err != nil {
+		return err
+	}
+	close(a.tended)
+	defer a.Close()
+	for _, g := range generations {
+		if err := a.openGeneration(g); err != nil {
+			return err
+		}
+	}
+	return nil
 }
