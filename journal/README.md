@@ -248,6 +248,7 @@ One entry for each bug that was found after release 1.0.0: how it showed, its ca
 | [writer-waits-for-the-manifest](bug-writer-waits-for-the-manifest.md) | a store's writer stood still while Pebble synced its MANIFEST |
 | [bug-stale-store-hides-an-outage](bug-stale-store-hides-an-outage.md) | a store that could never catch up passed for a copy, and hid the remedy |
 | [demo-restarts-too-soon](bug-demo-restarts-too-soon.md) | a demo that was started just after a kill came up without some processes |
+| [bulk-load-meets-its-deadline](bug-bulk-load-meets-its-deadline.md) | a gateway reads more of a bulk load than a slow link carries in 10 s; open |
 | [flapping-link](bug-flapping-link.md) | "can lose" counted on a link that failed every few seconds |
 | [bug-status-term-falls](bug-status-term-falls.md) | without a leader, status showed a candidate's term, which could fall; open where nobody who knows answers |
 | [dead-site-called-slow](bug-dead-site-called-slow.md) | the history called a dead site too slow |
