@@ -1,0 +1,42 @@
+package backup
+
+import (
+	"net/http/httptest"
+	"strings"
+	"testing"
+
+	"holdout/internal/cluster"
+	"holdout/internal/net/adminrpc"
+	"holdout/internal/store"
+	"holdout/internal/voting"
+)
+
+// A recovery went on from index 100. Ash has not heard of it and has entries that were given up.
+// Neither has dal, but all that it has was kept.
+func TestACopyThatARecoveryGaveUpIsTakenOnlyByName(t *testing.T) {
+	end := voting.Position{Term: term, Index: 100}
+	era := voting.Era{Number: 101, End: end, Kept: []voting.Stretch{{Term: end.Term, Index: end.Index, Committed: true}}}
+	c, f := cluster.Loopback([]string{"ash", "chi", "dal"}, []string{"nyc"}, 1, 1), new(pretence)
+	for i, stock := range []store.Stock{{Applied: 500}, {Applied: 80, Era: era}, {Applied: 90}} {
+		p := c.Stores(c.Sites[i].Name)[0]
+		stock.Partitions, stock.Position = cluster.AllPartitions(), voting.Position{Term: term, Index: stock.Applied}
+		server := httptest.NewServer(adminrpc.Identify(c, p, f.store(p, stock)))
+		t.Cleanup(server.Close)
+		c.Sites[i].Stores[0].Admin = server.Listener.Addr().String()
+	}
+	for from, want := range map[string]string{"": "dal chi", "ash": "ash"} {
+		var log strings.Builder
+		s := &source{client: adminrpc.NewClient(c)}
+		copies, err := s.copies(t.Context(), Options{Site: from, Leaderless: true, Log: &log}, divideAmongFurthest)
+		var sites []string
+		for _, c := range copies {
+			sites = append(sites, c.site)
+		}
+		if got := strings.Join(sites, " "); err != nil || got != want {
+			t.Errorf("from %q it would try %q, not %q: %v", from, got, want, err)
+		}
+		if told := strings.Contains(log.String(), "--from ash"); told != (from == "") {
+			t.Errorf("from %q it says %q", from, log.String())
+		}
+	}
+}
