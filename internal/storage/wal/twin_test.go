@@ -35,7 +35,9 @@ func roomy(fs vfs.FS) Options {
 // forEachSegmentSize runs a test with segments that end after two records, and with ones that hold many.
 func forEachSegmentSize(t *testing.T, test func(*testing.T, func(vfs.FS) Options)) {
 	t.Run("small", func(t *testing.T) { test(t, small) })
-	t.Run("roomy", func(t *testing.T) { test(t, roomy) })
+	if !testing.Short() { // copying the larger segments is slow under the race detector
+		t.Run("roomy", func(t *testing.T) { test(t, roomy) })
+	}
 }
 
 func mustOpen(t testing.TB, o Options) *Log {
