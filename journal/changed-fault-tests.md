@@ -469,7 +469,7 @@ The first three rows are tests that nobody had edited. [The padding of the log's
 |---|---|---|
 | `TestTheLastSiteOutlivesDamageToEntriesThatItsStoresHave` | It damaged bytes 530 and 600, which had become part of the header. It damages the first record again | running |
 | `TestAnyHistoryWithDamageIsRefusedOrRight` | It zeroed random sectors, and most of a small record's sectors are now zeros already. It draws only among the others | running |
-| That test, `TestCrashBeforeEveryDiskOperation` and `TestFailuresPoisonAndTheNextStartCarriesOn` | Their segments held at most two records. They now also run with segments of up to 14 | running |
+| That test, `TestCrashBeforeEveryDiskOperation` and `TestFailuresPoisonAndTheNextStartCarriesOn` | Their segments held at most two records. They now also run with segments of up to 14, except under `-short` | running |
 | The log's tests of flipped bits | They rightly moved to the padded layout, but an upgraded log still has unpadded segments. `TestDamageToAnUnpaddedSegmentCostsOnlyWhatATrimWould` covers those | running |
 | The two tests of wrong clocks in `logtime` | They had been expected failures for any lifetime, and became passing tests of holds. Keys still end early in both cases, and in the second so do holds before format 7. Three tests show that under `known.Limit`, and the README now states the last case too | running |
 | `TestAnotherStoresIDsFromBeforeTheRaiseAreNotBelieved`, and its sibling for tables | They exchange files only after this release has rewritten or listed them. An earlier exchange still gives wrong answers, though the known issue had been removed. Two tests show that under `known.Limit`, and the README states the limit | running |
@@ -485,7 +485,7 @@ The first three rows are tests that nobody had edited. [The padding of the log's
 | `TestAPaymentAfterAnOutageWaitsForTheHoldsThatRanOutInIt` | Its old form fails. A payment that is sent as a gateway of 1.1.0 sends it now gets UNAVAILABLE while holds may be overdue, where it used to wait. That is [the fix's cost](bug-nofunds-for-free-money.md) during an upgrade. Its other half demanded an answer despite a stuck sweep, and that answer was the wrong NOFUNDS | running |
 | `TestStatus` | Real processes need not say "can lose 3" at once, since a busy machine rightly lowers it. They must never say 4, and `TestCanLoseIsNotTooLow` demands the prompt figure in virtual time, though only from the leader | reading |
 | `drainOnto`, `awaitLeader` and the wait in `TestDrainAndHandOver` | A voter or leader that is lost for a moment between two steps no longer fails them. No drain is tried twice, and every check after a drain is the same | reading |
-| The two mutants of `marker_refuses_a_stale_site` | They now also take out the evidence of witnesses, which covers for the marker. A third mutant shows that the marker alone is enough | reading |
+| The two mutants of `marker_refuses_a_stale_site` | They now also take out the evidence of witnesses, which covers for the marker. A third mutant shows that the marker alone is enough | running |
 | The pinned seeds of `clustersim` | Their logs are eight times as large, to hold as many syncs as before. No seed was changed, but a seed may no longer lead to the case for which it was pinned. That was not checked | reading |
 
 ### As strict as before, or stricter
@@ -499,7 +499,8 @@ The first three rows are tests that nobody had edited. [The padding of the log's
 | `TestStoresThatCrashApartWithNoPastCanBeRecovered` | A store now refuses its disk without hard links, which has a test. The known issue stays, with an expected failure on a full disk | reading |
 | The stories that gained `resume-expiry` or `--destroyed` | Each adds only the operator's new step, and fails if that step fails | reading |
 | The check's upgrade stories | They start from 1.1.0, the only supported start, with the same faults and checks. The golden files still cover the data of 1.0.0 | reading |
-| The mutant of a stall that resigning has not ended | It has a new story, and the old story is still told | reading |
+| The mutant of a stall that resigning has not ended | It has a new story, and the old story is still told | running |
+| The mutants of the whole system | Their first seeds and the length of the search are unchanged. With the larger logs all eleven are caught, though four no longer by their first seed | running |
 | The judge of expiry in `clustersim`, and `awaitScrape` | Both are stricter. A hold may no longer end 0.2 s early, and the alerts are tried on a scrape that meets more conditions | reading |
 | The judge of `votingsim` | It can be dismissed, but only the new runs with two histories do that | reading |
 | The gateway's tests of its windows | They moved to package `admission` with the same limits | reading |
