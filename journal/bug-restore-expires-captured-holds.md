@@ -40,3 +40,8 @@ Both faults needed only the runbook's own steps.
   His payment got NOFUNDS, which release 1.1.0 would have paid. We had looked only at the payer's own holds. Now no NOFUNDS is final while expiry is paused and any hold is overdue. So declines are UNAVAILABLE until the operator resumes expiry.
 - **A script that captured a hold and read the payer's balance could never be replayed.** Reading a balance with held money counted as depending on the sweep, so the script was refused during the pause, and its hold was gone after it.
   During the pause a script now sees the balances that BALANCE shows.
+
+## A recovery denied that it had paused expiry
+
+On an upgraded cluster, `holdout recover` ended by saying that overdue holds expire at once, and never named `holdout resume-expiry`. It went by the format in the cluster file, which an upgrade leaves as it was.
+It now goes by the survivors' layout. A test with real processes found this, and `TestARecoveryHasTheFormatOfTheSurvivorsAndNotOfTheClusterFile` covers it. No other command read the format from the client's cluster file in this way.

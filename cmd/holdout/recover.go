@@ -70,7 +70,7 @@ to finish, or with --abandon to go back, which it allows only if no log has the 
 				fmt.Fprintf(cmd.OutOrStdout(), "\n%s\n", report)
 			}
 			if err == nil {
-				explainExpiry(cmd.OutOrStdout(), client.Cluster.Format)
+				explainExpiry(cmd.OutOrStdout(), recovery.Format())
 			}
 			return err
 		},

@@ -1,0 +1,28 @@
+package maintenance
+
+import (
+	"testing"
+
+	"holdout/internal/format"
+	"holdout/internal/net/adminrpc"
+)
+
+// Raising the format leaves the operator's cluster file as it was.
+func TestARecoveryHasTheFormatOfTheSurvivorsAndNotOfTheClusterFile(t *testing.T) {
+	f := newFakeCluster(t)
+	file, raised := f.Cluster.Clone(), f.Cluster.Clone()
+	file.Format = format.Second
+	raised.Format, raised.Version = format.Third, file.Version+1
+	for _, live := range f.layouts {
+		if err := live.Adopt(raised); err != nil {
+			t.Fatal(err)
+		}
+	}
+	r, err := planRecovery(t.Context(), adminrpc.NewClient(file), Choice{})
+	if err != nil {
+		t.Fatal(err)
+	}
+	if r.Format() != format.Third {
+		t.Errorf("the recovery is in format %d", r.Format())
+	}
+}
