@@ -72,6 +72,9 @@ func trustCopy(cmd *cobra.Command, client *adminrpc.Client, consent *consentFlag
 		return err
 	}
 	change.TrustFor = layout.Disputed.Without(after.Disputed)
+	if err := maintenance.RefuseIfOutOfService(cmd.Context(), client, after, change.TrustFor); err != nil {
+		return err
+	}
 	warning := fmt.Sprintf("Partitions %v will be served from %s, and every copy that differs from its own will be DISCARDED.\n"+
 		"To keep the other copies, first run `holdout backup FOLDER --from SITE --disputed` for each.", change.TrustFor, trusted)
 	if err := consent.confirm(cmd, warning, "trust "+trusted); err != nil {

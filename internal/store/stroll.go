@@ -23,6 +23,11 @@ func (s *Server) viewWhenReached(ctx context.Context, at voting.Index, partition
 	if err != nil {
 		return nil, err
 	}
+	return r.viewHolding(at, partitions)
+}
+
+// viewHolding fails unless the view has all the partitions.
+func (r *replica) viewHolding(at voting.Index, partitions cluster.PartitionSet) (*view, error) {
 	v, err := r.view(at)
 	if err != nil {
 		return nil, err

@@ -10,6 +10,11 @@ import (
 
 // Stocks asks all stores which partitions they serve. Those that are silent or out of service are left out.
 func Stocks(ctx context.Context, client *adminrpc.Client) map[cluster.Process]store.Stock {
+	return StocksBy(ctx, client, store.Inventory)
+}
+
+// StocksBy is Stocks with a choice of the question.
+func StocksBy(ctx context.Context, client *adminrpc.Client, question adminrpc.Operation[struct{}, store.Stock]) map[cluster.Process]store.Stock {
 	ctx, cancel := context.WithTimeout(ctx, askTimeout)
 	defer cancel()
 	var stores []cluster.Process
@@ -17,6 +22,6 @@ func Stocks(ctx context.Context, client *adminrpc.Client) map[cluster.Process]st
 		stores = append(stores, client.Cluster.Stores(site.Name)...)
 	}
 	return adminrpc.FromAll(stores, func(p cluster.Process) (store.Stock, error) {
-		return store.Inventory.Call(ctx, client, p, struct{}{})
+		return question.Call(ctx, client, p, struct{}{})
 	})
 }

@@ -44,6 +44,18 @@ func Scrub(ctx context.Context, client *adminrpc.Client, order bool, progress io
 	}
 }
 
+// RefuseIfOutOfService fails unless the stores that a proposed layout trusts with some partitions can serve them now.
+func RefuseIfOutOfService(ctx context.Context, client *adminrpc.Client, proposed *cluster.Cluster, partitions cluster.PartitionSet) error {
+	stocks := admin.Stocks(ctx, client.For(proposed))
+	for name, store := range proposed.AllStores() {
+		if lacking := store.Trusted.Intersect(partitions).Without(stocks[name].Partitions); lacking.Len() > 0 {
+			return fmt.Errorf("%s cannot serve partitions %v now, so nothing was changed, and `holdout status` says why; "+
+				"if it cannot catch up, save its copy with `holdout backup FOLDER --from %s --disputed`", name, lacking, name.Place())
+		}
+	}
+	return nil
+}
+
 func orderScrub(ctx context.Context, client *adminrpc.Client, leader cluster.Process) (lognode.ScrubOrder, error) {
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
