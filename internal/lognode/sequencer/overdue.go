@@ -62,7 +62,7 @@ func (s *Sequencer) demandProof(ask *wire.Nominate) proof {
 	return proof{question: ask.ID, partitions: ask.Partitions.Without(routes.Uncovered), through: min(ask.Until, s.storesKnowHoldsThrough())}
 }
 
-// storesKnowHoldsThrough is a time by which no hold is due that the stores have yet to apply.
+// storesKnowHoldsThrough is a time, on the clock of the holds, by which no hold is due that the stores have yet to apply.
 func (s *Sequencer) storesKnowHoldsThrough() engine.Time {
 	applied := s.now.Routes.Applied
 	if applied < s.overlay.floor {
@@ -74,7 +74,7 @@ func (s *Sequencer) storesKnowHoldsThrough() engine.Time {
 	} else if !s.open.empty() {
 		madeAfter = s.lastEntryTime
 	}
-	return madeAfter + engine.Time(engine.ShortestHold)
+	return madeAfter + engine.Time(engine.ShortestHold-s.now.HoldLag)
 }
 
 // take counts a slice of an answer. The last one tells whether any was lost.

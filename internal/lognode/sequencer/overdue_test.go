@@ -221,3 +221,19 @@ func TestTheSweepGoesByTheClockOfTheHolds(t *testing.T) {
 	s.pass(nominateEvery + 2*TickEvery)
 	s.want(s.try(payment, intact), 0)
 }
+
+func TestStoresThatLackAHoldProveNothingWhenTheClockOfTheHoldsIsFarBehind(t *testing.T) {
+	r := newRig(t)
+	r.active, r.holdLag = format.Third, time.Minute
+	s := r.register()
+	s.do("OPEN alice 100", "OPEN bob 0", "OPEN carol 100")
+	flushed := s.applied
+	s.do("HOLD h alice bob 100 EX 1", "HOLD long carol bob 100 EX 60")
+	s.now += 15 * time.Second
+	s.applied = flushed
+	s.elect(s.last())
+	s.tick()
+	s.fetch()
+	s.want(s.insist(payment, time.Second, intact), 0)
+	s.wantNoFunds(s.insist("TRANSFER poor carol bob 1", time.Second, intact))
+}
