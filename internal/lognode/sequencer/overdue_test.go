@@ -227,11 +227,12 @@ func TestStoresThatLackAHoldProveNothingWhenTheClockOfTheHoldsIsFarBehind(t *tes
 	r.active, r.holdLag = format.Third, time.Minute
 	s := r.register()
 	s.do("OPEN alice 100", "OPEN bob 0", "OPEN carol 100")
-	flushed := s.applied
+	beforeTheHolds := s.applied
 	s.do("HOLD h alice bob 100 EX 1", "HOLD long carol bob 100 EX 60")
 	s.now += 15 * time.Second
-	s.applied = flushed
+	s.applied = 1
 	s.elect(s.last())
+	s.applied = beforeTheHolds
 	s.tick()
 	s.fetch()
 	s.want(s.insist(payment, time.Second, intact), 0)
