@@ -69,4 +69,5 @@ With the tests of [the bugs since 1.0.0](README.md#bugs), the mutants take 567 s
 
 Each sweep of the simulated cluster ran one schedule for every core, and the sweeps ran side by side, so there were several times as many processes as cores.
 On 20 cores they passed 44 GiB within half a minute, and were still growing. A schedule takes 0.25 to 0.7 GB, and 1 to 2.6 GB under the race detector. In release 1.1.0 it was up to 0.4 and 1.9 GB.
-We first suspected Spin, whose searches may take 0.9 GB each. The sweeps of one process now share the cores, and a third as many schedules run at once under the detector. The same seeds are run as before.
+We first suspected Spin, whose searches may take 0.9 GB each. The sweeps of one process now share the cores, and half as many schedules run at once under the detector. The same seeds are run as before.
+With a third as many, the machine used at most about 40 GB, but that step took 539 s on 32 cores while the others were done in under 300.

@@ -373,3 +373,18 @@ And it demanded an answer of a second gateway that had been killed with its entr
 - Both releases speak format 5, so `finish-upgrade` had nothing to raise. A real raise, and an old binary's refusals after it, are not tried.
 - Stores are paused, but never merely slow. The latency of others beside a costly script is not judged, nor are real client libraries.
 - The scripts and the upgrade were not run at the peak. The limits of the second check still apply.
+
+## Testing the first fixes of format 7
+
+Two tests were made apart from the work on the fixes, each with a checker of its own, on real processes. One covered disks, recovery and upgrades, and the other requests, time and overload.
+Their runs under load recorded about 330,000 payments and 630,000 commands, through kills, pauses, cuts, old and empty disks, wrong clocks and mixed releases, and showed no wrong answer.
+
+Their scripted cases found eleven bugs, nearly all in code that had just been written, and most where two new rules met. The worst were [a ruling on a dispute that made money](bug-disputed-partition-is-served.md),
+a checkpoint that displaced the only intact one, and two more ways to [a final NOFUNDS for free money](bug-nofunds-for-free-money.md). Nine are fixed. What is left of the other two is among the README's known issues, and gives no wrong answer.
+
+These leads were not followed:
+
+- With round trips of 500 ms, commands that were deferred for an overdue hold took up to 7.6 s, against 1.9 s in release 1.1.0.
+- In the middle of an upgrade, checks of WATCH and PTTL failed. That is expected of format 6 and of gateways that run 1.1.0, but it was not isolated.
+- A single store on a disk of 400 MiB refused writes after 326 to 475 large keys, against 683 in release 1.1.0. The comparison was not controlled.
+- Real power cuts, a recovery among several sites, and retention across a restore were not tried.
