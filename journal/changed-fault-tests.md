@@ -524,3 +524,8 @@ The last is no loss from the move: before it, the three tests of `lognode` with 
 
 **One new test was wrong.** The set-up in `reserve_test.go` failed in 5 of 35 runs. It sized each disk after a fixed time, when the first redo segment sometimes still held 14 MB, so the store was never short of room.
 It now waits until that segment has gone, and passed 40 of 40 runs. The free room and the checks are the same. The review made this change and the restorations above, and nobody else has read them.
+
+## NOFUNDS while expiry is paused
+
+`TestACaptureThatARestoreGaveUpCanBeSentAgain` and its twin for a recovery demanded a final NOFUNDS during the pause, for a payment above the payer's available and held money together.
+That answer is wrong, since a payment to that payer may be waiting for the pause to end. They now demand UNAVAILABLE during the pause, and NOFUNDS for the same payment after it.

@@ -32,11 +32,12 @@ func sendTheLostCaptureAgain(t *testing.T, d *demotest.Demo) {
 	client := d.Client("nyc")
 	expect(t, client, "BALANCE alice", "[[0 100]]")
 	expect(t, client, "CAPTURE order", 60)
-	expectError(t, client, "TRANSFER later alice bob 40", "UNAVAILABLE this depends on money in holds")
-	expectError(t, client, "TRANSFER dear alice bob 41", "NOFUNDS")
+	expectError(t, client, "TRANSFER later alice bob 40", "UNAVAILABLE this may depend on money in holds")
+	expectError(t, client, "TRANSFER dear alice bob 41", "UNAVAILABLE this may depend on money in holds") // a payment to alice may be waiting too
 
 	operate(t, d, "resume-expiry", "Holds expire")
 	expect(t, client, "TRANSFER later alice bob 40", 0)
+	expectError(t, client, "TRANSFER dear alice bob 41", "NOFUNDS")
 	expectError(t, client, "CAPTURE abandoned", "SETTLED")
 	if warnsOf(d.Status(), "HoldoutExpiryPaused") {
 		t.Error("status still warns")
