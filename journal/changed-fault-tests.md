@@ -529,3 +529,5 @@ It now waits until that segment has gone, and passed 40 of 40 runs. The free roo
 
 `TestACaptureThatARestoreGaveUpCanBeSentAgain` and its twin for a recovery demanded a final NOFUNDS during the pause, for a payment above the payer's available and held money together.
 That answer is wrong, since a payment to that payer may be waiting for the pause to end. They now demand UNAVAILABLE during the pause, and NOFUNDS for the same payment after it.
+A second reading agreed that the old demand was wrong. It found the first replacement weaker, since it asked for NOFUNDS only once the account was empty, and that is corrected.
+It also read the wait that was added to the set-up in `store/reserve_test.go`, and found that test as strict as before.

@@ -36,8 +36,8 @@ func sendTheLostCaptureAgain(t *testing.T, d *demotest.Demo) {
 	expectError(t, client, "TRANSFER dear alice bob 41", "UNAVAILABLE this may depend on money in holds") // a payment to alice may be waiting too
 
 	operate(t, d, "resume-expiry", "Holds expire")
-	expect(t, client, "TRANSFER later alice bob 40", 0)
 	expectError(t, client, "TRANSFER dear alice bob 41", "NOFUNDS")
+	expect(t, client, "TRANSFER later alice bob 40", 0)
 	expectError(t, client, "CAPTURE abandoned", "SETTLED")
 	if warnsOf(d.Status(), "HoldoutExpiryPaused") {
 		t.Error("status still warns")
