@@ -509,6 +509,48 @@ All 60 stories again, each played once, with seed 90417, fourteen at a time on 3
 - There ash and dal went back to old disks just after chi, the third voter, was cut off. For the 32 s from the repair to the story's end, status said "chi is behind what ash, dal has seen".
   Transfers were acknowledged up to 60 ms after the cut, so chi probably lacked some, and then only a refusal is right. The logs were not kept, so that is not proved. The remedy in status began "All that is needed runs", which is no help in that case.
 
+## At 3f83fcf, with a fresh seed
+
+    SEED=866909 OLD=holdout-1.1.0 check/run
+
+All 60 stories were played once, twelve at a time on 32 cores, at a load average of about 195 to 250 when it was sampled. `OLD` named the binary of release 1.1.0.
+The run took 8 minutes. **58 stories held, two were BROKEN, and none was incomplete. No story showed a wrong answer or a lost write.**
+Of the promises, 58 held, 8 were BROKEN, and 3 were not checked (D34, D40 and D52).
+
+- **`flood` broke D31, by a pause.** During the flood of 20 KiB writes, the other clients got no write through one gateway for 19.1 s, and through another for 21.6 s. The limit is 10 s, and the four runs above saw 4.8 to 6.3 s at a like load average.
+  Over the story, 405 probes were refused for overload and 87 got no reply. All three gateways logged that they could not hear the leader, although only the links between sites were throttled. No write of either flood was acknowledged, and the voting set did not change.
+  **The cause is not known.** The recorder stalled for 0.5 s, so starved cores may explain it. But the gateway's admission has been rewritten since those runs, so this may be a regression.
+  One thing to examine is that `admission.Controller` refuses every single command that has waited 125 ms under overload, whichever host it came from.
+- **`laggard` broke D47, by a slow answer.** One `holdout status` took 3.4 s, where the promise is 2 s and the judge allows 3 s. That was 9 s into the story, before any fault, while twelve clusters were starting and the recorder itself stalled for 0.3 s.
+  Starved cores are the likely cause, which was not shown.
+- **Six more rows are BROKEN only because a known issue is listed against them.** The known issue [disputed-partition-is-served](bug-disputed-partition-is-served.md) is missing from `check/known.go`, so no row counts it. It belongs against D40.
+- Five stories ended in a refusal, so nothing was read back at their end. The judge caught 32 of 32 doctored records.
+
+These are the rows that did not hold:
+
+| | promise | verdict | evidence |
+|---|---|---|---|
+| B3 | one leader | **BROKEN** | in none of the stories, but by the known issues recovery-without-a-fence |
+| B5 | writes resume in 10 s | **BROKEN** | in none of the stories, but by the known issues huge-write-on-a-thin-link |
+| B13 | an old or empty disk catches up first | **BROKEN** | in none of the stories, but by the known issues recovery-without-a-fence |
+| B14 | confirmed data is never lost | **BROKEN** | in none of the stories, but by the known issues no-common-position, two-damaged-copies |
+| D21 | a failover is a pause, and applies once | **BROKEN** | in none of the stories, but by the known issues empty-gateway-refuses |
+| D31 | nobody waits for a flood | **BROKEN** | in flood. In the first: after `a flood of 20 KiB writes`, no write through nyc for 19.1 s or more, from 19.023 s; status: healthy [ash chi dal sea sjc]  (the recorder itself stalled for 502 ms then). Known issues: neighbour-latency, huge-write-on-a-thin-link, bulk-load-meets-its-deadline |
+| D43 | old voters are fenced | **BROKEN** | in none of the stories, but by the known issues recovery-without-a-fence |
+| D47 | status is true | **BROKEN** | in laggard. In the first: status failed, or took 3.4 s, at 8.879 s:  (the recorder itself stalled for 274 ms then). Known issues: can-lose-too-high, status-term-falls |
+
+**The check does not cover these promises, which are new since 1.1.0:**
+
+- No hold expires between a restore or a recovery and `holdout resume-expiry`. The stories run that command at once.
+- WATCH guards the account of its name. The stories watch only keys.
+- A disputed partition is refused while the others serve.
+- A changed `id_retention` applies to old ids, an empty id is refused, and TTL counts from the moment of the read.
+- No payment gets NOFUNDS for the money of an overdue hold, and several fast clocks end no hold early. No story aims at either.
+- A pipelined write runs once when two leaders die beside a large command.
+- A bulk load is slowed and not refused, and overload ends for clients that share connections.
+- Stores, logs and witnesses survive torn writes, read errors and another process's files.
+- `holdout recover --destroyed` refuses as documented, and data directories are private.
+
 ## The cases that first showed the bugs
 
 All 81 were run at a74bd48, ten at a time and beside a run of CI: 79 held, the controls among them. At 79911d6, 72 were broken.
