@@ -246,7 +246,7 @@ func (r *relay) greet(heldUp bool, callers wire.Callers) {
 		if hello.Callers = wire.NoCallers; s.log == r.leader.log {
 			hello.Callers = callers
 		}
-		r.network.SendWithTail(s.log, transport.Control, wire.Encode(&hello), wire.Tail(&hello))
+		r.network.Send(s.log, transport.Control, wire.Encode(&hello))
 	}
 }
 

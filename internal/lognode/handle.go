@@ -82,7 +82,7 @@ func (s *Server) onRequest(in input) {
 
 // send drops the message if the peer's queue is full: every protocol resends.
 func send(net *transport.Network, to cluster.Process, lane transport.Lane, m wire.Message) {
-	net.SendWithTail(to, lane, wire.Encode(m), wire.Tail(m))
+	net.Send(to, lane, wire.Encode(m))
 }
 
 // Operations adds what an operator can ask of a log.

@@ -29,7 +29,7 @@ type Hello struct {
 	// Unheard is the sites whose logs have not answered it lately.
 	Unheard voting.HostSet
 	Heavy   bool // the probe is of the heavy stream, and travels on its lane
-	// Answered is the furthest position that the gateway has answered from in this era. See Tail.
+	// Answered is the furthest position that the gateway has answered from in this era.
 	Answered voting.Position
 	Callers  Callers // at this gateway, for its leader only. Since format.Second
 	// RetentionSetting is id_retention in the gateway's cluster file. Since format.Third.
@@ -70,7 +70,7 @@ type Standing struct {
 	Floor time.Duration
 	// Bottleneck says which of a leader's links are full, if writes wait for any.
 	Bottleneck string
-	// Holds is the last entry that a leader's log has in the term that the gateway last gave as Answered. See Tail.
+	// Holds is the last entry that a leader's log has in the term that the gateway last gave as Answered.
 	Holds   voting.Position
 	Callers Callers // at all other gateways. Since format.Second
 }
@@ -156,7 +156,7 @@ type Replies struct {
 	Forgotten bool            // the stream is unknown: none of its batches will execute from now on
 	Replies   []engine.Reply  // one for each command of the form of the batch that ran
 	Heavy     bool            // as the batch was
-	Released  voting.Position // at or after the batch's entry. See Tail
+	Released  voting.Position // at or after the batch's entry
 }
 
 // Read asks the leader to vouch for a position and have Keys read there.

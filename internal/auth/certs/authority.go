@@ -38,7 +38,8 @@ func CreateAuthority(path, clusterID string) (*Authority, error) {
 // successorUnit, in its name, marks an authority that was made to replace another.
 const successorUnit = "successor"
 
-// CreateSuccessor is CreateAuthority for one that is to replace another: see Ring.Succeeded.
+// CreateSuccessor is CreateAuthority for one that is to replace another. Its name says so, and a process
+// of release 1.1.0 then stops taking the operators' proofs that a thief may have kept.
 func CreateSuccessor(path, clusterID string) (*Authority, error) {
 	return createAuthority(path, clusterID, []string{successorUnit})
 }

@@ -134,11 +134,6 @@ func (r *Ring) Replaced() <-chan struct{} { return r.credentials.Load().replaced
 // Trusts reports whether the authority behind an identity still counts.
 func (r *Ring) Trusts(who Identity) bool { return r.credentials.Load().trust.Has(who.Authority) }
 
-// Succeeded reports whether the process's certificate is from an authority that replaced another, as after a break-in.
-func (r *Ring) Succeeded() bool {
-	return slices.Contains(r.credentials.Load().issuer.Subject.OrganizationalUnit, successorUnit)
-}
-
 // Identify says which process is at the other end of a connection.
 func (r *Ring) Identify(state tls.ConnectionState) (Identity, error) {
 	return r.credentials.Load().trust.identify(r.clusterID, state.PeerCertificates)

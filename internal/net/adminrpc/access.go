@@ -10,7 +10,6 @@ import (
 	"holdout/internal/auth/certs"
 	"holdout/internal/auth/users"
 	"holdout/internal/cluster"
-	"holdout/internal/format"
 )
 
 // ErrDenied reports a process that was reached, and would not have the login.
@@ -20,8 +19,7 @@ var ErrDenied = errors.New("denied")
 const KeysPath = "/keys"
 
 const (
-	// proofScheme, in an Authorization header, is followed by a user's name and a lasting Proof, which names only
-	// the process. Release 1.0.0 knows no other, and a command cannot tell beforehand which release will answer.
+	// proofScheme, in an Authorization header, is followed by a user's name.
 	proofScheme = "Holdout "
 	// boundHeader has the user's Proof for this very connection.
 	boundHeader = "Holdout-Proof"
@@ -46,7 +44,7 @@ func (a *Access) Sign(r *http.Request, c *cluster.Cluster, to cluster.Process) *
 	}
 	r.URL.Scheme = "https"
 	if header := r.Header; a.login.Name != "" {
-		header.Set("Authorization", proofScheme+a.login.Name+" "+a.login.Proof(identity(c, to)))
+		header.Set("Authorization", proofScheme+a.login.Name)
 		*r = *r.WithContext(httptrace.WithClientTrace(r.Context(), &httptrace.ClientTrace{
 			GotConn: func(got httptrace.GotConnInfo) { // before the request is written
 				state := got.Conn.(*tls.Conn).ConnectionState()
@@ -66,21 +64,15 @@ func boundTo(connection *tls.ConnectionState, c *cluster.Cluster, p cluster.Proc
 }
 
 // ProvenUser reports whether a request was signed, and by whom: the zero User if wrongly.
-//
-// Whoever broke into a machine may have kept the lasting proofs that were sent there. So those count only
-// while the commands of release 1.0.0 may be in use, and even then not once the authority has been replaced.
+// Only a proof for this very connection counts, since whoever broke into a machine may have kept those that were sent there.
 func ProvenUser(r *http.Request, ring *certs.Ring, c *cluster.Cluster, self cluster.Process) (user users.User, signed bool) {
 	words, signed := strings.CutPrefix(r.Header.Get("Authorization"), proofScheme)
 	if !signed {
 		return users.User{}, false
 	}
-	name, lasting, _ := strings.Cut(words, " ")
-	if bound := r.Header.Get(boundHeader); bound != "" {
-		if audience, err := boundTo(r.TLS, c, self); err == nil {
-			user = ring.Users().CheckProof(name, audience, bound)
-		}
-	} else if c.Format < format.Second && !ring.Succeeded() {
-		user = ring.Users().CheckProof(name, identity(c, self), lasting)
+	name, _, _ := strings.Cut(words, " ") // the commands of release 1.1.0 send more after the name
+	if audience, err := boundTo(r.TLS, c, self); err == nil {
+		user = ring.Users().CheckProof(name, audience, r.Header.Get(boundHeader))
 	}
 	return user, true
 }

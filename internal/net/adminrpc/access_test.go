@@ -3,9 +3,11 @@ package adminrpc
 import (
 	"crypto/tls"
 	"errors"
+	"fmt"
 	"net/http"
 	"net/http/httptest"
 	"path/filepath"
+	"strings"
 	"testing"
 	"time"
 
@@ -22,20 +24,12 @@ func must(t *testing.T, err error) {
 	}
 }
 
-func TestAProofThatWasOverheardIsVoidAfterTheCure(t *testing.T) {
-	for name, c := range map[string]struct {
-		format  format.Version
-		create  func(path, clusterID string) (*certs.Authority, error)
-		lasting bool
-	}{
-		"in the middle of an upgrade": {format.First, certs.CreateAuthority, true},
-		"then, with a new authority":  {format.First, certs.CreateSuccessor, false},
-		"after the upgrade":           {format.Second, certs.CreateAuthority, false},
-	} {
-		t.Run(name, func(t *testing.T) {
+func TestAProofThatWasOverheardIsVoid(t *testing.T) {
+	for _, active := range []format.Version{format.First, format.Newest} {
+		t.Run(fmt.Sprint("format ", active), func(t *testing.T) {
 			layout, folder, admin := cluster.Loopback([]string{"ash"}, []string{"nyc"}, 1, 1), certs.Folder(t.TempDir()), users.NewLogin("admin")
-			layout.Format = c.format
-			authority, err := c.create(filepath.Join(t.TempDir(), "authority.pem"), layout.ID)
+			layout.Format = active
+			authority, err := certs.CreateAuthority(filepath.Join(t.TempDir(), "authority.pem"), layout.ID)
 			must(t, err)
 			list, err := new(users.List).With(admin, users.Admin)
 			trust := certs.Trust{authority.Certificate()}
@@ -71,12 +65,12 @@ func TestAProofThatWasOverheardIsVoidAfterTheCure(t *testing.T) {
 			if admits(overheard) {
 				t.Error("all that was overheard is good on another connection")
 			}
-			ofRelease1 := "Holdout admin " + admin.Proof(string(self)+" "+layout.FullID())
-			if overheard.Get("Authorization") != ofRelease1 {
-				t.Error("a process of release 1.0.0 would not take this login")
+			lasting := admin.Proof(string(self) + " " + layout.FullID())
+			if strings.Contains(overheard.Get("Authorization"), lasting) {
+				t.Error("the command sent a proof that is not tied to its connection")
 			}
-			if got := admits(http.Header{"Authorization": {ofRelease1}}); got != c.lasting {
-				t.Errorf("the lasting proof, which is all that release 1.0.0 sends, is taken: %v", got)
+			if admits(http.Header{"Authorization": {"Holdout admin " + lasting}}) {
+				t.Error("a proof that is not tied to a connection is taken")
 			}
 		})
 	}

@@ -3,11 +3,9 @@ package transport
 import (
 	"bufio"
 	"context"
-	"errors"
 	"fmt"
 	"net"
 	"net/http"
-	"strings"
 
 	"holdout/internal/format"
 )
@@ -15,8 +13,7 @@ import (
 // admitted is a connection that the peer has welcomed.
 type admitted struct {
 	net.Conn
-	raw        net.Conn // under TLS
-	readsTails bool     // see SendWithTail
+	raw net.Conn // under TLS
 }
 
 // abort closes at once. A plain close would leave the kernel sending all that it has taken, which can be megabytes.
@@ -29,20 +26,11 @@ func (a *admitted) abort() {
 
 // connect makes one attempt to reach a peer and be admitted.
 func (n *Network) connect(ctx context.Context, p *peer, lane Lane) (*admitted, error) {
-	c := n.layout.Current()
-	if c.RestoredFrom == "" {
-		return n.connectAs(ctx, c.FullID(), p, lane)
-	}
-	conn, err := n.connectAs(ctx, c.FullID()+originMark+c.RestoredFrom, p, lane)
-	// Release 1.0.0 takes the id with the backup's for another cluster's.
-	if c.Format < format.Second && errors.Is(err, ErrRefused) && strings.Contains(err.Error(), otherCluster) {
-		return n.connectAs(ctx, c.FullID(), p, lane)
-	}
-	return conn, err
-}
-
-func (n *Network) connectAs(ctx context.Context, clusterID string, p *peer, lane Lane) (*admitted, error) {
 	c, to, target := n.layout.Current(), p.name, p.address
+	clusterID := c.FullID()
+	if c.RestoredFrom != "" {
+		clusterID += originMark + c.RestoredFrom
+	}
 	firstHop := target
 	proxy := c.Proxy(n.self.Place())
 	proxied := proxy != "" && to.Place() != n.self.Place()
@@ -60,9 +48,8 @@ func (n *Network) connectAs(ctx context.Context, clusterID string, p *peer, lane
 	if err == nil {
 		conn, err = n.secureCall(raw, to)
 	}
-	var readsTails bool
 	if err == nil {
-		readsTails, err = introduce(conn, hello{c.Format, format.Newest, clusterID, n.self, to, lane, n.era})
+		err = introduce(conn, hello{c.Format, format.Newest, clusterID, n.self, to, lane, n.era})
 	}
 	if !keep() {
 		err = ctx.Err()
@@ -71,7 +58,7 @@ func (n *Network) connectAs(ctx context.Context, clusterID string, p *peer, lane
 		conn.Close()
 		return nil, fmt.Errorf("reaching %s at %s: %w", to, target, err)
 	}
-	return &admitted{conn, raw, readsTails}, nil
+	return &admitted{conn, raw}, nil
 }
 
 // tunnel asks an HTTP proxy to join conn to target. Buffering the answer loses

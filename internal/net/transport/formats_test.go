@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"bytes"
 	"errors"
 	"io"
 	"net"
@@ -26,7 +27,7 @@ func callAs(t *testing.T, c *cluster.Cluster, active, newest format.Version, lan
 	must(t, err)
 	t.Cleanup(func() { conn.Close() })
 	must(t, conn.SetDeadline(time.Now().Add(30*time.Second)))
-	_, err = introduce(conn, hello{active, newest, c.FullID(), ash, chi, lane, 0})
+	err = introduce(conn, hello{active, newest, c.FullID(), ash, chi, lane, 0})
 	return conn, err
 }
 
@@ -104,44 +105,13 @@ func TestAStreamCarriesOneFormat(t *testing.T) {
 	}
 }
 
-// The peer is rolled back, and has been heard from on the later release.
-func TestATailGoesOnlyOnAConnectionThatALaterReleaseHasWelcomed(t *testing.T) {
+// Release 1.1.0 sends committed positions in the first format only to a peer whose welcome began with a pulse.
+func TestInTheFirstFormatAPulseComesBeforeTheWelcome(t *testing.T) {
 	c, _ := newCluster(t)
 	c.Format = format.First
-	from, to := startSteady(t, c, ash), startSteady(t, c, chi)
-	awaitDelivery(t, to, from, "hello")
-	from.SendWithTail(chi, Control, []byte("head+tail"), len("+tail"))
-	await(t, "the frame", func() bool { return len(to.received()) == 1 })
-	if got := string(to.received()[0]); got != "head+tail" {
-		t.Errorf("the later release got %q", got)
-	}
-
-	to.Close()
-	old, err := net.Listen("tcp", c.Endpoint(chi).Peer)
-	must(t, err)
-	defer old.Close()
-	got := make(chan []byte, 1)
-	go func() {
-		for conn, err := old.Accept(); err == nil; conn, err = old.Accept() {
-			go func() {
-				defer conn.Close()
-				greeting, _ := readGreeting(conn)
-				if h, _ := decodeHello(greeting); h.lane == Control && writeGreeting(conn, nil) == nil {
-					if frame, err := (&frameReader{from: conn, maxBytes: 100}).next(); err == nil {
-						select {
-						case got <- frame:
-						default:
-						}
-					}
-				}
-			}()
-		}
-	}()
-	await(t, "a frame at the earlier release", func() bool {
-		from.SendWithTail(chi, Control, []byte("head+tail"), len("+tail"))
-		return len(got) > 0
-	})
-	if frame := string(<-got); frame != "head" {
-		t.Errorf("the earlier release got %q", frame)
+	var welcome bytes.Buffer
+	must(t, startSteady(t, c, chi).welcome(&welcome))
+	if want := appendHeaderOf(append([]byte(magic), pulse(format.First)...), nil); !bytes.Equal(welcome.Bytes(), want) {
+		t.Errorf("the welcome is %q, and not %q", welcome.Bytes(), want)
 	}
 }

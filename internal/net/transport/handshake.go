@@ -23,8 +23,6 @@ const (
 	// originMark, in a hello, parts the cluster's id from that of the backup it started from.
 	// All restored stores start at one position, so only this keeps two backups from being mixed.
 	originMark = "\n"
-
-	otherCluster = "belongs to another cluster"
 )
 
 // ErrRefused reports a peer that was reached, and would not have the connection.
@@ -66,7 +64,8 @@ func writeGreeting(w io.Writer, body []byte) error {
 	return err
 }
 
-// welcome admits a caller to a lane. In format.First a pulse before it says that this binary reads tails: see SendWithTail.
+// welcome admits a caller to a lane. In format.First a pulse must come before it: without one,
+// release 1.1.0 leaves the committed positions out of the messages that it sends.
 func (n *Network) welcome(w io.Writer) error {
 	b := []byte(magic)
 	if n.layout.Current().Format < format.Second {
@@ -76,10 +75,8 @@ func (n *Network) welcome(w io.Writer) error {
 	return err
 }
 
-func readGreeting(r io.Reader) ([]byte, error) { return readGreetingAfter(r, nil) }
-
-// readGreetingAfter also tells of pulses, which every release passes over here.
-func readGreetingAfter(r io.Reader, onPulse func(format.Version) error) ([]byte, error) {
+// readGreeting passes over any pulses.
+func readGreeting(r io.Reader) ([]byte, error) {
 	var got [len(magic)]byte
 	if _, err := io.ReadFull(r, got[:]); err != nil {
 		return nil, err
@@ -87,19 +84,19 @@ func readGreetingAfter(r io.Reader, onPulse func(format.Version) error) ([]byte,
 	if string(got[:]) != magic {
 		return nil, errForeign
 	}
-	return (&frameReader{from: r, maxBytes: maxGreetingBytes, onPulse: onPulse}).next()
+	return (&frameReader{from: r, maxBytes: maxGreetingBytes}).next()
 }
 
 // introduce is the dialler's half of the handshake.
-func introduce(conn io.ReadWriter, h hello) (readsTails bool, err error) {
+func introduce(conn io.ReadWriter, h hello) error {
 	if err := writeGreeting(conn, h.encode()); err != nil {
-		return false, err
+		return err
 	}
-	refusal, err := readGreetingAfter(conn, func(format.Version) error { readsTails = true; return nil })
+	refusal, err := readGreeting(conn)
 	if err == nil && len(refusal) > 0 {
-		return false, fmt.Errorf("%w: %s", ErrRefused, refusal)
+		return fmt.Errorf("%w: %s", ErrRefused, refusal)
 	}
-	return readsTails, err
+	return err
 }
 
 // admit decodes a hello, or gives the reason to refuse it.
@@ -110,7 +107,7 @@ func (n *Network) admit(greeting []byte) (hello, error) {
 	switch {
 	case err != nil:
 	case clusterID != c.FullID():
-		err = fmt.Errorf("%s %s than %.64q: check the addresses, the id and hash_secret in the cluster file", n.self, otherCluster, clusterID)
+		err = fmt.Errorf("%s belongs to another cluster than %.64q: check the addresses, the id and hash_secret in the cluster file", n.self, clusterID)
 	case origin != "" && c.RestoredFrom != "" && origin != c.RestoredFrom:
 		err = fmt.Errorf("%s starts from backup %s, and %.64q from backup %.64q: restore every store from one backup, with the same restored_from on every machine", n.self, c.RestoredFrom, h.from, origin)
 	case h.to != n.self:

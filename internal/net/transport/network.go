@@ -161,13 +161,6 @@ func (n *Network) Serve(h Handler) {
 // the queue is full, the frame is too large (see calls.go), the cluster has no such
 // process, or the network is closed. True is no promise of delivery.
 func (n *Network) Send(to cluster.Process, lane Lane, frame []byte) bool {
-	return n.SendWithTail(to, lane, frame, 0)
-}
-
-// SendWithTail is Send for a frame whose last bytes release 1.0.0 cannot read. Until format.Second is active, they are
-// left off unless the very connection that carries the frame was welcomed by a later release. Nothing less would do:
-// the peer may be rolled back while the frame waits.
-func (n *Network) SendWithTail(to cluster.Process, lane Lane, frame []byte, tail int) bool {
 	p := n.peer(to)
 	if p == nil || n.ctx.Err() != nil {
 		return false
@@ -180,7 +173,7 @@ func (n *Network) SendWithTail(to cluster.Process, lane Lane, frame []byte, tail
 	}
 	s := &p.out[lane]
 	s.start()
-	return s.queue.push(frame, tail, n.clock.Monotonic())
+	return s.queue.push(frame, n.clock.Monotonic())
 }
 
 // Reset drops all frames of a lane that have yet to cross to a peer, so that later ones need not wait for them.

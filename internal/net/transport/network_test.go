@@ -173,7 +173,7 @@ func TestStrangersAreToldWhy(t *testing.T) {
 		if err != nil {
 			t.Fatal(err)
 		}
-		if _, err := introduce(conn, h); !errors.Is(err, ErrRefused) || !strings.Contains(err.Error(), want) {
+		if err := introduce(conn, h); !errors.Is(err, ErrRefused) || !strings.Contains(err.Error(), want) {
 			t.Errorf("got %v, want a refusal that says %q", err, want)
 		}
 		conn.Close()

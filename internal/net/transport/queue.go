@@ -27,7 +27,6 @@ type queue struct {
 
 type queued struct {
 	frame []byte
-	tail  int // see SendWithTail
 	since time.Duration
 }
 
@@ -35,7 +34,7 @@ func newQueue(limitBytes int) *queue {
 	return &queue{limitBytes: limitBytes, filled: make(chan struct{}, 1)}
 }
 
-func (q *queue) push(frame []byte, tail int, now time.Duration) bool {
+func (q *queue) push(frame []byte, now time.Duration) bool {
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	if q.bytes >= q.limitBytes {
@@ -47,7 +46,7 @@ func (q *queue) push(frame []byte, tail int, now time.Duration) bool {
 		default:
 		}
 	}
-	q.frames = append(q.frames, queued{frame, tail, now})
+	q.frames = append(q.frames, queued{frame, now})
 	q.bytes += len(frame) + frameOverheadBytes
 	q.taken.Add(uint64(len(frame)))
 	return true

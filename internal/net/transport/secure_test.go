@@ -85,7 +85,7 @@ func TestACallerMustProveItsName(t *testing.T) {
 		if config != nil {
 			conn = tls.Client(conn, config)
 		}
-		_, err = introduce(conn, hello{active: format.First, newest: format.Newest, clusterID: c.FullID(), from: ash, to: chi, lane: lane})
+		err = introduce(conn, hello{active: format.First, newest: format.Newest, clusterID: c.FullID(), from: ash, to: chi, lane: lane})
 		return err
 	}
 	good, old := showing(office, ash), showing(office, ash)

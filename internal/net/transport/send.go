@@ -175,12 +175,8 @@ func (s *sender) pump(to *admitted) *admitted {
 				w.Write(pulse(told))
 			}
 			for _, q := range batch {
-				frame := q.frame
-				if told < format.Second && !to.readsTails {
-					frame = frame[:len(frame)-q.tail]
-				}
-				w.Write(appendHeaderOf(header, frame))
-				if _, err := w.Write(frame); err != nil {
+				w.Write(appendHeaderOf(header, q.frame))
+				if _, err := w.Write(q.frame); err != nil {
 					return nil
 				}
 			}

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"io"
-	"net"
 	"strings"
 	"testing"
 
@@ -83,34 +82,6 @@ func TestPeersThatStartFromDifferentBackupsRefuseEachOther(t *testing.T) {
 			}
 		}
 	}
-}
-
-// Release 1.0.0 compares the whole id.
-func TestARestoredClusterStillCallsAnEarlierRelease(t *testing.T) {
-	c := cluster.Loopback([]string{"ash", "chi"}, []string{"nyc"}, 1, ports.Reserve(t))
-	c.Format, c.RestoredFrom = format.First, "monday"
-	old, err := net.Listen("tcp", c.Endpoint(chi).Peer)
-	if err != nil {
-		t.Fatal(err)
-	}
-	defer old.Close()
-	go func() {
-		for conn, err := old.Accept(); err == nil; conn, err = old.Accept() {
-			greeting, _ := readGreeting(conn)
-			var refusal []byte
-			if h, _ := decodeHello(greeting); h.clusterID != c.FullID() {
-				refusal = []byte("chi/log belongs to another cluster than that")
-			}
-			writeGreeting(conn, refusal)
-			conn.Close()
-		}
-	}()
-	n := start(t, c, ash)
-	conn, err := n.connect(t.Context(), n.peer(chi), Control)
-	if err != nil {
-		t.Fatal(err)
-	}
-	conn.Close()
 }
 
 // missedRetirement starts a witness that was down while sea was retired, and has sea's key offer it a layout.
