@@ -10,6 +10,7 @@ import (
 	"strings"
 
 	"holdout/internal/codec"
+	"holdout/internal/engine"
 	"holdout/internal/keyhash"
 )
 
@@ -26,8 +27,21 @@ func NewHashSecret() keyhash.Secret {
 	return keyhash.Secret{binary.LittleEndian.Uint64(b[:]), binary.LittleEndian.Uint64(b[8:])}
 }
 
+// StripePostings is the number of consecutive postings that lie in one partition. Data on disk depends on it.
+const StripePostings = 1 << 16
+
+// PartitionOfPosting deals the stripes to the partitions in turn. Each store is dealt one unbroken range of
+// partitions, so the bits are reversed: consecutive stripes then go to different stores.
+func PartitionOfPosting(number uint64) Partition {
+	return Partition(bits.Reverse8(uint8(number / StripePostings)))
+}
+
 // PartitionOf is the top of the key's hash, so that hash order is partition order.
+// The key of a posting lies in the partition of its number instead.
 func PartitionOf(secret keyhash.Secret, key []byte) Partition {
+	if number, ok := engine.PostingNumber(key); ok {
+		return PartitionOfPosting(number)
+	}
 	return PartitionOfHash(secret.Hash(key))
 }
 

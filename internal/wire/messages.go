@@ -170,6 +170,8 @@ type Read struct {
 	Limits []uint32
 	Heavy  bool        // it goes behind light work, and its answers take the Heavy lane
 	Made   engine.Time // as in a Batch
+
+	Postings *PostingQuery // instead of Keys. Since format.Third
 }
 
 // Confirm asks a log or a witness for its term. It is one round of a voting.ReadQuorum.
@@ -240,6 +242,8 @@ type Fetched struct {
 	// what a Scan found or, unless the Fetch was Exact, accounts of the open holds among the rest.
 	Keys [][]byte
 	Next uint64 // of a Scan: where to go on, or 0 after the last partition
+
+	Postings *PostingPage // answers a PostingQuery. Since format.Third
 }
 
 // Apply feeds a store the released entries after Prev, cut down to the partitions

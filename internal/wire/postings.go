@@ -1,0 +1,94 @@
+package wire
+
+import "holdout/internal/codec"
+
+// The limits of one page of postings.
+const (
+	MaxPagePostings = 10_000
+	MaxPageBytes    = 4 << 20 // of blocks; the last may pass it
+)
+
+// PostingQuery asks for a page of the feed or of a statement. It travels in a Read, in place of keys,
+// and is answered by exactly one Fetched. Since format.Third.
+//
+// Postings are ordered by their cursors: by time, and then by number. The page begins at a bound,
+// which need not be the cursor of any posting.
+type PostingQuery struct {
+	Time   int64  // of the bound, in Unix milliseconds
+	Number uint64 // of the bound
+	// Inclusive puts a posting whose cursor is the bound itself into the page.
+	Inclusive bool
+	// Backward asks for the postings before the bound, newest first. Otherwise the page has those after it.
+	Backward bool
+	// Limit is the most postings that are wanted. With zero, the answer has only a position and its times.
+	Limit int
+	// Account, if set, is the key of the account whose statement is wanted. A statement is always Backward.
+	Account []byte
+}
+
+// PageStatus tells whether a PostingQuery could be answered.
+type PageStatus uint8
+
+// The values of PageStatus. With any but PageOK, the page is empty.
+const (
+	PageOK        PageStatus = iota
+	PageTrimmed              // a posting that follows the bound is no longer kept
+	PageForked               // the bound is a cursor that a forced recovery or a restore gave up
+	PageNoAccount            // the account of a statement does not exist
+)
+
+// PostingPage answers a PostingQuery.
+type PostingPage struct {
+	Status PageStatus
+	Spans  []PostingSpan // in the order of the query
+	// More means that the page has fewer postings than were asked for although others may follow, because it
+	// reached the end of a stripe or MaxPageBytes. Such a page is never empty. Ask again from its last cursor.
+	More bool
+}
+
+// PostingSpan is the postings of one block that have the numbers from First to Last. The block may hold others too.
+type PostingSpan struct {
+	Block       []byte
+	First, Last uint64
+}
+
+func (q *PostingQuery) append(b []byte) []byte {
+	b = codec.AppendUint(codec.AppendInt(b, q.Time), q.Number)
+	b = codec.AppendBool(codec.AppendBool(b, q.Inclusive), q.Backward)
+	return appendValue(codec.AppendUint(b, q.Limit), q.Account)
+}
+
+func (q *PostingQuery) read(r *codec.Reader) {
+	q.Time, q.Number, q.Inclusive, q.Backward = r.Int(), r.Uint(), r.Bool(), r.Bool()
+	q.Limit, q.Account = readLimit(r), readValue(r)
+}
+
+func (p *PostingPage) append(b []byte) []byte {
+	b = codec.AppendBool(append(b, byte(p.Status)), p.More)
+	return appendList(b, p.Spans, func(b []byte, s PostingSpan) []byte {
+		return codec.AppendUint(codec.AppendUint(codec.AppendBytes(b, s.Block), s.First), s.Last)
+	})
+}
+
+func (p *PostingPage) read(r *codec.Reader) {
+	p.Status, p.More = PageStatus(r.Byte()), r.Bool()
+	p.Spans = readList(r, func(r *codec.Reader) PostingSpan {
+		return PostingSpan{Block: r.Bytes(), First: r.Uint(), Last: r.Uint()}
+	})
+}
+
+// optionalField lists a field that points to a part of a message, or is nil.
+func optionalField[T any, P interface {
+	*T
+	append(b []byte) []byte
+	read(r *codec.Reader)
+}](f *codec.Fields, tag byte, part *P) {
+	codec.Field(f, tag, *part != nil, func(b []byte) []byte { return (*part).append(b) }, func(r *codec.Reader) {
+		*part = new(T)
+		(*part).read(r)
+	})
+}
+
+func (m *Read) fields(f *codec.Fields) { optionalField(f, 1, &m.Postings) }
+
+func (m *Fetched) fields(f *codec.Fields) { optionalField(f, 1, &m.Postings) }
