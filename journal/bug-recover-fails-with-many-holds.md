@@ -22,7 +22,7 @@ Only the last was built. The figures of the others are estimates, for 20 million
 | Ask about a slice of the accounts at a time | The stores would read all holds some 15 times, also when no account disagrees. |
 | Compare sums of fixed size, and list only the buckets that differ | Chosen. One read if all accounts agree, and two if up to some 60,000 do not. At worst it is the option above. |
 
-Each store hashes its accounts and holds into 2²⁰ buckets ([holdsums](../internal/store/holdsums/holdsums.go)). Plain sums would not do, since one account's excess of 30 and another's lack of 30 are just what a gap produces. So each amount is multiplied by a salted hash of its account, modulo a prime of 64 bits.
+Each store hashes its accounts and holds into 2²⁰ buckets ([holdsums](../internal/api/holdsums/holdsums.go)). Plain sums would not do, since one account's excess of 30 and another's lack of 30 are just what a gap produces. So each amount is multiplied by a salted hash of its account, modulo a prime of 64 bits.
 
 A leaderless backup now joins stores by the same proof and the same comparison as a recovery. It reads each store where it stands, and rewrites each file on the way, so the stores change nothing.
 For stores of release 1.1.0 the commands fall back on the old list, one partition at a time.

@@ -9,8 +9,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"holdout/internal/cluster"
+	"holdout/internal/cluster/planner"
 	"holdout/internal/lab/demo"
-	"holdout/internal/lognode/planner"
 	"holdout/internal/net/adminrpc"
 	"holdout/internal/operator/admin"
 	"holdout/internal/operator/reshape"

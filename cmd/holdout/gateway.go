@@ -4,7 +4,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"holdout/internal/cluster"
-	"holdout/internal/lognode/planner"
+	"holdout/internal/cluster/planner"
 )
 
 func gatewayCommand() *cobra.Command {

@@ -8,7 +8,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"holdout/internal/cluster"
-	"holdout/internal/lognode/planner"
+	"holdout/internal/cluster/planner"
 	"holdout/internal/operator/reshape"
 	"holdout/internal/storage/datadir"
 )

@@ -7,7 +7,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"holdout/internal/cluster"
-	"holdout/internal/lognode/planner"
+	"holdout/internal/cluster/planner"
 )
 
 func siteCommand() *cobra.Command {

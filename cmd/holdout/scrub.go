@@ -6,7 +6,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"holdout/internal/lognode/planner"
+	"holdout/internal/cluster/planner"
 	"holdout/internal/net/adminrpc"
 	"holdout/internal/operator/maintenance"
 	"holdout/internal/operator/reshape"

@@ -7,22 +7,6 @@ import (
 	"time"
 )
 
-// CostlyClient is the client that has had most out of a gateway's budgets
-// lately, among those that had to wait for them. Its connections count as one
-// as far as they come from one host, and have the same user and name.
-// It names no key or account, because users who may read no data can see status.
-type CostlyClient struct {
-	Client
-	Address        string `json:"address"`          // of the connection that waited last
-	BytesPerSecond int64  `json:"bytes_per_second"` // what it has been charged
-}
-
-// Client is who a connection says it is.
-type Client struct {
-	User string `json:"user"`
-	Name string `json:"name,omitempty"` // from CLIENT SETNAME
-}
-
 const (
 	// A client is named once its commands have waited noticeWait in all, within one or two periods.
 	noticeWait, noticePeriod = time.Second, 5 * time.Second
@@ -114,7 +98,7 @@ func (c *costlyClients) worst(now time.Duration) (worst *CostlyClient) {
 
 // introduce tells the pipeline who its client is, if that has changed.
 func (s *session) introduce() {
-	if now := (Client{s.user.Name, s.name[:min(len(s.name), shownNameBytes)]}); now != s.introduced {
+	if now := (Client{User: s.user.Name, Name: s.name[:min(len(s.name), shownNameBytes)]}); now != s.introduced {
 		s.introduced = now
 		s.connection.pipeline.identity.Store(new(now))
 	}

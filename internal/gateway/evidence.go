@@ -50,7 +50,4 @@ func shows(holds, at voting.Position) bool {
 	return at == voting.Position{} || holds.Term == at.Term && holds.Mark == at.Mark && holds.Index >= at.Index
 }
 
-// LeaderIsBehind is part of the reason that a gateway gives when it follows no leader because of what it has answered.
-const LeaderIsBehind = "lacks writes that this gateway has seen"
-
 const whyBehind = LeaderIsBehind + ", and may be on an old disk"

@@ -7,12 +7,7 @@ import (
 
 	"holdout/internal/cluster"
 	"holdout/internal/engine"
-	"holdout/internal/net/adminrpc"
 )
-
-// ResumeExpiry has the leader end the pause that follows a restore or a forced recovery.
-// It answers whether that has been released, and may be called until it has.
-const ResumeExpiry adminrpc.Operation[struct{}, bool] = "resume-expiry"
 
 func (s *Server) resumeExpiry(context.Context, struct{}) (resumed bool, err error) {
 	r := s.reign.Load()

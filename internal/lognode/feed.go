@@ -4,7 +4,6 @@ import (
 	"slices"
 	"time"
 
-	"holdout/internal/lognode/copies"
 	"holdout/internal/voting"
 	"holdout/internal/wire"
 )
@@ -96,7 +95,7 @@ func (f *feed) contradicts(prev voting.Position) bool {
 
 // logAt is the log's position at a store's index, if that is released and not trimmed.
 func (f *feed) logAt(i, released voting.Index) (voting.Position, bool) {
-	if !copies.Reaches(i, f.log.Base().Index) {
+	if !wire.Reaches(i, f.log.Base().Index) {
 		return voting.Position{}, false
 	}
 	i = max(i, 1)

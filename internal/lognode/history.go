@@ -8,7 +8,6 @@ import (
 	"holdout/internal/cluster"
 	"holdout/internal/lognode/elections"
 	"holdout/internal/net/transport"
-	"holdout/internal/voting"
 	"holdout/internal/wire"
 )
 
@@ -21,12 +20,6 @@ const (
 	// recalledAtOnce keeps an answer too small to hold up heartbeats on a thin link.
 	recalledAtOnce = 16
 )
-
-// Milestone is an election, a resignation or a change of seats, with its reason.
-type Milestone struct {
-	Event
-	At voting.Position `json:"at"` // the same at every site; orders milestones, whatever the clocks say
-}
 
 // runHistory tells the other logs of each milestone at once, since the site that
 // saw it may be about to die. It asks them in turn for any that it has missed.
@@ -81,7 +74,7 @@ func (s *Server) History() []Milestone { return s.milestones(elections.Kept) }
 func (s *Server) milestones(n int) []Milestone {
 	list := []Milestone{}
 	for _, m := range s.events.history.Latest(n) {
-		list = append(list, Milestone{Event{time.Unix(0, int64(m.Wall)), string(m.Kind), m.Text}, m.At})
+		list = append(list, Milestone{Event: Event{Time: time.Unix(0, int64(m.Wall)), Kind: string(m.Kind), Text: m.Text}, At: m.At})
 	}
 	return list
 }

@@ -5,19 +5,7 @@ import (
 	"net/http"
 	"time"
 
-	"holdout/internal/net/adminrpc"
 	"holdout/internal/voting"
-)
-
-// These begin what they name, and Status shows how it went. All but Vouch are for the leader.
-const (
-	// HandOver takes zero for the best placed voter, and answers with the successor.
-	HandOver adminrpc.Operation[voting.Host, voting.Host] = "handover"
-	KeepLead adminrpc.Operation[bool, struct{}]           = "keep-lead"
-	Drain    adminrpc.Operation[voting.Host, struct{}]    = "drain"
-	Undrain  adminrpc.Operation[voting.Host, struct{}]    = "undrain"
-	// Vouch takes the Start of the status that the operator judged by.
-	Vouch adminrpc.Operation[uint64, struct{}] = "vouch"
 )
 
 // makeWayLimit covers a handover and a change of membership, several times over.

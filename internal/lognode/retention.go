@@ -60,13 +60,6 @@ func (p *retentionPoll) count(c *cluster.Cluster) sequencer.RetentionSettings {
 	return p.result
 }
 
-// RetentionStatus tells how long ids are remembered. Only a leader has it, and only from format.Third on.
-type RetentionStatus struct {
-	Seconds float64 `json:"seconds"` // in force
-	// Differing has the setting, in seconds, of each process whose cluster file says something else.
-	Differing map[cluster.Process]float64 `json:"differing,omitempty"`
-}
-
 func (r *reign) retentionStatus(c *cluster.Cluster, inForce time.Duration) RetentionStatus {
 	if inForce == 0 {
 		return RetentionStatus{}

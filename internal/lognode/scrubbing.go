@@ -6,23 +6,13 @@ import (
 	"net/http"
 
 	"holdout/internal/cluster"
+	"holdout/internal/cluster/planner"
 	"holdout/internal/format"
-	"holdout/internal/lognode/planner"
 	"holdout/internal/lognode/scrub"
-	"holdout/internal/net/adminrpc"
 	"holdout/internal/net/transport"
 	"holdout/internal/voting"
 	"holdout/internal/wire"
 )
-
-// Scrub has the leader compare all copies now. Status.Scrub shows what comes of it.
-const Scrub adminrpc.Operation[struct{}, ScrubOrder] = "scrub"
-
-// ScrubOrder names the pass that was ordered. It is lost if the term ends first.
-type ScrubOrder struct {
-	Term voting.Term
-	Pass uint64
-}
 
 func (s *Server) handleScrub(mux *http.ServeMux) {
 	Scrub.Handle(mux, func(context.Context, struct{}) (ScrubOrder, error) {
@@ -30,7 +20,7 @@ func (s *Server) handleScrub(mux *http.ServeMux) {
 		if r == nil {
 			return ScrubOrder{}, errors.New("it does not lead any more; try again")
 		}
-		return ScrubOrder{r.term, s.scrubber.Order()}, nil
+		return ScrubOrder{Term: r.term, Pass: s.scrubber.Order()}, nil
 	})
 }
 

@@ -4,78 +4,9 @@ import (
 	"cmp"
 
 	"holdout/internal/cluster"
-	"holdout/internal/lognode/planner"
-	"holdout/internal/lognode/scrub"
+	"holdout/internal/cluster/planner"
 	"holdout/internal/voting"
 )
-
-// Status is one log's view of the cluster. The leader's is the best informed.
-type Status struct {
-	Site     string        `json:"site"`
-	Voting   voting.Status `json:"voting"`
-	Leader   string        `json:"leader"`           // empty if it knows of none
-	Voters   []string      `json:"voters"`           // in rank order
-	Panel    []string      `json:"panel"`            // likewise
-	Writable bool          `json:"writable"`         // this log leads, and would take a write now
-	Refusal  string        `json:"refusal"`          // why not
-	Damage   string        `json:"damage,omitempty"` // why its log is empty, if that was damaged
-	Base     voting.Index  `json:"base"`             // the log holds what follows
-	LogBytes int64         `json:"log_bytes"`
-	Room     Room          `json:"room"`
-	// Writes counts the client writes known to be released since the cluster was made.
-	Writes  uint64                `json:"writes"`
-	Sites   map[string]SiteStatus `json:"sites"`
-	Layout  uint64                `json:"layout"` // its version
-	Moves   []planner.Move        `json:"moves,omitempty"`
-	Outages []planner.Outage      `json:"outages,omitempty"`
-	Events  []Event               `json:"events"` // its own, since it started; oldest first
-
-	History    []Milestone        `json:"history"`        // the cluster's latest, oldest first
-	RoundTrips map[string]float64 `json:"round_trips_ms"` // to each place that is in touch
-	// Capacity has the links to places on which a limit has been seen, and Demand what the leader says is asked of them.
-	Capacity map[string]voting.Capacity `json:"capacity,omitempty"`
-	Demand   voting.Demand              `json:"demand,omitzero"`
-	// Downfall is the shortest series of sites whose loss could stop writes. Only a leader has these two.
-	Downfall []string `json:"downfall,omitempty"`
-	Outlook  Outlook  `json:"outlook,omitzero"`
-
-	IDRetention  RetentionStatus `json:"id_retention,omitzero"`
-	ExpiryPaused bool            `json:"expiry_paused,omitempty"` // only a leader has it
-
-	ClockStill bool `json:"clock_still,omitempty"` // its monotonic clock has stood for a second, so it can win no election
-	// HoldsSlowed means that a leader hears too few clocks to trust them, and so lets holds run a tenth longer.
-	HoldsSlowed bool `json:"holds_slowed,omitempty"`
-
-	Hedges uint64       `json:"hedges,omitempty"` // fetches that a leader has sent to second copies in its term
-	Scrub  scrub.Status `json:"scrub,omitzero"`   // only a leader has it
-}
-
-// SiteStatus describes one site's copy. For a site that is down, the figures
-// are the last ones heard.
-type SiteStatus struct {
-	// InTouch, Match and Problem are the voting core's. Only the leader has them.
-	InTouch bool         `json:"in_touch"`
-	Match   voting.Index `json:"match"`
-	Problem string       `json:"problem,omitempty"`
-
-	Whole bool `json:"whole"` // serving stores in touch have every partition
-	// Writes counts the client writes that every partition has applied. It is 0
-	// if the stores of one have been silent ever since this log started.
-	Writes    uint64                          `json:"writes"`
-	LagWrites uint64                          `json:"lag_writes"`
-	Stores    map[cluster.Process]StoreStatus `json:"stores"`
-}
-
-// StoreStatus is a store's last report.
-type StoreStatus struct {
-	InTouch bool         `json:"in_touch"`
-	Serving bool         `json:"serving"`
-	Applied voting.Index `json:"applied"`
-	Flushed voting.Index `json:"flushed"`
-	Writes  uint64       `json:"writes"`
-	// Foreign says why the log does not take its data for a copy, and what to do about that.
-	Foreign string `json:"foreign,omitempty"`
-}
 
 // confirmedStatus is the core's status, but a leader has a refusal unless a quorum
 // confirms its term, in a round that is sent now. So a status without one is as good
@@ -122,7 +53,7 @@ func (s *Server) describe(core voting.Status) Status {
 		Damage:   s.damage(core),
 		Base:     s.log.Base().Index,
 		LogBytes: s.log.Bytes(),
-		Room:     *s.room.Load(),
+		Room:     s.room.Load().Room,
 		Writes:   s.stores.furthest().Writes,
 		Sites:    map[string]SiteStatus{},
 		Layout:   layout.Version,
@@ -154,7 +85,7 @@ func (s *Server) siteStatus(layout *cluster.Cluster, name string, core voting.Si
 	}
 	for _, store := range layout.Stores(name) {
 		r, inTouch := s.stores.last(store)
-		site.Stores[store] = StoreStatus{inTouch, r.Serving, r.Applied.Index, r.Flushed, r.Writes, s.whyForeign(r.Applied)}
+		site.Stores[store] = StoreStatus{InTouch: inTouch, Serving: r.Serving, Applied: r.Applied.Index, Flushed: r.Flushed, Writes: r.Writes, Foreign: s.whyForeign(r.Applied)}
 	}
 	site.LagWrites = writes - min(writes, site.Writes)
 	return site

@@ -5,8 +5,8 @@ import (
 	"testing"
 
 	"holdout/internal/cluster"
+	"holdout/internal/cluster/planner"
 	"holdout/internal/lab/simtest"
-	"holdout/internal/lognode/planner"
 	"holdout/internal/lognode/sequencer"
 )
 

@@ -4,7 +4,6 @@ import (
 	"slices"
 
 	"holdout/internal/engine"
-	"holdout/internal/lognode/copies"
 	"holdout/internal/lognode/sequencer"
 	"holdout/internal/voting"
 	"holdout/internal/wire"
@@ -45,7 +44,7 @@ func readTail(log voting.Log, last voting.Position, applied voting.Index, furthe
 	slices.Reverse(tail.Entries)
 	if !timed { // the last entry with a time is trimmed, or there never was one
 		tail.Last = engine.Entry{Times: furthest.Times, Writes: furthest.Writes}
-		timed = copies.Reaches(furthest.Applied.Index, tail.Floor)
+		timed = wire.Reaches(furthest.Applied.Index, tail.Floor)
 	}
 	return tail, timed, nil
 }

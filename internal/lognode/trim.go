@@ -6,7 +6,6 @@ import (
 	"strings"
 	"time"
 
-	"holdout/internal/cluster"
 	"holdout/internal/voting"
 )
 
@@ -20,20 +19,9 @@ const (
 	flushWithin = 5 * time.Second
 )
 
-// Room says how a log stands with its disk.
-type Room struct {
-	Bytes int64 `json:"bytes"` // by which the log can still grow
-	// KeptFor is the own store for which the log is well over its usual size, if there is one.
-	KeptFor cluster.Process `json:"kept_for,omitempty"`
-	// SecondsLeft is how long the room lasts, at the rate at which it has been used since then. Zero if unknown.
-	SecondsLeft float64 `json:"seconds_left,omitempty"`
-	// Spare means that other stores of the site have KeptFor's partitions, so that it is left behind when the room is gone.
-	Spare bool `json:"spare,omitempty"`
-	// Full means that there is no room left, and that nothing may be trimmed to make some.
-	Full bool `json:"full,omitempty"`
-	// DiskFull means that the disk has no byte left, so that the log waits for room.
-	DiskFull bool `json:"disk_full,omitempty"`
-
+// diskRoom is the Room that the status shows, with what the next trim needs to bring it up to date.
+type diskRoom struct {
+	Room
 	keptSince   voting.Time
 	keptFrom    int64 // the log's size then
 	diskFullFor time.Duration
@@ -41,7 +29,7 @@ type Room struct {
 
 // takesNoMore tells the voting core that the site should be voted out, or hand the lead on. A leader whose
 // disk is full first waits to hear from the others: if their disks are full too, it must stay, so that reads go on.
-func (r *Room) takesNoMore(leading bool) bool {
+func (r *diskRoom) takesNoMore(leading bool) bool {
 	return r.Full || r.DiskFull && (!leading || r.diskFullFor > time.Second)
 }
 
@@ -95,7 +83,7 @@ func (s *Server) trim(trimmable, overdue voting.Index) {
 	if _, needed := living[needs.Whole.For]; (useful || needed) && s.log.Room() > 0 {
 		forced = min(forced, overdue)
 	}
-	var room Room
+	var room diskRoom
 	s.voter.between(func() { // so that no seat is won between the question and the trim
 		unseated := s.voter.node.Unseated()
 		upTo, heldBy := needs.Trim(wanted, forced, unseated)
@@ -109,7 +97,7 @@ func (s *Server) trim(trimmable, overdue voting.Index) {
 
 // noteRoom publishes what a trim has found. A store that keeps up holds the log back until
 // its next flush, which is no news.
-func (s *Server) noteRoom(room Room, usual, most int64) {
+func (s *Server) noteRoom(room diskRoom, usual, most int64) {
 	old, now, bytes := s.room.Load(), s.clock.Monotonic(), s.log.Bytes()
 	if room.DiskFull = s.log.WaitsForRoom(); room.DiskFull {
 		room.diskFullFor = old.diskFullFor + trimEvery

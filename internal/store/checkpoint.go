@@ -13,6 +13,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"holdout/internal/api/storeapi"
 	"holdout/internal/clock"
 	"holdout/internal/cluster"
 	"holdout/internal/codec"
@@ -276,7 +277,7 @@ func (p *past) chain(c checkpoint) (chain []extent) {
 
 // reachesOf says where a checkpoint leads. Partitions that were dropped on the way do not get as far.
 func (p *past) reachesOf(c checkpoint) (reaches []Reach) {
-	reach := Reach{c.at.Index, c.at.moment(0), c.partitions}
+	reach := Reach{From: c.at.Index, Through: c.at.moment(0), Partitions: c.partitions}
 	for _, s := range p.chain(c) {
 		if reach.Partitions.Without(s.fed).Len() > 0 {
 			reaches = append(reaches, reach)
@@ -289,7 +290,7 @@ func (p *past) reachesOf(c checkpoint) (reaches []Reach) {
 // partitionsAt is what a checkpoint can give as of an index.
 func (p *past) partitionsAt(c checkpoint, at voting.Index) cluster.PartitionSet {
 	for _, reach := range p.reachesOf(c) {
-		if reach.has(at) {
+		if reach.Has(at) {
 			return reach.Partitions
 		}
 	}
@@ -392,7 +393,7 @@ func (s *Server) siteReach(ctx context.Context, r *replica) (common, slowest vot
 			all[a.peer], slowest = a.reaches, min(slowest, a.reaches[len(a.reaches)-1].Through.Index)
 		}
 	}
-	at, shares := Common(all)
+	at, shares := storeapi.Common(all)
 	return at.Index, slowest, shares != nil
 }
 

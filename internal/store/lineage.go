@@ -4,9 +4,7 @@ import (
 	"encoding/binary"
 	"slices"
 
-	"holdout/internal/cluster"
 	"holdout/internal/codec"
-	"holdout/internal/storage/backupfile"
 	"holdout/internal/voting"
 )
 
@@ -76,23 +74,4 @@ func (v *view) recentMarks() (marks []mark) {
 		marks = append(marks, l.marks...)
 	}
 	return slices.DeleteFunc(marks, func(m mark) bool { return m.Index > v.at.Index })
-}
-
-// passed reports whether the store is known to have applied the entry at a moment.
-// A term with its mark names one leader, and a leader writes each index once.
-func (r Remains) passed(m backupfile.Moment) bool {
-	reaches := func(end voting.Position) bool {
-		return end.Term == m.Term && end.Mark == m.Mark && end.Index >= m.Index
-	}
-	return reaches(voting.Position{Term: r.At.Term, Index: r.At.Index, Mark: r.At.Mark}) || slices.ContainsFunc(r.Lineage, reaches)
-}
-
-// ProvesOneHistory reports whether any one of the surveyed stores, at whichever site, has passed through both moments.
-func ProvesOneHistory(surveyed map[cluster.Process]Remains, a, b backupfile.Moment) bool {
-	for _, r := range surveyed {
-		if r.passed(a) && r.passed(b) {
-			return true
-		}
-	}
-	return false
 }

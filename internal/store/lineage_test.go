@@ -3,6 +3,7 @@ package store
 import (
 	"testing"
 
+	"holdout/internal/api/storeapi"
 	"holdout/internal/cluster"
 	"holdout/internal/lab/simtest"
 	"holdout/internal/voting"
@@ -41,7 +42,7 @@ func testAStoreProvesJustThePositionsThatItHasPassed(t *testing.T) {
 			{Term: 900, Mark: 6, Index: second}:      false,
 			{Term: 800, Mark: 8, Index: second}:      false,
 		} {
-			if got := ProvesOneHistory(map[cluster.Process]Remains{s.self: remains}, mark{Position: at}.moment(0), remains.At); got != want {
+			if got := storeapi.ProvesOneHistory(map[cluster.Process]Remains{s.self: remains}, mark{Position: at}.moment(0), remains.At); got != want {
 				t.Errorf("%s, the proof for %+v is %v; the lineage is %v", when, at, got, remains.Lineage)
 			}
 		}

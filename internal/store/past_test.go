@@ -45,9 +45,9 @@ func TestAnOrderIsVoidIfAnEraOfItsNumberEndsElsewhere(t *testing.T) {
 			stores := l.crashedApart()
 			s, had := stores[0], l.last()
 			end, shares := l.plan(stores)
-			order := Alignment{shares[s.self], 101, end, nil}
+			order := Alignment{Share: shares[s.self], Era: 101, To: end, Excesses: nil}
 			if !staged {
-				order = Alignment{Share{had, s.owned()}, 101, l.momentAt(l.add()), nil}
+				order = Alignment{Share: Share{At: had, Partitions: s.owned()}, Era: 101, To: l.momentAt(l.add()), Excesses: nil}
 			}
 			if err := s.align(t.Context(), order); err != nil {
 				t.Fatal(err)
@@ -100,7 +100,7 @@ func TestAFileThatOnlyACheckpointHasIsReadBeforeTheDataMakesWayForIt(t *testing.
 			since := &Server{environment: s.environment}
 			since.shelf.root = files.PathJoin(s.dir, "since") // whose database no longer has the file
 			draft := shelf{files: files, root: files.PathJoin(s.dir, stageDraft)}
-			order := Alignment{Share{c.at.Index, c.partitions}, 101, c.at.moment(0), nil}
+			order := Alignment{Share: Share{At: c.at.Index, Partitions: c.partitions}, Era: 101, To: c.at.moment(0), Excesses: nil}
 			if err := since.replayOn(t.Context(), draft, &r.past, c, order); !errors.Is(err, errDamaged) {
 				t.Fatalf("with %s damaged, going back gives %v", victim, err)
 			}
@@ -200,7 +200,7 @@ func testGoingBackOnAFullDiskFailsAtOnceAndCanBeTriedAgain(t *testing.T) {
 	c := r.past.list()[0]
 	defer r.past.tending.Unlock()
 	draft := shelf{files: disk, root: disk.PathJoin(s.dir, stageDraft)}
-	order := Alignment{Share{l.last(), s.owned()}, 101, r.applied().moment(0), nil}
+	order := Alignment{Share: Share{At: l.last(), Partitions: s.owned()}, Era: 101, To: r.applied().moment(0), Excesses: nil}
 	for _, full := range []bool{true, false} {
 		disk.full.Store(full)
 		done := make(chan error, 1)
@@ -251,7 +251,7 @@ func TestOnARealDiskNeitherAStageNorTheDataChangesTheOthersFiles(t *testing.T) {
 			s = l.startOn(s.self, dir, vfs.Default)
 			end, shares := l.plan([]*running{s, stores[1].restartOn(behind)})
 			for range 2 {
-				if err := s.align(t.Context(), Alignment{shares[s.self], 101, end, nil}); err != nil || end.Index != stood {
+				if err := s.align(t.Context(), Alignment{Share: shares[s.self], Era: 101, To: end, Excesses: nil}); err != nil || end.Index != stood {
 					t.Fatalf("going back to %d, where the other stood at %d: %v", end.Index, stood, err)
 				}
 			}

@@ -59,7 +59,7 @@ func testAPinOutlastsTheWindowAndLetsTheStoreStop(t *testing.T) {
 	got := map[string]bool{}
 	for p := range cluster.AllPartitions().All() {
 		var file closingBuffer
-		if err = s.export(t.Context(), Part{1, p}, &file); err == nil {
+		if err = s.export(t.Context(), Part{Backup: 1, Partition: p}, &file); err == nil {
 			_, err = backupfile.Read(&file, cluster.KnownSecret, p, at, func(key, _ []byte) error { got[string(key)] = true; return nil })
 		}
 		if err != nil {
@@ -72,7 +72,7 @@ func testAPinOutlastsTheWindowAndLetsTheStoreStop(t *testing.T) {
 
 	stalled, to := io.Pipe()
 	ended := make(chan error)
-	go func() { ended <- s.export(t.Context(), Part{1, 0}, to) }()
+	go func() { ended <- s.export(t.Context(), Part{Backup: 1, Partition: 0}, to) }()
 	stalled.Read(make([]byte, 1))
 	if err := s.stop(); err != nil || <-ended == nil {
 		t.Errorf("stopping gave %v, or the stalled export succeeded", err)
@@ -152,7 +152,7 @@ func testABackupHasEachSettledIDOnce(t *testing.T) {
 	for p := range cluster.AllPartitions().All() {
 		var file closingBuffer
 		if err == nil {
-			err = s.export(t.Context(), Part{1, p}, &file)
+			err = s.export(t.Context(), Part{Backup: 1, Partition: p}, &file)
 		}
 		if err == nil {
 			_, err = backupfile.Read(&file, cluster.KnownSecret, p, at, func(key, value []byte) error { tally.Count(key, value); return nil })

@@ -109,7 +109,7 @@ func (s *Server) draftReconstruction(ctx context.Context, receipt voting.Positio
 		return checkpoint{}, failures
 	}
 	draft := s.shelf.subfolder(reconstructionDraft)
-	order := Alignment{Share: Share{receipt.Index, wanted}, To: flushed.moment(0)}
+	order := Alignment{Share: Share{At: receipt.Index, Partitions: wanted}, To: flushed.moment(0)}
 	for _, c := range slices.Backward(p.list()) {
 		if has := p.partitionsAt(c, receipt.Index); has.Len() == 0 || wanted.Without(has).Len() > 0 {
 			continue

@@ -9,60 +9,14 @@ import (
 	"net/http"
 
 	"holdout/internal/clock"
-	"holdout/internal/cluster"
 	"holdout/internal/engine"
-	"holdout/internal/net/adminrpc"
-	"holdout/internal/storage/backupfile"
 	"holdout/internal/storage/blockio"
 	"holdout/internal/storage/datadir"
 	"holdout/internal/voting"
 )
 
-// A forced recovery can go on from a site's stores when no log leads up to them. It asks what
-// each has, and gives each its part in one position, before the site's log begins the era there.
-const (
-	// Survey changes nothing.
-	Survey adminrpc.Operation[struct{}, Remains] = "remains"
-	// Align answers once the share is on the disk. It changes no data before the era begins.
-	Align adminrpc.BulkOperation[Alignment, struct{}] = "align"
-)
-
 // alignmentFile is an Alignment that waits for its era.
 const alignmentFile = "alignment.json"
-
-// Remains is what a store has, whether or not its log can carry on from there.
-type Remains struct {
-	At         backupfile.Moment
-	Partitions cluster.PartitionSet
-	Floor      voting.Index      // the lowest that it can still go back to in memory
-	Past       []Reach           `json:",omitempty"` // where its checkpoints lead, which after a crash may be beyond At
-	Layout     []byte            // encoded
-	Origin     string            // the backup that its data started from, if any
-	Lineage    []voting.Position `json:",omitempty"` // where its earlier terms ended, as far as it knows
-	TableBytes uint64            `json:",omitempty"`
-}
-
-// A Share is some partitions as of an index that the store has applied.
-type Share struct {
-	At         voting.Index
-	Partitions cluster.PartitionSet
-}
-
-// An Alignment has a share stand for the state at which an era begins. What the store has
-// applied after the share is given up, and so are any entries from there up to To.
-type Alignment struct {
-	Share
-	Era uint64
-	To  backupfile.Moment
-	// Excesses are of the share's accounts, over the holds of all the shares.
-	Excesses []Excess
-}
-
-// An Excess is how much more an account has held than some open holds add up to.
-type Excess struct {
-	Account []byte // its key
-	Amount  int64
-}
 
 func (s *Server) handleRecovery(mux *http.ServeMux) {
 	Survey.Handle(mux, func(context.Context, struct{}) (Remains, error) { return s.remains() })
@@ -105,7 +59,7 @@ func (s *Server) remains() (Remains, error) {
 	for i := range past {
 		past[i].Through.Format = layout.Format
 	}
-	return Remains{v.moment(layout.Format), partitions, max(floor.Index, v.holdings.highestSince(partitions)), past, layout.EncodeLayout(), layout.RestoredFrom, v.lineage(), v.replica.tableBytes.Load()}, nil
+	return Remains{At: v.moment(layout.Format), Partitions: partitions, Floor: max(floor.Index, v.holdings.highestSince(partitions)), Past: past, Layout: layout.EncodeLayout(), Origin: layout.RestoredFrom, Lineage: v.lineage(), TableBytes: v.replica.tableBytes.Load()}, nil
 }
 
 // align leaves the window's later entries in memory, so they go when the server closes for the era.

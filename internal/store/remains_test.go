@@ -61,7 +61,7 @@ func testStoresWhoseLogDiesKeepAPositionInCommon(t *testing.T) {
 	if remains, err := ahead.remains(); err != nil || remains.Floor != common || remains.At.Index != r.last() {
 		t.Fatalf("it has %d to %d, %v; want %d to %d", remains.Floor, remains.At.Index, err, common, r.last())
 	}
-	if err := ahead.align(t.Context(), Alignment{Share{common, ahead.owned()}, 101, backupfile.Moment{Term: r.term, Index: common}, nil}); err != nil {
+	if err := ahead.align(t.Context(), Alignment{Share: Share{At: common, Partitions: ahead.owned()}, Era: 101, To: backupfile.Moment{Term: r.term, Index: common}, Excesses: nil}); err != nil {
 		t.Fatal(err)
 	}
 	ahead.expectStateAt(r.last())
@@ -92,7 +92,7 @@ func testAStoreIsAlignedOnlyInTheEraThatItWasOrderedFor(t *testing.T) {
 	r.add()
 	end := r.all()[r.last()]
 	to := backupfile.Moment{Term: end.Position.Term, Index: end.Position.Index, Times: engine.Times{Time: end.Time, Uptime: end.Uptime}, Writes: end.Writes}
-	if err := s.align(t.Context(), Alignment{Share{had, s.owned()}, 101, to, nil}); err != nil {
+	if err := s.align(t.Context(), Alignment{Share: Share{At: had, Partitions: s.owned()}, Era: 101, To: to, Excesses: nil}); err != nil {
 		t.Fatal(err)
 	}
 	s = s.restartOn(s.crash())
@@ -121,12 +121,12 @@ func testAnAccountIsMadeToAgreeWithItsHoldsJustOnce(t *testing.T) {
 	at := r.add(engine.Effect{Key: alice, Value: engine.Rebalanced(alice, nil, -30)})
 	s := r.startSite("one")[0]
 	r.log("one").silent.Store(true)
-	share := Share{at, s.owned()}
+	share := Share{At: at, Partitions: s.owned()}
 	excesses, err := s.audit(t.Context(), share)
 	if err != nil || len(excesses) != 1 || excesses[0].Amount != 30 {
 		t.Fatalf("it finds %v, %v", excesses, err)
 	}
-	if err := s.align(t.Context(), Alignment{share, 101, backupfile.Moment{Term: r.term, Index: at}, excesses}); err != nil {
+	if err := s.align(t.Context(), Alignment{Share: share, Era: 101, To: backupfile.Moment{Term: r.term, Index: at}, Excesses: excesses}); err != nil {
 		t.Fatal(err)
 	}
 	left := s.crash()

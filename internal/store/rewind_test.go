@@ -12,6 +12,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"holdout/internal/api/storeapi"
 	"holdout/internal/cluster"
 	"holdout/internal/engine"
 	"holdout/internal/format"
@@ -31,9 +32,9 @@ func (r *rig) plan(stores []*running) (backupfile.Moment, map[cluster.Process]Sh
 		if err != nil {
 			r.Fatal(err)
 		}
-		all[s.self] = append([]Reach{{remains.Floor, remains.At, remains.Partitions}}, remains.Past...)
+		all[s.self] = append([]Reach{{From: remains.Floor, Through: remains.At, Partitions: remains.Partitions}}, remains.Past...)
 	}
-	return Common(all)
+	return storeapi.Common(all)
 }
 
 // recoverFrom gives the orders, cuts the power, and starts the stores in the new era.
@@ -46,7 +47,7 @@ func (r *rig) recoverFrom(stores []*running) voting.Index {
 	var disks []*vfs.MemFS
 	for _, s := range stores {
 		if share, ok := shares[s.self]; ok {
-			if err := s.align(r.Context(), Alignment{share, 101, end, nil}); err != nil {
+			if err := s.align(r.Context(), Alignment{Share: share, Era: 101, To: end, Excesses: nil}); err != nil {
 				r.Fatal(err)
 			}
 		}
@@ -252,7 +253,7 @@ func testAPartitionThatIsHandedOnDuringARecoveryIsNotLost(t *testing.T) {
 	end, shares := l.plan(stores)
 	stores[1].crash()
 	l.place(s.self, s.owned().Without(leaving), s)
-	if err := s.align(t.Context(), Alignment{shares[s.self], 101, end, nil}); err != nil {
+	if err := s.align(t.Context(), Alignment{Share: shares[s.self], Era: 101, To: end, Excesses: nil}); err != nil {
 		t.Fatal(err)
 	}
 	r := s.replica.Load()
@@ -374,7 +375,7 @@ func testADamagedPastIsNeverUsed(t *testing.T) {
 		stores[0], stores[1] = stores[0].restartOn(disk), stores[1].restartOn(behind.CrashClone(vfs.CrashCloneCfg{}))
 		stores[0].expectStateAt(l.last())
 		end, shares := l.plan(stores)
-		for tries := 0; shares != nil && stores[0].align(t.Context(), Alignment{shares[stores[0].self], 101, end, nil}) != nil; tries++ {
+		for tries := 0; shares != nil && stores[0].align(t.Context(), Alignment{Share: shares[stores[0].self], Era: 101, To: end, Excesses: nil}) != nil; tries++ {
 			if end, shares = l.plan(stores); tries > maxCheckpoints {
 				t.Fatalf("with %s damaged it plans again and again what it cannot do", victim)
 			}
@@ -412,10 +413,10 @@ func testAStoreGoesBackOnlyInTheEraThatItWasOrderedFor(t *testing.T) {
 	end, shares := l.plan([]*running{s, stores[1].restartOn(behind)})
 	other := end
 	other.Writes++
-	if s.align(t.Context(), Alignment{shares[s.self], 101, other, nil}) == nil {
+	if s.align(t.Context(), Alignment{Share: shares[s.self], Era: 101, To: other, Excesses: nil}) == nil {
 		t.Fatal("it goes back to a position of another history")
 	}
-	if err := s.align(t.Context(), Alignment{shares[s.self], 101, end, nil}); err != nil {
+	if err := s.align(t.Context(), Alignment{Share: shares[s.self], Era: 101, To: end, Excesses: nil}); err != nil {
 		t.Fatal(err)
 	}
 	s = s.restartOn(s.crash())

@@ -5,10 +5,8 @@ import (
 	"sync/atomic"
 	"time"
 
-	"holdout/internal/cluster"
+	"holdout/internal/api/storeapi"
 	"holdout/internal/net/transport"
-	"holdout/internal/store/ids"
-	"holdout/internal/voting"
 	"holdout/internal/wire"
 )
 
@@ -17,33 +15,6 @@ const (
 	// The logs of other sites get one report in so many.
 	remoteReportRounds = 3
 )
-
-// Status describes a store to an operator.
-type Status struct {
-	Store      cluster.Process `json:"store"`
-	Serving    bool            `json:"serving"`
-	Problem    string          `json:"problem,omitempty"` // why it is not serving
-	Applied    voting.Position `json:"applied"`
-	Flushed    voting.Index    `json:"flushed"`
-	Writes     uint64          `json:"writes"`     // client writes up to Applied
-	Partitions int             `json:"partitions"` // that the layout gives it
-	Missing    int             `json:"missing"`    // of those, the ones not yet on its disk
-	Leaving    int             `json:"leaving"`    // taken away, and not yet cleared
-	IDs        ids.Stats       `json:"ids"`        // the settled ones
-
-	Rebuilding bool              `json:"rebuilding"` // it copies everything, and serves nothing meanwhile
-	Arrival    wire.Arrival      `json:"arrival"`
-	Sources    []cluster.Process `json:"sources,omitempty"` // that are sending now
-	HeldUp     string            `json:"held_up,omitempty"` // why nothing is arriving
-
-	// Since the process started.
-	Effects     uint64 `json:"effects"`
-	Fetches     uint64 `json:"fetches"`
-	KeysRead    uint64 `json:"keys_read"`
-	Refusals    uint64 `json:"refusals"`
-	Copies      uint64 `json:"copies"` // rebuilds begun
-	CopiedBytes uint64 `json:"copied_bytes"`
-}
 
 type counts struct{ effects, fetches, keysRead, refusals atomic.Uint64 }
 
@@ -64,7 +35,7 @@ func (s *Server) Status() Status {
 		h := r.holdings()
 		status.Missing = assigned.Without(h.heldIn(r.durable.Load())).Len()
 		status.Leaving, status.Rebuilding = h.fed().Union(h.stale).Without(assigned).Len(), h.rebuilding
-		status.IDs = r.settled.Stats()
+		status.IDs = storeapi.IDStats(r.settled.Stats())
 	}
 	if a := s.progress.arrival.Load(); a != nil {
 		status.Sources = a.sources

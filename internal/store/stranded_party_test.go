@@ -46,7 +46,7 @@ func TestAStrandedCopyIsExportedOnlyAsEvidence(t *testing.T) {
 		got := map[string]bool{}
 		for p := range pin.Partitions.All() {
 			var file closingBuffer
-			if err = errors.Join(err, s.export(t.Context(), Part{1, p}, &file)); err == nil {
+			if err = errors.Join(err, s.export(t.Context(), Part{Backup: 1, Partition: p}, &file)); err == nil {
 				_, err = backupfile.Read(&file, cluster.KnownSecret, p, at, func(key, _ []byte) error { got[string(key)] = true; return nil })
 			}
 			if err != nil {

@@ -198,7 +198,7 @@ func (s *stream) receiveOffer() (offer, error) {
 	o := offer{at: readMark(r), partitions: cluster.ReadPartitionSet(r), durable: cluster.ReadPartitionSet(r)}
 	o.bytesEach, o.archive, o.busy = r.Uint(), r.Uint(), r.Bool()
 	for r.Len() > 0 {
-		o.reaches = append(o.reaches, Reach{voting.Index(r.Uint()), backupfile.Moment{Index: voting.Index(r.Uint())}, cluster.ReadPartitionSet(r)})
+		o.reaches = append(o.reaches, Reach{From: voting.Index(r.Uint()), Through: backupfile.Moment{Index: voting.Index(r.Uint())}, Partitions: cluster.ReadPartitionSet(r)})
 	}
 	return o, r.Finish()
 }

@@ -6,9 +6,9 @@ import (
 	"time"
 
 	"holdout/internal/cluster"
+	"holdout/internal/cluster/planner"
 	"holdout/internal/format"
 	"holdout/internal/lognode"
-	"holdout/internal/lognode/planner"
 	"holdout/internal/voting"
 )
 

@@ -9,8 +9,8 @@ import (
 	"time"
 
 	"holdout/internal/cluster"
+	"holdout/internal/cluster/planner"
 	"holdout/internal/lognode"
-	"holdout/internal/lognode/planner"
 	"holdout/internal/net/adminrpc"
 	"holdout/internal/voting"
 	"holdout/internal/witness"

@@ -6,11 +6,11 @@ import (
 	"time"
 
 	"holdout/internal/cluster"
+	"holdout/internal/cluster/planner"
 	"holdout/internal/lab/demo"
 	"holdout/internal/lab/oracle"
 	"holdout/internal/lab/topology"
 	"holdout/internal/lognode"
-	"holdout/internal/lognode/planner"
 	"holdout/internal/operator/admin"
 )
 

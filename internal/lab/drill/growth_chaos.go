@@ -5,8 +5,8 @@ import (
 	"time"
 
 	"holdout/internal/cluster"
+	"holdout/internal/cluster/planner"
 	"holdout/internal/lab/disks"
-	"holdout/internal/lognode/planner"
 )
 
 // reshapeUnderFire changes course before the last change is done, and each time

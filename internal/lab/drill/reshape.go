@@ -7,10 +7,10 @@ import (
 	"time"
 
 	"holdout/internal/cluster"
+	"holdout/internal/cluster/planner"
 	"holdout/internal/lab/demo"
 	"holdout/internal/lab/oracle"
 	"holdout/internal/lognode"
-	"holdout/internal/lognode/planner"
 	"holdout/internal/operator/admin"
 	"holdout/internal/operator/reshape"
 )

@@ -105,6 +105,18 @@ func TestImportsRunDownward(t *testing.T) {
 	}
 }
 
+// The operator's commands reach a server only over the network, with the types in package api.
+func TestTheOperatorsCommandsImportNoServer(t *testing.T) {
+	server := regexp.MustCompile(`^` + internal + `(gateway|lognode|store|witness)(/|$)`)
+	for _, s := range readSources(t) {
+		for _, imported := range s.imports() {
+			if strings.HasPrefix(s.pkg, "operator/") && server.MatchString(imported) {
+				t.Errorf("%s imports %s; move what it needs to internal/api", s.path, imported)
+			}
+		}
+	}
+}
+
 func TestPurePackagesDoNoIOAndReadNoClock(t *testing.T) {
 	worldly := regexp.MustCompile(`^(os|net|syscall|log/slog|crypto/rand|golang.org/x/sys|github.com/cockroachdb/pebble)\b`)
 	clocks := []string{"Now", "Since", "Until", "Sleep", "After", "AfterFunc", "Tick", "NewTimer", "NewTicker"}

@@ -84,7 +84,7 @@ func (s *store) recoverable(base voting.Index) cluster.PartitionSet {
 	switch {
 	case !s.heard:
 		return s.layout.Partitions
-	case Reaches(s.report.Flushed, base):
+	case wire.Reaches(s.report.Flushed, base):
 		return s.report.Durable
 	}
 	return cluster.PartitionSet{}
@@ -158,7 +158,7 @@ func (t *Table) Furthest() wire.Report {
 // It makes a hole, which can cost the site its lead, only after a longer silence.
 func (t *Table) Own(now voting.Time, base voting.Index) voting.Copy {
 	slowest, whole := slowestOf(t.own(), func(s *store) bool {
-		return s.alive(now) && s.report.Serving && Reaches(s.report.Applied.Index, base)
+		return s.alive(now) && s.report.Serving && wire.Reaches(s.report.Applied.Index, base)
 	})
 	cold := slices.ContainsFunc(t.own(), func(s *store) bool { return s.alive(now) && s.report.Cold })
 	var certain, possible cluster.PartitionSet
@@ -214,10 +214,6 @@ func (t *Table) Living(now voting.Time) map[cluster.Process]wire.Report {
 	}
 	return reports
 }
-
-// Reaches reports whether a store that has applied up to an index can go on
-// from a log with this base. Index 1 stands for no data, just like index 0.
-func Reaches(applied, base voting.Index) bool { return max(applied, 1) >= base }
 
 // owner is the first own store that should hold p.
 func (t *Table) owner(p cluster.Partition) *store {

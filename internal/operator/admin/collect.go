@@ -7,14 +7,14 @@ import (
 	"sync"
 	"time"
 
+	"holdout/internal/api/gatewayapi"
+	"holdout/internal/api/logapi"
+	"holdout/internal/api/storeapi"
+	"holdout/internal/api/witnessapi"
 	"holdout/internal/auth/certs"
 	"holdout/internal/cluster"
-	"holdout/internal/gateway"
-	"holdout/internal/lognode"
 	"holdout/internal/net/adminrpc"
-	"holdout/internal/store"
 	"holdout/internal/voting"
-	"holdout/internal/witness"
 )
 
 // askTimeout is how long a process has to answer before it counts as down.
@@ -31,9 +31,9 @@ func Ask(ctx context.Context, client *adminrpc.Client, p cluster.Process, answer
 // answers is what the processes said in one collection.
 type answers struct {
 	up       map[cluster.Process]bool
-	logs     map[string]*lognode.Status // by site
-	stores   map[cluster.Process]*store.Status
-	gateways map[cluster.Process]*gateway.Status
+	logs     map[string]*logapi.Status // by site
+	stores   map[cluster.Process]*storeapi.Status
+	gateways map[cluster.Process]*gatewayapi.Status
 	running  map[cluster.Process]Running
 	keys     map[cluster.Process]*certs.Status   // of those that have any
 	denials  map[cluster.Process]error           // by those that run, but would not answer this asker
@@ -49,9 +49,9 @@ func newAnswers() answers {
 		running:  map[cluster.Process]Running{},
 		keys:     map[cluster.Process]*certs.Status{},
 		denials:  map[cluster.Process]error{},
-		logs:     map[string]*lognode.Status{},
-		stores:   map[cluster.Process]*store.Status{},
-		gateways: map[cluster.Process]*gateway.Status{},
+		logs:     map[string]*logapi.Status{},
+		stores:   map[cluster.Process]*storeapi.Status{},
+		gateways: map[cluster.Process]*gatewayapi.Status{},
 	}
 }
 
@@ -93,25 +93,25 @@ func askStatus(ctx context.Context, client *adminrpc.Client, p cluster.Process) 
 func BlankStatus(role cluster.Role) any {
 	switch role {
 	case cluster.RoleLog:
-		return new(lognode.Status)
+		return new(logapi.Status)
 	case cluster.RoleGateway:
-		return new(gateway.Status)
+		return new(gatewayapi.Status)
 	case cluster.RoleStore:
-		return new(store.Status)
+		return new(storeapi.Status)
 	}
-	return new(witness.Status)
+	return new(witnessapi.Status)
 }
 
 func (a answers) add(p cluster.Process, answer any) {
 	a.up[p] = true
 	switch answer := answer.(type) {
-	case *lognode.Status:
+	case *logapi.Status:
 		a.logs[p.Place()], a.ailments[p] = answer, answer.Damage
-	case *store.Status:
+	case *storeapi.Status:
 		a.stores[p], a.ailments[p] = answer, answer.Problem
-	case *gateway.Status:
+	case *gatewayapi.Status:
 		a.gateways[p] = answer
-	case *witness.Status:
+	case *witnessapi.Status:
 		a.markers[p] = answer.Voting.Marker
 	}
 }

@@ -5,13 +5,13 @@ import (
 	"testing"
 	"time"
 
+	"holdout/internal/api/gatewayapi"
+	"holdout/internal/api/logapi"
+	"holdout/internal/api/scrubapi"
+	"holdout/internal/api/storeapi"
 	"holdout/internal/auth/certs"
 	"holdout/internal/cluster"
-	"holdout/internal/gateway"
-	"holdout/internal/lognode"
-	"holdout/internal/lognode/planner"
-	"holdout/internal/lognode/scrub"
-	"holdout/internal/store"
+	"holdout/internal/cluster/planner"
 	"holdout/internal/voting"
 	"holdout/internal/voting/policy"
 	"holdout/internal/wire"
@@ -21,22 +21,22 @@ import (
 func healthy(c *cluster.Cluster) answers {
 	a := newAnswers()
 	hosts := voting.Hosts(c.HostOf("a"), c.HostOf("b"), c.HostOf("c"))
-	outlook := lognode.Outlook{
+	outlook := logapi.Outlook{
 		Voting: policy.Sound(hosts, voting.Hosts(c.HostOf("x"))),
 		Copies: map[voting.Host]cluster.PartitionSet{},
 	}
-	whole := lognode.SiteStatus{InTouch: true, Whole: true}
+	whole := logapi.SiteStatus{InTouch: true, Whole: true}
 	for _, site := range everybody {
 		outlook.Copies[c.HostOf(site)] = cluster.AllPartitions()
-		a.add(cluster.LogAt(site), &lognode.Status{
+		a.add(cluster.LogAt(site), &logapi.Status{
 			Site: site, Voters: everybody, Panel: []string{"x"}, Writable: site == "a", Downfall: everybody, Outlook: outlook,
 			Voting:     voting.Status{Term: 2, Leading: site == "a"},
-			Sites:      map[string]lognode.SiteStatus{"a": whole, "b": whole, "c": whole},
+			Sites:      map[string]logapi.SiteStatus{"a": whole, "b": whole, "c": whole},
 			RoundTrips: map[string]float64{"a": 1, "b": 1, "c": 1, "x": 1},
 		})
-		a.add(cluster.StoreAt(site, 0), &store.Status{Serving: true})
+		a.add(cluster.StoreAt(site, 0), &storeapi.Status{Serving: true})
 	}
-	a.add("x/gateway", &gateway.Status{Writable: true, Leader: "a"})
+	a.add("x/gateway", &gatewayapi.Status{Writable: true, Leader: "a"})
 	a.add("x/witness", nil)
 	return a
 }
@@ -61,7 +61,7 @@ func TestWhatTheOperatorIsTold(t *testing.T) {
 		"a start without formatting": {
 			func(a answers) {
 				for _, site := range everybody {
-					a.add(cluster.LogAt(site), &lognode.Status{Site: site})
+					a.add(cluster.LogAt(site), &logapi.Status{Site: site})
 				}
 			},
 			NotWritable, []string{"it was not formatted", "If it has run before, format nothing"},
@@ -69,7 +69,7 @@ func TestWhatTheOperatorIsTold(t *testing.T) {
 		"empty logs beside stores with data": {
 			func(a answers) {
 				for _, site := range everybody {
-					a.add(cluster.LogAt(site), &lognode.Status{Site: site})
+					a.add(cluster.LogAt(site), &logapi.Status{Site: site})
 				}
 				a.stores["b/store-0"].Applied.Index = 90
 			},
@@ -84,26 +84,26 @@ func TestWhatTheOperatorIsTold(t *testing.T) {
 		},
 		"a client that wants too much": {
 			func(a answers) {
-				a.gateways["x/gateway"].CostlyClient = &gateway.CostlyClient{
-					Client: gateway.Client{User: "batch", Name: "loader\n"}, Address: "10.0.0.7:4242", BytesPerSecond: 8 << 20,
+				a.gateways["x/gateway"].CostlyClient = &gatewayapi.CostlyClient{
+					Client: gatewayapi.Client{User: "batch", Name: "loader\n"}, Address: "10.0.0.7:4242", BytesPerSecond: 8 << 20,
 				}
 			},
 			Healthy, []string{"HoldoutClientHeldBack", `"loader\n"`, "10.0.0.7:4242"},
 		},
 		"a rebuild": {
-			func(a answers) { a.add("b/store-0", &store.Status{Rebuilding: true, Arrival: arrival}) },
+			func(a answers) { a.add("b/store-0", &storeapi.Status{Rebuilding: true, Arrival: arrival}) },
 			Degraded, []string{"HoldoutStoreNotServing", "25% of 4.0 GiB, at 32.0 MiB/s, 1m37s left"},
 		},
 		"a rebuild without a source": {
 			func(a answers) {
-				a.add("b/store-0", &store.Status{Rebuilding: true, Arrival: arrival, HeldUp: "no peer has them"})
+				a.add("b/store-0", &storeapi.Status{Rebuilding: true, Arrival: arrival, HeldUp: "no peer has them"})
 			},
 			Degraded, []string{"HoldoutCopyStalled", "100 partitions to come, but no peer has them"},
 		},
 		"a store that answers, but that no log hears": {
 			func(a answers) {
 				for _, log := range a.logs {
-					log.Sites["b"] = lognode.SiteStatus{InTouch: true, Problem: "a hole in its copy"}
+					log.Sites["b"] = logapi.SiteStatus{InTouch: true, Problem: "a hole in its copy"}
 				}
 			},
 			Degraded, []string{"b votes, but: a hole in its copy"},
@@ -125,7 +125,7 @@ func TestWhatTheOperatorIsTold(t *testing.T) {
 		"a store of another history": {
 			func(a answers) {
 				a.logs["a"].Moves = []planner.Move{{Store: "c/store-0", Coming: 100}}
-				a.logs["c"].Sites["c"] = lognode.SiteStatus{Stores: map[cluster.Process]lognode.StoreStatus{"c/store-0": {Foreign: "its data is of another history; start it empty"}}}
+				a.logs["c"].Sites["c"] = logapi.SiteStatus{Stores: map[cluster.Process]logapi.StoreStatus{"c/store-0": {Foreign: "its data is of another history; start it empty"}}}
 			},
 			Degraded, []string{"ailing", "c/store-0 does not serve: its data is of another history; start it empty"},
 		},
@@ -164,13 +164,13 @@ func TestWhatTheOperatorIsTold(t *testing.T) {
 		},
 		"a dispute": {
 			func(a answers) {
-				a.logs["a"].Scrub.Findings = []scrub.Finding{{Partition: 7, State: scrub.Disputed}, {Partition: 9, State: scrub.Disputed}}
+				a.logs["a"].Scrub.Findings = []scrubapi.Finding{{Partition: 7, State: scrubapi.Disputed}, {Partition: 9, State: scrubapi.Disputed}}
 			},
 			Degraded, []string{"HoldoutCopiesDisagree", "The first of 2: partition 7"},
 		},
 		"a repair": {
 			func(a answers) {
-				a.logs["a"].Scrub.Findings = []scrub.Finding{{State: scrub.Repaired}, {Partition: 9, State: scrub.Repaired, Since: time.Now()}}
+				a.logs["a"].Scrub.Findings = []scrubapi.Finding{{State: scrubapi.Repaired}, {Partition: 9, State: scrubapi.Repaired, Since: time.Now()}}
 			},
 			Healthy, []string{"HoldoutCopyWasWrong", "The first of 1: partition 9"},
 		},
@@ -200,7 +200,7 @@ func TestWhatIsLeavingIsMissedUntilItHasLeft(t *testing.T) {
 	} {
 		c := cluster.Loopback(everybody, []string{"x", "y"}, 1, 1000)
 		a := healthy(c)
-		a.add("y/gateway", &gateway.Status{Writable: true, Leader: "a"})
+		a.add("y/gateway", &gatewayapi.Status{Writable: true, Leader: "a"})
 		a.add("y/witness", nil)
 		for _, log := range a.logs {
 			log.Panel, log.RoundTrips["y"] = []string{"x", "y"}, 1

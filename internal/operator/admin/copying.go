@@ -4,8 +4,8 @@ import (
 	"fmt"
 	"time"
 
+	"holdout/internal/api/logapi"
 	"holdout/internal/cluster"
-	"holdout/internal/lognode"
 	"holdout/internal/wire"
 )
 
@@ -19,7 +19,7 @@ type Copying struct {
 
 // copying is nil for a store that lacks nothing. The leader also knows of
 // partitions that the store has not been given yet; the store needs no leader.
-func (a answers) copying(name cluster.Process, view *lognode.Status) *Copying {
+func (a answers) copying(name cluster.Process, view *logapi.Status) *Copying {
 	var c Copying
 	own := a.stores[name]
 	if own != nil {

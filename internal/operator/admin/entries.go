@@ -4,9 +4,9 @@ import (
 	"fmt"
 	"slices"
 
+	"holdout/internal/api/gatewayapi"
+	"holdout/internal/api/logapi"
 	"holdout/internal/cluster"
-	"holdout/internal/gateway"
-	"holdout/internal/lognode"
 	"holdout/internal/voting"
 )
 
@@ -35,26 +35,26 @@ type GatewayStatus struct {
 	Writable bool            `json:"writable"`
 	Problem  string          `json:"problem,omitempty"`
 	Traffic
-	CostlyClient *gateway.CostlyClient `json:"costly_client,omitempty"`
+	CostlyClient *gatewayapi.CostlyClient `json:"costly_client,omitempty"`
 }
 
 // Traffic is what clients are doing.
 type Traffic struct {
-	Connections int          `json:"connections"`
-	Waiting     int          `json:"waiting"` // commands without an answer yet
-	Writes      gateway.Flow `json:"writes"`
-	Reads       gateway.Flow `json:"reads"`
+	Connections int             `json:"connections"`
+	Waiting     int             `json:"waiting"` // commands without an answer yet
+	Writes      gatewayapi.Flow `json:"writes"`
+	Reads       gatewayapi.Flow `json:"reads"`
 }
 
 // Plus adds the rates, and takes the worse latencies.
 func (t Traffic) Plus(other Traffic) Traffic {
-	both := func(a, b gateway.Flow) gateway.Flow {
-		return gateway.Flow{PerSecond: a.PerSecond + b.PerSecond, P50: max(a.P50, b.P50), P99: max(a.P99, b.P99)}
+	both := func(a, b gatewayapi.Flow) gatewayapi.Flow {
+		return gatewayapi.Flow{PerSecond: a.PerSecond + b.PerSecond, P50: max(a.P50, b.P50), P99: max(a.P99, b.P99)}
 	}
 	return Traffic{t.Connections + other.Connections, t.Waiting + other.Waiting, both(t.Writes, other.Writes), both(t.Reads, other.Reads)}
 }
 
-func (a answers) entry(e cluster.Entry, rank int, view *lognode.Status) EntryStatus {
+func (a answers) entry(e cluster.Entry, rank int, view *logapi.Status) EntryStatus {
 	entry := EntryStatus{
 		Rank: rank, Address: e.Gateways[0].Client, Retiring: e.Retiring, Problem: "no gateway of it answers",
 		WitnessUp: a.up[cluster.WitnessAt(e.Name)], Seated: slices.Contains(view.Panel, e.Name), WhyUnseated: view.Voting.Unseated[e.Host],
@@ -69,7 +69,7 @@ func (a answers) entry(e cluster.Entry, rank int, view *lognode.Status) EntrySta
 	return entry
 }
 
-func (a answers) gateway(name cluster.Process, laid cluster.Gateway, view *lognode.Status) GatewayStatus {
+func (a answers) gateway(name cluster.Process, laid cluster.Gateway, view *logapi.Status) GatewayStatus {
 	own, answered := a.gateways[name]
 	g := GatewayStatus{Name: name, Address: laid.Client, Up: answered, Leaving: laid.Leaving}
 	if !answered {
@@ -93,7 +93,7 @@ func (a answers) gateway(name cluster.Process, laid cluster.Gateway, view *logno
 }
 
 // awaitsRecovery reports a gateway that was fenced for an era which no log in reach has entered.
-func (a answers) awaitsRecovery(g *gateway.Status) bool {
+func (a answers) awaitsRecovery(g *gatewayapi.Status) bool {
 	for _, log := range a.logs {
 		if log.Layout >= uint64(voting.Era{Number: g.Era}.FirstTerm()) {
 			return false

@@ -7,10 +7,10 @@ import (
 	"sync"
 	"time"
 
-	"holdout/internal/gateway"
-	"holdout/internal/lognode"
-	"holdout/internal/store"
-	"holdout/internal/witness"
+	"holdout/internal/api/gatewayapi"
+	"holdout/internal/api/logapi"
+	"holdout/internal/api/storeapi"
+	"holdout/internal/api/witnessapi"
 )
 
 const (
@@ -89,13 +89,13 @@ func (e *examiner) reach(v *verdict) {
 // Ready reports whether a process with this status is doing its job.
 func Ready(status any) bool {
 	switch s := status.(type) {
-	case gateway.Status:
+	case gatewayapi.Status:
 		return s.Writable
-	case store.Status:
+	case storeapi.Status:
 		return s.Serving
-	case witness.Status:
+	case witnessapi.Status:
 		return !s.Voting.Suspect
-	case lognode.Status:
+	case logapi.Status:
 		return s.Leader != "" && !s.Voting.Suspect && slices.Contains(s.Voters, s.Site)
 	}
 	return false

@@ -5,7 +5,7 @@ import (
 	"testing"
 	"time"
 
-	"holdout/internal/store"
+	"holdout/internal/api/storeapi"
 )
 
 func TestAStuckProcessIsNotAliveAndIsAskedOnce(t *testing.T) {
@@ -14,7 +14,7 @@ func TestAStuckProcessIsNotAliveAndIsAskedOnce(t *testing.T) {
 	e := &examiner{status: func() any {
 		asked.Add(1)
 		<-unstuck
-		return store.Status{Serving: true}
+		return storeapi.Status{Serving: true}
 	}}
 	for range 5 {
 		if alive, ready := e.examine(time.Millisecond); alive || ready {

@@ -7,8 +7,8 @@ import (
 	"net/http"
 	"slices"
 
+	"holdout/internal/api/logapi"
 	"holdout/internal/cluster"
-	"holdout/internal/lognode"
 	"holdout/internal/net/adminrpc"
 	"holdout/internal/voting"
 )
@@ -16,15 +16,15 @@ import (
 const historyPath = "/history"
 
 // HandleHistory has a log's admin address give all its milestones.
-func HandleHistory(mux *http.ServeMux, history func() []lognode.Milestone) {
+func HandleHistory(mux *http.ServeMux, history func() []logapi.Milestone) {
 	mux.HandleFunc("GET "+historyPath, func(w http.ResponseWriter, _ *http.Request) { adminrpc.WriteJSON(w, history()) })
 }
 
 // History lists all the milestones that the logs in reach have kept, oldest first.
-func History(ctx context.Context, client *adminrpc.Client) []lognode.Milestone {
+func History(ctx context.Context, client *adminrpc.Client) []logapi.Milestone {
 	ctx, cancel := context.WithTimeout(ctx, askTimeout)
 	defer cancel()
-	histories := adminrpc.FromAll(client.Cluster.Logs(), func(log cluster.Process) (history []lognode.Milestone, err error) {
+	histories := adminrpc.FromAll(client.Cluster.Logs(), func(log cluster.Process) (history []logapi.Milestone, err error) {
 		err = client.Get(ctx, log, historyPath, &history)
 		return history, err
 	})
@@ -32,8 +32,8 @@ func History(ctx context.Context, client *adminrpc.Client) []lognode.Milestone {
 }
 
 // history is no longer than the longest that one log gave: what lies before that may have gaps.
-func (a answers) history() []lognode.Milestone {
-	var histories [][]lognode.Milestone
+func (a answers) history() []logapi.Milestone {
+	var histories [][]logapi.Milestone
 	longest := 0
 	for _, log := range a.logs {
 		histories, longest = append(histories, log.History), max(longest, len(log.History))
@@ -43,16 +43,16 @@ func (a answers) history() []lognode.Milestone {
 }
 
 // merge keeps the earliest record of each milestone: a site that caught up later saw it late.
-func merge(histories [][]lognode.Milestone) []lognode.Milestone {
-	all := append([]lognode.Milestone{}, slices.Concat(histories...)...)
-	slices.SortFunc(all, func(a, b lognode.Milestone) int {
+func merge(histories [][]logapi.Milestone) []logapi.Milestone {
+	all := append([]logapi.Milestone{}, slices.Concat(histories...)...)
+	slices.SortFunc(all, func(a, b logapi.Milestone) int {
 		return cmp.Or(cmp.Compare(a.At.Term, b.At.Term), cmp.Compare(a.At.Index, b.At.Index), a.Time.Compare(b.Time))
 	})
-	return slices.CompactFunc(all, func(a, b lognode.Milestone) bool { return a.At == b.At })
+	return slices.CompactFunc(all, func(a, b logapi.Milestone) bool { return a.At == b.At })
 }
 
 // shown gives milestones the terms that Status has, which keeps their order.
-func shown(milestones []lognode.Milestone) []lognode.Milestone {
+func shown(milestones []logapi.Milestone) []logapi.Milestone {
 	for i, m := range milestones {
 		milestones[i].At.Term = voting.Term(m.At.Term.Shown())
 	}
@@ -61,9 +61,9 @@ func shown(milestones []lognode.Milestone) []lognode.Milestone {
 
 // CollectWithHistory is Collect, with the whole history.
 func CollectWithHistory(ctx context.Context, client *adminrpc.Client) Status {
-	whole := make(chan []lognode.Milestone, 1)
+	whole := make(chan []logapi.Milestone, 1)
 	go func() { whole <- History(ctx, client) }()
 	status := Collect(ctx, client)
-	status.History = merge([][]lognode.Milestone{status.History, <-whole})
+	status.History = merge([][]logapi.Milestone{status.History, <-whole})
 	return status
 }

@@ -5,8 +5,8 @@ import (
 	"fmt"
 	"time"
 
+	"holdout/internal/api/logapi"
 	"holdout/internal/cluster"
-	"holdout/internal/lognode"
 	"holdout/internal/net/adminrpc"
 )
 
@@ -37,7 +37,7 @@ func Leader(ctx context.Context, client *adminrpc.Client) (cluster.Process, erro
 }
 
 // AskLeader finds the leader, and gives the status that it has a moment later.
-func AskLeader(ctx context.Context, client *adminrpc.Client) (leader cluster.Process, status lognode.Status, err error) {
+func AskLeader(ctx context.Context, client *adminrpc.Client) (leader cluster.Process, status logapi.Status, err error) {
 	if leader, err = Leader(ctx, client); err == nil {
 		err = Ask(ctx, client, leader, &status)
 	}
@@ -52,7 +52,7 @@ func firstToClaimLead(ctx context.Context, client *adminrpc.Client) cluster.Proc
 	claims := make(chan cluster.Process, len(logs))
 	for _, log := range logs {
 		go func() {
-			var status lognode.Status
+			var status logapi.Status
 			if Ask(ctx, client, log, &status) == nil && status.Voting.Leading && status.Voting.Refusal == "" {
 				claims <- log
 			} else {

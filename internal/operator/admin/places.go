@@ -6,9 +6,9 @@ import (
 	"slices"
 	"strings"
 
+	"holdout/internal/api/logapi"
 	"holdout/internal/cluster"
-	"holdout/internal/lognode"
-	"holdout/internal/lognode/planner"
+	"holdout/internal/cluster/planner"
 )
 
 // SiteState is a site's part in the cluster.
@@ -33,7 +33,7 @@ type SiteStatus struct {
 	Stores    int           `json:"stores"`
 	StoresUp  int           `json:"stores_up"`
 	StoreList []StoreStatus `json:"store_list"`
-	LogRoom   lognode.Room  `json:"log_room"`
+	LogRoom   logapi.Room   `json:"log_room"`
 	Problem   string        `json:"problem,omitempty"`
 }
 
@@ -70,7 +70,7 @@ func (s StoreStatus) outOfService() bool {
 	return s.State == StoreDown || s.State == StoreRebuilding || s.State == StoreAiling
 }
 
-func (a answers) site(c *cluster.Cluster, laid cluster.Site, rank int, view *lognode.Status) SiteStatus {
+func (a answers) site(c *cluster.Cluster, laid cluster.Site, rank int, view *logapi.Status) SiteStatus {
 	name := laid.Name
 	seen := view.Sites[name]
 	own, answered := a.logs[name]
@@ -106,7 +106,7 @@ func (a answers) site(c *cluster.Cluster, laid cluster.Site, rank int, view *log
 	return site
 }
 
-func (a answers) store(name cluster.Process, laid cluster.Store, view *lognode.Status) StoreStatus {
+func (a answers) store(name cluster.Process, laid cluster.Store, view *logapi.Status) StoreStatus {
 	store := StoreStatus{Name: name, State: StoreDown, Partitions: laid.Goal().Len(), Going: laid.Going.Len(), Copying: a.copying(name, view)}
 	if i := slices.IndexFunc(view.Outages, func(o planner.Outage) bool { return o.Store == name }); i >= 0 {
 		store.Outage = &view.Outages[i]
@@ -132,8 +132,8 @@ func (a answers) store(name cluster.Process, laid cluster.Store, view *lognode.S
 }
 
 // foreign is why a store's data does not count, by its own log or else by the best informed. The store itself cannot know.
-func (a answers) foreign(name cluster.Process, view *lognode.Status) string {
-	for _, log := range []*lognode.Status{a.logs[name.Place()], view} {
+func (a answers) foreign(name cluster.Process, view *logapi.Status) string {
+	for _, log := range []*logapi.Status{a.logs[name.Place()], view} {
 		if log != nil && log.Sites[name.Place()].Stores[name].Foreign != "" {
 			return log.Sites[name.Place()].Stores[name].Foreign
 		}

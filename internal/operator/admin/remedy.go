@@ -6,14 +6,14 @@ import (
 	"slices"
 	"strings"
 
+	"holdout/internal/api/gatewayapi"
+	"holdout/internal/api/logapi"
 	"holdout/internal/cluster"
-	"holdout/internal/gateway"
-	"holdout/internal/lognode"
 	"holdout/internal/voting"
 )
 
 // remedy turns a refusal into things to do. The refusal itself says how many of them are needed.
-func (a answers) remedy(s Status, view *lognode.Status) string {
+func (a answers) remedy(s Status, view *logapi.Status) string {
 	if len(a.up) == 0 {
 		return "Start the cluster. If it runs, this machine cannot reach its admin addresses."
 	}
@@ -25,7 +25,7 @@ func (a answers) remedy(s Status, view *lognode.Status) string {
 	var steps []string
 	if slices.ContainsFunc(slices.Collect(maps.Values(a.gateways)), a.awaitsRecovery) {
 		steps = append(steps, "A forced recovery is unfinished, or its site is down: start that, run `holdout recover` again, or give it up with `holdout recover --abandon`.")
-	} else if strings.Contains(view.Refusal, lognode.MissedRecovery) { // such hosts ignore each other, which looks like a cut
+	} else if strings.Contains(view.Refusal, logapi.MissedRecovery) { // such hosts ignore each other, which looks like a cut
 		return "A forced recovery has shut the old voters out. Start a site that has heard of it, or run `holdout recover` again, with --abandon if it never began."
 	}
 	if silent := slices.DeleteFunc(s.needed(view), func(p cluster.Process) bool { return a.up[p] }); len(silent) > 0 {
@@ -61,7 +61,7 @@ func (a answers) remedy(s Status, view *lognode.Status) string {
 		steps = append(steps, fmt.Sprintf("No store that answers can supply %s. Empty nothing: bring back a site that has the data, "+
 			"or see \"A damaged last copy\" in the runbooks.", andProcesses(s.cluster, stuck)))
 	}
-	if steps == nil && slices.ContainsFunc(slices.Collect(maps.Values(a.gateways)), func(g *gateway.Status) bool { return strings.Contains(g.Reason, gateway.LeaderIsBehind) }) {
+	if steps == nil && slices.ContainsFunc(slices.Collect(maps.Values(a.gateways)), func(g *gatewayapi.Status) bool { return strings.Contains(g.Reason, gatewayapi.LeaderIsBehind) }) {
 		steps = append(steps, "The leader has not shown that it has what a gateway has answered, and may be on an old disk. Restart no gateway, since it would forget that. "+
 			"Put the voters' newest disks back. If those disks are gone, `holdout recover` goes on from what is left.")
 	}
@@ -72,7 +72,7 @@ func (a answers) remedy(s Status, view *lognode.Status) string {
 }
 
 // bestVoter is the voter whose log goes furthest, if every voter's answers and none leads. No other could be elected in its place.
-func (a answers) bestVoter(s Status) (best *lognode.Status) {
+func (a answers) bestVoter(s Status) (best *logapi.Status) {
 	for _, site := range s.Voters {
 		log := a.logs[site]
 		if log == nil || log.Voting.Leading {
@@ -129,7 +129,7 @@ func (a answers) unsuppliedStores(s Status) (stores []cluster.Process) {
 }
 
 // needed lists the processes whose return could end a refusal. A site that was voted out cannot.
-func (s Status) needed(view *lognode.Status) (needed []cluster.Process) {
+func (s Status) needed(view *logapi.Status) (needed []cluster.Process) {
 	for _, p := range s.cluster.Processes() {
 		switch role := p.Role(); {
 		case view.Writable:

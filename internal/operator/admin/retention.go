@@ -5,11 +5,11 @@ import (
 	"slices"
 	"time"
 
-	"holdout/internal/lognode"
+	"holdout/internal/api/logapi"
 )
 
 // addRetention names the processes whose cluster files have another id_retention than the one in force.
-func (list *concerns) addRetention(retention lognode.RetentionStatus) {
+func (list *concerns) addRetention(retention logapi.RetentionStatus) {
 	duration := func(seconds float64) time.Duration { return time.Duration(seconds * float64(time.Second)) }
 	bySetting := map[float64][]string{}
 	for process, setting := range retention.Differing {

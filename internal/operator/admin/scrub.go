@@ -4,20 +4,20 @@ import (
 	"fmt"
 	"time"
 
+	"holdout/internal/api/scrubapi"
 	"holdout/internal/cluster"
-	"holdout/internal/lognode/scrub"
 )
 
 // repairNotice is how long a repair stays a concern: a machine that once kept wrong data may again.
 const repairNotice = time.Hour
 
-func (list *concerns) addScrub(status scrub.Status, now time.Time) {
-	var disputed, outvoted []scrub.Finding
+func (list *concerns) addScrub(status scrubapi.Status, now time.Time) {
+	var disputed, outvoted []scrubapi.Finding
 	for _, f := range status.Findings {
 		switch {
-		case f.State == scrub.Disputed:
+		case f.State == scrubapi.Disputed:
 			disputed = append(disputed, f)
-		case f.State == scrub.Repairing, f.State == scrub.Repaired && now.Sub(f.Since) <= repairNotice:
+		case f.State == scrubapi.Repairing, f.State == scrubapi.Repaired && now.Sub(f.Since) <= repairNotice:
 			outvoted = append(outvoted, f)
 		}
 	}

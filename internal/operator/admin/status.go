@@ -7,9 +7,9 @@ import (
 	"strings"
 	"time"
 
+	"holdout/internal/api/logapi"
+	"holdout/internal/api/scrubapi"
 	"holdout/internal/cluster"
-	"holdout/internal/lognode"
-	"holdout/internal/lognode/scrub"
 	"holdout/internal/voting"
 )
 
@@ -42,21 +42,21 @@ type Status struct {
 	Sites              map[string]SiteStatus  `json:"sites"`
 	Entries            map[string]EntryStatus `json:"entries"`
 	Links              []Link                 `json:"links"`
-	History            []lognode.Milestone    `json:"history"`   // the latest, oldest first: see History for all
-	Events             []lognode.Event        `json:"events"`    // of the best informed log since it started, oldest first
+	History            []logapi.Milestone     `json:"history"`   // the latest, oldest first: see History for all
+	Events             []logapi.Event         `json:"events"`    // of the best informed log since it started, oldest first
 	Layout             uint64                 `json:"layout"`    // its version
 	LeadKept           bool                   `json:"lead_kept"` // by `holdout handover`, so that it does not move for speed
-	Scrub              scrub.Status           `json:"scrub"`
+	Scrub              scrubapi.Status        `json:"scrub"`
 	Software           Software               `json:"software"`
 	CertificatesExpire time.Time              `json:"certificates_expire,omitzero"` // the first of them
 	// HoldsSlowed means that most places are out of touch, so that holds expire up to a tenth late.
 	HoldsSlowed bool `json:"holds_slowed,omitempty"`
 
-	IDRetention lognode.RetentionStatus `json:"id_retention,omitzero"`
+	IDRetention logapi.RetentionStatus `json:"id_retention,omitzero"`
 	// ExpiryPaused means that no hold expires until `holdout resume-expiry`.
 	ExpiryPaused bool `json:"expiry_paused,omitempty"`
 
-	outlook lognode.Outlook
+	outlook logapi.Outlook
 	cluster *cluster.Cluster
 }
 
@@ -83,7 +83,7 @@ func (a answers) sumUp(c *cluster.Cluster) Status {
 		Entries:          map[string]EntryStatus{},
 		Links:            a.links(c),
 		History:          a.history(),
-		Events:           append([]lognode.Event{}, view.Events...),
+		Events:           append([]logapi.Event{}, view.Events...),
 		Layout:           voting.Term(c.Version).Shown(), LeadKept: view.Voting.Kept, Scrub: view.Scrub,
 		Software: a.software(c), HoldsSlowed: view.HoldsSlowed,
 		outlook: view.Outlook, cluster: c,
@@ -128,17 +128,17 @@ func (s Status) health() Health {
 // bestInformed picks the log whose word counts. A writable leader has just been
 // confirmed by a quorum. Failing that, the newest voting set wins, since a
 // dropped site, or a deposed leader, goes on believing in the set it last saw.
-func (a answers) bestInformed(c *cluster.Cluster) *lognode.Status {
-	var logs []*lognode.Status
+func (a answers) bestInformed(c *cluster.Cluster) *logapi.Status {
+	var logs []*logapi.Status
 	for _, site := range c.Sites {
 		if log, ok := a.logs[site.Name]; ok {
 			logs = append(logs, log)
 		}
 	}
 	if len(logs) == 0 {
-		return &lognode.Status{Refusal: "no site answers"}
+		return &logapi.Status{Refusal: "no site answers"}
 	}
-	return slices.MaxFunc(logs, func(x, y *lognode.Status) int {
+	return slices.MaxFunc(logs, func(x, y *logapi.Status) int {
 		return cmp.Or(
 			compareBools(x.Writable, y.Writable),
 			cmp.Compare(x.Voting.Term, y.Voting.Term),
@@ -168,7 +168,7 @@ func (a answers) lastLed() (term voting.Term) {
 
 // correctOutdated covers the worst case, in which all who voted last are down and
 // only sites dropped earlier answer. The gateways recall what the last leader said.
-func (a answers) correctOutdated(c *cluster.Cluster, view *lognode.Status) {
+func (a answers) correctOutdated(c *cluster.Cluster, view *logapi.Status) {
 	if view.Voting.Leading && !view.Writable && view.Voting.Term < a.lastLed() {
 		view.Voting.Leading = false // it has been deposed
 	}
@@ -192,7 +192,7 @@ func placesOf(c *cluster.Cluster, hosts voting.HostSet) []string {
 	return places
 }
 
-func (a answers) whyNotWritable(view *lognode.Status) string {
+func (a answers) whyNotWritable(view *logapi.Status) string {
 	switch {
 	case view.Writable && len(a.gateways) == 0:
 		return "no gateway answers"

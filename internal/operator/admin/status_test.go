@@ -7,13 +7,13 @@ import (
 	"strings"
 	"testing"
 
+	"holdout/internal/api/gatewayapi"
+	"holdout/internal/api/logapi"
+	"holdout/internal/api/storeapi"
 	"holdout/internal/cluster"
-	"holdout/internal/gateway"
 	"holdout/internal/lab/ports"
-	"holdout/internal/lognode"
 	"holdout/internal/net/adminrpc"
 	"holdout/internal/process"
-	"holdout/internal/store"
 	"holdout/internal/voting"
 	"holdout/internal/wire"
 )
@@ -38,7 +38,7 @@ func (s scene) says(p cluster.Process, status any) {
 	s.t.Cleanup(stop)
 }
 
-func (s scene) logSays(log lognode.Status) { s.says(cluster.LogAt(log.Site), log) }
+func (s scene) logSays(log logapi.Status) { s.says(cluster.LogAt(log.Site), log) }
 
 func (s scene) expect(headline, leader string, voters []string, states ...SiteState) Status {
 	s.t.Helper()
@@ -53,12 +53,12 @@ func (s scene) expect(headline, leader string, voters []string, states ...SiteSt
 var (
 	everybody = []string{"a", "b", "c"}
 	// deposed is a leader that has been cut off, and knows of nothing since.
-	deposed = lognode.Status{Site: "a", Voters: everybody, Refusal: "its lease ran out", Voting: voting.Status{Term: 2, Leading: true}}
+	deposed = logapi.Status{Site: "a", Voters: everybody, Refusal: "its lease ran out", Voting: voting.Status{Term: 2, Leading: true}}
 	// lastSite has dropped the others, and hears c again.
-	lastSite = lognode.Status{
+	lastSite = logapi.Status{
 		Site: "b", Voters: []string{"b"}, Writable: true, Writes: 100, Downfall: []string{"b"},
 		Voting: voting.Status{Term: 3, Leading: true, Changes: 2},
-		Sites:  map[string]lognode.SiteStatus{"a": {LagWrites: 70}, "c": {InTouch: true, LagWrites: 60}},
+		Sites:  map[string]logapi.SiteStatus{"a": {LagWrites: 70}, "c": {InTouch: true, LagWrites: 60}},
 	}
 )
 
@@ -66,11 +66,11 @@ func TestTheLeaderUnderItsLeaseIsBelieved(t *testing.T) {
 	s := newScene(t)
 	s.logSays(deposed)
 	s.logSays(lastSite)
-	s.logSays(lognode.Status{
+	s.logSays(logapi.Status{
 		Site: "c", Voters: everybody, Voting: voting.Status{Term: 9},
-		Sites: map[string]lognode.SiteStatus{"c": {Whole: true, Writes: 95}},
+		Sites: map[string]logapi.SiteStatus{"c": {Whole: true, Writes: 95}},
 	})
-	s.says("x/gateway", gateway.Status{Writable: true, Leader: "b"})
+	s.says("x/gateway", gatewayapi.Status{Writable: true, Leader: "b"})
 	status := s.expect("DEGRADED: writable, 1 of 3 sites voting, losing b stops writes", "b", []string{"b"}, Down, Voting, CatchingUp)
 	if a, c := status.Sites["a"].LagWrites, status.Sites["c"].LagWrites; a != 70 || c != 5 {
 		t.Errorf("a lags %d and c %d; want the leader's 70, and 5 by c's own word", a, c)
@@ -79,24 +79,24 @@ func TestTheLeaderUnderItsLeaseIsBelieved(t *testing.T) {
 
 func TestARefusalNamesTheVotersDamage(t *testing.T) {
 	s := newScene(t)
-	s.logSays(lognode.Status{Site: "a", Voters: everybody, Refusal: "no leader"})
-	s.logSays(lognode.Status{Site: "b", Damage: "its log was damaged"})
-	s.says("c/store-0", store.Status{Problem: "its data is damaged"})
+	s.logSays(logapi.Status{Site: "a", Voters: everybody, Refusal: "no leader"})
+	s.logSays(logapi.Status{Site: "b", Damage: "its log was damaged"})
+	s.says("c/store-0", storeapi.Status{Problem: "its data is damaged"})
 	s.expect("NOT WRITABLE: no leader; b/log: its log was damaged; c/store-0: its data is damaged", "", everybody, Voting, Voting, Down)
 }
 
 func TestALastSiteThatRunsButHasLostSomethingIsToldWhatToDo(t *testing.T) {
-	for want, lose := range map[string]func(*lognode.Status, *store.Status){
-		"The log of b is on an old disk, or has lost its end": func(l *lognode.Status, _ *store.Status) { l.Refusal = "that takes `holdout recover`" },
-		"The last voter, b, runs with an empty log":           func(l *lognode.Status, _ *store.Status) { l.Voting.Members.Sites = 0 },
-		"No store that answers can supply b/store-0":          func(_ *lognode.Status, s *store.Status) { s.HeldUp = "no other site can supply it" },
-		"A forced recovery has shut the old voters out": func(l *lognode.Status, _ *store.Status) {
-			l.Refusal = lognode.MissedRecovery + "; run `holdout recover`"
+	for want, lose := range map[string]func(*logapi.Status, *storeapi.Status){
+		"The log of b is on an old disk, or has lost its end": func(l *logapi.Status, _ *storeapi.Status) { l.Refusal = "that takes `holdout recover`" },
+		"The last voter, b, runs with an empty log":           func(l *logapi.Status, _ *storeapi.Status) { l.Voting.Members.Sites = 0 },
+		"No store that answers can supply b/store-0":          func(_ *logapi.Status, s *storeapi.Status) { s.HeldUp = "no other site can supply it" },
+		"A forced recovery has shut the old voters out": func(l *logapi.Status, _ *storeapi.Status) {
+			l.Refusal = logapi.MissedRecovery + "; run `holdout recover`"
 		},
-		"All that is needed runs": func(*lognode.Status, *store.Status) {},
+		"All that is needed runs": func(*logapi.Status, *storeapi.Status) {},
 	} {
 		t.Run(want, func(t *testing.T) {
-			s, log, own := newScene(t), lognode.Status{Site: "b", Voters: []string{"b"}}, store.Status{}
+			s, log, own := newScene(t), logapi.Status{Site: "b", Voters: []string{"b"}}, storeapi.Status{}
 			log.Voting.Members.Sites = 1
 			lose(&log, &own)
 			s.logSays(log)
@@ -110,7 +110,7 @@ func TestALastSiteThatRunsButHasLostSomethingIsToldWhatToDo(t *testing.T) {
 
 // The gateways that an interrupted recovery had fenced have died. To recover again could lose writes, and to abandon it loses none.
 func TestTheRemedyForARecoveryThatMayNeverHaveBegunNamesAbandoning(t *testing.T) {
-	s, log := newScene(t), lognode.Status{Site: "b", Voters: []string{"b"}, Refusal: lognode.MissedRecovery}
+	s, log := newScene(t), logapi.Status{Site: "b", Voters: []string{"b"}, Refusal: logapi.MissedRecovery}
 	s.logSays(log)
 	if remedy := s.expect("NOT WRITABLE", "", log.Voters, Down, Voting, Down).Remedy; !strings.Contains(remedy, "--abandon") {
 		t.Errorf("the remedy is: %s", remedy)
@@ -121,23 +121,23 @@ func TestALeaderWithoutAGatewayIsNotWritable(t *testing.T) {
 	s := newScene(t)
 	s.logSays(lastSite)
 	s.expect("NOT WRITABLE: no gateway answers", "b", []string{"b"}, Down, Voting, Down)
-	s.says("x/gateway", gateway.Status{Writable: true, Leader: "a"})
+	s.says("x/gateway", gatewayapi.Status{Writable: true, Leader: "a"})
 	s.expect("NOT WRITABLE: no gateway is in touch with the leader, b", "b", []string{"b"}, Down, Voting, Down)
 }
 
 func TestARefusalIsPassedOn(t *testing.T) {
 	s := newScene(t)
 	s.logSays(deposed)
-	s.says("x/gateway", gateway.Status{Writable: true, Leader: "a"})
+	s.says("x/gateway", gatewayapi.Status{Writable: true, Leader: "a"})
 	s.expect("NOT WRITABLE: a leads, but refuses writes: its lease ran out", "a", everybody, Voting, Down, Down)
-	s.logSays(lognode.Status{Site: "b", Voters: everybody, Refusal: "an election is under way", Voting: voting.Status{Term: 3}})
+	s.logSays(logapi.Status{Site: "b", Voters: everybody, Refusal: "an election is under way", Voting: voting.Status{Term: 3}})
 	s.expect("NOT WRITABLE: an election is under way", "", everybody, Voting, Voting, Down)
 }
 
 func TestGatewaysRecallASetThatNoLogKnows(t *testing.T) {
 	s := newScene(t)
 	s.logSays(deposed)
-	s.says("x/gateway", gateway.Status{Roster: wire.Roster{Voters: voting.Hosts(s.HostOf("b")), Changes: 2}})
+	s.says("x/gateway", gatewayapi.Status{Roster: wire.Roster{Voters: voting.Hosts(s.HostOf("b")), Changes: 2}})
 	status := s.expect("NOT WRITABLE: no site that answers is known to be current", "", []string{"b"}, CatchingUp, Down, Down)
 	if status.VotingSetChanges != 2 {
 		t.Errorf("%d changes, want 2", status.VotingSetChanges)
@@ -170,7 +170,7 @@ func TestWhereTwoHistoriesMeetStatusNamesTheSideToStop(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			s := newScene(t)
 			for site, others := range map[string]opponents{"a": test.ofA, "b": nil, "c": test.ofC} {
-				s.logSays(lognode.Status{Site: site, Voters: everybody, Voting: voting.Status{Opponents: others}})
+				s.logSays(logapi.Status{Site: site, Voters: everybody, Voting: voting.Status{Opponents: others}})
 			}
 			status := Collect(t.Context(), adminrpc.NewClient(s.Cluster))
 			if !strings.Contains(status.Reason, "two histories") || !strings.Contains(status.Reason, "that of a and b") || !strings.Contains(status.Remedy, test.remedy) {
@@ -187,17 +187,17 @@ func TestEveryLastingRefusalOverOldDisksNamesItsRemedy(t *testing.T) {
 	}{
 		"the longest log is behind": {"abc", "", "Every voter's log runs, and even the longest, at b, lacks"},
 		"it can still be elected":   {"ac", "", "All that is needed runs"},
-		"only a gateway knows":      {"", "b leads, but lacks " + gateway.LeaderIsBehind, "The leader has not shown"},
+		"only a gateway knows":      {"", "b leads, but lacks " + gatewayapi.LeaderIsBehind, "The leader has not shown"},
 	} {
 		t.Run(name, func(t *testing.T) {
 			s := newScene(t)
 			for site, end := range map[string]voting.Index{"a": 10, "b": 20, "c": 10} {
-				log := lognode.Status{Site: site, Voters: everybody, Refusal: "no leader", RoundTrips: map[string]float64{"a": 1, "b": 1, "c": 1}}
+				log := logapi.Status{Site: site, Voters: everybody, Refusal: "no leader", RoundTrips: map[string]float64{"a": 1, "b": 1, "c": 1}}
 				log.Voting = voting.Status{Last: voting.Position{Term: 2, Index: end}, Behind: strings.Contains(test.behind, site), Members: voting.Membership{Sites: 1}}
 				s.logSays(log)
-				s.says(cluster.StoreAt(site, 0), store.Status{})
+				s.says(cluster.StoreAt(site, 0), storeapi.Status{})
 			}
-			s.says("x/gateway", gateway.Status{Reason: test.reason})
+			s.says("x/gateway", gatewayapi.Status{Reason: test.reason})
 			remedy := s.expect("NOT WRITABLE", "", everybody, Voting, Voting, Voting).Remedy
 			if !strings.HasPrefix(remedy, test.remedy) || strings.Contains(remedy, "`holdout recover`") == strings.HasPrefix(remedy, "All") {
 				t.Errorf("the remedy is: %s", remedy)

@@ -3,25 +3,25 @@ package admin
 import (
 	"context"
 
+	"holdout/internal/api/storeapi"
 	"holdout/internal/cluster"
 	"holdout/internal/net/adminrpc"
-	"holdout/internal/store"
 )
 
 // Stocks asks all stores which partitions they serve. Those that are silent or out of service are left out.
-func Stocks(ctx context.Context, client *adminrpc.Client) map[cluster.Process]store.Stock {
-	return StocksBy(ctx, client, store.Inventory)
+func Stocks(ctx context.Context, client *adminrpc.Client) map[cluster.Process]storeapi.Stock {
+	return StocksBy(ctx, client, storeapi.Inventory)
 }
 
 // StocksBy is Stocks with a choice of the question.
-func StocksBy(ctx context.Context, client *adminrpc.Client, question adminrpc.Operation[struct{}, store.Stock]) map[cluster.Process]store.Stock {
+func StocksBy(ctx context.Context, client *adminrpc.Client, question adminrpc.Operation[struct{}, storeapi.Stock]) map[cluster.Process]storeapi.Stock {
 	ctx, cancel := context.WithTimeout(ctx, askTimeout)
 	defer cancel()
 	var stores []cluster.Process
 	for _, site := range client.Cluster.Sites {
 		stores = append(stores, client.Cluster.Stores(site.Name)...)
 	}
-	return adminrpc.FromAll(stores, func(p cluster.Process) (store.Stock, error) {
+	return adminrpc.FromAll(stores, func(p cluster.Process) (storeapi.Stock, error) {
 		return question.Call(ctx, client, p, struct{}{})
 	})
 }

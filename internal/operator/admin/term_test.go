@@ -5,13 +5,13 @@ import (
 	"strings"
 	"testing"
 
+	"holdout/internal/api/gatewayapi"
+	"holdout/internal/api/logapi"
+	"holdout/internal/api/witnessapi"
 	"holdout/internal/cluster"
-	"holdout/internal/gateway"
 	"holdout/internal/lab/known"
-	"holdout/internal/lognode"
 	"holdout/internal/net/adminrpc"
 	"holdout/internal/voting"
-	"holdout/internal/witness"
 )
 
 type sayings map[cluster.Process]any
@@ -24,8 +24,8 @@ func (said sayings) status(t *testing.T) Status {
 	return Collect(t.Context(), adminrpc.NewClient(s.Cluster))
 }
 
-func logIn(site string, term, last voting.Term) lognode.Status {
-	return lognode.Status{Site: site, Voting: voting.Status{Term: term, Last: voting.Position{Term: last, Index: 1}}}
+func logIn(site string, term, last voting.Term) logapi.Status {
+	return logapi.Status{Site: site, Voting: voting.Status{Term: term, Last: voting.Position{Term: last, Index: 1}}}
 }
 
 func TestTheTermDoesNotFallWhenACandidateStopsAnswering(t *testing.T) {
@@ -38,8 +38,8 @@ func TestTheTermDoesNotFallWhenACandidateStopsAnswering(t *testing.T) {
 func TestTheTermDoesNotFallWhileAnybodyRecallsItsLeader(t *testing.T) {
 	for p, recalls := range (sayings{
 		"b/log":     logIn("b", 8, 8),
-		"x/gateway": gateway.Status{LastLed: 8},
-		"x/witness": witness.Status{Voting: voting.WitnessStatus{Term: 9, Marker: voting.Position{Term: 8, Index: 1}}},
+		"x/gateway": gatewayapi.Status{LastLed: 8},
+		"x/witness": witnessapi.Status{Voting: voting.WitnessStatus{Term: 9, Marker: voting.Position{Term: 8, Index: 1}}},
 	}) {
 		if status := (sayings{"a/log": deposed, p: recalls}).status(t); status.Term != 8 || status.Leader != "" {
 			t.Errorf("%s recalls term 8, and the status has %q leading term %d", p, status.Leader, status.Term)

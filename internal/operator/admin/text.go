@@ -8,8 +8,8 @@ import (
 	"text/tabwriter"
 	"time"
 
+	"holdout/internal/api/gatewayapi"
 	"holdout/internal/cluster"
-	"holdout/internal/gateway"
 )
 
 // briefHistory is how many of the latest milestones the short text shows.
@@ -176,7 +176,7 @@ func (s Status) entryTable() table {
 	return rows
 }
 
-func flowCells(f gateway.Flow) (rate, wait string) {
+func flowCells(f gatewayapi.Flow) (rate, wait string) {
 	if f.PerSecond == 0 {
 		return "0", "-"
 	}

@@ -9,11 +9,11 @@ import (
 	"maps"
 	"slices"
 
+	"holdout/internal/api/storeapi"
 	"holdout/internal/cluster"
 	"holdout/internal/engine"
 	"holdout/internal/operator/holdaudit"
 	"holdout/internal/storage/backupfile"
-	"holdout/internal/store"
 	"holdout/internal/voting"
 )
 
@@ -22,19 +22,19 @@ import (
 // If no write lies between them, each is read where it stands, and restated as of the furthest position, just
 // as a forced recovery would join them. Otherwise they must all still reach back to the one that is least far.
 func (s *source) pinApart(ctx context.Context) error {
-	stores, err := callShares(ctx, s, store.Survey, func(cluster.Process) struct{} { return struct{}{} })
+	stores, err := callShares(ctx, s, storeapi.Survey, func(cluster.Process) struct{} { return struct{}{} })
 	if err != nil {
 		return err
 	}
-	sorted := slices.SortedFunc(maps.Values(stores), func(a, b store.Remains) int { return cmp.Compare(a.At.Index, b.At.Index) })
+	sorted := slices.SortedFunc(maps.Values(stores), func(a, b storeapi.Remains) int { return cmp.Compare(a.At.Index, b.At.Index) })
 	behind, ahead := sorted[0], sorted[len(sorted)-1]
-	joinable, shares := true, map[cluster.Process]store.Share{}
+	joinable, shares := true, map[cluster.Process]storeapi.Share{}
 	for name, r := range stores {
 		if r.Origin != ahead.Origin {
 			return errors.New("they were restored from different backups")
 		}
-		joinable = joinable && r.At.Writes == ahead.At.Writes && store.ProvesOneHistory(stores, r.At, ahead.At)
-		shares[name] = store.Share{At: r.At.Index, Partitions: s.shares[name]}
+		joinable = joinable && r.At.Writes == ahead.At.Writes && storeapi.ProvesOneHistory(stores, r.At, ahead.At)
+		shares[name] = storeapi.Share{At: r.At.Index, Partitions: s.shares[name]}
 	}
 	if !joinable {
 		if err := s.pinAt(ctx, behind.At.Index); err != nil {

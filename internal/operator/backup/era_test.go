@@ -5,9 +5,9 @@ import (
 	"strings"
 	"testing"
 
+	"holdout/internal/api/storeapi"
 	"holdout/internal/cluster"
 	"holdout/internal/net/adminrpc"
-	"holdout/internal/store"
 	"holdout/internal/voting"
 )
 
@@ -17,7 +17,7 @@ func TestACopyThatARecoveryGaveUpIsTakenOnlyByName(t *testing.T) {
 	end := voting.Position{Term: term, Index: 100}
 	era := voting.Era{Number: 101, End: end, Kept: []voting.Stretch{{Term: end.Term, Index: end.Index, Committed: true}}}
 	c, f := cluster.Loopback([]string{"ash", "chi", "dal"}, []string{"nyc"}, 1, 1), new(pretence)
-	for i, stock := range []store.Stock{{Applied: 500}, {Applied: 80, Era: era}, {Applied: 90}} {
+	for i, stock := range []storeapi.Stock{{Applied: 500}, {Applied: 80, Era: era}, {Applied: 90}} {
 		p := c.Stores(c.Sites[i].Name)[0]
 		stock.Partitions, stock.Position = cluster.AllPartitions(), voting.Position{Term: term, Index: stock.Applied}
 		server := httptest.NewServer(adminrpc.Identify(c, p, f.store(p, stock)))

@@ -18,13 +18,13 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"holdout/internal/api/storeapi"
 	"holdout/internal/clock"
 	"holdout/internal/cluster"
 	"holdout/internal/engine"
 	"holdout/internal/net/adminrpc"
 	"holdout/internal/storage/backupfile"
 	"holdout/internal/storage/datadir"
-	"holdout/internal/store"
 )
 
 const (
@@ -143,7 +143,7 @@ func (t *taking) persist(ctx context.Context, name cluster.Process, p cluster.Pa
 }
 
 func (t *taking) fetch(ctx context.Context, name cluster.Process, p cluster.Partition, pace *throttle) error {
-	body, err := store.Export.Open(ctx, t.source.client, name, store.Part{Backup: t.source.id, Partition: p})
+	body, err := storeapi.Export.Open(ctx, t.source.client, name, storeapi.Part{Backup: t.source.id, Partition: p})
 	if err != nil {
 		return err
 	}

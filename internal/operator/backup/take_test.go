@@ -12,12 +12,12 @@ import (
 	"testing"
 	"time"
 
+	"holdout/internal/api/logapi"
+	"holdout/internal/api/storeapi"
 	"holdout/internal/cluster"
 	"holdout/internal/format"
-	"holdout/internal/lognode"
 	"holdout/internal/net/adminrpc"
 	"holdout/internal/storage/backupfile"
-	"holdout/internal/store"
 	"holdout/internal/voting"
 )
 
@@ -54,12 +54,12 @@ func pretend(t *testing.T, trouble func(cluster.Process, string) error) *pretenc
 	leader.HandleFunc("/status", func(w http.ResponseWriter, _ *http.Request) {
 		f.mu.Lock()
 		defer f.mu.Unlock()
-		adminrpc.WriteJSON(w, lognode.Status{Voting: voting.Status{Leading: !f.leaderless, Released: voting.Position{Term: term, Index: released}}})
+		adminrpc.WriteJSON(w, logapi.Status{Voting: voting.Status{Leading: !f.leaderless, Released: voting.Position{Term: term, Index: released}}})
 	})
 	c.Sites[0].Log.Admin = listen("ash/log", leader)
 	for i, applied := range []voting.Index{released, released - 20, released - 10} {
 		for n, p := range c.Stores(c.Sites[i].Name) {
-			c.Sites[i].Stores[n].Admin = listen(p, f.store(p, store.Stock{Applied: applied, Partitions: c.PartitionsOf(p)}))
+			c.Sites[i].Stores[n].Admin = listen(p, f.store(p, storeapi.Stock{Applied: applied, Partitions: c.PartitionsOf(p)}))
 		}
 	}
 	return f
@@ -72,29 +72,29 @@ func (f *pretence) moment(p cluster.Process) backupfile.Moment {
 	return backupfile.Moment{Format: format.First, Term: term, Index: f.pinned[p]}
 }
 
-func (f *pretence) store(p cluster.Process, stock store.Stock) *http.ServeMux {
+func (f *pretence) store(p cluster.Process, stock storeapi.Stock) *http.ServeMux {
 	mux := http.NewServeMux()
-	store.Inventory.Handle(mux, func(context.Context, struct{}) (store.Stock, error) {
+	storeapi.Inventory.Handle(mux, func(context.Context, struct{}) (storeapi.Stock, error) {
 		f.mu.Lock()
 		defer f.mu.Unlock()
 		if p.Place() == f.empty {
-			return store.Stock{Partitions: stock.Partitions}, nil
+			return storeapi.Stock{Partitions: stock.Partitions}, nil
 		}
 		return stock, nil
 	})
-	store.Pin.Handle(mux, func(_ context.Context, h store.PinRequest) (backupfile.Moment, error) {
+	storeapi.Pin.Handle(mux, func(_ context.Context, h storeapi.PinRequest) (backupfile.Moment, error) {
 		f.mu.Lock()
 		defer f.mu.Unlock()
 		f.pinned[p] = h.At
 		return f.moment(p), f.trouble(p, "pin")
 	})
-	store.Unpin.Handle(mux, func(context.Context, uint64) (struct{}, error) {
+	storeapi.Unpin.Handle(mux, func(context.Context, uint64) (struct{}, error) {
 		f.mu.Lock()
 		defer f.mu.Unlock()
 		delete(f.pinned, p)
 		return struct{}{}, nil
 	})
-	store.Export.Handle(mux, func(_ context.Context, part store.Part, to io.WriteCloser) error {
+	storeapi.Export.Handle(mux, func(_ context.Context, part storeapi.Part, to io.WriteCloser) error {
 		f.mu.Lock()
 		defer f.mu.Unlock()
 		f.read[p.Place()] = true

@@ -11,10 +11,10 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"holdout/internal/api/holdsums"
+	"holdout/internal/api/storeapi"
 	"holdout/internal/cluster"
 	"holdout/internal/net/adminrpc"
-	"holdout/internal/store"
-	"holdout/internal/store/holdsums"
 )
 
 const (
@@ -26,17 +26,17 @@ const (
 
 // Excesses returns, for each account that disagrees, how much more it has held than its open holds add up to.
 // Its memory grows with the number of those accounts, and not with the number of holds.
-func Excesses(ctx context.Context, client *adminrpc.Client, shares map[cluster.Process]store.Share) (holdsums.Totals, error) {
-	request := store.HoldsRequest{Salt: holdsums.Salt(rand.Uint64())}
+func Excesses(ctx context.Context, client *adminrpc.Client, shares map[cluster.Process]storeapi.Share) (holdsums.Totals, error) {
+	request := storeapi.HoldsRequest{Salt: holdsums.Salt(rand.Uint64())}
 	sums := holdsums.NewTable(request.Salt)
-	if err := gather(ctx, client, shares, store.SumHolds, request, sums.Merge); errors.Is(err, adminrpc.ErrUnknownOperation) {
+	if err := gather(ctx, client, shares, storeapi.SumHolds, request, sums.Merge); errors.Is(err, adminrpc.ErrUnknownOperation) {
 		return listAll(ctx, client, shares)
 	} else if err != nil {
 		return nil, err
 	}
 	excesses := holdsums.Totals{}
 	for request.Buckets = range sums.Unbalanced(passBytes) {
-		if err := gather(ctx, client, shares, store.ListHolds, request, excesses.Merge); err != nil {
+		if err := gather(ctx, client, shares, storeapi.ListHolds, request, excesses.Merge); err != nil {
 			return nil, err
 		}
 	}
@@ -44,8 +44,8 @@ func Excesses(ctx context.Context, client *adminrpc.Client, shares map[cluster.P
 }
 
 // gather asks each store about its share, and merges the answers one at a time.
-func gather(ctx context.Context, client *adminrpc.Client, shares map[cluster.Process]store.Share,
-	op adminrpc.BulkOperation[store.HoldsRequest, []byte], request store.HoldsRequest, merge func([]byte) error) error {
+func gather(ctx context.Context, client *adminrpc.Client, shares map[cluster.Process]storeapi.Share,
+	op adminrpc.BulkOperation[storeapi.HoldsRequest, []byte], request storeapi.HoldsRequest, merge func([]byte) error) error {
 	asking, ctx := errgroup.WithContext(ctx)
 	asking.SetLimit(storesAtOnce)
 	var merging sync.Mutex
@@ -66,13 +66,13 @@ func gather(ctx context.Context, client *adminrpc.Client, shares map[cluster.Pro
 }
 
 // listAll is for stores of release 1.1.0, which can only list every account. Its memory grows with the number of holds.
-func listAll(ctx context.Context, client *adminrpc.Client, shares map[cluster.Process]store.Share) (holdsums.Totals, error) {
+func listAll(ctx context.Context, client *adminrpc.Client, shares map[cluster.Process]storeapi.Share) (holdsums.Totals, error) {
 	excesses := holdsums.Totals{}
 	for p, share := range shares {
 		for partition := range share.Partitions.All() {
-			part := store.Share{At: share.At}
+			part := storeapi.Share{At: share.At}
 			part.Partitions.Add(partition)
-			listed, err := store.Audit.Call(ctx, client, p, part)
+			listed, err := storeapi.Audit.Call(ctx, client, p, part)
 			if err != nil {
 				return nil, errUnread(p, err)
 			}

@@ -6,8 +6,8 @@ import (
 	"fmt"
 	"slices"
 
+	"holdout/internal/api/logapi"
 	"holdout/internal/cluster"
-	"holdout/internal/lognode"
 	"holdout/internal/net/adminrpc"
 	"holdout/internal/voting"
 )
@@ -20,7 +20,7 @@ import (
 // Every later recovery is numbered after what is abandoned, so a gateway's word must not use up the numbers.
 func AbandonRecovery(ctx context.Context, client *adminrpc.Client) (freed []cluster.Process, err error) {
 	s, client := survey(ctx, client)
-	veto := lognode.Veto{After: s.layout.Era.Number}
+	veto := logapi.Veto{After: s.layout.Era.Number}
 	known := veto.After // which a false era, abandoned earlier, may have carried close to the end
 	for _, log := range s.layout.Logs() {
 		known = max(known, s.hearsay[log].Abandoned)
@@ -64,9 +64,9 @@ func AbandonRecovery(ctx context.Context, client *adminrpc.Client) (freed []clus
 	return freed, nil
 }
 
-func renounce(ctx context.Context, client *adminrpc.Client, logs []cluster.Process, veto lognode.Veto) error {
+func renounce(ctx context.Context, client *adminrpc.Client, logs []cluster.Process, veto logapi.Veto) error {
 	bound := adminrpc.FromAll(logs, func(log cluster.Process) (struct{}, error) {
-		return struct{}{}, insist(ctx, client, log, lognode.Renounce, veto)
+		return struct{}{}, insist(ctx, client, log, logapi.Renounce, veto)
 	})
 	if doubtful := slices.DeleteFunc(logs, func(log cluster.Process) bool { _, ok := bound[log]; return ok }); len(doubtful) > 0 {
 		return fmt.Errorf("the gateways stay fenced, since %v may hold the order: start each, on an empty folder if its disk is gone for good, "+

@@ -5,7 +5,7 @@ import (
 	"errors"
 	"fmt"
 
-	"holdout/internal/lognode"
+	"holdout/internal/api/logapi"
 	"holdout/internal/net/adminrpc"
 	"holdout/internal/voting"
 )
@@ -13,7 +13,7 @@ import (
 // Drain returns once a site neither leads nor votes, and every voter has that on
 // its disk. Before then a voter that restarted could still wait for the site.
 func Drain(ctx context.Context, client *adminrpc.Client, site string) error {
-	return ask(ctx, client, lognode.Drain, site, func(s voting.Status, h voting.Host) (taken bool, err error) {
+	return ask(ctx, client, logapi.Drain, site, func(s voting.Status, h voting.Host) (taken bool, err error) {
 		switch {
 		case !s.Members.Drained.Has(h) || s.Voters.Has(h):
 			err = fmt.Errorf("%s waits until the others can do without it, and will then be voted out; see `holdout status`, or call it off with `holdout undrain %[1]s`", site)
@@ -26,7 +26,7 @@ func Drain(ctx context.Context, client *adminrpc.Client, site string) error {
 
 // Undrain lets a site vote again, as soon as it is healthy and current.
 func Undrain(ctx context.Context, client *adminrpc.Client, site string) error {
-	return ask(ctx, client, lognode.Undrain, site, func(s voting.Status, h voting.Host) (taken bool, err error) {
+	return ask(ctx, client, logapi.Undrain, site, func(s voting.Status, h voting.Host) (taken bool, err error) {
 		if s.Members.Drained.Has(h) {
 			return false, errors.New("the leader cannot change the membership just now; see `holdout status`")
 		}

@@ -4,7 +4,7 @@ import (
 	"context"
 	"fmt"
 
-	"holdout/internal/lognode"
+	"holdout/internal/api/logapi"
 	"holdout/internal/net/adminrpc"
 	"holdout/internal/operator/admin"
 )
@@ -16,7 +16,7 @@ func ResumeExpiry(ctx context.Context, client *adminrpc.Client) error {
 		if err != nil {
 			return err
 		}
-		resumed, err := lognode.ResumeExpiry.Call(ctx, client, leader, struct{}{})
+		resumed, err := logapi.ResumeExpiry.Call(ctx, client, leader, struct{}{})
 		if err == nil && !resumed {
 			err = fmt.Errorf("%s has the order, but has not confirmed it: see `holdout status`, and run this again", leader.Place())
 		}

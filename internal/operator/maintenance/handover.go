@@ -4,8 +4,8 @@ import (
 	"context"
 	"fmt"
 
+	"holdout/internal/api/logapi"
 	"holdout/internal/cluster"
-	"holdout/internal/lognode"
 	"holdout/internal/net/adminrpc"
 	"holdout/internal/operator/admin"
 	"holdout/internal/voting"
@@ -25,7 +25,7 @@ func HandOver(ctx context.Context, client *adminrpc.Client, site string) (newLea
 		if err != nil || leader.Place() == site {
 			return err
 		}
-		successor, err := lognode.HandOver.Call(ctx, client, leader, host)
+		successor, err := logapi.HandOver.Call(ctx, client, leader, host)
 		if err != nil {
 			return err
 		}
@@ -40,12 +40,12 @@ func HandOver(ctx context.Context, client *adminrpc.Client, site string) (newLea
 		return "", err
 	}
 	return site, keepTrying(ctx, hiccup, func(ctx context.Context) error {
-		_, err := lognode.KeepLead.Call(ctx, client, cluster.LogAt(site), true)
+		_, err := logapi.KeepLead.Call(ctx, client, cluster.LogAt(site), true)
 		return err
 	})
 }
 
 // FreeLead lets the lead move to wherever writes are fastest again.
 func FreeLead(ctx context.Context, client *adminrpc.Client) error {
-	return keepTrying(ctx, hiccup, func(ctx context.Context) error { return tellLeader(ctx, client, lognode.KeepLead, false) })
+	return keepTrying(ctx, hiccup, func(ctx context.Context) error { return tellLeader(ctx, client, logapi.KeepLead, false) })
 }

@@ -6,18 +6,18 @@ import (
 	"io"
 	"time"
 
+	"holdout/internal/api/logapi"
+	"holdout/internal/api/scrubapi"
 	"holdout/internal/cluster"
-	"holdout/internal/lognode"
-	"holdout/internal/lognode/scrub"
 	"holdout/internal/net/adminrpc"
 	"holdout/internal/operator/admin"
 )
 
 // Scrub orders a pass if asked to, and again from each new leader, and waits for its end.
-func Scrub(ctx context.Context, client *adminrpc.Client, order bool, progress io.Writer) (scrub.Status, error) {
+func Scrub(ctx context.Context, client *adminrpc.Client, order bool, progress io.Writer) (scrubapi.Status, error) {
 	const pollEvery, reportEvery = 200 * time.Millisecond, 10 * time.Second
 	var leader cluster.Process
-	var ordered lognode.ScrubOrder
+	var ordered logapi.ScrubOrder
 	for reported := time.Now(); ; time.Sleep(pollEvery) {
 		var err error
 		if leader == "" {
@@ -25,13 +25,13 @@ func Scrub(ctx context.Context, client *adminrpc.Client, order bool, progress io
 				ordered, err = orderScrub(ctx, client, leader)
 			}
 			if err != nil {
-				return scrub.Status{}, err
+				return scrubapi.Status{}, err
 			}
 		}
-		var status lognode.Status
+		var status logapi.Status
 		switch err := admin.Ask(ctx, client, leader, &status); {
 		case ctx.Err() != nil:
-			return scrub.Status{}, fmt.Errorf("%w; the scrub goes on: see `holdout scrub --last`", context.Cause(ctx))
+			return scrubapi.Status{}, fmt.Errorf("%w; the scrub goes on: see `holdout scrub --last`", context.Cause(ctx))
 		case err != nil || !status.Voting.Leading || order && status.Voting.Term != ordered.Term:
 			fmt.Fprintf(progress, "%s has stopped answering or leading; starting again.\n", leader)
 			leader = ""
@@ -56,8 +56,8 @@ func RefuseIfOutOfService(ctx context.Context, client *adminrpc.Client, proposed
 	return nil
 }
 
-func orderScrub(ctx context.Context, client *adminrpc.Client, leader cluster.Process) (lognode.ScrubOrder, error) {
+func orderScrub(ctx context.Context, client *adminrpc.Client, leader cluster.Process) (logapi.ScrubOrder, error) {
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
-	return lognode.Scrub.Call(ctx, client, leader, struct{}{})
+	return logapi.Scrub.Call(ctx, client, leader, struct{}{})
 }

@@ -7,9 +7,9 @@ import (
 	"sync/atomic"
 	"testing"
 
+	"holdout/internal/api/logapi"
+	"holdout/internal/api/scrubapi"
 	"holdout/internal/cluster"
-	"holdout/internal/lognode"
-	"holdout/internal/lognode/scrub"
 	"holdout/internal/net/adminrpc"
 	"holdout/internal/voting"
 )
@@ -19,9 +19,9 @@ func TestOnlyALeaderIsBelievedAboutTheScrub(t *testing.T) {
 	var asked atomic.Int32
 	c, mux := cluster.Loopback([]string{"ash"}, []string{"nyc"}, 1, 1), http.NewServeMux()
 	mux.HandleFunc("/status", func(w http.ResponseWriter, _ *http.Request) {
-		status := lognode.Status{Voting: voting.Status{Leading: true}, Scrub: scrub.Status{Disputed: 1}}
+		status := logapi.Status{Voting: voting.Status{Leading: true}, Scrub: scrubapi.Status{Disputed: 1}}
 		if asked.Add(1) == 2 {
-			status = lognode.Status{}
+			status = logapi.Status{}
 		}
 		adminrpc.WriteJSON(w, status)
 	})

@@ -9,13 +9,13 @@ import (
 	"slices"
 	"time"
 
+	"holdout/internal/api/storeapi"
 	"holdout/internal/cluster"
-	"holdout/internal/lognode/copies"
 	"holdout/internal/net/adminrpc"
 	"holdout/internal/operator/holdaudit"
 	"holdout/internal/storage/backupfile"
-	"holdout/internal/store"
 	"holdout/internal/voting"
+	"holdout/internal/wire"
 )
 
 // A wholeCopy is the stores of one site that have every partition between them, with no log
@@ -23,7 +23,7 @@ import (
 type wholeCopy struct {
 	site          string
 	stores        []cluster.Process // all that may have a share
-	shares        map[cluster.Process]store.Share
+	shares        map[cluster.Process]storeapi.Share
 	ahead, behind backupfile.Moment // the furthest of the stores, and the least far
 	furthest      backupfile.Moment // that any of them has a part of, if only in its redo log
 	common        backupfile.Moment // the last that they can all reach, if there is any
@@ -51,16 +51,16 @@ func (s *survivors) wholeCopies() (all []*wholeCopy) {
 			return !ok || s.layout.Era.Number > remains.At.Term.Era() && !s.layout.Era.Keeps(positionOf(remains.At))
 		})
 		slices.SortStableFunc(stores, func(a, b cluster.Process) int { return cmp.Compare(s.stores[b].At.Index, s.stores[a].At.Index) })
-		c, lacking := &wholeCopy{site: site.Name, stores: stores, shares: map[cluster.Process]store.Share{}}, cluster.AllPartitions()
+		c, lacking := &wholeCopy{site: site.Name, stores: stores, shares: map[cluster.Process]storeapi.Share{}}, cluster.AllPartitions()
 		for _, p := range stores {
 			remains := s.stores[p]
 			if share := remains.Partitions.Intersect(lacking); share.Len() > 0 {
-				c.shares[p], lacking = store.Share{At: remains.At.Index, Partitions: share}, lacking.Without(share)
+				c.shares[p], lacking = storeapi.Share{At: remains.At.Index, Partitions: share}, lacking.Without(share)
 				c.ahead, c.behind = cmp.Or(c.ahead, remains.At), remains.At
 			}
 		}
 		c.furthest = c.ahead
-		c.common, _ = store.Common(s.reaches(c))
+		c.common, _ = storeapi.Common(s.reaches(c))
 		for _, p := range stores {
 			for _, reach := range s.stores[p].Past {
 				if reach.Through.Index > c.furthest.Index {
@@ -69,7 +69,7 @@ func (s *survivors) wholeCopies() (all []*wholeCopy) {
 			}
 		}
 		own, up := s.logs[cluster.LogAt(site.Name)]
-		c.ledUpTo = up && own.Era.Keeps(positionOf(c.ahead)) && copies.Reaches(c.behind.Index, own.Base)
+		c.ledUpTo = up && own.Era.Keeps(positionOf(c.ahead)) && wire.Reaches(c.behind.Index, own.Base)
 		if lacking.Len() == 0 && !(c.ledUpTo && own.Era.Keeps(positionOf(c.furthest))) {
 			all = append(all, c)
 		}
@@ -95,7 +95,7 @@ func (r *Recovery) settle(ctx context.Context, c *wholeCopy) error {
 	if !r.mayBeOneHistory(c) {
 		return errTwoHistories
 	}
-	common, shares := store.Common(r.reaches(c))
+	common, shares := storeapi.Common(r.reaches(c))
 	canGoBack := shares != nil && common.Index > 1 // the state after a log's first entry is empty
 	level := c.ahead.Writes == c.behind.Writes && common.Writes <= c.ahead.Writes
 	proven := r.provenOneHistory(c)
@@ -130,11 +130,11 @@ var errUnproven = errors.New("but they stand in different terms, and nothing pro
 var errTwoHistories = errors.New("but they are of different histories, or were restored from different backups")
 
 // reaches says where each store can go back to, in memory or from a checkpoint.
-func (s *survivors) reaches(c *wholeCopy) map[cluster.Process][]store.Reach {
-	all := map[cluster.Process][]store.Reach{}
+func (s *survivors) reaches(c *wholeCopy) map[cluster.Process][]storeapi.Reach {
+	all := map[cluster.Process][]storeapi.Reach{}
 	for _, p := range c.stores {
 		remains := s.stores[p]
-		all[p] = append([]store.Reach{{From: remains.Floor, Through: remains.At, Partitions: remains.Partitions}}, remains.Past...)
+		all[p] = append([]storeapi.Reach{{From: remains.Floor, Through: remains.At, Partitions: remains.Partitions}}, remains.Past...)
 	}
 	return all
 }
@@ -156,7 +156,7 @@ func (s *survivors) mayBeOneHistory(c *wholeCopy) bool {
 // provenOneHistory reports whether each store of a copy is known to stand on the way to the furthest one.
 func (s *survivors) provenOneHistory(c *wholeCopy) bool {
 	for p := range c.shares {
-		if c.ahead.Writes > 0 && !store.ProvesOneHistory(s.stores, s.stores[p].At, c.ahead) {
+		if c.ahead.Writes > 0 && !storeapi.ProvesOneHistory(s.stores, s.stores[p].At, c.ahead) {
 			return false
 		}
 	}
@@ -213,18 +213,18 @@ func (r *Recovery) alignStores(ctx context.Context) error {
 	defer cancel()
 	var failure error
 	failures := adminrpc.FromAll(slices.Collect(maps.Keys(r.copy.shares)), func(p cluster.Process) (error, error) {
-		now, err := store.Survey.Call(ctx, r.client, p, struct{}{})
+		now, err := storeapi.Survey.Call(ctx, r.client, p, struct{}{})
 		if err == nil && now.At != r.stores[p].At {
 			err = fmt.Errorf("%s has changed since it was looked at", p)
 		}
 		if err == nil {
-			order := store.Alignment{Share: r.copy.shares[p], Era: r.era.Number, To: r.copy.end}
+			order := storeapi.Alignment{Share: r.copy.shares[p], Era: r.era.Number, To: r.copy.end}
 			for account, amount := range r.copy.excesses {
 				if order.Partitions.Has(cluster.PartitionOf(r.layout.HashSecret, []byte(account))) {
-					order.Excesses = append(order.Excesses, store.Excess{Account: []byte(account), Amount: amount})
+					order.Excesses = append(order.Excesses, storeapi.Excess{Account: []byte(account), Amount: amount})
 				}
 			}
-			_, err = store.Align.Call(ctx, r.client, p, order)
+			_, err = storeapi.Align.Call(ctx, r.client, p, order)
 		}
 		return err, nil
 	})

@@ -5,14 +5,14 @@ import (
 	"testing"
 	"time"
 
+	"holdout/internal/api/logapi"
+	"holdout/internal/api/storeapi"
+	"holdout/internal/api/witnessapi"
 	"holdout/internal/cluster"
 	"holdout/internal/engine"
 	"holdout/internal/format"
-	"holdout/internal/lognode"
 	"holdout/internal/storage/backupfile"
-	"holdout/internal/store"
 	"holdout/internal/voting"
-	"holdout/internal/witness"
 )
 
 // sea has all up to a minute ago, and the witness has heard of ten more seconds. The log's stopwatch is off.
@@ -39,11 +39,11 @@ func TestTheTimeOfTheLossIsATimeOfDayAndNeverTooLate(t *testing.T) {
 		era := voting.Era{}.SuccessorAt(2, end)
 		r := &Recovery{founder: "sea/log", era: era, survivors: &survivors{
 			layout: layout,
-			logs:   map[cluster.Process]lognode.Remains{"sea/log": {Era: era, Bulletin: voting.Bulletin{Tally: voting.Tally{Writes: 5, Time: uint64(at), Skew: c.log}}}},
-			stores: map[cluster.Process]store.Remains{"sea/store-0": {
+			logs:   map[cluster.Process]logapi.Remains{"sea/log": {Era: era, Bulletin: voting.Bulletin{Tally: voting.Tally{Writes: 5, Time: uint64(at), Skew: c.log}}}},
+			stores: map[cluster.Process]storeapi.Remains{"sea/store-0": {
 				At: backupfile.Moment{Term: 2, Index: 100, Writes: 5, Times: engine.Times{Time: engine.Time(at), Skew: engine.Skew(c.store)}},
 			}},
-			witnesses: map[cluster.Process]witness.Status{"nyc/witness": {Voting: voting.WitnessStatus{
+			witnesses: map[cluster.Process]witnessapi.Status{"nyc/witness": {Voting: voting.WitnessStatus{
 				Marker:   voting.Position{Term: 2, Index: 200},
 				Bulletin: voting.Bulletin{Tally: voting.Tally{Writes: 6, Time: uint64(at + int64(10*time.Second)), Skew: c.witness}},
 			}}},

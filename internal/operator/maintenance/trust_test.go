@@ -7,9 +7,9 @@ import (
 	"net/http/httptest"
 	"testing"
 
+	"holdout/internal/api/storeapi"
 	"holdout/internal/cluster"
 	"holdout/internal/net/adminrpc"
-	"holdout/internal/store"
 )
 
 func TestOnlyACopyThatIsInServiceCanBeTrusted(t *testing.T) {
@@ -23,8 +23,8 @@ func TestOnlyACopyThatIsInServiceCanBeTrusted(t *testing.T) {
 		"it is out of service":    {problem: errors.New("its log has gone on"), refused: true},
 	} {
 		c, mux := cluster.Loopback([]string{"ash"}, []string{"nyc"}, 1, 1), http.NewServeMux()
-		store.Inventory.Handle(mux, func(context.Context, struct{}) (store.Stock, error) {
-			return store.Stock{Partitions: test.serves}, test.problem
+		storeapi.Inventory.Handle(mux, func(context.Context, struct{}) (storeapi.Stock, error) {
+			return storeapi.Stock{Partitions: test.serves}, test.problem
 		})
 		server := httptest.NewServer(adminrpc.Identify(c, storeOf("ash"), mux))
 		t.Cleanup(server.Close)

@@ -5,11 +5,11 @@ import (
 	"strings"
 	"testing"
 
+	"holdout/internal/api/logapi"
+	"holdout/internal/api/witnessapi"
 	"holdout/internal/cluster"
 	"holdout/internal/format"
-	"holdout/internal/lognode"
 	"holdout/internal/voting"
-	"holdout/internal/witness"
 )
 
 // Every gateway in the survivor's layout answers. But the lost voters are a quorum, and may have added another.
@@ -17,7 +17,7 @@ func TestTheFenceIsNotOverstated(t *testing.T) {
 	c := cluster.Loopback([]string{"ash", "chi", "sea"}, []string{"nyc"}, 1, 1)
 	r := &Recovery{founder: "sea/log", survivors: &survivors{
 		layout: c, up: map[cluster.Process]*cluster.Cluster{"sea/log": c, "nyc/gateway": c},
-		logs: map[cluster.Process]lognode.Remains{"sea/log": {Bulletin: voting.Bulletin{Voters: voting.Half{Sites: c.Voting().Sites}}}},
+		logs: map[cluster.Process]logapi.Remains{"sea/log": {Bulletin: voting.Bulletin{Voters: voting.Half{Sites: c.Voting().Sites}}}},
 	}}
 	if text := r.Warning(); strings.Contains(text, "no client") || !strings.Contains(text, "Make sure that they are off") {
 		t.Errorf("with no word of another entry point, it says:\n%s", text)
@@ -57,8 +57,8 @@ func TestTheVotersAreCalledFencedOnlyIfNoOneDiskCanUndoThat(t *testing.T) {
 		{voting.Half{}, "sea- nyc-", "CANNOT BE FENCED", ""},
 	} {
 		s := &survivors{
-			layout: c, up: map[cluster.Process]*cluster.Cluster{}, logs: map[cluster.Process]lognode.Remains{},
-			statuses: map[cluster.Process]lognode.Status{}, witnesses: map[cluster.Process]witness.Status{},
+			layout: c, up: map[cluster.Process]*cluster.Cluster{}, logs: map[cluster.Process]logapi.Remains{},
+			statuses: map[cluster.Process]logapi.Status{}, witnesses: map[cluster.Process]witnessapi.Status{},
 		}
 		for word := range strings.FieldsSeq(test.told) {
 			p, suspect, bulletin := c.VoterAt(c.HostOf(word[:3])), word[3:] == "?", voting.Bulletin{Voters: test.voters}
@@ -66,9 +66,9 @@ func TestTheVotersAreCalledFencedOnlyIfNoOneDiskCanUndoThat(t *testing.T) {
 				bulletin = voting.Bulletin{}
 			}
 			if p.Role() == cluster.RoleWitness {
-				s.witnesses[p] = witness.Status{Voting: voting.WitnessStatus{Suspect: suspect, Bulletin: bulletin}}
+				s.witnesses[p] = witnessapi.Status{Voting: voting.WitnessStatus{Suspect: suspect, Bulletin: bulletin}}
 			} else {
-				s.logs[p], s.statuses[p] = lognode.Remains{Bulletin: bulletin}, lognode.Status{Voting: voting.Status{Suspect: suspect}}
+				s.logs[p], s.statuses[p] = logapi.Remains{Bulletin: bulletin}, logapi.Status{Voting: voting.Status{Suspect: suspect}}
 			}
 		}
 		for active, want := range map[format.Version]string{format.First: test.want, format.Second: cmp.Or(test.since, test.want)} {

@@ -7,12 +7,12 @@ import (
 	"strings"
 	"time"
 
+	"holdout/internal/api/logapi"
+	"holdout/internal/api/witnessapi"
 	"holdout/internal/cluster"
-	"holdout/internal/lognode"
 	"holdout/internal/net/adminrpc"
 	"holdout/internal/operator/admin"
 	"holdout/internal/voting"
-	"holdout/internal/witness"
 )
 
 // Doubt is the starts of some logs and witnesses, as an operator is asked to vouch for them.
@@ -48,7 +48,7 @@ func FindDoubt(ctx context.Context, client *adminrpc.Client, places []string) (D
 
 // doubtedBy is the suspects that keep some site from being elected.
 func doubtedBy(ctx context.Context, client *adminrpc.Client) (doubted voting.HostSet) {
-	for _, status := range askAll[lognode.Status](ctx, client, client.Cluster.Logs()) {
+	for _, status := range askAll[logapi.Status](ctx, client, client.Cluster.Logs()) {
 		doubted |= status.Voting.Doubted
 	}
 	return doubted
@@ -56,11 +56,11 @@ func doubtedBy(ctx context.Context, client *adminrpc.Client) (doubted voting.Hos
 
 func lookAt(ctx context.Context, client *adminrpc.Client, p cluster.Process) (suspect, error) {
 	if p.Role() == cluster.RoleLog {
-		var status lognode.Status
+		var status logapi.Status
 		err := admin.Ask(ctx, client, p, &status)
 		return suspect{p, status.Voting.Start, status.Voting.Last}, err
 	}
-	var status witness.Status
+	var status witnessapi.Status
 	err := admin.Ask(ctx, client, p, &status)
 	return suspect{p, status.Voting.Start, status.Voting.Marker}, err
 }
@@ -83,9 +83,9 @@ site may lead beside this one. Bringing back the absent hosts needs no such word
 // Vouch gives the operator's word, and returns the status once writes have resumed.
 func (d Doubt) Vouch(ctx context.Context, client *adminrpc.Client) (admin.Status, error) {
 	for _, s := range d {
-		op := witness.Vouch
+		op := witnessapi.Vouch
 		if s.process.Role() == cluster.RoleLog {
-			op = lognode.Vouch
+			op = logapi.Vouch
 		}
 		if _, err := op.Call(ctx, client, s.process, s.start); err != nil {
 			return admin.Status{}, err

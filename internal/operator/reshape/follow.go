@@ -9,10 +9,10 @@ import (
 	"strings"
 	"time"
 
+	"holdout/internal/api/gatewayapi"
+	"holdout/internal/api/logapi"
 	"holdout/internal/cluster"
-	"holdout/internal/gateway"
-	"holdout/internal/lognode"
-	"holdout/internal/lognode/planner"
+	"holdout/internal/cluster/planner"
 	"holdout/internal/net/adminrpc"
 	"holdout/internal/operator/admin"
 )
@@ -95,7 +95,7 @@ func subjectOf(change planner.Change) string {
 	return cmp.Or(change.Site, change.Entry, change.Retire, change.Readdress.Place())
 }
 
-func whyStillThere(place string, status lognode.Status) string {
+func whyStillThere(place string, status logapi.Status) string {
 	if slices.Contains(status.Voters, place) || slices.Contains(status.Panel, place) {
 		return fmt.Sprintf("%s still has a vote, which it gives up as soon as the others can go on without it", place)
 	}
@@ -121,6 +121,6 @@ func ready(ctx context.Context, client *adminrpc.Client, p cluster.Process) bool
 	if p.Role() != cluster.RoleGateway {
 		return admin.Ask(ctx, client, p, new(struct{})) == nil
 	}
-	var status gateway.Status
+	var status gatewayapi.Status
 	return admin.Ask(ctx, client, p, &status) == nil && status.Writable
 }

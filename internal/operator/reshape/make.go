@@ -8,9 +8,9 @@ import (
 	"slices"
 	"time"
 
+	"holdout/internal/api/logapi"
 	"holdout/internal/cluster"
-	"holdout/internal/lognode"
-	"holdout/internal/lognode/planner"
+	"holdout/internal/cluster/planner"
 	"holdout/internal/net/adminrpc"
 	"holdout/internal/operator/admin"
 )
@@ -43,16 +43,16 @@ func Make(ctx context.Context, client *adminrpc.Client, change planner.Change) (
 }
 
 // order fails only if this order is sure to have changed nothing.
-func order(ctx context.Context, client *adminrpc.Client, change planner.Change) (lognode.Changed, error) {
+func order(ctx context.Context, client *adminrpc.Client, change planner.Change) (logapi.Changed, error) {
 	leader, err := admin.Leader(ctx, client)
 	if err != nil {
-		return lognode.Changed{}, err
+		return logapi.Changed{}, err
 	}
 	ctx, cancel := context.WithTimeout(ctx, changePatience)
 	defer cancel()
-	changed, err := lognode.ChangeLayout.Call(ctx, client, leader, change)
+	changed, err := logapi.ChangeLayout.Call(ctx, client, leader, change)
 	if err != nil && !errors.Is(err, adminrpc.ErrRefused) && !errors.Is(err, adminrpc.ErrDenied) {
-		return lognode.Changed{Unsure: fmt.Sprintf("the leader did not answer (%v)", err)}, nil
+		return logapi.Changed{Unsure: fmt.Sprintf("the leader did not answer (%v)", err)}, nil
 	}
 	return changed, err
 }

@@ -9,15 +9,15 @@ import (
 	"sync/atomic"
 	"testing"
 
+	"holdout/internal/api/logapi"
 	"holdout/internal/cluster"
-	"holdout/internal/lognode"
-	"holdout/internal/lognode/planner"
+	"holdout/internal/cluster/planner"
 	"holdout/internal/net/adminrpc"
 	"holdout/internal/voting"
 )
 
 // A mishap befalls the first order. It may enact the change, and then answers in the leader's place.
-type mishap func(enact func() (lognode.Changed, error)) (lognode.Changed, error)
+type mishap func(enact func() (logapi.Changed, error)) (logapi.Changed, error)
 
 // pretendLeader gives a client of a cluster whose leader, ash, is all that runs.
 func pretendLeader(t *testing.T, first mishap) (*adminrpc.Client, *cluster.Live) {
@@ -28,16 +28,16 @@ func pretendLeader(t *testing.T, first mishap) (*adminrpc.Client, *cluster.Live)
 	live := cluster.NewLive(c)
 	HandleLayout(mux, live)
 	mux.HandleFunc("/status", func(w http.ResponseWriter, _ *http.Request) {
-		adminrpc.WriteJSON(w, lognode.Status{Voting: voting.Status{Leading: true}})
+		adminrpc.WriteJSON(w, logapi.Status{Voting: voting.Status{Leading: true}})
 	})
 	var orders atomic.Int32
-	lognode.ChangeLayout.Handle(mux, func(_ context.Context, change planner.Change) (lognode.Changed, error) {
-		enact := func() (lognode.Changed, error) {
+	logapi.ChangeLayout.Handle(mux, func(_ context.Context, change planner.Change) (logapi.Changed, error) {
+		enact := func() (logapi.Changed, error) {
 			next, _, err := change.Apply(live.Current())
 			if err != nil {
-				return lognode.Changed{}, err
+				return logapi.Changed{}, err
 			}
-			return lognode.Changed{Layout: next.EncodeLayout()}, live.Adopt(next)
+			return logapi.Changed{Layout: next.EncodeLayout()}, live.Adopt(next)
 		}
 		if orders.Add(1) == 1 {
 			return first(enact)
@@ -48,11 +48,11 @@ func pretendLeader(t *testing.T, first mishap) (*adminrpc.Client, *cluster.Live)
 }
 
 func TestAChangeIsMadeOnceAcrossAChangeOfLeader(t *testing.T) {
-	deposed := lognode.Changed{Unsure: "it lost the lead"}
+	deposed := logapi.Changed{Unsure: "it lost the lead"}
 	mishaps := map[string]mishap{
-		"deposed before": func(func() (lognode.Changed, error)) (lognode.Changed, error) { return deposed, nil },
-		"deposed after":  func(enact func() (lognode.Changed, error)) (lognode.Changed, error) { enact(); return deposed, nil },
-		"dies after": func(enact func() (lognode.Changed, error)) (lognode.Changed, error) {
+		"deposed before": func(func() (logapi.Changed, error)) (logapi.Changed, error) { return deposed, nil },
+		"deposed after":  func(enact func() (logapi.Changed, error)) (logapi.Changed, error) { enact(); return deposed, nil },
+		"dies after": func(enact func() (logapi.Changed, error)) (logapi.Changed, error) {
 			enact()
 			panic(http.ErrAbortHandler)
 		},
@@ -95,15 +95,15 @@ func TestAChangeIsMadeOnceAcrossAChangeOfLeader(t *testing.T) {
 
 func TestOnlyARefusalMeansThatNothingWasChanged(t *testing.T) {
 	const unknown = "may yet take effect"
-	client, _ := pretendLeader(t, func(func() (lognode.Changed, error)) (lognode.Changed, error) {
-		return lognode.Changed{}, errors.New("no")
+	client, _ := pretendLeader(t, func(func() (logapi.Changed, error)) (logapi.Changed, error) {
+		return logapi.Changed{}, errors.New("no")
 	})
 	if _, err := Make(t.Context(), client, planner.Change{Retire: "nyc"}); err == nil || strings.Contains(err.Error(), unknown) {
 		t.Errorf("after a refusal: %v", err)
 	}
 
 	ctx, interrupt := context.WithCancel(t.Context())
-	client, _ = pretendLeader(t, func(func() (lognode.Changed, error)) (lognode.Changed, error) {
+	client, _ = pretendLeader(t, func(func() (logapi.Changed, error)) (logapi.Changed, error) {
 		interrupt()
 		panic(http.ErrAbortHandler)
 	})

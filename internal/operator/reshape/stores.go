@@ -6,9 +6,9 @@ import (
 	"slices"
 	"time"
 
+	"holdout/internal/api/storeapi"
 	"holdout/internal/cluster"
 	"holdout/internal/net/adminrpc"
-	"holdout/internal/store"
 )
 
 // searchPatience is how long each process has to answer one question of StoresLayout.
@@ -59,7 +59,7 @@ func layoutHeldBy(ctx context.Context, client *adminrpc.Client, p cluster.Proces
 		return heldLayout{Cluster: client.Cluster}, err
 	}
 	if p.Role() == cluster.RoleStore {
-		_, err := store.Survey.Call(ctx, client, p, struct{}{})
+		_, err := storeapi.Survey.Call(ctx, client, p, struct{}{})
 		held.withData = !errors.Is(err, adminrpc.ErrRefused)
 	}
 	held.Cluster, err = client.Cluster.WithLayout(encoded)

@@ -4,8 +4,8 @@ import (
 	"context"
 	"fmt"
 
+	"holdout/internal/cluster/planner"
 	"holdout/internal/format"
-	"holdout/internal/lognode/planner"
 	"holdout/internal/net/adminrpc"
 	"holdout/internal/operator/admin"
 )

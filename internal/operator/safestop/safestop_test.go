@@ -8,33 +8,33 @@ import (
 	"sync/atomic"
 	"testing"
 
+	"holdout/internal/api/gatewayapi"
+	"holdout/internal/api/logapi"
+	"holdout/internal/api/storeapi"
+	"holdout/internal/api/witnessapi"
 	"holdout/internal/cluster"
-	"holdout/internal/gateway"
-	"holdout/internal/lognode"
 	"holdout/internal/net/adminrpc"
-	"holdout/internal/store"
 	"holdout/internal/voting"
 	"holdout/internal/voting/policy"
-	"holdout/internal/witness"
 )
 
 // settled is a cluster of three sites in which all is well, but that only the first so many vote.
-func settled(voters int) (scene, *lognode.Status) {
+func settled(voters int) (scene, *logapi.Status) {
 	c := cluster.Loopback([]string{"ash", "chi", "dal"}, []string{"nyc", "den", "lax"}, 2, 1)
-	s := scene{cluster: c, leader: "ash/log", current: 50, said: map[cluster.Process]any{}, stocks: map[cluster.Process]store.Stock{}}
+	s := scene{cluster: c, leader: "ash/log", current: 50, said: map[cluster.Process]any{}, stocks: map[cluster.Process]storeapi.Stock{}}
 	for _, p := range c.Processes() {
 		switch p.Role() {
 		case cluster.RoleLog:
-			s.said[p] = &lognode.Status{}
+			s.said[p] = &logapi.Status{}
 		case cluster.RoleStore:
-			s.said[p], s.stocks[p] = &store.Status{Serving: true}, store.Stock{Applied: 50, Partitions: c.PartitionsOf(p)}
+			s.said[p], s.stocks[p] = &storeapi.Status{Serving: true}, storeapi.Stock{Applied: 50, Partitions: c.PartitionsOf(p)}
 		case cluster.RoleGateway:
-			s.said[p] = &gateway.Status{Writable: true}
+			s.said[p] = &gatewayapi.Status{Writable: true}
 		default:
-			s.said[p] = &witness.Status{}
+			s.said[p] = &witnessapi.Status{}
 		}
 	}
-	lead := s.said[s.leader].(*lognode.Status)
+	lead := s.said[s.leader].(*logapi.Status)
 	lead.Writable, lead.Voters, lead.Panel = true, c.Places()[:voters], c.Places()[3:]
 	var sites voting.HostSet
 	lead.Outlook.Copies = map[voting.Host]cluster.PartitionSet{}
@@ -47,12 +47,12 @@ func settled(voters int) (scene, *lognode.Status) {
 }
 
 func TestEachReasonToWait(t *testing.T) {
-	type change func(scene, *lognode.Status)
-	behind := func(s scene, _ *lognode.Status) {
-		s.stocks["chi/store-0"] = store.Stock{Applied: 49, Partitions: s.stocks["chi/store-0"].Partitions}
+	type change func(scene, *logapi.Status)
+	behind := func(s scene, _ *logapi.Status) {
+		s.stocks["chi/store-0"] = storeapi.Stock{Applied: 49, Partitions: s.stocks["chi/store-0"].Partitions}
 	}
 	// The panel is ash and two witnesses, of which chi reaches only one.
-	cutOff := func(s scene, l *lognode.Status) {
+	cutOff := func(s scene, l *logapi.Status) {
 		chi, den := s.cluster.HostOf("chi"), s.cluster.HostOf("den")
 		l.Outlook.Voting = policy.Sound(l.Outlook.Voting.Voters.Sites, voting.Hosts(den, s.cluster.HostOf("nyc")))
 		reach := l.Outlook.Voting.Reach[chi]
@@ -61,7 +61,7 @@ func TestEachReasonToWait(t *testing.T) {
 		l.Outlook.Voting.Reach[chi] = reach
 	}
 	// The last site reaches two of its three witnesses.
-	shortPanel := func(s scene, l *lognode.Status) { l.Outlook.Voting.Fit &^= voting.Hosts(s.cluster.HostOf("lax")) }
+	shortPanel := func(s scene, l *logapi.Status) { l.Outlook.Voting.Fit &^= voting.Hosts(s.cluster.HostOf("lax")) }
 	for _, c := range []struct {
 		voters        int
 		stop, ignored string
@@ -70,17 +70,17 @@ func TestEachReasonToWait(t *testing.T) {
 	}{
 		{3, "ash/log", "", nil, ""},
 		{3, "nyc/witness", "", nil, ""},
-		{3, "chi/log", "", func(s scene, _ *lognode.Status) { delete(s.said, "chi/log") }, ""},
-		{3, "ash/log", "", func(s scene, _ *lognode.Status) { delete(s.said, "chi/log") }, "chi/log does not answer"},
-		{3, "ash/log", "", func(s scene, _ *lognode.Status) { s.said["chi/log"].(*lognode.Status).Voting.Suspect = true }, "chi/log has restarted"},
-		{3, "ash/log", "", func(s scene, _ *lognode.Status) { s.said["den/witness"].(*witness.Status).Voting.Suspect = true }, "den/witness has restarted"},
-		{3, "ash/log", "", func(_ scene, l *lognode.Status) { l.Panel = l.Panel[:1] }, "not in the panel"},
-		{3, "ash/log", "", func(_ scene, l *lognode.Status) { l.Voting.Unsettled = "the membership is changing" }, "changing"},
-		{3, "chi/log", "", func(_ scene, l *lognode.Status) { l.Writable = false }, "no leader"},
+		{3, "chi/log", "", func(s scene, _ *logapi.Status) { delete(s.said, "chi/log") }, ""},
+		{3, "ash/log", "", func(s scene, _ *logapi.Status) { delete(s.said, "chi/log") }, "chi/log does not answer"},
+		{3, "ash/log", "", func(s scene, _ *logapi.Status) { s.said["chi/log"].(*logapi.Status).Voting.Suspect = true }, "chi/log has restarted"},
+		{3, "ash/log", "", func(s scene, _ *logapi.Status) { s.said["den/witness"].(*witnessapi.Status).Voting.Suspect = true }, "den/witness has restarted"},
+		{3, "ash/log", "", func(_ scene, l *logapi.Status) { l.Panel = l.Panel[:1] }, "not in the panel"},
+		{3, "ash/log", "", func(_ scene, l *logapi.Status) { l.Voting.Unsettled = "the membership is changing" }, "changing"},
+		{3, "chi/log", "", func(_ scene, l *logapi.Status) { l.Writable = false }, "no leader"},
 		{3, "ash/store-0", "", behind, "chi/store-0 is catching up"},
 		{2, "ash/log", "", nil, "dal/log does not vote yet"},
 		{2, "ash/log", "dal", nil, ""},
-		{2, "ash/log", "", func(s scene, l *lognode.Status) { l.Voting.Members.Drained = voting.Hosts(s.cluster.HostOf("dal")) }, ""},
+		{2, "ash/log", "", func(s scene, l *logapi.Status) { l.Voting.Members.Drained = voting.Hosts(s.cluster.HostOf("dal")) }, ""},
 		{2, "ash/store-0", "dal chi/store-0", behind, "128 partitions"},
 		{2, "ash/store-1", "dal chi/store-0", behind, ""},
 		{2, "ash/log", "dal chi/store-0", behind, "128 partitions"}, // though dal, which has no vote, has them
@@ -116,7 +116,7 @@ func TestCheckFollowsTheLead(t *testing.T) {
 			if site.Name == "ash" && askedAsh.Add(1) == 1 || site.Name == "chi" && askedAsh.Load() > 1 {
 				adminrpc.WriteJSON(w, lead)
 			} else {
-				adminrpc.WriteJSON(w, lognode.Status{})
+				adminrpc.WriteJSON(w, logapi.Status{})
 			}
 		})
 		server := httptest.NewServer(adminrpc.Identify(s.cluster, cluster.LogAt(site.Name), mux))

@@ -7,8 +7,8 @@ import (
 	"sync"
 	"time"
 
+	"holdout/internal/api/gatewayapi"
 	"holdout/internal/cluster"
-	"holdout/internal/gateway"
 	"holdout/internal/net/adminrpc"
 	"holdout/internal/operator/admin"
 )
@@ -24,16 +24,16 @@ const (
 
 // sample is one second of one gateway. It has an age and no time, since clocks may differ.
 type sample struct {
-	Age      time.Duration `json:"age"`
-	Writable bool          `json:"writable"`
-	Writes   gateway.Flow  `json:"writes"`
-	Reads    gateway.Flow  `json:"reads"`
+	Age      time.Duration   `json:"age"`
+	Writable bool            `json:"writable"`
+	Writes   gatewayapi.Flow `json:"writes"`
+	Reads    gatewayapi.Flow `json:"reads"`
 
 	taken time.Time
 }
 
 // Remember samples a gateway until ctx ends, and serves the samples to any dashboard.
-func Remember(ctx context.Context, mux *http.ServeMux, glance func() gateway.Status) {
+func Remember(ctx context.Context, mux *http.ServeMux, glance func() gatewayapi.Status) {
 	var mu sync.Mutex
 	var samples []sample // the latest first
 	go func() {

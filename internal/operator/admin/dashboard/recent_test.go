@@ -4,14 +4,14 @@ import (
 	"testing"
 	"time"
 
+	"holdout/internal/api/gatewayapi"
 	"holdout/internal/cluster"
-	"holdout/internal/gateway"
 )
 
 func TestEachGatewayCountsOnceInEachSecondThatItRan(t *testing.T) {
 	steady := func(seconds int, jitter time.Duration) (samples []sample) {
 		for i := range seconds {
-			samples = append(samples, sample{Age: time.Duration(i+1)*time.Second + time.Duration(i%2*2-1)*jitter, Writes: gateway.Flow{PerSecond: 100}})
+			samples = append(samples, sample{Age: time.Duration(i+1)*time.Second + time.Duration(i%2*2-1)*jitter, Writes: gatewayapi.Flow{PerSecond: 100}})
 		}
 		return samples
 	}

@@ -14,13 +14,13 @@ import (
 	"github.com/prometheus/client_golang/prometheus/collectors"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
+	"holdout/internal/api/gatewayapi"
+	"holdout/internal/api/logapi"
+	"holdout/internal/api/storeapi"
+	"holdout/internal/api/witnessapi"
 	"holdout/internal/format"
-	"holdout/internal/gateway"
-	"holdout/internal/lognode"
 	"holdout/internal/operator/admin"
 	"holdout/internal/process"
-	"holdout/internal/store"
-	"holdout/internal/witness"
 )
 
 // Handle serves /metrics for a process with the given status.
@@ -53,13 +53,13 @@ func (c collector) Collect(out chan<- prometheus.Metric) {
 		s.flag("keys_rejected", "Whether the key files on disk cannot be used, so that older ones still are.", keys.Problem != "")
 	}
 	switch status := status.(type) {
-	case lognode.Status:
+	case logapi.Status:
 		s.log(layout, &status)
-	case store.Status:
+	case storeapi.Status:
 		s.store(&status)
-	case gateway.Status:
+	case gatewayapi.Status:
 		s.gateway(&status)
-	case witness.Status:
+	case witnessapi.Status:
 		s.witness(&status)
 	}
 }

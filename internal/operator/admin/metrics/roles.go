@@ -5,14 +5,14 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"holdout/internal/api/gatewayapi"
+	"holdout/internal/api/logapi"
+	"holdout/internal/api/storeapi"
+	"holdout/internal/api/witnessapi"
 	"holdout/internal/cluster"
-	"holdout/internal/gateway"
-	"holdout/internal/lognode"
-	"holdout/internal/store"
-	"holdout/internal/witness"
 )
 
-func (s sink) log(layout *cluster.Cluster, log *lognode.Status) {
+func (s sink) log(layout *cluster.Cluster, log *logapi.Status) {
 	s.flag("log_leading", "Whether this log leads.", log.Voting.Leading)
 	s.flag("log_writable", "Whether it leads, and would take a write now.", log.Writable)
 	s.flag("log_needs_vouching", "Whether only doubt about restarted disks keeps it from being elected.", log.Voting.Doubted != 0)
@@ -42,7 +42,7 @@ func (s sink) log(layout *cluster.Cluster, log *lognode.Status) {
 }
 
 // leader describes the whole cluster. Only a leader under its lease is sure to be right about that.
-func (s sink) leader(layout *cluster.Cluster, log *lognode.Status) {
+func (s sink) leader(layout *cluster.Cluster, log *logapi.Status) {
 	s.gauge("cluster_sites", "Sites in the layout.", float64(len(layout.Sites)))
 	s.gauge("cluster_voting_sites", "Sites in the voting set.", float64(len(log.Voters)))
 	s.gauge("cluster_can_lose_sites", "How many more sites can be lost, whichever they are, 15 s apart.", float64(log.CanLose()))
@@ -69,14 +69,14 @@ func (s sink) leader(layout *cluster.Cluster, log *lognode.Status) {
 	}
 }
 
-func (s sink) scrub(log *lognode.Status) {
+func (s sink) scrub(log *logapi.Status) {
 	s.gauge("scrub_disputed_partitions", "Partitions whose copies differ, with no majority.", float64(log.Scrub.Disputed))
 	s.gauge("scrub_repairing_partitions", "Partitions of which a wrong copy is being replaced.", float64(log.Scrub.Repairing))
 	s.counter("scrub_repairs_total", "Wrong copies that were replaced.", log.Scrub.Repaired)
 	s.gauge("scrub_finished_timestamp_seconds", "When this log last finished a pass, or 0.", float64(max(0, log.Scrub.Last.Ended.Unix())))
 }
 
-func (s sink) store(store *store.Status) {
+func (s sink) store(store *storeapi.Status) {
 	s.flag("store_serving", "Whether the store answers for its partitions.", store.Serving)
 	s.gauge("store_partitions", "Partitions that it is to hold.", float64(store.Partitions))
 	s.gauge("store_missing_partitions", "Partitions that it is to hold, and has yet to copy.", float64(store.Missing))
@@ -93,7 +93,7 @@ func (s sink) store(store *store.Status) {
 	s.counter("store_copied_bytes_total", "Bytes taken from other stores.", store.CopiedBytes)
 }
 
-func (s sink) gateway(g *gateway.Status) {
+func (s sink) gateway(g *gatewayapi.Status) {
 	s.flag("gateway_writable", "Whether a write through this gateway could be acknowledged now.", g.Writable)
 	s.gauge("gateway_connections", "Clients connected.", float64(g.Connections))
 	s.gauge("gateway_waiting_commands", "Commands read and not yet answered.", float64(g.Waiting))
@@ -115,18 +115,18 @@ func (s sink) gateway(g *gateway.Status) {
 	s.with("kind", "read").waits(g.ReadWaits)
 }
 
-func (s sink) waits(w gateway.Waits) {
+func (s sink) waits(w gatewayapi.Waits) {
 	buckets, count := map[float64]uint64{}, uint64(0)
 	for i, n := range w.Buckets {
-		if count += n; i < len(gateway.WaitBounds) {
-			buckets[gateway.WaitBounds[i].Seconds()] = count
+		if count += n; i < len(gatewayapi.WaitBounds) {
+			buckets[gatewayapi.WaitBounds[i].Seconds()] = count
 		}
 	}
 	description := s.describe("gateway_wait_seconds", "From reading a command to its reply, for those that need the cluster.")
 	s.out <- prometheus.MustNewConstHistogram(description, count, w.Seconds, buckets)
 }
 
-func (s sink) witness(w *witness.Status) {
+func (s sink) witness(w *witnessapi.Status) {
 	s.gauge("witness_term", "The newest term that the witness knows of, counted from the last forced recovery.", float64(w.Voting.Term.InEra()))
 	s.gauge("witness_marker_index", "The log position that it has recorded.", float64(w.Voting.Marker.Index))
 	s.counter("witness_syncs_total", "Syncs of its state.", w.Syncs)

@@ -1,0 +1,24 @@
+package storeapi
+
+import (
+	"holdout/internal/api/holdsums"
+	"holdout/internal/net/adminrpc"
+)
+
+// Stores that stand at different positions may each have one half of a hold's expiry. These operations
+// report the engine.HoldBalance of a share, so that the operator's side can find such accounts. None changes anything.
+const (
+	// SumHolds returns an encoded holdsums.Table.
+	SumHolds adminrpc.BulkOperation[HoldsRequest, []byte] = "sum-holds"
+	// ListHolds returns the encoded holdsums.Totals of the accounts in some buckets of that table.
+	ListHolds adminrpc.BulkOperation[HoldsRequest, []byte] = "list-holds"
+	// Audit returns the sum of every account. It is all that release 1.1.0 has, and its answer has room for about 60,000 accounts.
+	Audit adminrpc.Operation[Share, []Excess] = "audit"
+)
+
+// A HoldsRequest asks about the accounts and open holds of a share.
+type HoldsRequest struct {
+	Share
+	Salt    holdsums.Salt      `json:"Salt"`
+	Buckets holdsums.BucketSet `json:"Buckets,omitempty"` // for ListHolds
+}

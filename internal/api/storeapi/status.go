@@ -1,0 +1,45 @@
+// Package storeapi defines the status that a store reports, and the requests that an operator can send to it.
+package storeapi
+
+import (
+	"holdout/internal/cluster"
+	"holdout/internal/voting"
+	"holdout/internal/wire"
+)
+
+// Status describes a store to an operator.
+type Status struct {
+	Store      cluster.Process `json:"store"`
+	Serving    bool            `json:"serving"`
+	Problem    string          `json:"problem,omitempty"` // why it is not serving
+	Applied    voting.Position `json:"applied"`
+	Flushed    voting.Index    `json:"flushed"`
+	Writes     uint64          `json:"writes"`     // client writes up to Applied
+	Partitions int             `json:"partitions"` // that the layout gives it
+	Missing    int             `json:"missing"`    // of those, the ones not yet on its disk
+	Leaving    int             `json:"leaving"`    // taken away, and not yet cleared
+	IDs        IDStats         `json:"ids"`        // the settled ones
+
+	Rebuilding bool              `json:"rebuilding"` // it copies everything, and serves nothing meanwhile
+	Arrival    wire.Arrival      `json:"arrival"`
+	Sources    []cluster.Process `json:"sources,omitempty"` // that are sending now
+	HeldUp     string            `json:"held_up,omitempty"` // why nothing is arriving
+
+	// Since the process started.
+	Effects     uint64 `json:"effects"`
+	Fetches     uint64 `json:"fetches"`
+	KeysRead    uint64 `json:"keys_read"`
+	Refusals    uint64 `json:"refusals"`
+	Copies      uint64 `json:"copies"` // rebuilds begun
+	CopiedBytes uint64 `json:"copied_bytes"`
+}
+
+// IDStats describes a store's archive of settled ids.
+type IDStats struct {
+	Records      uint64 `json:"records"` // in the index, which drops lapsed ones late
+	Generations  int    `json:"generations"`
+	Runs         int    `json:"runs"`
+	DiskBytes    int64  `json:"disk_bytes"`
+	MemoryBytes  int64  `json:"memory_bytes"`
+	WrittenBytes int64  `json:"written_bytes"` // since it was opened
+}

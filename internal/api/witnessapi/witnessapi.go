@@ -1,0 +1,17 @@
+// Package witnessapi defines the status that a witness reports, and the request that an operator can send to it.
+package witnessapi
+
+import (
+	"holdout/internal/net/adminrpc"
+	"holdout/internal/voting"
+)
+
+// Status is a witness's view, for operators.
+type Status struct {
+	Entry  string               `json:"entry"`
+	Voting voting.WitnessStatus `json:"voting"`
+	Syncs  uint64               `json:"syncs"` // since the start
+}
+
+// Vouch takes the Start of the status that the operator judged by.
+const Vouch adminrpc.Operation[uint64, struct{}] = "vouch"
