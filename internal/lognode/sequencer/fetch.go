@@ -209,7 +209,7 @@ func (s *Sequencer) follow(j *job, account []byte, extras [][]byte, came bool) {
 	case came:
 		s.keep(j, number, extras[0])
 	default:
-		numbers := s.overlay.supply(j.fetched, []uint32{number})
+		numbers := s.supply(j, []uint32{number})
 		s.unsent, j.owed = s.appendWants(s.unsent, j, numbers), j.owed+len(numbers)
 	}
 }

@@ -91,13 +91,42 @@ func (o *overlay) refresh(records *engine.Table) {
 	}
 }
 
+// Resident is what the log keeps in memory of the released state. To the sequencer
+// it is one more store, which answers at once, but only for some keys.
+type Resident interface {
+	// Applied is the position that it has reached, or zero if it has none.
+	Applied() voting.Index
+	// Supply sets those of the numbered records that it knows, and returns the other numbers.
+	// It sets none unless its position is at least from, and of no later term than the given one.
+	Supply(records *engine.Table, numbers []uint32, from voting.Index, term voting.Term) (others []uint32)
+}
+
+// supply gives a job those of the numbered records that the log has in memory, and returns the numbers that must be fetched.
+func (s *Sequencer) supply(j *job, numbers []uint32) (others []uint32) {
+	if others = s.overlay.supply(j.fetched, numbers); s.resident != nil && len(others) > 0 {
+		others = s.resident.Supply(j.fetched, others, j.asOf, s.term)
+	}
+	return others
+}
+
+// applied is a position that the stores have reached. The resident tables have
+// reached it too, unless they are so far behind that the overlay no longer covers the gap.
+func (s *Sequencer) applied() voting.Index {
+	if s.resident != nil {
+		if at := s.resident.Applied(); at != 0 && at >= s.overlay.floor {
+			return min(at, s.now.Routes.Applied)
+		}
+	}
+	return s.now.Routes.Applied
+}
+
 // view is the records of the job at hand. Right after a refresh, they are as at the end of the log.
 type view struct{ *job }
 
 // shed drops from the overlay what the stores have. It spares what waiting jobs
 // rely on, unless the overlay is full: those then fetch again.
 func (s *Sequencer) shed() {
-	s.overlay.shrink(min(s.pin, s.now.Routes.Applied), s.limits.CachedBytes)
+	s.overlay.shrink(min(s.pin, s.applied()), s.limits.CachedBytes)
 	if s.overlay.bytes >= s.limits.OverlayBytes {
 		s.overlay.shrink(s.now.Routes.Applied, s.limits.OverlayBytes/2)
 		s.pin = max(s.pin, s.overlay.floor)
@@ -105,7 +134,7 @@ func (s *Sequencer) shed() {
 }
 
 func (s *Sequencer) movePin() {
-	pin := s.now.Routes.Applied
+	pin := s.applied()
 	for _, q := range slices.Concat(s.queues, s.heavy.queues) {
 		for _, j := range q.jobs {
 			if j.fetched != nil {

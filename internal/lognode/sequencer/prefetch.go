@@ -73,7 +73,7 @@ func (s *Sequencer) startOver(j *job) {
 		j.namedKeys = len(j.listed.numbers)
 		s.aheadKeys += j.namedKeys
 	}
-	j.asOf = max(s.pin, s.now.Routes.Applied)
+	j.asOf = max(s.pin, s.applied())
 }
 
 // missing gives the numbers of the records that j needs, and the overlay cannot
@@ -113,12 +113,12 @@ func (s *Sequencer) lacking(j *job, keys [][]byte) []uint32 {
 	for i, key := range keys {
 		numbers[i] = j.fetched.Want(key)
 	}
-	return s.overlay.supply(j.fetched, numbers)
+	return s.supply(j, numbers)
 }
 
 // firstRound is for the named keys that the overlay lacks, and the accounts of the holds that it has.
 func (s *Sequencer) firstRound(j *job, listed *Listed, view engine.View) []uint32 {
-	numbers := s.overlay.supply(j.fetched, listed.numbers)
+	numbers := s.supply(j, listed.numbers)
 	if j.queue.sweep != nil || j.queue.swap != nil || !engine.MayRun(j.batch, view) {
 		return nil
 	}
