@@ -113,6 +113,17 @@ func (r *Reader) Bytes() []byte {
 	return v
 }
 
+// Raw reads n bytes that have no length in front, without copying them. It gives nil if there are fewer.
+func (r *Reader) Raw(n uint64) []byte {
+	if n > uint64(len(r.rest)) {
+		r.Fail()
+		return nil
+	}
+	v := r.rest[:n:n]
+	r.rest = r.rest[n:]
+	return v
+}
+
 // Text reads length-prefixed bytes as a string.
 func (r *Reader) Text() string { return string(r.Bytes()) }
 

@@ -1,0 +1,154 @@
+package posting
+
+import "holdout/internal/codec"
+
+// Decoder reads the postings of a block in order. It allocates nothing, and no input makes it panic.
+//
+//	var d posting.Decoder
+//	for d.Reset(block); d.Next(); {
+//		use(&d.Posting)
+//	}
+//	err := d.Err()
+type Decoder struct {
+	// Posting is the one that Next has read. Do not change it. Its texts refer to the block, except
+	// for its ID, which may refer to the Decoder and is valid only until the next call of Next.
+	Posting Posting
+
+	header Header
+	left   uint64
+	body   []byte
+	r      codec.Reader
+	asset  Asset
+	id     [uuidBytes]byte
+}
+
+// Reset starts on a block, and gives its header. The header is zero if it is malformed.
+func (d *Decoder) Reset(block []byte) Header {
+	d.r = *codec.NewReader(block)
+	d.header = readHeader(&d.r)
+	d.left, d.body, d.asset = d.header.Count, block[len(block)-d.r.Len():], Asset{}
+	d.Posting = Posting{Cursor: Cursor{d.header.FirstTime, d.header.First - 1}}
+	return d.header
+}
+
+// Err reports whether what has been read of the block was malformed. Once Next has returned false, that is all of the block.
+func (d *Decoder) Err() error { return d.r.Err() }
+
+// Next reads a posting. It reports false at the end of the block, or if the posting is malformed.
+func (d *Decoder) Next() bool {
+	p, r := &d.Posting, &d.r
+	if d.left == 0 || r.Err() != nil {
+		if r.Len() > 0 || p.Cursor.Time != d.header.LastTime {
+			r.Fail()
+		}
+		return false
+	}
+	head := r.Byte()
+	p.Kind, p.StartsCommand = Kind(head&kindMask), head&headCommand != 0
+	if p.Kind == 0 || head >= 2*headAsset || d.left == d.header.Count && !p.StartsCommand {
+		r.Fail()
+	}
+	d.left--
+	p.Cursor.Number++
+	if p.StartsCommand {
+		d.readCommand()
+	}
+	if head&headAsset != 0 {
+		var ok bool
+		if d.asset, ok = AssetOf(r.Bytes()); !ok {
+			r.Fail()
+		}
+	}
+	if p.Amount = r.Int(); p.Amount < 0 && p.Kind != Open {
+		r.Fail()
+	}
+	if p.Kind.ChangesFrom() {
+		d.readSide(&p.From)
+	} else {
+		p.From = Side{}
+	}
+	if p.Kind.ChangesTo() {
+		d.readSide(&p.To)
+	} else {
+		p.To = Side{Name: d.readText()}
+	}
+	return r.Err() == nil
+}
+
+// SkipTo reads on to the posting with a number, and reports whether it has found it.
+func (d *Decoder) SkipTo(number uint64) bool {
+	for d.header.Has(number) && d.Next() {
+		if d.Posting.Cursor.Number == number {
+			return true
+		}
+	}
+	return false
+}
+
+func (d *Decoder) readCommand() {
+	p, r := &d.Posting, &d.r
+	flags := r.Byte()
+	if p.Link = Link(flags & linkMask); p.Link > LinkRefund || flags >= 2*commandMemo {
+		r.Fail()
+	}
+	if flags&commandTime != 0 {
+		later := r.Uint()
+		if later > d.header.LastTime-p.Cursor.Time {
+			r.Fail()
+		}
+		p.Cursor.Time += later
+	}
+	if flags&commandHex == 0 {
+		p.ID = r.Bytes()
+	} else if packed := r.Raw(packedIDBytes); packed != nil {
+		p.ID = appendUnpackedID(d.id[:0], packed, flags)
+	}
+	if flags&commandUser != 0 {
+		p.User = d.readText()
+	}
+	if p.Memo = nil; flags&commandMemo != 0 {
+		p.Memo = r.Bytes()
+	}
+	if p.Other = nil; p.Link != NoLink {
+		p.Other = r.Bytes()
+	}
+}
+
+func (d *Decoder) readSide(s *Side) {
+	r := &d.r
+	s.Name = d.readText()
+	flags := r.Byte()
+	s.Available, s.Held = r.Int(), 0
+	s.Terms = Terms{Asset: d.asset, State: State(flags & stateMask), Unlimited: flags&sideUnlimited != 0, Predates: flags&sidePredates != 0}
+	if flags&sideHeld != 0 {
+		s.Held = r.Int()
+	}
+	if flags&sideFloor != 0 {
+		s.Terms.Floor = r.Int()
+	}
+	if flags >= 2*sideFloor || s.Held < 0 {
+		r.Fail()
+	}
+}
+
+func (d *Decoder) readText() []byte {
+	before := d.body[:len(d.body)-d.r.Len()]
+	code := d.r.Uint()
+	if code&1 == 0 {
+		return d.r.Raw(code >> 1)
+	}
+	text, end := spelledAt(before, code>>1)
+	if end == 0 {
+		d.r.Fail()
+	}
+	return text
+}
+
+// Check decodes all of a block, and gives its header or the reason why it is not one.
+func Check(block []byte) (Header, error) {
+	var d Decoder
+	h := d.Reset(block)
+	for d.Next() {
+	}
+	return h, d.Err()
+}

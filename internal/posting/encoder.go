@@ -1,0 +1,200 @@
+package posting
+
+import (
+	"encoding/binary"
+	"fmt"
+
+	"holdout/internal/codec"
+)
+
+// Encoder builds one block after another. The zero value is ready.
+type Encoder struct {
+	body []byte // the block, without its header
+	encoderState
+
+	// Where texts were last spelled out in body. These are only hints, which are checked against body before
+	// use, so taking postings back need not touch them. A short text may be forgotten, and is then spelled out again.
+	short [1 << shortTextBits]uint32
+	long  map[string]uint32
+}
+
+const (
+	shortTextBits  = 9
+	shortTextBytes = 40
+)
+
+// encoderState is what the encoding of the next posting depends on.
+type encoderState struct {
+	header Header
+	asset  Asset
+	user   span
+}
+
+// span is a place in an Encoder's body.
+type span struct{ from, to uint32 }
+
+// Savepoint is a state of the unfinished block, to which RollBack can return until the next Finish.
+type Savepoint struct {
+	size int
+	encoderState
+}
+
+// Save gives the present state.
+func (e *Encoder) Save() Savepoint { return Savepoint{len(e.body), e.encoderState} }
+
+// RollBack takes back the postings that were added since a Save.
+func (e *Encoder) RollBack(to Savepoint) { e.body, e.encoderState = e.body[:to.size], to.encoderState }
+
+// Header is that of the unfinished block. Its Count is zero if the block is empty.
+func (e *Encoder) Header() Header { return e.header }
+
+// Size is the length of the unfinished block without its header.
+func (e *Encoder) Size() int { return len(e.body) }
+
+// Add appends a posting, which must follow the previous one of the block. The first posting of a block
+// must start a command. For one that does not, the Command and the time are those of the previous posting.
+func (e *Encoder) Add(p *Posting) {
+	h := &e.header
+	if h.Count == 0 {
+		*h = Header{First: p.Cursor.Number, FirstTime: p.Cursor.Time, LastTime: p.Cursor.Time}
+	}
+	if p.Cursor.Number != h.First+h.Count || p.Cursor.Time < h.LastTime || h.Count == 0 && !p.StartsCommand {
+		panic(fmt.Sprintf("posting: %v cannot follow in the block %+v", p.Cursor, *h))
+	}
+	h.Count++
+	head := len(e.body)
+	b := append(e.body, byte(p.Kind))
+	if p.StartsCommand {
+		b[head] |= headCommand
+		b = e.appendCommand(b, p)
+	}
+	if asset := p.Asset(); *asset != e.asset {
+		b[head] |= headAsset
+		b, e.asset = codec.AppendBytes(b, asset.Bytes()), *asset
+	}
+	b = codec.AppendInt(b, p.Amount)
+	if p.Kind.ChangesFrom() {
+		b, _ = e.appendText(b, p.From.Name)
+		b = appendSide(b, &p.From)
+	}
+	if b, _ = e.appendText(b, p.To.Name); p.Kind.ChangesTo() {
+		b = appendSide(b, &p.To)
+	}
+	e.body = b
+}
+
+func (e *Encoder) appendCommand(b []byte, p *Posting) []byte {
+	var packed [packedIDBytes]byte
+	at, flags := len(b), byte(p.Link)|packID(&packed, p.ID)
+	b = append(b, 0)
+	if p.Cursor.Time != e.header.LastTime {
+		flags |= commandTime
+		b, e.header.LastTime = codec.AppendUint(b, p.Cursor.Time-e.header.LastTime), p.Cursor.Time
+	}
+	if flags&commandHex != 0 {
+		b = append(b, packed[:]...)
+	} else {
+		b = codec.AppendBytes(b, p.ID)
+	}
+	if string(p.User) != string(b[e.user.from:e.user.to]) {
+		flags |= commandUser
+		b, e.user = e.appendText(b, p.User)
+	}
+	if len(p.Memo) > 0 {
+		flags |= commandMemo
+		b = codec.AppendBytes(b, p.Memo)
+	}
+	if p.Link != NoLink {
+		b = codec.AppendBytes(b, p.Other)
+	}
+	b[at] = flags
+	return b
+}
+
+func appendSide(b []byte, s *Side) []byte {
+	at, flags := len(b), byte(s.Terms.State)
+	b = codec.AppendInt(append(b, 0), s.Available)
+	if s.Terms.Unlimited {
+		flags |= sideUnlimited
+	}
+	if s.Terms.Predates {
+		flags |= sidePredates
+	}
+	if s.Held != 0 {
+		b, flags = codec.AppendInt(b, s.Held), flags|sideHeld
+	}
+	if s.Terms.Floor != 0 {
+		b, flags = codec.AppendInt(b, s.Terms.Floor), flags|sideFloor
+	}
+	b[at] = flags
+	return b
+}
+
+// appendText spells out a text or refers to it, and tells where its bytes are.
+func (e *Encoder) appendText(b, text []byte) ([]byte, span) {
+	var hint uint32
+	var slot *uint32
+	if len(text) <= shortTextBytes {
+		slot = &e.short[shortHash(text)]
+		hint = *slot
+	} else {
+		hint = e.long[string(text)]
+	}
+	if earlier, end := spelledAt(b, uint64(hint)); end > 0 && string(earlier) == string(text) {
+		return codec.AppendUint(b, hint<<1|1), span{uint32(end - len(text)), uint32(end)}
+	}
+	if slot != nil {
+		*slot = uint32(len(b))
+	} else if e.long == nil {
+		e.long = map[string]uint32{string(text): uint32(len(b))}
+	} else {
+		e.long[string(text)] = uint32(len(b))
+	}
+	b = append(codec.AppendUint(b, len(text)<<1), text...)
+	return b, span{uint32(len(b) - len(text)), uint32(len(b))}
+}
+
+// shortHash may be weak, because a collision costs only a few bytes.
+func shortHash(text []byte) uint64 {
+	var bits uint64
+	if len(text) >= 8 {
+		bits = binary.LittleEndian.Uint64(text[len(text)-8:]) + 31*binary.LittleEndian.Uint64(text)
+	} else {
+		for _, c := range text {
+			bits = bits<<8 | uint64(c)
+		}
+	}
+	return (bits ^ bits>>32) * 0x9e3779b97f4a7c15 >> (64 - shortTextBits)
+}
+
+// spelledAt gives the text that is spelled out at an offset of body, and where it ends. The end is zero if there is none.
+func spelledAt(body []byte, offset uint64) (text []byte, end int) {
+	if offset >= uint64(len(body)) {
+		return nil, 0
+	}
+	code, n := binary.Uvarint(body[offset:])
+	start := int(offset) + n
+	if n <= 0 || code&1 != 0 || code>>1 > uint64(len(body)-start) {
+		return nil, 0
+	}
+	end = start + int(code>>1)
+	return body[start:end:end], end
+}
+
+// maxHeaderBytes bounds the encoding of a Header.
+const maxHeaderBytes = 4 * binary.MaxVarintLen64
+
+// Block gives a copy of the unfinished block, which must not be empty.
+func (e *Encoder) Block() []byte {
+	return append(e.header.append(make([]byte, 0, maxHeaderBytes+len(e.body))), e.body...)
+}
+
+// Finish gives the block, which must not be empty, and begins the next.
+func (e *Encoder) Finish() []byte {
+	block := e.Block()
+	e.body, e.encoderState, e.long = e.body[:0], encoderState{}, nil
+	if cap(e.body) > 16*BlockBytes {
+		e.body = nil
+	}
+	return block
+}
