@@ -20,7 +20,6 @@ import (
 	"holdout/internal/storage/backupfile"
 	"holdout/internal/storage/datadir"
 	"holdout/internal/store/damage"
-	"holdout/internal/store/ids"
 	"holdout/internal/voting"
 )
 
@@ -208,7 +207,7 @@ func (r *replica) makeCheckpoint() {
 	if err = r.link(p.path(c.name())); err == nil {
 		after, err = r.readDurable()
 	}
-	whole := err == nil && after.mark == d.mark && bytes.Equal(after.holdings.append(nil), d.holdings.append(nil)) && bytes.Equal(after.manifest, d.manifest)
+	whole := err == nil && after.mark == d.mark && bytes.Equal(after.holdings.append(nil), d.holdings.append(nil)) && slices.EqualFunc(after.manifests[:], d.manifests[:], bytes.Equal)
 	if whole {
 		err = r.verifyCheckpoint(c)
 	}
@@ -239,8 +238,10 @@ func (r *replica) link(dir string) (err error) {
 	if err := r.db.Checkpoint(dir); err != nil {
 		return err
 	}
-	if err := ids.Link(p.files, r.shelf.current(), dir); err != nil {
-		return err
+	for _, d := range datasets {
+		if err := d.Link(p.files, r.shelf.current(), dir); err != nil {
+			return err
+		}
 	}
 	return datadir.SyncDirOn(p.files, dir)
 }

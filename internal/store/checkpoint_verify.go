@@ -7,8 +7,6 @@ import (
 	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
-
-	"holdout/internal/store/ids"
 )
 
 // A checkpoint is linked by name, while the store reads through the files that it has open. So the store
@@ -49,7 +47,12 @@ func (r *replica) verifyCheckpoint(c checkpoint) (err error) {
 	if d.mark != c.at {
 		return damaged(setBack{d.mark.Position})
 	}
-	return ids.CheckFiles(linked.files, linked.shelf.current(), d.manifest)
+	for i, kind := range datasets {
+		if err := kind.CheckFiles(linked.files, linked.shelf.current(), d.manifests[i]); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // patrolUnlinkedFiles reads now the files that the newest checkpoint does not share. The patrol may need

@@ -12,7 +12,6 @@ import (
 	"holdout/internal/codec"
 	"holdout/internal/engine"
 	"holdout/internal/keyhash"
-	"holdout/internal/store/ids"
 	"holdout/internal/voting"
 )
 
@@ -32,9 +31,29 @@ type stage uint8
 
 const (
 	recordStage stage = iota // what is in Pebble, in path order
-	idStage                  // settled ids, in the order of the source's archive
-	finished
+	idStage                  // the first dataset, in the order of the source's archive
+	finished                 // the stages of the other datasets have higher numbers, and yet come before it
 )
+
+func stageOfDataset(number int) stage {
+	if number == 0 {
+		return idStage
+	}
+	return finished + stage(number)
+}
+
+// dataset gives the number of the dataset that is sent in this stage, if one is.
+func (s stage) dataset() (number int, ok bool) {
+	if s > finished {
+		return int(s - finished), int(s-finished) < datasetCount
+	}
+	return 0, s == idStage
+}
+
+func (s stage) sendsDataset() bool {
+	_, ok := s.dataset()
+	return ok
+}
 
 // cursor is how much of a partition has been sent.
 type cursor struct {
@@ -50,7 +69,7 @@ func (c cursor) append(b []byte) []byte {
 
 func readCursor(r *codec.Reader) cursor {
 	c := cursor{stage: stage(r.Byte()), path: bytes.Clone(r.Bytes()), archive: r.Uint(), block: r.Uint()}
-	if c.stage > finished {
+	if c.stage > finished && !c.stage.sendsDataset() {
 		r.Fail()
 	}
 	return c
@@ -87,10 +106,10 @@ func (r *replica) deliveryOf(p cluster.Partition) (d delivery, err error) {
 
 // cargo is the records of a piece. They point into the piece.
 type cargo struct {
-	changes []change
-	paths   []byte // the memory of their paths
-	settled []ids.Record
-	bytes   uint64 // of the piece
+	changes  []change
+	paths    []byte // the memory of their paths
+	archived datasetRecords
+	bytes    uint64 // of the piece
 }
 
 func appendCargo(b, key []byte, r record) []byte {
@@ -102,8 +121,7 @@ func readCargo(piece *codec.Reader) (key []byte, r record) {
 }
 
 func (c *cargo) add(key []byte, hash uint64, r record) {
-	if isSettled(key, r.value) {
-		c.settled = append(c.settled, ids.Record{Key: key, Value: r.value})
+	if c.archived.take(key, r.value) {
 		return
 	}
 	start := len(c.paths)
@@ -113,7 +131,7 @@ func (c *cargo) add(key []byte, hash uint64, r record) {
 
 // read replaces the cargo by that of a piece, in the same memory.
 func (c *cargo) read(piece *codec.Reader, secret keyhash.Secret, p cluster.Partition) error {
-	*c = cargo{changes: c.changes[:0], paths: c.paths[:0], settled: c.settled[:0], bytes: uint64(piece.Len())}
+	*c = cargo{changes: c.changes[:0], paths: c.paths[:0], archived: c.archived.emptied(), bytes: uint64(piece.Len())}
 	for piece.Len() > 0 {
 		key, r := readCargo(piece)
 		if piece.Err() != nil {
@@ -148,8 +166,11 @@ func (r *replica) merge(p cluster.Partition, tenure uint32, c cargo, d delivery,
 	}
 
 	b := r.newBatch(2 * len(c.paths))
-	if b.settled = c.settled; len(c.settled) > 0 {
-		r.settled.milestones.forget()
+	b.archived = c.archived
+	for i, archive := range r.archives.all {
+		if len(c.archived[i]) > 0 {
+			archive.milestones.forget()
+		}
 	}
 	err := r.putUntouched(b, c.changes)
 	if err == nil && d.stage == finished {

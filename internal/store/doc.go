@@ -23,7 +23,7 @@
 // knows no network, and is exchanged for a new one in a rebuild. In the order of reading:
 //
 //	the start and the end   server, environment, memory, threads, replica, paths, era, leave
-//	a write                 follow, window, layer, writer, settled, batch, flush
+//	a write                 follow, window, layer, writer, datasets, batch, flush
 //	a read                  fetch, share, read, cached, view, holds, stall, ahead
 //	expiry                  nominate, due
 //	which partitions        holdings, assign, successor, tidy, rebuild, reconstruct, shelf

@@ -86,7 +86,7 @@ func TestNoCommitFollowsOneThatFailed(t *testing.T) {
 	defer func() { _, _, _ = db.close(false), s.network.Close(), s.folder.Close() }()
 	disk.armed.Store(true)
 	b, id := db.newBatch(0), lastIDEffect(uptimeAt(1), time.Hour, "OPEN a 1", "OPEN b 0", "TRANSFER t a b 1")
-	b.settled = []ids.Record{{Key: id.Key, Value: id.Value}}
+	b.archived[settledIDs] = []ids.Record{{Key: id.Key, Value: id.Value}}
 	if first, second := db.commit(b, true), db.seal(); first == nil || second == nil {
 		t.Fatalf("the commits gave %v, and then %v", first, second)
 	}

@@ -13,9 +13,9 @@ import (
 
 // durableState is what a crash would leave: Pebble has no log, so only what it has flushed.
 type durableState struct {
-	mark     mark
-	holdings *holdings // nil in a new database
-	manifest []byte    // of the archive
+	mark      mark
+	holdings  *holdings // nil in a new database
+	manifests manifests
 }
 
 func (r *replica) readDurable() (d durableState, err error) {
@@ -36,7 +36,9 @@ func (r *replica) readDurable() (d durableState, err error) {
 		!read(holdingsKey, func(in *codec.Reader) { d.holdings = readHoldings(in) }) && err == nil {
 		err = damaged("the holdings are gone")
 	}
-	read(manifestKey, func(in *codec.Reader) { d.manifest = bytes.Clone(in.Rest()) })
+	for i := range datasets {
+		read(manifestKey(i), func(in *codec.Reader) { d.manifests[i] = bytes.Clone(in.Rest()) })
+	}
 	return d, errors.Join(err, it.Close())
 }
 
@@ -86,7 +88,12 @@ func (r *replica) noteFlush() error {
 		return err
 	}
 	r.durable.Store(d.holdings)
-	return r.settled.Durable(d.manifest)
+	for i, archive := range r.archives.all {
+		if err := archive.Durable(d.manifests[i]); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // vouchFor lets the log hear of a flush. A half-made database has nothing that is worth a receipt.

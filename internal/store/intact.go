@@ -144,7 +144,12 @@ func (r *replica) checkAgainstReceipt(d durableState, manifest string) error {
 }
 
 func holdsData(name string) bool {
-	return strings.HasSuffix(name, ".sst") || strings.HasSuffix(name, ".records")
+	for _, d := range datasets {
+		if d.HoldsData(name) {
+			return true
+		}
+	}
+	return strings.HasSuffix(name, ".sst")
 }
 
 func withPrefix(names []string, prefix string) []string {

@@ -232,10 +232,10 @@ func testACondemnedPartitionIsFetchedAfreshFromTheNamedPeer(t *testing.T) {
 		}
 		for _, key := range l.keys {
 			if cluster.PartitionOf(cluster.KnownSecret, key) == bad && l.now[string(key)] == nil {
-				b.settled = append(b.settled, ids.Record{Key: key, Value: l.effect(nil, "TRANSFER t a b 1").Value})
+				b.archived[settledIDs] = append(b.archived[settledIDs], ids.Record{Key: key, Value: l.effect(nil, "TRANSFER t a b 1").Value})
 			}
 		}
-		if len(b.settled) == 0 || r.commit(b, true) != nil {
+		if len(b.archived[settledIDs]) == 0 || r.commit(b, true) != nil {
 			t.Fatal("no id was planted")
 		}
 	}

@@ -10,7 +10,7 @@ import (
 	"holdout/internal/cluster"
 	"holdout/internal/codec"
 	"holdout/internal/format"
-	"holdout/internal/store/ids"
+	"holdout/internal/store/dataset"
 	"holdout/internal/voting"
 )
 
@@ -25,6 +25,7 @@ import (
 
 // patchMode is the part of a request that asks a damaged copy for what it has of the cursor's stage. It
 // needs format.Second. After the pieces comes one more, whose cursor is finished, with the losses for cargo.
+// That cursor's block is the next stage of which the copy has anything, or zero.
 type patchMode uint8
 
 const (
@@ -41,11 +42,11 @@ func (s *shipment) sendPatch() error {
 	if s.flush(); s.err != nil {
 		return s.err
 	}
-	return s.out.send(losses.Append(pieceHead{partition: s.partition, at: s.view.at.Index, next: cursor{stage: finished}}.append(nil)))
+	return s.out.send(losses.Append(pieceHead{partition: s.partition, at: s.view.at.Index, next: cursor{stage: finished, block: uint64(s.following)}}.append(nil)))
 }
 
 // readPastDamage keeps to one view, since a damaged database does not change.
-func (s *shipment) readPastDamage() (losses ids.Losses, err error) {
+func (s *shipment) readPastDamage() (losses dataset.Losses, err error) {
 	if !s.from.isDamaged() {
 		return losses, errors.New("it has no damaged copy")
 	}
@@ -60,8 +61,15 @@ func (s *shipment) readPastDamage() (losses ids.Losses, err error) {
 		}
 		return losses, err
 	}
-	s.addUnarchivedIDs()
-	losses, err = v.settled.WalkPastDamage(s.partition, func(key, value []byte) bool { return s.add(key, record{value: value}) })
+	number, ok := s.cursor.stage.dataset()
+	if !ok {
+		return losses, errors.New("the partition is finished")
+	}
+	if next := s.stageAfter(number); next != finished {
+		s.following = next
+	}
+	s.addBuffered(number)
+	losses, err = v.archived[number].WalkPastDamage(s.partition, func(key, value []byte) bool { return s.add(key, record{value: value}) })
 	return losses, s.from.check(err)
 }
 
@@ -73,7 +81,7 @@ type patchwork struct {
 	// take gets the pieces, as one sound source would send them.
 	take func(head pieceHead, piece *codec.Reader) error
 
-	lacking ids.Losses
+	lacking dataset.Losses
 	taken   error // why take wants no more
 }
 
@@ -91,13 +99,24 @@ func (w *patchwork) run(ctx context.Context) error {
 			idle = 0
 		}
 	}
-	w.cursor, w.lacking = cursor{stage: idStage}, ids.Losses{Unknown: true}
+	for w.cursor = (cursor{stage: idStage}); w.cursor.stage != finished; {
+		if err := w.patchDataset(ctx, refusals); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// patchDataset asks one copy after another, until none of the dataset's records is lacking and the cursor has moved on.
+func (w *patchwork) patchDataset(ctx context.Context, refusals error) error {
+	number, _ := w.cursor.stage.dataset()
+	w.lacking = dataset.Losses{Unknown: true}
 	for _, peer := range w.copies {
 		if refusals = errors.Join(refusals, w.ask(ctx, peer)); w.taken != nil || w.lacking.None() {
 			return w.taken
 		}
 	}
-	return errors.Join(fmt.Errorf("some ids of partition %d may be lost in every copy that answers", w.partition), refusals)
+	return errors.Join(fmt.Errorf("some %s of partition %d may be lost in every copy that answers", datasets[number].Name(), w.partition), refusals)
 }
 
 // ask has one copy do what it can of the present stage.
@@ -136,12 +155,18 @@ func (w *patchwork) ask(ctx context.Context, peer cluster.Process) error {
 }
 
 func (w *patchwork) hearLosses(head pieceHead, piece *codec.Reader) error {
-	losses, err := ids.ReadLosses(piece)
+	losses, err := dataset.ReadLosses(piece)
 	if err != nil {
 		return err
 	}
+	if next := stage(head.next.block); next != 0 {
+		if !next.sendsDataset() || next <= w.cursor.stage {
+			return fmt.Errorf("it says that stage %d follows stage %d", next, w.cursor.stage)
+		}
+		head.next = cursor{stage: next}
+	}
 	if w.lacking = w.lacking.Common(losses); w.lacking.None() {
-		w.taken = w.take(head, piece)
+		w.cursor, w.taken = head.next, w.take(head, piece)
 	}
 	return nil
 }

@@ -13,9 +13,9 @@ import (
 // The keys in Pebble:
 //
 //	'd' queue due path           the index of what is due; no value
-//	'm' name                     the mark, the holdings, and the manifest of the settled ids
+//	'm' name                     the mark, the holdings, and the manifest of each dataset
 //	'r' partition 0 hash key     a client key's record, in hash order for SCAN
-//	'r' partition 1 key          any other record, but for those of settled ids
+//	'r' partition 1 key          any other record, but for those of datasets
 //	'r' partition 2 kind ...     while the partition arrives, the gravestone of a path
 //	'r' partition 3              how far its delivery has come
 //
@@ -38,7 +38,6 @@ const (
 var (
 	markKey     = []byte("mmark")
 	holdingsKey = []byte("mholdings")
-	manifestKey = []byte("mids")
 )
 
 func isClientKey(key []byte) bool { return len(key) > 0 && key[0] == engine.NamespaceKey }

@@ -30,7 +30,7 @@ func (s *Server) patrol(ctx context.Context) {
 				break
 			}
 		}
-		_ = r.check(r.settled.Patrol(pace))
+		_ = r.check(r.archives.verify(func(string) bool { return true }, pace))
 	}
 }
 

@@ -142,7 +142,7 @@ func testABackupHasEachSettledIDOnce(t *testing.T) {
 	replica := s.replica.Load()
 	b := replica.newBatch(0)
 	for _, e := range r.all()[r.last()].Effects {
-		b.settled = append(b.settled, ids.Record{Key: e.Key, Value: e.Value})
+		b.archived[settledIDs] = append(b.archived[settledIDs], ids.Record{Key: e.Key, Value: e.Value})
 	}
 	if err := replica.commit(b, true); err != nil {
 		t.Fatal(err)

@@ -93,7 +93,7 @@ func (v *view) lookUp(f *wire.Fetch, onward func() error) ([][]byte, error) {
 	values, size := make([][]byte, len(keys)), 0
 	var misses []miss
 	var paths []byte
-	var settled idSearch
+	var searches [datasetCount]archiveSearch
 	space := make([]byte, 0, 8*len(keys))
 	for i, hash := range hashAhead(v.replica.secret, len(keys), func(i int) []byte { return keys[i] }, v.prefetch) {
 		key := keys[i]
@@ -111,8 +111,8 @@ func (v *view) lookUp(f *wire.Fetch, onward func() error) ([][]byte, error) {
 			size += len(values[i])
 			continue
 		}
-		if isID(key) {
-			settled.add(key, hash, i, len(keys))
+		if number, ok := datasetOfKey(key); ok {
+			searches[number].add(key, hash, i, len(keys))
 		}
 		if !isID(key) || v.holdFilters.mayHave(hash) {
 			misses = append(misses, miss{paths[start:], i})
@@ -144,7 +144,7 @@ func (v *view) lookUp(f *wire.Fetch, onward func() error) ([][]byte, error) {
 	if tooLarge() {
 		return nil, errTooLarge
 	}
-	return values, v.findSettled(settled, values, onward)
+	return values, v.findArchived(&searches, values, onward)
 }
 
 // scan lists client keys in hash order. It runs on through the store's later

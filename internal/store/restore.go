@@ -119,7 +119,7 @@ func (r *replica) restore(ctx context.Context, records Records) error {
 		for _, change := range c.changes {
 			b.put(change.path, change.record)
 		}
-		b.settled, c = c.settled, cargo{}
+		b.archived, c = c.archived, cargo{}
 		defer r.unsealed.Store(true) // the archive merges only what a flush has made durable
 		return cmp.Or(r.commit(b, false), ctx.Err())
 	}

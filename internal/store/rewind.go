@@ -152,7 +152,7 @@ func (r *replica) verifyFiles(ctx context.Context, suspect func(name string) boo
 			}
 		}
 	}
-	if err := r.settled.PatrolSome(suspect, func(int) bool { return ctx.Err() == nil }); err != nil {
+	if err := r.archives.verify(suspect, func(int) bool { return ctx.Err() == nil }); err != nil {
 		return classify(err)
 	}
 	return ctx.Err()

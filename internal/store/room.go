@@ -61,7 +61,7 @@ func (s shelf) room() int64 {
 }
 
 func (r *replica) diskBytes() uint64 {
-	return r.tableBytes.Load() + uint64(r.settled.Stats().DiskBytes)
+	return r.tableBytes.Load() + r.archives.diskBytes()
 }
 
 // roomLeft is what the disk would have free if Pebble flushed now, less leastFree.

@@ -78,7 +78,7 @@ func (c *lastTwo) start(on func(*vfs.MemFS) vfs.FS) {
 			for _, table := range r.tables() {
 				_ = r.check(r.verify(table.name))
 			}
-			if _ = r.check(r.settled.Patrol(func(int) bool { return true })); !r.isDamaged() {
+			if _ = r.check(r.archives.verify(func(string) bool { return true }, func(int) bool { return true })); !r.isDamaged() {
 				c.Fatalf("%s is not damaged", s.self)
 			}
 		}

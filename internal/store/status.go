@@ -35,7 +35,7 @@ func (s *Server) Status() Status {
 		h := r.holdings()
 		status.Missing = assigned.Without(h.heldIn(r.durable.Load())).Len()
 		status.Leaving, status.Rebuilding = h.fed().Union(h.stale).Without(assigned).Len(), h.rebuilding
-		status.IDs = storeapi.IDStats(r.settled.Stats())
+		status.IDs = storeapi.IDStats(r.idStats())
 	}
 	if a := s.progress.arrival.Load(); a != nil {
 		status.Sources = a.sources

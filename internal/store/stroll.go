@@ -1,6 +1,7 @@
 package store
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"fmt"
@@ -75,8 +76,16 @@ func (s *stroll) through(p cluster.Partition, visit func(key []byte, r record) e
 	}
 	v := s.view
 	err := v.walk(partitionSpan(p), func(path []byte, r record) bool { return goOn(keyOfPath(path), r) })
-	if err == nil && failure == nil {
-		err = v.replica.check(v.settled.Walk(p, func(key, value []byte) bool { return goOn(key, record{value: value}) }))
+	for number := 0; number < datasetCount && err == nil && failure == nil; number++ {
+		visited := map[string][]byte{} // the archive may already have what the walk has found in memory
+		for _, r := range v.buffered(number, p) {
+			visited[string(r.Key)] = r.Value
+		}
+		archived := v.archived[number]
+		err = v.replica.check(archived.Walk(p, 0, archived.End(), func(_ uint64, key, value []byte) bool {
+			earlier, ok := visited[string(key)]
+			return ok && bytes.Equal(earlier, value) || goOn(key, record{value: value})
+		}))
 	}
 	return cmp.Or(err, failure)
 }

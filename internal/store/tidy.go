@@ -21,7 +21,7 @@ const (
 )
 
 // tidy does what follows from a change of holdings, behind the readers' backs: it
-// clears stale partitions, warms the cache for new ones, and salvages the archive.
+// clears stale partitions, warms the cache for new ones, and compacts the archives.
 // One goroutine does all three, so none can bring back what another has removed.
 func (r *replica) tidy() {
 	defer close(r.tidied)
@@ -46,7 +46,7 @@ func (r *replica) tidy() {
 			warmers, warmersRest = 1, 1 // what arrives later must not take the cores from the readers
 		}
 		r.warmed.Store(new(warm))
-		read, err := r.salvage()
+		read, err := r.compactArchives()
 		if r.check(err) != nil {
 			return
 		}
@@ -81,7 +81,9 @@ func (r *replica) clear(partitions cluster.PartitionSet) error {
 		}
 	}
 	r.holdFilters.Store(&filters)
-	r.settled.Drop(partitions)
+	for _, archive := range r.archives.all {
+		archive.Drop(partitions)
+	}
 	if err := r.commitLocked(b, true); err != nil {
 		return err
 	}
@@ -120,23 +122,35 @@ func (r *replica) clearDues(p cluster.Partition) error {
 	return b.Commit(pebble.NoSync)
 }
 
-// salvage does a step towards freeing the disk of dropped ids, or towards giving old ones a salt, and says how many bytes it read.
-func (r *replica) salvage() (int, error) {
+// compactArchives does one step of each archive's compaction, and returns how many bytes it has read.
+func (r *replica) compactArchives() (sum int, err error) {
+	for number := range datasets {
+		read, err := r.compactArchive(number)
+		if err != nil {
+			return 0, err
+		}
+		sum += read
+	}
+	return sum, nil
+}
+
+func (r *replica) compactArchive(number int) (int, error) {
+	archive := &r.archives.each[number]
 	r.committing.Lock()
-	wasteful := r.settled.Wasteful() || r.settled.RewriteUnsalted(r.roomLeft)
+	needed := archive.NeedsCompaction(r.roomLeft)
 	r.committing.Unlock()
-	if !wasteful {
+	if !needed {
 		return 0, nil
 	}
-	records, read, done, err := r.settled.Salvage()
+	records, read, done, err := archive.Compact()
 	if err != nil {
 		return 0, err
 	}
 	r.committing.Lock()
 	defer r.committing.Unlock()
-	r.settled.milestones.forget()
+	archive.milestones.forget()
 	b := r.newBatch(0)
-	b.settled = records
+	b.archived[number] = records
 	if err := r.commitLocked(b, false); err != nil {
 		return 0, err
 	}

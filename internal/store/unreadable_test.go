@@ -132,7 +132,7 @@ func testAnErrorOfUnknownCauseStopsTheStoreAndLeavesItsFiles(t *testing.T) {
 	r.trim("one")
 	db := s.replica.Load()
 	b := db.newBatch(0)
-	b.settled = []ids.Record{{Key: make([]byte, 5000)}}
+	b.archived[settledIDs] = []ids.Record{{Key: make([]byte, 5000)}}
 	if err := db.check(db.commit(b, true)); err == nil || errors.Is(err, errDamaged) {
 		t.Fatalf("an id that is too large gave %v", err)
 	}

@@ -8,7 +8,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"holdout/internal/cluster"
-	"holdout/internal/store/ids"
+	"holdout/internal/store/dataset"
 	"holdout/internal/voting"
 )
 
@@ -24,7 +24,7 @@ type view struct {
 	layers      []*layer // those that start at or before at, oldest first
 	growing     *layer   // the one of them that needs the window's lock, if any
 	disk        *pebble.Iterator
-	settled     *ids.Snapshot
+	archived    [datasetCount]dataset.Snapshot
 	holdFilters *holdFilters
 }
 
@@ -63,7 +63,10 @@ func (r *replica) capture(at voting.Index) (*view, error) {
 	if v.disk, err = r.db.NewIter(nil); err != nil {
 		return nil, r.check(err)
 	}
-	v.settled, v.holdFilters = r.settled.Snapshot(), r.holdFilters.Load()
+	for i, archive := range r.archives.all {
+		v.archived[i] = archive.Snapshot()
+	}
+	v.holdFilters = r.holdFilters.Load()
 	return v, nil
 }
 
@@ -72,7 +75,9 @@ func (v *view) has(p cluster.Partition) bool { return v.holdings.has(p, v.at.Ind
 
 func (v *view) close() {
 	_ = v.disk.Close() // only repeats an error that a read has reported
-	v.settled.Close()
+	for _, snapshot := range v.archived {
+		snapshot.Close()
+	}
 	v.replica.users.RUnlock()
 }
 

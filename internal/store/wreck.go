@@ -22,7 +22,7 @@ func openWreck(env environment) (*replica, error) {
 		r.window.floor, r.window.applied = d.mark, d.mark
 		r.amended.Store(d.holdings)
 		r.durable.Store(d.holdings)
-		return r.openSettled(d.manifest)
+		return r.openArchives(d.manifests)
 	})
 	if err != nil {
 		return nil, err
@@ -79,8 +79,11 @@ func (r *replica) readDurableOfDamaged() (d durableState, err error) {
 		decode(in)
 		return errors.Join(in.Finish(), closer.Close())
 	}
-	if err = read(manifestKey, func(in *codec.Reader) { d.manifest = bytes.Clone(in.Rest()) }); errors.Is(err, pebble.ErrNotFound) {
-		err = nil // nothing was sealed yet
+	for i := range datasets {
+		// A dataset has no manifest until something of it has been sealed.
+		if failure := read(manifestKey(i), func(in *codec.Reader) { d.manifests[i] = bytes.Clone(in.Rest()) }); !errors.Is(failure, pebble.ErrNotFound) {
+			err = errors.Join(err, failure)
+		}
 	}
 	return d, errors.Join(err,
 		read(markKey, func(in *codec.Reader) { d.mark = readMark(in) }),

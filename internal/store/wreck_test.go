@@ -92,7 +92,7 @@ func (h *history) exactAt(at voting.Index) *exactRecords {
 // misreads says how what a patch would take from a view differs from the records that its partition had.
 func misreads(v *view, p cluster.Partition, all []change) error {
 	settled := map[string][]byte{}
-	losses, err := v.settled.WalkPastDamage(p, func(key, value []byte) bool { settled[string(key)] = bytes.Clone(value); return true })
+	losses, err := v.archived[settledIDs].WalkPastDamage(p, func(key, value []byte) bool { settled[string(key)] = bytes.Clone(value); return true })
 	if err != nil {
 		return err
 	}

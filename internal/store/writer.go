@@ -84,7 +84,7 @@ func (r *replica) writeOldest(now time.Duration, everything bool) (wrote bool, e
 	}
 	b := r.newBatch(len(l.data) + l.largeBytes + 16*len(l.versions))
 	arriving, deletes := r.holdings().arriving, false
-	outcome := r.divertSettled(b, l).outcome()
+	outcome := r.divert(b, l).outcome()
 	for _, v := range l.prefetching(len(outcome), func(i int) *version { return outcome[i] }) {
 		path, record := l.path(v), l.record(v)
 		deletes = deletes || kindOfPath(path) == scannedKind && engine.IsDeletion(keyOfPath(path), record.value)
@@ -114,6 +114,8 @@ func (r *replica) commitLayer(b *batch, last voting.Index) error {
 		return err
 	}
 	r.committed.Store(uint64(last))
-	r.settled.milestones.add(milestone{last, r.settled.End()})
+	for _, archive := range r.archives.all {
+		archive.milestones.add(milestone{last, archive.End()})
+	}
 	return nil
 }

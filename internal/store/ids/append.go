@@ -9,6 +9,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"holdout/internal/cluster"
+	"holdout/internal/store/dataset"
 )
 
 const (
@@ -24,7 +25,7 @@ const (
 )
 
 // Record is a key and its value.
-type Record struct{ Key, Value []byte }
+type Record = dataset.Record
 
 // appender is the state of Append and Seal.
 type appender struct {

@@ -102,7 +102,7 @@ func TestOneKeyManyTimesOverflowsItsPage(t *testing.T) {
 	p := newPair(t, vfs.NewMem(), tinyMemory)
 	p.fill(2, forever)
 	for n := range 20 {
-		same := Record{keyOf(n + 1), p.twin.values[n+1]}
+		same := Record{Key: keyOf(n + 1), Value: p.twin.values[n+1]}
 		records := make([]Record, 1000)
 		for i := range records {
 			records[i] = same
@@ -135,7 +135,7 @@ func TestKeysWithOneFingerprintAreToldApart(t *testing.T) {
 	}
 	var wantSecond []byte
 	for _, key := range [][]byte{first, second} {
-		p.must(p.Append([]Record{{key, value(key)}}, 0))
+		p.must(p.Append([]Record{{Key: key, Value: value(key)}}, 0))
 		for range 3 { // in the table, in a run, and in a merged run
 			expect(first, value(first))
 			expect(second, wantSecond)
@@ -166,8 +166,8 @@ func TestARecordThatCannotFitIsRefused(t *testing.T) {
 	p := newPair(t, vfs.NewMem(), tinyMemory)
 	value := binary.BigEndian.AppendUint64(nil, forever)
 	key := bytes.Repeat([]byte{1}, maxRecordBytes-len(value))
-	p.must(p.Append([]Record{{key, value}}, 0))
-	if p.Append([]Record{{append(key, 1), value}}, 0) == nil || p.Append([]Record{{nil, value}}, 0) == nil {
+	p.must(p.Append([]Record{{Key: key, Value: value}}, 0))
+	if p.Append([]Record{{Key: append(key, 1), Value: value}}, 0) == nil || p.Append([]Record{{Value: value}}, 0) == nil {
 		t.Fatal("it was taken")
 	}
 }

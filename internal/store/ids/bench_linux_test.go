@@ -100,7 +100,7 @@ func (m *measured) store() {
 	value = append(value, make([]byte, benchValueBytes-len(value))...)
 	for n := 0; n < *benchRecords; n += benchBatch {
 		for i := range records {
-			records[i] = Record{appendNthKey(records[i].Key[:0], n+i), value}
+			records[i] = Record{Key: appendNthKey(records[i].Key[:0], n+i), Value: value}
 		}
 		err := m.archive.Append(records, 0)
 		m.must(err)

@@ -99,7 +99,7 @@ func (a *Archive) Salvage() (records []Record, bytesRead int, done func(), err e
 	for number := step.first; number < step.end && err == nil; number++ {
 		err = s.readBlock(number, buffer[(number-step.first)*blockBytes:][:blockBytes], func(key, value []byte) bool {
 			if !s.isVoid(a.Secret.Hash(key), number) {
-				records = append(records, Record{key, value})
+				records = append(records, Record{Key: key, Value: value})
 			}
 			return true
 		})

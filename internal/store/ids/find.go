@@ -4,14 +4,12 @@ import (
 	"bytes"
 	"slices"
 	"sync"
+
+	"holdout/internal/store/dataset"
 )
 
 // Query asks for the value of a key, with its Hash under the archive's Secret.
-type Query struct {
-	Key   []byte
-	Hash  uint64
-	Value []byte // the answer, or nil; it is the caller's to keep
-}
+type Query = dataset.Query
 
 // search takes some queries through each step together: the table or a filter,
 // pages, blocks. So their waits overlap, for memory and for the disk alike.

@@ -6,64 +6,28 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"holdout/internal/cluster"
-	"holdout/internal/codec"
 	"holdout/internal/store/damage"
+	"holdout/internal/store/dataset"
 )
 
-// Losses is what a copy lacks of one partition. A key that it lacks has its fingerprint
-// here, so a key that no copy can read has it in the Common losses of all.
-type Losses struct {
-	Unknown      bool     // any key may be lost
-	fingerprints []uint64 // rising
-}
-
-// None reports whether nothing is lost.
-func (l Losses) None() bool { return !l.Unknown && len(l.fingerprints) == 0 }
-
-// MayHave reports whether a key with this hash may be lost.
-func (l Losses) MayHave(hash uint64) bool {
-	_, found := slices.BinarySearch(l.fingerprints, fingerprintOf(hash))
-	return found || l.Unknown
-}
-
-// Common is what may be lost in both.
-func (l Losses) Common(other Losses) Losses {
-	if l.Unknown {
-		return other
-	}
-	return Losses{fingerprints: slices.DeleteFunc(slices.Clone(l.fingerprints), func(f uint64) bool { return !other.MayHave(f) })}
-}
-
-// Append encodes the losses, to the end of a frame.
-func (l Losses) Append(b []byte) []byte {
-	b = codec.AppendBool(b, l.Unknown)
-	for _, f := range l.fingerprints {
-		b = codec.AppendUint(b, f>>offsetBits)
-	}
-	return b
-}
-
-// ReadLosses is the reverse of Append.
-func ReadLosses(r *codec.Reader) (Losses, error) {
-	l := Losses{Unknown: r.Bool()}
-	for r.Len() > 0 && r.Err() == nil {
-		l.fingerprints = append(l.fingerprints, r.Uint()<<offsetBits)
-	}
-	slices.Sort(l.fingerprints)
-	return l, r.Finish()
+// losses is what a walk has learnt of the bad blocks so far.
+type losses struct {
+	unknown      bool
+	fingerprints []uint64
 }
 
 // WalkPastDamage is Walk, but it goes on behind a bad block, and says what those held.
-func (s *Snapshot) WalkPastDamage(p cluster.Partition, visit func(key, value []byte) bool) (Losses, error) {
+func (s *Snapshot) WalkPastDamage(p cluster.Partition, visit func(key, value []byte) bool) (dataset.Losses, error) {
 	w := s.newWalk(p, 0, s.end, func(_ uint64, key, value []byte) bool { return visit(key, value) })
-	w.losses = new(Losses)
+	w.losses = new(losses)
 	if err := w.all(); damage.Is(err) || w.stopped {
-		return Losses{Unknown: true}, nil // it is the index that is damaged
+		return dataset.Losses{Unknown: true}, nil // it is the index that is damaged
 	} else if err != nil {
-		return Losses{Unknown: true}, err
+		return dataset.Losses{Unknown: true}, err
 	}
-	slices.Sort(w.losses.fingerprints)
-	return *w.losses, nil
+	found := dataset.Lost(w.losses.fingerprints)
+	found.Unknown = w.losses.unknown
+	return found, nil
 }
 
 // blameRun enters into the losses what a run says of the bad blocks.
@@ -85,7 +49,7 @@ func (w *walk) blameTail() {
 	}
 	listed := w.snapshot.readTail()
 	for _, block := range w.bad {
-		w.losses.Unknown = w.losses.Unknown || listed[block] == nil
+		w.losses.unknown = w.losses.unknown || listed[block] == nil
 		for _, hash := range listed[block] {
 			if partitionOf(hash) == w.partition {
 				w.losses.fingerprints = append(w.losses.fingerprints, fingerprintOf(hash))

@@ -12,6 +12,7 @@ import (
 	"holdout/internal/cluster"
 	"holdout/internal/codec"
 	"holdout/internal/storage/datadir"
+	"holdout/internal/store/dataset"
 )
 
 // Whatever befalls its files, and after crashes that gave the numbers of blocks new contents,
@@ -68,7 +69,7 @@ func TestLossesHaveEveryKeyThatCannotBeRead(t *testing.T) {
 			losses, err := s.WalkPastDamage(cluster.Partition(partition), func(key, _ []byte) bool { read[string(key)] = true; return true })
 			s.Close()
 			p.must(err)
-			losses, err = ReadLosses(codec.NewReader(losses.Append(nil)))
+			losses, err = dataset.ReadLosses(codec.NewReader(losses.Append(nil)))
 			if p.must(err); onlyRecords && losses.Unknown {
 				t.Fatalf("round %d: it does not know what it has lost", round)
 			}
@@ -77,30 +78,11 @@ func TestLossesHaveEveryKeyThatCannotBeRead(t *testing.T) {
 					t.Fatalf("round %d: %q is neither read nor lost", round, key)
 				}
 			}
-			lost += len(losses.fingerprints)
+			lost += losses.Len()
 		}
 		a.Close()
 	}
 	if lost == 0 {
 		t.Fatal("nothing was lost")
-	}
-}
-
-func TestCommonLosses(t *testing.T) {
-	of := func(fingerprints ...uint64) (l Losses) {
-		for _, f := range fingerprints {
-			l.fingerprints = append(l.fingerprints, f<<offsetBits)
-		}
-		return l
-	}
-	unknown := Losses{Unknown: true}
-	for _, c := range []struct{ a, b, want Losses }{
-		{of(1, 2), of(3), of()}, {of(1, 2), of(2, 3), of(2)}, {of(1), unknown, of(1)}, {of(), unknown, of()}, {unknown, unknown, unknown},
-	} {
-		for _, got := range []Losses{c.a.Common(c.b), c.b.Common(c.a)} {
-			if got.Unknown != c.want.Unknown || !slices.Equal(got.fingerprints, c.want.fingerprints) {
-				t.Errorf("%v and %v have %v in common", c.a, c.b, got)
-			}
-		}
 	}
 }

@@ -23,7 +23,7 @@ func namesakes(t *testing.T, salted, takenBack bool) (*pair, vfs.FS) {
 		var records []Record
 		for ; len(records) < 5000; p.twin.keys++ {
 			p.twin.values[p.twin.keys] = []byte{0, 0, 1, 0, 0, 0, 0, 0}
-			records = append(records, Record{keyOf(p.twin.keys), p.twin.values[p.twin.keys]})
+			records = append(records, Record{Key: keyOf(p.twin.keys), Value: p.twin.values[p.twin.keys]})
 		}
 		p.must(p.Append(records, 1))
 		p.must(p.write(0, forever))

@@ -75,7 +75,7 @@ func (w *twin) batch(random *rand.Rand, size int, life int64) (records []Record)
 			until := w.now + life + random.Int64N(3)
 			w.values[n] = binary.AppendUvarint(binary.BigEndian.AppendUint64(nil, uint64(until)), random.Uint64())
 		}
-		records = append(records, Record{keyOf(n), w.values[n]})
+		records = append(records, Record{Key: keyOf(n), Value: w.values[n]})
 	}
 	return records
 }

@@ -62,7 +62,7 @@ type walk struct {
 	block     uint64 // being read
 	stopped   bool
 	buffer    []byte
-	losses    *Losses // nil if damage ends the walk
+	losses    *losses // nil if damage ends the walk
 
 	blocks extent
 	wanted []uint64 // a bit for each of blocks
