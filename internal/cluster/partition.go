@@ -10,8 +10,8 @@ import (
 	"strings"
 
 	"holdout/internal/codec"
-	"holdout/internal/engine"
 	"holdout/internal/keyhash"
+	"holdout/internal/posting/stored"
 )
 
 // Partitions is the number of hash partitions. Data on disk depends on it.
@@ -27,23 +27,22 @@ func NewHashSecret() keyhash.Secret {
 	return keyhash.Secret{binary.LittleEndian.Uint64(b[:]), binary.LittleEndian.Uint64(b[8:])}
 }
 
-// StripePostings is the number of consecutive postings that lie in one partition. Data on disk depends on it.
-const StripePostings = 1 << 16
-
-// PartitionOfPosting deals the stripes to the partitions in turn. Each store is dealt one unbroken range of
-// partitions, so the bits are reversed: consecutive stripes then go to different stores.
-func PartitionOfPosting(number uint64) Partition {
-	return Partition(bits.Reverse8(uint8(number / StripePostings)))
+// KeyHash is the hash that places a record's key. Records of postings are placed
+// by their stripe or by their account, and all others by the secret.
+func KeyHash(secret keyhash.Secret, key []byte) uint64 {
+	if hash, ok := stored.Hash(key); ok {
+		return hash
+	}
+	return secret.Hash(key)
 }
 
 // PartitionOf is the top of the key's hash, so that hash order is partition order.
-// The key of a posting lies in the partition of its number instead.
 func PartitionOf(secret keyhash.Secret, key []byte) Partition {
-	if number, ok := engine.PostingNumber(key); ok {
-		return PartitionOfPosting(number)
-	}
-	return PartitionOfHash(secret.Hash(key))
+	return PartitionOfHash(KeyHash(secret, key))
 }
+
+// PartitionOfPosting is the partition that keeps the posting with a number.
+func PartitionOfPosting(number uint64) Partition { return Partition(stored.Partition(number)) }
 
 // PartitionOfHash is PartitionOf, for a hash already computed.
 func PartitionOfHash(hash uint64) Partition { return Partition(hash >> 56) }

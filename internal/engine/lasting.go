@@ -1,12 +1,17 @@
 package engine
 
-import "math/big"
+import (
+	"math/big"
+	"time"
 
-// Lapsed reports whether a record is a settled id that counts as absent at this Times.Horizon.
+	"holdout/internal/posting/stored"
+)
+
+// Lapsed reports whether a record is a settled id or a record of postings that counts as absent at this Times.Horizon.
 // Copies drop those whenever they like, so it is the one way in which they differ.
 func Lapsed(key, record []byte, horizon Uptime) bool {
 	if len(key) == 0 || key[0] != NamespaceID {
-		return false
+		return stored.Lapsed(key, record, time.Duration(horizon))
 	}
 	forgetAt := ForgetAt(record)
 	return forgetAt != 0 && forgetAt <= horizon
@@ -19,7 +24,7 @@ func Lasting(key, record []byte, at Times) bool {
 	switch key[0] {
 	case NamespaceAccount:
 		return true
-	case NamespaceID:
+	case NamespaceID, stored.BlockNamespace, stored.EntryNamespace:
 		return !Lapsed(key, record, at.Horizon())
 	case NamespaceKey:
 		return decodeItem(key, record).at(at.Time).live
@@ -33,6 +38,7 @@ type Tally struct {
 	Accounts   int64 `json:"accounts"`
 	OpenHolds  int64 `json:"open_holds"`
 	SettledIDs int64 `json:"settled_ids"`
+	Postings   int64 `json:"postings,omitempty"` // since format.Third
 
 	// The sums of many accounts need not fit in 64 bits.
 	Available big.Int `json:"available"`
@@ -46,6 +52,10 @@ func (t *Tally) Count(key, record []byte) {
 	switch {
 	case key[0] == NamespaceKey:
 		t.Keys++
+	case key[0] == stored.BlockNamespace:
+		block, _ := stored.ParseBlock(key, record)
+		t.Postings += int64(block.End - block.First)
+	case key[0] == stored.EntryNamespace:
 	case key[0] == NamespaceAccount:
 		a := decodeAccount(key, record)
 		t.Accounts++
@@ -65,6 +75,7 @@ func (t *Tally) Add(other *Tally) {
 	t.Accounts += other.Accounts
 	t.OpenHolds += other.OpenHolds
 	t.SettledIDs += other.SettledIDs
+	t.Postings += other.Postings
 	t.Available.Add(&t.Available, &other.Available)
 	t.Held.Add(&t.Held, &other.Held)
 	t.InHolds.Add(&t.InHolds, &other.InHolds)

@@ -3,6 +3,9 @@ package engine
 import (
 	"bytes"
 	"math"
+
+	"holdout/internal/posting"
+	"holdout/internal/posting/stored"
 )
 
 // malformedRecord is the panic of a decoder that was given what is no record.
@@ -37,6 +40,17 @@ func Sound(key, record []byte) (sound bool) {
 		decodeReplies(key, record)
 	case NamespaceLayout:
 		return len(record) >= layoutVersionBytes
+	case posting.Namespace:
+		number, ok := posting.ParseKey(key)
+		h, err := posting.Check(record)
+		return ok && err == nil && h.Has(number)
+	case stored.BlockNamespace:
+		block, ok := stored.ParseBlock(key, record)
+		_, err := posting.Check(block.Data)
+		return ok && err == nil
+	case stored.EntryNamespace:
+		_, ok := stored.ParseEntry(key, record)
+		return ok
 	}
 	return true
 }
