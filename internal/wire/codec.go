@@ -50,6 +50,8 @@ const (
 	tagLinkReport
 	tagAskTime
 	tagTellTime
+	tagPreload
+	tagPreloaded
 )
 
 var blanks = [...]func() Message{
@@ -79,6 +81,8 @@ var blanks = [...]func() Message{
 	tagLinkReport: func() Message { return new(LinkReport) },
 	tagAskTime:    func() Message { return new(AskTime) },
 	tagTellTime:   func() Message { return new(TellTime) },
+	tagPreload:    func() Message { return new(Preload) },
+	tagPreloaded:  func() Message { return new(Preloaded) },
 }
 
 func (*Voting) tag() tag     { return tagVoting }
@@ -107,6 +111,8 @@ func (*Attested) tag() tag   { return tagAttested }
 func (*LinkReport) tag() tag { return tagLinkReport }
 func (*AskTime) tag() tag    { return tagAskTime }
 func (*TellTime) tag() tag   { return tagTellTime }
+func (*Preload) tag() tag    { return tagPreload }
+func (*Preloaded) tag() tag  { return tagPreloaded }
 
 // Encode makes the frame of a message.
 func Encode(m Message) []byte {

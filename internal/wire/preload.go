@@ -1,0 +1,71 @@
+package wire
+
+import (
+	"encoding/binary"
+
+	"holdout/internal/cluster"
+	"holdout/internal/codec"
+	"holdout/internal/engine"
+	"holdout/internal/voting"
+)
+
+// Preload asks a store of the log's own site for one page of what the log keeps in memory. Since format.Third.
+type Preload struct {
+	ID uint64
+	At voting.Index // the answer must be as of this position or a later one
+	// Partitions has only one, whose accounts, open holds and streams are wanted, unless IDs is set.
+	Partitions cluster.PartitionSet
+	// IDs asks for the partitions' settled ids instead. All pages together have at least those that had settled by At.
+	IDs    bool
+	Cursor []byte // from the page before; empty for the first. For records, it is the lowest key that is wanted
+}
+
+// Preloaded answers Preload.
+type Preloaded struct {
+	ID      uint64
+	Failure string // if set, nothing else is
+	At      voting.Position
+	Cursor  []byte // for the next page; empty after the last
+	Records []engine.Effect
+	IDs     []SettledID
+	// LastForgetAt is no earlier than the ForgetAt of any id that had settled by Preload.At, in this page or another.
+	LastForgetAt engine.Uptime
+}
+
+// SettledID is what a filter needs to know of an id.
+type SettledID struct {
+	Hash     uint64 // of its key, under the cluster's secret
+	ForgetAt engine.Uptime
+}
+
+func (m *Preload) append(b []byte) []byte {
+	b = m.Partitions.Append(codec.AppendUint(codec.AppendUint(b, m.ID), m.At))
+	return appendValue(codec.AppendBool(b, m.IDs), m.Cursor)
+}
+
+func (m *Preload) read(r *codec.Reader) {
+	m.ID, m.At, m.Partitions = r.Uint(), voting.Index(r.Uint()), cluster.ReadPartitionSet(r)
+	m.IDs, m.Cursor = r.Bool(), readValue(r)
+}
+
+func (m *Preloaded) append(b []byte) []byte {
+	b = voting.AppendPosition(codec.AppendBytes(codec.AppendUint(b, m.ID), m.Failure), m.At)
+	b = engine.AppendEffects(appendValue(b, m.Cursor), m.Records)
+	b = appendList(b, m.IDs, func(b []byte, id SettledID) []byte {
+		return codec.AppendInt(binary.LittleEndian.AppendUint64(b, id.Hash), id.ForgetAt)
+	})
+	return codec.AppendInt(b, m.LastForgetAt)
+}
+
+func (m *Preloaded) read(r *codec.Reader) {
+	m.ID, m.Failure, m.At = r.Uint(), r.Text(), voting.ReadPosition(r)
+	m.Cursor, m.Records = readValue(r), engine.ReadEffects(r)
+	m.IDs = readList(r, func(r *codec.Reader) (id SettledID) {
+		for shift := 0; shift < 64; shift += 8 {
+			id.Hash |= uint64(r.Byte()) << shift
+		}
+		id.ForgetAt = engine.Uptime(r.Int())
+		return id
+	})
+	m.LastForgetAt = engine.Uptime(r.Int())
+}
