@@ -48,7 +48,7 @@ type ReadQuorum struct {
 // Add takes an answer, in any order.
 func (q *ReadQuorum) Add(a Attestation) {
 	if h := a.From.Host(); a.Round > q.latest[h].Round {
-		q.latest[h], q.answered = a, q.answered.with(h)
+		q.latest[h], q.answered = a, q.answered.With(h)
 	}
 }
 
@@ -88,11 +88,11 @@ func (q *ReadQuorum) leaderOf(term Term) *Attestation {
 // following is the hosts that knew of no term after the leader's, in this round
 // or a later one, and those of them that are suspect.
 func (q *ReadQuorum) following(leader *Attestation, round uint64) (yes, suspects HostSet) {
-	yes = q.answered.where(func(h Host) bool {
+	yes = q.answered.Where(func(h Host) bool {
 		a := &q.latest[h]
 		return a.Round >= round && a.Term <= leader.Term && leader.Members.counts(a.From)
 	})
-	return yes, yes.where(func(h Host) bool { return q.latest[h].Suspect })
+	return yes, yes.Where(func(h Host) bool { return q.latest[h].Suspect })
 }
 
 // Append appends a's encoding to b.

@@ -7,7 +7,7 @@ func TestWhichRoundConfirmsATerm(t *testing.T) {
 	ids := []ID{ash, chi, dal, sjc, sea, nyc, den, lax}
 	panel := Hosts(nyc, den, lax)
 	three, five := Half{Sites: Hosts(ash, chi, dal)}, Half{Sites: Hosts(ash, chi, dal, sjc, sea)}
-	two, one := Half{Hosts(ash, chi), panel, panelBit}, Half{Hosts(chi), panel, panelBit}
+	two, one := Seat(Hosts(ash, chi), panel), Seat(Hosts(chi), panel)
 	leads := func(round uint64, voters, outgoing Half) Attestation {
 		return Attestation{Round: round, From: chi, Term: term, Members: &Membership{Voters: voters, Outgoing: outgoing, IDs: ids}}
 	}

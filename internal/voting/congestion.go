@@ -5,6 +5,8 @@ import (
 	"time"
 
 	pb "go.etcd.io/raft/v3/raftpb"
+
+	"holdout/internal/voting/quorum"
 )
 
 // Invariant: load alone leaves no voter behind. Only the demand, which is what has been served
@@ -32,14 +34,14 @@ const Trickle = 125_000
 func WorthWaitingFor(limit, demand uint64) bool { return limit >= max(Trickle, demand/2) }
 
 // Followers is the other voting sites, present or outgoing, that are in touch.
-func (n *Node) Followers() HostSet { return (n.members.votingSites() & n.hears()).without(n.cfg.Host) }
+func (n *Node) Followers() HostSet { return (n.members.votingSites() & n.hears()).Without(n.cfg.Host) }
 
 // limited is the voters in touch whose links show a limit.
 func (n *Node) limited() HostSet {
 	if n.lead == nil || len(n.measured.Capacity) == 0 {
 		return 0
 	}
-	return (n.members.votingSites() & n.hears()).where(func(h Host) bool { return n.measured.Capacity[h].Out != 0 })
+	return (n.members.votingSites() & n.hears()).Where(func(h Host) bool { return n.measured.Capacity[h].Out != 0 })
 }
 
 // linkBound is those of the voters with limited links for which the leader slows down, instead of holding their lag against them.
@@ -48,7 +50,7 @@ func (n *Node) linkBound(limited HostSet) HostSet {
 	if limited == 0 || n.waitsFor(limited) {
 		return limited
 	}
-	return limited.where(n.deservesSeat)
+	return limited.Where(n.deservesSeat)
 }
 
 // deservesSeat reports that neither the policy, nor a known limit, nor a huge write speaks against a voter.
@@ -63,7 +65,7 @@ func (n *Node) deservesSeat(h Host) bool {
 // waitsFor reports that no write can be released without one of these sites.
 func (n *Node) waitsFor(sites HostSet) bool {
 	for half := range n.members.halves {
-		if half.Sites&sites != 0 && !mostOf(half.Sites, n.hears()&^sites) {
+		if half.Sites&sites != 0 && !quorum.MostOf(half.Sites, n.hears()&^sites) {
 			return true
 		}
 	}
@@ -102,7 +104,7 @@ func (n *Node) Room() (room Room) {
 		return Congested
 	}
 	written := n.written()
-	for h := range (n.members.Voters.Sites & l.verdict.fit).without(n.cfg.Host).All() {
+	for h := range (n.members.Voters.Sites & l.verdict.fit).Without(n.cfg.Host).All() {
 		lacks := written - l.timeline.bytesUpTo(l.reached(h))
 		if lacks <= freeBytes || !n.inTouch(h) || !n.deservesSeat(h) {
 			continue
@@ -123,7 +125,7 @@ func (n *Node) Room() (room Room) {
 // is half a second long. But it is never less than the demand has written since the voter's oldest gap.
 func (n *Node) window(h Host) uint64 {
 	t, reached := &n.lead.timeline, n.lead.reached(h)
-	under := 2*queueTime + n.links[h].roundTrip.value()
+	under := 2*queueTime + n.links[h].RoundTrip()
 	has := t.bytesUpTo(reached)
 	taken := has - min(has, t.bytesBefore(n.awake-2*under))
 	return freeBytes + max(taken, n.demandIn(t.age(reached, n.awake)+under))
@@ -158,7 +160,7 @@ func (n *Node) noteOversize(to Host, entries []*pb.Entry) {
 
 // awaitingOversize is the sites that have been sent an oversize entry, and have yet to sync it.
 func (n *Node) awaitingOversize() HostSet {
-	return n.others().where(func(h Host) bool { return n.lead.reached(h) < n.lead.peers[h].oversize })
+	return n.others().Where(func(h Host) bool { return n.lead.reached(h) < n.lead.peers[h].oversize })
 }
 
 // hugeWrite is a leader's latest: see withhold.
@@ -186,7 +188,7 @@ func (n *Node) noteHugeWrite() {
 	w := &n.lead.huge
 	w.loss.note(n.released.Index < w.last && w.followers&^n.hears() != 0, n.awake)
 	late := n.hugeWriteIsLate() || w.loss.lasted(lossPatience, n.awake)
-	if late && !n.waitsFor(n.Followers().where(func(h Host) bool { return n.lead.reached(h) < w.last })) {
+	if late && !n.waitsFor(n.Followers().Where(func(h Host) bool { return n.lead.reached(h) < w.last })) {
 		w.givenUp = true
 	}
 }
@@ -198,7 +200,7 @@ func (n *Node) withhold(durable Index) Index {
 	if durable < l.huge.first || n.released.Index >= l.huge.last {
 		return durable
 	}
-	for h := range (n.members.Voters.Sites & l.verdict.fit & n.hears()).without(n.cfg.Host).All() {
+	for h := range (n.members.Voters.Sites & l.verdict.fit & n.hears()).Without(n.cfg.Host).All() {
 		if l.reached(h) < l.huge.last && n.deservesSeat(h) {
 			l.awaited = n.awake
 			return max(l.huge.first-1, n.released.Index)
@@ -214,11 +216,11 @@ func (n *Node) linksFull() bool {
 		return false
 	}
 	written := n.written()
-	full := bound.where(func(h Host) bool {
+	full := bound.Where(func(h Host) bool {
 		lacks := written - l.timeline.bytesUpTo(l.reached(h))
-		return float64(lacks) > float64(n.measured.Capacity[h].Out)*(n.links[h].roundTrip.value()+queueTime).Seconds()
+		return float64(lacks) > float64(n.measured.Capacity[h].Out)*(n.links[h].RoundTrip()+queueTime).Seconds()
 	})
-	staying := (n.members.Voters.Sites & l.verdict.fit).where(func(h Host) bool { return !l.counsel.unwanted[h].so })
+	staying := (n.members.Voters.Sites & l.verdict.fit).Where(func(h Host) bool { return !l.counsel.unwanted[h].so })
 	return full&staying != 0 || n.waitsFor(full)
 }
 
@@ -226,7 +228,7 @@ func (n *Node) linksFull() bool {
 // just short of full shows none. Or, with a sound disk, they lack more than the demand has written: a busy machine's meter can be late.
 func (n *Node) burdened() HostSet {
 	l := n.lead
-	return (n.members.votingSites() & n.hears()).without(n.cfg.Host).where(func(h Host) bool {
+	return (n.members.votingSites() & n.hears()).Without(n.cfg.Host).Where(func(h Host) bool {
 		p := l.peers[h]
 		lacks := l.timeline.total() - l.timeline.bytesUpTo(p.reached)
 		excess := lacks > freeBytes+n.demandIn(l.timeline.age(p.reached, n.awake)+2*queueTime)
@@ -246,7 +248,7 @@ func (n *Node) noteLimits() {
 		p := l.peers[h]
 		p.limit, p.limitUntil = n.measured.Capacity[h].Out, n.awake+LongestLagBound
 	}
-	for h := range n.burdened().where(n.deservesSeat).All() {
+	for h := range n.burdened().Where(n.deservesSeat).All() {
 		// Its link may first have had a queue to clear, and the limit may be too high by a third.
 		p, next := l.peers[h], l.timeline.nextAfter(l.reached(h))
 		if next > Oversize && n.awake < p.limitUntil && l.timeline.age(p.reached, n.awake).Seconds() < 1+1.5*float64(next)/float64(p.limit) {

@@ -56,7 +56,7 @@ func (n *Node) FullLogs() HostSet {
 	if n.lead == nil {
 		return 0
 	}
-	return n.members.votingSites().where(func(h Host) bool { return n.copyOf(h).LogFull })
+	return n.members.votingSites().Where(func(h Host) bool { return n.copyOf(h).LogFull })
 }
 
 // allLogsFull reports that no voter has room. Their disks may then be unable to record an
@@ -73,7 +73,7 @@ func (n *Node) copyOf(h Host) Copy {
 // selfSufficient is those of the sites that could stand in for an insufficient one. A hole
 // does not rule a site out, since its log is being kept for the store that is down.
 func (n *Node) selfSufficient(sites HostSet) HostSet {
-	return sites.where(func(h Host) bool {
+	return sites.Where(func(h Host) bool {
 		heard := h == n.cfg.Host || n.lead.peers[h].id != 0
 		return heard && n.copyOf(h).whyInsufficient() == "" && n.keepsUp(h) && n.whyLeaving(h) == ""
 	})
@@ -85,9 +85,9 @@ func (n *Node) planInsufficient(p *plan) {
 	if n.selfSufficient(p.voters.Sites)&^(p.retired|p.drained) == 0 {
 		return
 	}
-	for h := range p.voters.Sites.without(n.cfg.Host).All() {
+	for h := range p.voters.Sites.Without(n.cfg.Host).All() {
 		if why := n.copyOf(h).whyInsufficient(); why != "" {
-			p.voters.Sites = p.voters.Sites.without(h)
+			p.voters.Sites = p.voters.Sites.Without(h)
 			p.because("dropped %s: %s", n.cfg.name(h), why)
 		}
 	}
@@ -104,6 +104,6 @@ func (n *Node) withholdsSnapshot(h Host) bool {
 	if l == nil || !n.members.votingSites().Has(h) {
 		return false
 	}
-	rest := l.verdict.fit.without(h) & n.hears()
+	rest := l.verdict.fit.Without(h) & n.hears()
 	return !n.members.Joint() && l.proposal == nil && n.members.quorum(rest)
 }

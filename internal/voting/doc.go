@@ -11,7 +11,7 @@
 //
 // The parts:
 //
-//	membership.go  who votes, and what a quorum is
+//	membership.go  who votes; package quorum says which of them are enough
 //	voter.go       what sites and witnesses share: promises, suspicion, votes
 //	ticket.go      why a forgotten vote elects nobody, whatever the clocks do
 //	witness.go     the outside witness
@@ -19,11 +19,12 @@
 //	evidence.go    why a log that lacks a committed entry never leads, however many disks are old
 //	dissent.go     the same, for a site that is restored with its memory
 //	disown.go      the entries that such a site adds before it finds out
-//	lineage.go     the terms of a log, by which it tells its own history from another
+//	lineage.go     the terms of a log, by which package logpos tells its history from another
 //	congestion.go  slowing writes to what the voters' links carry
 //	node.go        a site's inputs and outputs
-//	replica.go     driving Raft and the disk
-//	links.go       who hears whom, and how quickly
+//	raft.go        every call into Raft
+//	replica.go     writing the log, and applying what is committed
+//	links.go       who hears whom, and how quickly, by the statistics of package linkstat
 //	timers.go      how long to wait for a host, going by the delays of the last minute
 //
 // A term, from its start:

@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"slices"
 	"time"
+
+	"holdout/internal/logpos"
 )
 
 // An Era is the cluster's life since a forced recovery. The zero Era is its life
@@ -36,52 +38,10 @@ type Stretch struct {
 	Committed bool `toml:"committed,omitempty" json:"committed,omitempty"`
 }
 
-const (
-	// eraTerms is enough for an election a second, for a year. It leaves numbers for 87 years.
-	eraTerms = 1 << 25
-	// firstNumber is the lowest of any recovery. The terms below it are all the zero Era's.
-	firstNumber = 100
-)
-
 var eraEpoch = time.Date(2026, time.January, 1, 0, 0, 0, 0, time.UTC)
 
-// Era is the number of the era that has this term.
-func (t Term) Era() uint64 {
-	if t < firstNumber*eraTerms {
-		return 0
-	}
-	return uint64(t) / eraTerms
-}
-
-// InEra counts from the start of the term's era, which keeps it exact as a float.
-func (t Term) InEra() uint64 { return uint64(t) - t.Era()*eraTerms }
-
-// room is how many terms this one's era has.
-func (t Term) room() uint64 {
-	if t.Era() == 0 {
-		return firstNumber * eraTerms
-	}
-	return eraTerms
-}
-
-// Shown is the term as people and scripts see it: the era's number and four more digits,
-// which is below 2⁵³ and so exact in JSON. It rises as the terms do, since a recovery
-// is numbered after the ShownEra of every term that a survivor knows of.
-func (t Term) Shown() uint64 { return t.Era()*10_000 + t.InEra() }
-
-// ShownEra is the era's number as Shown has it: that of Era, or a higher one if the terms have carried into it.
-// Terms leap, and a clock that is behind numbers an era just after the last. So the next is numbered after this.
-func (t Term) ShownEra() uint64 { return t.Shown() / 10_000 }
-
-// toward is how far one answer can move a host from t to a later term. Leaps end at the
-// middle of the era, so a witness that lies cannot use up its terms, or leave it: a disk
-// with a term of another era never starts again.
-func (t Term) toward(later Term) Term {
-	return min(later, max(t+1, Term(t.Era()*eraTerms+t.room()/2)))
-}
-
 // FirstTerm is the term that the era's hosts start in. Nobody leads it.
-func (e Era) FirstTerm() Term { return Term(e.Number * eraTerms) }
+func (e Era) FirstTerm() Term { return Term(e.Number * logpos.EraTerms) }
 
 // NumberAfter numbers an era that h is ordered to found. Whatever the clock says,
 // it comes after the latest that is known of.
@@ -93,16 +53,16 @@ func NumberAfter(latest uint64, ordered time.Time, h Host) uint64 {
 // or nearly as many as after a known one, which holds for any recovery that was numbered just after that.
 func LeavesNumbers(era, known uint64) bool {
 	const reserve, step = 100 * 24 * 60 * 60, 10_000 // ShownEra carries by less than a step
-	return era < countLimit/eraTerms-reserve || era <= known+step
+	return era < logpos.Limit/logpos.EraTerms-reserve || era <= known+step
 }
 
 // Validate reports an era that no recovery could have made.
 func (e Era) Validate() error {
 	switch h := e.Founder.Host(); {
 	case e.Number == 0:
-	case e.Number < firstNumber || e.Number >= countLimit/eraTerms || h < 1 || h > MaxHost || e.Founder >= panelBit || e.Number%100 != uint64(h):
+	case e.Number < logpos.FirstEra || e.Number >= logpos.Limit/logpos.EraTerms || h < 1 || h > MaxHost || e.Founder >= panelBit || e.Number%100 != uint64(h):
 		return fmt.Errorf("era %d cannot have been founded by disk %d", e.Number, e.Founder)
-	case e.End.Index == 0 || !e.End.within(e.FirstTerm()-1) || !e.Keeps(e.End) || !e.Lineage.wellFormed():
+	case e.End.Index == 0 || !e.End.Within(e.FirstTerm()-1) || !e.Keeps(e.End) || !e.Lineage.WellFormed():
 		return fmt.Errorf("era %d cannot go on from %v", e.Number, e.End)
 	}
 	return nil
@@ -119,7 +79,8 @@ func (e Era) Keeps(p Position) bool {
 // Had is Keeps for a position that was committed. Keeps takes the era before to have had one history, and a
 // founder on an old disk may never have heard of the other. What its lineage does not prove is not kept.
 func (e Era) Had(committed Position) bool {
-	return e.Keeps(committed) && (len(e.Lineage) == 0 || committed.Index == 0 || committed.Term.Era() == e.Number || e.Lineage.judge(committed) == ownEntry)
+	proved := logpos.History{End: e.End, Terms: e.Lineage}.Compare(committed) == logpos.Contained
+	return e.Keeps(committed) && (len(e.Lineage) == 0 || committed.Index == 0 || committed.Term.Era() == e.Number || proved)
 }
 
 // continues reports whether the era's history is known to have the very entry at p.
@@ -134,8 +95,8 @@ func (e Era) Successor(log Log, state State) (Era, error) {
 	if next.End.Index == 0 {
 		return Era{}, errors.New("its log is empty")
 	}
-	if state.Lineage.hasMarks() {
-		next.Lineage = state.Lineage.upTo(next.End.Index).recent(log.Base().Index)
+	if state.Lineage.HasMarks() {
+		next.Lineage = state.Lineage.UpTo(next.End.Index).Recent(log.Base().Index)
 	}
 	for _, s := range e.Kept {
 		s.Index = min(s.Index, state.Commit)
@@ -171,7 +132,7 @@ func (e Era) SuccessorAt(founder ID, end Position) Era {
 	kept := []Stretch{{end.Term, end.Index, end.Mark, end.Term.Era() == e.Number}}
 	next := Era{Number: NumberAfter(e.Number, eraEpoch, founder.Host()), Founder: founder, End: end, Kept: kept}
 	if end.Mark != 0 { // stores prove no earlier term, so whoever is in one sets its data aside
-		next.Lineage = lineageAt(end)
+		next.Lineage = logpos.LineageAt(end)
 	}
 	return next
 }

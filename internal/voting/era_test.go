@@ -3,6 +3,8 @@ package voting
 import (
 	"testing"
 	"time"
+
+	"holdout/internal/logpos"
 )
 
 func TestErasAreOrderedByTheirOrders(t *testing.T) {
@@ -68,7 +70,7 @@ func TestShownTermsRiseAndFitAFloat(t *testing.T) {
 	now := time.Date(2027, time.March, 1, 0, 0, 0, 0, time.UTC)
 	first := Era{Number: NumberAfter(0, now, 5)}.FirstTerm()
 	second := Era{Number: NumberAfter(first.Era(), now, 1)}.FirstTerm()
-	terms := []Term{7, eraTerms, first, first + 1, first + 900_000, second, second + 1, countLimit - 1}
+	terms := []Term{7, logpos.EraTerms, first, first + 1, first + 900_000, second, second + 1, logpos.Limit - 1}
 	for i, term := range terms[1:] {
 		if before := terms[i]; term.Shown() <= before.Shown() || term.Shown() >= 1<<53 {
 			t.Errorf("%d is shown as %d, and %d as %d", before, before.Shown(), term, term.Shown())

@@ -12,6 +12,7 @@ import (
 	pb "go.etcd.io/raft/v3/raftpb"
 
 	"holdout/internal/format"
+	"holdout/internal/logpos"
 )
 
 // The simulator's judge ends a run as soon as there are two histories. These tests are about what happens then.
@@ -350,14 +351,14 @@ func TestALeapClearsTheTermsOfOrdinaryElections(t *testing.T) {
 		active format.Version
 		from   Term
 		width  Term
-	}{{format.First, 2, termLeap}, {format.Second, 2, firstNumber * termLeap}, {format.Second, eraTerms, firstNumber * termLeap}, {format.Second, recovered + 1, termLeap}} {
+	}{{format.First, 2, termLeap}, {format.Second, 2, logpos.FirstEra * termLeap}, {format.Second, logpos.EraTerms, logpos.FirstEra * termLeap}, {format.Second, recovered + 1, termLeap}} {
 		var longest Term
 		for seed := range uint64(40) {
 			b := newBench(seed, c.from)
 			b.cfg.Format = c.active
 			term := b.lead(t)
-			if longest = max(longest, term-c.from); term <= c.from+leastLeap || c.from.toward(term) != term {
-				t.Fatalf("in format %d it leads term %d after %d, and one answer takes another host to %d", c.active, term, c.from, c.from.toward(term))
+			if longest = max(longest, term-c.from); term <= c.from+leastLeap || c.from.Toward(term) != term {
+				t.Fatalf("in format %d it leads term %d after %d, and one answer takes another host to %d", c.active, term, c.from, c.from.Toward(term))
 			}
 		}
 		if longest < c.width/2 || longest > leastLeap+c.width {
@@ -369,7 +370,7 @@ func TestALeapClearsTheTermsOfOrdinaryElections(t *testing.T) {
 // restartedAfter has a short history leave the true one at index 3, go through so many more terms, trim them all and restart.
 // Each term's mark is its number, unless marks is false.
 func restartedAfter(count int, step Term, marks bool) *bench {
-	terms, kept := []Term{2}, Lineage{{1, 0, 1, 1}, {2, 0, 2, 2}}
+	terms, kept := []Term{2}, Lineage{{Term: 1, Mark: 0, First: 1, Last: 1}, {Term: 2, Mark: 0, First: 2, Last: 2}}
 	for i := range count + 1 {
 		span := Span{Term: 3 + leastLeap + Term(i)*step, First: Index(i + 3), Last: Index(i + 3)}
 		if marks {
@@ -391,7 +392,7 @@ func forkSeenAfter(t *testing.T, count int, step Term) (err error) {
 	t.Helper()
 	for _, marks := range []bool{false, true} {
 		b := restartedAfter(count, step, marks)
-		if !b.hasApplied(Position{Term: 2, Index: 2}) {
+		if b.compare(Position{Term: 2, Index: 2}) != logpos.Contained {
 			t.Fatal("it denies an entry that it had")
 		}
 		if !b.Contradicts(Position{Term: 2, Index: 3}) || !b.Contradicts(Position{Term: 2, Index: Index(count)}) {
@@ -409,7 +410,7 @@ func TestAShortHistoryIsFoundOutAfterManyElections(t *testing.T) {
 
 // The last count is more leaps than a recovered era can have.
 func TestAShortHistoryIsFoundOutAfterHundredsOfPowerCuts(t *testing.T) {
-	for _, count := range []int{256, 4096, eraTerms/4/leastLeap + 1} {
+	for _, count := range []int{256, 4096, logpos.EraTerms/4/leastLeap + 1} {
 		if err := forkSeenAfter(t, count, termLeap); err != nil {
 			t.Errorf("after %d: %v", count, err)
 		}

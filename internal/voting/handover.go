@@ -29,11 +29,11 @@ func (n *Node) passLead() bool {
 			return true
 		}
 	}
-	if n.waitsFor(n.others().where(func(h Host) bool { return n.links[h].disk > t.Lately })) {
+	if n.waitsFor(n.others().Where(func(h Host) bool { return n.links[h].disk > t.Lately })) {
 		l.awaited = n.awake // any successor would wait for it too, and so would the election
 	}
-	if n.waitsFor(n.others().where(func(h Host) bool { return l.peers[h].crossing == n.awake })) {
-		if n.hugeWriteIsLate() && n.members.quorum(n.hears().without(n.cfg.Host)) { // a successor lacks it, and tries its own links first
+	if n.waitsFor(n.others().Where(func(h Host) bool { return l.peers[h].crossing == n.awake })) {
+		if n.hugeWriteIsLate() && n.members.quorum(n.hears().Without(n.cfg.Host)) { // a successor lacks it, and tries its own links first
 			return n.giveWay("a huge write has been crossing its links for " + seconds(n.awake-l.huge.at))
 		}
 		l.awaited = n.awake // a successor would be sent the same command
@@ -41,15 +41,15 @@ func (n *Node) passLead() bool {
 	// No successor can get ahead of a stalled disk while such an entry crosses. One that has it by then must
 	// send it again, which takes up to the lag bound, and promise 5 has no room for two of those.
 	// A follower that waits for its own disk is no reason: a successor would wait for that too.
-	underWay := (n.awaitingOversize() & n.Followers()).where(n.syncsPromptly)
-	if n.diskWait() > 2*t.Stall && underWay != 0 && !n.allLogsFull() && n.members.quorum(n.hears().without(n.cfg.Host)) {
+	underWay := (n.awaitingOversize() & n.Followers()).Where(n.syncsPromptly)
+	if n.diskWait() > 2*t.Stall && underWay != 0 && !n.allLogsFull() && n.members.quorum(n.hears().Without(n.cfg.Host)) {
 		return n.giveWay("its disk has stalled for " + seconds(n.diskWait()) + ", behind a huge write")
 	}
 	// With no explanation for a stall that no drop has ended, the likeliest fault is its own.
 	stuck := min(l.timeline.age(n.released.Index, n.awake), n.awake-max(n.diskStalled, l.awaited))
 	unexplained := stuck > 2*t.Stall && !n.waitsFor(n.burdened())
 	// Any explanation wears out, but only once a voter that is past the lag bound could have been dropped.
-	if stuck := max(stuck, n.diskWait()); (unexplained || stuck > t.LagBound+t.Lately && !n.persists(stuck)) && !n.allLogsFull() && n.members.quorum(n.hears().without(n.cfg.Host)) {
+	if stuck := max(stuck, n.diskWait()); (unexplained || stuck > t.LagBound+t.Lately && !n.persists(stuck)) && !n.allLogsFull() && n.members.quorum(n.hears().Without(n.cfg.Host)) {
 		n.stalls.note(n.released.Index)
 		return n.giveWay("writes have been stalling for " + seconds(stuck))
 	}
@@ -57,7 +57,7 @@ func (n *Node) passLead() bool {
 	for _, r := range l.counsel.Rivals {
 		theirs := n.gossip(r.Host)
 		if l.counsel.urgent[r.Host].lasted(urgentPatience, n.awake) && stuck > t.Lately && max(l.marker, l.first) <= n.released.Index &&
-			n.inTouch(r.Host) && theirs != nil && n.members.quorum(theirs.Reach.Hears.without(n.cfg.Host)) && !n.letsRivalCatchUp() {
+			n.inTouch(r.Host) && theirs != nil && n.members.quorum(theirs.Reach.Hears.Without(n.cfg.Host)) && !n.letsRivalCatchUp() {
 			n.gaveWayTil = n.awake + t.LagBound
 			return n.giveWay(r.Reason + "; no successor can catch up with it")
 		}
@@ -181,7 +181,7 @@ func (n *Node) couldLead(h Host) bool {
 func (n *Node) seatsInFlux() bool {
 	l, m := n.lead, &n.members
 	seated := m.Voters.Sites | m.Voters.Panel
-	return m.Joint() || n.applied.Index < l.changeAt || n.others().where(func(h Host) bool {
+	return m.Joint() || n.applied.Index < l.changeAt || n.others().Where(func(h Host) bool {
 		p := l.peers[h]
 		if seated.Has(h) {
 			return l.counsel.unwanted[h].so || n.cfg.Witnesses.Has(h) && n.awake-p.marked > n.cfg.Timing.Stall
@@ -226,5 +226,5 @@ func (n *Node) finishHandover() bool {
 func (n *Node) keepsPace(h Host) bool {
 	l, p := n.lead, n.lead.peers[h]
 	settled := n.applied.Index >= l.changeAt && p.knows >= n.members.Index
-	return settled && !p.probing && n.links[h] != nil && n.lag(h) <= n.links[h].roundTrip.value()+TickEvery
+	return settled && !p.probing && n.links[h] != nil && n.lag(h) <= n.links[h].RoundTrip()+TickEvery
 }

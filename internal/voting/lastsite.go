@@ -7,12 +7,6 @@ package voting
 // A witness that loses its disk must not end the cluster, then. So a last site that is clean lets any disk of its panel
 // stand in for the seated one. Every quorum of its half includes it, so it has forgotten nothing that the lost disk knew.
 
-// Loner is the site that is a quorum by itself, if there is one: the top-ranked of one or two, with no outside witness.
-// Nobody else need have seen what it did, so after a restart it waits for an operator's word.
-func (h Half) Loner() HostSet {
-	return h.Sites.where(func(site Host) bool { return h.quorum(Hosts(site)) })
-}
-
 // loners are those of either half.
 func (m *Membership) loners() HostSet { return m.Voters.Loner() | m.Outgoing.Loner() }
 
@@ -38,7 +32,7 @@ func (n *Node) countable(yes, suspects, standIns HostSet) HostSet {
 		return yes
 	}
 	for half := range n.members.halves {
-		if half.Sites != Hosts(n.cfg.Host) && !half.trusts(yes&^standIns, suspects) {
+		if half.Sites != Hosts(n.cfg.Host) && !half.Elects(yes&^standIns, suspects) {
 			return yes &^ standIns
 		}
 	}
@@ -64,7 +58,7 @@ func (n *Node) lastResort(p *plan) HostSet {
 	case n.measured.Gateways == 0: // there is no client to go on for, as when everything is being shut down
 		return p.voters.Panel & witnesses
 	case p.voters.Sites.Len() <= 2 && n.members.Voters.Loner() == 0: // one that is still on probation will do
-		return (l.counsel.eligible & l.verdict.fit & witnesses &^ p.voters.Panel).where(func(h Host) bool { return !l.counsel.unwanted[h].so })
+		return (l.counsel.eligible & l.verdict.fit & witnesses &^ p.voters.Panel).Where(func(h Host) bool { return !l.counsel.unwanted[h].so })
 	}
 	return 0
 }

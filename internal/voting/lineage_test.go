@@ -10,6 +10,7 @@ import (
 
 	"holdout/internal/format"
 	"holdout/internal/lab/known"
+	"holdout/internal/logpos"
 )
 
 func entriesOf(term Term, first, last Index) (entries []*pb.Entry) {
@@ -55,7 +56,7 @@ func TestReplacedEntriesLeaveTheLineage(t *testing.T) {
 	b := following(t)
 	b.receive(2, &Append{Term: 6, Seat: b.self, Prev: Position{Term: 2, Index: 2}, Entries: slices.Concat(entriesOf(4, 3, 3), entriesOf(6, 4, 5)),
 		Openings: []Position{{Term: 4, Index: 3, Mark: 3}, {Term: 6, Index: 4, Mark: 9}}})
-	if got, want := b.Output().Writes[0].State.Lineage, (Lineage{{1, 0, 1, 1}, {2, 0, 2, 2}, {4, 3, 3, 3}, {6, 9, 4, 5}}); !slices.Equal(got, want) {
+	if got, want := b.Output().Writes[0].State.Lineage, (Lineage{{Term: 1, Mark: 0, First: 1, Last: 1}, {Term: 2, Mark: 0, First: 2, Last: 2}, {Term: 4, Mark: 3, First: 3, Last: 3}, {Term: 6, Mark: 9, First: 4, Last: 5}}); !slices.Equal(got, want) {
 		t.Errorf("it writes %v", got)
 	}
 }
@@ -73,7 +74,7 @@ func TestNoMarkOrLineageIsWrittenBeforeItsFormat(t *testing.T) {
 
 // An era that has used a quarter of its terms leaps no more, so that old disks go on with the very next term.
 func TestHistoriesAreToldApartWhenAnEraHasRunOutOfLeaps(t *testing.T) {
-	late := Era{Number: 5001}.FirstTerm() + eraTerms/4
+	late := Era{Number: 5001}.FirstTerm() + logpos.EraTerms/4
 	original, copied := newBench(1, late), newBench(2, late)
 	if original.outgrow(t) != late+1 || copied.outgrow(t) != late+1 {
 		t.Fatalf("they lead terms %d and %d", original.term, copied.term)
@@ -97,7 +98,7 @@ func TestARecoveryKeepsNothingOfAnotherLeaderOfItsLastTerm(t *testing.T) {
 		t.Error("the other log joins it")
 	}
 	if on := (Era{}).SuccessorAt(1, original.applied); on.Keeps(copied.applied) || on.FoundOnStores().State.Lineage.Marked(genesis) != genesis ||
-		on.FoundOnStores().State.Lineage.clashes(original.applied) {
+		on.FoundOnStores().State.Lineage.Clashes(original.applied) {
 		t.Errorf("one from the stores keeps %v", on.Kept)
 	}
 }
@@ -125,15 +126,15 @@ func TestASnapshotMustShowWhatItReplaces(t *testing.T) {
 		middle Lineage
 		taken  bool
 	}{
-		"it has the entry":     {Lineage{{5, 7, 3, 8}}, true},
-		"another leader's":     {Lineage{{5, 8, 3, 8}}, false},
-		"it left that term":    {Lineage{{5, 7, 3, 3}, {6, 1, 4, 8}}, false},
+		"it has the entry":     {Lineage{{Term: 5, Mark: 7, First: 3, Last: 8}}, true},
+		"another leader's":     {Lineage{{Term: 5, Mark: 8, First: 3, Last: 8}}, false},
+		"it left that term":    {Lineage{{Term: 5, Mark: 7, First: 3, Last: 3}, {Term: 6, Mark: 1, First: 4, Last: 8}}, false},
 		"it has forgotten why": {nil, false},
 	} {
 		b := following(t)
 		b.receive(2, &Probe{Applied: b.last})
 		at := Position{Term: 9, Index: 50, Mark: 4}
-		b.receive(2, &Snapshot{Term: 9, Seat: b.self, At: at, Members: b.members, Lineage: slices.Concat(Lineage{{2, 0, 2, 2}}, c.middle, Lineage{{9, 4, 9, 50}})})
+		b.receive(2, &Snapshot{Term: 9, Seat: b.self, At: at, Members: b.members, Lineage: slices.Concat(Lineage{{Term: 2, Mark: 0, First: 2, Last: 2}}, c.middle, Lineage{{Term: 9, Mark: 4, First: 9, Last: 50}})})
 		if b.applied == at != c.taken {
 			t.Errorf("%s, and the log is at %v", name, b.applied)
 		}
@@ -142,10 +143,10 @@ func TestASnapshotMustShowWhatItReplaces(t *testing.T) {
 
 // Nobody who knew the true history, which had reached 5@2, was in touch when the operator recovered from the short one.
 func TestARecoveryKeepsNothingOfAHistoryThatItsFounderNeverHeardOf(t *testing.T) {
-	for _, terms := range []int{3, 3 * recentSpans} {
+	for _, terms := range []int{3, 3 * logpos.RecentSpans} {
 		founder := restartedAfter(terms, 1, true)
 		era, err := Era{}.Successor(founder, founder.synced)
-		if err != nil || era.Validate() != nil || len(era.Lineage) > recentSpans+3 {
+		if err != nil || era.Validate() != nil || len(era.Lineage) > logpos.RecentSpans+3 {
 			t.Fatalf("the era is %+v: %v", era, err)
 		}
 		if era.Had(Position{Term: 2, Index: 5}) || !era.Had(Position{Term: 2, Index: 2}) || !era.Had(founder.applied) {
@@ -257,7 +258,7 @@ func TestASiteThatWasAwayForThousandsOfElections(t *testing.T) {
 	if !stayed.HearCommitted(stayed.now, "a store", left) || stayed.CannotProve(left) || stayed.LastOf(left.Term) != left {
 		t.Errorf("a store or a gateway at %v is not taken back", left)
 	}
-	away.receive(2, &Snapshot{Term: at.Term, Seat: away.self, At: at, Members: away.members, Lineage: stayed.lineage.upTo(at.Index)})
+	away.receive(2, &Snapshot{Term: at.Term, Seat: away.self, At: at, Members: away.members, Lineage: stayed.lineage.UpTo(at.Index)})
 	if at.Index < 5000 || away.applied != at {
 		t.Errorf("it refuses the snapshot at %v", at)
 	}

@@ -3,6 +3,8 @@ package voting
 import (
 	"errors"
 	"fmt"
+
+	"holdout/internal/voting/quorum"
 )
 
 // HandOver starts to pass leadership to another voter at an operator's request,
@@ -63,11 +65,11 @@ func (n *Node) Drain(now Time, site Host, drained bool) error {
 	case !n.cfg.Sites.Has(site):
 		return fmt.Errorf("%s is not a site", name)
 	case !drained:
-		l.drain, l.undrain = l.drain.without(site), l.undrain.with(site)
-	case n.members.Voters.Sites.Has(site) && n.carriers(n.members.Voters.Sites.without(site)&^l.drain) == 0:
+		l.drain, l.undrain = l.drain.Without(site), l.undrain.With(site)
+	case n.members.Voters.Sites.Has(site) && n.carriers(n.members.Voters.Sites.Without(site)&^l.drain) == 0:
 		return fmt.Errorf("no voter but %s is healthy and current, with a whole copy; wait until another is", name)
 	default:
-		l.drain, l.undrain = l.drain.with(site), l.undrain.without(site)
+		l.drain, l.undrain = l.drain.With(site), l.undrain.Without(site)
 	}
 	return nil
 }
@@ -88,7 +90,7 @@ func (n *Node) planDrains(p *plan) {
 // can wait, so it does until those that stay can carry the load without a pause.
 // The leader does not vote itself out: it hands over, and its successor does.
 func (n *Node) planDepartures(p *plan) {
-	for h := range p.voters.Sites.without(n.cfg.Host).All() {
+	for h := range p.voters.Sites.Without(n.cfg.Host).All() {
 		var why string
 		switch {
 		case p.retired.Has(h):
@@ -100,9 +102,9 @@ func (n *Node) planDepartures(p *plan) {
 		default:
 			continue
 		}
-		rest := p.voters.Sites.without(h)
-		if mostOf(rest, rest.where(n.keepsUp)) && n.carriers(rest)&^(p.retired|p.drained) != 0 {
-			p.voters.Sites, p.excused = rest, p.excused.with(h)
+		rest := p.voters.Sites.Without(h)
+		if quorum.MostOf(rest, rest.Where(n.keepsUp)) && n.carriers(rest)&^(p.retired|p.drained) != 0 {
+			p.voters.Sites, p.excused = rest, p.excused.With(h)
 			p.because("voted out %s: it is %s", n.cfg.name(h), why)
 		}
 	}
@@ -114,7 +116,7 @@ func (n *Node) keepsUp(h Host) bool {
 
 // carriers are those of the sites that could serve with no other's copy, and mean to stay.
 func (n *Node) carriers(sites HostSet) HostSet {
-	return (sites &^ n.lead.verdict.holed).where(func(h Host) bool { return n.keepsUp(h) && n.whyLeaving(h) == "" })
+	return (sites &^ n.lead.verdict.holed).Where(func(h Host) bool { return n.keepsUp(h) && n.whyLeaving(h) == "" })
 }
 
 // whyLeaving is empty unless the leader knows that a site is on its way out.
@@ -128,14 +130,6 @@ func (n *Node) whyLeaving(h Host) string {
 		return "it is stopping"
 	}
 	return ""
-}
-
-// LeansOn reports whether a site should be voted out before even a short stop.
-// That is so if the rest are no quorum; and at three sites, where one failure
-// meanwhile would leave a suspect as the only link, which the panel of two
-// prevents. One of two otherwise stays: writes pause for it, but keep two copies.
-func (h Half) LeansOn(site Host) bool {
-	return h.Sites.Has(site) && h.Sites.Len() > 1 && (h.Sites.Len() == 3 || !h.quorum(^Hosts(site)))
 }
 
 // PrepareStop has this site make way, because its process is about to end: it
@@ -169,7 +163,7 @@ func (n *Node) unsettled() string {
 	if m.Joint() || n.applied.Index < l.changeAt {
 		return "the membership is changing"
 	}
-	for h := range (m.Voters.Sites | m.Voters.Panel).without(n.cfg.Host).All() {
+	for h := range (m.Voters.Sites | m.Voters.Panel).Without(n.cfg.Host).All() {
 		switch p, name := l.peers[h], n.cfg.name(h); {
 		case p.id == 0 || !n.inTouch(h):
 			return name + " is out of touch"

@@ -18,10 +18,11 @@ func stalling(links HostSet, of Host) (least uint8) {
 		n.links[3].gossip, n.links[3].gossipAt = &Probe{Reach: Reach{Hears: Hosts(4), Links: []Link{{To: 4}}}}, n.awake
 		for h := range n.others().All() {
 			if links.Has(h) && n.now >= every && n.now%every < stall {
-				n.links[h].loss.add(1)
+				n.links[h].NoteProbe()
 				continue
 			}
-			for n.links[h].loss.add(0); answered[h] <= n.now; answered[h] += probeEvery {
+			n.links[h].NoteProbeAnswered()
+			for n.links[h].NoteProbe(); answered[h] <= n.now; answered[h] += probeEvery {
 				n.heard(h, answered[h]-trip)
 			}
 		}
@@ -106,7 +107,7 @@ func TestAStallIsHeldAgainstALinkOnlyIfBothEndsRan(t *testing.T) {
 				if silent != 2 || test.pauses != 2 {
 					n.onProbe(2, &Probe{Sent: n.now})
 				}
-				for h := range n.others().without(silent).All() {
+				for h := range n.others().Without(silent).All() {
 					n.heard(h, n.now-trip)
 				}
 			}

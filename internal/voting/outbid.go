@@ -32,7 +32,7 @@ func (n *Node) makesWayFor(h Host) bool {
 
 // canWinWithout notes that a host has seen a later term than a round's, and reports whether to go on with that round.
 func (n *Node) canWinWithout(h Host, r *round) bool {
-	r.taken = r.taken.with(h)
+	r.taken = r.taken.With(h)
 	return !n.cfg.Sites.Has(h) && n.couldWin(r)
 }
 
@@ -43,7 +43,7 @@ func (n *Node) agreeTacitly(h Host, released Position) {
 	if n.cfg.Format >= format.Second || released != (Position{}) || n.currentLeader() == 0 {
 		return
 	}
-	silent := n.cfg.Sites.without(n.cfg.Host).where(func(site Host) bool { return n.gossip(site) == nil })
+	silent := n.cfg.Sites.Without(n.cfg.Host).Where(func(site Host) bool { return n.gossip(site) == nil })
 	if silent == 0 && !n.isBehind() {
 		n.agreed[n.cfg.name(h)] = true
 	}

@@ -21,9 +21,9 @@ func (n *Node) couldNotSucceed() (sites HostSet) {
 		if m == nil || !m.trusts(n.hears(), self) {
 			continue // it could not be elected again itself, so its log is in nobody's way
 		}
-		sites |= m.votingSites().where(func(h Host) bool {
+		sites |= m.votingSites().Where(func(h Host) bool {
 			theirs := n.gossip(h)
-			return theirs != nil && !m.trusts(n.soundLinks(theirs.Reach).with(h), self)
+			return theirs != nil && !m.trusts(n.soundLinks(theirs.Reach).With(h), self)
 		})
 	}
 	return sites
@@ -32,7 +32,7 @@ func (n *Node) couldNotSucceed() (sites HostSet) {
 func (n *Node) soundLinks(r Reach) (to HostSet) {
 	for _, l := range r.Links {
 		if l.RoundTrip < n.cfg.Timing.Lately/2 && l.Loss <= soundLoss {
-			to = to.with(l.To)
+			to = to.With(l.To)
 		}
 	}
 	return to & r.Hears
@@ -51,7 +51,7 @@ func (n *Node) sendOutbox() {
 	n.outbox = slices.DeleteFunc(n.outbox, func(m Message) bool {
 		app := m.Body.(*Append)
 		if waiting.Has(m.To) || trailing.Has(m.To) && n.inDoubt(app.Prev.Index+Index(len(app.Entries))) {
-			waiting = waiting.with(m.To)
+			waiting = waiting.With(m.To)
 			return false
 		}
 		n.send(m.To, app)

@@ -3,10 +3,9 @@ package voting
 import (
 	pb "go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
-)
 
-// countLimit is beyond every real term and index, and far from where they would wrap.
-const countLimit = 1 << 63
+	"holdout/internal/logpos"
+)
 
 // plausible reports whether a host that follows the rules could have sent m. The
 // protocol trusts its hosts, so this is no defence against a clever lie. It keeps a
@@ -14,19 +13,19 @@ const countLimit = 1 << 63
 func (m Message) plausible() bool {
 	switch b := m.Body.(type) {
 	case *Heartbeat:
-		return b.Term < countLimit && b.Marker.within(b.Term) && b.Bulletin.Released.within(b.Term) && b.Promise <= promiseLimit
+		return b.Term < logpos.Limit && b.Marker.Within(b.Term) && b.Bulletin.Released.Within(b.Term) && b.Promise <= promiseLimit
 	case *HeartbeatReply:
-		return b.Term < countLimit
+		return b.Term < logpos.Limit
 	case *VoteRequest:
-		return b.Term < countLimit && b.Resigned < countLimit && b.Promise <= promiseLimit
+		return b.Term < logpos.Limit && b.Resigned < logpos.Limit && b.Promise <= promiseLimit
 	case *VoteReply:
-		return b.Term < countLimit
+		return b.Term < logpos.Limit
 	case *Probe:
-		return b.Resigned < countLimit
+		return b.Resigned < logpos.Limit
 	case *Append:
 		return b.plausible()
 	case *Snapshot:
-		return b.Term < countLimit && b.At.Term != 0 && b.At.within(b.Term) && b.Members.Index <= b.At.Index && b.Members.wellFormed() && b.tellsItsLineage()
+		return b.Term < logpos.Limit && b.At.Term != 0 && b.At.Within(b.Term) && b.Members.Index <= b.At.Index && b.Members.wellFormed() && b.tellsItsLineage()
 	}
 	return true
 }
@@ -34,10 +33,8 @@ func (m Message) plausible() bool {
 func (m *Snapshot) tellsItsLineage() bool {
 	l := m.lineage()
 	last := l[len(l)-1]
-	return l.wellFormed() && m.At == Position{Term: last.Term, Index: last.Last, Mark: last.Mark}
+	return l.WellFormed() && m.At == Position{Term: last.Term, Index: last.Last, Mark: last.Mark}
 }
-
-func (p Position) within(term Term) bool { return p.Term <= term && p.Index < countLimit }
 
 func (m *Append) plausible() bool {
 	last := m.Prev
@@ -47,7 +44,7 @@ func (m *Append) plausible() bool {
 		}
 		last = positionOf(e)
 	}
-	return m.Term < countLimit && m.Prev.within(m.Term) && last.within(m.Term) && (m.Prev.Term != 0 || m.Prev.Index == 0)
+	return m.Term < logpos.Limit && m.Prev.Within(m.Term) && last.Within(m.Term) && (m.Prev.Term != 0 || m.Prev.Index == 0)
 }
 
 func wellFormedChange(data []byte) bool {
@@ -66,5 +63,5 @@ func (m *Membership) wellFormed() bool {
 			return false
 		}
 	}
-	return (m.Joint() || m.Outgoing == Half{}) && m.Sites.where(func(h Host) bool { return m.ID(h) == 0 }) == 0
+	return (m.Joint() || m.Outgoing == Half{}) && m.Sites.Where(func(h Host) bool { return m.ID(h) == 0 }) == 0
 }

@@ -2,91 +2,11 @@ package voting
 
 import (
 	"fmt"
-	"io"
-	"log"
 	"time"
 
-	"go.etcd.io/raft/v3"
 	pb "go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
 )
-
-// Limits on what is on its way to one follower.
-const (
-	maxAppendBytes   = 256 << 10
-	maxInflightBytes = 16 << 20
-	maxInflight      = 4096
-)
-
-func (n *Node) newRaft() *raft.RawNode {
-	node, err := raft.NewRawNode(&raft.Config{
-		ID:            uint64(n.self),
-		ElectionTick:  2, // Raft is never ticked, but wants these to be plausible
-		HeartbeatTick: 1,
-		Storage:       storage{n},
-		Applied:       uint64(n.applied.Index),
-
-		AsyncStorageWrites:       true,
-		MaxSizePerMsg:            maxAppendBytes,
-		MaxCommittedSizePerReady: maxInflightBytes,
-		MaxInflightMsgs:          maxInflight,
-		MaxInflightBytes:         maxInflightBytes,
-		// An entry is valid only right after the one it was computed on.
-		DisableProposalForwarding: true,
-		StepDownOnRemoval:         true,
-		Logger:                    quietLogger{&raft.DefaultLogger{Logger: log.New(io.Discard, "", 0)}},
-	})
-	if err != nil {
-		panic(fmt.Sprintf("voting: %v", err))
-	}
-	return node
-}
-
-// quietLogger keeps Raft's panics and spares the cost of formatting its chatter.
-type quietLogger struct{ raft.Logger }
-
-func (quietLogger) Debugf(string, ...any) {}
-func (quietLogger) Infof(string, ...any)  {}
-
-// storage shows a node's log and membership to Raft.
-type storage struct{ n *Node }
-
-func (s storage) InitialState() (*pb.HardState, *pb.ConfState, error) {
-	hard := &pb.HardState{Term: new(uint64(s.n.term)), Vote: new(uint64(s.n.vote)), Commit: new(uint64(s.n.commit))}
-	return hard, s.n.members.confState(), nil
-}
-
-func (s storage) Entries(lo, hi, maxBytes uint64) ([]*pb.Entry, error) {
-	return s.n.log.Entries(Index(lo), Index(hi), maxBytes)
-}
-
-func (s storage) Term(i uint64) (uint64, error) {
-	term, err := s.n.log.Term(Index(i))
-	return uint64(term), err
-}
-
-func (s storage) FirstIndex() (uint64, error) { return uint64(s.n.log.Base().Index) + 1, nil }
-
-func (s storage) LastIndex() (uint64, error) {
-	if s.n.disowned != 0 {
-		return uint64(s.n.disowned) - 1, nil
-	}
-	return uint64(s.n.log.Last().Index), nil
-}
-
-func (s storage) Snapshot() (*pb.Snapshot, error) {
-	return raftSnapshot(s.n.applied, s.n.members), nil
-}
-
-func raftSnapshot(at Position, members Membership) *pb.Snapshot {
-	return &pb.Snapshot{Data: members.append(nil), Metadata: &pb.SnapshotMetadata{
-		Term: new(uint64(at.Term)), Index: new(uint64(at.Index)), ConfState: members.confState(),
-	}}
-}
-
-func fromRaftSnapshot(s *pb.Snapshot) (Position, Membership) {
-	return Position{Term: Term(s.GetMetadata().GetTerm()), Index: Index(s.GetMetadata().GetIndex())}, mustMembership(s.GetData())
-}
 
 func mustMembership(b []byte) Membership {
 	m, err := decodeMembership(b)
@@ -99,89 +19,6 @@ func mustMembership(b []byte) Membership {
 // positionOf lacks the mark, which no entry holds.
 func positionOf(e *pb.Entry) Position {
 	return Position{Term: Term(e.GetTerm()), Index: Index(e.GetIndex())}
-}
-
-// step gives Raft a message as if from the given voter. Raft's only error here
-// is an answer from one that has left the membership, which is rightly ignored.
-func (n *Node) step(kind pb.MessageType, from uint64, term Term, m *pb.Message) {
-	m.Type, m.From, m.To, m.Term = kind.Enum(), &from, new(uint64(n.self)), new(uint64(term))
-	_ = n.raft.Step(m)
-}
-
-// stepOffered is step for a message that may bring entries or a snapshot, whose marks Raft does not carry.
-func (n *Node) stepOffered(offered Body, kind pb.MessageType, leader ID, term Term, m *pb.Message) {
-	n.offered = offered
-	n.step(kind, uint64(leader), term, m)
-	n.drainRaft()
-	n.offered = nil
-}
-
-// adoptTerm moves to a later term, with no leader and no vote.
-func (n *Node) adoptTerm(term Term) {
-	if term > n.term {
-		n.step(pb.MsgHeartbeat, raft.None, term, &pb.Message{})
-		n.drainRaft()
-	}
-}
-
-// drainRaft does all that Raft asks for, and follows its changes of role.
-func (n *Node) drainRaft() {
-	for n.raft.HasReady() {
-		ready := n.raft.Ready()
-		for _, m := range ready.Messages {
-			switch m.GetTo() {
-			case raft.LocalAppendThread:
-				n.startWrite(m)
-			case raft.LocalApplyThread:
-				n.apply(m)
-			default:
-				n.relay(m)
-			}
-		}
-		leading := n.raft.BasicStatus().RaftState == raft.StateLeader
-		if n.lead != nil && (!leading || n.lead.term != n.term) {
-			n.stopLeading(n.whyDeposed())
-		}
-		if n.lead == nil && leading {
-			n.startLeading()
-		}
-	}
-	n.sendOutbox()
-}
-
-// relay sends what Raft has to say about the log. Its heartbeats and votes are
-// replaced by ours, and the panel is told markers instead of entries.
-func (n *Node) relay(m *pb.Message) {
-	if m.GetTo()&panelBit != 0 {
-		return
-	}
-	to, term := ID(m.GetTo()), Term(m.GetTerm())
-	switch m.GetType() {
-	case pb.MsgApp:
-		prev := n.position(Term(m.GetLogTerm()), Index(m.GetIndex()))
-		entries := m.GetEntries()
-		if n.lead != nil && n.lead.peers[to.Host()].repeating {
-			entries = nil
-		}
-		n.noteOversize(to.Host(), entries)
-		app := &Append{Term: term, Seat: to, Prev: prev, Entries: entries, Commit: Index(m.GetCommit()), Openings: n.openings(prev, entries)}
-		n.outbox = append(n.outbox, Message{To: to.Host(), Body: app})
-	case pb.MsgAppResp:
-		hint := Position{Term: Term(m.GetLogTerm()), Index: Index(m.GetRejectHint())}
-		n.send(to.Host(), &AppendReply{Term: term, Index: Index(m.GetIndex()), Reject: m.GetReject(), Hint: hint})
-	case pb.MsgSnap:
-		at, members := fromRaftSnapshot(m.GetSnapshot())
-		if !n.withholdsSnapshot(to.Host()) {
-			snapshot := &Snapshot{Term: term, Seat: to, At: n.lineage.Marked(at), Members: members}
-			if n.keepsLineage() {
-				snapshot.Lineage = n.lineage.upTo(at.Index)
-			}
-			n.send(to.Host(), snapshot)
-		}
-		if n.lead != nil {
-			n.lead.peers[to.Host()].sentSnapshot(at.Index, n.awake+n.cfg.Timing.Stall)
-		}
-	}
 }
 
 // pendingWrite is a Write on its way to the disk.
@@ -258,16 +95,6 @@ func (n *Node) finishWrite() {
 	n.respond(p.responses)
 }
 
-func (n *Node) respond(responses []*pb.Message) {
-	for _, m := range responses {
-		if ID(m.GetTo()) == n.self {
-			_ = n.raft.Step(m) // fails only for a site that Raft does not list yet
-		} else {
-			n.relay(m)
-		}
-	}
-}
-
 // diskWait is how long the oldest unsynced write has been waiting.
 func (n *Node) diskWait() time.Duration {
 	if len(n.pending) == 0 {
@@ -328,9 +155,7 @@ func (n *Node) inheritedProposal() *Membership {
 
 func (n *Node) applyMembership(e *pb.Entry) {
 	change, members := decodeChange(e)
-	if err := n.raft.ApplyConfChange(change).Equivalent(members.confState()); err != nil {
-		panic(fmt.Sprintf("voting: Raft disagrees with membership %+v: %v", members, err))
-	}
+	n.raftApplyChange(change, members)
 	n.noteChange(members)
 	n.setMembers(members)
 	// Without this a restart would return to the older membership, and wait for

@@ -13,7 +13,11 @@ func TestADeadSiteIsNotSaidToBeSlow(t *testing.T) {
 		n := &Node{}
 		n.cfg, n.lead, n.awake = Config{Host: 1, Sites: Hosts(1, 2), Timing: DefaultTiming()}, &leadership{}, late
 		n.links[2], n.lead.peers[2] = newLink(0), &peer{health: newHealth(0)}
-		n.links[2].heard, n.links[2].lossHeard.peak = heard, 1
+		n.links[2].NoteAnswer(0)
+		for range 10 {
+			n.links[2].NoteProbe()
+		}
+		n.links[2].NoteAnswer(heard)
 		n.lead.timeline.add(1, 100, 0)
 		if why := n.judgeSite(2, false, false); !strings.Contains(why, want) {
 			t.Errorf("a site that was heard %v ago is dropped as %q, want %q", late-heard, why, want)

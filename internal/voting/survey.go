@@ -50,21 +50,6 @@ type Rival struct {
 	Outside bool
 }
 
-// Seat is the voting set that these sites and outside witnesses make.
-func Seat(sites, witnesses HostSet) Half {
-	if sites == 0 {
-		return Half{}
-	}
-	half := Half{Sites: sites, Panel: panelFor(sites, witnesses)}
-	if PanelVotes(sites.Len()) {
-		half.PanelID = panelBit
-	}
-	return half
-}
-
-// Elects reports whether the votes of yes are enough in this half.
-func (h Half) Elects(yes, suspects HostSet) bool { return h.trusts(yes, suspects) }
-
 // Survey is the zero value unless this site leads. It shares nothing that the core will modify.
 func (n *Node) Survey() Survey {
 	l, m := n.lead, &n.members
@@ -72,14 +57,14 @@ func (n *Node) Survey() Survey {
 		return Survey{}
 	}
 	s := n.survey(n.hears())
-	s.Leader, s.Fit, s.Eligible, s.Contenders = n.cfg.Host, s.Fit&l.verdict.fit, n.eligible(), m.Voters.Sites.where(n.mayLead)
-	if !m.Joint() && (m.Voters.Sites&s.Fit).without(n.cfg.Host).where(func(h Host) bool { return l.peers[h].knows < m.Index }) != 0 {
+	s.Leader, s.Fit, s.Eligible, s.Contenders = n.cfg.Host, s.Fit&l.verdict.fit, n.eligible(), m.Voters.Sites.Where(n.mayLead)
+	if !m.Joint() && (m.Voters.Sites&s.Fit).Without(n.cfg.Host).Where(func(h Host) bool { return l.peers[h].knows < m.Index }) != 0 {
 		s.Outgoing = l.left // a voter that has not heard of the change would still need it
 	}
 	s.PeakLog = n.measured.PeakLog
-	s.Suspects = s.Fit.where(func(h Host) bool { return l.peers[h].suspect })
-	s.Cold = n.cfg.Sites.where(func(h Host) bool { return l.peers[h].copy.Cold })
-	s.Holed = n.cfg.Sites.where(func(h Host) bool {
+	s.Suspects = s.Fit.Where(func(h Host) bool { return l.peers[h].suspect })
+	s.Cold = n.cfg.Sites.Where(func(h Host) bool { return l.peers[h].copy.Cold })
+	s.Holed = n.cfg.Sites.Where(func(h Host) bool {
 		holeFor := n.awake - l.peers[h].whole
 		return holeFor > n.cfg.Timing.Stall || l.verdict.holed.Has(h) && (h != n.cfg.Host || holeFor > n.cfg.Timing.Lately)
 	})
@@ -91,7 +76,7 @@ func (n *Node) survey(fit HostSet) Survey {
 	m := &n.members
 	s := Survey{
 		Voters: m.Voters, Outgoing: m.Outgoing, Sites: n.cfg.Sites | m.Sites, Fit: fit, Eligible: m.Voters.Sites | m.Voters.Panel,
-		Reach: map[Host]Reach{n.cfg.Host: n.reach()}, Disks: map[Host]time.Duration{n.cfg.Host: n.syncs.latency(n.awake, n.diskWait())},
+		Reach: map[Host]Reach{n.cfg.Host: n.reach()}, Disks: map[Host]time.Duration{n.cfg.Host: n.syncs.Latency(n.awake, n.diskWait())},
 		Demand: n.measured.Demand, Noise: n.noise(), Names: n.cfg.Names,
 	}
 	for h := range n.others().All() {
@@ -107,7 +92,7 @@ func (n *Node) survey(fit HostSet) Survey {
 func (n *Node) ranking() []Host {
 	s := n.survey(n.hears())
 	s.Contenders = s.Voters.Sites &^ (n.members.Drained | n.members.Retired)
-	s.Holed = s.Contenders.where(func(h Host) bool { return !s.Reach[h].Whole })
+	s.Holed = s.Contenders.Where(func(h Host) bool { return !s.Reach[h].Whole })
 	gone := n.givenUp()
 	s.Eligible, s.Contenders = s.Eligible&^gone, s.Contenders&^gone
 	for h, reach := range s.Reach {
@@ -156,12 +141,12 @@ func (n *Node) consult() {
 	c.Advice, c.given, c.members, c.eligible = n.advise(&s), n.awake, n.members.Index, s.Eligible
 	var better, urgent HostSet
 	for _, r := range c.Rivals {
-		if better = better.with(r.Host); r.Urgent && !(r.Outside && n.restless()) {
-			urgent = urgent.with(r.Host)
+		if better = better.With(r.Host); r.Urgent && !(r.Outside && n.restless()) {
+			urgent = urgent.With(r.Host)
 		}
 	}
 	// Either end of a bad link may go, and the advice can waver between them. That must not put it off for ever.
-	misseated := (s.Voters.Sites | s.Voters.Panel).where(func(h Host) bool { _, unwanted := c.Without[h]; return unwanted }) != 0
+	misseated := (s.Voters.Sites | s.Voters.Panel).Where(func(h Host) bool { _, unwanted := c.Without[h]; return unwanted }) != 0
 	c.contested.note(urgent&n.hears() != 0, n.awake)
 	for h := range n.others().All() {
 		why, unwanted := c.Without[h]

@@ -14,46 +14,20 @@ const (
 	longestLease = 600 * time.Millisecond
 	// longPromise outlasts any lease. A host makes it at every start, since it has forgotten
 	// what it promised before, and no delay makes a leader ask for more.
-	longPromise = 2 * longestLease
-	// delayMemory is the least time for which a delay is remembered, and half of the most.
-	delayMemory = 30 * time.Second
+	longPromise = 2 * longestLease // linkstat.LongestDelay is the same
 )
 
 // leaseFrom is how long a leader trusts a promise, counted from when it asked for it.
 // What it leaves over lets one clock lose a tenth while another gains a tenth.
 func leaseFrom(promise time.Duration) time.Duration { return min(promise*4/5, longestLease) }
 
-// worstDelay is the longest of the recent samples. It leaves out those that no timer would wait
-// for: they were outages, and would only slow the next failover. Its times are on Node.awake.
-type worstDelay struct {
-	previous, current time.Duration
-	period            time.Duration // of current, in units of delayMemory
-}
-
-func (w *worstDelay) add(sample, now time.Duration) {
-	if w.age(now); sample <= longPromise {
-		w.current = max(w.current, sample)
-	}
-}
-
-func (w *worstDelay) value(now time.Duration) time.Duration {
-	w.age(now)
-	return max(w.previous, w.current)
-}
-
-func (w *worstDelay) age(now time.Duration) {
-	for ; w.period < now/delayMemory; w.period++ {
-		w.previous, w.current = w.current, 0
-	}
-}
-
 // promiseNeeded is what this site asks for when it leads: half as much again as it has
 // lately had to go on one round of answers. A site that has not led lately goes by
 // its round trips and its own pauses.
 func (n *Node) promiseNeeded() time.Duration {
 	t := n.cfg.Timing
-	expected := t.Heartbeat + n.quorumRoundTrip() + n.pauses.value(n.awake)
-	return max(t.Promise, min(max(expected, n.renewals.value(n.awake))*3/2, longPromise))
+	expected := t.Heartbeat + n.quorumRoundTrip() + n.pauses.Value(n.awake)
+	return max(t.Promise, min(max(expected, n.renewals.Value(n.awake))*3/2, longPromise))
 }
 
 // retime sets the promise for the next heartbeats, and tells the operator of a large change.
@@ -63,7 +37,7 @@ func (n *Node) retime() {
 	if (l.promise - l.promiseNoted).Abs() > l.promiseNoted/4 {
 		l.promiseNoted = l.promise
 		n.note(Retimed, "the election timeout is now %d ms: lately it has gone up to %d ms on one round of answers, and paused for up to %d ms",
-			l.promise.Milliseconds(), n.renewals.value(n.awake).Milliseconds(), n.pauses.value(n.awake).Milliseconds())
+			l.promise.Milliseconds(), n.renewals.Value(n.awake).Milliseconds(), n.pauses.Value(n.awake).Milliseconds())
 	}
 }
 
@@ -86,17 +60,17 @@ func (n *Node) WriteFloor(entry Host) time.Duration {
 	}
 	floor := n.quorumRoundTrip()
 	if l := n.links[entry]; l != nil {
-		floor += l.roundTrip.value()
+		floor += l.RoundTrip()
 	}
 	return floor
 }
 
 // quorumRoundTrip is the least time in which a quorum answers, or zero if none is in touch.
 func (n *Node) quorumRoundTrip() time.Duration {
-	trip := func(h Host) time.Duration { return n.links[h].roundTrip.value() }
+	trip := func(h Host) time.Duration { return n.links[h].RoundTrip() }
 	near := Hosts(n.cfg.Host)
 	for _, h := range slices.SortedFunc((n.hears() &^ near).All(), func(a, b Host) int { return int(trip(a) - trip(b)) }) {
-		if near = near.with(h); n.members.quorum(near) {
+		if near = near.With(h); n.members.quorum(near) {
 			return trip(h)
 		}
 	}
@@ -118,7 +92,7 @@ func (n *Node) noteRenewal() {
 		}
 	}
 	if n.confirmedAfter(before) {
-		n.renewals.add(n.now-before, n.awake)
+		n.renewals.Add(n.now-before, n.awake)
 		l.renewed = n.awake
 	}
 }
@@ -130,12 +104,6 @@ func (n *Node) leaderOverdue() bool {
 	return n.lead == nil && n.promiseTerm > n.resigned && missed > n.promiseLength/2 && missed <= longPromise
 }
 
-// noteMessage times the gaps between one host's messages.
-func (l *link) noteMessage(now time.Duration) {
-	l.gaps.add(now-l.spoke, now)
-	l.spoke = now
-}
-
 // seemsDead reports whether writes should stop waiting for a site before Timing.Stall is over:
 // nothing at all has come from it for far longer than usual, and no other voter hears it either.
 // A mistake costs a copy for some seconds, so this waits twice as long as an election would.
@@ -144,14 +112,14 @@ func (n *Node) seemsDead(h Host) bool {
 	if l == nil || n.resendAllowance(h) > 0 || n.lead.peers[h].stopping { // a stopping site means to be back at once
 		return false
 	}
-	if n.awake-l.spoke <= max(n.cfg.Timing.Lately, 2*n.lead.promise, l.gaps.value(n.awake)*5/2) {
+	if l.SinceMessage(n.awake) <= max(n.cfg.Timing.Lately, 2*n.lead.promise, l.LongestGap(n.awake)*5/2) {
 		return false
 	}
 	// Hosts that fell silent with it must not still pass for being in touch.
-	if n.hears().where(func(other Host) bool { return n.silence(other) > n.cfg.Timing.Lately/2 }) != 0 {
+	if n.hears().Where(func(other Host) bool { return n.silence(other) > n.cfg.Timing.Lately/2 }) != 0 {
 		return false
 	}
-	return n.members.votingSites().without(h).where(func(other Host) bool {
+	return n.members.votingSites().Without(h).Where(func(other Host) bool {
 		theirs := n.gossip(other)
 		return theirs != nil && theirs.Reach.Hears.Has(h)
 	}) == 0
@@ -160,7 +128,7 @@ func (n *Node) seemsDead(h Host) bool {
 // resendAllowance is how much longer a site is waited for if more than one probe had lately been lost or late, as of its
 // last answer. TCP doubles its wait with each loss of one packet, so such a link will now and then stall for over a second.
 func (n *Node) resendAllowance(h Host) time.Duration {
-	if l := n.links[h]; l != nil && l.lossHeard.peak > 1.5/lossSamples {
+	if l := n.links[h]; l != nil && l.WasLossy() {
 		return longPromise
 	}
 	return 0
@@ -173,5 +141,5 @@ func (n *Node) lagAllowed(h Host) time.Duration {
 	if n.links[h] == nil {
 		return stall
 	}
-	return min(max(stall+n.resendAllowance(h), 8*n.links[h].roundTrip.value()), 2*stall)
+	return min(max(stall+n.resendAllowance(h), 8*n.links[h].RoundTrip()), 2*stall)
 }

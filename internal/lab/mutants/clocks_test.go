@@ -41,13 +41,13 @@ var readRules = []mutant{
 // These cost time or a copy, and never an answer.
 var timerRules = []mutant{
 	without("the promise follows the delays", "timers_follow_the_network", unexpected,
-		edit{"timers.go", "max(t.Promise, min(max(expected, n.renewals.value(n.awake))*3/2, longPromise))", "t.Promise + 0*expected"}),
+		edit{"timers.go", "max(t.Promise, min(max(expected, n.renewals.Value(n.awake))*3/2, longPromise))", "t.Promise + 0*expected"}),
 	without("the promise follows the pauses", "timers_follow_the_pauses", unexpected,
-		edit{"timers.go", "n.renewals.add(n.now-before, n.awake)", ""}, edit{"timers.go", " + n.pauses.value(n.awake)", ""}),
+		edit{"timers.go", "n.renewals.Add(n.now-before, n.awake)", ""}, edit{"timers.go", " + n.pauses.Value(n.awake)", ""}),
 	without("an outage does not lengthen the timers", "failover_is_quick_after_an_outage", unexpected,
-		edit{"timers.go", "sample <= longPromise", "true"}),
+		edit{"linkstat/delay.go", "sample <= LongestDelay", "true"}),
 	without("a delay is forgotten", "timers_follow_the_pauses", unexpected,
-		edit{"timers.go", "w.previous, w.current = w.current, 0", ""}),
+		edit{"linkstat/delay.go", "w.previous, w.current = w.current, 0", ""}),
 	without("a successor does not wait for the dead leader's turn", "failover_is_quick", unexpected,
 		edit{"survey.go", "if n.leaderOverdue() {", "if false {"}),
 	without("a dead site does not hold up writes for long", "last_but_one_is_dropped_quickly", unexpected,
@@ -59,5 +59,5 @@ var timerRules = []mutant{
 	without("a far site may lag for longer", "far_site_gets_time_to_make_up_a_loss", unexpected,
 		edit{"health.go", "n.lagAllowed(h)", "n.cfg.Timing.Stall"}),
 	without("a link's usual gaps are no death", "last_two_keep_their_seats_on_a_lossy_link", unexpected,
-		edit{"timers.go", ", l.gaps.value(n.awake)*5/2)", ")"}),
+		edit{"timers.go", ", l.LongestGap(n.awake)*5/2)", ")"}),
 }

@@ -1,4 +1,4 @@
-package voting
+package linkstat
 
 import "time"
 
@@ -30,12 +30,4 @@ func (f *flaps) noteAnswer(previous, now time.Duration) {
 		f.restored = now
 	}
 	f.cut = 0
-}
-
-// heardElsewhere reports that another site is in touch with a host.
-func (n *Node) heardElsewhere(h Host) bool {
-	return n.cfg.Sites.without(h).where(func(site Host) bool {
-		theirs := n.gossip(site)
-		return theirs != nil && theirs.Reach.Hears.Has(h)
-	}) != 0
 }

@@ -1,0 +1,332 @@
+package voting
+
+import (
+	"fmt"
+	"io"
+	"log"
+	"slices"
+
+	"go.etcd.io/raft/v3"
+	pb "go.etcd.io/raft/v3/raftpb"
+	"go.etcd.io/raft/v3/tracker"
+
+	"holdout/internal/voting/quorum"
+)
+
+// Every call into etcd's Raft is in this file.
+//
+// Raft is never ticked, and exchanges no heartbeats or votes. This package decides those, and then gives Raft the messages
+// that would have led it to the same end: heartbeats from nobody, votes, and the acknowledgements of panels. Raft does not
+// promise to go on accepting those. So treat a new version of it as a change of the protocol: read its changes
+// to Step, and run the simulator's wide search and the mutants.
+
+// Limits on what is on its way to one follower.
+const (
+	maxAppendBytes   = 256 << 10
+	maxInflightBytes = 16 << 20
+	maxInflight      = 4096
+)
+
+func (n *Node) newRaft() *raft.RawNode {
+	node, err := raft.NewRawNode(&raft.Config{
+		ID:            uint64(n.self),
+		ElectionTick:  2, // Raft is never ticked, but wants these to be plausible
+		HeartbeatTick: 1,
+		Storage:       storage{n},
+		Applied:       uint64(n.applied.Index),
+
+		AsyncStorageWrites:       true,
+		MaxSizePerMsg:            maxAppendBytes,
+		MaxCommittedSizePerReady: maxInflightBytes,
+		MaxInflightMsgs:          maxInflight,
+		MaxInflightBytes:         maxInflightBytes,
+		// An entry is valid only right after the one it was computed on.
+		DisableProposalForwarding: true,
+		StepDownOnRemoval:         true,
+		Logger:                    quietLogger{&raft.DefaultLogger{Logger: log.New(io.Discard, "", 0)}},
+	})
+	if err != nil {
+		panic(fmt.Sprintf("voting: %v", err))
+	}
+	return node
+}
+
+// quietLogger keeps Raft's panics and spares the cost of formatting its chatter.
+type quietLogger struct{ raft.Logger }
+
+func (quietLogger) Debugf(string, ...any) {}
+
+func (quietLogger) Infof(string, ...any) {}
+
+// storage shows a node's log and membership to Raft.
+type storage struct{ n *Node }
+
+func (s storage) InitialState() (*pb.HardState, *pb.ConfState, error) {
+	hard := &pb.HardState{Term: new(uint64(s.n.term)), Vote: new(uint64(s.n.vote)), Commit: new(uint64(s.n.commit))}
+	return hard, s.n.members.confState(), nil
+}
+
+func (s storage) Entries(lo, hi, maxBytes uint64) ([]*pb.Entry, error) {
+	return s.n.log.Entries(Index(lo), Index(hi), maxBytes)
+}
+
+func (s storage) Term(i uint64) (uint64, error) {
+	term, err := s.n.log.Term(Index(i))
+	return uint64(term), err
+}
+
+func (s storage) FirstIndex() (uint64, error) { return uint64(s.n.log.Base().Index) + 1, nil }
+
+func (s storage) LastIndex() (uint64, error) {
+	if s.n.disowned != 0 {
+		return uint64(s.n.disowned) - 1, nil
+	}
+	return uint64(s.n.log.Last().Index), nil
+}
+
+func (s storage) Snapshot() (*pb.Snapshot, error) {
+	return raftSnapshot(s.n.applied, s.n.members), nil
+}
+
+func raftSnapshot(at Position, members Membership) *pb.Snapshot {
+	return &pb.Snapshot{Data: members.append(nil), Metadata: &pb.SnapshotMetadata{
+		Term: new(uint64(at.Term)), Index: new(uint64(at.Index)), ConfState: members.confState(),
+	}}
+}
+
+func fromRaftSnapshot(s *pb.Snapshot) (Position, Membership) {
+	return Position{Term: Term(s.GetMetadata().GetTerm()), Index: Index(s.GetMetadata().GetIndex())}, mustMembership(s.GetData())
+}
+
+// confState is m in Raft's terms.
+func (m *Membership) confState() *pb.ConfState {
+	return &pb.ConfState{
+		Voters:         m.raftIDs(m.Voters.Sites, m.Voters.PanelID),
+		VotersOutgoing: m.raftIDs(m.Outgoing.Sites, m.Outgoing.PanelID),
+		Learners:       m.raftIDs(m.Sites&^m.votingSites(), 0),
+		LearnersNext:   m.raftIDs(m.Outgoing.Sites&^m.Voters.Sites, 0),
+		AutoLeave:      new(false),
+	}
+}
+
+func (m *Membership) raftIDs(sites HostSet, panelID uint64) []uint64 {
+	var ids []uint64
+	for h := range sites.All() {
+		ids = append(ids, uint64(m.ID(h)))
+	}
+	if panelID != 0 {
+		ids = append(ids, panelID)
+	}
+	return ids
+}
+
+// confChange tells Raft how to get from m to next, and carries next along.
+func (m *Membership) confChange(next Membership) *pb.ConfChangeV2 {
+	cc := &pb.ConfChangeV2{Context: next.append(nil)}
+	if !next.Joint() {
+		return cc // to Raft, a change of nothing means: leave the joint membership
+	}
+	cc.Transition = pb.ConfChangeTransitionJointExplicit.Enum()
+	add := func(kind pb.ConfChangeType, ids []uint64) {
+		for _, id := range ids {
+			cc.Changes = append(cc.Changes, &pb.ConfChangeSingle{Type: kind.Enum(), NodeId: &id})
+		}
+	}
+	// Raft ignores the addition of what it already has, so name everybody.
+	voters := next.raftIDs(next.Voters.Sites, next.Voters.PanelID)
+	learners := next.raftIDs(next.Sites&^next.Voters.Sites, 0)
+	add(pb.ConfChangeAddNode, voters)
+	add(pb.ConfChangeAddLearnerNode, learners)
+	add(pb.ConfChangeRemoveNode, slices.DeleteFunc(m.raftIDs(m.Sites, m.Voters.PanelID), func(id uint64) bool {
+		return slices.Contains(voters, id) || slices.Contains(learners, id)
+	}))
+	return cc
+}
+
+// drainRaft does all that Raft asks for, and follows its changes of role.
+func (n *Node) drainRaft() {
+	for n.raft.HasReady() {
+		ready := n.raft.Ready()
+		for _, m := range ready.Messages {
+			switch m.GetTo() {
+			case raft.LocalAppendThread:
+				n.startWrite(m)
+			case raft.LocalApplyThread:
+				n.apply(m)
+			default:
+				n.relay(m)
+			}
+		}
+		leading := n.raft.BasicStatus().RaftState == raft.StateLeader
+		if n.lead != nil && (!leading || n.lead.term != n.term) {
+			n.stopLeading(n.whyDeposed())
+		}
+		if n.lead == nil && leading {
+			n.startLeading()
+		}
+	}
+	n.sendOutbox()
+}
+
+// relay sends what Raft has to say about the log. Its heartbeats and votes are
+// replaced by ours, and the panel is told markers instead of entries.
+func (n *Node) relay(m *pb.Message) {
+	if m.GetTo()&panelBit != 0 {
+		return
+	}
+	to, term := ID(m.GetTo()), Term(m.GetTerm())
+	switch m.GetType() {
+	case pb.MsgApp:
+		prev := n.position(Term(m.GetLogTerm()), Index(m.GetIndex()))
+		entries := m.GetEntries()
+		if n.lead != nil && n.lead.peers[to.Host()].repeating {
+			entries = nil
+		}
+		n.noteOversize(to.Host(), entries)
+		app := &Append{Term: term, Seat: to, Prev: prev, Entries: entries, Commit: Index(m.GetCommit()), Openings: n.openings(prev, entries)}
+		n.outbox = append(n.outbox, Message{To: to.Host(), Body: app})
+	case pb.MsgAppResp:
+		hint := Position{Term: Term(m.GetLogTerm()), Index: Index(m.GetRejectHint())}
+		n.send(to.Host(), &AppendReply{Term: term, Index: Index(m.GetIndex()), Reject: m.GetReject(), Hint: hint})
+	case pb.MsgSnap:
+		at, members := fromRaftSnapshot(m.GetSnapshot())
+		if !n.withholdsSnapshot(to.Host()) {
+			snapshot := &Snapshot{Term: term, Seat: to, At: n.lineage.Marked(at), Members: members}
+			if n.keepsLineage() {
+				snapshot.Lineage = n.lineage.UpTo(at.Index)
+			}
+			n.send(to.Host(), snapshot)
+		}
+		if n.lead != nil {
+			n.lead.peers[to.Host()].sentSnapshot(at.Index, n.awake+n.cfg.Timing.Stall)
+		}
+	}
+}
+
+func (n *Node) respond(responses []*pb.Message) {
+	for _, m := range responses {
+		if ID(m.GetTo()) == n.self {
+			_ = n.raft.Step(m) // fails only for a site that Raft does not list yet
+		} else {
+			n.relay(m)
+		}
+	}
+}
+
+// step gives Raft a message as if from the given voter. Raft's only error here
+// is an answer from one that has left the membership, which is rightly ignored.
+func (n *Node) step(kind pb.MessageType, from uint64, term Term, m *pb.Message) {
+	m.Type, m.From, m.To, m.Term = kind.Enum(), &from, new(uint64(n.self)), new(uint64(term))
+	_ = n.raft.Step(m)
+}
+
+// stepOffered is step for a message that may bring entries or a snapshot, whose marks Raft does not carry.
+func (n *Node) stepOffered(offered Body, kind pb.MessageType, leader ID, term Term, m *pb.Message) {
+	n.offered = offered
+	n.step(kind, uint64(leader), term, m)
+	n.drainRaft()
+	n.offered = nil
+}
+
+// adoptTerm moves to a later term, with no leader and no vote.
+func (n *Node) adoptTerm(term Term) {
+	if term > n.term {
+		n.step(pb.MsgHeartbeat, raft.None, term, &pb.Message{})
+		n.drainRaft()
+	}
+}
+
+// raftHasWork reports whether drainRaft would do anything.
+func (n *Node) raftHasWork() bool { return n.raft.HasReady() }
+
+// raftPropose appends an entry of the owner's.
+func (n *Node) raftPropose(data []byte) error { return n.raft.Propose(data) }
+
+// raftProposeChange appends the entry that leads to the next membership.
+func (n *Node) raftProposeChange(next Membership) {
+	if err := n.raft.ProposeConfChange(n.members.confChange(next)); err != nil {
+		panic(fmt.Sprintf("voting: the leader of term %d could not propose %+v: %v", n.term, next, err))
+	}
+}
+
+// raftApplyChange has Raft count by a membership that has been committed.
+func (n *Node) raftApplyChange(change *pb.ConfChangeV2, members Membership) {
+	if err := n.raft.ApplyConfChange(change).Equivalent(members.confState()); err != nil {
+		panic(fmt.Sprintf("voting: Raft disagrees with membership %+v: %v", members, err))
+	}
+}
+
+// raftCampaign votes for this site in the next term. Raft declines, silently, while a membership waits to be applied.
+func (n *Node) raftCampaign() {
+	_ = n.raft.Campaign()
+	n.drainRaft()
+}
+
+// raftVoteFor casts a vote that this package has already decided on.
+func (n *Node) raftVoteFor(candidate ID, req *VoteRequest) {
+	n.step(pb.MsgVote, uint64(candidate), req.Term, &pb.Message{LogTerm: new(uint64(req.Last.Term)), Index: new(uint64(req.Last.Index))})
+	n.drainRaft()
+}
+
+// raftWin tells Raft of the votes that have won an election, with those of each panel that has a majority among them.
+func (n *Node) raftWin(yes HostSet) {
+	for half := range n.members.halves {
+		panelID := half.PanelID
+		if !quorum.MostOf(half.Panel, yes) {
+			panelID = 0
+		}
+		for _, id := range n.members.raftIDs(half.Sites&yes, panelID) {
+			n.step(pb.MsgVoteResp, id, n.term, &pb.Message{})
+		}
+	}
+	n.drainRaft()
+}
+
+// raftFollow makes this site a follower in a term, and advances its commit index. The leader is zero if none is known.
+// Raft takes the index unchecked, so the caller must have seen that this log has the committed entry.
+func (n *Node) raftFollow(leader ID, term Term, commit Index) {
+	n.step(pb.MsgHeartbeat, uint64(leader), term, &pb.Message{Commit: new(uint64(commit))})
+}
+
+// raftAppend offers a leader's entries to the log.
+func (n *Node) raftAppend(leader ID, m *Append) {
+	n.stepOffered(m, pb.MsgApp, leader, m.Term, &pb.Message{
+		LogTerm: new(uint64(m.Prev.Term)), Index: new(uint64(m.Prev.Index)), Entries: m.Entries, Commit: new(uint64(m.Commit)),
+	})
+}
+
+// raftRestore offers a leader's snapshot to the log.
+func (n *Node) raftRestore(leader ID, m *Snapshot) {
+	n.stepOffered(m, pb.MsgSnap, leader, m.Term, &pb.Message{Snapshot: raftSnapshot(m.At, m.Members)})
+}
+
+// raftAppendReply passes on a follower's answer to entries.
+func (n *Node) raftAppendReply(from ID, m *AppendReply) {
+	n.step(pb.MsgAppResp, uint64(from), m.Term, &pb.Message{
+		Index: new(uint64(m.Index)), Reject: &m.Reject, LogTerm: new(uint64(m.Hint.Term)), RejectHint: new(uint64(m.Hint.Index)),
+	})
+}
+
+// raftPanelRecorded tells Raft that a panel holds the log up to an index, as most of it has synced a marker there.
+func (n *Node) raftPanelRecorded(panelID uint64, i Index) {
+	n.step(pb.MsgAppResp, panelID, n.term, &pb.Message{Index: new(uint64(i))})
+}
+
+// raftResend has Raft send again what a follower may have missed.
+func (n *Node) raftResend(to ID) {
+	n.step(pb.MsgHeartbeatResp, uint64(to), n.term, &pb.Message{})
+	n.drainRaft()
+}
+
+// raftGiveUpSnapshot lets Raft send another snapshot. It is ignored unless one is outstanding.
+func (n *Node) raftGiveUpSnapshot(to ID) { n.raft.ReportSnapshot(uint64(to), raft.SnapshotFailure) }
+
+// raftProgress notes how far each site has synced the leader's log.
+func (n *Node) raftProgress() {
+	n.raft.WithProgress(func(id uint64, _ raft.ProgressType, pr tracker.Progress) {
+		if id&panelBit == 0 {
+			p := n.lead.peers[ID(id).Host()]
+			p.reached, p.probing = Index(pr.Match), pr.State != tracker.StateReplicate
+		}
+	})
+}
