@@ -19,6 +19,7 @@ type (
 
 	Host    = quorum.Host
 	HostSet = quorum.HostSet
+	Regions = quorum.Regions
 	Half    = quorum.Half
 )
 

@@ -16,6 +16,7 @@
 //	ticket.go      why a forgotten vote elects nobody, whatever the clocks do
 //	witness.go     the outside witness
 //	lastsite.go    why the last site keeps its last witness, on any disk
+//	twins.go       two sites in one region, of which one stands by while other regions vote
 //	evidence.go    why a log that lacks a committed entry never leads, however many disks are old
 //	dissent.go     the same, for a site that is restored with its memory
 //	disown.go      the entries that such a site adds before it finds out

@@ -186,7 +186,7 @@ func (n *Node) seatsInFlux() bool {
 		if seated.Has(h) {
 			return l.counsel.unwanted[h].so || n.cfg.Witnesses.Has(h) && n.awake-p.marked > n.cfg.Timing.Stall
 		}
-		return p.ailed < n.awake && !(m.Drained | m.Retired | l.declined).Has(h)
+		return p.ailed < n.awake && !(m.Drained | m.Retired | l.declined | n.standbys()).Has(h)
 	}) != 0
 }
 

@@ -62,6 +62,9 @@ func (m *Membership) wellFormed() bool {
 		if half.Sites == 0 || half.Sites&^m.Sites != 0 || half.Panel == 0 || half.PanelID != 0 && half.PanelID&panelBit == 0 {
 			return false
 		}
+		if half.Twins && (half.Sites.Len() != 2 || half.PanelID == 0) {
+			return false
+		}
 	}
 	return (m.Joint() || m.Outgoing == Half{}) && m.Sites.Where(func(h Host) bool { return m.ID(h) == 0 }) == 0
 }

@@ -101,23 +101,27 @@ func fromRaftSnapshot(s *pb.Snapshot) (Position, Membership) {
 // confState is m in Raft's terms.
 func (m *Membership) confState() *pb.ConfState {
 	return &pb.ConfState{
-		Voters:         m.raftIDs(m.Voters.Sites, m.Voters.PanelID),
-		VotersOutgoing: m.raftIDs(m.Outgoing.Sites, m.Outgoing.PanelID),
-		Learners:       m.raftIDs(m.Sites&^m.votingSites(), 0),
-		LearnersNext:   m.raftIDs(m.Outgoing.Sites&^m.Voters.Sites, 0),
+		Voters:         m.raftIDs(m.Voters.Sites, panelIDs(m.Voters)...),
+		VotersOutgoing: m.raftIDs(m.Outgoing.Sites, panelIDs(m.Outgoing)...),
+		Learners:       m.raftIDs(m.Sites &^ m.votingSites()),
+		LearnersNext:   m.raftIDs(m.Outgoing.Sites &^ m.Voters.Sites),
 		AutoLeave:      new(false),
 	}
 }
 
-func (m *Membership) raftIDs(sites HostSet, panelID uint64) []uint64 {
+// panelIDs are a panel's ids in Raft, which knows no weights: one for each of its votes.
+func panelIDs(h Half) []uint64 {
+	const secondVote = panelBit >> 1
+	ids := [...]uint64{h.PanelID, h.PanelID | secondVote}
+	return ids[:h.PanelWeight()]
+}
+
+func (m *Membership) raftIDs(sites HostSet, panel ...uint64) []uint64 {
 	var ids []uint64
 	for h := range sites.All() {
 		ids = append(ids, uint64(m.ID(h)))
 	}
-	if panelID != 0 {
-		ids = append(ids, panelID)
-	}
-	return ids
+	return append(ids, panel...)
 }
 
 // confChange tells Raft how to get from m to next, and carries next along.
@@ -133,11 +137,11 @@ func (m *Membership) confChange(next Membership) *pb.ConfChangeV2 {
 		}
 	}
 	// Raft ignores the addition of what it already has, so name everybody.
-	voters := next.raftIDs(next.Voters.Sites, next.Voters.PanelID)
-	learners := next.raftIDs(next.Sites&^next.Voters.Sites, 0)
+	voters := next.raftIDs(next.Voters.Sites, panelIDs(next.Voters)...)
+	learners := next.raftIDs(next.Sites &^ next.Voters.Sites)
 	add(pb.ConfChangeAddNode, voters)
 	add(pb.ConfChangeAddLearnerNode, learners)
-	add(pb.ConfChangeRemoveNode, slices.DeleteFunc(m.raftIDs(m.Sites, m.Voters.PanelID), func(id uint64) bool {
+	add(pb.ConfChangeRemoveNode, slices.DeleteFunc(m.raftIDs(m.Sites, panelIDs(m.Voters)...), func(id uint64) bool {
 		return slices.Contains(voters, id) || slices.Contains(learners, id)
 	}))
 	return cc
@@ -271,11 +275,11 @@ func (n *Node) raftVoteFor(candidate ID, req *VoteRequest) {
 // raftWin tells Raft of the votes that have won an election, with those of each panel that has a majority among them.
 func (n *Node) raftWin(yes HostSet) {
 	for half := range n.members.halves {
-		panelID := half.PanelID
-		if !quorum.MostOf(half.Panel, yes) {
-			panelID = 0
+		var panel []uint64
+		if quorum.MostOf(half.Panel, yes) {
+			panel = panelIDs(half)
 		}
-		for _, id := range n.members.raftIDs(half.Sites&yes, panelID) {
+		for _, id := range n.members.raftIDs(half.Sites&yes, panel...) {
 			n.step(pb.MsgVoteResp, id, n.term, &pb.Message{})
 		}
 	}

@@ -13,6 +13,7 @@ type Survey struct {
 	Leader           Host // zero before an election
 	Voters, Outgoing Half
 	Sites            HostSet // the other hosts are witnesses
+	Regions          Regions `json:",omitempty"`
 
 	Fit        HostSet // in touch with the leader, and keeping up
 	Eligible   HostSet // those that have a seat, and those that are healthy and may earn one
@@ -20,6 +21,7 @@ type Survey struct {
 	Holed      HostSet // sites whose stores are missing or behind
 	Cold       HostSet // sites whose stores are filling their caches
 	Suspects   HostSet
+	Standbys   HostSet `json:",omitempty"` // the twins without a vote that are healthy, current and whole; none is Eligible
 
 	Reach   map[Host]Reach         // each site's latest word on its links
 	Disks   map[Host]time.Duration // how long each host's syncs take
@@ -61,7 +63,7 @@ func (n *Node) Survey() Survey {
 	if !m.Joint() && (m.Voters.Sites&s.Fit).Without(n.cfg.Host).Where(func(h Host) bool { return l.peers[h].knows < m.Index }) != 0 {
 		s.Outgoing = l.left // a voter that has not heard of the change would still need it
 	}
-	s.PeakLog = n.measured.PeakLog
+	s.PeakLog, s.Standbys = n.measured.PeakLog, n.readyStandbys()
 	s.Suspects = s.Fit.Where(func(h Host) bool { return l.peers[h].suspect })
 	s.Cold = n.cfg.Sites.Where(func(h Host) bool { return l.peers[h].copy.Cold })
 	s.Holed = n.cfg.Sites.Where(func(h Host) bool {
@@ -77,7 +79,7 @@ func (n *Node) survey(fit HostSet) Survey {
 	s := Survey{
 		Voters: m.Voters, Outgoing: m.Outgoing, Sites: n.cfg.Sites | m.Sites, Fit: fit, Eligible: m.Voters.Sites | m.Voters.Panel,
 		Reach: map[Host]Reach{n.cfg.Host: n.reach()}, Disks: map[Host]time.Duration{n.cfg.Host: n.syncs.Latency(n.awake, n.diskWait())},
-		Demand: n.measured.Demand, Noise: n.noise(), Names: n.cfg.Names,
+		Demand: n.measured.Demand, Noise: n.noise(), Names: n.cfg.Names, Regions: n.cfg.Regions,
 	}
 	for h := range n.others().All() {
 		s.Disks[h] = n.links[h].disk

@@ -40,6 +40,7 @@ func (j *judge) noteWrite(s *site, write voting.Write) {
 		j.proposed = write.State.Lineage.Marked(positionOf(write.Entries[i]))
 		j.steps++
 	}
+	j.checkProposals(s, write.Entries)
 	if write.State.Applied <= j.seatedAt {
 		return
 	}

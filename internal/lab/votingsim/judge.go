@@ -22,6 +22,7 @@ const (
 	oneEntry     = "one entry an index"
 	oneLineage   = "one lineage"
 	keptOut      = "retired and drained hosts stay out"
+	oneVote      = "one vote a region"
 	progress     = "progress"
 	expected     = "the story"
 )

@@ -1,19 +1,23 @@
 package votingsim
 
-import "holdout/internal/voting"
+import (
+	"holdout/internal/format"
+	"holdout/internal/voting"
+)
 
 // A layout is one version of the cluster's description. Hosts learn of versions
 // when a story or a schedule says so, which may be long after the others have.
 type layout struct {
 	listed, retired voting.HostSet
 	era             voting.Era
+	regions         voting.Regions
 }
 
 func (w *world) layout() layout { return w.layouts[len(w.layouts)-1] }
 
 // foundWithout makes the cluster anew, before it starts. The absent have empty disks.
 func (w *world) foundWithout(absent voting.HostSet) {
-	w.layouts = []layout{{listed: allHosts &^ absent}}
+	w.layouts = []layout{{listed: allHosts &^ absent, regions: w.layout().regions}}
 	w.each(allSites&^absent, func(h *host) { h.disk.apply(voting.Genesis(w.config(h.id))) })
 	w.each(absent, func(h *host) { h.emptyDisk(); h.lost, h.swapped = nil, false })
 	w.judge = newJudge(w)
@@ -28,20 +32,20 @@ func (w *world) publish(next layout) {
 func (w *world) join(set voting.HostSet) {
 	l := w.layout()
 	if set &^= l.listed | l.retired; set != 0 {
-		w.publish(layout{l.listed | set, l.retired, l.era})
+		w.publish(layout{l.listed | set, l.retired, l.era, l.regions})
 		w.each(set, func(h *host) { h.learnLayout(); h.start() })
 	}
 }
 
 func (w *world) retire(set voting.HostSet) {
 	l := w.layout()
-	w.publish(layout{l.listed, l.retired | set&l.listed, l.era})
+	w.publish(layout{l.listed, l.retired | set&l.listed, l.era, l.regions})
 }
 
 // forgetTheGone stops listing the retired hosts that the membership has done with.
 func (w *world) forgetTheGone() {
 	if l, gone := w.layout(), w.judge.members.Gone(); l.listed&gone != 0 {
-		w.publish(layout{l.listed &^ gone, l.retired, l.era})
+		w.publish(layout{l.listed &^ gone, l.retired, l.era, l.regions})
 	}
 }
 
@@ -75,13 +79,11 @@ func (h *host) forgetLayout(version int) {
 // fullSeating is where a healthy cluster ends up.
 func (w *world) fullSeating() half {
 	serving := w.layout().listed &^ w.layout().retired
-	full := half{serving & allSites &^ w.judge.members.Drained, serving & allWitnesses}
-	if full.sites == 0 {
+	sites := w.layout().oneOfEachRegion(serving&allSites&^w.judge.members.Drained, w.judge.seating.new.sites)
+	if sites == 0 {
 		return w.judge.seating.new // the last voter stays, drained or not
 	}
-	top := voting.Hosts(listed(full.sites)[0])
-	if full.panel.Len()%2 == 0 {
-		full.panel |= top
-	}
+	full := seatsFor(sites | serving&allWitnesses)
+	full.twins = w.format >= format.Third && w.layout().makesTwins(full)
 	return full
 }

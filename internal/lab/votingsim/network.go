@@ -55,6 +55,7 @@ type network struct {
 	agenda  *agenda
 	dice    *rand.Rand
 	weather weather
+	near    []voting.HostSet // each is a region, whatever the layout says
 	links   [hostSlots][hostSlots]link
 }
 
@@ -150,7 +151,7 @@ func (n *network) cut(from, to voting.HostSet, holds bool) {
 func (n *network) heal(from, to voting.HostSet) {
 	n.eachLink(from, to, func(a, b voting.Host, l *link) {
 		held := l.held
-		*l = link{delay: usualRoundTrip(a, b) / 2, resets: l.resets}
+		*l = link{delay: n.roundTrip(a, b) / 2, resets: l.resets}
 		for _, deliver := range held {
 			n.agenda.after(l.delay, deliver)
 		}

@@ -98,22 +98,24 @@ var chores = []mischief{
 // RunOperatorSeed is a run of chaos in which hosts also join and retire, hold
 // different layouts, and are drained, stopped and vouched for. Some have forced recoveries.
 func RunOperatorSeed(seed uint64, options Options) (Outcome, error) {
-	return runSchedule(seed, options, func(s *schedule) {
-		s.foundWithout(s.someOf(allHosts &^ s.pick(allSites)))
-		s.startCluster()
-		s.keepBackups()
-		s.looseChaos(slices.Concat(repairs, chores))
-		for s.oneIn(4) {
-			s.forceRecovery()
-			if s.oneIn(2) {
-				s.looseChaos(slices.Concat(repairs, chores))
-			}
+	return runSchedule(seed, options, func(s *schedule) { s.operate(slices.Concat(repairs, chores)) })
+}
+
+func (s *schedule) operate(always []mischief) {
+	s.foundWithout(s.someOf(allHosts &^ s.pick(allSites)))
+	s.startCluster()
+	s.keepBackups()
+	s.looseChaos(always)
+	for s.oneIn(4) {
+		s.forceRecovery()
+		if s.oneIn(2) {
+			s.looseChaos(always)
 		}
-		s.each(allSites, func(h *host) {
-			if h.site != nil && h.site.stopping {
-				h.kill() // a server waits only so long
-			}
-		})
+	}
+	s.each(allSites, func(h *host) {
+		if h.site != nil && h.site.stopping {
+			h.kill() // a server waits only so long
+		}
 	})
 }
 

@@ -184,7 +184,7 @@ func describeWrite(w voting.Write) string {
 	return text
 }
 
-// withoutEvidence is a message as a witness of release 1.0.0 gets or sends it. That is the worst case of format.First.
+// withoutEvidence takes the released position out of a message to or from a witness. One old disk must be withstood without it.
 func withoutEvidence(body voting.Body) voting.Body {
 	switch b := body.(type) {
 	case *voting.Heartbeat:

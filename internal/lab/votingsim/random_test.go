@@ -18,6 +18,7 @@ const (
 	usualSeeds     = 2000
 	operatorSeeds  = 500
 	oldDiskSeeds   = 300
+	twinSeeds      = 400
 	clockSeeds     = 1000
 	lastingSeeds   = 500
 	badPolicySeeds = 300
@@ -33,6 +34,8 @@ func TestRandomSeeds(t *testing.T) { runSeeds(t, RunSeed, usualSeeds) }
 func TestRandomSeedsWithOperators(t *testing.T) { runSeeds(t, RunOperatorSeed, operatorSeeds) }
 
 func TestRandomSeedsWithOldDisks(t *testing.T) { runSeeds(t, RunOldDiskSeed, oldDiskSeeds) }
+
+func TestRandomSeedsWithTwins(t *testing.T) { runSeeds(t, RunTwinsSeed, twinSeeds) }
 
 func TestRandomSeedsWithWildClocks(t *testing.T) { runSeeds(t, RunClockSeed, clockSeeds) }
 

@@ -14,10 +14,15 @@ type seating struct {
 	disks    [hostSlots]voting.ID
 }
 
-type half struct{ sites, panel voting.HostSet }
+type half struct {
+	sites, panel voting.HostSet
+	twins        bool
+}
+
+func halfOfMembership(h voting.Half) half { return half{h.Sites, h.Panel, h.Twins} }
 
 func seatingOf(m voting.Membership) seating {
-	st := seating{new: half{m.Voters.Sites, m.Voters.Panel}, old: half{m.Outgoing.Sites, m.Outgoing.Panel}}
+	st := seating{new: halfOfMembership(m.Voters), old: halfOfMembership(m.Outgoing)}
 	if st.joint = st.old.sites != 0; !st.joint {
 		st.old = st.new
 	}
@@ -53,11 +58,11 @@ func (st seating) mostSitesIn(set voting.HostSet) bool {
 }
 
 // quorumIn is most of the sites; or half of them with most of the panel; but
-// the last site needs most of the panel too.
+// the last site needs most of the panel too, and so do twins.
 func (h half) quorumIn(set voting.HostSet) bool {
 	switch present := (h.sites & set).Len(); {
-	case h.sites.Len() == 1:
-		return present == 1 && most(h.panel, set)
+	case h.sites.Len() == 1 || h.twins:
+		return present > 0 && most(h.panel, set)
 	case 2*present == h.sites.Len():
 		return most(h.panel, set)
 	}
@@ -74,5 +79,8 @@ func (st seating) String() string {
 }
 
 func (h half) String() string {
+	if h.twins {
+		return fmt.Sprintf("twins (%s) with panel (%s)", names(h.sites), names(h.panel))
+	}
 	return fmt.Sprintf("voters (%s) with panel (%s)", names(h.sites), names(h.panel))
 }

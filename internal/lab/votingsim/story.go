@@ -88,6 +88,7 @@ var groups = map[string]func(*world) voting.HostSet{
 	"the doubted":        (*world).doubted,
 	"the voters":         (*world).voters,
 	"the followers":      func(w *world) voting.HostSet { return w.voters() &^ w.leader() },
+	"the standbys":       (*world).standbys,
 	"the panel":          func(w *world) voting.HostSet { return w.judge.seating.old.panel },
 	"the top-ranked voter": func(w *world) voting.HostSet {
 		return voting.Hosts(listed(w.voters())[0])
@@ -120,8 +121,8 @@ var (
 )
 
 func init() {
-	sentences = prose.NewGrammar(slots, slices.Concat(choiceRules, expectationRules, setupRules, hostRules, networkRules, aimedRules, operatorRules)...)
-	conditions = prose.NewGrammar(slots, slices.Concat(conditionRules, aimedConditions, operatorConditions)...)
+	sentences = prose.NewGrammar(slots, slices.Concat(choiceRules, expectationRules, setupRules, hostRules, networkRules, aimedRules, operatorRules, regionRules)...)
+	conditions = prose.NewGrammar(slots, slices.Concat(conditionRules, aimedConditions, operatorConditions, regionConditions)...)
 }
 
 func (t *telling) do(text string) {

@@ -96,7 +96,7 @@ var hostNames = func() map[voting.Host]string {
 func (w *world) config(h voting.Host) voting.Config {
 	l := w.layouts[w.knows[h]]
 	return voting.Config{
-		Host: h, Sites: allSites & l.listed, Witnesses: allWitnesses & l.listed, Retired: l.retired,
+		Host: h, Sites: allSites & l.listed, Witnesses: allWitnesses & l.listed, Retired: l.retired, Regions: l.regions,
 		Names: hostNames, Format: w.format, Timing: w.timing, Policy: func(s *voting.Survey) voting.Advice { return w.policy(s) }, Seed: w.dice.Uint64(),
 	}
 }

@@ -20,6 +20,11 @@ type Half struct {
 	// PanelID is the panel's id in Raft, or zero if the panel does not vote.
 	// A new panel gets a new id, so that it inherits no acknowledgement.
 	PanelID uint64
+	// Twins means that the only two sites share a region, and that the panel has two votes of four.
+	// A quorum is then either site with most of the panel, and never the two sites alone: they may lose
+	// power together, or go back to old disks together. It is part of the membership, because hosts
+	// may hold different layouts. Since format.Third.
+	Twins bool `json:",omitempty"`
 }
 
 // PanelVotes reports whether a set of so many sites needs the panel: to break a
@@ -57,16 +62,24 @@ func (h Half) Electors() HostSet {
 	return h.Sites | h.Panel
 }
 
+// PanelWeight is the number of votes that the panel has.
+func (h Half) PanelWeight() int {
+	switch {
+	case h.PanelID == 0:
+		return 0
+	case h.Twins:
+		return 2
+	}
+	return 1
+}
+
 // IsQuorum reports whether the hosts in yes are enough, if each of their disks can be believed.
 func (h Half) IsQuorum(yes HostSet) bool {
-	votes, voters := (h.Sites & yes).Len(), h.Sites.Len()
-	if h.PanelID != 0 {
-		voters++
-		if MostOf(h.Panel, yes) {
-			votes++
-		}
+	votes, weight := (h.Sites & yes).Len(), h.PanelWeight()
+	if MostOf(h.Panel, yes) {
+		votes += weight
 	}
-	return 2*votes > voters
+	return 2*votes > h.Sites.Len()+weight
 }
 
 // Elects reports whether yes is a quorum even if any one suspect among them is
@@ -94,8 +107,14 @@ func (h Half) ElectsAmong(answered, yes, suspects HostSet) bool {
 
 // mayBeFenced reports whether a forced recovery may have shut this half out, through a suspect that has
 // forgotten it and some host that has not answered. Those who remember one answer nothing. A fence need be
-// no quorum, only enough to deny one. That is the same in every half but the last site's, which needs both its votes.
+// no quorum, only enough to deny one. That is the same in every half but those of the last site and of twins.
+//
+// Either twin must be able to restart while the other stays down. So only most of their panel counts as a
+// fence. `holdout recover` asks this very function, and so calls nothing else one.
 func (h Half) mayBeFenced(answered, others HostSet) bool {
+	if h.Twins {
+		return h.Panel&^answered != 0 && !MostOf(h.Panel, others)
+	}
 	return h.Electors()&^answered != 0 && !h.IsQuorum(others)
 }
 

@@ -21,14 +21,18 @@ func subsets(s HostSet) func(func(HostSet) bool) {
 	}
 }
 
-// everyHalf visits each voting set that five sites and three witnesses can form.
+// everyHalf visits each voting set that five sites and three witnesses can form, as twins too.
 func everyHalf(yield func(Half) bool) {
 	for sites := range subsets(testSites) {
 		for outside := range subsets(testWitnesses) {
 			if sites == 0 {
 				continue
 			}
-			if !yield(Seat(sites, outside)) {
+			half := Seat(sites, outside)
+			if !yield(half) {
+				return
+			}
+			if twins := (Regions{testSites}).Seat(sites, outside); twins != half && !yield(twins) {
 				return
 			}
 		}
@@ -42,8 +46,8 @@ func TestOfAnyTwoSidesExactlyOneIsAQuorum(t *testing.T) {
 		}
 		for side := range subsets(half.Electors()) {
 			one, other := half.IsQuorum(side), half.IsQuorum(half.Electors()&^side)
-			// The last site needs its panel, so there a cut can stop both sides.
-			if one && other || !one && !other && half.Sites.Len() > 1 {
+			// The last site needs its panel, and so do twins, so there a cut can stop both sides.
+			if one && other || !one && !other && half.Sites.Len() > 1 && !half.Twins {
 				t.Fatalf("%+v: quorum(%b) = %v, and of the rest %v", half, side, one, other)
 			}
 		}
@@ -60,8 +64,9 @@ func TestTrustMeansEveryEarlierQuorumIsRememberedByAnotherHost(t *testing.T) {
 					if half.IsQuorum(earlier) && earlier&yes.Without(suspect) == 0 {
 						want = false
 					}
-					// Or they were a fence, of more than one host.
-					if !half.IsQuorum(half.Electors()&^earlier) && earlier.Len() > 1 && earlier&yes.Without(suspect) == 0 {
+					// Or they were a fence, of more than one host. That of twins has most of their panel.
+					fence := !half.IsQuorum(half.Electors()&^earlier) && earlier.Len() > 1 && (!half.Twins || MostOf(half.Panel, earlier))
+					if fence && earlier&yes.Without(suspect) == 0 {
 						want = false
 					}
 				}

@@ -1,0 +1,64 @@
+package voting
+
+import (
+	"holdout/internal/format"
+	"holdout/internal/voting/quorum"
+)
+
+// Twins are two sites in one region. They can die together, and go back to old disks together.
+//
+// Invariant: no change that a leader proposes gives a region two votes beside another region's, by that leader's layout.
+// A twin without a vote is a standby: a learner that has every write, and is given a vote as any learner is.
+// It never inherits its twin's seat, since it has none of that disk's votes or acknowledgements.
+//
+// When only twins vote, the panel has two votes of four, and records every batch as it does for a last site. See Half.Twins.
+// journal/twins.md shows how the simpler rules lose writes.
+
+// areTwins reports whether a half should have Twins set. Before format.Third, some host may be unable to read that.
+func (c *Config) areTwins(h Half) bool { return c.Format >= format.Third && c.Regions.AreTwins(h) }
+
+// standbys is the learners that get no vote because a twin of theirs has one.
+func (n *Node) standbys() HostSet {
+	return n.cfg.Regions.Standbys(n.members.Sites, n.members.Voters.Sites)
+}
+
+// readyStandbys is the standbys that are healthy, current and whole.
+func (n *Node) readyStandbys() HostSet { return n.carriers(n.standbys()) }
+
+// mayVoteTogether is those of the sites that this leader would keep, so that no region has a vote too many.
+func (n *Node) mayVoteTogether(sites HostSet) HostSet {
+	if len(n.cfg.Regions) == 0 {
+		return sites
+	}
+	return n.cfg.Regions.Voting(sites, Hosts(n.cfg.Host), n.carriers(sites), sites.Where(n.keepsUp))
+}
+
+// planRelabelling votes out a site that a newer layout has made the twin of another voter.
+// As with any planned departure, it waits until those that stay can carry the load.
+func (n *Node) planRelabelling(p *plan) {
+	rest := n.mayVoteTogether(p.voters.Sites)
+	if rest != p.voters.Sites && quorum.MostOf(rest, rest.Where(n.keepsUp)) && (n.carriers(rest) != 0 || n.carriers(p.voters.Sites) == 0) {
+		n.planStandingBy(p)
+	}
+}
+
+// planStandingBy takes the votes that their regions may not have. It holds that against nobody.
+// After a growth it must be part of the same change, or for a while two twins would be a majority of three.
+func (n *Node) planStandingBy(p *plan) {
+	if extra := p.voters.Sites &^ n.mayVoteTogether(p.voters.Sites); extra != 0 {
+		p.voters.Sites, p.excused = p.voters.Sites&^extra, p.excused|extra
+		p.because("%s stands by: a region has one vote while others vote", n.cfg.names(extra))
+	}
+}
+
+// planPanelWeight comes after every other change to the sites and the panel.
+func (n *Node) planPanelWeight(p *plan) {
+	was := p.voters.Twins
+	p.voters.Twins = n.cfg.areTwins(p.voters)
+	switch {
+	case p.voters.Twins && !was:
+		p.because("%s share a region, so the panel records every write", n.cfg.names(p.voters.Sites))
+	case was && !p.voters.Twins && len(p.reasons) == 0:
+		p.because("%s no longer share a region", n.cfg.names(p.voters.Sites))
+	}
+}
