@@ -193,6 +193,7 @@ One entry for each bug that was found after release 1.0.0: how it showed, its ca
 | [answered-past-deadline](bug-answered-past-deadline.md) | a payment was answered, and made, after its deadline |
 | [unread-replies-pin-memory](bug-unread-replies-pin-memory.md) | 51 MiB of unread replies kept 390 MiB |
 | [overload-never-ends](bug-overload-never-ends.md) | retries on shared connections kept every payment late; how a storm is told from a bulk load |
+| [storm-not-recognised](bug-storm-not-recognised.md) | the table of recent payments forgot first attempts before their retries were read |
 | [returning-sites-overload](bug-returning-sites-overload.md) | sites that returned at the peak were read, and led, with empty caches |
 | [windows-starve-a-gateway](bug-windows-starve-a-gateway.md) | windows that shared a leader swung, took a queue for the floor, and gave their share away |
 | [waiting-replies-eat-memory](bug-waiting-replies-eat-memory.md) | replies behind an unanswered command passed the limit on memory |

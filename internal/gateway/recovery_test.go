@@ -246,6 +246,11 @@ func TestABulkLoadOnManyConnectionsIsNotRefusedEvenBesideAStormFromItsHost(t *te
 				t.Errorf("window %d, budget %v: the load had %d of %d paid and %d refused, and all had %d refused",
 					window, byBudget, bulk.paid, most, bulk.refused, f.counts.Overloaded)
 			}
+			for i, s := range storm.sockets {
+				if class := s.profile.Class(); class != admission.Retrying {
+					t.Fatalf("window %d, budget %v: connection %d of the storm has class %d", window, byBudget, i, class)
+				}
+			}
 		}
 	}
 }

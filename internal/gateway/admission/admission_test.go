@@ -1,6 +1,7 @@
 package admission
 
 import (
+	"math/rand/v2"
 	"slices"
 	"testing"
 	"time"
@@ -190,6 +191,25 @@ func TestARepeatIsARetryOnlyIfItsClientCannotHaveHadTheReply(t *testing.T) {
 		if got, _ := all.See(hash, first+test.came, first+test.sentAfter, first+time.Minute); got != test.want {
 			t.Errorf("%+v: it is seen as %d", test, got)
 		}
+	}
+}
+
+func TestMostRetriesAreRecognisedBehindALongBacklog(t *testing.T) {
+	const perSecond, behind = mostSamples, 8 * time.Second
+	const count = perSecond * int(behind/time.Second)
+	all, now, recognised := new(Payments), time.Hour, 0
+	for attempt := range 2 {
+		hashes := rand.New(rand.NewPCG(1, 2))
+		for range count {
+			now += time.Second / perSecond
+			if seen, _ := all.See(hashes.Uint64(), now, now, now); attempt > 0 && seen == BeforeReply {
+				recognised++
+			}
+		}
+	}
+	// Half of a storm's payments are retries at first, and a connection counts as retrying if a fifth are seen to be.
+	if recognised < count*2/5 {
+		t.Errorf("%d of %d retries were recognised", recognised, count)
 	}
 }
 

@@ -10,8 +10,10 @@ import (
 const (
 	// All payments are tracked while they are few. Beyond mostSamples a second, the sample is halved, at most mostHalvings times.
 	mostSamples, mostHalvings = 20_000, 4
-	// paymentSlots hold over a second of samples.
-	paymentSlots = 1 << 15
+	// paymentSlots must hold the samples of a whole longestTimeout. A retry lies behind its connection's backlog, so it is
+	// read many seconds after its first attempt, however short the client's timeout is. A retry whose first attempt has
+	// been overwritten looks like a new payment, and so counts as evidence that its client is patient.
+	paymentSlots = 1 << 18
 	// LeastTimeout is below any that a client across a network can have.
 	LeastTimeout = 50 * time.Millisecond
 	// longestTimeout is the default deadline, by which a client has had some reply.
