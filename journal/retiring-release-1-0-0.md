@@ -9,6 +9,7 @@ That left special cases on the path of every message. Each new field in those me
 |---|---|---|
 | `SendWithTail` and `wire.Tail` | cut the committed position off the end of a message for a peer of 1.0.0 | `TestATailGoesOnlyOnAConnectionThatALaterReleaseHasWelcomed` and `TestWithoutItsTailAMessageIsOfTheFirstFormat` were removed with it |
 | the second dial | matched the text of a refusal, and called again without the name of the backup | `TestARestoredClusterStillCallsAnEarlierRelease` was removed with it |
+| the gateway's exception for a leader that shows no position | followed a log of 1.0.0, which could not show that it held what the gateway had answered | `TestOnlyALeaderOfTheFirstReleaseNeedShowNothing` became `TestALeaderThatShowsNothingIsNotFollowed`, which allows no exception |
 | the operator's proof that was not tied to a connection | let the commands of 1.0.0 log in | `TestAProofThatWasOverheardIsVoidAfterTheCure` became `TestAProofThatWasOverheardIsVoid`, which demands a refusal in every format |
 
 The last row also closes a weakness. The commands sent that proof in every request, where a machine that had been broken into could keep it.

@@ -5,7 +5,6 @@ import (
 	"testing"
 
 	"holdout/internal/cluster"
-	"holdout/internal/format"
 	"holdout/internal/voting"
 	"holdout/internal/wire"
 )
@@ -134,18 +133,11 @@ func TestAGatewayIsNotWritableUnderALeaderThatLacksWhatItAnswered(t *testing.T) 
 	})
 }
 
-func TestOnlyALeaderOfTheFirstReleaseNeedShowNothing(t *testing.T) {
-	for _, test := range []struct {
-		active   format.Version
-		holds    voting.Position
-		followed bool
-	}{{format.First, voting.Position{}, true}, {format.First, wire.HoldsNone, false}, {format.Second, voting.Position{}, false}} {
-		var c cluster.Cluster
-		c.Format = test.active
-		a := answered{layout: cluster.NewLive(&c), at: voting.Position{Term: 3, Index: 50}}
-		all, said := standings{{log: "ash/log"}}, wire.Standing{Term: 4, Leading: true, Holds: test.holds}
-		if all.hear("ash/log", said, a.dueFrom(&said), 0); all.leader(0).known() != test.followed {
-			t.Errorf("in format %d, with %v: followed is not %v", test.active, test.holds, test.followed)
+func TestALeaderThatShowsNothingIsNotFollowed(t *testing.T) {
+	for _, holds := range []voting.Position{{}, wire.HoldsNone} {
+		all := standings{{log: "ash/log"}}
+		if all.hear("ash/log", wire.Standing{Term: 4, Leading: true, Holds: holds}, voting.Position{Term: 3, Index: 50}, 0); all.leader(0).known() {
+			t.Errorf("a leader that holds %v is followed", holds)
 		}
 	}
 }

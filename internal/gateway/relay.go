@@ -241,7 +241,7 @@ func (r *relay) tick() {
 // greet asks every log for its standing, and tells it whether writes are held up.
 func (r *relay) greet(heldUp bool, callers wire.Callers) {
 	hello := wire.Hello{HeldUp: heldUp, Unheard: r.standings.unheard(r.now), Answered: r.answered.position()}
-	hello.RetentionSetting = r.answered.layout.Current().RetentionToReport()
+	hello.RetentionSetting = r.layout.Current().RetentionToReport()
 	for _, s := range r.standings {
 		if hello.Callers = wire.NoCallers; s.log == r.leader.log {
 			hello.Callers = callers
@@ -253,7 +253,7 @@ func (r *relay) greet(heldUp bool, callers wire.Callers) {
 func (r *relay) receive(from cluster.Process, message wire.Message) {
 	switch m := message.(type) {
 	case *wire.Standing:
-		r.standings.hear(from, *m, r.answered.dueFrom(m), r.now)
+		r.standings.hear(from, *m, r.answered.position(), r.now)
 		if m.Leading || m.Opening {
 			r.ledAt = time.Now()
 		}
