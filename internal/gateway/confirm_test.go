@@ -3,9 +3,8 @@ package gateway
 import (
 	"strings"
 	"testing"
-	"time"
 
-	"holdout/internal/gateway/admission"
+	"holdout/internal/api/gatewayapi"
 	"holdout/internal/wire"
 )
 
@@ -69,7 +68,7 @@ func TestStatusIsWritableOnlyAfterAFreshRound(t *testing.T) {
 // waiting and counts, unlike Status, wait for no round.
 func (w *world) waiting() int { return w.server.snapshot().Waiting }
 
-func (w *world) counts() Counts { return w.server.snapshot().Counts }
+func (w *world) counts() gatewayapi.Counts { return w.server.snapshot().Counts }
 
 func TestWritesGoToACandidateBeforeItHasWon(t *testing.T) {
 	w := newWorld(t)
@@ -91,32 +90,6 @@ func TestWritesGoToACandidateBeforeItHasWon(t *testing.T) {
 	w.do(func() { w.leader, w.term = "chi/log", w.term+1 })
 	w.release()
 	c.expect("OK")
-}
-
-func TestASlowQuorumIsNotTakenForAQueue(t *testing.T) {
-	w := newWorld(t)
-	w.direct(every[*wire.Attested](hold))
-	c := w.connect().send("GET k")
-	fetched := func() (done bool) {
-		w.server.shards.each(func(r *relay) { done = done || r.reads.attempts.len() > 0 && r.reads.attempts.first().last != nil })
-		return done
-	}
-	w.await("the records", fetched)
-	w.clock.jump(admission.ReadDelayTarget + minPatience/2)
-	w.server.shards.each(func(r *relay) {
-		if waited := r.reads.waited(); waited > admission.ReadDelayTarget && r.reads.attempts.first().last != nil {
-			t.Errorf("the stores are blamed for %v", waited)
-		}
-	})
-	w.release()
-	c.expect("nil")
-}
-
-func TestOneShardMayCarryAllTheLoadOfAFewPipelines(t *testing.T) {
-	b := budget{rates: &new(defaultLimits.share(maxShards)).rates[ordinaryWrites]}
-	if b.adjust(time.Second, nobody); b.rate < defaultRates[ordinaryWrites].least {
-		t.Errorf("after a failover a shard may send only %.0f bytes a second", b.rate)
-	}
 }
 
 func TestAGatewayThatReachesOnlyTheLeaderReadsThroughTheLog(t *testing.T) {

@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"holdout/internal/engine"
+	"holdout/internal/gateway/admission"
 	"holdout/internal/wire"
 )
 
@@ -21,7 +22,7 @@ var mebibyte = strings.Repeat("v", engine.MaxValueBytes)
 // unmetered is for tests that move much, and are not about budgets.
 func unmetered(l *limits) {
 	for kind := range l.rates {
-		l.rates[kind].least, l.rates[kind].most, l.rates[kind].burst = 1<<40, 1<<40, 1<<40
+		l.rates[kind].Least, l.rates[kind].Most, l.rates[kind].Burst = 1<<40, 1<<40, 1<<40
 	}
 }
 
@@ -128,7 +129,7 @@ func TestALargeReplyIsNotCopiedToWaitForItsClient(t *testing.T) {
 }
 
 func TestAClientWaitsForItsOwnShareAndIsNamed(t *testing.T) {
-	w := newWorld(t, func(l *limits) { l.rates[largeWrites] = rates{least: 100_000, most: 100_000} })
+	w := newWorld(t, func(l *limits) { l.rates[admission.LargeWrites] = admission.Rates{Least: 100_000, Most: 100_000} })
 	greedy, other := w.connect(), w.connect()
 	greedy.send("CLIENT SETNAME loader").expect("OK")
 	greedy.write(strings.Repeat(frames("SET bulk "+mebibyte[:50_000]), 100))
@@ -147,61 +148,8 @@ func TestAClientWaitsForItsOwnShareAndIsNamed(t *testing.T) {
 	w.await("it to be forgotten", func() bool { w.clock.jump(noticePeriod); return w.server.snapshot().CostlyClient == nil })
 }
 
-func TestABudgetFollowsTheDelayOfLightWork(t *testing.T) {
-	large, ordinary := defaultRates[largeWrites], defaultLimits.share(1).rates[ordinaryWrites]
-	for _, c := range []struct {
-		rates              rates
-		congested, limited bool
-		crowd, want        float64
-	}{
-		{large, false, true, 0, large.most},
-		{large, true, true, 0, large.least},
-		{large, false, false, 0, large.usual},
-		{ordinary, true, true, 0, ordinary.least},
-		{ordinary, true, true, 2 << 20, 4 << 20},
-		{ordinary, true, true, 1 << 30, ordinary.least},
-	} {
-		b := budget{rates: &c.rates, rate: c.rates.most / 2, crowd: c.crowd}
-		for range 3 * time.Second / adjustEvery {
-			b.limited, b.unpaid = c.limited, c.crowd*adjustEvery.Seconds()
-			b.adjust(map[bool]time.Duration{true: time.Second}[c.congested], map[bool]company{true: aCrowd}[c.crowd > 0])
-		}
-		if got, want := fmt.Sprintf("%.0f", b.rate), fmt.Sprintf("%.0f", c.want); got != want {
-			t.Errorf("%+v: the rate comes to %s", c, got)
-		}
-	}
-}
-
-func TestBesideACrowdABudgetNearsItsLimitSlowly(t *testing.T) {
-	for _, limit := range []float64{6 << 20, 20 << 20} { // beyond which light work is delayed
-		b, delayed := budget{rates: &new(defaultLimits.share(1)).rates[largeWrites]}, 0
-		const adjustments = int(10 * time.Minute / adjustEvery)
-		for range adjustments {
-			var delay time.Duration
-			if b.limited = true; b.rate > limit {
-				delay, delayed = time.Second, delayed+1
-			}
-			b.adjust(delay, aCrowd)
-		}
-		if delayed > adjustments/50 || b.rate < limit/2 {
-			t.Errorf("it delayed the crowd in %d periods of %d, and has %.0f of %.0f", delayed, adjustments, b.rate, limit)
-		}
-	}
-}
-
-func TestBesideACrowdPipelinesGetTheirRateBackSoonAfterStalls(t *testing.T) {
-	b := budget{rates: &new(defaultLimits.share(1)).rates[ordinaryWrites]}
-	for n := range 5 * time.Second / adjustEvery {
-		b.limited = true
-		b.adjust(map[bool]time.Duration{true: time.Second}[n < 20 && n%2 == 0], aCrowd)
-	}
-	if b.rate < b.ample {
-		t.Errorf("three seconds after the last stall, the rate is %.0f", b.rate)
-	}
-}
-
 func TestAFloodThatWaitsForItsShareStaysInItsSocket(t *testing.T) {
-	w := newWorld(t, func(l *limits) { l.rates[largeWrites] = rates{least: 100_000, most: 100_000} })
+	w := newWorld(t, func(l *limits) { l.rates[admission.LargeWrites] = admission.Rates{Least: 100_000, Most: 100_000} })
 	go io.WriteString(w.connect().socket, strings.Repeat(frames("SET k "+mebibyte[:20_000]), 1000))
 	w.await("it to be held back", func() bool { return w.server.snapshot().CostlyClient != nil })
 	if held := w.server.snapshot().HeldBytes; held > 200_000 {
@@ -240,7 +188,7 @@ func TestThoseWhoFillTheMemoryCannotKeepOthersOut(t *testing.T) {
 }
 
 func TestALargeCommandIsPaidForAsItIsRead(t *testing.T) {
-	w := newWorld(t, func(l *limits) { l.rates[ownWork] = rates{least: 1 << 20, most: 1 << 20} })
+	w := newWorld(t, func(l *limits) { l.rates[admission.OwnWork] = admission.Rates{Least: 1 << 20, Most: 1 << 20} })
 	go io.WriteString(w.connect().socket, frames("MSET"+strings.Repeat(" k "+mebibyte, 60)))
 	w.await("it to be held back", func() bool { return w.server.snapshot().CostlyClient != nil })
 	if read := w.server.snapshot().Counts.Commands; read > 0 {
@@ -249,7 +197,7 @@ func TestALargeCommandIsPaidForAsItIsRead(t *testing.T) {
 }
 
 func TestCommandsThatNeedNoClusterArePaidForToo(t *testing.T) {
-	w := newWorld(t, func(l *limits) { l.rates[ownWork] = rates{least: 1 << 20, most: 1 << 20} })
+	w := newWorld(t, func(l *limits) { l.rates[admission.OwnWork] = admission.Rates{Least: 1 << 20, Most: 1 << 20} })
 	const pings = 300_000
 	flood := w.connect()
 	go io.WriteString(flood.socket, strings.Repeat("PING\r\n", pings))
@@ -263,7 +211,7 @@ func TestCommandsThatNeedNoClusterArePaidForToo(t *testing.T) {
 
 func TestLittleIsReadOfConnectionsThatWaitForTheirShare(t *testing.T) {
 	const connections = 50
-	w := newWorld(t, func(l *limits) { l.rates[largeReads] = rates{least: 10_000, most: 10_000} })
+	w := newWorld(t, func(l *limits) { l.rates[admission.LargeReads] = admission.Rates{Least: 10_000, Most: 10_000} })
 	for range connections {
 		c := w.connect()
 		defer c.reset()
@@ -277,13 +225,13 @@ func TestLittleIsReadOfConnectionsThatWaitForTheirShare(t *testing.T) {
 }
 
 func TestInputAfterAQuitIsPaidFor(t *testing.T) {
-	w := newWorld(t, func(l *limits) { l.rates[ownWork] = rates{least: 100_000, most: 100_000} })
+	w := newWorld(t, func(l *limits) { l.rates[admission.OwnWork] = admission.Rates{Least: 100_000, Most: 100_000} })
 	go io.WriteString(w.connect().socket, "QUIT\r\n"+strings.Repeat(mebibyte, 10))
 	w.await("it to be held back", func() bool { return w.server.snapshot().CostlyClient != nil })
 }
 
 func TestNoMoreWorkIsDoneForAClientThatHasGone(t *testing.T) {
-	w := newWorld(t, func(l *limits) { l.rates[ownWork] = rates{least: 50_000, most: 50_000} })
+	w := newWorld(t, func(l *limits) { l.rates[admission.OwnWork] = admission.Rates{Least: 50_000, Most: 50_000} })
 	c := w.connect()
 	c.write(strings.Repeat("COMMAND\r\n", 1500)) // which would take minutes
 	w.await("the first replies", func() bool { return w.server.snapshot().Counts.Commands > 2 })

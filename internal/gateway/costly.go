@@ -5,6 +5,8 @@ import (
 	"net"
 	"sync"
 	"time"
+
+	"holdout/internal/api/gatewayapi"
 )
 
 const (
@@ -14,10 +16,9 @@ const (
 	reportWait = 50 * time.Millisecond
 	// maxCostlyClients bounds what clients with ever new names can make a gateway remember.
 	maxCostlyClients = 1024
-	shownNameBytes   = 64
 )
 
-// costlyClients has a lock of its own, which is taken after the relay's.
+// costlyClients has a lock of its own, which is taken after the shard's.
 type costlyClients struct {
 	mutex   sync.Mutex
 	periods [2]map[clientAt]*tab // the present one, and the one before
@@ -25,34 +26,20 @@ type costlyClients struct {
 }
 
 type clientAt struct {
-	Client
+	gatewayapi.Client
 	host string
 }
 
 type tab struct {
-	CostlyClient
+	gatewayapi.CostlyClient
 	since  time.Duration
 	bytes  int
 	waited time.Duration
 }
 
-// waitedFor notes the end of a wait for a budget.
-func (p *pipeline) waitedFor(bytes int, since time.Duration) {
-	now := p.relay.now
-	p.spent += bytes
-	if p.heldFor += now - since; p.heldFor < reportWait {
-		return
-	}
-	report := tab{since: now - p.heldFor, bytes: p.spent, waited: p.heldFor}
-	report.Address = p.socket.RemoteAddr().String()
-	if client := p.identity.Load(); client != nil {
-		report.Client = *client
-	}
-	p.relay.costly.add(now, report)
-	p.spent, p.heldFor = 0, 0
-}
-
-func (c *costlyClients) add(now time.Duration, report tab) {
+// add notes that a connection has been charged so many bytes, and has waited so long for them until now.
+func (c *costlyClients) add(client gatewayapi.CostlyClient, bytes int, waited, now time.Duration) {
+	report := tab{CostlyClient: client, since: now - waited, bytes: bytes, waited: waited}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.turn(now)
@@ -77,7 +64,7 @@ func (c *costlyClients) turn(now time.Duration) {
 }
 
 // worst is nil if no client has waited long.
-func (c *costlyClients) worst(now time.Duration) (worst *CostlyClient) {
+func (c *costlyClients) worst(now time.Duration) (worst *gatewayapi.CostlyClient) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.turn(now)
@@ -96,10 +83,17 @@ func (c *costlyClients) worst(now time.Duration) (worst *CostlyClient) {
 	return worst
 }
 
-// introduce tells the pipeline who its client is, if that has changed.
-func (s *session) introduce() {
-	if now := (Client{User: s.user.Name, Name: s.name[:min(len(s.name), shownNameBytes)]}); now != s.introduced {
-		s.introduced = now
-		s.connection.pipeline.identity.Store(new(now))
+// waitedFor notes the end of a wait for a budget.
+func (p *pipeline) waitedFor(bytes int, since time.Duration) {
+	now := p.shard.now
+	p.spent += bytes
+	if p.heldFor += now - since; p.heldFor < reportWait {
+		return
 	}
+	who := gatewayapi.CostlyClient{Address: p.socket.RemoteAddr().String()}
+	if client := p.identity.Load(); client != nil {
+		who.Client = *client
+	}
+	p.shard.costly.add(who, p.spent, p.heldFor, now)
+	p.spent, p.heldFor = 0, 0
 }

@@ -3,6 +3,8 @@ package gateway
 import (
 	"io"
 	"sync/atomic"
+
+	"holdout/internal/gateway/session"
 )
 
 // No goroutine waits to write for a connection. The replies that become ready while the mutex
@@ -15,7 +17,7 @@ const lightChunkBytes = 4 << 10
 const (
 	idle    int32 = iota
 	writing       // its chunk belongs to a writer
-	awaited       // and the writer must tell the relay when it is done
+	awaited       // and the writer must tell the shard when it is done
 )
 
 // sender is a connection's one chunk that is on its way to the socket.
@@ -28,7 +30,7 @@ type sender struct {
 
 // sendReplies hands the next chunk to a writer, or else has the present one call back.
 func (p *pipeline) sendReplies() {
-	s, r := &p.sender, p.relay
+	s, sh := &p.sender, p.shard
 	if p.out.bytes == 0 && !p.ended || s.state.CompareAndSwap(writing, awaited) || s.state.Load() == awaited {
 		return
 	}
@@ -38,7 +40,7 @@ func (p *pipeline) sendReplies() {
 	}
 	buffer := s.chunk.bufferBytes()
 	p.out.bytes += buffer
-	r.unsent += buffer
+	sh.unsent += buffer
 	if s.owed = s.chunk.size() + buffer; s.owed <= lightChunkBytes {
 		p.noteTaken()
 	}
@@ -47,12 +49,12 @@ func (p *pipeline) sendReplies() {
 	} else {
 		s.state.Store(writing)
 	}
-	r.ready = append(r.ready, p)
+	sh.ready = append(sh.ready, p)
 }
 
 func (p *pipeline) noteTaken() {
 	p.out.bytes -= p.sender.owed
-	p.relay.unsent -= p.sender.owed
+	p.shard.unsent -= p.sender.owed
 	p.sender.owed = 0
 }
 
@@ -63,14 +65,14 @@ func (p *pipeline) write() {
 	if err == nil && s.state.CompareAndSwap(writing, idle) {
 		return
 	}
-	p.relay.lock()
-	defer p.relay.unlock()
+	p.shard.lock()
+	defer p.shard.unlock()
 	p.noteTaken()
 	p.out.reuse(s.chunk)
 	s.chunk = chunk{}
 	if s.state.Store(idle); err != nil {
 		p.discardReplies()
-		p.depart(gone)
+		p.depart(session.Gone)
 	}
-	p.relay.touch(p)
+	p.shard.touch(p)
 }

@@ -7,17 +7,9 @@ import (
 	"testing"
 
 	"holdout/internal/engine"
-	"holdout/internal/gateway/manual"
+	"holdout/internal/gateway/session"
 	"holdout/internal/wire"
 )
-
-func TestEveryCommandIsInTheManual(t *testing.T) {
-	for _, spec := range allSpecs() {
-		if _, ok := manual.Page(spec.Name); !ok {
-			t.Errorf("%s is not", spec.Name)
-		}
-	}
-}
 
 // The leader would take a batch with so deep a reply for garbage, and the stream would stand still.
 func TestCommandDocsCannotStandInAMulti(t *testing.T) {
@@ -43,7 +35,7 @@ func TestDBSIZECountsFewKeysAndEstimatesMany(t *testing.T) {
 	c := newWorld(t).connect()
 	c.send("DBSIZE", "MSET a 1 b 2 c 3", "DEL c", "EXPIRE a 1000", "OPEN account 1", "DBSIZE").expect("0", "OK", "1", "1", "1", "2")
 	c.send("INFO keyspace").expect("# Keyspace\r\ndb0:keys=2,expires=1,avg_ttl=0\r\n")
-	const many = 3 * sampleKeys
+	const many = 3 * session.SampleKeys
 	for first := 0; first < many; first += 5000 {
 		var command strings.Builder
 		for i := range 5000 {

@@ -7,7 +7,7 @@ import (
 
 func TestALongerPathIsNotTakenForAQueue(t *testing.T) {
 	const ms = time.Millisecond
-	r := &relay{stream: &stream{}, reads: &reads{}}
+	sh := newBareShard(t)
 	for _, step := range []struct{ network, latency, queue time.Duration }{
 		{40 * ms, 45 * ms, 0},
 		{50 * ms, 200 * ms, 155 * ms},
@@ -16,9 +16,9 @@ func TestALongerPathIsNotTakenForAQueue(t *testing.T) {
 		{40 * ms, 45 * ms, 0},
 		{300 * ms, 305 * ms, 0},
 	} {
-		r.noteNetworkFloor(step.network)
-		r.stream.delay.observe(step.latency, 0)
-		if got := r.stream.delay.read(0).standing; got != step.queue {
+		sh.noteNetworkFloor(step.network)
+		sh.router.Stream.Delay.Observe(step.latency, 0)
+		if got := sh.router.Stream.Delay.Read(0).Standing; got != step.queue {
 			t.Errorf("%+v: saw a queue of %v", step, got)
 		}
 	}

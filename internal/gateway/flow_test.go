@@ -9,6 +9,8 @@ import (
 	"time"
 
 	"holdout/internal/engine"
+	"holdout/internal/gateway/session"
+	"holdout/internal/gateway/upstream"
 	"holdout/internal/wire"
 )
 
@@ -84,7 +86,7 @@ func TestWorstReaderIsClosedWhenRepliesFillTheGateway(t *testing.T) {
 
 func TestOverloadIsRefusedAtOnceAndForGood(t *testing.T) {
 	const room = 100
-	w := newWorld(t, func(l *limits) { l.heldInAll = room * (requestBytes + 16) })
+	w := newWorld(t, func(l *limits) { l.heldInAll = room * (session.RequestBytes + 16) })
 	w.direct(every[*wire.Batch](hold))
 	flooder := w.connect()
 	flooder.write(strings.Repeat(frames("INCR n"), 2*room))
@@ -119,10 +121,10 @@ func TestStalledLargeCommandsLeaveRoomForSmallOnes(t *testing.T) {
 	w := newWorld(t, func(l *limits) { l.assembling = 1 << 20 })
 	hog, other, large := w.connect(), w.connect(), "SET k "+strings.Repeat("v", 1<<19)
 	hog.write(fmt.Sprintf("*3\r\n$3\r\nSET\r\n$1\r\nk\r\n$%d\r\n", 1<<20))
-	w.await("the hog's share", func() bool { return w.server.assembling.Load() > 0 })
+	w.await("the hog's share", func() bool { return w.server.sessions.Memory.Large.Load() > 0 })
 	other.send(large, "SET k v").expect("-UNAVAILABLE overload...", "OK")
 	hog.socket.Close()
-	w.await("the share's return", func() bool { return w.server.assembling.Load() == 0 })
+	w.await("the share's return", func() bool { return w.server.sessions.Memory.Large.Load() == 0 })
 	other.send(large).expect("OK")
 	other.send("MULTI", large, large, large, "EXEC").expect("OK", "QUEUED", "QUEUED", "-UNAVAILABLE overload...", "-EXECABORT...")
 }
@@ -149,8 +151,8 @@ func TestMultiAndExecNeedNoMemory(t *testing.T) {
 	c := w.connect()
 	c.send(watch, "PING").expect("OK", "PONG")
 	w.connect().send("SET k changed").expect("OK")
-	w.server.assembling.Add(2 << 20) // as if other clients had taken all the rest, and the reserve
-	defer w.server.assembling.Add(-2 << 20)
+	w.server.sessions.Memory.Large.Add(2 << 20) // as if other clients had taken all the rest, and the reserve
+	defer w.server.sessions.Memory.Large.Add(-2 << 20)
 	c.send("MULTI", "SET k v", "EXEC", "GET k").expect("OK", "-UNAVAILABLE overload...", "-EXECABORT...", "changed")
 }
 
@@ -165,10 +167,10 @@ func TestConnectionsAreLimited(t *testing.T) {
 }
 
 func TestAWriteThatCannotBeAnsweredInTimeIsNotSent(t *testing.T) {
-	r := &relay{common: &common{deadline: 10 * time.Second}, now: 7 * time.Second, stopBy: time.Hour}
-	r.stream = newStream(r, false)
+	sh := newBareShard(t)
+	sh.now, sh.stopBy = 7*time.Second, time.Hour
 	for trip, want := range map[time.Duration]bool{50 * time.Millisecond: false, 2 * time.Second: true} {
-		if r.stream.trip.smoothed = trip; r.late(&request{write: true, deadline: r.deadline}) != want {
+		if sh.router.Stream.RoundTrip.Smoothed = trip; sh.late(&request{Request: session.Request{Call: upstream.Call{Write: true, Deadline: sh.deadline}}}) != want {
 			t.Errorf("with 3 s left and round trips of %v, giving up is %v", trip, !want)
 		}
 	}

@@ -88,13 +88,6 @@ func FuzzPeer(f *testing.F) {
 	})
 }
 
-func TestAScanDoesNotKeepThePositionOfAnAnswerThatItRefused(t *testing.T) {
-	var a attempt
-	if a.add(&wire.Fetched{At: 1000, Values: [][]byte{nil}}) || a.add(&wire.Fetched{At: 5}) && a.at != 5 {
-		t.Errorf("the page of position 5 is taken to be of %d", a.at)
-	}
-}
-
 // disguise gives a message the numbers of a true answer, if they are of one kind.
 func disguise(frame []byte, truth wire.Message) wire.Message {
 	lie, _ := wire.Decode(frame)

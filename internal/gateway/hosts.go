@@ -1,31 +1,93 @@
 package gateway
 
 import (
+	"maps"
+	"net"
+	"net/netip"
+	"slices"
+	"sync"
 	"sync/atomic"
 
 	"holdout/internal/gateway/admission"
+	"holdout/internal/gateway/session"
+	"holdout/internal/net/preauth"
+	"holdout/internal/net/socket"
 )
 
 // Whatever a connection gets, a client can have thousands of times over. So what
-// clients share is shared by host: the gates, the budgets, and the limits here.
+// clients share is shared by host: the admission queues, the budgets, and the limits here.
 
-// holdings is what one host has at one relay.
-type holdings struct {
-	connections      atomic.Int64 // changed under the mutex of members
-	assembling       atomic.Int64 // see limits.assembling
-	assemblingModest atomic.Int64
-	overdrawn        atomic.Bool // see noteOverdraft
+// hostUsage is what one host has at one shard.
+type hostUsage struct {
+	connections atomic.Int64 // changed under the mutex of members
+	assembling  session.Memory
+	overdrawn   atomic.Bool // see noteOverdraft
 
-	// The relay's mutex guards these.
+	// The shard's mutex guards these.
 	held   int // the memory of its requests
 	heavy  int // the prices of its heavy commands under way
 	unpaid int // those of its free commands, since the last census
 	closes admission.Closes
 }
 
-// fits reports whether a total is within a limit, given the part of it that the asking host would have.
-// Above each limit is a reserve of half as much again, for hosts that hold little. So one
-// that takes all it can keeps no other out, and nothing has to be taken back from it.
-func fits(total, own, limit int) bool {
-	return total <= limit || own <= limit/4 && total-limit <= limit/2
+// pipelineSet is a shard's pipelines. It has a lock of its own, so that
+// many clients that connect at once do not queue for the shard's.
+type pipelineSet struct {
+	mutex sync.Mutex
+	set   map[*pipeline]struct{}
+	hosts map[netip.Addr]*hostUsage
+}
+
+func (m *pipelineSet) len() int {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	return len(m.set)
+}
+
+func (m *pipelineSet) connectionsOf(host netip.Addr) int {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if h := m.hosts[host]; h != nil {
+		return int(h.connections.Load())
+	}
+	return 0
+}
+
+func (m *pipelineSet) eachHost(visit func(netip.Addr, *hostUsage)) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	for host, h := range m.hosts {
+		visit(host, h)
+	}
+}
+
+// all is for rare events, since it takes time in proportion to the connections.
+func (m *pipelineSet) all() []*pipeline {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	return slices.AppendSeq(make([]*pipeline, 0, len(m.set)), maps.Keys(m.set))
+}
+
+func (sh *shard) attach(conn net.Conn) *pipeline {
+	p := &pipeline{shard: sh, socket: conn, host: preauth.HostOf(conn), pauses: sh.pauses.Past(), sender: sender{output: socket.Writer(conn)}}
+	p.readerWake.L, p.staging.changed = locker{sh}, make(chan struct{}, 1)
+	sh.pipelines.mutex.Lock()
+	defer sh.pipelines.mutex.Unlock()
+	sh.pipelines.set[p] = struct{}{}
+	if p.hostUsage = sh.pipelines.hosts[p.host]; p.hostUsage == nil {
+		p.hostUsage = new(hostUsage)
+		sh.pipelines.hosts[p.host] = p.hostUsage
+	}
+	p.hostUsage.connections.Add(1)
+	return p
+}
+
+// detach is for a pipeline that has ended, or never had a request.
+func (sh *shard) detach(p *pipeline) {
+	sh.pipelines.mutex.Lock()
+	defer sh.pipelines.mutex.Unlock()
+	delete(sh.pipelines.set, p)
+	if p.hostUsage.connections.Add(-1) == 0 {
+		delete(sh.pipelines.hosts, p.host)
+	}
 }

@@ -10,12 +10,13 @@ import (
 	"time"
 
 	"holdout/internal/engine"
+	"holdout/internal/gateway/admission"
 	"holdout/internal/wire"
 )
 
 func TestAHostHasOneShareOfABudgetHoweverManyConnections(t *testing.T) {
 	const crowd = 200
-	w := newWorld(t, func(l *limits) { l.rates[largeWrites] = rates{least: 40_000, most: 40_000} })
+	w := newWorld(t, func(l *limits) { l.rates[admission.LargeWrites] = admission.Rates{Least: 40_000, Most: 40_000} })
 	set := "SET k " + mebibyte[:3000]
 	for range crowd {
 		w.connect().send(set)
@@ -47,7 +48,7 @@ func TestAHostThatStallsInLargeCommandsKeepsNoOtherOut(t *testing.T) {
 	for range stalled {
 		w.connect().write(fmt.Sprintf("*3\r\n$3\r\nSET\r\n$1\r\nk\r\n$%d\r\n", each))
 	}
-	w.await("their shares", func() bool { return w.server.assembling.Load() > (stalled-1)*each })
+	w.await("their shares", func() bool { return w.server.sessions.Memory.Large.Load() > (stalled-1)*each })
 	large := "SET k " + mebibyte[:320<<10]
 	w.connect().send(large).expect("-UNAVAILABLE overload...")
 	w.connectFrom(2).send(large).expect("OK")
@@ -68,7 +69,7 @@ func TestAHostThatFillsTheMemoryKeepsNoLargeCommandOfAnotherOut(t *testing.T) {
 
 func TestRepliesThatAMultiNeverSendsArePaidForToo(t *testing.T) {
 	const commands = 3000 // their "QUEUED"s alone would be paid for before status names anyone
-	w := newWorld(t, func(l *limits) { l.rates[ownWork] = rates{least: 1 << 20, most: 1 << 20} })
+	w := newWorld(t, func(l *limits) { l.rates[admission.OwnWork] = admission.Rates{Least: 1 << 20, Most: 1 << 20} })
 	flood := w.connect()
 	go io.WriteString(flood.socket, "MULTI\r\n"+strings.Repeat("COMMAND\r\n", commands))
 	go io.Copy(io.Discard, flood.socket)
@@ -88,8 +89,8 @@ func TestAHostHasLittleUnderWayOnTheHeavyPaths(t *testing.T) {
 	w.await("the other host's read", func() bool {
 		return slices.ContainsFunc(seen[*wire.Read](w), func(read *wire.Read) bool { return string(read.Keys[len(read.Keys)-1][1:]) == "other" })
 	})
-	w.server.shards.each(func(r *relay) { // those seen would include reads that have timed out since
-		if queued := r.heavyReads.queued(); queued > 2 {
+	w.server.shards.each(func(sh *shard) { // those seen would include reads that have timed out since
+		if queued := sh.router.HeavyReads.Queued(); queued > 2 {
 			t.Errorf("it is behind %d reads of one host", queued-1)
 		}
 	})
@@ -99,8 +100,8 @@ func TestAHostHasLittleUnderWayOnTheHeavyPaths(t *testing.T) {
 	}
 }
 
-// gatherCrowd has hosts of one connection each send small commands until the test ends.
-func (w *world) gatherCrowd() {
+// startUnpipelinedClients has hosts of one connection each send small commands until the test ends.
+func (w *world) startUnpipelinedClients() {
 	for host := range byte(3) {
 		c := w.connectFrom(10 + host)
 		go func() {
@@ -112,15 +113,15 @@ func (w *world) gatherCrowd() {
 			}
 		}()
 	}
-	r := w.server.shards.relays[0]
-	w.await("a census", func() bool { return r.census.mostConnections.Load() > 0 })
+	sh := w.server.shards.all[0]
+	w.await("a census", func() bool { return sh.census.mostConnections.Load() > 0 })
 }
 
-func smallCrowd(l *limits) { l.rates[ordinaryWrites].least, l.usualConnections = 10_000, 8 }
+func fewAreMany(l *limits) { l.rates[admission.OrdinaryWrites].Least, l.usualConnections = 10_000, 8 }
 
-func TestBesideACrowdAHostsHugeWritesAreSpacedOut(t *testing.T) {
-	w := newWorld(t, unmetered, smallCrowd)
-	w.gatherCrowd()
+func TestBesideManyUnpipelinedClientsAHostsHugeWritesAreSpacedOut(t *testing.T) {
+	w := newWorld(t, unmetered, fewAreMany)
+	w.startUnpipelinedClients()
 	huge := "MSET" + strings.Repeat(" k "+mebibyte[:512<<10], 3)
 	c, began := w.connect(), w.clock.Monotonic()
 	c.send(huge).expect("OK")
@@ -139,12 +140,12 @@ func TestAloneAtItsGatewayAHostsHugeWritesAreSpacedOut(t *testing.T) {
 		w := newWorld(t, unmetered)
 		w.do(func() { w.callers = elsewhere })
 		w.await("the leader's word", func() (heard bool) {
-			w.server.shards.each(func(r *relay) { heard = r.census.elsewhere == elsewhere })
+			w.server.shards.each(func(sh *shard) { heard = sh.census.elsewhere == elsewhere })
 			return heard
 		})
 		w.connect().send("MSET" + strings.Repeat(" k "+mebibyte[:512<<10], 3)).expect("OK")
-		w.server.shards.each(func(r *relay) {
-			if rests := len(r.rests.until) > 0; rests != want {
+		w.server.shards.each(func(sh *shard) {
+			if rests := !sh.cooldowns.Begin(netip.MustParseAddr("127.0.0.1").As16(), 0, 0); rests != want {
 				t.Errorf("beside the callers %d: a pause is %v", elsewhere, rests)
 			}
 		})
@@ -163,15 +164,15 @@ func TestTheLeaderIsToldWhichHostsCall(t *testing.T) {
 	}
 }
 
-func TestBesideACrowdAnOutsizedHostPaysForItsConnections(t *testing.T) {
-	w := newWorld(t, smallCrowd, func(l *limits) { l.rates[ownWork] = rates{least: 1, most: 1} })
-	w.gatherCrowd()
+func TestBesideManyUnpipelinedClientsAnOutsizedHostPaysForItsConnections(t *testing.T) {
+	w := newWorld(t, fewAreMany, func(l *limits) { l.rates[admission.OwnWork] = admission.Rates{Least: 1, Most: 1} })
+	w.startUnpipelinedClients()
 	for range 8 {
 		w.connect().send("PING").expect("PONG")
 	}
 	w.connect().send("PING")
 	w.await("it to wait", func() (waits bool) {
-		w.server.shards.each(func(r *relay) { waits = r.budgets[ownWork].claims > 0 })
+		w.server.shards.each(func(sh *shard) { waits = sh.budgets[admission.OwnWork].Claims() > 0 })
 		return waits
 	})
 	w.connectFrom(2).send("PING").expect("PONG")

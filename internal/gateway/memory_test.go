@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"holdout/internal/engine"
+	"holdout/internal/gateway/session"
 	"holdout/internal/wire"
 )
 
@@ -60,11 +61,11 @@ func TestAHostThatStallsInModestCommandsKeepsNoOtherOut(t *testing.T) {
 	w := newWorld(t, func(l *limits) { l.assemblingModest = stalled * (each - 2000) })
 	modest := "SET k " + mebibyte[:each]
 	w.connect().send(modest).expect("OK")
-	w.await("the share's return", func() bool { return w.server.assemblingModest.Load() == 0 })
+	w.await("the share's return", func() bool { return w.server.sessions.Memory.Modest.Load() == 0 })
 	for range stalled {
 		w.connect().write(frames(modest)[:100])
 	}
-	w.await("their shares", func() bool { return w.server.assemblingModest.Load() > (stalled-1)*each })
+	w.await("their shares", func() bool { return w.server.sessions.Memory.Modest.Load() > (stalled-1)*each })
 	w.connect().send(modest, "MULTI", "SET k "+mebibyte[:2000], "EXEC").expect("-UNAVAILABLE overload...", "OK", "QUEUED", "[OK]")
 	w.connectFrom(2).send(modest).expect("OK")
 }
@@ -110,7 +111,7 @@ func TestTheHeapsLimitLeavesRoomForWhatIsInUse(t *testing.T) {
 
 func TestAConnectionThatIsHeldBackKeepsNoListFromItsLastBurst(t *testing.T) {
 	const connections, mostEach = 40, 88 << 10 // with the client's own side, and its commands that wait
-	w := newWorld(t, unmetered, func(l *limits) { l.heldEach = 5 * requestBytes })
+	w := newWorld(t, unmetered, func(l *limits) { l.heldEach = 5 * session.RequestBytes })
 	w.connect().send("SET k v").expect("OK")
 	w.direct(every[*wire.Batch](hold))
 	before := liveHeap()
@@ -135,29 +136,14 @@ func TestAConnectionThatIsHeldBackKeepsNoListFromItsLastBurst(t *testing.T) {
 	}
 }
 
-// A reply of many short items waits unrendered too, though its text is small.
-func TestAReplyThatWaitsKeepsLittleMoreThanItIsCharged(t *testing.T) {
-	for name, test := range map[string]struct{ message, items, each int }{
-		"short items": {1 << 20, 200, 1}, "half of its message": {200_000, 1, 100_000}, "half of a small one": {16_000, 1, 8_300},
-	} {
-		message, reply := make([]byte, test.message), engine.Array()
-		for range test.items {
-			reply.Items = append(reply.Items, engine.Bulk(message[:test.each]))
-		}
-		if kept := detached(reply, len(message)); &kept.Items[0].Text[0] == &message[0] {
-			t.Errorf("%s: it is charged %d bytes, and keeps %d", name, kept.Memory(), len(message))
-		}
-	}
-}
-
 func TestTheBufferOfAReplyThatIsBeingWrittenIsCharged(t *testing.T) {
 	const size = 60_000
 	w := newWorld(t, unmetered, func(l *limits) { l.unsentEach = 1 })
 	w.connect().send("SET k " + mebibyte[:size]).expect("OK")
 	w.connect().write(strings.Repeat("GET k\r\n", 500)) // more than its socket takes
 	w.await("a reply and its buffer to count", func() (counted bool) {
-		w.server.shards.each(func(r *relay) {
-			for _, p := range r.pipelines.all() {
+		w.server.shards.each(func(sh *shard) {
+			for _, p := range sh.pipelines.all() {
 				counted = counted || p.sender.owed > 2*size
 			}
 		})
@@ -185,15 +171,15 @@ func TestRepliesThatWaitBehindACommandStayWithinTheLimit(t *testing.T) {
 				clients = append(clients, w.connectFrom(byte(1+i%test.hosts)).send("SET k v"))
 			}
 			w.awaitWaiting(connections)
-			relay := w.server.shards.relays[0]
-			exhausted := relay.exhausted.Load
+			sh := w.server.shards.all[0]
+			exhausted := sh.exhausted.Load
 			for _, c := range clients {
 				c.send(slices.Repeat([]string{test.command}, test.times)...)
 				w.await("them to be read", func() bool {
-					relay.lock()
-					defer relay.unlock()
-					return slices.ContainsFunc(relay.pipelines.all(), func(p *pipeline) bool {
-						return p.socket.RemoteAddr().String() == c.socket.LocalAddr().String() && (p.oneAtATime() || p.requests.len() == 1+test.times)
+					sh.lock()
+					defer sh.unlock()
+					return slices.ContainsFunc(sh.pipelines.all(), func(p *pipeline) bool {
+						return p.socket.RemoteAddr().String() == c.socket.LocalAddr().String() && (p.OneAtATime() || p.requests.Len() == 1+test.times)
 					})
 				})
 			}
@@ -215,22 +201,22 @@ func TestRepliesThatWaitBehindACommandStayWithinTheLimit(t *testing.T) {
 }
 
 func TestTheEmptyPlacesOfAQueueCountAsItsMemory(t *testing.T) {
-	r := &relay{limits: limits{heldInAll: 100 * requestBytes}}
-	p := &pipeline{relay: r}
+	sh := &shard{limits: limits{heldInAll: 100 * session.RequestBytes}}
+	p := &pipeline{shard: sh}
 	check := func(when string, want bool) {
 		t.Helper()
 		p.noteSpare()
-		if r.noteExhaustion(); r.exhausted.Load() != want {
-			t.Errorf("%s, %d bytes count", when, r.spare)
+		if sh.noteExhaustion(); sh.exhausted.Load() != want {
+			t.Errorf("%s, %d bytes count", when, sh.spare)
 		}
 	}
-	p.requests.resize(1024)
-	p.requests.push(request{})
+	p.requests.Resize(1024)
+	p.requests.Push(request{})
 	check("after a burst", true)
-	p.requests.shrink()
+	p.requests.Shrink()
 	check("once it has shrunk", false)
-	p.requests.resize(1024)
-	p.requests.pop()
+	p.requests.Resize(1024)
+	p.requests.Pop()
 	p.ended = true
 	check("after its end", false)
 }

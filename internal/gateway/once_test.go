@@ -12,6 +12,7 @@ import (
 
 	"holdout/internal/cluster"
 	"holdout/internal/engine"
+	"holdout/internal/gateway/upstream"
 	"holdout/internal/wire"
 )
 
@@ -48,7 +49,7 @@ func (c *tally) sendSome(r *rand.Rand) {
 		case 5:
 			command = fmt.Sprintf("APPEND %s %d=%s,", c.list, n, mebibyte[:2*ordinaryBytes])
 		case 6:
-			command = fmt.Sprintf("SET large %s", mebibyte[:[]int{2 * ordinaryBytes, 2 * ordinaryBytes, heavyBytes}[r.IntN(3)]])
+			command = fmt.Sprintf("SET large %s", mebibyte[:[]int{2 * ordinaryBytes, 2 * ordinaryBytes, upstream.HeavyBytes}[r.IntN(3)]])
 		case 7:
 			command = "GET long"
 		default:
@@ -120,15 +121,15 @@ func playBatches(t *testing.T, r, fates *rand.Rand) {
 			w.do(func() {
 				dead, next = w.leader, map[cluster.Process]cluster.Process{"ash/log": "chi/log", "chi/log": "ash/log"}[w.leader]
 			})
-			w.await("the silence to be noticed", func() bool { w.clock.jump(silence); return w.server.Status().Leader == "" })
+			w.await("the silence to be noticed", func() bool { w.clock.jump(upstream.Silence); return w.server.Status().Leader == "" })
 			w.do(func() { w.leader, w.term, dead, heeded = next, w.term+1, "", r.IntN(4)/3 })
-			w.clock.jump(helloEvery)
+			w.clock.jump(upstream.HelloEvery)
 			w.await("the next leader", func() bool { return w.server.Status().Leader == next.Place() })
 			pause()
 		}
 		w.do(func() { heeded = 1 << 30 })
 		for range 8 {
-			w.clock.jump(helloEvery)
+			w.clock.jump(upstream.HelloEvery)
 			deliverSome()
 			time.Sleep(tickEvery)
 		}
@@ -190,7 +191,7 @@ func TestWhatWasTakenBackDoesNotRunWhenALeaderIsSpared(t *testing.T) {
 		case *wire.Batch:
 			if first == 0 && len(m.Commands) > 0 {
 				first = m.Number
-			} else if first != 0 && m.Number > first && w.term <= mostFallen {
+			} else if first != 0 && m.Number > first && w.term <= upstream.MostFallen {
 				large = large || p.peer == w.leader && slices.ContainsFunc(m.Commands, func(c engine.Command) bool { return c.Size() > ordinaryBytes })
 				return drop
 			}

@@ -5,14 +5,13 @@ import (
 	"io"
 
 	"holdout/internal/engine"
+	"holdout/internal/gateway/fifo"
 	"holdout/internal/resp"
 )
 
 const (
 	// chunkBytes is about how much goes to a socket in one write.
 	chunkBytes = 64 << 10
-	// largeReplyBytes is the most that is copied under the relay's mutex.
-	largeReplyBytes = 8 << 10
 )
 
 // chunk is some rendered replies, or one large one that is rendered as it is written.
@@ -55,7 +54,7 @@ func (c chunk) writeTo(socket io.Writer) error {
 
 // outbox holds a connection's replies until its socket takes them.
 type outbox struct {
-	full  queue[chunk]
+	full  fifo.Queue[chunk]
 	open  []byte // small replies are appended here
 	spare []byte
 	bytes int // including the chunk that is being written
@@ -74,24 +73,24 @@ func (o *outbox) grow(text []byte) int {
 // add puts a large reply behind all the others, and returns its size.
 func (o *outbox) add(c chunk) int {
 	o.close()
-	o.full.push(c)
+	o.full.Push(c)
 	o.bytes += c.size()
 	return c.size()
 }
 
 func (o *outbox) close() {
 	if len(o.open) > 0 {
-		o.full.push(chunk{text: o.open})
+		o.full.Push(chunk{text: o.open})
 		o.open = nil
 	}
 }
 
 // take returns the oldest chunk, if any. It still counts in bytes.
 func (o *outbox) take() (c chunk) {
-	if o.full.len() > 0 {
-		c = *o.full.first()
-		o.full.pop()
-		o.full.shrink()
+	if o.full.Len() > 0 {
+		c = *o.full.First()
+		o.full.Pop()
+		o.full.Shrink()
 	} else if len(o.open) > 0 {
 		c.text, o.open, o.spare = o.open, o.spare, nil
 	}

@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"log/slog"
 	"math/rand/v2"
 	"net/netip"
 	"strings"
@@ -8,23 +9,60 @@ import (
 	"testing/synctest"
 	"time"
 
+	"holdout/internal/cluster"
 	"holdout/internal/engine"
 	"holdout/internal/gateway/admission"
+	"holdout/internal/gateway/fifo"
+	"holdout/internal/gateway/session"
+	"holdout/internal/gateway/upstream"
+	"holdout/internal/net/transport"
 	"holdout/internal/wire"
 )
 
-// flood is a relay without sockets, before a cluster that answers so many writes a millisecond
+// flood is a shard without sockets, before a cluster that answers so many writes a millisecond
 // and takes floodFloor to do it. Its clients send again as soon as they have any reply.
 type flood struct {
-	*relay
+	*shard
+	writes   *modelPath
 	capacity int
-	underWay queue[flight]
+	underWay fifo.Queue[flight]
 	clients  []*floodClient
 	others   func() // runs once a millisecond, for clients of other kinds
 }
 
+// modelPath stands in for a stream, or for the read path.
+type modelPath struct {
+	leaderless bool
+	waiting    fifo.Queue[upstream.Ticket]
+	commands   int // that have been sent
+}
+
+func (m *modelPath) Add(t upstream.Ticket) { m.waiting.Push(t) }
+func (m *modelPath) Serving() bool         { return !m.leaderless }
+func (m *modelPath) Queued() int           { return m.waiting.Len() + m.commands }
+func (m *modelPath) InFlight() int         { return m.commands }
+
+// noNetwork loses every frame.
+type noNetwork struct{}
+
+func (noNetwork) Send(cluster.Process, transport.Lane, []byte) bool { return true }
+
+// newBareShard has no goroutine, no connection and no cluster.
+func newBareShard(t *testing.T) *shard {
+	layout, quiet := cluster.NewLive(cluster.Loopback([]string{"ash"}, []string{"nyc"}, 1, 7000)), slog.New(slog.DiscardHandler)
+	shared := &common{layout: layout, deadline: 10 * time.Second, payments: new(admission.Payments), upstream: &upstream.Shared{Network: noNetwork{}}}
+	sh := newShard(shared, quiet, quiet, defaultLimits)
+	t.Cleanup(sh.poller.Close)
+	return sh
+}
+
+// steadyBudget grants so many bytes a second.
+func steadyBudget(rate float64) admission.Budget[claim] {
+	return admission.NewBudget[claim](&admission.Rates{Burst: 1e12, Least: rate})
+}
+
 type flight struct {
-	ticket
+	upstream.Ticket
 	sentAt time.Duration
 }
 
@@ -34,7 +72,7 @@ type floodClient struct {
 	command         func() engine.Command // the next, if it is not an INCR
 	served, refused int
 	longest         time.Duration // of those served
-	sentAt          queue[time.Duration]
+	sentAt          fifo.Queue[time.Duration]
 }
 
 const floodFloor = 40 * time.Millisecond
@@ -43,16 +81,15 @@ func newFlood(t *testing.T, capacity int) *flood {
 	if testing.Short() {
 		t.Skip("it has one goroutine, and is slow under the race detector")
 	}
-	r := &relay{common: &common{deadline: 10 * time.Second, originals: new(originals), payments: new(admission.Payments)}, limits: defaultLimits, now: time.Hour, stopBy: 2 * time.Hour, leader: leader{log: "ash/log"}}
-	r.stream, r.reads = newStream(r, false), newReads(r, false)
-	r.stream.open, r.writeGate = true, newGate(r, r.stream, &r.stream.window)
-	r.budgets[ordinaryWrites] = budget{rates: &rates{burst: 1e12}, rate: 1e12}
-	return &flood{relay: r, capacity: capacity}
+	f := &flood{shard: newBareShard(t), writes: new(modelPath), capacity: capacity}
+	f.now, f.stopBy, f.writeQueue.path = time.Hour, 2*time.Hour, f.writes
+	f.budgets[admission.OrdinaryWrites] = steadyBudget(1e12)
+	return f
 }
 
 func (f *flood) connect(host byte, connections, depth int) (clients []*floodClient) {
 	for range connections {
-		clients = append(clients, &floodClient{pipeline: &pipeline{relay: f.relay, host: netip.AddrFrom4([4]byte{10, 0, 0, host}), holdings: new(holdings)}, depth: depth})
+		clients = append(clients, &floodClient{pipeline: &pipeline{shard: f.shard, host: netip.AddrFrom4([4]byte{10, 0, 0, host}), hostUsage: new(hostUsage)}, depth: depth})
 	}
 	f.clients = append(f.clients, clients...)
 	return clients
@@ -65,19 +102,19 @@ func (f *flood) run(length time.Duration) {
 	for _, c := range f.clients {
 		c.served, c.refused, c.longest = 0, 0, 0
 	}
-	s := f.stream
+	s, window := f.writes, f.writeQueue.window
 	for end := f.now + length; f.now < end; f.now += time.Millisecond {
-		for n := 0; n < f.capacity && f.underWay.len() > 0 && f.now-f.underWay.first().sentAt >= floodFloor; n++ {
-			t := *f.underWay.first()
-			f.underWay.pop()
+		for n := 0; n < f.capacity && f.underWay.Len() > 0 && f.now-f.underWay.First().sentAt >= floodFloor; n++ {
+			t := *f.underWay.First()
+			f.underWay.Pop()
 			s.commands--
-			s.window.Observe(1, f.now-t.sentAt, f.now)
-			t.resolve()
-			t.pipeline.complete(t.request(), engine.Reply{Kind: engine.KindInteger})
+			window.Observe(1, f.now-t.sentAt, f.now)
+			t.Connection.Resolve(t.Ticket)
+			t.Connection.Complete(t.Ticket, engine.Reply{Kind: engine.KindInteger})
 		}
 		if f.now%tickEvery == 0 {
-			s.window.Tick(s.queued(), f.limits.leastWindow, false, f.now)
-			f.writeGate.tick()
+			window.Tick(s.Queued(), f.limits.leastWindow, false, f.now)
+			f.writeQueue.tick()
 		}
 		for i := 0; i < len(f.touched); i++ {
 			p := f.touched[i]
@@ -92,10 +129,10 @@ func (f *flood) run(length time.Duration) {
 		if f.others != nil {
 			f.others()
 		}
-		f.writeGate.serve()
-		f.budgets[ordinaryWrites].serve(f.now)
-		for ; s.waiting.len() > 0; s.waiting.pop() {
-			f.underWay.push(flight{*s.waiting.first(), f.now})
+		f.writeQueue.serve()
+		f.budgets[admission.OrdinaryWrites].Serve(f.now)
+		for ; s.waiting.Len() > 0; s.waiting.Pop() {
+			f.underWay.Push(flight{*s.waiting.First(), f.now})
 			s.commands++
 		}
 	}
@@ -107,24 +144,24 @@ func (c *floodClient) goOn() {
 			if reply[0] == '-' {
 				c.refused++
 			} else {
-				c.served, c.longest = c.served+1, max(c.longest, c.relay.now-*c.sentAt.first())
+				c.served, c.longest = c.served+1, max(c.longest, c.shard.now-*c.sentAt.First())
 			}
-			c.sentAt.pop()
+			c.sentAt.Pop()
 		}
 		c.noteTaken()
 		c.sendReplies()
 	}
-	if c.sentAt.len() == c.depth {
+	if c.sentAt.Len() == c.depth {
 		return
 	}
-	var requests []request
-	for c.sentAt.len() < c.depth {
-		c.sentAt.push(c.relay.now)
+	var requests []session.Request
+	for c.sentAt.Len() < c.depth {
+		c.sentAt.Push(c.shard.now)
 		command := increment
 		if c.command != nil {
 			command = c.command()
 		}
-		requests = append(requests, request{command: command, write: true, came: c.relay.now, deadline: c.relay.now + c.relay.deadline})
+		requests = append(requests, session.Request{Call: upstream.Call{Command: command, Write: true, Deadline: c.shard.now + c.shard.deadline}, Came: c.shard.now})
 	}
 	c.admitAll(requests)
 	c.advance()
@@ -145,7 +182,7 @@ func TestUnderOverloadWhatIsAdmittedIsAnsweredQuicklyAndNoHostStarvesAnother(t *
 func checkSharesUnderOverload(t *testing.T, repeating bool) {
 	const capacity, length = 5, 10 * time.Second
 	f := newFlood(t, capacity)
-	pool, pipelines, light := f.connect(1, 3000, 1), f.connect(2, 2*admission.Crowd, 1000), f.connect(3, 1, 1)
+	pool, pipelines, light := f.connect(1, 3000, 1), f.connect(2, 2*admission.ManyConnections, 1000), f.connect(3, 1, 1)
 	if repeating {
 		repeatPayments(pipelines)
 	}
@@ -189,11 +226,9 @@ func TestNothingIsRefusedForAnOutageOrASlowStartAfterIt(t *testing.T) {
 			return sumOf(f.clients).refused
 		}
 		refused := refusedIn(7*time.Second, 100)
-		if leaderless {
-			f.leader = leader{}
-		}
+		f.writes.leaderless = leaderless
 		refused += refusedIn(3*time.Second, 0)
-		f.leader = leader{log: "chi/log"}
+		f.writes.leaderless = false
 		if refused += refusedIn(4*time.Second, 2); refused > 0 {
 			t.Errorf("%d were refused", refused)
 		}
@@ -220,7 +255,7 @@ func TestNothingIsDoneForAClientThatHasGone(t *testing.T) {
 	resume := w.withoutService()
 	patient, reset, closed := w.connect().send("INCR n"), w.connect().send("INCR n", "INCR n"), w.connect().send("INCR n")
 	w.awaitWaiting(4)
-	time.Sleep(4 * closedLate)
+	time.Sleep(4 * session.ClosedLate)
 	reset.reset()
 	closed.socket.CloseWrite()
 	closed.expect("-UNAVAILABLE the client closed...")
@@ -254,8 +289,8 @@ func commandsSent(w *world) (count int) {
 func TestARetryJoinsItsOriginal(t *testing.T) {
 	w := newWorld(t)
 	w.connect().send("OPEN a 100", "OPEN b 0").expect("1", "1")
-	listed := func(count int32) {
-		w.await("the originals", func() bool { return w.server.shards.originals.count.Load() == count })
+	listed := func(count int) {
+		w.await("the originals", func() bool { return w.server.shards.upstream.Originals.Len() == count })
 	}
 	w.direct(every[*wire.Batch](hold))
 	original, early := w.connect().send("TRANSFER t a b 30"), w.connect().send("CAPTURE h")
@@ -282,7 +317,9 @@ func TestARetryJoinsItsOriginal(t *testing.T) {
 func TestLargeReadsThatWaitForTheSameValueShareAFetch(t *testing.T) {
 	const readers = 40
 	value := strings.Repeat("v", 256<<10)
-	w := newWorld(t, func(l *limits) { l.rates[largeReads] = rates{least: 1 << 20, usual: 1 << 20, most: 1 << 20} })
+	w := newWorld(t, func(l *limits) {
+		l.rates[admission.LargeReads] = admission.Rates{Least: 1 << 20, Usual: 1 << 20, Most: 1 << 20}
+	})
 	w.connect().send("SET big " + value).expect("OK")
 	var clients []*client
 	for range readers {
@@ -312,23 +349,23 @@ func TestWhatIsAdmittedIsAnsweredInTimeForClientsThatTimeOut(t *testing.T) {
 		}
 		f.run(admission.TimeoutPeriod)
 	}
-	if latency := f.now - f.underWay.first().sentAt; latency >= timeout || sumOf(f.clients).served < 5*95 {
+	if latency := f.now - f.underWay.First().sentAt; latency >= timeout || sumOf(f.clients).served < 5*95 {
 		t.Errorf("%d were served in the last %v, after %v in the cluster", sumOf(f.clients).served, admission.TimeoutPeriod, latency)
 	}
 }
 
 func TestARoundLetsInAFewConnectionsAndALateOneFewer(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		r, q := &relay{work: make(chan struct{}, 1)}, newQuota(8, 1)
+		sh, q := &shard{work: make(chan struct{}, 1)}, admission.NewQuota(8, 1)
 		for range 8 + 2 + 1 + 8 + 3 {
-			go q.take(r)
+			go sh.awaitTurn(q)
 		}
 		for _, round := range []struct {
 			passed int
 			late   time.Duration
-		}{{8, 2 * halveAfter}, {2, time.Hour}, {1, 0}, {8, 0}, {3, 0}, {0, 0}} {
+		}{{8, 2 * admission.HalveAfter}, {2, time.Hour}, {1, 0}, {8, 0}, {3, 0}, {0, 0}} {
 			synctest.Wait()
-			if woken, passed := r.woken.Swap(false), q.renew(round.late); passed != round.passed || woken != (passed > 0) {
+			if woken, passed := sh.woken.Swap(false), q.Renew(round.late); passed != round.passed || woken != (passed > 0) {
 				t.Fatalf("a round let in %d and not %d, or was not asked for", passed, round.passed)
 			}
 		}
@@ -339,19 +376,19 @@ func TestARoundLetsInAFewConnectionsAndALateOneFewer(t *testing.T) {
 func TestFloorsDoNotPushEachOtherUp(t *testing.T) {
 	const perSecond, floor = 8000, 20 * time.Millisecond
 	f := newFlood(t, 0)
-	f.readGate = newGate(f.relay, f.reads, &f.reads.window)
-	f.writeGate.queue.Add(nil, admission.Host{}, admission.Single)
-	f.readGate.queue.Add(nil, admission.Host{}, admission.Single)
+	reads := new(modelPath)
+	f.readQueue.path = reads
+	f.writeQueue.waiting.Add(nil, admission.Host{}, admission.Single)
+	f.readQueue.waiting.Add(nil, admission.Host{}, admission.Single)
 	latency := floor
 	for end := f.now + time.Minute; f.now < end; f.now += tickEvery {
-		f.stream.window.Observe(1, latency, f.now)
-		f.reads.window.Observe(1, latency, f.now)
-		f.stream.commands, f.reads.commands = f.stream.window.Limit(), f.reads.window.Limit()
-		f.stream.tickWindow()
-		f.reads.tickWindow()
-		latency += (max(floor, time.Duration(f.stream.commands+f.reads.commands)*time.Second/perSecond) - latency) / 8
+		f.writeQueue.window.Observe(1, latency, f.now)
+		f.readQueue.window.Observe(1, latency, f.now)
+		f.writes.commands, reads.commands = f.writeQueue.window.Limit(), f.readQueue.window.Limit()
+		f.tickWindows()
+		latency += (max(floor, time.Duration(f.writes.commands+reads.commands)*time.Second/perSecond) - latency) / 8
 	}
-	if latency > floor+2*admission.WriteDelayTarget || f.stream.commands < 3*f.reads.commands {
-		t.Errorf("%d writes and %d reads are under way, for %v", f.stream.commands, f.reads.commands, latency)
+	if latency > floor+2*admission.WriteDelayTarget || f.writes.commands < 3*reads.commands {
+		t.Errorf("%d writes and %d reads are under way, for %v", f.writes.commands, reads.commands, latency)
 	}
 }

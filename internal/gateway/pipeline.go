@@ -8,8 +8,11 @@ import (
 	"sync/atomic"
 	"time"
 
+	"holdout/internal/api/gatewayapi"
 	"holdout/internal/engine"
 	"holdout/internal/gateway/admission"
+	"holdout/internal/gateway/fifo"
+	"holdout/internal/gateway/session"
 	"holdout/internal/voting"
 )
 
@@ -27,19 +30,19 @@ const returnToReadPath = time.Second
 // An UNKNOWN write is answered but unresolved, and so keeps what follows it in
 // the stream, behind itself.
 //
-// The relay's mutex guards all of it but the tray and the sender.
+// The shard's mutex guards all of it but the staging area and the sender.
 type pipeline struct {
-	relay    *relay
+	shard    *shard
 	socket   net.Conn
-	requests queue[request] // unanswered
-	next     uint64         // the first request that is not on its way
-	epoch    uint32         // counts rewinds
+	requests fifo.Queue[request] // unanswered
+	next     uint64              // the first request that is not on its way
+	epoch    uint32              // counts rewinds
 
-	stream      *stream // that its tickets are in
-	chain       uint64  // of those, since any may be deferred: see engine.Command.Chained
-	streamed    int     // unresolved tickets in the stream
-	writes      int     // those of them that write
-	streamUntil uint64  // until the requests before this one are answered, all go in the stream
+	inHeavy     bool   // its tickets are in the heavy stream
+	chain       uint64 // of those, since any may be deferred: see engine.Command.Chained
+	streamed    int    // unresolved tickets in the stream
+	writes      int    // those of them that write
+	streamUntil uint64 // until the requests before this one are answered, all go in the stream
 	lastWrite   time.Duration
 	latestWrite uint64 // the number of its request
 	lastHeavy   time.Duration
@@ -61,80 +64,80 @@ type pipeline struct {
 	debt       debt
 	pipelines  bool          // it has had several commands unanswered at once
 	heldFor    time.Duration // for budgets, likewise
-	identity   atomic.Pointer[Client]
+	identity   atomic.Pointer[gatewayapi.Client]
 	expected   int // about the length of the longest recent value
 	expectedAt time.Duration
 
 	host      netip.Addr // of the client
-	holdings  *holdings  // of that host
-	client    presence
-	freezes   uint32      // that were over when it was accepted
+	hostUsage *hostUsage // of that host
+	client    session.Presence
+	pauses    uint32      // that were over when it was accepted
 	reset     atomic.Bool // client is gone; for the reader
 	profile   admission.Profile
 	wait      wait
 	place     admission.Place[*pipeline]
-	meteredAt *gate // of the path whose ordinary budget it last claimed, or nil if that was a large one
-	stoppedAt *gate // during advance: where the next request has to queue
-	turnAt    *gate // and where it may pass, with so many commands
+	meteredAt *admissionQueue // of the path whose ordinary budget it last claimed, or nil if that was a large one
+	stoppedAt *admissionQueue // during advance: where the next request has to queue
+	turnAt    *admissionQueue // and where it may pass, with so many commands
 	turn      int
 
-	tray        tray
-	sender      sender
-	appointment appointment
-	readerWake  sync.Cond
-	touched     bool // it is in relay.touched
-	ended       bool // nothing more will be submitted
-	abandoned   bool // replies are thrown away
+	staging    staging
+	sender     sender
+	timer      timer
+	readerWake sync.Cond
+	touched    bool // it is in shard.touched
+	ended      bool // nothing more will be submitted
+	abandoned  bool // replies are thrown away
 }
 
 // advance answers what can be answered, and sends off what can be sent.
 func (p *pipeline) advance() {
 	p.settle()
-	for p.stoppedAt = nil; p.next < p.requests.tail; {
+	for p.stoppedAt = nil; p.next < p.requests.Tail; {
 		// A request that has been refused on the way lets those behind it go on.
-		if r := p.requests.at(p.next); !p.dispatch(r) && r.text == nil {
+		if r := p.requests.At(p.next); !p.dispatch(r) && r.Text == nil {
 			break
 		}
 	}
 	p.noteWait()
 	p.sendReplies()
 	full := !p.ended && !p.hasRoom()
-	p.tray.setClosed(full)
-	p.profile.HoldBack(full, p.requests.len(), p.relay.now)
+	p.staging.setClosed(full)
+	p.profile.HoldBack(full, p.requests.Len(), p.shard.now)
 	p.noteSpare()
 	p.noteOverdraft()
-	p.makeAppointment()
+	p.setTimer()
 	p.readerWake.Signal()
 }
 
 // dispatch picks the path of the next request, and reports whether to go on.
 func (p *pipeline) dispatch(r *request) bool {
-	if r.text != nil { // it needs no cluster
+	if r.Text != nil { // it needs no cluster
 		p.next++
 		return true
 	}
-	if p.client != present {
-		p.relay.counts.Deserted++
+	if p.client != session.Present {
+		p.shard.counts.Deserted++
 		p.refuse(r, refusalGone)
 		return true
 	}
-	if r.claiming || !p.mayFetch() || r.write && p.join(r) {
+	if r.claiming || !p.mayFetch() || r.Write && p.join(r) {
 		return false
 	}
-	if r.price.bytes == 0 {
+	if r.Price.Bytes == 0 {
 		p.quote(r)
 	}
-	streamed := r.write || p.requests.head < p.streamUntil || p.writes > 0 || p.streamed > 0 && p.relay.now-p.lastWrite < returnToReadPath
+	streamed := r.Write || p.requests.Head < p.streamUntil || p.writes > 0 || p.streamed > 0 && p.shard.now-p.lastWrite < returnToReadPath
 	switch {
-	case r.scan != nil:
+	case r.Page != nil:
 		// A scan cannot travel in the stream, so it waits for all before it.
 		// Its session submits nothing behind it.
-		return p.next == p.requests.head && p.streamed == 0 && p.sendRead(r)
-	case !r.write && !r.fitsLog(): // nor can a read whose reply is too large for the log
+		return p.next == p.requests.Head && p.streamed == 0 && p.sendRead(r)
+	case !r.Write && !r.FitsLog(): // nor can a read whose reply is too large for the log
 		return p.streamed == 0 && p.sendRead(r)
-	case streamed && p.requests.head < p.heavyUntil: // too costly to take back
+	case streamed && p.requests.Head < p.heavyUntil: // too costly to take back
 		return false
-	case r.write && p.reading > 0: // it must not overtake them, so they join it in the stream
+	case r.Write && p.reading > 0: // it must not overtake them, so they join it in the stream
 		p.streamUntil = p.next + 1
 	case streamed:
 		return p.sendInStream(r)
@@ -146,63 +149,55 @@ func (p *pipeline) dispatch(r *request) bool {
 	return true
 }
 
-// ticket is for the next request.
-func (p *pipeline) ticket(r *request) ticket {
-	return ticket{pipeline: p, number: p.next, epoch: p.epoch, write: r.write, large: r.price.bytes > ordinaryBytes, alone: p.alone()}
-}
-
 // sendInStream changes streams only when the old one has answered all. So that
 // it need not do so often, light commands follow a heavy one for a while.
 func (p *pipeline) sendInStream(r *request) bool {
-	now, s := p.relay.now, p.relay.stream
-	if r.price.heavy || p.streamed > 0 && now-p.lastHeavy < returnToReadPath && p.stream.heavy {
-		s = p.relay.heavyStream
-	}
-	if p.streamed > 0 && p.stream != s || !s.heavy && !p.relay.writeGate.pass(p, r) || !p.pay(r, true) {
+	now := p.shard.now
+	heavy := r.Price.Heavy || p.streamed > 0 && now-p.lastHeavy < returnToReadPath && p.inHeavy
+	if p.streamed > 0 && p.inHeavy != heavy || !heavy && !p.shard.writeQueue.pass(p, r) || !p.pay(r, true) {
 		return false
 	}
 	if p.streamed == 0 {
-		s.chains++
-		p.stream, p.chain = s, s.chains
+		p.shard.chains++
+		p.inHeavy, p.chain = heavy, p.shard.chains
 	}
-	r.command = r.command.Chained(p.chain)
-	s.waiting.push(p.ticket(r))
-	p.relay.wake()
-	p.next++
+	r.Command = r.Command.Chained(p.chain)
+	if heavy {
+		p.handOver(r, p.shard.router.HeavyStream)
+	} else {
+		p.handOver(r, p.shard.writeQueue.path)
+	}
 	p.streamed++
-	if r.write {
+	if r.Write {
 		p.writes++
 		p.lastWrite, p.latestWrite = now, p.next-1
 	}
-	if r.price.heavy {
+	if r.Price.Heavy {
 		p.lastHeavy = now
 	}
 	return true
 }
 
 func (p *pipeline) sendRead(r *request) bool {
-	path := p.relay.reads
-	if r.price.heavy {
-		path = p.relay.heavyReads
-	} else if !p.relay.readGate.pass(p, r) {
+	if !r.Price.Heavy && !p.shard.readQueue.pass(p, r) {
 		return false
 	}
 	if !p.pay(r, false) {
-		p.relay.sharers.add(p, r)
+		p.shard.sharers.add(p, r)
 		return false
 	}
-	p.relay.sharers.bring(path, r)
-	p.enterRead(path, r)
+	p.shard.sharers.bring(r)
+	p.enterRead(r)
 	return true
 }
 
-func (p *pipeline) enterRead(path *reads, r *request) {
-	if path.heavy {
+func (p *pipeline) enterRead(r *request) {
+	if r.Price.Heavy {
 		p.heavyUntil = p.next + 1
+		p.handOver(r, p.shard.router.HeavyReads)
+	} else {
+		p.handOver(r, p.shard.readQueue.path)
 	}
-	path.waiting.push(p.ticket(r))
-	p.relay.wake()
-	p.next++
 	p.reading++
 	r.reading = true
 }
@@ -210,32 +205,24 @@ func (p *pipeline) enterRead(path *reads, r *request) {
 // rewind takes back every request that is on its way, to be dispatched afresh.
 // None of them may be a write that could still execute.
 func (p *pipeline) rewind() {
-	for n := p.requests.head; n < p.next; n++ {
-		r := p.requests.at(n)
-		if p.writes > 0 || r.write && r.sent {
-			panic(fmt.Sprintf("gateway: taking back request %d (sent %v) with %d writes unresolved", n, r.sent, p.writes))
+	for n := p.requests.Head; n < p.next; n++ {
+		r := p.requests.At(n)
+		if p.writes > 0 || r.Write && r.Sent {
+			panic(fmt.Sprintf("gateway: taking back request %d (sent %v) with %d writes unresolved", n, r.Sent, p.writes))
 		}
-		if r.text == nil {
+		if r.Text == nil {
 			p.dropReply(r)
-			r.done, r.reading, r.price = false, false, price{}
+			r.done, r.reading, r.Price = false, false, admission.Price{}
 		}
 	}
-	if p.next < p.requests.tail {
-		r := p.requests.at(p.next)
-		r.claiming, r.price = false, price{}
+	if p.next < p.requests.Tail {
+		r := p.requests.At(p.next)
+		r.claiming, r.Price = false, admission.Price{}
 	}
 	p.epoch++
-	p.holdings.heavy -= p.flying.heavy
-	p.next, p.streamed, p.reading, p.flying, p.heavyUntil = p.requests.head, 0, 0, underWay{}, 0
-	p.relay.touch(p)
-}
-
-// divert sends the reads that are on their way through the stream instead, because the read path cannot
-// answer one of them. In the stream they get the present time, and the release of their entry confirms them.
-// Any that does not fit there is read again.
-func (p *pipeline) divert() {
-	p.streamUntil = max(p.streamUntil, p.next)
-	p.rewind()
+	p.hostUsage.heavy -= p.flying.heavy
+	p.next, p.streamed, p.reading, p.flying, p.heavyUntil = p.requests.Head, 0, 0, underWay{}, 0
+	p.shard.touch(p)
 }
 
 // complete takes the cluster's reply to a request.
@@ -244,38 +231,38 @@ func (p *pipeline) complete(r *request, reply engine.Reply) {
 		p.deferred(r, reply.Need())
 		return
 	}
-	if r.write {
-		p.relay.unserved.why = ""
+	if r.Write {
+		p.shard.unserved.why = ""
 	}
 	p.settleUp(r, reply, reply.Size())
-	if r.reading && p.backlog() >= p.relay.backlogLimit() {
+	if r.reading && p.backlog() >= p.shard.backlogLimit() {
 		p.rewind() // a read can be had again when the client is ready for it
 		return
 	}
 	size := reply.Memory()
 	r.done, r.reply, r.size = true, reply, size
 	p.fetched += size
-	p.relay.unsent += size
+	p.shard.unsent += size
 	p.settle()
-	p.relay.touch(p)
+	p.shard.touch(p)
 }
 
 func (p *pipeline) dropReply(r *request) {
 	p.fetched -= r.size
-	p.relay.unsent -= r.size
+	p.shard.unsent -= r.size
 	r.reply, r.size = engine.Reply{}, 0
 }
 
 // settle answers the finished requests at the front.
 func (p *pipeline) settle() {
-	for p.requests.len() > 0 && p.requests.first().done {
-		r := p.requests.first()
-		if r.reading && r.text == nil {
-			if r.at < p.position { // an earlier read was repeated, and overtook this one
+	for p.requests.Len() > 0 && p.requests.First().done {
+		r := p.requests.First()
+		if r.reading && r.Text == nil {
+			if r.At < p.position { // an earlier read was repeated, and overtook this one
 				p.rewind()
 				return
 			}
-			p.position, p.timeouts = r.at, 0
+			p.position, p.timeouts = r.At, 0
 		}
 		p.answer(r)
 	}
@@ -285,19 +272,19 @@ func (p *pipeline) settle() {
 func (p *pipeline) answer(r *request) {
 	p.emit(r)
 	p.noteAnswer(r)
-	if p.requests.head < p.next {
-		p.fly(r.price, -1)
+	if p.requests.Head < p.next {
+		p.fly(r.Price, -1)
 	}
-	if r.text == nil {
-		p.relay.timeAnswer(r)
+	if r.Text == nil {
+		p.shard.timeAnswer(r)
 	}
 	if r.reading {
 		p.reading--
 	}
 	p.dropReply(r)
-	p.hold(-r.memory())
-	p.requests.pop()
-	p.next = max(p.next, p.requests.head)
-	p.progressed = p.relay.now
-	p.relay.waiting--
+	p.hold(-r.Memory())
+	p.requests.Pop()
+	p.next = max(p.next, p.requests.Head)
+	p.progressed = p.shard.now
+	p.shard.waiting--
 }

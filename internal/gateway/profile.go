@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"holdout/internal/gateway/admission"
+	"holdout/internal/gateway/session"
 )
 
 // This file tells a connection's admission.Profile what its client does.
@@ -15,77 +16,77 @@ const (
 	muchUnread = 32 << 10
 )
 
-func (p *pipeline) deep() bool { return p.requests.len() >= admission.DeepPipeline }
+func (p *pipeline) deep() bool { return p.requests.Len() >= admission.DeepPipeline }
 
 // noteArrival comes before the requests are admitted.
-func (p *pipeline) noteArrival(requests []request) {
-	now, last := p.relay.now, &requests[len(requests)-1]
-	if p.requests.tail == 0 {
-		p.profile.Inherit(p.holdings.closes, now)
+func (p *pipeline) noteArrival(requests []session.Request) {
+	now, last := p.shard.now, &requests[len(requests)-1]
+	if p.requests.Tail == 0 {
+		p.profile.Inherit(p.hostUsage.closes, now)
 	}
-	unread, size := int(p.tray.unread.Load()), last.bytes+framingBytes // the last stands for all
+	unread, size := int(p.staging.unread.Load()), last.Bytes+framingBytes // the last stands for all
 	p.profile.Arrive(admission.Arrival{
-		Came:         last.came,
+		Came:         last.Came,
 		Commands:     len(requests),
 		CommandBytes: size,
-		UnreadCame:   time.Duration(p.tray.unreadCame.Load()),
-		Idle:         p.requests.len() == 0 && requests[0].came >= p.progressed,
-		Waiting:      p.next < p.requests.tail || unread > muchUnread,
-		Unanswered:   p.requests.len() + len(requests),
+		UnreadCame:   time.Duration(p.staging.unreadCame.Load()),
+		Idle:         p.requests.Len() == 0 && requests[0].Came >= p.progressed,
+		Waiting:      p.next < p.requests.Tail || unread > muchUnread,
+		Unanswered:   p.requests.Len() + len(requests),
 		Unread:       unread / size,
 	}, now)
 }
 
 // notePayment looks for an earlier attempt of a request, if that is a payment and is in the sample.
 func (p *pipeline) notePayment(r *request) {
-	if !r.write || r.command.Idempotent() == nil {
+	if !r.Write || r.Command.Idempotent() == nil {
 		return
 	}
-	hash, now := r.command.Hash(), p.relay.now
-	if !p.relay.payments.Sampled(hash) {
+	hash, now := r.Command.Hash(), p.shard.now
+	if !p.shard.payments.Sampled(hash) {
 		return
 	}
 	r.sampled = true
-	seen, gap := p.relay.payments.See(hash, r.came, p.profile.SentAfter(r.came, now), now)
-	if p.profile.Note(seen, now) && !p.outsized() {
-		for range p.relay.payments.SampleEvery() {
-			p.relay.timeouts.Note(gap, now)
+	seen, gap := p.shard.payments.See(hash, r.Came, p.profile.SentAfter(r.Came, now), now)
+	if p.profile.Note(seen, now) && !p.Outsized() {
+		for range p.shard.payments.SampleEvery() {
+			p.shard.timeouts.Note(gap, now)
 		}
 	}
 }
 
 func (p *pipeline) noteAnswer(r *request) {
 	if r.sampled {
-		p.relay.payments.Answer(r.command.Hash(), r.came, r.text != nil, p.relay.now)
+		p.shard.payments.Answer(r.Command.Hash(), r.Came, r.Text != nil, p.shard.now)
 	}
 }
 
 // noteClose is for a client that has closed its connection after waiting so long for a reply.
 func (p *pipeline) noteClose(waited time.Duration) {
 	if p.profile.Class() != admission.Single && waited >= admission.LeastTimeout {
-		p.holdings.closes.Note(p.relay.now)
+		p.hostUsage.closes.Note(p.shard.now)
 	}
-	if !p.outsized() {
-		p.relay.timeouts.Note(waited, p.relay.now)
+	if !p.Outsized() {
+		p.shard.timeouts.Note(waited, p.shard.now)
 	}
 }
 
 // drains reports that the connection is to be read however many of its commands wait. That is so while they are refused for
 // waiting too long: a backlog that is left in the socket spills into the client's machine, where its age cannot be seen.
 func (p *pipeline) drains() bool {
-	r, class := p.relay, p.profile.Class()
-	if class != admission.Paced && class != admission.Retrying || p.holdings.held > r.limits.heldInAll/4 {
+	sh, class := p.shard, p.profile.Class()
+	if class != admission.Paced && class != admission.Retrying || p.hostUsage.held > sh.limits.heldInAll/4 {
 		return false
 	}
-	g := r.readGate
-	if p.next < p.requests.tail {
-		g = p.wait.gate
+	q := sh.readQueue
+	if p.next < p.requests.Tail {
+		q = p.wait.queue
 	} else if p.reading == 0 {
-		g = r.writeGate
+		q = sh.writeQueue
 	}
-	if g == nil { // it waits for something that no controller bounds
+	if q == nil { // it waits for something that no controller bounds
 		return false
 	}
-	_, limited := g.controller.Limit(class, r.now)
+	_, limited := q.controller.Limit(class, sh.now)
 	return limited
 }

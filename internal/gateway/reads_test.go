@@ -130,7 +130,7 @@ func TestFailedReadIsTriedAgainUntilItsDeadline(t *testing.T) {
 	})
 	c := w.connect().send("GET k")
 	w.await("retries", func() bool { return len(seen[*wire.Read](w)) >= 3 })
-	w.server.shards.relays[0].age(w.server.shards.deadline)
+	w.server.shards.all[0].age(w.server.shards.deadline)
 	c.expect("-UNAVAILABLE...")
 	c.send("GET k")
 	w.awaitWaiting(1)

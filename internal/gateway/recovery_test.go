@@ -12,6 +12,9 @@ import (
 
 	"holdout/internal/engine"
 	"holdout/internal/gateway/admission"
+	"holdout/internal/gateway/fifo"
+	"holdout/internal/gateway/session"
+	"holdout/internal/gateway/upstream"
 	"holdout/internal/lab/known"
 )
 
@@ -37,7 +40,7 @@ const socketCommands, wireBytes = 1000, 110
 // modelSocket is a connection of a flood whose commands pass through a socket, and are read only while the pipeline has room.
 type modelSocket struct {
 	*pipeline
-	unsent, unread, unanswered queue[modelAttempt]
+	unsent, unread, unanswered fifo.Queue[modelAttempt]
 }
 
 type modelAttempt struct {
@@ -47,15 +50,15 @@ type modelAttempt struct {
 
 func (f *flood) dial(host byte) *modelSocket {
 	near, _ := net.Pipe()
-	return &modelSocket{pipeline: &pipeline{relay: f.relay, socket: near, host: netip.AddrFrom4([4]byte{10, 0, 0, host}), holdings: new(holdings)}}
+	return &modelSocket{pipeline: &pipeline{shard: f.shard, socket: near, host: netip.AddrFrom4([4]byte{10, 0, 0, host}), hostUsage: new(hostUsage)}}
 }
 
 func (f *flood) dialMany(host byte, count int) (sockets []*modelSocket) {
-	shared := new(holdings)
+	shared := new(hostUsage)
 	shared.connections.Store(int64(count))
 	for range count {
 		s := f.dial(host)
-		s.holdings, sockets = shared, append(sockets, s)
+		s.hostUsage, sockets = shared, append(sockets, s)
 	}
 	return sockets
 }
@@ -64,28 +67,28 @@ func (f *flood) dialMany(host byte, count int) (sockets []*modelSocket) {
 func (s *modelSocket) step(replied func(payment int, paid bool)) {
 	for s.sender.state.Swap(idle) != idle {
 		for reply := range bytes.Lines(s.sender.chunk.text) {
-			replied(s.unanswered.first().payment, reply[0] != '-')
-			s.unanswered.pop()
+			replied(s.unanswered.First().payment, reply[0] != '-')
+			s.unanswered.Pop()
 		}
 		s.noteTaken()
 		s.sendReplies()
 	}
-	for now := s.relay.now; ; {
-		for ; s.unsent.len() > 0 && s.unread.len() < socketCommands; s.unsent.pop() {
-			s.unread.push(modelAttempt{s.unsent.first().payment, now})
+	for now := s.shard.now; ; {
+		for ; s.unsent.Len() > 0 && s.unread.Len() < socketCommands; s.unsent.Pop() {
+			s.unread.Push(modelAttempt{s.unsent.First().payment, now})
 		}
-		if s.unread.len() == 0 || s.tray.closed.Load() {
+		if s.unread.Len() == 0 || s.staging.closed.Load() {
 			return
 		}
-		var requests []request
-		for _, a := range s.unread.take(min(s.unread.len(), 32)) {
+		var requests []session.Request
+		for _, a := range s.unread.Take(min(s.unread.Len(), 32)) {
 			command := payment(a.payment)
-			s.unanswered.push(a)
-			requests = append(requests, request{
-				command: command, write: true, cost: command.Cost(), bytes: wireBytes - framingBytes, came: a.at, deadline: now + s.relay.deadline,
+			s.unanswered.Push(a)
+			requests = append(requests, session.Request{
+				Call: upstream.Call{Command: command, Write: true, Cost: command.Cost(), Deadline: now + s.shard.deadline}, Bytes: wireBytes - framingBytes, Came: a.at,
 			})
 		}
-		s.tray.unread.Store(int64(s.unread.len() * wireBytes))
+		s.staging.unread.Store(int64(s.unread.Len() * wireBytes))
 		s.admitAll(requests)
 		s.advance()
 	}
@@ -94,11 +97,11 @@ func (s *modelSocket) step(replied func(payment int, paid bool)) {
 // limitedFlood answers so many payments a millisecond. Connections wait for the window, or else for the budget.
 func limitedFlood(t *testing.T, capacity int, byBudget bool) *flood {
 	f := newFlood(t, capacity)
-	f.costly, f.stopBy = new(costlyClients), math.MaxInt64 // a relay that is stopping holds no connection back
-	f.budgets[ownWork] = budget{rates: &rates{burst: 1e12}, rate: 1e12}
+	f.costly, f.stopBy = new(costlyClients), math.MaxInt64 // a shard that is stopping holds no connection back
+	f.budgets[admission.OwnWork] = steadyBudget(1e12)
 	if byBudget {
 		f.capacity *= 100
-		f.budgets[ordinaryWrites] = budget{rates: &rates{burst: 1e12}, rate: float64(1000 * capacity * payment(0).Cost().Fixed)}
+		f.budgets[admission.OrdinaryWrites] = steadyBudget(float64(1000 * capacity * payment(0).Cost().Fixed))
 	}
 	f.connect(200, 1, 1)
 	return f
@@ -112,7 +115,7 @@ type service struct {
 	rate     int // new payments a millisecond
 
 	payments []servicePayment
-	timers   queue[modelAttempt]
+	timers   fifo.Queue[modelAttempt]
 	turn     int
 }
 
@@ -124,19 +127,19 @@ type servicePayment struct {
 }
 
 func (s *service) step() {
-	now := s.sockets[0].relay.now
+	now := s.sockets[0].shard.now
 	send := func(id int) {
 		s.payments[id].tries++
-		s.timers.push(modelAttempt{id, now})
-		s.sockets[s.turn%len(s.sockets)].unsent.push(modelAttempt{id, now})
+		s.timers.Push(modelAttempt{id, now})
+		s.sockets[s.turn%len(s.sockets)].unsent.Push(modelAttempt{id, now})
 	}
 	s.turn++
 	for range s.rate {
 		s.payments = append(s.payments, servicePayment{due: now})
 		send(len(s.payments) - 1)
 	}
-	for ; s.timers.len() > 0 && now-s.timers.first().at >= s.timeout; s.timers.pop() {
-		if id := s.timers.first().payment; !s.payments[id].paid && s.payments[id].tries < s.attempts {
+	for ; s.timers.Len() > 0 && now-s.timers.First().at >= s.timeout; s.timers.Pop() {
+		if id := s.timers.First().payment; !s.payments[id].paid && s.payments[id].tries < s.attempts {
 			send(id)
 		}
 	}
@@ -212,12 +215,12 @@ type loader struct {
 
 func (l *loader) step() {
 	for _, s := range l.sockets {
-		for s.unsent.len() < socketCommands && s.unsent.len()+s.unread.len()+s.unanswered.len() < l.window {
+		for s.unsent.Len() < socketCommands && s.unsent.Len()+s.unread.Len()+s.unanswered.Len() < l.window {
 			id := -l.sent
 			if l.sent++; l.sent%50 == 0 { // its file has a few duplicates
 				id += 1000
 			}
-			s.unsent.push(modelAttempt{payment: id - 2000})
+			s.unsent.Push(modelAttempt{payment: id - 2000})
 		}
 		s.step(func(_ int, paid bool) {
 			if paid {
@@ -234,7 +237,7 @@ func TestABulkLoadOnManyConnectionsIsNotRefusedEvenBesideAStormFromItsHost(t *te
 	for _, window := range []int{1000, 1 << 30} {
 		for _, byBudget := range []bool{false, true} {
 			f := limitedFlood(t, capacity, byBudget)
-			sockets := f.dialMany(1, 8*admission.Crowd)
+			sockets := f.dialMany(1, 8*admission.ManyConnections)
 			bulk := &loader{sockets: sockets[:len(sockets)/2], window: window}
 			storm := &service{sockets: sockets[len(sockets)/2:], timeout: time.Second, attempts: 4, rate: 2 * capacity}
 			f.others = func() {
@@ -258,7 +261,7 @@ func TestABulkLoadOnManyConnectionsIsNotRefusedEvenBesideAStormFromItsHost(t *te
 // In an outage the gateway reads on, so that commands meet their deadline. A bulk load would then fill its memory within a second.
 func TestABulkLoadRidesOutAFailover(t *testing.T) {
 	f := limitedFlood(t, 8, false)
-	bulk := &loader{sockets: f.dialMany(1, 2*admission.Crowd), window: 1 << 30}
+	bulk := &loader{sockets: f.dialMany(1, 2*admission.ManyConnections), window: 1 << 30}
 	f.others = bulk.step
 	f.run(2 * time.Second)
 	f.capacity = 0

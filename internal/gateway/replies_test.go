@@ -10,6 +10,7 @@ import (
 	"testing"
 	"weak"
 
+	"holdout/internal/gateway/session"
 	"holdout/internal/wire"
 )
 
@@ -40,8 +41,8 @@ func TestAConnectionWhoseRepliesAreOutOfStepIsReset(t *testing.T) {
 		w := newWorld(t)
 		c := w.connect()
 		c.send("PING").expect("PONG")
-		w.server.shards.each(func(r *relay) {
-			r.pipelines.all()[0].emit(&request{text: textOK, answers: answers})
+		w.server.shards.each(func(sh *shard) {
+			sh.pipelines.all()[0].emit(&request{Request: session.Request{Text: []byte("+OK\r\n"), Answers: answers}})
 		})
 		if _, err := c.in.ReadByte(); !errors.Is(err, syscall.ECONNRESET) {
 			t.Errorf("a reply to command %d in the second place gave %v, want a reset", answers, err)
@@ -70,7 +71,7 @@ func TestAConnectionThatIsMerelyClosedIsReset(t *testing.T) {
 	w := newWorld(t)
 	c := w.connect()
 	c.send("PING").expect("PONG")
-	w.server.shards.relays[0].pipelines.all()[0].socket.Close()
+	w.server.shards.all[0].pipelines.all()[0].socket.Close()
 	c.expectReset()
 }
 
@@ -94,7 +95,7 @@ func TestRepliesThatWaitDoNotKeepTheMessageThatBroughtThem(t *testing.T) {
 			w.server.shards.receive(p.peer, frame)
 			return drop
 		})
-		p := w.server.shards.relays[0].pipelines.all()[0]
+		p := w.server.shards.all[0].pipelines.all()[0]
 		w.await("a socket that takes nothing", func() bool { return p.sender.state.CompareAndSwap(idle, awaited) })
 		c.send(commands...)
 		w.await("the replies", func() bool { s := w.server.snapshot(); return s.Waiting == 0 && s.UnsentBytes > 12*size })
@@ -105,9 +106,9 @@ func TestRepliesThatWaitDoNotKeepTheMessageThatBroughtThem(t *testing.T) {
 			})
 			return free
 		})
-		w.server.shards.each(func(r *relay) {
+		w.server.shards.each(func(sh *shard) {
 			p.sender.state.Store(idle)
-			r.touch(p)
+			sh.touch(p)
 		})
 		for range commands {
 			c.read()

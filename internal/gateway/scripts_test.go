@@ -4,6 +4,7 @@ import (
 	"strings"
 	"testing"
 
+	"holdout/internal/gateway/admission"
 	"holdout/internal/script"
 	"holdout/internal/wire"
 )
@@ -46,12 +47,12 @@ func TestASlowScriptPaysKeepsItsPlaceAndRunsOnceAcrossAFailover(t *testing.T) {
 }
 
 func TestANewScriptThatWaitsToBeCompiledIsAnsweredByItsDeadline(t *testing.T) {
-	w := newWorld(t, func(l *limits) { l.rates[ownWork] = rates{least: 1, most: 1} })
+	w := newWorld(t, func(l *limits) { l.rates[admission.OwnWork] = admission.Rates{Least: 1, Most: 1} })
 	long := "EVAL " + counting + strings.Repeat("\t", 1000) + " 1 n"
 	alone, multi := w.connect().send(long), w.connect().send("MULTI", "INCR n", long, "EXEC")
 	w.await("both to wait", func() bool {
 		claims := 0
-		w.server.shards.each(func(r *relay) { claims += r.budgets[ownWork].claims })
+		w.server.shards.each(func(sh *shard) { claims += sh.budgets[admission.OwnWork].Claims() })
 		return claims == 2
 	})
 	w.passDeadline()

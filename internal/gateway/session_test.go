@@ -1,7 +1,6 @@
 package gateway
 
 import (
-	"bytes"
 	"strings"
 	"testing"
 
@@ -155,17 +154,6 @@ func TestGoRedis(t *testing.T) {
 		}
 		if keys, _, err := db.Scan(ctx, 0, "*", 10).Result(); err != nil || len(keys) != 1 {
 			t.Errorf("SCAN gave %v, %v", keys, err)
-		}
-	}
-}
-
-// The tables of commands are searched in order, so a new command may slow a transfer.
-func BenchmarkRecognizeTransfer(b *testing.B) {
-	args := bytes.Fields([]byte("TRANSFER 0123456789abcdef account-1234567 account-7654321 250"))
-	for b.Loop() {
-		if _, local := findLocal(args[0]); !local {
-			command, _ := engine.Parse(args)
-			command.Cost()
 		}
 	}
 }

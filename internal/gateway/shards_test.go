@@ -37,19 +37,19 @@ func TestAShardWhoseBatchIsHeldUpHoldsUpNoOther(t *testing.T) {
 
 func TestTheTickLeavesAloneConnectionsThatAreAnsweredInTime(t *testing.T) {
 	w := newWorld(t)
-	r := w.server.shards.relays[0]
+	sh := w.server.shards.all[0]
 	for range 20 {
 		w.connect().send("SET a " + strings.Repeat("x", 100)).expect("OK")
 	}
-	r.lock()
-	if next := r.agenda[0].appointment.at - r.now; next < r.deadline/4 {
+	sh.lock()
+	if next := sh.timers[0].timer.at - sh.now; next < sh.deadline/4 {
 		t.Errorf("a connection is to be looked at in %v", next)
 	}
-	r.unlock()
-	r.age(r.deadline)
-	w.await("an empty agenda", func() bool {
-		r.lock()
-		defer r.unlock()
-		return len(r.agenda) == 0
+	sh.unlock()
+	sh.age(sh.deadline)
+	w.await("an empty heap of timers", func() bool {
+		sh.lock()
+		defer sh.unlock()
+		return len(sh.timers) == 0
 	})
 }

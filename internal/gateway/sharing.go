@@ -3,6 +3,9 @@ package gateway
 import (
 	"maps"
 	"slices"
+
+	"holdout/internal/gateway/admission"
+	"holdout/internal/gateway/upstream"
 )
 
 // Reads that leave together fetch each key once. Small ones leave together anyway, but
@@ -17,43 +20,43 @@ const maxSharedBytes = 16 << 20
 // sameRead is equal for reads that ask the same, and expect as much.
 type sameRead struct {
 	hash  uint64
-	price price
+	price admission.Price
 }
 
 // sharers are the large reads that wait for their budget.
 type sharers map[sameRead][]ticket
 
-func sameAs(r *request) sameRead { return sameRead{r.command.Hash(), r.price} }
+func sameAs(r *request) sameRead { return sameRead{r.Command.Hash(), r.Price} }
 
-func (r *request) shareable() bool { return r.scan == nil && r.price.bytes > ordinaryBytes }
+func (r *request) shareable() bool { return r.Page == nil && r.Price.Bytes > ordinaryBytes }
 
 // add is for a connection's next request, when it starts to wait.
 func (all sharers) add(p *pipeline, r *request) {
 	if r.shareable() && p.alone() {
-		all[sameAs(r)] = append(all[sameAs(r)], p.ticket(r))
+		all[sameAs(r)] = append(all[sameAs(r)], p.ticket())
 	}
 }
 
 // waitsAs reports that a ticket's request has not moved on since it was added.
 func (t ticket) waitsAs(same sameRead) bool {
 	r := t.request()
-	return r != nil && r.claiming && r.price == same.price
+	return r != nil && r.claiming && r.Price == same.price
 }
 
 // bring sends off the reads that can share the fetch of r. They go ahead of it, since its price may end a batch.
-func (all sharers) bring(path *reads, r *request) {
+func (all sharers) bring(r *request) {
 	if len(all) == 0 || !r.shareable() {
 		return
 	}
 	same := sameAs(r)
 	waiting := all[same]
-	for room := min(maxSharedBytes/r.price.bytes, maxBatchCommands) - 1; room > 0 && len(waiting) > 0; waiting = waiting[1:] {
+	for room := min(maxSharedBytes/r.Price.Bytes, upstream.MaxBatchCommands) - 1; room > 0 && len(waiting) > 0; waiting = waiting[1:] {
 		if t := waiting[0]; t.waitsAs(same) && t.request() != r {
 			other := t.request()
-			other.claiming, other.price = false, price{bytes: 1, heavy: r.price.heavy, free: true}
-			t.pipeline.fly(other.price, 1)
-			t.pipeline.enterRead(path, other)
-			path.relay.touch(t.pipeline)
+			other.claiming, other.Price = false, admission.Price{Bytes: 1, Heavy: r.Price.Heavy, Free: true}
+			t.pipeline.fly(other.Price, 1)
+			t.pipeline.enterRead(other)
+			t.pipeline.shard.touch(t.pipeline)
 			room--
 		}
 	}

@@ -4,33 +4,35 @@ import (
 	"cmp"
 	"time"
 
+	"holdout/internal/api/gatewayapi"
 	"holdout/internal/clock"
+	"holdout/internal/gateway/upstream"
 )
 
 // whyNotWritable is obstacle, except that a quorum must confirm the leader, in a
 // round that is sent now.
 func (s *shards) whyNotWritable() string {
-	look := func() (now leader, obstacle string) {
-		s.each(func(r *relay) {
-			r.chooseLeader()
-			now, obstacle = r.leader, cmp.Or(obstacle, r.obstacle(), r.whyUnserved())
+	look := func() (now upstream.Leader, obstacle string) {
+		s.each(func(sh *shard) {
+			sh.router.ChooseLeader()
+			now, obstacle = sh.router.Leader(), cmp.Or(obstacle, sh.obstacle(), sh.whyUnserved())
 		})
 		return now, obstacle
 	}
 	asked, obstacle := look()
 	unchanged := func() bool {
-		var now leader
+		var now upstream.Leader
 		now, obstacle = look()
 		return now == asked
 	}
-	if obstacle != "" || s.rounds.Await(asked.term, unchanged) {
+	if obstacle != "" || s.rounds.Await(asked.Term, unchanged) {
 		return obstacle
 	}
-	return cmp.Or(obstacle, asked.unconfirmed())
+	return cmp.Or(obstacle, asked.Unconfirmed())
 }
 
 // Status is safe to call at any time. It takes a round trip to the nearest quorum.
-func (s *Server) Status() Status {
+func (s *Server) Status() gatewayapi.Status {
 	reason := s.shards.whyNotWritable()
 	status := s.snapshot()
 	status.Writable, status.Reason = reason == "", reason
@@ -38,31 +40,31 @@ func (s *Server) Status() Status {
 }
 
 // Glance is Status without the round trip, and so may take a deposed leader for one that takes writes.
-func (s *Server) Glance() Status {
+func (s *Server) Glance() gatewayapi.Status {
 	status := s.snapshot()
 	status.Writable = true
-	s.shards.each(func(r *relay) { status.Writable = status.Writable && r.obstacle() == "" })
+	s.shards.each(func(sh *shard) { status.Writable = status.Writable && sh.obstacle() == "" })
 	return status
 }
 
 // snapshot is the part of the status that needs nobody's answer.
-func (s *Server) snapshot() Status {
-	status := Status{Entry: s.cfg.Self.Place(), Era: s.cfg.Layout.Current().Era.Number, FailedLogins: s.failedLogins.Load()}
+func (s *Server) snapshot() gatewayapi.Status {
+	status := gatewayapi.Status{Entry: s.cfg.Self.Place(), Era: s.cfg.Layout.Current().Era.Number, FailedLogins: s.sessions.FailedLogins()}
 	status.Starting = !s.shards.listening.Load()
-	var writes, reads recentWaits
-	s.shards.each(func(r *relay) {
-		status.Leader, status.Term, status.Roster = r.leader.log.Place(), r.leader.term, r.roster
-		if time.Since(r.ledAt) > clock.HearsayLife {
+	var writes, reads recentLatencies
+	s.shards.each(func(sh *shard) {
+		status.Leader, status.Term, status.Roster = sh.router.Leader().Log.Place(), sh.router.Leader().Term, sh.roster
+		if time.Since(sh.ledAt) > clock.HearsayLife {
 			status.Leader = ""
 		}
-		status.LastLed = max(status.LastLed, r.lastLed)
-		status.Connections += r.pipelines.len()
-		status.Waiting += r.waiting
-		status.HeldBytes += int64(r.held)
-		status.UnsentBytes += int64(r.unsent)
-		status.Counts.Add(r.counts)
-		r.writeWaits.addTo(&status.WriteWaits, &writes)
-		r.readWaits.addTo(&status.ReadWaits, &reads)
+		status.LastLed = max(status.LastLed, sh.lastLed)
+		status.Connections += sh.pipelines.len()
+		status.Waiting += sh.waiting
+		status.HeldBytes += int64(sh.held)
+		status.UnsentBytes += int64(sh.unsent)
+		status.Counts.Add(sh.counts)
+		sh.writeLatency.addTo(&status.WriteWaits, &writes)
+		sh.readLatency.addTo(&status.ReadWaits, &reads)
 	})
 	status.CostlyClient = s.shards.costly.worst(s.cfg.Clock.Monotonic())
 	status.Writes, status.Reads = writes.flow(), reads.flow()

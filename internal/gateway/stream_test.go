@@ -12,6 +12,7 @@ import (
 
 	"holdout/internal/cluster"
 	"holdout/internal/engine"
+	"holdout/internal/gateway/upstream"
 	"holdout/internal/voting"
 	"holdout/internal/wire"
 )
@@ -95,17 +96,17 @@ func TestLargeRepliesComeInSmallStepsAndInOrder(t *testing.T) {
 	w.connect().send("SET big " + value).expect("OK")
 	w.direct(every[*wire.Batch](hold))
 	c, other := w.connect(), w.connect()
-	c.write(strings.Repeat(frames("INCR n", "GET big"), 40) + strings.Repeat(frames("INCR n"), 2*maxBatchCommands))
-	w.await("all to be sent", func() bool { return commandsIn(seen[*wire.Batch](w)) > 80+2*maxBatchCommands })
+	c.write(strings.Repeat(frames("INCR n", "GET big"), 40) + strings.Repeat(frames("INCR n"), 2*upstream.MaxBatchCommands))
+	w.await("all to be sent", func() bool { return commandsIn(seen[*wire.Batch](w)) > 80+2*upstream.MaxBatchCommands })
 	w.release()
 	c.send("GET n")
 	other.send("INCR m", "INCR m").expect("1", "2")
-	for n := 1; n <= 40+2*maxBatchCommands; n++ {
+	for n := 1; n <= 40+2*upstream.MaxBatchCommands; n++ {
 		if c.expect(strconv.Itoa(n)); n <= 40 {
 			c.expect(value)
 		}
 	}
-	c.expect(strconv.Itoa(40 + 2*maxBatchCommands))
+	c.expect(strconv.Itoa(40 + 2*upstream.MaxBatchCommands))
 	for _, m := range seen[*wire.Replies](w) {
 		if size := engine.Array(m.Replies...).Size(); size > 5<<20 {
 			t.Fatalf("one batch logged %d bytes of replies", size)
@@ -156,7 +157,7 @@ func TestWriteWithoutLeaderIsRefusedWithCertainty(t *testing.T) {
 			w.await("the reason", explained)
 			c := w.connect().send("INCR n", "GET n", "PING")
 			w.awaitWaiting(3)
-			w.server.shards.relays[0].age(w.server.shards.deadline)
+			w.server.shards.all[0].age(w.server.shards.deadline)
 			if got := c.read(); !strings.HasPrefix(got, "-UNAVAILABLE no safe leader") || !strings.Contains(got, "start dal or sjc") {
 				t.Fatalf("got %q", got)
 			}
@@ -173,21 +174,21 @@ func TestWriteIsNotSentWithNoTimeLeftForAnAnswer(t *testing.T) {
 	w.await("the refusal", func() bool { return strings.Contains(w.server.Status().Reason, "not yet") })
 	c := w.connect().send("INCR n")
 	w.awaitWaiting(1)
-	w.server.shards.relays[0].age(w.server.shards.deadline - lastCall)
-	w.server.shards.each((*relay).tick)
+	w.server.shards.all[0].age(w.server.shards.deadline - lastCall)
+	w.server.shards.each((*shard).tick)
 	w.do(func() { w.refusal = "" })
 	c.send("INCR n").expect("-UNAVAILABLE...", "1")
 }
 
 // age brings deadlines forward. A jump of the clock would also silence the logs.
-func (r *relay) age(d time.Duration) {
-	r.lock()
-	defer r.unlock()
-	for _, p := range r.pipelines.all() {
-		for n := p.requests.head; n < p.requests.tail; n++ {
-			p.requests.at(n).deadline -= d
+func (sh *shard) age(d time.Duration) {
+	sh.lock()
+	defer sh.unlock()
+	for _, p := range sh.pipelines.all() {
+		for n := p.requests.Head; n < p.requests.Tail; n++ {
+			p.requests.At(n).Deadline -= d
 		}
-		p.lookAgainBy(p.appointment.at - d)
+		p.lookAgainBy(p.timer.at - d)
 	}
 }
 
@@ -255,7 +256,7 @@ func (w *world) forgetStreams() {
 func TestIdleStreamConfirmsItsReplies(t *testing.T) {
 	w := newWorld(t)
 	w.connect().send("INCR n").expect("1")
-	w.clock.jump(keepAliveEvery)
+	w.clock.jump(upstream.KeepAliveEvery)
 	w.await("a confirmation", func() bool {
 		return slices.ContainsFunc(seen[*wire.Batch](w), func(b *wire.Batch) bool { return b.Confirmed >= 1 })
 	})
@@ -296,7 +297,7 @@ func TestALargeCommandIsNotSentToLeaderAfterLeader(t *testing.T) {
 		{"one failover is ridden out", 1, true, false, 2 * ordinaryBytes, []string{"1", "OK", "2", "1"}},
 		{"so are leaders that step down", 3, false, false, 2 * ordinaryBytes, []string{"1", "OK", "2", "1"}},
 		{"a third leader is spared", 2, true, false, 2 * ordinaryBytes, []string{"1", "-UNAVAILABLE two leaders...", "2", "0"}},
-		{"also from a heavy command", 2, true, false, 2 * heavyBytes, []string{"1", "-UNAVAILABLE two leaders...", "2", "0"}},
+		{"also from a heavy command", 2, true, false, 2 * upstream.HeavyBytes, []string{"1", "-UNAVAILABLE two leaders...", "2", "0"}},
 		{"one that has run gets its own reply", 2, true, true, 2 * ordinaryBytes, []string{"1", "OK", "2", "1"}},
 	} {
 		t.Run(c.name, func(t *testing.T) {
@@ -339,22 +340,4 @@ func TestALargeCommandIsNotSentToLeaderAfterLeader(t *testing.T) {
 			client.send("EXISTS k").expect(c.want[3])
 		})
 	}
-}
-
-// A successor is elected well before the gateway could call the last leader silent.
-func TestALeaderIsInDoubtUntilItStepsDownOrFallsSilent(t *testing.T) {
-	all := standings{{log: "ash/log"}, {log: "chi/log"}}
-	check := func(now time.Duration, want [2]int) {
-		t.Helper()
-		if fallen, inDoubt := all.fallen([]voting.Term{1, 2}, now); [2]int{fallen, inDoubt} != want {
-			t.Errorf("at %v: %d have fallen and %d are in doubt, want %v", now, fallen, inDoubt, want)
-		}
-	}
-	all.hear("ash/log", wire.Standing{Term: 1, Leading: true}, voting.Position{}, 0)
-	all.hear("chi/log", wire.Standing{Term: 2, Leading: true}, voting.Position{}, silence/2)
-	check(silence/2, [2]int{0, 2})
-	check(silence, [2]int{1, 1})
-	all.hear("ash/log", wire.Standing{Term: 3}, voting.Position{}, silence)
-	all.hear("chi/log", wire.Standing{Term: 3}, voting.Position{}, silence)
-	check(2*silence, [2]int{1, 0})
 }

@@ -16,11 +16,13 @@ import (
 	"holdout/internal/auth/users"
 	"holdout/internal/cluster"
 	"holdout/internal/engine"
+	"holdout/internal/gateway/session"
+	"holdout/internal/gateway/upstream"
 	"holdout/internal/wire"
 )
 
-// door is a way into a gateway, with TLS or without.
-type door struct {
+// listenerKind is a way to connect to a gateway, with TLS or without.
+type listenerKind struct {
 	*world
 	tls *tls.Config
 }
@@ -34,10 +36,10 @@ type caller struct {
 	}
 }
 
-func atEachDoor(t *testing.T, test func(*testing.T, door)) {
-	t.Run("plain", func(t *testing.T) { test(t, door{world: newWorld(t)}) })
+func withAndWithoutTLS(t *testing.T, test func(*testing.T, listenerKind)) {
+	t.Run("plain", func(t *testing.T) { test(t, listenerKind{world: newWorld(t)}) })
 	t.Run("TLS", func(t *testing.T) {
-		var d door
+		var d listenerKind
 		d.world = newWorldWith(t, 1, func(*cluster.Settings) {}, func(s *Server) { // for its clients only
 			folder, id := certs.Folder(t.TempDir()), s.cfg.Layout.Current().ID
 			authority, err := certs.CreateAuthority(filepath.Join(t.TempDir(), "authority"), id)
@@ -59,7 +61,7 @@ func atEachDoor(t *testing.T, test func(*testing.T, door)) {
 
 const testSecret = "0123456789abcdef0123456789abcdef"
 
-func (d door) call() caller {
+func (d listenerKind) call() caller {
 	c := caller{client: d.connect()}
 	if c.conn = c.socket; d.tls != nil {
 		c.conn = tls.Client(c.socket, d.tls)
@@ -93,9 +95,9 @@ func (w *world) awaitPresent(want int) {
 	w.t.Helper()
 	w.await("clients to be gone", func() bool {
 		count := 0
-		w.server.shards.each(func(r *relay) {
-			for _, p := range r.pipelines.all() {
-				if p.client == present {
+		w.server.shards.each(func(sh *shard) {
+			for _, p := range sh.pipelines.all() {
+				if p.client == session.Present {
 					count++
 				}
 			}
@@ -105,14 +107,14 @@ func (w *world) awaitPresent(want int) {
 }
 
 func TestAClientThatGivesUpIsNoticedWhileItsReaderWaits(t *testing.T) {
-	atEachDoor(t, func(t *testing.T, d door) {
+	withAndWithoutTLS(t, func(t *testing.T, d listenerKind) {
 		patient, resume := d.call(), d.withoutReads()
 		var quitters []caller
 		for _, wait := range waits {
 			quitters = append(quitters, d.call().say(append(wait, "INCR n")...), d.call().say(wait...).say("INCR n"))
 		}
 		patient.say("SCAN 0", "INCR n")
-		time.Sleep(10 * closedLate)
+		time.Sleep(10 * session.ClosedLate)
 		for _, c := range quitters {
 			c.conn.Close()
 		}
@@ -126,11 +128,11 @@ func TestAClientThatGivesUpIsNoticedWhileItsReaderWaits(t *testing.T) {
 
 // The reader is held back, since the connection has too many commands waiting.
 func TestAClientThatGivesUpIsNoticedWhileItIsHeldBack(t *testing.T) {
-	atEachDoor(t, func(t *testing.T, d door) {
-		d.server.shards.each(func(r *relay) { r.limits.heldEach = 10 * requestBytes })
+	withAndWithoutTLS(t, func(t *testing.T, d listenerKind) {
+		d.server.shards.each(func(sh *shard) { sh.limits.heldEach = 10 * session.RequestBytes })
 		patient, quitter, resume := d.call(), d.call(), d.withoutService()
 		quitter.say(strings.Split(strings.Repeat("INCR n,", 999)+"INCR n", ",")...)
-		time.Sleep(10 * closedLate)
+		time.Sleep(10 * session.ClosedLate)
 		quitter.conn.Close()
 		d.awaitPresent(1)
 		resume()
@@ -155,16 +157,16 @@ func TestTheKernelTellsAScriptFromAClientThatGaveUp(t *testing.T) {
 	script, quitter := w.connect(), w.connect()
 	script.send("PING").expect("PONG")
 	quitter.send("PING").expect("PONG")
-	r := w.server.shards.relays[0]
-	r.lock()
-	r.wake() // its next round stops at the mutex
-	time.Sleep(closedLate)
+	sh := w.server.shards.all[0]
+	sh.lock()
+	sh.Wake() // its next round stops at the mutex
+	time.Sleep(session.ClosedLate)
 	script.send("INCR script").socket.CloseWrite()
 	quitter.send("INCR quitter")
-	time.Sleep(4 * closedLate)
+	time.Sleep(4 * session.ClosedLate)
 	quitter.socket.CloseWrite()
-	time.Sleep(4 * closedLate)
-	r.unlock()
+	time.Sleep(4 * session.ClosedLate)
+	sh.unlock()
 	script.expect("1")
 	quitter.expect("-UNAVAILABLE the client closed...")
 }
@@ -175,28 +177,28 @@ func TestAWriteInLineForABatchStaysWhenItsClientGivesUp(t *testing.T) {
 	c.send("PING").expect("PONG")
 	command, err := engine.Parse([][]byte{[]byte("INCR"), []byte("n")})
 	must(t, err)
-	w.server.shards.each(func(r *relay) { // with no flush in between
-		p := r.pipelines.all()[0]
-		p.admitAll([]request{{command: command, write: true, answers: 2, cost: command.Cost(), deadline: r.now + r.deadline}})
-		if p.advance(); r.stream.waiting.len() != 1 {
+	w.server.shards.each(func(sh *shard) { // with no flush in between
+		p := sh.pipelines.all()[0]
+		p.admitAll([]session.Request{{Call: upstream.Call{Command: command, Write: true, Cost: command.Cost(), Deadline: sh.now + sh.deadline}, Answers: 2}})
+		if p.advance(); sh.router.Stream.Queued()-sh.router.Stream.InFlight() != 1 {
 			t.Error("the write is not in line")
 		}
-		p.depart(likelyGone)
+		p.depart(session.LikelyGone)
 	})
 	c.expect("-UNAVAILABLE the client closed...")
 	w.connect().send("INCR n").expect("1")
 }
 
 func TestADeadlineCountsWhileTheReaderWaits(t *testing.T) {
-	atEachDoor(t, func(t *testing.T, d door) {
+	withAndWithoutTLS(t, func(t *testing.T, d listenerKind) {
 		deadline := d.server.shards.deadline
 		for _, wait := range waits {
 			c, resume := d.call(), d.withoutReads()
 			c.say(wait...)
 			d.await("the wait", func() bool { return d.server.Status().Waiting > 0 })
-			time.Sleep(closedLate)
+			time.Sleep(session.ClosedLate)
 			c.say("INCR n")
-			time.Sleep(5 * closedLate) // for the poller to see it
+			time.Sleep(5 * session.ClosedLate) // for the poller to see it
 			d.clock.jump(deadline)
 			for range wait {
 				c.read()
@@ -208,31 +210,31 @@ func TestADeadlineCountsWhileTheReaderWaits(t *testing.T) {
 	})
 }
 
-// idleFor moves the clock in steps, none of which is taken for a freeze.
+// idleFor moves the clock in steps, none of which is taken for a pause.
 func (w *world) idleFor(d time.Duration) {
 	for range 4 {
 		w.clock.jump(d / 4)
-		w.server.shards.vigil.check(w.clock.Monotonic())
+		w.server.shards.pauses.Check(w.clock.Monotonic())
 	}
 	w.await("a writable gateway", func() bool { return w.server.Status().Writable })
 }
 
 // holdBack stops the reader for a time, with more commands in its socket.
-func (d door) holdBack(c caller, more []string, held time.Duration) {
+func (d listenerKind) holdBack(c caller, more []string, held time.Duration) {
 	c.say("PING").expect("PONG")
 	var p *pipeline
-	d.server.shards.each(func(r *relay) { p = r.pipelines.all()[0] })
+	d.server.shards.each(func(sh *shard) { p = sh.pipelines.all()[0] })
 	other := d.call()
 	fill := func(bytes int) {
-		d.server.shards.each(func(r *relay) {
+		d.server.shards.each(func(sh *shard) {
 			p.held += bytes
-			r.touch(p)
+			sh.touch(p)
 		})
 	}
 	fill(defaultLimits.heldEach)
 	c.say("PING")
-	for range 1 + cap(p.tray.changed) { // only a reader that waits takes one
-		p.tray.changed <- struct{}{}
+	for range 1 + cap(p.staging.changed) { // only a reader that waits takes one
+		p.staging.changed <- struct{}{}
 	}
 	c.say(more...)
 	other.say("PING").expect("PONG") // so the poller has seen those
@@ -243,7 +245,7 @@ func (d door) holdBack(c caller, more []string, held time.Duration) {
 
 // What lies behind the wait is more than one read takes, and came long before the wait began.
 func TestAWaitInABulkLoadDoesNotCountTheTimeForWhichItWasHeldBack(t *testing.T) {
-	atEachDoor(t, func(t *testing.T, d door) {
+	withAndWithoutTLS(t, func(t *testing.T, d listenerKind) {
 		const count = 1500
 		c := d.call()
 		d.holdBack(c, append([]string{"SCAN 0"}, slices.Repeat([]string{"INCR n"}, count)...), 2*d.server.shards.deadline)
@@ -256,7 +258,7 @@ func TestAWaitInABulkLoadDoesNotCountTheTimeForWhichItWasHeldBack(t *testing.T) 
 
 // Its client may have paid elsewhere meanwhile, without closing.
 func TestWhatWasHeldBackUntilItsIdMayBeForgottenNeverRuns(t *testing.T) {
-	atEachDoor(t, func(t *testing.T, d door) {
+	withAndWithoutTLS(t, func(t *testing.T, d listenerKind) {
 		c := d.call()
 		d.holdBack(c, []string{"INCR n"}, d.retention())
 		c.expect("-UNAVAILABLE...")
@@ -266,14 +268,14 @@ func TestWhatWasHeldBackUntilItsIdMayBeForgottenNeverRuns(t *testing.T) {
 
 // Under TLS the handshake is input too, and the first command is not as old as that.
 func TestAConnectionMayIdleBeforeItsFirstCommand(t *testing.T) {
-	atEachDoor(t, func(t *testing.T, d door) {
+	withAndWithoutTLS(t, func(t *testing.T, d listenerKind) {
 		c, first := caller{client: d.connect()}, "PING"
 		if c.conn = c.socket; d.tls != nil {
 			secured := tls.Client(c.socket, d.tls)
 			must(t, secured.Handshake())
 			c.conn, c.in, first = secured, bufio.NewReader(secured), "AUTH app "+testSecret
 		}
-		time.Sleep(2 * closedLate) // for the gateway to begin reading
+		time.Sleep(2 * session.ClosedLate) // for the gateway to begin reading
 		d.idleFor(d.retention())
 		c.say(first, "INCR n").read()
 		c.expect("1")

@@ -18,26 +18,26 @@ type unserved struct {
 
 // noteFailure takes a request, or nil for a client that was turned away. It leaves out costly writes, which may fail while all others go through,
 // and the failures of an outage, which has its own reason and may be over at any moment.
-func (r *relay) noteFailure(failed *request, why string) {
-	if failed != nil && (!failed.write || failed.cost.Fixed > freeBytes || failed.need.Total > 0) || r.obstacle() != "" {
+func (sh *shard) noteFailure(failed *request, why string) {
+	if failed != nil && (!failed.Write || failed.Cost.Fixed > freeBytes || failed.Need.Total > 0) || sh.obstacle() != "" {
 		return
 	}
-	u := &r.unserved
-	if u.why == "" || r.now-u.last > unservedFor {
-		u.first = r.now
+	u := &sh.unserved
+	if u.why == "" || sh.now-u.last > unservedFor {
+		u.first = sh.now
 	}
-	u.last, u.why = r.now, why
+	u.last, u.why = sh.now, why
 }
 
 // whyUnserved is empty unless clients get no writes.
-func (r *relay) whyUnserved() string {
-	u := r.unserved
-	if u.why == "" || u.last-u.first < unservedAfter || r.now-u.last > unservedFor {
+func (sh *shard) whyUnserved() string {
+	u := sh.unserved
+	if u.why == "" || u.last-u.first < unservedAfter || sh.now-u.last > unservedFor {
 		return ""
 	}
 	type share struct{ connections, bytes int }
 	shares, worst := map[netip.Addr]share{}, netip.Addr{}
-	for _, p := range r.pipelines.all() {
+	for _, p := range sh.pipelines.all() {
 		s := share{shares[p.host].connections + 1, shares[p.host].bytes + modestBytes + p.held + p.out.bytes}
 		if shares[p.host] = s; s.bytes >= shares[worst].bytes {
 			worst = p.host

@@ -174,8 +174,8 @@ func (w *world) start(server *Server) {
 	w.t.Cleanup(func() {
 		cancel()
 		must(w.t, <-ended)
-		if s := server.Status(); s.Waiting != 0 || s.HeldBytes != 0 || s.UnsentBytes != 0 || server.assembling.Load() != 0 || server.assemblingModest.Load() != 0 {
-			w.t.Errorf("the accounts of memory do not balance: %+v, assembling %d", s, server.assembling.Load())
+		if s := server.Status(); s.Waiting != 0 || s.HeldBytes != 0 || s.UnsentBytes != 0 || server.sessions.Memory.Large.Load() != 0 || server.sessions.Memory.Modest.Load() != 0 {
+			w.t.Errorf("the accounts of memory do not balance: %+v, assembling %d", s, server.sessions.Memory.Large.Load())
 		}
 	})
 }

@@ -29,21 +29,21 @@ func (c *clocked) run(length time.Duration, path Path) {
 	}
 }
 
-func TestOnlyAStandingCrowdIsRefusedAndABulkLoadNever(t *testing.T) {
+func TestOnlyAStandingQueueOfManyIsRefusedAndABulkLoadNever(t *testing.T) {
 	for _, test := range []struct {
 		class         Class
 		connections   int
 		stood, waited time.Duration
 		refused       bool
 	}{
-		{Single, Crowd, Interval, ShortWait + ms, true},
-		{Single, Crowd, Interval, ShortWait, false},
-		{Single, Crowd, Interval - tickEvery, time.Minute, false},
-		{Single, Crowd - 1, time.Minute, time.Minute, false},
-		{Metered, Crowd, Interval, LongWait + ms, true},
-		{Paced, Crowd, Interval, LongWait + ms, true},
-		{Paced, Crowd, Interval, LongWait, false},
-		{Paced, Crowd - 1, time.Minute, time.Minute, false},
+		{Single, ManyConnections, Interval, ShortWait + ms, true},
+		{Single, ManyConnections, Interval, ShortWait, false},
+		{Single, ManyConnections, Interval - tickEvery, time.Minute, false},
+		{Single, ManyConnections - 1, time.Minute, time.Minute, false},
+		{Metered, ManyConnections, Interval, LongWait + ms, true},
+		{Paced, ManyConnections, Interval, LongWait + ms, true},
+		{Paced, ManyConnections, Interval, LongWait, false},
+		{Paced, ManyConnections - 1, time.Minute, time.Minute, false},
 		{Retrying, 1, tickEvery, ShortWait + ms, true},
 		{Bulk, 1000, time.Minute, time.Minute, false},
 	} {
@@ -69,7 +69,7 @@ func TestTheBacklogOfAnOutageIsRefusedOnlyToClientsThatHaveGivenUp(t *testing.T)
 	}
 	c.run(time.Second, Path{})
 	for class := range classes {
-		c.enter(class, Crowd)
+		c.enter(class, ManyConnections)
 	}
 	c.run(3*time.Second, Path{Stopped: true})
 	expect("in the outage")

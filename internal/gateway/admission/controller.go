@@ -5,6 +5,9 @@
 // gateway or its sockets they do so, and refuses those that have waited too long once the queue no longer drains.
 // How long is too long depends on the connection's [Class], which its [Profile] infers from how the client behaves.
 //
+// A [Budget] meters commands by their [Price], so that costly ones do not delay the others. A [Quota] and an
+// [AcceptBacklog] limit how fast new connections are let in.
+//
 // The package does no I/O and reads no clock. Every time is a reading of the caller's monotonic clock.
 package admission
 
@@ -36,8 +39,8 @@ const (
 	// Interval is how long a queue must stand before it counts as overload, so that a burst or a pause does not.
 	// The overload then lasts for as long after the last refusal.
 	Interval = time.Second
-	// Crowd is how many connections of a class must wait at once. Fewer are not the cause of an overload, or are a bulk load.
-	Crowd = 8
+	// ManyConnections is how many connections of a class must wait at once. Fewer are not the cause of an overload, or are a bulk load.
+	ManyConnections = 8
 	// For graceFactor times the length of an outage, but at most maxGrace, a queue is not taken for
 	// overload. The outage has left a backlog, and a new leader's stores are slow until their caches fill.
 	graceFactor, maxGrace = 10, 5 * time.Second
@@ -104,7 +107,7 @@ func (c *Controller) Tick(path Path, now time.Duration) {
 		if b.connections == 0 || now < c.graceUntil || now-b.since < Interval && !path.Saturated {
 			continue
 		}
-		if c.standingUntil = now + Interval; b.connections >= Crowd {
+		if c.standingUntil = now + Interval; b.connections >= ManyConnections {
 			b.overloadUntil = now + Interval
 		}
 	}

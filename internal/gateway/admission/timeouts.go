@@ -3,7 +3,7 @@ package admission
 import "time"
 
 const (
-	// Clients count as timing out once ManyTimeouts of them have done so within TimeoutPeriod, at one relay.
+	// Clients count as timing out once ManyTimeouts of them have done so within TimeoutPeriod, at one shard.
 	ManyTimeouts, TimeoutPeriod = 100, 100 * time.Millisecond
 	// timeoutMemory is how long that counts after the last sign of it.
 	timeoutMemory = time.Second

@@ -26,7 +26,7 @@ const (
 	// Patience is how long a gateway may take to answer. Much less would take a busy
 	// one for dead, and the reconnects of its clients would only add to the load.
 	Patience = 500 * time.Millisecond
-	// freshFor lets a crowd of clients share one probe.
+	// freshFor lets many clients share one probe.
 	freshFor = 25 * time.Millisecond
 	// suspectFor is how long after it began a probe that timed out still speaks against its gateway.
 	suspectFor = 3 * Patience

@@ -1,0 +1,26 @@
+// Package gateway is Holdout's Redis front end. It keeps nothing on disk that it cannot do without.
+//
+// A command passes through three parts:
+//
+//   - Package session reads a connection. It answers what concerns only that connection, and turns the rest into requests.
+//   - This package keeps each connection's requests in order, and decides when each may leave. The policies that it
+//     applies, which need no connection to be tested, are in package admission.
+//   - Package upstream takes requests to the leader, and rides out lost messages and changes of leader.
+//
+// The files, in the order of reading:
+//
+//	server.go, listener.go     starting, stopping, and letting in new connections
+//	shards.go, shard.go        the state machines among which connections are divided, each under one mutex
+//	pipeline.go, request.go    one connection's requests, and the choice of a path for each
+//	intake.go, reader.go       the pipeline as its session sees it
+//	handover.go                the pipeline as the paths see it
+//	delivery.go, outbox.go     replies on their way to the socket
+//	admit.go, profile.go       the queue before each light path, and who is refused under overload
+//	price.go, heavy.go         what a request is charged, and the rules for large ones
+//	hosts.go, census.go        what each client host has and sends; costly.go names the one that asks most
+//	join.go, sharing.go        requests that share an answer
+//	deadline.go, timers.go     giving up on a request in time
+//	departed.go, pause.go      requests whose client has gone, or whose age is unknown
+//	flow.go, exhaustion.go     the limits on memory; heap.go fits them to the machine
+//	status.go, health.go       what the gateway reports, with latency.go, links.go and unserved.go
+package gateway

@@ -1,0 +1,69 @@
+package gateway
+
+import (
+	"fmt"
+
+	"holdout/internal/engine"
+	"holdout/internal/gateway/session"
+	"holdout/internal/gateway/upstream"
+	"holdout/internal/voting"
+)
+
+// This file is the pipeline's side of upstream.Connection. The shard's mutex is held in all of it.
+
+// handOver gives the next request to a path.
+func (p *pipeline) handOver(r *request, to path) {
+	to.Add(upstream.Ticket{Connection: p, Number: p.next, Epoch: p.epoch, Write: r.Write, Large: r.Price.Bytes > ordinaryBytes, Alone: p.alone()})
+	p.shard.Wake()
+	p.next++
+}
+
+func (p *pipeline) Call(number uint64, epoch uint32) *upstream.Call {
+	if r := p.request(number, epoch); r != nil {
+		return &r.Call
+	}
+	return nil
+}
+
+func (p *pipeline) Resolve(t upstream.Ticket) {
+	if t.Epoch != p.epoch {
+		return
+	}
+	if p.streamed--; t.Write {
+		p.writes--
+	}
+	if p.streamed < 0 || p.writes < 0 {
+		panic(fmt.Sprintf("gateway: resolving request %d leaves %d commands and %d writes in the stream", t.Number, p.streamed, p.writes))
+	}
+	p.shard.touch(p)
+}
+
+func (p *pipeline) Complete(t upstream.Ticket, reply engine.Reply) {
+	if r := p.request(t.Number, t.Epoch); r != nil {
+		p.complete(r, reply)
+	} else if t.Epoch == p.epoch && reply.Kind == engine.KindDeferred {
+		p.deferred(nil, reply.Need())
+	}
+}
+
+func (p *pipeline) GiveUp(t upstream.Ticket, reason string) {
+	if r := p.request(t.Number, t.Epoch); r != nil {
+		p.giveUp(r, reason)
+	}
+}
+
+func (p *pipeline) RetryReads(timeouts int) {
+	p.timeouts += timeouts
+	p.rewind()
+}
+
+func (p *pipeline) DivertReads() {
+	p.streamUntil = max(p.streamUntil, p.next)
+	p.rewind()
+}
+
+func (p *pipeline) ReadTimeouts() int { return p.timeouts }
+
+func (p *pipeline) LastRead() voting.Index { return p.position }
+
+func (p *pipeline) Present() bool { return p.client == session.Present }

@@ -1,0 +1,143 @@
+package session
+
+import (
+	"crypto/tls"
+	"errors"
+	"net"
+
+	"holdout/internal/auth/users"
+	"holdout/internal/engine"
+	"holdout/internal/net/preauth"
+	"holdout/internal/net/socket"
+	"holdout/internal/resp"
+)
+
+// What a client may do before it has logged in. With the limit on the number of such
+// connections, these bound the memory and the work that they can cost.
+const (
+	unauthenticatedCommandBytes = 8 << 10
+	unauthenticatedCommands     = 256 // then it is hung up on
+	wrongSecrets                = 5   // likewise
+)
+
+const (
+	errNoLogin      = "NOAUTH Authentication required."
+	errHelloNoLogin = "NOAUTH HELLO needs a login first, or one of its own: HELLO 3 AUTH user secret"
+	errLoginLapsed  = "NOAUTH this user was removed or given a new secret; connect again"
+	errReadOnly     = "NOPERM this user may only read"
+)
+
+// Login is who a session's client is.
+type Login struct {
+	user    users.User
+	list    *users.List    // in which user was last found
+	Pending *preauth.Guest // nil if the gateway has no keys
+
+	commands int // given before logging in
+	failures int // of logins
+}
+
+// anyone is the user of a gateway without keys.
+var anyone = users.User{Name: "default", Role: users.ReadWrite}
+
+func (l *Login) unauthenticated() bool { return l.user.Role == users.Nobody }
+
+// Secure counts a new client as not yet logged in, and puts it under TLS, if the gateway has keys.
+func (s *Service) Secure(raw net.Conn) (net.Conn, Login) {
+	if s.Config.Keys == nil {
+		return raw, Login{user: anyone}
+	}
+	guest := s.pending.Enter(raw)
+	return socket.Server(raw, guest.Greeting(s.Config.Keys.Answering(tls.NoClientCert))), Login{Pending: guest}
+}
+
+// Handshake reports whether the client can be talked to.
+func Handshake(conn net.Conn) bool {
+	secure, ok := conn.(socket.TLS)
+	if !ok {
+		return true
+	}
+	err := secure.Handshake()
+	if plain, ok := errors.AsType[tls.RecordHeaderError](err); ok && plain.Conn != nil {
+		plain.Conn.Write(resp.AppendError(nil, "ERR this gateway speaks only TLS"))
+	}
+	return err == nil
+}
+
+// admits reports whether the client may give a command at all, and answers it if not.
+// For one who is logged in, that costs a comparison of two pointers.
+func (s *session) admits(name []byte) bool {
+	ring := s.service.Config.Keys
+	switch {
+	case ring == nil:
+		return true
+	case s.unauthenticated():
+		local, ok := findLocal(name)
+		if ok && (local.name == "auth" || local.name == "hello" || local.name == "quit") {
+			return true
+		}
+		s.reject(errNoLogin)
+		return false
+	}
+	if list := ring.Users(); list != s.list {
+		if list.Find(s.user.Name) != s.user {
+			s.reject(errLoginLapsed)
+			s.quit = true // and with the connection go its MULTI and its WATCHes
+			return false
+		}
+		s.list = list
+	}
+	return true
+}
+
+// countCommand follows each command, even one that was too large to read.
+func (s *session) countCommand() {
+	if s.unauthenticated() {
+		s.commands++
+		s.quit = s.quit || s.commands >= unauthenticatedCommands
+	}
+}
+
+// permits reports whether the user's role allows a command.
+func (s *session) permits(command engine.Command) bool {
+	return s.user.Role >= users.ReadWrite || !command.Writes()
+}
+
+// auth answers AUTH [user] secret. A failure leaves the session as it was.
+func (s *session) auth(args [][]byte) engine.Reply {
+	given := users.Login{Name: "default", Secret: string(args[len(args)-1])}
+	if len(args) == 3 {
+		given.Name = string(args[1])
+	}
+	switch {
+	case len(args) > 3:
+		return replySyntax
+	case s.service.Config.Keys != nil:
+		return s.logIn(given)
+	case len(args) == 2: // from here on, as a Redis without a password
+		return engine.Error("ERR AUTH <password> called without any password configured for the default user. Are you sure your configuration is correct?")
+	case given.Name != anyone.Name:
+		return replyWrongUser
+	}
+	return engine.OK
+}
+
+func (s *session) logIn(given users.Login) engine.Reply {
+	if s.transaction.open { // or one EXEC would hold the commands of two users
+		return engine.Error("ERR AUTH cannot stand in a MULTI")
+	}
+	list := s.service.Config.Keys.Users()
+	user := list.Check(given)
+	if user.Role >= users.ReadOnly {
+		s.user, s.list = user, list
+		s.Pending.Leave()
+		return engine.OK
+	}
+	s.service.failedLogins.Add(1)
+	s.failures++
+	s.quit = s.failures >= wrongSecrets
+	if user.Role == users.Monitor {
+		return engine.Error("NOPERM this user may see the cluster's status, but not its data")
+	}
+	return replyWrongUser
+}

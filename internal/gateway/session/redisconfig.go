@@ -1,0 +1,28 @@
+package session
+
+import (
+	"slices"
+
+	"holdout/internal/engine"
+)
+
+// redisConfig says in Redis's terms that every write goes to a log, and that there is one database.
+// redis-benchmark and redis_exporter ask.
+var redisConfig = [][2]string{{"save", ""}, {"appendonly", "yes"}, {"databases", "1"}}
+
+func (s *session) config(args [][]byte) engine.Reply {
+	if lower(args[1]) != "get" {
+		return engine.Error("ERR only CONFIG GET is supported: settings are in the cluster file")
+	}
+	if len(args) < 3 {
+		return wrongArity("config|get")
+	}
+	var pairs []engine.Reply
+	for _, setting := range redisConfig {
+		matches := func(pattern []byte) bool { return engine.Match([]byte(lower(pattern)), []byte(setting[0])) }
+		if slices.ContainsFunc(args[2:], matches) {
+			pairs = append(pairs, bulk(setting[0]), bulk(setting[1]))
+		}
+	}
+	return engine.Map(pairs...)
+}

@@ -1,0 +1,279 @@
+package gateway
+
+import (
+	"log/slog"
+	"math"
+	"net/netip"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"holdout/internal/api/gatewayapi"
+	"holdout/internal/cluster"
+	"holdout/internal/gateway/admission"
+	"holdout/internal/gateway/fifo"
+	"holdout/internal/gateway/session"
+	"holdout/internal/gateway/upstream"
+	"holdout/internal/net/socket"
+	"holdout/internal/voting"
+	"holdout/internal/wire"
+)
+
+const (
+	tickEvery = 10 * time.Millisecond
+	tidyEvery = 250 * time.Millisecond
+)
+
+// shard carries the commands of its connections to the cluster, and the replies
+// back. It is one state machine under one mutex, which is taken for a flush's
+// worth of commands or a frame's worth of replies, and seldom for one connection.
+type shard struct {
+	*common
+	logger, leaderLog    *slog.Logger
+	limits               limits
+	inbox                chan envelope
+	ended                chan struct{} // closed once nothing is taken from the inbox
+	pipelines            pipelineSet
+	work                 chan struct{} // there may be something to flush
+	woken                atomic.Bool   // work has been signalled since the last flush
+	exhausted            atomic.Bool   // see noteExhaustion
+	intake               intake
+	poller               *socket.Poller // of its clients' connections
+	arrivals, handshakes *admission.Quota
+
+	mutex        sync.Mutex
+	now          time.Duration
+	stopBy       time.Duration // caps every deadline once the gateway is stopping
+	pausesSeen   uint32        // those that it has acted on: see package pause
+	router       *upstream.Router
+	roster       wire.Roster   // the newest that a leader has told of
+	networkFloor time.Duration // likewise: the least since the floors were last forgotten for it
+	lastLed      voting.Term   // for the status
+	ledAt        time.Time     // likewise: when a log last said that it leads or is about to, by the timers
+	chains       uint64        // the last that was given to a connection: see engine.Command.Chained
+	touched      []*pipeline   // to advance before the mutex is let go
+	ready        []*pipeline   // to write to once it is
+	timers       timerHeap
+	unwritableAt time.Duration // when a write last could not have been acknowledged
+	tidyAt       time.Duration
+	tickedAt     time.Duration
+
+	writeQueue, readQueue *admissionQueue
+	timeouts              admission.Timeouts
+	readsYieldUntil       time.Duration      // see tickWindows
+	retries               fifo.Queue[ticket] // that wait for their originals
+	sharers               sharers
+
+	budgets  [admission.KindsOfWork]admission.Budget[claim]
+	census   census
+	unserved unserved
+	adjustAt time.Duration
+
+	waiting int // commands unanswered
+	held    int // their memory
+	spare   int // that of the empty places in their queues
+	unsent  int // the memory of replies that clients have not taken
+	counts  gatewayapi.Counts
+
+	writeLatency, readLatency latencyMeter
+}
+
+// newShard logs changes of leader to leaderLog.
+func newShard(shared *common, logger, leaderLog *slog.Logger, l limits) *shard {
+	sh := &shard{
+		common: shared, logger: logger, leaderLog: leaderLog, limits: l,
+		inbox:      make(chan envelope, inboxMessages),
+		ended:      make(chan struct{}),
+		work:       make(chan struct{}, 1),
+		poller:     socket.NewPoller(),
+		arrivals:   admission.NewQuota(mostArrivals, leastArrivals),
+		handshakes: admission.NewQuota(mostHandshakes, leastHandshakes),
+		stopBy:     math.MaxInt64,
+		sharers:    sharers{},
+		pipelines:  pipelineSet{set: map[*pipeline]struct{}{}, hosts: map[netip.Addr]*hostUsage{}},
+	}
+	sh.router = upstream.NewRouter(shared.upstream, sh, &sh.counts, logger, leaderLog)
+	sh.router.SetSites(shared.layout.Current().Sites)
+	sh.writeQueue, sh.readQueue = newAdmissionQueue(sh, sh.router.Stream, &sh.router.Stream.Window), newAdmissionQueue(sh, sh.router.Reads, &sh.router.Reads.Window)
+	for kind := range sh.budgets {
+		sh.budgets[kind] = admission.NewBudget[claim](&sh.limits.rates[kind])
+	}
+	return sh
+}
+
+// lock also reads the clock, once for all that happens until unlock.
+func (sh *shard) lock() {
+	sh.mutex.Lock()
+	sh.now = sh.clock.Monotonic()
+	sh.takeIn()
+}
+
+func (sh *shard) tryLock() bool {
+	if !sh.mutex.TryLock() {
+		return false
+	}
+	sh.now = sh.clock.Monotonic()
+	sh.takeIn()
+	return true
+}
+
+func (sh *shard) unlock() {
+	for i := 0; i < len(sh.touched); i++ { // advancing one may touch more
+		p := sh.touched[i]
+		p.touched = false
+		p.advance()
+	}
+	clear(sh.touched)
+	sh.touched = sh.touched[:0]
+	sh.noteExhaustion()
+	if len(sh.ready) == 0 {
+		sh.mutex.Unlock()
+		return
+	}
+	ready := slices.Clone(sh.ready)
+	clear(sh.ready)
+	sh.ready = sh.ready[:0]
+	sh.mutex.Unlock()
+	socket.Each(ready, (*pipeline).write)
+}
+
+// Aside does work that may be large without the mutex, and then the rest with it.
+// For a little work, which is quicker done than handed over, it does both at once.
+func (sh *shard) Aside(large bool, work, rest func()) {
+	if !large {
+		work()
+		rest()
+		return
+	}
+	go func() {
+		work()
+		sh.lock()
+		defer sh.unlock()
+		rest()
+	}()
+}
+
+// locker lets a sync.Cond go through lock and unlock.
+type locker struct{ *shard }
+
+func (l locker) Lock() { l.lock() }
+
+func (l locker) Unlock() { l.unlock() }
+
+// touch has p advanced at the next unlock, once however many of its replies came.
+func (sh *shard) touch(p *pipeline) {
+	if !p.touched {
+		p.touched = true
+		sh.touched = append(sh.touched, p)
+	}
+}
+
+// Wake has the shard flush soon. It needs no mutex.
+func (sh *shard) Wake() {
+	if !sh.woken.Load() && sh.woken.CompareAndSwap(false, true) {
+		select {
+		case sh.work <- struct{}{}:
+		default:
+		}
+	}
+}
+
+// flush sends what can be sent, and counts the commands.
+func (sh *shard) flush() int {
+	sh.dropStale()
+	sh.router.ChooseLeader()
+	sh.writeQueue.serve()
+	sh.readQueue.serve()
+	for kind := range sh.budgets {
+		sh.budgets[kind].Serve(sh.now)
+	}
+	return sh.router.Flush()
+}
+
+func (sh *shard) tick() {
+	sh.router.ChooseLeader()
+	if sh.obstacle() != "" {
+		sh.unwritableAt = sh.now
+	}
+	if sh.now >= sh.tidyAt {
+		sh.tidyAt = sh.now + tidyEvery
+		sh.sharers.sweep()
+	}
+	sh.fireTimers()
+	sh.writeLatency.tick(sh.now)
+	sh.readLatency.tick(sh.now)
+	sh.tickWindows()
+	sh.router.Tick()
+	sh.tickQueues()
+	sh.tickJoining()
+	if sh.now >= sh.adjustAt {
+		sh.adjustAt = sh.now + admission.AdjustEvery
+		sh.adjustBudgets()
+	}
+	if sh.now-sh.tickedAt >= session.ClosedLate { // it was held up, and must first hear of the clients that gave up meanwhile
+		sh.Wake()
+	} else if !sh.woken.Load() {
+		sh.flush()
+	}
+	sh.tickedAt = sh.now
+}
+
+func (sh *shard) receive(from cluster.Process, message wire.Message) {
+	status, isStatus := message.(*wire.Standing)
+	if isStatus {
+		sh.noteLogStatus(status)
+	}
+	flush := sh.router.Receive(from, message)
+	if isStatus && from == sh.router.Leader().Log {
+		sh.census.elsewhere = status.Callers
+	}
+	if flush || !sh.writeQueue.waiting.Empty() || !sh.readQueue.waiting.Empty() {
+		sh.Wake()
+	}
+}
+
+// noteLogStatus keeps what the gateway's own status and its admission need of a log's.
+func (sh *shard) noteLogStatus(m *wire.Standing) {
+	if m.Leading || m.Opening {
+		sh.ledAt = time.Now()
+	}
+	if m.Leading {
+		sh.lastLed = max(sh.lastLed, m.Term)
+	}
+	if m.Leading && m.Roster.Changes >= sh.roster.Changes {
+		if m.Roster != sh.roster {
+			sh.ForgetFloors()
+		}
+		sh.roster = m.Roster
+		sh.noteNetworkFloor(m.Floor)
+	}
+}
+
+// Now is when the mutex was taken.
+func (sh *shard) Now() time.Duration { return sh.now }
+
+// ResetReadTimeouts ends the long waits that grew while the leader was silent.
+func (sh *shard) ResetReadTimeouts() {
+	for _, p := range sh.pipelines.all() {
+		p.timeouts = 0
+	}
+}
+
+func (sh *shard) stopping() bool { return sh.stopBy != math.MaxInt64 }
+
+// stopReading has every connection end once it has answered what it has read.
+func (sh *shard) stopReading() {
+	sh.stopBy = sh.now + stopGrace
+	for _, p := range sh.pipelines.all() {
+		p.socket.SetReadDeadline(longAgo) // fails only if it is closed already
+		sh.touch(p)
+	}
+}
+
+func (sh *shard) disconnectAll() {
+	sh.stopBy = sh.now
+	for _, p := range sh.pipelines.all() {
+		p.disconnect()
+	}
+}

@@ -1,0 +1,41 @@
+package upstream
+
+import (
+	"sync"
+
+	"holdout/internal/api/gatewayapi"
+	"holdout/internal/voting"
+)
+
+// Invariant: a gateway never answers from a leader that lacks what it has already answered from. That holds however
+// many logs have gone back to old disks. A new era restarts the server, and so begins with nothing answered.
+//
+// It follows a leader only while that has shown it the entry, or wrote it. And it tells every log, so that one which lacks it does not lead.
+// Each read is also held to all that was answered before it.
+
+// answeredPosition is the furthest position that any shard has answered from.
+type answeredPosition struct {
+	mutex sync.Mutex
+	at    voting.Position
+}
+
+func (a *answeredPosition) note(at voting.Position) {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	if a.at.Before(at) {
+		a.at = at
+	}
+}
+
+func (a *answeredPosition) position() voting.Position {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	return a.at
+}
+
+// shows reports whether a log's status proves that it holds a position.
+func shows(holds, at voting.Position) bool {
+	return at == voting.Position{} || holds.Term == at.Term && holds.Mark == at.Mark && holds.Index >= at.Index
+}
+
+const whyBehind = gatewayapi.LeaderIsBehind + ", and may be on an old disk"

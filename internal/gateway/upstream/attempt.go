@@ -1,0 +1,230 @@
+package upstream
+
+import (
+	"time"
+
+	"holdout/internal/engine"
+	"holdout/internal/voting"
+	"holdout/internal/wire"
+)
+
+const (
+	// manyReads are evaluated without the mutex, which would otherwise be held for that a quarter of its time.
+	manyReads = 128
+	// failurePause keeps a read that is refused from going round in a tight loop.
+	failurePause = 20 * time.Millisecond
+)
+
+// attempt is one Read. The zero value is one that is over.
+//
+// It is never repeated. When it fails, its connections take back all
+// their reads and dispatch them afresh, which keeps them in order.
+type attempt struct {
+	tickets    []Ticket
+	commands   []engine.Command // one for each ticket; nil for a scan
+	records    *engine.Table    // nil for a scan
+	term       voting.Term
+	mark       voting.Mark     // of the first answer
+	floor      voting.Position // what the gateway had answered from when it was sent
+	round      uint64          // that must confirm the term
+	last       *wire.Fetched   // set once the stores have said all
+	fetchedIn  time.Duration   // how long that took
+	bytes      int             // their prices
+	fetched    int             // the bytes of the records
+	evaluating bool
+	begun      bool         // some store has answered
+	at         voting.Index // of the records so far
+	sentAt     time.Duration
+	patience   time.Duration
+	retryAt    time.Duration // set once it is known to have failed
+}
+
+// live is the attempt with an id, or nil if that is over.
+func (s *Reads) live(id uint64) *attempt {
+	if n := id - s.firstID; n >= s.attempts.Head && n < s.attempts.Tail && s.attempts.At(n).tickets != nil {
+		return s.attempts.At(n)
+	}
+	return nil
+}
+
+// aside is Shard.Aside for the attempt with an id. It leaves out the rest if the attempt is over by then.
+func (s *Reads) aside(id uint64, large bool, work func(), rest func(*attempt)) {
+	s.router.shard.Aside(large, work, func() {
+		if a := s.live(id); a != nil {
+			rest(a)
+		}
+		if s.heavy && s.waiting.Len() > 0 {
+			s.router.shard.Wake()
+		}
+	})
+}
+
+func (s *Reads) fail(a *attempt, why string) {
+	s.failure = why
+	if a.retryAt == 0 {
+		a.retryAt = s.router.now() + failurePause
+	}
+}
+
+// fetched takes one store's answer, which may be the last that its attempt needs.
+func (s *Reads) fetched(m *wire.Fetched) {
+	number := m.ID - s.firstID
+	if number <= s.attempts.Head { // which it is not, if it is for the other path
+		s.moved = s.router.now()
+	}
+	switch a := s.live(m.ID); {
+	case a == nil || a.last != nil:
+	case m.Failure != "":
+		s.fail(a, m.Failure)
+	case !m.TooLarge && !a.add(m):
+		s.fail(a, "the stores' answers are malformed, or do not fit together")
+	case !m.TooLarge && a.position().Lacks(a.floor):
+		s.fail(a, "the leader "+whyBehind)
+	case m.TooLarge || a.records == nil || a.records.Complete():
+		a.last, a.fetchedIn = m, s.router.now()-a.sentAt
+		s.finish(a)
+	}
+	s.trim()
+}
+
+func (a *attempt) position() voting.Position {
+	return voting.Position{Term: a.term, Index: a.at, Mark: a.mark}
+}
+
+// add takes one store's records, unless they are of another position than the rest,
+// or of another term than the one that is being confirmed.
+func (a *attempt) add(m *wire.Fetched) bool {
+	if m.Term != a.term || a.begun && m.Mark != a.mark {
+		return false
+	}
+	if !a.begun {
+		a.begun, a.at, a.mark = true, m.At, m.Mark
+	}
+	if a.records == nil {
+		return m.At == a.at && engine.AllSound(m.Keys, m.Values)
+	}
+	keys := a.records.Keys()
+	if m.At != a.at || len(m.Slots) != len(m.Values) {
+		return false
+	}
+	for i, slot := range m.Slots {
+		if int(slot) >= len(keys) || !engine.Sound(keys[slot], m.Values[i]) {
+			return false
+		}
+		a.records.Set(slot, m.Values[i])
+		a.fetched += len(m.Values[i])
+	}
+	return true
+}
+
+// finish ends an attempt if it has both the stores' answers and its confirmation.
+func (s *Reads) finish(a *attempt) {
+	switch {
+	case a.last == nil || a.evaluating || a.round > s.router.Rounds.Confirmed(a.term):
+	case a.last.TooLarge:
+		s.tooLarge(a)
+	default:
+		s.evaluate(a)
+	}
+}
+
+// evaluate answers the reads, but for those that are outdated.
+//
+// Invariant: only the log decides that a key has expired. A reply is that of a position, at that position's
+// time, and rests on no key whose deadline lies between that time and the read's arrival. A read that is
+// asked again keeps its first present, so that the log's time catches up with it however many keys expire.
+func (s *Reads) evaluate(a *attempt) {
+	s.roundTrip.observe(s.router.now() - a.sentAt)
+	// A round waits in no queue of reads. When it takes longer, a voter has died, and holding reads back would not help.
+	s.Delay.Observe(a.fetchedIn, s.router.now())
+	s.Window.Observe(len(a.tickets), a.fetchedIn, s.router.now())
+	s.failure = ""
+	a.evaluating = true
+	s.router.answered.note(a.position())
+	commands, records, last, replies := a.commands, a.records, a.last, make([]engine.Reply, len(a.tickets))
+	presents, fetched := a.presents(), a.fetched
+	var outdated []int
+	s.aside(last.ID, s.heavy || len(commands) >= manyReads, func() {
+		if records == nil && engine.PageOutdated(last.Keys, last.Values, last.Time, presents[0]) {
+			outdated = []int{0}
+		}
+		for i, c := range commands {
+			var stale bool
+			if replies[i], stale = engine.Evaluate(c, records, last.Times, presents[i]); stale {
+				outdated = append(outdated, i)
+			}
+			replies[i] = Detached(replies[i], fetched)
+		}
+	}, func(a *attempt) {
+		for _, i := range outdated {
+			switch t := a.tickets[i]; {
+			case !t.live():
+			case len(a.tickets) == 1 && !t.call().FitsLog():
+				s.fail(a, "a key's deadline has come, and the log has not yet decided whether it was renewed in time")
+				return
+			default:
+				t.Connection.DivertReads()
+			}
+		}
+		for i, t := range a.tickets {
+			if r := t.call(); r != nil {
+				if r.At = a.at; r.Page != nil {
+					r.Page.Answer = last
+				}
+				t.Connection.Complete(t, replies[i])
+			}
+		}
+		s.end(a)
+	})
+}
+
+// presents gives, for each read, the earliest present that any of its attempts has been told. Each is from after its arrival.
+func (a *attempt) presents() []engine.Time {
+	presents := make([]engine.Time, len(a.tickets))
+	for i, t := range a.tickets {
+		if r := t.call(); r != nil {
+			if r.present == 0 || a.last.Present < r.present {
+				r.present = a.last.Present
+			}
+			presents[i] = r.present
+		}
+	}
+	return presents
+}
+
+// tooLarge asks again a command at a time, to find whether any is too large by itself.
+func (s *Reads) tooLarge(a *attempt) {
+	first := a.tickets[0]
+	switch r := first.call(); {
+	case r == nil:
+	case r.Page != nil:
+		r.Page.Limit = max(1, r.Page.Limit/2)
+	case len(a.tickets) == 1:
+		r.At = first.Connection.LastRead()
+		first.Connection.Complete(first, engine.ReplyTooLarge)
+		s.end(a)
+		return
+	}
+	for _, t := range a.tickets {
+		if r := t.call(); r != nil {
+			r.Need = engine.Need{Longest: max(r.Need.Longest, LeastGuess), Total: max(r.Need.Total, maxBatchBytes)} // so each fills an attempt
+		}
+	}
+	s.retry(a, 0)
+}
+
+// retry ends an attempt, and counts that many timeouts against its connections.
+func (s *Reads) retry(a *attempt, timeouts int) {
+	for _, t := range a.tickets {
+		if t.call() != nil {
+			t.Connection.RetryReads(timeouts)
+			s.router.counts.ReadRetries++
+		}
+	}
+	s.end(a)
+}
+
+func (s *Reads) end(a *attempt) {
+	s.commands, s.bytes = s.commands-len(a.tickets), s.bytes-a.bytes
+	*a = attempt{}
+}

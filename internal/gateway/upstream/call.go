@@ -1,0 +1,127 @@
+package upstream
+
+import (
+	"time"
+
+	"holdout/internal/engine"
+	"holdout/internal/gateway/admission"
+	"holdout/internal/gateway/fifo"
+	"holdout/internal/voting"
+	"holdout/internal/wire"
+)
+
+// Call is the part of a client's request that its path reads and writes.
+type Call struct {
+	// One of these two says what is asked.
+	Command engine.Command
+	Page    *PageQuery
+
+	Write    bool
+	Sent     bool // a batch that holds it has left the gateway
+	Deadline time.Duration
+	Cost     engine.Cost
+	Need     engine.Need // once it has been deferred
+	Price    admission.Price
+
+	At      voting.Index // where the read path found the reply
+	present engine.Time  // the earliest that the read path has named for it, or zero: see reads.evaluate
+}
+
+// PageQuery asks for a page of keys. It travels alone, and only on the read path.
+type PageQuery struct {
+	wire.Scan
+	Answer  *wire.Fetched
+	Refusal []byte // if this is set, the page is that of an attempt that was taken back
+}
+
+// FitsLog reports whether a read may travel in the stream, at its present price.
+func (r *Call) FitsLog() bool { return r.Page == nil && r.Price.Bytes <= engine.MaxLogBytes }
+
+// Connection is a client's connection, as the paths see it. It keeps its calls in order, and numbers them.
+type Connection interface {
+	// Call returns nil if the call has been answered or taken back. The pointer is valid until the connection changes.
+	Call(number uint64, epoch uint32) *Call
+	// Resolve tells that the stream will not execute the ticket's command from now on. The ticket may have lapsed.
+	Resolve(Ticket)
+	// Complete delivers the cluster's reply. The ticket may have lapsed.
+	Complete(Ticket, engine.Reply)
+	// GiveUp tells that no reply will come. The ticket may have lapsed.
+	GiveUp(t Ticket, reason string)
+	// RetryReads takes back all reads, to send them again in order, and counts so many timeouts.
+	RetryReads(timeouts int)
+	// DivertReads takes back all reads, and sends them through the stream, because the read path cannot answer one of them.
+	// In the stream they get the present time, and the release of their entry confirms them. Any that does not fit there is read again.
+	DivertReads()
+	// ReadTimeouts counts the timeouts since a read was last answered.
+	ReadTimeouts() int
+	// LastRead is the position of the last read that the read path answered.
+	LastRead() voting.Index
+	// Present reports that the client is still waiting for its replies.
+	Present() bool
+}
+
+// Ticket is how a path refers to a call. It lapses when the call is answered or taken back.
+type Ticket struct {
+	Connection Connection
+	Number     uint64
+	Epoch      uint32 // rises whenever the connection takes its calls back
+	Write      bool
+	Large      bool // the call might exhaust a leader: see stream.spareLeader
+	Alone      bool // nothing of the connection comes before the call, and little behind it
+
+	original *Original // once retries can join it
+}
+
+// call is nil once the ticket has lapsed.
+func (t Ticket) call() *Call { return t.Connection.Call(t.Number, t.Epoch) }
+
+func (t Ticket) live() bool { return t.call() != nil }
+
+func (t Ticket) resolve() { t.Connection.Resolve(t) }
+
+const (
+	MaxBatchCommands = 1024
+	maxBatchBytes    = 256 << 10 // of their prices; passed by at most one command
+)
+
+// nextBatch lists the first waiting commands, as many as should travel together.
+func nextBatch(waiting *fifo.Queue[Ticket]) []engine.Command {
+	commands := make([]engine.Command, 0, min(waiting.Len(), MaxBatchCommands))
+	for n, size := waiting.Head, 0; len(commands) < cap(commands) && size < maxBatchBytes; n++ {
+		t := waiting.At(n)
+		r := t.call()
+		if r == nil || r.Page != nil {
+			break
+		}
+		if r.Price.Bytes > HeavyWindow && size > len(commands) { // only those that share its fetch, at 1 each, wait for so much
+			break
+		}
+		commands, size = append(commands, r.Command), size+r.Price.Bytes
+	}
+	return commands
+}
+
+// HeavyWindow bounds the prices of the heavy commands that one host has under way at one shard, unless it has only one.
+const HeavyWindow = 5 * engine.MaxValueBytes / 2
+
+// What is known of the size of a call, in bytes of its price.
+const (
+	// HeavyBytes is the most that a light path carries.
+	HeavyBytes = 64 << 10
+	// LeastGuess is the least that is allowed for a stored value of unknown length.
+	LeastGuess = 128
+)
+
+// Detached copies a large reply unless it is nearly all of the message that brought it. Such a reply waits for its client
+// unrendered, and would keep all of that message in memory, while charged only for itself. It is large by its Memory.
+func Detached(reply engine.Reply, messageBytes int) engine.Reply {
+	if messageBytes > LargeReplyBytes/8 {
+		if charge := reply.Memory(); charge > LargeReplyBytes && messageBytes-reply.Size() > charge/8 {
+			return reply.Clone()
+		}
+	}
+	return reply
+}
+
+// LargeReplyBytes is the most of a reply that is copied under the shard's mutex.
+const LargeReplyBytes = 8 << 10

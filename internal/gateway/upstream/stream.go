@@ -1,0 +1,340 @@
+package upstream
+
+import (
+	"math/rand/v2"
+	"sync/atomic"
+	"time"
+
+	"holdout/internal/engine"
+	"holdout/internal/gateway/admission"
+	"holdout/internal/gateway/fifo"
+	"holdout/internal/net/transport"
+	"holdout/internal/voting"
+	"holdout/internal/wire"
+)
+
+const (
+	// The window bounds what is sent and unanswered. Commands beyond it stay
+	// here, where they can still be refused with certainty.
+	windowBatches  = 2048
+	windowCommands = 32 << 10
+	windowBytes    = 12 << 20 // of their prices
+
+	// An idle stream sends an empty batch this often, to confirm its last
+	// replies and to keep from being forgotten. Under a short id_retention it is more often.
+	KeepAliveEvery = 5 * time.Second
+)
+
+// Stream gets commands executed exactly once, in order. It numbers batches; the
+// leader runs each only right after the one before, and answers a repeat from
+// its record. So a batch can be sent again at will, to any leader.
+//
+// A shard has a second one for heavy commands, which registers when the first of those comes.
+type Stream struct {
+	router    *Router
+	heavy     bool
+	encoding  bool // see sendNext
+	Delay     admission.DelayMeter
+	waiting   fifo.Queue[Ticket] // never sent
+	Window    admission.Window
+	RoundTrip RoundTrip
+	nonce     uint64 // tells the answer to this registration from those to earlier ones
+	id        engine.StreamID
+	shownID   atomic.Uint64 // a copy, for those who route its replies
+	open      bool          // id is registered
+	heard     time.Duration // the last answer
+	renewed   time.Duration // when the last answered batch was first sent: it may have run long before its answer came
+	since     time.Duration // from when it has heard the present leader without a break
+	probeAt   time.Duration // when to suspect a loss, unless something is answered
+	probes    uint64        // sent so far
+	outdated  uint64        // probes up to this one say nothing of the present wait
+	losses    int           // in a row
+
+	timeUntil time.Duration // see TimeUntil
+
+	lostEarly bool // the last id was forgotten sooner than it could be, by the gateway's clock
+
+	// A new heavy stream cannot show a pause, having no past. So it waits until the light one has proved to live on.
+	// These are the heavy stream's id when the light one last sent a batch, and when it sent the last that was answered.
+	proving, proved engine.StreamID
+
+	sent     fifo.Queue[batch] // item n is batch n+1, so head is the number confirmed
+	commands int               // in sent
+	bytes    int               // in sent
+	again    uint64            // the items from here on are to be sent again
+}
+
+// batch is one that has been sent, and whose answer has not been delivered.
+//
+// Invariant: every copy of a batch has the header of the first. Confirmed tells the leader that the gateway
+// has heard of a deferral, and that later links of that chain may run again. This batch may hold links from
+// before then, which the gateway has since sent anew. With a newer Confirmed, both copies would run.
+type batch struct {
+	message  *wire.Batch
+	frame    []byte // the encoding of message
+	tickets  []Ticket
+	bytes    int           // the prices of its commands
+	deadline time.Duration // the last of its commands'
+	sentAt   time.Duration
+	proves   engine.StreamID // see stream.proved
+	sentTo   []voting.Term   // of the leaders that have had it, if it has a large command: see spareLeader
+	repeated bool
+	listed   bool          // see listOriginals
+	emptied  bool          // see emptyExpired
+	answer   *wire.Replies // if it came before that of an earlier batch
+}
+
+// replaceCommands is the only way in which a batch changes once it has been sent. A command may be left out,
+// or give way to a refusal. The leader runs whichever copy it gets first, and answers all copies alike.
+func (b *batch) replaceCommands(commands []engine.Command) {
+	b.message.Commands = commands
+	b.frame = wire.Encode(b.message)
+}
+
+func newStream(r *Router, heavy bool) *Stream {
+	probes := rand.Uint64() >> 16 // so that the echo of another stream's probe is not taken for one of its own
+	return &Stream{router: r, heavy: heavy, Window: admission.NewWindow(admission.WriteDelayTarget), nonce: rand.Uint64(), probes: probes, outdated: probes}
+}
+
+func (s *Stream) lane() transport.Lane { return transport.Bulk.Or(s.heavy) }
+
+// Serving reports that a write could be acknowledged now.
+func (s *Stream) Serving() bool { return s.open && s.router.leader.takesWrites() }
+
+// Queued counts the commands that have been added and not answered.
+func (s *Stream) Queued() int { return s.waiting.Len() + s.commands }
+
+// InFlight counts those of them that have been sent.
+func (s *Stream) InFlight() int { return s.commands }
+
+// Add puts a call in line for the next batch. The calls of one connection execute in the order in which they are added.
+func (s *Stream) Add(t Ticket) { s.waiting.Push(t) }
+
+// flush sends what can be sent.
+func (s *Stream) flush() {
+	if !s.router.leader.Known() {
+		return
+	}
+	if !s.open {
+		if s.heavy && s.expectsAnswer() && s.probeAt == 0 {
+			s.startOver()
+		}
+		return
+	}
+	for s.again < s.sent.Tail && s.repeat(s.again+1, s.sent.At(s.again)) {
+		s.again++
+	}
+	for s.mayStartBatch() && s.surelyLives() && s.dropLapsed() && s.sendNext() {
+	}
+	if !s.heavy && s.proving != s.router.HeavyStream.id && s.mayStartBatch() {
+		s.send(nil)
+	}
+}
+
+// surelyLives reports that the stream cannot have been forgotten. Otherwise it finds
+// out with an empty batch, because one with writes could only be answered UNKNOWN.
+func (s *Stream) surelyLives() bool { return s.router.now()-s.renewed < s.router.StaleAfter }
+
+// sendNext reports whether another batch may follow at once. A heavy one is encoded
+// without the mutex, and sent afterwards unless something in it has lapsed meanwhile.
+func (s *Stream) sendNext() bool {
+	if !s.heavy {
+		return s.send(nextBatch(&s.waiting))
+	}
+	if s.encoding {
+		return false
+	}
+	s.encoding = true
+	next, first := s.batchOf(s.sent.Tail+1, nextBatch(&s.waiting)), s.waiting.Head
+	var frame []byte
+	s.router.shard.Aside(true, func() { frame = wire.Encode(next) }, func() {
+		s.encoding = false
+		intact := s.id == next.Stream && s.sent.Tail+1 == next.Number && s.waiting.Head == first &&
+			len(nextBatch(&s.waiting)) >= len(next.Commands)
+		if !intact || !s.mayStartBatch() || s.sendFrame(frame, next) {
+			s.router.shard.Wake()
+		}
+	})
+	return false
+}
+
+// mayStartBatch holds writes back unless they could be acknowledged: one that
+// never left can be answered UNAVAILABLE, and one that did only UNKNOWN.
+func (s *Stream) mayStartBatch() bool {
+	return s.Serving() && s.again == s.sent.Tail && (!s.heavy || s.router.Stream.proved == s.id) &&
+		s.sent.Len() < windowBatches && s.commands < min(s.Window.Ceiling(), windowCommands) && s.bytes < windowBytes
+}
+
+// dropLapsed reports whether a live command is left waiting.
+func (s *Stream) dropLapsed() bool {
+	for s.waiting.Len() > 0 && s.waiting.First().call() == nil {
+		s.waiting.First().resolve()
+		s.waiting.Pop()
+	}
+	return s.waiting.Len() > 0
+}
+
+// send makes the next batch of the first waiting commands, unless the network will not take it.
+func (s *Stream) send(commands []engine.Command) bool {
+	next := s.batchOf(s.sent.Tail+1, commands)
+	return s.sendFrame(wire.Encode(next), next)
+}
+
+func (s *Stream) sendFrame(frame []byte, message *wire.Batch) bool {
+	b := batch{message: message, frame: frame, sentAt: s.router.now(), proves: s.router.HeavyStream.id}
+	if !s.router.Network.Send(s.router.leader.Log, s.lane(), b.frame) {
+		return false
+	}
+	b.tickets = s.waiting.Take(len(message.Commands))
+	for _, t := range b.tickets {
+		r := t.call()
+		r.Sent, b.deadline = true, max(b.deadline, r.Deadline)
+		b.bytes += r.Price.Bytes
+		if t.Large && b.sentTo == nil {
+			b.sentTo = []voting.Term{s.router.leader.Term}
+		}
+	}
+	s.sent.Push(b)
+	s.proving = b.proves
+	s.again, s.commands, s.bytes = s.sent.Tail, s.commands+len(b.tickets), s.bytes+b.bytes
+	s.router.counts.Batches++
+	if s.sent.Len() == 1 {
+		s.startWaiting()
+	}
+	return true
+}
+
+func (s *Stream) batchOf(number uint64, commands []engine.Command) *wire.Batch {
+	return &wire.Batch{Stream: s.id, Number: number, Confirmed: s.sent.Head, Commands: commands, Heavy: s.heavy, Made: s.router.logTime()}
+}
+
+// replied delivers answers in the order of their batches, whatever order they come in.
+func (s *Stream) replied(m *wire.Replies) {
+	if !s.open || m.Stream != s.id {
+		return
+	}
+	if m.Forgotten {
+		s.forgotten()
+		return
+	}
+	if m.Number <= s.sent.Head || m.Number > s.sent.Tail {
+		return
+	}
+	s.sent.At(m.Number - 1).answer = m
+	for s.sent.Len() > 0 && s.sent.First().answer != nil {
+		b := s.sent.First()
+		var latency time.Duration
+		if !b.repeated { // or else it is unclear which sending was answered
+			latency = s.router.now() - b.sentAt
+			s.RoundTrip.observe(latency)
+			s.Delay.Observe(latency, s.router.now())
+		}
+		s.heard, s.renewed, s.proved, s.losses = s.router.now(), b.sentAt, b.proves, 0
+		s.Window.Observe(len(b.answer.Replies), latency, s.router.now())
+		s.deliver(b)
+		s.dropOldest()
+		s.startWaiting()
+	}
+}
+
+// deliver hands a batch's replies to their connections.
+func (s *Stream) deliver(b *batch) {
+	replies := b.answer.Replies
+	if len(replies) != len(b.tickets) { // it ran after it was emptied
+		giveUpOn(b.tickets, "its deadline has passed")
+		return
+	}
+	for i, t := range b.tickets {
+		t.resolve()
+		if t.original != nil {
+			s.router.conclude(t.original, replies[i], t.live() && t.Connection.Present())
+			b.tickets[i].original = nil
+		}
+		t.Connection.Complete(t, replies[i])
+	}
+}
+
+// dropOldest is done with the oldest batch, whose tickets have been dealt with.
+func (s *Stream) dropOldest() {
+	b := s.sent.First()
+	for _, t := range b.tickets {
+		if t.original != nil {
+			s.router.conclude(t.original, engine.Reply{}, false)
+		}
+	}
+	s.commands, s.bytes = s.commands-len(b.tickets), s.bytes-b.bytes
+	s.sent.Pop()
+	s.again = max(s.again, s.sent.Head)
+}
+
+func (s *Stream) tick() {
+	s.dropLapsed()
+	s.emptyExpired()
+	s.waiting.Shrink()
+	switch now := s.router.now(); {
+	case !s.router.leader.Known():
+	case s.expectsAnswer() && now >= s.probeAt:
+		s.probe()
+	case !s.expectsAnswer() && (now-s.heard >= s.idleTime() || !s.surelyLives()) && s.mayStartBatch():
+		s.send(nil)
+	}
+}
+
+// probeEvery is how often the light stream is timed after a large command, if it has nothing to carry.
+const probeEvery = 50 * time.Millisecond
+
+// TimeUntil keeps the stream's delay measured until a time, with empty batches if it has nothing to carry.
+func (s *Stream) TimeUntil(until time.Duration) { s.timeUntil = until }
+
+// idleTime is how long the stream may go without a batch.
+func (s *Stream) idleTime() time.Duration {
+	if s.router.now() < s.timeUntil {
+		return probeEvery
+	}
+	return min(KeepAliveEvery, s.router.StaleAfter/3)
+}
+
+// emptyExpired drops the commands of batches that nobody waits for any more.
+// Their numbers must still be used, and whichever form comes first is the one
+// that executes: that is how an UNKNOWN write is kept before all later commands.
+func (s *Stream) emptyExpired() {
+	for n := s.sent.Head; n < s.sent.Tail && s.sent.At(n).deadline <= s.router.now(); n++ {
+		if b := s.sent.At(n); !b.emptied {
+			s.bytes -= b.bytes
+			b.bytes, b.emptied = 0, true
+			b.replaceCommands(nil)
+		}
+	}
+}
+
+func (s *Stream) registered(m *wire.Registered) {
+	if !s.open && m.Nonce == s.nonce {
+		if d := s.router.Pauses; !s.heavy {
+			d.Compare(engine.Time(m.Stream), s.router.now(), s.lostEarly || !d.Told())
+		}
+		s.id, s.open, s.heard, s.renewed, s.losses = m.Stream, true, s.router.now(), s.router.now(), 0
+		s.shownID.Store(uint64(s.id))
+	}
+}
+
+// forgotten starts a new stream. What was sent on the old one will not execute
+// from now on, but may have before, and the record of that is gone.
+func (s *Stream) forgotten() {
+	s.router.logger.Warn("the cluster has forgotten this gateway's stream; starting another", "unanswered", s.commands)
+	for s.sent.Len() > 0 {
+		giveUpOn(s.sent.First().tickets, "the cluster has forgotten this gateway's stream")
+		s.dropOldest()
+	}
+	s.lostEarly, s.proving = s.surelyLives(), s.proved
+	s.again, s.sent, s.open, s.nonce = 0, fifo.Queue[batch]{}, false, rand.Uint64()
+	if s.router.leader.Known() {
+		s.follow()
+	}
+}
+
+func giveUpOn(tickets []Ticket, reason string) {
+	for _, t := range tickets {
+		t.resolve()
+		t.Connection.GiveUp(t, reason)
+	}
+}
