@@ -1,6 +1,7 @@
 package upstream
 
 import (
+	"fmt"
 	"math/rand/v2"
 	"slices"
 	"sync/atomic"
@@ -72,7 +73,12 @@ func (s *Reads) InFlight() int { return s.commands }
 func (s *Reads) Failure() string { return s.failure }
 
 // Add puts a read in line for the next attempt.
-func (s *Reads) Add(t Ticket) { s.waiting.Push(t) }
+func (s *Reads) Add(t Ticket) {
+	if c := t.call(); c == nil || c.Write { // it would be evaluated here, and acknowledged without any effect
+		panic(fmt.Sprintf("upstream: call %d has lapsed (%v), or is a write on the read path", t.Number, c == nil))
+	}
+	s.waiting.Push(t)
+}
 
 // flush sends what can be sent.
 func (s *Reads) flush() {

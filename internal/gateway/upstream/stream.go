@@ -1,6 +1,7 @@
 package upstream
 
 import (
+	"fmt"
 	"math/rand/v2"
 	"sync/atomic"
 	"time"
@@ -108,7 +109,12 @@ func (s *Stream) Queued() int { return s.waiting.Len() + s.commands }
 func (s *Stream) InFlight() int { return s.commands }
 
 // Add puts a call in line for the next batch. The calls of one connection execute in the order in which they are added.
-func (s *Stream) Add(t Ticket) { s.waiting.Push(t) }
+func (s *Stream) Add(t Ticket) {
+	if c := t.call(); c == nil || c.Write != t.Write || c.Page != nil || c.Price.Heavy && !s.heavy {
+		panic(fmt.Sprintf("upstream: call %d has lapsed (%v), or does not belong in this stream (heavy %v)", t.Number, c == nil, s.heavy))
+	}
+	s.waiting.Push(t)
+}
 
 // flush sends what can be sent.
 func (s *Stream) flush() {
@@ -181,6 +187,7 @@ func (s *Stream) send(commands []engine.Command) bool {
 }
 
 func (s *Stream) sendFrame(frame []byte, message *wire.Batch) bool {
+	s.checkNext(message)
 	b := batch{message: message, frame: frame, sentAt: s.router.now(), proves: s.router.HeavyStream.id}
 	if !s.router.Network.Send(s.router.leader.Log, s.lane(), b.frame) {
 		return false
@@ -202,6 +209,21 @@ func (s *Stream) sendFrame(frame []byte, message *wire.Batch) bool {
 		s.startWaiting()
 	}
 	return true
+}
+
+// checkNext asserts what the leader relies on when it gets a batch for the first time. The leader runs whatever
+// has the next number, so a batch that breaks one of these would pay twice, or give a client another's reply.
+func (s *Stream) checkNext(m *wire.Batch) {
+	if !s.open || m.Stream != s.id || m.Number != s.sent.Tail+1 || m.Confirmed > s.sent.Head || len(m.Commands) > s.waiting.Len() {
+		panic(fmt.Sprintf("upstream: batch %d of stream %d confirms %d and has %d commands, but stream %d (open %v) has sent %d, has %d answered, and %d commands wait",
+			m.Number, m.Stream, m.Confirmed, len(m.Commands), s.id, s.open, s.sent.Tail, s.sent.Head, s.waiting.Len()))
+	}
+	for i := range m.Commands {
+		t := s.waiting.At(s.waiting.Head + uint64(i))
+		if c := t.call(); c == nil || c.Write && c.Sent {
+			panic(fmt.Sprintf("upstream: batch %d would carry call %d, which has lapsed (%v) or is a write that has been sent before", m.Number, t.Number, c == nil))
+		}
+	}
 }
 
 func (s *Stream) batchOf(number uint64, commands []engine.Command) *wire.Batch {

@@ -1,6 +1,7 @@
 package upstream
 
 import (
+	"strings"
 	"testing"
 	"time"
 
@@ -20,5 +21,28 @@ func TestUnderAShortRetentionAStreamIsRenewedInTimeOrTriedFirst(t *testing.T) {
 	r.Tick()
 	if batch := lastSent[*wire.Batch](r); batch.Number != 1 || len(batch.Commands) > 0 {
 		t.Errorf("a stream that may have been forgotten sent %+v", batch)
+	}
+}
+
+func TestAWriteThatWouldRunTwiceOrNeverStopsTheGateway(t *testing.T) {
+	for name, mistake := range map[string]func(*rig, Ticket){
+		"a write in a second batch": func(r *rig, write Ticket) {
+			r.Stream.Add(write)
+			r.Flush()
+			r.Stream.Add(write)
+			r.Flush()
+		},
+		"a write on the read path": func(r *rig, write Ticket) { r.Reads.Add(write) },
+		"a batch out of order":     func(r *rig, _ Ticket) { r.Stream.sendFrame(nil, r.Stream.batchOf(2, nil)) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			defer func() {
+				if text, _ := recover().(string); !strings.HasPrefix(text, "upstream: ") {
+					t.Errorf("it gave %q, and not a broken invariant", text)
+				}
+			}()
+			r := newRig(t)
+			mistake(r, r.ticket("INCR", "n"))
+		})
 	}
 }
