@@ -10,6 +10,7 @@ import (
 
 	"holdout/internal/cluster"
 	"holdout/internal/store/dataset"
+	"holdout/internal/store/pagefile"
 )
 
 const (
@@ -61,7 +62,7 @@ func (a *Archive) Append(records []Record, now int64) error {
 			return err
 		}
 		if len(order) == 0 || len(w.blocks) == writeBlocks*blockBytes {
-			if err := a.write(w.open.file.handle, w.blocks); err != nil {
+			if err := a.write(w.open.file.Handle, w.blocks); err != nil {
 				return err
 			}
 			w.blocks = w.blocks[:0]
@@ -120,7 +121,7 @@ func (w *appender) fillBlock(records []Record, order []hashed) []hashed {
 	}
 	clear(w.blocks[len(w.blocks) : start+blockBytes])
 	w.blocks = w.blocks[:start+blockBytes]
-	sign(w.open.file.name, w.open.salt, int64(w.open.blocks()), w.blocks[start:])
+	pagefile.Sign(w.open.file.Name, w.open.salt, int64(w.open.blocks()), w.blocks[start:])
 	w.open.end++
 	return order
 }
@@ -169,7 +170,7 @@ func (w *appender) sync() error {
 			return err
 		}
 	}
-	return w.open.file.handle.SyncData()
+	return w.open.file.Handle.SyncData()
 }
 
 // Seal makes all that was appended durable, and gives the manifest that opens
@@ -209,7 +210,7 @@ func (a *Archive) index(block uint64, hashes []uint64) error {
 
 func (a *Archive) spill(t *table, blocks extent) error {
 	sorted := t.sorted()
-	defer sorted.free()
+	defer sorted.Free()
 	shape := runShape{extent: blocks, salt: a.saltOf(blocks.end - 1), counts: t.counts}
 	w, err := a.createRun(shape, a.filterForSpill(uint64(len(sorted.words))))
 	if err != nil {

@@ -90,7 +90,7 @@ func (m *measured) phase(name string, work func() int) {
 
 func (m *measured) cold(name string, work func() int) {
 	for _, f := range m.archive.head().files() {
-		m.must(unix.Fadvise(int(f.handle.Fd()), 0, 0, unix.FADV_DONTNEED))
+		m.must(unix.Fadvise(int(f.Handle.Fd()), 0, 0, unix.FADV_DONTNEED))
 	}
 	m.phase(name, work)
 }

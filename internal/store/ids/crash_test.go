@@ -13,6 +13,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+
+	"holdout/internal/store/pagefile"
 )
 
 // The power fails before random writes to the disk, of the appender and of the
@@ -147,8 +149,8 @@ func TestDamageIsFoundAndNeverGivesAWrongAnswer(t *testing.T) {
 				p.awaitRest()
 				p.must(p.Patrol(func(int) bool { return true }))
 				for _, f := range p.head().files() {
-					if strings.HasSuffix(f.name, kind) {
-						replace(p.Files, f.name, damage(readAll(p.Files, f.name)))
+					if strings.HasSuffix(f.Name, kind) {
+						replace(p.Files, f.Name, damage(readAll(p.Files, f.Name)))
 						break
 					}
 				}
@@ -191,7 +193,7 @@ func FuzzFiles(f *testing.F) {
 	f.Fuzz(func(t *testing.T, manifest, records, entries, summary []byte) {
 		files, block := vfs.NewMem(), make([]byte, blockBytes)
 		copy(block, records)
-		sign(generationName(0), 0, 0, block)
+		pagefile.Sign(generationName(0), 0, 0, block)
 		replace(files, generationName(0), block)
 
 		name, pages := runName(extent{0, 1}), make([]byte, (1+summaryPages)*pageBytes)
@@ -200,7 +202,7 @@ func FuzzFiles(f *testing.F) {
 		for i, words := range []int{len(entries) / 8, pageWords, pageWords, summaryWords - 2*pageWords} {
 			p := pages[i*pageBytes:][:pageBytes]
 			copy(p[8*pageWords:], []byte{byte(words), 0, byte(min(i, summaryPage)), 0})
-			sign(name, 0, int64(i), p)
+			pagefile.Sign(name, 0, int64(i), p)
 		}
 		replace(files, name, pages)
 

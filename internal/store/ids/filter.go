@@ -64,7 +64,7 @@ func (f filter) word(rank uint64) uint64 {
 // discard frees a filter that no snapshot has had.
 func (f filter) discard() {
 	if f.memory != nil {
-		f.free()
+		f.Free()
 	}
 }
 

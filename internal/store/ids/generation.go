@@ -9,13 +9,14 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"holdout/internal/codec"
+	"holdout/internal/store/pagefile"
 )
 
 // A block is records, zeros, and a checksum. A record is the lengths of its key
 // and its value, and then both. No key is empty, so a zero ends the records.
 const (
 	blockBytes = 4096
-	blockRoom  = blockBytes - checksumBytes
+	blockRoom  = blockBytes - pagefile.ChecksumBytes
 	// maxRecordBytes bounds a key and its value together.
 	maxRecordBytes = blockRoom - maxLengthsBytes
 

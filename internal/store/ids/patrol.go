@@ -6,8 +6,6 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
-const patrolStepBytes = 1 << 20
-
 // Patrol checks every file against its checksums. After each step it calls rest
 // with the bytes read, and stops if that returns false. It pins nothing, so it
 // may take hours, and the archive may be closed meanwhile.
@@ -21,38 +19,20 @@ func (a *Archive) PatrolSome(wanted func(name string) bool, rest func(bytes int)
 	if s == nil {
 		return nil
 	}
-	buffer := make([]byte, patrolStepBytes)
 	for _, f := range s.files() {
-		if !wanted(f.name) {
+		if !wanted(f.Name) {
 			continue
 		}
-		for unit := int64(0); unit < f.units; unit += patrolStepBytes / f.unitBytes {
-			step := buffer[:min(patrolStepBytes, (f.units-unit)*f.unitBytes)]
-			err := a.verify(f.file, unit, step)
-			if !a.uses(f.name) { // asked after the read: a file leaves the archive before it leaves the disk
-				break
-			}
-			if err != nil || !rest(len(step)) {
-				return err
-			}
+		if goOn, err := f.Verify(a.Files, a.Dir, 0, f.units, func() bool { return a.uses(f.Name) }, rest); !goOn {
+			return f.blame(err)
 		}
 	}
 	return nil
 }
 
-// verify goes by the name, as the next start would.
-func (a *Archive) verify(f *file, unit int64, buffer []byte) error {
-	handle, err := a.Files.Open(a.path(f.name))
-	if err != nil {
-		return f.blame(err)
-	}
-	defer handle.Close()
-	return newFile(handle, f.name, f.unitBytes, f.salt).read(unit, buffer)
-}
-
 func (a *Archive) uses(name string) bool {
 	s := a.head()
-	return s != nil && slices.ContainsFunc(s.files(), func(f usedFile) bool { return f.name == name })
+	return s != nil && slices.ContainsFunc(s.files(), func(f usedFile) bool { return f.Name == name })
 }
 
 // CheckFiles gives damage if Open would refuse a directory because a file of records

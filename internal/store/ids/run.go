@@ -174,17 +174,17 @@ func (a *Archive) openRun(e extent, s salt) (run, error) {
 	f := newFile(handle, name, pageBytes, s)
 	r, err := readSummary(f, e)
 	if err != nil {
-		f.free()
+		f.Free()
 	}
 	return run{runIndex: r}, err
 }
 
 func readSummary(f *file, e extent) (*runIndex, error) {
-	info, err := f.handle.Stat()
+	info, err := f.Handle.Stat()
 	if err != nil {
 		return nil, err
 	}
-	malformed := damage.Errorf("%s does not end in a summary", f.name)
+	malformed := damage.Errorf("%s does not end in a summary", f.Name)
 	pages, buffer := info.Size()/pageBytes-summaryPages, make([]byte, summaryPages*pageBytes)
 	if pages < 0 {
 		return nil, malformed
@@ -204,7 +204,7 @@ func readSummary(f *file, e extent) (*runIndex, error) {
 	if slices.Max(words) > uint64(pages)*pageWords {
 		return nil, malformed
 	}
-	r := newRunIndex(runShape{extent: e, tier: words[0], salt: f.salt, counts: [cluster.Partitions]uint64(words[1:])})
+	r := newRunIndex(runShape{extent: e, tier: words[0], salt: f.Salt, counts: [cluster.Partitions]uint64(words[1:])})
 	r.pages, r.file = pages, f
 	return r, nil
 }

@@ -5,6 +5,8 @@ import (
 	"errors"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"holdout/internal/store/pagefile"
 )
 
 // syncEveryBytes keeps a large merge from piling up writes that the log's syncs would wait behind.
@@ -62,7 +64,7 @@ func (w *runWriter) endPage(kind uint16) {
 	clear(p[8*w.words:])
 	binary.LittleEndian.PutUint16(p[8*pageWords:], uint16(w.words))
 	binary.LittleEndian.PutUint16(p[8*pageWords+2:], kind)
-	sign(w.name, w.run.salt, w.run.pages, p)
+	pagefile.Sign(w.name, w.run.salt, w.run.pages, p)
 	w.words = 0
 	if w.run.pages++; w.run.pages%chunkPages == 0 && w.err == nil {
 		w.err = w.archive.write(w.out, w.chunk)

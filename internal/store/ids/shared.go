@@ -2,26 +2,15 @@ package ids
 
 import (
 	"fmt"
-	"sync/atomic"
 	"syscall"
 	"unsafe"
 
+	"holdout/internal/store/pagefile"
 	"holdout/internal/store/pages"
 )
 
 // shared is something that is freed when the last snapshot that has it is closed.
-type shared struct {
-	users atomic.Int64
-	free  func()
-}
-
-func (s *shared) release() {
-	if left := s.users.Add(-1); left == 0 {
-		s.free()
-	} else if left < 0 {
-		panic(fmt.Sprintf("ids: released %d times too often", -left))
-	}
-}
+type shared = pagefile.Shared
 
 // memory is zeroed words outside Go's heap, where the collector would let as
 // much garbage pile up again beside them.
@@ -37,7 +26,7 @@ func allocate(words int) *memory {
 	}
 	pages.Huge(mapped)
 	m := &memory{words: unsafe.Slice((*uint64)(unsafe.Pointer(&mapped[0])), words)}
-	m.free = func() { _ = syscall.Munmap(mapped) }
+	m.Free = func() { _ = syscall.Munmap(mapped) }
 	return m
 }
 

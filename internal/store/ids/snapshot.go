@@ -22,12 +22,12 @@ type Snapshot struct {
 func (a *Archive) Snapshot() *Snapshot {
 	a.mu.RLock()
 	defer a.mu.RUnlock()
-	a.current.users.Add(1)
+	a.current.Acquire()
 	return a.current
 }
 
 // Close lets go of the snapshot.
-func (s *Snapshot) Close() { s.release() }
+func (s *Snapshot) Close() { s.Release() }
 
 // End is the number of the first block that the snapshot lacks.
 func (s *Snapshot) End() uint64 { return s.end }
@@ -55,7 +55,7 @@ func (a *Archive) change(edit func(*Snapshot)) {
 func (s *Snapshot) publish() {
 	var parts []*shared
 	for _, f := range s.files() {
-		parts = append(parts, &f.shared)
+		parts = append(parts, &f.Shared)
 	}
 	for _, r := range s.runs {
 		if r.filter.memory != nil {
@@ -66,12 +66,12 @@ func (s *Snapshot) publish() {
 		parts = append(parts, &s.table.shared)
 	}
 	for _, part := range parts {
-		part.users.Add(1)
+		part.Acquire()
 	}
-	s.users.Store(1)
-	s.free = func() {
+	s.Acquire()
+	s.Free = func() {
 		for _, part := range parts {
-			part.release()
+			part.Release()
 		}
 	}
 }
@@ -119,7 +119,7 @@ func (s *Snapshot) readBlock(number uint64, buffer []byte, visit func(key, value
 		return err
 	}
 	if !visitRecords(buffer, visit) {
-		return damage.Errorf("block %d of %s is malformed", number-g.first, g.file.name)
+		return damage.Errorf("block %d of %s is malformed", number-g.first, g.file.Name)
 	}
 	return nil
 }

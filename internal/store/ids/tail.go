@@ -9,6 +9,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"holdout/internal/storage/datadir"
+	"holdout/internal/store/pagefile"
 )
 
 // The table is made again from the blocks, so after a restart it could not tell what a bad one held.
@@ -80,7 +81,7 @@ func (s *Snapshot) readTail() map[uint64][]uint64 {
 	for len(rest) >= tailHeadBytes {
 		hashes := make([]uint64, binary.LittleEndian.Uint16(rest[8:]))
 		end := tailHeadBytes + 8*len(hashes)
-		if len(rest) < end+checksumBytes {
+		if len(rest) < end+pagefile.ChecksumBytes {
 			break
 		}
 		block := binary.LittleEndian.Uint64(rest)
@@ -93,7 +94,9 @@ func (s *Snapshot) readTail() map[uint64][]uint64 {
 			}
 			blocks[block] = hashes
 		}
-		rest = rest[end+checksumBytes:]
+		rest = rest[end+pagefile.ChecksumBytes:]
 	}
 	return blocks
 }
+
+var castagnoli = crc32.MakeTable(crc32.Castagnoli)

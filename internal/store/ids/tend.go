@@ -60,7 +60,7 @@ func (a *Archive) dropBefore(first uint64) error {
 	var names []string
 	lapsed := func(e extent, f *file) bool {
 		if e.end <= first {
-			names = append(names, f.name)
+			names = append(names, f.Name)
 		}
 		return e.end <= first
 	}
@@ -115,7 +115,7 @@ func (a *Archive) merge(runs []run, from int) error {
 	var names []string
 	var entries uint64
 	for _, r := range parts {
-		names, entries = append(names, r.file.name), entries+r.entries()
+		names, entries = append(names, r.file.Name), entries+r.entries()
 		for p, count := range r.counts {
 			shape.counts[p] += count
 		}
