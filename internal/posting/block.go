@@ -9,7 +9,7 @@ import (
 
 // The layout of a block. Numbers are varints, and parts in brackets are there if a flag says so.
 //
-//	block   = first number, count, first time, last time - first time, posting...
+//	block   = first number, count, first time, last time - first time, first time - previous time, posting...
 //	posting = head, [command], [asset], amount, [side of from], to's name or side
 //	command = flags, [time - the previous command's], id, [user], [memo], [other id]
 //	side    = name, flags, available, [held], [floor]
@@ -51,6 +51,8 @@ const BlockBytes = 4 << 10
 type Header struct {
 	First, Count        uint64 // Count is at least 1
 	FirstTime, LastTime uint64
+	// PreviousTime is that of the posting before the block, or zero if there is none. It tells whether a cursor lies before a posting that is no longer kept.
+	PreviousTime uint64
 }
 
 // Last is the cursor of the block's last posting.
@@ -68,8 +70,8 @@ func ReadHeader(block []byte) (Header, error) {
 
 func readHeader(r *codec.Reader) Header {
 	h := Header{First: r.Uint(), Count: uint64(r.Count()), FirstTime: r.Uint()}
-	h.LastTime = h.FirstTime + r.Uint()
-	if h.First == 0 || h.First > math.MaxInt64 || h.Count == 0 || h.LastTime < h.FirstTime {
+	h.LastTime, h.PreviousTime = h.FirstTime+r.Uint(), h.FirstTime-r.Uint()
+	if h.First == 0 || h.First > math.MaxInt64 || h.Count == 0 || h.LastTime < h.FirstTime || h.PreviousTime > h.FirstTime {
 		r.Fail()
 		return Header{}
 	}
@@ -78,7 +80,8 @@ func readHeader(r *codec.Reader) Header {
 
 func (h Header) append(b []byte) []byte {
 	b = codec.AppendUint(codec.AppendUint(b, h.First), h.Count)
-	return codec.AppendUint(codec.AppendUint(b, h.FirstTime), h.LastTime-h.FirstTime)
+	b = codec.AppendUint(codec.AppendUint(b, h.FirstTime), h.LastTime-h.FirstTime)
+	return codec.AppendUint(b, h.FirstTime-h.PreviousTime)
 }
 
 // Namespace is the first byte of a block's key. A block is stored, fed and fetched

@@ -11,6 +11,7 @@ import (
 type Encoder struct {
 	body []byte // the block, without its header
 	encoderState
+	previous uint64 // the next block's PreviousTime
 
 	// Where texts were last spelled out in body. These are only hints, which are checked against body before
 	// use, so taking postings back need not touch them. A short text may be forgotten, and is then spelled out again.
@@ -39,6 +40,9 @@ type Savepoint struct {
 	encoderState
 }
 
+// Follow sets the PreviousTime of the next block that is begun. Finish does the same, for a block that follows its own.
+func (e *Encoder) Follow(previousTime uint64) { e.previous = previousTime }
+
 // Save gives the present state.
 func (e *Encoder) Save() Savepoint { return Savepoint{len(e.body), e.encoderState} }
 
@@ -56,7 +60,7 @@ func (e *Encoder) Size() int { return len(e.body) }
 func (e *Encoder) Add(p *Posting) {
 	h := &e.header
 	if h.Count == 0 {
-		*h = Header{First: p.Cursor.Number, FirstTime: p.Cursor.Time, LastTime: p.Cursor.Time}
+		*h = Header{First: p.Cursor.Number, FirstTime: p.Cursor.Time, LastTime: p.Cursor.Time, PreviousTime: min(e.previous, p.Cursor.Time)}
 	}
 	if p.Cursor.Number != h.First+h.Count || p.Cursor.Time < h.LastTime || h.Count == 0 && !p.StartsCommand {
 		panic(fmt.Sprintf("posting: %v cannot follow in the block %+v", p.Cursor, *h))
@@ -182,7 +186,7 @@ func spelledAt(body []byte, offset uint64) (text []byte, end int) {
 }
 
 // maxHeaderBytes bounds the encoding of a Header.
-const maxHeaderBytes = 4 * binary.MaxVarintLen64
+const maxHeaderBytes = 5 * binary.MaxVarintLen64
 
 // Block gives a copy of the unfinished block, which must not be empty.
 func (e *Encoder) Block() []byte {
@@ -192,6 +196,7 @@ func (e *Encoder) Block() []byte {
 // Finish gives the block, which must not be empty, and begins the next.
 func (e *Encoder) Finish() []byte {
 	block := e.Block()
+	e.previous = e.header.LastTime
 	e.body, e.encoderState, e.long = e.body[:0], encoderState{}, nil
 	if cap(e.body) > 16*BlockBytes {
 		e.body = nil

@@ -55,6 +55,14 @@ func AppendBlockKey(b []byte, first uint64) []byte {
 	return binary.BigEndian.AppendUint64(append(b, BlockNamespace), first)
 }
 
+// ParseBlockKey reads what AppendBlockKey wrote, and reports false for any other key.
+func ParseBlockKey(key []byte) (first uint64, ok bool) {
+	if len(key) != blockKeyBytes || key[0] != BlockNamespace {
+		return 0, false
+	}
+	return binary.BigEndian.Uint64(key[1:]), true
+}
+
 // AppendValue appends the value of the block's record.
 func (b Block) AppendValue(value []byte) []byte {
 	return append(codec.AppendUint(value, uint64(b.Lapses/time.Second)), b.Data...)
@@ -62,10 +70,10 @@ func (b Block) AppendValue(value []byte) []byte {
 
 // ParseBlock decodes a record, in constant time. The result refers to the value.
 func ParseBlock(key, value []byte) (b Block, ok bool) {
-	if len(key) != blockKeyBytes || key[0] != BlockNamespace {
+	first, ok := ParseBlockKey(key)
+	if !ok {
 		return Block{}, false
 	}
-	first := binary.BigEndian.Uint64(key[1:])
 	b, ok = ParseBlockValue(first, value)
 	return b, ok && b.First == first
 }
