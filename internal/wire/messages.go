@@ -206,6 +206,8 @@ type Fetch struct {
 	Heavy   bool // as in Read
 	// Present is the time that the leader would have stamped on a write instead of this read. It is returned as it is.
 	Present engine.Time
+
+	Postings *PostingStep // instead of Keys. Since format.Third
 }
 
 // Limit is the longest value that is wanted for key number i.

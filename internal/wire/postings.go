@@ -1,6 +1,12 @@
 package wire
 
-import "holdout/internal/codec"
+import (
+	"encoding/binary"
+	"slices"
+
+	"holdout/internal/cluster"
+	"holdout/internal/codec"
+)
 
 // The limits of one page of postings.
 const (
@@ -44,12 +50,54 @@ type PostingPage struct {
 	// More means that the page has fewer postings than were asked for although others may follow, because it
 	// reached the end of a stripe or MaxPageBytes. Such a page is never empty. Ask again from its last cursor.
 	More bool
+
+	Numbers []uint64 // only in a store's answer to a log: see PostingStep
 }
 
 // PostingSpan is the postings of one block that have the numbers from First to Last. The block may hold others too.
 type PostingSpan struct {
 	Block       []byte
 	First, Last uint64
+}
+
+// PostingStep is what a log asks of one store on the way to answering a PostingQuery. It travels in a Fetch.
+type PostingStep struct {
+	Kind StepKind
+	// Partitions are those that the step reads. The store refuses it unless it has them all.
+	Partitions cluster.PartitionSet
+	Number     uint64
+	Numbers    []uint64
+	Time       uint64
+	Account    []byte
+	Backward   bool
+	Limit      int
+}
+
+// StepKind says what a PostingStep asks for, and so which of its fields count.
+type StepKind uint8
+
+// The values of StepKind. Each sees only the postings that are kept at the position of the Fetch.
+const (
+	// StepRange asks for up to Limit consecutive postings, from Number on or Backward from it, within its stripe.
+	StepRange StepKind = iota
+	// StepPick asks for the postings with some rising Numbers, in spans whose blocks have nothing else.
+	StepPick
+	// StepSeek asks for the lowest number of a posting in Partitions whose time is not before Time, if there is one.
+	StepSeek
+	// StepIndex asks for up to Limit numbers below Number that may be in the statement of Account, in falling order.
+	StepIndex
+)
+
+func (s *PostingStep) append(b []byte) []byte {
+	b = codec.AppendUint(s.Partitions.Append(append(b, byte(s.Kind))), s.Number)
+	b = codec.AppendUint(appendList(b, s.Numbers, codec.AppendUint[uint64]), s.Time)
+	return codec.AppendUint(codec.AppendBool(appendValue(b, s.Account), s.Backward), s.Limit)
+}
+
+func (s *PostingStep) read(r *codec.Reader) {
+	s.Kind, s.Partitions, s.Number = StepKind(r.Byte()), cluster.ReadPartitionSet(r), r.Uint()
+	s.Numbers, s.Time = readList(r, (*codec.Reader).Uint), r.Uint()
+	s.Account, s.Backward, s.Limit = readValue(r), r.Bool(), readLimit(r)
 }
 
 func (q *PostingQuery) append(b []byte) []byte {
@@ -64,7 +112,12 @@ func (q *PostingQuery) read(r *codec.Reader) {
 }
 
 func (p *PostingPage) append(b []byte) []byte {
-	b = codec.AppendBool(append(b, byte(p.Status)), p.More)
+	size := 0
+	for _, s := range p.Spans {
+		size += len(s.Block) + 3*binary.MaxVarintLen64
+	}
+	b = codec.AppendBool(append(slices.Grow(b, size+tailBytes), byte(p.Status)), p.More)
+	b = appendList(b, p.Numbers, codec.AppendUint[uint64])
 	return appendList(b, p.Spans, func(b []byte, s PostingSpan) []byte {
 		return codec.AppendUint(codec.AppendUint(codec.AppendBytes(b, s.Block), s.First), s.Last)
 	})
@@ -72,6 +125,7 @@ func (p *PostingPage) append(b []byte) []byte {
 
 func (p *PostingPage) read(r *codec.Reader) {
 	p.Status, p.More = PageStatus(r.Byte()), r.Bool()
+	p.Numbers = readList(r, (*codec.Reader).Uint)
 	p.Spans = readList(r, func(r *codec.Reader) PostingSpan {
 		return PostingSpan{Block: r.Bytes(), First: r.Uint(), Last: r.Uint()}
 	})
@@ -90,5 +144,7 @@ func optionalField[T any, P interface {
 }
 
 func (m *Read) fields(f *codec.Fields) { optionalField(f, 1, &m.Postings) }
+
+func (m *Fetch) fields(f *codec.Fields) { optionalField(f, 1, &m.Postings) }
 
 func (m *Fetched) fields(f *codec.Fields) { optionalField(f, 1, &m.Postings) }
