@@ -12,24 +12,12 @@ import (
 // Only the applier changes which partitions are fed, and only between entries.
 // So it knows the very index at which each begins or ends.
 
-// assignment is what the newest layout gives the store. One older than the database
-// has obeyed, as after the loss of its file, must not take anything away.
-func (s *Server) assignment(r *replica) (version uint64, assigned cluster.PartitionSet) {
-	c := s.layout.Current()
-	if r != nil {
-		if h := r.holdings(); h.layout >= c.Version {
-			return h.layout, h.assigned
-		}
-	}
-	return c.Version, c.PartitionsOf(s.self)
-}
-
 // obey takes up a new layout, and drops the arriving partitions that it has taken away.
 // A held one leaves the reports at once, but stays as successor.go says.
 func (a *applier) obey(r *replica) {
 	now, applied := a.clock.Monotonic(), r.applied().Index
 	if before := r.holdings(); a.layout.Current().Version > before.layout {
-		version, assigned := a.assignment(r)
+		version, assigned := assignment(a.layout.Current(), a.self, r)
 		r.amend(func(h *holdings) { h.layout, h.assigned = version, assigned })
 		for p := range before.assigned.Without(assigned).All() {
 			a.dropAt[p] = now + a.tuning.linger
@@ -70,24 +58,24 @@ type condemnation struct {
 // afresh while the others serve. It refuses unless a peer offers the partition.
 // Sources, if there are any, are the only peers to use, until the store restarts.
 func (s *Server) condemnPartition(ctx context.Context, p cluster.Partition, why error, sources ...cluster.Process) error {
-	r, err := s.serving()
+	r, err := s.databases.serving()
 	if err != nil {
 		return err
 	}
 	if !r.served().Has(p) {
 		return errNotOwned(p)
 	}
-	peers := s.holders(only(p))
+	holders := s.peers.holders(only(p))
 	if len(sources) > 0 {
-		peers = slices.DeleteFunc(peers, func(peer cluster.Process) bool { return !slices.Contains(sources, peer) })
+		holders = slices.DeleteFunc(holders, func(peer cluster.Process) bool { return !slices.Contains(sources, peer) })
 	}
-	if _, _, err := s.survey(ctx, peers, only(p), r.applied().Index); err != nil {
+	if _, _, err := s.peers.survey(ctx, holders, only(p), r.applied().Index); err != nil {
 		return fmt.Errorf("partition %d is kept as it is: %w", p, err)
 	}
-	s.trusted[p].Store(&sources)
+	s.receiver.trustOnly(p, sources)
 	c := condemnation{p, why, make(chan struct{})}
 	select {
-	case s.condemnations <- c:
+	case s.applier.condemnations <- c:
 		<-c.done
 		return nil
 	case <-ctx.Done():

@@ -52,16 +52,14 @@ func (s *Server) walkHoldBalances(ctx context.Context, share Share, visit func(a
 	}
 	defer v.close()
 	for p := range share.Partitions.All() {
-		for _, records := range []span{accountSpan(p), idSpan(p)} {
-			err := v.walk(records, func(path []byte, r record) bool {
-				if account, amount := engine.HoldBalance(keyOfPath(path), r.value); amount != 0 {
-					visit(account, amount)
-				}
-				return ctx.Err() == nil
-			})
-			if err := errors.Join(err, ctx.Err(), v.replica.closing.Err()); err != nil {
-				return err
+		err := v.walkAccountsAndIDs(p, func(key, value []byte) bool {
+			if account, amount := engine.HoldBalance(key, value); amount != 0 {
+				visit(account, amount)
 			}
+			return ctx.Err() == nil
+		})
+		if err := errors.Join(err, ctx.Err(), v.replica.lifetime().Err()); err != nil {
+			return err
 		}
 	}
 	return nil

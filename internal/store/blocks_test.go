@@ -15,7 +15,7 @@ func TestLongViewsLeaveRoomForBlocks(t *testing.T) {
 func testLongViewsLeaveRoomForBlocks(t *testing.T) {
 	r := newRig(t)
 	s := r.start("one/store-0")
-	db := s.replica.Load()
+	db := s.databases.current()
 	pinned := func() int64 { return int64(db.db.Metrics().MemTable.ZombieSize) }
 	for pinned() < db.budget.cache {
 		s.await(r.churn(20))
@@ -49,7 +49,7 @@ func testDeletionsBringNoCompactionForward(t *testing.T) {
 		}
 		s.awaitFlushed(r.add(deletions...))
 	}
-	if n := s.replica.Load().db.Metrics().Compact.TombstoneDensityCount; n > 0 {
+	if n := s.databases.current().db.Metrics().Compact.TombstoneDensityCount; n > 0 {
 		t.Errorf("Pebble made %d compactions for the deletions", n)
 	}
 }

@@ -65,7 +65,7 @@ func (v *view) offerToCache(key, value []byte) {
 
 // maxWarmers is how many goroutines fill the cache after a start. Until it is full each
 // read costs thirty times as much, and one would get little time beside the fetch workers.
-const maxWarmers = maxFetchWorkers
+const maxWarmers = 8
 
 // gentleWarming is how long a store that nobody asks warms at half speed. Just after a start it replays
 // as fast as it can into an empty window, and the cache doubles again and again. It is short,
@@ -90,7 +90,7 @@ func (r *replica) warm(partitions cluster.PartitionSet, held, warmers, restPerWo
 				rest = max(rest, 1)
 			}
 			group.Go(func() error {
-				left[p] = r.warmSpan(p, spanOf(p), left[p], r.stride(rest))
+				left[p] = r.warmSpan(p, spanOf(p), left[p], newStride(r.clock, rest))
 				return nil
 			})
 			if !r.asked.Load() { // one at a time: the cores are better spent on catching up

@@ -42,7 +42,7 @@ func (s *running) awaitCached() {
 
 func (s *running) mostlyCached() bool {
 	state, keys := s.log.stateAt(s.log.last()), keysIn(s.owned())
-	v, err := s.replica.Load().view(latest)
+	v, err := s.databases.current().view(latest)
 	if err != nil {
 		s.log.Fatal(err)
 	}
@@ -140,13 +140,13 @@ func testWarmingDoesNotBringBackAKeyDeletedMeanwhile(t *testing.T) {
 	r := newRig(t)
 	s, gone := r.start("one/store-0"), universe[0]
 	s.await(r.add(engine.Effect{Key: gone, Value: []byte("old")}))
-	v, err := s.replica.Load().view(latest)
+	v, err := s.databases.current().view(latest)
 	if err != nil {
 		t.Fatal(err)
 	}
 	defer v.close()
 	s.await(r.add(engine.Effect{Key: gone}))
 	left := int64(1 << 20)
-	v.warm(clientSpan(cluster.PartitionOf(cluster.KnownSecret, gone)), &left, v.replica.stride(0))
+	v.warm(clientSpan(cluster.PartitionOf(cluster.KnownSecret, gone)), &left, newStride(v.replica.clock, 0))
 	s.expectAll()
 }

@@ -1,9 +1,6 @@
 package store
 
 import (
-	"bytes"
-	"context"
-	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -13,8 +10,6 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"holdout/internal/api/storeapi"
-	"holdout/internal/clock"
 	"holdout/internal/cluster"
 	"holdout/internal/codec"
 	"holdout/internal/storage/backupfile"
@@ -36,7 +31,6 @@ import (
 // maxOldRedoBytes, and a disk whose room is needed, as reserve.go says.
 
 const (
-	pastDir          = "past" // in the database's directory, so that it goes wherever that goes
 	checkpointPrefix = "checkpoint-"
 	labelFile        = "label" // written last, and removed first
 
@@ -55,6 +49,7 @@ const (
 type past struct {
 	files vfs.FS
 	dir   string
+	of    *replica // nil if only the files are at hand
 
 	tending sync.Mutex // held while checkpoints are made, used or removed
 
@@ -89,18 +84,23 @@ func (p *past) makeDir() error {
 	return datadir.SyncDirOn(p.files, p.files.PathDir(p.dir))
 }
 
-func (r *replica) keepsPast() bool {
-	return r.followsLog && !r.holdings().rebuilding && !r.past.starved.Load()
+func (p *past) keepsPast() bool {
+	return !p.of.holdings().rebuilding && !p.starved.Load()
 }
+
+// openWithPast opens the database that follows the log, with its checkpoints and its redo log.
+func openWithPast(env environment, start mark, h *holdings) (*replica, error) {
+	return openWithRedoLog(env, start, h, func(r *replica) redoLog { return loadPast(r) })
+}
+
+// pastOf returns the checkpoints and the redo log of a database that openWithPast has opened.
+func pastOf(r *replica) *past { return r.attachedRedoLog().(*past) }
 
 // loadPast takes up what is whole, and removes the rest. Nothing here
 // is needed to serve, so no fault in it keeps the database from opening.
-func (r *replica) loadPast(flushed mark) {
-	p := &r.past
-	p.files, p.dir, p.writer.written = r.shelf.files, r.shelf.files.PathJoin(r.shelf.current(), pastDir), flushed.Position
-	if !r.followsLog {
-		return
-	}
+func loadPast(r *replica) *past {
+	p, flushed := pastIn(r.shelf), r.applied()
+	p.of, p.writer.written = r, flushed.Position
 	for _, name := range p.scan(flushed) {
 		p.remove(name)
 	}
@@ -111,10 +111,23 @@ func (r *replica) loadPast(flushed mark) {
 		p.dropAll()
 		_ = datadir.SyncDirOn(p.files, p.dir)
 	}
-	if len(p.checkpoints) == 0 && r.keepsPast() {
-		r.makeCheckpoint()
+	if len(p.checkpoints) == 0 && p.keepsPast() {
+		p.makeCheckpoint()
 	}
+	return p
 }
+
+// pastIn is for the files of a database that need not be open.
+func pastIn(s shelf) *past { return &past{files: s.files, dir: s.files.PathJoin(s.current(), pastDir)} }
+
+// distrust has all checkpoints dropped soon, because a partition has been found to be wrong, and they may be too.
+func (p *past) distrust() { p.spoilt.Store(true) }
+
+// discardAll drops the checkpoints and the redo log now.
+func (p *past) discardAll() { p.tend(p.dropAll) }
+
+// isStarved reports whether the checkpoints and the redo log have been given up until the disk has room.
+func (p *past) isStarved() bool { return p.starved.Load() }
 
 // scan takes up the checkpoints and segments of a database that has flushed up to a mark.
 // It changes no file, and names those that are of no use.
@@ -193,8 +206,8 @@ func (p *past) remove(name string) {
 }
 
 // makeCheckpoint links what the last flush left, unless another flush comes in between.
-func (r *replica) makeCheckpoint() {
-	p := &r.past
+func (p *past) makeCheckpoint() {
+	r := p.of
 	d, err := r.readDurable()
 	if err != nil || d.holdings == nil || d.holdings.rebuilding || r.roomLeft() < 4*leastFree {
 		return
@@ -204,12 +217,16 @@ func (r *replica) makeCheckpoint() {
 		return
 	}
 	var after durableState
-	if err = r.link(p.path(c.name())); err == nil {
+	if err = p.makeDir(); err == nil {
+		err = r.link(p.path(c.name()))
+	}
+	if err == nil {
 		after, err = r.readDurable()
 	}
-	whole := err == nil && after.mark == d.mark && bytes.Equal(after.holdings.append(nil), d.holdings.append(nil)) && slices.EqualFunc(after.manifests[:], d.manifests[:], bytes.Equal)
+	whole := err == nil && after.equal(d)
 	if whole {
-		err = r.verifyCheckpoint(c)
+		dir := p.path(c.name())
+		err = r.verifyLinked(dir, c.at, func(name string) bool { return p.newestHas(dir, name) })
 	}
 	if whole && err == nil {
 		err = datadir.WriteFileOn(p.files, p.path(c.name(), labelFile), withChecksum(c.partitions.Append(c.at.append(nil))))
@@ -219,7 +236,7 @@ func (r *replica) makeCheckpoint() {
 	}
 	if err != nil || !whole {
 		if p.remove(c.name()); damage.Is(err) {
-			r.patrolUnlinkedFiles()
+			p.patrolUnlinkedFiles()
 		}
 		return
 	}
@@ -227,23 +244,6 @@ func (r *replica) makeCheckpoint() {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	p.checkpoints = append(p.checkpoints, c)
-}
-
-func (r *replica) link(dir string) (err error) {
-	defer recoverDiskFailure(&err)
-	p := &r.past
-	if err := p.makeDir(); err != nil {
-		return err
-	}
-	if err := r.db.Checkpoint(dir); err != nil {
-		return err
-	}
-	for _, d := range datasets {
-		if err := d.Link(p.files, r.shelf.current(), dir); err != nil {
-			return err
-		}
-	}
-	return datadir.SyncDirOn(p.files, dir)
 }
 
 func (p *past) list() []checkpoint {
@@ -306,96 +306,37 @@ func (p *past) reaches() (all []Reach) {
 }
 
 // durableReaches is those that a crash would leave, by their indexes alone.
-func (r *replica) durableReaches() []Reach {
-	flushed, reaches := r.flushedIndex(), r.past.reaches()
+func (p *past) durableReaches() []Reach {
+	flushed, reaches := p.of.flushedIndex(), p.reaches()
 	for i := range reaches {
 		reaches[i].Through = backupfile.Moment{Index: min(flushed, reaches[i].Through.Index)}
 	}
 	return reaches
 }
 
-// keepPast makes checkpoints, and drops those that the site has no more use for.
-func (s *Server) keepPast(ctx context.Context) {
-	every := s.tuning.flushEvery
-	madeAt := s.clock.Monotonic()
-	askedAt, reserve := madeAt, reserveWatch{ampleAt: madeAt, movingAt: madeAt}
-	for clock.Sleep(ctx, every/10) {
-		r, now := s.replica.Load(), s.clock.Monotonic()
-		if r == nil || r.condemned() != nil {
-			continue
-		}
-		// A store whose log is away gives up nothing for room: this may be the very time.
-		fed := s.unfed() < s.tuning.keepVersions || r.outOfRoom()
-		cramped := r.diskFull.Load() || s.report().Cramped()
-		mustGo := s.pastMustGo(&reserve, r, cramped)
-		if !cramped || !mustGo && !r.isShort(r.roomLeft()) {
-			r.past.starved.Store(false)
-		} else if fed && mustGo && !r.past.starved.Swap(true) {
-			s.log.Warn("giving up the checkpoints until the disk has room", "their_bytes", r.pastBytes(), "free_bytes", r.roomLeft(), "data_bytes", r.diskBytes())
-		}
-		s.dropStages(r)
-		r.tend(func() {
-			had := r.past.count()
-			if spoilt := r.past.spoilt.Swap(false); spoilt || fed && !r.keepsPast() {
-				r.past.dropAll()
-			}
-			if r.keepsPast() && r.checkpointIsDue(now-madeAt, cramped) {
-				madeAt = now
-				r.makeCheckpoint()
-			}
-			if r.past.bound(r.flushedIndex()); r.past.starved.Load() && r.past.count() < had {
-				r.deleted.Store(true) // reclaim may have given up for want of the room that is now free
-			}
-		})
-		if len(r.past.list()) > 1 && now-askedAt >= every/2 {
-			askedAt = now
-			if common, slowest, ok := s.siteReach(ctx, r); ok {
-				r.tend(func() { r.past.dropBefore(common, slowest) })
-			}
-		}
-	}
-}
-
 // tend does nothing while the replica closes, or a recovery is using its past.
-func (r *replica) tend(do func()) {
-	if !r.users.TryRLock() {
-		return
-	}
-	defer r.users.RUnlock()
-	if r.past.tending.TryLock() {
-		defer r.past.tending.Unlock()
-		do()
-	}
+func (p *past) tend(do func()) {
+	p.of.whileOpen(func() {
+		if p.tending.TryLock() {
+			defer p.tending.Unlock()
+			do()
+		}
+	})
 }
 
-func (r *replica) checkpointIsDue(since time.Duration, cramped bool) bool {
-	all := r.past.list()
+func (p *past) checkpointIsDue(since time.Duration, cramped bool) bool {
+	r := p.of
+	all := p.list()
 	if since < r.tuning.flushEvery || len(all) == 0 {
 		return since >= r.tuning.flushEvery
 	}
 	newest, flushed := all[len(all)-1], r.flushedIndex()
 	var redoBytes int64
-	for _, s := range r.past.chain(newest) {
+	for _, s := range p.chain(newest) {
 		redoBytes += s.bytes
 	}
-	outdated := r.past.partitionsAt(newest, flushed) != r.durable.Load().readable(flushed) || newest.partitions != r.served()
+	outdated := p.partitionsAt(newest, flushed) != r.durableHoldings().readable(flushed) || newest.partitions != r.served()
 	return flushed > newest.at.Index && (outdated || cramped || redoBytes >= checkpointAtBytes || since >= idleFlushes*r.tuning.flushEvery)
-}
-
-// siteReach asks the neighbours for the highest index at which the site's disks have every partition.
-// It also gives how far the slowest of those that answer has come, which may be a second copy.
-func (s *Server) siteReach(ctx context.Context, r *replica) (common, slowest voting.Index, ok bool) {
-	ctx, cancel := context.WithTimeout(ctx, 4*neighbourPatience)
-	defer cancel()
-	all := map[cluster.Process][]Reach{s.self: r.durableReaches()}
-	slowest = latest
-	for a := range s.askAll(ctx, s.neighbours(), 0) {
-		if a.refusal == nil && len(a.reaches) > 0 {
-			all[a.peer], slowest = a.reaches, min(slowest, a.reaches[len(a.reaches)-1].Through.Index)
-		}
-	}
-	at, shares := storeapi.Common(all)
-	return at.Index, slowest, shares != nil
 }
 
 // dropBefore drops each checkpoint that gives no more at the common index than a later one.
@@ -459,16 +400,5 @@ func (p *past) bound(flushed voting.Index) {
 	p.mu.Unlock()
 	for _, name := range gone {
 		p.remove(name)
-	}
-}
-
-// recoverDiskFailure is deferred around calls of Pebble that panic if they cannot sync a directory.
-func recoverDiskFailure(err *error) {
-	if p := recover(); p != nil {
-		failure, _ := p.(error)
-		if !isDiskFailure(failure) {
-			panic(p)
-		}
-		*err = errors.Join(*err, failure)
 	}
 }

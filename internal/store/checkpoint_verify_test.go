@@ -51,7 +51,7 @@ func TestACheckpointThatFindsAFileMissingHasTheStoreMendedAtOnce(t *testing.T) {
 		time.Sleep(3 * idleFlushes * c.tuning.flushEvery)
 
 		s.await(c.last())
-		if err := s.replica.Load().verifyFiles(t.Context(), func(string) bool { return true }); err != nil {
+		if err := s.databases.current().verifyFiles(t.Context(), func(string) bool { return true }); err != nil {
 			t.Fatal(err)
 		}
 		c.expectSiteAt([]*running{s}, c.last())

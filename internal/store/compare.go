@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"holdout/internal/cluster"
-	"holdout/internal/format"
 	"holdout/internal/net/transport"
 	"holdout/internal/store/digest"
 	"holdout/internal/wire"
@@ -69,7 +68,7 @@ func (s *Server) digest(ctx context.Context, m *wire.Digest) (*wire.Digested, er
 	}
 	defer v.close()
 	walk, scratch := v.stroll(ctx, m.RestPerWork), s.shelf.files.PathJoin(s.shelf.root, fmt.Sprintf("digest-%x", m.ID))
-	answer, tellOrigins := &wire.Digested{ID: m.ID}, m.AsksForCopied() || s.layout.Current().Format >= format.Second
+	answer := &wire.Digested{ID: m.ID}
 	for p := range m.Partitions.All() {
 		summer := digest.New(s.secret, v.at.Horizon(), s.shelf.files, scratch, walk.step)
 		var sums wire.Sums
@@ -79,9 +78,7 @@ func (s *Server) digest(ctx context.Context, m *wire.Digest) (*wire.Digested, er
 		if summer.Close(); err != nil {
 			return nil, err
 		}
-		if answer.Sums = append(answer.Sums, sums); tellOrigins {
-			answer.Copied = append(answer.Copied, v.holdings.since[p])
-		}
+		answer.Sums, answer.Copied = append(answer.Sums, sums), append(answer.Copied, v.holdings.since[p])
 	}
 	return answer, nil
 }

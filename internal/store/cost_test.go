@@ -40,7 +40,7 @@ func testALargeValueIsNeitherSentNorReadForItsLength(t *testing.T) {
 		if got := s.fetch(wire.Fetch{Scan: &wire.Scan{}, Abridge: true, Heavy: true}).Values; len(got) != 1 || len(got[0]) > 100 {
 			t.Fatalf("a scan got %.40q", got)
 		}
-		v, err := s.replica.Load().view(latest)
+		v, err := s.databases.current().view(latest)
 		if err != nil {
 			t.Fatal(err)
 		}
@@ -70,7 +70,7 @@ func testHoldsAreNominatedInSlicesPastAnyNumberOfStaleOnes(t *testing.T) {
 	s.awaitFlushed(r.add(deletions...))
 	var sizes []int
 	ask := wire.Nominate{Partitions: s.owned(), Until: never, Limit: maxNominees, Holds: true}
-	s.replica.Load().nominate(ask, func(keys [][]byte) { sizes = append(sizes, len(keys)) })
+	s.databases.current().nominate(ask, func(keys [][]byte) { sizes = append(sizes, len(keys)) })
 	if len(sizes) != 3 || sizes[0]+sizes[1]+sizes[2] != due {
 		t.Fatalf("the slices have %v holds, want %d in three", sizes, due)
 	}

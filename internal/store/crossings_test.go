@@ -35,13 +35,13 @@ func TestAPartitionFromAnotherHistoryIsNeverServed(t *testing.T) {
 				t.Fatal(err)
 			}
 			r.eventually("it has come", func() bool {
-				return s.replica.Load().durable.Load().tenure[p] > 0 && s.replica.Load().durable.Load().held.Has(p)
+				return s.databases.current().durableHoldings().tenure[p] > 0 && s.databases.current().durableHoldings().held.Has(p)
 			})
 			s = s.restartOn(s.crash())
 
 			r.term, r.mark = 3, 6
 			s.await(r.churn(30))
-			if s.replica.Load().served().Has(p) {
+			if s.databases.current().served().Has(p) {
 				t.Fatal("it serves the other history's records")
 			}
 			for _, peer := range peers {
@@ -50,7 +50,7 @@ func TestAPartitionFromAnotherHistoryIsNeverServed(t *testing.T) {
 				}
 			}
 			r.startSite("three")
-			r.eventually("it has the partition from its own history", func() bool { return s.replica.Load().served().Has(p) })
+			r.eventually("it has the partition from its own history", func() bool { return s.databases.current().served().Has(p) })
 			s.expectAll()
 		}))
 	}
@@ -87,7 +87,7 @@ func testAStoreDoesNotStartOverOnWhatWasMeantForAnEarlierStart(t *testing.T) {
 	next.For = s.start
 	s.send(next)
 	r.eventually("it takes what is meant for it", func() bool {
-		if err := s.replica.Load().condemned(); err != nil {
+		if err := s.databases.current().condemned(); err != nil {
 			t.Fatal(err)
 		}
 		return s.Status().Applied.Index > last

@@ -79,7 +79,7 @@ func TestDamageThatNobodyReadsIsFound(t *testing.T) {
 			for range 6 { // healthy tables come and go under the patrol
 				s.awaitFlushed(r.churn(20))
 			}
-			db := s.replica.Load()
+			db := s.databases.current()
 			if err := db.db.Compact(t.Context(), []byte{0}, []byte{255}, false); err != nil || !s.Status().Serving {
 				t.Fatalf("%v; %s", err, s.Status().Problem)
 			}

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"iter"
 	"math/rand/v2"
 	"slices"
 
@@ -8,6 +9,7 @@ import (
 	"holdout/internal/engine"
 	"holdout/internal/store/dataset"
 	"holdout/internal/store/ids"
+	"holdout/internal/voting"
 )
 
 // datasets lists every kind of data that is kept outside Pebble, each with its share of the store's memory.
@@ -217,4 +219,38 @@ func (v *view) buffered(number int, p cluster.Partition) (records []dataset.Reco
 // hasAnyOf reports whether a dataset may have records of a partition in the view.
 func (v *view) hasAnyOf(number int, p cluster.Partition) bool {
 	return v.archived[number].End() > 0 || len(v.buffered(number, p)) > 0
+}
+
+// datasetName is for messages.
+func datasetName(number int) string { return datasets[number].Name() }
+
+// archiveOpening names this opening of the archives. The number of a block means nothing to any other.
+func (r *replica) archiveOpening() uint64 { return r.archives.opening }
+
+// archive returns the snapshot of a dataset, which lasts as long as the view. It lacks the records that are still in memory.
+func (v *view) archive(number int) dataset.Snapshot { return v.archived[number] }
+
+// archiveEndAt returns a block before which a dataset's archive has all the records that were written up to an index.
+// If that is not known, it returns the end of the snapshot, and some of those records may be only in memory.
+func (v *view) archiveEndAt(number int, index voting.Index) (end uint64, known bool) {
+	end = v.archived[number].End()
+	if m, ok := v.replica.archives.each[number].milestones.after(index); ok && m.end <= end {
+		return m.end, true
+	}
+	return end, false
+}
+
+// bufferedRange yields the records of one partition that the view has in memory, and whose keys lie from low up to, but
+// without, high. The newest comes first. It is for the keys of datasets, which are never deleted or changed.
+func (v *view) bufferedRange(p cluster.Partition, low, high []byte) iter.Seq2[[]byte, []byte] {
+	return func(yield func(key, value []byte) bool) {
+		s := span{appendPath(nil, low, p.FirstHash()), appendPath(nil, high, p.FirstHash())}
+		for _, l := range slices.Backward(v.snapshots()) {
+			for version := range l.within(s) {
+				if l.indexOf(version) <= v.at.Index && !yield(keyOfPath(l.path(version)), l.record(version).value) {
+					return
+				}
+			}
+		}
+	}
 }

@@ -42,7 +42,7 @@ func (s *running) nominate(partitions cluster.PartitionSet, until engine.Time, l
 }
 
 func (s *Server) nominees(partitions cluster.PartitionSet, until engine.Time, limit int) [][]byte {
-	r, err := s.serving()
+	r, err := s.databases.serving()
 	if err != nil {
 		return nil
 	}
@@ -71,7 +71,7 @@ func has(keys [][]byte, key []byte) bool {
 }
 
 func (s *running) indexEntries() (n int) {
-	it, _ := s.replica.Load().db.NewIter(&pebble.IterOptions{LowerBound: []byte{dueTag}, UpperBound: []byte{dueTag + 1}})
+	it, _ := s.databases.current().db.NewIter(&pebble.IterOptions{LowerBound: []byte{dueTag}, UpperBound: []byte{dueTag + 1}})
 	defer it.Close()
 	for it.First(); it.Valid(); it.Next() {
 		n++

@@ -19,8 +19,6 @@ type environment struct {
 	clock  clock.Clock
 	log    *slog.Logger
 	stop   func(error) // ends the process
-	// followsLog is set for the database in use, which alone keeps its past: see checkpoint.go.
-	followsLog bool
 }
 
 func newEnvironment(config process.Config, on shelf, t tuning, stop func(error)) (environment, error) {
@@ -59,3 +57,6 @@ var defaultTuning = tuning{
 
 	reconstructAfter: time.Second,
 }
+
+// pollEvery is how often the loops look for what no message announces.
+const pollEvery = 50 * time.Millisecond

@@ -4,21 +4,19 @@ package store
 // given up is never served or copied from again. But it may be the only record of
 // acknowledged writes, so it is moved aside, and only an operator deletes it.
 func (s *Server) enterEra() error {
-	r := s.replica.Load()
+	r := s.databases.current()
 	if r == nil {
 		return nil
 	}
 	era, at := s.layout.Current().Era, r.applied().Position
 	if at.Term.Era() <= era.Number && era.Had(at) {
 		if at.Term.Era() < era.Number {
-			r.past.cutTail()
-			// Pieces from peers may be of later positions than the store's, which it will now never reach.
-			r.amend(func(h *holdings) { h.drop(h.fed().Without(h.readable(at.Index)), at.Index) })
-			return r.check(r.reindex())
+			pastOf(r).cutTail()
+			return r.enterEra()
 		}
 		return nil
 	}
-	s.replica.Store(nil)
+	s.databases.setCurrent(nil)
 	if err := r.close(false); err != nil {
 		return err
 	}

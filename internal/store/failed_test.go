@@ -70,7 +70,7 @@ func TestAFailedAppendDuringAMoveDamagesNothing(t *testing.T) {
 
 			source.stop() // as at the last site, nobody else has what this store held
 			s = s.restartOn(disk)
-			if r, err := s.serving(); err != nil || own.Without(r.served()).Len() > 0 {
+			if r, err := s.databases.serving(); err != nil || own.Without(r.served()).Len() > 0 {
 				t.Fatalf("try %d: the disk has room again, and the store has lost its own partitions: %v", try, err)
 			}
 		})
@@ -82,7 +82,7 @@ func TestNoCommitFollowsOneThatFailed(t *testing.T) {
 	r := newRig(t)
 	disk := &briefly{FS: vfs.NewMem(), anyWriter: true}
 	s := r.openOn("one/store-0", t.TempDir(), disk)
-	db := s.replica.Load()
+	db := s.databases.current()
 	defer func() { _, _, _ = db.close(false), s.network.Close(), s.folder.Close() }()
 	disk.armed.Store(true)
 	b, id := db.newBatch(0), lastIDEffect(uptimeAt(1), time.Hour, "OPEN a 1", "OPEN b 0", "TRANSFER t a b 1")
@@ -108,11 +108,11 @@ func testAFailedDiskBeginsNoRebuild(t *testing.T) {
 
 	s := r.openOn(first.self, first.dir, left)
 	s.fail(diskFailed(syscall.ENOSPC))
-	for a, end := newApplier(s), time.Now().Add(time.Second/4); time.Now().Before(end); time.Sleep(pollEvery) {
-		_ = a.repair(t.Context())
+	for a, end := s.applier, time.Now().Add(time.Second/4); time.Now().Before(end); time.Sleep(pollEvery) {
+		_ = a.maintain(t.Context())
 	}
-	rebuilding := s.replica.Load().holdings().rebuilding
-	_ = s.replica.Load().close(false)
+	rebuilding := s.databases.current().holdings().rebuilding
+	_ = s.databases.current().close(false)
 	_, _ = s.network.Close(), s.folder.Close()
 	if rebuilding {
 		t.Fatal("a write failed, and the store gave up its intact database for an empty one")

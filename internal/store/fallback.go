@@ -4,6 +4,7 @@ import (
 	"errors"
 
 	"holdout/internal/cluster"
+	"holdout/internal/voting"
 )
 
 // A store that is out of service may yet have the last copy of a partition, and the log of
@@ -12,23 +13,23 @@ import (
 // A damaged one supplies as sift.go says. The asker checks the position, as with any source.
 
 // lastResort gives the database from which a store that does not serve can meet a request, or nil.
-func (s *Server) lastResort(q request, r *replica, problem error) *replica {
+func (s *databases) lastResort(since voting.Index, wanted cluster.PartitionSet, r *replica, problem error) *replica {
 	old := s.fallback.Load()
 	switch {
 	case r == nil:
-		if old != nil && old.sifted.Load() != nil {
+		if old != nil && old.siftResult() != nil {
 			return old
 		}
 		return nil
 	case r.condemned() != nil:
-		if r.isDamaged() && r.sifted.Load() != nil {
+		if r.isDamaged() && r.siftResult() != nil {
 			return r
 		}
 		return nil
-	case !errors.As(problem, new(stranded)) && (problem != errHalfMade || s.progress.trouble.Load() == nil && old == nil):
+	case !errors.As(problem, new(stranded)) && (problem != errHalfMade || s.progress.heldUp() == nil && old == nil):
 		return nil
 	}
-	if old == nil || old.sifted.Load() == nil || old.applied().Index < q.since && r.served().Len() > 0 || q.pull && q.patch == noPatch && r.served().Has(q.partition) {
+	if old == nil || old.siftResult() == nil || old.applied().Index < since && r.served().Len() > 0 || r.served().Intersect(wanted).Len() > 0 {
 		return r
 	}
 	return old
@@ -36,13 +37,13 @@ func (s *Server) lastResort(q request, r *replica, problem error) *replica {
 
 // openFallback opens the previous database, once for each rebuild that is held up. If the current
 // one does not open, it takes whichever will be the previous one when a rebuild begins.
-func (a *applier) openFallback(current *replica) {
-	if a.triedFallback || a.progress.trouble.Load() == nil || current != nil && !a.shelf.hasPrevious() {
+func (a *repairer) openFallback(current *replica) {
+	if a.triedFallback || a.progress.heldUp() == nil || current != nil && !a.shelf.hasPrevious() {
 		return
 	}
 	a.triedFallback = true
 	env := a.environment
-	env.shelf.back, env.followsLog, env.budget = current != nil || a.shelf.previousIsAhead(), false, divide(minMemoryBytes)
+	env.shelf.back, env.budget = current != nil || a.shelf.previousIsAhead(), divide(minMemoryBytes)
 	var old *replica
 	err := errDamaged
 	if env.shelf.back {
@@ -60,14 +61,34 @@ func (a *applier) openFallback(current *replica) {
 		return
 	}
 	old.sift() // it may have been set aside for damage
-	a.fallback.Store(old)
+	a.databases.fallback.Store(old)
 }
 
 // closeFallback comes before the previous database is moved or deleted.
-func (a *applier) closeFallback() error {
+func (a *repairer) closeFallback() error {
 	a.triedFallback = false
-	if old := a.fallback.Swap(nil); old != nil {
+	if old := a.databases.fallback.Swap(nil); old != nil {
 		return old.close(false)
 	}
 	return nil
+}
+
+// ownShare is what a rebuild that began now could fetch from the database that would then be the previous one.
+// A database with nothing wrong in any partition has none: that would be a copy for no known gain.
+func (a *repairer) ownShare(old *replica, atLeast voting.Index) *sifted {
+	var own *sifted
+	switch fallback := a.databases.fallback.Load(); {
+	case old == nil || old.worthless():
+		if fallback != nil {
+			own = fallback.siftResult()
+		}
+	case old.isDamaged() && !a.shelf.previousIsAhead():
+		if own = old.siftResult(); own != nil && old.holdings().held.Without(own.sound).Len() == 0 {
+			return nil
+		}
+	}
+	if own == nil || own.at.Index < atLeast {
+		return nil
+	}
+	return own
 }

@@ -39,7 +39,7 @@ func (s *Server) admit(f *wire.Fetch) {
 	if !s.wanted.add(f, s.clock.Monotonic()+max(s.layout.Current().Settings.CommandDeadline, longestRepeat)) {
 		return
 	}
-	r, err := s.serving()
+	r, err := s.databases.serving()
 	if !s.wanted.charge(f) {
 		err = errOverloaded
 	}
@@ -64,7 +64,7 @@ func (s *Server) admit(f *wire.Fetch) {
 func (s *Server) wakeFetches() {
 	s.waiting.mu.Lock()
 	defer s.waiting.mu.Unlock()
-	r, err := s.serving()
+	r, err := s.databases.serving()
 	var applied mark
 	if err == nil {
 		applied = r.applied()
@@ -158,7 +158,7 @@ func (s *Server) answerFetch(f *wire.Fetch, worker int) {
 		return s.wanted.check(f, now)
 	}
 	var answer *wire.Fetched
-	r, err := s.serving()
+	r, err := s.databases.serving()
 	if err == nil {
 		err = onward()
 	}

@@ -3,6 +3,7 @@ package store
 import (
 	"bytes"
 	"errors"
+	"slices"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -122,4 +123,10 @@ func (r *replica) flushInterval() time.Duration {
 		return r.tuning.flushEvery
 	}
 	return r.tuning.flushEvery * time.Duration(min(1+r.tableBytes.Load()/bytesPerStep, maxSteps))
+}
+
+// equal reports whether two states are those of the same flush.
+func (d durableState) equal(other durableState) bool {
+	return d.mark == other.mark && bytes.Equal(d.holdings.append(nil), other.holdings.append(nil)) &&
+		slices.EqualFunc(d.manifests[:], other.manifests[:], bytes.Equal)
 }

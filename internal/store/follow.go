@@ -3,51 +3,57 @@ package store
 import (
 	"context"
 	"fmt"
+	"sync/atomic"
 	"time"
 
 	"holdout/internal/cluster"
-	"holdout/internal/net/transport"
 	"holdout/internal/voting"
 	"holdout/internal/wire"
 )
 
 const (
 	maxQueuedApplies = 32
-	// genesis is the first entry of every log. The state after it is empty.
-	genesis voting.Index = 1
 )
 
 // applier is the one goroutine that applies what the log sends, and decides for which
-// partitions. When the log cannot feed the database any more, it begins another.
+// partitions. Between entries it lets the repairer replace a database that the log cannot carry on from.
 type applier struct {
-	*Server
-	base       voting.Index                      // as the log last told
-	shown      voting.Position                   // by the log, in answer to the last report
-	nextCopy   time.Duration                     // no attempt at a rebuild before this time
-	unsupplied int                               // attempts in a row that found no source for some partition
-	inService  bool                              // and so the previous database has been cleared away
-	dropAt     [cluster.Partitions]time.Duration // at the earliest, of those that the layout has taken away
-	search     successorSearch
+	environment
+	layout    *cluster.Live
+	self      cluster.Process
+	databases *databases
+	peers     *peers
+	repairer  *repairer
+	advanced  func() // is called after entries have been applied
 
-	triedFallback  bool
-	reconstruction *reconstruction // nil unless one has begun for the present database
+	applies       chan *wire.Apply
+	condemnations chan condemnation
+	lastFed       atomic.Int64  // see fedAt
+	effects       atomic.Uint64 // applied since the process started
+
+	dropAt [cluster.Partitions]time.Duration // at the earliest, of those that the layout has taken away
+	search successorSearch
 }
 
-func newApplier(s *Server) *applier {
-	return &applier{Server: s, search: successorSearch{found: make(chan succession, 1)}}
+func newApplier(env environment, layout *cluster.Live, self cluster.Process, d *databases, from *peers, mender *repairer, advanced func()) *applier {
+	return &applier{
+		environment: env, layout: layout, self: self, databases: d, peers: from, repairer: mender, advanced: advanced,
+		applies: make(chan *wire.Apply, maxQueuedApplies), condemnations: make(chan condemnation),
+		search: successorSearch{found: make(chan succession, 1)},
+	}
 }
 
 // queueApply makes the log wait for a store that is merely busy. One that is
 // looking for sources may not look at its queue for long, and the log sends again.
-func (s *Server) queueApply(ctx context.Context, m *wire.Apply) {
+func (a *applier) queueApply(ctx context.Context, m *wire.Apply) {
 	ticker := time.NewTicker(pollEvery)
 	defer ticker.Stop()
 	for {
 		select {
-		case s.applies <- m:
+		case a.applies <- m:
 			return
 		case <-ticker.C:
-			if s.progress.active.Load() {
+			if a.repairer.isSurveying() {
 				return
 			}
 		case <-ctx.Done():
@@ -57,21 +63,19 @@ func (s *Server) queueApply(ctx context.Context, m *wire.Apply) {
 }
 
 func (a *applier) run(ctx context.Context) {
-	defer func() { _ = a.closeFallback() }() // nothing in it has changed
-	defer a.abandonReconstruction()
+	defer a.repairer.shutDown()
 	ticker := time.NewTicker(pollEvery)
 	defer ticker.Stop()
 	for {
 		select {
 		case m := <-a.applies:
 			if a.follow(ctx, m) {
-				a.wakeFetches()
-				a.network.Send(a.ownLog(), transport.Control, wire.Encode(a.report()))
+				a.advanced()
 			}
 		case c := <-a.condemnations:
-			if r := a.replica.Load(); r != nil {
+			if r := a.databases.current(); r != nil {
 				a.drop(r, only(c.partition), c.why)
-				r.past.spoilt.Store(true)
+				pastOf(r).distrust()
 			}
 			close(c.done)
 		case found := <-a.search.found:
@@ -80,29 +84,38 @@ func (a *applier) run(ctx context.Context) {
 		case <-ctx.Done():
 			return
 		}
-		if err := a.repair(ctx); err != nil {
-			a.fail(err)
+		if err := a.maintain(ctx); err != nil {
+			a.stop(err)
 			return
 		}
 	}
+}
+
+// maintain keeps the database in step with the layout, and has it repaired if need be. An error is fatal.
+func (a *applier) maintain(ctx context.Context) error {
+	if r := a.databases.current(); r != nil && r.condemned() == nil {
+		a.obey(r)
+		a.seekSuccessors(ctx, r)
+	}
+	return a.repairer.repair(ctx)
 }
 
 // follow applies those of the entries that come next, and reports whether there
 // were any. Earlier ones are repeats, or come from a log that was rolled back
 // and is behind us. After a gap the log starts again from our next report.
 func (a *applier) follow(ctx context.Context, m *wire.Apply) (advanced bool) {
-	a.base, a.shown = m.Base, m.Prev
-	r := a.replica.Load()
+	a.repairer.hearLog(m.Base, m.Prev)
+	r := a.databases.current()
 	if r == nil || r.condemned() != nil {
 		return false
 	}
-	r.hurry.Store(max(m.Base, m.Unwanted) > max(genesis, r.flushedIndex()))
+	r.setHurry(max(m.Base, m.Unwanted) > max(genesis, r.flushedIndex()))
 	before := r.applied().Index
 	if m.Base > max(before, genesis) {
-		a.strand(stranded{before, m.Base})
+		a.strand(stranded{at: before, base: m.Base})
 		return false
 	}
-	a.obstacle.Store(nil)
+	a.databases.unobstruct()
 
 	a.subscribe(r, m.Partitions)
 	a.fedAt(r, m.Prev.Index+voting.Index(len(m.Entries)))
@@ -116,15 +129,8 @@ func (a *applier) follow(ctx context.Context, m *wire.Apply) (advanced bool) {
 	return r.applied().Index > before
 }
 
-// stranded is the obstacle of a database that is sound, but that its own log cannot carry on from.
-type stranded struct{ at, base voting.Index }
-
-func (s stranded) Error() string {
-	return fmt.Sprintf("the store is at index %d, and its log holds only what follows %d", s.at, s.base)
-}
-
 func (a *applier) strand(why error) {
-	if a.obstacle.Swap(&why) == nil {
+	if a.databases.obstruct(why) {
 		a.log.Warn("out of service until a peer supplies a copy", "why", why)
 	}
 }
@@ -151,6 +157,17 @@ func (a *applier) take(ctx context.Context, r *replica, e *wire.Applied) bool {
 	if r.apply(ctx, e) != nil {
 		return false
 	}
-	a.counts.effects.Add(uint64(len(e.Effects)))
+	a.effects.Add(uint64(len(e.Effects)))
 	return true
 }
+
+// fedAt notes that the own log has shown that it holds all that the store has applied.
+func (a *applier) fedAt(r *replica, held voting.Index) {
+	if held >= r.applied().Index {
+		a.lastFed.Store(int64(a.clock.Monotonic()))
+		r.resumeWriting()
+	}
+}
+
+// unfed is for how long the own log has not shown that.
+func (a *applier) unfed() time.Duration { return a.clock.Monotonic() - time.Duration(a.lastFed.Load()) }

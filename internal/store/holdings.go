@@ -129,3 +129,14 @@ func where(among cluster.PartitionSet, holds func(cluster.Partition) bool) (set 
 	}
 	return set
 }
+
+// assignment is what the newest layout gives the store. One older than the database
+// has obeyed, as after the loss of its file, must not take anything away.
+func assignment(c *cluster.Cluster, self cluster.Process, r *replica) (version uint64, assigned cluster.PartitionSet) {
+	if r != nil {
+		if h := r.holdings(); h.layout >= c.Version {
+			return h.layout, h.assigned
+		}
+	}
+	return c.Version, c.PartitionsOf(self)
+}

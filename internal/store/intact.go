@@ -5,7 +5,6 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"hash/crc32"
 	"io"
 	"slices"
 	"strings"
@@ -27,40 +26,11 @@ import (
 // short of its receipt is not opened for writing, unless the log can bring back all that it would lose.
 
 const (
-	receiptFile     = "flushed"
-	manifestPrefix  = "MANIFEST-"
-	manifestMarker  = "marker.manifest."
-	formatMarker    = "marker.format-version."
-	pebbleFormat    = pebble.FormatValueSeparation
-	receiptTemplate = "%d %d %08x\n" // the index, its term, and a checksum of their digits
-	// markedReceiptTemplate adds the term's mark, which the checksum then covers.
-	markedReceiptTemplate = "%d %d %08x %016x\n"
+	manifestPrefix = "MANIFEST-"
+	manifestMarker = "marker.manifest."
+	formatMarker   = "marker.format-version."
+	pebbleFormat   = pebble.FormatValueSeparation
 )
-
-func receiptFor(at voting.Position) []byte {
-	index, term := uint64(at.Index), uint64(at.Term)
-	if mark := uint64(at.Mark); mark != 0 {
-		return fmt.Appendf(nil, markedReceiptTemplate, index, term, crc32.ChecksumIEEE(fmt.Append(nil, index, term, mark)), mark)
-	}
-	return fmt.Appendf(nil, receiptTemplate, index, term, crc32.ChecksumIEEE(fmt.Append(nil, index, term)))
-}
-
-func (s shelf) writeReceipt(at voting.Position) error {
-	return datadir.WriteFileOn(s.files, s.files.PathJoin(s.current(), receiptFile), receiptFor(at))
-}
-
-// receipt is how far the database in dir is known to have come. Release 1.0.0 wrote none.
-func (s shelf) receipt(dir string) (at voting.Position, ok bool) {
-	text, _ := datadir.ReadFileOn(s.files, s.files.PathJoin(dir, receiptFile))
-	return parseReceipt(text)
-}
-
-func parseReceipt(text []byte) (at voting.Position, ok bool) {
-	if n, _ := fmt.Sscanf(string(text), "%d %d %x %x", &at.Index, &at.Term, new(uint32), &at.Mark); n < 3 || !bytes.Equal(text, receiptFor(at)) {
-		return voting.Position{}, false
-	}
-	return at, true
-}
 
 // setBack is damage that has left a whole database, as of an earlier index.
 type setBack struct{ to voting.Position }
@@ -76,13 +46,13 @@ func (r *replica) inspect(options *pebble.Options) error {
 	if isDiskFailure(err) {
 		return err
 	}
-	if err := r.shelf.removeOptions(names); err != nil {
+	if err := removeOptions(r.shelf, names); err != nil {
 		return err
 	}
 	if !slices.ContainsFunc(names, holdsData) {
 		return nil
 	}
-	manifest, err := r.shelf.restoreMarkers(names)
+	manifest, err := restoreMarkers(r.shelf, names)
 	if err != nil {
 		return err
 	}
@@ -106,7 +76,7 @@ func (r *replica) inspect(options *pebble.Options) error {
 }
 
 // removeOptions removes Pebble's record of its options. It writes a new one, but will not open if the old is damaged.
-func (s shelf) removeOptions(names []string) error {
+func removeOptions(s shelf, names []string) error {
 	for _, name := range withPrefix(names, "OPTIONS-") {
 		if err := s.files.Remove(s.files.PathJoin(s.current(), name)); err != nil {
 			return err
@@ -152,15 +122,9 @@ func holdsData(name string) bool {
 	return strings.HasSuffix(name, ".sst")
 }
 
-func withPrefix(names []string, prefix string) []string {
-	found := slices.DeleteFunc(slices.Clone(names), func(name string) bool { return !strings.HasPrefix(name, prefix) })
-	slices.SortFunc(found, func(a, b string) int { return cmp.Or(len(a)-len(b), strings.Compare(a, b)) }) // by their numbers
-	return found
-}
-
 // restoreMarkers makes any marker that is missing, and names the MANIFEST in use. Markers
 // are empty files, which tools that copy or clean are apt to leave out.
-func (s shelf) restoreMarkers(names []string) (manifest string, err error) {
+func restoreMarkers(s shelf, names []string) (manifest string, err error) {
 	var missing []string
 	if len(withPrefix(names, formatMarker)) == 0 {
 		missing = append(missing, fmt.Sprintf("%s%06d.%s", formatMarker, 1, pebbleFormat))

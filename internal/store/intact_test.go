@@ -36,7 +36,7 @@ func newLastCopy(t *testing.T) *lastCopy {
 		s.awaitFlushed(l.trade(100, 100))
 		return s.Status().IDs.Runs > 0
 	})
-	if err := s.replica.Load().db.Compact(t.Context(), []byte{0}, []byte{255}, false); err != nil { // so that no later start has reason to
+	if err := s.databases.current().db.Compact(t.Context(), []byte{0}, []byte{255}, false); err != nil { // so that no later start has reason to
 		t.Fatal(err)
 	}
 	s.awaitFlushed(l.churn(1))
@@ -275,9 +275,9 @@ func testADamagedIndexIsMadeAgainWhileTheStoreRuns(t *testing.T) {
 	c := newLastCopy(t)
 	c.trim("one")
 	s := c.stopped.restartOn(c.disk)
-	before := s.replica.Load()
+	before := s.databases.current()
 	rewrite(t, c.disk, c.disk.PathJoin(s.shelf.current(), c.named(".index")), func(b []byte) []byte { b[100] ^= 1; return b })
-	c.eventually("the patrol has found it", func() bool { return s.replica.Load() != before })
+	c.eventually("the patrol has found it", func() bool { return s.databases.current() != before })
 	c.expect(s)
 }
 
@@ -336,7 +336,7 @@ func testADatabaseOfAnotherHistoryIsKeptForGood(t *testing.T) {
 	s := r.start("one/store-0")
 	s.awaitFlushed(r.last())
 	r.startSite("two")
-	s.replica.Load().condemn(errDiverged)
+	s.databases.current().condemn(errDiverged)
 	r.eventually("it is rebuilt", func() bool { return s.Status().Copies > 0 && s.report().Durable == cluster.AllPartitions() })
 	names, _ := s.shelf.files.List(s.dir)
 	if !slices.ContainsFunc(names, func(name string) bool { return strings.HasPrefix(name, "lost-") }) {

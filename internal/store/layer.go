@@ -226,3 +226,21 @@ func compareDigits(a, b sortable) int {
 	}
 	return int(a.length - b.length)
 }
+
+// partitions is those of which the layer has every effect.
+func (l *layer) partitions() cluster.PartitionSet { return l.fed }
+
+// entries yields the state after each entry, and the entry's effects. The slice is valid only until the next one.
+func (l *layer) entries(yield func(mark, []engine.Effect) bool) {
+	var effects []engine.Effect
+	versions := l.versions
+	for i, m := range l.marks {
+		for effects = effects[:0]; len(versions) > 0 && int(versions[0].entry) == i; versions = versions[1:] {
+			r := l.record(&versions[0])
+			effects = append(effects, engine.Effect{Key: keyOfPath(l.path(&versions[0])), Value: r.value, Due: r.due})
+		}
+		if !yield(m, effects) {
+			return
+		}
+	}
+}

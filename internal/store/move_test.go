@@ -162,7 +162,7 @@ func TestADroppedPartitionLingersIsThenRefusedAndFreesTheDisk(t *testing.T) {
 		t.Fatalf("%+v", answer)
 	}
 	l.eventually("the disk is free", func() bool { l.add(); return disk() < full/2 && s.Status().IDs.Generations == 1 })
-	if it, _ := s.replica.Load().db.NewIter(nil); it.First() && it.Key()[0] == dueTag || it.Close() != nil {
+	if it, _ := s.databases.current().db.NewIter(nil); it.First() && it.Key()[0] == dueTag || it.Close() != nil {
 		t.Fatal("the index of what is due has an entry left")
 	}
 	s = s.restartOn(s.crash())
@@ -224,7 +224,7 @@ func testACondemnedPartitionIsFetchedAfreshFromTheNamedPeer(t *testing.T) {
 	const bad = cluster.Partition(200)
 	spoil := func(s *running) {
 		s.awaitFlushed(l.last())
-		r := s.replica.Load()
+		r := s.databases.current()
 		b := r.newBatch(0)
 		for _, key := range keysIn(only(bad)) {
 			b.put(appendPath(nil, key, cluster.KnownSecret.Hash(key)), record{value: []byte("wrong")})
@@ -294,7 +294,7 @@ func testALatePieceUndoesNothingThatTheLogHasDone(t *testing.T) {
 	s := l.start("two/store-1")
 	s.await(l.last())
 	l.place(s.self, cluster.AllPartitions(), s)
-	l.eventually("they are arriving", func() bool { return s.replica.Load().holdings().arriving.Len() > 0 })
+	l.eventually("they are arriving", func() bool { return s.databases.current().holdings().arriving.Len() > 0 })
 	l.churn(50)
 	s.awaitFlushed(l.trade(10, 200))
 	l.start("one/store-0")
@@ -315,11 +315,11 @@ func testASourceThatHasJustGotAPartitionSendsAllItsIDs(t *testing.T) {
 	moved := partitionRange(0, 16)
 	last, middle := l.start("two/store-1"), l.start("three/store-2")
 	for p := range moved.All() {
-		last.trusted[p].Store(&[]cluster.Process{middle.self})
+		last.receiver.trustOnly(p, []cluster.Process{middle.self})
 	}
 	last.await(l.last())
 	l.place(last.self, last.owned().Union(moved), last)
-	l.eventually("they are arriving", func() bool { return last.replica.Load().holdings().arriving == moved })
+	l.eventually("they are arriving", func() bool { return last.databases.current().holdings().arriving == moved })
 	middle.awaitFlushed(l.trade(10, 20))
 	l.start("one/store-0").await(l.last())
 	l.place(middle.self, middle.owned().Union(moved), last, middle)

@@ -70,7 +70,7 @@ func (s *shuffle) write() {
 
 // probe reads one partition at a recent position. The store may refuse, but never be wrong.
 func (s *shuffle) probe(store *running, p cluster.Partition, back voting.Index) (answered bool) {
-	r, err := store.serving()
+	r, err := store.databases.serving()
 	if err != nil {
 		return false
 	}

@@ -5,17 +5,48 @@ import (
 	"errors"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"holdout/internal/clock"
 	"holdout/internal/cluster"
 )
 
+// receiverHost is what a receiver needs to know of its store.
+type receiverHost interface {
+	// current returns the database in use, or nil.
+	current() *replica
+	// obstruction is the reason, if there is one, why the log cannot carry on from that database.
+	obstruction() error
+	// hasFallback reports whether the store's previous database is open, so that it can be copied from.
+	hasFallback() bool
+}
+
+// A receiver copies the partitions that are arriving in whichever database a store has in use.
+type receiver struct {
+	*peers
+	host     receiverHost
+	progress *copyProgress
+	inflow   throttle // of moves
+	// trusted has, for a condemned partition, the peers that may supply it. None means all.
+	trusted [cluster.Partitions]atomic.Pointer[[]cluster.Process]
+}
+
+// newReceiver returns a receiver that does nothing until it is run.
+func newReceiver(from *peers, host receiverHost, progress *copyProgress) *receiver {
+	return &receiver{peers: from, host: host, progress: progress}
+}
+
+// trustOnly names the only peers from which a partition may next be copied. If it names none, any may send it.
+func (s *receiver) trustOnly(p cluster.Partition, sources []cluster.Process) {
+	s.trusted[p].Store(&sources)
+}
+
 // mover fetches the arriving partitions of one replica, from all peers that have them
 // at once. Each stream takes the next partition when it is free, so every link is
 // used as far as it goes, and nobody has to know how far that is.
 type mover struct {
-	*Server
+	*receiver
 	into       *replica
 	sources    map[cluster.Process]*source
 	patcher    source // stands for the damaged copies together
@@ -37,11 +68,11 @@ type stay struct {
 }
 
 // acquire runs a mover whenever partitions are arriving.
-func (s *Server) acquire(ctx context.Context) {
+func (s *receiver) acquire(ctx context.Context) {
 	for clock.Sleep(ctx, pollEvery) {
-		if r := s.replica.Load(); s.lacks(r) {
+		if r := s.host.current(); s.lacks(r) {
 			m := &mover{
-				Server: s, into: r, answers: make(chan answer), ended: make(chan *pull),
+				receiver: s, into: r, answers: make(chan answer), ended: make(chan *pull),
 				sources: map[cluster.Process]*source{}, pulls: map[cluster.Partition]*pull{}, deliveries: map[cluster.Partition]stay{},
 			}
 			m.patcher.peer = s.self
@@ -50,8 +81,8 @@ func (s *Server) acquire(ctx context.Context) {
 	}
 }
 
-func (s *Server) lacks(r *replica) bool {
-	return r != nil && s.obstacle.Load() == nil && r.condemned() == nil && r.holdings().arriving.Len() > 0
+func (s *receiver) lacks(r *replica) bool {
+	return r != nil && s.host.obstruction() == nil && r.condemned() == nil && r.holdings().arriving.Len() > 0
 }
 
 func (m *mover) run(ctx context.Context) {
@@ -120,7 +151,7 @@ func (m *mover) recall(h *holdings) error {
 	}
 	for p := range counted.All() {
 		if known, ok := m.deliveries[p]; !ok || known.tenure != h.tenure[p] {
-			d, err := m.into.deliveryOf(p)
+			d, err := deliveryOf(m.into, p)
 			if err != nil {
 				return err
 			}
@@ -132,7 +163,7 @@ func (m *mover) recall(h *holdings) error {
 
 func (m *mover) start(ctx context.Context, h *holdings, partition cluster.Partition, s *source, copies []cluster.Process) {
 	p := &pull{
-		Server: m.Server, into: m.into, source: s, peer: s.peer, copies: copies, partition: partition, tenure: h.tenure[partition], since: h.since[partition],
+		receiver: m.receiver, into: m.into, source: s, peer: s.peer, copies: copies, partition: partition, tenure: h.tenure[partition], since: h.since[partition],
 		move: m.near(s), began: m.clock.Monotonic(), delivery: m.deliveries[partition].delivery,
 	}
 	if n := len(s.idle); n > 0 {

@@ -40,7 +40,7 @@ func (s *Server) tendDueIndex(ctx context.Context, holds bool) {
 		case <-ticker.C:
 			signal(backlog)
 		case <-backlog:
-			if r, err := s.serving(); err == nil && r.sweep(holds) {
+			if r, err := s.databases.serving(); err == nil && r.sweep(holds) {
 				signal(backlog)
 			}
 		case <-ctx.Done():
@@ -57,7 +57,7 @@ func (s *Server) answerNomination(n nomination) {
 	}
 	var total uint64
 	var through engine.Time
-	if r, err := s.serving(); err == nil {
+	if r, err := s.databases.serving(); err == nil {
 		ask := *n.Nominate
 		ask.Partitions = ask.Partitions.Intersect(r.served())
 		through = r.nominate(ask, func(keys [][]byte) {

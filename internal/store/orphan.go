@@ -8,7 +8,6 @@ import (
 
 	"holdout/internal/clock"
 	"holdout/internal/cluster"
-	"holdout/internal/voting"
 )
 
 // A log feeds each of its stores at its own pace. If it dies with its disk, they stop a few
@@ -21,36 +20,25 @@ const (
 	neighbourPatience = 500 * time.Millisecond
 )
 
-// fedAt notes that the own log has shown that it holds all that the store has applied.
-func (s *Server) fedAt(r *replica, held voting.Index) {
-	if held >= r.applied().Index {
-		s.lastFed.Store(int64(s.clock.Monotonic()))
-		r.window.release()
-	}
-}
-
-// unfed is for how long the own log has not shown that.
-func (s *Server) unfed() time.Duration { return s.clock.Monotonic() - time.Duration(s.lastFed.Load()) }
-
 // keepCommonPosition acts after five of the log's keep-alives, which is well within the time that the window
 // covers. If a neighbour does not answer, the window stands still for it, but not for long: it is only memory.
 func (s *Server) keepCommonPosition(ctx context.Context) {
 	orphanedAfter, waitUntil := s.tuning.keepVersions/4, 5*s.tuning.keepVersions
 	for clock.Sleep(ctx, orphanEvery) {
-		r, err := s.serving()
+		r, err := s.databases.serving()
 		if err != nil {
 			continue
 		}
-		floor, applied := r.window.reach()
-		if s.unfed() < orphanedAfter || r.window.kept.Load() != 0 || floor.writes == applied.writes {
-			r.window.still.Store(false)
+		floor, applied := r.reach()
+		if s.applier.unfed() < orphanedAfter || r.keepsInMemory() || floor.writes == applied.writes {
+			r.pauseAging(false)
 			continue
 		}
 		common, known := s.commonMark(ctx, r)
-		if known && common.writes < applied.writes && s.unfed() >= orphanedAfter && r.window.keepAt(common.Index) {
+		if known && common.writes < applied.writes && s.applier.unfed() >= orphanedAfter && r.keepInMemoryAfter(common.Index) {
 			s.log.Info("the log is away, and another store of this site is behind; keeping what follows in memory", "common", common.Position, "applied", applied.Position)
 		}
-		r.window.still.Store(!known && s.unfed() < waitUntil)
+		r.pauseAging(!known && s.applier.unfed() < waitUntil)
 	}
 }
 
@@ -63,8 +51,8 @@ func (s *Server) neighbours() []cluster.Process {
 func (s *Server) commonMark(ctx context.Context, r *replica) (mark, bool) {
 	ctx, cancel := context.WithTimeout(ctx, neighbourPatience)
 	defer cancel()
-	offers := []offer{s.offerOf(r)}
-	for a := range s.askAll(ctx, s.neighbours(), 0) {
+	offers := []offer{s.sender.offerOf(r)}
+	for a := range s.peers.askAll(ctx, s.neighbours(), 0) {
 		if a.refusal == nil {
 			offers = append(offers, a.offer)
 		}
@@ -77,4 +65,17 @@ func (s *Server) commonMark(ctx context.Context, r *replica) (mark, bool) {
 		}
 	}
 	return mark{}, false
+}
+
+// neighbourReaches asks the other stores of the site where their checkpoints lead.
+func (s *Server) neighbourReaches(ctx context.Context) map[cluster.Process][]Reach {
+	ctx, cancel := context.WithTimeout(ctx, 4*neighbourPatience)
+	defer cancel()
+	all := map[cluster.Process][]Reach{}
+	for a := range s.peers.askAll(ctx, s.neighbours(), 0) {
+		if a.refusal == nil && len(a.reaches) > 0 {
+			all[a.peer] = a.reaches
+		}
+	}
+	return all
 }

@@ -26,7 +26,7 @@ func testACompactionThatIsCalledOffDoesNoHarm(t *testing.T) {
 	for range 3 {
 		s.awaitFlushed(r.churn(10))
 	}
-	replica := s.replica.Load()
+	replica := s.databases.current()
 	replica.pacer.barred.Store(true)
 	if err := replica.db.Compact(t.Context(), []byte{0}, []byte{0xff}, false); !errors.Is(err, errClosing) {
 		t.Fatalf("the compaction ended with %v", err)

@@ -77,31 +77,31 @@ func TestAFileThatOnlyACheckpointHasIsReadBeforeTheDataMakesWayForIt(t *testing.
 			l.add(effects...)
 			l.trade(5, 400)
 			stores := l.startSite("two")
-			s, r := stores[0], stores[0].replica.Load()
+			s, r := stores[0], stores[0].databases.current()
 			l.workUntilCheckpoints(s, 1)
 			l.log("two").silent.Store(true)
-			r.past.tending.Lock()
-			defer r.past.tending.Unlock()
-			all := r.past.list()
+			pastOf(r).tending.Lock()
+			defer pastOf(r).tending.Unlock()
+			all := pastOf(r).list()
 			c, files := all[len(all)-1], s.shelf.files
 
 			var victim string
 			var content []byte
-			names, _ := files.List(r.past.path(c.name()))
+			names, _ := files.List(pastOf(r).path(c.name()))
 			for _, name := range names {
-				if b, _ := datadir.ReadFileOn(files, r.past.path(c.name(), name)); strings.HasSuffix(name, suffix) && len(b) > len(content) {
+				if b, _ := datadir.ReadFileOn(files, pastOf(r).path(c.name(), name)); strings.HasSuffix(name, suffix) && len(b) > len(content) {
 					victim, content = name, b
 				}
 			}
 			content[len(content)/3] ^= 1
-			if err := datadir.WriteFileOn(files, r.past.path(c.name(), victim), content); err != nil {
+			if err := datadir.WriteFileOn(files, pastOf(r).path(c.name(), victim), content); err != nil {
 				t.Fatal(err)
 			}
-			since := &Server{environment: s.environment}
+			since := newKeeper(s.environment, nil, s.self, nil)
 			since.shelf.root = files.PathJoin(s.dir, "since") // whose database no longer has the file
 			draft := shelf{files: files, root: files.PathJoin(s.dir, stageDraft)}
 			order := Alignment{Share: Share{At: c.at.Index, Partitions: c.partitions}, Era: 101, To: c.at.moment(0), Excesses: nil}
-			if err := since.replayOn(t.Context(), draft, &r.past, c, order); !errors.Is(err, errDamaged) {
+			if err := since.replayOn(t.Context(), draft, pastOf(r), c, order); !errors.Is(err, errDamaged) {
 				t.Fatalf("with %s damaged, going back gives %v", victim, err)
 			}
 		}))
@@ -164,7 +164,7 @@ func testDeletionsGiveAStoreItsRoomBackOnceItsPastHasGone(t *testing.T) {
 	r.eventually("it has measured its data", func() bool { return s.report().Bytes > 3<<20 })
 	s.awaitFlushed(r.add(deletions...))
 	disk.capacity.Store(disk.used() + 3*leastFree/2)
-	r.eventually("it has given up its past, or compacted", func() bool { return s.replica.Load().past.count() == 0 || s.report().Bytes < 3<<20 })
+	r.eventually("it has given up its past, or compacted", func() bool { return pastOf(s.databases.current()).count() == 0 || s.report().Bytes < 3<<20 })
 	r.eventually("it has room", func() bool { return !s.report().Cramped() })
 }
 
@@ -190,21 +190,21 @@ func testGoingBackOnAFullDiskFailsAtOnceAndCanBeTriedAgain(t *testing.T) {
 	l.cluster.Settings.StoreMemoryBytes = minMemoryBytes
 	disk := &draftDisk{FS: vfs.NewMem()}
 	s := l.startOn("two/store-0", t.TempDir(), disk)
-	r := s.replica.Load()
-	r.past.tending.Lock() // so that the first checkpoint is the only one
+	r := s.databases.current()
+	pastOf(r).tending.Lock() // so that the first checkpoint is the only one
 	value := make([]byte, 100_000)
 	for range 2 * s.budget.window / int64(len(value)) {
 		l.add(engine.Effect{Key: keysIn(s.owned())[0], Value: value})
 	}
 	s.awaitFlushed(l.last())
-	c := r.past.list()[0]
-	defer r.past.tending.Unlock()
+	c := pastOf(r).list()[0]
+	defer pastOf(r).tending.Unlock()
 	draft := shelf{files: disk, root: disk.PathJoin(s.dir, stageDraft)}
 	order := Alignment{Share: Share{At: l.last(), Partitions: s.owned()}, Era: 101, To: r.applied().moment(0), Excesses: nil}
 	for _, full := range []bool{true, false} {
 		disk.full.Store(full)
 		done := make(chan error, 1)
-		go func() { done <- s.replayOn(t.Context(), draft, &r.past, c, order) }()
+		go func() { done <- s.keeper.replayOn(t.Context(), draft, pastOf(r), c, order) }()
 		l.workUntil("it has ended", func() bool { return len(done) > 0 })
 		if err := <-done; full != (err != nil) || errors.Is(err, errDamaged) {
 			t.Fatalf("it gives %v", err)
@@ -299,7 +299,7 @@ func testAStoreHandsNothingOnWhileItsLogIsAway(t *testing.T) {
 	l.restartLog("two")
 	l.tuning.linger = time.Millisecond // the new layout may not have reached its disk, and it would then linger afresh
 	s := stores[0].restartOn(disk)
-	if time.Sleep(time.Second); leaving.Without(s.replica.Load().served()).Len() > 0 {
+	if time.Sleep(time.Second); leaving.Without(s.databases.current().served()).Len() > 0 {
 		t.Fatal("it has dropped what a recovery may be about to need")
 	}
 	l.log("two").silent.Store(false)

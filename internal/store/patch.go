@@ -69,13 +69,13 @@ func (s *shipment) readPastDamage() (losses dataset.Losses, err error) {
 		s.following = next
 	}
 	s.addBuffered(number)
-	losses, err = v.archived[number].WalkPastDamage(s.partition, func(key, value []byte) bool { return s.add(key, record{value: value}) })
+	losses, err = v.archive(number).WalkPastDamage(s.partition, func(key, value []byte) bool { return s.add(key, record{value: value}) })
 	return losses, s.from.check(err)
 }
 
 // patchwork is one attempt to put a partition together.
 type patchwork struct {
-	*Server
+	*peers
 	request // its cursor moves with each piece
 	copies  []cluster.Process
 	// take gets the pieces, as one sound source would send them.
@@ -116,7 +116,7 @@ func (w *patchwork) patchDataset(ctx context.Context, refusals error) error {
 			return w.taken
 		}
 	}
-	return errors.Join(fmt.Errorf("some %s of partition %d may be lost in every copy that answers", datasets[number].Name(), w.partition), refusals)
+	return errors.Join(fmt.Errorf("some %s of partition %d may be lost in every copy that answers", datasetName(number), w.partition), refusals)
 }
 
 // ask has one copy do what it can of the present stage.
@@ -184,18 +184,18 @@ func (w *patchwork) stillLacking(piece *codec.Reader) (*codec.Reader, error) {
 
 // provePatch is a dry run. It comes before anything is set aside, and before each real one,
 // whose ids would otherwise pile up for as long as it fails.
-func (s *Server) provePatch(ctx context.Context, q request, copies []cluster.Process) error {
+func (s *peers) provePatch(ctx context.Context, q request, copies []cluster.Process) error {
 	q.pull, q.patch = true, patchDryRun
-	return (&patchwork{Server: s, request: q, copies: copies, take: func(pieceHead, *codec.Reader) error { return nil }}).run(ctx)
+	return (&patchwork{peers: s, request: q, copies: copies, take: func(pieceHead, *codec.Reader) error { return nil }}).run(ctx)
 }
 
-func (s *Server) mayPatch() bool { return s.layout.Current().Format >= format.Second }
+func (s *peers) mayPatch() bool { return s.layout.Current().Format >= format.Second }
 
 // surveyForPatches is survey for when damaged copies have to complete each other. It counts the store's own, if there is one.
-func (a *applier) surveyForPatches(ctx context.Context, wanted cluster.PartitionSet, own *sifted, atLeast voting.Index) (lowest mark, err error) {
-	answers := slices.Collect(a.askAll(ctx, a.suppliers(wanted, true), atLeast))
+func (s *peers) surveyForPatches(ctx context.Context, wanted cluster.PartitionSet, own *sifted, atLeast voting.Index) (lowest mark, err error) {
+	answers := slices.Collect(s.askAll(ctx, s.suppliers(wanted, true), atLeast))
 	if own != nil {
-		answers = append(answers, answer{peer: a.self, offer: offer{at: own.at, partitions: own.sound}})
+		answers = append(answers, answer{peer: s.self, offer: offer{at: own.at, partitions: own.sound}})
 	}
 	lowest.Index = latest
 	var copies []cluster.Process
@@ -214,7 +214,7 @@ func (a *applier) surveyForPatches(ctx context.Context, wanted cluster.Partition
 		return mark{}, errNothingToPatch
 	}
 	for p := range wanted.All() {
-		if err := a.provePatch(ctx, request{since: lowest.Index, partition: p}, copies); err != nil {
+		if err := s.provePatch(ctx, request{since: lowest.Index, partition: p}, copies); err != nil {
 			return mark{}, err
 		}
 	}

@@ -90,14 +90,14 @@ func newPatchable(t *testing.T, reaching string, active format.Version) *patchab
 		c.stores[1].awaitFlushed(c.last())
 	}
 	for _, s := range c.stores { // so that a bad block covers only its own records
-		if err := s.replica.Load().db.Compact(t.Context(), []byte{0}, []byte{255}, false); err != nil {
+		if err := s.databases.current().db.Compact(t.Context(), []byte{0}, []byte{255}, false); err != nil {
 			t.Fatal(err)
 		}
 	}
 	c.trim(reaching)
 	for n, s := range c.stores {
 		s.awaitFlushed(c.last())
-		tables := s.replica.Load().tables()
+		tables := s.databases.current().tables()
 		disk := s.crash()
 		c.disks, c.files[n] = append(c.disks, disk), contents(disk, s.shelf.current())
 		maps.DeleteFunc(c.files[n], func(name string, _ []byte) bool {
@@ -321,7 +321,7 @@ func TestCopiesThatHaveEverythingBetweenThemButCannotShowIt(t *testing.T) {
 // haveReadThrough reports whether every copy that opens at all has found out what it can offer.
 func (c *patchable) haveReadThrough() bool {
 	return !slices.ContainsFunc(c.stores, func(s *running) bool {
-		r := cmp.Or(s.replica.Load(), s.fallback.Load())
-		return s.progress.trouble.Load() == nil || r != nil && r.sifted.Load() == nil
+		r := cmp.Or(s.databases.current(), s.databases.fallback.Load())
+		return s.progress.trouble.Load() == nil || r != nil && r.siftResult() == nil
 	})
 }

@@ -7,6 +7,8 @@ import (
 	"holdout/internal/cluster"
 	"holdout/internal/codec"
 	"holdout/internal/engine"
+	"holdout/internal/format"
+	"holdout/internal/storage/backupfile"
 	"holdout/internal/voting"
 )
 
@@ -152,4 +154,11 @@ func readMark(r *codec.Reader) mark {
 	m.Times = engine.ReadTimes(r)
 	m.writes = r.Uint()
 	return m
+}
+
+// genesis is the first entry of every log. The state after it is empty.
+const genesis voting.Index = 1
+
+func (m mark) moment(active format.Version) backupfile.Moment {
+	return backupfile.Moment{Format: active, Term: m.Term, Index: m.Index, Mark: m.Mark, Times: m.Times, Writes: m.writes}
 }

@@ -5,34 +5,9 @@ import (
 	"errors"
 	"io/fs"
 	"slices"
-	"time"
 
 	"github.com/cockroachdb/pebble/v2/sstable"
-
-	"holdout/internal/clock"
 )
-
-// patrolBytesPerSecond gets through 200 GB in seven hours.
-const patrolBytesPerSecond = 8 << 20
-
-// patrol checks every table, and every file of ids, against its checksums, slowly and for ever. Away from
-// the leader's site nobody reads a store, so its damage would otherwise come to
-// light just when the copies that could repair it are gone.
-func (s *Server) patrol(ctx context.Context) {
-	for clock.Sleep(ctx, s.tuning.patrolRest) {
-		r, err := s.serving()
-		if err != nil {
-			continue
-		}
-		pace := func(bytes int) bool { return clock.Sleep(ctx, time.Duration(bytes)*(time.Second/patrolBytesPerSecond)) }
-		for _, t := range r.tables() {
-			if r.check(r.verify(t.name)) != nil || !pace(int(t.bytes)) {
-				break
-			}
-		}
-		_ = r.check(r.archives.verify(func(string) bool { return true }, pace))
-	}
-}
 
 func (r *replica) tables() (tables []table) {
 	if !r.users.TryRLock() {
@@ -61,4 +36,30 @@ func (r *replica) verify(name string) error {
 		return nil
 	}
 	return err
+}
+
+// verifyFiles reads some of the tables and files of ids to their ends.
+func (r *replica) verifyFiles(ctx context.Context, suspect func(name string) bool) error {
+	for _, t := range r.tables() {
+		if ctx.Err() == nil && suspect(t.name) {
+			if err := r.verify(t.name); err != nil {
+				return classify(err)
+			}
+		}
+	}
+	if err := r.archives.verify(suspect, func(int) bool { return ctx.Err() == nil }); err != nil {
+		return classify(err)
+	}
+	return ctx.Err()
+}
+
+// verifyAll checks every file of data against its checksums, and acts on any error.
+// After each step it calls pace with the bytes that it has read, and stops if that returns false.
+func (r *replica) verifyAll(pace func(bytes int) bool) {
+	for _, t := range r.tables() {
+		if r.check(r.verify(t.name)) != nil || !pace(int(t.bytes)) {
+			break
+		}
+	}
+	_ = r.check(r.archives.verify(func(string) bool { return true }, pace))
 }

@@ -139,7 +139,7 @@ func testABackupHasEachSettledIDOnce(t *testing.T) {
 	want := len(r.settleIDs("twice", 5, 1))
 	s := r.startSite("one")[0]
 	s.awaitFlushed(r.last())
-	replica := s.replica.Load()
+	replica := s.databases.current()
 	b := replica.newBatch(0)
 	for _, e := range r.all()[r.last()].Effects {
 		b.archived[settledIDs] = append(b.archived[settledIDs], ids.Record{Key: e.Key, Value: e.Value})

@@ -2,6 +2,7 @@ package store
 
 import (
 	"fmt"
+	"log/slog"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -12,11 +13,9 @@ import (
 
 // copyProgress is what the applier and the mover show of their copying.
 type copyProgress struct {
-	active  atomic.Bool             // the applier is talking to peers, not to the log
 	trouble atomic.Pointer[error]   // why nothing is coming
 	arrival atomic.Pointer[arrival] // nil unless a mover runs
 	outrun  atomic.Int64            // see mover.countOutrun
-	begun   atomic.Uint64           // rebuilds
 	bytes   atomic.Uint64
 }
 
@@ -103,13 +102,45 @@ func (m *mover) explain(h *holdings, unsupplied cluster.PartitionSet) {
 			refusals = append(refusals, fmt.Sprintf("%s: %v", s.peer, s.refusal))
 		}
 	}
-	if unsupplied.Len() > 0 && m.surveyed.Len() > 0 && h.heldIn(m.into.durable.Load()) == h.held {
-		m.holdUp(errUnsupplied(unsupplied, h.highestSince(unsupplied), refusals))
+	if unsupplied.Len() > 0 && m.surveyed.Len() > 0 && h.heldIn(m.into.durableHoldings()) == h.held {
+		m.progress.holdUp(m.log, errUnsupplied(unsupplied, h.highestSince(unsupplied), refusals))
 	}
 }
 
-func (s *Server) holdUp(why error) {
-	if s.progress.trouble.Swap(&why) == nil {
-		s.log.Warn("the copy is held up, and will be tried again", "why", why)
+// holdUp records why nothing is being copied, and logs it the first time.
+func (p *copyProgress) holdUp(log *slog.Logger, why error) {
+	if p.trouble.Swap(&why) == nil {
+		log.Warn("the copy is held up, and will be tried again", "why", why)
 	}
+}
+
+// heldUp is the reason, if there is one, why nothing is being copied.
+func (p *copyProgress) heldUp() error {
+	if why := p.trouble.Load(); why != nil {
+		return *why
+	}
+	return nil
+}
+
+// resume forgets that reason.
+func (p *copyProgress) resume() { p.trouble.Store(nil) }
+
+// restart is for when a new database takes the place of the one that was being copied into.
+func (p *copyProgress) restart() {
+	p.outrun.Store(0)
+	p.resume()
+}
+
+// surveysOutrun counts the surveys in a row in which some partition was offered only from before the index that is needed.
+func (p *copyProgress) surveysOutrun() int64 { return p.outrun.Load() }
+
+// copiedBytes is how much has been received since the process started.
+func (p *copyProgress) copiedBytes() uint64 { return p.bytes.Load() }
+
+// arriving describes the copy that is under way, and lists the peers that are sending. Both are zero if there is none.
+func (p *copyProgress) arriving() (wire.Arrival, []cluster.Process) {
+	if a := p.arrival.Load(); a != nil {
+		return a.Arrival, a.sources
+	}
+	return wire.Arrival{}, nil
 }

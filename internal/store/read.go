@@ -181,3 +181,7 @@ func (v *view) scan(f *wire.Fetch, answer *wire.Fetched) error {
 		}
 	}
 }
+
+// readsPerStep is how many cold keys must be read within the time after which a store counts as stalled.
+// Ten thousand may well take longer on a sound disk, and that is no reason to turn from the store.
+const readsPerStep = 256

@@ -113,7 +113,7 @@ func TestReadsAreExactOrFailWhileTheWindowMoves(t *testing.T) {
 	r.workUntil("enough reads were tried", func() bool {
 		s.send(r.apply(r.last(), r.churn(2)))
 		s.await(r.last())
-		if w := &s.replica.Load().window; w.bytes() > w.maxBytes*3/2 {
+		if w := &s.databases.current().window; w.bytes() > w.maxBytes*3/2 {
 			t.Errorf("the window has %d bytes of %d", w.bytes(), w.maxBytes)
 		}
 		return done()

@@ -61,7 +61,7 @@ func testNoPowerCutLeavesADatabaseShortOfItsReceipt(t *testing.T) {
 			continue
 		}
 		env.shelf.files = c.disk
-		db, err := openReplica(env, mark{}, holdingAll(0, r.cluster.PartitionsOf("one/store-0")))
+		db, err := openWithPast(env, mark{}, holdingAll(0, r.cluster.PartitionsOf("one/store-0")))
 		if back := (setBack{}); errors.As(err, &back) && c.told == 0 && back.to.Index == 0 {
 			continue // it was never made, and is made again as any empty store is
 		} else if err != nil {

@@ -29,7 +29,7 @@ func testDeletionsAreFlushedWhileACompactionWaitsForRoom(t *testing.T) {
 		r.add(engine.Effect{Key: deletions[i].Key, Value: value})
 	}
 	s.awaitFlushed(r.last())
-	replica := s.replica.Load()
+	replica := s.databases.current()
 	disk.capacity.Store(11 << 19)
 	r.eventually("it is cramped", func() bool { return s.report().Cramped() })
 	for range compactAtRuns {

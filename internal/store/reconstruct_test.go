@@ -34,7 +34,7 @@ func newOnlyCopy(t *testing.T) *onlyCopy {
 	s := l.startSite("one")[0]
 	l.workUntilCheckpoints(s, 1)
 	l.eventually("only the newest checkpoint is left", func() bool { return len(s.checkpoints()) == 1 })
-	p := &s.replica.Load().past
+	p := pastOf(s.databases.current())
 	l.work(5)
 	c := &onlyCopy{ledger: l, stopped: s, disk: s.crashAfterFlush(), data: s.shelf.current()}
 	if all := p.list(); len(all) != 1 || all[0].at.Index >= l.last() {

@@ -33,6 +33,8 @@ const (
 	maxHeadBytes  = 1 + 255 + 4
 )
 
+var redoChecksums = crc32.MakeTable(crc32.Castagnoli)
+
 // extent is which entries a run or a segment has.
 type extent struct {
 	after voting.Position
@@ -57,51 +59,42 @@ type redoWriter struct {
 }
 
 // logRedo comes before a layer is committed. Short of room it leaves a gap, which no replay crosses.
-func (r *replica) logRedo(l *layer) error {
-	w, after := &r.past.writer, r.past.writer.written
+func (p *past) logRedo(l *layer) error {
+	w, after := &p.writer, p.writer.written
 	w.written = l.last().Position
-	r.past.cutTail()
-	keep := r.keepsPast() && r.roomLeft() > 4*l.usedBytes()
-	if w.file != nil && (!keep || r.past.rotate.Swap(false) || w.segment.fed != l.fed || w.segment.bytes >= segmentBytes) {
-		r.past.closeSegment()
+	p.cutTail()
+	keep := p.keepsPast() && p.of.roomLeft() > 4*l.usedBytes()
+	if w.file != nil && (!keep || p.rotate.Swap(false) || w.segment.fed != l.partitions() || w.segment.bytes >= segmentBytes) {
+		p.closeSegment()
 	}
 	if !keep {
 		return nil
 	}
-	err := r.past.append(after, l)
+	err := p.append(after, l)
 	if err == nil {
 		return nil
 	}
-	r.past.closeSegment()
+	p.closeSegment()
 	if isDiskFailure(err) && !errors.Is(err, syscall.ENOSPC) {
 		return err
 	}
-	r.log.Warn("the redo log has a gap", "after", after, "why", err)
+	p.of.log.Warn("the redo log has a gap", "after", after, "why", err)
 	return nil
 }
 
 func (p *past) append(after voting.Position, l *layer) (err error) {
 	w := &p.writer
 	if w.file == nil {
-		if err := p.createSegment(after, l.fed); err != nil {
+		if err := p.createSegment(after, l.partitions()); err != nil {
 			return err
 		}
 	}
-	written, versions := 0, l.versions
-	for i, m := range l.marks {
-		n := 0
-		for n < len(versions) && int(versions[n].entry) == i {
-			n++
-		}
-		w.body = codec.AppendUint(m.append(w.body), n)
-		for j := range n {
-			v := &versions[j]
-			w.body = appendCargo(codec.AppendBool(w.body, v.valueBytes == deleted), keyOfPath(l.path(v)), l.record(v))
-		}
-		if versions = versions[n:]; len(w.body) < runBytes && i < len(l.marks)-1 {
+	written := 0
+	for m, effects := range l.entries {
+		if w.body = appendEntry(w.body, m, effects); len(w.body) < runBytes && m.Index < l.last().Index {
 			continue
 		}
-		head := encodeHead(extent{after, m, l.fed, int64(len(w.body))}, crc32.Checksum(w.body, castagnoli))
+		head := encodeHead(extent{after, m, l.partitions(), int64(len(w.body))}, crc32.Checksum(w.body, redoChecksums))
 		written, after = written+len(head)+len(w.body), m.Position
 		if _, err = w.file.Write(head); err == nil {
 			_, err = w.file.Write(w.body)
@@ -159,12 +152,12 @@ func encodeHead(run extent, checksum uint32) []byte {
 }
 
 func withChecksum(b []byte) []byte {
-	return binary.BigEndian.AppendUint32(b, crc32.Checksum(b, castagnoli))
+	return binary.BigEndian.AppendUint32(b, crc32.Checksum(b, redoChecksums))
 }
 
 // checked gives what withChecksum was given, or nil.
 func checked(b []byte) []byte {
-	if n := len(b) - 4; n > 0 && crc32.Checksum(b[:n], castagnoli) == binary.BigEndian.Uint32(b[n:]) {
+	if n := len(b) - 4; n > 0 && crc32.Checksum(b[:n], redoChecksums) == binary.BigEndian.Uint32(b[n:]) {
 		return b[:n]
 	}
 	return nil
@@ -181,7 +174,7 @@ type run struct {
 func (r run) readBody(file vfs.File, buffer []byte) (body []byte, whole bool) {
 	body = slices.Grow(buffer[:0], int(r.bytes))[:r.bytes]
 	n, _ := file.ReadAt(body, r.offset)
-	return body, n == len(body) && crc32.Checksum(body, castagnoli) == r.checksum
+	return body, n == len(body) && crc32.Checksum(body, redoChecksums) == r.checksum
 }
 
 // readRuns reads the heads of a segment up to an index, or as far as they are whole.
@@ -296,6 +289,15 @@ func (p *past) replay(s extent, after, through voting.Index, take func(*wire.App
 		}
 	}
 	return errRedoDamaged
+}
+
+func appendEntry(b []byte, m mark, effects []engine.Effect) []byte {
+	b = codec.AppendUint(m.append(b), len(effects))
+	for _, e := range effects {
+		b = codec.AppendBytes(codec.AppendBool(b, e.Value == nil), e.Key)
+		b = codec.AppendBytes(codec.AppendInt(b, e.Due), e.Value)
+	}
+	return b
 }
 
 func readEntry(in *codec.Reader) *wire.Applied {

@@ -25,14 +25,14 @@ func (l *ledger) startWithoutFlushes(site string) []*running {
 func (l *ledger) workUntilLogged(stores []*running) voting.Index {
 	last := l.work(2)
 	for _, s := range stores {
-		l.eventually("Pebble has been given all", func() bool { return voting.Index(s.replica.Load().committed.Load()) == last })
+		l.eventually("Pebble has been given all", func() bool { return s.databases.current().committedIndex() == last })
 	}
 	return last
 }
 
 // tearRunAfter zeroes the second half of the run that follows an index, and leaves its head and its length.
 func (s *running) tearRunAfter(disk vfs.FS, index voting.Index) {
-	p := &s.replica.Load().past
+	p := pastOf(s.databases.current())
 	path := p.path(segmentName(p.segments[len(p.segments)-1].after.Index))
 	file, err := disk.Open(path)
 	if err != nil {
@@ -108,7 +108,7 @@ func testATailThatWasGivenUpIsNotOfferedAgain(t *testing.T) {
 	flushed := l.work(2)
 	stores := l.startWithoutFlushes("two")
 	l.workUntilLogged(stores)
-	old, disk := &stores[0].replica.Load().past, stores[0].crash()
+	old, disk := pastOf(stores[0].databases.current()), stores[0].crash()
 	elsewhere := mark{Position: voting.Position{Term: l.all()[flushed+1].Position.Term + 1, Index: flushed + 1}}
 	p := &past{files: disk, dir: old.dir, opened: &elsewhere}
 	if s := p.readSegment(segmentName(flushed), latest); s != nil && s.last.Index > elsewhere.Index {

@@ -35,33 +35,33 @@ type reserveWatch struct {
 }
 
 // pastMustGo reports whether the room of the past is needed.
-func (s *Server) pastMustGo(w *reserveWatch, r *replica, cramped bool) bool {
-	now, every := s.clock.Monotonic(), s.tuning.flushEvery
+func (k *keeper) pastMustGo(w *reserveWatch, r *replica, cramped bool) bool {
+	now, every := k.clock.Monotonic(), k.tuning.flushEvery
 	if !cramped {
 		w.ampleAt, w.movingAt = now, now
 		return false
 	}
-	if all := r.past.list(); len(all) > 0 && all[0].at.Index != w.oldest {
+	p := pastOf(r)
+	if all := p.list(); len(all) > 0 && all[0].at.Index != w.oldest {
 		w.oldest, w.movingAt = all[0].at.Index, now
 	}
-	taken := r.pastBytes()
-	if !r.diskFull.Load() && (!r.isShort(r.roomLeft()) || taken < leastFree) {
+	taken := p.pastBytes()
+	if !r.isDiskFull() && (!r.isShort(r.roomLeft()) || taken < leastFree) {
 		w.ampleAt = now
 	}
 	stuck := now-w.movingAt > stuckFlushes*every
-	return now-w.ampleAt > crampedFlushes*every || stuck && s.shelf.room()+taken >= int64(s.report().Headroom())
+	return now-w.ampleAt > crampedFlushes*every || stuck && k.shelf.room()+taken >= int64(k.host.report().Headroom())
 }
 
 // pastBytes is the room that only the past takes: the redo log, and the files that the database has replaced.
-func (r *replica) pastBytes() (sum int64) {
-	p := &r.past
+func (p *past) pastBytes() (sum int64) {
 	p.mu.Lock()
 	for _, s := range p.segments {
 		sum += s.bytes
 	}
 	p.mu.Unlock()
 	counted := map[string]bool{}
-	inUse, _ := p.files.List(r.shelf.current())
+	inUse, _ := p.files.List(p.of.shelf.current())
 	for _, name := range inUse {
 		counted[name] = true
 	}
@@ -79,9 +79,10 @@ func (r *replica) pastBytes() (sum int64) {
 // awaitSmallerPast holds up a compaction while the past takes more room than is left. Checkpoints keep every
 // table that the compaction replaces, so it would otherwise use up the reserve faster than they can move on.
 // It reports false if it has waited in vain.
-func (r *replica) awaitSmallerPast(ctx context.Context) bool {
+func (p *past) awaitSmallerPast(ctx context.Context) bool {
+	r := p.of
 	deadline := r.clock.Monotonic() + stuckFlushes*r.tuning.flushEvery
-	for r.pastBytes() > max(r.roomLeft(), leastFree) {
+	for p.pastBytes() > max(r.roomLeft(), leastFree) {
 		if r.clock.Monotonic() > deadline || !clock.Sleep(ctx, r.tuning.flushEvery/10) {
 			return false
 		}

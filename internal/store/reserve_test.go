@@ -132,7 +132,7 @@ func testDeletionsMakeRoomWhileThePastIsKept(t *testing.T) {
 	c.eventually("both have room", func() bool {
 		c.idle(1)
 		for _, s := range c.stores {
-			if _, _, ok := s.siteReach(t.Context(), s.replica.Load()); !ok {
+			if _, _, ok := s.keeper.siteReach(t.Context(), s.databases.current()); !ok {
 				t.Fatal("a crash now would leave the stores no position in common")
 			}
 		}

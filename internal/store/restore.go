@@ -1,8 +1,6 @@
 package store
 
 import (
-	"bytes"
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -17,9 +15,6 @@ import (
 	"holdout/internal/storage/backupfile"
 	"holdout/internal/voting"
 )
-
-// restoreBatchBytes is large enough that a partition's ids fill their blocks.
-const restoreBatchBytes = 1 << 20
 
 // Restore gives a store of a new cluster its partitions of a backup, as the state
 // at voting.Restored. The time there is the backup's, and the first leader goes
@@ -110,29 +105,4 @@ func restoreInto(ctx context.Context, env environment, h *holdings, at backupfil
 		return errors.Join(err, r.close(false))
 	}
 	return errors.Join(r.close(true), r.condemned())
-}
-
-func (r *replica) restore(ctx context.Context, records Records) error {
-	var c cargo
-	commit := func() error {
-		b := r.newBatch(2 * len(c.paths))
-		for _, change := range c.changes {
-			b.put(change.path, change.record)
-		}
-		b.archived, c = c.archived, cargo{}
-		defer r.unsealed.Store(true) // the archive merges only what a flush has made durable
-		return cmp.Or(r.commit(b, false), ctx.Err())
-	}
-	err := records(func(key, value []byte) error {
-		c.bytes += uint64(len(key) + len(value))
-		c.add(bytes.Clone(key), r.secret.Hash(key), record{append([]byte{}, value...), engine.DueOf(key, value)})
-		if c.bytes < restoreBatchBytes {
-			return nil
-		}
-		return commit()
-	})
-	if err != nil {
-		return err
-	}
-	return commit()
 }

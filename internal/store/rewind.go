@@ -18,27 +18,7 @@ import (
 // A store goes back behind its window, or forward from its last flush, by making a second database, the stage, from a checkpoint and
 // the redo log. That takes the place of the first only when the era begins, and the first is kept.
 
-const (
-	stagePrefix = "stage-"
-	stageDraft  = stagePrefix + "draft"
-)
-
-// stage is named for the era's end too. An attempt that was given up may have had the same number as one
-// that ends elsewhere: both were made within a second, or by a clock that is behind the last era.
-func (s shelf) stage(era uint64, end voting.Index) string {
-	return s.files.PathJoin(s.root, fmt.Sprint(stagePrefix, era, "-", end))
-}
-
-// removeOrder takes back an earlier order for the same era and end, whose share may be another.
-// Those for other eras stay, since a log may yet turn out to have taken one.
-func (s shelf) removeOrder(a Alignment) error {
-	if earlier, err := s.alignment(); err == nil && earlier.Era == a.Era {
-		if err := s.files.Remove(s.files.PathJoin(s.root, alignmentFile)); err != nil {
-			return err
-		}
-	}
-	return s.removeStage(s.stage(a.Era, a.To.Index))
-}
+const stageDraft = stagePrefix + "draft"
 
 // staging is when a stage was last made, or the store started, and how far the store was then.
 type staging struct {
@@ -47,14 +27,14 @@ type staging struct {
 }
 
 // rewind makes the stage for an alignment. What it finds damaged it offers no more, so that the next plan does without.
-func (s *Server) rewind(ctx context.Context, r *replica, a Alignment) error {
+func (k *keeper) rewind(ctx context.Context, r *replica, a Alignment) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	defer context.AfterFunc(r.closing, cancel)()
-	p := &r.past
+	defer context.AfterFunc(r.lifetime(), cancel)()
+	p := pastOf(r)
 	p.tending.Lock()
 	defer p.tending.Unlock()
-	if a.Era <= s.layout.Current().Era.Number {
+	if a.Era <= k.layout.Current().Era.Number {
 		return fmt.Errorf("era %d is no longer to come", a.Era)
 	}
 	if a.At != a.To.Index || len(a.Excesses) > 0 {
@@ -64,18 +44,18 @@ func (s *Server) rewind(ctx context.Context, r *replica, a Alignment) error {
 	if !ok {
 		return fmt.Errorf("the store cannot go back to index %d with those partitions", a.At)
 	}
-	s.staged.Store(&staging{s.clock.Monotonic(), r.applied().Index})
-	draft := s.shelf.subfolder(stageDraft)
-	defer s.shelf.removeStage(draft.root) // or dropStages does
-	err := s.replayOn(ctx, draft, p, c, a)
+	k.staged.Store(&staging{k.clock.Monotonic(), r.applied().Index})
+	draft := k.shelf.subfolder(stageDraft)
+	defer k.shelf.removeStage(draft.root) // or dropStages does
+	err := k.replayOn(ctx, draft, p, c, a)
 	if errors.Is(err, errDamaged) {
 		p.forget(c)
 	}
 	if err == nil {
-		err = s.shelf.removeOrder(a)
+		err = k.shelf.removeOrder(a)
 	}
 	if err == nil {
-		err = s.shelf.rename(draft.current(), s.shelf.stage(a.Era, a.At))
+		err = k.shelf.rename(draft.current(), k.shelf.stage(a.Era, a.At))
 	}
 	if err != nil {
 		return fmt.Errorf("going back to index %d from the checkpoint at %d: %w", a.At, c.at.Index, err)
@@ -95,20 +75,19 @@ func (p *past) checkpointFor(share Share) (checkpoint, bool) {
 
 // replayOn makes a database from a checkpoint and the redo log. It verifies the tables and ids that only the checkpoint
 // has kept, which no patrol reads. Those that it shares with the database in use are no worse for the change, and may take hours.
-func (s *Server) replayOn(ctx context.Context, draft shelf, p *past, c checkpoint, a Alignment) error {
-	return s.verifyAndReplay(ctx, draft, p, c, a, func(name string) bool {
-		_, err := p.files.Stat(p.files.PathJoin(s.shelf.current(), name))
+func (k *keeper) replayOn(ctx context.Context, draft shelf, p *past, c checkpoint, a Alignment) error {
+	return p.verifyAndReplay(ctx, k.environment, draft, c, a, func(name string) bool {
+		_, err := p.files.Stat(p.files.PathJoin(k.shelf.current(), name))
 		return err != nil && holdsData(name)
 	})
 }
 
 // verifyAndReplay first reads through those of the checkpoint's files that are suspect.
-func (s *Server) verifyAndReplay(ctx context.Context, draft shelf, p *past, c checkpoint, a Alignment, suspect func(name string) bool) error {
+func (p *past) verifyAndReplay(ctx context.Context, env environment, draft shelf, c checkpoint, a Alignment, suspect func(name string) bool) error {
 	if err := p.linkTo(c, draft); err != nil {
 		return classify(err)
 	}
-	env := s.environment
-	env.shelf, env.followsLog, env.budget = draft, false, divide(max(minMemoryBytes, 2*s.budget.window))
+	env.shelf, env.budget = draft, divide(max(minMemoryBytes, 2*env.budget.window))
 	r, err := openReplica(env, mark{}, holdingAll(0, cluster.PartitionSet{}))
 	if err != nil {
 		return err
@@ -121,7 +100,7 @@ func (s *Server) verifyAndReplay(ctx context.Context, draft shelf, p *past, c ch
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	go func() { // or apply would wait for room
-		for clock.Sleep(ctx, pollEvery) && !r.diskFull.Load() {
+		for clock.Sleep(ctx, pollEvery) && !r.isDiskFull() {
 		}
 		cancel()
 	}()
@@ -137,25 +116,10 @@ func (s *Server) verifyAndReplay(ctx context.Context, draft shelf, p *past, c ch
 	if at := r.applied(); err == nil && at.moment(a.To.Format) != a.To {
 		err = fmt.Errorf("it comes to %v after %d writes, and not to term %d after %d", at.Position, at.writes, a.To.Term, a.To.Writes)
 	}
-	if err = errors.Join(err, r.close(err == nil), r.condemned()); r.diskFull.Load() {
+	if err = errors.Join(err, r.close(err == nil), r.condemned()); r.isDiskFull() {
 		return errors.Join(errors.New("the disk is full"), err)
 	}
 	return err
-}
-
-// verifyFiles reads some of the tables and files of ids to their ends.
-func (r *replica) verifyFiles(ctx context.Context, suspect func(name string) bool) error {
-	for _, t := range r.tables() {
-		if ctx.Err() == nil && suspect(t.name) {
-			if err := r.verify(t.name); err != nil {
-				return classify(err)
-			}
-		}
-	}
-	if err := r.archives.verify(suspect, func(int) bool { return ctx.Err() == nil }); err != nil {
-		return classify(err)
-	}
-	return ctx.Err()
 }
 
 // linkTo makes a checkpoint the database of an empty shelf. No file that they share is ever written again.
@@ -173,55 +137,56 @@ func (p *past) linkTo(c checkpoint, to shelf) error {
 }
 
 // takeUpStage comes before the database is opened. After a crash it goes on where it stopped.
-func (s *Server) takeUpStage() error {
-	era := s.layout.Current().Era
-	if _, err := s.shelf.files.Stat(s.shelf.stage(era.Number, era.End.Index)); err != nil {
+func takeUpStage(env environment, era voting.Era) error {
+	if _, err := env.shelf.files.Stat(env.shelf.stage(era.Number, era.End.Index)); err != nil {
 		if isDiskFailure(err) {
 			return diskFailed(err)
 		}
 		return nil
 	}
-	if _, err := s.shelf.files.Stat(s.shelf.current()); err == nil {
-		aside, err := s.shelf.keepForGood(s.clock.Wall())
+	if _, err := env.shelf.files.Stat(env.shelf.current()); err == nil {
+		aside, err := env.shelf.keepForGood(env.clock.Wall())
 		if err != nil {
 			return diskFailed(err)
 		}
-		s.log.Warn("a forced recovery goes on from this store's data, as of another position", "era", era.Number, "position", era.End, "moved_to", aside)
+		env.log.Warn("a forced recovery goes on from this store's data, as of another position", "era", era.Number, "position", era.End, "moved_to", aside)
 	}
-	if err := s.shelf.rename(s.shelf.stage(era.Number, era.End.Index), s.shelf.current()); err != nil {
+	if err := env.shelf.rename(env.shelf.stage(era.Number, era.End.Index), env.shelf.current()); err != nil {
 		return diskFailed(err)
 	}
 	return nil
 }
 
 // dropStages removes those of eras that never began, once the store has followed its log again for a while.
-func (s *Server) dropStages(r *replica) {
-	last, now := s.staged.Load(), staging{s.clock.Monotonic(), r.applied().Index}
+func (k *keeper) dropStages(r *replica) {
+	last, now := k.staged.Load(), staging{k.clock.Monotonic(), r.applied().Index}
 	if last == nil {
-		s.staged.CompareAndSwap(nil, &now)
+		k.staged.CompareAndSwap(nil, &now)
 		return
 	}
-	if now.applied <= last.applied || now.at-last.at < idleFlushes*s.tuning.flushEvery {
+	if now.applied <= last.applied || now.at-last.at < idleFlushes*k.tuning.flushEvery {
 		return
 	}
-	r.tend(func() {
-		if !s.staged.CompareAndSwap(last, &staging{applied: latest}) {
+	pastOf(r).tend(func() {
+		if !k.staged.CompareAndSwap(last, &staging{applied: latest}) {
 			return
 		}
-		names, _ := s.shelf.files.List(s.shelf.root)
+		names, _ := k.shelf.files.List(k.shelf.root)
 		for _, name := range withPrefix(names, stagePrefix) {
-			_ = s.shelf.removeStage(s.shelf.files.PathJoin(s.shelf.root, name)) // or at the next start
+			_ = k.shelf.removeStage(k.shelf.files.PathJoin(k.shelf.root, name)) // or at the next start
 		}
 	})
 }
 
-// removeStage renames first, so that a crash cannot leave part of one under the name of an era.
-func (s shelf) removeStage(dir string) error {
-	trash := s.files.PathJoin(s.root, stagePrefix+"trash")
-	if _, err := s.files.Stat(dir); err == nil && dir != trash {
-		if err := errors.Join(s.files.RemoveAll(trash), s.rename(dir, trash)); err != nil {
-			return err
-		}
-	}
-	return errors.Join(s.files.RemoveAll(trash), datadir.SyncDirOn(s.files, s.root))
+// leadsTo reports whether some checkpoint leads to a share.
+func (p *past) leadsTo(share Share) bool {
+	_, ok := p.checkpointFor(share)
+	return ok
+}
+
+// saveOrder stores an alignment that needs no staging database. It waits while one is being built or removed.
+func (p *past) saveOrder(a Alignment) error {
+	p.tending.Lock()
+	defer p.tending.Unlock()
+	return p.of.shelf.saveOrder(a)
 }

@@ -76,8 +76,8 @@ func (l *ledger) expectSiteAt(stores []*running, at voting.Index) {
 		var served cluster.PartitionSet
 		var keys [][]byte
 		answer := &wire.Fetched{}
-		for served != s.replica.Load().served() { // it may drop what a successor has
-			served = s.replica.Load().served()
+		for served != s.databases.current().served() { // it may drop what a successor has
+			served = s.databases.current().served()
 			keys = slices.DeleteFunc(slices.Concat(universe, l.keys), func(key []byte) bool { return !served.Has(cluster.PartitionOf(cluster.KnownSecret, key)) })
 			answer = s.fetch(wire.Fetch{Keys: keys})
 		}
@@ -184,7 +184,7 @@ func TestStoresGoForwardFromTheirLastFlush(t *testing.T) {
 			last := l.work(3)
 			var disks []*vfs.MemFS
 			for _, s := range stores {
-				l.eventually("Pebble has been given all", func() bool { return voting.Index(s.replica.Load().committed.Load()) == last })
+				l.eventually("Pebble has been given all", func() bool { return s.databases.current().committedIndex() == last })
 				disks = append(disks, s.crash())
 			}
 			if givenUp { // by a recovery from a log that had no more than the flush
@@ -256,28 +256,28 @@ func testAPartitionThatIsHandedOnDuringARecoveryIsNotLost(t *testing.T) {
 	if err := s.align(t.Context(), Alignment{Share: shares[s.self], Era: 101, To: end, Excesses: nil}); err != nil {
 		t.Fatal(err)
 	}
-	r := s.replica.Load()
+	r := s.databases.current()
 	r.amend(func(h *holdings) { h.drop(leaving, stood) })
 	if err := errors.Join(r.seal(), r.db.Flush()); err != nil {
 		t.Fatal(err)
 	}
 	disk := s.crash()
 	l.recoverAt(voting.Position{Term: end.Term, Index: end.Index})
-	if lost := leaving.Without(s.restartOn(disk).replica.Load().served()); lost.Len() > 0 {
+	if lost := leaving.Without(s.restartOn(disk).databases.current().served()); lost.Len() > 0 {
 		t.Fatalf("the era begins without the partitions %v", lost)
 	}
 }
 
-func (s *running) checkpoints() []checkpoint { return s.replica.Load().past.list() }
+func (s *running) checkpoints() []checkpoint { return pastOf(s.databases.current()).list() }
 
 // workUntilCheckpoints goes on until a store has made so many more. It hastens them as the writes of a busy cluster would.
 func (l *ledger) workUntilCheckpoints(s *running, n int) {
 	for range n {
-		from, p := l.last(), &s.replica.Load().past
+		from, p := l.last(), pastOf(s.databases.current())
 		s.awaitFlushed(l.work(2))
 		l.eventually("there is another checkpoint", func() bool {
-			r := s.replica.Load()
-			r.tend(func() { r.makeCheckpoint(); p.bound(r.flushedIndex()) })
+			r := s.databases.current()
+			p.tend(func() { p.makeCheckpoint(); p.bound(r.flushedIndex()) })
 			all := p.list()
 			return all[len(all)-1].at.Index > from
 		})
@@ -293,7 +293,7 @@ func TestAStoreThatIsDownForLongCostsBoundedRoomAndCanStillBeJoined(t *testing.T
 			stores := l.startSite("two")
 			disk := stores[1].crashAfterFlush()
 			l.workUntilCheckpoints(stores[0], maxCheckpoints+3)
-			p := &stores[0].replica.Load().past
+			p := pastOf(stores[0].databases.current())
 			l.eventually("they are within their number", func() bool {
 				names, _ := p.files.List(p.dir)
 				return len(withPrefix(names, checkpointPrefix)) <= maxCheckpoints
@@ -345,7 +345,7 @@ func testADamagedPastIsNeverUsed(t *testing.T) {
 	stood := l.work(2)
 	behind := stores[1].crashAfterFlush()
 	l.work(2)
-	ahead, p := stores[0].crashAfterFlush(), &stores[0].replica.Load().past
+	ahead, p := stores[0].crashAfterFlush(), pastOf(stores[0].databases.current())
 	l.log("two").silent.Store(true)
 	var victims []string
 	names, _ := ahead.List(p.dir)
@@ -459,7 +459,7 @@ func testWhatIsDueAtTheCommonPositionIsDueAgain(t *testing.T) {
 	stores[0], stores[1] = stores[0].restartOn(ahead), stores[1].restartOn(behind)
 	l.expectSiteAt(stores, l.recoverFrom(stores))
 	var due [][]byte
-	stores[0].replica.Load().nominate(wire.Nominate{Partitions: cluster.AllPartitions(), Until: timeAt(4), Limit: 10}, func(keys [][]byte) { due = append(due, keys...) })
+	stores[0].databases.current().nominate(wire.Nominate{Partitions: cluster.AllPartitions(), Until: timeAt(4), Limit: 10}, func(keys [][]byte) { due = append(due, keys...) })
 	if len(due) != 1 || string(due[0]) != string(key) {
 		t.Fatalf("%q is due, want %q", due, key)
 	}
@@ -475,14 +475,14 @@ func testACrampedStoreGivesUpItsPastOnlyWhileItsLogFeedsIt(t *testing.T) {
 	s := r.startOn("two/store-0", dir, disk)
 	s.awaitFlushed(r.churn(50))
 	r.log("two").silent.Store(true)
-	r.eventually("it misses its log", func() bool { return s.unfed() > 10*r.tuning.keepVersions })
+	r.eventually("it misses its log", func() bool { return s.applier.unfed() > 10*r.tuning.keepVersions })
 	disk.capacity.Store(0)
-	r.eventually("it knows", func() bool { return s.replica.Load().diskFull.Load() })
+	r.eventually("it knows", func() bool { return s.databases.current().isDiskFull() })
 	if time.Sleep(2 * crampedFlushes * r.tuning.flushEvery); len(s.checkpoints()) == 0 {
 		t.Fatal("it has given up what a recovery may be about to need")
 	}
 	r.log("two").silent.Store(false)
-	p := &s.replica.Load().past
+	p := pastOf(s.databases.current())
 	r.eventually("it has made room", func() bool { names, _ := disk.List(p.dir); return len(names) == 0 })
 	disk.capacity.Store(1 << 30)
 	r.eventually("it keeps its past again", func() bool {
@@ -532,7 +532,7 @@ func dropsStalePast(t *testing.T, atLastStart format.Version) {
 	}
 	// That release keeps no past, and does not touch the one that it finds.
 	swapPast := func(s *running, leaves, comes string) *vfs.MemFS {
-		dir, disk := s.replica.Load().past.dir, s.crash()
+		dir, disk := pastOf(s.databases.current()).dir, s.crash()
 		if err := disk.MkdirAll(disk.PathJoin(s.dir, comes), 0o755); err != nil {
 			t.Fatal(err)
 		}
@@ -563,7 +563,7 @@ func dropsStalePast(t *testing.T, atLastStart format.Version) {
 		t.Errorf("a recovery goes back to index %d, though every store has flushed %d", end.Index, since)
 	}
 	for _, s := range stores {
-		if all := s.replica.Load().past.list(); len(all) != 1 || all[0].at.Index < since {
+		if all := pastOf(s.databases.current()).list(); len(all) != 1 || all[0].at.Index < since {
 			t.Errorf("%s has the checkpoints %v, and not one of its present data", s.self, all)
 		}
 	}
@@ -580,7 +580,7 @@ func testNoPastIsOfferedToTheFirstRelease(t *testing.T) {
 	stores := r.startSite("two")
 	stores[0].awaitFlushed(r.churn(20))
 	r.eventually("it offers a past", func() bool { return stores[1].reachesOf(stores[0]) != nil })
-	in, err := stores[1].dial(r.Context(), stores[0].self)
+	in, err := stores[1].peers.dial(r.Context(), stores[0].self)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -594,5 +594,5 @@ func testNoPastIsOfferedToTheFirstRelease(t *testing.T) {
 }
 
 func (s *running) reachesOf(peer *running) []Reach {
-	return s.Server.ask(s.log.Context(), peer.self, 0).reaches
+	return s.peers.ask(s.log.Context(), peer.self, 0).reaches
 }

@@ -4,12 +4,9 @@ import (
 	"context"
 	"errors"
 	"math"
-	"sync/atomic"
 	"time"
 
-	"holdout/internal/clock"
 	"holdout/internal/cluster"
-	"holdout/internal/storage/datadir"
 	"holdout/internal/wire"
 )
 
@@ -19,46 +16,12 @@ import (
 
 const (
 	measureEvery = time.Second / 2
-	// leastFree is what a flush of nothing may take, with the files that Pebble keeps about it.
-	leastFree = 1 << 20
-	// smallRoom is what a small store may use of the disk's reserve, if as much again stays free.
-	smallRoom = 256 << 20
 )
 
 var (
-	errNoRoom = errors.New("its disk is full, and so is its memory; it goes on when there is room")
 	// errStarved fails a compaction, which loses nothing, before it takes the room that a flush needs.
 	errStarved = errors.New("no room to compact")
 )
-
-// diskUse tells the leader whether a store can take more writes, or the partitions of one that has failed.
-type diskUse struct{ bytes, room atomic.Uint64 }
-
-// measureDisk has a goroutine of its own, so that a disk that hangs holds up no report.
-func (s *Server) measureDisk(ctx context.Context) {
-	for again := true; again; again = clock.Sleep(ctx, measureEvery) {
-		room := s.shelf.room()
-		r, err := s.serving()
-		if err == nil {
-			room -= r.window.bytes() + r.pendingBytes.Load()
-		}
-		s.diskUse.room.Store(uint64(max(0, room))) // first, or a store that has just started would look cramped
-		if err == nil {
-			s.diskUse.bytes.Store(r.diskBytes())
-			s.shelf.keepBallast(r.diskBytes())
-		}
-	}
-}
-
-// room is datadir.Room, but lets a small store break into the reserve. That is sized for a
-// disk that the cluster fills, and not for a few megabytes on one that is full of other things.
-func (s shelf) room() int64 {
-	room := datadir.Room(s.files, s.root)
-	if usage, err := s.files.GetDiskUsage(s.root); err == nil && room < smallRoom {
-		return max(room, int64(min(usage.AvailBytes, 2*smallRoom))-smallRoom)
-	}
-	return room
-}
 
 func (r *replica) diskBytes() uint64 {
 	return r.tableBytes.Load() + r.archives.diskBytes()
@@ -111,32 +74,9 @@ func (r *replica) checkRoom() urgency {
 // outOfRoom reports whether the replica has had to stop following the log.
 func (r *replica) outOfRoom() bool { return r.diskFull.Load() && r.window.bytes() >= r.window.maxBytes }
 
-// reclaim gives a cramped disk back the space of what was deleted or has expired. Pebble would get
-// to that only in the course of further writes, which are refused.
-// After a failure it tries again, ever less often, since the room may have been taken only for a moment.
-func (s *Server) reclaim(ctx context.Context) {
-	var pause, failedAt time.Duration // the pause is zero unless the last attempt failed
-	for clock.Sleep(ctx, s.tuning.flushEvery) {
-		r, err := s.serving()
-		if err != nil || !s.report().Cramped() || r.diskFull.Load() {
-			continue
-		}
-		if r.deleted.Swap(false) {
-			pause = 0
-		} else if pause == 0 || s.clock.Monotonic()-failedAt < pause {
-			continue
-		}
-		if r.compact(ctx) {
-			pause = 0
-		} else {
-			pause, failedAt = max(2*pause, s.tuning.flushEvery), s.clock.Monotonic()
-		}
-	}
-}
-
 // compact goes partition by partition, since it needs room for a second copy of each step.
-// It gives up at an error, which Pebble reports in the background too.
-func (r *replica) compact(ctx context.Context) (finished bool) {
+// It calls pause before each step, until that returns false. It gives up at an error, which Pebble reports in the background too.
+func (r *replica) compact(ctx context.Context, pause func(context.Context) bool) (finished bool) {
 	if !r.users.TryRLock() {
 		return false
 	}
@@ -152,9 +92,9 @@ func (r *replica) compact(ctx context.Context) (finished bool) {
 	case <-flushed:
 	case <-ctx.Done():
 	}
-	pastMovesOn := true
+	pausing := true
 	for p := range cluster.AllPartitions().All() {
-		pastMovesOn = pastMovesOn && r.awaitSmallerPast(ctx)
+		pausing = pausing && pause(ctx)
 		if s := wholeSpan(p); ctx.Err() != nil || r.db.Compact(ctx, s.low, s.high, false) != nil {
 			return false
 		}

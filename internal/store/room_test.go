@@ -51,9 +51,9 @@ func testAStoreWhoseDiskIsFullServesOnAndResumes(t *testing.T) {
 	s.awaitFlushed(r.churn(50))
 
 	disk.capacity.Store(0)
-	r.eventually("it knows", func() bool { return s.report().Cramped() && s.replica.Load().diskFull.Load() })
+	r.eventually("it knows", func() bool { return s.report().Cramped() && s.databases.current().isDiskFull() })
 	r.eventually("Pebble is at rest", func() bool {
-		m := s.replica.Load().db.Metrics()
+		m := s.databases.current().db.Metrics()
 		return m.Flush.NumInProgress+m.Compact.NumInProgress == 0
 	})
 	disk.failing.Store(true)

@@ -96,7 +96,7 @@ func (l *ledger) expect(s *running) {
 
 func (s *running) idsInPebble() (n int) {
 	for p := range s.owned().All() {
-		it, _ := s.replica.Load().db.NewIter(&pebble.IterOptions{LowerBound: idSpan(p).low, UpperBound: idSpan(p).high})
+		it, _ := s.databases.current().db.NewIter(&pebble.IterOptions{LowerBound: idSpan(p).low, UpperBound: idSpan(p).high})
 		for it.First(); it.Valid(); it.Next() {
 			n++
 		}
@@ -123,7 +123,7 @@ func TestIDsAreExactAtEveryPositionAndAfterEveryCrash(t *testing.T) {
 		if round%2 == 0 {
 			s.awaitFlushed(l.last() - 100)
 		}
-		l.eventually("the window is empty", func() bool { floor, _ := s.replica.Load().window.reach(); return floor.Index == l.last() })
+		l.eventually("the window is empty", func() bool { floor, _ := s.databases.current().window.reach(); return floor.Index == l.last() })
 		l.expect(s)
 
 		flushed := s.Status().Flushed
@@ -148,7 +148,7 @@ func testAnIDIsKeptForThePositionsThatCanStillBeRead(t *testing.T) {
 	l := newLedger(t, 1, time.Millisecond)
 	r := l.openOn("one/store-0", t.TempDir(), vfs.NewMem())
 	defer l.run(r)
-	db := r.replica.Load()
+	db := r.databases.current()
 	db.cancel() // the test is the writer
 	<-db.written
 	posted := l.add(l.effect(l.keys[0], "TRANSFER t a b 1"))
@@ -222,7 +222,7 @@ func testTheFilterOfHoldsIsRenewedAndMissesNone(t *testing.T) {
 	}
 	s.awaitFlushed(l.last())
 	l.expect(s)
-	if s.stop(); s.replica.Load().holdFilters.Load()[0].added >= len(l.keys) {
+	if s.stop(); s.databases.current().holdFilters.Load()[0].added >= len(l.keys) {
 		t.Fatal("the filter still has the holds that were settled")
 	}
 }
@@ -285,7 +285,7 @@ func TestIDsFromABrokenTransferAreNotReadBeforeTheirTime(t *testing.T) {
 	if err := l.differs(s, wire.Fetch{}); err != nil && !strings.HasPrefix(err.Error(), "refused") {
 		t.Fatal(err)
 	}
-	if s.replica.Load().served().Has(0) { // the store's refusal may be for its other partitions' sake
+	if s.databases.current().served().Has(0) { // the store's refusal may be for its other partitions' sake
 		t.Fatal("the partition counts as exact before the position of its first piece")
 	}
 	s.log.end.Store(uint64(latest))

@@ -49,3 +49,12 @@ func (s *Server) noteQueue() {
 func (s *Server) full() bool {
 	return len(s.fetches) > 0 && s.clock.Monotonic()-time.Duration(s.queuedSince.Load()) >= fullAfter
 }
+
+// busyFor is how long after its last Fetch a store counts as one that clients wait for.
+const busyFor = time.Second
+
+// busy reports whether the leader has lately been reading from this store.
+func (s *Server) busy() bool {
+	last := time.Duration(s.fetchedAt.Load())
+	return last != 0 && s.clock.Monotonic()-last < busyFor
+}

@@ -1,6 +1,11 @@
 package store
 
 import (
+	"cmp"
+	"errors"
+	"io/fs"
+	"slices"
+	"strings"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -51,7 +56,7 @@ func (s shelf) setAside() error {
 // setAsideWhateverTheRoom deletes no data. Of two databases, the one that had come less far is left to an operator.
 func (s shelf) setAsideWhateverTheRoom(now time.Time) error {
 	if s.previousIsAhead() {
-		if at, ok := s.receipt(s.current()); ok && at.Index <= genesis { // it is half-made or empty
+		if at, ok := s.receipt(s.current()); ok && at.Index <= 1 { // it is half-made or empty
 			return s.dropCurrent()
 		}
 		return s.rename(s.current(), s.lost(now))
@@ -143,4 +148,29 @@ func (s shelf) size(dir string) (sum uint64) {
 		}
 	}
 	return sum
+}
+
+func withPrefix(names []string, prefix string) []string {
+	found := slices.DeleteFunc(slices.Clone(names), func(name string) bool { return !strings.HasPrefix(name, prefix) })
+	slices.SortFunc(found, func(a, b string) int { return cmp.Or(len(a)-len(b), strings.Compare(a, b)) }) // by their numbers
+	return found
+}
+
+// pastDir has a database's checkpoints and its redo log. It is inside the database's directory, so it goes wherever that goes.
+const pastDir = "past"
+
+func (s shelf) subfolder(name string) shelf {
+	return shelf{files: s.files, root: s.files.PathJoin(s.root, name)}
+}
+
+// movePastTo hands the past on to a database at the same position, since a forced recovery may be about to need it.
+func (s shelf) movePastTo(dir string) error {
+	to := s.files.PathJoin(dir, pastDir)
+	if _, err := s.files.Stat(to); err == nil { // it was moved before a crash
+		return nil
+	}
+	if err := s.files.Rename(s.files.PathJoin(s.current(), pastDir), to); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	return errors.Join(datadir.SyncDirOn(s.files, dir), datadir.SyncDirOn(s.files, s.current()))
 }

@@ -4,7 +4,6 @@ import (
 	"errors"
 
 	"holdout/internal/cluster"
-	"holdout/internal/voting"
 )
 
 // Damage is in a few blocks, and leaves most partitions whole. So a damaged database that nobody
@@ -62,22 +61,5 @@ func (r *replica) withholds(p cluster.Partition) error {
 	return r.condemned()
 }
 
-// ownShare is what a rebuild that began now could fetch from the database that would then be the previous one.
-// A database with nothing wrong in any partition has none: that would be a copy for no known gain.
-func (a *applier) ownShare(old *replica, atLeast voting.Index) *sifted {
-	var own *sifted
-	switch fallback := a.fallback.Load(); {
-	case old == nil || old.worthless():
-		if fallback != nil {
-			own = fallback.sifted.Load()
-		}
-	case old.isDamaged() && !a.shelf.previousIsAhead():
-		if own = old.sifted.Load(); own != nil && old.holdings().held.Without(own.sound).Len() == 0 {
-			return nil
-		}
-	}
-	if own == nil || own.at.Index < atLeast {
-		return nil
-	}
-	return own
-}
+// siftResult is what sift has found, or nil if it has not finished.
+func (r *replica) siftResult() *sifted { return r.sifted.Load() }

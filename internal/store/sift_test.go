@@ -40,12 +40,12 @@ func newLastTwo(t *testing.T, ids int, kinds ...string) *lastTwo {
 	var lost []string
 	for n, s := range c.stores {
 		s.awaitFlushed(c.last())
-		if err := s.replica.Load().db.Compact(t.Context(), []byte{0}, []byte{255}, false); err != nil {
+		if err := s.databases.current().db.Compact(t.Context(), []byte{0}, []byte{255}, false); err != nil {
 			t.Fatal(err)
 		}
 		var largest string
 		var tables []string
-		for _, table := range s.replica.Load().tables() {
+		for _, table := range s.databases.current().tables() {
 			tables = append(tables, table.name)
 		}
 		disk := s.crash()
@@ -74,7 +74,7 @@ func newLastTwo(t *testing.T, ids int, kinds ...string) *lastTwo {
 func (c *lastTwo) start(on func(*vfs.MemFS) vfs.FS) {
 	for n, s := range c.stores {
 		server := c.openOn(s.self, s.dir, on(c.disks[n]))
-		if r := server.replica.Load(); r != nil {
+		if r := server.databases.current(); r != nil {
 			for _, table := range r.tables() {
 				_ = r.check(r.verify(table.name))
 			}
@@ -150,7 +150,7 @@ func testTwoCopiesThatAreDamagedInTheSamePartitionMakeAWhole(t *testing.T) {
 	for n, s := range c.stores {
 		env := s.environment
 		env.shelf.files = c.disks[n]
-		r, err := openReplica(env, mark{}, nil)
+		r, err := openWithPast(env, mark{}, nil)
 		if err != nil {
 			t.Fatal(err)
 		}
@@ -181,9 +181,9 @@ func testADamagedCopyIsNotDeletedOnTheOfferOfAnother(t *testing.T) {
 	var servers []*Server
 	for _, s := range slices.Concat(r.startSite("one"), r.startSite("two")) {
 		server := r.openOn(s.self, s.dir, snugDisk{s.crashAfterFlush()})
-		server.replica.Load().condemn(damaged("a block of the index of what is due"))
+		server.databases.current().condemn(damaged("a block of the index of what is due"))
 		for range maxPartitionsSent { // so that no copy ends yet
-			server.sending <- struct{}{}
+			server.sender.sending <- struct{}{}
 		}
 		servers = append(servers, server)
 	}
@@ -198,7 +198,7 @@ func testADamagedCopyIsNotDeletedOnTheOfferOfAnother(t *testing.T) {
 	}
 	for _, s := range stores {
 		for range maxPartitionsSent {
-			<-s.sending
+			<-s.sender.sending
 		}
 	}
 	for _, s := range stores {
@@ -218,13 +218,13 @@ func testADamagedCopyMakesRoomForOneFromAStoreInService(t *testing.T) {
 	for _, source := range sources {
 		source.awaitFlushed(r.last())
 		for range maxPartitionsSent { // so that the copy does not end
-			source.sending <- struct{}{}
+			source.sender.sending <- struct{}{}
 		}
 	}
 	s := r.startOn("one/store-0", t.TempDir(), snugDisk{vfs.NewMem()})
 	s.await(r.last())
 	r.trim("one")
-	s.replica.Load().condemn(damaged("a block"))
+	s.databases.current().condemn(damaged("a block"))
 	r.eventually("a copy begins", func() bool { return s.Status().Copies > 0 })
 	if s.shelf.hasPrevious() {
 		t.Fatal("it has kept a database for which there is no room")
@@ -247,12 +247,12 @@ func TestAnOutdatedCopyMakesRoomOnlyForOneThatIsSound(t *testing.T) {
 		r.trim("one")
 		server := r.openOn(source.self, source.dir, source.crashAfterFlush())
 		if sourceIsDamaged {
-			server.replica.Load().condemn(damaged("a block of the index of what is due"))
+			server.databases.current().condemn(damaged("a block of the index of what is due"))
 		}
 		r.churn(10)
 		r.trim("two")
 		for range maxPartitionsSent { // so that the copy does not end yet
-			server.sending <- struct{}{}
+			server.sender.sending <- struct{}{}
 		}
 		r.run(server)
 		r.eventually("the source is out of service", func() bool { return server.progress.trouble.Load() != nil })
@@ -262,7 +262,7 @@ func TestAnOutdatedCopyMakesRoomOnlyForOneThatIsSound(t *testing.T) {
 			t.Fatalf("the source is damaged: %v; the outdated database is kept: %v", sourceIsDamaged, kept)
 		}
 		for range maxPartitionsSent {
-			<-server.sending
+			<-server.sender.sending
 		}
 		s.expectAll()
 		r.eventually("the outdated database is cleared away", func() bool { return !s.shelf.hasPrevious() })

@@ -48,11 +48,11 @@ func (m *mover) surveyIfDue(ctx context.Context, h *holdings, unsupplied cluster
 	m.surveyAt, m.surveyed = now, h.arriving
 	m.countOutrun(h, unsupplied)
 	since := h.highestSince(h.arriving)
-	peers := m.suppliers(h.arriving, failed)
-	if h.rebuilding && m.fallback.Load() != nil {
-		peers = append(peers, m.self)
+	asked := m.suppliers(h.arriving, failed)
+	if h.rebuilding && m.host.hasFallback() {
+		asked = append(asked, m.self)
 	}
-	for _, peer := range peers {
+	for _, peer := range asked {
 		if m.sources[peer] == nil {
 			m.sources[peer] = &source{answer: answer{peer: peer}}
 		}

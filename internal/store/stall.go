@@ -8,10 +8,6 @@ import (
 
 var errStalled = errors.New("a read of its disk has not returned")
 
-// readsPerStep is how many cold keys must be read within stallAfter. Ten thousand
-// may well take longer on a sound disk, and that is no reason to turn from the store.
-const readsPerStep = 256
-
 // stallWatch holds, for each worker, when its present fetch or step began, or zero.
 //
 // A store whose disk hangs goes on applying from memory and reporting, so to the

@@ -16,7 +16,7 @@ const (
 	remoteReportRounds = 3
 )
 
-type counts struct{ effects, fetches, keysRead, refusals atomic.Uint64 }
+type counts struct{ fetches, keysRead, refusals atomic.Uint64 }
 
 // Status describes the store as it is now.
 func (s *Server) Status() Status {
@@ -24,24 +24,22 @@ func (s *Server) Status() Status {
 	status := Status{
 		Store: s.self, Serving: report.Serving,
 		Applied: report.Applied, Flushed: report.Flushed, Writes: report.Writes, Arrival: report.Arrival,
-		Effects: s.counts.effects.Load(), Fetches: s.counts.fetches.Load(),
+		Effects: s.applier.effects.Load(), Fetches: s.counts.fetches.Load(),
 		KeysRead: s.counts.keysRead.Load(), Refusals: s.counts.refusals.Load(),
-		Copies: s.progress.begun.Load(), CopiedBytes: s.progress.bytes.Load(),
+		Copies: s.repairer.rebuildsBegun(), CopiedBytes: s.progress.copiedBytes(),
 	}
-	r, problem := s.serving()
-	_, assigned := s.assignment(r)
+	r, problem := s.databases.serving()
+	_, assigned := assignment(s.layout.Current(), s.self, r)
 	status.Partitions, status.Missing = assigned.Len(), assigned.Len()
-	if r != nil && r.condemned() == nil && s.obstacle.Load() == nil {
+	if r != nil && r.condemned() == nil && s.databases.obstruction() == nil {
 		h := r.holdings()
-		status.Missing = assigned.Without(h.heldIn(r.durable.Load())).Len()
+		status.Missing = assigned.Without(h.heldIn(r.durableHoldings())).Len()
 		status.Leaving, status.Rebuilding = h.fed().Union(h.stale).Without(assigned).Len(), h.rebuilding
 		status.IDs = storeapi.IDStats(r.idStats())
 	}
-	if a := s.progress.arrival.Load(); a != nil {
-		status.Sources = a.sources
-	}
-	if trouble := s.progress.trouble.Load(); trouble != nil && status.Missing > 0 {
-		status.HeldUp = (*trouble).Error()
+	_, status.Sources = s.progress.arriving()
+	if trouble := s.progress.heldUp(); trouble != nil && status.Missing > 0 {
+		status.HeldUp = trouble.Error()
 	}
 	if problem == nil && s.stalled() {
 		problem = errStalled
@@ -60,11 +58,11 @@ func (s *Server) Status() Status {
 // needs everything, so that its log stands still until a copy has begun.
 func (s *Server) report() *wire.Report {
 	report := &wire.Report{Start: s.start, Bytes: s.diskUse.bytes.Load(), Room: s.diskUse.room.Load(), RetentionSetting: s.layout.Current().RetentionToReport()}
-	r, problem := s.serving()
+	r, problem := s.databases.serving()
 	if r == nil || r.condemned() != nil {
-		report.Layout, report.Feed = s.assignment(r)
+		report.Layout, report.Feed = assignment(s.layout.Current(), s.self, r)
 		report.Arrival.Partitions = report.Feed.Len()
-		if at := s.reached.Load(); at != nil {
+		if at := s.databases.reachedBeforeDamage(); at != nil {
 			report.Applied = *at
 		}
 		return report
@@ -73,18 +71,16 @@ func (s *Server) report() *wire.Report {
 	h, applied := r.holdings(), r.applied()
 	report.Applied, report.Times, report.Writes = applied.Position, applied.Times, applied.writes
 	report.Layout, report.Feed = h.layout, h.fed().Union(h.assigned)
-	if durable := r.durable.Load(); !durable.rebuilding {
+	if durable := r.durableHoldings(); !durable.rebuilding {
 		report.Flushed = report.Needs
 		report.Durable = durable.readable(report.Flushed).Intersect(h.heldIn(durable)).Intersect(h.assigned)
 	}
-	if a := s.progress.arrival.Load(); a != nil {
-		report.Arrival = a.Arrival
-	}
+	report.Arrival, _ = s.progress.arriving()
 	report.Arrival.Partitions = h.assigned.Without(h.held).Len()
 	if problem == nil {
 		report.Serving, report.Serves = !s.stalled() && !s.leaving.Load() && !r.outOfRoom(), h.readable(applied.Index).Intersect(h.assigned)
 		report.Full, report.Asked = s.full(), s.clock.Monotonic()-time.Duration(s.fetchedAt.Load()) < reportEvery
-		report.Cold = report.Serves.Without(*r.warmed.Load()).Len() > 0
+		report.Cold = report.Serves.Without(r.warmPartitions()).Len() > 0
 	}
 	return report
 }

@@ -20,7 +20,7 @@ func (r *rig) strand(s *running) *running {
 	r.trim(s.self.Place())
 	s = s.restartOn(disk)
 	r.eventually("it is stranded", func() bool {
-		_, problem := s.serving()
+		_, problem := s.databases.serving()
 		return errors.As(problem, new(stranded))
 	})
 	return s
@@ -67,7 +67,7 @@ func TestTheRightCopyOfADisputedPartitionReturnsToServiceWithoutItsLog(t *testin
 		r.startSite("two")
 		s := r.strand(r.startSite("one")[0])
 		time.Sleep(10 * time.Second)
-		_, problem := s.serving()
+		_, problem := s.databases.serving()
 		known.Bug(t, "disputed-partition-is-served", "its log holds only what follows", problem)
 	})
 }

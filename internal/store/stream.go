@@ -121,10 +121,16 @@ func (q request) encode() []byte {
 	return b
 }
 
-// askForOffer says that the asker can read reaches, by a flag that release 1.0.0 sets and heeds only in a pull.
+// askForOffer sets the flag without which release 1.1.0 leaves the reaches out of an offer at format.First.
 func askForOffer(since voting.Index) request { return request{since: since, move: true} }
 
-func (q request) readsReaches() bool { return !q.pull && q.move }
+// wholePartitions is the partition that the request needs all of, if there is one.
+func (q request) wholePartitions() (set cluster.PartitionSet) {
+	if q.pull && q.patch == noPatch {
+		set.Add(q.partition)
+	}
+	return set
+}
 
 func decodeRequest(r *codec.Reader) (request, error) {
 	q := request{since: voting.Index(r.Uint()), pull: r.Bool(), partition: cluster.Partition(r.Byte()), move: r.Bool(), cursor: readCursor(r)}

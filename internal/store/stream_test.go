@@ -78,7 +78,7 @@ func FuzzCopyFrames(f *testing.F) {
 		}
 		framed().receiveOffer()
 		if head, piece, err := framed().receivePiece(); err == nil {
-			new(cargo).read(piece, cluster.KnownSecret, head.partition)
+			decodeCargo(new(cargo), piece, cluster.KnownSecret, head.partition)
 		}
 	})
 }

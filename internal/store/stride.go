@@ -23,8 +23,9 @@ type stride struct {
 	rested      time.Duration
 }
 
-func (e *environment) stride(restPerWork int) *stride {
-	return &stride{clock: e.clock, restPerWork: restPerWork, rested: e.clock.Monotonic()}
+// newStride returns a stride that rests for restPerWork times as long as it has worked.
+func newStride(c clock.Clock, restPerWork int) *stride {
+	return &stride{clock: c, restPerWork: restPerWork, rested: c.Monotonic()}
 }
 
 // step is pause, for a loop whose steps are tiny. It reports whether it has looked at the clock.

@@ -5,27 +5,10 @@ import (
 	"cmp"
 	"context"
 	"fmt"
-	"time"
 
 	"holdout/internal/cluster"
 	"holdout/internal/voting"
 )
-
-// Backups and scrubs read several stores at one position, without stopping any.
-// Whoever asks names a position that is at most a moment old. A store that is
-// behind waits for it, and one that is ahead finds it in its window.
-
-// strollPatience is the default lag bound: a store further behind is no current copy.
-const strollPatience = 5 * time.Second
-
-// viewWhenReached opens a view of exactly one index, which has all the partitions.
-func (s *Server) viewWhenReached(ctx context.Context, at voting.Index, partitions cluster.PartitionSet) (*view, error) {
-	r, err := s.servingAt(ctx, at, strollPatience)
-	if err != nil {
-		return nil, err
-	}
-	return r.viewHolding(at, partitions)
-}
 
 // viewHolding fails unless the view has all the partitions.
 func (r *replica) viewHolding(at voting.Index, partitions cluster.PartitionSet) (*view, error) {
@@ -50,7 +33,7 @@ type stroll struct {
 }
 
 func (v *view) stroll(ctx context.Context, restPerWork int) *stroll {
-	return &stroll{ctx: ctx, view: v, stride: v.replica.stride(restPerWork)}
+	return &stroll{ctx: ctx, view: v, stride: newStride(v.replica.clock, restPerWork)}
 }
 
 // step may rest. It fails once the reader has gone, or the replica wants to close.

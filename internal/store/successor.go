@@ -42,7 +42,7 @@ func (a *applier) seekSuccessors(ctx context.Context, r *replica) {
 	a.search.running = true
 	go func() {
 		unsafe := leaving
-		for offered := range a.askAll(ctx, a.holders(leaving), r.applied().Index) {
+		for offered := range a.peers.askAll(ctx, a.peers.holders(leaving), r.applied().Index) {
 			if offered.refusal == nil {
 				unsafe = unsafe.Without(offered.durable)
 			}
@@ -58,7 +58,7 @@ func (a *applier) seekSuccessors(ctx context.Context, r *replica) {
 // It waits for the own log: while that is away, a recovery may take the successor back to before it had the partition.
 func (a *applier) handOn(found succession) {
 	fed := a.lastFed.Load() != 0 && a.unfed() < a.tuning.keepVersions
-	if r := a.replica.Load(); fed && r != nil && r.condemned() == nil {
+	if r := a.databases.current(); fed && r != nil && r.condemned() == nil {
 		a.obey(r)
 		a.drop(r, found.safe.Intersect(a.lingered(r, found.askedAt)), "the layout has taken them away, and another store has them")
 	}

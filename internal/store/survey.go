@@ -9,6 +9,7 @@ import (
 	"strings"
 
 	"holdout/internal/cluster"
+	"holdout/internal/net/transport"
 	"holdout/internal/voting"
 )
 
@@ -19,23 +20,37 @@ type answer struct {
 	refusal error
 }
 
+// peers asks the other stores what they have.
+type peers struct {
+	environment
+	layout  *cluster.Live
+	self    cluster.Process
+	network *transport.Network
+	own     *sender // answers for the store's own previous database
+}
+
+// newPeers returns the peers of the store that own belongs to.
+func newPeers(network *transport.Network, own *sender) *peers {
+	return &peers{environment: own.environment, layout: own.layout, self: own.self, network: network, own: own}
+}
+
 // holders lists the other stores, of any site, that the layout gives some of the
 // partitions. For no partitions it lists them all.
-func (s *Server) holders(partitions cluster.PartitionSet) (peers []cluster.Process) {
+func (s *peers) holders(partitions cluster.PartitionSet) (found []cluster.Process) {
 	c := s.layout.Current()
 	for _, site := range c.Sites {
 		for _, peer := range c.Stores(site.Name) {
 			if peer != s.self && (partitions.Len() == 0 || c.PartitionsOf(peer).Intersect(partitions).Len() > 0) {
-				peers = append(peers, peer)
+				found = append(found, peer)
 			}
 		}
 	}
-	return peers
+	return found
 }
 
 // suppliers lists whom to ask for partitions: their holders or, once those have failed,
 // every store. One that has lost them by the layout keeps them until a holder has them.
-func (s *Server) suppliers(partitions cluster.PartitionSet, failed bool) []cluster.Process {
+func (s *peers) suppliers(partitions cluster.PartitionSet, failed bool) []cluster.Process {
 	if failed {
 		return s.holders(cluster.PartitionSet{})
 	}
@@ -43,15 +58,15 @@ func (s *Server) suppliers(partitions cluster.PartitionSet, failed bool) []clust
 }
 
 // askAll asks peers at once, and gives their answers as they come. An offer from before the index counts as a refusal.
-func (s *Server) askAll(ctx context.Context, peers []cluster.Process, atLeast voting.Index) iter.Seq[answer] {
+func (s *peers) askAll(ctx context.Context, asked []cluster.Process, atLeast voting.Index) iter.Seq[answer] {
 	return func(yield func(answer) bool) {
 		ctx, cancel := context.WithCancel(ctx)
 		defer cancel()
-		answers := make(chan answer, len(peers))
-		for _, peer := range peers {
+		answers := make(chan answer, len(asked))
+		for _, peer := range asked {
 			go func() { answers <- s.ask(ctx, peer, atLeast) }()
 		}
-		for range peers {
+		for range asked {
 			a := <-answers
 			if a.refusal == nil && a.at.Index < atLeast {
 				a.refusal = errBehind(a.at.Index, atLeast)
@@ -65,10 +80,10 @@ func (s *Server) askAll(ctx context.Context, peers []cluster.Process, atLeast vo
 
 // survey asks peers at once, until they have offered all the wanted partitions from
 // an index on. It gives a mark that none of those offers is before, and the worst footing among them.
-func (s *Server) survey(ctx context.Context, peers []cluster.Process, wanted cluster.PartitionSet, atLeast voting.Index) (lowest mark, worst footing, err error) {
+func (s *peers) survey(ctx context.Context, asked []cluster.Process, wanted cluster.PartitionSet, atLeast voting.Index) (lowest mark, worst footing, err error) {
 	lowest = mark{Position: voting.Position{Index: latest}}
 	var refusals []string
-	for a := range s.askAll(ctx, peers, atLeast) {
+	for a := range s.askAll(ctx, asked, atLeast) {
 		if a.refusal != nil {
 			refusals = append(refusals, fmt.Sprintf("%s: %v", a.peer, a.refusal))
 			continue
@@ -94,7 +109,7 @@ func errUnsupplied(partitions cluster.PartitionSet, atLeast voting.Index, refusa
 }
 
 // ask gets a peer's offer. The peer waits a moment if it is not yet at the index.
-func (s *Server) ask(ctx context.Context, peer cluster.Process, index voting.Index) answer {
+func (s *peers) ask(ctx context.Context, peer cluster.Process, index voting.Index) answer {
 	ctx, cancel := context.WithTimeout(ctx, s.tuning.copyStall)
 	defer cancel()
 	a := answer{peer: peer}
@@ -111,12 +126,12 @@ func (s *Server) ask(ctx context.Context, peer cluster.Process, index voting.Ind
 	return a
 }
 
-func (s *Server) dial(ctx context.Context, peer cluster.Process) (*stream, error) {
+func (s *peers) dial(ctx context.Context, peer cluster.Process) (*stream, error) {
 	if peer == s.self { // for its previous database
 		near, far := net.Pipe()
 		go func() {
 			defer far.Close()
-			s.supply(context.WithoutCancel(ctx), peer, far) // until the near end is closed
+			s.own.supply(context.WithoutCancel(ctx), peer, far) // until the near end is closed
 		}()
 		return &stream{conn: near, patience: s.tuning.copyStall}, nil
 	}

@@ -61,7 +61,7 @@ func (r *replica) clear(partitions cluster.PartitionSet) error {
 	if !r.cacheUsers.outwait(r.closing.Done()) {
 		return errClosing
 	}
-	r.cache.Forget(partitions, r.stride(tidyRestPerWork).pause)
+	r.cache.Forget(partitions, newStride(r.clock, tidyRestPerWork).pause)
 	if err := r.seal(); err != nil { // so that no crash leaves them held, with a part gone
 		return err
 	}
@@ -104,7 +104,7 @@ func (r *replica) clearDues(p cluster.Partition) error {
 	defer b.Close()
 	var key []byte
 	var failed error
-	stride := r.stride(tidyRestPerWork)
+	stride := newStride(r.clock, tidyRestPerWork)
 	err = v.walk(partitionSpan(p), func(path []byte, found record) bool {
 		if stride.step(); found.due != 0 {
 			key = appendDueKey(key[:0], queueOf(path, found), found.due, path)

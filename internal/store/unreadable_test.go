@@ -130,7 +130,7 @@ func testAnErrorOfUnknownCauseStopsTheStoreAndLeavesItsFiles(t *testing.T) {
 	s := r.start("one/store-0")
 	s.awaitFlushed(r.last())
 	r.trim("one")
-	db := s.replica.Load()
+	db := s.databases.current()
 	b := db.newBatch(0)
 	b.archived[settledIDs] = []ids.Record{{Key: make([]byte, 5000)}}
 	if err := db.check(db.commit(b, true)); err == nil || errors.Is(err, errDamaged) {

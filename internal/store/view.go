@@ -2,6 +2,7 @@ package store
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"slices"
 
@@ -182,4 +183,29 @@ func (v *view) walk(s span, visit func(path []byte, r record) bool) error {
 		}
 		onDisk = v.disk.Next()
 	}
+}
+
+// walkAccountsAndIDs visits the accounts of a partition, and those of its ids that are not in the archive, until visit returns false.
+func (v *view) walkAccountsAndIDs(p cluster.Partition, visit func(key, value []byte) bool) error {
+	for _, s := range []span{accountSpan(p), idSpan(p)} {
+		if err := v.walk(s, func(path []byte, r record) bool { return visit(keyOfPath(path), r.value) }); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// walkFrom visits, in path order, the records of a partition that belong to no dataset. It begins at a place, which
+// is a path without its tag and partition. It passes each record's place to reached, also that of one which it leaves out.
+func (v *view) walkFrom(p cluster.Partition, place []byte, reached func(place []byte), visit func(key []byte, r record) bool) error {
+	rest := partitionSpan(p)
+	if rest.low = append(rest.low, place...); bytes.Compare(rest.low, rest.high) >= 0 {
+		return errors.New("the cursor is outside the partition")
+	}
+	return v.walk(rest, func(path []byte, found record) bool {
+		reached(path[2:])
+		key := keyOfPath(path)
+		_, archived := datasetOf(key, found.value)
+		return archived || visit(key, found)
+	})
 }

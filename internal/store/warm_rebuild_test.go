@@ -20,8 +20,8 @@ func testARebuildFillsTheCacheAsPartitionsArrive(t *testing.T) {
 		s.await(r.last())
 	}
 	full := sources[1]
-	for range cap(full.sending) {
-		full.sending <- struct{}{}
+	for range cap(full.sender.sending) {
+		full.sender.sending <- struct{}{}
 	}
 	r.log("one").base.Store(uint64(r.last()))
 	copied := r.start("one/store-0")
@@ -30,14 +30,14 @@ func testARebuildFillsTheCacheAsPartitionsArrive(t *testing.T) {
 		t.Fatalf("the store needs only one source for %v", copied.owned())
 	}
 	r.eventually("the partitions that have arrived are warm", func() bool {
-		replica := copied.replica.Load()
+		replica := copied.databases.current()
 		return replica != nil && replica.holdings().rebuilding && *replica.warmed.Load() == early
 	})
 
 	// The log must keep those records current while the rest is awaited.
 	last := r.churnSmall(50)
-	r.eventually("the store has followed the log", func() bool { return copied.replica.Load().applied().Index == last })
-	v, err := copied.replica.Load().view(last)
+	r.eventually("the store has followed the log", func() bool { return copied.databases.current().applied().Index == last })
+	v, err := copied.databases.current().view(last)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -53,8 +53,8 @@ func testARebuildFillsTheCacheAsPartitionsArrive(t *testing.T) {
 		t.Errorf("only %d of %d keys are cached", known, len(keys))
 	}
 
-	for range cap(full.sending) {
-		<-full.sending
+	for range cap(full.sender.sending) {
+		<-full.sender.sending
 	}
 	copied.awaitCached()
 	copied.expectAll()

@@ -139,7 +139,7 @@ func testADamagedDatabaseReadsExactlyOrNotAtAll(t *testing.T) {
 	for round := range 5 {
 		l.trade(5, 100)
 		if s.awaitFlushed(l.churn(10)); round == 1 {
-			if err := s.replica.Load().db.Compact(t.Context(), []byte{0}, []byte{255}, false); err != nil {
+			if err := s.databases.current().db.Compact(t.Context(), []byte{0}, []byte{255}, false); err != nil {
 				t.Fatal(err)
 			}
 		}
@@ -158,7 +158,7 @@ func testADamagedDatabaseReadsExactlyOrNotAtAll(t *testing.T) {
 			harmed = append(harmed, harmAtRandom(random, files))
 		}
 		env.shelf.files = diskWith(t, s.shelf.current(), files)
-		r, err := openReplica(env, mark{}, holdingAll(0, cluster.PartitionSet{}))
+		r, err := openWithPast(env, mark{}, holdingAll(0, cluster.PartitionSet{}))
 		if err != nil {
 			if r, err = openWreck(env); err != nil {
 				continue

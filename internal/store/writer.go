@@ -27,8 +27,8 @@ func (r *replica) writeLayers() {
 		if now >= nextCheck {
 			flush, nextCheck = r.checkRoom(), now+measureEvery/2
 		}
-		if r.diskFull.Load() || r.past.starved.Load() {
-			r.past.closeSegment() // so that its room can be had
+		if r.redo != nil && (r.diskFull.Load() || r.redo.isStarved()) {
+			r.redo.closeSegment() // so that its room can be had
 		}
 		if r.diskFull.Load() {
 			clock.Sleep(r.closing, writerTick)
@@ -79,8 +79,10 @@ func (r *replica) writeOldest(now time.Duration, everything bool) (wrote bool, e
 	if l == nil {
 		return false, nil
 	}
-	if err := r.logRedo(l); err != nil {
-		return false, err
+	if r.redo != nil {
+		if err := r.redo.logRedo(l); err != nil {
+			return false, err
+		}
 	}
 	b := r.newBatch(len(l.data) + l.largeBytes + 16*len(l.versions))
 	arriving, deletes := r.holdings().arriving, false
@@ -119,3 +121,16 @@ func (r *replica) commitLayer(b *batch, last voting.Index) error {
 	}
 	return nil
 }
+
+// A redoLog is given each layer before Pebble is. Only one goroutine calls it at a time.
+type redoLog interface {
+	// logRedo makes the layer durable if it can. An error stops the store.
+	logRedo(*layer) error
+	// isStarved reports whether the redo log's room is needed for other things.
+	isStarved() bool
+	// closeSegment closes the open file, so that it can be deleted.
+	closeSegment()
+}
+
+// attachedRedoLog returns what the database was opened with, or nil.
+func (r *replica) attachedRedoLog() redoLog { return r.redo }

@@ -1,0 +1,121 @@
+package store
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync/atomic"
+	"time"
+
+	"holdout/internal/clock"
+	"holdout/internal/voting"
+)
+
+// databases says which database a store has in use, and whether that may be read. Any goroutine may ask it.
+// Only the goroutine that applies the log changes it, and the start of the process before that one runs.
+type databases struct {
+	clock    clock.Clock
+	progress *copyProgress
+
+	// replica is nil while the database is being replaced, or would not open.
+	replica atomic.Pointer[replica]
+	// fallback is the previous database, if it is open. See lastResort.
+	fallback atomic.Pointer[replica]
+	// reached is how far a damaged database had come, while the store waits to make it again. See logHas.
+	reached atomic.Pointer[voting.Position]
+	// obstacle is set while it is known that the log cannot carry on from the replica.
+	obstacle atomic.Pointer[error]
+	failed   atomic.Bool // the process is about to end, and the database is not at fault
+}
+
+// newDatabases returns the state of a store that has not opened its database yet.
+func newDatabases(c clock.Clock, progress *copyProgress) *databases {
+	return &databases{clock: c, progress: progress}
+}
+
+// current returns the database in use, whether or not it may be read. It is nil if none is open.
+func (s *databases) current() *replica { return s.replica.Load() }
+
+// setCurrent replaces the database in use. The caller closes the one before.
+func (s *databases) setCurrent(r *replica) { s.replica.Store(r) }
+
+// hasFallback reports whether the previous database is open.
+func (s *databases) hasFallback() bool { return s.fallback.Load() != nil }
+
+// reachedBeforeDamage is how far a damaged database had come, or nil unless the store needs the log to confirm that.
+func (s *databases) reachedBeforeDamage() *voting.Position { return s.reached.Load() }
+
+// obstruct takes the store out of service, and reports whether it was unobstructed until now.
+func (s *databases) obstruct(why error) (first bool) { return s.obstacle.Swap(&why) == nil }
+
+// unobstruct undoes obstruct.
+func (s *databases) unobstruct() { s.obstacle.Store(nil) }
+
+// obstruction returns what obstruct was given, or nil.
+func (s *databases) obstruction() error {
+	if why := s.obstacle.Load(); why != nil {
+		return *why
+	}
+	return nil
+}
+
+// abandon is for a process that is about to end. Its database is not read any more, and no repair touches the files.
+func (s *databases) abandon(why error) {
+	s.failed.Store(true)
+	if r := s.current(); r != nil {
+		r.abandon(why)
+	}
+}
+
+var errHalfMade = errors.New("the store is copying its partitions from other sites")
+
+// serving gives the replica if it may be read, or else the reason why not.
+func (s *databases) serving() (*replica, error) {
+	r := s.replica.Load()
+	return r, s.problemOf(r)
+}
+
+// servingAt is serving, but first waits a while for an index. The replica may still be behind it.
+func (s *databases) servingAt(ctx context.Context, index voting.Index, patience time.Duration) (*replica, error) {
+	for deadline := s.clock.Monotonic() + patience; ; {
+		r, err := s.serving()
+		if err != nil || r.applied().Index >= index || s.clock.Monotonic() >= deadline {
+			return r, err
+		}
+		if !clock.Sleep(ctx, pollEvery/10) {
+			return nil, context.Cause(ctx)
+		}
+	}
+}
+
+func (s *databases) problemOf(r *replica) error {
+	if why := s.obstacle.Load(); why != nil {
+		return *why
+	}
+	if r == nil {
+		return errHalfMade
+	}
+	if why := r.condemned(); why != nil {
+		return why
+	}
+	if r.holdings().rebuilding {
+		return errHalfMade
+	}
+	return nil
+}
+
+// stranded is the obstacle of a database that is sound, but that its own log cannot carry on from.
+type stranded struct{ at, base voting.Index }
+
+func (s stranded) Error() string {
+	return fmt.Sprintf("the store is at index %d, and its log holds only what follows %d", s.at, s.base)
+}
+
+// strandedReplica gives the database if all that keeps it out of service is that its log cannot carry on from it.
+func (s *databases) strandedReplica() *replica {
+	r, problem := s.serving()
+	if r == nil || !errors.As(problem, new(stranded)) || r.condemned() != nil || r.worthless() {
+		return nil
+	}
+	return r
+}

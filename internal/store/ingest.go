@@ -1,0 +1,177 @@
+package store
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"holdout/internal/cluster"
+	"holdout/internal/codec"
+	"holdout/internal/engine"
+	"holdout/internal/storage/backupfile"
+	"holdout/internal/voting"
+)
+
+// cargo is the records of a piece. They point into the piece.
+type cargo struct {
+	changes  []change
+	paths    []byte // the memory of their paths
+	archived datasetRecords
+}
+
+func (c *cargo) add(key []byte, hash uint64, r record) {
+	if c.archived.take(key, r.value) {
+		return
+	}
+	start := len(c.paths)
+	c.paths = appendPath(c.paths, key, hash)
+	c.changes = append(c.changes, change{c.paths[start:], r})
+}
+
+var errDropped = errors.New("the partition is no longer wanted")
+
+// merge writes a piece, and the progress as it then stands. Unless the batch is
+// sealed, a crash may keep it and lose ids, so its progress must be that of the last seal.
+func (r *replica) merge(p cluster.Partition, tenure uint32, c cargo, progress arrivalProgress, seal bool) error {
+	if !r.users.TryRLock() {
+		return errClosing
+	}
+	defer r.users.RUnlock()
+	r.committing.Lock() // no layer may come between the looking and the writing
+	defer r.committing.Unlock()
+	current := func(h *holdings) bool { return h.arriving.Has(p) && h.tenure[p] == tenure }
+	if !current(r.holdings()) {
+		return errDropped
+	}
+
+	b := r.newBatch(2 * len(c.paths))
+	b.archived = c.archived
+	for i, archive := range r.archives.all {
+		if len(c.archived[i]) > 0 {
+			archive.milestones.forget()
+		}
+	}
+	err := r.putUntouched(b, c.changes)
+	if err == nil && progress.complete {
+		err = r.deleteSpan(b, graveSpan(p))
+	}
+	if b.set(deliveryKey(p), progress.encoded); err == nil {
+		err = r.commitLocked(b, seal)
+	}
+	if err == nil && progress.complete {
+		r.amend(func(h *holdings) {
+			if current(h) {
+				h.arriving, h.held, h.since[p] = h.arriving.Without(only(p)), h.held.Union(only(p)), max(h.since[p], progress.exactFrom)
+			}
+		})
+	}
+	return r.check(err)
+}
+
+// putUntouched adds to a batch those of some records, in path order, that the log has not overtaken.
+func (r *replica) putUntouched(b *batch, changes []change) error {
+	if len(changes) == 0 {
+		return nil
+	}
+	first, beyond := changes[0].path, append(bytes.Clone(changes[len(changes)-1].path), 0)
+	records, err := r.db.NewIter(&pebble.IterOptions{LowerBound: first, UpperBound: beyond})
+	if err != nil {
+		return err
+	}
+	graves, err := r.db.NewIter(&pebble.IterOptions{LowerBound: appendGrave(nil, first), UpperBound: appendGrave(nil, beyond)})
+	if err != nil {
+		return errors.Join(err, records.Close())
+	}
+	records.First()
+	graves.First()
+	var grave []byte
+	for _, c := range changes {
+		if grave = appendGrave(grave[:0], c.path); !reaches(records, c.path) && !reaches(graves, grave) {
+			b.put(c.path, c.record)
+		}
+	}
+	return errors.Join(records.Close(), graves.Close())
+}
+
+// reaches moves an iterator on to a key, and reports whether that is there. An
+// iterator that fails stays invalid, and tells when it is closed.
+func reaches(it *pebble.Iterator, key []byte) bool {
+	// The piece has nearly every key that the iterator has, so one step is nearly
+	// always enough. A seek would cost a search in each of Pebble's runs.
+	if it.Valid() && bytes.Compare(it.Key(), key) < 0 && it.Next() && bytes.Compare(it.Key(), key) < 0 {
+		it.SeekGE(key)
+	}
+	return it.Valid() && bytes.Equal(it.Key(), key)
+}
+
+// reset empties the cargo, and keeps its memory.
+func (c *cargo) reset() {
+	*c = cargo{changes: c.changes[:0], paths: c.paths[:0], archived: c.archived.emptied()}
+}
+
+// isSorted reports whether the records for Pebble were added in path order.
+func (c *cargo) isSorted() bool {
+	return slices.IsSortedFunc(c.changes, func(a, b change) int { return bytes.Compare(a.path, b.path) })
+}
+
+// touchesPebble reports whether any of the records belongs to no dataset.
+func (c *cargo) touchesPebble() bool { return len(c.changes) > 0 }
+
+// arrivalProgress says how far the copy of a partition has come with a cargo.
+type arrivalProgress struct {
+	encoded   []byte // saved with the cargo, for readProgress
+	complete  bool
+	exactFrom voting.Index // the highest index at which any of the partition was read
+}
+
+// readProgress calls decode with the progress that merge last saved for a partition, if it has saved any.
+func (r *replica) readProgress(p cluster.Partition, decode func(*codec.Reader)) error {
+	if !r.users.TryRLock() {
+		return errClosing
+	}
+	defer r.users.RUnlock()
+	value, closer, err := r.db.Get(deliveryKey(p))
+	if errors.Is(err, pebble.ErrNotFound) {
+		return nil
+	} else if err != nil {
+		return r.check(err)
+	}
+	defer closer.Close()
+	in := codec.NewReader(value)
+	decode(in)
+	return r.check(in.Finish())
+}
+
+// restoreBatchBytes is large enough that a partition's ids fill their blocks.
+const restoreBatchBytes = 1 << 20
+
+// restore writes records into a new database that follows no log.
+func (r *replica) restore(ctx context.Context, records func(backupfile.Visitor) error) error {
+	var c cargo
+	var size int
+	commit := func() error {
+		b := r.newBatch(2 * len(c.paths))
+		for _, change := range c.changes {
+			b.put(change.path, change.record)
+		}
+		b.archived, c, size = c.archived, cargo{}, 0
+		defer r.unsealed.Store(true) // the archive merges only what a flush has made durable
+		return cmp.Or(r.commit(b, false), ctx.Err())
+	}
+	err := records(func(key, value []byte) error {
+		size += len(key) + len(value)
+		c.add(bytes.Clone(key), r.secret.Hash(key), record{append([]byte{}, value...), engine.DueOf(key, value)})
+		if size < restoreBatchBytes {
+			return nil
+		}
+		return commit()
+	})
+	if err != nil {
+		return err
+	}
+	return commit()
+}

@@ -1,0 +1,75 @@
+package store
+
+import (
+	"context"
+	"errors"
+
+	"holdout/internal/clock"
+	"holdout/internal/cluster"
+	"holdout/internal/voting"
+)
+
+// A reconstruction runs in the background, because it reads the whole database, and a peer may come back meanwhile.
+type reconstruction struct {
+	cancel context.CancelFunc
+	done   chan struct{}
+
+	// These may be read once done is closed.
+	from checkpoint
+	err  error
+}
+
+// reconstruct begins a reconstruction unless one has begun. Once that has succeeded, it returns the remedy that stages it.
+// The damaged replica is nil if the database did not open.
+func (a *repairer) reconstruct(old *replica, receipt voting.Position) (mend func() error) {
+	if a.reconstruction == nil {
+		_, wanted := assignment(a.layout.Current(), a.self, old)
+		if old != nil {
+			wanted = wanted.Union(old.holdings().held)
+		}
+		if receipt.Index > genesis && (old == nil || old.flushedIndex() <= receipt.Index) {
+			a.reconstruction = a.beginReconstruction(receipt, wanted)
+		}
+		return nil
+	}
+	job := a.reconstruction
+	select {
+	case <-job.done:
+	default:
+		return nil
+	}
+	if job.err != nil {
+		return nil
+	}
+	a.reconstruction = nil
+	return func() error { return stageReconstruction(a.shelf, job.from) }
+}
+
+func (a *repairer) beginReconstruction(receipt voting.Position, wanted cluster.PartitionSet) *reconstruction {
+	ctx, cancel := context.WithCancel(context.Background())
+	job := &reconstruction{cancel: cancel, done: make(chan struct{})}
+	go func() {
+		defer close(job.done)
+		job.err = context.Canceled
+		for pause := a.tuning.reconstructAfter; clock.Sleep(ctx, pause); pause = idleFlushes * a.tuning.flushEvery {
+			if job.from, job.err = draftReconstruction(ctx, a.environment, receipt, wanted); job.err == nil || ctx.Err() != nil {
+				return
+			}
+			removeReconstructionDraft(a.shelf)
+			if a.log.Warn("the damaged database cannot be reconstructed from a checkpoint", "why", job.err); errors.Is(job.err, errNoCheckpointLeft) {
+				return // any other cause, such as a full disk, may pass
+			}
+		}
+	}()
+	return job
+}
+
+// abandonReconstruction comes before the damaged database is moved.
+func (a *repairer) abandonReconstruction() {
+	if job := a.reconstruction; job != nil {
+		a.reconstruction = nil
+		job.cancel()
+		<-job.done
+		removeReconstructionDraft(a.shelf)
+	}
+}
