@@ -16,10 +16,10 @@ func testLongViewsLeaveRoomForBlocks(t *testing.T) {
 	r := newRig(t)
 	s := r.start("one/store-0")
 	db := s.databases.current()
-	pinned := func() int64 { return int64(db.db.Metrics().MemTable.ZombieSize) }
+	pinned := func() int64 { return int64(db.whitebox().pebbleDB().Metrics().MemTable.ZombieSize) }
 	for pinned() < db.budget.cache {
 		s.await(r.churn(20))
-		r.eventually("Pebble has it", func() bool { return db.committed.Load() == uint64(r.last()) })
+		r.eventually("Pebble has it", func() bool { return db.committedIndex() == r.last() })
 		v, err := db.view(latest)
 		if err != nil {
 			t.Fatal(err)
@@ -30,7 +30,7 @@ func testLongViewsLeaveRoomForBlocks(t *testing.T) {
 	r.eventually("blocks are cached", func() bool {
 		r.add()
 		s.fetch(wire.Fetch{Keys: universe[1:]})
-		return db.db.Metrics().BlockCache.Size > 100_000
+		return db.whitebox().pebbleDB().Metrics().BlockCache.Size > 100_000
 	})
 }
 
@@ -49,7 +49,7 @@ func testDeletionsBringNoCompactionForward(t *testing.T) {
 		}
 		s.awaitFlushed(r.add(deletions...))
 	}
-	if n := s.databases.current().db.Metrics().Compact.TombstoneDensityCount; n > 0 {
+	if n := s.databases.current().whitebox().pebbleDB().Metrics().Compact.TombstoneDensityCount; n > 0 {
 		t.Errorf("Pebble made %d compactions for the deletions", n)
 	}
 }

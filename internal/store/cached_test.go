@@ -1,7 +1,6 @@
 package store
 
 import (
-	"fmt"
 	"math/rand/v2"
 	"runtime"
 	"sync"
@@ -15,23 +14,6 @@ import (
 	"holdout/internal/voting"
 	"holdout/internal/wire"
 )
-
-// churnSmall is churn with values that the cache takes, but for a few.
-func (h *history) churnSmall(entries int) (last voting.Index) {
-	for range entries {
-		effects := make([]engine.Effect, 40)
-		for i := range effects {
-			effects[i].Key = universe[h.random.IntN(len(universe))]
-			if dice := h.random.IntN(50); dice == 0 {
-				effects[i].Value = fmt.Appendf(nil, "%0200x", h.random.Uint64())
-			} else if dice > 5 {
-				effects[i].Value = fmt.Appendf(nil, "%x", h.random.Uint64()>>h.random.IntN(64))
-			}
-		}
-		last = h.add(effects...)
-	}
-	return last
-}
 
 // awaitCached waits until the cache alone answers for most keys, and checks those.
 func (s *running) awaitCached() {
@@ -47,9 +29,9 @@ func (s *running) mostlyCached() bool {
 		s.log.Fatal(err)
 	}
 	defer v.close()
-	known, space := 0, []byte{}
+	known := 0
 	for _, key := range keys {
-		if value, ok := v.cached(&space, key, cluster.KnownSecret.Hash(key)); ok {
+		if value, ok := v.replica.whitebox().cachedIn(v, key); ok {
 			if known++; string(value) != string(state[string(key)]) {
 				s.log.Fatalf("%q is cached as %q, want %q", key, value, state[string(key)])
 			}
@@ -147,6 +129,6 @@ func testWarmingDoesNotBringBackAKeyDeletedMeanwhile(t *testing.T) {
 	defer v.close()
 	s.await(r.add(engine.Effect{Key: gone}))
 	left := int64(1 << 20)
-	v.warm(clientSpan(cluster.PartitionOf(cluster.KnownSecret, gone)), &left, newStride(v.replica.clock, 0))
+	v.replica.whitebox().warmFrom(v, cluster.PartitionOf(cluster.KnownSecret, gone), &left)
 	s.expectAll()
 }

@@ -45,7 +45,7 @@ func testALargeValueIsNeitherSentNorReadForItsLength(t *testing.T) {
 			t.Fatal(err)
 		}
 		ask.Limits = nil
-		if _, err := v.lookUp(&ask, goOn); err != nil || v.disk.Stats().ForwardSeekCount[0] > 0 {
+		if seeks, err := v.replica.whitebox().seeksFor(v, &ask); err != nil || seeks > 0 {
 			t.Errorf("the head of %.10s was looked for on the disk; error %v", name, err)
 		}
 		v.close()

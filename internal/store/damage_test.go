@@ -1,6 +1,7 @@
 package store
 
 import (
+	"errors"
 	"io"
 	"strings"
 	"testing"
@@ -80,15 +81,37 @@ func TestDamageThatNobodyReadsIsFound(t *testing.T) {
 				s.awaitFlushed(r.churn(20))
 			}
 			db := s.databases.current()
-			if err := db.db.Compact(t.Context(), []byte{0}, []byte{255}, false); err != nil || !s.Status().Serving {
+			if err := db.whitebox().pebbleDB().Compact(t.Context(), []byte{0}, []byte{255}, false); err != nil || !s.Status().Serving {
 				t.Fatalf("%v; %s", err, s.Status().Problem)
 			}
 
-			tables := db.tables()
+			tables := db.whitebox().tables()
 			rewrite(t, s.shelf.files, s.shelf.files.PathJoin(s.shelf.current(), tables[len(tables)-1].name), change)
 			s.awaitProblem("damaged")
 			r.startSite("two")
 			s.expectAll()
 		})
 	}
+}
+
+func TestACompactionThatIsCalledOffDoesNoHarm(t *testing.T) {
+	simtest.Run(t, testACompactionThatIsCalledOffDoesNoHarm)
+}
+
+func testACompactionThatIsCalledOffDoesNoHarm(t *testing.T) {
+	r := newRig(t)
+	s := r.start("one/store-0")
+	for range 3 {
+		s.awaitFlushed(r.churn(10))
+	}
+	replica := s.databases.current()
+	replica.whitebox().barCompactions()
+	if err := replica.whitebox().pebbleDB().Compact(t.Context(), []byte{0}, []byte{0xff}, false); !errors.Is(err, errClosing) {
+		t.Fatalf("the compaction ended with %v", err)
+	}
+	s.expectAll()
+	if err := s.stop(); err != nil {
+		t.Fatal(err)
+	}
+	s.restartOn(vfs.Root(s.shelf.files)).expectAll()
 }

@@ -40,7 +40,10 @@ func (s *databases) current() *replica { return s.replica.Load() }
 func (s *databases) setCurrent(r *replica) { s.replica.Store(r) }
 
 // hasFallback reports whether the previous database is open.
-func (s *databases) hasFallback() bool { return s.fallback.Load() != nil }
+func (s *databases) hasFallback() bool { return s.openPrevious() != nil }
+
+// openPrevious returns the previous database if it is open, and otherwise nil.
+func (s *databases) openPrevious() *replica { return s.fallback.Load() }
 
 // reachedBeforeDamage is how far a damaged database had come, or nil unless the store needs the log to confirm that.
 func (s *databases) reachedBeforeDamage() *voting.Position { return s.reached.Load() }

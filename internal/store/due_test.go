@@ -46,11 +46,11 @@ func (s *Server) nominees(partitions cluster.PartitionSet, until engine.Time, li
 	if err != nil {
 		return nil
 	}
-	return r.allDue(partitions.Intersect(r.served()), until, limit)
+	return allDue(r, partitions.Intersect(r.served()), until, limit)
 }
 
 // allDue is what a replica nominates of either kind.
-func (r *replica) allDue(partitions cluster.PartitionSet, until engine.Time, limit int) (keys [][]byte) {
+func allDue(r *replica, partitions cluster.PartitionSet, until engine.Time, limit int) (keys [][]byte) {
 	for _, holds := range []bool{true, false} {
 		ask := wire.Nominate{Partitions: partitions, Until: until, Limit: limit, Holds: holds}
 		r.nominate(ask, func(slice [][]byte) { keys = append(keys, slice...) })
@@ -71,7 +71,7 @@ func has(keys [][]byte, key []byte) bool {
 }
 
 func (s *running) indexEntries() (n int) {
-	it, _ := s.databases.current().db.NewIter(&pebble.IterOptions{LowerBound: []byte{dueTag}, UpperBound: []byte{dueTag + 1}})
+	it, _ := s.databases.current().whitebox().pebbleDB().NewIter(&pebble.IterOptions{LowerBound: []byte{dueTag}, UpperBound: []byte{dueTag + 1}})
 	defer it.Close()
 	for it.First(); it.Valid(); it.Next() {
 		n++

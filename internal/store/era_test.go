@@ -80,7 +80,7 @@ func testAHoldWhoseExpiryARecoveryGaveUpComesDueAgain(t *testing.T) {
 	at := r.add(hold)
 	s := r.start("one/store-0")
 	s.awaitFlushed(at)
-	db := s.databases.current().db
+	db := s.databases.current().whitebox().pebbleDB()
 	if err := errors.Join(db.DeleteRange([]byte{dueTag}, []byte{dueTag + 1}, pebble.NoSync), db.Flush()); err != nil {
 		t.Fatal(err)
 	}

@@ -11,7 +11,6 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"holdout/internal/lab/simtest"
-	"holdout/internal/store/ids"
 )
 
 // briefly is a disk that is full for one write: that of the ids of an arriving piece, of which it takes a part.
@@ -85,9 +84,8 @@ func TestNoCommitFollowsOneThatFailed(t *testing.T) {
 	db := s.databases.current()
 	defer func() { _, _, _ = db.close(false), s.network.Close(), s.folder.Close() }()
 	disk.armed.Store(true)
-	b, id := db.newBatch(0), lastIDEffect(uptimeAt(1), time.Hour, "OPEN a 1", "OPEN b 0", "TRANSFER t a b 1")
-	b.archived[settledIDs] = []ids.Record{{Key: id.Key, Value: id.Value}}
-	if first, second := db.commit(b, true), db.seal(); first == nil || second == nil {
+	id := lastIDEffect(uptimeAt(1), time.Hour, "OPEN a 1", "OPEN b 0", "TRANSFER t a b 1")
+	if first, second := db.whitebox().plant(id), db.whitebox().seal(); first == nil || second == nil {
 		t.Fatalf("the commits gave %v, and then %v", first, second)
 	}
 }

@@ -125,7 +125,7 @@ func testNothingIsReportedFlushedBeforeItIsSynced(t *testing.T) {
 	<-blocked
 	last := r.churn(5)
 	r.eventually("the writer has gone on", func() bool {
-		floor, _ := s.databases.current().window.reach()
+		floor, _ := s.databases.current().reach()
 		return floor.Index == last
 	})
 	s.expectAll()

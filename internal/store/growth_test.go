@@ -110,7 +110,7 @@ func (g *growth) storeUpTo(ids int) {
 
 // expire plays the leader's sweep, without its fetch of the nominees.
 func (g *growth) expire(effects []engine.Effect, now engine.Time) []engine.Effect {
-	for _, key := range g.replica.allDue(cluster.AllPartitions(), now, 200*idsPerEntry) {
+	for _, key := range everyDue(g.replica, cluster.AllPartitions(), now, 200*idsPerEntry) {
 		effects = append(effects, engine.Effect{Key: key})
 	}
 	return effects
@@ -136,4 +136,13 @@ func (g *growth) ask(ids int, stored bool) {
 			}
 		}
 	}
+}
+
+// everyDue is what a replica nominates of either kind.
+func everyDue(r *replica, partitions cluster.PartitionSet, until engine.Time, limit int) (keys [][]byte) {
+	for _, holds := range []bool{true, false} {
+		ask := wire.Nominate{Partitions: partitions, Until: until, Limit: limit, Holds: holds}
+		r.nominate(ask, func(slice [][]byte) { keys = append(keys, slice...) })
+	}
+	return keys
 }

@@ -25,7 +25,7 @@ type history struct {
 
 func newHistory() *history {
 	return &history{
-		entries: []wire.Applied{{}, {Position: voting.Position{Term: 1, Index: genesis}}},
+		entries: []wire.Applied{{}, {Position: voting.Position{Term: 1, Index: firstIndex}}},
 		term:    2,
 		random:  rand.New(rand.NewPCG(1, 2)),
 	}
@@ -81,7 +81,7 @@ func (h *history) stateAt(at voting.Index) map[string][]byte {
 // apply is the message that carries the entries after prev up to last.
 func (h *history) apply(prev, last voting.Index) *wire.Apply {
 	entries := h.all()
-	return &wire.Apply{Base: genesis, Partitions: cluster.AllPartitions(), Prev: entries[prev].Position, Entries: entries[prev+1 : last+1]}
+	return &wire.Apply{Base: firstIndex, Partitions: cluster.AllPartitions(), Prev: entries[prev].Position, Entries: entries[prev+1 : last+1]}
 }
 
 // mismatch says how an answer differs from the history at the index it names.
@@ -119,3 +119,56 @@ func keysIn(partitions cluster.PartitionSet) (keys [][]byte) {
 	}
 	return keys
 }
+
+// churnSmall is churn with values that the cache takes, but for a few.
+func (h *history) churnSmall(entries int) (last voting.Index) {
+	for range entries {
+		effects := make([]engine.Effect, 40)
+		for i := range effects {
+			effects[i].Key = universe[h.random.IntN(len(universe))]
+			if dice := h.random.IntN(50); dice == 0 {
+				effects[i].Value = fmt.Appendf(nil, "%0200x", h.random.Uint64())
+			} else if dice > 5 {
+				effects[i].Value = fmt.Appendf(nil, "%x", h.random.Uint64()>>h.random.IntN(64))
+			}
+		}
+		last = h.add(effects...)
+	}
+	return last
+}
+
+// beginTerm has another leader write the entries that follow.
+func (h *history) beginTerm(term voting.Term, mark voting.Mark) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	h.term, h.mark = term, mark
+}
+
+// nothing is a view of the empty state.
+type nothing struct{}
+
+func (nothing) Lookup([]byte) ([]byte, bool) { return nil, true }
+
+// lastIDEffect runs commands on an empty state, and gives what they leave under their id.
+func lastIDEffect(now engine.Uptime, retention time.Duration, commands ...string) (id engine.Effect) {
+	now -= engine.Uptime(engine.Retention(retention) - retention) // so that ids can lapse sooner than any setting allows
+	x := engine.NewExecutor(nothing{}, engine.Entry{Times: engine.Times{Uptime: now}}, retention, cluster.KnownSecret)
+	for _, line := range commands {
+		c, err := engine.Parse(bytes.Fields([]byte(line)))
+		if err != nil {
+			panic(err)
+		}
+		x.Run(c)
+	}
+	for _, e := range x.Finish().Effects {
+		if e.Key[0] == engine.NamespaceID {
+			id = e
+		}
+	}
+	return id
+}
+
+// firstIndex is that of the entry with which every log begins.
+const firstIndex voting.Index = 1
+
+func goOn() error { return nil }

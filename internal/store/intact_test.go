@@ -36,7 +36,7 @@ func newLastCopy(t *testing.T) *lastCopy {
 		s.awaitFlushed(l.trade(100, 100))
 		return s.Status().IDs.Runs > 0
 	})
-	if err := s.databases.current().db.Compact(t.Context(), []byte{0}, []byte{255}, false); err != nil { // so that no later start has reason to
+	if err := s.databases.current().whitebox().pebbleDB().Compact(t.Context(), []byte{0}, []byte{255}, false); err != nil { // so that no later start has reason to
 		t.Fatal(err)
 	}
 	s.awaitFlushed(l.churn(1))

@@ -101,3 +101,20 @@ func BenchmarkLayerAdd(b *testing.B) {
 		l.add(engine.Effect{Key: universe[1], Value: value}, uint64(i)*0x9e3779b97f4a7c15)
 	}
 }
+
+func TestKeysThatShareAHashAreKeptApart(t *testing.T) {
+	const hash = 7
+	l := newLayer(0, &layer{})
+	l.marks = []mark{{Position: voting.Position{Index: 2}}}
+	for _, key := range universe[:3] {
+		l.add(engine.Effect{Key: key, Value: key}, hash)
+	}
+	for i, key := range universe[:4] {
+		if r, found := l.find(appendPath(nil, key, hash), hash, 2); found != (i < 3) || found && !bytes.Equal(r.value, key) {
+			t.Errorf("%q has %q", key, r.value)
+		}
+	}
+	if n := len(l.outcome()); n != 3 {
+		t.Errorf("%d records would be written", n)
+	}
+}

@@ -9,13 +9,6 @@ import (
 	"holdout/internal/voting"
 )
 
-// beginTerm has another leader write the entries that follow.
-func (h *history) beginTerm(term voting.Term, mark voting.Mark) {
-	h.mu.Lock()
-	defer h.mu.Unlock()
-	h.term, h.mark = term, mark
-}
-
 func TestAStoreProvesJustThePositionsThatItHasPassed(t *testing.T) {
 	simtest.Run(t, testAStoreProvesJustThePositionsThatItHasPassed)
 }

@@ -13,7 +13,6 @@ import (
 	"holdout/internal/cluster"
 	"holdout/internal/engine"
 	"holdout/internal/lab/simtest"
-	"holdout/internal/store/ids"
 	"holdout/internal/wire"
 )
 
@@ -162,7 +161,7 @@ func TestADroppedPartitionLingersIsThenRefusedAndFreesTheDisk(t *testing.T) {
 		t.Fatalf("%+v", answer)
 	}
 	l.eventually("the disk is free", func() bool { l.add(); return disk() < full/2 && s.Status().IDs.Generations == 1 })
-	if it, _ := s.databases.current().db.NewIter(nil); it.First() && it.Key()[0] == dueTag || it.Close() != nil {
+	if it, _ := s.databases.current().whitebox().pebbleDB().NewIter(nil); it.First() && it.Key()[0] == dueTag || it.Close() != nil {
 		t.Fatal("the index of what is due has an entry left")
 	}
 	s = s.restartOn(s.crash())
@@ -225,17 +224,17 @@ func testACondemnedPartitionIsFetchedAfreshFromTheNamedPeer(t *testing.T) {
 	spoil := func(s *running) {
 		s.awaitFlushed(l.last())
 		r := s.databases.current()
-		b := r.newBatch(0)
+		var wrong []engine.Effect
 		for _, key := range keysIn(only(bad)) {
-			b.put(appendPath(nil, key, cluster.KnownSecret.Hash(key)), record{value: []byte("wrong")})
-			r.cache.Put(key, cluster.KnownSecret.Hash(key), []byte("wrong"), l.last())
+			wrong = append(wrong, engine.Effect{Key: key, Value: []byte("wrong")})
+			r.whitebox().plantInCache(key, []byte("wrong"), l.last())
 		}
 		for _, key := range l.keys {
 			if cluster.PartitionOf(cluster.KnownSecret, key) == bad && l.now[string(key)] == nil {
-				b.archived[settledIDs] = append(b.archived[settledIDs], ids.Record{Key: key, Value: l.effect(nil, "TRANSFER t a b 1").Value})
+				wrong = append(wrong, engine.Effect{Key: key, Value: l.effect(nil, "TRANSFER t a b 1").Value})
 			}
 		}
-		if len(b.archived[settledIDs]) == 0 || r.commit(b, true) != nil {
+		if !slices.ContainsFunc(wrong, func(e engine.Effect) bool { return isSettled(e.Key, e.Value) }) || r.whitebox().plant(wrong...) != nil {
 			t.Fatal("no id was planted")
 		}
 	}

@@ -1,7 +1,6 @@
 package store
 
 import (
-	"errors"
 	"log/slog"
 	"strings"
 	"sync/atomic"
@@ -10,33 +9,10 @@ import (
 	"time"
 
 	"holdout/internal/clock"
-	"holdout/internal/lab/simtest"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 )
-
-func TestACompactionThatIsCalledOffDoesNoHarm(t *testing.T) {
-	simtest.Run(t, testACompactionThatIsCalledOffDoesNoHarm)
-}
-
-func testACompactionThatIsCalledOffDoesNoHarm(t *testing.T) {
-	r := newRig(t)
-	s := r.start("one/store-0")
-	for range 3 {
-		s.awaitFlushed(r.churn(10))
-	}
-	replica := s.databases.current()
-	replica.pacer.barred.Store(true)
-	if err := replica.db.Compact(t.Context(), []byte{0}, []byte{0xff}, false); !errors.Is(err, errClosing) {
-		t.Fatalf("the compaction ended with %v", err)
-	}
-	s.expectAll()
-	if err := s.stop(); err != nil {
-		t.Fatal(err)
-	}
-	s.restartOn(vfs.Root(s.shelf.files)).expectAll()
-}
 
 // slowCompactions is a disk on which no compaction gets anywhere until it is let go.
 type slowCompactions struct {

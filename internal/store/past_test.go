@@ -80,8 +80,7 @@ func TestAFileThatOnlyACheckpointHasIsReadBeforeTheDataMakesWayForIt(t *testing.
 			s, r := stores[0], stores[0].databases.current()
 			l.workUntilCheckpoints(s, 1)
 			l.log("two").silent.Store(true)
-			pastOf(r).tending.Lock()
-			defer pastOf(r).tending.Unlock()
+			defer pastOf(r).freeze()()
 			all := pastOf(r).list()
 			c, files := all[len(all)-1], s.shelf.files
 
@@ -191,14 +190,14 @@ func testGoingBackOnAFullDiskFailsAtOnceAndCanBeTriedAgain(t *testing.T) {
 	disk := &draftDisk{FS: vfs.NewMem()}
 	s := l.startOn("two/store-0", t.TempDir(), disk)
 	r := s.databases.current()
-	pastOf(r).tending.Lock() // so that the first checkpoint is the only one
+	thaw := pastOf(r).freeze() // so that the first checkpoint is the only one
 	value := make([]byte, 100_000)
 	for range 2 * s.budget.window / int64(len(value)) {
 		l.add(engine.Effect{Key: keysIn(s.owned())[0], Value: value})
 	}
 	s.awaitFlushed(l.last())
 	c := pastOf(r).list()[0]
-	defer pastOf(r).tending.Unlock()
+	defer thaw()
 	draft := shelf{files: disk, root: disk.PathJoin(s.dir, stageDraft)}
 	order := Alignment{Share: Share{At: l.last(), Partitions: s.owned()}, Era: 101, To: r.applied().moment(0), Excesses: nil}
 	for _, full := range []bool{true, false} {

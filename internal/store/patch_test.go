@@ -90,14 +90,14 @@ func newPatchable(t *testing.T, reaching string, active format.Version) *patchab
 		c.stores[1].awaitFlushed(c.last())
 	}
 	for _, s := range c.stores { // so that a bad block covers only its own records
-		if err := s.databases.current().db.Compact(t.Context(), []byte{0}, []byte{255}, false); err != nil {
+		if err := s.databases.current().whitebox().pebbleDB().Compact(t.Context(), []byte{0}, []byte{255}, false); err != nil {
 			t.Fatal(err)
 		}
 	}
 	c.trim(reaching)
 	for n, s := range c.stores {
 		s.awaitFlushed(c.last())
-		tables := s.databases.current().tables()
+		tables := s.databases.current().whitebox().tables()
 		disk := s.crash()
 		c.disks, c.files[n] = append(c.disks, disk), contents(disk, s.shelf.current())
 		maps.DeleteFunc(c.files[n], func(name string, _ []byte) bool {
@@ -164,8 +164,8 @@ func (c *patchable) expectWhole() {
 func (c *patchable) expectRefusal(why string) {
 	c.stores[0].awaitProblem(why)
 	for range 2 * maxUnsupplied {
-		last := c.stores[0].progress.trouble.Load()
-		c.eventually("it tries again", func() bool { return c.stores[0].progress.trouble.Load() != last })
+		last := c.stores[0].progress.heldUp()
+		c.eventually("it tries again", func() bool { return c.stores[0].progress.heldUp() != last })
 	}
 	for n, s := range c.stores {
 		if s.expectRefusal(); s.Status().Copies > 0 {
@@ -300,7 +300,7 @@ func TestCopiesThatHaveEverythingBetweenThemButCannotShowIt(t *testing.T) {
 			c.start(func(disk *vfs.MemFS) vfs.FS { return disk })
 			s, attempts, last := c.stores[0], 0, new(error)
 			c.eventually("a copy begins, or is given up many times", func() bool {
-				if trouble := s.progress.trouble.Load(); trouble != last && c.haveReadThrough() {
+				if trouble := s.progress.heldUp(); trouble != last && c.haveReadThrough() {
 					attempts, last = attempts+1, trouble
 				}
 				return attempts > maxUnsupplied || s.Status().Copies > 0
@@ -321,7 +321,7 @@ func TestCopiesThatHaveEverythingBetweenThemButCannotShowIt(t *testing.T) {
 // haveReadThrough reports whether every copy that opens at all has found out what it can offer.
 func (c *patchable) haveReadThrough() bool {
 	return !slices.ContainsFunc(c.stores, func(s *running) bool {
-		r := cmp.Or(s.databases.current(), s.databases.fallback.Load())
-		return s.progress.trouble.Load() == nil || r != nil && r.siftResult() == nil
+		r := cmp.Or(s.databases.current(), s.databases.openPrevious())
+		return s.progress.heldUp() == nil || r != nil && r.siftResult() == nil
 	})
 }

@@ -140,11 +140,11 @@ func testABackupHasEachSettledIDOnce(t *testing.T) {
 	s := r.startSite("one")[0]
 	s.awaitFlushed(r.last())
 	replica := s.databases.current()
-	b := replica.newBatch(0)
+	var again []ids.Record
 	for _, e := range r.all()[r.last()].Effects {
-		b.archived[settledIDs] = append(b.archived[settledIDs], ids.Record{Key: e.Key, Value: e.Value})
+		again = append(again, ids.Record{Key: e.Key, Value: e.Value})
 	}
-	if err := replica.commit(b, true); err != nil {
+	if err := replica.whitebox().plantInArchive(again...); err != nil {
 		t.Fatal(err)
 	}
 	at, err := s.pinPosition(t.Context(), PinRequest{Backup: 1, At: r.last(), Partitions: cluster.AllPartitions()})

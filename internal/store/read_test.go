@@ -14,7 +14,6 @@ import (
 	"holdout/internal/cluster"
 	"holdout/internal/engine"
 	"holdout/internal/lab/simtest"
-	"holdout/internal/voting"
 	"holdout/internal/wire"
 )
 
@@ -113,8 +112,8 @@ func TestReadsAreExactOrFailWhileTheWindowMoves(t *testing.T) {
 	r.workUntil("enough reads were tried", func() bool {
 		s.send(r.apply(r.last(), r.churn(2)))
 		s.await(r.last())
-		if w := &s.databases.current().window; w.bytes() > w.maxBytes*3/2 {
-			t.Errorf("the window has %d bytes of %d", w.bytes(), w.maxBytes)
+		if used, limit := s.databases.current().whitebox().windowBytes(); used > limit*3/2 {
+			t.Errorf("the window has %d bytes of %d", used, limit)
 		}
 		return done()
 	})
@@ -170,22 +169,5 @@ func testScanListsClientKeysInHashOrder(t *testing.T) {
 	}
 	if !slices.EqualFunc(got, want, bytes.Equal) {
 		t.Fatalf("scanned %d keys, want %d in hash order", len(got), len(want))
-	}
-}
-
-func TestKeysThatShareAHashAreKeptApart(t *testing.T) {
-	const hash = 7
-	l := newLayer(0, &layer{})
-	l.marks = []mark{{Position: voting.Position{Index: 2}}}
-	for _, key := range universe[:3] {
-		l.add(engine.Effect{Key: key, Value: key}, hash)
-	}
-	for i, key := range universe[:4] {
-		if r, found := l.find(appendPath(nil, key, hash), hash, 2); found != (i < 3) || found && !bytes.Equal(r.value, key) {
-			t.Errorf("%q has %q", key, r.value)
-		}
-	}
-	if n := len(l.outcome()); n != 3 {
-		t.Errorf("%d records would be written", n)
 	}
 }

@@ -33,10 +33,10 @@ func testDeletionsAreFlushedWhileACompactionWaitsForRoom(t *testing.T) {
 	disk.capacity.Store(11 << 19)
 	r.eventually("it is cramped", func() bool { return s.report().Cramped() })
 	for range compactAtRuns {
-		if replica.db.Metrics().Levels[0].Sublevels < compactAtRuns {
+		if replica.whitebox().pebbleDB().Metrics().Levels[0].Sublevels < compactAtRuns {
 			last := r.add()
-			r.eventually("Pebble has the entry", func() bool { return replica.committed.Load() >= uint64(last) })
-			if err := replica.db.Flush(); err != nil {
+			r.eventually("Pebble has the entry", func() bool { return replica.committedIndex() >= last })
+			if err := replica.whitebox().pebbleDB().Flush(); err != nil {
 				t.Fatal(err)
 			}
 		}

@@ -32,25 +32,15 @@ func (l *ledger) workUntilLogged(stores []*running) voting.Index {
 
 // tearRunAfter zeroes the second half of the run that follows an index, and leaves its head and its length.
 func (s *running) tearRunAfter(disk vfs.FS, index voting.Index) {
-	p := pastOf(s.databases.current())
-	path := p.path(segmentName(p.segments[len(p.segments)-1].after.Index))
-	file, err := disk.Open(path)
+	path, offset, bytes, err := pastOf(s.databases.current()).findRun(disk, index)
 	if err != nil {
 		s.log.Fatal(err)
 	}
-	defer file.Close()
-	runs, _ := readRuns(file, latest)
 	content, _ := datadir.ReadFileOn(disk, path)
-	for _, run := range runs {
-		if run.after.Index == index {
-			clear(content[run.offset+run.bytes/2 : run.offset+run.bytes])
-			if err := datadir.WriteFileOn(disk, path, content); err != nil {
-				s.log.Fatal(err)
-			}
-			return
-		}
+	clear(content[offset+bytes/2 : offset+bytes])
+	if err := datadir.WriteFileOn(disk, path, content); err != nil {
+		s.log.Fatal(err)
 	}
-	s.log.Fatalf("no run follows index %d", index)
 }
 
 func TestATornTailOfTheRedoLogCostsOnlyItself(t *testing.T) {
@@ -110,9 +100,8 @@ func testATailThatWasGivenUpIsNotOfferedAgain(t *testing.T) {
 	l.workUntilLogged(stores)
 	old, disk := pastOf(stores[0].databases.current()), stores[0].crash()
 	elsewhere := mark{Position: voting.Position{Term: l.all()[flushed+1].Position.Term + 1, Index: flushed + 1}}
-	p := &past{files: disk, dir: old.dir, opened: &elsewhere}
-	if s := p.readSegment(segmentName(flushed), latest); s != nil && s.last.Index > elsewhere.Index {
-		t.Fatalf("a store that has flushed %v offers to go forward to %v", elsewhere.Position, s.last.Position)
+	if end := old.offeredEnd(disk, elsewhere, flushed); end.Index > elsewhere.Index {
+		t.Fatalf("a store that has flushed %v offers to go forward to %v", elsewhere.Position, end)
 	}
 }
 

@@ -74,7 +74,7 @@ func testStoresWhoseLogDiesKeepAPositionInCommon(t *testing.T) {
 	ahead = ahead.restartOn(files)
 	ahead.expectStateAt(common)
 	ahead.feed(common, r.last())
-	r.eventually("it keeps the position again", func() bool { return ahead.databases.current().window.kept.Load() != 0 })
+	r.eventually("it keeps the position again", func() bool { return ahead.databases.current().whitebox().keptAt() != 0 })
 	r.log("two").silent.Store(false)
 	ahead.awaitFlushed(r.churn(1))
 	ahead.expectAll()
@@ -154,7 +154,7 @@ func testAStoreWhoseLogDiesWaitsAWhileForASilentNeighbour(t *testing.T) {
 	}
 	time.Sleep(r.tuning.keepVersions * 5 / 4)
 	behind.restartOn(files)
-	r.eventually("it keeps the common position", func() bool { return ahead.databases.current().window.kept.Load() == uint64(common) })
+	r.eventually("it keeps the common position", func() bool { return ahead.databases.current().whitebox().keptAt() == common })
 }
 
 // The power fails, and the log's disk is lost, when only the payee's store has flushed a transfer.
@@ -192,7 +192,7 @@ func testStoresThatCrashApartWithTheirLogKeepTheTotal(t *testing.T) {
 		if err != nil {
 			t.Fatal(err)
 		}
-		value, err := v.stored(appendPath(nil, transfer[i].Key, v.replica.secret.Hash(transfer[i].Key)))
+		value, err := v.replica.whitebox().storedIn(v, transfer[i].Key)
 		if v.close(); err != nil {
 			t.Fatal(err)
 		}

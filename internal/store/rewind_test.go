@@ -258,7 +258,7 @@ func testAPartitionThatIsHandedOnDuringARecoveryIsNotLost(t *testing.T) {
 	}
 	r := s.databases.current()
 	r.amend(func(h *holdings) { h.drop(leaving, stood) })
-	if err := errors.Join(r.seal(), r.db.Flush()); err != nil {
+	if err := errors.Join(r.whitebox().seal(), r.whitebox().pebbleDB().Flush()); err != nil {
 		t.Fatal(err)
 	}
 	disk := s.crash()
@@ -276,8 +276,7 @@ func (l *ledger) workUntilCheckpoints(s *running, n int) {
 		from, p := l.last(), pastOf(s.databases.current())
 		s.awaitFlushed(l.work(2))
 		l.eventually("there is another checkpoint", func() bool {
-			r := s.databases.current()
-			p.tend(func() { p.makeCheckpoint(); p.bound(r.flushedIndex()) })
+			p.makeNow()
 			all := p.list()
 			return all[len(all)-1].at.Index > from
 		})
@@ -295,7 +294,7 @@ func TestAStoreThatIsDownForLongCostsBoundedRoomAndCanStillBeJoined(t *testing.T
 			l.workUntilCheckpoints(stores[0], maxCheckpoints+3)
 			p := pastOf(stores[0].databases.current())
 			l.eventually("they are within their number", func() bool {
-				names, _ := p.files.List(p.dir)
+				names, _ := stores[0].shelf.files.List(p.path())
 				return len(withPrefix(names, checkpointPrefix)) <= maxCheckpoints
 			})
 			if !returns {
@@ -310,25 +309,10 @@ func TestAStoreThatIsDownForLongCostsBoundedRoomAndCanStillBeJoined(t *testing.T
 			}
 			stores[1].restartOn(disk)
 			l.eventually("all but the last checkpoint, and the redo log before it, have gone", func() bool {
-				names, _ := p.files.List(p.dir)
+				names, _ := stores[0].shelf.files.List(p.path())
 				return len(withPrefix(names, checkpointPrefix)) == 1 && len(withPrefix(names, segmentPrefix)) <= 2
 			})
 		}))
-	}
-}
-
-func TestTheRedoLogOfOldCheckpointsIsBounded(t *testing.T) {
-	p := &past{files: vfs.NewMem()}
-	at := func(i int) mark { return mark{Position: voting.Position{Term: 2, Index: voting.Index(i)}} }
-	for i := range 100 {
-		p.checkpoints = append(p.checkpoints, checkpoint{at(i), cluster.AllPartitions()})
-		p.segments = append(p.segments, &segment{extent: extent{at(i).Position, at(i + 1), cluster.AllPartitions(), segmentBytes}})
-		p.bound(at(i + 1).Index)
-	}
-	reaches := p.reaches()
-	const old = maxOldRedoBytes / segmentBytes
-	if len(p.segments) != old+maxCheckpoints/2 || reaches[0].From != 0 || reaches[0].Through.Index != old || reaches[maxCheckpoints/2].Through.Index != 100 {
-		t.Fatalf("%d segments are left, and they reach %+v", len(p.segments), reaches)
 	}
 }
 
@@ -348,7 +332,7 @@ func testADamagedPastIsNeverUsed(t *testing.T) {
 	ahead, p := stores[0].crashAfterFlush(), pastOf(stores[0].databases.current())
 	l.log("two").silent.Store(true)
 	var victims []string
-	names, _ := ahead.List(p.dir)
+	names, _ := ahead.List(p.path())
 	for _, name := range names {
 		if strings.HasPrefix(name, segmentPrefix) {
 			victims = append(victims, p.path(name))
@@ -483,7 +467,7 @@ func testACrampedStoreGivesUpItsPastOnlyWhileItsLogFeedsIt(t *testing.T) {
 	}
 	r.log("two").silent.Store(false)
 	p := pastOf(s.databases.current())
-	r.eventually("it has made room", func() bool { names, _ := disk.List(p.dir); return len(names) == 0 })
+	r.eventually("it has made room", func() bool { names, _ := disk.List(p.path()); return len(names) == 0 })
 	disk.capacity.Store(1 << 30)
 	r.eventually("it keeps its past again", func() bool {
 		if s.Status().Applied.Index == r.last() {
@@ -532,7 +516,7 @@ func dropsStalePast(t *testing.T, atLastStart format.Version) {
 	}
 	// That release keeps no past, and does not touch the one that it finds.
 	swapPast := func(s *running, leaves, comes string) *vfs.MemFS {
-		dir, disk := pastOf(s.databases.current()).dir, s.crash()
+		dir, disk := pastOf(s.databases.current()).path(), s.crash()
 		if err := disk.MkdirAll(disk.PathJoin(s.dir, comes), 0o755); err != nil {
 			t.Fatal(err)
 		}
@@ -569,30 +553,6 @@ func dropsStalePast(t *testing.T, atLastStart format.Version) {
 	}
 }
 
-// Release 1.0.0 would refuse a longer offer.
-func TestNoPastIsOfferedToTheFirstRelease(t *testing.T) {
-	simtest.Run(t, testNoPastIsOfferedToTheFirstRelease)
-}
-
-func testNoPastIsOfferedToTheFirstRelease(t *testing.T) {
-	r := newRig(t)
-	r.cluster.Format = format.First
-	stores := r.startSite("two")
-	stores[0].awaitFlushed(r.churn(20))
-	r.eventually("it offers a past", func() bool { return stores[1].reachesOf(stores[0]) != nil })
-	in, err := stores[1].peers.dial(r.Context(), stores[0].self)
-	if err != nil {
-		t.Fatal(err)
-	}
-	defer in.conn.Close()
-	if err := in.send(request{}.encode()); err != nil {
-		t.Fatal(err)
-	}
-	if o, err := in.receiveOffer(); err != nil || o.reaches != nil {
-		t.Errorf("the offer has %v, %v", o.reaches, err)
-	}
-}
-
 func (s *running) reachesOf(peer *running) []Reach {
-	return s.peers.ask(s.log.Context(), peer.self, 0).reaches
+	return s.neighbourReaches(s.log.Context())[peer.self]
 }

@@ -53,7 +53,7 @@ func testAStoreWhoseDiskIsFullServesOnAndResumes(t *testing.T) {
 	disk.capacity.Store(0)
 	r.eventually("it knows", func() bool { return s.report().Cramped() && s.databases.current().isDiskFull() })
 	r.eventually("Pebble is at rest", func() bool {
-		m := s.databases.current().db.Metrics()
+		m := s.databases.current().whitebox().pebbleDB().Metrics()
 		return m.Flush.NumInProgress+m.Compact.NumInProgress == 0
 	})
 	disk.failing.Store(true)

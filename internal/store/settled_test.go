@@ -96,7 +96,7 @@ func (l *ledger) expect(s *running) {
 
 func (s *running) idsInPebble() (n int) {
 	for p := range s.owned().All() {
-		it, _ := s.databases.current().db.NewIter(&pebble.IterOptions{LowerBound: idSpan(p).low, UpperBound: idSpan(p).high})
+		it, _ := s.databases.current().whitebox().pebbleDB().NewIter(&pebble.IterOptions{LowerBound: idSpan(p).low, UpperBound: idSpan(p).high})
 		for it.First(); it.Valid(); it.Next() {
 			n++
 		}
@@ -123,7 +123,7 @@ func TestIDsAreExactAtEveryPositionAndAfterEveryCrash(t *testing.T) {
 		if round%2 == 0 {
 			s.awaitFlushed(l.last() - 100)
 		}
-		l.eventually("the window is empty", func() bool { floor, _ := s.databases.current().window.reach(); return floor.Index == l.last() })
+		l.eventually("the window is empty", func() bool { floor, _ := s.databases.current().reach(); return floor.Index == l.last() })
 		l.expect(s)
 
 		flushed := s.Status().Flushed
@@ -149,16 +149,15 @@ func testAnIDIsKeptForThePositionsThatCanStillBeRead(t *testing.T) {
 	r := l.openOn("one/store-0", t.TempDir(), vfs.NewMem())
 	defer l.run(r)
 	db := r.databases.current()
-	db.cancel() // the test is the writer
-	<-db.written
+	db.whitebox().stopWriter()
 	posted := l.add(l.effect(l.keys[0], "TRANSFER t a b 1"))
 	for range 2000 {
 		l.add()
 	}
 	for i, e := range l.all()[genesis:] {
-		db.window.add(time.Duration(i/2)*time.Hour, &e, db.served()) // two entries to a layer
+		db.whitebox().addToWindow(time.Duration(i/2)*time.Hour, &e) // two entries to a layer
 	}
-	if _, err := db.writeOldest(0, true); err != nil {
+	if err := db.whitebox().writeOldest(); err != nil {
 		t.Fatal(err)
 	}
 	for at, found := range map[voting.Index]bool{posted: true, l.last(): false} {
@@ -222,7 +221,7 @@ func testTheFilterOfHoldsIsRenewedAndMissesNone(t *testing.T) {
 	}
 	s.awaitFlushed(l.last())
 	l.expect(s)
-	if s.stop(); s.databases.current().holdFilters.Load()[0].added >= len(l.keys) {
+	if s.stop(); s.databases.current().whitebox().holdsInFilter(0) >= len(l.keys) {
 		t.Fatal("the filter still has the holds that were settled")
 	}
 }

@@ -40,12 +40,12 @@ func newLastTwo(t *testing.T, ids int, kinds ...string) *lastTwo {
 	var lost []string
 	for n, s := range c.stores {
 		s.awaitFlushed(c.last())
-		if err := s.databases.current().db.Compact(t.Context(), []byte{0}, []byte{255}, false); err != nil {
+		if err := s.databases.current().whitebox().pebbleDB().Compact(t.Context(), []byte{0}, []byte{255}, false); err != nil {
 			t.Fatal(err)
 		}
 		var largest string
 		var tables []string
-		for _, table := range s.databases.current().tables() {
+		for _, table := range s.databases.current().whitebox().tables() {
 			tables = append(tables, table.name)
 		}
 		disk := s.crash()
@@ -75,10 +75,7 @@ func (c *lastTwo) start(on func(*vfs.MemFS) vfs.FS) {
 	for n, s := range c.stores {
 		server := c.openOn(s.self, s.dir, on(c.disks[n]))
 		if r := server.databases.current(); r != nil {
-			for _, table := range r.tables() {
-				_ = r.check(r.verify(table.name))
-			}
-			if _ = r.check(r.archives.verify(func(string) bool { return true }, func(int) bool { return true })); !r.isDamaged() {
+			if r.whitebox().verifyEachFile(); !r.isDamaged() {
 				c.Fatalf("%s is not damaged", s.self)
 			}
 		}
@@ -154,7 +151,7 @@ func testTwoCopiesThatAreDamagedInTheSamePartitionMakeAWhole(t *testing.T) {
 		if err != nil {
 			t.Fatal(err)
 		}
-		both = where(both, func(p cluster.Partition) bool { return !r.readsThrough(p) })
+		both = where(both, func(p cluster.Partition) bool { return !r.whitebox().readsThrough(p) })
 		if err := r.close(false); err != nil {
 			t.Fatal(err)
 		}
@@ -183,7 +180,7 @@ func testADamagedCopyIsNotDeletedOnTheOfferOfAnother(t *testing.T) {
 		server := r.openOn(s.self, s.dir, snugDisk{s.crashAfterFlush()})
 		server.databases.current().condemn(damaged("a block of the index of what is due"))
 		for range maxPartitionsSent { // so that no copy ends yet
-			server.sender.sending <- struct{}{}
+			server.sender.slots() <- struct{}{}
 		}
 		servers = append(servers, server)
 	}
@@ -198,7 +195,7 @@ func testADamagedCopyIsNotDeletedOnTheOfferOfAnother(t *testing.T) {
 	}
 	for _, s := range stores {
 		for range maxPartitionsSent {
-			<-s.sender.sending
+			<-s.sender.slots()
 		}
 	}
 	for _, s := range stores {
@@ -218,7 +215,7 @@ func testADamagedCopyMakesRoomForOneFromAStoreInService(t *testing.T) {
 	for _, source := range sources {
 		source.awaitFlushed(r.last())
 		for range maxPartitionsSent { // so that the copy does not end
-			source.sender.sending <- struct{}{}
+			source.sender.slots() <- struct{}{}
 		}
 	}
 	s := r.startOn("one/store-0", t.TempDir(), snugDisk{vfs.NewMem()})
@@ -252,17 +249,17 @@ func TestAnOutdatedCopyMakesRoomOnlyForOneThatIsSound(t *testing.T) {
 		r.churn(10)
 		r.trim("two")
 		for range maxPartitionsSent { // so that the copy does not end yet
-			server.sender.sending <- struct{}{}
+			server.sender.slots() <- struct{}{}
 		}
 		r.run(server)
-		r.eventually("the source is out of service", func() bool { return server.progress.trouble.Load() != nil })
+		r.eventually("the source is out of service", func() bool { return server.progress.heldUp() != nil })
 		s = s.restartOn(snugDisk{outdated})
 		r.eventually("a copy begins", func() bool { return s.Status().Copies > 0 })
 		if kept := s.shelf.hasPrevious(); kept != sourceIsDamaged {
 			t.Fatalf("the source is damaged: %v; the outdated database is kept: %v", sourceIsDamaged, kept)
 		}
 		for range maxPartitionsSent {
-			<-server.sender.sending
+			<-server.sender.slots()
 		}
 		s.expectAll()
 		r.eventually("the outdated database is cleared away", func() bool { return !s.shelf.hasPrevious() })

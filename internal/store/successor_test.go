@@ -88,7 +88,7 @@ func testAResumedPullVouchesOnlyForIDsThatAreOnTheDisk(t *testing.T) {
 	s = s.restartOn(left)
 	l.place(s.self, cluster.AllPartitions(), s)
 	l.eventually("the second pull has had a piece", func() bool { return m.hits.Load() > 1 && s.Status().CopiedBytes >= 6*pieceBytes })
-	if err := s.databases.current().db.Flush(); err != nil {
+	if err := s.databases.current().whitebox().pebbleDB().Flush(); err != nil {
 		t.Fatal(err)
 	}
 	left = s.crash()

@@ -2,7 +2,6 @@ package store
 
 import (
 	"errors"
-	"slices"
 	"strings"
 	"sync/atomic"
 	"syscall"
@@ -131,9 +130,7 @@ func testAnErrorOfUnknownCauseStopsTheStoreAndLeavesItsFiles(t *testing.T) {
 	s.awaitFlushed(r.last())
 	r.trim("one")
 	db := s.databases.current()
-	b := db.newBatch(0)
-	b.archived[settledIDs] = []ids.Record{{Key: make([]byte, 5000)}}
-	if err := db.check(db.commit(b, true)); err == nil || errors.Is(err, errDamaged) {
+	if err := db.check(db.whitebox().plantInArchive(ids.Record{Key: make([]byte, 5000)})); err == nil || errors.Is(err, errDamaged) {
 		t.Fatalf("an id that is too large gave %v", err)
 	}
 	if err := <-s.ended; err == nil || !strings.Contains(err.Error(), "unknown cause") {
@@ -162,43 +159,4 @@ func testAFileSystemThatCannotTellItsRoomStopsNothing(t *testing.T) {
 		s.awaitFlushed(r.churn(20))
 	}
 	s.expectAll()
-}
-
-func TestWhatArrivesDuringAFlushStillNeedsRoom(t *testing.T) {
-	t.Parallel()
-	var holding atomic.Bool
-	begun, letGo := make(chan struct{}), make(chan struct{})
-	r, err := openOnly(t, errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(op errorfs.Op) error {
-		if op.Kind == errorfs.OpCreate && strings.HasSuffix(op.Path, ".sst") && holding.Swap(false) {
-			close(begun)
-			<-letGo
-		}
-		return nil
-	})))
-	if err != nil {
-		t.Fatal(err)
-	}
-	defer r.close(false)
-	r.cancel() // so that the test alone asks for flushes
-	<-r.written
-	write := func(name string, bytes int) {
-		b := r.newBatch(0)
-		if b.set([]byte(name), slices.Repeat([]byte{1}, bytes)); r.writeBatch(b) != nil {
-			t.Fatal("a write failed")
-		}
-	}
-	write("before", 50_000)
-	holding.Store(true)
-	flushed, _ := r.db.AsyncFlush()
-	<-begun
-	write("during", 10_000)
-	close(letGo)
-	<-flushed
-	if _, err := r.flushIfDue(0, 0, flushLate); err != nil || r.pendingBytes.Load()/1000 != 10 {
-		t.Errorf("%d bytes count as pending: %v", r.pendingBytes.Load(), err)
-	}
-	write("larger than a memtable", int(r.budget.memtable))
-	if err := r.db.Flush(); err != nil || r.pendingBytes.Load() != 0 {
-		t.Errorf("%d bytes count as pending after the last flush: %v", r.pendingBytes.Load(), err)
-	}
 }

@@ -3,7 +3,6 @@ package store
 import (
 	"testing"
 
-	"holdout/internal/cluster"
 	"holdout/internal/lab/simtest"
 )
 
@@ -20,8 +19,8 @@ func testARebuildFillsTheCacheAsPartitionsArrive(t *testing.T) {
 		s.await(r.last())
 	}
 	full := sources[1]
-	for range cap(full.sender.sending) {
-		full.sender.sending <- struct{}{}
+	for range cap(full.sender.slots()) {
+		full.sender.slots() <- struct{}{}
 	}
 	r.log("one").base.Store(uint64(r.last()))
 	copied := r.start("one/store-0")
@@ -31,7 +30,7 @@ func testARebuildFillsTheCacheAsPartitionsArrive(t *testing.T) {
 	}
 	r.eventually("the partitions that have arrived are warm", func() bool {
 		replica := copied.databases.current()
-		return replica != nil && replica.holdings().rebuilding && *replica.warmed.Load() == early
+		return replica != nil && replica.holdings().rebuilding && replica.warmPartitions() == early
 	})
 
 	// The log must keep those records current while the rest is awaited.
@@ -43,7 +42,7 @@ func testARebuildFillsTheCacheAsPartitionsArrive(t *testing.T) {
 	}
 	state, keys, known := r.stateAt(last), keysIn(early), 0
 	for _, key := range keys {
-		if value, ok := v.cached(new([]byte), key, cluster.KnownSecret.Hash(key)); ok {
+		if value, ok := v.replica.whitebox().cachedIn(v, key); ok {
 			if known++; string(value) != string(state[string(key)]) {
 				t.Errorf("%q is cached as %q, want %q", key, value, state[string(key)])
 			}
@@ -53,8 +52,8 @@ func testARebuildFillsTheCacheAsPartitionsArrive(t *testing.T) {
 		t.Errorf("only %d of %d keys are cached", known, len(keys))
 	}
 
-	for range cap(full.sender.sending) {
-		<-full.sender.sending
+	for range cap(full.sender.slots()) {
+		<-full.sender.slots()
 	}
 	copied.awaitCached()
 	copied.expectAll()

@@ -75,7 +75,7 @@ func diskWith(t *testing.T, dir string, files map[string][]byte) *vfs.MemFS {
 // exactRecords is the records of each partition at an index, in path order.
 type exactRecords [cluster.Partitions][]change
 
-func (h *history) exactAt(at voting.Index) *exactRecords {
+func exactAt(h *history, at voting.Index) *exactRecords {
 	exact := new(exactRecords)
 	for key, value := range h.stateAt(at) {
 		if hash := cluster.KnownSecret.Hash([]byte(key)); value != nil {
@@ -92,7 +92,7 @@ func (h *history) exactAt(at voting.Index) *exactRecords {
 // misreads says how what a patch would take from a view differs from the records that its partition had.
 func misreads(v *view, p cluster.Partition, all []change) error {
 	settled := map[string][]byte{}
-	losses, err := v.archived[settledIDs].WalkPastDamage(p, func(key, value []byte) bool { settled[string(key)] = bytes.Clone(value); return true })
+	losses, err := v.archive(settledIDs).WalkPastDamage(p, func(key, value []byte) bool { settled[string(key)] = bytes.Clone(value); return true })
 	if err != nil {
 		return err
 	}
@@ -139,7 +139,7 @@ func testADamagedDatabaseReadsExactlyOrNotAtAll(t *testing.T) {
 	for round := range 5 {
 		l.trade(5, 100)
 		if s.awaitFlushed(l.churn(10)); round == 1 {
-			if err := s.databases.current().db.Compact(t.Context(), []byte{0}, []byte{255}, false); err != nil {
+			if err := s.databases.current().whitebox().pebbleDB().Compact(t.Context(), []byte{0}, []byte{255}, false); err != nil {
 				t.Fatal(err)
 			}
 		}
@@ -170,7 +170,7 @@ func testADamagedDatabaseReadsExactlyOrNotAtAll(t *testing.T) {
 			t.Fatal(harmed, err)
 		}
 		if exact[v.at.Index] == nil {
-			exact[v.at.Index] = l.exactAt(v.at.Index)
+			exact[v.at.Index] = exactAt(l.history, v.at.Index)
 		}
 		for _, p := range random.Perm(cluster.Partitions)[:16] {
 			if p := cluster.Partition(p); err == nil && v.has(p) {
