@@ -11,8 +11,9 @@ That left special cases on the path of every message. Each new field in those me
 | the second dial | matched the text of a refusal, and called again without the name of the backup | `TestARestoredClusterStillCallsAnEarlierRelease` was removed with it |
 | the gateway's exception for a leader that shows no position | followed a log of 1.0.0, which could not show that it held what the gateway had answered | `TestOnlyALeaderOfTheFirstReleaseNeedShowNothing` became `TestALeaderThatShowsNothingIsNotFollowed`, which allows no exception |
 | the operator's proof that was not tied to a connection | let the commands of 1.0.0 log in | `TestAProofThatWasOverheardIsVoidAfterTheCure` became `TestAProofThatWasOverheardIsVoid`, which demands a refusal in every format |
+| a store's shorter offer and shorter digest | left out its checkpoints, and when its copies were made, for an asker of 1.0.0 | `TestNoPastIsOfferedToTheFirstRelease` was removed with it, and `TestACopySaysWhenItWasMade` now demands the full answer in every format |
 
-The last row also closes a weakness. The commands sent that proof in every request, where a machine that had been broken into could keep it.
+The proof's row also closes a weakness. The commands sent that proof in every request, where a machine that had been broken into could keep it.
 
 **What looks removable and is not.** A cluster can run 1.1.0 and still be in format 5, and 1.1.0 decides from small signs whether its peer is 1.0.0. This release must go on giving those signs:
 

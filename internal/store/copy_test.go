@@ -69,9 +69,6 @@ func testACopySaysWhenItWasMade(t *testing.T) {
 	for _, active := range []format.Version{format.First, format.Second} {
 		for store, copied := range map[*running]voting.Index{source: 0, s: at} {
 			want := []voting.Index{copied}
-			if active == format.First {
-				want = nil
-			}
 			if err := store.layout.Raise(active); err != nil {
 				t.Fatal(err)
 			}

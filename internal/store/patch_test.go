@@ -298,7 +298,7 @@ func TestCopiesThatHaveEverythingBetweenThemButCannotShowIt(t *testing.T) {
 			c := newPatchable(t, "one", format.Second)
 			harm(c)
 			c.start(func(disk *vfs.MemFS) vfs.FS { return disk })
-			s, attempts, last := c.stores[0], 0, new(error)
+			s, attempts, last := c.stores[0], 0, errors.New("none yet")
 			c.eventually("a copy begins, or is given up many times", func() bool {
 				if trouble := s.progress.heldUp(); trouble != last && c.haveReadThrough() {
 					attempts, last = attempts+1, trouble

@@ -2,16 +2,13 @@ package store
 
 import (
 	"bytes"
-	"context"
 	"errors"
 	"fmt"
 	"slices"
 
-	"holdout/internal/clock"
 	"holdout/internal/cluster"
 	"holdout/internal/codec"
 	"holdout/internal/engine"
-	"holdout/internal/net/transport"
 	"holdout/internal/store/ids"
 	"holdout/internal/wire"
 )
@@ -25,38 +22,7 @@ const (
 
 var errNotArchived = errors.New("the store has not yet archived the ids up to that position")
 
-// answerPreloads gives the site's log what it keeps in memory: see package resident. The store keeps nothing between pages.
-func (s *Server) answerPreloads(ctx context.Context) {
-	for {
-		select {
-		case q := <-s.preloads:
-			page, err := s.preload(ctx, q)
-			if err != nil {
-				page = &wire.Preloaded{ID: q.ID, Failure: err.Error()}
-			}
-			s.network.Send(s.ownLog(), transport.Heavy, wire.Encode(page))
-		case <-ctx.Done():
-			return
-		}
-	}
-}
-
-func (s *Server) preload(ctx context.Context, q *wire.Preload) (*wire.Preloaded, error) {
-	for deadline := s.clock.Monotonic() + strollPatience; ; {
-		r, err := s.servingAt(ctx, q.At, strollPatience)
-		if err == nil {
-			err = s.checkNotWithheld(q.Partitions)
-		}
-		if err != nil {
-			return nil, err
-		}
-		page, err := r.preload(q)
-		if err != errNotArchived || s.clock.Monotonic() >= deadline || !clock.Sleep(ctx, pollEvery) {
-			return page, err
-		}
-	}
-}
-
+// preload makes one page of what a log keeps in memory.
 func (r *replica) preload(q *wire.Preload) (*wire.Preloaded, error) {
 	v, err := r.viewHolding(latest, q.Partitions)
 	if err != nil {

@@ -1,0 +1,41 @@
+package store
+
+import (
+	"context"
+
+	"holdout/internal/clock"
+	"holdout/internal/net/transport"
+	"holdout/internal/wire"
+)
+
+// answerPreloads gives the site's log what it keeps in memory: see package resident. The store keeps nothing between pages.
+func (s *Server) answerPreloads(ctx context.Context) {
+	for {
+		select {
+		case q := <-s.preloads:
+			page, err := s.preload(ctx, q)
+			if err != nil {
+				page = &wire.Preloaded{ID: q.ID, Failure: err.Error()}
+			}
+			s.network.Send(s.ownLog(), transport.Heavy, wire.Encode(page))
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
+func (s *Server) preload(ctx context.Context, q *wire.Preload) (*wire.Preloaded, error) {
+	for deadline := s.clock.Monotonic() + strollPatience; ; {
+		r, err := s.databases.servingAt(ctx, q.At, strollPatience)
+		if err == nil {
+			err = checkNotWithheld(s.layout.Current(), s.self, q.Partitions)
+		}
+		if err != nil {
+			return nil, err
+		}
+		page, err := r.preload(q)
+		if err != errNotArchived || s.clock.Monotonic() >= deadline || !clock.Sleep(ctx, pollEvery) {
+			return page, err
+		}
+	}
+}
