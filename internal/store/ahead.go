@@ -24,7 +24,7 @@ func hashAhead(secret keyhash.Secret, n int, key func(int) []byte, prefetch func
 			batch, cached, others := hashes[:min(len(hashes), n-first)], cachedSpace[:0], otherSpace[:0]
 			for i := range batch {
 				key := key(first + i)
-				if batch[i] = secret.Hash(key); cacheable(key) {
+				if batch[i] = cluster.KeyHash(secret, key); cacheable(key) {
 					cached = append(cached, batch[i])
 				} else {
 					others = append(others, batch[i])

@@ -59,7 +59,7 @@ func (v *view) cached(space *[]byte, key []byte, hash uint64) (value []byte, ok 
 // offerToCache tells the cache what Pebble had for a key that is in none of the layers.
 func (v *view) offerToCache(key, value []byte) {
 	if value != nil && cacheable(key) {
-		v.replica.cache.Offer(key, v.replica.secret.Hash(key), cachedForm(key, value), v.at.Index)
+		v.replica.cache.Offer(key, cluster.KeyHash(v.replica.secret, key), cachedForm(key, value), v.at.Index)
 	}
 }
 
@@ -121,7 +121,7 @@ func (v *view) warm(s span, bytesLeft *int64, stride *stride) bool {
 	err := v.walk(s, func(path []byte, record record) bool {
 		stride.step()
 		key := keyOfPath(path)
-		r.cache.Fill(key, r.secret.Hash(key), cachedForm(key, record.value), v.at.Index)
+		r.cache.Fill(key, cluster.KeyHash(r.secret, key), cachedForm(key, record.value), v.at.Index)
 		*bytesLeft -= int64(len(key) + len(record.value))
 		goOn = *bytesLeft > 0 && r.closing.Err() == nil
 		return goOn

@@ -157,12 +157,12 @@ func (r *replica) divert(b *batch, l *layer) *layer {
 	for _, v := range l.versions {
 		key := keyOfPath(l.path(&v))
 		if b.archived.take(key, l.record(&v).value) {
-			if !isID(key) || !filters.mayHave(r.secret.Hash(key)) {
+			if !isID(key) || !filters.mayHave(cluster.KeyHash(r.secret, key)) {
 				continue
 			}
 			v.valueBytes = deleted
 		} else if isID(key) {
-			filters.add(r.secret.Hash(key))
+			filters.add(cluster.KeyHash(r.secret, key))
 		}
 		rest.versions = append(rest.versions, v)
 	}

@@ -110,7 +110,7 @@ func decodeCargo(c *cargo, piece *codec.Reader, secret keyhash.Secret, p cluster
 		if piece.Err() != nil {
 			return fmt.Errorf("a piece of partition %d is malformed", p)
 		}
-		hash := secret.Hash(key)
+		hash := cluster.KeyHash(secret, key)
 		if cluster.PartitionOfHash(hash) != p {
 			return fmt.Errorf("partition %d has a key of partition %d", p, cluster.PartitionOfHash(hash))
 		}

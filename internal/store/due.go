@@ -237,7 +237,7 @@ func (p *pass) searchSlice(v *view, q queue, s span, upTo int) (firstLeft, next 
 		var current record
 		if entries < len(ahead) {
 			current = ahead[entries]
-		} else if current, err = v.get(path, r.secret.Hash(keyOfPath(path))); err != nil {
+		} else if current, err = v.get(path, cluster.KeyHash(r.secret, keyOfPath(path))); err != nil {
 			return nil, nil, err
 		}
 		entries, size = entries+1, size+len(current.value)
@@ -292,7 +292,7 @@ func (r *replica) readAhead(it *pebble.Iterator) []record {
 			}
 			defer v.close()
 			for _, i := range part {
-				if records[i], err = v.get(paths[i], r.secret.Hash(keyOfPath(paths[i]))); err != nil {
+				if records[i], err = v.get(paths[i], cluster.KeyHash(r.secret, keyOfPath(paths[i]))); err != nil {
 					return err
 				}
 				records[i].value = bytes.Clone(records[i].value)
@@ -315,7 +315,7 @@ func (p *pass) searchLayers(view *view, q queue, upTo int) {
 				continue
 			}
 			path := l.path(v)
-			if current, _ := view.recent(path, p.replica.secret.Hash(keyOfPath(path))); current.due == v.due {
+			if current, _ := view.recent(path, cluster.KeyHash(p.replica.secret, keyOfPath(path))); current.due == v.due {
 				p.add(path, current)
 			}
 		}

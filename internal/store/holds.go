@@ -109,7 +109,7 @@ func (r *replica) findHolds(p cluster.Partition, capacity int, maxWords int64) (
 		return nil, err
 	}
 	for ok := it.First(); ok; ok = it.Next() {
-		f.add(r.secret.Hash(keyOfPath(it.Key())))
+		f.add(cluster.KeyHash(r.secret, keyOfPath(it.Key())))
 	}
 	f.found = f.added
 	return f, it.Close()

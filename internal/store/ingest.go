@@ -164,7 +164,7 @@ func (r *replica) restore(ctx context.Context, records func(backupfile.Visitor) 
 	}
 	err := records(func(key, value []byte) error {
 		size += len(key) + len(value)
-		c.add(bytes.Clone(key), r.secret.Hash(key), record{append([]byte{}, value...), engine.DueOf(key, value)})
+		c.add(bytes.Clone(key), cluster.KeyHash(r.secret, key), record{append([]byte{}, value...), engine.DueOf(key, value)})
 		if size < restoreBatchBytes {
 			return nil
 		}

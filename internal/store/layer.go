@@ -131,7 +131,7 @@ func (l *layer) part(secret keyhash.Secret, from, through voting.Index) *layer {
 		for part.marks = append(part.marks, m); len(versions) > 0 && l.indexOf(&versions[0]) <= m.Index; versions = versions[1:] {
 			if v := &versions[0]; l.indexOf(v) == m.Index {
 				key, r := keyOfPath(l.path(v)), l.record(v)
-				part.add(engine.Effect{Key: key, Value: r.value, Due: r.due}, secret.Hash(key))
+				part.add(engine.Effect{Key: key, Value: r.value, Due: r.due}, cluster.KeyHash(secret, key))
 			}
 		}
 	}

@@ -175,7 +175,7 @@ func (w *patchwork) hearLosses(head pieceHead, piece *codec.Reader) error {
 func (w *patchwork) stillLacking(piece *codec.Reader) (*codec.Reader, error) {
 	var kept []byte
 	for piece.Len() > 0 && piece.Err() == nil {
-		if key, r := readCargo(piece); w.lacking.MayHave(w.secret.Hash(key)) {
+		if key, r := readCargo(piece); w.lacking.MayHave(cluster.KeyHash(w.secret, key)) {
 			kept = appendCargo(kept, key, r)
 		}
 	}

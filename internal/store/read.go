@@ -160,7 +160,7 @@ func (v *view) scan(f *wire.Fetch, answer *wire.Fetched) error {
 	var lastHash uint64
 	visit := func(path []byte, r record) bool {
 		key := keyOfPath(path)
-		hash := v.replica.secret.Hash(key)
+		hash := cluster.KeyHash(v.replica.secret, key)
 		if full = (len(answer.Keys) >= limit || size >= engine.MaxPageBytes) && (hash^lastHash)>>wire.ScanSlackBits != 0; full {
 			answer.Next = hash
 			return false

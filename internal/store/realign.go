@@ -6,6 +6,7 @@ import (
 	"fmt"
 
 	"holdout/internal/clock"
+	"holdout/internal/cluster"
 	"holdout/internal/engine"
 	"holdout/internal/voting"
 )
@@ -19,7 +20,7 @@ func (r *replica) moveUp(a Alignment, end voting.Position) error {
 	defer v.close()
 	b := r.newBatch(0)
 	for _, e := range a.Excesses {
-		path := appendPath(nil, e.Account, r.secret.Hash(e.Account))
+		path := appendPath(nil, e.Account, cluster.KeyHash(r.secret, e.Account))
 		old, err := v.stored(path)
 		if err != nil {
 			return errors.Join(err, b.pebble.Close())

@@ -27,7 +27,7 @@ func (w whitebox) plant(effects ...engine.Effect) error {
 	b := w.r.newBatch(0)
 	for _, e := range effects {
 		if !b.archived.take(e.Key, e.Value) {
-			b.put(appendPath(nil, e.Key, w.r.secret.Hash(e.Key)), record{e.Value, e.Due})
+			b.put(appendPath(nil, e.Key, cluster.KeyHash(w.r.secret, e.Key)), record{e.Value, e.Due})
 		}
 	}
 	return w.r.commit(b, true)
@@ -42,7 +42,7 @@ func (w whitebox) plantInArchive(records ...dataset.Record) error {
 
 // plantInCache puts a record into the cache alone.
 func (w whitebox) plantInCache(key, value []byte, at voting.Index) {
-	w.r.cache.Put(key, w.r.secret.Hash(key), value, at)
+	w.r.cache.Put(key, cluster.KeyHash(w.r.secret, key), value, at)
 }
 
 // seal commits the state of the partitions and the manifests.
@@ -93,12 +93,12 @@ func (w whitebox) readsThrough(p cluster.Partition) bool { return w.r.readsThrou
 
 // cachedIn looks for a key in the cache alone.
 func (w whitebox) cachedIn(v *view, key []byte) (value []byte, ok bool) {
-	return v.cached(new([]byte), key, w.r.secret.Hash(key))
+	return v.cached(new([]byte), key, cluster.KeyHash(w.r.secret, key))
 }
 
 // storedIn looks for a key in Pebble alone.
 func (w whitebox) storedIn(v *view, key []byte) (record, error) {
-	return v.stored(appendPath(nil, key, w.r.secret.Hash(key)))
+	return v.stored(appendPath(nil, key, cluster.KeyHash(w.r.secret, key)))
 }
 
 // warmFrom offers the cache a partition's client keys, as a view has them.
